@@ -1,0 +1,44 @@
+// Package bucket is Shoal's view of an object store.
+package bucket
+
+import (
+	"context"
+	"errors"
+)
+
+// ETag names one state of an object.
+type ETag string
+
+// Condition guards a Put. The zero Condition always holds.
+type Condition struct {
+	Absent bool // only if the key does not exist
+	Match  ETag // only if the key has this ETag
+}
+
+// Range picks bytes of an object. The zero Range is the whole object.
+type Range struct{ Offset, Length int64 }
+
+// Object is one entry of a listing.
+type Object struct {
+	Key  string
+	Size int64
+}
+
+// Errors that callers tell apart. After any other error a Put or Delete may have happened, or may still happen.
+var (
+	ErrNotFound  = errors.New("no such object")
+	ErrCondition = errors.New("the object store refused the conditional write") // 412, 409, or If-Match on no object
+	ErrThrottled = errors.New("the object store asks us to slow down")
+)
+
+// Bucket makes one request for each call, and never retries.
+type Bucket interface {
+	// Put stores data with a checksum that the store verifies.
+	Put(ctx context.Context, key string, data []byte, only Condition) (ETag, error)
+	// Get returns exactly the bytes of the range, or an error.
+	Get(ctx context.Context, key string, part Range) ([]byte, ETag, error)
+	// Delete removes up to 1,000 keys. It fails if any may remain; a missing key is no failure.
+	Delete(ctx context.Context, keys []string) error
+	// List returns, in order, the next page of keys under prefix that sort after the given key.
+	List(ctx context.Context, prefix, after string) (page []Object, more bool, err error)
+}

@@ -1,0 +1,26 @@
+package fsop
+
+import (
+	"slices"
+
+	"golang.org/x/sys/unix"
+)
+
+// InGroup reports whether gid is one of the user's groups.
+func (u *User) InGroup(gid uint32) bool { return u.GID == gid || slices.Contains(u.Groups, gid) }
+
+// Owns reports whether the user may act as the inode's owner.
+func (u *User) Owns(a *Attr) bool { return u.UID == 0 || u.UID == a.UID }
+
+// May reports whether the inode's mode gives the user all of want, a set of unix.R_OK, W_OK and X_OK.
+func (u *User) May(a *Attr, want uint32) bool {
+	switch {
+	case u.UID == 0:
+		return want&unix.X_OK == 0 || a.IsDir() || a.Mode&0o111 != 0
+	case u.UID == a.UID:
+		return a.Mode>>6&want == want
+	case u.InGroup(a.GID):
+		return a.Mode>>3&want == want
+	}
+	return a.Mode&want == want
+}

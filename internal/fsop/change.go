@@ -1,0 +1,166 @@
+package fsop
+
+import (
+	"time"
+
+	"github.com/shoal-fs/shoal/internal/ident"
+)
+
+//go:generate go tool msgp -io=false -tests=false
+//msgp:vartuple Ticket Change Result Create Link Remove Rename SetAttr Write Allocate SetXattr Lock SetLock
+//msgp:vartuple TestLockRequest TestLockReply
+//msgp:limit arrays:65536
+
+// Ticket makes a change take effect exactly once, however often it is sent. A shard keeps the latest reply of each
+// slot, so a client has one change in flight on a slot, and raises Seq for the next.
+type Ticket struct {
+	Client ident.Client
+	Slot   uint16 // below MaxSlots
+	Seq    uint64
+	// Since is any position of the shard that the client was told before it first sent the change, or zero. A shard
+	// that has dropped replies newer than Since, and has none for the slot, answers with Result.Forgotten.
+	Since ident.Pos
+	// Retry is set once a try has ended without an answer. The shard then records even a refusal, so that the lost
+	// try cannot take effect later.
+	Retry bool
+}
+
+// Change is one change to the tree. Exactly one operation is set.
+type Change struct {
+	Ticket Ticket
+	User   User
+
+	Write    *Write
+	Create   *Create
+	Link     *Link
+	Remove   *Remove
+	Rename   *Rename
+	SetAttr  *SetAttr
+	Allocate *Allocate
+	SetXattr *SetXattr
+	SetLock  *SetLock
+}
+
+// Result is the reply to a Change.
+type Result struct {
+	// Pos is a committed position of the shard, for Ticket.Since.
+	Pos ident.Pos
+	// Forgotten means that nothing was done because Ticket.Since was too old. A client that has never set Retry sends
+	// the change again with Pos; any other cannot know the outcome.
+	Forgotten bool
+	// Attr is the inode after Write, Create, Link, SetAttr or Allocate. It is not leased.
+	Attr Attr
+	// Offset is where a Write put its bytes.
+	Offset uint64
+}
+
+// Create makes an inode of any type under a new name, or fails with EEXIST.
+type Create struct {
+	Dir    ident.Ino
+	Name   string
+	Mode   uint32 // type and permissions, with the umask applied
+	Rdev   uint32
+	Target string // of a symbolic link
+}
+
+// Link gives an inode another name.
+type Link struct {
+	Dir  ident.Ino
+	Name string
+	Ino  ident.Ino
+}
+
+// Remove is unlink, or rmdir.
+type Remove struct {
+	Dir   ident.Ino
+	Name  string
+	IsDir bool
+}
+
+// Rename is renameat2.
+type Rename struct {
+	Dir       ident.Ino
+	Name      string
+	NewDir    ident.Ino
+	NewName   string
+	NoReplace bool
+	Exchange  bool
+}
+
+// SetAttr changes the attributes that are not nil.
+type SetAttr struct {
+	Ino                ident.Ino
+	Mode               *uint32
+	UID, GID           *uint32
+	Size               *uint64
+	Atime, Mtime       *Time
+	AtimeNow, MtimeNow bool
+	// Opened is set if Size comes through a descriptor open for writing, which later changes of mode do not affect.
+	Opened bool
+}
+
+// Write writes the request's payload, of at most MaxIO bytes, through a descriptor open for writing.
+type Write struct {
+	Ino    ident.Ino
+	Offset uint64
+	Append bool   // the owner picks the offset
+	Sum    uint32 // chunk.Sum of the payload
+	Locked bool   // the writer relies on a file lock: fail with EIO if its client has none left on the inode
+}
+
+// Allocate is fallocate. Nothing is reserved, since the bucket has no end.
+type Allocate struct {
+	Ino            ident.Ino
+	Offset, Length uint64
+	Zero           bool // the range reads as zeros afterwards
+	KeepSize       bool
+}
+
+// SetXattr sets or removes an extended attribute.
+type SetXattr struct {
+	Ino ident.Ino
+	Xattr
+	Remove      bool
+	OnlyCreate  bool
+	OnlyReplace bool
+}
+
+// LockType is the strength of a file lock.
+type LockType uint8
+
+const (
+	// Unlocked is no lock.
+	Unlocked LockType = iota
+	// Shared locks may overlap each other.
+	Shared
+	// Exclusive locks overlap no other owner's.
+	Exclusive
+)
+
+// Lock is a fcntl lock on a range, or a flock on a whole file. The two kinds ignore each other.
+type Lock struct {
+	Client      ident.Client
+	Owner       uint64 // within the client
+	Flock       bool
+	Type        LockType
+	First, Last uint64 // inclusive
+	PID         uint32
+}
+
+// SetLock takes, changes or gives up a lock, or fails with EAGAIN. Lock.Client is taken from the ticket.
+type SetLock struct {
+	Ino  ident.Ino
+	Lock Lock
+}
+
+// TestLockRequest asks for a lock that conflicts with Lock. The owner waits up to Wait for there to be none.
+type TestLockRequest struct {
+	Ino  ident.Ino
+	Lock Lock
+	Wait time.Duration
+}
+
+// TestLockReply has a conflicting lock, or one of type Unlocked.
+type TestLockReply struct {
+	Conflict Lock
+}

@@ -1,0 +1,53 @@
+package fsop
+
+import (
+	"github.com/shoal-fs/shoal/internal/chunk"
+	"github.com/shoal-fs/shoal/internal/creds"
+	"github.com/shoal-fs/shoal/internal/ident"
+	"github.com/shoal-fs/shoal/internal/wire"
+)
+
+// The calls that an owner answers. Each goes to the shard of the first inode that it names.
+var (
+	Lookup   = wire.Method[LookupRequest, LookupReply]{ID: 200, Name: "lookup", Role: creds.ReadOnly}
+	Stat     = wire.Method[InodeRequest, StatReply]{ID: 201, Name: "stat", Role: creds.ReadOnly}
+	List     = wire.Method[ListRequest, ListReply]{ID: 202, Name: "list", Role: creds.ReadOnly, Lane: wire.Bulk}
+	Chunks   = wire.Method[ChunksRequest, ChunksReply]{ID: 203, Name: "chunks", Role: creds.ReadOnly}
+	Xattrs   = wire.Method[InodeRequest, XattrsReply]{ID: 204, Name: "xattrs", Role: creds.ReadOnly, Lane: wire.Bulk}
+	Read     = wire.Method[ReadRequest, ReadReply]{ID: 205, Name: "read", Role: creds.ReadOnly, Lane: wire.Bulk}
+	Keep     = wire.Method[KeepRequest, KeepReply]{ID: 206, Name: "keep", Role: creds.ReadOnly}
+	TestLock = wire.Method[TestLockRequest, TestLockReply]{ID: 207, Name: "test-lock", Role: creds.ReadOnly}
+
+	// Locate is how a cache finds a chunk. It fails with wire.Stale if the chunk has another version now.
+	Locate = wire.Method[chunk.Name, LocateReply]{ID: 208, Name: "locate", Role: creds.ReadOnly, Lane: wire.Bulk}
+
+	// Apply makes any change but a Write. The owner lets a read-only client set only shared locks.
+	Apply = wire.Method[Change, Result]{ID: 209, Name: "change", Role: creds.ReadOnly}
+	// ApplyWrite makes a Write. It waits while the journal is too full.
+	ApplyWrite = wire.Method[Change, Result]{ID: 210, Name: "write", Role: creds.Client, Lane: wire.Bulk}
+)
+
+// Subject returns the inode whose shard takes the change, or zero if no operation is set.
+func (c *Change) Subject() ident.Ino {
+	switch {
+	case c.Write != nil:
+		return c.Write.Ino
+	case c.Create != nil:
+		return c.Create.Dir
+	case c.Link != nil:
+		return c.Link.Dir
+	case c.Remove != nil:
+		return c.Remove.Dir
+	case c.Rename != nil:
+		return c.Rename.Dir
+	case c.SetAttr != nil:
+		return c.SetAttr.Ino
+	case c.Allocate != nil:
+		return c.Allocate.Ino
+	case c.SetXattr != nil:
+		return c.SetXattr.Ino
+	case c.SetLock != nil:
+		return c.SetLock.Ino
+	}
+	return 0
+}
