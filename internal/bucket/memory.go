@@ -1,0 +1,250 @@
+package bucket
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/tidwall/btree"
+	"golang.org/x/time/rate"
+
+	"github.com/shoal-fs/shoal/internal/clock"
+)
+
+// MemoryOptions says how a Memory behaves. The zero MemoryOptions is a store that answers at once and never fails.
+type MemoryOptions struct {
+	Seed uint64 // of the latencies and faults; only NewMemory reads it
+
+	MinLatency, MaxLatency time.Duration // each request takes effect half-way through a time drawn between them
+	RequestsPerSecond      float64       // over all keys; beyond it requests get ErrThrottled. Zero is no limit
+	PageSize               int           // of listings. Zero is 1,000
+	Down                   bool          // every request fails without effect
+
+	// The chance, from 0 to 1, of each fault.
+	LostRequests  float64       // the request fails without effect
+	LostReplies   float64       // the request takes effect, and fails
+	LateWrites    float64       // a Put or Delete fails, and takes effect up to LateBy afterwards
+	LateBy        time.Duration // the most that a late write is late by
+	Stalls        float64       // the request has no effect, and no answer until its context ends
+	CorruptBodies float64       // a Get returns one flipped bit
+}
+
+// MemoryStats counts the requests that a Memory has been sent, failed ones included, and what it holds.
+type MemoryStats struct {
+	Puts, Gets, Deletes, Lists, Throttled int
+	Objects                               int
+	Bytes                                 int64
+}
+
+// Memory is a Bucket for tests. It has no goroutines, and all of its waiting is virtual under testing/synctest.
+type Memory struct {
+	mu      sync.Mutex // guards everything below
+	options MemoryOptions
+	random  *rand.Rand
+	limiter *rate.Limiter // nil without a limit
+	objects btree.Map[string, memoryObject]
+	late    []lateWrite // by due time
+	writes  int
+	stats   MemoryStats
+}
+
+type memoryObject struct {
+	data []byte
+	etag ETag
+}
+
+type lateWrite struct {
+	due   time.Time
+	apply func() error
+}
+
+// memoryPage is the most keys in a listing's page or a Delete.
+const memoryPage = 1000
+
+var errMemoryFault = errors.New("the object store did not answer")
+
+// NewMemory returns an empty store.
+func NewMemory(options MemoryOptions) *Memory {
+	m := &Memory{random: rand.New(rand.NewPCG(options.Seed, 0))}
+	m.SetOptions(options)
+	return m
+}
+
+// SetOptions changes the behaviour of requests that have not yet taken effect.
+func (m *Memory) SetOptions(options MemoryOptions) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.options, m.limiter = options, nil
+	if limit := options.RequestsPerSecond; limit > 0 {
+		m.limiter = rate.NewLimiter(rate.Limit(limit), int(limit)+1)
+	}
+}
+
+// Stats returns the counts so far.
+func (m *Memory) Stats() MemoryStats {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.landLateWrites()
+	stats := m.stats
+	stats.Objects = m.objects.Len()
+	return stats
+}
+
+// Put implements Bucket.
+func (m *Memory) Put(ctx context.Context, key string, data []byte, only Condition) (ETag, error) {
+	data = bytes.Clone(data)
+	etag := new(ETag)
+	err := m.request(ctx, &m.stats.Puts, true, func() error {
+		old, exists := m.objects.Get(key)
+		if only.Absent && exists || only.Match != "" && only.Match != old.etag {
+			return ErrCondition
+		}
+		m.writes++
+		*etag = ETag(strconv.Itoa(m.writes))
+		m.objects.Set(key, memoryObject{data, *etag})
+		m.stats.Bytes += int64(len(data) - len(old.data))
+		return nil
+	})
+	if err != nil {
+		return "", fmt.Errorf("put %s: %w", key, err)
+	}
+	return *etag, nil
+}
+
+// Get implements Bucket.
+func (m *Memory) Get(ctx context.Context, key string, part Range) ([]byte, ETag, error) {
+	var got memoryObject
+	err := m.request(ctx, &m.stats.Gets, false, func() error {
+		var exists bool
+		if got, exists = m.objects.Get(key); !exists {
+			return ErrNotFound
+		}
+		if part != (Range{}) {
+			if part.Offset < 0 || part.Length <= 0 || part.Length > int64(len(got.data))-part.Offset {
+				return fmt.Errorf("%d bytes at %d are not within its %d", part.Length, part.Offset, len(got.data))
+			}
+			got.data = got.data[part.Offset:][:part.Length]
+		}
+		got.data = bytes.Clone(got.data)
+		if len(got.data) > 0 && m.happens(m.options.CorruptBodies) {
+			got.data[m.random.IntN(len(got.data))] ^= 1 << m.random.IntN(8)
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, "", fmt.Errorf("get %s: %w", key, err)
+	}
+	return got.data, got.etag, nil
+}
+
+// Delete implements Bucket.
+func (m *Memory) Delete(ctx context.Context, keys []string) error {
+	if len(keys) > memoryPage {
+		return fmt.Errorf("one request may delete %d keys, not %d", memoryPage, len(keys))
+	}
+	keys = slices.Clone(keys)
+	return m.request(ctx, &m.stats.Deletes, true, func() error {
+		for _, key := range keys {
+			old, _ := m.objects.Delete(key)
+			m.stats.Bytes -= int64(len(old.data))
+		}
+		return nil
+	})
+}
+
+// List implements Bucket.
+func (m *Memory) List(ctx context.Context, prefix, after string) (page []Object, more bool, err error) {
+	err = m.request(ctx, &m.stats.Lists, false, func() error {
+		limit := m.options.PageSize
+		if limit == 0 {
+			limit = memoryPage
+		}
+		m.objects.Ascend(max(prefix, after+"\x00"), func(key string, object memoryObject) bool {
+			if !strings.HasPrefix(key, prefix) {
+				return false
+			}
+			if more = len(page) == limit; !more {
+				page = append(page, Object{key, int64(len(object.data))})
+			}
+			return !more
+		})
+		return nil
+	})
+	if err != nil {
+		return nil, false, fmt.Errorf("list %s: %w", prefix, err)
+	}
+	return page, more, nil
+}
+
+// request runs apply under the lock, between the two halves of the latency, unless a fault gets in the way.
+func (m *Memory) request(ctx context.Context, count *int, writes bool, apply func() error) error {
+	m.mu.Lock()
+	*count++
+	latency := m.between(m.options.MinLatency, m.options.MaxLatency)
+	stalls := m.happens(m.options.Stalls)
+	m.mu.Unlock()
+	if stalls {
+		<-ctx.Done()
+	}
+	if err := travel(ctx, latency/2); err != nil {
+		return err
+	}
+	outcome := m.arrive(writes, apply)
+	if err := travel(ctx, latency-latency/2); err != nil {
+		return err
+	}
+	return outcome
+}
+
+func travel(ctx context.Context, d time.Duration) error {
+	if d == 0 || ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
+	return clock.Sleep(ctx, d)
+}
+
+func (m *Memory) arrive(writes bool, apply func() error) error {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.landLateWrites()
+	switch {
+	case m.options.Down || m.happens(m.options.LostRequests):
+		return errMemoryFault
+	case m.limiter != nil && !m.limiter.Allow():
+		m.stats.Throttled++
+		return ErrThrottled
+	case writes && m.happens(m.options.LateWrites):
+		m.late = append(m.late, lateWrite{time.Now().Add(m.between(0, m.options.LateBy)), apply})
+		slices.SortStableFunc(m.late, func(a, b lateWrite) int { return a.due.Compare(b.due) })
+		return errMemoryFault
+	}
+	err := apply()
+	if m.happens(m.options.LostReplies) {
+		return errMemoryFault
+	}
+	return err
+}
+
+// landLateWrites runs before anything looks at the objects, so a late write needs no timer.
+func (m *Memory) landLateWrites() {
+	for len(m.late) > 0 && !m.late[0].due.After(time.Now()) {
+		_ = m.late[0].apply() // nobody is left to hear of a refused condition
+		m.late = m.late[1:]
+	}
+}
+
+func (m *Memory) happens(chance float64) bool { return chance > 0 && m.random.Float64() < chance }
+
+func (m *Memory) between(least, most time.Duration) time.Duration {
+	if most <= least {
+		return least
+	}
+	return least + time.Duration(m.random.Int64N(int64(most-least)))
+}
