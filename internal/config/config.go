@@ -1,10 +1,16 @@
 // Package config defines the configuration, the one object in the bucket that says who may do what.
 package config
 
-import "github.com/shoal-fs/shoal/internal/ident"
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/shoal-fs/shoal/internal/ident"
+)
 
 //go:generate go tool msgp -io=false -tests=false
-//msgp:vartuple Config Node
+//msgp:vartuple Config Node Counters
 //msgp:limit arrays:65536
 
 // Config is the cluster at one epoch. Once published it is never changed: make a Clone.
@@ -14,6 +20,66 @@ type Config struct {
 	Epoch   ident.Epoch
 	Nodes   []Node
 	Shards  []Shard // indexed by ident.Shard
+
+	// Lost volumes were declared gone for good. They are not in Nodes, and never rejoin.
+	Lost []ident.Volume
+	// Revoked holds the serials of the credentials that nodes must refuse.
+	Revoked []uint64
+
+	Run RunState
+	// StopAttempt is the epoch that last entered Quiescing. It ties what nodes report to one attempt.
+	StopAttempt ident.Epoch
+
+	// Departed sums the counters of every boot that is no longer in Nodes.
+	Departed Counters
+	// Left names the nodes that left most recently, so that a repeated drain can be told from a mistyped one.
+	Left []ident.NodeName
+
+	// Writes identifies the PUTs of the most recent epochs. The last is this epoch's. Only Store sets it.
+	Writes []WriteID
+	// Changed is, for each shard, the last epoch that changed it. Only Store sets it.
+	Changed []ident.Epoch
+}
+
+// WriteID tells one attempt to write an epoch from every other.
+type WriteID uint64
+
+// RunState says how far a clean stop has come. A stop that meets a failure goes back to Settling.
+type RunState uint8
+
+const (
+	// Running is ordinary service.
+	Running RunState = iota
+	// Settling means that a stop was asked for, and waits until every shard is served and none is moving.
+	Settling
+	// Quiescing nodes refuse changes and finish their transactions.
+	Quiescing
+	// Flushing nodes write everything to the bucket, and stop their shards.
+	Flushing
+	// Stopped means that the bucket alone holds the file system. There are no nodes and no segments.
+	Stopped
+)
+
+func (s RunState) String() string {
+	return nameOf(s, "running", "settling", "quiescing", "flushing", "stopped")
+}
+
+// Counters count events since a node's boot.
+type Counters struct {
+	Revocations uint64
+	Puts        uint64
+	Gets        uint64
+	Throttled   uint64
+}
+
+// Plus returns the sum of both.
+func (c Counters) Plus(o Counters) Counters {
+	return Counters{c.Revocations + o.Revocations, c.Puts + o.Puts, c.Gets + o.Gets, c.Throttled + o.Throttled}
+}
+
+// Latest merges two readings of one boot's counters.
+func (c Counters) Latest(o Counters) Counters {
+	return Counters{max(c.Revocations, o.Revocations), max(c.Puts, o.Puts), max(c.Gets, o.Gets), max(c.Throttled, o.Throttled)}
 }
 
 // NodeState is a node's part in the cluster.
@@ -30,7 +96,16 @@ const (
 	Down
 )
 
-// Node is one server, as of its latest boot.
+func (s NodeState) String() string { return nameOf(s, "unknown", "joining", "active", "draining", "down") }
+
+func nameOf[State ~uint8](state State, names ...string) string {
+	if int(state) < len(names) {
+		return names[state]
+	}
+	return fmt.Sprintf("state %d", uint8(state))
+}
+
+// Node is one server, as of its latest boot. Names, volumes and boots are each unique in a configuration.
 type Node struct {
 	Name   ident.NodeName
 	Zone   ident.Zone
@@ -38,6 +113,16 @@ type Node struct {
 	State  NodeState
 	Volume ident.Volume
 	Boot   ident.Boot
+
+	// Leaving is set from a drain to an undrain. It outlasts a restart, and a time spent Down.
+	Leaving bool
+	// Since is the epoch at which the node last joined, or came back from being Down.
+	Since ident.Epoch
+	// Former is set when another volume has taken the node's name, and is that name. The node then has no address,
+	// and stays Down for as long as a segment needs its volume.
+	Former ident.NodeName
+	// Counted is the latest reading of this boot's counters that some epoch happened to record.
+	Counted Counters
 }
 
 // NodeByBoot returns the node whose latest boot this is, or nil.
@@ -58,4 +143,43 @@ func (c *Config) NodeByVolume(volume ident.Volume) *Node {
 		}
 	}
 	return nil
+}
+
+// NodeByName returns the node of that name, or nil.
+func (c *Config) NodeByName(name ident.NodeName) *Node {
+	for i := range c.Nodes {
+		if c.Nodes[i].Name == name {
+			return &c.Nodes[i]
+		}
+	}
+	return nil
+}
+
+// BySeniority returns the nodes in the order in which they stand to run the planner: those that are staying, then
+// those that are Draining, then those that are Down, and within each group the longest present first.
+func (c *Config) BySeniority() []Node {
+	group := func(n Node) NodeState { return max(n.State, Active) }
+	return slices.SortedStableFunc(slices.Values(c.Nodes), func(a, b Node) int {
+		return cmp.Or(cmp.Compare(group(a), group(b)), cmp.Compare(a.Since, b.Since))
+	})
+}
+
+// Clone returns a copy that may be changed. Only the bytes of manifests are shared.
+func (c *Config) Clone() *Config {
+	clone := *c
+	clone.Nodes = slices.Clone(c.Nodes)
+	clone.Lost = slices.Clone(c.Lost)
+	clone.Revoked = slices.Clone(c.Revoked)
+	clone.Left = slices.Clone(c.Left)
+	clone.Writes = slices.Clone(c.Writes)
+	clone.Changed = slices.Clone(c.Changed)
+	clone.Shards = slices.Clone(c.Shards)
+	for i := range clone.Shards {
+		segments := slices.Clone(c.Shards[i].Segments)
+		for j := range segments {
+			segments[j].Replicas = slices.Clone(segments[j].Replicas)
+		}
+		clone.Shards[i].Segments = segments
+	}
+	return &clone
 }

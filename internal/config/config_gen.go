@@ -3,6 +3,7 @@
 package config
 
 import (
+	"github.com/shoal-fs/shoal/internal/ident"
 	"github.com/tinylib/msgp/msgp"
 )
 
@@ -14,8 +15,8 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *Config) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 13
+	o = append(o, 0x9d)
 	o, err = z.Cluster.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Cluster")
@@ -44,6 +45,49 @@ func (z *Config) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.Shards[za0002].MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Shards", za0002)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Lost)))
+	for za0003 := range z.Lost {
+		o, err = z.Lost[za0003].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Lost", za0003)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Revoked)))
+	for za0004 := range z.Revoked {
+		o = msgp.AppendUint64(o, z.Revoked[za0004])
+	}
+	o = msgp.AppendUint8(o, uint8(z.Run))
+	o, err = z.StopAttempt.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "StopAttempt")
+		return
+	}
+	o, err = z.Departed.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Departed")
+		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Left)))
+	for za0005 := range z.Left {
+		o, err = z.Left[za0005].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Left", za0005)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Writes)))
+	for za0006 := range z.Writes {
+		o = msgp.AppendUint64(o, uint64(z.Writes[za0006]))
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Changed)))
+	for za0007 := range z.Changed {
+		o, err = z.Changed[za0007].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Changed", za0007)
 			return
 		}
 	}
@@ -133,6 +177,163 @@ func (z *Config) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Lost")
+			return
+		}
+		if zb0004 > z9d1b60cdlimitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Lost) >= int(zb0004) {
+			z.Lost = (z.Lost)[:zb0004]
+		} else {
+			z.Lost = make([]ident.Volume, zb0004)
+		}
+		for za0003 := range z.Lost {
+			bts, err = z.Lost[za0003].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Lost", za0003)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Revoked")
+			return
+		}
+		if zb0005 > z9d1b60cdlimitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Revoked) >= int(zb0005) {
+			z.Revoked = (z.Revoked)[:zb0005]
+		} else {
+			z.Revoked = make([]uint64, zb0005)
+		}
+		for za0004 := range z.Revoked {
+			z.Revoked[za0004], bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Revoked", za0004)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0006 uint8
+			zb0006, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Run")
+				return
+			}
+			z.Run = RunState(zb0006)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.StopAttempt.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "StopAttempt")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Departed.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Departed")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0007 uint32
+		zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Left")
+			return
+		}
+		if zb0007 > z9d1b60cdlimitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Left) >= int(zb0007) {
+			z.Left = (z.Left)[:zb0007]
+		} else {
+			z.Left = make([]ident.NodeName, zb0007)
+		}
+		for za0005 := range z.Left {
+			bts, err = z.Left[za0005].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Left", za0005)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0008 uint32
+		zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Writes")
+			return
+		}
+		if zb0008 > z9d1b60cdlimitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Writes) >= int(zb0008) {
+			z.Writes = (z.Writes)[:zb0008]
+		} else {
+			z.Writes = make([]WriteID, zb0008)
+		}
+		for za0006 := range z.Writes {
+			{
+				var zb0009 uint64
+				zb0009, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Writes", za0006)
+					return
+				}
+				z.Writes[za0006] = WriteID(zb0009)
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0010 uint32
+		zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Changed")
+			return
+		}
+		if zb0010 > z9d1b60cdlimitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Changed) >= int(zb0010) {
+			z.Changed = (z.Changed)[:zb0010]
+		} else {
+			z.Changed = make([]ident.Epoch, zb0010)
+		}
+		for za0007 := range z.Changed {
+			bts, err = z.Changed[za0007].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Changed", za0007)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -155,14 +356,97 @@ func (z *Config) Msgsize() (s int) {
 	for za0002 := range z.Shards {
 		s += z.Shards[za0002].Msgsize()
 	}
+	s += msgp.ArrayHeaderSize
+	for za0003 := range z.Lost {
+		s += z.Lost[za0003].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize + (len(z.Revoked) * (msgp.Uint64Size)) + msgp.Uint8Size + z.StopAttempt.Msgsize() + z.Departed.Msgsize() + msgp.ArrayHeaderSize
+	for za0005 := range z.Left {
+		s += z.Left[za0005].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize + (len(z.Writes) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize
+	for za0007 := range z.Changed {
+		s += z.Changed[za0007].Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Counters) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 4
+	o = append(o, 0x94)
+	o = msgp.AppendUint64(o, z.Revocations)
+	o = msgp.AppendUint64(o, z.Puts)
+	o = msgp.AppendUint64(o, z.Gets)
+	o = msgp.AppendUint64(o, z.Throttled)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Counters) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Revocations, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Revocations")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Puts, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Puts")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Gets, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Gets")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Throttled, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Throttled")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Counters) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *Node) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o, err = z.Name.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Name")
@@ -183,6 +467,22 @@ func (z *Node) MarshalMsg(b []byte) (o []byte, err error) {
 	o, err = z.Boot.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Boot")
+		return
+	}
+	o = msgp.AppendBool(o, z.Leaving)
+	o, err = z.Since.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Since")
+		return
+	}
+	o, err = z.Former.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Former")
+		return
+	}
+	o, err = z.Counted.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Counted")
 		return
 	}
 	return
@@ -249,6 +549,38 @@ func (z *Node) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Leaving, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Leaving")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Since.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Since")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Former.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Former")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Counted.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Counted")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -263,7 +595,7 @@ func (z *Node) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Node) Msgsize() (s int) {
-	s = 1 + z.Name.Msgsize() + z.Zone.Msgsize() + msgp.StringPrefixSize + len(z.Addr) + msgp.Uint8Size + z.Volume.Msgsize() + z.Boot.Msgsize()
+	s = 1 + z.Name.Msgsize() + z.Zone.Msgsize() + msgp.StringPrefixSize + len(z.Addr) + msgp.Uint8Size + z.Volume.Msgsize() + z.Boot.Msgsize() + msgp.BoolSize + z.Since.Msgsize() + z.Former.Msgsize() + z.Counted.Msgsize()
 	return
 }
 
@@ -292,5 +624,61 @@ func (z *NodeState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z NodeState) Msgsize() (s int) {
 	s = msgp.Uint8Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z RunState) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendUint8(o, uint8(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *RunState) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 uint8
+		zb0001, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = RunState(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z RunState) Msgsize() (s int) {
+	s = msgp.Uint8Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z WriteID) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendUint64(o, uint64(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *WriteID) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 uint64
+		zb0001, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = WriteID(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z WriteID) Msgsize() (s int) {
+	s = msgp.Uint64Size
 	return
 }
