@@ -11,6 +11,9 @@ import (
 //msgp:vartuple TestLockRequest TestLockReply
 //msgp:limit arrays:65536
 
+// KeepRepliesFor is the least time for which a shard keeps a reply, by any clock.
+const KeepRepliesFor = 10 * time.Minute
+
 // Ticket makes a change take effect exactly once, however often it is sent. A shard keeps the latest reply of each
 // slot, so a client has one change in flight on a slot, and raises Seq for the next.
 type Ticket struct {
@@ -45,8 +48,9 @@ type Change struct {
 type Result struct {
 	// Pos is a committed position of the shard, for Ticket.Since.
 	Pos ident.Pos
-	// Forgotten means that nothing was done because Ticket.Since was too old. A client that has never set Retry sends
-	// the change again with Pos; any other cannot know the outcome.
+	// Forgotten means that nothing was done because Ticket.Since was too old. The client sends the change again with
+	// Pos if it has never set Retry, or first sent the change less than KeepRepliesFor ago. Otherwise it cannot know
+	// the outcome.
 	Forgotten bool
 	// Attr is the inode after Write, Create, Link, SetAttr or Allocate. It is not leased.
 	Attr Attr
