@@ -98,10 +98,165 @@ func (z *Checkpoint) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Copy) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.Segment.Shard.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Segment", "Shard")
+		return
+	}
+	o, err = z.Segment.Epoch.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Segment", "Epoch")
+		return
+	}
+	o, err = z.Added.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Added")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Copy) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Segment")
+			return
+		}
+		for zb0002 > 0 {
+			bts, err = z.Segment.Shard.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Segment", "Shard")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			bts, err = z.Segment.Epoch.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Segment", "Epoch")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			for ; zb0002 > 0; zb0002-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Added.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Added")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Copy) Msgsize() (s int) {
+	s = 1 + 1 + z.Segment.Shard.Msgsize() + z.Segment.Epoch.Msgsize() + z.Added.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Link) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.Epoch.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Epoch")
+		return
+	}
+	o, err = z.End.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "End")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Link) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Epoch.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Epoch")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.End.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "End")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Link) Msgsize() (s int) {
+	s = 1 + z.Epoch.Msgsize() + z.End.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Replica) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 5
+	o = append(o, 0x95)
 	o, err = z.Volume.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Volume")
@@ -115,6 +270,16 @@ func (z *Replica) MarshalMsg(b []byte) (o []byte, err error) {
 	o, err = z.Zone.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Zone")
+		return
+	}
+	o, err = z.Added.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Added")
+		return
+	}
+	o, err = z.CompleteIn.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "CompleteIn")
 		return
 	}
 	return
@@ -153,6 +318,22 @@ func (z *Replica) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Added.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Added")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.CompleteIn.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "CompleteIn")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -167,15 +348,15 @@ func (z *Replica) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Replica) Msgsize() (s int) {
-	s = 1 + z.Volume.Msgsize() + z.Boot.Msgsize() + z.Zone.Msgsize()
+	s = 1 + z.Volume.Msgsize() + z.Boot.Msgsize() + z.Zone.Msgsize() + z.Added.Msgsize() + z.CompleteIn.Msgsize()
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *Segment) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o, err = z.Epoch.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Epoch")
@@ -188,21 +369,9 @@ func (z *Segment) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Replicas)))
 	for za0001 := range z.Replicas {
-		// array header, size 3
-		o = append(o, 0x93)
-		o, err = z.Replicas[za0001].Volume.MarshalMsg(o)
+		o, err = z.Replicas[za0001].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Replicas", za0001, "Volume")
-			return
-		}
-		o, err = z.Replicas[za0001].Boot.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Replicas", za0001, "Boot")
-			return
-		}
-		o, err = z.Replicas[za0001].Zone.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Replicas", za0001, "Zone")
+			err = msgp.WrapError(err, "Replicas", za0001)
 			return
 		}
 	}
@@ -213,6 +382,7 @@ func (z *Segment) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "End")
 		return
 	}
+	o = msgp.AppendBool(o, z.Started)
 	return
 }
 
@@ -257,44 +427,10 @@ func (z *Segment) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.Replicas = make([]Replica, zb0002)
 		}
 		for za0001 := range z.Replicas {
-			var zb0003 uint32
-			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			bts, err = z.Replicas[za0001].UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Replicas", za0001)
 				return
-			}
-			for zb0003 > 0 {
-				bts, err = z.Replicas[za0001].Volume.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Replicas", za0001, "Volume")
-					return
-				}
-				if zb0003--; zb0003 == 0 {
-					break
-				}
-				bts, err = z.Replicas[za0001].Boot.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Replicas", za0001, "Boot")
-					return
-				}
-				if zb0003--; zb0003 == 0 {
-					break
-				}
-				bts, err = z.Replicas[za0001].Zone.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Replicas", za0001, "Zone")
-					return
-				}
-				if zb0003--; zb0003 == 0 {
-					break
-				}
-				for ; zb0003 > 0; zb0003-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
@@ -324,6 +460,14 @@ func (z *Segment) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Started, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Started")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -340,9 +484,70 @@ func (z *Segment) UnmarshalMsg(bts []byte) (o []byte, err error) {
 func (z *Segment) Msgsize() (s int) {
 	s = 1 + z.Epoch.Msgsize() + z.Owner.Msgsize() + msgp.ArrayHeaderSize
 	for za0001 := range z.Replicas {
-		s += 1 + z.Replicas[za0001].Volume.Msgsize() + z.Replicas[za0001].Boot.Msgsize() + z.Replicas[za0001].Zone.Msgsize()
+		s += z.Replicas[za0001].Msgsize()
 	}
-	s += msgp.BoolSize + msgp.BoolSize + z.End.Msgsize()
+	s += msgp.BoolSize + msgp.BoolSize + z.End.Msgsize() + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *SegmentID) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.Shard.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Shard")
+		return
+	}
+	o, err = z.Epoch.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Epoch")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *SegmentID) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Shard.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Shard")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Epoch.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Epoch")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *SegmentID) Msgsize() (s int) {
+	s = 1 + z.Shard.Msgsize() + z.Epoch.Msgsize()
 	return
 }
 
@@ -484,6 +689,303 @@ func (z *Shard) Msgsize() (s int) {
 	s = 1 + 1 + z.Base.Through.Msgsize() + z.Base.TrimThrough.Msgsize() + msgp.BytesPrefixSize + len(z.Base.Manifest) + msgp.ArrayHeaderSize
 	for za0001 := range z.Segments {
 		s += z.Segments[za0001].Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *ShardReport) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o, err = z.Shard.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Shard")
+		return
+	}
+	o, err = z.Epoch.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Epoch")
+		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Needed)))
+	for za0001 := range z.Needed {
+		// array header, size 2
+		o = append(o, 0x92)
+		o, err = z.Needed[za0001].Epoch.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Needed", za0001, "Epoch")
+			return
+		}
+		o, err = z.Needed[za0001].End.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Needed", za0001, "End")
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ShardReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Shard.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Shard")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Epoch.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Epoch")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Needed")
+			return
+		}
+		if zb0002 > z97b3e636limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Needed) >= int(zb0002) {
+			z.Needed = (z.Needed)[:zb0002]
+		} else {
+			z.Needed = make([]Link, zb0002)
+		}
+		for za0001 := range z.Needed {
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Needed", za0001)
+				return
+			}
+			for zb0003 > 0 {
+				bts, err = z.Needed[za0001].Epoch.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Needed", za0001, "Epoch")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				bts, err = z.Needed[za0001].End.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Needed", za0001, "End")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				for ; zb0003 > 0; zb0003-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *ShardReport) Msgsize() (s int) {
+	s = 1 + z.Shard.Msgsize() + z.Epoch.Msgsize() + msgp.ArrayHeaderSize
+	for za0001 := range z.Needed {
+		s += 1 + z.Needed[za0001].Epoch.Msgsize() + z.Needed[za0001].End.Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *VolumeReport) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 4
+	o = append(o, 0x94)
+	o, err = z.Volume.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Volume")
+		return
+	}
+	o, err = z.Boot.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Boot")
+		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Complete)))
+	for za0001 := range z.Complete {
+		o, err = z.Complete[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Complete", za0001)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Void)))
+	for za0002 := range z.Void {
+		// array header, size 2
+		o = append(o, 0x92)
+		o, err = z.Void[za0002].Shard.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Void", za0002, "Shard")
+			return
+		}
+		o, err = z.Void[za0002].Epoch.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Void", za0002, "Epoch")
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *VolumeReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Volume.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Volume")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Boot.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Boot")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Complete")
+			return
+		}
+		if zb0002 > z97b3e636limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Complete) >= int(zb0002) {
+			z.Complete = (z.Complete)[:zb0002]
+		} else {
+			z.Complete = make([]Copy, zb0002)
+		}
+		for za0001 := range z.Complete {
+			bts, err = z.Complete[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Complete", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Void")
+			return
+		}
+		if zb0003 > z97b3e636limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Void) >= int(zb0003) {
+			z.Void = (z.Void)[:zb0003]
+		} else {
+			z.Void = make([]SegmentID, zb0003)
+		}
+		for za0002 := range z.Void {
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Void", za0002)
+				return
+			}
+			for zb0004 > 0 {
+				bts, err = z.Void[za0002].Shard.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Void", za0002, "Shard")
+					return
+				}
+				if zb0004--; zb0004 == 0 {
+					break
+				}
+				bts, err = z.Void[za0002].Epoch.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Void", za0002, "Epoch")
+					return
+				}
+				if zb0004--; zb0004 == 0 {
+					break
+				}
+				for ; zb0004 > 0; zb0004-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *VolumeReport) Msgsize() (s int) {
+	s = 1 + z.Volume.Msgsize() + z.Boot.Msgsize() + msgp.ArrayHeaderSize
+	for za0001 := range z.Complete {
+		s += z.Complete[za0001].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0002 := range z.Void {
+		s += 1 + z.Void[za0002].Shard.Msgsize() + z.Void[za0002].Epoch.Msgsize()
 	}
 	return
 }
