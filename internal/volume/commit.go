@@ -1,0 +1,204 @@
+package volume
+
+import (
+	"slices"
+
+	"github.com/shoal-fs/shoal/internal/ident"
+)
+
+const (
+	// maxBatch bounds one write, so that the first of its records is not kept waiting for long.
+	maxBatch = 8 << 20
+	// Parts shorter than copyBelow are cheaper to copy together than to pass to the kernel one by one.
+	copyBelow = 2 << 10
+)
+
+// queued is a record that waits to be written.
+type queued struct {
+	kind   kind
+	stream *stream
+	pos    ident.Pos
+	Record
+	moved bool // it is a copy of a durable record
+}
+
+// batchBuffer is memory that one write leaves for the next.
+type batchBuffer struct {
+	small   []byte
+	parts   [][]byte
+	entries []entry
+}
+
+func (v *Volume) enqueue(q queued) {
+	v.queue = append(v.queue, q)
+	v.queuedBytes += q.Size()
+	v.enqueued++
+}
+
+func (v *Volume) enqueueState(s *stream) {
+	v.enqueue(queued{kind: kindState, stream: s, pos: s.queued.Floor, Record: Record{Header: s.queued.Note}})
+}
+
+// Sync returns once every change made before the call is durable. A caller that finds the disk idle writes for
+// everybody, so a lone change wakes no other goroutine.
+func (v *Volume) Sync() error {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	for target := v.enqueued; v.synced < target && v.err == nil; {
+		if v.writing {
+			v.written.Wait()
+			continue
+		}
+		v.writing = true
+		if err := v.writeBatch(); err != nil {
+			v.stop(err)
+		}
+		v.writing = false
+		v.written.Broadcast()
+	}
+	return v.err
+}
+
+// writeBatch makes the front of the queue durable. The caller holds mu, which is released around the I/O.
+func (v *Volume) writeBatch() error {
+	if v.active == nil {
+		if err := v.startFile(); err != nil {
+			return err
+		}
+	}
+	// The last record may overhang the file's size, so no record is too large and no file ends in a hole.
+	file := v.active
+	room := v.fileSize - file.end - int64(len(file.index))
+	count, bytes := 0, int64(0)
+	for ; count < len(v.queue) && bytes < min(room, maxBatch); count++ {
+		bytes += v.queue[count].Size()
+	}
+	batch := v.queue[:count]
+
+	v.mu.Unlock()
+	offset := v.buffer.lay(file, batch)
+	err := file.Write(offset, v.buffer.parts...)
+	clear(v.buffer.parts)
+	v.mu.Lock()
+	if err != nil {
+		return err
+	}
+
+	for i, e := range v.buffer.entries {
+		file.index = slices.Grow(file.index, entrySize)[:len(file.index)+entrySize]
+		e.put(file.index[len(file.index)-entrySize:])
+		file.end += e.size()
+		v.apply(batch[i], place{file.number, e.extent})
+	}
+	v.queue = slices.Delete(v.queue, 0, count)
+	v.queuedBytes -= bytes
+	v.synced += uint64(count)
+	v.stats.Syncs++
+	v.stats.WrittenBytes += bytes
+	if bytes >= room {
+		v.finishFile(file)
+		v.active = nil
+		v.wakeJanitor()
+	} else if half := v.fileSize / 2; room > half && room-bytes <= half {
+		v.wakeJanitor()
+	}
+	return nil
+}
+
+// lay fills the buffer with the batch as it goes at the end of the file, and returns the offset to write it at.
+func (b *batchBuffer) lay(file *logFile, batch []queued) (offset int64) {
+	b.small, b.parts, b.entries = b.small[:0], b.parts[:0], b.entries[:0]
+	offset = file.end
+	if offset == firstRecord {
+		offset = 0
+		b.small = append(b.small, encodeWords(0, file.sequence, uint64(file.salt))...)
+		b.small = append(b.small, make([]byte, sector)...)
+	}
+	unlisted, next := 0, file.end // small[unlisted:] is not in parts yet
+	for _, q := range batch {
+		e := entry{q.kind, q.stream.id, q.pos, extent{uint32(next), uint32(len(q.Header)), uint32(len(q.Payload))}}
+		b.entries = append(b.entries, e)
+		next += e.size()
+		b.small = append(b.small, make([]byte, frameSize)...)
+		frame{e, uint32(file.end), checksum(0, q.Header), checksum(0, q.Payload)}.put(file.salt, b.small[len(b.small)-frameSize:])
+		for _, part := range [][]byte{q.Header, q.Payload} {
+			if len(part) < copyBelow {
+				b.small = append(b.small, part...)
+				continue
+			}
+			b.parts = append(b.parts, b.small[unlisted:], part)
+			unlisted = len(b.small)
+		}
+	}
+	b.parts = append(b.parts, b.small[unlisted:])
+	return offset
+}
+
+// apply enters a record that has become durable in its stream.
+func (v *Volume) apply(q queued, at place) {
+	s := q.stream
+	switch {
+	case s.dropped:
+		return
+	case q.kind == kindState:
+		if s.stateKnown {
+			v.release(s.state)
+		}
+		s.state, s.stateKnown = at, true
+		if trimmed := min(q.pos, s.durable.Last) - s.durable.Floor; trimmed > 0 {
+			v.release(s.places[:trimmed]...)
+			s.places = slices.Clone(s.places[trimmed:])
+			v.wakeJanitor()
+		}
+		s.durable = State{Floor: q.pos, Last: max(s.durable.Last, q.pos), Note: q.Header}
+	case q.moved:
+		old := s.placeOf(q.pos)
+		if old == nil {
+			return
+		}
+		v.release(*old)
+		*old = at
+		v.stats.CopiedBytes += at.cost()
+	default:
+		s.places = append(s.places, at)
+		s.durable.Last = q.pos
+	}
+	v.files[at.file].live += at.cost()
+}
+
+// startFile makes a file active. If the janitor has no spare ready, it is one that grows as it is written.
+func (v *Volume) startFile() error {
+	if len(v.free) == 0 {
+		if err := v.addSpare(0); err != nil {
+			return err
+		}
+	}
+	last := len(v.free) - 1
+	v.active = &logFile{slot: v.free[last], sequence: v.nextSequence, salt: v.random.Uint32(), end: firstRecord}
+	v.free = v.free[:last]
+	v.nextSequence++
+	v.files[v.active.number] = v.active
+	return nil
+}
+
+// addSpare creates a free file of zeros. The caller holds mu, which is released around the I/O.
+func (v *Volume) addSpare(size int64) error {
+	number := v.nextNumber
+	v.nextNumber++
+	v.mu.Unlock()
+	file, err := v.disk.Open(slotName(number))
+	if err == nil {
+		err = file.Resize(size)
+	}
+	v.mu.Lock()
+	if file != nil {
+		v.free = append(v.free, slot{file, number, size})
+	}
+	return err
+}
+
+// finishFile accounts for a file that takes no more records.
+func (v *Volume) finishFile(file *logFile) {
+	file.size = max(file.size, file.end+int64(len(file.index)))
+	v.fullBytes += file.size
+}

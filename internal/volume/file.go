@@ -1,0 +1,142 @@
+package volume
+
+import (
+	"errors"
+	"fmt"
+	"io"
+)
+
+// logFile is one use of a file, from its label being written until it is freed.
+type logFile struct {
+	slot
+	sequence uint64
+	salt     uint32
+
+	// Volume.mu guards the rest. Until the file is full, only the goroutine that is writing changes end and index.
+	end   int64  // of the records
+	index []byte // until it has been written
+	live  int64  // the cost of the records that are still needed
+	// stuck means that a damaged record could not be copied forward, so the file stays until that is trimmed.
+	stuck bool
+}
+
+// slot is a file on the disk.
+type slot struct {
+	File
+	number uint32
+	size   int64
+}
+
+const slotFormat = "%08d.log"
+
+func slotName(number uint32) string { return fmt.Sprintf(slotFormat, number) }
+
+// readAt returns what the file has of the range.
+func readAt(file File, offset, length int64) ([]byte, error) {
+	p := make([]byte, length)
+	n, err := file.ReadAt(p, offset)
+	if errors.Is(err, io.EOF) {
+		err = nil
+	}
+	return p[:n], err
+}
+
+// readSector treats what lies past the end of the file as zeros.
+func readSector(file File, number int64) ([]byte, error) {
+	p, err := readAt(file, number*sector, sector)
+	return p[:sector], err
+}
+
+// read returns the record that want describes, or ErrDamaged.
+func (f *logFile) read(want entry, parts Parts) (Record, error) {
+	length := want.size()
+	if parts == HeaderOnly {
+		length -= int64(want.payloadLen)
+	}
+	p, err := readAt(f, int64(want.offset), length)
+	if err != nil {
+		return Record{}, err
+	}
+	if found, ok := decodeFrame(f.salt, p, int64(want.offset)); ok && found.entry == want {
+		if record, ok := found.record(p, parts); ok {
+			return record, nil
+		}
+	}
+	return Record{}, fmt.Errorf("%w: shard %d, epoch %d, position %d, in %s at byte %d",
+		ErrDamaged, want.stream.Shard, want.stream.Epoch, want.pos, slotName(f.number), want.offset)
+}
+
+// writeIndex stores the index after the records, which end at end, and then says where it is.
+func (f *logFile) writeIndex(end int64, index []byte) error {
+	if err := f.Write(end, index); err != nil {
+		return err
+	}
+	return f.Write(sector, encodeWords(f.salt, uint64(end), uint64(len(index)), uint64(checksum(f.salt, index))))
+}
+
+// listing is what a file holds.
+type listing struct {
+	index []byte
+	end   int64
+	// scanned means that the file had no intact index.
+	scanned bool
+	// damaged counts the stretches that failed their checksums although a later write shows that they were synced.
+	damaged int
+}
+
+// list reads the index of a file of the given size, or failing that, the records.
+func (f *logFile) list(size int64) (listing, error) {
+	pointer, err := readSector(f, 1)
+	if err != nil {
+		return listing{}, err
+	}
+	var end, length, sum uint64
+	if decodeWords(f.salt, pointer, &end, &length, &sum) && end <= uint64(size) && length <= uint64(size)-end {
+		index, err := readAt(f, int64(end), int64(length))
+		if err != nil || uint64(checksum(f.salt, index)) == sum {
+			return listing{index: index, end: int64(end)}, err
+		}
+	}
+	whole, err := readAt(f, 0, size)
+	return scan(f.salt, whole), err
+}
+
+// scan finds the intact records of a file. A bad stretch that no later write follows is a torn tail, which is dropped
+// with all that comes after it.
+func scan(salt uint32, whole []byte) listing {
+	found := listing{end: firstRecord, scanned: true}
+	var gaps []int64 // where the bad stretches begin that are not yet known to have been synced
+	var index []byte
+	for offset, inGap := int64(firstRecord), false; offset+frameSize <= int64(len(whole)); {
+		f, ok := decodeFrame(salt, whole[offset:], offset)
+		if ok {
+			_, ok = f.record(whole[offset:], Whole)
+		}
+		if !ok {
+			if !inGap {
+				gaps = append(gaps, offset)
+			}
+			offset, inGap = offset+1, true
+			continue
+		}
+		for len(gaps) > 0 && gaps[0] < int64(f.batch) {
+			gaps = gaps[1:]
+			found.damaged++
+		}
+		index = append(index, whole[offset:offset+entrySize]...)
+		offset, inGap = offset+f.size(), false
+		if len(gaps) == 0 {
+			found.index, found.end = index, offset
+		}
+	}
+	return found
+}
+
+// entries yields the entries of the index.
+func (l listing) entries(yield func(entry) bool) {
+	for p := l.index; len(p) >= entrySize; p = p[entrySize:] {
+		if e, ok := decodeEntry(p); ok && !yield(e) {
+			return
+		}
+	}
+}

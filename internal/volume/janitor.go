@@ -1,0 +1,155 @@
+package volume
+
+import "errors"
+
+func (v *Volume) wakeJanitor() {
+	select {
+	case v.chores <- struct{}{}:
+	default:
+	}
+}
+
+// runJanitor does all the disk work that no commit waits for.
+func (v *Volume) runJanitor() {
+	for {
+		select {
+		case <-v.failed:
+			return
+		case <-v.chores:
+		}
+		if v.Sync() != nil {
+			return
+		}
+		v.mu.Lock()
+		for chore := v.nextChore(); chore != nil && v.err == nil; chore = v.nextChore() {
+			if err := chore(); err != nil {
+				v.stop(err)
+			}
+			if len(v.chores) > 0 {
+				break
+			}
+		}
+		v.mu.Unlock()
+	}
+}
+
+// nextChore picks the most useful work, or nil. It and the chores run with mu held, which they release around I/O.
+func (v *Volume) nextChore() func() error {
+	var unindexed, sparsest *logFile
+	for _, file := range v.files {
+		switch {
+		case file == v.active:
+		case file.live == 0:
+			return func() error { return v.recycle(file) }
+		case file.index != nil:
+			unindexed = file
+		case !file.stuck && (sparsest == nil || file.density() < sparsest.density()):
+			sparsest = file
+		}
+	}
+	footprint := v.fullBytes + v.fileSize
+	for _, spare := range v.free {
+		footprint += spare.size
+	}
+	switch {
+	case unindexed != nil:
+		return func() error { return v.storeIndex(unindexed) }
+	case len(v.free) > 0 && footprint > v.limit:
+		return v.removeSpare
+	case sparsest != nil && sparsest.density() <= v.worthCopying():
+		return func() error { return v.copyForward(sparsest) }
+	case len(v.free) == 0 && footprint+v.fileSize <= v.limit && (v.active == nil || v.active.end+int64(len(v.active.index)) >= v.fileSize/2):
+		return func() error { return v.addSpare(v.fileSize) }
+	}
+	return nil
+}
+
+func (f *logFile) density() float64 { return float64(f.live) / float64(f.size) }
+
+// worthCopying is the density up to which a file's records are copied forward. It rises as room runs out, and stays
+// below that of a file just written, or copying would never end.
+func (v *Volume) worthCopying() float64 {
+	switch fill := float64(v.used()) / float64(v.limit-v.reserve); {
+	case fill < 0.5:
+		return 1.0 / 16
+	case fill < 0.9:
+		return 1.0 / 2
+	default:
+		return 3.0 / 4
+	}
+}
+
+func (v *Volume) storeIndex(file *logFile) error {
+	end, index := file.end, file.index
+	file.index = nil
+	v.mu.Unlock()
+	defer v.mu.Lock()
+	return file.writeIndex(end, index)
+}
+
+// recycle frees a file that holds nothing needed. Wiping its label keeps a restart from reading it.
+func (v *Volume) recycle(file *logFile) error {
+	spare := file.slot
+	v.mu.Unlock()
+	err := spare.Write(0, make([]byte, firstRecord))
+	if err == nil && spare.size > v.fileSize+v.fileSize/8 {
+		spare.size = v.fileSize
+		err = spare.Resize(spare.size)
+	}
+	v.mu.Lock()
+	delete(v.files, file.number)
+	v.fullBytes -= file.size
+	v.free = append(v.free, spare)
+	return err
+}
+
+func (v *Volume) removeSpare() error {
+	last := len(v.free) - 1
+	spare := v.free[last]
+	v.free = v.free[:last]
+	v.mu.Unlock()
+	defer v.mu.Lock()
+	return errors.Join(spare.Close(), v.disk.Remove(slotName(spare.number)))
+}
+
+// copyForward writes the records that pin a file again at the end of the log.
+func (v *Volume) copyForward(file *logFile) error {
+	v.mu.Unlock()
+	defer v.mu.Lock()
+	found, err := file.list(file.size)
+	if err != nil {
+		_ = v.reportDamage(err)
+	}
+	for e := range found.entries {
+		v.move(file, e)
+	}
+	err = v.Sync()
+	v.mu.Lock()
+	file.stuck = file.live > 0
+	v.mu.Unlock()
+	return err
+}
+
+// move queues a copy of a record of the file, if it is still needed and intact.
+func (v *Volume) move(file *logFile, e entry) {
+	here := place{file.number, e.extent}
+	v.mu.Lock()
+	s := v.streams[e.stream]
+	if s != nil && s.stateKnown && s.state == here {
+		v.enqueueState(s)
+	}
+	where := s.placeOf(e.pos)
+	needed := where != nil && *where == here
+	v.mu.Unlock()
+	if !needed {
+		return
+	}
+	record, err := file.read(e, Whole)
+	if err != nil {
+		_ = v.reportDamage(err)
+		return
+	}
+	v.mu.Lock()
+	v.enqueue(queued{kind: kindData, stream: s, pos: e.pos, Record: record, moved: true})
+	v.mu.Unlock()
+}

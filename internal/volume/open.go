@@ -1,0 +1,195 @@
+package volume
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/shoal-fs/shoal/internal/ident"
+)
+
+const (
+	identityFile  = "identity"
+	identityMagic = 0x6c6f766c616f6873 // "shoalvol"
+)
+
+// Options says which volume to open.
+type Options struct {
+	// Disk is a Dir, a SimulatedDir or a Memory.
+	Disk    Disk
+	Cluster ident.Cluster
+	// Limit is the most bytes that the folder holds. Zero means DefaultLimit.
+	Limit  int64
+	Random *rand.Rand
+	Log    *slog.Logger
+}
+
+// Open opens the volume on a disk. An empty disk becomes a new volume.
+func Open(o Options) (*Volume, error) {
+	o.Limit = cmp.Or(o.Limit, DefaultLimit)
+	if o.Limit < MinLimit {
+		return nil, fmt.Errorf("a journal of %d bytes is too small; give it at least %d MiB", o.Limit, MinLimit>>20)
+	}
+	lock, err := o.Disk.Lock()
+	if err != nil {
+		return nil, fmt.Errorf("journal folder %s: %w", o.Disk, err)
+	}
+	v := &Volume{
+		cluster: o.Cluster, disk: o.Disk, lock: lock, random: o.Random, log: o.Log, sizes: sizesFor(o.Limit),
+		chores: make(chan struct{}, 1), failed: make(chan struct{}),
+		streams: map[StreamID]*stream{}, files: map[uint32]*logFile{},
+	}
+	v.written.L = &v.mu
+	if err := v.load(); err != nil {
+		return nil, errors.Join(fmt.Errorf("journal folder %s: %w", o.Disk, err), v.Close())
+	}
+	v.wakeJanitor()
+	v.janitor.Go(v.runJanitor)
+	return v, nil
+}
+
+func (v *Volume) load() error {
+	names, err := v.disk.List()
+	if err != nil {
+		return err
+	}
+	var numbers []uint32
+	for _, name := range names {
+		var number uint32
+		if _, err := fmt.Sscanf(name, slotFormat, &number); err == nil && slotName(number) == name {
+			numbers = append(numbers, number)
+			v.nextNumber = max(v.nextNumber, number+1)
+		}
+	}
+	if err := v.loadIdentity(len(numbers) > 0); err != nil {
+		return err
+	}
+	for _, number := range numbers {
+		if err := v.loadLabel(number); err != nil {
+			return err
+		}
+	}
+	return v.loadStreams()
+}
+
+func (v *Volume) loadIdentity(hasLog bool) (err error) {
+	file, err := v.disk.Open(identityFile)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, file.Close()) }()
+	p, err := readSector(file, 0)
+	if err != nil {
+		return err
+	}
+	var magic, version, cluster, id uint64
+	intact := decodeWords(0, p, &magic, &version, &cluster, &id)
+	switch {
+	case allZero(p) && !hasLog:
+		v.id = ident.Mint[ident.Volume](v.random)
+		return file.Write(0, encodeWords(0, identityMagic, formatVersion, uint64(v.cluster), uint64(v.id)))
+	case magic == identityMagic && version != formatVersion:
+		return fmt.Errorf("it has format version %d, and this release reads only version %d", version, formatVersion)
+	case magic != identityMagic || !intact:
+		return errors.New("its identity file is missing or damaged; declare the node lost, and give it an empty folder")
+	case ident.Cluster(cluster) != v.cluster:
+		return fmt.Errorf("it belongs to another cluster (%v, not %v); use that cluster's bucket, or an empty folder",
+			ident.Cluster(cluster), v.cluster)
+	}
+	v.id = ident.Volume(id)
+	return nil
+}
+
+// loadLabel opens a log file and sorts it into the free ones or those in use.
+func (v *Volume) loadLabel(number uint32) error {
+	file, err := v.disk.Open(slotName(number))
+	if err != nil {
+		return err
+	}
+	size, sizeErr := file.Size()
+	label, err := readSector(file, 0)
+	if err := errors.Join(sizeErr, err); err != nil {
+		return errors.Join(err, file.Close())
+	}
+	var sequence, salt uint64
+	if decodeWords(0, label, &sequence, &salt) {
+		v.files[number] = &logFile{slot: slot{file, number, size}, sequence: sequence, salt: uint32(salt)}
+		v.nextSequence = max(v.nextSequence, sequence+1)
+		return nil
+	}
+	if !allZero(label) {
+		_ = v.reportDamage(fmt.Errorf("the label of %s fails its checksum", slotName(number)))
+	}
+	v.free = append(v.free, slot{file, number, size})
+	return nil
+}
+
+// foundStream is what the files hold of a stream. Copying forward has left it out of order.
+type foundStream struct {
+	state   entry
+	stateIn *logFile
+	records []foundRecord
+}
+
+type foundRecord struct {
+	pos ident.Pos
+	place
+}
+
+func (v *Volume) loadStreams() error {
+	found := map[StreamID]*foundStream{}
+	bySequence := func(a, b *logFile) int { return cmp.Compare(a.sequence, b.sequence) }
+	for _, file := range slices.SortedFunc(maps.Values(v.files), bySequence) {
+		held, err := file.list(file.size)
+		if err != nil {
+			return err
+		}
+		if held.scanned {
+			file.end, file.index = held.end, held.index
+		}
+		for range held.damaged {
+			_ = v.reportDamage(fmt.Errorf("a stretch of %s fails its checksum", slotName(file.number)))
+		}
+		v.finishFile(file)
+		for e := range held.entries {
+			if found[e.stream] == nil {
+				found[e.stream] = &foundStream{}
+			}
+			if f := found[e.stream]; e.kind == kindState {
+				f.state, f.stateIn = e, file
+			} else {
+				f.records = append(f.records, foundRecord{e.pos, place{file.number, e.extent}})
+			}
+		}
+	}
+	for id, f := range found {
+		if f.stateIn != nil {
+			v.restore(id, f)
+		}
+	}
+	return nil
+}
+
+// restore rebuilds a stream from its last state and the gapless run of records above its floor.
+func (v *Volume) restore(id StreamID, found *foundStream) {
+	state, err := found.stateIn.read(found.state, Whole)
+	if err != nil {
+		_ = v.reportDamage(err)
+		return
+	}
+	s := &stream{id: id}
+	v.streams[id] = s
+	v.apply(queued{kind: kindState, stream: s, pos: found.state.pos, Record: state}, place{found.stateIn.number, found.state.extent})
+	slices.SortStableFunc(found.records, func(a, b foundRecord) int { return cmp.Compare(a.pos, b.pos) })
+	for _, r := range found.records {
+		if r.pos <= s.durable.Last+1 {
+			v.apply(queued{kind: kindData, stream: s, pos: r.pos, moved: r.pos <= s.durable.Last}, r.place)
+		}
+	}
+	s.queued = s.durable
+	v.stats.CopiedBytes = 0
+}
