@@ -1,0 +1,88 @@
+package night
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+
+	"github.com/shoal-fs/shoal/internal/bench/referee"
+	"github.com/shoal-fs/shoal/internal/bench/target"
+)
+
+// formatVersion covers the plan stored in a tree, the tree's layout and contents, and a stored Share.
+const formatVersion = 1
+
+const maxPlanBytes = 64 << 10
+
+type storedPlan struct {
+	Version int  `json:"version"`
+	Plan    Plan `json:"plan"`
+}
+
+func planFile(tree string) string { return tree + "/plan.json" }
+
+// SetUp fills the plan's tree, which is an empty folder. The plan itself is stored last, so it marks a finished tree.
+func SetUp(ctx context.Context, plan Plan, targets []target.FS) error {
+	stored, err := json.Marshal(storedPlan{Version: formatVersion, Plan: plan})
+	if err != nil {
+		return err
+	}
+	var judge referee.Referee
+	judge.MakeDirs(ctx, targets, plan.Tree, plan.dirs())
+	steps := []struct {
+		items int
+		write func(i int, tree referee.Tree)
+	}{
+		{modules + plan.Assets, func(i int, tree referee.Tree) { tree.Put(plan.fixedFile(i)) }},
+		{plan.Textures, func(i int, tree referee.Tree) { plan.writeTexture(tree, plan.texture(i), plan.texture(i), 0) }},
+		{1, func(_ int, tree referee.Tree) {
+			if file, ok := tree.Create(planFile(plan.Tree), 0); ok {
+				file.WriteBytes(stored, 0)
+				file.Close()
+			}
+		}},
+	}
+	for _, step := range steps {
+		if judge.Err(ctx) == nil {
+			judge.Each(ctx, targets, referee.Threads, step.items, step.write)
+		}
+	}
+	if err := judge.Err(ctx); err != nil {
+		return fmt.Errorf("setting up %s: %w", plan.Tree, err)
+	}
+	return nil
+}
+
+// Join reads the plan of a tree that SetUp has made, and claims a share of it. Each share can be claimed once.
+func Join(view target.FS, tree string, share int) (Plan, error) {
+	file, err := view.Open(planFile(tree), os.O_RDONLY)
+	if err != nil {
+		return Plan{}, fmt.Errorf("%s is not a tree that has been set up: %w", tree, err)
+	}
+	encoded := make([]byte, maxPlanBytes)
+	n, readErr := file.ReadAt(encoded, 0)
+	if err := file.Close(); err != nil {
+		return Plan{}, err
+	}
+	var stored storedPlan
+	if err := json.Unmarshal(encoded[:n], &stored); err != nil {
+		return Plan{}, fmt.Errorf("reading %s: %w", planFile(tree), errors.Join(err, readErr))
+	}
+	if stored.Version != formatVersion {
+		return Plan{}, fmt.Errorf("%s has format %d, and this program knows only %d: set up a new tree", tree, stored.Version, formatVersion)
+	}
+	if stored.Plan.Tree != tree {
+		return Plan{}, fmt.Errorf("%s was set up as %s, and its contents depend on that name", tree, stored.Plan.Tree)
+	}
+	if err := stored.Plan.Validate(); err != nil {
+		return Plan{}, fmt.Errorf("%s: %w", planFile(tree), err)
+	}
+	err = view.Mkdir(fmt.Sprintf("%s/share%d", tree, share))
+	if errors.Is(err, fs.ErrExist) {
+		return Plan{}, fmt.Errorf("share %d of %s has been run before: give each machine its own share, and each run a new tree", share, tree)
+	}
+	return stored.Plan, err
+}
