@@ -1,0 +1,105 @@
+package tier
+
+import (
+	"context"
+	"fmt"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/shoal-fs/shoal/internal/wire"
+)
+
+// scanAheadBlocks is the least that a scan's Load reads past the key at which the scan stopped, in each level.
+const scanAheadBlocks = 4
+
+// Cold is the error of a Get or a Scan that needs blocks that are not in memory.
+type Cold struct {
+	store *Store
+	// load brings in what the Get or Scan needs of one level.
+	load func(ctx context.Context, l loader, runs level) error
+}
+
+func (c *Cold) Error() string {
+	return fmt.Sprintf("metadata of shard %d is not in memory", c.store.shard)
+}
+
+// Load brings the missing blocks into memory, where they stay for a while whatever the pressure. Call it without the
+// shard's lock, then start over. It fails when ctx ends, and with wire.Corrupt if a run that the store still needs is
+// damaged or gone. A later owner's clean-up looks just like that, so only a store that still owns its shard may tell.
+func (c *Cold) Load(ctx context.Context) (err error) {
+	s := c.store
+	s.tier.coldLoads.Add(1)
+	l := s.tier.newLoader(s.shard)
+	if l.hold, err = s.tier.memory.newHold(ctx); err != nil {
+		return err
+	}
+	defer s.tier.memory.release(l.hold)
+	l.keep = true
+
+	loaded := s.base.Load().manifest
+	var levels errgroup.Group
+	for _, runs := range loaded.Levels {
+		if len(runs) > 0 {
+			levels.Go(func() error { return c.load(ctx, l, runs) })
+		}
+	}
+	if err = levels.Wait(); wire.Is(err, wire.Stale) && s.base.Load().manifest != loaded {
+		return nil
+	}
+	return neededRun(err)
+}
+
+// neededRun turns the absence of a run that is still in use into damage.
+func neededRun(err error) error {
+	if wire.Is(err, wire.Stale) {
+		return damaged("a run of metadata is missing: %v", err)
+	}
+	return err
+}
+
+func (s *Store) coldKey(key string) *Cold {
+	return &Cold{s, func(ctx context.Context, l loader, runs level) error {
+		r := runs.covering(key)
+		if r == nil {
+			return nil
+		}
+		x, err := l.index(ctx, r)
+		if err != nil || !x.filter().mayHold(hashKey(key)) {
+			return err
+		}
+		i := x.blockFor(key)
+		_, err = l.blocks(ctx, r, x, i, i+1)
+		return err
+	}}
+}
+
+// coldScan holds all that a scan has read up to the key it reached, and as much again. So each try gets twice as far,
+// however small the cache.
+func (s *Store) coldScan(from, reached, to string) *Cold {
+	return &Cold{s, func(ctx context.Context, l loader, runs level) error {
+		ahead := scanAheadBlocks
+		runs = runs.within(from, to)
+		for i := 0; i < len(runs) && ahead > 0; i++ {
+			x, err := l.index(ctx, &runs[i])
+			if err != nil {
+				return err
+			}
+			first := x.blockFor(from)
+			end := first
+			for ; end < x.blocks() && ahead > 0; end++ {
+				switch last := x.lastKey(end); {
+				case !before(last, to):
+					ahead = 0
+				case last <= reached:
+					ahead++
+				default:
+					ahead--
+				}
+			}
+			if _, err := l.blocks(ctx, &runs[i], x, first, end); err != nil {
+				return err
+			}
+		}
+		return nil
+	}}
+}

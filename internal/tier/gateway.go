@@ -1,0 +1,194 @@
+package tier
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
+
+	"github.com/shoal-fs/shoal/internal/bucket"
+	"github.com/shoal-fs/shoal/internal/clock"
+	"github.com/shoal-fs/shoal/internal/wire"
+)
+
+const (
+	bytesInFlight   = 256 << 20 // each way
+	leastWeight     = 512 << 10 // what a small request counts as, which also bounds the number of requests
+	usualPackBytes  = 32 << 20  // what a GET of a whole object counts as
+	requestTimeout  = 10 * time.Second
+	timeoutPerMiB   = time.Second
+	firstBackoff    = 50 * time.Millisecond
+	longestBackoff  = 2 * time.Second
+	assumedLatency  = 150 * time.Millisecond
+	leastHedgeDelay = 100 * time.Millisecond
+	hedgePerMiB     = 40 * time.Millisecond
+
+	// readsOfDamage is how often a body must fail its check before the object, not the network, is blamed.
+	readsOfDamage = 4
+)
+
+// gateway makes every request to the bucket: paced, bounded, timed out, and repeated until its context ends.
+type gateway struct {
+	bucket        bucket.Bucket
+	reads, writes lane // apart, so that a throttled flush does not slow readers
+	random        *rand.Rand
+	log           *slog.Logger
+	complain      rate.Sometimes
+	getLatency    atomic.Int64 // a moving mean
+
+	gets, puts, deletes, lists, getBytes, putBytes, throttled, failed, hedges, corruptBodies atomic.Uint64
+}
+
+type lane struct {
+	pacer    *pacer
+	inFlight *semaphore.Weighted
+}
+
+func newGateway(b bucket.Bucket, random *rand.Rand, log *slog.Logger) *gateway {
+	g := &gateway{
+		bucket: b, random: random, log: log,
+		reads:    lane{newPacer(), semaphore.NewWeighted(bytesInFlight)},
+		writes:   lane{newPacer(), semaphore.NewWeighted(bytesInFlight)},
+		complain: rate.Sometimes{Interval: 10 * time.Second},
+	}
+	g.getLatency.Store(int64(assumedLatency))
+	return g
+}
+
+func (g *gateway) put(ctx context.Context, key string, data []byte) error {
+	return g.repeat(ctx, g.writes, int64(len(data)), func(ctx context.Context) error {
+		g.puts.Add(1)
+		g.putBytes.Add(uint64(len(data)))
+		_, err := g.bucket.Put(ctx, key, data, bucket.Condition{})
+		return err
+	})
+}
+
+func (g *gateway) delete(ctx context.Context, keys []string) error {
+	return g.repeat(ctx, g.writes, 0, func(ctx context.Context) error {
+		g.deletes.Add(1)
+		return g.bucket.Delete(ctx, keys)
+	})
+}
+
+func (g *gateway) list(ctx context.Context, prefix, after string) (page []bucket.Object, more bool, err error) {
+	err = g.repeat(ctx, g.reads, 0, func(ctx context.Context) (err error) {
+		g.lists.Add(1)
+		page, more, err = g.bucket.List(ctx, prefix, after)
+		return err
+	})
+	return page, more, err
+}
+
+// get passes bytes of an object to accept, and fetches them again while it finds them Corrupt. A missing object is Stale.
+func (g *gateway) get(ctx context.Context, key string, part bucket.Range, accept func(body []byte) error) error {
+	size := cmp.Or(part.Length, usualPackBytes)
+	for reads := 1; ; reads++ {
+		var body []byte
+		err := g.repeat(ctx, g.reads, size, func(ctx context.Context) (err error) {
+			body, err = g.hedgedGet(ctx, key, part, size)
+			return err
+		})
+		if errors.Is(err, bucket.ErrNotFound) {
+			return wire.Errorf(wire.Stale, "object %s is not in the bucket", key)
+		}
+		if err != nil {
+			return err
+		}
+		if err = accept(body); err == nil {
+			return nil
+		}
+		if wire.Is(err, wire.Corrupt) {
+			g.corruptBodies.Add(1)
+			if reads < readsOfDamage {
+				continue
+			}
+		}
+		g.log.Error("an object in the bucket cannot be read", "key", key, "error", err)
+		return fmt.Errorf("object %s: %w", key, err)
+	}
+}
+
+// hedgedGet sends a second GET if the first is much slower than usual, unless the store is already short of capacity.
+func (g *gateway) hedgedGet(ctx context.Context, key string, part bucket.Range, size int64) ([]byte, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	get := func() ([]byte, error) {
+		g.gets.Add(1)
+		body, _, err := g.bucket.Get(ctx, key, part)
+		g.getBytes.Add(uint64(len(body)))
+		return body, err
+	}
+	start, usual := time.Now(), time.Duration(g.getLatency.Load())
+	second := make(chan []byte, 1)
+	hedge := time.AfterFunc(max(3*usual, leastHedgeDelay)+perMiB(hedgePerMiB, size), func() {
+		defer close(second)
+		if !g.reads.pacer.calm() || !g.reads.inFlight.TryAcquire(weight(size)) {
+			return
+		}
+		defer g.reads.inFlight.Release(weight(size))
+		g.hedges.Add(1)
+		if body, err := get(); err == nil {
+			second <- body
+			cancel()
+		}
+	})
+	body, err := get()
+	if !hedge.Stop() {
+		cancel()
+		if hedged, ok := <-second; ok {
+			body, err = hedged, nil
+		}
+	}
+	if err == nil && size <= leastWeight {
+		g.getLatency.Add(int64(time.Since(start)-time.Duration(g.getLatency.Load())) / 16)
+	}
+	return body, err
+}
+
+func perMiB(d time.Duration, size int64) time.Duration { return d * time.Duration(size>>10) >> 10 }
+
+func weight(size int64) int64 { return min(max(size, leastWeight), bytesInFlight) }
+
+// repeat makes a request until it succeeds, finds no object, or ctx ends.
+func (g *gateway) repeat(ctx context.Context, l lane, size int64, request func(context.Context) error) error {
+	for backoff := firstBackoff; ; backoff = min(2*backoff, longestBackoff) {
+		err := l.send(ctx, size, request)
+		switch {
+		case err == nil || errors.Is(err, bucket.ErrNotFound):
+			l.pacer.answered()
+			return err
+		case ctx.Err() != nil:
+			return context.Cause(ctx)
+		case errors.Is(err, bucket.ErrThrottled):
+			g.throttled.Add(1)
+			l.pacer.throttled()
+		default:
+			g.failed.Add(1)
+			g.complain.Do(func() { g.log.Warn("a request to the bucket failed, and will be repeated", "error", err) })
+		}
+		if ended := clock.Sleep(ctx, backoff/2+time.Duration(g.random.Int64N(int64(backoff/2)))); ended != nil {
+			return fmt.Errorf("%w, after the bucket failed with: %w", ended, err)
+		}
+	}
+}
+
+func (l lane) send(ctx context.Context, size int64, request func(context.Context) error) error {
+	if err := l.inFlight.Acquire(ctx, weight(size)); err != nil {
+		return err
+	}
+	defer l.inFlight.Release(weight(size))
+	if err := l.pacer.wait(ctx); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout+perMiB(timeoutPerMiB, size))
+	defer cancel()
+	return request(ctx)
+}

@@ -1,0 +1,111 @@
+package tier
+
+import (
+	"sort"
+
+	"github.com/shoal-fs/shoal/internal/chunk"
+)
+
+//go:generate go tool msgp -io=false -tests=false -unexported
+//msgp:vartuple manifest run
+//msgp:limit arrays:1048576
+
+const (
+	manifestVersion = 1
+	levelCount      = 7
+)
+
+// manifest lists a store's runs. A key's entry in one level hides its entries in the later ones.
+// Once a store reads from a manifest, neither it nor its levels change.
+type manifest struct {
+	Levels [levelCount]level
+}
+
+// level is a list of runs in order of their keys, which do not overlap.
+type level []run
+
+// run describes one object: its data blocks, then its index.
+type run struct {
+	Object      chunk.Object
+	ID          uint64 // random; part of each block's id
+	First, Last string // keys
+	IndexOffset uint32
+	Size        uint32
+	Entries     uint32 // tombstones included
+	Tombstones  uint32
+}
+
+func (m *manifest) encode() []byte {
+	encoded, _ := m.MarshalMsg([]byte{manifestVersion}) // appending plain fields cannot fail
+	return encoded
+}
+
+// decodeManifest also returns the bytes that follow the manifest.
+func decodeManifest(encoded []byte) (m manifest, rest []byte, err error) {
+	if len(encoded) == 0 {
+		return m, nil, nil
+	}
+	if encoded[0] != manifestVersion {
+		return m, nil, unknownVersion("the manifest", encoded[0], manifestVersion)
+	}
+	if rest, err = m.UnmarshalMsg(encoded[1:]); err != nil {
+		return m, nil, damaged("the manifest cannot be decoded: %v", err)
+	}
+	for _, runs := range m.Levels {
+		for i, r := range runs {
+			if r.First > r.Last || r.IndexOffset >= r.Size || i > 0 && runs[i-1].Last >= r.First {
+				return m, nil, damaged("the manifest's entry for run %v is out of order or out of bounds", r.Object)
+			}
+		}
+	}
+	return m, rest, nil
+}
+
+// runs yields every run, the newest level first.
+func (m *manifest) runs(yield func(*run) bool) {
+	for _, runs := range m.Levels {
+		for i := range runs {
+			if !yield(&runs[i]) {
+				return
+			}
+		}
+	}
+}
+
+func (m *manifest) find(object chunk.Object) *run {
+	for r := range m.runs {
+		if r.Object == object {
+			return r
+		}
+	}
+	return nil
+}
+
+// within returns the runs that may hold a key with from <= key < to.
+func (l level) within(from, to string) level {
+	l = l[l.seek(from):]
+	return l[:sort.Search(len(l), func(i int) bool { return !before(l[i].First, to) })]
+}
+
+// covering returns the one run that may hold key, or nil.
+func (l level) covering(key string) *run {
+	if i := l.seek(key); i < len(l) && l[i].First <= key {
+		return &l[i]
+	}
+	return nil
+}
+
+func (l level) seek(key string) int {
+	return sort.Search(len(l), func(i int) bool { return l[i].Last >= key })
+}
+
+func (l level) total() (bytes, entries int) {
+	for _, r := range l {
+		bytes += int(r.Size)
+		entries += int(r.Entries)
+	}
+	return bytes, entries
+}
+
+// before compares a key with the end of a range. An empty end is no end.
+func before(key, end string) bool { return end == "" || key < end }

@@ -1,0 +1,108 @@
+package tier
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/shoal-fs/shoal/internal/clock"
+)
+
+// Rates are in requests a second. At the store's limit the gain and the loss balance with one request in twenty
+// refused, so a stray 503 does not wear the rate down.
+const (
+	fullRate      = 20_000
+	leastRate     = 1
+	lossPer503    = 2
+	gainPerAnswer = 0.1
+
+	// After calmAfter without a 503, a rate that is being used doubles each second.
+	calmAfter         = 3 * time.Second
+	calmGainPerAnswer = 0.7
+)
+
+// pacer spaces requests out to the rate that the store accepts. Callers go in turn.
+type pacer struct {
+	turn    chan struct{} // held by the one caller who waits for the limiter, so the queue follows changes of rate
+	limiter *rate.Limiter
+
+	mu            sync.Mutex // guards the rest, and changes to the limiter
+	lastThrottled time.Time
+	sent, served  recentCount
+}
+
+func newPacer() *pacer {
+	return &pacer{turn: make(chan struct{}, 1), limiter: rate.NewLimiter(fullRate, burstFor(fullRate))}
+}
+
+func burstFor(perSecond float64) int { return 1 + int(perSecond/10) }
+
+func (p *pacer) wait(ctx context.Context) error {
+	select {
+	case p.turn <- struct{}{}:
+		defer func() { <-p.turn }()
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+	if delay := p.limiter.Reserve().Delay(); delay > 0 {
+		if err := clock.Sleep(ctx, delay); err != nil {
+			return err
+		}
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.sent.add(1)
+	return nil
+}
+
+func (p *pacer) answered() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.served.add(1)
+	gain := gainPerAnswer
+	if time.Since(p.lastThrottled) > calmAfter {
+		gain = calmGainPerAnswer
+	}
+	p.setRate(float64(p.limiter.Limit()) + gain)
+}
+
+func (p *pacer) throttled() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.lastThrottled = time.Now()
+	current := float64(p.limiter.Limit())
+	inUse := min(current, 2*p.sent.add(0))
+	p.setRate(min(current, max(inUse-lossPer503, p.served.add(0)/2)))
+}
+
+func (p *pacer) calm() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return time.Since(p.lastThrottled) > calmAfter
+}
+
+func (p *pacer) setRate(perSecond float64) {
+	perSecond = min(max(perSecond, leastRate), fullRate)
+	p.limiter.SetLimit(rate.Limit(perSecond))
+	p.limiter.SetBurst(burstFor(perSecond))
+}
+
+// recentCount estimates events a second, as the greater of this second's count and the last one's.
+type recentCount struct {
+	second            int64
+	current, previous float64
+}
+
+func (c *recentCount) add(events float64) (perSecond float64) {
+	switch second := time.Now().Unix(); second {
+	case c.second:
+	case c.second + 1:
+		*c = recentCount{second: second, previous: c.current}
+	default:
+		*c = recentCount{second: second}
+	}
+	c.current += events
+	return max(c.current, c.previous)
+}
