@@ -1,0 +1,35 @@
+package lease
+
+import (
+	"time"
+
+	"github.com/shoal-fs/shoal/internal/fsop"
+	"github.com/shoal-fs/shoal/internal/ident"
+)
+
+//go:generate go tool msgp -io=false -tests=false -unexported
+//msgp:vartuple exported exportedTerm exportedKey
+//msgp:limit arrays:1048576
+
+// exportVersion is the first byte of an exported table.
+const exportVersion = 1
+
+// slot numbers a holder within one table. Slots are dense, which keeps holder sets small.
+type slot uint16
+
+type exported struct {
+	Terms []exportedTerm // by slot; Holder is zero for a free one
+	Keys  []exportedKey
+}
+
+type exportedTerm struct {
+	Holder ident.Client
+	Term   fsop.Term
+	For    time.Duration // negative once the lease has run out
+}
+
+type exportedKey struct {
+	Key  fsop.Key
+	Few  []slot
+	Bits []uint64
+}

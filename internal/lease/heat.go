@@ -1,0 +1,60 @@
+package lease
+
+import (
+	"time"
+
+	"github.com/shoal-fs/shoal/internal/clock"
+	"github.com/shoal-fs/shoal/internal/fsop"
+)
+
+const (
+	// hotGap is the longest time between two changes that makes their key hot.
+	hotGap = time.Second
+	// A hot key gets no lease for coolGaps times the time between its last two changes, within these bounds.
+	coolGaps = 4
+	minCool  = 100 * time.Millisecond
+	maxCool  = 2 * time.Second
+
+	maxWarmKeys = 1 << 16 // in one generation
+)
+
+// heat withholds leases from keys that keep changing. One change does not make a key hot, however many held it.
+type heat struct {
+	// Keys are forgotten a generation at a time.
+	current, previous map[fsop.Key]warmth
+	turned            clock.Instant
+}
+
+type warmth struct {
+	changed, coolAt clock.Instant
+}
+
+func (h *heat) of(key fsop.Key) (warmth, bool) {
+	if w, known := h.current[key]; known {
+		return w, true
+	}
+	w, known := h.previous[key]
+	return w, known
+}
+
+func (h *heat) hot(key fsop.Key, now clock.Instant) bool {
+	w, _ := h.of(key)
+	return now < w.coolAt
+}
+
+// changed notes a change. Keys are followed only from a change that had to recall them.
+func (h *heat) changed(key fsop.Key, recalled bool, now clock.Instant) {
+	w, known := h.of(key)
+	gap := now.Sub(w.changed)
+	switch {
+	case known && (gap <= hotGap || now < w.coolAt):
+		w.coolAt = max(w.coolAt, now.Add(min(max(coolGaps*gap, minCool), maxCool)))
+	case !recalled:
+		return
+	}
+	w.changed = now
+	if h.current == nil || now.Sub(h.turned) > maxCool || len(h.current) >= maxWarmKeys {
+		h.current, h.previous, h.turned = map[fsop.Key]warmth{}, h.current, now
+	}
+	h.current[key] = w
+}

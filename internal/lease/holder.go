@@ -1,0 +1,216 @@
+package lease
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/shoal-fs/shoal/internal/clock"
+	"github.com/shoal-fs/shoal/internal/fsop"
+	"github.com/shoal-fs/shoal/internal/ident"
+	"github.com/shoal-fs/shoal/internal/wire"
+)
+
+// leaveWithin is how long Close tries to tell the nodes.
+const leaveWithin = 500 * time.Millisecond
+
+// Observer keeps a second cache, the kernel's, under a holder's leases. Its methods are called concurrently, with no
+// lock held.
+type Observer interface {
+	// Revoke drops whatever is held under keys. By now the holder's own cache has dropped them, and Until is zero for
+	// every earlier Lease on them. It is called for every key that the owner revokes, cached by the holder or not, and
+	// may be called again for a key while an earlier call runs. It may block for about 300 ms: the change waits, while
+	// other revocations and renewals go on. It reports whether pages of any of the inodes may be cached.
+	Revoke(keys []fsop.Key) (pages bool)
+	// Purge is the second round, after a Revoke that reported pages. The change is now visible, and is acknowledged
+	// once Purge returns. It may block as Revoke may, and may read through the client.
+	Purge(keys []fsop.Key)
+	// Extended says that the lease on a shard now runs until the instant. Concurrent calls may arrive out of order.
+	// It must not block.
+	Extended(shard ident.Shard, until clock.Instant)
+	// Ended says that revocations of a shard may have been missed, so all that was leased there is void. The lease has
+	// already run out, unless the holder is closing. It must not block.
+	Ended(shard ident.Shard)
+}
+
+// Routes knows where shards probably are.
+type Routes interface {
+	Addr(shard ident.Shard) string
+	Hint(shard ident.Shard, addr string)
+}
+
+// HolderOptions configures a Holder.
+type HolderOptions struct {
+	ID     ident.Client
+	Client *wire.Client
+	Routes Routes
+	Clock  clock.Clock
+	// Drop removes keys from the holder's own cache. It must not block. The cache checks Lease.Standing and inserts
+	// under a lock that Drop also takes.
+	Drop     func(keys []fsop.Key)
+	Observer Observer // or nil
+}
+
+// Holder keeps one client's leases alive, and answers their revocation.
+type Holder struct {
+	HolderOptions
+	life    context.Context //nolint:containedctx // the holder's lifetime
+	stop    context.CancelFunc
+	running sync.WaitGroup
+
+	// revokedAt has, for each hash of a key, the mark of its latest revocation. Both are written under mu.
+	mark      atomic.Uint64
+	revokedAt [1 << revokedAtBits]atomic.Uint64
+
+	mu      sync.Mutex // guards the maps, every link, and writes to every Tenure
+	tenures map[ident.Shard]*Tenure
+	links   map[string]*link
+}
+
+// NewHolder starts nothing until the first grant.
+func NewHolder(opts HolderOptions) *Holder {
+	h := &Holder{HolderOptions: opts, tenures: map[ident.Shard]*Tenure{}, links: map[string]*link{}}
+	h.life, h.stop = context.WithCancel(context.Background())
+	return h
+}
+
+// Close voids every lease, and then tells the nodes, so that writers need not wait.
+func (h *Holder) Close() {
+	h.mu.Lock()
+	h.stop()
+	var ended []ident.Shard
+	for shard, t := range h.tenures {
+		t.end()
+		ended = append(ended, shard)
+	}
+	var addrs []string
+	for addr, l := range h.links {
+		if l.polling {
+			addrs = append(addrs, addr)
+		}
+	}
+	h.mu.Unlock()
+	h.report(ended, nil)
+
+	ctx, cancel := context.WithTimeout(context.Background(), leaveWithin)
+	defer cancel()
+	var leaving sync.WaitGroup
+	for _, addr := range addrs {
+		// A node that does not hear this waits for the lease to run out.
+		leaving.Go(func() { _, _, _ = leaveMethod.Call(ctx, h.Client, addr, &leaveRequest{Holder: h.ID}) })
+	}
+	leaving.Wait()
+	h.running.Wait()
+}
+
+// Ask is the moment before a request that may be answered with a grant.
+type Ask struct {
+	sent clock.Instant
+	mark Mark
+}
+
+// Ask is called before each try of such a request.
+func (h *Holder) Ask() Ask { return Ask{h.Clock.Now(), h.Mark()} }
+
+// Follow polls a node for a while, since it may count this holder among its own. Call it when such a try ends without
+// a reply: the node may have granted something all the same, and would wait for its revocation.
+func (h *Holder) Follow(addr string) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.link(addr).keepPolling(h.Clock.Now())
+}
+
+// Granted is the part of a grant that the holder may use.
+type Granted struct {
+	tenure *Tenure
+	mark   Mark
+	keys   []fsop.Key
+	many   map[fsop.Key]bool // in place of a long list of keys
+}
+
+// Accept takes in the grant with which the node at addr answered.
+func (h *Holder) Accept(ask Ask, shard ident.Shard, addr string, grant fsop.Grant) Granted {
+	if grant.Term == 0 {
+		return Granted{}
+	}
+	now, until := h.Clock.Now(), ask.sent.Add(grant.For-clock.DriftMargin)
+	var ended []ident.Shard
+	var extended []*Tenure
+
+	h.mu.Lock()
+	l := h.link(addr)
+	l.keepPolling(now)
+	t := h.tenures[shard]
+	sameTerm := t != nil && t.term == grant.Term
+	// A term begins only once the last one's lease has run out, so a grant that still runs is of the latest term.
+	if h.life.Err() != nil || !sameTerm && until <= now {
+		h.mu.Unlock()
+		return Granted{}
+	}
+	if !sameTerm {
+		if t != nil {
+			t.end()
+			ended = append(ended, shard)
+		}
+		t = &Tenure{holder: h, shard: shard, term: grant.Term}
+		h.tenures[shard] = t
+	}
+	if t.extend(until) && h.Observer != nil {
+		extended = append(extended, t)
+	}
+	t.attach(l)
+	l.keepRenewing(now)
+	h.mu.Unlock()
+	h.report(ended, extended)
+
+	granted := Granted{tenure: t, mark: ask.mark, keys: grant.Keys}
+	if len(grant.Keys) > 16 {
+		granted.keys, granted.many = nil, make(map[fsop.Key]bool, len(grant.Keys))
+		for _, key := range grant.Keys {
+			granted.many[key] = true
+		}
+	}
+	return granted
+}
+
+// Lease returns the lease on key, or the zero Lease if it was not granted.
+func (g Granted) Lease(key fsop.Key) Lease {
+	if !slices.Contains(g.keys, key) && !g.many[key] {
+		return Lease{}
+	}
+	return Lease{Key: key, tenure: g.tenure, mark: g.mark}
+}
+
+func (h *Holder) report(ended []ident.Shard, extended []*Tenure) {
+	if h.Observer == nil {
+		return
+	}
+	for _, shard := range ended {
+		h.Observer.Ended(shard)
+	}
+	for _, t := range extended {
+		if until := t.until.Load(); until != 0 {
+			h.Observer.Extended(t.shard, clock.Instant(until))
+		}
+	}
+}
+
+// revoke takes keys out of the holder's own cache. The first voiding keeps replies in flight from putting them back;
+// the second ends the leases of those who read the cache meanwhile.
+func (h *Holder) revoke(keys []fsop.Key) {
+	h.void(keys)
+	h.Drop(keys)
+	h.void(keys)
+}
+
+func (h *Holder) void(keys []fsop.Key) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	mark := h.mark.Load() + 1
+	for _, key := range keys {
+		h.revocationOf(key).Store(mark)
+	}
+	h.mark.Store(mark)
+}

@@ -1,0 +1,93 @@
+package lease
+
+import (
+	"math"
+	"time"
+
+	"github.com/shoal-fs/shoal/internal/creds"
+	"github.com/shoal-fs/shoal/internal/fsop"
+	"github.com/shoal-fs/shoal/internal/ident"
+	"github.com/shoal-fs/shoal/internal/wire"
+)
+
+//go:generate go tool msgp -io=false -tests=false -unexported
+//msgp:vartuple pollRequest pollReply revocation confirmation renewRequest renewReply move leaveRequest
+//msgp:limit arrays:65536
+
+var (
+	pollMethod = wire.Method[pollRequest, pollReply]{ID: 300, Name: "lease-poll", Role: creds.ReadOnly}
+	// confirmMethod takes a poll's confirmations, and returns at once.
+	confirmMethod = wire.Method[pollRequest, wire.Empty]{ID: 301, Name: "lease-confirm", Role: creds.ReadOnly}
+	renewMethod   = wire.Method[renewRequest, renewReply]{ID: 302, Name: "lease-renew", Role: creds.ReadOnly}
+	leaveMethod   = wire.Method[leaveRequest, wire.Empty]{ID: 303, Name: "lease-leave", Role: creds.ReadOnly}
+)
+
+const (
+	// pollWait is how long a grantor holds a poll for which it has nothing.
+	pollWait = 15 * time.Second
+	// maxPollBatch bounds the revocations in one reply.
+	maxPollBatch = 256
+	// renewUnit is what one step of renewReply.For stands for.
+	renewUnit = 16 * time.Millisecond
+	// notHere, in renewReply.For, means that the node has no table for the shard.
+	notHere = math.MaxUint8
+)
+
+// grantorID identifies one run of a grantor, and scopes its noticeIDs.
+type grantorID uint64
+
+// noticeID numbers what a grantor tells its holders, in rising order.
+type noticeID uint64
+
+type pollRequest struct {
+	Holder    ident.Client
+	Grantor   grantorID
+	After     noticeID // the holder has received everything up to here
+	Confirmed []confirmation
+}
+
+type pollReply struct {
+	Grantor     grantorID
+	Through     noticeID
+	Revocations []revocation
+	Follow      []string // nodes that have been handed some of the holder's leases
+}
+
+type revocation struct {
+	ID    noticeID
+	Purge bool // the second round
+	Keys  []fsop.Key
+}
+
+type confirmation struct {
+	ID    noticeID
+	Pages bool
+}
+
+// renewRequest is the heartbeat. It stands for its terms by a digest, since they seldom differ from the grantor's.
+type renewRequest struct {
+	Holder ident.Client
+	Shards []ident.Shard
+	Digest uint64
+}
+
+type renewReply struct {
+	For   []byte      // for each shard, in renewUnits from when the request was sent, or notHere
+	Terms []fsop.Term // for each shard, only if the digest differs
+	Moved []move
+}
+
+type move struct {
+	Shard ident.Shard
+	Addr  string
+}
+
+type leaveRequest struct {
+	Holder ident.Client
+}
+
+// digestWith extends a digest by one term. Terms are random, so a weak mix will do.
+func digestWith(digest uint64, term fsop.Term) uint64 {
+	digest = (digest ^ uint64(term)) * 0x9e3779b97f4a7c15
+	return digest ^ digest>>32
+}
