@@ -1,6 +1,11 @@
 // Package creds issues and checks the certificates by which the members of a cluster know each other.
 package creds
 
+import (
+	"fmt"
+	"slices"
+)
+
 // Role says what a credential may do. Each role may do all that the ones before it may.
 type Role uint8
 
@@ -21,4 +26,22 @@ type Identity struct {
 	Serial     uint64
 	Role       Role
 	SquashRoot bool // user and group 0 count as nobody
+}
+
+// roleNames is indexed by Role. The names are stored in certificates.
+var roleNames = []string{ReadOnly: "read-only", Client: "client", Admin: "admin", Node: "node"}
+
+func (r Role) String() string {
+	if r < ReadOnly || r > Node {
+		return fmt.Sprintf("role %d", uint8(r))
+	}
+	return roleNames[r]
+}
+
+// ParseRole is the inverse of Role.String.
+func ParseRole(name string) (Role, error) {
+	if i := slices.Index(roleNames, name); i > 0 {
+		return Role(i), nil
+	}
+	return 0, fmt.Errorf("unknown role %q: use read-only, client, admin or node", name)
 }

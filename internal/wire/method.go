@@ -16,6 +16,17 @@ type Network interface {
 	Dial(ctx context.Context, addr string) (net.Conn, error)
 }
 
+// TCP is the real Network.
+type TCP struct{}
+
+// Listen implements Network.
+func (TCP) Listen(addr string) (net.Listener, error) { return net.Listen("tcp", addr) }
+
+// Dial implements Network.
+func (TCP) Dial(ctx context.Context, addr string) (net.Conn, error) {
+	return new(net.Dialer).DialContext(ctx, "tcp", addr)
+}
+
 // Lane picks one of the connections to a peer, so that heartbeats and revocations never queue behind file data.
 type Lane uint8
 
@@ -45,22 +56,57 @@ type message interface {
 	msgp.Unmarshaler
 }
 
-// Handler answers one call, on a goroutine of its own. ctx ends when the caller gives up or its connection is lost.
-// The reply's payload is the concatenation of the returned parts.
+// Handler answers one call, on a goroutine of its own. ctx ends when the caller gives up, its connection is lost,
+// or the handler returns. The reply's payload is the concatenation of the returned parts.
 type Handler[Req, Resp any] func(ctx context.Context, from creds.Identity, req *Req, payload []byte) (*Resp, [][]byte, error)
 
 // Call runs the method once on the node at addr. It never resends. The error is an *Error or the cause of ctx's end.
 func (m Method[Req, Resp]) Call(ctx context.Context, c *Client, addr string, req *Req, payload ...[]byte) (*Resp, []byte, error) {
-	panic("unwritten")
+	return m.CallInto(ctx, c, addr, req, nil, payload...)
+}
+
+// CallInto is Call, but puts the reply's payload at the start of into if it fits there, which saves allocating it.
+// Nothing touches into once CallInto has returned.
+func (m Method[Req, Resp]) CallInto(ctx context.Context, c *Client, addr string, req *Req, into []byte, payload ...[]byte) (*Resp, []byte, error) {
+	request, err := encode(asMessage(req), payload, requestLimit(c.identity.Role))
+	if err != nil {
+		return nil, nil, Errorf(Invalid, "%s request: %v", m.Name, err)
+	}
+	reply, err := c.call(ctx, endpoint{addr, m.Lane}, m.ID, request, into)
+	if err != nil {
+		return nil, nil, err
+	}
+	resp := new(Resp)
+	if err := reply.decode(asMessage(resp)); err != nil {
+		return nil, nil, Errorf(Invalid, "%s reply from %s: %v", m.Name, addr, err)
+	}
+	return resp, reply.payload, nil
 }
 
 // Handle has s answer the method with handler. Call it before s serves.
 func (m Method[Req, Resp]) Handle(s *Server, handler Handler[Req, Resp]) {
-	panic("unwritten")
+	s.register(&service{id: m.ID, name: m.Name, role: m.Role,
+		run: func(ctx context.Context, from creds.Identity, request incoming) (outgoing, error) {
+			req := new(Req)
+			if err := request.decode(asMessage(req)); err != nil {
+				return outgoing{}, Errorf(Invalid, "%s request: %v", m.Name, err)
+			}
+			resp, payload, err := handler(ctx, from, req, request.payload)
+			if err != nil {
+				return outgoing{}, err
+			}
+			reply, err := encode(asMessage(resp), payload, MaxFrame)
+			if err != nil {
+				return outgoing{}, Errorf(Invalid, "%s reply: %v", m.Name, err)
+			}
+			return reply, nil
+		}})
 }
 
-// Client keeps connections to any number of nodes.
-type Client struct{}
-
-// Server answers calls.
-type Server struct{}
+// asMessage takes nil for the zero message.
+func asMessage[T any](value *T) message {
+	if value == nil {
+		value = new(T)
+	}
+	return any(value).(message)
+}

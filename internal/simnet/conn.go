@@ -1,0 +1,231 @@
+package simnet
+
+import (
+	"bytes"
+	"io"
+	"net"
+	"os"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+)
+
+// window is how many bytes one end may have written that the other has not read.
+const window = 1 << 20
+
+// segment is one write, or the end of a stream.
+type segment struct {
+	bytes   []byte
+	err     error     // of an ending
+	arrives time.Time // zero while it is held back
+}
+
+// conn is one end of a connection.
+type conn struct {
+	net  *Net
+	out  *path
+	addr address
+	peer *conn
+
+	changed  sync.Cond
+	inbox    []segment // from the peer, arrived or not
+	buffered int
+	ending   *segment // follows the inbox
+	closed   bool
+
+	readDeadline, writeDeadline time.Time
+}
+
+func (n *Net) newConn(out *path, addr address) *conn {
+	c := &conn{net: n, out: out, addr: addr}
+	c.changed.L = &n.mu
+	return c
+}
+
+func (c *conn) LocalAddr() net.Addr  { return c.addr }
+func (c *conn) RemoteAddr() net.Addr { return c.peer.addr }
+
+func (c *conn) Read(p []byte) (int, error) {
+	c.net.mu.Lock()
+	defer c.net.mu.Unlock()
+	for {
+		var next time.Time
+		switch {
+		case c.closed:
+			return 0, opError("read", c.peer.addr, net.ErrClosed)
+		case passed(c.readDeadline):
+			return 0, opError("read", c.peer.addr, os.ErrDeadlineExceeded)
+		case c.out.from.paused:
+		case len(c.inbox) > 0:
+			if next = c.inbox[0].arrives; passed(next) {
+				return c.take(p), nil
+			}
+		case c.ending != nil:
+			if next = c.ending.arrives; passed(next) {
+				return 0, c.ending.err
+			}
+		}
+		wait(&c.changed, next, c.readDeadline)
+	}
+}
+
+func (c *conn) take(p []byte) (n int) {
+	for n < len(p) && len(c.inbox) > 0 && passed(c.inbox[0].arrives) {
+		first := &c.inbox[0]
+		copied := copy(p[n:], first.bytes)
+		n += copied
+		if first.bytes = first.bytes[copied:]; len(first.bytes) == 0 {
+			first.bytes = nil
+			c.inbox = c.inbox[1:]
+		}
+	}
+	if c.buffered == window {
+		c.peer.changed.Broadcast()
+	}
+	c.buffered -= n
+	return n
+}
+
+func (c *conn) Write(p []byte) (n int, err error) {
+	c.net.mu.Lock()
+	defer c.net.mu.Unlock()
+	for {
+		if err := c.writeFailure(); err != nil {
+			return n, opError("write", c.peer.addr, err)
+		}
+		if n += c.send(p[n:]); n == len(p) {
+			return n, nil
+		}
+		var broken time.Time
+		if c.ending != nil {
+			broken = c.ending.arrives
+		}
+		wait(&c.changed, broken, c.writeDeadline)
+	}
+}
+
+// TryWrite implements wire.TryWriter.
+func (c *conn) TryWrite(p []byte) int {
+	c.net.mu.Lock()
+	defer c.net.mu.Unlock()
+	if c.writeFailure() != nil {
+		return 0
+	}
+	return c.send(p)
+}
+
+func (c *conn) writeFailure() error {
+	switch {
+	case c.closed:
+		return net.ErrClosed
+	case passed(c.writeDeadline):
+		return os.ErrDeadlineExceeded
+	case c.ending != nil && passed(c.ending.arrives):
+		return syscall.EPIPE
+	}
+	return nil
+}
+
+func (c *conn) send(p []byte) int {
+	to := c.peer
+	p = p[:min(len(p), window-to.buffered)]
+	if len(p) == 0 || c.out.from.paused {
+		return 0
+	}
+	to.inbox = append(to.inbox, segment{bytes: bytes.Clone(p), arrives: c.arrival()})
+	to.buffered += len(p)
+	if len(to.inbox) == 1 {
+		to.changed.Broadcast()
+	}
+	to.resetIfUnknown()
+	return len(p)
+}
+
+// arrival returns when something sent now would arrive, or zero if it is held back.
+func (c *conn) arrival() time.Time {
+	if !c.out.open() {
+		return time.Time{}
+	}
+	return time.Now().Add(c.net.drawDelay(c.out))
+}
+
+func (c *conn) sendEnding(err error) {
+	if c.peer.ending != nil {
+		return
+	}
+	c.peer.ending = &segment{err: err}
+	if !c.out.from.paused {
+		c.peer.ending.arrives = c.arrival()
+	}
+	c.peer.changed.Broadcast()
+}
+
+// resetIfUnknown is how a machine that has started again answers bytes for a connection that it no longer knows.
+func (c *conn) resetIfUnknown() {
+	if c.closed && !c.out.from.off && len(c.inbox) > 0 && !c.inbox[0].arrives.IsZero() {
+		c.sendEnding(syscall.ECONNRESET)
+	}
+}
+
+// settle holds back what a cut has caught on its way, and sends again what a heal has freed.
+func (c *conn) settle() {
+	open := c.peer.out.open()
+	reschedule := func(s *segment) {
+		if !passed(s.arrives) && open == s.arrives.IsZero() {
+			s.arrives = c.peer.arrival()
+		}
+	}
+	for i := range c.inbox {
+		reschedule(&c.inbox[i])
+	}
+	if c.ending != nil && (!open || !c.peer.out.from.paused) {
+		reschedule(c.ending)
+	}
+	c.resetIfUnknown()
+	c.changed.Broadcast()
+}
+
+// shut closes this end. The peer reads what was sent, and then err.
+func (c *conn) shut(err error) {
+	if !c.closed {
+		c.closed = true
+		c.sendEnding(err)
+		c.changed.Broadcast()
+	}
+}
+
+// vanish closes this end without a word, and loses what it had yet to get across.
+func (c *conn) vanish() {
+	c.closed, c.inbox, c.buffered = true, nil, 0
+	to := c.peer
+	if lost := slices.IndexFunc(to.inbox, func(s segment) bool { return !passed(s.arrives) }); lost >= 0 {
+		for _, s := range to.inbox[lost:] {
+			to.buffered -= len(s.bytes)
+		}
+		to.inbox, to.ending = to.inbox[:lost], nil
+	}
+}
+
+func (c *conn) Close() error {
+	c.net.mu.Lock()
+	defer c.net.mu.Unlock()
+	c.shut(io.EOF)
+	return nil
+}
+
+func (c *conn) SetDeadline(t time.Time) error {
+	return c.setDeadlines(t, &c.readDeadline, &c.writeDeadline)
+}
+func (c *conn) SetReadDeadline(t time.Time) error  { return c.setDeadlines(t, &c.readDeadline) }
+func (c *conn) SetWriteDeadline(t time.Time) error { return c.setDeadlines(t, &c.writeDeadline) }
+
+func (c *conn) setDeadlines(t time.Time, deadlines ...*time.Time) error {
+	c.net.mu.Lock()
+	defer c.net.mu.Unlock()
+	for _, deadline := range deadlines {
+		*deadline = t
+	}
+	c.changed.Broadcast()
+	return nil
+}

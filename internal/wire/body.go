@@ -1,0 +1,133 @@
+package wire
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/tinylib/msgp/msgp"
+)
+
+// buffer holds an encoded message. Decoding copies all that it keeps, so buffers are reused.
+type buffer struct{ bytes []byte }
+
+const largestPooledBuffer = 256 << 10
+
+var buffers = sync.Pool{New: func() any { return new(buffer) }}
+
+func newBuffer(size int) *buffer {
+	b := buffers.Get().(*buffer)
+	b.bytes = slices.Grow(b.bytes[:0], size)[:size]
+	return b
+}
+
+func (b *buffer) release() {
+	if cap(b.bytes) <= largestPooledBuffer {
+		buffers.Put(b)
+	}
+}
+
+// outgoing is the body of a frame to send. The zero value is an empty body.
+type outgoing struct {
+	message     *buffer
+	payload     [][]byte
+	payloadSize int
+}
+
+// incoming is the body of a frame received.
+type incoming struct {
+	message *buffer
+	payload []byte
+}
+
+func encode(m message, payload [][]byte, limit int) (out outgoing, err error) {
+	out = outgoing{message: newBuffer(0), payload: payload}
+	if out.message.bytes, err = m.MarshalMsg(out.message.bytes); err != nil {
+		return outgoing{}, err
+	}
+	for _, part := range payload {
+		out.payloadSize += len(part)
+	}
+	if size := len(out.message.bytes) + out.payloadSize; size > limit {
+		return outgoing{}, fmt.Errorf("%d bytes is over the limit of %d", size, limit)
+	}
+	return out, nil
+}
+
+// longestErrorText keeps an Error far below every frame limit.
+const longestErrorText = 16 << 10
+
+func encodeError(e Error) outgoing {
+	e.Message = e.Message[:min(len(e.Message), longestErrorText)]
+	out, err := encode(&e, nil, MaxFrame)
+	if err != nil {
+		panic(err)
+	}
+	return out
+}
+
+// deliver passes a body on within the process. A payload in one part is shared.
+func (out outgoing) deliver() incoming {
+	in := incoming{message: out.message}
+	switch {
+	case out.payloadSize == 0:
+	case len(out.payload) == 1:
+		in.payload = slices.Clip(out.payload[0])
+	default:
+		in.payload = bytes.Join(out.payload, nil)
+	}
+	return in
+}
+
+// decode may be called once.
+func (in incoming) decode(m message) error {
+	defer in.message.release()
+	rest, err := skipValue(in.message.bytes, deepestNesting)
+	if err != nil {
+		return err
+	}
+	if len(rest) > 0 {
+		return errors.New("bytes follow the message")
+	}
+	_, err = m.UnmarshalMsg(in.message.bytes)
+	return err
+}
+
+func (in incoming) decodeError() error {
+	e := new(Error)
+	if err := in.decode(e); err != nil {
+		return Errorf(Invalid, "malformed error reply: %v", err)
+	}
+	return e
+}
+
+const deepestNesting = 32
+
+// skipValue proves that every element which an array or map announces is really there, and bounds their nesting.
+// Generated decoders allocate by the announced count, and recurse into fields that they do not know.
+func skipValue(b []byte, depth int) (rest []byte, err error) {
+	var count uint32
+	valuesEach := 1
+	switch msgp.NextType(b) {
+	case msgp.ArrayType:
+		count, b, err = msgp.ReadArrayHeaderBytes(b)
+	case msgp.MapType:
+		count, b, err = msgp.ReadMapHeaderBytes(b)
+		valuesEach = 2
+	default:
+		return msgp.Skip(b)
+	}
+	if depth == 0 {
+		return nil, errors.New("the message is nested too deeply")
+	}
+	for left := int(count) * valuesEach; left > 0 && err == nil; left-- {
+		if len(b) > 0 && b[0] < 0x80 { // a small integer, the commonest value
+			b = b[1:]
+			continue
+		}
+		b, err = skipValue(b, depth-1)
+	}
+	return b, err
+}

@@ -1,0 +1,134 @@
+package wire
+
+import (
+	"context"
+	"crypto/tls"
+	"sync"
+
+	"github.com/shoal-fs/shoal/internal/creds"
+)
+
+// ClientOptions configures a Client.
+type ClientOptions struct {
+	Network    Network
+	Credential *creds.Credential
+	// Self, if set, answers the calls to SelfAddr without a socket.
+	Self     *Server
+	SelfAddr string
+}
+
+// Client keeps connections to any number of nodes, one for each lane in use.
+type Client struct {
+	network    Network
+	credential *creds.Credential
+	identity   creds.Identity
+	tls        *tls.Config
+	self       *Server
+	selfAddr   string
+
+	ctx        context.Context // ended by Close, under mu
+	cancel     context.CancelCauseFunc
+	goroutines sync.WaitGroup
+
+	mu    sync.RWMutex
+	conns map[endpoint]*clientConn // being dialled, or established
+}
+
+type endpoint struct {
+	addr string
+	lane Lane
+}
+
+// errClientClosed is Unreachable, since a call that Close cuts short may have run.
+var errClientClosed = Errorf(Unreachable, "the client is closed")
+
+// NewClient makes a client. It dials on demand.
+func NewClient(options ClientOptions) *Client {
+	c := &Client{
+		network:    options.Network,
+		credential: options.Credential,
+		identity:   options.Credential.Identity(),
+		tls:        tlsConfig(options.Credential),
+		self:       options.Self,
+		selfAddr:   options.SelfAddr,
+		conns:      make(map[endpoint]*clientConn),
+	}
+	c.ctx, c.cancel = context.WithCancelCause(context.Background())
+	return c
+}
+
+// Close fails every open and later call with Unreachable.
+func (c *Client) Close() {
+	c.mu.Lock()
+	c.cancel(errClientClosed)
+	c.mu.Unlock()
+	c.goroutines.Wait()
+}
+
+func (c *Client) call(ctx context.Context, to endpoint, method MethodID, request outgoing, into []byte) (incoming, error) {
+	if ctx.Err() != nil {
+		return incoming{}, context.Cause(ctx)
+	}
+	if c.self != nil && to.addr == c.selfAddr {
+		return c.callSelf(ctx, method, request, into)
+	}
+	conn, err := c.connection(ctx, to)
+	if err != nil {
+		return incoming{}, err
+	}
+	return conn.call(ctx, method, request, into)
+}
+
+// callSelf copies the messages, and runs the handler on another goroutine, so that neither side can tell it from a
+// call over a socket.
+func (c *Client) callSelf(ctx context.Context, method MethodID, request outgoing, into []byte) (incoming, error) {
+	service, refusal := c.self.find(method, c.identity)
+	if refusal != nil {
+		return incoming{}, refusal
+	}
+	if c.ctx.Err() != nil {
+		return incoming{}, errClientClosed
+	}
+	handlerCtx, cancel := context.WithCancelCause(context.Background())
+	defer cancel(errCallerLeft)
+	call := &selfCall{ctx: handlerCtx, service: service, from: c.identity, request: request.deliver(), done: make(chan struct{})}
+	if !c.self.workers.start(call) {
+		return incoming{}, errServerClosed
+	}
+	select {
+	case <-call.done:
+	case <-ctx.Done():
+		return incoming{}, context.Cause(ctx)
+	case <-c.ctx.Done():
+		return incoming{}, errClientClosed
+	case <-c.self.closed:
+		return incoming{}, errServerClosed
+	}
+	if call.failure != nil {
+		return incoming{}, call.failure
+	}
+	if size := call.reply.payloadSize; size > 0 && size <= len(into) {
+		into = into[:0]
+		for _, part := range call.reply.payload {
+			into = append(into, part...)
+		}
+		return incoming{message: call.reply.message, payload: into}, nil
+	}
+	return call.reply.deliver(), nil
+}
+
+type selfCall struct {
+	ctx     context.Context
+	service *service
+	from    creds.Identity
+	request incoming
+
+	done    chan struct{}
+	reply   outgoing
+	failure *Error
+}
+
+func (call *selfCall) run() {
+	call.reply, call.failure = call.service.answer(call.ctx, call.from, call.request)
+	close(call.done)
+}

@@ -1,0 +1,149 @@
+package wire
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+)
+
+// spareCallsLimit bounds the finished calls that a connection keeps for reuse.
+const spareCallsLimit = 32
+
+// clientConn is the calling end of a connection.
+type clientConn struct {
+	link
+	addr string
+
+	dialed      chan struct{} // closed once the link is established or dialFailure is set
+	dialFailure error
+	established atomic.Bool
+
+	// link.mu guards these.
+	lastCall callID
+	calls    map[callID]*clientCall
+	spare    []*clientCall
+}
+
+// clientCall is a call that awaits its reply. Whoever removes it from clientConn.calls decides how it ends.
+type clientCall struct {
+	into []byte // filled only under link.mu, while the call is in clientConn.calls
+	done chan outcome
+}
+
+type outcome struct {
+	reply incoming
+	err   error
+}
+
+func newClientConn(addr string, goroutines *sync.WaitGroup) *clientConn {
+	c := &clientConn{addr: addr, dialed: make(chan struct{}), calls: make(map[callID]*clientCall)}
+	c.goroutines, c.patience = goroutines, callerPatience
+	c.inFlight = func() int { return len(c.calls) }
+	return c
+}
+
+func (c *clientConn) call(ctx context.Context, method MethodID, request outgoing, into []byte) (incoming, error) {
+	c.mu.Lock()
+	err := c.awaitRoom(ctx)
+	if err == nil && c.failure != nil {
+		err = connectionError(c.addr, c.failure)
+	}
+	if err != nil {
+		c.mu.Unlock()
+		return incoming{}, err
+	}
+	id, call := c.open(into)
+	c.sendAndUnlock(header{kind: frameRequest, method: method, call: id}, request)
+
+	select {
+	case result := <-call.done:
+		c.recycle(call)
+		return result.reply, result.err
+	case <-ctx.Done():
+		if c.remove(id) != nil {
+			c.send(header{kind: frameCancel, call: id}, outgoing{})
+		}
+		return incoming{}, context.Cause(ctx)
+	}
+}
+
+// open is called with mu held.
+func (c *clientConn) open(into []byte) (callID, *clientCall) {
+	var call *clientCall
+	if last := len(c.spare) - 1; last >= 0 {
+		call, c.spare = c.spare[last], c.spare[:last]
+	} else {
+		call = &clientCall{done: make(chan outcome, 1)}
+	}
+	call.into = into
+	c.lastCall++
+	c.calls[c.lastCall] = call
+	c.startWatch()
+	return c.lastCall, call
+}
+
+func (c *clientConn) recycle(call *clientCall) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if call.into = nil; len(c.spare) < spareCallsLimit {
+		c.spare = append(c.spare, call)
+	}
+}
+
+// remove returns nil if the call has ended already.
+func (c *clientConn) remove(id callID) *clientCall {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	call := c.calls[id]
+	delete(c.calls, id)
+	return call
+}
+
+func (c *clientConn) handle(h header) error {
+	if h.kind != frameReply && h.kind != frameError {
+		return protocolError("a server sent a frame of kind %d", h.kind)
+	}
+	c.mu.Lock()
+	call := c.calls[h.call]
+	c.mu.Unlock()
+	if call == nil {
+		return c.discardBody(h)
+	}
+	reply, err := c.readReply(h, call)
+	switch {
+	case err != nil, c.remove(h.call) == nil:
+	case h.kind == frameError:
+		call.done <- outcome{err: reply.decodeError()}
+	default:
+		call.done <- outcome{reply: reply}
+	}
+	return err
+}
+
+func (c *clientConn) readReply(h header, call *clientCall) (reply incoming, err error) {
+	if h.payloadSize == 0 || int(h.payloadSize) > len(call.into) {
+		return c.readBody(h)
+	}
+	reply.payload = call.into[:h.payloadSize]
+	if reply.message, err = c.readMessage(h); err != nil {
+		return reply, err
+	}
+	// A read from the socket cannot be called off, so it must not target a buffer that the caller may take back.
+	return reply, c.readPieces(len(reply.payload), func(offset int, piece []byte) {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		if c.calls[h.call] == call {
+			copy(reply.payload[offset:], piece)
+		}
+	})
+}
+
+func (c *clientConn) failCalls(cause error) {
+	c.mu.Lock()
+	calls := c.calls
+	c.calls = nil
+	c.mu.Unlock()
+	for _, call := range calls {
+		call.done <- outcome{err: connectionError(c.addr, cause)}
+	}
+}

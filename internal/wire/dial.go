@@ -1,0 +1,141 @@
+package wire
+
+import (
+	"context"
+	"errors"
+	"net"
+	"time"
+)
+
+const (
+	// dialTimeout covers connecting and the handshake.
+	dialTimeout = 3 * time.Second
+	// connectAgain is how soon a second attempt to connect joins one that hangs. The kernel would wait far longer to
+	// repeat a packet lost in a cut that has since healed.
+	connectAgain = 250 * time.Millisecond
+)
+
+var errDialTimeout = errors.New("no answer for " + dialTimeout.String())
+
+// connection returns the established connection to an endpoint. Callers share one dial.
+func (c *Client) connection(ctx context.Context, to endpoint) (*clientConn, error) {
+	for first := true; ; first = false {
+		conn, started := c.findOrDial(to)
+		if conn == nil {
+			return nil, errClientClosed
+		}
+		if conn.established.Load() {
+			return conn, nil
+		}
+		select {
+		case <-conn.dialed:
+		case <-ctx.Done():
+			return nil, context.Cause(ctx)
+		}
+		if conn.dialFailure == nil {
+			return conn, nil
+		}
+		// A dial that began before this call says little about the peer as it is now.
+		if started || !first || !errors.Is(conn.dialFailure, errDialTimeout) {
+			return nil, connectionError(to.addr, conn.dialFailure)
+		}
+	}
+}
+
+// findOrDial returns nil once the client is closed.
+func (c *Client) findOrDial(to endpoint) (conn *clientConn, started bool) {
+	c.mu.RLock()
+	conn = c.conns[to]
+	c.mu.RUnlock()
+	if conn != nil {
+		return conn, false
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if conn = c.conns[to]; conn != nil || c.ctx.Err() != nil {
+		return conn, false
+	}
+	conn = newClientConn(to.addr, &c.goroutines)
+	c.conns[to] = conn
+	c.goroutines.Go(func() {
+		defer close(conn.dialed)
+		if conn.dialFailure = c.dial(conn); conn.dialFailure != nil {
+			c.forget(to)
+			return
+		}
+		conn.established.Store(true)
+		c.goroutines.Go(func() { c.receive(to, conn) }) // on a stack that the handshake has not grown
+	})
+	return conn, true
+}
+
+func (c *Client) receive(to endpoint, conn *clientConn) {
+	defer context.AfterFunc(c.ctx, func() { _ = conn.close(errClientClosed) })()
+	cause := conn.receive(conn.handle)
+	c.forget(to)
+	conn.failCalls(cause)
+}
+
+func (c *Client) forget(to endpoint) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	delete(c.conns, to)
+}
+
+func (c *Client) dial(conn *clientConn) error {
+	ctx, cancel := context.WithTimeoutCause(c.ctx, dialTimeout, errDialTimeout)
+	defer cancel()
+	raw, err := c.connect(ctx, conn.addr)
+	if err != nil {
+		return err
+	}
+	stop := context.AfterFunc(ctx, func() { _ = raw.Close() })
+	err = c.greetServer(&conn.link, raw)
+	if !stop() {
+		return context.Cause(ctx)
+	}
+	if err != nil {
+		_ = raw.Close()
+	}
+	return err
+}
+
+// connect returns the outcome of whichever attempt ends first.
+func (c *Client) connect(ctx context.Context, addr string) (net.Conn, error) {
+	type attempt struct {
+		conn net.Conn
+		err  error
+	}
+	ended := make(chan attempt)
+	attempts, cancel := context.WithCancel(ctx)
+	defer cancel()
+	for ctx.Err() == nil {
+		c.goroutines.Go(func() {
+			conn, err := c.network.Dial(attempts, addr)
+			select {
+			case ended <- attempt{conn, err}:
+			case <-attempts.Done():
+				if err == nil {
+					_ = conn.Close()
+				}
+			}
+		})
+		select {
+		case first := <-ended:
+			if first.err == nil || ctx.Err() == nil {
+				return first.conn, first.err
+			}
+		case <-time.After(connectAgain):
+		case <-ctx.Done():
+		}
+	}
+	return nil, context.Cause(ctx)
+}
+
+// connectionError keeps the code of a refusal. Any other cause is Unreachable.
+func connectionError(addr string, cause error) *Error {
+	if refusal, ok := errors.AsType[*Error](cause); ok {
+		return Errorf(refusal.Code, "cannot use %s: %v", addr, cause)
+	}
+	return Errorf(Unreachable, "cannot reach %s: %v", addr, cause)
+}

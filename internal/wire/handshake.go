@@ -1,0 +1,114 @@
+package wire
+
+import (
+	"crypto/tls"
+	"encoding/binary"
+	"errors"
+	"io"
+	"net"
+
+	"github.com/shoal-fs/shoal/internal/creds"
+)
+
+// After the TLS handshake the client greets, and the server greets back. A greeting is the magic, the version, a Code
+// that is zero unless the server refuses, and a counted text. No version may change this layout.
+const (
+	magic           = "shoal"
+	protocolVersion = 1
+	greetingSize    = len(magic) + 2 + 1 + 2
+)
+
+func tlsConfig(credential *creds.Credential) *tls.Config {
+	return &tls.Config{
+		MinVersion:   tls.VersionTLS13,
+		Certificates: []tls.Certificate{credential.Certificate()},
+		// TLS proves that the peer has its certificate's key. Each side then checks the certificate with
+		// Credential.Verify before any frame passes, which lets a refusal give its reason.
+		InsecureSkipVerify: true,
+		ClientAuth:         tls.RequestClientCert,
+
+		CurvePreferences:            []tls.CurveID{tls.X25519},
+		SessionTicketsDisabled:      true,
+		DynamicRecordSizingDisabled: true,
+	}
+}
+
+func writeGreeting(w io.Writer, refusal *Error) error {
+	if refusal == nil {
+		refusal = new(Error)
+	}
+	text := refusal.Message[:min(len(refusal.Message), longestErrorText)]
+	b := binary.LittleEndian.AppendUint16([]byte(magic), protocolVersion)
+	b = binary.LittleEndian.AppendUint16(append(b, byte(refusal.Code)), uint16(len(text)))
+	_, err := w.Write(append(b, text...))
+	return err
+}
+
+// readGreeting gives an *Error if the peer refuses or must be refused, and another error if the connection failed.
+func readGreeting(r io.Reader) error {
+	var b [greetingSize]byte
+	if _, err := io.ReadFull(r, b[:]); err != nil {
+		return err
+	}
+	if string(b[:len(magic)]) != magic {
+		return Errorf(Invalid, "it does not speak Shoal's protocol")
+	}
+	fields := b[len(magic):]
+	text := make([]byte, binary.LittleEndian.Uint16(fields[3:]))
+	if _, err := io.ReadFull(r, text); err != nil {
+		return err
+	}
+	if version := binary.LittleEndian.Uint16(fields); version != protocolVersion {
+		return Errorf(Invalid, "it speaks protocol version %d, not %d: run matching releases of Shoal", version, protocolVersion)
+	}
+	if code := Code(fields[2]); code != 0 {
+		return &Error{Code: code, Message: string(text)}
+	}
+	return nil
+}
+
+// greetServer establishes l over conn. It gives an *Error if trying again would not help.
+func (c *Client) greetServer(l *link, conn net.Conn) error {
+	l.socket = newSocket(conn)
+	l.tls = tls.Client(l.socket, c.tls)
+	if err := l.tls.Handshake(); err != nil {
+		if _, ok := errors.AsType[tls.RecordHeaderError](err); ok {
+			return Errorf(Invalid, "it is not a Shoal node: %v", err)
+		}
+		return err
+	}
+	server, err := c.credential.Verify(l.tls.ConnectionState().PeerCertificates)
+	if err != nil {
+		return Errorf(Denied, "%v", err)
+	}
+	if server.Role != creds.Node {
+		return Errorf(Denied, "it has the credential of a %v, not of a node", server.Role)
+	}
+	if err := writeGreeting(l.tls, nil); err != nil {
+		return err
+	}
+	if err := readGreeting(l.tls); err != nil {
+		return err
+	}
+	l.socket.established = true
+	return nil
+}
+
+// greetClient establishes c, or tells the client why not.
+func (s *Server) greetClient(c *serverConn) error {
+	err := readGreeting(c.tls)
+	refusal, refused := errors.AsType[*Error](err)
+	if err != nil && !refused {
+		return err
+	}
+	if !refused {
+		refusal = s.identify(c)
+	}
+	if refusal != nil {
+		refusal = Errorf(refusal.Code, "the node refuses this client: %v", refusal)
+		return errors.Join(refusal, writeGreeting(c.tls, refusal))
+	}
+	err = writeGreeting(c.tls, nil)
+	c.socket.established = true
+	return err
+}

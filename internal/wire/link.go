@@ -1,0 +1,56 @@
+package wire
+
+import (
+	"crypto/tls"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// link is what both ends of an established connection have in common: frames out, frames in, and a watch on the peer.
+// It has one reading goroutine, and a writing one only while the socket is full.
+type link struct {
+	socket     *socket
+	tls        *tls.Conn
+	goroutines *sync.WaitGroup // counts the reading goroutine for as long as the link is open
+	patience   patience
+	inFlight   func() int // the number of open calls; mu is held
+
+	heard   atomic.Bool // bytes have arrived since the watch last looked
+	crowded atomic.Bool // frames have lately arrived several at a time
+
+	// These belong to the reading goroutine.
+	scratch        [headerSize]byte
+	crowding       int
+	unacknowledged int
+	acknowledgedAt time.Time
+
+	// sending belongs to whoever set writing.
+	sending *outbox
+
+	// mu guards what follows, and the calls of the connection that embeds the link.
+	mu       sync.Mutex
+	failure  error // why the link is closed
+	queued   *outbox
+	writing  bool
+	room     chan struct{} // closed when queued is taken; nil unless somebody waits
+	watch    *time.Timer
+	watching bool
+	silent   int // ticks
+}
+
+// close ends the link, unless it has ended, and returns the first cause. The reading goroutine then ends its calls.
+func (l *link) close(cause error) error {
+	l.mu.Lock()
+	if l.failure == nil {
+		l.failure, l.queued = cause, nil
+		l.announceRoom()
+		if l.watch != nil {
+			l.watch.Stop()
+		}
+	}
+	cause = l.failure
+	l.mu.Unlock()
+	_ = l.socket.Close() // a second close fails harmlessly
+	return cause
+}

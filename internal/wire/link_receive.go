@@ -1,0 +1,103 @@
+package wire
+
+import "time"
+
+// crowdMemory is for how many frames a link counts as crowded after two have arrived together.
+const crowdMemory = 2
+
+// receive passes each frame's header to handle, which reads the body, until the link fails. It returns the cause.
+func (l *link) receive(handle func(header) error) error {
+	for {
+		h, err := l.readHeader()
+		switch {
+		case err != nil, h.kind == framePong:
+		case h.kind == framePing:
+			l.pong()
+		default:
+			err = handle(h)
+		}
+		if err != nil {
+			return l.close(err)
+		}
+	}
+}
+
+func (l *link) readHeader() (header, error) {
+	reads := l.socket.reads
+	if err := l.read(l.scratch[:]); err != nil {
+		return header{}, err
+	}
+	l.crowding = max(l.crowding-1, 0)
+	if l.socket.reads == reads {
+		l.crowding = crowdMemory
+	}
+	l.crowded.Store(l.crowding > 0)
+	h, err := parseHeader(&l.scratch)
+	l.socket.expected = h.size()
+	return h, err
+}
+
+// read fills p.
+func (l *link) read(p []byte) error {
+	for len(p) > 0 {
+		n, err := l.tls.Read(p)
+		if p = p[n:]; err != nil && len(p) > 0 {
+			return err
+		}
+		l.socket.expected -= n
+		l.heard.Store(true)
+		l.acknowledge(n)
+	}
+	return nil
+}
+
+// acknowledge shows life during a long transfer, behind which the peer's pings are stuck.
+func (l *link) acknowledge(received int) {
+	if l.unacknowledged += received; l.unacknowledged < 4*recordSize {
+		return
+	}
+	l.unacknowledged = 0
+	if time.Since(l.acknowledgedAt) >= watchTick {
+		l.acknowledgedAt = time.Now()
+		l.pong()
+	}
+}
+
+// pong adds nothing to frames that are queued already, since any bytes show life.
+func (l *link) pong() {
+	l.mu.Lock()
+	if l.queued != nil {
+		l.mu.Unlock()
+		return
+	}
+	l.sendAndUnlock(header{kind: framePong}, outgoing{})
+}
+
+func (l *link) readMessage(h header) (*buffer, error) {
+	message := newBuffer(int(h.messageSize))
+	return message, l.read(message.bytes)
+}
+
+func (l *link) readBody(h header) (body incoming, err error) {
+	if body.message, err = l.readMessage(h); err != nil || h.payloadSize == 0 {
+		return body, err
+	}
+	body.payload = make([]byte, h.payloadSize)
+	return body, l.read(body.payload)
+}
+
+// readPieces passes the next size bytes to use, which must not keep them.
+func (l *link) readPieces(size int, use func(offset int, piece []byte)) error {
+	scratch := newBuffer(recordSize)
+	defer scratch.release()
+	for offset := 0; offset < size; offset += recordSize {
+		piece := scratch.bytes[:min(recordSize, size-offset)]
+		if err := l.read(piece); err != nil {
+			return err
+		}
+		use(offset, piece)
+	}
+	return nil
+}
+
+func (l *link) discardBody(h header) error { return l.readPieces(h.size(), func(int, []byte) {}) }

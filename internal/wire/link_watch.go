@@ -1,0 +1,59 @@
+package wire
+
+import (
+	"fmt"
+	"time"
+)
+
+// watchTick is the unit in which a peer's silence is counted. Ticks are counted, not time, so a process that was
+// itself paused does not blame its peers.
+const watchTick = 500 * time.Millisecond
+
+// patience says after how many silent ticks a peer is pinged, and after how many it is given up.
+type patience struct {
+	ping, giveUp int
+	// pausesReading is set where the reading goroutine is the one that waits for room. Silence then means nothing,
+	// and writeStall judges the peer.
+	pausesReading bool
+}
+
+var (
+	callerPatience = patience{ping: 2, giveUp: 6}
+	// A waiting caller pings first, so a server hardly ever has to.
+	serverPatience = patience{ping: 10, giveUp: 20, pausesReading: true}
+)
+
+// startWatch is called, with mu held, when a call opens. The watch runs until no call is open and the peer has been
+// heard from, so calls that each give up quickly still uncover a dead link. An idle link has no timer.
+func (l *link) startWatch() {
+	if l.watching {
+		return
+	}
+	l.watching, l.silent = true, 0
+	l.heard.Store(false)
+	if l.watch == nil {
+		l.watch = time.AfterFunc(watchTick, l.tick)
+	} else {
+		l.watch.Reset(watchTick)
+	}
+}
+
+func (l *link) tick() {
+	l.mu.Lock()
+	l.silent++
+	if l.heard.Swap(false) || l.patience.pausesReading && l.room != nil {
+		l.silent = 0
+	}
+	silent := l.silent
+	l.watching = l.failure == nil && (silent > 0 || l.inFlight() > 0)
+	if l.watching {
+		l.watch.Reset(watchTick)
+	}
+	l.mu.Unlock()
+	switch silent {
+	case l.patience.ping:
+		l.send(header{kind: framePing}, outgoing{})
+	case l.patience.giveUp:
+		_ = l.close(fmt.Errorf("no answer for %v", time.Duration(silent)*watchTick))
+	}
+}

@@ -1,0 +1,126 @@
+package wire
+
+import (
+	"context"
+	"crypto/tls"
+	"net"
+
+	"github.com/shoal-fs/shoal/internal/creds"
+)
+
+// serverConn is the answering end of a connection.
+type serverConn struct {
+	link
+	server *Server
+	from   creds.Identity
+
+	// link.mu guards these.
+	calls map[callID]*serverCall
+	held  map[MethodID]int64
+}
+
+// serverCall is a call from its header until its reply is queued.
+type serverCall struct {
+	conn    *serverConn
+	id      callID
+	service *service
+	cost    int64
+	request incoming
+	ctx     context.Context
+	cancel  context.CancelCauseFunc
+}
+
+func newServerConn(s *Server, conn net.Conn) *serverConn {
+	c := &serverConn{server: s, calls: make(map[callID]*serverCall), held: make(map[MethodID]int64)}
+	c.socket = newSocket(conn)
+	c.tls = tls.Server(c.socket, s.tls)
+	c.goroutines, c.patience = &s.goroutines, serverPatience
+	c.inFlight = func() int { return len(c.calls) }
+	return c
+}
+
+func (c *serverConn) handle(h header) error {
+	switch h.kind {
+	case frameRequest:
+		return c.handleRequest(h)
+	case frameCancel:
+		c.mu.Lock()
+		call := c.calls[h.call]
+		c.mu.Unlock()
+		if call != nil {
+			call.cancel(errCallerLeft)
+		}
+		return nil
+	default:
+		return protocolError("a client sent a frame of kind %d", h.kind)
+	}
+}
+
+func (c *serverConn) handleRequest(h header) (err error) {
+	call, refusal := c.admit(h)
+	if refusal != nil {
+		c.send(header{kind: frameError, call: h.call}, encodeError(*refusal))
+		return c.discardBody(h)
+	}
+	if call.request, err = c.readBody(h); err != nil {
+		c.mu.Lock()
+		call.end()
+		c.mu.Unlock()
+		return err
+	}
+	c.server.workers.start(call) // the workers outlast every connection
+	return nil
+}
+
+// admit decides on a request before anything is allocated for it. It waits only for the peer to read its replies,
+// which depends on no call.
+func (c *serverConn) admit(h header) (*serverCall, *Error) {
+	service, refusal := c.server.find(h.method, c.from)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	_ = c.awaitRoom(context.Background()) // fails only with its context
+	cost := int64(h.size() + callCost)
+	switch limit := requestLimit(c.from.Role); {
+	case refusal != nil:
+		return nil, refusal
+	case c.failure != nil:
+		return nil, errCallerLeft
+	case h.size() > limit:
+		return nil, service.refuse(Invalid, "request: %d bytes is over the limit of %d", h.size(), limit)
+	case c.calls[h.call] != nil:
+		return nil, service.refuse(Invalid, "request has the number of a running call")
+	case !c.charge(service, cost):
+		return nil, service.refuse(Busy, "has too many calls running on this node")
+	}
+	call := &serverCall{conn: c, id: h.call, service: service, cost: cost}
+	call.ctx, call.cancel = context.WithCancelCause(context.Background())
+	c.calls[call.id] = call
+	c.startWatch()
+	return call, nil
+}
+
+func (call *serverCall) run() {
+	c, kind := call.conn, frameReply
+	reply, failure := call.service.answer(call.ctx, c.from, call.request)
+	if failure != nil {
+		kind, reply = frameError, encodeError(*failure)
+	}
+	c.mu.Lock()
+	call.end()
+	c.sendAndUnlock(header{kind: kind, call: call.id}, reply)
+	call.cancel(errCallerLeft)
+}
+
+// end is called with mu held.
+func (call *serverCall) end() {
+	delete(call.conn.calls, call.id)
+	call.conn.refund(call.service, call.cost)
+}
+
+func (c *serverConn) cancelCalls() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, call := range c.calls {
+		call.cancel(errCallerLeft)
+	}
+}

@@ -1,0 +1,159 @@
+package wire
+
+import (
+	"errors"
+	"net"
+	"sync"
+	"syscall"
+	"time"
+)
+
+const (
+	// batchSize is how much goes through one system call, although TLS works in records of recordSize.
+	batchSize  = 256 << 10
+	recordSize = 16 << 10
+
+	// writeStall is how long a peer may take to accept one batch.
+	writeStall = 10 * time.Second
+)
+
+// block has room for a batch and the record that completes it. A socket has blocks only while bytes are passing.
+type block [batchSize + 2*recordSize]byte
+
+var blocks = sync.Pool{New: func() any { return new(block) }}
+
+// TryWriter is a connection that can write without waiting. Connections that have a descriptor need not implement it;
+// any other that does not costs a goroutine for each write.
+type TryWriter interface {
+	// TryWrite takes as much of p as fits at once. A failure is left for Write to report.
+	TryWrite(p []byte) int
+}
+
+// socket lies under TLS, and turns its many small reads and writes into few large ones. After the handshake Write only
+// collects, so that TLS never waits while it holds its write lock.
+type socket struct {
+	net.Conn
+	tryWrite    func([]byte) int
+	established bool // set before the socket is shared
+
+	// These belong to the reading goroutine.
+	readBlock *block
+	unread    []byte
+	expected  int  // bytes that the peer has announced, and that are yet to be read
+	filled    bool // the last read had no room to spare
+	reads     uint64
+
+	// mu guards sealed, which the reading goroutine may add to as well: TLS answers some records by itself.
+	mu          sync.Mutex
+	sealedBlock *block
+	sealed      int
+
+	// These belong to whoever is writing.
+	unsentBlock *block
+	unsent      []byte
+}
+
+func newSocket(conn net.Conn) *socket {
+	s := &socket{Conn: conn, tryWrite: func([]byte) int { return 0 }}
+	switch conn := conn.(type) {
+	case TryWriter:
+		s.tryWrite = conn.TryWrite
+	case syscall.Conn:
+		if raw, err := conn.SyscallConn(); err == nil {
+			s.tryWrite = descriptorTryWrite(raw)
+		}
+	}
+	return s
+}
+
+func descriptorTryWrite(raw syscall.RawConn) func([]byte) int {
+	var rest []byte
+	once := func(fd uintptr) bool {
+		if n, err := syscall.Write(int(fd), rest); err == nil {
+			rest = rest[n:]
+		}
+		return true
+	}
+	return func(p []byte) int {
+		rest = p
+		_ = raw.Write(once) // the blocking write that follows meets the same error
+		n := len(p) - len(rest)
+		rest = nil
+		return n
+	}
+}
+
+func (s *socket) Read(p []byte) (int, error) {
+	if len(s.unread) == 0 {
+		s.reads++
+		if !s.established || !s.filled && s.expected <= recordSize {
+			n, err := s.Conn.Read(p)
+			s.filled = s.established && n == len(p)
+			return n, err
+		}
+		s.readBlock = blocks.Get().(*block)
+		n, err := s.Conn.Read(s.readBlock[:])
+		if n == 0 {
+			return 0, err
+		}
+		s.unread, s.filled = s.readBlock[:n], false
+	}
+	n := copy(p, s.unread)
+	if s.unread = s.unread[n:]; len(s.unread) == 0 {
+		blocks.Put(s.readBlock)
+		s.readBlock, s.unread = nil, nil
+	}
+	return n, nil
+}
+
+func (s *socket) Write(p []byte) (int, error) {
+	if !s.established {
+		return s.Conn.Write(p)
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.sealedBlock == nil {
+		s.sealedBlock = blocks.Get().(*block)
+	}
+	if len(p) > len(s.sealedBlock)-s.sealed {
+		return 0, errors.New("the peer asks for too many TLS replies")
+	}
+	s.sealed += copy(s.sealedBlock[s.sealed:], p)
+	return len(p), nil
+}
+
+// flush sends what Write has collected. Unless it may wait it can fall short, and must then be called again before
+// more is written.
+func (s *socket) flush(mayWait bool) (done bool, err error) {
+	if s.unsentBlock == nil {
+		s.mu.Lock()
+		taken, size := s.sealedBlock, s.sealed
+		s.sealedBlock, s.sealed = nil, 0
+		s.mu.Unlock()
+		if taken == nil {
+			return true, nil
+		}
+		s.unsentBlock, s.unsent = taken, taken[:size]
+	}
+	if s.unsent = s.unsent[s.tryWrite(s.unsent):]; len(s.unsent) > 0 {
+		if !mayWait {
+			return false, nil
+		}
+		if err := s.writeWithinStall(s.unsent); err != nil {
+			return false, err
+		}
+	}
+	blocks.Put(s.unsentBlock)
+	s.unsentBlock, s.unsent = nil, nil
+	return true, nil
+}
+
+func (s *socket) writeWithinStall(p []byte) error {
+	if err := s.SetWriteDeadline(time.Now().Add(writeStall)); err != nil {
+		return err
+	}
+	if _, err := s.Conn.Write(p); err != nil {
+		return err
+	}
+	return s.SetWriteDeadline(time.Time{})
+}
