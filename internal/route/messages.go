@@ -1,0 +1,43 @@
+package route
+
+import (
+	"time"
+
+	"github.com/shoal-fs/shoal/internal/ident"
+)
+
+//go:generate go tool msgp -io=false -tests=false -unexported
+//msgp:vartuple Node tableRequest delta move
+//msgp:limit arrays:65535
+
+// Node is a server as clients see it.
+type Node struct {
+	Name    ident.NodeName
+	Zone    ident.Zone
+	Addr    string
+	Caching bool // chunks are placed on it
+}
+
+// tableRequest asks for a table newer than Have. The node waits up to Wait for there to be one.
+type tableRequest struct {
+	Have ident.Epoch
+	Wait time.Duration
+}
+
+// delta leads from the table of epoch Base, or from nothing if that is zero, to the answering node's table.
+// If that is no newer than the asker's, only Epoch is set.
+type delta struct {
+	Epoch     ident.Epoch
+	Base      ident.Epoch
+	CacheID   ident.CacheID
+	Shards    uint16
+	SameNodes bool
+	Nodes     []Node // unless SameNodes
+	Moves     []move // other shards keep their owners' addresses
+}
+
+// move gives a shard's owners as nodeRefs of the new table.
+type move struct {
+	Shard           ident.Shard
+	Serving, Coming uint16
+}

@@ -1,0 +1,65 @@
+package route
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/shoal-fs/shoal/internal/creds"
+	"github.com/shoal-fs/shoal/internal/ident"
+	"github.com/shoal-fs/shoal/internal/wire"
+)
+
+const (
+	// historyLimit is how many tables a node keeps as bases for deltas.
+	historyLimit = 64
+	// longestPoll is also how long a client may stay with a node that has fallen behind, if nothing fails.
+	longestPoll = 10 * time.Second
+)
+
+var getTable = wire.Method[tableRequest, delta]{ID: 100, Name: "table", Role: creds.ReadOnly}
+
+// Serve has server answer others' requests for the table.
+func (r *Router) Serve(server *wire.Server) {
+	r.mu.Lock()
+	r.serving = true
+	r.remember(r.Table())
+	r.mu.Unlock()
+	getTable.Handle(server, r.answer)
+}
+
+func (r *Router) answer(ctx context.Context, _ creds.Identity, req *tableRequest, _ []byte) (*delta, [][]byte, error) {
+	if req.Wait > 0 {
+		ctx, cancel := context.WithTimeout(ctx, min(req.Wait, longestPoll))
+		defer cancel()
+		_, _ = r.Next(ctx, req.Have) // however the wait ends, the answer is the table as it then is
+	}
+	table := r.Table()
+	if table.Epoch <= req.Have {
+		return &delta{Epoch: table.Epoch}, nil, nil
+	}
+	return diff(r.recall(req.Have), table), nil, nil
+}
+
+// remember is called with mu held.
+func (r *Router) remember(table *Table) {
+	if !r.serving {
+		return
+	}
+	if len(r.history) == historyLimit {
+		r.history = slices.Delete(r.history, 0, 1)
+	}
+	r.history = append(r.history, table)
+}
+
+// recall returns the empty table for an epoch that the node has forgotten or skipped.
+func (r *Router) recall(epoch ident.Epoch) *Table {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, table := range r.history {
+		if table.Epoch == epoch {
+			return table
+		}
+	}
+	return new(Table)
+}
