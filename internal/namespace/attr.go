@@ -1,0 +1,119 @@
+package namespace
+
+import (
+	"syscall"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/shoal-fs/shoal/internal/fsop"
+)
+
+func (t *Txn) setAttr(req *Request) (fsop.Attr, error) {
+	set, user := req.SetAttr, &req.User
+	node, err := t.inode(fsop.AttrKey(set.Ino))
+	if err != nil {
+		return fsop.Attr{}, err
+	}
+	if err := maySetAttr(req, &node.Attr); err != nil {
+		return fsop.Attr{}, err
+	}
+	access := accessOf(&node.Attr)
+	t.touch(&node)
+	if set.Size != nil {
+		if err := t.resize(&node, *set.Size, user); err != nil {
+			return fsop.Attr{}, err
+		}
+	}
+	if (set.UID != nil || set.GID != nil) && !node.IsDir() {
+		if err := t.dropPrivileges(&node, true); err != nil {
+			return fsop.Attr{}, err
+		}
+	}
+	assign(&node.UID, set.UID)
+	assign(&node.GID, set.GID)
+	if set.Mode != nil {
+		node.Mode = node.Type() | *set.Mode&permissionBits
+		if user.UID != 0 && !user.InGroup(node.GID) {
+			node.Mode &^= syscall.S_ISGID
+		}
+	}
+	assign(&node.Atime, set.Atime)
+	assign(&node.Mtime, set.Mtime)
+	if set.AtimeNow {
+		node.Atime = node.Ctime
+	}
+	if set.MtimeNow {
+		node.Mtime = node.Ctime
+	}
+	t.putInode(&node)
+	if node.IsDir() && accessOf(&node.Attr) != access {
+		t.outdate(fsop.AccessKey(node.Ino))
+	}
+	return node.Attr, nil
+}
+
+func assign[T any](field, value *T) {
+	if value != nil {
+		*field = *value
+	}
+}
+
+// maySetAttr makes the checks of Linux's setattr_prepare.
+func maySetAttr(req *Request, a *fsop.Attr) error {
+	set, user := req.SetAttr, &req.User
+	owns, root := user.Owns(a), user.UID == 0
+	switch {
+	case set.UID != nil && !root && (!owns || *set.UID != a.UID),
+		set.GID != nil && !root && (!owns || *set.GID != a.GID && !user.InGroup(*set.GID)),
+		(set.Mode != nil || set.Atime != nil || set.Mtime != nil) && !owns:
+		return syscall.EPERM
+	case set.Mode != nil && a.Type() == syscall.S_IFLNK:
+		return syscall.EOPNOTSUPP
+	case set.Size != nil && set.Opened:
+		return mayWriteOpened(req, a)
+	case set.Size != nil && !user.May(a, unix.W_OK),
+		(set.AtimeNow || set.MtimeNow) && !owns && !user.May(a, unix.W_OK):
+		return syscall.EACCES
+	case set.Size != nil:
+		return regular(a)
+	}
+	return nil
+}
+
+func regular(a *fsop.Attr) error {
+	switch a.Type() {
+	case syscall.S_IFREG:
+		return nil
+	case syscall.S_IFDIR:
+		return syscall.EISDIR
+	}
+	return syscall.EINVAL
+}
+
+// mayWriteOpened trusts the check that the client made at open, unless that check was made for root and root is
+// squashed. The file's owner always passes, since it may have made the file read-only after opening it.
+func mayWriteOpened(req *Request, a *fsop.Attr) error {
+	if req.Squashed && !req.User.Owns(a) && !req.User.May(a, unix.W_OK) {
+		return syscall.EACCES
+	}
+	return regular(a)
+}
+
+// dropPrivileges takes away what must not survive a change of a file's owner or contents: its capabilities, and
+// perhaps its set-id bits.
+func (t *Txn) dropPrivileges(node *inode, setID bool) error {
+	if setID {
+		node.Mode &^= syscall.S_ISUID
+		if node.Mode&syscall.S_IXGRP != 0 {
+			node.Mode &^= syscall.S_ISGID
+		}
+	}
+	if !node.HasXattrs {
+		return nil
+	}
+	err := t.editXattrs(node, &fsop.SetXattr{Xattr: fsop.Xattr{Name: "security.capability"}, Remove: true})
+	if err == syscall.ENODATA { //nolint:errorlint // refusals are returned bare
+		return nil
+	}
+	return err
+}

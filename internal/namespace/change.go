@@ -1,0 +1,122 @@
+package namespace
+
+import (
+	"errors"
+	"syscall"
+
+	"github.com/shoal-fs/shoal/internal/fsop"
+	"github.com/shoal-fs/shoal/internal/ident"
+	"github.com/shoal-fs/shoal/internal/rule"
+	"github.com/shoal-fs/shoal/internal/wire"
+)
+
+// RuleOnce is the rule that makes a retry take effect exactly once.
+var RuleOnce = rule.Declare("a repeated change gets its first answer")
+
+// Request is a client's change, with what the owner knows beside it.
+type Request struct {
+	*fsop.Change
+	// PayloadLength is the size of a Write.
+	PayloadLength int
+	// Squashed is set if User stands in for root. The client's kernel then checked nothing when it opened the file.
+	Squashed bool
+	// Home is the shard on which a Create puts its inode.
+	Home ident.Shard
+	// Facts is what other shards have told about this attempt.
+	Facts Facts
+}
+
+// Outcome is what became of a Request: an answer, or a Plan that needs other shards.
+type Outcome struct {
+	Answer
+	Plan *Plan
+}
+
+// Err returns the refusal in the answer, if any.
+func (a *Answer) Err() error {
+	if a.Errno == 0 {
+		return nil
+	}
+	return syscall.Errno(a.Errno)
+}
+
+// Change carries out a request, unless its slot has the answer already. A refusal is an Answer, not an error.
+func (t *Txn) Change(req *Request) (Outcome, error) {
+	earlier, found, err := get[Answer](t.Map, answerKey(req.Ticket))
+	switch {
+	case err != nil:
+		return Outcome{}, err
+	case !RuleOnce.Kept():
+	case found && earlier.Seq == req.Ticket.Seq:
+		return Outcome{Answer: earlier}, nil
+	case found && earlier.Seq > req.Ticket.Seq:
+		return Outcome{}, wire.Errorf(wire.Stale, "the client has since sent a later change on slot %d", req.Ticket.Slot)
+	case !found && req.Ticket.Since < t.Summary.Forgotten:
+		return Outcome{Answer: Answer{Result: fsop.Result{Pos: t.Summary.Forgotten, Forgotten: true}}}, nil
+	}
+
+	result, plan, err := t.carryOut(req)
+	if errno, refused := errors.AsType[syscall.Errno](err); refused {
+		return Outcome{Answer: t.Refuse(req.Ticket, errno)}, nil
+	}
+	if err != nil || plan != nil {
+		return Outcome{Plan: plan}, err
+	}
+	return Outcome{Answer: t.answer(req.Ticket, result, 0)}, nil
+}
+
+func (t *Txn) carryOut(req *Request) (result fsop.Result, spanning *Plan, err error) {
+	switch {
+	case req.Write != nil:
+		result, err = t.write(req)
+	case req.SetAttr != nil:
+		result.Attr, err = t.setAttr(req)
+	case req.Allocate != nil:
+		result.Attr, err = t.allocate(req)
+	case req.SetXattr != nil:
+		err = t.setXattr(&req.User, req.SetXattr)
+	case req.SetLock != nil:
+		err = t.setLock(req.Ticket.Client, req.SetLock)
+	default:
+		var plan *Plan
+		if plan, err = t.plan(req); err != nil || len(plan.Others(t.shard)) > 0 {
+			return result, plan, err
+		}
+		result.Attr, err = t.run(plan.Steps)
+	}
+	return result, nil, err
+}
+
+func (t *Txn) answer(ticket fsop.Ticket, result fsop.Result, errno syscall.Errno) Answer {
+	result.Pos = t.pos
+	answer := Answer{Seq: ticket.Seq, Errno: uint16(errno), Result: result}
+	t.put(answerKey(ticket), &answer)
+	return answer
+}
+
+// Refuse answers a change with an errno and nothing else. That needs a record only if another try may be under way.
+func (t *Txn) Refuse(ticket fsop.Ticket, errno syscall.Errno) Answer {
+	t.undo()
+	if !ticket.Retry {
+		return Answer{Errno: uint16(errno)}
+	}
+	return t.answer(ticket, fsop.Result{}, errno)
+}
+
+// ForgetAnswers drops answers given at or before through. It looks at a batch of them, from a cursor that is empty
+// at first, and returns the next cursor, which is empty at the end.
+func (t *Txn) ForgetAnswers(cursor string, through ident.Pos) (next string, err error) {
+	seen := 0
+	err = each(t.Map, max(cursor, key(classAnswer)), key(classAnswer+1), func(key string, answer Answer) bool {
+		if seen++; seen > batchSize {
+			next = key
+			return false
+		}
+		if answer.Result.Pos <= through {
+			t.delete(key)
+			t.Summary.Forgotten = max(t.Summary.Forgotten, answer.Result.Pos)
+		}
+		return true
+	})
+	return next, err
+}

@@ -1,0 +1,122 @@
+package namespace
+
+import (
+	"github.com/shoal-fs/shoal/internal/chunk"
+	"github.com/shoal-fs/shoal/internal/ident"
+)
+
+// Address picks a chunk, at whatever version.
+type Address struct {
+	Ino   ident.Ino
+	Index uint64
+}
+
+// DirtyChunk is a chunk that some patch keeps from being clean.
+type DirtyChunk struct {
+	Address
+	Length uint32
+}
+
+// OldestPatch returns the first record whose payload may still be needed, or zero.
+func (v View) OldestPatch() (pos ident.Pos, err error) {
+	err = v.Map.Scan(key(classPatch), key(classPatch+1), func(key string, _ []byte) bool {
+		pos = ident.Pos(number(key, 0))
+		return false
+	})
+	return pos, err
+}
+
+// patches returns a batch of the patches with after < position <= through, and the position up to which it is whole.
+func (v View) patches(after, through ident.Pos, fn func(key string, p patch)) (reached ident.Pos, err error) {
+	count, last := 0, after
+	reached = through
+	err = each(v.Map, patchKey(after+1, 0), patchKey(through+1, 0), func(key string, p patch) bool {
+		pos := ident.Pos(number(key, 0))
+		if count++; count > batchSize && pos != last {
+			reached = last
+			return false
+		}
+		last = pos
+		fn(key, p)
+		return true
+	})
+	return reached, err
+}
+
+// Dirty walks a batch of the patches with after < position <= through, and lists the chunks that still need them,
+// oldest first. It stops early at limit bytes, and leaves out the chunks in taken. Once all the chunks that it has
+// listed or left out are flushed, nothing needs a patch up to reached.
+func (v View) Dirty(after, through ident.Pos, limit int64, taken map[Address]bool) (dirty []DirtyChunk, reached ident.Pos, err error) {
+	type use struct {
+		pos ident.Pos
+		Address
+	}
+	var uses []use
+	reached, err = v.patches(after, through, func(key string, p patch) {
+		uses = append(uses, use{ident.Pos(number(key, 0)), Address{Ino: p.Ino, Index: number(key, 1)}})
+	})
+	if err != nil {
+		return nil, 0, err
+	}
+	listed := map[Address]bool{}
+	for _, u := range uses {
+		if taken[u.Address] || listed[u.Address] {
+			continue
+		}
+		c, found, err := get[chunkState](v.Map, chunkKey(u.Ino, u.Index))
+		if err != nil {
+			return nil, 0, err
+		}
+		if !found || !c.needs(u.pos) {
+			continue
+		}
+		if limit <= 0 {
+			return dirty, u.pos - 1, nil
+		}
+		listed[u.Address] = true
+		dirty = append(dirty, DirtyChunk{Address: u.Address, Length: c.Length})
+		limit -= int64(c.Length)
+	}
+	return dirty, reached, nil
+}
+
+// RetirePatches drops a batch of the patches up to through, which nothing needs, and reports whether there are more.
+func (t *Txn) RetirePatches(through ident.Pos) (more bool, err error) {
+	reached, err := t.patches(0, through, func(key string, p patch) {
+		t.delete(key)
+		t.Summary.Patches--
+		t.Summary.DirtyBytes -= p.payloadBytes()
+	})
+	return reached < through, err
+}
+
+// Placement says that a pack holds a version of a chunk.
+type Placement struct {
+	Name     chunk.Name
+	Location chunk.Location
+}
+
+// Packed makes the chunks in a pack that has been stored the bases of those chunks that they still describe.
+// It changes no chunk's bytes or name, so it outdates nothing.
+func (t *Txn) Packed(pack chunk.Object, placements []Placement) error {
+	var use packUse
+	for _, p := range placements {
+		use.Stored += int64(p.Location.Length)
+		key := chunkKey(p.Name.Ino, p.Name.Index)
+		c, found, err := get[chunkState](t.Map, key)
+		if err != nil {
+			return err
+		}
+		if !found || c.Born > p.Name.Version || c.BaseVersion > p.Name.Version {
+			continue
+		}
+		if err := t.release(c.Base); err != nil {
+			return err
+		}
+		c.Base, c.BaseVersion = p.Location, p.Name.Version
+		t.put(key, &c)
+		use.Live += int64(p.Location.Length)
+	}
+	t.setPackUse(pack, packUse{}, use)
+	return nil
+}

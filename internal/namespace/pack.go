@@ -1,0 +1,73 @@
+package namespace
+
+import (
+	"github.com/shoal-fs/shoal/internal/chunk"
+	"github.com/shoal-fs/shoal/internal/ident"
+	"github.com/shoal-fs/shoal/internal/wire"
+)
+
+// sparseTenths is the share of a pack that must be live for compaction to leave it alone.
+const sparseTenths = 9
+
+// release notes that a location is no longer a chunk's base.
+func (t *Txn) release(base chunk.Location) error {
+	if base == (chunk.Location{}) {
+		return nil
+	}
+	use, found, err := get[packUse](t.Map, packKey(base.Pack))
+	if err != nil {
+		return err
+	}
+	if !found {
+		return wire.Errorf(wire.Corrupt, "a chunk is in pack %+v, which shard %d does not know", base.Pack, t.shard)
+	}
+	t.setPackUse(base.Pack, use, packUse{Stored: use.Stored, Live: use.Live - int64(base.Length)})
+	return nil
+}
+
+func (t *Txn) setPackUse(pack chunk.Object, was, now packUse) {
+	if now.Live == 0 {
+		now = packUse{}
+		t.delete(packKey(pack))
+		t.Emptied = append(t.Emptied, pack)
+	} else {
+		t.put(packKey(pack), &now)
+	}
+	t.Summary.PackedBytes += now.Stored - was.Stored
+	t.Summary.LiveBytes += now.Live - was.Live
+	if left, joined := was.sparseKey(pack), now.sparseKey(pack); left != joined {
+		if left != "" {
+			t.delete(left)
+		}
+		if joined != "" {
+			t.draft.set(joined, marker)
+		}
+	}
+}
+
+// sparseKey returns the pack's place in the queue for compaction, or "" if it has none.
+func (u packUse) sparseKey(pack chunk.Object) string {
+	if u.Live == 0 || u.Live*10 >= u.Stored*sparseTenths {
+		return ""
+	}
+	return key(classSparse, uint64(u.Live*10/u.Stored), uint64(pack.Epoch), uint64(pack.Seq))
+}
+
+// Wasteful reports whether the shard's packs hold enough dead bytes to be worth compacting: over an eighth of the
+// live ones. Some pack is then sparse.
+func (s *Summary) Wasteful() bool { return s.PackedBytes-s.LiveBytes > s.LiveBytes/8 }
+
+// SparsePacks returns up to limit packs that are worth compacting, the emptiest first.
+func (v View) SparsePacks(limit int) (packs []chunk.Object, err error) {
+	err = v.Map.Scan(key(classSparse), key(classSparse+1), func(key string, _ []byte) bool {
+		packs = append(packs, chunk.Object{Epoch: ident.Epoch(number(key, 1)), Seq: uint32(number(key, 2))})
+		return len(packs) < limit
+	})
+	return packs, err
+}
+
+// NeedsPack reports whether any chunk has its base in the object.
+func (v View) NeedsPack(pack chunk.Object) (bool, error) {
+	use, err := v.Map.Get(packKey(pack))
+	return use != nil, err
+}

@@ -1,0 +1,157 @@
+package namespace
+
+import (
+	"errors"
+	"slices"
+	"syscall"
+
+	"github.com/shoal-fs/shoal/internal/fsop"
+	"github.com/shoal-fs/shoal/internal/ident"
+)
+
+// ErrRaced means that something changed between planning and doing. Plan again, with no old facts.
+var ErrRaced = errors.New("the tree changed while the request was being planned")
+
+// movesKey lets an intent hold back Summary.Moves. Nobody leases it.
+var movesKey = fsop.Key{Ino: ident.Root}
+
+const permissionBits = 0o7777
+
+// Plan is a change of names, as steps that each touch one shard and take effect together.
+type Plan struct{ Steps []Step }
+
+// Others returns the shards of the plan but one.
+func (p *Plan) Others(self ident.Shard) (shards []ident.Shard) {
+	for _, step := range p.Steps {
+		if s := step.Ino.Shard(); s != self && !slices.Contains(shards, s) {
+			shards = append(shards, s)
+		}
+	}
+	return shards
+}
+
+// On returns a shard's steps.
+func (p *Plan) On(shard ident.Shard) []Step {
+	return slices.DeleteFunc(slices.Clone(p.Steps), func(s Step) bool { return s.Ino.Shard() != shard })
+}
+
+func accessOf(dir *fsop.Attr) Access { return Access{Mode: dir.Mode, UID: dir.UID, GID: dir.GID} }
+
+// run checks and takes steps. It returns the inode that they made or gave a new link, if any.
+func (t *Txn) run(steps []Step) (named fsop.Attr, err error) {
+	for _, step := range steps {
+		switch {
+		case step.Birth != nil:
+			named = t.giveBirth(step.Ino, step.Birth)
+		case step.Entry != nil:
+			err = t.setEntry(step.Ino, step.Entry)
+		case step.Links != nil:
+			var attr fsop.Attr
+			if attr, err = t.relink(step.Ino, step.Links); step.Links.Add > 0 {
+				named = attr
+			}
+		case step.Move != nil:
+			err = t.countMove(step.Move)
+		}
+		if err != nil {
+			return fsop.Attr{}, err
+		}
+	}
+	return named, nil
+}
+
+// CreateRoot is the first record of shard 0. Like /tmp, the root is open to all until its owner says otherwise.
+func (t *Txn) CreateRoot() {
+	const mode = syscall.S_IFDIR | syscall.S_ISVTX | 0o777
+	t.giveBirth(ident.Root, &fsop.Inode{Attr: fsop.Attr{Mode: mode, Nlink: 2, Parent: ident.Root}})
+}
+
+func (t *Txn) giveBirth(ino ident.Ino, born *fsop.Inode) fsop.Attr {
+	node := inode{Attr: born.Attr, Target: born.Target}
+	node.Ino, node.Atime = ino, t.now
+	t.touchData(&node)
+	t.putInode(&node)
+	t.outdate(fsop.AccessKey(ino))
+	return node.Attr
+}
+
+// setEntry needs only its own name and the directory's permissions, so intents on different names can share a
+// directory: what they do to its times and link count commutes.
+func (t *Txn) setEntry(ino ident.Ino, step *EntryStep) error {
+	attr, entry, err := t.Lookup(ino, step.Name)
+	if err != nil {
+		return err
+	}
+	if entry != step.Was || accessOf(&attr) != step.Access || attr.Nlink == 0 {
+		return ErrRaced
+	}
+	dir := inode{Attr: attr}
+	if step.Was.Type == syscall.S_IFDIR {
+		dir.Nlink--
+	}
+	if step.Becomes.Type == syscall.S_IFDIR {
+		dir.Nlink++
+	}
+	t.touchData(&dir)
+	t.putInode(&dir)
+	if step.Becomes.Ino == 0 {
+		t.delete(entryKey(ino, step.Name))
+	} else {
+		t.put(entryKey(ino, step.Name), &step.Becomes)
+	}
+	t.outdate(fsop.NameKey(ino, step.Name))
+	t.outdate(fsop.ListingKey(ino))
+	return nil
+}
+
+func (t *Txn) relink(ino ident.Ino, step *LinksStep) (fsop.Attr, error) {
+	node, err := t.inode(fsop.AttrKey(ino))
+	switch {
+	case err != nil:
+	case node.Nlink == 0 && step.Add > 0:
+		err = syscall.ENOENT
+	case node.Nlink == 0:
+		err = ErrRaced
+	case node.Nlink >= fsop.MaxLinks && step.Add > 0:
+		err = syscall.EMLINK
+	case node.IsDir() && step.Add < 0:
+		node.Nlink, err = 0, t.checkEmpty(ino)
+	default:
+		node.Nlink = uint32(int(node.Nlink) + int(step.Add))
+	}
+	if err != nil {
+		return fsop.Attr{}, err
+	}
+	if step.Parent != 0 {
+		node.Parent = step.Parent
+	}
+	if node.Nlink == 0 {
+		t.orphan(ino)
+	}
+	t.touch(&node)
+	t.putInode(&node)
+	if node.IsDir() {
+		t.outdate(fsop.AccessKey(ino))
+	}
+	return node.Attr, nil
+}
+
+func (t *Txn) checkEmpty(dir ident.Ino) error {
+	page, err := t.List(dir, 0, 1)
+	if err == nil && len(page.Entries) > 0 {
+		return syscall.ENOTEMPTY
+	}
+	return err
+}
+
+func (t *Txn) countMove(step *MoveStep) error {
+	if err := t.unheld(movesKey); err != nil {
+		return err
+	}
+	if t.Summary.Moves != step.Seen {
+		return ErrRaced
+	}
+	t.Summary.Moves++
+	t.outdate(movesKey)
+	return nil
+}

@@ -1,0 +1,86 @@
+package namespace
+
+import (
+	"github.com/shoal-fs/shoal/internal/chunk"
+	"github.com/shoal-fs/shoal/internal/fsop"
+	"github.com/shoal-fs/shoal/internal/ident"
+)
+
+//go:generate go tool msgp -io=false -tests=false -unexported
+//msgp:vartuple record write inode chunkState patch xattrs locks Answer packUse Summary
+//msgp:limit arrays:1048576
+
+// formatVersion covers log records, and the keys and values in them and in runs.
+const formatVersion = 1
+
+// record is the header of one log record. Its payload, if any, is the bytes of a write.
+type record struct {
+	Format uint8
+	Writes []write
+}
+
+// write is an after-image. An empty Value deletes the key.
+type write struct {
+	Key   string
+	Value []byte
+}
+
+type inode struct {
+	fsop.Attr
+	Target string
+}
+
+// chunkState describes a chunk as a base in a pack, overlaid with the patches after BaseVersion and cut to Length.
+// Every change adds a patch, so the newest is at Version. Born <= Version and BaseVersion <= Version.
+type chunkState struct {
+	Born        ident.Pos
+	Version     ident.Pos
+	Length      uint32
+	Base        chunk.Location
+	BaseVersion ident.Pos
+}
+
+// needs reports whether the chunk's bytes may depend on the patch at pos.
+func (c *chunkState) needs(pos ident.Pos) bool { return pos >= c.Born && pos > c.BaseVersion }
+
+// patch is what one record did to one chunk.
+type patch struct {
+	Ino            ident.Ino
+	Previous       ident.Pos // the chunk's version before, or zero
+	Offset, Length uint32    // in the chunk
+	PayloadOffset  uint32
+	Zero           bool // the range became zeros, and there is no payload
+}
+
+func (p *patch) payloadBytes() int64 {
+	if p.Zero {
+		return 0
+	}
+	return int64(p.Length)
+}
+
+type xattrs struct{ All []fsop.Xattr }
+
+type locks struct{ All []fsop.Lock }
+
+// Answer is the reply that a shard keeps for a client's slot.
+type Answer struct {
+	Seq    uint64
+	Errno  uint16
+	Result fsop.Result
+}
+
+// packUse counts the data in a pack, and how much of it is still some chunk's base. 0 < Live <= Stored.
+type packUse struct{ Stored, Live int64 }
+
+// Summary counts what a shard holds, so that an idle shard need scan nothing.
+type Summary struct {
+	Patches      int64
+	DirtyBytes   int64 // payload of those patches
+	Orphans      int64
+	LockedInodes int64
+	PackedBytes  int64
+	LiveBytes    int64     // of PackedBytes
+	Forgotten    ident.Pos // the newest answer that has been dropped
+	Moves        uint64    // on shard 0: how many directories have changed parent, anywhere
+}

@@ -1,0 +1,170 @@
+package namespace
+
+import (
+	"errors"
+	"syscall"
+
+	"github.com/shoal-fs/shoal/internal/chunk"
+	"github.com/shoal-fs/shoal/internal/fsop"
+)
+
+const (
+	// batchSize bounds the work that background jobs do under a shard's lock at one time.
+	batchSize = 1024
+
+	// maxRecordKeys bounds the chunks that one record drops: 256 GiB of a file.
+	maxRecordKeys = 1 << 16
+)
+
+// ErrUnfinished means that the Txn has dropped as many chunks as one record can. Commit it, and try again.
+var ErrUnfinished = errors.New("the change needs another record")
+
+func (t *Txn) write(req *Request) (fsop.Result, error) {
+	w := req.Write
+	node, err := t.openedForWrite(req)
+	if err != nil {
+		return fsop.Result{}, err
+	}
+	if w.Locked {
+		if has, err := t.HasLock(w.Ino, req.Ticket.Client); err != nil {
+			return fsop.Result{}, err
+		} else if !has {
+			return fsop.Result{}, syscall.EIO
+		}
+	}
+	offset, length := w.Offset, uint64(req.PayloadLength)
+	if w.Append {
+		offset = node.Size
+	}
+	if offset > fsop.MaxFileSize-length {
+		return fsop.Result{}, syscall.EFBIG
+	}
+	if length == 0 {
+		return fsop.Result{Attr: node.Attr, Offset: offset}, nil
+	}
+	for done := uint64(0); done < length; {
+		index, within := (offset+done)/chunk.Size, (offset+done)%chunk.Size
+		part := min(length-done, chunk.Size-within)
+		var c chunkState
+		if index < chunksIn(node.Size) {
+			if c, _, err = get[chunkState](t.Map, chunkKey(node.Ino, index)); err != nil {
+				return fsop.Result{}, err
+			}
+		}
+		p := patch{Offset: uint32(within), Length: uint32(part), PayloadOffset: uint32(done)}
+		t.patchChunk(&node, index, c, p, max(c.Length, p.Offset+p.Length))
+		done += part
+	}
+	node.Size = max(node.Size, offset+length)
+	if err := t.contentsChanged(&node, &req.User); err != nil {
+		return fsop.Result{}, err
+	}
+	t.putInode(&node)
+	return fsop.Result{Attr: node.Attr, Offset: offset}, nil
+}
+
+func (t *Txn) openedForWrite(req *Request) (inode, error) {
+	node, err := t.inode(fsop.AttrKey(req.Subject()))
+	if err != nil {
+		return node, err
+	}
+	return node, mayWriteOpened(req, &node.Attr)
+}
+
+func (t *Txn) contentsChanged(node *inode, user *fsop.User) error {
+	t.touchData(node)
+	return t.dropPrivileges(node, user.UID != 0)
+}
+
+// patchChunk gives a chunk, which is new if c is zero, its next version.
+func (t *Txn) patchChunk(node *inode, index uint64, c chunkState, p patch, length uint32) {
+	p.Ino, p.Previous = node.Ino, c.Version
+	t.put(patchKey(t.pos, index), &p)
+	t.Summary.Patches++
+	t.Summary.DirtyBytes += p.payloadBytes()
+
+	if c.Born == 0 {
+		c.Born = t.pos
+	}
+	node.Allocated = node.Allocated - uint64(c.Length) + uint64(length)
+	c.Version, c.Length = t.pos, length
+	t.put(chunkKey(node.Ino, index), &c)
+}
+
+func (t *Txn) resize(node *inode, size uint64, user *fsop.User) error {
+	if size > fsop.MaxFileSize {
+		return syscall.EFBIG
+	}
+	if err := t.zero(node, size, node.Size); err != nil {
+		return err
+	}
+	node.Size = size
+	return t.contentsChanged(node, user)
+}
+
+func (t *Txn) allocate(req *Request) (fsop.Attr, error) {
+	a := req.Allocate
+	node, err := t.openedForWrite(req)
+	switch {
+	case err != nil:
+	case a.Length == 0:
+		err = syscall.EINVAL
+	case a.Length > fsop.MaxFileSize || a.Offset > fsop.MaxFileSize-a.Length:
+		err = syscall.EFBIG
+	case a.Zero:
+		err = t.zero(&node, a.Offset, min(a.Offset+a.Length, node.Size))
+	}
+	if err != nil {
+		return fsop.Attr{}, err
+	}
+	if !a.KeepSize {
+		node.Size = max(node.Size, a.Offset+a.Length)
+	}
+	if err := t.contentsChanged(&node, &req.User); err != nil {
+		return fsop.Attr{}, err
+	}
+	t.putInode(&node)
+	return node.Attr, nil
+}
+
+// zero makes the bytes from one offset up to another read as zeros. A chunk that keeps no byte is dropped.
+func (t *Txn) zero(node *inode, from, to uint64) error {
+	if from >= to || node.Allocated == 0 {
+		return nil
+	}
+	type indexed struct {
+		index uint64
+		chunkState
+	}
+	var found []indexed
+	err := t.eachChunk(node.Ino, from/chunk.Size, chunksIn(to), func(index uint64, c chunkState) bool {
+		found = append(found, indexed{index, c})
+		return len(found) < maxRecordKeys
+	})
+	if err != nil {
+		return err
+	}
+	for _, c := range found {
+		start := c.index * chunk.Size
+		low, high := uint32(max(from, start)-start), uint32(min(to-start, uint64(c.Length)))
+		switch {
+		case low >= high:
+		case low == 0 && high == c.Length:
+			node.Allocated -= uint64(c.Length)
+			t.delete(chunkKey(node.Ino, c.index))
+			if err := t.release(c.Base); err != nil {
+				return err
+			}
+		case high == c.Length:
+			t.patchChunk(node, c.index, c.chunkState, patch{Offset: low, Length: high - low, Zero: true}, low)
+		default:
+			t.patchChunk(node, c.index, c.chunkState, patch{Offset: low, Length: high - low, Zero: true}, c.Length)
+		}
+	}
+	if len(found) == maxRecordKeys {
+		t.touchData(node)
+		t.putInode(node)
+		return ErrUnfinished
+	}
+	return nil
+}
