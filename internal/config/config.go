@@ -32,7 +32,8 @@ type Config struct {
 
 	// Departed sums the counters of every boot that is no longer in Nodes.
 	Departed Counters
-	// Left names the nodes that left most recently, so that a repeated drain can be told from a mistyped one.
+	// Left names the nodes that most recently drained, stopped or were declared lost. It tells a repeated command
+	// from a mistyped one.
 	Left []ident.NodeName
 
 	// Writes identifies the PUTs of the most recent epochs. The last is this epoch's. Only Store sets it.
@@ -116,7 +117,7 @@ type Node struct {
 
 	// Leaving is set from a drain to an undrain. It outlasts a restart, and a time spent Down.
 	Leaving bool
-	// Since is the epoch at which the node last joined, or came back from being Down.
+	// Since is the epoch at which the node joined, or last changed its State other than by being admitted.
 	Since ident.Epoch
 	// Former is set when another volume has taken the node's name, and is that name. The node then has no address,
 	// and stays Down for as long as a segment needs its volume.
@@ -156,7 +157,7 @@ func (c *Config) NodeByName(name ident.NodeName) *Node {
 }
 
 // BySeniority returns the nodes in the order in which they stand to run the planner: those that are staying, then
-// those that are Draining, then those that are Down, and within each group the longest present first.
+// those that are Draining, then those that are Down, and within each group the earliest Since first.
 func (c *Config) BySeniority() []Node {
 	group := func(n Node) NodeState { return max(n.State, Active) }
 	return slices.SortedStableFunc(slices.Values(c.Nodes), func(a, b Node) int {

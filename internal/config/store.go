@@ -1,0 +1,216 @@
+package config
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/shoal-fs/shoal/internal/bucket"
+	"github.com/shoal-fs/shoal/internal/clock"
+	"github.com/shoal-fs/shoal/internal/ident"
+	"github.com/shoal-fs/shoal/internal/rule"
+)
+
+// Key is the configuration's object. Nothing else uses its prefix, so flushes do not throttle it.
+const Key = "config/current"
+
+const (
+	// writesKept is how many epochs may pass before a writer can no longer tell whether its PUT landed.
+	writesKept = 32
+
+	requestTimeout = 5 * time.Second
+	requestTries   = 4
+	retryPause     = 50 * time.Millisecond
+)
+
+var (
+	// ErrUnreachable means that the bucket gave no usable answer. A write may have landed, or may still land.
+	ErrUnreachable = errors.New("the bucket does not answer")
+	// ErrUnformatted means that the bucket holds no file system.
+	ErrUnformatted = errors.New("the bucket holds no Shoal file system: check its name, or run `shoal format`")
+	// ErrFormatted means that the bucket already holds a file system.
+	ErrFormatted = errors.New("the bucket already holds a Shoal file system, which was left as it is")
+	// ErrSuperseded means that another writer has moved the configuration on.
+	ErrSuperseded = errors.New("another writer changed the configuration first")
+	// ErrRolledBack means that the bucket shows an epoch older than one that it has accepted.
+	ErrRolledBack = errors.New("the configuration in the bucket has gone back in time")
+
+	// RuleConditionalPut lets only one writer make each epoch.
+	RuleConditionalPut = rule.Declare("the configuration changes only by conditional PUT")
+)
+
+// Stored is a configuration that the bucket has accepted, with the ETag that a write must match to replace it.
+type Stored struct {
+	*Config
+	ETag bucket.ETag
+}
+
+// Store reads and writes the configuration. It keeps no state, and is safe for concurrent use.
+type Store struct {
+	bucket bucket.Bucket
+	random *rand.Rand
+}
+
+// NewStore returns the store of the configuration in b.
+func NewStore(b bucket.Bucket, random *rand.Rand) *Store { return &Store{bucket: b, random: random} }
+
+// Load reads the current configuration.
+func (s *Store) Load(ctx context.Context) (Stored, error) {
+	for try := 1; ; try++ {
+		object, etag, err := s.get(ctx, Key)
+		if errors.Is(err, bucket.ErrNotFound) {
+			return Stored{}, ErrUnformatted
+		}
+		if err != nil {
+			return Stored{}, err
+		}
+		c, err := decode(object)
+		if err == nil {
+			return Stored{c, etag}, nil
+		}
+		if try == requestTries { // so the damage was not done in transit
+			return Stored{}, err
+		}
+	}
+}
+
+// Format makes an empty file system, once the bucket has passed the Probe.
+func (s *Store) Format(ctx context.Context, cluster ident.Cluster, shards int) (Stored, error) {
+	if shards < 1 || shards > ident.MaxShards {
+		return Stored{}, fmt.Errorf("a file system has 1 to %d shards, not %d", ident.MaxShards, shards)
+	}
+	if _, err := s.Load(ctx); err == nil {
+		return Stored{}, ErrFormatted
+	} else if !errors.Is(err, ErrUnformatted) {
+		return Stored{}, err
+	}
+	if err := s.Probe(ctx); err != nil {
+		return Stored{}, err
+	}
+	first := &Config{
+		Cluster: cluster,
+		CacheID: ident.Mint[ident.CacheID](s.random),
+		Epoch:   1,
+		Shards:  make([]Shard, shards),
+		Writes:  []WriteID{ident.Mint[WriteID](s.random)},
+		Changed: slices.Repeat([]ident.Epoch{1}, shards),
+	}
+	stored, err := s.write(ctx, first, bucket.Condition{Absent: true})
+	if errors.Is(err, ErrSuperseded) {
+		return Stored{}, ErrFormatted
+	}
+	return stored, err
+}
+
+// Draft returns a copy of c to be changed and committed as the next epoch.
+func (c *Config) Draft() *Config {
+	next := c.Clone()
+	next.Epoch++
+	return next
+}
+
+// Commit stores next, a Draft of base, unless base is no longer current. It returns the latest configuration that it
+// has seen, which may be later than next, and does so with ErrSuperseded too.
+func (s *Store) Commit(ctx context.Context, base Stored, next *Config) (Stored, error) {
+	if next.Epoch != base.Epoch+1 || len(next.Shards) != len(base.Shards) {
+		panic(fmt.Sprintf("config: epoch %d is no draft of epoch %d", next.Epoch, base.Epoch))
+	}
+	recent := base.Writes[max(0, len(base.Writes)-writesKept+1):]
+	next.Writes = append(slices.Clone(recent), ident.Mint[WriteID](s.random))
+	var before, after []byte
+	for i := range next.Shards {
+		// Comparing encodings cannot overlook a field. Encoding a Shard cannot fail.
+		before, _ = base.Shards[i].MarshalMsg(before[:0])
+		after, _ = next.Shards[i].MarshalMsg(after[:0])
+		if !bytes.Equal(before, after) {
+			next.Changed[i] = next.Epoch
+		}
+	}
+	var only bucket.Condition
+	if RuleConditionalPut.Kept() {
+		only.Match = base.ETag
+	}
+	return s.write(ctx, next, only)
+}
+
+// Update commits what change does to a Draft of the current configuration, starting over whenever another writer is
+// first. change reports whether it changed anything, and must be harmless to repeat on its own result.
+func (s *Store) Update(ctx context.Context, change func(draft *Config) (bool, error)) (Stored, error) {
+	current, err := s.Load(ctx)
+	for err == nil || errors.Is(err, ErrSuperseded) {
+		draft := current.Draft()
+		if changed, err := change(draft); err != nil || !changed {
+			return current, err
+		}
+		if current, err = s.Commit(ctx, current, draft); err == nil {
+			return current, nil
+		}
+	}
+	return Stored{}, err
+}
+
+// write repeats one conditional PUT until it knows the outcome. No failure tells that by itself: a 412 may be caused
+// by our own earlier PUT, a 409 by one that then failed, and a PUT that timed out may land later. So it reads back.
+func (s *Store) write(ctx context.Context, next *Config, only bucket.Condition) (Stored, error) {
+	object, err := encode(next)
+	if err != nil {
+		return Stored{}, err
+	}
+	for try := 1; ; try++ {
+		etag, putErr := s.put(ctx, Key, object, only)
+		if putErr == nil {
+			return Stored{next, etag}, nil
+		}
+		seen, err := s.Load(ctx)
+		switch {
+		case only.Absent && errors.Is(err, ErrUnformatted):
+		case err != nil:
+			return Stored{}, err
+		case seen.Epoch >= next.Epoch && slices.Contains(seen.Writes, next.Writes[len(next.Writes)-1]):
+			return seen, nil
+		case seen.Epoch >= next.Epoch:
+			return seen, ErrSuperseded
+		case seen.Epoch < next.Epoch-1:
+			return Stored{}, fmt.Errorf("%w: it has epoch %d, after epoch %d", ErrRolledBack, seen.Epoch, next.Epoch-1)
+		case seen.Writes[len(seen.Writes)-1] == next.Writes[len(next.Writes)-2]:
+			only.Match = seen.ETag // a copy of the same object may have another ETag
+		}
+		if err := s.pause(ctx, try, putErr); err != nil {
+			return Stored{}, err
+		}
+	}
+}
+
+func (s *Store) put(ctx context.Context, key string, data []byte, only bucket.Condition) (bucket.ETag, error) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	return s.bucket.Put(ctx, key, data, only)
+}
+
+// get fails with bucket.ErrNotFound, ErrUnreachable or the end of ctx.
+func (s *Store) get(ctx context.Context, key string) ([]byte, bucket.ETag, error) {
+	for try := 1; ; try++ {
+		once, cancel := context.WithTimeout(ctx, requestTimeout)
+		data, etag, err := s.bucket.Get(once, key, bucket.Range{})
+		cancel()
+		if err == nil || errors.Is(err, bucket.ErrNotFound) {
+			return data, etag, err
+		}
+		if err := s.pause(ctx, try, err); err != nil {
+			return nil, "", err
+		}
+	}
+}
+
+// pause waits before another try, or gives up and names the last failure.
+func (s *Store) pause(ctx context.Context, try int, failure error) error {
+	if try == requestTries {
+		return fmt.Errorf("%w (check its endpoint, name and keys): %s", ErrUnreachable, failure.Error())
+	}
+	longest := retryPause << try
+	return clock.Sleep(ctx, longest/2+time.Duration(s.random.Int64N(int64(longest/2))))
+}
