@@ -1,0 +1,225 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/shoal-fs/shoal/internal/bucket"
+	"github.com/shoal-fs/shoal/internal/clock"
+	"github.com/shoal-fs/shoal/internal/config"
+	"github.com/shoal-fs/shoal/internal/node/control"
+	"github.com/shoal-fs/shoal/internal/planner"
+	"github.com/shoal-fs/shoal/internal/wire"
+)
+
+const (
+	// watchEvery paces the commands that wait.
+	watchEvery = 200 * time.Millisecond
+	// nextNodeAfter is how long a node has to answer before the next one is tried beside it.
+	nextNodeAfter = 150 * time.Millisecond
+	findTimeout   = 3 * time.Second
+	surveyTimeout = 5 * time.Second
+	askTimeout    = 10 * time.Second
+)
+
+// ErrNoNode means that no node of the cluster answers.
+var ErrNoNode = errors.New("no node answers")
+
+// Cluster reaches a running cluster. Set Client, and Seeds or Bucket or both. It is not safe for concurrent use.
+type Cluster struct {
+	Client *wire.Client // with an admin credential
+	Seeds  []string     // addresses of any nodes
+	// Bucket finds the nodes, and gives an answer when none of them does.
+	Bucket bucket.Bucket
+
+	known config.Stored // the latest that any node or the bucket has shown
+}
+
+// sight is the cluster at one moment.
+type sight struct {
+	*config.Config
+	nodes []control.Sighting // beside Config.Nodes
+	// blind is why no node could be asked, so that Config comes from the bucket.
+	blind error
+}
+
+func (s *sight) view() planner.View {
+	var view planner.View
+	for i := range s.nodes {
+		if s.nodes[i].Answered && s.nodes[i].Reply.Connected {
+			view.Alive = append(view.Alive, &s.nodes[i].Reply.Report)
+		}
+	}
+	return view
+}
+
+// look surveys the cluster through any node, or else reads the bucket.
+func (c *Cluster) look(ctx context.Context) (*sight, error) {
+	found, blind := c.survey(ctx)
+	if blind == nil {
+		return found, nil
+	}
+	if c.Bucket == nil || ctx.Err() != nil {
+		return nil, blind
+	}
+	tried := c.addrs()
+	stored, err := storeIn(c.Bucket).Load(ctx)
+	if err != nil {
+		return nil, errors.Join(blind, err)
+	}
+	c.known = stored
+	if slices.ContainsFunc(c.addrs(), func(addr string) bool { return !slices.Contains(tried, addr) }) {
+		if found, blind = c.survey(ctx); blind == nil {
+			return found, nil
+		}
+	}
+	return &sight{Config: stored.Config, nodes: make([]control.Sighting, len(stored.Nodes)), blind: blind}, nil
+}
+
+// survey prefers the senior node, whose counters are the most complete, and one that is not cut off.
+func (c *Cluster) survey(ctx context.Context) (*sight, error) {
+	addr, err := c.findNode(ctx)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
+	defer cancel()
+	reply, _, err := control.Look.Call(ctx, c.Client, addr, c.epoch())
+	if err != nil {
+		return nil, fmt.Errorf("%w: %s: %w", ErrNoNode, addr, err)
+	}
+	if c.known, err = reply.Delta.Apply(c.known); err != nil {
+		return nil, err
+	}
+	if c.known.Epoch != reply.Delta.Config.Epoch || len(reply.Nodes) != len(c.known.Nodes) {
+		return nil, fmt.Errorf("%w: the node at %s is behind, at epoch %d of %d", ErrNoNode, addr, reply.Delta.Config.Epoch, c.known.Epoch)
+	}
+	return &sight{Config: c.known.Config, nodes: reply.Nodes}, nil
+}
+
+func (c *Cluster) epoch() *control.Known {
+	if c.known.Config == nil {
+		return &control.Known{}
+	}
+	return &control.Known{Epoch: c.known.Epoch}
+}
+
+func (c *Cluster) addrs() []string {
+	var addrs []string
+	if c.known.Config != nil {
+		for _, n := range c.known.BySeniority() {
+			if n.Addr != "" {
+				addrs = append(addrs, n.Addr)
+			}
+		}
+	}
+	for _, seed := range c.Seeds {
+		if !slices.Contains(addrs, seed) {
+			addrs = append(addrs, seed)
+		}
+	}
+	return addrs
+}
+
+// findNode returns the address of a node that answers, and that is in touch with another zone if any such does.
+func (c *Cluster) findNode(ctx context.Context) (string, error) {
+	addrs := c.addrs()
+	if len(addrs) == 0 {
+		return "", fmt.Errorf("%w: none is known", ErrNoNode)
+	}
+	ctx, cancel := context.WithTimeout(ctx, findTimeout)
+	defer cancel()
+	type answer struct {
+		addr string
+		who  *control.Identity
+		err  error
+	}
+	answers := make(chan answer, len(addrs))
+	var isolated string
+	var failure error
+	for asked, answered := 0, 0; answered < len(addrs); {
+		var next <-chan time.Time
+		if asked < len(addrs) {
+			go func(addr string) {
+				who, _, err := control.Identify.Call(ctx, c.Client, addr, &wire.Empty{})
+				answers <- answer{addr, who, err}
+			}(addrs[asked])
+			asked++
+			next = time.After(nextNodeAfter / time.Duration(asked))
+		}
+		select {
+		case <-next:
+		case a := <-answers:
+			answered++
+			switch {
+			case a.err != nil:
+				failure = fmt.Errorf("%w, of the %d tried (%s: %w)", ErrNoNode, len(addrs), a.addr, a.err)
+			case a.who.Connected && a.who.Epoch >= c.epoch().Epoch:
+				return a.addr, nil
+			case isolated == "":
+				isolated = a.addr
+			}
+		}
+	}
+	if isolated != "" {
+		return isolated, nil
+	}
+	return "", failure
+}
+
+// ask has a node make the change, batched with others. With no node to ask it writes to the bucket itself.
+func (c *Cluster) ask(ctx context.Context, request *planner.Request) error {
+	addr, err := c.findNode(ctx)
+	if err == nil {
+		once, cancel := context.WithTimeout(ctx, askTimeout)
+		defer cancel()
+		if _, _, err = control.Ask.Call(once, c.Client, addr, request); err == nil || refused(err) {
+			return err
+		}
+	}
+	if c.Bucket == nil || ctx.Err() != nil {
+		return err
+	}
+	stored, err := storeIn(c.Bucket).Update(ctx, request.Apply)
+	if err == nil {
+		c.known = stored
+	} else if !errors.Is(err, config.ErrUnreachable) && ctx.Err() == nil {
+		err = wire.AsError(err)
+	}
+	return err
+}
+
+// refused reports whether asking again is of no use.
+func refused(err error) bool {
+	return wire.Is(err, wire.Failed) || wire.Is(err, wire.Denied) || wire.Is(err, wire.Invalid)
+}
+
+// watch calls step with each new sight until it is done or fails. Once it has seen the cluster it waits out every
+// fault, and says so to waiting.
+func (c *Cluster) watch(ctx context.Context, waiting func(string), step func(*sight) (done bool, err error)) error {
+	for first := true; ; first = false {
+		found, err := c.look(ctx)
+		if err == nil {
+			var done bool
+			if done, err = step(found); done || refused(err) {
+				return err
+			}
+		} else if first {
+			return err
+		}
+		if err != nil {
+			waiting(err.Error())
+		}
+		if ended := clock.Sleep(ctx, watchEvery); ended != nil {
+			return errors.Join(ended, err)
+		}
+	}
+}
+
+// Revoke makes every node refuse the credentials with these serials.
+func (c *Cluster) Revoke(ctx context.Context, serials ...uint64) error {
+	return c.ask(ctx, &planner.Request{Revoke: serials})
+}

@@ -1,0 +1,69 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/shoal-fs/shoal/internal/ident"
+	"github.com/shoal-fs/shoal/internal/planner"
+)
+
+// DrainProgress is what the draining nodes still have.
+type DrainProgress struct {
+	Nodes    int // that are not yet safe to terminate
+	Shards   int // that they own
+	Segments int // with a replica on their volumes
+	// Waiting says in plain words what holds the drain up, if anything does.
+	Waiting string
+}
+
+// Drain empties the nodes, and returns nil only when the configuration no longer names their volumes, so that they
+// are safe to terminate. Name all that are to leave in one call, and no shard moves twice. It refuses a step that
+// would leave one zone. If ctx ends the drain goes on, until Undrain. progress may be nil.
+func (c *Cluster) Drain(ctx context.Context, progress func(DrainProgress), names ...ident.NodeName) error {
+	var now DrainProgress
+	show := func(waiting string) {
+		if now.Waiting = waiting; progress != nil {
+			progress(now)
+		}
+	}
+	// The nodes are followed by volume, since a name may pass to a new node once the old one has gone.
+	var volumes []ident.Volume
+	asked := false
+	return c.watch(ctx, show, func(s *sight) (bool, error) {
+		if !asked {
+			volumes = volumes[:0]
+			for _, n := range s.Nodes {
+				if slices.Contains(names, n.Name) {
+					volumes = append(volumes, n.Volume)
+				}
+			}
+			if err := c.ask(ctx, &planner.Request{Drain: names}); err != nil {
+				return false, err
+			}
+			asked = true
+			return false, nil
+		}
+		now = DrainProgress{}
+		holdings := planner.Holdings(s.Config)
+		for _, n := range s.Nodes {
+			if !slices.Contains(volumes, n.Volume) {
+				continue
+			}
+			if !n.Leaving {
+				return true, fmt.Errorf("the drain of node %s was undone: it is not safe to terminate", n.Name)
+			}
+			now.Nodes++
+			now.Shards += holdings[n.Volume].Shards
+			now.Segments += holdings[n.Volume].Segments
+		}
+		show(s.obstacle())
+		return now.Nodes == 0, nil
+	})
+}
+
+// Undrain reverses a drain that has not finished. The nodes then take their share of shards again.
+func (c *Cluster) Undrain(ctx context.Context, names ...ident.NodeName) error {
+	return c.ask(ctx, &planner.Request{Undrain: names})
+}

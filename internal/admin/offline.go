@@ -1,0 +1,74 @@
+// Package admin is what an operator can do to a cluster, as plain functions. Each is safe to repeat.
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/shoal-fs/shoal/internal/bucket"
+	"github.com/shoal-fs/shoal/internal/config"
+	"github.com/shoal-fs/shoal/internal/ident"
+	"github.com/shoal-fs/shoal/internal/planner"
+)
+
+// DefaultShards is how many shards a file system has unless its format says otherwise.
+const DefaultShards = 1024
+
+// ErrNotStopped means that the journals hold changes that the bucket may lack.
+var ErrNotStopped = errors.New("the file system was not stopped cleanly, so the bucket alone holds an older state " +
+	"than was acknowledged: start the nodes with their journal folders")
+
+func storeIn(b bucket.Bucket) *config.Store { return config.NewStore(b, ident.NewRandom()) }
+
+// Format makes an empty file system, with DefaultShards if shards is zero. Save the cluster's authority first.
+// It fails with config.ErrFormatted if the bucket holds any other file system than the one asked for.
+func Format(ctx context.Context, b bucket.Bucket, cluster ident.Cluster, shards int) error {
+	if shards == 0 {
+		shards = DefaultShards
+	}
+	store := storeIn(b)
+	_, err := store.Format(ctx, cluster, shards)
+	if !errors.Is(err, config.ErrFormatted) {
+		return err
+	}
+	existing, err := store.Load(ctx)
+	if err == nil && (existing.Cluster != cluster || len(existing.Shards) != shards) {
+		err = fmt.Errorf("%w (cluster %v, with %d shards)", config.ErrFormatted, existing.Cluster, len(existing.Shards))
+	}
+	return err
+}
+
+// Config reads the configuration from the bucket.
+func Config(ctx context.Context, b bucket.Bucket) (*config.Config, error) {
+	stored, err := storeIn(b).Load(ctx)
+	return stored.Config, err
+}
+
+// Lost declares the named node's volume gone for good, and returns the volumes that it gave up: none, if the node has
+// already left. If the name has passed from older volumes to a newer one, it gives up only the older ones.
+func Lost(ctx context.Context, b bucket.Bucket, name ident.NodeName) (volumes []ident.Volume, err error) {
+	_, err = storeIn(b).Update(ctx, func(draft *config.Config) (bool, error) {
+		// An attempt that seemed to fail may have landed. Its repeat must not go on to the name's newer volume.
+		if len(volumes) > 0 && slices.Contains(draft.Lost, volumes[0]) {
+			return false, nil
+		}
+		volumes, err = planner.DeclareLost(draft, name)
+		return len(volumes) > 0, err
+	})
+	return volumes, err
+}
+
+// Restore readies a cleanly stopped file system to start from the bucket alone, with new or old volumes. The first
+// node to join does the same, so call this to be sure, before starting nodes without their journals, that nothing
+// is missing: it fails with ErrNotStopped otherwise.
+func Restore(ctx context.Context, b bucket.Bucket) error {
+	_, err := storeIn(b).Update(ctx, func(draft *config.Config) (bool, error) {
+		if slices.ContainsFunc(draft.Shards, func(s config.Shard) bool { return len(s.Segments) > 0 }) {
+			return false, ErrNotStopped
+		}
+		return planner.Restore(draft, ident.Mint[ident.CacheID](ident.NewRandom())), nil
+	})
+	return err
+}

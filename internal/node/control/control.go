@@ -1,0 +1,86 @@
+// Package control defines the calls by which nodes watch each other, and by which an operator steers them.
+package control
+
+import (
+	"time"
+
+	"github.com/shoal-fs/shoal/internal/config"
+	"github.com/shoal-fs/shoal/internal/creds"
+	"github.com/shoal-fs/shoal/internal/ident"
+	"github.com/shoal-fs/shoal/internal/planner"
+	"github.com/shoal-fs/shoal/internal/wire"
+)
+
+//go:generate go tool msgp -io=false -tests=false
+//msgp:vartuple PollRequest PollReply Known Survey Sighting Identity
+//msgp:limit arrays:65536
+
+var (
+	// Poll is a watcher's question to a node, and the node's sign of life.
+	Poll = wire.Method[PollRequest, PollReply]{ID: 700, Name: "poll", Role: creds.Node}
+	// Fetch returns what the node has of the configuration beyond the caller's epoch.
+	Fetch = wire.Method[Known, config.Delta]{ID: 701, Name: "fetch-config", Role: creds.Admin}
+	// Ask has the node put a request into its next epoch, and returns once the bucket has accepted that. It fails
+	// with wire.Failed if the request is refused, and with wire.Busy if the bucket does not answer.
+	Ask = wire.Method[planner.Request, Known]{ID: 702, Name: "ask", Role: creds.Admin}
+	// Look has the node poll every node afresh.
+	Look = wire.Method[Known, Survey]{ID: 703, Name: "survey", Role: creds.Admin}
+	// Flush returns once all that the node's shards had acknowledged is in the bucket. Another boot refuses it.
+	Flush = wire.Method[Identity, wire.Empty]{ID: 704, Name: "flush", Role: creds.Admin}
+	// Identify says which process is listening.
+	Identify = wire.Method[wire.Empty, Identity]{ID: 705, Name: "identify", Role: creds.Admin}
+	// Join is Ask for a node that announces itself.
+	Join = wire.Method[planner.Join, Known]{ID: 706, Name: "join", Role: creds.Node}
+	// Tell is how the writer of an epoch passes it on. A node that misses it fetches the epoch when next polled.
+	Tell = wire.Method[config.Delta, wire.Empty]{ID: 707, Name: "tell-config", Role: creds.Node}
+)
+
+// Known is the latest epoch that the sender has.
+type Known struct{ Epoch ident.Epoch }
+
+// Identity tells one process from another at the same address.
+type Identity struct {
+	Boot  ident.Boot
+	Epoch ident.Epoch
+	// Connected is as in PollReply.
+	Connected bool
+}
+
+// PollRequest says who is watching.
+type PollRequest struct {
+	Boot  ident.Boot
+	Addr  string
+	Epoch ident.Epoch
+	// Watching is unset in a poll that is only part of a Survey.
+	Watching bool
+	// Connected is set if the watcher hears another zone.
+	Connected bool
+	// Able is set if it could also run the planner, because the bucket takes its writes.
+	Able bool
+}
+
+// PollReply is a node's answer to a watcher.
+type PollReply struct {
+	// Epoch is the latest that the node has, which may be later than the Report's.
+	Epoch  ident.Epoch
+	Report planner.Report
+	// SeniorSilence is how long ago the node was last polled by an Able watcher senior to this one.
+	SeniorSilence time.Duration
+	// Connected is set if the node is in touch with another zone, and its Report is recent.
+	Connected bool
+	// BucketTrouble is the node's last failure to read or write the configuration, unless it has succeeded since.
+	BucketTrouble string
+}
+
+// Survey is the cluster as one node finds it.
+type Survey struct {
+	Delta config.Delta
+	Nodes []Sighting // in the order of the configuration's
+}
+
+// Sighting is one node's part in a Survey.
+type Sighting struct {
+	Answered bool
+	// Reply is the node's last, or zero, if it did not answer this time.
+	Reply PollReply
+}

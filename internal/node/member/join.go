@@ -1,0 +1,158 @@
+package member
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/shoal-fs/shoal/internal/clock"
+	"github.com/shoal-fs/shoal/internal/config"
+	"github.com/shoal-fs/shoal/internal/ident"
+	"github.com/shoal-fs/shoal/internal/node/control"
+	"github.com/shoal-fs/shoal/internal/planner"
+	"github.com/shoal-fs/shoal/internal/wire"
+)
+
+const (
+	identifyTimeout = time.Second
+	// askTimeout allows for the epoch that the asked node is writing, and then for ours.
+	askTimeout = 5 * time.Second
+	askPause   = 200 * time.Millisecond
+)
+
+// ErrUndrained means that a drain was undone before it had finished.
+var ErrUndrained = errors.New("the drain was undone, so the node stays in service")
+
+// Join returns once the configuration names this boot. It waits out a bucket or peers that do not answer.
+func (m *Member) Join(ctx context.Context) error {
+	for {
+		c := m.Config()
+		if c.NodeByBoot(m.o.Boot) != nil {
+			return nil
+		}
+		join := &planner.Join{
+			Name: m.o.Name, Zone: m.o.Zone, Addr: m.o.Addr, Volume: m.o.Volume, Boot: m.o.Boot,
+			Seen: c.Epoch, CacheID: ident.Mint[ident.CacheID](m.o.Random),
+		}
+		if err := join.Check(c); err != nil {
+			return err
+		}
+		if err := m.checkAlone(ctx, c); err != nil {
+			return err
+		}
+		if _, err := m.tryRequest(ctx, &planner.Request{Join: join}); err != nil {
+			return err
+		}
+	}
+}
+
+// checkAlone refuses to push aside a process that is alive. One that is only paused or cut off is fenced by the new
+// boot id, and exits when it learns of it.
+func (m *Member) checkAlone(ctx context.Context, c *config.Config) error {
+	for _, rival := range slices.Compact([]*config.Node{c.NodeByName(m.o.Name), c.NodeByVolume(m.o.Volume)}) {
+		if rival != nil && m.identify(ctx, rival.Addr) == rival.Boot {
+			return fmt.Errorf("node %s is already running at %s: stop that process, or give this one a name and a journal folder of its own",
+				rival.Name, rival.Addr)
+		}
+	}
+	return nil
+}
+
+// identify returns the boot that answers at addr, or zero.
+func (m *Member) identify(ctx context.Context, addr string) ident.Boot {
+	if addr == "" {
+		return 0
+	}
+	ctx, cancel := context.WithTimeout(ctx, identifyTimeout)
+	defer cancel()
+	who, _, err := control.Identify.Call(ctx, m.o.Peers, addr, &wire.Empty{})
+	if err != nil {
+		return 0
+	}
+	return who.Boot
+}
+
+// findWriter returns the address to which every node sends its requests, so that they share one PUT: that of the
+// senior node if it answers, and this node's own if nobody does.
+func (m *Member) findWriter(ctx context.Context) string {
+	nodes := slices.DeleteFunc(m.Config().BySeniority(), func(n config.Node) bool { return n.State == config.Down })
+	if len(nodes) > 2 {
+		// After a power cut the seniors are all gone, and the latest to join is the one that lives.
+		nodes = append(nodes[:2], slices.MaxFunc(nodes, func(a, b config.Node) int { return cmp.Compare(a.Since, b.Since) }))
+	}
+	for _, n := range nodes {
+		if m.identify(ctx, n.Addr) != 0 {
+			return n.Addr
+		}
+	}
+	return m.o.Addr
+}
+
+// tryRequest makes one attempt, after which the member's configuration is fresher. It fails only for good.
+func (m *Member) tryRequest(ctx context.Context, request *planner.Request) (granted bool, err error) {
+	if writer := m.findWriter(ctx); writer != m.o.Addr {
+		if err = m.askAt(ctx, writer, request); err == nil || wire.Is(err, wire.Failed) {
+			return err == nil, err
+		}
+	}
+	if !wire.Is(err, wire.Stale) {
+		err = m.submit(ctx, request)
+	}
+	switch {
+	case err == nil || wire.Is(err, wire.Failed):
+		return err == nil, err
+	case m.ctx.Err() != nil:
+		return false, ErrClosed
+	case errors.Is(err, config.ErrSuperseded):
+		return false, context.Cause(ctx)
+	}
+	m.o.Log.Warn("the configuration could not be changed yet", "error", err)
+	if ended := clock.Sleep(ctx, askPause); ended != nil {
+		return false, errors.Join(ended, err)
+	}
+	return false, nil
+}
+
+func (m *Member) askAt(ctx context.Context, writer string, request *planner.Request) (err error) {
+	ctx, cancel := context.WithTimeout(ctx, askTimeout)
+	defer cancel()
+	if request.Join != nil {
+		_, _, err = control.Join.Call(ctx, m.o.Peers, writer, request.Join)
+	} else {
+		_, _, err = control.Ask.Call(ctx, m.o.Peers, writer, request)
+	}
+	if err == nil || wire.Is(err, wire.Stale) {
+		return cmp.Or(m.fetchFrom(ctx, writer), err)
+	}
+	return err
+}
+
+// Drain asks for this node to be drained, and returns the Outcome once the configuration no longer names its volume.
+// It fails at once, and the node goes on serving, if that would leave one zone. If ctx ends the drain goes on.
+func (m *Member) Drain(ctx context.Context) error {
+	for granted := false; ; {
+		stored, replaced := m.current()
+		self := stored.NodeByBoot(m.o.Boot)
+		switch {
+		case self != nil && !self.Leaving && granted:
+			return ErrUndrained
+		case self != nil && !self.Leaving:
+			var err error
+			if granted, err = m.tryRequest(ctx, &planner.Request{Drain: []ident.NodeName{m.o.Name}}); err != nil {
+				return err
+			}
+			continue
+		}
+		granted = self != nil
+		select {
+		case <-replaced:
+		case <-m.finished:
+			return m.outcome
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
+}

@@ -1,0 +1,296 @@
+package member
+
+import (
+	"context"
+	"math"
+	"sync"
+	"time"
+
+	"github.com/shoal-fs/shoal/internal/clock"
+	"github.com/shoal-fs/shoal/internal/config"
+	"github.com/shoal-fs/shoal/internal/creds"
+	"github.com/shoal-fs/shoal/internal/ident"
+	"github.com/shoal-fs/shoal/internal/node/control"
+	"github.com/shoal-fs/shoal/internal/planner"
+)
+
+// The senior node of each zone is a watcher: at every tick it polls every node. The senior watcher runs the planner.
+// Nobody is elected. A node watches while no senior of its own zone polls it, and a watcher plans while no node that
+// it hears is polled by a senior watcher. So the watcher that takes over already knows who else has gone.
+//
+// Silence is counted in the watcher's own ticks, not in time, so a watcher that was paused blames nobody for it.
+const (
+	tick = 250 * time.Millisecond
+
+	// A node is alive until it has missed suspectTicks, and dead once it has missed deadTicks. Between the two it is
+	// given nothing and loses nothing.
+	suspectTicks = 4
+	deadTicks    = 7
+
+	// pollLapse is how long being polled counts for.
+	pollLapse = time.Second
+	// stuckAfter is how old its report must be for a node that still answers to count as not alive.
+	stuckAfter = 10 * time.Second
+	// bucketLapse is how long a write may take, and how long after a failed one, for a watcher to count as able.
+	bucketLapse = 2 * time.Second
+	// surveyTimeout is how long a survey waits for each node.
+	surveyTimeout = time.Second
+)
+
+// poller is the last poll from one watcher.
+type poller struct {
+	at              clock.Instant
+	connected, able bool
+}
+
+// watcher is what a node has learnt by polling.
+type watcher struct {
+	watching bool
+	peers    map[ident.Boot]*peer
+	// hearing is set if a node in another zone has answered within suspectTicks.
+	hearing bool
+	// grace is how many more ticks must pass, since the watcher was last cut off, before its verdicts count.
+	grace int
+	// seniorAt is when a senior watcher was last known to be able to plan.
+	seniorAt clock.Instant
+}
+
+type peer struct {
+	last     control.PollReply // zero but for Report.Boot until the first
+	missed   int               // ticks since a reply that said Connected
+	heard    bool              // there has been such a reply since watching began
+	awaiting bool              // a poll is in flight
+}
+
+func (p *peer) alive() bool { return p.heard && p.missed < suspectTicks }
+
+func (m *Member) watchLoop() {
+	ticker := time.NewTicker(tick)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ticker.C:
+			m.watchTick()
+		case <-m.ctx.Done():
+			return
+		}
+	}
+}
+
+func (m *Member) watchTick() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	w := &m.watch
+	for boot := range w.peers {
+		if _, named := m.ranks[boot]; !named {
+			delete(w.peers, boot)
+		}
+	}
+	w.watching, w.hearing = m.shouldWatch(), false
+	for _, n := range m.stored.Nodes {
+		p := m.peer(n.Boot)
+		if !w.watching {
+			p.heard, p.missed = false, 0
+			continue
+		}
+		p.missed++
+		w.hearing = w.hearing || p.alive() && n.Zone != m.o.Zone
+	}
+	if w.grace = max(0, w.grace-1); !w.hearing {
+		w.grace = deadTicks
+	}
+	if !w.watching {
+		return
+	}
+	request := m.pollRequest(true)
+	for _, n := range m.stored.Nodes {
+		if p := w.peers[n.Boot]; !p.awaiting && n.Addr != "" {
+			p.awaiting = true
+			m.loops.Go(func() {
+				m.poll(m.ctx, callTimeout, n, request)
+				m.mu.Lock()
+				defer m.mu.Unlock()
+				p.awaiting = false
+			})
+		}
+	}
+	if m.planning() {
+		select {
+		case m.planNow <- struct{}{}:
+		default:
+		}
+	}
+}
+
+// peer returns the record of a boot, making it if need be. mu is held.
+func (m *Member) peer(boot ident.Boot) *peer {
+	p := m.watch.peers[boot]
+	if p == nil {
+		p = &peer{last: control.PollReply{Report: planner.Report{Boot: boot}}}
+		m.watch.peers[boot] = p
+	}
+	return p
+}
+
+// shouldWatch reports whether the zone has no senior node that watches. mu is held.
+func (m *Member) shouldWatch() bool {
+	self, named := m.ranks[m.o.Boot]
+	if !named {
+		return false
+	}
+	now := m.o.Clock.Now()
+	justJoined := m.stored.NodeByBoot(m.o.Boot).State == config.Joining && m.ages()(m.stored.NodeByBoot(m.o.Boot).Since) < pollLapse
+	for boot, other := range m.ranks {
+		if other.zone != self.zone || other.place >= self.place {
+			continue
+		}
+		if by, polled := m.polledBy[boot]; polled && by.connected && now.Sub(by.at) < pollLapse || !polled && justJoined {
+			return false
+		}
+	}
+	return true
+}
+
+// able reports whether this watcher could plan. mu is held.
+func (m *Member) able() bool {
+	now := m.o.Clock.Now()
+	stalled := m.writingSince != 0 && now.Sub(m.writingSince) > bucketLapse
+	failed := m.writeFailedAt != 0 && now.Sub(m.writeFailedAt) < bucketLapse
+	return m.watch.hearing && !stalled && !failed
+}
+
+// planning reports whether this watcher is the one to plan. mu is held.
+func (m *Member) planning() bool {
+	return m.able() && m.o.Clock.Now().Sub(m.watch.seniorAt) >= pollLapse
+}
+
+// connected reports whether the node is in touch with another zone, and is not stuck. mu is held.
+func (m *Member) connected() bool {
+	now := m.o.Clock.Now()
+	if now.Sub(m.reportedAt) > stuckAfter {
+		return false
+	}
+	for boot, by := range m.polledBy {
+		if m.ranks[boot].zone != m.o.Zone && now.Sub(by.at) < pollLapse {
+			return true
+		}
+	}
+	return m.watch.hearing
+}
+
+// pollRequest describes this node to those that it polls. mu is held.
+func (m *Member) pollRequest(watching bool) *control.PollRequest {
+	return &control.PollRequest{
+		Boot: m.o.Boot, Addr: m.o.Addr, Epoch: m.stored.Epoch,
+		Watching: watching, Connected: m.watch.hearing, Able: m.able(),
+	}
+}
+
+// poll records a node's reply, and reports whether there was one.
+func (m *Member) poll(ctx context.Context, timeout time.Duration, n config.Node, request *control.PollRequest) (answered bool) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	reply, _, err := control.Poll.Call(ctx, m.o.Peers, n.Addr, request)
+	if err != nil {
+		return false
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.heardOf(reply.Epoch, n.Addr)
+	if reply.Report.Boot != n.Boot {
+		return false
+	}
+	p := m.peer(n.Boot)
+	if reply.Report.Serial >= p.last.Report.Serial {
+		p.last = *reply
+	}
+	if reply.Connected && request.Watching {
+		p.heard, p.missed = true, 0
+	}
+	if reply.SeniorSilence < pollLapse {
+		m.watch.seniorAt = max(m.watch.seniorAt, m.o.Clock.Now().Add(-reply.SeniorSilence))
+	}
+	return true
+}
+
+func (m *Member) answerPoll(ctx context.Context, _ creds.Identity, from *control.PollRequest, _ []byte) (*control.PollReply, [][]byte, error) {
+	if !from.Watching {
+		m.awaitFreshReport(ctx)
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.heardOf(from.Epoch, from.Addr)
+	now := m.o.Clock.Now()
+	caller, named := m.ranks[from.Boot]
+	if named && from.Watching {
+		m.polledBy[from.Boot] = poller{at: now, connected: from.Connected, able: from.Able}
+	}
+	reply := &control.PollReply{
+		Epoch: m.stored.Epoch, Report: m.report, Connected: m.connected(),
+		SeniorSilence: math.MaxInt64, BucketTrouble: m.bucketTrouble,
+	}
+	for boot, by := range m.polledBy {
+		if by.able && (!named || m.ranks[boot].place < caller.place) {
+			reply.SeniorSilence = min(reply.SeniorSilence, now.Sub(by.at))
+		}
+	}
+	return reply, nil, nil
+}
+
+// view returns what the planner needs, unless another node is the one to plan.
+func (m *Member) view() (stored config.Stored, view planner.View, planning bool) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if !m.planning() {
+		return stored, view, false
+	}
+	view.Age = m.ages()
+	for _, n := range m.stored.Nodes {
+		p := m.peer(n.Boot)
+		if report := p.last.Report; p.alive() {
+			view.Alive = append(view.Alive, &report)
+		} else if p.missed >= deadTicks && m.watch.grace == 0 {
+			view.Dead = append(view.Dead, &report)
+		}
+	}
+	return m.stored, view, true
+}
+
+// recordCounters puts the latest counters that this node has heard into a draft, so that they outlive their boots.
+func (m *Member) recordCounters(draft *config.Config) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for i, n := range draft.Nodes {
+		draft.Nodes[i].Counted = n.Counted.Latest(m.peer(n.Boot).last.Report.Counters)
+	}
+}
+
+func (m *Member) answerLook(ctx context.Context, _ creds.Identity, has *control.Known, _ []byte) (*control.Survey, [][]byte, error) {
+	m.mu.Lock()
+	nodes, request := m.stored.Nodes, m.pollRequest(false)
+	m.mu.Unlock()
+	answered := map[ident.Boot]bool{} // guarded by mu
+	var polls sync.WaitGroup
+	for _, n := range nodes {
+		timeout := surveyTimeout
+		if n.State == config.Down {
+			timeout = tick // the watchers find out soon enough if it is back
+		}
+		polls.Go(func() {
+			ok := n.Addr != "" && m.poll(ctx, timeout, n, request)
+			m.mu.Lock()
+			defer m.mu.Unlock()
+			answered[n.Boot] = ok
+		})
+	}
+	polls.Wait()
+
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	survey := &control.Survey{Delta: *m.stored.Since(has.Epoch)}
+	for _, n := range m.stored.Nodes {
+		ok, asked := answered[n.Boot]
+		survey.Nodes = append(survey.Nodes, control.Sighting{Answered: ok || !asked, Reply: m.peer(n.Boot).last})
+	}
+	return survey, nil, nil
+}

@@ -1,0 +1,95 @@
+package planner
+
+import (
+	"slices"
+
+	"github.com/shoal-fs/shoal/internal/config"
+	"github.com/shoal-fs/shoal/internal/ident"
+)
+
+// Health counts the shards that are not as they should be.
+type Health struct {
+	Unserved int
+	// Moving shards have a newest segment that is not served yet.
+	Moving int
+	// UnderReplicated shards have a segment that is not on living nodes in three zones, under their current boots.
+	UnderReplicated int
+	// Balanced is set if no shard is moving, and the active nodes own them all in equal shares.
+	Balanced bool
+}
+
+// Assess judges a configuration by the reports of the nodes that are alive.
+func Assess(c *config.Config, view View) Health {
+	p := newPlan(c, view)
+	p.count()
+	var health Health
+	for shard := range p.eachShard {
+		if newest := p.Shards[shard].Newest(); !p.serves(shard, newest) {
+			if newest != nil {
+				health.Moving++
+			}
+			if !p.serves(shard, p.handingOff(shard)) {
+				health.Unserved++
+			}
+		}
+		if segments := p.Shards[shard].Segments; len(segments) == 0 || slices.ContainsFunc(segments, p.narrow) {
+			health.UnderReplicated++
+		}
+	}
+	open, owned := p.openNodes(), 0
+	for _, n := range open {
+		owned += len(n.owns)
+	}
+	joining := slices.ContainsFunc(p.nodes, func(n *node) bool { return n.alive() && (n.State == config.Joining || n.State == config.Down) })
+	health.Balanced = health.Moving == 0 && owned == len(c.Shards) && !joining && evenlyOwned(open)
+	return health
+}
+
+func (p *plan) narrow(segment config.Segment) bool {
+	var holders []*node
+	for _, replica := range segment.Replicas {
+		if !segment.Closed {
+			holders = append(holders, p.holder(replica))
+		} else if p.Complete(replica) {
+			holders = append(holders, p.byVolume[replica.Volume])
+		}
+	}
+	return zoneCount(holders, (*node).alive) < fullZones
+}
+
+// Served reports, for each shard, whether the owner of its newest segment serves it.
+func Served(c *config.Config, view View) []bool {
+	p := newPlan(c, view)
+	served := make([]bool, len(c.Shards))
+	for shard := range p.eachShard {
+		served[shard] = p.serves(shard, p.Shards[shard].Newest())
+	}
+	return served
+}
+
+// Holding is what a configuration has on one node.
+type Holding struct {
+	Shards   int // whose newest segment it owns
+	Segments int // with a replica on its volume
+}
+
+// Holdings returns what the configuration has on each volume. An owner always has a replica of its own segment, so a
+// node with the zero Holding is not needed.
+func Holdings(c *config.Config) map[ident.Volume]Holding {
+	holdings := make(map[ident.Volume]Holding, len(c.Nodes))
+	owned := make(map[ident.Boot]int, len(c.Nodes))
+	for i := range c.Shards {
+		if newest := c.Shards[i].Newest(); newest != nil {
+			owned[newest.Owner]++
+		}
+		for _, segment := range c.Shards[i].Segments {
+			for _, replica := range segment.Replicas {
+				holdings[replica.Volume] = Holding{Segments: holdings[replica.Volume].Segments + 1}
+			}
+		}
+	}
+	for _, n := range c.Nodes {
+		holdings[n.Volume] = Holding{Shards: owned[n.Boot], Segments: holdings[n.Volume].Segments}
+	}
+	return holdings
+}

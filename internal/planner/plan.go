@@ -1,0 +1,290 @@
+// Package planner decides who owns and replicates each shard. It does no I/O and keeps no state: Plan maps a
+// configuration, and what one node has seen, to the next configuration.
+//
+// Safety never rests on a decision made here. The rules in package config and the journal's fencing hold whatever is
+// declared, so a wrong or outdated View, or a second planner, costs only time.
+package planner
+
+import (
+	"slices"
+	"time"
+
+	"github.com/shoal-fs/shoal/internal/config"
+	"github.com/shoal-fs/shoal/internal/ident"
+)
+
+const (
+	// fullZones is how many zones a segment should be in.
+	fullZones = 3
+
+	// joinLull is how long after the last join the planner takes a wave of joiners to be over, and joinPatience is
+	// the longest that it waits for one to be.
+	joinLull     = 1500 * time.Millisecond
+	joinPatience = 8 * time.Second
+	// firstLull takes the place of joinLull before any shard is placed, when nobody is being served meanwhile.
+	firstLull = 750 * time.Millisecond
+	// thirdZonePatience is how long a first start waits for a third zone.
+	thirdZonePatience = 5 * time.Second
+	// forgetAfter is how long a node stays Down in the configuration when nothing needs its volume.
+	forgetAfter = 15 * time.Minute
+)
+
+// View is what the planning node has seen. A node that is neither Alive nor Dead is left as it is.
+type View struct {
+	// Alive holds the latest report of each boot that answers, and is in touch with two zones.
+	Alive []*Report
+	// Dead holds the last report, or one with only its Boot, of each boot that has not been alive for a while.
+	Dead []*Report
+	// Age is how long the planning node has known of an epoch. All that the planner times, it times from epochs.
+	Age func(ident.Epoch) time.Duration
+}
+
+// Plan returns the next configuration, or nil if there is nothing to change.
+func Plan(current *config.Config, view View) *config.Config {
+	if current.Run == config.Stopped {
+		return nil
+	}
+	p := newPlan(current.Draft(), view)
+	if zoneCount(p.nodes, (*node).alive) < config.CommitZones {
+		return nil
+	}
+	p.updateStates()
+	p.applyReports()
+	p.count()
+	if p.Run == config.Quiescing || p.Run == config.Flushing {
+		p.continueStop()
+	}
+	if p.Run == config.Running || p.Run == config.Settling {
+		p.recoverShards()
+		p.replaceReplicas()
+	}
+	if p.Run == config.Settling {
+		p.beginStop()
+	}
+	if p.Run == config.Running {
+		p.evacuate()
+		p.balance()
+		p.repair()
+		p.removeNodes()
+	}
+	if !p.changed {
+		return nil
+	}
+	return p.Config
+}
+
+// plan is one run of the planner over a draft.
+type plan struct {
+	*config.Config
+	changed bool
+	age     func(ident.Epoch) time.Duration
+
+	nodes    []*node // beside Config.Nodes, until removeNodes
+	byBoot   map[ident.Boot]*node
+	byVolume map[ident.Volume]*node
+	statuses map[statusKey]*ShardStatus
+	reported []*Report // of the living and the dead
+}
+
+type statusKey struct {
+	boot    ident.Boot
+	segment config.SegmentID
+}
+
+// node is a config.Node with what the planner knows of it. Each count is of shards' newest segments.
+type node struct {
+	*config.Node
+	report *Report // nil unless alive
+	dead   bool
+
+	owns     []ident.Shard
+	replicas int
+	moving   int // handoffs under way, to it or from it
+	copies   int // repair copies that it has yet to finish
+}
+
+// These take a nil node, which stands for a boot or a volume that the configuration no longer has.
+
+func (n *node) alive() bool { return n != nil && n.report != nil }
+func (n *node) gone() bool  { return n == nil || n.dead }
+
+// open reports whether the node may be given more.
+func (n *node) open() bool { return n.alive() && n.State == config.Active }
+
+func newPlan(c *config.Config, view View) *plan {
+	p := &plan{
+		Config:   c,
+		age:      view.Age,
+		byBoot:   make(map[ident.Boot]*node, len(c.Nodes)),
+		byVolume: make(map[ident.Volume]*node, len(c.Nodes)),
+		statuses: make(map[statusKey]*ShardStatus, len(c.Shards)),
+	}
+	for i := range c.Nodes {
+		n := &node{Node: &c.Nodes[i], dead: c.Nodes[i].State == config.Down}
+		p.nodes = append(p.nodes, n)
+		p.byBoot[n.Boot], p.byVolume[n.Volume] = n, n
+	}
+	for _, report := range view.Dead {
+		if n := p.byBoot[report.Boot]; n != nil {
+			n.dead = true
+		}
+	}
+	for _, report := range view.Alive {
+		n := p.byBoot[report.Boot]
+		if n == nil || n.Former != "" {
+			continue
+		}
+		n.report, n.dead = report, false
+		for i := range report.Shards {
+			status := &report.Shards[i]
+			p.statuses[statusKey{n.Boot, config.SegmentID{Shard: status.Shard, Epoch: status.Epoch}}] = status
+		}
+	}
+	p.reported = slices.Concat(view.Alive, view.Dead)
+	return p
+}
+
+func (p *plan) updateStates() {
+	for _, report := range p.reported {
+		if n := p.byBoot[report.Boot]; n != nil {
+			n.Counted = n.Counted.Latest(report.Counters) // rides along, and is no reason for an epoch
+		}
+	}
+	for _, n := range p.nodes {
+		state := n.State
+		switch {
+		case n.dead:
+			state = config.Down
+		case n.alive() && n.Leaving:
+			state = config.Draining
+		case n.alive():
+			state = config.Active
+		}
+		if state == n.State {
+			continue
+		}
+		if n.State != config.Joining || state == config.Down {
+			n.Since = p.Epoch
+		}
+		n.State, p.changed = state, true
+	}
+}
+
+func (p *plan) applyReports() {
+	for _, n := range p.nodes {
+		if !n.alive() {
+			continue
+		}
+		for _, status := range n.report.Shards {
+			if status.Serving && p.ApplyShardReport(config.ShardReport{Shard: status.Shard, Epoch: status.Epoch, Needed: status.Needed}) {
+				p.changed = true
+			}
+		}
+	}
+	for _, n := range p.nodes {
+		if n.alive() && p.ApplyVolumeReport(n.report.Volume) {
+			p.changed = true
+		}
+	}
+}
+
+// status returns what the segment's owner says of it, or nil.
+func (p *plan) status(shard ident.Shard, segment *config.Segment) *ShardStatus {
+	return p.statuses[statusKey{segment.Owner, config.SegmentID{Shard: shard, Epoch: segment.Epoch}}]
+}
+
+func (p *plan) serves(shard ident.Shard, segment *config.Segment) bool {
+	if segment == nil {
+		return false
+	}
+	status := p.status(shard, segment)
+	return status != nil && status.Serving
+}
+
+// settled reports whether the shard's newest segment is being served, so that it may be handed off.
+func (p *plan) settled(shard ident.Shard) bool {
+	return p.serves(shard, p.Shards[shard].Newest()) && p.CanHandOff(shard)
+}
+
+// handingOff returns the segment whose owner has yet to pass the shard on, or nil.
+func (p *plan) handingOff(shard ident.Shard) *config.Segment {
+	segments := p.Shards[shard].Segments
+	if last := len(segments) - 1; last > 0 && segments[last].Handoff && !segments[last].Started {
+		return &segments[last-1]
+	}
+	return nil
+}
+
+// holder returns the node of a declared replica, or nil if it has restarted or left since.
+func (p *plan) holder(replica config.Replica) *node {
+	if n := p.byVolume[replica.Volume]; n != nil && n.Boot == replica.Boot {
+		return n
+	}
+	return nil
+}
+
+// eachShard yields the number of every shard.
+func (p *plan) eachShard(yield func(ident.Shard) bool) {
+	for i := range p.Shards {
+		if !yield(ident.Shard(i)) {
+			return
+		}
+	}
+}
+
+func (p *plan) openNodes() []*node {
+	return slices.DeleteFunc(slices.Clone(p.nodes), func(n *node) bool { return !n.open() })
+}
+
+func zoneCount(nodes []*node, counts func(*node) bool) int {
+	zones := map[ident.Zone]bool{}
+	for _, n := range nodes {
+		if counts(n) {
+			zones[n.Zone] = true
+		}
+	}
+	return len(zones)
+}
+
+// joinsOver reports whether the wave of joiners, if any, seems to be over. Placing shards on the first of a wave
+// would only have them moved again for the rest.
+func (p *plan) joinsOver(lull time.Duration) bool {
+	newest, longestEmpty := joinPatience, time.Duration(0)
+	for _, n := range p.nodes {
+		if n.dead || n.Leaving {
+			continue
+		}
+		age := p.age(n.Since)
+		newest = min(newest, age)
+		if len(n.owns) < len(p.Shards)/len(p.nodes) {
+			longestEmpty = max(longestEmpty, age)
+		}
+	}
+	return newest >= lull || longestEmpty >= joinPatience
+}
+
+// removeNodes forgets the nodes that have drained, or have long been down, once no segment needs them.
+func (p *plan) removeNodes() {
+	var spent []ident.Volume
+	for _, n := range p.nodes {
+		drained := n.Leaving && (n.dead || n.alive() && n.report.CachePushed)
+		if drained || n.dead && (n.Former != "" || p.age(n.Since) >= forgetAfter) {
+			spent = append(spent, n.Volume)
+		}
+	}
+	if len(spent) == 0 {
+		return
+	}
+	holdings := Holdings(p.Config)
+	for _, volume := range spent {
+		if holdings[volume] != (Holding{}) {
+			continue
+		}
+		if n := p.NodeByVolume(volume); n.Leaving || n.Former != "" {
+			remove(p.Config, volume)
+		} else {
+			forget(p.Config, volume)
+		}
+		p.changed = true
+	}
+}

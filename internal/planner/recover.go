@@ -1,0 +1,190 @@
+package planner
+
+import (
+	"slices"
+	"time"
+
+	"github.com/shoal-fs/shoal/internal/config"
+	"github.com/shoal-fs/shoal/internal/ident"
+)
+
+const (
+	// urgentMoves is the most handoffs that a node takes part in at once for a drain, or to replace a replica.
+	urgentMoves = 128
+
+	// handoffPatience ends a handoff that neither finishes nor fails.
+	handoffPatience = 30 * time.Second
+	// takeoverPatience gives another node a takeover that waits although all that it needs is alive.
+	takeoverPatience = 15 * time.Second
+	// retryPatience spaces out takeovers that keep failing, each of which leaves a segment behind.
+	retryPatience = 125 * time.Millisecond
+	// silencePatience is how long an owner may leave a segment out of its reports.
+	silencePatience = 5 * time.Second
+)
+
+// recoverShards declares a takeover for each shard that has nobody to serve it, or to get it served.
+func (p *plan) recoverShards() {
+	unplaced := p.Shards[0].Newest() == nil
+	if unplaced && (p.Run != config.Running || !p.readyForFirstStart()) {
+		return
+	}
+	// Those that stay with their owners go first, so that the rest are shared out by true counts.
+	var orphans []ident.Shard
+	for shard := range p.eachShard {
+		newest := p.Shards[shard].Newest()
+		switch {
+		case newest == nil || p.byBoot[newest.Owner].gone() || p.stuck(shard):
+			orphans = append(orphans, shard)
+		case !p.broken(shard):
+		case p.byBoot[newest.Owner].open():
+			p.takeOver(shard, p.byBoot[newest.Owner])
+		default:
+			orphans = append(orphans, shard)
+		}
+	}
+	for _, shard := range orphans {
+		newest := p.Shards[shard].Newest()
+		p.takeOver(shard, p.pickOwner(func(n *node) bool { return p.holds(n, shard) && n.Boot != newest.Owner }))
+	}
+}
+
+func (p *plan) readyForFirstStart() bool {
+	if !p.joinsOver(firstLull) {
+		return false
+	}
+	return zoneCount(p.nodes, (*node).open) >= fullZones || p.joinsOver(thirdZonePatience)
+}
+
+// broken reports whether the newest segment, though its owner lives, cannot be served or handed on.
+func (p *plan) broken(shard ident.Shard) bool {
+	newest := p.Shards[shard].Newest()
+	if !p.canCommit(newest) {
+		return true
+	}
+	if p.abandoned(shard, newest) {
+		return p.age(newest.Epoch) >= p.backedOff(shard, retryPatience) || p.unstarted(shard) < 2
+	}
+	previous := p.handingOff(shard)
+	if previous == nil {
+		return false
+	}
+	status := p.status(shard, previous)
+	return p.byBoot[previous.Owner].gone() || status != nil && status.Failed || p.age(newest.Epoch) >= handoffPatience
+}
+
+func (p *plan) canCommit(segment *config.Segment) bool {
+	usable := 0
+	for _, replica := range segment.Replicas {
+		if !p.holder(replica).gone() {
+			usable++
+		}
+	}
+	return usable >= config.CommitZones
+}
+
+// abandoned reports whether the segment's owner has given up on it, or has seen it and does nothing about it.
+func (p *plan) abandoned(shard ident.Shard, segment *config.Segment) bool {
+	if status := p.status(shard, segment); status != nil {
+		return status.Failed
+	}
+	owner := p.byBoot[segment.Owner]
+	return owner.alive() && owner.report.Epoch >= segment.Epoch && p.age(segment.Epoch) >= silencePatience &&
+		!slices.ContainsFunc(owner.report.Shards, func(s ShardStatus) bool { return s.Shard == shard && !s.Failed })
+}
+
+// stuck reports whether a takeover has had ample time with every volume that it could be waiting for. Its owner may
+// be cut off from them. While one of them is away, another takeover would only wait too.
+func (p *plan) stuck(shard ident.Shard) bool {
+	newest := p.Shards[shard].Newest()
+	if newest.Started || newest.Handoff {
+		return false
+	}
+	latest := newest.Epoch
+	for _, segment := range p.Shards[shard].Segments {
+		for _, replica := range segment.Replicas {
+			n := p.byVolume[replica.Volume]
+			if segment.Closed || n == nil {
+				continue
+			}
+			if !n.alive() {
+				return false
+			}
+			latest = max(latest, n.Since)
+		}
+	}
+	return p.age(latest) >= p.backedOff(shard, takeoverPatience)
+}
+
+// backedOff doubles a patience for each attempt on the shard that has not started.
+func (p *plan) backedOff(shard ident.Shard, patience time.Duration) time.Duration {
+	return patience << min(p.unstarted(shard), 12)
+}
+
+func (p *plan) unstarted(shard ident.Shard) (segments int) {
+	for _, segment := range p.Shards[shard].Segments {
+		if !segment.Started && !segment.Closed {
+			segments++
+		}
+	}
+	return segments
+}
+
+// replaceReplicas gives a served shard better replicas, by a handoff to the same owner.
+func (p *plan) replaceReplicas() {
+	wanted := p.wantedZones()
+	for shard := range p.eachShard {
+		if !p.settled(shard) {
+			continue
+		}
+		newest := p.Shards[shard].Newest()
+		owner := p.byBoot[newest.Owner]
+		if !owner.open() || owner.moving >= urgentMoves {
+			continue
+		}
+		absent, staying := false, 0
+		for _, replica := range newest.Replicas {
+			n := p.holder(replica)
+			absent = absent || n.gone()
+			if !n.gone() && !n.Leaving {
+				staying++
+			}
+		}
+		if !absent && staying == fullZones {
+			continue
+		}
+		if p.Run != config.Running && !absent {
+			continue
+		}
+		if !absent && staying == len(newest.Replicas) && (staying >= wanted || !p.joinsOver(joinLull)) {
+			continue // nothing to widen into, or the rest of a returning zone should take its share
+		}
+		picked := p.pickReplicas(shard, owner)
+		open := len(slices.DeleteFunc(slices.Clone(picked), func(n *node) bool { return !n.open() }))
+		if absent || open > staying || open == len(picked) {
+			p.declare(p.DeclareHandoff, shard, owner, picked)
+		}
+	}
+}
+
+// wantedZones is how many zones a segment can be in for now, on nodes that are staying.
+func (p *plan) wantedZones() int { return min(fullZones, zoneCount(p.nodes, (*node).open)) }
+
+// evacuate hands off the shards of draining nodes.
+func (p *plan) evacuate() {
+	if len(p.openNodes()) == 0 {
+		return
+	}
+	for _, from := range p.nodes {
+		if !from.Leaving {
+			continue
+		}
+		for _, shard := range slices.Clone(from.owns) {
+			if !p.settled(shard) || from.moving >= urgentMoves {
+				continue
+			}
+			if to := p.pickOwner(func(n *node) bool { return p.holds(n, shard) }); to.moving < urgentMoves {
+				p.handOff(shard, to)
+			}
+		}
+	}
+}

@@ -1,0 +1,55 @@
+package planner
+
+import (
+	"time"
+
+	"github.com/shoal-fs/shoal/internal/config"
+	"github.com/shoal-fs/shoal/internal/ident"
+)
+
+//go:generate go tool msgp -io=false -tests=false
+//msgp:vartuple Report ShardStatus Final
+//msgp:limit arrays:65536
+
+// Report is what one boot of a node says of itself.
+type Report struct {
+	Boot ident.Boot
+	// Serial rises with each report of the boot.
+	Serial uint64
+	// Epoch is that of a configuration which the node had acted on before it looked at its shards.
+	Epoch    ident.Epoch
+	Counters config.Counters
+	Shards   []ShardStatus
+	Volume   config.VolumeReport
+	// CachePushed is set once a Draining node has passed on its hottest chunks.
+	CachePushed bool
+
+	// Quiesced and Flushed name the last config.StopAttempt for which the node has done each step.
+	Quiesced ident.Epoch
+	Flushed  ident.Epoch
+	Final    []Final // with Flushed
+	// GaveUp names the last attempt in which a step failed.
+	GaveUp ident.Epoch
+}
+
+// ShardStatus is a node's word on a segment that it writes, or is getting ready to write.
+type ShardStatus struct {
+	Shard   ident.Shard
+	Epoch   ident.Epoch
+	Serving bool
+	Failed  bool   // the node has given up on the segment
+	Waiting string // in plain words, if not Serving
+	// Needed is as in config.ShardReport, if Serving.
+	Needed []config.Link
+
+	DirtyBytes int64
+	DirtyAge   time.Duration
+	// Load is the recent work of each second, in units of a small operation.
+	Load uint32
+}
+
+// Final is the state in which a clean stop left a shard.
+type Final struct {
+	Shard      ident.Shard
+	Checkpoint config.Checkpoint
+}
