@@ -1,0 +1,206 @@
+package journal
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/shoal-fs/shoal/internal/clock"
+	"github.com/shoal-fs/shoal/internal/config"
+	"github.com/shoal-fs/shoal/internal/volume"
+)
+
+// Three things hold a change back, none of which depends on its size, so a large one cannot starve:
+//
+//   - A window bounds what this node has in flight to a volume. The windows of all its owners add up to half of its
+//     reserve, so stale news of its fill cannot exhaust it. Any two replicas' windows will do: a slow third stalls nothing.
+//   - From paceFrom, each byte costs time, rising without bound as the volume fills.
+//   - A full volume admits nothing.
+//
+// Small changes are paced apart from large ones and have twice the window, so they do not queue behind them.
+const (
+	smallChange = 16 << 10
+	lanes       = 2
+
+	firstWindow = 1 << 20 // until the volume has been heard from
+	maxWindow   = 64 << 20
+
+	paceFrom = 0.5
+	// paceHorizon is how long a nearly full volume's writers take to use the room that is left, at their present rate.
+	paceHorizon = time.Second
+	// paceBurst makes up for timers that fire late.
+	paceBurst = 5 * time.Millisecond
+)
+
+func (r room) fill() float64 { return min(1, float64(r.Used)/float64(max(1, r.Capacity))) }
+
+func (r room) window() int64 { return min(r.Reserve/(2*max(1, r.Owners)), maxWindow) }
+
+// cost returns how long a writer waits after bytes before it sends more.
+func (r room) cost(bytes int64) time.Duration {
+	urgency := (r.fill() - paceFrom) / (1 - paceFrom)
+	if urgency <= 0 {
+		return 0
+	}
+	share := float64(max(1, r.Capacity-r.Used)) / float64(max(1, r.Writers))
+	return time.Duration(float64(paceHorizon) * min(1, urgency*float64(bytes)/share))
+}
+
+// admission is the queue of changes that wait for room, in order of arrival.
+type admission struct {
+	clock  clock.Clock
+	queued atomic.Int64 // the length of queue
+
+	mu    sync.Mutex // guards the rest
+	queue []*ticket
+	timer *time.Timer
+	due   clock.Instant // when the timer fires, or zero
+}
+
+type ticket struct {
+	log      *Log
+	bytes    int64
+	admitted chan struct{}
+	released atomic.Bool
+}
+
+func (t *ticket) lane() int {
+	if t.bytes <= smallChange {
+		return 1
+	}
+	return 0
+}
+
+// Admit waits until the log's volumes have room for a change of the given size. Call release once the change has been
+// appended or given up. Records appended without Admit use the volumes' reserve, and must be those that empty them.
+func (l *Log) Admit(ctx context.Context, bytes int) (release func(), err error) {
+	a := &l.service.admission
+	t := &ticket{log: l, bytes: int64(bytes) + volume.Record{}.Size()}
+	if !a.enter(t) {
+		select {
+		case <-t.admitted:
+		case <-ctx.Done():
+			err = context.Cause(ctx)
+		case <-l.done:
+			err = l.Err()
+		}
+		if err != nil && a.leave(t) {
+			return nil, err
+		}
+	}
+	return func() {
+		if !t.released.Swap(true) {
+			for _, f := range l.followers {
+				f.peer.owed.Add(-t.bytes)
+			}
+			a.reconsider()
+		}
+	}, nil
+}
+
+// enter admits the ticket, or queues it and reports false.
+func (a *admission) enter(t *ticket) bool {
+	now := a.clock.Now()
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if len(a.queue) == 0 && a.admit(t, now) {
+		return true
+	}
+	// It is counted before it is considered, so room that appears meanwhile is seen here or by reconsider.
+	t.admitted = make(chan struct{})
+	a.queue = append(a.queue, t)
+	a.queued.Add(1)
+	a.scan(now)
+	return false
+}
+
+// leave takes a ticket out of the queue, and reports false if it has been admitted meanwhile.
+func (a *admission) leave(t *ticket) bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	at := slices.Index(a.queue, t)
+	if at >= 0 {
+		a.queue = slices.Delete(a.queue, at, at+1)
+		a.queued.Add(-1)
+	}
+	return at >= 0
+}
+
+// reconsider is called whenever room may have appeared.
+func (a *admission) reconsider() {
+	if a.queued.Load() == 0 {
+		return
+	}
+	now := a.clock.Now()
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.scan(now)
+}
+
+// scan admits what it can, oldest first. A ticket that must wait holds back none on other volumes.
+func (a *admission) scan(now clock.Instant) {
+	var blocked [lanes]*Log // the last that could not be admitted
+	a.queue = slices.DeleteFunc(a.queue, func(t *ticket) bool {
+		if blocked[t.lane()] == t.log || !a.admit(t, now) {
+			blocked[t.lane()] = t.log
+			return false
+		}
+		close(t.admitted)
+		return true
+	})
+	a.queued.Store(int64(len(a.queue)))
+}
+
+// admit charges the ticket to its log's volumes if they can take it now.
+func (a *admission) admit(t *ticket, now clock.Instant) bool {
+	lane, open, paced := t.lane(), 0, clock.Instant(0)
+	for _, f := range t.log.followers {
+		p, window := f.peer, int64(firstWindow)
+		if p.fill() >= 1 {
+			return false
+		}
+		if r := p.room.Load(); r != nil {
+			window = r.window()
+		}
+		if p.owed.Load() < window<<lane && !f.refused.Load() {
+			open++
+		}
+		paced = max(paced, p.nextAdmission[lane])
+	}
+	if open < config.CommitZones {
+		return false
+	}
+	if paced > now {
+		a.wakeAt(paced, now)
+		return false
+	}
+	for _, f := range t.log.followers {
+		p := f.peer
+		p.owed.Add(t.bytes)
+		if p.fill() > paceFrom {
+			p.nextAdmission[lane] = max(p.nextAdmission[lane], now.Add(-paceBurst)).Add(p.room.Load().cost(t.bytes))
+		}
+	}
+	return true
+}
+
+func (a *admission) wakeAt(at, now clock.Instant) {
+	if a.due > now && a.due <= at {
+		return
+	}
+	a.due = at
+	if a.timer == nil {
+		a.timer = time.AfterFunc(at.Sub(now), a.expire)
+	} else {
+		a.timer.Reset(at.Sub(now))
+	}
+}
+
+func (a *admission) expire() {
+	a.mu.Lock()
+	a.due = 0
+	a.mu.Unlock()
+	a.reconsider()
+}

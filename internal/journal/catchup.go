@@ -1,0 +1,84 @@
+package journal
+
+import (
+	"context"
+	"time"
+
+	"github.com/shoal-fs/shoal/internal/clock"
+	"github.com/shoal-fs/shoal/internal/ident"
+	"github.com/shoal-fs/shoal/internal/volume"
+)
+
+const (
+	// maxCatchUps segments fetch at once, each catchUpBytes at a time.
+	maxCatchUps  = 8
+	catchUpBytes = 4 << 20
+	// catchUpPatience is how long a segment whose sources are silent keeps its turn.
+	catchUpPatience = 3 * time.Second
+	catchUpPause    = 200 * time.Millisecond
+)
+
+// catchUp has a replica fetch the records through a committed position from the others. This one mechanism serves a
+// replica that lags, one that came back with an old disk, and a repair copy. The caller holds mu.
+func (s *Service) catchUp(r *replica, through ident.Pos) {
+	r.wanted = max(r.wanted, through)
+	if queued, _ := s.volume.State(r.stream()); r.fetching || queued.Last >= r.wanted {
+		return
+	}
+	r.fetching = true
+	s.spawn(func() {
+		for s.stillBehind(r) {
+			if err := s.fetchMissing(r); err != nil {
+				s.options.Log.Debug("a replica cannot catch up yet", "shard", r.id.Shard, "epoch", r.id.Epoch, "error", err)
+				if clock.Sleep(s.ctx, catchUpPause) != nil {
+					return
+				}
+			}
+		}
+	})
+}
+
+func (s *Service) stillBehind(r *replica) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	queued, _ := s.volume.State(r.stream())
+	r.fetching = s.replicas[r.id] == r && queued.Last < r.wanted && s.volume.Err() == nil
+	return r.fetching
+}
+
+// fetchMissing fetches and syncs the next stretch of what the replica wants.
+func (s *Service) fetchMissing(r *replica) error {
+	select {
+	case s.catchUpTurn <- struct{}{}:
+		defer func() { <-s.catchUpTurn }()
+	case <-s.ctx.Done():
+		return errClosed
+	}
+	s.mu.Lock()
+	wanted, closed := r.wanted, r.segment.Closed
+	s.mu.Unlock()
+	queued, _ := s.volume.State(r.stream())
+	if queued.Last >= wanted {
+		return nil
+	}
+	if closed && s.room().fill() >= 1 {
+		return volume.ErrFull // the reserve is for the records that empty the volume
+	}
+
+	ctx, cancel := context.WithTimeout(s.ctx, catchUpPatience)
+	defer cancel()
+	got, err := s.fetchRemote(ctx, fetchRequest{Segment: r.id, First: queued.Last + 1, Last: wanted, Bytes: catchUpBytes}, nil)
+	if err != nil {
+		return err
+	}
+	s.mu.Lock()
+	if s.replicas[r.id] == r {
+		s.volume.Trim(r.stream(), got.floor)
+		err = s.volume.Append(r.stream(), got.first, got.records...)
+	}
+	s.mu.Unlock()
+	if syncErr := s.volume.Sync(); syncErr != nil {
+		return syncErr
+	}
+	return err
+}

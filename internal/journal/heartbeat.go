@@ -1,0 +1,95 @@
+package journal
+
+import (
+	"math"
+	"time"
+
+	"github.com/shoal-fs/shoal/internal/clock"
+)
+
+const (
+	heartbeatInterval = 300 * time.Millisecond
+	// silentAfter is how long a peer may leave heartbeats unanswered before nothing is kept or held back for it.
+	silentAfter = time.Second
+	// An owner counts as one of a volume's writers for writerWindow after each append.
+	writerWindow = time.Second
+)
+
+// runHeartbeats renews the leases of all logs, with one message for each peer, and learns how full the peers are.
+func (s *Service) runHeartbeats() {
+	// Nodes that start together should not beat together.
+	if clock.Sleep(s.ctx, time.Duration(s.options.Random.Int64N(int64(heartbeatInterval)))) != nil {
+		return
+	}
+	ticker := time.NewTicker(heartbeatInterval)
+	defer ticker.Stop()
+	for {
+		s.beat()
+		select {
+		case <-ticker.C:
+		case <-s.ctx.Done():
+			return
+		}
+	}
+}
+
+func (s *Service) beat() {
+	now := s.clock.Now()
+	s.countWriters(now)
+	batches := map[*peer]*batch{}
+	batchFor := func(p *peer) *batch {
+		if batches[p] == nil {
+			batches[p] = new(batch)
+		}
+		return batches[p]
+	}
+	for _, l := range s.openLogs() {
+		fill := 0.0
+		for _, p := range s.closedHolders(l) {
+			batchFor(p)
+			fill = max(fill, p.fill())
+		}
+		l.closedFill.Store(math.Float64bits(fill))
+		l.mu.Lock()
+		for _, f := range l.followers {
+			if b := batchFor(f.peer); !f.refused.Load() && l.err == nil {
+				b.add(f, f.standing())
+			}
+		}
+		l.mu.Unlock()
+	}
+	for p, b := range batches {
+		p.unansweredSince.CompareAndSwap(0, int64(now))
+		if since := clock.Instant(p.unansweredSince.Load()); since != 0 && now.Sub(since) > silentAfter {
+			p.silent.Store(true)
+		}
+		s.spawn(func() { p.exchange(b, p.callHeartbeat) })
+	}
+}
+
+// closedHolders returns the peers that hold the closed segments of a log.
+func (s *Service) closedHolders(l *Log) (holders []*peer) {
+	v := s.view.Load()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, segment := range v.Shards[l.id.Shard].Segments {
+		for _, r := range segment.Replicas {
+			if segment.Epoch < l.id.Epoch && v.nodes[r.Volume] != nil {
+				holders = append(holders, s.peer(r.Volume))
+			}
+		}
+	}
+	return holders
+}
+
+func (s *Service) countWriters(now clock.Instant) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	var writers int64
+	for _, owner := range s.senders {
+		if now.Sub(owner.lastWrite) < writerWindow {
+			writers++
+		}
+	}
+	s.writers.Store(writers)
+}

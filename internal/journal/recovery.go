@@ -1,0 +1,168 @@
+package journal
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/shoal-fs/shoal/internal/clock"
+	"github.com/shoal-fs/shoal/internal/config"
+	"github.com/shoal-fs/shoal/internal/ident"
+)
+
+// This file decides, without any I/O, where a log ends after its owner has gone.
+
+// testimony is one replica's answer to a seal.
+type testimony struct {
+	sealAnswer
+	promiseEnds clock.Instant // on this node's clock
+}
+
+type replicaID struct {
+	epoch  ident.Epoch
+	volume ident.Volume
+}
+
+// recovery says how a new segment goes on from the earlier ones.
+type recovery struct {
+	// The new segment begins after from, and earlier has the records up to there.
+	from    ident.Pos
+	earlier []config.Link
+	// The records after from, through last, are to be copied from the segment of source.
+	source     ident.Epoch
+	last       ident.Pos
+	checkpoint config.Checkpoint
+	// notBefore is when the last promise to an earlier owner has run out.
+	notBefore clock.Instant
+}
+
+// finding is what the answers so far show.
+type finding struct {
+	recovery
+	// void lists the segments that never started and never will.
+	void []ident.Epoch
+	// waitingFor is empty if recovery is final.
+	waitingFor string
+}
+
+// mustSeal returns the segments that a takeover has to seal, oldest first.
+func mustSeal(c *config.Config, id config.SegmentID) (segments []*config.Segment) {
+	all := c.Shards[id.Shard].Segments
+	for i := range all {
+		if !all[i].Closed && all[i].Epoch < id.Epoch && (len(segments) == 0 || RuleSealEverySegment.Kept()) {
+			segments = append(segments, &all[i])
+		}
+	}
+	return segments
+}
+
+// decide weighs the answers to the seals of the takeover that is to write segment id.
+func decide(c *config.Config, id config.SegmentID, answers map[replicaID]testimony) finding {
+	base := c.Shards[id.Shard].Base
+	f := finding{recovery: recovery{from: base.Through, last: base.Through, checkpoint: base}}
+	var notBefore clock.Instant
+	var waits []string
+	for _, segment := range mustSeal(c, id) {
+		heard, promiseEnds, missing := weighSeal(c, segment, answers)
+		if missing != "" {
+			waits = append(waits, missing)
+			continue
+		}
+		notBefore = max(notBefore, promiseEnds)
+		switch next, started, intact := continuation(segment, heard); {
+		case !intact:
+			waits = append(waits, fmt.Sprintf("the segment of epoch %d has lost committed records on two volumes; "+
+				"bring back their newest disks", segment.Epoch))
+		case started:
+			f.recovery = next
+		default:
+			f.void = append(f.void, segment.Epoch)
+		}
+	}
+	f.notBefore, f.waitingFor = notBefore, strings.Join(waits, "; ")
+	return f
+}
+
+// weighSeal returns a segment's answers and when its owner's lease is surely over, or says whose answer is missing.
+func weighSeal(c *config.Config, segment *config.Segment, answers map[replicaID]testimony) (heard []testimony, promiseEnds clock.Instant, missing string) {
+	var vouching, lost int
+	var vouchedPromise clock.Instant
+	var absent []string
+	for _, r := range segment.Replicas {
+		t, answered := answers[replicaID{segment.Epoch, r.Volume}]
+		switch {
+		case answered:
+			heard, promiseEnds = append(heard, t), max(promiseEnds, t.promiseEnds)
+			if !t.Restarted || !RuleRestartedNeverVouches.Kept() {
+				vouching, vouchedPromise = vouching+1, max(vouchedPromise, t.promiseEnds)
+			}
+		case slices.Contains(c.Lost, r.Volume):
+			lost++
+		default:
+			absent = append(absent, holderName(c, r))
+		}
+	}
+	switch {
+	case vouching >= len(segment.Replicas)-1 || vouching > 0 && !RuleSealAllButOne.Kept():
+		// Any two replicas that committed a record or gave a lease include one of these.
+		return heard, vouchedPromise, ""
+	case len(absent) == 0 && lost <= 1:
+		return heard, promiseEnds, ""
+	case lost > 1:
+		return nil, 0, fmt.Sprintf("the segment of epoch %d has lost %d of its %d volumes, so its end cannot be known",
+			segment.Epoch, lost, len(segment.Replicas))
+	default:
+		return nil, 0, fmt.Sprintf("waiting for %s to answer for the segment of epoch %d; start it, or if its disk is gone for good, run shoal node lost",
+			strings.Join(absent, " or "), segment.Epoch)
+	}
+}
+
+func holderName(c *config.Config, r config.Replica) string {
+	if node := c.NodeByVolume(r.Volume); node != nil {
+		return "node " + string(node.Name)
+	}
+	return fmt.Sprintf("volume %v in zone %s", r.Volume, r.Zone)
+}
+
+// continuation says how to go on from a sealed segment, if it started. It is not intact if the answers prove that
+// something committed is on none of their volumes.
+func continuation(segment *config.Segment, heard []testimony) (next recovery, started, intact bool) {
+	var last, committed ident.Pos
+	for _, t := range heard {
+		last, committed = max(last, t.Last), max(committed, t.Committed)
+	}
+	var latest *mark
+	starts := 0
+	for _, t := range heard {
+		if t.Mark == nil {
+			continue
+		}
+		if t.Mark.Number > 1 {
+			committed = max(committed, t.Mark.At)
+		}
+		// Damage may have cut a replica's records short of its mark, which then counts as never received.
+		if t.Mark.At > last {
+			continue
+		}
+		if starts++; latest == nil || t.Mark.Number > latest.Number {
+			latest = t.Mark
+		}
+	}
+	if latest == nil {
+		checkpointed := slices.ContainsFunc(heard, func(t testimony) bool { return t.Mark != nil && t.Mark.Number > 1 })
+		return next, false, !segment.Started && !checkpointed
+	}
+
+	// An owner appends and checkpoints only after its start record has committed.
+	from := latest.From
+	if segment.Started || starts >= config.CommitZones || latest.Number > 1 || last > latest.At || !RuleCopyUncertainStart.Kept() {
+		from = max(latest.At, committed, inTwoZones(heard, func(t testimony) ident.Pos { return t.Last }))
+	}
+	if !RuleCopyUncertainTail.Kept() {
+		from = last
+	}
+	return recovery{
+		from: from, earlier: extended(latest.Earlier, latest.From, config.Link{Epoch: segment.Epoch, End: from}),
+		source: segment.Epoch, last: last, checkpoint: latest.Checkpoint,
+	}, true, committed <= last
+}

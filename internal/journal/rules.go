@@ -1,0 +1,17 @@
+package journal
+
+import "github.com/shoal-fs/shoal/internal/rule"
+
+// The safety rules of this package. Each has a schedule in schedules_test.go that goes wrong without it.
+var (
+	RuleWaitOutPromises       = rule.Declare("a takeover waits out the old owner's lease")
+	RuleSealAllButOne         = rule.Declare("a seal needs all replicas but one")
+	RuleSealEverySegment      = rule.Declare("a takeover seals every unclosed earlier segment")
+	RuleCopyUncertainTail     = rule.Declare("a takeover copies the records not known to be committed")
+	RuleCopyUncertainStart    = rule.Declare("a takeover copies all of a segment whose start is not known to be committed")
+	RuleStartComesLast        = rule.Declare("a segment counts only by its own start record, which follows the copied records")
+	RuleStartOutlivesTrim     = rule.Declare("a start record is never trimmed from an unclosed segment")
+	RuleRestartSeals          = rule.Declare("a restarted replica accepts nothing for the segments of an earlier boot")
+	RuleRestartKeepsPromise   = rule.Declare("a restarted replica counts a promise from its boot")
+	RuleRestartedNeverVouches = rule.Declare("a restarted replica does not vouch for the end of the log")
+)
