@@ -1,6 +1,7 @@
 package chunk
 
 import (
+	"bytes"
 	"encoding/binary"
 	"hash/crc32"
 
@@ -81,3 +82,8 @@ func (s Summed) Blocks(first, count int) Summed {
 
 // Parts returns the stored layout, for sending without a copy.
 func (s Summed) Parts() [][]byte { return [][]byte{s.Data, s.Sums} }
+
+// Clone returns a copy that shares no memory with s.
+func (s Summed) Clone() Summed {
+	return Summed{First: s.First, Data: bytes.Clone(s.Data), Sums: bytes.Clone(s.Sums)}
+}
