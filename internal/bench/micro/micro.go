@@ -4,7 +4,6 @@ package micro
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -67,9 +66,6 @@ type session struct {
 
 // Run sets the workload up, measures it, and verifies what it wrote. Failed gates are in the result, not the error.
 func (w Workload) Run(ctx context.Context, options Options) (Result, error) {
-	if w.TwoViews && len(options.Targets) < 2 {
-		return Result{}, fmt.Errorf("%s needs two mounts or clients", w.Name)
-	}
 	options.Threads, options.Files = cmp.Or(options.Threads, w.threads), cmp.Or(options.Files, w.files)
 	s := &session{Options: options, ctx: ctx, dir: options.Tree + "/" + w.Name}
 	w.run(s)

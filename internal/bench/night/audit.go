@@ -9,7 +9,6 @@ import (
 	"sync"
 
 	"github.com/shoal-fs/shoal/internal/bench/referee"
-	"github.com/shoal-fs/shoal/internal/bench/target"
 )
 
 // frameStore keeps an even sample of all finished frames, so that the audit covers every phase within bounded space.
@@ -46,12 +45,11 @@ func (s *frameStore) list() []string {
 // audit reads all that should remain of this lane's work, and this lane's part of the files that never change.
 func (c *Crew) audit() error {
 	views := c.Targets
-	if c.Auditor != nil {
-		fresh, err := c.Auditor()
-		if err != nil {
+	if c.Auditors != nil {
+		var err error
+		if views, err = c.Auditors(); err != nil {
 			return err
 		}
-		views = []target.FS{fresh}
 	}
 	before := c.referee.Verdict()
 	// After a failed or hung call it is not known which of its names exist.

@@ -70,8 +70,8 @@ type CrewOptions struct {
 	Plan    Plan
 	Lane    Lane
 	Targets []target.FS
-	// Auditor makes a view with nothing cached. Without it, the audit uses the targets.
-	Auditor func() (target.FS, error)
+	// Auditors makes views with nothing cached. Without it, the audit uses the targets.
+	Auditors func() ([]target.FS, error)
 }
 
 // Crew is the workers, compositors and artists of this process.

@@ -56,13 +56,12 @@ type Plan struct {
 	PublishEvery time.Duration `json:"publish_every_ns"` // a texture is republished, and a new name appears
 }
 
-// DefaultPlan sizes the job for a machine that also runs the cluster. A rate of zero follows the machine too. Frames
-// are made smaller if the cores could not write them at that rate, or if a quarter of the free disk could not hold
-// three copies of a minute's worth.
+// DefaultRate is how many tasks a second suit a machine that also runs the cluster.
+func DefaultRate(cores int) float64 { return min(max(float64(cores)/2, 4), 32) }
+
+// DefaultPlan sizes the job for such a machine. Frames are made smaller if the cores could not write them at the given
+// rate, or if a quarter of the free disk could not hold three copies of a minute's worth.
 func DefaultPlan(cores int, freeDisk int64, rate float64) Plan {
-	if rate <= 0 {
-		rate = min(max(float64(cores)/2, 4), 32)
-	}
 	plan := Plan{
 		Rate: rate, Think: time.Second, PublishEvery: time.Second,
 		Misses: 2000, Assets: 2000, Textures: 128, TextureSize: 8 << 20, OpenTextures: 8, Tiles: 256, Shots: 8, KeptFrames: 32,

@@ -13,6 +13,15 @@ import (
 // four more to each open, in trying to poll the file.
 type Mount string
 
+// Mounts returns a target for each folder.
+func Mounts(folders []string) []FS {
+	targets := make([]FS, len(folders))
+	for i, folder := range folders {
+		targets[i] = Mount(folder)
+	}
+	return targets
+}
+
 func (m Mount) path(name string) string { return string(m) + "/" + name }
 
 // uninterrupted repeats a system call that a signal has cut short, as package os does.

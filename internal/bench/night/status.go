@@ -1,0 +1,28 @@
+package night
+
+import (
+	"github.com/shoal-fs/shoal/internal/admin"
+	"github.com/shoal-fs/shoal/internal/config"
+)
+
+// Note updates a sample from the cluster's status. The counts of a node that has just died are missing from a status
+// for a while, so counters keep their highest value.
+func (s *Sample) Note(status *admin.Status) {
+	s.Membership = Membership{}
+	for _, node := range status.Nodes {
+		switch node.State {
+		case config.Down.String():
+			s.Down++
+			continue
+		case config.Joining.String():
+			s.Joining++
+		case config.Draining.String():
+			s.Draining++
+		}
+		s.Nodes++
+	}
+	s.Revocations = max(s.Revocations, int64(status.Revocations))
+	s.Gets = max(s.Gets, int64(status.Bucket.Gets))
+	s.Puts = max(s.Puts, int64(status.Bucket.Puts))
+	s.Throttled = max(s.Throttled, int64(status.Bucket.Throttled))
+}
