@@ -1,0 +1,237 @@
+package mount
+
+import (
+	"context"
+	"errors"
+	"math"
+	"sync/atomic"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"github.com/shoal-fs/shoal/internal/clock"
+	"github.com/shoal-fs/shoal/internal/fsclient"
+	"github.com/shoal-fs/shoal/internal/fsop"
+	"github.com/shoal-fs/shoal/internal/mount/fusedev"
+	"github.com/shoal-fs/shoal/internal/rule"
+)
+
+// RuleDropAttr is what makes stat on one mount see another's change.
+var RuleDropAttr = rule.Declare("a revocation drops the kernel's attributes")
+
+const (
+	attrTimeout = time.Second
+	// timeoutSlack covers the kernel's rounding to ticks, and its starting a timeout only when the caller wakes.
+	timeoutSlack = 50 * time.Millisecond
+	// hotFor is how long something that changed gets no timeouts. It outlasts every timeout, so that further changes
+	// find nothing in the kernel.
+	hotFor = 2 * time.Second
+
+	// blockSize is the size of I/O that stat recommends. Each write is a round trip, so buffers should not be small.
+	blockSize = 64 << 10
+)
+
+// attrCache is what the kernel may hold of an inode's attributes.
+type attrCache struct {
+	inode      fsop.Inode     // as last reported
+	lease      fsclient.Lease // on inode
+	attrExpiry clock.Instant  // after it, the kernel asks again
+	attrHot    clock.Instant  // until it, there are no timeouts
+	// installed says that the kernel has the inode, and so can be told to drop attributes that are still on their way.
+	installed atomic.Bool
+}
+
+// timeoutUnder returns the longest timeout, up to limit, that ends within the lease if it starts by the deadline. Call
+// it under the lock that records the timeout: a revocation then either shows in the lease, or finds the record.
+func timeoutUnder(lease fsclient.Lease, deadline clock.Instant, limit time.Duration) time.Duration {
+	if deadline == 0 {
+		return 0
+	}
+	return max(0, min(limit, lease.Until().Sub(deadline)-timeoutSlack))
+}
+
+// grantAttr returns the timeout for a reply with the inode's attributes, and records it.
+func (n *node) grantAttr(inode *fsop.Inode, lease fsclient.Lease, deadline clock.Instant) time.Duration {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if deadline < n.attrHot || !n.installed.Load() || n.turn != nil || n.shown != inode.DataVersion {
+		return 0
+	}
+	timeout := timeoutUnder(lease, deadline, attrTimeout)
+	if timeout > 0 {
+		n.attrExpiry = max(n.attrExpiry, deadline.Add(timeout+timeoutSlack))
+		n.passes++
+	}
+	return timeout
+}
+
+// dropAttr makes the inode hot, and returns once the kernel asks before each use of its attributes.
+func (fs *fileSystem) dropAttr(n *node) {
+	n.mu.Lock()
+	n.attrHot = leaseClock.Now().Add(hotFor)
+	expiry := n.attrExpiry
+	n.mu.Unlock()
+	// If the kernel has just evicted the inode, a LOOKUP reply may be about to bring it back.
+	for RuleDropAttr.Kept() && leaseClock.Now() < expiry && errors.Is(fs.conn.DropAttr(n.id()), unix.ENOENT) && fs.find(n.ino) == n {
+		time.Sleep(time.Millisecond)
+	}
+	n.mu.Lock()
+	if n.attrExpiry == expiry {
+		n.attrExpiry = 0
+	}
+	n.mu.Unlock()
+}
+
+// stat returns the inode, once the kernel may be told of it.
+func (fs *fileSystem) stat(ctx context.Context, n *node) (fsop.Inode, fsclient.Lease, error) {
+	inode, lease, err := fs.client.Stat(ctx, n.ino)
+	if err != nil {
+		return inode, lease, err
+	}
+	if inode.IsDir() && lease.Until() == 0 {
+		n.mu.Lock()
+		n.attrHot = leaseClock.Now().Add(hotFor) // it is changing, and without a lease no revocation will say so
+		n.mu.Unlock()
+	}
+	return inode, lease, fs.show(ctx, n, &inode, lease)
+}
+
+// hotDir returns the last attributes of a directory that is changing, so that fresh ones would cost a message.
+func (n *node) hotDir() (fsop.Attr, bool) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	now := leaseClock.Now()
+	return n.inode.Attr, n.inode.IsDir() && now < n.attrHot && n.lease.Until() <= now
+}
+
+// withFreshAccess updates what a path walk needs of a directory. The rest is old, so stat must never see the result.
+func (fs *fileSystem) withFreshAccess(ctx context.Context, attr fsop.Attr) (fsop.Attr, error) {
+	access, _, err := fs.client.Access(ctx, attr.Ino)
+	attr.Mode, attr.UID, attr.GID = access.Mode, access.UID, access.GID
+	return attr, err
+}
+
+func (fs *fileSystem) getattr(r *request, n *node) error {
+	n.installed.Store(true)
+	if attr := n.dictated.Load(); attr != nil && isOwn(r) {
+		r.Reply(fusedev.Bytes(&fuse.AttrOut{Attr: kernelAttr(attr)}))
+		return nil
+	}
+	if attr, hot := n.hotDir(); hot {
+		if call, err := r.Thread().Call(); err == nil && call.OnlyWalks() {
+			if attr, err = fs.withFreshAccess(r.Context(), attr); err != nil {
+				return err
+			}
+			r.Reply(fusedev.Bytes(&fuse.AttrOut{Attr: kernelAttr(&attr)}))
+			return nil
+		}
+	}
+	var (
+		inode fsop.Inode
+		lease fsclient.Lease
+		err   error
+	)
+	// Only read and lseek name their handle: fstat does not.
+	if in, _ := fusedev.Parse[fuse.GetAttrIn](r); in.Flags()&fuse.FUSE_GETATTR_FH != 0 {
+		inode, lease, err = fs.admit(r, n, fs.handle(in.Fh()))
+	} else {
+		inode, lease, err = fs.stat(r.Context(), n)
+	}
+	if err != nil {
+		return err
+	}
+	out := fuse.AttrOut{Attr: kernelAttr(&inode.Attr)}
+	r.ReplyCached(fusedev.Bytes(&out), func(deadline clock.Instant) bool {
+		out.SetTimeout(n.grantAttr(&inode, lease, deadline))
+		return out.Timeout() > 0
+	})
+	return nil
+}
+
+func (fs *fileSystem) setattr(r *request, n *node) error {
+	in, _ := fusedev.Parse[fuse.SetAttrIn](r)
+	op := fsop.SetAttr{
+		Ino:      n.ino,
+		Mode:     given(in.GetMode()),
+		UID:      given(in.GetUID()),
+		GID:      given(in.GetGID()),
+		Size:     given(in.GetSize()),
+		AtimeNow: in.Valid&fuse.FATTR_ATIME_NOW != 0,
+		MtimeNow: in.Valid&fuse.FATTR_MTIME_NOW != 0,
+	}
+	op.Atime = given(fileTime(in.Atime, in.Atimensec), in.Valid&fuse.FATTR_ATIME != 0 && !op.AtimeNow)
+	op.Mtime = given(fileTime(in.Mtime, in.Mtimensec), in.Valid&fuse.FATTR_MTIME != 0 && !op.MtimeNow)
+	set := fs.client.SetAttr
+	if id, ok := in.GetFh(); ok && op.Size != nil {
+		set = fs.handle(id).SetAttr
+	}
+	var attr fsop.Attr
+	groupsMatter := op.GID != nil || op.Mode != nil && *op.Mode&unix.S_ISGID != 0 || n.isSetgidFile()
+	err := asCaller(r, groupsMatter, func(user fsop.User) (err error) {
+		attr, err = set(r.Context(), user, op)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	if err := fs.changedHere(r, n, &attr); err != nil {
+		return err
+	}
+	r.Reply(fusedev.Bytes(&fuse.AttrOut{Attr: kernelAttr(&attr)}))
+	return nil
+}
+
+// isSetgidFile reports whether a change may clear the setgid bit, which depends on the caller's groups.
+func (n *node) isSetgidFile() bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.inode.Mode&unix.S_ISGID != 0 && !n.inode.IsDir()
+}
+
+func given[T any](value T, ok bool) *T {
+	if !ok {
+		return nil
+	}
+	return &value
+}
+
+// fileTime clamps to the years 1678 to 2262, as the kernel does for a file system with a narrow range.
+func fileTime(seconds uint64, nanoseconds uint32) fsop.Time {
+	const limit = math.MaxInt64/int64(time.Second) - 1
+	return fsop.Time(max(-limit, min(limit, int64(seconds)))*int64(time.Second) + int64(nanoseconds))
+}
+
+func kernelTime(t fsop.Time) (seconds uint64, nanoseconds uint32) {
+	split := time.Unix(0, int64(t))
+	return uint64(split.Unix()), uint32(split.Nanosecond())
+}
+
+func kernelAttr(a *fsop.Attr) fuse.Attr {
+	out := fuse.Attr{
+		Ino: uint64(a.Ino), Size: a.Size, Blocks: (a.Allocated + 511) / 512, Blksize: blockSize,
+		Mode: a.Mode, Nlink: a.Nlink, Owner: fuse.Owner{Uid: a.UID, Gid: a.GID}, Rdev: a.Rdev,
+	}
+	out.Atime, out.Atimensec = kernelTime(a.Atime)
+	out.Mtime, out.Mtimensec = kernelTime(a.Mtime)
+	out.Ctime, out.Ctimensec = kernelTime(a.Ctime)
+	return out
+}
+
+func (fs *fileSystem) readlink(r *request, n *node) error {
+	target, err := fs.client.Readlink(r.Context(), n.ino)
+	if err == nil {
+		r.Reply([]byte(target))
+	}
+	return err
+}
+
+func (fs *fileSystem) statfs(r *request, _ *node) error {
+	const unit = 4096
+	units := fs.client.Facts().Capacity / unit
+	r.Reply(fusedev.Bytes(&fuse.StatfsOut{
+		Blocks: units, Bfree: units, Bavail: units, Files: units, Ffree: units,
+		Bsize: unit, Frsize: unit, NameLen: fsop.MaxName,
+	}))
+	return nil
+}

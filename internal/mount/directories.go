@@ -1,0 +1,202 @@
+package mount
+
+import (
+	"encoding/binary"
+	"errors"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"github.com/shoal-fs/shoal/internal/fsop"
+	"github.com/shoal-fs/shoal/internal/ident"
+	"github.com/shoal-fs/shoal/internal/mount/fusedev"
+)
+
+// newInode makes an inode under a new name.
+func (fs *fileSystem) newInode(r *request, dir *node, op fsop.Create) (attr fsop.Attr, err error) {
+	op.Dir = dir.ino
+	err = asCaller(r, op.Mode&unix.S_ISGID != 0, func(user fsop.User) (err error) {
+		attr, err = fs.client.Create(r.Context(), user, op)
+		return err
+	})
+	return attr, err
+}
+
+// A change is answered without timeouts, since its result is not leased.
+func entryOut(n *node, attr *fsop.Attr) fuse.EntryOut {
+	return fuse.EntryOut{NodeId: uint64(n.id()), Attr: kernelAttr(attr)}
+}
+
+func (fs *fileSystem) makeEntry(r *request, dir *node, op fsop.Create) error {
+	isSocket := op.Mode&unix.S_IFMT == unix.S_IFSOCK // bind does not repeat after ESTALE
+	return fs.changeNames(r, !isSocket, func() error {
+		attr, err := fs.newInode(r, dir, op)
+		if err == nil {
+			r.Reply(fusedev.Bytes(new(entryOut(fs.reference(&attr), &attr))))
+		}
+		return err
+	}, place{dir, op.Name})
+}
+
+func (fs *fileSystem) mknod(r *request, dir *node) error {
+	in, rest := fusedev.Parse[fuse.MknodIn](r)
+	name, _ := fusedev.CutName(rest)
+	return fs.makeEntry(r, dir, fsop.Create{Name: name, Mode: in.Mode, Rdev: in.Rdev})
+}
+
+func (fs *fileSystem) mkdir(r *request, dir *node) error {
+	in, rest := fusedev.Parse[fuse.MkdirIn](r)
+	name, _ := fusedev.CutName(rest)
+	return fs.makeEntry(r, dir, fsop.Create{Name: name, Mode: unix.S_IFDIR | in.Mode&0o7777})
+}
+
+func (fs *fileSystem) symlink(r *request, dir *node) error {
+	_, rest := fusedev.Parse[fuse.InHeader](r)
+	name, rest := fusedev.CutName(rest)
+	target, _ := fusedev.CutName(rest)
+	return fs.makeEntry(r, dir, fsop.Create{Name: name, Mode: unix.S_IFLNK | 0o777, Target: target})
+}
+
+func (fs *fileSystem) link(r *request, dir *node) error {
+	in, rest := fusedev.Parse[fuse.LinkIn](r)
+	name, _ := fusedev.CutName(rest)
+	op := fsop.Link{Dir: dir.ino, Name: name, Ino: inoOf(fusedev.NodeID(in.Oldnodeid))}
+	return fs.changeNames(r, true, func() error {
+		var attr fsop.Attr
+		err := asCaller(r, false, func(user fsop.User) (err error) {
+			attr, err = fs.client.Link(r.Context(), user, op)
+			return err
+		})
+		if err != nil {
+			return err
+		}
+		n := fs.reference(&attr)
+		if err := fs.changedHere(r, n, &attr); err != nil {
+			fs.Forget(n.id(), 1)
+			return err
+		}
+		r.Reply(fusedev.Bytes(new(entryOut(n, &attr))))
+		return nil
+	}, place{dir, name})
+}
+
+func (fs *fileSystem) remove(r *request, dir *node) error {
+	_, rest := fusedev.Parse[fuse.InHeader](r)
+	name, _ := fusedev.CutName(rest)
+	op := fsop.Remove{Dir: dir.ino, Name: name, IsDir: r.Op() == fusedev.Rmdir}
+	return acknowledge(r, fs.changeNames(r, true, func() error {
+		return asCaller(r, false, func(user fsop.User) error { return fs.client.Remove(r.Context(), user, op) })
+	}, place{dir, name}))
+}
+
+func (fs *fileSystem) rename(r *request, dir *node) error {
+	in, rest := fusedev.Parse[struct {
+		fuse.InHeader
+		newDir fusedev.NodeID
+	}](r)
+	var flags uint32
+	if r.Op() == fusedev.Rename2 {
+		var long *fuse.RenameIn
+		long, rest = fusedev.Parse[fuse.RenameIn](r)
+		flags = long.Flags
+	}
+	if flags&^(unix.RENAME_NOREPLACE|unix.RENAME_EXCHANGE) != 0 {
+		return unix.EINVAL
+	}
+	newDir := fs.find(inoOf(in.newDir))
+	op := fsop.Rename{
+		Dir: dir.ino, NewDir: newDir.ino,
+		NoReplace: flags&unix.RENAME_NOREPLACE != 0, Exchange: flags&unix.RENAME_EXCHANGE != 0,
+	}
+	op.Name, rest = fusedev.CutName(rest)
+	op.NewName, _ = fusedev.CutName(rest)
+	// The kernel moves the old name's timeout to the new name. The rename's own revocation has ended it by then.
+	return acknowledge(r, fs.changeNames(r, true, func() error {
+		return asCaller(r, false, func(user fsop.User) error { return fs.client.Rename(r.Context(), user, op) })
+	}, place{dir, op.Name}, place{newDir, op.NewName}))
+}
+
+// acknowledge answers a request whose reply has no body, unless it failed.
+func acknowledge(r *request, err error) error {
+	if err == nil {
+		r.Reply(nil)
+	}
+	return err
+}
+
+// opendir keeps no state. It is answered because the kernel would otherwise cache listings, and it keeps one that
+// arrives after its invalidation.
+func (*fileSystem) opendir(r *request, _ *node) error {
+	r.Reply(fusedev.Bytes(&fuse.OpenOut{}))
+	return nil
+}
+
+func (*fileSystem) releasedir(r *request, _ *node) error { return acknowledge(r, nil) }
+
+// The offsets after "." and "..". Every other offset is the cookie of the name before it.
+const (
+	afterDot    fsop.Cookie = 1
+	afterDotDot fsop.Cookie = 2
+)
+
+func (fs *fileSystem) readdir(r *request, dir *node) error {
+	in, _ := fusedev.Parse[fuse.ReadIn](r)
+	space := r.Space(in.Size)
+	out := dirents(space[:0:len(space)])
+	err := fs.list(r, dir.ino, fsop.Cookie(in.Offset), &out)
+	if errors.Is(err, unix.ESTALE) {
+		return unix.ENOENT // as for any removed directory
+	}
+	if err == nil {
+		r.Reply(out)
+	}
+	return err
+}
+
+func (fs *fileSystem) list(r *request, dir ident.Ino, after fsop.Cookie, out *dirents) error {
+	if after < afterDotDot {
+		access, _, err := fs.client.Access(r.Context(), dir)
+		if err != nil {
+			return err
+		}
+		if after < afterDot {
+			out.add(".", fsop.Entry{Ino: dir, Type: unix.S_IFDIR}, afterDot)
+		}
+		out.add("..", fsop.Entry{Ino: access.Parent, Type: unix.S_IFDIR}, afterDotDot)
+	}
+	if after <= afterDotDot {
+		after = 0
+	}
+	for {
+		page, err := fs.client.List(r.Context(), dir, after, false)
+		if err != nil {
+			return err
+		}
+		for _, entry := range page.Entries {
+			after = fsop.CookieOf(entry.Name)
+			if !out.add(entry.Name, entry.Entry, after) {
+				return nil
+			}
+		}
+		if !page.More {
+			return nil
+		}
+	}
+}
+
+// dirents is a run of struct fuse_dirent that stays within its capacity.
+type dirents []byte
+
+func (d *dirents) add(name string, entry fsop.Entry, offset fsop.Cookie) (fits bool) {
+	const header = 24
+	padding := -len(name) & 7
+	if len(*d)+header+len(name)+padding > cap(*d) {
+		return false
+	}
+	out := binary.NativeEndian.AppendUint64(*d, uint64(entry.Ino))
+	out = binary.NativeEndian.AppendUint64(out, uint64(offset))
+	out = binary.NativeEndian.AppendUint32(out, uint32(len(name)))
+	out = binary.NativeEndian.AppendUint32(out, entry.Type>>12)
+	*d = append(append(out, name...), make([]byte, padding)...)
+	return true
+}

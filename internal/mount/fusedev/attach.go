@@ -1,0 +1,166 @@
+package fusedev
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"os/exec"
+	"path/filepath"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	device     = "/dev/fuse"
+	fusermount = "fusermount3"
+)
+
+// Options says how to mount.
+type Options struct {
+	Dir        string // from Prepare
+	Name       string // the source, and the type after "fuse."
+	AllowOther bool
+	ReadOnly   bool
+	Log        *slog.Logger
+}
+
+// Prepare checks that dir can be mounted on, after clearing any dead mount there, and returns its absolute path.
+func Prepare(dir string) (string, error) {
+	dir, err := filepath.Abs(dir)
+	if err != nil {
+		return "", err
+	}
+	if _, err := os.Stat(device); err != nil {
+		return "", fmt.Errorf("FUSE is not available (load the fuse module, or give the container the device): %w", err)
+	}
+	var fs unix.Statfs_t
+	// Unlike stat, statfs is never answered from the kernel's cache.
+	for err = unix.Statfs(dir, &fs); errors.Is(err, unix.ENOTCONN); err = unix.Statfs(dir, &fs) {
+		if err := unmount(dir, true); err != nil {
+			return "", fmt.Errorf("clear the dead mount on %s: %w", dir, err)
+		}
+	}
+	var self, parent unix.Stat_t
+	switch err = unix.Stat(dir, &self); {
+	case errors.Is(err, unix.ENOENT):
+		return "", fmt.Errorf("the folder %s does not exist: create it first", dir)
+	case err != nil:
+		return "", fmt.Errorf("cannot mount on %s: %w", dir, err)
+	case self.Mode&unix.S_IFMT != unix.S_IFDIR:
+		return "", fmt.Errorf("%s is not a folder", dir)
+	case fs.Type == unix.FUSE_SUPER_MAGIC && unix.Stat(dir+"/..", &parent) == nil && parent.Dev != self.Dev:
+		return "", fmt.Errorf("%s is already mounted: unmount it first", dir)
+	}
+	return dir, nil
+}
+
+// Mount mounts a file system, whose callers wait until Serve runs.
+func Mount(opts Options) (*Conn, error) {
+	options := fmt.Sprintf("default_permissions,max_read=%d", MaxIO)
+	if opts.AllowOther {
+		options += ",allow_other"
+	}
+	if opts.ReadOnly {
+		options += ",ro"
+	}
+	attach := mountAsUser
+	if os.Geteuid() == 0 {
+		attach = mountAsRoot
+	}
+	fd, err := attach(opts.Dir, opts.Name, options)
+	if err != nil {
+		return nil, fmt.Errorf("mount on %s: %w", opts.Dir, err)
+	}
+	c := &Conn{fd: fd, dir: opts.Dir, log: opts.Log, requests: map[*Request]struct{}{}}
+	if err := c.handshake(); err != nil {
+		c.Close()
+		return nil, errors.Join(err, unmount(opts.Dir, true))
+	}
+	if c.guard, err = newGuard(); err != nil {
+		opts.Log.Warn("the kernel will cache no names or attributes, which is slow: allow AIO, or raise fs.aio-max-nr", "error", err)
+	}
+	return c, nil
+}
+
+func mountAsRoot(dir, name, options string) (int, error) {
+	fd, err := unix.Open(device, unix.O_RDWR|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return 0, fmt.Errorf("open %s: %w", device, err)
+	}
+	options += fmt.Sprintf(",fd=%d,rootmode=%o,user_id=0,group_id=%d", fd, unix.S_IFDIR, os.Getegid())
+	if err := unix.Mount(name, dir, "fuse."+name, unix.MS_NOSUID|unix.MS_NODEV, options); err != nil {
+		_ = unix.Close(fd)
+		if errors.Is(err, unix.EPERM) {
+			err = fmt.Errorf("%w (a container needs CAP_SYS_ADMIN)", err)
+		}
+		return 0, err
+	}
+	return fd, nil
+}
+
+// mountAsUser has the setuid helper mount, and receives the device from it over a socket.
+func mountAsUser(dir, name, options string) (int, error) {
+	pair, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_SEQPACKET|unix.SOCK_CLOEXEC, 0)
+	if err != nil {
+		return 0, err
+	}
+	defer func() { _ = unix.Close(pair[0]) }()
+	theirs := os.NewFile(uintptr(pair[1]), "socket")
+	helper := exec.Command(fusermount, "-o", options+",fsname="+name+",subtype="+name, "--", dir)
+	helper.Env, helper.ExtraFiles = []string{"_FUSE_COMMFD=3"}, []*os.File{theirs}
+	if err := errors.Join(run(helper), theirs.Close()); err != nil {
+		return 0, err
+	}
+	control := make([]byte, unix.CmsgSpace(4))
+	_, n, _, _, err := unix.Recvmsg(pair[0], make([]byte, 1), control, unix.MSG_CMSG_CLOEXEC)
+	if err != nil {
+		return 0, err
+	}
+	if messages, _ := unix.ParseSocketControlMessage(control[:n]); len(messages) == 1 {
+		if fds, _ := unix.ParseUnixRights(&messages[0]); len(fds) == 1 {
+			return fds[0], nil
+		}
+	}
+	return 0, errors.New(fusermount + " sent no device")
+}
+
+func run(helper *exec.Cmd) error {
+	output, err := helper.CombinedOutput()
+	switch {
+	case errors.Is(err, exec.ErrNotFound):
+		return errors.New("only root can mount without " + fusermount + ": install the fuse3 package")
+	case err != nil:
+		return fmt.Errorf("%s: %w", bytes.TrimSpace(output), err)
+	}
+	return nil
+}
+
+func unmount(dir string, evenIfBusy bool) error {
+	switch root := os.Geteuid() == 0; {
+	case root && evenIfBusy:
+		return unix.Unmount(dir, unix.MNT_FORCE|unix.MNT_DETACH)
+	case root:
+		return unix.Unmount(dir, 0)
+	case evenIfBusy:
+		return run(exec.Command(fusermount, "-u", "-z", "--", dir))
+	}
+	return run(exec.Command(fusermount, "-u", "--", dir))
+}
+
+// Unmount takes the mount away. If programs still use it, they get errors from then on.
+func (c *Conn) Unmount() (wasBusy bool, err error) {
+	if unmount(c.dir, false) == nil {
+		return false, nil
+	}
+	return true, unmount(c.dir, true)
+}
+
+// Close frees the connection, once Serve has returned and no notification is under way.
+func (c *Conn) Close() {
+	if c.guard != nil {
+		c.guard.close()
+	}
+	_ = unix.Close(c.fd)
+}

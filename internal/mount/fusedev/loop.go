@@ -1,0 +1,209 @@
+package fusedev
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+	"unsafe"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"github.com/shoal-fs/shoal/internal/mount/thread"
+)
+
+const (
+	// A worker that finds this many others waiting for requests retires. The kernel wakes waiting workers in turn, so
+	// spare ones cost a lone caller cold caches.
+	maxIdleWorkers = 16
+
+	signalCheckEvery = 50 * time.Millisecond
+	// A read is given up for a signal that the program handles only once it has been stuck this long, since programs
+	// do not expect EINTR from a disk.
+	cancelAfter = time.Second
+	// A call whose signals cannot be seen is given up once it has outlasted any stall of a healthy cluster.
+	unseenCancelAfter = 20 * time.Second
+)
+
+// Handler is a file system.
+type Handler interface {
+	// Handle answers a request. It may block.
+	Handle(*Request)
+	// Forget says that the kernel has dropped count of the references that replies gave it.
+	Forget(node NodeID, count uint64)
+}
+
+// Conn is a mounted connection to the kernel.
+type Conn struct {
+	fd         int
+	dir        string
+	log        *slog.Logger
+	mapsDirect bool
+	guard      *guard // nil where the kernel has no AIO
+
+	handler Handler
+	ctx     context.Context
+	idle    atomic.Int32 // workers that wait for a request, or are about to
+	spare   sync.Pool    // of *Request, from retired workers
+	workers sync.WaitGroup
+
+	mu       sync.Mutex
+	requests map[*Request]struct{} // one for each worker
+	err      error
+}
+
+// Serve handles requests until the kernel ends the connection. Each is read, handled and answered by one goroutine,
+// and one more always waits for the next. So workers are bounded by the threads that are inside the file system.
+func (c *Conn) Serve(ctx context.Context, handler Handler) error {
+	c.ctx, c.handler = ctx, handler
+	c.spare.New = func() any { return c.newRequest() }
+	c.addWorker()
+	c.workers.Wait()
+	return c.err
+}
+
+func (c *Conn) addWorker() {
+	c.idle.Add(1)
+	c.workers.Go(func() {
+		r, _ := c.spare.Get().(*Request)
+		c.mu.Lock()
+		c.requests[r] = struct{}{}
+		c.mu.Unlock()
+
+		err := c.work(r)
+
+		c.mu.Lock()
+		delete(c.requests, r)
+		if err != nil && !Gone(err) {
+			c.err = fmt.Errorf("read from /dev/fuse: %w", err)
+		}
+		c.mu.Unlock()
+		c.spare.Put(r)
+	})
+}
+
+func (c *Conn) work(r *Request) error {
+	for {
+		if err := r.receive(); err != nil {
+			return err
+		}
+		if c.idle.Add(-1) == 0 {
+			c.addWorker()
+		}
+		c.dispatch(r)
+		if c.idle.Load() >= maxIdleWorkers {
+			return nil
+		}
+		c.idle.Add(1)
+	}
+}
+
+func (c *Conn) dispatch(r *Request) {
+	switch r.Op() {
+	case Forget:
+		in, _ := Parse[fuse.ForgetIn](r)
+		c.handler.Forget(r.Node(), in.Nlookup)
+	case batchForget:
+		in, rest := Parse[struct {
+			fuse.InHeader
+			count, _ uint32
+		}](r)
+		for _, one := range unsafe.Slice((*[2]uint64)(unsafe.Pointer(unsafe.SliceData(rest))), in.count) {
+			c.handler.Forget(NodeID(one[0]), one[1])
+		}
+	case interrupt:
+		in, _ := Parse[fuse.InterruptIn](r)
+		c.interrupt(r, in.Unique)
+	default:
+		r.mu.Lock()
+		if r.ctx == nil || r.ctx.Err() != nil {
+			r.ctx, r.cancel = context.WithCancel(context.Background())
+		}
+		r.serving.unique, r.serving.op, r.serving.caller = r.Unique, r.Op(), r.Thread()
+		r.mu.Unlock()
+		if c.ctx.Err() == nil {
+			c.handler.Handle(r)
+		} else {
+			r.Fail(unix.ENOTCONN)
+		}
+		r.mu.Lock()
+		r.serving.unique = 0
+		r.mu.Unlock()
+	}
+}
+
+// CancelAll gives up every request that is being handled. Call it after the context of Serve has ended.
+func (c *Conn) CancelAll() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for r := range c.requests {
+		r.mu.Lock()
+		if r.cancel != nil {
+			r.cancel()
+		}
+		r.mu.Unlock()
+	}
+}
+
+// interrupt handles the kernel's notice that some signal reached the caller of a request. It sends only one, so the
+// caller is watched for as long as the request lasts.
+func (c *Conn) interrupt(notice *Request, unique uint64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for r := range c.requests {
+		r.mu.Lock()
+		serving := r.serving
+		r.mu.Unlock()
+		if serving.unique == unique {
+			c.workers.Go(func() { r.watch(unique, serving.op, serving.caller) })
+			return
+		}
+	}
+	notice.Fail(unix.EAGAIN) // the kernel asks again, unless the request has been answered
+}
+
+func (r *Request) watch(unique uint64, op Opcode, caller thread.ID) {
+	for waited := time.Duration(0); ; waited += signalCheckEvery {
+		// The kernel restarts an interrupted wait for a lock by itself, and no other call.
+		giveUp := op == Setlkw || waited > 0 && shouldGiveUp(op, caller.Signals(), waited)
+		r.mu.Lock()
+		running := r.serving.unique == unique
+		if running && giveUp {
+			r.cancel()
+		}
+		r.mu.Unlock()
+		if !running || giveUp {
+			return
+		}
+		time.Sleep(signalCheckEvery)
+	}
+}
+
+// shouldGiveUp never abandons a change whose caller is known to live on: it could not tell whether to repeat it.
+func shouldGiveUp(op Opcode, signals thread.Signals, waited time.Duration) bool {
+	switch signals {
+	case thread.Fatal:
+		return true
+	case thread.Cancel:
+		return !op.changes() && waited >= cancelAfter
+	case thread.Unknown:
+		return waited >= unseenCancelAfter
+	default:
+		return false
+	}
+}
+
+// GaveUp returns the error for a request whose context has ended. A change fails with EIO, because programs repeat a
+// call that fails with EINTR.
+func (r *Request) GaveUp() unix.Errno {
+	switch {
+	case r.conn.ctx.Err() != nil:
+		return unix.ENOTCONN
+	case r.Op().changes() && r.Op() != Setlkw:
+		return unix.EIO
+	}
+	return unix.EINTR
+}

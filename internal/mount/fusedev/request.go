@@ -1,0 +1,93 @@
+package fusedev
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"sync"
+	"syscall"
+	"unsafe"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"github.com/shoal-fs/shoal/internal/mount/thread"
+)
+
+// Request is one request of the kernel. It and its slices are reused once the handler returns.
+type Request struct {
+	*fuse.InHeader
+	conn *Conn
+	buf  []byte
+	out  fuse.OutHeader
+
+	mu      sync.Mutex // guards what follows, which only the request's own goroutine assigns
+	serving struct {
+		unique uint64 // zero between requests
+		op     Opcode
+		caller thread.ID
+	}
+	ctx    context.Context // serves request after request, until one is given up
+	cancel context.CancelFunc
+}
+
+func (c *Conn) newRequest() *Request {
+	r := &Request{conn: c, buf: make([]byte, headroom+MaxIO)}
+	r.InHeader = (*fuse.InHeader)(unsafe.Pointer(&r.buf[0]))
+	return r
+}
+
+func (r *Request) receive() error {
+	for {
+		_, err := unix.Read(r.conn.fd, r.buf)
+		if !errors.Is(err, unix.EINTR) && !errors.Is(err, unix.ENOENT) {
+			return err
+		}
+	}
+}
+
+// Op returns the kind of the request.
+func (r *Request) Op() Opcode { return Opcode(r.Opcode) }
+
+// Node returns the inode that the request is about.
+func (r *Request) Node() NodeID { return NodeID(r.NodeId) }
+
+// Thread returns the caller.
+func (r *Request) Thread() thread.ID { return thread.ID(r.Pid) }
+
+// Context ends when the caller gives up, or the mount stops.
+func (r *Request) Context() context.Context { return r.ctx }
+
+// Parse returns the request as T, which starts with the header, and the bytes that follow it.
+func Parse[T any](r *Request) (*T, []byte) {
+	in := (*T)(unsafe.Pointer(&r.buf[0]))
+	return in, r.buf[unsafe.Sizeof(*in):r.Length]
+}
+
+// CutName splits off a name that ends with a zero byte.
+func CutName(data []byte) (string, []byte) {
+	name, rest, _ := bytes.Cut(data, []byte{0})
+	return string(name), rest
+}
+
+// Space returns room for the data of a reply.
+func (r *Request) Space(size uint32) []byte { return r.buf[headroom:][:min(size, MaxIO)] }
+
+// Reply answers with success.
+func (r *Request) Reply(body []byte) { r.answer(0, body) }
+
+// Fail answers with an error.
+func (r *Request) Fail(errno syscall.Errno) { r.answer(-int32(errno), nil) }
+
+func (r *Request) answer(status int32, body []byte) {
+	r.out = fuse.OutHeader{Length: uint32(unsafe.Sizeof(r.out)) + uint32(len(body)), Status: status, Unique: r.Unique}
+	// ENOENT means that nobody waits for the answer any more.
+	if _, err := unix.Writev(r.conn.fd, [][]byte{Bytes(&r.out), body}); err != nil && !Gone(err) {
+		r.conn.log.Error("the kernel refused a reply", "opcode", r.Opcode, "error", err)
+	}
+}
+
+// Gone reports whether the kernel no longer has what a message was about.
+func Gone(err error) bool {
+	return errors.Is(err, unix.ENOENT) || errors.Is(err, unix.ENODEV) || errors.Is(err, unix.ECONNABORTED)
+}

@@ -1,0 +1,82 @@
+// Package mount shows the file system to the kernel through FUSE, with the kernel's caches on and under the client's
+// leases. names.go, attrs.go and pages.go each keep one of those caches; the rest translates requests.
+package mount
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/shoal-fs/shoal/internal/fsclient"
+	"github.com/shoal-fs/shoal/internal/mount/fusedev"
+)
+
+// Options configures a mount.
+type Options struct {
+	Dir        string
+	Client     fsclient.Options // Observer and Clock are set by the mount
+	AllowOther bool             // open the mount to all users
+	Ready      func()           // called once the tree is usable
+	Log        *slog.Logger
+}
+
+// Serve mounts the file system, and serves it until ctx ends or it is unmounted.
+func Serve(ctx context.Context, opts Options) error {
+	if opts.Log == nil {
+		opts.Log = slog.New(slog.DiscardHandler)
+	}
+	dir, err := fusedev.Prepare(opts.Dir)
+	if err != nil {
+		return err
+	}
+	fs := newFileSystem(opts.Log)
+	opts.Client.Observer, opts.Client.Clock = fs, leaseClock
+	if fs.client, err = fsclient.Dial(ctx, opts.Client); err != nil {
+		return fmt.Errorf("reach the cluster: %w", err)
+	}
+	fs.conn, err = fusedev.Mount(fusedev.Options{
+		Dir: dir, Name: "shoal", AllowOther: opts.AllowOther, ReadOnly: fs.client.Facts().ReadOnly, Log: opts.Log,
+	})
+	if err != nil {
+		fs.client.Close()
+		return err
+	}
+	return fs.serve(ctx, opts.Ready)
+}
+
+func (fs *fileSystem) serve(ctx context.Context, ready func()) error {
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	fs.ctx = ctx
+	fs.background.Go(fs.sweep)
+	served := make(chan error, 1)
+	go func() { served <- fs.conn.Serve(ctx, fs) }()
+	if ready != nil {
+		ready()
+	}
+
+	var err error
+	select {
+	case err = <-served:
+		stop()
+	case <-ctx.Done():
+		fs.conn.CancelAll()
+		var wasBusy bool
+		if wasBusy, err = fs.conn.Unmount(); wasBusy {
+			// Programs that are still inside go on using the kernel's caches, so the leases must outlast those.
+			time.Sleep(fusedev.Lateness + attrTimeout + timeoutSlack)
+		}
+		select {
+		case <-served:
+		case <-time.After(time.Second):
+			// Only root can cut off programs that still use the mount. The connection ends with them, or with this process.
+			fs.client.Close()
+			return err
+		}
+	}
+	fs.client.Close()
+	fs.background.Wait()
+	fs.conn.Close()
+	return err
+}

@@ -1,0 +1,274 @@
+package mount
+
+import (
+	"context"
+	"maps"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+
+	"github.com/shoal-fs/shoal/internal/clock"
+	"github.com/shoal-fs/shoal/internal/fsclient"
+	"github.com/shoal-fs/shoal/internal/fsop"
+	"github.com/shoal-fs/shoal/internal/ident"
+	"github.com/shoal-fs/shoal/internal/mount/fusedev"
+	"github.com/shoal-fs/shoal/internal/mount/thread"
+	"github.com/shoal-fs/shoal/internal/rule"
+)
+
+// RuleDropNames is what makes a look-up on one mount see another's change.
+var RuleDropNames = rule.Declare("a revocation drops the kernel's names")
+
+const (
+	// Two mounts that each change a name that the other has cached, in one directory, wait for one timeout. With the
+	// lateness and the slack, this keeps that wait under a second.
+	nameTimeout = 800 * time.Millisecond
+
+	rememberBounceFor = 10 * time.Minute
+	namesAtOnce       = 32
+)
+
+// nameCache is what the kernel may hold of a directory's names, present or absent.
+type nameCache struct {
+	names    map[fsop.Cookie]cachedName
+	namesHot clock.Instant // until it, there are no timeouts
+	changes  int           // under way from this mount, whose kernel holds the directory's lock meanwhile
+}
+
+type cachedName struct {
+	name      string
+	ino       ident.Ino // zero if absent
+	expiry    clock.Instant
+	byListing bool      // held under the directory's listing, not a lease of its own
+	endedFor  thread.ID // was since given no timeout, so the kernel has none by this thread's next request
+}
+
+// bounce is a change that was answered with ESTALE. The kernel repeats it only once.
+type bounce struct {
+	key fsop.Key
+	at  clock.Instant
+}
+
+func (fs *fileSystem) lookup(r *request, dir *node) error {
+	_, rest := fusedev.Parse[fuse.InHeader](r)
+	name, _ := fusedev.CutName(rest)
+	if len(name) > fsop.MaxName {
+		return unix.ENAMETOOLONG
+	}
+	found, err := fs.client.Lookup(r.Context(), dir.ino, name)
+	if err != nil {
+		return err
+	}
+	var (
+		out   fuse.EntryOut // with no node, says that the name is absent
+		child *node
+		inode fsop.Inode
+		lease fsclient.Lease
+	)
+	if found.Ino != 0 {
+		if inode, lease, err = fs.inodeOf(r.Context(), &found); err != nil {
+			return err
+		}
+		child = fs.reference(&inode.Attr)
+		if err := fs.show(r.Context(), child, &inode, lease); err != nil {
+			fs.Forget(child.id(), 1)
+			return err
+		}
+		out.NodeId, out.Attr = uint64(child.id()), kernelAttr(&inode.Attr)
+	}
+	r.ReplyCached(fusedev.Bytes(&out), func(deadline clock.Instant) bool {
+		out.SetEntryTimeout(fs.grantName(dir, name, &found, r.Thread(), deadline))
+		if child != nil {
+			out.SetAttrTimeout(child.grantAttr(&inode, lease, deadline))
+		}
+		return out.EntryTimeout() > 0 || out.AttrTimeout() > 0
+	})
+	return nil
+}
+
+// inodeOf returns attributes for a LOOKUP reply. Unleased ones get no timeout there, so stat will not see them.
+func (fs *fileSystem) inodeOf(ctx context.Context, found *fsclient.Found) (fsop.Inode, fsclient.Lease, error) {
+	if found.Inode != nil {
+		return *found.Inode, fsclient.Lease{}, nil
+	}
+	if n := fs.find(found.Ino); n != nil {
+		if attr, hot := n.hotDir(); hot {
+			attr, err := fs.withFreshAccess(ctx, attr)
+			return fsop.Inode{Attr: attr}, fsclient.Lease{}, err
+		}
+	}
+	return fs.client.Stat(ctx, found.Ino)
+}
+
+// grantName returns the timeout for a reply to the caller's look-up, and records it.
+func (fs *fileSystem) grantName(dir *node, name string, found *fsclient.Found, caller thread.ID, deadline clock.Instant) time.Duration {
+	cookie := fsop.CookieOf(name)
+	dir.mu.Lock()
+	defer dir.mu.Unlock()
+	cached, known := dir.names[cookie]
+	timeout := timeoutUnder(found.Lease, deadline, nameTimeout)
+	if timeout == 0 || deadline < dir.namesHot || dir.changes > 0 || known && cached.name != name {
+		if cached.name == name {
+			cached.endedFor = caller
+			dir.names[cookie] = cached
+		}
+		return 0
+	}
+	if dir.names == nil {
+		dir.names = map[fsop.Cookie]cachedName{}
+		fs.markBusy(dir)
+	}
+	dir.names[cookie] = cachedName{
+		name: name, ino: found.Ino, byListing: found.Lease.Key.Kind == fsop.KindListing,
+		expiry: max(cached.expiry, deadline.Add(timeout+timeoutSlack)),
+	}
+	return timeout
+}
+
+// forgetExpiredNames needs n.mu.
+func (n *node) forgetExpiredNames(now clock.Instant) {
+	maps.DeleteFunc(n.names, func(_ fsop.Cookie, cached cachedName) bool { return cached.expiry <= now })
+	if len(n.names) == 0 {
+		n.names = nil
+	}
+}
+
+// namesUnder makes the directory hot, and returns the names that the kernel may hold under a revoked key.
+func (n *node) namesUnder(key fsop.Key) (names []cachedName) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	now := leaseClock.Now()
+	n.namesHot = now.Add(hotFor)
+	if key.Kind == fsop.KindName {
+		if cached := n.names[key.Name]; cached.expiry > now {
+			names = append(names, cached)
+		}
+		return names
+	}
+	for _, cached := range n.names {
+		if cached.byListing && cached.expiry > now {
+			names = append(names, cached)
+		}
+	}
+	return names
+}
+
+// dropNames returns once the kernel has dropped the names, or they have expired. Waiting only for the former would
+// deadlock two mounts that change one directory.
+func (fs *fileSystem) dropNames(dir *node, key fsop.Key, names []cachedName) {
+	if !RuleDropNames.Kept() {
+		return
+	}
+	var last clock.Instant
+	for _, cached := range names {
+		last = max(last, cached.expiry)
+	}
+	ctx, done := context.WithTimeout(context.Background(), last.Sub(leaseClock.Now()))
+	defer done()
+	fs.background.Go(func() {
+		var group errgroup.Group
+		group.SetLimit(namesAtOnce)
+		for _, cached := range names {
+			group.Go(func() error {
+				if key.Kind == fsop.KindListing && fs.leaseAlone(ctx, dir, cached) || ctx.Err() != nil {
+					return nil
+				}
+				err := fs.conn.DropName(dir.id(), cached.name)
+				if err != nil && !fusedev.Gone(err) {
+					return err
+				}
+				dir.mu.Lock()
+				defer dir.mu.Unlock()
+				if cookie := fsop.CookieOf(cached.name); dir.names[cookie].expiry == cached.expiry {
+					delete(dir.names, cookie)
+				}
+				return nil
+			})
+		}
+		if err := group.Wait(); err != nil {
+			fs.log.Warn("the kernel did not drop a name, so a change waits for its timeout", "directory", dir.ino, "error", err)
+			return
+		}
+		done()
+	})
+	<-ctx.Done()
+}
+
+// leaseAlone tries to move a name from under a revoked listing to a lease of its own. Most such names are not the one
+// that changes, and dropping a present name is not harmless: it detaches mounts below it, and getcwd fails there until
+// the next look-up. An absent name is simply dropped, unless this mount holds the directory's lock.
+func (fs *fileSystem) leaseAlone(ctx context.Context, dir *node, cached cachedName) bool {
+	dir.mu.Lock()
+	locked := dir.changes > 0
+	dir.mu.Unlock()
+	if cached.ino == 0 && !locked {
+		return false
+	}
+	found, err := fs.client.Lookup(ctx, dir.ino, cached.name)
+	if err != nil || found.Ino != cached.ino || found.Lease.Key.Kind != fsop.KindName {
+		return false
+	}
+	dir.mu.Lock()
+	defer dir.mu.Unlock()
+	if found.Lease.Until() < cached.expiry {
+		return false
+	}
+	if now, ok := dir.names[found.Lease.Key.Name]; ok && now.expiry == cached.expiry {
+		now.byListing = false
+		dir.names[found.Lease.Key.Name] = now
+	}
+	return true
+}
+
+// place is a name that a request changes.
+type place struct {
+	dir  *node
+	name string
+}
+
+// changeNames makes a change to names. A mount cannot drop a name under its own kernel's lock on the directory, so a
+// change to a cached name would wait for the timeout. It is bounced with ESTALE instead: the kernel then looks the name
+// up again, gets no timeout because the directory is hot by now, and repeats the change unseen.
+func (fs *fileSystem) changeNames(r *request, mayBounce bool, change func() error, places ...place) error {
+	cached := false
+	for _, p := range places {
+		cached = p.dir.beginChange(p.name, r.Thread()) || cached
+		defer p.dir.endChange()
+	}
+	key := fsop.NameKey(places[0].dir.ino, places[0].name)
+	fs.mu.Lock()
+	bounces := cached && mayBounce && r.Thread() != 0 && fs.bounced[r.Thread()].key != key
+	if bounces {
+		fs.bounced[r.Thread()] = bounce{key, leaseClock.Now()}
+	} else {
+		delete(fs.bounced, r.Thread())
+	}
+	fs.mu.Unlock()
+	if bounces {
+		return unix.ESTALE
+	}
+	return change()
+}
+
+// beginChange reports whether the kernel may still hold the name.
+func (n *node) beginChange(name string, caller thread.ID) bool {
+	cookie := fsop.CookieOf(name)
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.changes++
+	cached := n.names[cookie]
+	if caller != 0 && cached.endedFor == caller && cached.name == name {
+		delete(n.names, cookie)
+		return false
+	}
+	return cached.expiry > leaseClock.Now()
+}
+
+func (n *node) endChange() {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.changes--
+	n.namesHot = leaseClock.Now().Add(hotFor)
+}

@@ -1,0 +1,444 @@
+package mount
+
+import (
+	"context"
+	"errors"
+	"os"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/shoal-fs/shoal/internal/clock"
+	"github.com/shoal-fs/shoal/internal/fsclient"
+	"github.com/shoal-fs/shoal/internal/fsop"
+	"github.com/shoal-fs/shoal/internal/ident"
+	"github.com/shoal-fs/shoal/internal/mount/fusedev"
+	"github.com/shoal-fs/shoal/internal/mount/thread"
+	"github.com/shoal-fs/shoal/internal/rule"
+	"github.com/shoal-fs/shoal/internal/wire"
+)
+
+// RulePageCache is no safety rule: without it every read is direct, which lets a benchmark compare the two.
+var RulePageCache = rule.Declare("files that are not changing are read through the page cache")
+
+// purgeWait bounds the wait for pages that a change of this mount's own may be holding up.
+const purgeWait = 300 * time.Millisecond
+
+// pageCache is what the kernel may hold of a file's bytes.
+//
+// A read through the page cache takes no lock, and tells nobody when it ends. All that it does first is to send GETATTR
+// if the attributes have no timeout; that request is the gate. A read shows one version because
+//
+//  1. the pages and the kernel's size are those of one version, and
+//  2. they move to another only while the gate is shut and running reads have drained.
+//
+// Under a lease, reads pass the gate freely, and the revocation drains them before the file may change. Without a lease
+// they pass one at a time, and each is fed from a snapshot of its range that was taken at the gate.
+type pageCache struct {
+	shown    ident.Pos     // the data version of the pages, or unknownVersion
+	sized    bool          // the kernel's size is known to be that version's
+	snapshot *snapshot     // of the last read to pass the gate without a lease
+	turn     chan struct{} // not nil while the gate is shut; closed when it opens
+	readers
+
+	opens, writers int
+	fills, purged  uint64 // the requests for pages so far, and how many of them came before the last purge
+	checking       bool   // checkPages is running
+	writeBacks     atomic.Int32
+}
+
+var pageSize = uint64(os.Getpagesize())
+
+const unknownVersion = ^ident.Pos(0)
+
+// snapshot is some pages of one version of a file.
+type snapshot struct {
+	offset uint64
+	data   []byte
+	size   uint64 // of the file if data reaches its end; otherwise any size beyond data
+}
+
+// hasPages needs n.mu.
+func (n *node) hasPages() bool { return n.fills > n.purged }
+
+func (n *node) mayGetPages() bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.hasPages() || n.opens > 0 && n.fills > 0 || n.cachedOpens > 0
+}
+
+// choosePageCache decides how a new handle reads. Writers are always direct: a cached write keeps a page locked while
+// its own revocation waits for that page.
+func (fs *fileSystem) choosePageCache(r *request, n *node, h *handle, flags uint32) {
+	var opener thread.ID
+	if !h.writes && flags&(unix.O_DIRECT|unix.O_TRUNC) == 0 && r.Op() == fusedev.Open && RulePageCache.Kept() {
+		opener = fs.processOf(r.Thread())
+	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	now := leaseClock.Now()
+	// A file that is changing is faster direct, but an old kernel could not then map it.
+	if steady := n.writers == 0 && now >= n.attrHot && n.lease.Until() > now; opener != 0 && (steady || !fs.conn.MapsDirect()) {
+		h.opener = opener
+		n.cachedOpens++
+		n.addUser(opener)
+	}
+	if h.writes {
+		n.writers++
+	}
+	if n.opens++; n.opens == 1 && n.hasPages() {
+		fs.markBusy(n)
+	}
+}
+
+func (n *node) closed(h *handle) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.opens--
+	if h.writes {
+		n.writers--
+	}
+	if h.cached() {
+		if n.cachedOpens--; n.cachedOpens == 0 {
+			n.users, n.inside, n.snapshot = nil, nil, nil
+		}
+	}
+}
+
+// shutGate waits for its turn, and returns once no read is running.
+func (fs *fileSystem) shutGate(ctx context.Context, n *node) error {
+	n.mu.Lock()
+	for n.turn != nil {
+		if err := n.awaitTurn(ctx); err != nil {
+			n.mu.Unlock()
+			return err
+		}
+	}
+	n.turn = make(chan struct{})
+	n.mu.Unlock()
+	fs.dropAttr(n)
+	fs.drainLoose(n)
+	fs.drainSeen(n)
+	return nil
+}
+
+// awaitTurn needs n.mu, which it lets go of meanwhile.
+func (n *node) awaitTurn(ctx context.Context) error {
+	turn := n.turn
+	n.mu.Unlock()
+	defer n.mu.Lock()
+	select {
+	case <-turn:
+		return nil
+	case <-ctx.Done():
+		return unix.EINTR
+	}
+}
+
+// openGate records what the kernel now holds. The caller, if any, goes on inside the kernel after its reply.
+func (n *node) openGate(shown ident.Pos, caller thread.ID) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.shown, n.sized = shown, false
+	clear(n.inside)
+	n.enter(caller)
+	close(n.turn)
+	n.turn = nil
+}
+
+func (fs *fileSystem) purge(n *node) {
+	n.mu.Lock()
+	fills := n.fills
+	n.mu.Unlock()
+	if err := fs.conn.DropPages(n.id()); err != nil && !fusedev.Gone(err) {
+		fs.log.Error("the kernel did not drop a file's pages", "inode", n.ino, "error", err)
+		return
+	}
+	n.mu.Lock()
+	n.purged = max(n.purged, fills)
+	n.mu.Unlock()
+}
+
+// show prepares the kernel for a reply with the inode's attributes. If they are of another version than the pages, the
+// reply would change the size under running reads, and then vouch for the old pages.
+func (fs *fileSystem) show(ctx context.Context, n *node, inode *fsop.Inode, lease fsclient.Lease) error {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if !n.moveQuietly(inode.DataVersion) {
+		n.mu.Unlock()
+		err := fs.shutGate(ctx, n)
+		if err == nil {
+			n.setSnapshot(nil)
+			fs.purge(n)
+			n.openGate(inode.DataVersion, 0)
+		}
+		n.mu.Lock()
+		if err != nil {
+			return err
+		}
+	}
+	if inode.Version > n.inode.Version || inode.Version == n.inode.Version && lease.Until() != 0 {
+		n.inode, n.lease = *inode, lease
+	}
+	return nil
+}
+
+// moveQuietly moves to a version, if that needs nothing of the kernel. It needs n.mu.
+func (n *node) moveQuietly(version ident.Pos) bool {
+	switch {
+	case n.turn != nil:
+		return false
+	case n.shown == version:
+		return true
+	case n.cachedOpens > 0 || n.hasPages():
+		return false
+	}
+	n.shown, n.sized = version, false
+	return true
+}
+
+func (n *node) setSnapshot(s *snapshot) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.snapshot = s
+}
+
+// changedHere is show for the reply to a change, after which the kernel sets the size by itself.
+func (fs *fileSystem) changedHere(r *request, n *node, attr *fsop.Attr) error {
+	n.mu.Lock()
+	n.inode.Mode = attr.Mode
+	ready := n.moveQuietly(attr.DataVersion)
+	n.mu.Unlock()
+	if ready {
+		return nil
+	}
+	if err := fs.shutGate(r.Context(), n); err != nil {
+		return err
+	}
+	n.setSnapshot(nil)
+	fs.purgeSoon(n)
+	n.openGate(unknownVersion, r.Thread())
+	return nil
+}
+
+// purgeChanged drops old pages after a change, for programs that map the file and so never come to the gate.
+func (fs *fileSystem) purgeChanged(n *node) {
+	ctx, cancel := context.WithTimeout(fs.ctx, purgeWait)
+	defer cancel()
+	inode, _, err := fs.client.Stat(ctx, n.ino)
+	n.mu.Lock()
+	sameBytes := err == nil && inode.DataVersion == n.shown // as when another file was renamed over this one
+	n.mu.Unlock()
+	if !sameBytes {
+		fs.purgeSoon(n)
+	}
+}
+
+// purgeSoon is purge for a caller that the purge itself may be waiting for: dropping a dirty page writes it back first.
+func (fs *fileSystem) purgeSoon(n *node) {
+	n.mu.Lock()
+	hasPages := n.hasPages()
+	n.mu.Unlock()
+	if !hasPages {
+		return
+	}
+	ctx, done := context.WithTimeout(fs.ctx, purgeWait)
+	defer done()
+	fs.background.Go(func() {
+		fs.purge(n)
+		done()
+	})
+	for n.writeBacks.Load() == 0 && clock.Sleep(ctx, time.Millisecond) == nil {
+		continue
+	}
+}
+
+// checkPages bounds how long a mapping shows old bytes of a file that has no lease.
+func (fs *fileSystem) checkPages(n *node) {
+	if _, _, err := fs.stat(fs.ctx, n); err != nil && fs.ctx.Err() == nil {
+		fs.purge(n)
+	}
+	n.mu.Lock()
+	n.checking = false
+	n.mu.Unlock()
+}
+
+// admit is the gate. It returns the attributes with which the caller may start to read, or seek from the end.
+func (fs *fileSystem) admit(r *request, n *node, h *handle) (fsop.Inode, fsclient.Lease, error) {
+	defer n.waitAtGate(r.Thread())()
+	for {
+		inode, lease, err := fs.client.Stat(r.Context(), n.ino)
+		if err != nil {
+			return inode, lease, err
+		}
+		var admitted bool
+		if h.cached() && lease.Until() <= leaseClock.Now() {
+			admitted, err = fs.admitAlone(r, n, h, &inode)
+		} else if err = fs.show(r.Context(), n, &inode, lease); err == nil {
+			admitted = fs.admitFreely(r, n, h, &inode, lease)
+		}
+		if admitted || err != nil {
+			return inode, lease, err
+		}
+		if clock.Sleep(r.Context(), 100*time.Microsecond) != nil {
+			return inode, lease, unix.EINTR
+		}
+	}
+}
+
+func (fs *fileSystem) admitFreely(r *request, n *node, h *handle, inode *fsop.Inode, lease fsclient.Lease) bool {
+	if !h.cached() {
+		// A seek from the end: the kernel may discard the reply, and use the size that it has.
+		_ = fs.conn.Grow(n.id(), inode.Size)
+		return true
+	}
+	process := fs.processOf(r.Thread())
+	n.mu.Lock()
+	sized := n.sized
+	n.mu.Unlock()
+	if !sized {
+		fs.drainSeen(n)
+		read, known := callersRead(r, n)
+		if !fs.setSize(r, n, read, known, &inode.Attr) {
+			return false
+		}
+	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.turn != nil || n.shown != inode.DataVersion || lease.Until() <= leaseClock.Now() {
+		return false
+	}
+	n.sized = true
+	n.passes++
+	n.addUser(process)
+	n.leaveGate(r.Thread())
+	return true
+}
+
+// admitAlone lets a read run by itself, on a snapshot. It sets the inode's size to suit the snapshot.
+func (fs *fileSystem) admitAlone(r *request, n *node, h *handle, inode *fsop.Inode) (admitted bool, err error) {
+	read, known := callersRead(r, n)
+	if err := fs.shutGate(r.Context(), n); err != nil {
+		return false, err
+	}
+	defer func() {
+		if admitted {
+			n.openGate(unknownVersion, r.Thread())
+		} else {
+			n.openGate(unknownVersion, 0)
+		}
+	}()
+	var s *snapshot
+	if known && read.Length > 0 {
+		if s, err = takeSnapshot(r.Context(), h, read, inode.Size); err != nil {
+			return false, err
+		}
+		inode.Size = s.size
+	}
+	n.setSnapshot(s)
+	fs.purge(n)
+	return fs.setSize(r, n, read, known, &inode.Attr), nil
+}
+
+func callersRead(r *request, n *node) (read thread.Read, known bool) {
+	call, err := r.Thread().WaitingCall()
+	if err != nil {
+		return read, false
+	}
+	return call.ReadOf(uint64(n.ino))
+}
+
+func takeSnapshot(ctx context.Context, h *handle, read thread.Read, lastSize uint64) (*snapshot, error) {
+	s := &snapshot{offset: read.Offset &^ (pageSize - 1)}
+	length := read.Offset - s.offset + min(read.Length, fsop.MaxIO)
+	s.data = make([]byte, min((length+pageSize-1)&^(pageSize-1), fsop.MaxIO))
+	count, err := h.Read(ctx, s.data, s.offset)
+	switch s.size = s.offset + uint64(count); count {
+	case len(s.data):
+		s.size = max(s.size, lastSize)
+	case 0:
+		s.size = min(s.size, lastSize)
+	}
+	s.data = s.data[:count]
+	return s, err
+}
+
+// setSize gives the kernel the file's size, and reports whether that worked. The reply to the waiting GETATTR cannot be
+// relied on for that: the kernel discards it if anything has happened to the inode since it was sent. No notification
+// shrinks a file, so for that this process has the kernel ask again, through the caller's descriptor.
+func (fs *fileSystem) setSize(r *request, n *node, read thread.Read, known bool, attr *fsop.Attr) bool {
+	_ = fs.conn.DropAttr(n.id()) // voids older replies that are on their way
+	_ = fs.conn.Grow(n.id(), attr.Size)
+	if !known {
+		return true
+	}
+	path := r.Thread().FDPath(read.FD)
+	var kernel unix.Statx_t
+	wrong := func() bool {
+		err := unix.Statx(unix.AT_FDCWD, path, unix.AT_STATX_DONT_SYNC, unix.STATX_SIZE, &kernel)
+		return err == nil && kernel.Ino == uint64(n.ino) && kernel.Size != attr.Size
+	}
+	if !wrong() {
+		return true
+	}
+	n.dictated.Store(attr)
+	defer n.dictated.CompareAndSwap(attr, nil)
+	_ = unix.Statx(unix.AT_FDCWD, path, unix.AT_STATX_FORCE_SYNC, unix.STATX_SIZE, &kernel)
+	return !wrong()
+}
+
+// isOwn reports whether a request comes from this process.
+func isOwn(r *request) bool { return r.Thread().Process() == thread.ID(os.Getpid()) }
+
+// fillPages reads for the page cache. The kernel holds the pages locked meanwhile, so this never waits for the gate.
+func (fs *fileSystem) fillPages(r *request, n *node, h *handle, buf []byte, offset uint64) (int, error) {
+	n.mu.Lock()
+	if !n.hasPages() {
+		fs.markBusy(n)
+	}
+	n.fills++
+	s, loose, inode, lease := n.snapshot, n.loose(), n.inode, n.lease
+	n.mu.Unlock()
+	if s != nil {
+		return s.fill(r.Context(), h, buf, offset)
+	}
+	count, err := h.Read(r.Context(), buf, offset)
+	if err != nil || lease.Until() > leaseClock.Now() {
+		return count, err
+	}
+	// This also takes a new lease if it can, so that a change will purge the pages.
+	current, _, err := fs.client.Stat(r.Context(), n.ino)
+	if err != nil || !loose || current.DataVersion == inode.DataVersion {
+		return count, err
+	}
+	// The lease lapsed and the file changed, under reads that may have copied some of the old version.
+	if !n.readSpans(offset, offset+uint64(len(buf)), min(inode.Size, current.Size), inode.Size != current.Size) {
+		return count, nil
+	}
+	if count, err = h.ReadVersion(r.Context(), &inode, buf, offset); wire.Is(err, wire.Stale) {
+		return 0, errors.Join(unix.EIO, err)
+	}
+	return count, err
+}
+
+// fill gives the snapshot's bytes where it has them. The rest is read-ahead, which the next read purges unseen. It must
+// not be short before the snapshot's size, or the kernel would shrink the file.
+func (s *snapshot) fill(ctx context.Context, h *handle, buf []byte, offset uint64) (int, error) {
+	if offset >= s.size {
+		return 0, nil
+	}
+	buf = buf[:min(uint64(len(buf)), s.size-offset)]
+	end := s.offset + uint64(len(s.data))
+	if offset < s.offset || offset+uint64(len(buf)) > end {
+		count, err := h.Read(ctx, buf, offset)
+		if err != nil {
+			return 0, err
+		}
+		clear(buf[count:])
+	}
+	if from := max(offset, s.offset); from < min(end, offset+uint64(len(buf))) {
+		copy(buf[from-offset:], s.data[from-s.offset:])
+	}
+	return len(buf), nil
+}

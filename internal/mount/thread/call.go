@@ -1,0 +1,88 @@
+package thread
+
+import (
+	"bytes"
+	"errors"
+	"math"
+	"slices"
+	"strconv"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// Call is the system call in which a thread sleeps.
+type Call struct {
+	thread ID
+	number uint64 // math.MaxUint64 outside any call, as in a page fault
+	args   [6]uint64
+}
+
+// Call returns what the thread sleeps in, or ErrRunning. It needs the permission that ptrace does.
+func (id ID) Call() (Call, error) {
+	text, err := id.read("syscall")
+	if err != nil {
+		return Call{}, err
+	}
+	words := bytes.Fields(text)
+	if len(words) == 1 {
+		return Call{}, ErrRunning
+	}
+	call := Call{thread: id, number: math.MaxUint64}
+	if len(words) > len(call.args) {
+		call.number = number(words[0], 10)
+		for i := range call.args {
+			call.args[i] = number(words[i+1], 0)
+		}
+	}
+	return call, nil
+}
+
+// WaitingCall is Call for a thread that waits for a reply, and so is asleep or about to be.
+func (id ID) WaitingCall() (Call, error) {
+	for pause := 10 * time.Microsecond; ; pause *= 2 {
+		call, err := id.Call()
+		if !errors.Is(err, ErrRunning) || pause > time.Second {
+			return call, err
+		}
+		time.Sleep(pause)
+	}
+}
+
+var pathCalls = append([]uint64{
+	unix.SYS_OPENAT, unix.SYS_OPENAT2, unix.SYS_MKDIRAT, unix.SYS_MKNODAT, unix.SYS_UNLINKAT, unix.SYS_SYMLINKAT,
+	unix.SYS_LINKAT, unix.SYS_RENAMEAT2, unix.SYS_READLINKAT, unix.SYS_FACCESSAT, unix.SYS_FACCESSAT2,
+	unix.SYS_FCHMODAT, unix.SYS_FCHOWNAT, unix.SYS_UTIMENSAT, unix.SYS_CHDIR, unix.SYS_EXECVE,
+}, oldPathCalls...)
+
+// OnlyWalks reports whether the call is known to use a directory's attributes for nothing but permission checks.
+func (c Call) OnlyWalks() bool { return slices.Contains(pathCalls, c.number) }
+
+// Read is a call that depends on a file's bytes or size.
+type Read struct {
+	FD             uint64
+	Offset, Length uint64 // Length is math.MaxInt64 if it is not known
+}
+
+// ReadOf describes the call if it reads, or seeks in, the file with the inode number.
+func (c Call) ReadOf(ino uint64) (read Read, ok bool) {
+	read = Read{FD: c.args[0], Offset: math.MaxUint64, Length: math.MaxInt64}
+	switch c.number {
+	case unix.SYS_READ:
+		read.Length = c.args[2]
+	case unix.SYS_PREAD64:
+		read.Offset, read.Length = c.args[3], c.args[2]
+	case unix.SYS_READV:
+	case unix.SYS_PREADV, unix.SYS_PREADV2:
+		read.Offset = c.args[3]
+	case unix.SYS_LSEEK:
+		read.Length = 0
+	default:
+		return read, false
+	}
+	info, _ := c.thread.read("fdinfo/" + strconv.FormatUint(read.FD, 10))
+	if read.Offset == math.MaxUint64 {
+		read.Offset = number(field(info, "pos"), 10)
+	}
+	return read, number(field(info, "ino"), 10) == ino
+}

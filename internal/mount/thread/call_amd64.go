@@ -1,0 +1,8 @@
+package thread
+
+import "golang.org/x/sys/unix"
+
+var oldPathCalls = []uint64{
+	unix.SYS_OPEN, unix.SYS_CREAT, unix.SYS_MKDIR, unix.SYS_RMDIR, unix.SYS_UNLINK, unix.SYS_SYMLINK, unix.SYS_LINK,
+	unix.SYS_RENAME, unix.SYS_RENAMEAT, unix.SYS_READLINK, unix.SYS_ACCESS,
+}

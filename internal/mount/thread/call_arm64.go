@@ -1,0 +1,5 @@
+package thread
+
+import "golang.org/x/sys/unix"
+
+var oldPathCalls = []uint64{unix.SYS_RENAMEAT}

@@ -1,0 +1,159 @@
+// Package thread reads from /proc what FUSE does not say about the thread behind a request.
+package thread
+
+import (
+	"bytes"
+	"errors"
+	"os"
+	"strconv"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// ID is a thread, or a process by its first thread. FUSE gives zero for one outside this process's PID namespace.
+type ID uint32
+
+func (id ID) path(name string) string { return "/proc/" + strconv.Itoa(int(id)) + "/" + name }
+
+// read returns a file of the thread. It makes half the system calls of os.ReadFile, which matters on a request's path.
+func (id ID) read(name string) ([]byte, error) {
+	fd, err := unix.Open(id.path(name), unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { _ = unix.Close(fd) }()
+	for size := 2048; ; size *= 8 {
+		buf := make([]byte, size)
+		n, err := unix.Pread(fd, buf, 0)
+		if err != nil {
+			return nil, err
+		}
+		if n < size {
+			return buf[:n], nil
+		}
+	}
+}
+
+// field returns what follows "name:" on its line.
+func field(text []byte, name string) []byte {
+	for line := range bytes.Lines(text) {
+		if rest, ok := bytes.CutPrefix(line, []byte(name+":")); ok {
+			return bytes.TrimSpace(rest)
+		}
+	}
+	return nil
+}
+
+// number is zero for anything but a number.
+func number(text []byte, base int) uint64 {
+	n, err := strconv.ParseUint(string(text), base, 64)
+	if err != nil {
+		return 0
+	}
+	return n
+}
+
+// Groups returns the thread's secondary groups, or none if they cannot be read.
+func (id ID) Groups() []uint32 {
+	status, _ := id.read("status")
+	var groups []uint32
+	for group := range bytes.FieldsSeq(field(status, "Groups")) {
+		groups = append(groups, uint32(number(group, 10)))
+	}
+	return groups
+}
+
+// Process returns the thread's process, or zero.
+func (id ID) Process() ID {
+	status, _ := id.read("status")
+	return ID(number(field(status, "Tgid"), 10))
+}
+
+// Signals is what the signals pending on a thread ask of it.
+type Signals int
+
+const (
+	// Harmless signals, such as timers and SIGURG, are no reason to give up a call.
+	Harmless Signals = iota
+	// Cancel is a request to stop that the program handles itself.
+	Cancel
+	// Fatal signals end the process as soon as the call returns.
+	Fatal
+	// Unknown means that the thread cannot be seen.
+	Unknown
+)
+
+func mask(signals ...syscall.Signal) (bits uint64) {
+	for _, signal := range signals {
+		bits |= 1 << (signal - 1)
+	}
+	return bits
+}
+
+// Signals classifies the thread's pending signals.
+func (id ID) Signals() Signals {
+	status, err := id.read("status")
+	if err != nil {
+		return Unknown
+	}
+	set := func(name string) uint64 { return number(field(status, name), 16) }
+	pending := (set("SigPnd") | set("ShdPnd")) &^ set("SigBlk") &^ set("SigIgn")
+	survived := mask(unix.SIGCHLD, unix.SIGCONT, unix.SIGURG, unix.SIGWINCH,
+		unix.SIGSTOP, unix.SIGTSTP, unix.SIGTTIN, unix.SIGTTOU)
+	switch {
+	case pending&^set("SigCgt")&^survived != 0:
+		return Fatal
+	case pending&mask(unix.SIGINT, unix.SIGTERM, unix.SIGHUP, unix.SIGQUIT) != 0:
+		return Cancel
+	}
+	return Harmless
+}
+
+// CPU returns how long the thread has run, or zero.
+func (id ID) CPU() time.Duration {
+	stat, _ := id.read("schedstat")
+	ran, _, _ := bytes.Cut(stat, []byte(" "))
+	return time.Duration(number(ran, 10))
+}
+
+// FDPath names one of the thread's open files.
+func (id ID) FDPath(fd uint64) string { return id.path("fd/" + strconv.FormatUint(fd, 10)) }
+
+// Family returns the threads of the processes and of all their descendants.
+func Family(processes []ID) []ID {
+	children := map[ID][]ID{}
+	for _, process := range list("/proc") {
+		stat, _ := process.read("stat")
+		// The state and the parent follow the command's name, which may hold any character.
+		if after := bytes.SplitN(stat[bytes.LastIndexByte(stat, ')')+1:], []byte(" "), 4); len(after) == 4 {
+			parent := ID(number(after[2], 10))
+			children[parent] = append(children[parent], process)
+		}
+	}
+	var threads []ID
+	seen := map[ID]bool{ID(os.Getpid()): true}
+	for i := 0; i < len(processes); i++ {
+		if process := processes[i]; !seen[process] {
+			seen[process] = true
+			threads = append(threads, list(process.path("task"))...)
+			processes = append(processes, children[process]...)
+		}
+	}
+	return threads
+}
+
+func list(dir string) []ID {
+	entries, _ := os.ReadDir(dir) // a process that has gone has no threads
+	ids := make([]ID, 0, len(entries))
+	for _, entry := range entries {
+		if id := number([]byte(entry.Name()), 10); id != 0 {
+			ids = append(ids, ID(id))
+		}
+	}
+	return ids
+}
+
+// ErrRunning means that a thread is on a CPU or waits for one, so that its system call cannot be seen.
+var ErrRunning = errors.New("the thread is running")

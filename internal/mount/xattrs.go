@@ -1,0 +1,98 @@
+package mount
+
+import (
+	"bytes"
+	"strings"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"github.com/shoal-fs/shoal/internal/fsop"
+	"github.com/shoal-fs/shoal/internal/mount/fusedev"
+)
+
+// cutXattrName refuses the namespaces that no local disk stores plainly. That includes POSIX ACLs, which nothing here
+// would enforce.
+func cutXattrName(data []byte) (name string, rest []byte, err error) {
+	name, rest = fusedev.CutName(data)
+	switch space, _, found := strings.Cut(name, "."); {
+	case found && (space == "user" || space == "trusted" || space == "security"):
+		return name, rest, nil
+	default:
+		return "", nil, unix.EOPNOTSUPP
+	}
+}
+
+func (fs *fileSystem) changeXattr(r *request, op fsop.SetXattr) error {
+	return acknowledge(r, asCaller(r, false, func(user fsop.User) error { return fs.client.SetXattr(r.Context(), user, op) }))
+}
+
+func (fs *fileSystem) setxattr(r *request, n *node) error {
+	in, rest := fusedev.Parse[struct {
+		fuse.InHeader
+		_, flags uint32
+	}](r)
+	name, value, err := cutXattrName(rest)
+	if err != nil {
+		return err
+	}
+	return fs.changeXattr(r, fsop.SetXattr{
+		Ino: n.ino, Xattr: fsop.Xattr{Name: name, Value: bytes.Clone(value)},
+		OnlyCreate: in.flags&unix.XATTR_CREATE != 0, OnlyReplace: in.flags&unix.XATTR_REPLACE != 0,
+	})
+}
+
+func (fs *fileSystem) removexattr(r *request, n *node) error {
+	_, rest := fusedev.Parse[fuse.InHeader](r)
+	name, _, err := cutXattrName(rest)
+	if err != nil {
+		return err
+	}
+	return fs.changeXattr(r, fsop.SetXattr{Ino: n.ino, Xattr: fsop.Xattr{Name: name}, Remove: true})
+}
+
+func (fs *fileSystem) getxattr(r *request, n *node) error {
+	in, rest := fusedev.Parse[fuse.GetXAttrIn](r)
+	name, _, err := cutXattrName(rest)
+	if err != nil {
+		return err
+	}
+	xattrs, err := fs.client.Xattrs(r.Context(), n.ino)
+	if err != nil {
+		return err
+	}
+	for _, xattr := range xattrs {
+		if xattr.Name == name {
+			return replySized(r, in.Size, xattr.Value)
+		}
+	}
+	return unix.ENODATA
+}
+
+func (fs *fileSystem) listxattr(r *request, n *node) error {
+	in, _ := fusedev.Parse[fuse.GetXAttrIn](r)
+	xattrs, err := fs.client.Xattrs(r.Context(), n.ino)
+	if err != nil {
+		return err
+	}
+	var names []byte
+	for _, xattr := range xattrs {
+		if r.Uid == 0 || !strings.HasPrefix(xattr.Name, "trusted.") {
+			names = append(append(names, xattr.Name...), 0)
+		}
+	}
+	return replySized(r, in.Size, names)
+}
+
+// replySized answers with the value, or with its size if the caller gave no room.
+func replySized(r *request, room uint32, value []byte) error {
+	switch {
+	case room == 0:
+		r.Reply(fusedev.Bytes(&fuse.GetXAttrOut{Size: uint32(len(value))}))
+	case len(value) > int(room):
+		return unix.ERANGE
+	default:
+		r.Reply(value)
+	}
+	return nil
+}
