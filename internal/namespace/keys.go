@@ -74,4 +74,6 @@ func answerKey(ticket fsop.Ticket) string {
 
 func packKey(pack chunk.Object) string { return key(classPack, uint64(pack.Epoch), uint64(pack.Seq)) }
 
-func txKey(class byte, tx TxID) string { return key(class, uint64(tx.Coordinator), uint64(tx.Epoch), tx.Seq) }
+func txKey(class byte, tx TxID) string {
+	return key(class, uint64(tx.Coordinator), uint64(tx.Epoch), tx.Seq)
+}

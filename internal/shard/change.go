@@ -1,0 +1,203 @@
+package shard
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/shoal-fs/shoal/internal/chunk"
+	"github.com/shoal-fs/shoal/internal/clock"
+	"github.com/shoal-fs/shoal/internal/creds"
+	"github.com/shoal-fs/shoal/internal/fsop"
+	"github.com/shoal-fs/shoal/internal/ident"
+	"github.com/shoal-fs/shoal/internal/namespace"
+	"github.com/shoal-fs/shoal/internal/wire"
+)
+
+const (
+	// nobody stands in for a squashed root.
+	nobody = 65534
+
+	// recordOverhead is about what a change adds to the log beside its payload.
+	recordOverhead = 512
+
+	// maxRacePause bounds the random pause before a change that lost a race is planned again.
+	maxRacePause = 50 * time.Millisecond
+)
+
+// slot is one of a client's places for a change in flight.
+type slot struct {
+	client ident.Client
+	number uint16
+}
+
+func (h *Host) change(ctx context.Context, from creds.Identity, c *fsop.Change, payload []byte) (*fsop.Result, [][]byte, error) {
+	req := &namespace.Request{Change: c, PayloadLength: len(payload)}
+	if err := vet(req, from, payload); err != nil {
+		return nil, nil, err
+	}
+	o, err := h.owner(ctx, c.Subject().Shard())
+	if err != nil {
+		return nil, nil, err
+	}
+	o.ops.Add(1)
+	answer, err := o.change(ctx, req, payload)
+	if err != nil {
+		return nil, nil, err
+	}
+	return &answer.Result, nil, answer.Err()
+}
+
+// vet checks a request against its credential and its own claims, and squashes root.
+func vet(req *namespace.Request, from creds.Identity, payload []byte) error {
+	switch {
+	case req.Subject() == 0 || req.Ticket.Client == 0 || req.Ticket.Slot >= fsop.MaxSlots:
+		return wire.Errorf(wire.Invalid, "a change needs an operation, a client and a slot below %d", fsop.MaxSlots)
+	case len(payload) > fsop.MaxIO || req.Write == nil && len(payload) > 0:
+		return wire.Errorf(wire.Invalid, "only a write has a payload, of at most %d bytes", fsop.MaxIO)
+	case req.Write != nil && req.Write.Sum != chunk.Sum(payload):
+		return wire.Errorf(wire.Corrupt, "the bytes of a write changed on their way to the owner")
+	case from.Role < creds.Client && !onlySharesLock(req.Change):
+		return syscall.EROFS
+	}
+	if user := &req.User; from.SquashRoot {
+		if req.Squashed = user.UID == 0; req.Squashed {
+			user.UID = nobody
+		}
+		if user.GID == 0 {
+			user.GID = nobody
+		}
+		user.Groups = slices.DeleteFunc(user.Groups, func(gid uint32) bool { return gid == 0 })
+	}
+	return nil
+}
+
+func onlySharesLock(c *fsop.Change) bool {
+	others := c.Write != nil || c.Create != nil || c.Link != nil || c.Remove != nil || c.Rename != nil ||
+		c.SetAttr != nil || c.Allocate != nil || c.SetXattr != nil
+	return !others && c.SetLock != nil && c.SetLock.Lock.Type != fsop.Exclusive
+}
+
+func (o *owner) change(ctx context.Context, req *namespace.Request, payload []byte) (namespace.Answer, error) {
+	credit, err := o.log.Admit(ctx, len(payload)+recordOverhead)
+	if err != nil {
+		return namespace.Answer{}, o.refusal()
+	}
+	spend := func() {
+		if credit != nil {
+			credit()
+			credit = nil
+		}
+	}
+	defer spend()
+	mine := slot{req.Ticket.Client, req.Ticket.Slot}
+	if err := o.enter(ctx, mine); err != nil {
+		return namespace.Answer{}, err
+	}
+	defer o.leave(mine)
+
+	req.Home = o.homeFor(req.Change)
+	for pause := time.Millisecond; ; pause = min(2*pause, maxRacePause) {
+		answer, err := o.attempt(ctx, req, payload, spend)
+		if !errors.Is(err, namespace.ErrRaced) {
+			return answer, err
+		}
+		req.Facts = nil
+		if err := clock.Sleep(ctx, time.Duration(o.host.Random.Int64N(int64(pause)))); err != nil {
+			return answer, err
+		}
+	}
+}
+
+// attempt plans a change, asking other shards for what it needs, and carries it out.
+func (o *owner) attempt(ctx context.Context, req *namespace.Request, payload []byte, appended func()) (namespace.Answer, error) {
+	for {
+		var outcome namespace.Outcome
+		unfinished := false
+		e := &edit{payload: payload, appended: appended}
+		e.build = func(t *namespace.Txn) (err error) {
+			if req.SetLock != nil {
+				o.keeping.lockers[req.Ticket.Client] = o.host.Clock.Now()
+			}
+			outcome, err = t.Change(req)
+			if unfinished = errors.Is(err, namespace.ErrUnfinished); unfinished {
+				return nil
+			}
+			return err
+		}
+		err := o.apply(ctx, e)
+		if unknown, ok := errors.AsType[*namespace.UnknownError](err); ok {
+			err = o.learn(ctx, req, unknown.Question)
+			if wire.Is(err, wire.Posix) {
+				return o.refuse(ctx, req, err)
+			}
+			unfinished = true
+		}
+		switch {
+		case err != nil:
+			return namespace.Answer{}, err
+		case unfinished:
+			continue
+		case outcome.Plan != nil:
+			return o.coordinate(ctx, req, outcome.Plan)
+		case len(payload) > 0:
+			o.wrote(len(payload))
+		}
+		return outcome.Answer, nil
+	}
+}
+
+// refuse answers a change with the errno that another shard gave.
+func (o *owner) refuse(ctx context.Context, req *namespace.Request, cause error) (answer namespace.Answer, _ error) {
+	err := o.update(ctx, func(t *namespace.Txn) error {
+		answer = t.Refuse(req.Ticket, syscall.Errno(wire.AsError(cause).Errno))
+		return nil
+	})
+	return answer, err
+}
+
+// homeFor picks the shard of a new inode. Files stay with their directory, and directories spread.
+func (o *owner) homeFor(c *fsop.Change) ident.Shard {
+	if c.Create != nil && c.Create.Mode&syscall.S_IFMT == syscall.S_IFDIR {
+		return ident.Shard(o.host.Random.IntN(len(o.host.config.Load().Shards)))
+	}
+	return o.id
+}
+
+// enter waits until no other try is at work on the slot, so that a retry finds the first try's answer settled.
+func (o *owner) enter(ctx context.Context, s slot) error {
+	for {
+		o.mu.Lock()
+		if o.host.quiesced.Load() {
+			o.mu.Unlock()
+			return wire.Errorf(wire.Busy, "the cluster is stopping")
+		}
+		left, busy := o.answering[s]
+		if busy && left == nil {
+			left = make(chan struct{})
+		}
+		o.answering[s] = left
+		o.mu.Unlock()
+		if !busy {
+			return nil
+		}
+		if err := o.await(ctx, left); err != nil {
+			return err
+		}
+	}
+}
+
+// leave frees the slot, unless the owner has ended: the try may then have left a record that is not committed.
+func (o *owner) leave(s slot) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.ctx.Err() != nil {
+		return
+	}
+	if left := o.answering[s]; left != nil {
+		close(left)
+	}
+	delete(o.answering, s)
+}

@@ -1,0 +1,86 @@
+package shard
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/shoal-fs/shoal/internal/chunk"
+	"github.com/shoal-fs/shoal/internal/config"
+	"github.com/shoal-fs/shoal/internal/namespace"
+	"github.com/shoal-fs/shoal/internal/tier"
+)
+
+// checkpoint writes the state to the bucket and commits that, which lets the log be trimmed. Only then does it delete
+// the objects that the checkpoint before needed. The caller has the turn.
+func (o *owner) checkpoint(ctx context.Context) error {
+	var (
+		next    config.Checkpoint
+		frozen  *tier.Frozen
+		pending []*change
+		emptied int // objects that no record after next.Through needs
+	)
+	for frozen == nil {
+		o.mu.Lock()
+		if o.gone() {
+			o.mu.Unlock()
+			return o.refusal()
+		}
+		oldest, err := namespace.View{Map: o.store}.OldestPatch()
+		if err == nil {
+			next.Through, next.TrimThrough = o.last, o.last
+			if oldest != 0 && RuleTrimFlushed.Kept() {
+				next.TrimThrough, o.oldestPatch = oldest-1, oldest
+			}
+			frozen, pending, emptied = o.store.Freeze(), slices.Clone(o.pending.changes), len(o.emptied)
+		}
+		if again, err := o.unlockAndClear(ctx, err); !again && err != nil {
+			return err
+		}
+	}
+	manifest, obsolete, err := frozen.Write(ctx)
+	if err != nil {
+		return fmt.Errorf("writing a run: %w", err)
+	}
+	next.Manifest = manifest
+	o.mu.Lock()
+	o.emptied = slices.Insert(o.emptied, 0, obsolete...)
+	emptied += len(obsolete)
+	o.mu.Unlock()
+
+	if err := o.awaitVisible(ctx, pending); err != nil {
+		return err
+	}
+	if err := o.log.Checkpoint(ctx, next); err != nil {
+		return fmt.Errorf("committing a checkpoint: %w", err)
+	}
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if unneeded := slices.Clone(o.emptied[:emptied]); emptied > 0 {
+		o.emptied = slices.Delete(o.emptied, 0, emptied)
+		o.spawn(func() { // what an owner leaves undone, the next one sweeps
+			o.persist("delete objects", func() error { return o.host.Tier.Delete(o.ctx, o.id, unneeded) })
+		})
+	}
+	return nil
+}
+
+// sweep finds objects that earlier owners wrote and never committed, or never got to delete. No later owner can
+// commit them, and those of later owners are never touched, so a woken old owner can do no harm. The caller has the turn.
+func (o *owner) sweep(ctx context.Context) error {
+	o.mu.Lock()
+	runs := o.store.Runs()
+	o.mu.Unlock()
+	return o.host.Tier.List(ctx, o.id, func(object chunk.Object) error {
+		if object.Epoch >= o.epoch && RuleSweepOldEpoch.Kept() || slices.Contains(runs, object) {
+			return nil
+		}
+		return o.view(ctx, func(v namespace.View) error {
+			needed, err := v.NeedsPack(object)
+			if err == nil && !needed {
+				o.emptied = append(o.emptied, object)
+			}
+			return err
+		})
+	})
+}

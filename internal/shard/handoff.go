@@ -1,0 +1,95 @@
+package shard
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/shoal-fs/shoal/internal/bucket"
+	"github.com/shoal-fs/shoal/internal/chunk"
+	"github.com/shoal-fs/shoal/internal/clock"
+	"github.com/shoal-fs/shoal/internal/config"
+	"github.com/shoal-fs/shoal/internal/wire"
+)
+
+const (
+	// silencePatience is how long a handoff waits for an old owner that does not answer, before a takeover is asked for.
+	silencePatience = time.Second
+
+	// warmPatience bounds the warming, which only saves time later.
+	warmPatience = 10 * time.Second
+)
+
+// receive takes the shard from the owner of the segment before. That one serves while this one warms up, and then
+// pauses for the yield and one commit.
+func (o *owner) receive(s *seat, cfg *config.Config, previous config.Segment) error {
+	h := o.host
+	from, self := cfg.NodeByBoot(previous.Owner), cfg.NodeByBoot(h.Self)
+	if from == nil || self == nil {
+		return fmt.Errorf("the owner of epoch %d has restarted or left", previous.Epoch)
+	}
+	req := &handoffRequest{Shard: o.id, From: previous.Epoch, To: o.epoch, Addr: self.Addr}
+	s.previous.Store(&from.Addr)
+	preview, _, err := insist(o, previewMethod, from.Addr, req)
+	if err == nil && from != self {
+		o.complain("warm up", o.warm(from.Addr, preview.Manifest))
+	}
+	s.previous.Store(nil)
+	if err != nil {
+		return err
+	}
+
+	yielded, exported, err := insist(o, yieldMethod, from.Addr, req)
+	if err != nil {
+		return err
+	}
+	if yielded.StoreBytes < 0 || yielded.StoreBytes > len(exported) {
+		return wire.Errorf(wire.Invalid, "the old owner's state is cut short")
+	}
+	if o.store, err = h.Tier.Import(o.ctx, o.id, o.epoch, exported[:yielded.StoreBytes]); err != nil {
+		return fmt.Errorf("importing the state: %w", err)
+	}
+	if o.log, err = h.Journal.Continue(o.ctx, o.id, o.epoch, yielded.Tail); err != nil {
+		return fmt.Errorf("continuing the log: %w", err)
+	}
+	o.leases, err = h.Grantor.Open(o.id, o.log.LeaseUntil, exported[yielded.StoreBytes:])
+	return err
+}
+
+// insist calls the old owner until it answers, refuses, or has been out of reach for too long.
+func insist[Resp any](o *owner, method wire.Method[handoffRequest, Resp], addr string, req *handoffRequest) (*Resp, []byte, error) {
+	var giveUp clock.Instant
+	for {
+		reply, payload, err := method.Call(o.ctx, o.host.Peers, addr, req)
+		if err == nil {
+			return reply, payload, nil
+		}
+		now := o.host.Clock.Now()
+		if giveUp == 0 {
+			giveUp = now.Add(silencePatience)
+		}
+		if !wire.Is(err, wire.Unreachable) && !wire.Is(err, wire.Busy) || now > giveUp || clock.Sleep(o.ctx, 20*time.Millisecond) != nil {
+			return nil, nil, fmt.Errorf("asking %s to hand off: %w", addr, err)
+		}
+	}
+}
+
+// warm loads the shard's runs from the old owner, and with them all that starting will read.
+func (o *owner) warm(addr string, manifest []byte) error {
+	ctx, cancel := context.WithTimeout(o.ctx, warmPatience)
+	defer cancel()
+	err := o.host.Tier.Warm(ctx, o.id, manifest, func(ctx context.Context, run chunk.Object, part bucket.Range) ([]byte, error) {
+		_, data, err := runMethod.Call(ctx, o.host.Peers, addr, &runRequest{Shard: o.id, Run: run, Offset: part.Offset, Length: part.Length})
+		return data, err
+	})
+	if err != nil {
+		return err
+	}
+	store, err := o.host.Tier.Open(ctx, o.id, o.epoch, manifest)
+	if err != nil {
+		return err
+	}
+	defer store.Close()
+	_, err = resume(ctx, store)
+	return err
+}

@@ -1,0 +1,56 @@
+package shard
+
+import (
+	"sort"
+	"time"
+
+	"github.com/shoal-fs/shoal/internal/clock"
+	"github.com/shoal-fs/shoal/internal/ident"
+)
+
+// history tells how old records are, without a time in each. It errs on the young side, and to a new owner every
+// earlier record is as young as the owner.
+type history struct {
+	marks []mark // in order; the first is the newest that is older than any age asked about
+}
+
+// mark says that every record up to pos existed at a time.
+type mark struct {
+	at  clock.Instant
+	pos ident.Pos
+}
+
+func (h *history) note(now clock.Instant, last ident.Pos) {
+	if n := len(h.marks); n == 0 || h.marks[n-1].pos < last {
+		h.marks = append(h.marks, mark{now, last})
+	}
+	for len(h.marks) > 1 && now.Sub(h.marks[1].at) > keepAnswersFor {
+		h.marks = h.marks[1:]
+	}
+}
+
+// olderThan returns the position up to which all records are at least so old.
+func (h *history) olderThan(now clock.Instant, age time.Duration) ident.Pos {
+	young := sort.Search(len(h.marks), func(i int) bool { return now.Sub(h.marks[i].at) < age })
+	if young == 0 {
+		return 0
+	}
+	return h.marks[young-1].pos
+}
+
+// age returns how old the record at pos is at least.
+func (h *history) age(now clock.Instant, pos ident.Pos) time.Duration {
+	i := sort.Search(len(h.marks), func(i int) bool { return h.marks[i].pos >= pos })
+	if i == len(h.marks) {
+		return 0
+	}
+	return now.Sub(h.marks[i].at)
+}
+
+// dirtyAge returns the age of the oldest write that is not in the bucket. The caller holds o.mu.
+func (o *owner) dirtyAge() time.Duration {
+	if o.summary.Patches == 0 {
+		return 0
+	}
+	return o.history.age(o.host.Clock.Now(), o.oldestPatch)
+}

@@ -1,0 +1,157 @@
+package shard
+
+import (
+	"context"
+	"maps"
+	"time"
+
+	"github.com/shoal-fs/shoal/internal/clock"
+	"github.com/shoal-fs/shoal/internal/fsop"
+	"github.com/shoal-fs/shoal/internal/ident"
+	"github.com/shoal-fs/shoal/internal/namespace"
+)
+
+const (
+	tidyEvery = time.Second
+
+	// purgeEvery gathers orphans into batches.
+	purgeEvery = 10 * time.Second
+
+	// keepAnswersFor leaves room for a client's clock to run slow.
+	keepAnswersFor = fsop.KeepRepliesFor + fsop.KeepRepliesFor/10
+
+	// maxLockWait bounds how long one request waits for a file lock to be free.
+	maxLockWait = time.Minute
+)
+
+// keeping is what clients have lately said that they still use. It is not in the log: a new owner gives every client
+// the full time to say so again. The owner's mu guards it.
+type keeping struct {
+	// since is when the owner began to listen without a break. Silence before that counts for nothing.
+	since   clock.Instant
+	open    map[ident.Ino]clock.Instant
+	lockers map[ident.Client]clock.Instant
+}
+
+func (o *owner) keep(ctx context.Context, req *fsop.KeepRequest) (*fsop.KeepReply, error) {
+	reply := &fsop.KeepReply{}
+	return reply, o.view(ctx, func(v namespace.View) error {
+		now := o.host.Clock.Now()
+		o.keeping.lockers[req.Client] = now
+		// An inode that still has a name is safe until long after the client's next Keep.
+		for i := 0; o.summary.Orphans > 0 && i < len(req.Open); i++ {
+			o.keeping.open[req.Open[i]] = now
+		}
+		reply.Unlocked = nil
+		for _, ino := range req.Locked {
+			if has, err := v.HasLock(ino, req.Client); err != nil {
+				return err
+			} else if !has {
+				reply.Unlocked = append(reply.Unlocked, ino)
+			}
+		}
+		return nil
+	})
+}
+
+func (o *owner) testLock(ctx context.Context, req *fsop.TestLockRequest) (*fsop.TestLockReply, error) {
+	reply := &fsop.TestLockReply{}
+	for patience := time.After(min(req.Wait, maxLockWait)); ; {
+		var woken <-chan struct{}
+		err := o.view(ctx, func(v namespace.View) (err error) {
+			woken = o.woken
+			reply.Conflict, err = v.Conflict(req.Ino, req.Lock)
+			return err
+		})
+		if err != nil || reply.Conflict.Type == fsop.Unlocked || req.Wait <= 0 {
+			return reply, err
+		}
+		select {
+		case <-woken:
+		case <-patience:
+			req.Wait = 0
+		case <-ctx.Done():
+			return nil, context.Cause(ctx)
+		case <-o.ctx.Done():
+			return nil, o.refusal()
+		}
+	}
+}
+
+// tidyLoop drops what clients have stopped using: locks, unlinked inodes and answers.
+func (o *owner) tidyLoop() {
+	ticker := time.NewTicker(tidyEvery)
+	defer ticker.Stop()
+	previous := o.host.Clock.Now()
+	purged, forgot := previous, previous
+	for {
+		select {
+		case <-ticker.C:
+		case <-o.ctx.Done():
+			return
+		case <-o.log.Done():
+			o.afterLogEnds()
+			return
+		}
+		now := o.host.Clock.Now()
+		o.mu.Lock()
+		if now.Sub(previous) > clock.LeaseTerm || now >= o.log.LeaseUntil() {
+			o.keeping.since = now
+		}
+		previous = now
+		o.history.note(now, o.visibleThrough())
+		maps.DeleteFunc(o.keeping.lockers, func(_ ident.Client, at clock.Instant) bool { return now.Sub(at) > fsop.KeepLocksFor })
+		listened, summary := now.Sub(o.keeping.since), o.summary
+		o.mu.Unlock()
+
+		if summary.LockedInodes > 0 && listened > fsop.KeepLocksFor {
+			o.complain("free the locks of silent clients", o.update(o.ctx, func(t *namespace.Txn) error {
+				return t.BreakLocks(func(client ident.Client) bool { return o.keeping.lockers[client] == 0 })
+			}))
+		}
+		if now.Sub(purged) > purgeEvery && listened > fsop.KeepOpenFor {
+			purged = now
+			o.complain("purge unlinked files", o.purge(now))
+		}
+		if now.Sub(forgot) > keepAnswersFor {
+			forgot = now
+			o.complain("drop old answers", o.forgetAnswers(now))
+		}
+	}
+}
+
+// afterLogEnds ends an owner that has been fenced. One that stopped its log itself stays, to repeat its last reply.
+func (o *owner) afterLogEnds() {
+	if !o.stopped.Load() {
+		o.cancel(errFenced)
+	}
+}
+
+func (o *owner) purge(now clock.Instant) error {
+	o.mu.Lock()
+	maps.DeleteFunc(o.keeping.open, func(_ ident.Ino, at clock.Instant) bool { return now.Sub(at) > fsop.KeepOpenFor })
+	through, more := o.history.olderThan(now, fsop.KeepOpenFor), o.summary.Orphans > 0
+	o.mu.Unlock()
+	for more {
+		err := o.update(o.ctx, func(t *namespace.Txn) (err error) {
+			more, err = t.Purge(through, func(ino ident.Ino) bool { return o.keeping.open[ino] != 0 })
+			return err
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (o *owner) forgetAnswers(now clock.Instant) error {
+	for cursor, next := "", ""; ; cursor = next {
+		err := o.update(o.ctx, func(t *namespace.Txn) (err error) {
+			next, err = t.ForgetAnswers(cursor, o.history.olderThan(now, keepAnswersFor))
+			return err
+		})
+		if err != nil || next == "" {
+			return err
+		}
+	}
+}

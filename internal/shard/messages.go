@@ -1,0 +1,60 @@
+package shard
+
+import (
+	"github.com/shoal-fs/shoal/internal/chunk"
+	"github.com/shoal-fs/shoal/internal/ident"
+	"github.com/shoal-fs/shoal/internal/journal"
+	"github.com/shoal-fs/shoal/internal/namespace"
+)
+
+//go:generate go tool msgp -io=false -tests=false -unexported
+//msgp:vartuple prepareRequest prepareReply finishRequest outcomeRequest outcomeReply
+//msgp:vartuple handoffRequest previewReply runRequest yieldReply
+//msgp:limit arrays:1024
+
+type prepareRequest struct {
+	Shard ident.Shard
+	Tx    namespace.TxID
+	Steps []namespace.Step
+}
+
+type prepareReply struct {
+	Vote  namespace.Vote
+	Raced bool // a no that a new plan may overcome
+}
+
+type finishRequest struct {
+	Shard    ident.Shard
+	Tx       namespace.TxID
+	Prepared ident.Pos // of the intent to commit, or zero to abort
+}
+
+type outcomeRequest struct {
+	Tx          namespace.TxID
+	Participant ident.Shard
+}
+
+type outcomeReply struct {
+	Prepared ident.Pos // as in finishRequest
+}
+
+// handoffRequest comes from the owner of the segment that has been declared directly after From.
+type handoffRequest struct {
+	Shard    ident.Shard
+	From, To ident.Epoch
+	Addr     string
+}
+
+type previewReply struct{ Manifest []byte }
+
+type runRequest struct {
+	Shard          ident.Shard
+	Run            chunk.Object
+	Offset, Length int64
+}
+
+// yieldReply has as its payload the exported store, of StoreBytes, and then the exported leases.
+type yieldReply struct {
+	Tail       journal.Tail
+	StoreBytes int
+}

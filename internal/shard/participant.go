@@ -1,0 +1,94 @@
+package shard
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/shoal-fs/shoal/internal/namespace"
+	"github.com/shoal-fs/shoal/internal/wire"
+)
+
+// intentPatience is how long a participant waits to be told an outcome before it asks.
+const intentPatience = 100 * time.Millisecond
+
+func (o *owner) holds() namespace.Holds {
+	if !RuleHold.Kept() {
+		return nil
+	}
+	return o.transactions.holds
+}
+
+func (o *owner) tell(ctx context.Context, q *namespace.Question) (*namespace.Fact, error) {
+	fact := &namespace.Fact{}
+	return fact, o.update(ctx, func(t *namespace.Txn) (err error) {
+		*fact, err = t.Tell(*q)
+		return err
+	})
+}
+
+func (o *owner) prepare(ctx context.Context, req *prepareRequest) (*prepareReply, error) {
+	var intent namespace.Intent
+	err := o.apply(ctx, &edit{
+		impatient: true,
+		build: func(t *namespace.Txn) (err error) {
+			var fresh bool
+			intent, fresh, err = t.Prepare(req.Tx, req.Steps)
+			for i := 0; fresh && i < len(intent.Keys); i++ {
+				if o.transactions.wanted[intent.Keys[i]] > 0 {
+					return namespace.ErrRaced
+				}
+			}
+			return err
+		},
+		appended: func() { o.hold(&intent) },
+	})
+	if errors.Is(err, namespace.ErrRaced) {
+		return &prepareReply{Raced: true}, nil
+	}
+	return &prepareReply{Vote: intent.Vote}, err
+}
+
+// hold makes an intent hold back its keys, and sees to it that it is resolved. The caller holds o.mu.
+func (o *owner) hold(intent *namespace.Intent) {
+	for _, k := range intent.Keys {
+		o.transactions.holds[k]++
+	}
+	tx, resolved := intent.Tx, make(chan struct{})
+	o.transactions.intents[tx] = resolved
+	o.spawn(func() {
+		select {
+		case <-resolved:
+		case <-o.ctx.Done():
+		case <-time.After(intentPatience):
+			o.persist("resolve a transaction", func() error {
+				outcome, err := ask(o.ctx, o.host, outcomeMethod, tx.Coordinator, &outcomeRequest{Tx: tx, Participant: o.id})
+				if err == nil {
+					_, err = o.finish(o.ctx, &finishRequest{Tx: tx, Prepared: outcome.Prepared})
+				}
+				return err
+			})
+		}
+	})
+}
+
+// finish resolves an intent. Its holds last until the result is visible, since the client may already have its answer.
+func (o *owner) finish(ctx context.Context, req *finishRequest) (*wire.Empty, error) {
+	var intent *namespace.Intent
+	return &wire.Empty{}, o.apply(ctx, &edit{
+		build: func(t *namespace.Txn) (err error) {
+			intent, err = t.Finish(req.Tx, req.Prepared)
+			return err
+		},
+		appended: func() {
+			close(o.transactions.intents[req.Tx])
+			delete(o.transactions.intents, req.Tx)
+		},
+		shown: func() {
+			for _, k := range intent.Keys {
+				decrement(o.transactions.holds, k)
+			}
+			o.wake()
+		},
+	})
+}

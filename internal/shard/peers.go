@@ -1,0 +1,44 @@
+package shard
+
+import (
+	"context"
+
+	"github.com/shoal-fs/shoal/internal/bucket"
+	"github.com/shoal-fs/shoal/internal/creds"
+	"github.com/shoal-fs/shoal/internal/ident"
+	"github.com/shoal-fs/shoal/internal/namespace"
+	"github.com/shoal-fs/shoal/internal/wire"
+)
+
+// The calls between owners.
+var (
+	tellMethod    = wire.Method[namespace.Question, namespace.Fact]{ID: 600, Name: "tell", Role: creds.Node}
+	prepareMethod = wire.Method[prepareRequest, prepareReply]{ID: 601, Name: "prepare", Role: creds.Node}
+	finishMethod  = wire.Method[finishRequest, wire.Empty]{ID: 602, Name: "finish", Role: creds.Node}
+	outcomeMethod = wire.Method[outcomeRequest, outcomeReply]{ID: 603, Name: "outcome", Role: creds.Node}
+	previewMethod = wire.Method[handoffRequest, previewReply]{ID: 604, Name: "preview-handoff", Role: creds.Node}
+	runMethod     = wire.Method[runRequest, wire.Empty]{ID: 605, Name: "read-run", Role: creds.Node, Lane: wire.Bulk}
+	yieldMethod   = wire.Method[handoffRequest, yieldReply]{ID: 606, Name: "yield", Role: creds.Node, Lane: wire.Bulk}
+)
+
+func (h *Host) servePeers() {
+	handle(h, tellMethod, func(q *namespace.Question) ident.Shard { return q.Ino.Shard() }, (*owner).tell)
+	handle(h, prepareMethod, func(r *prepareRequest) ident.Shard { return r.Shard }, (*owner).prepare)
+	handle(h, finishMethod, func(r *finishRequest) ident.Shard { return r.Shard }, (*owner).finish)
+	handle(h, outcomeMethod, func(r *outcomeRequest) ident.Shard { return r.Tx.Coordinator }, (*owner).outcome)
+	previewMethod.Handle(h.Server, h.preview)
+	yieldMethod.Handle(h.Server, h.yield)
+	runMethod.Handle(h.Server, func(ctx context.Context, _ creds.Identity, r *runRequest, _ []byte) (*wire.Empty, [][]byte, error) {
+		data, err := h.Tier.ReadRun(ctx, r.Shard, r.Run, bucket.Range{Offset: r.Offset, Length: r.Length})
+		return &wire.Empty{}, [][]byte{data}, err
+	})
+}
+
+// ask calls a method on the owner of a shard, wherever that is, until it answers or ctx ends.
+func ask[Req, Resp any](ctx context.Context, h *Host, method wire.Method[Req, Resp], shard ident.Shard, req *Req) (reply *Resp, _ error) {
+	err := h.Router.Do(ctx, shard, func(ctx context.Context, addr string) (err error) {
+		reply, _, err = method.Call(ctx, h.Peers, addr, req)
+		return err
+	})
+	return reply, err
+}

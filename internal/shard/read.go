@@ -1,0 +1,122 @@
+package shard
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/shoal-fs/shoal/internal/fsop"
+	"github.com/shoal-fs/shoal/internal/ident"
+	"github.com/shoal-fs/shoal/internal/namespace"
+)
+
+// grant leases those of the keys that are not about to change. The caller holds o.mu, and has read them under it.
+func (o *owner) grant(holder ident.Client, keys ...fsop.Key) fsop.Grant {
+	if holder == 0 || o.paused {
+		return fsop.Grant{}
+	}
+	if len(o.pending.outdated) > 0 && RuleNoGrant.Kept() {
+		keys = slices.DeleteFunc(keys, func(k fsop.Key) bool { return o.pending.outdated[k] > 0 })
+	}
+	return o.leases.Grant(holder, keys...)
+}
+
+// appendInodeKeys adds the keys that cover an inode that is sent whole.
+func appendInodeKeys(keys []fsop.Key, a *fsop.Attr) []fsop.Key {
+	if a.IsDir() {
+		keys = append(keys, fsop.AccessKey(a.Ino))
+	}
+	return append(keys, fsop.AttrKey(a.Ino))
+}
+
+// localInode returns an entry's inode if it can be sent along: it is on this shard, and no intent holds it.
+func (o *owner) localInode(v namespace.View, entry fsop.Entry) (*fsop.Inode, error) {
+	if entry.Ino == 0 || entry.Ino.Shard() != o.id {
+		return nil, nil
+	}
+	inode, err := v.Inode(entry.Ino)
+	if _, held := errors.AsType[*namespace.HeldError](err); held {
+		return nil, nil
+	}
+	return inode, err
+}
+
+func (o *owner) lookup(ctx context.Context, req *fsop.LookupRequest) (*fsop.LookupReply, error) {
+	reply := &fsop.LookupReply{}
+	return reply, o.view(ctx, func(v namespace.View) (err error) {
+		if reply.Dir, reply.Entry, err = v.Lookup(req.Dir, req.Name); err != nil {
+			return err
+		}
+		if reply.Inode, err = o.localInode(v, reply.Entry); err != nil {
+			return err
+		}
+		keys := append(make([]fsop.Key, 0, 4), fsop.NameKey(req.Dir, req.Name), fsop.AccessKey(req.Dir))
+		if reply.Inode != nil {
+			keys = appendInodeKeys(keys, &reply.Inode.Attr)
+		}
+		reply.Grant = o.grant(req.Holder, keys...)
+		return nil
+	})
+}
+
+func (o *owner) stat(ctx context.Context, req *fsop.InodeRequest) (*fsop.StatReply, error) {
+	reply := &fsop.StatReply{}
+	return reply, o.view(ctx, func(v namespace.View) error {
+		inode, err := v.Inode(req.Ino)
+		if err == nil {
+			reply.Inode, reply.Grant = *inode, o.grant(req.Holder, appendInodeKeys(nil, &inode.Attr)...)
+		}
+		return err
+	})
+}
+
+func (o *owner) list(ctx context.Context, req *fsop.ListRequest) (reply *fsop.ListReply, _ error) {
+	limit := fsop.MaxDirPage
+	if req.Limit > 0 {
+		limit = min(limit, int(req.Limit))
+	}
+	err := o.view(ctx, func(v namespace.View) (err error) {
+		if reply, err = v.List(req.Dir, req.After, limit); err != nil {
+			return err
+		}
+		keys := appendInodeKeys([]fsop.Key{fsop.ListingKey(req.Dir)}, &reply.Dir)
+		for i := 0; req.Inodes && i < len(reply.Entries); i++ {
+			entry := &reply.Entries[i]
+			if entry.Inode, err = o.localInode(v, entry.Entry); err != nil {
+				return err
+			}
+			if entry.Inode != nil {
+				keys = appendInodeKeys(keys, &entry.Inode.Attr)
+			}
+		}
+		reply.Grant = o.grant(req.Holder, keys...)
+		return nil
+	})
+	return reply, err
+}
+
+func (o *owner) chunks(ctx context.Context, req *fsop.ChunksRequest) (*fsop.ChunksReply, error) {
+	reply := &fsop.ChunksReply{}
+	return reply, o.view(ctx, func(v namespace.View) (err error) {
+		if reply.Attr, err = v.Attr(req.Ino); err != nil {
+			return err
+		}
+		if reply.Chunks, err = v.Chunks(&reply.Attr, req.Page); err == nil {
+			reply.Grant = o.grant(req.Holder, fsop.AttrKey(req.Ino))
+		}
+		return err
+	})
+}
+
+func (o *owner) xattrs(ctx context.Context, req *fsop.InodeRequest) (*fsop.XattrsReply, error) {
+	reply := &fsop.XattrsReply{}
+	return reply, o.view(ctx, func(v namespace.View) (err error) {
+		if reply.Attr, err = v.Attr(req.Ino); err != nil {
+			return err
+		}
+		if reply.Xattrs, err = v.Xattrs(&reply.Attr); err == nil {
+			reply.Grant = o.grant(req.Holder, fsop.AttrKey(req.Ino))
+		}
+		return err
+	})
+}

@@ -1,0 +1,63 @@
+package shard
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/shoal-fs/shoal/internal/config"
+	"github.com/shoal-fs/shoal/internal/ident"
+)
+
+// Status describes one segment that this node owns or is taking up.
+type Status struct {
+	Shard   ident.Shard
+	Epoch   ident.Epoch
+	Serving bool
+	Log     config.ShardReport // if Serving
+	Waiting string             // what a takeover waits for
+	Failed  bool               // the node has given up on Epoch, so only a takeover helps
+
+	DirtyBytes int64
+	DirtyAge   time.Duration
+	// Counts since the owner began.
+	WrittenBytes, Ops uint64
+}
+
+// Report returns the status of each segment, in order of shard and epoch. A shard appears twice while the node hands
+// it to itself.
+func (h *Host) Report() (all []Status) {
+	seats := h.claimed()
+	for _, o := range h.owners() {
+		if s := seats[o.id]; s == nil || s.epoch != o.epoch {
+			all = append(all, o.status())
+		}
+	}
+	for id, s := range seats {
+		select {
+		case <-s.settled:
+			if s.owner != nil {
+				all = append(all, s.owner.status())
+			} else {
+				all = append(all, Status{Shard: id, Epoch: s.epoch, Failed: true, Waiting: s.err.Error()})
+			}
+		default:
+			all = append(all, Status{Shard: id, Epoch: s.epoch, Waiting: h.Journal.Waiting(id)})
+		}
+	}
+	slices.SortFunc(all, func(a, b Status) int { return cmp.Or(cmp.Compare(a.Shard, b.Shard), cmp.Compare(a.Epoch, b.Epoch)) })
+	return all
+}
+
+func (o *owner) status() Status {
+	status := Status{Shard: o.id, Epoch: o.epoch, WrittenBytes: o.writtenBytes.Load(), Ops: o.ops.Load()}
+	if ended := o.ctx.Err() != nil; ended || o.stopped.Load() {
+		status.Failed = ended && o.successor.Load() == nil
+		return status
+	}
+	status.Serving, status.Log = true, o.log.Report()
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	status.DirtyBytes, status.DirtyAge = o.summary.DirtyBytes, o.dirtyAge()
+	return status
+}

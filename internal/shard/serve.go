@@ -1,0 +1,50 @@
+package shard
+
+import (
+	"context"
+
+	"github.com/shoal-fs/shoal/internal/chunk"
+	"github.com/shoal-fs/shoal/internal/creds"
+	"github.com/shoal-fs/shoal/internal/fsop"
+	"github.com/shoal-fs/shoal/internal/ident"
+	"github.com/shoal-fs/shoal/internal/wire"
+)
+
+// handle passes a method's requests to the owner of the shard that they name.
+func handle[Req, Resp any](h *Host, method wire.Method[Req, Resp], shardOf func(*Req) ident.Shard,
+	answer func(*owner, context.Context, *Req) (*Resp, error),
+) {
+	handleData(h, method, shardOf, func(o *owner, ctx context.Context, req *Req) (*Resp, [][]byte, error) {
+		reply, err := answer(o, ctx, req)
+		return reply, nil, err
+	})
+}
+
+// handleData is handle for a reply that has a payload.
+func handleData[Req, Resp any](h *Host, method wire.Method[Req, Resp], shardOf func(*Req) ident.Shard,
+	answer func(*owner, context.Context, *Req) (*Resp, [][]byte, error),
+) {
+	method.Handle(h.Server, func(ctx context.Context, _ creds.Identity, req *Req, _ []byte) (*Resp, [][]byte, error) {
+		o, err := h.owner(ctx, shardOf(req))
+		if err != nil {
+			return nil, nil, err
+		}
+		o.ops.Add(1)
+		return answer(o, ctx, req)
+	})
+}
+
+func (h *Host) serveClients() {
+	inodeShard := func(r *fsop.InodeRequest) ident.Shard { return r.Ino.Shard() }
+	handle(h, fsop.Lookup, func(r *fsop.LookupRequest) ident.Shard { return r.Dir.Shard() }, (*owner).lookup)
+	handle(h, fsop.Stat, inodeShard, (*owner).stat)
+	handle(h, fsop.Xattrs, inodeShard, (*owner).xattrs)
+	handle(h, fsop.List, func(r *fsop.ListRequest) ident.Shard { return r.Dir.Shard() }, (*owner).list)
+	handle(h, fsop.Chunks, func(r *fsop.ChunksRequest) ident.Shard { return r.Ino.Shard() }, (*owner).chunks)
+	handle(h, fsop.Keep, func(r *fsop.KeepRequest) ident.Shard { return r.Shard }, (*owner).keep)
+	handle(h, fsop.TestLock, func(r *fsop.TestLockRequest) ident.Shard { return r.Ino.Shard() }, (*owner).testLock)
+	handleData(h, fsop.Read, func(r *fsop.ReadRequest) ident.Shard { return r.Ino.Shard() }, (*owner).read)
+	handleData(h, fsop.Locate, func(n *chunk.Name) ident.Shard { return n.Ino.Shard() }, (*owner).locate)
+	fsop.Apply.Handle(h.Server, h.change)
+	fsop.ApplyWrite.Handle(h.Server, h.change)
+}

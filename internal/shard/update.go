@@ -1,0 +1,204 @@
+package shard
+
+import (
+	"cmp"
+	"context"
+	"errors"
+
+	"github.com/shoal-fs/shoal/internal/namespace"
+	"github.com/shoal-fs/shoal/internal/tier"
+)
+
+// edit is one use of the latest state, which may add a record to the log.
+type edit struct {
+	// build runs under o.mu, perhaps several times. If it returns an error, nothing is appended.
+	build   func(*namespace.Txn) error
+	payload []byte
+	// appended, if set, runs under o.mu just after the record has got its position.
+	appended func()
+	// shown, if set, runs under o.mu as the record becomes visible.
+	shown func()
+	// impatient makes a hold an error. A transaction that has holds of its own must not wait for another's.
+	impatient bool
+}
+
+func (o *owner) update(ctx context.Context, build func(*namespace.Txn) error) error {
+	return o.apply(ctx, &edit{build: build})
+}
+
+// apply returns once all that the edit has written or read may be told to anyone. That goes for its errors too.
+// Once a record is appended, ctx no longer matters.
+func (o *owner) apply(ctx context.Context, e *edit) error {
+	for {
+		c := &change{}
+		o.mu.Lock()
+		err := o.build(e, c)
+		if c.pos != 0 {
+			o.mu.Unlock()
+			return o.settle(c, e.shown)
+		}
+		if _, held := errors.AsType[*namespace.HeldError](err); held && e.impatient {
+			err = namespace.ErrRaced
+		}
+		again, err := o.unlockAndClear(ctx, err)
+		if again {
+			continue
+		}
+		if !o.mayReply() {
+			return o.refusal()
+		}
+		return cmp.Or(o.awaitVisible(ctx, c.after), err)
+	}
+}
+
+var errPaused = errors.New("the shard is about to be handed off")
+
+// build runs an edit, and appends its record if it has one. The caller holds o.mu.
+func (o *owner) build(e *edit, c *change) error {
+	switch {
+	case o.gone():
+		return o.refusal()
+	case o.paused:
+		return errPaused
+	}
+	view := namespace.View{Map: &latestMap{owner: o, change: c}, Holds: o.holds()}
+	t := namespace.Begin(view, o.summary, o.id, o.last+1, o.host.Clock.Wall())
+	if err := e.build(t); err != nil {
+		return err
+	}
+	header := t.Header()
+	if header == nil {
+		return nil
+	}
+	// Nothing may fail once the store has begun to change, so read what is overwritten first.
+	var before [][]byte
+	for key := range t.Writes {
+		if namespace.Observable(key) {
+			value, err := o.store.Get(key)
+			if err != nil {
+				return err
+			}
+			before = append(before, value)
+		}
+	}
+
+	o.last++
+	c.pos, c.outdated, c.emptied = o.last, t.Outdated, t.Emptied
+	o.log.Append(header, e.payload)
+	c.recall = o.leases.Revoke(c.outdated...)
+	for key, value := range t.Writes {
+		if namespace.Observable(key) {
+			o.pending.hide(c, key, before[len(c.images)], value)
+		}
+		o.set(key, value)
+	}
+	o.pending.add(c)
+	if o.summary.Patches == 0 {
+		o.oldestPatch = c.pos
+	}
+	o.summary = t.Summary
+	if e.appended != nil {
+		e.appended()
+	}
+	return nil
+}
+
+// settle sees an appended change through. It fails only if the owner ends, and the outcome is then unknown.
+func (o *owner) settle(c *change, shown func()) error {
+	if RuleCommitFirst.Kept() {
+		if err := o.log.Wait(o.ctx, c.pos); err != nil {
+			o.cancel(errFenced)
+			return o.refusal()
+		}
+	}
+	if c.recall != nil && c.recall.Wait(o.ctx) != nil {
+		return o.refusal()
+	}
+	o.mu.Lock()
+	for event := firstHidden(c.after); event != nil; event = firstHidden(c.after) {
+		o.mu.Unlock()
+		if o.await(o.ctx, event) != nil {
+			return o.refusal()
+		}
+		o.mu.Lock()
+	}
+	o.pending.show(c)
+	o.emptied = append(o.emptied, c.emptied...)
+	for _, im := range c.images {
+		if namespace.IsLocks(im.key) {
+			o.wake()
+		}
+	}
+	if shown != nil {
+		shown()
+	}
+	o.mu.Unlock()
+	if c.recall != nil && c.recall.Purge(o.ctx) != nil {
+		return o.refusal()
+	}
+	return nil
+}
+
+func (o *owner) awaitVisible(ctx context.Context, changes []*change) error {
+	for len(changes) > 0 {
+		o.mu.Lock()
+		event := firstHidden(changes)
+		o.mu.Unlock()
+		if event == nil {
+			break
+		}
+		if err := o.await(ctx, event); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// unlockAndClear releases o.mu. If err is an obstacle that passes, it waits for that and asks for another try.
+// Otherwise it returns err.
+func (o *owner) unlockAndClear(ctx context.Context, err error) (again bool, _ error) {
+	woken := o.woken
+	switch obstacle := err.(type) { //nolint:errorlint // obstacles are returned bare
+	case *tier.Cold:
+		o.mu.Unlock()
+		err = obstacle.Load(ctx)
+	case *namespace.HeldError:
+		o.transactions.wanted[obstacle.Key]++
+		o.mu.Unlock()
+		err = o.await(ctx, woken)
+		o.mu.Lock()
+		decrement(o.transactions.wanted, obstacle.Key)
+		o.mu.Unlock()
+	default:
+		o.mu.Unlock()
+		if !errors.Is(err, errPaused) {
+			return false, err
+		}
+		err = o.await(ctx, woken)
+	}
+	return err == nil, err
+}
+
+// mayReply reports whether what was read before the call was current: no other owner can have begun yet.
+func (o *owner) mayReply() bool {
+	return o.host.Clock.Now() < o.log.LeaseUntil() || !RuleCheckLease.Kept()
+}
+
+// view runs read, perhaps several times, under o.mu on the state that readers may see.
+func (o *owner) view(ctx context.Context, read func(namespace.View) error) error {
+	for {
+		o.mu.Lock()
+		if o.gone() {
+			o.mu.Unlock()
+			return o.refusal()
+		}
+		again, err := o.unlockAndClear(ctx, read(namespace.View{Map: (*visibleMap)(o), Holds: o.holds()}))
+		if again {
+			continue
+		}
+		if !o.mayReply() {
+			return o.refusal()
+		}
+		return err
+	}
+}
