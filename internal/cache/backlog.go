@@ -1,0 +1,64 @@
+package cache
+
+import (
+	"sync"
+
+	"github.com/shoal-fs/shoal/internal/chunk"
+)
+
+const backlogEntryOverhead = 128
+
+// named is a whole chunk with its name.
+type named struct {
+	name  chunk.Name
+	whole chunk.Summed
+}
+
+func (n named) size() int { return len(n.whole.Data) + len(n.whole.Sums) }
+
+// backlog passes chunks in batches to one consumer. When that falls behind, chunks are dropped.
+type backlog struct {
+	limit int
+	wake  chan struct{}
+
+	mu      sync.Mutex // guards the rest
+	waiting []named
+	bytes   int // of those, and of the batch being consumed
+}
+
+func newBacklog(limit int) *backlog { return &backlog{limit: limit, wake: make(chan struct{}, 1)} }
+
+func (b *backlog) add(item named) (taken bool) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.bytes+item.size()+backlogEntryOverhead > b.limit {
+		return false
+	}
+	b.waiting, b.bytes = append(b.waiting, item), b.bytes+item.size()+backlogEntryOverhead
+	select {
+	case b.wake <- struct{}{}:
+	default:
+	}
+	return true
+}
+
+// consume passes on all that is added until stop is closed.
+func (b *backlog) consume(stop <-chan struct{}, fn func([]named)) {
+	for stopped := false; !stopped; {
+		select {
+		case <-b.wake:
+		case <-stop:
+			stopped = true
+		}
+		b.mu.Lock()
+		batch, bytes := b.waiting, b.bytes
+		b.waiting = nil
+		b.mu.Unlock()
+
+		fn(batch)
+
+		b.mu.Lock()
+		b.bytes -= bytes
+		b.mu.Unlock()
+	}
+}

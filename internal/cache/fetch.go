@@ -1,0 +1,207 @@
+package cache
+
+import (
+	"context"
+	"errors"
+	"syscall"
+	"time"
+
+	"github.com/shoal-fs/shoal/internal/chunk"
+	"github.com/shoal-fs/shoal/internal/fsop"
+	"github.com/shoal-fs/shoal/internal/wire"
+)
+
+const (
+	mostFlights = 4096
+	// A fetch outlives its readers for up to flightTimeout, so that one who comes back finds it further along.
+	flightTimeout = 30 * time.Second
+)
+
+// flight is one fetch, which all who miss the same chunk wait for. An owner's fetch has a location, and so is apart
+// from those that may be waiting for that owner.
+type flight struct {
+	done  chan struct{}
+	whole chunk.Summed
+	err   error
+}
+
+// blocks returns blocks of a chunk, and fetches it if it must. Errors that a retry may mend are wire.Busy.
+func (s *Service) blocks(ctx context.Context, wanted fillRequest, first, count int) (chunk.Summed, error) {
+	if blocks, found := s.local.get(wanted.Name, first, count); found {
+		s.hits.Add(1)
+		return blocks, nil
+	}
+	s.misses.Add(1)
+	f, err := s.join(wanted)
+	if err != nil {
+		return chunk.Summed{}, err
+	}
+	select {
+	case <-f.done:
+	case <-ctx.Done():
+		return chunk.Summed{}, context.Cause(ctx)
+	}
+	if f.err != nil {
+		return chunk.Summed{}, f.err
+	}
+	s.local.memory.get(wanted.Name, first, count) // counts as its use
+	return f.whole.Blocks(first, count), nil
+}
+
+func (s *Service) join(wanted fillRequest) (*flight, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if f := s.flights[wanted]; f != nil {
+		s.merged.Add(1)
+		return f, nil
+	}
+	if s.ctx.Err() != nil {
+		return nil, wire.Errorf(wire.Busy, "node %s is stopping", s.self.name)
+	}
+	// Owners have room of their own, since the other flights may all be waiting for them.
+	if len(s.flights) >= 2*mostFlights || len(s.flights) >= mostFlights && wanted.Location == (chunk.Location{}) {
+		return nil, wire.Errorf(wire.Busy, "node %s is fetching too many chunks", s.self.name)
+	}
+	f := &flight{done: make(chan struct{})}
+	s.flights[wanted] = f
+	s.running.Go(func() {
+		ctx, cancel := context.WithTimeout(s.ctx, flightTimeout)
+		defer cancel()
+		switch f.whole, f.err = s.fetch(ctx, wanted); {
+		case f.err == nil:
+			s.local.put(wanted.Name, f.whole)
+		case !final(f.err):
+			f.err = wire.Errorf(wire.Busy, "node %s could not fetch %v: %v", s.self.name, wanted.Name, f.err)
+		}
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		delete(s.flights, wanted)
+		close(f.done)
+	})
+	return f, nil
+}
+
+// fetch tries the chunk's first holder, then its previous holders, then its owner and the bucket.
+func (s *Service) fetch(ctx context.Context, wanted fillRequest) (chunk.Summed, error) {
+	name, p := wanted.Name, s.placement()
+	if whole, found := s.local.memory.peek(name); found { // from a flight that ended just after our miss
+		return whole, nil
+	}
+
+	// A node waits only for nodes that outrank it. All tables agree on that order, so no waits form a ring.
+	hash := placeHash(name)
+	first := p.caching.best(hash, func(m *member) bool { return s.watchdog.trusts(m.addr) })
+	if first != nil && first.score(hash) > s.self.score(hash) {
+		whole, err := s.ask(ctx, first.addr, name, func(ctx context.Context) ([]byte, error) {
+			_, payload, err := fillMethod.Call(ctx, s.peers, first.addr, &wanted)
+			return payload, err
+		})
+		if err == nil {
+			s.fromHolder.Add(1)
+		}
+		if err == nil || final(err) {
+			return whole, err
+		}
+	}
+	if whole, found := s.fromPreviousHolder(ctx, p, name); found {
+		s.fromPrevious.Add(1)
+		return whole, nil
+	}
+	if wanted.Location != (chunk.Location{}) {
+		return s.fromPack(ctx, name, wanted.Location)
+	}
+	if p.table.Epoch > 0 && p.table.CacheID != name.Cache {
+		return chunk.Summed{}, wire.Errorf(wire.Stale, "%v is from before a restore, or of another file system", name)
+	}
+	return s.locate(ctx, name)
+}
+
+// ask gets a whole chunk from another cache node.
+func (s *Service) ask(ctx context.Context, addr string, name chunk.Name, call func(context.Context) ([]byte, error)) (whole chunk.Summed, err error) {
+	err = s.watchdog.call(ctx, addr, 1, func(ctx context.Context) error {
+		payload, err := call(ctx)
+		if err == nil {
+			whole, err = verifyReply(ctx, s.peers, addr, name, 0, blocksPerChunk, payload)
+		}
+		return err
+	})
+	return whole, err
+}
+
+var errNotHeld = errors.New("the node does not have the chunk")
+
+func (s *Service) fromPreviousHolder(ctx context.Context, p *placement, name chunk.Name) (_ chunk.Summed, found bool) {
+	if len(p.caching) == 0 {
+		return chunk.Summed{}, false
+	}
+	select {
+	case <-s.learned:
+	case <-ctx.Done():
+	}
+	for _, holder := range s.history.holders(placeHash(name)) {
+		addr := p.addrs[holder]
+		if holder == s.self.name || addr == "" || !s.watchdog.trusts(addr) {
+			continue
+		}
+		whole, err := s.ask(ctx, addr, name, func(ctx context.Context) ([]byte, error) {
+			reply, payload, err := peekMethod.Call(ctx, s.peers, addr, &name)
+			if err == nil && !reply.Found {
+				err = errNotHeld
+			}
+			return payload, err
+		})
+		if err == nil {
+			return whole, true
+		}
+	}
+	return chunk.Summed{}, false
+}
+
+// locate asks the owner for a chunk or its place, and again if compaction removes that place first.
+func (s *Service) locate(ctx context.Context, name chunk.Name) (chunk.Summed, error) {
+	var gone chunk.Location
+	var goneErr error
+	for badCopies := 0; ; {
+		var reply *fsop.LocateReply
+		var payload []byte
+		err := s.placements.router.Do(ctx, name.Ino.Shard(), func(ctx context.Context, addr string) (err error) {
+			reply, payload, err = fsop.Locate.Call(ctx, s.peers, addr, &name)
+			return err
+		})
+		switch {
+		case errors.Is(err, syscall.ESTALE):
+			return chunk.Summed{}, wire.Errorf(wire.Stale, "the file of %v is gone", name)
+		case err != nil:
+			return chunk.Summed{}, err
+		case reply.Location == (chunk.Location{}):
+			whole, err := chunk.Verify(name, 0, payload)
+			if err == nil {
+				s.fromOwner.Add(1)
+			}
+			if badCopies++; err == nil || badCopies == mostBadCopies {
+				return whole, err
+			}
+		case reply.Location == gone:
+			return chunk.Summed{}, wire.Errorf(wire.Corrupt, "%v is lost: %v", name, goneErr)
+		default:
+			whole, err := s.fromPack(ctx, name, reply.Location)
+			if !wire.Is(err, wire.Stale) {
+				return whole, err
+			}
+			gone, goneErr = reply.Location, err
+		}
+	}
+}
+
+func (s *Service) fromPack(ctx context.Context, name chunk.Name, location chunk.Location) (chunk.Summed, error) {
+	whole, neighbours, err := s.tier.ReadChunkAndNeighbours(ctx, name, location)
+	if err == nil {
+		s.fromBucket.Add(1)
+	}
+	for _, neighbour := range neighbours {
+		neighbour.Name.Cache = name.Cache
+		s.Insert(neighbour.Name, neighbour.Summed)
+		s.neighbours.Add(1)
+	}
+	return whole, err
+}

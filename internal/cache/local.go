@@ -1,0 +1,228 @@
+// Package cache is the cooperative chunk cache: each node's memory and disk, the service that fills and shares them,
+// and the reader that finds a chunk's holder. A chunk's name never changes its bytes, so nothing here is ever invalidated.
+package cache
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"fmt"
+	"log/slog"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/shoal-fs/shoal/internal/chunk"
+	"github.com/shoal-fs/shoal/internal/ident"
+	"github.com/shoal-fs/shoal/internal/tier"
+)
+
+const (
+	blocksPerChunk = chunk.Size / chunk.BlockSize
+	nameSize       = 4 * 8
+
+	// A chunk on disk moves to memory at its first read if it is up to smallChunkBytes, and else at its promoteAfterReads.
+	smallChunkBytes   = 128 << 10
+	promoteAfterReads = 16
+
+	// The disk's index takes about diskIndexEntryBytes of memory for each entry, and at most a quarter of MemoryBytes.
+	diskIndexEntryBytes = 64
+	leastDiskEntries    = 1 << 16
+)
+
+var le = binary.LittleEndian
+
+// LocalOptions configures a Local.
+type LocalOptions struct {
+	MemoryBytes int64  // for chunks. The disk's index and write queue take up to a quarter as much again, and 64 MiB
+	Dir         string // "" for no disk
+	DiskBytes   int64
+	Log         *slog.Logger
+}
+
+// Local is one node's cache of chunks and of run blocks. Trouble with its disk only makes it miss.
+type Local struct {
+	memory *memory
+	disk   *disk // nil for none
+}
+
+// LocalStats says what a Local holds.
+type LocalStats struct {
+	MemoryBytes, DiskBytes     int64
+	MemoryEntries, DiskEntries int
+	DiskErrors                 uint64 // failed writes, and reads that failed or were damaged
+}
+
+// OpenLocal opens a cache, with whatever an earlier one left in Dir.
+func OpenLocal(options LocalOptions) (*Local, error) {
+	if options.MemoryBytes <= 0 {
+		return nil, fmt.Errorf("the cache's memory must be more than %d bytes", options.MemoryBytes)
+	}
+	l := &Local{memory: newMemory(options.MemoryBytes)}
+	if options.Dir != "" {
+		if options.DiskBytes <= 0 {
+			return nil, fmt.Errorf("the cache in %s must be more than %d bytes", options.Dir, options.DiskBytes)
+		}
+		entries := max(leastDiskEntries, int(options.MemoryBytes/4/diskIndexEntryBytes))
+		l.disk = openDisk(options.Dir, options.DiskBytes, entries, orDiscard(options.Log))
+	}
+	return l, nil
+}
+
+func orDiscard(log *slog.Logger) *slog.Logger { return cmp.Or(log, slog.New(slog.DiscardHandler)) }
+
+// Close finishes the writes that are queued. The cache then only misses on its disk.
+func (l *Local) Close() {
+	if l.disk != nil {
+		l.disk.close()
+	}
+}
+
+// Stats returns the present sizes.
+func (l *Local) Stats() (stats LocalStats) {
+	stats.MemoryBytes, stats.MemoryEntries = l.memory.size()
+	if l.disk != nil {
+		stats.DiskBytes, stats.DiskEntries = l.disk.size()
+		stats.DiskErrors = l.disk.errors.Load()
+	}
+	return stats
+}
+
+// blockName files a run block under inode 0, which no file has.
+func blockName(id tier.BlockID) chunk.Name {
+	return chunk.Name{Index: id.Run, Version: ident.Pos(id.Offset)}
+}
+
+// PutBlock implements tier.BlockStore. The tier has a memory of its own, so blocks take ours only if there is no disk.
+func (l *Local) PutBlock(id tier.BlockID, stored []byte) {
+	if l.disk == nil {
+		l.memory.put(blockName(id), chunk.Summed{Data: stored})
+	} else {
+		l.disk.put(blockName(id), chunk.Summed{Data: stored})
+	}
+}
+
+// Block implements tier.BlockStore.
+func (l *Local) Block(id tier.BlockID) []byte {
+	if l.disk == nil {
+		block, _, _ := l.memory.get(blockName(id), 0, 1)
+		return block.Data
+	}
+	record, found := l.disk.use(blockName(id))
+	if !found {
+		return nil
+	}
+	return record.read(span{0, record.length})
+}
+
+// put keeps a whole, verified chunk without copying it. It never blocks.
+func (l *Local) put(name chunk.Name, whole chunk.Summed) {
+	l.memory.put(name, whole)
+	if l.disk != nil && !l.disk.has(name) {
+		l.disk.put(name, whole)
+	}
+}
+
+func (l *Local) has(name chunk.Name) bool {
+	_, found := l.memory.peek(name)
+	return found || l.disk != nil && l.disk.has(name)
+}
+
+// get returns some blocks of a chunk. Those from memory are not copied, and those from disk are verified.
+func (l *Local) get(name chunk.Name, first, count int) (chunk.Summed, bool) {
+	if whole, found, reused := l.memory.get(name, first, count); found {
+		if reused && l.disk != nil {
+			l.disk.use(name)
+		}
+		return whole.Blocks(first, count), true
+	}
+	if l.disk == nil {
+		return chunk.Summed{}, false
+	}
+	record, found := l.disk.use(name)
+	if !found {
+		return chunk.Summed{}, false
+	}
+	if record.length > smallChunkBytes && record.uses < promoteAfterReads {
+		return readBlocks(record, name, first, count)
+	}
+	whole, found := readBlocks(record, name, 0, blocksPerChunk)
+	if found {
+		l.memory.put(name, whole)
+	}
+	return whole.Blocks(first, count), found
+}
+
+// readBlocks reads only the blocks asked for, and their checksums.
+func readBlocks(record diskRecord, name chunk.Name, first, count int) (chunk.Summed, bool) {
+	length := dataLength(record.length)
+	start, end := min(first*chunk.BlockSize, length), min((first+count)*chunk.BlockSize, length)
+	sumsUpTo := func(offset int) int { return length + chunk.StoredSize(offset) - offset }
+	stored := record.read(span{start, end}, span{sumsUpTo(start), sumsUpTo(end)})
+	if stored == nil {
+		return chunk.Summed{}, false
+	}
+	blocks, err := chunk.Verify(name, first, stored)
+	if err != nil {
+		record.discard(err)
+	}
+	return blocks, err == nil
+}
+
+// dataLength is the inverse of chunk.StoredSize.
+func dataLength(stored int) int {
+	block := chunk.StoredSize(chunk.BlockSize)
+	return stored - (stored+block-1)/block*(block-chunk.BlockSize)
+}
+
+// recheck drops a chunk from memory if it fails its checksums. The disk's copy is checked at every read.
+func (l *Local) recheck(name chunk.Name) (dropped bool) {
+	whole, found := l.memory.peek(name)
+	if !found || bytes.Equal(chunk.AddSums(name, whole.Data).Sums, whole.Sums) {
+		return false
+	}
+	l.memory.drop(name)
+	return true
+}
+
+// hottest yields the chunks in memory, the most used first, and then those on disk that have been used again.
+func (l *Local) hottest(yield func(chunk.Name, chunk.Summed) bool) {
+	for _, name := range l.memory.namesByUse() {
+		if whole, found := l.memory.peek(name); found && name.Ino != 0 && !yield(name, whole) {
+			return
+		}
+	}
+	if l.disk == nil {
+		return
+	}
+	for record := range l.disk.reused {
+		name, found := record.name()
+		if _, inMemory := l.memory.peek(name); !found || inMemory || name.Ino == 0 {
+			continue
+		}
+		if whole, found := readBlocks(record, name, 0, blocksPerChunk); found && !yield(name, whole) {
+			return
+		}
+	}
+}
+
+func encodeName(name chunk.Name) (encoded [nameSize]byte) {
+	for i, field := range [...]uint64{uint64(name.Cache), uint64(name.Ino), name.Index, uint64(name.Version)} {
+		le.PutUint64(encoded[8*i:], field)
+	}
+	return encoded
+}
+
+func decodeName(encoded []byte) chunk.Name {
+	return chunk.Name{
+		Cache: ident.CacheID(le.Uint64(encoded)), Ino: ident.Ino(le.Uint64(encoded[8:])),
+		Index: le.Uint64(encoded[16:]), Version: ident.Pos(le.Uint64(encoded[24:])),
+	}
+}
+
+// nameHash stands for a name wherever a collision can only cost time.
+type nameHash uint64
+
+func hashName(name chunk.Name) nameHash {
+	encoded := encodeName(name)
+	return nameHash(xxh3.Hash(encoded[:]))
+}

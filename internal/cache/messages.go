@@ -1,0 +1,78 @@
+package cache
+
+import (
+	"time"
+
+	"github.com/shoal-fs/shoal/internal/chunk"
+	"github.com/shoal-fs/shoal/internal/creds"
+	"github.com/shoal-fs/shoal/internal/ident"
+	"github.com/shoal-fs/shoal/internal/wire"
+)
+
+//go:generate go tool msgp -io=false -tests=false -unexported
+//msgp:vartuple readRequest readReply fillRequest peekReply offerRequest offerReply pushRequest historyReply pastMembers
+//msgp:limit arrays:65536
+
+// Chunks travel as payloads, laid out as chunk.Summed.
+var (
+	// readMethod returns blocks of a chunk, which the node fetches if it must.
+	readMethod = wire.Method[readRequest, readReply]{ID: 400, Name: "cache-read", Role: creds.ReadOnly, Lane: wire.Bulk}
+	// pingMethod tells a node that is slow to fetch from one that is gone.
+	pingMethod = wire.Method[wire.Empty, wire.Empty]{ID: 401, Name: "cache-ping", Role: creds.ReadOnly}
+	// recheckMethod says that a reply failed its checksum. The node drops its copy if that fails too.
+	recheckMethod = wire.Method[chunk.Name, wire.Empty]{ID: 402, Name: "cache-recheck", Role: creds.ReadOnly}
+	// fillMethod returns a whole chunk, which the node fetches if it must.
+	fillMethod = wire.Method[fillRequest, wire.Empty]{ID: 403, Name: "cache-fill", Role: creds.Node, Lane: wire.Bulk}
+	// peekMethod returns a whole chunk if the node has it.
+	peekMethod = wire.Method[chunk.Name, peekReply]{ID: 404, Name: "cache-peek", Role: creds.Node, Lane: wire.Bulk}
+	// offerMethod asks which chunks are worth pushing.
+	offerMethod = wire.Method[offerRequest, offerReply]{ID: 405, Name: "cache-offer", Role: creds.Node, Lane: wire.Bulk}
+	// pushMethod gives the node chunks to hold.
+	pushMethod = wire.Method[pushRequest, wire.Empty]{ID: 406, Name: "cache-push", Role: creds.Node, Lane: wire.Bulk}
+	// historyMethod tells a node that has just started who held chunks before.
+	historyMethod = wire.Method[wire.Empty, historyReply]{ID: 407, Name: "cache-history", Role: creds.Node, Lane: wire.Bulk}
+)
+
+type readRequest struct {
+	Name         chunk.Name
+	First, Count uint16 // blocks
+	Spread       uint8  // the reader chose among this many nodes of its zone. Zero: it went by rank alone
+	MayRedirect  bool
+}
+
+type readReply struct {
+	Spread   uint8 // how many nodes in each zone the chunk now deserves
+	Redirect bool  // there is no payload: ask one of those
+}
+
+type fillRequest struct {
+	Name     chunk.Name
+	Location chunk.Location // from the chunk's owner, which then must not be asked. Otherwise zero
+}
+
+type peekReply struct {
+	Found bool
+}
+
+type offerRequest struct {
+	Names []chunk.Name
+}
+
+type offerReply struct {
+	Wanted []bool
+}
+
+type pushRequest struct {
+	Names []chunk.Name
+	Sizes []uint32 // of each one's part of the payload
+}
+
+type historyReply struct {
+	Past []pastMembers
+}
+
+// pastMembers is a set of nodes over which chunks were placed for a time.
+type pastMembers struct {
+	Names            []ident.NodeName // sorted
+	Lasted, EndedAgo time.Duration
+}

@@ -1,0 +1,132 @@
+package cache
+
+import (
+	"context"
+	"sync"
+
+	"github.com/shoal-fs/shoal/internal/chunk"
+	"github.com/shoal-fs/shoal/internal/wire"
+)
+
+const (
+	insertBacklogBytes = 256 << 20
+
+	// One push ends once it has this many bytes or chunks.
+	pushBytes  = 2 << 20
+	pushChunks = 1024
+	// Nobody waits for a push, so it is more patient than a read.
+	pushStretch = 4
+
+	// A leaving node pushes leaveStepBytes at a time, and in all at most leaveMemories times its memory.
+	leaveStepBytes = 32 << 20
+	leaveMemories  = 4
+)
+
+// Insert sends a whole chunk to its holder in the background. It never blocks, and drops the chunk if too many are
+// waiting. Nobody may change the chunk afterwards.
+func (s *Service) Insert(name chunk.Name, whole chunk.Summed) {
+	if !s.inserts.add(named{name, whole}) {
+		s.droppedInserts.Add(1)
+	}
+}
+
+// Leave pushes this node's chunks to their next holders, the hottest first, until it is done or ctx ends. The service
+// keeps answering, so nothing needs undoing if the node stays after all.
+func (s *Service) Leave(ctx context.Context) {
+	var step []named
+	stepBytes, left := 0, leaveMemories*s.local.memory.capacity
+	for name, whole := range s.local.hottest {
+		item := named{name, whole}
+		step, stepBytes, left = append(step, item), stepBytes+item.size()+backlogEntryOverhead, left-int64(item.size())
+		if left <= 0 || ctx.Err() != nil {
+			break
+		}
+		if stepBytes >= leaveStepBytes {
+			s.distribute(ctx, step, true)
+			step, stepBytes = nil, 0
+		}
+	}
+	s.distribute(ctx, step, true)
+}
+
+// distribute sends chunks to their holders, all holders at once. A holder that fails loses its share.
+func (s *Service) distribute(ctx context.Context, items []named, leaving bool) {
+	p, shares := s.placement(), map[*member][]named{}
+	for _, item := range items {
+		holder := p.caching.best(placeHash(item.name), func(m *member) bool {
+			return (!leaving || m.name != s.self.name) && s.watchdog.trusts(m.addr)
+		})
+		shares[holder] = append(shares[holder], item)
+	}
+	var sending sync.WaitGroup
+	for i := range p.caching {
+		if holder := &p.caching[i]; len(shares[holder]) > 0 {
+			sending.Go(func() {
+				if err := s.send(ctx, holder.addr, shares[holder], leaving); err != nil && ctx.Err() == nil {
+					s.log.Debug("chunks did not reach their cache node", "node", holder.name, "error", err)
+				}
+			})
+		}
+	}
+	sending.Wait()
+}
+
+func (s *Service) send(ctx context.Context, addr string, items []named, leaving bool) error {
+	for len(items) > 0 {
+		count, size := 0, 0
+		for ; count < min(len(items), pushChunks) && size < pushBytes; count++ {
+			size += items[count].size()
+		}
+		err := s.watchdog.call(ctx, addr, pushStretch, func(ctx context.Context) (err error) {
+			batch := items[:count]
+			if leaving { // after a cluster has grown and shrunk, the holder may still have most of them
+				if batch, err = s.offer(ctx, addr, batch); err != nil || len(batch) == 0 {
+					return err
+				}
+			}
+			return s.push(ctx, addr, batch)
+		})
+		if err != nil {
+			return err
+		}
+		items = items[count:]
+	}
+	return nil
+}
+
+func namesOf(items []named) []chunk.Name {
+	names := make([]chunk.Name, len(items))
+	for i, item := range items {
+		names[i] = item.name
+	}
+	return names
+}
+
+func (s *Service) offer(ctx context.Context, addr string, items []named) (wanted []named, err error) {
+	reply, _, err := offerMethod.Call(ctx, s.peers, addr, &offerRequest{Names: namesOf(items)})
+	if err != nil {
+		return nil, err
+	}
+	if len(reply.Wanted) != len(items) {
+		return nil, wire.Errorf(wire.Invalid, "%s gave %d answers to an offer of %d chunks", addr, len(reply.Wanted), len(items))
+	}
+	for i, item := range items {
+		if reply.Wanted[i] {
+			wanted = append(wanted, item)
+		}
+	}
+	return wanted, nil
+}
+
+func (s *Service) push(ctx context.Context, addr string, items []named) error {
+	request := pushRequest{Names: namesOf(items)}
+	var payload [][]byte
+	for _, item := range items {
+		request.Sizes, payload = append(request.Sizes, uint32(item.size())), append(payload, item.whole.Parts()...)
+	}
+	_, _, err := pushMethod.Call(ctx, s.peers, addr, &request, payload...)
+	if err == nil {
+		s.pushed.Add(uint64(len(items)))
+	}
+	return err
+}

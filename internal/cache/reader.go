@@ -1,0 +1,131 @@
+package cache
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/shoal-fs/shoal/internal/chunk"
+	"github.com/shoal-fs/shoal/internal/clock"
+	"github.com/shoal-fs/shoal/internal/ident"
+	"github.com/shoal-fs/shoal/internal/route"
+	"github.com/shoal-fs/shoal/internal/wire"
+)
+
+const (
+	// A round tries up to nodesPerRound nodes. Each later round waits longer to start, and is more patient.
+	nodesPerRound  = 3
+	firstBackoff   = 10 * time.Millisecond
+	longestBackoff = time.Second
+	mostStretch    = 16
+	mostBadCopies  = 4
+)
+
+// ReaderOptions configures a Reader.
+type ReaderOptions struct {
+	Router *route.Router
+	Client *wire.Client
+	Zone   ident.Zone
+	Random *rand.Rand // safe for concurrent use
+}
+
+// Reader is a client's way into the cache. It needs no closing: its pings end with the wire.Client.
+type Reader struct {
+	options    ReaderOptions
+	placements placements
+	watchdog   *watchdog
+	spreads    spreads
+}
+
+// NewReader makes a Reader.
+func NewReader(options ReaderOptions) *Reader {
+	return &Reader{options: options, placements: placements{router: options.Router}, watchdog: newWatchdog(context.Background(), options.Client)}
+}
+
+// Read returns blocks of a chunk, verified, and fewer only at its end. Nobody may change them. It fails with wire.Stale if
+// the name is outdated and no cache has it, and with wire.Corrupt if there is no good copy. Otherwise it tries until ctx ends.
+func (r *Reader) Read(ctx context.Context, name chunk.Name, firstBlock, blocks int) ([]byte, error) {
+	if firstBlock < 0 || firstBlock >= blocksPerChunk || blocks <= 0 || name.Ino == 0 {
+		return nil, wire.Errorf(wire.Invalid, "%v has no %d blocks from block %d", name, blocks, firstBlock)
+	}
+	request := readRequest{Name: name, First: uint16(firstBlock), Count: uint16(min(blocks, blocksPerChunk-firstBlock)), MayRedirect: true}
+	badCopies := 0
+	for backoff, stretch := firstBackoff, time.Duration(1); ; backoff, stretch = min(2*backoff, longestBackoff), min(2*stretch, mostStretch) {
+		data, err := r.round(ctx, &request, stretch, &badCopies)
+		if err == nil || final(err) {
+			return data, err
+		}
+		r.options.Router.Refresh()
+		if ended := clock.Sleep(ctx, backoff/2+time.Duration(r.options.Random.Int64N(int64(backoff/2)))); ended != nil {
+			return nil, fmt.Errorf("%w while reading %v (last: %s)", ended, name, err.Error())
+		}
+	}
+}
+
+var errNoCacheNode = errors.New("no node is caching")
+
+func (r *Reader) round(ctx context.Context, request *readRequest, stretch time.Duration, badCopies *int) (data []byte, err error) {
+	hash := placeHash(request.Name)
+	err = errNoCacheNode
+	for tried := make([]string, 0, nodesPerRound); len(tried) < nodesPerRound && ctx.Err() == nil; {
+		var addr string
+		if addr, request.Spread = r.choose(hash, tried); addr == "" {
+			break
+		}
+		var reply *readReply
+		err = r.watchdog.call(ctx, addr, stretch, func(ctx context.Context) (err error) {
+			var payload []byte
+			if reply, payload, err = readMethod.Call(ctx, r.options.Client, addr, request); err != nil || reply.Redirect {
+				return err
+			}
+			blocks, err := verifyReply(ctx, r.options.Client, addr, request.Name, int(request.First), int(request.Count), payload)
+			data = blocks.Data
+			return err
+		})
+		request.MayRedirect = false
+		switch {
+		case err == nil:
+			if r.spreads.set(hash, reply.Spread); !reply.Redirect {
+				return data, nil
+			}
+			err = errNoCacheNode
+			continue
+		case final(err):
+			return nil, err
+		case errors.Is(err, errBadCopy):
+			if *badCopies++; *badCopies == mostBadCopies {
+				return nil, wire.Errorf(wire.Corrupt, "%v", err)
+			}
+		}
+		tried = append(tried, addr)
+	}
+	return nil, err
+}
+
+// choose returns the node to ask next, or "", and how many it was drawn from. Suspects come last.
+func (r *Reader) choose(hash nameHash, tried []string) (addr string, spread uint8) {
+	p := r.placements.current()
+	untried := func(m *member) bool { return !slices.Contains(tried, m.addr) }
+	trusted := func(m *member) bool { return untried(m) && r.watchdog.trusts(m.addr) }
+	if spread = r.spreads.get(hash); spread > 0 {
+		copies := p.caching.top(hash, int(spread), func(m *member) bool { return m.zone == r.options.Zone && trusted(m) })
+		drawn := len(copies)
+		if drawn == 0 { // the reader is in no zone that caches
+			copies, drawn = p.caching.top(hash, int(spread)*p.zones, trusted), int(spread)
+		}
+		if len(copies) > 0 {
+			return copies[r.options.Random.IntN(len(copies))].addr, uint8(min(drawn, len(copies)))
+		}
+	}
+	holder := p.caching.best(hash, trusted)
+	if holder == nil {
+		holder = p.caching.best(hash, untried)
+	}
+	if holder == nil {
+		return "", 0
+	}
+	return holder.addr, 0
+}

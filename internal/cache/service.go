@@ -1,0 +1,278 @@
+package cache
+
+import (
+	"bytes"
+	"context"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/shoal-fs/shoal/internal/chunk"
+	"github.com/shoal-fs/shoal/internal/clock"
+	"github.com/shoal-fs/shoal/internal/creds"
+	"github.com/shoal-fs/shoal/internal/ident"
+	"github.com/shoal-fs/shoal/internal/route"
+	"github.com/shoal-fs/shoal/internal/tier"
+	"github.com/shoal-fs/shoal/internal/wire"
+)
+
+const (
+	// mostPeeks bounds the work that a node does at once for its successors. Beyond it they go to the bucket.
+	mostPeeks = 64
+
+	// A read of a popular chunk that is longer than this is sent to one of its copies.
+	redirectBlocks = 4
+
+	// learnPatience is how long after a node's first table its misses wait for its peers' history.
+	learnPatience = 150 * time.Millisecond
+)
+
+// Options configures a Service.
+type Options struct {
+	Self   ident.NodeName
+	Local  *Local
+	Tier   *tier.Tier
+	Router *route.Router
+	Server *wire.Server
+	Peers  *wire.Client
+	Log    *slog.Logger
+}
+
+// Service is one node's part in the cooperative cache. It answers for any chunk, whether or not that is placed here.
+type Service struct {
+	self       member
+	local      *Local
+	tier       *tier.Tier
+	peers      *wire.Client
+	log        *slog.Logger
+	placements placements
+	watchdog   *watchdog
+	heat       heat
+	inserts    *backlog
+	peeks      chan struct{}
+
+	history    history
+	askHistory sync.Once
+	learned    chan struct{} // closed once the peers have told their history, or been slow to
+
+	ctx     context.Context // ends at Close
+	stop    context.CancelFunc
+	running sync.WaitGroup
+
+	mu      sync.Mutex // guards flights, and orders running.Go against Close
+	flights map[fillRequest]*flight
+
+	hits, misses, merged, redirects, servedBytes            atomic.Uint64
+	fromHolder, fromPrevious, fromOwner, fromBucket         atomic.Uint64
+	neighbours, pushed, received, droppedInserts, badCopies atomic.Uint64
+}
+
+// Stats counts a Service's work since it started.
+type Stats struct {
+	LocalStats
+	Hits, Misses uint64 // of reads, by clients, nodes and owners
+	Merged       uint64 // misses that joined another's fetch
+	Redirects    uint64 // reads of a popular chunk that were sent to its copies
+	ServedBytes  uint64
+
+	// Chunks fetched, by where they were found.
+	FromHolder, FromPrevious, FromOwner, FromBucket uint64
+
+	Neighbours       uint64 // chunks that came along with one from the bucket
+	Pushed, Received uint64 // chunks
+	DroppedInserts   uint64
+	BadCopies        uint64 // dropped from memory
+}
+
+// NewService registers the cache's methods with the server, and starts the service.
+func NewService(options Options) *Service {
+	s := &Service{
+		self: memberNamed(options.Self), local: options.Local, tier: options.Tier, peers: options.Peers, log: orDiscard(options.Log),
+		placements: placements{router: options.Router}, inserts: newBacklog(insertBacklogBytes),
+		peeks: make(chan struct{}, mostPeeks), learned: make(chan struct{}), flights: map[fillRequest]*flight{},
+	}
+	s.ctx, s.stop = context.WithCancel(context.Background())
+	s.watchdog = newWatchdog(s.ctx, s.peers)
+
+	readMethod.Handle(options.Server, s.handleRead)
+	pingMethod.Handle(options.Server, s.handlePing)
+	recheckMethod.Handle(options.Server, s.handleRecheck)
+	fillMethod.Handle(options.Server, s.handleFill)
+	peekMethod.Handle(options.Server, s.handlePeek)
+	offerMethod.Handle(options.Server, s.handleOffer)
+	pushMethod.Handle(options.Server, s.handlePush)
+	historyMethod.Handle(options.Server, s.handleHistory)
+
+	s.running.Go(func() { s.inserts.consume(s.ctx.Done(), func(batch []named) { s.distribute(s.ctx, batch, false) }) })
+	s.running.Go(func() {
+		for err := error(nil); err == nil; { // the history must see each table, even while nobody reads
+			_, err = options.Router.Next(s.ctx, s.placement().table.Epoch)
+		}
+	})
+	return s
+}
+
+// Close stops the service. It does not close its Local.
+func (s *Service) Close() {
+	s.mu.Lock()
+	s.stop()
+	s.mu.Unlock()
+	s.running.Wait()
+}
+
+// Stats returns the counts so far.
+func (s *Service) Stats() Stats {
+	return Stats{
+		LocalStats: s.local.Stats(),
+		Hits:       s.hits.Load(), Misses: s.misses.Load(), Merged: s.merged.Load(),
+		Redirects: s.redirects.Load(), ServedBytes: s.servedBytes.Load(),
+		FromHolder: s.fromHolder.Load(), FromPrevious: s.fromPrevious.Load(),
+		FromOwner: s.fromOwner.Load(), FromBucket: s.fromBucket.Load(),
+		Neighbours: s.neighbours.Load(), Pushed: s.pushed.Load(), Received: s.received.Load(),
+		DroppedInserts: s.droppedInserts.Load(), BadCopies: s.badCopies.Load(),
+	}
+}
+
+// Chunk returns a clean chunk for its owner, verified, from a cache or the bucket. It never calls Locate. It fails with
+// wire.Stale if no cache has the chunk and the pack is gone, and with wire.Corrupt if there is no good copy. Otherwise it
+// tries until ctx ends.
+func (s *Service) Chunk(ctx context.Context, name chunk.Name, location chunk.Location) (chunk.Summed, error) {
+	if location == (chunk.Location{}) {
+		return chunk.Summed{}, wire.Errorf(wire.Invalid, "%v is in no pack", name)
+	}
+	// An owner makes new checksums for what it builds on these bytes, so a flipped bit must stop here.
+	s.recheck(name)
+	for {
+		whole, err := s.blocks(ctx, fillRequest{name, location}, 0, blocksPerChunk)
+		if !wire.Is(err, wire.Busy) || s.ctx.Err() != nil {
+			return whole, err
+		}
+		if err := clock.Sleep(ctx, pingEvery); err != nil {
+			return chunk.Summed{}, err
+		}
+	}
+}
+
+// placement returns the present placement, and keeps the history up with it.
+func (s *Service) placement() *placement {
+	p := s.placements.current()
+	s.history.observe(p)
+	if len(p.caching) > 0 {
+		s.askHistory.Do(func() { s.learnHistory(p) })
+	}
+	return p
+}
+
+// learnHistory asks every other node, since most may have joined together with this one, and know no more than it does.
+func (s *Service) learnHistory(p *placement) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.ctx.Err() != nil {
+		return
+	}
+	s.running.Go(func() {
+		learned := sync.OnceFunc(func() { close(s.learned) })
+		defer learned()
+		defer time.AfterFunc(learnPatience, learned).Stop()
+		ctx, cancel := context.WithTimeout(s.ctx, pingTimeout)
+		defer cancel()
+		var asking sync.WaitGroup
+		for _, node := range p.table.Nodes {
+			if node.Name != s.self.name {
+				asking.Go(func() {
+					if reply, _, err := historyMethod.Call(ctx, s.peers, node.Addr, &wire.Empty{}); err == nil {
+						s.history.learn(reply.Past)
+					}
+				})
+			}
+		}
+		asking.Wait()
+	})
+}
+
+func (s *Service) handleHistory(context.Context, creds.Identity, *wire.Empty, []byte) (*historyReply, [][]byte, error) {
+	s.placement()
+	return &historyReply{Past: s.history.export()}, nil, nil
+}
+
+func (s *Service) handlePing(context.Context, creds.Identity, *wire.Empty, []byte) (*wire.Empty, [][]byte, error) {
+	return &wire.Empty{}, nil, nil
+}
+
+func (s *Service) handleRead(ctx context.Context, _ creds.Identity, request *readRequest, _ []byte) (*readReply, [][]byte, error) {
+	first, count := int(request.First), int(request.Count)
+	if request.Name.Ino == 0 || count == 0 || first+count > blocksPerChunk {
+		return nil, nil, wire.Errorf(wire.Invalid, "%v has no %d blocks from block %d", request.Name, count, first)
+	}
+	// A reader may ask for more than the chunk has, which must not make a small chunk look popular.
+	size := count * chunk.BlockSize
+	if whole, found := s.local.memory.peek(request.Name); found {
+		size = len(whole.Blocks(first, count).Data)
+	}
+	p := s.placements.current()
+	reply := &readReply{Spread: deservedSpread(s.heat.note(hashName(request.Name), size), request.Spread, p.zones)}
+	if reply.Spread > 0 && request.Spread == 0 && request.MayRedirect && size > redirectBlocks*chunk.BlockSize && len(p.caching) > 1 {
+		s.redirects.Add(1)
+		reply.Redirect = true
+		return reply, nil, nil
+	}
+	blocks, err := s.blocks(ctx, fillRequest{Name: request.Name}, first, count)
+	s.servedBytes.Add(uint64(len(blocks.Data)))
+	return reply, blocks.Parts(), err
+}
+
+func (s *Service) handleFill(ctx context.Context, _ creds.Identity, request *fillRequest, _ []byte) (*wire.Empty, [][]byte, error) {
+	whole, err := s.blocks(ctx, *request, 0, blocksPerChunk)
+	return &wire.Empty{}, whole.Parts(), err
+}
+
+func (s *Service) handlePeek(_ context.Context, _ creds.Identity, name *chunk.Name, _ []byte) (*peekReply, [][]byte, error) {
+	select {
+	case s.peeks <- struct{}{}:
+		defer func() { <-s.peeks }()
+	default:
+		return nil, nil, wire.Errorf(wire.Busy, "node %s is handing over too many chunks at once", s.self.name)
+	}
+	whole, found := s.local.get(*name, 0, blocksPerChunk)
+	return &peekReply{Found: found}, whole.Parts(), nil
+}
+
+func (s *Service) handleRecheck(_ context.Context, _ creds.Identity, name *chunk.Name, _ []byte) (*wire.Empty, [][]byte, error) {
+	s.recheck(*name)
+	return &wire.Empty{}, nil, nil
+}
+
+func (s *Service) recheck(name chunk.Name) {
+	if name.Ino != 0 && s.local.recheck(name) {
+		s.badCopies.Add(1)
+		s.log.Error("a chunk was damaged in this node's memory, and has been dropped", "chunk", name)
+	}
+}
+
+func (s *Service) handleOffer(_ context.Context, _ creds.Identity, request *offerRequest, _ []byte) (*offerReply, [][]byte, error) {
+	wanted := make([]bool, len(request.Names))
+	for i, name := range request.Names {
+		wanted[i] = !s.local.has(name)
+	}
+	return &offerReply{Wanted: wanted}, nil, nil
+}
+
+func (s *Service) handlePush(_ context.Context, _ creds.Identity, request *pushRequest, payload []byte) (*wire.Empty, [][]byte, error) {
+	if len(request.Sizes) != len(request.Names) {
+		return nil, nil, wire.Errorf(wire.Invalid, "a push has %d names and %d sizes", len(request.Names), len(request.Sizes))
+	}
+	for i, name := range request.Names {
+		size := int(request.Sizes[i])
+		if size > min(len(payload), chunk.StoredSize(chunk.Size)) {
+			return nil, nil, wire.Errorf(wire.Invalid, "a push gives %v %d bytes, of %d that are left", name, size, len(payload))
+		}
+		// Each chunk gets its own buffer, so that evicting it frees its memory.
+		if whole, err := chunk.Verify(name, 0, bytes.Clone(payload[:size])); err == nil {
+			s.local.put(name, whole)
+			s.received.Add(1)
+		}
+		payload = payload[size:]
+	}
+	return &wire.Empty{}, nil, nil
+}

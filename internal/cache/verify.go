@@ -1,0 +1,34 @@
+package cache
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/shoal-fs/shoal/internal/chunk"
+	"github.com/shoal-fs/shoal/internal/rule"
+	"github.com/shoal-fs/shoal/internal/wire"
+)
+
+// RuleVerifyReplies keeps a bit that flipped in one node's memory from reaching a program or another cache.
+var RuleVerifyReplies = rule.Declare("blocks from a cache node are checked against their checksums")
+
+// errBadCopy differs from wire.Corrupt, which says that there is no good copy.
+var errBadCopy = errors.New("a cache node sent a bad copy")
+
+// verifyReply checks the blocks that addr sent. If they are bad, it has that node check its own copy.
+func verifyReply(ctx context.Context, client *wire.Client, addr string, name chunk.Name, first, count int, payload []byte) (chunk.Summed, error) {
+	if !RuleVerifyReplies.Kept() {
+		length := dataLength(len(payload))
+		return chunk.Summed{First: first, Data: payload[:length], Sums: payload[length:]}, nil
+	}
+	blocks, err := chunk.Verify(name, first, payload)
+	if err == nil && len(blocks.Data) <= count*chunk.BlockSize {
+		return blocks, nil
+	}
+	_, _, _ = recheckMethod.Call(ctx, client, addr, &name) // if this fails, the next reader tries
+	return chunk.Summed{}, fmt.Errorf("%w of %v: %s", errBadCopy, name, addr)
+}
+
+// final reports whether asking again or elsewhere would give the same error.
+func final(err error) bool { return wire.Is(err, wire.Stale) || wire.Is(err, wire.Corrupt) }
