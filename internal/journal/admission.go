@@ -55,6 +55,7 @@ type admission struct {
 
 	mu    sync.Mutex // guards the rest
 	queue []*ticket
+	scans uint64
 	timer *time.Timer
 	due   clock.Instant // when the timer fires, or zero
 }
@@ -141,10 +142,10 @@ func (a *admission) reconsider() {
 
 // scan admits what it can, oldest first. A ticket that must wait holds back none on other volumes.
 func (a *admission) scan(now clock.Instant) {
-	var blocked [lanes]*Log // the last that could not be admitted
+	a.scans++
 	a.queue = slices.DeleteFunc(a.queue, func(t *ticket) bool {
-		if blocked[t.lane()] == t.log || !a.admit(t, now) {
-			blocked[t.lane()] = t.log
+		if blockedIn := &t.log.blockedIn[t.lane()]; *blockedIn == a.scans || !a.admit(t, now) {
+			*blockedIn = a.scans
 			return false
 		}
 		close(t.admitted)

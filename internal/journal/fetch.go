@@ -19,6 +19,7 @@ const (
 	// hedgeAfter is how long a replica has to answer a fetch before the next one is asked too.
 	hedgeAfter    = 100 * time.Millisecond
 	refetchAfter  = 50 * time.Millisecond
+	shunFor       = 3 * time.Second
 	maxFetchBytes = 4 << 20
 )
 
@@ -128,14 +129,24 @@ func (s *Service) fetchRemote(ctx context.Context, req fetchRequest, local error
 		}
 		select {
 		case r := <-results:
+			delete(asking, r.from)
 			if r.err == nil {
+				s.shun(asking)
 				return r.stretch, nil
 			}
-			asking[r.from], failures[r.from] = false, r.err
+			failures[r.from] = r.err
 		case <-time.After(hedgeAfter):
 		case <-ctx.Done():
 			return stretch{}, context.Cause(ctx)
 		}
+	}
+}
+
+func (s *Service) shun(volumes map[ident.Volume]bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for id := range volumes {
+		s.peer(id).shunnedUntil.Store(int64(s.clock.Now().Add(shunFor)))
 	}
 }
 
@@ -157,7 +168,7 @@ func onlyDamaged(local error, sources []ident.Volume, failures map[ident.Volume]
 // sources lists the other volumes that may hold a segment, the most promising first.
 func (s *Service) sources(v *view, segment *config.Segment) []ident.Volume {
 	var sources []ident.Volume
-	cost := map[ident.Volume]int{}
+	cost, now := map[ident.Volume]int{}, s.clock.Now()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, r := range segment.Replicas {
@@ -166,7 +177,7 @@ func (s *Service) sources(v *view, segment *config.Segment) []ident.Volume {
 			continue
 		}
 		sources = append(sources, r.Volume)
-		if p := s.peers[r.Volume]; node.State == config.Down || p != nil && p.silent.Load() {
+		if p := s.peer(r.Volume); node.State == config.Down || p.silent.Load() || clock.Instant(p.shunnedUntil.Load()) > now {
 			cost[r.Volume] += 4
 		}
 		if r.Added != 0 && r.CompleteIn == 0 {

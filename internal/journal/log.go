@@ -25,6 +25,7 @@ type Log struct {
 	earlier   []config.Link // as in mark
 	followers []*follower
 	done      chan struct{}
+	blockedIn [lanes]uint64 // the last scan to hold one of its changes back; guarded by admission.mu
 
 	// These change under mu, and are read without it.
 	committed  atomic.Uint64
@@ -41,6 +42,7 @@ type Log struct {
 	checkpoint    config.Checkpoint
 	waiters       []waiter
 	stopping      bool
+	stopAt        ident.Pos
 	err           error // why it has ended
 }
 
@@ -193,8 +195,10 @@ func extended(links []config.Link, from ident.Pos, last config.Link) []config.Li
 // Stop commits what is in flight and ends the log. Records appended after it is called never commit. It may be repeated.
 func (l *Log) Stop(ctx context.Context) (Tail, error) {
 	l.mu.Lock()
-	l.stopping = true
-	all := progress{l.tail.last(), l.latest.Number}
+	if !l.stopping {
+		l.stopping, l.stopAt = true, l.assigned
+	}
+	all := progress{l.stopAt, l.latest.Number}
 	l.mu.Unlock()
 	if err := l.await(ctx, all); err != nil {
 		return Tail{}, err

@@ -37,7 +37,9 @@ type peer struct {
 	// unansweredSince is when the oldest heartbeat since the last answer was sent, or zero.
 	unansweredSince atomic.Int64
 	silent          atomic.Bool
-	nextAdmission   [lanes]clock.Instant // guarded by admission.mu
+	// shunnedUntil puts the volume last among the sources of a fetch, after another has answered sooner.
+	shunnedUntil  atomic.Int64
+	nextAdmission [lanes]clock.Instant // guarded by admission.mu
 
 	building   sync.Mutex // makes the order of serials that of the records, and guards lastSerial
 	lastSerial uint64

@@ -1,0 +1,184 @@
+package journal
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/shoal-fs/shoal/internal/clock"
+	"github.com/shoal-fs/shoal/internal/config"
+	"github.com/shoal-fs/shoal/internal/rule"
+)
+
+// Each schedule starts with o0 serving on r0, r1 and r2, and returns the violation that it finds, if any.
+var schedules = []struct {
+	name string
+	rule *rule.Rule
+	play func(w *world, first *Log) error
+}{
+	{"old owner is cut off", RuleWaitOutPromises, func(w *world, first *Log) error {
+		w.reach("o0")
+		w.takeover("o1", replicas)
+		return leaseOver(first.LeaseUntil())
+	}},
+
+	{"successor dies before its first heartbeat", RuleWaitOutPromises, func(w *world, first *Log) error {
+		time.Sleep(time.Second)
+		given := first.LeaseUntil()
+		w.report(w.handoff(first, "o1", spares)) // which drops the first segment, and its promises with it
+		w.kill("o1")
+		w.takeover("o2", replicas)
+		return leaseOver(given)
+	}},
+
+	{"old owner writes past one sealed replica", RuleSealAllButOne, func(w *world, first *Log) error {
+		w.reach("o1", "r0")
+		next := w.beginTakeover(0, "o1", replicas)
+		time.Sleep(time.Second)
+		w.write(first, "x")
+		w.reach("o0")
+		w.reach("o1", replicas...)
+		return w.holds(w.finish(next), "x")
+	}},
+
+	{"last record is on one replica", RuleCopyUncertainTail, func(w *world, first *Log) error {
+		leaveOn(w, first, "x", "r1")
+		w.reach("o1", "r0", "r1")
+		return inTwo(w, w.takeover("o1", replicas), "x")
+	}},
+
+	{"sealed replica restarts", RuleRestartSeals, func(w *world, first *Log) error {
+		leaveOn(w, first, "x", "r2")
+		w.reach("o1", "r0", "r1")
+		next := w.takeover("o1", replicas)
+		w.restart("r0")
+		w.reach("o0", "r0", "r2")
+		if first.Wait(w.within(20*time.Second), 1) == nil {
+			return w.holds(next, "x")
+		}
+		return nil
+	}},
+
+	{"replicas that gave the lease restart", RuleRestartKeepsPromise, func(w *world, first *Log) error {
+		w.reach("o0", "r1", "r2")
+		time.Sleep(2 * clock.LeaseTerm)
+		w.reach("o0")
+		w.restart("r1", "r2")
+		w.takeover("o1", replicas)
+		return leaseOver(first.LeaseUntil())
+	}},
+
+	{"takeover fails while copying", RuleStartComesLast, func(w *world, first *Log) error {
+		w.reach("o0", "r1", "r2")
+		w.write(first, "acknowledged")
+		w.reach("o0")
+		if w.nodes["r1"].disk.Damage([]byte("payload of acknowledged")) == 0 {
+			w.t.Fatal("r1 does not have the record")
+		}
+		w.reach("o1", "r0", "r1")
+		failed := w.beginTakeover(0, "o1", replicas)
+		if <-failed.done; failed.err == nil {
+			w.t.Fatal("a takeover succeeded without an intact copy of the last record")
+		}
+		return w.holds(w.takeover("o2", replicas), "acknowledged")
+	}},
+
+	{"replica returns with an old disk", RuleRestartedNeverVouches, func(w *world, first *Log) error {
+		time.Sleep(time.Second)
+		old := w.nodes["r1"].disk.Snapshot()
+		w.reach("o0", "r1", "r2")
+		w.write(first, "x")
+		w.kill("o0")
+		w.nodes["r1"].disk.Rollback(old)
+		w.restart("r1")
+		w.reach("o1", "r0", "r1")
+		next := w.beginTakeover(0, "o1", replicas)
+		time.Sleep(10 * time.Second)
+		w.reach("o1", replicas...)
+		return w.holds(w.finish(next), "x")
+	}},
+
+	{"start record is in one zone", RuleCopyUncertainStart, func(w *world, first *Log) error {
+		leaveOn(w, first, "x", "r1")
+		w.reach("o1", "r0", "r1", "s1")
+		w.beginTakeover(0, "o1", spares)
+		time.Sleep(5 * time.Second)
+		w.kill("o1")
+		w.reach("o2", "r0", "r1", "s0", "s1")
+		return inTwo(w, w.takeover("o2", replicas), "x")
+	}},
+
+	{"checkpoint comes before the closing", RuleStartOutlivesTrim, func(w *world, _ *Log) error {
+		second := w.takeover("o1", replicas)
+		pos := w.write(second, "flushed")
+		w.check(second.Checkpoint(w.within(time.Second), config.Checkpoint{Through: pos, TrimThrough: pos}))
+		w.write(second, "x")
+		time.Sleep(time.Second)
+		return w.holds(w.takeover("o2", replicas), "x")
+	}},
+
+	{"two segments are unclosed", RuleSealEverySegment, func(w *world, _ *Log) error {
+		w.write(w.takeover("o1", spares), "x")
+		return w.holds(w.takeover("o2", replicas), "x")
+	}},
+
+	{"handoff is declared behind a takeover", config.RuleHandoffFollowsServing, func(w *world, first *Log) error {
+		w.reach("o0")
+		w.write(w.takeover("o1", replicas), "x")
+		var refusal error
+		epoch := w.change(func(c *config.Config) { refusal = c.DeclareHandoff(0, w.nodes["o2"].options.Self, w.volumes(replicas)) })
+		if refusal != nil {
+			return nil
+		}
+		ctx := w.within(time.Second)
+		return w.holds(must(w.nodes["o2"].Continue(ctx, 0, epoch, must(first.Stop(ctx)))), "x")
+	}},
+}
+
+// leaveOn has o0's record reach just one replica, and then cuts o0 off.
+func leaveOn(w *world, l *Log, text, replica string) {
+	w.reach("o0", replica)
+	appendText(l, text)
+	time.Sleep(time.Second)
+	w.reach("o0")
+}
+
+func leaseOver(until clock.Instant) error {
+	if left := until.Sub(clock.Virtual{}.Now()); left > 0 {
+		return fmt.Errorf("a new owner serves while the old lease has %v to run", left)
+	}
+	return nil
+}
+
+func inTwo(w *world, l *Log, text string) error {
+	w.check(w.holds(l, text))
+	if w.copies(l, l.Last()) < config.CommitZones {
+		return errors.New("a record is served that is in only one zone")
+	}
+	return nil
+}
+
+func TestSchedulesNeedTheirRules(t *testing.T) {
+	for _, schedule := range schedules {
+		play := func(t *testing.T) (violation error) {
+			apart.run(t, func(w *world) {
+				first := w.takeover("o0", replicas)
+				w.report(first)
+				violation = schedule.play(w, first)
+			})
+			return violation
+		}
+		t.Run(schedule.name, func(t *testing.T) {
+			if violation := play(t); violation != nil {
+				t.Fatal(violation)
+			}
+			defer schedule.rule.Omit()()
+			violation := play(t)
+			if violation == nil {
+				t.Fatalf("nothing went wrong without the rule that %s", schedule.rule.Name())
+			}
+			t.Log("without the rule:", violation)
+		})
+	}
+}
