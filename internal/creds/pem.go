@@ -73,7 +73,7 @@ func saveSecret(path string, data []byte) error {
 	if err != nil {
 		return err
 	}
-	defer dir.Close() //nolint:errcheck // only synced
+	defer dir.Close()
 	file, err := os.CreateTemp(dir.Name(), "."+filepath.Base(path))
 	if err != nil {
 		return err

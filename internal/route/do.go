@@ -29,11 +29,11 @@ func (r *Router) Do(ctx context.Context, shard ident.Shard, try func(ctx context
 	if int(shard) >= v.table.Shards() {
 		return wire.Errorf(wire.Invalid, "there is no shard %d: the file system has %d", shard, v.table.Shards())
 	}
-	addr, backoff, hintsFollowed := v.addr(shard), shortestBackoff, 0
+	addr, backoff, hintsFollowed, grace := v.addr(shard), shortestBackoff, 0, hungAge
 	for retried := false; ; retried = true {
 		var err error = errNoOwner
 		if addr != "" {
-			err = r.tries.run(ctx, shard, addr, v.table.Epoch, try)
+			err = r.tries.run(ctx, shard, addr, grace, try)
 		}
 		failure := retryable(err)
 		if failure == nil {
@@ -41,6 +41,9 @@ func (r *Router) Do(ctx context.Context, shard ident.Shard, try func(ctx context
 				r.Hint(shard, addr)
 			}
 			return err
+		}
+		if failure == errMoved {
+			grace *= 2 // a slow call must still get through if it is the table that is behind
 		}
 		if failure.Code != wire.Busy {
 			r.view.Load().dropHint(shard, addr)

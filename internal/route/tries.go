@@ -39,8 +39,8 @@ type runningTry struct {
 
 	shard  ident.Shard
 	addr   string
-	epoch  ident.Epoch // of the table when addr was picked
 	age    int
+	grace  int // the age until which it is not abandoned
 	cancel context.CancelCauseFunc
 }
 
@@ -50,10 +50,10 @@ func (t *tries) init(router *Router) {
 	t.timer = time.AfterFunc(tick, t.age)
 }
 
-func (t *tries) run(ctx context.Context, shard ident.Shard, addr string, epoch ident.Epoch, try func(context.Context, string) error) error {
+func (t *tries) run(ctx context.Context, shard ident.Shard, addr string, grace int, try func(context.Context, string) error) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	running := &runningTry{shard: shard, addr: addr, epoch: epoch, cancel: cancel}
+	running := &runningTry{shard: shard, addr: addr, grace: grace, cancel: cancel}
 	if !t.add(running) {
 		return errClosed
 	}
@@ -110,13 +110,12 @@ func (t *tries) age() {
 	t.abandonMoved()
 }
 
-// abandonMoved trusts only a table newer than the try, since a try may follow a hint that is ahead of the table.
 func (t *tries) abandonMoved() {
 	table := t.router.Table()
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for try := range t.all {
-		if try.age >= hungAge && table.Epoch > try.epoch && !table.mayServe(try.shard, try.addr) {
+		if try.age >= try.grace && !table.mayServe(try.shard, try.addr) {
 			try.cancel(errMoved)
 		}
 	}

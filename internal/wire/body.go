@@ -42,7 +42,7 @@ type incoming struct {
 	payload []byte
 }
 
-func encode(m message, payload [][]byte, limit int) (out outgoing, err error) {
+func encode(m msgp.Marshaler, payload [][]byte, limit int) (out outgoing, err error) {
 	out = outgoing{message: newBuffer(0), payload: payload}
 	if out.message.bytes, err = m.MarshalMsg(out.message.bytes); err != nil {
 		return outgoing{}, err
@@ -82,7 +82,7 @@ func (out outgoing) deliver() incoming {
 }
 
 // decode may be called once.
-func (in incoming) decode(m message) error {
+func (in incoming) decode(m msgp.Unmarshaler) error {
 	defer in.message.release()
 	rest, err := skipValue(in.message.bytes, deepestNesting)
 	if err != nil {

@@ -27,12 +27,13 @@ var (
 	fail    = wire.Method[wire.Error, text]{ID: 3, Name: "fail", Role: creds.Admin}
 	produce = wire.Method[fsop.ReadRequest, text]{ID: 4, Name: "produce", Role: creds.ReadOnly, Lane: wire.Bulk}
 
-	source = randomBytes(1, wire.MaxFrame+1)
+	source = randomBytes(wire.MaxFrame)
 )
 
-func randomBytes(seed byte, size int) []byte {
+// randomBytes fills only as much as the tests compare.
+func randomBytes(size int) []byte {
 	b := make([]byte, size)
-	_, _ = rand.NewChaCha8([32]byte{seed}).Read(b[:min(size, 4<<20)])
+	_, _ = rand.NewChaCha8([32]byte{}).Read(b[:min(size, 4<<20)])
 	return b
 }
 
@@ -46,13 +47,13 @@ func handleAll(s *wire.Server) *atomic.Int32 {
 		hanging.Add(1)
 		defer hanging.Add(-1)
 		<-ctx.Done()
-		return nil, nil, ctx.Err()
+		return nil, nil, context.Cause(ctx)
 	})
 	fail.Handle(s, func(_ context.Context, from creds.Identity, req *wire.Error, _ []byte) (*text, [][]byte, error) {
 		return nil, nil, fmt.Errorf("for %s: %w", from.Name, req)
 	})
 	produce.Handle(s, func(_ context.Context, _ creds.Identity, req *fsop.ReadRequest, _ []byte) (*text, [][]byte, error) {
-		return nil, [][]byte{source[:req.Length]}, nil
+		return nil, [][]byte{source[:min(req.Length, wire.MaxFrame)]}, nil
 	})
 	return hanging
 }

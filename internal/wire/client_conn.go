@@ -60,9 +60,7 @@ func (c *clientConn) call(ctx context.Context, method MethodID, request outgoing
 		c.recycle(call)
 		return result.reply, result.err
 	case <-ctx.Done():
-		if c.remove(id) != nil {
-			c.send(header{kind: frameCancel, call: id}, outgoing{})
-		}
+		c.abandon(id)
 		return incoming{}, context.Cause(ctx)
 	}
 }
@@ -90,12 +88,24 @@ func (c *clientConn) recycle(call *clientCall) {
 	}
 }
 
-// remove returns nil if the call has ended already.
-func (c *clientConn) remove(id callID) *clientCall {
+func (c *clientConn) abandon(id callID) {
+	c.mu.Lock()
+	if c.calls[id] == nil {
+		c.mu.Unlock()
+		return
+	}
+	delete(c.calls, id)
+	c.gaveUp = true
+	c.sendAndUnlock(header{kind: frameCancel, call: id}, outgoing{})
+}
+
+// answered removes a call whose reply has been read. It returns nil if the caller has given up.
+func (c *clientConn) answered(id callID) *clientCall {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	call := c.calls[id]
 	delete(c.calls, id)
+	c.gaveUp = false
 	return call
 }
 
@@ -105,13 +115,14 @@ func (c *clientConn) handle(h header) error {
 	}
 	c.mu.Lock()
 	call := c.calls[h.call]
+	c.gaveUp = false
 	c.mu.Unlock()
 	if call == nil {
 		return c.discardBody(h)
 	}
 	reply, err := c.readReply(h, call)
 	switch {
-	case err != nil, c.remove(h.call) == nil:
+	case err != nil, c.answered(h.call) == nil:
 	case h.kind == frameError:
 		call.done <- outcome{err: reply.decodeError()}
 	default:

@@ -36,7 +36,8 @@ type link struct {
 	room     chan struct{} // closed when queued is taken; nil unless somebody waits
 	watch    *time.Timer
 	watching bool
-	silent   int // ticks
+	silent   int  // ticks
+	gaveUp   bool // a caller has given up since the last tick and the last reply
 }
 
 // close ends the link, unless it has ended, and returns the first cause. The reading goroutine then ends its calls.

@@ -45,7 +45,8 @@ func (l *link) tick() {
 		l.silent = 0
 	}
 	silent := l.silent
-	l.watching = l.failure == nil && (silent > 0 || l.inFlight() > 0)
+	l.watching = l.failure == nil && (silent > 0 || l.gaveUp || l.inFlight() > 0)
+	l.gaveUp = false
 	if l.watching {
 		l.watch.Reset(watchTick)
 	}

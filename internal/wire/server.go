@@ -75,7 +75,7 @@ func NewServer(options ServerOptions) *Server {
 
 // Serve accepts connections, and closes the listener when it returns. After Close it returns nil.
 func (s *Server) Serve(listener net.Listener) error {
-	defer listener.Close() //nolint:errcheck // Close may have been first
+	defer listener.Close()
 	s.mu.Lock()
 	s.listeners = append(s.listeners, listener)
 	s.mu.Unlock()

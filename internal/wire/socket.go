@@ -54,16 +54,21 @@ type socket struct {
 }
 
 func newSocket(conn net.Conn) *socket {
-	s := &socket{Conn: conn, tryWrite: func([]byte) int { return 0 }}
+	return &socket{Conn: conn, tryWrite: TryWriteFunc(conn)}
+}
+
+// TryWriteFunc returns conn's TryWrite, with which a wrapper of conn can implement its own. It serves one writer at a
+// time.
+func TryWriteFunc(conn net.Conn) func([]byte) int {
 	switch conn := conn.(type) {
 	case TryWriter:
-		s.tryWrite = conn.TryWrite
+		return conn.TryWrite
 	case syscall.Conn:
 		if raw, err := conn.SyscallConn(); err == nil {
-			s.tryWrite = descriptorTryWrite(raw)
+			return descriptorTryWrite(raw)
 		}
 	}
-	return s
+	return func([]byte) int { return 0 }
 }
 
 func descriptorTryWrite(raw syscall.RawConn) func([]byte) int {

@@ -1,0 +1,79 @@
+# The wire
+
+A small write is two nested calls (client to owner, owner to replicas), and a node holds thousands of mostly idle
+connections. So the transport is judged by goroutine wake-ups for each call, and by memory for each connection.
+
+Numbers are from `go test ./internal/wire -bench . -cpu 8` on a shared 32-core AMD EPYC virtual machine, with both ends
+in one process over loopback TCP and TLS. The machine was noisy: trust only differences that hold across all three runs.
+
+## Messages are msgp structs, not protobuf
+With protobuf every identifier is a bare `uint64`, so either epochs, positions and inode numbers lose their distinct
+types, or each message needs a twin and a conversion layer. msgp generates its code from our own structs. Fields are
+positional and only ever appended.
+
+| encode, check and decode | bytes | time | allocations |
+| --- | --- | --- | --- |
+| `fsop.Change` (a write) | 59 | 335 ns | 2 |
+| `fsop.LookupReply` (two chunks, two keys) | 223 | 1,100 ns | 4 |
+
+An earlier trial took 310 ns for 96 bytes with vtprotobuf; these two messages were not built in protobuf. Either is
+small beside the 17 to 70 µs of CPU that a call takes.
+
+The check is a walk before decoding. Generated decoders allocate whatever count an array announces, and recurse into
+unknown fields, so the walk proves that every announced element is present and that nesting is at most 32 deep. What
+remains is that a one-byte element may decode to a whole struct: the size of the widest element type is the worst
+amplification, and each type's `msgp:limit` caps one array.
+
+## Who writes
+The sender encrypts and writes its own frame, with a write that cannot block. Only what the socket does not take goes
+to a goroutine, which is also how a caller's context is honoured when the socket is full. Frames that come while
+somebody is writing join the next batch. Yielding once before the write makes batches larger.
+
+Microseconds for each call with 100 bytes of payload, as median (worst) of three alternating runs:
+
+| | one caller, latency | 64 callers on 4 connections, CPU | 256 callers on 256 connections, CPU |
+| --- | --- | --- | --- |
+| a goroutine does every write | 65 (75) | 24 (24) | 31 (36) |
+| the sender writes, never yields | 49 (64) | 24 (31) | 28 (35) |
+| the sender writes, always yields | 54 (80) | 17 (24) | 29 (49) |
+| **the sender writes, and yields if frames lately arrived together** | 52 (56) | 17 (18) | 28 (31) |
+
+Yielding clearly pays on a busy connection. Its cost to a lone caller is within the noise here, so making it conditional
+rests on reasoning: a yield wakes another thread for nothing. A connection wrapper that hides the descriptor gets the
+first row, unless it implements `TryWriter`.
+
+A call to the node's own server takes 3 µs. It still copies its messages and runs on another goroutine, so that no
+caller comes to depend on being local.
+
+## Under TLS
+TLS writes one record of 16 KiB at a time and reads little more. A layer beneath it collects up to 256 KiB for one
+system call, and reads as much when a large frame is arriving. Its buffers are pooled, and held only while bytes pass.
+It also means that TLS never waits while holding its write lock, which `testing/synctest` could not see through.
+
+One stream moves 1 MiB in 0.7 ms, for 1.1 ms of CPU at both ends together. `CallInto` saves the megabyte of garbage
+and no measurable time. It copies through a scratch buffer, since a read aimed at the caller's buffer could not be
+called off.
+
+Both ends of an idle connection together take 18 KB of heap and 5 to 7 KB of stack. After a large frame the receiving
+end keeps 40 KB more, in `crypto/tls`'s input buffer. Feeding TLS whole records should halve that; it was not tried.
+
+## Bounds (reasoned, not measured)
+To stop reading when too many calls are running would also hold back the cancellations and confirmations that end them.
+So a call over budget is answered with `Busy` before anything is allocated for it. Budgets are per method, so blocked
+writes and long polls starve nothing else, and nodes have theirs apart from clients. The server stops reading only
+while 8 MiB of replies are queued for that peer, which depends on no call, and drops a peer that takes no batch for
+10 s. Replies of calls that are already running can exceed those 8 MiB.
+
+## Dead peers
+While calls are open, a caller pings after 1 s of silence and gives up after 3 s. It counts ticks rather than time, so
+a process that was paused does not blame its peers. The receiver of a long upload volunteers pongs, because the
+sender's ping is stuck behind its own data.
+
+The first version stopped watching once no call was open and the peer had been heard in the last tick. A test showed
+that a call which gave up within that tick left a dead connection unnoticed. Watching on after every such call then
+sent needless pings on healthy connections; now a late reply ends the watch too.
+
+## Trust
+Certificates never expire and no clock is consulted: a jump of the wall clock must not split a cluster. Credentials
+end by revocation. Certificates are checked just after the TLS handshake and before any frame, rather than inside it,
+because a TLS alert cannot say why it refuses. That costs one more round trip for each connection.
