@@ -1,0 +1,58 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/shoal-fs/shoal/internal/admin"
+)
+
+func flushCommand() *cobra.Command {
+	var target reach
+	return addTimeout(target.forAdmin(&cobra.Command{
+		Use:     "flush",
+		Short:   "Return when all that was acknowledged before is in the bucket",
+		Example: "  shoal flush --addr node1:7460 --credential /etc/shoal/admin.pem",
+		Args:    takes(""),
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			return target.administer(cmd, "Flushed.", func(ctx context.Context, cluster *admin.Cluster, show func(string)) error {
+				return cluster.Flush(ctx, showFlushing(show))
+			})
+		},
+	}), 0)
+}
+
+func stopCommand() *cobra.Command {
+	var target reach
+	var undo bool
+	cmd := &cobra.Command{
+		Use:   "stop",
+		Short: "Stop the whole cluster cleanly, leaving everything in the bucket",
+		Long: `Stop the whole cluster cleanly, leaving everything in the bucket.
+
+The nodes then exit, and their journals and caches may be deleted. Starting any nodes brings the tree back. If this
+command is interrupted the stop goes on: repeat the command to follow it, or add --undo.`,
+		Example: "  shoal stop --bucket s3://studio/shoal --credential /etc/shoal/admin.pem",
+		Args:    takes(""),
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			if undo {
+				return target.administer(cmd, "The cluster is running.", func(ctx context.Context, cluster *admin.Cluster, _ func(string)) error {
+					return cluster.Resume(ctx)
+				})
+			}
+			return target.administer(cmd, "Stopped. The bucket holds everything.", func(ctx context.Context, cluster *admin.Cluster, show func(string)) error {
+				return cluster.Stop(ctx, showFlushing(show))
+			})
+		},
+	}
+	cmd.Flags().BoolVar(&undo, "undo", false, "give up a stop that has not finished")
+	return addTimeout(target.forAdmin(cmd), 0)
+}
+
+func showFlushing(show func(string)) func(admin.Progress) {
+	return func(now admin.Progress) {
+		show(because(fmt.Sprintf("%s, with %s not yet in the bucket", now.Step, formatSize(now.DirtyBytes)), now.Waiting))
+	}
+}

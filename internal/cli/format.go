@@ -1,0 +1,57 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/shoal-fs/shoal/internal/admin"
+	"github.com/shoal-fs/shoal/internal/bucket"
+	"github.com/shoal-fs/shoal/internal/creds"
+	"github.com/shoal-fs/shoal/internal/ident"
+	"github.com/shoal-fs/shoal/internal/keyring"
+)
+
+func formatCommand() *cobra.Command {
+	var access bucket.S3Options
+	var folder string
+	var shards int
+	cmd := &cobra.Command{
+		Use:   "format --bucket URL --creds FOLDER",
+		Short: "Make a file system in a bucket, and its first credentials",
+		Long: `Make a file system in a bucket, and its first credentials.
+
+The bucket must exist, and honour conditional PUTs, which is tested first. An existing file system is never changed.`,
+		Example: "  shoal format --bucket s3://studio/shoal --creds /etc/shoal",
+		Args:    takes("", "bucket", "creds"),
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			store, err := bucket.NewS3(cmd.Context(), access)
+			if err != nil {
+				return err
+			}
+			ring := keyring.Dir(folder)
+			var cluster ident.Cluster
+			err = withProgress(cmd.Context(), cmd, func(ctx context.Context, show func(string)) (err error) {
+				show("testing and formatting " + access.URL)
+				cluster, err = ring.Format(ctx, store, shards)
+				return err
+			})
+			if err != nil {
+				return err
+			}
+			fmt.Fprintf(cmd.OutOrStdout(), "%s holds cluster %v.\n\n", access.URL, cluster)
+			return printTable(cmd.OutOrStdout(), [][]any{
+				{ring.Authority(), "issues credentials; keep it safe"},
+				{ring.Credential(creds.Node), "for `shoal node run`"},
+				{ring.Credential(creds.Admin), "for status, flush, drain and stop"},
+				{ring.Credential(creds.Client), "for `shoal mount`"},
+				{ring.Credential(creds.ReadOnly), "for mounts that only read"},
+			})
+		},
+	}
+	addBucketFlags(cmd, &access)
+	cmd.Flags().StringVar(&folder, "creds", "", "the `folder` to write the credentials to")
+	cmd.Flags().IntVar(&shards, "shards", 0, fmt.Sprintf("how many shards the tree is cut into, for good (default %d)", admin.DefaultShards))
+	return cmd
+}

@@ -1,0 +1,184 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/signal"
+	"strings"
+	"syscall"
+
+	"github.com/spf13/cobra"
+
+	"github.com/shoal-fs/shoal/internal/admin"
+	"github.com/shoal-fs/shoal/internal/bucket"
+	"github.com/shoal-fs/shoal/internal/creds"
+	"github.com/shoal-fs/shoal/internal/devcluster/tether"
+	"github.com/shoal-fs/shoal/internal/ident"
+	"github.com/shoal-fs/shoal/internal/node"
+	"github.com/shoal-fs/shoal/internal/volume"
+)
+
+const drainExample = "  shoal node drain node7 node8 --addr node1:7460 --credential /etc/shoal/admin.pem"
+
+func nodeCommand() *cobra.Command {
+	return group("node", "Run, drain and give up nodes", drainExample, runCommand(), drainCommand(), lostCommand())
+}
+
+func runCommand() *cobra.Command {
+	var d daemon
+	var access bucket.S3Options
+	var credential, journal string
+	o := node.Options{JournalBytes: volume.DefaultLimit}
+	o.Cache.MemoryBytes, o.Cache.DiskBytes = 1<<30, 16<<30
+	cmd := &cobra.Command{
+		Use:   "run --bucket URL --credential FILE --name NAME --zone ZONE --journal FOLDER",
+		Short: "Run one node, which joins the cluster by itself",
+		Long: `Run one node, which joins the cluster by itself.
+
+SIGTERM or Ctrl-C drains it, and it exits with 0 once its journal is no longer needed. A second Ctrl-C stops it at
+once, as a crash would: that loses nothing, but keep its journal folder for the next start.`,
+		Example: `  shoal node run --bucket s3://studio/shoal --credential /etc/shoal/node.pem --name node1 --zone a \
+      --advertise node1:7460 --journal /mnt/journal --cache /mnt/nvme/cache --cache-disk 800GiB`,
+		Args: takes("", "bucket", "credential", "name", "zone", "journal"),
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			return d.run(cmd, func() (err error) {
+				if o.Credential, err = creds.Load(credential); err != nil {
+					return err
+				}
+				access.Dial = d.network.Dial
+				if o.Bucket, err = bucket.NewS3(cmd.Context(), access); err != nil {
+					return err
+				}
+				o.Journal, o.Network, o.Log = volume.Dir(journal), d.network, d.log
+				if d.tether != nil {
+					o.Journal, o.Listen = volume.SimulatedDir(journal), "127.0.0.1:0"
+				}
+				o.Listening = func(string) { d.reach(tether.Listening) }
+				return serveNode(cmd.Context(), &d, o)
+			})
+		},
+	}
+	flags := cmd.Flags()
+	addBucketFlags(cmd, &access)
+	flags.StringVar(&credential, "credential", "", "the `file` of a node credential")
+	flags.StringVar((*string)(&o.Name), "name", "", "the node's `name`, unique in the cluster")
+	flags.StringVar((*string)(&o.Zone), "zone", "", "its failure `zone`; a cluster has three")
+	flags.StringVar(&o.Listen, "listen", ":7460", "the `host:port` to listen on")
+	flags.StringVar(&o.Advertise, "advertise", "", "the `host:port` at which others reach it, if --listen does not say")
+	flags.StringVar(&journal, "journal", "", "the `folder` for its journal, on a disk that outlives the process")
+	flags.Var((*size)(&o.JournalBytes), "journal-size", "the most that the journal holds")
+	flags.StringVar(&o.Cache.Dir, "cache", "", "the `folder` for its disk cache, which may be lost at any time (default: no disk cache)")
+	flags.Var((*size)(&o.Cache.DiskBytes), "cache-disk", "the most that the disk cache holds")
+	flags.Var((*size)(&o.Cache.MemoryBytes), "cache-memory", "the most file data to cache in memory")
+	flags.DurationVar(&o.FlushAfter, "flush-after", 0, "how long a write may stay out of the bucket (default 2m)")
+	d.addFlags(cmd)
+	return cmd
+}
+
+// serveNode returns once the node has left the cluster, or has failed.
+func serveNode(ctx context.Context, d *daemon, o node.Options) error {
+	signals := make(chan os.Signal, 2)
+	signal.Notify(signals, os.Interrupt, syscall.SIGTERM)
+	defer signal.Stop(signals)
+	running, err := node.Start(ctx, o)
+	if err != nil {
+		return err
+	}
+	defer running.Close()
+	d.reach(tether.Ready)
+
+	exited, drained := make(chan error, 1), make(chan error, 1)
+	go func() { exited <- running.Wait() }()
+	for asked, draining := false, false; ; {
+		select {
+		case err := <-exited:
+			if err == nil {
+				d.log.Info("exiting: the cluster no longer needs this node or its journal")
+			}
+			return err
+		case err := <-drained:
+			if draining = false; err != nil {
+				d.log.Error("the drain failed", "error", err)
+			}
+		case received := <-signals:
+			if asked && received == os.Interrupt {
+				return fmt.Errorf("stopped without draining: keep %v, and start the node on it again", o.Journal)
+			}
+			if asked = true; !draining {
+				draining = true
+				d.log.Info("draining", "signal", received.String())
+				go func() { drained <- running.Drain(context.WithoutCancel(ctx)) }()
+			}
+		}
+	}
+}
+
+func drainCommand() *cobra.Command {
+	var target reach
+	var undo bool
+	cmd := &cobra.Command{
+		Use:   "drain NAME...",
+		Short: "Empty nodes, and exit with 0 only when they are safe to terminate",
+		Long: `Empty nodes, and exit with 0 only when they are safe to terminate.
+
+Name all that are to leave at once, and no shard moves twice. A drain that would leave one zone is refused. If this
+command is interrupted the drain goes on: repeat the command to follow it, or add --undo.`,
+		Example: drainExample,
+		Args:    takes("NAME..."),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			names := make([]ident.NodeName, len(args))
+			for i, arg := range args {
+				names[i] = ident.NodeName(arg)
+			}
+			list := strings.Join(args, ", ")
+			if undo {
+				return target.administer(cmd, "No longer draining: "+list, func(ctx context.Context, cluster *admin.Cluster, _ func(string)) error {
+					return cluster.Undrain(ctx, names...)
+				})
+			}
+			return target.administer(cmd, "Safe to terminate: "+list, func(ctx context.Context, cluster *admin.Cluster, show func(string)) error {
+				return cluster.Drain(ctx, func(now admin.DrainProgress) {
+					show(because(fmt.Sprintf("draining %d shards and %d journal segments", now.Shards, now.Segments), now.Waiting))
+				}, names...)
+			})
+		},
+	}
+	cmd.Flags().BoolVar(&undo, "undo", false, "reverse a drain that has not finished")
+	return addTimeout(target.forAdmin(cmd), 0)
+}
+
+func lostCommand() *cobra.Command {
+	var target reach
+	cmd := &cobra.Command{
+		Use:   "lost NAME",
+		Short: "Declare a node's journal volume gone for good; needs only the bucket",
+		Long: `Declare a node's journal volume gone for good. This needs only the bucket.
+
+Shards that were waiting for the volume go on without it, and it can never rejoin. Use it when "shoal status" says
+that they wait for a volume that will not come back. A node that is merely down needs no such step.`,
+		Example: "  shoal node lost node7 --bucket s3://studio/shoal",
+		Args:    takes("NAME"),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			store, err := target.openBucket(cmd)
+			if err != nil {
+				return err
+			}
+			volumes, err := admin.Lost(cmd.Context(), store, ident.NodeName(args[0]))
+			if err != nil {
+				return err
+			}
+			if len(volumes) == 0 {
+				fmt.Fprintf(cmd.OutOrStdout(), "%s has already left the cluster.\n", args[0])
+			}
+			for _, volume := range volumes {
+				fmt.Fprintf(cmd.OutOrStdout(), "Volume %v of %s is declared lost.\n", volume, args[0])
+			}
+			return nil
+		},
+	}
+	cmd.Flags().StringVar(&target.dir, "dir", "", dirUsage)
+	addBucketFlags(cmd, &target.bucket)
+	cmd.MarkFlagsMutuallyExclusive("dir", "bucket")
+	return cmd
+}

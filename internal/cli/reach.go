@@ -1,0 +1,125 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+
+	"github.com/spf13/cobra"
+
+	"github.com/shoal-fs/shoal/internal/admin"
+	"github.com/shoal-fs/shoal/internal/bucket"
+	"github.com/shoal-fs/shoal/internal/creds"
+	"github.com/shoal-fs/shoal/internal/devcluster"
+	"github.com/shoal-fs/shoal/internal/wire"
+)
+
+const dirUsage = "the `folder` of a local cluster, in place of the other flags that name a cluster"
+
+func addBucketFlags(cmd *cobra.Command, options *bucket.S3Options) {
+	flags := cmd.Flags()
+	flags.StringVar(&options.URL, "bucket", "", "the bucket's `URL`: s3://name or s3://name/prefix. Its keys come from the AWS environment variables or files")
+	flags.StringVar(&options.Endpoint, "endpoint", "", "the `URL` of the S3 server, if it is not Amazon's")
+	flags.StringVar(&options.Region, "region", "", "the bucket's `region`, if the AWS settings do not give it")
+}
+
+// reach holds the flags that say which cluster a command is for.
+type reach struct {
+	dir        string
+	addrs      []string
+	credential string
+	bucket     bucket.S3Options
+}
+
+func (r *reach) addNodeFlags(cmd *cobra.Command, role string) {
+	flags := cmd.Flags()
+	flags.StringVar(&r.dir, "dir", "", dirUsage)
+	flags.StringSliceVar(&r.addrs, "addr", nil, "the `host:port` of any node; give several, with commas, in case one is down")
+	flags.StringVar(&r.credential, "credential", "", "the `file` of "+role+" credential")
+	cmd.MarkFlagsMutuallyExclusive("dir", "addr")
+}
+
+// forAdmin gives cmd the flags that an operator's command needs.
+func (r *reach) forAdmin(cmd *cobra.Command) *cobra.Command {
+	r.addNodeFlags(cmd, "an admin")
+	addBucketFlags(cmd, &r.bucket)
+	cmd.MarkFlagsMutuallyExclusive("dir", "bucket")
+	cmd.MarkFlagsMutuallyExclusive("dir", "credential")
+	return cmd
+}
+
+func (r *reach) loadCredential(cmd *cobra.Command) (*creds.Credential, error) {
+	if r.credential == "" || len(r.addrs) == 0 && r.bucket.URL == "" {
+		return nil, misuse(cmd, errors.New("name the cluster: a local one with --dir, any other with --credential and --addr"))
+	}
+	for _, addr := range r.addrs {
+		if _, _, err := net.SplitHostPort(addr); err != nil {
+			return nil, fmt.Errorf("%q is not the address of a node: write host:port", addr)
+		}
+	}
+	return creds.Load(r.credential)
+}
+
+func (r *reach) openBucket(cmd *cobra.Command) (bucket.Bucket, error) {
+	if r.dir != "" {
+		local, err := devcluster.Open(r.dir)
+		if err != nil {
+			return nil, err
+		}
+		return local.Bucket(cmd.Context())
+	}
+	if r.bucket.URL == "" {
+		return nil, misuse(cmd, errors.New("name the cluster: a local one with --dir, any other with --bucket"))
+	}
+	return bucket.NewS3(cmd.Context(), r.bucket)
+}
+
+func (r *reach) dial(cmd *cobra.Command) (*admin.Cluster, error) {
+	if r.dir != "" {
+		local, err := devcluster.Open(r.dir)
+		if err != nil {
+			return nil, err
+		}
+		return local.Admin(cmd.Context())
+	}
+	credential, err := r.loadCredential(cmd)
+	if err != nil {
+		return nil, err
+	}
+	if role := credential.Identity().Role; role < creds.Admin {
+		return nil, fmt.Errorf("%s is a %v credential: use an admin one", r.credential, role)
+	}
+	cluster := &admin.Cluster{Seeds: r.addrs}
+	if r.bucket.URL != "" {
+		if cluster.Bucket, err = r.openBucket(cmd); err != nil {
+			return nil, err
+		}
+		// With no node to refuse it, a stranger's credential would otherwise be enough to change the bucket.
+		if current, err := admin.Config(cmd.Context(), cluster.Bucket); err != nil && len(r.addrs) == 0 {
+			return nil, err
+		} else if err == nil && current.Cluster != credential.Cluster() {
+			return nil, fmt.Errorf("%s is from cluster %v, but the bucket holds cluster %v: check --credential and --bucket",
+				r.credential, credential.Cluster(), current.Cluster)
+		}
+	}
+	cluster.Client = wire.NewClient(wire.ClientOptions{Network: wire.TCP{}, Credential: credential})
+	return cluster, nil
+}
+
+// administer runs work on the cluster, with progress, and then prints done.
+func (r *reach) administer(cmd *cobra.Command, done string, work func(context.Context, *admin.Cluster, func(step string)) error) error {
+	cluster, err := r.dial(cmd)
+	if err != nil {
+		return err
+	}
+	defer cluster.Client.Close()
+	err = withProgress(cmd.Context(), cmd, func(ctx context.Context, show func(string)) error { return work(ctx, cluster, show) })
+	if errors.Is(err, admin.ErrNoNode) {
+		return fmt.Errorf("%w\nCheck that the nodes are running, and that the addresses and the credential are this cluster's", err)
+	}
+	if err == nil && done != "" {
+		fmt.Fprintln(cmd.OutOrStdout(), done)
+	}
+	return err
+}

@@ -1,0 +1,107 @@
+// Package cli is the shoal program's commands and their output.
+package cli
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/signal"
+	"runtime"
+	"runtime/debug"
+	"strings"
+	"syscall"
+
+	"github.com/spf13/cobra"
+
+	"github.com/shoal-fs/shoal/internal/bench"
+)
+
+// Main runs the command line in os.Args, and returns the exit code. SIGINT and SIGTERM end the command's context.
+func Main() int {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	if err := rootCommand().ExecuteContext(ctx); err != nil {
+		fmt.Fprintln(os.Stderr, "shoal:", err)
+		return 1
+	}
+	return 0
+}
+
+func rootCommand() *cobra.Command {
+	root := group("shoal", "A shared POSIX file store whose cluster grows and shrinks under load",
+		`  shoal dev up --dir /tmp/demo --detach
+  shoal status --dir /tmp/demo
+  shoal dev down --dir /tmp/demo`,
+		formatCommand(), nodeCommand(), mountCommand(), statusCommand(), flushCommand(), stopCommand(),
+		credentialCommand(), devCommand(), bench.Command(), versionCommand())
+	root.SilenceErrors, root.SilenceUsage = true, true
+	root.SetFlagErrorFunc(func(cmd *cobra.Command, err error) error {
+		if cmd.HasSubCommands() && cmd.Flags().NArg() > 0 {
+			return unknownCommand(cmd, cmd.Flags().Arg(0)) // the flag was meant for that one
+		}
+		return misuse(cmd, err)
+	})
+	return root
+}
+
+// misuse adds the cure to an error in the command line itself.
+func misuse(cmd *cobra.Command, err error) error {
+	return fmt.Errorf("%w: see `%s --help`", err, cmd.CommandPath())
+}
+
+// group is a command that only holds others. Left to itself, cobra would exit with 0 after a mistyped one.
+func group(use, short, example string, members ...*cobra.Command) *cobra.Command {
+	cmd := &cobra.Command{
+		Use: use, Short: short, Example: example, Args: cobra.ArbitraryArgs, SuggestionsMinimumDistance: 2,
+		RunE: func(cmd *cobra.Command, args []string) error {
+			if len(args) == 0 {
+				return cmd.Help()
+			}
+			return unknownCommand(cmd, args[0])
+		},
+	}
+	cmd.AddCommand(members...)
+	return cmd
+}
+
+func unknownCommand(parent *cobra.Command, name string) error {
+	if alike := parent.SuggestionsFor(name); len(alike) > 0 {
+		return fmt.Errorf("unknown command %q: perhaps you meant `%s %s`", name, parent.CommandPath(), alike[0])
+	}
+	return misuse(parent, fmt.Errorf("unknown command %q", name))
+}
+
+// takes accepts one argument for each name, or more if the last name ends in "...". It also insists on the flags.
+func takes(names string, flags ...string) cobra.PositionalArgs {
+	wanted := strings.Fields(names)
+	return func(cmd *cobra.Command, args []string) error {
+		if len(args) < len(wanted) {
+			return misuse(cmd, fmt.Errorf("%s is missing", strings.TrimSuffix(wanted[len(args)], "...")))
+		}
+		if len(args) > len(wanted) && !strings.HasSuffix(names, "...") {
+			return misuse(cmd, fmt.Errorf("unexpected argument %q", args[len(wanted)]))
+		}
+		for _, flag := range flags {
+			if cmd.Flag(flag).Value.String() == "" {
+				return misuse(cmd, fmt.Errorf("--%s is missing", flag))
+			}
+		}
+		return nil
+	}
+}
+
+func versionCommand() *cobra.Command {
+	return &cobra.Command{
+		Use: "version", Short: "Print the version", Example: "  shoal version", Args: takes(""),
+		Run: func(cmd *cobra.Command, _ []string) {
+			fmt.Fprintf(cmd.OutOrStdout(), "shoal %s (%s, %s/%s)\n", version(), runtime.Version(), runtime.GOOS, runtime.GOARCH)
+		},
+	}
+}
+
+func version() string {
+	if info, ok := debug.ReadBuildInfo(); ok && info.Main.Version != "" {
+		return info.Main.Version
+	}
+	return "(devel)"
+}

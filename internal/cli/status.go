@@ -1,0 +1,98 @@
+package cli
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"strings"
+	"text/tabwriter"
+
+	"github.com/spf13/cobra"
+
+	"github.com/shoal-fs/shoal/internal/admin"
+	"github.com/shoal-fs/shoal/internal/devcluster"
+)
+
+func statusCommand() *cobra.Command {
+	var target reach
+	var asJSON bool
+	cmd := &cobra.Command{
+		Use:   "status",
+		Short: "Show the cluster's health, and what anything is waiting for",
+		Long: `Show the cluster's health, and what anything is waiting for.
+
+It exits with 0 whenever it could find out, even if the cluster is not healthy. With --bucket it also answers when no
+node does.`,
+		Example: `  shoal status --addr node1:7460 --credential /etc/shoal/admin.pem
+  shoal status --dir /tmp/demo --json`,
+		Args: takes(""),
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			status, err := target.status(cmd)
+			if err != nil {
+				return err
+			}
+			if !asJSON {
+				return printStatus(cmd.OutOrStdout(), status)
+			}
+			encoder := json.NewEncoder(cmd.OutOrStdout())
+			encoder.SetIndent("", "  ")
+			return encoder.Encode(status)
+		},
+	}
+	cmd.Flags().BoolVar(&asJSON, "json", false, "print JSON")
+	return target.forAdmin(cmd)
+}
+
+func (r *reach) status(cmd *cobra.Command) (status *admin.Status, err error) {
+	if r.dir != "" {
+		local, err := devcluster.Open(r.dir)
+		if err != nil {
+			return nil, err
+		}
+		return local.Status(cmd.Context())
+	}
+	err = r.administer(cmd, "", func(ctx context.Context, cluster *admin.Cluster, show func(string)) (err error) {
+		show("asking the nodes")
+		status, err = cluster.Status(ctx)
+		return err
+	})
+	return status, err
+}
+
+func printStatus(out io.Writer, s *admin.Status) error {
+	health := "healthy"
+	if !s.Healthy {
+		health = "not healthy"
+	}
+	fmt.Fprintf(out, "Cluster %s is %s and %s, at epoch %d.\n", s.Cluster, s.State, health, s.Epoch)
+	fmt.Fprintf(out, "Shards: %d, with %d not served, %d moving and %d short of a replica.\n",
+		s.Shards, s.UnservedShards, s.MovingShards, s.UnderReplicatedShards)
+	fmt.Fprintf(out, "Not yet in the bucket: %s, the oldest for %.0fs.\n", formatSize(s.DirtyBytes), s.DirtySeconds)
+	fmt.Fprintf(out, "Bucket: %d PUTs, %d GETs, %d throttled. Leases revoked: %d.\n", s.Bucket.Puts, s.Bucket.Gets, s.Bucket.Throttled, s.Revocations)
+	printList(out, "Problems", s.Problems)
+	printList(out, "Waiting", s.Waiting)
+	if len(s.Nodes) == 0 {
+		return nil
+	}
+	rows := [][]any{{"NODE", "ZONE", "STATE", "SHARDS", "SEGMENTS", "DIRTY", "ADDRESS"}}
+	for _, n := range s.Nodes {
+		rows = append(rows, []any{n.Name, n.Zone, n.State, n.Shards, n.Segments, formatSize(n.DirtyBytes), n.Addr})
+	}
+	fmt.Fprintln(out)
+	return printTable(out, rows)
+}
+
+func printList(out io.Writer, title string, items []string) {
+	if len(items) > 0 {
+		fmt.Fprintf(out, "\n%s:\n  - %s\n", title, strings.Join(items, "\n  - "))
+	}
+}
+
+func printTable(out io.Writer, rows [][]any) error {
+	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
+	for _, row := range rows {
+		fmt.Fprintf(table, "%v"+strings.Repeat("\t%v", len(row)-1)+"\n", row...)
+	}
+	return table.Flush()
+}

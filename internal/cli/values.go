@@ -1,0 +1,49 @@
+package cli
+
+import (
+	"errors"
+	"math"
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize"
+)
+
+// size is a flag that counts bytes.
+type size int64
+
+func (s *size) Type() string   { return "size" }
+func (s *size) String() string { return formatSize(int64(*s)) }
+
+func (s *size) Set(text string) error {
+	bytes, err := humanize.ParseBytes(text)
+	if err != nil || bytes == 0 || bytes > math.MaxInt64 {
+		return errors.New("write a size above zero, such as 256MiB or 4GiB")
+	}
+	*s = size(bytes)
+	return nil
+}
+
+func formatSize(bytes int64) string {
+	return strings.NewReplacer(".0 ", "", " ", "").Replace(humanize.IBytes(uint64(bytes)))
+}
+
+// latency is a flag that sets a range of durations.
+type latency struct{ least, most *time.Duration }
+
+func (l latency) Type() string   { return "range" }
+func (l latency) String() string { return l.least.String() + "-" + l.most.String() }
+
+func (l latency) Set(text string) error {
+	from, to, isRange := strings.Cut(text, "-")
+	if !isRange {
+		to = from
+	}
+	least, leastErr := time.ParseDuration(from)
+	most, mostErr := time.ParseDuration(to)
+	if leastErr != nil || mostErr != nil || most < least {
+		return errors.New("write one time or a rising range, such as 0, 20ms or 50ms-200ms")
+	}
+	*l.least, *l.most = least, most
+	return nil
+}
