@@ -1,0 +1,248 @@
+package mount_test
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/shoal-fs/shoal/internal/mount"
+)
+
+var raceFor = flag.Duration("race-for", 3*time.Second, "how long readers race a writer")
+
+// race runs readers beside a writer, and returns the first complaint of any. A reader is told the last version that was
+// acknowledged before its call.
+func race(t *testing.T, write func(version uint64) error, readers ...func(acknowledged uint64) error) error {
+	var (
+		acknowledged, reads atomic.Uint64
+		complaint           atomic.Pointer[error]
+		stop                atomic.Bool
+		running             sync.WaitGroup
+	)
+	for _, read := range readers {
+		running.Go(func() {
+			for !stop.Load() {
+				if err := read(acknowledged.Load()); err != nil {
+					complaint.CompareAndSwap(nil, &err)
+				}
+				reads.Add(1)
+			}
+		})
+	}
+	var err error
+	for end := time.Now().Add(*raceFor); err == nil && complaint.Load() == nil && time.Now().Before(end); {
+		if err = write(acknowledged.Load() + 1); err == nil {
+			acknowledged.Add(1)
+		}
+	}
+	stop.Store(true)
+	running.Wait()
+	t.Logf("%d reads, %d changes", reads.Load(), acknowledged.Load())
+	return errors.Join(err, *cmp.Or(complaint.Load(), new(error)))
+}
+
+// Version v of a raced file repeats v+1 as a word, so that it holds no zero word.
+func versionBytes(version uint64, size int) []byte {
+	return bytes.Repeat(binary.LittleEndian.AppendUint64(nil, version+1), size/8)
+}
+
+// checkVersion complains unless data is of one version, no older than acknowledged, with that version's length.
+func checkVersion(data []byte, acknowledged uint64, length func(version uint64) int) error {
+	if len(data) == 0 {
+		return nil
+	}
+	version := binary.LittleEndian.Uint64(data) - 1
+	switch {
+	case version+1 == 0:
+		return errors.New("read zeros that nobody wrote")
+	case len(data)%8 != 0 || !bytes.Equal(data[8:], data[:len(data)-8]):
+		return fmt.Errorf("a read of %d bytes mixes version %d with something else", len(data), version)
+	case version < acknowledged:
+		return fmt.Errorf("read version %d after %d was acknowledged", version, acknowledged)
+	case len(data) != length(version):
+		return fmt.Errorf("read %d bytes of version %d, want %d", len(data), version, length(version))
+	}
+	return nil
+}
+
+const racedSize = 1<<20 - 4096
+
+// raceInPlace has readers hold files open, from before a writer changes them in place. Each file is changed in a burst
+// and then left to cool, so that the page cache comes into use again and again.
+func raceInPlace(t *testing.T, writer, reader folder, size func(version uint64) int) error {
+	const files, burst = 24, 3
+	var (
+		written, read [files]*os.File
+		versions      [files]atomic.Uint64
+		current       atomic.Int64
+	)
+	for i := range files {
+		writer.write(fmt.Sprint(i), string(versionBytes(0, size(0))))
+	}
+	coolDown()
+	for i := range files {
+		read[i] = reader.open(fmt.Sprint(i), os.O_RDONLY)
+		written[i] = writer.open(fmt.Sprint(i), os.O_WRONLY)
+	}
+	truncates := size(0) != size(1)
+	write := func(step uint64) error {
+		i := step / burst % files
+		if current.Swap(int64(i)) != int64(i) {
+			time.Sleep(20 * time.Millisecond)
+		}
+		version := versions[i].Load() + 1
+		if truncates {
+			if err := written[i].Truncate(0); err != nil {
+				return err
+			}
+		}
+		_, err := written[i].WriteAt(versionBytes(version, size(version)), 0)
+		versions[i].Store(version)
+		return err
+	}
+	newReader := func(offset, length int) func(uint64) error {
+		buf := make([]byte, length)
+		return func(uint64) error {
+			i := current.Load()
+			acknowledged := versions[i].Load()
+			count, err := unix.Pread(int(read[i].Fd()), buf, int64(offset))
+			if err != nil || count == 0 && !truncates {
+				return fmt.Errorf("read %d bytes: %w", count, err)
+			}
+			return checkVersion(buf[:count], acknowledged, func(version uint64) int { return min(length, size(version)-offset) })
+		}
+	}
+	stat := func(uint64) error { return unix.Fstat(int(read[current.Load()].Fd()), new(unix.Stat_t)) }
+	return race(t, write, newReader(0, racedSize), newReader(0, racedSize), newReader(4000, 64<<10), newReader(8, 16<<10), stat)
+}
+
+func sameSize(uint64) int { return racedSize }
+
+func changingSize(version uint64) int { return []int{racedSize, 5000, 300_008, 40_000}[version%4] }
+
+func TestHeldFilesShowWholeOverwrites(t *testing.T) {
+	a, b := twoMounts(t)
+	must(t, raceInPlace(t, a, b, sameSize))
+}
+
+func TestHeldFilesShowNoZerosDuringTruncation(t *testing.T) {
+	a, b := twoMounts(t)
+	must(t, raceInPlace(t, a, b, changingSize))
+}
+
+func TestHeldFilesShowWholeWritesOfTheirOwnMount(t *testing.T) {
+	a, _ := twoMounts(t)
+	must(t, raceInPlace(t, a, a, changingSize))
+}
+
+func TestPublishingByRename(t *testing.T) {
+	a, b := twoMounts(t)
+	publish := func(version uint64) error {
+		data := versionBytes(version, changingSize(version))
+		return errors.Join(os.WriteFile(a.path("temporary"), data, 0o644), os.Rename(a.path("temporary"), a.path("hero")))
+	}
+	must(t, publish(0))
+	reader := func(f folder) func(uint64) error {
+		return func(acknowledged uint64) error {
+			data, err := os.ReadFile(f.path("hero"))
+			if err != nil || len(data) == 0 {
+				return fmt.Errorf("read %d bytes: %w", len(data), err)
+			}
+			return checkVersion(data, acknowledged, changingSize)
+		}
+	}
+	must(t, race(t, publish, reader(a), reader(b), reader(b)))
+}
+
+// staleAfterChanges has b cache a name and a mode, and reports whether it still shows either after a changed it.
+func staleAfterChanges(a, b folder) (name, mode bool) {
+	a.write("file", "")
+	coolDown()
+	b.stat("file")
+	must(a.t, os.Chmod(a.path("file"), 0o600))
+	mode = b.stat("file").Mode&0o777 != 0o600
+	b.wantAbsent("new")
+	a.write("new", "")
+	return unix.Access(b.path("new"), unix.F_OK) != nil, mode
+}
+
+// This also shows that the kernel does cache, which no other test would notice.
+func TestWithoutInvalidationTheKernelAnswersStale(t *testing.T) {
+	a, b := twoMounts(t, mount.RuleDropAttr, mount.RuleDropNames)
+	for range 3 { // a slow machine may let the timeouts run out
+		if name, mode := staleAfterChanges(a, b); name && mode {
+			return
+		}
+		must(t, errors.Join(os.Remove(a.path("file")), os.Remove(a.path("new"))))
+	}
+	t.Fatal("the kernel gave fresh answers without being told to")
+}
+
+func TestAFrozenMountNeverAnswersStale(t *testing.T) {
+	a, b := twoMounts(t)
+	must(t, os.Mkdir(a.path("names"), 0o755))
+	a.write("file", string(versionBytes(0, 64<<10)))
+	coolDown()
+	held := b.open("file", os.O_RDONLY)
+	random := rand.New(rand.NewPCG(1, 2))
+	change := func(version uint64) error {
+		time.Sleep(time.Duration(random.Int64N(int64(time.Second))))
+		b.freeze(t)
+		defer b.signal(t, unix.SIGCONT)
+		writeAt(t, a.open("file", os.O_WRONLY), 0, string(versionBytes(version, 64<<10)))
+		return errors.Join(unix.Mkfifo(a.path(fmt.Sprint("names/", version)), 0o644),
+			os.Chtimes(a.path("file"), time.Time{}, time.Unix(int64(version), 0)))
+	}
+	buf := make([]byte, 64<<10)
+	var changed atomic.Uint64 // raised while b is still frozen
+	must(t, race(t, func(version uint64) error {
+		err := change(version)
+		changed.Store(version)
+		time.Sleep(300 * time.Millisecond)
+		return err
+	}, func(uint64) error {
+		version := changed.Load()
+		_ = unix.Access(b.path(fmt.Sprint("names/", version+1)), unix.F_OK)
+		if version == 0 {
+			return nil
+		}
+		return unix.Access(b.path(fmt.Sprint("names/", version)), unix.F_OK)
+	}, func(uint64) error {
+		version := changed.Load()
+		count, err := held.ReadAt(buf, 0)
+		return errors.Join(err, checkVersion(buf[:count], version, func(uint64) int { return len(buf) }))
+	}, func(uint64) error {
+		version := changed.Load()
+		var stat unix.Stat_t
+		if err := unix.Stat(b.path("file"), &stat); err != nil || stat.Mtim.Sec < int64(version) {
+			return fmt.Errorf("stat shows version %d after %d: %w", stat.Mtim.Sec, version, err)
+		}
+		return nil
+	}))
+}
+
+func TestTheVersionCheckerComplains(t *testing.T) {
+	length := func(uint64) int { return 32 }
+	must(t, checkVersion(versionBytes(3, 32), 3, length))
+	for what, data := range map[string][]byte{
+		"torn":  append(versionBytes(3, 16), versionBytes(4, 16)...),
+		"zeros": make([]byte, 32),
+		"stale": versionBytes(2, 32),
+		"short": versionBytes(3, 24),
+	} {
+		if checkVersion(data, 3, length) == nil {
+			t.Errorf("a %s read passed", what)
+		}
+	}
+}
