@@ -42,6 +42,7 @@ type Cluster struct {
 type sight struct {
 	*config.Config
 	nodes []control.Sighting // beside Config.Nodes
+	total config.Counters
 	// blind is why no node could be asked, so that Config comes from the bucket.
 	blind error
 }
@@ -76,10 +77,10 @@ func (c *Cluster) look(ctx context.Context) (*sight, error) {
 			return found, nil
 		}
 	}
-	return &sight{Config: stored.Config, nodes: make([]control.Sighting, len(stored.Nodes)), blind: blind}, nil
+	silent := make([]control.Sighting, len(stored.Nodes))
+	return &sight{Config: stored.Config, nodes: silent, total: stored.TotalCounters(nil), blind: blind}, nil
 }
 
-// survey prefers the senior node, whose counters are the most complete, and one that is not cut off.
 func (c *Cluster) survey(ctx context.Context) (*sight, error) {
 	addr, err := c.findNode(ctx)
 	if err != nil {
@@ -97,7 +98,7 @@ func (c *Cluster) survey(ctx context.Context) (*sight, error) {
 	if c.known.Epoch != reply.Delta.Config.Epoch || len(reply.Nodes) != len(c.known.Nodes) {
 		return nil, fmt.Errorf("%w: the node at %s is behind, at epoch %d of %d", ErrNoNode, addr, reply.Delta.Config.Epoch, c.known.Epoch)
 	}
-	return &sight{Config: c.known.Config, nodes: reply.Nodes}, nil
+	return &sight{Config: c.known.Config, nodes: reply.Nodes, total: reply.Total}, nil
 }
 
 func (c *Cluster) epoch() *control.Known {

@@ -96,12 +96,10 @@ func (s *sight) status() *Status {
 		Problems:              append([]string{}, s.problems(health)...),
 		Waiting:               append([]string{}, s.waits()...),
 	}
-	total := s.Departed
 	holdings := planner.Holdings(s.Config)
 	var oldest time.Duration
 	for i, n := range s.Nodes {
 		report := &s.nodes[i].Reply.Report
-		total = total.Plus(n.Counted.Latest(report.Counters))
 		node := NodeStatus{
 			Name: n.Name, Zone: n.Zone, Addr: n.Addr, State: n.State.String(), Leaving: n.Leaving,
 			Volume: n.Volume.String(), Boot: n.Boot.String(),
@@ -121,8 +119,8 @@ func (s *sight) status() *Status {
 		return cmp.Or(cmp.Compare(len(a.Name), len(b.Name)), cmp.Compare(a.Name, b.Name))
 	})
 	status.DirtySeconds = oldest.Seconds()
-	status.Revocations = total.Revocations
-	status.Bucket = BucketCounts{Puts: total.Puts, Gets: total.Gets, Throttled: total.Throttled}
+	status.Revocations = s.total.Revocations
+	status.Bucket = BucketCounts{Puts: s.total.Puts, Gets: s.total.Gets, Throttled: s.total.Throttled}
 	return status
 }
 

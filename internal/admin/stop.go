@@ -154,4 +154,3 @@ func (c *Cluster) Resume(ctx context.Context) error {
 	}
 	return nil
 }
-

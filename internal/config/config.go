@@ -10,7 +10,7 @@ import (
 )
 
 //go:generate go tool msgp -io=false -tests=false
-//msgp:vartuple Config Node Counters
+//msgp:vartuple Config Node
 //msgp:limit arrays:65536
 
 // Config is the cluster at one epoch. Once published it is never changed: make a Clone.
@@ -30,7 +30,9 @@ type Config struct {
 	// StopAttempt is the epoch that last entered Quiescing. It ties what nodes report to one attempt.
 	StopAttempt ident.Epoch
 
-	// Departed sums the counters of every boot that is no longer in Nodes.
+	// Tallies has the counters of each boot that is in Nodes or has lately left it, as some epoch happened to record
+	// them. Departed sums those of all earlier boots.
+	Tallies  []Tally
 	Departed Counters
 	// Left names the nodes that most recently drained, stopped or were declared lost. It tells a repeated command
 	// from a mistyped one.
@@ -65,24 +67,6 @@ func (s RunState) String() string {
 	return nameOf(s, "running", "settling", "quiescing", "flushing", "stopped")
 }
 
-// Counters count events since a node's boot.
-type Counters struct {
-	Revocations uint64
-	Puts        uint64
-	Gets        uint64
-	Throttled   uint64
-}
-
-// Plus returns the sum of both.
-func (c Counters) Plus(o Counters) Counters {
-	return Counters{c.Revocations + o.Revocations, c.Puts + o.Puts, c.Gets + o.Gets, c.Throttled + o.Throttled}
-}
-
-// Latest merges two readings of one boot's counters.
-func (c Counters) Latest(o Counters) Counters {
-	return Counters{max(c.Revocations, o.Revocations), max(c.Puts, o.Puts), max(c.Gets, o.Gets), max(c.Throttled, o.Throttled)}
-}
-
 // NodeState is a node's part in the cluster.
 type NodeState uint8
 
@@ -97,7 +81,9 @@ const (
 	Down
 )
 
-func (s NodeState) String() string { return nameOf(s, "unknown", "joining", "active", "draining", "down") }
+func (s NodeState) String() string {
+	return nameOf(s, "unknown", "joining", "active", "draining", "down")
+}
 
 func nameOf[State ~uint8](state State, names ...string) string {
 	if int(state) < len(names) {
@@ -122,8 +108,6 @@ type Node struct {
 	// Former is set when another volume has taken the node's name, and is that name. The node then has no address,
 	// and stays Down for as long as a segment needs its volume.
 	Former ident.NodeName
-	// Counted is the latest reading of this boot's counters that some epoch happened to record.
-	Counted Counters
 }
 
 // NodeByBoot returns the node whose latest boot this is, or nil.
@@ -171,6 +155,7 @@ func (c *Config) Clone() *Config {
 	clone.Nodes = slices.Clone(c.Nodes)
 	clone.Lost = slices.Clone(c.Lost)
 	clone.Revoked = slices.Clone(c.Revoked)
+	clone.Tallies = slices.Clone(c.Tallies)
 	clone.Left = slices.Clone(c.Left)
 	clone.Writes = slices.Clone(c.Writes)
 	clone.Changed = slices.Clone(c.Changed)

@@ -15,8 +15,8 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *Config) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 13
-	o = append(o, 0x9d)
+	// array header, size 14
+	o = append(o, 0x9e)
 	o, err = z.Cluster.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Cluster")
@@ -66,28 +66,36 @@ func (z *Config) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "StopAttempt")
 		return
 	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Tallies)))
+	for za0005 := range z.Tallies {
+		o, err = z.Tallies[za0005].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Tallies", za0005)
+			return
+		}
+	}
 	o, err = z.Departed.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Departed")
 		return
 	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Left)))
-	for za0005 := range z.Left {
-		o, err = z.Left[za0005].MarshalMsg(o)
+	for za0006 := range z.Left {
+		o, err = z.Left[za0006].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Left", za0005)
+			err = msgp.WrapError(err, "Left", za0006)
 			return
 		}
 	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Writes)))
-	for za0006 := range z.Writes {
-		o = msgp.AppendUint64(o, uint64(z.Writes[za0006]))
+	for za0007 := range z.Writes {
+		o = msgp.AppendUint64(o, uint64(z.Writes[za0007]))
 	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Changed)))
-	for za0007 := range z.Changed {
-		o, err = z.Changed[za0007].MarshalMsg(o)
+	for za0008 := range z.Changed {
+		o, err = z.Changed[za0008].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Changed", za0007)
+			err = msgp.WrapError(err, "Changed", za0008)
 			return
 		}
 	}
@@ -247,6 +255,31 @@ func (z *Config) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0007 uint32
+		zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Tallies")
+			return
+		}
+		if zb0007 > z9d1b60cdlimitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Tallies) >= int(zb0007) {
+			z.Tallies = (z.Tallies)[:zb0007]
+		} else {
+			z.Tallies = make([]Tally, zb0007)
+		}
+		for za0005 := range z.Tallies {
+			bts, err = z.Tallies[za0005].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Tallies", za0005)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		bts, err = z.Departed.UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Departed")
@@ -255,79 +288,79 @@ func (z *Config) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0007 uint32
-		zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Left")
-			return
-		}
-		if zb0007 > z9d1b60cdlimitArrays {
-			err = msgp.ErrLimitExceeded
-			return
-		}
-		if cap(z.Left) >= int(zb0007) {
-			z.Left = (z.Left)[:zb0007]
-		} else {
-			z.Left = make([]ident.NodeName, zb0007)
-		}
-		for za0005 := range z.Left {
-			bts, err = z.Left[za0005].UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Left", za0005)
-				return
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
 		var zb0008 uint32
 		zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Writes")
+			err = msgp.WrapError(err, "Left")
 			return
 		}
 		if zb0008 > z9d1b60cdlimitArrays {
 			err = msgp.ErrLimitExceeded
 			return
 		}
-		if cap(z.Writes) >= int(zb0008) {
-			z.Writes = (z.Writes)[:zb0008]
+		if cap(z.Left) >= int(zb0008) {
+			z.Left = (z.Left)[:zb0008]
 		} else {
-			z.Writes = make([]WriteID, zb0008)
+			z.Left = make([]ident.NodeName, zb0008)
 		}
-		for za0006 := range z.Writes {
-			{
-				var zb0009 uint64
-				zb0009, bts, err = msgp.ReadUint64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Writes", za0006)
-					return
-				}
-				z.Writes[za0006] = WriteID(zb0009)
+		for za0006 := range z.Left {
+			bts, err = z.Left[za0006].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Left", za0006)
+				return
 			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0010 uint32
-		zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0009 uint32
+		zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Writes")
+			return
+		}
+		if zb0009 > z9d1b60cdlimitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Writes) >= int(zb0009) {
+			z.Writes = (z.Writes)[:zb0009]
+		} else {
+			z.Writes = make([]WriteID, zb0009)
+		}
+		for za0007 := range z.Writes {
+			{
+				var zb0010 uint64
+				zb0010, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Writes", za0007)
+					return
+				}
+				z.Writes[za0007] = WriteID(zb0010)
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0011 uint32
+		zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Changed")
 			return
 		}
-		if zb0010 > z9d1b60cdlimitArrays {
+		if zb0011 > z9d1b60cdlimitArrays {
 			err = msgp.ErrLimitExceeded
 			return
 		}
-		if cap(z.Changed) >= int(zb0010) {
-			z.Changed = (z.Changed)[:zb0010]
+		if cap(z.Changed) >= int(zb0011) {
+			z.Changed = (z.Changed)[:zb0011]
 		} else {
-			z.Changed = make([]ident.Epoch, zb0010)
+			z.Changed = make([]ident.Epoch, zb0011)
 		}
-		for za0007 := range z.Changed {
-			bts, err = z.Changed[za0007].UnmarshalMsg(bts)
+		for za0008 := range z.Changed {
+			bts, err = z.Changed[za0008].UnmarshalMsg(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Changed", za0007)
+				err = msgp.WrapError(err, "Changed", za0008)
 				return
 			}
 		}
@@ -360,93 +393,26 @@ func (z *Config) Msgsize() (s int) {
 	for za0003 := range z.Lost {
 		s += z.Lost[za0003].Msgsize()
 	}
-	s += msgp.ArrayHeaderSize + (len(z.Revoked) * (msgp.Uint64Size)) + msgp.Uint8Size + z.StopAttempt.Msgsize() + z.Departed.Msgsize() + msgp.ArrayHeaderSize
-	for za0005 := range z.Left {
-		s += z.Left[za0005].Msgsize()
+	s += msgp.ArrayHeaderSize + (len(z.Revoked) * (msgp.Uint64Size)) + msgp.Uint8Size + z.StopAttempt.Msgsize() + msgp.ArrayHeaderSize
+	for za0005 := range z.Tallies {
+		s += z.Tallies[za0005].Msgsize()
+	}
+	s += z.Departed.Msgsize() + msgp.ArrayHeaderSize
+	for za0006 := range z.Left {
+		s += z.Left[za0006].Msgsize()
 	}
 	s += msgp.ArrayHeaderSize + (len(z.Writes) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize
-	for za0007 := range z.Changed {
-		s += z.Changed[za0007].Msgsize()
+	for za0008 := range z.Changed {
+		s += z.Changed[za0008].Msgsize()
 	}
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *Counters) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
-	o = msgp.AppendUint64(o, z.Revocations)
-	o = msgp.AppendUint64(o, z.Puts)
-	o = msgp.AppendUint64(o, z.Gets)
-	o = msgp.AppendUint64(o, z.Throttled)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *Counters) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		z.Revocations, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Revocations")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Puts, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Puts")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Gets, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Gets")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Throttled, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Throttled")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Counters) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *Node) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 9
+	o = append(o, 0x99)
 	o, err = z.Name.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Name")
@@ -478,11 +444,6 @@ func (z *Node) MarshalMsg(b []byte) (o []byte, err error) {
 	o, err = z.Former.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Former")
-		return
-	}
-	o, err = z.Counted.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Counted")
 		return
 	}
 	return
@@ -573,14 +534,6 @@ func (z *Node) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		bts, err = z.Counted.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Counted")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -595,7 +548,7 @@ func (z *Node) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Node) Msgsize() (s int) {
-	s = 1 + z.Name.Msgsize() + z.Zone.Msgsize() + msgp.StringPrefixSize + len(z.Addr) + msgp.Uint8Size + z.Volume.Msgsize() + z.Boot.Msgsize() + msgp.BoolSize + z.Since.Msgsize() + z.Former.Msgsize() + z.Counted.Msgsize()
+	s = 1 + z.Name.Msgsize() + z.Zone.Msgsize() + msgp.StringPrefixSize + len(z.Addr) + msgp.Uint8Size + z.Volume.Msgsize() + z.Boot.Msgsize() + msgp.BoolSize + z.Since.Msgsize() + z.Former.Msgsize()
 	return
 }
 

@@ -88,7 +88,13 @@ func (p *plan) pickOwner(preferred func(*node) bool) *node {
 	if len(candidates) == 0 {
 		candidates = slices.DeleteFunc(slices.Clone(p.nodes), func(n *node) bool { return !n.alive() })
 	}
-	share := len(p.Shards) / len(candidates)
+	share, larger := len(p.Shards)/len(candidates), len(p.Shards)%len(candidates)
+	for _, n := range candidates {
+		larger -= max(0, len(n.owns)-share)
+	}
+	if larger > 0 { // the shards do not divide evenly, and not all the larger shares are taken
+		share++
+	}
 	rank := func(n *node) int {
 		if len(n.owns) < share && preferred(n) {
 			return 0

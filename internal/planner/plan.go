@@ -33,8 +33,8 @@ const (
 type View struct {
 	// Alive holds the latest report of each boot that answers, and is in touch with two zones.
 	Alive []*Report
-	// Dead holds the last report, or one with only its Boot, of each boot that has not been alive for a while.
-	Dead []*Report
+	// Dead holds each boot that has not been alive for a while.
+	Dead []ident.Boot
 	// Age is how long the planning node has known of an epoch. All that the planner times, it times from epochs.
 	Age func(ident.Epoch) time.Duration
 }
@@ -83,7 +83,6 @@ type plan struct {
 	byBoot   map[ident.Boot]*node
 	byVolume map[ident.Volume]*node
 	statuses map[statusKey]*ShardStatus
-	reported []*Report // of the living and the dead
 }
 
 type statusKey struct {
@@ -124,8 +123,8 @@ func newPlan(c *config.Config, view View) *plan {
 		p.nodes = append(p.nodes, n)
 		p.byBoot[n.Boot], p.byVolume[n.Volume] = n, n
 	}
-	for _, report := range view.Dead {
-		if n := p.byBoot[report.Boot]; n != nil {
+	for _, boot := range view.Dead {
+		if n := p.byBoot[boot]; n != nil {
 			n.dead = true
 		}
 	}
@@ -140,16 +139,10 @@ func newPlan(c *config.Config, view View) *plan {
 			p.statuses[statusKey{n.Boot, config.SegmentID{Shard: status.Shard, Epoch: status.Epoch}}] = status
 		}
 	}
-	p.reported = slices.Concat(view.Alive, view.Dead)
 	return p
 }
 
 func (p *plan) updateStates() {
-	for _, report := range p.reported {
-		if n := p.byBoot[report.Boot]; n != nil {
-			n.Counted = n.Counted.Latest(report.Counters) // rides along, and is no reason for an epoch
-		}
-	}
 	for _, n := range p.nodes {
 		state := n.State
 		switch {

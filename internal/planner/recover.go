@@ -36,7 +36,7 @@ func (p *plan) recoverShards() {
 		case newest == nil || p.byBoot[newest.Owner].gone() || p.stuck(shard):
 			orphans = append(orphans, shard)
 		case !p.broken(shard):
-		case p.byBoot[newest.Owner].open():
+		case p.byBoot[newest.Owner].open() && (newest.Started || newest.Handoff): // a failed takeover goes elsewhere
 			p.takeOver(shard, p.byBoot[newest.Owner])
 		default:
 			orphans = append(orphans, shard)

@@ -136,7 +136,6 @@ func (j *Join) apply(draft *config.Config) (bool, error) {
 	}
 	joined := config.Node{Name: j.Name, Zone: j.Zone, Addr: j.Addr, State: config.Joining, Volume: j.Volume, Boot: j.Boot, Since: draft.Epoch}
 	if earlier := draft.NodeByVolume(j.Volume); earlier != nil {
-		draft.Departed = draft.Departed.Plus(earlier.Counted)
 		joined.Leaving = earlier.Leaving
 		*earlier = joined
 	} else {
@@ -232,9 +231,8 @@ func remove(draft *config.Config, volume ident.Volume) {
 	forget(draft, volume)
 }
 
-// forget takes a node out of the draft, keeping only its counters. If its process lives, it joins again.
+// forget takes a node out of the draft. If its process lives, it joins again.
 func forget(draft *config.Config, volume ident.Volume) {
-	draft.Departed = draft.Departed.Plus(draft.NodeByVolume(volume).Counted)
 	draft.Nodes = slices.DeleteFunc(draft.Nodes, func(other config.Node) bool { return other.Volume == volume })
 }
 

@@ -57,6 +57,8 @@ type PollRequest struct {
 	Connected bool
 	// Able is set if it could also run the planner, because the bucket takes its writes.
 	Able bool
+	// Seasoned is set if it has watched for long enough to know who is dead. That goes before seniority.
+	Seasoned bool
 }
 
 // PollReply is a node's answer to a watcher.
@@ -64,18 +66,21 @@ type PollReply struct {
 	// Epoch is the latest that the node has, which may be later than the Report's.
 	Epoch  ident.Epoch
 	Report planner.Report
-	// SeniorSilence is how long ago the node was last polled by an Able watcher senior to this one.
+	// SeniorSilence is how long ago the node was last polled by an Able watcher that goes before this one.
 	SeniorSilence time.Duration
 	// Connected is set if the node is in touch with another zone, and its Report is recent.
 	Connected bool
 	// BucketTrouble is the node's last failure to read or write the configuration, unless it has succeeded since.
 	BucketTrouble string
+	// Heard is every reading of counters that the node has, unless the caller is Watching.
+	Heard []config.Tally
 }
 
 // Survey is the cluster as one node finds it.
 type Survey struct {
 	Delta config.Delta
 	Nodes []Sighting // in the order of the configuration's
+	Total config.Counters
 }
 
 // Sighting is one node's part in a Survey.

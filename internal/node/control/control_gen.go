@@ -3,6 +3,7 @@
 package control
 
 import (
+	"github.com/shoal-fs/shoal/internal/config"
 	"github.com/tinylib/msgp/msgp"
 )
 
@@ -132,8 +133,8 @@ func (z *Known) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *PollReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o, err = z.Epoch.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Epoch")
@@ -147,6 +148,14 @@ func (z *PollReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendDuration(o, z.SeniorSilence)
 	o = msgp.AppendBool(o, z.Connected)
 	o = msgp.AppendString(o, z.BucketTrouble)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Heard)))
+	for za0001 := range z.Heard {
+		o, err = z.Heard[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Heard", za0001)
+			return
+		}
+	}
 	return
 }
 
@@ -199,6 +208,31 @@ func (z *PollReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Heard")
+			return
+		}
+		if zb0002 > zfe1bd8eflimitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Heard) >= int(zb0002) {
+			z.Heard = (z.Heard)[:zb0002]
+		} else {
+			z.Heard = make([]config.Tally, zb0002)
+		}
+		for za0001 := range z.Heard {
+			bts, err = z.Heard[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Heard", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -213,15 +247,18 @@ func (z *PollReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *PollReply) Msgsize() (s int) {
-	s = 1 + z.Epoch.Msgsize() + z.Report.Msgsize() + msgp.DurationSize + msgp.BoolSize + msgp.StringPrefixSize + len(z.BucketTrouble)
+	s = 1 + z.Epoch.Msgsize() + z.Report.Msgsize() + msgp.DurationSize + msgp.BoolSize + msgp.StringPrefixSize + len(z.BucketTrouble) + msgp.ArrayHeaderSize
+	for za0001 := range z.Heard {
+		s += z.Heard[za0001].Msgsize()
+	}
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *PollRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o, err = z.Boot.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Boot")
@@ -236,6 +273,7 @@ func (z *PollRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.Watching)
 	o = msgp.AppendBool(o, z.Connected)
 	o = msgp.AppendBool(o, z.Able)
+	o = msgp.AppendBool(o, z.Seasoned)
 	return
 }
 
@@ -296,6 +334,14 @@ func (z *PollRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Seasoned, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Seasoned")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -310,7 +356,7 @@ func (z *PollRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *PollRequest) Msgsize() (s int) {
-	s = 1 + z.Boot.Msgsize() + msgp.StringPrefixSize + len(z.Addr) + z.Epoch.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
+	s = 1 + z.Boot.Msgsize() + msgp.StringPrefixSize + len(z.Addr) + z.Epoch.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
 	return
 }
 
@@ -374,8 +420,8 @@ func (z *Sighting) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Survey) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o, err = z.Delta.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Delta")
@@ -391,6 +437,11 @@ func (z *Survey) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Nodes", za0001, "Reply")
 			return
 		}
+	}
+	o, err = z.Total.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Total")
+		return
 	}
 	return
 }
@@ -463,6 +514,14 @@ func (z *Survey) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Total.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Total")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -481,5 +540,6 @@ func (z *Survey) Msgsize() (s int) {
 	for za0001 := range z.Nodes {
 		s += 1 + msgp.BoolSize + z.Nodes[za0001].Reply.Msgsize()
 	}
+	s += z.Total.Msgsize()
 	return
 }

@@ -92,6 +92,7 @@ type Member struct {
 	reportedAt clock.Instant
 	polledBy   map[ident.Boot]poller // only nodes in stored
 	watch      watcher
+	counters   map[ident.Boot]config.Counters // the latest heard; pruned to the Tallies of stored
 
 	bucketTrouble string
 	writingSince  clock.Instant // zero unless a commit is under way
@@ -121,6 +122,7 @@ func New(o Options) *Member {
 		replaced:  make(chan struct{}),
 		report:    planner.Report{Boot: o.Boot},
 		polledBy:  map[ident.Boot]poller{},
+		counters:  map[ident.Boot]config.Counters{},
 		watch:     watcher{peers: map[ident.Boot]*peer{}},
 	}
 	m.ctx, m.cancel = context.WithCancel(context.Background())
@@ -156,9 +158,12 @@ func (m *Member) Outcome() error {
 	return m.outcome
 }
 
+// Abandon finishes the member with ErrClosed, unless it has finished already.
+func (m *Member) Abandon() { m.finish(ErrClosed) }
+
 // Close stops the member without a word to anyone.
 func (m *Member) Close() {
-	m.finish(ErrClosed)
+	m.Abandon()
 	m.cancel()
 	m.loops.Wait()
 }
@@ -193,6 +198,13 @@ func (m *Member) install(next config.Stored) {
 			delete(m.polledBy, boot)
 		}
 	}
+	counters := make(map[ident.Boot]config.Counters, len(m.counters))
+	for _, tally := range next.Tallies {
+		if heard, ok := m.counters[tally.Boot]; ok {
+			counters[tally.Boot] = heard
+		}
+	}
+	m.counters = counters
 	m.arrivals = append(m.arrivals[max(0, len(m.arrivals)-arrivalsKept+1):], arrival{next.Epoch, m.o.Clock.Now()})
 	close(m.replaced)
 	m.replaced = make(chan struct{})
@@ -210,7 +222,14 @@ func (m *Member) ages() func(ident.Epoch) time.Duration {
 	}
 }
 
-// heardOf notes that the node at addr has an epoch. mu is held.
+// HeardOf has the member fetch an epoch from the node at addr, unless it has it already. It does not block.
+func (m *Member) HeardOf(epoch ident.Epoch, addr string) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.heardOf(epoch, addr)
+}
+
+// heardOf is HeardOf with mu held.
 func (m *Member) heardOf(epoch ident.Epoch, addr string) {
 	if epoch > m.stored.Epoch {
 		select {

@@ -16,7 +16,8 @@ import (
 
 // The senior node of each zone is a watcher: at every tick it polls every node. The senior watcher runs the planner.
 // Nobody is elected. A node watches while no senior of its own zone polls it, and a watcher plans while no node that
-// it hears is polled by a senior watcher. So the watcher that takes over already knows who else has gone.
+// it hears is polled by a senior watcher. So the watcher that takes over already knows who else has gone. One
+// that has only just begun to watch does not, and counts as junior until it does.
 //
 // Silence is counted in the watcher's own ticks, not in time, so a watcher that was paused blames nobody for it.
 const (
@@ -39,8 +40,8 @@ const (
 
 // poller is the last poll from one watcher.
 type poller struct {
-	at              clock.Instant
-	connected, able bool
+	at                        clock.Instant
+	connected, able, seasoned bool
 }
 
 // watcher is what a node has learnt by polling.
@@ -139,7 +140,7 @@ func (m *Member) shouldWatch() bool {
 		return false
 	}
 	now := m.o.Clock.Now()
-	justJoined := m.stored.NodeByBoot(m.o.Boot).State == config.Joining && m.ages()(m.stored.NodeByBoot(m.o.Boot).Since) < pollLapse
+	justJoined := m.ages()(m.stored.NodeByBoot(m.o.Boot).Since) < pollLapse
 	for boot, other := range m.ranks {
 		if other.zone != self.zone || other.place >= self.place {
 			continue
@@ -182,7 +183,7 @@ func (m *Member) connected() bool {
 func (m *Member) pollRequest(watching bool) *control.PollRequest {
 	return &control.PollRequest{
 		Boot: m.o.Boot, Addr: m.o.Addr, Epoch: m.stored.Epoch,
-		Watching: watching, Connected: m.watch.hearing, Able: m.able(),
+		Watching: watching, Connected: m.watch.hearing, Able: m.able(), Seasoned: m.watch.grace == 0,
 	}
 }
 
@@ -197,6 +198,10 @@ func (m *Member) poll(ctx context.Context, timeout time.Duration, n config.Node,
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.heardOf(reply.Epoch, n.Addr)
+	for _, tally := range append(reply.Heard, config.Tally{Boot: reply.Report.Boot, Counters: reply.Report.Counters}) {
+		m.counters[tally.Boot] = m.counters[tally.Boot].Latest(tally.Counters)
+	}
+	reply.Heard = nil
 	if reply.Report.Boot != n.Boot {
 		return false
 	}
@@ -223,14 +228,23 @@ func (m *Member) answerPoll(ctx context.Context, _ creds.Identity, from *control
 	now := m.o.Clock.Now()
 	caller, named := m.ranks[from.Boot]
 	if named && from.Watching {
-		m.polledBy[from.Boot] = poller{at: now, connected: from.Connected, able: from.Able}
+		m.polledBy[from.Boot] = poller{at: now, connected: from.Connected, able: from.Able, seasoned: from.Seasoned}
 	}
 	reply := &control.PollReply{
 		Epoch: m.stored.Epoch, Report: m.report, Connected: m.connected(),
 		SeniorSilence: math.MaxInt64, BucketTrouble: m.bucketTrouble,
 	}
+	if !from.Watching {
+		for boot, counters := range m.counters {
+			reply.Heard = append(reply.Heard, config.Tally{Boot: boot, Counters: counters})
+		}
+	}
 	for boot, by := range m.polledBy {
-		if by.able && (!named || m.ranks[boot].place < caller.place) {
+		before := by.seasoned
+		if by.seasoned == from.Seasoned {
+			before = m.ranks[boot].place < caller.place
+		}
+		if by.able && boot != from.Boot && (before || !named) {
 			reply.SeniorSilence = min(reply.SeniorSilence, now.Sub(by.at))
 		}
 	}
@@ -250,19 +264,10 @@ func (m *Member) view() (stored config.Stored, view planner.View, planning bool)
 		if report := p.last.Report; p.alive() {
 			view.Alive = append(view.Alive, &report)
 		} else if p.missed >= deadTicks && m.watch.grace == 0 {
-			view.Dead = append(view.Dead, &report)
+			view.Dead = append(view.Dead, n.Boot)
 		}
 	}
 	return m.stored, view, true
-}
-
-// recordCounters puts the latest counters that this node has heard into a draft, so that they outlive their boots.
-func (m *Member) recordCounters(draft *config.Config) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	for i, n := range draft.Nodes {
-		draft.Nodes[i].Counted = n.Counted.Latest(m.peer(n.Boot).last.Report.Counters)
-	}
 }
 
 func (m *Member) answerLook(ctx context.Context, _ creds.Identity, has *control.Known, _ []byte) (*control.Survey, [][]byte, error) {
@@ -287,7 +292,7 @@ func (m *Member) answerLook(ctx context.Context, _ creds.Identity, has *control.
 
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	survey := &control.Survey{Delta: *m.stored.Since(has.Epoch)}
+	survey := &control.Survey{Delta: *m.stored.Since(has.Epoch), Total: m.stored.TotalCounters(m.counters)}
 	for _, n := range m.stored.Nodes {
 		ok, asked := answered[n.Boot]
 		survey.Nodes = append(survey.Nodes, control.Sighting{Answered: ok || !asked, Reply: m.peer(n.Boot).last})

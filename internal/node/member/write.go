@@ -63,7 +63,6 @@ func (m *Member) plan() {
 func (m *Member) grant(batch []*petition) {
 	base, _ := m.current()
 	draft := base.Draft()
-	m.recordCounters(draft)
 	refusals, changed := make([]error, len(batch)), false
 	for i, p := range batch {
 		var did bool
@@ -97,6 +96,7 @@ func (m *Member) grant(batch []*petition) {
 func (m *Member) commit(base config.Stored, next *config.Config) error {
 	m.mu.Lock()
 	m.writingSince = m.o.Clock.Now()
+	next.RecordCounters(m.counters)
 	m.mu.Unlock()
 	stored, err := m.o.Store.Commit(m.ctx, base, next)
 	m.mu.Lock()

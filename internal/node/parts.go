@@ -1,0 +1,92 @@
+package node
+
+import (
+	"context"
+	"math"
+	"time"
+
+	"github.com/shoal-fs/shoal/internal/cache"
+	"github.com/shoal-fs/shoal/internal/clock"
+	"github.com/shoal-fs/shoal/internal/config"
+	"github.com/shoal-fs/shoal/internal/ident"
+	"github.com/shoal-fs/shoal/internal/journal"
+	"github.com/shoal-fs/shoal/internal/lease"
+	"github.com/shoal-fs/shoal/internal/planner"
+	"github.com/shoal-fs/shoal/internal/route"
+	"github.com/shoal-fs/shoal/internal/shard"
+	"github.com/shoal-fs/shoal/internal/tier"
+	"github.com/shoal-fs/shoal/internal/volume"
+	"github.com/shoal-fs/shoal/internal/wire"
+)
+
+const (
+	// loadMemory is the time over which a shard's load is averaged.
+	loadMemory = 5 * time.Second
+	// bytesPerOp is how many written bytes count as one small operation.
+	bytesPerOp = 16 << 10
+)
+
+// parts is the member.Work of a real node.
+type parts struct {
+	clock   clock.Clock
+	server  *wire.Server
+	volume  *volume.Volume
+	local   *cache.Local
+	journal *journal.Service
+	router  *route.Router
+	grantor *lease.Grantor
+	tier    *tier.Tier
+	cache   *cache.Service
+	host    *shard.Host
+
+	// Only Report uses these.
+	loads    map[config.SegmentID]meter
+	measured clock.Instant
+}
+
+// meter turns a count into a moving average of its rate.
+type meter struct {
+	count     uint64
+	perSecond float64
+}
+
+func (m meter) after(elapsed time.Duration, count uint64) meter {
+	kept := math.Exp(-float64(elapsed) / float64(loadMemory))
+	return meter{count, m.perSecond*kept + float64(count-min(count, m.count))/loadMemory.Seconds()}
+}
+
+func (p *parts) Configure(c *config.Config) {
+	p.server.SetRevoked(c.Revoked)
+	p.journal.Configure(c)
+	p.router.Update(route.FromConfig(c))
+	p.host.Configure(c)
+}
+
+func (p *parts) Report() planner.Report {
+	requests := p.tier.Stats()
+	report := planner.Report{
+		Counters: config.Counters{Revocations: p.grantor.Stats().Revocations, Puts: requests.Puts, Gets: requests.Gets, Throttled: requests.Throttled},
+		Volume:   p.journal.Report(),
+	}
+	now := p.clock.Now()
+	loads := make(map[config.SegmentID]meter, len(p.loads))
+	for _, s := range p.host.Report() {
+		id := config.SegmentID{Shard: s.Shard, Epoch: s.Epoch}
+		loads[id] = p.loads[id].after(now.Sub(p.measured), s.Ops+s.WrittenBytes/bytesPerOp)
+		report.Shards = append(report.Shards, planner.ShardStatus{
+			Shard: s.Shard, Epoch: s.Epoch, Serving: s.Serving, Failed: s.Failed, Waiting: s.Waiting, Needed: s.Log.Needed,
+			DirtyBytes: s.DirtyBytes, DirtyAge: s.DirtyAge, Load: uint32(loads[id].perSecond),
+		})
+	}
+	p.loads, p.measured = loads, now
+	return report
+}
+
+func (p *parts) PushCache(ctx context.Context)     { p.cache.Leave(ctx) }
+func (p *parts) Flush(ctx context.Context) error   { return p.host.Flush(ctx) }
+func (p *parts) Quiesce(ctx context.Context) error { return p.host.Quiesce(ctx) }
+func (p *parts) Resume()                           { p.host.Resume() }
+
+func (p *parts) Stop(ctx context.Context) (map[ident.Shard]config.Checkpoint, error) {
+	return p.host.Stop(ctx)
+}

@@ -1,0 +1,312 @@
+// Package simcluster runs a whole cluster of real nodes and clients inside one testing/synctest bubble, on a simulated
+// network, simulated disks and a bucket in memory.
+package simcluster
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/shoal-fs/shoal/internal/admin"
+	"github.com/shoal-fs/shoal/internal/bucket"
+	"github.com/shoal-fs/shoal/internal/cache"
+	"github.com/shoal-fs/shoal/internal/clock"
+	"github.com/shoal-fs/shoal/internal/config"
+	"github.com/shoal-fs/shoal/internal/creds"
+	"github.com/shoal-fs/shoal/internal/fsclient"
+	"github.com/shoal-fs/shoal/internal/ident"
+	"github.com/shoal-fs/shoal/internal/node"
+	"github.com/shoal-fs/shoal/internal/simnet"
+	"github.com/shoal-fs/shoal/internal/volume"
+	"github.com/shoal-fs/shoal/internal/wire"
+)
+
+// Zones are dealt to the nodes n0, n1 and so on in turn.
+var Zones = []ident.Zone{"a", "b", "c"}
+
+const statusEvery = 250 * time.Millisecond
+
+// Options describes a simulated cluster. Each zero value has a small default.
+type Options struct {
+	Seed         uint64
+	Nodes        int
+	Shards       int
+	JournalBytes int64
+	CacheBytes   int64 // of each node, and of each client
+	FlushAfter   time.Duration
+	// Bucket has 50 to 200 ms of latency if it is nil.
+	Bucket *bucket.MemoryOptions
+	Log    *slog.Logger
+}
+
+// Cluster is a simulated cluster. Its methods may be called concurrently, inside the bubble that made it.
+type Cluster struct {
+	// Net and Bucket allow faults beyond those of the methods. A host is named as its node or client is.
+	Net    *simnet.Net
+	Bucket *bucket.Memory
+
+	o           Options
+	random      *rand.Rand
+	credentials map[creds.Role]*creds.Credential
+	operator    *wire.Client
+
+	mu       sync.Mutex // guards the below, and each machine's fields
+	machines []*machine // indexed by the number in the name
+	clients  map[string]*fsclient.Client
+}
+
+// machine is what outlives a node's process.
+type machine struct {
+	name    ident.NodeName
+	zone    ident.Zone
+	disk    *volume.Memory
+	gate    *gate
+	process *process // the latest, or nil
+}
+
+// process is one run of a node.
+type process struct {
+	kill    context.CancelFunc
+	started chan struct{} // closed once node is set, or Start has failed
+	node    *node.Node
+	exited  chan struct{} // closed once err is set
+	err     error
+}
+
+func (p *process) running() bool {
+	if p == nil {
+		return false
+	}
+	select {
+	case <-p.exited:
+		return false
+	default:
+		return true
+	}
+}
+
+func (m *machine) addr() string { return string(m.name) + ":7000" }
+
+// Up formats a bucket and returns once the nodes serve, balanced. Close the cluster before the bubble ends.
+func Up(ctx context.Context, o Options) (*Cluster, error) {
+	o.Nodes, o.Shards = cmp.Or(o.Nodes, 3), cmp.Or(o.Shards, 8)
+	o.JournalBytes, o.CacheBytes = cmp.Or(o.JournalBytes, 64<<20), cmp.Or(o.CacheBytes, 32<<20)
+	o.Bucket = cmp.Or(o.Bucket, &bucket.MemoryOptions{Seed: o.Seed, MinLatency: 50 * time.Millisecond, MaxLatency: 200 * time.Millisecond})
+	o.Log = cmp.Or(o.Log, slog.New(slog.DiscardHandler))
+	c := &Cluster{
+		Net: simnet.New(o.Seed), Bucket: bucket.NewMemory(*o.Bucket), o: o, random: ident.SeededRandom(o.Seed),
+		credentials: map[creds.Role]*creds.Credential{}, clients: map[string]*fsclient.Client{},
+	}
+	authority, err := creds.NewAuthority(ident.Mint[ident.Cluster](c.random))
+	if err != nil {
+		return nil, err
+	}
+	for _, role := range []creds.Role{creds.ReadOnly, creds.Client, creds.Admin, creds.Node} {
+		if c.credentials[role], err = authority.Issue(creds.Identity{Name: role.String(), Role: role}); err != nil {
+			return nil, err
+		}
+	}
+	if _, err := config.NewStore(c.Bucket, c.random).Format(ctx, authority.Cluster(), o.Shards); err != nil {
+		return nil, err
+	}
+	c.operator = wire.NewClient(wire.ClientOptions{Network: c.Net.Host("operator"), Credential: c.credentials[creds.Admin]})
+	if err := c.Scale(ctx, o.Nodes); err != nil {
+		c.Close()
+		return nil, err
+	}
+	return c, nil
+}
+
+// Close ends every client and node.
+func (c *Cluster) Close() {
+	c.mu.Lock()
+	clients := c.clients
+	c.clients = map[string]*fsclient.Client{}
+	c.mu.Unlock()
+	for _, client := range clients {
+		client.Close()
+	}
+	c.Kill(AllNodes)
+	c.operator.Close()
+}
+
+// Credential returns the cluster's credential for a role.
+func (c *Cluster) Credential(role creds.Role) *creds.Credential { return c.credentials[role] }
+
+// Addrs returns the address of every node, running or not.
+func (c *Cluster) Addrs() (addrs []string) {
+	for _, m := range c.find(AllNodes) {
+		addrs = append(addrs, m.addr())
+	}
+	return addrs
+}
+
+// Admin returns a new operator's handle on the cluster.
+func (c *Cluster) Admin() *admin.Cluster {
+	return &admin.Cluster{Client: c.operator, Seeds: c.Addrs(), Bucket: c.Bucket}
+}
+
+// Client starts a client on a host of its own. Close closes it, and so does another Client of the same name.
+func (c *Cluster) Client(ctx context.Context, name string, zone ident.Zone) (*fsclient.Client, error) {
+	client, err := fsclient.Dial(ctx, fsclient.Options{
+		Addrs: c.Addrs(), Credential: c.credentials[creds.Client], Zone: zone, Network: c.Net.Host(name),
+		Clock: clock.Virtual{}, Random: c.newRandom(), CacheBytes: c.o.CacheBytes, Log: c.o.Log.With("client", name),
+	})
+	if err != nil {
+		return nil, err
+	}
+	c.mu.Lock()
+	earlier := c.clients[name]
+	c.clients[name] = client
+	c.mu.Unlock()
+	if earlier != nil {
+		earlier.Close()
+	}
+	return client, nil
+}
+
+func (c *Cluster) newRandom() *rand.Rand { return ident.SeededRandom(c.random.Uint64()) }
+
+// Node waits until the named node has joined, and returns it. It fails if the node has not been started, or could not.
+func (c *Cluster) Node(name ident.NodeName) (*node.Node, error) {
+	m := c.one(name)
+	c.mu.Lock()
+	p := m.process
+	c.mu.Unlock()
+	if p == nil {
+		return nil, fmt.Errorf("node %s was never started", name)
+	}
+	if <-p.started; p.node == nil {
+		<-p.exited
+		return nil, p.err
+	}
+	return p.node, nil
+}
+
+// Disk returns the named node's journal disk.
+func (c *Cluster) Disk(name ident.NodeName) *volume.Memory { return c.one(name).disk }
+
+// start runs a node on the machine, unless one is running. mu is held.
+func (c *Cluster) start(m *machine) {
+	if m.process.running() {
+		return
+	}
+	ctx, kill := context.WithCancel(context.Background())
+	p := &process{kill: kill, started: make(chan struct{}), exited: make(chan struct{})}
+	m.process = p
+	options := node.Options{
+		Name: m.name, Zone: m.zone, Credential: c.credentials[creds.Node], Listen: m.addr(),
+		Bucket:  gatedBucket{Bucket: c.Bucket, gate: m.gate, process: ctx},
+		Journal: m.disk, JournalBytes: c.o.JournalBytes, FlushAfter: c.o.FlushAfter,
+		Cache: cache.LocalOptions{MemoryBytes: c.o.CacheBytes}, MetadataBytes: c.o.CacheBytes,
+		Network: c.Net.Host(string(m.name)), Clock: clock.Virtual{}, Random: c.newRandom(), Log: c.o.Log,
+	}
+	go func() {
+		defer close(p.exited)
+		defer kill()
+		p.node, p.err = node.Start(ctx, options)
+		if close(p.started); p.err == nil {
+			defer context.AfterFunc(ctx, p.node.Close)()
+			p.err = p.node.Wait()
+		}
+	}()
+}
+
+// Scale returns once that many nodes serve, balanced, and the others have drained and exited. It removes the highest
+// numbers first, and waits faults out.
+func (c *Cluster) Scale(ctx context.Context, nodes int) error {
+	c.mu.Lock()
+	for i := len(c.machines); i < nodes; i++ {
+		m := &machine{name: ident.NodeName(fmt.Sprintf("n%d", i)), zone: Zones[i%len(Zones)], disk: volume.NewMemory(c.newRandom()), gate: newGate()}
+		c.machines = append(c.machines, m)
+		c.start(m)
+	}
+	leaving := slices.Clone(c.machines[nodes:])
+	c.mu.Unlock()
+
+	if len(leaving) > 0 {
+		var names []ident.NodeName
+		for _, m := range leaving {
+			names = append(names, m.name)
+		}
+		if err := c.Admin().Drain(ctx, nil, names...); err != nil {
+			return err
+		}
+		if err := c.awaitExits(ctx, leaving); err != nil {
+			return err
+		}
+		c.mu.Lock()
+		c.machines = c.machines[:nodes]
+		c.mu.Unlock()
+	}
+	return c.AwaitSettled(ctx)
+}
+
+// awaitExits waits for the running nodes among machines to exit by themselves, and fails unless they do so cleanly.
+func (c *Cluster) awaitExits(ctx context.Context, machines []*machine) error {
+	for _, m := range machines {
+		c.mu.Lock()
+		p := m.process
+		c.mu.Unlock()
+		select {
+		case <-p.exited:
+		case <-ctx.Done():
+			return fmt.Errorf("node %s has not exited: %w", m.name, context.Cause(ctx))
+		}
+		if p.err != nil && !errors.Is(p.err, node.ErrClosed) && !errors.Is(p.err, context.Canceled) {
+			return p.err
+		}
+	}
+	return nil
+}
+
+// Await returns the first status that satisfies reached. If ctx ends first, the error describes the last status.
+func (c *Cluster) Await(ctx context.Context, reached func(*admin.Status) bool) (*admin.Status, error) {
+	operator := c.Admin()
+	var last *admin.Status
+	for {
+		status, err := operator.Status(ctx)
+		if err == nil && reached(status) {
+			return status, nil
+		}
+		last = cmp.Or(status, last)
+		if ended := clock.Sleep(ctx, statusEvery); ended != nil {
+			return nil, fmt.Errorf("%w; the last status was %+v", ended, last)
+		}
+	}
+}
+
+// AwaitSettled returns once every running node is active and the shards are served and balanced. With nodes in all
+// zones, the cluster is then also healthy.
+func (c *Cluster) AwaitSettled(ctx context.Context) error {
+	_, err := c.Await(ctx, func(status *admin.Status) bool {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		zones := map[ident.Zone]bool{}
+		for _, m := range c.machines {
+			if !m.process.running() {
+				continue
+			}
+			zones[m.zone] = true
+			if !slices.ContainsFunc(status.Nodes, func(n admin.NodeStatus) bool { return n.Name == m.name && n.State == config.Active.String() }) {
+				return false
+			}
+		}
+		return status.Serving && status.Balanced && (status.Healthy || len(zones) < len(Zones))
+	})
+	return err
+}
+
+// Stop stops the cluster cleanly, and waits for the nodes to exit. Start(AllNodes) brings it back.
+func (c *Cluster) Stop(ctx context.Context) error {
+	if err := c.Admin().Stop(ctx, nil); err != nil {
+		return err
+	}
+	return c.awaitExits(ctx, c.find(AllNodes))
+}

@@ -1,0 +1,107 @@
+package simcluster
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/shoal-fs/shoal/internal/admin"
+	"github.com/shoal-fs/shoal/internal/ident"
+	"github.com/shoal-fs/shoal/internal/volume"
+)
+
+// A Target is a node ("n3"), a zone ("zone-b") or AllNodes. Pause, Resume, Cut and Heal also take a client's name.
+// Any other is a mistake in the test, and panics.
+type Target string
+
+// AllNodes is every node.
+const AllNodes Target = "nodes"
+
+func (c *Cluster) find(target Target) []*machine {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	found := slices.DeleteFunc(slices.Clone(c.machines), func(m *machine) bool {
+		return target != AllNodes && target != Target(m.name) && target != Target("zone-"+m.zone)
+	})
+	if len(found) == 0 && target != AllNodes {
+		panic(fmt.Sprintf("simcluster: there is no %s", target))
+	}
+	return found
+}
+
+func (c *Cluster) one(name ident.NodeName) *machine { return c.find(Target(name))[0] }
+
+// Kill cuts the power of the nodes, all at one instant: they lose unsynced writes, and their peers hear nothing.
+func (c *Cluster) Kill(target Target) {
+	var dying []*process
+	machines := c.find(target)
+	c.mu.Lock()
+	for _, m := range machines {
+		if m.process.running() {
+			c.Net.Crash(string(m.name), false)
+			m.disk.Crash()
+			m.process.kill()
+			dying = append(dying, m.process)
+		}
+	}
+	c.mu.Unlock()
+	for _, p := range dying {
+		<-p.exited
+	}
+}
+
+// Start starts the nodes that are not running, on whatever their disks now hold. It does not wait for them to join.
+func (c *Cluster) Start(target Target) {
+	machines := c.find(target)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, m := range machines {
+		c.start(m)
+	}
+}
+
+// Wipe kills the nodes and empties their disks, without declaring anything lost.
+func (c *Cluster) Wipe(target Target) {
+	c.Kill(target)
+	for _, m := range c.find(target) {
+		m.disk.Rollback(volume.Snapshot{})
+	}
+}
+
+// Destroy wipes the nodes, and declares their volumes lost.
+func (c *Cluster) Destroy(ctx context.Context, target Target) error {
+	c.Wipe(target)
+	for _, m := range c.find(target) {
+		if _, err := admin.Lost(ctx, c.Bucket, m.name); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Pause blocks all that the target sends and receives, the bucket's requests included, until Resume. Unlike those of
+// a stopped process, its timers go on firing.
+func (c *Cluster) Pause(target Target) { c.obstruct(target, c.Net.Pause, paused, true) }
+
+// Resume undoes Pause.
+func (c *Cluster) Resume(target Target) { c.obstruct(target, c.Net.Resume, paused, false) }
+
+// Cut silently holds back all of the target's traffic, until Heal.
+func (c *Cluster) Cut(target Target) { c.obstruct(target, c.Net.Isolate, cut, true) }
+
+// Heal undoes Cut.
+func (c *Cluster) Heal(target Target) { c.obstruct(target, c.Net.Rejoin, cut, false) }
+
+func (c *Cluster) obstruct(target Target, onHost func(name string), why obstacle, blocked bool) {
+	c.mu.Lock()
+	_, isClient := c.clients[string(target)]
+	c.mu.Unlock()
+	if isClient {
+		onHost(string(target))
+		return
+	}
+	for _, m := range c.find(target) {
+		onHost(string(m.name))
+		m.gate.set(why, blocked)
+	}
+}
