@@ -112,7 +112,7 @@ func (s *session) measure(targets []target.FS, limit int, operation func(thread,
 	if s.Duration > 0 {
 		defer time.AfterFunc(s.Duration, stop).Stop()
 	}
-	s.Referee.Run(s.ctx, s.Threads, func(thread int, caller *referee.Caller) {
+	s.Run(s.ctx, s.Threads, func(thread int, caller *referee.Caller) {
 		tree, mine := caller.On(targets[thread%len(targets)]), newHistogram()
 		var sum referee.Usage
 		for !over.Load() {

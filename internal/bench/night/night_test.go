@@ -360,7 +360,8 @@ func TestAPartRunsAlone(t *testing.T) {
 			}}
 			summary := runOn(t, plan, view, view)
 			must(t, summary.Err())
-			want := map[Part]time.Duration{Start: SmallFilesPerTask + 1, Textures: 2, Frames: 1, Composite: 1}[part] * time.Millisecond
+			opens := map[Part]int{Start: SmallFilesPerTask + 1, Textures: 2, Frames: 1, Composite: 1}[part]
+			want := time.Duration(opens) * time.Millisecond
 			if got := summary.Phase(Steady).Wait.P50; got != want {
 				t.Errorf("%s alone waits %v, want %v", part, got, want)
 			}

@@ -17,6 +17,7 @@ const (
 	NodeDown  Phase = "node down"
 	Shrinking Phase = "shrinking"
 	After     Phase = "after"
+	WholeRun  Phase = "whole run" // all the others but the warm-up
 )
 
 // Changing reports whether membership changes in this phase.
@@ -191,9 +192,10 @@ func (s samples) windows(changes []Change, timing Timing, end time.Duration) []W
 		closes, warm := s.warmAt(change, timing, starts[0])
 		next := starts[i+1]
 		add(Window{Phase: change.Phase, To: min(closes, next), ChangeTook: change.To - change.From, Warm: warm && closes <= next})
-		if change.Phase == Growing {
+		switch change.Phase {
+		case Growing:
 			quiet = AtPeak
-		} else if change.Phase == Shrinking {
+		case Shrinking:
 			quiet = After
 		}
 		if next-cursor < minQuiet {

@@ -157,7 +157,7 @@ func Summarize(shares []*Share, skew time.Duration) (*Summary, error) {
 	for i, window := range windows {
 		s.Phases = append(s.Phases, r.summarize(window, charged[i]))
 	}
-	s.Whole = r.summarize(Window{Phase: "whole run", From: min(first.Timing.WarmUp, end), To: end}, measured)
+	s.Whole = r.summarize(Window{Phase: WholeRun, From: min(first.Timing.WarmUp, end), To: end}, measured)
 	if steady := s.Phase(Steady); steady != nil && steady.Wait.P99 > 0 {
 		for i := range s.Phases {
 			s.Phases[i].Ratio = float64(s.Phases[i].Wait.P99) / float64(steady.Wait.P99)

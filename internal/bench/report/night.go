@@ -88,7 +88,7 @@ func headlines(s *night.Summary) []fact {
 
 func nodes(p night.PhaseSummary) string {
 	switch {
-	case p.NodesAfter == 0:
+	case p.NodesAfter == 0 || p.Phase == night.WholeRun:
 		return none
 	case p.NodesBefore == p.NodesAfter || !p.Phase.Changing():
 		return count(p.NodesAfter)

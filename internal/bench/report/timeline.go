@@ -77,11 +77,15 @@ func panelsOf(s *night.Summary) []panel {
 			return float64(pick(p.Wait))
 		}
 	}
+	tail := "slowest" // which is what the p99 of fewer than 100 tasks is
+	if slices.ContainsFunc(s.Timeline, func(p night.Point) bool { return p.Wait.Count >= 100 }) {
+		tail = "p99"
+	}
 	panels := []panel{{
 		title: "Task wait", height: 200,
 		lines: []line{
 			{"median", blue, wait(func(s night.Spread) time.Duration { return s.P50 })},
-			{"p99", orange, wait(func(s night.Spread) time.Duration { return s.P99 })},
+			{tail, orange, wait(func(s night.Spread) time.Duration { return s.P99 })},
 		},
 		label: func(ns float64) string {
 			value, unit := inUnits(time.Duration(math.Round(ns)))

@@ -1,0 +1,70 @@
+package bench
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"runtime"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"golang.org/x/sys/unix"
+)
+
+// cores is what this process may use, within any limit on its container.
+func cores() int { return runtime.GOMAXPROCS(0) }
+
+func memory() int64 {
+	var info unix.Sysinfo_t
+	_ = unix.Sysinfo(&info) // fails only on a bad address
+	return int64(info.Totalram) * int64(info.Unit)
+}
+
+func describeMachine() string {
+	var name unix.Utsname
+	_ = unix.Uname(&name) // fails only on a bad address
+	return fmt.Sprintf("%d cores, %s, Linux %s on %s", cores(), humanize.IBytes(uint64(memory())), unix.ByteSliceToString(name.Release[:]), runtime.GOARCH)
+}
+
+func freeDisk(dir string) (int64, error) {
+	var stat unix.Statfs_t
+	if err := unix.Statfs(dir, &stat); err != nil {
+		return 0, fmt.Errorf("finding the free space in %s: %w", dir, err)
+	}
+	return int64(stat.Bavail) * stat.Bsize, nil
+}
+
+// machineCPU is the processor time that the whole machine has spent at work.
+func machineCPU() (time.Duration, error) {
+	stat, err := os.Open("/proc/stat")
+	if err != nil {
+		return 0, err
+	}
+	defer stat.Close()
+	const tick = 10 * time.Millisecond
+	var user, nice, system, idle, waiting, interrupts, softInterrupts int64
+	_, err = fmt.Fscanf(stat, "cpu %d %d %d %d %d %d %d", &user, &nice, &system, &idle, &waiting, &interrupts, &softInterrupts)
+	return time.Duration(user+nice+system+interrupts+softInterrupts) * tick, err
+}
+
+// checkFUSE says why this process could not mount anything, if it could not.
+func checkFUSE() error {
+	device, err := os.OpenFile("/dev/fuse", os.O_RDWR, 0)
+	if err != nil {
+		return err
+	}
+	defer device.Close()
+	if os.Geteuid() != 0 {
+		_, err := exec.LookPath("fusermount3")
+		return err
+	}
+	var capabilities [2]unix.CapUserData
+	if err := unix.Capget(&unix.CapUserHeader{Version: unix.LINUX_CAPABILITY_VERSION_3}, &capabilities[0]); err != nil {
+		return err
+	}
+	if capabilities[0].Effective&(1<<unix.CAP_SYS_ADMIN) == 0 {
+		return errors.New("root lacks CAP_SYS_ADMIN here")
+	}
+	return nil
+}
