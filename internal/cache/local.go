@@ -20,6 +20,8 @@ const (
 	blocksPerChunk = chunk.Size / chunk.BlockSize
 	nameSize       = 4 * 8
 
+	defaultMemoryBytes = 256 << 20
+
 	// A chunk on disk moves to memory at its first read if it is up to smallChunkBytes, and else at its promoteAfterReads.
 	smallChunkBytes   = 128 << 10
 	promoteAfterReads = 16
@@ -33,7 +35,7 @@ var le = binary.LittleEndian
 
 // LocalOptions configures a Local.
 type LocalOptions struct {
-	MemoryBytes int64  // for chunks. The disk's index and write queue take up to a quarter as much again, and 64 MiB
+	MemoryBytes int64  // for chunks; zero is 256 MiB. A disk adds up to a quarter as much, and 64 MiB of queued writes
 	Dir         string // "" for no disk
 	DiskBytes   int64
 	Log         *slog.Logger
@@ -54,13 +56,14 @@ type LocalStats struct {
 
 // OpenLocal opens a cache, with whatever an earlier one left in Dir.
 func OpenLocal(options LocalOptions) (*Local, error) {
-	if options.MemoryBytes <= 0 {
-		return nil, fmt.Errorf("the cache's memory must be more than %d bytes", options.MemoryBytes)
+	if options.MemoryBytes < 0 {
+		return nil, fmt.Errorf("the cache's memory cannot be %d bytes", options.MemoryBytes)
 	}
+	options.MemoryBytes = cmp.Or(options.MemoryBytes, defaultMemoryBytes)
 	l := &Local{memory: newMemory(options.MemoryBytes)}
 	if options.Dir != "" {
 		if options.DiskBytes <= 0 {
-			return nil, fmt.Errorf("the cache in %s must be more than %d bytes", options.Dir, options.DiskBytes)
+			return nil, fmt.Errorf("the cache in %s needs a size above zero, not %d bytes", options.Dir, options.DiskBytes)
 		}
 		entries := max(leastDiskEntries, int(options.MemoryBytes/4/diskIndexEntryBytes))
 		l.disk = openDisk(options.Dir, options.DiskBytes, entries, orDiscard(options.Log))
@@ -142,7 +145,7 @@ func (l *Local) get(name chunk.Name, first, count int) (chunk.Summed, bool) {
 	if !found {
 		return chunk.Summed{}, false
 	}
-	if record.length > smallChunkBytes && record.uses < promoteAfterReads {
+	if record.length > smallChunkBytes && record.uses < promoteAfterReads || int64(record.length) > l.memory.capacity {
 		return readBlocks(record, name, first, count)
 	}
 	whole, found := readBlocks(record, name, 0, blocksPerChunk)

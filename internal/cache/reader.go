@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	// A round tries up to nodesPerRound nodes. Each later round waits longer to start, and is more patient.
+	// A round tries up to nodesPerRound nodes. Each round waits longer to start, and each try is more patient.
 	nodesPerRound  = 3
 	firstBackoff   = 10 * time.Millisecond
 	longestBackoff = time.Second
@@ -51,10 +51,9 @@ func (r *Reader) Read(ctx context.Context, name chunk.Name, firstBlock, blocks i
 	if firstBlock < 0 || firstBlock >= blocksPerChunk || blocks <= 0 || name.Ino == 0 {
 		return nil, wire.Errorf(wire.Invalid, "%v has no %d blocks from block %d", name, blocks, firstBlock)
 	}
-	request := readRequest{Name: name, First: uint16(firstBlock), Count: uint16(min(blocks, blocksPerChunk-firstBlock)), MayRedirect: true}
-	badCopies := 0
-	for backoff, stretch := firstBackoff, time.Duration(1); ; backoff, stretch = min(2*backoff, longestBackoff), min(2*stretch, mostStretch) {
-		data, err := r.round(ctx, &request, stretch, &badCopies)
+	read := reading{request: readRequest{Name: name, First: uint16(firstBlock), Count: uint16(min(blocks, blocksPerChunk-firstBlock)), MayRedirect: true}}
+	for backoff := firstBackoff; ; backoff = min(2*backoff, longestBackoff) {
+		data, err := r.round(ctx, &read)
 		if err == nil || final(err) {
 			return data, err
 		}
@@ -67,8 +66,14 @@ func (r *Reader) Read(ctx context.Context, name chunk.Name, firstBlock, blocks i
 
 var errNoCacheNode = errors.New("no node is caching")
 
-func (r *Reader) round(ctx context.Context, request *readRequest, stretch time.Duration, badCopies *int) (data []byte, err error) {
-	hash := placeHash(request.Name)
+// reading is one Read so far.
+type reading struct {
+	request             readRequest
+	failures, badCopies int
+}
+
+func (r *Reader) round(ctx context.Context, read *reading) (data []byte, err error) {
+	request, hash := &read.request, placeHash(read.request.Name)
 	err = errNoCacheNode
 	for tried := make([]string, 0, nodesPerRound); len(tried) < nodesPerRound && ctx.Err() == nil; {
 		var addr string
@@ -76,7 +81,7 @@ func (r *Reader) round(ctx context.Context, request *readRequest, stretch time.D
 			break
 		}
 		var reply *readReply
-		err = r.watchdog.call(ctx, addr, stretch, func(ctx context.Context) (err error) {
+		err = r.watchdog.call(ctx, addr, min(1+read.failures, mostStretch), func(ctx context.Context) (err error) {
 			var payload []byte
 			if reply, payload, err = readMethod.Call(ctx, r.options.Client, addr, request); err != nil || reply.Redirect {
 				return err
@@ -96,11 +101,12 @@ func (r *Reader) round(ctx context.Context, request *readRequest, stretch time.D
 		case final(err):
 			return nil, err
 		case errors.Is(err, errBadCopy):
-			if *badCopies++; *badCopies == mostBadCopies {
+			if read.badCopies++; read.badCopies == mostBadCopies {
 				return nil, wire.Errorf(wire.Corrupt, "%v", err)
 			}
 		}
 		tried = append(tried, addr)
+		read.failures++
 	}
 	return nil, err
 }

@@ -44,14 +44,14 @@ func newWatchdog(ctx context.Context, client *wire.Client) *watchdog {
 }
 
 // call runs a call to addr. Both patiences are multiplied by stretch, so that a caller who is slow itself gets through.
-func (w *watchdog) call(ctx context.Context, addr string, stretch time.Duration, call func(context.Context) error) error {
+func (w *watchdog) call(ctx context.Context, addr string, stretch int, call func(context.Context) error) error {
 	ctx, giveUp := context.WithCancelCause(ctx)
 	defer giveUp(nil)
 	watching := time.AfterFunc(pingAfter, func() {
-		ctx, cancel := context.WithTimeout(ctx, callPatience*stretch)
+		ctx, cancel := context.WithTimeout(ctx, callPatience*time.Duration(stretch))
 		defer cancel()
 		for ctx.Err() == nil {
-			if w.silent(ctx, addr, pingPatience*stretch) {
+			if w.silent(ctx, addr, pingPatience*time.Duration(stretch)) {
 				giveUp(wire.Errorf(wire.Unreachable, "cache node %s does not answer", addr))
 			}
 			_ = clock.Sleep(ctx, pingEvery) // the loop sees ctx end

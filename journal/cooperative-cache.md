@@ -1,0 +1,66 @@
+# The cooperative cache
+
+## The problem
+Going from 6 nodes to 60 gives nine chunks in ten a new holder, and going back removes nine caches in ten. Neither may send
+readers to the bucket, where a GET takes 50 to 200 ms. A crowd on one cold chunk must cost about one GET, and a dead node
+only a short wait.
+
+Counts and waits are from the package's tests under virtual time. Speeds are from `go test -bench . ./internal/cache` on
+a shared 32-core AMD EPYC virtual machine. Only the chosen designs were built: every comparison is reasoning, and no
+threshold has been tuned under real load.
+
+## Who had the chunk before
+Remembering the last table fails twice. A cluster grows in many steps, so the last table is soon one whose caches were
+never filled. And a node that has just joined has seen no earlier table at all. Asking the next nodes in rank fails too: of
+60, the old holder is about tenth. Putting past members in the configuration would make every client carry them.
+
+So each node keeps six past sets of members, those that lasted longest for their age, and a starting node asks all its
+peers for theirs. A miss asks the chunk's holder in each set, the longest-lived first. In the test, 3 nodes grew to 18 in ten
+steps and shrank to 3 with no GET. The price is up to six round trips on a true miss, for six hours after a change.
+
+A leaving node first offers names, since after growing and shrinking the old holders still have most of their chunks.
+It pushes its memory, the most reused first, then what has been reused on disk, up to four times its memory in all.
+The rest of its disk is lost.
+
+## Slow or dead
+A hedge on time alone cannot work: it must fire within tens of milliseconds for a dead node, and a cold fetch takes
+hundreds. Having the node answer "still fetching" costs a message for each reader in a crowd, and queues behind bulk data.
+So after 40 ms the caller pings the node on the control lane, one ping for all its calls, and gives up only if that takes
+150 ms. The node is then passed over until a ping in the background is answered.
+
+A node that is not a chunk's first holder fills from that holder, so failing over or spreading adds no GET while the holder
+lives. A node waits only for nodes that outrank it, and rank depends on names alone, so nodes with different tables cannot
+wait for each other in a ring.
+
+| The holder is | The first read, with its GET | Later reads |
+| --- | --- | --- |
+| killed | 104 ms | no wait |
+| paused, or without power | 483 ms | no wait |
+| answering, but unable to fetch | about 6 s | the same for each of its cold chunks |
+
+A paused holder costs two waits, the reader's and then the next node's. The reader could pass its suspicion on, but then
+one client's bad link would cause GETs. A fetch that takes over 3 s counts as stuck, so a badly throttled bucket can see
+three nodes fetch one chunk.
+
+Patience first grew only between rounds of three nodes. On paper, a reader then gave up on the second node just as that gave
+up on the first, and the third case took 15 s. It now grows with each try.
+
+## Popular chunks
+A node counts demand for its hottest chunks in a fixed table. From 64 MiB/s, each read counting as 64 KiB or more, its
+replies say how many nodes in each zone should serve the chunk, and readers draw among that many in their own zone. A
+hint alone is too late for a crowd in which everyone reads once, so reads over 64 KiB are redirected instead of served.
+In the test, 4,000 reads of a cold chunk from two zones cost one GET and were served by five nodes.
+
+## Eviction
+Memory follows S3-FIFO: a probation queue, a protected one, and a record of recent evictions. Counting hits would let a scan
+through, since one pass over a 4 MiB chunk is many reads. So a hit counts only if it repeats a block. A hit takes 84 ns,
+and copies nothing. The libraries we looked at run goroutines of their own, which virtual time does not allow.
+
+The disk is two logs of segment files with the same roles. A file for each chunk would be millions of files, and reusing
+space in place would need an allocator that survives crashes. A segment goes whole, and the records used since they were written
+are copied to the protected log. Nothing is synced: a lost write is a miss, and a torn one fails its checksum. Each
+segment has a file of keys, so a restart with a million chunks takes 0.27 s. Reading and checking one 16 KiB block of a
+chunk takes 9.5 µs from the page cache. Use counts do not survive a restart.
+
+The index is in memory, bounded at a quarter of the cache's memory. With 4 GiB that is 16 million entries, so a disk of
+nothing but 8 KB files would stop filling at about 130 GB.
