@@ -1,0 +1,102 @@
+package client
+
+import (
+	"io"
+	"io/fs"
+	"os"
+	"path"
+	"slices"
+	"strings"
+	"syscall"
+
+	"github.com/shoal-fs/shoal/internal/fsop"
+	"github.com/shoal-fs/shoal/internal/ident"
+)
+
+// ReadDir lists a directory, sorted by name.
+func (f *FS) ReadDir(name string) ([]fs.DirEntry, error) {
+	dir, err := f.OpenFile(name, os.O_RDONLY|syscall.O_DIRECTORY, 0)
+	if err != nil {
+		return nil, err
+	}
+	defer dir.inner.Close()
+	entries, err := dir.ReadDir(-1)
+	slices.SortFunc(entries, func(a, b fs.DirEntry) int { return strings.Compare(a.Name(), b.Name()) })
+	return entries, err
+}
+
+// ReadDir implements [fs.ReadDirFile]. Entries come in no useful order. Each name that stays in the directory comes
+// exactly once, whatever else changes meanwhile.
+func (f *File) ReadDir(n int) ([]fs.DirEntry, error) {
+	if err := f.takeTurn(); err != nil {
+		return nil, f.fail("readdir", err)
+	}
+	defer f.endTurn()
+	if !f.isDir {
+		return nil, f.fail("readdir", syscall.ENOTDIR)
+	}
+	entries := []fs.DirEntry{}
+	for n <= 0 || len(entries) < n {
+		if len(f.pending) > 0 {
+			entries = append(entries, &dirEntry{f, f.pending[0].Name, f.pending[0].Type})
+			f.pending = f.pending[1:]
+			continue
+		}
+		if f.cursor.ended {
+			break
+		}
+		var err error
+		if f.pending, err = f.cursor.next(f.fsys); err != nil {
+			return entries, f.fail("readdir", err)
+		}
+	}
+	if n > 0 && len(entries) == 0 {
+		return entries, io.EOF
+	}
+	return entries, nil
+}
+
+// cursor is a position in a listing.
+type cursor struct {
+	dir   ident.Ino
+	after fsop.Cookie
+	ended bool
+}
+
+func (c *cursor) next(f *FS) ([]fsop.DirEntry, error) {
+	page, err := f.client.List(f.ctx, c.dir, c.after, false)
+	if err != nil {
+		return nil, err
+	}
+	if c.ended = !page.More || len(page.Entries) == 0; !c.ended {
+		c.after = fsop.CookieOf(page.Entries[len(page.Entries)-1].Name)
+	}
+	return page.Entries, nil
+}
+
+type dirEntry struct {
+	dir      *File
+	name     string
+	fileType uint32
+}
+
+func (e *dirEntry) Name() string      { return e.name }
+func (e *dirEntry) IsDir() bool       { return e.fileType == syscall.S_IFDIR }
+func (e *dirEntry) Type() fs.FileMode { return fileMode(e.fileType) }
+func (e *dirEntry) String() string    { return fs.FormatDirEntry(e) }
+
+func (e *dirEntry) Info() (fs.FileInfo, error) {
+	f := e.dir.fsys
+	t, err := f.lookup(place{dir: e.dir.inner.Ino(), name: e.name})
+	if err == nil && t.Ino == 0 {
+		err = syscall.ENOENT
+	}
+	var inode fsop.Inode
+	if err == nil {
+		inode, err = f.inodeOf(t)
+	}
+	if err != nil {
+		return nil, f.pathError("lstat", path.Join(e.dir.name, e.name), err)
+	}
+	return &fileInfo{e.name, inode.Attr}, nil
+}

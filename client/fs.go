@@ -1,0 +1,145 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"io/fs"
+	"os"
+	"syscall"
+
+	"github.com/shoal-fs/shoal/internal/creds"
+	"github.com/shoal-fs/shoal/internal/fsclient"
+	"github.com/shoal-fs/shoal/internal/fsop"
+	"github.com/shoal-fs/shoal/internal/ident"
+)
+
+const (
+	defaultUmask = 0o022
+	nobody       = 65534
+)
+
+// Options says how to reach a cluster.
+type Options struct {
+	// Addrs lists host:port of one or more nodes. The client learns of the others from them.
+	Addrs []string
+	// CredentialFile is the path of a credential that the cluster issued.
+	CredentialFile string
+	// Zone is where this machine is, if known. Popular data is then read from nodes in that zone.
+	Zone string
+	// CacheBytes bounds the file data kept in memory, 512 MiB if zero. Metadata may take a quarter as much again.
+	CacheBytes int64
+}
+
+// User is who permissions are checked for, and who owns new files.
+type User struct {
+	UID, GID uint32
+	Groups   []uint32
+}
+
+// FS is a connection to a file system. It is safe for concurrent use, and one is enough for a process.
+type FS struct {
+	client *fsclient.Client
+	ctx    context.Context //nolint:containedctx // set by WithContext, so that methods match package os
+	user   fsop.User
+	umask  fs.FileMode
+}
+
+// Dial connects to a cluster. ctx limits only the connecting.
+func Dial(ctx context.Context, opts Options) (*FS, error) {
+	groups, err := os.Getgroups()
+	if err != nil {
+		return nil, fmt.Errorf("shoal: %w", err)
+	}
+	user := User{UID: uint32(os.Geteuid()), GID: uint32(os.Getegid())}
+	for _, group := range groups {
+		user.Groups = append(user.Groups, uint32(group))
+	}
+	c, err := connect(ctx, opts)
+	if err != nil {
+		return nil, fmt.Errorf("shoal: %w", err)
+	}
+	return (&FS{client: c, ctx: context.Background(), umask: defaultUmask}).WithUser(user), nil
+}
+
+func connect(ctx context.Context, opts Options) (*fsclient.Client, error) {
+	if c := fsclient.Provided(ctx); c != nil {
+		return c, nil
+	}
+	if opts.CredentialFile == "" {
+		return nil, fmt.Errorf("no CredentialFile was given: %w", fs.ErrInvalid)
+	}
+	credential, err := creds.Load(opts.CredentialFile)
+	if err != nil {
+		return nil, err
+	}
+	return fsclient.Dial(ctx, fsclient.Options{
+		Addrs: opts.Addrs, Credential: credential, Zone: ident.Zone(opts.Zone), CacheBytes: opts.CacheBytes,
+	})
+}
+
+// Close ends the connection, for every FS and File that shares it. A process that exits without it can hold up other
+// clients' changes for three seconds.
+func (f *FS) Close() error {
+	f.client.Close()
+	return nil
+}
+
+// WithContext returns an FS on the same connection whose calls, and those of the files it opens, end when ctx does.
+func (f *FS) WithContext(ctx context.Context) *FS {
+	derived := *f
+	derived.ctx = ctx
+	return &derived
+}
+
+// WithUser returns an FS on the same connection that acts as user.
+func (f *FS) WithUser(user User) *FS {
+	squashed := func(id uint32) uint32 {
+		if id == 0 && f.client.Facts().SquashRoot {
+			return nobody
+		}
+		return id
+	}
+	derived := *f
+	derived.user = fsop.User{UID: squashed(user.UID), GID: squashed(user.GID)}
+	for _, group := range user.Groups {
+		derived.user.Groups = append(derived.user.Groups, squashed(group))
+	}
+	return &derived
+}
+
+// WithUmask returns an FS on the same connection that clears these permissions in what it creates. The default is 022.
+func (f *FS) WithUmask(umask fs.FileMode) *FS {
+	derived := *f
+	derived.umask = umask.Perm()
+	return &derived
+}
+
+// cause puts an error of the inner client in this package's terms.
+func (f *FS) cause(err error) error {
+	switch err { //nolint:errorlint // errnos are bare
+	case syscall.EINTR:
+		if cause := context.Cause(f.ctx); cause != nil {
+			return cause
+		}
+	case syscall.ENOTCONN:
+		return fs.ErrClosed
+	}
+	return err
+}
+
+func (f *FS) pathError(op, path string, err error) error {
+	if err == nil {
+		return nil
+	}
+	if err == syscall.ESTALE { //nolint:errorlint // errnos are bare
+		err = syscall.ENOENT // something on the path was removed during the call
+	}
+	return &fs.PathError{Op: op, Path: path, Err: f.cause(err)}
+}
+
+func (f *FS) linkError(op, oldPath, newPath string, err error) error {
+	if err == nil {
+		return nil
+	}
+	return &os.LinkError{Op: op, Old: oldPath, New: newPath, Err: f.cause(err)}
+}

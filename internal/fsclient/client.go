@@ -1,0 +1,174 @@
+// Package fsclient is a client of the file system by inode number. The mount and the public client both stand on it.
+//
+// Every call is linearizable, and is retried through moves and failures until it has an answer. Errors are bare
+// syscall.Errno values: EINTR once ctx ends, ENOTCONN once the client is closed, ESTALE for an inode that is gone.
+// A change that ends with EINTR may still take effect, though before this client's later changes to the same inode.
+// Reads check no permissions. Slices in answers are shared with the cache and must not be changed.
+package fsclient
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"github.com/shoal-fs/shoal/internal/cache"
+	"github.com/shoal-fs/shoal/internal/clock"
+	"github.com/shoal-fs/shoal/internal/creds"
+	"github.com/shoal-fs/shoal/internal/ident"
+	"github.com/shoal-fs/shoal/internal/lease"
+	"github.com/shoal-fs/shoal/internal/route"
+	"github.com/shoal-fs/shoal/internal/wire"
+)
+
+const (
+	defaultCacheBytes = 512 << 20
+	minMetadataBytes  = 1 << 20
+	nominalCapacity   = 1 << 60
+)
+
+// Options configures a Client. Only Addrs and Credential are required.
+type Options struct {
+	Addrs      []string // of any nodes
+	Credential *creds.Credential
+	Zone       ident.Zone
+	Network    wire.Network
+	Clock      clock.Clock
+	Random     *rand.Rand // safe for concurrent use
+	CacheBytes int64      // bounds cached file data, 512 MiB if zero; metadata may take a quarter as much again
+	Observer   Observer
+	Log        *slog.Logger
+}
+
+// Client is safe for concurrent use.
+type Client struct {
+	id     ident.Client
+	facts  Facts
+	clock  clock.Clock
+	log    *slog.Logger
+	wire   *wire.Client
+	router *route.Router
+	chunks *cache.Reader
+	holder *lease.Holder
+
+	meta    metadata
+	data    dataCache
+	flights flights
+	tickets tickets
+	opened  openFiles
+	locks   lockTable
+
+	requests, fetchedBytes atomic.Uint64
+
+	life    context.Context //nolint:containedctx // the client's lifetime
+	stop    context.CancelFunc
+	spawnMu sync.RWMutex // orders spawn and Close
+	running sync.WaitGroup
+	closing sync.Once
+}
+
+// Dial returns once a node has sent the routing table. Its errors are not errnos.
+func Dial(ctx context.Context, opts Options) (*Client, error) {
+	switch {
+	case len(opts.Addrs) == 0:
+		return nil, errors.New("no node address was given")
+	case opts.Credential == nil:
+		return nil, errors.New("no credential was given")
+	case opts.CacheBytes < 0:
+		return nil, fmt.Errorf("the cache size is negative: %d", opts.CacheBytes)
+	}
+	random := cmp.Or(opts.Random, ident.NewRandom())
+	c := &Client{
+		id:    ident.Mint[ident.Client](random),
+		clock: cmp.Or[clock.Clock](opts.Clock, clock.System{}),
+		log:   cmp.Or(opts.Log, slog.New(slog.DiscardHandler)),
+		facts: Facts{
+			Cluster:    opts.Credential.Cluster(),
+			ReadOnly:   opts.Credential.Identity().Role == creds.ReadOnly,
+			SquashRoot: opts.Credential.Identity().SquashRoot,
+			Capacity:   nominalCapacity,
+		},
+	}
+	c.life, c.stop = context.WithCancel(context.Background())
+	c.wire = wire.NewClient(wire.ClientOptions{Network: cmp.Or[wire.Network](opts.Network, wire.TCP{}), Credential: opts.Credential})
+	c.router = route.NewRouter(route.Options{Client: c.wire, Seeds: opts.Addrs, Random: random, Log: c.log})
+	c.chunks = cache.NewReader(cache.ReaderOptions{Router: c.router, Client: c.wire, Zone: opts.Zone, Random: random})
+	c.holder = lease.NewHolder(lease.HolderOptions{
+		ID: c.id, Client: c.wire, Routes: c.router, Clock: c.clock, Drop: c.meta.drop, Observer: opts.Observer,
+	})
+	c.data.windows.limit = cmp.Or(opts.CacheBytes, defaultCacheBytes)
+	c.meta.setLimit(max(c.data.windows.limit/4, minMetadataBytes))
+	c.tickets.init()
+	if err := c.router.Ready(ctx); err != nil {
+		c.Close()
+		return nil, fmt.Errorf("cannot reach the cluster at %s: %w", strings.Join(opts.Addrs, ", "), err)
+	}
+	c.spawn(c.keep)
+	return c, nil
+}
+
+// Close gives up the client's leases, so that no writer waits for them. The Observer's cache must be out of use.
+// File locks that are still held end after fsop.KeepLocksFor.
+func (c *Client) Close() {
+	c.closing.Do(func() {
+		c.spawnMu.Lock()
+		c.stop()
+		c.spawnMu.Unlock()
+		c.router.Close()
+		c.holder.Close()
+		c.wire.Close()
+		c.running.Wait()
+	})
+}
+
+// spawn runs a task that ends with c.life. Once the client is closed, the task fails at once, so it runs in place.
+func (c *Client) spawn(task func()) {
+	c.spawnMu.RLock()
+	open := c.life.Err() == nil
+	if open {
+		c.running.Go(task)
+	}
+	c.spawnMu.RUnlock()
+	if !open {
+		task()
+	}
+}
+
+// Facts is what statfs shows, and what the credential allows.
+type Facts struct {
+	Cluster    ident.Cluster
+	ReadOnly   bool   // the credential allows no changes
+	SquashRoot bool   // owners take user and group 0 for nobody
+	Capacity   uint64 // in bytes, all free: nominal, since a bucket has no end
+}
+
+// Facts needs no message.
+func (c *Client) Facts() Facts { return c.facts }
+
+// Stats counts what the client's caches could not answer.
+type Stats struct {
+	Requests     uint64 // reads and changes sent to owners, not counting retries
+	FetchedBytes uint64 // from the nodes' caches, read-ahead included
+}
+
+// Stats returns the counts so far.
+func (c *Client) Stats() Stats { return Stats{c.requests.Load(), c.fetchedBytes.Load()} }
+
+type providedKey struct{}
+
+// Provide returns a context with which the public client.Dial takes over c, and connects to nothing itself.
+// That is how a client.FS gets a simulated network and clock.
+func Provide(ctx context.Context, c *Client) context.Context {
+	return context.WithValue(ctx, providedKey{}, c)
+}
+
+// Provided returns the client given to Provide, or nil.
+func Provided(ctx context.Context) *Client {
+	c, _ := ctx.Value(providedKey{}).(*Client)
+	return c
+}

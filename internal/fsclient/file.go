@@ -1,0 +1,135 @@
+package fsclient
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/shoal-fs/shoal/internal/clock"
+	"github.com/shoal-fs/shoal/internal/fsop"
+	"github.com/shoal-fs/shoal/internal/ident"
+)
+
+const (
+	keepLocksEvery = 2 * time.Second
+	keepOpenEvery  = 20 * time.Second
+	// maxKeep bounds the open inodes, and the locked ones, in one request.
+	maxKeep = 16384
+
+	openStripes = 8
+)
+
+// File is one opening of an inode. It keeps the inode from being purged, and has its own read-ahead. It is safe for
+// concurrent use. Once a lock taken through it is lost, its reads and changes fail with EIO.
+type File struct {
+	client *Client
+	ino    ident.Ino
+	stream stream
+	// changingUntil is a clock.Instant before which reads go straight to the owner.
+	changingUntil atomic.Int64
+
+	closed      atomic.Bool
+	triedToLock atomic.Bool
+	locked      atomic.Bool // some lock taken through it is held
+	lostLock    atomic.Bool
+}
+
+// Open needs no message and checks nothing.
+func (c *Client) Open(ino ident.Ino) *File {
+	c.opened.count(ino, 1)
+	return &File{client: c, ino: ino}
+}
+
+// Ino returns the file's inode number.
+func (f *File) Ino() ident.Ino { return f.ino }
+
+// Close never blocks. Locks that were taken through f and are still held are given up in the background; unlock first
+// to have them gone on return.
+func (f *File) Close() {
+	if f.closed.Swap(true) {
+		return
+	}
+	f.client.opened.count(f.ino, -1)
+	if f.triedToLock.Load() {
+		f.client.spawn(f.releaseLocks)
+	}
+}
+
+// openFiles counts the openings of each inode.
+type openFiles [openStripes]struct {
+	mu     sync.Mutex
+	inodes map[ident.Ino]openings
+	_      [48]byte // gives each stripe its own cache line
+}
+
+type openings struct {
+	count int
+	aged  bool // it was open at the last look too
+}
+
+func (o *openFiles) count(ino ident.Ino, change int) {
+	stripe := bucketOf(o[:], uint64(ino))
+	stripe.mu.Lock()
+	defer stripe.mu.Unlock()
+	open := stripe.inodes[ino]
+	if open.count += change; open.count == 0 {
+		delete(stripe.inodes, ino)
+		return
+	}
+	if stripe.inodes == nil {
+		stripe.inodes = map[ident.Ino]openings{}
+	}
+	stripe.inodes[ino] = open
+}
+
+// aged returns the inodes that have stayed open since its last call.
+func (o *openFiles) aged() (inodes []ident.Ino) {
+	for i := range o {
+		stripe := &o[i]
+		stripe.mu.Lock()
+		for ino, open := range stripe.inodes {
+			if open.aged {
+				inodes = append(inodes, ino)
+			}
+			stripe.inodes[ino] = openings{open.count, true}
+		}
+		stripe.mu.Unlock()
+	}
+	return inodes
+}
+
+// keep tells owners which inodes are still open or locked. A shard that does not answer delays no other.
+func (c *Client) keep() {
+	for round := 1; clock.Sleep(c.life, keepLocksEvery) == nil; round++ {
+		c.inBatches(c.locks.inodes(), fsop.KeepLocksFor, c.keepLocks)
+		if round%int(keepOpenEvery/keepLocksEvery) == 0 {
+			c.inBatches(c.opened.aged(), keepOpenEvery, func(ctx context.Context, open []ident.Ino) error {
+				shard := open[0].Shard()
+				_, err := call(ctx, c, fsop.Keep, shard, &fsop.KeepRequest{Client: c.id, Shard: shard, Open: open})
+				return err
+			})
+		}
+	}
+}
+
+// inBatches sends the inodes of each shard in the background. The next round makes up for a failure.
+func (c *Client) inBatches(inodes []ident.Ino, timeout time.Duration, send func(context.Context, []ident.Ino) error) {
+	if len(inodes) == 0 {
+		return
+	}
+	byShard := map[ident.Shard][]ident.Ino{}
+	for _, ino := range inodes {
+		byShard[ino.Shard()] = append(byShard[ino.Shard()], ino)
+	}
+	for _, all := range byShard {
+		for batch := range slices.Chunk(all, maxKeep) {
+			c.spawn(func() {
+				ctx, cancel := context.WithTimeout(c.life, timeout)
+				defer cancel()
+				_ = send(ctx, batch)
+			})
+		}
+	}
+}

@@ -1,0 +1,343 @@
+package fsclient
+
+import (
+	"context"
+	"errors"
+	"math"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/shoal-fs/shoal/internal/clock"
+	"github.com/shoal-fs/shoal/internal/fsop"
+	"github.com/shoal-fs/shoal/internal/ident"
+)
+
+const (
+	// trustLocksFor is how long locks are taken to be held after the owner was last sure to have them.
+	trustLocksFor = fsop.KeepLocksFor - 4*clock.DriftMargin
+	// lockWait is how long one request waits for a conflict to end.
+	lockWait = 5 * time.Second
+	// lockGrace is how long a cancelled caller still waits for the answer, so that EINTR seldom leaves a lock behind.
+	lockGrace = time.Second
+)
+
+// lockTable mirrors the locks that owners hold for this client, to tell a lost lock from one given up.
+type lockTable struct {
+	mu      sync.Mutex // also guards every inodeLocks
+	byInode map[ident.Ino]*inodeLocks
+}
+
+type inodeLocks struct {
+	turn  chan struct{} // holds a token while a request may change the locks
+	users int           // who have the turn or wait for it
+	held  []heldRange
+	// stamp is odd while the owner may differ from held for a good reason, and rises with each request.
+	stamp     uint64
+	confirmed clock.Instant
+}
+
+// heldRange leaves the lock's type to the owner.
+type heldRange struct {
+	owner       uint64
+	flock       bool
+	first, last uint64
+	via         *File
+}
+
+func (r heldRange) overlaps(other heldRange) bool {
+	return r.owner == other.owner && r.flock == other.flock && r.first <= other.last && other.first <= r.last
+}
+
+// HasLocks reports whether this client holds any lock on the inode, or is asking for one.
+func (c *Client) HasLocks(ino ident.Ino) bool {
+	c.locks.mu.Lock()
+	defer c.locks.mu.Unlock()
+	return c.locks.byInode[ino] != nil
+}
+
+func (t *lockTable) inodes() (inodes []ident.Ino) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for ino, l := range t.byInode {
+		if len(l.held) > 0 {
+			inodes = append(inodes, ino)
+		}
+	}
+	return inodes
+}
+
+// enter waits for the turn to change an inode's locks. The caller calls leave to pass it on.
+func (t *lockTable) enter(ctx context.Context, ino ident.Ino) (l *inodeLocks, leave func(), err error) {
+	t.mu.Lock()
+	if l = t.byInode[ino]; l == nil {
+		if t.byInode == nil {
+			t.byInode = map[ident.Ino]*inodeLocks{}
+		}
+		l = &inodeLocks{turn: make(chan struct{}, 1)}
+		t.byInode[ino] = l
+	}
+	l.users++
+	t.mu.Unlock()
+	withdraw := func() {
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		l.users--
+		t.tidy(ino, l)
+	}
+	if err := acquire(ctx, l.turn); err != nil {
+		withdraw()
+		return nil, nil, err
+	}
+	return l, func() { <-l.turn; withdraw() }, nil
+}
+
+func (t *lockTable) tidy(ino ident.Ino, l *inodeLocks) {
+	if l.users == 0 && len(l.held) == 0 {
+		delete(t.byInode, ino)
+	}
+}
+
+func (l *inodeLocks) doubtful(now clock.Instant) bool {
+	return len(l.held) > 0 && now.Sub(l.confirmed) > trustLocksFor
+}
+
+// replace makes held the inode's locks.
+func (l *inodeLocks) replace(held []heldRange) {
+	still := map[*File]bool{}
+	for _, r := range held {
+		still[r.via] = true
+		r.via.locked.Store(true)
+	}
+	for _, r := range l.held {
+		r.via.locked.Store(still[r.via])
+	}
+	l.held = held
+}
+
+func (l *inodeLocks) lose() {
+	for _, r := range l.held {
+		r.via.lostLock.Store(true)
+	}
+	l.replace(nil)
+}
+
+// without returns the ranges less cut.
+func without(held []heldRange, cut heldRange) (rest []heldRange) {
+	for _, r := range held {
+		if !r.overlaps(cut) {
+			rest = append(rest, r)
+			continue
+		}
+		if before := r; r.first < cut.first {
+			before.last = cut.first - 1
+			rest = append(rest, before)
+		}
+		if after := r; r.last > cut.last {
+			after.first = cut.last + 1
+			rest = append(rest, after)
+		}
+	}
+	return rest
+}
+
+// keepLocks keeps the locks on some inodes of one shard, and learns which are lost.
+func (c *Client) keepLocks(ctx context.Context, inodes []ident.Ino) error {
+	t := &c.locks
+	type asked struct {
+		locks *inodeLocks
+		stamp uint64
+	}
+	before := map[ident.Ino]asked{}
+	t.mu.Lock()
+	for _, ino := range inodes {
+		if l := t.byInode[ino]; l != nil && l.stamp%2 == 0 {
+			before[ino] = asked{l, l.stamp}
+		}
+	}
+	t.mu.Unlock()
+	shard, sent := inodes[0].Shard(), c.clock.Now()
+	reply, err := call(ctx, c, fsop.Keep, shard, &fsop.KeepRequest{Client: c.id, Shard: shard, Locked: inodes})
+	if err != nil {
+		return err
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for ino, was := range before {
+		switch l := t.byInode[ino]; {
+		case l != was.locks || l.stamp != was.stamp:
+		case slices.Contains(reply.Unlocked, ino):
+			c.log.Warn("file locks were lost, since the cluster heard nothing from this client for too long", "inode", ino)
+			l.lose()
+			t.tidy(ino, l)
+		default:
+			l.confirmed = max(l.confirmed, sent)
+		}
+	}
+	return nil
+}
+
+func (c *Client) locksInDoubt(ino ident.Ino) bool {
+	c.locks.mu.Lock()
+	defer c.locks.mu.Unlock()
+	l := c.locks.byInode[ino]
+	return l != nil && l.doubtful(c.clock.Now())
+}
+
+// confirmLocks asks the owner whether the inode's locks are still held.
+func (f *File) confirmLocks(ctx context.Context) error {
+	_, leave, err := f.client.locks.enter(ctx, f.ino)
+	if err != nil {
+		return err
+	}
+	defer leave()
+	return f.client.keepLocks(ctx, []ident.Ino{f.ino})
+}
+
+// checkLocks fails if a lock taken through f has been lost. After a long silence it asks the owner first.
+func (f *File) checkLocks(ctx context.Context) error {
+	if f.locked.Load() && f.client.locksInDoubt(f.ino) {
+		if err := f.confirmLocks(ctx); err != nil {
+			return err
+		}
+	}
+	if f.lostLock.Load() {
+		return syscall.EIO
+	}
+	return nil
+}
+
+// unlockedMeanwhile reports whether a write was refused only because another thread gave up the lock.
+func (f *File) unlockedMeanwhile(ctx context.Context) bool {
+	return f.confirmLocks(ctx) == nil && !f.locked.Load() && !f.lostLock.Load()
+}
+
+// TryLock takes, changes or gives up a lock, or fails with EAGAIN. lock.Client is ignored. Unlocking needs no message
+// if the owner holds nothing, so it is cheap to do at each close.
+func (f *File) TryLock(ctx context.Context, lock fsop.Lock) error {
+	c := f.client
+	if lock.Type == fsop.Unlocked && !c.HasLocks(f.ino) {
+		return nil
+	}
+	if lock.Type != fsop.Unlocked {
+		f.triedToLock.Store(true)
+	}
+	l, leave, err := c.locks.enter(ctx, f.ino)
+	if err != nil {
+		return err
+	}
+	// The request goes on without its caller, so that the mirror always learns the outcome.
+	outcome := make(chan error, 1)
+	c.spawn(func() {
+		err := f.setLock(l, lock)
+		leave()
+		outcome <- err
+	})
+	select {
+	case err := <-outcome:
+		return err
+	case <-ctx.Done():
+	}
+	select {
+	case err := <-outcome:
+		return err
+	case <-time.After(lockGrace):
+		return syscall.EINTR
+	}
+}
+
+// setLock needs the turn.
+func (f *File) setLock(l *inodeLocks, lock fsop.Lock) error {
+	c, taking := f.client, lock.Type != fsop.Unlocked
+	wanted := heldRange{owner: lock.Owner, flock: lock.Flock, first: lock.First, last: min(lock.Last, math.MaxInt64), via: f}
+	if lock.Flock {
+		wanted.first, wanted.last = 0, math.MaxInt64
+	}
+	// A new lock would hide the loss of the old ones.
+	if taking && c.locksInDoubt(f.ino) {
+		if err := c.keepLocks(c.life, []ident.Ino{f.ino}); err != nil {
+			return err
+		}
+	}
+	if taking && f.lostLock.Load() {
+		return syscall.EIO
+	}
+	c.locks.mu.Lock()
+	if !taking && !slices.ContainsFunc(l.held, wanted.overlaps) {
+		c.locks.mu.Unlock()
+		return nil
+	}
+	l.stamp++
+	c.locks.mu.Unlock()
+
+	sent := c.clock.Now()
+	_, err := c.change(c.life, &fsop.Change{SetLock: &fsop.SetLock{Ino: f.ino, Lock: lock}}, nil)
+
+	c.locks.mu.Lock()
+	defer c.locks.mu.Unlock()
+	l.stamp++
+	if err != nil {
+		return err
+	}
+	doubtful := l.doubtful(c.clock.Now())
+	if taking && doubtful {
+		l.lose() // the owner can no longer tell the earlier locks from this one
+	}
+	held := without(l.held, wanted)
+	if taking {
+		held = append(held, wanted)
+	}
+	if taking || !doubtful {
+		l.confirmed = max(l.confirmed, sent)
+	}
+	l.replace(held)
+	return nil
+}
+
+func (f *File) releaseLocks() {
+	c := f.client
+	l, leave, err := c.locks.enter(c.life, f.ino)
+	if err != nil {
+		return
+	}
+	defer leave()
+	c.locks.mu.Lock()
+	held := l.held
+	c.locks.mu.Unlock()
+	for _, r := range held {
+		if r.via == f {
+			_ = f.setLock(l, fsop.Lock{Owner: r.owner, Flock: r.flock, First: r.first, Last: r.last}) // nobody is left to tell
+		}
+	}
+}
+
+// WaitLock is TryLock that waits for conflicting locks to go. It does not detect deadlock.
+func (f *File) WaitLock(ctx context.Context, lock fsop.Lock) error {
+	for {
+		if err := f.TryLock(ctx, lock); !errors.Is(err, syscall.EAGAIN) {
+			return err
+		}
+		if _, err := f.conflict(ctx, lock, lockWait); err != nil {
+			return err
+		}
+	}
+}
+
+// TestLock returns a lock that conflicts with lock, or one of type Unlocked. PID is zero for another client's.
+func (f *File) TestLock(ctx context.Context, lock fsop.Lock) (fsop.Lock, error) {
+	return f.conflict(ctx, lock, 0)
+}
+
+func (f *File) conflict(ctx context.Context, lock fsop.Lock, wait time.Duration) (fsop.Lock, error) {
+	c := f.client
+	lock.Client = c.id
+	reply, err := call(ctx, c, fsop.TestLock, f.ino.Shard(), &fsop.TestLockRequest{Ino: f.ino, Lock: lock, Wait: wait})
+	if err != nil {
+		return fsop.Lock{}, err
+	}
+	if reply.Conflict.Client != c.id {
+		reply.Conflict.PID = 0
+	}
+	return reply.Conflict, nil
+}

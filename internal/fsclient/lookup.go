@@ -1,0 +1,70 @@
+package fsclient
+
+import (
+	"context"
+	"strings"
+	"syscall"
+
+	"github.com/shoal-fs/shoal/internal/fsop"
+	"github.com/shoal-fs/shoal/internal/ident"
+)
+
+// Found is the answer to Lookup.
+type Found struct {
+	fsop.Entry // zero if the name is absent
+	// Lease covers Entry. Its Key is the name's, or the directory's ListingKey if a cached listing gave the answer.
+	// In that case a change to the name revokes only the ListingKey.
+	Lease Lease
+	// Inode is set if the owner sent it during this call, which saves a Stat. Lease does not cover it.
+	Inode *fsop.Inode
+}
+
+// Lookup returns what a name stands for. An absent name is no error. It does not know "." and "..".
+func (c *Client) Lookup(ctx context.Context, dir ident.Ino, name string) (Found, error) {
+	if len(name) > fsop.MaxName {
+		return Found{}, syscall.ENAMETOOLONG
+	}
+	key := fsop.NameKey(dir, name)
+	cached := func() (Found, bool) { return c.cachedName(ctx, key, name) }
+	if found, hit := cached(); hit {
+		return found, nil
+	}
+	if c.listAhead(ctx, dir) {
+		if found, hit := cached(); hit {
+			return found, nil
+		}
+	}
+	return merged(ctx, &c.flights, question{method: fsop.Lookup.ID, ino: dir, name: name}, cached,
+		func() (Found, error) { return c.fetchName(ctx, key, name) })
+}
+
+func (c *Client) cachedName(ctx context.Context, key fsop.Key, wanted string) (Found, bool) {
+	if n, held := c.meta.names.leased(c.holder, nameID(key), key); n != nil && n.dir == key.Ino && n.name == wanted {
+		return Found{Entry: n.Entry, Lease: held}, true
+	}
+	l, held := c.cachedListing(key.Ino)
+	if l == nil || !l.covers(key.Name) {
+		return Found{}, false
+	}
+	found := l.find(key.Name, wanted)
+	c.statAhead(ctx, key.Ino, l, found)
+	return Found{Entry: found, Lease: held}, true
+}
+
+func (c *Client) fetchName(ctx context.Context, key fsop.Key, wanted string) (Found, error) {
+	dir := key.Ino
+	reply, granted, err := callLeased(ctx, c, fsop.Lookup, dir.Shard(), &fsop.LookupRequest{Holder: c.id, Dir: dir, Name: wanted},
+		func(r *fsop.LookupReply) fsop.Grant { return r.Grant })
+	if err != nil {
+		return Found{}, err
+	}
+	held := granted.Lease(key)
+	// The clone keeps a whole path, or a request's buffer, from staying alive.
+	c.meta.names.putLeased(nameID(key), held, &entry[name]{extra: uint32(len(wanted)), value: name{dir, strings.Clone(wanted), reply.Entry}})
+	c.meta.keepAccess(&reply.Dir, granted)
+	if reply.Inode != nil {
+		c.meta.keepInode(reply.Inode, granted)
+	}
+	c.noteMiss(&reply.Dir)
+	return Found{Entry: reply.Entry, Lease: held, Inode: reply.Inode}, nil
+}

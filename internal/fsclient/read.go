@@ -1,0 +1,168 @@
+package fsclient
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/shoal-fs/shoal/internal/chunk"
+	"github.com/shoal-fs/shoal/internal/fsop"
+	"github.com/shoal-fs/shoal/internal/wire"
+)
+
+// changingFor is how long a file that got no lease is read from its owner before a lease is asked for again.
+const changingFor = 100 * time.Millisecond
+
+var errVersionGone = wire.Errorf(wire.Stale, "the file has changed since that version")
+
+// Read fills buf from offset, and is short only at the end of the file. Up to fsop.MaxIO bytes show one version.
+func (f *File) Read(ctx context.Context, buf []byte, offset uint64) (int, error) {
+	return f.inPieces(ctx, buf, offset, func(piece []byte, offset uint64) (int, error) {
+		return f.readCurrent(ctx, piece, offset)
+	})
+}
+
+// ReadVersion is Read of the version that inode, from Stat, describes, leased or not. If that version's bytes are gone,
+// it fails with a wire.Stale error, the only one here that is no errno.
+func (f *File) ReadVersion(ctx context.Context, inode *fsop.Inode, buf []byte, offset uint64) (int, error) {
+	return f.inPieces(ctx, buf, offset, func(piece []byte, offset uint64) (int, error) {
+		if n, err := f.readCached(ctx, inode, piece, offset); err == nil {
+			return n, nil
+		}
+		n, attr, err := f.readFromOwner(ctx, piece, offset)
+		if err == nil && attr.DataVersion != inode.DataVersion {
+			return 0, errVersionGone
+		}
+		return n, err
+	})
+}
+
+func (f *File) inPieces(ctx context.Context, buf []byte, offset uint64, read func([]byte, uint64) (int, error)) (int, error) {
+	total := 0
+	for total < len(buf) && offset < fsop.MaxFileSize {
+		piece := buf[total:min(total+fsop.MaxIO, len(buf))]
+		n, err := read(piece, offset+uint64(total))
+		// A lock that is held after the read was held during it.
+		if err = cmp.Or(err, f.checkLocks(ctx)); err != nil {
+			return total, err
+		}
+		if total += n; n < len(piece) {
+			break
+		}
+	}
+	return total, nil
+}
+
+func (f *File) readCurrent(ctx context.Context, buf []byte, offset uint64) (int, error) {
+	c := f.client
+	if until := f.changingUntil.Load(); until == 0 || int64(c.clock.Now()) >= until {
+		inode, held, err := c.Stat(ctx, f.ino)
+		switch {
+		case err != nil:
+			return 0, err
+		case inode.IsDir():
+			return 0, syscall.EISDIR
+		case offset >= inode.Size:
+			return 0, nil
+		case held == Lease{}:
+			f.changingUntil.Store(int64(c.clock.Now().Add(changingFor)))
+		default:
+			if until != 0 {
+				f.changingUntil.Store(0)
+			}
+			if n, err := f.readCached(ctx, &inode, buf, offset); err == nil {
+				return n, nil
+			}
+		}
+	}
+	n, _, err := f.readFromOwner(ctx, buf, offset)
+	return n, err
+}
+
+func (f *File) readFromOwner(ctx context.Context, buf []byte, offset uint64) (n int, attr fsop.Attr, err error) {
+	c := f.client
+	req := &fsop.ReadRequest{Ino: f.ino, Offset: offset, Length: uint32(len(buf))}
+	err = c.toOwner(ctx, f.ino.Shard(), func(ctx context.Context, addr string) error {
+		reply, data, err := fsop.Read.CallInto(ctx, c.wire, addr, req, buf)
+		if err != nil {
+			return err
+		}
+		if len(data) > len(buf) || chunk.Sum(data) != reply.Sum {
+			return wire.Errorf(wire.Corrupt, "bytes of inode %d from %s fail their checksum", f.ino, addr)
+		}
+		n, attr = copy(buf, data), reply.Attr
+		return nil
+	})
+	return n, attr, err
+}
+
+// readCached reads up to fsop.MaxIO bytes of one version through the caches. After any error, the owner is the way out.
+func (f *File) readCached(ctx context.Context, inode *fsop.Inode, buf []byte, offset uint64) (int, error) {
+	if offset >= inode.Size {
+		return 0, nil
+	}
+	buf = buf[:min(uint64(len(buf)), inode.Size-offset)]
+	end := offset + uint64(len(buf))
+	split := min(windowEnd(offset), end)
+
+	// Both parts and the read-ahead are started before any is waited for.
+	first, err := f.client.want(ctx, inode, offset, split)
+	if err != nil {
+		return 0, err
+	}
+	var second span
+	if split < end {
+		if second, err = f.client.want(ctx, inode, split, end); err != nil {
+			return 0, err
+		}
+	}
+	f.readAhead(ctx, inode, offset, end, first.missed || second.missed)
+	if err := first.copyTo(ctx, buf[:split-offset]); err != nil {
+		return 0, err
+	}
+	return len(buf), second.copyTo(ctx, buf[split-offset:])
+}
+
+// chunkAt returns a version's chunk, with a Length of zero for a hole.
+func (c *Client) chunkAt(ctx context.Context, inode *fsop.Inode, index uint64) (fsop.ChunkRef, error) {
+	chunks := inode.Chunks
+	if page := index / fsop.ChunksPerPage; page > 0 {
+		var err error
+		if chunks, err = c.chunkPage(ctx, &inode.Attr, page); err != nil {
+			return fsop.ChunkRef{}, err
+		}
+	}
+	i, found := slices.BinarySearchFunc(chunks, index, func(ref fsop.ChunkRef, index uint64) int { return cmp.Compare(ref.Index, index) })
+	if !found {
+		return fsop.ChunkRef{}, nil
+	}
+	return chunks[i], nil
+}
+
+func (c *Client) chunkPage(ctx context.Context, file *fsop.Attr, page uint64) ([]fsop.ChunkRef, error) {
+	ino, version, id := file.Ino, file.DataVersion, mix(uint64(file.Ino), page)
+	cached := func() (chunkPage, bool) {
+		if e := c.meta.chunkPages.get(id); e != nil && e.value.ino == ino && e.value.page == page && e.value.version == version {
+			return e.value, true
+		}
+		return chunkPage{}, false
+	}
+	if got, hit := cached(); hit {
+		return got.chunks, nil
+	}
+	got, err := merged(ctx, &c.flights, question{method: fsop.Chunks.ID, ino: ino, page: page}, cached, func() (chunkPage, error) {
+		reply, err := call(ctx, c, fsop.Chunks, ino.Shard(), &fsop.ChunksRequest{Ino: ino, Page: page})
+		if err != nil {
+			return chunkPage{}, err
+		}
+		got := chunkPage{ino, reply.Attr.DataVersion, page, reply.Chunks}
+		c.meta.chunkPages.put(id, &entry[chunkPage]{extra: uint32(sizeOf(got.chunks)), value: got})
+		return got, nil
+	})
+	if err == nil && got.version != version {
+		return nil, errVersionGone
+	}
+	return got.chunks, err
+}
