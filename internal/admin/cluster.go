@@ -145,7 +145,7 @@ func (c *Cluster) findNode(ctx context.Context) (string, error) {
 		var next <-chan time.Time
 		if asked < len(addrs) {
 			go func(addr string) {
-				who, _, err := control.Identify.Call(ctx, c.Client, addr, &wire.Empty{})
+				who, err := control.Reach(ctx, control.Identify, c.Client, addr, &wire.Empty{})
 				answers <- answer{addr, who, err}
 			}(addrs[asked])
 			asked++

@@ -72,8 +72,12 @@ func (c *Cluster) Wipe(target Target) {
 func (c *Cluster) Destroy(ctx context.Context, target Target) error {
 	c.Wipe(target)
 	for _, m := range c.find(target) {
-		if _, err := admin.Lost(ctx, c.Bucket, m.name); err != nil {
-			return err
+		for more := true; more; { // the name's older volumes go first
+			volumes, err := admin.Lost(ctx, c.Bucket, m.name)
+			if err != nil {
+				return err
+			}
+			more = len(volumes) > 0
 		}
 	}
 	return nil

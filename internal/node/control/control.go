@@ -2,6 +2,7 @@
 package control
 
 import (
+	"context"
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/config"
@@ -34,6 +35,16 @@ var (
 	// Tell is how the writer of an epoch passes it on. A node that misses it fetches the epoch when next polled.
 	Tell = wire.Method[config.Delta, wire.Empty]{ID: 707, Name: "tell-config", Role: creds.Node}
 )
+
+// Reach makes a call that is harmless to repeat, and repeats it once if its connection fails. After a peer's power
+// cut, the first call only finds out that the old connection is dead.
+func Reach[Req, Resp any](ctx context.Context, method wire.Method[Req, Resp], c *wire.Client, addr string, req *Req) (*Resp, error) {
+	reply, _, err := method.Call(ctx, c, addr, req)
+	if wire.Is(err, wire.Unreachable) {
+		reply, _, err = method.Call(ctx, c, addr, req)
+	}
+	return reply, err
+}
 
 // Known is the latest epoch that the sender has.
 type Known struct{ Epoch ident.Epoch }

@@ -68,7 +68,7 @@ func (m *Member) identify(ctx context.Context, addr string) ident.Boot {
 	}
 	ctx, cancel := context.WithTimeout(ctx, identifyTimeout)
 	defer cancel()
-	who, _, err := control.Identify.Call(ctx, m.o.Peers, addr, &wire.Empty{})
+	who, err := control.Reach(ctx, control.Identify, m.o.Peers, addr, &wire.Empty{})
 	if err != nil {
 		return 0
 	}

@@ -191,7 +191,7 @@ func (m *Member) pollRequest(watching bool) *control.PollRequest {
 func (m *Member) poll(ctx context.Context, timeout time.Duration, n config.Node, request *control.PollRequest) (answered bool) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	reply, _, err := control.Poll.Call(ctx, m.o.Peers, n.Addr, request)
+	reply, err := control.Reach(ctx, control.Poll, m.o.Peers, n.Addr, request)
 	if err != nil {
 		return false
 	}

@@ -53,7 +53,7 @@ func (m *Member) plan() {
 		return
 	}
 	if next := planner.Plan(base.Config, view); next != nil {
-		if err := m.commit(base, next); err != nil && m.ctx.Err() == nil {
+		if err := m.commit(base, next); err != nil && !errors.Is(err, config.ErrSuperseded) && m.ctx.Err() == nil {
 			m.o.Log.Warn("the planned epoch was not stored", "epoch", next.Epoch, "error", err)
 		}
 	}
@@ -118,7 +118,7 @@ func (m *Member) commit(base config.Stored, next *config.Config) error {
 			m.loops.Go(func() {
 				ctx, cancel := context.WithTimeout(m.ctx, callTimeout)
 				defer cancel()
-				_, _, _ = control.Tell.Call(ctx, m.o.Peers, n.Addr, delta) // polls catch up whoever misses it
+				_, _ = control.Reach(ctx, control.Tell, m.o.Peers, n.Addr, delta) // polls catch up whoever misses it
 			})
 		}
 	}

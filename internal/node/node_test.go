@@ -1,0 +1,105 @@
+package node_test
+
+import (
+	"cmp"
+	"errors"
+	"log/slog"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/shoal-fs/shoal/internal/admin"
+	"github.com/shoal-fs/shoal/internal/bucket"
+	"github.com/shoal-fs/shoal/internal/clock"
+	"github.com/shoal-fs/shoal/internal/creds"
+	"github.com/shoal-fs/shoal/internal/ident"
+	"github.com/shoal-fs/shoal/internal/node"
+	"github.com/shoal-fs/shoal/internal/simnet"
+	"github.com/shoal-fs/shoal/internal/volume"
+)
+
+func check(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func credential(t *testing.T, cluster ident.Cluster, role creds.Role) *creds.Credential {
+	authority, err := creds.NewAuthority(cluster)
+	check(t, err)
+	issued, err := authority.Issue(creds.Identity{Name: "test", Role: role})
+	check(t, err)
+	return issued
+}
+
+// soundOptions describes the first node of a newly formatted cluster.
+func soundOptions(t *testing.T, cluster ident.Cluster) node.Options {
+	b := bucket.NewMemory(bucket.MemoryOptions{})
+	check(t, admin.Format(t.Context(), b, cluster, 4))
+	random := ident.SeededRandom(uint64(cluster))
+	return node.Options{
+		Name: "n0", Zone: "a", Credential: credential(t, cluster, creds.Node), Bucket: b, Listen: "n0:7000",
+		Journal: volume.NewMemory(random), JournalBytes: volume.MinLimit,
+		Network: simnet.New(1).Host("n0"), Clock: clock.Virtual{}, Random: random, Log: slog.New(slog.DiscardHandler),
+	}
+}
+
+func TestBadSettingsAreNamedAndSpoilNothing(t *testing.T) {
+	for want, spoil := range map[string]func(*testing.T, *node.Options){
+		"no name for a node": func(_ *testing.T, o *node.Options) { o.Name = "n 0" },
+		"no name for a zone": func(_ *testing.T, o *node.Options) { o.Zone = "" },
+		"needs one with the role": func(t *testing.T, o *node.Options) {
+			o.Credential = credential(t, 7, creds.Client)
+		},
+		"credential is for cluster": func(t *testing.T, o *node.Options) { o.Credential = credential(t, 9, creds.Node) },
+		"shoal format":              func(_ *testing.T, o *node.Options) { o.Bucket = bucket.NewMemory(bucket.MemoryOptions{}) },
+		"bucket does not answer": func(_ *testing.T, o *node.Options) {
+			o.Bucket = bucket.NewMemory(bucket.MemoryOptions{Down: true})
+		},
+		"advertise one of": func(_ *testing.T, o *node.Options) { o.Advertise = "0.0.0.0:7000" },
+		ident.Cluster(9).String(): func(t *testing.T, o *node.Options) {
+			other := soundOptions(t, 9)
+			n, err := node.Start(t.Context(), other)
+			check(t, err)
+			n.Close()
+			o.Journal = other.Journal
+		},
+	} {
+		t.Run(want, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				sound := soundOptions(t, 7)
+				spoilt := sound
+				spoil(t, &spoilt)
+				if _, err := node.Start(t.Context(), spoilt); !strings.Contains(cmp.Or(err, errors.New("")).Error(), want) {
+					t.Fatalf("got %v", err)
+				}
+				n, err := node.Start(t.Context(), sound)
+				check(t, err)
+				if n.Close(); !errors.Is(n.Wait(), node.ErrClosed) {
+					t.Errorf("Wait gave %v after Close", n.Wait())
+				}
+			})
+		})
+	}
+}
+
+func TestRestartWaitsForTheBucket(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		o := soundOptions(t, 7)
+		n, err := node.Start(t.Context(), o)
+		check(t, err)
+		n.Close()
+
+		b, began := o.Bucket.(*bucket.Memory), time.Now()
+		b.SetOptions(bucket.MemoryOptions{Down: true})
+		o.Listening = func(string) { time.AfterFunc(time.Minute, func() { b.SetOptions(bucket.MemoryOptions{}) }) }
+		n, err = node.Start(t.Context(), o)
+		check(t, err)
+		defer n.Close()
+		if time.Since(began) < time.Minute || len(n.Config().Nodes) != 1 {
+			t.Errorf("joined after %v, with nodes %+v", time.Since(began), n.Config().Nodes)
+		}
+	})
+}
