@@ -27,6 +27,7 @@ func (w *world) takes(limit time.Duration, what string, fn func()) {
 }
 
 func TestFirstSegmentStartsFromBaseAtOnce(t *testing.T) {
+	t.Parallel()
 	apart.run(t, func(w *world) {
 		base := config.Checkpoint{Through: 40, TrimThrough: 40, Manifest: []byte("runs")}
 		w.change(func(c *config.Config) { c.Shards[0].Base = base })
@@ -50,6 +51,7 @@ func TestFirstSegmentStartsFromBaseAtOnce(t *testing.T) {
 }
 
 func TestHundredsOfShardsAreTakenOverTogether(t *testing.T) {
+	t.Parallel()
 	const shards = 200
 	setup{shards: shards, nodes: []string{"r0", "r1", "r2", "s0"}}.run(t, func(w *world) {
 		all := func(owner string, on []string, then func(l *Log)) {
@@ -78,6 +80,7 @@ func TestHundredsOfShardsAreTakenOverTogether(t *testing.T) {
 }
 
 func TestHandoffKeepsPayloadsUntilTheyAreTrimmed(t *testing.T) {
+	t.Parallel()
 	apart.run(t, func(w *world) {
 		first := w.takeover("r0", replicas)
 		var texts []string
@@ -113,6 +116,7 @@ func TestHandoffKeepsPayloadsUntilTheyAreTrimmed(t *testing.T) {
 }
 
 func TestAbsentReplicaStallsNothingAndCatchesUp(t *testing.T) {
+	t.Parallel()
 	for name, away := range map[string]func(w *world){
 		"cut off": func(w *world) { w.net.Isolate("r2") },
 		"slow":    func(w *world) { w.nodes["r2"].disk.SetLatency(2 * time.Second) },
@@ -147,6 +151,7 @@ func TestAbsentReplicaStallsNothingAndCatchesUp(t *testing.T) {
 }
 
 func TestStuckShardHoldsNoOtherBack(t *testing.T) {
+	t.Parallel()
 	setup{shards: 2, limit: 64 << 20, nodes: apart.nodes}.run(t, func(w *world) {
 		stuck := w.finish(w.beginTakeover(0, "r0", []string{"r0", "s1", "s2"}))
 		well := w.finish(w.beginTakeover(1, "r0", replicas))
@@ -172,6 +177,7 @@ func TestStuckShardHoldsNoOtherBack(t *testing.T) {
 }
 
 func TestReplicaThatLearnsTheEpochLate(t *testing.T) {
+	t.Parallel()
 	apart.run(t, func(w *world) {
 		var told atomic.Int32
 		for _, name := range replicas {
@@ -199,6 +205,7 @@ func TestReplicaThatLearnsTheEpochLate(t *testing.T) {
 }
 
 func TestEveryNodeRestarts(t *testing.T) {
+	t.Parallel()
 	setup{nodes: append([]string{"s2"}, replicas...)}.run(t, func(w *world) {
 		l := w.takeover("r0", replicas)
 		w.write(l, "x")
@@ -223,6 +230,7 @@ func TestEveryNodeRestarts(t *testing.T) {
 }
 
 func TestVisibleDoubleLossIsRefused(t *testing.T) {
+	t.Parallel()
 	apart.run(t, func(w *world) {
 		var old []volume.Snapshot
 		for _, name := range replicas {
@@ -245,6 +253,7 @@ func TestVisibleDoubleLossIsRefused(t *testing.T) {
 }
 
 func TestFailedTakeoversLeaveTheConfiguration(t *testing.T) {
+	t.Parallel()
 	apart.run(t, func(w *world) {
 		l := w.takeover("o0", replicas)
 		w.write(l, "x")
@@ -266,6 +275,7 @@ func TestFailedTakeoversLeaveTheConfiguration(t *testing.T) {
 }
 
 func TestRepairMovesAClosedSegment(t *testing.T) {
+	t.Parallel()
 	apart.run(t, func(w *world) {
 		first := w.takeover("o0", replicas)
 		w.reach("r2")
@@ -294,6 +304,7 @@ func TestRepairMovesAClosedSegment(t *testing.T) {
 }
 
 func TestDamagedPayloadIsNeverServed(t *testing.T) {
+	t.Parallel()
 	setup{nodes: replicas}.run(t, func(w *world) {
 		l := w.takeover("r0", replicas)
 		w.write(l, "x")
@@ -309,6 +320,7 @@ func TestDamagedPayloadIsNeverServed(t *testing.T) {
 }
 
 func TestFailedDisksAcknowledgeNothing(t *testing.T) {
+	t.Parallel()
 	setup{nodes: replicas}.run(t, func(w *world) {
 		l := w.takeover("r0", replicas)
 		w.nodes["r0"].disk.Fill()
@@ -322,6 +334,7 @@ func TestFailedDisksAcknowledgeNothing(t *testing.T) {
 }
 
 func TestFullJournalSlowsBlocksAndEmptiesItself(t *testing.T) {
+	t.Parallel()
 	const writers, size = 6, 128 << 10
 	setup{shards: 3, limit: 16 << 20, nodes: replicas}.run(t, func(w *world) {
 		var logs []*Log
@@ -377,6 +390,7 @@ func TestFullJournalSlowsBlocksAndEmptiesItself(t *testing.T) {
 }
 
 func TestSmallChangePassesLargeOnes(t *testing.T) {
+	t.Parallel()
 	setup{limit: 64 << 20, nodes: replicas}.run(t, func(w *world) {
 		l := w.takeover("r0", replicas)
 		var held []func()
@@ -405,6 +419,7 @@ func TestSmallChangePassesLargeOnes(t *testing.T) {
 }
 
 func TestPressureOfAClosedSegmentsVolume(t *testing.T) {
+	t.Parallel()
 	setup{shards: 2, limit: volume.MinLimit, nodes: apart.nodes}.run(t, func(w *world) {
 		l := w.takeover("o0", replicas)
 		w.write(l, "old")
@@ -422,6 +437,7 @@ func TestPressureOfAClosedSegmentsVolume(t *testing.T) {
 }
 
 func TestLargestRecord(t *testing.T) {
+	t.Parallel()
 	setup{nodes: replicas}.run(t, func(w *world) {
 		l := w.takeover("r0", replicas[1:])
 		header := make([]byte, volume.MaxHeader)

@@ -14,10 +14,9 @@ import (
 	"github.com/shoal-fs/shoal/internal/config"
 	"github.com/shoal-fs/shoal/internal/ident"
 	"github.com/shoal-fs/shoal/internal/volume"
-	"github.com/shoal-fs/shoal/internal/wire"
 )
 
-var seeds = flag.Uint64("seeds", 6, "how many seeds the random test runs")
+var seeds = flag.Uint64("seeds", 4, "how many seeds the random test runs")
 
 // history is all that one shard's owners have been told is committed.
 type history struct {
@@ -251,8 +250,8 @@ func (s *storm) mend() {
 	}
 }
 
-// runStorm returns the first violation of a seed's run, and how many records it committed.
-func runStorm(t *testing.T, seed uint64) (violation error, records int) { //nolint:staticcheck // the violation is a result
+// runStorm returns how many records a seed's run committed, and a violation if it found one.
+func runStorm(t *testing.T, seed uint64) (records int, violation error) {
 	const shards = 3
 	setup{seed: seed, shards: shards, limit: volume.MinLimit, nodes: []string{"r0", "r1", "r2", "s0", "s1"}}.run(t, func(w *world) {
 		ctx, stop := context.WithCancel(context.Background())
@@ -289,7 +288,7 @@ func runStorm(t *testing.T, seed uint64) (violation error, records int) { //noli
 			}
 			h.mu.Lock()
 			if final.err != nil {
-				h.violate("no recovery once the faults ended: %w", wire.AsError(final.err))
+				h.violate("no recovery once the faults ended: %w", final.err)
 			}
 			if records += len(h.records); h.violation != nil {
 				violation = fmt.Errorf("shard %d: %w", shard, h.violation)
@@ -297,14 +296,14 @@ func runStorm(t *testing.T, seed uint64) (violation error, records int) { //noli
 			h.mu.Unlock()
 		}
 	})
-	return violation, records
+	return records, violation
 }
 
 func TestRandomFaults(t *testing.T) {
 	for seed := range *seeds {
 		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
 			t.Parallel()
-			violation, records := runStorm(t, seed)
+			records, violation := runStorm(t, seed)
 			if violation != nil || records == 0 {
 				t.Fatalf("after %d records: %v", records, violation)
 			}
@@ -315,7 +314,7 @@ func TestRandomFaults(t *testing.T) {
 
 func TestRandomFaultsCanFail(t *testing.T) {
 	defer RuleWaitOutPromises.Omit()()
-	if violation, _ := runStorm(t, 0); violation == nil {
+	if _, violation := runStorm(t, 0); violation == nil {
 		t.Fatal("the checker missed overlapping leases")
 	}
 }

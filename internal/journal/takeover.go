@@ -111,7 +111,7 @@ func (s *Service) sealEarlier(ctx context.Context, id config.SegmentID) (recover
 		replicaID
 		testimony
 	}
-	// The replicas that were not needed are still sealed if they answer while the takeover runs.
+	// Sealing goes on until ctx ends, so that the old owner hears of it from as many replicas as can be.
 	arrived := make(chan sealed)
 	asked, answers := map[replicaID]bool{}, map[replicaID]testimony{}
 	for {
