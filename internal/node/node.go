@@ -47,8 +47,9 @@ type Options struct {
 	Journal      volume.Disk // volume.Dir for a real folder
 	JournalBytes int64       // zero is volume.DefaultLimit
 	Cache        cache.LocalOptions
-	// MetadataBytes, MaxLeases and FlushAfter are as in tier.Options, lease.GrantorOptions and shard.Options.
+	// MetadataBytes, RunBytes, MaxLeases and FlushAfter are as in tier.Options, lease.GrantorOptions and shard.Options.
 	MetadataBytes int64
+	RunBytes      int
 	MaxLeases     int
 	FlushAfter    time.Duration
 
@@ -253,7 +254,7 @@ func (n *Node) connectParts(o Options, boot ident.Boot) (peers *wire.Client, err
 	n.onClose(p.router.Close)
 	p.grantor = lease.NewGrantor(lease.GrantorOptions{Server: p.server, Clock: o.Clock, Random: o.Random, MaxLeases: o.MaxLeases, Log: o.Log})
 	n.onClose(p.grantor.Close)
-	p.tier = tier.New(tier.Options{Bucket: o.Bucket, Blocks: p.local, Random: o.Random, Log: o.Log, MemoryBytes: o.MetadataBytes})
+	p.tier = tier.New(tier.Options{Bucket: o.Bucket, Blocks: p.local, Random: o.Random, Log: o.Log, MemoryBytes: o.MetadataBytes, RunBytes: o.RunBytes})
 	p.cache = cache.NewService(cache.Options{
 		Self: o.Name, Local: p.local, Tier: p.tier, Router: p.router, Server: p.server, Peers: peers, Log: o.Log,
 	})

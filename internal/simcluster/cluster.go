@@ -11,6 +11,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/admin"
@@ -40,6 +41,9 @@ type Options struct {
 	JournalBytes int64
 	CacheBytes   int64 // of each node, and of each client
 	FlushAfter   time.Duration
+	// These are as in node.Options. MetadataBytes defaults to CacheBytes.
+	MetadataBytes       int64
+	RunBytes, MaxLeases int
 	// Bucket has 50 to 200 ms of latency if it is nil.
 	Bucket *bucket.MemoryOptions
 	Log    *slog.Logger
@@ -55,10 +59,12 @@ type Cluster struct {
 	random      *rand.Rand
 	credentials map[creds.Role]*creds.Credential
 	operator    *wire.Client
+	watcher     atomic.Pointer[func(Step)]
 
 	mu       sync.Mutex // guards the below, and each machine's fields
 	machines []*machine // indexed by the number in the name
 	clients  map[string]*fsclient.Client
+	clocks   map[string]*Clock // by host
 }
 
 // machine is what outlives a node's process.
@@ -77,6 +83,7 @@ type process struct {
 	node    *node.Node
 	exited  chan struct{} // closed once err is set
 	err     error
+	killed  bool // guarded by the cluster's mu
 }
 
 func (p *process) running() bool {
@@ -101,7 +108,7 @@ func Up(ctx context.Context, o Options) (*Cluster, error) {
 	o.Log = cmp.Or(o.Log, slog.New(slog.DiscardHandler))
 	c := &Cluster{
 		Net: simnet.New(o.Seed), Bucket: bucket.NewMemory(*o.Bucket), o: o, random: ident.SeededRandom(o.Seed),
-		credentials: map[creds.Role]*creds.Credential{}, clients: map[string]*fsclient.Client{},
+		credentials: map[creds.Role]*creds.Credential{}, clients: map[string]*fsclient.Client{}, clocks: map[string]*Clock{},
 	}
 	authority, err := creds.NewAuthority(ident.Mint[ident.Cluster](c.random))
 	if err != nil {
@@ -156,7 +163,7 @@ func (c *Cluster) Admin() *admin.Cluster {
 func (c *Cluster) Client(ctx context.Context, name string, zone ident.Zone) (*fsclient.Client, error) {
 	client, err := fsclient.Dial(ctx, fsclient.Options{
 		Addrs: c.Addrs(), Credential: c.credentials[creds.Client], Zone: zone, Network: c.Net.Host(name),
-		Clock: clock.Virtual{}, Random: c.newRandom(), CacheBytes: c.o.CacheBytes, Log: c.o.Log.With("client", name),
+		Clock: c.Clock(name), Random: c.newRandom(), CacheBytes: c.o.CacheBytes, Log: c.o.Log.With("client", name),
 	})
 	if err != nil {
 		return nil, err
@@ -200,12 +207,14 @@ func (c *Cluster) start(m *machine) {
 	ctx, kill := context.WithCancel(context.Background())
 	p := &process{kill: kill, started: make(chan struct{}), exited: make(chan struct{})}
 	m.process = p
+	step := c.stepper(m.name)
 	options := node.Options{
 		Name: m.name, Zone: m.zone, Credential: c.credentials[creds.Node], Listen: m.addr(),
-		Bucket:  gatedBucket{Bucket: c.Bucket, gate: m.gate, process: ctx},
-		Journal: m.disk, JournalBytes: c.o.JournalBytes, FlushAfter: c.o.FlushAfter,
-		Cache: cache.LocalOptions{MemoryBytes: c.o.CacheBytes}, MetadataBytes: c.o.CacheBytes,
-		Network: c.Net.Host(string(m.name)), Clock: clock.Virtual{}, Random: c.newRandom(), Log: c.o.Log,
+		Bucket:  gatedBucket{Bucket: c.Bucket, gate: m.gate, process: ctx, step: step},
+		Journal: steppedDisk{m.disk, step}, JournalBytes: c.o.JournalBytes, FlushAfter: c.o.FlushAfter,
+		Cache: cache.LocalOptions{MemoryBytes: c.o.CacheBytes}, MetadataBytes: cmp.Or(c.o.MetadataBytes, c.o.CacheBytes),
+		RunBytes: c.o.RunBytes, MaxLeases: c.o.MaxLeases,
+		Network: steppedNetwork{c.Net.Host(string(m.name)), step}, Clock: c.clock(string(m.name)), Random: c.newRandom(), Log: c.o.Log,
 	}
 	go func() {
 		defer close(p.exited)
@@ -218,15 +227,47 @@ func (c *Cluster) start(m *machine) {
 	}()
 }
 
-// Scale returns once that many nodes serve, balanced, and the others have drained and exited. It removes the highest
-// numbers first, and waits faults out.
-func (c *Cluster) Scale(ctx context.Context, nodes int) error {
+// Grow adds and starts machines until there are that many. It does not wait for them to join.
+func (c *Cluster) Grow(nodes int) {
 	c.mu.Lock()
+	defer c.mu.Unlock()
 	for i := len(c.machines); i < nodes; i++ {
-		m := &machine{name: ident.NodeName(fmt.Sprintf("n%d", i)), zone: Zones[i%len(Zones)], disk: volume.NewMemory(c.newRandom()), gate: newGate()}
+		m := &machine{name: Name(i), zone: Zones[i%len(Zones)], disk: volume.NewMemory(c.newRandom()), gate: newGate()}
 		c.machines = append(c.machines, m)
 		c.start(m)
 	}
+}
+
+// Name returns the name of the machine with a number.
+func Name(number int) ident.NodeName { return ident.NodeName(fmt.Sprintf("n%d", number)) }
+
+// Names returns the names of the target's machines, running or not.
+func (c *Cluster) Names(target Target) (names []ident.NodeName) {
+	for _, m := range c.find(target) {
+		names = append(names, m.name)
+	}
+	return names
+}
+
+// Exited reports whether the named node's last process has ended, and with what error unless it was killed.
+func (c *Cluster) Exited(name ident.NodeName) (bool, error) {
+	m := c.one(name)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if m.process.running() {
+		return false, nil
+	}
+	if m.process.killed {
+		return true, nil
+	}
+	return true, m.process.err
+}
+
+// Scale returns once that many nodes serve, balanced, and the others have drained and exited. It removes the highest
+// numbers first, and waits faults out.
+func (c *Cluster) Scale(ctx context.Context, nodes int) error {
+	c.Grow(nodes)
+	c.mu.Lock()
 	leaving := slices.Clone(c.machines[nodes:])
 	c.mu.Unlock()
 

@@ -32,21 +32,28 @@ func (c *Cluster) find(target Target) []*machine {
 func (c *Cluster) one(name ident.NodeName) *machine { return c.find(Target(name))[0] }
 
 // Kill cuts the power of the nodes, all at one instant: they lose unsynced writes, and their peers hear nothing.
-func (c *Cluster) Kill(target Target) {
+func (c *Cluster) Kill(target Target) { c.Crash(target, false)() }
+
+// Crash is Kill, but returns at once with a function that waits for the nodes to be gone. With resets, their
+// peers' connections break, as when only the process dies.
+func (c *Cluster) Crash(target Target, resets bool) (wait func()) {
 	var dying []*process
 	machines := c.find(target)
 	c.mu.Lock()
+	defer c.mu.Unlock()
 	for _, m := range machines {
 		if m.process.running() {
-			c.Net.Crash(string(m.name), false)
+			c.Net.Crash(string(m.name), resets)
 			m.disk.Crash()
 			m.process.kill()
+			m.process.killed = true
 			dying = append(dying, m.process)
 		}
 	}
-	c.mu.Unlock()
-	for _, p := range dying {
-		<-p.exited
+	return func() {
+		for _, p := range dying {
+			<-p.exited
+		}
 	}
 }
 
@@ -95,6 +102,12 @@ func (c *Cluster) Cut(target Target) { c.obstruct(target, c.Net.Isolate, cut, tr
 
 // Heal undoes Cut.
 func (c *Cluster) Heal(target Target) { c.obstruct(target, c.Net.Rejoin, cut, false) }
+
+// CutBucket holds back only the nodes' requests to the bucket, and the replies, until HealBucket.
+func (c *Cluster) CutBucket(target Target) { c.obstruct(target, func(string) {}, bucketCut, true) }
+
+// HealBucket undoes CutBucket.
+func (c *Cluster) HealBucket(target Target) { c.obstruct(target, func(string) {}, bucketCut, false) }
 
 func (c *Cluster) obstruct(target Target, onHost func(name string), why obstacle, blocked bool) {
 	c.mu.Lock()

@@ -1,6 +1,7 @@
 package simcluster
 
 import (
+	"cmp"
 	"context"
 	"sync"
 
@@ -13,12 +14,14 @@ type obstacle uint8
 const (
 	paused obstacle = iota
 	cut
+	bucketCut
+	obstacles
 )
 
 // gate stands between a machine and the bucket.
 type gate struct {
 	mu      sync.Mutex
-	blocked [cut + 1]bool
+	blocked [obstacles]bool
 	changed chan struct{} // closed when blocked does
 }
 
@@ -37,12 +40,13 @@ type gatedBucket struct {
 	bucket.Bucket
 	gate    *gate
 	process context.Context
+	step    func(StepKind)
 }
 
 func (b gatedBucket) pass(ctx context.Context) error {
 	for {
 		b.gate.mu.Lock()
-		open, changed := !b.gate.blocked[paused] && !b.gate.blocked[cut], b.gate.changed
+		open, changed := b.gate.blocked == [obstacles]bool{}, b.gate.changed
 		b.gate.mu.Unlock()
 		if open && b.process.Err() == nil {
 			return nil
@@ -55,30 +59,41 @@ func (b gatedBucket) pass(ctx context.Context) error {
 	}
 }
 
-func (b gatedBucket) Put(ctx context.Context, key string, data []byte, only bucket.Condition) (bucket.ETag, error) {
-	if err := b.pass(ctx); err != nil {
-		return "", err
-	}
-	return b.Bucket.Put(ctx, key, data, only)
-}
-
-func (b gatedBucket) Get(ctx context.Context, key string, part bucket.Range) ([]byte, bucket.ETag, error) {
-	if err := b.pass(ctx); err != nil {
-		return nil, "", err
-	}
-	return b.Bucket.Get(ctx, key, part)
-}
-
-func (b gatedBucket) Delete(ctx context.Context, keys []string) error {
+// request lets a request out through the gate, and its reply back in.
+func (b gatedBucket) request(ctx context.Context, send func() error) error {
+	b.step(BucketRequest)
 	if err := b.pass(ctx); err != nil {
 		return err
 	}
-	return b.Bucket.Delete(ctx, keys)
+	outcome := send()
+	b.step(BucketReply)
+	return cmp.Or(b.pass(ctx), outcome)
 }
 
-func (b gatedBucket) List(ctx context.Context, prefix, after string) ([]bucket.Object, bool, error) {
-	if err := b.pass(ctx); err != nil {
-		return nil, false, err
-	}
-	return b.Bucket.List(ctx, prefix, after)
+func (b gatedBucket) Put(ctx context.Context, key string, data []byte, only bucket.Condition) (etag bucket.ETag, _ error) {
+	err := b.request(ctx, func() (err error) {
+		etag, err = b.Bucket.Put(ctx, key, data, only)
+		return err
+	})
+	return etag, err
+}
+
+func (b gatedBucket) Get(ctx context.Context, key string, part bucket.Range) (data []byte, etag bucket.ETag, _ error) {
+	err := b.request(ctx, func() (err error) {
+		data, etag, err = b.Bucket.Get(ctx, key, part)
+		return err
+	})
+	return data, etag, err
+}
+
+func (b gatedBucket) Delete(ctx context.Context, keys []string) error {
+	return b.request(ctx, func() error { return b.Bucket.Delete(ctx, keys) })
+}
+
+func (b gatedBucket) List(ctx context.Context, prefix, after string) (page []bucket.Object, more bool, _ error) {
+	err := b.request(ctx, func() (err error) {
+		page, more, err = b.Bucket.List(ctx, prefix, after)
+		return err
+	})
+	return page, more, err
 }
