@@ -1,0 +1,105 @@
+package workload
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/shoal-fs/shoal/internal/check/history"
+	"github.com/shoal-fs/shoal/internal/check/view"
+)
+
+// thread makes one call at a time for its client.
+type thread struct {
+	*Client
+	number int
+	random *rand.Rand
+	buffer []byte
+
+	// held stays open across others' changes. It is the file of heldFor, or for Names the last one read, which holds heldID.
+	held    view.File
+	heldFor *object
+	heldID  history.ID
+}
+
+func (c *Client) newThread() *thread {
+	number := c.run.threads.Add(1)
+	return &thread{Client: c, number: int(number), random: c.run.random(uint64(number))}
+}
+
+// do records a call on an object. An error is a failure, unless the client is doomed.
+func (t *thread) do(on history.Object, request history.Request, call func() (history.Reply, error)) (history.Reply, error) {
+	op, err := t.run.Do(history.Op{Client: t.name, Thread: t.number, Object: on, Request: request}, call)
+	switch {
+	case err == nil:
+		return *op.Reply, nil
+	case t.doomed.Load():
+		t.stop()
+	default:
+		t.run.Fail("unexpected error: %v", op)
+	}
+	return history.Reply{}, err
+}
+
+// must records a call that follows no model, and has to succeed.
+func (t *thread) must(verb history.Verb, path string, call func() error) error {
+	_, err := t.do(history.Object{}, history.Request{Verb: verb, Path: path}, func() (history.Reply, error) {
+		return history.Reply{}, call()
+	})
+	return err
+}
+
+func (t *thread) mkdir(path string) error {
+	return t.must(history.Mkdir, path, func() error { return t.fs.Mkdir(path) })
+}
+
+func (t *thread) open(path string, flag int) (file view.File, err error) {
+	err = t.must("open", path, func() (err error) {
+		file, err = t.fs.Open(path, flag)
+		return err
+	})
+	return file, err
+}
+
+func (t *thread) close(path string, file view.File) {
+	_ = t.must("close", path, file.Close) // recorded
+}
+
+func (t *thread) hold(file view.File, of *object) {
+	t.letGo()
+	t.held, t.heldFor = file, of
+}
+
+func (t *thread) letGo() {
+	if t.held != nil {
+		t.close(t.heldFor.Path, t.held)
+		t.held, t.heldFor = nil, nil
+	}
+}
+
+// scratch returns a buffer that is valid until the next call.
+func (t *thread) scratch(size int) []byte {
+	if cap(t.buffer) < size {
+		t.buffer = make([]byte, size)
+	}
+	return t.buffer[:size]
+}
+
+func (t *thread) oneIn(n int) bool { return t.random.IntN(n) == 0 }
+
+func (t *thread) around(mean time.Duration) time.Duration {
+	return time.Duration(t.random.Int64N(2 * int64(mean)))
+}
+
+// pause waits for about mean, or for a hint, which it returns. It reports false once the client is to stop.
+func (t *thread) pause(mean time.Duration, hints <-chan history.Request) (hint history.Request, carryOn bool) {
+	timer := time.NewTimer(t.around(mean))
+	defer timer.Stop()
+	select {
+	case hint = <-hints:
+	case <-timer.C:
+	case <-t.ctx.Done():
+	}
+	return hint, t.ctx.Err() == nil
+}
+
+func pick[T any](t *thread, among []T) T { return among[t.random.IntN(len(among))] }
