@@ -1,0 +1,111 @@
+package lease
+
+import (
+	"runtime"
+	"sync"
+	"testing"
+
+	"github.com/shoal-fs/shoal/internal/clock"
+	"github.com/shoal-fs/shoal/internal/creds"
+	"github.com/shoal-fs/shoal/internal/fsop"
+	"github.com/shoal-fs/shoal/internal/ident"
+	"github.com/shoal-fs/shoal/internal/wire"
+	"github.com/shoal-fs/shoal/internal/wiretest"
+)
+
+const (
+	benchHolders = 4000
+	benchShards  = 171
+)
+
+func benchTables(b *testing.B, server *wire.Server) (*Grantor, []*Table) {
+	g := NewGrantor(GrantorOptions{Server: server, Clock: clock.System{}, Random: ident.NewRandom()})
+	b.Cleanup(g.Close)
+	tables := make([]*Table, benchShards)
+	for shard := range tables {
+		var err error
+		if tables[shard], err = g.Open(ident.Shard(shard), func() clock.Instant { return 1 << 62 }, nil); err != nil {
+			b.Fatal(err)
+		}
+	}
+	return g, tables
+}
+
+func heapBytes() float64 {
+	var stats runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&stats)
+	return float64(stats.HeapAlloc)
+}
+
+func BenchmarkGrant(b *testing.B) {
+	g, tables := benchTables(b, wiretest.New(b, 1).Node("n0").Server)
+	before, n := heapBytes(), 0
+	for b.Loop() {
+		tables[n%benchShards].Grant(1, testKey(n%2_000_000))
+		n++
+	}
+	b.ReportMetric((heapBytes()-before)/float64(g.Stats().Leases), "B/key")
+}
+
+func BenchmarkHeartbeat(b *testing.B) {
+	g, tables := benchTables(b, wiretest.New(b, 1).Node("n0").Server)
+	before := heapBytes()
+	requests := make([]renewRequest, benchHolders)
+	for i := range requests {
+		req := &requests[i]
+		req.Holder = ident.Client(i + 1)
+		for _, t := range tables {
+			req.Shards = append(req.Shards, t.shard)
+			req.Digest = digestWith(req.Digest, t.Grant(req.Holder, testKey(1)).Term)
+		}
+	}
+	held, n := heapBytes()-before, 0
+	for b.Loop() {
+		if _, _, err := g.serveRenew(b.Context(), creds.Identity{}, &requests[n%benchHolders], nil); err != nil {
+			b.Fatal(err)
+		}
+		n++
+	}
+	b.ReportMetric(held/benchHolders/benchShards, "B/term")
+	b.ReportMetric(float64(len(must(requests[0].MarshalMsg(nil)))), "B/request")
+}
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+// BenchmarkRevoke recalls one key from holders that each have their own TLS connection over loopback.
+func BenchmarkRevoke(b *testing.B) {
+	cluster := wiretest.New(b, 1)
+	server := wire.NewServer(wire.ServerOptions{Credential: cluster.Credential("n0", creds.Node)})
+	listener := must(wire.TCP{}.Listen("127.0.0.1:0"))
+	var serving sync.WaitGroup
+	serving.Go(func() { _ = server.Serve(listener) })
+	b.Cleanup(func() { server.Close(); serving.Wait() })
+	g, tables := benchTables(b, server)
+	credential, addr := cluster.Credential("c", creds.Client), listener.Addr().String()
+	holders := make([]*Holder, benchHolders)
+	for i := range holders {
+		client := wire.NewClient(wire.ClientOptions{Network: wire.TCP{}, Credential: credential})
+		if _, _, err := confirmMethod.Call(b.Context(), client, addr, &pollRequest{}); err != nil {
+			b.Fatal(err)
+		}
+		holders[i] = NewHolder(HolderOptions{ID: ident.Client(i + 1), Client: client, Routes: &reader{}, Clock: clock.System{}, Drop: func([]fsop.Key) {}})
+		b.Cleanup(func() { holders[i].Close(); client.Close() })
+	}
+	for n := 0; b.Loop(); n++ {
+		b.StopTimer()
+		for _, h := range holders {
+			h.Accept(h.Ask(), 0, addr, tables[0].Grant(h.ID, testKey(n)))
+		}
+		b.StartTimer()
+		recall := tables[0].Revoke(testKey(n))
+		if recall.Wait(b.Context()) != nil || recall.Purge(b.Context()) != nil || g.Stats().Lapses > 0 {
+			b.Fatal("the recall failed")
+		}
+	}
+}
