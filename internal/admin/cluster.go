@@ -10,6 +10,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/bucket"
 	"github.com/shoal-fs/shoal/internal/clock"
 	"github.com/shoal-fs/shoal/internal/config"
+	"github.com/shoal-fs/shoal/internal/ident"
 	"github.com/shoal-fs/shoal/internal/node/control"
 	"github.com/shoal-fs/shoal/internal/planner"
 	"github.com/shoal-fs/shoal/internal/wire"
@@ -23,6 +24,8 @@ const (
 	findTimeout   = 3 * time.Second
 	surveyTimeout = 5 * time.Second
 	askTimeout    = 10 * time.Second
+	// lostTouchAfter ends a wait for nodes that have probably exited.
+	lostTouchAfter = 10 * time.Second
 )
 
 // ErrNoNode means that no node of the cluster answers.
@@ -36,6 +39,7 @@ type Cluster struct {
 	Bucket bucket.Bucket
 
 	known config.Stored // the latest that any node or the bucket has shown
+	asked ident.Epoch   // that holds the last request; a node that is behind it is not believed
 }
 
 // sight is the cluster at one moment.
@@ -95,8 +99,8 @@ func (c *Cluster) survey(ctx context.Context) (*sight, error) {
 	if c.known, err = reply.Delta.Apply(c.known); err != nil {
 		return nil, err
 	}
-	if c.known.Epoch != reply.Delta.Config.Epoch || len(reply.Nodes) != len(c.known.Nodes) {
-		return nil, fmt.Errorf("%w: the node at %s is behind, at epoch %d of %d", ErrNoNode, addr, reply.Delta.Config.Epoch, c.known.Epoch)
+	if has := reply.Delta.Config.Epoch; has < c.newest() || len(reply.Nodes) != len(c.known.Nodes) {
+		return nil, fmt.Errorf("%w: the node at %s is behind, at epoch %d of %d", ErrNoNode, addr, has, c.newest())
 	}
 	return &sight{Config: c.known.Config, nodes: reply.Nodes, total: reply.Total}, nil
 }
@@ -107,6 +111,8 @@ func (c *Cluster) epoch() *control.Known {
 	}
 	return &control.Known{Epoch: c.known.Epoch}
 }
+
+func (c *Cluster) newest() ident.Epoch { return max(c.epoch().Epoch, c.asked) }
 
 func (c *Cluster) addrs() []string {
 	var addrs []string
@@ -158,7 +164,7 @@ func (c *Cluster) findNode(ctx context.Context) (string, error) {
 			switch {
 			case a.err != nil:
 				failure = fmt.Errorf("%w, of the %d tried (%s: %w)", ErrNoNode, len(addrs), a.addr, a.err)
-			case a.who.Connected && a.who.Epoch >= c.epoch().Epoch:
+			case a.who.Connected && a.who.Epoch >= c.newest():
 				return a.addr, nil
 			case isolated == "":
 				isolated = a.addr
@@ -177,7 +183,11 @@ func (c *Cluster) ask(ctx context.Context, request *planner.Request) error {
 	if err == nil {
 		once, cancel := context.WithTimeout(ctx, askTimeout)
 		defer cancel()
-		if _, _, err = control.Ask.Call(once, c.Client, addr, request); err == nil || refused(err) {
+		var granted *control.Known
+		if granted, _, err = control.Ask.Call(once, c.Client, addr, request); err == nil {
+			c.asked = granted.Epoch
+		}
+		if err == nil || refused(err) {
 			return err
 		}
 	}
@@ -201,15 +211,19 @@ func refused(err error) bool {
 // watch calls step with each new sight until it is done or fails. Once it has seen the cluster it waits out every
 // fault, and says so to waiting.
 func (c *Cluster) watch(ctx context.Context, waiting func(string), step func(*sight) (done bool, err error)) error {
-	for first := true; ; first = false {
+	var seen time.Time
+	for {
 		found, err := c.look(ctx)
 		if err == nil {
+			seen = time.Now()
 			var done bool
 			if done, err = step(found); done || refused(err) {
 				return err
 			}
-		} else if first {
+		} else if seen.IsZero() {
 			return err
+		} else if c.Bucket == nil && c.known.Run == config.Flushing && time.Since(seen) > lostTouchAfter {
+			return fmt.Errorf("%w; the nodes were about to stop, and only the bucket can tell whether they did: repeat the command with it", err)
 		}
 		if err != nil {
 			waiting(err.Error())

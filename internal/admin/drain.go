@@ -28,22 +28,20 @@ func (c *Cluster) Drain(ctx context.Context, progress func(DrainProgress), names
 			progress(now)
 		}
 	}
-	// The nodes are followed by volume, since a name may pass to a new node once the old one has gone.
+	// The nodes are followed by volume, since a name may pass to a new node once the old one has gone. The names are
+	// looked up before the request, and again in the first epoch that is sure to hold it.
 	var volumes []ident.Volume
-	asked := false
+	asked, resolved := false, false
 	return c.watch(ctx, show, func(s *sight) (bool, error) {
-		if !asked {
-			volumes = volumes[:0]
-			for _, n := range s.Nodes {
-				if slices.Contains(names, n.Name) {
-					volumes = append(volumes, n.Volume)
-				}
+		for _, n := range s.Nodes {
+			if !resolved && slices.Contains(names, n.Name) {
+				volumes = append(volumes, n.Volume)
 			}
-			if err := c.ask(ctx, &planner.Request{Drain: names}); err != nil {
-				return false, err
-			}
-			asked = true
-			return false, nil
+		}
+		if resolved = asked; !asked {
+			err := c.ask(ctx, &planner.Request{Drain: names})
+			asked = err == nil
+			return false, err
 		}
 		now = DrainProgress{}
 		holdings := planner.Holdings(s.Config)

@@ -205,7 +205,7 @@ func hasFiles(disk volume.Disk) (bool, error) {
 		return false, fmt.Errorf("journal folder %v: %w", disk, err)
 	}
 	names, err := disk.List()
-	return len(names) > 0, errors.Join(err, lock.Close())
+	return slices.ContainsFunc(names, func(name string) bool { return name != "lost+found" }), errors.Join(err, lock.Close())
 }
 
 func load(ctx context.Context, store *config.Store, o Options, patient bool) (config.Stored, error) {

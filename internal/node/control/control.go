@@ -53,7 +53,7 @@ type Known struct{ Epoch ident.Epoch }
 type Identity struct {
 	Boot  ident.Boot
 	Epoch ident.Epoch
-	// Connected is as in PollReply.
+	// Connected is as in PollReply. It is also set if the node knows that the cluster has stopped.
 	Connected bool
 }
 

@@ -16,8 +16,8 @@ import (
 const (
 	// pushCacheTimeout bounds how long a drain waits for the sake of a warm cache.
 	pushCacheTimeout = 10 * time.Second
-	// linger keeps a finished node answering, so that it passes on the epoch that it may just have written.
-	linger = 500 * time.Millisecond
+	// linger keeps a finished node answering, so that peers and operators learn of the epoch that finished it.
+	linger = time.Second
 )
 
 // follower acts on configurations, and reports the result. Only followLoop uses it.

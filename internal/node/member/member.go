@@ -283,7 +283,7 @@ func (m *Member) answerTell(_ context.Context, _ creds.Identity, delta *config.D
 func (m *Member) answerIdentify(context.Context, creds.Identity, *wire.Empty, []byte) (*control.Identity, [][]byte, error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	return &control.Identity{Boot: m.o.Boot, Epoch: m.stored.Epoch, Connected: m.connected()}, nil, nil
+	return &control.Identity{Boot: m.o.Boot, Epoch: m.stored.Epoch, Connected: m.connected() || m.stored.Run == config.Stopped}, nil, nil
 }
 
 func (m *Member) answerFlush(ctx context.Context, _ creds.Identity, meant *control.Identity, _ []byte) (*wire.Empty, [][]byte, error) {

@@ -242,7 +242,9 @@ func TestNamesAndVolumes(t *testing.T) {
 func TestForgottenNodeJoinsAgain(t *testing.T) {
 	simulate(t, 4, 4, func(r *rig) {
 		r.net.Isolate("n3")
-		time.Sleep(16 * time.Minute)
+		time.Sleep(5 * time.Second)
+		r.clock.skipped.Store(int64(time.Hour))
+		time.Sleep(5 * time.Second)
 		if !slices.ContainsFunc(r.since(time.Time{}), func(e epochAt) bool {
 			return e.Epoch > 5 && e.NodeByName("n3") == nil
 		}) {
@@ -347,6 +349,14 @@ func TestStopOutlivesItsPlannerAndIsRestored(t *testing.T) {
 		if r.running["n3"].Config().CacheID == last.CacheID {
 			r.Error("the restore kept the cache id")
 		}
+	})
+}
+
+func TestStopWithoutTheBucket(t *testing.T) {
+	simulate(t, 6, 12, func(r *rig) {
+		r.kill(r.planner())
+		operator := admin.Cluster{Client: r.operator.Client, Seeds: []string{"n0:1", "n1:1"}}
+		r.check(operator.Stop(r.Context(), nil))
 	})
 }
 

@@ -99,12 +99,23 @@ type rig struct {
 	bucket     *bucket.Memory
 	credential *creds.Credential
 	operator   *admin.Cluster
+	clock      skippingClock
 
 	mu      sync.Mutex
 	boots   uint64
 	running map[string]*process // by host
 	// history is every epoch, and when it was stored.
 	history []epochAt
+}
+
+// skippingClock lets a test pass over a long, uneventful time.
+type skippingClock struct {
+	clock.Virtual
+	skipped atomic.Int64
+}
+
+func (c *skippingClock) Now() clock.Instant {
+	return c.Virtual.Now().Add(time.Duration(c.skipped.Load()))
 }
 
 type epochAt struct {
@@ -199,7 +210,7 @@ func (r *rig) launch(host, name string, zone ident.Zone, volume ident.Volume) er
 	peers := wire.NewClient(wire.ClientOptions{Network: network, Credential: r.credential, Self: server, SelfAddr: addr})
 	p.Member = member.New(member.Options{
 		Name: ident.NodeName(name), Zone: zone, Addr: addr, Volume: volume, Boot: boot, Store: store, Loaded: loaded,
-		Work: p.work, Server: server, Peers: peers, Clock: clock.Virtual{}, Random: random, Log: log,
+		Work: p.work, Server: server, Peers: peers, Clock: &r.clock, Random: random, Log: log,
 	})
 	var life sync.WaitGroup
 	life.Go(func() { _ = server.Serve(listener) })

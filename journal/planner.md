@@ -1,0 +1,76 @@
+# The planner: who is alive, who plans, and how fast shards move
+
+All figures come from tests under virtual time, with a bucket that takes 50 to 200 ms for each request. They count
+steps and waits, not processor time. The options that were passed over were weighed on paper.
+
+## Watching
+
+Owner leases run 3 s and service must resume within 4 s, so a takeover should be stored well before 3 s, even when the
+planning node died with its zone.
+
+| option | calls a second, 60 nodes | fault |
+| --- | --- | --- |
+| Every node polls every node | 14,160 | The cost grows with the square. |
+| The planner polls every node | 240 | Its successor starts blind: 1.5 s to notice, then 1.5 s more to learn who else died. |
+| A lease on planning, in the bucket | 240, and a steady PUT | The same, and it puts the bucket on the steady path. |
+| **The senior node of each zone polls every node** | 720 | Chosen. |
+
+Nobody is elected. A node watches while no senior in its zone polls it. A watcher plans while no node that it hears
+has been polled by a senior watcher within 1 s. Asking the polled nodes, and not the senior itself, matters when two
+zones cannot hear each other but both reach the third: each watcher would otherwise declare the other's zone down, for
+ever. Two planners at once only waste a PUT, and do occur in the first seconds of a cluster.
+
+Silence is counted in the watcher's own 250 ms ticks, so time spent paused counts against nobody. A watcher that stops
+hearing other zones passes no verdict until it has heard them again for seven ticks. After four missed ticks a node is
+given nothing, and after seven it is down. Without the first limit, shards of a dying zone could go to its other nodes.
+A poll is answered from a prepared report, so a busy shard does not delay it.
+
+**A wrong guess:** that seniority alone picks the right successor. When the planner was paused, the next node of its
+zone began to watch and, being senior to the other two watchers, silenced them. But it needed seven more ticks to know
+who was dead, and no takeover had been declared after 2.5 s. Now a new watcher counts as junior until it knows.
+
+| fault, for a node or a zone, with or without the planner | takeover stored after | longest wait of a client |
+| --- | --- | --- |
+| killed, paused or cut off | 1.7 to 1.95 s | 2.8 to 3.0 s |
+
+The client's wait is from whole nodes, with the planner among the victims. If the watchers of all three zones die at
+once, others must first start watching, and the nodes are declared down within 4 s.
+
+## Time without state
+
+The planner needs patience in several places: for joiners, for a flush, for a takeover that keeps failing. Each such
+wait begins with an epoch, so its only clock is a function from an epoch to its age. It stays a pure function, and a
+successor that has followed the configuration inherits the timers.
+
+## Moving as little as possible
+
+- Balancing waits for a lull of 1.5 s in joins, or 8 s at most. It then works out each node's final share, and moves
+  shards only from above it to below it, the emptiest receiver first.
+- A new segment starts empty, so a move may pick all its replicas afresh at no cost. Taking the emptiest node of each
+  zone then evens out replicas as a side effect: 6 to 12 and 6 to 60 nodes needed no further handoff. Uneven zones do:
+  6 to 7 nodes with 240 shards took 34 moves, and 32 handoffs to the same owner.
+- A node takes part in at most 16 handoffs at once for balance, and 128 for a drain or a lost replica. Takeovers are not paced.
+- A takeover prefers a node that holds a replica, but not beyond that node's share, which would cost a second move.
+  In a large cluster most of a dead node's shards therefore go to nodes that read the log's tail remotely.
+- Load is balanced only when a node has 1.5 times the mean and is busy, by one swap every 15 s. A shard that is hot
+  by itself is left alone. These thresholds are guesses, checked only against a model.
+
+| 1,024 idle shards | time until balanced | epochs | handoffs |
+| --- | --- | --- | --- |
+| 6 to 60 nodes, one joining every 100 ms | 11.6 to 12.4 s from the first join | 52 to 54 | 918, the least possible |
+| 60 to 6 nodes, drained together | 1.2 to 1.5 s | 4 or 5 | 918 |
+
+There a segment takes 100 ms to start and has no data. Nodes that are drained one by one pass some shards to nodes that
+leave later, since the planner cannot know that they will.
+
+## Repair
+
+A closed segment on a draining or dead node is first given 3 s to be flushed away, which is cheaper than a copy. Then
+each zone that lacks a copy gets one. A draining replica is dropped only when complete copies cover every zone that
+remains, though safety would allow it at two. A replica that is merely down is kept until its zone has another.
+
+## Open
+
+- An owner that reaches the watchers but not its own replicas counts as alive, because shards do not report their leases.
+- Replicas are picked without regard to which nodes already talk to each other. Fewer partners for each owner would
+  batch appends and heartbeats better; that is unmeasured.
