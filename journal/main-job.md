@@ -65,10 +65,19 @@ The price of the second choice is that staleness between machines shows only if 
 clocks, and that most staleness is reported at the end of the run and not as it happens. Within one process the check is
 exact.
 
+## A wrong guess
+
+We first thought that one earlier call makes a file warm. Through a mount, `shoal bench stat` then gave a median of
+64 µs over 1 s and 2.9 µs over 8 s, because a mount keeps a name that has just changed out of the kernel's cache for 2 s.
+The warm workloads now run for 3 s before they measure, on every file system.
+
 ## Known weaknesses
 
 - At the default size a window has 100 to 600 tasks, so its p99 rests on the slowest one to six, and will vary
   between runs. The report gives the counts.
 - A timer wakes a task late by 0.6 ms at the median and 1.1 ms at p99 (measured on a local folder), and that is charged
   too. It pulls the ratio toward 1 when a task waits only a few milliseconds.
+- With many clients each runs few tasks, so their data caches go on filling after the warm-up. On 40 clients with a
+  warm-up of 2 s, the median wait fell from 78 to 51 ms during the run, and shrinking scored 0.67. The report warns of such
+  a fall; the cure is a longer `--warm-up`.
 - "Warm" is judged from bucket GETs. A cache that refills from other nodes is covered only by the window's fixed minimum.

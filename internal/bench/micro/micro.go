@@ -143,7 +143,7 @@ func (s *session) measure(targets []target.FS, limit int, operation func(thread,
 	if s.Threads == 1 {
 		s.result.Elapsed = total.Wait
 	}
-	if ops := opsAfter - opsBefore; counted && countedAfter {
+	if ops := opsAfter - opsBefore; counted && countedAfter && opsAfter > 0 {
 		s.result.ServerOps = &ops
 	}
 	return min(int(taken.Load()), limit)

@@ -3,6 +3,7 @@ package micro
 import (
 	"fmt"
 	"os"
+	"time"
 
 	"github.com/shoal-fs/shoal/internal/bench/referee"
 )
@@ -38,11 +39,13 @@ func (s *session) deepFile() string {
 	return dir + "/file"
 }
 
-// measureWarm measures an operation that each reader has done before.
+// warmUp is how long a warm operation runs before it is measured. A cache may not trust a file that has just changed.
+const warmUp = 3 * time.Second
+
 func (s *session) measureWarm(operation func(referee.Tree) bool) {
-	readers := s.readers()
-	s.each(readers, min(len(readers), s.Threads), func(i int, tree referee.Tree) { operation(tree.On(readers[i])) })
-	s.measure(readers, unlimited, func(_, _ int, tree referee.Tree) bool { return operation(tree) })
+	for _, s.Duration = range []time.Duration{warmUp, s.Duration} {
+		s.measure(s.readers(), unlimited, func(_, _ int, tree referee.Tree) bool { return operation(tree) })
+	}
 }
 
 func warmStat(s *session) {

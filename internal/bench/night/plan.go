@@ -60,7 +60,8 @@ type Plan struct {
 func DefaultRate(cores int) float64 { return min(max(float64(cores)/2, 4), 32) }
 
 // DefaultPlan sizes the job for such a machine. Frames are made smaller if the cores could not write them at the given
-// rate, or if a quarter of the free disk could not hold three copies of a minute's worth.
+// rate, or if a third of the free disk could not hold all that a run writes: deleted frames may stay in the journals
+// and the bucket for longer than it lasts.
 func DefaultPlan(cores int, freeDisk int64, rate float64) Plan {
 	plan := Plan{
 		Rate: rate, Think: time.Second, PublishEvery: time.Second,
@@ -69,8 +70,8 @@ func DefaultPlan(cores int, freeDisk int64, rate float64) Plan {
 	if cores < 8 {
 		plan.Misses, plan.Assets, plan.Textures, plan.TextureSize, plan.Tiles = 1000, 500, 64, 2<<20, 64
 	}
-	const bytesPerCoreSecond = 4e6
-	bytesPerSecond := min(float64(cores)*bytesPerCoreSecond, float64(freeDisk)/4/3/60)
+	const bytesPerCoreSecond, copies, runSeconds = 4e6, 4, 150
+	bytesPerSecond := min(float64(cores)*bytesPerCoreSecond, float64(freeDisk)/3/copies/runSeconds)
 	divisor := int64(1)
 	for _, next := range []int64{2, 4, 5, 10, 20, 50, 100, 250} {
 		if rate*(MinFrame+MaxFrame)/2/float64(divisor) > bytesPerSecond {

@@ -319,6 +319,10 @@ func (r *run) notes(s *Summary, records []*Record, skew time.Duration) []string 
 		note(record.Targets == 1, "A process had only one view of the tree, so its compositors read through the writers' own caches.")
 		note(len(record.Tasks) == maxTasks, "A process reached its limit of %d tasks and started no more: run for less time.", maxTasks)
 	}
+	if steady, last := s.Phase(Steady), s.Phase(Shrinking); steady != nil && last != nil {
+		note(last.Wait.Count > 0 && last.Wait.P50 < steady.Wait.P50*4/5,
+			"The median task was over a fifth faster while shrinking than when steady. If clients' caches were still filling then, the ratios flatter: warm up for longer.")
+	}
 	for _, phase := range s.Phases {
 		compared := phase.Phase.Changing() || phase.Phase == Steady
 		note(compared && phase.Wait.Count < 100, "The %s window has only %d tasks, so its p99 is its slowest task.", phase.Phase, phase.Wait.Count)

@@ -140,7 +140,7 @@ func phaseTables(s *night.Summary) []*table {
 		rate := func(n int64) float64 { return night.PerSecond(n, length) }
 		row = []string{name, number(p.TasksPerSecond), size(int64(rate(p.Usage.Read))) + "/s", size(int64(rate(p.Usage.Written))) + "/s", number(rate(p.Usage.Calls))}
 		if c := p.Counters; p.NodesAfter > 0 {
-			traffic.add(append(row, number(rate(c.Ops)), count(c.Revocations), count(c.Gets), count(c.Puts), count(c.Throttled))...)
+			traffic.add(append(row, figure(rate(c.Ops)), count(c.Revocations), count(c.Gets), count(c.Puts), count(c.Throttled))...)
 		} else {
 			traffic.add(append(row, none, none, none, none, none)...)
 		}
