@@ -2,7 +2,9 @@ package cli
 
 import (
 	"cmp"
+	"context"
 	"os"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -22,7 +24,8 @@ func mountCommand() *cobra.Command {
 		Short: "Mount the tree on a folder",
 		Long: `Mount the tree on a folder, and serve it until it is unmounted or this command is interrupted.
 
-Root needs only /dev/fuse. Other users also need fusermount3.`,
+Root needs only /dev/fuse. Other users also need fusermount3. The --timeout is for reaching the cluster at first:
+once mounted, it waits out every outage.`,
 		Example: `  shoal mount /mnt/shoal --addr node1:7460,node2:7460 --credential /etc/shoal/client.pem --zone a
   shoal mount ~/shoal --dir /tmp/demo`,
 		Args: takes("FOLDER"),
@@ -42,8 +45,8 @@ Root needs only /dev/fuse. Other users also need fusermount3.`,
 					return err
 				}
 				o.Client.Addrs, o.Client.Network, o.Client.Log = target.addrs, d.network, d.log
-				o.Dir, o.Log, o.Ready = args[0], d.log, func() { d.reach(tether.Ready) }
-				return mount.Serve(cmd.Context(), o)
+				o.Dir, o.Log = args[0], d.log
+				return serveMount(cmd, &d, o)
 			})
 		},
 	}
@@ -53,5 +56,32 @@ Root needs only /dev/fuse. Other users also need fusermount3.`,
 	flags.Var((*size)(&o.Client.CacheBytes), "cache-memory", "the most file data to cache, beside the kernel's own cache")
 	flags.BoolVar(&o.AllowOther, "allow-other", os.Geteuid() == 0, "let all users in, subject to permissions; the default for root")
 	d.addFlags(cmd)
-	return cmd
+	return addTimeout(cmd, 30*time.Second)
+}
+
+// serveMount applies the timeout only until the tree is usable. From then on a mount waits out every outage.
+func serveMount(cmd *cobra.Command, d *daemon, o mount.Options) error {
+	serving, abandon := context.WithCancelCause(cmd.Context())
+	defer abandon(nil)
+	ready, ended := make(chan struct{}), make(chan error, 1)
+	o.Ready = func() { close(ready) }
+	go func() { ended <- mount.Serve(serving, o) }()
+	mounted := false
+	err := withProgress(serving, cmd, func(starting context.Context, show func(string)) error {
+		show("reaching the cluster")
+		defer context.AfterFunc(starting, func() { abandon(context.Cause(starting)) })()
+		select {
+		case <-ready:
+			mounted = true
+			return nil
+		case err := <-ended:
+			return err
+		}
+	})
+	if !mounted {
+		return err
+	}
+	d.reach(tether.Ready)
+	d.log.Info("mounted", "dir", o.Dir)
+	return <-ended
 }

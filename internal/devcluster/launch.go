@@ -119,6 +119,7 @@ func (p process) prepare(s *state) ([]string, error) {
 		}
 		return []string{
 			"mount", p.mountPoint(), "--dir", c.dir, "--zone", string(p.zone()), "--cache-memory", size(o.CacheMemory),
+			"--timeout", "0",
 		}, os.MkdirAll(p.mountPoint(), 0o755)
 	}
 	return []string{"dev", "serve-bucket", "--dir", c.dir}, nil

@@ -1,0 +1,98 @@
+package cli
+
+import (
+	"log/slog"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/rogpeppe/go-internal/testscript"
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/shoal-fs/shoal/internal/devcluster/devtest"
+	"github.com/shoal-fs/shoal/internal/ident"
+	"github.com/shoal-fs/shoal/internal/standin"
+)
+
+// TestScripts runs the real program. Each script has an S3 server at $S3 with the bucket "studio", and may start local
+// clusters in the folders d and e. Only child processes touch mounts, so that the deadline can end them.
+func TestScripts(t *testing.T) {
+	bin := t.TempDir()
+	if err := os.Symlink(devtest.Binary(t), filepath.Join(bin, "shoal")); err != nil {
+		t.Fatal(err)
+	}
+	testscript.Run(t, testscript.Params{
+		Dir:      "testdata",
+		Deadline: time.Now().Add(8 * time.Minute),
+		Setup: func(env *testscript.Env) error {
+			store, err := standin.Open(standin.Options{
+				Dir: filepath.Join(env.WorkDir, "s3"), Bucket: "studio", Random: ident.SeededRandom(1), Log: slog.New(slog.DiscardHandler),
+			})
+			if err != nil {
+				return err
+			}
+			server := httptest.NewServer(store)
+			env.Defer(func() {
+				devtest.Halt(env.T().(testing.TB), filepath.Join(env.WorkDir, "d"))
+				devtest.Halt(env.T().(testing.TB), filepath.Join(env.WorkDir, "e"))
+				server.Close()
+				store.Close()
+			})
+			env.Vars = append(env.Vars, "S3="+server.URL, "PATH="+bin+":"+env.Getenv("PATH"),
+				"AWS_ACCESS_KEY_ID=a", "AWS_SECRET_ACCESS_KEY=s", "AWS_EC2_METADATA_DISABLED=true",
+				"GORACE=atexit_sleep_ms=0")
+			return nil
+		},
+		Cmds: map[string]func(*testscript.TestScript, bool, []string){"up": scriptUp, "until": scriptUntil},
+	})
+}
+
+// scriptUp runs `shoal dev up` for a small cluster in a folder.
+func scriptUp(ts *testscript.TestScript, _ bool, args []string) {
+	small := strings.Fields("dev up --detach --nodes 3 --shards 16 --latency 1ms-5ms --journal-size 64MiB --cache-disk 64MiB --dir")
+	ts.Check(ts.Exec("shoal", append(small, args...)...))
+}
+
+// scriptUntil repeats a command until it succeeds and its output contains the first argument.
+func scriptUntil(ts *testscript.TestScript, _ bool, args []string) {
+	for deadline := time.Now().Add(2 * time.Minute); time.Now().Before(deadline); time.Sleep(200 * time.Millisecond) {
+		if ts.Exec(args[1], args[2:]...) == nil && strings.Contains(ts.ReadFile("stdout"), args[0]) {
+			return
+		}
+	}
+	ts.Fatalf("never saw %q", args[0])
+}
+
+func TestEveryCommandHasAnExampleAndIsInTheManual(t *testing.T) {
+	manual, err := os.ReadFile("../../docs/commands.md")
+	if err != nil {
+		t.Fatal(err)
+	}
+	var visit func(*cobra.Command)
+	visit = func(cmd *cobra.Command) {
+		if cmd.Hidden {
+			return
+		}
+		if cmd.Short == "" || !strings.Contains(cmd.Example, cmd.CommandPath()) {
+			t.Errorf("%s lacks a summary or an example", cmd.CommandPath())
+		}
+		if !strings.HasPrefix(cmd.CommandPath(), "shoal bench ") {
+			if !strings.Contains(string(manual), cmd.CommandPath()) {
+				t.Errorf("the manual lacks %s", cmd.CommandPath())
+			}
+			cmd.Flags().VisitAll(func(flag *pflag.Flag) {
+				if !flag.Hidden && !strings.Contains(string(manual), "--"+flag.Name) {
+					t.Errorf("the manual lacks %s --%s", cmd.CommandPath(), flag.Name)
+				}
+			})
+		}
+		for _, member := range cmd.Commands() {
+			visit(member)
+		}
+	}
+	visit(rootCommand())
+}
