@@ -51,21 +51,25 @@ func (f *FS) Symlink(oldname, newname string) error {
 }
 
 func (f *FS) create(at place, mode uint32, linkTarget string) (fsop.Attr, error) {
-	if err := at.mayMake(mode & syscall.S_IFMT); err != nil {
+	if err := f.mayMake(at, mode&syscall.S_IFMT); err != nil {
 		return fsop.Attr{}, err
 	}
 	return f.client.Create(f.ctx, f.user, fsop.Create{Dir: at.dir, Name: at.name, Mode: mode, Target: linkTarget})
 }
 
 // mayMake checks what the spelling of a path says against making an entry of this type there.
-func (p place) mayMake(fileType uint32) error {
-	switch {
-	case p.special():
-		return syscall.EEXIST
-	case p.wantDir && fileType != syscall.S_IFDIR:
-		return syscall.ENOENT
+func (f *FS) mayMake(at place, fileType uint32) error {
+	if !at.special() && (!at.wantDir || fileType == syscall.S_IFDIR) {
+		return nil
 	}
-	return nil
+	t, err := f.lookup(at)
+	switch {
+	case err != nil:
+		return err
+	case t.Ino != 0:
+		return syscall.EEXIST
+	}
+	return syscall.ENOENT
 }
 
 // Link makes newname a hard link to oldname.
@@ -82,7 +86,7 @@ func (f *FS) link(oldname, newname string) error {
 	if err != nil {
 		return err
 	}
-	if err := at.mayMake(old.Type); err != nil {
+	if err := f.mayMake(at, old.Type); err != nil {
 		return err
 	}
 	_, err = f.client.Link(f.ctx, f.user, fsop.Link{Dir: at.dir, Name: at.name, Ino: old.Ino})

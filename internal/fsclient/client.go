@@ -69,7 +69,7 @@ type Client struct {
 	stop    context.CancelFunc
 	spawnMu sync.RWMutex // orders spawn and Close
 	running sync.WaitGroup
-	closing sync.Once
+	closed  chan struct{}
 }
 
 // Dial returns once a node has sent the routing table. Its errors are not errnos.
@@ -94,6 +94,7 @@ func Dial(ctx context.Context, opts Options) (*Client, error) {
 			Capacity:   nominalCapacity,
 		},
 	}
+	c.closed = make(chan struct{})
 	c.life, c.stop = context.WithCancel(context.Background())
 	c.wire = wire.NewClient(wire.ClientOptions{Network: cmp.Or[wire.Network](opts.Network, wire.TCP{}), Credential: opts.Credential})
 	c.router = route.NewRouter(route.Options{Client: c.wire, Seeds: opts.Addrs, Random: random, Log: c.log})
@@ -115,15 +116,18 @@ func Dial(ctx context.Context, opts Options) (*Client, error) {
 // Close gives up the client's leases, so that no writer waits for them. The Observer's cache must be out of use.
 // File locks that are still held end after fsop.KeepLocksFor.
 func (c *Client) Close() {
-	c.closing.Do(func() {
-		c.spawnMu.Lock()
-		c.stop()
-		c.spawnMu.Unlock()
+	c.spawnMu.Lock()
+	first := c.life.Err() == nil
+	c.stop()
+	c.spawnMu.Unlock()
+	if first {
 		c.router.Close()
 		c.holder.Close()
 		c.wire.Close()
 		c.running.Wait()
-	})
+		close(c.closed)
+	}
+	<-c.closed
 }
 
 // spawn runs a task that ends with c.life. Once the client is closed, the task fails at once, so it runs in place.
