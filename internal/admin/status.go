@@ -36,7 +36,8 @@ type Status struct {
 	DirtyBytes int64 `json:"dirty_bytes"`
 	// DirtySeconds is the age of the oldest write that is not yet in the bucket.
 	DirtySeconds float64 `json:"dirty_seconds"`
-	// Revocations and Bucket count since the format, and include the nodes that have left.
+	// Ops, Revocations and Bucket count since the format, and include the nodes that have left.
+	Ops         uint64       `json:"ops"` // requests that owners have taken
 	Revocations uint64       `json:"revocations"`
 	Nodes       []NodeStatus `json:"nodes"`
 	Bucket      BucketCounts `json:"bucket"`
@@ -119,7 +120,7 @@ func (s *sight) status() *Status {
 		return cmp.Or(cmp.Compare(len(a.Name), len(b.Name)), cmp.Compare(a.Name, b.Name))
 	})
 	status.DirtySeconds = oldest.Seconds()
-	status.Revocations = s.total.Revocations
+	status.Ops, status.Revocations = s.total.Ops, s.total.Revocations
 	status.Bucket = BucketCounts{Puts: s.total.Puts, Gets: s.total.Gets, Throttled: s.total.Throttled}
 	return status
 }

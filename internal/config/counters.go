@@ -19,6 +19,7 @@ type Counters struct {
 	Puts        uint64
 	Gets        uint64
 	Throttled   uint64
+	Ops         uint64 // requests that its owners have taken
 }
 
 // Tally is a reading of one boot's counters.
@@ -28,12 +29,14 @@ type Tally struct {
 }
 
 func (c Counters) plus(o Counters) Counters {
-	return Counters{c.Revocations + o.Revocations, c.Puts + o.Puts, c.Gets + o.Gets, c.Throttled + o.Throttled}
+	return Counters{c.Revocations + o.Revocations, c.Puts + o.Puts, c.Gets + o.Gets, c.Throttled + o.Throttled, c.Ops + o.Ops}
 }
 
 // Latest merges two readings of one boot's counters.
 func (c Counters) Latest(o Counters) Counters {
-	return Counters{max(c.Revocations, o.Revocations), max(c.Puts, o.Puts), max(c.Gets, o.Gets), max(c.Throttled, o.Throttled)}
+	return Counters{
+		max(c.Revocations, o.Revocations), max(c.Puts, o.Puts), max(c.Gets, o.Gets), max(c.Throttled, o.Throttled), max(c.Ops, o.Ops),
+	}
 }
 
 // RecordCounters brings a draft's Tallies up to date with its nodes, and with the readings that the writer has heard.

@@ -65,8 +65,11 @@ func (p *parts) Configure(c *config.Config) {
 func (p *parts) Report() planner.Report {
 	requests := p.tier.Stats()
 	report := planner.Report{
-		Counters: config.Counters{Revocations: p.grantor.Stats().Revocations, Puts: requests.Puts, Gets: requests.Gets, Throttled: requests.Throttled},
-		Volume:   p.journal.Report(),
+		Counters: config.Counters{
+			Ops: p.host.TotalOps(), Revocations: p.grantor.Stats().Revocations,
+			Puts: requests.Puts, Gets: requests.Gets, Throttled: requests.Throttled,
+		},
+		Volume: p.journal.Report(),
 	}
 	now := p.clock.Now()
 	loads := make(map[config.SegmentID]meter, len(p.loads))

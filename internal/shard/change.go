@@ -42,7 +42,7 @@ func (h *Host) change(ctx context.Context, from creds.Identity, c *fsop.Change, 
 	if err != nil {
 		return nil, nil, err
 	}
-	o.ops.Add(1)
+	o.countOp()
 	answer, err := o.change(ctx, req, payload)
 	if err != nil {
 		return nil, nil, err

@@ -61,3 +61,11 @@ func (o *owner) status() Status {
 	status.DirtyBytes, status.DirtyAge = o.summary.DirtyBytes, o.dirtyAge()
 	return status
 }
+
+// TotalOps counts the requests that this node's owners have taken since its boot.
+func (h *Host) TotalOps() uint64 { return h.totalOps.Load() }
+
+func (o *owner) countOp() {
+	o.ops.Add(1)
+	o.host.totalOps.Add(1)
+}

@@ -29,7 +29,7 @@ func handleData[Req, Resp any](h *Host, method wire.Method[Req, Resp], shardOf f
 		if err != nil {
 			return nil, nil, err
 		}
-		o.ops.Add(1)
+		o.countOp()
 		return answer(o, ctx, req)
 	})
 }
