@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/shoal-fs/shoal/client"
+	"github.com/shoal-fs/shoal/internal/creds"
 	"github.com/shoal-fs/shoal/internal/fsclient"
 	"github.com/shoal-fs/shoal/internal/simcluster"
 )
@@ -13,7 +14,11 @@ func BenchmarkWarm(b *testing.B) {
 	const path = "show/seq/shot/wood.tx"
 	cluster := must(simcluster.Up(b.Context(), simcluster.Options{Nodes: 3, Shards: 4}))
 	defer cluster.Close()
-	inner := must(cluster.Client(b.Context(), "a", "a"))
+	// This client reads the machine's own lease clock, which is part of the cost.
+	inner := must(fsclient.Dial(b.Context(), fsclient.Options{
+		Addrs: cluster.Addrs(), Credential: cluster.Credential(creds.Client), Network: cluster.Net.Host("a"),
+	}))
+	defer inner.Close()
 	fsys := must(client.Dial(fsclient.Provide(b.Context(), inner), client.Options{})).WithUser(client.User{})
 	if fsys.MkdirAll("show/seq/shot", 0o755) != nil || fsys.WriteFile(path, make([]byte, 1<<20), 0o644) != nil {
 		b.Fatal("cannot write the file")

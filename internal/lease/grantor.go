@@ -33,7 +33,7 @@ type GrantorOptions struct {
 	Server *wire.Server
 	Clock  clock.Clock
 	Random *rand.Rand
-	// MaxLeases bounds the leased keys, at about 64 bytes each. A key with several holders counts for as much as its
+	// MaxLeases bounds the leased keys, at about 90 bytes each. A key with several holders counts for as much as its
 	// holder set takes. Zero means about four million.
 	MaxLeases int
 	Log       *slog.Logger

@@ -17,7 +17,7 @@ type tick uint64
 type holderSets struct {
 	sole   map[fsop.Key]soleHolder // the usual case, without pointers for the collector to follow
 	shared map[fsop.Key]*slotSet
-	weight int // in units of about 64 bytes, which is one sole holder's key
+	weight int // in units of what one sole holder's key takes
 }
 
 type soleHolder struct {
