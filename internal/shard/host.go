@@ -87,6 +87,14 @@ func NewHost(options Options) *Host {
 		h.FlushAfter = 2 * time.Minute
 	}
 	h.ctx, h.cancel = context.WithCancel(context.Background())
+	// A handler stays with a change that it has appended for as long as the owner lives.
+	h.goroutines.Go(func() {
+		select {
+		case <-h.Server.Closing():
+			h.cancel()
+		case <-h.ctx.Done():
+		}
+	})
 	h.serveClients()
 	h.servePeers()
 	return h
