@@ -15,7 +15,10 @@ import (
 // formatVersion covers the plan stored in a tree, the tree's layout and contents, and a stored Share.
 const formatVersion = 1
 
-const maxPlanBytes = 64 << 10
+const (
+	maxPlanBytes    = 64 << 10
+	maxSetUpThreads = 2048
+)
 
 type storedPlan struct {
 	Version int  `json:"version"`
@@ -47,7 +50,7 @@ func SetUp(ctx context.Context, plan Plan, targets []target.FS) error {
 	}
 	for _, step := range steps {
 		if judge.Err(ctx) == nil {
-			judge.Each(ctx, targets, referee.Threads, step.items, step.write)
+			judge.Each(ctx, targets, min(max(plan.Workers, referee.Threads), maxSetUpThreads), step.items, step.write)
 		}
 	}
 	if err := judge.Err(ctx); err != nil {
