@@ -38,6 +38,11 @@ func (r room) fill() float64 { return min(1, float64(r.Used)/float64(max(1, r.Ca
 
 func (r room) window() int64 { return min(r.Reserve/(2*max(1, r.Owners)), maxWindow) }
 
+// overdraft is how far past its limit a volume takes records that are not committed yet. The records that will empty it
+// queue behind those, so to refuse them could leave it full for ever. It covers all that the owners can have admitted,
+// which passes the reserve only if they are many and the volume is small.
+func (r room) overdraft() int64 { return r.Reserve + r.Owners*2*volume.MaxPayload }
+
 // cost returns how long a writer waits after bytes before it sends more.
 func (r room) cost(bytes int64) time.Duration {
 	urgency := (r.fill() - paceFrom) / (1 - paceFrom)

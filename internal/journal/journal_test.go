@@ -305,18 +305,21 @@ func TestRepairMovesAClosedSegment(t *testing.T) {
 
 func TestDamagedPayloadIsNeverServed(t *testing.T) {
 	t.Parallel()
-	setup{nodes: replicas}.run(t, func(w *world) {
-		l := w.takeover("r0", replicas)
-		w.write(l, "x")
-		time.Sleep(time.Second)
-		for _, name := range replicas {
-			w.check(w.holds(l, "x"))
-			w.nodes[name].disk.Damage([]byte("payload of x"))
-		}
-		if _, err := l.service.Payload(w.within(time.Minute), 0, 1); !wire.Is(err, wire.Corrupt) {
-			t.Fatalf("three damaged copies gave %v", err)
-		}
-	})
+	for damaged := range len(replicas) + 1 {
+		setup{nodes: replicas}.run(t, func(w *world) {
+			l := w.takeover("r0", replicas)
+			w.write(l, "x")
+			time.Sleep(time.Second)
+			for _, name := range replicas[:damaged] {
+				w.nodes[name].disk.Damage([]byte("payload of x"))
+			}
+			if damaged < len(replicas) {
+				w.check(w.holds(l, "x"))
+			} else if _, err := l.service.Payload(w.within(time.Minute), 0, 1); !wire.Is(err, wire.Corrupt) {
+				w.t.Fatalf("three damaged copies gave %v", err)
+			}
+		})
+	}
 }
 
 func TestFailedDisksAcknowledgeNothing(t *testing.T) {
@@ -446,4 +449,100 @@ func TestLargestRecord(t *testing.T) {
 			t.Fatalf("an oversized payload gave %v", err)
 		}
 	})
+}
+
+func TestDamagedCopyIsMendedAndCountsOnlyThen(t *testing.T) {
+	t.Parallel()
+	apart.run(t, func(w *world) {
+		first := w.takeover("o0", replicas)
+		w.write(first, "x")
+		second := w.handoff(first, "o1", spares)
+		w.report(second)
+		w.reach("r0")
+		w.nodes["r0"].disk.Damage([]byte("payload of x"))
+		time.Sleep(2*scrubEvery + time.Second) // nobody but the scrub reads it
+		if complete := w.nodes["r0"].Report().Complete; len(complete) > 0 {
+			t.Fatalf("a damaged copy is reported complete: %v", complete)
+		}
+		w.reach("r0", w.names...)
+		time.Sleep(10 * time.Second)
+		if len(w.nodes["r0"].Report().Complete) != 1 {
+			t.Fatal("a mended copy is not reported complete")
+		}
+		w.kill("r1")
+		w.kill("r2")
+		w.restart("r0")
+		w.check(w.holds(second, "x"))
+	})
+}
+
+func TestTakeoverDropsADamagedRecordThatNeverCommitted(t *testing.T) {
+	t.Parallel()
+	apart.run(t, func(w *world) {
+		first := w.takeover("o0", replicas)
+		w.write(first, "kept")
+		w.report(first)
+		leaveOn(w, first, "lost", "r1")
+		w.nodes["r1"].disk.Damage([]byte("payload of lost"))
+		w.reach("o1", "r1", "r2", "s0", "s1", "s2") // so that r1 is among the first to answer
+		<-w.beginTakeover(0, "o1", spares).done
+		next := w.beginTakeover(0, "o1", spares)
+		time.Sleep(10 * time.Second)
+		if waiting := w.nodes["o1"].Waiting(0); !strings.Contains(waiting, "node r0") {
+			t.Fatalf("the takeover waits for %q", waiting)
+		}
+		w.reach("o1", w.names...)
+		l := w.finish(next)
+		w.report(l)
+		w.check(w.holds(l, "kept"))
+		if len(w.nodes["r1"].Report().Complete) != 1 {
+			t.Fatal("damage past a segment's end keeps its copy from counting")
+		}
+	})
+}
+
+// Each of many owners admits one large change at the same moment, which is more than the volumes hold.
+func TestOverfilledJournalEmptiesItself(t *testing.T) {
+	const owners = 12
+	names := slices.Clone(replicas)
+	for i := range owners {
+		names = append(names, fmt.Sprintf("%c0", 'A'+i))
+	}
+	stuck := func() (count int) {
+		setup{shards: owners, limit: volume.MinLimit, nodes: names}.run(t, func(w *world) {
+			var logs []*Log
+			for shard, owner := range names[len(replicas):] {
+				logs = append(logs, w.finish(w.beginTakeover(ident.Shard(shard), owner, replicas)))
+			}
+			for _, l := range logs {
+				defer must(l.Admit(w.within(time.Second), volume.MaxPayload))()
+			}
+			for _, l := range logs {
+				l.Append(nil, make([]byte, volume.MaxPayload))
+			}
+			time.Sleep(time.Second)
+			for _, l := range logs {
+				if l.Wait(w.within(time.Second), l.Append(make([]byte, 128<<10), nil)) != nil {
+					count++
+				}
+			}
+			if count > 0 {
+				return
+			}
+			for _, l := range logs {
+				w.check(l.Checkpoint(w.within(time.Second), config.Checkpoint{Through: l.Last(), TrimThrough: l.Last()}))
+			}
+			if time.Sleep(time.Second); logs[0].Pressure() > 0.1 {
+				t.Fatalf("the pressure stays at %v", logs[0].Pressure())
+			}
+		})
+		return count
+	}
+	if count := stuck(); count > 0 {
+		t.Fatalf("%d shards cannot commit the record of a flush", count)
+	}
+	defer RuleOverdraft.Omit()()
+	if stuck() == 0 {
+		t.Fatal("nothing went wrong without the overdraft")
+	}
 }

@@ -112,6 +112,8 @@ type sealAnswer struct {
 	// Last is the last position synced, and Committed the last that the replica knows to be committed.
 	Last, Committed ident.Pos
 	Mark            *mark
+	// Damaged lists, in order, the records that the replica has found it cannot read.
+	Damaged []ident.Pos
 }
 
 type fetchRequest struct {

@@ -4,6 +4,7 @@ package journal
 
 import (
 	"github.com/shoal-fs/shoal/internal/config"
+	"github.com/shoal-fs/shoal/internal/ident"
 	"github.com/tinylib/msgp/msgp"
 )
 
@@ -1127,8 +1128,8 @@ func (z *room) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *sealAnswer) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendBool(o, z.Restarted)
 	o = msgp.AppendInt64(o, z.PromiseNanos)
 	o, err = z.Last.MarshalMsg(o)
@@ -1147,6 +1148,14 @@ func (z *sealAnswer) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.Mark.MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Mark")
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Damaged)))
+	for za0001 := range z.Damaged {
+		o, err = z.Damaged[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Damaged", za0001)
 			return
 		}
 	}
@@ -1213,6 +1222,31 @@ func (z *sealAnswer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Damaged")
+			return
+		}
+		if zb0002 > z2c18a699limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Damaged) >= int(zb0002) {
+			z.Damaged = (z.Damaged)[:zb0002]
+		} else {
+			z.Damaged = make([]ident.Pos, zb0002)
+		}
+		for za0001 := range z.Damaged {
+			bts, err = z.Damaged[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Damaged", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1232,6 +1266,10 @@ func (z *sealAnswer) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.Mark.Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0001 := range z.Damaged {
+		s += z.Damaged[za0001].Msgsize()
 	}
 	return
 }

@@ -92,8 +92,12 @@ func weighSeal(c *config.Config, segment *config.Segment, answers map[replicaID]
 		t, answered := answers[replicaID{segment.Epoch, r.Volume}]
 		switch {
 		case answered:
+			vouches := !t.Restarted || !RuleRestartedNeverVouches.Kept()
+			if cut := firstUnreadable(segment, r.Volume, answers); cut != 0 {
+				t.Last, vouches = cut-1, vouches && !RuleDamagedNeverVouches.Kept()
+			}
 			heard, promiseEnds = append(heard, t), max(promiseEnds, t.promiseEnds)
-			if !t.Restarted || !RuleRestartedNeverVouches.Kept() {
+			if vouches {
 				vouching, vouchedPromise = vouching+1, max(vouchedPromise, t.promiseEnds)
 			}
 		case slices.Contains(c.Lost, r.Volume):
@@ -115,6 +119,26 @@ func weighSeal(c *config.Config, segment *config.Segment, answers map[replicaID]
 		return nil, 0, fmt.Sprintf("waiting for %s to answer for the segment of epoch %d; start it, or if its disk is gone for good, run shoal node lost",
 			strings.Join(absent, " or "), segment.Epoch)
 	}
+}
+
+// firstUnreadable returns the first record that is damaged on a volume, is not known to be committed, and is on no other
+// that has answered, or zero. That volume then counts as one that has come back without the rest of its records.
+func firstUnreadable(segment *config.Segment, on ident.Volume, answers map[replicaID]testimony) ident.Pos {
+	var settled ident.Pos
+	for _, r := range segment.Replicas {
+		t := answers[replicaID{segment.Epoch, r.Volume}]
+		if settled = max(settled, t.Committed); r.Volume != on {
+			settled = max(settled, t.Last)
+		}
+		if t.Mark != nil && (t.Mark.Number > 1 || segment.Started) {
+			settled = max(settled, t.Mark.At)
+		}
+	}
+	damaged := answers[replicaID{segment.Epoch, on}].Damaged
+	if i, _ := slices.BinarySearch(damaged, settled+1); i < len(damaged) {
+		return damaged[i]
+	}
+	return 0
 }
 
 func holderName(c *config.Config, r config.Replica) string {

@@ -205,7 +205,11 @@ func (s *Service) take(from ident.Boot, o *offer, records []volume.Record, now c
 		s.catchUp(r, o.Committed)
 	}
 
-	err := s.volume.Append(r.stream(), o.First, records...)
+	var overdraft int64
+	if o.First+ident.Pos(len(records)) > o.Committed+1 && RuleOverdraft.Kept() {
+		overdraft = s.room().overdraft()
+	}
+	err := s.volume.Overdraw(overdraft, r.stream(), o.First, records...)
 	if errors.Is(err, volume.ErrGap) || errors.Is(err, volume.ErrFull) {
 		return notTaken, nil
 	}
@@ -287,6 +291,6 @@ func (s *Service) seal(id config.SegmentID) (*sealAnswer, error) {
 	}
 	return &sealAnswer{
 		Restarted: s.restarted(r), PromiseNanos: int64(max(0, promise.Sub(s.clock.Now()))),
-		Last: durable.Last, Committed: max(r.committed, durable.Floor), Mark: latest,
+		Last: durable.Last, Committed: max(r.committed, durable.Floor), Mark: latest, Damaged: s.volume.Damaged(r.stream()),
 	}, err
 }

@@ -2,7 +2,7 @@ package journal
 
 import "github.com/shoal-fs/shoal/internal/rule"
 
-// The safety rules of this package. Each has a schedule in schedules_test.go that goes wrong without it.
+// The safety rules of this package. Each has a test that goes wrong without it, most in schedules_test.go.
 var (
 	RuleWaitOutPromises       = rule.Declare("a takeover waits out the old owner's lease")
 	RuleSealAllButOne         = rule.Declare("a seal needs all replicas but one")
@@ -14,4 +14,6 @@ var (
 	RuleRestartSeals          = rule.Declare("a restarted replica accepts nothing for the segments of an earlier boot")
 	RuleRestartKeepsPromise   = rule.Declare("a restarted replica counts a promise from its boot")
 	RuleRestartedNeverVouches = rule.Declare("a restarted replica does not vouch for the end of the log")
+	RuleDamagedNeverVouches   = rule.Declare("a replica whose last records are damaged does not vouch for the end of the log")
+	RuleOverdraft             = rule.Declare("a full volume still takes the records that were admitted to it")
 )

@@ -77,11 +77,25 @@ var schedules = []struct {
 			w.t.Fatal("r1 does not have the record")
 		}
 		w.reach("o1", "r0", "r1")
+		w.net.Partition([]string{"r1"}, []string{"r2"}) // or r1 would mend its copy
 		failed := w.beginTakeover(0, "o1", replicas)
 		if <-failed.done; failed.err == nil {
 			w.t.Fatal("a takeover succeeded without an intact copy of the last record")
 		}
 		return w.holds(w.takeover("o2", replicas), "acknowledged")
+	}},
+
+	{"committed record is damaged on the one holder that answers", RuleDamagedNeverVouches, func(w *world, first *Log) error {
+		w.reach("o0", "r1", "r2")
+		w.write(first, "acknowledged")
+		w.kill("o0")
+		w.reach("r2")
+		w.nodes["r1"].disk.Damage([]byte("payload of acknowledged"))
+		<-w.beginTakeover(0, "o1", replicas).done
+		next := w.beginTakeover(0, "o2", replicas)
+		time.Sleep(10 * time.Second)
+		w.reach("r2", w.names...)
+		return w.holds(w.finish(next), "acknowledged")
 	}},
 
 	{"replica returns with an old disk", RuleRestartedNeverVouches, func(w *world, first *Log) error {

@@ -101,6 +101,8 @@ func New(o Options) (*Service, error) {
 	sealMethod.Handle(o.Server, s.handleSeal)
 	fetchMethod.Handle(o.Server, s.handleFetch)
 	s.spawn(s.runHeartbeats)
+	s.spawn(s.runMender)
+	s.spawn(s.runScrubber)
 	return s, nil
 }
 
@@ -217,7 +219,7 @@ func (s *Service) Report() config.VolumeReport {
 		if !healthy || !r.segment.Closed || r.declared.CompleteIn == s.options.Self {
 			continue
 		}
-		if _, durable := s.volume.State(r.stream()); durable.Last >= r.segment.End {
+		if _, durable := s.volume.State(r.stream()); durable.Last >= r.segment.End && len(s.damaged(id)) == 0 {
 			report.Complete = append(report.Complete, config.Copy{Segment: id, Added: r.declared.Added})
 		}
 	}

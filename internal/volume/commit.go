@@ -148,6 +148,7 @@ func (v *Volume) apply(q queued, at place) {
 		if trimmed := min(q.pos, s.durable.Last) - s.durable.Floor; trimmed > 0 {
 			v.release(s.places[:trimmed]...)
 			s.places = slices.Clone(s.places[trimmed:])
+			s.damaged = slices.DeleteFunc(s.damaged, func(pos ident.Pos) bool { return pos <= q.pos })
 			v.wakeJanitor()
 		}
 		s.durable = State{Floor: q.pos, Last: max(s.durable.Last, q.pos), Note: q.Header}
@@ -158,6 +159,10 @@ func (v *Volume) apply(q queued, at place) {
 		}
 		v.release(*old)
 		*old = at
+		if i, mended := slices.BinarySearch(s.damaged, q.pos); mended {
+			s.damaged = slices.Delete(s.damaged, i, i+1)
+			v.wakeJanitor()
+		}
 		v.stats.CopiedBytes += at.cost()
 	default:
 		s.places = append(s.places, at)

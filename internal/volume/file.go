@@ -16,7 +16,7 @@ type logFile struct {
 	end   int64  // of the records
 	index []byte // until it has been written
 	live  int64  // the cost of the records that are still needed
-	// stuck means that a damaged record could not be copied forward, so the file stays until that is trimmed.
+	// stuck means that a damaged record could not be copied forward, so the file stays until that is mended or trimmed.
 	stuck bool
 }
 

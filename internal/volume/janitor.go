@@ -146,7 +146,7 @@ func (v *Volume) move(file *logFile, e entry) {
 	}
 	record, err := file.read(e, Whole)
 	if err != nil {
-		_ = v.reportDamage(err)
+		_ = v.markDamaged(file, e, err)
 		return
 	}
 	v.mu.Lock()

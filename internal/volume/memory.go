@@ -18,14 +18,15 @@ var errCrashed = errors.New("the machine has crashed")
 
 // Memory is a simulated disk that outlives the volumes opened on it.
 type Memory struct {
-	mu      sync.Mutex // guards every field, and the files
-	random  *rand.Rand
-	files   map[string]*memoryData
-	latency time.Duration
-	failure error
-	life    int // raised by each crash, which ends the handles of the life before
-	locked  bool
-	writing []*memoryWrite
+	mu         sync.Mutex // guards every field, and the files
+	random     *rand.Rand
+	files      map[string]*memoryData
+	latency    time.Duration
+	failure    error
+	unreadable error
+	life       int // raised by each crash, which ends the handles of the life before
+	locked     bool
+	writing    []*memoryWrite
 }
 
 // memoryData is a sparse file. Pages are never changed in place, so snapshots share them.
@@ -60,6 +61,13 @@ func (m *Memory) Fail(err error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.failure = err
+}
+
+// FailReads makes reads fail with err, until it is called with nil.
+func (m *Memory) FailReads(err error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.unreadable = err
 }
 
 // Fill makes writes fail as on a full disk, until Fail(nil).
@@ -221,6 +229,9 @@ func (f memoryFile) use(fn func() error) error {
 
 func (f memoryFile) ReadAt(p []byte, offset int64) (n int, err error) {
 	err = f.use(func() error {
+		if f.disk.unreadable != nil {
+			return f.disk.unreadable
+		}
 		n = int(max(0, min(int64(len(p)), f.data.size-offset)))
 		f.data.read(offset, p[:n])
 		if n < len(p) {

@@ -22,7 +22,7 @@ type Options struct {
 	// Disk is a Dir, a SimulatedDir or a Memory.
 	Disk    Disk
 	Cluster ident.Cluster
-	// Limit is the most bytes that the folder holds. Zero means DefaultLimit.
+	// Limit is the most bytes that the folder holds, but for an overdraft. Zero means DefaultLimit.
 	Limit  int64
 	Random *rand.Rand
 	Log    *slog.Logger
@@ -40,7 +40,7 @@ func Open(o Options) (*Volume, error) {
 	}
 	v := &Volume{
 		cluster: o.Cluster, disk: o.Disk, lock: lock, random: o.Random, log: o.Log, sizes: sizesFor(o.Limit),
-		chores: make(chan struct{}, 1), failed: make(chan struct{}),
+		chores: make(chan struct{}, 1), failed: make(chan struct{}), damageFound: make(chan struct{}, 1),
 		streams: map[StreamID]*stream{}, files: map[uint32]*logFile{},
 	}
 	v.written.L = &v.mu
@@ -122,7 +122,7 @@ func (v *Volume) loadLabel(number uint32) error {
 		return nil
 	}
 	if !allZero(label) {
-		_ = v.reportDamage(fmt.Errorf("the label of %s fails its checksum", slotName(number)))
+		_ = v.reportDamage(fmt.Errorf("%w: the label of %s fails its checksum", ErrDamaged, slotName(number)))
 	}
 	v.free = append(v.free, slot{file, number, size})
 	return nil
@@ -152,7 +152,7 @@ func (v *Volume) loadStreams() error {
 			file.end, file.index = held.end, held.index
 		}
 		for range held.damaged {
-			_ = v.reportDamage(fmt.Errorf("a stretch of %s fails its checksum", slotName(file.number)))
+			_ = v.reportDamage(fmt.Errorf("%w: a stretch of %s fails its checksum", ErrDamaged, slotName(file.number)))
 		}
 		v.finishFile(file)
 		for e := range held.entries {

@@ -74,11 +74,12 @@ type Volume struct {
 	log     *slog.Logger
 	sizes
 
-	chores  chan struct{} // wakes the janitor
-	failed  chan struct{} // closed once err is set
-	janitor sync.WaitGroup
-	closing sync.Once
-	buffer  batchBuffer // belongs to the goroutine that is writing
+	chores      chan struct{} // wakes the janitor
+	failed      chan struct{} // closed once err is set
+	damageFound chan struct{}
+	janitor     sync.WaitGroup
+	closing     sync.Once
+	buffer      batchBuffer // belongs to the goroutine that is writing
 
 	mu      sync.Mutex // guards the rest, and the streams and files
 	err     error
@@ -98,6 +99,7 @@ type Volume struct {
 	nextSequence uint64
 	fullBytes    int64 // the sizes of the files other than the active one
 	stats        Stats
+	readErrors   int
 }
 
 // sizes are what follows from a volume's limit.
@@ -115,8 +117,9 @@ func sizesFor(limit int64) sizes {
 type stream struct {
 	id              StreamID
 	queued, durable State
-	places          []place // of the records after durable.Floor
-	state           place   // of the last durable state record, if stateKnown
+	places          []place     // of the records after durable.Floor
+	state           place       // of the last durable state record, if stateKnown
+	damaged         []ident.Pos // in order
 	stateKnown      bool
 	dropped         bool
 }
@@ -249,6 +252,11 @@ func (v *Volume) SetNote(id StreamID, note []byte) error {
 // Append queues records for the positions from first on, skipping those that the stream has already. After an error
 // it may have queued some. The volume keeps their slices until they are synced.
 func (v *Volume) Append(id StreamID, first ident.Pos, records ...Record) error {
+	return v.Overdraw(0, id, first, records...)
+}
+
+// Overdraw is Append, but may take the volume up to overdraft bytes past its limit.
+func (v *Volume) Overdraw(overdraft int64, id StreamID, first ident.Pos, records ...Record) error {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	s := v.streams[id]
@@ -262,7 +270,7 @@ func (v *Volume) Append(id StreamID, first ident.Pos, records ...Record) error {
 		case s == nil || pos > s.queued.Last+1:
 			return ErrGap
 		case pos <= s.queued.Last:
-		case v.used()+record.Size() > v.limit-v.ownRoom() || v.queuedBytes > maxQueued:
+		case v.used()+record.Size() > v.limit-v.ownRoom()+overdraft || v.queuedBytes > maxQueued:
 			return ErrFull
 		default:
 			s.queued.Last = pos
@@ -306,9 +314,6 @@ func (s *stream) placeOf(pos ident.Pos) *place {
 
 // Read returns a durable record, verified.
 func (v *Volume) Read(id StreamID, pos ident.Pos, parts Parts) (Record, error) {
-	// A record can move while it is being read, so it is only damaged if it is still in the file where the read failed.
-	var failedIn *logFile
-	var failure error
 	for {
 		v.mu.Lock()
 		where := v.streams[id].placeOf(pos)
@@ -318,33 +323,14 @@ func (v *Volume) Read(id StreamID, pos ident.Pos, parts Parts) (Record, error) {
 		}
 		file, want := v.files[where.file], entry{kindData, id, pos, where.extent}
 		v.mu.Unlock()
-		if file == failedIn {
-			return Record{}, v.reportDamage(failure)
-		}
 		record, err := file.read(want, parts)
 		if err == nil {
 			return record, nil
 		}
-		failedIn, failure = file, err
+		if err := v.markDamaged(file, want, err); err != nil {
+			return Record{}, err
+		}
 	}
-}
-
-// reportDamage counts and logs a failed read, and returns it as ErrDamaged.
-func (v *Volume) reportDamage(cause error) error {
-	v.mu.Lock()
-	stopped := v.err
-	if stopped == nil {
-		v.stats.Damaged++
-	}
-	v.mu.Unlock()
-	if stopped != nil {
-		return stopped
-	}
-	if !errors.Is(cause, ErrDamaged) {
-		cause = fmt.Errorf("%w: %w", ErrDamaged, cause)
-	}
-	v.log.Error("the journal volume is damaged; other replicas will be used", "folder", v.disk.String(), "error", cause)
-	return cause
 }
 
 // Close stops the volume and frees its folder. Changes that were not synced are lost.

@@ -419,3 +419,40 @@ func FuzzParse(f *testing.F) {
 		}
 	})
 }
+
+func TestMendedRecordSurvivesARestart(t *testing.T) {
+	inMemory(t, 1, func(t *testing.T, disk *Memory) {
+		v := open(t, disk)
+		write(t, v, stream1, 200)
+		disk.Damage([]byte("[1/2]"))
+		verify(t, v, stream1)
+		<-v.DamageFound()
+		if _, refused := verify(t, v, stream1); refused != 1 || fmt.Sprint(v.Damaged(stream1)) != "[2]" || v.Stats().Damaged != 1 {
+			t.Fatalf("%d records were refused, and %v are known to be damaged: %+v", refused, v.Damaged(stream1), v.Stats())
+		}
+		v.Mend(stream1, 2, recordAt(stream1, 2))
+		check(t, v.Sync())
+		if len(v.Damaged(stream1)) > 0 {
+			t.Fatalf("%v are still damaged", v.Damaged(stream1))
+		}
+		expect(t, reopen(t, v), stream1, 0, 200)
+	})
+}
+
+func TestUnreadableDiskStopsTheVolume(t *testing.T) {
+	inMemory(t, 1, func(t *testing.T, disk *Memory) {
+		v := open(t, disk)
+		write(t, v, stream1, maxReadErrors)
+		synctest.Wait()
+		disk.FailReads(syscall.EIO)
+		for pos := ident.Pos(1); pos <= maxReadErrors; pos++ {
+			check(t, v.Err())
+			if _, err := v.Read(stream1, pos, Whole); !errors.Is(err, syscall.EIO) {
+				t.Fatalf("reading gave %v", err)
+			}
+		}
+		if <-v.Failed(); !strings.Contains(v.Err().Error(), "replace it") {
+			t.Fatal(v.Err())
+		}
+	})
+}
