@@ -161,7 +161,7 @@ func (n *Node) start(ctx context.Context, o Options) error {
 	if err != nil {
 		return err
 	}
-	n.parts.server.SetRevoked(loaded.Revoked)
+	n.parts.setRevoked(loaded.Revoked)
 	n.member = member.New(member.Options{
 		Name: o.Name, Zone: o.Zone, Addr: n.addr, Volume: n.parts.volume.ID(), Boot: boot,
 		Store: store, Loaded: loaded, Work: &n.parts,
@@ -241,6 +241,7 @@ func (n *Node) connectParts(o Options, boot ident.Boot) (peers *wire.Client, err
 	p.clock = o.Clock
 	p.server = wire.NewServer(wire.ServerOptions{Credential: o.Credential, Log: o.Log, Observe: o.Observe})
 	peers = wire.NewClient(wire.ClientOptions{Network: o.Network, Credential: o.Credential, Self: p.server, SelfAddr: n.addr})
+	p.peers = peers
 	p.journal, err = journal.New(journal.Options{
 		Self: boot, Zone: o.Zone, Volume: p.volume, Server: p.server, Peers: peers, Clock: o.Clock, Random: o.Random, Log: o.Log,
 		NewerEpoch: func(epoch ident.Epoch, addr string) { n.member.HeardOf(epoch, addr) },

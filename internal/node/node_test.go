@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"strings"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -100,6 +101,29 @@ func TestRestartWaitsForTheBucket(t *testing.T) {
 		defer n.Close()
 		if time.Since(began) < time.Minute || len(n.Config().Nodes) != 1 {
 			t.Errorf("joined after %v, with nodes %+v", time.Since(began), n.Config().Nodes)
+		}
+	})
+}
+
+func TestNodeWithAFailingDiskLeavesService(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		first := soundOptions(t, 7)
+		network := simnet.New(1)
+		first.Network = network.Host("n0")
+		disk := first.Journal.(*volume.Memory)
+		n, err := node.Start(t.Context(), first)
+		check(t, err)
+		disk.Fail(syscall.EIO)
+		for _, name := range []string{"n1", "n2"} { // with these, shards start and write to the disk
+			o := first
+			o.Name, o.Zone, o.Listen = ident.NodeName(name), ident.Zone(name), name+":7000"
+			o.Network, o.Journal = network.Host(name), volume.NewMemory(o.Random)
+			other, err := node.Start(t.Context(), o)
+			check(t, err)
+			defer other.Close()
+		}
+		if err := n.Wait(); !errors.Is(err, syscall.EIO) || !strings.Contains(err.Error(), "journal volume has failed") {
+			t.Fatalf("the node ended with %v", err)
 		}
 	})
 }

@@ -30,6 +30,7 @@ const (
 type parts struct {
 	clock   clock.Clock
 	server  *wire.Server
+	peers   *wire.Client
 	volume  *volume.Volume
 	local   *cache.Local
 	journal *journal.Service
@@ -56,10 +57,15 @@ func (m meter) after(elapsed time.Duration, count uint64) meter {
 }
 
 func (p *parts) Configure(c *config.Config) {
-	p.server.SetRevoked(c.Revoked)
+	p.setRevoked(c.Revoked)
 	p.journal.Configure(c)
 	p.router.Update(route.FromConfig(c))
 	p.host.Configure(c)
+}
+
+func (p *parts) setRevoked(serials []uint64) {
+	p.server.SetRevoked(serials)
+	p.peers.SetRevoked(serials)
 }
 
 func (p *parts) Report() planner.Report {

@@ -2,7 +2,6 @@ package wire
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -83,15 +82,15 @@ func (out outgoing) deliver() incoming {
 
 // decode may be called once.
 func (in incoming) decode(m msgp.Unmarshaler) error {
-	defer in.message.release()
-	rest, err := skipValue(in.message.bytes, deepestNesting)
-	if err != nil {
+	if _, err := survey(in.message.bytes); err != nil {
 		return err
 	}
-	if len(rest) > 0 {
-		return errors.New("bytes follow the message")
-	}
-	_, err = m.UnmarshalMsg(in.message.bytes)
+	return in.decodeSurveyed(m)
+}
+
+func (in incoming) decodeSurveyed(m msgp.Unmarshaler) error {
+	defer in.message.release()
+	_, err := m.UnmarshalMsg(in.message.bytes)
 	return err
 }
 
@@ -101,33 +100,4 @@ func (in incoming) decodeError() error {
 		return Errorf(Invalid, "malformed error reply: %v", err)
 	}
 	return e
-}
-
-const deepestNesting = 32
-
-// skipValue proves that every element which an array or map announces is really there, and bounds their nesting.
-// Generated decoders allocate by the announced count, and recurse into fields that they do not know.
-func skipValue(b []byte, depth int) (rest []byte, err error) {
-	var count uint32
-	valuesEach := 1
-	switch msgp.NextType(b) {
-	case msgp.ArrayType:
-		count, b, err = msgp.ReadArrayHeaderBytes(b)
-	case msgp.MapType:
-		count, b, err = msgp.ReadMapHeaderBytes(b)
-		valuesEach = 2
-	default:
-		return msgp.Skip(b)
-	}
-	if depth == 0 {
-		return nil, errors.New("the message is nested too deeply")
-	}
-	for left := int(count) * valuesEach; left > 0 && err == nil; left-- {
-		if len(b) > 0 && b[0] < 0x80 { // a small integer, the commonest value
-			b = b[1:]
-			continue
-		}
-		b, err = skipValue(b, depth-1)
-	}
-	return b, err
 }

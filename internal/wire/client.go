@@ -3,6 +3,7 @@ package wire
 import (
 	"context"
 	"crypto/tls"
+	"slices"
 	"sync"
 
 	"github.com/shoal-fs/shoal/internal/creds"
@@ -30,8 +31,9 @@ type Client struct {
 	cancel     context.CancelCauseFunc
 	goroutines sync.WaitGroup
 
-	mu    sync.RWMutex
-	conns map[endpoint]*clientConn // being dialled, or established
+	mu      sync.RWMutex
+	conns   map[endpoint]*clientConn // being dialled, or established
+	revoked []uint64
 }
 
 type endpoint struct {
@@ -41,6 +43,9 @@ type endpoint struct {
 
 // errClientClosed is Unreachable, since a call that Close cuts short may have run.
 var errClientClosed = Errorf(Unreachable, "the client is closed")
+
+// errServerRevoked is Unreachable, so that callers turn to other nodes as they would if this one were down.
+var errServerRevoked = Errorf(Unreachable, "its credential has been revoked")
 
 // NewClient makes a client. It dials on demand.
 func NewClient(options ClientOptions) *Client {
@@ -63,6 +68,33 @@ func (c *Client) Close() {
 	c.cancel(errClientClosed)
 	c.mu.Unlock()
 	c.goroutines.Wait()
+}
+
+// SetRevoked replaces the set of credentials that may not serve this client, and closes the connections to them.
+func (c *Client) SetRevoked(serials []uint64) {
+	var refused []*clientConn
+	c.mu.Lock()
+	c.revoked = serials
+	for _, conn := range c.conns {
+		if conn.serial != 0 && slices.Contains(serials, conn.serial) {
+			refused = append(refused, conn)
+		}
+	}
+	c.mu.Unlock()
+	for _, conn := range refused {
+		_ = conn.close(errServerRevoked)
+	}
+}
+
+// trust notes whose credential a server has shown, unless that is revoked.
+func (c *Client) trust(conn *clientConn, server creds.Identity) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if slices.Contains(c.revoked, server.Serial) {
+		return errServerRevoked
+	}
+	conn.serial = server.Serial
+	return nil
 }
 
 func (c *Client) call(ctx context.Context, to endpoint, method MethodID, request outgoing, into []byte) (incoming, error) {
@@ -129,6 +161,6 @@ type selfCall struct {
 }
 
 func (call *selfCall) run() {
-	call.reply, call.failure = call.service.answer(call.ctx, call.from, call.request)
+	call.reply, call.failure = call.service.answer(call.ctx, call.from, call.request, func(int64) *Error { return nil })
 	close(call.done)
 }

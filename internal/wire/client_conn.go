@@ -12,7 +12,8 @@ const spareCallsLimit = 32
 // clientConn is the calling end of a connection.
 type clientConn struct {
 	link
-	addr string
+	addr   string
+	serial uint64 // of the server's credential, once shown; guarded by Client.mu
 
 	dialed      chan struct{} // closed once the link is established or dialFailure is set
 	dialFailure error

@@ -90,7 +90,7 @@ func (c *Client) dial(conn *clientConn) error {
 		return err
 	}
 	stop := context.AfterFunc(ctx, func() { _ = raw.Close() })
-	err = c.greetServer(&conn.link, raw)
+	err = c.greetServer(conn, raw)
 	if !stop() {
 		return context.Cause(ctx)
 	}

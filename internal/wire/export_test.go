@@ -6,12 +6,20 @@ import (
 	"github.com/tinylib/msgp/msgp"
 )
 
+const smallCall = callCost + 64
+
 // ShrinkBudgets leaves clients room for so many small calls of a method, until the test ends.
 func ShrinkBudgets(t *testing.T, perConnection, perMethod int64) {
 	saved := budgets[clientClass]
 	t.Cleanup(func() { budgets[clientClass] = saved })
-	const smallCall = callCost + 64
 	budgets[clientClass].connection, budgets[clientClass].method = perConnection*smallCall, perMethod*smallCall
+}
+
+// ShrinkServer leaves a server room for so many connections, and so many small calls of clients, until the test ends.
+func ShrinkServer(t *testing.T, connections int, calls int64) {
+	savedLimit, savedBudget := connectionsLimit, budgets[clientClass]
+	t.Cleanup(func() { connectionsLimit, budgets[clientClass] = savedLimit, savedBudget })
+	connectionsLimit, budgets[clientClass].server = connections, calls*smallCall
 }
 
 // Recode encodes and decodes a message as a call does, and returns its size.

@@ -68,7 +68,7 @@ func readGreeting(r io.Reader) error {
 }
 
 // greetServer establishes l over conn. It gives an *Error if trying again would not help.
-func (c *Client) greetServer(l *link, conn net.Conn) error {
+func (c *Client) greetServer(l *clientConn, conn net.Conn) error {
 	l.socket = newSocket(conn)
 	l.tls = tls.Client(l.socket, c.tls)
 	if err := l.tls.Handshake(); err != nil {
@@ -83,6 +83,9 @@ func (c *Client) greetServer(l *link, conn net.Conn) error {
 	}
 	if server.Role != creds.Node {
 		return Errorf(Denied, "it has the credential of a %v, not of a node", server.Role)
+	}
+	if err := c.trust(l, server); err != nil {
+		return err
 	}
 	if err := writeGreeting(l.tls, nil); err != nil {
 		return err

@@ -4,6 +4,7 @@ package wire
 import (
 	"context"
 	"net"
+	"reflect"
 
 	"github.com/tinylib/msgp/msgp"
 
@@ -86,9 +87,10 @@ func (m Method[Req, Resp]) CallInto(ctx context.Context, c *Client, addr string,
 // Handle has s answer the method with handler. Call it before s serves.
 func (m Method[Req, Resp]) Handle(s *Server, handler Handler[Req, Resp]) {
 	s.register(&service{id: m.ID, name: m.Name, role: m.Role,
+		widest: widestElement(reflect.TypeFor[Req](), map[reflect.Type]bool{}),
 		run: func(ctx context.Context, from creds.Identity, request incoming) (outgoing, error) {
 			req := new(Req)
-			if err := request.decode(asMessage(req)); err != nil {
+			if err := request.decodeSurveyed(asMessage(req)); err != nil {
 				return outgoing{}, Errorf(Invalid, "%s request: %v", m.Name, err)
 			}
 			resp, payload, err := handler(ctx, from, req, request.payload)

@@ -16,11 +16,12 @@ import (
 )
 
 const (
-	connectionsLimit = 1 << 16
 	handshakeTimeout = 10 * time.Second
 	// acceptPause is the wait for descriptors or memory to come free.
 	acceptPause = 50 * time.Millisecond
 )
+
+var connectionsLimit = 1 << 16
 
 var (
 	errServerClosed = Errorf(Unreachable, "the node is stopping")

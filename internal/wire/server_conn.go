@@ -90,7 +90,7 @@ func (c *serverConn) admit(h header) (*serverCall, *Error) {
 	case c.calls[h.call] != nil:
 		return nil, service.refuse(Invalid, "request has the number of a running call")
 	case !c.charge(service, cost):
-		return nil, service.refuse(Busy, "has too many calls running on this node")
+		return nil, service.busy()
 	}
 	call := &serverCall{conn: c, id: h.call, service: service, cost: cost}
 	call.ctx, call.cancel = context.WithCancelCause(context.Background())
@@ -101,7 +101,7 @@ func (c *serverConn) admit(h header) (*serverCall, *Error) {
 
 func (call *serverCall) run() {
 	c, kind := call.conn, frameReply
-	reply, failure := call.service.answer(call.ctx, c.from, call.request)
+	reply, failure := call.service.answer(call.ctx, c.from, call.request, call.afford)
 	if failure != nil {
 		kind, reply = frameError, encodeError(*failure)
 	}
@@ -109,6 +109,24 @@ func (call *serverCall) run() {
 	call.end()
 	c.sendAndUnlock(header{kind: kind, call: call.id}, reply)
 	call.cancel(errCallerLeft)
+}
+
+// afford charges for a request that will take more memory, once decoded, than callCost covers.
+func (call *serverCall) afford(weight int64) *Error {
+	c := call.conn
+	if weight <= callCost/2 {
+		return nil
+	}
+	if limit := budgets[classOf(c.from.Role)].connection; call.cost+weight > limit {
+		return call.service.refuse(Invalid, "request: it may take %d bytes once decoded, over the limit of %d", weight, limit)
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if !c.charge(call.service, weight) {
+		return call.service.busy()
+	}
+	call.cost += weight
+	return nil
 }
 
 // end is called with mu held.

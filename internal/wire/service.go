@@ -19,6 +19,7 @@ type service struct {
 	id      MethodID
 	name    string
 	role    creds.Role
+	widest  int64 // of the structs that a request may hold
 	run     func(context.Context, creds.Identity, incoming) (outgoing, error)
 	observe Observer // may be nil
 	held    [classes]atomic.Int64
@@ -57,12 +58,20 @@ func (s *service) refuse(code Code, format string, args ...any) *Error {
 	return Errorf(code, "%s %s", s.name, fmt.Sprintf(format, args...))
 }
 
-func (s *service) answer(ctx context.Context, from creds.Identity, request incoming) (reply outgoing, failure *Error) {
+// answer runs the handler, if afford allows the memory that the decoded request will take.
+func (s *service) answer(ctx context.Context, from creds.Identity, request incoming, afford func(int64) *Error) (reply outgoing, failure *Error) {
+	counted, err := survey(request.message.bytes)
+	if err != nil {
+		return reply, s.refuse(Invalid, "request: %v", err)
+	}
+	if refusal := afford(counted.weight(s.widest)); refusal != nil {
+		return reply, refusal
+	}
 	var began time.Time
 	if s.observe != nil {
 		began = time.Now()
 	}
-	reply, err := s.run(ctx, from, request)
+	reply, err = s.run(ctx, from, request)
 	var code Code
 	if err != nil {
 		failure = AsError(err)
@@ -73,3 +82,5 @@ func (s *service) answer(ctx context.Context, from creds.Identity, request incom
 	}
 	return reply, failure
 }
+
+func (s *service) busy() *Error { return s.refuse(Busy, "has too many calls running on this node") }

@@ -8,10 +8,13 @@ import (
 	"io"
 	"log/slog"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
+	"unsafe"
 
 	"github.com/shoal-fs/shoal/internal/creds"
+	"github.com/shoal-fs/shoal/internal/fsop"
 	"github.com/shoal-fs/shoal/internal/ident"
 	"github.com/shoal-fs/shoal/internal/wire"
 	"github.com/shoal-fs/shoal/internal/wiretest"
@@ -204,6 +207,80 @@ func TestObserver(t *testing.T) {
 		got := []observation{<-seen, <-seen, <-seen}
 		if want := []observation{{"echo", 0, 0}, {"fail", 0, wire.Denied}, {"hang", 5 * time.Second, wire.Unreachable}}; !slices.Equal(got, want) {
 			f.Fatalf("observed %v, want %v", got, want)
+		}
+	})
+}
+
+func TestRevokedNodeCannotServe(t *testing.T) {
+	simulate(t, func(f *fixture) {
+		credential := f.Credential("gone", creds.Node)
+		addr := f.serve("gone", wire.ServerOptions{Credential: credential})
+		call := func(method wire.Method[text, text]) error {
+			_, _, err := method.Call(f.Context(), f.client, addr, nil)
+			return err
+		}
+		time.AfterFunc(time.Second, func() { f.client.SetRevoked([]uint64{credential.Identity().Serial}) })
+		f.wantCode(call(hang), wire.Unreachable, "revoked")
+		f.wantCode(call(echo), wire.Unreachable, "revoked")
+		f.mustEcho()
+		f.client.SetRevoked(nil)
+		if err := call(echo); err != nil {
+			f.Fatal(err)
+		}
+	})
+}
+
+func TestRequestIsChargedForItsDecodedSize(t *testing.T) {
+	wide := wire.Method[fsop.ListReply, text]{ID: 9, Name: "wide", Role: creds.ReadOnly}
+	// Its first field is a list of entries, and each of these is one byte: an entry with no fields.
+	request := func(entries int) []byte {
+		return append(binary.BigEndian.AppendUint32([]byte{0x91, 0xdd}, uint32(entries)), bytes.Repeat([]byte{0x90}, entries)...)
+	}
+	simulate(t, func(f *fixture) {
+		wire.ShrinkBudgets(f.T, 100, 1000)
+		var decoded atomic.Int64
+		wide.Handle(f.node.Server, func(ctx context.Context, _ creds.Identity, req *fsop.ListReply, _ []byte) (*text, [][]byte, error) {
+			decoded.Add(int64(len(req.Entries)) * int64(unsafe.Sizeof(req.Entries[0])))
+			<-ctx.Done()
+			return nil, nil, context.Cause(ctx)
+		})
+		p := f.rawPeer(f.Credential("raw", creds.ReadOnly), 1)
+		p.mustSend(wide.ID, 0, request(60000), 0)
+		f.wantCode(p.readError(), wire.Invalid, "once decoded")
+		for call := range uint64(50) {
+			p.mustSend(wide.ID, call, request(1000), 0)
+			time.Sleep(time.Millisecond)
+		}
+		f.wantCode(p.readError(), wire.Busy, "too many")
+		if bytes := decoded.Load(); bytes == 0 || bytes > 100*8<<10 {
+			f.Fatalf("the running calls hold %d bytes", bytes)
+		}
+	})
+}
+
+func TestServerBoundsCallsOfAllMethodsAndConnections(t *testing.T) {
+	simulate(t, func(f *fixture) {
+		wire.ShrinkServer(f.T, 3, 4)
+		ctx, cancel := context.WithCancel(f.Context())
+		second := f.Client("second", creds.Client)
+		for _, client := range []*wire.Client{f.client, second, f.client, second} {
+			f.startHang(ctx, client, nil)
+		}
+		f.wantHanging(4)
+		f.wantCode(f.echo(f.client), wire.Busy, "too many")
+		if err := f.echo(f.Client("node", creds.Node)); err != nil {
+			f.Fatalf("clients have crowded out a node: %v", err)
+		}
+		cancel()
+		f.wantHanging(0)
+		f.mustEcho()
+
+		fourth := f.Client("fourth", creds.Client)
+		f.wantCode(f.echo(fourth), wire.Unreachable, "")
+		second.Close()
+		time.Sleep(time.Second)
+		if err := f.echo(fourth); err != nil {
+			f.Fatalf("a closed connection still counts: %v", err)
 		}
 	})
 }
