@@ -2,6 +2,7 @@ package simcluster
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/clock"
@@ -9,7 +10,9 @@ import (
 
 // Clock is one host's clock. Until it is told otherwise it keeps virtual time, from an origin of its own.
 type Clock struct {
-	mu      sync.Mutex
+	suspended *atomic.Int64 // the cluster's
+
+	mu      sync.Mutex    // guards the below
 	since   time.Time     // of the last change of drift
 	reading clock.Instant // at that time
 	drift   float64
@@ -26,16 +29,19 @@ func (c *Cluster) Clock(host string) *Clock {
 // clock is Clock with mu held.
 func (c *Cluster) clock(host string) *Clock {
 	if c.clocks[host] == nil {
-		c.clocks[host] = &Clock{since: time.Now(), reading: clock.Instant(time.Second) + clock.Instant(c.random.Int64N(int64(time.Hour)))}
+		c.clocks[host] = &Clock{suspended: &c.suspended, since: time.Now(), reading: clock.Instant(1 + c.random.Int64N(int64(time.Hour)))}
 	}
 	return c.clocks[host]
 }
+
+// Suspend is as if every node and client had been frozen for d: their lease clocks have moved on, and no timer has fired.
+func (c *Cluster) Suspend(d time.Duration) { c.suspended.Add(int64(d)) }
 
 // Now implements clock.Clock.
 func (c *Clock) Now() clock.Instant {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.now()
+	return c.now() + clock.Instant(c.suspended.Load())
 }
 
 func (c *Clock) now() clock.Instant {

@@ -41,6 +41,7 @@ type Options struct {
 	JournalBytes int64
 	CacheBytes   int64 // of each node, and of each client
 	FlushAfter   time.Duration
+	DiskLatency  time.Duration // of each write
 	// These are as in node.Options. MetadataBytes defaults to CacheBytes.
 	MetadataBytes       int64
 	RunBytes, MaxLeases int
@@ -60,6 +61,7 @@ type Cluster struct {
 	credentials map[creds.Role]*creds.Credential
 	operator    *wire.Client
 	watcher     atomic.Pointer[func(Step)]
+	suspended   atomic.Int64 // nanoseconds, in all
 
 	mu       sync.Mutex // guards the below, and each machine's fields
 	machines []*machine // indexed by the number in the name
@@ -196,6 +198,21 @@ func (c *Cluster) Node(name ident.NodeName) (*node.Node, error) {
 	return p.node, nil
 }
 
+// Joined returns the named node if it has joined and still runs, and otherwise nil.
+func (c *Cluster) Joined(name ident.NodeName) *node.Node {
+	m := c.one(name)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	select {
+	case <-m.process.started:
+		if m.process.running() {
+			return m.process.node
+		}
+	default:
+	}
+	return nil
+}
+
 // Disk returns the named node's journal disk.
 func (c *Cluster) Disk(name ident.NodeName) *volume.Memory { return c.one(name).disk }
 
@@ -233,6 +250,7 @@ func (c *Cluster) Grow(nodes int) {
 	defer c.mu.Unlock()
 	for i := len(c.machines); i < nodes; i++ {
 		m := &machine{name: Name(i), zone: Zones[i%len(Zones)], disk: volume.NewMemory(c.newRandom()), gate: newGate()}
+		m.disk.SetLatency(c.o.DiskLatency)
 		c.machines = append(c.machines, m)
 		c.start(m)
 	}

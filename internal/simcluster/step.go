@@ -47,12 +47,18 @@ type steppedNetwork struct {
 
 func (n steppedNetwork) Listen(addr string) (net.Listener, error) {
 	l, err := n.Network.Listen(addr)
-	return steppedListener{l, n.step}, err
+	if err != nil {
+		return nil, err
+	}
+	return steppedListener{l, n.step}, nil
 }
 
 func (n steppedNetwork) Dial(ctx context.Context, addr string) (net.Conn, error) {
 	conn, err := n.Network.Dial(ctx, addr)
-	return steppedConn{conn, n.step}, err
+	if err != nil {
+		return nil, err
+	}
+	return steppedConn{conn, n.step}, nil
 }
 
 type steppedListener struct {
@@ -62,7 +68,10 @@ type steppedListener struct {
 
 func (l steppedListener) Accept() (net.Conn, error) {
 	conn, err := l.Listener.Accept()
-	return steppedConn{conn, l.step}, err
+	if err != nil {
+		return nil, err
+	}
+	return steppedConn{conn, l.step}, nil
 }
 
 type steppedConn struct {
@@ -87,7 +96,10 @@ type steppedDisk struct {
 
 func (d steppedDisk) Open(name string) (volume.File, error) {
 	file, err := d.Disk.Open(name)
-	return steppedFile{file, d.step}, err
+	if err != nil {
+		return nil, err
+	}
+	return steppedFile{file, d.step}, nil
 }
 
 type steppedFile struct {

@@ -1,0 +1,172 @@
+package simulation
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/shoal-fs/shoal/internal/admin"
+	"github.com/shoal-fs/shoal/internal/clock"
+	"github.com/shoal-fs/shoal/internal/config"
+	"github.com/shoal-fs/shoal/internal/ident"
+	"github.com/shoal-fs/shoal/internal/simcluster"
+)
+
+const (
+	operateEvery = 400 * time.Millisecond
+	// requestPatience is how long the operator stays with one request before it looks again.
+	requestPatience = time.Second
+)
+
+// operator does what an autoscaler and a person with `shoal status` would. It restarts nodes, drains and undrains
+// them, declares replaced volumes lost, and destroys the disk of a node as soon as that is said to be safe.
+type operator struct {
+	*run
+	stop func()
+
+	mu       sync.Mutex // guards the below, and is held while a node is started
+	wanted   int        // the nodes with numbers below this are to serve
+	keptDown map[ident.NodeName]int
+	stopping int // clean stops under way
+	retired  map[ident.NodeName]bool
+}
+
+func startOperator(r *run) *operator {
+	o := &operator{run: r, keptDown: map[ident.NodeName]int{}, retired: map[ident.NodeName]bool{}}
+	o.want(r.shape.cluster.Nodes)
+	ctx, cancel := context.WithCancel(r.ctx)
+	var working sync.WaitGroup
+	working.Go(func() {
+		for clock.Sleep(ctx, operateEvery) == nil {
+			o.operate(ctx)
+		}
+	})
+	o.stop = func() {
+		cancel()
+		working.Wait()
+	}
+	return o
+}
+
+func (o *operator) want(nodes int) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.wanted = nodes
+	o.grow()
+}
+
+// grow adds machines, unless they would undo a stop. mu is held.
+func (o *operator) grow() {
+	if o.stopping == 0 {
+		o.Grow(o.wanted)
+	}
+}
+
+func (o *operator) keepDown(names []ident.NodeName) (release func()) {
+	count := func(change int) {
+		o.mu.Lock()
+		defer o.mu.Unlock()
+		for _, name := range names {
+			o.keptDown[name] += change
+		}
+	}
+	count(1)
+	return func() { count(-1) }
+}
+
+// standBack keeps the operator from undoing a clean stop.
+func (o *operator) standBack() (release func()) {
+	count := func(change int) {
+		o.mu.Lock()
+		defer o.mu.Unlock()
+		o.stopping += change
+	}
+	count(1)
+	return func() { count(-1) }
+}
+
+func (o *operator) operate(ctx context.Context) {
+	// A node that had exited before the configuration was read cannot have been given anything since.
+	exits := map[ident.NodeName]error{}
+	for _, name := range o.Names(simcluster.AllNodes) {
+		if exited, err := o.Exited(name); exited {
+			exits[name] = err
+		}
+	}
+	c, err := admin.Config(ctx, o.Bucket)
+	if err != nil {
+		return
+	}
+
+	var drain, undrain []ident.NodeName
+	o.mu.Lock()
+	o.grow()
+	stopping := o.stopping > 0
+	for number, name := range o.Names(simcluster.AllNodes) {
+		n, wanted := c.NodeByName(name), number < o.wanted
+		if outcome, exited := exits[name]; exited && !stopping && o.keptDown[name] == 0 {
+			o.attend(name, outcome, wanted || n != nil)
+		}
+		if n != nil && n.Leaving && wanted {
+			undrain = append(undrain, name)
+		} else if n != nil && !n.Leaving && !wanted {
+			drain = append(drain, name)
+		}
+	}
+	o.mu.Unlock()
+
+	// Whatever fails here is found undone at the next look.
+	ask, cancel := context.WithTimeout(ctx, requestPatience)
+	defer cancel()
+	if !stopping && c.Run != config.Running && c.Run != config.Stopped {
+		o.log.Info("== the operator gives up the stop", "error", o.Admin().Resume(ask))
+	}
+	if len(undrain) > 0 {
+		o.log.Info("== the operator has undrained", "nodes", undrain, "error", o.Admin().Undrain(ask, undrain...))
+	}
+	if len(drain) > 0 {
+		o.log.Info("== the operator has begun to drain", "nodes", drain, "error", o.Admin().Drain(ask, nil, drain...))
+	}
+	for _, n := range c.Nodes {
+		if n.Former != "" {
+			_, err := admin.Lost(ctx, o.Bucket, n.Name)
+			o.log.Info("== the operator has declared lost", "node", n.Name, "error", err)
+		}
+	}
+}
+
+// attend deals with a node that has exited. mu is held.
+func (o *operator) attend(name ident.NodeName, outcome error, needed bool) {
+	if o.retired[name] && !needed {
+		return
+	}
+	if outcome != nil && !o.retired[name] {
+		o.log.Info("== a node has exited", "node", name, "error", outcome)
+		if !errors.Is(outcome, syscall.ENOSPC) && !errors.Is(outcome, config.ErrUnreachable) {
+			o.load.Fail("node %s exited: %v", name, outcome)
+		}
+	}
+	if o.retired[name] = !needed; needed {
+		o.log.Info("== the operator starts", "node", name)
+		o.Start(simcluster.Target(name))
+	} else {
+		o.log.Info("== the operator destroys the disk of a drained node", "node", name)
+		o.wipe(name)
+	}
+}
+
+// satisfied reports whether just the wanted nodes serve, and all is well with them.
+func (o *operator) satisfied(status *admin.Status) bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	for number, name := range o.Names(simcluster.AllNodes) {
+		if wanted := number < o.wanted; wanted && o.Joined(name) == nil || !wanted && !o.retired[name] {
+			return false
+		}
+	}
+	return status.Healthy && status.Balanced && len(status.Nodes) == o.wanted &&
+		!slices.ContainsFunc(status.Nodes, func(n admin.NodeStatus) bool { return n.State != config.Active.String() })
+}

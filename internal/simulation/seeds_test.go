@@ -1,0 +1,61 @@
+package simulation_test
+
+import (
+	"errors"
+	"flag"
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+	"testing/synctest"
+
+	"github.com/shoal-fs/shoal/internal/check/history"
+	"github.com/shoal-fs/shoal/internal/simulation"
+)
+
+var (
+	seeds  = flag.String("seeds", "1-24", "the seeds to simulate, as FIRST-LAST")
+	traces = flag.String("traces", filepath.Join(os.TempDir(), "shoal-traces"), "the folder in which failing seeds leave their traces")
+)
+
+// simulate runs a seed. Its trace is written as it goes, so that it outlives a panic or a hang.
+func simulate(t *testing.T, seed uint64, folder string) (verdict *history.Verdict, err error) {
+	if err := os.MkdirAll(folder, 0o755); err != nil {
+		t.Fatal(err)
+	}
+	trace, err := os.Create(filepath.Join(folder, "trace.log"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer trace.Close()
+	synctest.Test(t, func(t *testing.T) {
+		if verdict, err = simulation.Run(t.Context(), seed, trace); err == nil && verdict.Err() != nil {
+			err = errors.Join(verdict.Err(), verdict.Save(folder))
+		}
+	})
+	return verdict, err
+}
+
+func TestSeeds(t *testing.T) {
+	var first, last uint64
+	if _, err := fmt.Sscanf(*seeds, "%d-%d", &first, &last); err != nil || first > last {
+		t.Fatalf("-seeds takes FIRST-LAST, not %q", *seeds)
+	}
+	for seed := first; seed <= last; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			folder := filepath.Join(*traces, fmt.Sprintf("seed-%d-process-%d", seed, os.Getpid()))
+			verdict, err := simulate(t, seed, folder)
+			if err != nil {
+				t.Fatalf("seed %d failed, and its trace is in %s:\n%v", seed, folder, err)
+			}
+			if verdict.Changes == 0 {
+				t.Errorf("seed %d changed nothing", seed)
+			}
+			t.Logf("%d operations, %d changes, longest stall %v", verdict.Ops, verdict.Changes, verdict.LongestStall)
+			if err := os.RemoveAll(folder); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+}
