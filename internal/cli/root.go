@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/shoal-fs/shoal/internal/bench"
+	"github.com/shoal-fs/shoal/internal/check"
 )
 
 // Main runs the command line in os.Args, and returns the exit code. SIGINT and SIGTERM end the command's context.
@@ -33,7 +34,7 @@ func rootCommand() *cobra.Command {
   shoal status --dir /tmp/demo
   shoal dev down --dir /tmp/demo`,
 		formatCommand(), nodeCommand(), mountCommand(), statusCommand(), flushCommand(), stopCommand(),
-		credentialCommand(), devCommand(), bench.Command(), versionCommand())
+		credentialCommand(), devCommand(), bench.Command(), check.Command(), versionCommand())
 	root.SilenceErrors, root.SilenceUsage = true, true
 	root.SetFlagErrorFunc(func(cmd *cobra.Command, err error) error {
 		if cmd.HasSubCommands() && cmd.Flags().NArg() > 0 {

@@ -126,7 +126,7 @@ func (v *violation) stuckAt() *Op {
 			longest = order
 		}
 	}
-	slices.Sort(longest)
+	longest = slices.Sorted(slices.Values(longest))
 	var first *Op
 	for i, op := range v.ops {
 		if _, placed := slices.BinarySearch(longest, i); !placed && op.Reply != nil && (first == nil || op.Returned < first.Returned) {

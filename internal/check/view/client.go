@@ -12,18 +12,16 @@ import (
 
 type goClient struct{ *client.FS }
 
-// Dial returns the view of a new Go client, whose calls end when ctx does.
-func Dial(ctx context.Context, options client.Options) (FS, error) {
-	fsys, err := client.Dial(ctx, options)
+// Client returns the view of a Go client.
+func Client(fsys *client.FS) FS { return goClient{fsys} }
+
+// Of returns the view of a client that is connected already, as on a simulated network. Its calls end when ctx does.
+func Of(ctx context.Context, connected *fsclient.Client) (FS, error) {
+	fsys, err := client.Dial(fsclient.Provide(ctx, connected), client.Options{})
 	if err != nil {
 		return nil, err
 	}
-	return goClient{fsys.WithContext(ctx)}, nil
-}
-
-// Of is Dial for a client that is connected already, as on a simulated network.
-func Of(ctx context.Context, connected *fsclient.Client) (FS, error) {
-	return Dial(fsclient.Provide(ctx, connected), client.Options{})
+	return Client(fsys.WithContext(ctx)), nil
 }
 
 func (c goClient) Open(name string, flag int) (File, error) {

@@ -1,0 +1,96 @@
+package check
+
+import (
+	"bytes"
+	"encoding/json"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/shoal-fs/shoal/internal/devcluster"
+	"github.com/shoal-fs/shoal/internal/devcluster/devtest"
+)
+
+func execute(t *testing.T, cluster devcluster.Options, args ...string) (output string, err error) {
+	var printed bytes.Buffer
+	cmd := command(cluster)
+	cmd.SilenceErrors, cmd.SilenceUsage = true, true
+	cmd.SetOut(&printed)
+	cmd.SetErr(io.Discard)
+	cmd.SetArgs(append([]string{"--seed=1", "--nodes=3", "--shards=16", "--clients=2", "--folder", t.TempDir()}, args...))
+	err = cmd.ExecuteContext(t.Context())
+	return printed.String(), err
+}
+
+func parse(t *testing.T, output string) (parsed result) {
+	t.Helper()
+	if err := json.Unmarshal([]byte(output), &parsed); err != nil {
+		t.Fatalf("%v in %q", err, output)
+	}
+	return parsed
+}
+
+// Goals of speed are left to the command's own runs: a test machine may be slow.
+func TestScenariosKeepThePromises(t *testing.T) {
+	for _, name := range []string{"zone-cut", "disaster", "old-disk", "mount-kill"} {
+		t.Run(name, func(t *testing.T) {
+			output, err := execute(t, devtest.Options(t, devcluster.Options{}), name, "--trials=1", "--json")
+			if output == "" {
+				t.Fatal(err)
+			}
+			got := parse(t, output)
+			for _, failure := range got.Failures {
+				if !strings.Contains(failure, "the goal is") {
+					t.Error(failure)
+				}
+			}
+			if len(got.Timings) == 0 || got.Changes == 0 || got.Audited.Bytes == 0 {
+				t.Errorf("it did too little: %s", output)
+			}
+		})
+	}
+}
+
+func TestWatchingTwoTreesThatDivergeFails(t *testing.T) {
+	output, err := execute(t, devcluster.Options{}, watch, "--duration=1ms", "--json", "--mount", t.TempDir()+","+t.TempDir())
+	got := parse(t, output)
+	if err == nil || got.Passed {
+		t.Fatalf("it passed: %s", output)
+	}
+	if info, err := os.Stat(filepath.Join(got.Evidence, "history.jsonl")); err != nil || info.Size() == 0 {
+		t.Errorf("it left no history: %v", err)
+	}
+}
+
+func TestOneSlowTrialMissesTheGoal(t *testing.T) {
+	resumes := timing{Goal: resumeGoal}
+	for range 19 {
+		resumes.add(3 * time.Second)
+	}
+	if resumes.missed() {
+		t.Errorf("missed: %v", &resumes)
+	}
+	if resumes.add(5 * time.Second); !resumes.missed() || resumes.Median != 3*time.Second {
+		t.Errorf("not missed: %v", &resumes)
+	}
+}
+
+func TestMistakesAreNamed(t *testing.T) {
+	for args, cause := range map[string]string{
+		"":                      "name a scenario",
+		"chaos nonsense":        `no scenario "nonsense"`,
+		"watch":                 "watch needs",
+		"all --dir=/elsewhere":  "only watch takes",
+		"chaos --duration=0":    "above zero",
+		"mount-cut --mounts=0":  "--mounts of at least 1",
+		"chaos --nodes=2":       "one in each zone",
+		"watch --addr=nowhere:": "credential",
+	} {
+		if _, err := execute(t, devcluster.Options{}, strings.Fields(args)...); err == nil || !strings.Contains(err.Error(), cause) {
+			t.Errorf("%q gave %v, which should say %q", args, err, cause)
+		}
+	}
+}

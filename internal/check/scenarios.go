@@ -1,0 +1,53 @@
+package check
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/shoal-fs/shoal/internal/devcluster"
+)
+
+const (
+	all   = "all"
+	watch = "watch"
+)
+
+// scenario is one way to make faults. Its trial runs under load, and starts on a settled cluster.
+type scenario struct {
+	name, about string
+	trials      int // zero for one that runs for a time
+	trial       func(r *rig, number int)
+	needsMount  bool
+}
+
+var scenarios = []scenario{
+	{name: "chaos", about: "random faults of every kind while the cluster grows and shrinks", trial: chaos},
+	{name: "stale-owner", about: "an owner is paused for 20 s, and wakes with requests in its sockets", trials: 4, trial: staleOwner},
+	failover("node-kill", "a node is killed", devcluster.Kill, (*rig).nthNode),
+	failover("node-pause", "a node is paused", devcluster.Pause, (*rig).nthNode),
+	failover("node-cut", "a node is cut off", devcluster.Cut, (*rig).nthNode),
+	failover("zone-kill", "a zone is killed", devcluster.Kill, (*rig).nthZone),
+	failover("zone-pause", "a zone is paused", devcluster.Pause, (*rig).nthZone),
+	failover("zone-cut", "a zone is cut off", devcluster.Cut, (*rig).nthZone),
+	{name: "replica", about: "a slow, killed, paused or cut off replica stalls no other owner", trials: 8, trial: badReplica},
+	{name: "disaster", about: "a zone is destroyed, the rest killed mid-flush, and all caches deleted", trials: 3, trial: disaster},
+	{name: "empty-disk", about: "a node returns with an empty disk, every other time with a zone cut off", trials: 4, trial: emptyDisk},
+	{name: "old-disk", about: "the same with an old copy of its disk", trials: 4, trial: oldDisk},
+	mountFault("mount-pause", "a mount is paused", devcluster.Pause),
+	mountFault("mount-cut", "a mount is cut off", devcluster.Cut),
+	mountFault("mount-kill", "a mount is killed", devcluster.Kill),
+	{name: watch, about: "load on a given cluster, whose faults somebody else makes", trial: func(r *rig, _ int) { r.sleep(r.duration) }},
+}
+
+func catalogue() string {
+	var text strings.Builder
+	for _, s := range scenarios {
+		fmt.Fprintf(&text, "  %-12s %s", s.name, s.about)
+		if s.trials > 0 {
+			fmt.Fprintf(&text, " (%d trials)", s.trials)
+		}
+		text.WriteByte('\n')
+	}
+	fmt.Fprintf(&text, "  %-12s each of them but %s", all, watch)
+	return text.String()
+}
