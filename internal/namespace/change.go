@@ -1,6 +1,7 @@
 package namespace
 
 import (
+	"cmp"
 	"errors"
 	"syscall"
 
@@ -83,6 +84,7 @@ func (t *Txn) carryOut(req *Request) (result fsop.Result, spanning *Plan, err er
 			return result, plan, err
 		}
 		result.Attr, err = t.run(plan.Steps)
+		err = cmp.Or(err, plan.Refusal)
 	}
 	return result, nil, err
 }

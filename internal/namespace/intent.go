@@ -1,6 +1,7 @@
 package namespace
 
 import (
+	"cmp"
 	"fmt"
 	"syscall"
 
@@ -43,8 +44,8 @@ func (t *Txn) Decide(req *Request, plan *Plan, decision *Decision) (Answer, erro
 	if req.Create != nil { // the one step here is the entry for the inode that a participant has numbered
 		steps[0].Entry.Becomes.Ino = result.Attr.Ino
 	}
-	if _, err := t.run(steps); err != nil {
-		return Answer{}, err
+	if _, err := t.run(steps); err != nil || plan.Refusal != nil {
+		return Answer{}, cmp.Or(err, plan.Refusal)
 	}
 	t.put(txKey(classDecision, decision.Tx), decision)
 	return t.answer(req.Ticket, result, 0), nil

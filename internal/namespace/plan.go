@@ -56,7 +56,7 @@ func (t *Txn) plan(req *Request) (*Plan, error) {
 	case req.Remove != nil:
 		steps, err = p.remove(req.Remove)
 	case req.Rename != nil:
-		steps, err = p.rename(req.Rename)
+		return p.rename(req.Rename)
 	default:
 		err = syscall.ENOSYS
 	}

@@ -1,6 +1,7 @@
 package namespace
 
 import (
+	"errors"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -13,7 +14,9 @@ import (
 // RuleOneMove is the rule that keeps two renames from making a loop between them.
 var RuleOneMove = rule.Declare("directories change parent one at a time")
 
-func (p *planner) rename(r *fsop.Rename) ([]Step, error) {
+var movesQuestion = Question{Ino: ident.Root, Moves: true}
+
+func (p *planner) rename(r *fsop.Rename) (*Plan, error) {
 	from, err := p.find(r.Dir, r.Name)
 	if err != nil {
 		return nil, err
@@ -22,12 +25,28 @@ func (p *planner) rename(r *fsop.Rename) ([]Step, error) {
 	if err != nil {
 		return nil, err
 	}
-	replaces := to.entry.Ino != 0
 	switch {
 	case r.Exchange && r.NoReplace:
 		return nil, syscall.EINVAL
-	case from.entry.Ino == 0, r.Exchange && !replaces:
+	case from.entry.Ino == 0, r.Exchange && to.entry.Ino == 0:
 		return nil, syscall.ENOENT
+	}
+	steps, err := p.renameSteps(r, from, to)
+	_, refused := errors.AsType[syscall.Errno](err)
+	if len(p.req.Facts) == 0 || !refused && (err != nil || len(steps) > 0) {
+		return &Plan{Steps: steps}, err
+	}
+	// To do nothing is an answer too, and the facts behind it may never have been true together.
+	steps = []Step{from.becomes(from.entry), to.becomes(to.entry)}
+	if seen, asked := p.req.Facts[movesQuestion]; asked {
+		steps = append(steps, Step{Ino: ident.Root, Move: &MoveStep{Seen: seen.Moves}})
+	}
+	return &Plan{Steps: steps, Refusal: err}, nil
+}
+
+func (p *planner) renameSteps(r *fsop.Rename, from, to *place) ([]Step, error) {
+	replaces := to.entry.Ino != 0
+	switch {
 	case r.NoReplace && replaces:
 		return nil, syscall.EEXIST
 	case from.entry.Ino == to.entry.Ino:
@@ -36,7 +55,7 @@ func (p *planner) rename(r *fsop.Rename) ([]Step, error) {
 
 	var steps []Step
 	if r.Dir != r.NewDir && (from.isDir() || r.Exchange && to.isDir()) && RuleOneMove.Kept() {
-		seen, err := p.learn(Question{Ino: ident.Root, Moves: true})
+		seen, err := p.learn(movesQuestion)
 		if err != nil {
 			return nil, err
 		}

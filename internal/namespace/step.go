@@ -1,6 +1,7 @@
 package namespace
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"syscall"
@@ -18,7 +19,11 @@ var movesKey = fsop.Key{Ino: ident.Root}
 const permissionBits = 0o7777
 
 // Plan is a change of names, as steps that each touch one shard and take effect together.
-type Plan struct{ Steps []Step }
+type Plan struct {
+	Steps []Step
+	// Refusal, if set, is the answer once the steps have confirmed what planning saw. They are then not taken.
+	Refusal error
+}
 
 // Others returns the shards of the plan but one.
 func (p *Plan) Others(self ident.Shard) (shards []ident.Shard) {
@@ -39,7 +44,7 @@ func accessOf(dir *fsop.Attr) Access { return Access{Mode: dir.Mode, UID: dir.UI
 
 // run checks and takes steps. It returns the inode that they made or gave a new link, if any.
 func (t *Txn) run(steps []Step) (named fsop.Attr, err error) {
-	for _, step := range steps {
+	for i, step := range steps {
 		switch {
 		case step.Birth != nil:
 			named = t.giveBirth(step.Ino, step.Birth)
@@ -53,11 +58,35 @@ func (t *Txn) run(steps []Step) (named fsop.Attr, err error) {
 		case step.Move != nil:
 			err = t.countMove(step.Move)
 		}
+		if _, refused := errors.AsType[syscall.Errno](err); refused {
+			err = cmp.Or(t.Confirm(steps[i+1:]), err)
+		}
 		if err != nil {
 			return fsop.Attr{}, err
 		}
 	}
 	return named, nil
+}
+
+// Confirm fails with ErrRaced if a name that the steps would change is no longer as planning saw it. A refusal
+// that is about the inode behind a name counts only if the name still leads there.
+func (t *Txn) Confirm(steps []Step) error {
+	for _, step := range steps {
+		if step.Entry != nil {
+			if _, err := t.confirmEntry(step.Ino, step.Entry); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (t *Txn) confirmEntry(dir ident.Ino, step *EntryStep) (fsop.Attr, error) {
+	attr, entry, err := t.Lookup(dir, step.Name)
+	if err == nil && (entry != step.Was || accessOf(&attr) != step.Access || attr.Nlink == 0) {
+		err = ErrRaced
+	}
+	return attr, err
 }
 
 // CreateRoot is the first record of shard 0. Like /tmp, the root is open to all until its owner says otherwise.
@@ -78,12 +107,13 @@ func (t *Txn) giveBirth(ino ident.Ino, born *fsop.Inode) fsop.Attr {
 // setEntry needs only its own name and the directory's permissions, so intents on different names can share a
 // directory: what they do to its times and link count commutes.
 func (t *Txn) setEntry(ino ident.Ino, step *EntryStep) error {
-	attr, entry, err := t.Lookup(ino, step.Name)
+	attr, err := t.confirmEntry(ino, step)
 	if err != nil {
 		return err
 	}
-	if entry != step.Was || accessOf(&attr) != step.Access || attr.Nlink == 0 {
-		return ErrRaced
+	t.outdate(fsop.NameKey(ino, step.Name))
+	if step.Becomes == step.Was { // the step only confirms the name, and holds it
+		return nil
 	}
 	dir := inode{Attr: attr}
 	if step.Was.Type == syscall.S_IFDIR {
@@ -99,7 +129,6 @@ func (t *Txn) setEntry(ino ident.Ino, step *EntryStep) error {
 	} else {
 		t.put(entryKey(ino, step.Name), &step.Becomes)
 	}
-	t.outdate(fsop.NameKey(ino, step.Name))
 	t.outdate(fsop.ListingKey(ino))
 	return nil
 }

@@ -1,8 +1,10 @@
 package shard
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -68,6 +70,9 @@ func (o *owner) coordinate(ctx context.Context, req *namespace.Request, plan *na
 			appended: func() { decided = true },
 			shown:    func() { o.announce(decision) },
 		})
+	} else if wire.Is(err, wire.Posix) {
+		confirm := &edit{impatient: true, build: func(t *namespace.Txn) error { return t.Confirm(plan.On(o.id)) }}
+		err = cmp.Or(o.apply(ctx, confirm), err)
 	}
 
 	o.mu.Lock()
@@ -88,6 +93,7 @@ func (o *owner) coordinate(ctx context.Context, req *namespace.Request, plan *na
 func (o *owner) collectVotes(ctx context.Context, plan *namespace.Plan, shards []ident.Shard, decision *namespace.Decision) error {
 	// Every vote is awaited, so that no abort overtakes its prepare.
 	var group errgroup.Group
+	var raced atomic.Bool
 	for i, shard := range shards {
 		group.Go(func() error {
 			reply, err := ask(ctx, o.host, prepareMethod, shard, &prepareRequest{Shard: shard, Tx: decision.Tx, Steps: plan.On(shard)})
@@ -95,13 +101,16 @@ func (o *owner) collectVotes(ctx context.Context, plan *namespace.Plan, shards [
 				return err
 			}
 			if reply.Raced {
-				return namespace.ErrRaced
+				raced.Store(true)
 			}
 			decision.Votes[i] = reply.Vote
 			return nil
 		})
 	}
-	return group.Wait()
+	if err := group.Wait(); !raced.Load() {
+		return err
+	}
+	return namespace.ErrRaced // whatever another participant has refused was planned on an outdated name
 }
 
 // announce has the participants finish a decision that is visible, and then forgets it. The caller holds o.mu.

@@ -17,7 +17,9 @@ func TestNodeClosesWithAChangeThatCannotCommit(t *testing.T) {
 		w.create(c, ident.Root, "first", syscall.S_IFREG)
 		w.Net.Partition([]string{"n0"}, []string{"n1", "n2"})
 		w.Net.Partition([]string{"n1"}, []string{"n2"})
-		go func() { _, _ = c.Create(w.ctx, root, fsop.Create{Dir: ident.Root, Name: "second", Mode: syscall.S_IFREG}) }()
+		go func() {
+			_, _ = c.Create(w.ctx, root, fsop.Create{Dir: ident.Root, Name: "second", Mode: syscall.S_IFREG})
+		}()
 		time.Sleep(100 * time.Millisecond)
 		w.must(workload.Within(w.ctx, func() { w.Kill(simcluster.AllNodes) }))
 	})
