@@ -36,12 +36,12 @@ func SetUp(ctx context.Context, plan Plan, targets []target.FS) error {
 	var judge referee.Referee
 	judge.MakeDirs(ctx, targets, plan.Tree, plan.dirs())
 	steps := []struct {
-		items int
-		write func(i int, tree referee.Tree)
+		items, threads int
+		write          func(i int, tree referee.Tree)
 	}{
-		{modules + plan.Assets, func(i int, tree referee.Tree) { tree.Put(plan.fixedFile(i)) }},
-		{plan.Textures, func(i int, tree referee.Tree) { plan.writeTexture(tree, plan.texture(i), plan.texture(i), 0) }},
-		{1, func(_ int, tree referee.Tree) {
+		{modules + plan.Assets, min(max(plan.Workers, referee.Threads), maxSetUpThreads), func(i int, tree referee.Tree) { tree.Put(plan.fixedFile(i)) }},
+		{plan.Textures, referee.Threads, func(i int, tree referee.Tree) { plan.writeTexture(tree, plan.texture(i), plan.texture(i), 0) }},
+		{1, 1, func(_ int, tree referee.Tree) {
 			if file, ok := tree.Create(planFile(plan.Tree), 0); ok {
 				file.WriteBytes(stored, 0)
 				file.Close()
@@ -50,7 +50,7 @@ func SetUp(ctx context.Context, plan Plan, targets []target.FS) error {
 	}
 	for _, step := range steps {
 		if judge.Err(ctx) == nil {
-			judge.Each(ctx, targets, min(max(plan.Workers, referee.Threads), maxSetUpThreads), step.items, step.write)
+			judge.Each(ctx, targets, step.threads, step.items, step.write)
 		}
 	}
 	if err := judge.Err(ctx); err != nil {
