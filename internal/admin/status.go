@@ -41,6 +41,8 @@ type Status struct {
 	Revocations uint64       `json:"revocations"`
 	Nodes       []NodeStatus `json:"nodes"`
 	Bucket      BucketCounts `json:"bucket"`
+	// HandoffPauses also counts since the format.
+	HandoffPauses HandoffPauses `json:"handoff_pauses"`
 
 	// Problems says in plain words what is wrong and what to do, the worst first.
 	Problems []string `json:"problems"`
@@ -68,6 +70,21 @@ type BucketCounts struct {
 	Puts      uint64 `json:"puts"`
 	Gets      uint64 `json:"gets"`
 	Throttled uint64 `json:"throttled"`
+}
+
+// HandoffPauses says how long handoffs held their shard's changes back. A percentile may be up to a fifth too high.
+type HandoffPauses struct {
+	Count int     `json:"count"`
+	P50   float64 `json:"p50_seconds"`
+	P99   float64 `json:"p99_seconds"`
+	Worst float64 `json:"worst_seconds"`
+	// All lets a caller take one reading from another.
+	All config.Pauses `json:"-"`
+}
+
+// DescribePauses gives the figures of some pauses.
+func DescribePauses(p config.Pauses) HandoffPauses {
+	return HandoffPauses{p.Count(), p.Percentile(50).Seconds(), p.Percentile(99).Seconds(), p.Worst.Seconds(), p}
 }
 
 // Status probes every node. It fails only if neither a node nor the bucket answers.
@@ -121,6 +138,7 @@ func (s *sight) status() *Status {
 	})
 	status.DirtySeconds = oldest.Seconds()
 	status.Ops, status.Revocations = s.total.Ops, s.total.Revocations
+	status.HandoffPauses = DescribePauses(s.total.Pauses)
 	status.Bucket = BucketCounts{Puts: s.total.Puts, Gets: s.total.Gets, Throttled: s.total.Throttled}
 	return status
 }

@@ -20,6 +20,7 @@ type Counters struct {
 	Gets        uint64
 	Throttled   uint64
 	Ops         uint64 // requests that its owners have taken
+	Pauses      Pauses // of the handoffs to it
 }
 
 // Tally is a reading of one boot's counters.
@@ -29,13 +30,16 @@ type Tally struct {
 }
 
 func (c Counters) plus(o Counters) Counters {
-	return Counters{c.Revocations + o.Revocations, c.Puts + o.Puts, c.Gets + o.Gets, c.Throttled + o.Throttled, c.Ops + o.Ops}
+	return Counters{
+		c.Revocations + o.Revocations, c.Puts + o.Puts, c.Gets + o.Gets, c.Throttled + o.Throttled, c.Ops + o.Ops, c.Pauses.plus(o.Pauses),
+	}
 }
 
 // Latest merges two readings of one boot's counters.
 func (c Counters) Latest(o Counters) Counters {
 	return Counters{
 		max(c.Revocations, o.Revocations), max(c.Puts, o.Puts), max(c.Gets, o.Gets), max(c.Throttled, o.Throttled), max(c.Ops, o.Ops),
+		c.Pauses.Latest(o.Pauses),
 	}
 }
 

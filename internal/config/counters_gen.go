@@ -9,13 +9,18 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *Counters) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendUint64(o, z.Revocations)
 	o = msgp.AppendUint64(o, z.Puts)
 	o = msgp.AppendUint64(o, z.Gets)
 	o = msgp.AppendUint64(o, z.Throttled)
 	o = msgp.AppendUint64(o, z.Ops)
+	o, err = z.Pauses.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Pauses")
+		return
+	}
 	return
 }
 
@@ -68,6 +73,14 @@ func (z *Counters) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Pauses.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Pauses")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -82,7 +95,7 @@ func (z *Counters) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Counters) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + z.Pauses.Msgsize()
 	return
 }
 

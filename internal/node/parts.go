@@ -73,7 +73,7 @@ func (p *parts) Report() planner.Report {
 	report := planner.Report{
 		Counters: config.Counters{
 			Ops: p.host.TotalOps(), Revocations: p.grantor.Stats().Revocations,
-			Puts: requests.Puts, Gets: requests.Gets, Throttled: requests.Throttled,
+			Puts: requests.Puts, Gets: requests.Gets, Throttled: requests.Throttled, Pauses: p.host.Pauses(),
 		},
 		Volume: p.journal.Report(),
 	}

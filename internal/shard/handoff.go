@@ -29,6 +29,7 @@ func (o *owner) receive(s *seat, cfg *config.Config, previous config.Segment) er
 		return fmt.Errorf("the owner of epoch %d has restarted or left", previous.Epoch)
 	}
 	req := &handoffRequest{Shard: o.id, From: previous.Epoch, To: o.epoch, Addr: self.Addr}
+	o.arrival.began = h.Clock.Now()
 	s.previous.Store(&from.Addr)
 	preview, _, err := insist(o, previewMethod, from.Addr, req)
 	if err == nil && from != self {
@@ -39,6 +40,7 @@ func (o *owner) receive(s *seat, cfg *config.Config, previous config.Segment) er
 		return err
 	}
 
+	o.arrival.asked = h.Clock.Now()
 	yielded, exported, err := insist(o, yieldMethod, from.Addr, req)
 	if err != nil {
 		return err
@@ -46,6 +48,7 @@ func (o *owner) receive(s *seat, cfg *config.Config, previous config.Segment) er
 	if yielded.StoreBytes < 0 || yielded.StoreBytes > len(exported) {
 		return wire.Errorf(wire.Invalid, "the old owner's state is cut short")
 	}
+	o.arrival.yielded, o.arrival.bytes = yielded, len(exported)
 	if o.store, err = h.Tier.Import(o.ctx, o.id, o.epoch, exported[:yielded.StoreBytes]); err != nil {
 		return fmt.Errorf("importing the state: %w", err)
 	}

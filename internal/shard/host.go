@@ -66,6 +66,7 @@ type Host struct {
 	seats map[ident.Shard]*seat
 	// claimedIn keeps a segment from being taken up twice.
 	claimedIn [ident.MaxShards]ident.Epoch
+	pauses    config.Pauses
 }
 
 // seat is this node's claim to one segment of a shard, from its declaration until it is superseded.
@@ -165,6 +166,9 @@ func (h *Host) claim(cfg *config.Config, id ident.Shard) *seat {
 				former.cancel(errSuperseded)
 			}
 			o.configure(h.config.Load())
+			if o.arrival.yielded != nil {
+				o.notePause()
+			}
 		} else {
 			if o.ctx.Err() == nil {
 				o.logger.Warn("cannot take up the shard", "error", s.err)

@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"time"
+
 	"github.com/shoal-fs/shoal/internal/chunk"
 	"github.com/shoal-fs/shoal/internal/ident"
 	"github.com/shoal-fs/shoal/internal/journal"
@@ -57,4 +59,6 @@ type runRequest struct {
 type yieldReply struct {
 	Tail       journal.Tail
 	StoreBytes int
+	// ServedFor is how long after the request the last pause began. AbandonedPause is the longest of any before it.
+	ServedFor, AbandonedPause time.Duration
 }

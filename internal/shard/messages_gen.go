@@ -574,14 +574,16 @@ func (z *runRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *yieldReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 4
+	o = append(o, 0x94)
 	o, err = z.Tail.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Tail")
 		return
 	}
 	o = msgp.AppendInt(o, z.StoreBytes)
+	o = msgp.AppendDuration(o, z.ServedFor)
+	o = msgp.AppendDuration(o, z.AbandonedPause)
 	return
 }
 
@@ -610,6 +612,22 @@ func (z *yieldReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.ServedFor, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ServedFor")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.AbandonedPause, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "AbandonedPause")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -624,6 +642,6 @@ func (z *yieldReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *yieldReply) Msgsize() (s int) {
-	s = 1 + z.Tail.Msgsize() + msgp.IntSize
+	s = 1 + z.Tail.Msgsize() + msgp.IntSize + msgp.DurationSize + msgp.DurationSize
 	return
 }

@@ -34,8 +34,9 @@ type owner struct {
 	goroutines sync.WaitGroup
 
 	// Set before the owner serves.
-	log    *journal.Log
-	leases *lease.Table
+	log     *journal.Log
+	leases  *lease.Table
+	arrival arrival
 
 	tiering tiering
 	// stopped is set once the owner has given the shard up in good order, by a handoff or a clean stop.

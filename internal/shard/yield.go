@@ -27,6 +27,9 @@ type departure struct {
 	to       ident.Epoch
 	reply    *yieldReply
 	exported [][]byte
+	// pausedAt is when the last pause began.
+	pausedAt       clock.Instant
+	abandonedPause time.Duration
 }
 
 // predecessor returns the owner that a handoff is from.
@@ -80,6 +83,7 @@ func (h *Host) yield(ctx context.Context, _ creds.Identity, req *handoffRequest,
 }
 
 func (o *owner) depart(ctx context.Context, req *handoffRequest) error {
+	asked := o.host.Clock.Now()
 	release, err := o.seizeTurn(ctx)
 	if err != nil {
 		return err
@@ -100,6 +104,7 @@ func (o *owner) depart(ctx context.Context, req *handoffRequest) error {
 	}
 	d := &o.departure
 	d.to, d.reply, d.exported = req.To, &yieldReply{Tail: tail, StoreBytes: len(store)}, [][]byte{store, leases}
+	d.reply.ServedFor, d.reply.AbandonedPause = d.pausedAt.Sub(asked), d.abandonedPause
 	return nil
 }
 
@@ -138,7 +143,11 @@ func (o *owner) drain(ctx context.Context) error {
 func (o *owner) setPaused(paused bool) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if o.paused = paused; !paused {
+	d, now := &o.departure, o.host.Clock.Now()
+	if o.paused = paused; paused {
+		d.pausedAt = now
+	} else {
+		d.abandonedPause = max(d.abandonedPause, now.Sub(d.pausedAt))
 		o.wake()
 	}
 }

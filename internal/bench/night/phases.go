@@ -3,6 +3,8 @@ package night
 import (
 	"slices"
 	"time"
+
+	"github.com/shoal-fs/shoal/internal/config"
 )
 
 // Phase names a stretch of a run.
@@ -69,7 +71,8 @@ type Sample struct {
 	At time.Duration `json:"at_ns"`
 	Membership
 	Counters
-	CPU CPU `json:"cpu"`
+	CPU    CPU           `json:"cpu"`
+	Pauses config.Pauses `json:"handoff_pauses,omitzero"`
 }
 
 type samples []Sample

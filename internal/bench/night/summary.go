@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/shoal-fs/shoal/internal/admin"
 	"github.com/shoal-fs/shoal/internal/bench/referee"
 )
 
@@ -49,12 +50,13 @@ type PhaseSummary struct {
 	Republish  Spread          `json:"republish"`
 	Unfinished int             `json:"unfinished_tasks"`
 	// Completed counts the tasks that ended in the window, and Usage adds up their calls.
-	Completed         int           `json:"completed_tasks"`
-	Usage             referee.Usage `json:"usage"`
-	TasksPerSecond    float64       `json:"tasks_per_second"`
-	TasksPerCPUSecond float64       `json:"tasks_per_cpu_second"`
-	Counters          Counters      `json:"counters"`
-	CPU               CPU           `json:"cpu"`
+	Completed         int                 `json:"completed_tasks"`
+	Usage             referee.Usage       `json:"usage"`
+	TasksPerSecond    float64             `json:"tasks_per_second"`
+	TasksPerCPUSecond float64             `json:"tasks_per_cpu_second"`
+	Counters          Counters            `json:"counters"`
+	CPU               CPU                 `json:"cpu"`
+	HandoffPauses     admin.HandoffPauses `json:"handoff_pauses"`
 }
 
 // Point is one step of the timeline.
@@ -224,7 +226,8 @@ func (r *run) summarize(window Window, charged []Task) PhaseSummary {
 	p := PhaseSummary{
 		Window: window, NodesBefore: seen.at(window.From).Nodes, NodesAfter: seen.at(window.To).Nodes,
 		Wait: spreadOf(charged, r.wait), Late: spreadOf(charged, func(t Task) time.Duration { return t.Late }),
-		Parts: map[Part]Spread{},
+		Parts:         map[Part]Spread{},
+		HandoffPauses: admin.DescribePauses(seen.at(window.To).Pauses.Since(seen.at(window.From).Pauses)),
 		Counters: Counters{
 			Ops:         count(func(s Sample) int64 { return s.Ops }),
 			Revocations: count(func(s Sample) int64 { return s.Revocations }),

@@ -122,6 +122,11 @@ func phaseTables(s *night.Summary) []*table {
 		Caption: "The load's time includes making and verifying the data, and any Go clients. The last column is everything on the load's machines.",
 		Head:    []string{"phase", "nodes", "mounts", "store", "load", "tasks per CPU-second", "whole machine"},
 	}
+	pauses := &table{
+		Title:   "Handoff pauses",
+		Caption: "From the first change that a shard's old owner holds back until its new owner serves. Figures may be up to a fifth too high.",
+		Head:    []string{"phase", "handoffs", "median", "p99", "worst"},
+	}
 	spread := func(s night.Spread) string {
 		if s.Max == 0 {
 			return none
@@ -144,10 +149,13 @@ func phaseTables(s *night.Summary) []*table {
 		} else {
 			traffic.add(append(row, none, none, none, none, none)...)
 		}
+		if h := p.HandoffPauses.All; h.Count() > 0 {
+			pauses.add(name, count(h.Count()), duration(h.Percentile(50)), duration(h.Percentile(99)), duration(h.Worst))
+		}
 		cpu.add(name, figure(p.CPU.Nodes.Seconds()), figure(p.CPU.Mounts.Seconds()), figure(p.CPU.Store.Seconds()),
 			figure(p.CPU.Load.Seconds()), figure(p.TasksPerCPUSecond), figure(p.CPU.Machine.Seconds()))
 	}
-	return []*table{waits, parts, traffic, cpu}
+	return slices.DeleteFunc([]*table{waits, parts, pauses, traffic, cpu}, func(t *table) bool { return len(t.Rows) == 0 })
 }
 
 // subtitle says in one line what ran.
