@@ -5,8 +5,6 @@ package clock
 import (
 	"context"
 	"time"
-
-	"golang.org/x/sys/unix"
 )
 
 const (
@@ -34,21 +32,6 @@ type Clock interface {
 	// Wall reads the calendar clock. It may jump, and is good only for file times.
 	Wall() time.Time
 }
-
-// System is the clock of a real machine. Its instants are CLOCK_BOOTTIME, which also counts through a suspend.
-type System struct{}
-
-// Now implements Clock.
-func (System) Now() Instant {
-	var now unix.Timespec
-	if err := unix.ClockGettime(unix.CLOCK_BOOTTIME, &now); err != nil {
-		panic(err)
-	}
-	return Instant(now.Nano())
-}
-
-// Wall implements Clock.
-func (System) Wall() time.Time { return time.Now() }
 
 // Virtual follows package time, for use inside a testing/synctest bubble.
 type Virtual struct{}
