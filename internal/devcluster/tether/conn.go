@@ -7,6 +7,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/shoal-fs/shoal/internal/wire"
 )
 
 const (
@@ -19,8 +21,9 @@ const (
 // delivered, late and in order.
 type conn struct {
 	net.Conn
-	tether  *Tether
-	arrived []byte // read from the socket during a cut, and not yet returned; belongs to the one reader
+	tether   *Tether
+	tryWrite func([]byte) int
+	arrived  []byte // read from the socket during a cut, and not yet returned; belongs to the one reader
 
 	holding atomic.Bool // deliver is running, and writes must queue behind it; changed under mu
 	closed  atomic.Bool // changed under mu
@@ -31,7 +34,9 @@ type conn struct {
 	changed                     chan struct{} // if not nil, closed when anything above changes
 }
 
-func newConn(inner net.Conn, tether *Tether) *conn { return &conn{Conn: inner, tether: tether} }
+func newConn(inner net.Conn, tether *Tether) *conn {
+	return &conn{Conn: inner, tether: tether, tryWrite: wire.TryWriteFunc(inner)}
+}
 
 func (c *conn) Read(p []byte) (n int, err error) {
 	if len(c.arrived) == 0 {
@@ -71,6 +76,14 @@ func (c *conn) Write(p []byte) (int, error) {
 		}
 	}
 	return c.Conn.Write(p)
+}
+
+// TryWrite implements wire.TryWriter. During a cut it takes nothing, which leaves the bytes to Write.
+func (c *conn) TryWrite(p []byte) int {
+	if !c.flowing() {
+		return 0
+	}
+	return c.tryWrite(p)
 }
 
 // ReadFrom keeps sendfile within reach of net/http. A body that has begun when the cut comes counts as already sent.

@@ -10,6 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shoal-fs/shoal/internal/wire"
+
 	"github.com/shoal-fs/shoal/internal/ident"
 )
 
@@ -139,4 +141,19 @@ func TestListenKeepsItsPortUnlessItIsTaken(t *testing.T) {
 	if moved := listen().Addr().String(); moved == first.Addr().String() || moved != process.Addr() {
 		t.Errorf("listens on %v, and publishes %v", moved, process.Addr())
 	}
+}
+
+func TestTryWriteGoesStraightThroughUnlessCut(t *testing.T) {
+	inside, outside, _, command := tied(t)
+	try := wire.TryWriteFunc(inside)
+	if n := try([]byte("before")); n != len("before") {
+		t.Fatalf("a flowing connection took %d bytes", n)
+	}
+	command.SetCut(true)
+	if n := try([]byte("during")); n != 0 {
+		t.Fatalf("a cut connection took %d bytes", n)
+	}
+	command.SetCut(false)
+	check(t, inside.Close())
+	expectAll(t, outside, "before")
 }
