@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/dustin/go-humanize"
 )
@@ -92,4 +93,19 @@ func checkOutputs(paths ...string) error {
 		}
 	}
 	return nil
+}
+
+func parseShare(text string) (share, shares int, _ error) {
+	if _, err := fmt.Sscanf(text+"\n", "%d/%d\n", &share, &shares); err != nil || share < 0 || share >= shares {
+		return 0, 0, fmt.Errorf("--share takes I/N with I from 0 to N-1, as in 0/4, not %q", text)
+	}
+	return share, shares, nil
+}
+
+func parseStart(text string) (time.Time, error) {
+	start, err := time.Parse(time.RFC3339, text)
+	if err != nil || time.Until(start) <= 0 {
+		return start, fmt.Errorf("--start-at takes a time still to come, as in %s", time.Now().Add(time.Minute).UTC().Format(time.RFC3339))
+	}
+	return start, nil
 }

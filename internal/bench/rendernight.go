@@ -148,9 +148,7 @@ func (f *nightFlags) check(flags *pflag.FlagSet) (lane night.Lane, startAt time.
 		err = errors.New("--share needs the --tree that an earlier --setup-only made, and the --start-at that all shares agree on")
 	}
 	if err == nil && f.share != "" {
-		if _, scanErr := fmt.Sscanf(f.share+"\n", "%d/%d\n", &lane.Share, &lane.Shares); scanErr != nil || lane.Share < 0 || lane.Share >= lane.Shares {
-			err = fmt.Errorf("--share takes I/N with I from 0 to N-1, as in 0/4, not %q", f.share)
-		}
+		lane.Share, lane.Shares, err = parseShare(f.share)
 		f.planFlags.VisitAll(func(flag *pflag.Flag) {
 			if flag.Changed {
 				err = fmt.Errorf("a share follows the plan in its tree: give --%s with --setup-only", flag.Name)
@@ -158,9 +156,7 @@ func (f *nightFlags) check(flags *pflag.FlagSet) (lane night.Lane, startAt time.
 		})
 	}
 	if err == nil && f.startAt != "" {
-		if startAt, err = time.Parse(time.RFC3339, f.startAt); err != nil || startAt.Before(time.Now()) {
-			err = fmt.Errorf("--start-at takes a time still to come, as in %s", time.Now().Add(time.Minute).UTC().Format(time.RFC3339))
-		}
+		startAt, err = parseStart(f.startAt)
 	}
 	f.tree = cmp.Or(f.tree, newTreeName("render-night"))
 	_, planErr := f.choosePlan(f.site.clients, math.MaxInt64)

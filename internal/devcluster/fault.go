@@ -59,11 +59,21 @@ func (c *Cluster) Slow(ctx context.Context, target string, delay time.Duration) 
 	if delay < 0 {
 		return fmt.Errorf("a disk cannot be slowed by %v: give a positive time", delay)
 	}
+	return c.slow(ctx, target, volume.Slowness{Delay: delay})
+}
+
+// LimitDisks caps the bytes that each of the target nodes' journals writes a second, in place of any Slow, until Heal.
+// Zero is no cap.
+func (c *Cluster) LimitDisks(ctx context.Context, target string, bytesPerSecond int64) error {
+	return c.slow(ctx, target, volume.Slowness{BytesPerSecond: bytesPerSecond})
+}
+
+func (c *Cluster) slow(ctx context.Context, target string, slowness volume.Slowness) error {
 	return c.affect(ctx, target, func(p process) error {
 		if p.kind != nodeKind {
 			return fmt.Errorf("%v has no journal to slow: name a node, a zone or all nodes", p)
 		}
-		return p.setDiskDelay(delay)
+		return p.setSlowness(slowness)
 	})
 }
 
@@ -104,14 +114,14 @@ func (p process) setCut(cut bool) error {
 	})
 }
 
-func (p process) setDiskDelay(delay time.Duration) error {
+func (p process) setSlowness(slowness volume.Slowness) error {
 	if p.kind != nodeKind || !exists(p.journal()) {
 		return nil
 	}
-	return volume.SetDelay(p.journal(), delay)
+	return volume.SetSlowness(p.journal(), slowness)
 }
 
-func (p process) heal() error { return errors.Join(p.setCut(false), p.setDiskDelay(0)) }
+func (p process) heal() error { return errors.Join(p.setCut(false), p.setSlowness(volume.Slowness{})) }
 
 // endFaults resumes and heals every process.
 func (c *Cluster) endFaults() error {

@@ -112,7 +112,7 @@ func (p process) prepare(s *state) ([]string, error) {
 			"--bucket", access.URL, "--endpoint", access.Endpoint,
 			"--journal", p.journal(), "--journal-size", size(o.JournalSize),
 			"--cache", p.cache(), "--cache-memory", size(o.CacheMemory), "--cache-disk", size(o.CacheDisk),
-		}, volume.SetDelay(p.journal(), 0)
+		}, volume.SetSlowness(p.journal(), volume.Slowness{})
 	case mountKind:
 		if err := p.unmount(); err != nil {
 			return nil, err

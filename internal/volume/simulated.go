@@ -1,6 +1,7 @@
 package volume
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -15,14 +16,25 @@ const (
 	delayPoll = 100 * time.Millisecond
 )
 
-// SimulatedDir returns the local cluster's block volume: a Dir that SetDelay slows from outside the process. As with
+// Slowness is what a SimulatedDir adds to each sync. The zero Slowness adds nothing.
+type Slowness struct {
+	Delay time.Duration `json:"delay_ns"`
+	// BytesPerSecond, unless it is zero, is the most that the volume writes.
+	BytesPerSecond int64 `json:"bytes_per_second"`
+}
+
+// SimulatedDir returns the local cluster's block volume: a Dir that SetSlowness slows from outside the process. As with
 // any Disk, records wait in the volume's memory until their sync, so SIGKILL loses them as a power cut would.
 func SimulatedDir(path string) Disk { return &simulatedDir{Dir: Dir(path)} }
 
-// SetDelay adds delay to each sync of the SimulatedDir at path, from about a tenth of a second on. Zero ends it.
-func SetDelay(path string, delay time.Duration) error {
+// SetSlowness slows the SimulatedDir at path, from about a tenth of a second on.
+func SetSlowness(path string, slowness Slowness) error {
 	name := filepath.Join(path, delayFile)
-	if err := os.WriteFile(name+".new", []byte(delay.String()), 0o600); err != nil {
+	text, err := json.Marshal(slowness)
+	if err == nil {
+		err = os.WriteFile(name+".new", text, 0o600)
+	}
+	if err != nil {
 		return err
 	}
 	return os.Rename(name+".new", name)
@@ -30,12 +42,12 @@ func SetDelay(path string, delay time.Duration) error {
 
 type simulatedDir struct {
 	Dir
-	known atomic.Pointer[delayReading]
+	known atomic.Pointer[slownessReading]
 }
 
-type delayReading struct {
-	delay time.Duration
-	at    time.Time
+type slownessReading struct {
+	Slowness
+	at time.Time
 }
 
 func (d *simulatedDir) Open(name string) (File, error) {
@@ -46,20 +58,20 @@ func (d *simulatedDir) Open(name string) (File, error) {
 	return slowedFile{file, d}, nil
 }
 
-func (d *simulatedDir) delay() (time.Duration, error) {
+func (d *simulatedDir) slowness() (Slowness, error) {
 	if known := d.known.Load(); known != nil && time.Since(known.at) < delayPoll {
-		return known.delay, nil
+		return known.Slowness, nil
 	}
-	reading := &delayReading{at: time.Now()}
+	reading := &slownessReading{at: time.Now()}
 	text, err := os.ReadFile(filepath.Join(string(d.Dir), delayFile))
 	if err == nil {
-		reading.delay, err = time.ParseDuration(string(text))
+		err = json.Unmarshal(text, &reading.Slowness)
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return 0, fmt.Errorf("read the simulated delay of %s: %w", d.Dir, err)
+		return Slowness{}, fmt.Errorf("read the simulated delay of %s: %w", d.Dir, err)
 	}
 	d.known.Store(reading)
-	return reading.delay, nil
+	return reading.Slowness, nil
 }
 
 type slowedFile struct {
@@ -68,10 +80,16 @@ type slowedFile struct {
 }
 
 func (f slowedFile) Write(offset int64, parts ...[]byte) error {
-	delay, err := f.dir.delay()
+	slowness, err := f.dir.slowness()
 	if err != nil {
 		return err
 	}
-	time.Sleep(delay)
-	return f.File.Write(offset, parts...)
+	time.Sleep(slowness.Delay)
+	done := time.Now()
+	for i := 0; slowness.BytesPerSecond > 0 && i < len(parts); i++ {
+		done = done.Add(time.Duration(len(parts[i])) * time.Second / time.Duration(slowness.BytesPerSecond))
+	}
+	err = f.File.Write(offset, parts...)
+	time.Sleep(time.Until(done))
+	return err
 }

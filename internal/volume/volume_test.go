@@ -145,7 +145,7 @@ func TestSimulatedDirIsSlowedFromOutside(t *testing.T) {
 		v := open(t, SimulatedDir(path))
 		write(t, v, stream1, 1)
 		for _, delay := range []time.Duration{time.Second, 0} {
-			check(t, SetDelay(path, delay))
+			check(t, SetSlowness(path, Slowness{Delay: delay}))
 			time.Sleep(delayPoll)
 			began := time.Now()
 			if write(t, v, stream1, 1); time.Since(began) != delay {

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/shoal-fs/shoal/internal/bench/pattern"
 	"github.com/shoal-fs/shoal/internal/bench/referee"
 	"github.com/shoal-fs/shoal/internal/clock"
 )
@@ -145,7 +146,19 @@ func (w *worker) readTextures() {
 	}
 }
 
-// writeFrame writes as an OpenEXR writer does: room for a table of offsets, the pixels, and then back to the table.
+// WritePixels writes a frame as an OpenEXR writer does: room for a table of offsets, the pixels, and then back to the table.
+func WritePixels(file referee.File, random *rand.Rand, stream pattern.Stream, size int64) bool {
+	const table = MinPiece
+	ok := file.Write(^stream, 0, table)
+	for offset := int64(table); ok && offset < size; {
+		// Each doubling of a piece's size is as likely as the next.
+		piece := min(int64(MinPiece*math.Pow(MaxPiece/MinPiece, random.Float64())), size-offset)
+		ok = file.Write(stream, offset, piece)
+		offset += piece
+	}
+	return ok && file.Write(stream, 0, table)
+}
+
 func (w *worker) writeFrame(name string) bool {
 	_, stream, size := w.Plan.frameFile(name)
 	path := name + ".tmp"
@@ -156,15 +169,7 @@ func (w *worker) writeFrame(name string) bool {
 	if !ok {
 		return false
 	}
-	const table = MinPiece
-	ok = file.Write(^stream, 0, table)
-	for offset := int64(table); ok && offset < size; {
-		// Each doubling of a piece's size is as likely as the next.
-		piece := min(int64(MinPiece*math.Pow(MaxPiece/MinPiece, w.random.Float64())), size-offset)
-		ok = file.Write(stream, offset, piece)
-		offset += piece
-	}
-	ok = ok && file.Write(stream, 0, table) && (!w.oneIn(fsyncOneIn) || file.Sync())
+	ok = WritePixels(file, w.random, stream, size) && (!w.oneIn(fsyncOneIn) || file.Sync())
 	ok = file.Close() && ok
 	return ok && (path == name || w.tree.Rename(path, name))
 }

@@ -17,5 +17,5 @@ func MicroText(title string, results []micro.Result, verdict referee.Verdict) st
 		t.add(r.Name, count(r.Threads), count(r.Operations), number(night.PerSecond(r.Operations, r.Elapsed)),
 			figure(night.PerSecond(r.Bytes, r.Elapsed)/(1<<20)), duration(r.P50), duration(r.P99), duration(r.Max), serverOps, r.About)
 	}
-	return t.String() + "\n" + gatesText(verdict)
+	return t.String() + "\n" + GatesText(verdict)
 }

@@ -40,7 +40,8 @@ func gates(verdict referee.Verdict) []gate {
 	return all
 }
 
-func gatesText(verdict referee.Verdict) string {
+// GatesText says which gates held, with examples for those that did not.
+func GatesText(verdict referee.Verdict) string {
 	var text strings.Builder
 	var held []string
 	for _, g := range gates(verdict) {
@@ -205,7 +206,7 @@ func NightText(s *night.Summary) string {
 	for _, f := range headlines(s) {
 		fmt.Fprintf(&text, "%-22s %-9s %s\n", f.Label, f.Value, f.Detail)
 	}
-	return text.String() + gatesText(s.Verdict)
+	return text.String() + GatesText(s.Verdict)
 }
 
 // NightHTML writes the report as one page, with no scripts and nothing to fetch.
