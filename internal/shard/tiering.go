@@ -24,8 +24,9 @@ const (
 	maxOverlayBytes    = 2 << 20
 	maxReplayedRecords = 20000
 
-	// collectEvery paces compaction, and the deleting of objects on an otherwise idle shard.
-	collectEvery = 30 * time.Second
+	// longestCollectEvery paces compaction, and the deleting of objects on an otherwise idle shard. A shard that flushes
+	// more often makes garbage faster, and collects as often.
+	longestCollectEvery = 30 * time.Second
 )
 
 // tiering is the work of moving a shard's data and state to the bucket.
@@ -104,7 +105,7 @@ type due struct {
 func (o *owner) tierLoop() {
 	// Shards that arrived together spread their work out.
 	jitter := func(d time.Duration) time.Duration { return d + time.Duration(o.host.Random.Int64N(int64(d))) }
-	now := o.host.Clock.Now()
+	now, collectEvery := o.host.Clock.Now(), min(longestCollectEvery, o.host.FlushAfter)
 	collectAt, sweepAt := now.Add(jitter(collectEvery)), now.Add(jitter(2*collectEvery))
 	for timer := time.NewTimer(jitter(tierEvery)); !o.stopped.Load(); timer.Reset(tierEvery) {
 		select {
