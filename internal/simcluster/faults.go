@@ -109,6 +109,17 @@ func (c *Cluster) CutBucket(target Target) { c.obstruct(target, func(string) {},
 // HealBucket undoes CutBucket.
 func (c *Cluster) HealBucket(target Target) { c.obstruct(target, func(string) {}, bucketCut, false) }
 
+// HideConfiguration is CutBucket for the configuration alone, until ShowConfiguration. A node that is also cut off
+// from its peers cannot learn that it has been replaced, but can still write and delete objects.
+func (c *Cluster) HideConfiguration(target Target) {
+	c.obstruct(target, func(string) {}, configurationHidden, true)
+}
+
+// ShowConfiguration undoes HideConfiguration.
+func (c *Cluster) ShowConfiguration(target Target) {
+	c.obstruct(target, func(string) {}, configurationHidden, false)
+}
+
 func (c *Cluster) obstruct(target Target, onHost func(name string), why obstacle, blocked bool) {
 	c.mu.Lock()
 	_, isClient := c.clients[string(target)]

@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"github.com/shoal-fs/shoal/internal/bucket"
+	"github.com/shoal-fs/shoal/internal/config"
 )
 
 // obstacle is a reason for a machine not to reach the bucket.
@@ -15,6 +16,7 @@ const (
 	paused obstacle = iota
 	cut
 	bucketCut
+	configurationHidden // which lets all other keys through
 	obstacles
 )
 
@@ -43,12 +45,13 @@ type gatedBucket struct {
 	step    func(StepKind)
 }
 
-func (b gatedBucket) pass(ctx context.Context) error {
+func (b gatedBucket) pass(ctx context.Context, key string) error {
 	for {
 		b.gate.mu.Lock()
-		open, changed := b.gate.blocked == [obstacles]bool{}, b.gate.changed
+		blocked, changed := b.gate.blocked, b.gate.changed
 		b.gate.mu.Unlock()
-		if open && b.process.Err() == nil {
+		blocked[configurationHidden] = blocked[configurationHidden] && key == config.Key
+		if blocked == [obstacles]bool{} && b.process.Err() == nil {
 			return nil
 		}
 		select {
@@ -60,18 +63,18 @@ func (b gatedBucket) pass(ctx context.Context) error {
 }
 
 // request lets a request out through the gate, and its reply back in.
-func (b gatedBucket) request(ctx context.Context, send func() error) error {
+func (b gatedBucket) request(ctx context.Context, key string, send func() error) error {
 	b.step(BucketRequest)
-	if err := b.pass(ctx); err != nil {
+	if err := b.pass(ctx, key); err != nil {
 		return err
 	}
 	outcome := send()
 	b.step(BucketReply)
-	return cmp.Or(b.pass(ctx), outcome)
+	return cmp.Or(b.pass(ctx, key), outcome)
 }
 
 func (b gatedBucket) Put(ctx context.Context, key string, data []byte, only bucket.Condition) (etag bucket.ETag, _ error) {
-	err := b.request(ctx, func() (err error) {
+	err := b.request(ctx, key, func() (err error) {
 		etag, err = b.Bucket.Put(ctx, key, data, only)
 		return err
 	})
@@ -79,7 +82,7 @@ func (b gatedBucket) Put(ctx context.Context, key string, data []byte, only buck
 }
 
 func (b gatedBucket) Get(ctx context.Context, key string, part bucket.Range) (data []byte, etag bucket.ETag, _ error) {
-	err := b.request(ctx, func() (err error) {
+	err := b.request(ctx, key, func() (err error) {
 		data, etag, err = b.Bucket.Get(ctx, key, part)
 		return err
 	})
@@ -87,11 +90,11 @@ func (b gatedBucket) Get(ctx context.Context, key string, part bucket.Range) (da
 }
 
 func (b gatedBucket) Delete(ctx context.Context, keys []string) error {
-	return b.request(ctx, func() error { return b.Bucket.Delete(ctx, keys) })
+	return b.request(ctx, "", func() error { return b.Bucket.Delete(ctx, keys) })
 }
 
 func (b gatedBucket) List(ctx context.Context, prefix, after string) (page []bucket.Object, more bool, _ error) {
-	err := b.request(ctx, func() (err error) {
+	err := b.request(ctx, prefix, func() (err error) {
 		page, more, err = b.Bucket.List(ctx, prefix, after)
 		return err
 	})

@@ -4,8 +4,10 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
+	"github.com/shoal-fs/shoal/internal/clock"
 	"github.com/shoal-fs/shoal/internal/config"
 	"github.com/shoal-fs/shoal/internal/ident"
 	"github.com/shoal-fs/shoal/internal/planner"
@@ -33,7 +35,7 @@ var (
 	wildFaults = []fault{
 		(*blow).cutPower, (*blow).cutLinks, (*blow).cutLinks, (*blow).partition, (*blow).delayLinks, (*blow).slowDisk,
 		(*blow).troubleBucket, (*blow).troubleBucket, (*blow).cutBucket, (*blow).planWrongly, (*blow).planWrongly,
-		(*blow).suspend, (*blow).suspend, (*blow).stopCleanly, (*blow).flushNow,
+		(*blow).suspend, (*blow).suspend, (*blow).stopCleanly, (*blow).flushNow, (*blow).flood, (*blow).makeZombie, (*blow).makeZombie,
 	}
 )
 
@@ -150,14 +152,28 @@ func (b *blow) partition() {
 		side := &sides[b.random.IntN(len(sides))]
 		*side = append(*side, host)
 	}
-	b.Net.Partition(sides[0], sides[1])
-	b.endure("the network is split into %v", sides)
-	for _, one := range sides[0] {
-		for _, other := range sides[1] {
+	b.split(sides[0], sides[1])
+}
+
+func (b *blow) split(side, otherSide []string) {
+	b.Net.Partition(side, otherSide)
+	b.endure("the network is split into %v and %v", side, otherSide)
+	for _, one := range side {
+		for _, other := range otherSide {
 			b.Net.Heal(one, other)
 			b.Net.Heal(other, one)
 		}
 	}
+}
+
+// makeZombie leaves a node with one client and the bucket's data, but no way to learn that it has been replaced.
+func (b *blow) makeZombie() {
+	zombie := b.someNode()
+	side := []string{string(zombie), pick(b.random, b.clients...).Name()}
+	b.lasts += clock.LeaseTerm
+	b.HideConfiguration(simcluster.Target(zombie))
+	defer b.ShowConfiguration(simcluster.Target(zombie))
+	b.split(side, slices.DeleteFunc(b.hosts(), func(host string) bool { return slices.Contains(side, host) }))
 }
 
 func (b *blow) delayLinks() {
@@ -191,7 +207,6 @@ func (b *blow) skewClocks() {
 	}
 }
 
-// suspend also brings on whatever is due only after a while: flushes, compaction and sweeps.
 func (b *blow) suspend() {
 	frozen := between(b.random, time.Second, 50*time.Second)
 	b.note("every machine has been frozen for %v", frozen)
@@ -247,6 +262,17 @@ func (b *blow) scale() {
 	nodes := fewestNodes + b.random.IntN(mostNodes-fewestNodes+1)
 	b.note("scaling to %d nodes", nodes)
 	b.operator.want(nodes)
+}
+
+// flood writes more than a journal holds, while nothing can be flushed.
+func (b *blow) flood() {
+	if b.flooded.Swap(true) { // it is costly
+		return
+	}
+	b.CutBucket(simcluster.AllNodes)
+	defer b.HealBucket(simcluster.AllNodes)
+	b.deposits.Go(func() { b.clients[0].Deposit(b.shape.cluster.JournalBytes / int64(b.shape.load.LedgerDirs)) })
+	b.endure("there is a flood, and no bucket")
 }
 
 func (b *blow) flushNow() {

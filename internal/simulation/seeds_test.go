@@ -6,15 +6,20 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"testing"
 	"testing/synctest"
 
 	"github.com/shoal-fs/shoal/internal/check/history"
+	"github.com/shoal-fs/shoal/internal/lease"
+	"github.com/shoal-fs/shoal/internal/rule"
 	"github.com/shoal-fs/shoal/internal/simulation"
 )
 
 var (
 	seeds  = flag.String("seeds", "1-24", "the seeds to simulate, as FIRST-LAST")
+	omit   = flag.String("omit", "", "the name of a rule to leave out, to see how many seeds notice")
 	traces = flag.String("traces", filepath.Join(os.TempDir(), "shoal-traces"), "the folder in which failing seeds leave their traces")
 )
 
@@ -41,6 +46,13 @@ func TestSeeds(t *testing.T) {
 	if _, err := fmt.Sscanf(*seeds, "%d-%d", &first, &last); err != nil || first > last {
 		t.Fatalf("-seeds takes FIRST-LAST, not %q", *seeds)
 	}
+	if *omit != "" {
+		found := slices.IndexFunc(rule.All(), func(r *rule.Rule) bool { return r.Name() == *omit })
+		if found < 0 {
+			t.Fatalf("there is no rule %q", *omit)
+		}
+		t.Cleanup(rule.All()[found].Omit())
+	}
 	for seed := first; seed <= last; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
@@ -57,5 +69,18 @@ func TestSeeds(t *testing.T) {
 				t.Error(err)
 			}
 		})
+	}
+}
+
+func TestTheSimulatorCanFail(t *testing.T) {
+	defer lease.RuleRevoke.Omit()()
+	folder := t.TempDir()
+	if _, err := simulate(t, 2, folder); err == nil || !strings.Contains(err.Error(), "not linearizable") {
+		t.Errorf("without revocations the outcome is %v", err)
+	}
+	for _, name := range []string{"trace.log", "history.jsonl", "events.jsonl"} {
+		if info, err := os.Stat(filepath.Join(folder, name)); err != nil || info.Size() == 0 {
+			t.Errorf("the failure has left no %s: %v", name, err)
+		}
 	}
 }

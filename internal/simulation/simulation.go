@@ -14,6 +14,8 @@ import (
 	"io"
 	"log/slog"
 	"math/rand/v2"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/check/history"
@@ -42,6 +44,8 @@ type run struct {
 	operator *operator
 	disks    disks
 	traps    traps
+	flooded  atomic.Bool
+	deposits sync.WaitGroup
 }
 
 // Run simulates one seed, and must be called inside a testing/synctest bubble. Every log line and fault goes to trace.
@@ -89,7 +93,12 @@ func (r *run) play(random *rand.Rand) error {
 		}
 	}
 	r.note("the faults are over")
-	r.clients[0].Deposit(100)
+	ctx, cancel := context.WithTimeout(r.ctx, patience)
+	defer cancel()
+	r.deposits.Go(func() { r.clients[0].Deposit(100) })
+	if workload.Within(ctx, r.deposits.Wait) != nil {
+		return errors.New("the ledger takes no writes")
+	}
 	if !r.load.Stop() {
 		return errors.New("the load did not end")
 	}
