@@ -16,6 +16,7 @@ const (
 	smallOverlay     = 512 << 10
 	shrinkPatience   = 2 * time.Second
 	drainPoll        = 500 * time.Microsecond
+	lapsePoll        = 100 * time.Millisecond
 	recallPatience   = 20 * time.Millisecond
 	politeDrainTries = 20
 )
@@ -84,6 +85,7 @@ func (h *Host) yield(ctx context.Context, _ creds.Identity, req *handoffRequest,
 
 func (o *owner) depart(ctx context.Context, req *handoffRequest) error {
 	asked := o.host.Clock.Now()
+	defer o.endAtLapse()()
 	release, err := o.seizeTurn(ctx)
 	if err != nil {
 		return err
@@ -106,6 +108,22 @@ func (o *owner) depart(ctx context.Context, req *handoffRequest) error {
 	d.to, d.reply, d.exported = req.To, &yieldReply{Tail: tail, StoreBytes: len(store)}, [][]byte{store, leases}
 	d.reply.ServedFor, d.reply.AbandonedPause = d.pausedAt.Sub(asked), d.abandonedPause
 	return nil
+}
+
+// endAtLapse ends the owner if its lease runs out before stop is called. It then has too few replicas to commit what
+// is in flight, and only a takeover helps.
+func (o *owner) endAtLapse() (stop func()) {
+	ctx, stop := context.WithCancel(o.ctx)
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.spawn(func() {
+		for clock.Sleep(ctx, lapsePoll) == nil {
+			if o.host.Clock.Now() >= o.log.LeaseUntil() && o.log.Err() == nil {
+				o.cancel(errFenced)
+			}
+		}
+	})
+	return stop
 }
 
 // drain pauses changes until none is pending and no revocation is open, and returns with o.mu held. Reads go on

@@ -1,0 +1,41 @@
+package simulation_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/shoal-fs/shoal/internal/admin"
+	"github.com/shoal-fs/shoal/internal/ident"
+	"github.com/shoal-fs/shoal/internal/simcluster"
+)
+
+// Both of the owner's fellow replicas are gone, and the planner knows of only one when it replaces that by a handoff.
+func TestHandoffThatCannotCommitGivesWayToATakeover(t *testing.T) {
+	t.Parallel()
+	inWorld(t, simcluster.Options{Seed: 1, Nodes: 6, Shards: 1}, func(w world) {
+		writer := w.client("writer")
+		f := w.newFile(writer, ident.Root, "f", 100)
+		var others []ident.NodeName
+		c := w.config()
+		for _, volume := range c.Shards[0].Volumes() {
+			if n := c.NodeByVolume(volume); n.Boot != c.Shards[0].Newest().Owner {
+				others = append(others, n.Name)
+				w.Kill(simcluster.Target(n.Name))
+			}
+		}
+		w.Wipe(simcluster.Target(others[1]))
+		began := time.Now()
+		wrote := background(func() error { return f.append(w.ctx, writer, 100) })
+		w.Start(simcluster.Target(others[1]))
+		for !w.config().Shards[0].Newest().Handoff {
+			w.must(w.ctx.Err())
+		}
+		w.Start(simcluster.Target(others[0]))
+		_, err := admin.Lost(w.ctx, w.Bucket, others[1])
+		w.must(err)
+		w.must(wrote())
+		if stall := time.Since(began); stall > 10*time.Second {
+			w.Errorf("the write took %v", stall)
+		}
+	})
+}
