@@ -40,6 +40,7 @@ type attrCache struct {
 	attrHot    clock.Instant  // until it, there are no timeouts
 	// installed says that the kernel has the inode, and so can be told to drop attributes that are still on their way.
 	installed atomic.Bool
+	creator   atomic.Uint32 // the thread whose open made the file, until the first GETATTR
 }
 
 // timeoutUnder returns the longest timeout, up to limit, that ends within the lease if it starts by the deadline. Call
@@ -114,6 +115,14 @@ func (fs *fileSystem) withFreshAccess(ctx context.Context, attr fsop.Attr) (fsop
 
 func (fs *fileSystem) getattr(r *request, n *node) error {
 	n.installed.Store(true)
+	if creator := n.creator.Swap(0); creator != 0 && creator == r.Pid {
+		// This is still the open that made the file, checking permissions. A lease would only delay the first write.
+		n.mu.Lock()
+		out := fuse.AttrOut{Attr: kernelAttr(&n.inode.Attr)}
+		n.mu.Unlock()
+		r.Reply(fusedev.Bytes(&out))
+		return nil
+	}
 	if attr := n.dictated.Load(); attr != nil && isOwn(r) {
 		r.Reply(fusedev.Bytes(&fuse.AttrOut{Attr: kernelAttr(attr)}))
 		return nil
@@ -175,7 +184,7 @@ func (fs *fileSystem) setattr(r *request, n *node) error {
 	if err != nil {
 		return err
 	}
-	if err := fs.changedHere(r, n, &attr); err != nil {
+	if err := fs.changedHere(r, n, &attr, attr.Size); err != nil {
 		return err
 	}
 	r.Reply(fusedev.Bytes(&fuse.AttrOut{Attr: kernelAttr(&attr)}))

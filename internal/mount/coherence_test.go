@@ -246,3 +246,35 @@ func TestTheVersionCheckerComplains(t *testing.T) {
 		}
 	}
 }
+
+func TestWithoutDrainingReadsTear(t *testing.T) {
+	a, b := twoMounts(t, mount.RuleDrainReads)
+	for range 5 { // it takes a race, which a small machine may not show at once
+		if err := raceInPlace(t, a, b, changingSize); err != nil {
+			t.Log(err)
+			return
+		}
+	}
+	t.Fatal("no read was torn")
+}
+
+// Each mount polls the name that the other makes next, so each change must drop a name from a kernel that holds the
+// directory's lock for a change of its own.
+func TestMountsThatPollEachOtherMakeProgress(t *testing.T) {
+	a, b := twoMounts(t)
+	coolDown()
+	var workers sync.WaitGroup
+	for i, f := range []folder{a, b} {
+		workers.Go(func() {
+			for step := range 100 {
+				_ = unix.Access(f.path(fmt.Sprint(1-i, "-", step)), unix.F_OK)
+				name := f.path(fmt.Sprint(i, "-", step))
+				if err := errors.Join(os.WriteFile(name, nil, 0o644), os.Rename(name, name+".done")); err != nil {
+					t.Error(err)
+				}
+			}
+		})
+	}
+	workers.Wait()
+	wantEqual(t, "the number of names", len(a.names(".")), 200)
+}

@@ -31,10 +31,15 @@ func (fs *fileSystem) makeEntry(r *request, dir *node, op fsop.Create) error {
 	isSocket := op.Mode&unix.S_IFMT == unix.S_IFSOCK // bind does not repeat after ESTALE
 	return fs.changeNames(r, !isSocket, func() error {
 		attr, err := fs.newInode(r, dir, op)
-		if err == nil {
-			r.Reply(fusedev.Bytes(new(entryOut(fs.reference(&attr), &attr))))
+		if err != nil {
+			return err
 		}
-		return err
+		n := fs.reference(&attr)
+		if attr.IsDir() {
+			fs.foundAt(r.Thread(), n, place{dir, op.Name})
+		}
+		r.Reply(fusedev.Bytes(new(entryOut(n, &attr))))
+		return nil
 	}, place{dir, op.Name})
 }
 
@@ -71,7 +76,7 @@ func (fs *fileSystem) link(r *request, dir *node) error {
 			return err
 		}
 		n := fs.reference(&attr)
-		if err := fs.changedHere(r, n, &attr); err != nil {
+		if err := fs.changedHere(r, n, &attr, attr.Size); err != nil {
 			fs.Forget(n.id(), 1)
 			return err
 		}
@@ -111,9 +116,14 @@ func (fs *fileSystem) rename(r *request, dir *node) error {
 	op.Name, rest = fusedev.CutName(rest)
 	op.NewName, _ = fusedev.CutName(rest)
 	// The kernel moves the old name's timeout to the new name. The rename's own revocation has ended it by then.
-	return acknowledge(r, fs.changeNames(r, true, func() error {
+	from, to := place{dir, op.Name}, place{newDir, op.NewName}
+	err := fs.changeNames(r, true, func() error {
 		return asCaller(r, false, func(user fsop.User) error { return fs.client.Rename(r.Context(), user, op) })
-	}, place{dir, op.Name}, place{newDir, op.NewName}))
+	}, from, to)
+	if err == nil {
+		fs.renamed(from, to, op.Exchange)
+	}
+	return acknowledge(r, err)
 }
 
 // acknowledge answers a request whose reply has no body, unless it failed.

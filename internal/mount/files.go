@@ -70,7 +70,7 @@ func (fs *fileSystem) empty(r *request, n *node, file *fsclient.File) (attr fsop
 		return err
 	})
 	if err == nil {
-		err = fs.changedHere(r, n, &attr)
+		err = fs.changedHere(r, n, &attr, attr.Size)
 	}
 	return attr, err
 }
@@ -83,6 +83,9 @@ func (fs *fileSystem) create(r *request, dir *node) error {
 			attr, err := fs.newInode(r, dir, fsop.Create{Name: name, Mode: in.Mode})
 			if err == nil {
 				n := fs.reference(&attr)
+				if n.creator.Store(r.Pid); n.installed.Load() {
+					n.creator.Store(0) // another thread has found the file, and may have spared this one its GETATTR
+				}
 				out := fuse.CreateOut{EntryOut: entryOut(n, &attr), OpenOut: fs.opened(r, n, fs.client.Open(n.ino), in.Flags)}
 				r.Reply(fusedev.Bytes(&out))
 				return nil
@@ -130,7 +133,7 @@ func (fs *fileSystem) openExisting(r *request, dir *node, name string, flags uin
 	if flags&unix.O_TRUNC != 0 {
 		attr, err = fs.empty(r, n, file)
 	} else {
-		err = fs.changedHere(r, n, &attr)
+		err = fs.changedHere(r, n, &attr, attr.Size)
 	}
 	if err != nil {
 		file.Close()
@@ -161,7 +164,9 @@ func (fs *fileSystem) read(r *request, n *node) error {
 		err   error
 	)
 	if direct := in.ReadFlags&fuse.READ_LOCKOWNER != 0; direct {
+		release := n.hold(r.Thread())
 		count, err = h.Read(r.Context(), buf, in.Offset)
+		release()
 	} else {
 		count, err = fs.fillPages(r, n, h, buf, in.Offset)
 	}
@@ -182,19 +187,18 @@ func (fs *fileSystem) write(r *request, n *node) error {
 		written fsclient.Written
 		err     error
 	)
-	switch {
-	case in.WriteFlags&fuse.WRITE_CACHE != 0:
+	writeBack := in.WriteFlags&fuse.WRITE_CACHE != 0 // of a shared mapping
+	if writeBack {
 		n.writeBacks.Add(1)
+		defer n.writeBacks.Add(-1)
+	}
+	if in.Flags&unix.O_APPEND != 0 && !writeBack {
+		written, err = h.Append(r.Context(), user, data)
+	} else {
 		written, err = h.Write(r.Context(), user, data, in.Offset)
-		n.writeBacks.Add(-1)
-	case in.Flags&unix.O_APPEND != 0:
-		if written, err = h.Append(r.Context(), user, data); err == nil {
-			err = fs.changedHere(r, n, &written.Attr)
-		}
-	default:
-		if written, err = h.Write(r.Context(), user, data, in.Offset); err == nil {
-			err = fs.changedHere(r, n, &written.Attr)
-		}
+	}
+	if err == nil && !writeBack {
+		err = fs.changedHere(r, n, &written.Attr, in.Offset+uint64(len(data)))
 	}
 	if err == nil {
 		r.Reply(fusedev.Bytes(&fuse.WriteOut{Size: uint32(written.Bytes)}))
@@ -209,12 +213,16 @@ func (fs *fileSystem) fallocate(r *request, n *node) error {
 		return unix.EOPNOTSUPP
 	}
 	op := fsop.Allocate{Offset: in.Offset, Length: in.Length, Zero: in.Mode&zeroing != 0, KeepSize: in.Mode&unix.FALLOC_FL_KEEP_SIZE != 0}
+	var reach uint64
+	if !op.KeepSize {
+		reach = op.Offset + op.Length
+	}
 	return acknowledge(r, asCaller(r, n.isSetgidFile(), func(user fsop.User) error {
 		attr, err := fs.handle(in.Fh).Allocate(r.Context(), user, op)
 		if err != nil {
 			return err
 		}
-		return fs.changedHere(r, n, &attr)
+		return fs.changedHere(r, n, &attr, reach)
 	}))
 }
 

@@ -41,12 +41,14 @@ type fileSystem struct {
 	busy       map[*node]struct{}      // nodes that the sweep must visit: with cached names, or open with pages
 	processes  map[thread.ID]thread.ID // of recent callers; zero for one that cannot be watched
 	bounced    map[thread.ID]bounce
+	subdirs    map[place]*node // the directories, by where the kernel has them
 }
 
 // node is an inode that the kernel knows, and what it may have cached of it.
 type node struct {
 	ino     ident.Ino
 	lookups uint64 // the kernel's references; guarded by fileSystem.mu
+	place   place  // of a directory; guarded by fileSystem.mu
 
 	mu sync.Mutex // guards what follows
 	attrCache
@@ -62,6 +64,7 @@ func newFileSystem(log *slog.Logger) *fileSystem {
 		handles:   map[uint64]*handle{},
 		busy:      map[*node]struct{}{},
 		processes: map[thread.ID]thread.ID{},
+		subdirs:   map[place]*node{},
 		bounced:   map[thread.ID]bounce{},
 	}
 }
@@ -114,6 +117,7 @@ func (fs *fileSystem) Forget(id fusedev.NodeID, count uint64) {
 	n.installed.Store(false)
 	if n.lookups -= count; n.lookups == 0 {
 		delete(fs.nodes, n.ino)
+		fs.relocate(n, place{})
 		delete(fs.busy, n)
 	}
 }
@@ -143,6 +147,7 @@ var operations = [...]func(*fileSystem, *request, *node) error{
 	fusedev.Write:       (*fileSystem).write,
 	fusedev.Fallocate:   (*fileSystem).fallocate,
 	fusedev.Lseek:       (*fileSystem).lseek,
+	fusedev.Ioctl:       func(*fileSystem, *request, *node) error { return unix.ENOTTY },
 	fusedev.Flush:       (*fileSystem).flush,
 	fusedev.Release:     (*fileSystem).release,
 	fusedev.Getlk:       (*fileSystem).getlk,
@@ -209,7 +214,7 @@ func (fs *fileSystem) Revoke(keys []fsop.Key) (pages bool) {
 		case fsop.KindAttr, fsop.KindAccess:
 			fs.dropAttr(n)
 			if n.mayBeRead() {
-				waits.Go(func() { fs.drainLoose(n) })
+				waits.Go(func() { fs.drainLoose(n, revokeDrainLimit) })
 			}
 			pages = pages || n.mayGetPages()
 		case fsop.KindName, fsop.KindListing:

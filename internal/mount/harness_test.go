@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"os"
 	"os/exec"
@@ -67,6 +68,10 @@ func serveChild(dir, addrs, credentialFile string, omitted []string) error {
 	}
 	ctx, stop := signal.NotifyContext(context.Background(), unix.SIGTERM)
 	defer stop()
+	go func() {
+		_, _ = io.Copy(io.Discard, os.Stdin) // until the test has gone
+		stop()
+	}()
 	log := slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelWarn}))
 	return mount.Serve(ctx, mount.Options{
 		Dir: dir, AllowOther: os.Geteuid() == 0, Ready: func() { fmt.Println("ready") }, Log: log,
@@ -125,6 +130,8 @@ func startMountOn(t testing.TB, dir string, omitted ...*rule.Rule) *mounted {
 	}
 	process.Env, process.Stderr = append(os.Environ(), childVariable+"=1", "GORACE=atexit_sleep_ms=0"), os.Stderr
 	output, err := process.StdoutPipe()
+	must(t, err)
+	_, err = process.StdinPipe()
 	must(t, err)
 	must(t, process.Start())
 	m := &mounted{dir, process}

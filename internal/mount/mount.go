@@ -4,6 +4,7 @@ package mount
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"time"
@@ -68,7 +69,8 @@ func (fs *fileSystem) serve(ctx context.Context, ready func()) error {
 			time.Sleep(fusedev.Lateness + attrTimeout + timeoutSlack)
 		}
 		select {
-		case <-served:
+		case serveErr := <-served:
+			err = errors.Join(err, serveErr)
 		case <-time.After(time.Second):
 			// Only root can cut off programs that still use the mount. The connection ends with them, or with this process.
 			fs.client.Close()

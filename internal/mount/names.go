@@ -47,8 +47,9 @@ type cachedName struct {
 
 // bounce is a change that was answered with ESTALE. The kernel repeats it only once.
 type bounce struct {
-	key fsop.Key
-	at  clock.Instant
+	key     fsop.Key
+	anyName bool // the kernel made the ESTALE itself, before the change was sent
+	at      clock.Instant
 }
 
 func (fs *fileSystem) lookup(r *request, dir *node) error {
@@ -75,6 +76,9 @@ func (fs *fileSystem) lookup(r *request, dir *node) error {
 		if err := fs.show(r.Context(), child, &inode, lease); err != nil {
 			fs.Forget(child.id(), 1)
 			return err
+		}
+		if inode.IsDir() {
+			fs.foundAt(r.Thread(), child, place{dir, name})
 		}
 		out.NodeId, out.Attr = uint64(child.id()), kernelAttr(&inode.Attr)
 	}
@@ -222,7 +226,7 @@ func (fs *fileSystem) leaseAlone(ctx context.Context, dir *node, cached cachedNa
 	return true
 }
 
-// place is a name that a request changes.
+// place is a name in a directory.
 type place struct {
 	dir  *node
 	name string
@@ -239,9 +243,10 @@ func (fs *fileSystem) changeNames(r *request, mayBounce bool, change func() erro
 	}
 	key := fsop.NameKey(places[0].dir.ino, places[0].name)
 	fs.mu.Lock()
-	bounces := cached && mayBounce && r.Thread() != 0 && fs.bounced[r.Thread()].key != key
+	last := fs.bounced[r.Thread()]
+	bounces := cached && mayBounce && r.Thread() != 0 && last.key != key && !last.anyName
 	if bounces {
-		fs.bounced[r.Thread()] = bounce{key, leaseClock.Now()}
+		fs.bounced[r.Thread()] = bounce{key: key, at: leaseClock.Now()}
 	} else {
 		delete(fs.bounced, r.Thread())
 	}

@@ -36,10 +36,11 @@ const purgeWait = 300 * time.Millisecond
 // Under a lease, reads pass the gate freely, and the revocation drains them before the file may change. Without a lease
 // they pass one at a time, and each is fed from a snapshot of its range that was taken at the gate.
 type pageCache struct {
-	shown    ident.Pos     // the data version of the pages, or unknownVersion
-	sized    bool          // the kernel's size is known to be that version's
-	snapshot *snapshot     // of the last read to pass the gate without a lease
-	turn     chan struct{} // not nil while the gate is shut; closed when it opens
+	shown     ident.Pos     // the data version of the pages, or unknownVersion
+	sized     bool          // the kernel's size is known to be that version's
+	leastSize uint64        // that the kernel can have
+	snapshot  *snapshot     // of the last read to pass the gate without a lease
+	turn      chan struct{} // not nil while the gate is shut; closed when it opens
 	readers
 
 	opens, writers int
@@ -106,42 +107,41 @@ func (n *node) closed(h *handle) {
 	}
 }
 
-// shutGate waits for its turn, and returns once no read is running.
-func (fs *fileSystem) shutGate(ctx context.Context, n *node) error {
+// lockAtOpenGate takes n.mu once the gate is open. It does not hold it after an error.
+func (n *node) lockAtOpenGate(ctx context.Context) error {
 	n.mu.Lock()
 	for n.turn != nil {
-		if err := n.awaitTurn(ctx); err != nil {
-			n.mu.Unlock()
-			return err
+		turn := n.turn
+		n.mu.Unlock()
+		select {
+		case <-turn:
+		case <-ctx.Done():
+			return unix.EINTR
 		}
+		n.mu.Lock()
 	}
-	n.turn = make(chan struct{})
-	n.mu.Unlock()
-	fs.dropAttr(n)
-	fs.drainLoose(n)
-	fs.drainSeen(n)
 	return nil
 }
 
-// awaitTurn needs n.mu, which it lets go of meanwhile.
-func (n *node) awaitTurn(ctx context.Context) error {
-	turn := n.turn
+// shutGate takes over from lockAtOpenGate, and lets go of n.mu.
+func (n *node) shutGate() {
+	n.turn = make(chan struct{})
 	n.mu.Unlock()
-	defer n.mu.Lock()
-	select {
-	case <-turn:
-		return nil
-	case <-ctx.Done():
-		return unix.EINTR
-	}
+}
+
+// drain returns once no read is running. It needs the gate shut.
+func (fs *fileSystem) drain(n *node) {
+	fs.dropAttr(n)
+	fs.drainLoose(n, drainLimit)
+	fs.drainSeen(n)
+	n.setSnapshot(nil)
 }
 
 // openGate records what the kernel now holds. The caller, if any, goes on inside the kernel after its reply.
-func (n *node) openGate(shown ident.Pos, caller thread.ID) {
+func (n *node) openGate(shown ident.Pos, sized bool, caller thread.ID) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	n.shown, n.sized = shown, false
-	clear(n.inside)
+	n.shown, n.sized = shown, sized
 	n.enter(caller)
 	close(n.turn)
 	n.turn = nil
@@ -163,35 +163,51 @@ func (fs *fileSystem) purge(n *node) {
 // show prepares the kernel for a reply with the inode's attributes. If they are of another version than the pages, the
 // reply would change the size under running reads, and then vouch for the old pages.
 func (fs *fileSystem) show(ctx context.Context, n *node, inode *fsop.Inode, lease fsclient.Lease) error {
-	n.mu.Lock()
-	defer n.mu.Unlock()
+	if err := n.lockAtOpenGate(ctx); err != nil {
+		return err
+	}
 	if !n.moveQuietly(inode.DataVersion) {
-		n.mu.Unlock()
-		err := fs.shutGate(ctx, n)
-		if err == nil {
-			n.setSnapshot(nil)
-			fs.purge(n)
-			n.openGate(inode.DataVersion, 0)
-		}
+		n.shutGate()
+		fs.drain(n)
+		fs.purge(n)
+		fs.grow(ctx, n, inode.Size)
+		n.openGate(inode.DataVersion, false, 0)
 		n.mu.Lock()
-		if err != nil {
-			return err
-		}
 	}
 	if inode.Version > n.inode.Version || inode.Version == n.inode.Version && lease.Until() != 0 {
 		n.inode, n.lease = *inode, lease
 	}
+	n.leastSize = inode.Size
+	n.mu.Unlock()
 	return nil
 }
 
-// moveQuietly moves to a version, if that needs nothing of the kernel. It needs n.mu.
+// grow raises the kernel's size of a file that has grown, by storing its last byte. A purge makes the kernel discard the
+// reply that is being prepared, and a mapping ends at the size that the kernel has. It needs the gate shut.
+func (fs *fileSystem) grow(ctx context.Context, n *node, size uint64) {
+	n.mu.Lock()
+	grown := size > n.leastSize && n.opens > 0
+	if n.leastSize = size; grown {
+		n.fills++
+	}
+	n.mu.Unlock()
+	if !grown {
+		return
+	}
+	file := fs.client.Open(n.ino)
+	defer file.Close()
+	last := make([]byte, 1)
+	if count, _ := file.Read(ctx, last, size-1); count == 1 { // otherwise the size is already out of date
+		_ = fs.conn.Store(n.id(), size-1, last)
+	}
+}
+
+// moveQuietly moves to a version, if that needs nothing of the kernel. It needs lockAtOpenGate.
 func (n *node) moveQuietly(version ident.Pos) bool {
-	switch {
-	case n.turn != nil:
-		return false
-	case n.shown == version:
+	if n.shown == version {
 		return true
-	case n.cachedOpens > 0 || n.hasPages():
+	}
+	if n.cachedOpens > 0 || n.hasPages() {
 		return false
 	}
 	n.shown, n.sized = version, false
@@ -204,21 +220,25 @@ func (n *node) setSnapshot(s *snapshot) {
 	n.snapshot = s
 }
 
-// changedHere is show for the reply to a change, after which the kernel sets the size by itself.
-func (fs *fileSystem) changedHere(r *request, n *node, attr *fsop.Attr) error {
-	n.mu.Lock()
-	n.inode.Mode = attr.Mode
-	ready := n.moveQuietly(attr.DataVersion)
-	n.mu.Unlock()
-	if ready {
-		return nil
-	}
-	if err := fs.shutGate(r.Context(), n); err != nil {
+// changedHere is show for the reply to a change, after which the kernel sets the size by itself, to reach or more.
+func (fs *fileSystem) changedHere(r *request, n *node, attr *fsop.Attr, reach uint64) error {
+	if err := n.lockAtOpenGate(r.Context()); err != nil {
 		return err
 	}
-	n.setSnapshot(nil)
-	fs.purgeSoon(n)
-	n.openGate(unknownVersion, r.Thread())
+	n.inode.Mode, n.leastSize = attr.Mode, min(attr.Size, max(n.leastSize, reach))
+	if n.moveQuietly(attr.DataVersion) && n.cachedOpens == 0 {
+		n.sized = false
+		n.mu.Unlock()
+		return nil
+	}
+	n.shutGate()
+	fs.drain(n)
+	shown := attr.DataVersion
+	if n.shown != shown {
+		shown = unknownVersion // since the purge may not have ended
+		fs.purgeSoon(n)
+	}
+	n.openGate(shown, false, r.Thread())
 	return nil
 }
 
@@ -266,7 +286,7 @@ func (fs *fileSystem) checkPages(n *node) {
 
 // admit is the gate. It returns the attributes with which the caller may start to read, or seek from the end.
 func (fs *fileSystem) admit(r *request, n *node, h *handle) (fsop.Inode, fsclient.Lease, error) {
-	defer n.waitAtGate(r.Thread())()
+	defer n.hold(r.Thread())()
 	for {
 		inode, lease, err := fs.client.Stat(r.Context(), n.ino)
 		if err != nil {
@@ -275,78 +295,81 @@ func (fs *fileSystem) admit(r *request, n *node, h *handle) (fsop.Inode, fsclien
 		var admitted bool
 		if h.cached() && lease.Until() <= leaseClock.Now() {
 			admitted, err = fs.admitAlone(r, n, h, &inode)
-		} else if err = fs.show(r.Context(), n, &inode, lease); err == nil {
-			admitted = fs.admitFreely(r, n, h, &inode, lease)
+		} else {
+			admitted, err = fs.admitFreely(r, n, h, &inode, lease)
 		}
 		if admitted || err != nil {
 			return inode, lease, err
 		}
-		if clock.Sleep(r.Context(), 100*time.Microsecond) != nil {
+		if clock.Sleep(r.Context(), time.Millisecond) != nil {
 			return inode, lease, unix.EINTR
 		}
 	}
 }
 
-func (fs *fileSystem) admitFreely(r *request, n *node, h *handle, inode *fsop.Inode, lease fsclient.Lease) bool {
-	if !h.cached() {
-		// A seek from the end: the kernel may discard the reply, and use the size that it has.
-		_ = fs.conn.Grow(n.id(), inode.Size)
-		return true
+// admitFreely lets a read run beside others under a lease, or a direct handle seek.
+func (fs *fileSystem) admitFreely(r *request, n *node, h *handle, inode *fsop.Inode, lease fsclient.Lease) (bool, error) {
+	if err := fs.show(r.Context(), n, inode, lease); err != nil {
+		return false, err
 	}
 	process := fs.processOf(r.Thread())
-	n.mu.Lock()
-	sized := n.sized
-	n.mu.Unlock()
-	if !sized {
+	if err := n.lockAtOpenGate(r.Context()); err != nil {
+		return false, err
+	}
+	if n.shown == inode.DataVersion && !n.sized {
+		n.shutGate()
 		fs.drainSeen(n)
-		read, known := callersRead(r, n)
-		if !fs.setSize(r, n, read, known, &inode.Attr) {
-			return false
+		read, known := fs.callersRead(r, n)
+		sized := fs.setSize(r, n, read, known, &inode.Attr)
+		n.openGate(inode.DataVersion, sized, 0)
+		if !h.cached() {
+			return sized, nil
 		}
+		n.mu.Lock()
 	}
-	n.mu.Lock()
 	defer n.mu.Unlock()
-	if n.turn != nil || n.shown != inode.DataVersion || lease.Until() <= leaseClock.Now() {
-		return false
+	if n.turn != nil || n.shown != inode.DataVersion || !n.sized || h.cached() && lease.Until() <= leaseClock.Now() {
+		return false, nil
 	}
-	n.sized = true
-	n.passes++
-	n.addUser(process)
-	n.leaveGate(r.Thread())
-	return true
+	if h.cached() {
+		n.passes++
+		n.addUser(process)
+		delete(n.held, r.Thread())
+	}
+	return true, nil
 }
 
 // admitAlone lets a read run by itself, on a snapshot. It sets the inode's size to suit the snapshot.
 func (fs *fileSystem) admitAlone(r *request, n *node, h *handle, inode *fsop.Inode) (admitted bool, err error) {
-	read, known := callersRead(r, n)
-	if err := fs.shutGate(r.Context(), n); err != nil {
+	read, known := fs.callersRead(r, n)
+	if err := n.lockAtOpenGate(r.Context()); err != nil {
 		return false, err
 	}
-	defer func() {
-		if admitted {
-			n.openGate(unknownVersion, r.Thread())
-		} else {
-			n.openGate(unknownVersion, 0)
-		}
-	}()
-	var s *snapshot
+	n.shutGate()
+	var caller thread.ID
+	defer func() { n.openGate(unknownVersion, false, caller) }()
+	fs.drain(n)
 	if known && read.Length > 0 {
-		if s, err = takeSnapshot(r.Context(), h, read, inode.Size); err != nil {
+		s, err := takeSnapshot(r.Context(), h, read, inode.Size)
+		if err != nil {
 			return false, err
 		}
 		inode.Size = s.size
+		n.setSnapshot(s)
 	}
-	n.setSnapshot(s)
 	fs.purge(n)
-	return fs.setSize(r, n, read, known, &inode.Attr), nil
+	if admitted = fs.setSize(r, n, read, known, &inode.Attr); admitted {
+		caller = r.Thread()
+	}
+	return admitted, nil
 }
 
-func callersRead(r *request, n *node) (read thread.Read, known bool) {
+func (fs *fileSystem) callersRead(r *request, n *node) (read thread.Read, known bool) {
 	call, err := r.Thread().WaitingCall()
 	if err != nil {
 		return read, false
 	}
-	return call.ReadOf(uint64(n.ino))
+	return call.ReadOf(fs.conn.Device(), uint64(n.ino))
 }
 
 func takeSnapshot(ctx context.Context, h *handle, read thread.Read, lastSize uint64) (*snapshot, error) {
@@ -366,13 +389,17 @@ func takeSnapshot(ctx context.Context, h *handle, read thread.Read, lastSize uin
 
 // setSize gives the kernel the file's size, and reports whether that worked. The reply to the waiting GETATTR cannot be
 // relied on for that: the kernel discards it if anything has happened to the inode since it was sent. No notification
-// shrinks a file, so for that this process has the kernel ask again, through the caller's descriptor.
+// shrinks a file, so this process has the kernel ask again, through the caller's descriptor. It needs the gate
+// shut, and fails while a change from this mount is setting the size.
 func (fs *fileSystem) setSize(r *request, n *node, read thread.Read, known bool, attr *fsop.Attr) bool {
 	_ = fs.conn.DropAttr(n.id()) // voids older replies that are on their way
-	_ = fs.conn.Grow(n.id(), attr.Size)
 	if !known {
+		fs.grow(r.Context(), n, attr.Size)
 		return true
 	}
+	n.mu.Lock()
+	n.leastSize = attr.Size
+	n.mu.Unlock()
 	path := r.Thread().FDPath(read.FD)
 	var kernel unix.Statx_t
 	wrong := func() bool {
@@ -383,7 +410,7 @@ func (fs *fileSystem) setSize(r *request, n *node, read thread.Read, known bool,
 		return true
 	}
 	n.dictated.Store(attr)
-	defer n.dictated.CompareAndSwap(attr, nil)
+	defer n.dictated.Store(nil)
 	_ = unix.Statx(unix.AT_FDCWD, path, unix.AT_STATX_FORCE_SYNC, unix.STATX_SIZE, &kernel)
 	return !wrong()
 }
@@ -403,21 +430,26 @@ func (fs *fileSystem) fillPages(r *request, n *node, h *handle, buf []byte, offs
 	if s != nil {
 		return s.fill(r.Context(), h, buf, offset)
 	}
+	leased := func() bool { return lease.Until() > leaseClock.Now() }
+	if leased() {
+		if count, err := h.Read(r.Context(), buf, offset); err != nil || leased() {
+			return count, err
+		}
+	}
+	if loose {
+		// The owner is not asked, since it may hold back the answer until these reads have drained.
+		if count, err := h.ReadVersion(r.Context(), &inode, buf, offset); !wire.Is(err, wire.Stale) {
+			return count, err
+		}
+	}
 	count, err := h.Read(r.Context(), buf, offset)
-	if err != nil || lease.Until() > leaseClock.Now() {
+	if err != nil || !loose {
 		return count, err
 	}
-	// This also takes a new lease if it can, so that a change will purge the pages.
 	current, _, err := fs.client.Stat(r.Context(), n.ino)
-	if err != nil || !loose || current.DataVersion == inode.DataVersion {
-		return count, err
-	}
-	// The lease lapsed and the file changed, under reads that may have copied some of the old version.
-	if !n.readSpans(offset, offset+uint64(len(buf)), min(inode.Size, current.Size), inode.Size != current.Size) {
-		return count, nil
-	}
-	if count, err = h.ReadVersion(r.Context(), &inode, buf, offset); wire.Is(err, wire.Stale) {
-		return 0, errors.Join(unix.EIO, err)
+	if err == nil && current.DataVersion != inode.DataVersion &&
+		fs.readSpans(n, offset, offset+uint64(len(buf)), min(inode.Size, current.Size), inode.Size != current.Size) {
+		err = errors.New("the file was overwritten under a read while this mount had no lease")
 	}
 	return count, err
 }

@@ -133,6 +133,11 @@ func TestAFolderMovesUnderAProcess(t *testing.T) {
 	must(t, unix.Mkdirat(int(inside.Fd()), "made", 0o755))
 	a.stat("pub/v7/made")
 
+	must(t, os.MkdirAll(a.path("staging/v8"), 0o755))
+	b.stat("staging/v8")
+	must(t, unix.Rename(a.path("staging/v8"), a.path("pub/v8")))
+	must(t, unix.Rename(b.path("pub/v8"), b.path("staging/back")))
+
 	a.write("x", "x")
 	a.write("y", "y")
 	wantError(t, unix.Renameat2(0, b.path("x"), 0, b.path("y"), unix.RENAME_NOREPLACE), unix.EEXIST)

@@ -20,8 +20,11 @@ var RuleDrainReads = rule.Declare("a file's pages change only once running reads
 const (
 	// readCPU is far more processor time than the kernel needs to copy the longest atomic read.
 	readCPU = 20 * time.Millisecond
-	// drainLimit keeps a thread that gets no processor from holding up the cluster's writers for good.
-	drainLimit = 2 * time.Second
+	// revokeDrainLimit bounds how long a change waits for reads, which may themselves wait for the change. Those that
+	// outlast it are treated as after a lapsed lease.
+	revokeDrainLimit = 300 * time.Millisecond
+	// drainLimit keeps a thread that gets no processor from shutting a file's gate for good.
+	drainLimit = 10 * time.Second
 	maxUsers   = 1024
 )
 
@@ -33,7 +36,7 @@ type readers struct {
 	passes, drained uint64
 	users           map[thread.ID]struct{}    // processes that opened the file or came to its gate
 	inside          map[thread.ID]struct{}    // threads that were answered while the gate was shut
-	atGate          map[thread.ID]struct{}    // threads that are held there
+	held            map[thread.ID]struct{}    // threads that wait at the gate, or in a direct read
 	dictated        atomic.Pointer[fsop.Attr] // the answer to this process's own GETATTR
 }
 
@@ -68,23 +71,20 @@ func (n *node) addUser(process thread.ID) {
 	n.users[process] = struct{}{}
 }
 
-// waitAtGate records that a thread is held at the gate, until leaveGate or the returned function.
-func (n *node) waitAtGate(caller thread.ID) (leave func()) {
+// hold records that a thread waits at the gate or in a direct read, and so is in no read of the page cache.
+func (n *node) hold(caller thread.ID) (release func()) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if n.atGate == nil {
-		n.atGate = map[thread.ID]struct{}{}
+	if n.held == nil {
+		n.held = map[thread.ID]struct{}{}
 	}
-	n.atGate[caller] = struct{}{}
+	n.held[caller] = struct{}{}
 	return func() {
 		n.mu.Lock()
 		defer n.mu.Unlock()
-		n.leaveGate(caller)
+		delete(n.held, caller)
 	}
 }
-
-// leaveGate needs n.mu.
-func (n *node) leaveGate(caller thread.ID) { delete(n.atGate, caller) }
 
 // enter records a thread that the next drain must wait for. It needs n.mu.
 func (n *node) enter(caller thread.ID) {
@@ -95,7 +95,7 @@ func (n *node) enter(caller thread.ID) {
 		n.inside = map[thread.ID]struct{}{}
 	}
 	n.inside[caller] = struct{}{}
-	n.leaveGate(caller)
+	delete(n.held, caller)
 }
 
 // loose reports whether reads may be running unseen. Unless a lease has lapsed, the file is then still at the version
@@ -121,36 +121,37 @@ func (n *node) looseThreads() []thread.ID {
 }
 
 // drainLoose waits for the reads that passed the gate freely. Call it once the attributes have no timeout.
-func (fs *fileSystem) drainLoose(n *node) {
+func (fs *fileSystem) drainLoose(n *node, limit time.Duration) {
 	n.mu.Lock()
 	passes := n.passes
 	n.mu.Unlock()
-	fs.awaitThreads(n, n.looseThreads())
+	drained := fs.awaitThreads(n, n.looseThreads(), limit)
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if n.attrExpiry == 0 {
+	if drained && n.attrExpiry == 0 {
 		n.drained = max(n.drained, passes)
 	}
 }
 
-// drainSeen waits for the threads that were answered while the gate was shut.
+// drainSeen waits for the threads that were answered while the gate was shut. It needs it shut again.
 func (fs *fileSystem) drainSeen(n *node) {
 	n.mu.Lock()
 	inside := slices.Collect(maps.Keys(n.inside))
+	clear(n.inside)
 	n.mu.Unlock()
-	fs.awaitThreads(n, inside)
+	fs.awaitThreads(n, inside, drainLimit)
 }
 
-// awaitThreads waits until each thread has been seen outside any read of the file: asleep elsewhere, held at the gate,
-// or having run for longer than a read takes.
-func (fs *fileSystem) awaitThreads(n *node, threads []thread.ID) {
+// awaitThreads waits until each thread has been seen outside any read of the file: asleep elsewhere, held by this process,
+// or having run for longer than a read takes. It reports whether that was within the limit.
+func (fs *fileSystem) awaitThreads(n *node, threads []thread.ID, limit time.Duration) bool {
 	if !RuleDrainReads.Kept() {
-		return
+		return true
 	}
 	start := leaseClock.Now()
 	firstCPU := map[thread.ID]time.Duration{}
 	outside := func(id thread.ID) bool {
-		if _, reading := n.readBy(id); !reading {
+		if _, reading := fs.readBy(n, id); !reading {
 			return true
 		}
 		cpu := id.CPU()
@@ -161,19 +162,22 @@ func (fs *fileSystem) awaitThreads(n *node, threads []thread.ID) {
 	}
 	for threads = slices.DeleteFunc(threads, outside); len(threads) > 0; threads = slices.DeleteFunc(threads, outside) {
 		waited := leaseClock.Now().Sub(start)
-		if waited > drainLimit {
-			fs.log.Warn("a file changes under reads that did not end", "inode", n.ino, "threads", threads)
-			return
+		if waited > limit {
+			if limit == drainLimit {
+				fs.log.Warn("a file's pages change under reads that did not end", "inode", n.ino, "threads", threads)
+			}
+			return false
 		}
 		// time.Sleep would round a short pause up to a millisecond.
 		_ = unix.Nanosleep(new(unix.NsecToTimespec(int64(min(waited/4, 5*time.Millisecond)))), nil)
 	}
+	return true
 }
 
 // readBy reports whether a thread may be in the middle of reading the file, and where, if it is asleep there.
-func (n *node) readBy(id thread.ID) (read thread.Read, reading bool) {
+func (fs *fileSystem) readBy(n *node, id thread.ID) (read thread.Read, reading bool) {
 	n.mu.Lock()
-	_, held := n.atGate[id]
+	_, held := n.held[id]
 	n.mu.Unlock()
 	if held {
 		return read, false
@@ -182,14 +186,14 @@ func (n *node) readBy(id thread.ID) (read thread.Read, reading bool) {
 	if err != nil {
 		return read, errors.Is(err, thread.ErrRunning)
 	}
-	return call.ReadOf(uint64(n.ino))
+	return call.ReadOf(fs.conn.Device(), uint64(n.ino))
 }
 
 // readSpans reports whether a sleeping read needs some of the pages from first to end and also something else of the
 // version that they replace: other pages, or the size, if that has changed and lies at commonSize or beyond.
-func (n *node) readSpans(first, end, commonSize uint64, resized bool) bool {
+func (fs *fileSystem) readSpans(n *node, first, end, commonSize uint64, resized bool) bool {
 	return slices.ContainsFunc(n.looseThreads(), func(id thread.ID) bool {
-		read, reading := n.readBy(id)
+		read, reading := fs.readBy(n, id)
 		readEnd := read.Offset + read.Length
 		if !resized {
 			readEnd = min(readEnd, commonSize)

@@ -8,13 +8,17 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/shoal-fs/shoal/internal/mount/thread"
 )
 
 const (
 	device     = "/dev/fuse"
 	fusermount = "fusermount3"
+	answerWait = 5 * time.Second
 )
 
 // Options says how to mount.
@@ -36,11 +40,15 @@ func Prepare(dir string) (string, error) {
 		return "", fmt.Errorf("FUSE is not available (load the fuse module, or give the container the device): %w", err)
 	}
 	var fs unix.Statfs_t
-	// Unlike stat, statfs is never answered from the kernel's cache.
-	for err = unix.Statfs(dir, &fs); errors.Is(err, unix.ENOTCONN); err = unix.Statfs(dir, &fs) {
-		if err := unmount(dir, true); err != nil {
-			return "", fmt.Errorf("clear the dead mount on %s: %w", dir, err)
+	cleared := make(chan error, 1)
+	go func() { cleared <- clearDeadMounts(dir, &fs) }()
+	select {
+	case err := <-cleared:
+		if err != nil {
+			return "", err
 		}
+	case <-time.After(answerWait):
+		return "", fmt.Errorf("the mount on %s does not answer: resume its process, or run umount -f -l on it", dir)
 	}
 	var self, parent unix.Stat_t
 	switch err = unix.Stat(dir, &self); {
@@ -54,6 +62,16 @@ func Prepare(dir string) (string, error) {
 		return "", fmt.Errorf("%s is already mounted: unmount it first", dir)
 	}
 	return dir, nil
+}
+
+// clearDeadMounts asks with statfs, which unlike stat is never answered from the kernel's cache.
+func clearDeadMounts(dir string, fs *unix.Statfs_t) error {
+	for errors.Is(unix.Statfs(dir, fs), unix.ENOTCONN) {
+		if err := unmount(dir, true); err != nil {
+			return fmt.Errorf("clear the dead mount on %s: %w", dir, err)
+		}
+	}
+	return nil
 }
 
 // Mount mounts a file system, whose callers wait until Serve runs.
@@ -74,7 +92,10 @@ func Mount(opts Options) (*Conn, error) {
 		return nil, fmt.Errorf("mount on %s: %w", opts.Dir, err)
 	}
 	c := &Conn{fd: fd, dir: opts.Dir, log: opts.Log, requests: map[*Request]struct{}{}}
-	if err := c.handshake(); err != nil {
+	if err = c.handshake(); err == nil {
+		c.device, err = thread.DeviceOf(opts.Dir)
+	}
+	if err != nil {
 		c.Close()
 		return nil, errors.Join(err, unmount(opts.Dir, true))
 	}
@@ -83,6 +104,9 @@ func Mount(opts Options) (*Conn, error) {
 	}
 	return c, nil
 }
+
+// Device returns the device number of the mount's files.
+func (c *Conn) Device() uint64 { return c.device }
 
 func mountAsRoot(dir, name, options string) (int, error) {
 	fd, err := unix.Open(device, unix.O_RDWR|unix.O_CLOEXEC, 0)

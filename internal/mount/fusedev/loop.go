@@ -41,6 +41,7 @@ type Conn struct {
 	fd         int
 	dir        string
 	log        *slog.Logger
+	device     uint64
 	mapsDirect bool
 	guard      *guard // nil where the kernel has no AIO
 

@@ -9,10 +9,10 @@ import (
 
 // Each notification fails with ENOENT if the kernel does not have the inode or the name.
 
-func (c *Conn) notify(code int32, message, name []byte) error {
+func (c *Conn) notify(code int32, message, tail []byte) error {
 	header := fuse.OutHeader{Status: -code}
-	header.Length = uint32(int(unsafe.Sizeof(header)) + len(message) + len(name))
-	_, err := unix.Writev(c.fd, [][]byte{Bytes(&header), message, name})
+	header.Length = uint32(int(unsafe.Sizeof(header)) + len(message) + len(tail))
+	_, err := unix.Writev(c.fd, [][]byte{Bytes(&header), message, tail})
 	return err
 }
 
@@ -34,7 +34,8 @@ func (c *Conn) DropName(dir NodeID, name string) error {
 	return c.notify(fuse.NOTIFY_INVAL_ENTRY, Bytes(&message), append([]byte(name), 0))
 }
 
-// Grow raises the kernel's size of a file to at least size, by storing no bytes there.
-func (c *Conn) Grow(node NodeID, size uint64) error {
-	return c.notify(fuse.NOTIFY_STORE_CACHE, Bytes(&fuse.NotifyStoreOut{Nodeid: uint64(node), Offset: size}), nil)
+// Store puts bytes in a file's page cache, and raises the kernel's size of the file to cover them.
+func (c *Conn) Store(node NodeID, offset uint64, data []byte) error {
+	message := fuse.NotifyStoreOut{Nodeid: uint64(node), Offset: offset, Size: uint32(len(data))}
+	return c.notify(fuse.NOTIFY_STORE_CACHE, Bytes(&message), data)
 }

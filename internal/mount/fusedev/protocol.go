@@ -44,6 +44,7 @@ const (
 	Setlkw      Opcode = 33
 	Create      Opcode = 35
 	interrupt   Opcode = 36
+	Ioctl       Opcode = 39
 	batchForget Opcode = 42
 	Fallocate   Opcode = 43
 	Rename2     Opcode = 45

@@ -49,14 +49,19 @@ func (id ID) WaitingCall() (Call, error) {
 	}
 }
 
-var pathCalls = append([]uint64{
+var renameCalls = append([]uint64{unix.SYS_RENAMEAT, unix.SYS_RENAMEAT2}, oldRenameCalls...)
+
+var pathCalls = slices.Concat(renameCalls, oldPathCalls, []uint64{
 	unix.SYS_OPENAT, unix.SYS_OPENAT2, unix.SYS_MKDIRAT, unix.SYS_MKNODAT, unix.SYS_UNLINKAT, unix.SYS_SYMLINKAT,
-	unix.SYS_LINKAT, unix.SYS_RENAMEAT2, unix.SYS_READLINKAT, unix.SYS_FACCESSAT, unix.SYS_FACCESSAT2,
+	unix.SYS_LINKAT, unix.SYS_READLINKAT, unix.SYS_FACCESSAT, unix.SYS_FACCESSAT2,
 	unix.SYS_FCHMODAT, unix.SYS_FCHOWNAT, unix.SYS_UTIMENSAT, unix.SYS_CHDIR, unix.SYS_EXECVE,
-}, oldPathCalls...)
+})
 
 // OnlyWalks reports whether the call is known to use a directory's attributes for nothing but permission checks.
 func (c Call) OnlyWalks() bool { return slices.Contains(pathCalls, c.number) }
+
+// Renames reports whether the call is a rename.
+func (c Call) Renames() bool { return slices.Contains(renameCalls, c.number) }
 
 // Read is a call that depends on a file's bytes or size.
 type Read struct {
@@ -64,8 +69,8 @@ type Read struct {
 	Offset, Length uint64 // Length is math.MaxInt64 if it is not known
 }
 
-// ReadOf describes the call if it reads, or seeks in, the file with the inode number.
-func (c Call) ReadOf(ino uint64) (read Read, ok bool) {
+// ReadOf describes the call if it reads, or seeks in, the file with the device and inode numbers.
+func (c Call) ReadOf(device, ino uint64) (read Read, ok bool) {
 	read = Read{FD: c.args[0], Offset: math.MaxUint64, Length: math.MaxInt64}
 	switch c.number {
 	case unix.SYS_READ:
@@ -84,5 +89,16 @@ func (c Call) ReadOf(ino uint64) (read Read, ok bool) {
 	if read.Offset == math.MaxUint64 {
 		read.Offset = number(field(info, "pos"), 10)
 	}
-	return read, number(field(info, "ino"), 10) == ino
+	if number(field(info, "ino"), 10) != ino {
+		return read, false
+	}
+	on, err := DeviceOf(c.thread.FDPath(read.FD)) // another mount shows the same inode numbers
+	return read, err == nil && on == device
+}
+
+// DeviceOf returns the device of a file without asking its file system.
+func DeviceOf(path string) (uint64, error) {
+	var stat unix.Statx_t
+	err := unix.Statx(unix.AT_FDCWD, path, unix.AT_STATX_DONT_SYNC, 0, &stat)
+	return unix.Mkdev(stat.Dev_major, stat.Dev_minor), err
 }

@@ -2,7 +2,9 @@ package thread
 
 import "golang.org/x/sys/unix"
 
+var oldRenameCalls = []uint64{unix.SYS_RENAME}
+
 var oldPathCalls = []uint64{
 	unix.SYS_OPEN, unix.SYS_CREAT, unix.SYS_MKDIR, unix.SYS_RMDIR, unix.SYS_UNLINK, unix.SYS_SYMLINK, unix.SYS_LINK,
-	unix.SYS_RENAME, unix.SYS_RENAMEAT, unix.SYS_READLINK, unix.SYS_ACCESS,
+	unix.SYS_READLINK, unix.SYS_ACCESS,
 }

@@ -1,5 +1,4 @@
 package thread
 
-import "golang.org/x/sys/unix"
-
-var oldPathCalls = []uint64{unix.SYS_RENAMEAT}
+// This architecture has only the calls that take a directory descriptor.
+var oldRenameCalls, oldPathCalls []uint64

@@ -1,0 +1,29 @@
+package fusedev
+
+import (
+	"testing"
+	"time"
+
+	"github.com/shoal-fs/shoal/internal/mount/thread"
+)
+
+func TestWhichSignalsEndACall(t *testing.T) {
+	for _, c := range []struct {
+		op      Opcode
+		signals thread.Signals
+		waited  time.Duration
+		want    bool
+	}{
+		{Write, thread.Fatal, 0, true},
+		{Write, thread.Cancel, time.Hour, false},
+		{Read, thread.Harmless, time.Hour, false},
+		{Read, thread.Cancel, cancelAfter / 2, false},
+		{Read, thread.Cancel, cancelAfter, true},
+		{Rename, thread.Unknown, 10 * time.Second, false},
+		{Rename, thread.Unknown, unseenCancelAfter, true},
+	} {
+		if got := shouldGiveUp(c.op, c.signals, c.waited); got != c.want {
+			t.Errorf("%+v: got %v", c, got)
+		}
+	}
+}
