@@ -82,7 +82,7 @@ func conformRanges(t *testing.T, b bucket.Bucket) {
 		}
 	}
 	for _, r := range [][2]int64{{0, 100_001}, {99_999, 2}, {100_000, 1}, {-1, 5}, {5, 0}, {5, -1}} {
-		if got, _, err := b.Get(t.Context(), "k", bucket.Range{Offset: r[0], Length: r[1]}); err == nil || errors.Is(err, bucket.ErrNotFound) {
+		if got, _, err := b.Get(t.Context(), "k", bucket.Range{Offset: r[0], Length: r[1]}); err == nil || errors.Is(err, bucket.ErrShort) != (r[0] >= 0 && r[1] > 0) {
 			t.Errorf("range %v is outside the object, but gave %d bytes, %v", r, len(got), err)
 		}
 	}

@@ -26,6 +26,7 @@ type MemoryOptions struct {
 	RequestsPerSecond      float64       // over all keys; beyond it requests get ErrThrottled. Zero is no limit
 	PageSize               int           // of listings. Zero is 1,000
 	Down                   bool          // every request fails without effect
+	Denied                 bool          // every request gets ErrDenied
 
 	// The chance, from 0 to 1, of each fault.
 	LostRequests  float64       // the request fails without effect
@@ -127,8 +128,11 @@ func (m *Memory) Get(ctx context.Context, key string, part Range) ([]byte, ETag,
 			return ErrNotFound
 		}
 		if part != (Range{}) {
-			if part.Offset < 0 || part.Length <= 0 || part.Length > int64(len(got.data))-part.Offset {
-				return fmt.Errorf("%d bytes at %d are not within its %d", part.Length, part.Offset, len(got.data))
+			if part.Offset < 0 || part.Length <= 0 {
+				return fmt.Errorf("%d bytes at %d are no range", part.Length, part.Offset)
+			}
+			if part.Length > int64(len(got.data))-part.Offset {
+				return ErrShort
 			}
 			got.data = got.data[part.Offset:][:part.Length]
 		}
@@ -217,6 +221,8 @@ func (m *Memory) arrive(writes bool, apply func() error) error {
 	switch {
 	case m.options.Down || m.happens(m.options.LostRequests):
 		return errMemoryFault
+	case m.options.Denied:
+		return ErrDenied
 	case m.limiter != nil && !m.limiter.Allow():
 		m.stats.Throttled++
 		return ErrThrottled

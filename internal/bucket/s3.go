@@ -178,7 +178,7 @@ func (b *s3Bucket) Get(ctx context.Context, key string, part Range) ([]byte, ETa
 	defer out.Body.Close()
 	data, err := readS3Body(out, part)
 	if err != nil {
-		return nil, "", b.failed("get", key, err)
+		return data, "", b.failed("get", key, err)
 	}
 	return data, ETag(aws.ToString(out.ETag)), nil
 }
@@ -188,8 +188,13 @@ func readS3Body(out *s3.GetObjectOutput, part Range) ([]byte, error) {
 		return nil, errors.New("the reply states no usable length")
 	}
 	if part != (Range{}) {
-		want := fmt.Sprintf("bytes %d-%d/", part.Offset, part.Offset+part.Length-1)
-		if got := aws.ToString(out.ContentRange); !strings.HasPrefix(got, want) || *out.ContentLength != part.Length {
+		var first, last, size int64
+		got := aws.ToString(out.ContentRange)
+		_, err := fmt.Sscanf(got, "bytes %d-%d/%d", &first, &last, &size)
+		if err == nil && size < part.Offset+part.Length {
+			return nil, ErrShort
+		}
+		if err != nil || first != part.Offset || last-first+1 != part.Length || *out.ContentLength != part.Length {
 			return nil, fmt.Errorf("asked for %d bytes at %d, and got the range %q", part.Length, part.Offset, got)
 		}
 	}
@@ -199,7 +204,7 @@ func readS3Body(out *s3.GetObjectOutput, part Range) ([]byte, error) {
 	}
 	// The SDK reports a wrong checksum in place of the end of the body.
 	if _, err := io.Copy(io.Discard, out.Body); err != nil {
-		return nil, fmt.Errorf("read the body: %w", err)
+		return data, fmt.Errorf("%w (%w)", ErrChecksum, err)
 	}
 	return data, nil
 }
@@ -278,8 +283,10 @@ func explainS3(err error) error {
 		return ErrThrottled
 	case code == "NoSuchBucket":
 		return errors.New("the store has no such bucket: check its name, or create it")
-	case status == http.StatusForbidden:
-		return fmt.Errorf("the store refuses the keys: check them and the bucket's policy (%w)", err)
+	case status == http.StatusForbidden, code == "AccessDenied":
+		return fmt.Errorf("%w (%w)", ErrDenied, err)
+	case status == http.StatusRequestedRangeNotSatisfiable:
+		return ErrShort
 	}
 	if transport, ok := errors.AsType[*url.Error](err); ok {
 		return fmt.Errorf("cannot reach the store: check the endpoint and the network (%w)", transport.Err)

@@ -50,7 +50,7 @@ func TestS3ExplainsRefusalsAndNeverRetries(t *testing.T) {
 		{503, "SlowDown", "slow down", bucket.ErrThrottled},
 		{409, "ConditionalRequestConflict", "conditional", bucket.ErrCondition},
 		{404, "NoSuchBucket", "no such bucket", nil},
-		{403, "InvalidAccessKeyId", "refuses the keys", nil},
+		{403, "InvalidAccessKeyId", "refuses the keys", bucket.ErrDenied},
 		{500, "InternalError", "InternalError", nil},
 	} {
 		var requests atomic.Int32
@@ -69,7 +69,7 @@ func TestS3ExplainsRefusalsAndNeverRetries(t *testing.T) {
 		if err == nil || !strings.Contains(err.Error(), c.text) || requests.Load() != 1 {
 			t.Errorf("%s: %v, after %d requests", c.code, err, requests.Load())
 		}
-		for _, kind := range []error{bucket.ErrThrottled, bucket.ErrCondition, bucket.ErrNotFound} {
+		for _, kind := range []error{bucket.ErrThrottled, bucket.ErrCondition, bucket.ErrNotFound, bucket.ErrDenied} {
 			if errors.Is(err, kind) != errors.Is(c.is, kind) {
 				t.Errorf("%s: %v, want the kind %v", c.code, err, c.is)
 			}

@@ -31,4 +31,6 @@ func verifyReply(ctx context.Context, client *wire.Client, addr string, name chu
 }
 
 // final reports whether asking again or elsewhere would give the same error.
-func final(err error) bool { return wire.Is(err, wire.Stale) || wire.Is(err, wire.Corrupt) }
+func final(err error) bool {
+	return wire.Is(err, wire.Stale) || wire.Is(err, wire.Corrupt) || wire.Is(err, wire.BucketDenied)
+}

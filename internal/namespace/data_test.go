@@ -60,7 +60,7 @@ func (f *testFile) startFlush(limit int64) func() {
 	}
 	return func() {
 		must(f.tree.t, f.shard.update(func(t *Txn) error { return t.Packed(pack, placements) }))
-		must(f.tree.t, f.shard.update(func(t *Txn) error { _, err := t.RetirePatches(reached); return err }))
+		must(f.tree.t, f.shard.update(func(t *Txn) error { _, _, err := t.RetirePatches(0, reached, nil); return err }))
 		maps.DeleteFunc(f.payloads, func(pos ident.Pos, _ []int) bool { return pos <= reached })
 		maps.DeleteFunc(f.packs, func(at chunk.Location, _ []int) bool { return slices.Contains(f.shard.emptied, at.Pack) })
 	}

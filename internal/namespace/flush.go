@@ -15,6 +15,7 @@ type Address struct {
 type DirtyChunk struct {
 	Address
 	Length uint32
+	Since  ident.Pos // the oldest such patch
 }
 
 // OldestPatch returns the first record whose payload may still be needed, or zero.
@@ -74,20 +75,31 @@ func (v View) Dirty(after, through ident.Pos, limit int64, taken map[Address]boo
 			return dirty, u.pos - 1, nil
 		}
 		listed[u.Address] = true
-		dirty = append(dirty, DirtyChunk{Address: u.Address, Length: c.Length})
+		dirty = append(dirty, DirtyChunk{Address: u.Address, Length: c.Length, Since: u.pos})
 		limit -= int64(c.Length)
 	}
 	return dirty, reached, nil
 }
 
-// RetirePatches drops a batch of the patches up to through, which nothing needs, and reports whether there are more.
-func (t *Txn) RetirePatches(through ident.Pos) (more bool, err error) {
-	reached, err := t.patches(0, through, func(key string, p patch) {
+// Unlinked reports whether a file has no name left, and so is about to be purged unless somebody has it open.
+func (v View) Unlinked(ino ident.Ino) (bool, error) {
+	node, _, err := get[inode](v.Map, inodeKey(ino))
+	return node.Nlink == 0, err
+}
+
+// RetirePatches drops a batch of the patches with after < position <= through, but for those of the spared chunks.
+// Nothing needs them. It returns how far it came, and the payload of those that it left.
+func (t *Txn) RetirePatches(after, through ident.Pos, spared map[Address]bool) (reached ident.Pos, leftBytes int64, err error) {
+	reached, err = t.patches(after, through, func(key string, p patch) {
+		if spared[Address{Ino: p.Ino, Index: number(key, 1)}] {
+			leftBytes += p.payloadBytes()
+			return
+		}
 		t.delete(key)
 		t.Summary.Patches--
 		t.Summary.DirtyBytes -= p.payloadBytes()
 	})
-	return reached < through, err
+	return reached, leftBytes, err
 }
 
 // Placement says that a pack holds a version of a chunk.

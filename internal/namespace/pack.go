@@ -45,6 +45,15 @@ func (t *Txn) setPackUse(pack chunk.Object, was, now packUse) {
 	}
 }
 
+// WriteOffPack stops counting the dead bytes of a pack whose live chunks cannot be read, so that compaction moves on.
+func (t *Txn) WriteOffPack(pack chunk.Object) error {
+	use, found, err := get[packUse](t.Map, packKey(pack))
+	if found && err == nil {
+		t.setPackUse(pack, use, packUse{Stored: use.Live, Live: use.Live})
+	}
+	return err
+}
+
 // sparseKey returns the pack's place in the queue for compaction, or "" if it has none.
 func (u packUse) sparseKey(pack chunk.Object) string {
 	if u.Live == 0 || u.Live*10 >= u.Stored*sparseTenths {

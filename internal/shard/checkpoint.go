@@ -8,6 +8,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/chunk"
 	"github.com/shoal-fs/shoal/internal/config"
 	"github.com/shoal-fs/shoal/internal/namespace"
+	"github.com/shoal-fs/shoal/internal/salvage"
 	"github.com/shoal-fs/shoal/internal/tier"
 )
 
@@ -38,6 +39,7 @@ func (o *owner) checkpoint(ctx context.Context) error {
 			return err
 		}
 	}
+	frozen.Note = salvage.Note{Through: next.Through, At: o.host.Clock.Wall()}.Encode()
 	manifest, obsolete, err := frozen.Write(ctx)
 	if err != nil {
 		return fmt.Errorf("writing a run: %w", err)
@@ -56,7 +58,7 @@ func (o *owner) checkpoint(ctx context.Context) error {
 	}
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if unneeded := slices.Clone(o.emptied[:emptied]); emptied > 0 {
+	if unneeded := slices.Clone(o.emptied[:emptied]); emptied > 0 && o.tiering.audits == 0 {
 		o.emptied = slices.Delete(o.emptied, 0, emptied)
 		o.spawn(func() { // what an owner leaves undone, the next one sweeps
 			o.persist("delete objects", func() error { return o.host.Tier.Delete(o.ctx, o.id, unneeded) })

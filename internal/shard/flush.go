@@ -3,6 +3,7 @@ package shard
 import (
 	"context"
 	"fmt"
+	"math"
 
 	"golang.org/x/sync/errgroup"
 
@@ -20,62 +21,89 @@ const (
 	packsPerRound = 8
 	// packMemory bounds the bytes in packs under way on one node.
 	packMemory = packsPerRound * (packBytes + chunk.Size)
+	// chunksAtOnce are assembled side by side for one pack. Each may wait for its base to come from the bucket.
+	chunksAtOnce = 32
+
+	spareNothing = ident.Pos(math.MaxUint64)
 )
 
+// round is the work of one flush.
+type round struct {
+	packs   [][]namespace.DirtyChunk
+	spared  map[namespace.Address]bool
+	reached ident.Pos // every dirty chunk with a patch up to here is in one of those
+}
+
 // flush moves one round of dirty chunks to the bucket, oldest first, and lets go of the patches that only they needed.
-// Every record up to through is visible. The caller has the turn.
-func (o *owner) flush(ctx context.Context, through ident.Pos) error {
-	round, reached, err := o.pickRound(ctx, through)
+// It leaves out unlinked files that were clean at spareAfter. Every record up to through is visible. The caller has the turn.
+func (o *owner) flush(ctx context.Context, through, spareAfter ident.Pos) error {
+	r, err := o.pickRound(ctx, through, spareAfter)
 	if err != nil {
 		return err
 	}
 	group, groupCtx := errgroup.WithContext(ctx)
-	for _, chunks := range round {
+	for _, chunks := range r.packs {
 		group.Go(func() error { return o.flushPack(groupCtx, chunks) })
 	}
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	for more := true; more; {
+	var left spared
+	for left.through < r.reached {
+		var batch spared
 		err := o.update(ctx, func(t *namespace.Txn) (err error) {
-			more, err = t.RetirePatches(reached)
+			batch.through, batch.bytes, err = t.RetirePatches(left.through, r.reached, r.spared)
 			return err
 		})
 		if err != nil {
 			return err
 		}
+		left = spared{batch.through, left.bytes + batch.bytes}
 	}
 	o.mu.Lock()
-	o.oldestPatch = max(o.oldestPatch, reached+1)
-	o.mu.Unlock()
+	defer o.mu.Unlock()
+	if o.tiering.spared = left; len(r.spared) == 0 {
+		o.tiering.spared, o.oldestPatch = spared{}, max(o.oldestPatch, r.reached+1)
+	}
 	return nil
 }
 
 // pickRound deals dirty chunks into packs. It takes the lock for one batch of patches at a time.
-func (o *owner) pickRound(ctx context.Context, through ident.Pos) (round [][]namespace.DirtyChunk, reached ident.Pos, _ error) {
+func (o *owner) pickRound(ctx context.Context, through, spareAfter ident.Pos) (r round, _ error) {
+	r.spared = map[namespace.Address]bool{}
 	taken := map[namespace.Address]bool{}
 	room, packRoom := int64(packsPerRound*packBytes), int64(0)
-	for reached < through && room > 0 && len(taken) < packsPerRound*maxPackChunks {
+	for r.reached < through && room > 0 && len(taken)-len(r.spared) < packsPerRound*maxPackChunks {
 		var dirty []namespace.DirtyChunk
-		after := reached
+		after, maySpare := r.reached, len(r.spared) < packsPerRound*maxPackChunks
 		err := o.view(ctx, func(v namespace.View) (err error) {
-			dirty, reached, err = v.Dirty(after, through, room, taken)
+			dirty, r.reached, err = v.Dirty(after, through, room, taken)
+			for i := 0; err == nil && maySpare && o.summary.Orphans > 0 && i < len(dirty); i++ {
+				var unlinked bool
+				if c := dirty[i]; c.Since > spareAfter {
+					if unlinked, err = v.Unlinked(c.Ino); unlinked && err == nil {
+						r.spared[c.Address] = true
+					}
+				}
+			}
 			return err
 		})
 		if err != nil {
-			return nil, 0, err
+			return round{}, err
 		}
 		for _, c := range dirty {
-			if packRoom <= 0 || len(round[len(round)-1]) == maxPackChunks {
-				round, packRoom = append(round, nil), packBytes
+			if taken[c.Address] = true; r.spared[c.Address] {
+				continue
 			}
-			round[len(round)-1] = append(round[len(round)-1], c)
-			taken[c.Address] = true
+			if packRoom <= 0 || len(r.packs[len(r.packs)-1]) == maxPackChunks {
+				r.packs, packRoom = append(r.packs, nil), packBytes
+			}
+			r.packs[len(r.packs)-1] = append(r.packs[len(r.packs)-1], c)
 			room -= int64(c.Length)
 			packRoom -= int64(c.Length)
 		}
 	}
-	return round, reached, nil
+	return r, nil
 }
 
 func (o *owner) flushPack(ctx context.Context, chunks []namespace.DirtyChunk) error {
@@ -88,40 +116,51 @@ func (o *owner) flushPack(ctx context.Context, chunks []namespace.DirtyChunk) er
 	}
 	defer o.host.packMemory.Release(bytes)
 
-	var entries []tier.PackEntry
+	pack := o.store.NewPack()
+	var recipes []*namespace.Recipe
 	for _, c := range chunks {
 		recipe, err := o.wholeChunk(ctx, c.Address)
 		if err != nil {
 			return err
 		}
-		if recipe.Clean() { // or gone
-			continue
+		if !recipe.Clean() { // nor gone
+			pack.Reserve(recipe.Name, recipe.Length)
+			recipes = append(recipes, recipe)
 		}
-		summed, err := o.assembleWhole(ctx, recipe)
-		if err != nil {
-			return fmt.Errorf("reading %v back: %w", recipe.Name, err)
-		}
-		entries = append(entries, tier.PackEntry{Name: recipe.Name, Summed: summed})
 	}
-	if err := o.storePack(ctx, entries); err != nil {
+	entries, whole := pack.Entries(), make([]bool, len(recipes))
+	group, groupCtx := errgroup.WithContext(ctx)
+	group.SetLimit(chunksAtOnce)
+	for i, recipe := range recipes {
+		group.Go(func() (err error) {
+			if whole[i], err = o.assembleInto(groupCtx, recipe, entries[i].Summed); err != nil {
+				return fmt.Errorf("reading %v back: %w", recipe.Name, err)
+			}
+			return nil
+		})
+	}
+	if err := group.Wait(); err != nil {
 		return err
 	}
-	for _, entry := range entries {
-		entry.Name.Cache = o.cacheID()
-		o.host.Cache.Insert(entry.Name, entry.Summed)
+	if err := o.storePack(ctx, pack); err != nil {
+		return err
+	}
+	for i, entry := range entries {
+		if entry.Name.Cache = o.cacheID(); whole[i] {
+			o.host.Cache.Insert(entry.Name, entry.Summed)
+		}
 	}
 	return nil
 }
 
-// storePack puts chunks in the bucket, and then commits the record that says so.
-func (o *owner) storePack(ctx context.Context, entries []tier.PackEntry) error {
-	if len(entries) == 0 {
-		return nil
+// storePack puts a pack in the bucket, and then commits the record that says so.
+func (o *owner) storePack(ctx context.Context, pack *tier.Pack) error {
+	var placements []namespace.Placement
+	for _, entry := range pack.Entries() {
+		placements = append(placements, namespace.Placement{Name: entry.Name, Location: entry.Location})
 	}
-	pack := o.store.NewPack()
-	placements := make([]namespace.Placement, len(entries))
-	for i, entry := range entries {
-		placements[i] = namespace.Placement{Name: entry.Name, Location: pack.Add(entry.Name, entry.Summed)}
+	if len(placements) == 0 {
+		return nil
 	}
 	appended := false
 	err := pack.Put(ctx)
@@ -148,7 +187,7 @@ func (o *owner) flushAll(ctx context.Context) error {
 		return err
 	}
 	for o.log.LastCheckpoint().TrimThrough < through {
-		if err := o.flush(ctx, through); err != nil {
+		if err := o.flush(ctx, through, spareNothing); err != nil {
 			return err
 		}
 		if err := o.checkpoint(ctx); err != nil {

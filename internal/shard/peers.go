@@ -26,6 +26,7 @@ func (h *Host) servePeers() {
 	handle(h, prepareMethod, func(r *prepareRequest) ident.Shard { return r.Shard }, (*owner).prepare)
 	handle(h, finishMethod, func(r *finishRequest) ident.Shard { return r.Shard }, (*owner).finish)
 	handle(h, outcomeMethod, func(r *outcomeRequest) ident.Shard { return r.Tx.Coordinator }, (*owner).outcome)
+	h.serveAudits()
 	previewMethod.Handle(h.Server, h.preview)
 	yieldMethod.Handle(h.Server, h.yield)
 	runMethod.Handle(h.Server, func(ctx context.Context, _ creds.Identity, r *runRequest, _ []byte) (*wire.Empty, [][]byte, error) {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/clock"
+	"github.com/shoal-fs/shoal/internal/fsop"
 	"github.com/shoal-fs/shoal/internal/ident"
 )
 
@@ -15,13 +16,24 @@ const (
 	// settleFor keeps a flush away from chunks that are probably still being written, which it would write twice.
 	settleFor = 5 * time.Second
 
-	// Above somePressure a shard flushes what is worth a PUT; above highPressure, whatever it has.
+	// Each flush costs two PUTs however little it holds, so a filling journal is emptied in large pieces. Above
+	// somePressure a shard flushes if it has bigFlush. Above highPressure the node's heaviest shards flush, if they have
+	// worthPut or have waited a while. Above fullPressure they hardly wait.
 	somePressure = 0.4
-	highPressure = 0.7
+	highPressure = 0.65
+	fullPressure = 0.9
+	bigFlush     = 8 << 20
 	worthPut     = 1 << 20
 
-	// These cap the memory of the overlay, and what a takeover replays.
-	maxOverlayBytes    = 2 << 20
+	// Below sparePressure a flush leaves out unlinked files for up to spareFor beyond FlushAfter. Most are purged by then.
+	sparePressure = 0.3
+	spareFor      = fsop.KeepOpenFor + 3*purgeEvery
+
+	// A node's shards share nodeOverlayBytes, each within these bounds.
+	nodeOverlayBytes  = 256 << 20
+	leastOverlayBytes = 512 << 10
+	maxOverlayBytes   = 2 << 20
+	// maxReplayedRecords caps what a takeover replays.
 	maxReplayedRecords = 20000
 
 	// longestCollectEvery paces compaction, and the deleting of objects on an otherwise idle shard. A shard that flushes
@@ -40,6 +52,39 @@ type tiering struct {
 	leaving atomic.Int32
 	// vacate is the position through which the log is on volumes that the cluster wants to be rid of.
 	vacate atomic.Uint64
+	// pressing is what the shard last held of a journal that was over highPressure, or zero.
+	pressing atomic.Int64
+
+	// The owner's mu guards the rest.
+	spared spared
+	// audits counts those that are running. No object is deleted meanwhile.
+	audits int
+}
+
+// spared describes the patches that the last flush left to unlinked files. It is zero if there were none.
+type spared struct {
+	through ident.Pos // no other patch is left up to here
+	bytes   int64
+}
+
+// census returns how many shards the node serves, and the most that any of them is pressing.
+func (h *Host) census() (shards int, heaviest int64) {
+	for i := range h.config.Load().Shards {
+		if o := h.serving[i].Load(); o != nil {
+			shards, heaviest = shards+1, max(heaviest, o.tiering.pressing.Load())
+		}
+	}
+	return shards, heaviest
+}
+
+// overlayTooLarge needs o.mu.
+func (o *owner) overlayTooLarge() bool {
+	size := o.store.OverlayBytes()
+	if size <= leastOverlayBytes {
+		return false
+	}
+	shards, _ := o.host.census()
+	return size > maxOverlayBytes || size*shards > nodeOverlayBytes
 }
 
 func (t *tiering) wake() {
@@ -98,7 +143,8 @@ func (o *owner) seizeTurn(ctx context.Context) (release func(), err error) {
 // due is the work that a shard owes the bucket.
 type due struct {
 	flushThrough ident.Pos // zero for no flush
-	checkpoint   bool
+	spareAfter   ident.Pos // unlinked files that have been dirty only since may be left out
+	checkpoint   bool      // all work ends with one
 	compact      bool
 }
 
@@ -127,7 +173,7 @@ func (o *owner) tierLoop() {
 			collectAt = now.Add(collectEvery)
 		}
 		work := o.workDue(now, collect)
-		if work == (due{}) {
+		if !work.checkpoint {
 			continue
 		}
 		if err := o.inTurn(o.ctx, func(ctx context.Context) error { return o.do(ctx, work) }); err != nil {
@@ -149,29 +195,54 @@ func (o *owner) workDue(now clock.Instant, collect bool) (work due) {
 	if o.gone() {
 		return due{}
 	}
-	visible, dirty, age := o.visibleThrough(), o.summary.DirtyBytes, o.dirtyAge()
-	if o.summary.Patches > 0 && o.oldestPatch <= visible {
-		switch {
-		case age >= o.host.FlushAfter, o.oldestPatch <= vacate, pressure > highPressure,
-			pressure > somePressure && (dirty >= packBytes || dirty >= worthPut && age > 0 || age >= 2*settleFor):
+	hasPatches := o.summary.Patches > 0
+	oldest, dirty, spareAfter := checkpoint.Through+1, o.summary.DirtyBytes, spareNothing
+	if hasPatches {
+		oldest = min(oldest, o.oldestPatch)
+	}
+	vacating := hasPatches && o.oldestPatch <= vacate
+	if pressure < sparePressure && !vacating {
+		oldest, dirty = max(oldest, o.tiering.spared.through+1), dirty-o.tiering.spared.bytes
+		spareAfter = o.history.olderThan(now, o.host.FlushAfter+spareFor)
+	}
+	untrimmed := !hasPatches && checkpoint.TrimThrough < o.last
+	if untrimmed {
+		oldest = checkpoint.TrimThrough + 1
+	}
+	age, held := o.history.age(now, oldest), dirty+int64(o.last-checkpoint.TrimThrough)*recordOverhead
+	overdue := o.pressed(pressure, held, age) || age >= o.host.FlushAfter
+
+	if visible := o.visibleThrough(); hasPatches && o.oldestPatch <= visible {
+		switch work.spareAfter = spareAfter; {
+		case overdue || vacating:
 			work.flushThrough = visible
 		case dirty >= packBytes && age >= 2*settleFor:
 			work.flushThrough = o.history.olderThan(now, settleFor)
 		}
 	}
-	work.compact = collect && o.summary.Wasteful() && pressure <= somePressure
-	untrimmed := o.summary.Patches == 0 && checkpoint.TrimThrough < o.last
-	idleFor := o.history.age(now, checkpoint.TrimThrough+1)
-	work.checkpoint = work.flushThrough > 0 || work.compact || collect && len(o.emptied) > 0 ||
-		o.store.OverlayBytes() > maxOverlayBytes || o.last-checkpoint.Through > maxReplayedRecords ||
-		checkpoint.TrimThrough < min(vacate, o.last) && (untrimmed || o.oldestPatch > checkpoint.TrimThrough+1) ||
-		untrimmed && (idleFor >= o.host.FlushAfter || pressure > highPressure || pressure > somePressure && idleFor >= 2*settleFor)
+	work.compact = collect && o.summary.Wasteful() && pressure <= highPressure
+	work.checkpoint = work.flushThrough > 0 || work.compact || collect && len(o.emptied) > 0 || untrimmed && overdue ||
+		o.overlayTooLarge() || o.last-checkpoint.Through > maxReplayedRecords ||
+		checkpoint.TrimThrough < min(vacate, o.last) && (untrimmed || o.oldestPatch > checkpoint.TrimThrough+1)
 	return work
+}
+
+// pressed reports whether it is the turn of a shard that has held so much of a filling journal for so long.
+func (o *owner) pressed(pressure float64, held int64, age time.Duration) bool {
+	if pressure <= highPressure {
+		o.tiering.pressing.Store(0)
+		return pressure > somePressure && (held >= packBytes || held >= bigFlush && age > 0)
+	}
+	o.tiering.pressing.Store(held)
+	// Waiting adds weight, since the heaviest shards may be on other volumes than this one's.
+	_, heaviest := o.host.census()
+	heavy := float64(held)*(1+age.Seconds()) >= float64(min(heaviest, packBytes))/2
+	return heavy && (held >= worthPut || age >= 2*settleFor || pressure > fullPressure && age > 0)
 }
 
 func (o *owner) do(ctx context.Context, work due) error {
 	if work.flushThrough > 0 {
-		if err := o.flush(ctx, work.flushThrough); err != nil {
+		if err := o.flush(ctx, work.flushThrough, work.spareAfter); err != nil {
 			return err
 		}
 	}

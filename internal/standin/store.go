@@ -155,9 +155,7 @@ func (x *exchange) fail(err error) {
 		reply = refuse(http.StatusInternalServerError, "InternalError", err.Error())
 	}
 	// A client that is still sending would see a broken connection in place of the refusal.
-	if x.r.Header.Get("Expect") == "" {
-		_, _ = io.Copy(io.Discard, x.r.Body)
-	}
+	_, _ = io.Copy(io.Discard, x.r.Body)
 	x.replyXML(reply.status, reply)
 }
 

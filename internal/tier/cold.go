@@ -12,11 +12,24 @@ import (
 // scanAheadBlocks is the least that a scan's Load reads past the key at which the scan stopped, in each level.
 const scanAheadBlocks = 4
 
+const loadsAtOnce = 256
+
 // Cold is the error of a Get or a Scan that needs blocks that are not in memory.
 type Cold struct {
 	store *Store
-	// load brings in what the Get or Scan needs of one level.
-	load func(ctx context.Context, l loader, runs level) error
+	needs []need
+}
+
+// need brings in what one Get or Scan needs of one level.
+type need func(ctx context.Context, l loader, runs level) error
+
+// Join returns a Cold whose Load also does the other's work, side by side. c may be nil.
+func (c *Cold) Join(other *Cold) *Cold {
+	if c == nil {
+		return other
+	}
+	c.needs = append(c.needs, other.needs...)
+	return c
 }
 
 func (c *Cold) Error() string {
@@ -38,9 +51,10 @@ func (c *Cold) Load(ctx context.Context) (err error) {
 
 	loaded := s.base.Load().manifest
 	var levels errgroup.Group
+	levels.SetLimit(loadsAtOnce)
 	for _, runs := range loaded.Levels {
-		if len(runs) > 0 {
-			levels.Go(func() error { return c.load(ctx, l, runs) })
+		for i := 0; i < len(c.needs) && len(runs) > 0; i++ {
+			levels.Go(func() error { return c.needs[i](ctx, l, runs) })
 		}
 	}
 	if err = levels.Wait(); wire.Is(err, wire.Stale) && s.base.Load().manifest != loaded {
@@ -58,7 +72,7 @@ func neededRun(err error) error {
 }
 
 func (s *Store) coldKey(key string) *Cold {
-	return &Cold{s, func(ctx context.Context, l loader, runs level) error {
+	return &Cold{s, []need{func(ctx context.Context, l loader, runs level) error {
 		r := runs.covering(key)
 		if r == nil {
 			return nil
@@ -70,13 +84,13 @@ func (s *Store) coldKey(key string) *Cold {
 		i := x.blockFor(key)
 		_, err = l.blocks(ctx, r, x, i, i+1)
 		return err
-	}}
+	}}}
 }
 
 // coldScan holds all that a scan has read up to the key it reached, and as much again. So each try gets twice as far,
 // however small the cache.
 func (s *Store) coldScan(from, reached, to string) *Cold {
-	return &Cold{s, func(ctx context.Context, l loader, runs level) error {
+	return &Cold{s, []need{func(ctx context.Context, l loader, runs level) error {
 		ahead := scanAheadBlocks
 		runs = runs.within(from, to)
 		for i := 0; i < len(runs) && ahead > 0; i++ {
@@ -101,5 +115,5 @@ func (s *Store) coldScan(from, reached, to string) *Cold {
 			}
 		}
 		return nil
-	}}
+	}}}
 }

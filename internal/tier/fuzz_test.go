@@ -62,13 +62,14 @@ func FuzzImport(f *testing.F) {
 
 func FuzzPack(f *testing.F) {
 	pack := packOf(f, newTier(nil, Options{}), 3, 0, 40)
-	stored := pack.encode()
+	pack.Entries()
+	stored := pack.stored
 	f.Add(stored[:pack.size], stored[pack.size:len(stored)-packTrailerSize-4])
 	f.Fuzz(func(t *testing.T, records, labels []byte) {
 		end := uint32(len(records))
 		stored := slices.Concat(records, sealed(packIndexID(pack.object, end), labels), le.AppendUint32(nil, end), []byte(packMagic))
-		raw, _ := parsePack(pack.object, records)
-		whole, _ := parsePack(pack.object, stored)
+		raw := parsePack(pack.object, records).Sound
+		whole := parsePack(pack.object, stored).Sound
 		for _, e := range slices.Concat(raw, whole, parseRecords(pack.object, 0, records)) {
 			if len(e.Summed.Data) != int(e.Location.Length) || !bytes.Equal(chunk.AddSums(e.Name, e.Summed.Data).Sums, e.Summed.Sums) {
 				t.Errorf("%v was accepted with the wrong length or checksums", e.Name)

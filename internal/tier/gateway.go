@@ -32,9 +32,12 @@ const (
 
 	// readsOfDamage is how often a body must fail its check before the object, not the network, is blamed.
 	readsOfDamage = 4
+	// deniedTries rides out the few seconds in which new keys or a new policy have reached only some of a store.
+	deniedTries = 8
 )
 
 // gateway makes every request to the bucket: paced, bounded, timed out, and repeated until its context ends.
+// A store that keeps refusing the keys ends it sooner, with wire.BucketDenied.
 type gateway struct {
 	bucket        bucket.Bucket
 	reads, writes lane // apart, so that a throttled flush does not slow readers
@@ -87,7 +90,10 @@ func (g *gateway) list(ctx context.Context, prefix, after string) (page []bucket
 	return page, more, err
 }
 
-// get passes bytes of an object to accept, and fetches them again while it finds them Corrupt. A missing object is Stale.
+var errCutShort = damaged("it has been cut short")
+
+// get passes bytes of an object to accept, and fetches them again while it finds them Corrupt. A missing object is Stale,
+// and one that is too short is Corrupt.
 func (g *gateway) get(ctx context.Context, key string, part bucket.Range, accept func(body []byte) error) error {
 	size := cmp.Or(part.Length, usualPackBytes)
 	for reads := 1; ; reads++ {
@@ -96,14 +102,17 @@ func (g *gateway) get(ctx context.Context, key string, part bucket.Range, accept
 			body, err = g.hedgedGet(ctx, key, part, size)
 			return err
 		})
-		if errors.Is(err, bucket.ErrNotFound) {
+		switch {
+		case errors.Is(err, bucket.ErrNotFound):
 			return wire.Errorf(wire.Stale, "object %s is not in the bucket", key)
-		}
-		if err != nil {
+		case errors.Is(err, bucket.ErrShort):
+			err, reads = errCutShort, readsOfDamage
+		case err != nil:
 			return err
-		}
-		if err = accept(body); err == nil {
-			return nil
+		default:
+			if err = accept(body); err == nil {
+				return nil
+			}
 		}
 		if wire.Is(err, wire.Corrupt) {
 			g.corruptBodies.Add(1)
@@ -111,7 +120,7 @@ func (g *gateway) get(ctx context.Context, key string, part bucket.Range, accept
 				continue
 			}
 		}
-		g.log.Error("an object in the bucket cannot be read", "key", key, "error", err)
+		g.complain.Do(func() { g.log.Error("an object in the bucket cannot be read", "key", key, "error", err) })
 		return fmt.Errorf("object %s: %w", key, err)
 	}
 }
@@ -124,6 +133,9 @@ func (g *gateway) hedgedGet(ctx context.Context, key string, part bucket.Range, 
 		g.gets.Add(1)
 		body, _, err := g.bucket.Get(ctx, key, part)
 		g.getBytes.Add(uint64(len(body)))
+		if errors.Is(err, bucket.ErrChecksum) { // our own checksums tell which parts are sound
+			err = nil
+		}
 		return body, err
 	}
 	start, usual := time.Now(), time.Duration(g.getLatency.Load())
@@ -157,16 +169,21 @@ func perMiB(d time.Duration, size int64) time.Duration { return d * time.Duratio
 
 func weight(size int64) int64 { return min(max(size, leastWeight), bytesInFlight) }
 
-// repeat makes a request until it succeeds, finds no object, or ctx ends.
+// repeat makes a request until it succeeds, finds the object missing or short, is denied for good, or ctx ends.
 func (g *gateway) repeat(ctx context.Context, l lane, size int64, request func(context.Context) error) error {
-	for backoff := firstBackoff; ; backoff = min(2*backoff, longestBackoff) {
+	for backoff, denied := firstBackoff, 0; ; backoff = min(2*backoff, longestBackoff) {
 		err := l.send(ctx, size, request)
+		if errors.Is(err, bucket.ErrDenied) {
+			denied++
+		}
 		switch {
-		case err == nil || errors.Is(err, bucket.ErrNotFound):
+		case err == nil || errors.Is(err, bucket.ErrNotFound) || errors.Is(err, bucket.ErrShort):
 			l.pacer.answered()
 			return err
 		case ctx.Err() != nil:
 			return context.Cause(ctx)
+		case denied == deniedTries:
+			return wire.Errorf(wire.BucketDenied, "%v", err)
 		case errors.Is(err, bucket.ErrThrottled):
 			g.throttled.Add(1)
 			l.pacer.throttled()

@@ -8,6 +8,7 @@ import (
 
 	"github.com/shoal-fs/shoal/internal/bucket"
 	"github.com/shoal-fs/shoal/internal/ident"
+	"github.com/shoal-fs/shoal/internal/wire"
 )
 
 // loader brings the blocks of one shard's runs from the nearest place that has a good copy: memory, the local cache,
@@ -114,7 +115,11 @@ func (l loader) fetch(ctx context.Context, r *run, start, end uint32, accept fun
 			return nil
 		}
 	}
-	return l.gateway.get(ctx, Key(l.shard, r.Object), part, accept)
+	err := l.gateway.get(ctx, Key(l.shard, r.Object), part, accept)
+	if wire.Is(err, wire.Corrupt) {
+		return l.mend(ctx, r, start, end, accept)
+	}
+	return err
 }
 
 // takeBlocks fills the gaps in blocks, which start with data block first, from their stored bytes. It takes all the good

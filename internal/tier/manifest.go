@@ -24,7 +24,7 @@ type manifest struct {
 // level is a list of runs in order of their keys, which do not overlap.
 type level []run
 
-// run describes one object: its data blocks, then its index.
+// run describes one object: its data blocks and its index, which take up Size. Its parity follows, and perhaps a seal.
 type run struct {
 	Object      chunk.Object
 	ID          uint64 // random; part of each block's id

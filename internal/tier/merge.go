@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/shoal-fs/shoal/internal/rule"
+	"github.com/shoal-fs/shoal/internal/wire"
 )
 
 // RuleKeepTombstones stops a deleted key from coming back.
@@ -41,6 +42,51 @@ type merger struct {
 	manifest manifest // so far; it shares the levels that have not changed
 	written  []run
 	replaced []run // some may be among those written
+	// newest holds the blocks of the last of written, whose PUT waits to see whether the Write ends with it.
+	newest []block
+}
+
+// waysToAbsorb are tried in turn while they meet damaged runs. The later ones leave those where they are, so that the
+// journal can still be emptied.
+var waysToAbsorb = []func(*merger, context.Context, overlays) error{(*merger).absorb, (*merger).absorbOnTop, (*merger).absorbAbove}
+
+// absorbOnTop merges into the first level, however large that grows.
+func (m *merger) absorbOnTop(ctx context.Context, changes overlays) error {
+	return m.mergeInto(ctx, 0, changes.cursor(""), changes.size(storedEntryOverhead))
+}
+
+// absorbAbove moves levels down to empty the first.
+func (m *merger) absorbAbove(ctx context.Context, changes overlays) error {
+	levels := m.manifest.Levels[:]
+	if empty := slices.IndexFunc(levels, func(l level) bool { return len(l) == 0 }); empty > 0 {
+		copy(levels[1:], levels[:empty])
+		levels[0] = nil
+	}
+	return m.absorbOnTop(ctx, changes)
+}
+
+// takeNewest returns a function that puts the newest run in the bucket with the given ending.
+func (m *merger) takeNewest(ctx context.Context, ending []byte) (put func() error) {
+	if m.newest == nil {
+		return func() error { return nil }
+	}
+	s, r, blocks := m.store, m.written[len(m.written)-1], m.newest
+	m.newest = nil
+	return func() error {
+		l := s.tier.newLoader(s.shard)
+		l.keep = true
+		offset := uint32(0)
+		for _, b := range blocks {
+			l.take(r.blockID(offset), b)
+			offset += uint32(len(b.stored))
+		}
+		return s.tier.gateway.put(ctx, Key(s.shard, r.Object), append(withParity(joinBlocks(blocks)), ending...))
+	}
+}
+
+// seal ends a Write with the PUT that carries its manifest. All its other runs are in the bucket by then.
+func (m *merger) seal(ctx context.Context, note []byte) error {
+	return m.takeNewest(ctx, encodeSeal(m.store.shard, m.manifest.encode(), note))()
 }
 
 func (m *merger) absorb(ctx context.Context, changes overlays) error {
@@ -116,6 +162,9 @@ func (m *merger) consume(ctx context.Context, runs level) cursor {
 // mergeInto merges about size bytes of newer entries into a level. It rewrites only the runs that they fall in, and the
 // small ones that they fall beside.
 func (m *merger) mergeInto(ctx context.Context, depth int, newer *mergeCursor, size int) error {
+	if err := m.takeNewest(ctx, nil)(); err != nil { // this merge may read it
+		return err
+	}
 	t, old := m.store.tier, m.manifest.Levels[depth]
 	oldSize, _ := old.total()
 	memory := int64(min(3*(size+oldSize), (wholeLevels+2+2*putsPerMerge)*t.runBytes, mergeMemoryBytes))
@@ -180,7 +229,8 @@ type levelWriter struct {
 func (w *levelWriter) copy(ctx context.Context, entries *mergeCursor, end string) (failure error) {
 	t := w.merger.store.tier
 	err := entries.each(end, func(e entry) bool {
-		if len(e.value) == 0 {
+		// The first entry stays whatever it is, so that there is a run to carry the seal.
+		if len(e.value) == 0 && (w.open != nil || w.merger.newest != nil) {
 			var needed bool
 			if needed, failure = w.hidesOlder(ctx, e.key); !needed {
 				return failure == nil
@@ -214,7 +264,9 @@ func (w *levelWriter) hidesOlder(ctx context.Context, key string) (bool, error) 
 		}
 		if last.run != r {
 			x, err := s.tier.newLoader(s.shard).index(ctx, r)
-			if err != nil {
+			if wire.Is(neededRun(err), wire.Corrupt) {
+				return true, nil
+			} else if err != nil {
 				return false, err
 			}
 			last.run, last.filter = r, x.filter()
@@ -226,22 +278,13 @@ func (w *levelWriter) hidesOlder(ctx context.Context, key string) (bool, error) 
 	return false, nil
 }
 
-// cut ends the open run, if there is one, caches it and starts its PUT.
+// cut ends the open run, if there is one, and starts the PUT of the one before.
 func (w *levelWriter) cut(ctx context.Context) {
 	if w.open == nil {
 		return
 	}
-	s := w.merger.store
+	m := w.merger
+	w.puts.Go(m.takeNewest(ctx, nil))
 	r, blocks := w.open.finish()
-	w.open, w.runs, w.merger.written = nil, append(w.runs, r), append(w.merger.written, r)
-	w.puts.Go(func() error {
-		l := s.tier.newLoader(s.shard)
-		l.keep = true
-		offset := uint32(0)
-		for _, b := range blocks {
-			l.take(r.blockID(offset), b)
-			offset += uint32(len(b.stored))
-		}
-		return s.tier.gateway.put(ctx, Key(s.shard, r.Object), joinBlocks(blocks))
-	})
+	w.open, w.runs, m.written, m.newest = nil, append(w.runs, r), append(m.written, r), blocks
 }

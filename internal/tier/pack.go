@@ -1,12 +1,17 @@
 package tier
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
+	"slices"
+
+	"github.com/zeebo/xxh3"
 
 	"github.com/shoal-fs/shoal/internal/bucket"
 	"github.com/shoal-fs/shoal/internal/chunk"
 	"github.com/shoal-fs/shoal/internal/ident"
+	"github.com/shoal-fs/shoal/internal/wire"
 )
 
 // A pack is laid out as:
@@ -36,7 +41,8 @@ type Pack struct {
 	store   *Store
 	object  chunk.Object
 	entries []PackEntry
-	size    int // of the records
+	size    int    // of the records
+	stored  []byte // once it is laid out
 }
 
 // NewPack starts a pack. It needs no lock.
@@ -44,37 +50,58 @@ func (s *Store) NewPack() *Pack { return &Pack{store: s, object: s.names.next()}
 
 // Add appends a whole chunk, whose bytes must not change before Put has returned.
 func (p *Pack) Add(name chunk.Name, summed chunk.Summed) chunk.Location {
-	location := chunk.Location{Pack: p.object, Offset: uint32(p.size), Length: uint32(len(summed.Data))}
-	p.entries = append(p.entries, PackEntry{name, location, summed})
+	location := p.Reserve(name, uint32(len(summed.Data)))
+	p.entries[len(p.entries)-1].Summed = summed
+	return location
+}
+
+// Reserve appends a chunk whose bytes will be written in place, which saves copying them.
+func (p *Pack) Reserve(name chunk.Name, length uint32) chunk.Location {
+	location := chunk.Location{Pack: p.object, Offset: uint32(p.size), Length: length}
+	p.entries = append(p.entries, PackEntry{Name: name, Location: location})
 	p.size += recordSize(location)
 	return location
 }
 
-// Size returns the bytes that the chunks so far take up.
-func (p *Pack) Size() int { return p.size }
-
 // Object returns the pack's name.
 func (p *Pack) Object() chunk.Object { return p.object }
 
-// Put stores the pack. It retries until ctx ends.
-func (p *Pack) Put(ctx context.Context) error {
-	return p.store.tier.gateway.put(ctx, Key(p.store.shard, p.object), p.encode())
-}
-
-func (p *Pack) encode() []byte {
+// Entries ends the adding of chunks, and returns them as views of the pack. The caller fills in the data and the
+// checksums of the reserved ones, which are zeros so far.
+func (p *Pack) Entries() []PackEntry {
+	if p.stored != nil {
+		return p.entries
+	}
 	var labels blockBuilder
 	for _, e := range p.entries {
 		labels.add(string(binary.BigEndian.AppendUint32(nil, e.Location.Offset)), appendLabel(nil, e))
 	}
 	size := p.size + labels.size() + packTrailerSize
-	stored := make([]byte, 0, size)
-	for _, e := range p.entries {
-		stored = le.AppendUint32(appendLabel(stored, e), uint32(size))
-		stored = le.AppendUint32(stored, chunk.Sum(stored[e.Location.Offset:]))
-		stored = append(append(stored, e.Summed.Data...), e.Summed.Sums...)
+	stored := make([]byte, p.size, size)
+	for i := range p.entries {
+		e := &p.entries[i]
+		record := stored[e.Location.Offset:][:recordSize(e.Location)]
+		head := le.AppendUint32(appendLabel(record[:0], *e), uint32(size))
+		le.PutUint32(record[len(head):], chunk.Sum(head))
+		room := splitRecord(record, e.Location)
+		copy(room.Data, e.Summed.Data)
+		copy(room.Sums, e.Summed.Sums)
+		e.Summed = room
 	}
 	stored = append(stored, labels.finish(packIndexID(p.object, uint32(p.size))).stored...)
-	return append(le.AppendUint32(stored, uint32(p.size)), packMagic...)
+	p.stored = append(le.AppendUint32(stored, uint32(p.size)), packMagic...)
+	return p.entries
+}
+
+func splitRecord(record []byte, location chunk.Location) chunk.Summed {
+	end, size := recordHeadSize+int(location.Length), recordSize(location)
+	return chunk.Summed{Data: record[recordHeadSize:end:end], Sums: record[end:size:size]}
+}
+
+// Put stores the pack. It retries until ctx ends.
+func (p *Pack) Put(ctx context.Context) error {
+	p.Entries()
+	return p.store.tier.gateway.put(ctx, Key(p.store.shard, p.object), p.stored)
 }
 
 func packIndexID(pack chunk.Object, offset uint32) BlockID {
@@ -107,7 +134,33 @@ func (e *PackEntry) verify(record []byte) (err error) {
 	return err
 }
 
-func parsePack(pack chunk.Object, stored []byte) ([]PackEntry, error) {
+// PackContents is what can be read of a pack.
+type PackContents struct {
+	Sound   []PackEntry // verified; they share one buffer
+	Damaged []PackEntry // without their bytes
+	// Fault is nil only if every byte is sound. Chunks may be in neither list if the pack's index is at fault.
+	Fault error
+}
+
+func parsePack(pack chunk.Object, stored []byte) (c PackContents) {
+	entries, err := parsePackIndex(pack, stored)
+	if c.Fault = err; err != nil {
+		entries = walkHeads(pack, stored)
+	}
+	for _, e := range entries {
+		record := stored[e.Location.Offset:]
+		if err := e.verify(record); err != nil {
+			c.Damaged, c.Fault = append(c.Damaged, e), cmp.Or(c.Fault, err)
+			continue
+		}
+		if c.Sound = append(c.Sound, e); c.Fault == nil && !soundHead(record) {
+			c.Fault = damaged("the label of %v fails its checksum", e.Name)
+		}
+	}
+	return c
+}
+
+func parsePackIndex(pack chunk.Object, stored []byte) ([]PackEntry, error) {
 	trailer := len(stored) - packTrailerSize
 	if trailer < 0 || string(stored[trailer+4:]) != packMagic || int(le.Uint32(stored[trailer:])) > trailer {
 		return nil, damaged("it does not end as a pack does")
@@ -123,22 +176,63 @@ func parsePack(pack chunk.Object, stored []byte) ([]PackEntry, error) {
 		if len(offset) != 4 || len(label) != labelSize || binary.BigEndian.Uint32([]byte(offset)) > recordsEnd {
 			return nil, damaged("entry %d of its index is malformed", i)
 		}
-		e := &entries[i]
-		*e = parseLabel(label, pack, binary.BigEndian.Uint32([]byte(offset)))
-		if err := e.verify(stored[e.Location.Offset:recordsEnd]); err != nil {
-			return nil, err
-		}
+		entries[i] = parseLabel(label, pack, binary.BigEndian.Uint32([]byte(offset)))
 	}
 	return entries, nil
 }
 
-// ReadPack returns all of a pack's chunks, verified. They share one buffer. It fails with wire.Stale if the pack is gone.
-func (t *Tier) ReadPack(ctx context.Context, shard ident.Shard, pack chunk.Object) (entries []PackEntry, err error) {
-	err = t.gateway.get(ctx, Key(shard, pack), bucket.Range{}, func(body []byte) (err error) {
-		entries, err = parsePack(pack, body)
-		return err
+// walkHeads finds a pack's records without its index, as far as their heads are sound.
+func walkHeads(pack chunk.Object, stored []byte) (entries []PackEntry) {
+	for offset := 0; offset < len(stored) && soundHead(stored[offset:]); {
+		e := parseLabel(stored[offset:], pack, uint32(offset))
+		entries, offset = append(entries, e), offset+recordSize(e.Location)
+	}
+	return entries
+}
+
+// ReadPack returns all that can be read of a pack. Damage is no error. It fails with wire.Stale if the pack is gone.
+func (t *Tier) ReadPack(ctx context.Context, shard ident.Shard, pack chunk.Object) (contents PackContents, err error) {
+	err = t.gateway.get(ctx, Key(shard, pack), bucket.Range{}, func(body []byte) error {
+		contents = parsePack(pack, body)
+		return contents.Fault
 	})
-	return entries, err
+	if wire.Is(err, wire.Corrupt) {
+		err = nil
+	}
+	return contents, err
+}
+
+// SalvageChunk returns a chunk's data as far as the bucket has it, and says for each block whether it is lost.
+// It gives a block up only once it has been sent the same wrong bytes twice, since the caller may act on that for good.
+func (t *Tier) SalvageChunk(ctx context.Context, name chunk.Name, location chunk.Location) (data []byte, lost []bool, _ error) {
+	data = make([]byte, location.Length)
+	lost = slices.Repeat([]bool{true}, (len(data)+chunk.BlockSize-1)/chunk.BlockSize)
+	part := bucket.Range{Offset: int64(location.Offset), Length: int64(recordSize(location))}
+	for seen := map[uint64]bool{}; slices.Contains(lost, true); {
+		var record []byte
+		err := t.gateway.get(ctx, Key(name.Ino.Shard(), location.Pack), part, func(body []byte) error {
+			record = body
+			return nil
+		})
+		if wire.Is(err, wire.Stale) || wire.Is(err, wire.Corrupt) {
+			break
+		} else if err != nil {
+			return nil, nil, err
+		}
+		for i := range lost {
+			b := splitRecord(record, location).Blocks(i, 1)
+			if _, err := chunk.Verify(name, i, slices.Concat(b.Parts()...)); err == nil {
+				copy(data[i*chunk.BlockSize:], b.Data)
+				lost[i] = false
+			}
+		}
+		sum := xxh3.Hash(record)
+		if seen[sum] {
+			break
+		}
+		seen[sum] = true
+	}
+	return data, lost, nil
 }
 
 // ReadChunk returns a chunk, verified. It fails with wire.Stale if the pack is gone.

@@ -31,7 +31,7 @@ func TestPackRoundTripDamageAndLoss(t *testing.T) {
 	tier := newTier(b, Options{})
 	pack := packOf(t, tier, 1, 0, chunk.BlockSize, chunk.BlockSize+1, chunk.Size)
 	check(t, pack.Put(ctx))
-	if entries := must(tier.ReadPack(ctx, testShard, pack.Object())); !reflect.DeepEqual(entries, pack.entries) {
+	if got := must(tier.ReadPack(ctx, testShard, pack.Object())); !reflect.DeepEqual(got, PackContents{Sound: pack.entries}) {
 		t.Error("the pack reads back changed")
 	}
 	flipBit(t, b, pack.Object(), recordHeadSize)
@@ -44,8 +44,8 @@ func TestPackRoundTripDamageAndLoss(t *testing.T) {
 			t.Errorf("chunk %d reads back changed: %v", i, err)
 		}
 	}
-	if _, err := tier.ReadPack(ctx, testShard, pack.Object()); !wire.Is(err, wire.Corrupt) {
-		t.Errorf("the damaged pack gives %v", err)
+	if got := must(tier.ReadPack(ctx, testShard, pack.Object())); got.Fault == nil || len(got.Damaged) != 1 || !reflect.DeepEqual(got.Sound, pack.entries[1:]) {
+		t.Errorf("the damaged pack gives %d sound chunks, %d damaged ones and %v", len(got.Sound), len(got.Damaged), got.Fault)
 	}
 	check(t, tier.Delete(ctx, testShard, []chunk.Object{pack.Object()}))
 	if _, err := tier.ReadChunk(ctx, pack.entries[2].Name, pack.entries[2].Location); !wire.Is(err, wire.Stale) {

@@ -1,9 +1,6 @@
 package tier
 
-import (
-	"bytes"
-	"strings"
-)
+import "strings"
 
 // index is a run's last block. Entry 0 has no key, and holds the run's filter. Entry i+1 has the last key of data
 // block i, and the offset at which that block ends.
@@ -103,9 +100,13 @@ func (b *runBuilder) finish() (run, []block) {
 }
 
 func joinBlocks(blocks []block) []byte {
-	parts := make([][]byte, len(blocks))
-	for i, b := range blocks {
-		parts[i] = b.stored
+	size := 0
+	for _, b := range blocks {
+		size += len(b.stored)
 	}
-	return bytes.Join(parts, nil)
+	joined := make([]byte, 0, size+2*stripeBytes) // room for the parity, and for most seals
+	for _, b := range blocks {
+		joined = append(joined, b.stored...)
+	}
+	return joined
 }

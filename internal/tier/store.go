@@ -8,6 +8,7 @@ import (
 
 	"github.com/shoal-fs/shoal/internal/chunk"
 	"github.com/shoal-fs/shoal/internal/ident"
+	"github.com/shoal-fs/shoal/internal/wire"
 )
 
 // Store is a shard's ordered map: an overlay in memory on runs in the bucket. Get, Scan, Put, Delete, OverlayBytes,
@@ -166,6 +167,8 @@ func (s *Store) Runs() (objects []chunk.Object) {
 type Frozen struct {
 	store *Store
 	base  *base
+	// Note is stored with the result, for FindCheckpoint to return.
+	Note []byte
 }
 
 // Freeze sets the changes so far apart from later ones. No Write of this store may be running.
@@ -176,7 +179,7 @@ func (s *Store) Freeze() *Frozen {
 		s.base.Store(frozen)
 		s.active = &overlay{}
 	}
-	return &Frozen{s, frozen}
+	return &Frozen{store: s, base: frozen}
 }
 
 // Write puts the frozen changes in the bucket, merging older runs as needed, and has the store read from the result.
@@ -190,13 +193,25 @@ func (f *Frozen) Write(ctx context.Context) (manifest []byte, obsolete []chunk.O
 		f.base = &base{overlays{flat}, f.base.manifest}
 		s.base.Store(f.base)
 	}
-	m := &merger{store: s, manifest: *f.base.manifest}
-	if err := m.absorb(ctx, f.base.frozen); err != nil {
+	var m *merger
+	for _, absorb := range waysToAbsorb {
+		m = &merger{store: s, manifest: *f.base.manifest}
+		if err = absorb(m, ctx, f.base.frozen); err == nil {
+			err = m.seal(ctx, f.Note)
+		}
+		if err = neededRun(err); err == nil {
+			break
+		}
 		for _, r := range m.written {
 			s.strays = append(s.strays, r.Object)
 			s.tier.memory.forget(&r)
 		}
-		return nil, nil, fmt.Errorf("write the metadata of shard %d: %w", s.shard, neededRun(err))
+		if !wire.Is(err, wire.Corrupt) {
+			break
+		}
+	}
+	if err != nil {
+		return nil, nil, fmt.Errorf("write the metadata of shard %d: %w", s.shard, err)
 	}
 	result := m.manifest
 	s.base.Store(&base{manifest: &result})

@@ -125,6 +125,8 @@ func TestDamagedAndMissingRuns(t *testing.T) {
 	check(t, read(Options{Blocks: blocks}, 0))
 
 	flipBit(t, b, object, 20)
+	check(t, read(Options{}, 0))
+	flipBit(t, b, object, 21+stripeBytes)
 	if err := read(Options{}, 0); !wire.Is(err, wire.Corrupt) || !strings.Contains(err.Error(), Key(testShard, object)) {
 		t.Errorf("a damaged block gives %v", err)
 	}

@@ -154,6 +154,10 @@ func (t *Tier) Delete(ctx context.Context, shard ident.Shard, objects []chunk.Ob
 
 // List calls fn for each of a shard's packs and runs, oldest first. It passes over keys that Shoal did not make.
 func (t *Tier) List(ctx context.Context, shard ident.Shard, fn func(chunk.Object) error) error {
+	return t.listSized(ctx, shard, func(object chunk.Object, _ int64) error { return fn(object) })
+}
+
+func (t *Tier) listSized(ctx context.Context, shard ident.Shard, fn func(object chunk.Object, size int64) error) error {
 	prefix := shardPrefix(shard)
 	for after := ""; ; {
 		page, more, err := t.gateway.list(ctx, prefix, after)
@@ -167,7 +171,7 @@ func (t *Tier) List(ctx context.Context, shard ident.Shard, fn func(chunk.Object
 			if err != nil || Key(shard, object) != listed.Key {
 				continue
 			}
-			if err := fn(object); err != nil {
+			if err := fn(object, listed.Size); err != nil {
 				return err
 			}
 		}

@@ -31,6 +31,8 @@ const (
 	Corrupt
 	// Posix is a file system's own refusal, given by Errno.
 	Posix
+	// BucketDenied means that the object store refuses the node's keys. Only an operator can mend that.
+	BucketDenied
 )
 
 // Error is an error as it crosses the wire.

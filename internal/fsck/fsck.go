@@ -1,0 +1,222 @@
+// Package fsck checks a running file system. Each shard's owner checks a snapshot of it, and this package settles what
+// spans shards. Snapshots are from different moments, so a disagreement between them is only a suspicion: it is reported
+// if a second look still finds it, and the inode has not changed from before that look until after it.
+package fsck
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/shoal-fs/shoal/internal/fsck/audit"
+	"github.com/shoal-fs/shoal/internal/ident"
+	"github.com/shoal-fs/shoal/internal/route"
+	"github.com/shoal-fs/shoal/internal/wire"
+)
+
+const (
+	shardsPerNode = 16
+	// ownerPatience is how long a shard may be without an owner before it is reported as unchecked.
+	ownerPatience = 30 * time.Second
+)
+
+// Options configures a check.
+type Options struct {
+	Client *wire.Client // with an admin credential
+	Router *route.Router
+	// SkipPacks leaves out the files' bytes in the bucket, which are nearly all that a check reads.
+	SkipPacks bool
+	// Progress, if set, is called as the check advances, one call at a time.
+	Progress func(Progress)
+}
+
+// Progress is how far a check has come.
+type Progress struct {
+	Step        string
+	Done, Total int
+	audit.Counts
+}
+
+// Report is the result of a check.
+type Report struct {
+	audit.Counts
+	Problems []Problem `json:"problems"`
+	// Changing counts the inodes whose names could not be checked, because they kept changing.
+	Changing int `json:"changing"`
+	// Unreached lists the nodes that did not answer, so that their journals were not read.
+	Unreached []ident.NodeName `json:"unreached_nodes"`
+}
+
+// Problem is one thing that is wrong.
+type Problem struct {
+	// Path is empty unless it concerns a file or directory. It starts with an inode's number where no name leads further up.
+	Path string `json:"path"`
+	What string `json:"what"`
+	// Harmless is set if programs still get right answers.
+	Harmless bool `json:"harmless"`
+}
+
+type checker struct {
+	Options
+	shards int
+
+	mu       sync.Mutex // guards the rest
+	report   Report
+	findings []audit.Finding
+	damaged  map[ident.Shard][]audit.Record
+	unserved map[ident.Shard]bool
+	tree     tree
+}
+
+// Check returns an error only if it could not finish.
+func Check(ctx context.Context, options Options) (*Report, error) {
+	if err := options.Router.Ready(ctx); err != nil {
+		return nil, err
+	}
+	c := &checker{
+		Options: options, shards: options.Router.Table().Shards(),
+		damaged: map[ident.Shard][]audit.Record{}, unserved: map[ident.Shard]bool{}, tree: newTree(),
+	}
+	for _, step := range []func(context.Context) error{c.checkJournals, c.checkShards, c.settle} {
+		if err := step(ctx); err != nil {
+			return nil, err
+		}
+	}
+	c.report.Problems = []Problem{}
+	for _, f := range c.findings {
+		for _, path := range c.tree.paths(f.Ino) {
+			c.report.Problems = append(c.report.Problems, Problem{Path: path, What: f.What, Harmless: f.Harmless})
+		}
+	}
+	slices.SortFunc(c.report.Problems, func(a, b Problem) int { return cmp.Or(cmp.Compare(a.Path, b.Path), cmp.Compare(a.What, b.What)) })
+	c.report.Problems = slices.Compact(c.report.Problems)
+	return &c.report, nil
+}
+
+// found needs mu, unless nothing else is running.
+func (c *checker) found(ino ident.Ino, format string, args ...any) {
+	c.findings = append(c.findings, audit.Finding{Ino: ino, What: fmt.Sprintf(format, args...)})
+}
+
+// each runs jobs side by side. A job returns what to do with its result, which is done under mu.
+func (c *checker) each(ctx context.Context, step string, jobs int, job func(ctx context.Context, i int) (keep func(), err error)) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(shardsPerNode * max(1, len(c.Router.Table().Nodes)))
+	done := 0
+	show := func() {
+		if c.Progress != nil {
+			c.Progress(Progress{Step: step, Done: done, Total: jobs, Counts: c.report.Counts})
+		}
+	}
+	show()
+	for i := range jobs {
+		group.Go(func() error {
+			keep, err := job(ctx, i)
+			if err != nil {
+				return err
+			}
+			c.mu.Lock()
+			defer c.mu.Unlock()
+			keep()
+			done++
+			show()
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+var errUnserved = errors.New("no node serves the shard")
+
+// ask calls a shard's owner, and follows the shard if it moves. It gives up on a shard that stays without one.
+func ask[Req, Resp any](ctx context.Context, c *checker, method wire.Method[Req, Resp], shard ident.Shard, req *Req) (reply *Resp, _ error) {
+	c.mu.Lock()
+	unserved := c.unserved[shard]
+	c.mu.Unlock()
+	if unserved {
+		return nil, errUnserved
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	left, resumed := ownerPatience, time.Now()
+	impatience := time.AfterFunc(left, func() { cancel(errUnserved) })
+	defer impatience.Stop()
+	err := c.Router.Do(ctx, shard, func(ctx context.Context, addr string) (err error) {
+		impatience.Stop()
+		began := time.Now()
+		reply, _, err = method.Call(ctx, c.Client, addr, req)
+		if left, resumed = left-time.Since(resumed), time.Now(); time.Since(began) > ownerPatience/3 { // it had an owner
+			left = ownerPatience
+		}
+		impatience.Reset(left)
+		return err
+	})
+	if errors.Is(err, errUnserved) {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		if !c.unserved[shard] {
+			c.unserved[shard] = true
+			c.found(0, "shard %d was not checked, because no node serves it: see `shoal status`", shard)
+		}
+	}
+	return reply, err
+}
+
+func (c *checker) checkJournals(ctx context.Context) error {
+	nodes := c.Router.Table().Nodes
+	return c.each(ctx, "journals", len(nodes), func(ctx context.Context, i int) (func(), error) {
+		report, _, err := audit.Journal.Call(ctx, c.Client, nodes[i].Addr, &wire.Empty{})
+		if err != nil && (ctx.Err() != nil || wire.Is(err, wire.Denied)) {
+			return nil, err
+		}
+		return func() {
+			if err != nil {
+				c.report.Unreached = append(c.report.Unreached, nodes[i].Name)
+				return
+			}
+			c.report.Add(report.Counts)
+			for _, record := range report.Damaged {
+				record.Node = nodes[i].Name
+				c.damaged[record.Shard] = append(c.damaged[record.Shard], record)
+			}
+		}, nil
+	})
+}
+
+// eachShard passes over the shards that have no owner.
+func eachShard[Req, Resp any](ctx context.Context, c *checker, step string, method wire.Method[Req, Resp],
+	request func(ident.Shard) *Req, keep func(ident.Shard, *Resp),
+) error {
+	return c.each(ctx, step, c.shards, func(ctx context.Context, i int) (func(), error) {
+		shard := ident.Shard(i)
+		reply, err := ask(ctx, c, method, shard, request(shard))
+		if errors.Is(err, errUnserved) {
+			return func() {}, nil
+		} else if err != nil {
+			return nil, fmt.Errorf("checking shard %d: %w", shard, err)
+		}
+		return func() { keep(shard, reply) }, nil
+	})
+}
+
+func (c *checker) checkShards(ctx context.Context) error {
+	request := func(shard ident.Shard) *audit.ShardRequest {
+		return &audit.ShardRequest{Shard: shard, SkipPacks: c.SkipPacks, Damaged: c.damaged[shard]}
+	}
+	return eachShard(ctx, c, "shards", audit.Shard, request, func(shard ident.Shard, report *audit.ShardReport) {
+		c.report.Add(report.Counts)
+		c.tree.add(report)
+		for _, f := range report.Findings {
+			if f.Ino == 0 {
+				f.What = fmt.Sprintf("shard %d: %s", shard, f.What)
+			}
+			c.findings = append(c.findings, f)
+		}
+	})
+}

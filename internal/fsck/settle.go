@@ -1,0 +1,117 @@
+package fsck
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"syscall"
+
+	"github.com/shoal-fs/shoal/internal/fsck/audit"
+	"github.com/shoal-fs/shoal/internal/fsop"
+	"github.com/shoal-fs/shoal/internal/ident"
+	"github.com/shoal-fs/shoal/internal/namespace"
+	"github.com/shoal-fs/shoal/internal/wire"
+)
+
+// inosPerLook bounds one request for names.
+const inosPerLook = 1 << 16
+
+// sighting is an inode at one moment. It has no attributes if the inode is missing or cannot be read.
+type sighting struct {
+	fsop.Attr
+	unreadable string
+}
+
+// settle looks again at the suspects, and finds the names of all that has been reported.
+func (c *checker) settle(ctx context.Context) error {
+	suspects := c.tree.suspects()
+	wanted := slices.Clone(suspects)
+	for _, f := range c.findings {
+		if f.Ino != 0 && len(c.tree.names[f.Ino]) == 0 || c.tree.claims[f.Ino].Type == syscall.S_IFREG {
+			wanted = append(wanted, f.Ino)
+		}
+	}
+	slices.Sort(wanted)
+
+	before, err := c.sight(ctx, suspects)
+	if err != nil {
+		return err
+	}
+	unsettled, err := c.findNames(ctx, slices.Compact(wanted))
+	if err != nil {
+		return err
+	}
+	after, err := c.sight(ctx, suspects)
+	if err != nil {
+		return err
+	}
+	// Each change of an inode's names changes its version, so those of a steady one were the same throughout.
+	steady := map[ident.Ino]sighting{}
+	for i, ino := range suspects {
+		if before[i] == after[i] && !unsettled[ino] {
+			steady[ino] = after[i]
+		} else {
+			c.report.Changing++
+		}
+	}
+	for ino := range steady {
+		c.judge(ino, steady)
+	}
+	return nil
+}
+
+func (c *checker) judge(ino ident.Ino, steady map[ident.Ino]sighting) {
+	seen, names := steady[ino], c.tree.names[ino]
+	claim := audit.Claim{Entry: fsop.Entry{Ino: ino, Type: seen.Type()}, Names: namespace.NamesDue(&seen.Attr), Parent: seen.Parent}
+	switch wrong := disagreement(claim, names); {
+	case seen.unreadable != "":
+		c.found(ino, "its inode cannot be read: %s", seen.unreadable)
+	case seen.Ino == 0 && len(names) > 0:
+		c.found(ino, "its inode is missing")
+	case wrong != "" && (len(c.unserved) == 0 || int64(len(names)) >= claim.Names): // an unserved shard may have the others
+		c.found(ino, "%s", wrong)
+	}
+	for dir, steps := seen.Parent, 0; dir != 0 && dir != ident.Root && steps < len(steady); dir, steps = steady[dir].Parent, steps+1 {
+		if dir == ino {
+			c.found(ino, "it is its own ancestor, so no path leads to it")
+			break
+		}
+	}
+}
+
+func (c *checker) sight(ctx context.Context, inos []ident.Ino) ([]sighting, error) {
+	seen := make([]sighting, len(inos))
+	return seen, c.each(ctx, "inodes that disagreed", len(inos), func(ctx context.Context, i int) (func(), error) {
+		reply, err := ask(ctx, c, fsop.Stat, inos[i].Shard(), &fsop.InodeRequest{Ino: inos[i]})
+		switch {
+		case err == nil:
+			seen[i].Attr = reply.Inode.Attr
+		case errors.Is(err, errUnserved) || wire.Is(err, wire.Corrupt) || wire.Is(err, wire.Invalid):
+			seen[i].unreadable = err.Error()
+		case !errors.Is(err, syscall.ESTALE):
+			return nil, err
+		}
+		return func() {}, nil
+	})
+}
+
+// findNames replaces what the tree knows of the inodes' names by all that they have now.
+func (c *checker) findNames(ctx context.Context, inos []ident.Ino) (unsettled map[ident.Ino]bool, _ error) {
+	unsettled = map[ident.Ino]bool{}
+	for batch := range slices.Chunk(inos, inosPerLook) {
+		for _, ino := range batch {
+			delete(c.tree.names, ino)
+		}
+		request := func(shard ident.Shard) *audit.NamesRequest { return &audit.NamesRequest{Shard: shard, Inos: batch} }
+		err := eachShard(ctx, c, "shards, for names", audit.Names, request, func(_ ident.Shard, reply *audit.NamesReply) {
+			c.tree.add(&audit.ShardReport{Names: reply.Names})
+			for _, ino := range reply.Unsettled {
+				unsettled[ino] = true
+			}
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	return unsettled, nil
+}

@@ -1,0 +1,209 @@
+package shard
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/shoal-fs/shoal/internal/chunk"
+	"github.com/shoal-fs/shoal/internal/creds"
+	"github.com/shoal-fs/shoal/internal/fsck/audit"
+	"github.com/shoal-fs/shoal/internal/ident"
+	"github.com/shoal-fs/shoal/internal/namespace"
+	"github.com/shoal-fs/shoal/internal/tier"
+	"github.com/shoal-fs/shoal/internal/wire"
+)
+
+const (
+	// auditMemory bounds the metadata that a node audits at once. A larger shard is audited alone.
+	auditMemory = 128 << 20
+	// packsPerAudit are read side by side. They share packMemory with flushes.
+	packsPerAudit = 4
+)
+
+// auditee is an owner that is being audited.
+type auditee struct {
+	*owner
+	memory *semaphore.Weighted // the node's auditMemory
+}
+
+func (h *Host) serveAudits() {
+	memory := semaphore.NewWeighted(auditMemory)
+	handle(h, audit.Shard, func(r *audit.ShardRequest) ident.Shard { return r.Shard },
+		func(o *owner, ctx context.Context, r *audit.ShardRequest) (*audit.ShardReport, error) {
+			return auditee{o, memory}.audit(ctx, r)
+		})
+	handle(h, audit.Names, func(r *audit.NamesRequest) ident.Shard { return r.Shard },
+		func(o *owner, ctx context.Context, r *audit.NamesRequest) (*audit.NamesReply, error) {
+			return auditee{o, memory}.auditNames(ctx, r)
+		})
+	audit.Journal.Handle(h.Server, func(ctx context.Context, _ creds.Identity, _ *wire.Empty, _ []byte) (*audit.JournalReport, [][]byte, error) {
+		report := &audit.JournalReport{}
+		return report, nil, h.Journal.Scrub(ctx, func(shard ident.Shard, pos ident.Pos, size int64, damaged bool) {
+			report.Records++
+			report.Bytes += size
+			if damaged && len(report.Damaged) == audit.MaxFindings {
+				report.Unlisted++
+			} else if damaged {
+				report.Damaged = append(report.Damaged, audit.Record{Shard: shard, Pos: pos})
+			}
+		})
+	})
+}
+
+// withSnapshot runs a long job on the state as it is now, while the shard goes on. It succeeds only if that state has
+// become visible and the shard is still served here, so that no object that it needs can have been deleted.
+func (o auditee) withSnapshot(ctx context.Context, job func(context.Context, *tier.Snapshot) error) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(o.ctx, cancel)()
+	o.mu.Lock()
+	if o.gone() {
+		o.mu.Unlock()
+		return o.refusal()
+	}
+	snapshot, pending := o.store.Snapshot(), slices.Clone(o.pending.changes)
+	o.tiering.audits++
+	o.mu.Unlock()
+	defer func() {
+		o.mu.Lock()
+		defer o.mu.Unlock()
+		o.tiering.audits--
+	}()
+
+	memory := min(snapshot.RunBytes(), auditMemory)
+	err := o.memory.Acquire(ctx, memory)
+	if err == nil {
+		defer o.memory.Release(memory)
+		if err = o.awaitVisible(ctx, pending); err == nil {
+			err = job(ctx, snapshot)
+		}
+	}
+	if o.ctx.Err() != nil {
+		return o.refusal()
+	}
+	return o.view(ctx, func(namespace.View) error { return err })
+}
+
+func (o auditee) auditNames(ctx context.Context, req *audit.NamesRequest) (reply *audit.NamesReply, _ error) {
+	err := o.withSnapshot(ctx, func(ctx context.Context, snapshot *tier.Snapshot) (err error) {
+		reply, err = namespace.FindNames(req.Inos, func(from, to string, fn func(string, []byte)) error {
+			_, err := snapshot.Walk(ctx, from, to, fn)
+			return err
+		})
+		return err
+	})
+	return reply, err
+}
+
+func (o auditee) audit(ctx context.Context, req *audit.ShardRequest) (*audit.ShardReport, error) {
+	report := &audit.ShardReport{}
+	var watched []ident.Pos
+	for _, record := range req.Damaged {
+		watched = append(watched, record.Pos)
+	}
+	return report, o.withSnapshot(ctx, func(ctx context.Context, snapshot *tier.Snapshot) error {
+		auditor := namespace.NewAuditor(o.id, report, watched)
+		damage, err := snapshot.Walk(ctx, "", "", auditor.Take)
+		if err != nil {
+			return err
+		}
+		report.Runs, report.Bytes = int64(snapshot.RunCount()), snapshot.RunBytes()
+		auditor.Finish(!slices.ContainsFunc(damage, tier.RunDamage.LosesKeys))
+		for _, d := range damage {
+			what := fmt.Sprintf("its metadata in run %s is damaged (%v)", d.Key, d.Cause)
+			if d.Mended {
+				what += ", and has now been mended from the run's parity"
+			}
+			addForEach(report, auditor.Described(d.First, d.Last), what, !d.LosesKeys())
+		}
+		for _, record := range req.Damaged {
+			what := fmt.Sprintf("record %d of shard %d is damaged in the journal of node %s", record.Pos, o.id, record.Node)
+			if record.Pos <= o.log.Committed() { // otherwise it is the leftover of an earlier owner
+				if _, err = o.host.Journal.Payload(ctx, o.id, record.Pos); err != nil && !unreadable(err) {
+					return err
+				}
+			}
+			addForEach(report, auditor.Touched(record.Pos), what, !wire.Is(err, wire.Corrupt))
+			err = nil
+		}
+		if req.SkipPacks {
+			return nil
+		}
+		return o.auditPacks(ctx, auditor.Bases, report)
+	})
+}
+
+func addForEach(report *audit.ShardReport, inos []ident.Ino, what string, harmless bool) {
+	if len(inos) == 0 {
+		inos = []ident.Ino{0}
+	}
+	for _, ino := range inos {
+		report.Add(audit.Finding{Ino: ino, What: what, Harmless: harmless})
+	}
+}
+
+func (o auditee) auditPacks(ctx context.Context, packs map[chunk.Object][]namespace.Placement, report *audit.ShardReport) error {
+	var mu sync.Mutex // guards report
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(packsPerAudit)
+	for pack, bases := range packs {
+		group.Go(func() error {
+			findings, bytes, err := o.auditPack(ctx, pack, bases)
+			mu.Lock()
+			defer mu.Unlock()
+			report.Packs++
+			report.Bytes += bytes
+			for _, f := range findings {
+				report.Add(f)
+			}
+			return err
+		})
+	}
+	return group.Wait()
+}
+
+func (o auditee) auditPack(ctx context.Context, pack chunk.Object, bases []namespace.Placement) (findings []audit.Finding, bytes int64, _ error) {
+	memory := int64(0) // about the pack's size
+	for _, base := range bases {
+		memory = max(memory, int64(base.Location.Offset+base.Location.Length))
+	}
+	memory = min(memory, packBytes)
+	if err := o.host.packMemory.Acquire(ctx, memory); err != nil {
+		return nil, 0, err
+	}
+	defer o.host.packMemory.Release(memory)
+	contents, err := o.host.Tier.ReadPack(ctx, o.id, pack)
+	gone := wire.Is(err, wire.Stale)
+	if err != nil && !gone {
+		return nil, 0, err
+	}
+	sound := map[namespace.Placement]bool{}
+	for _, entry := range contents.Sound {
+		sound[namespace.Placement{Name: entry.Name, Location: entry.Location}] = true
+		bytes += int64(entry.Location.Length)
+	}
+	for _, base := range bases {
+		if sound[base] {
+			continue
+		}
+		if !gone { // it may be only its label that is damaged
+			if _, err = o.host.Tier.ReadChunk(ctx, base.Name, base.Location); err != nil && !unreadable(err) {
+				return nil, 0, err
+			}
+		}
+		if start := base.Name.Index * chunk.Size; err != nil {
+			what := fmt.Sprintf("its bytes from %d to %d cannot be read: %v", start, start+uint64(base.Location.Length), err)
+			findings = append(findings, audit.Finding{Ino: base.Name.Ino, What: what})
+		}
+	}
+	if contents.Fault != nil && len(findings) == 0 {
+		what := fmt.Sprintf("pack %s is damaged where no file has its bytes: %v", tier.Key(o.id, pack), contents.Fault)
+		findings = append(findings, audit.Finding{What: what, Harmless: true})
+	}
+	return findings, bytes, nil
+}
