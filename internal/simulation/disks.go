@@ -46,10 +46,12 @@ func (r *run) renewDisks() error {
 	return nil
 }
 
-func (r *run) copyDisk(name ident.NodeName) {
+func (r *run) copyDisks(target simcluster.Target) {
 	r.disks.mu.Lock()
 	defer r.disks.mu.Unlock()
-	r.disks.old[name] = r.Disk(name).Snapshot()
+	for _, name := range r.Names(target) {
+		r.disks.old[name] = r.Disk(name).Snapshot()
+	}
 }
 
 // wipe empties the disk of a node that is down.
@@ -89,10 +91,8 @@ func (b *blow) wipeDisk() {
 
 func (b *blow) rollDiskBack() {
 	target := b.fragileTarget()
-	if oneIn(b.random, 2) {
-		for _, name := range b.Names(target) {
-			b.copyDisk(name)
-		}
+	if oneIn(b.random, 3) {
+		b.copyDisks(target)
 	}
 	names, release := b.crashed(target)
 	defer release()

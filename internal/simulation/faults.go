@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/clock"
@@ -37,6 +38,10 @@ var (
 		(*blow).troubleBucket, (*blow).troubleBucket, (*blow).cutBucket, (*blow).planWrongly, (*blow).planWrongly,
 		(*blow).suspend, (*blow).suspend, (*blow).stopCleanly, (*blow).flushNow, (*blow).flood, (*blow).makeZombie, (*blow).makeZombie,
 	}
+	// logFaults leave replicas that disagree, and takeovers that cut into each other.
+	logFaults = []fault{
+		(*blow).strandRecords, (*blow).strandRecords, (*blow).crash, (*blow).rollDiskBack, (*blow).planWrongly, (*blow).cutLinks, (*blow).makeZombie,
+	}
 )
 
 // endure notes a fault that has begun, and returns when it is to end.
@@ -47,7 +52,19 @@ func (b *blow) endure(format string, args ...any) {
 	b.log.Info("== over: " + what)
 }
 
-func (b *blow) someNode() ident.NodeName { return pick(b.random, b.Names(simcluster.AllNodes)...) }
+// someNode is more often than not an owner.
+func (b *blow) someNode() ident.NodeName {
+	names := b.Names(simcluster.AllNodes)
+	b.random.Shuffle(len(names), func(i, j int) { names[i], names[j] = names[j], names[i] })
+	owner := slices.IndexFunc(names, func(name ident.NodeName) bool {
+		n := b.Joined(name)
+		return n != nil && len(n.Stats().Member.Report.Shards) > 0
+	})
+	if oneIn(b.random, 3) || owner < 0 {
+		return names[0]
+	}
+	return names[owner]
+}
 
 func (b *blow) someNodeOrZone() simcluster.Target {
 	if oneIn(b.random, 4) {
@@ -174,6 +191,29 @@ func (b *blow) makeZombie() {
 	b.HideConfiguration(simcluster.Target(zombie))
 	defer b.ShowConfiguration(simcluster.Target(zombie))
 	b.split(side, slices.DeleteFunc(b.hosts(), func(host string) bool { return slices.Contains(side, host) }))
+}
+
+// strandRecords has an owner's records miss one zone or both others, and then loses the owner and perhaps a disk.
+func (b *blow) strandRecords() {
+	owner := b.someNode()
+	missed := pick(b.random, simcluster.AllNodes, zoneTarget(pick(b.random, simcluster.Zones...)))
+	for _, name := range b.Names(missed) {
+		if name != owner {
+			b.Net.Cut(string(owner), string(name))
+			defer b.Net.Heal(string(owner), string(name))
+		}
+	}
+	b.note("%s cannot send to %s", owner, missed)
+	var rolling sync.WaitGroup
+	defer rolling.Wait()
+	b.copyDisks(simcluster.AllNodes)
+	time.Sleep(between(b.random, 100*time.Millisecond, time.Second))
+	if oneIn(b.random, 2) {
+		rolling.Go((&blow{b.run, b.random, between(b.random, 0, time.Second)}).rollDiskBack)
+	}
+	_, release := b.crashed(simcluster.Target(owner))
+	defer release()
+	b.endure("%s has crashed", owner)
 }
 
 func (b *blow) delayLinks() {

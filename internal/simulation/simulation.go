@@ -68,9 +68,7 @@ func Run(ctx context.Context, seed uint64, trace io.Writer) (*history.Verdict, e
 		return nil, fmt.Errorf("starting the load: %w", err)
 	}
 	r.disks.old = map[ident.NodeName]volume.Snapshot{}
-	for _, name := range r.Names(simcluster.AllNodes) {
-		r.copyDisk(name)
-	}
+	r.copyDisks(simcluster.AllNodes)
 	r.operator = startOperator(r)
 	defer r.operator.stop()
 	if err := r.play(random); err != nil {

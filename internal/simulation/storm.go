@@ -27,6 +27,9 @@ func (r *run) storm(random *rand.Rand) error {
 	for range 2 + random.IntN(4) {
 		kinds = append(kinds, pick(random, slices.Concat(mildFaults, wildFaults)...))
 	}
+	if oneIn(random, 3) {
+		kinds = logFaults
+	}
 	for range 3 + random.IntN(8) {
 		chosen = append(chosen, pick(random, kinds...))
 	}
