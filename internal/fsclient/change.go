@@ -1,7 +1,6 @@
 package fsclient
 
 import (
-	"bytes"
 	"context"
 	"syscall"
 
@@ -91,8 +90,7 @@ func (f *File) write(ctx context.Context, user fsop.User, data []byte, offset ui
 		if err := f.checkLocks(ctx); err != nil {
 			return written, err
 		}
-		// A try that was given up may still be reading its payload after Write returns.
-		piece := bytes.Clone(data[written.Bytes:min(written.Bytes+fsop.MaxIO, len(data))])
+		piece := data[written.Bytes:min(written.Bytes+fsop.MaxIO, len(data))]
 		op := &fsop.Write{Ino: f.ino, Offset: written.End, Append: atEnd, Sum: chunk.Sum(piece), Locked: f.locked.Load()}
 		result, err := f.client.change(ctx, &fsop.Change{User: user, Write: op}, piece)
 		if err == syscall.EIO && op.Locked && f.unlockedMeanwhile(ctx) { //nolint:errorlint // errnos are bare

@@ -1,6 +1,7 @@
 package fsclient
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"slices"
@@ -132,7 +133,7 @@ func (c *Client) change(ctx context.Context, change *fsop.Change, payload []byte
 	a := &attempt{change: change, payload: payload, began: c.clock.Now()}
 	result, err := c.send(ctx, a)
 	if errors.Is(err, syscall.EINTR) && change.Ticket.Retry {
-		a.change = detached(change)
+		a.change, a.payload = detached(change), bytes.Clone(payload)
 		c.tickets.abandon(a)
 		c.spawn(func() {
 			result, _ := c.send(c.life, a)

@@ -1,6 +1,7 @@
 package journal
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -107,10 +108,8 @@ func (s *Service) takeBatch(ctx context.Context, batch *offerBatch, records []vo
 		s.awaitBatch(ctx, batch.Envelope.From, batch.After)
 	}
 	answers, err := s.takeOffers(batch, records)
-	if err == nil {
-		err = s.volume.Sync()
-	}
-	if err != nil {
+	// Even after an error some records may be queued, and their bytes are only borrowed.
+	if err = cmp.Or(s.volume.Sync(), err); err != nil {
 		return nil, err
 	}
 	return s.answer(batch, answers), nil

@@ -40,7 +40,7 @@ func (v *Volume) enqueueState(s *stream) {
 }
 
 // Sync returns once every change made before the call is durable. A caller that finds the disk idle writes for
-// everybody, so a lone change wakes no other goroutine.
+// everybody, so a lone change wakes no other goroutine. Even if it fails, the volume has done with their slices.
 func (v *Volume) Sync() error {
 	v.mu.Lock()
 	defer v.mu.Unlock()
@@ -55,6 +55,9 @@ func (v *Volume) Sync() error {
 		}
 		v.writing = false
 		v.written.Broadcast()
+	}
+	for v.err != nil && v.writing {
+		v.written.Wait()
 	}
 	return v.err
 }

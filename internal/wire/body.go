@@ -3,6 +3,7 @@ package wire
 import (
 	"bytes"
 	"fmt"
+	"math/bits"
 	"slices"
 	"sync"
 
@@ -28,6 +29,31 @@ func (b *buffer) release() {
 	}
 }
 
+// loan is a buffer for a payload that its handler only borrows. Its size is a power of two.
+type loan struct{ bytes []byte }
+
+const (
+	largestLoanBits = 22
+	largestLoan     = 1 << largestLoanBits
+)
+
+var loans [largestLoanBits + 1]sync.Pool
+
+func loanClass(size int) int { return bits.Len(uint(size - 1)) }
+
+func newLoan(size int) *loan {
+	if l, ok := loans[loanClass(size)].Get().(*loan); ok {
+		return l
+	}
+	return &loan{make([]byte, 1<<loanClass(size))}
+}
+
+func (l *loan) repay() {
+	if l != nil {
+		loans[loanClass(len(l.bytes))].Put(l)
+	}
+}
+
 // outgoing is the body of a frame to send. The zero value is an empty body.
 type outgoing struct {
 	message     *buffer
@@ -39,6 +65,7 @@ type outgoing struct {
 type incoming struct {
 	message *buffer
 	payload []byte
+	loan    *loan // holds payload, if not nil
 }
 
 func encode(m msgp.Marshaler, payload [][]byte, limit int) (out outgoing, err error) {

@@ -54,7 +54,8 @@ func (c *clientConn) call(ctx context.Context, method MethodID, request outgoing
 		return incoming{}, err
 	}
 	id, call := c.open(into)
-	c.sendAndUnlock(header{kind: frameRequest, method: method, call: id}, request)
+	end := c.sendAndUnlock(header{kind: frameRequest, method: method, call: id}, request)
+	defer c.reclaim(id, end)
 
 	select {
 	case result := <-call.done:
@@ -134,7 +135,7 @@ func (c *clientConn) handle(h header) error {
 
 func (c *clientConn) readReply(h header, call *clientCall) (reply incoming, err error) {
 	if h.payloadSize == 0 || int(h.payloadSize) > len(call.into) {
-		return c.readBody(h)
+		return c.readBody(h, false)
 	}
 	reply.payload = call.into[:h.payloadSize]
 	if reply.message, err = c.readMessage(h); err != nil {

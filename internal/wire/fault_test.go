@@ -1,6 +1,7 @@
 package wire_test
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -212,5 +213,31 @@ func TestBlockedCallsAreBoundedAndStarveNobody(t *testing.T) {
 			f.startHang(f.Context(), f.client, nil)
 		}
 		f.wantHanging(10)
+	})
+}
+
+func TestCallerMayReuseItsPayloadAfterGivingUp(t *testing.T) {
+	simulate(t, func(f *fixture) {
+		intact := make(chan bool, 2)
+		compare := wire.Method[text, text]{ID: 9, Name: "compare", Role: creds.ReadOnly, Borrows: true}
+		compare.Handle(f.node.Server, func(_ context.Context, _ creds.Identity, _ *text, payload []byte) (*text, [][]byte, error) {
+			intact <- bytes.Equal(payload, source[:wire.MaxClientRequest-100])
+			return nil, nil, nil
+		})
+		f.mustEcho()
+		f.Net.Isolate("c")
+		for range cap(intact) { // the first is half sent, and the second only queued
+			ctx, cancel := context.WithTimeout(f.Context(), 100*time.Millisecond)
+			payload := bytes.Clone(source[:wire.MaxClientRequest-100])
+			if _, _, err := compare.Call(ctx, f.client, f.node.Addr, nil, payload); err == nil {
+				f.Fatal("a call crossed a cut")
+			}
+			cancel()
+			clear(payload)
+		}
+		f.Net.Rejoin("c")
+		if !<-intact || !<-intact {
+			f.Fatal("the server got bytes that were changed after the call had returned")
+		}
 	})
 }

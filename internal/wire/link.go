@@ -25,19 +25,22 @@ type link struct {
 	unacknowledged int
 	acknowledgedAt time.Time
 
-	// sending belongs to whoever set writing.
-	sending *outbox
+	// sealing is held while bytes pass from sending into TLS, which never waits. It is taken before mu.
+	sealing     sync.Mutex
+	sealedBytes atomic.Int64 // all that have left the outboxes
 
 	// mu guards what follows, and the calls of the connection that embeds the link.
-	mu       sync.Mutex
-	failure  error // why the link is closed
-	queued   *outbox
-	writing  bool
-	room     chan struct{} // closed when queued is taken; nil unless somebody waits
-	watch    *time.Timer
-	watching bool
-	silent   int  // ticks
-	gaveUp   bool // a caller has given up since the last tick and the last reply
+	mu          sync.Mutex
+	failure     error // why the link is closed
+	queued      *outbox
+	queuedBytes int64   // all that have entered the outboxes
+	sending     *outbox // whoever set writing may also read this without mu
+	writing     bool
+	room        chan struct{} // closed when queued is taken; nil unless somebody waits
+	watch       *time.Timer
+	watching    bool
+	silent      int  // ticks
+	gaveUp      bool // a caller has given up since the last tick and the last reply
 }
 
 // close ends the link, unless it has ended, and returns the first cause. The reading goroutine then ends its calls.

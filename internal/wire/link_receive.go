@@ -78,11 +78,17 @@ func (l *link) readMessage(h header) (*buffer, error) {
 	return message, l.read(message.bytes)
 }
 
-func (l *link) readBody(h header) (body incoming, err error) {
+// readBody puts the payload in a pooled buffer if it is only lent.
+func (l *link) readBody(h header, lend bool) (body incoming, err error) {
 	if body.message, err = l.readMessage(h); err != nil || h.payloadSize == 0 {
 		return body, err
 	}
-	body.payload = make([]byte, h.payloadSize)
+	if lend && h.payloadSize <= largestLoan {
+		body.loan = newLoan(int(h.payloadSize))
+		body.payload = body.loan.bytes[:h.payloadSize:h.payloadSize]
+	} else {
+		body.payload = make([]byte, h.payloadSize)
+	}
 	return body, l.read(body.payload)
 }
 

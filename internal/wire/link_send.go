@@ -3,6 +3,7 @@ package wire
 import (
 	"context"
 	"runtime"
+	"sync"
 )
 
 const (
@@ -19,21 +20,22 @@ func (l *link) send(h header, body outgoing) {
 }
 
 // sendAndUnlock is send for a holder of mu. If nobody is writing the sender does it, which saves waking a goroutine.
-// Otherwise the frame goes with the writer's next batch.
-func (l *link) sendAndUnlock(h header, body outgoing) {
+// Otherwise the frame goes with the writer's next batch. It returns where the frame ends in the link's stream.
+func (l *link) sendAndUnlock(h header, body outgoing) (end int64) {
 	if l.failure != nil {
 		l.mu.Unlock()
-		return
+		return 0
 	}
 	if l.queued == nil {
 		l.queued = outboxes.Get().(*outbox)
 	}
-	l.queued.add(h, body)
+	l.queuedBytes += int64(l.queued.add(h, body))
+	end = l.queuedBytes
 	wasWriting := l.writing
 	l.writing = true
 	l.mu.Unlock()
 	if wasWriting {
-		return
+		return end
 	}
 	if l.crowded.Load() {
 		runtime.Gosched() // others are about to send, and one system call can serve all
@@ -41,6 +43,21 @@ func (l *link) sendAndUnlock(h header, body outgoing) {
 	if !l.write(false) {
 		l.writeInBackground()
 	}
+	return end
+}
+
+// reclaim returns once the link no longer refers to the payload of a call whose frame ends at end. That has nearly
+// always been sent; otherwise what is left of it is copied.
+func (l *link) reclaim(call callID, end int64) {
+	if l.sealedBytes.Load() >= end {
+		return
+	}
+	l.sealing.Lock()
+	defer l.sealing.Unlock()
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.sending.copyPieces(call)
+	l.queued.copyPieces(call)
 }
 
 func (l *link) writeInBackground() {
@@ -54,13 +71,10 @@ func (l *link) writeInBackground() {
 // write sends until nothing is queued or the link fails. Unless it may wait it can stop short, and is then still the
 // writer.
 func (l *link) write(mayWait bool) (done bool) {
-	for round := 0; ; round++ {
-		if l.sending == nil && !l.takeQueued() {
-			return true
-		}
-		if !mayWait && round == senderRounds {
-			return false
-		}
+	if l.sending == nil && !l.takeQueued() {
+		return true
+	}
+	for round := 0; mayWait || round < senderRounds; round++ {
 		emptied, err := l.writeOutbox(mayWait)
 		if err != nil {
 			_ = l.close(err)
@@ -69,15 +83,20 @@ func (l *link) write(mayWait bool) (done bool) {
 		if !emptied {
 			return false
 		}
-		l.sending.release()
-		l.sending = nil
+		if !l.takeQueued() {
+			return true
+		}
 	}
+	return false
 }
 
 // takeQueued gives the writer more to send, or ends its turn.
 func (l *link) takeQueued() bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	if l.sending != nil {
+		l.sending.release()
+	}
 	l.sending, l.queued = l.queued, nil
 	l.writing = l.sending != nil
 	l.announceRoom()
@@ -89,21 +108,31 @@ func (l *link) writeOutbox(mayWait bool) (emptied bool, err error) {
 		if done, err := l.socket.flush(mayWait); !done {
 			return false, err
 		}
-		sealed := 0
-		for sealed < batchSize {
-			piece := l.sending.take(batchSize - sealed)
-			if len(piece) == 0 {
-				break
-			}
-			if _, err := l.tls.Write(piece); err != nil {
-				return false, err
-			}
-			sealed += len(piece)
-		}
-		if sealed == 0 {
+		if l.sending.size == 0 {
 			return true, nil
 		}
+		if err := l.sealBatch(); err != nil {
+			return false, err
+		}
 	}
+}
+
+var recordBuffers = sync.Pool{New: func() any { return new([recordSize]byte) }}
+
+// sealBatch encrypts as much of sending as one system call takes.
+func (l *link) sealBatch() (err error) {
+	scratch := recordBuffers.Get().(*[recordSize]byte)
+	defer recordBuffers.Put(scratch)
+	l.sealing.Lock()
+	defer l.sealing.Unlock()
+	sealed := 0
+	for sealed < batchSize && l.sending.size > 0 && err == nil {
+		record := l.sending.takeRecord(scratch[:])
+		_, err = l.tls.Write(record)
+		sealed += len(record)
+	}
+	l.sealedBytes.Add(int64(sealed))
+	return err
 }
 
 // awaitRoom waits until the backlog is within its limit or the link is closed. It lets go of mu only while it waits.

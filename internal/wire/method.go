@@ -43,12 +43,15 @@ const (
 type MethodID uint16
 
 // Method is one kind of call. Beside its message, a request or reply may carry a payload of raw bytes.
-// Nobody changes a payload after it has been sent or received: a call within one process shares the bytes.
+// A caller may reuse its payload once the call has returned, unless its Client has a Self, with which it shares the
+// bytes. Nobody changes any other payload after it has been sent or received.
 type Method[Req, Resp any] struct {
 	ID   MethodID
 	Name string
 	Lane Lane
 	Role creds.Role // the least role that may call
+	// Borrows means that the handler neither keeps the request's payload nor replies with it, so its buffer is reused.
+	Borrows bool
 }
 
 // message is what msgp generates for the pointer to each message type.
@@ -86,7 +89,7 @@ func (m Method[Req, Resp]) CallInto(ctx context.Context, c *Client, addr string,
 
 // Handle has s answer the method with handler. Call it before s serves.
 func (m Method[Req, Resp]) Handle(s *Server, handler Handler[Req, Resp]) {
-	s.register(&service{id: m.ID, name: m.Name, role: m.Role,
+	s.register(&service{id: m.ID, name: m.Name, role: m.Role, borrows: m.Borrows,
 		widest: widestElement(reflect.TypeFor[Req](), map[reflect.Type]bool{}),
 		run: func(ctx context.Context, from creds.Identity, request incoming) (outgoing, error) {
 			req := new(Req)

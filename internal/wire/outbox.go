@@ -1,15 +1,21 @@
 package wire
 
-import "sync"
+import (
+	"bytes"
+	"sync"
+)
 
-// largestCopy is the size up to which copying a piece costs less than giving it a TLS record of its own.
-const largestCopy = 8 << 10
+// Pieces up to these sizes are copied as they are queued. A message's copy frees its buffer at once.
+const (
+	largestCopiedMessage = 8 << 10
+	largestCopiedPart    = 512
+)
 
 // outbox is a run of frames to send. Small pieces are copied together, and large ones only referred to.
 type outbox struct {
 	small []byte
 	large []largePiece
-	size  int
+	size  int // of what has not been taken
 
 	smallTaken, largeTaken int
 }
@@ -17,52 +23,79 @@ type outbox struct {
 // largePiece belongs just before small[at].
 type largePiece struct {
 	at    int
+	call  callID
 	bytes []byte
 }
 
 var outboxes = sync.Pool{New: func() any { return new(outbox) }}
 
-// add takes over body's message buffer.
-func (o *outbox) add(h header, body outgoing) {
+// add takes over body's message buffer, and returns the size of the frame.
+func (o *outbox) add(h header, body outgoing) int {
 	if body.message != nil {
 		h.messageSize, h.payloadSize = uint32(len(body.message.bytes)), uint32(body.payloadSize)
 	}
 	o.small = h.append(o.small)
 	o.size += headerSize + h.size()
-	if body.message != nil && o.addPiece(body.message.bytes) {
+	if body.message != nil && o.addPiece(h.call, body.message.bytes, largestCopiedMessage) {
 		body.message.release()
 	}
 	for _, part := range body.payload {
-		o.addPiece(part)
+		o.addPiece(h.call, part, largestCopiedPart)
 	}
+	return headerSize + h.size()
 }
 
-func (o *outbox) addPiece(piece []byte) (copied bool) {
-	if len(piece) > largestCopy {
-		o.large = append(o.large, largePiece{len(o.small), piece})
+func (o *outbox) addPiece(call callID, piece []byte, largestCopied int) (copied bool) {
+	if len(piece) > largestCopied {
+		o.large = append(o.large, largePiece{len(o.small), call, piece})
 		return false
 	}
 	o.small = append(o.small, piece...)
 	return true
 }
 
-// take removes the next bytes, at most limit of them. It returns none once the outbox is empty.
-func (o *outbox) take(limit int) []byte {
+// copyPieces makes the outbox, which may be nil, independent of a call's buffers.
+func (o *outbox) copyPieces(call callID) {
+	if o == nil {
+		return
+	}
+	for i := o.largeTaken; i < len(o.large); i++ {
+		if piece := &o.large[i]; piece.call == call {
+			piece.bytes = bytes.Clone(piece.bytes)
+		}
+	}
+}
+
+// takeRecord removes the bytes for one TLS record, and joins them in scratch if they are in several pieces.
+func (o *outbox) takeRecord(scratch []byte) []byte {
+	record := o.take(recordSize)
+	if len(record) == recordSize || o.size == 0 {
+		return record
+	}
+	for record = append(scratch[:0], record...); len(record) < recordSize && o.size > 0; {
+		record = append(record, o.take(recordSize-len(record))...)
+	}
+	return record
+}
+
+// take removes the next bytes that lie together, at most limit of them.
+func (o *outbox) take(limit int) (taken []byte) {
 	end := len(o.small)
 	if o.largeTaken < len(o.large) {
-		next := &o.large[o.largeTaken]
-		if next.at == o.smallTaken {
-			taken := next.bytes[:min(limit, len(next.bytes))]
-			if next.bytes = next.bytes[len(taken):]; len(next.bytes) == 0 {
-				next.bytes = nil
-				o.largeTaken++
-			}
-			return taken
-		}
-		end = next.at
+		end = o.large[o.largeTaken].at
 	}
-	taken := o.small[o.smallTaken:min(end, o.smallTaken+limit)]
-	o.smallTaken += len(taken)
+	if o.smallTaken < end {
+		taken = o.small[o.smallTaken:min(end, o.smallTaken+limit)]
+		o.smallTaken += len(taken)
+	} else {
+		next := &o.large[o.largeTaken]
+		taken = next.bytes[:min(limit, len(next.bytes))]
+		if next.bytes = next.bytes[len(taken):]; len(next.bytes) == 0 {
+			next.bytes = nil
+			o.largeTaken++
+		}
+	}
+	o.size -= len(taken)
 	return taken
 }
 

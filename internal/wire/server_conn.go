@@ -62,7 +62,7 @@ func (c *serverConn) handleRequest(h header) (err error) {
 		c.send(header{kind: frameError, call: h.call}, encodeError(*refusal))
 		return c.discardBody(h)
 	}
-	if call.request, err = c.readBody(h); err != nil {
+	if call.request, err = c.readBody(h, call.service.borrows); err != nil {
 		c.mu.Lock()
 		call.end()
 		c.mu.Unlock()
@@ -102,6 +102,7 @@ func (c *serverConn) admit(h header) (*serverCall, *Error) {
 func (call *serverCall) run() {
 	c, kind := call.conn, frameReply
 	reply, failure := call.service.answer(call.ctx, c.from, call.request, call.afford)
+	call.request.loan.repay()
 	if failure != nil {
 		kind, reply = frameError, encodeError(*failure)
 	}

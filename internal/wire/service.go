@@ -19,6 +19,7 @@ type service struct {
 	id      MethodID
 	name    string
 	role    creds.Role
+	borrows bool
 	widest  int64 // of the structs that a request may hold
 	run     func(context.Context, creds.Identity, incoming) (outgoing, error)
 	observe Observer // may be nil
