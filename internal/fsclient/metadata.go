@@ -12,6 +12,7 @@ import (
 type metadata struct {
 	// Each of these is leased under one kind of key.
 	inodes   table[packedInode]
+	contents table[packedInode]
 	access   table[access]
 	names    table[name]
 	listings table[listing]
@@ -24,7 +25,7 @@ type metadata struct {
 
 func (m *metadata) setLimit(bytes int64) {
 	part := bytes / 32
-	m.inodes.limit, m.names.limit, m.listings.limit = 11*part, 7*part, 9*part
+	m.inodes.limit, m.contents.limit, m.names.limit, m.listings.limit = 10*part, part, 7*part, 9*part
 	m.access.limit, m.chunkPages.limit, m.xattrs.limit, m.probes.limit = 2*part, part, part, part
 }
 
@@ -33,6 +34,8 @@ func (m *metadata) drop(keys []fsop.Key) {
 		switch key.Kind {
 		case fsop.KindAttr:
 			m.inodes.remove(uint64(key.Ino))
+		case fsop.KindData:
+			m.contents.remove(uint64(key.Ino))
 		case fsop.KindAccess:
 			m.access.remove(uint64(key.Ino))
 		case fsop.KindName:
@@ -72,7 +75,10 @@ func (m *metadata) keepInode(inode *fsop.Inode, granted lease.Granted) {
 	if inode.IsDir() {
 		m.keepAccess(&inode.Attr, granted)
 	}
-	held := granted.Lease(fsop.AttrKey(inode.Ino))
+	keepPacked(&m.inodes, inode, granted.Lease(fsop.AttrKey(inode.Ino)))
+}
+
+func keepPacked(inodes *table[packedInode], inode *fsop.Inode, held Lease) {
 	if held.Standing() == nil {
 		return
 	}
@@ -83,7 +89,7 @@ func (m *metadata) keepInode(inode *fsop.Inode, granted lease.Granted) {
 		e.value.large = &largeInode{inode.Target, inode.Chunks}
 		e.extra = uint32(int(unsafe.Sizeof(largeInode{})) + len(inode.Target) + sizeOf(inode.Chunks))
 	}
-	m.inodes.putLeased(uint64(inode.Ino), held, e)
+	inodes.putLeased(uint64(inode.Ino), held, e)
 }
 
 type access struct {

@@ -58,7 +58,7 @@ func (f *File) inPieces(ctx context.Context, buf []byte, offset uint64, read fun
 func (f *File) readCurrent(ctx context.Context, buf []byte, offset uint64) (int, error) {
 	c := f.client
 	if until := f.changingUntil.Load(); until == 0 || int64(c.clock.Now()) >= until {
-		inode, held, err := c.Stat(ctx, f.ino)
+		inode, held, err := c.Contents(ctx, f.ino)
 		switch {
 		case err != nil:
 			return 0, err

@@ -1,6 +1,7 @@
 package fsclient
 
 import (
+	"cmp"
 	"context"
 	"syscall"
 
@@ -11,24 +12,41 @@ import (
 
 // Stat returns an inode, leased under its AttrKey.
 func (c *Client) Stat(ctx context.Context, ino ident.Ino) (fsop.Inode, Lease, error) {
-	if packed, held := c.cachedInode(ino); packed != nil {
-		return packed.unpack(), held, nil
-	}
+	return c.inode(ctx, ino, false)
+}
+
+// Contents returns what reading a file takes: its Size, DataVersion and Chunks. The lease is under its AttrKey, or
+// else under its DataKey, and the other fields may then be outdated.
+func (c *Client) Contents(ctx context.Context, ino ident.Ino) (fsop.Inode, Lease, error) {
+	return c.inode(ctx, ino, true)
+}
+
+func (c *Client) inode(ctx context.Context, ino ident.Ino, onlyData bool) (fsop.Inode, Lease, error) {
 	type answer struct {
 		inode fsop.Inode
 		held  Lease
 	}
-	got, err := merged(ctx, &c.flights, question{method: fsop.Stat.ID, ino: ino},
-		func() (answer, bool) {
-			if packed, held := c.cachedInode(ino); packed != nil {
-				return answer{packed.unpack(), held}, true
-			}
+	cached := func() (answer, bool) {
+		packed, held := c.cachedInode(ino)
+		if packed == nil && onlyData {
+			packed, held = c.meta.contents.leased(c.holder, uint64(ino), fsop.DataKey(ino))
+		}
+		if packed == nil {
 			return answer{}, false
-		},
-		func() (answer, error) {
-			inode, granted, err := c.fetchInode(ctx, ino)
-			return answer{inode, granted.Lease(fsop.AttrKey(ino))}, err
-		})
+		}
+		return answer{packed.unpack(), held}, true
+	}
+	if got, hit := cached(); hit {
+		return got.inode, got.held, nil
+	}
+	q := question{method: fsop.Stat.ID, ino: ino}
+	if onlyData {
+		q.name = "/"
+	}
+	got, err := merged(ctx, &c.flights, q, cached, func() (answer, error) {
+		inode, granted, err := c.fetchInode(ctx, ino, onlyData)
+		return answer{inode, cmp.Or(granted.Lease(fsop.DataKey(ino)), granted.Lease(fsop.AttrKey(ino)))}, err
+	})
 	return got.inode, got.held, err
 }
 
@@ -36,13 +54,14 @@ func (c *Client) cachedInode(ino ident.Ino) (*packedInode, Lease) {
 	return c.meta.inodes.leased(c.holder, uint64(ino), fsop.AttrKey(ino))
 }
 
-func (c *Client) fetchInode(ctx context.Context, ino ident.Ino) (fsop.Inode, lease.Granted, error) {
-	reply, granted, err := callLeased(ctx, c, fsop.Stat, ino.Shard(), &fsop.InodeRequest{Holder: c.id, Ino: ino},
+func (c *Client) fetchInode(ctx context.Context, ino ident.Ino, data bool) (fsop.Inode, lease.Granted, error) {
+	reply, granted, err := callLeased(ctx, c, fsop.Stat, ino.Shard(), &fsop.InodeRequest{Holder: c.id, Ino: ino, Data: data},
 		func(r *fsop.StatReply) fsop.Grant { return r.Grant })
 	if err != nil {
 		return fsop.Inode{}, granted, err
 	}
 	c.meta.keepInode(&reply.Inode, granted)
+	keepPacked(&c.meta.contents, &reply.Inode, granted.Lease(fsop.DataKey(ino)))
 	return reply.Inode, granted, nil
 }
 
@@ -64,7 +83,7 @@ func (c *Client) Access(ctx context.Context, dir ident.Ino) (fsop.Attr, Lease, e
 		return got.access.attr(dir), got.held, nil
 	}
 	got, err := merged(ctx, &c.flights, question{method: fsop.Stat.ID, ino: dir, name: "."}, cached, func() (answer, error) {
-		inode, granted, err := c.fetchInode(ctx, dir)
+		inode, granted, err := c.fetchInode(ctx, dir, false)
 		if err == nil && !inode.IsDir() {
 			err = syscall.ENOTDIR
 		}

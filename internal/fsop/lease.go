@@ -24,6 +24,8 @@ const (
 	KindName
 	// KindListing covers the whole set of a directory's entries.
 	KindListing
+	// KindData covers only a regular file's size and chunk map, so its readers carry on while it is renamed or unlinked.
+	KindData
 )
 
 // Key is one thing that can be leased. It belongs to the shard of Ino.
@@ -45,6 +47,9 @@ func AttrKey(ino ident.Ino) Key { return Key{Ino: ino, Kind: KindAttr} }
 
 // AccessKey returns the key of a directory's permissions.
 func AccessKey(dir ident.Ino) Key { return Key{Ino: dir, Kind: KindAccess} }
+
+// DataKey returns the key of a regular file's contents.
+func DataKey(file ident.Ino) Key { return Key{Ino: file, Kind: KindData} }
 
 // NameKey returns the key of one name in a directory.
 func NameKey(dir ident.Ino, name string) Key {

@@ -34,9 +34,10 @@ type LookupReply struct {
 type InodeRequest struct {
 	Holder ident.Client
 	Ino    ident.Ino
+	Data   bool // the holder is reading the file
 }
 
-// StatReply may grant KindAttr, and KindAccess of a directory.
+// StatReply may grant KindAttr, KindAccess of a directory, and KindData if that was asked for.
 type StatReply struct {
 	Inode Inode
 	Grant Grant

@@ -183,8 +183,8 @@ func (z *ChunksRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *InodeRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o, err = z.Holder.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Holder")
@@ -195,6 +195,7 @@ func (z *InodeRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Ino")
 		return
 	}
+	o = msgp.AppendBool(o, z.Data)
 	return
 }
 
@@ -223,6 +224,14 @@ func (z *InodeRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Data, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Data")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -237,7 +246,7 @@ func (z *InodeRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *InodeRequest) Msgsize() (s int) {
-	s = 1 + z.Holder.Msgsize() + z.Ino.Msgsize()
+	s = 1 + z.Holder.Msgsize() + z.Ino.Msgsize() + msgp.BoolSize
 	return
 }
 

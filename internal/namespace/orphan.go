@@ -62,6 +62,8 @@ func (t *Txn) purge(ino ident.Ino) error {
 	if node.IsDir() {
 		t.outdate(fsop.AccessKey(ino))
 		t.outdate(fsop.ListingKey(ino))
+	} else {
+		t.outdate(fsop.DataKey(ino))
 	}
 	return nil
 }

@@ -3,6 +3,7 @@ package namespace
 import (
 	"fmt"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/tinylib/msgp/msgp"
@@ -118,6 +119,9 @@ func (t *Txn) touch(node *inode) {
 func (t *Txn) touchData(node *inode) {
 	t.touch(node)
 	node.Mtime, node.DataVersion = node.Ctime, t.pos
+	if node.Type() == syscall.S_IFREG {
+		t.outdate(fsop.DataKey(node.Ino))
+	}
 }
 
 func (t *Txn) putInode(node *inode) {

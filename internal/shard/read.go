@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"syscall"
 
 	"github.com/shoal-fs/shoal/internal/fsop"
 	"github.com/shoal-fs/shoal/internal/ident"
@@ -63,10 +64,15 @@ func (o *owner) stat(ctx context.Context, req *fsop.InodeRequest) (*fsop.StatRep
 	reply := &fsop.StatReply{}
 	return reply, o.view(ctx, func(v namespace.View) error {
 		inode, err := v.Inode(req.Ino)
-		if err == nil {
-			reply.Inode, reply.Grant = *inode, o.grant(req.Holder, appendInodeKeys(nil, &inode.Attr)...)
+		if err != nil {
+			return err
 		}
-		return err
+		keys := appendInodeKeys(make([]fsop.Key, 0, 2), &inode.Attr)
+		if req.Data && inode.Type() == syscall.S_IFREG {
+			keys = append(keys, fsop.DataKey(req.Ino))
+		}
+		reply.Inode, reply.Grant = *inode, o.grant(req.Holder, keys...)
+		return nil
 	})
 }
 
