@@ -19,6 +19,9 @@ const (
 	maxBatchBytes = 2 << 20
 	maxOfferBytes = 1 << 20
 
+	// spareDelay is the longest that records wait to go to a replica which is not needed for their commit.
+	spareDelay = 4 * time.Millisecond
+
 	callTimeout = 5 * time.Second
 )
 
@@ -45,8 +48,11 @@ type peer struct {
 	lastSerial uint64
 	inFlight   atomic.Int32
 
-	mu    sync.Mutex // guards queue
+	mu    sync.Mutex // guards the rest
 	queue []*follower
+	// A sender has been woken for the queue, or later will wake one. Both are cleared once the queue is empty.
+	woken, delayed bool
+	later          *time.Timer
 }
 
 // peer returns the peer for a volume. The caller holds mu.
@@ -70,7 +76,7 @@ func (p *peer) fill() float64 {
 	return 0
 }
 
-func (p *peer) enqueue(f *follower) {
+func (p *peer) enqueue(f *follower, mayWait bool) {
 	p.started.Do(func() {
 		for range pipelineDepth {
 			p.service.spawn(p.runSender)
@@ -78,9 +84,18 @@ func (p *peer) enqueue(f *follower) {
 	})
 	p.mu.Lock()
 	p.queue = append(p.queue, f)
-	first := len(p.queue) == 1
+	wake := !mayWait && !p.woken
+	p.woken = p.woken || wake
+	if !p.woken && !p.delayed {
+		p.delayed = true
+		if p.later == nil {
+			p.later = time.AfterFunc(spareDelay, p.wake)
+		} else {
+			p.later.Reset(spareDelay)
+		}
+	}
 	p.mu.Unlock()
-	if first {
+	if wake {
 		p.wake()
 	}
 }
@@ -97,6 +112,10 @@ func (p *peer) dequeue() *follower {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if len(p.queue) == 0 {
+		if p.delayed {
+			p.later.Stop()
+		}
+		p.woken, p.delayed = false, false
 		return nil
 	}
 	f := p.queue[0]
