@@ -11,6 +11,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/ident"
 	"github.com/shoal-fs/shoal/internal/node/control"
 	"github.com/shoal-fs/shoal/internal/planner"
+	"github.com/shoal-fs/shoal/internal/wire"
 )
 
 // flushPatience is how long a flush runs between looks at the cluster, which find a node that has died meanwhile.
@@ -48,6 +49,9 @@ func (c *Cluster) Flush(ctx context.Context, progress func(Progress)) error {
 		show(s.obstacle())
 		if round != nil && !round.collect(s, served, done) {
 			return false, nil
+		}
+		if round != nil && wire.Is(round.err, wire.BucketDenied) {
+			return true, round.err
 		}
 		owners := map[ident.Boot]bool{}
 		remaining := 0

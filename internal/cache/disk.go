@@ -21,6 +21,7 @@ const (
 	diskBacklogBytes = 64 << 20
 	segmentsPerDisk  = 64
 	mostSegmentBytes = 256 << 20
+	writeTries       = 3
 )
 
 // disk is two logs of segments, which it evicts whole and oldest first. New records go to the probation log. Those that
@@ -224,8 +225,11 @@ func (d *disk) writeBatch(batch []named) {
 		if !d.makeRoom(int64(len(d.buffer) + keySize + len(keysHeader))) {
 			continue
 		}
-		if err := d.write(false, hashName(item.name), d.buffer); err != nil {
-			d.note(err)
+		for range writeTries {
+			err := d.write(false, hashName(item.name), d.buffer)
+			if d.note(err); err == nil {
+				break
+			}
 			d.evict(false) // in case the disk is full
 		}
 	}

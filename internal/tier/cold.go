@@ -3,6 +3,7 @@ package tier
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -20,8 +21,18 @@ type Cold struct {
 	needs []need
 }
 
-// need brings in what one Get or Scan needs of one level.
-type need func(ctx context.Context, l loader, runs level) error
+// need is what one Get or Scan lacks.
+type need struct {
+	key string // of a Get
+	// load brings in what is needed of one level.
+	load func(ctx context.Context, l loader, runs level) error
+}
+
+// met reports whether a Get would now succeed. It needs no level below the first that has its key.
+func (s *Store) met(n need) bool {
+	_, err := s.getBase(n.key)
+	return n.key != "" && err == nil
+}
 
 // Join returns a Cold whose Load also does the other's work, side by side. c may be nil.
 func (c *Cold) Join(other *Cold) *Cold {
@@ -54,10 +65,13 @@ func (c *Cold) Load(ctx context.Context) (err error) {
 	levels.SetLimit(loadsAtOnce)
 	for _, runs := range loaded.Levels {
 		for i := 0; i < len(c.needs) && len(runs) > 0; i++ {
-			levels.Go(func() error { return c.needs[i](ctx, l, runs) })
+			levels.Go(func() error { return c.needs[i].load(ctx, l, runs) })
 		}
 	}
 	if err = levels.Wait(); wire.Is(err, wire.Stale) && s.base.Load().manifest != loaded {
+		return nil
+	}
+	if err != nil && !slices.ContainsFunc(c.needs, func(n need) bool { return !s.met(n) }) {
 		return nil
 	}
 	return neededRun(err)
@@ -72,7 +86,7 @@ func neededRun(err error) error {
 }
 
 func (s *Store) coldKey(key string) *Cold {
-	return &Cold{s, []need{func(ctx context.Context, l loader, runs level) error {
+	return &Cold{s, []need{{key, func(ctx context.Context, l loader, runs level) error {
 		r := runs.covering(key)
 		if r == nil {
 			return nil
@@ -84,13 +98,13 @@ func (s *Store) coldKey(key string) *Cold {
 		i := x.blockFor(key)
 		_, err = l.blocks(ctx, r, x, i, i+1)
 		return err
-	}}}
+	}}}}
 }
 
 // coldScan holds all that a scan has read up to the key it reached, and as much again. So each try gets twice as far,
 // however small the cache.
 func (s *Store) coldScan(from, reached, to string) *Cold {
-	return &Cold{s, []need{func(ctx context.Context, l loader, runs level) error {
+	return &Cold{s, []need{{"", func(ctx context.Context, l loader, runs level) error {
 		ahead := scanAheadBlocks
 		runs = runs.within(from, to)
 		for i := 0; i < len(runs) && ahead > 0; i++ {
@@ -115,5 +129,5 @@ func (s *Store) coldScan(from, reached, to string) *Cold {
 			}
 		}
 		return nil
-	}}}
+	}}}}
 }

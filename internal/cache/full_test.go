@@ -1,0 +1,38 @@
+package cache
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+	"testing/synctest"
+
+	"golang.org/x/sys/unix"
+)
+
+func TestFullDiskCostsOnlyHits(t *testing.T) {
+	const room, size = 4 << 20, 20_000
+	dir := t.TempDir()
+	if err := unix.Mount("tmpfs", dir, "tmpfs", 0, "size=4m"); err != nil {
+		t.Skipf("a small file system cannot be mounted: %v", err)
+	}
+	t.Cleanup(func() { check(t, unix.Unmount(dir, 0)) })
+	synctest.Test(t, func(t *testing.T) {
+		options := LocalOptions{MemoryBytes: 1, Dir: filepath.Join(dir, "cache"), DiskBytes: 4 * room}
+		hog := filepath.Join(dir, "hog")
+		check(t, os.WriteFile(hog, make([]byte, room), 0o600))
+		l := openLocal(t, options)
+		if putAll(l, 0, 50, size); readAll(t, l, 0, 50, size) > 0 || l.Stats().DiskErrors == 0 {
+			t.Errorf("with no room at all: %+v", l.Stats())
+		}
+
+		check(t, os.Remove(hog))
+		putAll(l, 0, 1000, size)
+		if hits := readAll(t, l, 900, 1000, size); hits < 90 {
+			t.Errorf("with a quarter of the room that it was promised, it has %d of the newest 100 chunks", hits)
+		}
+		l.Close()
+		if hits := readAll(t, openLocal(t, options), 0, 1000, size); hits < 90 {
+			t.Errorf("after a restart it has %d chunks", hits)
+		}
+	})
+}
