@@ -5,6 +5,8 @@ import (
 	"sync"
 	"testing"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/shoal-fs/shoal/internal/ident"
 )
 
@@ -70,4 +72,22 @@ func BenchmarkRead(b *testing.B) {
 			b.Fatal(err)
 		}
 	}
+}
+
+// BenchmarkColdFile makes small writes to a file that has left the page cache, as a recycled one may have.
+func BenchmarkColdFile(b *testing.B) {
+	v, record := benchVolume(b), Record{Header: make([]byte, 80), Payload: make([]byte, 7500)}
+	v.Trim(stream1, 0)
+	var evicted *logFile
+	for pos := ident.Pos(1); b.Loop(); pos++ {
+		check(b, v.Append(stream1, pos, record))
+		check(b, v.Sync())
+		if file := v.active; file != nil && file != evicted {
+			evicted = file
+			check(b, unix.Fadvise(int(file.File.(realFile).Fd()), 0, 0, unix.FADV_DONTNEED))
+		}
+	}
+	var usage unix.Rusage
+	check(b, unix.Getrusage(unix.RUSAGE_SELF, &usage))
+	b.ReportMetric(float64(usage.Inblock)/2/float64(b.N), "KiB-read/op")
 }

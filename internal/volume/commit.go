@@ -11,6 +11,9 @@ const (
 	maxBatch = 8 << 20
 	// Parts shorter than copyBelow are cheaper to copy together than to pass to the kernel one by one.
 	copyBelow = 2 << 10
+	// A write ends with zeros up to the end of a page. The kernel would otherwise first read the rest of that page from
+	// the disk, whenever a recycled file has left its cache.
+	pageSize = 4 << 10
 )
 
 // queued is a record that waits to be written.
@@ -96,6 +99,7 @@ func (v *Volume) writeBatch() error {
 	v.queue = slices.Delete(v.queue, 0, count)
 	v.queuedBytes -= bytes
 	v.synced += uint64(count)
+	v.usualWrite += (bytes - v.usualWrite) / 8
 	v.stats.Syncs++
 	v.stats.WrittenBytes += bytes
 	if bytes >= room {
@@ -133,6 +137,7 @@ func (b *batchBuffer) lay(file *logFile, batch []queued) (offset int64) {
 			unlisted = len(b.small)
 		}
 	}
+	b.small = append(b.small, make([]byte, -next&(pageSize-1))...)
 	b.parts = append(b.parts, b.small[unlisted:])
 	return offset
 }

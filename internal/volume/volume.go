@@ -98,6 +98,7 @@ type Volume struct {
 	nextNumber   uint32
 	nextSequence uint64
 	fullBytes    int64 // the sizes of the files other than the active one
+	usualWrite   int64 // a moving average of the bytes in a write
 	stats        Stats
 	readErrors   int
 }

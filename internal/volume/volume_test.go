@@ -456,3 +456,23 @@ func TestUnreadableDiskStopsTheVolume(t *testing.T) {
 		}
 	})
 }
+
+func TestOnlySmallWritesGetZeroedFiles(t *testing.T) {
+	for size, wantZeroed := range map[int]bool{8 << 10: true, MaxPayload: false} {
+		inMemory(t, 1, func(t *testing.T, disk *Memory) {
+			o := options(disk)
+			o.Limit = DefaultLimit
+			v, err := Open(o)
+			check(t, err)
+			defer v.Close()
+			v.Trim(stream1, 0)
+			for pos := range ident.Pos(6 << 20 / size) {
+				synctest.Wait()
+				check(t, errors.Join(v.Append(stream1, pos+1, Record{Payload: make([]byte, size)}), v.Sync()))
+			}
+			if synctest.Wait(); len(v.free) > 0 != wantZeroed {
+				t.Fatalf("writes of %d bytes left %d files zeroed", size, len(v.free))
+			}
+		})
+	}
+}
