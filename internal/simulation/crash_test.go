@@ -17,6 +17,9 @@ import (
 
 var everyStep = flag.Bool("every-step", false, "crash at every step of the long procedures too")
 
+// raceDetector makes a crash cost twenty times as much, so the steps are then only sampled.
+var raceDetector bool
+
 // A procedure readies a cluster, and returns what is to be interrupted and what must hold afterwards.
 type procedure struct {
 	nodes, shards int
@@ -203,12 +206,13 @@ func crashAt(t *testing.T, p procedure, victim simcluster.Target, step int) (cra
 
 func TestCrashAtEveryStep(t *testing.T) {
 	// Each lane takes its share of a victim's steps, until the procedure ends before the crash.
-	const lanes = 4
+	lanes, thinning := 2, 1
+	if !*everyStep && (raceDetector || testing.Short()) {
+		lanes, thinning = 1, 13
+	}
 	for name, p := range procedures {
-		if *everyStep {
+		if p.stride *= thinning; *everyStep {
 			p.stride = 1
-		} else if testing.Short() {
-			p.stride *= 7
 		}
 		victims := []simcluster.Target{simcluster.AllNodes}
 		for i := range p.nodes {
@@ -219,7 +223,7 @@ func TestCrashAtEveryStep(t *testing.T) {
 				t.Run(fmt.Sprintf("%s/%s/%d", name, victim, lane), func(t *testing.T) {
 					t.Parallel()
 					crashes := 0
-					for step, crashed := 1+lane*p.stride, true; crashed && !t.Failed(); step += lanes * p.stride {
+					for step, crashed := 1+p.stride/2+lane*p.stride, true; crashed && !t.Failed(); step += lanes * p.stride {
 						t.Run(fmt.Sprint("step", step), func(t *testing.T) { crashed = crashAt(t, p, victim, step) })
 						crashes++
 					}

@@ -187,10 +187,14 @@ func (b *blow) split(side, otherSide []string) {
 func (b *blow) makeZombie() {
 	zombie := b.someNode()
 	side := []string{string(zombie), pick(b.random, b.clients...).Name()}
+	others := slices.DeleteFunc(b.hosts(), func(host string) bool { return slices.Contains(side, host) })
+	if oneIn(b.random, 2) { // the client can reach the others too, so its calls to them do not hold it up
+		side = side[:1]
+	}
 	b.lasts += clock.LeaseTerm
 	b.HideConfiguration(simcluster.Target(zombie))
 	defer b.ShowConfiguration(simcluster.Target(zombie))
-	b.split(side, slices.DeleteFunc(b.hosts(), func(host string) bool { return slices.Contains(side, host) }))
+	b.split(side, others)
 }
 
 // strandRecords has an owner's records miss one zone or both others, and then loses the owner and perhaps a disk.

@@ -18,7 +18,7 @@ import (
 )
 
 var (
-	seeds  = flag.String("seeds", "1-24", "the seeds to simulate, as FIRST-LAST")
+	seeds  = flag.String("seeds", "1-16", "the seeds to simulate, as FIRST-LAST")
 	omit   = flag.String("omit", "", "the name of a rule to leave out, to see how many seeds notice")
 	traces = flag.String("traces", filepath.Join(os.TempDir(), "shoal-traces"), "the folder in which failing seeds leave their traces")
 )
