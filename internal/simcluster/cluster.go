@@ -47,7 +47,10 @@ type Options struct {
 	RunBytes, MaxLeases int
 	// Bucket has 50 to 200 ms of latency if it is nil.
 	Bucket *bucket.MemoryOptions
-	Log    *slog.Logger
+	// Generated makes room for any amount of what Generate makes. Disk and Bucket then show no bytes of large files
+	// and objects, so they cannot be damaged or rolled back.
+	Generated bool
+	Log       *slog.Logger
 }
 
 // Cluster is a simulated cluster. Its methods may be called concurrently, inside the bubble that made it.
@@ -58,6 +61,7 @@ type Cluster struct {
 
 	o           Options
 	random      *rand.Rand
+	objects     bucket.Bucket // as nodes see it
 	credentials map[creds.Role]*creds.Credential
 	operator    *wire.Client
 	watcher     atomic.Pointer[func(Step)]
@@ -74,6 +78,7 @@ type machine struct {
 	name    ident.NodeName
 	zone    ident.Zone
 	disk    *volume.Memory
+	journal volume.Disk // as its node sees the disk
 	gate    *gate
 	process *process // the latest, or nil
 }
@@ -111,6 +116,9 @@ func Up(ctx context.Context, o Options) (*Cluster, error) {
 	c := &Cluster{
 		Net: simnet.New(o.Seed), Bucket: bucket.NewMemory(*o.Bucket), o: o, random: ident.SeededRandom(o.Seed),
 		credentials: map[creds.Role]*creds.Credential{}, clients: map[string]*fsclient.Client{}, clocks: map[string]*Clock{},
+	}
+	if c.objects = c.Bucket; o.Generated {
+		c.objects = &condensedBucket{Bucket: c.Bucket}
 	}
 	authority, err := creds.NewAuthority(ident.Mint[ident.Cluster](c.random))
 	if err != nil {
@@ -227,8 +235,8 @@ func (c *Cluster) start(m *machine) {
 	step := c.stepper(m.name)
 	options := node.Options{
 		Name: m.name, Zone: m.zone, Credential: c.credentials[creds.Node], Listen: m.addr(),
-		Bucket:  gatedBucket{Bucket: c.Bucket, gate: m.gate, process: ctx, step: step},
-		Journal: steppedDisk{m.disk, step}, JournalBytes: c.o.JournalBytes, FlushAfter: c.o.FlushAfter,
+		Bucket:  gatedBucket{Bucket: c.objects, gate: m.gate, process: ctx, step: step},
+		Journal: steppedDisk{m.journal, step}, JournalBytes: c.o.JournalBytes, FlushAfter: c.o.FlushAfter,
 		Cache: cache.LocalOptions{MemoryBytes: c.o.CacheBytes}, MetadataBytes: cmp.Or(c.o.MetadataBytes, c.o.CacheBytes),
 		RunBytes: c.o.RunBytes, MaxLeases: c.o.MaxLeases,
 		Network: steppedNetwork{c.Net.Host(string(m.name)), step}, Clock: c.clock(string(m.name)), Random: c.newRandom(), Log: c.o.Log,
@@ -251,6 +259,9 @@ func (c *Cluster) Grow(nodes int) {
 	for i := len(c.machines); i < nodes; i++ {
 		m := &machine{name: Name(i), zone: Zones[i%len(Zones)], disk: volume.NewMemory(c.newRandom()), gate: newGate()}
 		m.disk.SetLatency(c.o.DiskLatency)
+		if m.journal = m.disk; c.o.Generated {
+			m.journal = &condensedDisk{Disk: m.disk}
+		}
 		c.machines = append(c.machines, m)
 		c.start(m)
 	}
