@@ -49,7 +49,8 @@ func (h *Host) preview(ctx context.Context, _ creds.Identity, req *handoffReques
 		return nil, nil, err
 	}
 	o.mu.Lock()
-	large := !o.gone() && o.store.OverlayBytes() > smallOverlay
+	// A checkpoint of a shard with much to flush would queue behind its packs, and handoffs would slow as data piled up.
+	large := !o.gone() && o.store.OverlayBytes() > smallOverlay && o.summary.DirtyBytes < packsPerRound*packBytes
 	o.mu.Unlock()
 	if large {
 		ctx, cancel := context.WithTimeout(ctx, shrinkPatience)
