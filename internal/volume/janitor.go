@@ -58,8 +58,8 @@ func (v *Volume) nextChore() func() error {
 		return v.removeSpare
 	case sparsest != nil && sparsest.density() <= v.worthCopying():
 		return func() error { return v.copyForward(sparsest) }
-	case len(v.free) == 0 && footprint+v.fileSize <= v.limit && v.wantsZeroedFile():
-		return func() error { return v.addSpare(v.fileSize) }
+	case len(v.free) == 0 && footprint+v.fileSize <= v.limit && (v.active == nil || v.active.end+int64(len(v.active.index)) >= v.fileSize/2):
+		return func() error { return v.addSpare(v.worthZeroing()) }
 	}
 	return nil
 }
@@ -67,9 +67,12 @@ func (v *Volume) nextChore() func() error {
 // streamingWrite is the size from which a write is better off growing its file than sharing the disk with as many zeros.
 const streamingWrite = 256 << 10
 
-// wantsZeroedFile reports whether the next file is due soon, and will take writes small enough to gain from zeroing it.
-func (v *Volume) wantsZeroedFile() bool {
-	return v.usualWrite < streamingWrite && (v.active == nil || v.active.end+int64(len(v.active.index)) >= v.fileSize/2)
+// worthZeroing returns how much of the next file to write in advance.
+func (v *Volume) worthZeroing() int64 {
+	if v.usualWrite >= streamingWrite {
+		return 0
+	}
+	return v.fileSize
 }
 
 func (f *logFile) density() float64 { return float64(f.live) / float64(f.size) }

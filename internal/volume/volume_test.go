@@ -470,8 +470,8 @@ func TestOnlySmallWritesGetZeroedFiles(t *testing.T) {
 				synctest.Wait()
 				check(t, errors.Join(v.Append(stream1, pos+1, Record{Payload: make([]byte, size)}), v.Sync()))
 			}
-			if synctest.Wait(); len(v.free) > 0 != wantZeroed {
-				t.Fatalf("writes of %d bytes left %d files zeroed", size, len(v.free))
+			if synctest.Wait(); len(v.free) != 1 || v.free[0].size > 0 != wantZeroed {
+				t.Fatalf("writes of %d bytes left the spares %+v", size, v.free)
 			}
 		})
 	}
