@@ -39,10 +39,7 @@ type follower struct {
 	owed        int64       // its part of peer.owed
 
 	// spare means that the other two replicas have been making the commits, so this one's records gather for a while.
-	spare bool
-	// With Options.TwoCopies, a spare is sent nothing until the record that was last when it was queued is overdue.
-	awaited   ident.Pos
-	needed    bool
+	spare     bool
 	scheduled bool // it is in the peer's queue
 	paused    bool
 	pause     time.Duration
@@ -50,9 +47,6 @@ type follower struct {
 
 // behind reports whether the owner has forgotten the next record that the replica needs.
 func (f *follower) behind() bool { return f.sent.Pos < f.log.tail.dropped }
-
-// excused reports whether the replica is left without records, because two others have them.
-func (f *follower) excused() bool { return f.log.service.options.TwoCopies && f.spare && !f.needed }
 
 func (f *follower) markDue() bool {
 	latest := f.log.latest
@@ -65,10 +59,6 @@ func (f *follower) schedule() {
 	if f.scheduled || f.paused || f.refused.Load() || l.err != nil {
 		return
 	}
-	if f.excused() && l.Committed() == l.tail.last() && !f.markDue() {
-		return
-	}
-	f.awaited = l.tail.last()
 	if f.sent.Pos < l.tail.last() || f.markDue() || f.sentTrim < l.checkpoint.TrimThrough {
 		f.scheduled = true
 		f.peer.enqueue(f, f.spare && !f.markDue())
@@ -80,7 +70,7 @@ func (f *follower) standing() offer {
 	l := f.log
 	return offer{
 		Segment: l.id, From: l.from, Trim: l.checkpoint.TrimThrough, Committed: l.Committed(),
-		Lease: l.latest != nil, Behind: f.behind() && !f.excused(),
+		Lease: l.latest != nil, Behind: f.behind(),
 	}
 }
 
@@ -91,11 +81,6 @@ func (f *follower) fill(b *batch) {
 	defer l.mu.Unlock()
 	f.scheduled = false
 	if f.paused || f.refused.Load() || l.err != nil {
-		return
-	}
-	if f.excused() && !f.markDue() {
-		f.scheduled = true
-		time.AfterFunc(overdueAfter, f.checkOverdue)
 		return
 	}
 	o := f.standing()
@@ -117,15 +102,6 @@ func (f *follower) fill(b *batch) {
 	if o.Behind {
 		f.retryAfterPause(shortPause)
 	}
-	f.schedule()
-}
-
-const overdueAfter = 50 * time.Millisecond
-
-func (f *follower) checkOverdue() {
-	f.log.mu.Lock()
-	defer f.log.mu.Unlock()
-	f.scheduled, f.needed = false, f.log.Committed() < f.awaited
 	f.schedule()
 }
 
@@ -246,7 +222,6 @@ func (l *Log) chooseSpare() {
 	for _, f := range l.followers {
 		was := f.spare
 		f.spare = f.acked.Pos < l.Committed() && !f.peer.local()
-		f.needed = f.needed && !f.spare
 		if was && !f.spare && f.scheduled {
 			f.peer.wake()
 		}
@@ -258,7 +233,7 @@ func (l *Log) forget() {
 	committed := l.Committed()
 	through := committed
 	for _, f := range l.followers {
-		if !f.refused.Load() && !f.peer.silent.Load() && !f.excused() {
+		if !f.refused.Load() && !f.peer.silent.Load() {
 			through = min(through, max(f.acked.Pos, l.tail.dropped))
 		}
 	}

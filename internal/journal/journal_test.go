@@ -572,26 +572,3 @@ func TestThirdReplicaGathersRecordsUntilItIsNeeded(t *testing.T) {
 		}
 	})
 }
-
-func TestTwoCopiesFallBackOnTheThirdReplica(t *testing.T) {
-	for _, two := range []bool{false, true} {
-		setup{nodes: replicas}.run(t, func(w *world) {
-			w.nodes["r0"].options.TwoCopies = two
-			for _, name := range replicas {
-				w.nodes[name].disk.SetLatency(4 * time.Millisecond)
-			}
-			w.nodes["r2"].disk.SetLatency(5 * time.Millisecond)
-			l, payload := w.takeover("r0", replicas), make([]byte, volume.MaxPayload)
-			for range 128 {
-				w.check(l.Wait(w.within(time.Second), l.Append(nil, payload)))
-			}
-			time.Sleep(time.Second)
-			copies, began := w.copies(l, l.Last()), time.Now()
-			w.kill("r1")
-			w.write(l, "x")
-			if t.Logf("%d copies, and a stall of %v", copies, time.Since(began)); (copies == 2) != two {
-				t.Fail()
-			}
-		})
-	}
-}

@@ -34,8 +34,6 @@ type Options struct {
 	Clock  clock.Clock
 	Random *rand.Rand
 	Log    *slog.Logger
-	// TwoCopies sends records to a segment's third replica only when the other two are slow to commit them.
-	TwoCopies bool
 	// NewerEpoch, if set, is told that the node at addr has a newer configuration than this one. It is called often
 	// until Configure catches up, and must not block.
 	NewerEpoch func(epoch ident.Epoch, addr string)
