@@ -21,6 +21,16 @@ func (c *Client) Contents(ctx context.Context, ino ident.Ino) (fsop.Inode, Lease
 	return c.inode(ctx, ino, true)
 }
 
+// LeaseContents returns a regular file's DataVersion, leased under its DataKey.
+func (c *Client) LeaseContents(ctx context.Context, ino ident.Ino) (ident.Pos, Lease, error) {
+	key := fsop.DataKey(ino)
+	if packed, held := c.meta.contents.leased(c.holder, uint64(ino), key); packed != nil {
+		return packed.attr.DataVersion, held, nil
+	}
+	inode, granted, err := c.fetchInode(ctx, ino, true)
+	return inode.DataVersion, granted.Lease(key), err
+}
+
 func (c *Client) inode(ctx context.Context, ino ident.Ino, onlyData bool) (fsop.Inode, Lease, error) {
 	type answer struct {
 		inode fsop.Inode

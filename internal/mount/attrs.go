@@ -27,6 +27,9 @@ const (
 	// hotFor is how long something that changed gets no timeouts. It outlasts every timeout, so that further changes
 	// find nothing in the kernel.
 	hotFor = 2 * time.Second
+	// warmFor is that time for a file whose bytes have not changed, since each read meanwhile is a request. The kernel
+	// marks attributes valid just before it stores them, so the new ones must first arrive without a timeout.
+	warmFor = 100 * time.Millisecond
 
 	// blockSize is the size of I/O that stat recommends. Each write is a round trip, so buffers should not be small.
 	blockSize = 64 << 10
@@ -68,13 +71,13 @@ func (n *node) grantAttr(inode *fsop.Inode, lease fsclient.Lease, deadline clock
 }
 
 // dropAttr makes the inode hot, and returns once the kernel asks before each use of its attributes.
-func (fs *fileSystem) dropAttr(n *node) {
+func (fs *fileSystem) dropAttr(n *node, hot time.Duration) {
 	n.mu.Lock()
-	n.attrHot = leaseClock.Now().Add(hotFor)
+	n.attrHot = max(n.attrHot, leaseClock.Now().Add(hot))
 	expiry := n.attrExpiry
 	n.mu.Unlock()
 	// If the kernel has just evicted the inode, a LOOKUP reply may be about to bring it back.
-	for RuleDropAttr.Kept() && leaseClock.Now() < expiry && errors.Is(fs.conn.DropAttr(n.id()), unix.ENOENT) && fs.find(n.ino) == n {
+	for RuleDropAttr.Kept() && leaseClock.Now() < expiry && errors.Is(fs.conn.DropAttr(n.id), unix.ENOENT) && fs.node(n.id) == n {
 		time.Sleep(time.Millisecond)
 	}
 	n.mu.Lock()
@@ -115,6 +118,8 @@ func (fs *fileSystem) withFreshAccess(ctx context.Context, attr fsop.Attr) (fsop
 
 func (fs *fileSystem) getattr(r *request, n *node) error {
 	n.installed.Store(true)
+	n.returned(r.Thread())
+	fs.confirmMove(r.Thread(), n)
 	if creator := n.creator.Swap(0); creator != 0 && creator == r.Pid {
 		// This is still the open that made the file, checking permissions. A lease would only delay the first write.
 		n.mu.Lock()
@@ -142,7 +147,9 @@ func (fs *fileSystem) getattr(r *request, n *node) error {
 		err   error
 	)
 	// Only read and lseek name their handle: fstat does not.
-	if in, _ := fusedev.Parse[fuse.GetAttrIn](r); in.Flags()&fuse.FUSE_GETATTR_FH != 0 {
+	in, _ := fusedev.Parse[fuse.GetAttrIn](r)
+	reads := in.Flags()&fuse.FUSE_GETATTR_FH != 0
+	if reads {
 		inode, lease, err = fs.admit(r, n, fs.handle(in.Fh()))
 	} else {
 		inode, lease, err = fs.stat(r.Context(), n)
@@ -151,14 +158,21 @@ func (fs *fileSystem) getattr(r *request, n *node) error {
 		return err
 	}
 	out := fuse.AttrOut{Attr: kernelAttr(&inode.Attr)}
-	r.ReplyCached(fusedev.Bytes(&out), func(deadline clock.Instant) bool {
-		out.SetTimeout(n.grantAttr(&inode, lease, deadline))
-		return out.Timeout() > 0
-	})
-	return nil
+	reply := func() {
+		r.ReplyCached(fusedev.Bytes(&out), func(deadline clock.Instant) bool {
+			out.SetTimeout(n.grantAttr(&inode, lease, deadline))
+			return out.Timeout() > 0
+		})
+	}
+	if reads || inode.Type() != unix.S_IFREG {
+		reply()
+		return nil
+	}
+	return fs.tellSize(r, n, reply)
 }
 
 func (fs *fileSystem) setattr(r *request, n *node) error {
+	defer n.serveResize(r.Thread())()
 	in, _ := fusedev.Parse[fuse.SetAttrIn](r)
 	op := fsop.SetAttr{
 		Ino:      n.ino,

@@ -24,7 +24,7 @@ func (fs *fileSystem) newInode(r *request, dir *node, op fsop.Create) (attr fsop
 
 // A change is answered without timeouts, since its result is not leased.
 func entryOut(n *node, attr *fsop.Attr) fuse.EntryOut {
-	return fuse.EntryOut{NodeId: uint64(n.id()), Attr: kernelAttr(attr)}
+	return fuse.EntryOut{NodeId: uint64(n.id), Attr: kernelAttr(attr)}
 }
 
 func (fs *fileSystem) makeEntry(r *request, dir *node, op fsop.Create) error {
@@ -34,10 +34,7 @@ func (fs *fileSystem) makeEntry(r *request, dir *node, op fsop.Create) error {
 		if err != nil {
 			return err
 		}
-		n := fs.reference(&attr)
-		if attr.IsDir() {
-			fs.foundAt(r.Thread(), n, place{dir, op.Name})
-		}
+		n, _ := fs.reference(r.Thread(), &attr, place{dir, op.Name})
 		r.Reply(fusedev.Bytes(new(entryOut(n, &attr))))
 		return nil
 	}, place{dir, op.Name})
@@ -65,7 +62,8 @@ func (fs *fileSystem) symlink(r *request, dir *node) error {
 func (fs *fileSystem) link(r *request, dir *node) error {
 	in, rest := fusedev.Parse[fuse.LinkIn](r)
 	name, _ := fusedev.CutName(rest)
-	op := fsop.Link{Dir: dir.ino, Name: name, Ino: inoOf(fusedev.NodeID(in.Oldnodeid))}
+	n := fs.node(fusedev.NodeID(in.Oldnodeid))
+	op := fsop.Link{Dir: dir.ino, Name: name, Ino: n.ino}
 	return fs.changeNames(r, true, func() error {
 		var attr fsop.Attr
 		err := asCaller(r, false, func(user fsop.User) (err error) {
@@ -75,11 +73,10 @@ func (fs *fileSystem) link(r *request, dir *node) error {
 		if err != nil {
 			return err
 		}
-		n := fs.reference(&attr)
 		if err := fs.changedHere(r, n, &attr, attr.Size); err != nil {
-			fs.Forget(n.id(), 1)
 			return err
 		}
+		fs.linked(n)
 		r.Reply(fusedev.Bytes(new(entryOut(n, &attr))))
 		return nil
 	}, place{dir, name})
@@ -108,7 +105,7 @@ func (fs *fileSystem) rename(r *request, dir *node) error {
 	if flags&^(unix.RENAME_NOREPLACE|unix.RENAME_EXCHANGE) != 0 {
 		return unix.EINVAL
 	}
-	newDir := fs.find(inoOf(in.newDir))
+	newDir := fs.node(in.newDir)
 	op := fsop.Rename{
 		Dir: dir.ino, NewDir: newDir.ino,
 		NoReplace: flags&unix.RENAME_NOREPLACE != 0, Exchange: flags&unix.RENAME_EXCHANGE != 0,

@@ -10,19 +10,14 @@ import (
 	"github.com/shoal-fs/shoal/internal/fsclient"
 	"github.com/shoal-fs/shoal/internal/fsop"
 	"github.com/shoal-fs/shoal/internal/mount/fusedev"
-	"github.com/shoal-fs/shoal/internal/mount/thread"
 )
 
 // handle is an open file.
 type handle struct {
 	*fsclient.File
 	writes bool
-	// opener is the process that opened the file, if its reads go through the page cache. Otherwise it is zero, and
-	// each read is a request.
-	opener thread.ID
+	cached bool // reads go through the page cache; otherwise each is a request
 }
-
-func (h *handle) cached() bool { return h.opener != 0 }
 
 func (fs *fileSystem) handle(id uint64) *handle {
 	fs.mu.RLock()
@@ -35,7 +30,7 @@ func (fs *fileSystem) opened(r *request, n *node, file *fsclient.File, flags uin
 	h := &handle{File: file, writes: flags&unix.O_ACCMODE != unix.O_RDONLY}
 	fs.choosePageCache(r, n, h, flags)
 	out := fuse.OpenOut{OpenFlags: fuse.FOPEN_KEEP_CACHE} // pages are dropped by version, never by an open
-	if !h.cached() {
+	if !h.cached {
 		out.OpenFlags |= fuse.FOPEN_DIRECT_IO
 	}
 	// FLUSH serves only to unlock at close. Without it, a lock that is taken later goes with RELEASE, a moment after.
@@ -82,7 +77,7 @@ func (fs *fileSystem) create(r *request, dir *node) error {
 		for {
 			attr, err := fs.newInode(r, dir, fsop.Create{Name: name, Mode: in.Mode})
 			if err == nil {
-				n := fs.reference(&attr)
+				n, _ := fs.reference(r.Thread(), &attr, place{dir, name})
 				if n.creator.Store(r.Pid); n.installed.Load() {
 					n.creator.Store(0) // another thread has found the file, and may have spared this one its GETATTR
 				}
@@ -129,7 +124,8 @@ func (fs *fileSystem) openExisting(r *request, dir *node, name string, flags uin
 	if user := (fsop.User{UID: r.Uid, GID: r.Gid, Groups: r.Thread().Groups()}); !user.May(&attr, want) {
 		return unix.EACCES
 	}
-	n, file := fs.reference(&attr), fs.client.Open(attr.Ino)
+	n, _ := fs.reference(r.Thread(), &attr, place{dir, name})
+	file := fs.client.Open(attr.Ino)
 	if flags&unix.O_TRUNC != 0 {
 		attr, err = fs.empty(r, n, file)
 	} else {
@@ -137,7 +133,7 @@ func (fs *fileSystem) openExisting(r *request, dir *node, name string, flags uin
 	}
 	if err != nil {
 		file.Close()
-		fs.Forget(n.id(), 1)
+		fs.Forget(n.id, 1)
 		return err
 	}
 	r.Reply(fusedev.Bytes(&fuse.CreateOut{EntryOut: entryOut(n, &attr), OpenOut: fs.opened(r, n, file, flags)}))
@@ -207,6 +203,7 @@ func (fs *fileSystem) write(r *request, n *node) error {
 }
 
 func (fs *fileSystem) fallocate(r *request, n *node) error {
+	defer n.serveResize(r.Thread())()
 	in, _ := fusedev.Parse[fuse.FallocateIn](r)
 	const zeroing = unix.FALLOC_FL_PUNCH_HOLE | unix.FALLOC_FL_ZERO_RANGE
 	if in.Mode&^(zeroing|unix.FALLOC_FL_KEEP_SIZE) != 0 {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"maps"
+	"math"
 	"slices"
 	"sync"
 	"syscall"
@@ -22,7 +23,10 @@ import (
 
 var leaseClock clock.System
 
-const sweepEvery = time.Second
+const (
+	sweepEvery = time.Second
+	never      = clock.Instant(math.MaxInt64)
+)
 
 type request = fusedev.Request
 
@@ -35,90 +39,29 @@ type fileSystem struct {
 	background sync.WaitGroup
 
 	mu         sync.RWMutex // guards what follows; may be taken under a node's lock
-	nodes      map[ident.Ino]*node
+	nodes      map[fusedev.NodeID]*node
+	inodes     map[ident.Ino][]*node
+	placed     map[place]*node
+	lastNode   fusedev.NodeID
 	handles    map[uint64]*handle
 	lastHandle uint64
-	busy       map[*node]struct{}      // nodes that the sweep must visit: with cached names, or open with pages
-	processes  map[thread.ID]thread.ID // of recent callers; zero for one that cannot be watched
-	bounced    map[thread.ID]bounce
-	subdirs    map[place]*node // the directories, by where the kernel has them
-}
-
-// node is an inode that the kernel knows, and what it may have cached of it.
-type node struct {
-	ino     ident.Ino
-	lookups uint64 // the kernel's references; guarded by fileSystem.mu
-	place   place  // of a directory; guarded by fileSystem.mu
-
-	mu sync.Mutex // guards what follows
-	attrCache
-	nameCache
-	pageCache
-	unlocks unlocks
+	busy       map[*node]struct{} // nodes that the sweep must visit: with cached names, or open with pages
+	watchable  map[thread.ID]bool // of recent callers
+	retries    map[thread.ID]retry
 }
 
 func newFileSystem(log *slog.Logger) *fileSystem {
+	root := &node{id: fusedev.RootID, ino: ident.Root, lookups: 1}
 	return &fileSystem{
 		log:       log,
-		nodes:     map[ident.Ino]*node{ident.Root: {ino: ident.Root, lookups: 1}},
+		nodes:     map[fusedev.NodeID]*node{root.id: root},
+		inodes:    map[ident.Ino][]*node{root.ino: {root}},
+		placed:    map[place]*node{},
+		lastNode:  root.id,
 		handles:   map[uint64]*handle{},
 		busy:      map[*node]struct{}{},
-		processes: map[thread.ID]thread.ID{},
-		subdirs:   map[place]*node{},
-		bounced:   map[thread.ID]bounce{},
-	}
-}
-
-// Inode numbers are never reused, so they serve as node ids. Only the root has an id of its own.
-
-func (n *node) id() fusedev.NodeID {
-	if n.ino == ident.Root {
-		return fusedev.RootID
-	}
-	return fusedev.NodeID(n.ino)
-}
-
-func inoOf(id fusedev.NodeID) ident.Ino {
-	if id == fusedev.RootID {
-		return ident.Root
-	}
-	return ident.Ino(id)
-}
-
-// find returns nil for an inode that the kernel does not know.
-func (fs *fileSystem) find(ino ident.Ino) *node {
-	fs.mu.RLock()
-	defer fs.mu.RUnlock()
-	return fs.nodes[ino]
-}
-
-// reference counts the reference that a reply is about to give the kernel.
-func (fs *fileSystem) reference(attr *fsop.Attr) *node {
-	fs.mu.Lock()
-	defer fs.mu.Unlock()
-	n := fs.nodes[attr.Ino]
-	if n == nil {
-		n = &node{ino: attr.Ino}
-		n.inode.Attr, n.shown, n.sized = *attr, attr.DataVersion, true
-		fs.nodes[attr.Ino] = n
-	}
-	n.lookups++
-	return n
-}
-
-// Forget implements fusedev.Handler.
-func (fs *fileSystem) Forget(id fusedev.NodeID, count uint64) {
-	fs.mu.Lock()
-	defer fs.mu.Unlock()
-	n := fs.nodes[inoOf(id)]
-	if n == nil || id == fusedev.RootID {
-		return
-	}
-	n.installed.Store(false)
-	if n.lookups -= count; n.lookups == 0 {
-		delete(fs.nodes, n.ino)
-		fs.relocate(n, place{})
-		delete(fs.busy, n)
+		watchable: map[thread.ID]bool{},
+		retries:   map[thread.ID]retry{},
 	}
 }
 
@@ -165,7 +108,7 @@ func (fs *fileSystem) Handle(r *request) {
 		r.Fail(unix.ENOSYS)
 		return
 	}
-	n := fs.find(inoOf(r.Node()))
+	n := fs.node(r.Node())
 	if n == nil {
 		r.Fail(unix.ESTALE)
 		return
@@ -204,22 +147,28 @@ func asCaller(r *request, groupsMatter bool, change func(fsop.User) error) error
 
 // Revoke implements fsclient.Observer.
 func (fs *fileSystem) Revoke(keys []fsop.Key) (pages bool) {
-	var waits sync.WaitGroup
+	var (
+		waits    sync.WaitGroup
+		draining []*node
+	)
 	for _, key := range keys {
-		n := fs.find(key.Ino)
-		if n == nil {
-			continue
-		}
-		switch key.Kind {
-		case fsop.KindAttr, fsop.KindAccess:
-			fs.dropAttr(n)
-			if n.mayBeRead() {
-				waits.Go(func() { fs.drainLoose(n, revokeDrainLimit) })
-			}
-			pages = pages || n.mayGetPages()
-		case fsop.KindName, fsop.KindListing:
-			if names := n.namesUnder(key); len(names) > 0 {
-				waits.Go(func() { fs.dropNames(n, key, names) })
+		for _, n := range fs.nodesOf(key.Ino) {
+			switch key.Kind {
+			case fsop.KindAttr, fsop.KindAccess, fsop.KindData:
+				if n.bytesStay() {
+					fs.dropAttr(n, warmFor)
+					continue
+				}
+				fs.dropAttr(n, hotFor)
+				if n.mayBeRead() && !slices.Contains(draining, n) {
+					draining = append(draining, n)
+					waits.Go(func() { fs.drainLoose(n, revokeDrainLimit) })
+				}
+				pages = pages || n.mayGetPages()
+			case fsop.KindName, fsop.KindListing:
+				if names := n.namesUnder(key); len(names) > 0 {
+					waits.Go(func() { fs.dropNames(n, key, names) })
+				}
 			}
 		}
 	}
@@ -227,11 +176,13 @@ func (fs *fileSystem) Revoke(keys []fsop.Key) (pages bool) {
 	return pages
 }
 
-// Purge implements fsclient.Observer.
+// Purge implements fsclient.Observer. It is for programs that map a file, and so never come to the gate.
 func (fs *fileSystem) Purge(keys []fsop.Key) {
 	for _, key := range keys {
-		if n := fs.find(key.Ino); n != nil && key.Kind == fsop.KindAttr {
-			fs.purgeChanged(n)
+		for _, n := range fs.nodesOf(key.Ino) {
+			if !n.bytesStay() {
+				fs.purgeSoon(n)
+			}
 		}
 	}
 }
@@ -254,15 +205,15 @@ func (fs *fileSystem) sweep() {
 		now := leaseClock.Now()
 		fs.mu.Lock()
 		busy := slices.Collect(maps.Keys(fs.busy))
-		clear(fs.processes)
-		maps.DeleteFunc(fs.bounced, func(_ thread.ID, b bounce) bool { return now.Sub(b.at) > rememberBounceFor })
+		clear(fs.watchable)
+		maps.DeleteFunc(fs.retries, func(_ thread.ID, r retry) bool { return now.Sub(r.at) > rememberRetryFor })
 		fs.mu.Unlock()
 
 		for _, n := range busy {
 			n.mu.Lock()
 			n.forgetExpiredNames(now)
 			switch mapped := n.opens > 0 && n.hasPages(); {
-			case mapped && !n.checking && (n.lease.Until() <= now || n.shown != n.inode.DataVersion):
+			case mapped && !n.checking && !n.bytesLeased(now):
 				n.checking = true
 				fs.background.Go(func() { fs.checkPages(n) })
 			case !mapped && n.names == nil:

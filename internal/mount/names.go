@@ -23,11 +23,11 @@ var RuleDropNames = rule.Declare("a revocation drops the kernel's names")
 
 const (
 	// Two mounts that each change a name that the other has cached, in one directory, wait for one timeout. With the
-	// lateness and the slack, this keeps that wait under a second.
-	nameTimeout = 800 * time.Millisecond
+	// lateness and the slack, that and a takeover stay within four seconds.
+	nameTimeout = 500 * time.Millisecond
 
-	rememberBounceFor = 10 * time.Minute
-	namesAtOnce       = 32
+	rememberRetryFor = 10 * time.Minute
+	namesAtOnce      = 32
 )
 
 // nameCache is what the kernel may hold of a directory's names, present or absent.
@@ -45,19 +45,13 @@ type cachedName struct {
 	endedFor  thread.ID // was since given no timeout, so the kernel has none by this thread's next request
 }
 
-// bounce is a change that was answered with ESTALE. The kernel repeats it only once.
-type bounce struct {
-	key     fsop.Key
-	anyName bool // the kernel made the ESTALE itself, before the change was sent
-	at      clock.Instant
-}
-
 func (fs *fileSystem) lookup(r *request, dir *node) error {
 	_, rest := fusedev.Parse[fuse.InHeader](r)
 	name, _ := fusedev.CutName(rest)
 	if len(name) > fsop.MaxName {
 		return unix.ENAMETOOLONG
 	}
+	fs.takeMove(r.Thread())
 	found, err := fs.client.Lookup(r.Context(), dir.ino, name)
 	if err != nil {
 		return err
@@ -72,15 +66,15 @@ func (fs *fileSystem) lookup(r *request, dir *node) error {
 		if inode, lease, err = fs.inodeOf(r.Context(), &found); err != nil {
 			return err
 		}
-		child = fs.reference(&inode.Attr)
+		var lasting bool
+		if child, lasting = fs.reference(r.Thread(), &inode.Attr, place{dir, name}); !lasting {
+			found.Lease, lease = fsclient.Lease{}, fsclient.Lease{}
+		}
 		if err := fs.show(r.Context(), child, &inode, lease); err != nil {
-			fs.Forget(child.id(), 1)
+			fs.Forget(child.id, 1)
 			return err
 		}
-		if inode.IsDir() {
-			fs.foundAt(r.Thread(), child, place{dir, name})
-		}
-		out.NodeId, out.Attr = uint64(child.id()), kernelAttr(&inode.Attr)
+		out.NodeId, out.Attr = uint64(child.id), kernelAttr(&inode.Attr)
 	}
 	r.ReplyCached(fusedev.Bytes(&out), func(deadline clock.Instant) bool {
 		out.SetEntryTimeout(fs.grantName(dir, name, &found, r.Thread(), deadline))
@@ -97,7 +91,7 @@ func (fs *fileSystem) inodeOf(ctx context.Context, found *fsclient.Found) (fsop.
 	if found.Inode != nil {
 		return *found.Inode, fsclient.Lease{}, nil
 	}
-	if n := fs.find(found.Ino); n != nil {
+	for _, n := range fs.nodesOf(found.Ino) {
 		if attr, hot := n.hotDir(); hot {
 			attr, err := fs.withFreshAccess(ctx, attr)
 			return fsop.Inode{Attr: attr}, fsclient.Lease{}, err
@@ -179,7 +173,7 @@ func (fs *fileSystem) dropNames(dir *node, key fsop.Key, names []cachedName) {
 				if key.Kind == fsop.KindListing && fs.leaseAlone(ctx, dir, cached) || ctx.Err() != nil {
 					return nil
 				}
-				err := fs.conn.DropName(dir.id(), cached.name)
+				err := fs.conn.DropName(dir.id, cached.name)
 				if err != nil && !fusedev.Gone(err) {
 					return err
 				}
@@ -226,12 +220,6 @@ func (fs *fileSystem) leaseAlone(ctx context.Context, dir *node, cached cachedNa
 	return true
 }
 
-// place is a name in a directory.
-type place struct {
-	dir  *node
-	name string
-}
-
 // changeNames makes a change to names. A mount cannot drop a name under its own kernel's lock on the directory, so a
 // change to a cached name would wait for the timeout. It is bounced with ESTALE instead: the kernel then looks the name
 // up again, gets no timeout because the directory is hot by now, and repeats the change unseen.
@@ -243,12 +231,12 @@ func (fs *fileSystem) changeNames(r *request, mayBounce bool, change func() erro
 	}
 	key := fsop.NameKey(places[0].dir.ino, places[0].name)
 	fs.mu.Lock()
-	last := fs.bounced[r.Thread()]
-	bounces := cached && mayBounce && r.Thread() != 0 && last.key != key && !last.anyName
+	last, retried := fs.retries[r.Thread()]
+	bounces := cached && mayBounce && r.Thread() != 0 && (!retried || last.bounced != key && last.bounced != fsop.Key{})
 	if bounces {
-		fs.bounced[r.Thread()] = bounce{key: key, at: leaseClock.Now()}
+		fs.retries[r.Thread()] = retry{bounced: key, at: leaseClock.Now()}
 	} else {
-		delete(fs.bounced, r.Thread())
+		delete(fs.retries, r.Thread())
 	}
 	fs.mu.Unlock()
 	if bounces {

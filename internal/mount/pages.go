@@ -22,8 +22,13 @@ import (
 // RulePageCache is no safety rule: without it every read is direct, which lets a benchmark compare the two.
 var RulePageCache = rule.Declare("files that are not changing are read through the page cache")
 
-// purgeWait bounds the wait for pages that a change of this mount's own may be holding up.
-const purgeWait = 300 * time.Millisecond
+const (
+	// purgeWait bounds the wait for pages that a change of this mount's own may be holding up.
+	purgeWait = 300 * time.Millisecond
+	// leaseBytesFrom is the size from which a file gets a lease on its bytes as it is opened. That costs a message, and
+	// most smaller files are read once and closed. Those that stay open get one within a second.
+	leaseBytesFrom = 64 << 10
+)
 
 // pageCache is what the kernel may hold of a file's bytes.
 //
@@ -35,6 +40,9 @@ const purgeWait = 300 * time.Millisecond
 //
 // Under a lease, reads pass the gate freely, and the revocation drains them before the file may change. Without a lease
 // they pass one at a time, and each is fed from a snapshot of its range that was taken at the gate.
+//
+// The lease is on the file's bytes alone where possible, so that a rename or chmod neither drains nor purges. Otherwise
+// it is the one on its attributes.
 type pageCache struct {
 	shown     ident.Pos     // the data version of the pages, or unknownVersion
 	sized     bool          // the kernel's size is known to be that version's
@@ -42,6 +50,9 @@ type pageCache struct {
 	snapshot  *snapshot     // of the last read to pass the gate without a lease
 	turn      chan struct{} // not nil while the gate is shut; closed when it opens
 	readers
+
+	bytesLease   fsclient.Lease
+	bytesVersion ident.Pos // that bytesLease covers
 
 	opens, writers int
 	fills, purged  uint64 // the requests for pages so far, and how many of them came before the last purge
@@ -69,21 +80,55 @@ func (n *node) mayGetPages() bool {
 	return n.hasPages() || n.opens > 0 && n.fills > 0 || n.cachedOpens > 0
 }
 
+// bytesLeased reports whether the version shown has a lease of its own. It needs n.mu.
+func (n *node) bytesLeased(now clock.Instant) bool {
+	return n.bytesVersion == n.shown && n.bytesLease.Until() > now
+}
+
+// bytesStay reports whether a change that is being revoked leaves the file's bytes alone.
+func (n *node) bytesStay() bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.bytesLeased(leaseClock.Now())
+}
+
+// leaseBytes asks for a lease on the bytes of a file that is not changing, and has at least a size.
+func (fs *fileSystem) leaseBytes(ctx context.Context, n *node, size uint64) {
+	n.mu.Lock()
+	now := leaseClock.Now()
+	wanted := n.inode.Size >= size && n.writers == 0 && !n.bytesLeased(now) && now >= n.attrHot && n.lease.Until() > now
+	n.mu.Unlock()
+	if !wanted {
+		return
+	}
+	if version, lease, err := fs.client.LeaseContents(ctx, n.ino); err == nil { // reads work without it
+		n.mu.Lock()
+		defer n.mu.Unlock()
+		n.bytesVersion, n.bytesLease = version, lease
+	}
+}
+
+// mayPass reports whether reads of an inode, which came with a lease or without, may run side by side. It needs n.mu.
+func (n *node) mayPass(inode *fsop.Inode, lease fsclient.Lease) bool {
+	now := leaseClock.Now()
+	return lease.Until() > now || n.bytesLeased(now) && inode.DataVersion == n.shown
+}
+
 // choosePageCache decides how a new handle reads. Writers are always direct: a cached write keeps a page locked while
 // its own revocation waits for that page.
 func (fs *fileSystem) choosePageCache(r *request, n *node, h *handle, flags uint32) {
-	var opener thread.ID
-	if !h.writes && flags&(unix.O_DIRECT|unix.O_TRUNC) == 0 && r.Op() == fusedev.Open && RulePageCache.Kept() {
-		opener = fs.processOf(r.Thread())
+	wanted := !h.writes && flags&(unix.O_DIRECT|unix.O_TRUNC) == 0 && r.Op() == fusedev.Open && RulePageCache.Kept() &&
+		fs.canWatch(r.Thread())
+	if wanted {
+		fs.leaseBytes(r.Context(), n, leaseBytesFrom)
 	}
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	now := leaseClock.Now()
 	// A file that is changing is faster direct, but an old kernel could not then map it.
-	if steady := n.writers == 0 && now >= n.attrHot && n.lease.Until() > now; opener != 0 && (steady || !fs.conn.MapsDirect()) {
-		h.opener = opener
+	steady := n.writers == 0 && (n.bytesLeased(now) || now >= n.attrHot && n.lease.Until() > now)
+	if h.cached = wanted && (steady || !fs.conn.MapsDirect()); h.cached {
 		n.cachedOpens++
-		n.addUser(opener)
 	}
 	if h.writes {
 		n.writers++
@@ -100,9 +145,9 @@ func (n *node) closed(h *handle) {
 	if h.writes {
 		n.writers--
 	}
-	if h.cached() {
+	if h.cached {
 		if n.cachedOpens--; n.cachedOpens == 0 {
-			n.users, n.inside, n.snapshot = nil, nil, nil
+			n.inside, n.snapshot = nil, nil
 		}
 	}
 }
@@ -131,7 +176,7 @@ func (n *node) shutGate() {
 
 // drain returns once no read is running. It needs the gate shut.
 func (fs *fileSystem) drain(n *node) {
-	fs.dropAttr(n)
+	fs.dropAttr(n, hotFor)
 	fs.drainLoose(n, drainLimit)
 	fs.drainSeen(n)
 	n.setSnapshot(nil)
@@ -151,7 +196,7 @@ func (fs *fileSystem) purge(n *node) {
 	n.mu.Lock()
 	fills := n.fills
 	n.mu.Unlock()
-	if err := fs.conn.DropPages(n.id()); err != nil && !fusedev.Gone(err) {
+	if err := fs.conn.DropPages(n.id); err != nil && !fusedev.Gone(err) {
 		fs.log.Error("the kernel did not drop a file's pages", "inode", n.ino, "error", err)
 		return
 	}
@@ -198,7 +243,7 @@ func (fs *fileSystem) grow(ctx context.Context, n *node, size uint64) {
 	defer file.Close()
 	last := make([]byte, 1)
 	if count, _ := file.Read(ctx, last, size-1); count == 1 { // otherwise the size is already out of date
-		_ = fs.conn.Store(n.id(), size-1, last)
+		_ = fs.conn.Store(n.id, size-1, last)
 	}
 }
 
@@ -242,19 +287,6 @@ func (fs *fileSystem) changedHere(r *request, n *node, attr *fsop.Attr, reach ui
 	return nil
 }
 
-// purgeChanged drops old pages after a change, for programs that map the file and so never come to the gate.
-func (fs *fileSystem) purgeChanged(n *node) {
-	ctx, cancel := context.WithTimeout(fs.ctx, purgeWait)
-	defer cancel()
-	inode, _, err := fs.client.Stat(ctx, n.ino)
-	n.mu.Lock()
-	sameBytes := err == nil && inode.DataVersion == n.shown // as when another file was renamed over this one
-	n.mu.Unlock()
-	if !sameBytes {
-		fs.purgeSoon(n)
-	}
-}
-
 // purgeSoon is purge for a caller that the purge itself may be waiting for: dropping a dirty page writes it back first.
 func (fs *fileSystem) purgeSoon(n *node) {
 	n.mu.Lock()
@@ -274,11 +306,12 @@ func (fs *fileSystem) purgeSoon(n *node) {
 	}
 }
 
-// checkPages bounds how long a mapping shows old bytes of a file that has no lease.
+// checkPages bounds how long a mapping shows old bytes of a file that has no lease, and asks for one.
 func (fs *fileSystem) checkPages(n *node) {
 	if _, _, err := fs.stat(fs.ctx, n); err != nil && fs.ctx.Err() == nil {
 		fs.purge(n)
 	}
+	fs.leaseBytes(fs.ctx, n, 0)
 	n.mu.Lock()
 	n.checking = false
 	n.mu.Unlock()
@@ -292,8 +325,11 @@ func (fs *fileSystem) admit(r *request, n *node, h *handle) (fsop.Inode, fsclien
 		if err != nil {
 			return inode, lease, err
 		}
+		n.mu.Lock()
+		alone := h.cached && !n.mayPass(&inode, lease)
+		n.mu.Unlock()
 		var admitted bool
-		if h.cached() && lease.Until() <= leaseClock.Now() {
+		if alone {
 			admitted, err = fs.admitAlone(r, n, h, &inode)
 		} else {
 			admitted, err = fs.admitFreely(r, n, h, &inode, lease)
@@ -312,7 +348,6 @@ func (fs *fileSystem) admitFreely(r *request, n *node, h *handle, inode *fsop.In
 	if err := fs.show(r.Context(), n, inode, lease); err != nil {
 		return false, err
 	}
-	process := fs.processOf(r.Thread())
 	if err := n.lockAtOpenGate(r.Context()); err != nil {
 		return false, err
 	}
@@ -322,18 +357,17 @@ func (fs *fileSystem) admitFreely(r *request, n *node, h *handle, inode *fsop.In
 		read, known := fs.callersRead(r, n)
 		sized := fs.setSize(r, n, read, known, &inode.Attr)
 		n.openGate(inode.DataVersion, sized, 0)
-		if !h.cached() {
+		if !h.cached {
 			return sized, nil
 		}
 		n.mu.Lock()
 	}
 	defer n.mu.Unlock()
-	if n.turn != nil || n.shown != inode.DataVersion || !n.sized || h.cached() && lease.Until() <= leaseClock.Now() {
+	if n.turn != nil || n.shown != inode.DataVersion || !n.sized || h.cached && !n.mayPass(inode, lease) {
 		return false, nil
 	}
-	if h.cached() {
+	if h.cached {
 		n.passes++
-		n.addUser(process)
 		delete(n.held, r.Thread())
 	}
 	return true, nil
@@ -392,7 +426,7 @@ func takeSnapshot(ctx context.Context, h *handle, read thread.Read, lastSize uin
 // shrinks a file, so this process has the kernel ask again, through the caller's descriptor. It needs the gate
 // shut, and fails while a change from this mount is setting the size.
 func (fs *fileSystem) setSize(r *request, n *node, read thread.Read, known bool, attr *fsop.Attr) bool {
-	_ = fs.conn.DropAttr(n.id()) // voids older replies that are on their way
+	_ = fs.conn.DropAttr(n.id) // voids older replies that are on their way
 	if !known {
 		fs.grow(r.Context(), n, attr.Size)
 		return true
@@ -426,6 +460,9 @@ func (fs *fileSystem) fillPages(r *request, n *node, h *handle, buf []byte, offs
 	}
 	n.fills++
 	s, loose, inode, lease := n.snapshot, n.loose(), n.inode, n.lease
+	if n.bytesLeased(leaseClock.Now()) {
+		lease = n.bytesLease
+	}
 	n.mu.Unlock()
 	if s != nil {
 		return s.fill(r.Context(), h, buf, offset)

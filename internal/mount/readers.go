@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"context"
 	"errors"
 	"maps"
 	"slices"
@@ -25,7 +26,6 @@ const (
 	revokeDrainLimit = 300 * time.Millisecond
 	// drainLimit keeps a thread that gets no processor from shutting a file's gate for good.
 	drainLimit = 10 * time.Second
-	maxUsers   = 1024
 )
 
 // readers is who may be reading a file through the page cache. The kernel does not say when such a read ends, so the
@@ -34,41 +34,25 @@ type readers struct {
 	cachedOpens int
 	// How often reads have been let through the gate freely, and how many of those times came before the last drain.
 	passes, drained uint64
-	users           map[thread.ID]struct{}    // processes that opened the file or came to its gate
 	inside          map[thread.ID]struct{}    // threads that were answered while the gate was shut
 	held            map[thread.ID]struct{}    // threads that wait at the gate, or in a direct read
 	dictated        atomic.Pointer[fsop.Attr] // the answer to this process's own GETATTR
 }
 
-// processOf returns a thread's process, or zero if it cannot be watched.
-func (fs *fileSystem) processOf(caller thread.ID) thread.ID {
+// canWatch reports whether /proc shows what a thread does.
+func (fs *fileSystem) canWatch(caller thread.ID) bool {
 	fs.mu.RLock()
-	process, known := fs.processes[caller]
+	watchable, known := fs.watchable[caller]
 	fs.mu.RUnlock()
 	if known {
-		return process
+		return watchable
 	}
-	if _, err := caller.Call(); err == nil || errors.Is(err, thread.ErrRunning) {
-		process = caller.Process()
-	}
+	_, err := caller.Call()
+	watchable = err == nil || errors.Is(err, thread.ErrRunning)
 	fs.mu.Lock()
 	defer fs.mu.Unlock()
-	fs.processes[caller] = process
-	return process
-}
-
-// addUser needs n.mu.
-func (n *node) addUser(process thread.ID) {
-	if n.users == nil {
-		n.users = map[thread.ID]struct{}{}
-	}
-	if _, known := n.users[process]; known || process == 0 {
-		return
-	}
-	if len(n.users)%maxUsers == maxUsers-1 {
-		maps.DeleteFunc(n.users, func(user thread.ID, _ struct{}) bool { return errors.Is(unix.Kill(int(user), 0), unix.ESRCH) })
-	}
-	n.users[process] = struct{}{}
+	fs.watchable[caller] = watchable
+	return watchable
 }
 
 // hold records that a thread waits at the gate or in a direct read, and so is in no read of the page cache.
@@ -109,15 +93,11 @@ func (n *node) mayBeRead() bool {
 }
 
 // looseThreads returns the threads that may have passed the gate unseen.
-func (n *node) looseThreads() []thread.ID {
-	n.mu.Lock()
-	users := slices.Collect(maps.Keys(n.users))
-	loose := n.loose()
-	n.mu.Unlock()
-	if !loose {
+func (fs *fileSystem) looseThreads(n *node) []thread.ID {
+	if !n.mayBeRead() {
 		return nil
 	}
-	return thread.Family(users)
+	return thread.Holding(fs.conn.Device(), uint64(n.ino))
 }
 
 // drainLoose waits for the reads that passed the gate freely. Call it once the attributes have no timeout.
@@ -125,7 +105,7 @@ func (fs *fileSystem) drainLoose(n *node, limit time.Duration) {
 	n.mu.Lock()
 	passes := n.passes
 	n.mu.Unlock()
-	drained := fs.awaitThreads(n, n.looseThreads(), limit)
+	drained := fs.awaitThreads(n, fs.looseThreads(n), limit)
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if drained && n.attrExpiry == 0 {
@@ -148,30 +128,44 @@ func (fs *fileSystem) awaitThreads(n *node, threads []thread.ID, limit time.Dura
 	if !RuleDrainReads.Kept() {
 		return true
 	}
-	start := leaseClock.Now()
-	firstCPU := map[thread.ID]time.Duration{}
-	outside := func(id thread.ID) bool {
-		if _, reading := fs.readBy(n, id); !reading {
-			return true
-		}
-		cpu := id.CPU()
-		if _, seen := firstCPU[id]; !seen {
-			firstCPU[id] = cpu
-		}
-		return cpu-firstCPU[id] > readCPU
+	ctx, cancel := context.WithTimeout(context.Background(), limit)
+	defer cancel()
+	var cpu cpuMeter
+	drained := awaitEach(ctx, threads, func(id thread.ID) bool {
+		_, reading := fs.readBy(n, id)
+		return !reading || cpu.used(id) > readCPU
+	})
+	if !drained && limit == drainLimit {
+		fs.log.Warn("a file's pages change under reads that did not end", "inode", n.ino)
 	}
-	for threads = slices.DeleteFunc(threads, outside); len(threads) > 0; threads = slices.DeleteFunc(threads, outside) {
-		waited := leaseClock.Now().Sub(start)
-		if waited > limit {
-			if limit == drainLimit {
-				fs.log.Warn("a file's pages change under reads that did not end", "inode", n.ino, "threads", threads)
-			}
+	return drained
+}
+
+// awaitEach polls until each thread has once been done, and reports whether that was before ctx ended.
+func awaitEach(ctx context.Context, threads []thread.ID, done func(thread.ID) bool) bool {
+	start := leaseClock.Now()
+	for threads = slices.DeleteFunc(threads, done); len(threads) > 0; threads = slices.DeleteFunc(threads, done) {
+		if ctx.Err() != nil {
 			return false
 		}
 		// time.Sleep would round a short pause up to a millisecond.
-		_ = unix.Nanosleep(new(unix.NsecToTimespec(int64(min(waited/4, 5*time.Millisecond)))), nil)
+		_ = unix.Nanosleep(new(unix.NsecToTimespec(int64(min(leaseClock.Now().Sub(start)/4, 5*time.Millisecond)))), nil)
 	}
 	return true
+}
+
+// cpuMeter has the processor time of threads when it first met them.
+type cpuMeter struct{ first map[thread.ID]time.Duration }
+
+func (m *cpuMeter) used(id thread.ID) time.Duration {
+	cpu := id.CPU()
+	if m.first == nil {
+		m.first = map[thread.ID]time.Duration{}
+	}
+	if _, met := m.first[id]; !met {
+		m.first[id] = cpu
+	}
+	return cpu - m.first[id]
 }
 
 // readBy reports whether a thread may be in the middle of reading the file, and where, if it is asleep there.
@@ -192,7 +186,7 @@ func (fs *fileSystem) readBy(n *node, id thread.ID) (read thread.Read, reading b
 // readSpans reports whether a sleeping read needs some of the pages from first to end and also something else of the
 // version that they replace: other pages, or the size, if that has changed and lies at commonSize or beyond.
 func (fs *fileSystem) readSpans(n *node, first, end, commonSize uint64, resized bool) bool {
-	return slices.ContainsFunc(n.looseThreads(), func(id thread.ID) bool {
+	return slices.ContainsFunc(fs.looseThreads(n), func(id thread.ID) bool {
 		read, reading := fs.readBy(n, id)
 		readEnd := read.Offset + read.Length
 		if !resized {

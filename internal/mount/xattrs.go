@@ -61,6 +61,11 @@ func (fs *fileSystem) getxattr(r *request, n *node) error {
 	if err != nil {
 		return err
 	}
+	if name == "security.capability" {
+		if err := fs.beginResize(r, n); err != nil {
+			return err
+		}
+	}
 	for _, xattr := range xattrs {
 		if xattr.Name == name {
 			return replySized(r, in.Size, xattr.Value)

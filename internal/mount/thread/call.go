@@ -5,7 +5,6 @@ import (
 	"errors"
 	"math"
 	"slices"
-	"strconv"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -63,6 +62,22 @@ func (c Call) OnlyWalks() bool { return slices.Contains(pathCalls, c.number) }
 // Renames reports whether the call is a rename.
 func (c Call) Renames() bool { return slices.Contains(renameCalls, c.number) }
 
+var statCalls = append([]uint64{unix.SYS_NEWFSTATAT, unix.SYS_FSTAT, unix.SYS_STATX}, oldStatCalls...)
+
+// Stats reports whether the call is a stat.
+func (c Call) Stats() bool { return slices.Contains(statCalls, c.number) }
+
+// RepeatsIfStale reports whether the kernel is known to walk the call's path a second time after ESTALE.
+func (c Call) RepeatsIfStale() bool { return c.OnlyWalks() || c.Stats() }
+
+// Allocates reports whether the call is fallocate.
+func (c Call) Allocates() bool { return c.number == unix.SYS_FALLOCATE }
+
+// Resizes reports whether the call is truncate or fallocate.
+func (c Call) Resizes() bool {
+	return c.number == unix.SYS_TRUNCATE || c.number == unix.SYS_FTRUNCATE || c.Allocates()
+}
+
 // Read is a call that depends on a file's bytes or size.
 type Read struct {
 	FD             uint64
@@ -85,15 +100,11 @@ func (c Call) ReadOf(device, ino uint64) (read Read, ok bool) {
 	default:
 		return read, false
 	}
-	info, _ := c.thread.read("fdinfo/" + strconv.FormatUint(read.FD, 10))
+	info, ok := c.thread.fileInfo(read.FD, device, ino)
 	if read.Offset == math.MaxUint64 {
 		read.Offset = number(field(info, "pos"), 10)
 	}
-	if number(field(info, "ino"), 10) != ino {
-		return read, false
-	}
-	on, err := DeviceOf(c.thread.FDPath(read.FD)) // another mount shows the same inode numbers
-	return read, err == nil && on == device
+	return read, ok
 }
 
 // DeviceOf returns the device of a file without asking its file system.

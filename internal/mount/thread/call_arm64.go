@@ -1,4 +1,4 @@
 package thread
 
 // This architecture has only the calls that take a directory descriptor.
-var oldRenameCalls, oldPathCalls []uint64
+var oldRenameCalls, oldStatCalls, oldPathCalls []uint64

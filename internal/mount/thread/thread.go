@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"errors"
 	"os"
+	"slices"
 	"strconv"
 	"syscall"
 	"time"
@@ -121,27 +122,48 @@ func (id ID) CPU() time.Duration {
 // FDPath names one of the thread's open files.
 func (id ID) FDPath(fd uint64) string { return id.path("fd/" + strconv.FormatUint(fd, 10)) }
 
-// Family returns the threads of the processes and of all their descendants.
-func Family(processes []ID) []ID {
-	children := map[ID][]ID{}
+// Holding returns the threads of all other processes that have a file open, as far as this process may look.
+func Holding(device, ino uint64) (threads []ID) {
 	for _, process := range list("/proc") {
-		stat, _ := process.read("stat")
-		// The state and the parent follow the command's name, which may hold any character.
-		if after := bytes.SplitN(stat[bytes.LastIndexByte(stat, ')')+1:], []byte(" "), 4); len(after) == 4 {
-			parent := ID(number(after[2], 10))
-			children[parent] = append(children[parent], process)
-		}
-	}
-	var threads []ID
-	seen := map[ID]bool{ID(os.Getpid()): true}
-	for i := 0; i < len(processes); i++ {
-		if process := processes[i]; !seen[process] {
-			seen[process] = true
+		if process != ID(os.Getpid()) && process.holds(device, ino) {
 			threads = append(threads, list(process.path("task"))...)
-			processes = append(processes, children[process]...)
 		}
 	}
 	return threads
+}
+
+func (id ID) holds(device, ino uint64) bool {
+	dir, err := os.Open(id.path("fd"))
+	if err != nil {
+		return false
+	}
+	defer func() { _ = dir.Close() }()
+	fds, _ := dir.Readdirnames(0)
+	return slices.ContainsFunc(fds, func(fd string) bool {
+		var first [1]byte // sockets and pipes are most, and have no path
+		if _, err := unix.Readlinkat(int(dir.Fd()), fd, first[:]); err != nil || first[0] != '/' {
+			return false
+		}
+		_, is := id.fileInfo(number([]byte(fd), 10), device, ino)
+		return is
+	})
+}
+
+// fileInfo returns the fdinfo of a descriptor, and whether it is of the file. No other file's file system is asked.
+func (id ID) fileInfo(fd, device, ino uint64) (info []byte, is bool) {
+	info, _ = id.read("fdinfo/" + strconv.FormatUint(fd, 10))
+	if number(field(info, "ino"), 10) != ino {
+		return info, false
+	}
+	on, err := DeviceOf(id.FDPath(fd)) // another mount shows the same inode numbers
+	return info, err == nil && on == device
+}
+
+// Asleep reports whether the thread is not running, or has gone. Unlike Call, it counts one that is being woken as running.
+func (id ID) Asleep() bool {
+	stat, _ := id.read("task/" + strconv.Itoa(int(id)) + "/stat")
+	// The state follows the command's name, which may hold any character.
+	return !bytes.HasPrefix(stat[bytes.LastIndexByte(stat, ')')+1:], []byte(" R"))
 }
 
 func list(dir string) []ID {
