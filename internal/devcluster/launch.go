@@ -146,7 +146,7 @@ func (p process) unmount() error {
 		return err
 	}
 	if os.Geteuid() == 0 {
-		if err := unix.Unmount(path, unix.MNT_DETACH|unix.UMOUNT_NOFOLLOW); err != nil {
+		if err := unix.Unmount(path, unix.MNT_FORCE|unix.MNT_DETACH|unix.UMOUNT_NOFOLLOW); err != nil {
 			return fmt.Errorf("unmount %s: %w", path, err)
 		}
 	} else if output, err := exec.Command("fusermount3", "-u", "-z", path).CombinedOutput(); err != nil {
