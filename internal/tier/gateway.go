@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -125,7 +126,8 @@ func (g *gateway) get(ctx context.Context, key string, part bucket.Range, accept
 	}
 }
 
-// hedgedGet sends a second GET if the first is much slower than usual, unless the store is already short of capacity.
+// hedgedGet sends a second GET if the first is much slower than usual, and further ones at doubling intervals, since
+// a hedge may fail too. It sends none while the store is short of capacity.
 func (g *gateway) hedgedGet(ctx context.Context, key string, part bucket.Range, size int64) ([]byte, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -139,25 +141,30 @@ func (g *gateway) hedgedGet(ctx context.Context, key string, part bucket.Range, 
 		return body, err
 	}
 	start, usual := time.Now(), time.Duration(g.getLatency.Load())
-	second := make(chan []byte, 1)
-	hedge := time.AfterFunc(max(3*usual, leastHedgeDelay)+perMiB(hedgePerMiB, size), func() {
-		defer close(second)
-		if !g.reads.pacer.calm() || !g.reads.inFlight.TryAcquire(weight(size)) {
-			return
-		}
-		defer g.reads.inFlight.Release(weight(size))
-		g.hedges.Add(1)
-		if body, err := get(); err == nil {
-			second <- body
-			cancel()
+	hedged := make(chan []byte, 1)
+	var hedging sync.WaitGroup
+	hedging.Go(func() {
+		for delay := max(3*usual, leastHedgeDelay) + perMiB(hedgePerMiB, size); clock.Sleep(ctx, delay) == nil; delay *= 2 {
+			if !g.reads.pacer.calm() || !g.reads.inFlight.TryAcquire(weight(size)) {
+				continue
+			}
+			g.hedges.Add(1)
+			hedging.Go(func() {
+				defer g.reads.inFlight.Release(weight(size))
+				if body, err := get(); err == nil {
+					select {
+					case hedged <- body:
+					default:
+					}
+					cancel()
+				}
+			})
 		}
 	})
 	body, err := get()
-	if !hedge.Stop() {
-		cancel()
-		if hedged, ok := <-second; ok {
-			body, err = hedged, nil
-		}
+	cancel()
+	if hedging.Wait(); len(hedged) > 0 {
+		body, err = <-hedged, nil
 	}
 	if err == nil && size <= leastWeight {
 		g.getLatency.Add(int64(time.Since(start)-time.Duration(g.getLatency.Load())) / 16)
