@@ -9,6 +9,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/fsop"
 	"github.com/shoal-fs/shoal/internal/ident"
 	"github.com/shoal-fs/shoal/internal/namespace"
+	"github.com/shoal-fs/shoal/internal/tier"
 )
 
 // grant leases those of the keys that are not about to change. The caller holds o.mu, and has read them under it.
@@ -86,14 +87,20 @@ func (o *owner) list(ctx context.Context, req *fsop.ListRequest) (reply *fsop.Li
 			return err
 		}
 		keys := appendInodeKeys([]fsop.Key{fsop.ListingKey(req.Dir)}, &reply.Dir)
+		var missing *tier.Cold // loaded together: one by one, the first would be evicted before the last had come
 		for i := 0; req.Inodes && i < len(reply.Entries); i++ {
 			entry := &reply.Entries[i]
-			if entry.Inode, err = o.localInode(v, entry.Entry); err != nil {
+			entry.Inode, err = o.localInode(v, entry.Entry)
+			if cold, isCold := errors.AsType[*tier.Cold](err); isCold {
+				missing = missing.Join(cold)
+			} else if err != nil {
 				return err
-			}
-			if entry.Inode != nil {
+			} else if entry.Inode != nil {
 				keys = appendInodeKeys(keys, &entry.Inode.Attr)
 			}
+		}
+		if missing != nil {
+			return missing
 		}
 		reply.Grant = o.grant(req.Holder, keys...)
 		return nil

@@ -1,10 +1,14 @@
 package simulation_test
 
 import (
+	"fmt"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/admin"
+	"github.com/shoal-fs/shoal/internal/bucket"
+	"github.com/shoal-fs/shoal/internal/check/history"
 	"github.com/shoal-fs/shoal/internal/ident"
 	"github.com/shoal-fs/shoal/internal/simcluster"
 )
@@ -34,8 +38,26 @@ func TestHandoffThatCannotCommitGivesWayToATakeover(t *testing.T) {
 		_, err := admin.Lost(w.ctx, w.Bucket, others[1])
 		w.must(err)
 		w.must(wrote())
-		if stall := time.Since(began); stall > 10*time.Second {
+		if stall := time.Since(began); stall > history.StallLimit {
 			w.Errorf("the write took %v", stall)
+		}
+	})
+}
+
+func TestColdListingLoadsItsInodesTogether(t *testing.T) {
+	t.Parallel()
+	const files, latency = 200, 200 * time.Millisecond
+	inWorld(t, simcluster.Options{Seed: 1, Shards: 1, RunBytes: 4 << 10, MetadataBytes: 16 << 10}, func(w world) {
+		writer := w.client("writer")
+		for i := range files {
+			w.create(writer, ident.Root, fmt.Sprint(i), syscall.S_IFREG)
+		}
+		w.restore()
+		w.Bucket.SetOptions(bucket.MemoryOptions{MinLatency: latency})
+		began := time.Now()
+		page, err := w.client("reader").List(w.ctx, ident.Root, 0, true)
+		if took := time.Since(began); err != nil || len(page.Entries) != files || took > history.StallLimit {
+			w.Errorf("the listing took %v, and gave %d entries and the error %v", took, len(page.Entries), err)
 		}
 	})
 }
