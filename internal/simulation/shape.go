@@ -21,6 +21,8 @@ type shape struct {
 	bucket  bucket.MemoryOptions // between faults
 	load    workload.Options
 	clients int
+	// stretch makes faults last that many times as long, so that they outlast the product's own patience.
+	stretch time.Duration
 	storms  int
 	// lull comes between the load and the audit. A long one lets owners compact, sweep and purge.
 	lull time.Duration
@@ -38,6 +40,9 @@ func drawShape(seed uint64, random *rand.Rand) shape {
 		},
 		clients: 2 + random.IntN(2),
 		storms:  1 + random.IntN(2),
+	}
+	if s.stretch = 1; seed%32 == 0 {
+		s.stretch = 6
 	}
 	if oneIn(random, 16) {
 		s.lull = between(random, 30*time.Second, 4*time.Minute)

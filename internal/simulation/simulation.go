@@ -29,6 +29,8 @@ import (
 const (
 	// patience bounds each thing that must happen while there is no fault: settling, a flush, a stop, an audit.
 	patience = 2 * time.Minute
+	// shortestLoad leaves the load time to change something, however brief the storms.
+	shortestLoad = 10 * time.Second
 	// stormGrace is how long after a storm's last fault clients are still owed nothing.
 	stormGrace = 10 * time.Second
 )
@@ -91,6 +93,7 @@ func (r *run) play(random *rand.Rand) error {
 		}
 	}
 	r.note("the faults are over")
+	time.Sleep(shortestLoad - r.load.Now())
 	ctx, cancel := context.WithTimeout(r.ctx, patience)
 	defer cancel()
 	r.deposits.Go(func() { r.clients[0].Deposit(100) })
