@@ -38,8 +38,6 @@ type follower struct {
 	refused     atomic.Bool // admission reads it without the lock
 	owed        int64       // its part of peer.owed
 
-	// spare means that the other two replicas have been making the commits, so this one's records gather for a while.
-	spare     bool
 	scheduled bool // it is in the peer's queue
 	paused    bool
 	pause     time.Duration
@@ -61,7 +59,7 @@ func (f *follower) schedule() {
 	}
 	if f.sent.Pos < l.tail.last() || f.markDue() || f.sentTrim < l.checkpoint.TrimThrough {
 		f.scheduled = true
-		f.peer.enqueue(f, f.spare && !f.markDue())
+		f.peer.enqueue(f)
 	}
 }
 
@@ -186,10 +184,7 @@ func inTwoZones[R any, V cmp.Ordered](replicas []R, value func(R) V) (second V) 
 
 // advance draws the conclusions from what the followers have answered. The caller holds mu.
 func (l *Log) advance() {
-	if committed := inTwoZones(l.followers, func(f *follower) ident.Pos { return f.acked.Pos }); committed > l.Committed() {
-		l.committed.Store(uint64(committed))
-		l.chooseSpare()
-	}
+	l.committed.Store(uint64(inTwoZones(l.followers, func(f *follower) ident.Pos { return f.acked.Pos })))
 	l.leaseUntil.Store(int64(inTwoZones(l.followers, func(f *follower) clock.Instant { return f.lease })))
 	if l.latest != nil && inTwoZones(l.followers, func(f *follower) uint64 { return f.acked.Mark }) == l.latest.Number {
 		l.committedMark, l.checkpoint = l.latest.Number, l.latest.Checkpoint
@@ -213,18 +208,6 @@ func (l *Log) advance() {
 	}
 	if willing < config.CommitZones {
 		l.end(wire.Errorf(wire.NotOwner, "shard %d is fenced at epoch %d: its replicas are sealed or have restarted", l.id.Shard, l.id.Epoch))
-	}
-}
-
-// chooseSpare picks the replica that has missed the last commit, unless that is the owner's own, which costs no message.
-// So if one of the other two stalls, the spare makes a commit within spareDelay, and takes its place.
-func (l *Log) chooseSpare() {
-	for _, f := range l.followers {
-		was := f.spare
-		f.spare = f.acked.Pos < l.Committed() && !f.peer.local()
-		if was && !f.spare && f.scheduled {
-			f.peer.wake()
-		}
 	}
 }
 

@@ -546,29 +546,3 @@ func TestOverfilledJournalEmptiesItself(t *testing.T) {
 		t.Fatal("nothing went wrong without the overdraft")
 	}
 }
-
-func TestThirdReplicaGathersRecordsUntilItIsNeeded(t *testing.T) {
-	t.Parallel()
-	setup{nodes: replicas}.run(t, func(w *world) {
-		const writes = 100
-		l := w.takeover("r0", replicas)
-		syncs := func(name string) int64 { return w.nodes[name].Stats().Volume.Syncs }
-		burst := func() {
-			for range writes {
-				w.write(l, "x")
-			}
-		}
-		w.nodes["r2"].disk.SetLatency(400 * time.Microsecond)
-		burst()
-		if time.Sleep(2 * spareDelay); w.copies(l, l.Last()) != 3 || syncs("r1") < writes*3/4 || syncs("r2") > writes/2 {
-			t.Fatalf("there are %d copies, after %d and %d syncs", w.copies(l, l.Last()), syncs("r1"), syncs("r2"))
-		}
-		for _, stalled := range []string{"r1", "r0"} {
-			w.nodes[stalled].disk.SetLatency(time.Second)
-			w.takes(spareDelay+writes*time.Millisecond, "writing past "+stalled, burst)
-			w.nodes[stalled].disk.SetLatency(200 * time.Microsecond)
-			time.Sleep(5 * time.Second)
-			burst()
-		}
-	})
-}

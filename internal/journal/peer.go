@@ -19,9 +19,6 @@ const (
 	maxBatchBytes = 2 << 20
 	maxOfferBytes = 1 << 20
 
-	// spareDelay is the longest that records wait to go to a replica which is not needed for their commit.
-	spareDelay = 4 * time.Millisecond
-
 	callTimeout = 5 * time.Second
 )
 
@@ -48,11 +45,8 @@ type peer struct {
 	lastSerial uint64
 	inFlight   atomic.Int32
 
-	mu    sync.Mutex // guards the rest
+	mu    sync.Mutex // guards queue
 	queue []*follower
-	// A sender has been woken for the queue, or later will wake one. Both are cleared once the queue is empty.
-	woken, delayed bool
-	later          *time.Timer
 }
 
 // peer returns the peer for a volume. The caller holds mu.
@@ -76,7 +70,7 @@ func (p *peer) fill() float64 {
 	return 0
 }
 
-func (p *peer) enqueue(f *follower, mayWait bool) {
+func (p *peer) enqueue(f *follower) {
 	p.started.Do(func() {
 		for range pipelineDepth {
 			p.service.spawn(p.runSender)
@@ -84,18 +78,9 @@ func (p *peer) enqueue(f *follower, mayWait bool) {
 	})
 	p.mu.Lock()
 	p.queue = append(p.queue, f)
-	wake := !mayWait && !p.woken
-	p.woken = p.woken || wake
-	if !p.woken && !p.delayed {
-		p.delayed = true
-		if p.later == nil {
-			p.later = time.AfterFunc(spareDelay, p.wake)
-		} else {
-			p.later.Reset(spareDelay)
-		}
-	}
+	first := len(p.queue) == 1
 	p.mu.Unlock()
-	if wake {
+	if first {
 		p.wake()
 	}
 }
@@ -112,10 +97,6 @@ func (p *peer) dequeue() *follower {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if len(p.queue) == 0 {
-		if p.delayed {
-			p.later.Stop()
-		}
-		p.woken, p.delayed = false, false
 		return nil
 	}
 	f := p.queue[0]
