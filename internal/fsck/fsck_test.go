@@ -186,7 +186,7 @@ func TestNoFalseAlarmWhileTheTreeAndTheClusterChange(t *testing.T) {
 						w.Error(err)
 						return
 					}
-					time.Sleep(time.Duration(mover*mover) * 60 * time.Millisecond + 40*time.Millisecond)
+					time.Sleep(time.Duration(mover*mover)*60*time.Millisecond + 40*time.Millisecond)
 				}
 			})
 		}

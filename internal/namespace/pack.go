@@ -66,12 +66,23 @@ func (u packUse) sparseKey(pack chunk.Object) string {
 // live ones. Some pack is then sparse.
 func (s *Summary) Wasteful() bool { return s.PackedBytes-s.LiveBytes > s.LiveBytes/8 }
 
-// SparsePacks returns up to limit packs that are worth compacting, the emptiest first.
-func (v View) SparsePacks(limit int) (packs []chunk.Object, err error) {
+// SparsePack is a pack that is worth compacting, with the bytes of its chunks.
+type SparsePack struct {
+	chunk.Object
+	Stored, Live int64
+}
+
+// SparsePacks returns up to limit of them, the emptiest first.
+func (v View) SparsePacks(limit int) (packs []SparsePack, err error) {
 	err = v.Map.Scan(key(classSparse), key(classSparse+1), func(key string, _ []byte) bool {
-		packs = append(packs, chunk.Object{Epoch: ident.Epoch(number(key, 1)), Seq: uint32(number(key, 2))})
+		packs = append(packs, SparsePack{Object: chunk.Object{Epoch: ident.Epoch(number(key, 1)), Seq: uint32(number(key, 2))}})
 		return len(packs) < limit
 	})
+	for i := 0; err == nil && i < len(packs); i++ {
+		var use packUse
+		use, _, err = get[packUse](v.Map, packKey(packs[i].Object))
+		packs[i].Stored, packs[i].Live = use.Stored, use.Live
+	}
 	return packs, err
 }
 

@@ -21,25 +21,26 @@ import (
 const (
 	// auditMemory bounds the metadata that a node audits at once. A larger shard is audited alone.
 	auditMemory = 128 << 20
-	// packsPerAudit are read side by side. They share packMemory with flushes.
-	packsPerAudit = 4
+	// auditPackMemory bounds the packs that they hold, and each reads up to packsPerAudit side by side.
+	auditPackMemory = 4 * packBytes
+	packsPerAudit   = 4
 )
 
 // auditee is an owner that is being audited.
 type auditee struct {
 	*owner
-	memory *semaphore.Weighted // the node's auditMemory
+	memory, packMemory *semaphore.Weighted // the node's auditMemory and auditPackMemory
 }
 
 func (h *Host) serveAudits() {
-	memory := semaphore.NewWeighted(auditMemory)
+	memory, packMemory := semaphore.NewWeighted(auditMemory), semaphore.NewWeighted(auditPackMemory)
 	handle(h, audit.Shard, func(r *audit.ShardRequest) ident.Shard { return r.Shard },
 		func(o *owner, ctx context.Context, r *audit.ShardRequest) (*audit.ShardReport, error) {
-			return auditee{o, memory}.audit(ctx, r)
+			return auditee{o, memory, packMemory}.audit(ctx, r)
 		})
 	handle(h, audit.Names, func(r *audit.NamesRequest) ident.Shard { return r.Shard },
 		func(o *owner, ctx context.Context, r *audit.NamesRequest) (*audit.NamesReply, error) {
-			return auditee{o, memory}.auditNames(ctx, r)
+			return auditee{o, memory, packMemory}.auditNames(ctx, r)
 		})
 	audit.Journal.Handle(h.Server, func(ctx context.Context, _ creds.Identity, _ *wire.Empty, _ []byte) (*audit.JournalReport, [][]byte, error) {
 		report := &audit.JournalReport{}
@@ -173,10 +174,10 @@ func (o auditee) auditPack(ctx context.Context, pack chunk.Object, bases []names
 		memory = max(memory, int64(base.Location.Offset+base.Location.Length))
 	}
 	memory = min(memory, packBytes)
-	if err := o.host.packMemory.Acquire(ctx, memory); err != nil {
+	if err := o.packMemory.Acquire(ctx, memory); err != nil {
 		return nil, 0, err
 	}
-	defer o.host.packMemory.Release(memory)
+	defer o.packMemory.Release(memory)
 	contents, err := o.host.Tier.ReadPack(ctx, o.id, pack)
 	gone := wire.Is(err, wire.Stale)
 	if err != nil && !gone {

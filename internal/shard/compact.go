@@ -2,8 +2,11 @@ package shard
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/shoal-fs/shoal/internal/chunk"
 	"github.com/shoal-fs/shoal/internal/namespace"
@@ -11,12 +14,19 @@ import (
 	"github.com/shoal-fs/shoal/internal/wire"
 )
 
-// maxCompactedPacks bounds the packs that one round of compaction reads.
-const maxCompactedPacks = 16
+// One round of compaction reads up to maxCompactedPacks, and stops adding them at either of these sizes.
+const (
+	maxCompactedPacks  = 16
+	compactedLiveBytes = packBytes / 2
+	compactedReadBytes = 2 * packBytes
+)
+
+// errCrowded puts a compaction off. If it queued for memory, the node's flushes would queue behind it.
+var errCrowded = errors.New("the node has too many packs under way")
 
 // compact rewrites what is live in the emptiest packs as one new pack. The caller has the turn.
 func (o *owner) compact(ctx context.Context) error {
-	var sparse []chunk.Object
+	var sparse []namespace.SparsePack
 	err := o.view(ctx, func(v namespace.View) (err error) {
 		sparse, err = v.SparsePacks(maxCompactedPacks)
 		return err
@@ -24,30 +34,41 @@ func (o *owner) compact(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	const memory = 3 * packBytes // the pack being read, and the one being made
-	if err := o.host.packMemory.Acquire(ctx, memory); err != nil {
-		return err
+	var count int
+	var stored, live int64
+	for ; count < len(sparse) && live < compactedLiveBytes && stored < compactedReadBytes; count++ {
+		stored, live = stored+sparse[count].Stored, live+sparse[count].Live
 	}
-	defer o.host.packMemory.Release(memory)
+	if !o.host.packMemory.TryAcquire(stored + live) {
+		return errCrowded
+	}
+	defer o.host.packMemory.Release(stored + live)
 
-	pack, chunks, bytes, read := o.store.NewPack(), 0, 0, 0
-	for ; read < len(sparse) && bytes < packBytes/2 && chunks < maxPackChunks; read++ {
-		live, err := o.liveChunks(ctx, sparse[read])
-		if err != nil {
-			return fmt.Errorf("compacting: %w", err)
-		}
-		for _, entry := range live {
+	kept := make([][]tier.PackEntry, count)
+	group, groupCtx := errgroup.WithContext(ctx)
+	for i := range kept {
+		group.Go(func() (err error) {
+			kept[i], err = o.liveChunks(groupCtx, sparse[i].Object)
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return fmt.Errorf("compacting: %w", err)
+	}
+	pack, moved := o.store.NewPack(), 0
+	for chunks := 0; moved < count && chunks < maxPackChunks; moved++ {
+		for _, entry := range kept[moved] {
 			pack.Add(entry.Name, entry.Summed)
-			chunks, bytes = chunks+1, bytes+len(entry.Summed.Data)
 		}
+		chunks += len(kept[moved])
 	}
 	if err := o.storePack(ctx, pack); err != nil {
 		return err
 	}
 	// A pack that is still needed now has chunks that cannot be read. It stays, for fsck and for an operator.
 	return o.update(ctx, func(t *namespace.Txn) error {
-		for _, object := range sparse[:read] {
-			if err := t.WriteOffPack(object); err != nil {
+		for _, old := range sparse[:moved] {
+			if err := t.WriteOffPack(old.Object); err != nil {
 				return err
 			}
 		}
@@ -82,7 +103,6 @@ func (o *owner) liveChunks(ctx context.Context, pack chunk.Object) (live []tier.
 			return nil, err
 		}
 		if err == nil && isBase {
-			entry.Summed = entry.Summed.Clone() // so that the rest of the pack can be freed
 			live = append(live, entry)
 		}
 	}

@@ -1,7 +1,9 @@
 package shard
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"sync/atomic"
 	"time"
 
@@ -144,7 +146,7 @@ func (o *owner) seizeTurn(ctx context.Context) (release func(), err error) {
 type due struct {
 	flushThrough ident.Pos // zero for no flush
 	spareAfter   ident.Pos // unlinked files that have been dirty only since may be left out
-	checkpoint   bool      // all work ends with one
+	checkpoint   bool      // set with a flush
 	compact      bool
 }
 
@@ -173,16 +175,18 @@ func (o *owner) tierLoop() {
 			collectAt = now.Add(collectEvery)
 		}
 		work := o.workDue(now, collect)
-		if !work.checkpoint {
-			continue
-		}
-		if err := o.inTurn(o.ctx, func(ctx context.Context) error { return o.do(ctx, work) }); err != nil {
-			o.complain("write to the bucket", err)
-			_ = clock.Sleep(o.ctx, troublePause) // the loop notices the owner's end
+		if !work.checkpoint && !work.compact {
 			continue
 		}
 		if work.compact {
 			collectAt = now
+		}
+		if err := o.inTurn(o.ctx, func(ctx context.Context) error { return o.do(ctx, work) }); errors.Is(err, errCrowded) {
+			continue
+		} else if err != nil {
+			o.complain("write to the bucket", err)
+			_ = clock.Sleep(o.ctx, troublePause) // the loop notices the owner's end
+			continue
 		}
 		o.tiering.wake() // there may be more
 	}
@@ -221,7 +225,7 @@ func (o *owner) workDue(now clock.Instant, collect bool) (work due) {
 		}
 	}
 	work.compact = collect && o.summary.Wasteful() && pressure <= highPressure
-	work.checkpoint = work.flushThrough > 0 || work.compact || collect && len(o.emptied) > 0 || untrimmed && overdue ||
+	work.checkpoint = work.flushThrough > 0 || collect && len(o.emptied) > 0 || untrimmed && overdue ||
 		o.overlayTooLarge() || o.last-checkpoint.Through > maxReplayedRecords ||
 		checkpoint.TrimThrough < min(vacate, o.last) && (untrimmed || o.oldestPatch > checkpoint.TrimThrough+1)
 	return work
@@ -246,10 +250,12 @@ func (o *owner) do(ctx context.Context, work due) error {
 			return err
 		}
 	}
+	var err error
 	if work.compact {
-		if err := o.compact(ctx); err != nil {
-			return err
-		}
+		err = o.compact(ctx)
 	}
-	return o.checkpoint(ctx)
+	if err == nil || work.checkpoint {
+		err = cmp.Or(o.checkpoint(ctx), err)
+	}
+	return err
 }

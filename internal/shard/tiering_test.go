@@ -141,3 +141,26 @@ func TestFlushNamesRefusedKeys(t *testing.T) {
 		w.must(w.Admin().Flush(w.ctx, nil))
 	})
 }
+
+func TestFlushDoesNotQueueBehindTheCompactionOfOtherShards(t *testing.T) {
+	slow := &bucket.MemoryOptions{MinLatency: 500 * time.Millisecond, MaxLatency: 500 * time.Millisecond}
+	simulate(t, simcluster.Options{Seed: 16, Shards: 96, Bucket: slow}, func(w world) {
+		c := w.client("writer")
+		var files []ident.Ino
+		for i := range 192 {
+			dir := w.create(c, ident.Root, fmt.Sprint(i), syscall.S_IFDIR)
+			files = append(files, w.create(c, dir, "changing", syscall.S_IFREG))
+			w.write(c, w.create(c, dir, "kept", syscall.S_IFREG), 0, noise(1, 1000))
+		}
+		for round := range uint64(3) {
+			for _, file := range files {
+				w.write(c, file, 0, noise(round, 1000))
+			}
+			began := time.Now()
+			if w.must(w.Admin().Flush(w.ctx, nil)); time.Since(began) > 5*time.Second {
+				w.Errorf("flush %d took %v", round, time.Since(began))
+			}
+			time.Sleep(time.Duration(round) * 30 * time.Second)
+		}
+	})
+}
