@@ -49,7 +49,7 @@ func (c *Cluster) Drain(ctx context.Context, progress func(DrainProgress), names
 			if !slices.Contains(volumes, n.Volume) {
 				continue
 			}
-			if !n.Leaving {
+			if !n.Departing() {
 				return true, fmt.Errorf("the drain of node %s was undone: it is not safe to terminate", n.Name)
 			}
 			now.Nodes++

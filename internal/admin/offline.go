@@ -60,6 +60,30 @@ func Lost(ctx context.Context, b bucket.Bucket, name ident.NodeName) (volumes []
 	return volumes, err
 }
 
+// LostOnce is Lost for a name that an operator may repeat at any later time. It never takes the bare name to mean a node
+// that has replaced another volume, and returns that node instead.
+func LostOnce(ctx context.Context, b bucket.Bucket, name ident.NodeName) (volumes []ident.Volume, spared *config.Node, err error) {
+	current, err := Config(ctx, b)
+	if err != nil {
+		return nil, nil, err
+	}
+	meant := planner.Meant(current, name)
+	if len(meant) == 0 {
+		_, err = planner.DeclareLost(current.Draft(), name)
+		return nil, nil, err
+	}
+	for _, n := range meant {
+		if n.Replacement && n.Name == name && n.Former == "" {
+			return nil, &n, nil
+		}
+		lost, err := Lost(ctx, b, n.VolumeName())
+		if volumes = append(volumes, lost...); err != nil {
+			return volumes, nil, err
+		}
+	}
+	return volumes, nil, nil
+}
+
 // Restore readies a cleanly stopped file system to start from the bucket alone, with new or old volumes. The first
 // node to join does the same, so call this to be sure, before starting nodes without their journals, that nothing
 // is missing: it fails with ErrNotStopped otherwise.

@@ -5,12 +5,13 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/shoal-fs/shoal/internal/ident"
 )
 
 //go:generate go tool msgp -io=false -tests=false
-//msgp:vartuple Config Node
+//msgp:vartuple Config Node Silence
 //msgp:limit arrays:65536
 
 // Config is the cluster at one epoch. Once published it is never changed: make a Clone.
@@ -42,6 +43,11 @@ type Config struct {
 	Writes []WriteID
 	// Changed is, for each shard, the last epoch that changed it. Only Store sets it.
 	Changed []ident.Epoch
+
+	// Bereft names the nodes whose volumes were most recently declared lost, until a new volume joins with the name.
+	Bereft []ident.NodeName
+	// Evicted holds the clients that nodes must refuse, as in wire.Server.SetEvicted.
+	Evicted []string
 }
 
 // WriteID tells one attempt to write an epoch from every other.
@@ -77,7 +83,7 @@ const (
 	Active
 	// Draining nodes are giving up all three.
 	Draining
-	// Down nodes do not answer. Their volumes may still be needed.
+	// Down nodes do not answer, or are cut off from others that do. Their volumes may still be needed.
 	Down
 )
 
@@ -108,6 +114,28 @@ type Node struct {
 	// Former is set when another volume has taken the node's name, and is that name. The node then has no address,
 	// and stays Down for as long as a segment needs its volume.
 	Former ident.NodeName
+	// Replacement is set if the node took its name from a volume that had not drained, so that the name alone does not
+	// say which volume an operator means.
+	Replacement bool
+	// Restarting, with Leaving, means that the node gives up its shards and open segments but keeps its volume. Its next
+	// boot has neither set.
+	Restarting bool
+	// CutOff is set while the node is Down although it runs, because it and other living nodes cannot reach each other.
+	CutOff bool
+}
+
+// Departing reports whether the node is giving up its volume.
+func (n *Node) Departing() bool { return n.Leaving && !n.Restarting }
+
+// VolumeName returns a name that can mean no other volume than the node's.
+func (n *Node) VolumeName() ident.NodeName {
+	return ident.NodeName(fmt.Sprintf("%s@%v", cmp.Or(n.Former, n.Name), n.Volume))
+}
+
+// Silence is one node's word that another leaves its heartbeats unanswered.
+type Silence struct {
+	Boot ident.Boot
+	For  time.Duration
 }
 
 // NodeByBoot returns the node whose latest boot this is, or nil.
@@ -157,6 +185,8 @@ func (c *Config) Clone() *Config {
 	clone.Revoked = slices.Clone(c.Revoked)
 	clone.Tallies = slices.Clone(c.Tallies)
 	clone.Left = slices.Clone(c.Left)
+	clone.Bereft = slices.Clone(c.Bereft)
+	clone.Evicted = slices.Clone(c.Evicted)
 	clone.Writes = slices.Clone(c.Writes)
 	clone.Changed = slices.Clone(c.Changed)
 	clone.Shards = slices.Clone(c.Shards)

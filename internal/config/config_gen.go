@@ -15,8 +15,8 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *Config) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 14
-	o = append(o, 0x9e)
+	// array header, size 16
+	o = append(o, 0xdc, 0x0, 0x10)
 	o, err = z.Cluster.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Cluster")
@@ -98,6 +98,18 @@ func (z *Config) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Changed", za0008)
 			return
 		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Bereft)))
+	for za0009 := range z.Bereft {
+		o, err = z.Bereft[za0009].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Bereft", za0009)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Evicted)))
+	for za0010 := range z.Evicted {
+		o = msgp.AppendString(o, z.Evicted[za0010])
 	}
 	return
 }
@@ -367,6 +379,56 @@ func (z *Config) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0012 uint32
+		zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Bereft")
+			return
+		}
+		if zb0012 > z9d1b60cdlimitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Bereft) >= int(zb0012) {
+			z.Bereft = (z.Bereft)[:zb0012]
+		} else {
+			z.Bereft = make([]ident.NodeName, zb0012)
+		}
+		for za0009 := range z.Bereft {
+			bts, err = z.Bereft[za0009].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Bereft", za0009)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0013 uint32
+		zb0013, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Evicted")
+			return
+		}
+		if zb0013 > z9d1b60cdlimitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Evicted) >= int(zb0013) {
+			z.Evicted = (z.Evicted)[:zb0013]
+		} else {
+			z.Evicted = make([]string, zb0013)
+		}
+		for za0010 := range z.Evicted {
+			z.Evicted[za0010], bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Evicted", za0010)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -381,7 +443,7 @@ func (z *Config) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Config) Msgsize() (s int) {
-	s = 1 + z.Cluster.Msgsize() + z.CacheID.Msgsize() + z.Epoch.Msgsize() + msgp.ArrayHeaderSize
+	s = 3 + z.Cluster.Msgsize() + z.CacheID.Msgsize() + z.Epoch.Msgsize() + msgp.ArrayHeaderSize
 	for za0001 := range z.Nodes {
 		s += z.Nodes[za0001].Msgsize()
 	}
@@ -405,14 +467,22 @@ func (z *Config) Msgsize() (s int) {
 	for za0008 := range z.Changed {
 		s += z.Changed[za0008].Msgsize()
 	}
+	s += msgp.ArrayHeaderSize
+	for za0009 := range z.Bereft {
+		s += z.Bereft[za0009].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0010 := range z.Evicted {
+		s += msgp.StringPrefixSize + len(z.Evicted[za0010])
+	}
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *Node) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 12
+	o = append(o, 0x9c)
 	o, err = z.Name.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Name")
@@ -446,6 +516,9 @@ func (z *Node) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Former")
 		return
 	}
+	o = msgp.AppendBool(o, z.Replacement)
+	o = msgp.AppendBool(o, z.Restarting)
+	o = msgp.AppendBool(o, z.CutOff)
 	return
 }
 
@@ -534,6 +607,30 @@ func (z *Node) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Replacement, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Replacement")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Restarting, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Restarting")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.CutOff, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "CutOff")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -548,7 +645,7 @@ func (z *Node) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Node) Msgsize() (s int) {
-	s = 1 + z.Name.Msgsize() + z.Zone.Msgsize() + msgp.StringPrefixSize + len(z.Addr) + msgp.Uint8Size + z.Volume.Msgsize() + z.Boot.Msgsize() + msgp.BoolSize + z.Since.Msgsize() + z.Former.Msgsize()
+	s = 1 + z.Name.Msgsize() + z.Zone.Msgsize() + msgp.StringPrefixSize + len(z.Addr) + msgp.Uint8Size + z.Volume.Msgsize() + z.Boot.Msgsize() + msgp.BoolSize + z.Since.Msgsize() + z.Former.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
 	return
 }
 
@@ -605,6 +702,63 @@ func (z *RunState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z RunState) Msgsize() (s int) {
 	s = msgp.Uint8Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Silence) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.Boot.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Boot")
+		return
+	}
+	o = msgp.AppendDuration(o, z.For)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Silence) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Boot.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Boot")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.For, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "For")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Silence) Msgsize() (s int) {
+	s = 1 + z.Boot.Msgsize() + msgp.DurationSize
 	return
 }
 

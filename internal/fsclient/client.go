@@ -13,6 +13,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"os"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -96,7 +97,10 @@ func Dial(ctx context.Context, opts Options) (*Client, error) {
 	}
 	c.closed = make(chan struct{})
 	c.life, c.stop = context.WithCancel(context.Background())
-	c.wire = wire.NewClient(wire.ClientOptions{Network: cmp.Or[wire.Network](opts.Network, wire.TCP{}), Credential: opts.Credential})
+	host, _ := os.Hostname() // the name is only a label
+	c.wire = wire.NewClient(wire.ClientOptions{
+		Network: cmp.Or[wire.Network](opts.Network, wire.TCP{}), Credential: opts.Credential, Name: fmt.Sprint(host, ":", os.Getpid()),
+	})
 	c.router = route.NewRouter(route.Options{Client: c.wire, Seeds: opts.Addrs, Random: random, Log: c.log})
 	c.chunks = cache.NewReader(cache.ReaderOptions{Router: c.router, Client: c.wire, Zone: opts.Zone, Random: random})
 	c.holder = lease.NewHolder(lease.HolderOptions{

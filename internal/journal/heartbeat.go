@@ -58,7 +58,11 @@ func (s *Service) beat() {
 		}
 		l.mu.Unlock()
 	}
+	for _, p := range s.probed() {
+		batchFor(p)
+	}
 	for p, b := range batches {
+		p.missedBeats.Add(1)
 		p.unansweredSince.CompareAndSwap(0, int64(now))
 		if since := clock.Instant(p.unansweredSince.Load()); since != 0 && now.Sub(since) > silentAfter {
 			p.silent.Store(true)

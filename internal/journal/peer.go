@@ -37,6 +37,9 @@ type peer struct {
 	// unansweredSince is when the oldest heartbeat since the last answer was sent, or zero.
 	unansweredSince atomic.Int64
 	silent          atomic.Bool
+	// missedBeats counts the heartbeats sent since the last answer to boot, which Service.mu guards.
+	missedBeats atomic.Int64
+	boot        ident.Boot
 	// shunnedUntil puts the volume last among the sources of a fetch, after another has answered sooner.
 	shunnedUntil  atomic.Int64
 	nextAdmission [lanes]clock.Instant // guarded by admission.mu
@@ -190,6 +193,7 @@ func (p *peer) exchange(b *batch, call func(addr string, b *batch) (*answerBatch
 	p.room.Store(&answers.Room)
 	p.unansweredSince.Store(0)
 	p.silent.Store(false)
+	p.missedBeats.Store(0)
 	for i, f := range b.followers {
 		f.answered(&b.Offers[i], answers.Answers[i], sentAt)
 	}

@@ -68,6 +68,7 @@ type Service struct {
 	written  map[ident.Shard]ident.Epoch // the newest segment that this boot has begun to write
 	waiting  map[config.SegmentID]string
 	void     map[config.SegmentID]struct{}
+	beats    uint64
 }
 
 // view is the newest configuration, and what follows from it.

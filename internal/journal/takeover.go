@@ -15,6 +15,9 @@ const (
 	// A seal is asked again after sealPause if it fails, and after sealTimeout if it is not answered.
 	sealPause   = 50 * time.Millisecond
 	sealTimeout = 2 * time.Second
+	// ownersHandicap lets a segment's other replicas answer before its owner's. An owner that is cut off from them goes
+	// on renewing with its own, and a promise that has been heard must be waited out.
+	ownersHandicap = 100 * time.Millisecond
 	// copyPatience is how long a takeover waits for uncertain records whose only holder has gone since it was sealed.
 	// The next takeover will do without them.
 	copyPatience = 3 * time.Second
@@ -127,6 +130,9 @@ func (s *Service) sealEarlier(ctx context.Context, id config.SegmentID) (recover
 				}
 				asked[replica] = true
 				s.spawn(func() {
+					if r.Boot == segment.Owner && clock.Sleep(ctx, ownersHandicap) != nil {
+						return
+					}
 					if t, err := s.sealReplica(ctx, id.Shard, replica); err == nil {
 						select {
 						case arrived <- sealed{replica, t}:

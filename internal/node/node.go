@@ -22,6 +22,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/ident"
 	"github.com/shoal-fs/shoal/internal/journal"
 	"github.com/shoal-fs/shoal/internal/lease"
+	"github.com/shoal-fs/shoal/internal/node/control"
 	"github.com/shoal-fs/shoal/internal/node/member"
 	"github.com/shoal-fs/shoal/internal/planner"
 	"github.com/shoal-fs/shoal/internal/route"
@@ -31,8 +32,14 @@ import (
 	"github.com/shoal-fs/shoal/internal/wire"
 )
 
+// glancePatience is how long a restart waits for the bucket before it says that it listens.
+const glancePatience = 2 * time.Second
+
 // ErrClosed is what Wait returns after Close, unless the node had already finished.
 var ErrClosed = member.ErrClosed
+
+// ErrRestart is what Wait returns after Restart.
+var ErrRestart = member.ErrRestart
 
 // Options describes one node.
 type Options struct {
@@ -43,6 +50,7 @@ type Options struct {
 	Listen     string // port 0 picks a free one
 	// Advertise is where others reach the node. By default it is the address that it listens on.
 	Advertise string
+	Release   string // of the program, for the status
 
 	Journal      volume.Disk // volume.Dir for a real folder
 	JournalBytes int64       // zero is volume.DefaultLimit
@@ -147,10 +155,23 @@ func (n *Node) start(ctx context.Context, o Options) error {
 	if err := n.openFolders(o); err != nil {
 		return err
 	}
+	if used {
+		// If the bucket answers, whoever waits for Listening hears of a refusal first.
+		glance, cancel := context.WithTimeout(ctx, glancePatience)
+		loaded, err = load(glance, store, o, false)
+		if cancel(); err != nil && !errors.Is(err, config.ErrUnreachable) && !errors.Is(err, context.DeadlineExceeded) {
+			return err
+		}
+	}
+	if loaded.Config != nil {
+		if err := planner.CheckVolume(loaded.Config, o.Name, o.Zone, n.parts.volume.ID()); err != nil {
+			return err
+		}
+	}
 	if o.Listening != nil {
 		o.Listening(n.addr)
 	}
-	if used {
+	if loaded.Config == nil {
 		if loaded, err = load(ctx, store, o, true); err != nil {
 			return err
 		}
@@ -161,7 +182,7 @@ func (n *Node) start(ctx context.Context, o Options) error {
 	if err != nil {
 		return err
 	}
-	n.parts.setRevoked(loaded.Revoked)
+	n.parts.refuse(loaded.Config)
 	n.member = member.New(member.Options{
 		Name: o.Name, Zone: o.Zone, Addr: n.addr, Volume: n.parts.volume.ID(), Boot: boot,
 		Store: store, Loaded: loaded, Work: &n.parts,
@@ -238,7 +259,7 @@ func (n *Node) openFolders(o Options) (err error) {
 
 func (n *Node) connectParts(o Options, boot ident.Boot) (peers *wire.Client, err error) {
 	p := &n.parts
-	p.clock = o.Clock
+	p.clock, p.release = o.Clock, o.Release
 	p.server = wire.NewServer(wire.ServerOptions{Credential: o.Credential, Log: o.Log, Observe: o.Observe})
 	peers = wire.NewClient(wire.ClientOptions{Network: o.Network, Credential: o.Credential, Self: p.server, SelfAddr: n.addr})
 	p.peers = peers
@@ -265,6 +286,7 @@ func (n *Node) connectParts(o Options, boot ident.Boot) (peers *wire.Client, err
 		Server: p.server, Peers: peers, Clock: o.Clock, Random: o.Random, Log: o.Log, FlushAfter: o.FlushAfter,
 	})
 	n.onClose(p.host.Close)
+	control.Observe.Handle(p.server, p.observe)
 	return peers, nil
 }
 
@@ -296,8 +318,12 @@ func (n *Node) Wait() error {
 
 // Drain hands off all that the node has, and then returns as Wait does. If the step would leave one zone, or is
 // undone, it fails and the node goes on serving. If ctx ends the drain goes on.
-func (n *Node) Drain(ctx context.Context) error {
-	err := n.member.Drain(ctx)
+func (n *Node) Drain(ctx context.Context) error { return n.afterLeaving(n.member.Drain(ctx)) }
+
+// Restart is like Drain, but keeps the volume in the cluster, and gives ErrRestart once nothing waits for this process.
+func (n *Node) Restart(ctx context.Context) error { return n.afterLeaving(n.member.Restart(ctx)) }
+
+func (n *Node) afterLeaving(err error) error {
 	select {
 	case <-n.member.Finished():
 		return n.Wait()

@@ -11,6 +11,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/ident"
 	"github.com/shoal-fs/shoal/internal/journal"
 	"github.com/shoal-fs/shoal/internal/lease"
+	"github.com/shoal-fs/shoal/internal/node/control"
 	"github.com/shoal-fs/shoal/internal/planner"
 	"github.com/shoal-fs/shoal/internal/route"
 	"github.com/shoal-fs/shoal/internal/shard"
@@ -22,12 +23,11 @@ import (
 const (
 	// loadMemory is the time over which a shard's load is averaged.
 	loadMemory = 5 * time.Second
-	// bytesPerOp is how many written bytes count as one small operation.
-	bytesPerOp = 16 << 10
 )
 
 // parts is the member.Work of a real node.
 type parts struct {
+	release string
 	clock   clock.Clock
 	server  *wire.Server
 	peers   *wire.Client
@@ -42,6 +42,7 @@ type parts struct {
 
 	// Only Report uses these.
 	loads    map[config.SegmentID]meter
+	served   meter // from the cache
 	measured clock.Instant
 }
 
@@ -57,15 +58,17 @@ func (m meter) after(elapsed time.Duration, count uint64) meter {
 }
 
 func (p *parts) Configure(c *config.Config) {
-	p.setRevoked(c.Revoked)
+	p.refuse(c)
 	p.journal.Configure(c)
 	p.router.Update(route.FromConfig(c))
 	p.host.Configure(c)
 }
 
-func (p *parts) setRevoked(serials []uint64) {
-	p.server.SetRevoked(serials)
-	p.peers.SetRevoked(serials)
+// refuse shuts out the revoked credentials and the evicted clients.
+func (p *parts) refuse(c *config.Config) {
+	p.server.SetEvicted(c.Evicted)
+	p.server.SetRevoked(c.Revoked)
+	p.peers.SetRevoked(c.Revoked)
 }
 
 func (p *parts) Report() planner.Report {
@@ -75,19 +78,24 @@ func (p *parts) Report() planner.Report {
 			Ops: p.host.TotalOps(), Revocations: p.grantor.Stats().Revocations,
 			Puts: requests.Puts, Gets: requests.Gets, Throttled: requests.Throttled, Pauses: p.host.Pauses(),
 		},
-		Volume: p.journal.Report(),
+		Volume:      p.journal.Report(),
+		Unheard:     p.journal.Unheard(),
+		JournalFill: p.journal.Stats().Fill, Release: p.release,
 	}
 	now := p.clock.Now()
+	p.served = p.served.after(now.Sub(p.measured), p.cache.Stats().ServedBytes/control.BytesPerOp)
+	load := p.served.perSecond
 	loads := make(map[config.SegmentID]meter, len(p.loads))
 	for _, s := range p.host.Report() {
 		id := config.SegmentID{Shard: s.Shard, Epoch: s.Epoch}
-		loads[id] = p.loads[id].after(now.Sub(p.measured), s.Ops+s.WrittenBytes/bytesPerOp)
+		loads[id] = p.loads[id].after(now.Sub(p.measured), s.Ops+s.WrittenBytes/control.BytesPerOp)
+		load += loads[id].perSecond
 		report.Shards = append(report.Shards, planner.ShardStatus{
 			Shard: s.Shard, Epoch: s.Epoch, Serving: s.Serving, Failed: s.Failed, Waiting: s.Waiting, Needed: s.Log.Needed,
 			DirtyBytes: s.DirtyBytes, DirtyAge: s.DirtyAge, Load: uint32(loads[id].perSecond),
 		})
 	}
-	p.loads, p.measured = loads, now
+	p.loads, p.measured, report.Load = loads, now, uint32(load)
 	return report
 }
 

@@ -82,8 +82,8 @@ func (p *plan) pickReplicas(shard ident.Shard, owner *node) []*node {
 }
 
 // pickOwner returns the node with the fewest shards, unless one that is preferred has less than its share. Going over
-// a share would have the shard moved again.
-func (p *plan) pickOwner(preferred func(*node) bool) *node {
+// a share would have the shard moved again. It picks a node that is able, if there is one.
+func (p *plan) pickOwner(able, preferred func(*node) bool) *node {
 	candidates := p.openNodes()
 	if len(candidates) == 0 {
 		candidates = slices.DeleteFunc(slices.Clone(p.nodes), func(n *node) bool { return !n.alive() })
@@ -96,7 +96,10 @@ func (p *plan) pickOwner(preferred func(*node) bool) *node {
 		share++
 	}
 	rank := func(n *node) int {
-		if len(n.owns) < share && preferred(n) {
+		switch {
+		case !able(n):
+			return 2
+		case len(n.owns) < share && preferred(n):
 			return 0
 		}
 		return 1

@@ -48,6 +48,7 @@ func Plan(current *config.Config, view View) *config.Config {
 	if zoneCount(p.nodes, (*node).alive) < config.CommitZones {
 		return nil
 	}
+	p.shunCutOff()
 	p.updateStates()
 	p.applyReports()
 	p.count()
@@ -93,8 +94,13 @@ type statusKey struct {
 // node is a config.Node with what the planner knows of it. Each count is of shards' newest segments.
 type node struct {
 	*config.Node
-	report *Report // nil unless alive
+	report *Report // nil unless the View has it alive
 	dead   bool
+	silent bool // the View has it dead
+	// cuts has the living nodes that it cannot hear, or that cannot hear it, and for how long. A shunned node counts as
+	// dead because of them.
+	cuts    map[*node]time.Duration
+	shunned bool
 
 	owns     []ident.Shard
 	replicas int
@@ -104,7 +110,7 @@ type node struct {
 
 // These take a nil node, which stands for a boot or a volume that the configuration no longer has.
 
-func (n *node) alive() bool { return n != nil && n.report != nil }
+func (n *node) alive() bool { return n != nil && n.report != nil && !n.shunned }
 func (n *node) gone() bool  { return n == nil || n.dead }
 
 // open reports whether the node may be given more.
@@ -125,7 +131,7 @@ func newPlan(c *config.Config, view View) *plan {
 	}
 	for _, boot := range view.Dead {
 		if n := p.byBoot[boot]; n != nil {
-			n.dead = true
+			n.dead, n.silent = true, true
 		}
 	}
 	for _, report := range view.Alive {
@@ -153,6 +159,9 @@ func (p *plan) updateStates() {
 		case n.alive():
 			state = config.Active
 		}
+		if n.CutOff != n.shunned && (n.report != nil || n.silent) {
+			n.CutOff, p.changed = n.shunned, true
+		}
 		if state == n.State {
 			continue
 		}
@@ -165,7 +174,7 @@ func (p *plan) updateStates() {
 
 func (p *plan) applyReports() {
 	for _, n := range p.nodes {
-		if !n.alive() {
+		if n.report == nil {
 			continue
 		}
 		for _, status := range n.report.Shards {
@@ -260,8 +269,9 @@ func (p *plan) joinsOver(lull time.Duration) bool {
 func (p *plan) removeNodes() {
 	var spent []ident.Volume
 	for _, n := range p.nodes {
-		drained := n.Leaving && (n.dead || n.alive() && n.report.CachePushed)
-		if drained || n.dead && (n.Former != "" || p.age(n.Since) >= forgetAfter) {
+		drained := n.Departing() && (n.dead || n.alive() && n.report.CachePushed)
+		// A shunned node that was forgotten would only join again.
+		if drained || n.dead && !n.CutOff && (n.Former != "" || p.age(n.Since) >= forgetAfter) {
 			spent = append(spent, n.Volume)
 		}
 	}
@@ -273,7 +283,7 @@ func (p *plan) removeNodes() {
 		if holdings[volume] != (Holding{}) {
 			continue
 		}
-		if n := p.NodeByVolume(volume); n.Leaving || n.Former != "" {
+		if n := p.NodeByVolume(volume); n.Departing() || n.Former != "" {
 			remove(p.Config, volume)
 		} else {
 			forget(p.Config, volume)

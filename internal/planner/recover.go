@@ -33,10 +33,12 @@ func (p *plan) recoverShards() {
 	for shard := range p.eachShard {
 		newest := p.Shards[shard].Newest()
 		switch {
+		case p.rescue(shard):
 		case newest == nil || p.byBoot[newest.Owner].gone() || p.stuck(shard):
 			orphans = append(orphans, shard)
 		case !p.broken(shard):
-		case p.byBoot[newest.Owner].open() && (newest.Started || newest.Handoff): // a failed takeover goes elsewhere
+		case p.byBoot[newest.Owner].open() && p.canSeal(p.byBoot[newest.Owner], shard) &&
+			(newest.Started || newest.Handoff): // a failed takeover goes elsewhere
 			p.takeOver(shard, p.byBoot[newest.Owner])
 		default:
 			orphans = append(orphans, shard)
@@ -44,7 +46,9 @@ func (p *plan) recoverShards() {
 	}
 	for _, shard := range orphans {
 		newest := p.Shards[shard].Newest()
-		p.takeOver(shard, p.pickOwner(func(n *node) bool { return p.holds(n, shard) && n.Boot != newest.Owner }))
+		p.takeOver(shard, p.pickOwner(
+			func(n *node) bool { return p.canSeal(n, shard) },
+			func(n *node) bool { return p.holds(n, shard) && n.Boot != newest.Owner }))
 	}
 }
 
@@ -68,14 +72,20 @@ func (p *plan) broken(shard ident.Shard) bool {
 	if previous == nil {
 		return false
 	}
-	status := p.status(shard, previous)
-	return p.byBoot[previous.Owner].gone() || status != nil && status.Failed || p.age(newest.Epoch) >= handoffPatience
+	from, status, patience := p.byBoot[previous.Owner], p.status(shard, previous), handoffPatience
+	if from != nil && from.shunned && from.reaches(p.byBoot[newest.Owner]) {
+		patience = shunnedPatience
+	} else if from.gone() {
+		return true
+	}
+	return status != nil && status.Failed || !p.canCommit(previous) || p.age(newest.Epoch) >= patience
 }
 
+// canCommit reports whether the segment's owner, which is not gone, has enough replicas.
 func (p *plan) canCommit(segment *config.Segment) bool {
 	usable := 0
 	for _, replica := range segment.Replicas {
-		if !p.holder(replica).gone() {
+		if n := p.holder(replica); !n.gone() || n != nil && n.shunned && n.reaches(p.byBoot[segment.Owner]) {
 			usable++
 		}
 	}
@@ -92,12 +102,15 @@ func (p *plan) abandoned(shard ident.Shard, segment *config.Segment) bool {
 		!slices.ContainsFunc(owner.report.Shards, func(s ShardStatus) bool { return s.Shard == shard && !s.Failed })
 }
 
-// stuck reports whether a takeover has had ample time with every volume that it could be waiting for. Its owner may
-// be cut off from them. While one of them is away, another takeover would only wait too.
+// stuck reports whether a takeover's owner is cut off from the volumes that it waits for, or has had ample time with
+// them all. While one of them is away, another takeover would only wait too.
 func (p *plan) stuck(shard ident.Shard) bool {
 	newest := p.Shards[shard].Newest()
 	if newest.Started || newest.Handoff {
 		return false
+	}
+	if p.sealableElsewhere(p.byBoot[newest.Owner], shard) {
+		return true
 	}
 	latest := newest.Epoch
 	for _, segment := range p.Shards[shard].Segments {
@@ -182,7 +195,7 @@ func (p *plan) evacuate() {
 			if !p.settled(shard) || from.moving >= urgentMoves {
 				continue
 			}
-			if to := p.pickOwner(func(n *node) bool { return p.holds(n, shard) }); to.moving < urgentMoves {
+			if to := p.pickOwner(from.reaches, func(n *node) bool { return p.holds(n, shard) }); to.moving < urgentMoves {
 				p.handOff(shard, to)
 			}
 		}

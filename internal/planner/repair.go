@@ -51,10 +51,10 @@ func (p *plan) dropReplicas(id config.SegmentID, wanted int) {
 		switch {
 		case n == nil:
 			unwanted = true
-		case !n.dead && !n.Leaving:
+		case !n.dead && !n.Departing():
 		case replica.Added != 0 && replica.CompleteIn == 0:
 			unwanted = true
-		case n.Leaving || n.Former != "" || p.age(n.Since) >= forgetAfter:
+		case n.Departing() || n.Former != "" || p.age(n.Since) >= forgetAfter:
 			unwanted = len(complete) >= wanted
 		default: // a node that is merely down may well bring its zone's only copy back
 			unwanted = len(complete) >= fullZones || slices.Contains(complete, replica.Zone)
@@ -73,7 +73,7 @@ func (p *plan) addCopies(id config.SegmentID, wanted int, closedBy ident.Epoch) 
 	for _, replica := range segment.Replicas {
 		switch n := p.byVolume[replica.Volume]; {
 		case n == nil:
-		case n.dead || n.Leaving:
+		case n.dead || n.Departing():
 			troubledSince = max(troubledSince, n.Since)
 		case !slices.Contains(covered, n.Zone):
 			covered = append(covered, n.Zone)

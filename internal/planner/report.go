@@ -30,6 +30,13 @@ type Report struct {
 	Final    []Final // with Flushed
 	// GaveUp names the last attempt in which a step failed.
 	GaveUp ident.Epoch
+
+	Unheard []config.Silence
+	// Load is as in ShardStatus, for the node's shards and its cache together.
+	Load uint32
+	// JournalFill and Release are for the operator alone.
+	JournalFill float64
+	Release     string
 }
 
 // ShardStatus is a node's word on a segment that it writes, or is getting ready to write.

@@ -76,8 +76,8 @@ func (z *Final) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
+	// array header, size 15
+	o = append(o, 0x9f)
 	o, err = z.Boot.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Boot")
@@ -138,6 +138,17 @@ func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "GaveUp")
 		return
 	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Unheard)))
+	for za0003 := range z.Unheard {
+		o, err = z.Unheard[za0003].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Unheard", za0003)
+			return
+		}
+	}
+	o = msgp.AppendUint32(o, z.Load)
+	o = msgp.AppendFloat64(o, z.JournalFill)
+	o = msgp.AppendString(o, z.Release)
 	return
 }
 
@@ -298,6 +309,55 @@ func (z *Report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Unheard")
+			return
+		}
+		if zb0005 > zc289d990limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Unheard) >= int(zb0005) {
+			z.Unheard = (z.Unheard)[:zb0005]
+		} else {
+			z.Unheard = make([]config.Silence, zb0005)
+		}
+		for za0003 := range z.Unheard {
+			bts, err = z.Unheard[za0003].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Unheard", za0003)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Load, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Load")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.JournalFill, bts, err = msgp.ReadFloat64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "JournalFill")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Release, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Release")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -320,7 +380,11 @@ func (z *Report) Msgsize() (s int) {
 	for za0002 := range z.Final {
 		s += 1 + z.Final[za0002].Shard.Msgsize() + z.Final[za0002].Checkpoint.Msgsize()
 	}
-	s += z.GaveUp.Msgsize()
+	s += z.GaveUp.Msgsize() + msgp.ArrayHeaderSize
+	for za0003 := range z.Unheard {
+		s += z.Unheard[za0003].Msgsize()
+	}
+	s += msgp.Uint32Size + msgp.Float64Size + msgp.StringPrefixSize + len(z.Release)
 	return
 }
 

@@ -1,10 +1,12 @@
 package planner
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"regexp"
 	"slices"
+	"strings"
 
 	"github.com/shoal-fs/shoal/internal/config"
 	"github.com/shoal-fs/shoal/internal/ident"
@@ -16,8 +18,9 @@ import (
 //msgp:limit arrays:65536
 
 const (
-	maxNodes  = 4096
-	namesKept = 256
+	maxNodes   = 4096
+	namesKept  = 256
+	maxEvicted = 4096
 )
 
 var (
@@ -38,6 +41,10 @@ type Request struct {
 	Stop    bool
 	Resume  bool     // give up a stop
 	Revoke  []uint64 // serials of credentials
+	// Restart has the node hand off its shards and keep its volume.
+	Restart ident.NodeName
+	Evict   []string
+	Admit   []string // undoes Evict
 }
 
 // Join announces a boot.
@@ -59,7 +66,11 @@ func (r *Request) Apply(draft *config.Config) (changed bool, err error) {
 	case r.Join != nil:
 		return r.Join.apply(draft)
 	case len(r.Drain) > 0:
-		return drain(draft, r.Drain)
+		return drain(draft, r.Drain, false)
+	case r.Restart != "":
+		return drain(draft, []ident.NodeName{r.Restart}, true)
+	case len(r.Evict)+len(r.Admit) > 0:
+		return evict(draft, r.Evict, r.Admit)
 	case len(r.Undrain) > 0:
 		return undrain(draft, r.Undrain)
 	case r.Stop && draft.Run == config.Running:
@@ -89,26 +100,35 @@ func CheckNames(name ident.NodeName, zone ident.Zone) error {
 	return nil
 }
 
+// CheckVolume says why a volume cannot join under a name and zone, if it cannot.
+func CheckVolume(c *config.Config, name ident.NodeName, zone ident.Zone, volume ident.Volume) error {
+	known := c.NodeByVolume(volume)
+	switch {
+	case slices.Contains(c.Lost, volume) && RuleLostNeverRejoins.Kept():
+		return fmt.Errorf("journal volume %v was declared lost, and can never rejoin: start the node with an empty journal folder", volume)
+	case known == nil && len(c.Nodes) >= maxNodes:
+		return fmt.Errorf("the cluster has %d nodes, which is the most that it can have", len(c.Nodes))
+	case known != nil && known.Zone != zone:
+		return fmt.Errorf("this journal folder holds replicas for zone %s, not %s: start the node in zone %s, and drain it before moving it",
+			known.Zone, zone, known.Zone)
+	case known != nil && known.Name != name && known.Former == "":
+		return fmt.Errorf("this journal folder belongs to node %s, not %s: use that name, or another folder", known.Name, name)
+	}
+	return nil
+}
+
 // Check says why the join would be refused, if it would.
 func (j *Join) Check(c *config.Config) error {
 	if err := CheckNames(j.Name, j.Zone); err != nil {
 		return err
 	}
-	known := c.NodeByVolume(j.Volume)
-	switch {
-	case j.Addr == "" || j.Volume == 0 || j.Boot == 0 || j.CacheID == 0:
+	if j.Addr == "" || j.Volume == 0 || j.Boot == 0 || j.CacheID == 0 {
 		return errors.New("a join needs an address, a volume, a boot and a cache id")
-	case slices.Contains(c.Lost, j.Volume) && RuleLostNeverRejoins.Kept():
-		return fmt.Errorf("journal volume %v was declared lost, and can never rejoin: start the node with an empty journal folder", j.Volume)
-	case known == nil && len(c.Nodes) >= maxNodes:
-		return fmt.Errorf("the cluster has %d nodes, which is the most that it can have", len(c.Nodes))
-	case known != nil && known.Zone != j.Zone:
-		return fmt.Errorf("this journal folder holds replicas for zone %s, not %s: start the node in zone %s, and drain it before moving it",
-			known.Zone, j.Zone, known.Zone)
-	case known != nil && known.Name != j.Name && known.Former == "":
-		return fmt.Errorf("this journal folder belongs to node %s, not %s: use that name, or another folder", known.Name, j.Name)
 	}
-	for _, rival := range []*config.Node{known, c.NodeByName(j.Name)} {
+	if err := CheckVolume(c, j.Name, j.Zone, j.Volume); err != nil {
+		return err
+	}
+	for _, rival := range []*config.Node{c.NodeByVolume(j.Volume), c.NodeByName(j.Name)} {
 		if rival != nil && rival.Boot != j.Boot && rival.Since > j.Seen {
 			return ErrOutdated
 		}
@@ -129,19 +149,22 @@ func (j *Join) apply(draft *config.Config) (bool, error) {
 	// A node that starts means that somebody wants the cluster to run. Whoever still wants it to stop asks again.
 	Restore(draft, j.CacheID)
 	draft.Run = config.Running
-	if namesake := draft.NodeByName(j.Name); namesake != nil && namesake.Volume != j.Volume {
-		// The old volume may hold the only other copy of a record, so it stays, under a name that no node can have.
-		namesake.Former, namesake.Name = j.Name, ident.NodeName(fmt.Sprintf("%s@%v", j.Name, namesake.Volume))
-		namesake.Addr, namesake.State, namesake.Since = "", config.Down, draft.Epoch
-	}
 	joined := config.Node{Name: j.Name, Zone: j.Zone, Addr: j.Addr, State: config.Joining, Volume: j.Volume, Boot: j.Boot, Since: draft.Epoch}
+	joined.Replacement = slices.Contains(draft.Bereft, j.Name)
+	if namesake := draft.NodeByName(j.Name); namesake != nil && namesake.Volume != j.Volume {
+		joined.Replacement = true
+		// The old volume may hold the only other copy of a record, so it stays, under a name that no node can have.
+		namesake.Former, namesake.Name = j.Name, namesake.VolumeName()
+		namesake.Addr, namesake.State, namesake.Since, namesake.CutOff = "", config.Down, draft.Epoch, false
+	}
 	if earlier := draft.NodeByVolume(j.Volume); earlier != nil {
-		joined.Leaving = earlier.Leaving
+		joined.Leaving, joined.Replacement = earlier.Departing(), joined.Replacement || earlier.Replacement
 		*earlier = joined
 	} else {
 		draft.Nodes = append(draft.Nodes, joined)
 	}
-	draft.Left = slices.DeleteFunc(draft.Left, func(name ident.NodeName) bool { return name == j.Name })
+	own := func(name ident.NodeName) bool { return name == j.Name }
+	draft.Left, draft.Bereft = slices.DeleteFunc(draft.Left, own), slices.DeleteFunc(draft.Bereft, own)
 	return true, nil
 }
 
@@ -155,7 +178,8 @@ func Restore(draft *config.Config, cacheID ident.CacheID) (changed bool) {
 	return true
 }
 
-func drain(draft *config.Config, names []ident.NodeName) (changed bool, err error) {
+// drain with restarting leaves alone a node that is already leaving for good.
+func drain(draft *config.Config, names []ident.NodeName, restarting bool) (changed bool, err error) {
 	staying := map[ident.Zone]bool{}
 	for _, n := range draft.Nodes {
 		named := slices.Contains(names, n.Name)
@@ -175,7 +199,8 @@ func drain(draft *config.Config, names []ident.NodeName) (changed bool, err erro
 	}
 	for _, name := range names {
 		if n := draft.NodeByName(name); n != nil {
-			n.Leaving = true
+			changed = changed || n.Restarting && !restarting
+			n.Leaving, n.Restarting = true, restarting && !n.Departing()
 			if n.State == config.Active {
 				n.State, n.Since = config.Draining, draft.Epoch
 			}
@@ -195,7 +220,7 @@ func undrain(draft *config.Config, names []ident.NodeName) (changed bool, err er
 	}
 	for _, name := range names {
 		n := draft.NodeByName(name)
-		changed, n.Leaving = changed || n.Leaving, false
+		changed, n.Leaving, n.Restarting = changed || n.Leaving, false, false
 		if n.State == config.Draining {
 			n.State, n.Since = config.Active, draft.Epoch
 		}
@@ -203,31 +228,52 @@ func undrain(draft *config.Config, names []ident.NodeName) (changed bool, err er
 	return changed, nil
 }
 
+func evict(draft *config.Config, evicted, admitted []string) (changed bool, err error) {
+	next := slices.Concat(draft.Evicted, evicted)
+	next = slices.DeleteFunc(next, func(client string) bool { return slices.Contains(admitted, client) })
+	slices.Sort(next)
+	if next = slices.Compact(next); len(next) > maxEvicted {
+		return false, fmt.Errorf("at most %d clients can be evicted: let some back in with `shoal evict --undo`", maxEvicted)
+	}
+	changed, draft.Evicted = !slices.Equal(next, draft.Evicted), next
+	return changed, nil
+}
+
 // DeclareLost gives up on the volume of the named node, and returns the volumes that it gave up. If the name has
-// passed from older volumes to a newer one, it gives up only the older ones.
+// passed from older volumes to a newer one, it gives up only the older ones. It also takes a config.Node.VolumeName.
 func DeclareLost(draft *config.Config, name ident.NodeName) ([]ident.Volume, error) {
+	meant := Meant(draft, name)
 	var volumes []ident.Volume
-	for _, n := range draft.Nodes {
-		if n.Former == name {
-			volumes = append(volumes, n.Volume)
-		}
-	}
-	if n := draft.NodeByName(name); n != nil && volumes == nil {
+	for _, n := range meant {
 		volumes = append(volumes, n.Volume)
+		remove(draft, n.Volume)
+		draft.Bereft = remember(draft.Bereft, cmp.Or(n.Former, n.Name))
 	}
-	if volumes == nil && !slices.Contains(draft.Left, name) {
+	_, volume, _ := strings.Cut(string(name), "@")
+	wasLost := slices.ContainsFunc(draft.Lost, func(lost ident.Volume) bool { return lost.String() == volume })
+	if volumes == nil && !wasLost && !slices.Contains(draft.Left, name) {
 		return nil, unknownNode(name)
-	}
-	for _, volume := range volumes {
-		remove(draft, volume)
 	}
 	draft.Lost = append(draft.Lost, volumes...)
 	return volumes, nil
 }
 
+// Meant returns the nodes whose volumes DeclareLost would give up.
+func Meant(c *config.Config, name ident.NodeName) []config.Node {
+	meant := slices.DeleteFunc(slices.Clone(c.Nodes), func(n config.Node) bool { return n.Former != name && n.VolumeName() != name })
+	if n := c.NodeByName(name); n != nil && len(meant) == 0 {
+		return []config.Node{*n}
+	}
+	return meant
+}
+
+func remember(names []ident.NodeName, name ident.NodeName) []ident.NodeName {
+	return append(names[max(0, len(names)-namesKept+1):], name)
+}
+
 // remove takes a node out of the draft, and records that it is not expected back.
 func remove(draft *config.Config, volume ident.Volume) {
-	draft.Left = append(draft.Left[max(0, len(draft.Left)-namesKept+1):], draft.NodeByVolume(volume).Name)
+	draft.Left = remember(draft.Left, draft.NodeByVolume(volume).Name)
 	forget(draft, volume)
 }
 

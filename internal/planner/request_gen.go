@@ -137,8 +137,8 @@ func (z *Join) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 9
+	o = append(o, 0x99)
 	if z.Join == nil {
 		o = msgp.AppendNil(o)
 	} else {
@@ -169,6 +169,19 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Revoke)))
 	for za0003 := range z.Revoke {
 		o = msgp.AppendUint64(o, z.Revoke[za0003])
+	}
+	o, err = z.Restart.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Restart")
+		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Evict)))
+	for za0004 := range z.Evict {
+		o = msgp.AppendString(o, z.Evict[za0004])
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Admit)))
+	for za0005 := range z.Admit {
+		o = msgp.AppendString(o, z.Admit[za0005])
 	}
 	return
 }
@@ -292,6 +305,64 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Restart.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Restart")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Evict")
+			return
+		}
+		if zb0005 > za023cff4limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Evict) >= int(zb0005) {
+			z.Evict = (z.Evict)[:zb0005]
+		} else {
+			z.Evict = make([]string, zb0005)
+		}
+		for za0004 := range z.Evict {
+			z.Evict[za0004], bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Evict", za0004)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0006 uint32
+		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Admit")
+			return
+		}
+		if zb0006 > za023cff4limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Admit) >= int(zb0006) {
+			z.Admit = (z.Admit)[:zb0006]
+		} else {
+			z.Admit = make([]string, zb0006)
+		}
+		for za0005 := range z.Admit {
+			z.Admit[za0005], bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Admit", za0005)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -320,6 +391,13 @@ func (z *Request) Msgsize() (s int) {
 	for za0002 := range z.Undrain {
 		s += z.Undrain[za0002].Msgsize()
 	}
-	s += msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.Revoke) * (msgp.Uint64Size))
+	s += msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.Revoke) * (msgp.Uint64Size)) + z.Restart.Msgsize() + msgp.ArrayHeaderSize
+	for za0004 := range z.Evict {
+		s += msgp.StringPrefixSize + len(z.Evict[za0004])
+	}
+	s += msgp.ArrayHeaderSize
+	for za0005 := range z.Admit {
+		s += msgp.StringPrefixSize + len(z.Admit[za0005])
+	}
 	return
 }

@@ -43,6 +43,7 @@ func (h *Host) change(ctx context.Context, from creds.Identity, c *fsop.Change, 
 		return nil, nil, err
 	}
 	o.countOp()
+	h.folders.noteChange(c)
 	answer, err := o.change(ctx, req, payload)
 	if err != nil {
 		return nil, nil, err

@@ -58,6 +58,7 @@ type Host struct {
 	packMemory *semaphore.Weighted // bytes of packs being built or sent
 	config     atomic.Pointer[config.Config]
 	quiesced   atomic.Bool
+	folders    folderCounts
 	totalOps   atomic.Uint64
 	serving    [ident.MaxShards]atomic.Pointer[owner]
 

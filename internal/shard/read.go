@@ -44,6 +44,7 @@ func (o *owner) localInode(v namespace.View, entry fsop.Entry) (*fsop.Inode, err
 }
 
 func (o *owner) lookup(ctx context.Context, req *fsop.LookupRequest) (*fsop.LookupReply, error) {
+	o.host.folders.note(req.Dir)
 	reply := &fsop.LookupReply{}
 	return reply, o.view(ctx, func(v namespace.View) (err error) {
 		if reply.Dir, reply.Entry, err = v.Lookup(req.Dir, req.Name); err != nil {
@@ -78,6 +79,7 @@ func (o *owner) stat(ctx context.Context, req *fsop.InodeRequest) (*fsop.StatRep
 }
 
 func (o *owner) list(ctx context.Context, req *fsop.ListRequest) (reply *fsop.ListReply, _ error) {
+	o.host.folders.note(req.Dir)
 	limit := fsop.MaxDirPage
 	if req.Limit > 0 {
 		limit = min(limit, int(req.Limit))

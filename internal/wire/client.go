@@ -13,6 +13,8 @@ import (
 type ClientOptions struct {
 	Network    Network
 	Credential *creds.Credential
+	// Name, as host:process, lets an operator see and evict the client. Nodes and operators' commands have none.
+	Name string
 	// Self, if set, answers the calls to SelfAddr without a socket.
 	Self     *Server
 	SelfAddr string
@@ -20,6 +22,7 @@ type ClientOptions struct {
 
 // Client keeps connections to any number of nodes, one for each lane in use.
 type Client struct {
+	name       string
 	network    Network
 	credential *creds.Credential
 	identity   creds.Identity
@@ -50,6 +53,7 @@ var errServerRevoked = Errorf(Unreachable, "its credential has been revoked")
 // NewClient makes a client. It dials on demand.
 func NewClient(options ClientOptions) *Client {
 	c := &Client{
+		name:       options.Name,
 		network:    options.Network,
 		credential: options.Credential,
 		identity:   options.Credential.Identity(),

@@ -11,7 +11,7 @@ import (
 )
 
 // After the TLS handshake the client greets, and the server greets back. A greeting is the magic, the version, a Code
-// that is zero unless the server refuses, and a counted text. No version may change this layout.
+// that is zero unless the server refuses, and a counted text: the reason, or the client's name. No version may change this layout.
 const (
 	magic           = "shoal"
 	protocolVersion = 1
@@ -33,38 +33,35 @@ func tlsConfig(credential *creds.Credential) *tls.Config {
 	}
 }
 
-func writeGreeting(w io.Writer, refusal *Error) error {
-	if refusal == nil {
-		refusal = new(Error)
-	}
-	text := refusal.Message[:min(len(refusal.Message), longestErrorText)]
+func writeGreeting(w io.Writer, code Code, text string) error {
+	text = text[:min(len(text), longestErrorText)]
 	b := binary.LittleEndian.AppendUint16([]byte(magic), protocolVersion)
-	b = binary.LittleEndian.AppendUint16(append(b, byte(refusal.Code)), uint16(len(text)))
+	b = binary.LittleEndian.AppendUint16(append(b, byte(code)), uint16(len(text)))
 	_, err := w.Write(append(b, text...))
 	return err
 }
 
 // readGreeting gives an *Error if the peer refuses or must be refused, and another error if the connection failed.
-func readGreeting(r io.Reader) error {
+func readGreeting(r io.Reader) (name string, _ error) {
 	var b [greetingSize]byte
 	if _, err := io.ReadFull(r, b[:]); err != nil {
-		return err
+		return "", err
 	}
 	if string(b[:len(magic)]) != magic {
-		return Errorf(Invalid, "it does not speak Shoal's protocol")
+		return "", Errorf(Invalid, "it does not speak Shoal's protocol")
 	}
 	fields := b[len(magic):]
 	text := make([]byte, binary.LittleEndian.Uint16(fields[3:]))
 	if _, err := io.ReadFull(r, text); err != nil {
-		return err
+		return "", err
 	}
 	if version := binary.LittleEndian.Uint16(fields); version != protocolVersion {
-		return Errorf(Invalid, "it speaks protocol version %d, not %d: run matching releases of Shoal", version, protocolVersion)
+		return "", Errorf(Invalid, "it speaks protocol version %d, not %d: run matching releases of Shoal", version, protocolVersion)
 	}
 	if code := Code(fields[2]); code != 0 {
-		return &Error{Code: code, Message: string(text)}
+		return "", &Error{Code: code, Message: string(text)}
 	}
-	return nil
+	return printable(string(text)), nil
 }
 
 // greetServer establishes l over conn. It gives an *Error if trying again would not help.
@@ -87,10 +84,10 @@ func (c *Client) greetServer(l *clientConn, conn net.Conn) error {
 	if err := c.trust(l, server); err != nil {
 		return err
 	}
-	if err := writeGreeting(l.tls, nil); err != nil {
+	if err := writeGreeting(l.tls, 0, c.name); err != nil {
 		return err
 	}
-	if err := readGreeting(l.tls); err != nil {
+	if _, err := readGreeting(l.tls); err != nil {
 		return err
 	}
 	l.socket.established = true
@@ -99,19 +96,19 @@ func (c *Client) greetServer(l *clientConn, conn net.Conn) error {
 
 // greetClient establishes c, or tells the client why not.
 func (s *Server) greetClient(c *serverConn) error {
-	err := readGreeting(c.tls)
+	name, err := readGreeting(c.tls)
 	refusal, refused := errors.AsType[*Error](err)
 	if err != nil && !refused {
 		return err
 	}
 	if !refused {
-		refusal = s.identify(c)
+		refusal = s.identify(c, name)
 	}
 	if refusal != nil {
 		refusal = Errorf(refusal.Code, "the node refuses this client: %v", refusal)
-		return errors.Join(refusal, writeGreeting(c.tls, refusal))
+		return errors.Join(refusal, writeGreeting(c.tls, refusal.Code, refusal.Message))
 	}
-	err = writeGreeting(c.tls, nil)
+	err = writeGreeting(c.tls, 0, "")
 	c.socket.established = true
 	return err
 }

@@ -54,6 +54,7 @@ type Server struct {
 	listeners []net.Listener
 	conns     map[*serverConn]uint64 // to the peer's serial, which is zero during the handshake
 	revoked   map[uint64]bool
+	evicted   []string
 }
 
 // NewServer makes a server with no methods.
@@ -138,7 +139,7 @@ func (s *Server) establish(c *serverConn) {
 }
 
 // identify checks the certificate that the peer has presented.
-func (s *Server) identify(c *serverConn) *Error {
+func (s *Server) identify(c *serverConn, name string) *Error {
 	from, err := s.credential.Verify(c.tls.ConnectionState().PeerCertificates)
 	if err != nil {
 		return Errorf(Denied, "%v", err)
@@ -148,7 +149,10 @@ func (s *Server) identify(c *serverConn) *Error {
 	if s.revoked[from.Serial] {
 		return errRevoked
 	}
-	c.from, s.conns[c] = from, from.Serial
+	if Evicts(s.evicted, name) {
+		return errEvicted
+	}
+	c.name, c.from, s.conns[c] = name, from, from.Serial
 	return nil
 }
 

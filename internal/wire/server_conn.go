@@ -13,10 +13,12 @@ type serverConn struct {
 	link
 	server *Server
 	from   creds.Identity
+	name   string // set with from, under the server's mu
 
 	// link.mu guards these.
-	calls map[callID]*serverCall
-	held  map[MethodID]int64
+	calls   map[callID]*serverCall
+	held    map[MethodID]int64
+	traffic Traffic
 }
 
 // serverCall is a call from its header until its reply is queued.
@@ -95,6 +97,8 @@ func (c *serverConn) admit(h header) (*serverCall, *Error) {
 	call := &serverCall{conn: c, id: h.call, service: service, cost: cost}
 	call.ctx, call.cancel = context.WithCancelCause(context.Background())
 	c.calls[call.id] = call
+	c.traffic.Calls++
+	c.traffic.BytesIn += uint64(h.size())
 	c.startWatch()
 	return call, nil
 }
@@ -108,6 +112,7 @@ func (call *serverCall) run() {
 	}
 	c.mu.Lock()
 	call.end()
+	c.traffic.BytesOut += uint64(reply.payloadSize)
 	c.sendAndUnlock(header{kind: kind, call: call.id}, reply)
 	call.cancel(errCallerLeft)
 }

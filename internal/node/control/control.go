@@ -53,7 +53,7 @@ type Known struct{ Epoch ident.Epoch }
 type Identity struct {
 	Boot  ident.Boot
 	Epoch ident.Epoch
-	// Connected is as in PollReply. It is also set if the node knows that the cluster has stopped.
+	// Connected is as in PollReply. It is also set if the node knows that the cluster has stopped, and unset if it is CutOff.
 	Connected bool
 }
 
@@ -70,6 +70,8 @@ type PollRequest struct {
 	Able bool
 	// Seasoned is set if it has watched for long enough to know who is dead. That goes before seniority.
 	Seasoned bool
+	// Missing lists the nodes that have not answered the watcher's last polls.
+	Missing []ident.Boot
 }
 
 // PollReply is a node's answer to a watcher.
@@ -85,6 +87,8 @@ type PollReply struct {
 	BucketTrouble string
 	// Heard is every reading of counters that the node has, unless the caller is Watching.
 	Heard []config.Tally
+	// Relayed has the reports of those Missing nodes that this one, if it watches, has just heard from.
+	Relayed []planner.Report
 }
 
 // Survey is the cluster as one node finds it.

@@ -4,6 +4,8 @@ package control
 
 import (
 	"github.com/shoal-fs/shoal/internal/config"
+	"github.com/shoal-fs/shoal/internal/ident"
+	"github.com/shoal-fs/shoal/internal/planner"
 	"github.com/tinylib/msgp/msgp"
 )
 
@@ -133,8 +135,8 @@ func (z *Known) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *PollReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o, err = z.Epoch.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Epoch")
@@ -153,6 +155,14 @@ func (z *PollReply) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.Heard[za0001].MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Heard", za0001)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Relayed)))
+	for za0002 := range z.Relayed {
+		o, err = z.Relayed[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Relayed", za0002)
 			return
 		}
 	}
@@ -233,6 +243,31 @@ func (z *PollReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Relayed")
+			return
+		}
+		if zb0003 > zfe1bd8eflimitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Relayed) >= int(zb0003) {
+			z.Relayed = (z.Relayed)[:zb0003]
+		} else {
+			z.Relayed = make([]planner.Report, zb0003)
+		}
+		for za0002 := range z.Relayed {
+			bts, err = z.Relayed[za0002].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Relayed", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -251,14 +286,18 @@ func (z *PollReply) Msgsize() (s int) {
 	for za0001 := range z.Heard {
 		s += z.Heard[za0001].Msgsize()
 	}
+	s += msgp.ArrayHeaderSize
+	for za0002 := range z.Relayed {
+		s += z.Relayed[za0002].Msgsize()
+	}
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *PollRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o, err = z.Boot.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Boot")
@@ -274,6 +313,14 @@ func (z *PollRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.Connected)
 	o = msgp.AppendBool(o, z.Able)
 	o = msgp.AppendBool(o, z.Seasoned)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Missing)))
+	for za0001 := range z.Missing {
+		o, err = z.Missing[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Missing", za0001)
+			return
+		}
+	}
 	return
 }
 
@@ -342,6 +389,31 @@ func (z *PollRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Missing")
+			return
+		}
+		if zb0002 > zfe1bd8eflimitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Missing) >= int(zb0002) {
+			z.Missing = (z.Missing)[:zb0002]
+		} else {
+			z.Missing = make([]ident.Boot, zb0002)
+		}
+		for za0001 := range z.Missing {
+			bts, err = z.Missing[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Missing", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -356,7 +428,10 @@ func (z *PollRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *PollRequest) Msgsize() (s int) {
-	s = 1 + z.Boot.Msgsize() + msgp.StringPrefixSize + len(z.Addr) + z.Epoch.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
+	s = 1 + z.Boot.Msgsize() + msgp.StringPrefixSize + len(z.Addr) + z.Epoch.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize
+	for za0001 := range z.Missing {
+		s += z.Missing[za0001].Msgsize()
+	}
 	return
 }
 

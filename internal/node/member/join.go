@@ -133,15 +133,24 @@ func (m *Member) askAt(ctx context.Context, writer string, request *planner.Requ
 // Drain asks for this node to be drained, and returns the Outcome once the configuration no longer names its volume.
 // It fails at once, and the node goes on serving, if that would leave one zone. If ctx ends the drain goes on.
 func (m *Member) Drain(ctx context.Context) error {
+	return m.leave(ctx, &planner.Request{Drain: []ident.NodeName{m.o.Name}}, (*config.Node).Departing)
+}
+
+// Restart is like Drain, but the node keeps its volume, and finishes with ErrRestart once no write waits for it.
+func (m *Member) Restart(ctx context.Context) error {
+	return m.leave(ctx, &planner.Request{Restart: m.o.Name}, func(n *config.Node) bool { return n.Leaving })
+}
+
+func (m *Member) leave(ctx context.Context, request *planner.Request, leaving func(*config.Node) bool) error {
 	for granted := false; ; {
 		stored, replaced := m.current()
 		self := stored.NodeByBoot(m.o.Boot)
 		switch {
-		case self != nil && !self.Leaving && granted:
+		case self != nil && !leaving(self) && granted:
 			return ErrUndrained
-		case self != nil && !self.Leaving:
+		case self != nil && !leaving(self):
 			var err error
-			if granted, err = m.tryRequest(ctx, &planner.Request{Drain: []ident.NodeName{m.o.Name}}); err != nil {
+			if granted, err = m.tryRequest(ctx, request); err != nil {
 				return err
 			}
 			continue

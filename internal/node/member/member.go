@@ -31,11 +31,14 @@ const (
 // ErrClosed is the outcome of a member that was closed before the cluster had let it go.
 var ErrClosed = errors.New("the node was closed without draining")
 
+// ErrRestart is the outcome of a member that has handed off its shards, and whose volume the cluster expects back.
+var ErrRestart = errors.New("the node has handed off its shards for a restart")
+
 // Work is the rest of the node. Configure, Report and Resume are called from one goroutine.
 type Work interface {
 	// Configure is given ever later configurations that name this boot. It does not block.
 	Configure(*config.Config)
-	// Report fills in Counters, Shards and Volume.
+	// Report fills in all but Boot, Serial, Epoch and the steps of a drain or a stop.
 	Report() planner.Report
 	// PushCache passes the hottest chunks on to the nodes that stay.
 	PushCache(ctx context.Context)
@@ -283,7 +286,9 @@ func (m *Member) answerTell(_ context.Context, _ creds.Identity, delta *config.D
 func (m *Member) answerIdentify(context.Context, creds.Identity, *wire.Empty, []byte) (*control.Identity, [][]byte, error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	return &control.Identity{Boot: m.o.Boot, Epoch: m.stored.Epoch, Connected: m.connected() || m.stored.Run == config.Stopped}, nil, nil
+	self := m.stored.NodeByBoot(m.o.Boot)
+	connected := m.connected() && (self == nil || !self.CutOff) || m.stored.Run == config.Stopped
+	return &control.Identity{Boot: m.o.Boot, Epoch: m.stored.Epoch, Connected: connected}, nil, nil
 }
 
 func (m *Member) answerFlush(ctx context.Context, _ creds.Identity, meant *control.Identity, _ []byte) (*wire.Empty, [][]byte, error) {

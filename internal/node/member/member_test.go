@@ -192,6 +192,12 @@ func TestAllWatchersDie(t *testing.T) {
 func TestTwoZonesThatCannotHearEachOtherDoNotDuel(t *testing.T) {
 	simulate(t, 6, 12, func(r *rig) {
 		r.net.Partition([]string{"n0", "n3"}, []string{"n1", "n4"})
+		for _, host := range []string{"n0", "n3"} { // as their journals would find
+			work := r.running[host].work
+			work.mu.Lock()
+			work.unheard = []config.Silence{{Boot: r.running["n1"].work.boot, For: time.Minute}, {Boot: r.running["n4"].work.boot, For: time.Minute}}
+			work.mu.Unlock()
+		}
 		time.Sleep(10 * time.Second)
 		quiet := time.Now()
 		time.Sleep(20 * time.Second)

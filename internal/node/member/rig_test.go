@@ -37,6 +37,7 @@ type idleWork struct {
 	seats   map[config.SegmentID]time.Time
 	stopped map[config.SegmentID]bool
 	resumed bool
+	unheard []config.Silence
 }
 
 func (w *idleWork) Configure(c *config.Config) {
@@ -57,7 +58,7 @@ func (w *idleWork) Configure(c *config.Config) {
 func (w *idleWork) Report() planner.Report {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	report := planner.Report{Counters: config.Counters{Revocations: w.revocations.Load()}}
+	report := planner.Report{Counters: config.Counters{Revocations: w.revocations.Load()}, Unheard: w.unheard}
 	for id, since := range w.seats {
 		report.Shards = append(report.Shards, planner.ShardStatus{
 			Shard: id.Shard, Epoch: id.Epoch, Serving: time.Since(since) >= startDelay && !w.stopped[id], Failed: w.stopped[id] && w.resumed,

@@ -27,6 +27,9 @@ const (
 	// given nothing and loses nothing.
 	suspectTicks = 4
 	deadTicks    = 7
+	// After relayTicks, a watcher asks the others for a node's report. If one of them hears the node, only a link is down,
+	// and the planner can choose which end to do without.
+	relayTicks = 3
 
 	// pollLapse is how long being polled counts for.
 	pollLapse = time.Second
@@ -104,6 +107,11 @@ func (m *Member) watchTick() {
 		return
 	}
 	request := m.pollRequest(true)
+	for boot, p := range w.peers {
+		if p.missed >= relayTicks {
+			request.Missing = append(request.Missing, boot)
+		}
+	}
 	for _, n := range m.stored.Nodes {
 		if p := w.peers[n.Boot]; !p.awaiting && n.Addr != "" {
 			p.awaiting = true
@@ -201,7 +209,12 @@ func (m *Member) poll(ctx context.Context, timeout time.Duration, n config.Node,
 	for _, tally := range append(reply.Heard, config.Tally{Boot: reply.Report.Boot, Counters: reply.Report.Counters}) {
 		m.counters[tally.Boot] = m.counters[tally.Boot].Latest(tally.Counters)
 	}
-	reply.Heard = nil
+	for _, report := range reply.Relayed {
+		if p := m.watch.peers[report.Boot]; p != nil && p.missed >= relayTicks && report.Serial > p.last.Report.Serial {
+			p.last.Report, p.heard, p.missed = report, true, relayTicks-1
+		}
+	}
+	reply.Heard, reply.Relayed = nil, nil
 	if reply.Report.Boot != n.Boot {
 		return false
 	}
@@ -237,6 +250,11 @@ func (m *Member) answerPoll(ctx context.Context, _ creds.Identity, from *control
 	if !from.Watching {
 		for boot, counters := range m.counters {
 			reply.Heard = append(reply.Heard, config.Tally{Boot: boot, Counters: counters})
+		}
+	}
+	for _, boot := range from.Missing {
+		if p := m.watch.peers[boot]; p != nil && p.heard && p.missed < relayTicks-1 {
+			reply.Relayed = append(reply.Relayed, p.last.Report)
 		}
 	}
 	for boot, by := range m.polledBy {
