@@ -4,6 +4,7 @@ import (
 	"log/slog"
 	"net/http/httptest"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -19,11 +20,13 @@ import (
 )
 
 // TestScripts runs the real program. Each script has an S3 server at $S3 with the bucket "studio", and may start local
-// clusters in the folders d and e. Only child processes touch mounts, so that the deadline can end them.
+// clusters in the folders d and e, and mount on m. Only child processes touch mounts, so that the deadline can end them.
 func TestScripts(t *testing.T) {
 	bin := t.TempDir()
-	if err := os.Symlink(devtest.Binary(t), filepath.Join(bin, "shoal")); err != nil {
-		t.Fatal(err)
+	for _, name := range []string{"shoal", helperName} {
+		if err := os.Symlink(devtest.Binary(t), filepath.Join(bin, name)); err != nil {
+			t.Fatal(err)
+		}
 	}
 	testscript.Run(t, testscript.Params{
 		Dir:      "testdata",
@@ -37,6 +40,7 @@ func TestScripts(t *testing.T) {
 			}
 			server := httptest.NewServer(store)
 			env.Defer(func() {
+				_ = exec.Command("fusermount3", "-u", "-z", filepath.Join(env.WorkDir, "m")).Run() // most scripts mount nothing there
 				devtest.Halt(env.T().(testing.TB), filepath.Join(env.WorkDir, "d"))
 				devtest.Halt(env.T().(testing.TB), filepath.Join(env.WorkDir, "e"))
 				server.Close()

@@ -7,41 +7,77 @@ import (
 	"net"
 	"net/http"
 	"net/http/pprof"
+	"time"
 
+	systemd "github.com/coreos/go-systemd/v22/daemon"
 	"github.com/spf13/cobra"
 
 	"github.com/shoal-fs/shoal/internal/devcluster/tether"
 	"github.com/shoal-fs/shoal/internal/ident"
+	"github.com/shoal-fs/shoal/internal/metrics"
 	"github.com/shoal-fs/shoal/internal/wire"
 )
 
-// daemon is what the long-running commands share: a log, a debug port, and the tie to a local cluster.
+// logging holds the flags of a command that keeps a log.
+type logging struct{ level, format string }
+
+func (l *logging) addFlags(cmd *cobra.Command) {
+	cmd.Flags().StringVar(&l.level, "log-level", "info", "the least `level` to log: debug, info, warn or error")
+	cmd.Flags().StringVar(&l.format, "log-format", "text", "the log's `format`: text, as key=value, or json")
+}
+
+func (l *logging) open(cmd *cobra.Command) (*slog.Logger, error) {
+	var level slog.Level
+	if level.UnmarshalText([]byte(l.level)) != nil {
+		return nil, fmt.Errorf("%q is not a log level: use debug, info, warn or error", l.level)
+	}
+	switch options := (&slog.HandlerOptions{Level: level}); l.format {
+	case "text":
+		return slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), options)), nil
+	case "json":
+		return slog.New(slog.NewJSONHandler(cmd.ErrOrStderr(), options)), nil
+	}
+	return nil, fmt.Errorf("%q is not a log format: use text or json", l.format)
+}
+
+// daemon is what nodes and mounts share: a log, metrics, a debug port, and the tie to a local cluster.
 type daemon struct {
-	logLevel, debugListen, tetherPath string
+	logging
+	metricsListen, debugListen, tetherPath string
 
 	log     *slog.Logger
+	metrics *metrics.Endpoint // nil unless asked for
 	debug   *http.ServeMux
 	network wire.Network
 	tether  *tether.Tether // nil outside a local cluster
 }
 
 func (d *daemon) addFlags(cmd *cobra.Command) {
+	d.logging.addFlags(cmd)
 	flags := cmd.Flags()
-	flags.StringVar(&d.logLevel, "log-level", "info", "the least `level` to log: debug, info, warn or error")
+	flags.StringVar(&d.metricsListen, "metrics-listen", "", "serve /metrics and /healthz at `host:port`, to anyone who can reach it")
 	flags.StringVar(&d.debugListen, "debug-listen", "", "serve Go profiles at `host:port`/debug/pprof/, to anyone who can reach it")
 	flags.StringVar(&d.tetherPath, "tether", "", "the `file` through which a local cluster controls this process")
 	flags.Lookup("tether").Hidden = true
 }
 
-func (d *daemon) run(cmd *cobra.Command, serve func() error) error {
-	var level slog.Level
-	if level.UnmarshalText([]byte(d.logLevel)) != nil {
-		return fmt.Errorf("%q is not a log level: use debug, info, warn or error", d.logLevel)
+func (d *daemon) run(cmd *cobra.Command, serve func() error) (err error) {
+	if d.log, err = d.open(cmd); err != nil {
+		return err
 	}
-	d.log = slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), &slog.HandlerOptions{Level: level}))
+	if d.metricsListen != "" {
+		listener, err := net.Listen("tcp", d.metricsListen)
+		if err != nil {
+			return fmt.Errorf("%w: choose another --metrics-listen", err)
+		}
+		d.metrics = metrics.New(version())
+		server := &http.Server{Handler: d.metrics.Handler(), ReadHeaderTimeout: time.Minute}
+		defer server.Close()
+		go func() { _ = server.Serve(listener) }() // until it is closed
+		d.log.Info("serving metrics", "url", "http://"+listener.Addr().String()+"/metrics")
+	}
 	d.debug, d.network = http.NewServeMux(), wire.TCP{}
 	if d.tetherPath != "" {
-		var err error
 		if d.tether, err = tether.Attach(d.tetherPath); err != nil {
 			return err
 		}
@@ -76,6 +112,11 @@ func (d *daemon) serveDebug(listener net.Listener) {
 func (d *daemon) reach(stage tether.Stage) {
 	if d.tether != nil {
 		d.tether.Reach(stage)
+	}
+	if stage == tether.Ready {
+		if _, err := systemd.SdNotify(false, systemd.SdNotifyReady); err != nil {
+			d.log.Warn("cannot tell systemd that the service is ready", "error", err)
+		}
 	}
 }
 

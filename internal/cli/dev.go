@@ -186,6 +186,7 @@ TARGET is a node (n3), a zone (zone-b), all nodes (nodes), a mount (mount-1) or 
 
   kill      SIGKILL, losing unsynced writes as a power cut would
   start     start again on whatever its folders now hold, without the faults of its last run
+  restart   one node at a time: hand off its shards, exit, and start again, as in an upgrade
   pause     SIGSTOP
   resume    SIGCONT
   cut       silently drop all its traffic

@@ -3,7 +3,10 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
+	"fmt"
 	"os"
+	"runtime/debug"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -14,10 +17,19 @@ import (
 	"github.com/shoal-fs/shoal/internal/mount"
 )
 
+const (
+	leastMountMemory = 128 << 20
+	// programBytes is about what the program's own pages take, which the collector does not count.
+	programBytes = 24 << 20
+)
+
 func mountCommand() *cobra.Command {
 	var d daemon
 	var target reach
 	var o mount.Options
+	var background bool
+	var logPath string
+	var maxMemory size
 	o.Client.CacheBytes = 512 << 20
 	cmd := &cobra.Command{
 		Use:   "mount FOLDER",
@@ -30,6 +42,12 @@ once mounted, it waits out every outage.`,
   shoal mount ~/shoal --dir /tmp/demo`,
 		Args: takes("FOLDER"),
 		RunE: func(cmd *cobra.Command, args []string) error {
+			if err := limitMemory(cmd, int64(maxMemory), &o.Client.CacheBytes); err != nil {
+				return err
+			}
+			if background && os.Getenv(detachedVariable) == "" {
+				return detach(cmd.Context().Done())
+			}
 			return d.run(cmd, func() (err error) {
 				if target.dir != "" {
 					local, err := devcluster.Open(target.dir)
@@ -46,7 +64,18 @@ once mounted, it waits out every outage.`,
 				}
 				o.Client.Addrs, o.Client.Network, o.Client.Log = target.addrs, d.network, d.log
 				o.Dir, o.Log = args[0], d.log
-				return serveMount(cmd, &d, o)
+				if d.metrics != nil {
+					o.Observe, o.Dialed = d.metrics.MountCalls(), d.metrics.WatchMount
+				}
+				if !background {
+					return serveMount(cmd, &d, o, func() error { return nil })
+				}
+				log, err := os.OpenFile(logPath, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o640)
+				if err != nil {
+					return fmt.Errorf("%w: choose another --log-file", err)
+				}
+				defer log.Close()
+				return serveMount(cmd, &d, o, func() error { return leaveParent(log) })
 			})
 		},
 	}
@@ -55,12 +84,31 @@ once mounted, it waits out every outage.`,
 	flags.StringVar((*string)(&o.Client.Zone), "zone", "", "this machine's `zone`, to read from nearby nodes")
 	flags.Var((*size)(&o.Client.CacheBytes), "cache-memory", "the most file data to cache, beside the kernel's own cache")
 	flags.BoolVar(&o.AllowOther, "allow-other", os.Geteuid() == 0, "let all users in, subject to permissions; the default for root")
+	flags.Var(&maxMemory, "max-memory", "keep the whole process near this size, with at most a third of it for --cache-memory")
+	flags.Lookup("max-memory").DefValue = ""
+	flags.BoolVar(&background, "detach", false, "return once the tree is usable, and serve it in the background")
+	flags.StringVar(&logPath, "log-file", "/var/log/shoal-mount.log", "with --detach: the `file` that the log is added to")
 	d.addFlags(cmd)
 	return addTimeout(cmd, 30*time.Second)
 }
 
+// limitMemory has the collector keep to a limit, unless that is zero, and fits the cache under it.
+func limitMemory(cmd *cobra.Command, limit int64, cache *int64) error {
+	switch {
+	case limit == 0:
+		return nil
+	case limit < leastMountMemory:
+		return fmt.Errorf("a mount needs a --max-memory of at least %s", formatSize(leastMountMemory))
+	case *cache > limit/3 && cmd.Flags().Changed("cache-memory"):
+		return fmt.Errorf("--cache-memory does not fit under --max-memory: give at most %s, or leave it out", formatSize(limit/3))
+	}
+	*cache = min(*cache, limit/3)
+	debug.SetMemoryLimit(limit - programBytes)
+	return nil
+}
+
 // serveMount applies the timeout only until the tree is usable. From then on a mount waits out every outage.
-func serveMount(cmd *cobra.Command, d *daemon, o mount.Options) error {
+func serveMount(cmd *cobra.Command, d *daemon, o mount.Options, onReady func() error) error {
 	serving, abandon := context.WithCancelCause(cmd.Context())
 	defer abandon(nil)
 	ready, ended := make(chan struct{}), make(chan error, 1)
@@ -81,7 +129,11 @@ func serveMount(cmd *cobra.Command, d *daemon, o mount.Options) error {
 	if !mounted {
 		return err
 	}
+	if err := onReady(); err != nil {
+		abandon(err)
+		return errors.Join(err, <-ended)
+	}
 	d.reach(tether.Ready)
-	d.log.Info("mounted", "dir", o.Dir)
+	d.log.Info("mounted", "dir", o.Dir, "pid", os.Getpid())
 	return <-ended
 }

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"os/signal"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/shoal-fs/shoal/internal/admin"
 	"github.com/shoal-fs/shoal/internal/bucket"
+	"github.com/shoal-fs/shoal/internal/config"
 	"github.com/shoal-fs/shoal/internal/creds"
 	"github.com/shoal-fs/shoal/internal/devcluster/tether"
 	"github.com/shoal-fs/shoal/internal/ident"
@@ -37,7 +39,9 @@ func runCommand() *cobra.Command {
 		Long: `Run one node, which joins the cluster by itself.
 
 SIGTERM or Ctrl-C drains it, and it exits with 0 once its journal is no longer needed. A second Ctrl-C stops it at
-once, as a crash would: that loses nothing, but keep its journal folder for the next start.`,
+once, as a crash would: that loses nothing, but keep its journal folder for the next start.
+
+SIGUSR1 is for a restart: it hands off its shards, keeps its journal, and exits with 0. Start it again soon.`,
 		Example: `  shoal node run --bucket s3://studio/shoal --credential /etc/shoal/node.pem --name node1 --zone a \
       --advertise node1:7460 --journal /mnt/journal --cache /mnt/nvme/cache --cache-disk 800GiB`,
 		Args: takes("", "bucket", "credential", "name", "zone", "journal"),
@@ -53,6 +57,9 @@ once, as a crash would: that loses nothing, but keep its journal folder for the 
 				o.Journal, o.Network, o.Log = volume.Dir(journal), d.network, d.log
 				if d.tether != nil {
 					o.Journal, o.Listen = volume.SimulatedDir(journal), "127.0.0.1:0"
+				}
+				if o.Release = version(); d.metrics != nil {
+					o.Observe = d.metrics.NodeCalls()
 				}
 				o.Listening = func(string) { d.reach(tether.Listening) }
 				return serveNode(cmd.Context(), &d, o)
@@ -79,36 +86,46 @@ once, as a crash would: that loses nothing, but keep its journal folder for the 
 // serveNode returns once the node has left the cluster, or has failed.
 func serveNode(ctx context.Context, d *daemon, o node.Options) error {
 	signals := make(chan os.Signal, 2)
-	signal.Notify(signals, os.Interrupt, syscall.SIGTERM)
+	signal.Notify(signals, os.Interrupt, syscall.SIGTERM, syscall.SIGUSR1)
 	defer signal.Stop(signals)
 	running, err := node.Start(ctx, o)
 	if err != nil {
 		return err
 	}
 	defer running.Close()
+	if d.metrics != nil {
+		d.metrics.WatchNode(running)
+	}
 	d.reach(tether.Ready)
 
-	exited, drained := make(chan error, 1), make(chan error, 1)
+	exited := make(chan error, 1)
 	go func() { exited <- running.Wait() }()
-	for asked, draining := false, false; ; {
+	leave := func(how func(context.Context) error) {
+		if err := how(context.WithoutCancel(ctx)); err != nil && !errors.Is(err, node.ErrRestart) {
+			d.log.Error("the node could not leave", "error", err)
+		}
+	}
+	for asked := false; ; {
 		select {
 		case err := <-exited:
-			if err == nil {
+			if errors.Is(err, node.ErrRestart) {
+				d.log.Info("exiting for a restart: start the node again on the same journal")
+				return nil
+			} else if err == nil {
 				d.log.Info("exiting: the cluster no longer needs this node or its journal")
 			}
 			return err
-		case err := <-drained:
-			if draining = false; err != nil {
-				d.log.Error("the drain failed", "error", err)
-			}
 		case received := <-signals:
-			if asked && received == os.Interrupt {
+			switch {
+			case asked && received == os.Interrupt:
 				return fmt.Errorf("stopped without draining: keep %v, and start the node on it again", o.Journal)
-			}
-			if asked = true; !draining {
-				draining = true
+			case received == syscall.SIGUSR1:
+				d.log.Info("handing off for a restart")
+				go leave(running.Restart)
+			default:
+				asked = true
 				d.log.Info("draining", "signal", received.String())
-				go func() { drained <- running.Drain(context.WithoutCancel(ctx)) }()
+				go leave(running.Drain)
 			}
 		}
 	}
@@ -156,7 +173,10 @@ func lostCommand() *cobra.Command {
 		Long: `Declare a node's journal volume gone for good. This needs only the bucket.
 
 Shards that were waiting for the volume go on without it, and it can never rejoin. Use it when "shoal status" says
-that they wait for a volume that will not come back. A node that is merely down needs no such step.`,
+that they wait for a volume that will not come back. A node that is merely down needs no such step.
+
+Once a new node has taken the name, the name alone gives nothing up, so a repeat is harmless. To give up the new
+node's volume too, write NAME@VOLUME, as the status does.`,
 		Example: "  shoal node lost node7 --bucket s3://studio/shoal",
 		Args:    takes("NAME"),
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -164,11 +184,18 @@ that they wait for a volume that will not come back. A node that is merely down 
 			if err != nil {
 				return err
 			}
-			volumes, err := admin.Lost(cmd.Context(), store, ident.NodeName(args[0]))
+			volumes, spared, err := admin.LostOnce(cmd.Context(), store, ident.NodeName(args[0]))
 			if err != nil {
 				return err
 			}
-			if len(volumes) == 0 {
+			if spared != nil {
+				advice := fmt.Sprintf("%s has been replaced, and its earlier volume is gone from the cluster. If the disk of the new %[1]s "+
+					"is gone too, run `shoal node lost %s`", args[0], spared.VolumeName())
+				if spared.State == config.Down {
+					return errors.New(advice)
+				}
+				fmt.Fprintln(cmd.OutOrStdout(), advice+".")
+			} else if len(volumes) == 0 {
 				fmt.Fprintf(cmd.OutOrStdout(), "%s has already left the cluster.\n", args[0])
 			}
 			for _, volume := range volumes {

@@ -61,6 +61,21 @@ func (r *reach) loadCredential(cmd *cobra.Command) (*creds.Credential, error) {
 	return creds.Load(r.credential)
 }
 
+func (r *reach) adminCredential(cmd *cobra.Command) (*creds.Credential, error) {
+	if r.dir != "" {
+		local, err := devcluster.Open(r.dir)
+		if err != nil {
+			return nil, err
+		}
+		return creds.Load(local.CredentialFile(creds.Admin))
+	}
+	credential, err := r.loadCredential(cmd)
+	if err == nil && credential.Identity().Role < creds.Admin {
+		return nil, fmt.Errorf("%s is a %v credential: use an admin one", r.credential, credential.Identity().Role)
+	}
+	return credential, err
+}
+
 func (r *reach) openBucket(cmd *cobra.Command) (bucket.Bucket, error) {
 	if r.dir != "" {
 		local, err := devcluster.Open(r.dir)
@@ -83,12 +98,9 @@ func (r *reach) dial(cmd *cobra.Command) (*admin.Cluster, error) {
 		}
 		return local.Admin(cmd.Context())
 	}
-	credential, err := r.loadCredential(cmd)
+	credential, err := r.adminCredential(cmd)
 	if err != nil {
 		return nil, err
-	}
-	if role := credential.Identity().Role; role < creds.Admin {
-		return nil, fmt.Errorf("%s is a %v credential: use an admin one", r.credential, role)
 	}
 	cluster := &admin.Cluster{Seeds: r.addrs}
 	if r.bucket.URL != "" {
@@ -115,11 +127,15 @@ func (r *reach) administer(cmd *cobra.Command, done string, work func(context.Co
 	}
 	defer cluster.Client.Close()
 	err = withProgress(cmd.Context(), cmd, func(ctx context.Context, show func(string)) error { return work(ctx, cluster, show) })
-	if errors.Is(err, admin.ErrNoNode) {
-		return fmt.Errorf("%w\nCheck that the nodes are running, and that the addresses and the credential are this cluster's", err)
-	}
 	if err == nil && done != "" {
 		fmt.Fprintln(cmd.OutOrStdout(), done)
+	}
+	return explainNoNode(err)
+}
+
+func explainNoNode(err error) error {
+	if errors.Is(err, admin.ErrNoNode) {
+		return fmt.Errorf("%w\nCheck that the nodes are running, and that the addresses and the credential are this cluster's", err)
 	}
 	return err
 }

@@ -3,9 +3,11 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"os/signal"
+	"path/filepath"
 	"runtime"
 	"runtime/debug"
 	"strings"
@@ -21,11 +23,26 @@ import (
 func Main() int {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
-	if err := rootCommand().ExecuteContext(ctx); err != nil {
-		fmt.Fprintln(os.Stderr, "shoal:", err)
-		return 1
+	err := execute(ctx)
+	if err == nil {
+		return 0
 	}
-	return 0
+	if !errors.Is(err, errReported) {
+		fmt.Fprintln(os.Stderr, "shoal:", err)
+	}
+	return 1
+}
+
+func execute(ctx context.Context) error {
+	root := rootCommand()
+	if filepath.Base(os.Args[0]) == helperName {
+		args, err := helperArgs(os.Args[1:])
+		if args == nil {
+			return err
+		}
+		root.SetArgs(args)
+	}
+	return root.ExecuteContext(ctx)
 }
 
 func rootCommand() *cobra.Command {
@@ -34,6 +51,7 @@ func rootCommand() *cobra.Command {
   shoal status --dir /tmp/demo
   shoal dev down --dir /tmp/demo`,
 		formatCommand(), nodeCommand(), mountCommand(), statusCommand(), flushCommand(), stopCommand(),
+		topCommand(), evictCommand(), autoscaleCommand(),
 		credentialCommand(), devCommand(), bench.Command(), check.Command(), versionCommand())
 	root.SilenceErrors, root.SilenceUsage = true, true
 	root.SetFlagErrorFunc(func(cmd *cobra.Command, err error) error {
@@ -100,7 +118,13 @@ func versionCommand() *cobra.Command {
 	}
 }
 
+// release is set by the linker when a package is built.
+var release string
+
 func version() string {
+	if release != "" {
+		return release
+	}
 	if info, ok := debug.ReadBuildInfo(); ok && info.Main.Version != "" {
 		return info.Main.Version
 	}

@@ -16,18 +16,23 @@ import (
 
 func statusCommand() *cobra.Command {
 	var target reach
-	var asJSON bool
+	var asJSON, wait bool
 	cmd := &cobra.Command{
 		Use:   "status",
 		Short: "Show the cluster's health, and what anything is waiting for",
 		Long: `Show the cluster's health, and what anything is waiting for.
 
 It exits with 0 whenever it could find out, even if the cluster is not healthy. With --bucket it also answers when no
-node does.`,
+node does. With --wait it first waits until the cluster is healthy and balanced, and all its nodes are active.`,
 		Example: `  shoal status --addr node1:7460 --credential /etc/shoal/admin.pem
   shoal status --dir /tmp/demo --json`,
 		Args: takes(""),
 		RunE: func(cmd *cobra.Command, _ []string) error {
+			if wait {
+				if err := target.administer(cmd, "", awaitSettled); err != nil {
+					return err
+				}
+			}
 			status, err := target.status(cmd)
 			if err != nil {
 				return err
@@ -41,7 +46,12 @@ node does.`,
 		},
 	}
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print JSON")
-	return target.forAdmin(cmd)
+	cmd.Flags().BoolVar(&wait, "wait", false, "wait until the cluster is healthy and balanced")
+	return addTimeout(target.forAdmin(cmd), 0)
+}
+
+func awaitSettled(ctx context.Context, cluster *admin.Cluster, show func(string)) error {
+	return cluster.AwaitSettled(ctx, show)
 }
 
 func (r *reach) status(cmd *cobra.Command) (status *admin.Status, err error) {
@@ -70,14 +80,15 @@ func printStatus(out io.Writer, s *admin.Status) error {
 		s.Shards, s.UnservedShards, s.MovingShards, s.UnderReplicatedShards)
 	fmt.Fprintf(out, "Not yet in the bucket: %s, the oldest for %.0fs.\n", formatSize(s.DirtyBytes), s.DirtySeconds)
 	fmt.Fprintf(out, "Bucket: %d PUTs, %d GETs, %d throttled. Leases revoked: %d.\n", s.Bucket.Puts, s.Bucket.Gets, s.Bucket.Throttled, s.Revocations)
+	printList(out, "Evicted clients", s.Evicted)
 	printList(out, "Problems", s.Problems)
 	printList(out, "Waiting", s.Waiting)
 	if len(s.Nodes) == 0 {
 		return nil
 	}
-	rows := [][]any{{"NODE", "ZONE", "STATE", "SHARDS", "SEGMENTS", "DIRTY", "ADDRESS"}}
+	rows := [][]any{{"NODE", "ZONE", "STATE", "SHARDS", "SEGMENTS", "DIRTY", "JOURNAL", "LOAD", "ADDRESS"}}
 	for _, n := range s.Nodes {
-		rows = append(rows, []any{n.Name, n.Zone, n.State, n.Shards, n.Segments, formatSize(n.DirtyBytes), n.Addr})
+		rows = append(rows, []any{n.Name, n.Zone, n.State, n.Shards, n.Segments, formatSize(n.DirtyBytes), percent(n.JournalFill), n.Load, n.Addr})
 	}
 	fmt.Fprintln(out)
 	return printTable(out, rows)

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"errors"
+	"fmt"
 	"math"
 	"strings"
 	"time"
@@ -47,3 +48,5 @@ func (l latency) Set(text string) error {
 	*l.least, *l.most = least, most
 	return nil
 }
+
+func percent(share float64) string { return fmt.Sprintf("%.0f%%", 100*share) }

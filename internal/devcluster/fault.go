@@ -23,6 +23,7 @@ type Action string
 const (
 	Kill    Action = "kill"    // SIGKILL
 	Start   Action = "start"   // on whatever its folders now hold
+	Restart Action = "restart" // hand off, exit and start again, one node at a time
 	Pause   Action = "pause"   // SIGSTOP
 	Resume  Action = "resume"  // SIGCONT
 	Cut     Action = "cut"     // silently drop all its traffic
@@ -30,16 +31,15 @@ const (
 	Destroy Action = "destroy" // kill a node, delete its folders and declare it lost
 )
 
-// storeGrace is how long Start waits for a listening node to join. It cannot while the bucket is out of reach.
-const storeGrace = 3 * time.Second
-
 // Fault applies the action to the target: n3, zone-b, nodes, mount-1 or bucket.
 func (c *Cluster) Fault(ctx context.Context, action Action, target string) error {
 	switch action {
 	case Kill:
 		return c.affect(ctx, target, process.kill)
 	case Start:
-		return c.restart(ctx, target)
+		return c.start(ctx, target)
+	case Restart:
+		return c.roll(ctx, target)
 	case Pause:
 		return c.affect(ctx, target, func(p process) error { return p.signal(unix.SIGSTOP) })
 	case Resume:
@@ -51,7 +51,7 @@ func (c *Cluster) Fault(ctx context.Context, action Action, target string) error
 	case Destroy:
 		return c.destroy(ctx, target)
 	}
-	return fmt.Errorf("%q is not an action: use kill, start, pause, resume, cut, heal, slow or destroy", action)
+	return fmt.Errorf("%q is not an action: use kill, start, restart, pause, resume, cut, heal, slow or destroy", action)
 }
 
 // Slow adds delay to each sync of the target nodes' journals, until Heal.
@@ -128,7 +128,7 @@ func (c *Cluster) endFaults() error {
 	return each(c.everStarted(), func(p process) error { return errors.Join(p.heal(), p.resume()) })
 }
 
-func (c *Cluster) restart(ctx context.Context, target string) error {
+func (c *Cluster) start(ctx context.Context, target string) error {
 	var chosen []process
 	err := c.whileUp(ctx, func(s *state) (err error) {
 		if chosen, err = c.resolve(s, target); err != nil {
@@ -147,18 +147,53 @@ func (c *Cluster) restart(ctx context.Context, target string) error {
 		if p.kind != nodeKind {
 			return p.await(ctx, tether.Ready)
 		}
-		if err := p.await(ctx, tether.Listening); err != nil {
-			return err
-		}
-		// Waiting a little longer catches the node that refuses its folders.
-		grace, cancel := context.WithTimeout(ctx, storeGrace)
-		defer cancel()
-		err := p.await(grace, tether.Ready)
-		if g, _ := p.look(); errors.Is(err, context.DeadlineExceeded) || g.stage == tether.Finished {
+		err := p.await(ctx, tether.Listening)
+		if g, _ := p.look(); g.stage == tether.Finished {
 			return nil // a node that was leaving may have nothing left to do
 		}
 		return err
 	})
+}
+
+// roll restarts nodes as an upgrade does: each hands off its shards and exits, and the next waits for full health.
+func (c *Cluster) roll(ctx context.Context, target string) error {
+	s, err := c.load()
+	if err != nil {
+		return err
+	}
+	chosen, err := c.resolve(s, target)
+	if err != nil {
+		return err
+	}
+	for _, p := range chosen {
+		c.report("restarting %v", p)
+		var before glimpse
+		err := c.affect(ctx, p.String(), func(p process) (err error) {
+			if p.kind != nodeKind {
+				return fmt.Errorf("only nodes can be restarted, not %v: use kill and start", p)
+			}
+			if before, err = p.look(); err == nil && (!before.running || before.stage < tether.Ready) {
+				return fmt.Errorf("%v is not serving: start it with `shoal dev fault start %[1]v --dir %s`", p, c.dir)
+			}
+			return errors.Join(err, p.signal(unix.SIGUSR1))
+		})
+		if err == nil {
+			err = poll(ctx, func() (bool, error) {
+				now, err := p.look()
+				return !now.running || now.runs != before.runs, err
+			})
+		}
+		if err == nil {
+			err = c.start(ctx, p.String())
+		}
+		if err == nil {
+			err = c.converge(ctx, s.Options.Nodes)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // destroy leaves each node's empty folder until its loss is declared, so that Scale does not replace it before then.

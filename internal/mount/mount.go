@@ -20,6 +20,10 @@ type Options struct {
 	AllowOther bool             // open the mount to all users
 	Ready      func()           // called once the tree is usable
 	Log        *slog.Logger
+	// Observe, if set, is asked for the observer of each kind of request, which is told how long each took.
+	Observe func(op string) func(time.Duration)
+	// Dialed, if set, is given the mount's client, to watch it.
+	Dialed func(*fsclient.Client)
 }
 
 // Serve mounts the file system, and serves it until ctx ends or it is unmounted.
@@ -43,18 +47,21 @@ func Serve(ctx context.Context, opts Options) error {
 		fs.client.Close()
 		return err
 	}
-	return fs.serve(ctx, opts.Ready)
+	if opts.Dialed != nil {
+		opts.Dialed(fs.client)
+	}
+	return fs.serve(ctx, opts)
 }
 
-func (fs *fileSystem) serve(ctx context.Context, ready func()) error {
+func (fs *fileSystem) serve(ctx context.Context, opts Options) error {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	fs.ctx = ctx
 	fs.background.Go(fs.sweep)
 	served := make(chan error, 1)
-	go func() { served <- fs.conn.Serve(ctx, fs) }()
-	if ready != nil {
-		ready()
+	go func() { served <- fs.conn.Serve(ctx, observe(fs, opts.Observe)) }()
+	if opts.Ready != nil {
+		opts.Ready()
 	}
 
 	var err error

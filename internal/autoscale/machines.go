@@ -1,0 +1,157 @@
+package autoscale
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/shoal-fs/shoal/internal/admin"
+	"github.com/shoal-fs/shoal/internal/config"
+	"github.com/shoal-fs/shoal/internal/ident"
+)
+
+const (
+	// failurePause spaces out the repeats of a hook that fails.
+	failurePause = 30 * time.Second
+	hookTimeout  = 5 * time.Minute
+)
+
+// Hook starts or stops a node's machine. It must be safe to repeat.
+type Hook func(ctx context.Context, name ident.NodeName, zone ident.Zone) error
+
+// Machines is a Fleet of nodes named Prefix0, Prefix1 and so on, dealt to the Zones in turn. The highest numbers leave
+// first. It leaves nodes with other names alone.
+type Machines struct {
+	Prefix      string
+	Zones       []ident.Zone
+	Start, Stop Hook
+	// Drain returns nil only once the nodes are safe to terminate.
+	Drain func(ctx context.Context, names ...ident.NodeName) error
+	// JoinPatience is how long a node may be starting or down before Start is called for it again.
+	JoinPatience time.Duration
+	Log          *slog.Logger
+
+	startDue map[int]time.Time // for each wanted number whose node is not up
+	stopDue  map[int]time.Time // for each number that has drained, until Stop has succeeded
+}
+
+func (m *Machines) name(number int) ident.NodeName {
+	return ident.NodeName(m.Prefix + strconv.Itoa(number))
+}
+
+func (m *Machines) nodes(status *admin.Status) map[int]admin.NodeStatus {
+	nodes := map[int]admin.NodeStatus{}
+	for _, n := range status.Nodes {
+		if number, err := strconv.Atoi(strings.TrimPrefix(string(n.Name), m.Prefix)); err == nil && number >= 0 && m.name(number) == n.Name {
+			nodes[number] = n
+		}
+	}
+	return nodes
+}
+
+// Size implements Fleet. It counts up to the highest number that is staying, so that a gap drains nothing.
+func (m *Machines) Size(status *admin.Status) (size int) {
+	for number, n := range m.nodes(status) {
+		if !n.Leaving {
+			size = max(size, number+1)
+		}
+	}
+	return size
+}
+
+// Resize implements Fleet. It calls Stop only for a node that it has itself seen drained.
+func (m *Machines) Resize(ctx context.Context, status *admin.Status, size int) error {
+	if m.startDue == nil {
+		m.startDue, m.stopDue = map[int]time.Time{}, map[int]time.Time{}
+	}
+	nodes := m.nodes(status)
+	// A node that is back, or is wanted back, has a journal that may be needed again.
+	maps.DeleteFunc(m.stopDue, func(number int, _ time.Time) bool {
+		_, back := nodes[number]
+		return back || number < size
+	})
+	return errors.Join(m.startMissing(ctx, nodes, size), m.drainSurplus(ctx, nodes, size), m.stopDrained(ctx))
+}
+
+func (m *Machines) startMissing(ctx context.Context, nodes map[int]admin.NodeStatus, size int) error {
+	maps.DeleteFunc(m.startDue, func(number int, _ time.Time) bool { return number >= size })
+	for number := range size {
+		n, known := nodes[number]
+		_, awaited := m.startDue[number]
+		switch {
+		case known && n.State != config.Down.String():
+			delete(m.startDue, number)
+		case known && !awaited: // it may only be restarting
+			m.startDue[number] = time.Now().Add(m.JoinPatience)
+		case !awaited:
+			m.startDue[number] = time.Now()
+		}
+	}
+	started, err := m.runDue(ctx, "start", m.Start, m.startDue)
+	for _, number := range started {
+		m.startDue[number] = time.Now().Add(m.JoinPatience)
+	}
+	return err
+}
+
+func (m *Machines) drainSurplus(ctx context.Context, nodes map[int]admin.NodeStatus, size int) error {
+	surplus := slices.DeleteFunc(slices.Sorted(maps.Keys(nodes)), func(number int) bool { return number < size })
+	if len(surplus) == 0 {
+		return nil
+	}
+	var names []ident.NodeName
+	for _, number := range surplus {
+		names = append(names, m.name(number))
+	}
+	m.Log.Info("draining", "nodes", names)
+	if err := m.Drain(ctx, names...); err != nil {
+		return fmt.Errorf("drain: %w", err)
+	}
+	for _, number := range surplus {
+		m.stopDue[number] = time.Now()
+	}
+	return nil
+}
+
+// stopDrained goes on after ctx has ended, since no later run would know of these machines.
+func (m *Machines) stopDrained(ctx context.Context) error {
+	stopped, err := m.runDue(context.WithoutCancel(ctx), "stop", m.Stop, m.stopDue)
+	for _, number := range stopped {
+		delete(m.stopDue, number)
+	}
+	return err
+}
+
+// runDue runs a hook for all that are due at once, and returns those for which it succeeded. The others are put off.
+func (m *Machines) runDue(ctx context.Context, verb string, hook Hook, due map[int]time.Time) (done []int, err error) {
+	ctx, cancel := context.WithTimeout(ctx, hookTimeout)
+	defer cancel()
+	numbers := slices.DeleteFunc(slices.Sorted(maps.Keys(due)), func(number int) bool { return time.Now().Before(due[number]) })
+	failures := make([]error, len(numbers))
+	var hooks sync.WaitGroup
+	for i, number := range numbers {
+		name, zone := m.name(number), m.Zones[number%len(m.Zones)]
+		m.Log.Info("running --"+verb, "node", name, "zone", zone)
+		hooks.Go(func() {
+			if err := hook(ctx, name, zone); err != nil {
+				failures[i] = fmt.Errorf("--%s for %s: %w", verb, name, err)
+			}
+		})
+	}
+	hooks.Wait()
+	for i, number := range numbers {
+		if failures[i] == nil {
+			done = append(done, number)
+		} else {
+			due[number] = time.Now().Add(failurePause)
+		}
+	}
+	return done, errors.Join(failures...)
+}

@@ -1,0 +1,146 @@
+package cli
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/shoal-fs/shoal/internal/admin"
+	"github.com/shoal-fs/shoal/internal/autoscale"
+	"github.com/shoal-fs/shoal/internal/devcluster"
+	"github.com/shoal-fs/shoal/internal/ident"
+	"github.com/shoal-fs/shoal/internal/planner"
+)
+
+func autoscaleCommand() *cobra.Command {
+	var logs logging
+	var target reach
+	var o autoscale.Options
+	var machines autoscale.Machines
+	var zones []string
+	var start, stop string
+	cmd := &cobra.Command{
+		Use:   "autoscale --max N",
+		Short: "Grow and shrink the cluster by a schedule and its load",
+		Long: `Grow and shrink the cluster by a schedule and its load, until interrupted.
+
+The nodes are node0, node1 and so on, dealt to the zones in turn, and the highest numbers leave first. The shell runs
+--start and --stop with SHOAL_NODE and SHOAL_ZONE set. Both must be safe to repeat. A node is stopped only once it has
+drained. A local cluster needs neither command. Run one autoscaler for a cluster.`,
+		Example: `  shoal autoscale --bucket s3://studio/shoal --credential /etc/shoal/admin.pem --min 6 --max 60 \
+      --schedule "mon-fri 19:00-07:00=30" --start /etc/shoal/start-node --stop /etc/shoal/stop-node
+  shoal autoscale --dir /tmp/demo --max 12 --node-load 500 --grow-after 5s --shrink-after 30s`,
+		Args: takes(""),
+		RunE: func(cmd *cobra.Command, _ []string) (err error) {
+			for _, zone := range zones {
+				machines.Zones = append(machines.Zones, ident.Zone(zone))
+				err = errors.Join(err, planner.CheckNames(ident.NodeName(machines.Prefix+"0"), ident.Zone(zone)))
+			}
+			o.Policy.Zones = len(zones)
+			switch {
+			case err != nil:
+			case !cmd.Flags().Changed("max"):
+				err = errors.New("--max is missing")
+			case len(slices.Compact(slices.Sorted(slices.Values(zones)))) < len(zones):
+				err = errors.New("--zones names a zone twice")
+			case target.dir == "" && (start == "" || stop == ""):
+				err = errors.New("give --start and --stop, or name a local cluster with --dir")
+			case o.Every <= 0:
+				err = errors.New("--every must be above zero")
+			default:
+				err = o.Policy.Validate()
+			}
+			if err != nil {
+				return misuse(cmd, err)
+			}
+			if o.Log, err = logs.open(cmd); err != nil {
+				return err
+			}
+			if target.dir != "" {
+				local, err := devcluster.Open(target.dir)
+				if err != nil {
+					return err
+				}
+				o.Status, o.Fleet = local.Status, &localFleet{Cluster: local}
+				return autoscale.Run(cmd.Context(), o)
+			}
+			cluster, err := target.dial(cmd)
+			if err != nil {
+				return err
+			}
+			defer cluster.Client.Close()
+			machines.Start, machines.Stop, machines.Log = shellHook(start), shellHook(stop), o.Log
+			machines.Drain = func(ctx context.Context, names ...ident.NodeName) error { return cluster.Drain(ctx, nil, names...) }
+			o.Status, o.Fleet = cluster.Status, &machines
+			return autoscale.Run(cmd.Context(), o)
+		},
+	}
+	flags := cmd.Flags()
+	flags.IntVar(&o.Policy.Min, "min", 6, "the fewest nodes")
+	flags.IntVar(&o.Policy.Max, "max", 0, "the most nodes")
+	flags.Func("schedule", "a `period` with at least so many nodes, in local time, such as \"mon-fri 19:00-07:00=30\"; may be repeated", func(text string) error {
+		period, err := autoscale.ParsePeriod(text)
+		o.Policy.Schedule = append(o.Policy.Schedule, period)
+		return err
+	})
+	flags.Float64Var(&o.Policy.NodeLoad, "node-load", 25000, "the `load` that one node should carry, as shoal top shows it")
+	flags.DurationVar(&o.Policy.GrowAfter, "grow-after", 30*time.Second, "how long the load must stay high")
+	flags.DurationVar(&o.Policy.ShrinkAfter, "shrink-after", 10*time.Minute, "how long the load must stay low")
+	flags.DurationVar(&o.Every, "every", 2*time.Second, "the time between readings")
+	flags.StringVar(&start, "start", "", "the shell `command` that starts a node's machine")
+	flags.StringVar(&stop, "stop", "", "the shell `command` that terminates a drained node's machine")
+	flags.StringSliceVar(&zones, "zones", []string{"a", "b", "c"}, "the `zones`")
+	flags.StringVar(&machines.Prefix, "prefix", "node", "how the nodes' names begin; other nodes are left alone")
+	flags.DurationVar(&machines.JoinPatience, "join-timeout", 5*time.Minute, "run --start again for a node that is missing or down this long")
+	logs.addFlags(cmd)
+	target.forAdmin(cmd)
+	for _, flag := range []string{"start", "stop", "zones", "prefix"} {
+		cmd.MarkFlagsMutuallyExclusive("dir", flag)
+	}
+	return cmd
+}
+
+func shellHook(script string) autoscale.Hook {
+	return func(ctx context.Context, name ident.NodeName, zone ident.Zone) error {
+		// A file, unlike a pipe, can be left open by whatever the script starts.
+		output, err := os.CreateTemp("", "shoal-hook-")
+		if err != nil {
+			return err
+		}
+		defer os.Remove(output.Name())
+		defer output.Close()
+		shell := exec.CommandContext(ctx, "/bin/sh", "-c", script)
+		shell.Env = append(os.Environ(), "SHOAL_NODE="+string(name), "SHOAL_ZONE="+string(zone))
+		shell.Stdout, shell.Stderr = output, output
+		if err := shell.Run(); err != nil {
+			said, _ := os.ReadFile(output.Name()) // the exit status says enough without it
+			return fmt.Errorf("%w: %s", err, bytes.TrimSpace(said[max(0, len(said)-1000):]))
+		}
+		return nil
+	}
+}
+
+// localFleet leaves a local cluster alone between changes of size, so that its faults last.
+type localFleet struct {
+	*devcluster.Cluster
+	reached int
+}
+
+func (f *localFleet) Size(status *admin.Status) int { return len(status.Nodes) }
+
+func (f *localFleet) Resize(ctx context.Context, _ *admin.Status, size int) (err error) {
+	if size != f.reached {
+		f.reached = 0
+		if err = f.Scale(ctx, size); err == nil {
+			f.reached = size
+		}
+	}
+	return err
+}

@@ -1,0 +1,187 @@
+package cli
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path"
+	"time"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/term"
+
+	"github.com/shoal-fs/shoal/internal/admin"
+	"github.com/shoal-fs/shoal/internal/fsclient"
+	"github.com/shoal-fs/shoal/internal/fsop"
+	"github.com/shoal-fs/shoal/internal/ident"
+)
+
+const (
+	clearScreen = "\x1b[H\x1b[2J"
+	// namingPatience bounds the search for the folders' paths in each round.
+	namingPatience = time.Second
+)
+
+func topCommand() *cobra.Command {
+	var target reach
+	var every time.Duration
+	var rows int
+	var once bool
+	cmd := &cobra.Command{
+		Use:   "top",
+		Short: "Show the busiest nodes, clients and folders, live",
+		Long: `Show the busiest nodes, clients and folders, until interrupted.
+
+It shows what reaches the nodes, and so nothing that a client answers from its cache. A node's load is its operations
+a second, counting each 16 KiB written or served as one. A folder's operations are look-ups, listings and changes of names.`,
+		Example: `  shoal top --addr node1:7460 --credential /etc/shoal/admin.pem
+  shoal top --dir /tmp/demo --once`,
+		Args: takes(""),
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			if every < 100*time.Millisecond || every > time.Minute || rows < 1 {
+				return misuse(cmd, errors.New("give --every from 100ms to 1m, and --rows above zero"))
+			}
+			cluster, err := target.dial(cmd)
+			if err != nil {
+				return err
+			}
+			defer cluster.Client.Close()
+			names := folderNames{target: &target}
+			defer names.close()
+			for first := true; first || !once; first = false {
+				top, err := cluster.Top(cmd.Context(), every)
+				if cmd.Context().Err() != nil {
+					return nil
+				} else if err != nil {
+					return explainNoNode(err)
+				}
+				var screen bytes.Buffer
+				if !once && term.IsTerminal(int(os.Stdout.Fd())) {
+					screen.WriteString(clearScreen)
+				}
+				top.Nodes = top.Nodes[:min(rows, len(top.Nodes))]
+				top.Keep(rows, rows)
+				if err := printTop(&screen, top, every, names.find(cmd, top)); err != nil {
+					return err
+				}
+				if _, err := screen.WriteTo(cmd.OutOrStdout()); err != nil {
+					return err
+				}
+			}
+			return nil
+		},
+	}
+	cmd.Flags().DurationVar(&every, "every", 2*time.Second, "how long each round counts for")
+	cmd.Flags().IntVar(&rows, "rows", 10, "the most rows of each table")
+	cmd.Flags().BoolVar(&once, "once", false, "print one round, and exit")
+	return target.forAdmin(cmd)
+}
+
+func printTop(out io.Writer, top *admin.Top, window time.Duration, paths []string) error {
+	rate := func(count uint64) int64 { return int64(float64(count)/window.Seconds() + 0.5) }
+	nodes := [][]any{{"NODE", "ZONE", "LOAD", "SHARDS", "DIRTY", "JOURNAL"}}
+	for _, n := range top.Nodes {
+		nodes = append(nodes, []any{n.Name, n.Zone, n.Load, n.Shards, formatSize(n.DirtyBytes), percent(n.JournalFill)})
+	}
+	clients := [][]any{{"CLIENT", "CREDENTIAL", "CALLS/S", "SENT/S", "READ/S"}}
+	for _, c := range top.Clients {
+		clients = append(clients, []any{c.Name, c.Credential, rate(c.Calls), formatSize(rate(c.BytesIn)), formatSize(rate(c.BytesOut))})
+	}
+	folders := [][]any{{"OPS/S", "FOLDER"}}
+	for i, folder := range top.Folders {
+		folders = append(folders, []any{rate(folder.Ops), paths[i]})
+	}
+	for _, table := range [][][]any{nodes, clients, folders} {
+		if err := printTable(out, table); err != nil {
+			return err
+		}
+		fmt.Fprintln(out)
+	}
+	return nil
+}
+
+// folderNames finds paths through a client of its own, whose leases make a repeat cheap and keep it true.
+type folderNames struct {
+	target *reach
+	client *fsclient.Client
+}
+
+// find gives the inode number of a folder whose path it cannot find in time.
+func (f *folderNames) find(cmd *cobra.Command, top *admin.Top) (paths []string) {
+	ctx, cancel := context.WithTimeout(cmd.Context(), namingPatience)
+	defer cancel()
+	if f.client == nil && len(top.Folders) > 0 {
+		options := fsclient.Options{CacheBytes: 64 << 20}
+		for _, n := range top.Nodes {
+			options.Addrs = append(options.Addrs, n.Addr)
+		}
+		options.Credential, _ = f.target.adminCredential(cmd) // without one, Dial fails
+		f.client, _ = fsclient.Dial(ctx, options)
+	}
+	for _, folder := range top.Folders {
+		name := fmt.Sprintf("(inode %d)", uint64(folder.Dir))
+		if found, err := f.pathOf(ctx, folder.Dir); err == nil {
+			name = fmt.Sprintf("%q", found)
+			name = name[1 : len(name)-1]
+		}
+		paths = append(paths, name)
+	}
+	return paths
+}
+
+func (f *folderNames) pathOf(ctx context.Context, dir ident.Ino) (string, error) {
+	if dir == ident.Root {
+		return "/", nil
+	}
+	if f.client == nil || ctx.Err() != nil {
+		return "", os.ErrDeadlineExceeded
+	}
+	inode, _, err := f.client.Stat(ctx, dir)
+	for after, more := fsop.Cookie(0), true; more && err == nil; {
+		var page fsclient.Page
+		page, err = f.client.List(ctx, inode.Attr.Parent, after, false)
+		for _, entry := range page.Entries {
+			if after = fsop.CookieOf(entry.Name); entry.Entry.Ino == dir {
+				parent, err := f.pathOf(ctx, inode.Attr.Parent)
+				return path.Join(parent, entry.Name), err
+			}
+		}
+		more = page.More
+	}
+	return "", errors.Join(os.ErrNotExist, err)
+}
+
+func (f *folderNames) close() {
+	if f.client != nil {
+		f.client.Close()
+	}
+}
+
+func evictCommand() *cobra.Command {
+	var target reach
+	var undo bool
+	cmd := &cobra.Command{
+		Use:   "evict CLIENT|HOST",
+		Short: "Shut out one client, or every client of a host",
+		Long: `Shut out one client, as "shoal top" names it, or every client of a host.
+
+Its calls fail with "permission denied", its leases end within 3 s and its locks within 10 s. A client states its own
+name, so this stops a runaway job. To stop an intruder, revoke the credential.`,
+		Example: "  shoal evict worker17:4211 --addr node1:7460 --credential /etc/shoal/admin.pem",
+		Args:    takes("CLIENT|HOST"),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			done, change := "Evicted: ", (*admin.Cluster).Evict
+			if undo {
+				done, change = "No longer evicted: ", (*admin.Cluster).Admit
+			}
+			return target.administer(cmd, done+args[0], func(ctx context.Context, cluster *admin.Cluster, _ func(string)) error {
+				return change(cluster, ctx, args[0])
+			})
+		},
+	}
+	cmd.Flags().BoolVar(&undo, "undo", false, "let it back in")
+	return target.forAdmin(cmd)
+}

@@ -1,0 +1,53 @@
+# Starter alerts for Prometheus. They take each job to be one cluster. docs/failures.md says what to do.
+groups:
+  - name: shoal
+    rules:
+      - alert: ShoalShardsNotServed
+        expr: sum by (job) (shoal_node_shards_serving) < max by (job) (shoal_cluster_shards)
+        for: 1m
+        labels: { severity: page }
+        annotations: { summary: "Part of the tree is unavailable, or a node is not being scraped. Run shoal status." }
+      - alert: ShoalNoNodes
+        expr: absent(shoal_node_healthy == 1)
+        for: 1m
+        labels: { severity: page }
+        annotations: { summary: "No node is healthy. Run shoal status with --bucket." }
+      - alert: ShoalUnderReplicated
+        expr: max by (job) (shoal_cluster_shards_under_replicated) > 0
+        for: 5m
+        labels: { severity: page }
+        annotations: { summary: "Shards lack a copy in one of three zones. Run shoal status." }
+      - alert: ShoalJournalNearlyFull
+        expr: shoal_journal_fill_ratio > 0.8
+        for: 5m
+        labels: { severity: page }
+        annotations: { summary: "Writes are being slowed at {{ $labels.instance }}. Check the bucket." }
+      - alert: ShoalNodeDown
+        expr: max by (job) (shoal_cluster_nodes_down) > 0
+        for: 5m
+        labels: { severity: ticket }
+        annotations: { summary: "A node is down or cut off. Run shoal status." }
+      - alert: ShoalFlushBehind
+        expr: shoal_node_dirty_age_seconds > 600
+        for: 5m
+        labels: { severity: ticket }
+        annotations: { summary: "Writes at {{ $labels.instance }} are not reaching the bucket." }
+      - alert: ShoalBucketTrouble
+        expr: sum by (job) (rate(shoal_bucket_throttled_total[5m]) + rate(shoal_bucket_failed_total[5m])) > 1
+        for: 10m
+        labels: { severity: ticket }
+        annotations: { summary: "The bucket throttles or fails more than one request a second." }
+      - alert: ShoalDamage
+        expr: increase(shoal_journal_damaged_total[1h]) + increase(shoal_cache_disk_errors_total[1h]) + increase(shoal_bucket_corrupt_total[1h]) > 0
+        labels: { severity: ticket }
+        annotations: { summary: "{{ $labels.instance }} has met a bad checksum or a failing disk. Read its log." }
+      - alert: ShoalMountStalls
+        expr: sum by (job) (rate(shoal_mount_call_seconds_count[5m]) - ignoring (le) rate(shoal_mount_call_seconds_bucket{le=~"4(.0)?"}[5m])) > 0
+        for: 10m
+        labels: { severity: ticket }
+        annotations: { summary: "Calls on mounts keep taking over 4 s." }
+      - alert: ShoalMountUnhealthy
+        expr: shoal_mount_healthy == 0
+        for: 2m
+        labels: { severity: ticket }
+        annotations: { summary: "The mount at {{ $labels.instance }} cannot use the cluster." }
