@@ -145,6 +145,7 @@ func (o *owner) attempt(ctx context.Context, req *namespace.Request, payload []b
 			return o.coordinate(ctx, req, outcome.Plan)
 		case len(payload) > 0:
 			o.wrote(len(payload))
+			o.noteIntake()
 		}
 		return outcome.Answer, nil
 	}
@@ -157,14 +158,6 @@ func (o *owner) refuse(ctx context.Context, req *namespace.Request, cause error)
 		return nil
 	})
 	return answer, err
-}
-
-// homeFor picks the shard of a new inode. Files stay with their directory, and directories spread.
-func (o *owner) homeFor(c *fsop.Change) ident.Shard {
-	if c.Create != nil && c.Create.Mode&syscall.S_IFMT == syscall.S_IFDIR {
-		return ident.Shard(o.host.Random.IntN(len(o.host.config.Load().Shards)))
-	}
-	return o.id
 }
 
 // enter waits until no other try is at work on the slot, so that a retry finds the first try's answer settled.
