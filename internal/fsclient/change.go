@@ -11,7 +11,11 @@ import (
 // Create makes an inode under a new name, or fails with EEXIST. Like every change, it is checked against user by the
 // owner, revokes this client's leases as it does any other's, and returns attributes that are not leased.
 func (c *Client) Create(ctx context.Context, user fsop.User, op fsop.Create) (fsop.Attr, error) {
+	op.Small = c.forecast.small(op.Dir)
 	result, err := c.change(ctx, &fsop.Change{User: user, Create: &op}, nil)
+	if err == nil && result.Attr.Type() == syscall.S_IFREG {
+		c.forecast.created(result.Attr.Ino, op.Dir)
+	}
 	return result.Attr, err
 }
 
@@ -100,6 +104,9 @@ func (f *File) write(ctx context.Context, user fsop.User, data []byte, offset ui
 			return written, err
 		}
 		written = Written{Bytes: written.Bytes + len(piece), End: result.Offset + uint64(len(piece)), Attr: result.Attr}
+	}
+	if written.End > staysSmall {
+		f.client.forecast.finished(f.ino, true)
 	}
 	return written, nil
 }

@@ -64,6 +64,8 @@ type Client struct {
 	opened  openFiles
 	locks   lockTable
 
+	forecast forecast
+
 	requests, fetchedBytes atomic.Uint64
 
 	life    context.Context //nolint:containedctx // the client's lifetime

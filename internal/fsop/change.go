@@ -65,6 +65,8 @@ type Create struct {
 	Mode   uint32 // type and permissions, with the umask applied
 	Rdev   uint32
 	Target string // of a symbolic link
+	// Small is the client's guess that a regular file will stay small, and so belongs on its directory's shard.
+	Small bool
 }
 
 // Link gives an inode another name.

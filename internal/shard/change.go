@@ -145,7 +145,6 @@ func (o *owner) attempt(ctx context.Context, req *namespace.Request, payload []b
 			return o.coordinate(ctx, req, outcome.Plan)
 		case len(payload) > 0:
 			o.wrote(len(payload))
-			o.noteIntake()
 		}
 		return outcome.Answer, nil
 	}

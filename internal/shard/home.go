@@ -1,41 +1,59 @@
 package shard
 
 import (
-	"sync/atomic"
+	"sync"
 	"syscall"
 	"time"
 
+	"github.com/shoal-fs/shoal/internal/clock"
 	"github.com/shoal-fs/shoal/internal/fsop"
 	"github.com/shoal-fs/shoal/internal/ident"
 )
 
 const (
-	// A shard that has taken heavyBytes within a second sends new files elsewhere for heavyFor.
-	heavyBytes = 8 << 20
-	heavyFor   = 5 * time.Second
+	// A directory's shard keeps up to keptAtOnce files that may grow large, and then one every keptEvery. That is
+	// about 35 MB/s of frames.
+	keptAtOnce = 8
+	keptEvery  = 500 * time.Millisecond
+
+	// watchedDirs is prime, because inode numbers have structure.
+	watchedDirs = 4093
 )
 
-// intake watches how fast a shard takes data.
-type intake struct{ second, bytesBefore, heavyUntil atomic.Int64 }
-
-// homeFor picks the shard of a new inode. Directories spread. Files stay with their directory, unless its shard is
-// taking heavy data.
+// homeFor picks the shard of a new inode. Directories spread. Files stay with their directory, where their names
+// change in one commit, unless it is getting more that may grow large than one shard should take. An inode never
+// moves, and a burst creates its files before it writes them, so this cannot wait to see the data.
 func (o *owner) homeFor(c *fsop.Change) ident.Shard {
 	if c.Create == nil {
 		return o.id
 	}
-	kind := c.Create.Mode & syscall.S_IFMT
-	if kind == syscall.S_IFDIR || kind == syscall.S_IFREG && int64(o.host.Clock.Now()) < o.intake.heavyUntil.Load() {
-		return ident.Shard(o.host.Random.IntN(len(o.host.config.Load().Shards)))
+	h, kind := o.host, c.Create.Mode&syscall.S_IFMT
+	if kind == syscall.S_IFDIR || kind == syscall.S_IFREG && !c.Create.Small && h.births.crowded(c.Create.Dir, h.Clock.Now()) {
+		return ident.Shard(h.Random.IntN(len(h.config.Load().Shards)))
 	}
 	return o.id
 }
 
-func (o *owner) noteIntake() {
-	now, written := o.host.Clock.Now(), int64(o.writtenBytes.Load())
-	if second := int64(now) / int64(time.Second); o.intake.second.Swap(second) != second {
-		o.intake.bytesBefore.Store(written)
-	} else if written-o.intake.bytesBefore.Load() > heavyBytes {
-		o.intake.heavyUntil.Store(int64(now.Add(heavyFor)))
+// births meters the files that may grow large, in the directories of one node. A directory that loses its place to
+// another starts afresh.
+type births struct {
+	mu   sync.Mutex
+	dirs [watchedDirs]struct {
+		ino    ident.Ino
+		calmAt clock.Instant // when its recent files will have been paid for, at keptEvery each
 	}
+}
+
+// crowded counts a new file, and reports whether it is over its directory's allowance. Those that are count too, so a
+// lasting burst leaves its directory's shard no more than any other.
+func (b *births) crowded(dir ident.Ino, now clock.Instant) bool {
+	const allowance = keptAtOnce * keptEvery
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	d := &b.dirs[dir%watchedDirs]
+	if d.ino != dir {
+		d.ino, d.calmAt = dir, now
+	}
+	d.calmAt = min(max(d.calmAt, now).Add(keptEvery), now.Add(2*allowance))
+	return d.calmAt.Sub(now) > allowance
 }

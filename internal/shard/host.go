@@ -60,6 +60,7 @@ type Host struct {
 	quiesced   atomic.Bool
 	folders    folderCounts
 	totalOps   atomic.Uint64
+	births     births
 	serving    [ident.MaxShards]atomic.Pointer[owner]
 
 	mu sync.Mutex

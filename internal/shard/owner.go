@@ -43,7 +43,6 @@ type owner struct {
 	stopped           atomic.Bool
 	successor         atomic.Pointer[string] // address; set before stopped
 	ops, writtenBytes atomic.Uint64
-	intake            intake
 
 	// mu guards all below, and the order of appends to the log.
 	mu      sync.Mutex

@@ -1,0 +1,60 @@
+package fsclient
+
+import (
+	"sync"
+	"sync/atomic"
+
+	"github.com/shoal-fs/shoal/internal/ident"
+)
+
+const (
+	// staysSmall is the largest size at which a file's bytes cost less than having it on another shard would.
+	staysSmall = 256 << 10
+	// A directory's next file is expected to be small after smallRun small ones, or doubtfulRun since a large one.
+	smallRun    = 4
+	doubtfulRun = 64
+
+	maxForecastDirs = 1024
+)
+
+// forecast guesses whether a new file will stay small, from those that this client has made in the same directory.
+// A wrong guess costs only time.
+type forecast struct {
+	// unfinished samples the files that were created and have not been closed. Closing any other takes no lock.
+	unfinished [128]atomic.Pointer[newFile]
+
+	mu sync.Mutex
+	// runs counts each directory's small files in a row, up to smallRun.
+	runs map[ident.Ino]int
+}
+
+type newFile struct{ ino, dir ident.Ino }
+
+func (f *forecast) small(dir ident.Ino) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.runs[dir] == smallRun
+}
+
+func (f *forecast) created(ino, dir ident.Ino) {
+	bucketOf(f.unfinished[:], uint64(ino)).Store(&newFile{ino, dir})
+}
+
+// finished learns from a file that has been closed or has grown large, whichever comes first.
+func (f *forecast) finished(ino ident.Ino, large bool) {
+	place := bucketOf(f.unfinished[:], uint64(ino))
+	file := place.Load()
+	if file == nil || file.ino != ino || !place.CompareAndSwap(file, nil) {
+		return
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	run, known := f.runs[file.dir]
+	if !known && len(f.runs) == maxForecastDirs || f.runs == nil {
+		f.runs = map[ident.Ino]int{}
+	}
+	if run = min(run+1, smallRun); large {
+		run = smallRun - doubtfulRun
+	}
+	f.runs[file.dir] = run
+}
