@@ -33,6 +33,7 @@ func (o *owner) checkpoint(ctx context.Context) error {
 			if oldest != 0 && RuleTrimFlushed.Kept() {
 				next.TrimThrough, o.oldestPatch = oldest-1, oldest
 			}
+			o.copied.changes = nil
 			frozen, pending, emptied = o.store.Freeze(), slices.Clone(o.pending.changes), len(o.emptied)
 		}
 		if again, err := o.unlockAndClear(ctx, err); !again && err != nil {

@@ -35,6 +35,9 @@ func (o *owner) receive(s *seat, cfg *config.Config, previous config.Segment) er
 	if err == nil && from != self {
 		o.complain("warm up", o.warm(from.Addr, preview.Manifest))
 	}
+	if err == nil && preview.Large {
+		o.complain("copy the state ahead", o.fetchCopy(from.Addr, req))
+	}
 	s.previous.Store(nil)
 	if err != nil {
 		return err
@@ -49,7 +52,7 @@ func (o *owner) receive(s *seat, cfg *config.Config, previous config.Segment) er
 		return wire.Errorf(wire.Invalid, "the old owner's state is cut short")
 	}
 	o.arrival.yielded, o.arrival.bytes = yielded, len(exported)
-	if o.store, err = h.Tier.Import(o.ctx, o.id, o.epoch, exported[:yielded.StoreBytes]); err != nil {
+	if err := o.importState(exported[:yielded.StoreBytes], yielded.OnlyChanges); err != nil {
 		return fmt.Errorf("importing the state: %w", err)
 	}
 	if o.log, err = h.Journal.Continue(o.ctx, o.id, o.epoch, yielded.Tail); err != nil {

@@ -56,6 +56,7 @@ type Host struct {
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
 	packMemory *semaphore.Weighted // bytes of packs being built or sent
+	copying    *semaphore.Weighted // states being copied ahead to this node
 	config     atomic.Pointer[config.Config]
 	quiesced   atomic.Bool
 	folders    folderCounts
@@ -86,6 +87,7 @@ type seat struct {
 // NewHost registers the owner's handlers. Shards arrive with Configure.
 func NewHost(options Options) *Host {
 	h := &Host{Options: options, packMemory: semaphore.NewWeighted(packMemory), seats: map[ident.Shard]*seat{}}
+	h.copying = semaphore.NewWeighted(copiesAtOnce)
 	if h.FlushAfter == 0 {
 		h.FlushAfter = 2 * time.Minute
 	}

@@ -11,7 +11,7 @@ import (
 
 //go:generate go tool msgp -io=false -tests=false -unexported
 //msgp:vartuple prepareRequest prepareReply finishRequest outcomeRequest outcomeReply
-//msgp:vartuple handoffRequest previewReply runRequest yieldReply
+//msgp:vartuple handoffRequest previewReply copyReply runRequest yieldReply
 //msgp:limit arrays:1024
 
 type prepareRequest struct {
@@ -45,9 +45,19 @@ type handoffRequest struct {
 	Shard    ident.Shard
 	From, To ident.Epoch
 	Addr     string
+	Copy     copySerial // of the state that it has already, or zero
 }
 
-type previewReply struct{ Manifest []byte }
+type previewReply struct {
+	Manifest []byte
+	Large    bool // the state is worth copying ahead
+}
+
+// copySerial numbers an owner's copies of its state from 1.
+type copySerial uint64
+
+// copyReply has as its payload the exported store.
+type copyReply struct{ Serial copySerial }
 
 type runRequest struct {
 	Shard          ident.Shard
@@ -61,4 +71,6 @@ type yieldReply struct {
 	StoreBytes int
 	// ServedFor is how long after the request the last pause began. AbandonedPause is the longest of any before it.
 	ServedFor, AbandonedPause time.Duration
+	// OnlyChanges means that in place of the store come its changes since the request's Copy.
+	OnlyChanges bool
 }

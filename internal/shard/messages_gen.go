@@ -13,6 +13,82 @@ const (
 )
 
 // MarshalMsg implements msgp.Marshaler
+func (z copyReply) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 1
+	o = append(o, 0x91)
+	o = msgp.AppendUint64(o, uint64(z.Serial))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *copyReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		{
+			var zb0002 uint64
+			zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Serial")
+				return
+			}
+			z.Serial = copySerial(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z copyReply) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z copySerial) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendUint64(o, uint64(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *copySerial) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 uint64
+		zb0001, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = copySerial(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z copySerial) Msgsize() (s int) {
+	s = msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *finishRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 3
@@ -89,8 +165,8 @@ func (z *finishRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *handoffRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o, err = z.Shard.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Shard")
@@ -107,6 +183,7 @@ func (z *handoffRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendString(o, z.Addr)
+	o = msgp.AppendUint64(o, uint64(z.Copy))
 	return
 }
 
@@ -151,6 +228,18 @@ func (z *handoffRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0002 uint64
+			zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Copy")
+				return
+			}
+			z.Copy = copySerial(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -165,7 +254,7 @@ func (z *handoffRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *handoffRequest) Msgsize() (s int) {
-	s = 1 + z.Shard.Msgsize() + z.From.Msgsize() + z.To.Msgsize() + msgp.StringPrefixSize + len(z.Addr)
+	s = 1 + z.Shard.Msgsize() + z.From.Msgsize() + z.To.Msgsize() + msgp.StringPrefixSize + len(z.Addr) + msgp.Uint64Size
 	return
 }
 
@@ -435,9 +524,10 @@ func (z *prepareRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *previewReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 1
-	o = append(o, 0x91)
+	// array header, size 2
+	o = append(o, 0x92)
 	o = msgp.AppendBytes(o, z.Manifest)
+	o = msgp.AppendBool(o, z.Large)
 	return
 }
 
@@ -474,6 +564,14 @@ func (z *previewReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Large, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Large")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -488,7 +586,7 @@ func (z *previewReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *previewReply) Msgsize() (s int) {
-	s = 1 + msgp.BytesPrefixSize + len(z.Manifest)
+	s = 1 + msgp.BytesPrefixSize + len(z.Manifest) + msgp.BoolSize
 	return
 }
 
@@ -574,8 +672,8 @@ func (z *runRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *yieldReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o, err = z.Tail.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Tail")
@@ -584,6 +682,7 @@ func (z *yieldReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt(o, z.StoreBytes)
 	o = msgp.AppendDuration(o, z.ServedFor)
 	o = msgp.AppendDuration(o, z.AbandonedPause)
+	o = msgp.AppendBool(o, z.OnlyChanges)
 	return
 }
 
@@ -628,6 +727,14 @@ func (z *yieldReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.OnlyChanges, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "OnlyChanges")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -642,6 +749,6 @@ func (z *yieldReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *yieldReply) Msgsize() (s int) {
-	s = 1 + z.Tail.Msgsize() + msgp.IntSize + msgp.DurationSize + msgp.DurationSize
+	s = 1 + z.Tail.Msgsize() + msgp.IntSize + msgp.DurationSize + msgp.DurationSize + msgp.BoolSize
 	return
 }

@@ -66,6 +66,7 @@ type owner struct {
 	// oldestPatch is at or before the first record that is still to be flushed, while there is one.
 	oldestPatch ident.Pos
 	departure   departure
+	copied      copiedAhead
 }
 
 func (h *Host) newOwner(id ident.Shard, epoch ident.Epoch) *owner {
@@ -108,6 +109,9 @@ func (o *owner) takeOver() (err error) {
 }
 
 func (o *owner) set(key string, value []byte) {
+	if o.copied.changes != nil {
+		o.copied.changes[key] = value
+	}
 	if value == nil {
 		o.store.Delete(key)
 	} else {

@@ -18,6 +18,7 @@ var (
 	outcomeMethod = wire.Method[outcomeRequest, outcomeReply]{ID: 603, Name: "outcome", Role: creds.Node}
 	previewMethod = wire.Method[handoffRequest, previewReply]{ID: 604, Name: "preview-handoff", Role: creds.Node}
 	runMethod     = wire.Method[runRequest, wire.Empty]{ID: 605, Name: "read-run", Role: creds.Node, Lane: wire.Bulk}
+	copyMethod    = wire.Method[handoffRequest, copyReply]{ID: 620, Name: "copy-state", Role: creds.Node, Lane: wire.Bulk}
 	yieldMethod   = wire.Method[handoffRequest, yieldReply]{ID: 606, Name: "yield", Role: creds.Node, Lane: wire.Bulk}
 )
 
@@ -28,6 +29,7 @@ func (h *Host) servePeers() {
 	handle(h, outcomeMethod, func(r *outcomeRequest) ident.Shard { return r.Tx.Coordinator }, (*owner).outcome)
 	h.serveAudits()
 	previewMethod.Handle(h.Server, h.preview)
+	copyMethod.Handle(h.Server, h.sendCopy)
 	yieldMethod.Handle(h.Server, h.yield)
 	runMethod.Handle(h.Server, func(ctx context.Context, _ creds.Identity, r *runRequest, _ []byte) (*wire.Empty, [][]byte, error) {
 		data, err := h.Tier.ReadRun(ctx, r.Shard, r.Run, bucket.Range{Offset: r.Offset, Length: r.Length})

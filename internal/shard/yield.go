@@ -12,9 +12,6 @@ import (
 )
 
 const (
-	// smallOverlay is the most state that is worth sending inside the pause. For more, a checkpoint is tried first.
-	smallOverlay     = 512 << 10
-	shrinkPatience   = 2 * time.Second
 	drainPoll        = 500 * time.Microsecond
 	lapsePoll        = 100 * time.Millisecond
 	recallPatience   = 20 * time.Millisecond
@@ -43,21 +40,15 @@ func (h *Host) predecessor(req *handoffRequest) (*owner, error) {
 	return nil, wire.Errorf(wire.Stale, "shard %d is not served here in epoch %d", req.Shard, req.From)
 }
 
-func (h *Host) preview(ctx context.Context, _ creds.Identity, req *handoffRequest, _ []byte) (*previewReply, [][]byte, error) {
+func (h *Host) preview(_ context.Context, _ creds.Identity, req *handoffRequest, _ []byte) (*previewReply, [][]byte, error) {
 	o, err := h.predecessor(req)
 	if err != nil {
 		return nil, nil, err
 	}
 	o.mu.Lock()
-	// A checkpoint of a shard with much to flush would queue behind its packs, and handoffs would slow as data piled up.
-	large := !o.gone() && o.store.OverlayBytes() > smallOverlay && o.summary.DirtyBytes < packsPerRound*packBytes
+	large := !o.gone() && o.store.OverlayBytes() > smallOverlay
 	o.mu.Unlock()
-	if large {
-		ctx, cancel := context.WithTimeout(ctx, shrinkPatience)
-		defer cancel()
-		_ = o.inTurn(ctx, o.checkpoint) // without it the pause is merely longer
-	}
-	return &previewReply{Manifest: o.log.LastCheckpoint().Manifest}, nil, nil
+	return &previewReply{Manifest: o.log.LastCheckpoint().Manifest, Large: large}, nil, nil
 }
 
 // yield stops the owner for good, and returns all that its successor needs.
@@ -95,7 +86,8 @@ func (o *owner) depart(ctx context.Context, req *handoffRequest) error {
 	if err := o.drain(ctx); err != nil {
 		return err
 	}
-	store, leases := o.store.Export(), o.leases.Export(req.Addr)
+	store, onlyChanges := o.exportState(req.Copy)
+	leases := o.leases.Export(req.Addr)
 	o.successor.Store(&req.Addr)
 	o.stopped.Store(true)
 	o.wake()
@@ -106,7 +98,7 @@ func (o *owner) depart(ctx context.Context, req *handoffRequest) error {
 		return wire.Errorf(wire.Stale, "the log of shard %d did not stop cleanly: %v", o.id, err)
 	}
 	d := &o.departure
-	d.to, d.reply, d.exported = req.To, &yieldReply{Tail: tail, StoreBytes: len(store)}, [][]byte{store, leases}
+	d.to, d.reply, d.exported = req.To, &yieldReply{Tail: tail, StoreBytes: len(store), OnlyChanges: onlyChanges}, [][]byte{store, leases}
 	d.reply.ServedFor, d.reply.AbandonedPause = d.pausedAt.Sub(asked), d.abandonedPause
 	return nil
 }

@@ -24,10 +24,16 @@ const (
 // Export returns the whole store for its next owner: the manifest, then the overlay as a block. No Write may be running.
 func (s *Store) Export() []byte {
 	base := s.base.Load()
-	changes := append(overlays{s.active}, base.frozen...)
+	return s.export(base.manifest, append(overlays{s.active}, base.frozen...))
+}
+
+// Export is the store's Export as of the snapshot, and needs no lock.
+func (s *Snapshot) Export() []byte { return s.store.export(s.manifest, s.changes) }
+
+func (s *Store) export(m *manifest, changes overlays) []byte {
 	b := blockBuilder{entries: make([]byte, 0, changes.size(1))}
 	changes.flatten(b.add)
-	return append(base.encode(), b.finish(exportID(s.shard)).stored...)
+	return append(m.encode(), b.finish(exportID(s.shard)).stored...)
 }
 
 func exportID(shard ident.Shard) BlockID { return BlockID{Run: uint64(shard)} }
