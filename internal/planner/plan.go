@@ -57,13 +57,15 @@ func Plan(current *config.Config, view View) *config.Config {
 	}
 	if p.Run == config.Running || p.Run == config.Settling {
 		p.recoverShards()
+		if p.Run == config.Running {
+			p.evacuate() // first, since nodes take part in only so many handoffs at once
+		}
 		p.replaceReplicas()
 	}
 	if p.Run == config.Settling {
 		p.beginStop()
 	}
 	if p.Run == config.Running {
-		p.evacuate()
 		p.balance()
 		p.repair()
 		p.removeNodes()
