@@ -143,8 +143,7 @@ func TestFlushNamesRefusedKeys(t *testing.T) {
 }
 
 func TestFlushDoesNotQueueBehindTheCompactionOfOtherShards(t *testing.T) {
-	slow := &bucket.MemoryOptions{MinLatency: 500 * time.Millisecond, MaxLatency: 500 * time.Millisecond}
-	simulate(t, simcluster.Options{Seed: 16, Shards: 96, Bucket: slow}, func(w world) {
+	simulate(t, simcluster.Options{Seed: 16, Shards: 96}, func(w world) {
 		c := w.client("writer")
 		var files []ident.Ino
 		for i := range 192 {
@@ -152,12 +151,14 @@ func TestFlushDoesNotQueueBehindTheCompactionOfOtherShards(t *testing.T) {
 			files = append(files, w.create(c, dir, "changing", syscall.S_IFREG))
 			w.write(c, w.create(c, dir, "kept", syscall.S_IFREG), 0, noise(1, 1000))
 		}
+		const latency = 3 * time.Second
+		w.Bucket.SetOptions(bucket.MemoryOptions{MinLatency: latency, MaxLatency: latency})
 		for round := range uint64(3) {
 			for _, file := range files {
 				w.write(c, file, 0, noise(round, 1000))
 			}
 			began := time.Now()
-			if w.must(w.Admin().Flush(w.ctx, nil)); time.Since(began) > 5*time.Second {
+			if w.must(w.Admin().Flush(w.ctx, nil)); time.Since(began) > 7*latency { // a shard's own compaction takes three
 				w.Errorf("flush %d took %v", round, time.Since(began))
 			}
 			time.Sleep(time.Duration(round) * 30 * time.Second)
