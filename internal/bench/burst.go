@@ -7,8 +7,6 @@ import (
 	"fmt"
 	"io/fs"
 	"math"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -161,7 +159,7 @@ func (f *burstFlags) write(ctx context.Context, console *console, s *site, start
 		return file, err
 	}
 	console.step("Writing %d frames", b.Frames)
-	defer console.count(&b.Written, "written")()
+	defer console.show(func() string { return humanize.Bytes(uint64(b.Written.Load())) + " written" })()
 	file = burstFile{Version: 1, Frames: b.Frames, Started: time.Now()}
 	file.Creating = b.Write(ctx)
 	file.Took, file.Bytes = time.Since(file.Started), b.Written.Load()
@@ -173,7 +171,7 @@ func (f *burstFlags) write(ctx context.Context, console *console, s *site, start
 // checkBurst reads the frames through new clients if it can, so that no writer's cache answers.
 func (s *site) checkBurst(ctx context.Context, console *console, b *burst.Burst) (err error) {
 	console.step("Reading the frames back")
-	defer console.count(&b.Checked, "checked")()
+	defer console.show(func() string { return humanize.Bytes(uint64(b.Checked.Load())) + " read back" })()
 	readers := b.Targets
 	if auditor := s.auditor(); len(auditor.Addrs) > 0 {
 		if readers, err = auditor.dial(ctx, copies); err != nil {
@@ -183,19 +181,4 @@ func (s *site) checkBurst(ctx context.Context, console *console, b *burst.Burst)
 	}
 	b.Check(ctx, readers)
 	return context.Cause(ctx)
-}
-
-// count shows a number of bytes as progress, until stop.
-func (c *console) count(bytes *atomic.Int64, what string) (stop func()) {
-	ctx, cancel := context.WithCancel(context.Background())
-	var showing sync.WaitGroup
-	showing.Go(func() {
-		for clock.Sleep(ctx, time.Second) == nil {
-			c.progress(humanize.Bytes(uint64(bytes.Load())) + " " + what)
-		}
-	})
-	return func() {
-		cancel()
-		showing.Wait()
-	}
 }

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"os"
@@ -8,6 +9,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/shoal-fs/shoal/internal/clock"
 )
 
 // logEvery is how often progress is printed where there is no terminal.
@@ -54,5 +57,20 @@ func (c *console) progress(line string) {
 	} else if time.Since(c.logged) >= logEvery {
 		c.logged = time.Now()
 		fmt.Fprintln(c.out, line)
+	}
+}
+
+// show keeps the progress up to date, until stop.
+func (c *console) show(line func() string) (stop func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	var showing sync.WaitGroup
+	showing.Go(func() {
+		for clock.Sleep(ctx, time.Second) == nil {
+			c.progress(line())
+		}
+	})
+	return func() {
+		cancel()
+		showing.Wait()
 	}
 }

@@ -31,6 +31,7 @@ type siteFlags struct {
 	adminCredential string
 	zones           []string
 	nodes, mounts   int
+	cluster         devcluster.Options // further settings of a cluster to start
 }
 
 func (f *siteFlags) register(flags *pflag.FlagSet) {
@@ -126,7 +127,8 @@ func (f *siteFlags) visit(ctx context.Context, console *console, run func(*site)
 }
 
 func (f *siteFlags) startCluster(ctx context.Context, console *console, s *site, dir string) (*devcluster.Cluster, error) {
-	options := devcluster.Options{Dir: dir, Nodes: f.nodes, Progress: console.progress}
+	options := f.cluster
+	options.Dir, options.Nodes, options.Progress = dir, f.nodes, console.progress
 	if f.clients == 0 {
 		if err := checkFUSE(); err != nil {
 			s.notes = append(s.notes, fmt.Sprintf("FUSE is not available (%v), so this run uses the Go client.", err))

@@ -146,13 +146,17 @@ func (w *worker) readTextures() {
 	}
 }
 
+// PieceSize draws the size of one write to a frame. Each doubling is as likely as the next.
+func PieceSize(random *rand.Rand) int64 {
+	return int64(MinPiece * math.Pow(MaxPiece/MinPiece, random.Float64()))
+}
+
 // WritePixels writes a frame as an OpenEXR writer does: room for a table of offsets, the pixels, and then back to the table.
 func WritePixels(file referee.File, random *rand.Rand, stream pattern.Stream, size int64) bool {
 	const table = MinPiece
 	ok := file.Write(^stream, 0, table)
 	for offset := int64(table); ok && offset < size; {
-		// Each doubling of a piece's size is as likely as the next.
-		piece := min(int64(MinPiece*math.Pow(MaxPiece/MinPiece, random.Float64())), size-offset)
+		piece := min(PieceSize(random), size-offset)
 		ok = file.Write(stream, offset, piece)
 		offset += piece
 	}
