@@ -44,7 +44,10 @@ volume. From half full, bytes cost time, more steeply as room runs out; at the c
 change's size, which makes the queue first come, first served. Changes up to 16 KiB are paced apart.
 
 The bound is weak for a volume so small that one 1 MiB change from each owner exceeds half its reserve: under about
-32 MiB with six owners, or 1 GiB with sixty. Pacing makes such a burst unlikely, not impossible.
+32 MiB with six owners, or 1 GiB with sixty. That could wedge a volume for good, as a test showed: the records of a flush
+queue behind the changes that it refused. Tightening the owners' side would not be enough, since a slow third replica can
+be sent more than its window. So a volume now takes records that are not yet committed even past its limit, by up to its
+reserve and 2 MiB for each owner. The price is that a journal too small for its owners can briefly outgrow its size.
 
 ## Evidence
 Twelve scripted schedules each pass with their rule and fail without it. The random test (kills, restarts of all nodes,
@@ -67,6 +70,7 @@ AMD EPYC virtual machine shared with other work. The first run was at a load of 
 A lone sync took about 190 µs of the 7.5 KB commit. With 64 writers, 96% of the bytes allocated were the wire's buffers.
 
 ## Known gaps
-- A takeover fails if an uncommitted last record is damaged on the only replica that has it, for as long as that replica
-  is among those that answer the seal.
+- If a last record is damaged on the only answering replica that has it, one takeover fails and finds that out. The next
+  treats the replica as restarted without the record, so it waits for the third, which may have committed it. If that one
+  is declared lost, the record is dropped although it may have been acknowledged: two of its copies have then failed.
 - With two of a segment's volumes lost, the shard waits for ever. There is no way yet for an operator to accept the loss.

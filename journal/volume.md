@@ -46,6 +46,14 @@ written, was not borne out. It stays because the 7.5 KB writer was faster with i
 in the third. A volume's first burst is still two to eight times slower than its later ones. Reading a 7.5 KB payload
 back, verified, took 4.7 µs.
 
-## What it does not do
-A damaged record is refused and counted, but not rewritten: readers use another replica until it is trimmed. Damage found
-while scanning ends that segment's gapless prefix on this volume, and the rest is fetched again.
+[The write path](write-path.md) has later measurements, after which zeroing was dropped for streaming writers.
+
+## Damage
+A record that fails a read is noted, and the journal writes another replica's copy in its place. Until then its segment
+is not reported complete. Having the planner replace the whole copy was the alternative, but it cannot change an open
+segment. Records older than five minutes are read about every five, so that damage is found while other copies are
+good; that read may be answered by the page cache. After 64 read errors or 4,096 damaged records the volume stops, as it
+does at the first failed write, and the node exits. Both counts are guesses.
+
+Damage found while scanning ends that segment's gapless prefix on this volume, and the rest is fetched again. A disk that
+hangs without an error does not stop its node: the other two replicas commit without it.

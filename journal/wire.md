@@ -20,9 +20,10 @@ An earlier trial took 310 ns for 96 bytes with vtprotobuf; these two messages we
 small beside the 17 to 70 µs of CPU that a call takes.
 
 The check is a walk before decoding. Generated decoders allocate whatever count an array announces, and recurse into
-unknown fields, so the walk proves that every announced element is present and that nesting is at most 32 deep. What
-remains is that a one-byte element may decode to a whole struct: the size of the widest element type is the worst
-amplification, and each type's `msgp:limit` caps one array.
+unknown fields, so the walk proves that every announced element is present and that nesting is at most 32 deep. A
+one-byte element may still decode to a whole struct, so the walk also counts them, and a request is charged to its budget
+as if each were the widest struct that its type can hold. A fixed ratio to the encoded size would have refused honest
+messages or allowed tens of megabytes.
 
 ## Who writes
 The sender encrypts and writes its own frame, with a write that cannot block. Only what the socket does not take goes
@@ -75,5 +76,6 @@ sent needless pings on healthy connections; now a late reply ends the watch too.
 
 ## Trust
 Certificates never expire and no clock is consulted: a jump of the wall clock must not split a cluster. Credentials
-end by revocation. Certificates are checked just after the TLS handshake and before any frame, rather than inside it,
+end by revocation, which nodes check both of their callers and of the nodes that they call. Clients do not learn of it.
+Certificates are checked just after the TLS handshake and before any frame, rather than inside it,
 because a TLS alert cannot say why it refuses. That costs one more round trip for each connection.

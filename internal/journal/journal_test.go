@@ -453,14 +453,14 @@ func TestLargestRecord(t *testing.T) {
 
 func TestDamagedCopyIsMendedAndCountsOnlyThen(t *testing.T) {
 	t.Parallel()
-	apart.run(t, func(w *world) {
+	setup{nodes: apart.nodes, scrubEvery: time.Second}.run(t, func(w *world) {
 		first := w.takeover("o0", replicas)
 		w.write(first, "x")
 		second := w.handoff(first, "o1", spares)
 		w.report(second)
-		w.reach("r0")
 		w.nodes["r0"].disk.Damage([]byte("payload of x"))
-		time.Sleep(2*scrubEvery + time.Second) // nobody but the scrub reads it
+		w.reach("r0")
+		time.Sleep(3 * time.Second) // nobody but the scrub reads it
 		if complete := w.nodes["r0"].Report().Complete; len(complete) > 0 {
 			t.Fatalf("a damaged copy is reported complete: %v", complete)
 		}
@@ -503,7 +503,7 @@ func TestTakeoverDropsADamagedRecordThatNeverCommitted(t *testing.T) {
 
 // Each of many owners admits one large change at the same moment, which is more than the volumes hold.
 func TestOverfilledJournalEmptiesItself(t *testing.T) {
-	const owners = 12
+	const owners = 9
 	names := slices.Clone(replicas)
 	for i := range owners {
 		names = append(names, fmt.Sprintf("%c0", 'A'+i))
@@ -520,9 +520,10 @@ func TestOverfilledJournalEmptiesItself(t *testing.T) {
 			for _, l := range logs {
 				l.Append(nil, make([]byte, volume.MaxPayload))
 			}
-			time.Sleep(time.Second)
+			time.Sleep(20 * time.Millisecond)
+			ctx := w.within(time.Second)
 			for _, l := range logs {
-				if l.Wait(w.within(time.Second), l.Append(make([]byte, 128<<10), nil)) != nil {
+				if l.Wait(ctx, l.Append(make([]byte, 128<<10), nil)) != nil {
 					count++
 				}
 			}

@@ -1,6 +1,7 @@
 package journal
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -15,8 +16,8 @@ const (
 	// mendPause is the wait before asking again for records that no other replica could give.
 	mendPause = time.Second
 
-	// scrubEvery is longer than most records stay, so a cluster that is flushing has almost nothing to scrub.
-	scrubEvery = 5 * time.Minute
+	// defaultScrubEvery is longer than most records stay, so a cluster that is flushing has almost nothing to scrub.
+	defaultScrubEvery = 5 * time.Minute
 	// A scrub rests for scrubPause after each scrubBytes.
 	scrubBytes = 1 << 20
 	scrubPause = 20 * time.Millisecond
@@ -75,7 +76,7 @@ func (s *Service) runScrubber() {
 			_, durable := s.volume.State(stream)
 			aging[stream] = durable.Last
 		}
-		if clock.Sleep(s.ctx, scrubEvery) != nil {
+		if clock.Sleep(s.ctx, cmp.Or(s.options.ScrubEvery, defaultScrubEvery)) != nil {
 			return
 		}
 		var read int64

@@ -13,6 +13,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/shoal-fs/shoal/internal/clock"
 	"github.com/shoal-fs/shoal/internal/config"
@@ -34,6 +35,8 @@ type Options struct {
 	Clock  clock.Clock
 	Random *rand.Rand
 	Log    *slog.Logger
+	// ScrubEvery is how often old records are verified. Zero means five minutes.
+	ScrubEvery time.Duration
 	// NewerEpoch, if set, is told that the node at addr has a newer configuration than this one. It is called often
 	// until Configure catches up, and must not block.
 	NewerEpoch func(epoch ident.Epoch, addr string)

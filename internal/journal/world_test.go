@@ -30,6 +30,7 @@ type world struct {
 	random     *rand.Rand
 	credential *creds.Credential
 	limit      int64
+	scrubEvery time.Duration
 	config     *config.Config
 	nodes      map[string]*node
 	names      []string
@@ -47,10 +48,11 @@ type node struct {
 }
 
 type setup struct {
-	seed   uint64
-	shards int
-	limit  int64
-	nodes  []string
+	seed       uint64
+	shards     int
+	limit      int64
+	scrubEvery time.Duration
+	nodes      []string
 }
 
 // The scripted tests keep owners (o) and replicas (r, s) apart, so that each link can be cut alone.
@@ -77,7 +79,7 @@ func (s setup) run(t *testing.T, test func(w *world)) {
 		w := &world{
 			t: t, net: simnet.New(s.seed), random: ident.SeededRandom(s.seed), credential: nodeCredential(), limit: s.limit,
 			config: &config.Config{Cluster: 1, Shards: make([]config.Shard, max(1, s.shards))},
-			nodes:  map[string]*node{}, names: s.nodes,
+			nodes:  map[string]*node{}, names: s.nodes, scrubEvery: s.scrubEvery,
 		}
 		defer w.background.Wait()
 		for _, name := range s.nodes {
@@ -104,7 +106,7 @@ func (w *world) start(name string, disk *volume.Memory) {
 	n.Service = must(New(Options{
 		Self: ident.Mint[ident.Boot](w.random), Zone: ident.Zone(name[1:]), Server: n.server, Peers: n.client,
 		Volume: must(volume.Open(volume.Options{Disk: disk, Cluster: 1, Limit: w.limit, Random: w.random, Log: quiet})),
-		Clock:  clock.Virtual{}, Random: w.random, Log: quiet,
+		Clock:  clock.Virtual{}, Random: w.random, Log: quiet, ScrubEvery: w.scrubEvery,
 	}))
 	listener := must(network.Listen(addr))
 	w.background.Go(func() { _ = n.server.Serve(listener) })

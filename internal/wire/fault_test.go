@@ -236,7 +236,7 @@ func TestCallerMayReuseItsPayloadAfterGivingUp(t *testing.T) {
 			clear(payload)
 		}
 		f.Net.Rejoin("c")
-		if !<-intact || !<-intact {
+		if first, second := <-intact, <-intact; !first || !second {
 			f.Fatal("the server got bytes that were changed after the call had returned")
 		}
 	})
