@@ -32,7 +32,15 @@ func (s *Service) blocks(ctx context.Context, wanted fillRequest, first, count i
 		return blocks, nil
 	}
 	s.misses.Add(1)
-	f, err := s.join(wanted)
+	askPrevious := true
+	if count <= borrowedBlocks && !s.fetching(wanted) {
+		blocks, err := s.borrow(ctx, wanted.Name, first, count)
+		if err == nil {
+			return blocks, nil
+		}
+		askPrevious = !errors.Is(err, errNotHeld)
+	}
+	f, err := s.join(wanted, askPrevious)
 	if err != nil {
 		return chunk.Summed{}, err
 	}
@@ -48,7 +56,13 @@ func (s *Service) blocks(ctx context.Context, wanted fillRequest, first, count i
 	return f.whole.Blocks(first, count), nil
 }
 
-func (s *Service) join(wanted fillRequest) (*flight, error) {
+func (s *Service) fetching(wanted fillRequest) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.flights[wanted] != nil
+}
+
+func (s *Service) join(wanted fillRequest, askPrevious bool) (*flight, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if f := s.flights[wanted]; f != nil {
@@ -67,7 +81,7 @@ func (s *Service) join(wanted fillRequest) (*flight, error) {
 	s.running.Go(func() {
 		ctx, cancel := context.WithTimeout(s.ctx, flightTimeout)
 		defer cancel()
-		switch f.whole, f.err = s.fetch(ctx, wanted); {
+		switch f.whole, f.err = s.fetch(ctx, wanted, askPrevious); {
 		case f.err == nil:
 			s.local.put(wanted.Name, f.whole)
 		case !final(f.err):
@@ -82,7 +96,7 @@ func (s *Service) join(wanted fillRequest) (*flight, error) {
 }
 
 // fetch tries the chunk's first holder, then its previous holders, then its owner and the bucket.
-func (s *Service) fetch(ctx context.Context, wanted fillRequest) (chunk.Summed, error) {
+func (s *Service) fetch(ctx context.Context, wanted fillRequest, askPrevious bool) (chunk.Summed, error) {
 	name, p := wanted.Name, s.placement()
 	if whole, found := s.local.memory.peek(name); found { // from a flight that ended just after our miss
 		return whole, nil
@@ -92,7 +106,7 @@ func (s *Service) fetch(ctx context.Context, wanted fillRequest) (chunk.Summed, 
 	hash := placeHash(name)
 	first := p.caching.best(hash, func(m *member) bool { return s.watchdog.trusts(m.addr) })
 	if first != nil && first.score(hash) > s.self.score(hash) {
-		whole, err := s.ask(ctx, first.addr, name, func(ctx context.Context) ([]byte, error) {
+		whole, err := s.ask(ctx, first.addr, name, 0, blocksPerChunk, func(ctx context.Context) ([]byte, error) {
 			_, payload, err := fillMethod.Call(ctx, s.peers, first.addr, &wanted)
 			return payload, err
 		})
@@ -103,9 +117,10 @@ func (s *Service) fetch(ctx context.Context, wanted fillRequest) (chunk.Summed, 
 			return whole, err
 		}
 	}
-	if whole, found := s.fromPreviousHolder(ctx, p, name); found {
-		s.fromPrevious.Add(1)
-		return whole, nil
+	if askPrevious {
+		if got, err := s.fromPreviousHolder(ctx, p, &peekRequest{Name: name, Count: blocksPerChunk}); err == nil {
+			return got.blocks, nil
+		}
 	}
 	if wanted.Location != (chunk.Location{}) {
 		return s.fromPack(ctx, name, wanted.Location)
@@ -116,45 +131,16 @@ func (s *Service) fetch(ctx context.Context, wanted fillRequest) (chunk.Summed, 
 	return s.locate(ctx, name)
 }
 
-// ask gets a whole chunk from another cache node.
-func (s *Service) ask(ctx context.Context, addr string, name chunk.Name, call func(context.Context) ([]byte, error)) (whole chunk.Summed, err error) {
+// ask gets blocks of a chunk from another cache node.
+func (s *Service) ask(ctx context.Context, addr string, name chunk.Name, first, count int, call func(context.Context) ([]byte, error)) (blocks chunk.Summed, err error) {
 	err = s.watchdog.call(ctx, addr, 1, func(ctx context.Context) error {
 		payload, err := call(ctx)
 		if err == nil {
-			whole, err = verifyReply(ctx, s.peers, addr, name, 0, blocksPerChunk, payload)
+			blocks, err = verifyReply(ctx, s.peers, addr, name, first, count, payload)
 		}
 		return err
 	})
-	return whole, err
-}
-
-var errNotHeld = errors.New("the node does not have the chunk")
-
-func (s *Service) fromPreviousHolder(ctx context.Context, p *placement, name chunk.Name) (_ chunk.Summed, found bool) {
-	if len(p.caching) == 0 {
-		return chunk.Summed{}, false
-	}
-	select {
-	case <-s.learned:
-	case <-ctx.Done():
-	}
-	for _, holder := range s.history.holders(placeHash(name)) {
-		addr := p.addrs[holder]
-		if holder == s.self.name || addr == "" || !s.watchdog.trusts(addr) {
-			continue
-		}
-		whole, err := s.ask(ctx, addr, name, func(ctx context.Context) ([]byte, error) {
-			reply, payload, err := peekMethod.Call(ctx, s.peers, addr, &name)
-			if err == nil && !reply.Found {
-				err = errNotHeld
-			}
-			return payload, err
-		})
-		if err == nil {
-			return whole, true
-		}
-	}
-	return chunk.Summed{}, false
+	return blocks, err
 }
 
 // locate asks the owner for a chunk or its place, and again if compaction removes that place first.

@@ -8,12 +8,12 @@ import (
 
 const (
 	// copyBytesPerSecond is the demand for a chunk that earns it one more copy. A read counts as at least leastReadCost.
-	copyBytesPerSecond = 64 << 20
+	copyBytesPerSecond = 16 << 20
 	leastReadCost      = 64 << 10
 	heatSlots          = 4096
 
 	spreadSlots = 256
-	spreadFor   = 10 * time.Second
+	spreadFor   = time.Minute
 )
 
 // heat estimates a node's recent demand for its most wanted chunks. Chunks that share a slot wear each other down, so

@@ -10,7 +10,7 @@ import (
 )
 
 //go:generate go tool msgp -io=false -tests=false -unexported
-//msgp:vartuple readRequest readReply fillRequest peekReply offerRequest offerReply pushRequest historyReply pastMembers
+//msgp:vartuple readRequest readReply fillRequest peekRequest peekReply offerReply pushRequest historyReply pastMembers
 //msgp:limit arrays:65536
 
 // Chunks travel as payloads, laid out as chunk.Summed.
@@ -22,13 +22,15 @@ var (
 	// recheckMethod says that a reply failed its checksum. The node drops its copy if that fails too.
 	recheckMethod = wire.Method[chunk.Name, wire.Empty]{ID: 402, Name: "cache-recheck", Role: creds.ReadOnly}
 	// fillMethod returns a whole chunk, which the node fetches if it must.
-	fillMethod = wire.Method[fillRequest, wire.Empty]{ID: 403, Name: "cache-fill", Role: creds.Node, Lane: wire.Bulk}
-	// peekMethod returns a whole chunk if the node has it.
-	peekMethod = wire.Method[chunk.Name, peekReply]{ID: 404, Name: "cache-peek", Role: creds.Node, Lane: wire.Bulk}
+	fillMethod = wire.Method[fillRequest, wire.Empty]{ID: 403, Name: "cache-fill", Role: creds.Node, Lane: wire.Background}
+	// peekMethod returns a few blocks of a chunk if the node has it.
+	peekMethod = wire.Method[peekRequest, peekReply]{ID: 404, Name: "cache-peek", Role: creds.Node, Lane: wire.Bulk}
+	// takeMethod is peekMethod for a whole chunk.
+	takeMethod = wire.Method[peekRequest, peekReply]{ID: 408, Name: "cache-take", Role: creds.Node, Lane: wire.Background}
 	// offerMethod asks which chunks are worth pushing.
-	offerMethod = wire.Method[offerRequest, offerReply]{ID: 405, Name: "cache-offer", Role: creds.Node, Lane: wire.Bulk}
+	offerMethod = wire.Method[pushRequest, offerReply]{ID: 405, Name: "cache-offer", Role: creds.Node, Lane: wire.Background}
 	// pushMethod gives the node chunks to hold.
-	pushMethod = wire.Method[pushRequest, wire.Empty]{ID: 406, Name: "cache-push", Role: creds.Node, Lane: wire.Bulk}
+	pushMethod = wire.Method[pushRequest, wire.Empty]{ID: 406, Name: "cache-push", Role: creds.Node, Lane: wire.Background}
 	// historyMethod tells a node that has just started who held chunks before.
 	historyMethod = wire.Method[wire.Empty, historyReply]{ID: 407, Name: "cache-history", Role: creds.Node, Lane: wire.Bulk}
 )
@@ -50,12 +52,15 @@ type fillRequest struct {
 	Location chunk.Location // from the chunk's owner, which then must not be asked. Otherwise zero
 }
 
-type peekReply struct {
-	Found bool
+type peekRequest struct {
+	Name         chunk.Name
+	First, Count uint16 // blocks
+	Unhurried    bool   // no reader waits for it
 }
 
-type offerRequest struct {
-	Names []chunk.Name
+type peekReply struct {
+	Found bool
+	Whole bool // the blocks are all of the chunk
 }
 
 type offerReply struct {

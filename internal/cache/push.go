@@ -15,7 +15,7 @@ const (
 	pushBytes  = 2 << 20
 	pushChunks = 1024
 	// Nobody waits for a push, so it is more patient than a read.
-	pushStretch = 4
+	pushStretch = 8
 
 	// A leaving node pushes leaveStepBytes at a time, and in all at most leaveMemories times its memory.
 	leaveStepBytes = 32 << 20
@@ -94,16 +94,16 @@ func (s *Service) send(ctx context.Context, addr string, items []named, leaving 
 	return nil
 }
 
-func namesOf(items []named) []chunk.Name {
-	names := make([]chunk.Name, len(items))
-	for i, item := range items {
-		names[i] = item.name
+func describe(items []named) *pushRequest {
+	request := &pushRequest{}
+	for _, item := range items {
+		request.Names, request.Sizes = append(request.Names, item.name), append(request.Sizes, uint32(item.size()))
 	}
-	return names
+	return request
 }
 
 func (s *Service) offer(ctx context.Context, addr string, items []named) (wanted []named, err error) {
-	reply, _, err := offerMethod.Call(ctx, s.peers, addr, &offerRequest{Names: namesOf(items)})
+	reply, _, err := offerMethod.Call(ctx, s.peers, addr, describe(items))
 	if err != nil {
 		return nil, err
 	}
@@ -119,12 +119,11 @@ func (s *Service) offer(ctx context.Context, addr string, items []named) (wanted
 }
 
 func (s *Service) push(ctx context.Context, addr string, items []named) error {
-	request := pushRequest{Names: namesOf(items)}
 	var payload [][]byte
 	for _, item := range items {
-		request.Sizes, payload = append(request.Sizes, uint32(item.size())), append(payload, item.whole.Parts()...)
+		payload = append(payload, item.whole.Parts()...)
 	}
-	_, _, err := pushMethod.Call(ctx, s.peers, addr, &request, payload...)
+	_, _, err := pushMethod.Call(ctx, s.peers, addr, describe(items), payload...)
 	if err == nil {
 		s.pushed.Add(uint64(len(items)))
 	}

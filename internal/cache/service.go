@@ -18,9 +18,6 @@ import (
 )
 
 const (
-	// mostPeeks bounds the work that a node does at once for its successors. Beyond it they go to the bucket.
-	mostPeeks = 64
-
 	// A read of a popular chunk that is longer than this is sent to one of its copies.
 	redirectBlocks = 4
 
@@ -50,7 +47,7 @@ type Service struct {
 	watchdog   *watchdog
 	heat       heat
 	inserts    *backlog
-	peeks      chan struct{}
+	inherit    inheritance
 
 	history    history
 	askHistory sync.Once
@@ -60,8 +57,9 @@ type Service struct {
 	stop    context.CancelFunc
 	running sync.WaitGroup
 
-	mu      sync.Mutex // guards flights, and orders running.Go against Close
+	mu      sync.Mutex // guards flights and takes, and orders running.Go against Close
 	flights map[fillRequest]*flight
+	takes   map[chunk.Name]struct{}
 
 	hits, misses, merged, redirects, servedBytes            atomic.Uint64
 	fromHolder, fromPrevious, fromOwner, fromBucket         atomic.Uint64
@@ -90,8 +88,9 @@ func NewService(options Options) *Service {
 	s := &Service{
 		self: memberNamed(options.Self), local: options.Local, tier: options.Tier, peers: options.Peers, log: orDiscard(options.Log),
 		placements: placements{router: options.Router}, inserts: newBacklog(insertBacklogBytes),
-		peeks: make(chan struct{}, mostPeeks), learned: make(chan struct{}), flights: map[fillRequest]*flight{},
+		learned: make(chan struct{}), flights: map[fillRequest]*flight{}, takes: map[chunk.Name]struct{}{},
 	}
+	s.inherit.sending, s.inherit.receiving = newPace(), newPace()
 	s.ctx, s.stop = context.WithCancel(context.Background())
 	s.watchdog = newWatchdog(s.ctx, s.peers)
 
@@ -100,6 +99,7 @@ func NewService(options Options) *Service {
 	recheckMethod.Handle(options.Server, s.handleRecheck)
 	fillMethod.Handle(options.Server, s.handleFill)
 	peekMethod.Handle(options.Server, s.handlePeek)
+	takeMethod.Handle(options.Server, s.handlePeek)
 	offerMethod.Handle(options.Server, s.handleOffer)
 	pushMethod.Handle(options.Server, s.handlePush)
 	historyMethod.Handle(options.Server, s.handleHistory)
@@ -211,7 +211,7 @@ func (s *Service) handleRead(ctx context.Context, _ creds.Identity, request *rea
 		size = len(whole.Blocks(first, count).Data)
 	}
 	p := s.placements.current()
-	reply := &readReply{Spread: deservedSpread(s.heat.note(hashName(request.Name), size), request.Spread, p.zones)}
+	reply := &readReply{Spread: deservedSpread(s.heat.note(placeHash(request.Name), size), request.Spread, p.zones)}
 	if reply.Spread > 0 && request.Spread == 0 && request.MayRedirect && size > redirectBlocks*chunk.BlockSize && len(p.caching) > 1 {
 		s.redirects.Add(1)
 		reply.Redirect = true
@@ -227,17 +227,6 @@ func (s *Service) handleFill(ctx context.Context, _ creds.Identity, request *fil
 	return &wire.Empty{}, whole.Parts(), err
 }
 
-func (s *Service) handlePeek(_ context.Context, _ creds.Identity, name *chunk.Name, _ []byte) (*peekReply, [][]byte, error) {
-	select {
-	case s.peeks <- struct{}{}:
-		defer func() { <-s.peeks }()
-	default:
-		return nil, nil, wire.Errorf(wire.Busy, "node %s is handing over too many chunks at once", s.self.name)
-	}
-	whole, found := s.local.get(*name, 0, blocksPerChunk)
-	return &peekReply{Found: found}, whole.Parts(), nil
-}
-
 func (s *Service) handleRecheck(_ context.Context, _ creds.Identity, name *chunk.Name, _ []byte) (*wire.Empty, [][]byte, error) {
 	s.recheck(*name)
 	return &wire.Empty{}, nil, nil
@@ -250,12 +239,15 @@ func (s *Service) recheck(name chunk.Name) {
 	}
 }
 
-func (s *Service) handleOffer(_ context.Context, _ creds.Identity, request *offerRequest, _ []byte) (*offerReply, [][]byte, error) {
-	wanted := make([]bool, len(request.Names))
-	for i, name := range request.Names {
-		wanted[i] = !s.local.has(name)
+// handleOffer paces the nodes that are leaving, which may be nine for each one that stays.
+func (s *Service) handleOffer(ctx context.Context, _ creds.Identity, request *pushRequest, _ []byte) (*offerReply, [][]byte, error) {
+	wanted, bytes := make([]bool, min(len(request.Names), len(request.Sizes))), 0
+	for i := range wanted {
+		if wanted[i] = !s.local.has(request.Names[i]); wanted[i] {
+			bytes += int(request.Sizes[i])
+		}
 	}
-	return &offerReply{Wanted: wanted}, nil, nil
+	return &offerReply{Wanted: wanted}, nil, s.inherit.receiving.WaitN(ctx, min(bytes, s.inherit.receiving.Burst()))
 }
 
 func (s *Service) handlePush(_ context.Context, _ creds.Identity, request *pushRequest, payload []byte) (*wire.Empty, [][]byte, error) {

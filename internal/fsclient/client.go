@@ -116,6 +116,7 @@ func Dial(ctx context.Context, opts Options) (*Client, error) {
 		return nil, fmt.Errorf("cannot reach the cluster at %s: %w", strings.Join(opts.Addrs, ", "), err)
 	}
 	c.spawn(c.keep)
+	c.spawn(func() { c.greetNewNodes(random) })
 	return c, nil
 }
 

@@ -3,7 +3,6 @@ package journal
 import (
 	"context"
 	"fmt"
-	"sync"
 
 	"github.com/shoal-fs/shoal/internal/config"
 	"github.com/shoal-fs/shoal/internal/ident"
@@ -11,12 +10,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/wire"
 )
 
-const (
-	// readAheadBytes are fetched when a payload is on another node, since its neighbours are usually wanted next.
-	readAheadBytes     = 256 << 10
-	readAheadStretches = 32
-	replayBytes        = 1 << 20
-)
+const replayBytes = 1 << 20
 
 // Payload returns the verified payload of a committed record, which the caller must not change. It knows the log as far
 // as this node has owned it, and works on after that Log has ended. The error is wire.Stale if the record is trimmed,
@@ -36,16 +30,9 @@ func (s *Service) Payload(ctx context.Context, shard ident.Shard, pos ident.Pos)
 	if record, err := s.volume.Read(volume.StreamID(req.Segment), pos, volume.Whole); err == nil {
 		return record.Payload, nil
 	}
-	if record, ok := s.readAhead.find(shard, pos); ok {
-		return record.Payload, nil
-	}
 	req.Bytes = readAheadBytes
-	records, err := s.fetch(ctx, req)
-	if err != nil {
-		return nil, err
-	}
-	s.readAhead.add(shard, pos, records)
-	return records[0].Payload, nil
+	record, err := s.readAhead.read(ctx, shard, pos, func() ([]volume.Record, error) { return s.fetch(ctx, req) })
+	return record.Payload, err
 }
 
 // Replay calls fn for each record after the last checkpoint, in order. Call it before the first Append.
@@ -89,37 +76,4 @@ func (l *Log) locate(pos ident.Pos) (fetchRequest, error) {
 		}
 	}
 	return fetchRequest{Segment: l.id, First: pos, Last: l.Committed()}, nil
-}
-
-// readAhead keeps the last few stretches of committed records that came from other nodes.
-type readAhead struct {
-	mu     sync.Mutex // guards the rest
-	oldest int
-	kept   [readAheadStretches]struct {
-		shard   ident.Shard
-		first   ident.Pos
-		records []volume.Record
-	}
-}
-
-func (r *readAhead) add(shard ident.Shard, first ident.Pos, records []volume.Record) {
-	if len(records) < 2 {
-		return
-	}
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	slot := &r.kept[r.oldest]
-	slot.shard, slot.first, slot.records = shard, first, records
-	r.oldest = (r.oldest + 1) % len(r.kept)
-}
-
-func (r *readAhead) find(shard ident.Shard, pos ident.Pos) (volume.Record, bool) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	for i := range r.kept {
-		if k := &r.kept[i]; k.shard == shard && pos >= k.first && pos < k.first+ident.Pos(len(k.records)) {
-			return k.records[pos-k.first], true
-		}
-	}
-	return volume.Record{}, false
 }

@@ -92,6 +92,7 @@ func NewGrantor(opts GrantorOptions) *Grantor {
 	pollMethod.Handle(opts.Server, g.servePoll)
 	confirmMethod.Handle(opts.Server, g.serveConfirm)
 	renewMethod.Handle(opts.Server, g.serveRenew)
+	renewManyMethod.Handle(opts.Server, g.serveRenewMany)
 	leaveMethod.Handle(opts.Server, g.serveLeave)
 	g.sweeper.Go(func() {
 		for clock.Sleep(g.closed, sweepEvery) == nil {

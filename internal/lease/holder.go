@@ -67,6 +67,8 @@ type Holder struct {
 	mu      sync.Mutex // guards the maps, every link, and writes to every Tenure
 	tenures map[ident.Shard]*Tenure
 	links   map[string]*link
+	parcel  *parcel // being gathered, or nil
+	relay   string  // the node that takes this holder's parcels
 }
 
 // NewHolder starts nothing until the first grant.

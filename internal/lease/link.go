@@ -16,7 +16,6 @@ const (
 	pollFor = 2 * clock.LeaseTerm
 
 	minRenewGap = 100 * time.Millisecond
-	maxRenewGap = time.Second
 	minRetry    = 10 * time.Millisecond
 	maxRetry    = 500 * time.Millisecond
 )
@@ -129,10 +128,11 @@ func (l *link) observe(grantor grantorID, r revocation) {
 
 func (l *link) renew() {
 	h := l.holder
-	for gap := l.nextGap(true); ; gap = l.nextGap(false) {
+	for gap, relayed := l.nextGap(true); ; gap, relayed = l.nextGap(false) {
 		select {
 		case <-time.After(gap):
 		case <-l.arrived:
+			relayed = false
 			_ = clock.Sleep(h.life, minRetry) // lets a batch gather, and slows a shard that two nodes pass back and forth
 		case <-h.life.Done():
 		}
@@ -140,10 +140,7 @@ func (l *link) renew() {
 		if req == nil {
 			return
 		}
-		sent := h.Clock.Now()
-		ctx, cancel := context.WithTimeout(h.life, clock.LeaseTerm)
-		reply, _, err := renewMethod.Call(ctx, h.Client, l.addr, req)
-		cancel()
+		reply, sent, err := l.send(req, relayed)
 		if err == nil && (len(reply.For) != len(tenures) || len(reply.Terms) != 0 && len(reply.Terms) != len(tenures)) {
 			err = wire.Errorf(wire.Invalid, "the reply to a heartbeat has the wrong length")
 		}
@@ -158,21 +155,40 @@ func (l *link) renew() {
 	}
 }
 
-// nextGap returns the time to the next heartbeat: a third of the shortest lease that runs. On waking from idleness,
-// leases that have run out are resumed at once.
-func (l *link) nextGap(waking bool) time.Duration {
+// send returns the reply to a heartbeat, and a moment before the node got it.
+func (l *link) send(req *renewRequest, relayed bool) (*renewReply, clock.Instant, error) {
+	h := l.holder
+	if sent := h.Clock.Now(); relayed {
+		if reply := h.post(l.addr, req); reply != nil {
+			return reply, sent, nil
+		}
+	}
+	sent := h.Clock.Now()
+	ctx, cancel := context.WithTimeout(h.life, clock.LeaseTerm)
+	defer cancel()
+	reply, _, err := renewMethod.Call(ctx, h.Client, l.addr, req)
+	return reply, sent, err
+}
+
+// nextGap returns the time to the next heartbeat: a third of the shortest lease that runs, or until the next parcel
+// if the holder has many nodes and the leases can wait. On waking from idleness, leases that have run out are resumed
+// at once.
+func (l *link) nextGap(waking bool) (gap time.Duration, relayed bool) {
 	h := l.holder
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	now, gap := h.Clock.Now(), maxRenewGap
+	now, shortest := h.Clock.Now(), clock.LeaseTerm
 	for t := range l.tenures {
 		if left := clock.Instant(t.until.Load()).Sub(now); left > 0 {
-			gap = min(gap, max(left/3, minRenewGap))
+			shortest = min(shortest, left)
 		} else if waking {
-			return 0
+			return 0, false
 		}
 	}
-	return gap
+	if len(h.links) >= relayFrom && shortest >= leastRelayedLease {
+		return parcelEvery - time.Duration((uint64(now)+uint64(h.ID)>>1)%uint64(parcelEvery)), true
+	}
+	return max(shortest/3, minRenewGap), false
 }
 
 // heartbeat returns the next request, or nil if the link has gone idle.

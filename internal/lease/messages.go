@@ -11,15 +11,18 @@ import (
 )
 
 //go:generate go tool msgp -io=false -tests=false -unexported
-//msgp:vartuple pollRequest pollReply revocation confirmation renewRequest renewReply move leaveRequest
+//msgp:vartuple pollRequest pollReply revocation confirmation renewRequest renewReply move leaveRequest renewals renewed
 //msgp:limit arrays:65536
 
 var (
-	pollMethod = wire.Method[pollRequest, pollReply]{ID: 300, Name: "lease-poll", Role: creds.ReadOnly}
+	pollMethod = wire.Method[pollRequest, pollReply]{ID: 300, Name: "lease-poll", Role: creds.ReadOnly, Lingers: true}
 	// confirmMethod takes a poll's confirmations, and returns at once.
 	confirmMethod = wire.Method[pollRequest, wire.Empty]{ID: 301, Name: "lease-confirm", Role: creds.ReadOnly}
 	renewMethod   = wire.Method[renewRequest, renewReply]{ID: 302, Name: "lease-renew", Role: creds.ReadOnly}
 	leaveMethod   = wire.Method[leaveRequest, wire.Empty]{ID: 303, Name: "lease-leave", Role: creds.ReadOnly}
+	// relayMethod takes one holder's heartbeats for many nodes, and renewManyMethod many holders' for one.
+	relayMethod     = wire.Method[renewals, renewed]{ID: 304, Name: "lease-relay", Role: creds.ReadOnly}
+	renewManyMethod = wire.Method[renewals, renewed]{ID: 305, Name: "lease-renew-many", Role: creds.Node}
 )
 
 const (
@@ -75,6 +78,16 @@ type renewReply struct {
 	For   []byte      // for each shard, in renewUnits from when the request was sent, or notHere
 	Terms []fsop.Term // for each shard, only if the digest differs
 	Moved []move
+}
+
+type renewals struct {
+	Requests []renewRequest
+	Addrs    []string // to a relay: where each request goes
+}
+
+// renewed has a reply for each request. It is nil where the node did not answer in time.
+type renewed struct {
+	Replies []*renewReply
 }
 
 type move struct {

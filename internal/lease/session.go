@@ -172,6 +172,14 @@ func (g *Grantor) serveRenew(_ context.Context, _ creds.Identity, req *renewRequ
 	return reply, nil, nil
 }
 
+func (g *Grantor) serveRenewMany(ctx context.Context, from creds.Identity, many *renewals, _ []byte) (*renewed, [][]byte, error) {
+	replies := make([]*renewReply, len(many.Requests))
+	for i := range many.Requests {
+		replies[i], _, _ = g.serveRenew(ctx, from, &many.Requests[i], nil) // the holder asks directly, and gets the error
+	}
+	return &renewed{Replies: replies}, nil, nil
+}
+
 func (g *Grantor) serveLeave(_ context.Context, _ creds.Identity, req *leaveRequest, _ []byte) (*wire.Empty, [][]byte, error) {
 	g.mu.Lock()
 	defer g.mu.Unlock()

@@ -14,7 +14,7 @@ type Recipe struct {
 	// Base holds the chunk as it was at BaseVersion.
 	Base        chunk.Location
 	BaseVersion ident.Pos
-	// Spans do not overlap, and those of one source are adjacent in the list.
+	// Spans do not overlap, and are in order of source, newest first.
 	Spans []Span
 }
 

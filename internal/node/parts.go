@@ -44,6 +44,7 @@ type parts struct {
 	loads    map[config.SegmentID]meter
 	served   meter // from the cache
 	measured clock.Instant
+	greeting wave
 }
 
 // meter turns a count into a moving average of its rate.
@@ -74,6 +75,7 @@ func (p *parts) refuse(c *config.Config) {
 func (p *parts) Report() planner.Report {
 	requests := p.tier.Stats()
 	report := planner.Report{
+		Greeting: p.greeting.rolling(p.clock.Now(), p.server.ClientsGreeted()),
 		Counters: config.Counters{
 			Ops: p.host.TotalOps(), Revocations: p.grantor.Stats().Revocations,
 			Puts: requests.Puts, Gets: requests.Gets, Throttled: requests.Throttled, Pauses: p.host.Pauses(),

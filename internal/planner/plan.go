@@ -158,7 +158,7 @@ func (p *plan) updateStates() {
 			state = config.Down
 		case n.alive() && n.Leaving:
 			state = config.Draining
-		case n.alive():
+		case n.alive() && !p.awaitsClients(n):
 			state = config.Active
 		}
 		if n.CutOff != n.shunned && (n.report != nil || n.silent) {

@@ -9,8 +9,12 @@ import (
 	"github.com/shoal-fs/shoal/internal/ident"
 )
 
-// flushGrace is how long an owner has to flush a closed segment away before it is copied instead.
-const flushGrace = 3 * time.Second
+// An owner has flushGrace to flush a closed segment away before it is copied instead. While every copy is still there,
+// as in a drain, it has drainGrace, and can pace itself.
+const (
+	flushGrace = 3 * time.Second
+	drainGrace = 10 * time.Second
+)
 
 // repair keeps each closed segment complete in as many zones as it can be, on nodes that are staying.
 func (p *plan) repair() {
@@ -69,9 +73,13 @@ func (p *plan) dropReplicas(id config.SegmentID, wanted int) {
 func (p *plan) addCopies(id config.SegmentID, wanted int, closedBy ident.Epoch) {
 	segment := p.Segment(id)
 	var covered []ident.Zone
-	troubledSince := closedBy
+	troubledSince, living := closedBy, 0
 	for _, replica := range segment.Replicas {
-		switch n := p.byVolume[replica.Volume]; {
+		n := p.byVolume[replica.Volume]
+		if !n.gone() {
+			living++
+		}
+		switch {
 		case n == nil:
 		case n.dead || n.Departing():
 			troubledSince = max(troubledSince, n.Since)
@@ -79,7 +87,7 @@ func (p *plan) addCopies(id config.SegmentID, wanted int, closedBy ident.Epoch) 
 			covered = append(covered, n.Zone)
 		}
 	}
-	if len(covered) >= wanted || p.age(troubledSince) < flushGrace {
+	if age := p.age(troubledSince); len(covered) >= wanted || age < flushGrace || living >= wanted && age < drainGrace {
 		return
 	}
 	for len(covered) < wanted {

@@ -21,6 +21,8 @@ type Report struct {
 	Counters config.Counters
 	Shards   []ShardStatus
 	Volume   config.VolumeReport
+	// Greeting is set while clients are connecting in a wave.
+	Greeting bool
 	// CachePushed is set once a Draining node has passed on its hottest chunks.
 	CachePushed bool
 

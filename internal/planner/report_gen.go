@@ -76,8 +76,8 @@ func (z *Final) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 15
-	o = append(o, 0x9f)
+	// array header, size 16
+	o = append(o, 0xdc, 0x0, 0x10)
 	o, err = z.Boot.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Boot")
@@ -107,6 +107,7 @@ func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Volume")
 		return
 	}
+	o = msgp.AppendBool(o, z.Greeting)
 	o = msgp.AppendBool(o, z.CachePushed)
 	o, err = z.Quiesced.MarshalMsg(o)
 	if err != nil {
@@ -221,6 +222,14 @@ func (z *Report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		bts, err = z.Volume.UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Volume")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Greeting, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Greeting")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -372,11 +381,11 @@ func (z *Report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Report) Msgsize() (s int) {
-	s = 1 + z.Boot.Msgsize() + msgp.Uint64Size + z.Epoch.Msgsize() + z.Counters.Msgsize() + msgp.ArrayHeaderSize
+	s = 3 + z.Boot.Msgsize() + msgp.Uint64Size + z.Epoch.Msgsize() + z.Counters.Msgsize() + msgp.ArrayHeaderSize
 	for za0001 := range z.Shards {
 		s += z.Shards[za0001].Msgsize()
 	}
-	s += z.Volume.Msgsize() + msgp.BoolSize + z.Quiesced.Msgsize() + z.Flushed.Msgsize() + msgp.ArrayHeaderSize
+	s += z.Volume.Msgsize() + msgp.BoolSize + msgp.BoolSize + z.Quiesced.Msgsize() + z.Flushed.Msgsize() + msgp.ArrayHeaderSize
 	for za0002 := range z.Final {
 		s += 1 + z.Final[za0002].Shard.Msgsize() + z.Final[za0002].Checkpoint.Msgsize()
 	}

@@ -12,7 +12,7 @@ import (
 type Table struct {
 	Epoch   ident.Epoch
 	CacheID ident.CacheID
-	// Nodes are the active and draining nodes, and any other that still has a shard.
+	// Nodes are all that are not down, and any other that still has a shard.
 	Nodes  []Node
 	shards []owners
 }
@@ -38,7 +38,7 @@ func FromConfig(c *config.Config) *Table {
 	t := &Table{Epoch: c.Epoch, CacheID: c.CacheID, shards: make([]owners, len(c.Shards))}
 	refs := make(map[ident.Boot]nodeRef)
 	for _, node := range c.Nodes {
-		if node.State == config.Active || node.State == config.Draining || owning[node.Boot] {
+		if node.State != config.Down || owning[node.Boot] {
 			t.Nodes = append(t.Nodes, Node{Name: node.Name, Zone: node.Zone, Addr: node.Addr, Caching: node.State == config.Active})
 			refs[node.Boot] = nodeRef(len(t.Nodes))
 		}
@@ -98,4 +98,15 @@ func (t *Table) sameOwners(other *Table, shard ident.Shard) bool {
 	serving, coming := t.Owners(shard)
 	otherServing, otherComing := other.Owners(shard)
 	return serving == otherServing && coming == otherComing
+}
+
+// Has reports whether a node in the table has the address.
+func (t *Table) Has(addr string) bool { return t.ref(addr) != 0 }
+
+// NodesSince returns the nodes whose addresses an earlier table does not have.
+func (t *Table) NodesSince(earlier *Table) []Node {
+	if slices.Equal(t.Nodes, earlier.Nodes) {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(t.Nodes), func(node Node) bool { return earlier.Has(node.Addr) })
 }

@@ -51,7 +51,9 @@ func TestNodes(t *testing.T) {
 	for i, state := range []config.NodeState{config.Joining, config.Active, config.Draining, config.Down, config.Down} {
 		c.Nodes[i].State = state
 	}
-	want := []Node{{Name: "n2", Addr: "n2:7000", Caching: true}, {Name: "n3", Addr: "n3:7000"}, {Name: "n5", Addr: "n5:7000"}}
+	want := []Node{
+		{Name: "n1", Addr: "n1:7000"}, {Name: "n2", Addr: "n2:7000", Caching: true}, {Name: "n3", Addr: "n3:7000"}, {Name: "n5", Addr: "n5:7000"},
+	}
 	if got := FromConfig(c).Nodes; !reflect.DeepEqual(got, want) {
 		t.Fatalf("got %v, want %v", got, want)
 	}

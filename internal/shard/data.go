@@ -135,13 +135,13 @@ func (o *owner) assemble(ctx context.Context, recipe *namespace.Recipe, data []b
 	}
 	var group errgroup.Group
 	group.SetLimit(sourcesAtOnce)
-	for rest := recipe.Spans; len(rest) > 0; {
-		n := 1
-		for n < len(rest) && rest[n].Record == rest[0].Record {
-			n++
+	for rest := recipe.Spans; len(rest) > 0; { // oldest first, which is the way that the journal reads ahead
+		n := len(rest) - 1
+		for n > 0 && rest[n-1].Record == rest[n].Record {
+			n--
 		}
-		spans := rest[:n]
-		if rest = rest[n:]; len(spans) == len(recipe.Spans) {
+		spans := rest[n:]
+		if rest = rest[:n]; len(spans) == len(recipe.Spans) {
 			return fill(spans)
 		}
 		group.Go(func() error { return fill(spans) })

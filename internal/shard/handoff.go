@@ -3,6 +3,7 @@ package shard
 import (
 	"context"
 	"fmt"
+	"sync"
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/bucket"
@@ -18,6 +19,10 @@ const (
 
 	// warmPatience bounds the warming, which only saves time later.
 	warmPatience = 10 * time.Second
+
+	// pausesAtOnce is how many shards may be paused on their way to one node. More would only make each pause longer.
+	pausesAtOnce = 3
+	longestTurn  = 50 * time.Millisecond
 )
 
 // receive takes the shard from the owner of the segment before. That one serves while this one warms up, and then
@@ -33,15 +38,25 @@ func (o *owner) receive(s *seat, cfg *config.Config, previous config.Segment) er
 	s.previous.Store(&from.Addr)
 	preview, _, err := insist(o, previewMethod, from.Addr, req)
 	if err == nil && from != self {
-		o.complain("warm up", o.warm(from.Addr, preview.Manifest))
+		// A run is missing if the old owner has merged it away meanwhile.
+		if err := o.warm(from.Addr, preview.Manifest); !wire.Is(err, wire.Corrupt) {
+			o.complain("warm up", err)
+		}
 	}
 	if err == nil && preview.Large {
 		o.complain("copy the state ahead", o.fetchCopy(from.Addr, req))
+	}
+	if err == nil {
+		err = h.pauseTurns.Acquire(o.ctx, 1)
 	}
 	s.previous.Store(nil)
 	if err != nil {
 		return err
 	}
+	// A handoff that waits for a slow holder or a dead node gives its turn to the next.
+	giveTurn := sync.OnceFunc(func() { h.pauseTurns.Release(1) })
+	defer giveTurn()
+	defer time.AfterFunc(longestTurn, giveTurn).Stop()
 
 	o.arrival.asked = h.Clock.Now()
 	yielded, exported, err := insist(o, yieldMethod, from.Addr, req)

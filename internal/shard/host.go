@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
 
 	"github.com/shoal-fs/shoal/internal/cache"
 	"github.com/shoal-fs/shoal/internal/clock"
@@ -57,6 +58,8 @@ type Host struct {
 	goroutines sync.WaitGroup
 	packMemory *semaphore.Weighted // bytes of packs being built or sent
 	copying    *semaphore.Weighted // states being copied ahead to this node
+	pauseTurns *semaphore.Weighted // of handoffs to this node
+	vacating   *rate.Limiter       // of bytes flushed to empty a volume that is leaving
 	config     atomic.Pointer[config.Config]
 	quiesced   atomic.Bool
 	folders    folderCounts
@@ -88,6 +91,8 @@ type seat struct {
 func NewHost(options Options) *Host {
 	h := &Host{Options: options, packMemory: semaphore.NewWeighted(packMemory), seats: map[ident.Shard]*seat{}}
 	h.copying = semaphore.NewWeighted(copiesAtOnce)
+	h.vacating = rate.NewLimiter(rate.Limit(wire.BackgroundRate()), packBytes)
+	h.pauseTurns = semaphore.NewWeighted(pausesAtOnce)
 	if h.FlushAfter == 0 {
 		h.FlushAfter = 2 * time.Minute
 	}

@@ -53,6 +53,8 @@ type owner struct {
 	pending pendingSet
 	// paused keeps new records out of the log, and new leases from being granted.
 	paused bool
+	// lateRead is set while mu is held by a read that has waited too long for a lease.
+	lateRead bool
 	// woken is closed and replaced when a hold ends, a file lock changes, or a pause ends.
 	woken chan struct{}
 	// answering has the slots whose change is being worked on. The channel, if anybody waits, is closed at the end.

@@ -17,8 +17,8 @@ var (
 	finishMethod  = wire.Method[finishRequest, wire.Empty]{ID: 602, Name: "finish", Role: creds.Node}
 	outcomeMethod = wire.Method[outcomeRequest, outcomeReply]{ID: 603, Name: "outcome", Role: creds.Node}
 	previewMethod = wire.Method[handoffRequest, previewReply]{ID: 604, Name: "preview-handoff", Role: creds.Node}
-	runMethod     = wire.Method[runRequest, wire.Empty]{ID: 605, Name: "read-run", Role: creds.Node, Lane: wire.Bulk}
-	copyMethod    = wire.Method[handoffRequest, copyReply]{ID: 620, Name: "copy-state", Role: creds.Node, Lane: wire.Bulk}
+	runMethod     = wire.Method[runRequest, wire.Empty]{ID: 605, Name: "read-run", Role: creds.Node, Lane: wire.Background}
+	copyMethod    = wire.Method[handoffRequest, copyReply]{ID: 620, Name: "copy-state", Role: creds.Node, Lane: wire.Background}
 	yieldMethod   = wire.Method[handoffRequest, yieldReply]{ID: 606, Name: "yield", Role: creds.Node, Lane: wire.Bulk}
 )
 

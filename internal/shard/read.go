@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"syscall"
+	"time"
 
 	"github.com/shoal-fs/shoal/internal/fsop"
 	"github.com/shoal-fs/shoal/internal/ident"
@@ -12,9 +13,13 @@ import (
 	"github.com/shoal-fs/shoal/internal/tier"
 )
 
+// A read that has waited for lateAfter gets no lease. Its client may have died meanwhile, and would hold up writers for
+// a second term.
+const lateAfter = 250 * time.Millisecond
+
 // grant leases those of the keys that are not about to change. The caller holds o.mu, and has read them under it.
 func (o *owner) grant(holder ident.Client, keys ...fsop.Key) fsop.Grant {
-	if holder == 0 || o.paused {
+	if holder == 0 || o.paused || o.lateRead {
 		return fsop.Grant{}
 	}
 	if len(o.pending.outdated) > 0 && RuleNoGrant.Kept() {

@@ -148,6 +148,8 @@ type due struct {
 	spareAfter   ident.Pos // unlinked files that have been dirty only since may be left out
 	checkpoint   bool      // set with a flush
 	compact      bool
+	// unhurried is the size of a flush that only a drain waits for. A whole cluster's may be due at once.
+	unhurried int64
 }
 
 func (o *owner) tierLoop() {
@@ -177,6 +179,9 @@ func (o *owner) tierLoop() {
 		work := o.workDue(now, collect)
 		if !work.checkpoint && !work.compact {
 			continue
+		}
+		if work.unhurried > 0 && o.host.vacating.WaitN(o.ctx, int(work.unhurried)) != nil {
+			return
 		}
 		if work.compact {
 			collectAt = now
@@ -218,8 +223,10 @@ func (o *owner) workDue(now clock.Instant, collect bool) (work due) {
 
 	if visible := o.visibleThrough(); hasPatches && o.oldestPatch <= visible {
 		switch work.spareAfter = spareAfter; {
-		case overdue || vacating:
+		case overdue:
 			work.flushThrough = visible
+		case vacating:
+			work.flushThrough, work.unhurried = visible, min(dirty, packBytes)
 		case dirty >= packBytes && age >= 2*settleFor:
 			work.flushThrough = o.history.olderThan(now, settleFor)
 		}

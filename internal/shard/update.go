@@ -186,8 +186,9 @@ func (o *owner) mayReply() bool {
 
 // view runs read, perhaps several times, under o.mu on the state that readers may see.
 func (o *owner) view(ctx context.Context, read func(namespace.View) error) error {
-	for {
+	for arrived := o.host.Clock.Now(); ; {
 		o.mu.Lock()
+		o.lateRead = o.host.Clock.Now().Sub(arrived) > lateAfter
 		if o.gone() {
 			o.mu.Unlock()
 			return o.refusal()

@@ -101,7 +101,7 @@ func (c *Client) trust(conn *clientConn, server creds.Identity) error {
 	return nil
 }
 
-func (c *Client) call(ctx context.Context, to endpoint, method MethodID, request outgoing, into []byte) (incoming, error) {
+func (c *Client) call(ctx context.Context, to endpoint, method MethodID, lingers bool, request outgoing, into []byte) (incoming, error) {
 	if ctx.Err() != nil {
 		return incoming{}, context.Cause(ctx)
 	}
@@ -112,7 +112,7 @@ func (c *Client) call(ctx context.Context, to endpoint, method MethodID, request
 	if err != nil {
 		return incoming{}, err
 	}
-	return conn.call(ctx, method, request, into)
+	return conn.call(ctx, method, lingers, request, into)
 }
 
 // callSelf copies the messages, and runs the handler on another goroutine, so that neither side can tell it from a

@@ -27,8 +27,9 @@ type clientConn struct {
 
 // clientCall is a call that awaits its reply. Whoever removes it from clientConn.calls decides how it ends.
 type clientCall struct {
-	into []byte // filled only under link.mu, while the call is in clientConn.calls
-	done chan outcome
+	into    []byte // filled only under link.mu, while the call is in clientConn.calls
+	done    chan outcome
+	lingers bool
 }
 
 type outcome struct {
@@ -39,11 +40,18 @@ type outcome struct {
 func newClientConn(addr string, goroutines *sync.WaitGroup) *clientConn {
 	c := &clientConn{addr: addr, dialed: make(chan struct{}), calls: make(map[callID]*clientCall)}
 	c.goroutines, c.patience = goroutines, callerPatience
-	c.inFlight = func() int { return len(c.calls) }
+	c.expectsReply = func() bool {
+		for _, call := range c.calls {
+			if !call.lingers {
+				return true
+			}
+		}
+		return false
+	}
 	return c
 }
 
-func (c *clientConn) call(ctx context.Context, method MethodID, request outgoing, into []byte) (incoming, error) {
+func (c *clientConn) call(ctx context.Context, method MethodID, lingers bool, request outgoing, into []byte) (incoming, error) {
 	c.mu.Lock()
 	err := c.awaitRoom(ctx)
 	if err == nil && c.failure != nil {
@@ -53,7 +61,7 @@ func (c *clientConn) call(ctx context.Context, method MethodID, request outgoing
 		c.mu.Unlock()
 		return incoming{}, err
 	}
-	id, call := c.open(into)
+	id, call := c.open(into, lingers)
 	end := c.sendAndUnlock(header{kind: frameRequest, method: method, call: id}, request)
 	defer c.reclaim(id, end)
 
@@ -68,14 +76,14 @@ func (c *clientConn) call(ctx context.Context, method MethodID, request outgoing
 }
 
 // open is called with mu held.
-func (c *clientConn) open(into []byte) (callID, *clientCall) {
+func (c *clientConn) open(into []byte, lingers bool) (callID, *clientCall) {
 	var call *clientCall
 	if last := len(c.spare) - 1; last >= 0 {
 		call, c.spare = c.spare[last], c.spare[:last]
 	} else {
 		call = &clientCall{done: make(chan outcome, 1)}
 	}
-	call.into = into
+	call.into, call.lingers = into, lingers
 	c.lastCall++
 	c.calls[c.lastCall] = call
 	c.startWatch()
@@ -98,6 +106,7 @@ func (c *clientConn) abandon(id callID) {
 	}
 	delete(c.calls, id)
 	c.gaveUp = true
+	c.startWatch()
 	c.sendAndUnlock(header{kind: frameCancel, call: id}, outgoing{})
 }
 

@@ -17,6 +17,13 @@ const (
 
 var errDialTimeout = errors.New("no answer for " + dialTimeout.String())
 
+// Connect sets up a client's connections to a node before any call needs them. A failure is left for a call to find.
+func (c *Client) Connect(ctx context.Context, addr string) {
+	for _, lane := range []Lane{Control, Bulk} {
+		_, _ = c.connection(ctx, endpoint{addr, lane})
+	}
+}
+
 // connection returns the established connection to an endpoint. Callers share one dial.
 func (c *Client) connection(ctx context.Context, to endpoint) (*clientConn, error) {
 	for first := true; ; first = false {

@@ -14,7 +14,8 @@ type link struct {
 	tls        *tls.Conn
 	goroutines *sync.WaitGroup // counts the reading goroutine for as long as the link is open
 	patience   patience
-	inFlight   func() int // the number of open calls; mu is held
+	// expectsReply reports whether a call is open that does not linger. mu is held.
+	expectsReply func() bool
 
 	heard   atomic.Bool // bytes have arrived since the watch last looked
 	crowded atomic.Bool // frames have lately arrived several at a time

@@ -23,10 +23,10 @@ var (
 	serverPatience = patience{ping: 10, giveUp: 20, pausesReading: true}
 )
 
-// startWatch is called, with mu held, when a call opens. The watch runs until no call is open and the peer has been
+// startWatch is called, with mu held, when a call opens or is given up. The watch runs until no reply is due and the peer has been
 // heard from, so calls that each give up quickly still uncover a dead link. An idle link has no timer.
 func (l *link) startWatch() {
-	if l.watching {
+	if l.watching || !l.gaveUp && !l.expectsReply() {
 		return
 	}
 	l.watching, l.silent = true, 0
@@ -45,7 +45,7 @@ func (l *link) tick() {
 		l.silent = 0
 	}
 	silent := l.silent
-	l.watching = l.failure == nil && (silent > 0 || l.gaveUp || l.inFlight() > 0)
+	l.watching = l.failure == nil && (silent > 0 || l.gaveUp || l.expectsReply())
 	l.gaveUp = false
 	if l.watching {
 		l.watch.Reset(watchTick)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"net"
 	"reflect"
+	"runtime"
 
 	"github.com/tinylib/msgp/msgp"
 
@@ -36,7 +37,13 @@ const (
 	Control Lane = iota
 	// Bulk carries file data.
 	Bulk
+	// Background carries data between nodes that no write or small read should queue behind.
+	Background
 )
+
+// BackgroundRate is how many bytes a second a node spends on moving data that nobody waits for. It follows the
+// processors, since a machine's network usually does.
+func BackgroundRate() int { return runtime.GOMAXPROCS(0) * (4 << 20) }
 
 // MethodID is a method's number on the wire. Each package has a range: route 100, fsop 200, lease 300, cache 400,
 // journal 500, shard 600, node 700.
@@ -52,6 +59,9 @@ type Method[Req, Resp any] struct {
 	Role creds.Role // the least role that may call
 	// Borrows means that the handler neither keeps the request's payload nor replies with it, so its buffer is reused.
 	Borrows bool
+	// Lingers means that the call waits for news. Silence is then no reason to ping the peer, so it costs nothing
+	// meanwhile, and only its own deadline or another call shows that the connection is dead.
+	Lingers bool
 }
 
 // message is what msgp generates for the pointer to each message type.
@@ -76,7 +86,7 @@ func (m Method[Req, Resp]) CallInto(ctx context.Context, c *Client, addr string,
 	if err != nil {
 		return nil, nil, Errorf(Invalid, "%s request: %v", m.Name, err)
 	}
-	reply, err := c.call(ctx, endpoint{addr, m.Lane}, m.ID, request, into)
+	reply, err := c.call(ctx, endpoint{addr, m.Lane}, m.ID, m.Lingers, request, into)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -89,7 +99,7 @@ func (m Method[Req, Resp]) CallInto(ctx context.Context, c *Client, addr string,
 
 // Handle has s answer the method with handler. Call it before s serves.
 func (m Method[Req, Resp]) Handle(s *Server, handler Handler[Req, Resp]) {
-	s.register(&service{id: m.ID, name: m.Name, role: m.Role, borrows: m.Borrows,
+	s.register(&service{id: m.ID, name: m.Name, role: m.Role, borrows: m.Borrows, lingers: m.Lingers,
 		widest: widestElement(reflect.TypeFor[Req](), map[reflect.Type]bool{}),
 		run: func(ctx context.Context, from creds.Identity, request incoming) (outgoing, error) {
 			req := new(Req)

@@ -47,6 +47,7 @@ type Server struct {
 	services   atomic.Pointer[map[MethodID]*service] // replaced under mu
 	held       [classes]atomic.Int64
 	workers    workers
+	greeted    atomic.Uint64
 	goroutines sync.WaitGroup
 	closed     chan struct{} // closed under mu
 
@@ -144,6 +145,9 @@ func (s *Server) identify(c *serverConn, name string) *Error {
 	if err != nil {
 		return Errorf(Denied, "%v", err)
 	}
+	if from.Role != creds.Node {
+		s.greeted.Add(1)
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.revoked[from.Serial] {
@@ -155,6 +159,9 @@ func (s *Server) identify(c *serverConn, name string) *Error {
 	c.name, c.from, s.conns[c] = name, from, from.Serial
 	return nil
 }
+
+// ClientsGreeted counts the connections that have been accepted from anyone but nodes.
+func (s *Server) ClientsGreeted() uint64 { return s.greeted.Load() }
 
 // drop forgets a connection whose link is closed.
 func (s *Server) drop(c *serverConn, cause error) {

@@ -37,7 +37,14 @@ func newServerConn(s *Server, conn net.Conn) *serverConn {
 	c.socket = newSocket(conn)
 	c.tls = tls.Server(c.socket, s.tls)
 	c.goroutines, c.patience = &s.goroutines, serverPatience
-	c.inFlight = func() int { return len(c.calls) }
+	c.expectsReply = func() bool {
+		for _, call := range c.calls {
+			if !call.service.lingers {
+				return true
+			}
+		}
+		return false
+	}
 	return c
 }
 

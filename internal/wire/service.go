@@ -20,6 +20,7 @@ type service struct {
 	name    string
 	role    creds.Role
 	borrows bool
+	lingers bool
 	widest  int64 // of the structs that a request may hold
 	run     func(context.Context, creds.Identity, incoming) (outgoing, error)
 	observe Observer // may be nil
