@@ -17,7 +17,7 @@ import (
 
 var everyStep = flag.Bool("every-step", false, "crash at every step of the long procedures too")
 
-// raceDetector makes a crash cost twenty times as much, so the steps are then only sampled.
+// raceDetector makes everything cost some twenty times as much, so the samples are then smaller.
 var raceDetector bool
 
 // A procedure readies a cluster, and returns what is to be interrupted and what must hold afterwards.
@@ -154,8 +154,16 @@ var procedures = map[string]procedure{
 	}},
 	"drain": {4, 4, 11, func(w world, c *fsclient.Client) (func() error, func(*fsclient.Client)) {
 		files, verify := filesEverywhere(w, c, 4)
+		first := w.config().NodeByName("n3").Boot
 		return func() error {
-			return appendDuring(w, c, files, func() error { return w.Admin().Drain(w.ctx, nil, "n3") })
+			return appendDuring(w, c, files, func() error {
+				err := w.Admin().Drain(w.ctx, nil, "n3")
+				// A node that is started again just after it has left joins anew, and the drain must then say so.
+				if n := w.config().NodeByName("n3"); err != nil && n != nil && n.Boot != first && !n.Leaving {
+					return w.Admin().Drain(w.ctx, nil, "n3")
+				}
+				return err
+			})
 		}, verify
 	}},
 }

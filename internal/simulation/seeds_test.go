@@ -18,7 +18,7 @@ import (
 )
 
 var (
-	seeds  = flag.String("seeds", "1-16", "the seeds to simulate, as FIRST-LAST")
+	seeds  = flag.String("seeds", "", "the seeds to simulate, as FIRST-LAST, if not a small sample")
 	omit   = flag.String("omit", "", "the name of a rule to leave out, to see how many seeds notice")
 	traces = flag.String("traces", filepath.Join(os.TempDir(), "shoal-traces"), "the folder in which failing seeds leave their traces")
 )
@@ -42,8 +42,11 @@ func simulate(t *testing.T, seed uint64, folder string) (verdict *history.Verdic
 }
 
 func TestSeeds(t *testing.T) {
-	var first, last uint64
-	if _, err := fmt.Sscanf(*seeds, "%d-%d", &first, &last); err != nil || first > last {
+	first, last := uint64(1), uint64(32)
+	if raceDetector || testing.Short() {
+		last = 6
+	}
+	if _, err := fmt.Sscanf(*seeds, "%d-%d", &first, &last); *seeds != "" && (err != nil || first > last) {
 		t.Fatalf("-seeds takes FIRST-LAST, not %q", *seeds)
 	}
 	if *omit != "" {

@@ -1,0 +1,58 @@
+# The simulator
+
+## The problem
+The model behind the design covers one shard's log and one caching client. It leaves out transactions, flushing,
+collection, repair, the planner, clock drift and progress, and it is not the code. `internal/simulation` runs the
+production nodes and clients in one `testing/synctest` bubble, under the workload and checker of `internal/check`.
+
+    go test ./internal/simulation                                  # a sample of everything
+    go test ./internal/simulation -run Seeds -seeds 500-599        # some seeds
+    go test ./internal/simulation -run Seeds -omit "NAME OF RULE"  # how many seeds notice a missing rule
+    go test ./internal/simulation -run CrashAt -every-step         # about 1,800 crashes
+    internal/simulation/sweep.sh 1 10000                           # about 0.7 s of CPU a seed
+
+## Decisions
+- **Real goroutines, not a deterministic scheduler.** One would mean rewriting the product as state machines; that was
+  only reasoned, not tried. So a seed fixes the shape and the faults' draws, but not the order of goroutines. A run
+  writes its trace as it goes, which also outlives a panic or a hang. In practice seed 3101 failed at the same call
+  twice running.
+- **Storms.** A mild storm is one fault, with or without scaling, and no call may stall for 10 s. A wild one mixes up to
+  ten faults, and excuses stalls until 10 s after its end. After either, the cluster must be healthy within 2 minutes.
+  At the end a flush must finish, and a new client reads every byte after a power cut or a restore from the bucket.
+- **Faults fall on steps.** A crash, pause or cut waits for one of its victim's next sends, disk writes or bucket
+  requests. At a random time it would nearly always find the node idle.
+- **An operator** restarts nodes, drains and undrains them, declares replaced volumes lost, and destroys a disk as soon
+  as the configuration no longer names it. A drain that ends too early thus loses data, and is noticed.
+- **All disk losses are in one zone** until a flush has finished. A segment has one replica in each zone, so that keeps
+  within the fault model without tracking records.
+- **A second planner** is the real planner, given old reports and a living node as dead. Partitions alone seldom give two.
+- **Tiny sizes** make a run of half a minute flush, merge, compact and sweep. For the last two, collection is paced by
+  the shorter of 30 s and `FlushAfter`.
+
+## Bugs found
+| seeds | what happened | cause | cure |
+| --- | --- | --- | --- |
+| 13, 19 and four more of the first 30 | a node never finished closing | the server waited for a handler, which waited for its change to commit or its owner to end, which came after the server | owners end when the server closes |
+| 28 | of two crossing renames both succeeded, and one moved nothing | one name was read on another shard, the other later on its own, and they seemed to be one file. Refusals could rest on such a pair too | an answer without effect is confirmed by a transaction |
+| 3075, 3100, 3101, 4063 | a shard stood still for 30 s | a handoff waited for an owner that had lost both fellow replicas to commit | the owner ends if its lease lapses while it yields |
+| 20492, 20684, with stretched faults | an open took 16 to 28 s on a healthy cluster | a listing loaded cold inodes one by one, and lost the first before it had the last | they are loaded together: 200 files take 3 s, not 43 s |
+| 4166, 6594 | a read took over 10 s after the bucket was well again | a GET stalled, and got only one hedge | hedges repeat at doubling intervals |
+
+Each has a regression test. The faults that a seed draws have changed since the first two were found.
+
+Two failures were the tests' own. Seeds 6072 and 6439 ended before any writer had changed anything, so the load now
+lasts at least 10 s. And a node that crashes just as its drain ends joins anew when it is started, so the drain rightly
+reports that it was undone; the test now drains again in just that case.
+
+## What it does not see
+- The seeds are weak against rules that need a long, exact schedule. With one rule left out, 30 seeds failed 30 times
+  without revocations, 20 without intents' holds, 12 without exactly-once, 7 without waiting out a lease, and once
+  without commit before acknowledgment. After faults were aimed at owners, 70 seeds failed 5 times for that last rule and
+  once for restarted replicas that vouch, but never for the owner's check of its lease, nor for six of the rules on seals,
+  restarts and copying. Scripted schedules check those.
+- Leaving out the rule that a sweep spares later epochs can lose nothing by itself: an owner deletes only after a
+  checkpoint, which a replaced one cannot commit. Its check plants an object in the bucket.
+- A paused node's timers go on firing. Only a freeze of all machines at once stops them.
+- There is no mount, no file lock and no cache disk in a run, and no run lasts the 10 minutes after which answers are forgotten.
+- A refusal that comes from a participant, such as a directory that is not empty, counts if the name still leads to
+  that inode afterwards. A name that goes away and comes back within that one round trip would pass. That is only reasoned.
