@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"slices"
 	"syscall"
 
 	"github.com/shoal-fs/shoal/internal/creds"
@@ -15,7 +16,6 @@ import (
 
 const (
 	defaultUmask = 0o022
-	nobody       = 65534
 )
 
 // Options says how to reach a cluster.
@@ -93,16 +93,10 @@ func (f *FS) WithContext(ctx context.Context) *FS {
 
 // WithUser returns an FS on the same connection that acts as user.
 func (f *FS) WithUser(user User) *FS {
-	squashed := func(id uint32) uint32 {
-		if id == 0 && f.client.Facts().SquashRoot {
-			return nobody
-		}
-		return id
-	}
 	derived := *f
-	derived.user = fsop.User{UID: squashed(user.UID), GID: squashed(user.GID)}
-	for _, group := range user.Groups {
-		derived.user.Groups = append(derived.user.Groups, squashed(group))
+	derived.user = fsop.User{UID: user.UID, GID: user.GID, Groups: slices.Clone(user.Groups)}
+	if f.client.Facts().SquashRoot {
+		derived.user = derived.user.Squashed()
 	}
 	return &derived
 }

@@ -21,6 +21,16 @@ type Found struct {
 
 // Lookup returns what a name stands for. An absent name is no error. It does not know "." and "..".
 func (c *Client) Lookup(ctx context.Context, dir ident.Ino, name string) (Found, error) {
+	return c.lookup(ctx, dir, name, true)
+}
+
+// LookupToChange is Lookup of a name that the caller is about to change. It asks for no lease, which the change would
+// only have to revoke.
+func (c *Client) LookupToChange(ctx context.Context, dir ident.Ino, name string) (Found, error) {
+	return c.lookup(ctx, dir, name, false)
+}
+
+func (c *Client) lookup(ctx context.Context, dir ident.Ino, name string, leased bool) (Found, error) {
 	if len(name) > fsop.MaxName {
 		return Found{}, syscall.ENAMETOOLONG
 	}
@@ -28,6 +38,13 @@ func (c *Client) Lookup(ctx context.Context, dir ident.Ino, name string) (Found,
 	cached := func() (Found, bool) { return c.cachedName(ctx, key, name) }
 	if found, hit := cached(); hit {
 		return found, nil
+	}
+	if !leased {
+		reply, err := call(ctx, c, fsop.Lookup, dir.Shard(), &fsop.LookupRequest{Dir: dir, Name: name})
+		if err != nil {
+			return Found{}, err
+		}
+		return Found{Entry: reply.Entry, Inode: reply.Inode}, nil
 	}
 	if c.listAhead(ctx, dir) {
 		if found, hit := cached(); hit {

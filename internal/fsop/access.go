@@ -1,10 +1,20 @@
 package fsop
 
 import (
+	"cmp"
 	"slices"
 
 	"golang.org/x/sys/unix"
 )
+
+// Nobody is the user and the group that stand in for root under a credential that squashes it.
+const Nobody = 65534
+
+// Squashed returns the user as such a credential makes it.
+func (u *User) Squashed() User {
+	isRoot := func(id uint32) bool { return id == 0 }
+	return User{UID: cmp.Or(u.UID, Nobody), GID: cmp.Or(u.GID, Nobody), Groups: slices.DeleteFunc(slices.Clone(u.Groups), isRoot)}
+}
 
 // InGroup reports whether gid is one of the user's groups.
 func (u *User) InGroup(gid uint32) bool { return u.GID == gid || slices.Contains(u.Groups, gid) }

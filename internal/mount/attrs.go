@@ -27,9 +27,11 @@ const (
 	// hotFor is how long something that changed gets no timeouts. It outlasts every timeout, so that further changes
 	// find nothing in the kernel.
 	hotFor = 2 * time.Second
-	// warmFor is that time for a file whose bytes have not changed, since each read meanwhile is a request. The kernel
-	// marks attributes valid just before it stores them, so the new ones must first arrive without a timeout.
+	// warmFor is that time for the attributes of a directory, or of a file whose bytes have not changed. The kernel marks
+	// attributes valid just before it stores them, so the new ones must first arrive without a timeout.
 	warmFor = 100 * time.Millisecond
+	// unleasedFor is how long a directory that got no lease is walked through without asking for one again.
+	unleasedFor = 500 * time.Millisecond
 
 	// blockSize is the size of I/O that stat recommends. Each write is a round trip, so buffers should not be small.
 	blockSize = 64 << 10
@@ -95,7 +97,7 @@ func (fs *fileSystem) stat(ctx context.Context, n *node) (fsop.Inode, fsclient.L
 	}
 	if inode.IsDir() && lease.Until() == 0 {
 		n.mu.Lock()
-		n.attrHot = leaseClock.Now().Add(hotFor) // it is changing, and without a lease no revocation will say so
+		n.attrHot = max(n.attrHot, leaseClock.Now().Add(unleasedFor)) // it is changing, and without a lease no revocation will say so
 		n.mu.Unlock()
 	}
 	return inode, lease, fs.show(ctx, n, &inode, lease)
@@ -133,7 +135,7 @@ func (fs *fileSystem) getattr(r *request, n *node) error {
 		return nil
 	}
 	if attr, hot := n.hotDir(); hot {
-		if call, err := r.Thread().Call(); err == nil && call.OnlyWalks() {
+		if call, err := r.Thread().WaitingCall(); err == nil && call.OnlyWalks() {
 			if attr, err = fs.withFreshAccess(r.Context(), attr); err != nil {
 				return err
 			}

@@ -133,7 +133,10 @@ func acknowledge(r *request, err error) error {
 
 // opendir keeps no state. It is answered because the kernel would otherwise cache listings, and it keeps one that
 // arrives after its invalidation.
-func (*fileSystem) opendir(r *request, _ *node) error {
+func (fs *fileSystem) opendir(r *request, dir *node) error {
+	if err := fs.checkSquashed(r, dir, unix.O_RDONLY); err != nil {
+		return err
+	}
 	r.Reply(fusedev.Bytes(&fuse.OpenOut{}))
 	return nil
 }

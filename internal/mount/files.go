@@ -47,6 +47,9 @@ func (fs *fileSystem) opened(r *request, n *node, file *fsclient.File, flags uin
 
 func (fs *fileSystem) open(r *request, n *node) error {
 	in, _ := fusedev.Parse[fuse.OpenIn](r)
+	if err := fs.checkSquashed(r, n, in.Flags); err != nil {
+		return err
+	}
 	file := fs.client.Open(n.ino)
 	if in.Flags&unix.O_TRUNC != 0 {
 		if _, err := fs.empty(r, n, file); err != nil {
@@ -56,6 +59,38 @@ func (fs *fileSystem) open(r *request, n *node) error {
 	}
 	r.Reply(fusedev.Bytes(new(fs.opened(r, n, file, in.Flags))))
 	return nil
+}
+
+// accessFor returns the permissions that opening with flags takes.
+func accessFor(flags uint32) (want uint32) {
+	if flags&unix.O_ACCMODE != unix.O_WRONLY {
+		want |= unix.R_OK
+	}
+	if flags&unix.O_ACCMODE != unix.O_RDONLY || flags&unix.O_TRUNC != 0 {
+		want |= unix.W_OK
+	}
+	return want
+}
+
+// userOf returns the caller as owners will see it.
+func (fs *fileSystem) userOf(r *request) fsop.User {
+	user := fsop.User{UID: r.Uid, GID: r.Gid, Groups: r.Thread().Groups()}
+	if fs.client.Facts().SquashRoot {
+		return user.Squashed()
+	}
+	return user
+}
+
+// checkSquashed checks an open by a root who counts as nobody, since the kernel lets root open anything.
+func (fs *fileSystem) checkSquashed(r *request, n *node, flags uint32) error {
+	if r.Uid != 0 || !fs.client.Facts().SquashRoot {
+		return nil
+	}
+	inode, _, err := fs.client.Stat(r.Context(), n.ino)
+	if user := fs.userOf(r); err == nil && !user.May(&inode.Attr, accessFor(flags)) {
+		return unix.EACCES
+	}
+	return err
 }
 
 // empty is O_TRUNC, once permission has been checked.
@@ -114,14 +149,7 @@ func (fs *fileSystem) openExisting(r *request, dir *node, name string, flags uin
 		return err
 	}
 	attr := inode.Attr
-	var want uint32
-	if flags&unix.O_ACCMODE != unix.O_WRONLY {
-		want |= unix.R_OK
-	}
-	if flags&unix.O_ACCMODE != unix.O_RDONLY || flags&unix.O_TRUNC != 0 {
-		want |= unix.W_OK
-	}
-	if user := (fsop.User{UID: r.Uid, GID: r.Gid, Groups: r.Thread().Groups()}); !user.May(&attr, want) {
+	if user := fs.userOf(r); !user.May(&attr, accessFor(flags)) {
 		return unix.EACCES
 	}
 	n, _ := fs.reference(r.Thread(), &attr, place{dir, name})

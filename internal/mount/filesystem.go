@@ -51,7 +51,7 @@ type fileSystem struct {
 }
 
 func newFileSystem(log *slog.Logger) *fileSystem {
-	root := &node{id: fusedev.RootID, ino: ident.Root, lookups: 1}
+	root := &node{id: fusedev.RootID, ino: ident.Root, isDir: true, lookups: 1}
 	return &fileSystem{
 		log:       log,
 		nodes:     map[fusedev.NodeID]*node{root.id: root},
@@ -155,7 +155,7 @@ func (fs *fileSystem) Revoke(keys []fsop.Key) (pages bool) {
 		for _, n := range fs.nodesOf(key.Ino) {
 			switch key.Kind {
 			case fsop.KindAttr, fsop.KindAccess, fsop.KindData:
-				if n.bytesStay() {
+				if n.isDir || n.bytesStay() {
 					fs.dropAttr(n, warmFor)
 					continue
 				}

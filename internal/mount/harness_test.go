@@ -34,6 +34,7 @@ const childVariable = "SHOAL_TEST_MOUNT"
 
 var (
 	scratch string
+	program string
 	cluster *devcluster.Cluster
 	startUp = sync.OnceValue(startCluster)
 )
@@ -86,14 +87,14 @@ func startCluster() (err error) {
 	if err := os.Chmod(scratch, 0o755); err != nil {
 		return err
 	}
-	binary := filepath.Join(scratch, "shoal")
-	if output, err := exec.Command("go", "build", "-o", binary, "../../cmd/shoal").CombinedOutput(); err != nil {
+	program = filepath.Join(scratch, "shoal")
+	if output, err := exec.Command("go", "build", "-o", program, "../../cmd/shoal").CombinedOutput(); err != nil {
 		return fmt.Errorf("%w: %s", err, output)
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
 	defer cancel()
 	cluster, err = devcluster.Up(ctx, devcluster.Options{
-		Dir: filepath.Join(scratch, "cluster"), Binary: binary, Nodes: 3, Shards: 8, DieWithCaller: true,
+		Dir: filepath.Join(scratch, "cluster"), Binary: program, Nodes: 3, Shards: 8, DieWithCaller: true,
 	})
 	return err
 }
@@ -124,7 +125,12 @@ func startMount(t testing.TB, omitted ...*rule.Rule) *mounted {
 
 func startMountOn(t testing.TB, dir string, omitted ...*rule.Rule) *mounted {
 	t.Helper()
-	process := exec.Command(os.Args[0], dir, strings.Join(cluster.Addrs(), ","), cluster.CredentialFile(creds.Client))
+	return startMountWith(t, dir, cluster.CredentialFile(creds.Client), omitted...)
+}
+
+func startMountWith(t testing.TB, dir, credentialFile string, omitted ...*rule.Rule) *mounted {
+	t.Helper()
+	process := exec.Command(os.Args[0], dir, strings.Join(cluster.Addrs(), ","), credentialFile)
 	for _, r := range omitted {
 		process.Args = append(process.Args, r.Name())
 	}

@@ -26,15 +26,19 @@ const (
 	// lateness and the slack, that and a takeover stay within four seconds.
 	nameTimeout = 500 * time.Millisecond
 
+	// settledAfter is how long a subdirectory of a hot directory goes without timeouts.
+	settledAfter = 200 * time.Millisecond
+
 	rememberRetryFor = 10 * time.Minute
 	namesAtOnce      = 32
 )
 
 // nameCache is what the kernel may hold of a directory's names, present or absent.
 type nameCache struct {
-	names    map[fsop.Cookie]cachedName
-	namesHot clock.Instant // until it, there are no timeouts
-	changes  int           // under way from this mount, whose kernel holds the directory's lock meanwhile
+	names         map[fsop.Cookie]cachedName
+	namesHot      clock.Instant // until it, there are no timeouts
+	changedHereAt clock.Instant
+	changes       int // under way from this mount, whose kernel holds the directory's lock meanwhile
 }
 
 type cachedName struct {
@@ -52,7 +56,13 @@ func (fs *fileSystem) lookup(r *request, dir *node) error {
 		return unix.ENAMETOOLONG
 	}
 	fs.takeMove(r.Thread())
-	found, err := fs.client.Lookup(r.Context(), dir.ino, name)
+	at, lookup := place{dir, name}, fs.client.Lookup
+	if _, isDir := fs.ageOfDir(at); !isDir && dir.changesHere() {
+		if call, err := r.Thread().WaitingCall(); err == nil && call.ChangesName() {
+			lookup = fs.client.LookupToChange
+		}
+	}
+	found, err := lookup(r.Context(), dir.ino, name)
 	if err != nil {
 		return err
 	}
@@ -61,23 +71,25 @@ func (fs *fileSystem) lookup(r *request, dir *node) error {
 		child *node
 		inode fsop.Inode
 		lease fsclient.Lease
+		age   time.Duration
 	)
 	if found.Ino != 0 {
 		if inode, lease, err = fs.inodeOf(r.Context(), &found); err != nil {
 			return err
 		}
 		var lasting bool
-		if child, lasting = fs.reference(r.Thread(), &inode.Attr, place{dir, name}); !lasting {
+		if child, lasting = fs.reference(r.Thread(), &inode.Attr, at); !lasting {
 			found.Lease, lease = fsclient.Lease{}, fsclient.Lease{}
 		}
 		if err := fs.show(r.Context(), child, &inode, lease); err != nil {
 			fs.Forget(child.id, 1)
 			return err
 		}
+		age, _ = fs.ageOfDir(at)
 		out.NodeId, out.Attr = uint64(child.id), kernelAttr(&inode.Attr)
 	}
 	r.ReplyCached(fusedev.Bytes(&out), func(deadline clock.Instant) bool {
-		out.SetEntryTimeout(fs.grantName(dir, name, &found, r.Thread(), deadline))
+		out.SetEntryTimeout(fs.grantName(dir, name, &found, age, r.Thread(), deadline))
 		if child != nil {
 			out.SetAttrTimeout(child.grantAttr(&inode, lease, deadline))
 		}
@@ -100,14 +112,21 @@ func (fs *fileSystem) inodeOf(ctx context.Context, found *fsclient.Found) (fsop.
 	return fs.client.Stat(ctx, found.Ino)
 }
 
-// grantName returns the timeout for a reply to the caller's look-up, and records it.
-func (fs *fileSystem) grantName(dir *node, name string, found *fsclient.Found, caller thread.ID, deadline clock.Instant) time.Duration {
+// grantName returns the timeout for a reply to the caller's look-up, and records it. age is how long the name has stood
+// for this directory, if it stands for one.
+func (fs *fileSystem) grantName(dir *node, name string, found *fsclient.Found, age time.Duration, caller thread.ID, deadline clock.Instant) time.Duration {
 	cookie := fsop.CookieOf(name)
 	dir.mu.Lock()
 	defer dir.mu.Unlock()
 	cached, known := dir.names[cookie]
 	timeout := timeoutUnder(found.Lease, deadline, nameTimeout)
-	if timeout == 0 || deadline < dir.namesHot || dir.changes > 0 || known && cached.name != name {
+	if deadline < dir.namesHot {
+		// Every path through a subdirectory would pay for its parent's heat, and one that has stayed put seldom moves.
+		if timeout = min(timeout, age/2); age < settledAfter || found.Lease.Key.Kind != fsop.KindName {
+			timeout = 0
+		}
+	}
+	if timeout == 0 || dir.changes > 0 || known && cached.name != name {
 		if cached.name == name {
 			cached.endedFor = caller
 			dir.names[cookie] = cached
@@ -231,6 +250,9 @@ func (fs *fileSystem) changeNames(r *request, mayBounce bool, change func() erro
 	}
 	key := fsop.NameKey(places[0].dir.ino, places[0].name)
 	fs.mu.Lock()
+	for _, p := range places {
+		fs.put(fs.placed[p], p) // its age starts again
+	}
 	last, retried := fs.retries[r.Thread()]
 	bounces := cached && mayBounce && r.Thread() != 0 && (!retried || last.bounced != key && last.bounced != fsop.Key{})
 	if bounces {
@@ -263,5 +285,13 @@ func (n *node) endChange() {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.changes--
-	n.namesHot = leaseClock.Now().Add(hotFor)
+	n.changedHereAt = leaseClock.Now()
+	n.namesHot = n.changedHereAt.Add(hotFor)
+}
+
+// changesHere reports whether this mount has lately changed the directory.
+func (n *node) changesHere() bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return leaseClock.Now().Sub(n.changedHereAt) < hotFor
 }

@@ -3,6 +3,7 @@ package mount
 import (
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -25,13 +26,15 @@ import (
 
 // node is an inode as the kernel knows it, and what the kernel may have cached of it.
 type node struct {
-	id  fusedev.NodeID
-	ino ident.Ino
+	id    fusedev.NodeID
+	ino   ident.Ino
+	isDir bool
 
 	// These are guarded by fileSystem.mu.
 	lookups   uint64 // the kernel's references
 	place     place  // where the kernel was last told that it is
-	scattered bool   // the kernel may have it somewhere else
+	placedAt  clock.Instant
+	scattered bool // the kernel may have it somewhere else
 
 	mu sync.Mutex // guards what follows
 	attrCache
@@ -132,7 +135,7 @@ func (n *node) mayMove(to place) bool {
 // newNode needs fs.mu.
 func (fs *fileSystem) newNode(attr *fsop.Attr) *node {
 	fs.lastNode++
-	n := &node{id: fs.lastNode, ino: attr.Ino}
+	n := &node{id: fs.lastNode, ino: attr.Ino, isDir: attr.IsDir()}
 	n.inode.Attr, n.shown, n.sized = *attr, attr.DataVersion, true
 	fs.nodes[n.id] = n
 	return n
@@ -146,9 +149,19 @@ func (fs *fileSystem) put(n *node, at place) {
 	if fs.placed[n.place] == n {
 		delete(fs.placed, n.place)
 	}
-	if n.place = at; at.dir != nil {
+	if n.place, n.placedAt = at, leaseClock.Now(); at.dir != nil {
 		fs.placed[at] = n
 	}
+}
+
+// ageOfDir returns how long the kernel has had a directory at a place, if it has one there.
+func (fs *fileSystem) ageOfDir(at place) (age time.Duration, isDir bool) {
+	fs.mu.RLock()
+	defer fs.mu.RUnlock()
+	if n := fs.placed[at]; n != nil && n.isDir {
+		return leaseClock.Now().Sub(n.placedAt), true
+	}
+	return 0, false
 }
 
 // linked counts the reference that the reply to LINK gives the kernel.

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/exec"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -11,6 +13,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/shoal-fs/shoal/internal/mount/thread"
 )
 
 func (f folder) mkdirs(names ...string) {
@@ -135,6 +139,19 @@ func TestAFolderCanSwapPlacesWithItsParent(t *testing.T) {
 	inner := b.open("outer/inner", os.O_RDONLY)
 	must(t, errors.Join(unix.Rename(a.path("outer/inner"), a.path("inner")), unix.Rename(a.path("outer"), a.path("inner/outer"))))
 	must(t, unix.Fstatat(int(inner.Fd()), "outer", new(unix.Stat_t), 0))
+}
+
+// The holder never makes a request, so only its descriptor can give it away.
+func TestAPassedDescriptorIsFound(t *testing.T) {
+	a, _ := twoMounts(t)
+	a.write("file", "")
+	file, stat := a.open("file", os.O_RDONLY), a.stat("file")
+	holder := exec.Command("sleep", "60")
+	holder.ExtraFiles = []*os.File{file}
+	must(t, holder.Start())
+	defer func() { _, _ = holder.Process.Kill(), holder.Wait() }()
+	wantEqual(t, "whether the holder is found", slices.Contains(thread.Holding(stat.Dev, stat.Ino), thread.ID(holder.Process.Pid)), true)
+	wantEqual(t, "the holders on another device", len(thread.Holding(stat.Dev+1<<40, stat.Ino)), 0)
 }
 
 // isCached reports whether the kernel has the first page of a file.

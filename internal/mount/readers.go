@@ -8,8 +8,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/shoal-fs/shoal/internal/fsop"
 	"github.com/shoal-fs/shoal/internal/mount/thread"
 	"github.com/shoal-fs/shoal/internal/rule"
@@ -148,8 +146,7 @@ func awaitEach(ctx context.Context, threads []thread.ID, done func(thread.ID) bo
 		if ctx.Err() != nil {
 			return false
 		}
-		// time.Sleep would round a short pause up to a millisecond.
-		_ = unix.Nanosleep(new(unix.NsecToTimespec(int64(min(leaseClock.Now().Sub(start)/4, 5*time.Millisecond)))), nil)
+		thread.Pause(min(leaseClock.Now().Sub(start)/4, 5*time.Millisecond))
 	}
 	return true
 }

@@ -3,7 +3,6 @@ package shard
 import (
 	"context"
 	"errors"
-	"slices"
 	"syscall"
 	"time"
 
@@ -17,8 +16,6 @@ import (
 )
 
 const (
-	// nobody stands in for a squashed root.
-	nobody = 65534
 
 	// recordOverhead is about what a change adds to the log beside its payload.
 	recordOverhead = 512
@@ -63,14 +60,8 @@ func vet(req *namespace.Request, from creds.Identity, payload []byte) error {
 	case from.Role < creds.Client && !onlySharesLock(req.Change):
 		return syscall.EROFS
 	}
-	if user := &req.User; from.SquashRoot {
-		if req.Squashed = user.UID == 0; req.Squashed {
-			user.UID = nobody
-		}
-		if user.GID == 0 {
-			user.GID = nobody
-		}
-		user.Groups = slices.DeleteFunc(user.Groups, func(gid uint32) bool { return gid == 0 })
+	if from.SquashRoot {
+		req.Squashed, req.User = req.User.UID == 0, req.User.Squashed()
 	}
 	return nil
 }

@@ -44,9 +44,12 @@ func (id ID) WaitingCall() (Call, error) {
 		if !errors.Is(err, ErrRunning) || pause > time.Second {
 			return call, err
 		}
-		time.Sleep(pause)
+		Pause(pause)
 	}
 }
+
+// Pause sleeps between two looks at a thread. time.Sleep would round a short pause up to a millisecond.
+func Pause(d time.Duration) { _ = unix.Nanosleep(new(unix.NsecToTimespec(int64(d))), nil) }
 
 var renameCalls = append([]uint64{unix.SYS_RENAMEAT, unix.SYS_RENAMEAT2}, oldRenameCalls...)
 
@@ -63,6 +66,12 @@ func (c Call) OnlyWalks() bool { return slices.Contains(pathCalls, c.number) }
 func (c Call) Renames() bool { return slices.Contains(renameCalls, c.number) }
 
 var statCalls = append([]uint64{unix.SYS_NEWFSTATAT, unix.SYS_FSTAT, unix.SYS_STATX}, oldStatCalls...)
+
+// ChangesName reports whether the call is known to be a rename, or an open that must create its file.
+func (c Call) ChangesName() bool {
+	const createNew = unix.O_CREAT | unix.O_EXCL
+	return c.Renames() || c.number == unix.SYS_OPENAT && c.args[2]&createNew == createNew
+}
 
 // Stats reports whether the call is a stat.
 func (c Call) Stats() bool { return slices.Contains(statCalls, c.number) }
