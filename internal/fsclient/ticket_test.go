@@ -1,0 +1,53 @@
+package fsclient_test
+
+import (
+	"context"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/shoal-fs/shoal/internal/fsop"
+)
+
+// forgetAfter is long enough for a shard to drop its answers.
+const forgetAfter = fsop.KeepRepliesFor * 3 / 2
+
+func TestAChangeIsSentAgainAfterForgotten(t *testing.T) {
+	withPair(t, func(ctx context.Context, p pair) {
+		f := p.create(ctx, "log", []byte("a"))
+		time.Sleep(forgetAfter)
+		log := p.b.Open(f.Ino())
+		for _, want := range []uint64{2, 1} { // only the first has a ticket from before the dropped answers
+			if sent := requestsOf(p.b, func() { must(log.Append(ctx, root, []byte("b"))) }); sent != want {
+				p.Errorf("an append took %d requests, want %d", sent, want)
+			}
+		}
+		if got := string(readAll(ctx, f, 9)); got != "abb" {
+			p.Errorf("the file holds %q", got)
+		}
+	})
+}
+
+func TestAChangeWhoseAnswerWasForgottenIsNotRepeated(t *testing.T) {
+	withPair(t, func(ctx context.Context, p pair) {
+		f := p.create(ctx, "log", []byte("a"))
+		log := p.b.Open(f.Ino())
+		must(log.Append(ctx, root, []byte("b")))
+		for _, node := range p.cluster.Names("nodes") {
+			p.cluster.Net.Cut(string(node), "b")
+		}
+		appended := make(chan error)
+		go func() {
+			_, err := log.Append(ctx, root, []byte("c"))
+			appended <- err
+		}()
+		time.Sleep(forgetAfter)
+		for _, node := range p.cluster.Names("nodes") {
+			p.cluster.Net.Heal(string(node), "b")
+		}
+		p.want(<-appended, syscall.EIO)
+		if got := string(readAll(ctx, f, 9)); got != "abc" {
+			p.Errorf("the file holds %q", got)
+		}
+	})
+}
