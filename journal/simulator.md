@@ -49,7 +49,7 @@ reports that it was undone; the test now drains again in just that case.
   without revocations, 20 without intents' holds, 12 without exactly-once, 7 without waiting out a lease, and once
   without commit before acknowledgment. After faults were aimed at owners, 70 seeds failed 5 times for that last rule and
   once for restarted replicas that vouch, but never for the owner's check of its lease, nor for six of the rules on seals,
-  restarts and copying. Scripted schedules check those.
+  restarts and copying (a run cut off at its limit of 70 s would also have counted as none). Scripted schedules check those.
 - Leaving out the rule that a sweep spares later epochs can lose nothing by itself: an owner deletes only after a
   checkpoint, which a replaced one cannot commit. Its check plants an object in the bucket.
 - A paused node's timers go on firing. Only a freeze of all machines at once stops them.

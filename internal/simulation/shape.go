@@ -22,7 +22,7 @@ type shape struct {
 	load    workload.Options
 	clients int
 	// stretch makes faults last that many times as long, so that they outlast the product's own patience.
-	stretch time.Duration
+	stretch int
 	storms  int
 	// lull comes between the load and the audit. A long one lets owners compact, sweep and purge.
 	lull time.Duration

@@ -51,7 +51,7 @@ func (r *run) rage(random *rand.Rand, span time.Duration, faults ...fault) {
 	for _, strike := range faults {
 		b := &blow{run: r, random: ident.SeededRandom(random.Uint64())}
 		b.lasts = pick(random, between(random, 0, time.Second), between(random, time.Second, 5*time.Second), between(random, 3*time.Second, 12*time.Second))
-		b.lasts *= r.shape.stretch
+		b.lasts *= time.Duration(r.shape.stretch)
 		after := between(random, 0, span)
 		raging.Go(func() {
 			time.Sleep(after)
