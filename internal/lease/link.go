@@ -76,6 +76,13 @@ func (l *link) wantsPoll() bool {
 	return false
 }
 
+// vacant reports whether all the leases that were on the node have moved on.
+func (l *link) vacant() bool {
+	l.holder.mu.Lock()
+	defer l.holder.mu.Unlock()
+	return len(l.tenures) == 0 && l.lastUse != 0
+}
+
 func (l *link) poll() {
 	h := l.holder
 	req := pollRequest{Holder: h.ID}
@@ -84,6 +91,9 @@ func (l *link) poll() {
 		reply, _, err := pollMethod.Call(ctx, h.Client, l.addr, new(req))
 		cancel()
 		if err != nil {
+			if l.vacant() { // the node has probably drained and left
+				retry = clock.LeaseTerm / 2
+			}
 			_ = clock.Sleep(h.life, retry) // wantsPoll sees the close
 			retry = min(2*retry, maxRetry)
 			continue

@@ -10,7 +10,7 @@ import (
 
 const (
 	// balancingMoves is the most handoffs that a node takes part in at once for the sake of balance alone.
-	balancingMoves = 16
+	balancingMoves = 12
 
 	// Load is clearly uneven when a node has unevenLoad times the mean, and at least busyLoad.
 	unevenLoad = 1.5

@@ -57,6 +57,10 @@ type tiering struct {
 	// pressing is what the shard last held of a journal that was over highPressure, or zero.
 	pressing atomic.Int64
 
+	// flushAt is how much makes the next flush worth while. It is drawn at random, or shards that are written at the
+	// same rate would all flush at once. Only the tiering loop uses it.
+	flushAt int64
+
 	// The owner's mu guards the rest.
 	spared spared
 	// audits counts those that are running. No object is deleted meanwhile.
@@ -176,7 +180,13 @@ func (o *owner) tierLoop() {
 		if collect {
 			collectAt = now.Add(collectEvery)
 		}
+		if o.tiering.flushAt == 0 {
+			o.tiering.flushAt = packBytes/4 + o.host.Random.Int64N(packBytes)
+		}
 		work := o.workDue(now, collect)
+		if work.flushThrough > 0 {
+			o.tiering.flushAt = 0
+		}
 		if !work.checkpoint && !work.compact {
 			continue
 		}
@@ -227,7 +237,7 @@ func (o *owner) workDue(now clock.Instant, collect bool) (work due) {
 			work.flushThrough = visible
 		case vacating:
 			work.flushThrough, work.unhurried = visible, min(dirty, packBytes)
-		case dirty >= packBytes && age >= 2*settleFor:
+		case dirty >= o.tiering.flushAt && age >= 2*settleFor:
 			work.flushThrough = o.history.olderThan(now, settleFor)
 		}
 	}
