@@ -80,7 +80,9 @@ type Result struct {
 	// Moved is when the leaver was first seen to own and serve nothing, and Served when others then served every shard.
 	Moved  time.Duration `json:"moved_ns"`
 	Served time.Duration `json:"served_ns"`
-	// Safe is when the drain said that the node might be terminated. Unflushed is what the bucket still lacked then.
+	// Safe is when the drain said that the node might be terminated. Healthy is when, after the last crash, everything
+	// was in three zones again, and Unflushed is what the bucket still lacked then.
+	Healthy   time.Duration       `json:"healthy_ns"`
 	Safe      time.Duration       `json:"safe_ns"`
 	Unflushed int64               `json:"unflushed_bytes"`
 	Pauses    admin.HandoffPauses `json:"handoff_pauses"`
@@ -98,11 +100,13 @@ func (r *Result) String() string {
 	gb := func(n int64) float64 { return float64(n) / 1e9 }
 	return fmt.Sprintf(`Unflushed at first   %.2f GB of the %.2f GB written, with %.2f GB in the %d shards of %s
 Its shards moved in  %.2f s, and every shard was served at %.2f s
-Safe to terminate at %.2f s, with %.2f GB still unflushed and %d requests throttled
+Safe to terminate at %.2f s
+Healthy again at     %.2f s, with %.2f GB still unflushed and %d requests throttled
 Handoff pauses       %d, with a median of %.1f ms, a p99 of %.1f ms and a worst of %.1f ms
 Largest node         %d MB before, at most %d MB while the shards moved, and at most %d MB until the end
 Read back            %.2f GB, and the %d small files written meanwhile; the longest call took %.2f s
-`, gb(r.Held), gb(r.Written), gb(r.Owned), r.Shards, Leaver, r.Moved.Seconds(), r.Served.Seconds(), r.Safe.Seconds(), gb(r.Unflushed), r.Throttled,
+`, gb(r.Held), gb(r.Written), gb(r.Owned), r.Shards, Leaver, r.Moved.Seconds(), r.Served.Seconds(), r.Safe.Seconds(),
+		r.Healthy.Seconds(), gb(r.Unflushed), r.Throttled,
 		r.Pauses.Count, r.Pauses.P50*1e3, r.Pauses.P99*1e3, r.Pauses.Worst*1e3, r.MemoryBefore/1e6, r.MemoryMoving/1e6, r.MemoryMost/1e6,
 		gb(r.Checked), r.Notes, r.Verdict.Longest.Took.Seconds())
 }
@@ -216,7 +220,7 @@ func (r *run) drain(outer context.Context, view target.FS) error {
 	if err != nil {
 		return err
 	}
-	result.MemoryMost = max(result.MemoryMost, result.MemoryMoving)
+	result.Healthy, result.MemoryMost = time.Since(r.began), max(result.MemoryMost, result.MemoryMoving)
 	result.Unflushed, result.Throttled = after.DirtyBytes, after.Bucket.Throttled-min(before.Bucket.Throttled, after.Bucket.Throttled)
 	result.Pauses = admin.DescribePauses(after.HandoffPauses.All.Since(before.HandoffPauses.All))
 	return nil
