@@ -36,6 +36,38 @@ who was dead, and no takeover had been declared after 2.5 s. Now a new watcher c
 The client's wait is from whole nodes, with the planner among the victims. If the watchers of all three zones die at
 once, others must first start watching, and the nodes are declared down within 4 s.
 
+## Nodes that answer the planner but not each other
+
+An owner that reached the watchers and not its replicas used to count as alive, and its shards stalled for good.
+
+| option | fault |
+| --- | --- |
+| Each shard reports whether its lease runs | It blames the owner when its replicas have died, and says nothing of where to put the shard. Only reasoned. |
+| Place each segment around the broken links | Transactions and cache fills need links that no segment uses. Only reasoned. |
+| **Take one end of each broken link out of service** | Chosen. The rest of the planner then treats it as down. |
+
+Each journal reports the peers that leave its heartbeats unanswered. A link counts only between two nodes that are both
+alive, and after 1.8 s, by when a node that is silent to all is dead. Nodes that are down already go first, so one that
+returns displaces nobody, and a choice once made stays. Then goes the node with the most broken links. Shards that it can
+still commit are handed off, which costs no wait for a lease.
+
+Four things failed in the test, which renames files between all shards of 9 nodes:
+
+| first try | longest call | cure |
+| --- | --- | --- |
+| Probe only the links that logs use, and all once one is late | 40 s, until healed: two owners needed a link for a transaction alone | Every link gets a heartbeat each 0.9 s: 330 calls a second for a node among 300 |
+| The planner declares dead whoever it cannot hear itself | 4.8 s: those nodes held live leases, so a takeover waited 3 s | The other watchers relay their reports |
+| A takeover hears all replicas at once | 5.2 s: the cut-off owner's own replica had a fresh promise | That replica is asked 100 ms later |
+| Each link must be 1.8 s old | 5.4 s: a shard was handed to a node that went out next | Once one node goes, all late links count |
+
+With these, the longest call in 98 runs of seven kinds of cut was 3.6 s. The price is that one bad link idles a whole
+node, and a cut between two zones idles one of them.
+
+## Restarts
+
+A drain gives up the volume, and a crash costs a 3 s wait for leases. A restart is a drain that stops early: the node hands
+off its shards, leaves every open segment, and exits with its closed segments still in the configuration.
+
 ## Time without state
 
 The planner needs patience in several places: for joiners, for a flush, for a takeover that keeps failing. Each such
@@ -71,6 +103,7 @@ remains, though safety would allow it at two. A replica that is merely down is k
 
 ## Open
 
-- An owner that reaches the watchers but not its own replicas counts as alive, because shards do not report their leases.
+- Links between clients and nodes, and between nodes and the bucket, are not watched. A node that only its clients
+  cannot reach keeps its shards.
 - Replicas are picked without regard to which nodes already talk to each other. Fewer partners for each owner would
   batch appends and heartbeats better; that is unmeasured.
