@@ -102,6 +102,15 @@ func (c *Cluster) survey(ctx context.Context) (*sight, error) {
 	if has := reply.Delta.Config.Epoch; has < c.newest() || len(reply.Nodes) != len(c.known.Nodes) {
 		return nil, fmt.Errorf("%w: the node at %s is behind, at epoch %d of %d", ErrNoNode, addr, has, c.newest())
 	}
+	// What a silent node last said of a shard stands only until the shard is served by another.
+	for i := range reply.Nodes {
+		if report := &reply.Nodes[i].Reply.Report; !reply.Nodes[i].Answered {
+			report.Shards = slices.DeleteFunc(report.Shards, func(s planner.ShardStatus) bool {
+				segment := c.known.Segment(config.SegmentID{Shard: s.Shard, Epoch: s.Epoch})
+				return segment == nil || segment.Closed
+			})
+		}
+	}
 	return &sight{Config: c.known.Config, nodes: reply.Nodes, total: reply.Total}, nil
 }
 

@@ -55,7 +55,8 @@ func (s *sight) problems(health planner.Health) (problems []string) {
 			say("node %s in zone %s does not answer, and %d segments have a copy on its volume: start it again, or, if its "+
 				"disk is gone for good, run `shoal node lost %s`", n.Name, n.Zone, needed, name)
 		case !s.nodes[i].Answered:
-			say("node %s in zone %s does not answer, and nothing needs its volume: start it again, or drain it to forget it", n.Name, n.Zone)
+			say("node %s in zone %s does not answer at %s, and nothing needs its volume: start it again, or check that address, "+
+				"or drain it to forget it", n.Name, n.Zone, n.Addr)
 		case !s.nodes[i].Reply.Connected && len(zones) >= 2:
 			say("node %s answers, but is stuck or cannot reach another zone: check its log and its network", n.Name)
 		}

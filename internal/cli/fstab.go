@@ -6,10 +6,12 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"slices"
 	"strings"
 	"syscall"
 
+	"github.com/moby/sys/mountinfo"
 	"github.com/spf13/pflag"
 	"golang.org/x/sys/unix"
 )
@@ -27,7 +29,8 @@ var errReported = errors.New("the cause has been printed")
 // alreadySo lists the options of fstab that ask for nothing, or for what every mount does.
 var alreadySo = []string{"", "defaults", "rw", "_netdev", "auto", "noauto", "nofail", "nosuid", "nodev", "exec", "async", "noatime", "relatime"}
 
-// helperArgs turns the arguments that mount(8) gives a helper into those of `shoal mount`, or into none for a dry run.
+// helperArgs turns the arguments that mount(8) gives a helper into those of `shoal mount`, or into none if there is nothing
+// to do.
 func helperArgs(args []string) ([]string, error) {
 	flags := pflag.NewFlagSet(helperName, pflag.ContinueOnError)
 	options, fake := flags.StringSliceP("options", "o", nil, ""), flags.BoolP("fake", "f", false, "")
@@ -53,10 +56,17 @@ func helperArgs(args []string) ([]string, error) {
 			return nil, fmt.Errorf("unknown mount option %q: use the flags of `shoal mount --help` without dashes, as in zone=a", option)
 		}
 	}
-	if *fake {
+	if *fake || mountedAndAlive(flags.Arg(1)) {
 		return nil, nil
 	}
 	return append(translated, "--", flags.Arg(1)), nil
+}
+
+// mountedAndAlive makes `mount -a` safe to repeat. It cannot tell by itself, since a mount's source is not its address.
+func mountedAndAlive(dir string) bool {
+	dir, _ = filepath.Abs(dir)                                         // mount(8) gives an absolute path
+	mounts, _ := mountinfo.GetMounts(mountinfo.SingleEntryFilter(dir)) // if in doubt, mounting is tried
+	return len(mounts) > 0 && mounts[0].FSType == "fuse.shoal" && unix.Statfs(dir, new(unix.Statfs_t)) == nil
 }
 
 // detach runs this command line again in a session of its own, and returns once that has called leaveParent or exited.

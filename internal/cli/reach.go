@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"strconv"
 
 	"github.com/spf13/cobra"
 
@@ -50,12 +51,16 @@ func (r *reach) forAdmin(cmd *cobra.Command) *cobra.Command {
 }
 
 func (r *reach) loadCredential(cmd *cobra.Command) (*creds.Credential, error) {
-	if r.credential == "" || len(r.addrs) == 0 && r.bucket.URL == "" {
+	if len(r.addrs) == 0 && r.bucket.URL == "" {
 		return nil, misuse(cmd, errors.New("name the cluster: a local one with --dir, any other with --credential and --addr"))
 	}
+	if r.credential == "" {
+		return nil, misuse(cmd, errors.New("--credential is missing"))
+	}
 	for _, addr := range r.addrs {
-		if _, _, err := net.SplitHostPort(addr); err != nil {
-			return nil, fmt.Errorf("%q is not the address of a node: write host:port", addr)
+		_, port, _ := net.SplitHostPort(addr) // which leaves the port empty if it fails
+		if _, err := strconv.ParseUint(port, 10, 16); err != nil {
+			return nil, fmt.Errorf("%q is not the address of a node: write host:port, such as node1:7460", addr)
 		}
 	}
 	return creds.Load(r.credential)

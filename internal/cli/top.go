@@ -142,10 +142,10 @@ func (f *folderNames) pathOf(ctx context.Context, dir ident.Ino) (string, error)
 	inode, _, err := f.client.Stat(ctx, dir)
 	for after, more := fsop.Cookie(0), true; more && err == nil; {
 		var page fsclient.Page
-		page, err = f.client.List(ctx, inode.Attr.Parent, after, false)
+		page, err = f.client.List(ctx, inode.Parent, after, false)
 		for _, entry := range page.Entries {
-			if after = fsop.CookieOf(entry.Name); entry.Entry.Ino == dir {
-				parent, err := f.pathOf(ctx, inode.Attr.Parent)
+			if after = fsop.CookieOf(entry.Name); entry.Ino == dir {
+				parent, err := f.pathOf(ctx, inode.Parent)
 				return path.Join(parent, entry.Name), err
 			}
 		}

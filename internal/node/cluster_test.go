@@ -219,8 +219,9 @@ func TestJoinerThatReachesOnlyTheWatchers(t *testing.T) {
 }
 
 func TestOwnerIsNotBlamedForItsReplicas(t *testing.T) {
-	for _, away := range []time.Duration{1200, 1500, 1700, 1900, 2200, 5000} {
-		t.Run(fmt.Sprint(away*time.Millisecond), func(t *testing.T) {
+	for _, milliseconds := range []int{1200, 1500, 1700, 1900, 2200, 5000} {
+		away := time.Duration(milliseconds) * time.Millisecond
+		t.Run(away.String(), func(t *testing.T) {
 			simulate(t, 9, func(w *world) {
 				before := w.config()
 				segment := before.Shards[0].Newest()
@@ -233,7 +234,7 @@ func TestOwnerIsNotBlamedForItsReplicas(t *testing.T) {
 				w.longestStall(func() {
 					w.Cut(replicas[0])
 					w.Cut(replicas[1])
-					time.Sleep(away * time.Millisecond)
+					time.Sleep(away)
 					w.Heal(replicas[0])
 					w.Heal(replicas[1])
 					time.Sleep(10 * time.Second)

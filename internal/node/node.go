@@ -135,7 +135,7 @@ func (n *Node) closeParts() {
 func (n *Node) start(ctx context.Context, o Options) error {
 	listener, err := o.Network.Listen(o.Listen)
 	if err != nil {
-		return err
+		return fmt.Errorf("%w: stop what listens there, or choose another --listen", err)
 	}
 	n.onClose(func() { _ = listener.Close() })
 	if n.addr, err = advertised(o.Advertise, listener.Addr()); err != nil {
@@ -215,7 +215,7 @@ func advertised(given string, listening net.Addr) (string, error) {
 		return "", fmt.Errorf("the advertised address must be host:port: %w", err)
 	}
 	if ip, err := netip.ParseAddr(host); host == "" || err == nil && ip.IsUnspecified() {
-		return "", fmt.Errorf("others cannot reach the node at %s: advertise one of this machine's addresses", addr)
+		return "", fmt.Errorf("others cannot reach the node at %s: advertise one of this machine's addresses, with --advertise", addr)
 	}
 	return addr, nil
 }

@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"log/slog"
@@ -124,6 +125,20 @@ func TestNodeWithAFailingDiskLeavesService(t *testing.T) {
 		}
 		if err := n.Wait(); !errors.Is(err, syscall.EIO) || !strings.Contains(err.Error(), "journal volume has failed") {
 			t.Fatalf("the node ended with %v", err)
+		}
+	})
+}
+
+func TestLoneNodeSaysWhatToCheck(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var log bytes.Buffer
+		o := soundOptions(t, 7)
+		o.Log = slog.New(slog.NewTextHandler(&log, nil))
+		n, err := node.Start(t.Context(), o)
+		check(t, err)
+		time.Sleep(30 * time.Second)
+		if n.Close(); strings.Count(log.String(), "can reach the advertised address") != 1 {
+			t.Errorf("the log is:\n%s", &log)
 		}
 	})
 }

@@ -21,6 +21,10 @@ const (
 	// The bucket is read only to find what was written past the nodes: by `node lost`, or by the last of a stop.
 	troubledReadEvery = time.Second
 	steadyReadEvery   = 30 * time.Second
+
+	// A node that is out of touch says so after firstComplaint rounds of readLoop, and again every complainEvery.
+	firstComplaint = 5
+	complainEvery  = 60
 )
 
 // petition is a request that waits for the next epoch.
@@ -179,13 +183,19 @@ func (m *Member) tookFromBucket(stored config.Stored, err error) {
 }
 
 func (m *Member) readLoop() {
-	last := m.o.Clock.Now()
+	last, outOfTouch := m.o.Clock.Now(), 0
 	for clock.Sleep(m.ctx, troubledReadEvery) == nil {
 		m.mu.Lock()
 		anyDown := slices.ContainsFunc(m.stored.Nodes, func(n config.Node) bool { return n.State == config.Down })
 		due := !m.connected() || m.bucketTrouble != "" ||
 			m.planning() && (anyDown || m.o.Clock.Now().Sub(last) >= steadyReadEvery)
+		if self := m.stored.NodeByBoot(m.o.Boot); m.connected() && (self == nil || self.State != config.Down) {
+			outOfTouch = 0
+		}
 		m.mu.Unlock()
+		if outOfTouch++; outOfTouch%complainEvery == firstComplaint {
+			m.o.Log.Warn("out of touch with the cluster: check that nodes run in other zones, and can reach the advertised address", "addr", m.o.Addr)
+		}
 		if !due {
 			continue
 		}
