@@ -1,10 +1,12 @@
 package fsck_test
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
+	"syscall"
 	"testing"
 	"time"
 
@@ -86,5 +88,47 @@ func TestSalvagedShardsThatDisagreeAreNamed(t *testing.T) {
 				w.Errorf("want %+v among %+v", want, problems)
 			}
 		}
+	})
+}
+
+// A checkpoint that is made among writes describes bytes that are only in the journals.
+func TestSalvagedFilesWithoutTheirBytesGiveErrorsAndAreNamed(t *testing.T) {
+	simulate(t, simcluster.Options{Seed: 8, Shards: 1}, func(w *world) {
+		w.put(ident.Root, "first", 1000)
+		flushed := make(chan error, 1)
+		go func() { flushed <- w.Admin().Flush(w.ctx, nil) }()
+		var names []string
+		for len(flushed) == 0 {
+			names = append(names, fmt.Sprintf("%03d", len(names)))
+			w.put(ident.Root, names[len(names)-1], 1000)
+			time.Sleep(20 * time.Millisecond)
+		}
+		w.must(<-flushed)
+		w.Wipe(simcluster.AllNodes)
+		plan, err := w.examine()
+		w.must(err)
+		w.must(plan.Apply(w.ctx))
+		w.Start(simcluster.AllNodes)
+		w.must(w.AwaitSettled(w.ctx))
+		w.reconnect()
+
+		var unreadable []string
+		for _, name := range names {
+			found, err := w.c.Lookup(w.ctx, ident.Root, name)
+			if w.must(err); found.Ino == 0 {
+				break
+			}
+			got := make([]byte, 1000)
+			if n, err := w.c.Open(found.Ino).Read(w.ctx, got, 0); errors.Is(err, syscall.EIO) {
+				unreadable = append(unreadable, "/"+name)
+			} else if err != nil || !bytes.Equal(got[:n], contents(name, n)) {
+				w.Errorf("%s gives wrong bytes, or %v", name, err)
+			}
+		}
+		if len(unreadable) == 0 {
+			w.Fatal("no file lost its bytes, so nothing was tested")
+		}
+		w.must(w.Admin().Flush(w.ctx, nil))
+		w.expectHarm(unreadable...)
 	})
 }

@@ -34,7 +34,7 @@ var ErrNothingLost = errors.New("the file system was stopped cleanly, so there i
 // Note is what an owner stores with the runs of a checkpoint.
 type Note struct {
 	Through ident.Pos
-	At      time.Time // by the owner's clock. The checkpoint has every change that was acknowledged before
+	At      time.Time // by the owner's clock. The checkpoint describes every change that was acknowledged before
 }
 
 // Encode returns the stored form.

@@ -17,6 +17,7 @@ import (
 func (o *owner) checkpoint(ctx context.Context) error {
 	var (
 		next    config.Checkpoint
+		trimmed = o.log.LastCheckpoint().TrimThrough
 		frozen  *tier.Frozen
 		pending []*change
 		emptied int // objects that no record after next.Through needs
@@ -31,7 +32,7 @@ func (o *owner) checkpoint(ctx context.Context) error {
 		if err == nil {
 			next.Through, next.TrimThrough = o.last, o.last
 			if oldest != 0 && RuleTrimFlushed.Kept() {
-				next.TrimThrough, o.oldestPatch = oldest-1, oldest
+				next.TrimThrough, o.oldestPatch = max(oldest-1, trimmed), oldest
 			}
 			o.copied.changes = nil
 			frozen, pending, emptied = o.store.Freeze(), slices.Clone(o.pending.changes), len(o.emptied)

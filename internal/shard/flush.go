@@ -186,7 +186,7 @@ func (o *owner) flushAll(ctx context.Context) error {
 	if err := o.awaitVisible(ctx, pending); err != nil {
 		return err
 	}
-	for o.log.LastCheckpoint().TrimThrough < through {
+	for o.log.LastCheckpoint().TrimThrough < through || o.hasPatchThrough(through) {
 		if err := o.flush(ctx, through, spareNothing); err != nil {
 			return err
 		}
@@ -195,4 +195,11 @@ func (o *owner) flushAll(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// hasPatchThrough can be true of a trimmed position only after a salvage.
+func (o *owner) hasPatchThrough(pos ident.Pos) bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.summary.Patches > 0 && o.oldestPatch <= pos
 }

@@ -1,0 +1,98 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"github.com/shoal-fs/shoal/internal/admin"
+	"github.com/shoal-fs/shoal/internal/fsck"
+)
+
+func fsckCommand() *cobra.Command {
+	var target reach
+	var options fsck.Options
+	var asJSON bool
+	cmd := &cobra.Command{
+		Use:   "fsck",
+		Short: "Check the tree and every stored checksum, while the cluster runs",
+		Long: `Check the tree and every stored checksum, while the cluster runs.
+
+The nodes read their journals, and all that their shards have in the bucket. Damaged files are named by path. The exit
+status is 0 only if all was checked and nothing was wrong.`,
+		Example: "  shoal fsck --addr node1:7460 --credential /etc/shoal/admin.pem",
+		Args:    takes(""),
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			var report *fsck.Report
+			err := target.administer(cmd, "", func(ctx context.Context, cluster *admin.Cluster, show func(string)) (err error) {
+				if options.Router, err = cluster.Router(ctx); err != nil {
+					return err
+				}
+				defer options.Router.Close()
+				options.Client, options.Progress = cluster.Client, func(now fsck.Progress) {
+					show(fmt.Sprintf("%d of %d %s; %s files, %s read", now.Done, now.Total, now.Step, humanize.Comma(now.Files), formatSize(now.Bytes)))
+				}
+				report, err = fsck.Check(ctx, options)
+				return err
+			})
+			if err != nil {
+				return err
+			}
+			if asJSON {
+				return cmp.Or(json.NewEncoder(cmd.OutOrStdout()).Encode(report), fsckVerdict(report))
+			}
+			printFsck(cmd.OutOrStdout(), report)
+			return fsckVerdict(report)
+		},
+	}
+	cmd.Flags().BoolVar(&options.SkipPacks, "skip-data", false, "do not read the files' bytes from the bucket")
+	cmd.Flags().BoolVar(&asJSON, "json", false, "print the report as JSON")
+	return addTimeout(target.forAdmin(cmd), 0)
+}
+
+func printFsck(out io.Writer, r *fsck.Report) {
+	for _, p := range r.Problems {
+		line := p.What
+		if p.Path != "" {
+			line = p.Path + ": " + line
+		}
+		if p.Harmless {
+			line += " [programs are not affected]"
+		}
+		fmt.Fprintln(out, line)
+	}
+	n := humanize.Comma
+	fmt.Fprintf(out, "Checked %s files and %s directories: %s journal records, %s runs and %s packs, %s in all.\n",
+		n(r.Files), n(r.Directories), n(r.Records), n(r.Runs), n(r.Packs), formatSize(r.Bytes))
+	if r.Changing > 0 {
+		fmt.Fprintf(out, "The names of %d inodes kept changing, and were left unchecked.\n", r.Changing)
+	}
+	if fsckVerdict(r) == nil {
+		fmt.Fprintln(out, "Nothing is wrong.")
+	}
+}
+
+func fsckVerdict(r *fsck.Report) error {
+	harmful := 0
+	for _, p := range r.Problems {
+		if !p.Harmless {
+			harmful++
+		}
+	}
+	switch {
+	case r.Unlisted > 0:
+		return fmt.Errorf("%d problems are listed, and at least %d more are not", len(r.Problems), r.Unlisted)
+	case harmful > 0:
+		return fmt.Errorf("problems found: %d, of which %d can reach programs. Write a damaged file afresh, or remove it", len(r.Problems), harmful)
+	case len(r.Problems) > 0:
+		return fmt.Errorf("problems found: %d, and none can reach a program. `shoal flush` retires damaged journal records", len(r.Problems))
+	case len(r.Unreached) > 0:
+		return fmt.Errorf("the journals of %v were not checked, because those nodes do not answer", r.Unreached)
+	}
+	return nil
+}

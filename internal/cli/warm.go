@@ -1,0 +1,90 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"path/filepath"
+	"strings"
+
+	"github.com/dustin/go-humanize"
+	"github.com/moby/sys/mountinfo"
+	"github.com/spf13/cobra"
+
+	"github.com/shoal-fs/shoal/internal/creds"
+	"github.com/shoal-fs/shoal/internal/devcluster"
+	"github.com/shoal-fs/shoal/internal/ident"
+	"github.com/shoal-fs/shoal/internal/route"
+	"github.com/shoal-fs/shoal/internal/warm"
+	"github.com/shoal-fs/shoal/internal/wire"
+)
+
+func warmCommand() *cobra.Command {
+	var target reach
+	cmd := &cobra.Command{
+		Use:   "warm PATH...",
+		Short: "Load files and folders into the cluster's caches before a job",
+		Long: `Load files and folders into the cluster's caches before a job.
+
+A path is either inside a mount on this machine, or starts at the file system's root. Symbolic links below it are not
+followed. Nothing is pinned: what does not fit in the caches, or is not used, leaves them again.`,
+		Example: "  shoal warm /shows/reef/textures --addr node1:7460 --credential /etc/shoal/client.pem",
+		Args:    takes("PATH..."),
+		RunE: func(cmd *cobra.Command, paths []string) error {
+			if target.dir != "" {
+				local, err := devcluster.Open(target.dir)
+				if err == nil {
+					err = local.RequireUp()
+				}
+				if err != nil {
+					return err
+				}
+				target.addrs, target.credential = local.Addrs(), local.CredentialFile(creds.Client)
+			}
+			credential, err := target.loadCredential(cmd)
+			if err != nil {
+				return err
+			}
+			mounts, err := mountinfo.GetMounts(mountinfo.FSTypeFilter("fuse.shoal"))
+			if err != nil {
+				return err
+			}
+			for i := range paths {
+				paths[i] = fromRoot(paths[i], mounts)
+			}
+			options := warm.Options{Client: wire.NewClient(wire.ClientOptions{Network: wire.TCP{}, Credential: credential})}
+			defer options.Client.Close()
+			options.Router = route.NewRouter(route.Options{Client: options.Client, Seeds: target.addrs, Random: ident.NewRandom()})
+			defer options.Router.Close()
+
+			var done warm.Progress
+			err = withProgress(cmd.Context(), cmd, func(ctx context.Context, show func(string)) (err error) {
+				options.Progress = func(now warm.Progress) {
+					show(fmt.Sprintf("%s loaded, of %s in the %s files found so far", formatSize(now.LoadedBytes), formatSize(now.FoundBytes), humanize.Comma(now.Files)))
+				}
+				done, err = warm.Trees(ctx, options, paths...)
+				return err
+			})
+			if err != nil {
+				return err
+			}
+			fmt.Fprintf(cmd.OutOrStdout(), "Loaded %s in %s files.\n", formatSize(done.LoadedBytes), humanize.Comma(done.Files))
+			if len(done.Damaged) > 0 {
+				return fmt.Errorf("some files are damaged, and `shoal fsck` names them all: %s", strings.Join(done.Damaged, ", "))
+			}
+			return nil
+		},
+	}
+	target.addNodeFlags(cmd, "any")
+	return addTimeout(cmd, 0)
+}
+
+// fromRoot turns a path inside a mount into one from the file system's root, and leaves any other alone.
+func fromRoot(path string, mounts []*mountinfo.Info) string {
+	absolute, err := filepath.Abs(path)
+	for i := 0; err == nil && i < len(mounts); i++ {
+		if inside, err := filepath.Rel(mounts[i].Mountpoint, absolute); err == nil && filepath.IsLocal(inside) {
+			return filepath.Join(mounts[i].Root, inside)
+		}
+	}
+	return path
+}
