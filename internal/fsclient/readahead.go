@@ -4,6 +4,7 @@ import (
 	"context"
 	"sync"
 
+	"github.com/shoal-fs/shoal/internal/chunk"
 	"github.com/shoal-fs/shoal/internal/fsop"
 	"github.com/shoal-fs/shoal/internal/ident"
 )
@@ -16,8 +17,10 @@ const (
 	slowGain = 4
 	fastGain = 24
 	longRun  = 1 << 20
-	// maxReadAhead sustains 640 MB/s against a bucket that takes 200 ms.
-	maxReadAhead = 128 << 20
+	// maxReadAhead sustains about 900 MB/s when the slowest fetches take 300 ms.
+	maxReadAhead = 256 << 20
+	// One halving of the read-ahead is undone for each regrowAfter bytes read without another.
+	regrowAfter = 512 << 20
 	// maxSkew is how far out of order a sequential reader's requests may arrive.
 	maxSkew = 4 << 20
 )
@@ -32,6 +35,7 @@ type stream struct {
 	aheadFrom, aheadTo uint64
 	// halvings shrinks the read-ahead each time that some of it is evicted unread.
 	halvings uint
+	halvedAt uint64 // where halvings last changed
 }
 
 // advance notes a read, and returns the range to read ahead. limit is the most that the cache can spare.
@@ -51,7 +55,9 @@ func (s *stream) advance(file *fsop.Attr, offset, end, limit uint64, missed bool
 	}
 	if missed && offset >= s.aheadFrom && end <= s.aheadTo {
 		s.halvings = min(s.halvings+1, 4)
-		s.aheadTo = 0
+		s.aheadTo, s.halvedAt = 0, s.next
+	} else if s.halvings > 0 && s.next > s.halvedAt+regrowAfter {
+		s.halvings, s.halvedAt = s.halvings-1, s.next
 	}
 	if s.run < minRun {
 		return 0, 0
@@ -76,6 +82,19 @@ func (s *stream) advance(file *fsop.Attr, offset, end, limit uint64, missed bool
 	return from, to
 }
 
+func (s *stream) ran(bytes uint64) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.run >= bytes
+}
+
+// dropWindow evicts the window that has an offset of a file.
+func (c *Client) dropWindow(ctx context.Context, inode *fsop.Inode, offset uint64) {
+	if ref, err := c.chunkAt(ctx, inode, offset/chunk.Size); err == nil {
+		c.data.windows.remove(windowID(chunk.Name{Ino: inode.Ino, Index: ref.Index, Version: ref.Version}, int(offset%chunk.Size)))
+	}
+}
+
 // stoppedAt notes that the read-ahead got no further than offset.
 func (s *stream) stoppedAt(offset uint64) {
 	s.mu.Lock()
@@ -86,9 +105,18 @@ func (s *stream) stoppedAt(offset uint64) {
 func (f *File) readAhead(ctx context.Context, inode *fsop.Inode, offset, end uint64, missed bool) {
 	c := f.client
 	room := c.data.windows.limit
-	from, to := f.stream.advance(&inode.Attr, offset, end, uint64(room/3), missed)
+	ahead, fetching := room/3, room/2
+	// A stream through a file that does not fit keeps nothing behind it, and so may have most of the cache ahead.
+	passing := inode.Size > uint64(room)
+	if passing {
+		ahead, fetching = room/4*3, room/4*3
+	}
+	from, to := f.stream.advance(&inode.Attr, offset, end, uint64(ahead), missed)
+	if passing && windowEnd(offset) <= end && f.stream.ran(2*maxSkew) {
+		c.dropWindow(ctx, inode, offset-min(offset, maxSkew))
+	}
 	for ; from < to; from = windowEnd(from) {
-		if c.data.fetching.Load() > room/2 {
+		if c.data.fetching.Load() > fetching {
 			f.stream.stoppedAt(from)
 			return
 		}
