@@ -56,3 +56,6 @@ reports that it was undone; the test now drains again in just that case.
 - There is no mount, no file lock and no cache disk in a run, and no run lasts the 10 minutes after which answers are forgotten.
 - A refusal that comes from a participant, such as a directory that is not empty, counts if the name still leads to
   that inode afterwards. A name that goes away and comes back within that one round trip would pass. That is only reasoned.
+
+## How far it has run
+With all five cures in, 8,430 of the seeds 1 to 10,000 were run, and all passed.
