@@ -30,12 +30,12 @@ func (c *Cluster) Drain(ctx context.Context, progress func(DrainProgress), names
 	}
 	// The nodes are followed by volume, since a name may pass to a new node once the old one has gone. The names are
 	// looked up before the request, and again in the first epoch that is sure to hold it.
-	var volumes []ident.Volume
+	boots := map[ident.Volume]ident.Boot{} // as last seen
 	asked, resolved := false, false
 	return c.watch(ctx, show, func(s *sight) (bool, error) {
 		for _, n := range s.Nodes {
 			if !resolved && slices.Contains(names, n.Name) {
-				volumes = append(volumes, n.Volume)
+				boots[n.Volume] = n.Boot
 			}
 		}
 		if resolved = asked; !asked {
@@ -46,12 +46,18 @@ func (c *Cluster) Drain(ctx context.Context, progress func(DrainProgress), names
 		now = DrainProgress{}
 		holdings := planner.Holdings(s.Config)
 		for _, n := range s.Nodes {
-			if !slices.Contains(volumes, n.Volume) {
+			boot, followed := boots[n.Volume]
+			switch {
+			case !followed:
 				continue
-			}
-			if !n.Departing() {
+			case !n.Departing() && n.Boot == boot:
 				return true, fmt.Errorf("the drain of node %s was undone: it is not safe to terminate", n.Name)
+			case !n.Departing(): // it left, was started again, and has joined anew
+				if err := c.ask(ctx, &planner.Request{Drain: []ident.NodeName{n.Name}}); err != nil {
+					return false, err
+				}
 			}
+			boots[n.Volume] = n.Boot
 			now.Nodes++
 			now.Shards += holdings[n.Volume].Shards
 			now.Segments += holdings[n.Volume].Segments

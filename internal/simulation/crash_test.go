@@ -154,16 +154,8 @@ var procedures = map[string]procedure{
 	}},
 	"drain": {4, 4, 11, func(w world, c *fsclient.Client) (func() error, func(*fsclient.Client)) {
 		files, verify := filesEverywhere(w, c, 4)
-		first := w.config().NodeByName("n3").Boot
 		return func() error {
-			return appendDuring(w, c, files, func() error {
-				err := w.Admin().Drain(w.ctx, nil, "n3")
-				// A node that is started again just after it has left joins anew, and the drain must then say so.
-				if n := w.config().NodeByName("n3"); err != nil && n != nil && n.Boot != first && !n.Leaving {
-					return w.Admin().Drain(w.ctx, nil, "n3")
-				}
-				return err
-			})
+			return appendDuring(w, c, files, func() error { return w.Admin().Drain(w.ctx, nil, "n3") })
 		}, verify
 	}},
 }

@@ -1,0 +1,32 @@
+package shard_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/shoal-fs/shoal/internal/admin"
+	"github.com/shoal-fs/shoal/internal/simcluster"
+)
+
+// A supervisor starts the node again before the operator has seen that it left.
+func TestDrainOutlastsARejoin(t *testing.T) {
+	simulate(t, simcluster.Options{Seed: 20, Nodes: 4}, func(w world) {
+		restarted := false
+		w.must(w.Admin().Drain(w.ctx, func(now admin.DrainProgress) {
+			if restarted || now.Nodes == 0 {
+				return
+			}
+			for exited := false; !exited; exited, _ = w.Exited("n3") {
+				time.Sleep(100 * time.Millisecond)
+			}
+			w.Start("n3")
+			_, err := w.Node("n3")
+			w.must(err)
+			restarted = true
+		}, "n3"))
+		current, err := admin.Config(w.ctx, w.Bucket)
+		if w.must(err); !restarted || current.NodeByName("n3") != nil {
+			w.Errorf("restarted is %v, and the drain has left %+v", restarted, current.NodeByName("n3"))
+		}
+	})
+}
