@@ -503,7 +503,7 @@ func TestTakeoverDropsADamagedRecordThatNeverCommitted(t *testing.T) {
 
 // Each of many owners admits one large change at the same moment, which is more than the volumes hold.
 func TestOverfilledJournalEmptiesItself(t *testing.T) {
-	const owners = 9
+	const owners = 12
 	names := slices.Clone(replicas)
 	for i := range owners {
 		names = append(names, fmt.Sprintf("%c0", 'A'+i))

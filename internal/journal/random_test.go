@@ -16,7 +16,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/volume"
 )
 
-var seeds = flag.Uint64("seeds", 4, "how many seeds the random test runs")
+var seeds = flag.Uint64("seeds", 6, "how many seeds the random test runs")
 
 // history is all that one shard's owners have been told is committed.
 type history struct {

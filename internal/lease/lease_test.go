@@ -280,7 +280,7 @@ func TestRevocationReachesThousands(t *testing.T) {
 
 func TestNoStaleReadUnderFaults(t *testing.T) {
 	const keys = 30
-	for seed := range uint64(2) {
+	for seed := range uint64(5) {
 		inWorld(t, func(w *world) {
 			w.maxLeases = 48
 			random, end := ident.SeededRandom(seed), time.Now().Add(time.Minute)

@@ -249,7 +249,7 @@ func TestForgottenNodeJoinsAgain(t *testing.T) {
 	simulate(t, 4, 4, func(r *rig) {
 		r.net.Isolate("n3")
 		time.Sleep(5 * time.Second)
-		r.clock.skipped.Store(int64(time.Hour))
+		r.clock.skipped.Store(int64(16*time.Minute - 10*time.Second))
 		time.Sleep(5 * time.Second)
 		if !slices.ContainsFunc(r.since(time.Time{}), func(e epochAt) bool {
 			return e.Epoch > 5 && e.NodeByName("n3") == nil
