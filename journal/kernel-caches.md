@@ -25,7 +25,7 @@ How the chosen way works (`pages.go`, `readers.go`):
 - A read-only open of a leased file that has not changed for 2 s uses the page cache. Every other open is direct, and so is
   any open by a process whose `/proc/PID/syscall` the mount may not read.
 - A revocation ends the attribute timeout, so new reads stop at GETATTR. It then waits until each thread of the processes
-  that use the file, and of their descendants, is seen asleep outside a read of it, or has run for 20 ms.
+  that have the file open is seen asleep outside a read of it, or has run for 20 ms.
 - While the file has no lease, reads on descriptors that are already open go one at a time. The mount takes the read's range
   from `/proc`, fetches it in one atomic call, purges, and feeds the kernel from that snapshot.
 
@@ -45,8 +45,12 @@ The first four rows are `go test -bench . ./internal/mount`. At a low task rate 
 are read twice between republishes. About 17 million calls, a mix of reads and fstats, raced 9,000 in-place changes without a
 bad read: `go test -run Held ./internal/mount -race-for 45s` is one such run.
 
-The price is paid by publishing as well as by in-place writers, because a revocation does not say whether the bytes will
-change. If it did, a rename over a held file would need no drain.
+At first a revocation did not say whether the bytes would change, so publishing by rename paid for a drain too. Pages are now
+under a lease on the bytes alone. It costs a message, so a file under 64 KiB gets it only if it stays open for a second. The gate
+still asks for fresh attributes while those are recalled: the kernel would check permissions against whatever mode the reply held.
+
+The readers were first taken to be the openers and their descendants, which misses a descriptor that is passed on. Now every
+process's descriptors are searched: 25 ms for 4,100 descriptors, once for each in-place change of a file that is being read.
 
 Wrong guesses:
 
@@ -65,9 +69,13 @@ avoided: two mounts that each change a name that the other has cached, each unde
 | name timeout | median wait for a task's start, 5 tasks a second on 2 mounts | longest wait for a name (reasoned) |
 | --- | --- | --- |
 | 250 ms | 112 ms | 0.4 s |
-| **800 ms** | 52 ms | 0.95 s |
+| **500 ms** | not measured | 0.65 s |
+| 800 ms | 52 ms | 0.95 s |
 
-Attributes get up to 1 s. Whatever changed in the last 2 s gets no timeout.
+800 ms was the first choice. The checker then showed that wait on top of a takeover of 3.15 s, which misses the goal of 4 s.
+
+Attributes get up to 1 s. A file whose bytes changed in the last 2 s gets no timeout, nor does a name in a directory that
+did. Other changes of attributes cost 100 ms.
 
 The prototype let only GETATTR give attributes a timeout, because the kernel cannot be told to drop attributes of an inode
 that it has not installed yet. That doubles the cost of an expired path. Here LOOKUP gives one too, but only for an inode that
@@ -90,23 +98,43 @@ gets a timeout. go-fuse's server cannot write such a reply, so the loop is ours 
 - A name that came from a revoked listing is moved to a lease of its own where possible. Dropping a present name detaches
   mounts below it and makes getcwd fail.
 
-To create, write, close and rename still takes three look-ups at the owner beside the three changes.
+- A subdirectory that has stayed put for 200 ms keeps a timeout, of up to half its age, though its parent is hot.
+- A name that the caller is about to create or rename is looked up without a lease, which the change would only revoke.
+
+The last two took create, write, close and rename at depth 3 from about 30 requests to 15, and from two revocations to none.
+With 64 threads in a directory each, one mount went from 1,550 to 2,650 a second, and in one directory from 160 to 320, in single
+runs at a load average of 45 to 60. The Go client does 11,600 and 6,400. What is left is the kernel's: five permission checks on
+a directory whose times cannot be cached, three look-ups at the owner, and a lock on the directory that is held across each commit.
+
+## Names that move behind the kernel
+
+`shoal check watch` found three wrong answers that needed no fault. The first two have one cause: the kernel assumes that it
+alone moves names.
+
+- **Two mounts both won a rename**, in 165 of 300 races. `vfs_rename` returns 0 unasked if both names give one inode, and the other
+  mount had moved the file between the two look-ups.
+- **ESTALE for a moved directory.** `__d_unalias` in `fs/dcache.c` only tries the rename mutex and the old parent's lock, and the
+  call is repeated once.
+
+| option | outcome |
+| --- | --- |
+| answer the second look-up with ESTALE | `fuse_dentry_revalidate` turns the error into a fresh look-up. |
+| drop the old name first | Built first. Fails if anything is open inside the directory, or any other rename runs. |
+| a new node for every moved directory | Reasoned only. Never fails, but `getcwd` stays broken for processes inside the old one. |
+| **one try at moving the old node, then a new one; a throw-away node for a file in rename** | 0 of 300, and no ESTALE. Chosen (`nodes.go`). |
+
+The mount cannot see whether the kernel's move worked. It takes a GETATTR of the directory as proof, and a second look-up from
+the same thread as failure, so a wrong guess costs only a new node.
+
+- **stat hid another mount's growth** while this mount truncated, in 250 of 300 races. On 7.3 this happens during truncate and
+  fallocate, not during write, O_TRUNC or chmod, and only if the reply's size is the larger. That fits `FUSE_I_SIZE_UNSTABLE`, but
+  the source of 7.3 was not to hand. Holding stat back from SETATTR on is too late, since the kernel sets that flag first. But both
+  calls begin with a GETXATTR of `security.capability`, so `resizes.go` starts there, and also waits for stats that have their
+  reply and have not woken. One race in 300 still failed at first. Two causes were removed together: `/proc/PID/syscall` can show a
+  thread that is being woken as asleep, and a late note of one reply could be taken for the next. Then 0 of 2,000 failed.
 
 ## What the kernel does not allow
 
-- One request is the unit of atomicity: 1 MiB, less a page for an unaligned buffer.
-- If a file is overwritten in place while a mount has no lease (frozen, cut off, or a drain took over 300 ms), a cached read
-  that has copied part of the old version may be unable to finish. It is cut short or fails with EIO, and is not mixed.
-- A read can still be mixed if its thread gets no processor for 10 s, if it comes through io_uring or AIO without O_DIRECT, or if
-  its process is unknown: one that was handed the descriptor by a stranger and has not yet caused a GETATTR.
-- Mappings, sendfile and splice bypass the gate. They are purged before a change is acknowledged if the file was leased,
-  otherwise within about 1 s, and not at all while the mount is frozen. Stores to a mapping are saved at msync or munmap.
-- Before Linux 6.6, a shared mapping of a direct descriptor, so of any writable one, fails with ENODEV.
-- close does not wait for RELEASE. So flocks, open-file locks, and fcntl locks taken through a read-only descriptor end a moment
-  after close, as other mounts see it.
-- After an O_APPEND write that raced another mount's, the descriptor's offset is the kernel's guess.
-- bind of a socket to a name that was just looked up waits for that name's timeout.
-- Renaming a directory that another mount moved fails with ESTALE if a process here is inside it and nothing has looked it up since.
-- Timeouts start when the caller wakes, and count ticks. A caller stalled for over 50 ms just then, or a suspended machine, can
-  outlast a lease.
-- A mount process that is killed while it waits for a lock of its own kernel cannot exit until `umount -f` aborts the connection.
+[docs/posix.md](../docs/posix.md#what-the-kernel-makes-impossible) has the list. The worst is a cached read that has copied part
+of a version when the lease is lost. `filemap_read` returns what it has copied on any error, so the read cannot be started again,
+and the owner keeps no old version to finish it from. Only direct I/O for every open closes that, at half the task rate.

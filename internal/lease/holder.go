@@ -21,7 +21,7 @@ const leaveWithin = 500 * time.Millisecond
 type Observer interface {
 	// Revoke drops whatever is held under keys. By now the holder's own cache has dropped them, and Until is zero for
 	// every earlier Lease on them. It is called for every key that the owner revokes, cached by the holder or not, and
-	// may be called again for a key while an earlier call runs. It may block for about 300 ms: the change waits, while
+	// may be called again for a key while an earlier call runs. It may block for about a second: the change waits, while
 	// other revocations and renewals go on. It reports whether pages of any of the inodes may be cached.
 	Revoke(keys []fsop.Key) (pages bool)
 	// Purge is the second round, after a Revoke that reported pages. The change is now visible, and is acknowledged

@@ -162,7 +162,11 @@ func (fs *fileSystem) Revoke(keys []fsop.Key) (pages bool) {
 				fs.dropAttr(n, hotFor)
 				if n.mayBeRead() && !slices.Contains(draining, n) {
 					draining = append(draining, n)
-					waits.Go(func() { fs.drainLoose(n, revokeDrainLimit) })
+					limit := attrDrainLimit
+					if slices.Contains(keys, fsop.DataKey(n.ino)) {
+						limit = dataDrainLimit
+					}
+					waits.Go(func() { fs.drainLoose(n, limit) })
 				}
 				pages = pages || n.mayGetPages()
 			case fsop.KindName, fsop.KindListing:

@@ -19,9 +19,10 @@ var RuleDrainReads = rule.Declare("a file's pages change only once running reads
 const (
 	// readCPU is far more processor time than the kernel needs to copy the longest atomic read.
 	readCPU = 20 * time.Millisecond
-	// revokeDrainLimit bounds how long a change waits for reads, which may themselves wait for the change. Those that
-	// outlast it are treated as after a lapsed lease.
-	revokeDrainLimit = 300 * time.Millisecond
+	// These bound how long a change waits for reads. Those that outlast it are treated as after a lapsed lease. A read
+	// may itself wait for a rename, but never for a change of bytes.
+	attrDrainLimit = 300 * time.Millisecond
+	dataDrainLimit = time.Second
 	// drainLimit keeps a thread that gets no processor from shutting a file's gate for good.
 	drainLimit = 10 * time.Second
 )
