@@ -1,0 +1,42 @@
+# Damage, fsck and salvage
+
+Only the chosen designs were built. Each comparison is reasoning.
+
+## One bad chunk must not stop a shard
+A flush that cannot read a chunk cannot trim the log, and a full journal stops every shard on that volume.
+
+| Option | Verdict |
+| --- | --- |
+| Skip the chunk | The log is still pinned |
+| A "lost" flag in the chunk's state | Every reader must learn it, and the chunk's sound bytes are thrown away |
+| Store the chunk with wrong checksums on the lost blocks | Chosen. Readers, caches and fsck already handle that, and overwriting the blocks cures it |
+
+The mark is for good, so a block is given up only after the bucket has sent the same wrong bytes twice. Four failed reads
+would not do: a network that damages every body would then destroy sound data.
+
+Compaction writes off the dead bytes of a pack whose live chunks it cannot read. Otherwise that pack stays the emptiest
+for ever.
+
+## Parity in runs
+A small shard is one block. One flipped bit there would keep it from starting, and programs would wait rather than get EIO.
+A second copy of each run would double the PUTs. Correcting a bit from the CRC alone would turn some larger damage into
+wrong metadata. So each run ends with the XOR of its 4 KiB stripes, and the block's checksum confirms a repair. Stripes
+rather than blocks, because the index that gives the blocks' bounds may be the damaged part.
+
+Beyond that, a checkpoint leaves the damaged run where it is and writes above it. Dropping it would bring older values back.
+
+## fsck on a changing tree
+A walk from the root needs a call for each directory, misses what no name leads to, and races with renames. A snapshot of
+all shards at one moment would stop the cluster. So each owner checks a snapshot of its own shard, where all must agree
+exactly, and sends only what spans shards. A mismatch there counts if the inode's version is the same before and after a
+second search for its names, and no unfinished transaction mentions it. The price is that an inode that never rests is not
+checked, and that a changing tree has its entries read twice.
+
+## Salvage
+A checkpoint's manifest was only in the journals, so losing them left a bucket of objects that nothing described. A
+manifest object would add a third PUT to each flush. It now rides at the end of the checkpoint's last run, which is put
+after the others. A merge always keeps its first entry, so that there is such a run.
+
+Shards go back to different moments, so salvage is never automatic. Positions jump by 2³², since a dangling entry would
+otherwise come to name a new file. Bytes that were only in the log take the path of any unreadable chunk. A test showed that
+`shoal flush` passed over them, because their positions counted as trimmed, so that fsck did not name their files.

@@ -1,0 +1,35 @@
+# When a shard flushes
+
+## The problem
+The goal is one PUT for 100 small files. The first policy flushed any shard with 1 MiB, or with anything 10 s old, once a
+journal was 40% full, and every shard that had anything above 70%. On 3 nodes with 512 MiB journals, 200,000 files took
+15,593 PUTs: one for 13. Near full, each shard flushed again as soon as it had one new file.
+
+## Options
+| Option | Verdict |
+| --- | --- |
+| Heaviest shards first, and later (from 65%) | Chosen. A million files: 8,220 PUTs with 12 GiB of journals, and 24,276 with 3 GiB. The old policy was not run at those sizes |
+| The run inside the pack, for one PUT a flush | Reasoned only. It halves the count, but each obsolete run becomes dead bytes in a live pack. 3 GiB of journals hold about 80 files a shard, so it would still miss |
+| Checkpoints kept in the journal | Reasoned only. 1,024 overlays in three copies would take much of a small journal |
+| One object for all of a node's shards | Reasoned only. It is the one option that meets the goal at any journal size and write rate. Deleting such an object needs agreement between shards that have since moved apart, which is a new protocol with its own ways to lose data |
+
+A shard's weight grows with its wait, because the node's heaviest shards may be on other volumes than the one that is full.
+
+## Unlinked files
+An unlinked file must stay readable for two minutes, which is also the flush age, so every temporary file was flushed.
+Purging sooner would need a message at each open. Instead an unhurried flush leaves such files' patches in the log. That
+holds back trimming, so it stops at 30% full, and for files that outlive their purge time.
+
+## What we got wrong
+- **Compaction's memory.** Each compaction reserved 96 MiB of the node's 288, in the queue that flushes use. With 341
+  small shards on a node, three ran at a time, and five rounds of overwriting with a flush after each took over 3 minutes.
+  It now reserves what its packs hold, reads them side by side, and is put off if it would have to queue.
+- **The 288 MiB as a limit on the flush rate.** It was not: 3 nodes flushed 0.5 to 1.1 GB/s on a busy machine. Chunks are
+  now assembled in the pack's own buffer, 32 at a time. That was not timed against the old way.
+- **The cold read.** We expected 128 MiB of read-ahead to give 640 MB/s. A mount with a 256 MiB cache gave 256 MB/s, and
+  one with 1 GiB gave 452, against 1.2 GB/s with no latency. A stream waits for the slowest fetch in its window, and the
+  cache evicted read-ahead before what had been read. Dropping what is behind, with a larger window, gave 919 to 987 MB/s.
+
+## Left as it is
+With 128 MiB journals the bucket took 37% more bytes than were written, probably because a pressed flush takes chunks that
+are still growing. Leaving those out would make packs smaller just when PUTs are scarce.
