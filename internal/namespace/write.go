@@ -95,11 +95,37 @@ func (t *Txn) resize(node *inode, size uint64, user *fsop.User) error {
 	if size > fsop.MaxFileSize {
 		return syscall.EFBIG
 	}
-	if err := t.zero(node, size, node.Size); err != nil {
+	reached, err := t.nextSize(node, size)
+	if err != nil {
 		return err
 	}
-	node.Size = size
-	return t.contentsChanged(node, user)
+	if err := t.zero(node, reached, node.Size); err != nil {
+		return err
+	}
+	node.Size = reached
+	if err := t.contentsChanged(node, user); err != nil || reached == size {
+		return err
+	}
+	t.putInode(node)
+	return ErrUnfinished
+}
+
+// nextSize returns how near one record can take a file to a size. A truncation that needs several works back from the
+// end, so that readers never see zeros in place of the file's bytes.
+func (t *Txn) nextSize(node *inode, size uint64) (uint64, error) {
+	first, end := size/chunk.Size, chunksIn(node.Size)
+	if end < first+maxRecordKeys {
+		return size, nil
+	}
+	found := 0
+	err := t.eachChunk(node.Ino, first, end, func(uint64, chunkState) bool {
+		found++
+		return found < maxRecordKeys
+	})
+	if found < maxRecordKeys {
+		return size, err
+	}
+	return (end - maxRecordKeys + 1) * chunk.Size, err
 }
 
 func (t *Txn) allocate(req *Request) (fsop.Attr, error) {
