@@ -35,7 +35,8 @@ type keeping struct {
 
 func (o *owner) keep(ctx context.Context, req *fsop.KeepRequest) (*fsop.KeepReply, error) {
 	reply := &fsop.KeepReply{}
-	return reply, o.view(ctx, func(v namespace.View) error {
+	// The visible state would confirm a lock whose breaking is already in the log.
+	return reply, o.update(ctx, func(t *namespace.Txn) error {
 		now := o.host.Clock.Now()
 		o.keeping.lockers[req.Client] = now
 		// An inode that still has a name is safe until long after the client's next Keep.
@@ -44,7 +45,7 @@ func (o *owner) keep(ctx context.Context, req *fsop.KeepRequest) (*fsop.KeepRepl
 		}
 		reply.Unlocked = nil
 		for _, ino := range req.Locked {
-			if has, err := v.HasLock(ino, req.Client); err != nil {
+			if has, err := t.HasLock(ino, req.Client); err != nil {
 				return err
 			} else if !has {
 				reply.Unlocked = append(reply.Unlocked, ino)
