@@ -1,6 +1,9 @@
 package namespace
 
 import (
+	"slices"
+	"sort"
+
 	"github.com/shoal-fs/shoal/internal/chunk"
 	"github.com/shoal-fs/shoal/internal/ident"
 	"github.com/shoal-fs/shoal/internal/wire"
@@ -39,7 +42,7 @@ func (v View) Recipe(ino ident.Ino, index uint64, from, to uint32) (*Recipe, err
 		return nil, err
 	}
 	r := &Recipe{Name: chunk.Name{Ino: ino, Index: index, Version: c.Version}, Length: c.Length, Base: c.Base, BaseVersion: c.BaseVersion}
-	var gaps, spare []gap
+	var gaps []gap
 	if to = min(to, c.Length); from < to {
 		gaps = append(gaps, gap{from, to})
 	}
@@ -51,23 +54,23 @@ func (v View) Recipe(ino ident.Ino, index uint64, from, to uint32) (*Recipe, err
 		if !found {
 			return nil, wire.Errorf(wire.Corrupt, "%v lacks its patch at position %d", r.Name, pos)
 		}
-		gaps, spare = r.cover(gaps, spare[:0], pos, p), gaps
+		gaps = r.cover(gaps, pos, p)
 		pos = p.Previous
 	}
-	r.cover(gaps, spare[:0], 0, patch{Length: c.Base.Length})
+	r.cover(gaps, 0, patch{Length: c.Base.Length})
 	return r, nil
 }
 
-// cover fills what it can of the gaps from one source, and appends the rest to left.
-func (r *Recipe) cover(gaps, left []gap, record ident.Pos, p patch) []gap {
-	for _, g := range gaps {
-		from, to := max(g.from, p.Offset), min(g.to, p.Offset+p.Length)
-		if from >= to {
-			left = append(left, g)
-			continue
-		}
+// cover fills what it can of the gaps, which are in order, from one source. It returns the rest in their place.
+func (r *Recipe) cover(gaps []gap, record ident.Pos, p patch) []gap {
+	start, end := p.Offset, p.Offset+p.Length
+	first := sort.Search(len(gaps), func(i int) bool { return gaps[i].to > start })
+	next, left := first, make([]gap, 0, 2)
+	for ; next < len(gaps) && gaps[next].from < end; next++ {
+		g := gaps[next]
+		from, to := max(g.from, start), min(g.to, end)
 		if !p.Zero {
-			r.Spans = append(r.Spans, Span{Offset: from, Length: to - from, Record: record, SourceOffset: p.PayloadOffset + from - p.Offset})
+			r.Spans = append(r.Spans, Span{Offset: from, Length: to - from, Record: record, SourceOffset: p.PayloadOffset + from - start})
 		}
 		if g.from < from {
 			left = append(left, gap{g.from, from})
@@ -76,5 +79,5 @@ func (r *Recipe) cover(gaps, left []gap, record ident.Pos, p patch) []gap {
 			left = append(left, gap{to, g.to})
 		}
 	}
-	return left
+	return slices.Replace(gaps, first, next, left...)
 }
