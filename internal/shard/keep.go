@@ -3,6 +3,7 @@ package shard
 import (
 	"context"
 	"maps"
+	"sync/atomic"
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/clock"
@@ -79,12 +80,14 @@ func (o *owner) testLock(ctx context.Context, req *fsop.TestLockRequest) (*fsop.
 	}
 }
 
-// tidyLoop drops what clients have stopped using: locks, unlinked inodes and answers.
+// tidyLoop drops what clients have stopped using: locks, unlinked inodes and answers. That may wait for the bucket, so
+// it is done aside, and a long purge holds up neither the freeing of locks nor the keeping of time.
 func (o *owner) tidyLoop() {
 	ticker := time.NewTicker(tidyEvery)
 	defer ticker.Stop()
 	previous := o.host.Clock.Now()
 	purged, forgot := previous, previous
+	var breaking, purging, forgetting atomic.Bool
 	for {
 		select {
 		case <-ticker.C:
@@ -102,23 +105,42 @@ func (o *owner) tidyLoop() {
 		previous = now
 		o.history.note(now, o.visibleThrough())
 		maps.DeleteFunc(o.keeping.lockers, func(_ ident.Client, at clock.Instant) bool { return now.Sub(at) > fsop.KeepLocksFor })
-		listened, summary := now.Sub(o.keeping.since), o.summary
-		o.mu.Unlock()
-
-		if summary.LockedInodes > 0 && listened > fsop.KeepLocksFor {
-			o.complain("free the locks of silent clients", o.update(o.ctx, func(t *namespace.Txn) error {
-				return t.BreakLocks(func(client ident.Client) bool { return o.keeping.lockers[client] == 0 })
-			}))
+		if o.summary.LockedInodes > 0 && o.listenedFor(fsop.KeepLocksFor) {
+			o.aside(&breaking, "free the locks of silent clients", o.breakLocks)
 		}
-		if now.Sub(purged) > purgeEvery && listened > fsop.KeepOpenFor {
+		if now.Sub(purged) > purgeEvery && o.listenedFor(fsop.KeepOpenFor) {
 			purged = now
-			o.complain("purge unlinked files", o.purge(now))
+			o.aside(&purging, "purge unlinked files", func() error { return o.purge(now) })
 		}
 		if now.Sub(forgot) > keepAnswersFor {
 			forgot = now
-			o.complain("drop old answers", o.forgetAnswers(now))
+			o.aside(&forgetting, "drop old answers", func() error { return o.forgetAnswers(now) })
 		}
+		o.mu.Unlock()
 	}
+}
+
+// aside starts a job, unless the last of its kind is still running. The caller holds o.mu.
+func (o *owner) aside(running *atomic.Bool, what string, job func() error) {
+	if !running.Swap(true) {
+		o.spawn(func() {
+			defer running.Store(false)
+			o.complain(what, job())
+		})
+	}
+}
+
+// listenedFor reports whether the owner has listened for so long without a break. A job that has waited must ask
+// again. The caller holds o.mu.
+func (o *owner) listenedFor(d time.Duration) bool { return o.host.Clock.Now().Sub(o.keeping.since) > d }
+
+func (o *owner) breakLocks() error {
+	return o.update(o.ctx, func(t *namespace.Txn) error {
+		if !o.listenedFor(fsop.KeepLocksFor) {
+			return nil
+		}
+		return t.BreakLocks(func(client ident.Client) bool { return o.keeping.lockers[client] == 0 })
+	})
 }
 
 // afterLogEnds ends an owner that has been fenced. One that stopped its log itself stays, to repeat its last reply.
@@ -135,6 +157,9 @@ func (o *owner) purge(now clock.Instant) error {
 	o.mu.Unlock()
 	for more {
 		err := o.update(o.ctx, func(t *namespace.Txn) (err error) {
+			if more = o.listenedFor(fsop.KeepOpenFor); !more {
+				return nil
+			}
 			more, err = t.Purge(through, func(ino ident.Ino) bool { return o.keeping.open[ino] != 0 })
 			return err
 		})

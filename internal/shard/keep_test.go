@@ -1,6 +1,7 @@
 package shard_test
 
 import (
+	"fmt"
 	"slices"
 	"syscall"
 	"testing"
@@ -55,6 +56,33 @@ func TestLockThatIsBeingBrokenIsNotConfirmed(t *testing.T) {
 		w.must(w.client("rival").Open(ino).TryLock(w.ctx, fsop.Lock{Flock: true, Type: fsop.Exclusive}))
 		if !slices.Contains(reply.Unlocked, ino) {
 			w.Error("the holder was told that it has the lock, and a rival has taken it")
+		}
+	})
+}
+
+func TestDeadClientsLockIsFreedWhileAPurgeWaitsForTheBucket(t *testing.T) {
+	simulate(t, simcluster.Options{Seed: 22, Shards: 1}, func(w world) {
+		holder, rival := w.client("holder"), w.client("rival")
+		const files = 600
+		for i := range files {
+			_, err := holder.Create(w.ctx, root, fsop.Create{Dir: ident.Root, Name: fmt.Sprint(i), Mode: syscall.S_IFLNK, Target: fmt.Sprintf("%x", noise(uint64(i), 2000))})
+			w.must(err)
+		}
+		for i := range files {
+			w.must(holder.Remove(w.ctx, root, fsop.Remove{Dir: ident.Root, Name: fmt.Sprint(i)}))
+		}
+		w.must(w.Stop(w.ctx)) // so that the state is cold
+		w.Start(simcluster.AllNodes)
+		ino, lock := w.create(holder, ident.Root, "db", syscall.S_IFREG), fsop.Lock{Flock: true, Type: fsop.Exclusive}
+		w.must(holder.Open(ino).TryLock(w.ctx, lock))
+		time.Sleep(fsop.KeepOpenFor - 10*time.Second)
+		w.CutBucket(simcluster.AllNodes)
+		time.Sleep(30 * time.Second)
+
+		w.Cut("holder")
+		time.Sleep(2 * fsop.KeepLocksFor)
+		if conflict, err := rival.Open(ino).TestLock(w.ctx, lock); err != nil || conflict.Type != fsop.Unlocked {
+			w.Errorf("long after its holder fell silent the lock is %+v (%v)", conflict, err)
 		}
 	})
 }
