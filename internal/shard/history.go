@@ -11,7 +11,8 @@ import (
 // history tells how old records are, without a time in each. It errs on the young side, and to a new owner every
 // earlier record is as young as the owner.
 type history struct {
-	marks []mark // in order; the first is the newest that is older than any age asked about
+	longest time.Duration // of the ages that are asked about
+	marks   []mark        // in order; the first is the newest that is older than that
 }
 
 // mark says that every record up to pos existed at a time.
@@ -24,7 +25,7 @@ func (h *history) note(now clock.Instant, last ident.Pos) {
 	if n := len(h.marks); n == 0 || h.marks[n-1].pos < last {
 		h.marks = append(h.marks, mark{now, last})
 	}
-	for len(h.marks) > 1 && now.Sub(h.marks[1].at) > keepAnswersFor {
+	for len(h.marks) > 1 && now.Sub(h.marks[1].at) > h.longest {
 		h.marks = h.marks[1:]
 	}
 }

@@ -83,6 +83,7 @@ func (h *Host) newOwner(id ident.Shard, epoch ident.Epoch) *owner {
 		},
 		keeping:   keeping{open: map[ident.Ino]clock.Instant{}, lockers: map[ident.Client]clock.Instant{}},
 		tiering:   tiering{turn: make(chan struct{}, 1), nudge: make(chan struct{}, 1)},
+		history:   history{longest: max(keepAnswersFor, h.FlushAfter+spareFor)},
 		departure: departure{turn: make(chan struct{}, 1)},
 	}
 	o.ctx, o.cancel = context.WithCancelCause(h.ctx)
