@@ -35,6 +35,8 @@ const (
 	nodeOverlayBytes  = 256 << 20
 	leastOverlayBytes = 512 << 10
 	maxOverlayBytes   = 2 << 20
+	// manyPatches are flushed however small they are, since a read walks all those of its chunk.
+	manyPatches = 8192
 	// maxReplayedRecords caps what a takeover replays.
 	maxReplayedRecords = 20000
 
@@ -237,7 +239,7 @@ func (o *owner) workDue(now clock.Instant, collect bool) (work due) {
 			work.flushThrough = visible
 		case vacating:
 			work.flushThrough, work.unhurried = visible, min(dirty, packBytes)
-		case dirty >= o.tiering.flushAt && age >= 2*settleFor:
+		case (dirty >= o.tiering.flushAt || o.summary.Patches > manyPatches) && age >= 2*settleFor:
 			work.flushThrough = o.history.olderThan(now, settleFor)
 		}
 	}
