@@ -13,6 +13,10 @@ func diff(base, t *Table) *delta {
 	if d.SameNodes = slices.Equal(base.Nodes, t.Nodes); !d.SameNodes {
 		d.Nodes = t.Nodes
 	}
+	if kept := len(base.Revoked); kept <= len(t.Revoked) && slices.Equal(base.Revoked, t.Revoked[:kept]) {
+		d.KeptRevoked = uint32(kept)
+	}
+	d.Revoked = t.Revoked[d.KeptRevoked:]
 	for i, now := range t.shards {
 		if shard := ident.Shard(i); !t.sameOwners(base, shard) {
 			d.Moves = append(d.Moves, move{Shard: shard, Serving: uint16(now.serving), Coming: uint16(now.coming)})
@@ -27,10 +31,11 @@ func (d *delta) apply(have *Table) (*Table, error) {
 	if d.Base == 0 {
 		base = new(Table)
 	}
-	if d.Base != base.Epoch || d.Shards > ident.MaxShards {
+	if d.Base != base.Epoch || d.Shards > ident.MaxShards || int(d.KeptRevoked) > len(base.Revoked) {
 		return nil, wire.Errorf(wire.Invalid, "a routing table of %d shards after epoch %d does not follow epoch %d", d.Shards, d.Base, have.Epoch)
 	}
 	t := &Table{Epoch: d.Epoch, CacheID: d.CacheID, Nodes: d.Nodes, shards: make([]owners, d.Shards)}
+	t.Revoked = append(slices.Clip(base.Revoked[:d.KeptRevoked]), d.Revoked...)
 	if d.SameNodes {
 		t.Nodes = base.Nodes
 	}

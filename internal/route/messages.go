@@ -34,6 +34,9 @@ type delta struct {
 	SameNodes bool
 	Nodes     []Node // unless SameNodes
 	Moves     []move // other shards keep their owners' addresses
+	// Revoked follows the first KeptRevoked serials of the base.
+	KeptRevoked uint32
+	Revoked     []uint64
 }
 
 // move gives a shard's owners as nodeRefs of the new table.

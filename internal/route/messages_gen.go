@@ -93,8 +93,8 @@ func (z *Node) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *delta) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 9
+	o = append(o, 0x99)
 	o, err = z.Epoch.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Epoch")
@@ -131,6 +131,11 @@ func (z *delta) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 		o = msgp.AppendUint16(o, z.Moves[za0002].Serving)
 		o = msgp.AppendUint16(o, z.Moves[za0002].Coming)
+	}
+	o = msgp.AppendUint32(o, z.KeptRevoked)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Revoked)))
+	for za0003 := range z.Revoked {
+		o = msgp.AppendUint64(o, z.Revoked[za0003])
 	}
 	return
 }
@@ -268,6 +273,39 @@ func (z *delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.KeptRevoked, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "KeptRevoked")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Revoked")
+			return
+		}
+		if zb0005 > z2c18a699limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Revoked) >= int(zb0005) {
+			z.Revoked = (z.Revoked)[:zb0005]
+		} else {
+			z.Revoked = make([]uint64, zb0005)
+		}
+		for za0003 := range z.Revoked {
+			z.Revoked[za0003], bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Revoked", za0003)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -290,6 +328,7 @@ func (z *delta) Msgsize() (s int) {
 	for za0002 := range z.Moves {
 		s += 1 + z.Moves[za0002].Shard.Msgsize() + msgp.Uint16Size + msgp.Uint16Size
 	}
+	s += msgp.Uint32Size + msgp.ArrayHeaderSize + (len(z.Revoked) * (msgp.Uint64Size))
 	return
 }
 

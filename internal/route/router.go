@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -90,7 +91,7 @@ func (r *Router) Close() {
 // Table returns the newest table known. Until the router is ready that is an empty one, of epoch zero.
 func (r *Router) Table() *Table { return r.view.Load().table }
 
-// Update installs a table, unless one as new is known.
+// Update installs a table, unless one as new is known, and has the client refuse the servers that it revokes.
 func (r *Router) Update(table *Table) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -111,6 +112,9 @@ func (r *Router) Update(table *Table) {
 	}
 	r.view.Store(v)
 	r.remember(table)
+	if !slices.Equal(table.Revoked, old.table.Revoked) {
+		r.client.SetRevoked(table.Revoked)
+	}
 	close(old.replaced)
 	r.tries.abandonMoved()
 }

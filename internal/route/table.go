@@ -13,8 +13,10 @@ type Table struct {
 	Epoch   ident.Epoch
 	CacheID ident.CacheID
 	// Nodes are all that are not down, and any other that still has a shard.
-	Nodes  []Node
-	shards []owners
+	Nodes []Node
+	// Revoked holds the serials of credentials that may not serve.
+	Revoked []uint64
+	shards  []owners
 }
 
 // owners are the nodes that may be serving a shard.
@@ -35,7 +37,7 @@ func FromConfig(c *config.Config) *Table {
 		boots[i] = [2]ident.Boot{serving, coming}
 		owning[serving], owning[coming] = true, true
 	}
-	t := &Table{Epoch: c.Epoch, CacheID: c.CacheID, shards: make([]owners, len(c.Shards))}
+	t := &Table{Epoch: c.Epoch, CacheID: c.CacheID, Revoked: c.Revoked, shards: make([]owners, len(c.Shards))}
 	refs := make(map[ident.Boot]nodeRef)
 	for _, node := range c.Nodes {
 		if node.State != config.Down || owning[node.Boot] {

@@ -61,6 +61,7 @@ func (c *Cluster) Client(name string, role creds.Role) *wire.Client {
 type Node struct {
 	Name   string
 	Addr   string
+	Serial uint64 // of its credential
 	Server *wire.Server
 	Peers  *wire.Client
 	served chan struct{}
@@ -71,7 +72,7 @@ type Node struct {
 func (c *Cluster) Node(name string) *Node {
 	c.t.Helper()
 	network, credential := c.Net.Host(name), c.Credential(name, creds.Node)
-	n := &Node{Name: name, Addr: Addr(name), served: make(chan struct{})}
+	n := &Node{Name: name, Addr: Addr(name), Serial: credential.Identity().Serial, served: make(chan struct{})}
 	listener, err := network.Listen(n.Addr)
 	if err != nil {
 		c.t.Fatal(err)
