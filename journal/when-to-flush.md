@@ -23,7 +23,8 @@ holds back trimming, so it stops at 30% full, and for files that outlive their p
 ## What we got wrong
 - **Compaction's memory.** Each compaction reserved 96 MiB of the node's 288, in the queue that flushes use. With 341
   small shards on a node, three ran at a time, and five rounds of overwriting with a flush after each took over 3 minutes.
-  It now reserves what its packs hold, reads them side by side, and is put off if it would have to queue.
+  It now reserves what its packs hold, reads them side by side, and is put off if it would have to queue. The same
+  rounds then took about 2 minutes.
 - **The 288 MiB as a limit on the flush rate.** It was not: 3 nodes flushed 0.5 to 1.1 GB/s on a busy machine. Chunks are
   now assembled in the pack's own buffer, 32 at a time. That was not timed against the old way.
 - **The cold read.** We expected 128 MiB of read-ahead to give 640 MB/s. A mount with a 256 MiB cache gave 256 MB/s, and
