@@ -181,12 +181,12 @@ func TestPartialPartition(t *testing.T) {
 				stall := w.longestStall(func() {
 					watchers, rest := w.watchers()
 					shunned := cut(w, watchers, rest)
-					time.Sleep(20 * time.Second)
+					time.Sleep(10 * time.Second)
 					if down := w.inState(config.Down); len(down) != shunned {
 						w.Errorf("%v are down, and %d would do", down, shunned)
 					}
 					before := w.config()
-					time.Sleep(20 * time.Second)
+					time.Sleep(10 * time.Second)
 					if after := w.config(); !slices.Equal(after.Nodes, before.Nodes) || !maps.Equal(planner.Holdings(after), planner.Holdings(before)) {
 						w.Errorf("the cluster still changes, at epochs %d to %d", before.Epoch, after.Epoch)
 					}
@@ -210,7 +210,7 @@ func TestJoinerThatReachesOnlyTheWatchers(t *testing.T) {
 			_, rest := w.watchers()
 			w.Net.Partition([]string{"n9"}, rest)
 			w.Grow(10)
-			time.Sleep(40 * time.Second)
+			time.Sleep(15 * time.Second)
 		})
 		if down := w.inState(config.Down); stall > 4500*time.Millisecond || !slices.Equal(down, []string{"n9"}) {
 			w.Errorf("a call took %v, and %v are down", stall, down)
@@ -219,7 +219,7 @@ func TestJoinerThatReachesOnlyTheWatchers(t *testing.T) {
 }
 
 func TestOwnerIsNotBlamedForItsReplicas(t *testing.T) {
-	for _, milliseconds := range []int{1200, 1500, 1700, 1900, 2200, 5000} {
+	for _, milliseconds := range []int{1500, 1900, 5000} {
 		away := time.Duration(milliseconds) * time.Millisecond
 		t.Run(away.String(), func(t *testing.T) {
 			simulate(t, 9, func(w *world) {

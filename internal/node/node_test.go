@@ -3,7 +3,10 @@ package node_test
 import (
 	"bytes"
 	"cmp"
+	"crypto/tls"
 	"errors"
+	"fmt"
+	"io"
 	"log/slog"
 	"strings"
 	"syscall"
@@ -139,6 +142,34 @@ func TestLoneNodeSaysWhatToCheck(t *testing.T) {
 		time.Sleep(30 * time.Second)
 		if n.Close(); strings.Count(log.String(), "can reach the advertised address") != 1 {
 			t.Errorf("the log is:\n%s", &log)
+		}
+	})
+}
+
+func TestIncompatibleReleaseDoesNotJoin(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		o, network := soundOptions(t, 7), simnet.New(1)
+		o.Network = network.Host("n0")
+		n, err := node.Start(t.Context(), o)
+		check(t, err)
+		n.Close()
+
+		// In its place comes a node that greets with another version.
+		listener := tls.NewListener(must(o.Network.Listen(o.Listen)), &tls.Config{Certificates: []tls.Certificate{o.Credential.Certificate()}})
+		defer time.Sleep(time.Second) // until the end of the connection has arrived
+		defer listener.Close()
+		go func() {
+			for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
+				_, _ = conn.Write([]byte("shoal\xff\x00\x00\x00\x00"))
+				_, _ = io.Copy(io.Discard, conn)
+			}
+		}()
+		o.Name, o.Zone, o.Listen, o.Network, o.Journal = "n1", "b", "n1:7000", network.Host("n1"), volume.NewMemory(o.Random)
+		if _, err := node.Start(t.Context(), o); !strings.Contains(fmt.Sprint(err), "n0 runs an incompatible release") {
+			t.Fatalf("got %v", err)
+		}
+		if nodes := must(admin.Config(t.Context(), o.Bucket)).Nodes; len(nodes) != 1 {
+			t.Errorf("the nodes are %+v", nodes)
 		}
 	})
 }

@@ -6,17 +6,25 @@ import (
 	"errors"
 	"io"
 	"net"
+	"strings"
 
 	"github.com/shoal-fs/shoal/internal/creds"
 )
 
 // After the TLS handshake the client greets, and the server greets back. A greeting is the magic, the version, a Code
-// that is zero unless the server refuses, and a counted text: the reason, or the client's name. No version may change this layout.
+// that is zero unless the server refuses, and a counted text: the reason, or the client's name. No version may
+// change this layout.
 const (
 	magic           = "shoal"
 	protocolVersion = 1
+	otherVersion    = "it speaks protocol version"
 	greetingSize    = len(magic) + 2 + 1 + 2
 )
+
+// OtherVersion reports whether a call failed because the peer is of this cluster, and of an incompatible release.
+func OtherVersion(err error) bool {
+	return Is(err, Invalid) && strings.Contains(err.Error(), otherVersion)
+}
 
 func tlsConfig(credential *creds.Credential) *tls.Config {
 	return &tls.Config{
@@ -56,7 +64,7 @@ func readGreeting(r io.Reader) (name string, _ error) {
 		return "", err
 	}
 	if version := binary.LittleEndian.Uint16(fields); version != protocolVersion {
-		return "", Errorf(Invalid, "it speaks protocol version %d, not %d: run matching releases of Shoal", version, protocolVersion)
+		return "", Errorf(Invalid, otherVersion+" %d, not %d: run matching releases of Shoal", version, protocolVersion)
 	}
 	if code := Code(fields[2]); code != 0 {
 		return "", &Error{Code: code, Message: string(text)}

@@ -53,7 +53,10 @@ func (m *Member) Join(ctx context.Context) error {
 // boot id, and exits when it learns of it.
 func (m *Member) checkAlone(ctx context.Context, c *config.Config) error {
 	for _, rival := range slices.Compact([]*config.Node{c.NodeByName(m.o.Name), c.NodeByVolume(m.o.Volume)}) {
-		if rival != nil && m.identify(ctx, rival.Addr) == rival.Boot {
+		if rival == nil {
+			continue
+		}
+		if boot, _ := m.identify(ctx, rival.Addr); boot == rival.Boot {
 			return fmt.Errorf("node %s is already running at %s: stop that process, or give this one a name and a journal folder of its own",
 				rival.Name, rival.Addr)
 		}
@@ -62,38 +65,47 @@ func (m *Member) checkAlone(ctx context.Context, c *config.Config) error {
 }
 
 // identify returns the boot that answers at addr, or zero.
-func (m *Member) identify(ctx context.Context, addr string) ident.Boot {
+func (m *Member) identify(ctx context.Context, addr string) (ident.Boot, error) {
 	if addr == "" {
-		return 0
+		return 0, nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, identifyTimeout)
 	defer cancel()
 	who, err := control.Reach(ctx, control.Identify, m.o.Peers, addr, &wire.Empty{})
 	if err != nil {
-		return 0
+		return 0, err
 	}
-	return who.Boot
+	return who.Boot, nil
 }
 
 // findWriter returns the address to which every node sends its requests, so that they share one PUT: that of the
-// senior node if it answers, and this node's own if nobody does.
-func (m *Member) findWriter(ctx context.Context) string {
+// senior node if it answers, and this node's own if nobody does. It fails if the cluster runs an incompatible release.
+func (m *Member) findWriter(ctx context.Context) (string, error) {
 	nodes := slices.DeleteFunc(m.Config().BySeniority(), func(n config.Node) bool { return n.State == config.Down })
 	if len(nodes) > 2 {
 		// After a power cut the seniors are all gone, and the latest to join is the one that lives.
 		nodes = append(nodes[:2], slices.MaxFunc(nodes, func(a, b config.Node) int { return cmp.Compare(a.Since, b.Since) }))
 	}
 	for _, n := range nodes {
-		if m.identify(ctx, n.Addr) != 0 {
-			return n.Addr
+		if n.Addr == m.o.Addr && n.Boot != m.o.Boot {
+			continue // an earlier boot, for which this one would answer
+		}
+		if boot, err := m.identify(ctx, n.Addr); boot != 0 {
+			return n.Addr, nil
+		} else if wire.OtherVersion(err) {
+			return "", fmt.Errorf("node %s runs an incompatible release: %w", n.Name, err)
 		}
 	}
-	return m.o.Addr
+	return m.o.Addr, nil
 }
 
 // tryRequest makes one attempt, after which the member's configuration is fresher. It fails only for good.
 func (m *Member) tryRequest(ctx context.Context, request *planner.Request) (granted bool, err error) {
-	if writer := m.findWriter(ctx); writer != m.o.Addr {
+	writer, err := m.findWriter(ctx)
+	if err != nil {
+		return false, err
+	}
+	if writer != m.o.Addr {
 		if err = m.askAt(ctx, writer, request); err == nil || wire.Is(err, wire.Failed) {
 			return err == nil, err
 		}
