@@ -32,6 +32,11 @@ type pair struct {
 
 func withPair(t *testing.T, run func(ctx context.Context, p pair)) {
 	t.Parallel()
+	inPair(t, run)
+}
+
+// inPair is withPair for a test that leaves out a rule, and so must run alone.
+func inPair(t *testing.T, run func(ctx context.Context, p pair)) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), 20*time.Minute)
 		defer cancel()

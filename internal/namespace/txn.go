@@ -11,7 +11,11 @@ import (
 	"github.com/shoal-fs/shoal/internal/chunk"
 	"github.com/shoal-fs/shoal/internal/fsop"
 	"github.com/shoal-fs/shoal/internal/ident"
+	"github.com/shoal-fs/shoal/internal/rule"
 )
+
+// RuleOutdateData keeps a reader that has leased only a file's contents from missing a change to them.
+var RuleOutdateData = rule.Declare("a change to a file's bytes or size revokes the lease on its contents")
 
 // Txn builds one log record. Nothing changes until the shard applies Writes, so a Txn that fails is just dropped.
 // Its Gets see its own writes; its Scans do not.
@@ -119,7 +123,7 @@ func (t *Txn) touch(node *inode) {
 func (t *Txn) touchData(node *inode) {
 	t.touch(node)
 	node.Mtime, node.DataVersion = node.Ctime, t.pos
-	if node.Type() == syscall.S_IFREG {
+	if node.Type() == syscall.S_IFREG && RuleOutdateData.Kept() {
 		t.outdate(fsop.DataKey(node.Ino))
 	}
 }
