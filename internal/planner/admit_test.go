@@ -1,0 +1,44 @@
+package planner_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/shoal-fs/shoal/internal/config"
+	"github.com/shoal-fs/shoal/internal/planner"
+)
+
+func TestJoinerWaitsForClientsToConnect(t *testing.T) {
+	for name, test := range map[string]struct {
+		zones              int // with four, the joiner is alone in its own
+		greetsFor, waitsTo time.Duration
+	}{
+		"no clients":           {3, 0, time.Second},
+		"a wave":               {3, 5 * time.Second, 5 * time.Second},
+		"a wave without end":   {3, time.Hour, 15 * time.Second},
+		"its zone has no node": {4, time.Hour, 0},
+	} {
+		m := settledModel(t, 3, 12)
+		m.boot(3, test.zones, false)
+		var waited time.Duration
+		for ; waited < time.Minute; waited, m.now = waited+step, m.now+step {
+			view := m.view()
+			for _, report := range view.Alive {
+				report.Greeting = waited < test.greetsFor
+			}
+			if next := planner.Plan(m.c, view); next != nil {
+				m.publish(next)
+			}
+			joiner := m.c.NodeByName(nodeName(3))
+			if joiner.State == config.Active {
+				break
+			}
+			if has := planner.Holdings(m.c)[joiner.Volume]; has.Shards+has.Segments > 0 {
+				t.Fatalf("%s: a node that is still joining has %+v", name, has)
+			}
+		}
+		if waited != test.waitsTo {
+			t.Errorf("%s: the node waited %v, not %v", name, waited, test.waitsTo)
+		}
+	}
+}
