@@ -38,6 +38,7 @@ type Reader struct {
 	placements placements
 	watchdog   *watchdog
 	spreads    spreads
+	adoption   adoption
 }
 
 // NewReader makes a Reader.
@@ -113,7 +114,7 @@ func (r *Reader) round(ctx context.Context, read *reading) (data []byte, err err
 
 // choose returns the node to ask next, or "", and how many it was drawn from. Suspects come last.
 func (r *Reader) choose(hash nameHash, tried []string) (addr string, spread uint8) {
-	p := r.placements.current()
+	p := r.adoption.of(r.placements.current(), r.options.Random)
 	untried := func(m *member) bool { return !slices.Contains(tried, m.addr) }
 	trusted := func(m *member) bool { return untried(m) && r.watchdog.trusts(m.addr) }
 	if spread = r.spreads.get(hash); spread > 0 {

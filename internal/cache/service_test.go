@@ -96,6 +96,8 @@ func TestResizingCostsNoGets(t *testing.T) {
 			time.Sleep(time.Second)
 		}
 		c.grow(6)
+		c.cost(r, 0, 1) // the reader sees the new table
+		time.Sleep(adoptWithin)
 		if gets, _ := c.cost(r, 0, 200); gets > 0 || c.sum(func(s Stats) uint64 { return s.FromPrevious }) < 100 {
 			t.Errorf("growing cost %d GETs, after %d at first", gets, first)
 		}
@@ -103,6 +105,8 @@ func TestResizingCostsNoGets(t *testing.T) {
 		c.flush(200, 400, 3000)
 		c.cost(r, 200, 400)
 		c.setState(config.Draining, 3, 18)
+		c.cost(r, 0, 1)
+		time.Sleep(adoptWithin)
 		if gets, _ := c.cost(r, 200, 250); gets > 0 {
 			t.Errorf("%d GETs of chunks that draining nodes have", gets)
 		}

@@ -13,6 +13,10 @@ const (
 	// maxCatchUps segments fetch at once, each catchUpBytes at a time.
 	maxCatchUps  = 8
 	catchUpBytes = 4 << 20
+	// Closed segments are in no writer's way, and hundreds may want copying at once. They keep little in flight, so
+	// they use what the network and the disk have to spare without filling their queues.
+	maxRepairs  = 2
+	repairBytes = 1 << 20
 	// catchUpPatience is how long a segment whose sources are silent keeps its turn.
 	catchUpPatience = 3 * time.Second
 	catchUpPause    = 200 * time.Millisecond
@@ -48,15 +52,19 @@ func (s *Service) stillBehind(r *replica) bool {
 
 // fetchMissing fetches and syncs the next stretch of what the replica wants.
 func (s *Service) fetchMissing(r *replica) error {
-	select {
-	case s.catchUpTurn <- struct{}{}:
-		defer func() { <-s.catchUpTurn }()
-	case <-s.ctx.Done():
-		return errClosed
-	}
 	s.mu.Lock()
 	wanted, closed := r.wanted, r.segment.Closed
 	s.mu.Unlock()
+	turn, bytes := s.catchUpTurn, int64(catchUpBytes)
+	if closed {
+		turn, bytes = s.repairTurn, repairBytes
+	}
+	select {
+	case turn <- struct{}{}:
+		defer func() { <-turn }()
+	case <-s.ctx.Done():
+		return errClosed
+	}
 	queued, _ := s.volume.State(r.stream())
 	if queued.Last >= wanted {
 		return nil
@@ -67,7 +75,7 @@ func (s *Service) fetchMissing(r *replica) error {
 
 	ctx, cancel := context.WithTimeout(s.ctx, catchUpPatience)
 	defer cancel()
-	got, err := s.fetchRemote(ctx, fetchRequest{Segment: r.id, First: queued.Last + 1, Last: wanted, Bytes: catchUpBytes}, nil)
+	got, err := s.fetchRemote(ctx, fetchRequest{Segment: r.id, First: queued.Last + 1, Last: wanted, Bytes: bytes}, nil)
 	if err != nil {
 		return err
 	}

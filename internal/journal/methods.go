@@ -13,7 +13,7 @@ var (
 	appendMethod    = wire.Method[offerBatch, answerBatch]{ID: 500, Name: "journal.Append", Lane: wire.Bulk, Role: creds.Node, Borrows: true}
 	heartbeatMethod = wire.Method[offerBatch, answerBatch]{ID: 501, Name: "journal.Heartbeat", Lane: wire.Control, Role: creds.Node}
 	sealMethod      = wire.Method[sealRequest, sealAnswer]{ID: 502, Name: "journal.Seal", Lane: wire.Control, Role: creds.Node}
-	fetchMethod     = wire.Method[fetchRequest, fetchAnswer]{ID: 503, Name: "journal.Fetch", Lane: wire.Bulk, Role: creds.Node}
+	fetchMethod     = wire.Method[fetchRequest, fetchAnswer]{ID: 503, Name: "journal.Fetch", Lane: wire.Background, Role: creds.Node}
 )
 
 // maxBatchRecords bounds the records in one message.

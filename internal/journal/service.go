@@ -54,14 +54,14 @@ type Service struct {
 	life    sync.Mutex // orders spawn and Close
 	running sync.WaitGroup
 
-	view        atomic.Pointer[view]
-	newest      [ident.MaxShards]atomic.Pointer[Log] // to have started here; it stays when closed, for Payload
-	serial      atomic.Uint64                        // of the last batch sent
-	keptBytes   atomic.Int64                         // of the records that all logs have in memory
-	writers     atomic.Int64                         // as in room
-	admission   admission
-	readAhead   readAhead
-	catchUpTurn chan struct{} // a semaphore
+	view                    atomic.Pointer[view]
+	newest                  [ident.MaxShards]atomic.Pointer[Log] // to have started here; it stays when closed, for Payload
+	serial                  atomic.Uint64                        // of the last batch sent
+	keptBytes               atomic.Int64                         // of the records that all logs have in memory
+	writers                 atomic.Int64                         // as in room
+	admission               admission
+	readAhead               readAhead
+	catchUpTurn, repairTurn chan struct{} // semaphores
 
 	mu       sync.Mutex // guards the rest, and the replicas and senders
 	replicas map[config.SegmentID]*replica
@@ -89,13 +89,13 @@ func New(o Options) (*Service, error) {
 	}
 	s := &Service{
 		options: o, volume: o.Volume, clock: o.Clock, booted: o.Clock.Now(),
-		catchUpTurn: make(chan struct{}, maxCatchUps),
-		senders:     map[ident.Boot]*sender{},
-		peers:       map[ident.Volume]*peer{},
-		logs:        map[*Log]struct{}{},
-		written:     map[ident.Shard]ident.Epoch{},
-		waiting:     map[config.SegmentID]string{},
-		void:        map[config.SegmentID]struct{}{},
+		catchUpTurn: make(chan struct{}, maxCatchUps), repairTurn: make(chan struct{}, maxRepairs),
+		senders: map[ident.Boot]*sender{},
+		peers:   map[ident.Volume]*peer{},
+		logs:    map[*Log]struct{}{},
+		written: map[ident.Shard]ident.Epoch{},
+		waiting: map[config.SegmentID]string{},
+		void:    map[config.SegmentID]struct{}{},
 	}
 	s.ctx, s.cancel = context.WithCancelCause(context.Background())
 	s.admission.clock = o.Clock

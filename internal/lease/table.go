@@ -109,6 +109,13 @@ func (t *Table) Quiet() bool {
 	return true
 }
 
+// Holders counts the terms, including those whose lease has run out.
+func (t *Table) Holders() int {
+	t.grantor.mu.Lock()
+	defer t.grantor.mu.Unlock()
+	return max(0, len(t.holdings)-len(t.free))
+}
+
 // Close ends grants and renewals, and fails open recalls. Holders' leases run out no later than the owner's.
 func (t *Table) Close() {
 	t.grantor.mu.Lock()

@@ -76,6 +76,7 @@ func (p *parts) Report() planner.Report {
 	requests := p.tier.Stats()
 	report := planner.Report{
 		Greeting: p.greeting.rolling(p.clock.Now(), p.server.ClientsGreeted()),
+		Pacing:   p.host.Pacing(),
 		Counters: config.Counters{
 			Ops: p.host.TotalOps(), Revocations: p.grantor.Stats().Revocations,
 			Puts: requests.Puts, Gets: requests.Gets, Throttled: requests.Throttled, Pauses: p.host.Pauses(),

@@ -10,10 +10,11 @@ import (
 )
 
 // An owner has flushGrace to flush a closed segment away before it is copied instead. While every copy is still there,
-// as in a drain, it has drainGrace, and can pace itself.
+// as in a drain, it has drainGrace, and pacedGrace if it is the owner that takes its time.
 const (
 	flushGrace = 3 * time.Second
 	drainGrace = 10 * time.Second
+	pacedGrace = 40 * time.Second
 )
 
 // repair keeps each closed segment complete in as many zones as it can be, on nodes that are staying.
@@ -87,7 +88,13 @@ func (p *plan) addCopies(id config.SegmentID, wanted int, closedBy ident.Epoch) 
 			covered = append(covered, n.Zone)
 		}
 	}
-	if age := p.age(troubledSince); len(covered) >= wanted || age < flushGrace || living >= wanted && age < drainGrace {
+	grace := flushGrace
+	if owner := p.byBoot[p.Shards[id.Shard].Newest().Owner]; living >= wanted && owner.alive() && owner.report.Pacing {
+		grace = pacedGrace
+	} else if living >= wanted {
+		grace = drainGrace
+	}
+	if len(covered) >= wanted || p.age(troubledSince) < grace {
 		return
 	}
 	for len(covered) < wanted {

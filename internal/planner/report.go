@@ -23,6 +23,8 @@ type Report struct {
 	Volume   config.VolumeReport
 	// Greeting is set while clients are connecting in a wave.
 	Greeting bool
+	// Pacing is set while flushes that a drain needs wait for the node's own pace, and not for the bucket.
+	Pacing bool
 	// CachePushed is set once a Draining node has passed on its hottest chunks.
 	CachePushed bool
 

@@ -76,8 +76,8 @@ func (z *Final) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 16
-	o = append(o, 0xdc, 0x0, 0x10)
+	// array header, size 17
+	o = append(o, 0xdc, 0x0, 0x11)
 	o, err = z.Boot.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Boot")
@@ -108,6 +108,7 @@ func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendBool(o, z.Greeting)
+	o = msgp.AppendBool(o, z.Pacing)
 	o = msgp.AppendBool(o, z.CachePushed)
 	o, err = z.Quiesced.MarshalMsg(o)
 	if err != nil {
@@ -230,6 +231,14 @@ func (z *Report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		z.Greeting, bts, err = msgp.ReadBoolBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Greeting")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Pacing, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Pacing")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -385,7 +394,7 @@ func (z *Report) Msgsize() (s int) {
 	for za0001 := range z.Shards {
 		s += z.Shards[za0001].Msgsize()
 	}
-	s += z.Volume.Msgsize() + msgp.BoolSize + msgp.BoolSize + z.Quiesced.Msgsize() + z.Flushed.Msgsize() + msgp.ArrayHeaderSize
+	s += z.Volume.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + z.Quiesced.Msgsize() + z.Flushed.Msgsize() + msgp.ArrayHeaderSize
 	for za0002 := range z.Final {
 		s += 1 + z.Final[za0002].Shard.Msgsize() + z.Final[za0002].Checkpoint.Msgsize()
 	}

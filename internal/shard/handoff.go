@@ -3,7 +3,6 @@ package shard
 import (
 	"context"
 	"fmt"
-	"sync"
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/bucket"
@@ -19,10 +18,6 @@ const (
 
 	// warmPatience bounds the warming, which only saves time later.
 	warmPatience = 10 * time.Second
-
-	// pausesAtOnce is how many shards may be paused on their way to one node. More would only make each pause longer.
-	pausesAtOnce = 3
-	longestTurn  = 50 * time.Millisecond
 )
 
 // receive takes the shard from the owner of the segment before. That one serves while this one warms up, and then
@@ -36,7 +31,11 @@ func (o *owner) receive(s *seat, cfg *config.Config, previous config.Segment) er
 	req := &handoffRequest{Shard: o.id, From: previous.Epoch, To: o.epoch, Addr: self.Addr}
 	o.arrival.began = h.Clock.Now()
 	s.previous.Store(&from.Addr)
+	defer s.previous.Store(nil)
 	preview, _, err := insist(o, previewMethod, from.Addr, req)
+	if err == nil {
+		err = h.pace.holders(o.ctx, preview.Holders)
+	}
 	if err == nil && from != self {
 		// A run is missing if the old owner has merged it away meanwhile.
 		if err := o.warm(from.Addr, preview.Manifest); !wire.Is(err, wire.Corrupt) {
@@ -46,17 +45,15 @@ func (o *owner) receive(s *seat, cfg *config.Config, previous config.Segment) er
 	if err == nil && preview.Large {
 		o.complain("copy the state ahead", o.fetchCopy(from.Addr, req))
 	}
-	if err == nil {
-		err = h.pauseTurns.Acquire(o.ctx, 1)
-	}
-	s.previous.Store(nil)
 	if err != nil {
 		return err
 	}
-	// A handoff that waits for a slow holder or a dead node gives its turn to the next.
-	giveTurn := sync.OnceFunc(func() { h.pauseTurns.Release(1) })
-	defer giveTurn()
-	defer time.AfterFunc(longestTurn, giveTurn).Stop()
+	resumed, err := h.pace.pause(o.ctx)
+	if err != nil {
+		return err
+	}
+	defer resumed()
+	s.previous.Store(nil)
 
 	o.arrival.asked = h.Clock.Now()
 	yielded, exported, err := insist(o, yieldMethod, from.Addr, req)

@@ -14,7 +14,6 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
-	"golang.org/x/time/rate"
 
 	"github.com/shoal-fs/shoal/internal/cache"
 	"github.com/shoal-fs/shoal/internal/clock"
@@ -58,8 +57,7 @@ type Host struct {
 	goroutines sync.WaitGroup
 	packMemory *semaphore.Weighted // bytes of packs being built or sent
 	copying    *semaphore.Weighted // states being copied ahead to this node
-	pauseTurns *semaphore.Weighted // of handoffs to this node
-	vacating   *rate.Limiter       // of bytes flushed to empty a volume that is leaving
+	pace       pace
 	config     atomic.Pointer[config.Config]
 	quiesced   atomic.Bool
 	folders    folderCounts
@@ -91,8 +89,7 @@ type seat struct {
 func NewHost(options Options) *Host {
 	h := &Host{Options: options, packMemory: semaphore.NewWeighted(packMemory), seats: map[ident.Shard]*seat{}}
 	h.copying = semaphore.NewWeighted(copiesAtOnce)
-	h.vacating = rate.NewLimiter(rate.Limit(wire.BackgroundRate()), packBytes)
-	h.pauseTurns = semaphore.NewWeighted(pausesAtOnce)
+	h.pace = newPace()
 	if h.FlushAfter == 0 {
 		h.FlushAfter = 2 * time.Minute
 	}

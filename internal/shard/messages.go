@@ -51,6 +51,7 @@ type handoffRequest struct {
 type previewReply struct {
 	Manifest []byte
 	Large    bool // the state is worth copying ahead
+	Holders  int  // who will have to follow the shard
 }
 
 // copySerial numbers an owner's copies of its state from 1.

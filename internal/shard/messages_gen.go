@@ -524,10 +524,11 @@ func (z *prepareRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *previewReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendBytes(o, z.Manifest)
 	o = msgp.AppendBool(o, z.Large)
+	o = msgp.AppendInt(o, z.Holders)
 	return
 }
 
@@ -572,6 +573,14 @@ func (z *previewReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Holders, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Holders")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -586,7 +595,7 @@ func (z *previewReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *previewReply) Msgsize() (s int) {
-	s = 1 + msgp.BytesPrefixSize + len(z.Manifest) + msgp.BoolSize
+	s = 1 + msgp.BytesPrefixSize + len(z.Manifest) + msgp.BoolSize + msgp.IntSize
 	return
 }
 

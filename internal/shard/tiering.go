@@ -192,7 +192,7 @@ func (o *owner) tierLoop() {
 		if !work.checkpoint && !work.compact {
 			continue
 		}
-		if work.unhurried > 0 && o.host.vacating.WaitN(o.ctx, int(work.unhurried)) != nil {
+		if work.unhurried > 0 && o.host.pace.flushed.WaitN(o.ctx, int(work.unhurried)) != nil {
 			return
 		}
 		if work.compact {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/clock"
+	"github.com/shoal-fs/shoal/internal/config"
 	"github.com/shoal-fs/shoal/internal/creds"
 	"github.com/shoal-fs/shoal/internal/ident"
 	"github.com/shoal-fs/shoal/internal/lease"
@@ -40,15 +41,23 @@ func (h *Host) predecessor(req *handoffRequest) (*owner, error) {
 	return nil, wire.Errorf(wire.Stale, "shard %d is not served here in epoch %d", req.Shard, req.From)
 }
 
-func (h *Host) preview(_ context.Context, _ creds.Identity, req *handoffRequest, _ []byte) (*previewReply, [][]byte, error) {
+func (h *Host) preview(ctx context.Context, _ creds.Identity, req *handoffRequest, _ []byte) (*previewReply, [][]byte, error) {
 	o, err := h.predecessor(req)
 	if err != nil {
 		return nil, nil, err
 	}
+	holders := o.leases.Holders()
+	if self := h.config.Load().NodeByBoot(h.Self); self != nil && self.Addr == req.Addr {
+		holders = 0 // nobody has to follow
+	} else if self != nil && self.State == config.Active { // a node that is leaving lets the receivers set the pace
+		if err := h.pace.holders(ctx, holders); err != nil {
+			return nil, nil, err
+		}
+	}
 	o.mu.Lock()
 	large := !o.gone() && o.store.OverlayBytes() > smallOverlay
 	o.mu.Unlock()
-	return &previewReply{Manifest: o.log.LastCheckpoint().Manifest, Large: large}, nil, nil
+	return &previewReply{Manifest: o.log.LastCheckpoint().Manifest, Large: large, Holders: holders}, nil, nil
 }
 
 // yield stops the owner for good, and returns all that its successor needs.
