@@ -66,7 +66,7 @@ type Client struct {
 
 	forecast forecast
 
-	requests, fetchedBytes atomic.Uint64
+	requests, fetchedBytes, freshBytes atomic.Uint64
 
 	life    context.Context //nolint:containedctx // the client's lifetime
 	stop    context.CancelFunc
@@ -164,11 +164,14 @@ func (c *Client) Facts() Facts { return c.facts }
 // Stats counts what the client's caches could not answer.
 type Stats struct {
 	Requests     uint64 // reads and changes sent to owners, not counting retries
-	FetchedBytes uint64 // from the nodes' caches, read-ahead included
+	FetchedBytes uint64 // into the cache, read-ahead included
+	FreshBytes   uint64 // those of them that came straight from an owner's log
 }
 
 // Stats returns the counts so far.
-func (c *Client) Stats() Stats { return Stats{c.requests.Load(), c.fetchedBytes.Load()} }
+func (c *Client) Stats() Stats {
+	return Stats{c.requests.Load(), c.fetchedBytes.Load(), c.freshBytes.Load()}
+}
 
 type providedKey struct{}
 

@@ -27,6 +27,8 @@ const (
 type dataCache struct {
 	windows  table[window]
 	fetching atomic.Int64 // bytes
+	// flushed has the first windows' ids of some chunks for which readFresh has failed.
+	flushed [256]atomic.Uint64
 }
 
 type window struct {
@@ -130,17 +132,23 @@ func (c *Client) want(ctx context.Context, inode *fsop.Inode, offset, end uint64
 	})
 	for _, e := range added {
 		c.data.fetching.Add(int64(e.to - e.from))
-		c.spawn(func() { c.fetch(name, e) })
+		fresh := ref.Fresh && (e.to-e.from >= minFreshRead || e.to == int(ref.Length) && e.from%windowSize == 0)
+		c.spawn(func() { c.fetch(name, e, fresh) })
 	}
 	s.missed = len(added) > 0
 	return s, nil
 }
 
-func (c *Client) fetch(name chunk.Name, e *extent) {
+func (c *Client) fetch(name chunk.Name, e *extent, fresh bool) {
 	ctx, cancel := context.WithTimeout(c.life, fetchTimeout)
 	defer cancel()
 	size := e.to - e.from
-	e.data, e.err = c.chunks.Read(ctx, name, e.from/chunk.BlockSize, (size+chunk.BlockSize-1)/chunk.BlockSize)
+	if fresh {
+		e.data = c.readFresh(ctx, name, e)
+	}
+	if e.data == nil {
+		e.data, e.err = c.chunks.Read(ctx, name, e.from/chunk.BlockSize, (size+chunk.BlockSize-1)/chunk.BlockSize)
+	}
 	if e.err == nil && len(e.data) != size {
 		e.err = wire.Errorf(wire.Corrupt, "got %d bytes of %v in place of %d", len(e.data), name, size)
 	}

@@ -64,6 +64,8 @@ type ChunkRef struct {
 	Index   uint64
 	Version ident.Pos
 	Length  uint32
+	// Fresh invites this client to use ReadFresh. It is only a hint, and few clients get it for any one file.
+	Fresh bool
 }
 
 // Entry is what a name stands for. The zero Entry means that the name is absent.

@@ -212,8 +212,8 @@ func (z *Attr) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ChunkRef) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendUint64(o, z.Index)
 	o, err = z.Version.MarshalMsg(o)
 	if err != nil {
@@ -221,6 +221,7 @@ func (z *ChunkRef) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendUint32(o, z.Length)
+	o = msgp.AppendBool(o, z.Fresh)
 	return
 }
 
@@ -257,6 +258,14 @@ func (z *ChunkRef) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Fresh, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Fresh")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -271,7 +280,7 @@ func (z *ChunkRef) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ChunkRef) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + z.Version.Msgsize() + msgp.Uint32Size
+	s = 1 + msgp.Uint64Size + z.Version.Msgsize() + msgp.Uint32Size + msgp.BoolSize
 	return
 }
 
@@ -464,15 +473,11 @@ func (z *Inode) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendString(o, z.Target)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Chunks)))
 	for za0001 := range z.Chunks {
-		// array header, size 3
-		o = append(o, 0x93)
-		o = msgp.AppendUint64(o, z.Chunks[za0001].Index)
-		o, err = z.Chunks[za0001].Version.MarshalMsg(o)
+		o, err = z.Chunks[za0001].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Chunks", za0001, "Version")
+			err = msgp.WrapError(err, "Chunks", za0001)
 			return
 		}
-		o = msgp.AppendUint32(o, z.Chunks[za0001].Length)
 	}
 	return
 }
@@ -518,44 +523,10 @@ func (z *Inode) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.Chunks = make([]ChunkRef, zb0002)
 		}
 		for za0001 := range z.Chunks {
-			var zb0003 uint32
-			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			bts, err = z.Chunks[za0001].UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Chunks", za0001)
 				return
-			}
-			for zb0003 > 0 {
-				z.Chunks[za0001].Index, bts, err = msgp.ReadUint64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Chunks", za0001, "Index")
-					return
-				}
-				if zb0003--; zb0003 == 0 {
-					break
-				}
-				bts, err = z.Chunks[za0001].Version.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Chunks", za0001, "Version")
-					return
-				}
-				if zb0003--; zb0003 == 0 {
-					break
-				}
-				z.Chunks[za0001].Length, bts, err = msgp.ReadUint32Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Chunks", za0001, "Length")
-					return
-				}
-				if zb0003--; zb0003 == 0 {
-					break
-				}
-				for ; zb0003 > 0; zb0003-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
@@ -577,7 +548,7 @@ func (z *Inode) UnmarshalMsg(bts []byte) (o []byte, err error) {
 func (z *Inode) Msgsize() (s int) {
 	s = 1 + z.Attr.Msgsize() + msgp.StringPrefixSize + len(z.Target) + msgp.ArrayHeaderSize
 	for za0001 := range z.Chunks {
-		s += 1 + msgp.Uint64Size + z.Chunks[za0001].Version.Msgsize() + msgp.Uint32Size
+		s += z.Chunks[za0001].Msgsize()
 	}
 	return
 }

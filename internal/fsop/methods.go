@@ -20,6 +20,8 @@ var (
 
 	// Locate is how a cache finds a chunk. It fails with wire.Stale if the chunk has another version now.
 	Locate = wire.Method[chunk.Name, LocateReply]{ID: 208, Name: "locate", Role: creds.ReadOnly, Lane: wire.Bulk}
+	// ReadFresh spares a file's first readers the way through a cache node.
+	ReadFresh = wire.Method[FreshRequest, FreshReply]{ID: 211, Name: "read-fresh", Role: creds.ReadOnly, Lane: wire.Bulk}
 
 	// Apply makes any change but a Write. The owner lets a read-only client set only shared locks.
 	Apply = wire.Method[Change, Result]{ID: 209, Name: "change", Role: creds.ReadOnly}

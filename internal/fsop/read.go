@@ -9,7 +9,7 @@ import (
 
 //go:generate go tool msgp -io=false -tests=false
 //msgp:vartuple LookupRequest LookupReply InodeRequest StatReply ListRequest ListReply ChunksRequest ChunksReply
-//msgp:vartuple XattrsReply ReadRequest ReadReply LocateReply KeepRequest KeepReply
+//msgp:vartuple XattrsReply ReadRequest ReadReply FreshRequest FreshReply LocateReply KeepRequest KeepReply
 //msgp:limit arrays:65536
 
 // In every request here, Holder is the client that wants leases, or zero for none. An inode that has been purged, or
@@ -94,6 +94,18 @@ type ReadRequest struct {
 type ReadReply struct {
 	Attr Attr
 	Sum  uint32 // chunk.Sum of the payload
+}
+
+// FreshRequest asks the owner for bytes of a chunk that only its log has. The owner answers wire.Stale if the chunk has
+// been flushed or replaced.
+type FreshRequest struct {
+	Name           chunk.Name
+	Offset, Length uint32 // within the chunk's length, and at most MaxIO
+}
+
+// FreshReply comes with the bytes as its payload.
+type FreshReply struct {
+	Sum uint32 // chunk.Sum of the payload
 }
 
 // LocateReply says where a pack holds a chunk. If the chunk is not yet in a pack, Location is zero and the payload is

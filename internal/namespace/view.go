@@ -119,7 +119,7 @@ func (v View) Chunks(file *fsop.Attr, page uint64) (refs []fsop.ChunkRef, err er
 	first := page * fsop.ChunksPerPage
 	end := min(first+fsop.ChunksPerPage, chunksIn(file.Size))
 	err = v.eachChunk(file.Ino, first, end, func(index uint64, c chunkState) bool {
-		refs = append(refs, fsop.ChunkRef{Index: index, Version: c.Version, Length: c.Length})
+		refs = append(refs, fsop.ChunkRef{Index: index, Version: c.Version, Length: c.Length, Fresh: c.Base == chunk.Location{}})
 		return true
 	})
 	return refs, err

@@ -142,15 +142,13 @@ func (o *owner) flushPack(ctx context.Context, chunks []namespace.DirtyChunk) er
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	if err := o.storePack(ctx, pack); err != nil {
-		return err
-	}
+	// The chunks travel while the pack does. Otherwise a reader who came just after the commit would go to the bucket.
 	for i, entry := range entries {
 		if entry.Name.Cache = o.cacheID(); whole[i] {
 			o.host.Cache.Insert(entry.Name, entry.Summed)
 		}
 	}
-	return nil
+	return o.storePack(ctx, pack)
 }
 
 // storePack puts a pack in the bucket, and then commits the record that says so.

@@ -63,6 +63,7 @@ type Host struct {
 	folders    folderCounts
 	totalOps   atomic.Uint64
 	births     births
+	invited    invitations
 	serving    [ident.MaxShards]atomic.Pointer[owner]
 
 	mu sync.Mutex

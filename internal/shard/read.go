@@ -37,13 +37,16 @@ func appendInodeKeys(keys []fsop.Key, a *fsop.Attr) []fsop.Key {
 }
 
 // localInode returns an entry's inode if it can be sent along: it is on this shard, and no intent holds it.
-func (o *owner) localInode(v namespace.View, entry fsop.Entry) (*fsop.Inode, error) {
+func (o *owner) localInode(v namespace.View, entry fsop.Entry, reader ident.Client) (*fsop.Inode, error) {
 	if entry.Ino == 0 || entry.Ino.Shard() != o.id {
 		return nil, nil
 	}
 	inode, err := v.Inode(entry.Ino)
 	if _, held := errors.AsType[*namespace.HeldError](err); held {
 		return nil, nil
+	}
+	if err == nil {
+		o.host.invited.limit(&inode.Attr, inode.Chunks, reader)
 	}
 	return inode, err
 }
@@ -55,7 +58,7 @@ func (o *owner) lookup(ctx context.Context, req *fsop.LookupRequest) (*fsop.Look
 		if reply.Dir, reply.Entry, err = v.Lookup(req.Dir, req.Name); err != nil {
 			return err
 		}
-		if reply.Inode, err = o.localInode(v, reply.Entry); err != nil {
+		if reply.Inode, err = o.localInode(v, reply.Entry, req.Holder); err != nil {
 			return err
 		}
 		keys := append(make([]fsop.Key, 0, 4), fsop.NameKey(req.Dir, req.Name), fsop.AccessKey(req.Dir))
@@ -74,6 +77,7 @@ func (o *owner) stat(ctx context.Context, req *fsop.InodeRequest) (*fsop.StatRep
 		if err != nil {
 			return err
 		}
+		o.host.invited.limit(&inode.Attr, inode.Chunks, req.Holder)
 		keys := appendInodeKeys(make([]fsop.Key, 0, 2), &inode.Attr)
 		if req.Data && inode.Type() == syscall.S_IFREG {
 			keys = append(keys, fsop.DataKey(req.Ino))
@@ -97,7 +101,7 @@ func (o *owner) list(ctx context.Context, req *fsop.ListRequest) (reply *fsop.Li
 		var missing *tier.Cold // loaded together: one by one, the first would be evicted before the last had come
 		for i := 0; req.Inodes && i < len(reply.Entries); i++ {
 			entry := &reply.Entries[i]
-			entry.Inode, err = o.localInode(v, entry.Entry)
+			entry.Inode, err = o.localInode(v, entry.Entry, 0)
 			if cold, isCold := errors.AsType[*tier.Cold](err); isCold {
 				missing = missing.Join(cold)
 			} else if err != nil {
@@ -122,6 +126,7 @@ func (o *owner) chunks(ctx context.Context, req *fsop.ChunksRequest) (*fsop.Chun
 			return err
 		}
 		if reply.Chunks, err = v.Chunks(&reply.Attr, req.Page); err == nil {
+			o.host.invited.limit(&reply.Attr, reply.Chunks, req.Holder)
 			reply.Grant = o.grant(req.Holder, fsop.AttrKey(req.Ino))
 		}
 		return err

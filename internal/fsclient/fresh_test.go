@@ -1,0 +1,101 @@
+package fsclient_test
+
+import (
+	"bytes"
+	"fmt"
+	"syscall"
+	"testing"
+	"testing/synctest"
+
+	"github.com/shoal-fs/shoal/internal/bench/pattern"
+	"github.com/shoal-fs/shoal/internal/fsclient"
+	"github.com/shoal-fs/shoal/internal/fsop"
+	"github.com/shoal-fs/shoal/internal/ident"
+	"github.com/shoal-fs/shoal/internal/simcluster"
+	"github.com/shoal-fs/shoal/internal/wire"
+)
+
+// freshFile is a file that has been written and not flushed.
+type freshFile struct {
+	t       *testing.T
+	cluster *simcluster.Cluster
+	writer  *fsclient.File
+	data    []byte
+	readers int
+}
+
+func withFreshFile(t *testing.T, test func(*testing.T, *freshFile)) {
+	synctest.Test(t, func(t *testing.T) {
+		f := &freshFile{t: t, data: make([]byte, 5<<20+1)}
+		var err error
+		f.cluster, err = simcluster.Up(t.Context(), simcluster.Options{Seed: 1, Shards: 1, CacheBytes: 32 << 20})
+		f.check(err)
+		defer f.cluster.Close()
+		c, err := f.cluster.Client(t.Context(), "writer", "a")
+		f.check(err)
+		attr, err := c.Create(t.Context(), fsop.User{}, fsop.Create{Dir: ident.Root, Name: "frame", Mode: syscall.S_IFREG | 0o644})
+		f.check(err)
+		f.writer = c.Open(attr.Ino)
+		pattern.Stream(1).Fill(f.data, 0)
+		_, err = f.writer.Write(t.Context(), fsop.User{}, f.data, 0)
+		f.check(err)
+		test(t, f)
+	})
+}
+
+func (f *freshFile) check(err error) {
+	if f.t.Helper(); err != nil {
+		f.t.Fatal(err)
+	}
+}
+
+// reader returns a new client that has looked at the file.
+func (f *freshFile) reader() (*fsclient.Client, *fsop.Inode) {
+	f.readers++
+	c, err := f.cluster.Client(f.t.Context(), fmt.Sprint("reader", f.readers), "a")
+	f.check(err)
+	inode, _, err := c.Stat(f.t.Context(), f.writer.Ino())
+	f.check(err)
+	return c, &inode
+}
+
+// readAll returns how many bytes came straight from the owner.
+func (f *freshFile) readAll(c *fsclient.Client, inode *fsop.Inode) int {
+	got := make([]byte, len(f.data))
+	_, err := c.Open(inode.Ino).ReadVersion(f.t.Context(), inode, got, 0)
+	if f.check(err); !bytes.Equal(got, f.data) {
+		f.t.Error("the bytes are wrong")
+	}
+	return int(c.Stats().FreshBytes)
+}
+
+func TestOnlyTheFirstReadersOfANewFileGoToItsOwner(t *testing.T) {
+	withFreshFile(t, func(t *testing.T, f *freshFile) {
+		for i, want := range []int{len(f.data), len(f.data), 0, 0} {
+			if got := f.readAll(f.reader()); got != want {
+				t.Errorf("reader %d got %d bytes from the owner, not %d", i, got, want)
+			}
+		}
+	})
+}
+
+func TestAFirstReaderTurnsToTheCachesAfterAFlush(t *testing.T) {
+	withFreshFile(t, func(t *testing.T, f *freshFile) {
+		c, inode := f.reader()
+		f.check(f.cluster.Admin().Flush(t.Context(), nil))
+		if got := f.readAll(c, inode); got != 0 {
+			t.Errorf("the owner served %d bytes of a flushed file", got)
+		}
+	})
+}
+
+func TestAFirstReaderGetsNoNewBytesUnderAnOldName(t *testing.T) {
+	withFreshFile(t, func(t *testing.T, f *freshFile) {
+		c, inode := f.reader()
+		_, err := f.writer.Write(t.Context(), fsop.User{}, []byte("new"), 0)
+		f.check(err)
+		if _, err := c.Open(inode.Ino).ReadVersion(t.Context(), inode, make([]byte, 1<<20), 0); !wire.Is(err, wire.Stale) {
+			t.Errorf("reading a version that is gone gave %v", err)
+		}
+	})
+}
