@@ -43,6 +43,12 @@ so together they overshoot by at most that half plus one change each, and the re
 volume. From half full, bytes cost time, more steeply as room runs out; at the capacity, changes wait. No gate looks at a
 change's size, which makes the queue first come, first served. Changes up to 16 KiB are paced apart.
 
+Each owner at first had an equal share of the room, so two programs on one owner went half as fast as one on another, and
+the test of fairness failed 4 runs in 12. An owner's share now follows how many of its large changes wait, and 30 runs in 30
+passed. With 16 writers, 6 simulated nodes and 3 bucket requests a second, the fastest wrote 2 to 7 times as much as the
+slowest (median 3.0 in 8 runs), against 3 to 7 (median 5.2) before, at the same total. The longest write took 6 to 26 s, against 6 to 15 s.
+Letting a waiting change reserve its turn on all three volumes made no difference.
+
 The bound is weak for a volume so small that one 1 MiB change from each owner exceeds half its reserve: under about
 32 MiB with six owners, or 1 GiB with sixty. That could wedge a volume for good, as a test showed: the records of a flush
 queue behind the changes that it refused. Tightening the owners' side would not be enough, since a slow third replica can

@@ -22,7 +22,8 @@ import (
 // Small changes are paced apart from large ones and have twice the window, so they do not queue behind them.
 const (
 	smallChange = 16 << 10
-	lanes       = 2
+
+	largeLane, smallLane, lanes = 0, 1, 2
 
 	firstWindow = 1 << 20 // until the volume has been heard from
 	maxWindow   = 64 << 20
@@ -50,7 +51,11 @@ func (r room) cost(bytes int64) time.Duration {
 		return 0
 	}
 	share := float64(max(1, r.Capacity-r.Used)) / float64(max(1, r.Writers))
-	return time.Duration(float64(paceHorizon) * min(1, urgency*float64(bytes)/share))
+	horizons := min(1, urgency*float64(bytes)/share)
+	if laneOf(bytes) == largeLane && r.Weight > 0 {
+		horizons = min(1, horizons/r.Weight)
+	}
+	return time.Duration(float64(paceHorizon) * horizons)
 }
 
 // admission is the queue of changes that wait for room, in order of arrival.
@@ -72,11 +77,24 @@ type ticket struct {
 	released atomic.Bool
 }
 
-func (t *ticket) lane() int {
-	if t.bytes <= smallChange {
-		return 1
+func laneOf(bytes int64) int {
+	if bytes <= smallChange {
+		return smallLane
 	}
-	return 0
+	return largeLane
+}
+
+// waiting counts the large changes that wait, for each volume that they need.
+func (a *admission) waiting() map[*peer]int64 {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	counts := map[*peer]int64{}
+	for _, t := range a.queue {
+		for i := 0; laneOf(t.bytes) == largeLane && i < len(t.log.followers); i++ {
+			counts[t.log.followers[i].peer]++
+		}
+	}
+	return counts
 }
 
 // Admit waits until the log's volumes have room for a change of the given size. Call release once the change has been
@@ -149,7 +167,7 @@ func (a *admission) reconsider() {
 func (a *admission) scan(now clock.Instant) {
 	a.scans++
 	a.queue = slices.DeleteFunc(a.queue, func(t *ticket) bool {
-		if blockedIn := &t.log.blockedIn[t.lane()]; *blockedIn == a.scans || !a.admit(t, now) {
+		if blockedIn := &t.log.blockedIn[laneOf(t.bytes)]; *blockedIn == a.scans || !a.admit(t, now) {
 			*blockedIn = a.scans
 			return false
 		}
@@ -161,7 +179,7 @@ func (a *admission) scan(now clock.Instant) {
 
 // admit charges the ticket to its log's volumes if they can take it now.
 func (a *admission) admit(t *ticket, now clock.Instant) bool {
-	lane, open, paced := t.lane(), 0, clock.Instant(0)
+	lane, open, paced := laneOf(t.bytes), 0, clock.Instant(0)
 	for _, f := range t.log.followers {
 		p, window := f.peer, int64(firstWindow)
 		if p.fill() >= 1 {

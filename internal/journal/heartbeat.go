@@ -61,7 +61,9 @@ func (s *Service) beat() {
 	for _, p := range s.probed() {
 		batchFor(p)
 	}
+	waiting := s.admission.waiting()
 	for p, b := range batches {
+		b.Waiting = waiting[p]
 		p.missedBeats.Add(1)
 		p.unansweredSince.CompareAndSwap(0, int64(now))
 		if since := clock.Instant(p.unansweredSince.Load()); since != 0 && now.Sub(since) > silentAfter {
@@ -86,14 +88,19 @@ func (s *Service) closedHolders(l *Log) (holders []*peer) {
 	return holders
 }
 
+// countWriters also weighs each by its waiting changes, so that programs share the room evenly, wherever their shards are.
 func (s *Service) countWriters(now clock.Instant) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	var writers int64
+	var writers, claims float64
 	for _, owner := range s.senders {
-		if now.Sub(owner.lastWrite) < writerWindow {
-			writers++
+		if owner.weight = 0; now.Sub(owner.lastWrite) < writerWindow {
+			owner.weight = float64(max(1, owner.waiting))
+			writers, claims = writers+1, claims+owner.weight
 		}
 	}
-	s.writers.Store(writers)
+	for _, owner := range s.senders {
+		owner.weight *= writers / max(1, claims)
+	}
+	s.writers.Store(int64(writers))
 }

@@ -67,6 +67,8 @@ type offerBatch struct {
 	Serial, After uint64
 	Offers        []offer
 	Sizes         []uint32
+	// Waiting, in a heartbeat, counts the owner's large changes that wait for room on the volume.
+	Waiting int64
 }
 
 type verdict uint8
@@ -98,6 +100,8 @@ type room struct {
 	Used, Capacity, Reserve int64
 	// Owners counts the nodes that may write to the volume, and Writers those that lately have.
 	Owners, Writers int64
+	// Weight is the answered owner's share of the room for large changes, as a multiple of an equal one. Zero means one.
+	Weight float64
 }
 
 type sealRequest struct {

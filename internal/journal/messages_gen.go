@@ -859,8 +859,8 @@ func (z *offer) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *offerBatch) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o, err = z.Envelope.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Envelope")
@@ -880,6 +880,7 @@ func (z *offerBatch) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0002 := range z.Sizes {
 		o = msgp.AppendUint32(o, z.Sizes[za0002])
 	}
+	o = msgp.AppendInt64(o, z.Waiting)
 	return
 }
 
@@ -966,6 +967,14 @@ func (z *offerBatch) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Waiting, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Waiting")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -984,7 +993,7 @@ func (z *offerBatch) Msgsize() (s int) {
 	for za0001 := range z.Offers {
 		s += z.Offers[za0001].Msgsize()
 	}
-	s += msgp.ArrayHeaderSize + (len(z.Sizes) * (msgp.Uint32Size))
+	s += msgp.ArrayHeaderSize + (len(z.Sizes) * (msgp.Uint32Size)) + msgp.Int64Size
 	return
 }
 
@@ -1048,13 +1057,14 @@ func (z *progress) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *room) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendInt64(o, z.Used)
 	o = msgp.AppendInt64(o, z.Capacity)
 	o = msgp.AppendInt64(o, z.Reserve)
 	o = msgp.AppendInt64(o, z.Owners)
 	o = msgp.AppendInt64(o, z.Writers)
+	o = msgp.AppendFloat64(o, z.Weight)
 	return
 }
 
@@ -1107,6 +1117,14 @@ func (z *room) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Weight, bts, err = msgp.ReadFloat64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Weight")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1121,7 +1139,7 @@ func (z *room) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *room) Msgsize() (s int) {
-	s = 1 + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size
+	s = 1 + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Float64Size
 	return
 }
 

@@ -42,6 +42,8 @@ type sender struct {
 	applied   uint64        // the serial of its newest batch to have been queued
 	advanced  chan struct{} // if anyone waits: closed when applied rises
 	lastWrite clock.Instant
+	waiting   int64   // as in its last heartbeat
+	weight    float64 // as in room, or zero if it has not written lately
 }
 
 // configureReplicas makes the volume hold just the segments that c puts on it, and returns how many nodes may write
@@ -81,7 +83,7 @@ func (s *Service) restarted(r *replica) bool { return r.declared.Boot != s.optio
 
 func (s *Service) room() room {
 	space := s.volume.Space()
-	return room{space.Used, space.Capacity, space.Reserve, s.view.Load().owners, s.writers.Load()}
+	return room{space.Used, space.Capacity, space.Reserve, s.view.Load().owners, s.writers.Load(), 0}
 }
 
 func (s *Service) handleAppend(ctx context.Context, _ creds.Identity, batch *offerBatch, payload []byte) (*answerBatch, [][]byte, error) {
@@ -161,6 +163,9 @@ func (s *Service) takeOffers(batch *offerBatch, records []volume.Record) ([]answ
 	owner := s.sender(batch.Envelope.From)
 	if len(records) > 0 {
 		owner.lastWrite = now
+	}
+	if batch.Serial == 0 { // a heartbeat
+		owner.waiting = batch.Waiting
 	}
 	if batch.Serial > owner.applied {
 		owner.applied = batch.Serial
@@ -245,7 +250,13 @@ func (s *Service) answer(batch *offerBatch, answers []answer) *answerBatch {
 		_, durable := s.volume.State(volume.StreamID(batch.Offers[i].Segment))
 		answers[i].Synced = progress{durable.Last, markNumber(durable.Note)}
 	}
-	return &answerBatch{Epoch: s.view.Load().Epoch, Room: s.room(), Answers: answers}
+	room := s.room()
+	if room.fill() > paceFrom {
+		s.mu.Lock()
+		room.Weight = s.sender(batch.Envelope.From).weight
+		s.mu.Unlock()
+	}
+	return &answerBatch{Epoch: s.view.Load().Epoch, Room: room, Answers: answers}
 }
 
 func (s *Service) handleSeal(ctx context.Context, _ creds.Identity, req *sealRequest, _ []byte) (*sealAnswer, [][]byte, error) {
