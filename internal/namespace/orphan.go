@@ -13,14 +13,32 @@ func (t *Txn) orphan(ino ident.Ino) {
 	t.Summary.Orphans++
 }
 
-// Purge removes a batch of the orphans queued at or before through. Those still open go to the back of the queue.
-// It reports whether there may be more.
-func (t *Txn) Purge(through ident.Pos, open func(ident.Ino) bool) (more bool, err error) {
-	var due []string
-	err = t.Map.Scan(key(classOrphan), key(classOrphan, uint64(through)+1), func(key string, _ []byte) bool {
+func (v View) dueOrphans(through ident.Pos) (due []string, err error) {
+	err = v.Map.Scan(key(classOrphan), key(classOrphan, uint64(through)+1), func(key string, _ []byte) bool {
 		due = append(due, key)
 		return len(due) < batchSize
 	})
+	return due, err
+}
+
+// PreviewPurge reads the inodes and first chunks that the next Purge will, and passes each failure to failed.
+func (v View) PreviewPurge(through ident.Pos, failed func(error)) {
+	due, err := v.dueOrphans(through)
+	if err != nil {
+		failed(err)
+		return
+	}
+	for _, queued := range due {
+		if _, err := v.Inode(ident.Ino(number(queued, 1))); err != nil {
+			failed(err)
+		}
+	}
+}
+
+// Purge removes a batch of the orphans queued at or before through. Those still open go to the back of the queue.
+// It reports whether there may be more.
+func (t *Txn) Purge(through ident.Pos, open func(ident.Ino) bool) (more bool, err error) {
+	due, err := t.dueOrphans(through)
 	if err != nil {
 		return false, err
 	}

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"sync/atomic"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/fsop"
 	"github.com/shoal-fs/shoal/internal/ident"
 	"github.com/shoal-fs/shoal/internal/namespace"
+	"github.com/shoal-fs/shoal/internal/tier"
 )
 
 const (
@@ -159,6 +161,15 @@ func (o *owner) purge(now clock.Instant) error {
 		err := o.update(o.ctx, func(t *namespace.Txn) (err error) {
 			if more = o.listenedFor(fsop.KeepOpenFor); !more {
 				return nil
+			}
+			var missing *tier.Cold // one by one, each block would cost a request's wait and a fresh start
+			t.PreviewPurge(through, func(err error) {
+				if cold, isCold := errors.AsType[*tier.Cold](err); isCold {
+					missing = missing.Join(cold)
+				}
+			})
+			if missing != nil {
+				return missing
 			}
 			more, err = t.Purge(through, func(ino ident.Ino) bool { return o.keeping.open[ino] != 0 })
 			return err

@@ -1,6 +1,7 @@
 package shard_test
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"syscall"
@@ -8,7 +9,9 @@ import (
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/admin"
+	"github.com/shoal-fs/shoal/internal/bucket"
 	"github.com/shoal-fs/shoal/internal/creds"
+	"github.com/shoal-fs/shoal/internal/fsclient"
 	"github.com/shoal-fs/shoal/internal/fsop"
 	"github.com/shoal-fs/shoal/internal/ident"
 	"github.com/shoal-fs/shoal/internal/simcluster"
@@ -60,19 +63,39 @@ func TestLockThatIsBeingBrokenIsNotConfirmed(t *testing.T) {
 	})
 }
 
+// leaveColdOrphans unlinks large inodes, and restarts the cluster so that they are in no cache.
+func (w world) leaveColdOrphans(c *fsclient.Client) (last ident.Ino) {
+	const files = 600
+	for i := range files {
+		link, err := c.Create(w.ctx, root, fsop.Create{Dir: ident.Root, Name: fmt.Sprint(i), Mode: syscall.S_IFLNK, Target: fmt.Sprintf("%x", noise(uint64(i), 2000))})
+		w.must(err)
+		last = link.Ino
+	}
+	for i := range files {
+		w.must(c.Remove(w.ctx, root, fsop.Remove{Dir: ident.Root, Name: fmt.Sprint(i)}))
+	}
+	w.must(w.Stop(w.ctx))
+	w.Start(simcluster.AllNodes)
+	return last
+}
+
+func TestPurgeLoadsItsInodesTogether(t *testing.T) {
+	simulate(t, simcluster.Options{Seed: 26, Shards: 1}, func(w world) {
+		c := w.client("writer")
+		last := w.leaveColdOrphans(c)
+		w.create(c, ident.Root, "served", syscall.S_IFREG)
+		w.Bucket.SetOptions(bucket.MemoryOptions{MinLatency: time.Second, MaxLatency: time.Second})
+		time.Sleep(fsop.KeepOpenFor + 15*time.Second)
+		if _, _, err := c.Stat(w.ctx, last); !errors.Is(err, syscall.ESTALE) {
+			w.Errorf("the last orphan gives %v", err)
+		}
+	})
+}
+
 func TestDeadClientsLockIsFreedWhileAPurgeWaitsForTheBucket(t *testing.T) {
 	simulate(t, simcluster.Options{Seed: 22, Shards: 1}, func(w world) {
 		holder, rival := w.client("holder"), w.client("rival")
-		const files = 600
-		for i := range files {
-			_, err := holder.Create(w.ctx, root, fsop.Create{Dir: ident.Root, Name: fmt.Sprint(i), Mode: syscall.S_IFLNK, Target: fmt.Sprintf("%x", noise(uint64(i), 2000))})
-			w.must(err)
-		}
-		for i := range files {
-			w.must(holder.Remove(w.ctx, root, fsop.Remove{Dir: ident.Root, Name: fmt.Sprint(i)}))
-		}
-		w.must(w.Stop(w.ctx)) // so that the state is cold
-		w.Start(simcluster.AllNodes)
+		w.leaveColdOrphans(holder)
 		ino, lock := w.create(holder, ident.Root, "db", syscall.S_IFREG), fsop.Lock{Flock: true, Type: fsop.Exclusive}
 		w.must(holder.Open(ino).TryLock(w.ctx, lock))
 		time.Sleep(fsop.KeepOpenFor - 10*time.Second)
