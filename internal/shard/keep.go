@@ -2,30 +2,16 @@ package shard
 
 import (
 	"context"
-	"errors"
-	"maps"
-	"sync/atomic"
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/clock"
 	"github.com/shoal-fs/shoal/internal/fsop"
 	"github.com/shoal-fs/shoal/internal/ident"
 	"github.com/shoal-fs/shoal/internal/namespace"
-	"github.com/shoal-fs/shoal/internal/tier"
 )
 
-const (
-	tidyEvery = time.Second
-
-	// purgeEvery gathers orphans into batches.
-	purgeEvery = 10 * time.Second
-
-	// keepAnswersFor leaves room for a client's clock to run slow.
-	keepAnswersFor = fsop.KeepRepliesFor + fsop.KeepRepliesFor/10
-
-	// maxLockWait bounds how long one request waits for a file lock to be free.
-	maxLockWait = time.Minute
-)
+// maxLockWait bounds how long one request waits for a file lock to be free.
+const maxLockWait = time.Minute
 
 // keeping is what clients have lately said that they still use. It is not in the log: a new owner gives every client
 // the full time to say so again. The owner's mu guards it.
@@ -78,117 +64,6 @@ func (o *owner) testLock(ctx context.Context, req *fsop.TestLockRequest) (*fsop.
 			return nil, context.Cause(ctx)
 		case <-o.ctx.Done():
 			return nil, o.refusal()
-		}
-	}
-}
-
-// tidyLoop drops what clients have stopped using: locks, unlinked inodes and answers. That may wait for the bucket, so
-// it is done aside, and a long purge holds up neither the freeing of locks nor the keeping of time.
-func (o *owner) tidyLoop() {
-	ticker := time.NewTicker(tidyEvery)
-	defer ticker.Stop()
-	previous := o.host.Clock.Now()
-	purged, forgot := previous, previous
-	var breaking, purging, forgetting atomic.Bool
-	for {
-		select {
-		case <-ticker.C:
-		case <-o.ctx.Done():
-			return
-		case <-o.log.Done():
-			o.afterLogEnds()
-			return
-		}
-		now := o.host.Clock.Now()
-		o.mu.Lock()
-		if now.Sub(previous) > clock.LeaseTerm || now >= o.log.LeaseUntil() {
-			o.keeping.since = now
-		}
-		previous = now
-		o.history.note(now, o.visibleThrough())
-		maps.DeleteFunc(o.keeping.lockers, func(_ ident.Client, at clock.Instant) bool { return now.Sub(at) > fsop.KeepLocksFor })
-		if o.summary.LockedInodes > 0 && o.listenedFor(fsop.KeepLocksFor) {
-			o.aside(&breaking, "free the locks of silent clients", o.breakLocks)
-		}
-		if now.Sub(purged) > purgeEvery && o.listenedFor(fsop.KeepOpenFor) {
-			purged = now
-			o.aside(&purging, "purge unlinked files", func() error { return o.purge(now) })
-		}
-		if now.Sub(forgot) > keepAnswersFor {
-			forgot = now
-			o.aside(&forgetting, "drop old answers", func() error { return o.forgetAnswers(now) })
-		}
-		o.mu.Unlock()
-	}
-}
-
-// aside starts a job, unless the last of its kind is still running. The caller holds o.mu.
-func (o *owner) aside(running *atomic.Bool, what string, job func() error) {
-	if !running.Swap(true) {
-		o.spawn(func() {
-			defer running.Store(false)
-			o.complain(what, job())
-		})
-	}
-}
-
-// listenedFor reports whether the owner has listened for so long without a break. A job that has waited must ask
-// again. The caller holds o.mu.
-func (o *owner) listenedFor(d time.Duration) bool { return o.host.Clock.Now().Sub(o.keeping.since) > d }
-
-func (o *owner) breakLocks() error {
-	return o.update(o.ctx, func(t *namespace.Txn) error {
-		if !o.listenedFor(fsop.KeepLocksFor) {
-			return nil
-		}
-		return t.BreakLocks(func(client ident.Client) bool { return o.keeping.lockers[client] == 0 })
-	})
-}
-
-// afterLogEnds ends an owner that has been fenced. One that stopped its log itself stays, to repeat its last reply.
-func (o *owner) afterLogEnds() {
-	if !o.stopped.Load() {
-		o.cancel(errFenced)
-	}
-}
-
-func (o *owner) purge(now clock.Instant) error {
-	o.mu.Lock()
-	maps.DeleteFunc(o.keeping.open, func(_ ident.Ino, at clock.Instant) bool { return now.Sub(at) > fsop.KeepOpenFor })
-	through, more := o.history.olderThan(now, fsop.KeepOpenFor), o.summary.Orphans > 0
-	o.mu.Unlock()
-	for more {
-		err := o.update(o.ctx, func(t *namespace.Txn) (err error) {
-			if more = o.listenedFor(fsop.KeepOpenFor); !more {
-				return nil
-			}
-			var missing *tier.Cold // one by one, each block would cost a request's wait and a fresh start
-			t.PreviewPurge(through, func(err error) {
-				if cold, isCold := errors.AsType[*tier.Cold](err); isCold {
-					missing = missing.Join(cold)
-				}
-			})
-			if missing != nil {
-				return missing
-			}
-			more, err = t.Purge(through, func(ino ident.Ino) bool { return o.keeping.open[ino] != 0 })
-			return err
-		})
-		if err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func (o *owner) forgetAnswers(now clock.Instant) error {
-	for cursor, next := "", ""; ; cursor = next {
-		err := o.update(o.ctx, func(t *namespace.Txn) (err error) {
-			next, err = t.ForgetAnswers(cursor, o.history.olderThan(now, keepAnswersFor))
-			return err
-		})
-		if err != nil || next == "" {
-			return err
 		}
 	}
 }
