@@ -17,6 +17,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/shoal-fs/shoal/internal/cache"
 	"github.com/shoal-fs/shoal/internal/clock"
@@ -32,6 +33,10 @@ const (
 	minMetadataBytes  = 1 << 20
 	nominalCapacity   = 1 << 60
 )
+
+// greetWithin spreads out the handshakes that a new node gets from thousands of clients. The planner gives the node no
+// work until they have died down, so no call waits behind them.
+const greetWithin = 10 * time.Second
 
 // Options configures a Client. Only Addrs and Credential are required.
 type Options struct {
@@ -116,7 +121,7 @@ func Dial(ctx context.Context, opts Options) (*Client, error) {
 		return nil, fmt.Errorf("cannot reach the cluster at %s: %w", strings.Join(opts.Addrs, ", "), err)
 	}
 	c.spawn(c.keep)
-	c.spawn(func() { c.greetNewNodes(random) })
+	c.router.Greet(greetWithin, wire.Control, wire.Bulk)
 	return c, nil
 }
 

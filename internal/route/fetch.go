@@ -17,7 +17,7 @@ const (
 	agreeingNodes = 2
 	// refreshGap and pollGap bound the load that a client puts on the nodes.
 	refreshGap = 100 * time.Millisecond
-	pollGap    = 200 * time.Millisecond
+	pollGap    = 500 * time.Millisecond
 )
 
 // Refresh has the router look for a newer table soon. It never blocks, and wishes are merged.

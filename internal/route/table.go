@@ -104,11 +104,3 @@ func (t *Table) sameOwners(other *Table, shard ident.Shard) bool {
 
 // Has reports whether a node in the table has the address.
 func (t *Table) Has(addr string) bool { return t.ref(addr) != 0 }
-
-// NodesSince returns the nodes whose addresses an earlier table does not have.
-func (t *Table) NodesSince(earlier *Table) []Node {
-	if slices.Equal(t.Nodes, earlier.Nodes) {
-		return nil
-	}
-	return slices.DeleteFunc(slices.Clone(t.Nodes), func(node Node) bool { return earlier.Has(node.Addr) })
-}

@@ -17,10 +17,10 @@ const (
 
 var errDialTimeout = errors.New("no answer for " + dialTimeout.String())
 
-// Connect sets up a client's connections to a node before any call needs them. A failure is left for a call to find.
-func (c *Client) Connect(ctx context.Context, addr string) {
-	for _, lane := range []Lane{Control, Bulk} {
-		_, _ = c.connection(ctx, endpoint{addr, lane})
+// Connect sets up connections to a node before any call needs them. A failure is left for a call to find.
+func (c *Client) Connect(ctx context.Context, addr string, lanes ...Lane) {
+	for i := 0; i < len(lanes) && addr != c.selfAddr; i++ {
+		_, _ = c.connection(ctx, endpoint{addr, lanes[i]})
 	}
 }
 
