@@ -40,9 +40,9 @@ production nodes and clients in one `testing/synctest` bubble, under the workloa
 
 Each has a regression test. The faults that a seed draws have changed since the first two were found.
 
-Two failures were the tests' own. Seeds 6072 and 6439 ended before any writer had changed anything, so the load now
-lasts at least 10 s. And a node that crashes just as its drain ends joins anew when it is started, so the drain rightly
-reports that it was undone; the test now drains again in just that case.
+One failure was the tests' own. Seeds 6072 and 6439 ended before any writer had changed anything, so the load now
+lasts at least 10 s. Another was at first taken for one: a node that crashes just as its drain ends joins anew when it is
+started, and the drain reported that it was undone. A drain that finds a new boot of its node now asks again.
 
 ## What it does not see
 - The seeds are weak against rules that need a long, exact schedule. With one rule left out, 30 seeds failed 30 times
