@@ -32,5 +32,5 @@ holds back trimming, so it stops at 30% full, and for files that outlive their p
   cache evicted read-ahead before what had been read. Dropping what is behind, with a larger window, gave 919 to 987 MB/s.
 
 ## Left as it is
-With 128 MiB journals the bucket took 37% more bytes than were written, probably because a pressed flush takes chunks that
+With 128 MiB journals the bucket took 37 and 48% more bytes, in two runs, than were written, probably because a pressed flush takes chunks that
 are still growing. Leaving those out would make packs smaller just when PUTs are scarce.
