@@ -11,6 +11,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/clock"
 	"github.com/shoal-fs/shoal/internal/fsop"
 	"github.com/shoal-fs/shoal/internal/ident"
+	"github.com/shoal-fs/shoal/internal/wire"
 )
 
 // maxWrites leaves slots for other changes while writes wait for a full journal.
@@ -33,7 +34,8 @@ type tickets struct {
 type attempt struct {
 	change  *fsop.Change
 	payload []byte
-	began   clock.Instant
+	began   clock.Instant // before the first try that may have reached an owner
+	sent    bool          // there has been such a try
 	settled chan struct{} // made when it is abandoned
 }
 
@@ -169,6 +171,9 @@ func (c *Client) send(ctx context.Context, a *attempt) (fsop.Result, error) {
 		err := c.toOwner(ctx, a.change.Subject().Shard(), func(ctx context.Context, addr string) (err error) {
 			result, _, err = method.Call(ctx, c.wire, addr, a.change, payload...)
 			ticket.Retry = ticket.Retry || err != nil
+			if a.sent = a.sent || !wire.Unsent(err); !a.sent {
+				a.began = c.clock.Now()
+			}
 			return err
 		})
 		switch {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/fsop"
+	"github.com/shoal-fs/shoal/internal/simcluster"
 )
 
 // forgetAfter is long enough for a shard to drop its answers.
@@ -50,4 +51,29 @@ func TestAChangeWhoseAnswerWasForgottenIsNotRepeated(t *testing.T) {
 			p.Errorf("the file holds %q", got)
 		}
 	})
+}
+
+func TestAChangeThatCouldNotBeSentOutlastsAnyOutage(t *testing.T) {
+	for name, outage := range map[string]struct{ begin, end func(*simcluster.Cluster) }{
+		"nodes are down": {
+			func(c *simcluster.Cluster) { c.Crash(simcluster.AllNodes, true)() }, func(c *simcluster.Cluster) { c.Start(simcluster.AllNodes) },
+		},
+		"the client is cut off": {func(c *simcluster.Cluster) { c.Cut("b") }, func(c *simcluster.Cluster) { c.Heal("b") }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withPair(t, func(_ context.Context, p pair) {
+				ctx, cancel := context.WithTimeout(p.Context(), time.Hour)
+				defer cancel()
+				f := p.create(ctx, "log", []byte("a"))
+				time.Sleep(forgetAfter)
+				outage.begin(p.cluster)
+				time.Sleep(time.Minute)
+				defer time.AfterFunc(fsop.KeepRepliesFor+time.Minute, func() { outage.end(p.cluster) }).Stop()
+				_, err := p.b.Open(f.Ino()).Append(ctx, root, []byte("b"))
+				if p.want(err, nil); string(readAll(ctx, f, 9)) != "ab" {
+					p.Errorf("the file holds %q", readAll(ctx, f, 9))
+				}
+			})
+		})
+	}
 }

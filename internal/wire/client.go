@@ -110,7 +110,7 @@ func (c *Client) call(ctx context.Context, to endpoint, method MethodID, lingers
 	}
 	conn, err := c.connection(ctx, to)
 	if err != nil {
-		return incoming{}, err
+		return incoming{}, unsentError{err}
 	}
 	return conn.call(ctx, method, lingers, request, into)
 }

@@ -77,3 +77,14 @@ func Is(err error, code Code) bool {
 	known, ok := errors.AsType[*Error](err)
 	return ok && known.Code == code
 }
+
+// unsentError is the failure of a call that found no connection.
+type unsentError struct{ error }
+
+func (e unsentError) Unwrap() error { return e.error }
+
+// Unsent reports whether a call is known to have failed before any of it was sent.
+func Unsent(err error) bool {
+	_, unsent := errors.AsType[unsentError](err)
+	return unsent
+}
