@@ -140,7 +140,7 @@ func (f *farm) after(wait time.Duration, perZone int) {
 func TestNight(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := &farm{
-			T: t, machines: map[ident.NodeName]bool{}, nodes: map[ident.NodeName]ident.Zone{"node099": "elsewhere"},
+			T: t, machines: map[ident.NodeName]bool{}, nodes: map[ident.NodeName]ident.Zone{"store099": "elsewhere"},
 			tries: map[string]int{}, status: admin.Status{State: "running", Healthy: true},
 		}
 		from := time.Now().Add(time.Hour)
@@ -150,7 +150,7 @@ func TestNight(t *testing.T) {
 		}
 		log := slog.New(slog.DiscardHandler)
 		o := autoscale.Options{Policy: policy, Status: f.look, Every: 5 * time.Second, Log: log, Fleet: &autoscale.Machines{
-			Prefix: "node", Zones: []ident.Zone{"a", "b", "c"}, Start: f.start, Stop: f.stop, Drain: f.drain, JoinPatience: 5 * time.Minute, Log: log,
+			Prefix: "store", Zones: []ident.Zone{"a", "b", "c"}, Start: f.start, Stop: f.stop, Drain: f.drain, JoinPatience: 5 * time.Minute, Log: log,
 		}}
 		o.Policy.Schedule = []autoscale.Period{period}
 		go func() {

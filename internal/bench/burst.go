@@ -51,7 +51,7 @@ func burstCommand() *cobra.Command {
 		Use: "burst", Short: "Write many frames into one folder at once, and read them back",
 		Args: cobra.NoArgs, RunE: interruptible(f.run),
 		Example: `  shoal bench burst --nodes 12 --disk-bandwidth 30MB --bytes 2GB
-  shoal bench burst --addr node0:7400 --credential client.pem --tree burst1 --share 0/4 --start-at 2030-01-31T22:00:00Z`,
+  shoal bench burst --addr store0:7460 --credential client.pem --tree burst1 --share 0/4 --start-at 2030-01-31T22:00:00Z`,
 	}
 	flags := command.Flags()
 	flags.SortFlags = false

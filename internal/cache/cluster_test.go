@@ -40,7 +40,7 @@ type cluster struct {
 	locates atomic.Int64
 }
 
-func nodeName(n int) string { return fmt.Sprint("node", n) }
+func nodeName(n int) string { return fmt.Sprint("store", n) }
 
 func zoneOf(n int) ident.Zone { return ident.Zone(fmt.Sprint("zone", n%3)) }
 
@@ -179,7 +179,7 @@ func (c *cluster) cost(r *Reader, from, to int) (gets int, took time.Duration) {
 // holder returns the number of the node on which a chunk is placed.
 func (c *cluster) holder(n int) (node int) {
 	name := c.services[0].placement().caching.best(placeHash(testName(n)), anyMember).name
-	must(fmt.Sscanf(string(name), "node%d", &node))
+	must(fmt.Sscanf(string(name), "store%d", &node))
 	return node
 }
 

@@ -46,7 +46,7 @@ func TestReadsCleanDirtyAndOutdatedChunks(t *testing.T) {
 			t.Errorf("a negative block gives %v", err)
 		}
 		for _, request := range []readRequest{{Name: testName(0), First: 255, Count: 2}, {Name: blockName(tier.BlockID{}), Count: 1}} {
-			if _, _, err := readMethod.Call(t.Context(), r.options.Client, "node0:1", &request); !wire.Is(err, wire.Invalid) {
+			if _, _, err := readMethod.Call(t.Context(), r.options.Client, "store0:1", &request); !wire.Is(err, wire.Invalid) {
 				t.Errorf("%+v gives %v", request, err)
 			}
 		}

@@ -51,7 +51,7 @@ Scenarios:
 		Example: `  shoal check chaos --duration 5m
   shoal check node-kill zone-cut --trials 20 --json
   shoal check watch --dir /tmp/demo
-  shoal check watch --mount /mnt/a,/mnt/b --addr 10.0.0.1:7400 --credential client.pem`,
+  shoal check watch --mount /mnt/a,/mnt/b --addr store1:7460 --credential client.pem`,
 		RunE: s.run,
 	}
 	flags := cmd.Flags()

@@ -31,7 +31,7 @@ func autoscaleCommand() *cobra.Command {
 		Short: "Grow and shrink the cluster by a schedule and its load",
 		Long: `Grow and shrink the cluster by a schedule and its load, until interrupted.
 
-The nodes are node0, node1 and so on, dealt to the zones in turn, and the highest numbers leave first. The shell runs
+The nodes are store0, store1 and so on, dealt to the zones in turn, and the highest numbers leave first. The shell runs
 --start and --stop with SHOAL_NODE and SHOAL_ZONE set. Both must be safe to repeat. A node is stopped only once it has
 drained. A local cluster needs neither command. Run one autoscaler for a cluster.`,
 		Example: `  shoal autoscale --bucket s3://studio/shoal --credential /etc/shoal/admin.pem --min 6 --max 60 \
@@ -97,7 +97,7 @@ drained. A local cluster needs neither command. Run one autoscaler for a cluster
 	flags.StringVar(&start, "start", "", "the shell `command` that starts a node's machine")
 	flags.StringVar(&stop, "stop", "", "the shell `command` that terminates a drained node's machine")
 	flags.StringSliceVar(&zones, "zones", []string{"a", "b", "c"}, "the `zones`")
-	flags.StringVar(&machines.Prefix, "prefix", "node", "how the nodes' names begin; other nodes are left alone")
+	flags.StringVar(&machines.Prefix, "prefix", "store", "how the nodes' names begin; other nodes are left alone")
 	flags.DurationVar(&machines.JoinPatience, "join-timeout", 5*time.Minute, "run --start again for a node that is missing or down this long")
 	logs.addFlags(cmd)
 	target.forAdmin(cmd)

@@ -87,7 +87,7 @@ func revokeCommand() *cobra.Command {
 	return target.forAdmin(&cobra.Command{
 		Use:   "revoke FILE|SERIAL...",
 		Short: "Make every node refuse credentials, for good",
-		Example: `  shoal credential revoke farm.pem --addr node1:7460 --credential /etc/shoal/admin.pem
+		Example: `  shoal credential revoke farm.pem --addr store1:7460 --credential /etc/shoal/admin.pem
   shoal credential revoke 5c0ffee15bad1dea --dir /tmp/demo`,
 		Args: takes("FILE|SERIAL..."),
 		RunE: func(cmd *cobra.Command, args []string) error {

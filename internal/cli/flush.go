@@ -14,7 +14,7 @@ func flushCommand() *cobra.Command {
 	return addTimeout(target.forAdmin(&cobra.Command{
 		Use:     "flush",
 		Short:   "Return when all that was acknowledged before is in the bucket",
-		Example: "  shoal flush --addr node1:7460 --credential /etc/shoal/admin.pem",
+		Example: "  shoal flush --addr store1:7460 --credential /etc/shoal/admin.pem",
 		Args:    takes(""),
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			return target.administer(cmd, "Flushed.", func(ctx context.Context, cluster *admin.Cluster, show func(string)) error {

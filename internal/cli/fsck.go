@@ -25,7 +25,7 @@ func fsckCommand() *cobra.Command {
 
 The nodes read their journals, and all that their shards have in the bucket. Damaged files are named by path. The exit
 status is 0 only if all was checked and nothing was wrong.`,
-		Example: "  shoal fsck --addr node1:7460 --credential /etc/shoal/admin.pem",
+		Example: "  shoal fsck --addr store1:7460 --credential /etc/shoal/admin.pem",
 		Args:    takes(""),
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			var report *fsck.Report

@@ -38,7 +38,7 @@ func mountCommand() *cobra.Command {
 
 Root needs only /dev/fuse. Other users also need fusermount3. The --timeout is for reaching the cluster at first:
 once mounted, it waits out every outage.`,
-		Example: `  shoal mount /mnt/shoal --addr node1:7460,node2:7460 --credential /etc/shoal/client.pem --zone a
+		Example: `  shoal mount /mnt/shoal --addr store1:7460,store2:7460 --credential /etc/shoal/client.pem --zone a
   shoal mount ~/shoal --dir /tmp/demo`,
 		Args: takes("FOLDER"),
 		RunE: func(cmd *cobra.Command, args []string) error {

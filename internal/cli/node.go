@@ -21,7 +21,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/volume"
 )
 
-const drainExample = "  shoal node drain node7 node8 --addr node1:7460 --credential /etc/shoal/admin.pem"
+const drainExample = "  shoal node drain store7 store8 --addr store1:7460 --credential /etc/shoal/admin.pem"
 
 func nodeCommand() *cobra.Command {
 	return group("node", "Run, drain and give up nodes", drainExample, runCommand(), drainCommand(), lostCommand())
@@ -42,8 +42,8 @@ SIGTERM or Ctrl-C drains it, and it exits with 0 once its journal is no longer n
 once, as a crash would: that loses nothing, but keep its journal folder for the next start.
 
 SIGUSR1 is for a restart: it hands off its shards, keeps its journal, and exits with 0. Start it again soon.`,
-		Example: `  shoal node run --bucket s3://studio/shoal --credential /etc/shoal/node.pem --name node1 --zone a \
-      --advertise node1:7460 --journal /mnt/journal --cache /mnt/nvme/cache --cache-disk 800GiB`,
+		Example: `  shoal node run --bucket s3://studio/shoal --credential /etc/shoal/node.pem --name store1 --zone a \
+      --advertise store1:7460 --journal /mnt/journal --cache /mnt/nvme/cache --cache-disk 800GiB`,
 		Args: takes("", "bucket", "credential", "name", "zone", "journal"),
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			return d.run(cmd, func() (err error) {
@@ -177,7 +177,7 @@ that they wait for a volume that will not come back. A node that is merely down 
 
 Once a new node has taken the name, the name alone gives nothing up, so a repeat is harmless. To give up the new
 node's volume too, write NAME@VOLUME, as the status does.`,
-		Example: "  shoal node lost node7 --bucket s3://studio/shoal",
+		Example: "  shoal node lost store7 --bucket s3://studio/shoal",
 		Args:    takes("NAME"),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			store, err := target.openBucket(cmd)

@@ -60,7 +60,7 @@ func (r *reach) loadCredential(cmd *cobra.Command) (*creds.Credential, error) {
 	for _, addr := range r.addrs {
 		_, port, _ := net.SplitHostPort(addr) // which leaves the port empty if it fails
 		if _, err := strconv.ParseUint(port, 10, 16); err != nil {
-			return nil, fmt.Errorf("%q is not the address of a node: write host:port, such as node1:7460", addr)
+			return nil, fmt.Errorf("%q is not the address of a node: write host:port, such as store1:7460", addr)
 		}
 	}
 	return creds.Load(r.credential)

@@ -24,7 +24,7 @@ func statusCommand() *cobra.Command {
 
 It exits with 0 whenever it could find out, even if the cluster is not healthy. With --bucket it also answers when no
 node does. With --wait it first waits until the cluster is healthy and balanced, and all its nodes are active.`,
-		Example: `  shoal status --addr node1:7460 --credential /etc/shoal/admin.pem
+		Example: `  shoal status --addr store1:7460 --credential /etc/shoal/admin.pem
   shoal status --dir /tmp/demo --json`,
 		Args: takes(""),
 		RunE: func(cmd *cobra.Command, _ []string) error {

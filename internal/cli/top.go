@@ -37,7 +37,7 @@ func topCommand() *cobra.Command {
 
 It shows what reaches the nodes, and so nothing that a client answers from its cache. A node's load is its operations
 a second, counting each 16 KiB written or served as one. A folder's operations are look-ups, listings and changes of names.`,
-		Example: `  shoal top --addr node1:7460 --credential /etc/shoal/admin.pem
+		Example: `  shoal top --addr store1:7460 --credential /etc/shoal/admin.pem
   shoal top --dir /tmp/demo --once`,
 		Args: takes(""),
 		RunE: func(cmd *cobra.Command, _ []string) error {
@@ -170,7 +170,7 @@ func evictCommand() *cobra.Command {
 
 Its calls fail with "permission denied", its leases end within 3 s and its locks within 10 s. A client states its own
 name, so this stops a runaway job. To stop an intruder, revoke the credential.`,
-		Example: "  shoal evict worker17:4211 --addr node1:7460 --credential /etc/shoal/admin.pem",
+		Example: "  shoal evict worker17:4211 --addr store1:7460 --credential /etc/shoal/admin.pem",
 		Args:    takes("CLIENT|HOST"),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			done, change := "Evicted: ", (*admin.Cluster).Evict

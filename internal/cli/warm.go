@@ -27,7 +27,7 @@ func warmCommand() *cobra.Command {
 
 A path is either inside a mount on this machine, or starts at the file system's root. Symbolic links below it are not
 followed. Nothing is pinned: what does not fit in the caches, or is not used, leaves them again.`,
-		Example: "  shoal warm /shows/reef/textures --addr node1:7460 --credential /etc/shoal/client.pem",
+		Example: "  shoal warm /shows/reef/textures --addr store1:7460 --credential /etc/shoal/client.pem",
 		Args:    takes("PATH..."),
 		RunE: func(cmd *cobra.Command, paths []string) error {
 			if target.dir != "" {
