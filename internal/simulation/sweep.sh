@@ -3,7 +3,7 @@
 # Usage: sweep.sh FIRST LAST [PROCESSES [FOLDER]]. Each batch that fails leaves its output and traces in FOLDER.
 set -eu
 first=$1
-export last=$2 batch=10
+export last="$2" batch=10
 processes=${3:-$(nproc)}
 folder=${4:-$(mktemp -d)}
 mkdir -p "$folder"
