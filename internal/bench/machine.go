@@ -1,10 +1,8 @@
 package bench
 
 import (
-	"errors"
 	"fmt"
 	"os"
-	"os/exec"
 	"runtime"
 	"time"
 
@@ -46,25 +44,4 @@ func machineCPU() (time.Duration, error) {
 	var user, nice, system, idle, waiting, interrupts, softInterrupts int64
 	_, err = fmt.Fscanf(stat, "cpu %d %d %d %d %d %d %d", &user, &nice, &system, &idle, &waiting, &interrupts, &softInterrupts)
 	return time.Duration(user+nice+system+interrupts+softInterrupts) * tick, err
-}
-
-// checkFUSE says why this process could not mount anything, if it could not.
-func checkFUSE() error {
-	device, err := os.OpenFile("/dev/fuse", os.O_RDWR, 0)
-	if err != nil {
-		return err
-	}
-	defer device.Close()
-	if os.Geteuid() != 0 {
-		_, err := exec.LookPath("fusermount3")
-		return err
-	}
-	var capabilities [2]unix.CapUserData
-	if err := unix.Capget(&unix.CapUserHeader{Version: unix.LINUX_CAPABILITY_VERSION_3}, &capabilities[0]); err != nil {
-		return err
-	}
-	if capabilities[0].Effective&(1<<unix.CAP_SYS_ADMIN) == 0 {
-		return errors.New("root lacks CAP_SYS_ADMIN here")
-	}
-	return nil
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/bench/target"
 	"github.com/shoal-fs/shoal/internal/creds"
 	"github.com/shoal-fs/shoal/internal/devcluster"
+	"github.com/shoal-fs/shoal/internal/mount/fusedev"
 )
 
 // defaultClients stand in for mounts where there are none.
@@ -130,7 +131,7 @@ func (f *siteFlags) startCluster(ctx context.Context, console *console, s *site,
 	options := f.cluster
 	options.Dir, options.Nodes, options.Progress = dir, f.nodes, console.progress
 	if f.clients == 0 {
-		if err := checkFUSE(); err != nil {
+		if err := fusedev.Available(); err != nil {
 			s.notes = append(s.notes, fmt.Sprintf("FUSE is not available (%v), so this run uses the Go client.", err))
 			console.step("%s", s.notes[0])
 		} else {

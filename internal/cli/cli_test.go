@@ -46,6 +46,7 @@ func TestScripts(t *testing.T) {
 				server.Close()
 				store.Close()
 			})
+			env.Values[testKey{}] = env.T()
 			env.Vars = append(env.Vars, "S3="+server.URL, "PATH="+bin+":"+env.Getenv("PATH"),
 				"AWS_ACCESS_KEY_ID=a", "AWS_SECRET_ACCESS_KEY=s", "AWS_EC2_METADATA_DISABLED=true",
 				"GORACE=atexit_sleep_ms=0")
@@ -55,8 +56,12 @@ func TestScripts(t *testing.T) {
 	})
 }
 
-// scriptUp runs `shoal dev up` for a small cluster in a folder.
+// testKey finds a script's own test among its values.
+type testKey struct{}
+
+// scriptUp runs `shoal dev up` for a small cluster in a folder. It skips the script where nothing can be mounted.
 func scriptUp(ts *testscript.TestScript, _ bool, args []string) {
+	devtest.NeedFUSE(ts.Value(testKey{}).(testing.TB))
 	small := strings.Fields("dev up --detach --nodes 3 --shards 16 --latency 1ms-5ms --journal-size 64MiB --cache-disk 64MiB --dir")
 	ts.Check(ts.Exec("shoal", append(small, args...)...))
 }

@@ -22,6 +22,7 @@ import (
 
 	"github.com/shoal-fs/shoal/internal/creds"
 	"github.com/shoal-fs/shoal/internal/devcluster"
+	"github.com/shoal-fs/shoal/internal/devcluster/devtest"
 	"github.com/shoal-fs/shoal/internal/fsclient"
 	"github.com/shoal-fs/shoal/internal/mount"
 	"github.com/shoal-fs/shoal/internal/rule"
@@ -107,11 +108,7 @@ type mounted struct {
 
 func needCluster(t testing.TB) {
 	t.Helper()
-	device, err := os.OpenFile("/dev/fuse", os.O_RDWR, 0)
-	if err != nil {
-		t.Skip(err)
-	}
-	must(t, device.Close())
+	devtest.NeedFUSE(t)
 	must(t, startUp())
 }
 

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/devcluster"
+	"github.com/shoal-fs/shoal/internal/mount/fusedev"
 	"github.com/shoal-fs/shoal/internal/standin"
 )
 
@@ -45,6 +46,14 @@ func Binary(t testing.TB) string {
 		t.Fatal(err)
 	}
 	return fmt.Sprintf("/proc/%d/fd/%d", os.Getpid(), file.Fd())
+}
+
+// NeedFUSE skips the test, with the reason, if this process cannot mount.
+func NeedFUSE(t testing.TB) {
+	t.Helper()
+	if err := fusedev.Available(); err != nil {
+		t.Skipf("FUSE is not available: %v", err)
+	}
 }
 
 // Options completes o for a quick cluster in a new folder: 3 nodes, 16 shards, a fast bucket and small caches.

@@ -3,7 +3,6 @@ package fusedev
 import (
 	"context"
 	"log/slog"
-	"os"
 	"os/exec"
 	"path/filepath"
 	"sync/atomic"
@@ -44,11 +43,9 @@ func (s *slowAbsence) Handle(r *Request) {
 }
 
 func TestTheKernelRefusesLateTimeouts(t *testing.T) {
-	probe, err := os.OpenFile(device, os.O_RDWR, 0)
-	if err != nil {
-		t.Skip(err)
+	if err := Available(); err != nil {
+		t.Skipf("FUSE is not available: %v", err)
 	}
-	_ = probe.Close()
 	dir := t.TempDir()
 	conn, err := Mount(Options{Dir: dir, Name: "test", Log: slog.Default()})
 	if err != nil {
