@@ -48,6 +48,7 @@ bad read: `go test -run Held ./internal/mount -race-for 45s` is one such run.
 At first a revocation did not say whether the bytes would change, so publishing by rename paid for a drain too. Pages are now
 under a lease on the bytes alone. It costs a message, so a file under 64 KiB gets it only if it stays open for a second. The gate
 still asks for fresh attributes while those are recalled: the kernel would check permissions against whatever mode the reply held.
+The median republish is now 3.2 ms, in one run of `shoal bench render-night --part textures --closed-loop --workers 4 --textures 16`.
 
 The readers were first taken to be the openers and their descendants, which misses a descriptor that is passed on. Now every
 process's descriptors are searched: 25 ms for 4,100 descriptors, once for each in-place change of a file that is being read.
