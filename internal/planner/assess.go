@@ -14,7 +14,8 @@ type Health struct {
 	Moving int
 	// UnderReplicated shards have a segment that is not on living nodes in three zones, under their current boots.
 	UnderReplicated int
-	// Balanced is set if no shard is moving, and the active nodes own them all in equal shares.
+	// Balanced is set if the configuration has recorded the end of every move, and the active nodes own all the shards
+	// in equal shares.
 	Balanced bool
 }
 
@@ -41,7 +42,9 @@ func Assess(c *config.Config, view View) Health {
 		owned += len(n.owns)
 	}
 	joining := slices.ContainsFunc(p.nodes, func(n *node) bool { return n.alive() && (n.State == config.Joining || n.State == config.Down) })
-	health.Balanced = health.Moving == 0 && owned == len(c.Shards) && !joining && evenlyOwned(open)
+	// Until a move is recorded, it is not known which copies of the segment before it are complete.
+	unrecorded := slices.ContainsFunc(c.Shards, func(s config.Shard) bool { return s.Newest() != nil && !s.Newest().Started })
+	health.Balanced = health.Moving == 0 && !unrecorded && owned == len(c.Shards) && !joining && evenlyOwned(open)
 	return health
 }
 

@@ -230,3 +230,23 @@ func TestLostVolumeNeverRejoins(t *testing.T) {
 		t.Errorf("it was refused for another reason: %v", err)
 	}
 }
+
+// Whoever has waited for a healthy, balanced cluster must not then see it lack copies because of the same moves.
+func TestBalancedWaitsUntilMovesAreRecorded(t *testing.T) {
+	m := settledModel(t, 3, 16)
+	m.flushing = false
+	m.grow(3, 5)
+	settled := false
+	for range 20 * time.Second / step {
+		m.run(step)
+		health := m.health()
+		good := health.Balanced && health.UnderReplicated == 0
+		if settled && !good {
+			t.Fatalf("the cluster had settled, and is now %+v", health)
+		}
+		settled = good
+	}
+	if !settled {
+		t.Errorf("it never settled: %+v", m.health())
+	}
+}
