@@ -46,36 +46,46 @@ func (n *Net) newConn(out *path, addr address) *conn {
 func (c *conn) LocalAddr() net.Addr  { return c.addr }
 func (c *conn) RemoteAddr() net.Addr { return c.peer.addr }
 
-func (c *conn) Read(p []byte) (int, error) {
+// Read and the writes copy without the lock, which all connections share.
+func (c *conn) Read(p []byte) (n int, _ error) {
+	parts, err := c.receive(len(p))
+	for _, part := range parts {
+		n += copy(p[n:], part)
+	}
+	return n, err
+}
+
+func (c *conn) receive(most int) ([][]byte, error) {
 	c.net.mu.Lock()
 	defer c.net.mu.Unlock()
 	for {
 		var next time.Time
 		switch {
 		case c.closed:
-			return 0, opError("read", c.peer.addr, net.ErrClosed)
+			return nil, opError("read", c.peer.addr, net.ErrClosed)
 		case passed(c.readDeadline):
-			return 0, opError("read", c.peer.addr, os.ErrDeadlineExceeded)
+			return nil, opError("read", c.peer.addr, os.ErrDeadlineExceeded)
 		case c.out.from.paused:
 		case len(c.inbox) > 0:
 			if next = c.inbox[0].arrives; passed(next) {
-				return c.take(p), nil
+				return c.take(most), nil
 			}
 		case c.ending != nil:
 			if next = c.ending.arrives; passed(next) {
-				return 0, c.ending.err
+				return nil, c.ending.err
 			}
 		}
 		wait(&c.changed, next, c.readDeadline)
 	}
 }
 
-func (c *conn) take(p []byte) (n int) {
-	for n < len(p) && len(c.inbox) > 0 && passed(c.inbox[0].arrives) {
+func (c *conn) take(most int) (parts [][]byte) {
+	n := 0
+	for n < most && len(c.inbox) > 0 && passed(c.inbox[0].arrives) {
 		first := &c.inbox[0]
-		copied := copy(p[n:], first.bytes)
-		n += copied
-		if first.bytes = first.bytes[copied:]; len(first.bytes) == 0 {
+		taken := min(most-n, len(first.bytes))
+		parts, n = append(parts, first.bytes[:taken]), n+taken
+		if first.bytes = first.bytes[taken:]; len(first.bytes) == 0 {
 			first.bytes = nil
 			c.inbox = c.inbox[1:]
 		}
@@ -84,10 +94,11 @@ func (c *conn) take(p []byte) (n int) {
 		c.peer.changed.Broadcast()
 	}
 	c.buffered -= n
-	return n
+	return parts
 }
 
 func (c *conn) Write(p []byte) (n int, err error) {
+	p = bytes.Clone(p)
 	c.net.mu.Lock()
 	defer c.net.mu.Unlock()
 	for {
@@ -107,6 +118,7 @@ func (c *conn) Write(p []byte) (n int, err error) {
 
 // TryWrite implements wire.TryWriter.
 func (c *conn) TryWrite(p []byte) int {
+	p = bytes.Clone(p)
 	c.net.mu.Lock()
 	defer c.net.mu.Unlock()
 	if c.writeFailure() != nil {
@@ -127,13 +139,14 @@ func (c *conn) writeFailure() error {
 	return nil
 }
 
+// send keeps p.
 func (c *conn) send(p []byte) int {
 	to := c.peer
 	p = p[:min(len(p), window-to.buffered)]
 	if len(p) == 0 || c.out.from.paused {
 		return 0
 	}
-	to.inbox = append(to.inbox, segment{bytes: bytes.Clone(p), arrives: c.arrival()})
+	to.inbox = append(to.inbox, segment{bytes: p, arrives: c.arrival()})
 	to.buffered += len(p)
 	if len(to.inbox) == 1 {
 		to.changed.Broadcast()
