@@ -35,7 +35,9 @@ func (o *owner) checkpoint(ctx context.Context) error {
 				next.TrimThrough, o.oldestPatch = max(oldest-1, trimmed), oldest
 			}
 			o.copied.changes = nil
+			digest := digestOf(o.store, oldest)
 			frozen, pending, emptied = o.store.Freeze(), slices.Clone(o.pending.changes), len(o.emptied)
+			frozen.Digest = digest
 		}
 		if again, err := o.unlockAndClear(ctx, err); !again && err != nil {
 			return err

@@ -9,6 +9,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/chunk"
 	"github.com/shoal-fs/shoal/internal/clock"
 	"github.com/shoal-fs/shoal/internal/config"
+	"github.com/shoal-fs/shoal/internal/tier"
 	"github.com/shoal-fs/shoal/internal/wire"
 )
 
@@ -94,7 +95,7 @@ func insist[Resp any](o *owner, method wire.Method[handoffRequest, Resp], addr s
 
 // warm loads the shard's runs from the old owner, and with them all that starting will read.
 func (o *owner) warm(addr string, manifest []byte) error {
-	ctx, cancel := context.WithTimeout(o.ctx, warmPatience)
+	ctx, cancel := context.WithTimeout(tier.AsChore(o.ctx), warmPatience)
 	defer cancel()
 	err := o.host.Tier.Warm(ctx, o.id, manifest, func(ctx context.Context, run chunk.Object, part bucket.Range) ([]byte, error) {
 		_, data, err := runMethod.Call(ctx, o.host.Peers, addr, &runRequest{Shard: o.id, Run: run, Offset: part.Offset, Length: part.Length})

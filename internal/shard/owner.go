@@ -122,32 +122,6 @@ func (o *owner) set(key string, value []byte) {
 	}
 }
 
-// resumption is what an owner reads from the state before it serves.
-type resumption struct {
-	summary     namespace.Summary
-	oldestPatch ident.Pos
-	intents     []namespace.Intent
-	decisions   []namespace.Decision
-}
-
-// resume reads a store that nobody else uses yet.
-func resume(ctx context.Context, store *tier.Store) (r resumption, err error) {
-	for view := (namespace.View{Map: store}); ; {
-		if r.summary, err = view.Summary(); err == nil {
-			if r.oldestPatch, err = view.OldestPatch(); err == nil {
-				r.intents, r.decisions, err = view.Unfinished()
-			}
-		}
-		cold, isCold := errors.AsType[*tier.Cold](err)
-		if !isCold {
-			return r, err
-		}
-		if err := cold.Load(ctx); err != nil {
-			return r, err
-		}
-	}
-}
-
 // start sets the owner going, once it has its log, state and leases.
 func (o *owner) start() error {
 	r, err := resume(o.ctx, o.store)

@@ -10,6 +10,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/clock"
 	"github.com/shoal-fs/shoal/internal/fsop"
 	"github.com/shoal-fs/shoal/internal/ident"
+	"github.com/shoal-fs/shoal/internal/tier"
 )
 
 const (
@@ -119,7 +120,7 @@ func (o *owner) inTurn(ctx context.Context, job func(context.Context) error) err
 		return o.refusal()
 	}
 	defer func() { <-o.tiering.turn }()
-	ctx, cancel := context.WithCancel(ctx)
+	ctx, cancel := context.WithCancel(tier.AsChore(ctx))
 	defer cancel()
 	defer context.AfterFunc(o.ctx, cancel)()
 	o.tiering.interrupt.Store(&cancel)

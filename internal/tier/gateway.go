@@ -20,7 +20,7 @@ import (
 )
 
 const (
-	bytesInFlight   = 256 << 20 // each way
+	bytesInFlight   = 256 << 20 // in each lane
 	leastWeight     = 512 << 10 // what a small request counts as, which also bounds the number of requests
 	usualPackBytes  = 32 << 20  // what a GET of a whole object counts as
 	requestTimeout  = 10 * time.Second
@@ -40,12 +40,13 @@ const (
 // gateway makes every request to the bucket: paced, bounded, timed out, and repeated until its context ends.
 // A store that keeps refusing the keys ends it sooner, with wire.BucketDenied.
 type gateway struct {
-	bucket        bucket.Bucket
-	reads, writes lane // apart, so that a throttled flush does not slow readers
-	random        *rand.Rand
-	log           *slog.Logger
-	complain      rate.Sometimes
-	getLatency    atomic.Int64 // a moving mean
+	bucket bucket.Bucket
+	// The lanes are apart, so that no reader queues behind a throttled flush, or behind what that has to read.
+	reads, chores, writes lane
+	random                *rand.Rand
+	log                   *slog.Logger
+	complain              rate.Sometimes
+	getLatency            atomic.Int64 // a moving mean
 
 	gets, puts, deletes, lists, getBytes, putBytes, throttled, failed, hedges, corruptBodies atomic.Uint64
 }
@@ -58,12 +59,27 @@ type lane struct {
 func newGateway(b bucket.Bucket, random *rand.Rand, log *slog.Logger) *gateway {
 	g := &gateway{
 		bucket: b, random: random, log: log,
-		reads:    lane{newPacer(), semaphore.NewWeighted(bytesInFlight)},
-		writes:   lane{newPacer(), semaphore.NewWeighted(bytesInFlight)},
+		reads:    lane{newPacer(leastReadRate), semaphore.NewWeighted(bytesInFlight)},
+		chores:   lane{newPacer(leastRate), semaphore.NewWeighted(bytesInFlight)},
+		writes:   lane{newPacer(leastRate), semaphore.NewWeighted(bytesInFlight)},
 		complain: rate.Sometimes{Interval: 10 * time.Second},
 	}
 	g.getLatency.Store(int64(assumedLatency))
 	return g
+}
+
+type choreKey struct{}
+
+// AsChore returns a context for work that no client waits for. Its reads of the bucket keep out of clients' way.
+func AsChore(ctx context.Context) context.Context { return context.WithValue(ctx, choreKey{}, true) }
+
+func isChore(ctx context.Context) bool { return ctx.Value(choreKey{}) != nil }
+
+func (g *gateway) readLane(ctx context.Context) lane {
+	if isChore(ctx) {
+		return g.chores
+	}
+	return g.reads
 }
 
 func (g *gateway) put(ctx context.Context, key string, data []byte) error {
@@ -83,7 +99,7 @@ func (g *gateway) delete(ctx context.Context, keys []string) error {
 }
 
 func (g *gateway) list(ctx context.Context, prefix, after string) (page []bucket.Object, more bool, err error) {
-	err = g.repeat(ctx, g.reads, 0, func(ctx context.Context) (err error) {
+	err = g.repeat(ctx, g.readLane(ctx), 0, func(ctx context.Context) (err error) {
 		g.lists.Add(1)
 		page, more, err = g.bucket.List(ctx, prefix, after)
 		return err
@@ -99,7 +115,7 @@ func (g *gateway) get(ctx context.Context, key string, part bucket.Range, accept
 	size := cmp.Or(part.Length, usualPackBytes)
 	for reads := 1; ; reads++ {
 		var body []byte
-		err := g.repeat(ctx, g.reads, size, func(ctx context.Context) (err error) {
+		err := g.repeat(ctx, g.readLane(ctx), size, func(ctx context.Context) (err error) {
 			body, err = g.hedgedGet(ctx, key, part, size)
 			return err
 		})
@@ -141,16 +157,16 @@ func (g *gateway) hedgedGet(ctx context.Context, key string, part bucket.Range, 
 		return body, err
 	}
 	start, usual := time.Now(), time.Duration(g.getLatency.Load())
-	hedged := make(chan []byte, 1)
+	l, hedged := g.readLane(ctx), make(chan []byte, 1)
 	var hedging sync.WaitGroup
 	hedging.Go(func() {
 		for delay := max(3*usual, leastHedgeDelay) + perMiB(hedgePerMiB, size); clock.Sleep(ctx, delay) == nil; delay *= 2 {
-			if !g.reads.pacer.calm() || !g.reads.inFlight.TryAcquire(weight(size)) {
+			if !l.pacer.calm() || !l.inFlight.TryAcquire(weight(size)) {
 				continue
 			}
 			g.hedges.Add(1)
 			hedging.Go(func() {
-				defer g.reads.inFlight.Release(weight(size))
+				defer l.inFlight.Release(weight(size))
 				if body, err := get(); err == nil {
 					select {
 					case hedged <- body:

@@ -125,7 +125,7 @@ func (t *Tier) ReadRun(ctx context.Context, shard ident.Shard, object chunk.Obje
 	if part.Offset < 0 || part.Length <= 0 || part.Length > int64(r.Size)-part.Offset {
 		return nil, wire.Errorf(wire.Invalid, "run %s has no %d bytes at %d", Key(shard, object), part.Length, part.Offset)
 	}
-	l := t.newLoader(shard)
+	ctx, l := AsChore(ctx), t.newLoader(shard)
 	if inIndex := part.Offset - int64(r.IndexOffset); inIndex >= 0 {
 		x, err := l.index(ctx, r)
 		if err != nil {

@@ -153,10 +153,17 @@ func (l loader) take(id BlockID, b block) {
 // loadLocks makes those who want the same block take turns, so that only the first asks the bucket.
 type loadLocks struct {
 	mu   sync.Mutex
-	held map[BlockID]chan struct{} // each is closed on unlocking
+	held map[loadID]chan struct{} // each is closed on unlocking
 }
 
-func (l *loadLocks) lock(ctx context.Context, id BlockID) (unlock func(), err error) {
+// loadID keeps a client from waiting for a chore that wants the same block.
+type loadID struct {
+	block BlockID
+	chore bool
+}
+
+func (l *loadLocks) lock(ctx context.Context, block BlockID) (unlock func(), err error) {
+	id := loadID{block, isChore(ctx)}
 	for {
 		l.mu.Lock()
 		released, taken := l.held[id]

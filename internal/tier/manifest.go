@@ -19,6 +19,7 @@ const (
 // Once a store reads from a manifest, neither it nor its levels change.
 type manifest struct {
 	Levels [levelCount]level
+	Digest []byte // what the writer said of these runs' content
 }
 
 // level is a list of runs in order of their keys, which do not overlap.

@@ -65,8 +65,8 @@ func (z level) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *manifest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 1
-	o = append(o, 0x91)
+	// array header, size 2
+	o = append(o, 0x92)
 	o = msgp.AppendArrayHeader(o, uint32(levelCount))
 	for za0001 := range z.Levels {
 		o = msgp.AppendArrayHeader(o, uint32(len(z.Levels[za0001])))
@@ -78,6 +78,7 @@ func (z *manifest) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 	}
+	o = msgp.AppendBytes(o, z.Digest)
 	return
 }
 
@@ -127,6 +128,30 @@ func (z *manifest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadBytesHeader(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Digest")
+			return
+		}
+		if zb0004 > zd8611de7limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if z.Digest == nil || uint32(cap(z.Digest)) < zb0004 {
+			z.Digest = make([]byte, zb0004)
+		} else {
+			z.Digest = z.Digest[:zb0004]
+		}
+		if uint32(len(bts)) < zb0004 {
+			err = msgp.ErrShortBytes
+			return
+		}
+		copy(z.Digest, bts[:zb0004])
+		bts = bts[zb0004:]
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -148,6 +173,7 @@ func (z *manifest) Msgsize() (s int) {
 			s += z.Levels[za0001][za0002].Msgsize()
 		}
 	}
+	s += msgp.BytesPrefixSize + len(z.Digest)
 	return
 }
 

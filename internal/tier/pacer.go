@@ -18,6 +18,9 @@ const (
 	lossPer503    = 2
 	gainPerAnswer = 0.1
 
+	// leastReadRate is for clients' reads. Where all requests share one limit, it is every node's flushes that give way.
+	leastReadRate = 10
+
 	// After calmAfter without a 503, a rate that is being used doubles each second.
 	calmAfter         = 3 * time.Second
 	calmGainPerAnswer = 0.7
@@ -27,14 +30,15 @@ const (
 type pacer struct {
 	turn    chan struct{} // held by the one caller who waits for the limiter, so the queue follows changes of rate
 	limiter *rate.Limiter
+	least   float64
 
 	mu            sync.Mutex // guards the rest, and changes to the limiter
 	lastThrottled time.Time
 	sent, served  recentCount
 }
 
-func newPacer() *pacer {
-	return &pacer{turn: make(chan struct{}, 1), limiter: rate.NewLimiter(fullRate, burstFor(fullRate))}
+func newPacer(least float64) *pacer {
+	return &pacer{turn: make(chan struct{}, 1), limiter: rate.NewLimiter(fullRate, burstFor(fullRate)), least: least}
 }
 
 func burstFor(perSecond float64) int { return 1 + int(perSecond/10) }
@@ -84,7 +88,7 @@ func (p *pacer) calm() bool {
 }
 
 func (p *pacer) setRate(perSecond float64) {
-	perSecond = min(max(perSecond, leastRate), fullRate)
+	perSecond = min(max(perSecond, p.least), fullRate)
 	p.limiter.SetLimit(rate.Limit(perSecond))
 	p.limiter.SetBurst(burstFor(perSecond))
 }

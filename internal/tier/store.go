@@ -169,6 +169,8 @@ type Frozen struct {
 	base  *base
 	// Note is stored with the result, for FindCheckpoint to return.
 	Note []byte
+	// Digest says in a few bytes what the next owner must know of this content before it can serve.
+	Digest []byte
 }
 
 // Freeze sets the changes so far apart from later ones. No Write of this store may be running.
@@ -193,9 +195,11 @@ func (f *Frozen) Write(ctx context.Context) (manifest []byte, obsolete []chunk.O
 		f.base = &base{overlays{flat}, f.base.manifest}
 		s.base.Store(f.base)
 	}
+	unmerged := *f.base.manifest
+	unmerged.Digest = f.Digest
 	var m *merger
 	for _, absorb := range waysToAbsorb {
-		m = &merger{store: s, manifest: *f.base.manifest}
+		m = &merger{store: s, manifest: unmerged}
 		if err = absorb(m, ctx, f.base.frozen); err == nil {
 			err = m.seal(ctx, f.Note)
 		}

@@ -91,7 +91,7 @@ func New(options Options) *Tier {
 		gateway:  newGateway(options.Bucket, options.Random, cmp.Or(options.Log, slog.New(slog.DiscardHandler))),
 		local:    cmp.Or[BlockStore](options.Blocks, noBlocks{}),
 		memory:   &blockCache{capacity: cmp.Or(options.MemoryBytes, defaultMemoryBytes)},
-		loading:  loadLocks{held: map[BlockID]chan struct{}{}},
+		loading:  loadLocks{held: map[loadID]chan struct{}{}},
 		merging:  semaphore.NewWeighted(mergeMemoryBytes),
 		random:   options.Random,
 		runBytes: cmp.Or(options.RunBytes, defaultRunBytes),
