@@ -3,16 +3,19 @@ package mount_test
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"encoding/binary"
 	"errors"
 	"flag"
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 
@@ -247,15 +250,48 @@ func TestTheVersionCheckerComplains(t *testing.T) {
 	}
 }
 
+// The file is overwritten while a read of it is stuck half way: the second page of its buffer is mapped from a frozen mount.
 func TestWithoutDrainingReadsTear(t *testing.T) {
 	a, b := twoMounts(t, mount.RuleDrainReads)
-	for range 5 { // it takes a race, which a small machine may not show at once
-		if err := raceInPlace(t, a, b, changingSize); err != nil {
-			t.Log(err)
-			return
-		}
+	page := os.Getpagesize()
+	a.write("file", string(versionBytes(0, racedSize)))
+	a.write("obstacle", string(make([]byte, page)))
+	coolDown()
+	held, written := b.open("file", os.O_RDONLY), a.open("file", os.O_WRONLY)
+	readAt(t, held, 0, racedSize)
+
+	frozen := startMount(t)
+	obstacle, err := os.Open(filepath.Join(frozen.dir, filepath.Base(a.root), "obstacle"))
+	must(t, err)
+	const access = unix.PROT_READ | unix.PROT_WRITE
+	buf, err := unix.Mmap(-1, 0, racedSize, access, unix.MAP_PRIVATE|unix.MAP_ANON)
+	must(t, err)
+	defer func() { must(t, unix.Munmap(buf)) }()
+	_, err = unix.MmapPtr(int(obstacle.Fd()), 0, unsafe.Pointer(&buf[page]), uintptr(page), access, unix.MAP_PRIVATE|unix.MAP_FIXED)
+	must(t, errors.Join(err, obstacle.Close()))
+	frozen.freeze(t)
+
+	var (
+		count   int
+		readErr error
+	)
+	reading, done := context.WithCancel(t.Context())
+	go func() {
+		defer done()
+		count, readErr = unix.Pread(int(held.Fd()), buf, 0)
+	}()
+	for buf[0] == 0 && reading.Err() == nil {
+		time.Sleep(time.Millisecond)
 	}
-	t.Fatal("no read was torn")
+	_, writeErr := written.WriteAt(versionBytes(1, racedSize), 0)
+	_, refillErr := held.ReadAt(make([]byte, racedSize), 0)
+	frozen.signal(t, unix.SIGCONT)
+	<-reading.Done()
+	must(t, errors.Join(writeErr, refillErr, readErr))
+	wantEqual(t, "the length of the read", count, racedSize)
+	if checkVersion(buf, 0, sameSize) == nil {
+		t.Fatal("the read was not torn")
+	}
 }
 
 // Each mount polls the name that the other makes next, so each change must drop a name from a kernel that holds the
