@@ -75,9 +75,7 @@ func (r *rig) swapDisk(number int, swap func(folder string) error) {
 // disaster audits on the two zones that are left, before the third is rebuilt.
 func disaster(r *rig, number int) {
 	r.deposit(256 << 10)
-	var usual standin.Settings
-	r.changeStore(func(s *standin.Settings) {
-		usual = *s
+	restore := r.alterStore(func(s *standin.Settings) {
 		s.MinLatency, s.MaxLatency = 100*time.Millisecond, time.Second // so that PUTs are at every stage
 	})
 	flushing, abandon := context.WithCancel(r.ctx)
@@ -95,14 +93,9 @@ func disaster(r *rig, number int) {
 	for i := range r.access.mounts {
 		remounts = append(remounts, r.inflictOnMount(devcluster.Kill, i))
 	}
-	r.changeStore(func(s *standin.Settings) { *s = usual })
+	restore()
 	rebuild := r.inflict(devcluster.Destroy, r.nthZone(number))
-	r.step("delete the caches", func(context.Context) (err error) {
-		for n := range r.settings.cluster.Nodes {
-			err = errors.Join(err, os.RemoveAll(filepath.Join(r.nodeFolder(r.nthNode(n)), "cache")))
-		}
-		return err
-	})
+	r.deleteFolders("cache")
 	r.fault(devcluster.Start, r.nthZone(number+1))
 	r.fault(devcluster.Start, r.nthZone(number+2))
 	owed()
@@ -116,13 +109,6 @@ func disaster(r *rig, number int) {
 		r.result.Counts["bytes audited on two zones"] += r.audit().Bytes
 	}
 	rebuild()
-}
-
-func (r *rig) changeStore(change func(*standin.Settings)) {
-	r.step("change the object store", func(ctx context.Context) error {
-		_, err := r.cluster.ChangeStore(ctx, change)
-		return err
-	})
 }
 
 // startFlush returns once the flush has stored a few objects. It goes on until flushing ends, and reports to flushed.

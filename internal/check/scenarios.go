@@ -33,6 +33,8 @@ var scenarios = []scenario{
 	{name: "disaster", about: "a zone is destroyed, the rest killed mid-flush, and all caches deleted", trials: 3, trial: disaster},
 	{name: "empty-disk", about: "a node returns with an empty disk, every other time with a zone cut off", trials: 4, trial: emptyDisk},
 	{name: "old-disk", about: "the same with an old copy of its disk", trials: 4, trial: oldDisk},
+	{name: "full-journal", about: "a burst fills the journals, and then a zone is destroyed and the rest killed", trials: 2, trial: fullJournal},
+	{name: "bad-bucket", about: "the tree is restored from a bucket that loses replies and damages bodies", trials: 2, trial: badBucket},
 	mountFault("mount-pause", "a mount is paused", devcluster.Pause),
 	mountFault("mount-cut", "a mount is cut off", devcluster.Cut),
 	mountFault("mount-kill", "a mount is killed", devcluster.Kill),
