@@ -189,6 +189,12 @@ func (c *Cluster) findNode(ctx context.Context) (string, error) {
 // ask has a node make the change, batched with others. With no node to ask it writes to the bucket itself.
 func (c *Cluster) ask(ctx context.Context, request *planner.Request) error {
 	addr, err := c.findNode(ctx)
+	if err == nil && c.known.Config == nil {
+		// The configuration names the senior node. Any other would race its planner for each epoch, and can keep losing.
+		if _, blind := c.survey(ctx); blind == nil {
+			addr, err = c.findNode(ctx)
+		}
+	}
 	if err == nil {
 		once, cancel := context.WithTimeout(ctx, askTimeout)
 		defer cancel()

@@ -38,17 +38,25 @@ func (m *Member) writeLoop() {
 	for {
 		select {
 		case first := <-m.petitions:
-			batch := []*petition{first}
-			for len(m.petitions) > 0 && len(batch) < petitionsQueued {
-				batch = append(batch, <-m.petitions)
-			}
-			m.grant(batch)
+			m.grant(m.batchWith(first))
 		case <-m.planNow:
+			if len(m.petitions) > 0 { // they go first, since one may call off what would be planned
+				m.grant(m.batchWith(<-m.petitions))
+			}
 			m.plan()
 		case <-m.ctx.Done():
 			return
 		}
 	}
+}
+
+// batchWith takes the petitions that wait behind the first. Only writeLoop calls it.
+func (m *Member) batchWith(first *petition) []*petition {
+	batch := []*petition{first}
+	for len(m.petitions) > 0 && len(batch) < petitionsQueued {
+		batch = append(batch, <-m.petitions)
+	}
+	return batch
 }
 
 func (m *Member) plan() {
