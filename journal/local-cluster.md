@@ -25,7 +25,8 @@ node was seen dead, no longer names it, since a node's own view may be an epoch 
 ## Measured
 One run on a busy, shared 32-core machine, with the default bucket latency and a nearly empty tree: `up` took 3.9 s,
 6 to 60 nodes 6.3 s, 60 to 6 nodes 2.9 s, and `down` 5 s. Sixty idle nodes, two mounts and the store held 2.3 GiB.
-The cache and journal sizes under load are arithmetic, not measurement: 60 nodes may fill 45 GiB of disk.
+The cache and journal sizes under load are arithmetic, not measurement: a journal takes disk only as it fills, up to 2 GiB a
+node. At first that was 512 MiB, and a million small files then took 24,276 PUTs, against 9,412 now.
 
 ## A wrong guess
 A test expected a file in the place of a cache folder to stop a node from starting. The node rightly carries on without

@@ -37,11 +37,11 @@ type Options struct {
 	Progress func(step string) `json:"-"`
 }
 
-// Defaults let 12 nodes fit 24 GiB of memory, and 60 fit 128 GiB with 45 GiB of disk.
+// Defaults let 12 nodes fit 24 GiB of memory, and 60 fit 128 GiB. A journal takes disk only as it fills.
 func Defaults() Options {
 	return Options{
 		Nodes: 6, Mounts: 2, Store: new(standin.DefaultSettings()),
-		JournalSize: 512 << 20, CacheMemory: 256 << 20, CacheDisk: 256 << 20,
+		JournalSize: 2 << 30, CacheMemory: 256 << 20, CacheDisk: 256 << 20,
 	}
 }
 
