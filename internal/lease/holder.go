@@ -118,10 +118,13 @@ func (h *Holder) Ask() Ask { return Ask{h.Clock.Now(), h.Mark()} }
 
 // Follow polls a node for a while, since it may count this holder among its own. Call it when such a try ends without
 // a reply: the node may have granted something all the same, and would wait for its revocation.
-func (h *Holder) Follow(addr string) {
+func (h *Holder) Follow(addr string) { h.follow(addr, 0) }
+
+// follow polls for longer than usual.
+func (h *Holder) follow(addr string, longer time.Duration) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	h.link(addr).keepPolling(h.Clock.Now())
+	h.link(addr).keepPolling(h.Clock.Now().Add(longer))
 }
 
 // Granted is the part of a grant that the holder may use.

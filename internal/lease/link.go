@@ -42,7 +42,7 @@ func (h *Holder) link(addr string) *link {
 }
 
 func (l *link) keepPolling(now clock.Instant) {
-	l.pollUntil = now.Add(pollFor)
+	l.pollUntil = max(l.pollUntil, now.Add(pollFor))
 	l.start(&l.polling, l.poll)
 }
 
@@ -101,7 +101,7 @@ func (l *link) poll() {
 		retry = minRetry
 		req = pollRequest{Holder: h.ID, Grantor: reply.Grantor, After: reply.Through}
 		for _, addr := range reply.Follow {
-			h.Follow(addr)
+			h.follow(addr, retellAfter)
 		}
 		for _, r := range reply.Revocations {
 			if !r.Purge {
@@ -142,7 +142,7 @@ func (l *link) renew() {
 		select {
 		case <-time.After(gap):
 		case <-l.arrived:
-			relayed = false
+			relayed = h.hasManyLinks()
 			_ = clock.Sleep(h.life, minRetry) // lets a batch gather, and slows a shard that two nodes pass back and forth
 		case <-h.life.Done():
 		}
@@ -163,6 +163,12 @@ func (l *link) renew() {
 		}
 		l.seek(l.renewed(tenures, reply, sent))
 	}
+}
+
+func (h *Holder) hasManyLinks() bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return len(h.links) >= relayFrom
 }
 
 // send returns the reply to a heartbeat, and a moment before the node got it.

@@ -15,7 +15,7 @@ import (
 
 // retellAfter is how soon a holder is told again to follow the same node. Holders follow for longer than this plus a
 // lease term, so one notice serves a whole batch of handoffs.
-const retellAfter = time.Second
+const retellAfter = 15 * time.Second
 
 // session is what a grantor knows of one holder.
 type session struct {
@@ -60,8 +60,8 @@ func (s *session) find(id noticeID) (int, bool) {
 }
 
 func (g *Grantor) tellToFollow(s *session, to forward) {
-	s.follow = slices.DeleteFunc(s.follow, func(f followNotice) bool { return to.at.Sub(f.at) > 2*clock.LeaseTerm })
-	if slices.ContainsFunc(s.follow, func(f followNotice) bool { return f.addr == to.addr && to.at.Sub(f.at) < retellAfter }) {
+	s.follow = slices.DeleteFunc(s.follow, func(f followNotice) bool { return to.at.Sub(f.at) >= retellAfter })
+	if slices.ContainsFunc(s.follow, func(f followNotice) bool { return f.addr == to.addr }) {
 		return
 	}
 	g.lastNotice++

@@ -20,7 +20,7 @@ const (
 
 	// Each holder of a shard that moves is told, and renews at the new owner. A node makes so many follow each second,
 	// for each of its processors. It never waits so long for that as to make the planner give the handoff up.
-	holdersPerCore = 1000
+	holdersPerCore = 2500
 	holdersBurst   = 8192
 	longestWait    = 12 * time.Second
 )
