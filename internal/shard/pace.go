@@ -22,7 +22,7 @@ const (
 	// for each of its processors. It never waits so long for that as to make the planner give the handoff up.
 	holdersPerCore = 2500
 	holdersBurst   = 8192
-	longestWait    = 12 * time.Second
+	longestWait    = 20 * time.Second
 )
 
 // pace keeps the work of a resize from crowding out clients' requests.
