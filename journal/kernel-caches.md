@@ -14,7 +14,7 @@ is the GETATTR at its start, and only if the attributes have no timeout. A descr
 | option | outcome |
 | --- | --- |
 | direct I/O for every open | Passes. Before Linux 6.6 it allows no shared mapping, not even a read-only one. |
-| page cache, purged after each change | Fails within ten changes: mixed versions, short reads, and zeros. `TestWithoutDrainingReadsTear` keeps this visible. |
+| page cache, purged after each change | Fails within ten changes: mixed versions, short reads, and zeros. `TestWithoutDrainingReadsTear` stages the first. |
 | answer READs from the version last shown | Reasoned only. Not enough: the owner keeps no old version, and a stalled read can still meet pages that another read filled later. Kept as a second line. |
 | shut the gate, then wait a fixed time | Reasoned only. Any time is too short for a preempted reader, and too long for a file that keeps changing. |
 | treat files without write permission as fixed | Reasoned only. Root can write them, and textures are usually 0644. |
@@ -73,19 +73,19 @@ avoided: two mounts that each change a name that the other has cached, each unde
 | **500 ms** | not measured | 0.65 s |
 | 800 ms | 52 ms | 0.95 s |
 
-800 ms was the first choice. The checker then showed that wait on top of a takeover of 3.15 s, which misses the goal of 4 s.
+800 ms was the first choice. `shoal check` then showed that wait on top of a takeover of 3.15 s, which misses the goal of service within 4 s.
 
 Attributes get up to 1 s. A file whose bytes changed in the last 2 s gets no timeout, nor does a name in a directory that
 did. Other changes of attributes cost 100 ms.
 
-The prototype let only GETATTR give attributes a timeout, because the kernel cannot be told to drop attributes of an inode
+A throw-away prototype of the mount let only GETATTR give attributes a timeout, because the kernel cannot be told to drop attributes of an inode
 that it has not installed yet. That doubles the cost of an expired path. Here LOOKUP gives one too, but only for an inode that
 the kernel has already asked about, and a drop that misses is repeated. That is reasoned; the race itself was not forced.
 
 ## A frozen mount process
 
 A process frozen between choosing a timeout and writing the reply would start that timeout after its lease. A timer and an
-AIO poll make the kernel itself refuse such a write (`fusedev/guard.go`). The prototype tied the timer to the end of its one
+AIO poll make the kernel itself refuse such a write (`mount/fusedev/guard.go`). The prototype tied the timer to the end of its one
 lease. With a lease for each shard, the timer is instead a deadline up to 100 ms ahead, and each timeout is cut to end within
 its own lease when counted from that deadline. So the latest expiry is known before the reply is written. Without AIO, nothing
 gets a timeout. go-fuse's server cannot write such a reply, so the loop is ours and only its message layouts are used.

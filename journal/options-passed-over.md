@@ -1,4 +1,4 @@
-# Options that the design passed over
+# Options passed over on paper
 
 These were weighed on paper before any code existed. None of the losers was built, so there are no numbers for them
 unless a row says so. The safety rules of segments and leases came from an explicit-state model of one shard (three

@@ -19,13 +19,13 @@ files that share a pack would have depended on each other.
 
 ## Versions are positions
 
-The design had a version as (epoch, position). Positions carry on across segments, and only committed ones are ever
+The first idea was a version of (epoch, position). Positions carry on across segments, and only committed ones are ever
 shown, so the epoch adds nothing. An inode's number is made from the position of the record that creates it. A counter
 would have been one more key that every create in a shard writes.
 
 ## No registration of clients in the log
 
-The design registered each client in each shard's log, for two purposes. At 4,000 clients and 1,024 shards that is up to
+The first idea was to register each client in each shard's log, for two purposes. At 4,000 clients and 1,024 shards that is up to
 4 million commits, one of them in front of each client's first read of each shard, and again after each expiry.
 
 - **Exactly once.** Replies by request id need acknowledgments and deletes. Slots, as in NFS 4.1, need one key and one
@@ -47,8 +47,8 @@ the old owner pauses changes until nothing is pending. If everything is committe
 after 20 ms, it resumes and tries again 200 ms later, so a frozen client delays the handoff and not the other writers.
 After 20 tries it holds the pause, for at most one lease term.
 
-The design also had the new owner follow the log while warming. Sending the overlay in the pause is simpler, and a
-checkpoint first keeps it under 512 KiB.
+The new owner could also have followed the log while warming. Sending the overlay is simpler, and a large one is
+copied ahead of the pause.
 
 ## A chunk is a base and a chain of patches
 

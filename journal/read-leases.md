@@ -53,6 +53,5 @@ Reading `CLOCK_BOOTTIME` is a system call, and took half the CPU of the two cach
 - `Close` used `sync.Once`. A second caller then waits on a mutex, which stops virtual time for good.
 
 ## Open
-- The read-ahead bound of 128 MiB comes from arithmetic: 640 MB/s at 200 ms. That rate has not been measured.
 - One revocation missed while idle costs a client its metadata for that shard. File data stays, since chunk names never
   change their bytes. Nothing revalidates the metadata by version.

@@ -1,7 +1,7 @@
 # The simulator
 
 ## The problem
-The model behind the design covers one shard's log and one caching client. It leaves out transactions, flushing,
+The [model](options-passed-over.md) that gave the safety rules covers one shard's log and one caching client. It leaves out transactions, flushing,
 collection, repair, the planner, clock drift and progress, and it is not the code. `internal/simulation` runs the
 production nodes and clients in one `testing/synctest` bubble, under the workload and checker of `internal/check`.
 

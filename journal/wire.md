@@ -76,6 +76,7 @@ sent needless pings on healthy connections; now a late reply ends the watch too.
 
 ## Trust
 Certificates never expire and no clock is consulted: a jump of the wall clock must not split a cluster. Credentials
-end by revocation, which nodes check both of their callers and of the nodes that they call. Clients do not learn of it.
+end by revocation, which nodes check both of their callers and of the nodes that they call. Clients learn of revoked nodes
+from the routing table.
 Certificates are checked just after the TLS handshake and before any frame, rather than inside it,
 because a TLS alert cannot say why it refuses. That costs one more round trip for each connection.
