@@ -81,7 +81,7 @@ successor that has followed the configuration inherits the timers.
 - A new segment starts empty, so a move may pick all its replicas afresh at no cost. Taking the emptiest node of each
   zone then evens out replicas as a side effect: 6 to 12 and 6 to 60 nodes needed no further handoff. Uneven zones do:
   6 to 7 nodes with 240 shards took 34 moves, and 32 handoffs to the same owner.
-- A node takes part in at most 16 handoffs at once for balance, and 128 for a drain or a lost replica. Takeovers are not paced.
+- A node takes part in at most 12 handoffs at once for balance, and 128 for a drain or a lost replica. Takeovers are not paced.
 - A takeover prefers a node that holds a replica, but not beyond that node's share, which would cost a second move.
   In a large cluster most of a dead node's shards therefore go to nodes that read the log's tail remotely.
 - Load is balanced only when a node has 1.5 times the mean and is busy, by one swap every 15 s. A shard that is hot
