@@ -8,6 +8,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -37,6 +38,7 @@ type fileSystem struct {
 	log        *slog.Logger
 	ctx        context.Context // ends when the mount stops
 	background sync.WaitGroup
+	termEnded  atomic.Int64 // a clock.Instant: when a term last ended, on any shard
 
 	mu         sync.RWMutex // guards what follows; may be taken under a node's lock
 	nodes      map[fusedev.NodeID]*node
@@ -195,7 +197,7 @@ func (fs *fileSystem) Purge(keys []fsop.Key) {
 func (*fileSystem) Extended(ident.Shard, clock.Instant) {}
 
 // Ended implements fsclient.Observer. Timeouts end before their lease does, and pages are checked by version.
-func (*fileSystem) Ended(ident.Shard) {}
+func (fs *fileSystem) Ended(ident.Shard) { fs.termEnded.Store(int64(leaseClock.Now())) }
 
 func (fs *fileSystem) markBusy(n *node) {
 	fs.mu.Lock()

@@ -73,7 +73,7 @@ func (fs *fileSystem) serve(ctx context.Context, opts Options) error {
 		var wasBusy bool
 		if wasBusy, err = fs.conn.Unmount(); wasBusy {
 			// Programs that are still inside go on using the kernel's caches, so the leases must outlast those.
-			time.Sleep(fusedev.Lateness + attrTimeout + timeoutSlack)
+			time.Sleep(fusedev.Lateness + max(attrTimeout, searchTimeout) + timeoutSlack)
 		}
 		select {
 		case serveErr := <-served:

@@ -25,6 +25,9 @@ const (
 	// Two mounts that each change a name that the other has cached, in one directory, wait for one timeout. With the
 	// lateness and the slack, that and a takeover stay within four seconds.
 	nameTimeout = 500 * time.Millisecond
+	// searchTimeout is for the absent names of a search path, of which each start of a program tries thousands. It needs
+	// twice as long without a change to the directory or a takeover.
+	searchTimeout = 1500 * time.Millisecond
 
 	// settledAfter is how long a subdirectory of a hot directory goes without timeouts.
 	settledAfter = 200 * time.Millisecond
@@ -119,7 +122,12 @@ func (fs *fileSystem) grantName(dir *node, name string, found *fsclient.Found, a
 	dir.mu.Lock()
 	defer dir.mu.Unlock()
 	cached, known := dir.names[cookie]
-	timeout := timeoutUnder(found.Lease, deadline, nameTimeout)
+	limit := nameTimeout
+	if found.Ino == 0 && found.Lease.Key.Kind == fsop.KindListing {
+		quiet := deadline.Sub(max(dir.namesHot.Add(-hotFor), clock.Instant(fs.termEnded.Load())))
+		limit = min(max(quiet/2, nameTimeout), searchTimeout)
+	}
+	timeout := timeoutUnder(found.Lease, deadline, limit)
 	if deadline < dir.namesHot {
 		// Every path through a subdirectory would pay for its parent's heat, and one that has stayed put seldom moves.
 		if timeout = min(timeout, age/2); age < settledAfter || found.Lease.Key.Kind != fsop.KindName {

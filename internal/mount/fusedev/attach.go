@@ -99,10 +99,19 @@ func Mount(opts Options) (*Conn, error) {
 		c.Close()
 		return nil, errors.Join(err, unmount(opts.Dir, true))
 	}
+	if err := c.widenReadAhead(); err != nil {
+		opts.Log.Debug("the kernel keeps its default read-ahead", "error", err)
+	}
 	if c.guard, err = newGuard(); err != nil {
 		opts.Log.Warn("the kernel will cache no names or attributes, which is slow: allow AIO, or raise fs.aio-max-nr", "error", err)
 	}
 	return c, nil
+}
+
+// widenReadAhead has the kernel read ahead in requests of MaxIO. INIT can only lower that limit, and only root may raise it.
+func (c *Conn) widenReadAhead() error {
+	setting := fmt.Sprintf("/sys/class/bdi/%d:%d/read_ahead_kb", unix.Major(c.device), unix.Minor(c.device))
+	return os.WriteFile(setting, fmt.Append(nil, MaxIO>>10), 0)
 }
 
 // Device returns the device number of the mount's files.

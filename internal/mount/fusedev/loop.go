@@ -18,7 +18,7 @@ import (
 const (
 	// A worker that finds this many others waiting for requests retires. The kernel wakes waiting workers in turn, so
 	// spare ones cost a lone caller cold caches.
-	maxIdleWorkers = 16
+	maxIdleWorkers = 5
 
 	signalCheckEvery = 50 * time.Millisecond
 	// A read is given up for a signal that the program handles only once it has been stuck this long, since programs
