@@ -283,6 +283,7 @@ func (fs *fileSystem) changedHere(r *request, n *node, attr *fsop.Attr, reach ui
 		shown = unknownVersion // since the purge may not have ended
 		fs.purgeSoon(n)
 	}
+	n.expectSize(r)
 	n.openGate(shown, false, r.Thread())
 	return nil
 }

@@ -35,6 +35,7 @@ type readers struct {
 	passes, drained uint64
 	inside          map[thread.ID]struct{}    // threads that were answered while the gate was shut
 	held            map[thread.ID]struct{}    // threads that wait at the gate, or in a direct read
+	changers        callers                   // threads whose change has passed the gate, and may yet set the kernel's size
 	dictated        atomic.Pointer[fsop.Attr] // the answer to this process's own GETATTR
 }
 
@@ -112,8 +113,35 @@ func (fs *fileSystem) drainLoose(n *node, limit time.Duration) {
 	}
 }
 
+// expectSize records that the kernel will set the size when it gets the request's reply. It needs the gate shut.
+func (n *node) expectSize(r *request) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.changers == nil {
+		n.changers = callers{}
+	}
+	n.changers[r.Thread()] = r.Answered()
+}
+
+// awaitSizes waits until the kernel has acted on those replies. One that came late would put the size of an older
+// version under a read. It needs the gate shut again.
+func (n *node) awaitSizes() {
+	n.mu.Lock()
+	changers := n.changers
+	n.changers = nil
+	n.mu.Unlock()
+	if len(changers) == 0 {
+		return
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), drainLimit)
+	defer cancel()
+	var cpu cpuMeter
+	awaitEach(ctx, slices.Collect(maps.Keys(changers)), func(id thread.ID) bool { return changers[id].Load() && cpu.woken(id) })
+}
+
 // drainSeen waits for the threads that were answered while the gate was shut. It needs it shut again.
 func (fs *fileSystem) drainSeen(n *node) {
+	n.awaitSizes()
 	n.mu.Lock()
 	inside := slices.Collect(maps.Keys(n.inside))
 	clear(n.inside)
@@ -165,6 +193,9 @@ func (m *cpuMeter) used(id thread.ID) time.Duration {
 	}
 	return cpu - m.first[id]
 }
+
+// woken reports whether a thread that has been sent a reply has acted on it.
+func (m *cpuMeter) woken(id thread.ID) bool { return id.Asleep() || m.used(id) > wakeCPU }
 
 // readBy reports whether a thread may be in the middle of reading the file, and where, if it is asleep there.
 func (fs *fileSystem) readBy(n *node, id thread.ID) (read thread.Read, reading bool) {

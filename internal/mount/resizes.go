@@ -50,7 +50,7 @@ func (n *node) awaitWoken(ctx context.Context, threads *callers) error {
 	var cpu cpuMeter
 	woken := func(id thread.ID) bool {
 		if answered[id].Load() {
-			return id.Asleep() || cpu.used(id) > wakeCPU
+			return cpu.woken(id)
 		}
 		// The kernel may have refused the call without sending it.
 		call, err := id.Call()

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"unsafe"
 
@@ -20,6 +21,8 @@ type Request struct {
 	conn *Conn
 	buf  []byte
 	out  fuse.OutHeader
+	// answered is nil unless the handler has asked for it.
+	answered *atomic.Bool
 
 	mu      sync.Mutex // guards what follows, which only the request's own goroutine assigns
 	serving struct {
@@ -57,6 +60,14 @@ func (r *Request) Thread() thread.ID { return thread.ID(r.Pid) }
 
 // Context ends when the caller gives up, or the mount stops.
 func (r *Request) Context() context.Context { return r.ctx }
+
+// Answered returns a flag that is set once the handler has returned. Unlike the request, it may be kept.
+func (r *Request) Answered() *atomic.Bool {
+	if r.answered == nil {
+		r.answered = new(atomic.Bool)
+	}
+	return r.answered
+}
 
 // Parse returns the request as T, which starts with the header, and the bytes that follow it.
 func Parse[T any](r *Request) (*T, []byte) {
