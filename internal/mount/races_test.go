@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -118,6 +119,37 @@ func TestAMovingFolderIsNeverStale(t *testing.T) {
 	must(t, race(t, move(a), move(b), stat, stat, func(uint64) error {
 		return errors.Join(unix.Rename(b.path("x/other"), b.path("y/other")), unix.Rename(b.path("y/other"), b.path("x/other")))
 	}))
+}
+
+// The kernel does not repeat the look-up of a name that it is about to create.
+func TestCreatingWhereAFolderHasMovedIsNeverStale(t *testing.T) {
+	a, b := twoMounts(t)
+	a.mkdirs("0/moving", "1", "x/other", "y")
+	b.open("0/moving", os.O_RDONLY)
+	must(t, race(t, func(version uint64) error {
+		from, to := fmt.Sprint((version-1)%2, "/moving"), fmt.Sprint(version%2, "/moving")
+		if err := errors.Join(unix.Stat(b.path(from), new(unix.Stat_t)), unix.Rename(a.path(from), a.path(to))); err != nil {
+			return err
+		}
+		return onOwnThread(func() error {
+			if err := unix.Mkdir(b.path(to), 0o755); !errors.Is(err, unix.EEXIST) {
+				return fmt.Errorf("mkdir gave %w", err)
+			}
+			return nil
+		})
+	}, func(uint64) error {
+		return errors.Join(unix.Rename(b.path("x/other"), b.path("y/other")), unix.Rename(b.path("y/other"), b.path("x/other")))
+	}))
+}
+
+// onOwnThread makes a call on a thread that then ends, so that the mount soon meets only threads that it knows nothing of.
+func onOwnThread(call func() error) error {
+	result := make(chan error)
+	go func() {
+		runtime.LockOSThread()
+		result <- call()
+	}()
+	return <-result
 }
 
 func TestAFolderKeepsItsPathWhenItIsFoundAgain(t *testing.T) {

@@ -53,9 +53,11 @@ func Pause(d time.Duration) { _ = unix.Nanosleep(new(unix.NsecToTimespec(int64(d
 
 var renameCalls = append([]uint64{unix.SYS_RENAMEAT, unix.SYS_RENAMEAT2}, oldRenameCalls...)
 
-var pathCalls = slices.Concat(renameCalls, oldPathCalls, []uint64{
-	unix.SYS_OPENAT, unix.SYS_OPENAT2, unix.SYS_MKDIRAT, unix.SYS_MKNODAT, unix.SYS_UNLINKAT, unix.SYS_SYMLINKAT,
-	unix.SYS_LINKAT, unix.SYS_READLINKAT, unix.SYS_FACCESSAT, unix.SYS_FACCESSAT2,
+// createCalls look up their new name in the kernel's filename_create, whose failure is final.
+var createCalls = append([]uint64{unix.SYS_MKDIRAT, unix.SYS_MKNODAT, unix.SYS_SYMLINKAT, unix.SYS_LINKAT}, oldCreateCalls...)
+
+var pathCalls = slices.Concat(renameCalls, createCalls, oldPathCalls, []uint64{
+	unix.SYS_OPENAT, unix.SYS_OPENAT2, unix.SYS_UNLINKAT, unix.SYS_READLINKAT, unix.SYS_FACCESSAT, unix.SYS_FACCESSAT2,
 	unix.SYS_FCHMODAT, unix.SYS_FCHOWNAT, unix.SYS_UTIMENSAT, unix.SYS_CHDIR, unix.SYS_EXECVE,
 })
 
@@ -76,8 +78,10 @@ func (c Call) ChangesName() bool {
 // Stats reports whether the call is a stat.
 func (c Call) Stats() bool { return slices.Contains(statCalls, c.number) }
 
-// RepeatsIfStale reports whether the kernel is known to walk the call's path a second time after ESTALE.
-func (c Call) RepeatsIfStale() bool { return c.OnlyWalks() || c.Stats() }
+// RepeatsIfStale reports whether the kernel is known to walk the call's path a second time after a look-up gives ESTALE.
+func (c Call) RepeatsIfStale() bool {
+	return c.OnlyWalks() && !slices.Contains(createCalls, c.number) || c.Stats()
+}
 
 // Allocates reports whether the call is fallocate.
 func (c Call) Allocates() bool { return c.number == unix.SYS_FALLOCATE }
