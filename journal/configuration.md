@@ -19,8 +19,8 @@ If the read shows the old epoch, the same bytes are sent again, so a late copy i
 a store that loses requests and replies, lands writes late and corrupts bodies: in ten seeds every verdict agreed with
 the final object. With the condition left out, the same test finds lost commits.
 
-A writer that falls more than 32 epochs behind is told that it lost when it may have won. Every change is harmless to
-repeat, so it only repeats it. `format` probes the store with eight simultaneous PUTs under each header, because some
+A writer that falls 32 epochs behind is told that the outcome is unknown. Every change is harmless to
+repeat, so it repeats it. `format` probes the store with eight simultaneous PUTs under each header, because some
 stores check the condition and then write, and a probe with one writer passes those.
 
 ## Size

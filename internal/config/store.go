@@ -36,6 +36,8 @@ var (
 	ErrFormatted = errors.New("the bucket already holds a Shoal file system, which was left as it is")
 	// ErrSuperseded means that another writer has moved the configuration on.
 	ErrSuperseded = errors.New("another writer changed the configuration first")
+	// ErrOutrun means that the configuration has moved on too far to tell whether a write was among its epochs.
+	ErrOutrun = errors.New("the configuration has changed too often to tell whether this change was stored")
 	// ErrRolledBack means that the bucket shows an epoch older than one that it has accepted.
 	ErrRolledBack = errors.New("the configuration in the bucket has gone back in time")
 
@@ -114,7 +116,7 @@ func (c *Config) Draft() *Config {
 }
 
 // Commit stores next, a Draft of base, unless base is no longer current. It returns the latest configuration that it
-// has seen, which may be later than next, and does so with ErrSuperseded too.
+// has seen, which may be later than next, and does so with ErrSuperseded and ErrOutrun too.
 func (s *Store) Commit(ctx context.Context, base Stored, next *Config) (Stored, error) {
 	if next.Epoch != base.Epoch+1 || len(next.Shards) != len(base.Shards) {
 		panic(fmt.Sprintf("config: epoch %d is no draft of epoch %d", next.Epoch, base.Epoch))
@@ -141,7 +143,7 @@ func (s *Store) Commit(ctx context.Context, base Stored, next *Config) (Stored, 
 // first. change reports whether it changed anything, and must be harmless to repeat on its own result.
 func (s *Store) Update(ctx context.Context, change func(draft *Config) (bool, error)) (Stored, error) {
 	current, err := s.Load(ctx)
-	for err == nil || errors.Is(err, ErrSuperseded) {
+	for err == nil || errors.Is(err, ErrSuperseded) || errors.Is(err, ErrOutrun) {
 		draft := current.Draft()
 		if changed, err := change(draft); err != nil || !changed {
 			return current, err
@@ -172,6 +174,8 @@ func (s *Store) write(ctx context.Context, next *Config, only bucket.Condition) 
 			return Stored{}, err
 		case seen.Epoch >= next.Epoch && slices.Contains(seen.Writes, next.Writes[len(next.Writes)-1]):
 			return seen, nil
+		case seen.Epoch >= next.Epoch+writesKept && (try > 1 || !errors.Is(putErr, bucket.ErrCondition)):
+			return seen, ErrOutrun
 		case seen.Epoch >= next.Epoch:
 			return seen, ErrSuperseded
 		case seen.Epoch < next.Epoch-1:

@@ -118,6 +118,9 @@ func (m *Member) commit(base config.Stored, next *config.Config) error {
 	}
 	m.mu.Unlock()
 	m.tookFromBucket(stored, err)
+	if errors.Is(err, config.ErrOutrun) {
+		return config.ErrSuperseded // every change is harmless to repeat
+	}
 	if err != nil {
 		return err
 	}
