@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shoal-fs/shoal/internal/admin"
 	"github.com/shoal-fs/shoal/internal/fsop"
 	"github.com/shoal-fs/shoal/internal/ident"
 	"github.com/shoal-fs/shoal/internal/simcluster"
@@ -72,6 +73,39 @@ func TestPauseCarriesOnlyWhatChangedSinceTheCopy(t *testing.T) {
 		w.expect(w.client("reader").Open(ino), data)
 		if most := sent.most.Load(); most == 0 || most > 64<<10 {
 			w.Errorf("%d bytes were sent inside the pause", most)
+		}
+	})
+}
+
+// Runs are written all the time, so some are newer than the new owner's warming.
+func TestPauseReadsNothingFromTheBucket(t *testing.T) {
+	simulate(t, simcluster.Options{Seed: 14, Nodes: 4, Shards: 160, FlushAfter: 100 * time.Millisecond}, func(w world) {
+		current, err := admin.Config(w.ctx, w.Bucket)
+		w.must(err)
+		c, leaving := w.client("writer"), map[ident.Shard]ident.Ino{}
+		for i := 0; len(leaving) < 30; i++ {
+			dir := w.create(c, ident.Root, fmt.Sprint(i), syscall.S_IFDIR)
+			if current.Shards[dir.Shard()].Newest().Owner == current.NodeByName("n3").Boot {
+				leaving[dir.Shard()] = w.create(c, dir, "log", syscall.S_IFREG)
+			}
+		}
+		w.Net.SetDelay(6*time.Millisecond, 6*time.Millisecond)
+		var stop atomic.Bool
+		var writers sync.WaitGroup
+		for _, ino := range leaving {
+			writers.Go(func() {
+				for ; !stop.Load(); time.Sleep(200 * time.Millisecond) {
+					w.write(c, ino, 0, []byte("line"))
+				}
+			})
+		}
+		defer writers.Wait()
+		defer stop.Store(true)
+		time.Sleep(time.Second)
+		w.must(w.Scale(w.ctx, 3))
+		status, err := w.Admin().Status(w.ctx)
+		if w.must(err); status.HandoffPauses.Count == 0 || status.HandoffPauses.Worst > 0.075 { // two round trips and the quickest GET
+			w.Errorf("the longest of %d pauses took %.3f s", status.HandoffPauses.Count, status.HandoffPauses.Worst)
 		}
 	})
 }

@@ -174,3 +174,25 @@ func TestOnlyStalledGetsAreHedged(t *testing.T) {
 		}
 	})
 }
+
+func TestClientsReadAheadOfThrottledChores(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		limited := slowBucket
+		limited.RequestsPerSecond = 10
+		tier := newTier(bucket.NewMemory(limited), Options{})
+		list := func(ctx context.Context) { check(t, tier.List(ctx, testShard, nil)) }
+		var chores sync.WaitGroup
+		defer chores.Wait()
+		for range 1000 {
+			chores.Go(func() { list(AsChore(t.Context())) })
+		}
+		time.Sleep(10 * time.Second)
+		asked := time.Now()
+		for range 10 {
+			list(t.Context())
+		}
+		if took := time.Since(asked); took > 10*time.Second {
+			t.Errorf("ten reads took %v", took)
+		}
+	})
+}
