@@ -28,11 +28,44 @@ one allowance of handoffs. Shards now go first. With a crash in the middle, sing
 Memory. Heap profiles of a node during a drain of 3 GB showed 290 MB of packs under way, which is their limit, the
 64 MiB cache, and little else. A node is at about 1.1 GB resident whenever it flushes at full speed.
 
+## Takeover grew too
+
+With 205 GB in the simulator, every shard was served only 16 s into the drain, and seven calls took over 10 s. We
+suspected the replay, the seal, repair copies and the configuration's PUT. Timing each step of a takeover at 20 GB
+cleared the first three: seal and replay took 1 to 3 s, which is the old lease. The rest, up to 16 s, came after the
+replay. A new owner read its counts, its oldest patch and its unfinished transactions from the shard's runs. The crash
+had just set every node flushing, a few 503s cut the reads' pace to one a second, and the shards took turns. More dirty
+data meant a longer fill, and so more shards that had a run at all.
+
+| option | outcome |
+| --- | --- |
+| Hold flushes back during a takeover | Needs a signal across nodes, and still costs a GET for each shard. Reasoned, not built |
+| Keep runs warm on the replicas | Triples the traffic of checkpoints. Reasoned, not built |
+| Put those few facts in the manifest, as a digest | Kept. At 20 GB every shard was served after 5.6 s in place of 39.9 s, one run each |
+
+The digest is in the manifest and not beside it in the log, because a handoff may carry a manifest that was never
+committed. A checkpoint that finds a transaction unfinished writes no digest, and the next owner reads the runs as before.
+
+That only moves the GET to the first call on the shard, which would queue behind the reads of flushes, sweeps and
+warming. Those now have a lane of their own, and clients' reads never slow to under 10 a second. In its test, ten reads
+behind a thousand listings took 90 s without the lane.
+
+The same read explained the simulator's pauses of 200 to 630 ms, as far as we can tell. A run written after the new owner
+had warmed up was fetched inside the pause. A test that writes runs all the time showed pauses of 145 to 220 ms in 7 runs
+of 8 without the digest, and in none with it.
+
+## Two zones are enough to leave
+
+If the leaver's only zone-mate is down, the drain ends with closed segments in two zones. We keep that. Two zones is what
+any write has while the third is down, and it survives the loss of one. Waiting would tie the end of a drain to a node
+that may never return, and a machine that is being reclaimed does not wait.
+
 ## Still open
 
-The median pause on real processes rises from about 5 ms at 1 GB to 50 ms at 5 GB. It is not the bytes: in one run 128
-shards with 402 bytes at most paused for 107 ms. It follows how many handoffs run at once (4 to 13 ms for 16) and the
-flushing and copying beside them, all on one disk here.
+- The configuration's PUT competes with flushes where one limit covers the whole bucket. Each refusal costs about 0.4 s,
+  and a few in a row add 1 to 2 s to a takeover. At 205 GB, the planner gave up on 2 of the first 250 epochs and tried again.
+- On real processes, 128 handoffs at once made the p99 pause 75 to 900 ms. With three at a time it was 4 to 21 ms in
+  eleven runs of 1 GB, and 283 ms in a twelfth, whose logs were not kept. Larger sizes have not been run again.
 
 ## Wrong guesses
 
