@@ -6,8 +6,8 @@ readers to the bucket, where a GET takes 50 to 200 ms. A crowd on one cold chunk
 only a short wait.
 
 Counts and waits are from the package's tests under virtual time. Speeds are from `go test -bench . ./internal/cache` on
-a shared 32-core AMD EPYC virtual machine. Only the chosen designs were built: every comparison is reasoning, and no
-threshold has been tuned under real load.
+a shared 32-core AMD EPYC virtual machine. Only the chosen designs were built: every comparison is reasoning.
+[Resizing](resizing.md) has what 4,000 clients then changed: borrowing blocks, turning to new nodes gradually, and pacing.
 
 ## Who had the chunk before
 Remembering the last table fails twice. A cluster grows in many steps, so the last table is soon one whose caches were
@@ -46,10 +46,10 @@ Patience first grew only between rounds of three nodes. On paper, a reader then 
 up on the first, and the third case took 15 s. It now grows with each try.
 
 ## Popular chunks
-A node counts demand for its hottest chunks in a fixed table. From 64 MiB/s, each read counting as 64 KiB or more, its
+A node counts demand for its hottest chunks in a fixed table. From 16 MiB/s, each read counting as 64 KiB or more, its
 replies say how many nodes in each zone should serve the chunk, and readers draw among that many in their own zone. A
 hint alone is too late for a crowd in which everyone reads once, so reads over 64 KiB are redirected instead of served.
-In the test, 4,000 reads of a cold chunk from two zones cost one GET and were served by five nodes.
+In the test, 4,000 reads of a cold chunk from two zones cost one GET. Readers keep to a hint for a minute.
 
 ## Eviction
 Memory follows S3-FIFO: a probation queue, a protected one, and a record of recent evictions. Counting hits would let a scan

@@ -45,7 +45,10 @@ A shared 32-core AMD EPYC virtual machine, at a load of 12 to 24, so times are o
 | cached read of 8 KiB | 0.70 µs on one thread; 0.095 µs a call across eight |
 | a 20 MiB file in 128 KiB reads, simulated network | under 4 round trips |
 
-Reading `CLOCK_BOOTTIME` is a system call, and took half the CPU of the two cached cases.
+Reading `CLOCK_BOOTTIME` is a system call, and took half the CPU of the two cached cases. The clock now reads
+`CLOCK_MONOTONIC` and adds a measured difference: 57 ns against 265. The table is from before that.
+
+At 60 nodes, heartbeats had to be relayed, and a file's contents needed their own lease: see [resizing](resizing.md).
 
 ## Wrong guesses
 - A key was expected to cost the grantor 64 bytes. The slack in Go's maps makes it 86.
