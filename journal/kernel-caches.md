@@ -75,7 +75,7 @@ avoided: two mounts that each change a name that the other has cached, each unde
 
 800 ms was the first choice. `shoal check` then showed that wait on top of a takeover of 3.15 s, which misses the goal of service within 4 s.
 
-Attributes get up to 1 s. A file whose bytes changed in the last 2 s gets no timeout, nor does a name in a directory that
+Absent names on a quiet search path [get longer](read-path.md). Attributes get up to 1 s. A file whose bytes changed in the last 2 s gets no timeout, nor does a name in a directory that
 did. Other changes of attributes cost 100 ms.
 
 A throw-away prototype of the mount let only GETATTR give attributes a timeout, because the kernel cannot be told to drop attributes of an inode
