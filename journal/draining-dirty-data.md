@@ -41,7 +41,7 @@ data meant a longer fill, and so more shards that had a run at all.
 | --- | --- |
 | Hold flushes back during a takeover | Needs a signal across nodes, and still costs a GET for each shard. Reasoned, not built |
 | Keep runs warm on the replicas | Triples the traffic of checkpoints. Reasoned, not built |
-| Put those few facts in the manifest, as a digest | Kept. At 20 GB every shard was served after 5.6 s in place of 39.9 s, one run each |
+| Put those few facts in the manifest, as a digest | Kept. At 20 GB every shard was served after 5.6 s in place of 39.9 s, one run each. It is now 5.3 s at 2, 40 and 205 GB |
 
 The digest is in the manifest and not beside it in the log, because a handoff may carry a manifest that was never
 committed. A checkpoint that finds a transaction unfinished writes no digest, and the next owner reads the runs as before.
