@@ -44,6 +44,11 @@ func (Virtual) Wall() time.Time { return time.Now() }
 
 // Sleep waits for d, or returns the cause of ctx's end.
 func Sleep(ctx context.Context, d time.Duration) error {
+	// Besides saving a timer, this avoids a crash: with Go 1.26's race detector, two goroutines of a synctest bubble must
+	// not select on timers that are already due at the same moment.
+	if d <= 0 {
+		return context.Cause(ctx)
+	}
 	select {
 	case <-time.After(d):
 		return nil
