@@ -198,7 +198,7 @@ func (l *link) nextGap(waking bool) (gap time.Duration, relayed bool) {
 		if left := clock.Instant(t.until.Load()).Sub(now); left > 0 {
 			shortest = min(shortest, left)
 		} else if waking {
-			return 0, false
+			return time.Nanosecond, false // not zero, for the reason in clock.Sleep
 		}
 	}
 	if len(h.links) >= relayFrom && shortest >= leastRelayedLease {
