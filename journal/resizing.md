@@ -1,7 +1,7 @@
 # Making a tenfold resize cheap
 
 ## The problem
-The design moves only authority, and the simulator agreed: a handoff paused a shard for a few milliseconds, and revoked
+A resize moves only authority, and the simulator agreed: a handoff paused a shard for a few milliseconds, and revoked
 nothing. On one machine, 6 -> 12 -> 6 with four mounts could not be told from a steady cluster. Then we ran 4,000 clients
 through 6 -> 60 -> 6 on separate machines, and the p99 rose 39 times. Nothing was wrong with the handoff. What hurt was
 everything that is paid once for each client and node, or once for each chunk, and that all fell due in the same 3 s.
@@ -59,7 +59,7 @@ read-ahead is merged with the reads that it overlaps. Run 4's stall was the last
 The wait has a limit because the planner gives up on a handoff that does not finish. At 12 s, 500 shards reached it together.
 
 ## Relayed leases were not built
-The design had node caches take leases from owners and lease them on, so that a recall is a tree. We measured the direct recall
+The first idea was that node caches take leases from owners and lease them on, so that a recall is a tree. We measured the direct recall
 first: 66 to 75 ms for 4,000 holders, with both ends in one process. The profiles put the cost in heartbeats, not recalls, so we
 relayed those. A relayed heartbeat needs no state on the relay and no second fencing argument, and a relayed lease needs both. So there
 is no measurement of one against the other, and 20,000 holders of one key will probably need it.
