@@ -20,6 +20,8 @@ told us what to change next.
 | 4 | the same | 25 load machines, 4-core night nodes | 1.80× | 23× | 8.9 s |
 | 5 | d9e22e2 | 2 million files; handoffs paced by holders; gradual adoption; paced repair | 1.51× | 1.77× | 310 ms |
 | 6 | 188d7ae | one notice for each holder; a faster pace, with a longer limit; smaller frames | 1.47× | 1.14× | 830 ms |
+| 7 | the same | nothing | 1.80× | 1.18× | 390 ms |
+| 8 | 82a5673 | a node killed at the peak | 1.61× | 1.14× | 472 ms, and 3.15 s at the kill |
 
 One more run, between 4 and 5, is left out: its first share of the load did not start, so nobody republished.
 
@@ -54,7 +56,7 @@ read-ahead is merged with the reads that it overlaps. Run 4's stall was the last
 | --- | --- | --- | --- | --- |
 | no limit (run 4) | | about 3 s of moves | 1.80× | 23× |
 | 1,000 (run 5) | 12 s | 47 s, over the goal of 30 | 1.51× | 1.77× |
-| 2,500 (run 6) | 20 s | 26 s | 1.47× | 1.14× |
+| 2,500 (runs 6 to 8) | 20 s | 26 s | 1.47× to 1.80× | 1.14× to 1.18× |
 
 The wait has a limit because the planner gives up on a handoff that does not finish. At 12 s, 500 shards reached it together.
 
@@ -64,14 +66,23 @@ first: 66 to 75 ms for 4,000 holders, with both ends in one process. The profile
 relayed those. A relayed heartbeat needs no state on the relay and no second fencing argument, and a relayed lease needs both. So there
 is no measurement of one against the other, and 20,000 holders of one key will probably need it.
 
+## A stale read that was a clock
+Run 8 failed the stale gate once: machine 9 got an old texture from a call begun 115 ms after machine 11 knew the new one. We had
+allowed 100 ms between clocks, without measuring. Timing 40 UDP echoes from each machine put those two at +74 and -73 ms, the extremes
+of all 25, so the call had begun about 30 ms *before*. With every machine's offset taken out of its 28,000 sightings, the run passes
+at 10 ms. It fails at 3 ms, which is within the error of the offsets.
+
 ## Wrong guesses
+- We took 200 tasks a second for about half of the six nodes' peak. Measured afterwards, it is a sixth.
 - We expected the handoff pause to be the problem. At tens of milliseconds, it is small beside what followed it.
-- We expected growing to be the hard direction. Shrinking was worse in four runs of six, because 54 nodes can send faster than 6 can receive.
+- We expected growing to be the hard direction. Shrinking was worse in runs 2 to 5, because 54 nodes can send faster than 6 can receive.
 - Run 3 looked like a server limit. Its ten load machines were out of CPU.
 - Virtual time counts round trips, not CPU or bytes, so the simulator could show none of this.
 
 ## Still open
 - The pause's p99 is 70 to 170 ms against a goal of 50. The median is 18 ms. We did not trace the tail.
-- Run 6's steady p99 was 788 ms and run 5's 404 ms, at a lighter load. Run 6 still had cold reads in its steady phase, which flatters
-  its ratios. Against run 5's steady phase they would be 2.9× and 2.2×.
+- The steady p99 was 404 ms in run 5, and 554 to 788 ms in runs 6 to 8, at a lighter load. That flatters their ratios: against run 5's
+  steady phase, growing would be 2.5× to 2.9×. Run 5 made no GET when steady, and the others 10 to 15 a second, by their sizes for small
+  files. We have not found the change that did this.
+- While growing, the extra wait is in reading tiles: a p99 of 660 to 770 ms, against 320 to 520.
 - The frames were a two-hundredth of full size, so the write path was lightly loaded.
