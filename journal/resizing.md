@@ -22,6 +22,7 @@ told us what to change next.
 | 6 | 188d7ae | one notice for each holder; a faster pace, with a longer limit; smaller frames | 1.47× | 1.14× | 830 ms |
 | 7 | the same | nothing | 1.80× | 1.18× | 390 ms |
 | 8 | 82a5673 | a node killed at the peak | 1.61× | 1.14× | 472 ms, and 3.15 s at the kill |
+| 9 | 5e6051b | 570 tasks a second, half of the peak | 6.25× | 4.39× | 6.7 s growing; 37.6 s once the store's disk was full, a failed gate |
 
 One more run, between 4 and 5, is left out: its first share of the load did not start, so nobody republished.
 
@@ -80,6 +81,9 @@ at 10 ms. It fails at 3 ms, which is within the error of the offsets.
 - Virtual time counts round trips, not CPU or bytes, so the simulator could show none of this.
 
 ## Still open
+- At half of the peak (run 9) the pace is too fast. It is a fixed rate for each core, and takes no notice of how busy the node is. A day
+  node was declared down 21 s after the others joined, and the takeover added to the work. We have no profile of that
+  moment. The next thing to try is a pace that follows the node's own queueing delay, without the limit of 20 s.
 - The pause's p99 is 70 to 170 ms against a goal of 50. The median is 18 ms. We did not trace the tail.
 - The steady p99 was 404 ms in run 5, and 554 to 788 ms in runs 6 to 8, at a lighter load. That flatters their ratios: against run 5's
   steady phase, growing would be 2.5× to 2.9×. Run 5 made no GET when steady, and the others 10 to 15 a second, by their sizes for small
