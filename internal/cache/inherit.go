@@ -28,8 +28,8 @@ var errNotHeld = errors.New("no earlier holder has the chunk")
 
 // inheritance counts the transfers that are under way, and paces those that no reader waits for.
 type inheritance struct {
-	peeks, giving, taking atomic.Int32
-	sending, receiving    *rate.Limiter
+	peeks, giving      atomic.Int32
+	sending, receiving *rate.Limiter
 }
 
 func newPace() *rate.Limiter { return rate.NewLimiter(rate.Limit(wire.BackgroundRate()), 2*chunk.Size) }
@@ -51,15 +51,13 @@ func (s *Service) borrow(ctx context.Context, name chunk.Name, first, count int)
 	case err != nil:
 	case got.whole:
 		s.local.put(name, got.blocks)
-	case within(&s.inherit.taking, mostUnhurried):
+	default:
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		if _, taking := s.takes[name]; taking || s.ctx.Err() != nil {
-			s.inherit.taking.Add(-1)
-			break
+		if _, taking := s.takes[name]; !taking && len(s.takes) < mostUnhurried && s.ctx.Err() == nil {
+			s.takes[name] = struct{}{}
+			s.running.Go(func() { s.take(got.from, name) })
 		}
-		s.takes[name] = struct{}{}
-		s.running.Go(func() { s.take(got.from, name) })
 	}
 	return got.blocks, err
 }
@@ -72,7 +70,6 @@ func (s *Service) take(from string, name chunk.Name) {
 		s.local.put(name, got.blocks)
 		_ = s.inherit.receiving.WaitN(ctx, len(got.blocks.Data)) // only holds back the next
 	}
-	s.inherit.taking.Add(-1)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	delete(s.takes, name)

@@ -57,8 +57,11 @@ func TestBusyHolderLendsBlocksAndGivesTheChunkLater(t *testing.T) {
 				t.Errorf("with %d being given, arrived is %v, after %d Locates", giving, c.arrived(n), c.locates.Load())
 			}
 		}
-		if holder := c.services[c.holder(n)]; holder.inherit.taking.Load() != 0 {
-			t.Errorf("%d takes are still counted", holder.inherit.taking.Load())
+		holder := c.services[c.holder(n)]
+		holder.mu.Lock()
+		defer holder.mu.Unlock()
+		if len(holder.takes) != 0 {
+			t.Errorf("%d takes are still counted", len(holder.takes))
 		}
 	})
 }
