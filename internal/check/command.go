@@ -80,10 +80,7 @@ func (s *settings) run(cmd *cobra.Command, names []string) error {
 		return fmt.Errorf("%w: see `%s --help`", err, cmd.CommandPath())
 	}
 	if s.dir != "" {
-		local, err := devcluster.Open(s.dir)
-		if err == nil {
-			err = local.RequireUp()
-		}
+		local, err := devcluster.OpenRunning(s.dir)
 		if err != nil {
 			return err
 		}

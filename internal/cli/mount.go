@@ -50,10 +50,7 @@ once mounted, it waits out every outage.`,
 			}
 			return d.run(cmd, func() (err error) {
 				if target.dir != "" {
-					local, err := devcluster.Open(target.dir)
-					if err == nil {
-						err = local.RequireUp()
-					}
+					local, err := devcluster.OpenRunning(target.dir)
 					if err != nil {
 						return err
 					}

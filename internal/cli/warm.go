@@ -31,10 +31,7 @@ followed. Nothing is pinned: what does not fit in the caches, or is not used, le
 		Args:    takes("PATH..."),
 		RunE: func(cmd *cobra.Command, paths []string) error {
 			if target.dir != "" {
-				local, err := devcluster.Open(target.dir)
-				if err == nil {
-					err = local.RequireUp()
-				}
+				local, err := devcluster.OpenRunning(target.dir)
 				if err != nil {
 					return err
 				}

@@ -140,6 +140,15 @@ func replaceFile(path string, content []byte, mode fs.FileMode) error {
 	return os.Rename(path+".new", path)
 }
 
+// OpenRunning is Open for a cluster that must be up.
+func OpenRunning(dir string) (*Cluster, error) {
+	c, err := Open(dir)
+	if err != nil {
+		return nil, err
+	}
+	return c, c.RequireUp()
+}
+
 // RequireUp fails if the cluster has been taken down.
 func (c *Cluster) RequireUp() error {
 	s, err := c.load()
