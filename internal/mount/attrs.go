@@ -175,6 +175,14 @@ func (fs *fileSystem) getattr(r *request, n *node) error {
 
 func (fs *fileSystem) setattr(r *request, n *node) error {
 	defer n.serveResize(r.Thread())()
+	attr, err := fs.changeAttr(r, n)
+	if err == nil {
+		r.Reply(fusedev.Bytes(&fuse.AttrOut{Attr: kernelAttr(&attr)}))
+	}
+	return err
+}
+
+func (fs *fileSystem) changeAttr(r *request, n *node) (fsop.Attr, error) {
 	in, _ := fusedev.Parse[fuse.SetAttrIn](r)
 	op := fsop.SetAttr{
 		Ino:      n.ino,
@@ -197,14 +205,10 @@ func (fs *fileSystem) setattr(r *request, n *node) error {
 		attr, err = set(r.Context(), user, op)
 		return err
 	})
-	if err != nil {
-		return err
+	if err == nil {
+		err = fs.changedHere(r, n, &attr, attr.Size)
 	}
-	if err := fs.changedHere(r, n, &attr, attr.Size); err != nil {
-		return err
-	}
-	r.Reply(fusedev.Bytes(&fuse.AttrOut{Attr: kernelAttr(&attr)}))
-	return nil
+	return attr, err
 }
 
 // isSetgidFile reports whether a change may clear the setgid bit, which depends on the caller's groups.

@@ -314,3 +314,32 @@ func TestMountsThatPollEachOtherMakeProgress(t *testing.T) {
 	workers.Wait()
 	wantEqual(t, "the number of names", len(a.names(".")), 200)
 }
+
+// readAfterLateTruncate has b shorten a file, and a bring its size back before b's kernel has the reply. It returns the
+// length of a read of the whole file through b's page cache.
+func readAfterLateTruncate(a, b folder, size int) int {
+	const short = 104
+	a.write("file", string(versionBytes(0, size)))
+	coolDown()
+	held := b.open("file", os.O_RDONLY)
+	readAt(b.t, held, 0, size)
+	truncated := make(chan error, 1)
+	go func() { truncated <- os.Truncate(b.path("file"), short) }()
+	for a.stat("file").Size != short && len(truncated) == 0 {
+		time.Sleep(time.Millisecond)
+	}
+	writeAt(a.t, a.open("file", os.O_WRONLY), 0, string(versionBytes(1, size)))
+	data := readAt(b.t, held, 0, size)
+	must(b.t, errors.Join(<-truncated, checkVersion([]byte(data), 1, func(uint64) int { return len(data) })))
+	return len(data)
+}
+
+func TestALateReplyToTruncateCutsNoRead(t *testing.T) {
+	a, b := twoMounts(t, mount.RulePromptTruncate)
+	wantEqual(t, "the length of the read", readAfterLateTruncate(a, b, 8192), 8192)
+}
+
+func TestWithoutAwaitingRepliesAReadIsCut(t *testing.T) {
+	a, b := twoMounts(t, mount.RulePromptTruncate, mount.RuleAwaitSizes)
+	wantEqual(t, "whether the read was cut", readAfterLateTruncate(a, b, 8192) < 8192, true)
+}

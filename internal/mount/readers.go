@@ -16,6 +16,9 @@ import (
 // RuleDrainReads is what keeps a read through the page cache from mixing two versions.
 var RuleDrainReads = rule.Declare("a file's pages change only once running reads have ended")
 
+// RuleAwaitSizes is what keeps a read from being cut at the size in a late reply to a truncate or a write.
+var RuleAwaitSizes = rule.Declare("a read passes the gate only once the kernel has acted on the replies to changes")
+
 const (
 	// readCPU is far more processor time than the kernel needs to copy the longest atomic read.
 	readCPU = 20 * time.Millisecond
@@ -130,7 +133,7 @@ func (n *node) awaitSizes() {
 	changers := n.changers
 	n.changers = nil
 	n.mu.Unlock()
-	if len(changers) == 0 {
+	if len(changers) == 0 || !RuleAwaitSizes.Kept() {
 		return
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), drainLimit)

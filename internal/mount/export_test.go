@@ -1,0 +1,42 @@
+package mount
+
+import (
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/shoal-fs/shoal/internal/mount/fusedev"
+	"github.com/shoal-fs/shoal/internal/rule"
+)
+
+// RulePromptTruncate is for staging a race. Without it, the reply to SETATTR waits a while for a READ, and overtakes it.
+var RulePromptTruncate = rule.Declare("a truncate is answered at once")
+
+func init() {
+	setattr, read := operations[fusedev.Setattr], operations[fusedev.Read]
+	reading := make(chan struct{})
+	operations[fusedev.Setattr] = func(fs *fileSystem, r *request, n *node) error {
+		if RulePromptTruncate.Kept() {
+			return setattr(fs, r, n)
+		}
+		defer n.serveResize(r.Thread())()
+		attr, err := fs.changeAttr(r, n)
+		if err != nil {
+			return err
+		}
+		select {
+		case <-reading:
+		case <-time.After(3 * time.Second):
+		}
+		r.Reply(fusedev.Bytes(&fuse.AttrOut{Attr: kernelAttr(&attr)}))
+		return nil
+	}
+	operations[fusedev.Read] = func(fs *fileSystem, r *request, n *node) error {
+		select {
+		case reading <- struct{}{}:
+			time.Sleep(500 * time.Millisecond)
+		default:
+		}
+		return read(fs, r, n)
+	}
+}
