@@ -2,7 +2,6 @@ package mount
 
 import (
 	"context"
-	"errors"
 	"os"
 	"sync/atomic"
 	"time"
@@ -14,9 +13,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/fsop"
 	"github.com/shoal-fs/shoal/internal/ident"
 	"github.com/shoal-fs/shoal/internal/mount/fusedev"
-	"github.com/shoal-fs/shoal/internal/mount/thread"
 	"github.com/shoal-fs/shoal/internal/rule"
-	"github.com/shoal-fs/shoal/internal/wire"
 )
 
 // RulePageCache is no safety rule: without it every read is direct, which lets a benchmark compare the two.
@@ -64,13 +61,6 @@ var pageSize = uint64(os.Getpagesize())
 
 const unknownVersion = ^ident.Pos(0)
 
-// snapshot is some pages of one version of a file.
-type snapshot struct {
-	offset uint64
-	data   []byte
-	size   uint64 // of the file if data reaches its end; otherwise any size beyond data
-}
-
 // hasPages needs n.mu.
 func (n *node) hasPages() bool { return n.fills > n.purged }
 
@@ -106,12 +96,6 @@ func (fs *fileSystem) leaseBytes(ctx context.Context, n *node, size uint64) {
 		defer n.mu.Unlock()
 		n.bytesVersion, n.bytesLease = version, lease
 	}
-}
-
-// mayPass reports whether reads of an inode, which came with a lease or without, may run side by side. It needs n.mu.
-func (n *node) mayPass(inode *fsop.Inode, lease fsclient.Lease) bool {
-	now := leaseClock.Now()
-	return lease.Until() > now || n.bytesLeased(now) && inode.DataVersion == n.shown
 }
 
 // choosePageCache decides how a new handle reads. Writers are always direct: a cached write keeps a page locked while
@@ -150,46 +134,6 @@ func (n *node) closed(h *handle) {
 			n.inside, n.snapshot = nil, nil
 		}
 	}
-}
-
-// lockAtOpenGate takes n.mu once the gate is open. It does not hold it after an error.
-func (n *node) lockAtOpenGate(ctx context.Context) error {
-	n.mu.Lock()
-	for n.turn != nil {
-		turn := n.turn
-		n.mu.Unlock()
-		select {
-		case <-turn:
-		case <-ctx.Done():
-			return unix.EINTR
-		}
-		n.mu.Lock()
-	}
-	return nil
-}
-
-// shutGate takes over from lockAtOpenGate, and lets go of n.mu.
-func (n *node) shutGate() {
-	n.turn = make(chan struct{})
-	n.mu.Unlock()
-}
-
-// drain returns once no read is running. It needs the gate shut.
-func (fs *fileSystem) drain(n *node) {
-	fs.dropAttr(n, hotFor)
-	fs.drainLoose(n, drainLimit)
-	fs.drainSeen(n)
-	n.setSnapshot(nil)
-}
-
-// openGate records what the kernel now holds. The caller, if any, goes on inside the kernel after its reply.
-func (n *node) openGate(shown ident.Pos, sized bool, caller thread.ID) {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	n.shown, n.sized = shown, sized
-	n.enter(caller)
-	close(n.turn)
-	n.turn = nil
 }
 
 func (fs *fileSystem) purge(n *node) {
@@ -259,12 +203,6 @@ func (n *node) moveQuietly(version ident.Pos) bool {
 	return true
 }
 
-func (n *node) setSnapshot(s *snapshot) {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	n.snapshot = s
-}
-
 // changedHere is show for the reply to a change, after which the kernel sets the size by itself, to reach or more.
 func (fs *fileSystem) changedHere(r *request, n *node, attr *fsop.Attr, reach uint64) error {
 	if err := n.lockAtOpenGate(r.Context()); err != nil {
@@ -316,199 +254,4 @@ func (fs *fileSystem) checkPages(n *node) {
 	n.mu.Lock()
 	n.checking = false
 	n.mu.Unlock()
-}
-
-// admit is the gate. It returns the attributes with which the caller may start to read, or seek from the end.
-func (fs *fileSystem) admit(r *request, n *node, h *handle) (fsop.Inode, fsclient.Lease, error) {
-	defer n.hold(r.Thread())()
-	for {
-		inode, lease, err := fs.client.Stat(r.Context(), n.ino)
-		if err != nil {
-			return inode, lease, err
-		}
-		n.mu.Lock()
-		alone := h.cached && !n.mayPass(&inode, lease)
-		n.mu.Unlock()
-		var admitted bool
-		if alone {
-			admitted, err = fs.admitAlone(r, n, h, &inode)
-		} else {
-			admitted, err = fs.admitFreely(r, n, h, &inode, lease)
-		}
-		if admitted || err != nil {
-			return inode, lease, err
-		}
-		if clock.Sleep(r.Context(), time.Millisecond) != nil {
-			return inode, lease, unix.EINTR
-		}
-	}
-}
-
-// admitFreely lets a read run beside others under a lease, or a direct handle seek.
-func (fs *fileSystem) admitFreely(r *request, n *node, h *handle, inode *fsop.Inode, lease fsclient.Lease) (bool, error) {
-	if err := fs.show(r.Context(), n, inode, lease); err != nil {
-		return false, err
-	}
-	if err := n.lockAtOpenGate(r.Context()); err != nil {
-		return false, err
-	}
-	if n.shown == inode.DataVersion && !n.sized {
-		n.shutGate()
-		fs.drainSeen(n)
-		read, known := fs.callersRead(r, n)
-		sized := fs.setSize(r, n, read, known, &inode.Attr)
-		n.openGate(inode.DataVersion, sized, 0)
-		if !h.cached {
-			return sized, nil
-		}
-		n.mu.Lock()
-	}
-	defer n.mu.Unlock()
-	if n.turn != nil || n.shown != inode.DataVersion || !n.sized || h.cached && !n.mayPass(inode, lease) {
-		return false, nil
-	}
-	if h.cached {
-		n.passes++
-		delete(n.held, r.Thread())
-	}
-	return true, nil
-}
-
-// admitAlone lets a read run by itself, on a snapshot. It sets the inode's size to suit the snapshot.
-func (fs *fileSystem) admitAlone(r *request, n *node, h *handle, inode *fsop.Inode) (admitted bool, err error) {
-	read, known := fs.callersRead(r, n)
-	if err := n.lockAtOpenGate(r.Context()); err != nil {
-		return false, err
-	}
-	n.shutGate()
-	var caller thread.ID
-	defer func() { n.openGate(unknownVersion, false, caller) }()
-	fs.drain(n)
-	if known && read.Length > 0 {
-		s, err := takeSnapshot(r.Context(), h, read, inode.Size)
-		if err != nil {
-			return false, err
-		}
-		inode.Size = s.size
-		n.setSnapshot(s)
-	}
-	fs.purge(n)
-	if admitted = fs.setSize(r, n, read, known, &inode.Attr); admitted {
-		caller = r.Thread()
-	}
-	return admitted, nil
-}
-
-func (fs *fileSystem) callersRead(r *request, n *node) (read thread.Read, known bool) {
-	call, err := r.Thread().WaitingCall()
-	if err != nil {
-		return read, false
-	}
-	return call.ReadOf(fs.conn.Device(), uint64(n.ino))
-}
-
-func takeSnapshot(ctx context.Context, h *handle, read thread.Read, lastSize uint64) (*snapshot, error) {
-	s := &snapshot{offset: read.Offset &^ (pageSize - 1)}
-	length := read.Offset - s.offset + min(read.Length, fsop.MaxIO)
-	s.data = make([]byte, min((length+pageSize-1)&^(pageSize-1), fsop.MaxIO))
-	count, err := h.Read(ctx, s.data, s.offset)
-	switch s.size = s.offset + uint64(count); count {
-	case len(s.data):
-		s.size = max(s.size, lastSize)
-	case 0:
-		s.size = min(s.size, lastSize)
-	}
-	s.data = s.data[:count]
-	return s, err
-}
-
-// setSize gives the kernel the file's size, and reports whether that worked. The reply to the waiting GETATTR cannot be
-// relied on for that: the kernel discards it if anything has happened to the inode since it was sent. No notification
-// shrinks a file, so this process has the kernel ask again, through the caller's descriptor. It needs the gate
-// shut, and fails while a change from this mount is setting the size.
-func (fs *fileSystem) setSize(r *request, n *node, read thread.Read, known bool, attr *fsop.Attr) bool {
-	_ = fs.conn.DropAttr(n.id) // voids older replies that are on their way
-	if !known {
-		fs.grow(r.Context(), n, attr.Size)
-		return true
-	}
-	n.mu.Lock()
-	n.leastSize = attr.Size
-	n.mu.Unlock()
-	path := r.Thread().FDPath(read.FD)
-	var kernel unix.Statx_t
-	wrong := func() bool {
-		err := unix.Statx(unix.AT_FDCWD, path, unix.AT_STATX_DONT_SYNC, unix.STATX_SIZE, &kernel)
-		return err == nil && kernel.Ino == uint64(n.ino) && kernel.Size != attr.Size
-	}
-	if !wrong() {
-		return true
-	}
-	n.dictated.Store(attr)
-	defer n.dictated.Store(nil)
-	_ = unix.Statx(unix.AT_FDCWD, path, unix.AT_STATX_FORCE_SYNC, unix.STATX_SIZE, &kernel)
-	return !wrong()
-}
-
-// isOwn reports whether a request comes from this process.
-func isOwn(r *request) bool { return r.Thread().Process() == thread.ID(os.Getpid()) }
-
-// fillPages reads for the page cache. The kernel holds the pages locked meanwhile, so this never waits for the gate.
-func (fs *fileSystem) fillPages(r *request, n *node, h *handle, buf []byte, offset uint64) (int, error) {
-	n.mu.Lock()
-	if !n.hasPages() {
-		fs.markBusy(n)
-	}
-	n.fills++
-	s, loose, inode, lease := n.snapshot, n.loose(), n.inode, n.lease
-	if n.bytesLeased(leaseClock.Now()) {
-		lease = n.bytesLease
-	}
-	n.mu.Unlock()
-	if s != nil {
-		return s.fill(r.Context(), h, buf, offset)
-	}
-	leased := func() bool { return lease.Until() > leaseClock.Now() }
-	if leased() {
-		if count, err := h.Read(r.Context(), buf, offset); err != nil || leased() {
-			return count, err
-		}
-	}
-	if loose {
-		// The owner is not asked, since it may hold back the answer until these reads have drained.
-		if count, err := h.ReadVersion(r.Context(), &inode, buf, offset); !wire.Is(err, wire.Stale) {
-			return count, err
-		}
-	}
-	count, err := h.Read(r.Context(), buf, offset)
-	if err != nil || !loose {
-		return count, err
-	}
-	current, _, err := fs.client.Stat(r.Context(), n.ino)
-	if err == nil && current.DataVersion != inode.DataVersion &&
-		fs.readSpans(n, offset, offset+uint64(len(buf)), min(inode.Size, current.Size), inode.Size != current.Size) {
-		err = errors.New("the file was overwritten under a read while this mount had no lease")
-	}
-	return count, err
-}
-
-// fill gives the snapshot's bytes where it has them. The rest is read-ahead, which the next read purges unseen. It must
-// not be short before the snapshot's size, or the kernel would shrink the file.
-func (s *snapshot) fill(ctx context.Context, h *handle, buf []byte, offset uint64) (int, error) {
-	if offset >= s.size {
-		return 0, nil
-	}
-	buf = buf[:min(uint64(len(buf)), s.size-offset)]
-	end := s.offset + uint64(len(s.data))
-	if offset < s.offset || offset+uint64(len(buf)) > end {
-		count, err := h.Read(ctx, buf, offset)
-		if err != nil {
-			return 0, err
-		}
-		clear(buf[count:])
-	}
-	if from := max(offset, s.offset); from < min(end, offset+uint64(len(buf))) {
-		copy(buf[from-offset:], s.data[from-s.offset:])
-	}
-	return len(buf), nil
 }
