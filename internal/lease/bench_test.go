@@ -1,9 +1,11 @@
 package lease
 
 import (
+	"math/rand/v2"
 	"runtime"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/shoal-fs/shoal/internal/clock"
 	"github.com/shoal-fs/shoal/internal/creds"
@@ -49,17 +51,8 @@ func BenchmarkGrant(b *testing.B) {
 }
 
 func BenchmarkHeartbeat(b *testing.B) {
-	g, tables := benchTables(b, wiretest.New(b, 1).Node("n0").Server)
 	before := heapBytes()
-	requests := make([]renewRequest, benchHolders)
-	for i := range requests {
-		req := &requests[i]
-		req.Holder = ident.Client(i + 1)
-		for _, t := range tables {
-			req.Shards = append(req.Shards, t.shard)
-			req.Digest = digestWith(req.Digest, t.Grant(req.Holder, testKey(1)).Term)
-		}
-	}
+	g, _, requests := busyGrantor(b)
 	held, n := heapBytes()-before, 0
 	for b.Loop() {
 		if _, _, err := g.serveRenew(b.Context(), creds.Identity{}, &requests[n%benchHolders], nil); err != nil {
@@ -69,6 +62,55 @@ func BenchmarkHeartbeat(b *testing.B) {
 	}
 	b.ReportMetric(held/benchHolders/benchShards, "B/term")
 	b.ReportMetric(float64(len(must(requests[0].MarshalMsg(nil)))), "B/request")
+}
+
+// busyGrantor has benchHolders holders on each of its tables, and returns their heartbeats.
+func busyGrantor(b *testing.B) (*Grantor, []*Table, []renewRequest) {
+	g, tables := benchTables(b, wiretest.New(b, 1).Node("n0").Server)
+	requests := make([]renewRequest, benchHolders)
+	for i := range requests {
+		req := &requests[i]
+		req.Holder = ident.Client(i + 1)
+		for _, t := range tables {
+			req.Shards = append(req.Shards, t.shard)
+			req.Digest = digestWith(req.Digest, t.Grant(req.Holder, testKey(1)).Term)
+		}
+	}
+	return g, tables, requests
+}
+
+// BenchmarkMixed has all processors renew and grant at once: one heartbeat for every ten grants.
+func BenchmarkMixed(b *testing.B) {
+	g, tables, requests := busyGrantor(b)
+	b.ResetTimer()
+	b.RunParallel(func(pb *testing.PB) {
+		for pb.Next() {
+			if _, _, err := g.serveRenew(b.Context(), creds.Identity{}, &requests[rand.IntN(benchHolders)], nil); err != nil {
+				b.Error(err)
+			}
+			for range 10 {
+				tables[rand.IntN(benchShards)].Grant(requests[rand.IntN(benchHolders)].Holder, testKey(rand.IntN(2000)))
+			}
+		}
+	})
+}
+
+// BenchmarkHandoff exports and opens tables of benchHolders terms and 4,000 keys, half of which have three holders.
+func BenchmarkHandoff(b *testing.B) {
+	g, tables, _ := busyGrantor(b)
+	for _, t := range tables {
+		for n := range 8000 {
+			t.Grant(ident.Client(1+rand.IntN(benchHolders)), testKey(2+n%2000+2000*(n/6000)))
+		}
+	}
+	var exporting time.Duration
+	for n := 0; b.Loop(); n++ {
+		t, began := tables[n%benchShards], time.Now()
+		state := t.Export("n1")
+		exporting += time.Since(began)
+		tables[t.shard] = must(g.Open(t.shard, t.ownerLease, state))
+	}
+	b.ReportMetric(float64(exporting.Nanoseconds())/float64(b.N), "export-ns/op")
 }
 
 func must[T any](value T, err error) T {
