@@ -6,7 +6,9 @@ import (
 	"log/slog"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/clock"
@@ -48,26 +50,34 @@ type Stats struct {
 	Holders     int
 }
 
-// Grantor gives out the leases of all the shards that one node owns.
+// Grantor gives out the leases of all the shards that one node owns. A heartbeat locks only its holder's session, and a
+// grant, a recall or a handoff only its table and one session at a time. The order is Table.mu, Grantor.mu, session.mu.
 type Grantor struct {
 	id        grantorID
 	clock     clock.Clock
 	random    *rand.Rand
 	log       *slog.Logger
-	maxLeases int
+	maxLeases int64
 	closed    context.Context //nolint:containedctx // the grantor's lifetime
 	close     context.CancelFunc
 	sweeper   sync.WaitGroup
 
-	// mu guards all below, and every Table, Recall, session and holding.
-	mu         sync.Mutex
-	tables     map[ident.Shard]*Table
-	forwards   map[ident.Shard]forward
-	sessions   map[ident.Client]*session
-	heat       heat
-	lastNotice noticeID
-	evicting   int // keys whose eviction is not confirmed yet
-	stats      Stats
+	places     [ident.MaxShards]place
+	lastNotice atomic.Uint64 // raised under the lock of the session that the notice is for
+	leases     atomic.Int64  // the weight of all holder sets
+	evicting   atomic.Int64  // keys whose eviction is not confirmed yet
+
+	revocations, evictions, lapses atomic.Uint64
+
+	mu       sync.RWMutex
+	sessions map[ident.Client]*session
+	seats    []*Table // the tables that may have terms, by Table.seat; nil where free
+}
+
+// place is where heartbeats find a shard.
+type place struct {
+	table   atomic.Pointer[Table]
+	forward atomic.Pointer[forward]
 }
 
 // forward records a handoff.
@@ -83,9 +93,7 @@ func NewGrantor(opts GrantorOptions) *Grantor {
 		clock:     opts.Clock,
 		random:    opts.Random,
 		log:       cmp.Or(opts.Log, slog.New(slog.DiscardHandler)),
-		maxLeases: cmp.Or(opts.MaxLeases, defaultMaxLeases),
-		tables:    map[ident.Shard]*Table{},
-		forwards:  map[ident.Shard]forward{},
+		maxLeases: int64(cmp.Or(opts.MaxLeases, defaultMaxLeases)),
 		sessions:  map[ident.Client]*session{},
 	}
 	g.closed, g.close = context.WithCancel(context.Background())
@@ -104,56 +112,62 @@ func NewGrantor(opts GrantorOptions) *Grantor {
 
 // Stats returns the counts so far.
 func (g *Grantor) Stats() Stats {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	stats := g.stats
-	stats.Holders = len(g.sessions)
-	return stats
+	g.mu.RLock()
+	defer g.mu.RUnlock()
+	return Stats{g.revocations.Load(), g.evictions.Load(), g.lapses.Load(), int(g.leases.Load()), len(g.sessions)}
 }
 
 // Close closes every table, and ends the polls.
 func (g *Grantor) Close() {
 	g.close()
 	g.sweeper.Wait()
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	for _, t := range g.tables {
-		t.shut()
+	for _, t := range g.tables() {
+		t.Close()
 	}
+	g.mu.RLock()
+	defer g.mu.RUnlock()
+	for _, s := range g.sessions {
+		s.endPoll()
+	}
+}
+
+func (g *Grantor) tables() []*Table {
+	g.mu.RLock()
+	defer g.mu.RUnlock()
+	return slices.DeleteFunc(slices.Clone(g.seats), func(t *Table) bool { return t == nil })
 }
 
 // sweep forgets holders that have long been silent.
 func (g *Grantor) sweep() {
+	now := g.clock.Now()
+	for _, t := range g.tables() {
+		t.sweep(now)
+	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	now := g.clock.Now()
 	for id, s := range g.sessions {
-		for _, h := range s.holdings {
-			if now.Sub(h.until) > forgetAfter {
-				h.end()
-			}
-		}
-		if len(s.holdings) == 0 && now.Sub(s.seen) > sweepEvery {
+		s.mu.Lock()
+		if s.forgotten = s.held == 0 && now.Sub(s.seen) > sweepEvery; s.forgotten {
 			delete(g.sessions, id)
 		}
+		s.mu.Unlock()
 	}
 }
 
-// makeRoom starts to revoke old leases once the node or t is nearly full. It reports whether t may grant now.
-func (g *Grantor) makeRoom(t *Table, now clock.Instant) bool {
-	nearly := func(limit int) int { return limit - limit/8 }
+// makeRoom starts to revoke old leases once the node or t is nearly full. The caller holds no table's lock.
+func (g *Grantor) makeRoom(t *Table, now clock.Instant) {
+	nearly := func(limit int64) int64 { return limit - limit/8 }
 	switch {
-	case g.evicting > g.maxLeases/8:
-	case t.sets.weight >= nearly(maxTableLeases):
+	case g.evicting.Load() > g.maxLeases/8:
+	case t.weight.Load() >= nearly(maxTableLeases):
 		t.evict(now)
-	case g.stats.Leases >= nearly(g.maxLeases):
+	case g.leases.Load() >= nearly(g.maxLeases):
 		largest := t
-		for _, other := range g.tables {
-			if other.sets.weight > largest.sets.weight {
+		for _, other := range g.tables() {
+			if other.weight.Load() > largest.weight.Load() {
 				largest = other
 			}
 		}
 		largest.evict(now)
 	}
-	return !t.full()
 }

@@ -2,6 +2,7 @@ package lease
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/shoal-fs/shoal/internal/clock"
 	"github.com/shoal-fs/shoal/internal/fsop"
@@ -18,44 +19,68 @@ func (g *Grantor) Open(shard ident.Shard, ownerLease func() clock.Instant, inher
 	}
 	t := &Table{
 		grantor: g, shard: shard, ownerLease: ownerLease,
-		holdings: make([]*holding, len(state.Terms)),
-		sets:     newHolderSets(),
+		members:  make([]member, len(state.Terms)),
+		sets:     newHolderSets(state.Keys),
 		recalls:  map[*Recall]struct{}{},
 		recalled: map[fsop.Key]*Recall{},
 	}
-	for _, held := range state.Keys {
-		t.sets.put(held.Key, slotSet{few: held.Few, bits: held.Bits})
+	earlier, err := t.inherit(state.Terms)
+	if err != nil {
+		t.Close()
+		return nil, err
 	}
+	if earlier != nil {
+		earlier.Close()
+	}
+	return t, nil
+}
 
+// inherit seats the table and begins its terms. Only then does it take the earlier table's place before heartbeats.
+func (t *Table) inherit(terms []exportedTerm) (earlier *Table, _ error) {
+	g := t.grantor
+	t.mu.Lock()
+	defer t.mu.Unlock()
 	g.mu.Lock()
-	defer g.mu.Unlock()
+	if t.seat = slices.Index(g.seats, nil); t.seat < 0 {
+		t.seat, g.seats = len(g.seats), append(g.seats, nil)
+	}
+	g.seats[t.seat] = t
+	g.mu.Unlock()
 	if g.closed.Err() != nil {
 		return nil, wire.Errorf(wire.NotOwner, "this node is closing")
 	}
 	now := g.clock.Now()
-	for _, term := range state.Terms {
-		if term.Holder != 0 && g.session(term.Holder, now) == nil {
-			return nil, wire.Errorf(wire.Busy, "shard %d would bring this node over %d lease holders", shard, maxHolders)
+	for at, carried := range terms {
+		if carried.Holder != 0 {
+			if err := t.carryOn(carried, slot(at), now); err != nil {
+				return nil, err
+			}
 		}
-	}
-	if earlier := g.tables[shard]; earlier != nil {
-		earlier.shut()
-	}
-	for at, term := range state.Terms {
-		s := g.sessions[term.Holder]
-		switch {
-		case term.Holder == 0 || s.left:
+		if t.members[at].session == nil {
 			t.free = append(t.free, slot(at))
-		case RuleCarryExpiries.Kept():
-			t.begin(s, slot(at), term.Term, now.Add(term.For))
-		default:
-			t.begin(s, slot(at), term.Term, now)
 		}
 	}
-	g.tables[shard] = t
-	g.stats.Leases += t.sets.weight
-	delete(g.forwards, shard)
-	return t, nil
+	t.reweigh()
+	g.places[t.shard].forward.Store(nil)
+	return g.places[t.shard].table.Swap(t), nil
+}
+
+func (t *Table) carryOn(carried exportedTerm, at slot, now clock.Instant) error {
+	s := t.grantor.lockSession(carried.Holder, now)
+	if s == nil {
+		return wire.Errorf(wire.Busy, "shard %d would bring this node over %d lease holders", t.shard, maxHolders)
+	}
+	defer s.mu.Unlock()
+	if carried.Term == 0 || s.term(t) != nil {
+		return fmt.Errorf("leases of shard %d: damaged in the handoff: holder %v has not exactly one term", t.shard, carried.Holder)
+	}
+	if !RuleCarryExpiries.Kept() {
+		carried.For = 0
+	}
+	if !s.left {
+		t.begin(s, term{id: carried.Term, until: now.Add(carried.For), slot: at})
+	}
+	return nil
 }
 
 func decodeExported(data []byte) (state exported, err error) {
@@ -81,13 +106,7 @@ func (t *Table) Export(successorAddr string) []byte {
 	if !ok {
 		return []byte{exportVersion}
 	}
-	state := exported{Terms: terms, Keys: make([]exportedKey, 0, len(sets.sole)+len(sets.shared))}
-	for key, only := range sets.sole {
-		state.Keys = append(state.Keys, exportedKey{Key: key, Few: []slot{only.slot}})
-	}
-	for key, set := range sets.shared {
-		state.Keys = append(state.Keys, exportedKey{Key: key, Few: set.few, Bits: set.bits})
-	}
+	state := exported{Terms: terms, Keys: sets.export()}
 	data, err := state.MarshalMsg([]byte{exportVersion})
 	if err != nil {
 		panic(err) // plain fields always encode
@@ -97,35 +116,36 @@ func (t *Table) Export(successorAddr string) []byte {
 
 func (t *Table) handOver(successorAddr string) (terms []exportedTerm, sets holderSets, ok bool) {
 	g := t.grantor
-	g.mu.Lock()
-	defer g.mu.Unlock()
+	t.mu.Lock()
+	defer t.mu.Unlock()
 	if t.stopped {
 		return nil, sets, false
 	}
-	to := forward{successorAddr, g.clock.Now()}
-	g.forwards[t.shard] = to
-	terms = make([]exportedTerm, len(t.holdings))
-	for at, h := range t.holdings {
-		if h != nil {
-			terms[at] = exportedTerm{h.session.holder, h.term, h.until.Sub(to.at)}
-			if h.until > to.at {
-				g.tellToFollow(h.session, to)
-			}
-		}
-	}
 	sets = t.sets
 	for r := range t.recalls {
-		for _, n := range r.notices {
-			if r.evicts > 0 && !n.settled {
+		if r.evicts > 0 {
+			r.eachOpen(func(n *notice) {
 				for _, key := range n.Keys {
-					sets.add(key, n.holding.slot, t.tick)
+					sets.add(key, n.slot, t.tick)
 				}
-			}
+			})
 		}
 	}
 	t.stop()
+
+	to := &forward{successorAddr, g.clock.Now()}
+	g.places[t.shard].forward.Store(to)
+	terms = make([]exportedTerm, len(t.members))
+	carry := func(s *session, held term) {
+		terms[held.slot] = exportedTerm{s.holder, held.id, held.until.Sub(to.at)}
+		if held.until > to.at {
+			g.tellToFollow(s, to)
+		}
+	}
 	if RuleExportEndsRenewals.Kept() {
-		t.shut()
+		t.vacate(carry)
+	} else {
+		t.eachTerm(func(s *session, held *term) { carry(s, *held) })
 	}
 	return terms, sets, true
 }

@@ -15,7 +15,7 @@ const (
 	minCool  = 100 * time.Millisecond
 	maxCool  = 2 * time.Second
 
-	maxWarmKeys = 1 << 16 // in one generation
+	maxWarmKeys = 1 << 14 // in one generation
 )
 
 // heat withholds leases from keys that keep changing. One change does not make a key hot, however many held it.
@@ -53,8 +53,15 @@ func (h *heat) changed(key fsop.Key, recalled bool, now clock.Instant) {
 		return
 	}
 	w.changed = now
-	if h.current == nil || now.Sub(h.turned) > maxCool || len(h.current) >= maxWarmKeys {
-		h.current, h.previous, h.turned = map[fsop.Key]warmth{}, h.current, now
+	if h.age(now); h.current == nil {
+		h.current = map[fsop.Key]warmth{}
 	}
 	h.current[key] = w
+}
+
+// age starts a new generation if one is due.
+func (h *heat) age(now clock.Instant) {
+	if now.Sub(h.turned) > maxCool || len(h.current) >= maxWarmKeys {
+		h.current, h.previous, h.turned = nil, h.current, now
+	}
 }

@@ -3,6 +3,7 @@ package lease
 import (
 	"context"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/clock"
@@ -28,14 +29,15 @@ type Recall struct {
 	revoked chan struct{} // closed on reaching that stage
 	done    chan struct{} // closed on finishing
 	err     error
+	// unsettled counts down without the table's lock. Whoever takes it to zero then calls advance.
+	unsettled atomic.Int64
 
 	stage      stage
 	keys       []fsop.Key // those that had holders
-	notices    []*notice  // of the running round
-	unsettled  int
-	pages      []*notice // of the first round, whose holders may hold pages
+	notices    []notice   // of the running round
+	pages      []*notice  // of the first round, whose holders may hold pages
 	purgeAsked bool
-	evicts     int // keys, if it is an eviction
+	evicts     int64 // keys, if it is an eviction
 	timer      *time.Timer
 }
 
@@ -43,9 +45,12 @@ type Recall struct {
 type notice struct {
 	revocation
 	recall  *Recall
-	holding *holding
+	session *session
+	began   tick // with slot, names the term
+	slot    slot
 	sent    clock.Instant
-	settled bool
+	// The session's lock guards these. An open notice is among the session's, and its term has not ended.
+	open, pages bool
 }
 
 // Wait returns once each holder has confirmed or lapsed. It fails with wire.NotOwner if the table stops first.
@@ -67,10 +72,10 @@ func (r *Recall) Purge(ctx context.Context) error {
 	if r == nil {
 		return nil
 	}
-	r.table.grantor.mu.Lock()
+	r.table.mu.Lock()
 	r.purgeAsked = true
 	r.advance()
-	r.table.grantor.mu.Unlock()
+	r.table.mu.Unlock()
 	return r.await(ctx, r.done)
 }
 
@@ -80,8 +85,8 @@ func (r *Recall) await(ctx context.Context, reached chan struct{}) error {
 	case <-ctx.Done():
 		return context.Cause(ctx)
 	}
-	r.table.grantor.mu.Lock()
-	defer r.table.grantor.mu.Unlock()
+	r.table.mu.Lock()
+	defer r.table.mu.Unlock()
 	return r.err
 }
 
@@ -93,82 +98,90 @@ func (t *Table) newRecall() *Recall {
 
 // recall sends the first round, and returns nil if nobody is to be waited for.
 func (t *Table) recall(keys []fsop.Key, now clock.Instant) *Recall {
-	g := t.grantor
-	var r *Recall
-	opened := func() *Recall {
-		if r == nil {
-			r = t.newRecall()
-		}
-		return r
-	}
-	g.stats.Leases -= t.sets.weight
+	var earlier []*Recall
+	var held []fsop.Key
+	var round []notice
 	for _, key := range keys {
-		if earlier := t.recalled[key]; earlier != nil && earlier != r && !slices.Contains(opened().earlier, earlier) {
-			r.earlier = append(r.earlier, earlier)
+		if open := t.recalled[key]; open != nil && !slices.Contains(earlier, open) {
+			earlier = append(earlier, open)
 		}
-		set, held := t.sets.take(key)
-		if !held {
-			continue
-		}
+		set := t.sets.take(key)
+		round = slices.Grow(round, max(0, set.count()-len(round)))
 		var justKey []fsop.Key // shared by the notices
 		for at := range set.all() {
-			if int(at) >= len(t.holdings) {
-				continue
-			}
-			switch h := t.holdings[at]; {
-			case h == nil || h.began > set.granted:
-			case h.until <= now:
-				h.lapse()
-			default:
+			if int(at) < len(t.members) && t.members[at].session != nil && t.members[at].began <= set.granted {
 				if justKey == nil {
-					justKey = []fsop.Key{key}
-					t.recalled[key] = opened()
-					r.keys = append(r.keys, key)
+					justKey, held = []fsop.Key{key}, append(held, key)
 				}
-				r.notify(h, justKey, now)
-				g.stats.Revocations++
+				round = t.draft(round, at, justKey)
 			}
 		}
 	}
-	g.stats.Leases += t.sets.weight
-	if r != nil {
-		r.watch(now)
+	t.reweigh()
+	if len(round)+len(earlier) == 0 {
+		return nil
+	}
+	r := t.newRecall()
+	r.earlier = earlier
+	if r.send(round, now) > 0 {
+		r.keys = held
+		for _, key := range held {
+			t.recalled[key] = r
+		}
+	} else if len(earlier) == 0 {
+		r.finish()
+		return nil
 	}
 	return r
 }
 
-// notify adds keys to the holder's notice of the round that is being sent.
-func (r *Recall) notify(h *holding, keys []fsop.Key, now clock.Instant) {
-	s, g := h.session, r.table.grantor
-	if last := len(s.notices) - 1; last >= 0 && s.notices[last].recall == r {
-		s.notices[last].Keys = append(s.notices[last].Keys, keys...)
-		return
+// draft adds keys to the holder's notice in a round that has yet to be sent.
+func (t *Table) draft(round []notice, at slot, keys []fsop.Key) []notice {
+	m := &t.members[at]
+	if m.draft > 0 {
+		round[m.draft-1].Keys = append(round[m.draft-1].Keys, keys...)
+		return round
 	}
-	g.lastNotice++
-	n := &notice{
-		revocation: revocation{ID: g.lastNotice, Purge: r.stage == purging, Keys: slices.Clip(keys)},
-		recall:     r, holding: h, sent: now,
-	}
-	s.notices = append(s.notices, n)
-	r.notices = append(r.notices, n)
-	r.unsettled++
-	s.wakePoll()
+	m.draft = int32(len(round) + 1)
+	return append(round, notice{revocation: revocation{Keys: slices.Clip(keys)}, session: m.session, began: m.began, slot: at})
 }
 
-// watch moves on if the round is over, and otherwise sets a timer for the first lease that will run out.
-func (r *Recall) watch(now clock.Instant) {
-	if r.unsettled == 0 {
-		r.advance()
-		return
-	}
-	next := now.Add(clock.LeaseTerm)
-	for _, n := range r.notices {
-		if !n.settled {
-			next = min(next, n.holding.until)
+// send starts a round, and returns how many holders it waits for. Those whose leases have run out lapse instead.
+func (r *Recall) send(round []notice, now clock.Instant) (sent int) {
+	t, g := r.table, r.table.grantor
+	r.notices = round
+	next, keys := now.Add(clock.LeaseTerm), 0
+	for i := range round {
+		n, s := &round[i], round[i].session
+		t.members[n.slot].draft = 0
+		n.recall, n.sent, n.Purge = r, now, r.stage == purging
+		s.mu.Lock()
+		if until := s.term(t).until; until > now || n.Purge {
+			n.ID, n.open = noticeID(g.lastNotice.Add(1)), true
+			r.unsettled.Add(1)
+			s.notices = append(s.notices, n)
+			s.wakePoll()
+			next, sent, keys = min(next, until), sent+1, keys+len(n.Keys)
+		} else {
+			t.lapse(s)
 		}
+		s.mu.Unlock()
 	}
-	r.stopTimer()
-	r.timer = time.AfterFunc(max(next.Sub(now), time.Millisecond), r.expire)
+	if r.stage == revoking {
+		g.revocations.Add(uint64(keys))
+	}
+	r.expireAt(next, now)
+	if r.advance(); sent < len(round) {
+		t.advanceRecalls()
+	}
+	return sent
+}
+
+// expireAt sets the timer for the first lease that will run out.
+func (r *Recall) expireAt(next, now clock.Instant) {
+	if r.stopTimer(); r.unsettled.Load() > 0 {
+		r.timer = time.AfterFunc(max(next.Sub(now), time.Millisecond), r.expire)
+	}
 }
 
 func (r *Recall) stopTimer() {
@@ -179,47 +192,57 @@ func (r *Recall) stopTimer() {
 
 // expire lapses the holders whose leases have run out with the round unconfirmed.
 func (r *Recall) expire() {
-	g := r.table.grantor
-	g.mu.Lock()
-	defer g.mu.Unlock()
+	t, g := r.table, r.table.grantor
+	t.mu.Lock()
+	defer t.mu.Unlock()
 	now := g.clock.Now()
-	for _, n := range r.notices {
-		if h := n.holding; !n.settled && h.until <= now {
-			g.log.Info("a client did not confirm a revocation in time", "client", h.session.holder, "shard", r.table.shard)
-			h.lapse()
-			n.settle(false)
+	next := now.Add(clock.LeaseTerm)
+	r.eachOpen(func(n *notice) {
+		if until := n.session.term(t).until; until > now {
+			next = min(next, until)
+			return
 		}
-	}
-	r.watch(now)
+		g.log.Info("a client did not confirm a revocation in time", "client", n.session.holder, "shard", t.shard)
+		n.settle(false)
+		t.lapse(n.session)
+	})
+	r.expireAt(next, now)
+	t.advanceRecalls()
 }
 
-// settle records that the holder has confirmed, or that its term has ended.
-func (n *notice) settle(pages bool) {
-	if n.settled {
-		return
+// eachOpen calls visit for each unsettled notice, under its session's lock.
+func (r *Recall) eachOpen(visit func(*notice)) {
+	for i := range r.notices {
+		n := &r.notices[i]
+		n.session.mu.Lock()
+		if n.open {
+			visit(n)
+		}
+		n.session.mu.Unlock()
 	}
-	n.withdraw()
-	r := n.recall
-	if pages && !n.Purge {
-		r.pages = append(r.pages, n)
-	}
-	r.advance()
 }
 
-func (n *notice) withdraw() {
-	n.settled = true
-	n.recall.unsettled--
-	s := n.holding.session
+// settle records that the holder has confirmed an open notice, or that its term has ended. The caller holds the
+// session's lock.
+func (n *notice) settle(pages bool) (last bool) {
+	s := n.session
 	i, _ := s.find(n.ID)
 	s.notices = slices.Delete(s.notices, i, i+1)
+	n.open, n.pages = false, pages
+	return n.recall.unsettled.Add(-1) == 0
 }
 
 // advance takes the recall through as many stages as it can.
 func (r *Recall) advance() {
-	if r.unsettled > 0 {
+	if r.unsettled.Load() > 0 {
 		return
 	}
 	if r.stage == revoking {
+		for i := range r.notices {
+			if n := &r.notices[i]; n.pages {
+				r.pages = append(r.pages, n)
+			}
+		}
 		r.stage = revoked
 		r.stopTimer()
 		close(r.revoked)
@@ -233,26 +256,22 @@ func (r *Recall) advance() {
 }
 
 func (r *Recall) sendPurges() {
-	now := r.table.grantor.clock.Now()
-	r.notices = nil
+	t := r.table
+	var round []notice
 	// An earlier recall's holders have no lease now, but may have filled pages since its purge.
 	for _, source := range append(slices.Clip(r.earlier), r) {
 		for _, n := range source.pages {
-			if !n.holding.ended() {
-				r.notify(n.holding, n.Keys, now)
+			if m := t.members[n.slot]; m.session != nil && m.began == n.began {
+				round = t.draft(round, n.slot, n.Keys)
 			}
 		}
 	}
-	r.watch(now)
+	r.send(round, t.grantor.clock.Now())
 }
 
 func (r *Recall) fail() {
 	r.err = wire.Errorf(wire.NotOwner, "shard %d has stopped giving leases here", r.table.shard)
-	for _, n := range r.notices {
-		if !n.settled {
-			n.withdraw()
-		}
-	}
+	r.eachOpen(func(n *notice) { n.settle(false) })
 	if r.stage == revoking {
 		close(r.revoked)
 	}
@@ -269,6 +288,6 @@ func (r *Recall) finish() {
 		}
 	}
 	delete(t.recalls, r)
-	t.grantor.evicting -= r.evicts
+	t.grantor.evicting.Add(-r.evicts)
 	close(r.done)
 }

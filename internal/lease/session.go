@@ -2,15 +2,13 @@ package lease
 
 import (
 	"cmp"
-	"context"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/clock"
-	"github.com/shoal-fs/shoal/internal/creds"
 	"github.com/shoal-fs/shoal/internal/fsop"
 	"github.com/shoal-fs/shoal/internal/ident"
-	"github.com/shoal-fs/shoal/internal/wire"
 )
 
 // retellAfter is how soon a holder is told again to follow the same node. Holders follow for longer than this plus a
@@ -19,13 +17,28 @@ const retellAfter = 15 * time.Second
 
 // session is what a grantor knows of one holder.
 type session struct {
-	holder   ident.Client
-	holdings map[ident.Shard]*holding
-	notices  []*notice // unconfirmed, in order of ID
-	follow   []followNotice
-	wake     chan struct{} // of the waiting poll, if any
-	seen     clock.Instant
-	left     bool
+	holder ident.Client
+
+	mu sync.Mutex // guards all below. To begin or end a term takes its table's lock too.
+	// terms are by Table.seat. They lie together, so a heartbeat reads few cache lines and the collector none.
+	terms     []*[blockTerms]term
+	held      int       // how many terms
+	notices   []*notice // the open ones, in order of ID
+	follow    []followNotice
+	wake      chan struct{} // of the waiting poll, if any
+	alarm     *time.Timer   // set while it runs; ends whichever poll is then waiting
+	seen      clock.Instant
+	left      bool
+	forgotten bool // it is no longer among the grantor's sessions
+}
+
+const blockTerms = 16
+
+// term is a session's side of one term.
+type term struct {
+	id    fsop.Term     // zero if there is none
+	until clock.Instant // the holder relies on its lease no longer than this
+	slot  slot
 }
 
 type followNotice struct {
@@ -33,18 +46,103 @@ type followNotice struct {
 	forward
 }
 
-// session returns the holder's session, or nil if it is new and there is no room.
-func (g *Grantor) session(holder ident.Client, now clock.Instant) *session {
-	s := g.sessions[holder]
-	if s == nil {
-		if len(g.sessions) >= maxHolders {
-			return nil
+func (g *Grantor) knownSession(holder ident.Client) *session {
+	g.mu.RLock()
+	defer g.mu.RUnlock()
+	return g.sessions[holder]
+}
+
+// lockSession returns the holder's session, locked, or nil if it is new and there is no room.
+func (g *Grantor) lockSession(holder ident.Client, now clock.Instant) *session {
+	for {
+		s := g.knownSession(holder)
+		if s == nil {
+			if s = g.newSession(holder, now); s == nil {
+				return nil
+			}
 		}
-		s = &session{holder: holder, holdings: map[ident.Shard]*holding{}}
-		g.sessions[holder] = s
+		if s.mu.Lock(); !s.forgotten {
+			s.seen = now
+			return s
+		}
+		s.mu.Unlock()
 	}
-	s.seen = now
-	return s
+}
+
+func (g *Grantor) newSession(holder ident.Client, now clock.Instant) *session {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.sessions[holder] == nil && len(g.sessions) < maxHolders {
+		g.sessions[holder] = &session{holder: holder, seen: now}
+	}
+	return g.sessions[holder]
+}
+
+// term returns the holder's term in a table that has its seat, or nil.
+func (s *session) term(t *Table) *term {
+	if block := t.seat / blockTerms; block < len(s.terms) && s.terms[block] != nil {
+		if held := &s.terms[block][t.seat%blockTerms]; held.id != 0 {
+			return held
+		}
+	}
+	return nil
+}
+
+func (s *session) add(t *Table, begun term) *term {
+	block := t.seat / blockTerms
+	for len(s.terms) <= block {
+		s.terms = append(s.terms, nil)
+	}
+	if s.terms[block] == nil {
+		s.terms[block] = new([blockTerms]term)
+	}
+	held := &s.terms[block][t.seat%blockTerms]
+	*held = begun
+	s.held++
+	return held
+}
+
+func (s *session) drop(held *term) {
+	*held = term{}
+	s.held--
+}
+
+// renew extends a lease, and returns how long from now the holder may count on it.
+func (s *session) renew(t *Table, held *term, now clock.Instant) time.Duration {
+	until := now.Add(clock.LeaseTerm)
+	if RuleWithinOwnerLease.Kept() {
+		until = min(until, t.ownerLease())
+	}
+	// A holder that renews but does not confirm must not hold up a change for ever.
+	for _, n := range s.notices {
+		if n.recall.table == t {
+			until = min(until, n.sent.Add(clock.LeaseTerm))
+			break
+		}
+	}
+	held.until = max(held.until, until)
+	return max(until.Sub(now), 0)
+}
+
+// park ends the waiting poll, if any, and returns what the next one waits on, for pollWait at most.
+func (s *session) park() <-chan struct{} {
+	s.wakePoll()
+	s.wake = make(chan struct{})
+	if s.alarm == nil {
+		s.alarm = time.AfterFunc(pollWait, s.endPoll)
+	}
+	return s.wake
+}
+
+// endPoll takes the lock.
+func (s *session) endPoll() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.alarm != nil {
+		s.alarm.Stop()
+	}
+	s.alarm = nil
+	s.wakePoll()
 }
 
 func (s *session) wakePoll() {
@@ -54,141 +152,40 @@ func (s *session) wakePoll() {
 	}
 }
 
+func (s *session) hasNews(after noticeID) bool {
+	return len(s.notices) > 0 && s.notices[len(s.notices)-1].ID > after || len(s.follow) > 0 && s.follow[len(s.follow)-1].id > after
+}
+
 // find returns the index of the notice, or of the next one.
 func (s *session) find(id noticeID) (int, bool) {
 	return slices.BinarySearchFunc(s.notices, id, func(n *notice, id noticeID) int { return cmp.Compare(n.ID, id) })
 }
 
-func (g *Grantor) tellToFollow(s *session, to forward) {
+// confirm settles a notice, if it is still open. The caller holds no lock.
+func (s *session) confirm(c confirmation) {
+	var over *Recall
+	s.mu.Lock()
+	if i, open := s.find(c.ID); open {
+		if n := s.notices[i]; n.settle(c.Pages) {
+			over = n.recall
+		}
+	}
+	s.mu.Unlock()
+	if over != nil {
+		over.table.mu.Lock()
+		defer over.table.mu.Unlock()
+		over.advance()
+	}
+}
+
+func (g *Grantor) tellToFollow(s *session, to *forward) {
+	// Looking from the newest, a batch of handoffs mostly finds its notice at once.
+	for _, f := range slices.Backward(s.follow) {
+		if f.addr == to.addr && to.at.Sub(f.at) < retellAfter {
+			return
+		}
+	}
 	s.follow = slices.DeleteFunc(s.follow, func(f followNotice) bool { return to.at.Sub(f.at) >= retellAfter })
-	if slices.ContainsFunc(s.follow, func(f followNotice) bool { return f.addr == to.addr }) {
-		return
-	}
-	g.lastNotice++
-	s.follow = append(s.follow, followNotice{g.lastNotice, to})
+	s.follow = append(s.follow, followNotice{noticeID(g.lastNotice.Add(1)), *to})
 	s.wakePoll()
-}
-
-func (g *Grantor) servePoll(ctx context.Context, _ creds.Identity, req *pollRequest, _ []byte) (*pollReply, [][]byte, error) {
-	after := req.After
-	if req.Grantor != g.id {
-		after = 0
-	}
-	g.mu.Lock()
-	s := g.session(req.Holder, g.clock.Now())
-	if s == nil || g.closed.Err() != nil {
-		g.mu.Unlock()
-		return nil, nil, wire.Errorf(wire.Busy, "this node takes no more lease holders")
-	}
-	g.confirm(req)
-	if reply := g.news(s, after); len(reply.Revocations)+len(reply.Follow) > 0 {
-		g.mu.Unlock()
-		return reply, nil, nil
-	}
-	s.wakePoll()
-	wake := make(chan struct{})
-	s.wake = wake
-	g.mu.Unlock()
-
-	select {
-	case <-wake:
-	case <-time.After(pollWait):
-	case <-ctx.Done():
-	case <-g.closed.Done():
-	}
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	return g.news(s, after), nil, nil
-}
-
-func (g *Grantor) news(s *session, after noticeID) *pollReply {
-	reply := &pollReply{Grantor: g.id, Through: g.lastNotice}
-	first, _ := s.find(after + 1)
-	unsent := s.notices[first:]
-	if len(unsent) > maxPollBatch {
-		unsent = unsent[:maxPollBatch]
-		reply.Through = unsent[maxPollBatch-1].ID
-	}
-	for _, n := range unsent {
-		reply.Revocations = append(reply.Revocations, n.revocation)
-	}
-	for _, f := range s.follow {
-		if f.id > after {
-			reply.Follow = append(reply.Follow, f.addr)
-		}
-	}
-	return reply
-}
-
-func (g *Grantor) serveConfirm(_ context.Context, _ creds.Identity, req *pollRequest, _ []byte) (*wire.Empty, [][]byte, error) {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	g.confirm(req)
-	return &wire.Empty{}, nil, nil
-}
-
-func (g *Grantor) confirm(req *pollRequest) {
-	s := g.sessions[req.Holder]
-	if s == nil || req.Grantor != g.id {
-		return
-	}
-	for _, c := range req.Confirmed {
-		if i, open := s.find(c.ID); open {
-			s.notices[i].settle(c.Pages)
-		}
-	}
-}
-
-func (g *Grantor) serveRenew(_ context.Context, _ creds.Identity, req *renewRequest, _ []byte) (*renewReply, [][]byte, error) {
-	if len(req.Shards) > ident.MaxShards {
-		return nil, nil, wire.Errorf(wire.Invalid, "a heartbeat names %d shards, and there are at most %d", len(req.Shards), ident.MaxShards)
-	}
-	reply := &renewReply{For: make([]byte, len(req.Shards))}
-	terms := make([]fsop.Term, len(req.Shards))
-	var digest uint64
-
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	now := g.clock.Now()
-	var holdings map[ident.Shard]*holding
-	if s := g.sessions[req.Holder]; s != nil {
-		holdings = s.holdings
-	}
-	for i, shard := range req.Shards {
-		if h := holdings[shard]; h != nil {
-			terms[i] = h.term
-			reply.For[i] = byte(h.renew(now) / renewUnit)
-		} else if g.tables[shard] == nil {
-			reply.For[i] = notHere
-			if to, moved := g.forwards[shard]; moved && now.Sub(to.at) < forwardFor {
-				reply.Moved = append(reply.Moved, move{shard, to.addr})
-			}
-		}
-		digest = digestWith(digest, terms[i])
-	}
-	if digest != req.Digest {
-		reply.Terms = terms
-	}
-	return reply, nil, nil
-}
-
-func (g *Grantor) serveRenewMany(ctx context.Context, from creds.Identity, many *renewals, _ []byte) (*renewed, [][]byte, error) {
-	replies := make([]*renewReply, len(many.Requests))
-	for i := range many.Requests {
-		replies[i], _, _ = g.serveRenew(ctx, from, &many.Requests[i], nil) // the holder asks directly, and gets the error
-	}
-	return &renewed{Replies: replies}, nil, nil
-}
-
-func (g *Grantor) serveLeave(_ context.Context, _ creds.Identity, req *leaveRequest, _ []byte) (*wire.Empty, [][]byte, error) {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	// The session stays for a while, to refuse requests and handoffs that are still on their way.
-	if s := g.session(req.Holder, g.clock.Now()); s != nil {
-		s.left = true
-		for _, h := range s.holdings {
-			h.end()
-		}
-	}
-	return &wire.Empty{}, nil, nil
 }

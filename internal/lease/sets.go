@@ -34,8 +34,39 @@ type slotSet struct {
 
 const maxFew = 32
 
-func newHolderSets() holderSets {
-	return holderSets{sole: map[fsop.Key]soleHolder{}, shared: map[fsop.Key]*slotSet{}}
+// newHolderSets returns the sets that a handoff has brought.
+func newHolderSets(inherited []exportedKey) holderSets {
+	alone := func(held *exportedKey) bool { return len(held.Few) == 1 && len(held.Bits) == 0 }
+	sole := 0
+	for i := range inherited {
+		if alone(&inherited[i]) {
+			sole++
+		}
+	}
+	h := holderSets{sole: make(map[fsop.Key]soleHolder, sole), shared: make(map[fsop.Key]*slotSet, len(inherited)-sole), weight: sole}
+	for i := range inherited {
+		if held := &inherited[i]; alone(held) {
+			h.sole[held.Key] = soleHolder{slot: held.Few[0]}
+		} else {
+			set := &slotSet{few: held.Few, bits: held.Bits}
+			h.shared[held.Key] = set
+			h.weight += set.weight()
+		}
+	}
+	return h
+}
+
+// export lists the sets for newHolderSets.
+func (h *holderSets) export() []exportedKey {
+	keys, slots := make([]exportedKey, 0, len(h.sole)+len(h.shared)), make([]slot, 0, len(h.sole))
+	for key, only := range h.sole {
+		slots = append(slots, only.slot)
+		keys = append(keys, exportedKey{Key: key, Few: slots[len(slots)-1:]})
+	}
+	for key, set := range h.shared {
+		keys = append(keys, exportedKey{Key: key, Few: set.few, Bits: set.bits})
+	}
+	return keys
 }
 
 func (h *holderSets) add(key fsop.Key, holder slot, now tick) {
@@ -60,30 +91,19 @@ func (h *holderSets) add(key fsop.Key, holder slot, now tick) {
 	h.weight += set.weight()
 }
 
-// put gives a key that nobody holds its holders.
-func (h *holderSets) put(key fsop.Key, set slotSet) {
-	if len(set.few) == 1 && len(set.bits) == 0 {
-		h.add(key, set.few[0], set.granted)
-		return
-	}
-	shared := set
-	h.shared[key] = &shared
-	h.weight += set.weight()
-}
-
-// take removes a key, and returns its holders.
-func (h *holderSets) take(key fsop.Key) (set slotSet, held bool) {
+// take removes a key, and returns its holders, if any.
+func (h *holderSets) take(key fsop.Key) slotSet {
 	if only, held := h.sole[key]; held {
 		delete(h.sole, key)
 		h.weight--
-		return slotSet{granted: only.granted, few: []slot{only.slot}}, true
+		return slotSet{granted: only.granted, few: []slot{only.slot}}
 	}
 	if set := h.shared[key]; set != nil {
 		delete(h.shared, key)
 		h.weight -= set.weight()
-		return *set, true
+		return *set
 	}
-	return slotSet{}, false
+	return slotSet{}
 }
 
 // old returns up to count keys that were granted long ago: the oldest of a sample.
@@ -116,6 +136,14 @@ func (h *holderSets) old(count int) []fsop.Key {
 }
 
 func (s *slotSet) weight() int { return 2 + len(s.bits)/8 }
+
+func (s *slotSet) count() int {
+	count := len(s.few)
+	for _, word := range s.bits {
+		count += bits.OnesCount64(word)
+	}
+	return count
+}
 
 func (s *slotSet) add(holder slot) {
 	if len(s.bits) == 0 {

@@ -1,8 +1,8 @@
 package lease
 
 import (
-	"slices"
-	"time"
+	"sync"
+	"sync/atomic"
 
 	"github.com/shoal-fs/shoal/internal/clock"
 	"github.com/shoal-fs/shoal/internal/fsop"
@@ -15,24 +15,26 @@ type Table struct {
 	grantor    *Grantor
 	shard      ident.Shard
 	ownerLease func() clock.Instant
+	seat       int          // its index in each session's terms; no two tables that may have terms share one
+	weight     atomic.Int64 // of sets
 
-	holdings []*holding // by slot; nil where free
+	mu       sync.Mutex // guards all below, and the table's recalls
+	members  []member   // by slot
 	free     []slot
 	sets     holderSets
 	tick     tick
+	heat     heat
 	recalls  map[*Recall]struct{}
 	recalled map[fsop.Key]*Recall // the latest open recall that found holders of the key
 	stopped  bool
+	vacated  bool // it has given up its terms and its seat
 }
 
-// holding is one term.
-type holding struct {
-	table   *Table
-	session *session
-	term    fsop.Term
-	until   clock.Instant // the holder relies on its lease no longer than this
+// member is a table's side of one term. No two terms in a slot began at the same tick.
+type member struct {
+	session *session // nil if the slot is free
 	began   tick
-	slot    slot
+	draft   int32 // while a round is drafted, one more than the index of the holder's notice
 }
 
 // Grant leases keys to holder. It leaves out keys that keep changing or are being recalled, and all of them when there
@@ -43,37 +45,47 @@ func (t *Table) Grant(holder ident.Client, keys ...fsop.Key) fsop.Grant {
 	}
 	g := t.grantor
 	now := g.clock.Now()
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	if t.stopped || !g.makeRoom(t, now) {
-		return fsop.Grant{}
-	}
-	s := g.session(holder, now)
-	if s == nil || s.left {
+	g.makeRoom(t, now)
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.stopped || t.full() {
 		return fsop.Grant{}
 	}
 	t.tick++
-	h := s.holdings[t.shard]
-	if h == nil {
-		h = t.begin(s, t.freeSlot(), ident.Mint[fsop.Term](g.random), now)
-	}
-	grant := fsop.Grant{Term: h.term, For: h.renew(now), Keys: make([]fsop.Key, 0, len(keys))}
+	grant, at := t.enrol(holder, now)
 	if grant.For == 0 {
 		return fsop.Grant{}
 	}
+	grant.Keys = make([]fsop.Key, 0, len(keys))
 	for _, key := range keys {
-		if t.full() || g.heat.hot(key, now) {
+		if t.full() || t.heat.hot(key, now) {
 			continue
 		}
 		if r := t.recalled[key]; r != nil && r.stage < purging && RuleNoGrantWhileRecalled.Kept() {
 			continue
 		}
-		g.stats.Leases -= t.sets.weight
-		t.sets.add(key, h.slot, t.tick)
-		g.stats.Leases += t.sets.weight
+		t.sets.add(key, at, t.tick)
+		t.reweigh()
 		grant.Keys = append(grant.Keys, key)
 	}
 	return grant
+}
+
+// enrol renews the holder's term, or begins one.
+func (t *Table) enrol(holder ident.Client, now clock.Instant) (fsop.Grant, slot) {
+	s := t.grantor.lockSession(holder, now)
+	if s == nil {
+		return fsop.Grant{}, 0
+	}
+	defer s.mu.Unlock()
+	if s.left {
+		return fsop.Grant{}, 0
+	}
+	held := s.term(t)
+	if held == nil {
+		held = t.begin(s, term{id: ident.Mint[fsop.Term](t.grantor.random), until: now, slot: t.freeSlot()})
+	}
+	return fsop.Grant{Term: held.id, For: s.renew(t, held, now)}, held.slot
 }
 
 // Revoke starts to recall keys for a change. It returns nil if there is nothing to wait for.
@@ -81,10 +93,9 @@ func (t *Table) Revoke(keys ...fsop.Key) *Recall {
 	if !RuleRevoke.Kept() {
 		return nil
 	}
-	g := t.grantor
-	now := g.clock.Now()
-	g.mu.Lock()
-	defer g.mu.Unlock()
+	now := t.grantor.clock.Now()
+	t.mu.Lock()
+	defer t.mu.Unlock()
 	if t.stopped {
 		r := t.newRecall()
 		r.fail()
@@ -92,15 +103,15 @@ func (t *Table) Revoke(keys ...fsop.Key) *Recall {
 	}
 	r := t.recall(keys, now)
 	for _, key := range keys {
-		g.heat.changed(key, r != nil && t.recalled[key] == r, now)
+		t.heat.changed(key, r != nil && t.recalled[key] == r, now)
 	}
 	return r
 }
 
 // Quiet reports whether no change has a recall open. Evictions do not count: a handoff carries their holders.
 func (t *Table) Quiet() bool {
-	t.grantor.mu.Lock()
-	defer t.grantor.mu.Unlock()
+	t.mu.Lock()
+	defer t.mu.Unlock()
 	for r := range t.recalls {
 		if r.evicts == 0 && RuleQuietHandoff.Kept() {
 			return false
@@ -111,57 +122,107 @@ func (t *Table) Quiet() bool {
 
 // Holders counts the terms, including those whose lease has run out.
 func (t *Table) Holders() int {
-	t.grantor.mu.Lock()
-	defer t.grantor.mu.Unlock()
-	return max(0, len(t.holdings)-len(t.free))
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return len(t.members) - len(t.free)
 }
 
 // Close ends grants and renewals, and fails open recalls. Holders' leases run out no later than the owner's.
 func (t *Table) Close() {
-	t.grantor.mu.Lock()
-	defer t.grantor.mu.Unlock()
-	t.shut()
-}
-
-func (t *Table) shut() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
 	t.stop()
-	for _, h := range t.holdings {
-		if h != nil && h.session.holdings[t.shard] == h {
-			delete(h.session.holdings, t.shard)
-		}
-	}
-	t.holdings = nil
+	t.vacate(func(*session, term) {})
 }
 
 // stop ends all but renewals.
 func (t *Table) stop() {
-	if t.stopped {
-		return
-	}
 	t.stopped = true
 	for r := range t.recalls {
 		r.fail()
 	}
-	t.grantor.stats.Leases -= t.sets.weight
-	t.sets = holderSets{}
-	delete(t.grantor.tables, t.shard)
+	t.sets, t.heat = holderSets{}, heat{}
+	t.reweigh()
+}
+
+// vacate ends renewals. It passes each term to last, under its session's lock, when it can no longer be extended.
+func (t *Table) vacate(last func(*session, term)) {
+	if t.vacated {
+		return
+	}
+	g := t.grantor
+	g.places[t.shard].table.CompareAndSwap(t, nil)
+	t.eachTerm(func(s *session, held *term) {
+		last(s, *held)
+		s.drop(held)
+	})
+	t.members, t.free, t.vacated = nil, nil, true
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.seats[t.seat] = nil
+}
+
+// eachTerm calls visit under each session's lock in turn.
+func (t *Table) eachTerm(visit func(*session, *term)) {
+	for _, m := range t.members {
+		if s := m.session; s != nil {
+			s.mu.Lock()
+			visit(s, s.term(t))
+			s.mu.Unlock()
+		}
+	}
+}
+
+// reweigh follows each change to sets.
+func (t *Table) reweigh() {
+	if gain := int64(t.sets.weight) - t.weight.Load(); gain != 0 {
+		t.weight.Add(gain)
+		t.grantor.leases.Add(gain)
+	}
 }
 
 func (t *Table) full() bool {
 	g := t.grantor
-	return g.stats.Leases+g.evicting >= g.maxLeases || t.sets.weight >= maxTableLeases
+	return g.leases.Load()+g.evicting.Load() >= g.maxLeases || t.sets.weight >= maxTableLeases
 }
 
 func (t *Table) evict(now clock.Instant) {
 	g := t.grantor
-	keys := t.sets.old(min(evictBatch, g.maxLeases/16+1))
-	g.stats.Evictions += uint64(len(keys))
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	keys := t.sets.old(int(min(evictBatch, g.maxLeases/16+1)))
+	g.evictions.Add(uint64(len(keys)))
 	if r := t.recall(keys, now); r != nil {
-		r.evicts = len(keys)
-		g.evicting += r.evicts
+		r.evicts = int64(len(keys))
+		g.evicting.Add(r.evicts)
 		r.purgeAsked = true
 		r.advance()
 	}
+}
+
+// sweep ends the terms that have long been silent.
+func (t *Table) sweep(now clock.Instant) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.heat.age(now)
+	t.eachTerm(func(s *session, held *term) {
+		if now.Sub(held.until) > forgetAfter {
+			t.end(s)
+		}
+	})
+	t.advanceRecalls()
+}
+
+// dismiss ends the term of a holder that has left.
+func (t *Table) dismiss(s *session) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	s.mu.Lock()
+	if !t.vacated && s.term(t) != nil {
+		t.end(s)
+	}
+	s.mu.Unlock()
+	t.advanceRecalls()
 }
 
 func (t *Table) freeSlot() slot {
@@ -170,53 +231,40 @@ func (t *Table) freeSlot() slot {
 		t.free = t.free[:last]
 		return free
 	}
-	t.holdings = append(t.holdings, nil)
-	return slot(len(t.holdings) - 1)
+	t.members = append(t.members, member{})
+	return slot(len(t.members) - 1)
 }
 
-func (t *Table) begin(s *session, at slot, term fsop.Term, until clock.Instant) *holding {
-	h := &holding{table: t, session: s, term: term, until: until, began: t.tick, slot: at}
-	t.holdings[at] = h
-	s.holdings[t.shard] = h
-	return h
+// begin, end and lapse need the locks of both the table and the session.
+func (t *Table) begin(s *session, begun term) *term {
+	t.members[begun.slot] = member{session: s, began: t.tick}
+	return s.add(t, begun)
 }
 
-// renew extends the lease, and returns how long from now the holder may count on it.
-func (h *holding) renew(now clock.Instant) time.Duration {
-	until := now.Add(clock.LeaseTerm)
-	if RuleWithinOwnerLease.Kept() {
-		until = min(until, h.table.ownerLease())
-	}
-	// A holder that renews but does not confirm must not hold up a change for ever.
-	for _, n := range h.session.notices {
-		if n.holding == h {
-			until = min(until, n.sent.Add(clock.LeaseTerm))
-			break
-		}
-	}
-	h.until = max(h.until, until)
-	return max(until.Sub(now), 0)
-}
-
-func (h *holding) ended() bool { return h.table.holdings[h.slot] != h }
-
-// end ends the term, which the holder must no longer be relying on, and so settles its revocations.
-func (h *holding) end() {
-	t := h.table
-	t.holdings[h.slot] = nil
-	t.free = append(t.free, h.slot)
-	delete(h.session.holdings, t.shard)
-	for _, n := range slices.Clone(h.session.notices) {
-		if n.holding == h {
+// end ends a term, which the holder must no longer be relying on, and so settles its revocations.
+// Call advanceRecalls once the session is unlocked.
+func (t *Table) end(s *session) {
+	held := s.term(t)
+	t.members[held.slot] = member{}
+	t.free = append(t.free, held.slot)
+	s.drop(held)
+	for i := len(s.notices) - 1; i >= 0; i-- {
+		if n := s.notices[i]; n.recall.table == t {
 			n.settle(false)
 		}
 	}
 }
 
 // lapse ends the term of a holder that misses a revocation.
-func (h *holding) lapse() {
-	h.table.grantor.stats.Lapses++
+func (t *Table) lapse(s *session) {
+	t.grantor.lapses.Add(1)
 	if RuleLapseEndsTerm.Kept() {
-		h.end()
+		t.end(s)
+	}
+}
+
+func (t *Table) advanceRecalls() {
+	for r := range t.recalls {
+		r.advance()
 	}
 }
