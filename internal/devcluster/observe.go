@@ -118,7 +118,7 @@ func (c *Cluster) CPUTime() (CPUTime, error) {
 func (c *Cluster) Profile(ctx context.Context, name, profile string, length time.Duration) (data []byte, err error) {
 	p, ok := c.named(name)
 	if !ok {
-		return nil, fmt.Errorf("%q is not a process: name one such as n3, mount-1 or bucket", name)
+		return nil, notAProcess(name)
 	}
 	if profile == "cpu" {
 		profile = fmt.Sprint("profile?seconds=", max(int(length.Seconds()), 1))
@@ -156,6 +156,10 @@ func (p process) debug(ctx context.Context, path string, read func(io.Reader) er
 		return fmt.Errorf("%v answers %s: %s", p, reply.Status, cause)
 	}
 	return read(reply.Body)
+}
+
+func notAProcess(name string) error {
+	return fmt.Errorf("%q is not a process: name one such as n3, mount-1 or bucket", name)
 }
 
 func (p process) notRunning() error {
