@@ -50,6 +50,13 @@ func (l *ledger) list() []Sighting {
 // sameMachineSkew covers the error with which processes on one machine fix the start of the run on their own clocks.
 const sameMachineSkew = time.Millisecond
 
+// Judge returns the verdict of a run that had only this process.
+func (r *Record) Judge() (verdict referee.Verdict) {
+	verdict.Merge(r.Verdict)
+	checkFreshness([]*Record{r}, 0, &verdict)
+	return verdict
+}
+
 // checkFreshness fails each version that was still returned to a call begun after a newer one was known anywhere.
 // Times from different machines may disagree by up to skew.
 func checkFreshness(records []*Record, skew time.Duration, verdict *referee.Verdict) {
