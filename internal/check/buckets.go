@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 	"sync"
 	"time"
 
@@ -76,7 +75,7 @@ func (r *rig) awaitSaturation(ctx context.Context) error {
 	defer operator.Client.Close()
 	for {
 		status, err := operator.Status(ctx)
-		if err == nil && slices.ContainsFunc(status.Nodes, func(n admin.NodeStatus) bool { return n.JournalFill >= saturated }) {
+		if err == nil && fullestJournal(status) >= saturated {
 			r.note("a journal is full, with %d dirty bytes in the cluster", status.DirtyBytes)
 			return nil
 		}
@@ -84,6 +83,13 @@ func (r *rig) awaitSaturation(ctx context.Context) error {
 			return errors.Join(stopped, err)
 		}
 	}
+}
+
+func fullestJournal(status *admin.Status) (fill float64) {
+	for _, node := range status.Nodes {
+		fill = max(fill, node.JournalFill)
+	}
+	return fill
 }
 
 // badBucket leaves the bucket as the only copy of the tree, while it loses replies, and cuts and damages bodies.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/check/history"
@@ -23,13 +24,18 @@ var outages = []devcluster.Action{devcluster.Kill, devcluster.Pause, devcluster.
 func pick[T any](random *rand.Rand, among ...T) T { return among[random.IntN(len(among))] }
 
 // chaos makes one fault after another while the cluster scales. Most stay within one zone or mount, and service is owed
-// throughout. Between faults it waits until every shard has three replicas again, but not for the scaling.
+// throughout.
 func chaos(r *rig, _ int) {
+	r.strikeWhileScaling(r.strikeNode, r.strikeNode, r.strikeNode, r.strikeZone, r.strikeZone, r.strikeMount, r.strikeMount, r.strikeBucket, r.storm)
+}
+
+// strikeWhileScaling waits between faults until every shard has three replicas again, but not for the scaling.
+func (r *rig) strikeWhileScaling(strikes ...func() (undo func())) {
 	scaling, stop := context.WithCancel(r.ctx)
-	random, scaled := rand.New(rand.NewPCG(r.seed, 1)), make(chan int64)
-	go func() { scaled <- r.keepScaling(scaling, random) }()
+	var scaler sync.WaitGroup
+	scaler.Go(func() { r.keepScaling(scaling, rand.New(rand.NewPCG(r.seed, 1))) })
 	for end := time.Now().Add(r.duration); time.Now().Before(end) && r.ctx.Err() == nil; {
-		undo := pick(r.random, r.strikeNode, r.strikeNode, r.strikeNode, r.strikeZone, r.strikeZone, r.strikeMount, r.strikeMount, r.strikeBucket, r.storm)()
+		undo := pick(r.random, strikes...)()
 		r.sleep(r.upTo(longestFault))
 		undo()
 		r.result.Counts["faults"]++
@@ -37,13 +43,14 @@ func chaos(r *rig, _ int) {
 		r.sleep(r.upTo(2 * time.Second))
 	}
 	stop()
-	r.result.Counts["changes of size"] = <-scaled
+	scaler.Wait()
+	r.result.Counts["changes of size"] = r.resizes.Load()
 }
 
 // keepScaling never goes below the usual size, so the nodes that faults name are always there.
-func (r *rig) keepScaling(ctx context.Context, random *rand.Rand) (changes int64) {
+func (r *rig) keepScaling(ctx context.Context, random *rand.Rand) {
 	least := r.settings.cluster.Nodes
-	for nodes := least; clock.Sleep(ctx, time.Duration(random.Int64N(int64(4*time.Second)))) == nil; changes++ {
+	for nodes := least; clock.Sleep(ctx, time.Duration(random.Int64N(int64(4*time.Second)))) == nil; r.resizes.Add(1) {
 		nodes = least + (nodes-least+1+random.IntN(least))%(least+1)
 		r.note("scale to %d", nodes)
 		if err := r.scale(ctx, nodes); ctx.Err() != nil {
@@ -52,7 +59,6 @@ func (r *rig) keepScaling(ctx context.Context, random *rand.Rand) (changes int64
 			r.abort(fmt.Errorf("scale to %d: %w", nodes, err))
 		}
 	}
-	return changes
 }
 
 // scale steers in turns, between which a mount can be paused. The cluster goes on moving shards meanwhile.

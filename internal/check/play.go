@@ -67,8 +67,12 @@ func (s *settings) play(ctx context.Context, scenario scenario, progress io.Writ
 }
 
 func (r *rig) start(scenario scenario) (err error) {
+	r.root = fmt.Sprintf("check-%08x", rand.Uint32())
+	options, load := r.settings.cluster, workload.Options{Seed: r.seed, Root: r.root, LedgerDirs: ledgerDirs}
+	if scenario.tune != nil {
+		scenario.tune(r.settings, &options, &load)
+	}
 	if scenario.name != watch {
-		options := r.settings.cluster
 		options.Dir, options.DieWithCaller = filepath.Join(r.evidence, "cluster"), true
 		if r.cluster, err = devcluster.Up(r.ctx, options); err != nil {
 			return err
@@ -78,8 +82,7 @@ func (r *rig) start(scenario scenario) (err error) {
 	if r.own, err = r.freshView(); err != nil {
 		return err
 	}
-	r.root = fmt.Sprintf("check-%08x", rand.Uint32())
-	if r.run, err = workload.Start(r.life, workload.Options{Seed: r.seed, Root: r.root, LedgerDirs: ledgerDirs}, r.own); err != nil {
+	if r.run, err = workload.Start(r.life, load, r.own); err != nil {
 		return err
 	}
 	for i := range r.access.mounts {
@@ -99,12 +102,12 @@ func (r *rig) start(scenario scenario) (err error) {
 func (r *rig) judge() error {
 	if cause := context.Cause(r.ctx); cause != nil {
 		r.run.Fail("the scenario could not go on: %v", cause)
-		r.saveGoroutines()
+		r.saveProfiles("", "goroutine")
 		r.run.Excuse(history.Everyone, "the scenario has been given up")
 	} else if r.run.Stop() {
 		r.result.Audited = r.audit()
 	} else {
-		r.saveGoroutines()
+		r.saveProfiles("", "goroutine")
 	}
 	r.findCrashes()
 	for _, t := range r.result.Timings {
@@ -155,13 +158,15 @@ func (r *rig) findCrashes() {
 	}
 }
 
-// saveGoroutines adds to the evidence where each process that answers is stuck.
-func (r *rig) saveGoroutines() {
+// saveProfiles adds to the evidence these profiles of each process that answers.
+func (r *rig) saveProfiles(prefix string, kinds ...string) {
 	for _, path := range r.logs() {
 		name := strings.TrimSuffix(filepath.Base(path), ".log")
-		if profile, err := r.cluster.Profile(r.life, name, "goroutine", 0); err == nil {
-			if err := os.WriteFile(filepath.Join(r.evidence, name+".goroutines.pprof"), profile, 0o644); err != nil {
-				r.run.Fail("%v", err)
+		for _, kind := range kinds {
+			if profile, err := r.cluster.Profile(r.life, name, kind, 0); err == nil {
+				if err := os.WriteFile(filepath.Join(r.evidence, prefix+name+"."+kind+".pprof"), profile, 0o644); err != nil {
+					r.run.Fail("%v", err)
+				}
 			}
 		}
 	}

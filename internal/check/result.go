@@ -9,6 +9,7 @@ import (
 
 	"github.com/dustin/go-humanize"
 
+	"github.com/shoal-fs/shoal/internal/check/growth"
 	"github.com/shoal-fs/shoal/internal/check/history"
 	"github.com/shoal-fs/shoal/internal/check/workload"
 )
@@ -22,6 +23,9 @@ type result struct {
 	Timings  []*timing        `json:"timings"`
 	Counts   map[string]int64 `json:"counts"`
 	Audited  workload.Audited `json:"audited"`
+	// Usage is what a soak's processes held. One that is too short reports it without a verdict.
+	Usage       []growth.Trend `json:"usage,omitempty"`
+	UsageJudged bool           `json:"usage_judged,omitempty"`
 	*history.Verdict
 	// Evidence is the folder that a failure leaves.
 	Evidence string `json:"evidence,omitempty"`
@@ -73,6 +77,11 @@ func (r *result) print(w io.Writer) {
 	fmt.Fprintf(w, "  history: %d calls, %d with no answer; %d changes to %d objects; longest stall %v\n",
 		r.Ops, r.Unanswered, r.Changes, r.Objects, rounded(r.LongestStall))
 	fmt.Fprintf(w, "  audit: %s in %d files\n", humanize.IBytes(uint64(r.Audited.Bytes)), r.Audited.Files)
+	if len(r.Usage) > 0 {
+		if growth.Print(w, r.Usage); !r.UsageJudged {
+			fmt.Fprintf(w, "  growth is judged only in a whole run of %v or more\n", shortestJudged)
+		}
+	}
 	if !r.Passed {
 		fmt.Fprintf(w, "  evidence: %s\n%v\n", r.Evidence, r.Err())
 	}

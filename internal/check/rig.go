@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/shoal-fs/shoal/client"
@@ -58,6 +59,7 @@ type rig struct {
 	root    string
 	own     view.FS // for the scenario's own calls
 	members map[string]*member
+	resizes atomic.Int64 // that have finished
 	// mayFork holds a token while a mount is paused, or a process may be started beside the scenario's goroutine.
 	// A new process closes its copies of the load's descriptors, and would wait for a paused mount to answer.
 	mayFork chan struct{}
@@ -193,9 +195,18 @@ func (r *rig) freshView() (view.FS, error) {
 	if len(r.access.addrs) == 0 {
 		return view.Mount(r.access.mounts[len(r.access.mounts)-1])
 	}
+	fsys, err := r.dial(len(r.members))
+	if err != nil {
+		return nil, err
+	}
+	return view.Client(fsys), nil
+}
+
+// dial returns a new Go client, in the nth zone of a local cluster.
+func (r *rig) dial(n int) (*client.FS, error) {
 	options := client.Options{Addrs: r.access.addrs, CredentialFile: r.access.credential, CacheBytes: 64 << 20}
 	if r.cluster != nil {
-		options.Addrs, options.Zone = r.cluster.Addrs(), zones[len(r.members)%len(zones)]
+		options.Addrs, options.Zone = r.cluster.Addrs(), zones[n%len(zones)]
 	}
 	dialling, cancel := context.WithTimeout(r.life, history.StallLimit)
 	defer cancel()
@@ -203,7 +214,7 @@ func (r *rig) freshView() (view.FS, error) {
 	if err != nil {
 		return nil, err
 	}
-	return view.Client(fsys.WithContext(r.life)), nil
+	return fsys.WithContext(r.life), nil
 }
 
 func (r *rig) joinMount(number int) {

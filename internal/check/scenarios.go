@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 
+	"github.com/shoal-fs/shoal/internal/check/workload"
 	"github.com/shoal-fs/shoal/internal/devcluster"
 )
 
@@ -18,10 +19,12 @@ type scenario struct {
 	trials      int // zero for one that runs for a time
 	trial       func(r *rig, number int)
 	needsMount  bool
+	tune        func(*settings, *devcluster.Options, *workload.Options) // may be nil
 }
 
 var scenarios = []scenario{
 	{name: "chaos", about: "random faults of every kind while the cluster grows and shrinks", trial: chaos},
+	{name: "soak", about: "render night through faults, resizing and a throttled bucket, with no growth in what processes hold", trial: soak, tune: tuneSoak},
 	{name: "stale-owner", about: "an owner is paused for 20 s, and wakes with requests in its sockets", trials: 4, trial: staleOwner},
 	failover("node-kill", "a node is killed", devcluster.Kill, (*rig).nthNode),
 	failover("node-pause", "a node is paused", devcluster.Pause, (*rig).nthNode),

@@ -27,6 +27,9 @@ import (
 	"github.com/shoal-fs/shoal/internal/check/view"
 )
 
+// DefaultPace makes about 500 calls a second from each client.
+const DefaultPace = 25 * time.Millisecond
+
 // Options describes a workload. Each zero value but Root has a default.
 type Options struct {
 	Seed uint64
@@ -35,7 +38,7 @@ type Options struct {
 	// Sets is how many of each subject there are: a small file, a file across a chunk boundary, a log and a pair of
 	// directories. Each client has a reader and a writer for each subject. The default is 2.
 	Sets int
-	// Pace is the mean pause between a reader's calls, 25 ms by default. Writers pause for longer.
+	// Pace is the mean pause between a reader's calls. Writers pause for longer.
 	Pace time.Duration
 	// LedgerDirs is how many directories, and so about how many shards, the ledger spreads over. The default is 16.
 	LedgerDirs int
@@ -70,7 +73,7 @@ type Client struct {
 
 // Start makes the workload's tree through setup. Nothing else happens until clients Join. The caller closes all views.
 func Start(ctx context.Context, o Options, setup view.FS) (*Run, error) {
-	o.Sets, o.Pace = cmp.Or(o.Sets, 2), cmp.Or(o.Pace, 25*time.Millisecond)
+	o.Sets, o.Pace = cmp.Or(o.Sets, 2), cmp.Or(o.Pace, DefaultPace)
 	o.LedgerDirs, o.LargestFile = cmp.Or(o.LedgerDirs, 16), cmp.Or(o.LargestFile, 5<<20)
 	r := &Run{Recorder: history.NewRecorder(), o: o}
 	if err := setup.Mkdir(o.Root); err != nil {
