@@ -40,3 +40,18 @@ after the others. A merge always keeps its first entry, so that there is such a 
 Shards go back to different moments, so salvage is never automatic. Positions jump by 2³², since a dangling entry would
 otherwise come to name a new file. Bytes that were only in the log take the path of any unreadable chunk. A test showed that
 `shoal flush` passed over them, because their positions counted as trimmed, so that fsck did not name their files.
+
+## Repairing names
+At first fsck only named what a salvage had left half done. That was worse than it looked. A name without an inode could
+not be removed, and one whose inode was unlinked made `unlink` plan again for ever. Removing the spare name of a
+half-renamed file purged the file.
+
+| Option | Verdict |
+| --- | --- |
+| Let `unlink` pass over a missing inode | Done, since an inode that is gone never comes back. It is not enough: the kernel looks a name up before it unlinks it, and the link counts stay wrong |
+| Show a stand-in inode for such a name | Every reader would need a case for it, and it cures only that one fault |
+| Repair offline, inside `salvage` | Needs a second way to read and write shards, and to resolve their intents |
+| Repair from fsck's second look, through the owners | Chosen. Each repair is one record on one shard, and is made only if the inode's version or the entry is still as seen |
+
+Loops come last, because correcting a parent can close one. A link count is never set while names may be hidden in a shard
+that is unserved or damaged: one that is too low loses the file later.

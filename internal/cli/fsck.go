@@ -14,21 +14,29 @@ import (
 	"github.com/shoal-fs/shoal/internal/fsck"
 )
 
+type fsckReport struct {
+	*fsck.Report
+	Repairs []fsck.Problem `json:"repairs,omitempty"`
+}
+
 func fsckCommand() *cobra.Command {
 	var target reach
 	var options fsck.Options
-	var asJSON bool
+	var asJSON, repair bool
 	cmd := &cobra.Command{
 		Use:   "fsck",
 		Short: "Check the tree and every stored checksum, while the cluster runs",
 		Long: `Check the tree and every stored checksum, while the cluster runs.
 
 The nodes read their journals, and all that their shards have in the bucket. Damaged files are named by path. The exit
-status is 0 only if all was checked and nothing was wrong.`,
+status is 0 only if all was checked and nothing was wrong.
+
+With --repair it first makes names and inodes agree, which they may not after a salvage. It removes names that lead
+nowhere, corrects link counts, and puts what has no name in a new folder /lost+found.N. It removes no file.`,
 		Example: "  shoal fsck --addr store1:7460 --credential /etc/shoal/admin.pem",
 		Args:    takes(""),
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			var report *fsck.Report
+			var report fsckReport
 			err := target.administer(cmd, "", func(ctx context.Context, cluster *admin.Cluster, show func(string)) (err error) {
 				if options.Router, err = cluster.Router(ctx); err != nil {
 					return err
@@ -37,20 +45,29 @@ status is 0 only if all was checked and nothing was wrong.`,
 				options.Client, options.Progress = cluster.Client, func(now fsck.Progress) {
 					show(fmt.Sprintf("%d of %d %s; %s files, %s read", now.Done, now.Total, now.Step, humanize.Comma(now.Files), formatSize(now.Bytes)))
 				}
-				report, err = fsck.Check(ctx, options)
+				if repair {
+					if report.Repairs, err = fsck.Repair(ctx, options); err != nil {
+						return err
+					}
+				}
+				report.Report, err = fsck.Check(ctx, options)
 				return err
 			})
+			for i := 0; i < len(report.Repairs) && (!asJSON || err != nil); i++ {
+				fmt.Fprintf(cmd.OutOrStdout(), "%s: %s\n", report.Repairs[i].Path, report.Repairs[i].What)
+			}
 			if err != nil {
 				return err
 			}
 			if asJSON {
-				return cmp.Or(json.NewEncoder(cmd.OutOrStdout()).Encode(report), fsckVerdict(report))
+				return cmp.Or(json.NewEncoder(cmd.OutOrStdout()).Encode(report), fsckVerdict(report.Report))
 			}
-			printFsck(cmd.OutOrStdout(), report)
-			return fsckVerdict(report)
+			printFsck(cmd.OutOrStdout(), report.Report)
+			return fsckVerdict(report.Report)
 		},
 	}
 	cmd.Flags().BoolVar(&options.SkipPacks, "skip-data", false, "do not read the files' bytes from the bucket")
+	cmd.Flags().BoolVar(&repair, "repair", false, "first make names and inodes agree, after a salvage")
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print the report as JSON")
 	return addTimeout(target.forAdmin(cmd), 0)
 }
@@ -88,7 +105,7 @@ func fsckVerdict(r *fsck.Report) error {
 	case r.Unlisted > 0:
 		return fmt.Errorf("%d problems are listed, and at least %d more are not", len(r.Problems), r.Unlisted)
 	case harmful > 0:
-		return fmt.Errorf("problems found: %d, of which %d can reach programs. Write a damaged file afresh, or remove it", len(r.Problems), harmful)
+		return fmt.Errorf("problems found: %d, of which %d can reach programs. Write a damaged file afresh, or remove it. --repair mends names", len(r.Problems), harmful)
 	case len(r.Problems) > 0:
 		return fmt.Errorf("problems found: %d, and none can reach a program. `shoal flush` retires damaged journal records", len(r.Problems))
 	case len(r.Unreached) > 0:

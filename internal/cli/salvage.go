@@ -28,7 +28,7 @@ checkpoints were made. End every node and every mount first.`,
 		Example: "  shoal salvage --bucket s3://studio/shoal --credential /etc/shoal/admin.pem --accept-loss",
 		Args:    takes(""),
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			const done = "Salvaged. Start nodes with empty journal folders, mount afresh, and run `shoal flush`, then `shoal fsck`."
+			const done = "Salvaged. Start nodes with empty journal folders, run `shoal flush`, then `shoal fsck --repair`, and mount afresh."
 			return target.administer(cmd, done, func(ctx context.Context, cluster *admin.Cluster, show func(string)) error {
 				if cluster.Bucket == nil {
 					return misuse(cmd, errors.New("--bucket is missing"))

@@ -72,10 +72,12 @@ type checker struct {
 	damaged  map[ident.Shard][]audit.Record
 	unserved map[ident.Shard]bool
 	tree     tree
+	// steady has the suspects that did not change while their names were looked for.
+	steady      map[ident.Ino]sighting
+	namesHidden bool
 }
 
-// Check returns an error only if it could not finish.
-func Check(ctx context.Context, options Options) (*Report, error) {
+func inspect(ctx context.Context, options Options) (*checker, error) {
 	if err := options.Router.Ready(ctx); err != nil {
 		return nil, err
 	}
@@ -87,6 +89,15 @@ func Check(ctx context.Context, options Options) (*Report, error) {
 		if err := step(ctx); err != nil {
 			return nil, err
 		}
+	}
+	return c, nil
+}
+
+// Check returns an error only if it could not finish.
+func Check(ctx context.Context, options Options) (*Report, error) {
+	c, err := inspect(ctx, options)
+	if err != nil {
+		return nil, err
 	}
 	c.report.Problems = []Problem{}
 	for _, f := range c.findings {

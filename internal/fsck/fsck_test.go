@@ -135,16 +135,23 @@ func flip(object []byte, at int) []byte {
 	return object
 }
 
-func (w *world) check() *fsck.Report {
+func asOperator[T any](w *world, command func(context.Context, fsck.Options) (T, error)) (T, error) {
 	w.Helper()
 	operator := w.Admin()
 	router, err := operator.Router(w.ctx)
 	w.must(err)
 	defer router.Close()
-	report, err := fsck.Check(w.ctx, fsck.Options{Client: operator.Client, Router: router})
+	return command(w.ctx, fsck.Options{Client: operator.Client, Router: router})
+}
+
+func (w *world) check() *fsck.Report {
+	w.Helper()
+	report, err := asOperator(w, fsck.Check)
 	w.must(err)
 	return report
 }
+
+func (w *world) repair() ([]fsck.Problem, error) { return asOperator(w, fsck.Repair) }
 
 // expectHarm requires that just these paths are reported as harmed.
 func (w *world) expectHarm(want ...string) {

@@ -6,15 +6,19 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
 
+	"github.com/shoal-fs/shoal/internal/bucket"
+	"github.com/shoal-fs/shoal/internal/chunk"
 	"github.com/shoal-fs/shoal/internal/fsck"
 	"github.com/shoal-fs/shoal/internal/fsop"
 	"github.com/shoal-fs/shoal/internal/ident"
 	"github.com/shoal-fs/shoal/internal/salvage"
 	"github.com/shoal-fs/shoal/internal/simcluster"
+	"github.com/shoal-fs/shoal/internal/tier"
 )
 
 func (w *world) examine() (*salvage.Plan, error) {
@@ -130,5 +134,143 @@ func TestSalvagedFilesWithoutTheirBytesGiveErrorsAndAreNamed(t *testing.T) {
 		}
 		w.must(w.Admin().Flush(w.ctx, nil))
 		w.expectHarm(unreadable...)
+	})
+}
+
+// apart makes directories in the root that are each on a shard of their own, and not on the root's.
+func (w *world) apart(count int) (dirs []ident.Ino) {
+	for i := range count {
+		dirs = append(dirs, w.mkdirOff(ident.Root, fmt.Sprint("dir", i), append(slices.Clone(dirs), ident.Root)...))
+	}
+	return dirs
+}
+
+// mkdirOff makes a directory that is on none of the others' shards.
+func (w *world) mkdirOff(parent ident.Ino, name string, others ...ident.Ino) ident.Ino {
+	for {
+		dir := w.mkdir(parent, name)
+		if !slices.ContainsFunc(others, func(other ident.Ino) bool { return other.Shard() == dir.Shard() }) {
+			return dir
+		}
+		w.must(w.c.Remove(w.ctx, root, fsop.Remove{Dir: parent, Name: name, IsDir: true}))
+	}
+}
+
+// salvageWithout runs changes, and then salvages a bucket in which the shards of some inodes have none of them.
+func (w *world) salvageWithout(behind []ident.Ino, changes func()) {
+	objects := func(ino ident.Ino) (keys []string) {
+		prefix, _, _ := strings.Cut(tier.Key(ino.Shard(), chunk.Object{}), "/")
+		page, _, err := w.Bucket.List(w.ctx, prefix, "")
+		w.must(err)
+		for _, object := range page {
+			keys = append(keys, object.Key)
+		}
+		return keys
+	}
+	w.must(w.Admin().Flush(w.ctx, nil))
+	time.Sleep(5 * time.Second) // for the deletions
+	old := map[string][]byte{}
+	for _, ino := range behind {
+		for _, key := range objects(ino) {
+			data, _, err := w.Bucket.Get(w.ctx, key, bucket.Range{})
+			w.must(err)
+			old[key] = data
+		}
+	}
+	changes()
+	time.Sleep(time.Second) // for the transactions to finish
+	w.must(w.Admin().Flush(w.ctx, nil))
+	w.Wipe(simcluster.AllNodes)
+	for _, ino := range behind {
+		w.must(w.Bucket.Delete(w.ctx, objects(ino)))
+	}
+	for key, data := range old {
+		_, err := w.Bucket.Put(w.ctx, key, data, bucket.Condition{})
+		w.must(err)
+	}
+	plan, err := w.examine()
+	w.must(err)
+	w.must(plan.Apply(w.ctx))
+	w.Start(simcluster.AllNodes)
+	w.must(w.AwaitSettled(w.ctx))
+	w.reconnect()
+}
+
+func (w *world) rename(dir ident.Ino, name string, newDir ident.Ino) {
+	w.Helper()
+	w.must(w.c.Rename(w.ctx, root, fsop.Rename{Dir: dir, Name: name, NewDir: newDir, NewName: name}))
+}
+
+func TestNameThatLeadsNowhereCanBeRemoved(t *testing.T) {
+	simulate(t, simcluster.Options{Seed: 9, Shards: 4}, func(w *world) {
+		dirs := w.apart(2)
+		behind, ahead := dirs[0], dirs[1]
+		w.put(ahead, "unlinked", 10)
+		w.rename(ahead, "unlinked", behind)
+		w.salvageWithout([]ident.Ino{behind}, func() {
+			w.put(behind, "unborn", 0)
+			w.rename(behind, "unborn", ahead)
+			w.must(w.c.Remove(w.ctx, root, fsop.Remove{Dir: behind, Name: "unlinked"}))
+		})
+		w.expectHarm("/dir0/unlinked", "/dir1/unborn")
+		ctx, cancel := context.WithTimeout(w.ctx, 10*time.Second)
+		defer cancel()
+		w.must(w.c.Remove(ctx, root, fsop.Remove{Dir: behind, Name: "unlinked"}))
+		w.must(w.c.Remove(ctx, root, fsop.Remove{Dir: ahead, Name: "unborn"}))
+		w.expectHarm()
+	})
+}
+
+func TestRepairMakesSalvagedShardsAgreeAndLosesNoFile(t *testing.T) {
+	simulate(t, simcluster.Options{Seed: 10, Shards: 8}, func(w *world) {
+		dirs := w.apart(2)
+		behind, ahead := dirs[0], dirs[1]
+		twice, nameless := w.put(behind, "twice", 100), w.put(ahead, "nameless", 100)
+		w.mkdirOff(behind, "dir twice", behind)
+		inNameless := w.put(w.mkdirOff(ahead, "nameless dir", behind), "below", 100)
+		outer := w.mkdirOff(ident.Root, "outer", behind, ahead, ident.Root)
+		inner := w.mkdirOff(outer, "inner", behind, outer)
+		inLoop := w.put(inner, "looped", 100)
+		w.salvageWithout([]ident.Ino{behind, outer}, func() {
+			w.rename(behind, "twice", ahead)
+			w.rename(behind, "dir twice", ahead)
+			w.rename(ahead, "nameless", behind)
+			w.rename(ahead, "nameless dir", behind)
+			w.put(behind, "unborn", 0)
+			w.rename(behind, "unborn", ahead)
+			w.rename(outer, "inner", behind)
+			w.rename(ident.Root, "outer", inner)
+		})
+		if problems := w.check().Problems; len(problems) < 7 {
+			w.Fatalf("the salvage left only %+v", problems)
+		}
+		_, err := w.repair()
+		w.must(err)
+		w.expectHarm()
+
+		w.must(w.c.Remove(w.ctx, root, fsop.Remove{Dir: behind, Name: "twice"}))
+		time.Sleep(fsop.KeepOpenFor + time.Minute)
+		for name, ino := range map[string]ident.Ino{"twice": twice, "nameless": nameless, "below": inNameless, "looped": inLoop} {
+			w.expect(ino, contents(name, 100))
+		}
+		if done, err := w.repair(); err != nil || len(done) > 0 {
+			w.Errorf("a sound tree got the repairs %+v, and %v", done, err)
+		}
+	})
+}
+
+// The file's other name is in a run that cannot be read. With a link count of one, it would go with its first name.
+func TestRepairRefusesWhileNamesMayBeHidden(t *testing.T) {
+	simulate(t, simcluster.Options{Seed: 11, Shards: 4}, func(w *world) {
+		dirs := w.apart(2)
+		file := w.put(dirs[0], "first", 10)
+		_, err := w.c.Link(w.ctx, root, fsop.Link{Ino: file, Dir: dirs[1], Name: "the other name"})
+		w.must(err)
+		time.Sleep(time.Second)
+		w.must(w.Admin().Flush(w.ctx, nil))
+		w.damage([]byte("the other name"), func(object []byte, _ int) []byte { return object[:1] })
+		if done, err := w.repair(); !errors.Is(err, fsck.ErrNamesUnknown) || len(done) > 0 {
+			w.Errorf("the repairs were %+v, and %v", done, err)
+		}
 	})
 }

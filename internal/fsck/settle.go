@@ -22,6 +22,10 @@ type sighting struct {
 	unreadable string
 }
 
+func (s *sighting) claim(ino ident.Ino) audit.Claim {
+	return audit.Claim{Entry: fsop.Entry{Ino: ino, Type: s.Type()}, Names: namespace.NamesDue(&s.Attr), Parent: s.Parent}
+}
+
 // settle looks again at the suspects, and finds the names of all that has been reported.
 func (c *checker) settle(ctx context.Context) error {
 	suspects := c.tree.suspects()
@@ -46,23 +50,23 @@ func (c *checker) settle(ctx context.Context) error {
 		return err
 	}
 	// Each change of an inode's names changes its version, so those of a steady one were the same throughout.
-	steady := map[ident.Ino]sighting{}
+	c.steady = map[ident.Ino]sighting{}
 	for i, ino := range suspects {
 		if before[i] == after[i] && !unsettled[ino] {
-			steady[ino] = after[i]
+			c.steady[ino] = after[i]
 		} else {
 			c.report.Changing++
 		}
 	}
-	for ino := range steady {
-		c.judge(ino, steady)
+	for ino := range c.steady {
+		c.judge(ino)
 	}
 	return nil
 }
 
-func (c *checker) judge(ino ident.Ino, steady map[ident.Ino]sighting) {
-	seen, names := steady[ino], c.tree.names[ino]
-	claim := audit.Claim{Entry: fsop.Entry{Ino: ino, Type: seen.Type()}, Names: namespace.NamesDue(&seen.Attr), Parent: seen.Parent}
+func (c *checker) judge(ino ident.Ino) {
+	seen, names := c.steady[ino], c.tree.names[ino]
+	claim := seen.claim(ino)
 	switch wrong := disagreement(claim, names); {
 	case seen.unreadable != "":
 		c.found(ino, "its inode cannot be read: %s", seen.unreadable)
@@ -71,12 +75,18 @@ func (c *checker) judge(ino ident.Ino, steady map[ident.Ino]sighting) {
 	case wrong != "" && (len(c.unserved) == 0 || int64(len(names)) >= claim.Names): // an unserved shard may have the others
 		c.found(ino, "%s", wrong)
 	}
-	for dir, steps := seen.Parent, 0; dir != 0 && dir != ident.Root && steps < len(steady); dir, steps = steady[dir].Parent, steps+1 {
+	if c.inLoop(ino) {
+		c.found(ino, "it is its own ancestor, so no path leads to it")
+	}
+}
+
+func (c *checker) inLoop(ino ident.Ino) bool {
+	for dir, steps := c.steady[ino].Parent, 0; dir != 0 && dir != ident.Root && steps < len(c.steady); dir, steps = c.steady[dir].Parent, steps+1 {
 		if dir == ino {
-			c.found(ino, "it is its own ancestor, so no path leads to it")
-			break
+			return true
 		}
 	}
+	return false
 }
 
 func (c *checker) sight(ctx context.Context, inos []ident.Ino) ([]sighting, error) {
@@ -105,6 +115,7 @@ func (c *checker) findNames(ctx context.Context, inos []ident.Ino) (unsettled ma
 		request := func(shard ident.Shard) *audit.NamesRequest { return &audit.NamesRequest{Shard: shard, Inos: batch} }
 		err := eachShard(ctx, c, "shards, for names", audit.Names, request, func(_ ident.Shard, reply *audit.NamesReply) {
 			c.tree.add(&audit.ShardReport{Names: reply.Names})
+			c.namesHidden = c.namesHidden || reply.Hidden
 			for _, ino := range reply.Unsettled {
 				unsettled[ino] = true
 			}

@@ -77,14 +77,18 @@ func (t tree) paths(ino ident.Ino) (paths []string) {
 		return []string{fmt.Sprintf("(inode %d)", ino)}
 	}
 	for _, name := range t.names[ino] {
-		path, dir := "/"+name.Name, name.Dir
-		for seen := map[ident.Ino]bool{ino: true}; dir != ident.Root && len(t.names[dir]) > 0 && !seen[dir]; dir = t.names[dir][0].Dir {
-			path, seen[dir] = "/"+t.names[dir][0].Name+path, true
-		}
-		if dir != ident.Root {
-			path = fmt.Sprintf("(inode %d)%s", dir, path)
-		}
-		paths = append(paths, path)
+		paths = append(paths, t.path(name))
 	}
 	return paths
+}
+
+func (t tree) path(name audit.Name) string {
+	path, dir := "/"+name.Name, name.Dir
+	for seen := map[ident.Ino]bool{name.Ino: true}; dir != ident.Root && len(t.names[dir]) > 0 && !seen[dir]; dir = t.names[dir][0].Dir {
+		path, seen[dir] = "/"+t.names[dir][0].Name+path, true
+	}
+	if dir != ident.Root {
+		return fmt.Sprintf("(inode %d)%s", dir, path)
+	}
+	return path
 }

@@ -11,8 +11,7 @@ import (
 )
 
 func TestLoopsAndWrongParentsAreFound(t *testing.T) {
-	c := &checker{tree: newTree()}
-	steady := map[ident.Ino]sighting{}
+	c := &checker{tree: newTree(), steady: map[ident.Ino]sighting{}}
 	for _, d := range []struct{ ino, in, parent ident.Ino }{
 		{1, ident.Root, ident.Root}, {2, 1, 1}, {3, 4, 4}, {4, 3, 3}, {5, 4, 4}, {6, 1, 2},
 	} {
@@ -20,11 +19,11 @@ func TestLoopsAndWrongParentsAreFound(t *testing.T) {
 		c.tree.add(&audit.ShardReport{
 			Names: []audit.Name{{Dir: d.in, Name: "d", Entry: entry}}, Claims: []audit.Claim{{Entry: entry, Names: 1, Parent: d.parent}},
 		})
-		steady[d.ino] = sighting{Attr: fsop.Attr{Ino: d.ino, Mode: syscall.S_IFDIR, Nlink: 2, Parent: d.parent}}
+		c.steady[d.ino] = sighting{Attr: fsop.Attr{Ino: d.ino, Mode: syscall.S_IFDIR, Nlink: 2, Parent: d.parent}}
 	}
 	suspects := c.tree.suspects()
 	for _, ino := range suspects {
-		c.judge(ino, steady)
+		c.judge(ino)
 	}
 	if !slices.Equal(suspects, []ident.Ino{3, 4, 6}) || len(c.findings) != 3 {
 		t.Errorf("suspects %v give %+v", suspects, c.findings)

@@ -136,11 +136,12 @@ func (t *Txn) setEntry(ino ident.Ino, step *EntryStep) error {
 func (t *Txn) relink(ino ident.Ino, step *LinksStep) (fsop.Attr, error) {
 	node, err := t.inode(fsop.AttrKey(ino))
 	switch {
+	case step.Add <= 0 && (errors.Is(err, syscall.ESTALE) || err == nil && node.Nlink == 0):
+		// The inode is gone for good. So the entry's step finds its name gone too, unless a salvage left that behind.
+		return fsop.Attr{}, nil
 	case err != nil:
-	case node.Nlink == 0 && step.Add > 0:
-		err = syscall.ENOENT
 	case node.Nlink == 0:
-		err = ErrRaced
+		err = syscall.ENOENT
 	case node.Nlink >= fsop.MaxLinks && step.Add > 0:
 		err = syscall.EMLINK
 	case node.IsDir() && step.Add < 0:

@@ -92,10 +92,15 @@ func (o auditee) withSnapshot(ctx context.Context, job func(context.Context, *ti
 
 func (o auditee) auditNames(ctx context.Context, req *audit.NamesRequest) (reply *audit.NamesReply, _ error) {
 	err := o.withSnapshot(ctx, func(ctx context.Context, snapshot *tier.Snapshot) (err error) {
+		hidden := false
 		reply, err = namespace.FindNames(req.Inos, func(from, to string, fn func(string, []byte)) error {
-			_, err := snapshot.Walk(ctx, from, to, fn)
+			damage, err := snapshot.Walk(ctx, from, to, fn)
+			hidden = hidden || slices.ContainsFunc(damage, tier.RunDamage.LosesKeys)
 			return err
 		})
+		if err == nil {
+			reply.Hidden = hidden
+		}
 		return err
 	})
 	return reply, err

@@ -28,6 +28,7 @@ func (h *Host) servePeers() {
 	handle(h, finishMethod, func(r *finishRequest) ident.Shard { return r.Shard }, (*owner).finish)
 	handle(h, outcomeMethod, func(r *outcomeRequest) ident.Shard { return r.Tx.Coordinator }, (*owner).outcome)
 	h.serveAudits()
+	h.serveRepairs()
 	previewMethod.Handle(h.Server, h.preview)
 	copyMethod.Handle(h.Server, h.sendCopy)
 	yieldMethod.Handle(h.Server, h.yield)

@@ -2,6 +2,8 @@
 package audit
 
 import (
+	"cmp"
+
 	"github.com/shoal-fs/shoal/internal/creds"
 	"github.com/shoal-fs/shoal/internal/fsop"
 	"github.com/shoal-fs/shoal/internal/ident"
@@ -10,6 +12,7 @@ import (
 
 //go:generate go tool msgp -io=false -tests=false
 //msgp:vartuple ShardRequest ShardReport Counts Name Claim Finding NamesRequest NamesReply JournalReport Record
+//msgp:vartuple RepairRequest InodeRepair RepairReply
 //msgp:limit arrays:4194304
 
 var (
@@ -19,6 +22,10 @@ var (
 	Names = wire.Method[NamesRequest, NamesReply]{ID: 651, Name: "audit-names", Role: creds.Admin, Lane: wire.Bulk}
 	// Journal reads every record on the node's volume.
 	Journal = wire.Method[wire.Empty, JournalReport]{ID: 652, Name: "audit-journal", Role: creds.Admin, Lane: wire.Bulk}
+	// Repair changes a name without its inode, or an inode without its names.
+	Repair = wire.Method[RepairRequest, RepairReply]{ID: 653, Name: "repair", Role: creds.Admin, Lane: wire.Bulk}
+	// LostAndFound makes a new directory in the root.
+	LostAndFound = wire.Method[wire.Empty, Name]{ID: 654, Name: "lost-and-found", Role: creds.Admin, Lane: wire.Bulk}
 )
 
 // MaxFindings bounds the findings of one shard, and the damaged records of one volume.
@@ -117,7 +124,34 @@ type NamesReply struct {
 	Names []Name
 	// Unsettled are those of the inodes whose names an unfinished transaction may be changing.
 	Unsettled []ident.Ino
+	// Hidden is set if damage may have kept names from being found.
+	Hidden bool
 }
+
+// RepairRequest has exactly one of its parts.
+type RepairRequest struct {
+	Add, Drop *Name
+	Inode     *InodeRepair
+}
+
+// Shard returns the shard that the repair is for.
+func (r *RepairRequest) Shard() ident.Shard {
+	if name := cmp.Or(r.Add, r.Drop); name != nil {
+		return name.Dir.Shard()
+	}
+	return cmp.Or(r.Inode, &InodeRepair{}).Ino.Shard()
+}
+
+// InodeRepair sets a file's link count or a directory's parent, if the inode is still at the version that was seen.
+type InodeRepair struct {
+	Ino    ident.Ino
+	Seen   ident.Pos
+	Names  uint32
+	Parent ident.Ino
+}
+
+// RepairReply says whether nothing was done, because what the repair concerns has changed.
+type RepairReply struct{ Outdated bool }
 
 // JournalReport describes a node's volume.
 type JournalReport struct {

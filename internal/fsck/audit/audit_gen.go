@@ -256,6 +256,89 @@ func (z *Finding) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *InodeRepair) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 4
+	o = append(o, 0x94)
+	o, err = z.Ino.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Ino")
+		return
+	}
+	o, err = z.Seen.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Seen")
+		return
+	}
+	o = msgp.AppendUint32(o, z.Names)
+	o, err = z.Parent.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Parent")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *InodeRepair) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Ino.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Ino")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Seen.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Seen")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Names, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Names")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Parent.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Parent")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *InodeRepair) Msgsize() (s int) {
+	s = 1 + z.Ino.Msgsize() + z.Seen.Msgsize() + msgp.Uint32Size + z.Parent.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *JournalReport) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
@@ -458,8 +541,8 @@ func (z *Name) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *NamesReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Names)))
 	for za0001 := range z.Names {
 		// array header, size 3
@@ -484,6 +567,7 @@ func (z *NamesReply) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendBool(o, z.Hidden)
 	return
 }
 
@@ -580,6 +664,14 @@ func (z *NamesReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Hidden, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Hidden")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -602,6 +694,7 @@ func (z *NamesReply) Msgsize() (s int) {
 	for za0002 := range z.Unsettled {
 		s += z.Unsettled[za0002].Msgsize()
 	}
+	s += msgp.BoolSize
 	return
 }
 
@@ -760,6 +853,268 @@ func (z *Record) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Record) Msgsize() (s int) {
 	s = 1 + z.Node.Msgsize() + z.Shard.Msgsize() + z.Pos.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z RepairReply) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 1
+	o = append(o, 0x91)
+	o = msgp.AppendBool(o, z.Outdated)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *RepairReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Outdated, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Outdated")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z RepairReply) Msgsize() (s int) {
+	s = 1 + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *RepairRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	if z.Add == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		// array header, size 3
+		o = append(o, 0x93)
+		o, err = z.Add.Dir.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Add", "Dir")
+			return
+		}
+		o = msgp.AppendString(o, z.Add.Name)
+		o, err = z.Add.Entry.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Add", "Entry")
+			return
+		}
+	}
+	if z.Drop == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		// array header, size 3
+		o = append(o, 0x93)
+		o, err = z.Drop.Dir.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Drop", "Dir")
+			return
+		}
+		o = msgp.AppendString(o, z.Drop.Name)
+		o, err = z.Drop.Entry.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Drop", "Entry")
+			return
+		}
+	}
+	if z.Inode == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Inode.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Inode")
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *RepairRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Add = nil
+		} else {
+			if z.Add == nil {
+				z.Add = new(Name)
+			}
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Add")
+				return
+			}
+			for zb0002 > 0 {
+				bts, err = z.Add.Dir.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Add", "Dir")
+					return
+				}
+				if zb0002--; zb0002 == 0 {
+					break
+				}
+				z.Add.Name, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Add", "Name")
+					return
+				}
+				if zb0002--; zb0002 == 0 {
+					break
+				}
+				bts, err = z.Add.Entry.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Add", "Entry")
+					return
+				}
+				if zb0002--; zb0002 == 0 {
+					break
+				}
+				for ; zb0002 > 0; zb0002-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Drop = nil
+		} else {
+			if z.Drop == nil {
+				z.Drop = new(Name)
+			}
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Drop")
+				return
+			}
+			for zb0003 > 0 {
+				bts, err = z.Drop.Dir.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Drop", "Dir")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				z.Drop.Name, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Drop", "Name")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				bts, err = z.Drop.Entry.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Drop", "Entry")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				for ; zb0003 > 0; zb0003-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Inode = nil
+		} else {
+			if z.Inode == nil {
+				z.Inode = new(InodeRepair)
+			}
+			bts, err = z.Inode.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Inode")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *RepairRequest) Msgsize() (s int) {
+	s = 1
+	if z.Add == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + z.Add.Dir.Msgsize() + msgp.StringPrefixSize + len(z.Add.Name) + z.Add.Entry.Msgsize()
+	}
+	if z.Drop == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + z.Drop.Dir.Msgsize() + msgp.StringPrefixSize + len(z.Drop.Name) + z.Drop.Entry.Msgsize()
+	}
+	if z.Inode == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Inode.Msgsize()
+	}
 	return
 }
 

@@ -1,0 +1,33 @@
+package shard
+
+import (
+	"context"
+	"errors"
+	"syscall"
+
+	"github.com/shoal-fs/shoal/internal/fsck/audit"
+	"github.com/shoal-fs/shoal/internal/ident"
+	"github.com/shoal-fs/shoal/internal/namespace"
+	"github.com/shoal-fs/shoal/internal/wire"
+)
+
+func (h *Host) serveRepairs() {
+	handle(h, audit.Repair, (*audit.RepairRequest).Shard, (*owner).repair)
+	handle(h, audit.LostAndFound, func(*wire.Empty) ident.Shard { return ident.Root.Shard() }, (*owner).makeLostAndFound)
+}
+
+func (o *owner) repair(ctx context.Context, req *audit.RepairRequest) (*audit.RepairReply, error) {
+	err := o.update(ctx, func(t *namespace.Txn) error { return t.Repair(req) })
+	if errors.Is(err, namespace.ErrRaced) || errors.Is(err, syscall.ESTALE) {
+		return &audit.RepairReply{Outdated: true}, nil
+	}
+	return &audit.RepairReply{}, err
+}
+
+func (o *owner) makeLostAndFound(ctx context.Context, _ *wire.Empty) (*audit.Name, error) {
+	made := &audit.Name{}
+	return made, o.update(ctx, func(t *namespace.Txn) (err error) {
+		*made, err = t.MakeLostAndFound()
+		return err
+	})
+}
