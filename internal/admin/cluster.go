@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -24,6 +25,8 @@ const (
 	findTimeout   = 3 * time.Second
 	surveyTimeout = 5 * time.Second
 	askTimeout    = 10 * time.Second
+	// nodesAsked take a request in turn, since the first may be the only one that has lost the bucket.
+	nodesAsked = 2
 	// lostTouchAfter ends a wait for nodes that have probably exited.
 	lostTouchAfter = 10 * time.Second
 )
@@ -86,7 +89,7 @@ func (c *Cluster) look(ctx context.Context) (*sight, error) {
 }
 
 func (c *Cluster) survey(ctx context.Context) (*sight, error) {
-	addr, err := c.findNode(ctx)
+	addr, err := c.findNode(ctx, c.addrs())
 	if err != nil {
 		return nil, err
 	}
@@ -141,8 +144,7 @@ func (c *Cluster) addrs() []string {
 }
 
 // findNode returns the address of a node that answers, and that is in touch with another zone if any such does.
-func (c *Cluster) findNode(ctx context.Context) (string, error) {
-	addrs := c.addrs()
+func (c *Cluster) findNode(ctx context.Context, addrs []string) (string, error) {
 	if len(addrs) == 0 {
 		return "", fmt.Errorf("%w: none is known", ErrNoNode)
 	}
@@ -188,23 +190,22 @@ func (c *Cluster) findNode(ctx context.Context) (string, error) {
 
 // ask has a node make the change, batched with others. With no node to ask it writes to the bucket itself.
 func (c *Cluster) ask(ctx context.Context, request *planner.Request) error {
-	addr, err := c.findNode(ctx)
-	if err == nil && c.known.Config == nil {
+	if c.known.Config == nil {
 		// The configuration names the senior node. Any other would race its planner for each epoch, and can keep losing.
-		if _, blind := c.survey(ctx); blind == nil {
-			addr, err = c.findNode(ctx)
-		}
+		_, _ = c.survey(ctx) // without it, the seeds are asked
 	}
-	if err == nil {
-		once, cancel := context.WithTimeout(ctx, askTimeout)
-		defer cancel()
-		var granted *control.Known
-		if granted, _, err = control.Ask.Call(once, c.Client, addr, request); err == nil {
-			c.asked = granted.Epoch
+	addrs := c.addrs()
+	var err error
+	for range nodesAsked {
+		addr, unfound := c.findNode(ctx, addrs)
+		if unfound != nil {
+			err = cmp.Or(err, unfound)
+			break
 		}
-		if err == nil || refused(err) {
+		if err = c.askNode(ctx, addr, request); err == nil || refused(err) {
 			return err
 		}
+		addrs = slices.DeleteFunc(addrs, func(other string) bool { return other == addr })
 	}
 	if c.Bucket == nil || ctx.Err() != nil {
 		return err
@@ -214,6 +215,16 @@ func (c *Cluster) ask(ctx context.Context, request *planner.Request) error {
 		c.known = stored
 	} else if !errors.Is(err, config.ErrUnreachable) && ctx.Err() == nil {
 		err = wire.AsError(err)
+	}
+	return err
+}
+
+func (c *Cluster) askNode(ctx context.Context, addr string, request *planner.Request) error {
+	ctx, cancel := context.WithTimeout(ctx, askTimeout)
+	defer cancel()
+	granted, _, err := control.Ask.Call(ctx, c.Client, addr, request)
+	if err == nil {
+		c.asked = granted.Epoch
 	}
 	return err
 }

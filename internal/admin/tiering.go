@@ -26,7 +26,7 @@ func (c *Cluster) RequireSilence(ctx context.Context) (err error) {
 	if c.known, err = storeIn(c.Bucket).Load(ctx); err != nil {
 		return err
 	}
-	addr, err := c.findNode(ctx)
+	addr, err := c.findNode(ctx, c.addrs())
 	if err == nil {
 		return fmt.Errorf("a node is running at %s: end every node first", addr)
 	} else if errors.Is(err, ErrNoNode) {

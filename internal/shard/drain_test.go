@@ -81,6 +81,22 @@ func TestDrainNeverLeavesOneZone(t *testing.T) {
 	})
 }
 
+// Operators' requests go to the senior node first, which here can neither store them nor find them in the bucket.
+func TestNodeThatAloneHasLostTheBucketCanBeDrained(t *testing.T) {
+	simulate(t, simcluster.Options{Seed: 16, Nodes: 4, Shards: 16}, func(w world) {
+		check := w.scatter()
+		time.Sleep(time.Minute) // so that a planner that stands in reads the bucket at once, before the request is there
+		current, err := admin.Config(w.ctx, w.Bucket)
+		w.must(err)
+		senior := current.BySeniority()[0].Name
+		w.CutBucket(simcluster.Target(senior))
+		ctx, cancel := context.WithTimeout(w.ctx, 2*time.Minute)
+		defer cancel()
+		w.must(w.Admin().Drain(ctx, nil, senior))
+		check()
+	})
+}
+
 func TestScalingReversesHalfWay(t *testing.T) {
 	simulate(t, simcluster.Options{Seed: 11, Shards: 96}, func(w world) {
 		check, extra := w.scatter(), []ident.NodeName{"n3", "n4", "n5"}
