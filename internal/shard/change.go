@@ -73,6 +73,9 @@ func onlySharesLock(c *fsop.Change) bool {
 }
 
 func (o *owner) change(ctx context.Context, req *namespace.Request, payload []byte) (namespace.Answer, error) {
+	if err := o.awaitOverlayRoom(ctx); err != nil {
+		return namespace.Answer{}, err
+	}
 	credit, err := o.log.Admit(ctx, len(payload)+recordOverhead)
 	if err != nil {
 		return namespace.Answer{}, o.refusal()

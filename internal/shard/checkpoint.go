@@ -52,6 +52,8 @@ func (o *owner) checkpoint(ctx context.Context) error {
 	o.mu.Lock()
 	o.emptied = slices.Insert(o.emptied, 0, obsolete...)
 	emptied += len(obsolete)
+	o.noteOverlay()
+	o.wake()
 	o.mu.Unlock()
 
 	if err := o.awaitVisible(ctx, pending); err != nil {

@@ -55,7 +55,7 @@ type owner struct {
 	paused bool
 	// lateRead is set while mu is held by a read that has waited too long for a lease.
 	lateRead bool
-	// woken is closed and replaced when a hold ends, a file lock changes, or a pause ends.
+	// woken is closed and replaced when a hold ends, a file lock changes, a pause ends, or the overlay is written.
 	woken chan struct{}
 	// answering has the slots whose change is being worked on. The channel, if anybody waits, is closed at the end.
 	answering map[slot]chan struct{}
@@ -120,6 +120,7 @@ func (o *owner) set(key string, value []byte) {
 	} else {
 		o.store.Put(key, value)
 	}
+	o.noteOverlay()
 }
 
 // start sets the owner going, once it has its log, state and leases.
@@ -133,6 +134,7 @@ func (o *owner) start() error {
 	o.summary, o.oldestPatch, o.last = r.summary, r.oldestPatch, o.log.Last()
 	o.history.note(now, o.last)
 	o.keeping.since = now
+	o.noteOverlay()
 	isNew := o.id == ident.Root.Shard() && o.last == 0
 	for i := range r.intents {
 		o.hold(&r.intents[i])

@@ -28,6 +28,9 @@ func (o *owner) tell(ctx context.Context, q *namespace.Question) (*namespace.Fac
 }
 
 func (o *owner) prepare(ctx context.Context, req *prepareRequest) (*prepareReply, error) {
+	if o.overlayFull() { // to wait here would hold back what the other participants have prepared
+		return &prepareReply{Raced: true}, nil
+	}
 	var intent namespace.Intent
 	err := o.apply(ctx, &edit{
 		impatient: true,

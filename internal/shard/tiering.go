@@ -32,10 +32,6 @@ const (
 	sparePressure = 0.3
 	spareFor      = fsop.KeepOpenFor + 3*purgeEvery
 
-	// A node's shards share nodeOverlayBytes, each within these bounds.
-	nodeOverlayBytes  = 256 << 20
-	leastOverlayBytes = 512 << 10
-	maxOverlayBytes   = 2 << 20
 	// manyPatches are flushed however small they are, since a read walks all those of its chunk.
 	manyPatches = 8192
 	// maxReplayedRecords caps what a takeover replays.
@@ -59,6 +55,8 @@ type tiering struct {
 	vacate atomic.Uint64
 	// pressing is what the shard last held of a journal that was over highPressure, or zero.
 	pressing atomic.Int64
+	// overlayBytes is the store's OverlayBytes. It changes only under the owner's mu.
+	overlayBytes atomic.Int64
 
 	// flushAt is how much makes the next flush worth while. It is drawn at random, or shards that are written at the
 	// same rate would all flush at once. Only the tiering loop uses it.
@@ -76,24 +74,21 @@ type spared struct {
 	bytes   int64
 }
 
-// census returns how many shards the node serves, and the most that any of them is pressing.
-func (h *Host) census() (shards int, heaviest int64) {
-	for i := range h.config.Load().Shards {
-		if o := h.serving[i].Load(); o != nil {
-			shards, heaviest = shards+1, max(heaviest, o.tiering.pressing.Load())
-		}
-	}
-	return shards, heaviest
+// census describes the shards that a node serves.
+type census struct {
+	shards, overlayBytes int64
+	heaviest             int64 // the most that any of them is pressing
 }
 
-// overlayTooLarge needs o.mu.
-func (o *owner) overlayTooLarge() bool {
-	size := o.store.OverlayBytes()
-	if size <= leastOverlayBytes {
-		return false
+func (h *Host) census() (c census) {
+	for i := range h.config.Load().Shards {
+		if o := h.serving[i].Load(); o != nil {
+			c.shards++
+			c.overlayBytes += o.tiering.overlayBytes.Load()
+			c.heaviest = max(c.heaviest, o.tiering.pressing.Load())
+		}
 	}
-	shards, _ := o.host.census()
-	return size > maxOverlayBytes || size*shards > nodeOverlayBytes
+	return c
 }
 
 func (t *tiering) wake() {
@@ -259,8 +254,7 @@ func (o *owner) pressed(pressure float64, held int64, age time.Duration) bool {
 	}
 	o.tiering.pressing.Store(held)
 	// Waiting adds weight, since the heaviest shards may be on other volumes than this one's.
-	_, heaviest := o.host.census()
-	heavy := float64(held)*(1+age.Seconds()) >= float64(min(heaviest, packBytes))/2
+	heavy := float64(held)*(1+age.Seconds()) >= float64(min(o.host.census().heaviest, packBytes))/2
 	return heavy && (held >= worthPut || age >= 2*settleFor || pressure > fullPressure && age > 0)
 }
 
