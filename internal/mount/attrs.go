@@ -103,6 +103,12 @@ func (fs *fileSystem) stat(ctx context.Context, n *node) (fsop.Inode, fsclient.L
 	return inode, lease, fs.show(ctx, n, &inode, lease)
 }
 
+func (n *node) lastAttr() fsop.Attr {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.inode.Attr
+}
+
 // hotDir returns the last attributes of a directory that is changing, so that fresh ones would cost a message.
 func (n *node) hotDir() (fsop.Attr, bool) {
 	n.mu.Lock()
@@ -124,10 +130,7 @@ func (fs *fileSystem) getattr(r *request, n *node) error {
 	fs.confirmMove(r.Thread(), n)
 	if creator := n.creator.Swap(0); creator != 0 && creator == r.Pid {
 		// This is still the open that made the file, checking permissions. A lease would only delay the first write.
-		n.mu.Lock()
-		out := fuse.AttrOut{Attr: kernelAttr(&n.inode.Attr)}
-		n.mu.Unlock()
-		r.Reply(fusedev.Bytes(&out))
+		r.Reply(fusedev.Bytes(&fuse.AttrOut{Attr: kernelAttr(new(n.lastAttr()))}))
 		return nil
 	}
 	if attr := n.dictated.Load(); attr != nil && isOwn(r) {

@@ -1,8 +1,6 @@
 package mount
 
 import (
-	"errors"
-
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
@@ -105,69 +103,6 @@ func (fs *fileSystem) empty(r *request, n *node, file *fsclient.File) (attr fsop
 	return attr, err
 }
 
-func (fs *fileSystem) create(r *request, dir *node) error {
-	in, rest := fusedev.Parse[fuse.CreateIn](r)
-	name, _ := fusedev.CutName(rest)
-	return fs.changeNames(r, true, func() error {
-		for {
-			attr, err := fs.newInode(r, dir, fsop.Create{Name: name, Mode: in.Mode})
-			if err == nil {
-				n, _ := fs.reference(r.Thread(), &attr, place{dir, name})
-				if n.creator.Store(r.Pid); n.installed.Load() {
-					n.creator.Store(0) // another thread has found the file, and may have spared this one its GETATTR
-				}
-				out := fuse.CreateOut{EntryOut: entryOut(n, &attr), OpenOut: fs.opened(r, n, fs.client.Open(n.ino), in.Flags)}
-				r.Reply(fusedev.Bytes(&out))
-				return nil
-			}
-			if !errors.Is(err, unix.EEXIST) || in.Flags&unix.O_EXCL != 0 {
-				return err
-			}
-			if err := fs.openExisting(r, dir, name, in.Flags); !errors.Is(err, unix.ENOENT) {
-				return err
-			}
-		}
-	}, place{dir, name})
-}
-
-// openExisting answers a CREATE that another mount came before. The kernel takes the file for new, so it checks no
-// permission and truncates nothing.
-func (fs *fileSystem) openExisting(r *request, dir *node, name string, flags uint32) error {
-	found, err := fs.client.Lookup(r.Context(), dir.ino, name)
-	switch {
-	case err != nil:
-		return err
-	case found.Ino == 0:
-		return unix.ENOENT
-	case found.Type == unix.S_IFDIR:
-		return unix.EISDIR
-	case found.Type != unix.S_IFREG:
-		return unix.ESTALE // only a fresh look-up can follow a link or open a special file
-	}
-	inode, _, err := fs.inodeOf(r.Context(), &found)
-	if err != nil {
-		return err
-	}
-	attr := inode.Attr
-	if user := fs.userOf(r); !user.May(&attr, accessFor(flags)) {
-		return unix.EACCES
-	}
-	n, _ := fs.reference(r.Thread(), &attr, place{dir, name})
-	file := fs.client.Open(attr.Ino)
-	if flags&unix.O_TRUNC != 0 {
-		attr, err = fs.empty(r, n, file)
-	} else {
-		err = fs.changedHere(r, n, &attr, attr.Size)
-	}
-	if err != nil {
-		file.Close()
-		fs.Forget(n.id, 1)
-		return err
-	}
-	r.Reply(fusedev.Bytes(&fuse.CreateOut{EntryOut: entryOut(n, &attr), OpenOut: fs.opened(r, n, file, flags)}))
-	return nil
-}
-
 func (fs *fileSystem) release(r *request, n *node) error {
 	in, _ := fusedev.Parse[fuse.ReleaseIn](r)
 	fs.mu.Lock()
@@ -175,6 +110,9 @@ func (fs *fileSystem) release(r *request, n *node) error {
 	delete(fs.handles, in.Fh)
 	fs.mu.Unlock()
 	n.closed(h)
+	if h.File == nil { // its create failed
+		return acknowledge(r, nil)
+	}
 	err := fs.unlockAtRelease(r, n, h, in)
 	h.Close()
 	return acknowledge(r, err)

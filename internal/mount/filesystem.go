@@ -115,7 +115,13 @@ func (fs *fileSystem) Handle(r *request) {
 		r.Fail(unix.ESTALE)
 		return
 	}
-	err := operations[r.Op()](fs, r, n)
+	var err error
+	if n.birth != nil {
+		err = n.birth.await(r)
+	}
+	if err == nil {
+		err = operations[r.Op()](fs, r, n)
+	}
 	if err == nil {
 		return
 	}

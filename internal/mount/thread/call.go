@@ -19,11 +19,12 @@ type Call struct {
 
 // Call returns what the thread sleeps in, or ErrRunning. It needs the permission that ptrace does.
 func (id ID) Call() (Call, error) {
-	text, err := id.read("syscall")
+	var text [256]byte
+	length, err := id.readCall(text[:])
 	if err != nil {
 		return Call{}, err
 	}
-	words := bytes.Fields(text)
+	words := bytes.Fields(text[:length])
 	if len(words) == 1 {
 		return Call{}, ErrRunning
 	}
@@ -39,14 +40,20 @@ func (id ID) Call() (Call, error) {
 
 // WaitingCall is Call for a thread that waits for a reply, and so is asleep or about to be.
 func (id ID) WaitingCall() (Call, error) {
-	for pause := 10 * time.Microsecond; ; pause *= 2 {
+	for start := time.Now(); ; {
 		call, err := id.Call()
-		if !errors.Is(err, ErrRunning) || pause > time.Second {
+		waited := time.Since(start)
+		if !errors.Is(err, ErrRunning) || waited > 2*time.Second {
 			return call, err
 		}
-		Pause(pause)
+		if waited > fallsAsleepIn {
+			Pause(waited)
+		}
 	}
 }
+
+// fallsAsleepIn is how long a thread that has sent a request takes to fall asleep, unless it loses its processor.
+const fallsAsleepIn = 30 * time.Microsecond
 
 // Pause sleeps between two looks at a thread. time.Sleep would round a short pause up to a millisecond.
 func Pause(d time.Duration) { _ = unix.Nanosleep(new(unix.NsecToTimespec(int64(d))), nil) }
@@ -69,10 +76,19 @@ func (c Call) Renames() bool { return slices.Contains(renameCalls, c.number) }
 
 var statCalls = append([]uint64{unix.SYS_NEWFSTATAT, unix.SYS_FSTAT, unix.SYS_STATX}, oldStatCalls...)
 
-// ChangesName reports whether the call is known to be a rename, or an open that must create its file.
-func (c Call) ChangesName() bool {
-	const createNew = unix.O_CREAT | unix.O_EXCL
-	return c.Renames() || c.number == unix.SYS_OPENAT && c.args[2]&createNew == createNew
+const createNew = unix.O_CREAT | unix.O_EXCL
+
+func (c Call) openFlags() (flags uint64, opens bool) {
+	if slices.Contains(oldOpenCalls, c.number) {
+		return c.args[1], true
+	}
+	return c.args[2], c.number == unix.SYS_OPENAT
+}
+
+// Creates reports whether the call is known to be an open with O_CREAT.
+func (c Call) Creates() bool {
+	flags, opens := c.openFlags()
+	return opens && flags&unix.O_CREAT != 0
 }
 
 // Stats reports whether the call is a stat.

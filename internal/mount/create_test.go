@@ -1,0 +1,145 @@
+package mount_test
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+
+	"golang.org/x/sys/unix"
+)
+
+func (f folder) create(name string, flags int) error {
+	fd, err := unix.Open(f.path(name), unix.O_WRONLY|unix.O_CREAT|flags, 0o644)
+	if err != nil {
+		return err
+	}
+	return unix.Close(fd)
+}
+
+// In each case a has just changed a folder, so that it presumes names there, and b has made the presumption false.
+func TestAFalsePresumptionChangesNoOutcome(t *testing.T) {
+	a, b := twoMounts(t)
+	if os.Geteuid() == 0 {
+		a.mkdirs("closed")
+		a.write("closed/old", "")
+		b.write("closed/new", "")
+		wantError(t, as(1000, 1000, nil, func() error { return a.create("closed/new", unix.O_EXCL) }), unix.EEXIST)
+	}
+	rename := func(flags uint) func(a folder) error {
+		return func(a folder) error {
+			return unix.Renameat2(unix.AT_FDCWD, a.path("old"), unix.AT_FDCWD, a.path("new"), flags)
+		}
+	}
+	createNew := func(name string) func(a folder) error {
+		return func(a folder) error { return a.create(name, unix.O_EXCL) }
+	}
+	putFile, putFolder := func(b folder) { b.write("new", "theirs") }, func(b folder) { b.mkdirs("new") }
+	removeOld := func(b folder) { must(b.t, os.Remove(b.path("old"))) }
+	linkToFolder := func(b folder) { putFolder(b); must(b.t, os.Symlink("new", b.path("link"))) }
+	for name, c := range map[string]struct {
+		meddle     func(b folder)
+		call       func(a folder) error
+		err        error
+		file, data string
+	}{
+		"create over a file":     {putFile, createNew("new"), unix.EEXIST, "new", "theirs"},
+		"create over a folder":   {putFolder, createNew("new"), unix.EEXIST, "old", "ours"},
+		"create in its namesake": {putFolder, createNew("new/new"), nil, "new/new", ""},
+		"create through a link":  {linkToFolder, createNew("link/new"), nil, "new/new", ""},
+		"rename over a file":     {putFile, rename(0), nil, "new", "ours"},
+		"rename over a folder":   {putFolder, rename(0), unix.EISDIR, "old", "ours"},
+		"rename, not replacing":  {putFile, rename(unix.RENAME_NOREPLACE), unix.EEXIST, "new", "theirs"},
+		"exchange":               {putFile, rename(unix.RENAME_EXCHANGE), nil, "old", "theirs"},
+		"rename of nothing":      {func(b folder) { removeOld(b); putFile(b) }, rename(0), unix.ENOENT, "new", "theirs"},
+		"rename of a grown file": {func(b folder) { b.write("old", "now longer") }, rename(0), nil, "new", "now longer"},
+		"rename of a folder": {
+			func(b folder) { removeOld(b); b.mkdirs("old"); b.write("old/inner", "theirs") }, rename(0), nil, "new/inner", "theirs",
+		},
+		"rename through a link": {
+			linkToFolder, func(a folder) error { return unix.Rename(a.path("old"), a.path("link/new")) }, nil, "new/new", "ours",
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			a, b := folder{a.mounted, t, a.path(name)}, folder{b.mounted, t, b.path(name)}
+			a.mkdirs(".")
+			a.write("old", "ours")
+			c.meddle(b)
+			wantError(t, c.call(a), c.err)
+			a.wantContent(c.file, c.data)
+			b.wantContent(c.file, c.data)
+		})
+	}
+}
+
+func TestRacingCreatesOpenOneFile(t *testing.T) {
+	a, b := twoMounts(t)
+	for round := range 100 {
+		name := fmt.Sprint(round)
+		var openers sync.WaitGroup
+		for _, f := range []folder{a, a, b, b} {
+			openers.Go(func() {
+				file, err := os.OpenFile(f.path(name), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
+				if err == nil {
+					_, err = file.WriteString("x")
+					err = errors.Join(err, file.Close())
+				}
+				if err != nil {
+					t.Error(err)
+				}
+			})
+		}
+		openers.Wait()
+		a.wantContent(name, "xxxx")
+	}
+}
+
+// holdUpCreate freezes b with a lease on an absent name, so that its create takes seconds. It returns a function that
+// waits until a's kernel has the reply to CREATE.
+func holdUpCreate(t *testing.T, a, b folder, name string) (awaitReply func()) {
+	watch, err := unix.InotifyInit1(unix.IN_CLOEXEC)
+	must(t, err)
+	t.Cleanup(func() { _ = unix.Close(watch) })
+	a.write("earlier", "")
+	_, err = unix.InotifyAddWatch(watch, a.root, unix.IN_CREATE)
+	must(t, err)
+	b.wantAbsent(name)
+	b.freeze(t)
+	return func() {
+		_, err := unix.Read(watch, make([]byte, 4096))
+		must(t, err)
+	}
+}
+
+func TestNothingOvertakesACreateThatIsAnsweredEarly(t *testing.T) {
+	a, b := twoMounts(t)
+	third := folder{startMount(t), t, ""}
+	third.root = strings.Replace(a.root, a.dir, third.dir, 1)
+	awaitReply := holdUpCreate(t, a, b, "slow")
+	exists := func(f folder) error { return unix.Access(f.path("slow"), unix.F_OK) }
+	results := make(chan error)
+	go func() {
+		fd, err := unix.Open(a.path("slow"), unix.O_WRONLY|unix.O_CREAT, 0o644)
+		results <- errors.Join(err, exists(third), unix.Close(fd))
+	}()
+	awaitReply()
+	go func() { results <- exists(a) }()
+	wantEqual(t, "whether the name is listed", slices.Contains(a.names("."), "slow"), true)
+	must(t, errors.Join(<-results, <-results))
+}
+
+func TestACreateThatIsAnsweredEarlyCanBeKilled(t *testing.T) {
+	a, b := twoMounts(t)
+	awaitReply := holdUpCreate(t, a, b, "slow")
+	job := exec.Command("touch", a.path("slow"))
+	must(t, job.Start())
+	awaitReply()
+	must(t, job.Process.Kill())
+	wantEqual(t, "whether the job was killed", job.Wait() != nil, true)
+	must(t, a.create("slow", 0))
+	wantEqual(t, "the names", strings.Join(a.names("."), " "), "earlier slow")
+}
