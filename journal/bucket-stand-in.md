@@ -21,3 +21,23 @@ timeout need no setting of their own. The stand-in never answers 409; the client
 ## Measured
 `go test ./internal/standin -bench Pack`, one run on a busy, shared 32-core machine, one request at a time: 0.9 GB/s for
 synced PUTs of 32 MiB, and 1.06 GB/s for GETs of 4 MiB. Client and store together used 1.35 cores, 55% of it in system calls.
+
+## The client against the SDK's source and Amazon's reference
+Each mismatch has a test against a mock. None of this has met Amazon S3.
+
+| The client assumed | In fact | Now |
+| --- | --- | --- |
+| A body moves at about 1 MiB/s or is stuck | Eight packs at once on a link under 6 MB/s would all be cut short, on every try. Sixty nodes behind 1 Gbit/s have 2 MB/s each | A request that was still moving in the second half of its time gets twice as long. Doubling after every timeout would have slowed the recovery from an outage |
+| The SDK gives a batch delete its checksum | It sends a CRC-32. The reference asks for Content-MD5, and several stores insist | Content-MD5 alone |
+| Refused keys are a 403 | An expired or bad token is a 400 | Both count |
+| Throttling is a 503 or 429 | The SDK also lists codes that come with a 400, such as the key service's | Its list is used |
+| The region can be defaulted after the settings are loaded | The client that fetches a role's keys is made during the loading | The default is given to the loader |
+| `--endpoint` is only the store's | The loader's endpoint is every service's, so a role's token went to the store | It is given to the S3 client alone |
+| Listings are sorted | Not in a directory bucket, which is also in one zone | Such a bucket is refused |
+
+A wrong guess from reading: that `AWS_ENDPOINT_URL_S3` overrode `--endpoint`. Its test passed on the old code.
+
+These held: the SDK's retry tokens are unused with retries off; it still corrects a skewed clock from one call to the next;
+a 409 and a 404 under `If-Match` are settled by reading back; a range past the end is a 416 or a short 206; a page may be
+empty and not the last; a batch delete reports each key's failure under a 200. A connection that the store closed while idle
+fails one request, which the caller repeats.

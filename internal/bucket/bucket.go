@@ -30,17 +30,21 @@ var (
 	ErrCondition = errors.New("the object store refused the conditional write") // 412, 409, or If-Match on no object
 	ErrThrottled = errors.New("the object store asks us to slow down")
 	ErrDenied    = errors.New("the store refuses the keys: check them and the bucket's policy")
+	ErrSlow      = errors.New("time ran out while the bytes were still moving")
 	ErrShort     = errors.New("the object ends before the range does")
 	ErrChecksum  = errors.New("the body does not match the object's checksum")
 )
 
-// Bucket makes one request for each call, and never retries.
+// MaxDeleteKeys is the most that one Delete takes.
+const MaxDeleteKeys = 1000
+
+// Bucket makes one request for each call, and never retries. Only the call's context limits how long a body may take.
 type Bucket interface {
 	// Put stores data with a checksum that the store verifies.
 	Put(ctx context.Context, key string, data []byte, only Condition) (ETag, error)
 	// Get returns exactly the bytes of the range, or an error. With ErrChecksum it also returns the bytes that came.
 	Get(ctx context.Context, key string, part Range) ([]byte, ETag, error)
-	// Delete removes up to 1,000 keys. It fails if any may remain; a missing key is no failure.
+	// Delete removes up to MaxDeleteKeys keys. It fails if any may remain; a missing key is no failure.
 	Delete(ctx context.Context, keys []string) error
 	// List returns, in order, the next page of keys under prefix that sort after the given key.
 	List(ctx context.Context, prefix, after string) (page []Object, more bool, err error)

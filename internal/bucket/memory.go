@@ -66,7 +66,7 @@ type lateWrite struct {
 	apply func() error
 }
 
-// memoryPage is the most keys in a listing's page or a Delete.
+// memoryPage is the most keys in a listing's page.
 const memoryPage = 1000
 
 var errMemoryFault = errors.New("the object store did not answer")
@@ -150,8 +150,8 @@ func (m *Memory) Get(ctx context.Context, key string, part Range) ([]byte, ETag,
 
 // Delete implements Bucket.
 func (m *Memory) Delete(ctx context.Context, keys []string) error {
-	if len(keys) > memoryPage {
-		return fmt.Errorf("one request may delete %d keys, not %d", memoryPage, len(keys))
+	if len(keys) > MaxDeleteKeys {
+		return fmt.Errorf("one request may delete %d keys, not %d", MaxDeleteKeys, len(keys))
 	}
 	keys = slices.Clone(keys)
 	return m.request(ctx, &m.stats.Deletes, true, func() error {

@@ -1,17 +1,27 @@
 package bucket_test
 
 import (
+	"bufio"
+	"context"
+	"crypto/md5"
+	"encoding/base64"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/shoal-fs/shoal/internal/bucket"
+	"github.com/shoal-fs/shoal/internal/clock"
 	"github.com/shoal-fs/shoal/internal/ident"
 	"github.com/shoal-fs/shoal/internal/standin"
 )
@@ -51,6 +61,10 @@ func TestS3ExplainsRefusalsAndNeverRetries(t *testing.T) {
 		{409, "ConditionalRequestConflict", "conditional", bucket.ErrCondition},
 		{404, "NoSuchBucket", "no such bucket", nil},
 		{403, "InvalidAccessKeyId", "refuses the keys", bucket.ErrDenied},
+		{400, "ExpiredToken", "refuses the keys", bucket.ErrDenied},
+		{400, "KMS.ThrottlingException", "slow down", bucket.ErrThrottled},
+		{301, "PermanentRedirect", "give --region eu-west-1", nil},
+		{400, "AuthorizationHeaderMalformed", "give --region eu-west-1", nil},
 		{500, "InternalError", "InternalError", nil},
 	} {
 		var requests atomic.Int32
@@ -62,6 +76,7 @@ func TestS3ExplainsRefusalsAndNeverRetries(t *testing.T) {
 			if !strings.Contains(r.Header.Get("Authorization"), "x-amz-checksum-crc32c") {
 				t.Error("the checksum is not signed")
 			}
+			w.Header().Set("X-Amz-Bucket-Region", "eu-west-1")
 			w.WriteHeader(c.status)
 			fmt.Fprintf(w, "<Error><Code>%s</Code></Error>", c.code)
 		})))
@@ -84,19 +99,26 @@ func TestS3RefusesAReplyThatIgnoresTheRange(t *testing.T) {
 	}
 }
 
-func TestS3NamesBadSettings(t *testing.T) {
+// clearAWSSettings returns a count of the requests to a mock of the instance-metadata service.
+func clearAWSSettings(t *testing.T) *atomic.Int32 {
 	for _, setting := range os.Environ() {
 		if name, _, _ := strings.Cut(setting, "="); strings.HasPrefix(name, "AWS_") {
-			t.Setenv(name, "")
+			t.Setenv(name, "") // to have it put back
+			os.Unsetenv(name)
 		}
 	}
 	var lookups atomic.Int32
 	t.Setenv("AWS_EC2_METADATA_SERVICE_ENDPOINT", serveHTTP(t, http.HandlerFunc(func(http.ResponseWriter, *http.Request) { lookups.Add(1) })))
 	t.Setenv("AWS_CONFIG_FILE", os.DevNull)
 	t.Setenv("AWS_SHARED_CREDENTIALS_FILE", os.DevNull)
-	endpoint := serveStandin(t, standin.Settings{})
+	return &lookups
+}
+
+func TestS3NamesBadSettings(t *testing.T) {
+	lookups, endpoint := clearAWSSettings(t), serveStandin(t, standin.Settings{})
 	for want, options := range map[string]bucket.S3Options{
 		"write s3://name":       {URL: "studio", Endpoint: endpoint},
+		"is a directory bucket": {URL: "s3://fast--euw1-az1--x-s3", Endpoint: endpoint},
 		"is not an endpoint":    {URL: "s3://test", Endpoint: "localhost:9000"},
 		"set AWS_ACCESS_KEY_ID": {URL: "s3://test", Endpoint: endpoint},
 	} {
@@ -115,4 +137,97 @@ func TestS3NamesBadSettings(t *testing.T) {
 		t.Fatal(err)
 	}
 	mustPut(t, b, "k", []byte("with the environment's keys"))
+}
+
+func TestS3EndpointOptionBeatsTheEnvironment(t *testing.T) {
+	clearAWSSettings(t)
+	t.Setenv("AWS_ENDPOINT_URL_S3", serveHTTP(t, http.HandlerFunc(func(http.ResponseWriter, *http.Request) {
+		t.Error("a request went to the environment's store")
+	})))
+	mustPut(t, dialS3(t, "s3://test", serveStandin(t, standin.Settings{})), "k", []byte("v"))
+}
+
+func TestS3GetsTemporaryKeysWithNoRegionSet(t *testing.T) {
+	clearAWSSettings(t)
+	token := filepath.Join(t.TempDir(), "token")
+	if err := os.WriteFile(token, []byte("made up"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	t.Setenv("AWS_WEB_IDENTITY_TOKEN_FILE", token)
+	t.Setenv("AWS_ROLE_ARN", "arn:aws:iam::000000000000:role/test")
+	t.Setenv("AWS_ENDPOINT_URL_STS", serveHTTP(t, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		fmt.Fprint(w, `<AssumeRoleWithWebIdentityResponse><AssumeRoleWithWebIdentityResult><Credentials><AccessKeyId>a</AccessKeyId>
+			<SecretAccessKey>s</SecretAccessKey><SessionToken>t</SessionToken><Expiration>2999-01-01T00:00:00Z</Expiration>
+			</Credentials></AssumeRoleWithWebIdentityResult></AssumeRoleWithWebIdentityResponse>`)
+	})))
+	b, err := bucket.NewS3(t.Context(), bucket.S3Options{URL: "s3://test", Endpoint: serveStandin(t, standin.Settings{})})
+	if err != nil {
+		t.Fatal(err)
+	}
+	mustPut(t, b, "k", []byte("v"))
+}
+
+func TestS3BatchDeleteCarriesOnlyAnMD5(t *testing.T) {
+	b := dialS3(t, "s3://test", serveHTTP(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		body, _ := io.ReadAll(r.Body)
+		sum := md5.Sum(body)
+		if r.Header.Get("Content-Md5") != base64.StdEncoding.EncodeToString(sum[:]) || strings.Contains(r.Header.Get("Authorization"), "checksum") {
+			t.Errorf("the request has the headers %v", r.Header)
+		}
+		fmt.Fprint(w, "<DeleteResult/>")
+	})))
+	if err := b.Delete(t.Context(), []string{"k"}); err != nil {
+		t.Error(err)
+	}
+}
+
+// thinLink answers one request, moving 32 KiB of a body of 32 MiB each second for so many seconds.
+func thinLink(ctx context.Context, seconds int) net.Conn {
+	client, server := net.Pipe()
+	go func() {
+		defer server.Close()
+		request, err := http.ReadRequest(bufio.NewReader(server))
+		if err != nil {
+			return
+		}
+		move := func(p []byte) (int, error) { return io.ReadFull(request.Body, p) }
+		if request.Method == http.MethodGet {
+			fmt.Fprintf(server, "HTTP/1.1 200 OK\r\nContent-Length: %d\r\n\r\n", 32<<20)
+			move = server.Write
+		}
+		for ; seconds > 0 && err == nil; seconds-- {
+			if _, err = move(make([]byte, 32<<10)); err == nil {
+				err = clock.Sleep(ctx, time.Second)
+			}
+		}
+		<-ctx.Done()
+	}()
+	return client
+}
+
+func TestS3TellsASlowBodyFromAStuckOne(t *testing.T) {
+	clearAWSSettings(t)
+	for seconds, slow := range map[int]bool{5: false, 1000: true} {
+		synctest.Test(t, func(t *testing.T) {
+			b, err := bucket.NewS3(t.Context(), bucket.S3Options{
+				URL: "s3://test", Endpoint: "http://127.0.0.1", AccessKey: "a", SecretKey: "s",
+				Dial: func(context.Context, string) (net.Conn, error) { return thinLink(t.Context(), seconds), nil },
+			})
+			if err != nil {
+				t.Fatal(err)
+			}
+			limited := func() context.Context {
+				ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
+				t.Cleanup(cancel)
+				return ctx
+			}
+			_, putErr := b.Put(limited(), "k", make([]byte, 32<<20), bucket.Condition{})
+			_, _, getErr := b.Get(limited(), "k", bucket.Range{})
+			for _, err := range []error{putErr, getErr} {
+				if err == nil || errors.Is(err, bucket.ErrSlow) != slow {
+					t.Errorf("a body that moved for %d s gave %v", seconds, err)
+				}
+			}
+		})
+	}
 }

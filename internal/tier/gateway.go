@@ -25,6 +25,7 @@ const (
 	usualPackBytes  = 32 << 20  // what a GET of a whole object counts as
 	requestTimeout  = 10 * time.Second
 	timeoutPerMiB   = time.Second
+	longestTimeout  = 20 * time.Minute
 	firstBackoff    = 50 * time.Millisecond
 	longestBackoff  = 2 * time.Second
 	assumedLatency  = 150 * time.Millisecond
@@ -194,10 +195,13 @@ func weight(size int64) int64 { return min(max(size, leastWeight), bytesInFlight
 
 // repeat makes a request until it succeeds, finds the object missing or short, is denied for good, or ctx ends.
 func (g *gateway) repeat(ctx context.Context, l lane, size int64, request func(context.Context) error) error {
+	timeout := requestTimeout + perMiB(timeoutPerMiB, size)
 	for backoff, denied := firstBackoff, 0; ; backoff = min(2*backoff, longestBackoff) {
-		err := l.send(ctx, size, request)
+		err := l.send(ctx, size, timeout, request)
 		if errors.Is(err, bucket.ErrDenied) {
 			denied++
+		} else if errors.Is(err, bucket.ErrSlow) { // on a thin link, equal tries would all be cut short
+			timeout = min(2*timeout, longestTimeout)
 		}
 		switch {
 		case err == nil || errors.Is(err, bucket.ErrNotFound) || errors.Is(err, bucket.ErrShort):
@@ -220,7 +224,7 @@ func (g *gateway) repeat(ctx context.Context, l lane, size int64, request func(c
 	}
 }
 
-func (l lane) send(ctx context.Context, size int64, request func(context.Context) error) error {
+func (l lane) send(ctx context.Context, size int64, timeout time.Duration, request func(context.Context) error) error {
 	if err := l.inFlight.Acquire(ctx, weight(size)); err != nil {
 		return err
 	}
@@ -228,7 +232,7 @@ func (l lane) send(ctx context.Context, size int64, request func(context.Context
 	if err := l.pacer.wait(ctx); err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout+perMiB(timeoutPerMiB, size))
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	return request(ctx)
 }

@@ -28,7 +28,6 @@ const (
 
 	// mergeMemoryBytes bounds what all of a node's merges hold at once.
 	mergeMemoryBytes = 192 << 20
-	keysPerDelete    = 1000
 )
 
 // BlockID names a block of a run. Run is random, so a cache disk that served another file system matches nothing.
@@ -140,7 +139,7 @@ func Key(shard ident.Shard, object chunk.Object) string {
 
 // Delete removes packs and runs. It retries until ctx ends.
 func (t *Tier) Delete(ctx context.Context, shard ident.Shard, objects []chunk.Object) error {
-	for batch := range slices.Chunk(objects, keysPerDelete) {
+	for batch := range slices.Chunk(objects, bucket.MaxDeleteKeys) {
 		keys := make([]string, len(batch))
 		for i, object := range batch {
 			keys[i] = Key(shard, object)

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/bucket"
+	"github.com/shoal-fs/shoal/internal/clock"
 	"github.com/shoal-fs/shoal/internal/ident"
 )
 
@@ -38,5 +39,23 @@ func TestAFailedHedgeIsFollowedByAnother(t *testing.T) {
 		if took := time.Since(began); err != nil || took >= requestTimeout {
 			t.Errorf("the read took %v, and gave the error %v", took, err)
 		}
+	})
+}
+
+// thinBucket needs five minutes for a PUT.
+type thinBucket struct{ bucket.Bucket }
+
+func (thinBucket) Put(ctx context.Context, _ string, _ []byte, _ bucket.Condition) (bucket.ETag, error) {
+	if clock.Sleep(ctx, 5*time.Minute) != nil {
+		return "", bucket.ErrSlow
+	}
+	return "", nil
+}
+
+func TestAPackGetsThroughAThinLink(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), 15*time.Minute)
+		defer cancel()
+		check(t, newGateway(thinBucket{}, ident.SeededRandom(1), slog.New(slog.DiscardHandler)).put(ctx, "key", make([]byte, usualPackBytes)))
 	})
 }

@@ -1,0 +1,114 @@
+package bucket
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"net/http"
+	"net/url"
+	"strings"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
+	awsconfig "github.com/aws/aws-sdk-go-v2/config"
+	"github.com/aws/aws-sdk-go-v2/credentials"
+	"github.com/aws/aws-sdk-go-v2/feature/ec2/imds"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+)
+
+const (
+	s3Connections   = 1024 // at once, and kept idle
+	s3DialTimeout   = 5 * time.Second
+	s3HeaderTimeout = 30 * time.Second // from the end of a request to the start of its reply
+)
+
+// S3Options name a bucket on Amazon S3, or on any store that speaks its protocol.
+type S3Options struct {
+	URL      string // s3://name, or s3://name/prefix to use part of the bucket
+	Endpoint string // such as https://s3.example.com; by default AWS_ENDPOINT_URL, else Amazon's
+	Region   string // by default from the environment or the AWS configuration file, else us-east-1
+
+	// AccessKey and SecretKey, if set, replace the keys in the environment and the AWS files.
+	AccessKey, SecretKey string
+	// Dial, if set, makes the connections.
+	Dial func(ctx context.Context, addr string) (net.Conn, error)
+}
+
+// NewS3 makes no request to the store, and never asks an instance-metadata service for anything.
+func NewS3(ctx context.Context, options S3Options) (Bucket, error) {
+	path, isS3 := strings.CutPrefix(options.URL, "s3://")
+	name, prefix, _ := strings.Cut(path, "/")
+	if !isS3 || name == "" {
+		return nil, fmt.Errorf("%q does not name a bucket: write s3://name or s3://name/prefix", options.URL)
+	}
+	if strings.HasSuffix(name, "--x-s3") {
+		return nil, fmt.Errorf("%s is a directory bucket, which is in one zone and lists its keys in no order: use a general purpose bucket", name)
+	}
+	if endpoint, err := url.Parse(options.Endpoint); options.Endpoint != "" &&
+		(err != nil || endpoint.Host == "" || endpoint.Scheme != "http" && endpoint.Scheme != "https") {
+		return nil, fmt.Errorf("%q is not an endpoint: write https://host or http://host:port", options.Endpoint)
+	}
+	if prefix = strings.Trim(prefix, "/"); prefix != "" {
+		prefix += "/"
+	}
+	settings, err := loadAWSSettings(ctx, options)
+	if err != nil {
+		return nil, err
+	}
+	b := &s3Bucket{name: name, prefix: prefix, label: options.URL}
+	b.client = s3.NewFromConfig(settings, func(o *s3.Options) {
+		// In the settings, the endpoint would be sent the requests for temporary keys too.
+		if options.Endpoint != "" {
+			o.BaseEndpoint = &options.Endpoint
+		}
+		if o.BaseEndpoint != nil {
+			o.UsePathStyle = true
+			b.label += " at " + *o.BaseEndpoint
+		}
+		o.Retryer = aws.NopRetryer{} // SlowDown must reach the caller's back-pressure
+		o.RequestChecksumCalculation = aws.RequestChecksumCalculationWhenRequired
+		o.ResponseChecksumValidation = aws.ResponseChecksumValidationWhenRequired
+		o.DisableLogOutputChecksumValidationSkipped = true
+	})
+	return b, nil
+}
+
+func loadAWSSettings(ctx context.Context, options S3Options) (aws.Config, error) {
+	load := []func(*awsconfig.LoadOptions) error{
+		awsconfig.WithEC2IMDSClientEnableState(imds.ClientDisabled),
+		awsconfig.WithRegion(options.Region),
+		awsconfig.WithDefaultRegion("us-east-1"),
+		awsconfig.WithHTTPClient(newS3HTTPClient(options.Dial)),
+	}
+	if options.AccessKey != "" {
+		load = append(load, awsconfig.WithCredentialsProvider(
+			credentials.NewStaticCredentialsProvider(options.AccessKey, options.SecretKey, "")))
+	}
+	settings, err := awsconfig.LoadDefaultConfig(ctx, load...)
+	if err != nil {
+		return aws.Config{}, fmt.Errorf("read the AWS settings: %w", err)
+	}
+	if _, err := settings.Credentials.Retrieve(ctx); err != nil {
+		return aws.Config{}, fmt.Errorf("no keys for %s: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, "+
+			"or put them in ~/.aws/credentials (%w)", options.URL, err)
+	}
+	return settings, nil
+}
+
+func newS3HTTPClient(dial func(context.Context, string) (net.Conn, error)) *awshttp.BuildableClient {
+	if dial == nil {
+		dial = func(ctx context.Context, addr string) (net.Conn, error) {
+			return new(net.Dialer).DialContext(ctx, "tcp", addr)
+		}
+	}
+	return awshttp.NewBuildableClient().WithTransportOptions(func(t *http.Transport) {
+		t.MaxConnsPerHost, t.MaxIdleConnsPerHost, t.MaxIdleConns = s3Connections, s3Connections, s3Connections
+		t.ResponseHeaderTimeout = s3HeaderTimeout
+		t.DialContext = func(ctx context.Context, _, addr string) (net.Conn, error) {
+			ctx, cancel := context.WithTimeout(ctx, s3DialTimeout)
+			defer cancel()
+			return dial(ctx, addr)
+		}
+	})
+}
