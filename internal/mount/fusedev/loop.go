@@ -19,8 +19,6 @@ const (
 	// A worker that finds this many others waiting for requests retires. The kernel wakes waiting workers in turn, so
 	// spare ones cost a lone caller cold caches.
 	maxIdleWorkers = 5
-	// spinFor is about twice as long as a caller takes to wake and send its next request.
-	spinFor = 60 * time.Microsecond
 
 	signalCheckEvery = 50 * time.Millisecond
 	// A read is given up for a signal that the program handles only once it has been stuck this long, since programs
@@ -47,12 +45,11 @@ type Conn struct {
 	mapsDirect bool
 	guard      *guard // nil where the kernel has no AIO
 
-	handler  Handler
-	ctx      context.Context
-	idle     atomic.Int32 // workers that wait for a request, or are about to
-	spinning atomic.Bool
-	spare    sync.Pool // of *Request, from retired workers
-	workers  sync.WaitGroup
+	handler Handler
+	ctx     context.Context
+	idle    atomic.Int32 // workers that wait for a request, or are about to
+	spare   sync.Pool    // of *Request, from retired workers
+	workers sync.WaitGroup
 
 	mu       sync.Mutex
 	requests map[*Request]struct{} // one for each worker
@@ -102,21 +99,6 @@ func (c *Conn) work(r *Request) error {
 			return nil
 		}
 		c.idle.Add(1)
-		c.spin()
-	}
-}
-
-// spin keeps one worker awake for a moment, since a caller that has just been answered often has more to ask.
-func (c *Conn) spin() {
-	if !c.spinning.CompareAndSwap(false, true) {
-		return
-	}
-	defer c.spinning.Store(false)
-	device := []unix.PollFd{{Fd: int32(c.fd), Events: unix.POLLIN}}
-	for start := time.Now(); time.Since(start) < spinFor; {
-		if ready, _ := unix.Poll(device, 0); ready != 0 {
-			return
-		}
 	}
 }
 
