@@ -31,6 +31,7 @@ type nightFlags struct {
 	timing    night.Timing
 
 	tree      string
+	assetsOf  string
 	keep      bool
 	peak      int
 	kill      bool
@@ -69,6 +70,7 @@ compositors read the fresh frames. Sizes that are not given follow the machine, 
 	flags.DurationVar(&f.timing.MaxSettle, "max-settle", time.Minute, "close that window after this long, even with cold caches")
 	flags.IntVar(&f.processes, "processes", 0, "spread the load over this many processes (default: as few as open files allow)")
 	flags.StringVar(&f.tree, "tree", "", "`name` of the run's folder (default: a new one)")
+	flags.StringVar(&f.assetsOf, "assets-of", "", "use the program and the assets of this earlier run's `folder`, and write none")
 	flags.BoolVar(&f.keep, "keep", false, "leave the run's folder in place")
 	flags.BoolVar(&f.setupOnly, "setup-only", false, "only write the tree, for shares to run on")
 	flags.StringVar(&f.share, "share", "", "run share `I/N`, counting from 0, on a tree that has been set up")
@@ -88,6 +90,7 @@ func planFlagSet(p *night.Plan) *pflag.FlagSet {
 	flags.Var(sizeRange{&p.MinFrame, &p.MaxFrame}, "frame-size", "the sizes of frames; the full job has 10MB-25MB")
 	flags.IntVar(&p.Misses, "misses", p.Misses, "failed look-ups of each task")
 	flags.IntVar(&p.Assets, "assets", p.Assets, "small scene files, on which the clients take leases before the run")
+	flags.Var((*byteSize)(&p.MaxAsset), "largest-asset", "the size of the largest of them (default 16KiB)")
 	flags.IntVar(&p.Textures, "textures", p.Textures, "textures in the tree")
 	flags.Var((*byteSize)(&p.TextureSize), "texture-size", "the size of a texture")
 	flags.IntVar(&p.OpenTextures, "open-textures", p.OpenTextures, "textures that each task holds open")
@@ -144,6 +147,8 @@ func (f *nightFlags) check(flags *pflag.FlagSet) (lane night.Lane, startAt time.
 		err = errors.New("--closed-loop has no rate: set --workers instead")
 	case (f.setupOnly || f.share != "" || f.keep) && f.site.startsCluster():
 		err = errors.New("--setup-only, --share and --keep need a file system that outlives the run: give --mount, --dir or --addr")
+	case f.assetsOf != "" && (f.share != "" || flags.Changed("assets") || flags.Changed("largest-asset")):
+		err = errors.New("--assets-of decides the assets as a tree is set up: leave out --share, --assets and --largest-asset")
 	case f.share != "" && (f.setupOnly || f.tree == "" || f.startAt == ""):
 		err = errors.New("--share needs the --tree that an earlier --setup-only made, and the --start-at that all shares agree on")
 	}
@@ -239,10 +244,13 @@ func (f *nightFlags) setUp(ctx context.Context, console *console, s *site, targe
 		return night.Plan{}, err
 	}
 	plan, err := f.choosePlan(s.clients, room)
+	if err == nil && f.assetsOf != "" {
+		err = plan.BorrowAssets(targets[0], f.assetsOf)
+	}
 	if err != nil {
 		return plan, err
 	}
-	console.step("Writing %d textures and %d assets to %s", plan.Textures, plan.Assets, plan.Tree)
+	console.step("Setting up %s, with %d textures and %d assets", plan.Tree, plan.Textures, plan.Assets)
 	if err := night.SetUp(ctx, plan, targets); err != nil || s.watcher == nil {
 		return plan, err
 	}

@@ -120,7 +120,7 @@ func NewCrew(ctx context.Context, options CrewOptions) (*Crew, error) {
 			c.loadModules(tree)
 			from, to := Slice(last-first, i, len(c.Targets))
 			for asset := first + from; asset < first+to && ctx.Err() == nil; asset++ {
-				name, _, size := plan.smallFile(plan.asset(asset))
+				name, _, size := plan.fixedFile(modules + asset)
 				tree.CheckStat(name, size)
 			}
 		})

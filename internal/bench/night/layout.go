@@ -1,6 +1,7 @@
 package night
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/shoal-fs/shoal/internal/bench/pattern"
@@ -16,8 +17,18 @@ const (
 // SmallFilesPerTask is how many small files a task reads as it starts.
 const SmallFilesPerTask = modules + taskAssets
 
+// fixedTree holds the files that never change.
+func (p *Plan) fixedTree() string { return cmp.Or(p.AssetsOf, p.Tree) }
+
+func (p *Plan) fixedSeed() uint64 {
+	if p.AssetsOf != "" {
+		return p.AssetSeed
+	}
+	return p.Seed
+}
+
 func (p *Plan) searchDir(i int) string {
-	return fmt.Sprintf("%s/tools/package%02d/lib/python", p.Tree, i%searchDirs)
+	return fmt.Sprintf("%s/tools/package%02d/lib/python", p.fixedTree(), i%searchDirs)
 }
 
 func (p *Plan) module(i int) string { return fmt.Sprintf("%s/module%02d.py", p.searchDir(i), i) }
@@ -34,7 +45,7 @@ func (p *Plan) missedNames() []string {
 }
 
 func (p *Plan) assetDir(asset int) string {
-	return fmt.Sprintf("%s/assets/set%04d", p.Tree, asset/assetsPerDir)
+	return fmt.Sprintf("%s/assets/set%04d", p.fixedTree(), asset/assetsPerDir)
 }
 func (p *Plan) asset(i int) string      { return fmt.Sprintf("%s/prop%d.usd", p.assetDir(i), i) }
 func (p *Plan) pluginDir() string       { return p.Tree + "/plugins" }
@@ -51,14 +62,17 @@ func (p *Plan) frame(lane Lane, task int) string {
 
 func (p *Plan) dirs() []string {
 	dirs := []string{p.pluginDir(), p.textureDir()}
+	for i := range p.Shots {
+		dirs = append(dirs, p.shotDir(i))
+	}
+	if p.AssetsOf != "" {
+		return dirs
+	}
 	for i := range searchDirs {
 		dirs = append(dirs, p.searchDir(i))
 	}
 	for i := 0; i < p.Assets; i += assetsPerDir {
 		dirs = append(dirs, p.assetDir(i))
-	}
-	for i := range p.Shots {
-		dirs = append(dirs, p.shotDir(i))
 	}
 	return dirs
 }
@@ -72,10 +86,12 @@ func (p *Plan) smallFile(name string) (string, pattern.Stream, int64) {
 
 // fixedFile is one of the modules+Assets files that never change.
 func (p *Plan) fixedFile(i int) (string, pattern.Stream, int64) {
-	if i < modules {
-		return p.smallFile(p.module(i))
+	name, largest := p.module(i), int64(MaxSmallFile)
+	if i >= modules {
+		name, largest = p.asset(i-modules), cmp.Or(p.MaxAsset, largest)
 	}
-	return p.smallFile(p.asset(i - modules))
+	stream := pattern.For(p.fixedSeed(), name, 0)
+	return name, stream, stream.Size(MinSmallFile, largest)
 }
 
 func (p *Plan) frameFile(name string) (string, pattern.Stream, int64) {

@@ -35,6 +35,9 @@ const (
 type Plan struct {
 	Tree string `json:"tree"` // the folder that holds it all
 	Seed uint64 `json:"seed"`
+	// AssetsOf is the earlier tree whose program and assets this one uses, if any, and AssetSeed is that tree's seed.
+	AssetsOf  string `json:"assets_of,omitempty"`
+	AssetSeed uint64 `json:"asset_seed,omitempty"`
 
 	Rate       float64       `json:"tasks_per_second"` // in all processes together
 	ClosedLoop bool          `json:"closed_loop"`      // run tasks back to back, ignoring Rate
@@ -44,6 +47,7 @@ type Plan struct {
 
 	Misses       int   `json:"failed_lookups"`
 	Assets       int   `json:"assets"`
+	MaxAsset     int64 `json:"max_asset_bytes,omitempty"` // zero is MaxSmallFile
 	Textures     int   `json:"textures"`
 	TextureSize  int64 `json:"texture_bytes"`
 	OpenTextures int   `json:"open_textures"`
@@ -91,6 +95,8 @@ func (p *Plan) Validate() error {
 		return errors.New("the rate must be above zero, and at most a million tasks a second")
 	case p.MinFrame < MinPiece || p.MaxFrame < p.MinFrame:
 		return errors.New("frames must have at least 4KiB, with the smaller size first")
+	case p.MaxAsset != 0 && p.MaxAsset < MinSmallFile:
+		return errors.New("assets must have at least 1KiB")
 	case p.TextureSize < 4*MaxTile:
 		return errors.New("textures must have at least 64KiB")
 	case min(p.Workers, p.Assets, p.Textures, p.OpenTextures, p.Shots) < 1:

@@ -35,11 +35,15 @@ func SetUp(ctx context.Context, plan Plan, targets []target.FS) error {
 	}
 	var judge referee.Referee
 	judge.MakeDirs(ctx, targets, plan.Tree, plan.dirs())
+	fixed := modules + plan.Assets
+	if plan.AssetsOf != "" {
+		fixed = 0
+	}
 	steps := []struct {
 		items, threads int
 		write          func(i int, tree referee.Tree)
 	}{
-		{modules + plan.Assets, min(max(plan.Workers, referee.Threads), maxSetUpThreads), func(i int, tree referee.Tree) { tree.Put(plan.fixedFile(i)) }},
+		{fixed, min(max(plan.Workers, referee.Threads), maxSetUpThreads), func(i int, tree referee.Tree) { tree.Put(plan.fixedFile(i)) }},
 		{plan.Textures, referee.Threads, func(i int, tree referee.Tree) { plan.writeTexture(tree, plan.texture(i), plan.texture(i), 0) }},
 		{1, 1, func(_ int, tree referee.Tree) {
 			if file, ok := tree.Create(planFile(plan.Tree), 0); ok {
@@ -59,8 +63,27 @@ func SetUp(ctx context.Context, plan Plan, targets []target.FS) error {
 	return nil
 }
 
+// BorrowAssets has the plan use the program and the assets of a tree that SetUp has made.
+func (p *Plan) BorrowAssets(view target.FS, tree string) error {
+	lender, err := readPlan(view, tree)
+	p.AssetsOf, p.AssetSeed, p.Assets, p.MaxAsset = lender.fixedTree(), lender.fixedSeed(), lender.Assets, lender.MaxAsset
+	return err
+}
+
 // Join reads the plan of a tree that SetUp has made, and claims a share of it. Each share can be claimed once.
 func Join(view target.FS, tree string, share int) (Plan, error) {
+	plan, err := readPlan(view, tree)
+	if err != nil {
+		return Plan{}, err
+	}
+	err = view.Mkdir(fmt.Sprintf("%s/share%d", tree, share))
+	if errors.Is(err, fs.ErrExist) {
+		return Plan{}, fmt.Errorf("share %d of %s has been run before: give each machine its own share, and each run a new tree", share, tree)
+	}
+	return plan, err
+}
+
+func readPlan(view target.FS, tree string) (Plan, error) {
 	file, err := view.Open(planFile(tree), os.O_RDONLY)
 	if err != nil {
 		return Plan{}, fmt.Errorf("%s is not a tree that has been set up: %w", tree, err)
@@ -83,9 +106,5 @@ func Join(view target.FS, tree string, share int) (Plan, error) {
 	if err := stored.Plan.Validate(); err != nil {
 		return Plan{}, fmt.Errorf("%s: %w", planFile(tree), err)
 	}
-	err = view.Mkdir(fmt.Sprintf("%s/share%d", tree, share))
-	if errors.Is(err, fs.ErrExist) {
-		return Plan{}, fmt.Errorf("share %d of %s has been run before: give each machine its own share, and each run a new tree", share, tree)
-	}
-	return stored.Plan, err
+	return stored.Plan, nil
 }
