@@ -121,7 +121,7 @@ func Dial(ctx context.Context, opts Options) (*Client, error) {
 		return nil, fmt.Errorf("cannot reach the cluster at %s: %w", strings.Join(opts.Addrs, ", "), err)
 	}
 	c.spawn(c.keep)
-	c.router.Greet(greetWithin, wire.Control, wire.Bulk)
+	c.router.Greet(greetWithin, c.holder.Follow, wire.Control, wire.Bulk)
 	return c, nil
 }
 

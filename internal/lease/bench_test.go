@@ -106,7 +106,7 @@ func BenchmarkHandoff(b *testing.B) {
 	var exporting time.Duration
 	for n := 0; b.Loop(); n++ {
 		t, began := tables[n%benchShards], time.Now()
-		state := t.Export("n1")
+		state := t.Export(Successor{Addr: "n1"})
 		exporting += time.Since(began)
 		tables[t.shard] = must(g.Open(t.shard, t.ownerLease, state))
 	}

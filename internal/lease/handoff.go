@@ -99,10 +99,33 @@ func decodeExported(data []byte) (state exported, err error) {
 	return state, nil
 }
 
+// Successor is the node that a table is handed to.
+type Successor struct {
+	Addr string
+	// Pollers need not be told of it. They come from its Grantor.
+	Pollers []ident.Client
+}
+
+// Pollers returns, in order, the holders that have a poll waiting here. They go on polling while they have any lease.
+func (g *Grantor) Pollers() []ident.Client {
+	g.mu.RLock()
+	defer g.mu.RUnlock()
+	pollers := make([]ident.Client, 0, len(g.sessions))
+	for holder, s := range g.sessions {
+		s.mu.Lock()
+		if s.wake != nil {
+			pollers = append(pollers, holder)
+		}
+		s.mu.Unlock()
+	}
+	slices.Sort(pollers)
+	return pollers
+}
+
 // Export ends grants and renewals for good, tells holders to poll the successor, and returns what its Open needs.
 // The table must be Quiet. If it has already stopped, the result is one that Open refuses.
-func (t *Table) Export(successorAddr string) []byte {
-	terms, sets, ok := t.handOver(successorAddr)
+func (t *Table) Export(successor Successor) []byte {
+	terms, sets, ok := t.handOver(successor)
 	if !ok {
 		return []byte{exportVersion}
 	}
@@ -114,7 +137,7 @@ func (t *Table) Export(successorAddr string) []byte {
 	return data
 }
 
-func (t *Table) handOver(successorAddr string) (terms []exportedTerm, sets holderSets, ok bool) {
+func (t *Table) handOver(successor Successor) (terms []exportedTerm, sets holderSets, ok bool) {
 	g := t.grantor
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -133,12 +156,12 @@ func (t *Table) handOver(successorAddr string) (terms []exportedTerm, sets holde
 	}
 	t.stop()
 
-	to := &forward{successorAddr, g.clock.Now()}
+	to := &forward{successor.Addr, g.clock.Now()}
 	g.places[t.shard].forward.Store(to)
 	terms = make([]exportedTerm, len(t.members))
 	carry := func(s *session, held term) {
 		terms[held.slot] = exportedTerm{s.holder, held.id, held.until.Sub(to.at)}
-		if held.until > to.at {
+		if _, polls := slices.BinarySearch(successor.Pollers, s.holder); !polls && held.until > to.at {
 			g.tellToFollow(s, to)
 		}
 	}

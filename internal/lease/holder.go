@@ -39,6 +39,7 @@ type Observer interface {
 type Routes interface {
 	Addr(shard ident.Shard) string
 	Hint(shard ident.Shard, addr string)
+	Has(addr string) bool // is it a node's?
 }
 
 // HolderOptions configures a Holder.
@@ -67,8 +68,11 @@ type Holder struct {
 	mu      sync.Mutex // guards the maps, every link, and writes to every Tenure
 	tenures map[ident.Shard]*Tenure
 	links   map[string]*link
-	parcel  *parcel // being gathered, or nil
-	relay   string  // the node that takes this holder's parcels
+	// busyUntil is when all leases have run out, unless they are renewed. Until then no node's poll is given up, so
+	// that a shard can come to it without the holder being told.
+	busyUntil clock.Instant
+	parcel    *parcel // being gathered, or nil
+	relay     string  // the node that takes this holder's parcels
 }
 
 // NewHolder starts nothing until the first grant.
@@ -116,8 +120,8 @@ type Ask struct {
 // Ask is called before each try of such a request.
 func (h *Holder) Ask() Ask { return Ask{h.Clock.Now(), h.Mark()} }
 
-// Follow polls a node for a while, since it may count this holder among its own. Call it when such a try ends without
-// a reply: the node may have granted something all the same, and would wait for its revocation.
+// Follow polls a node, since it may come to count this holder among its own. Call it for a node that joins, and when
+// such a try ends without a reply: the node may have granted something all the same, and would wait for its revocation.
 func (h *Holder) Follow(addr string) { h.follow(addr, 0) }
 
 // follow polls for longer than usual.

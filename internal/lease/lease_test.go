@@ -182,8 +182,8 @@ func TestOpenRefusesWhatItCannotRead(t *testing.T) {
 	inWorld(t, func(w *world) {
 		o := w.open(w.node("n0"), nil)
 		w.reader("c0", nil).fetch(o, testKey(1))
-		good := o.Export("elsewhere")
-		for want, bad := range map[string][]byte{"format 9": append([]byte{9}, good[1:]...), "damaged": good[:len(good)-2], "handoff": o.Export("again")} {
+		good := o.Export(Successor{Addr: "elsewhere"})
+		for want, bad := range map[string][]byte{"format 9": append([]byte{9}, good[1:]...), "damaged": good[:len(good)-2], "handoff": o.Export(Successor{Addr: "again"})} {
 			if _, err := o.node.Open(testShard, nil, bad); err == nil || !strings.Contains(err.Error(), want) {
 				w.Errorf("got %v, want an error with %q", err, want)
 			}

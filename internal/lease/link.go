@@ -69,18 +69,18 @@ func (l *link) wantsPoll() bool {
 	h := l.holder
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if h.life.Err() == nil && h.Clock.Now() < l.pollUntil {
+	if now := h.Clock.Now(); h.life.Err() == nil && (now < l.pollUntil || now < h.busyUntil && h.Routes.Has(l.addr)) {
 		return true
 	}
 	l.stopped(&l.polling)
 	return false
 }
 
-// vacant reports whether all the leases that were on the node have moved on.
+// vacant reports whether all the leases that were on the node have moved on, or it has left without ever having any.
 func (l *link) vacant() bool {
 	l.holder.mu.Lock()
 	defer l.holder.mu.Unlock()
-	return len(l.tenures) == 0 && l.lastUse != 0
+	return len(l.tenures) == 0 && (l.lastUse != 0 || !l.holder.Routes.Has(l.addr))
 }
 
 func (l *link) poll() {
@@ -228,6 +228,7 @@ func (l *link) heartbeat() ([]*Tenure, *renewRequest) {
 		return nil, nil
 	}
 	l.keepPolling(now)
+	h.busyUntil = now.Add(pollFor)
 	return tenures, req
 }
 

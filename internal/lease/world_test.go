@@ -124,7 +124,7 @@ func (o *owner) handOff(to node) *owner {
 		o.w.mu.Lock()
 		if o.Quiet() {
 			defer o.w.mu.Unlock()
-			return o.w.open(to, o.Export(to.Addr))
+			return o.w.open(to, o.Export(Successor{Addr: to.Addr}))
 		}
 		o.w.mu.Unlock()
 		time.Sleep(time.Millisecond)
@@ -170,6 +170,8 @@ func (r *reader) Hint(_ ident.Shard, addr string) {
 	defer r.mu.Unlock()
 	r.hint = addr
 }
+
+func (r *reader) Has(string) bool { return false }
 
 func (r *reader) drop(keys []fsop.Key) {
 	r.mu.Lock()

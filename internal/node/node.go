@@ -273,11 +273,11 @@ func (n *Node) connectParts(o Options, boot ident.Boot) (peers *wire.Client, err
 	n.onClose(p.journal.Close)
 	p.router = route.NewRouter(route.Options{Client: peers, Random: o.Random, Log: o.Log})
 	p.router.Serve(p.server)
-	p.router.Greet(time.Second, wire.Control, wire.Bulk, wire.Background) // so that no handoff pauses for a handshake
+	p.router.Greet(time.Second, nil, wire.Control, wire.Bulk, wire.Background) // so that no handoff pauses for a handshake
 	n.onClose(p.router.Close)
 	p.grantor = lease.NewGrantor(lease.GrantorOptions{Server: p.server, Clock: o.Clock, Random: o.Random, MaxLeases: o.MaxLeases, Log: o.Log})
 	n.onClose(p.grantor.Close)
-	n.onClose(lease.NewRelay(p.server, peers, func(addr string) bool { return p.router.Table().Has(addr) }).Close)
+	n.onClose(lease.NewRelay(p.server, peers, p.router.Has).Close)
 	p.tier = tier.New(tier.Options{Bucket: o.Bucket, Blocks: p.local, Random: o.Random, Log: o.Log, MemoryBytes: o.MetadataBytes, RunBytes: o.RunBytes})
 	p.cache = cache.NewService(cache.Options{
 		Self: o.Name, Local: p.local, Tier: p.tier, Router: p.router, Server: p.server, Peers: peers, Log: o.Log,

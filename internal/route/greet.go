@@ -9,8 +9,8 @@ import (
 )
 
 // Greet connects to each node that joins from now on, ahead of the first call to it, at a random moment within the
-// given time. A router with no table yet greets all the nodes of its first.
-func (r *Router) Greet(within time.Duration, lanes ...wire.Lane) {
+// given time, and then calls greeted, if that is set. A router with no table yet greets all the nodes of its first.
+func (r *Router) Greet(within time.Duration, greeted func(addr string), lanes ...wire.Lane) {
 	known := r.Table()
 	r.goroutines.Go(func() {
 		for {
@@ -20,8 +20,10 @@ func (r *Router) Greet(within time.Duration, lanes ...wire.Lane) {
 			}
 			for _, node := range next.nodesSince(known) {
 				r.goroutines.Go(func() {
-					if clock.Sleep(r.ctx, time.Duration(r.random.Int64N(int64(within)))) == nil && r.Table().Has(node.Addr) {
-						r.client.Connect(r.ctx, node.Addr, lanes...)
+					if clock.Sleep(r.ctx, time.Duration(r.random.Int64N(int64(within)))) == nil && r.Has(node.Addr) {
+						if r.client.Connect(r.ctx, node.Addr, lanes...); greeted != nil {
+							greeted(node.Addr)
+						}
 					}
 				})
 			}

@@ -175,6 +175,9 @@ func (v *view) addr(shard ident.Shard) string {
 	return v.table.addr(v.table.shards[shard].serving)
 }
 
+// Has reports whether a node in the newest table has the address.
+func (r *Router) Has(addr string) bool { return r.Table().Has(addr) }
+
 // Hint corrects Addr, until the address fails or a new table moves the shard elsewhere.
 func (r *Router) Hint(shard ident.Shard, addr string) {
 	v := r.view.Load()

@@ -49,6 +49,7 @@ func (o *owner) receive(s *seat, cfg *config.Config, previous config.Segment) er
 	if err != nil {
 		return err
 	}
+	req.Pollers = h.Grantor.Pollers()
 	resumed, err := h.pace.pause(o.ctx)
 	if err != nil {
 		return err

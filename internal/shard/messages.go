@@ -45,7 +45,8 @@ type handoffRequest struct {
 	Shard    ident.Shard
 	From, To ident.Epoch
 	Addr     string
-	Copy     copySerial // of the state that it has already, or zero
+	Copy     copySerial     // of the state that it has already, or zero
+	Pollers  []ident.Client `msg:",limit=65536"` // in a yield: as in lease.Successor
 }
 
 type previewReply struct {

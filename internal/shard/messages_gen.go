@@ -3,6 +3,7 @@
 package shard
 
 import (
+	"github.com/shoal-fs/shoal/internal/ident"
 	"github.com/shoal-fs/shoal/internal/namespace"
 	"github.com/tinylib/msgp/msgp"
 )
@@ -165,8 +166,8 @@ func (z *finishRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *handoffRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o, err = z.Shard.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Shard")
@@ -184,6 +185,14 @@ func (z *handoffRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendString(o, z.Addr)
 	o = msgp.AppendUint64(o, uint64(z.Copy))
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Pollers)))
+	for za0001 := range z.Pollers {
+		o, err = z.Pollers[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Pollers", za0001)
+			return
+		}
+	}
 	return
 }
 
@@ -240,6 +249,31 @@ func (z *handoffRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Pollers")
+			return
+		}
+		if zb0003 > 65536 {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Pollers) >= int(zb0003) {
+			z.Pollers = (z.Pollers)[:zb0003]
+		} else {
+			z.Pollers = make([]ident.Client, zb0003)
+		}
+		for za0001 := range z.Pollers {
+			bts, err = z.Pollers[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Pollers", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -254,7 +288,10 @@ func (z *handoffRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *handoffRequest) Msgsize() (s int) {
-	s = 1 + z.Shard.Msgsize() + z.From.Msgsize() + z.To.Msgsize() + msgp.StringPrefixSize + len(z.Addr) + msgp.Uint64Size
+	s = 1 + z.Shard.Msgsize() + z.From.Msgsize() + z.To.Msgsize() + msgp.StringPrefixSize + len(z.Addr) + msgp.Uint64Size + msgp.ArrayHeaderSize
+	for za0001 := range z.Pollers {
+		s += z.Pollers[za0001].Msgsize()
+	}
 	return
 }
 

@@ -96,7 +96,7 @@ func (o *owner) depart(ctx context.Context, req *handoffRequest) error {
 		return err
 	}
 	store, onlyChanges := o.exportState(req.Copy)
-	leases := o.leases.Export(req.Addr)
+	leases := o.leases.Export(lease.Successor{Addr: req.Addr, Pollers: req.Pollers})
 	o.successor.Store(&req.Addr)
 	o.stopped.Store(true)
 	o.wake()
