@@ -169,10 +169,6 @@ func (o *owner) configure(cfg *config.Config) {
 			}
 		}
 	}
-	// A node that is leaving has time to spare while its shards wait for their turn, and those that stay have not.
-	if self := cfg.NodeByBoot(o.host.Self); self != nil && self.Departing() {
-		needed = o.log.Last()
-	}
 	o.tiering.vacate.Store(uint64(needed))
 	if needed > 0 {
 		o.tiering.wake()
