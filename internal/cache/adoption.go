@@ -7,9 +7,14 @@ import (
 	"time"
 )
 
-// adoptWithin spreads out the moment at which readers turn to a new set of nodes. The first few have the chunks moved,
-// and the rest find them there.
-const adoptWithin = 10 * time.Second
+const (
+	// adoptWithin spreads out the moment at which readers turn to a new set of nodes. The first few have the chunks
+	// moved, and the rest find them there.
+	adoptWithin = 10 * time.Second
+	// Nodes that are leaving carry their share of the reads until they go, or for stayFor. Those that stay are busy
+	// taking over the rest of their work.
+	stayFor = 30 * time.Second
+)
 
 // adoption keeps a reader with the nodes that it has been using for a random while, as far as they are still there.
 type adoption struct {
@@ -38,6 +43,9 @@ func (a *adoption) of(newest *placement, random *rand.Rand) *placement {
 	}
 	if a.inUse == a.newest {
 		a.until = time.Now().Add(time.Duration(random.Int64N(int64(adoptWithin))))
+		if len(newest.caching) < len(kept) {
+			a.until = a.until.Add(stayFor)
+		}
 	}
 	a.newest, a.inUse = newest, &placement{table: newest.table, caching: kept, zones: a.inUse.zones, addrs: newest.addrs}
 	return a.inUse

@@ -13,6 +13,7 @@ import (
 
 const (
 	mostFlights = 4096
+	fanOut      = 3
 	// A fetch outlives its readers for up to flightTimeout, so that one who comes back finds it further along.
 	flightTimeout = 30 * time.Second
 )
@@ -25,6 +26,8 @@ type flight struct {
 	err   error
 }
 
+func (r fillRequest) key() fillRequest { return fillRequest{Name: r.Name, Location: r.Location} }
+
 // blocks returns blocks of a chunk, and fetches it if it must. Errors that a retry may mend are wire.Busy.
 func (s *Service) blocks(ctx context.Context, wanted fillRequest, first, count int) (chunk.Summed, error) {
 	if blocks, found := s.local.get(wanted.Name, first, count); found {
@@ -33,7 +36,7 @@ func (s *Service) blocks(ctx context.Context, wanted fillRequest, first, count i
 	}
 	s.misses.Add(1)
 	askPrevious := true
-	if count <= borrowedBlocks && !s.fetching(wanted) {
+	if count <= borrowedBlocks && !wanted.Spread && !s.fetching(wanted) {
 		blocks, err := s.borrow(ctx, wanted.Name, first, count)
 		if err == nil {
 			return blocks, nil
@@ -59,13 +62,13 @@ func (s *Service) blocks(ctx context.Context, wanted fillRequest, first, count i
 func (s *Service) fetching(wanted fillRequest) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.flights[wanted] != nil
+	return s.flights[wanted.key()] != nil
 }
 
 func (s *Service) join(wanted fillRequest, askPrevious bool) (*flight, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if f := s.flights[wanted]; f != nil {
+	if f := s.flights[wanted.key()]; f != nil {
 		s.merged.Add(1)
 		return f, nil
 	}
@@ -77,7 +80,7 @@ func (s *Service) join(wanted fillRequest, askPrevious bool) (*flight, error) {
 		return nil, wire.Errorf(wire.Busy, "node %s is fetching too many chunks", s.self.name)
 	}
 	f := &flight{done: make(chan struct{})}
-	s.flights[wanted] = f
+	s.flights[wanted.key()] = f
 	s.running.Go(func() {
 		ctx, cancel := context.WithTimeout(s.ctx, flightTimeout)
 		defer cancel()
@@ -89,25 +92,22 @@ func (s *Service) join(wanted fillRequest, askPrevious bool) (*flight, error) {
 		}
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		delete(s.flights, wanted)
+		delete(s.flights, wanted.key())
 		close(f.done)
 	})
 	return f, nil
 }
 
-// fetch tries the chunk's first holder, then its previous holders, then its owner and the bucket.
+// fetch tries a node that outranks this one, then the chunk's previous holders, then its owner and the bucket.
 func (s *Service) fetch(ctx context.Context, wanted fillRequest, askPrevious bool) (chunk.Summed, error) {
 	name, p := wanted.Name, s.placement()
 	if whole, found := s.local.memory.peek(name); found { // from a flight that ended just after our miss
 		return whole, nil
 	}
 
-	// A node waits only for nodes that outrank it. All tables agree on that order, so no waits form a ring.
-	hash := placeHash(name)
-	first := p.caching.best(hash, func(m *member) bool { return s.watchdog.trusts(m.addr) })
-	if first != nil && first.score(hash) > s.self.score(hash) {
-		whole, err := s.ask(ctx, first.addr, name, 0, blocksPerChunk, func(ctx context.Context) ([]byte, error) {
-			_, payload, err := fillMethod.Call(ctx, s.peers, first.addr, &wanted)
+	if source := s.source(p, wanted); source != nil {
+		whole, err := s.ask(ctx, source.addr, name, 0, blocksPerChunk, func(ctx context.Context) ([]byte, error) {
+			_, payload, err := fillMethod.Call(ctx, s.peers, source.addr, &wanted)
 			return payload, err
 		})
 		if err == nil {
@@ -129,6 +129,23 @@ func (s *Service) fetch(ctx context.Context, wanted fillRequest, askPrevious boo
 		return chunk.Summed{}, wire.Errorf(wire.Stale, "%v is from before a restore, or of another file system", name)
 	}
 	return s.locate(ctx, name)
+}
+
+// source returns the node to fill from, or nil. That is the first holder, but a popular chunk travels down a tree, so
+// that no node sends many copies. A node waits only for nodes that outrank it. All tables agree on that order, so no
+// waits form a ring.
+func (s *Service) source(p *placement, wanted fillRequest) *member {
+	hash := placeHash(wanted.Name)
+	above := p.caching.top(hash, len(p.caching), func(m *member) bool {
+		return m.score(hash) > s.self.score(hash) && s.watchdog.trusts(m.addr)
+	})
+	switch {
+	case len(above) == 0:
+		return nil
+	case wanted.Spread:
+		return above[(len(above)-1)/fanOut]
+	}
+	return above[0]
 }
 
 // ask gets blocks of a chunk from another cache node.

@@ -50,6 +50,7 @@ type readReply struct {
 type fillRequest struct {
 	Name     chunk.Name
 	Location chunk.Location // from the chunk's owner, which then must not be asked. Otherwise zero
+	Spread   bool           // the chunk is popular, and many nodes may be fetching it
 }
 
 type peekRequest struct {

@@ -2,6 +2,7 @@ package cache
 
 import (
 	"context"
+	"slices"
 	"sync"
 
 	"github.com/shoal-fs/shoal/internal/chunk"
@@ -47,6 +48,12 @@ func (s *Service) Leave(ctx context.Context) {
 		}
 	}
 	s.distribute(ctx, step, true)
+}
+
+// leaving reports whether this node is in the cluster, and no longer among those that chunks are placed on.
+func (s *Service) leaving() bool {
+	p := s.placement()
+	return p.addrs[s.self.name] != "" && !slices.ContainsFunc(p.caching, func(m member) bool { return m.name == s.self.name })
 }
 
 // distribute sends chunks to their holders, all holders at once. A holder that fails loses its share.

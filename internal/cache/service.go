@@ -104,7 +104,9 @@ func NewService(options Options) *Service {
 	pushMethod.Handle(options.Server, s.handlePush)
 	historyMethod.Handle(options.Server, s.handleHistory)
 
-	s.running.Go(func() { s.inserts.consume(s.ctx.Done(), func(batch []named) { s.distribute(s.ctx, batch, false) }) })
+	s.running.Go(func() {
+		s.inserts.consume(s.ctx.Done(), func(batch []named) { s.distribute(s.ctx, batch, s.leaving()) })
+	})
 	s.running.Go(func() {
 		for err := error(nil); err == nil; { // the history must see each table, even while nobody reads
 			_, err = options.Router.Next(s.ctx, s.placement().table.Epoch)
@@ -144,7 +146,7 @@ func (s *Service) Chunk(ctx context.Context, name chunk.Name, location chunk.Loc
 	// An owner makes new checksums for what it builds on these bytes, so a flipped bit must stop here.
 	s.recheck(name)
 	for {
-		whole, err := s.blocks(ctx, fillRequest{name, location}, 0, blocksPerChunk)
+		whole, err := s.blocks(ctx, fillRequest{Name: name, Location: location}, 0, blocksPerChunk)
 		if !wire.Is(err, wire.Busy) || s.ctx.Err() != nil {
 			return whole, err
 		}
@@ -217,7 +219,7 @@ func (s *Service) handleRead(ctx context.Context, _ creds.Identity, request *rea
 		reply.Redirect = true
 		return reply, nil, nil
 	}
-	blocks, err := s.blocks(ctx, fillRequest{Name: request.Name}, first, count)
+	blocks, err := s.blocks(ctx, fillRequest{Name: request.Name, Spread: request.Spread > 0}, first, count)
 	s.servedBytes.Add(uint64(len(blocks.Data)))
 	return reply, blocks.Parts(), err
 }

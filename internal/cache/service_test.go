@@ -106,7 +106,7 @@ func TestResizingCostsNoGets(t *testing.T) {
 		c.cost(r, 200, 400)
 		c.setState(config.Draining, 3, 18)
 		c.cost(r, 0, 1)
-		time.Sleep(adoptWithin)
+		time.Sleep(stayFor + adoptWithin)
 		if gets, _ := c.cost(r, 200, 250); gets > 0 {
 			t.Errorf("%d GETs of chunks that draining nodes have", gets)
 		}
