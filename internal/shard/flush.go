@@ -118,14 +118,22 @@ func (o *owner) flushPack(ctx context.Context, chunks []namespace.DirtyChunk) er
 
 	pack := o.store.NewPack()
 	var recipes []*namespace.Recipe
+	var named []bool // an unlinked file will hardly be read again
 	for _, c := range chunks {
-		recipe, err := o.wholeChunk(ctx, c.Address)
+		var recipe *namespace.Recipe
+		var unlinked bool
+		err := o.view(ctx, func(v namespace.View) (err error) {
+			if recipe, err = v.Recipe(c.Ino, c.Index, 0, chunk.Size); err == nil {
+				unlinked, err = v.Unlinked(c.Ino)
+			}
+			return err
+		})
 		if err != nil {
 			return err
 		}
 		if !recipe.Clean() { // nor gone
 			pack.Reserve(recipe.Name, recipe.Length)
-			recipes = append(recipes, recipe)
+			recipes, named = append(recipes, recipe), append(named, !unlinked)
 		}
 	}
 	entries, whole := pack.Entries(), make([]bool, len(recipes))
@@ -144,7 +152,7 @@ func (o *owner) flushPack(ctx context.Context, chunks []namespace.DirtyChunk) er
 	}
 	// The chunks travel while the pack does. Otherwise a reader who came just after the commit would go to the bucket.
 	for i, entry := range entries {
-		if entry.Name.Cache = o.cacheID(); whole[i] {
+		if entry.Name.Cache = o.cacheID(); whole[i] && named[i] {
 			o.host.Cache.Insert(entry.Name, entry.Summed)
 		}
 	}

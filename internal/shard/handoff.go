@@ -34,8 +34,11 @@ func (o *owner) receive(s *seat, cfg *config.Config, previous config.Segment) er
 	s.previous.Store(&from.Addr)
 	defer s.previous.Store(nil)
 	preview, _, err := insist(o, previewMethod, from.Addr, req)
-	if err == nil {
-		err = h.pace.holders(o.ctx, preview.Holders)
+	if err == nil && preview.Holders > 0 {
+		if err = h.pace.holders(o.ctx, preview.Holders); err == nil { // the shard may have new runs by now
+			req.Paced = true
+			preview, _, err = insist(o, previewMethod, from.Addr, req)
+		}
 	}
 	if err == nil && from != self {
 		// A run is missing if the old owner has merged it away meanwhile.

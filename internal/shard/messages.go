@@ -46,6 +46,7 @@ type handoffRequest struct {
 	From, To ident.Epoch
 	Addr     string
 	Copy     copySerial     // of the state that it has already, or zero
+	Paced    bool           // in a preview: it has waited for its turn
 	Pollers  []ident.Client `msg:",limit=65536"` // in a yield: as in lease.Successor
 }
 

@@ -166,8 +166,8 @@ func (z *finishRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *handoffRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o, err = z.Shard.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Shard")
@@ -185,6 +185,7 @@ func (z *handoffRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendString(o, z.Addr)
 	o = msgp.AppendUint64(o, uint64(z.Copy))
+	o = msgp.AppendBool(o, z.Paced)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Pollers)))
 	for za0001 := range z.Pollers {
 		o, err = z.Pollers[za0001].MarshalMsg(o)
@@ -249,6 +250,14 @@ func (z *handoffRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Paced, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Paced")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		var zb0003 uint32
 		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
@@ -288,7 +297,7 @@ func (z *handoffRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *handoffRequest) Msgsize() (s int) {
-	s = 1 + z.Shard.Msgsize() + z.From.Msgsize() + z.To.Msgsize() + msgp.StringPrefixSize + len(z.Addr) + msgp.Uint64Size + msgp.ArrayHeaderSize
+	s = 1 + z.Shard.Msgsize() + z.From.Msgsize() + z.To.Msgsize() + msgp.StringPrefixSize + len(z.Addr) + msgp.Uint64Size + msgp.BoolSize + msgp.ArrayHeaderSize
 	for za0001 := range z.Pollers {
 		s += z.Pollers[za0001].Msgsize()
 	}

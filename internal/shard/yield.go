@@ -47,8 +47,8 @@ func (h *Host) preview(ctx context.Context, _ creds.Identity, req *handoffReques
 		return nil, nil, err
 	}
 	holders := o.leases.Holders()
-	if self := h.config.Load().NodeByBoot(h.Self); self != nil && self.Addr == req.Addr {
-		holders = 0 // nobody has to follow
+	if self := h.config.Load().NodeByBoot(h.Self); req.Paced || self != nil && self.Addr == req.Addr {
+		holders = 0 // nobody has to follow, or they are accounted for
 	} else if self != nil && self.State == config.Active { // a node that is leaving lets the receivers set the pace
 		if err := h.pace.holders(ctx, holders); err != nil {
 			return nil, nil, err
