@@ -111,7 +111,11 @@ func TestDataSurvivesFlushesThatRaceWithChanges(t *testing.T) {
 		_, err := tree.do(fsop.Change{Remove: &fsop.Remove{Dir: ident.Root, Name: "f"}})
 		must(t, err)
 		for _, open := range []bool{true, false} {
-			must(t, f.shard.update(func(t *Txn) error { _, err := t.Purge(f.shard.last, func(ident.Ino) bool { return open }); return err }))
+			through := f.shard.last
+			if open {
+				must(t, f.shard.update(func(t *Txn) error { t.Keep([]ident.Ino{f.ino}); return nil }))
+			}
+			must(t, f.shard.update(func(t *Txn) error { _, err := t.Purge(through); return err }))
 			if _, err := f.shard.view().Attr(f.ino); (err == nil) != open {
 				t.Fatalf("open is %v, and after a purge the inode gives %v", open, err)
 			}

@@ -21,6 +21,8 @@ const (
 	classDecision = 'w' // transaction → Decision
 	classPatch    = 'p' // position, index → patch. Also the queue of what is to be flushed
 	classOrphan   = 'o' // position, inode → marker. The queue of what is to be purged
+	classKept     = 'h' // inode → kept. When a client last said that it had an orphan open
+	classListened = 'u' // → listened
 	classAnswer   = 'r' // client, slot → Answer
 	classPack     = 'k' // pack → packUse
 	classSparse   = 'q' // tenths still live, pack → marker. The queue of what is worth compacting
@@ -57,6 +59,7 @@ func number(key string, n int) uint64 { return binary.BigEndian.Uint64([]byte(ke
 
 func inodeKey(ino ident.Ino) string  { return key(classInode, uint64(ino)) }
 func xattrsKey(ino ident.Ino) string { return key(classXattrs, uint64(ino)) }
+func keptKey(ino ident.Ino) string   { return key(classKept, uint64(ino)) }
 func locksKey(ino ident.Ino) string  { return key(classLocks, uint64(ino)) }
 
 func entryKey(dir ident.Ino, name string) string {

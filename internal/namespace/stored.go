@@ -1,13 +1,15 @@
 package namespace
 
 import (
+	"time"
+
 	"github.com/shoal-fs/shoal/internal/chunk"
 	"github.com/shoal-fs/shoal/internal/fsop"
 	"github.com/shoal-fs/shoal/internal/ident"
 )
 
 //go:generate go tool msgp -io=false -tests=false -unexported
-//msgp:vartuple record write inode chunkState patch xattrs locks Answer packUse Summary
+//msgp:vartuple record write inode chunkState patch xattrs locks Answer packUse Summary kept listened listenedUntil
 //msgp:limit arrays:1048576
 
 // formatVersion covers log records, and the keys and values in them and in runs.
@@ -72,6 +74,17 @@ type Answer struct {
 
 // packUse counts the data in a pack, and how much of it is still some chunk's base. 0 < Live <= Stored.
 type packUse struct{ Stored, Live int64 }
+
+type kept struct{ At ident.Pos }
+
+// listened is the clock by which orphans age. It is in the log, so it goes on from owner to owner.
+type listened struct{ Marks []listenedUntil } // in order; only the first is as old as fsop.KeepOpenFor
+
+// listenedUntil says that clients could reach the shard for at least so long between the mark before and this one.
+type listenedUntil struct {
+	Pos ident.Pos
+	For time.Duration
+}
 
 // Summary counts what a shard holds, so that an idle shard need scan nothing.
 type Summary struct {

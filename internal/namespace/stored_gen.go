@@ -343,6 +343,211 @@ func (z *inode) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *kept) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 1
+	o = append(o, 0x91)
+	o, err = z.At.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "At")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *kept) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.At.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "At")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *kept) Msgsize() (s int) {
+	s = 1 + z.At.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *listened) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 1
+	o = append(o, 0x91)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Marks)))
+	for za0001 := range z.Marks {
+		// array header, size 2
+		o = append(o, 0x92)
+		o, err = z.Marks[za0001].Pos.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Marks", za0001, "Pos")
+			return
+		}
+		o = msgp.AppendDuration(o, z.Marks[za0001].For)
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *listened) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Marks")
+			return
+		}
+		if zb0002 > zd3e68540limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Marks) >= int(zb0002) {
+			z.Marks = (z.Marks)[:zb0002]
+		} else {
+			z.Marks = make([]listenedUntil, zb0002)
+		}
+		for za0001 := range z.Marks {
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Marks", za0001)
+				return
+			}
+			for zb0003 > 0 {
+				bts, err = z.Marks[za0001].Pos.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Marks", za0001, "Pos")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				z.Marks[za0001].For, bts, err = msgp.ReadDurationBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Marks", za0001, "For")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				for ; zb0003 > 0; zb0003-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *listened) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize
+	for za0001 := range z.Marks {
+		s += 1 + z.Marks[za0001].Pos.Msgsize() + msgp.DurationSize
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *listenedUntil) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.Pos.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Pos")
+		return
+	}
+	o = msgp.AppendDuration(o, z.For)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *listenedUntil) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Pos.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Pos")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.For, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "For")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *listenedUntil) Msgsize() (s int) {
+	s = 1 + z.Pos.Msgsize() + msgp.DurationSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *locks) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 1

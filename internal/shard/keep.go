@@ -13,12 +13,13 @@ import (
 // maxLockWait bounds how long one request waits for a file lock to be free.
 const maxLockWait = time.Minute
 
-// keeping is what clients have lately said that they still use. It is not in the log: a new owner gives every client
-// the full time to say so again. The owner's mu guards it.
+// keeping is which clients have lately said that they still hold locks. It is not in the log: a new owner gives every
+// client the full time to say so again. The owner's mu guards it.
 type keeping struct {
 	// since is when the owner began to listen without a break. Silence before that counts for nothing.
-	since   clock.Instant
-	open    map[ident.Ino]clock.Instant
+	since clock.Instant
+	// marked is when it last told the orphans' clock how long it had listened.
+	marked  clock.Instant
 	lockers map[ident.Client]clock.Instant
 }
 
@@ -26,12 +27,8 @@ func (o *owner) keep(ctx context.Context, req *fsop.KeepRequest) (*fsop.KeepRepl
 	reply := &fsop.KeepReply{}
 	// The visible state would confirm a lock whose breaking is already in the log.
 	return reply, o.update(ctx, func(t *namespace.Txn) error {
-		now := o.host.Clock.Now()
-		o.keeping.lockers[req.Client] = now
-		// An inode that still has a name is safe until long after the client's next Keep.
-		for i := 0; o.summary.Orphans > 0 && i < len(req.Open); i++ {
-			o.keeping.open[req.Open[i]] = now
-		}
+		o.keeping.lockers[req.Client] = o.host.Clock.Now()
+		t.Keep(req.Open)
 		reply.Unlocked = nil
 		for _, ino := range req.Locked {
 			if has, err := t.HasLock(ino, req.Client); err != nil {

@@ -109,3 +109,35 @@ func TestDeadClientsLockIsFreedWhileAPurgeWaitsForTheBucket(t *testing.T) {
 		}
 	})
 }
+
+func TestOrphansAgeAcrossOwners(t *testing.T) {
+	simulate(t, simcluster.Options{Seed: 27, Shards: 1}, func(w world) {
+		c := w.client("writer")
+		closed, held := w.create(c, ident.Root, "closed", syscall.S_IFREG), w.create(c, ident.Root, "held", syscall.S_IFREG)
+		holder := w.client("holder")
+		holder.Open(held)
+		w.must(c.Remove(w.ctx, root, fsop.Remove{Dir: ident.Root, Name: "closed"}))
+		w.must(c.Remove(w.ctx, root, fsop.Remove{Dir: ident.Root, Name: "held"}))
+		restartAll := func(times int) {
+			for range times {
+				time.Sleep(30 * time.Second)
+				w.Kill(simcluster.AllNodes)
+				w.Start(simcluster.AllNodes)
+			}
+		}
+		exists := func(ino ident.Ino) bool { _, _, err := c.Stat(w.ctx, ino); return !errors.Is(err, syscall.ESTALE) }
+
+		restartAll(10)
+		if exists(closed) || !exists(held) {
+			w.Fatalf("after 5 minutes of takeovers the closed file exists: %v, and the open one: %v", exists(closed), exists(held))
+		}
+		w.Cut("holder")
+		restartAll(3)
+		if !exists(held) {
+			w.Fatal("a file was purged 90 s after its holder fell silent")
+		}
+		if restartAll(7); exists(held) {
+			w.Error("a file is still there 5 minutes after its holder fell silent")
+		}
+	})
+}

@@ -81,7 +81,7 @@ func (h *Host) newOwner(id ident.Shard, epoch ident.Epoch) *owner {
 			holds: namespace.Holds{}, wanted: map[fsop.Key]int{},
 			intents: map[namespace.TxID]chan struct{}{}, running: map[namespace.TxID]chan struct{}{},
 		},
-		keeping:   keeping{open: map[ident.Ino]clock.Instant{}, lockers: map[ident.Client]clock.Instant{}},
+		keeping:   keeping{lockers: map[ident.Client]clock.Instant{}},
 		tiering:   tiering{turn: make(chan struct{}, 1), nudge: make(chan struct{}, 1)},
 		history:   history{longest: max(keepAnswersFor, h.FlushAfter+spareFor)},
 		departure: departure{turn: make(chan struct{}, 1)},

@@ -29,7 +29,7 @@ func (o *owner) tidyLoop() {
 	ticker := time.NewTicker(tidyEvery)
 	defer ticker.Stop()
 	previous := o.host.Clock.Now()
-	purged, forgot := previous, previous
+	purged, forgot := previous.Add(-purgeEvery), previous
 	var breaking, purging, forgetting atomic.Bool
 	for {
 		select {
@@ -51,9 +51,9 @@ func (o *owner) tidyLoop() {
 		if o.summary.LockedInodes > 0 && o.listenedFor(fsop.KeepLocksFor) {
 			o.aside(&breaking, "free the locks of silent clients", o.breakLocks)
 		}
-		if now.Sub(purged) > purgeEvery && o.listenedFor(fsop.KeepOpenFor) {
+		if now.Sub(purged) >= purgeEvery && o.summary.Orphans > 0 {
 			purged = now
-			o.aside(&purging, "purge unlinked files", func() error { return o.purge(now) })
+			o.aside(&purging, "purge unlinked files", o.purge)
 		}
 		if now.Sub(forgot) > keepAnswersFor {
 			forgot = now
@@ -93,16 +93,18 @@ func (o *owner) afterLogEnds() {
 	}
 }
 
-func (o *owner) purge(now clock.Instant) error {
-	o.mu.Lock()
-	maps.DeleteFunc(o.keeping.open, func(_ ident.Ino, at clock.Instant) bool { return now.Sub(at) > fsop.KeepOpenFor })
-	through, more := o.history.olderThan(now, fsop.KeepOpenFor), o.summary.Orphans > 0
-	o.mu.Unlock()
-	for more {
-		err := o.update(o.ctx, func(t *namespace.Txn) (err error) {
-			if more = o.listenedFor(fsop.KeepOpenFor); !more {
-				return nil
-			}
+func (o *owner) purge() error {
+	var through ident.Pos
+	err := o.update(o.ctx, func(t *namespace.Txn) (err error) {
+		// The bound is for a pause of this process that tidyLoop has yet to notice.
+		now := o.host.Clock.Now()
+		if through, err = t.Listened(min(now.Sub(max(o.keeping.since, o.keeping.marked)), 2*purgeEvery)); err == nil {
+			o.keeping.marked = now
+		}
+		return err
+	})
+	for more := through > 0; more && err == nil; {
+		err = o.update(o.ctx, func(t *namespace.Txn) (err error) {
 			var missing *tier.Cold // one by one, each block would cost a request's wait and a fresh start
 			t.PreviewPurge(through, func(err error) {
 				if cold, isCold := errors.AsType[*tier.Cold](err); isCold {
@@ -112,14 +114,11 @@ func (o *owner) purge(now clock.Instant) error {
 			if missing != nil {
 				return missing
 			}
-			more, err = t.Purge(through, func(ino ident.Ino) bool { return o.keeping.open[ino] != 0 })
+			more, err = t.Purge(through)
 			return err
 		})
-		if err != nil {
-			return err
-		}
 	}
-	return nil
+	return err
 }
 
 func (o *owner) forgetAnswers(now clock.Instant) error {
