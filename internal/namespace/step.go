@@ -104,6 +104,8 @@ func (t *Txn) giveBirth(ino ident.Ino, born *fsop.Inode) fsop.Attr {
 	return node.Attr
 }
 
+func (step *EntryStep) onlyConfirms() bool { return step.Becomes == step.Was }
+
 // setEntry needs only its own name and the directory's permissions, so intents on different names can share a
 // directory: what they do to its times and link count commutes.
 func (t *Txn) setEntry(ino ident.Ino, step *EntryStep) error {
@@ -112,7 +114,7 @@ func (t *Txn) setEntry(ino ident.Ino, step *EntryStep) error {
 		return err
 	}
 	t.outdate(fsop.NameKey(ino, step.Name))
-	if step.Becomes == step.Was { // the step only confirms the name, and holds it
+	if step.onlyConfirms() { // it still holds the name
 		return nil
 	}
 	dir := inode{Attr: attr}
