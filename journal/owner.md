@@ -65,3 +65,8 @@ confirm what it saw. The same steps serve one shard and several, so rename is wr
 counter that is read before the ancestors and raised by the rename, which needs no lock to be released after a crash.
 A retried prepare can arrive after its transaction has finished, and would then have been committed a second time. The
 decision therefore names the position of each intent that it commits.
+
+**A fault found by reading.** A rename between two links of one file changes nothing, but still confirms both names by a
+transaction. Its intents held the names and not their directories, and yet were checked again as they finished. A `chmod`
+in between made the participant panic, and then each owner after it. The storms never did both at once. A property test
+now puts random changes between every intent's two ends, and found this within 26 cases.

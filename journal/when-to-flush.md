@@ -34,3 +34,9 @@ holds back trimming, so it stops at 30% full, and for files that outlive their p
 ## Left as it is
 With 128 MiB journals the bucket took 37 and 48% more bytes, in two runs, than were written, probably because a pressed flush takes chunks that
 are still growing. Leaving those out would make packs smaller just when PUTs are scarce.
+
+## Chunks that grow while their pack waits
+A round deals chunks into packs by their lengths, and may then wait minutes for memory behind a throttled bucket. The pack
+was laid out from the lengths after that wait, so thousands of files that had just been begun could make one of gigabytes,
+beyond both the memory reserved and the 32 bits of an offset. A pack now takes more memory only if it is free, stops at
+64 MiB, and leaves the rest to another. Cutting at the reserved size would have cost a PUT whenever any chunk had grown.
