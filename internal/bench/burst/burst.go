@@ -15,6 +15,9 @@ import (
 	"github.com/shoal-fs/shoal/internal/bench/target"
 )
 
+// Patience suits a burst's Judge. All writers may wait for full journals, and frames that they left unwritten would seem lost.
+const Patience = 10 * time.Minute
+
 // Burst is one machine's share of the frames. Its methods tell Judge of whatever goes wrong.
 type Burst struct {
 	Targets []target.FS

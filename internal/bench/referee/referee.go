@@ -20,6 +20,9 @@ const (
 
 // Referee judges one run. The zero Referee is ready for use, by any number of goroutines.
 type Referee struct {
+	// Patience, if longer than usual, is how long a call may take before its caller is left behind.
+	Patience time.Duration
+
 	mu      sync.Mutex
 	verdict Verdict
 }
@@ -66,7 +69,7 @@ func (r *Referee) Run(ctx context.Context, n int, work func(i int, caller *Calle
 		case <-ticker.C:
 			hung := 0
 			for _, caller := range callers {
-				if caller != nil && caller.inspect() > abandonAfter {
+				if caller != nil && caller.inspect() > max(abandonAfter, r.Patience) {
 					hung++
 				}
 			}
