@@ -16,6 +16,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"net/rpc"
 	"os"
 	"path/filepath"
 	"strings"
@@ -37,7 +38,8 @@ type Cluster struct {
 	// Progress, if set, is told what a long call is doing.
 	Progress func(step string)
 
-	dir string // absolute, and without symbolic links
+	dir     string      // absolute, and without symbolic links
+	starter *rpc.Client // nil unless StartThrough was called
 }
 
 // Open returns the cluster in dir, whether or not it is running.

@@ -57,21 +57,19 @@ func (p process) start(ctx context.Context, s *state) error {
 	defer log.Close()
 	fmt.Fprintf(log, "%s%s\n", runMarker, time.Now().Format(time.RFC3339Nano))
 
-	command := exec.Command(p.cluster.programPath(), append(args, "--tether", p.tetherPath(), "--debug-listen", "127.0.0.1:0")...)
-	command.Dir, command.Env, command.Stdout, command.Stderr = "/", environment(s.Options), log, log
-	command.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
-	if s.Options.DieWithCaller {
-		command.SysProcAttr.Pdeathsig = syscall.SIGKILL
+	launch := Launch{
+		Program: p.cluster.programPath(), Args: append(args, "--tether", p.tetherPath(), "--debug-listen", "127.0.0.1:0"),
+		Env: environment(s.Options), Log: p.logPath(), DieWithCaller: s.Options.DieWithCaller,
 	}
 	return p.withTether(func(t *tether.Tether) error {
 		t.Reset()
-		exited, err := spawn(command)
-		if err != nil {
-			return fmt.Errorf("start %v: %w", p, err)
-		}
+		exited := p.cluster.spawn(launch)
 		return poll(context.WithoutCancel(ctx), func() (bool, error) {
 			select {
-			case <-exited:
+			case err := <-exited:
+				if err != nil {
+					return false, fmt.Errorf("start %v: %w", p, err)
+				}
 				return false, p.exited()
 			default:
 				pid, err := t.PID()
@@ -79,19 +77,6 @@ func (p process) start(ctx context.Context, s *state) error {
 			}
 		})
 	})
-}
-
-// spawn starts the command, and reaps it for as long as this process lives.
-func spawn(command *exec.Cmd) (exited <-chan struct{}, err error) {
-	started, reaped := make(chan error), make(chan struct{})
-	go func() {
-		runtime.LockOSThread() // Pdeathsig fires when the starting thread ends
-		defer runtime.UnlockOSThread()
-		started <- command.Start()
-		_ = command.Wait() // the log has the cause
-		close(reaped)
-	}()
-	return reaped, <-started
 }
 
 // prepare readies the process's folders and returns its arguments.

@@ -36,6 +36,21 @@ func (c *Cluster) Scale(ctx context.Context, count int) error {
 	return c.converge(ctx, count)
 }
 
+// Enlarge starts the nodes that a cluster of count has not yet had. It waits for nothing, and touches no other node.
+func (c *Cluster) Enlarge(ctx context.Context, count int) error {
+	if err := ValidateNodes(count); err != nil {
+		return err
+	}
+	return c.whileUp(ctx, func(s *state) error {
+		added := firstOf(count, c.node)[min(s.Options.Nodes, count):]
+		s.Options.Nodes += len(added)
+		if err := c.save(s); err != nil {
+			return err
+		}
+		return each(added, func(p process) error { return p.start(ctx, s) })
+	})
+}
+
 // converge keeps nothing between its rounds, so it can be interrupted, repeated and run beside faults.
 func (c *Cluster) converge(ctx context.Context, count int) error {
 	cluster, err := c.dialAdmin(ctx)

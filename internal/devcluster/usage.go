@@ -62,6 +62,17 @@ func (p process) figure(ctx context.Context, profile string, line *regexp.Regexp
 	return figure, err
 }
 
+// StoredBytes adds up the objects in the bucket.
+func (c *Cluster) StoredBytes() (bytes int64, _ error) {
+	objects, err := os.ReadDir(c.path("bucket"))
+	for _, object := range objects {
+		if info, err := object.Info(); err == nil { // or else it has just been deleted
+			bytes += info.Size()
+		}
+	}
+	return bytes, err
+}
+
 // LargestNode returns the resident memory, in bytes, of the running node that has most.
 func (c *Cluster) LargestNode() (most int64, _ error) {
 	for _, p := range c.nodes() {
