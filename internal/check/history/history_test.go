@@ -49,6 +49,8 @@ func TestDoctoredHistories(t *testing.T) {
 	ino := func(name Slot, ino uint64) step { return got(at(Stat, name, 0), Reply{Ino: ino}) }
 	move := Request{Verb: Rename, Name: "a/f0", To: "b/f0"}
 	stat := Request{Verb: Stat}
+	raised := func(to int) step { return got(Request{Verb: Raise}, Reply{Size: to}) }
+	marked := func(verb Verb, id ID) step { return got(Request{Verb: verb}, Reply{Contents: []ID{id}}) }
 
 	// Each history is legal if it ends in right, and not if it ends in wrong.
 	for name, c := range map[string]struct {
@@ -84,6 +86,13 @@ func TestDoctoredHistories(t *testing.T) {
 		"full directory gone":   {Names, []step{done(at(Mkdir, Nest, 1)), done(at(Create, Nested, 2))}, refused(at(Remove, Nest, 0), syscall.ENOTEMPTY), done(at(Remove, Nest, 0))},
 		"file in no directory":  {Names, nil, refused(at(Create, Nested, 2), syscall.ENOENT), done(at(Create, Nested, 2))},
 		"wrong link count":      {Names, []step{done(at(Link, "a/f0", 1)), done(move)}, got(at(Links, "", 1), Reply{Size: 1}), got(at(Links, "", 1), Reply{Size: 2})},
+
+		"two holders of a lock": {Marks, []step{raised(1)}, beside(raised(2)), beside(raised(1))},
+		"raise with no lock":    {Marks, []step{refused(Request{Verb: Raise}, syscall.EAGAIN)}, got(Request{Verb: Read}, Reply{}), got(Request{Verb: Read}, Reply{Size: 1})},
+		"stale attribute":       {Marks, []step{done(at(SetXattr, "", 1)), done(at(SetXattr, "", 2))}, marked(GetXattr, 2), marked(GetXattr, 1)},
+		"removed attribute":     {Marks, []step{done(at(SetXattr, "", 1)), done(at(RemoveXattr, "", 0))}, refused(at(GetXattr, "", 0), syscall.ENODATA), marked(GetXattr, 1)},
+		"attribute made twice":  {Marks, []step{done(at(CreateXattr, "", 1))}, beside(refused(at(CreateXattr, "", 2), syscall.EEXIST)), beside(done(at(CreateXattr, "", 2)))},
+		"stale target":          {Marks, []step{done(at(Symlink, "", 1)), done(at(Publish, "", 2))}, marked(Readlink, 2), marked(Readlink, 1)},
 	} {
 		t.Run(name, func(t *testing.T) {
 			if err := historyOf(c.kind, append(c.before, c.right)).Check().Err(); err != nil {

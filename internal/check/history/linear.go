@@ -47,6 +47,8 @@ func (p *partition) model() porcupine.Model {
 		return modelOf(fileState{Perm: FirstPerm}, stepFile)
 	case Log:
 		return modelOf(0, orderOf(p.ops).step)
+	case Marks:
+		return modelOf(marksState{}, stepMarks)
 	default:
 		return modelOf(namesState{}, stepNames)
 	}

@@ -5,6 +5,7 @@ package history
 import (
 	"encoding/json"
 	"math"
+	"slices"
 	"syscall"
 	"time"
 )
@@ -17,6 +18,7 @@ const (
 	File  Kind = "file"  // up to Cells equal pieces of one file, and its permissions
 	Log   Kind = "log"   // a file of equal records that is only appended to
 	Names Kind = "names" // the Slots of two directories
+	Marks Kind = "marks" // an extended attribute, a symbolic link, and a counter that a lock guards
 )
 
 // Object is a part of the tree whose operations are checked together. Operations on the zero Object follow no model:
@@ -55,9 +57,20 @@ const (
 	Publish  Verb = "publish"  // a new file that holds ID, by renaming it over Name
 	Remove   Verb = "remove"   // unlink or rmdir of Name
 	Rename   Verb = "rename"   // Name to To
+
+	// Of Marks, Read gives the counter as Size, and Publish and Remove act on the symbolic link.
+	Readlink    Verb = "readlink"
+	Symlink     Verb = "symlink" // to ID
+	GetXattr    Verb = "getxattr"
+	SetXattr    Verb = "setxattr"    // to ID
+	CreateXattr Verb = "createxattr" // the same, exclusively
+	RemoveXattr Verb = "removexattr"
+	Raise       Verb = "raise" // take the lock if it is free, read the counter, write one more, and unlock
 )
 
-func (v Verb) changes() bool { return v != Read && v != Stat && v != List && v != Links }
+func (v Verb) changes() bool {
+	return !slices.Contains([]Verb{Read, Stat, List, Links, Readlink, GetXattr}, v)
+}
 
 // Request is what a client sent.
 type Request struct {

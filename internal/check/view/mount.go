@@ -64,6 +64,45 @@ func (m mount) Rename(from, to string) error {
 	return uninterrupted(func() error { return unix.Renameat(int(m.root), from, int(m.root), to) })
 }
 
+func (m mount) Symlink(target, name string) error {
+	return uninterrupted(func() error { return unix.Symlinkat(target, int(m.root), name) })
+}
+
+func (m mount) Readlink(name string) (string, error) {
+	return shortText(func(p []byte) (int, error) { return unix.Readlinkat(int(m.root), name, p) })
+}
+
+func (mount) GetXattr(file File, name string) (string, error) {
+	return shortText(func(p []byte) (int, error) { return unix.Fgetxattr(int(file.(descriptor)), name, p) })
+}
+
+func shortText(read func([]byte) (int, error)) (string, error) {
+	text := make([]byte, 256)
+	n, err := transferred(func() (int, error) { return read(text) })
+	return string(text[:n]), err
+}
+
+func (mount) SetXattr(file File, name, value string, exclusive bool) error {
+	flags := 0
+	if exclusive {
+		flags = unix.XATTR_CREATE
+	}
+	return uninterrupted(func() error { return unix.Fsetxattr(int(file.(descriptor)), name, []byte(value), flags) })
+}
+
+func (mount) RemoveXattr(file File, name string) error {
+	return uninterrupted(func() error { return unix.Fremovexattr(int(file.(descriptor)), name) })
+}
+
+func (mount) TryLock(file File) (unlock func() error, err error) {
+	set := func(kind int16) error {
+		return uninterrupted(func() error {
+			return unix.FcntlFlock(uintptr(file.(descriptor)), unix.F_OFD_SETLK, &unix.Flock_t{Type: kind})
+		})
+	}
+	return func() error { return set(unix.F_UNLCK) }, set(unix.F_WRLCK)
+}
+
 func (m mount) List(name string) ([]string, error) {
 	dir, err := m.root.open(name, unix.O_RDONLY|unix.O_DIRECTORY)
 	if err != nil {

@@ -13,9 +13,20 @@ type FS interface {
 	Unlink(name string) error
 	Link(from, to string) error
 	Rename(from, to string) error
+	Symlink(target, name string) error
+	Readlink(name string) (string, error)
 	// List returns the names in a directory of no more than a few dozen.
 	List(dir string) ([]string, error)
 	Close() error
+}
+
+// Kernel is what a mount can do besides, with the files that it has opened.
+type Kernel interface {
+	GetXattr(file File, name string) (string, error)
+	SetXattr(file File, name, value string, exclusive bool) error
+	RemoveXattr(file File, name string) error
+	// TryLock locks the whole file for this descriptor alone, or fails with EAGAIN.
+	TryLock(file File) (unlock func() error, err error)
 }
 
 // File is an open file.

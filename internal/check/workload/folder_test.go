@@ -3,11 +3,13 @@ package workload_test
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
 	"time"
 
+	"github.com/shoal-fs/shoal/internal/check/history"
 	"github.com/shoal-fs/shoal/internal/check/view"
 	"github.com/shoal-fs/shoal/internal/check/workload"
 )
@@ -80,6 +82,39 @@ func TestOnlyADoomedClientMayGetErrors(t *testing.T) {
 		run.Stop()
 		if verdict := run.History().Check(); (verdict.Err() == nil) != doomed || verdict.Unanswered == 0 {
 			t.Errorf("doomed is %v, %d calls had no answer, and the verdict is %v", doomed, verdict.Unanswered, verdict.Err())
+		}
+	}
+}
+
+// lawless grants every lock.
+type lawless struct {
+	view.FS
+	view.Kernel
+}
+
+func (lawless) TryLock(view.File) (func() error, error) { return func() error { return nil }, nil }
+
+func TestMarksNoticeLocksThatKeepNobodyOut(t *testing.T) {
+	for _, locking := range []bool{true, false} {
+		_, fs, _ := onFolder(t)
+		run, err := workload.Start(t.Context(), workload.Options{Root: "marks", Marks: true, Sets: 1, Pace: 5 * time.Millisecond}, fs)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if !locking {
+			fs = lawless{fs, fs.(view.Kernel)}
+		}
+		for range 4 {
+			run.Join("c", fs)
+		}
+		for raises := 0; raises < 100; time.Sleep(100 * time.Millisecond) {
+			raises = len(slices.DeleteFunc(run.History().Ops, func(op history.Op) bool { return op.Request.Verb != history.Raise }))
+		}
+		run.Stop()
+		// A local disk does not keep reads and writes of the other objects apart.
+		failures := run.History().Check().Failures
+		if slices.ContainsFunc(failures, func(f string) bool { return strings.Contains(f, "/marks-") }) == locking {
+			t.Errorf("locking is %v, and the failures are %q", locking, failures)
 		}
 	}
 }

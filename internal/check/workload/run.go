@@ -17,6 +17,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -38,6 +39,8 @@ type Options struct {
 	// Sets is how many of each subject there are: a small file, a file across a chunk boundary, a log and a pair of
 	// directories. Each client has a reader and a writer for each subject. The default is 2.
 	Sets int
+	// Marks adds one subject of symbolic links, extended attributes and locks.
+	Marks bool
 	// Pace is the mean pause between a reader's calls. Writers pause for longer.
 	Pace time.Duration
 	// LedgerDirs is how many directories, and so about how many shards, the ledger spreads over. The default is 16.
@@ -85,8 +88,12 @@ func Start(ctx context.Context, o Options, setup view.FS) (*Run, error) {
 	for i := range o.LedgerDirs {
 		making.Go(func() error { return maker.newThread().mkdir(r.ledgerDir(i)) })
 	}
-	for i := range o.Sets * len(layouts) {
-		s := &subject{run: r, number: i, layout: layouts[i%len(layouts)]}
+	chosen := slices.Repeat(layouts, o.Sets)
+	if o.Marks {
+		chosen = append(chosen, marks{})
+	}
+	for i, layout := range chosen {
+		s := &subject{run: r, number: i, layout: layout}
 		r.subjects = append(r.subjects, s)
 		making.Go(func() error { return s.renew(maker.newThread()) })
 	}

@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"errors"
 	"math/rand/v2"
 	"time"
 
@@ -26,7 +27,7 @@ func (c *Client) newThread() *thread {
 	return &thread{Client: c, number: int(number), random: c.run.random(uint64(number))}
 }
 
-// do records a call on an object. An error is a failure, unless the client is doomed.
+// do records a call on an object. An error is a failure, unless the client is doomed or has lost a lock.
 func (t *thread) do(on history.Object, request history.Request, call func() (history.Reply, error)) (history.Reply, error) {
 	op, err := t.run.Do(history.Op{Client: t.name, Thread: t.number, Object: on, Request: request}, call)
 	switch {
@@ -34,7 +35,7 @@ func (t *thread) do(on history.Object, request history.Request, call func() (his
 		return *op.Reply, nil
 	case t.doomed.Load():
 		t.stop()
-	default:
+	case !errors.Is(err, errLockLost):
 		t.run.Fail("unexpected error: %v", op)
 	}
 	return history.Reply{}, err
