@@ -37,11 +37,11 @@ func fullJournal(r *rig, number int) {
 	}
 	var writing sync.WaitGroup
 	r.step("fill the journals", func(ctx context.Context) error {
-		options, err := devcluster.Remembered(r.cluster.Dir())
+		room, err := r.journalRoom()
 		if err != nil {
 			return err
 		}
-		burst := options.JournalSize * int64(r.settings.cluster.Nodes) / int64(len(zones)) * 3 / 2
+		burst := room * 3 / 2
 		for _, m := range r.members {
 			writing.Go(func() { m.Deposit(burst / int64(len(r.members)*ledgerDirs)) })
 		}
@@ -65,6 +65,12 @@ func fullJournal(r *rig, number int) {
 		r.result.Counts["bytes audited on two zones"] += r.audit().Bytes
 	}
 	rebuild()
+}
+
+// journalRoom is how many bytes the journals hold three copies of.
+func (r *rig) journalRoom() (int64, error) {
+	options, err := devcluster.Remembered(r.cluster.Dir())
+	return options.JournalSize * int64(r.settings.cluster.Nodes) / int64(len(zones)), err
 }
 
 func (r *rig) awaitSaturation(ctx context.Context) error {
@@ -145,6 +151,17 @@ func (r *rig) deleteFolders(names ...string) {
 				err = errors.Join(err, os.RemoveAll(filepath.Join(r.nodeFolder(r.nthNode(n)), name)))
 			}
 		}
+		return err
+	})
+}
+
+func (r *rig) requireThrottling() {
+	r.step("count the throttled requests", func(ctx context.Context) error {
+		counters, err := r.cluster.StoreCounters(ctx)
+		if err == nil && counters.Throttled == 0 {
+			r.run.Fail("the bucket throttled none of the requests, so the run shows nothing of that")
+		}
+		r.result.Counts["bucket requests throttled"] = int64(counters.Throttled)
 		return err
 	})
 }

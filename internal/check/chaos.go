@@ -13,11 +13,8 @@ import (
 	"github.com/shoal-fs/shoal/internal/devcluster"
 )
 
-const (
-	// longestFault is well over a lease, so faults end before, during and after a takeover.
-	longestFault = 8 * time.Second
-	scalingTurn  = 4 * time.Second
-)
+// longestFault is well over a lease, so faults end before, during and after a takeover.
+const longestFault = 8 * time.Second
 
 var outages = []devcluster.Action{devcluster.Kill, devcluster.Pause, devcluster.Cut}
 
@@ -61,18 +58,10 @@ func (r *rig) keepScaling(ctx context.Context, random *rand.Rand) {
 	}
 }
 
-// scale steers in turns, between which a mount can be paused. The cluster goes on moving shards meanwhile.
 func (r *rig) scale(ctx context.Context, nodes int) error {
-	for deadline := time.Now().Add(2 * stepTimeout); ; {
-		r.mayFork <- struct{}{}
-		turn, cancel := context.WithTimeout(ctx, scalingTurn)
-		err := r.cluster.Scale(turn, nodes)
-		unfinished := err != nil && turn.Err() != nil && ctx.Err() == nil
-		cancel()
-		if <-r.mayFork; !unfinished || time.Now().After(deadline) {
-			return err
-		}
-	}
+	ctx, cancel := context.WithTimeout(ctx, 2*stepTimeout)
+	defer cancel()
+	return r.cluster.Scale(ctx, nodes)
 }
 
 func (r *rig) awaitHealth(ctx context.Context) error {

@@ -18,14 +18,18 @@ import (
 	"github.com/shoal-fs/shoal/internal/devcluster"
 )
 
+const starterFlag = "starter"
+
 // settings are the command's flags.
 type settings struct {
 	seed     uint64
 	trials   int // zero for each scenario's own number
 	duration time.Duration
+	excused  time.Duration
 	clients  int
 	folder   string
 	json     bool
+	starter  bool
 
 	cluster devcluster.Options // of the check's own clusters
 	given   access             // to somebody else's
@@ -58,6 +62,7 @@ Scenarios:
 	flags.Uint64Var(&s.seed, "seed", 0, "decides the load and the faults (default: a new one)")
 	flags.IntVar(&s.trials, "trials", 0, "how often a scenario repeats its fault (default: its own number)")
 	flags.DurationVar(&s.duration, "duration", time.Minute, "how long chaos, soak and watch run")
+	flags.DurationVar(&s.excused, "excuse", 0, "let calls wait for this long at the start of watch, for faults that rule service out")
 	flags.IntVar(&s.clients, "clients", 3, "how many Go clients make load")
 	flags.StringVar(&s.folder, "folder", os.TempDir(), "the `folder` for the clusters, and for the evidence of a failure")
 	flags.BoolVar(&s.json, "json", false, "print one line of JSON for each scenario")
@@ -68,6 +73,8 @@ Scenarios:
 	flags.StringSliceVar(&s.given.mounts, "mount", nil, "watch through these mount `points`")
 	flags.StringSliceVar(&s.given.addrs, "addr", nil, "watch through Go clients of the nodes at `host:port`")
 	flags.StringVar(&s.given.credential, "credential", "", "the `file` of a client credential, with --addr")
+	flags.BoolVar(&s.starter, starterFlag, false, "only start the processes that the parent check asks for")
+	flags.Lookup(starterFlag).Hidden = true
 	cmd.MarkFlagsRequiredTogether("addr", "credential")
 	cmd.MarkFlagsMutuallyExclusive("dir", "addr")
 	cmd.MarkFlagsMutuallyExclusive("dir", "mount")
@@ -75,6 +82,9 @@ Scenarios:
 }
 
 func (s *settings) run(cmd *cobra.Command, names []string) error {
+	if s.starter {
+		return devcluster.ServeStarts()
+	}
 	chosen, err := s.choose(names)
 	if err != nil {
 		return fmt.Errorf("%w: see `%s --help`", err, cmd.CommandPath())
@@ -128,10 +138,14 @@ func (s *settings) choose(names []string) (chosen []scenario, _ error) {
 		return nil, errors.New("name a scenario, or all")
 	case s.trials < 0 || s.duration <= 0 || s.clients < 1:
 		return nil, errors.New("--trials, --duration and --clients must be above zero")
+	case s.excused < 0 || s.excused >= s.duration || s.excused > 0 && !isGiven:
+		return nil, errors.New("--excuse is only for watch, and must be shorter than --duration")
 	case isGiven && slices.ContainsFunc(chosen, func(c scenario) bool { return c.name != watch }):
 		return nil, errors.New("only watch takes --dir, --mount or --addr, since the other scenarios would damage that cluster")
 	case !isGiven && slices.Contains(names, watch):
 		return nil, errors.New("watch needs --dir, --mount or --addr")
+	case s.cluster.Nodes < 2*len(zones) && slices.ContainsFunc(chosen, func(c scenario) bool { return c.name == hardCasesName }):
+		return nil, errors.New(hardCasesName + " needs --nodes of at least 6")
 	case s.cluster.Mounts < 1 && slices.ContainsFunc(chosen, func(c scenario) bool { return c.needsMount }):
 		return nil, errors.New("the scenarios that fail a mount need --mounts of at least 1")
 	}

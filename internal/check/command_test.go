@@ -55,6 +55,28 @@ func TestScenariosKeepThePromises(t *testing.T) {
 	}
 }
 
+func TestAShortSoakRendersAndMeasures(t *testing.T) {
+	devtest.NeedFUSE(t)
+	output, err := execute(t, devtest.Options(t, devcluster.Options{}), "soak", "--duration=10s", "--json")
+	if output == "" {
+		t.Fatal(err)
+	}
+	got := parse(t, output)
+	for _, failure := range got.Failures {
+		if !strings.Contains(failure, "throttled none") { // so short a run may stay within the bucket's limit
+			t.Error(failure)
+		}
+	}
+	if got.Counts["render night's tasks"] == 0 || len(got.Usage) == 0 || got.UsageJudged {
+		t.Errorf("it did too little, or judged too soon: %s", output)
+	}
+	for _, trend := range got.Usage {
+		if trend.Highest == 0 {
+			t.Errorf("%s of %s was never measured", trend.Figure, trend.Of)
+		}
+	}
+}
+
 func TestWatchingTwoTreesThatDivergeFails(t *testing.T) {
 	output, err := execute(t, devcluster.Options{}, watch, "--duration=1ms", "--json", "--mount", t.TempDir()+","+t.TempDir())
 	got := parse(t, output)
@@ -87,6 +109,8 @@ func TestMistakesAreNamed(t *testing.T) {
 		"all --dir=/elsewhere":  "only watch takes",
 		"chaos --duration=0":    "above zero",
 		"mount-cut --mounts=0":  "--mounts of at least 1",
+		"hard-cases":            "--nodes of at least 6",
+		"chaos --excuse=1s":     "only for watch",
 		"chaos --nodes=2":       "one in each zone",
 		"watch --addr=nowhere:": "credential",
 	} {

@@ -33,7 +33,7 @@ func (s *settings) play(ctx context.Context, scenario scenario, progress io.Writ
 	}
 	r := &rig{
 		settings: s, access: s.given, evidence: folder, progress: progress,
-		random: rand.New(rand.NewPCG(s.seed, 0)), members: map[string]*member{}, mayFork: make(chan struct{}, 1),
+		random: rand.New(rand.NewPCG(s.seed, 0)), members: map[string]*member{},
 		result: &result{Scenario: scenario.name, Seed: s.seed, Timings: []*timing{}, Counts: map[string]int64{}},
 	}
 	defer func() {
@@ -68,13 +68,16 @@ func (s *settings) play(ctx context.Context, scenario scenario, progress io.Writ
 
 func (r *rig) start(scenario scenario) (err error) {
 	r.root = fmt.Sprintf("check-%08x", rand.Uint32())
-	options, load := r.settings.cluster, workload.Options{Seed: r.seed, Root: r.root, LedgerDirs: ledgerDirs}
+	options, load := r.settings.cluster, workload.Options{Seed: r.seed, Root: r.root, LedgerDirs: ledgerDirs, Marks: true}
 	if scenario.tune != nil {
 		scenario.tune(r.settings, &options, &load)
 	}
 	if scenario.name != watch {
 		options.Dir, options.DieWithCaller = filepath.Join(r.evidence, "cluster"), true
 		if r.cluster, err = devcluster.Up(r.ctx, options); err != nil {
+			return err
+		}
+		if r.endStarter, err = r.cluster.StartThrough("check", "--"+starterFlag); err != nil {
 			return err
 		}
 		r.access = accessTo(r.cluster)
@@ -102,8 +105,8 @@ func (r *rig) start(scenario scenario) (err error) {
 func (r *rig) judge() error {
 	if cause := context.Cause(r.ctx); cause != nil {
 		r.run.Fail("the scenario could not go on: %v", cause)
-		r.saveProfiles("", "goroutine")
 		r.run.Excuse(history.Everyone, "the scenario has been given up")
+		r.saveProfiles("", "goroutine")
 	} else if r.run.Stop() {
 		r.result.Audited = r.audit()
 	} else {
@@ -176,6 +179,9 @@ func (r *rig) saveProfiles(prefix string, kinds ...string) {
 func (r *rig) halt() (err error) {
 	if r.cluster != nil {
 		err = r.cluster.Abort() // first, so that no call is left waiting on a mount
+	}
+	if r.endStarter != nil {
+		r.endStarter()
 	}
 	if r.endLife(); r.run != nil {
 		r.run.Stop()

@@ -43,12 +43,13 @@ const (
 // Only the scenario's goroutine may change its fields.
 type rig struct {
 	*settings
-	cluster  *devcluster.Cluster // nil when watching
-	access   access
-	evidence string
-	progress io.Writer
-	random   *rand.Rand
-	result   *result
+	cluster    *devcluster.Cluster // nil when watching
+	endStarter func()
+	access     access
+	evidence   string
+	progress   io.Writer
+	random     *rand.Rand
+	result     *result
 
 	life    context.Context // of the clients
 	endLife context.CancelFunc
@@ -60,9 +61,6 @@ type rig struct {
 	own     view.FS // for the scenario's own calls
 	members map[string]*member
 	resizes atomic.Int64 // that have finished
-	// mayFork holds a token while a mount is paused, or a process may be started beside the scenario's goroutine.
-	// A new process closes its copies of the load's descriptors, and would wait for a paused mount to answer.
-	mayFork chan struct{}
 }
 
 // member is a client that makes load.
@@ -147,9 +145,6 @@ func (r *rig) inflict(action devcluster.Action, target string) (undo func()) {
 
 // inflictOnMount makes a fault on a mount, which is owed no service until undo. A killed one returns as a new client.
 func (r *rig) inflictOnMount(action devcluster.Action, number int) (undo func()) {
-	if action == devcluster.Pause {
-		r.mayFork <- struct{}{}
-	}
 	name := mountName(number)
 	m, owed := r.members[name], r.run.Excuse(name, fmt.Sprint(action, " ", name))
 	if action == devcluster.Kill {
@@ -165,9 +160,7 @@ func (r *rig) inflictOnMount(action devcluster.Action, number int) (undo func())
 			defer r.joinMount(number)
 		}
 		r.fault(undoing[action], name)
-		if owed(); action == devcluster.Pause {
-			<-r.mayFork
-		}
+		owed()
 	}
 }
 

@@ -4,13 +4,15 @@ import (
 	"fmt"
 	"strings"
 
+	"github.com/shoal-fs/shoal/internal/check/history"
 	"github.com/shoal-fs/shoal/internal/check/workload"
 	"github.com/shoal-fs/shoal/internal/devcluster"
 )
 
 const (
-	all   = "all"
-	watch = "watch"
+	all           = "all"
+	watch         = "watch"
+	hardCasesName = "hard-cases"
 )
 
 // scenario is one way to make faults. Its trial runs under load, and starts on a settled cluster.
@@ -38,10 +40,20 @@ var scenarios = []scenario{
 	{name: "old-disk", about: "the same with an old copy of its disk", trials: 4, trial: oldDisk},
 	{name: "full-journal", about: "a burst fills the journals, and then a zone is destroyed and the rest killed", trials: 2, trial: fullJournal},
 	{name: "bad-bucket", about: "the tree is restored from a bucket that loses replies and damages bodies", trials: 2, trial: badBucket},
+	{name: hardCasesName, about: "a burst fills the journals, a heavy node drains while two crash, and an owner wakes during scale-out", trials: 2, trial: hardCases},
 	mountFault("mount-pause", "a mount is paused", devcluster.Pause),
 	mountFault("mount-cut", "a mount is cut off", devcluster.Cut),
 	mountFault("mount-kill", "a mount is killed", devcluster.Kill),
-	{name: watch, about: "load on a given cluster, whose faults somebody else makes", trial: func(r *rig, _ int) { r.sleep(r.duration) }},
+	{name: watch, about: "load on a given cluster, whose faults somebody else makes", trial: watchGiven},
+}
+
+func watchGiven(r *rig, _ int) {
+	if r.excused > 0 {
+		owed := r.run.Excuse(history.Everyone, "--excuse")
+		r.sleep(r.excused)
+		owed()
+	}
+	r.sleep(r.duration - r.excused)
 }
 
 func catalogue() string {

@@ -7,7 +7,6 @@ import (
 
 	"github.com/shoal-fs/shoal/internal/bench/night"
 	"github.com/shoal-fs/shoal/internal/bench/referee"
-	"github.com/shoal-fs/shoal/internal/bench/target"
 	"github.com/shoal-fs/shoal/internal/check/workload"
 	"github.com/shoal-fs/shoal/internal/devcluster"
 	"github.com/shoal-fs/shoal/internal/standin"
@@ -104,47 +103,3 @@ func (r *rig) sparing(n int, fatal ...devcluster.Action) devcluster.Action {
 }
 
 func spared(n int) bool { return n%len(zones) == 0 }
-
-func (r *rig) requireThrottling() {
-	r.step("count the throttled requests", func(ctx context.Context) error {
-		counters, err := r.cluster.StoreCounters(ctx)
-		if err == nil && counters.Throttled == 0 {
-			return errors.New("the bucket throttled none, so the run shows nothing of that")
-		}
-		r.result.Counts["bucket requests throttled"] = int64(counters.Throttled)
-		return err
-	})
-}
-
-// targets returns the mounts and new Go clients, for a workload of the benchmarks.
-func (r *rig) targets() []target.FS {
-	targets := target.Mounts(r.access.mounts)
-	for i := range r.clients {
-		fsys, err := r.dial(i)
-		if err != nil {
-			r.abort(err)
-			break
-		}
-		targets = append(targets, target.Client{FS: fsys})
-		context.AfterFunc(r.life, func() { fsys.Close() })
-	}
-	return targets
-}
-
-func (r *rig) auditors() ([]target.FS, error) {
-	fsys, err := r.dial(0)
-	if err != nil {
-		return nil, err
-	}
-	context.AfterFunc(r.life, func() { fsys.Close() })
-	return []target.FS{target.Client{FS: fsys}}, nil
-}
-
-// failAt fails the scenario for each of these gates that a benchmark's workload has failed.
-func (r *rig) failAt(what string, verdict referee.Verdict, gates ...referee.Gate) {
-	for _, gate := range gates {
-		if failed := verdict.Failed[gate]; failed.Count > 0 {
-			r.run.Fail("%s failed the gate %s %d times: %q", what, gate, failed.Count, failed.Examples)
-		}
-	}
-}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/chunk"
+	"github.com/shoal-fs/shoal/internal/config"
 	"github.com/shoal-fs/shoal/internal/creds"
 	"github.com/shoal-fs/shoal/internal/devcluster"
 	"github.com/shoal-fs/shoal/internal/fsop"
@@ -24,9 +25,7 @@ const (
 	lateText = "+"
 )
 
-// staleOwner changes a file behind its paused owner's back. Clients have turned to the new owner long before the old
-// one wakes, so it also sends requests of its own, and sees each answer. In every other trial a mount sleeps too, and
-// wakes believing in the old owner.
+// staleOwner has a mount sleep too in every other trial, and wake believing in the old owner.
 func staleOwner(r *rig, number int) {
 	w := r.newWitness()
 	if w == nil {
@@ -34,6 +33,19 @@ func staleOwner(r *rig, number int) {
 	}
 	defer w.Close()
 	owner, _ := r.placement(w)
+	r.pauseOwner(w, owner, func(_ time.Time, changeWitness func()) (undo func()) {
+		if number%2 == 1 && len(r.access.mounts) > 0 {
+			undo = r.inflictOnMount(devcluster.Pause, 0)
+		}
+		changeWitness()
+		return undo
+	})
+}
+
+// pauseOwner has meanwhile change a file behind its paused owner's back. Clients have turned to the new owner long
+// before the old one wakes, so it also sends requests of its own, and sees each answer. If meanwhile returns an undo,
+// that is called as the owner wakes.
+func (r *rig) pauseOwner(w *witness, owner config.Node, meanwhile func(wake time.Time, changeWitness func()) (undo func())) {
 	credential, err := creds.Load(r.access.credential)
 	if err != nil {
 		r.abort(err)
@@ -50,12 +62,11 @@ func staleOwner(r *rig, number int) {
 	})
 
 	wake := time.Now().Add(ownerPause)
-	undos := []func(){r.inflict(devcluster.Pause, string(owner.Name))}
-	if number%2 == 1 && len(r.access.mounts) > 0 {
-		undos = append(undos, r.inflictOnMount(devcluster.Pause, 0))
-	}
-	r.step("change the witness", func(context.Context) error {
-		return errors.Join(w.WriteAt([]byte(newText), 0), r.own.Rename(w.path, w.dir+"/renamed"))
+	resume := r.inflict(devcluster.Pause, string(owner.Name))
+	undo := meanwhile(wake, func() {
+		r.step("change the witness", func(context.Context) error {
+			return errors.Join(w.WriteAt([]byte(newText), 0), r.own.Rename(w.path, w.dir+"/renamed"))
+		})
 	})
 	r.sleep(time.Until(wake) - askAhead)
 
@@ -69,7 +80,7 @@ func staleOwner(r *rig, number int) {
 	ticket := fsop.Ticket{Client: ident.Mint[ident.Client](r.random), Seq: 1}
 	asking.Go(func() { answers[len(reads)] = q.write(r.ctx, ticket) })
 	r.sleep(askAhead)
-	for _, undo := range undos {
+	if resume(); undo != nil {
 		undo()
 	}
 	r.step("ask the woken owner", func(context.Context) error {

@@ -25,6 +25,8 @@ var (
 	goroutines  = growth.Figure{Name: "goroutines", Slack: 20}
 	descriptors = growth.Figure{Name: "descriptors", Slack: 10}
 	journalFill = growth.Figure{Name: "journal fill %", Slack: 10}
+	// The slack covers the recorded load's files, which are never deleted.
+	stored = growth.Figure{Name: "stored MiB", Slack: 256}
 )
 
 // meterUsage samples what the spared nodes, the mounts and this process's Go clients hold, until judge is called.
@@ -58,6 +60,12 @@ func (r *rig) meterUsage(crew *night.Crew) (judge func()) {
 	every(meterEvery, func() {
 		if status, err := r.cluster.Status(metering); err == nil {
 			add(journalFill, "fullest", 100*fullestJournal(status))
+		}
+	})
+	log.Expect(stored, "bucket")
+	every(meterEvery, func() {
+		if bytes, err := r.cluster.StoredBytes(); err == nil {
+			add(stored, "bucket", float64(bytes)/mebibyte)
 		}
 	})
 	every(meterEvery, func() { // the memory of this process holds the history too

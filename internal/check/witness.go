@@ -50,11 +50,7 @@ func (r *rig) newWitness() *witness {
 // placement returns the owner of the witness's shard, and the nodes that hold its replicas.
 func (r *rig) placement(w *witness) (owner config.Node, replicas []string) {
 	r.step("read the configuration", func(ctx context.Context) error {
-		store, err := r.cluster.Bucket(ctx)
-		if err != nil {
-			return err
-		}
-		current, err := admin.Config(ctx, store)
+		current, err := r.configuration(ctx)
 		if err != nil {
 			return err
 		}
@@ -72,6 +68,14 @@ func (r *rig) placement(w *witness) (owner config.Node, replicas []string) {
 		return nil
 	})
 	return owner, replicas
+}
+
+func (r *rig) configuration(ctx context.Context) (*config.Config, error) {
+	store, err := r.cluster.Bucket(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return admin.Config(ctx, store)
 }
 
 // expectText fails unless the file holds exactly want.
