@@ -259,7 +259,7 @@ func (n *Node) openFolders(o Options) (err error) {
 
 func (n *Node) connectParts(o Options, boot ident.Boot) (peers *wire.Client, err error) {
 	p := &n.parts
-	p.clock, p.release = o.Clock, o.Release
+	p.clock, p.release, p.serial = o.Clock, o.Release, o.Credential.Identity().Serial
 	p.server = wire.NewServer(wire.ServerOptions{Credential: o.Credential, Log: o.Log, Observe: o.Observe})
 	peers = wire.NewClient(wire.ClientOptions{Network: o.Network, Credential: o.Credential, Self: p.server, SelfAddr: n.addr})
 	p.peers = peers

@@ -28,6 +28,7 @@ const (
 // parts is the member.Work of a real node.
 type parts struct {
 	release string
+	serial  uint64 // of its credential
 	clock   clock.Clock
 	server  *wire.Server
 	peers   *wire.Client
@@ -83,7 +84,7 @@ func (p *parts) Report() planner.Report {
 		},
 		Volume:      p.journal.Report(),
 		Unheard:     p.journal.Unheard(),
-		JournalFill: p.journal.Stats().Fill, Release: p.release,
+		JournalFill: p.journal.Stats().Fill, Release: p.release, Credential: p.serial,
 	}
 	now := p.clock.Now()
 	p.served = p.served.after(now.Sub(p.measured), p.cache.Stats().ServedBytes/control.BytesPerOp)

@@ -41,6 +41,8 @@ type Report struct {
 	// JournalFill and Release are for the operator alone.
 	JournalFill float64
 	Release     string
+	// Credential is the serial of the node's own, so that no operator revokes it by mistake.
+	Credential uint64
 }
 
 // ShardStatus is a node's word on a segment that it writes, or is getting ready to write.

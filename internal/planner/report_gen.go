@@ -76,8 +76,8 @@ func (z *Final) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 17
-	o = append(o, 0xdc, 0x0, 0x11)
+	// array header, size 18
+	o = append(o, 0xdc, 0x0, 0x12)
 	o, err = z.Boot.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Boot")
@@ -151,6 +151,7 @@ func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint32(o, z.Load)
 	o = msgp.AppendFloat64(o, z.JournalFill)
 	o = msgp.AppendString(o, z.Release)
+	o = msgp.AppendUint64(o, z.Credential)
 	return
 }
 
@@ -376,6 +377,14 @@ func (z *Report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Credential, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Credential")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -402,7 +411,7 @@ func (z *Report) Msgsize() (s int) {
 	for za0003 := range z.Unheard {
 		s += z.Unheard[za0003].Msgsize()
 	}
-	s += msgp.Uint32Size + msgp.Float64Size + msgp.StringPrefixSize + len(z.Release)
+	s += msgp.Uint32Size + msgp.Float64Size + msgp.StringPrefixSize + len(z.Release) + msgp.Uint64Size
 	return
 }
 
