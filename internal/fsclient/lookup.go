@@ -40,11 +40,7 @@ func (c *Client) lookup(ctx context.Context, dir ident.Ino, name string, leased 
 		return found, nil
 	}
 	if !leased {
-		reply, err := call(ctx, c, fsop.Lookup, dir.Shard(), &fsop.LookupRequest{Dir: dir, Name: name})
-		if err != nil {
-			return Found{}, err
-		}
-		return Found{Entry: reply.Entry, Inode: reply.Inode}, nil
+		return c.fetchUnleased(ctx, dir, name)
 	}
 	if c.listAhead(ctx, dir) {
 		if found, hit := cached(); hit {
@@ -66,6 +62,21 @@ func (c *Client) cachedName(ctx context.Context, key fsop.Key, wanted string) (F
 	found := l.find(key.Name, wanted)
 	c.statAhead(ctx, key.Ino, l, found)
 	return Found{Entry: found, Lease: held}, true
+}
+
+// fetchUnleased also brings a file that lives on another shard, since the caller's Stat would lease it.
+func (c *Client) fetchUnleased(ctx context.Context, dir ident.Ino, name string) (Found, error) {
+	reply, err := call(ctx, c, fsop.Lookup, dir.Shard(), &fsop.LookupRequest{Dir: dir, Name: name})
+	if err != nil {
+		return Found{}, err
+	}
+	found := Found{Entry: reply.Entry, Inode: reply.Inode}
+	if cached, _ := c.cachedInode(found.Ino); cached == nil && found.Inode == nil && found.Type == syscall.S_IFREG {
+		if stat, err := call(ctx, c, fsop.Stat, found.Ino.Shard(), &fsop.InodeRequest{Ino: found.Ino}); err == nil {
+			found.Inode = &stat.Inode
+		}
+	}
+	return found, nil
 }
 
 func (c *Client) fetchName(ctx context.Context, key fsop.Key, wanted string) (Found, error) {

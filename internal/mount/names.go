@@ -29,7 +29,7 @@ const (
 	// twice as long without a change to the directory or a takeover.
 	searchTimeout = 1500 * time.Millisecond
 
-	// settledAfter is how long a subdirectory of a hot directory goes without timeouts.
+	// settledAfter is how long a present name in a hot directory goes without timeouts.
 	settledAfter = 200 * time.Millisecond
 
 	rememberRetryFor = 10 * time.Minute
@@ -139,6 +139,10 @@ func (fs *fileSystem) grantName(dir *node, name string, found *fsclient.Found, a
 	timeout := timeoutUnder(found.Lease, deadline, limit)
 	if deadline < dir.namesHot {
 		// Every path through a subdirectory would pay for its parent's heat, and one that has stayed put seldom moves.
+		// A file that is there is judged by how long the directory has been quiet, so that a burst finds little to drop.
+		if found.Ino != 0 && found.Type != unix.S_IFDIR {
+			age = leaseClock.Now().Sub(dir.namesHot.Add(-hotFor))
+		}
 		if timeout = min(timeout, age/2); age < settledAfter || found.Lease.Key.Kind != fsop.KindName {
 			timeout = 0
 		}
