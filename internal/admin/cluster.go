@@ -259,8 +259,3 @@ func (c *Cluster) watch(ctx context.Context, waiting func(string), step func(*si
 		}
 	}
 }
-
-// Revoke makes every node refuse the credentials with these serials.
-func (c *Cluster) Revoke(ctx context.Context, serials ...uint64) error {
-	return c.ask(ctx, &planner.Request{Revoke: serials})
-}

@@ -11,6 +11,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/config"
 	"github.com/shoal-fs/shoal/internal/ident"
 	"github.com/shoal-fs/shoal/internal/planner"
+	"github.com/shoal-fs/shoal/internal/wire"
 )
 
 // DefaultShards is how many shards a file system has unless its format says otherwise.
@@ -82,6 +83,28 @@ func LostOnce(ctx context.Context, b bucket.Bucket, name ident.NodeName) (volume
 		}
 	}
 	return volumes, nil, nil
+}
+
+// RefuseIfRunning fails if a bare name means a node that is in service and whose port is open. Its disk is then not
+// gone, and the name is probably mistyped.
+func RefuseIfRunning(ctx context.Context, b bucket.Bucket, network wire.Network, name ident.NodeName) error {
+	current, err := Config(ctx, b)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, findTimeout)
+	defer cancel()
+	for _, n := range planner.Meant(current, name) {
+		if n.Name != name || n.Replacement || n.State == config.Down && !n.CutOff {
+			continue
+		}
+		if conn, err := network.Dial(ctx, n.Addr); err == nil {
+			conn.Close()
+			return fmt.Errorf("node %s still listens at %s, so its disk is not gone: check the name, or drain the node. "+
+				"If another program has that address, write %s", name, n.Addr, n.VolumeName())
+		}
+	}
+	return nil
 }
 
 // Restore readies a cleanly stopped file system to start from the bucket alone, with new or old volumes. The first

@@ -3,7 +3,6 @@ package admin
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"math"
 	"slices"
 	"sync"
@@ -11,7 +10,6 @@ import (
 
 	"github.com/shoal-fs/shoal/internal/ident"
 	"github.com/shoal-fs/shoal/internal/node/control"
-	"github.com/shoal-fs/shoal/internal/planner"
 	"github.com/shoal-fs/shoal/internal/wire"
 )
 
@@ -69,23 +67,4 @@ func (c *Cluster) Top(ctx context.Context, window time.Duration) (*Top, error) {
 	top.Keep(math.MaxInt, math.MaxInt)
 	slices.SortStableFunc(top.Nodes, func(a, b NodeStatus) int { return cmp.Compare(b.Load, a.Load) })
 	return top, nil
-}
-
-// Evict has every node refuse a client, as Top names it, or all the clients of a host. Their leases and locks then run
-// out, as if they had died. It refuses a name that is neither connected nor evicted already.
-func (c *Cluster) Evict(ctx context.Context, name string) error {
-	top, err := c.Top(ctx, 0)
-	if err != nil {
-		return err
-	}
-	connected := slices.ContainsFunc(top.Clients, func(client control.ClientActivity) bool { return wire.Evicts([]string{name}, client.Name) })
-	if !connected && !slices.Contains(c.known.Evicted, name) {
-		return fmt.Errorf("no client or host named %q is connected: `shoal top` lists the clients", name)
-	}
-	return c.ask(ctx, &planner.Request{Evict: []string{name}})
-}
-
-// Admit undoes Evict.
-func (c *Cluster) Admit(ctx context.Context, name string) error {
-	return c.ask(ctx, &planner.Request{Admit: []string{name}})
 }

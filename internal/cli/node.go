@@ -19,6 +19,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/ident"
 	"github.com/shoal-fs/shoal/internal/node"
 	"github.com/shoal-fs/shoal/internal/volume"
+	"github.com/shoal-fs/shoal/internal/wire"
 )
 
 const drainExample = "  shoal node drain store7 store8 --addr store1:7460 --credential /etc/shoal/admin.pem"
@@ -173,7 +174,8 @@ func lostCommand() *cobra.Command {
 		Long: `Declare a node's journal volume gone for good. This needs only the bucket.
 
 Shards that were waiting for the volume go on without it, and it can never rejoin. Use it when "shoal status" says
-that they wait for a volume that will not come back. A node that is merely down needs no such step.
+that they wait for a volume that will not come back. A node that is merely down needs no such step, and one that
+still runs is refused.
 
 Once a new node has taken the name, the name alone gives nothing up, so a repeat is harmless. To give up the new
 node's volume too, write NAME@VOLUME, as the status does.`,
@@ -182,6 +184,9 @@ node's volume too, write NAME@VOLUME, as the status does.`,
 		RunE: func(cmd *cobra.Command, args []string) error {
 			store, err := target.openBucket(cmd)
 			if err != nil {
+				return err
+			}
+			if err := admin.RefuseIfRunning(cmd.Context(), store, wire.TCP{}, ident.NodeName(args[0])); err != nil {
 				return err
 			}
 			volumes, spared, err := admin.LostOnce(cmd.Context(), store, ident.NodeName(args[0]))

@@ -99,7 +99,7 @@ func Check(ctx context.Context, options Options) (*Report, error) {
 	if err != nil {
 		return nil, err
 	}
-	c.report.Problems = []Problem{}
+	c.report.Problems, c.report.Unreached = []Problem{}, append([]ident.NodeName{}, c.report.Unreached...) // JSON gets no null
 	for _, f := range c.findings {
 		for _, path := range c.tree.paths(f.Ino) {
 			c.report.Problems = append(c.report.Problems, Problem{Path: path, What: f.What, Harmless: f.Harmless})
