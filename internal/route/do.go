@@ -63,6 +63,15 @@ func (r *Router) Do(ctx context.Context, shard ident.Shard, try func(ctx context
 	}
 }
 
+// Call is Do for one call that has no payload either way.
+func Call[Req, Resp any](ctx context.Context, r *Router, c *wire.Client, method wire.Method[Req, Resp], shard ident.Shard, req *Req) (reply *Resp, _ error) {
+	err := r.Do(ctx, shard, func(ctx context.Context, addr string) (err error) {
+		reply, _, err = method.Call(ctx, c, addr, req)
+		return err
+	})
+	return reply, err
+}
+
 // retryable returns nil if err is an answer.
 func retryable(err error) *wire.Error {
 	if err == nil {

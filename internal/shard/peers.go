@@ -7,6 +7,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/creds"
 	"github.com/shoal-fs/shoal/internal/ident"
 	"github.com/shoal-fs/shoal/internal/namespace"
+	"github.com/shoal-fs/shoal/internal/route"
 	"github.com/shoal-fs/shoal/internal/wire"
 )
 
@@ -39,10 +40,6 @@ func (h *Host) servePeers() {
 }
 
 // ask calls a method on the owner of a shard, wherever that is, until it answers or ctx ends.
-func ask[Req, Resp any](ctx context.Context, h *Host, method wire.Method[Req, Resp], shard ident.Shard, req *Req) (reply *Resp, _ error) {
-	err := h.Router.Do(ctx, shard, func(ctx context.Context, addr string) (err error) {
-		reply, _, err = method.Call(ctx, h.Peers, addr, req)
-		return err
-	})
-	return reply, err
+func ask[Req, Resp any](ctx context.Context, h *Host, method wire.Method[Req, Resp], shard ident.Shard, req *Req) (*Resp, error) {
+	return route.Call(ctx, h.Router, h.Peers, method, shard, req)
 }

@@ -83,12 +83,8 @@ func Trees(ctx context.Context, options Options, paths ...string) (Progress, err
 	return w.progress, err
 }
 
-func ask[Req, Resp any](ctx context.Context, w *warmer, method wire.Method[Req, Resp], ino ident.Ino, req *Req) (reply *Resp, _ error) {
-	err := w.Router.Do(ctx, ino.Shard(), func(ctx context.Context, addr string) (err error) {
-		reply, _, err = method.Call(ctx, w.Client, addr, req)
-		return err
-	})
-	return reply, err
+func ask[Req, Resp any](ctx context.Context, w *warmer, method wire.Method[Req, Resp], ino ident.Ino, req *Req) (*Resp, error) {
+	return route.Call(ctx, w.Router, w.Client, method, ino.Shard(), req)
 }
 
 func (w *warmer) resolve(ctx context.Context, name string) (fsop.DirEntry, error) {

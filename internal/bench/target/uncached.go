@@ -61,12 +61,8 @@ func (u *Uncached) Stat(name string) (int64, error) {
 	return int64(elsewhere.Inode.Size), nil
 }
 
-func ask[Request, Reply any](u *Uncached, method wire.Method[Request, Reply], about ident.Ino, request *Request) (reply *Reply, err error) {
-	err = u.router.Do(context.Background(), about.Shard(), func(ctx context.Context, addr string) (err error) {
-		reply, _, err = method.Call(ctx, u.calls, addr, request)
-		return err
-	})
-	return reply, err
+func ask[Request, Reply any](u *Uncached, method wire.Method[Request, Reply], about ident.Ino, request *Request) (*Reply, error) {
+	return route.Call(context.Background(), u.router, u.calls, method, about.Shard(), request)
 }
 
 // Close ends all its connections.
