@@ -64,7 +64,7 @@ func (o *owner) fetchCopy(addr string, req *handoffRequest) error {
 	if err != nil {
 		return err
 	}
-	if o.store, err = h.Tier.Import(ctx, o.id, o.epoch, exported); err == nil {
+	if o.store, err = h.Tier.Import(o.id, o.epoch, exported); err == nil {
 		req.Copy = reply.Serial
 	}
 	return err
@@ -88,7 +88,7 @@ func (o *owner) importState(state []byte, onlyChanges bool) (err error) {
 		if o.store != nil {
 			o.store.Close()
 		}
-		o.store, err = o.host.Tier.Import(o.ctx, o.id, o.epoch, state)
+		o.store, err = o.host.Tier.Import(o.id, o.epoch, state)
 		return err
 	}
 	if o.store == nil {

@@ -50,11 +50,11 @@ func FuzzImport(f *testing.F) {
 	f.Add(manifest, changes[:len(changes)-4])
 	f.Fuzz(func(t *testing.T, manifest, changes []byte) {
 		tier := newTier(nil, Options{})
-		s, err := tier.Import(t.Context(), testShard, 2, slices.Concat(manifest, sealed(exportID(testShard), changes)))
+		s, err := tier.Import(testShard, 2, slices.Concat(manifest, sealed(exportID(testShard), changes)))
 		if err != nil {
 			return
 		}
-		if again := must(tier.Import(t.Context(), testShard, 3, s.Export())); !bytes.Equal(again.Export(), s.Export()) {
+		if again := must(tier.Import(testShard, 3, s.Export())); !bytes.Equal(again.Export(), s.Export()) {
 			t.Error("a second handoff changed the store")
 		}
 	})

@@ -38,8 +38,8 @@ func (s *Store) export(m *manifest, changes overlays) []byte {
 
 func exportID(shard ident.Shard) BlockID { return BlockID{Run: uint64(shard)} }
 
-// Import opens what Export returned, for its owner in epoch. It makes no request.
-func (t *Tier) Import(_ context.Context, shard ident.Shard, epoch ident.Epoch, exported []byte) (*Store, error) {
+// Import opens what Export returned, for its owner in epoch.
+func (t *Tier) Import(shard ident.Shard, epoch ident.Epoch, exported []byte) (*Store, error) {
 	var changes block
 	m, rest, err := decodeManifest(exported)
 	if err == nil {

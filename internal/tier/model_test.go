@@ -98,17 +98,16 @@ func runModel(t *testing.T, seed uint64) error {
 	faults := slowBucket
 	faults.Seed, faults.LostRequests, faults.LostReplies, faults.Stalls, faults.CorruptBodies = seed, 0.02, 0.02, 0.005, 0.005
 	m := &model{t: t, random: rand.New(rand.NewPCG(seed, 0)), bucket: bucket.NewMemory(faults), want: map[string]string{}}
-	ctx := t.Context()
-	m.store = must(m.newNode().Open(ctx, testShard, 1, nil))
+	m.store = must(m.newNode().Open(testShard, 1, nil))
 	for range 60 {
 		m.change(1 << m.random.IntN(11))
 		switch m.random.IntN(8) {
 		case 0:
 			next := m.newNode()
-			m.store = must(next.Import(ctx, testShard, m.epoch, m.store.Export()))
+			m.store = must(next.Import(testShard, m.epoch, m.store.Export()))
 		case 1:
 			next := m.newNode()
-			m.store = must(next.Open(ctx, testShard, m.epoch, checkpoint(t, m.store)))
+			m.store = must(next.Open(testShard, m.epoch, checkpoint(t, m.store)))
 		case 2, 3, 4:
 			if err := m.writeInBackground(); err != nil {
 				return err

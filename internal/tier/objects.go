@@ -1,0 +1,79 @@
+package tier
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"sync/atomic"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/shoal-fs/shoal/internal/bucket"
+	"github.com/shoal-fs/shoal/internal/chunk"
+	"github.com/shoal-fs/shoal/internal/ident"
+)
+
+// namer numbers the packs and runs of one epoch of a shard. It outlives its store, so that a store opened again in the
+// same epoch overwrites nothing.
+type namer struct {
+	epoch ident.Epoch
+	last  atomic.Uint32
+}
+
+func (n *namer) next() chunk.Object { return chunk.Object{Epoch: n.epoch, Seq: n.last.Add(1)} }
+
+const objectNameFormat = "%016x-%08x"
+
+// shardPrefix leads with a hash, because an object store limits and splits its keys by their first characters.
+func shardPrefix(shard ident.Shard) string {
+	return fmt.Sprintf("%04x-%04d/", xxh3.Hash(binary.BigEndian.AppendUint16(nil, uint16(shard)))>>48, shard)
+}
+
+// Key returns the bucket's key for a pack or a run.
+func Key(shard ident.Shard, object chunk.Object) string {
+	return shardPrefix(shard) + fmt.Sprintf(objectNameFormat, object.Epoch, object.Seq)
+}
+
+// Delete removes packs and runs. It retries until ctx ends.
+func (t *Tier) Delete(ctx context.Context, shard ident.Shard, objects []chunk.Object) error {
+	for batch := range slices.Chunk(objects, bucket.MaxDeleteKeys) {
+		keys := make([]string, len(batch))
+		for i, object := range batch {
+			keys[i] = Key(shard, object)
+		}
+		if err := t.gateway.delete(ctx, keys); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// List calls fn for each of a shard's packs and runs, oldest first. It passes over keys that Shoal did not make.
+func (t *Tier) List(ctx context.Context, shard ident.Shard, fn func(chunk.Object) error) error {
+	return t.listSized(ctx, shard, func(object chunk.Object, _ int64) error { return fn(object) })
+}
+
+func (t *Tier) listSized(ctx context.Context, shard ident.Shard, fn func(object chunk.Object, size int64) error) error {
+	prefix := shardPrefix(shard)
+	for after := ""; ; {
+		page, more, err := t.gateway.list(ctx, prefix, after)
+		if err != nil {
+			return err
+		}
+		for _, listed := range page {
+			after = listed.Key
+			var object chunk.Object
+			_, err := fmt.Sscanf(listed.Key, prefix+objectNameFormat, &object.Epoch, &object.Seq)
+			if err != nil || Key(shard, object) != listed.Key {
+				continue
+			}
+			if err := fn(object, listed.Size); err != nil {
+				return err
+			}
+		}
+		if !more {
+			return nil
+		}
+	}
+}
