@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,8 +10,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/shoal-fs/shoal/internal/creds"
-	"github.com/shoal-fs/shoal/internal/devcluster"
 	"github.com/shoal-fs/shoal/internal/devcluster/tether"
 	"github.com/shoal-fs/shoal/internal/mount"
 )
@@ -49,14 +46,7 @@ once mounted, it waits out every outage.`,
 				return detach(cmd.Context().Done())
 			}
 			return d.run(cmd, func() (err error) {
-				if target.dir != "" {
-					local, err := devcluster.OpenRunning(target.dir)
-					if err != nil {
-						return err
-					}
-					target.addrs, target.credential = local.Addrs(), cmp.Or(target.credential, local.CredentialFile(creds.Client))
-				}
-				if o.Client.Credential, err = target.loadCredential(cmd); err != nil {
+				if o.Client.Credential, err = target.clientCredential(cmd); err != nil {
 					return err
 				}
 				o.Client.Addrs, o.Client.Network, o.Client.Log = target.addrs, d.network, d.log

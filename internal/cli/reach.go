@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -64,6 +65,18 @@ func (r *reach) loadCredential(cmd *cobra.Command) (*creds.Credential, error) {
 		}
 	}
 	return creds.Load(r.credential)
+}
+
+// clientCredential also fills in the addresses of a local cluster.
+func (r *reach) clientCredential(cmd *cobra.Command) (*creds.Credential, error) {
+	if r.dir != "" {
+		local, err := devcluster.OpenRunning(r.dir)
+		if err != nil {
+			return nil, err
+		}
+		r.addrs, r.credential = local.Addrs(), cmp.Or(r.credential, local.CredentialFile(creds.Client))
+	}
+	return r.loadCredential(cmd)
 }
 
 func (r *reach) adminCredential(cmd *cobra.Command) (*creds.Credential, error) {

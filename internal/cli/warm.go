@@ -10,8 +10,6 @@ import (
 	"github.com/moby/sys/mountinfo"
 	"github.com/spf13/cobra"
 
-	"github.com/shoal-fs/shoal/internal/creds"
-	"github.com/shoal-fs/shoal/internal/devcluster"
 	"github.com/shoal-fs/shoal/internal/ident"
 	"github.com/shoal-fs/shoal/internal/route"
 	"github.com/shoal-fs/shoal/internal/warm"
@@ -30,14 +28,7 @@ followed. Nothing is pinned: what does not fit in the caches, or is not used, le
 		Example: "  shoal warm /shows/reef/textures --addr store1:7460 --credential /etc/shoal/client.pem",
 		Args:    takes("PATH..."),
 		RunE: func(cmd *cobra.Command, paths []string) error {
-			if target.dir != "" {
-				local, err := devcluster.OpenRunning(target.dir)
-				if err != nil {
-					return err
-				}
-				target.addrs, target.credential = local.Addrs(), local.CredentialFile(creds.Client)
-			}
-			credential, err := target.loadCredential(cmd)
+			credential, err := target.clientCredential(cmd)
 			if err != nil {
 				return err
 			}

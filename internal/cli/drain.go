@@ -1,0 +1,98 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/shoal-fs/shoal/internal/admin"
+	"github.com/shoal-fs/shoal/internal/config"
+	"github.com/shoal-fs/shoal/internal/ident"
+	"github.com/shoal-fs/shoal/internal/wire"
+)
+
+func drainCommand() *cobra.Command {
+	var target reach
+	var undo bool
+	cmd := &cobra.Command{
+		Use:   "drain NAME...",
+		Short: "Empty nodes, and exit with 0 only when they are safe to terminate",
+		Long: `Empty nodes, and exit with 0 only when they are safe to terminate.
+
+Name all that are to leave at once, and no shard moves twice. A drain that would leave one zone is refused. If this
+command is interrupted the drain goes on: repeat the command to follow it, or add --undo.`,
+		Example: drainExample,
+		Args:    takes("NAME..."),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			names := make([]ident.NodeName, len(args))
+			for i, arg := range args {
+				names[i] = ident.NodeName(arg)
+			}
+			list := strings.Join(args, ", ")
+			if undo {
+				return target.administer(cmd, "No longer draining: "+list, func(ctx context.Context, cluster *admin.Cluster, _ func(string)) error {
+					return cluster.Undrain(ctx, names...)
+				})
+			}
+			return target.administer(cmd, "Safe to terminate: "+list, func(ctx context.Context, cluster *admin.Cluster, show func(string)) error {
+				return cluster.Drain(ctx, func(now admin.DrainProgress) {
+					show(because(fmt.Sprintf("draining %d shards and %d journal segments", now.Shards, now.Segments), now.Waiting))
+				}, names...)
+			})
+		},
+	}
+	cmd.Flags().BoolVar(&undo, "undo", false, "reverse a drain that has not finished")
+	return addTimeout(target.forAdmin(cmd), 0)
+}
+
+func lostCommand() *cobra.Command {
+	var target reach
+	cmd := &cobra.Command{
+		Use:   "lost NAME",
+		Short: "Declare a node's journal volume gone for good; needs only the bucket",
+		Long: `Declare a node's journal volume gone for good. This needs only the bucket.
+
+Shards that were waiting for the volume go on without it, and it can never rejoin. Use it when "shoal status" says
+that they wait for a volume that will not come back. A node that is merely down needs no such step, and one that
+still runs is refused.
+
+Once a new node has taken the name, the name alone gives nothing up, so a repeat is harmless. To give up the new
+node's volume too, write NAME@VOLUME, as the status does.`,
+		Example: "  shoal node lost store7 --bucket s3://studio/shoal",
+		Args:    takes("NAME"),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			store, err := target.openBucket(cmd)
+			if err != nil {
+				return err
+			}
+			if err := admin.RefuseIfRunning(cmd.Context(), store, wire.TCP{}, ident.NodeName(args[0])); err != nil {
+				return err
+			}
+			volumes, spared, err := admin.LostOnce(cmd.Context(), store, ident.NodeName(args[0]))
+			if err != nil {
+				return err
+			}
+			if spared != nil {
+				advice := fmt.Sprintf("%s has been replaced, and its earlier volume is gone from the cluster. If the disk of the new %[1]s "+
+					"is gone too, run `shoal node lost %s`", args[0], spared.VolumeName())
+				if spared.State == config.Down {
+					return errors.New(advice)
+				}
+				fmt.Fprintln(cmd.OutOrStdout(), advice+".")
+			} else if len(volumes) == 0 {
+				fmt.Fprintf(cmd.OutOrStdout(), "%s has already left the cluster.\n", args[0])
+			}
+			for _, volume := range volumes {
+				fmt.Fprintf(cmd.OutOrStdout(), "Volume %v of %s is declared lost.\n", volume, args[0])
+			}
+			return nil
+		},
+	}
+	cmd.Flags().StringVar(&target.dir, "dir", "", dirUsage)
+	addBucketFlags(cmd, &target.bucket)
+	cmd.MarkFlagsMutuallyExclusive("dir", "bucket")
+	return cmd
+}
