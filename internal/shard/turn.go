@@ -1,0 +1,46 @@
+package shard
+
+import (
+	"context"
+
+	"github.com/shoal-fs/shoal/internal/tier"
+)
+
+// inTurn runs a job that needs the bucket, unless the shard leaves first.
+func (o *owner) inTurn(ctx context.Context, job func(context.Context) error) error {
+	select {
+	case o.tiering.turn <- struct{}{}:
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	case <-o.ctx.Done():
+		return o.refusal()
+	}
+	defer func() { <-o.tiering.turn }()
+	ctx, cancel := context.WithCancel(tier.AsChore(ctx))
+	defer cancel()
+	defer context.AfterFunc(o.ctx, cancel)()
+	o.tiering.interrupt.Store(&cancel)
+	if o.tiering.leaving.Load() > 0 || o.stopped.Load() {
+		return o.refusal()
+	}
+	err := job(ctx)
+	if err != nil && (o.tiering.leaving.Load() > 0 || o.ctx.Err() != nil) {
+		return o.refusal()
+	}
+	return err
+}
+
+// seizeTurn interrupts the work on the bucket and keeps it from starting again, so that a handoff never waits for it.
+func (o *owner) seizeTurn(ctx context.Context) (release func(), err error) {
+	o.tiering.leaving.Add(1)
+	if interrupt := o.tiering.interrupt.Load(); interrupt != nil {
+		(*interrupt)()
+	}
+	select {
+	case o.tiering.turn <- struct{}{}:
+		return func() { o.tiering.leaving.Add(-1); <-o.tiering.turn }, nil
+	case <-ctx.Done():
+		o.tiering.leaving.Add(-1)
+		return nil, context.Cause(ctx)
+	}
+}
