@@ -18,17 +18,6 @@ type Network interface {
 	Dial(ctx context.Context, addr string) (net.Conn, error)
 }
 
-// TCP is the real Network.
-type TCP struct{}
-
-// Listen implements Network.
-func (TCP) Listen(addr string) (net.Listener, error) { return net.Listen("tcp", addr) }
-
-// Dial implements Network.
-func (TCP) Dial(ctx context.Context, addr string) (net.Conn, error) {
-	return new(net.Dialer).DialContext(ctx, "tcp", addr)
-}
-
 // Lane picks one of the connections to a peer, so that heartbeats and revocations never queue behind file data.
 type Lane uint8
 
