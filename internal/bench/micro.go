@@ -16,6 +16,9 @@ import (
 	"github.com/shoal-fs/shoal/internal/bench/report"
 )
 
+// leastClientCache holds a read or two.
+const leastClientCache = 4 << 20
+
 type microFlags struct {
 	site      siteFlags
 	options   micro.Options
@@ -36,7 +39,7 @@ type microFile struct {
 func microCommands() []*cobra.Command {
 	all, _ := microCommand("all", "Run the workloads that are compared with other file systems, into one table", micro.Table()...)
 	commands := []*cobra.Command{all, smallFilesCommand()}
-	for _, workload := range append(micro.Table(), micro.Metadata()) {
+	for _, workload := range append(micro.Table(), micro.Metadata(), micro.CachedRead()) {
 		command, _ := microCommand(workload.Name, "Measure: "+workload.About, workload)
 		commands = append(commands, command)
 	}
@@ -106,7 +109,9 @@ func (f *microFlags) run(ctx context.Context, command *cobra.Command, console *c
 		console.step("The caches of a mount cannot be turned off from here, so some of these calls will not reach a server.")
 	}
 	return f.site.visit(ctx, console, func(s *site) (err error) {
-		s.dialer.Uncached = uncached
+		if s.dialer.Uncached = uncached; uncached && !command.Flags().Changed("client-cache") {
+			s.dialer.CacheBytes = leastClientCache
+		}
 		if options.Targets, err = s.views(ctx, math.MaxInt); err != nil {
 			return err
 		}
