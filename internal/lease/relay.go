@@ -16,7 +16,7 @@ import (
 // A relay keeps no lease and decides nothing. The grantor answers as it would the holder, who counts from before the
 // parcel was sent, so a slow or dead relay costs only time. The holder then asks directly.
 const (
-	relayFrom   = 8 // nodes
+	relayFrom   = 4 // nodes
 	parcelEvery = 750 * time.Millisecond
 	// leastRelayedLease leaves time for the next parcel to go astray, and for a direct heartbeat after that.
 	leastRelayedLease = 2 * time.Second
