@@ -159,7 +159,7 @@ func (c *cluster) chunk(n int) chunk.Summed {
 func (c *cluster) read(r *Reader, n, first, count int) error {
 	ctx, cancel := context.WithTimeout(c.t.Context(), 10*time.Minute)
 	defer cancel()
-	data, err := r.Read(ctx, testName(n), first, count)
+	data, err := r.Read(ctx, testName(n), first*chunk.BlockSize, count*chunk.BlockSize)
 	if err == nil && !bytes.Equal(data, c.chunk(n).Blocks(first, count).Data) {
 		return fmt.Errorf("chunk %d came back changed", n)
 	}

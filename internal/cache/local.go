@@ -3,7 +3,6 @@
 package cache
 
 import (
-	"bytes"
 	"cmp"
 	"encoding/binary"
 	"fmt"
@@ -180,7 +179,7 @@ func dataLength(stored int) int {
 // recheck drops a chunk from memory if it fails its checksums. The disk's copy is checked at every read.
 func (l *Local) recheck(name chunk.Name) (dropped bool) {
 	whole, found := l.memory.peek(name)
-	if !found || bytes.Equal(chunk.AddSums(name, whole.Data).Sums, whole.Sums) {
+	if !found || whole.Check(name) == nil {
 		return false
 	}
 	l.memory.drop(name)

@@ -40,11 +40,16 @@ type readRequest struct {
 	First, Count uint16 // blocks
 	Spread       uint8  // the reader chose among this many nodes of its zone. Zero: it went by rank alone
 	MayRedirect  bool
+	// Skip and Length are the bytes of those blocks that the reader needs. A Length of zero asks for them all.
+	Skip, Length uint32
 }
 
 type readReply struct {
 	Spread   uint8 // how many nodes in each zone the chunk now deserves
 	Redirect bool  // there is no payload: ask one of those
+	// Cut means that the payload is only the bytes needed, and that Sum is their checksum.
+	Cut bool
+	Sum uint32
 }
 
 type fillRequest struct {

@@ -538,12 +538,14 @@ func (z *pushRequest) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z readReply) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *readReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendUint8(o, z.Spread)
 	o = msgp.AppendBool(o, z.Redirect)
+	o = msgp.AppendBool(o, z.Cut)
+	o = msgp.AppendUint32(o, z.Sum)
 	return
 }
 
@@ -572,6 +574,22 @@ func (z *readReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Cut, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Cut")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Sum, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Sum")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -585,16 +603,16 @@ func (z *readReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z readReply) Msgsize() (s int) {
-	s = 1 + msgp.Uint8Size + msgp.BoolSize
+func (z *readReply) Msgsize() (s int) {
+	s = 1 + msgp.Uint8Size + msgp.BoolSize + msgp.BoolSize + msgp.Uint32Size
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *readRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 7
+	o = append(o, 0x97)
 	o, err = z.Name.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Name")
@@ -604,6 +622,8 @@ func (z *readRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint16(o, z.Count)
 	o = msgp.AppendUint8(o, z.Spread)
 	o = msgp.AppendBool(o, z.MayRedirect)
+	o = msgp.AppendUint32(o, z.Skip)
+	o = msgp.AppendUint32(o, z.Length)
 	return
 }
 
@@ -656,6 +676,22 @@ func (z *readRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Skip, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Skip")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Length, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Length")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -670,6 +706,6 @@ func (z *readRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *readRequest) Msgsize() (s int) {
-	s = 1 + z.Name.Msgsize() + msgp.Uint16Size + msgp.Uint16Size + msgp.Uint8Size + msgp.BoolSize
+	s = 1 + z.Name.Msgsize() + msgp.Uint16Size + msgp.Uint16Size + msgp.Uint8Size + msgp.BoolSize + msgp.Uint32Size + msgp.Uint32Size
 	return
 }

@@ -22,6 +22,8 @@ const (
 	longestBackoff = time.Second
 	mostStretch    = 16
 	mostBadCopies  = 4
+	// Blocks are cut only if that saves one part in leastCut, since the node must then check them.
+	leastCut = 8
 )
 
 // ReaderOptions configures a Reader.
@@ -46,13 +48,18 @@ func NewReader(options ReaderOptions) *Reader {
 	return &Reader{options: options, placements: placements{router: options.Router}, watchdog: newWatchdog(context.Background(), options.Client)}
 }
 
-// Read returns blocks of a chunk, verified, and fewer only at its end. Nobody may change them. It fails with wire.Stale if
+// Read returns bytes of a chunk, verified, and fewer only at its end. Nobody may change them. It fails with wire.Stale if
 // the name is outdated and no cache has it, and with wire.Corrupt if there is no good copy. Otherwise it tries until ctx ends.
-func (r *Reader) Read(ctx context.Context, name chunk.Name, firstBlock, blocks int) ([]byte, error) {
-	if firstBlock < 0 || firstBlock >= blocksPerChunk || blocks <= 0 || name.Ino == 0 {
-		return nil, wire.Errorf(wire.Invalid, "%v has no %d blocks from block %d", name, blocks, firstBlock)
+func (r *Reader) Read(ctx context.Context, name chunk.Name, offset, length int) ([]byte, error) {
+	if offset < 0 || offset >= chunk.Size || length <= 0 || name.Ino == 0 {
+		return nil, wire.Errorf(wire.Invalid, "%v has no %d bytes at %d", name, length, offset)
 	}
-	read := reading{request: readRequest{Name: name, First: uint16(firstBlock), Count: uint16(min(blocks, blocksPerChunk-firstBlock)), MayRedirect: true}}
+	read := reading{skip: offset % chunk.BlockSize, length: min(length, chunk.Size-offset)}
+	blocks := (read.skip + read.length + chunk.BlockSize - 1) / chunk.BlockSize
+	read.request = readRequest{Name: name, First: uint16(offset / chunk.BlockSize), Count: uint16(blocks), MayRedirect: true}
+	if whole := blocks * chunk.BlockSize; read.length <= whole-whole/leastCut {
+		read.request.Skip, read.request.Length = uint32(read.skip), uint32(read.length)
+	}
 	for backoff := firstBackoff; ; backoff = min(2*backoff, longestBackoff) {
 		data, err := r.round(ctx, &read)
 		if err == nil || final(err) {
@@ -70,6 +77,7 @@ var errNoCacheNode = errors.New("no node is caching")
 // reading is one Read so far.
 type reading struct {
 	request             readRequest
+	skip, length        int
 	failures, badCopies int
 }
 
@@ -87,8 +95,12 @@ func (r *Reader) round(ctx context.Context, read *reading) (data []byte, err err
 			if reply, payload, err = readMethod.Call(ctx, r.options.Client, addr, request); err != nil || reply.Redirect {
 				return err
 			}
+			if reply.Cut {
+				data = payload
+				return verifyCut(addr, request, reply, payload)
+			}
 			blocks, err := verifyReply(ctx, r.options.Client, addr, request.Name, int(request.First), int(request.Count), payload)
-			data = blocks.Data
+			data = cut(blocks.Data, read.skip, read.length)
 			return err
 		})
 		request.MayRedirect = false

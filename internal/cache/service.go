@@ -220,8 +220,12 @@ func (s *Service) handleRead(ctx context.Context, _ creds.Identity, request *rea
 		return reply, nil, nil
 	}
 	blocks, err := s.blocks(ctx, fillRequest{Name: request.Name, Spread: request.Spread > 0}, first, count)
-	s.servedBytes.Add(uint64(len(blocks.Data)))
-	return reply, blocks.Parts(), err
+	if err != nil {
+		return nil, nil, err
+	}
+	payload := cutReply(request, reply, blocks)
+	s.servedBytes.Add(uint64(len(payload[0])))
+	return reply, payload, nil
 }
 
 func (s *Service) handleFill(ctx context.Context, _ creds.Identity, request *fillRequest, _ []byte) (*wire.Empty, [][]byte, error) {

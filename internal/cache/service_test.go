@@ -1,6 +1,7 @@
 package cache
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"reflect"
@@ -325,4 +326,25 @@ func TestPlacementIsEvenAndMovesOnlyToNewNodes(t *testing.T) {
 			t.Errorf("node %d has %d chunks, not about 1,000", i, count)
 		}
 	}
+}
+
+func TestAPartOfABlockTravelsAloneAndIsStillChecked(t *testing.T) {
+	withCluster(t, 3, func(t *testing.T, c *cluster, r *Reader) {
+		c.flush(0, 1, 3*chunk.BlockSize)
+		whole, err := r.Read(t.Context(), testName(0), 0, chunk.Size)
+		check(t, err)
+		served := func() uint64 { return c.sum(func(s Stats) uint64 { return s.ServedBytes }) }
+		for _, part := range [][2]int{{5, 100}, {chunk.BlockSize - 7, 4096}, {len(whole) - 10, 100}, {len(whole) + 1, 1}} {
+			before, want := served(), cut(whole, part[0], part[1])
+			if got, err := r.Read(t.Context(), testName(0), part[0], part[1]); err != nil || !bytes.Equal(got, want) || served()-before != uint64(len(want)) {
+				t.Errorf("%v gave %d bytes, of %d sent (%v)", part, len(got), served()-before, err)
+			}
+		}
+		bad := chunk.AddSums(testName(0), bytes.Clone(whole))
+		bad.Data[9] ^= 1
+		c.services[c.holder(0)].local.put(testName(0), bad)
+		if got, err := r.Read(t.Context(), testName(0), 5, 100); err != nil || !bytes.Equal(got, whole[5:105]) {
+			t.Errorf("a flipped bit reached the reader (%v)", err)
+		}
+	})
 }

@@ -30,6 +30,31 @@ func verifyReply(ctx context.Context, client *wire.Client, addr string, name chu
 	return chunk.Summed{}, fmt.Errorf("%w of %v: %s", errBadCopy, name, addr)
 }
 
+func cut(data []byte, skip, length int) []byte {
+	return data[min(skip, len(data)):min(skip+length, len(data))]
+}
+
+// cutReply returns the payload of a read. A part of its blocks gets a checksum of its own, before the blocks are checked
+// against theirs, so that no moment is covered by neither. Damaged blocks go whole, for the reader to reject.
+func cutReply(request *readRequest, reply *readReply, blocks chunk.Summed) [][]byte {
+	part := cut(blocks.Data, int(request.Skip), int(request.Length))
+	if request.Length == 0 || len(part) == len(blocks.Data) {
+		return blocks.Parts()
+	}
+	if reply.Sum = chunk.Sum(part); RuleVerifyReplies.Kept() && blocks.Check(request.Name) != nil {
+		return blocks.Parts()
+	}
+	reply.Cut = true
+	return [][]byte{part}
+}
+
+func verifyCut(addr string, request *readRequest, reply *readReply, payload []byte) error {
+	if len(payload) > int(request.Length) || chunk.Sum(payload) != reply.Sum {
+		return fmt.Errorf("%w of %v: %s", errBadCopy, request.Name, addr)
+	}
+	return nil
+}
+
 // final reports whether asking again or elsewhere would give the same error.
 func final(err error) bool {
 	return wire.Is(err, wire.Stale) || wire.Is(err, wire.Corrupt) || wire.Is(err, wire.BucketDenied)

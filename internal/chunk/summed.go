@@ -61,12 +61,20 @@ func Verify(name Name, first int, stored []byte) (Summed, error) {
 		return Summed{}, wire.Errorf(wire.Corrupt, "%v is cut short", name)
 	}
 	s := Summed{First: first, Data: stored[:length:length], Sums: stored[length:]}
-	for block := range blocks(length) {
-		if blockSum(name, first+block, blockOf(s.Data, block)) != binary.LittleEndian.Uint32(s.Sums[block*sumSize:]) {
-			return Summed{}, wire.Errorf(wire.Corrupt, "block %d of %v fails its checksum", first+block, name)
-		}
+	if err := s.Check(name); err != nil {
+		return Summed{}, err
 	}
 	return s, nil
+}
+
+// Check compares each block with its checksum.
+func (s Summed) Check(name Name) error {
+	for block := range blocks(len(s.Data)) {
+		if blockSum(name, s.First+block, blockOf(s.Data, block)) != binary.LittleEndian.Uint32(s.Sums[block*sumSize:]) {
+			return wire.Errorf(wire.Corrupt, "block %d of %v fails its checksum", s.First+block, name)
+		}
+	}
+	return nil
 }
 
 // Blocks returns up to count blocks, from the chunk's block first, which must not be before s.First.

@@ -20,10 +20,13 @@ const (
 	// fetchTimeout ends a fetch that its readers may have left. Those who are still there turn to the owner.
 	fetchTimeout = 30 * time.Second
 
+	fineGrain, coarseGrain = 4 << 10, 64 << 10
+	sparseExtents          = 16
+
 	extentOverhead = 192
 )
 
-// dataCache holds blocks of chunks. A chunk's name never changes its bytes, so nothing here is ever revoked.
+// dataCache holds parts of chunks. A chunk's name never changes its bytes, so nothing here is ever revoked.
 type dataCache struct {
 	windows  table[window]
 	fetching atomic.Int64 // bytes
@@ -36,7 +39,7 @@ type window struct {
 	extents []*extent // in order, without overlap
 }
 
-// extent is a run of blocks that one request fetches. Offsets are in the chunk.
+// extent is a run of bytes that one request fetches. Offsets are in the chunk.
 type extent struct {
 	from, to int
 	done     chan struct{} // closed once data or err is set
@@ -71,6 +74,15 @@ func (w *window) covering(from, to int) []*extent {
 		}
 	}
 	return nil
+}
+
+// grain is what a fetch is rounded out to. Scattered tiles get little more than they need, until so many have fallen in
+// one window that their neighbours will probably be read too.
+func (w *window) grain() int {
+	if len(w.extents) < sparseExtents {
+		return fineGrain
+	}
+	return coarseGrain
 }
 
 // filled returns a copy with new extents in the gaps of a range.
@@ -115,16 +127,16 @@ func (c *Client) want(ctx context.Context, inode *fsop.Inode, offset, end uint64
 		}
 	}
 
-	from := s.from / chunk.BlockSize * chunk.BlockSize
-	to := min((s.to+chunk.BlockSize-1)/chunk.BlockSize*chunk.BlockSize, int(ref.Length))
-	if inode.Size <= smallFile {
-		from, to = 0, int(ref.Length)
-	}
 	var added []*extent
 	c.data.windows.update(id, func(old *entry[window]) *entry[window] {
 		w := window{name: name}
-		if old != nil && old.value.holds(name, from) {
+		if old != nil && old.value.holds(name, s.from) {
 			w = old.value
+		}
+		grain := w.grain()
+		from, to := s.from/grain*grain, min((s.to+grain-1)/grain*grain, int(ref.Length))
+		if inode.Size <= smallFile {
+			from, to = 0, int(ref.Length)
 		}
 		w, added = w.filled(from, to)
 		s.extents = w.covering(s.from, s.to)
@@ -147,7 +159,7 @@ func (c *Client) fetch(name chunk.Name, e *extent, fresh bool) {
 		e.data = c.readFresh(ctx, name, e)
 	}
 	if e.data == nil {
-		e.data, e.err = c.chunks.Read(ctx, name, e.from/chunk.BlockSize, (size+chunk.BlockSize-1)/chunk.BlockSize)
+		e.data, e.err = c.chunks.Read(ctx, name, e.from, size)
 	}
 	if e.err == nil && len(e.data) != size {
 		e.err = wire.Errorf(wire.Corrupt, "got %d bytes of %v in place of %d", len(e.data), name, size)
