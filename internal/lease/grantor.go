@@ -38,7 +38,12 @@ type GrantorOptions struct {
 	// MaxLeases bounds the leased keys, at about 90 bytes each. A key with several holders counts for as much as its
 	// holder set takes. Zero means about four million.
 	MaxLeases int
-	Log       *slog.Logger
+	// Couriers, if set, returns a new list of the other nodes that may carry revocations. Peers calls them.
+	Couriers func() []string
+	Peers    *wire.Client
+	// CourierShare is the fewest holders for which a courier is called. Zero means the measured default.
+	CourierShare int
+	Log          *slog.Logger
 }
 
 // Stats describes a Grantor.
@@ -46,6 +51,7 @@ type Stats struct {
 	Revocations uint64 // keys revoked, once for each holder, for changes and evictions alike
 	Evictions   uint64 // keys revoked to make room
 	Lapses      uint64 // terms ended by a missed revocation
+	Carried     uint64 // confirmations that came by way of a courier
 	Leases      int    // as MaxLeases counts them
 	Holders     int
 }
@@ -60,14 +66,18 @@ type Grantor struct {
 	maxLeases int64
 	closed    context.Context //nolint:containedctx // the grantor's lifetime
 	close     context.CancelFunc
-	sweeper   sync.WaitGroup
+	running   sync.WaitGroup
+
+	peers        *wire.Client
+	couriers     func() []string
+	courierShare int
 
 	places     [ident.MaxShards]place
 	lastNotice atomic.Uint64 // raised under the lock of the session that the notice is for
 	leases     atomic.Int64  // the weight of all holder sets
 	evicting   atomic.Int64  // keys whose eviction is not confirmed yet
 
-	revocations, evictions, lapses atomic.Uint64
+	revocations, evictions, lapses, carried atomic.Uint64
 
 	mu       sync.RWMutex
 	sessions map[ident.Client]*session
@@ -95,14 +105,18 @@ func NewGrantor(opts GrantorOptions) *Grantor {
 		log:       cmp.Or(opts.Log, slog.New(slog.DiscardHandler)),
 		maxLeases: int64(cmp.Or(opts.MaxLeases, defaultMaxLeases)),
 		sessions:  map[ident.Client]*session{},
+
+		peers: opts.Peers, couriers: opts.Couriers, courierShare: cmp.Or(opts.CourierShare, defaultCourierShare),
 	}
 	g.closed, g.close = context.WithCancel(context.Background())
 	pollMethod.Handle(opts.Server, g.servePoll)
 	confirmMethod.Handle(opts.Server, g.serveConfirm)
 	renewMethod.Handle(opts.Server, g.serveRenew)
 	renewManyMethod.Handle(opts.Server, g.serveRenewMany)
+	carryMethod.Handle(opts.Server, g.serveCarry)
+	reachMethod.Handle(opts.Server, g.serveReach)
 	leaveMethod.Handle(opts.Server, g.serveLeave)
-	g.sweeper.Go(func() {
+	g.running.Go(func() {
 		for clock.Sleep(g.closed, sweepEvery) == nil {
 			g.sweep()
 		}
@@ -114,16 +128,16 @@ func NewGrantor(opts GrantorOptions) *Grantor {
 func (g *Grantor) Stats() Stats {
 	g.mu.RLock()
 	defer g.mu.RUnlock()
-	return Stats{g.revocations.Load(), g.evictions.Load(), g.lapses.Load(), int(g.leases.Load()), len(g.sessions)}
+	return Stats{g.revocations.Load(), g.evictions.Load(), g.lapses.Load(), g.carried.Load(), int(g.leases.Load()), len(g.sessions)}
 }
 
 // Close closes every table, and ends the polls.
 func (g *Grantor) Close() {
 	g.close()
-	g.sweeper.Wait()
 	for _, t := range g.tables() {
 		t.Close()
 	}
+	g.running.Wait()
 	g.mu.RLock()
 	defer g.mu.RUnlock()
 	for _, s := range g.sessions {

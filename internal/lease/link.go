@@ -85,7 +85,7 @@ func (l *link) vacant() bool {
 
 func (l *link) poll() {
 	h := l.holder
-	req := pollRequest{Holder: h.ID}
+	req := pollRequest{Holder: h.ID, TakesRepeats: true}
 	for retry := minRetry; l.wantsPoll(); {
 		ctx, cancel := context.WithTimeout(h.life, pollWait+clock.LeaseTerm)
 		reply, _, err := pollMethod.Call(ctx, h.Client, l.addr, new(req))
@@ -99,7 +99,7 @@ func (l *link) poll() {
 			continue
 		}
 		retry = minRetry
-		req = pollRequest{Holder: h.ID, Grantor: reply.Grantor, After: reply.Through}
+		req = pollRequest{Holder: h.ID, Grantor: reply.Grantor, After: reply.Through, TakesRepeats: true}
 		for _, addr := range reply.Follow {
 			h.follow(addr, retellAfter)
 		}
@@ -119,12 +119,7 @@ func (l *link) poll() {
 // observe passes a revocation to the Observer, and then confirms it.
 func (l *link) observe(grantor grantorID, r revocation) {
 	h := l.holder
-	done := confirmation{ID: r.ID}
-	if r.Purge {
-		h.Observer.Purge(r.Keys)
-	} else {
-		done.Pages = h.Observer.Revoke(r.Keys)
-	}
+	done := confirmation{ID: r.ID, Pages: h.tellObserver(r)}
 	ctx, cancel := context.WithTimeout(h.life, clock.LeaseTerm)
 	defer cancel()
 	req := &pollRequest{Holder: h.ID, Grantor: grantor, Confirmed: []confirmation{done}}

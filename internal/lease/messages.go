@@ -11,7 +11,7 @@ import (
 )
 
 //go:generate go tool msgp -io=false -tests=false -unexported
-//msgp:vartuple pollRequest pollReply revocation confirmation renewRequest renewReply move leaveRequest renewals renewed
+//msgp:vartuple pollRequest pollReply revocation confirmation renewRequest renewReply move leaveRequest renewals renewed errand outcomes
 //msgp:limit arrays:65536
 
 var (
@@ -23,6 +23,9 @@ var (
 	// relayMethod takes one holder's heartbeats for many nodes, and renewManyMethod many holders' for one.
 	relayMethod     = wire.Method[renewals, renewed]{ID: 304, Name: "lease-relay", Role: creds.ReadOnly}
 	renewManyMethod = wire.Method[renewals, renewed]{ID: 305, Name: "lease-renew-many", Role: creds.Node}
+	// carryMethod has a courier revoke keys, and reachMethod asks only which of the holders it can reach.
+	carryMethod = wire.Method[errand, outcomes]{ID: 306, Name: "lease-carry", Role: creds.Node}
+	reachMethod = wire.Method[errand, outcomes]{ID: 307, Name: "lease-reach", Role: creds.Node}
 )
 
 const (
@@ -47,6 +50,8 @@ type pollRequest struct {
 	Grantor   grantorID
 	After     noticeID // the holder has received everything up to here
 	Confirmed []confirmation
+	// TakesRepeats says that the holder may be sent one revocation by two nodes.
+	TakesRepeats bool
 }
 
 type pollReply struct {
@@ -89,6 +94,25 @@ type renewals struct {
 type renewed struct {
 	Replies []*renewReply
 }
+
+// errand is a part of one round of a recall.
+type errand struct {
+	Holders []ident.Client
+	Lists   [][]fsop.Key
+	ListOf  []byte // for each holder, an index into Lists
+	Purge   bool
+}
+
+type outcomes struct {
+	Of []byte // for each holder, one of the following
+}
+
+const (
+	unreached = iota
+	reachable
+	confirmed
+	confirmedWithPages
+)
 
 type move struct {
 	Shard ident.Shard

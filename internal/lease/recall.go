@@ -29,8 +29,7 @@ type Recall struct {
 	revoked chan struct{} // closed on reaching that stage
 	done    chan struct{} // closed on finishing
 	err     error
-	// unsettled counts down without the table's lock. Whoever takes it to zero then calls advance.
-	unsettled atomic.Int64
+	tally
 
 	stage      stage
 	keys       []fsop.Key // those that had holders
@@ -41,16 +40,24 @@ type Recall struct {
 	timer      *time.Timer
 }
 
+// tally counts a round's open notices, without a lock of its own.
+type tally struct {
+	unsettled atomic.Int64
+	over      func() // called, with no lock held, after a confirmation that leaves none
+}
+
 // notice is one round of a recall at one holder.
 type notice struct {
-	revocation
-	recall  *Recall
-	session *session
-	began   tick // with slot, names the term
-	slot    slot
-	sent    clock.Instant
+	revocation        // the session's lock guards its ID
+	table      *Table // nil if it is carried for another node
+	tally      *tally
+	session    *session
+	began      tick // with slot, names the term
+	slot       slot
+	sent       clock.Instant
 	// The session's lock guards these. An open notice is among the session's, and its term has not ended.
-	open, pages bool
+	// Polls pass over one that is away with a courier.
+	open, away, pages bool
 }
 
 // Wait returns once each holder has confirmed or lapsed. It fails with wire.NotOwner if the table stops first.
@@ -92,6 +99,11 @@ func (r *Recall) await(ctx context.Context, reached chan struct{}) error {
 
 func (t *Table) newRecall() *Recall {
 	r := &Recall{table: t, revoked: make(chan struct{}), done: make(chan struct{})}
+	r.over = func() {
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		r.advance()
+	}
 	t.recalls[r] = struct{}{}
 	return r
 }
@@ -151,21 +163,25 @@ func (r *Recall) send(round []notice, now clock.Instant) (sent int) {
 	t, g := r.table, r.table.grantor
 	r.notices = round
 	next, keys := now.Add(clock.LeaseTerm), 0
+	trips := g.planTrips(len(round), r.stage == purging)
 	for i := range round {
 		n, s := &round[i], round[i].session
 		t.members[n.slot].draft = 0
-		n.recall, n.sent, n.Purge = r, now, r.stage == purging
+		n.table, n.tally, n.sent, n.Purge = t, &r.tally, now, r.stage == purging
 		s.mu.Lock()
 		if until := s.term(t).until; until > now || n.Purge {
-			n.ID, n.open = noticeID(g.lastNotice.Add(1)), true
+			share := sent % (len(trips) + 1) // the last is the owner's
+			n.open, n.away = true, share < len(trips) && trips[share].take(n)
 			r.unsettled.Add(1)
-			s.notices = append(s.notices, n)
-			s.wakePoll()
+			g.post(n)
 			next, sent, keys = min(next, until), sent+1, keys+len(n.Keys)
 		} else {
 			t.lapse(s)
 		}
 		s.mu.Unlock()
+	}
+	for i := range trips[:min(len(trips), sent)] {
+		g.dispatch(&trips[i])
 	}
 	if r.stage == revoking {
 		g.revocations.Add(uint64(keys))
@@ -225,11 +241,9 @@ func (r *Recall) eachOpen(visit func(*notice)) {
 // settle records that the holder has confirmed an open notice, or that its term has ended. The caller holds the
 // session's lock.
 func (n *notice) settle(pages bool) (last bool) {
-	s := n.session
-	i, _ := s.find(n.ID)
-	s.notices = slices.Delete(s.notices, i, i+1)
+	n.session.unlist(n)
 	n.open, n.pages = false, pages
-	return n.recall.unsettled.Add(-1) == 0
+	return n.tally.unsettled.Add(-1) == 0
 }
 
 // advance takes the recall through as many stages as it can.

@@ -23,7 +23,9 @@ func (g *Grantor) servePoll(ctx context.Context, _ creds.Identity, req *pollRequ
 	if g.closed.Err() != nil {
 		return nil, nil, errNoMoreHolders
 	}
-	if !s.hasNews(after) {
+	s.takesRepeats = req.TakesRepeats
+	reply := &pollReply{Grantor: g.id}
+	if !g.news(s, after, reply) {
 		woken := s.park()
 		s.mu.Unlock()
 		select {
@@ -31,29 +33,32 @@ func (g *Grantor) servePoll(ctx context.Context, _ creds.Identity, req *pollRequ
 		case <-ctx.Done():
 		}
 		s.mu.Lock()
+		g.news(s, after, reply)
 	}
-	return g.news(s, after), nil, nil
+	return reply, nil, nil
 }
 
 var errNoMoreHolders = wire.Errorf(wire.Busy, "this node takes no more lease holders")
 
-func (g *Grantor) news(s *session, after noticeID) *pollReply {
-	reply := &pollReply{Grantor: g.id, Through: noticeID(g.lastNotice.Load())}
+// news fills in a poll's reply, and reports whether it has anything to tell.
+func (g *Grantor) news(s *session, after noticeID, reply *pollReply) bool {
+	reply.Through = noticeID(g.lastNotice.Load())
 	first, _ := s.find(after + 1)
-	unsent := s.notices[first:]
-	if len(unsent) > maxPollBatch {
-		unsent = unsent[:maxPollBatch]
-		reply.Through = unsent[maxPollBatch-1].ID
-	}
-	for _, n := range unsent {
-		reply.Revocations = append(reply.Revocations, n.revocation)
+	for _, n := range s.notices[first:] {
+		if len(reply.Revocations) == maxPollBatch {
+			reply.Through = n.ID - 1
+			break
+		}
+		if !n.away {
+			reply.Revocations = append(reply.Revocations, n.revocation)
+		}
 	}
 	for _, f := range s.follow {
 		if f.id > after {
 			reply.Follow = append(reply.Follow, f.addr)
 		}
 	}
-	return reply
+	return len(reply.Revocations)+len(reply.Follow) > 0
 }
 
 func (g *Grantor) serveConfirm(_ context.Context, _ creds.Identity, req *pollRequest, _ []byte) (*wire.Empty, [][]byte, error) {
@@ -67,7 +72,9 @@ func (g *Grantor) confirm(req *pollRequest) {
 	}
 	if s := g.knownSession(req.Holder); s != nil {
 		for _, c := range req.Confirmed {
-			s.confirm(c)
+			if n := s.numbered(c.ID); n != nil {
+				s.confirm(n, c.Pages)
+			}
 		}
 	}
 }

@@ -21,15 +21,17 @@ type session struct {
 
 	mu sync.Mutex // guards all below. To begin or end a term takes its table's lock too.
 	// terms are by Table.seat. They lie together, so a heartbeat reads few cache lines and the collector none.
-	terms     []*[blockTerms]term
-	held      int       // how many terms
-	notices   []*notice // the open ones, in order of ID
-	follow    []followNotice
-	wake      chan struct{} // of the waiting poll, if any
-	alarm     *time.Timer   // set while it runs; ends whichever poll is then waiting
-	seen      clock.Instant
-	left      bool
-	forgotten bool // it is no longer among the grantor's sessions
+	terms        []*[blockTerms]term
+	held         int       // how many terms
+	notices      []*notice // the open ones, in order of ID
+	follow       []followNotice
+	wake         chan struct{} // of the waiting poll, if any
+	alarm        *time.Timer   // set while it runs; ends whichever poll is then waiting
+	seen         clock.Instant
+	renewed      clock.Instant // the last time that any lease was
+	takesRepeats bool
+	left         bool
+	forgotten    bool // it is no longer among the grantor's sessions
 }
 
 const blockTerms = 16
@@ -115,12 +117,11 @@ func (s *session) renew(t *Table, held *term, now clock.Instant) time.Duration {
 	}
 	// A holder that renews but does not confirm must not hold up a change for ever.
 	for _, n := range s.notices {
-		if n.recall.table == t {
+		if n.table == t {
 			until = min(until, n.sent.Add(clock.LeaseTerm))
-			break
 		}
 	}
-	held.until = max(held.until, until)
+	s.renewed, held.until = now, max(held.until, until)
 	return max(until.Sub(now), 0)
 }
 
@@ -152,8 +153,17 @@ func (s *session) wakePoll() {
 	}
 }
 
-func (s *session) hasNews(after noticeID) bool {
-	return len(s.notices) > 0 && s.notices[len(s.notices)-1].ID > after || len(s.follow) > 0 && s.follow[len(s.follow)-1].id > after
+// post numbers a notice and adds it to its session's, whose lock the caller holds.
+func (g *Grantor) post(n *notice) {
+	n.ID = noticeID(g.lastNotice.Add(1))
+	if n.session.notices = append(n.session.notices, n); !n.away {
+		n.session.wakePoll()
+	}
+}
+
+func (s *session) unlist(n *notice) {
+	i, _ := s.find(n.ID)
+	s.notices = slices.Delete(s.notices, i, i+1)
 }
 
 // find returns the index of the notice, or of the next one.
@@ -161,20 +171,23 @@ func (s *session) find(id noticeID) (int, bool) {
 	return slices.BinarySearchFunc(s.notices, id, func(n *notice, id noticeID) int { return cmp.Compare(n.ID, id) })
 }
 
-// confirm settles a notice, if it is still open. The caller holds no lock.
-func (s *session) confirm(c confirmation) {
-	var over *Recall
+// numbered returns an open notice, or nil. The caller holds no lock.
+func (s *session) numbered(id noticeID) *notice {
 	s.mu.Lock()
-	if i, open := s.find(c.ID); open {
-		if n := s.notices[i]; n.settle(c.Pages) {
-			over = n.recall
-		}
+	defer s.mu.Unlock()
+	if i, open := s.find(id); open {
+		return s.notices[i]
 	}
+	return nil
+}
+
+// confirm settles a notice, if it is still open. The caller holds no lock.
+func (s *session) confirm(n *notice, pages bool) {
+	s.mu.Lock()
+	last := n.open && n.settle(pages)
 	s.mu.Unlock()
-	if over != nil {
-		over.table.mu.Lock()
-		defer over.table.mu.Unlock()
-		over.advance()
+	if last {
+		n.tally.over()
 	}
 }
 

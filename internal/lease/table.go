@@ -249,7 +249,7 @@ func (t *Table) end(s *session) {
 	t.free = append(t.free, held.slot)
 	s.drop(held)
 	for i := len(s.notices) - 1; i >= 0; i-- {
-		if n := s.notices[i]; n.recall.table == t {
+		if n := s.notices[i]; n.table == t {
 			n.settle(false)
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -29,6 +30,7 @@ type world struct {
 	*wiretest.Cluster
 	maxLeases int
 	seeds     atomic.Uint64
+	couriers  []string
 
 	mu       sync.Mutex // plays the shard's lock
 	versions map[fsop.Key]int
@@ -48,7 +50,10 @@ type node struct {
 
 func (w *world) node(name string) node {
 	n := w.Node(name)
-	g := NewGrantor(GrantorOptions{Server: n.Server, Clock: clock.Virtual{}, Random: ident.SeededRandom(w.seeds.Add(1)), MaxLeases: w.maxLeases})
+	g := NewGrantor(GrantorOptions{
+		Server: n.Server, Clock: clock.Virtual{}, Random: ident.SeededRandom(w.seeds.Add(1)), MaxLeases: w.maxLeases,
+		Peers: n.Peers, CourierShare: 1, Couriers: func() []string { return slices.Clone(w.couriers) },
+	})
 	w.Cleanup(g.Close)
 	return node{n, g}
 }

@@ -55,10 +55,12 @@ type Options struct {
 	Journal      volume.Disk // volume.Dir for a real folder
 	JournalBytes int64       // zero is volume.DefaultLimit
 	Cache        cache.LocalOptions
-	// MetadataBytes, RunBytes, MaxLeases and FlushAfter are as in tier.Options, lease.GrantorOptions and shard.Options.
+	// MetadataBytes, RunBytes, MaxLeases, CourierShare and FlushAfter are as in tier.Options, lease.GrantorOptions
+	// and shard.Options.
 	MetadataBytes int64
 	RunBytes      int
 	MaxLeases     int
+	CourierShare  int
 	FlushAfter    time.Duration
 
 	// Listening, if set, is told the advertised address once the node listens and has its folders, before it joins.
@@ -275,7 +277,10 @@ func (n *Node) connectParts(o Options, boot ident.Boot) (peers *wire.Client, err
 	p.router.Serve(p.server)
 	p.router.Greet(time.Second, nil, wire.Control, wire.Bulk, wire.Background) // so that no handoff pauses for a handshake
 	n.onClose(p.router.Close)
-	p.grantor = lease.NewGrantor(lease.GrantorOptions{Server: p.server, Clock: o.Clock, Random: o.Random, MaxLeases: o.MaxLeases, Log: o.Log})
+	p.grantor = lease.NewGrantor(lease.GrantorOptions{
+		Server: p.server, Clock: o.Clock, Random: o.Random, MaxLeases: o.MaxLeases, Log: o.Log,
+		Peers: peers, CourierShare: o.CourierShare, Couriers: func() []string { return p.router.Table().ActiveBut(n.addr) },
+	})
 	n.onClose(p.grantor.Close)
 	n.onClose(lease.NewRelay(p.server, peers, p.router.Has).Close)
 	p.tier = tier.New(tier.Options{Bucket: o.Bucket, Blocks: p.local, Random: o.Random, Log: o.Log, MemoryBytes: o.MetadataBytes, RunBytes: o.RunBytes})
