@@ -43,7 +43,9 @@ type GrantorOptions struct {
 	Peers    *wire.Client
 	// CourierShare is the fewest holders for which a courier is called. Zero means the measured default.
 	CourierShare int
-	Log          *slog.Logger
+	// Crowd is how many clients get a lease on one key, before the rest are sent to a Subletter. Zero means the default.
+	Crowd int
+	Log   *slog.Logger
 }
 
 // Stats describes a Grantor.
@@ -71,8 +73,9 @@ type Grantor struct {
 	peers        *wire.Client
 	couriers     func() []string
 	courierShare int
+	crowd        int
 
-	places     [ident.MaxShards]place
+	places     [2 * ident.MaxShards]place
 	lastNotice atomic.Uint64 // raised under the lock of the session that the notice is for
 	leases     atomic.Int64  // the weight of all holder sets
 	evicting   atomic.Int64  // keys whose eviction is not confirmed yet
@@ -107,6 +110,7 @@ func NewGrantor(opts GrantorOptions) *Grantor {
 		sessions:  map[ident.Client]*session{},
 
 		peers: opts.Peers, couriers: opts.Couriers, courierShare: cmp.Or(opts.CourierShare, defaultCourierShare),
+		crowd: cmp.Or(opts.Crowd, defaultCrowd),
 	}
 	g.closed, g.close = context.WithCancel(context.Background())
 	pollMethod.Handle(opts.Server, g.servePoll)

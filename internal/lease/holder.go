@@ -60,6 +60,7 @@ type Holder struct {
 	life    context.Context //nolint:containedctx // the holder's lifetime
 	stop    context.CancelFunc
 	running sync.WaitGroup
+	sublets bool // its leases must outlast its Close
 
 	// revokedAt has, for each hash of a key, the mark of its latest revocation. Both are written under mu.
 	mark      atomic.Uint64
@@ -94,7 +95,7 @@ func (h *Holder) Close() {
 	}
 	var addrs []string
 	for addr, l := range h.links {
-		if l.polling {
+		if l.polling && !h.sublets {
 			addrs = append(addrs, addr)
 		}
 	}
@@ -198,11 +199,11 @@ func (h *Holder) report(ended []ident.Shard, extended []*Tenure) {
 		return
 	}
 	for _, shard := range ended {
-		h.Observer.Ended(shard)
+		h.Observer.Ended(shard % ident.MaxShards)
 	}
 	for _, t := range extended {
 		if until := t.until.Load(); until != 0 {
-			h.Observer.Extended(t.shard, clock.Instant(until))
+			h.Observer.Extended(t.shard%ident.MaxShards, clock.Instant(until))
 		}
 	}
 }
