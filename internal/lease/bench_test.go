@@ -122,6 +122,11 @@ func must[T any](value T, err error) T {
 
 // BenchmarkRevoke recalls one key from holders that each have their own TLS connection over loopback.
 func BenchmarkRevoke(b *testing.B) {
+	b.Run("clients", func(b *testing.B) { benchRevoke(b, nil) })
+	b.Run("mounts", func(b *testing.B) { benchRevoke(b, &kernel{}) })
+}
+
+func benchRevoke(b *testing.B, observer Observer) {
 	cluster := wiretest.New(b, 1)
 	server := wire.NewServer(wire.ServerOptions{Credential: cluster.Credential("n0", creds.Node)})
 	listener := must(wire.TCP{}.Listen("127.0.0.1:0"))
@@ -136,7 +141,7 @@ func BenchmarkRevoke(b *testing.B) {
 		if _, _, err := confirmMethod.Call(b.Context(), client, addr, &pollRequest{}); err != nil {
 			b.Fatal(err)
 		}
-		holders[i] = NewHolder(HolderOptions{ID: ident.Client(i + 1), Client: client, Routes: &reader{}, Clock: clock.System{}, Drop: func([]fsop.Key) {}})
+		holders[i] = NewHolder(HolderOptions{ID: ident.Client(i + 1), Client: client, Routes: &reader{}, Clock: clock.System{}, Drop: func([]fsop.Key) {}, Observer: observer})
 		b.Cleanup(func() { holders[i].Close(); client.Close() })
 	}
 	for n := 0; b.Loop(); n++ {

@@ -15,6 +15,9 @@ const (
 	// pollFor is how long a node is polled after the last sign that it counts this holder's lease as running.
 	pollFor = 2 * clock.LeaseTerm
 
+	// observerGrace is how long the next poll waits for the Observer, to take its confirmations along.
+	observerGrace = time.Millisecond
+
 	minRenewGap = 100 * time.Millisecond
 	minRetry    = 10 * time.Millisecond
 	maxRetry    = 500 * time.Millisecond
@@ -107,19 +110,46 @@ func (l *link) poll() {
 			if !r.Purge {
 				h.revoke(r.Keys)
 			}
-			if h.Observer == nil {
-				req.Confirmed = append(req.Confirmed, confirmation{ID: r.ID})
-			} else {
-				h.running.Go(func() { l.observe(reply.Grantor, r) })
-			}
 		}
+		req.Confirmed = l.observe(reply)
 	}
 }
 
-// observe passes a revocation to the Observer, and then confirms it.
-func (l *link) observe(grantor grantorID, r revocation) {
+// observe passes revocations to the Observer, and returns the confirmations that are ready for the next poll.
+// The others go by themselves, which costs the node two more messages each.
+func (l *link) observe(reply *pollReply) (ready []confirmation) {
 	h := l.holder
-	done := confirmation{ID: r.ID, Pages: h.tellObserver(r)}
+	if h.Observer == nil || len(reply.Revocations) == 0 {
+		for _, r := range reply.Revocations {
+			ready = append(ready, confirmation{ID: r.ID})
+		}
+		return ready
+	}
+	prompt := make(chan confirmation)
+	waiting, stop := context.WithTimeout(h.life, observerGrace)
+	defer stop()
+	for _, r := range reply.Revocations {
+		h.running.Go(func() {
+			done := confirmation{ID: r.ID, Pages: h.tellObserver(r)}
+			select {
+			case prompt <- done:
+			case <-waiting.Done():
+				l.confirm(reply.Grantor, done)
+			}
+		})
+	}
+	for len(ready) < len(reply.Revocations) && waiting.Err() == nil {
+		select {
+		case done := <-prompt:
+			ready = append(ready, done)
+		case <-waiting.Done():
+		}
+	}
+	return ready
+}
+
+func (l *link) confirm(grantor grantorID, done confirmation) {
+	h := l.holder
 	ctx, cancel := context.WithTimeout(h.life, clock.LeaseTerm)
 	defer cancel()
 	req := &pollRequest{Holder: h.ID, Grantor: grantor, Confirmed: []confirmation{done}}
