@@ -54,7 +54,6 @@ type Options struct {
 // Client is safe for concurrent use.
 type Client struct {
 	id     ident.Client
-	zone   ident.Zone
 	facts  Facts
 	clock  clock.Clock
 	log    *slog.Logger
@@ -94,7 +93,6 @@ func Dial(ctx context.Context, opts Options) (*Client, error) {
 	random := cmp.Or(opts.Random, ident.NewRandom())
 	c := &Client{
 		id:    ident.Mint[ident.Client](random),
-		zone:  opts.Zone,
 		clock: cmp.Or[clock.Clock](opts.Clock, clock.System{}),
 		log:   cmp.Or(opts.Log, slog.New(slog.DiscardHandler)),
 		facts: Facts{

@@ -7,7 +7,6 @@ import (
 
 	"github.com/shoal-fs/shoal/internal/fsop"
 	"github.com/shoal-fs/shoal/internal/ident"
-	"github.com/shoal-fs/shoal/internal/lease"
 )
 
 // Found is the answer to Lookup.
@@ -82,7 +81,7 @@ func (c *Client) fetchUnleased(ctx context.Context, dir ident.Ino, name string) 
 
 func (c *Client) fetchName(ctx context.Context, key fsop.Key, wanted string) (Found, error) {
 	dir := key.Ino
-	reply, granted, err := callCrowded(ctx, c, fsop.Lookup, lease.SubletLookup, nameID(key), dir.Shard(), &fsop.LookupRequest{Holder: c.id, Dir: dir, Name: wanted},
+	reply, granted, err := callLeased(ctx, c, fsop.Lookup, dir.Shard(), &fsop.LookupRequest{Holder: c.id, Dir: dir, Name: wanted},
 		func(r *fsop.LookupReply) fsop.Grant { return r.Grant })
 	if err != nil {
 		return Found{}, err

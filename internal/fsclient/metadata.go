@@ -20,13 +20,11 @@ type metadata struct {
 	chunkPages table[chunkPage]
 	xattrs     table[xattrs]
 
-	probes  table[probe]
-	crowded table[struct{}] // questions that go to a subletter
+	probes table[probe]
 }
 
 func (m *metadata) setLimit(bytes int64) {
 	part := bytes / 32
-	m.crowded.limit = part
 	m.inodes.limit, m.contents.limit, m.names.limit, m.listings.limit = 10*part, part, 7*part, 9*part
 	m.access.limit, m.chunkPages.limit, m.xattrs.limit, m.probes.limit = 2*part, part, part, part
 }

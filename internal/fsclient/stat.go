@@ -65,7 +65,7 @@ func (c *Client) cachedInode(ino ident.Ino) (*packedInode, Lease) {
 }
 
 func (c *Client) fetchInode(ctx context.Context, ino ident.Ino, data bool) (fsop.Inode, lease.Granted, error) {
-	reply, granted, err := callCrowded(ctx, c, fsop.Stat, lease.SubletStat, uint64(ino), ino.Shard(), &fsop.InodeRequest{Holder: c.id, Ino: ino, Data: data},
+	reply, granted, err := callLeased(ctx, c, fsop.Stat, ino.Shard(), &fsop.InodeRequest{Holder: c.id, Ino: ino, Data: data},
 		func(r *fsop.StatReply) fsop.Grant { return r.Grant })
 	if err != nil {
 		return fsop.Inode{}, granted, err

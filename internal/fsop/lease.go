@@ -69,8 +69,4 @@ type Grant struct {
 	// For is how long the holder's lease on the shard runs, counted from when it sent the request.
 	For  time.Duration
 	Keys []Key
-	// Whole says that Keys cover all of the reply.
-	Whole bool
-	// Crowded says that so many hold the answer that this client should lease it from another node.
-	Crowded bool
 }

@@ -42,8 +42,8 @@ func (z Cookie) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Grant) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendUint64(o, uint64(z.Term))
 	o = msgp.AppendDuration(o, z.For)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Keys)))
@@ -54,8 +54,6 @@ func (z *Grant) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
-	o = msgp.AppendBool(o, z.Whole)
-	o = msgp.AppendBool(o, z.Crowded)
 	return
 }
 
@@ -113,22 +111,6 @@ func (z *Grant) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.Whole, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Whole")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Crowded, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Crowded")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -147,7 +129,6 @@ func (z *Grant) Msgsize() (s int) {
 	for za0001 := range z.Keys {
 		s += z.Keys[za0001].Msgsize()
 	}
-	s += msgp.BoolSize + msgp.BoolSize
 	return
 }
 

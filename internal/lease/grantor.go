@@ -43,9 +43,7 @@ type GrantorOptions struct {
 	Peers    *wire.Client
 	// CourierShare is the fewest holders for which a courier is called. Zero means the measured default.
 	CourierShare int
-	// Crowd is how many clients get a lease on one key, before the rest are sent to a Subletter. Zero means the default.
-	Crowd int
-	Log   *slog.Logger
+	Log          *slog.Logger
 }
 
 // Stats describes a Grantor.
@@ -73,9 +71,8 @@ type Grantor struct {
 	peers        *wire.Client
 	couriers     func() []string
 	courierShare int
-	crowd        int
 
-	places     [2 * ident.MaxShards]place
+	places     [ident.MaxShards]place
 	lastNotice atomic.Uint64 // raised under the lock of the session that the notice is for
 	leases     atomic.Int64  // the weight of all holder sets
 	evicting   atomic.Int64  // keys whose eviction is not confirmed yet
@@ -110,7 +107,6 @@ func NewGrantor(opts GrantorOptions) *Grantor {
 		sessions:  map[ident.Client]*session{},
 
 		peers: opts.Peers, couriers: opts.Couriers, courierShare: cmp.Or(opts.CourierShare, defaultCourierShare),
-		crowd: cmp.Or(opts.Crowd, defaultCrowd),
 	}
 	g.closed, g.close = context.WithCancel(context.Background())
 	pollMethod.Handle(opts.Server, g.servePoll)

@@ -60,7 +60,6 @@ type Holder struct {
 	life    context.Context //nolint:containedctx // the holder's lifetime
 	stop    context.CancelFunc
 	running sync.WaitGroup
-	sublets bool // its leases must outlast its Close
 
 	// revokedAt has, for each hash of a key, the mark of its latest revocation. Both are written under mu.
 	mark      atomic.Uint64
@@ -95,7 +94,7 @@ func (h *Holder) Close() {
 	}
 	var addrs []string
 	for addr, l := range h.links {
-		if l.polling && !h.sublets {
+		if l.polling {
 			addrs = append(addrs, addr)
 		}
 	}
@@ -199,11 +198,11 @@ func (h *Holder) report(ended []ident.Shard, extended []*Tenure) {
 		return
 	}
 	for _, shard := range ended {
-		h.Observer.Ended(shard % ident.MaxShards)
+		h.Observer.Ended(shard)
 	}
 	for _, t := range extended {
 		if until := t.until.Load(); until != 0 {
-			h.Observer.Extended(t.shard%ident.MaxShards, clock.Instant(until))
+			h.Observer.Extended(t.shard, clock.Instant(until))
 		}
 	}
 }

@@ -289,10 +289,7 @@ func (l *link) renewed(tenures []*Tenure, reply *renewReply, sent clock.Instant)
 func (l *link) seek(tenures []*Tenure) {
 	h := l.holder
 	for _, t := range tenures {
-		var addr string
-		if !isSublet(t.shard) {
-			addr = h.Routes.Addr(t.shard)
-		}
+		addr := h.Routes.Addr(t.shard)
 		h.mu.Lock()
 		switch now := h.Clock.Now(); {
 		case t.link != l:

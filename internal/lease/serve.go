@@ -80,11 +80,11 @@ func (g *Grantor) confirm(req *pollRequest) {
 }
 
 func (g *Grantor) serveRenew(_ context.Context, _ creds.Identity, req *renewRequest, _ []byte) (*renewReply, [][]byte, error) {
-	if len(req.Shards) > len(g.places) {
+	if len(req.Shards) > ident.MaxShards {
 		return nil, nil, wire.Errorf(wire.Invalid, "a heartbeat names %d shards, and there are at most %d", len(req.Shards), ident.MaxShards)
 	}
 	for _, shard := range req.Shards {
-		if int(shard) >= len(g.places) {
+		if shard >= ident.MaxShards {
 			return nil, nil, wire.Errorf(wire.Invalid, "a heartbeat names shard %d, and there are at most %d", shard, ident.MaxShards)
 		}
 	}

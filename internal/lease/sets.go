@@ -91,16 +91,6 @@ func (h *holderSets) add(key fsop.Key, holder slot, now tick) {
 	h.weight += set.weight()
 }
 
-func (h *holderSets) holders(key fsop.Key) int {
-	if set := h.shared[key]; set != nil {
-		return set.count()
-	}
-	if _, held := h.sole[key]; held {
-		return 1
-	}
-	return 0
-}
-
 // take removes a key, and returns its holders, if any.
 func (h *holderSets) take(key fsop.Key) slotSet {
 	if only, held := h.sole[key]; held {

@@ -51,9 +51,6 @@ func (t *Table) Grant(holder ident.Client, keys ...fsop.Key) fsop.Grant {
 	if t.stopped || t.full() {
 		return fsop.Grant{}
 	}
-	if !isSublet(t.shard) && holder&subletterMask != 0 && keys[0].Kind != fsop.KindListing && t.sets.holders(keys[0]) >= g.crowd {
-		return fsop.Grant{Crowded: true}
-	}
 	t.tick++
 	grant, at := t.enrol(holder, now)
 	if grant.For == 0 {

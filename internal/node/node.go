@@ -61,7 +61,6 @@ type Options struct {
 	RunBytes      int
 	MaxLeases     int
 	CourierShare  int
-	Crowd         int // as in lease.GrantorOptions
 	FlushAfter    time.Duration
 
 	// Listening, if set, is told the advertised address once the node listens and has its folders, before it joins.
@@ -280,9 +279,8 @@ func (n *Node) connectParts(o Options, boot ident.Boot) (peers *wire.Client, err
 	n.onClose(p.router.Close)
 	p.grantor = lease.NewGrantor(lease.GrantorOptions{
 		Server: p.server, Clock: o.Clock, Random: o.Random, MaxLeases: o.MaxLeases, Log: o.Log,
-		Crowd: o.Crowd, Peers: peers, CourierShare: o.CourierShare, Couriers: func() []string { return p.router.Table().ActiveBut(n.addr) },
+		Peers: peers, CourierShare: o.CourierShare, Couriers: func() []string { return p.router.Table().ActiveBut(n.addr) },
 	})
-	n.onClose(lease.NewSubletter(p.server, peers, p.router, p.grantor, o.Random).Close)
 	n.onClose(p.grantor.Close)
 	n.onClose(lease.NewRelay(p.server, peers, p.router.Has).Close)
 	p.tier = tier.New(tier.Options{Bucket: o.Bucket, Blocks: p.local, Random: o.Random, Log: o.Log, MemoryBytes: o.MetadataBytes, RunBytes: o.RunBytes})

@@ -22,13 +22,10 @@ func (o *owner) grant(holder ident.Client, keys ...fsop.Key) fsop.Grant {
 	if holder == 0 || o.paused || o.lateRead {
 		return fsop.Grant{}
 	}
-	asked := len(keys)
 	if len(o.pending.outdated) > 0 && RuleNoGrant.Kept() {
 		keys = slices.DeleteFunc(keys, func(k fsop.Key) bool { return o.pending.outdated[k] > 0 })
 	}
-	grant := o.leases.Grant(holder, keys...)
-	grant.Whole = len(grant.Keys) == asked
-	return grant
+	return o.leases.Grant(holder, keys...)
 }
 
 // appendInodeKeys adds the keys that cover an inode that is sent whole.

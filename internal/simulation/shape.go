@@ -56,7 +56,6 @@ func drawShape(seed uint64, random *rand.Rand) shape {
 		RunBytes:      pick(random, 4<<10, 32<<10, 0),
 		MaxLeases:     pick(random, 32, 0, 0),
 		CourierShare:  int(seed % 2), // so that even two holders are worth a courier
-		Crowd:         int(seed / 2 % 2),
 		FlushAfter:    pick(random, 2*time.Second, 5*time.Second, 15*time.Second, 0),
 	}
 	return s
