@@ -36,3 +36,34 @@ the fault ends. Answers are judged the same with or without an excuse.
 ## A woken owner
 Clients leave a paused owner within seconds and never hear its late replies, so load alone cannot show that it refuses
 them. The scenario puts raw requests into its sockets 300 ms before it wakes, and fails if none is answered.
+
+## Locks
+Recording a lock and its release as two calls was passed over: a holder may lose its lock in a silence, and the model would
+need clocks. The recorded call is what a lock is for: take it, read a counter, wait, write one more, release. Two holders
+give the same count twice. EIO is allowed only from such a call that took 9 s or more. The simulator's load has no such
+subject, since the Go client has no locks, and a new subject would change what every seed means.
+
+Adding it hung the check itself for 59 s. A node was starting, as a child of the check. It closed its copy of a descriptor
+on a mount, that close waited behind a lock request, and the request waited for the node. The check had already been
+dodging this for paused mounts, by never starting a node beside one. Processes now start from a helper that was forked
+before any file was open, and the dodge is gone.
+
+## The soak
+- **Bounded memory.** An hour at the usual pace would record 9 million calls. Render night's gates keep only a line for each
+  task and version, so they carry the load. The recorded load runs beside them, slowed to 5,000 paces a run.
+- **Some processes are never killed.** With a kill every half minute no process would live long enough to leak.
+- **Medians of sixths.** Goroutines follow the shards that a node owns, which halve and double, and a journal saws. A slope
+  through single samples, or a peak, would fail by chance. The rule was committed before the first long run.
+- **Resizes get room.** With faults back to back no resize finished in 40 s, since the cluster was never in balance. Every
+  other fault now waits for one: 57 resizes and 72 faults in 12 minutes.
+
+A wrong guess: that the figures of processes were enough. The first soak passed while the bucket held 8.5 GB for 0.6 GB of
+files. Each new owner began the two minutes of an unlinked file afresh, and no shard stayed put for so long. The bucket's
+size is now judged too.
+
+## The hard cases together
+The first version killed two nodes before the paused owner's shards had been taken over, and then waited in vain to change
+a file behind that owner's back. That is by design: a restarted replica does not vouch, so the seal needed the paused one.
+The documents had promised service whenever two zones are up, and were corrected. The file is now changed before the crashes.
+
+At 5 PUTs a second the drain took 52 to 79 s, and one write of the burst waited for up to 83 s. No promise limits either.
