@@ -9,10 +9,10 @@ import (
 
 // The calls that an owner answers. Each goes to the shard of the first inode that it names.
 var (
-	Lookup   = wire.Method[LookupRequest, LookupReply]{ID: 200, Name: "lookup", Role: creds.ReadOnly}
-	Stat     = wire.Method[InodeRequest, StatReply]{ID: 201, Name: "stat", Role: creds.ReadOnly}
+	Lookup   = wire.Method[LookupRequest, LookupReply]{ID: 200, Name: "lookup", Role: creds.ReadOnly, Prompt: true}
+	Stat     = wire.Method[InodeRequest, StatReply]{ID: 201, Name: "stat", Role: creds.ReadOnly, Prompt: true}
 	List     = wire.Method[ListRequest, ListReply]{ID: 202, Name: "list", Role: creds.ReadOnly, Lane: wire.Bulk}
-	Chunks   = wire.Method[ChunksRequest, ChunksReply]{ID: 203, Name: "chunks", Role: creds.ReadOnly}
+	Chunks   = wire.Method[ChunksRequest, ChunksReply]{ID: 203, Name: "chunks", Role: creds.ReadOnly, Prompt: true}
 	Xattrs   = wire.Method[InodeRequest, XattrsReply]{ID: 204, Name: "xattrs", Role: creds.ReadOnly, Lane: wire.Bulk}
 	Read     = wire.Method[ReadRequest, ReadReply]{ID: 205, Name: "read", Role: creds.ReadOnly, Lane: wire.Bulk}
 	Keep     = wire.Method[KeepRequest, KeepReply]{ID: 206, Name: "keep", Role: creds.ReadOnly}

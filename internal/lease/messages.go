@@ -17,8 +17,8 @@ import (
 var (
 	pollMethod = wire.Method[pollRequest, pollReply]{ID: 300, Name: "lease-poll", Role: creds.ReadOnly, Lingers: true}
 	// confirmMethod takes a poll's confirmations, and returns at once.
-	confirmMethod = wire.Method[pollRequest, wire.Empty]{ID: 301, Name: "lease-confirm", Role: creds.ReadOnly}
-	renewMethod   = wire.Method[renewRequest, renewReply]{ID: 302, Name: "lease-renew", Role: creds.ReadOnly}
+	confirmMethod = wire.Method[pollRequest, wire.Empty]{ID: 301, Name: "lease-confirm", Role: creds.ReadOnly, Prompt: true}
+	renewMethod   = wire.Method[renewRequest, renewReply]{ID: 302, Name: "lease-renew", Role: creds.ReadOnly, Prompt: true}
 	leaveMethod   = wire.Method[leaveRequest, wire.Empty]{ID: 303, Name: "lease-leave", Role: creds.ReadOnly}
 	// relayMethod takes one holder's heartbeats for many nodes, and renewManyMethod many holders' for one.
 	relayMethod     = wire.Method[renewals, renewed]{ID: 304, Name: "lease-relay", Role: creds.ReadOnly}

@@ -23,6 +23,7 @@ type link struct {
 	// These belong to the reading goroutine.
 	scratch        [headerSize]byte
 	crowding       int
+	posted         bool // frames may be queued that nobody is about to write
 	unacknowledged int
 	acknowledgedAt time.Time
 

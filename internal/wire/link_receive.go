@@ -1,11 +1,15 @@
 package wire
 
-import "time"
+import (
+	"errors"
+	"time"
+)
 
 // crowdMemory is for how many frames a link counts as crowded after two have arrived together.
 const crowdMemory = 2
 
-// receive passes each frame's header to handle, which reads the body, until the link fails. It returns the cause.
+// receive passes each frame's header to handle, which reads the body, until the link fails. It returns the cause,
+// or nil if the reading has moved to another goroutine.
 func (l *link) receive(handle func(header) error) error {
 	for {
 		h, err := l.readHeader()
@@ -15,6 +19,9 @@ func (l *link) receive(handle func(header) error) error {
 			l.pong()
 		default:
 			err = handle(h)
+		}
+		if errors.Is(err, errReadingMoved) {
+			return nil
 		}
 		if err != nil {
 			return l.close(err)

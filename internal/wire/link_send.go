@@ -26,24 +26,57 @@ func (l *link) sendAndUnlock(h header, body outgoing) (end int64) {
 		l.mu.Unlock()
 		return 0
 	}
+	end = l.enqueue(h, body)
+	l.writeAndUnlock(l.crowded.Load())
+	return end
+}
+
+// postAndUnlock is sendAndUnlock for the reading goroutine. Less than a record's worth stays queued until that has
+// nothing more to read, or somebody else sends.
+func (l *link) postAndUnlock(h header, body outgoing) {
+	if l.failure != nil {
+		l.mu.Unlock()
+		return
+	}
+	l.enqueue(h, body)
+	if l.posted = l.queued.size < recordSize; l.posted {
+		l.mu.Unlock()
+		return
+	}
+	l.writeAndUnlock(false)
+}
+
+// sendPosted is called by the reading goroutine before it waits for the peer.
+func (l *link) sendPosted() {
+	if l.posted {
+		l.posted = false
+		l.mu.Lock()
+		l.writeAndUnlock(false)
+	}
+}
+
+func (l *link) enqueue(h header, body outgoing) (end int64) {
 	if l.queued == nil {
 		l.queued = outboxes.Get().(*outbox)
 	}
 	l.queuedBytes += int64(l.queued.add(h, body))
-	end = l.queuedBytes
+	return l.queuedBytes
+}
+
+// writeAndUnlock sends what is queued, unless somebody is writing already.
+func (l *link) writeAndUnlock(yield bool) {
 	wasWriting := l.writing
 	l.writing = true
 	l.mu.Unlock()
 	if wasWriting {
-		return end
+		return
 	}
-	if l.crowded.Load() {
+	if yield {
 		runtime.Gosched() // others are about to send, and one system call can serve all
 	}
 	if !l.write(false) {
 		l.writeInBackground()
 	}
-	return end
 }
 
 // reclaim returns once the link no longer refers to the payload of a call whose frame ends at end. That has nearly

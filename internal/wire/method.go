@@ -51,6 +51,9 @@ type Method[Req, Resp any] struct {
 	// Lingers means that the call waits for news. Silence is then no reason to ping the peer, so it costs nothing
 	// meanwhile, and only its own deadline or another call shows that the connection is dead.
 	Lingers bool
+	// Prompt means that the handler is brief and seldom waits, and that it asks for its context's Done before any wait.
+	// Until then it runs on the goroutine that read the request, and the connection's other calls wait for it.
+	Prompt bool
 }
 
 // message is what msgp generates for the pointer to each message type.
@@ -59,8 +62,8 @@ type message interface {
 	msgp.Unmarshaler
 }
 
-// Handler answers one call, on a goroutine of its own. ctx ends when the caller gives up, its connection is lost,
-// or the handler returns. The reply's payload is the concatenation of the returned parts.
+// Handler answers one call. ctx ends when the caller gives up, its connection is lost, or the handler returns.
+// The reply's payload is the concatenation of the returned parts.
 type Handler[Req, Resp any] func(ctx context.Context, from creds.Identity, req *Req, payload []byte) (*Resp, [][]byte, error)
 
 // Call runs the method once on the node at addr. It never resends. The error is an *Error or the cause of ctx's end.
@@ -88,7 +91,7 @@ func (m Method[Req, Resp]) CallInto(ctx context.Context, c *Client, addr string,
 
 // Handle has s answer the method with handler. Call it before s serves.
 func (m Method[Req, Resp]) Handle(s *Server, handler Handler[Req, Resp]) {
-	s.register(&service{id: m.ID, name: m.Name, role: m.Role, borrows: m.Borrows, lingers: m.Lingers,
+	s.register(&service{id: m.ID, name: m.Name, role: m.Role, borrows: m.Borrows, lingers: m.Lingers, prompt: m.Prompt,
 		widest: widestElement(reflect.TypeFor[Req](), map[reflect.Type]bool{}),
 		run: func(ctx context.Context, from creds.Identity, request incoming) (outgoing, error) {
 			req := new(Req)

@@ -136,7 +136,7 @@ func (s *Server) establish(c *serverConn) {
 		s.drop(c, c.close(err))
 		return
 	}
-	s.goroutines.Go(func() { s.drop(c, c.receive(c.handle)) }) // on a stack that the handshake has not grown
+	c.startReading() // on a stack that the handshake has not grown
 }
 
 // identify checks the certificate that the peer has presented.

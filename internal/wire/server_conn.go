@@ -35,6 +35,7 @@ type serverCall struct {
 func newServerConn(s *Server, conn net.Conn) *serverConn {
 	c := &serverConn{server: s, calls: make(map[callID]*serverCall), held: make(map[MethodID]int64)}
 	c.socket = newSocket(conn)
+	c.socket.beforeWait = c.sendPosted
 	c.tls = tls.Server(c.socket, s.tls)
 	c.goroutines, c.patience = &s.goroutines, serverPatience
 	c.expectsReply = func() bool {
@@ -46,6 +47,15 @@ func newServerConn(s *Server, conn net.Conn) *serverConn {
 		return false
 	}
 	return c
+}
+
+// startReading gives the connection its reading goroutine.
+func (c *serverConn) startReading() {
+	c.goroutines.Go(func() {
+		if cause := c.receive(c.handle); cause != nil {
+			c.server.drop(c, cause)
+		}
+	})
 }
 
 func (c *serverConn) handle(h header) error {
@@ -76,6 +86,9 @@ func (c *serverConn) handleRequest(h header) (err error) {
 		call.end()
 		c.mu.Unlock()
 		return err
+	}
+	if call.service.prompt {
+		return call.runPromptly()
 	}
 	c.server.workers.start(call) // the workers outlast every connection
 	return nil
@@ -111,8 +124,14 @@ func (c *serverConn) admit(h header) (*serverCall, *Error) {
 }
 
 func (call *serverCall) run() {
+	call.conn.sendAndUnlock(call.answerAndLock(call.ctx))
+	call.cancel(errCallerLeft)
+}
+
+// answerAndLock runs the handler and ends the call. It returns the frame to send, with the connection's mu held.
+func (call *serverCall) answerAndLock(ctx context.Context) (header, outgoing) {
 	c, kind := call.conn, frameReply
-	reply, failure := call.service.answer(call.ctx, c.from, call.request, call.afford)
+	reply, failure := call.service.answer(ctx, c.from, call.request, call.afford)
 	call.request.loan.repay()
 	if failure != nil {
 		kind, reply = frameError, encodeError(*failure)
@@ -120,8 +139,7 @@ func (call *serverCall) run() {
 	c.mu.Lock()
 	call.end()
 	c.traffic.BytesOut += uint64(reply.payloadSize)
-	c.sendAndUnlock(header{kind: kind, call: call.id}, reply)
-	call.cancel(errCallerLeft)
+	return header{kind: kind, call: call.id}, reply
 }
 
 // afford charges for a request that will take more memory, once decoded, than callCost covers.

@@ -21,6 +21,7 @@ type service struct {
 	role    creds.Role
 	borrows bool
 	lingers bool
+	prompt  bool
 	widest  int64 // of the structs that a request may hold
 	run     func(context.Context, creds.Identity, incoming) (outgoing, error)
 	observe Observer // may be nil

@@ -34,7 +34,8 @@ type TryWriter interface {
 type socket struct {
 	net.Conn
 	tryWrite    func([]byte) int
-	established bool // set before the socket is shared
+	beforeWait  func() // if set, is called before each read from the connection
+	established bool   // set before the socket is shared
 
 	// These belong to the reading goroutine.
 	readBlock *block
@@ -91,6 +92,9 @@ func descriptorTryWrite(raw syscall.RawConn) func([]byte) int {
 func (s *socket) Read(p []byte) (int, error) {
 	if len(s.unread) == 0 {
 		s.reads++
+		if s.beforeWait != nil {
+			s.beforeWait()
+		}
 		if !s.established || !s.filled && s.expected <= recordSize {
 			n, err := s.Conn.Read(p)
 			s.filled = s.established && n == len(p)
