@@ -143,14 +143,14 @@ func (c *Client) callSelf(ctx context.Context, method MethodID, request outgoing
 	if call.failure != nil {
 		return incoming{}, call.failure
 	}
-	if size := call.reply.payloadSize; size > 0 && size <= len(into) {
+	if size := call.body.payloadSize; size > 0 && size <= len(into) {
 		into = into[:0]
-		for _, part := range call.reply.payload {
+		for _, part := range call.body.payload {
 			into = append(into, part...)
 		}
-		return incoming{message: call.reply.message, payload: into}, nil
+		return incoming{message: call.body.message, payload: into}, nil
 	}
-	return call.reply.deliver(), nil
+	return call.body.deliver(), nil
 }
 
 type selfCall struct {
@@ -160,11 +160,15 @@ type selfCall struct {
 	request incoming
 
 	done    chan struct{}
-	reply   outgoing
+	body    outgoing
 	failure *Error
 }
 
-func (call *selfCall) run() {
-	call.reply, call.failure = call.service.answer(call.ctx, call.from, call.request, func(int64) *Error { return nil })
+func (call *selfCall) run() { call.service.serve(call.ctx, call.from, call.request, call) }
+
+func (call *selfCall) afford(int64) *Error { return nil }
+
+func (call *selfCall) reply(body outgoing, failure *Error) {
+	call.body, call.failure = body, failure
 	close(call.done)
 }

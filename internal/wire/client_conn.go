@@ -4,6 +4,7 @@ import (
 	"context"
 	"sync"
 	"sync/atomic"
+	"time"
 )
 
 // spareCallsLimit bounds the finished calls that a connection keeps for reuse.
@@ -30,6 +31,17 @@ type clientCall struct {
 	into    []byte // filled only under link.mu, while the call is in clientConn.calls
 	done    chan outcome
 	lingers bool
+	// A call that nobody waits for has these in place of done.
+	then     func(outcome)
+	deadline time.Time
+}
+
+func (call *clientCall) end(o outcome) {
+	if call.then != nil {
+		call.then(o)
+	} else {
+		call.done <- o
+	}
 }
 
 type outcome struct {
@@ -39,7 +51,7 @@ type outcome struct {
 
 func newClientConn(addr string, goroutines *sync.WaitGroup) *clientConn {
 	c := &clientConn{addr: addr, dialed: make(chan struct{}), calls: make(map[callID]*clientCall)}
-	c.goroutines, c.patience = goroutines, callerPatience
+	c.goroutines, c.patience, c.onTick = goroutines, callerPatience, c.endOverdue
 	c.expectsReply = func() bool {
 		for _, call := range c.calls {
 			if !call.lingers {
@@ -61,7 +73,9 @@ func (c *clientConn) call(ctx context.Context, method MethodID, lingers bool, re
 		c.mu.Unlock()
 		return incoming{}, err
 	}
-	id, call := c.open(into, lingers)
+	call := c.spareCall()
+	call.into, call.lingers = into, lingers
+	id := c.open(call)
 	end := c.sendAndUnlock(header{kind: frameRequest, method: method, call: id}, request)
 	defer c.reclaim(id, end)
 
@@ -75,19 +89,21 @@ func (c *clientConn) call(ctx context.Context, method MethodID, lingers bool, re
 	}
 }
 
-// open is called with mu held.
-func (c *clientConn) open(into []byte, lingers bool) (callID, *clientCall) {
-	var call *clientCall
+// spareCall is called with mu held.
+func (c *clientConn) spareCall() (call *clientCall) {
 	if last := len(c.spare) - 1; last >= 0 {
 		call, c.spare = c.spare[last], c.spare[:last]
-	} else {
-		call = &clientCall{done: make(chan outcome, 1)}
+		return call
 	}
-	call.into, call.lingers = into, lingers
+	return &clientCall{done: make(chan outcome, 1)}
+}
+
+// open is called with mu held.
+func (c *clientConn) open(call *clientCall) callID {
 	c.lastCall++
 	c.calls[c.lastCall] = call
 	c.startWatch()
-	return c.lastCall, call
+	return c.lastCall
 }
 
 func (c *clientConn) recycle(call *clientCall) {
@@ -98,16 +114,19 @@ func (c *clientConn) recycle(call *clientCall) {
 	}
 }
 
-func (c *clientConn) abandon(id callID) {
+// abandon returns the call, unless it has ended.
+func (c *clientConn) abandon(id callID) *clientCall {
 	c.mu.Lock()
-	if c.calls[id] == nil {
+	call := c.calls[id]
+	if call == nil {
 		c.mu.Unlock()
-		return
+		return nil
 	}
 	delete(c.calls, id)
 	c.gaveUp = true
 	c.startWatch()
 	c.sendAndUnlock(header{kind: frameCancel, call: id}, outgoing{})
+	return call
 }
 
 // answered removes a call whose reply has been read. It returns nil if the caller has given up.
@@ -135,9 +154,9 @@ func (c *clientConn) handle(h header) error {
 	switch {
 	case err != nil, c.answered(h.call) == nil:
 	case h.kind == frameError:
-		call.done <- outcome{err: reply.decodeError()}
+		call.end(outcome{err: reply.decodeError()})
 	default:
-		call.done <- outcome{reply: reply}
+		call.end(outcome{reply: reply})
 	}
 	return err
 }
@@ -166,6 +185,6 @@ func (c *clientConn) failCalls(cause error) {
 	c.calls = nil
 	c.mu.Unlock()
 	for _, call := range calls {
-		call.done <- outcome{err: connectionError(c.addr, cause)}
+		call.end(outcome{err: connectionError(c.addr, cause)})
 	}
 }

@@ -16,14 +16,16 @@ type link struct {
 	patience   patience
 	// expectsReply reports whether a call is open that does not linger. mu is held.
 	expectsReply func() bool
+	// onTick, if set, is called at each tick of the watch, without mu.
+	onTick func()
 
 	heard   atomic.Bool // bytes have arrived since the watch last looked
 	crowded atomic.Bool // frames have lately arrived several at a time
+	posted  atomic.Bool // frames may be queued that nobody is about to write
 
 	// These belong to the reading goroutine.
 	scratch        [headerSize]byte
 	crowding       int
-	posted         bool // frames may be queued that nobody is about to write
 	unacknowledged int
 	acknowledgedAt time.Time
 

@@ -22,24 +22,23 @@ func (l *link) send(h header, body outgoing) {
 // sendAndUnlock is send for a holder of mu. If nobody is writing the sender does it, which saves waking a goroutine.
 // Otherwise the frame goes with the writer's next batch. It returns where the frame ends in the link's stream.
 func (l *link) sendAndUnlock(h header, body outgoing) (end int64) {
-	if l.failure != nil {
-		l.mu.Unlock()
-		return 0
-	}
 	end = l.enqueue(h, body)
 	l.writeAndUnlock(l.crowded.Load())
 	return end
 }
 
-// postAndUnlock is sendAndUnlock for the reading goroutine. Less than a record's worth stays queued until that has
-// nothing more to read, or somebody else sends.
-func (l *link) postAndUnlock(h header, body outgoing) {
-	if l.failure != nil {
-		l.mu.Unlock()
-		return
-	}
+// sendNowAndUnlock is sendAndUnlock for a goroutine that others wait for, and that must therefore not yield.
+func (l *link) sendNowAndUnlock(h header, body outgoing) {
 	l.enqueue(h, body)
-	if l.posted = l.queued.size < recordSize; l.posted {
+	l.writeAndUnlock(false)
+}
+
+// postAndUnlock is sendAndUnlock for when the reading goroutine is busy. Less than a record's worth stays queued until
+// that has nothing more to read, or somebody else sends.
+func (l *link) postAndUnlock(h header, body outgoing) {
+	l.enqueue(h, body)
+	if l.queued != nil && l.queued.size < recordSize {
+		l.posted.Store(true)
 		l.mu.Unlock()
 		return
 	}
@@ -48,14 +47,17 @@ func (l *link) postAndUnlock(h header, body outgoing) {
 
 // sendPosted is called by the reading goroutine before it waits for the peer.
 func (l *link) sendPosted() {
-	if l.posted {
-		l.posted = false
+	if l.posted.Swap(false) {
 		l.mu.Lock()
 		l.writeAndUnlock(false)
 	}
 }
 
+// enqueue drops the frame if the link is closed. mu is held.
 func (l *link) enqueue(h header, body outgoing) (end int64) {
+	if l.failure != nil {
+		return 0
+	}
 	if l.queued == nil {
 		l.queued = outboxes.Get().(*outbox)
 	}
@@ -65,12 +67,12 @@ func (l *link) enqueue(h header, body outgoing) (end int64) {
 
 // writeAndUnlock sends what is queued, unless somebody is writing already.
 func (l *link) writeAndUnlock(yield bool) {
-	wasWriting := l.writing
-	l.writing = true
-	l.mu.Unlock()
-	if wasWriting {
+	if l.writing || l.queued == nil {
+		l.mu.Unlock()
 		return
 	}
+	l.writing = true
+	l.mu.Unlock()
 	if yield {
 		runtime.Gosched() // others are about to send, and one system call can serve all
 	}
@@ -168,9 +170,11 @@ func (l *link) sealBatch() (err error) {
 	return err
 }
 
+func (l *link) backlogged() bool { return l.queued != nil && l.queued.size > backlogLimit }
+
 // awaitRoom waits until the backlog is within its limit or the link is closed. It lets go of mu only while it waits.
 func (l *link) awaitRoom(ctx context.Context) error {
-	for l.queued != nil && l.queued.size > backlogLimit {
+	for l.backlogged() {
 		if l.room == nil {
 			l.room = make(chan struct{})
 		}

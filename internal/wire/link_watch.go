@@ -51,6 +51,9 @@ func (l *link) tick() {
 		l.watch.Reset(watchTick)
 	}
 	l.mu.Unlock()
+	if l.onTick != nil {
+		l.onTick()
+	}
 	switch silent {
 	case l.patience.ping:
 		l.send(header{kind: framePing}, outgoing{})

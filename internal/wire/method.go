@@ -51,7 +51,7 @@ type Method[Req, Resp any] struct {
 	// Lingers means that the call waits for news. Silence is then no reason to ping the peer, so it costs nothing
 	// meanwhile, and only its own deadline or another call shows that the connection is dead.
 	Lingers bool
-	// Prompt means that the handler is brief and seldom waits, and that it asks for its context's Done before any wait.
+	// Prompt means that the handler is brief and seldom waits, and calls its context's Done or WillWait before any wait.
 	// Until then it runs on the goroutine that read the request, and the connection's other calls wait for it.
 	Prompt bool
 }
@@ -74,39 +74,63 @@ func (m Method[Req, Resp]) Call(ctx context.Context, c *Client, addr string, req
 // CallInto is Call, but puts the reply's payload at the start of into if it fits there, which saves allocating it.
 // Nothing touches into once CallInto has returned.
 func (m Method[Req, Resp]) CallInto(ctx context.Context, c *Client, addr string, req *Req, into []byte, payload ...[]byte) (*Resp, []byte, error) {
-	request, err := encode(asMessage(req), payload, requestLimit(c.identity.Role))
-	if err != nil {
-		return nil, nil, Errorf(Invalid, "%s request: %v", m.Name, err)
-	}
-	reply, err := c.call(ctx, endpoint{addr, m.Lane}, m.ID, m.Lingers, request, into)
+	request, err := m.encodeRequest(c, req, payload)
 	if err != nil {
 		return nil, nil, err
 	}
-	resp := new(Resp)
-	if err := reply.decode(asMessage(resp)); err != nil {
-		return nil, nil, Errorf(Invalid, "%s reply from %s: %v", m.Name, addr, err)
+	reply, err := c.call(ctx, endpoint{addr, m.Lane}, m.ID, m.Lingers, request, into)
+	resp, err := m.decodeReply(addr, reply, err)
+	if err != nil {
+		return nil, nil, err
 	}
 	return resp, reply.payload, nil
 }
 
+func (m Method[Req, Resp]) encodeRequest(c *Client, req *Req, payload [][]byte) (outgoing, error) {
+	request, err := encode(asMessage(req), payload, requestLimit(c.identity.Role))
+	if err != nil {
+		return request, Errorf(Invalid, "%s request: %v", m.Name, err)
+	}
+	return request, nil
+}
+
+func (m Method[Req, Resp]) decodeReply(addr string, reply incoming, failure error) (*Resp, error) {
+	if failure != nil {
+		return nil, failure
+	}
+	resp := new(Resp)
+	if err := reply.decode(asMessage(resp)); err != nil {
+		return nil, Errorf(Invalid, "%s reply from %s: %v", m.Name, addr, err)
+	}
+	return resp, nil
+}
+
 // Handle has s answer the method with handler. Call it before s serves.
 func (m Method[Req, Resp]) Handle(s *Server, handler Handler[Req, Resp]) {
+	m.register(s, func(ctx context.Context, from creds.Identity, req *Req, payload []byte, a answering) {
+		resp, parts, err := handler(ctx, from, req, payload)
+		a.finish(asMessage(resp), parts, err)
+	})
+}
+
+// HandleLater is Handle for a handler that may return before it has the answer. It must see to it that answer is called
+// once, from any goroutine, and ctx lasts until then. answer never waits for the peer.
+func (m Method[Req, Resp]) HandleLater(s *Server, handler func(ctx context.Context, from creds.Identity, req *Req, payload []byte, answer func(*Resp, error))) {
+	m.register(s, func(ctx context.Context, from creds.Identity, req *Req, payload []byte, a answering) {
+		handler(ctx, from, req, payload, func(resp *Resp, err error) { a.finish(asMessage(resp), nil, err) })
+	})
+}
+
+func (m Method[Req, Resp]) register(s *Server, handler func(context.Context, creds.Identity, *Req, []byte, answering)) {
 	s.register(&service{id: m.ID, name: m.Name, role: m.Role, borrows: m.Borrows, lingers: m.Lingers, prompt: m.Prompt,
 		widest: widestElement(reflect.TypeFor[Req](), map[reflect.Type]bool{}),
-		run: func(ctx context.Context, from creds.Identity, request incoming) (outgoing, error) {
+		run: func(ctx context.Context, from creds.Identity, request incoming, a answering) {
 			req := new(Req)
 			if err := request.decodeSurveyed(asMessage(req)); err != nil {
-				return outgoing{}, Errorf(Invalid, "%s request: %v", m.Name, err)
+				a.finish(nil, nil, Errorf(Invalid, "%s request: %v", m.Name, err))
+				return
 			}
-			resp, payload, err := handler(ctx, from, req, request.payload)
-			if err != nil {
-				return outgoing{}, err
-			}
-			reply, err := encode(asMessage(resp), payload, MaxFrame)
-			if err != nil {
-				return outgoing{}, Errorf(Invalid, "%s reply: %v", m.Name, err)
-			}
-			return reply, nil
+			handler(ctx, from, req, request.payload, a)
 		}})
 }
 

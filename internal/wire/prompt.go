@@ -12,33 +12,32 @@ var errReadingMoved = errors.New("another goroutine reads the connection")
 // asks for Done, so that is when another goroutine takes over the reading.
 type promptContext struct {
 	context.Context
-	conn *serverConn
-	// reading means that the handler's goroutine is still the one that reads. conn.mu guards it.
-	reading bool
+	call *serverCall
 }
 
-func (p *promptContext) Done() <-chan struct{} {
-	c := p.conn
+func (p promptContext) Done() <-chan struct{} {
+	c := p.call.conn
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if p.reading {
-		p.reading = false
+	if p.call.onReader {
+		p.call.onReader = false
 		c.startReading()
 	}
 	return p.Context.Done()
 }
 
-// runPromptly answers a call on the reading goroutine. Its reply leaves with those of the requests that came with it.
+// WillWait is for the handler of a Prompt method that is about to wait for something other than ctx.
+func WillWait(ctx context.Context) { ctx.Done() }
+
+// runPromptly runs a handler on the reading goroutine.
 func (call *serverCall) runPromptly() error {
-	c := call.conn
-	defer call.cancel(errCallerLeft)
-	ctx := &promptContext{Context: call.ctx, conn: c, reading: true}
-	h, reply := call.answerAndLock(ctx)
-	if !ctx.reading {
-		c.sendAndUnlock(h, reply)
+	call.onReader = true
+	call.service.serve(promptContext{call.ctx, call}, call.conn.from, call.request, call)
+	call.conn.mu.Lock()
+	defer call.conn.mu.Unlock()
+	if !call.onReader {
 		return errReadingMoved
 	}
-	ctx.reading = false
-	c.postAndUnlock(h, reply)
+	call.onReader = false
 	return nil
 }

@@ -65,3 +65,22 @@ func TestPromptCallThatWaitsCanBeEnded(t *testing.T) {
 		f.wantHanging(0)
 	})
 }
+
+func TestHandlerMayAnswerAfterItHasReturned(t *testing.T) {
+	bothWays(t, func(f *fixture) {
+		prompt.HandleLater(f.node.Server, func(ctx context.Context, _ creds.Identity, req *text, payload []byte, answer func(*text, error)) {
+			time.AfterFunc(time.Duration(len(payload))*time.Second, func() { answer(req, ctx.Err()) })
+		})
+		began := time.Now()
+		var callers sync.WaitGroup
+		for seconds := range 30 {
+			callers.Go(func() {
+				reply, _, err := prompt.Call(f.Context(), f.client, f.node.Addr, &text{Name: strconv.Itoa(seconds)}, source[:seconds])
+				if err != nil || reply.Name != strconv.Itoa(seconds) || int(time.Since(began).Seconds()) != seconds {
+					f.Errorf("call %d got %v and %v after %v", seconds, reply, err, time.Since(began))
+				}
+			})
+		}
+		callers.Wait()
+	})
+}

@@ -30,6 +30,8 @@ type serverCall struct {
 	request incoming
 	ctx     context.Context
 	cancel  context.CancelCauseFunc
+	// onReader means that the handler is running, and that the connection is not read meanwhile. conn.mu guards it.
+	onReader bool
 }
 
 func newServerConn(s *Server, conn net.Conn) *serverConn {
@@ -123,23 +125,26 @@ func (c *serverConn) admit(h header) (*serverCall, *Error) {
 	return call, nil
 }
 
-func (call *serverCall) run() {
-	call.conn.sendAndUnlock(call.answerAndLock(call.ctx))
-	call.cancel(errCallerLeft)
-}
+func (call *serverCall) run() { call.service.serve(call.ctx, call.conn.from, call.request, call) }
 
-// answerAndLock runs the handler and ends the call. It returns the frame to send, with the connection's mu held.
-func (call *serverCall) answerAndLock(ctx context.Context) (header, outgoing) {
-	c, kind := call.conn, frameReply
-	reply, failure := call.service.answer(ctx, c.from, call.request, call.afford)
+func (call *serverCall) reply(body outgoing, failure *Error) {
+	c, h := call.conn, header{kind: frameReply, call: call.id}
 	call.request.loan.repay()
 	if failure != nil {
-		kind, reply = frameError, encodeError(*failure)
+		h.kind, body = frameError, encodeError(*failure)
 	}
 	c.mu.Lock()
 	call.end()
-	c.traffic.BytesOut += uint64(reply.payloadSize)
-	return header{kind: kind, call: call.id}, reply
+	c.traffic.BytesOut += uint64(body.payloadSize)
+	switch {
+	case call.onReader:
+		c.postAndUnlock(h, body)
+	case call.service.prompt:
+		c.sendNowAndUnlock(h, body)
+	default:
+		c.sendAndUnlock(h, body)
+	}
+	call.cancel(errCallerLeft)
 }
 
 // afford charges for a request that will take more memory, once decoded, than callCost covers.

@@ -23,7 +23,7 @@ type service struct {
 	lingers bool
 	prompt  bool
 	widest  int64 // of the structs that a request may hold
-	run     func(context.Context, creds.Identity, incoming) (outgoing, error)
+	run     func(context.Context, creds.Identity, incoming, answering)
 	observe Observer // may be nil
 	held    [classes]atomic.Int64
 }
@@ -61,29 +61,56 @@ func (s *service) refuse(code Code, format string, args ...any) *Error {
 	return Errorf(code, "%s %s", s.name, fmt.Sprintf(format, args...))
 }
 
-// answer runs the handler, if afford allows the memory that the decoded request will take.
-func (s *service) answer(ctx context.Context, from creds.Identity, request incoming, afford func(int64) *Error) (reply outgoing, failure *Error) {
+// caller is where a request came from.
+type caller interface {
+	// afford allows or refuses the memory that the decoded request will take.
+	afford(weight int64) *Error
+	// reply ends the call.
+	reply(body outgoing, failure *Error)
+}
+
+// serve runs the handler, which may leave the reply for later.
+func (s *service) serve(ctx context.Context, from creds.Identity, request incoming, to caller) {
 	counted, err := survey(request.message.bytes)
 	if err != nil {
-		return reply, s.refuse(Invalid, "request: %v", err)
+		to.reply(outgoing{}, s.refuse(Invalid, "request: %v", err))
+		return
 	}
-	if refusal := afford(counted.weight(s.widest)); refusal != nil {
-		return reply, refusal
+	if refusal := to.afford(counted.weight(s.widest)); refusal != nil {
+		to.reply(outgoing{}, refusal)
+		return
 	}
-	var began time.Time
+	a := answering{service: s, to: to}
 	if s.observe != nil {
-		began = time.Now()
+		a.began = time.Now()
 	}
-	reply, err = s.run(ctx, from, request)
+	s.run(ctx, from, request, a)
+}
+
+// answering is a call that has reached its handler.
+type answering struct {
+	service *service
+	to      caller
+	began   time.Time
+}
+
+func (a answering) finish(resp message, payload [][]byte, err error) {
+	var body outgoing
+	if err == nil {
+		if body, err = encode(resp, payload, MaxFrame); err != nil {
+			err = Errorf(Invalid, "%s reply: %v", a.service.name, err)
+		}
+	}
+	var failure *Error
 	var code Code
 	if err != nil {
 		failure = AsError(err)
 		code = failure.Code
 	}
-	if s.observe != nil {
-		s.observe(time.Since(began), code)
+	if a.service.observe != nil {
+		a.service.observe(time.Since(a.began), code)
 	}
-	return reply, failure
+	a.to.reply(body, failure)
 }
 
 func (s *service) busy() *Error { return s.refuse(Busy, "has too many calls running on this node") }
