@@ -65,7 +65,7 @@ func (v *Volume) nextChore() func() error {
 }
 
 // streamingWrite is the size from which a write is better off growing its file than sharing the disk with as many zeros.
-const streamingWrite = 256 << 10
+const streamingWrite = 64 << 10
 
 // worthZeroing returns how much of the next file to write in advance.
 func (v *Volume) worthZeroing() int64 {
