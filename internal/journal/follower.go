@@ -51,16 +51,24 @@ func (f *follower) markDue() bool {
 	return latest != nil && f.sent.Mark < latest.Number && f.sent.Pos >= latest.At
 }
 
-// schedule queues the follower at its peer if there is something to send.
+// schedule has whatever the follower has to send sent.
 func (f *follower) schedule() {
+	if f.enqueue() {
+		f.peer.wake()
+	}
+}
+
+// enqueue reports whether the follower has something to send, and has only now been queued at its peer.
+func (f *follower) enqueue() bool {
 	l := f.log
 	if f.scheduled || f.paused || f.refused.Load() || l.err != nil {
-		return
+		return false
 	}
 	if f.sent.Pos < l.tail.last() || f.markDue() || f.sentTrim < l.checkpoint.TrimThrough {
 		f.scheduled = true
 		f.peer.enqueue(f)
 	}
+	return f.scheduled
 }
 
 // standing returns an offer with nothing new in it.
@@ -100,7 +108,7 @@ func (f *follower) fill(b *batch) {
 	if o.Behind {
 		f.retryAfterPause(shortPause)
 	}
-	f.schedule()
+	f.enqueue()
 }
 
 // retryAfterPause sends again all that the replica has not acknowledged.
@@ -127,13 +135,14 @@ func (f *follower) unanswered() {
 	}
 }
 
-// answered acts on the answer to an offer that was made no earlier than sentAt. It takes the log's mu.
-func (f *follower) answered(o *offer, a answer, sentAt clock.Instant) {
+// answered acts on the answer to an offer that was made no earlier than sentAt. It takes the log's mu, and returns
+// the waiters to wake.
+func (f *follower) answered(o *offer, a answer, sentAt clock.Instant) []*waiter {
 	l := f.log
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.err != nil || f.refused.Load() {
-		return
+		return nil
 	}
 	switch a.Verdict {
 	case taken, notTaken:
@@ -153,7 +162,7 @@ func (f *follower) answered(o *offer, a answer, sentAt clock.Instant) {
 	default:
 		f.refused.Store(true)
 	}
-	l.advance()
+	return l.advance()
 }
 
 // account keeps peer.owed up to date. A replica that is fetching from the others owes only what is not committed.
@@ -182,18 +191,19 @@ func inTwoZones[R any, V cmp.Ordered](replicas []R, value func(R) V) (second V) 
 	return second
 }
 
-// advance draws the conclusions from what the followers have answered. The caller holds mu.
-func (l *Log) advance() {
+// advance draws the conclusions from what the followers have answered, and returns the waiters to wake.
+// The caller holds mu.
+func (l *Log) advance() (reached []*waiter) {
 	l.committed.Store(uint64(inTwoZones(l.followers, func(f *follower) ident.Pos { return f.acked.Pos })))
 	l.leaseUntil.Store(int64(inTwoZones(l.followers, func(f *follower) clock.Instant { return f.lease })))
 	if l.latest != nil && inTwoZones(l.followers, func(f *follower) uint64 { return f.acked.Mark }) == l.latest.Number {
 		l.committedMark, l.checkpoint = l.latest.Number, l.latest.Checkpoint
 	}
-	l.waiters = slices.DeleteFunc(l.waiters, func(w waiter) bool {
+	l.waiters = slices.DeleteFunc(l.waiters, func(w *waiter) bool {
 		if !l.reached(w.until) {
 			return false
 		}
-		close(w.woken)
+		reached = append(reached, w)
 		return true
 	})
 	l.forget()
@@ -209,6 +219,7 @@ func (l *Log) advance() {
 	if willing < config.CommitZones {
 		l.end(wire.Errorf(wire.NotOwner, "shard %d is fenced at epoch %d: its replicas are sealed or have restarted", l.id.Shard, l.id.Epoch))
 	}
+	return reached
 }
 
 // forget drops the committed records that every answering replica has, and those over the bound on memory.
@@ -238,6 +249,8 @@ type batch struct {
 	followers []*follower // one for each offer
 	records   []volume.Record
 	bytes     int64
+	addr      string
+	sentAt    clock.Instant
 }
 
 func (b *batch) add(f *follower, o offer) {

@@ -69,7 +69,7 @@ func (s *Service) beat() {
 		if since := clock.Instant(p.unansweredSince.Load()); since != 0 && now.Sub(since) > silentAfter {
 			p.silent.Store(true)
 		}
-		s.spawn(func() { p.exchange(b, p.callHeartbeat) })
+		s.spawn(func() { p.beat(b) })
 	}
 }
 

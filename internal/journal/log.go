@@ -40,7 +40,7 @@ type Log struct {
 	// committedMark numbers the last mark to have committed while it was the latest, and checkpoint is its.
 	committedMark uint64
 	checkpoint    config.Checkpoint
-	waiters       []waiter
+	waiters       []*waiter
 	stopping      bool
 	stopAt        ident.Pos
 	err           error // why it has ended
@@ -48,7 +48,13 @@ type Log struct {
 
 type waiter struct {
 	until progress
-	woken chan struct{}
+	wake  func() // never blocks, and is called with no lock held
+}
+
+func wakeAll(waiters []*waiter) {
+	for _, w := range waiters {
+		w.wake()
+	}
 }
 
 // open makes the Log of a segment. A boot writes each segment once, or its replicas could hold two histories.
@@ -71,10 +77,10 @@ func (s *Service) open(id config.SegmentID, from ident.Pos, earlier []config.Lin
 	}
 	s.written[id.Shard] = id.Epoch
 	for _, declared := range v.Segment(id).Replicas {
-		// The goroutine woken last runs first, and a remote replica has further to go.
-		at := len(l.followers)
+		// A remote replica has further to go, so it is sent to first.
+		at := 0
 		if declared.Volume == s.volume.ID() {
-			at = 0
+			at = len(l.followers)
 		}
 		f := &follower{log: l, peer: s.peer(declared.Volume), sent: progress{Pos: from}, acked: progress{Pos: from}}
 		l.followers = slices.Insert(l.followers, at, f)
@@ -86,6 +92,19 @@ func (s *Service) open(id config.SegmentID, from ident.Pos, earlier []config.Lin
 // Append gives a record the next position and begins to replicate it. It never blocks, and keeps both slices.
 // A header over volume.MaxHeader or a payload over volume.MaxPayload ends the log.
 func (l *Log) Append(header, payload []byte) ident.Pos {
+	defer l.Send()
+	return l.Stage(header, payload)
+}
+
+// Send replicates what has been staged. It never waits, but may write to sockets.
+func (l *Log) Send() {
+	for _, f := range l.followers {
+		f.peer.send()
+	}
+}
+
+// Stage is the part of Append that gives the position, for a caller that holds a lock. Send must follow.
+func (l *Log) Stage(header, payload []byte) ident.Pos {
 	record := volume.Record{Header: header, Payload: payload}
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -101,7 +120,7 @@ func (l *Log) Append(header, payload []byte) ident.Pos {
 	l.service.keptBytes.Add(record.Size())
 	for _, f := range l.followers {
 		f.account()
-		f.schedule()
+		f.enqueue()
 	}
 	return l.assigned
 }
@@ -114,24 +133,41 @@ func (l *Log) Wait(ctx context.Context, pos ident.Pos) error {
 	return l.await(ctx, progress{Pos: pos})
 }
 
+// Then calls fn once Wait for pos would return at once. fn usually runs on the goroutine that learns of the commit, and
+// must not block.
+func (l *Log) Then(pos ident.Pos, fn func()) {
+	if !l.watch(&waiter{progress{Pos: pos}, fn}) {
+		fn()
+	}
+}
+
+// watch adds a waiter, unless its wait is over.
+func (l *Log) watch(w *waiter) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.reached(w.until) || l.err != nil {
+		return false
+	}
+	l.waiters = append(l.waiters, w)
+	return true
+}
+
 func (l *Log) reached(p progress) bool { return p.Pos <= l.Committed() && p.Mark <= l.committedMark }
 
 func (l *Log) await(ctx context.Context, until progress) error {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if !l.reached(until) && l.err == nil {
-		w := waiter{until, make(chan struct{})}
-		l.waiters = append(l.waiters, w)
-		l.mu.Unlock()
+	woken := make(chan struct{})
+	if w := (&waiter{until, func() { close(woken) }}); l.watch(w) {
 		select {
-		case <-w.woken:
-			l.mu.Lock()
+		case <-woken:
 		case <-ctx.Done():
 			l.mu.Lock()
-			l.waiters = slices.DeleteFunc(l.waiters, func(other waiter) bool { return other == w })
+			defer l.mu.Unlock()
+			l.waiters = slices.DeleteFunc(l.waiters, func(other *waiter) bool { return other == w })
 			return context.Cause(ctx)
 		}
 	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
 	if l.reached(until) {
 		return nil
 	}
@@ -227,9 +263,7 @@ func (l *Log) end(cause error) {
 	l.err = cause
 	l.leaseUntil.Store(0)
 	close(l.done)
-	for _, w := range l.waiters {
-		close(w.woken)
-	}
+	go wakeAll(l.waiters)
 	l.waiters = nil
 	s := l.service
 	s.keptBytes.Add(-l.tail.dropThrough(l.tail.last()))

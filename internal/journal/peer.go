@@ -15,9 +15,14 @@ import (
 const (
 	// pipelineDepth batches may be in flight to a peer. While all are, offers gather into larger ones.
 	pipelineDepth = 4
+	// A batch for the node's own volume costs no message, so localDepth only bounds what waits for a slow disk.
+	localDepth = 64
 	// A batch stops taking offers at maxBatchBytes, and an offer stops taking records at maxOfferBytes.
 	maxBatchBytes = 2 << 20
 	maxOfferBytes = 1 << 20
+
+	// A batch up to smallBatch is sent by whoever built it. For a larger one, waking a goroutine is the lesser delay.
+	smallBatch = 128 << 10
 
 	callTimeout = 5 * time.Second
 )
@@ -28,8 +33,7 @@ type peer struct {
 	volume  ident.Volume
 	ctx     context.Context
 	stop    context.CancelFunc
-	ready   chan struct{} // wakes one sender
-	started sync.Once     // starts the senders
+	woken   atomic.Bool // a goroutine is about to take batches
 
 	// owed is the bytes admitted or appended for this volume that it has not acknowledged.
 	owed atomic.Int64
@@ -44,6 +48,7 @@ type peer struct {
 	shunnedUntil  atomic.Int64
 	nextAdmission [lanes]clock.Instant // guarded by admission.mu
 
+	storing    sync.Mutex // keeps batches in order on their way to this node's own volume
 	building   sync.Mutex // makes the order of serials that of the records, and guards lastSerial
 	lastSerial uint64
 	inFlight   atomic.Int32
@@ -56,7 +61,7 @@ type peer struct {
 func (s *Service) peer(id ident.Volume) *peer {
 	p := s.peers[id]
 	if p == nil {
-		p = &peer{service: s, volume: id, ready: make(chan struct{}, 1)}
+		p = &peer{service: s, volume: id}
 		p.ctx, p.stop = context.WithCancel(s.ctx)
 		s.peers[id] = p
 	}
@@ -73,25 +78,20 @@ func (p *peer) fill() float64 {
 	return 0
 }
 
+// enqueue is followed by send or wake.
 func (p *peer) enqueue(f *follower) {
-	p.started.Do(func() {
-		for range pipelineDepth {
-			p.service.spawn(p.runSender)
-		}
-	})
 	p.mu.Lock()
+	defer p.mu.Unlock()
 	p.queue = append(p.queue, f)
-	first := len(p.queue) == 1
-	p.mu.Unlock()
-	if first {
-		p.wake()
-	}
 }
 
+// wake is send for the holder of a lock.
 func (p *peer) wake() {
-	select {
-	case p.ready <- struct{}{}:
-	default:
+	if !p.woken.Swap(true) {
+		p.service.spawn(func() {
+			p.woken.Store(false)
+			p.send()
+		})
 	}
 }
 
@@ -108,96 +108,136 @@ func (p *peer) dequeue() *follower {
 	return f
 }
 
-func (p *peer) runSender() {
-	for {
-		select {
-		case <-p.ctx.Done():
-			return
-		case <-p.ready:
+// send starts as many batches as there are offers and room for. It never blocks.
+func (p *peer) send() {
+	if p.local() {
+		for p.storeNext() {
 		}
-		if b := p.nextBatch(); len(b.Offers) > 0 {
-			if !p.exchange(b, p.callAppend) {
-				for _, f := range b.followers {
-					f.unanswered()
-				}
-			}
-			p.inFlight.Add(-1)
+		return
+	}
+	for b := p.nextBatch(pipelineDepth); b != nil; b = p.nextBatch(pipelineDepth) {
+		if b.bytes > smallBatch {
+			p.service.spawn(func() { p.start(b) })
+		} else {
+			p.start(b)
 		}
 	}
 }
 
-// nextBatch takes offers from the followers in turn. A batch that is not empty counts as in flight.
-func (p *peer) nextBatch() *batch {
+// nextBatch takes offers from the followers in turn. It returns a batch that counts as in flight, or nil.
+func (p *peer) nextBatch(depth int32) *batch {
 	p.building.Lock()
 	defer p.building.Unlock()
-	b := new(batch)
+	if p.inFlight.Load() == depth || p.ctx.Err() != nil {
+		return nil
+	}
+	var b *batch
 	for f := p.dequeue(); f != nil; f = p.dequeue() {
-		f.fill(b)
-		if b.full() {
-			p.wake()
+		if b == nil {
+			b = new(batch)
+		}
+		if f.fill(b); b.full() {
 			break
 		}
 	}
-	if len(b.Offers) > 0 {
-		b.Serial = p.service.serial.Add(1)
-		if p.inFlight.Add(1) > 1 {
-			b.After = p.lastSerial
-		}
-		p.lastSerial = b.Serial
+	if b == nil || len(b.Offers) == 0 {
+		return nil
 	}
+	b.Serial = p.service.serial.Add(1)
+	if p.inFlight.Add(1) > 1 {
+		b.After = p.lastSerial
+	}
+	p.lastSerial = b.Serial
 	return b
 }
 
-func (p *peer) callAppend(addr string, b *batch) (*answerBatch, error) {
-	if p.local() {
-		return p.service.takeBatch(p.ctx, &b.offerBatch, b.records)
+// start sends a batch to another node.
+func (p *peer) start(b *batch) {
+	if err := p.address(b); err != nil {
+		p.landing(b)(nil, err)
+		return
 	}
-	ctx, cancel := context.WithTimeout(p.ctx, callTimeout)
-	defer cancel()
 	var parts [][]byte
 	b.Sizes, parts = joinRecords(b.records)
-	answers, _, err := appendMethod.Call(ctx, p.service.options.Peers, addr, &b.offerBatch, parts...)
-	return answers, err
+	appendMethod.Start(p.service.options.Peers, b.addr, &b.offerBatch, callTimeout, p.landing(b), parts...)
 }
 
-func (p *peer) callHeartbeat(addr string, b *batch) (answers *answerBatch, err error) {
-	if p.local() {
-		answers, _, err = p.service.handleHeartbeat(p.ctx, creds.Identity{}, &b.offerBatch, nil)
-		return answers, err
+// storeNext gives this node's own volume a batch, and reports whether there was one.
+func (p *peer) storeNext() bool {
+	p.storing.Lock()
+	b := p.nextBatch(localDepth)
+	if b == nil {
+		p.storing.Unlock()
+		return false
 	}
-	ctx, cancel := context.WithTimeout(p.ctx, clock.LeaseTerm)
-	defer cancel()
-	answers, _, err = heartbeatMethod.Call(ctx, p.service.options.Peers, addr, &b.offerBatch)
-	return answers, err
-}
-
-// exchange sends a batch and passes the answers to its followers. It reports whether there were any.
-func (p *peer) exchange(b *batch, call func(addr string, b *batch) (*answerBatch, error)) bool {
-	s := p.service
-	var answers *answerBatch
-	sentAt := s.clock.Now()
-	envelope, addr, err := s.address(p.volume)
+	var answers []answer
+	err := p.address(b)
 	if err == nil {
-		b.Envelope = envelope
-		answers, err = call(addr, b)
+		answers, err = p.service.takeOffers(&b.offerBatch, b.records)
 	}
+	p.storing.Unlock()
+	p.service.answerOnceSynced(&b.offerBatch, answers, err, p.landing(b))
+	return true
+}
+
+// landing returns what ends a batch's flight.
+func (p *peer) landing(b *batch) func(*answerBatch, error) {
+	return func(answers *answerBatch, err error) {
+		if !p.answered(b, answers, err) {
+			for _, f := range b.followers {
+				f.unanswered()
+			}
+		}
+		p.inFlight.Add(-1)
+		p.send()
+	}
+}
+
+// beat sends a heartbeat, and waits for its answers.
+func (p *peer) beat(b *batch) {
+	var answers *answerBatch
+	err := p.address(b)
+	switch {
+	case err != nil:
+	case p.local():
+		answers, _, err = p.service.handleHeartbeat(p.ctx, creds.Identity{}, &b.offerBatch, nil)
+	default:
+		ctx, cancel := context.WithTimeout(p.ctx, clock.LeaseTerm)
+		defer cancel()
+		answers, _, err = heartbeatMethod.Call(ctx, p.service.options.Peers, b.addr, &b.offerBatch)
+	}
+	p.answered(b, answers, err)
+}
+
+// address readies a batch that is about to leave.
+func (p *peer) address(b *batch) (err error) {
+	b.sentAt = p.service.clock.Now()
+	b.Envelope, b.addr, err = p.service.address(p.volume)
+	return err
+}
+
+// answered passes a batch's answers to its followers. It reports whether there were any.
+func (p *peer) answered(b *batch, answers *answerBatch, err error) bool {
+	s := p.service
 	if err == nil && len(answers.Answers) != len(b.Offers) {
 		err = wire.Errorf(wire.Invalid, "%d offers got %d answers", len(b.Offers), len(answers.Answers))
 	}
-	if err != nil {
-		if wire.Is(err, wire.Invalid) || wire.Is(err, wire.Denied) {
-			s.options.Log.Error("a journal replica rejects this node's messages", "addr", addr, "error", err)
-		}
+	if wire.Is(err, wire.Invalid) || wire.Is(err, wire.Denied) {
+		s.options.Log.Error("a journal replica rejects this node's messages", "addr", b.addr, "error", err)
+	}
+	if err != nil || p.ctx.Err() != nil {
 		return false
 	}
 	p.room.Store(&answers.Room)
 	p.unansweredSince.Store(0)
 	p.silent.Store(false)
 	p.missedBeats.Store(0)
+	var reached []*waiter
 	for i, f := range b.followers {
-		f.answered(&b.Offers[i], answers.Answers[i], sentAt)
+		reached = append(reached, f.answered(&b.Offers[i], answers.Answers[i], b.sentAt)...)
 	}
 	s.admission.reconsider()
-	s.sawEpoch(answers.Epoch, addr)
+	s.sawEpoch(answers.Epoch, b.addr)
+	wakeAll(reached)
 	return true
 }

@@ -86,13 +86,17 @@ func (s *Service) room() room {
 	return room{space.Used, space.Capacity, space.Reserve, s.view.Load().owners, s.writers.Load(), 0}
 }
 
-func (s *Service) handleAppend(ctx context.Context, _ creds.Identity, batch *offerBatch, payload []byte) (*answerBatch, [][]byte, error) {
+func (s *Service) handleAppend(ctx context.Context, _ creds.Identity, batch *offerBatch, payload []byte, reply func(*answerBatch, error)) {
 	records, err := splitRecords(batch.Sizes, payload)
 	if err != nil {
-		return nil, nil, err
+		reply(nil, err)
+		return
 	}
-	answers, err := s.takeBatch(ctx, batch, records)
-	return answers, nil, err
+	if batch.After != 0 {
+		s.awaitBatch(ctx, batch.Envelope.From, batch.After)
+	}
+	answers, err := s.takeOffers(batch, records)
+	s.answerOnceSynced(batch, answers, err, reply)
 }
 
 // handleHeartbeat waits for no disk, so a lease does not depend on how busy the volume is.
@@ -104,17 +108,15 @@ func (s *Service) handleHeartbeat(_ context.Context, _ creds.Identity, batch *of
 	return s.answer(batch, answers), nil, nil
 }
 
-// takeBatch stores what it can of a batch, and answers once that is synced.
-func (s *Service) takeBatch(ctx context.Context, batch *offerBatch, records []volume.Record) (*answerBatch, error) {
-	if batch.After != 0 {
-		s.awaitBatch(ctx, batch.Envelope.From, batch.After)
-	}
-	answers, err := s.takeOffers(batch, records)
-	// Even after an error some records may be queued, and their bytes are only borrowed.
-	if err = cmp.Or(s.volume.Sync(), err); err != nil {
-		return nil, err
-	}
-	return s.answer(batch, answers), nil
+// answerOnceSynced follows takeOffers. Even after an error some records may be queued, and their bytes are only borrowed.
+func (s *Service) answerOnceSynced(batch *offerBatch, answers []answer, failure error, reply func(*answerBatch, error)) {
+	s.volume.SyncThen(func(err error) {
+		if err = cmp.Or(err, failure); err != nil {
+			reply(nil, err)
+		} else {
+			reply(s.answer(batch, answers), nil)
+		}
+	})
 }
 
 // awaitBatch puts pipelined batches back in order. It only saves resending: a replica takes no record after a gap.

@@ -1,7 +1,7 @@
 // Package journal replicates each shard's log. A Service is one node's part in that: it keeps the replicas on the
 // node's volume, and gives the node a Log for each shard that it owns.
 //
-// Locks are taken in this order: peer.building, Log.mu, then any one of peer.mu, admission.mu and Service.mu.
+// Locks are taken in this order: peer.storing, peer.building, Log.mu, then any one of peer.mu, admission.mu and Service.mu.
 package journal
 
 import (
@@ -100,7 +100,7 @@ func New(o Options) (*Service, error) {
 	s.ctx, s.cancel = context.WithCancelCause(context.Background())
 	s.admission.clock = o.Clock
 	s.view.Store(&view{Config: &config.Config{}, replaced: make(chan struct{})})
-	appendMethod.Handle(o.Server, s.handleAppend)
+	appendMethod.HandleLater(o.Server, s.handleAppend)
 	heartbeatMethod.Handle(o.Server, s.handleHeartbeat)
 	sealMethod.Handle(o.Server, s.handleSeal)
 	fetchMethod.Handle(o.Server, s.handleFetch)

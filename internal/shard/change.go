@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"syscall"
@@ -30,22 +31,20 @@ type slot struct {
 	number uint16
 }
 
-func (h *Host) change(ctx context.Context, from creds.Identity, c *fsop.Change, payload []byte) (*fsop.Result, [][]byte, error) {
+func (h *Host) change(ctx context.Context, from creds.Identity, c *fsop.Change, payload []byte, reply func(*fsop.Result, error)) {
 	req := &namespace.Request{Change: c, PayloadLength: len(payload)}
 	if err := vet(req, from, payload); err != nil {
-		return nil, nil, err
+		reply(nil, err)
+		return
 	}
 	o, err := h.owner(ctx, c.Subject().Shard())
 	if err != nil {
-		return nil, nil, err
+		reply(nil, err)
+		return
 	}
 	o.countOp()
 	h.folders.noteChange(c)
-	answer, err := o.change(ctx, req, payload)
-	if err != nil {
-		return nil, nil, err
-	}
-	return &answer.Result, nil, answer.Err()
+	o.change(ctx, req, payload, reply)
 }
 
 // vet checks a request against its credential and its own claims, and squashes root.
@@ -72,42 +71,52 @@ func onlySharesLock(c *fsop.Change) bool {
 	return !others && c.SetLock != nil && c.SetLock.Lock.Type != fsop.Exclusive
 }
 
-func (o *owner) change(ctx context.Context, req *namespace.Request, payload []byte) (namespace.Answer, error) {
+// change may return before it has replied.
+func (o *owner) change(ctx context.Context, req *namespace.Request, payload []byte, reply func(*fsop.Result, error)) {
 	if err := o.awaitOverlayRoom(ctx); err != nil {
-		return namespace.Answer{}, err
+		reply(nil, err)
+		return
 	}
-	credit, err := o.log.Admit(ctx, len(payload)+recordOverhead)
+	spend, err := o.log.Admit(ctx, len(payload)+recordOverhead)
 	if err != nil {
-		return namespace.Answer{}, o.refusal()
-	}
-	spend := func() {
-		if credit != nil {
-			credit()
-			credit = nil
-		}
+		reply(nil, o.refusal())
+		return
 	}
 	defer spend()
 	mine := slot{req.Ticket.Client, req.Ticket.Slot}
 	if err := o.enter(ctx, mine); err != nil {
-		return namespace.Answer{}, err
+		reply(nil, err)
+		return
 	}
-	defer o.leave(mine)
+	answer, unsettled, err := o.carryOut(ctx, req, payload, spend)
+	finish := func(err error) {
+		o.leave(mine)
+		reply(&answer.Result, cmp.Or(err, answer.Err()))
+	}
+	if unsettled != nil {
+		o.settleLater(unsettled, finish)
+	} else {
+		finish(err)
+	}
+}
 
+// carryOut attempts a change until it loses no race. The answer may be told only once unsettled, if any, has settled.
+func (o *owner) carryOut(ctx context.Context, req *namespace.Request, payload []byte, appended func()) (_ namespace.Answer, unsettled *change, _ error) {
 	req.Home = o.homeFor(req.Change)
 	for pause := time.Millisecond; ; pause = min(2*pause, maxRacePause) {
-		answer, err := o.attempt(ctx, req, payload, spend)
+		answer, unsettled, err := o.attempt(ctx, req, payload, appended)
 		if !errors.Is(err, namespace.ErrRaced) {
-			return answer, err
+			return answer, unsettled, err
 		}
 		req.Facts = nil
 		if err := clock.Sleep(ctx, time.Duration(o.host.Random.Int64N(int64(pause)))); err != nil {
-			return answer, err
+			return answer, nil, err
 		}
 	}
 }
 
 // attempt plans a change, asking other shards for what it needs, and carries it out.
-func (o *owner) attempt(ctx context.Context, req *namespace.Request, payload []byte, appended func()) (namespace.Answer, error) {
+func (o *owner) attempt(ctx context.Context, req *namespace.Request, payload []byte, appended func()) (namespace.Answer, *change, error) {
 	for {
 		var outcome namespace.Outcome
 		unfinished := false
@@ -117,6 +126,7 @@ func (o *owner) attempt(ctx context.Context, req *namespace.Request, payload []b
 				o.keeping.lockers[req.Ticket.Client] = o.host.Clock.Now()
 			}
 			outcome, err = t.Change(req)
+			e.detach = err == nil && outcome.Plan == nil
 			if unfinished = errors.Is(err, namespace.ErrUnfinished); unfinished {
 				return nil
 			}
@@ -126,21 +136,23 @@ func (o *owner) attempt(ctx context.Context, req *namespace.Request, payload []b
 		if unknown, ok := errors.AsType[*namespace.UnknownError](err); ok {
 			err = o.learn(ctx, req, unknown.Question)
 			if wire.Is(err, wire.Posix) {
-				return o.refuse(ctx, req, err)
+				answer, err := o.refuse(ctx, req, err)
+				return answer, nil, err
 			}
 			unfinished = true
 		}
 		switch {
 		case err != nil:
-			return namespace.Answer{}, err
+			return namespace.Answer{}, nil, err
 		case unfinished:
 			continue
 		case outcome.Plan != nil:
-			return o.coordinate(ctx, req, outcome.Plan)
+			answer, err := o.coordinate(ctx, req, outcome.Plan)
+			return answer, nil, err
 		case len(payload) > 0:
 			o.wrote(len(payload))
 		}
-		return outcome.Answer, nil
+		return outcome.Answer, e.unsettled, nil
 	}
 }
 

@@ -94,6 +94,7 @@ func (o *owner) collectVotes(ctx context.Context, plan *namespace.Plan, shards [
 	// Every vote is awaited, so that no abort overtakes its prepare.
 	var group errgroup.Group
 	var raced atomic.Bool
+	wire.WillWait(ctx)
 	for i, shard := range shards {
 		group.Go(func() error {
 			reply, err := ask(ctx, o.host, prepareMethod, shard, &prepareRequest{Shard: shard, Tx: decision.Tx, Steps: plan.On(shard)})

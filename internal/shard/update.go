@@ -7,6 +7,7 @@ import (
 
 	"github.com/shoal-fs/shoal/internal/namespace"
 	"github.com/shoal-fs/shoal/internal/tier"
+	"github.com/shoal-fs/shoal/internal/wire"
 )
 
 // edit is one use of the latest state, which may add a record to the log.
@@ -20,6 +21,10 @@ type edit struct {
 	shown func()
 	// impatient makes a hold an error. A transaction that has holds of its own must not wait for another's.
 	impatient bool
+	// detach, which build may set, has apply return as soon as the record is on its way, unless it revokes leases.
+	// The caller must then settle the change that is left in unsettled.
+	detach    bool
+	unsettled *change
 }
 
 func (o *owner) update(ctx context.Context, build func(*namespace.Txn) error) error {
@@ -35,6 +40,12 @@ func (o *owner) apply(ctx context.Context, e *edit) error {
 		err := o.build(e, c)
 		if c.pos != 0 {
 			o.mu.Unlock()
+			o.log.Send()
+			if e.detach && c.recall == nil && RuleCommitFirst.Kept() {
+				e.unsettled = c
+				return nil
+			}
+			wire.WillWait(ctx)
 			return o.settle(c, e.shown)
 		}
 		if _, held := errors.AsType[*namespace.HeldError](err); held && e.impatient {
@@ -84,7 +95,7 @@ func (o *owner) build(e *edit, c *change) error {
 
 	o.last++
 	c.pos, c.outdated, c.emptied = o.last, t.Outdated, t.Emptied
-	o.log.Append(header, e.payload)
+	o.log.Stage(header, e.payload)
 	c.recall = o.leases.Revoke(c.outdated...)
 	for key, value := range t.Writes {
 		if namespace.Observable(key) {
@@ -139,6 +150,20 @@ func (o *owner) settle(c *change, shown func()) error {
 	return nil
 }
 
+// settleLater settles a change that revokes nothing, and passes on the outcome. No goroutine waits for the commit.
+func (o *owner) settleLater(c *change, done func(error)) {
+	o.log.Then(c.pos, func() {
+		o.mu.Lock()
+		mustWait := firstHidden(c.after) != nil
+		o.mu.Unlock()
+		if mustWait {
+			go func() { done(o.settle(c, nil)) }()
+		} else {
+			done(o.settle(c, nil))
+		}
+	})
+}
+
 func (o *owner) awaitVisible(ctx context.Context, changes []*change) error {
 	for len(changes) > 0 {
 		o.mu.Lock()
@@ -161,6 +186,7 @@ func (o *owner) unlockAndClear(ctx context.Context, err error) (again bool, _ er
 	switch obstacle := err.(type) { //nolint:errorlint // obstacles are returned bare
 	case *tier.Cold:
 		o.mu.Unlock()
+		wire.WillWait(ctx)
 		err = obstacle.Load(ctx)
 	case *namespace.HeldError:
 		o.transactions.wanted[obstacle.Key]++

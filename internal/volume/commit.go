@@ -42,27 +42,58 @@ func (v *Volume) enqueueState(s *stream) {
 	v.enqueue(queued{kind: kindState, stream: s, pos: s.queued.Floor, Record: Record{Header: s.queued.Note}})
 }
 
-// Sync returns once every change made before the call is durable. A caller that finds the disk idle writes for
-// everybody, so a lone change wakes no other goroutine. Even if it fails, the volume has done with their slices.
+// waiter is told once the first so many changes are durable.
+type waiter struct {
+	changes uint64
+	done    func(error)
+}
+
+// Sync returns once every change made before the call is durable. Even if it fails, the volume has done with their slices.
 func (v *Volume) Sync() error {
+	outcome := make(chan error, 1)
+	v.SyncThen(func(err error) { outcome <- err })
+	return <-outcome
+}
+
+// SyncThen is Sync for a caller that does not wait. done may be called before it returns, and must not block.
+func (v *Volume) SyncThen(done func(error)) {
 	v.mu.Lock()
+	if err := v.err; err == nil && v.synced == v.enqueued || err != nil && !v.writing {
+		v.mu.Unlock()
+		done(err)
+		return
+	}
 	defer v.mu.Unlock()
-	for target := v.enqueued; v.synced < target && v.err == nil; {
-		if v.writing {
-			v.written.Wait()
-			continue
-		}
+	v.waiters = append(v.waiters, waiter{v.enqueued, done})
+	if !v.writing {
 		v.writing = true
+		go v.commit()
+	}
+}
+
+// commit makes one write, and tells those who waited for it. The next write does not wait for the telling.
+func (v *Volume) commit() {
+	v.mu.Lock()
+	if v.err == nil {
 		if err := v.writeBatch(); err != nil {
 			v.stop(err)
 		}
-		v.writing = false
+	}
+	err, over := v.err, 0
+	for over < len(v.waiters) && (err != nil || v.waiters[over].changes <= v.synced) {
+		over++
+	}
+	told := v.waiters[:over]
+	v.waiters = slices.Clone(v.waiters[over:])
+	if v.writing = len(v.waiters) > 0; v.writing {
+		go v.commit()
+	} else {
 		v.written.Broadcast()
 	}
-	for v.err != nil && v.writing {
-		v.written.Wait()
+	v.mu.Unlock()
+	for _, w := range told {
+		w.done(err)
 	}
-	return v.err
 }
 
 // writeBatch makes the front of the queue durable. The caller holds mu, which is released around the I/O.

@@ -89,7 +89,8 @@ type Volume struct {
 	queuedBytes int64
 	// enqueued and synced count the changes that have entered the queue, and those that are durable.
 	enqueued, synced uint64
-	writing          bool
+	waiters          []waiter  // in order of changes
+	writing          bool      // a commit is running or about to, as it is whenever there are waiters
 	written          sync.Cond // signalled when writing ends
 
 	files        map[uint32]*logFile // by number
