@@ -35,9 +35,14 @@ Each mismatch has a test against a mock. None of this has met Amazon S3.
 | `--endpoint` is only the store's | The loader's endpoint is every service's, so a role's token went to the store | It is given to the S3 client alone |
 | Listings are sorted | Not in a directory bucket, which is also in one zone | Such a bucket is refused |
 
-A wrong guess from reading: that `AWS_ENDPOINT_URL_S3` overrode `--endpoint`. Its test passed on the old code.
+Two wrong guesses from reading, whose tests passed on the old code: that `AWS_ENDPOINT_URL_S3` overrode `--endpoint`, and
+that a role's keys were renewed only once they had expired.
 
 These held: the SDK's retry tokens are unused with retries off; it still corrects a skewed clock from one call to the next;
 a 409 and a 404 under `If-Match` are settled by reading back; a range past the end is a 416 or a short 206; a page may be
 empty and not the last; a batch delete reports each key's failure under a 200. A connection that the store closed while idle
 fails one request, which the caller repeats.
+
+The conformance test was then run once against SeaweedFS 4.18, with signed requests. Five of its six parts passed, batch
+deletes among them, and so did `shoal format`. The ten rounds of 16 racing PUTs did not finish: that server made the
+losers wait for a lock of its own, some for over 30 s.
