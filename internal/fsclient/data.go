@@ -184,16 +184,25 @@ func (d *dataCache) forget(name chunk.Name, failed *extent) {
 	})
 }
 
+// view waits for the extent, and returns a range of the chunk that lies in it.
+func (e *extent) view(ctx context.Context, from, to int) ([]byte, error) {
+	if _, err := await(ctx, e.done); err != nil {
+		return nil, err
+	}
+	if e.err != nil {
+		return nil, e.err
+	}
+	return e.data[from-e.from : to-e.from], nil
+}
+
 func (s *span) copyTo(ctx context.Context, buf []byte) error {
 	at := s.from
 	for _, e := range s.extents {
-		if _, err := await(ctx, e.done); err != nil {
+		data, err := e.view(ctx, at, min(e.to, s.to))
+		if err != nil {
 			return err
 		}
-		if e.err != nil {
-			return e.err
-		}
-		at += copy(buf[at-s.from:], e.data[at-e.from:min(e.to, s.to)-e.from])
+		at += copy(buf[at-s.from:], data)
 	}
 	clear(buf[at-s.from:])
 	return nil

@@ -19,69 +19,78 @@ var errVersionGone = wire.Errorf(wire.Stale, "the file has changed since that ve
 
 // Read fills buf from offset, and is short only at the end of the file. Up to fsop.MaxIO bytes show one version.
 func (f *File) Read(ctx context.Context, buf []byte, offset uint64) (int, error) {
-	return f.inPieces(ctx, buf, offset, func(piece []byte, offset uint64) (int, error) {
+	return f.inPieces(ctx, buf, offset, func(piece []byte, offset uint64) ([]byte, error) {
 		return f.readCurrent(ctx, piece, offset)
 	})
+}
+
+// View is Read of up to fsop.MaxIO bytes. It returns the start of buf, or else the cache's own memory, which saves a copy.
+func (f *File) View(ctx context.Context, buf []byte, offset uint64) ([]byte, error) {
+	if offset >= fsop.MaxFileSize {
+		return nil, nil
+	}
+	data, err := f.readCurrent(ctx, buf, offset)
+	return data, cmp.Or(err, f.checkLocks(ctx))
 }
 
 // ReadVersion is Read of the version that inode, from Stat, describes, leased or not. If that version's bytes are gone,
 // it fails with a wire.Stale error, the only one here that is no errno.
 func (f *File) ReadVersion(ctx context.Context, inode *fsop.Inode, buf []byte, offset uint64) (int, error) {
-	return f.inPieces(ctx, buf, offset, func(piece []byte, offset uint64) (int, error) {
-		if n, err := f.readCached(ctx, inode, piece, offset); err == nil {
-			return n, nil
+	return f.inPieces(ctx, buf, offset, func(piece []byte, offset uint64) ([]byte, error) {
+		if data, err := f.readCached(ctx, inode, piece, offset); err == nil {
+			return data, nil
 		}
-		n, attr, err := f.readFromOwner(ctx, piece, offset)
+		data, attr, err := f.readFromOwner(ctx, piece, offset)
 		if err == nil && attr.DataVersion != inode.DataVersion {
-			return 0, errVersionGone
+			return nil, errVersionGone
 		}
-		return n, err
+		return data, err
 	})
 }
 
-func (f *File) inPieces(ctx context.Context, buf []byte, offset uint64, read func([]byte, uint64) (int, error)) (int, error) {
+func (f *File) inPieces(ctx context.Context, buf []byte, offset uint64, view func([]byte, uint64) ([]byte, error)) (int, error) {
 	total := 0
 	for total < len(buf) && offset < fsop.MaxFileSize {
 		piece := buf[total:min(total+fsop.MaxIO, len(buf))]
-		n, err := read(piece, offset+uint64(total))
+		data, err := view(piece, offset+uint64(total))
 		// A lock that is held after the read was held during it.
 		if err = cmp.Or(err, f.checkLocks(ctx)); err != nil {
 			return total, err
 		}
-		if total += n; n < len(piece) {
+		if total += copy(piece, data); len(data) < len(piece) { // copying a slice onto itself costs nothing
 			break
 		}
 	}
 	return total, nil
 }
 
-func (f *File) readCurrent(ctx context.Context, buf []byte, offset uint64) (int, error) {
+func (f *File) readCurrent(ctx context.Context, buf []byte, offset uint64) ([]byte, error) {
 	c := f.client
 	if until := f.changingUntil.Load(); until == 0 || int64(c.clock.Now()) >= until {
 		inode, held, err := c.Contents(ctx, f.ino)
 		switch {
 		case err != nil:
-			return 0, err
+			return nil, err
 		case inode.IsDir():
-			return 0, syscall.EISDIR
+			return nil, syscall.EISDIR
 		case offset >= inode.Size:
-			return 0, nil
+			return nil, nil
 		case held == Lease{}:
 			f.changingUntil.Store(int64(c.clock.Now().Add(changingFor)))
 		default:
 			if until != 0 {
 				f.changingUntil.Store(0)
 			}
-			if n, err := f.readCached(ctx, &inode, buf, offset); err == nil {
-				return n, nil
+			if data, err := f.readCached(ctx, &inode, buf, offset); err == nil {
+				return data, nil
 			}
 		}
 	}
-	n, _, err := f.readFromOwner(ctx, buf, offset)
-	return n, err
+	data, _, err := f.readFromOwner(ctx, buf, offset)
+	return data, err
 }
 
-func (f *File) readFromOwner(ctx context.Context, buf []byte, offset uint64) (n int, attr fsop.Attr, err error) {
+func (f *File) readFromOwner(ctx context.Context, buf []byte, offset uint64) (read []byte, attr fsop.Attr, err error) {
 	c := f.client
 	req := &fsop.ReadRequest{Ino: f.ino, Offset: offset, Length: uint32(len(buf))}
 	err = c.toOwner(ctx, f.ino.Shard(), func(ctx context.Context, addr string) error {
@@ -92,16 +101,16 @@ func (f *File) readFromOwner(ctx context.Context, buf []byte, offset uint64) (n 
 		if len(data) > len(buf) || chunk.Sum(data) != reply.Sum {
 			return wire.Errorf(wire.Corrupt, "bytes of inode %d from %s fail their checksum", f.ino, addr)
 		}
-		n, attr = copy(buf, data), reply.Attr
+		read, attr = data, reply.Attr
 		return nil
 	})
-	return n, attr, err
+	return read, attr, err
 }
 
-// readCached reads up to fsop.MaxIO bytes of one version through the caches. After any error, the owner is the way out.
-func (f *File) readCached(ctx context.Context, inode *fsop.Inode, buf []byte, offset uint64) (int, error) {
+// readCached views up to fsop.MaxIO bytes of one version through the caches. After any error, the owner is the way out.
+func (f *File) readCached(ctx context.Context, inode *fsop.Inode, buf []byte, offset uint64) ([]byte, error) {
 	if offset >= inode.Size {
-		return 0, nil
+		return nil, nil
 	}
 	buf = buf[:min(uint64(len(buf)), inode.Size-offset)]
 	end := offset + uint64(len(buf))
@@ -110,19 +119,22 @@ func (f *File) readCached(ctx context.Context, inode *fsop.Inode, buf []byte, of
 	// Both parts and the read-ahead are started before any is waited for.
 	first, err := f.client.want(ctx, inode, offset, split)
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
 	var second span
 	if split < end {
 		if second, err = f.client.want(ctx, inode, split, end); err != nil {
-			return 0, err
+			return nil, err
 		}
 	}
 	f.readAhead(ctx, inode, offset, end, first.missed || second.missed)
-	if err := first.copyTo(ctx, buf[:split-offset]); err != nil {
-		return 0, err
+	if len(first.extents) == 1 && first.to-first.from == len(buf) {
+		return first.extents[0].view(ctx, first.from, first.to)
 	}
-	return len(buf), second.copyTo(ctx, buf[split-offset:])
+	if err := first.copyTo(ctx, buf[:split-offset]); err != nil {
+		return nil, err
+	}
+	return buf, second.copyTo(ctx, buf[split-offset:])
 }
 
 // chunkAt returns a version's chunk, with a Length of zero for a hole.

@@ -122,18 +122,18 @@ func (fs *fileSystem) read(r *request, n *node) error {
 	in, _ := fusedev.Parse[fuse.ReadIn](r)
 	h, buf := fs.handle(in.Fh), r.Space(in.Size)
 	var (
-		count int
-		err   error
+		data []byte
+		err  error
 	)
 	if direct := in.ReadFlags&fuse.READ_LOCKOWNER != 0; direct {
 		release := n.hold(r.Thread())
-		count, err = h.Read(r.Context(), buf, in.Offset)
+		data, err = h.View(r.Context(), buf, in.Offset)
 		release()
 	} else {
-		count, err = fs.fillPages(r, n, h, buf, in.Offset)
+		data, err = fs.fillPages(r, n, h, buf, in.Offset)
 	}
 	if err == nil {
-		r.Reply(buf[:count])
+		r.Reply(data)
 	}
 	return err
 }

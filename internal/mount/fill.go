@@ -10,7 +10,7 @@ import (
 )
 
 // fillPages reads for the page cache. The kernel holds the pages locked meanwhile, so this never waits for the gate.
-func (fs *fileSystem) fillPages(r *request, n *node, h *handle, buf []byte, offset uint64) (int, error) {
+func (fs *fileSystem) fillPages(r *request, n *node, h *handle, buf []byte, offset uint64) ([]byte, error) {
 	n.mu.Lock()
 	if !n.hasPages() {
 		fs.markBusy(n)
@@ -26,26 +26,26 @@ func (fs *fileSystem) fillPages(r *request, n *node, h *handle, buf []byte, offs
 	}
 	leased := func() bool { return lease.Until() > leaseClock.Now() }
 	if leased() {
-		if count, err := h.Read(r.Context(), buf, offset); err != nil || leased() {
-			return count, err
+		if data, err := h.View(r.Context(), buf, offset); err != nil || leased() {
+			return data, err
 		}
 	}
 	if loose {
 		// The owner is not asked, since it may hold back the answer until these reads have drained.
 		if count, err := h.ReadVersion(r.Context(), &inode, buf, offset); !wire.Is(err, wire.Stale) {
-			return count, err
+			return buf[:count], err
 		}
 	}
-	count, err := h.Read(r.Context(), buf, offset)
+	data, err := h.View(r.Context(), buf, offset)
 	if err != nil || !loose {
-		return count, err
+		return data, err
 	}
 	current, _, err := fs.client.Stat(r.Context(), n.ino)
 	if err == nil && current.DataVersion != inode.DataVersion &&
 		fs.readSpans(n, offset, offset+uint64(len(buf)), min(inode.Size, current.Size), inode.Size != current.Size) {
 		err = errors.New("the file was overwritten under a read while this mount had no lease")
 	}
-	return count, err
+	return data, err
 }
 
 // snapshot is some pages of one version of a file.
@@ -78,21 +78,21 @@ func (n *node) setSnapshot(s *snapshot) {
 
 // fill gives the snapshot's bytes where it has them. The rest is read-ahead, which the next read purges unseen. It must
 // not be short before the snapshot's size, or the kernel would shrink the file.
-func (s *snapshot) fill(ctx context.Context, h *handle, buf []byte, offset uint64) (int, error) {
+func (s *snapshot) fill(ctx context.Context, h *handle, buf []byte, offset uint64) ([]byte, error) {
 	if offset >= s.size {
-		return 0, nil
+		return nil, nil
 	}
 	buf = buf[:min(uint64(len(buf)), s.size-offset)]
 	end := s.offset + uint64(len(s.data))
 	if offset < s.offset || offset+uint64(len(buf)) > end {
 		count, err := h.Read(ctx, buf, offset)
 		if err != nil {
-			return 0, err
+			return nil, err
 		}
 		clear(buf[count:])
 	}
 	if from := max(offset, s.offset); from < min(end, offset+uint64(len(buf))) {
 		copy(buf[from-offset:], s.data[from-s.offset:])
 	}
-	return len(buf), nil
+	return buf, nil
 }
