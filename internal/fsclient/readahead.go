@@ -102,12 +102,26 @@ func (s *stream) stoppedAt(offset uint64) {
 	s.aheadTo = min(s.aheadTo, offset)
 }
 
+// ReadInSequence reports whether the latest reads were a sequence of at least so many bytes.
+func (f *File) ReadInSequence(bytes uint64) bool { return f.stream.ran(bytes) }
+
+// ExpectStream says that the file will be read once, from end to end. Its start is fetched now, and little is kept.
+func (f *File) ExpectStream(ctx context.Context) {
+	f.readOnce.Store(true)
+	if packed, _ := f.client.cachedInode(f.ino); packed != nil {
+		inode := packed.unpack()
+		for from := uint64(0); from < min(inode.Size, chunk.Size); from += windowSize {
+			_, _ = f.client.want(ctx, &inode, from, min(from+windowSize, inode.Size)) // the read meets any error again
+		}
+	}
+}
+
 func (f *File) readAhead(ctx context.Context, inode *fsop.Inode, offset, end uint64, missed bool) {
 	c := f.client
 	room := c.data.windows.limit
 	ahead, fetching := room/3, room/2
 	// A stream through a file that does not fit keeps nothing behind it, and so may have most of the cache ahead.
-	passing := inode.Size > uint64(room)
+	passing := inode.Size > uint64(room) || f.readOnce.Load()
 	if passing {
 		ahead, fetching = room/4*3, room/4*3
 	}

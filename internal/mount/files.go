@@ -14,7 +14,8 @@ import (
 type handle struct {
 	*fsclient.File
 	writes bool
-	cached bool // reads go through the page cache; otherwise each is a request
+	cached bool   // reads go through the page cache; otherwise each is a request
+	trial  *trial // or nil
 }
 
 func (fs *fileSystem) handle(id uint64) *handle {
@@ -113,6 +114,7 @@ func (fs *fileSystem) release(r *request, n *node) error {
 	if h.File == nil { // its create failed
 		return acknowledge(r, nil)
 	}
+	h.trial.end(h)
 	err := fs.unlockAtRelease(r, n, h, in)
 	h.Close()
 	return acknowledge(r, err)
@@ -121,6 +123,7 @@ func (fs *fileSystem) release(r *request, n *node) error {
 func (fs *fileSystem) read(r *request, n *node) error {
 	in, _ := fusedev.Parse[fuse.ReadIn](r)
 	h, buf := fs.handle(in.Fh), r.Space(in.Size)
+	h.trial.noteRead(h, in.Size)
 	var (
 		data []byte
 		err  error

@@ -43,6 +43,7 @@ type node struct {
 	nameCache
 	pageCache
 	resizes
+	streams
 	unlocks unlocks
 }
 
@@ -186,6 +187,13 @@ func (fs *fileSystem) put(n *node, at place) {
 	if n.place, n.placedAt = at, leaseClock.Now(); at.dir != nil {
 		fs.placed[at] = n
 	}
+}
+
+// parentOf returns the directory where the kernel was last told that a node is, or nil.
+func (fs *fileSystem) parentOf(n *node) *node {
+	fs.mu.RLock()
+	defer fs.mu.RUnlock()
+	return n.place.dir
 }
 
 // occupant returns the node that the kernel has at a place, or nil.

@@ -103,6 +103,10 @@ func (fs *fileSystem) leaseBytes(ctx context.Context, n *node, size uint64) {
 func (fs *fileSystem) choosePageCache(r *request, n *node, h *handle, flags uint32) {
 	wanted := !h.writes && flags&(unix.O_DIRECT|unix.O_TRUNC) == 0 && r.Op() == fusedev.Open && RulePageCache.Kept() &&
 		fs.canWatch(r.Thread())
+	if wanted && fs.conn.MapsDirect() && fs.tryStream(r, n, h) {
+		wanted = false
+		h.ExpectStream(r.Context())
+	}
 	if wanted {
 		fs.leaseBytes(r.Context(), n, leaseBytesFrom)
 	}
