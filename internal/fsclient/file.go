@@ -30,6 +30,7 @@ type File struct {
 	// changingUntil is a clock.Instant before which reads go straight to the owner.
 	changingUntil atomic.Int64
 
+	sourceIsFar atomic.Bool
 	readOnce    atomic.Bool
 	closed      atomic.Bool
 	triedToLock atomic.Bool

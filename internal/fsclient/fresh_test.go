@@ -99,3 +99,18 @@ func TestAFirstReaderGetsNoNewBytesUnderAnOldName(t *testing.T) {
 		}
 	})
 }
+
+func TestAnExpectedStreamIsFetchedOnceAndNotKept(t *testing.T) {
+	withFreshFile(t, func(t *testing.T, f *freshFile) {
+		c, inode := f.reader()
+		file, got := c.Open(inode.Ino), make([]byte, len(f.data))
+		file.ExpectStream(t.Context())
+		_, err := file.Read(t.Context(), got, 0)
+		f.check(err)
+		first := c.Stats().FetchedBytes
+		f.readAll(c, inode)
+		if size, all := inode.Size, c.Stats().FetchedBytes; !bytes.Equal(got, f.data) || first != size || all != 2*size {
+			t.Errorf("%d and then %d bytes were fetched for %d, or wrong ones", first, all-first, size)
+		}
+	})
+}

@@ -128,6 +128,9 @@ func (f *File) readCached(ctx context.Context, inode *fsop.Inode, buf []byte, of
 		}
 	}
 	f.readAhead(ctx, inode, offset, end, first.missed || second.missed)
+	if f.readOnce.Load() {
+		defer f.noteWait(f.client.clock.Now())
+	}
 	if len(first.extents) == 1 && first.to-first.from == len(buf) {
 		return first.extents[0].view(ctx, first.from, first.to)
 	}

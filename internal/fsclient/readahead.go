@@ -3,8 +3,10 @@ package fsclient
 import (
 	"context"
 	"sync"
+	"time"
 
 	"github.com/shoal-fs/shoal/internal/chunk"
+	"github.com/shoal-fs/shoal/internal/clock"
 	"github.com/shoal-fs/shoal/internal/fsop"
 	"github.com/shoal-fs/shoal/internal/ident"
 )
@@ -19,6 +21,9 @@ const (
 	longRun  = 1 << 20
 	// maxReadAhead sustains about 900 MB/s when the slowest fetches take 300 ms.
 	maxReadAhead = 256 << 20
+	// A file that is read once gets only nearAhead, so that it reuses little memory, until a read has waited for farWait.
+	nearAhead = 16 << 20
+	farWait   = 30 * time.Millisecond
 	// One halving of the read-ahead is undone for each regrowAfter bytes read without another.
 	regrowAfter = 512 << 20
 	// maxSkew is how far out of order a sequential reader's requests may arrive.
@@ -105,7 +110,7 @@ func (s *stream) stoppedAt(offset uint64) {
 // ReadInSequence reports whether the latest reads were a sequence of at least so many bytes.
 func (f *File) ReadInSequence(bytes uint64) bool { return f.stream.ran(bytes) }
 
-// ExpectStream says that the file will be read once, from end to end. Its start is fetched now, and little is kept.
+// ExpectStream says that the file will be read once, from end to end. Its start is fetched now, and nothing is kept.
 func (f *File) ExpectStream(ctx context.Context) {
 	f.readOnce.Store(true)
 	if packed, _ := f.client.cachedInode(f.ino); packed != nil {
@@ -116,17 +121,29 @@ func (f *File) ExpectStream(ctx context.Context) {
 	}
 }
 
+func (f *File) noteWait(since clock.Instant) {
+	if f.client.clock.Now().Sub(since) > farWait {
+		f.sourceIsFar.Store(true)
+	}
+}
+
 func (f *File) readAhead(ctx context.Context, inode *fsop.Inode, offset, end uint64, missed bool) {
 	c := f.client
 	room := c.data.windows.limit
 	ahead, fetching := room/3, room/2
 	// A stream through a file that does not fit keeps nothing behind it, and so may have most of the cache ahead.
-	passing := inode.Size > uint64(room) || f.readOnce.Load()
+	passing := inode.Size > uint64(room)
 	if passing {
 		ahead, fetching = room/4*3, room/4*3
 	}
+	once := f.readOnce.Load()
+	if once && !f.sourceIsFar.Load() {
+		ahead = min(ahead, nearAhead)
+	}
 	from, to := f.stream.advance(&inode.Attr, offset, end, uint64(ahead), missed)
-	if passing && windowEnd(offset) <= end && f.stream.ran(2*maxSkew) {
+	if once && min(windowEnd(offset), inode.Size) <= end && f.stream.ran(end) {
+		c.dropWindow(ctx, inode, offset)
+	} else if passing && windowEnd(offset) <= end && f.stream.ran(2*maxSkew) {
 		c.dropWindow(ctx, inode, offset-min(offset, maxSkew))
 	}
 	for ; from < to; from = windowEnd(from) {
