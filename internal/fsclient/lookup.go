@@ -15,8 +15,9 @@ type Found struct {
 	// Lease covers Entry. Its Key is the name's, or the directory's ListingKey if a cached listing gave the answer.
 	// In that case a change to the name revokes only the ListingKey.
 	Lease Lease
-	// Inode is set if the owner sent it during this call, which saves a Stat. Lease does not cover it.
-	Inode *fsop.Inode
+	// Inode is set if the owner sent it during this call, which saves a Stat. InodeLease covers it, if there is one.
+	Inode      *fsop.Inode
+	InodeLease Lease
 }
 
 // Lookup returns what a name stands for. An absent name is no error. It does not know "." and "..".
@@ -94,5 +95,5 @@ func (c *Client) fetchName(ctx context.Context, key fsop.Key, wanted string) (Fo
 		c.meta.keepInode(reply.Inode, granted)
 	}
 	c.noteMiss(&reply.Dir)
-	return Found{Entry: reply.Entry, Lease: held, Inode: reply.Inode}, nil
+	return Found{Entry: reply.Entry, Lease: held, Inode: reply.Inode, InodeLease: granted.Lease(fsop.AttrKey(reply.Entry.Ino))}, nil
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"math"
-	"sync/atomic"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -14,11 +13,15 @@ import (
 	"github.com/shoal-fs/shoal/internal/fsclient"
 	"github.com/shoal-fs/shoal/internal/fsop"
 	"github.com/shoal-fs/shoal/internal/mount/fusedev"
+	"github.com/shoal-fs/shoal/internal/mount/thread"
 	"github.com/shoal-fs/shoal/internal/rule"
 )
 
 // RuleDropAttr is what makes stat on one mount see another's change.
 var RuleDropAttr = rule.Declare("a revocation drops the kernel's attributes")
+
+// RuleRepeatDrop is what lets the reply that brings the kernel an inode give its attributes a timeout.
+var RuleRepeatDrop = rule.Declare("a drop of attributes is repeated until the kernel has the inode")
 
 const (
 	attrTimeout = time.Second
@@ -43,9 +46,7 @@ type attrCache struct {
 	lease      fsclient.Lease // on inode
 	attrExpiry clock.Instant  // after it, the kernel asks again
 	attrHot    clock.Instant  // until it, there are no timeouts
-	// installed says that the kernel has the inode, and so can be told to drop attributes that are still on their way.
-	installed atomic.Bool
-	creator   atomic.Uint32 // the thread whose open made the file, until the first GETATTR
+	creator    thread.ID      // whose open made the file, until the first GETATTR or timeout
 }
 
 // timeoutUnder returns the longest timeout, up to limit, that ends within the lease if it starts by the deadline. Call
@@ -61,13 +62,14 @@ func timeoutUnder(lease fsclient.Lease, deadline clock.Instant, limit time.Durat
 func (n *node) grantAttr(inode *fsop.Inode, lease fsclient.Lease, deadline clock.Instant) time.Duration {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if deadline < n.attrHot || !n.installed.Load() || n.turn != nil || n.shown != inode.DataVersion {
+	if deadline < n.attrHot || n.turn != nil || n.shown != inode.DataVersion {
 		return 0
 	}
 	timeout := timeoutUnder(lease, deadline, attrTimeout)
 	if timeout > 0 {
 		n.attrExpiry = max(n.attrExpiry, deadline.Add(timeout+timeoutSlack))
 		n.passes++
+		n.creator = 0
 	}
 	return timeout
 }
@@ -78,8 +80,9 @@ func (fs *fileSystem) dropAttr(n *node, hot time.Duration) {
 	n.attrHot = max(n.attrHot, leaseClock.Now().Add(hot))
 	expiry := n.attrExpiry
 	n.mu.Unlock()
-	// If the kernel has just evicted the inode, a LOOKUP reply may be about to bring it back.
-	for RuleDropAttr.Kept() && leaseClock.Now() < expiry && errors.Is(fs.conn.DropAttr(n.id), unix.ENOENT) && fs.node(n.id) == n {
+	// If the kernel does not have the inode, a LOOKUP reply may be about to bring it. Once it has, it discards that reply.
+	for RuleDropAttr.Kept() && leaseClock.Now() < expiry && errors.Is(fs.conn.DropAttr(n.id), unix.ENOENT) &&
+		fs.node(n.id) == n && RuleRepeatDrop.Kept() {
 		time.Sleep(time.Millisecond)
 	}
 	n.mu.Lock()
@@ -125,10 +128,9 @@ func (fs *fileSystem) withFreshAccess(ctx context.Context, attr fsop.Attr) (fsop
 }
 
 func (fs *fileSystem) getattr(r *request, n *node) error {
-	n.installed.Store(true)
 	n.returned(r.Thread())
 	fs.confirmMove(r.Thread(), n)
-	if creator := n.creator.Swap(0); creator != 0 && creator == r.Pid {
+	if n.takeCreator(r.Thread()) {
 		// This is still the open that made the file, checking permissions. A lease would only delay the first write.
 		r.Reply(fusedev.Bytes(&fuse.AttrOut{Attr: kernelAttr(new(n.lastAttr()))}))
 		return nil

@@ -343,3 +343,29 @@ func TestWithoutAwaitingRepliesAReadIsCut(t *testing.T) {
 	a, b := twoMounts(t, mount.RulePromptTruncate, mount.RuleAwaitSizes)
 	wantEqual(t, "whether the read was cut", readAfterLateTruncate(a, b, 8192) < 8192, true)
 }
+
+// staleAfterFirstLookup has a change a file's mode while its attributes are on their way to b's kernel, which has no inode
+// to drop them from yet. It reports whether b ever keeps the old mode.
+func staleAfterFirstLookup(a, b folder) bool {
+	dir := b.open(".", os.O_RDONLY)
+	for round := range 30 {
+		name := fmt.Sprint(round)
+		a.write(name, "")
+		changed := make(chan error)
+		time.AfterFunc(10*time.Millisecond, func() { changed <- os.Chmod(a.path(name), 0o600) })
+		fd, err := unix.Openat(int(dir.Fd()), name, unix.O_PATH, 0)
+		var stat unix.Stat_t
+		if must(b.t, errors.Join(err, <-changed, unix.Fstat(fd, &stat), unix.Close(fd))); stat.Mode&0o777 != 0o600 {
+			return true
+		}
+	}
+	return false
+}
+
+func TestAChangeOvertakesAFirstLookup(t *testing.T) {
+	wantEqual(t, "whether the mode was stale", staleAfterFirstLookup(twoMounts(t, mount.RulePromptLookup)), false)
+}
+
+func TestWithoutRepeatingADropAFirstLookupSticks(t *testing.T) {
+	wantEqual(t, "whether the mode was stale", staleAfterFirstLookup(twoMounts(t, mount.RulePromptLookup, mount.RuleRepeatDrop)), true)
+}

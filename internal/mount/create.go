@@ -60,7 +60,7 @@ func (fs *fileSystem) createEarly(r *request, at place, op fsop.Create, flags ui
 	switch {
 	case err == nil:
 		h.File = fs.client.Open(attr.Ino)
-		n.creator.Store(r.Pid)
+		n.setCreator(r.Thread())
 		fs.born(n, &attr, at)
 	case errors.Is(err, unix.EEXIST) && flags&unix.O_EXCL == 0:
 		fs.noteBounce(b.caller, at)
@@ -123,15 +123,31 @@ func (n *node) awaitBirths(ctx context.Context, name string) error {
 	return nil
 }
 
+// setCreator records that the caller's next GETATTR is part of its open, unless a timeout may spare it that request.
+func (n *node) setCreator(caller thread.ID) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.passes == 0 {
+		n.creator = caller
+	}
+}
+
+// takeCreator reports, once, whether a GETATTR is that of the open that made the file.
+func (n *node) takeCreator(caller thread.ID) bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	creator := n.creator
+	n.creator = 0
+	return creator != 0 && creator == caller
+}
+
 // createOrOpen answers once the file exists.
 func (fs *fileSystem) createOrOpen(r *request, at place, op fsop.Create, flags uint32) error {
 	for {
 		attr, err := fs.newInode(r.Context(), r, at.dir, op)
 		if err == nil {
 			n, _ := fs.reference(r.Thread(), &attr, at)
-			if n.creator.Store(r.Pid); n.installed.Load() {
-				n.creator.Store(0) // another thread has found the file, and may have spared this one its GETATTR
-			}
+			n.setCreator(r.Thread())
 			out := fuse.CreateOut{EntryOut: entryOut(n, &attr), OpenOut: fs.opened(r, n, fs.client.Open(n.ino), flags)}
 			r.Reply(fusedev.Bytes(&out))
 			return nil

@@ -5,6 +5,7 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
+	"github.com/shoal-fs/shoal/internal/clock"
 	"github.com/shoal-fs/shoal/internal/mount/fusedev"
 	"github.com/shoal-fs/shoal/internal/rule"
 )
@@ -12,7 +13,19 @@ import (
 // RulePromptTruncate is for staging a race. Without it, the reply to SETATTR waits a while for a READ, and overtakes it.
 var RulePromptTruncate = rule.Declare("a truncate is answered at once")
 
+// RulePromptLookup is for staging a race. Without it, the reply to LOOKUP is written a while after it got its timeouts.
+var RulePromptLookup = rule.Declare("a look-up is answered at once")
+
 func init() {
+	replyToLookup = func(r *request, body []byte, setTimeouts func(clock.Instant) bool) {
+		r.ReplyCached(body, func(deadline clock.Instant) bool {
+			if !RulePromptLookup.Kept() {
+				defer time.Sleep(fusedev.Lateness * 2 / 5)
+			}
+			return setTimeouts(deadline)
+		})
+	}
+
 	setattr, read := operations[fusedev.Setattr], operations[fusedev.Read]
 	reading := make(chan struct{})
 	operations[fusedev.Setattr] = func(fs *fileSystem, r *request, n *node) error {

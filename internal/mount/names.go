@@ -54,6 +54,9 @@ type cachedName struct {
 	endedFor  thread.ID // was since given no timeout, so the kernel has none by this thread's next request
 }
 
+// replyToLookup is where tests hold a reply back.
+var replyToLookup = (*request).ReplyCached
+
 func (fs *fileSystem) lookup(r *request, dir *node) error {
 	_, rest := fusedev.Parse[fuse.InHeader](r)
 	name, _ := fusedev.CutName(rest)
@@ -100,7 +103,7 @@ func (fs *fileSystem) lookup(r *request, dir *node) error {
 		age, _ = fs.ageOfDir(at)
 		out.NodeId, out.Attr = uint64(child.id), kernelAttr(&inode.Attr)
 	}
-	r.ReplyCached(fusedev.Bytes(&out), func(deadline clock.Instant) bool {
+	replyToLookup(r, fusedev.Bytes(&out), func(deadline clock.Instant) bool {
 		out.SetEntryTimeout(fs.grantName(dir, name, &found, age, r.Thread(), deadline))
 		if child != nil {
 			out.SetAttrTimeout(child.grantAttr(&inode, lease, deadline))
@@ -113,7 +116,7 @@ func (fs *fileSystem) lookup(r *request, dir *node) error {
 // inodeOf returns attributes for a LOOKUP reply. Unleased ones get no timeout there, so stat will not see them.
 func (fs *fileSystem) inodeOf(ctx context.Context, found *fsclient.Found) (fsop.Inode, fsclient.Lease, error) {
 	if found.Inode != nil {
-		return *found.Inode, fsclient.Lease{}, nil
+		return *found.Inode, found.InodeLease, nil
 	}
 	for _, n := range fs.nodesOf(found.Ino) {
 		if attr, hot := n.hotDir(); hot {

@@ -277,7 +277,6 @@ func (fs *fileSystem) Forget(id fusedev.NodeID, count uint64) {
 	if n == nil || id == fusedev.RootID {
 		return
 	}
-	n.installed.Store(false)
 	if n.lookups -= count; n.lookups > 0 {
 		return
 	}
