@@ -17,8 +17,13 @@ const (
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
-// Sum is the checksum used throughout: CRC-32C.
-func Sum(data []byte) uint32 { return crc32.Checksum(data, castagnoli) }
+// Sum is the checksum used throughout: CRC-32C, of the parts one after the other.
+func Sum(parts ...[]byte) (sum uint32) {
+	for _, part := range parts {
+		sum = crc32.Update(sum, castagnoli, part)
+	}
+	return sum
+}
 
 // Summed is a run of a chunk's blocks with their checksums. Only a chunk's last block may be short. In packs, caches
 // and messages it is laid out as Data, then Sums. A checksum also covers the block's address, so right bytes in the

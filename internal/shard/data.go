@@ -2,6 +2,9 @@ package shard
 
 import (
 	"context"
+	"maps"
+	"slices"
+	"sync"
 	"syscall"
 
 	"golang.org/x/sync/errgroup"
@@ -120,6 +123,33 @@ func (o *owner) assembleWhole(ctx context.Context, recipe *namespace.Recipe) (ch
 // assemble copies a recipe's spans into zeroed data, whose first byte is at origin in the chunk. It fails with
 // wire.Stale if a source has been dropped since the recipe was made.
 func (o *owner) assemble(ctx context.Context, recipe *namespace.Recipe, data []byte, origin int64) error {
+	return o.fetchSpans(ctx, recipe, func(span namespace.Span, source []byte) {
+		copy(data[int64(span.Offset)-origin:], source[span.SourceOffset:][:span.Length])
+	})
+}
+
+// gather is assemble for bytes that are only to be sent. It returns them in parts, which nobody may change.
+func (o *owner) gather(ctx context.Context, recipe *namespace.Recipe, from, to uint32) (parts [][]byte, _ error) {
+	var mu sync.Mutex
+	found := make(map[uint32][]byte, len(recipe.Spans))
+	err := o.fetchSpans(ctx, recipe, func(span namespace.Span, source []byte) {
+		part := source[span.SourceOffset:][:span.Length]
+		if len(part) < len(source)/4 { // or many small spans would each keep a large source in memory
+			part = slices.Clone(part)
+		}
+		mu.Lock()
+		defer mu.Unlock()
+		found[span.Offset] = part
+	})
+	for _, offset := range append(slices.Sorted(maps.Keys(found)), to) {
+		parts = append(parts, make([]byte, offset-from), found[offset])
+		from = offset + uint32(len(found[offset]))
+	}
+	return parts, err
+}
+
+// fetchSpans passes each span to use with its source, several at a time.
+func (o *owner) fetchSpans(ctx context.Context, recipe *namespace.Recipe, use func(namespace.Span, []byte)) error {
 	fill := func(spans []namespace.Span) error {
 		source, err := o.source(ctx, recipe, spans[0].Record)
 		if err != nil {
@@ -129,7 +159,7 @@ func (o *owner) assemble(ctx context.Context, recipe *namespace.Recipe, data []b
 			if int(span.SourceOffset+span.Length) > len(source) {
 				return wire.Errorf(wire.Corrupt, "a source of %v is shorter than it was written", recipe.Name)
 			}
-			copy(data[int64(span.Offset)-origin:], source[span.SourceOffset:][:span.Length])
+			use(span, source)
 		}
 		return nil
 	}

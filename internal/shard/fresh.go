@@ -75,9 +75,9 @@ func (o *owner) readFresh(ctx context.Context, req *fsop.FreshRequest) (*fsop.Fr
 	if name.Cache != o.cacheID() || name.Version == 0 || recipe.Name.Version != name.Version || recipe.Base != (chunk.Location{}) {
 		return nil, nil, wire.Errorf(wire.Stale, "%v has been flushed or replaced", name)
 	}
-	data := make([]byte, req.Length)
-	if err := o.assemble(ctx, recipe, data, int64(req.Offset)); err != nil {
+	parts, err := o.gather(ctx, recipe, req.Offset, req.Offset+req.Length)
+	if err != nil {
 		return nil, nil, err
 	}
-	return &fsop.FreshReply{Sum: chunk.Sum(data)}, [][]byte{data}, nil
+	return &fsop.FreshReply{Sum: chunk.Sum(parts...)}, parts, nil
 }
