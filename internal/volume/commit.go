@@ -131,6 +131,7 @@ func (v *Volume) writeBatch() error {
 	v.queuedBytes -= bytes
 	v.synced += uint64(count)
 	v.usualWrite += (bytes - v.usualWrite) / 8
+	v.backlogged += (float64(min(len(v.queue), 1)) - v.backlogged) / 16
 	v.stats.Syncs++
 	v.stats.WrittenBytes += bytes
 	if bytes >= room {

@@ -64,12 +64,16 @@ func (v *Volume) nextChore() func() error {
 	return nil
 }
 
-// streamingWrite is the size from which a write is better off growing its file than sharing the disk with as many zeros.
-const streamingWrite = 64 << 10
+// From streamingWrite on, a write is better off growing its file than sharing the disk with as many zeros. On a disk that
+// has no time to spare that holds from crowdedWrite.
+const (
+	streamingWrite = 256 << 10
+	crowdedWrite   = 64 << 10
+)
 
 // worthZeroing returns how much of the next file to write in advance.
 func (v *Volume) worthZeroing() int64 {
-	if v.usualWrite >= streamingWrite {
+	if v.usualWrite >= streamingWrite || v.usualWrite >= crowdedWrite && v.backlogged > 0.75 {
 		return 0
 	}
 	return v.fileSize

@@ -98,8 +98,9 @@ type Volume struct {
 	free         []slot
 	nextNumber   uint32
 	nextSequence uint64
-	fullBytes    int64 // the sizes of the files other than the active one
-	usualWrite   int64 // a moving average of the bytes in a write
+	fullBytes    int64   // the sizes of the files other than the active one
+	usualWrite   int64   // a moving average of the bytes in a write
+	backlogged   float64 // and of whether a write ends with more to write
 	stats        Stats
 	readErrors   int
 }

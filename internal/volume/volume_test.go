@@ -457,6 +457,31 @@ func TestUnreadableDiskStopsTheVolume(t *testing.T) {
 	})
 }
 
+func TestMiddlingWritesGetZeroedFilesOnlyWhileTheDiskKeepsUp(t *testing.T) {
+	const size, latency = 100 << 10, time.Millisecond
+	for gap, wantZeroed := range map[time.Duration]bool{2 * latency: true, latency * 2 / 3: false} {
+		inMemory(t, 1, func(t *testing.T, disk *Memory) {
+			o := options(disk)
+			o.Limit = DefaultLimit
+			v, err := Open(o)
+			check(t, err)
+			defer v.Close()
+			v.Trim(stream1, 0)
+			synctest.Wait()
+			disk.SetLatency(latency)
+			for pos := range ident.Pos(6 << 20 / size) {
+				check(t, v.Append(stream1, pos+1, Record{Payload: make([]byte, size)}))
+				v.SyncThen(func(error) {})
+				time.Sleep(gap)
+			}
+			check(t, v.Sync())
+			if synctest.Wait(); len(v.free) != 1 || v.free[0].size > 0 != wantZeroed {
+				t.Fatalf("a write every %v left the spares %+v", gap, v.free)
+			}
+		})
+	}
+}
+
 func TestOnlySmallWritesGetZeroedFiles(t *testing.T) {
 	for size, wantZeroed := range map[int]bool{8 << 10: true, MaxPayload: false} {
 		inMemory(t, 1, func(t *testing.T, disk *Memory) {
