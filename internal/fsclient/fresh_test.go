@@ -114,3 +114,22 @@ func TestAnExpectedStreamIsFetchedOnceAndNotKept(t *testing.T) {
 		}
 	})
 }
+
+func TestAFirstReaderGetsOverwritesAndHolesInPlace(t *testing.T) {
+	withFreshFile(t, func(t *testing.T, f *freshFile) {
+		for i, size := range []int{900 << 10, 100 << 10, 7, 1} {
+			offset := 1000 + i*i<<10
+			pattern.Stream(2).Fill(f.data[offset:offset+size], int64(i))
+			_, err := f.writer.Write(t.Context(), fsop.User{}, f.data[offset:offset+size], uint64(offset))
+			f.check(err)
+		}
+		for _, offset := range []int{0, 1<<20 - 50, 2<<20 - 100, 3<<20 + 9} {
+			clear(f.data[offset:][:100])
+			_, err := f.writer.Allocate(t.Context(), fsop.User{}, fsop.Allocate{Offset: uint64(offset), Length: 100, Zero: true})
+			f.check(err)
+		}
+		if got := f.readAll(f.reader()); got != len(f.data) {
+			t.Errorf("%d bytes came from the owner", got)
+		}
+	})
+}
