@@ -225,6 +225,9 @@ func (fs *fileSystem) renamed(from, to place, exchanged bool) {
 	fs.mu.Lock()
 	defer fs.mu.Unlock()
 	moved, other := fs.placed[from], fs.placed[to]
+	if moved == nil && from.dir.hasStrays || exchanged && other == nil && to.dir.hasStrays {
+		from.dir.hasStrays, to.dir.hasStrays = true, true
+	}
 	delete(fs.placed, to)
 	fs.put(moved, to)
 	if exchanged {
