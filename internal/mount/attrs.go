@@ -33,8 +33,9 @@ const (
 	// warmFor is that time for the attributes of a directory, or of a file whose bytes have not changed. The kernel marks
 	// attributes valid just before it stores them, so the new ones must first arrive without a timeout.
 	warmFor = 100 * time.Millisecond
-	// unleasedFor is how long a directory that got no lease is walked through without asking for one again.
-	unleasedFor = 500 * time.Millisecond
+	// A directory that got no lease is walked through without asking for one again, for twice as long after each refusal.
+	leastUnleased = 100 * time.Millisecond
+	mostUnleased  = 500 * time.Millisecond
 
 	// blockSize is the size of I/O that stat recommends. Each write is a round trip, so buffers should not be small.
 	blockSize = 64 << 10
@@ -46,6 +47,7 @@ type attrCache struct {
 	lease      fsclient.Lease // on inode
 	attrExpiry clock.Instant  // after it, the kernel asks again
 	attrHot    clock.Instant  // until it, there are no timeouts
+	unleased   time.Duration  // how long the last refusal of a lease made a directory hot
 	creator    thread.ID      // whose open made the file, until the first GETATTR or timeout
 }
 
@@ -98,12 +100,22 @@ func (fs *fileSystem) stat(ctx context.Context, n *node) (fsop.Inode, fsclient.L
 	if err != nil {
 		return inode, lease, err
 	}
-	if inode.IsDir() && lease.Until() == 0 {
-		n.mu.Lock()
-		n.attrHot = max(n.attrHot, leaseClock.Now().Add(unleasedFor)) // it is changing, and without a lease no revocation will say so
-		n.mu.Unlock()
+	if inode.IsDir() {
+		n.noteLease(lease)
 	}
 	return inode, lease, fs.show(ctx, n, &inode, lease)
+}
+
+// noteLease makes a directory hot if it got no lease: it is changing, and no revocation will say so.
+func (n *node) noteLease(lease fsclient.Lease) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if lease.Until() != 0 {
+		n.unleased = 0
+		return
+	}
+	n.unleased = min(max(2*n.unleased, leastUnleased), mostUnleased)
+	n.attrHot = max(n.attrHot, leaseClock.Now().Add(n.unleased))
 }
 
 func (n *node) lastAttr() fsop.Attr {
