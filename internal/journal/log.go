@@ -99,7 +99,7 @@ func (l *Log) Append(header, payload []byte) ident.Pos {
 // Send replicates what has been staged. It never waits, but may write to sockets.
 func (l *Log) Send() {
 	for _, f := range l.followers {
-		f.peer.send()
+		f.peer.sendOrWake()
 	}
 }
 

@@ -13,10 +13,13 @@ import (
 )
 
 const (
-	// pipelineDepth batches may be in flight to a peer. While all are, offers gather into larger ones.
+	// pipelineDepth batches may be in flight to a peer, or lightDepth while they hold under lightBytes in all. Beyond
+	// that, offers gather into larger ones, and may wait for up to a round trip.
 	pipelineDepth = 4
-	// A batch for the node's own volume costs no message, so localDepth only bounds what waits for a slow disk.
-	localDepth = 64
+	lightDepth    = 8
+	lightBytes    = 1 << 20
+	// From busyDepth batches in flight, a peer counts as busy.
+	busyDepth = 3
 	// A batch stops taking offers at maxBatchBytes, and an offer stops taking records at maxOfferBytes.
 	maxBatchBytes = 2 << 20
 	maxOfferBytes = 1 << 20
@@ -48,10 +51,10 @@ type peer struct {
 	shunnedUntil  atomic.Int64
 	nextAdmission [lanes]clock.Instant // guarded by admission.mu
 
-	storing    sync.Mutex // keeps batches in order on their way to this node's own volume
-	building   sync.Mutex // makes the order of serials that of the records, and guards lastSerial
-	lastSerial uint64
-	inFlight   atomic.Int32
+	storing                 sync.Mutex // keeps batches in order on their way to this node's own volume
+	building                sync.Mutex // makes the order of serials that of the records, and guards lastSerial
+	lastSerial              uint64
+	inFlight, bytesInFlight atomic.Int64
 
 	mu    sync.Mutex // guards queue
 	queue []*follower
@@ -108,6 +111,15 @@ func (p *peer) dequeue() *follower {
 	return f
 }
 
+// sendOrWake leaves a busy peer to another goroutine, so that the caller's next records can join the same batch.
+func (p *peer) sendOrWake() {
+	if p.local() || p.inFlight.Load() < busyDepth {
+		p.send()
+	} else {
+		p.wake()
+	}
+}
+
 // send starts as many batches as there are offers and room for. It never blocks.
 func (p *peer) send() {
 	if p.local() {
@@ -115,7 +127,7 @@ func (p *peer) send() {
 		}
 		return
 	}
-	for b := p.nextBatch(pipelineDepth); b != nil; b = p.nextBatch(pipelineDepth) {
+	for b := p.nextBatch(); b != nil; b = p.nextBatch() {
 		if b.bytes > smallBatch {
 			p.service.spawn(func() { p.start(b) })
 		} else {
@@ -124,11 +136,16 @@ func (p *peer) send() {
 	}
 }
 
+func (p *peer) hasRoom() bool {
+	batches := p.inFlight.Load()
+	return batches < pipelineDepth || batches < lightDepth && p.bytesInFlight.Load() < lightBytes
+}
+
 // nextBatch takes offers from the followers in turn. It returns a batch that counts as in flight, or nil.
-func (p *peer) nextBatch(depth int32) *batch {
+func (p *peer) nextBatch() *batch {
 	p.building.Lock()
 	defer p.building.Unlock()
-	if p.inFlight.Load() == depth || p.ctx.Err() != nil {
+	if !p.hasRoom() || p.ctx.Err() != nil {
 		return nil
 	}
 	var b *batch
@@ -144,6 +161,7 @@ func (p *peer) nextBatch(depth int32) *batch {
 		return nil
 	}
 	b.Serial = p.service.serial.Add(1)
+	p.bytesInFlight.Add(b.bytes)
 	if p.inFlight.Add(1) > 1 {
 		b.After = p.lastSerial
 	}
@@ -165,7 +183,7 @@ func (p *peer) start(b *batch) {
 // storeNext gives this node's own volume a batch, and reports whether there was one.
 func (p *peer) storeNext() bool {
 	p.storing.Lock()
-	b := p.nextBatch(localDepth)
+	b := p.nextBatch()
 	if b == nil {
 		p.storing.Unlock()
 		return false
@@ -188,6 +206,7 @@ func (p *peer) landing(b *batch) func(*answerBatch, error) {
 				f.unanswered()
 			}
 		}
+		p.bytesInFlight.Add(-b.bytes)
 		p.inFlight.Add(-1)
 		p.send()
 	}

@@ -27,10 +27,17 @@ func (l *link) sendAndUnlock(h header, body outgoing) (end int64) {
 	return end
 }
 
-// sendNowAndUnlock is sendAndUnlock for a goroutine that others wait for, and that must therefore not yield.
+// sendNowAndUnlock is sendAndUnlock for a goroutine that others wait for, and that must therefore not yield. On a
+// crowded link it leaves the write to another, so that the frames which it sends next can share the system call.
 func (l *link) sendNowAndUnlock(h header, body outgoing) {
 	l.enqueue(h, body)
-	l.writeAndUnlock(false)
+	if l.writing || l.queued == nil || !l.crowded.Load() {
+		l.writeAndUnlock(false)
+		return
+	}
+	l.writing = true
+	l.mu.Unlock()
+	l.writeInBackground()
 }
 
 // postAndUnlock is sendAndUnlock for when the reading goroutine is busy. Less than a record's worth stays queued until
