@@ -1,9 +1,11 @@
 package volume
 
 import (
+	"errors"
 	"fmt"
 	"sync"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -90,4 +92,57 @@ func BenchmarkColdFile(b *testing.B) {
 	var usage unix.Rusage
 	check(b, unix.Getrusage(unix.RUSAGE_SELF, &usage))
 	b.ReportMetric(float64(usage.Inblock)/2/float64(b.N), "KiB-read/op")
+}
+
+// BenchmarkTwoOfThree is what one disk allows a local cluster: each record goes to three of six volumes, and its writer
+// waits for two. Give it a count, such as -benchtime 6400x, since nothing is trimmed.
+func BenchmarkTwoOfThree(b *testing.B) {
+	for _, c := range []struct{ size, writers int }{{7500, 1}, {1500, 64}, {64 << 10, 16}} {
+		for _, use := range []string{"new", "recycled"} {
+			b.Run(fmt.Sprintf("%dB/%dwriters/%s", c.size, c.writers, use), func(b *testing.B) {
+				var volumes [6]*Volume
+				for i := range volumes {
+					volumes[i] = benchVolume(b)
+				}
+				record := Record{Payload: make([]byte, c.size)}
+				write := func(id StreamID) {
+					s := id.Shard
+					replicas := []*Volume{volumes[s%2], volumes[2+s/2%2], volumes[4+s/4%2]}
+					for pos := range ident.Pos(max(1, b.N/c.writers)) {
+						synced := make(chan error, len(replicas))
+						for _, v := range replicas {
+							v.Trim(id, 0)
+							if err := v.Append(id, pos+1, record); err != nil {
+								b.Error(err)
+							}
+							v.SyncThen(func(err error) { synced <- err })
+						}
+						if err := errors.Join(<-synced, <-synced); err != nil {
+							b.Error(err)
+						}
+					}
+				}
+				run := func(epoch ident.Epoch) {
+					var writers sync.WaitGroup
+					for shard := range ident.Shard(c.writers) {
+						writers.Go(func() { write(StreamID{shard, epoch}) })
+					}
+					writers.Wait()
+				}
+				if use == "recycled" {
+					run(1)
+					for _, v := range volumes {
+						check(b, v.Sync())
+						for _, id := range v.Streams() {
+							v.Drop(id)
+						}
+					}
+				}
+				time.Sleep(time.Second / 2) // for the janitors
+				b.SetBytes(int64(c.size))
+				b.ResetTimer()
+				run(2)
+			})
+		}
+	}
 }
