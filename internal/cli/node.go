@@ -81,12 +81,8 @@ SIGUSR1 is for a restart: it hands off its shards, keeps its journal, and exits 
 }
 
 // serveNode returns once the node has left the cluster, or has failed.
-// heapBallast is address space that a node never touches. It has the collector wait for at least as much garbage, where
-// a small heap would be collected after every few megabytes of payloads.
-const heapBallast = 64 << 20
-
 func serveNode(ctx context.Context, d *daemon, o node.Options) error {
-	defer runtime.KeepAlive(make([]byte, heapBallast))
+	defer runtime.KeepAlive(make([]byte, node.HeapBallast))
 	signals := make(chan os.Signal, 2)
 	signal.Notify(signals, os.Interrupt, syscall.SIGTERM, syscall.SIGUSR1)
 	defer signal.Stop(signals)

@@ -10,12 +10,13 @@ import (
 	"strconv"
 
 	"github.com/shoal-fs/shoal/internal/devcluster/tether"
+	"github.com/shoal-fs/shoal/internal/node"
 )
 
 // Usage is what one process holds at one moment.
 type Usage struct {
 	Resident    int64 // bytes of memory
-	Heap        int64 // bytes that a garbage collection has left
+	Heap        int64 // bytes that a garbage collection has left, without ballast
 	Goroutines  int64
 	Descriptors int64
 }
@@ -38,6 +39,9 @@ func (c *Cluster) Usage(ctx context.Context, name string) (u Usage, err error) {
 	}
 	if u.Heap, err = p.figure(ctx, "heap?debug=1&gc=1", heapLine); err != nil {
 		return u, err
+	}
+	if p.kind == nodeKind {
+		u.Heap -= node.HeapBallast
 	}
 	pid, err := p.pid()
 	if err != nil {

@@ -35,6 +35,10 @@ import (
 // glancePatience is how long a restart waits for the bucket before it says that it listens.
 const glancePatience = 2 * time.Second
 
+// HeapBallast is what a node's process allocates and never touches. It has the collector wait for at least as much
+// garbage, where a small heap would be collected after every few megabytes of payloads.
+const HeapBallast = 64 << 20
+
 // ErrClosed is what Wait returns after Close, unless the node had already finished.
 var ErrClosed = member.ErrClosed
 
