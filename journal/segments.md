@@ -32,7 +32,7 @@ The owner keeps up to 32 MiB of committed records a log for it (2 MiB once the n
 been silent for a second. Past that the replica fetches from the others, by the same code as repair. Having the owner
 read and push would have put the slow replica's load on the node that serves.
 
-Four batches may be in flight between two nodes. Handlers run concurrently, so each batch names the one before it and
+Four batches may be in flight between two nodes, or eight small ones. They can overtake each other, so each batch names the one before it and
 waits for it briefly. Allowing one batch in flight for each segment is simpler, but would make a second writer to a shard
 wait for up to two round trips.
 

@@ -7,9 +7,9 @@ each shard trims at its own pace.
 
 ## What was chosen
 - **One log for all segments.** A file for each segment would cost a sync for each shard. This was reasoned, not built.
-- **The caller syncs.** Whoever finds the disk idle writes the whole queue, so a lone append wakes no other goroutine.
-  A flusher goroutine would add two wake-ups to the hardest latency; it was not built. Indexes, recycling and copying
-  forward belong to a janitor.
+- **One goroutine for each sync.** It writes the whole queue, starts the next, and then answers all who waited. At
+  first the caller synced, to save a wake-up. But each caller then needed a goroutine, woken once to queue and once more to
+  answer ([the write path](write-path.md#fewer-hand-offs)). Indexes, recycling and copying forward belong to a janitor.
 - **The disk has no unsynced state.** Records wait in the volume's memory, and the disk's one write call is `pwritev`
   and `fdatasync`. SIGKILL therefore loses queued records on the real disk, and the local cluster's simulated volume is the
   real one plus a delay. It does not lose a write that the kernel has already taken; the in-memory disk drops or tears those.

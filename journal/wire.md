@@ -46,6 +46,22 @@ first row, unless it implements `TryWriter`.
 A call to the node's own server takes 3 µs. It still copies its messages and runs on another goroutine, so that no
 caller comes to depend on being local.
 
+## Who runs a handler
+Most handlers get a pooled goroutine. Those of `Prompt` methods (look-ups, changes, appends, heartbeats) run on the
+goroutine that read the request, and replies to requests that came together leave in one system call.
+
+Such a handler may still have to wait, for a cold run or a held key. Whoever waits first asks its context for `Done`, so
+that call starts a new reader, and the handler keeps the old one. Running it once without waiting and again on a pooled
+goroutine would need every handler to be safe to repeat. A wait that ignores the context must call `WillWait`.
+
+`HandleLater` and `Start` let a call be answered, or made, with no goroutine waiting. A started call's timeout rides on
+the connection's watch, because adding a timer can wake a thread. [The write path](write-path.md#fewer-hand-offs) uses both.
+
+`shoal bench metadata --clients 8 --files 3000 --duration 2s`, six nodes on a quiet machine, three alternated runs, with
+the write path's changes included: 180,000 operations a second (170,000 at worst) became 208,000 (188,000), and the p99
+of 7.9 ms became 6.3. Building the answer to a look-up is a tenth of the nodes' CPU in that load. Sockets and the
+scheduler are over two fifths.
+
 ## Under TLS
 TLS writes one record of 16 KiB at a time and reads little more. A layer beneath it collects up to 256 KiB for one
 system call, and reads as much when a large frame is arriving. Its buffers are pooled, and held only while bytes pass.
