@@ -26,6 +26,7 @@ type microFlags struct {
 	keep      bool
 	existing  bool // the tree was written by an earlier run
 	json      string
+	startAt   string
 }
 
 // microFile is the JSON file of some workloads.
@@ -61,6 +62,7 @@ func microCommand(name, short string, workloads ...micro.Workload) (*cobra.Comma
 	flags.Var((*byteSize)(&f.options.Bytes), "bytes", "the most to write in large files")
 	flags.Uint64Var(&f.options.Seed, "seed", 0, "decides the data (default: a new one)")
 	flags.StringVar(&f.options.Tree, "tree", "", "`name` of the run's folder (default: a new one)")
+	flags.StringVar(&f.startAt, "start-at", "", "begin at this `time`, as in 2030-01-31T22:00:00Z, to run on several machines at once")
 	flags.BoolVar(&f.keep, "keep", false, "leave the run's folder in place")
 	flags.StringVar(&f.json, "json", "", "save the figures in this `file`")
 	return command, f
@@ -95,6 +97,12 @@ func (f *microFlags) run(ctx context.Context, command *cobra.Command, console *c
 	options.Tree, options.Seed = cmp.Or(options.Tree, newTreeName("bench")), cmp.Or(options.Seed, newSeed())
 	if err := cmp.Or(f.site.check(command.Flags()), checkTreeName(options.Tree), checkOutputs(f.json)); err != nil {
 		return err
+	}
+	if f.startAt != "" {
+		var err error
+		if options.StartAt, err = parseStart(f.startAt); err != nil {
+			return err
+		}
 	}
 	switch {
 	case options.Duration <= 0 || options.Threads < 0 || options.Files < 0:

@@ -19,7 +19,7 @@ func cachedRead(s *session) {
 	for thread := range randoms {
 		randoms[thread] = rand.New(rand.NewPCG(s.Seed, uint64(thread)))
 	}
-	s.measureWarm(func(thread int, tree referee.Tree) bool {
+	s.measureWarm(s.Targets, func(thread int, tree referee.Tree) bool {
 		name, stream, size := s.file(s.numbered(randoms[thread].IntN(files)), frameSize)
 		file, ok := tree.Open(name)
 		if !ok {

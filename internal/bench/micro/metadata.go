@@ -44,7 +44,7 @@ func metadata(s *session) {
 		randoms[thread] = rand.New(rand.NewPCG(s.Seed, uint64(thread)))
 		popular[thread] = rand.NewZipf(randoms[thread], keySkew, 1, uint64(len(keys)-1))
 	}
-	s.measure(s.Targets, unlimited, func(thread, _ int, tree referee.Tree) bool {
+	s.measureWarm(s.Targets, func(thread int, tree referee.Tree) bool {
 		pick := int(popular[thread].Uint64())
 		if randoms[thread].IntN(changeOneIn) == 0 {
 			// A change to a key that is already changing goes to the next, to keep changes at their share.

@@ -13,6 +13,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/bench/pattern"
 	"github.com/shoal-fs/shoal/internal/bench/referee"
 	"github.com/shoal-fs/shoal/internal/bench/target"
+	"github.com/shoal-fs/shoal/internal/clock"
 )
 
 // Options apply to any workload.
@@ -21,6 +22,7 @@ type Options struct {
 	Tree     string // a folder that exists; the workload works in one of its own name inside
 	Seed     uint64
 	Duration time.Duration // of the measurement, unless Files or Bytes run out first
+	StartAt  time.Time     // of the first measurement or its warm-up, so that machines run together; zero is at once
 	Threads  int           // zero is the workload's own number
 	Files    int           // zero is the workload's own number
 	Bytes    int64         // the most to write in large files
@@ -94,6 +96,9 @@ const unlimited = 1 << 62
 // Thread i uses target i, counting round.
 func (s *session) measure(targets []target.FS, limit int, operation func(thread, i int, tree referee.Tree) bool) int {
 	if s.Err(s.ctx) != nil {
+		return 0
+	}
+	if clock.Sleep(s.ctx, max(time.Until(s.StartAt), 0)) != nil {
 		return 0
 	}
 	newHistogram := func() *hdrhistogram.Histogram { return hdrhistogram.New(1, int64(time.Hour), 2) }

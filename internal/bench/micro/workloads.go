@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/bench/referee"
+	"github.com/shoal-fs/shoal/internal/bench/target"
 )
 
 const (
@@ -42,25 +43,25 @@ func (s *session) deepFile() string {
 // warmUp is how long a warm operation runs before it is measured. A cache may not trust a file that has just changed.
 const warmUp = 3 * time.Second
 
-func (s *session) measureWarm(operation func(thread int, tree referee.Tree) bool) {
+func (s *session) measureWarm(targets []target.FS, operation func(thread int, tree referee.Tree) bool) {
 	for _, s.Duration = range []time.Duration{warmUp, s.Duration} {
-		s.measure(s.readers(), unlimited, func(thread, _ int, tree referee.Tree) bool { return operation(thread, tree) })
+		s.measure(targets, unlimited, func(thread, _ int, tree referee.Tree) bool { return operation(thread, tree) })
 	}
 }
 
 func warmStat(s *session) {
 	name := s.deepFile()
-	s.measureWarm(func(_ int, tree referee.Tree) bool { return tree.CheckStat(name, pieceSize) })
+	s.measureWarm(s.readers(), func(_ int, tree referee.Tree) bool { return tree.CheckStat(name, pieceSize) })
 }
 
 func warmMiss(s *session) {
 	name := s.deepFile() + ".missing"
-	s.measureWarm(func(_ int, tree referee.Tree) bool { return tree.Miss(name) })
+	s.measureWarm(s.readers(), func(_ int, tree referee.Tree) bool { return tree.Miss(name) })
 }
 
 func warmRead(s *session) {
 	name, stream, size := s.file(s.deepFile(), pieceSize)
-	s.measureWarm(func(_ int, tree referee.Tree) bool {
+	s.measureWarm(s.readers(), func(_ int, tree referee.Tree) bool {
 		file, ok := tree.Open(name)
 		if !ok {
 			return false
