@@ -31,7 +31,10 @@ func (s *Service) Payload(ctx context.Context, shard ident.Shard, pos ident.Pos)
 		return record.Payload, nil
 	}
 	req.Bytes = readAheadBytes
-	record, err := s.readAhead.read(ctx, shard, pos, func() ([]volume.Record, error) { return s.fetch(ctx, req) })
+	record, err := s.readAhead.read(ctx, shard, pos, func(before ident.Pos) ([]volume.Record, error) {
+		req.Last = min(req.Last, before-1)
+		return s.fetch(ctx, req)
+	})
 	return record.Payload, err
 }
 

@@ -2,6 +2,7 @@ package journal
 
 import (
 	"context"
+	"math"
 	"slices"
 	"sync"
 
@@ -33,7 +34,8 @@ type readStretch struct {
 }
 
 // read returns a record that is kept or on its way, and otherwise has fetch get a stretch that begins with it.
-func (r *readAhead) read(ctx context.Context, shard ident.Shard, pos ident.Pos, fetch func() ([]volume.Record, error)) (volume.Record, error) {
+// That must end before a given position, at which another stretch begins.
+func (r *readAhead) read(ctx context.Context, shard ident.Shard, pos ident.Pos, fetch func(before ident.Pos) ([]volume.Record, error)) (volume.Record, error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for {
@@ -58,9 +60,10 @@ func (r *readAhead) read(ctx context.Context, shard ident.Shard, pos ident.Pos, 
 	}
 
 	own := &readStretch{shard: shard, first: pos, fetched: make(chan struct{})}
+	before := r.nextStretch(shard, pos)
 	r.fetching = append(r.fetching, own)
 	r.mu.Unlock()
-	records, err := fetch()
+	records, err := fetch(before)
 	r.mu.Lock()
 	r.fetching = slices.DeleteFunc(r.fetching, func(s *readStretch) bool { return s == own })
 	close(own.fetched)
@@ -71,4 +74,22 @@ func (r *readAhead) read(ctx context.Context, shard ident.Shard, pos ident.Pos, 
 		r.kept[r.oldest], r.oldest = *own, (r.oldest+1)%len(r.kept)
 	}
 	return records[0], nil
+}
+
+// nextStretch returns where the first stretch after pos begins. A flush reads many neighbouring records at once, and in
+// no order. The caller holds mu.
+func (r *readAhead) nextStretch(shard ident.Shard, pos ident.Pos) ident.Pos {
+	next := ident.Pos(math.MaxUint64)
+	consider := func(s *readStretch) {
+		if s.shard == shard && s.first > pos {
+			next = min(next, s.first)
+		}
+	}
+	for i := range r.kept {
+		consider(&r.kept[i])
+	}
+	for _, s := range r.fetching {
+		consider(s)
+	}
+	return next
 }

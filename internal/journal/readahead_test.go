@@ -17,19 +17,20 @@ import (
 // farLog is a readAhead before a replica that takes a second to send ten records.
 type farLog struct {
 	readAhead
-	fetches atomic.Int32
-	failing ident.Pos
+	fetches, sent atomic.Int32
+	failing       ident.Pos
 }
 
 var errFar = errors.New("the replica has gone")
 
 func (f *farLog) expect(ctx context.Context, shard ident.Shard, pos ident.Pos) error {
-	record, err := f.read(ctx, shard, pos, func() (records []volume.Record, _ error) {
+	record, err := f.read(ctx, shard, pos, func(before ident.Pos) (records []volume.Record, _ error) {
 		f.fetches.Add(1)
 		if time.Sleep(time.Second); pos == f.failing {
 			return nil, errFar
 		}
-		for i := range ident.Pos(10) {
+		for i := range min(10, before-pos) {
+			f.sent.Add(1)
 			records = append(records, volume.Record{Payload: fmt.Append(nil, shard, pos+i)})
 		}
 		return records, nil
@@ -88,6 +89,24 @@ func TestWaitForANeighboursFetchEndsWithItsContext(t *testing.T) {
 		}
 		if err := <-first; err != nil {
 			t.Error(err)
+		}
+	})
+}
+
+func TestRecordsReadBackwardsTravelOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var f farLog
+		var reading sync.WaitGroup
+		for pos := ident.Pos(31); pos > 1; pos -= 3 {
+			reading.Go(func() {
+				if err := f.expect(t.Context(), 0, pos); err != nil {
+					t.Error(err)
+				}
+			})
+			time.Sleep(time.Second / 2)
+		}
+		if reading.Wait(); f.sent.Load() != 37 {
+			t.Errorf("%d records were sent, of the 37 from 4 to 40", f.sent.Load())
 		}
 	})
 }
