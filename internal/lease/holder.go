@@ -71,9 +71,10 @@ type Holder struct {
 	observing map[observed]chan struct{} // closed when the latest call for it returns
 	// busyUntil is when all leases have run out, unless they are renewed. Until then no node's poll is given up, so
 	// that a shard can come to it without the holder being told.
-	busyUntil clock.Instant
-	parcel    *parcel // being gathered, or nil
-	relay     string  // the node that takes this holder's parcels
+	busyUntil  clock.Instant
+	parcel     *parcel // being gathered, or nil
+	relay      string  // the node that takes this holder's parcels
+	relayUntil clock.Instant
 }
 
 // NewHolder starts nothing until the first grant.

@@ -1,12 +1,17 @@
 package lease
 
 import (
+	"cmp"
 	"context"
+	"slices"
 	"sync"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/shoal-fs/shoal/internal/clock"
 	"github.com/shoal-fs/shoal/internal/creds"
+	"github.com/shoal-fs/shoal/internal/fsop"
 	"github.com/shoal-fs/shoal/internal/wire"
 )
 
@@ -20,6 +25,10 @@ const (
 	parcelEvery = 750 * time.Millisecond
 	// leastRelayedLease leaves time for the next parcel to go astray, and for a direct heartbeat after that.
 	leastRelayedLease = 2 * time.Second
+
+	leastRelays, nodesPerRelay = 8, 4
+	// relayFor is how long a holder stays with one relay. Its first choice is among the few nodes that it used first.
+	relayFor = 5 * time.Second
 
 	parcelGathers  = 10 * time.Millisecond
 	batchGathers   = 100 * time.Millisecond
@@ -75,9 +84,10 @@ func (h *Holder) post(addr string, req *renewRequest) *renewReply {
 	if index == 0 {
 		_ = clock.Sleep(h.life, parcelGathers) // the call sees the close
 		h.mu.Lock()
-		if h.parcel = nil; h.links[h.relay] == nil {
-			h.relay = p.Addrs[(uint64(h.ID)>>1+uint64(h.Clock.Now()))%uint64(len(p.Addrs))]
+		if now := h.Clock.Now(); h.links[h.relay] == nil || now > h.relayUntil {
+			h.relay, h.relayUntil = h.drawRelay(addr, now), now.Add(relayFor)
 		}
+		h.parcel = nil
 		relay := h.relay
 		h.mu.Unlock()
 		if !p.deliver(h.life, relayMethod, h.Client, relay) {
@@ -88,6 +98,20 @@ func (h *Holder) post(addr string, req *renewRequest) *renewReply {
 	}
 	<-p.done
 	return p.reply(index)
+}
+
+// drawRelay picks one of a few nodes that all holders agree on. Fewer would be too busy, and more would send small
+// batches. The caller holds mu.
+func (h *Holder) drawRelay(known string, now clock.Instant) string {
+	addrs := []string{known}
+	for addr, l := range h.links {
+		if addr != known && len(l.tenures) > 0 {
+			addrs = append(addrs, addr)
+		}
+	}
+	slices.SortFunc(addrs, func(a, b string) int { return cmp.Compare(xxh3.HashString(a), xxh3.HashString(b)) })
+	relays := min(len(addrs), max(leastRelays, len(addrs)/nodesPerRelay))
+	return addrs[digestWith(uint64(h.ID), fsop.Term(now))%uint64(relays)]
 }
 
 // Relay passes holders' heartbeats on to other nodes.
