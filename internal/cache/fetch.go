@@ -12,8 +12,9 @@ import (
 )
 
 const (
-	mostFlights = 4096
-	fanOut      = 3
+	mostFlights   = 4096
+	spreadStretch = 4
+	fanOut        = 3
 	// A fetch outlives its readers for up to flightTimeout, so that one who comes back finds it further along.
 	flightTimeout = 30 * time.Second
 )
@@ -106,7 +107,11 @@ func (s *Service) fetch(ctx context.Context, wanted fillRequest, askPrevious boo
 	}
 
 	if source := s.source(p, wanted); source != nil {
-		whole, err := s.ask(ctx, source.addr, name, 0, blocksPerChunk, func(ctx context.Context) ([]byte, error) {
+		stretch := 1
+		if wanted.Spread { // a node that is busy sending copies is not helped by their being asked for again
+			stretch = spreadStretch
+		}
+		whole, err := s.ask(ctx, source.addr, stretch, name, 0, blocksPerChunk, func(ctx context.Context) ([]byte, error) {
 			_, payload, err := fillMethod.Call(ctx, s.peers, source.addr, &wanted)
 			return payload, err
 		})
@@ -135,8 +140,11 @@ func (s *Service) fetch(ctx context.Context, wanted fillRequest, askPrevious boo
 // that no node sends many copies. A node waits only for nodes that outrank it. All tables agree on that order, so no
 // waits form a ring.
 func (s *Service) source(p *placement, wanted fillRequest) *member {
-	hash := placeHash(wanted.Name)
-	above := p.caching.top(hash, len(p.caching), func(m *member) bool {
+	hash, peers := placeHash(wanted.Name), p.caching
+	if wanted.Spread && s.leaving() { // its readers are still using the others that are leaving too
+		peers = p.all
+	}
+	above := peers.top(hash, len(peers), func(m *member) bool {
 		return m.score(hash) > s.self.score(hash) && s.watchdog.trusts(m.addr)
 	})
 	switch {
@@ -149,8 +157,8 @@ func (s *Service) source(p *placement, wanted fillRequest) *member {
 }
 
 // ask gets blocks of a chunk from another cache node.
-func (s *Service) ask(ctx context.Context, addr string, name chunk.Name, first, count int, call func(context.Context) ([]byte, error)) (blocks chunk.Summed, err error) {
-	err = s.watchdog.call(ctx, addr, 1, func(ctx context.Context) error {
+func (s *Service) ask(ctx context.Context, addr string, stretch int, name chunk.Name, first, count int, call func(context.Context) ([]byte, error)) (blocks chunk.Summed, err error) {
+	err = s.watchdog.call(ctx, addr, stretch, func(ctx context.Context) error {
 		payload, err := call(ctx)
 		if err == nil {
 			blocks, err = verifyReply(ctx, s.peers, addr, name, first, count, payload)

@@ -9,7 +9,7 @@ import (
 const (
 	// copyBytesPerSecond is the demand for a chunk that earns it one more copy. A read counts as at least leastReadCost.
 	copyBytesPerSecond = 16 << 20
-	leastReadCost      = 64 << 10
+	leastReadCost      = 32 << 10
 	heatSlots          = 4096
 
 	spreadSlots = 256

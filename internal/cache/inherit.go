@@ -118,7 +118,7 @@ func (s *Service) peek(ctx context.Context, addr string, request *peekRequest) (
 		method = takeMethod
 	}
 	got.from = addr
-	got.blocks, err = s.ask(ctx, addr, request.Name, int(request.First), int(request.Count), func(ctx context.Context) ([]byte, error) {
+	got.blocks, err = s.ask(ctx, addr, 1, request.Name, int(request.First), int(request.Count), func(ctx context.Context) ([]byte, error) {
 		reply, payload, err := method.Call(ctx, s.peers, addr, request)
 		if err != nil {
 			return nil, err

@@ -63,6 +63,7 @@ func (ms members) top(hash nameHash, count int, eligible func(*member) bool) []*
 type placement struct {
 	table   *route.Table
 	caching members // sorted by name
+	all     members // those, and the nodes that are joining or leaving
 	zones   int     // of those; at least 1
 	addrs   map[ident.NodeName]string
 }
@@ -82,10 +83,10 @@ func (ps *placements) current() *placement {
 	zones := map[ident.Zone]bool{}
 	for _, node := range table.Nodes {
 		p.addrs[node.Name] = node.Addr
-		if node.Caching {
-			m := memberNamed(node.Name)
-			m.zone, m.addr, zones[node.Zone] = node.Zone, node.Addr, true
-			p.caching = append(p.caching, m)
+		m := memberNamed(node.Name)
+		m.zone, m.addr = node.Zone, node.Addr
+		if p.all = append(p.all, m); node.Caching {
+			p.caching, zones[node.Zone] = append(p.caching, m), true
 		}
 	}
 	slices.SortFunc(p.caching, func(a, b member) int { return cmp.Compare(a.name, b.name) })
