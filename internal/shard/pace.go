@@ -48,6 +48,16 @@ func (p pace) holders(ctx context.Context, count int) error {
 	return clock.Sleep(ctx, min(p.followers.ReserveN(time.Now(), min(count, holdersBurst)).Delay(), longestWait))
 }
 
+// flush waits until so many bytes may be flushed, or until that has become urgent.
+func (p pace) flush(ctx context.Context, bytes int64, urgent func() bool) error {
+	for turn := p.flushed.ReserveN(time.Now(), int(bytes)); turn.Delay() > 0 && !urgent(); {
+		if err := clock.Sleep(ctx, min(turn.Delay(), tierEvery)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // pause waits until another shard may pause. One that then waits for a slow holder or a dead node loses its turn.
 func (p pace) pause(ctx context.Context) (resumed func(), err error) {
 	if err := p.pauses.Acquire(ctx, 1); err != nil {

@@ -148,7 +148,7 @@ func (o *owner) tierLoop() {
 		if !work.checkpoint && !work.compact {
 			continue
 		}
-		if work.unhurried > 0 && o.host.pace.flushed.WaitN(o.ctx, int(work.unhurried)) != nil {
+		if work.unhurried > 0 && o.host.pace.flush(o.ctx, work.unhurried, func() bool { return o.log.Pressure() > highPressure }) != nil {
 			return
 		}
 		if work.compact {
@@ -191,10 +191,10 @@ func (o *owner) workDue(now clock.Instant, collect bool) (work due) {
 
 	if visible := o.visibleThrough(); hasPatches && o.oldestPatch <= visible {
 		switch work.spareAfter = spareAfter; {
-		case overdue:
-			work.flushThrough = visible
-		case vacating:
+		case vacating && pressure <= highPressure:
 			work.flushThrough, work.unhurried = visible, min(dirty, packBytes)
+		case overdue || vacating:
+			work.flushThrough = visible
 		case (dirty >= o.tiering.flushAt || o.summary.Patches > manyPatches) && age >= 2*settleFor:
 			work.flushThrough = o.history.olderThan(now, settleFor)
 		}
