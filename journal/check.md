@@ -59,11 +59,15 @@ before any file was open, and the dodge is gone.
 
 A wrong guess: that the figures of processes were enough. The first soak passed while the bucket held 8.5 GB for 0.6 GB of
 files. Each new owner began the two minutes of an unlinked file afresh, and no shard stayed put for so long. The bucket's
-size is now judged too.
+size is now judged too. That found a second cause of the same shape: the first collection came 30 to 60 s after an owner
+started, and the first sweep 60 to 120 s after, while a shard moved every 11 s. The bucket reached 10 GB in 22 minutes.
+
+To prove the rule on real processes, a build leaked a goroutine, a descriptor and 128 KiB for one owner in eight. A soak of 10 minutes
+failed it on all four figures of both nodes, and on no figure of a mount.
 
 ## The hard cases together
 The first version killed two nodes before the paused owner's shards had been taken over, and then waited in vain to change
 a file behind that owner's back. That is by design: a restarted replica does not vouch, so the seal needed the paused one.
 The documents had promised service whenever two zones are up, and were corrected. The file is now changed before the crashes.
 
-At 5 PUTs a second the drain took 52 to 79 s, and one write of the burst waited for up to 83 s. No promise limits either.
+At 5 PUTs a second the drain took 52 to 143 s, and one write of the burst waited for up to 146 s. No promise limits either.
