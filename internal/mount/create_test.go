@@ -60,6 +60,10 @@ func TestAFalsePresumptionChangesNoOutcome(t *testing.T) {
 		"rename of a folder": {
 			func(b folder) { removeOld(b); b.mkdirs("old"); b.write("old/inner", "theirs") }, rename(0), nil, "new/inner", "theirs",
 		},
+		"rename to a folder's path": {
+			func(b folder) { removeOld(b); b.mkdirs("old"); b.write("old/inner", "theirs") },
+			func(a folder) error { a.mkdirs("new"); return unix.Rename(a.path("old"), a.path("new")+"/") }, nil, "new/inner", "theirs",
+		},
 		"rename through a link": {
 			linkToFolder, func(a folder) error { return unix.Rename(a.path("old"), a.path("link/new")) }, nil, "new/new", "ours",
 		},

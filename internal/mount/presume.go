@@ -74,10 +74,13 @@ func (fs *fileSystem) placeOf(path string) place {
 	defer fs.mu.RUnlock()
 	for dir := fs.nodes[fusedev.RootID]; dir != nil && dir.isDir && !dir.scattered; {
 		name, rest, more := strings.Cut(path, "/")
-		if !more {
+		switch path = rest; {
+		case name == "" && more, name == "." && more:
+		case name == "", name == ".", name == "..":
+			return place{}
+		case !more:
 			return place{dir, name}
-		}
-		if path = rest; name != "" && name != "." {
+		default:
 			dir = fs.placed[place{dir, name}]
 		}
 	}
