@@ -20,7 +20,7 @@ is the GETATTR at its start, and only if the attributes have no timeout. A descr
 | treat files without write permission as fixed | Reasoned only. Root can write them, and textures are usually 0644. |
 | **shut the gate, and watch the readers through /proc** | Passes. Chosen. |
 
-How the chosen way works (`pages.go`, `readers.go`):
+How the chosen way works (`pages.go`, `gate.go`, `readers.go`):
 
 - A read-only open of a leased file that has not changed for 2 s uses the page cache. Every other open is direct, and so is
   any open by a process whose `/proc/PID/syscall` the mount may not read.
@@ -52,9 +52,14 @@ The median republish is now 3.2 ms, in one run of `shoal bench render-night --pa
 
 The readers were first taken to be the openers and their descendants, which misses a descriptor that is passed on. Now every
 process's descriptors are searched: 25 ms for 4,100 descriptors, once for each in-place change of a file that is being read.
+With 44,000 descriptors on a busy machine it took 0.7 to 1 s. With more, mapped pages once outlived a write and `mount-kill` once saw a call of
+4.4 s; a live mount's lease had lapsed there, most likely during this search. Ending the search at the drain's limit was worse: the mount then
+feeds the old version to any read that it has not ruled out, a mapping's page fault included. This is open.
 
 Wrong guesses:
 
+- **A change was over when its reply was written.** The kernel sets the size when the caller wakes. If another mount had brought the size back
+  by then, a read was cut short. The gate now waits for that too; `TestWithoutAwaitingRepliesAReadIsCut` stages it.
 - **A store of no bytes would raise the kernel's size.** On 7.3 it does not; the last byte has to be stored.
 - **The GETATTR reply would set the size.** The purge makes the kernel discard that very reply, and no notification shrinks a
   file. SEEK_END was stale after a truncation, and a mapping got SIGBUS after growth. Now the mount reads the kernel's size
@@ -79,8 +84,13 @@ Absent names on a quiet search path [get longer](read-path.md). Attributes get u
 did. Other changes of attributes cost 100 ms.
 
 A throw-away prototype of the mount let only GETATTR give attributes a timeout, because the kernel cannot be told to drop attributes of an inode
-that it has not installed yet. That doubles the cost of an expired path. Here LOOKUP gives one too, but only for an inode that
-the kernel has already asked about, and a drop that misses is repeated. That is reasoned; the race itself was not forced.
+that it has not installed yet. That doubles the cost of an expired path. Here LOOKUP gives one too, and a drop that misses is repeated until the kernel has the
+inode. At first that was trusted only for inodes that the kernel had already asked about, which cost every first stat a second request.
+A racing test of 9,700 rounds could not tell the repeat from none. One that holds the reply back for 40 ms does, every time.
+
+In a directory whose names changed in the last 2 s, a file gets a timeout of half the time since that change, from 200 ms on. With none
+at all, one republish a second cost every open of every texture a look-up. The file's own age was the other candidate, as for
+subdirectories, but two mounts that remove old files from one directory would then wait for each other at each step (reasoned).
 
 ## A frozen mount process
 
@@ -104,8 +114,7 @@ gets a timeout. go-fuse's server cannot write such a reply, so the loop is ours 
 
 The last two took create, write, close and rename at depth 3 from about 30 requests to 15, and from two revocations to none.
 With 64 threads in a directory each, one mount went from 1,550 to 2,650 a second, and in one directory from 160 to 320, in single
-runs at a load average of 45 to 60. The Go client does 11,600 and 6,400. What is left is the kernel's: five permission checks on
-a directory whose times cannot be cached, three look-ups at the owner, and a lock on the directory that is held across each commit.
+runs at a load average of 45 to 60. The Go client does 11,600 and 6,400. [Creates through FUSE](creates-through-fuse.md) goes on from there.
 
 ## Names that move behind the kernel
 

@@ -34,9 +34,40 @@ Unless marked busy, figures are from otherwise idle 32-core virtual machines wit
 | `GOMAXPROCS=3`, not 8 | slower on reads, while the host was also busier |
 | Journals of 2 GiB | `first-read` 376 and 611 MiB/s. Less is flushed early, so probably more comes from one owner |
 
-## Open
-The final table's `first-read` is 595 to 655 MiB/s, half of the trials above. It ran on another machine, on a later
-commit, after other workloads, and with the read-ahead set by the mount and not by hand. The cause was not traced.
+## New memory
+`first-read` then gave 595 to 655 MiB/s on other machines, half of the trials above. A trace showed READs that took 0.3 ms and came
+3 ms apart: the kernel was allocating pages that the virtual machine had never touched. There, `dd` writes 512 MiB into `/dev/shm` at
+0.4 GB/s the first time and 2.2 GB/s the second. The trials had run on used memory. Each byte took new memory twice, in the page cache and in the
+client's, for a file that nobody would read again.
 
-Not built: larger fetches for tiles, which would multiply what thousands of clients pull from large textures; small
-files sent with their look-up; leases granted in the result of a create; spinning for FUSE requests; FUSE over io_uring.
+- **Streams pass by both caches** (`mount/streams.go`). A descriptor cannot become direct once it is open, so the mount must guess. It does
+  so only for a process whose last large file in that directory was read once, in order, in pieces of about 256 KiB or more. The first
+  4 MiB are fetched at the open. A file that is read again after all is fetched twice.
+- **Their read-ahead stays at 16 MiB** until a read has waited 30 ms, as for the bucket. With the full read-ahead the mount still grew to 290 MB, and
+  a new cluster's `first-read` was 643 to 682 MiB/s, against 173 to 630 through the caches.
+- **Replies are written from the cache's own memory,** which saves a copy.
+
+Reading every fresh file directly was the simpler rule, but a texture that has just been published would then cost 80 µs a tile for as long as it is open.
+
+## Needless requests
+- A rename's look-up took a lease on a file that lived on another shard. The rename revoked it, and the publisher's own mount then read
+  that texture directly for 2 s.
+- Files [keep a timeout](kernel-caches.md#timeouts) in a directory that is published into, and a first look-up gives attributes one.
+- A directory that was refused a lease was not asked about again for 500 ms, longer than all of `first-stat`. The wait now starts at 100 ms, and doubles.
+
+All of these together, in three alternated runs of each on a 32-core virtual machine with Linux 7.3. Other tenants slowed the second pair.
+The short read-ahead was not measured by itself.
+
+| | before | after |
+| --- | --- | --- |
+| `first-read`, MiB/s | 174, 557, 620 | 805, 722, 804 |
+| the same again at once | 174, 1,199, 660 | 1,294, 1,034, 1,683 |
+| reading a fresh frame, median ms | 46, 15.5, 13.9 | 12.4, 12.0, 8.9 |
+| `first-stat`, µs | 112, 132, 124 | 87, 104, 95 |
+| texture reads, tasks a second | 2,205, 365, 1,872 | 3,673, 1,711, 3,538 |
+
+## Open
+A stream's reader waits about 0.4 ms for the kernel to copy each MiB, and 3 to 15 ms for a file's first. A fresh frame is half that first wait: the
+owner reads, sums and encrypts a whole MiB before the mount can decrypt, check and pass it on, while writers use the same disk and cores.
+
+Not built: larger fetches for tiles, which would multiply what thousands of clients pull from large textures; small files sent with their look-up.
