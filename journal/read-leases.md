@@ -10,7 +10,7 @@ shard runs. A cached entry points to its term, so a hit is a hash look-up, a clo
 term touches no entry. A handoff carries terms, expiries and holder sets, and revokes nothing.
 
 ## Options
-One design was built. The others below were only reasoned about.
+The options that were passed over here were only reasoned about.
 
 | decision | chosen | passed over, and why |
 | --- | --- | --- |
@@ -21,7 +21,6 @@ One design was built. The others below were only reasoned about.
 | holder sets | a slot number inline; from two holders a list, from 33 a bitmap | a roaring bitmap keeps 4,000 holders as an 8 KB array, against 500 bytes |
 | write-hot keys | no lease for four times the gap between the last two changes (0.1 to 2 s), and only after a second change within 1 s | a fixed pause after any recall sends 4,000 readers of a republished texture to its owner |
 | evictions at a handoff | their unconfirmed holders go back into the exported sets | waiting for them lets one frozen client stall a move for 3 s |
-| the grantor's lock | one for the node | one per shard, since a heartbeat spans all of a node's shards |
 | client caches | chained hash tables that readers cross without a lock, evicting by CLOCK | an LRU list writes on every hit; the otter library runs goroutines of its own |
 | listing unasked | after 3 misses in one version of a directory, and four times as many for each further page | counting misses alone would list an output directory again after every frame |
 | a cancelled change | goes on in the background, and later changes to that inode wait for it | dropping it lets a late copy land on top of the program's next write |
@@ -37,8 +36,8 @@ A shared 32-core AMD EPYC virtual machine, at a load of 12 to 24, so times are o
 | what | result |
 | --- | --- |
 | recall one key from 4,000 holders, each with its own TLS connection on loopback, both ends in one process | 66 to 75 ms, as the mean of 30 |
-| a heartbeat for 171 shards | 228 bytes; 13 µs in the grantor |
-| the grantor's memory | 86 bytes a key with one holder; 90 bytes a term |
+| a heartbeat for 171 shards | 228 bytes |
+| the grantor's memory | 86 bytes a key with one holder |
 | granting a new key while the tables grow to 1.2 million | 1.0 µs |
 | a cached inode of one chunk, in the client | 186 bytes |
 | cached `Stat` of a path of four names | 2.2 to 2.3 µs on one thread; 0.36 µs a call across eight |
@@ -49,6 +48,28 @@ Reading `CLOCK_BOOTTIME` is a system call, and took half the CPU of the two cach
 `CLOCK_MONOTONIC` and adds a measured difference: 57 ns against 265. The table is from before that.
 
 At 60 nodes, heartbeats had to be relayed, and a file's contents needed their own lease: see [resizing](resizing.md).
+
+## The grantor's locks
+At first one mutex guarded a node's whole grantor. A lock for each shard looked no better, since a heartbeat spans all of a
+node's shards. But with 4,000 holders on each of 171 shards, every grant queued behind heartbeats, and both behind handoffs.
+
+Now a term has two halves. Its expiry is in the holder's session, in blocks without pointers, so a heartbeat takes one
+lock and reads memory in order. Its slot is in the table, whose lock covers grants and recalls. A round's confirmations
+count down without the table's lock, and a session has one timer for all its polls.
+
+Three alternated runs of e84eea2 and 8c957c3, on eight threads, at a load of about 17:
+
+| what | one mutex | sessions and tables |
+| --- | --- | --- |
+| a heartbeat for 171 shards | 13.1 to 13.7 µs | 3.1 to 3.3 µs |
+| a heartbeat and ten grants, on all threads at once | 62 to 66 µs | 4.3 to 5.1 µs |
+| `Export` of 4,000 terms and up to 4,000 keys | 2.8 to 4.2 ms | 0.8 to 1.0 ms |
+| that and `Open` | 6.1 to 9.6 ms | 2.1 to 2.7 ms |
+| granting a new key, on one thread | 0.71 to 0.83 µs | 0.81 to 0.83 µs |
+| memory for a term, its share of the session included | 90 bytes | 59 bytes |
+
+Half of what is left of a handoff is the visit to each term's session. A waiting poll is still a goroutine and a context.
+[Recalling a key from thousands](relayed-leases.md) has what was done for recalls.
 
 ## Wrong guesses
 - A key was expected to cost the grantor 64 bytes. The slack in Go's maps makes it 86.

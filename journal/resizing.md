@@ -61,11 +61,11 @@ read-ahead is merged with the reads that it overlaps. Run 4's stall was the last
 
 The wait has a limit because the planner gives up on a handoff that does not finish. At 12 s, 500 shards reached it together.
 
-## Relayed leases were not built
+## Heartbeats were relayed before leases
 The first idea was that node caches take leases from owners and lease them on, so that a recall is a tree. We measured the direct recall
 first: 66 to 75 ms for 4,000 holders, with both ends in one process. The profiles put the cost in heartbeats, not recalls, so we
-relayed those. A relayed heartbeat needs no state on the relay and no second fencing argument, and a relayed lease needs both. So there
-is no measurement of one against the other, and 20,000 holders of one key will probably need it.
+relayed those. A relayed heartbeat needs no state on the relay and no second fencing argument, and a relayed lease needs both. Relayed
+leases were [built and measured later](relayed-leases.md), and lost to relaying only the recall.
 
 ## A stale read that was a clock
 Run 8 failed the stale gate once: machine 9 got an old texture from a call begun 115 ms after machine 11 knew the new one. We had
