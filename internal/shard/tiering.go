@@ -115,10 +115,11 @@ type due struct {
 }
 
 func (o *owner) tierLoop() {
-	// Shards that arrived together spread their work out.
-	jitter := func(d time.Duration) time.Duration { return d + time.Duration(o.host.Random.Int64N(int64(d))) }
+	// Shards that arrived together spread their work out. It may fall due at once, or one that keeps moving would never collect.
+	within := func(d time.Duration) time.Duration { return time.Duration(o.host.Random.Int64N(int64(d))) }
+	jitter := func(d time.Duration) time.Duration { return d + within(d) }
 	now, collectEvery := o.host.Clock.Now(), min(longestCollectEvery, o.host.FlushAfter)
-	collectAt, sweepAt := now.Add(jitter(collectEvery)), now.Add(jitter(2*collectEvery))
+	collectAt, sweepAt := now.Add(within(collectEvery)), now.Add(within(4*collectEvery))
 	for timer := time.NewTimer(jitter(tierEvery)); !o.stopped.Load(); timer.Reset(tierEvery) {
 		select {
 		case <-timer.C:
@@ -132,6 +133,8 @@ func (o *owner) tierLoop() {
 			if err := o.inTurn(o.ctx, o.sweep); err != nil {
 				o.complain("look for stray objects", err)
 				sweepAt = now.Add(jitter(collectEvery))
+			} else {
+				collectAt = 0 // what it has found is forgotten if the shard moves
 			}
 		}
 		collect := now > collectAt
