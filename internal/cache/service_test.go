@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"maps"
 	"reflect"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -345,6 +347,24 @@ func TestAPartOfABlockTravelsAloneAndIsStillChecked(t *testing.T) {
 		c.services[c.holder(0)].local.put(testName(0), bad)
 		if got, err := r.Read(t.Context(), testName(0), 5, 100); err != nil || !bytes.Equal(got, whole[5:105]) {
 			t.Errorf("a flipped bit reached the reader (%v)", err)
+		}
+	})
+}
+
+func TestNoNodeSendsManyCopiesOfAPopularChunk(t *testing.T) {
+	withCluster(t, 30, func(t *testing.T, c *cluster, _ *Reader) {
+		for _, staying := range []int{30, 3} {
+			c.setState(config.Draining, staying, 30)
+			asked := map[string]int{}
+			for _, s := range c.services {
+				if source := s.source(s.placement(), fillRequest{Name: testName(0), Spread: true}); source != nil {
+					asked[source.addr]++
+				}
+			}
+			// Those that stay also have a tree among themselves.
+			if most := slices.Max(slices.Collect(maps.Values(asked))); most > fanOut+2 {
+				t.Errorf("with %d nodes staying, one is asked for %d copies", staying, most)
+			}
 		}
 	})
 }

@@ -178,6 +178,24 @@ func TestHandoffRevokesNothing(t *testing.T) {
 	})
 }
 
+func TestAHolderThatPollsAheadIsNotToldOfAHandoff(t *testing.T) {
+	inWorld(t, func(w *world) {
+		from, to := w.node("n0"), w.node("n1")
+		o, r := w.open(from, nil), w.reader("c0", nil)
+		r.fetch(o, testKey(0))
+		r.fetch(o, testKey(1))
+		r.Follow(to.Addr)
+		r.keepHitting(testKey(0), 3*pollWait+time.Second)
+		o = o.handOff(to)
+		if told := from.lastNotice.Load(); told != 0 {
+			w.Errorf("the old owner sent %d notices", told)
+		}
+		if took := o.change(testKey(1)); took > prompt || r.stale(testKey(1)) {
+			w.Errorf("a change right after the handoff took %v", took)
+		}
+	})
+}
+
 func TestOpenRefusesWhatItCannotRead(t *testing.T) {
 	inWorld(t, func(w *world) {
 		o := w.open(w.node("n0"), nil)

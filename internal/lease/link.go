@@ -79,11 +79,18 @@ func (l *link) wantsPoll() bool {
 	return false
 }
 
-// vacant reports whether all the leases that were on the node have moved on, or it has left without ever having any.
-func (l *link) vacant() bool {
+// afterFailedPoll returns how long to wait for the next. A node that has none of the holder's leases has probably
+// drained. Once it is out of the table too, thousands of holders need not dial it again.
+func (l *link) afterFailedPoll(usual time.Duration) time.Duration {
 	l.holder.mu.Lock()
 	defer l.holder.mu.Unlock()
-	return len(l.tenures) == 0 && (l.lastUse != 0 || !l.holder.Routes.Has(l.addr))
+	switch {
+	case len(l.tenures) > 0 || l.lastUse == 0:
+		return usual
+	case !l.holder.Routes.Has(l.addr):
+		l.pollUntil = 0
+	}
+	return clock.LeaseTerm / 2
 }
 
 func (l *link) poll() {
@@ -94,10 +101,7 @@ func (l *link) poll() {
 		reply, _, err := pollMethod.Call(ctx, h.Client, l.addr, new(req))
 		cancel()
 		if err != nil {
-			if l.vacant() { // the node has probably drained and left
-				retry = clock.LeaseTerm / 2
-			}
-			_ = clock.Sleep(h.life, retry) // wantsPoll sees the close
+			_ = clock.Sleep(h.life, l.afterFailedPoll(retry)) // wantsPoll sees the close
 			retry = min(2*retry, maxRetry)
 			continue
 		}

@@ -129,7 +129,7 @@ func (o *owner) handOff(to node) *owner {
 		o.w.mu.Lock()
 		if o.Quiet() {
 			defer o.w.mu.Unlock()
-			return o.w.open(to, o.Export(Successor{Addr: to.Addr}))
+			return o.w.open(to, o.Export(Successor{Addr: to.Addr, Pollers: to.Pollers()}))
 		}
 		o.w.mu.Unlock()
 		time.Sleep(time.Millisecond)
@@ -176,7 +176,7 @@ func (r *reader) Hint(_ ident.Shard, addr string) {
 	r.hint = addr
 }
 
-func (r *reader) Has(string) bool { return false }
+func (r *reader) Has(string) bool { return true }
 
 func (r *reader) drop(keys []fsop.Key) {
 	r.mu.Lock()
