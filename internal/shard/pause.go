@@ -24,7 +24,7 @@ func (o *owner) notePause() {
 	h.pauses.Add(pause)
 	h.mu.Unlock()
 	o.logger.Info("received the shard", "pause", pause.Round(time.Microsecond),
-		"took", now.Sub(a.began).Round(time.Microsecond), "bytes", a.bytes)
+		"took", now.Sub(a.began).Round(time.Microsecond), "state_bytes", a.yielded.StoreBytes, "lease_bytes", a.bytes-a.yielded.StoreBytes)
 }
 
 // Pauses counts the handoffs to this node since its boot, each from the first change that the old owner held back

@@ -16,8 +16,8 @@ import (
 	"github.com/shoal-fs/shoal/internal/simcluster"
 )
 
-// pauseBytes is a log that keeps the most that any handoff sent inside its pause.
-type pauseBytes struct{ most atomic.Int64 }
+// pauseBytes is a log that keeps the most state that any handoff sent inside its pause.
+type pauseBytes struct{ handoffs, most atomic.Int64 }
 
 func (*pauseBytes) Enabled(context.Context, slog.Level) bool { return true }
 func (p *pauseBytes) WithAttrs([]slog.Attr) slog.Handler     { return p }
@@ -25,7 +25,8 @@ func (p *pauseBytes) WithGroup(string) slog.Handler          { return p }
 
 func (p *pauseBytes) Handle(_ context.Context, record slog.Record) error {
 	for attr := range record.Attrs {
-		if record.Message == "received the shard" && attr.Key == "bytes" {
+		if record.Message == "received the shard" && attr.Key == "state_bytes" {
+			p.handoffs.Add(1)
 			p.most.Store(max(p.most.Load(), attr.Value.Int64()))
 		}
 	}
@@ -71,8 +72,8 @@ func TestPauseCarriesOnlyWhatChangedSinceTheCopy(t *testing.T) {
 			}
 		}
 		w.expect(w.client("reader").Open(ino), data)
-		if most := sent.most.Load(); most == 0 || most > 64<<10 {
-			w.Errorf("%d bytes were sent inside the pause", most)
+		if most := sent.most.Load(); sent.handoffs.Load() == 0 || most > 8<<10 {
+			w.Errorf("%d bytes of state were sent inside the pause", most)
 		}
 	})
 }
