@@ -54,7 +54,8 @@ The readers were first taken to be the openers and their descendants, which miss
 process's descriptors are searched: 25 ms for 4,100 descriptors, once for each in-place change of a file that is being read.
 With 44,000 descriptors on a busy machine it took 0.7 to 1 s. With more, mapped pages once outlived a write and `mount-kill` once saw a call of
 4.4 s; a live mount's lease had lapsed there, most likely during this search. Ending the search at the drain's limit was worse: the mount then
-feeds the old version to any read that it has not ruled out, a mapping's page fault included. This is open.
+feeds the old version to any read that it has not ruled out, a mapping's page fault included. The search now runs in parallel: 121,000 open files take
+92 to 118 ms on 8 cores, against 569 to 691, in three alternated runs. It still has no bound.
 
 Wrong guesses:
 

@@ -5,11 +5,14 @@ import (
 	"bytes"
 	"errors"
 	"os"
+	"runtime"
 	"slices"
 	"strconv"
+	"sync/atomic"
 	"syscall"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 )
 
@@ -123,13 +126,19 @@ func (id ID) CPU() time.Duration {
 func (id ID) FDPath(fd uint64) string { return id.path("fd/" + strconv.FormatUint(fd, 10)) }
 
 // Holding returns the threads of all other processes that have a file open, as far as this process may look.
-func Holding(device, ino uint64) (threads []ID) {
-	for _, process := range list("/proc") {
-		if process != ID(os.Getpid()) && process.holds(device, ino) {
-			threads = append(threads, list(process.path("task"))...)
-		}
+func Holding(device, ino uint64) []ID {
+	processes, searches := list("/proc"), newSearches()
+	held := make([][]ID, len(processes))
+	for i, process := range processes {
+		searches.Go(func() error {
+			if process != ID(os.Getpid()) && process.holds(device, ino) {
+				held[i] = list(process.path("task"))
+			}
+			return nil
+		})
 	}
-	return threads
+	_ = searches.Wait()
+	return slices.Concat(held...)
 }
 
 func (id ID) holds(device, ino uint64) bool {
@@ -138,15 +147,39 @@ func (id ID) holds(device, ino uint64) bool {
 		return false
 	}
 	defer func() { _ = dir.Close() }()
-	fds, _ := dir.Readdirnames(0)
-	return slices.ContainsFunc(fds, func(fd string) bool {
+	isFile := func(fd string) bool {
 		var first [1]byte // sockets and pipes are most, and have no path
 		if _, err := unix.Readlinkat(int(dir.Fd()), fd, first[:]); err != nil || first[0] != '/' {
 			return false
 		}
 		_, is := id.fileInfo(number([]byte(fd), 10), device, ino)
 		return is
-	})
+	}
+	var found atomic.Bool
+	searches := newSearches()
+	for !found.Load() {
+		fds, err := dir.Readdirnames(fdsPerSearch)
+		if err != nil {
+			break
+		}
+		searches.Go(func() error {
+			if slices.ContainsFunc(fds, isFile) {
+				found.Store(true)
+			}
+			return nil
+		})
+	}
+	_ = searches.Wait()
+	return found.Load()
+}
+
+const fdsPerSearch = 256
+
+// newSearches spreads the work over the processors, since a change waits for it under a lease that is running out.
+func newSearches() *errgroup.Group {
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	return &group
 }
 
 // fileInfo returns the fdinfo of a descriptor, and whether it is of the file. No other file's file system is asked.
