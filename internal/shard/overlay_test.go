@@ -48,7 +48,7 @@ func TestOverlayStaysSmallEnoughToHandOffWithoutTheBucket(t *testing.T) {
 
 		w.must(w.Admin().Drain(w.ctx, nil, owner))
 		w.must(<-finished)
-		if sent.most.Load() == 0 {
+		if sent.handoffs.Load() == 0 {
 			w.Error("the shard was taken over, not handed off")
 		}
 	})
