@@ -46,7 +46,7 @@ Patience first grew only between rounds of three nodes. On paper, a reader then 
 up on the first, and the third case took 15 s. It now grows with each try.
 
 ## Popular chunks
-A node counts demand for its hottest chunks in a fixed table. From 16 MiB/s, each read counting as 64 KiB or more, its
+A node counts demand for its hottest chunks in a fixed table. From 16 MiB/s, each read counting as 32 KiB or more, its
 replies say how many nodes in each zone should serve the chunk, and readers draw among that many in their own zone. A
 hint alone is too late for a crowd in which everyone reads once, so reads over 64 KiB are redirected instead of served.
 In the test, 4,000 reads of a cold chunk from two zones cost one GET. Readers keep to a hint for a minute.

@@ -80,13 +80,52 @@ at 10 ms. It fails at 3 ms, which is within the error of the offsets.
 - Run 3 looked like a server limit. Its ten load machines were out of CPU.
 - Virtual time counts round trips, not CPU or bytes, so the simulator could show none of this.
 
+## At half of the peak
+Run 9 left a guess: that handoffs should follow the node's load. It was wrong. A second series recorded each machine's
+packets and each node's calls by method, second by second, and every bad stretch turned out to be work that need not be done.
+
+It ran on 40 load machines of 4 cores and night nodes of 2, about 1 ms apart. Each machine's network is one thread, which
+is what gives out first. Each row is one run, and has the changes above it.
+
+| run | tasks a second | what changed | steady p99 | growing | shrinking | longest call | p99 pause, ms |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 10 | 570 | nothing | 479 ms | 2.91× | 3.39× | 1.56 s | 168, 283 |
+| 11 | 570 | polling ahead; the grantor's finer locks; a tree of copies; readers stay with leaving nodes; leaving owners flush (80236ca) | 433 ms | 0.86× | 5.49× | 5.19 s | 21, 951 |
+| 12 | 570 | they do not (667c5ca); a handoff warms from the latest runs; unlinked files are not cached | 396 ms | 0.96× | 0.81× | 356 ms | 25, 21 |
+| 13 | 800 | [smaller tiles](tile-reads.md) and relayed heartbeats at six nodes, which raised the peak to 1,524 | 711 ms | 1.40× | 6.73× | 4.4 s | 42, 141 |
+| 14 | 800 | the tree includes leaving nodes; half as many copies; relays drawn again; every drain flush paced | 411 ms | 2.01× | 1.79× | 779 ms | 25, 42 |
+| 15 | 800 | a flush fetches each record once | 398 ms | 1.42× | 2.05× | 2.19 s | 30, 35 |
+
+Run 13's ratios are from one load machine, since two others' records were not collected. Its steady phase also read from the bucket.
+[Scaling](../docs/scaling.md) has the runs that followed, with night nodes of 4 cores as in runs 4 to 9.
+
+**Telling holders to follow.** Each of six old owners told each of 4,000 holders about each of 54 new ones: 11,000 polls a second
+at a node that otherwise had 400. Clients now poll a node from when they greet it, and for as long as they have any lease. The new owner
+names its pollers when it asks for the shard, and only the others are told. Having the new owner ask afterwards for those that it lacks
+would have been one more call. Telling nobody would hold up a change for a heartbeat in small clusters, where a node serves before it is greeted.
+
+**Who flushes in a drain.** The leaving nodes are idle while their shards wait for a turn, so it seemed free to have them flush.
+But the older half of their records was on the six day nodes, and 54 paces add up to nine times six. They flooded both the day nodes and the
+bucket, and a handoff that needed a run from the bucket paused for 2 s. The staying nodes now flush, at their own pace, and have the time
+because readers keep to the leaving nodes until those go, or for 30 to 40 s.
+
+**Copies of a hot texture.** Some 36 nodes each took a republished chunk from its first holder. They now form a tree with three children
+to a node. In run 13 the leaving nodes were no longer in that tree, so all asked the same two day nodes. Those missed a ping, were given up, and
+were asked again: three nodes sent 1 GB a second each. That cause is read from the byte counts and the code. We have no trace of it.
+
+**One relay for everyone.** A client kept its first relay, which it drew from the first few nodes that it had used. The root's owner got two
+parcels in five. Clients now draw every 5 s, from a quarter of the nodes. Drawing from all 60 would make four times as many batches (reasoned).
+
+**A flush fetched three times its bytes.** It assembles 32 chunks at once, and each read ahead 256 KiB from wherever it was in the old
+replicas' log. A fetch now ends where another begins.
+
+**A lost packet cost 200 ms.** The slowest republish in runs 10 to 12 was 240 to 430 ms, and came with retransmissions. With the kernel's least
+timeout at 50 ms it was 120 to 250 ms in runs 14 and 15.
+
+**Night nodes of 2 cores are too small for this load.** Every slow second of run 15 falls on a node whose processors were all in use or taken by
+its host, usually the owner of the texture folder. The planner gives all nodes equal shares, whatever their size.
+
 ## Still open
-- At half of the peak (run 9) the pace is too fast. It is a fixed rate for each core, and takes no notice of how busy the node is. A day
-  node was declared down 21 s after the others joined, and the takeover added to the work. We have no profile of that
-  moment. The next thing to try is a pace that follows the node's own queueing delay, without the limit of 20 s.
-- The pause's p99 is 70 to 170 ms against a goal of 50. The median is 18 ms. We did not trace the tail.
-- The steady p99 was 404 ms in run 5, and 554 to 788 ms in runs 6 to 8, at a lighter load. That flatters their ratios: against run 5's
-  steady phase, growing would be 2.5× to 2.9×. Run 5 made no GET when steady, and the others 10 to 15 a second, by their sizes for small
-  files. We have not found the change that did this.
-- While growing, the extra wait is in reading tiles: a p99 of 660 to 770 ms, against 320 to 520.
-- The frames were a two-hundredth of full size, so the write path was lightly loaded.
+- Background work has fixed rates, by the number of cores. A pace that follows a node's queueing delay was not built, since removing work was enough.
+- The frames were a two-hundredth of full size, because the stand-in store is one machine. So the write path was lightly loaded.
+- When 54 nodes exit, 430,000 connections close within about 3 s, and that shows in the p99 of those seconds.
