@@ -13,7 +13,9 @@ A Go client created, wrote and renamed 10,500 files a second where one mount did
 A commit took 0.7 ms, a look-up 0.19 ms, and a request about 45 µs on top. Reading `/proc` was half of a GETATTR's 30 µs.
 There was no FSYNC, no bounce and no revocation. A frame's `write` is one request and one commit, with nothing to remove.
 
-## Kept
+## Built (`c85bd02`)
+Only the third of these is kept: see [Taken out again](#taken-out-again).
+
 - **CREATE is answered before its commit** (`mount/create.go`). The kernel then lets go of the directory, and still checks
   permission on the new inode: `may_open` calls `fuse_permission`, which sends GETATTR for attributes that have no timeout. The
   caller waits there, and an error in that reply fails the open. A name that another mount took first gives ESTALE, so the kernel
@@ -38,6 +40,24 @@ Both sides have the same servers. Other tenants slowed the second pair.
 | `create-shared`, a second | 878, 695, 700 | 1,430, 1,152, 1,384 |
 
 The lone thread saves three look-ups, about 0.5 ms, which is less than the commits vary.
+
+## Taken out again
+The first two gave answers that a local disk does not give. Each case was run on real mounts, before and after `c85bd02`:
+
+| case | before | after |
+| --- | --- | --- |
+| an `O_EXCL` open of a name that another mount has made | EEXIST, no event | EEXIST, and `IN_CREATE`, `IN_OPEN` and `IN_CLOSE_WRITE` |
+| the same through a read-only bind mount | EEXIST | EROFS |
+| an `O_EXCL` open of `x/x`, with `x` bound over its parent | creates the file | ENOENT |
+
+- **The early answer.** The kernel raises its events once CREATE is answered, and the mount cannot hold them back. A watcher hears of
+  a name that other mounts do not have yet. Worse, it hears that a file is written and closed while another mount may still be
+  writing it. Taking this for a cost that a note could cover was wrong.
+- **The presumed look-ups.** The text of a path does not say which mounts it crosses, so the claim above about mount points was false.
+  A presumption can land on a middle component, or leave the kernel a reason to refuse. A sure check would have to follow the caller's
+  root and mount table for each call.
+
+So the gain in `create-shared` is given up. `TestAFailedCreateRaisesNoEvent` and `TestCreatesThroughBindMounts` hold the three cases.
 
 ## Not kept
 **Spinning** for 60 µs before a worker sleeps, one worker at a time (`085aa64`). On a machine with a load average of 30 it seemed to
@@ -65,5 +85,5 @@ the header from several places, and a ring entry's header is one buffer.
 | a timeout for a directory's mode but not its times | A reply makes all attributes valid at once. |
 
 ## The limit
-No request follows RENAME, so its commit stays under the lock, with five requests. One mount therefore does one rename in a directory for each
+No request follows RENAME, so its commit stays under the lock, as that of CREATE does. One mount therefore makes one change to a directory for each
 commit, and under this load a commit takes 1.1 to 1.9 ms. A lone thread waits for three commits and 13 requests.

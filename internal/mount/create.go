@@ -1,9 +1,7 @@
 package mount
 
 import (
-	"context"
 	"errors"
-	"slices"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
@@ -13,114 +11,12 @@ import (
 	"github.com/shoal-fs/shoal/internal/mount/thread"
 )
 
-// birth is a create that has been answered ahead of its commit.
-//
-// The kernel holds the directory's lock until CREATE is answered. It then lets go, and checks permission on the new file
-// with a GETATTR, whose error fails the open. So the caller waits there, and the next change to the directory can start.
-// Every other request about the node, its name or the directory's listing waits too.
-type birth struct {
-	name   string
-	caller thread.ID
-	giveUp context.CancelFunc
-	done   chan struct{} // closed once the node and the handle are complete, or err is set
-	err    error
-}
-
+// create answers only after the commit, since the kernel tells inotify of the file as soon as it has the answer.
 func (fs *fileSystem) create(r *request, dir *node) error {
 	in, rest := fusedev.Parse[fuse.CreateIn](r)
 	name, _ := fusedev.CutName(rest)
 	at, op := place{dir, name}, fsop.Create{Name: name, Mode: in.Mode}
-	// Only open is known to check permission, and it repeats only once.
-	call, err := r.Thread().WaitingCall()
-	early := err == nil && call.Creates() && !fs.mayHaveRetried(r.Thread())
-	return fs.changeNames(r, true, func() error {
-		if early {
-			fs.createEarly(r, at, op, in.Flags)
-			return nil
-		}
-		return fs.createOrOpen(r, at, op, in.Flags)
-	}, at)
-}
-
-// createEarly answers first, with a node that has no inode yet.
-func (fs *fileSystem) createEarly(r *request, at place, op fsop.Create, flags uint32) {
-	ctx, giveUp := context.WithCancel(r.Context())
-	defer giveUp()
-	b := &birth{name: at.name, caller: r.Thread(), giveUp: giveUp, done: make(chan struct{})}
-	expected := fsop.Attr{Mode: op.Mode, Nlink: 1, UID: r.Uid, GID: r.Gid}
-	n := fs.referenceUnborn(&expected, b)
-	at.dir.mu.Lock()
-	at.dir.births = append(at.dir.births, b)
-	at.dir.mu.Unlock()
-	out := fuse.CreateOut{EntryOut: entryOut(n, &expected), OpenOut: fs.opened(r, n, nil, flags)}
-	h := fs.handle(out.Fh)
-	r.Reply(fusedev.Bytes(&out))
-
-	attr, err := fs.newInode(ctx, r, at.dir, op)
-	switch {
-	case err == nil:
-		h.File = fs.client.Open(attr.Ino)
-		n.setCreator(r.Thread())
-		fs.born(n, &attr, at)
-	case errors.Is(err, unix.EEXIST) && flags&unix.O_EXCL == 0:
-		fs.noteBounce(b.caller, at)
-		b.err = unix.ESTALE // the kernel looks the name up again, and opens what it finds
-	default:
-		b.err = err
-	}
-	at.dir.mu.Lock()
-	defer at.dir.mu.Unlock()
-	at.dir.births = slices.DeleteFunc(at.dir.births, func(other *birth) bool { return other == b })
-	close(b.done)
-}
-
-// await returns once a request about the node may be handled.
-func (b *birth) await(r *request) error {
-	creating := r.Op() == fusedev.Getattr && r.Thread() == b.caller
-	select {
-	case <-b.done:
-	default:
-		if creating {
-			r.StandsFor(fusedev.Create)
-			defer context.AfterFunc(r.Context(), b.giveUp)()
-			<-b.done
-		} else if err := b.wait(r.Context()); err != nil {
-			return err
-		}
-	}
-	if b.err == nil || r.Op() == fusedev.Release {
-		return nil
-	}
-	if creating {
-		r.StandsFor(fusedev.Create)
-		return b.err
-	}
-	return unix.ESTALE
-}
-
-func (b *birth) wait(ctx context.Context) error {
-	select {
-	case <-b.done:
-		return nil
-	case <-ctx.Done():
-		return unix.EINTR
-	}
-}
-
-// awaitBirths waits for the directory's creates of a name, or with no name for all.
-func (n *node) awaitBirths(ctx context.Context, name string) error {
-	n.mu.Lock()
-	births := slices.Clone(n.births)
-	n.mu.Unlock()
-	for _, b := range births {
-		if name != "" && name != b.name {
-			continue
-		}
-		if err := b.wait(ctx); err != nil {
-			return err
-		}
-	}
-	return nil
+	return fs.changeNames(r, true, func() error { return fs.createOrOpen(r, at, op, in.Flags) }, at)
 }
 
 // setCreator records that the caller's next GETATTR is part of its open, unless a timeout may spare it that request.
@@ -144,7 +40,7 @@ func (n *node) takeCreator(caller thread.ID) bool {
 // createOrOpen answers once the file exists.
 func (fs *fileSystem) createOrOpen(r *request, at place, op fsop.Create, flags uint32) error {
 	for {
-		attr, err := fs.newInode(r.Context(), r, at.dir, op)
+		attr, err := fs.newInode(r, at.dir, op)
 		if err == nil {
 			n, _ := fs.reference(r.Thread(), &attr, at)
 			n.setCreator(r.Thread())

@@ -4,9 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"os/exec"
-	"slices"
-	"strings"
 	"sync"
 	"testing"
 
@@ -21,8 +18,8 @@ func (f folder) create(name string, flags int) error {
 	return unix.Close(fd)
 }
 
-// In each case a has just changed a folder, so that it presumes names there, and b has made the presumption false.
-func TestAFalsePresumptionChangesNoOutcome(t *testing.T) {
+// In each case a has just changed a folder, and b has since changed the names that a's next call uses.
+func TestAChangeMeetsAnotherMountsNames(t *testing.T) {
 	a, b := twoMounts(t)
 	if os.Geteuid() == 0 {
 		a.mkdirs("closed")
@@ -102,48 +99,36 @@ func TestRacingCreatesOpenOneFile(t *testing.T) {
 	}
 }
 
-// holdUpCreate freezes b with a lease on an absent name, so that its create takes seconds. It returns a function that
-// waits until a's kernel has the reply to CREATE.
-func holdUpCreate(t *testing.T, a, b folder, name string) (awaitReply func()) {
-	watch, err := unix.InotifyInit1(unix.IN_CLOEXEC)
-	must(t, err)
-	t.Cleanup(func() { _ = unix.Close(watch) })
+func TestAFailedCreateRaisesNoEvent(t *testing.T) {
+	a, b := twoMounts(t)
 	a.write("earlier", "")
-	_, err = unix.InotifyAddWatch(watch, a.root, unix.IN_CREATE)
+	b.write("new", "theirs")
+	watch, err := unix.InotifyInit1(unix.IN_CLOEXEC | unix.IN_NONBLOCK)
 	must(t, err)
-	b.wantAbsent(name)
-	b.freeze(t)
-	return func() {
-		_, err := unix.Read(watch, make([]byte, 4096))
-		must(t, err)
+	defer unix.Close(watch)
+	_, err = unix.InotifyAddWatch(watch, a.root, unix.IN_CREATE|unix.IN_CLOSE_WRITE)
+	must(t, err)
+	wantError(t, a.create("new", unix.O_EXCL), unix.EEXIST)
+	_, err = unix.Read(watch, make([]byte, 4096))
+	wantError(t, err, unix.EAGAIN)
+}
+
+func TestCreatesThroughBindMounts(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("only root can bind a folder")
 	}
-}
-
-func TestNothingOvertakesACreateThatIsAnsweredEarly(t *testing.T) {
 	a, b := twoMounts(t)
-	third := folder{startMount(t), t, ""}
-	third.root = strings.Replace(a.root, a.dir, third.dir, 1)
-	awaitReply := holdUpCreate(t, a, b, "slow")
-	exists := func(f folder) error { return unix.Access(f.path("slow"), unix.F_OK) }
-	results := make(chan error)
-	go func() {
-		fd, err := unix.Open(a.path("slow"), unix.O_WRONLY|unix.O_CREAT, 0o644)
-		results <- errors.Join(err, exists(third), unix.Close(fd))
-	}()
-	awaitReply()
-	go func() { results <- exists(a) }()
-	wantEqual(t, "whether the name is listed", slices.Contains(a.names("."), "slow"), true)
-	must(t, errors.Join(<-results, <-results))
-}
-
-func TestACreateThatIsAnsweredEarlyCanBeKilled(t *testing.T) {
-	a, b := twoMounts(t)
-	awaitReply := holdUpCreate(t, a, b, "slow")
-	job := exec.Command("touch", a.path("slow"))
-	must(t, job.Start())
-	awaitReply()
-	must(t, job.Process.Kill())
-	wantEqual(t, "whether the job was killed", job.Wait() != nil, true)
-	must(t, a.create("slow", 0))
-	wantEqual(t, "the names", strings.Join(a.names("."), " "), "earlier slow")
+	a.mkdirs("x")
+	a.write("x/earlier", "")
+	b.mkdirs("x/x")
+	b.write("x/new", "")
+	createThrough := func(target string, flags uintptr, name string) error {
+		must(t, unix.Mount(a.path("x"), target, "", unix.MS_BIND, ""))
+		defer func() { must(t, unix.Unmount(target, unix.MNT_DETACH)) }()
+		must(t, unix.Mount("", target, "", unix.MS_BIND|unix.MS_REMOUNT|flags, ""))
+		return a.create(name, unix.O_EXCL)
+	}
+	wantError(t, createThrough(a.path("x"), unix.MS_RDONLY, "x/new"), unix.EEXIST)
+	must(t, createThrough(a.root, 0, "x/x"))
+	b.wantContent("x/x/x", "")
 }

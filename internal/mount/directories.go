@@ -1,7 +1,6 @@
 package mount
 
 import (
-	"context"
 	"encoding/binary"
 	"errors"
 
@@ -14,17 +13,12 @@ import (
 )
 
 // newInode makes an inode under a new name.
-func (fs *fileSystem) newInode(ctx context.Context, r *request, dir *node, op fsop.Create) (attr fsop.Attr, err error) {
+func (fs *fileSystem) newInode(r *request, dir *node, op fsop.Create) (attr fsop.Attr, err error) {
 	op.Dir = dir.ino
 	err = asCaller(r, op.Mode&unix.S_ISGID != 0, func(user fsop.User) (err error) {
-		attr, err = fs.client.Create(ctx, user, op)
+		attr, err = fs.client.Create(r.Context(), user, op)
 		return err
 	})
-	if errors.Is(err, unix.EEXIST) {
-		dir.mu.Lock()
-		dir.contested = leaseClock.Now().Add(hotFor)
-		dir.mu.Unlock()
-	}
 	return attr, err
 }
 
@@ -36,7 +30,7 @@ func entryOut(n *node, attr *fsop.Attr) fuse.EntryOut {
 func (fs *fileSystem) makeEntry(r *request, dir *node, op fsop.Create) error {
 	isSocket := op.Mode&unix.S_IFMT == unix.S_IFSOCK // bind does not repeat after ESTALE
 	return fs.changeNames(r, !isSocket, func() error {
-		attr, err := fs.newInode(r.Context(), r, dir, op)
+		attr, err := fs.newInode(r, dir, op)
 		if err != nil {
 			return err
 		}
@@ -82,7 +76,7 @@ func (fs *fileSystem) link(r *request, dir *node) error {
 		if err := fs.changedHere(r, n, &attr, attr.Size); err != nil {
 			return err
 		}
-		fs.linked(n, dir)
+		fs.linked(n)
 		r.Reply(fusedev.Bytes(new(entryOut(n, &attr))))
 		return nil
 	}, place{dir, name})
@@ -157,9 +151,6 @@ const (
 
 func (fs *fileSystem) readdir(r *request, dir *node) error {
 	in, _ := fusedev.Parse[fuse.ReadIn](r)
-	if err := dir.awaitBirths(r.Context(), ""); err != nil {
-		return err
-	}
 	space := r.Space(in.Size)
 	out := dirents(space[:0:len(space)])
 	err := fs.list(r, dir.ino, fsop.Cookie(in.Offset), &out)

@@ -111,9 +111,6 @@ func (fs *fileSystem) release(r *request, n *node) error {
 	delete(fs.handles, in.Fh)
 	fs.mu.Unlock()
 	n.closed(h)
-	if h.File == nil { // its create failed
-		return acknowledge(r, nil)
-	}
 	h.trial.end(h)
 	err := fs.unlockAtRelease(r, n, h, in)
 	h.Close()

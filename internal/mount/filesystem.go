@@ -115,13 +115,7 @@ func (fs *fileSystem) Handle(r *request) {
 		r.Fail(unix.ESTALE)
 		return
 	}
-	var err error
-	if n.birth != nil {
-		err = n.birth.await(r)
-	}
-	if err == nil {
-		err = operations[r.Op()](fs, r, n)
-	}
+	err := operations[r.Op()](fs, r, n)
 	if err == nil {
 		return
 	}

@@ -1,6 +1,6 @@
 // Package mount shows the file system to the kernel through FUSE, with the kernel's caches on and under the client's
-// leases. names.go, attrs.go and pages.go each keep one of those caches, and gate.go lets reads into the last. create.go,
-// presume.go and streams.go take waits out of common sequences of calls. The rest translates requests.
+// leases. names.go, attrs.go and pages.go each keep one of those caches, and gate.go lets reads into the last. streams.go
+// takes runs of frames past it. The rest translates requests.
 package mount
 
 import (

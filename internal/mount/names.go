@@ -41,9 +41,7 @@ type nameCache struct {
 	names         map[fsop.Cookie]cachedName
 	namesHot      clock.Instant // until it, there are no timeouts
 	changedHereAt clock.Instant
-	changes       int // under way from this mount, whose kernel may hold the directory's lock meanwhile
-	births        []*birth
-	contested     clock.Instant // until it, no name is presumed absent
+	changes       int // under way from this mount, whose kernel holds the directory's lock meanwhile
 }
 
 type cachedName struct {
@@ -64,16 +62,9 @@ func (fs *fileSystem) lookup(r *request, dir *node) error {
 		return unix.ENAMETOOLONG
 	}
 	fs.takeMove(r.Thread())
-	if err := dir.awaitBirths(r.Context(), name); err != nil {
-		return err
-	}
 	at, lookup := place{dir, name}, fs.client.Lookup
-	if known := fs.occupant(at); (known == nil || !known.isDir) && dir.changesHere() {
-		call, err := r.Thread().WaitingCall()
-		if err == nil && (call.Renames() || call.Creates() && known == nil) {
-			if fs.answerPresumed(r, call, at) {
-				return nil
-			}
+	if _, isDir := fs.ageOfDir(at); !isDir && dir.changesHere() {
+		if call, err := r.Thread().WaitingCall(); err == nil && call.ChangesName() {
 			lookup = fs.client.LookupToChange
 		}
 	}

@@ -27,16 +27,14 @@ import (
 // node is an inode as the kernel knows it, and what the kernel may have cached of it.
 type node struct {
 	id    fusedev.NodeID
-	ino   ident.Ino // with a birth, set by its end
+	ino   ident.Ino
 	isDir bool
-	birth *birth // nil unless the kernel got the node ahead of its inode
 
 	// These are guarded by fileSystem.mu.
 	lookups   uint64 // the kernel's references
 	place     place  // where the kernel was last told that it is
 	placedAt  clock.Instant
 	scattered bool // the kernel may have it somewhere else
-	hasStrays bool // the kernel may have nodes in this directory that are not placed here
 
 	mu sync.Mutex // guards what follows
 	attrCache
@@ -110,42 +108,10 @@ func (fs *fileSystem) reference(caller thread.ID, attr *fsop.Attr, at place) (n 
 		n.attrHot = never
 	default:
 		n = known[0]
-		n.scattered, at.dir.hasStrays = true, true
+		n.scattered = true
 	}
 	n.lookups++
 	return n, lasting
-}
-
-// referenceAgain counts one more reference to a node, if the kernel has it at a place and nowhere else.
-func (fs *fileSystem) referenceAgain(n *node, at place) bool {
-	fs.mu.Lock()
-	defer fs.mu.Unlock()
-	if fs.nodeAt(n.ino, at) != n {
-		return false
-	}
-	n.lookups++
-	return true
-}
-
-// referenceUnborn returns a node that has no inode and no place until it is born.
-func (fs *fileSystem) referenceUnborn(expected *fsop.Attr, b *birth) *node {
-	fs.mu.Lock()
-	defer fs.mu.Unlock()
-	n := fs.newNode(expected)
-	n.birth, n.lookups = b, 1
-	return n
-}
-
-func (fs *fileSystem) born(n *node, attr *fsop.Attr, at place) {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	n.inode.Attr, n.shown = *attr, attr.DataVersion
-	fs.mu.Lock()
-	defer fs.mu.Unlock()
-	if n.ino = attr.Ino; fs.nodes[n.id] == n {
-		fs.inodes[n.ino] = append([]*node{n}, fs.inodes[n.ino]...)
-		fs.put(n, at)
-	}
 }
 
 // nodeAt returns the inode's node that the kernel has at a place and nowhere else. It needs fs.mu.
@@ -196,13 +162,6 @@ func (fs *fileSystem) parentOf(n *node) *node {
 	return n.place.dir
 }
 
-// occupant returns the node that the kernel has at a place, or nil.
-func (fs *fileSystem) occupant(at place) *node {
-	fs.mu.RLock()
-	defer fs.mu.RUnlock()
-	return fs.placed[at]
-}
-
 // ageOfDir returns how long the kernel has had a directory at a place, if it has one there.
 func (fs *fileSystem) ageOfDir(at place) (age time.Duration, isDir bool) {
 	fs.mu.RLock()
@@ -214,10 +173,10 @@ func (fs *fileSystem) ageOfDir(at place) (age time.Duration, isDir bool) {
 }
 
 // linked counts the reference that the reply to LINK gives the kernel.
-func (fs *fileSystem) linked(n, dir *node) {
+func (fs *fileSystem) linked(n *node) {
 	fs.mu.Lock()
 	defer fs.mu.Unlock()
-	n.scattered, dir.hasStrays = true, true
+	n.scattered = true
 	n.lookups++
 }
 
@@ -225,28 +184,11 @@ func (fs *fileSystem) renamed(from, to place, exchanged bool) {
 	fs.mu.Lock()
 	defer fs.mu.Unlock()
 	moved, other := fs.placed[from], fs.placed[to]
-	if moved == nil && from.dir.hasStrays || exchanged && other == nil && to.dir.hasStrays {
-		from.dir.hasStrays, to.dir.hasStrays = true, true
-	}
 	delete(fs.placed, to)
 	fs.put(moved, to)
 	if exchanged {
 		fs.put(other, from)
 	}
-}
-
-func (fs *fileSystem) mayHaveRetried(caller thread.ID) bool {
-	fs.mu.RLock()
-	defer fs.mu.RUnlock()
-	_, retried := fs.retries[caller]
-	return retried
-}
-
-// noteBounce records that the caller's change at a place is answered with ESTALE.
-func (fs *fileSystem) noteBounce(caller thread.ID, at place) {
-	fs.mu.Lock()
-	defer fs.mu.Unlock()
-	fs.retries[caller] = retry{bounced: fsop.NameKey(at.dir.ino, at.name), at: leaseClock.Now()}
 }
 
 // takeMove returns the directory that the thread's last look-up left the kernel to move, once. If the thread's next

@@ -114,9 +114,6 @@ func (c *Conn) widenReadAhead() error {
 	return os.WriteFile(setting, fmt.Append(nil, MaxIO>>10), 0)
 }
 
-// Dir returns the absolute path that was mounted on.
-func (c *Conn) Dir() string { return c.dir }
-
 // Device returns the device number of the mount's files.
 func (c *Conn) Device() uint64 { return c.device }
 

@@ -163,23 +163,19 @@ func (c *Conn) interrupt(notice *Request, unique uint64) {
 		serving := r.serving
 		r.mu.Unlock()
 		if serving.unique == unique {
-			c.workers.Go(func() { r.watch(unique, serving.caller) })
+			c.workers.Go(func() { r.watch(unique, serving.op, serving.caller) })
 			return
 		}
 	}
 	notice.Fail(unix.EAGAIN) // the kernel asks again, unless the request has been answered
 }
 
-func (r *Request) watch(unique uint64, caller thread.ID) {
+func (r *Request) watch(unique uint64, op Opcode, caller thread.ID) {
 	for waited := time.Duration(0); ; waited += signalCheckEvery {
-		signals := thread.Harmless
-		if waited > 0 {
-			signals = caller.Signals()
-		}
-		r.mu.Lock()
-		running, op := r.serving.unique == unique, r.serving.op
 		// The kernel restarts an interrupted wait for a lock by itself, and no other call.
-		giveUp := op == Setlkw || shouldGiveUp(op, signals, waited)
+		giveUp := op == Setlkw || waited > 0 && shouldGiveUp(op, caller.Signals(), waited)
+		r.mu.Lock()
+		running := r.serving.unique == unique
 		if running && giveUp {
 			r.cancel()
 		}
@@ -211,7 +207,7 @@ func (r *Request) GaveUp() unix.Errno {
 	switch {
 	case r.conn.ctx.Err() != nil:
 		return unix.ENOTCONN
-	case r.serving.op.changes() && r.Op() != Setlkw:
+	case r.Op().changes() && r.Op() != Setlkw:
 		return unix.EIO
 	}
 	return unix.EINTR

@@ -61,13 +61,6 @@ func (r *Request) Thread() thread.ID { return thread.ID(r.Pid) }
 // Context ends when the caller gives up, or the mount stops.
 func (r *Request) Context() context.Context { return r.ctx }
 
-// StandsFor has signals treat the request as one of another kind, whose outcome it waits for.
-func (r *Request) StandsFor(op Opcode) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.serving.op = op
-}
-
 // Answered returns a flag that is set once the handler has returned. Unlike the request, it may be kept.
 func (r *Request) Answered() *atomic.Bool {
 	if r.answered == nil {

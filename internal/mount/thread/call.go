@@ -76,19 +76,10 @@ func (c Call) Renames() bool { return slices.Contains(renameCalls, c.number) }
 
 var statCalls = append([]uint64{unix.SYS_NEWFSTATAT, unix.SYS_FSTAT, unix.SYS_STATX}, oldStatCalls...)
 
-const createNew = unix.O_CREAT | unix.O_EXCL
-
-func (c Call) openFlags() (flags uint64, opens bool) {
-	if slices.Contains(oldOpenCalls, c.number) {
-		return c.args[1], true
-	}
-	return c.args[2], c.number == unix.SYS_OPENAT
-}
-
-// Creates reports whether the call is known to be an open with O_CREAT.
-func (c Call) Creates() bool {
-	flags, opens := c.openFlags()
-	return opens && flags&unix.O_CREAT != 0
+// ChangesName reports whether the call is known to be a rename, or an open that must create its file.
+func (c Call) ChangesName() bool {
+	const createNew = unix.O_CREAT | unix.O_EXCL
+	return c.Renames() || c.number == unix.SYS_OPENAT && c.args[2]&createNew == createNew
 }
 
 // Stats reports whether the call is a stat.

@@ -4,8 +4,6 @@ import "golang.org/x/sys/unix"
 
 var oldRenameCalls = []uint64{unix.SYS_RENAME}
 
-var oldOpenCalls = []uint64{unix.SYS_OPEN}
-
 var oldStatCalls = []uint64{unix.SYS_STAT, unix.SYS_LSTAT}
 
 var oldCreateCalls = []uint64{unix.SYS_MKDIR, unix.SYS_SYMLINK, unix.SYS_LINK}
