@@ -5,7 +5,9 @@ import (
 	"fmt"
 	"os"
 	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -131,4 +133,27 @@ func TestCreatesThroughBindMounts(t *testing.T) {
 	wantError(t, createThrough(a.path("x"), unix.MS_RDONLY, "x/new"), unix.EEXIST)
 	must(t, createThrough(a.root, 0, "x/x"))
 	b.wantContent("x/x/x", "")
+}
+
+// The kernel hides one ESTALE in a call, and the folder may be another by the time that it tries again.
+func TestACreateInAFolderThatIsBeingRemadeIsNeverStale(t *testing.T) {
+	a, b := twoMounts(t)
+	var stop atomic.Bool
+	var remaking sync.WaitGroup
+	for _, m := range []string{a.path("d"), b.path("d")} {
+		remaking.Go(func() {
+			for !stop.Load() { // any of these may lose its race
+				_ = unix.Unlink(m + "/x")
+				_ = unix.Rmdir(m)
+				_ = unix.Mkdir(m, 0o755)
+			}
+		})
+	}
+	defer remaking.Wait()
+	defer stop.Store(true)
+	for end := time.Now().Add(*raceFor); time.Now().Before(end); {
+		if err := a.create("d/x", 0); err != nil && !errors.Is(err, unix.ENOENT) {
+			t.Fatal(err)
+		}
+	}
 }

@@ -269,7 +269,8 @@ func (fs *fileSystem) changeNames(r *request, mayBounce bool, change func() erro
 		fs.put(fs.placed[p], p) // its age starts again
 	}
 	last, retried := fs.retries[r.Thread()]
-	bounces := cached && mayBounce && r.Thread() != 0 && (!retried || last.bounced != key && last.bounced != fsop.Key{})
+	// The repeated call may have found another directory at the same path, so only the names are compared.
+	bounces := cached && mayBounce && r.Thread() != 0 && (!retried || last.bounced.Name != key.Name && last.bounced != fsop.Key{})
 	if bounces {
 		fs.retries[r.Thread()] = retry{bounced: key, at: leaseClock.Now()}
 	} else {
