@@ -32,7 +32,9 @@ func (g *Grantor) servePoll(ctx context.Context, _ creds.Identity, req *pollRequ
 		case <-woken:
 		case <-ctx.Done():
 		}
-		s.mu.Lock()
+		if s.mu.Lock(); s.wake == woken { // the caller has gone, and must not count among the pollers
+			s.wakePoll()
+		}
 		g.news(s, after, reply)
 	}
 	return reply, nil, nil
