@@ -31,6 +31,16 @@ func (c *Client) LookupToChange(ctx context.Context, dir ident.Ino, name string)
 	return c.lookup(ctx, dir, name, false)
 }
 
+// LookupUnlessChanging is Lookup for an Observer, which must not wait for a change that is waiting for it. It fails
+// with EAGAIN if a transaction is changing the name.
+func (c *Client) LookupUnlessChanging(ctx context.Context, dir ident.Ino, name string) (Found, error) {
+	key := fsop.NameKey(dir, name)
+	if found, hit := c.cachedName(ctx, key, name); hit {
+		return found, nil
+	}
+	return c.fetchName(ctx, key, name, true)
+}
+
 func (c *Client) lookup(ctx context.Context, dir ident.Ino, name string, leased bool) (Found, error) {
 	if len(name) > fsop.MaxName {
 		return Found{}, syscall.ENAMETOOLONG
@@ -49,7 +59,7 @@ func (c *Client) lookup(ctx context.Context, dir ident.Ino, name string, leased 
 		}
 	}
 	return merged(ctx, &c.flights, question{method: fsop.Lookup.ID, ino: dir, name: name}, cached,
-		func() (Found, error) { return c.fetchName(ctx, key, name) })
+		func() (Found, error) { return c.fetchName(ctx, key, name, false) })
 }
 
 func (c *Client) cachedName(ctx context.Context, key fsop.Key, wanted string) (Found, bool) {
@@ -80,9 +90,9 @@ func (c *Client) fetchUnleased(ctx context.Context, dir ident.Ino, name string) 
 	return found, nil
 }
 
-func (c *Client) fetchName(ctx context.Context, key fsop.Key, wanted string) (Found, error) {
+func (c *Client) fetchName(ctx context.Context, key fsop.Key, wanted string, impatient bool) (Found, error) {
 	dir := key.Ino
-	reply, granted, err := callLeased(ctx, c, fsop.Lookup, dir.Shard(), &fsop.LookupRequest{Holder: c.id, Dir: dir, Name: wanted},
+	reply, granted, err := callLeased(ctx, c, fsop.Lookup, dir.Shard(), &fsop.LookupRequest{Holder: c.id, Dir: dir, Name: wanted, Impatient: impatient},
 		func(r *fsop.LookupReply) fsop.Grant { return r.Grant })
 	if err != nil {
 		return Found{}, err

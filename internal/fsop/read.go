@@ -20,6 +20,8 @@ type LookupRequest struct {
 	Holder ident.Client
 	Dir    ident.Ino
 	Name   string
+	// Impatient asks for EAGAIN in place of a wait for a transaction that is changing the name.
+	Impatient bool
 }
 
 // LookupReply may grant the name, the directory's KindAccess and the inode's KindAttr.

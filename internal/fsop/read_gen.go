@@ -923,8 +923,8 @@ func (z *LookupReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *LookupRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o, err = z.Holder.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Holder")
@@ -936,6 +936,7 @@ func (z *LookupRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendString(o, z.Name)
+	o = msgp.AppendBool(o, z.Impatient)
 	return
 }
 
@@ -972,6 +973,14 @@ func (z *LookupRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Impatient, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Impatient")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -986,7 +995,7 @@ func (z *LookupRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *LookupRequest) Msgsize() (s int) {
-	s = 1 + z.Holder.Msgsize() + z.Dir.Msgsize() + msgp.StringPrefixSize + len(z.Name)
+	s = 1 + z.Holder.Msgsize() + z.Dir.Msgsize() + msgp.StringPrefixSize + len(z.Name) + msgp.BoolSize
 	return
 }
 

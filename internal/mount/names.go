@@ -238,7 +238,7 @@ func (fs *fileSystem) leaseAlone(ctx context.Context, dir *node, cached cachedNa
 	if cached.ino == 0 && !locked {
 		return false
 	}
-	found, err := fs.client.Lookup(ctx, dir.ino, cached.name)
+	found, err := fs.client.LookupUnlessChanging(ctx, dir.ino, cached.name)
 	if err != nil || found.Ino != cached.ino || found.Lease.Key.Kind != fsop.KindName {
 		return false
 	}

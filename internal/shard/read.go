@@ -56,6 +56,9 @@ func (o *owner) lookup(ctx context.Context, req *fsop.LookupRequest) (*fsop.Look
 	reply := &fsop.LookupReply{}
 	return reply, o.view(ctx, func(v namespace.View) (err error) {
 		if reply.Dir, reply.Entry, err = v.Lookup(req.Dir, req.Name); err != nil {
+			if held, is := errors.AsType[*namespace.HeldError](err); is && req.Impatient && held.Key.Kind == fsop.KindName {
+				return syscall.EAGAIN
+			}
 			return err
 		}
 		if reply.Inode, err = o.localInode(v, reply.Entry, req.Holder); err != nil {
