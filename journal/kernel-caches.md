@@ -149,3 +149,13 @@ the same thread as failure, so a wrong guess costs only a new node.
 [docs/posix.md](../docs/posix.md#what-the-kernel-makes-impossible) has the list. The worst is a cached read that has copied part
 of a version when the lease is lost. `filemap_read` returns what it has copied on any error, so the read cannot be started again,
 and the owner keeps no old version to finish it from. Only direct I/O for every open closes that, at half the task rate.
+
+## A rename that waited for itself
+One trial in 150 of the failover checks had a call of 4.4 s. Service was back 3.2 s after the fault: the call was a rename between shards that had
+already waited 1.2 s. Its intent held the name back while it revoked the folder's listing. A mount answers such a revocation by looking up
+each present name that the kernel has, so as not to drop those that stay. The look-up of the changing name waited for the intent, until the mount's
+last name there expired. That was 1.65 s with an absent name in a quiet folder, and otherwise 650 ms, which nearly every trial had shown and we
+had put down to the kernel's lock.
+
+That look-up now asks the owner not to wait. `BenchmarkPublishIntoAListedFolder` fell from 1,648 ms to 5. A short timeout on it would have
+needed no new field, but a slow owner would then make the mount drop unchanged folders, which breaks `getcwd` in them.

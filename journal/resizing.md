@@ -126,6 +126,8 @@ timeout at 50 ms it was 120 to 250 ms in runs 14 and 15.
 its host, usually the owner of the texture folder. The planner gives all nodes equal shares, whatever their size.
 
 ## Still open
+- On the final machines a run had up to six stalls of 1 to 1.5 s, with or without a resize. They put a longest call over 1 s in every run, and
+  growing over 1.5× in two of four. No machine missed a second of its own record, or lost much time to its host. We have no trace of one.
 - Background work has fixed rates, by the number of cores. A pace that follows a node's queueing delay was not built, since removing work was enough.
 - The frames were a two-hundredth of full size, because the stand-in store is one machine. So the write path was lightly loaded.
 - When 54 nodes exit, 430,000 connections close within about 3 s, and that shows in the p99 of those seconds.
