@@ -371,3 +371,23 @@ func TestLocksLastUntilGivenUpOrLost(t *testing.T) {
 		must(again.Write(ctx, root, []byte("x"), 0))
 	})
 }
+
+func TestAnUnlockWaitsOnlyForItsOwnersLock(t *testing.T) {
+	withPair(t, func(ctx context.Context, p pair) {
+		f := p.create(ctx, "db", nil)
+		p.cluster.Cut("a")
+		brief, cancel := context.WithTimeout(ctx, time.Second)
+		defer cancel()
+		p.want(f.TryLock(brief, fsop.Lock{Owner: 1, Type: fsop.Exclusive, Last: 99}), syscall.EINTR)
+
+		patient, cancel := context.WithTimeout(ctx, time.Minute)
+		defer cancel()
+		p.want(f.TryLock(patient, fsop.Lock{Owner: 2, Last: 99}), nil)
+
+		// The abandoned request still takes the lock, so its owner's unlock must come after it.
+		time.AfterFunc(time.Second, func() { p.cluster.Heal("a") })
+		p.want(f.TryLock(ctx, fsop.Lock{Owner: 1, Last: 99}), nil)
+		time.Sleep(fsop.KeepLocksFor)
+		p.want(p.b.Open(f.Ino()).TryLock(ctx, fsop.Lock{Owner: 3, Type: fsop.Exclusive, Last: 99}), nil)
+	})
+}

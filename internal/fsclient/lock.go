@@ -33,6 +33,8 @@ type inodeLocks struct {
 	turn  chan struct{} // holds a token while a request may change the locks
 	users int           // who have the turn or wait for it
 	held  []heldRange
+	// asked is the range of the request that has the turn, or nil. Its caller may have given up.
+	asked *heldRange
 	// stamp is odd while the owner may differ from held for a good reason, and rises with each request.
 	stamp     uint64
 	confirmed clock.Instant
@@ -46,6 +48,13 @@ type heldRange struct {
 	via         *File
 }
 
+func (f *File) rangeOf(lock fsop.Lock) heldRange {
+	if lock.Flock {
+		lock.First, lock.Last = 0, math.MaxInt64
+	}
+	return heldRange{owner: lock.Owner, flock: lock.Flock, first: lock.First, last: min(lock.Last, math.MaxInt64), via: f}
+}
+
 func (r heldRange) overlaps(other heldRange) bool {
 	return r.owner == other.owner && r.flock == other.flock && r.first <= other.last && other.first <= r.last
 }
@@ -55,6 +64,21 @@ func (c *Client) HasLocks(ino ident.Ino) bool {
 	c.locks.mu.Lock()
 	defer c.locks.mu.Unlock()
 	return c.locks.byInode[ino] != nil
+}
+
+// mayHold reports whether the range's owner holds any of it, or may come to through a request that is on its way.
+func (t *lockTable) mayHold(ino ident.Ino, r heldRange) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	l := t.byInode[ino]
+	return l != nil && (slices.ContainsFunc(l.held, r.overlaps) || l.asked != nil && l.asked.overlaps(r))
+}
+
+// setAsked needs the turn.
+func (t *lockTable) setAsked(l *inodeLocks, r *heldRange) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	l.asked = r
 }
 
 func (t *lockTable) inodes() (inodes []ident.Ino) {
@@ -213,11 +237,11 @@ func (f *File) unlockedMeanwhile(ctx context.Context) bool {
 	return f.confirmLocks(ctx) == nil && !f.locked.Load() && !f.lostLock.Load()
 }
 
-// TryLock takes, changes or gives up a lock, or fails with EAGAIN. lock.Client is ignored. Unlocking needs no message
-// if the owner holds nothing, so it is cheap to do at each close.
+// TryLock takes, changes or gives up a lock, or fails with EAGAIN. lock.Client is ignored. An unlock with nothing to give
+// up needs no message and waits for no other request, so it is cheap to do at each close.
 func (f *File) TryLock(ctx context.Context, lock fsop.Lock) error {
 	c := f.client
-	if lock.Type == fsop.Unlocked && !c.HasLocks(f.ino) {
+	if lock.Type == fsop.Unlocked && !c.locks.mayHold(f.ino, f.rangeOf(lock)) {
 		return nil
 	}
 	if lock.Type != fsop.Unlocked {
@@ -227,10 +251,12 @@ func (f *File) TryLock(ctx context.Context, lock fsop.Lock) error {
 	if err != nil {
 		return err
 	}
+	c.locks.setAsked(l, new(f.rangeOf(lock)))
 	// The request goes on without its caller, so that the mirror always learns the outcome.
 	outcome := make(chan error, 1)
 	c.spawn(func() {
 		err := f.setLock(l, lock)
+		c.locks.setAsked(l, nil)
 		leave()
 		outcome <- err
 	})
@@ -249,11 +275,7 @@ func (f *File) TryLock(ctx context.Context, lock fsop.Lock) error {
 
 // setLock needs the turn.
 func (f *File) setLock(l *inodeLocks, lock fsop.Lock) error {
-	c, taking := f.client, lock.Type != fsop.Unlocked
-	wanted := heldRange{owner: lock.Owner, flock: lock.Flock, first: lock.First, last: min(lock.Last, math.MaxInt64), via: f}
-	if lock.Flock {
-		wanted.first, wanted.last = 0, math.MaxInt64
-	}
+	c, taking, wanted := f.client, lock.Type != fsop.Unlocked, f.rangeOf(lock)
 	// A new lock would hide the loss of the old ones.
 	if taking && c.locksInDoubt(f.ino) {
 		if err := c.keepLocks(c.life, []ident.Ino{f.ino}); err != nil {

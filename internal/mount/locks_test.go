@@ -2,6 +2,7 @@ package mount_test
 
 import (
 	"bufio"
+	"errors"
 	"os"
 	"os/exec"
 	"runtime"
@@ -9,6 +10,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/shoal-fs/shoal/internal/devcluster"
 )
 
 // pester signals the calling goroutine's thread over and over, until the returned function is called.
@@ -81,4 +84,47 @@ func TestAFlockEndsWithItsHolder(t *testing.T) {
 	must(t, holder.Process.Kill())
 	must(t, unix.Flock(int(waiter.Fd()), unix.LOCK_EX))
 	_ = holder.Wait() // it was killed
+}
+
+// closeSoon fails if close waits for something that the test is holding back.
+func closeSoon(t *testing.T, file *os.File) {
+	t.Helper()
+	closed := make(chan error, 1)
+	go func() { closed <- file.Close() }()
+	select {
+	case err := <-closed:
+		must(t, err)
+	case <-time.After(30 * time.Second):
+		t.Error("close waits for a lock request")
+	}
+}
+
+func TestCloseDoesNotWaitForABlockedLock(t *testing.T) {
+	a, b := twoMounts(t)
+	// A local disk is the model.
+	local := folder{t: t, root: t.TempDir()}
+	for _, on := range [][2]folder{{local, local}, {a, b}, {b, b}} {
+		holder, waiter := on[0].open("db", os.O_RDWR|os.O_CREATE), on[1].open("db", os.O_RDWR)
+		must(t, errors.Join(lockAll(holder, unix.F_OFD_SETLK), unix.Flock(int(holder.Fd()), unix.LOCK_EX)))
+		got := make(chan error, 2)
+		go func() { got <- lockAll(waiter, unix.F_SETLKW) }()
+		go func() { got <- unix.Flock(int(waiter.Fd()), unix.LOCK_EX) }()
+		time.Sleep(200 * time.Millisecond)
+		closeSoon(t, on[1].open("db", os.O_RDWR))
+		wantEqual(t, "the waits that ended early", len(got), 0)
+		must(t, errors.Join(holder.Close(), <-got, <-got, waiter.Close()))
+	}
+}
+
+func TestCloseDoesNotWaitForAnUnansweredLock(t *testing.T) {
+	f := startFarm(t)
+	locker, bystander := f.b.open("db", os.O_RDWR|os.O_CREATE), f.b.open("db", os.O_RDWR)
+	f.fault(devcluster.Cut, "mount-1")
+	got := make(chan error, 1)
+	go func() { got <- unix.Flock(int(locker.Fd()), unix.LOCK_EX) }()
+	time.Sleep(500 * time.Millisecond)
+	closeSoon(t, bystander)
+	f.fault(devcluster.Heal, "mount-1")
+	must(t, <-got)
+	wantError(t, unix.Flock(int(f.a.open("db", os.O_RDWR).Fd()), unix.LOCK_SH|unix.LOCK_NB), unix.EAGAIN)
 }
