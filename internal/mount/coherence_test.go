@@ -250,14 +250,12 @@ func TestTheVersionCheckerComplains(t *testing.T) {
 	}
 }
 
-// The file is overwritten while a read of it is stuck half way: the second page of its buffer is mapped from a frozen mount.
-func TestWithoutDrainingReadsTear(t *testing.T) {
-	a, b := twoMounts(t, mount.RuleDrainReads)
+// stickRead starts a read of a raced file that gets stuck half way: the second page of its buffer is mapped from a frozen
+// mount. finish lets it go on, and returns what it read.
+func stickRead(t *testing.T, a folder, held *os.File) (finish func() ([]byte, error)) {
 	page := os.Getpagesize()
-	a.write("file", string(versionBytes(0, racedSize)))
 	a.write("obstacle", string(make([]byte, page)))
 	coolDown()
-	held, written := b.open("file", os.O_RDONLY), a.open("file", os.O_WRONLY)
 	readAt(t, held, 0, racedSize)
 
 	frozen := startMount(t)
@@ -266,7 +264,7 @@ func TestWithoutDrainingReadsTear(t *testing.T) {
 	const access = unix.PROT_READ | unix.PROT_WRITE
 	buf, err := unix.Mmap(-1, 0, racedSize, access, unix.MAP_PRIVATE|unix.MAP_ANON)
 	must(t, err)
-	defer func() { must(t, unix.Munmap(buf)) }()
+	t.Cleanup(func() { must(t, unix.Munmap(buf)) })
 	_, err = unix.MmapPtr(int(obstacle.Fd()), 0, unsafe.Pointer(&buf[page]), uintptr(page), access, unix.MAP_PRIVATE|unix.MAP_FIXED)
 	must(t, errors.Join(err, obstacle.Close()))
 	frozen.freeze(t)
@@ -283,13 +281,25 @@ func TestWithoutDrainingReadsTear(t *testing.T) {
 	for buf[0] == 0 && reading.Err() == nil {
 		time.Sleep(time.Millisecond)
 	}
+	return func() ([]byte, error) {
+		frozen.signal(t, unix.SIGCONT)
+		<-reading.Done()
+		return buf[:max(count, 0)], readErr
+	}
+}
+
+func TestWithoutDrainingReadsTear(t *testing.T) {
+	a, b := twoMounts(t, mount.RuleDrainReads)
+	a.write("file", string(versionBytes(0, racedSize)))
+	coolDown()
+	held, written := b.open("file", os.O_RDONLY), a.open("file", os.O_WRONLY)
+	finish := stickRead(t, a, held)
 	_, writeErr := written.WriteAt(versionBytes(1, racedSize), 0)
 	_, refillErr := held.ReadAt(make([]byte, racedSize), 0)
-	frozen.signal(t, unix.SIGCONT)
-	<-reading.Done()
+	data, readErr := finish()
 	must(t, errors.Join(writeErr, refillErr, readErr))
-	wantEqual(t, "the length of the read", count, racedSize)
-	if checkVersion(buf, 0, sameSize) == nil {
+	wantEqual(t, "the length of the read", len(data), racedSize)
+	if checkVersion(data, 0, sameSize) == nil {
 		t.Fatal("the read was not torn")
 	}
 }

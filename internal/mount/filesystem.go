@@ -168,7 +168,7 @@ func (fs *fileSystem) Revoke(keys []fsop.Key) (pages bool) {
 					if slices.Contains(keys, fsop.DataKey(n.ino)) {
 						limit = dataDrainLimit
 					}
-					waits.Go(func() { fs.drainLoose(n, limit) })
+					waits.Go(func() { fs.drainInTime(n, limit) })
 				}
 				pages = pages || n.mayGetPages()
 			case fsop.KindName, fsop.KindListing:

@@ -11,7 +11,9 @@ import (
 
 // fillPages reads for the page cache. The kernel holds the pages locked meanwhile, so this never waits for the gate.
 func (fs *fileSystem) fillPages(r *request, n *node, h *handle, buf []byte, offset uint64) ([]byte, error) {
-	n.mu.Lock()
+	if err := fs.lockAfterLateDrain(r.Context(), n, offset+uint64(len(buf))); err != nil {
+		return nil, err
+	}
 	if !n.hasPages() {
 		fs.markBusy(n)
 	}

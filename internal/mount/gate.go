@@ -39,7 +39,7 @@ func (n *node) shutGate() {
 // drain returns once no read is running. It needs the gate shut.
 func (fs *fileSystem) drain(n *node) {
 	fs.dropAttr(n, hotFor)
-	fs.drainLoose(n, drainLimit)
+	fs.drainLoose(n)
 	fs.drainSeen(n)
 	n.setSnapshot(nil)
 }

@@ -22,10 +22,6 @@ var RuleAwaitSizes = rule.Declare("a read passes the gate only once the kernel h
 const (
 	// readCPU is far more processor time than the kernel needs to copy the longest atomic read.
 	readCPU = 20 * time.Millisecond
-	// These bound how long a change waits for reads. Those that outlast it are treated as after a lapsed lease. A read
-	// may itself wait for a rename, but never for a change of bytes.
-	attrDrainLimit = 300 * time.Millisecond
-	dataDrainLimit = time.Second
 	// drainLimit keeps a thread that gets no processor from shutting a file's gate for good.
 	drainLimit = 10 * time.Second
 )
@@ -40,6 +36,7 @@ type readers struct {
 	held            map[thread.ID]struct{}    // threads that wait at the gate, or in a direct read
 	changers        callers                   // threads whose change has passed the gate, and may yet set the kernel's size
 	dictated        atomic.Pointer[fsop.Attr] // the answer to this process's own GETATTR
+	late            *lateDrain                // or nil
 }
 
 // canWatch reports whether /proc shows what a thread does.
@@ -95,23 +92,34 @@ func (n *node) mayBeRead() bool {
 	return n.loose()
 }
 
+// These are variables so that a test can stage a crowded machine.
+var (
+	threadsHolding = thread.Holding
+	threadCPU      = thread.ID.CPU
+)
+
 // looseThreads returns the threads that may have passed the gate unseen.
 func (fs *fileSystem) looseThreads(n *node) []thread.ID {
 	if !n.mayBeRead() {
 		return nil
 	}
-	return thread.Holding(fs.conn.Device(), uint64(n.ino))
+	return threadsHolding(fs.conn.Device(), uint64(n.ino))
 }
 
 // drainLoose waits for the reads that passed the gate freely. Call it once the attributes have no timeout.
-func (fs *fileSystem) drainLoose(n *node, limit time.Duration) {
+func (fs *fileSystem) drainLoose(n *node) {
 	n.mu.Lock()
 	passes := n.passes
 	n.mu.Unlock()
-	drained := fs.awaitThreads(n, fs.looseThreads(n), limit)
+	if fs.awaitThreads(n, fs.looseThreads(n)) {
+		n.noteDrained(passes)
+	}
+}
+
+func (n *node) noteDrained(passes uint64) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if drained && n.attrExpiry == 0 {
+	if n.attrExpiry == 0 {
 		n.drained = max(n.drained, passes)
 	}
 }
@@ -149,45 +157,47 @@ func (fs *fileSystem) drainSeen(n *node) {
 	inside := slices.Collect(maps.Keys(n.inside))
 	clear(n.inside)
 	n.mu.Unlock()
-	fs.awaitThreads(n, inside, drainLimit)
+	fs.awaitThreads(n, inside)
 }
 
-// awaitThreads waits until each thread has been seen outside any read of the file: asleep elsewhere, held by this process,
-// or having run for longer than a read takes. It reports whether that was within the limit.
-func (fs *fileSystem) awaitThreads(n *node, threads []thread.ID, limit time.Duration) bool {
-	if !RuleDrainReads.Kept() {
-		return true
-	}
-	ctx, cancel := context.WithTimeout(context.Background(), limit)
+// awaitThreads waits until each thread has been seen outside any read of the file, and reports whether that was in time.
+func (fs *fileSystem) awaitThreads(n *node, threads []thread.ID) bool {
+	ctx, cancel := context.WithTimeout(context.Background(), drainLimit)
 	defer cancel()
-	var cpu cpuMeter
-	drained := awaitEach(ctx, threads, func(id thread.ID) bool {
-		_, reading := fs.readBy(n, id)
-		return !reading || cpu.used(id) > readCPU
-	})
-	if !drained && limit == drainLimit {
+	drained := len(awaitEach(ctx, threads, fs.outsideReads(n))) == 0
+	if !drained {
 		fs.log.Warn("a file's pages change under reads that did not end", "inode", n.ino)
 	}
 	return drained
 }
 
-// awaitEach polls until each thread has once been done, and reports whether that was before ctx ended.
-func awaitEach(ctx context.Context, threads []thread.ID, done func(thread.ID) bool) bool {
+// outsideReads returns a test of whether a thread is in no read of the file that was running when it first met it: it is
+// asleep elsewhere, is held by this process, or has run for longer than a read takes.
+func (fs *fileSystem) outsideReads(n *node) func(thread.ID) bool {
+	var cpu cpuMeter
+	return func(id thread.ID) bool {
+		_, reading := fs.readBy(n, id)
+		return !reading || cpu.used(id) > readCPU || !RuleDrainReads.Kept()
+	}
+}
+
+// awaitEach polls until each thread has once been done, and returns those that are left if ctx ends first.
+func awaitEach(ctx context.Context, threads []thread.ID, done func(thread.ID) bool) (left []thread.ID) {
 	start := leaseClock.Now()
 	for threads = slices.DeleteFunc(threads, done); len(threads) > 0; threads = slices.DeleteFunc(threads, done) {
 		if ctx.Err() != nil {
-			return false
+			return threads
 		}
 		thread.Pause(min(leaseClock.Now().Sub(start)/4, 5*time.Millisecond))
 	}
-	return true
+	return nil
 }
 
 // cpuMeter has the processor time of threads when it first met them.
 type cpuMeter struct{ first map[thread.ID]time.Duration }
 
 func (m *cpuMeter) used(id thread.ID) time.Duration {
-	cpu := id.CPU()
+	cpu := threadCPU(id)
 	if m.first == nil {
 		m.first = map[thread.ID]time.Duration{}
 	}

@@ -65,7 +65,7 @@ func (n *node) awaitWoken(ctx context.Context, threads *callers) error {
 		}
 		return (*threads)[id] != answered[id]
 	}
-	if !awaitEach(ctx, slices.Collect(maps.Keys(answered)), done) {
+	if len(awaitEach(ctx, slices.Collect(maps.Keys(answered)), done)) > 0 {
 		return unix.EINTR
 	}
 	return nil

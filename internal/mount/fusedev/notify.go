@@ -23,8 +23,11 @@ func (c *Conn) DropAttr(node NodeID) error {
 }
 
 // DropPages is DropAttr that also empties the inode's page cache. It waits for reads and write-backs of those pages.
-func (c *Conn) DropPages(node NodeID) error {
-	return c.notify(fuse.NOTIFY_INVAL_INODE, Bytes(&fuse.NotifyInvalInodeOut{Ino: uint64(node)}), nil)
+func (c *Conn) DropPages(node NodeID) error { return c.DropPagesFrom(node, 0) }
+
+// DropPagesFrom is DropPages that spares the pages before the one with the offset.
+func (c *Conn) DropPagesFrom(node NodeID, offset uint64) error {
+	return c.notify(fuse.NOTIFY_INVAL_INODE, Bytes(&fuse.NotifyInvalInodeOut{Ino: uint64(node), Off: int64(offset)}), nil)
 }
 
 // DropName removes a name from the kernel's cache. It waits for the directory's lock, which a change to the directory
