@@ -55,7 +55,7 @@ process's descriptors are searched: 25 ms for 4,100 descriptors, once for each i
 With 44,000 descriptors on a busy machine it took 0.7 to 1 s. With more, mapped pages once outlived a write and `mount-kill` once saw a call of
 4.4 s; a live mount's lease had lapsed there, most likely during this search. Ending the search at the drain's limit was worse: the mount then
 feeds the old version to any read that it has not ruled out, a mapping's page fault included. The search now runs in parallel: 121,000 open files take
-92 to 118 ms on 8 cores, against 569 to 691, in three alternated runs. It still has no bound.
+92 to 118 ms on 8 cores, against 569 to 691, in three alternated runs. It has no bound, so [a drain may be late](#a-drain-that-outlasts-its-revocation).
 
 Wrong guesses:
 
@@ -159,3 +159,38 @@ had put down to the kernel's lock.
 
 That look-up now asks the owner not to wait. `BenchmarkPublishIntoAListedFolder` fell from 1,648 ms to 5. A short timeout on it would have
 needed no new field, but a slow owner would then make the mount drop unchanged folders, which breaks `getcwd` in them.
+
+## A drain that outlasts its revocation
+
+A mapping could show old bytes after a write had returned, in three ways. `read` was never stale, since it waits at the gate.
+
+1. The search outlasted the lease. The owner sends no purge to a holder that has lapsed, so the pages stayed until the sweep.
+2. A thread of a process with the file open was runnable, but got under 20 ms of processor within the drain's limit. The pages were
+   dropped, but a read had not been ruled out, so the next fault was fed the old version.
+3. A read really was asleep in the kernel beyond that limit, with the same result.
+
+| option | outcome |
+| --- | --- |
+| end the search at the limit | Turns the first case into the second. |
+| then give faults the new version | Tears a stalled read: `TestAFaultDuringASlowSearchTearsNoRead` fails. |
+| search only the openers | Reasoned only. Misses a descriptor that was passed on, and the kernel does not say how often one is shared. |
+| direct opens on a crowded machine | Reasoned only. No help for files that are already open. |
+| keep renewing while the drain runs | Reasoned only. One slow mount could then hold up a writer for ever. |
+| **confirm in time, drain on, and fill no page until that ends** | Closes the first two. Chosen (`revocation.go`). |
+
+Holding a fill back is safe, since the kernel could have delayed it as well. But it keeps its pages locked, and the kernel drops pages in
+order, so the purge stopped there and later pages stayed old. Each waiting fill therefore starts a drop of what lies beyond it.
+`TestAWaitingFaultShieldsNoOldPages` fails without that. The tests stage the slow search and the starved thread with hooks, not with a crowded machine.
+
+The third case stays. The read needs old pages and the mapping new ones, there is one page cache, and a read takes a page that is present
+without asking. The fault cannot wait for the read either, which may need the very page that the fault has locked. So one of them must be wrong, and
+a mapping that is stale for a while was preferred to a torn read.
+
+## A close that waited for another's lock
+
+Each close unlocks, and an unlock waited for the file's turn before it looked whether there was anything to give up. A blocked `F_SETLKW` or `flock`
+does not have the turn while it waits, so close passed it, as on a local disk. A request to an owner that does not answer keeps the turn, and then
+every process's close of that file waited: [59 s once](check.md#locks).
+
+An unlock now returns at once unless its lock owner holds some of the range, or has a request for it on the way. Passing that request too was
+rejected: it may already have taken effect, or its caller may have been killed, and the lock would outlive the close.
