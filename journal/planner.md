@@ -101,9 +101,33 @@ A closed segment on a draining or dead node is first given 3 s to be flushed awa
 each zone that lacks a copy gets one. A draining replica is dropped only when complete copies cover every zone that
 remains, though safety would allow it at two. A replica that is merely down is kept until its zone has another.
 
+## A node without the bucket
+
+One node's broken route or keys used to stop the whole cluster in time: its shards were never flushed, and their records filled
+every journal that had a copy. It is now shunned like one end of a broken link, which reuses that handoff and that way back.
+
+| how to find out | why not |
+| --- | --- |
+| Every node reads the configuration on a timer | The bucket would be on the steady path, with requests that grow with the nodes |
+| Judge by the flushes' own failures | A shunned node flushes nothing, so it could never show that it is well again |
+| **A failed request makes the node read the configuration, until that works** | chosen |
+
+The hard part is not to blame nodes for an outage of the bucket itself. Nothing can be stored during one, but the first epoch after it is planned
+from reports made in it. So the planner must itself have been answered for 10 s. Two first tries failed `node.AnOutageOfTheBucketIsBlamedOnNoNode`:
+
+- Those 10 s were counted from the start of the first read that succeeded, which had spent up to 20 s waiting for the outage to end. Four of six nodes were shunned.
+- With one zone spared, the planner had always been answered. The first other node to come back made two zones, and one of the rest was shunned.
+  Now nobody is newly shunned for 10 s after any node has regained the bucket.
+
+A flush that never ended now takes 44 s on real processes, with one node of seven behind a frozen proxy. Of that, 30 s are the timeouts of one PUT and
+one read. Shorter ones would misjudge a slow store, and journals hold minutes of writes.
+
+The same test rig showed a second fault. A planner that waited for a *read*, to prove a request that changed nothing, still counted as able. A failover then
+waited for that read's 20 s. Any wait of the writing loop for the bucket now counts.
+
 ## Open
 
-- Links between clients and nodes, and between nodes and the bucket, are not watched. A node that only its clients
-  cannot reach keeps its shards.
+- Links between clients and nodes are not watched. A node that only its clients cannot reach keeps its shards.
+- A node proves its link to the bucket by a read, so one whose keys can only read stays in service.
 - Replicas are picked without regard to which nodes already talk to each other. Fewer partners for each owner would
   batch appends and heartbeats better; that is unmeasured.

@@ -43,6 +43,8 @@ func (s *sight) problems(health planner.Health) (problems []string) {
 			say("node %s came back with another disk, and %d segments have a copy on its old volume %v: if shards go on "+
 				"waiting for it, bring that disk back, or run `shoal node lost %s`", n.Former, needed, n.Volume, n.Name)
 		case n.Former != "":
+		case n.CutOff && s.nodes[i].Reply.Report.WithoutBucket > 0:
+			say("node %s runs, but is out of service because it cannot reach the bucket, as others can: %s", n.Name, s.nodes[i].Reply.BucketTrouble)
 		case n.CutOff:
 			say("node %s runs, but is out of service because it is cut off from %s: check the network between them", n.Name, s.cutFrom(i))
 		case !s.nodes[i].Answered && n.Restarting:
@@ -150,7 +152,7 @@ func (s *sight) standstill() string {
 		return fmt.Sprintf("nodes answer only in zone %s, and service needs two zones: start or reconnect a node in another zone", zones[0])
 	}
 	for i, n := range s.Nodes {
-		if trouble := s.nodes[i].Reply.BucketTrouble; s.nodes[i].Answered && trouble != "" {
+		if trouble := s.nodes[i].Reply.BucketTrouble; s.nodes[i].Answered && trouble != "" && !n.CutOff {
 			return fmt.Sprintf("failover and scaling wait for the bucket, of which node %s says: %s", n.Name, trouble)
 		}
 	}

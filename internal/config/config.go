@@ -120,7 +120,7 @@ type Node struct {
 	// Restarting, with Leaving, means that the node gives up its shards and open segments but keeps its volume. Its next
 	// boot has neither set.
 	Restarting bool
-	// CutOff is set while the node is Down although it runs, because it and other living nodes cannot reach each other.
+	// CutOff is set while the node is Down although it runs, because it is cut off from other living nodes or from the bucket.
 	CutOff bool
 }
 

@@ -212,7 +212,9 @@ func (s *Store) get(ctx context.Context, key string) ([]byte, bucket.ETag, error
 
 // pause waits before another try, or gives up and names the last failure.
 func (s *Store) pause(ctx context.Context, try int, failure error) error {
-	if try == requestTries {
+	if try == requestTries && errors.Is(failure, bucket.ErrThrottled) {
+		return fmt.Errorf("%w: %w", ErrUnreachable, failure)
+	} else if try == requestTries {
 		return fmt.Errorf("%w (check its endpoint, name and keys): %s", ErrUnreachable, failure.Error())
 	}
 	longest := retryPause << try

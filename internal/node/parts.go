@@ -82,9 +82,10 @@ func (p *parts) Report() planner.Report {
 			Ops: p.host.TotalOps(), Revocations: p.grantor.Stats().Revocations,
 			Puts: requests.Puts, Gets: requests.Gets, Throttled: requests.Throttled, Pauses: p.host.Pauses(),
 		},
-		Volume:      p.journal.Report(),
-		Unheard:     p.journal.Unheard(),
-		JournalFill: p.journal.Stats().Fill, Release: p.release, Credential: p.serial,
+		Volume:         p.journal.Report(),
+		Unheard:        p.journal.Unheard(),
+		BucketFailures: requests.Failed,
+		JournalFill:    p.journal.Stats().Fill, Release: p.release, Credential: p.serial,
 	}
 	now := p.clock.Now()
 	p.served = p.served.after(now.Sub(p.measured), p.cache.Stats().ServedBytes/control.BytesPerOp)

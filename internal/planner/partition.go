@@ -20,6 +20,10 @@ const (
 	shunnedPatience = 2 * time.Second
 )
 
+// BucketPatience is how long the bucket must fail a node while it answers the planner, to cost the node its place. That is
+// longer than a node takes to notice that an outage is over.
+const BucketPatience = 10 * time.Second
+
 // findCuts fills in each living node's cuts, by the word of either end.
 func (p *plan) findCuts() {
 	for _, n := range p.nodes {
@@ -86,6 +90,22 @@ func (p *plan) shunCutOff() {
 		}
 		if worst.shunned, worst.dead = true, true; worst.State != config.Down {
 			patience = 0
+		}
+	}
+}
+
+// shunWithoutBucket shuns the nodes that cannot reach the bucket, if nodes in two zones can. What they own is never
+// flushed, and would fill every journal that has a copy of it.
+func (p *plan) shunWithoutBucket(answered time.Duration) {
+	if zoneCount(p.nodes, func(n *node) bool { return n.alive() && n.report.WithoutBucket == 0 }) < config.CommitZones {
+		return
+	}
+	if slices.ContainsFunc(p.nodes, func(n *node) bool { return n.alive() && n.report.RegainedBucket }) {
+		answered = 0 // the others may be about to follow
+	}
+	for _, n := range p.nodes {
+		if n.alive() && n.report.WithoutBucket > 0 && (n.CutOff || min(n.report.WithoutBucket, answered) >= BucketPatience) {
+			n.shunned, n.dead = true, true
 		}
 	}
 }

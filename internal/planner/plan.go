@@ -37,6 +37,8 @@ type View struct {
 	Dead []ident.Boot
 	// Age is how long the planning node has known of an epoch. All that the planner times, it times from epochs.
 	Age func(ident.Epoch) time.Duration
+	// WithBucket is for how long the bucket has been answering the planning node, without a break.
+	WithBucket time.Duration
 }
 
 // Plan returns the next configuration, or nil if there is nothing to change.
@@ -48,6 +50,7 @@ func Plan(current *config.Config, view View) *config.Config {
 	if zoneCount(p.nodes, (*node).alive) < config.CommitZones {
 		return nil
 	}
+	p.shunWithoutBucket(view.WithBucket)
 	p.shunCutOff()
 	p.updateStates()
 	p.applyReports()
@@ -100,7 +103,7 @@ type node struct {
 	dead   bool
 	silent bool // the View has it dead
 	// cuts has the living nodes that it cannot hear, or that cannot hear it, and for how long. A shunned node counts as
-	// dead because of them.
+	// dead because of them, or because it cannot reach the bucket.
 	cuts    map[*node]time.Duration
 	shunned bool
 

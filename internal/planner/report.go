@@ -43,6 +43,12 @@ type Report struct {
 	Release     string
 	// Credential is the serial of the node's own, so that no operator revokes it by mistake.
 	Credential uint64
+	// BucketFailures counts failed requests for data. A rise has the node try the configuration too, and WithoutBucket
+	// is for how long every such try has failed.
+	BucketFailures uint64
+	WithoutBucket  time.Duration
+	// RegainedBucket is set for BucketPatience after that has ended.
+	RegainedBucket bool
 }
 
 // ShardStatus is a node's word on a segment that it writes, or is getting ready to write.

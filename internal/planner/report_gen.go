@@ -76,8 +76,8 @@ func (z *Final) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 18
-	o = append(o, 0xdc, 0x0, 0x12)
+	// array header, size 21
+	o = append(o, 0xdc, 0x0, 0x15)
 	o, err = z.Boot.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Boot")
@@ -152,6 +152,9 @@ func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendFloat64(o, z.JournalFill)
 	o = msgp.AppendString(o, z.Release)
 	o = msgp.AppendUint64(o, z.Credential)
+	o = msgp.AppendUint64(o, z.BucketFailures)
+	o = msgp.AppendDuration(o, z.WithoutBucket)
+	o = msgp.AppendBool(o, z.RegainedBucket)
 	return
 }
 
@@ -385,6 +388,30 @@ func (z *Report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.BucketFailures, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "BucketFailures")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.WithoutBucket, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "WithoutBucket")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.RegainedBucket, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RegainedBucket")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -411,7 +438,7 @@ func (z *Report) Msgsize() (s int) {
 	for za0003 := range z.Unheard {
 		s += z.Unheard[za0003].Msgsize()
 	}
-	s += msgp.Uint32Size + msgp.Float64Size + msgp.StringPrefixSize + len(z.Release) + msgp.Uint64Size
+	s += msgp.Uint32Size + msgp.Float64Size + msgp.StringPrefixSize + len(z.Release) + msgp.Uint64Size + msgp.Uint64Size + msgp.DurationSize + msgp.BoolSize
 	return
 }
 

@@ -242,5 +242,6 @@ func (f *follower) publishReport() {
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	f.bucket.describe(&report, f.o.Clock.Now())
 	f.report, f.reportedAt = report, f.o.Clock.Now()
 }

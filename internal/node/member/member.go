@@ -38,7 +38,7 @@ var ErrRestart = errors.New("the node has handed off its shards for a restart")
 type Work interface {
 	// Configure is given ever later configurations that name this boot. It does not block.
 	Configure(*config.Config)
-	// Report fills in all but Boot, Serial, Epoch and the steps of a drain or a stop.
+	// Report fills in all but Boot, Serial, Epoch, WithoutBucket, RegainedBucket and the steps of a drain or a stop.
 	Report() planner.Report
 	// PushCache passes the hottest chunks on to the nodes that stay.
 	PushCache(ctx context.Context)
@@ -96,10 +96,7 @@ type Member struct {
 	polledBy   map[ident.Boot]poller // only nodes in stored
 	watch      watcher
 	counters   map[ident.Boot]config.Counters // the latest heard; pruned to the Tallies of stored
-
-	bucketTrouble string
-	writingSince  clock.Instant // zero unless a commit is under way
-	writeFailedAt clock.Instant
+	bucket     bucketLink
 }
 
 // rank is a node's place by seniority, and its zone.

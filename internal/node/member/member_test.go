@@ -12,7 +12,9 @@ import (
 	"github.com/shoal-fs/shoal/internal/bucket"
 	"github.com/shoal-fs/shoal/internal/config"
 	"github.com/shoal-fs/shoal/internal/ident"
+	"github.com/shoal-fs/shoal/internal/node/control"
 	"github.com/shoal-fs/shoal/internal/node/member"
+	"github.com/shoal-fs/shoal/internal/planner"
 )
 
 // simulate runs a test on a settled cluster, in virtual time.
@@ -210,9 +212,22 @@ func TestTwoZonesThatCannotHearEachOtherDoNotDuel(t *testing.T) {
 
 func TestPlannerWithoutTheBucketGivesWay(t *testing.T) {
 	simulate(t, 6, 12, func(r *rig) {
-		planner := int(r.planner()[1] - '0')
-		r.running[name(planner)].bucket.cut.Store(true)
-		r.kill(name((planner + 1) % 6))
+		senior := int(r.planner()[1] - '0')
+		r.running[name(senior)].bucket.cut.Store(true)
+		r.kill(name((senior + 1) % 6))
+		r.await(8*time.Second, settled(5))
+	})
+}
+
+func TestPlannerThatWaitsToReadGivesWay(t *testing.T) {
+	simulate(t, 6, 12, func(r *rig) {
+		senior := int(r.planner()[1] - '0')
+		r.running[name(senior)].bucket.cut.Store(true)
+		go func() { // a request that changes nothing is proved by a read
+			_, _, _ = control.Ask.Call(r.Context(), r.operator.Client, name(senior)+":1", &planner.Request{Admit: []string{"nobody"}})
+		}()
+		time.Sleep(time.Second)
+		r.kill(name((senior + 1) % 6))
 		r.await(8*time.Second, settled(5))
 	})
 }

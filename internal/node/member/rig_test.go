@@ -155,6 +155,14 @@ func (b *processBucket) Put(ctx context.Context, key string, data []byte, only b
 	return etag, err
 }
 
+func (b *processBucket) Get(ctx context.Context, key string, part bucket.Range) ([]byte, bucket.ETag, error) {
+	if b.cut.Load() {
+		<-ctx.Done()
+		return nil, "", ctx.Err()
+	}
+	return b.Memory.Get(ctx, key, part)
+}
+
 func newRig(t *testing.T, shards int) *rig {
 	r := &rig{T: t, net: simnet.New(1), running: map[string]*process{}}
 	r.bucket = bucket.NewMemory(bucket.MemoryOptions{Seed: 1, MinLatency: 50 * time.Millisecond, MaxLatency: 200 * time.Millisecond})

@@ -35,8 +35,6 @@ const (
 	pollLapse = time.Second
 	// stuckAfter is how old its report must be for a node that still answers to count as not alive.
 	stuckAfter = 10 * time.Second
-	// bucketLapse is how long a write may take, and how long after a failed one, for a watcher to count as able.
-	bucketLapse = 2 * time.Second
 	// surveyTimeout is how long a survey waits for each node.
 	surveyTimeout = time.Second
 )
@@ -162,10 +160,7 @@ func (m *Member) shouldWatch() bool {
 
 // able reports whether this watcher could plan. mu is held.
 func (m *Member) able() bool {
-	now := m.o.Clock.Now()
-	stalled := m.writingSince != 0 && now.Sub(m.writingSince) > bucketLapse
-	failed := m.writeFailedAt != 0 && now.Sub(m.writeFailedAt) < bucketLapse
-	return m.watch.hearing && !stalled && !failed
+	return m.watch.hearing && m.bucket.takesWrites(m.o.Clock.Now())
 }
 
 // planning reports whether this watcher is the one to plan. mu is held.
@@ -245,7 +240,7 @@ func (m *Member) answerPoll(ctx context.Context, _ creds.Identity, from *control
 	}
 	reply := &control.PollReply{
 		Epoch: m.stored.Epoch, Report: m.report, Connected: m.connected(),
-		SeniorSilence: math.MaxInt64, BucketTrouble: m.bucketTrouble,
+		SeniorSilence: math.MaxInt64, BucketTrouble: m.bucket.trouble,
 	}
 	if !from.Watching {
 		for boot, counters := range m.counters {
@@ -276,7 +271,7 @@ func (m *Member) view() (stored config.Stored, view planner.View, planning bool)
 	if !m.planning() {
 		return stored, view, false
 	}
-	view.Age = m.ages()
+	view.Age, view.WithBucket = m.ages(), m.bucket.answeredFor(m.o.Clock.Now())
 	for _, n := range m.stored.Nodes {
 		p := m.peer(n.Boot)
 		if report := p.last.Report; p.alive() {

@@ -5,9 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
-	"github.com/shoal-fs/shoal/internal/clock"
 	"github.com/shoal-fs/shoal/internal/config"
 	"github.com/shoal-fs/shoal/internal/creds"
 	"github.com/shoal-fs/shoal/internal/node/control"
@@ -15,17 +13,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/wire"
 )
 
-const (
-	petitionsQueued = 1024
-
-	// The bucket is read only to find what was written past the nodes: by `node lost`, or by the last of a stop.
-	troubledReadEvery = time.Second
-	steadyReadEvery   = 30 * time.Second
-
-	// A node that is out of touch says so after firstComplaint rounds of readLoop, and again every complainEvery.
-	firstComplaint = 5
-	complainEvery  = 60
-)
+const petitionsQueued = 1024
 
 // petition is a request that waits for the next epoch.
 type petition struct {
@@ -65,6 +53,7 @@ func (m *Member) plan() {
 		return
 	}
 	if next := planner.Plan(base.Config, view); next != nil {
+		defer m.awaitBucket()()
 		if err := m.commit(base, next); err != nil && !errors.Is(err, config.ErrSuperseded) && m.ctx.Err() == nil {
 			m.o.Log.Warn("the planned epoch was not stored", "epoch", next.Epoch, "error", err)
 		}
@@ -73,6 +62,7 @@ func (m *Member) plan() {
 
 // grant puts a batch of requests into one epoch.
 func (m *Member) grant(batch []*petition) {
+	defer m.awaitBucket()()
 	base, _ := m.current()
 	draft := base.Draft()
 	refusals, changed := make([]error, len(batch)), false
@@ -106,18 +96,17 @@ func (m *Member) grant(batch []*petition) {
 
 // commit stores an epoch, and tells every node that it names or has just let go.
 func (m *Member) commit(base config.Stored, next *config.Config) error {
+	began := m.o.Clock.Now()
 	m.mu.Lock()
-	m.writingSince = m.o.Clock.Now()
 	next.RecordCounters(m.counters)
 	m.mu.Unlock()
 	stored, err := m.o.Store.Commit(m.ctx, base, next)
-	m.mu.Lock()
-	m.writingSince = 0
 	if stored.Config == nil {
-		m.writeFailedAt = m.o.Clock.Now()
+		m.mu.Lock()
+		m.bucket.writeFailedAt = m.o.Clock.Now()
+		m.mu.Unlock()
 	}
-	m.mu.Unlock()
-	m.tookFromBucket(stored, err)
+	m.tookFromBucket(began, stored, err)
 	if errors.Is(err, config.ErrOutrun) {
 		return config.ErrSuperseded // every change is harmless to repeat
 	}
@@ -167,53 +156,6 @@ func (m *Member) logChanges(before, after *config.Config) {
 	}
 	if handoffs+takeovers > 0 {
 		log.Info("segments declared", "handoffs", handoffs, "takeovers", takeovers)
-	}
-}
-
-// read brings the configuration up to date from the bucket.
-func (m *Member) read() error {
-	stored, err := m.o.Store.Load(m.ctx)
-	if err == nil && stored.Cluster != m.o.Loaded.Cluster {
-		stored, err = config.Stored{}, fmt.Errorf("the bucket now holds another file system, %v", stored.Cluster)
-	}
-	m.tookFromBucket(stored, err)
-	return err
-}
-
-// tookFromBucket takes the result of a read or a write, of which stored is zero if it failed outright.
-func (m *Member) tookFromBucket(stored config.Stored, err error) {
-	trouble := ""
-	if stored.Config != nil {
-		m.install(stored)
-	} else {
-		trouble = err.Error()
-	}
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	m.bucketTrouble = trouble
-}
-
-func (m *Member) readLoop() {
-	last, outOfTouch := m.o.Clock.Now(), 0
-	for clock.Sleep(m.ctx, troubledReadEvery) == nil {
-		m.mu.Lock()
-		anyDown := slices.ContainsFunc(m.stored.Nodes, func(n config.Node) bool { return n.State == config.Down })
-		due := !m.connected() || m.bucketTrouble != "" ||
-			m.planning() && (anyDown || m.o.Clock.Now().Sub(last) >= steadyReadEvery)
-		if self := m.stored.NodeByBoot(m.o.Boot); m.connected() && (self == nil || self.State != config.Down) {
-			outOfTouch = 0
-		}
-		m.mu.Unlock()
-		if outOfTouch++; outOfTouch%complainEvery == firstComplaint {
-			m.o.Log.Warn("out of touch with the cluster: check that nodes run in other zones, and can reach the advertised address", "addr", m.o.Addr)
-		}
-		if !due {
-			continue
-		}
-		if err := m.read(); err != nil && m.ctx.Err() == nil {
-			m.o.Log.Warn("reading the configuration failed", "error", err)
-		}
-		last = m.o.Clock.Now()
 	}
 }
 
