@@ -126,8 +126,13 @@ timeout at 50 ms it was 120 to 250 ms in runs 14 and 15.
 its host, usually the owner of the texture folder. The planner gives all nodes equal shares, whatever their size.
 
 ## Still open
-- On the final machines a run had up to six stalls of 1 to 1.5 s, with or without a resize. They put a longest call over 1 s in every run, and
-  growing over 1.5× in two of four. No machine missed a second of its own record, or lost much time to its host. We have no trace of one.
+- Each of the four runs of 769ae50 had up to six stalls of 1 to 1.5 s, with or without a resize. They put a longest call over 1 s in every run, and
+  growing over 1.5× in two. No machine missed a second of its own record, or lost much time to its host.
+- A fifth run, of 0b72618 on new machines, was made to trace one. Both ends logged every call and every sync of over 250 ms, and each machine sent UDP echoes
+  to three others 40 times a second. There was no stall: no echo was 200 ms late, and after the warm-up no program's call took 300 ms. Two guesses remain.
+  Commit 20b1d31 came between: a handoff could leave a holder untold, so that a recall waited for its next heartbeat, which is about that long. But that does not
+  explain a stall long after the last handoff. Or it was the first machines' network or disks, which we did not watch. The launch scripts were also written
+  again for this run, so its journals' size and place may differ: they were 6 GiB, with no disk cache.
 - Background work has fixed rates, by the number of cores. A pace that follows a node's queueing delay was not built, since removing work was enough.
 - The frames were a two-hundredth of full size, because the stand-in store is one machine. So the write path was lightly loaded.
 - When 54 nodes exit, 430,000 connections close within about 3 s, and that shows in the p99 of those seconds.
