@@ -90,7 +90,7 @@ func TestNodeThatAloneHasLostTheBucketCanBeDrained(t *testing.T) {
 		w.must(err)
 		senior := current.BySeniority()[0].Name
 		w.CutBucket(simcluster.Target(senior))
-		ctx, cancel := context.WithTimeout(w.ctx, 2*time.Minute)
+		ctx, cancel := context.WithTimeout(w.ctx, 35*time.Second) // before it would be taken out of service anyway
 		defer cancel()
 		w.must(w.Admin().Drain(ctx, nil, senior))
 		check()

@@ -15,6 +15,14 @@ import (
 
 // The owner alone has lost the bucket, so it writes no checkpoint and can still be drained.
 func TestOverlayStaysSmallEnoughToHandOffWithoutTheBucket(t *testing.T) {
+	t.Run("drained", func(t *testing.T) {
+		fillOverlay(t, func(w world, owner ident.NodeName) { w.must(w.Admin().Drain(w.ctx, nil, owner)) })
+	})
+	t.Run("taken out of service", func(t *testing.T) { fillOverlay(t, func(world, ident.NodeName) {}) })
+}
+
+// fillOverlay writes to a shard whose owner has no bucket until that waits, calls then, and expects a handoff.
+func fillOverlay(t *testing.T, then func(w world, owner ident.NodeName)) {
 	var sent pauseBytes
 	simulate(t, simcluster.Options{Seed: 15, Nodes: 4, Shards: 1, JournalBytes: 512 << 20, Log: slog.New(&sent)}, func(w world) {
 		const files = 1100 // with 69 MiB of attributes
@@ -41,12 +49,12 @@ func TestOverlayStaysSmallEnoughToHandOffWithoutTheBucket(t *testing.T) {
 			}
 			finished <- err
 		}()
-		time.Sleep(time.Minute)
+		time.Sleep(25 * time.Second) // the owner is in service for longer
 		if bytes := made.Load() * fsop.MaxXattrValue; bytes < 30<<20 || bytes > 33<<20 {
 			w.Errorf("the shard took %d MiB without a checkpoint", bytes>>20)
 		}
 
-		w.must(w.Admin().Drain(w.ctx, nil, owner))
+		then(w, owner)
 		w.must(<-finished)
 		if sent.handoffs.Load() == 0 {
 			w.Error("the shard was taken over, not handed off")
