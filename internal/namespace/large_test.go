@@ -2,6 +2,8 @@ package namespace
 
 import (
 	"errors"
+	"fmt"
+	"syscall"
 	"testing"
 
 	"github.com/shoal-fs/shoal/internal/chunk"
@@ -35,6 +37,39 @@ func TestTruncationOfManyRecordsShowsOnlyPrefixesOfTheFile(t *testing.T) {
 		attr, err := s.view().Attr(ino)
 		if must(t, err); attr.Allocated != attr.Size || unfinished != (records == 1) || !unfinished && attr.Size != 5 {
 			t.Fatalf("after record %d the file has %d bytes, of which %d are not holes", records, attr.Size, attr.Allocated)
+		}
+	}
+}
+
+func TestLimitsOfLinksAndLocksAreReachedAndThenRefused(t *testing.T) {
+	tree := newTree(t)
+	ino := tree.create(ident.Root, "f", aFile)
+	lock := func(i uint64) fsop.Lock {
+		return fsop.Lock{Client: 1, Owner: 1, Type: fsop.Exclusive, First: 2 * i, Last: 2 * i}
+	}
+	must(t, tree.of(ino).update(func(txn *Txn) error {
+		var held []fsop.Lock
+		for i := range uint64(fsop.MaxFileLocks - 1) {
+			held = append(held, lock(i))
+		}
+		txn.putLocks(ino, 0, held)
+		node, err := txn.inode(fsop.AttrKey(ino))
+		node.Nlink = fsop.MaxLinks - 1
+		txn.putInode(&node)
+		return err
+	}))
+	for refusal, change := range map[error]func(i uint64) fsop.Change{
+		syscall.EMLINK: func(i uint64) fsop.Change {
+			return fsop.Change{Link: &fsop.Link{Ino: ino, Dir: ident.Root, Name: fmt.Sprint(i)}}
+		},
+		syscall.ENOLCK: func(i uint64) fsop.Change {
+			return fsop.Change{SetLock: &fsop.SetLock{Ino: ino, Lock: lock(fsop.MaxFileLocks + i)}}
+		},
+	} {
+		_, err := tree.do(change(0))
+		must(t, err)
+		if _, err := tree.do(change(1)); !errors.Is(err, refusal) {
+			t.Errorf("past the limit: got %v, want %v", err, refusal)
 		}
 	}
 }
