@@ -24,6 +24,36 @@ In all three, nothing was stale, corrupt or lost, no program saw an error, and n
 
 With 4,000 clients on separate machines this version did not hold the 10 s gate. [Resizing](resizing.md) has those runs.
 
+## Measured against it
+
+These are the runs behind [the comparison](../docs/performance.md#against-the-first-version), in their order. "Host" is how long the
+cores waited for the host, as a share of the time that they ran.
+
+| commit | host | steady p99, ms | growing | at 12 nodes | shrinking | longest call, ms | tasks per CPU-second | back to back, tasks/s |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `45dd56a` | 28% | 1,075 | 0.86× | 0.75× | 2.61× | 903 | 1.74 | 14.5 |
+| `37a33c6` | 9% | 965 | 1.18× | 0.78× | 1.19× | 215 | 2.52 | 62.8 |
+| `45dd56a` | 0.1% | 878 | 0.90× | 0.67× | 1.63× | 208 | 2.61 | 31.2 |
+| `37a33c6` | 0.2% | 635 | 1.01× | 0.81× | 0.90× | 219 | 3.35 | 54.9 |
+| `45dd56a` | 0.2% | 904 | 0.88× | 0.75× | 1.03× | 207 | 2.44 | 27.8 |
+| `37a33c6` | 0.1% | 577 | 1.05× | 0.97× | 1.01× | 205 | 3.36 | 54.5 |
+| `45dd56a` | 0.1% | 917 | 0.84× | 0.93× | 0.96× | 206 | 2.56 | 26.4 |
+| `37a33c6` | 0.2% | 594 | 1.14× | 1.15× | 3.64× | 233 | 3.10 | 56.5 |
+| `45dd56a` | 0.3% | 876 | 0.97× | 0.85× | 1.02× | 204 | 2.47 | 32.7 |
+| `37a33c6` | 0.2% | 612 | 0.98× | 0.91× | 1.12× | 213 | 3.31 | 48.0 |
+
+- The gain is nearly all in starting a job, whose median fell from 221 to 48 ms. Textures went from 86 to 72 ms, and reading a fresh
+  frame from 15 to 7. Writing a frame did not move: 84 and 81 ms. Back to back it rose from 99 to 137 ms, at twice the rate.
+- The first version's growing ratio is under 1 in every run. Its caches were probably still filling in the steady phase, which would
+  flatter it. A longer warm-up was not tried.
+- In the run of 3.64×, no call took over 203 ms while shrinking, and the p99 handoff pause was 4 ms. The p99 of writing a frame, over the
+  whole run, was 968 ms, against 172 to 238 in the other three quiet runs. So many writes were each a little slow. All journals share
+  one disk with the bucket, but that disk was not watched.
+- In the first run of `37a33c6` the shrinking window closed at its limit, with caches not yet counted as warm.
+- The longest call is usually a read, and about the 200 ms that the bucket may take.
+- The default journal of a local cluster grew from 512 MiB to 2 GiB between the commits, so both were given 2 GiB.
+- Four mounts and twelve nodes do not show what was done for [4,000 clients](resizing.md).
+
 ## What went wrong on the way
 
 - The first run through mounts stalled for 21 s. The mount waited for readers of a texture that had only been renamed
