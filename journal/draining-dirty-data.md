@@ -41,7 +41,7 @@ data meant a longer fill, and so more shards that had a run at all.
 | --- | --- |
 | Hold flushes back during a takeover | Needs a signal across nodes, and still costs a GET for each shard. Reasoned, not built |
 | Keep runs warm on the replicas | Triples the traffic of checkpoints. Reasoned, not built |
-| Put those few facts in the manifest, as a digest | Kept. At 20 GB every shard was served after 5.6 s in place of 39.9 s, one run each. It is now 5.3 s at 2, 40 and 205 GB |
+| Put those few facts in the manifest, as a digest | Kept. At 20 GB every shard was served after 5.6 s in place of 39.9 s, one run each. It was then 5.3 s at 2, 40 and 205 GB |
 
 The digest is in the manifest and not beside it in the log, because a handoff may carry a manifest that was never
 committed. A checkpoint that finds a transaction unfinished writes no digest, and the next owner reads the runs as before.
@@ -60,12 +60,37 @@ If the leaver's only zone-mate is down, the drain ends with closed segments in t
 any write has while the third is down, and it survives the loss of one. Waiting would tie the end of a drain to a node
 that may never return, and a machine that is being reclaimed does not wait.
 
+## Pacing
+
+At first 128 shards were handed off at once, and a drain's flushes were not paced. Three runs of each size on real processes gave:
+
+| unflushed | its shards moved, s | median pause, ms | p99 pause, ms | largest node, GB |
+| --- | --- | --- | --- | --- |
+| 1.0 GB | 2.4, 2.4, 2.7 | 18, 5, 5 | 901, 167, 183 | 0.98, 0.96, 0.98 |
+| 2.4 to 2.5 GB | 2.7, 2.6, 2.1 | 42, 15, 7 | 295, 156, 112 | 1.16, 1.00, 1.10 |
+| 4.9 to 5.0 GB | 2.2, 2.4, 3.6 | 50, 50, 18 | 256, 336, 75 | 1.15, 1.16, 1.13 |
+
+With three at a time the shards moved no later. On a machine at a load of 70 to 180, the p99 was then 4 to 21 ms in eleven runs of 1 GB, and
+283 ms in a twelfth, whose logs were not kept. [Scaling](../docs/scaling.md#draining-a-node-full-of-unflushed-data) has the figures from an idle one.
+
+## The spread in the simulator
+
+Runs differ by more than sizes do. On commit `37a33c6`, at 2, 40 and 205 GB, the shards moved in 2.6, 2.9 and 2.6 s, all were served
+after 5.3, 5.3 and 5.6 s, and the longest calls took 2.8 to 3.0 s. In seven earlier runs, of 2 and 20 GB and without the reading back, the
+shards moved in up to 4.2 s, all were served in up to 6.4 s, and the longest call took 5.8 s. There the spread came from the bucket refusing
+the configuration's PUT.
+
 ## Still open
 
 - The configuration's PUT competes with flushes where one limit covers the whole bucket. Each refusal costs about 0.4 s,
   and a few in a row add 1 to 2 s to a takeover. At 205 GB, the planner gave up on 2 of the first 250 epochs and tried again.
-- On real processes, 128 handoffs at once made the p99 pause 75 to 900 ms. With three at a time it was 4 to 21 ms in
-  eleven runs of 1 GB, and 283 ms in a twelfth, whose logs were not kept. Larger sizes have not been run again.
+- On real processes the p99 pause still grows with the data: 6 to 9 ms at 1 GB, 11 to 18 at 5 GB, and 13 to 71 at 15 GB, where the
+  worst single pause was 344 ms. In the simulator, which charges nothing for CPU or bandwidth, it is 6 ms at every size. So we suspect
+  the third copies and flushes that share the one disk, but have not shown it. The host's other tenants do not explain it: the cores
+  waited for the host for 0.2% of the time that they ran in the run of 60 ms, and for 17% in the run of 13 ms.
+- One call took 7.3 s, in that same run of 13 ms. Its logs were not kept.
+- The third copy of 15 GB was done after 40 to 46 s when the leaver was already gone, and after 74 to 113 s with `--crashes 1`, when
+  it stayed. Small files are written until the leaver is safe, so only the second had a load beside it. We have not looked further.
 
 ## Wrong guesses
 
