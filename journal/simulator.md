@@ -37,6 +37,7 @@ production nodes and clients in one `testing/synctest` bubble, under the workloa
 | 3075, 3100, 3101, 4063 | a shard stood still for 30 s | a handoff waited for an owner that had lost both fellow replicas to commit | the owner ends if its lease lapses while it yields |
 | 20492, 20684, with stretched faults | an open took 16 to 28 s on a healthy cluster | a listing loaded cold inodes one by one, and lost the first before it had the last | they are loaded together: 200 files take 3 s, not 43 s |
 | 4166, 6594 | a read took over 10 s after the bucket was well again | a GET stalled, and got only one hedge | hedges repeat at doubling intervals |
+| 4742, once in 20 runs | writes waited 13 s after the bucket was well again | the PUT that would make room in the journal stalled, and was waited out: 10 s and 1 s a MiB | PUTs are hedged too, after 2 s and 0.1 s a MiB, and later where they have been slow. A shorter timeout would never let a pack through a thin link |
 
 Each has a regression test. The faults that a seed draws have changed since the first two were found.
 

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -20,17 +19,14 @@ import (
 )
 
 const (
-	bytesInFlight   = 256 << 20 // in each lane
-	leastWeight     = 512 << 10 // what a small request counts as, which also bounds the number of requests
-	usualPackBytes  = 32 << 20  // what a GET of a whole object counts as
-	requestTimeout  = 10 * time.Second
-	timeoutPerMiB   = time.Second
-	longestTimeout  = 20 * time.Minute
-	firstBackoff    = 50 * time.Millisecond
-	longestBackoff  = 2 * time.Second
-	assumedLatency  = 150 * time.Millisecond
-	leastHedgeDelay = 100 * time.Millisecond
-	hedgePerMiB     = 40 * time.Millisecond
+	bytesInFlight  = 256 << 20 // in each lane
+	leastWeight    = 512 << 10 // what a small request counts as, which also bounds the number of requests
+	usualPackBytes = 32 << 20  // what a GET of a whole object counts as
+	requestTimeout = 10 * time.Second
+	timeoutPerMiB  = time.Second
+	longestTimeout = 20 * time.Minute
+	firstBackoff   = 50 * time.Millisecond
+	longestBackoff = 2 * time.Second
 
 	// readsOfDamage is how often a body must fail its check before the object, not the network, is blamed.
 	readsOfDamage = 4
@@ -48,6 +44,7 @@ type gateway struct {
 	log                   *slog.Logger
 	complain              rate.Sometimes
 	getLatency            atomic.Int64 // a moving mean
+	putSlowness           atomic.Int64 // how many times longer than a prompt one recent PUTs took
 
 	gets, puts, deletes, lists, getBytes, putBytes, throttled, failed, hedges, corruptBodies atomic.Uint64
 }
@@ -85,10 +82,7 @@ func (g *gateway) readLane(ctx context.Context) lane {
 
 func (g *gateway) put(ctx context.Context, key string, data []byte) error {
 	return g.repeat(ctx, g.writes, int64(len(data)), func(ctx context.Context) error {
-		g.puts.Add(1)
-		g.putBytes.Add(uint64(len(data)))
-		_, err := g.bucket.Put(ctx, key, data, bucket.Condition{})
-		return err
+		return g.hedgedPut(ctx, key, data)
 	})
 }
 
@@ -141,52 +135,6 @@ func (g *gateway) get(ctx context.Context, key string, part bucket.Range, accept
 		g.complain.Do(func() { g.log.Error("an object in the bucket cannot be read", "key", key, "error", err) })
 		return fmt.Errorf("object %s: %w", key, err)
 	}
-}
-
-// hedgedGet sends a second GET if the first is much slower than usual, and further ones at doubling intervals, since
-// a hedge may fail too. It sends none while the store is short of capacity.
-func (g *gateway) hedgedGet(ctx context.Context, key string, part bucket.Range, size int64) ([]byte, error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	get := func() ([]byte, error) {
-		g.gets.Add(1)
-		body, _, err := g.bucket.Get(ctx, key, part)
-		g.getBytes.Add(uint64(len(body)))
-		if errors.Is(err, bucket.ErrChecksum) { // our own checksums tell which parts are sound
-			err = nil
-		}
-		return body, err
-	}
-	start, usual := time.Now(), time.Duration(g.getLatency.Load())
-	l, hedged := g.readLane(ctx), make(chan []byte, 1)
-	var hedging sync.WaitGroup
-	hedging.Go(func() {
-		for delay := max(3*usual, leastHedgeDelay) + perMiB(hedgePerMiB, size); clock.Sleep(ctx, delay) == nil; delay *= 2 {
-			if !l.pacer.calm() || !l.inFlight.TryAcquire(weight(size)) {
-				continue
-			}
-			g.hedges.Add(1)
-			hedging.Go(func() {
-				defer l.inFlight.Release(weight(size))
-				if body, err := get(); err == nil {
-					select {
-					case hedged <- body:
-					default:
-					}
-					cancel()
-				}
-			})
-		}
-	})
-	body, err := get()
-	cancel()
-	if hedging.Wait(); len(hedged) > 0 {
-		body, err = <-hedged, nil
-	}
-	if err == nil && size <= leastWeight {
-		g.getLatency.Add(int64(time.Since(start)-time.Duration(g.getLatency.Load())) / 16)
-	}
-	return body, err
 }
 
 func perMiB(d time.Duration, size int64) time.Duration { return d * time.Duration(size>>10) >> 10 }

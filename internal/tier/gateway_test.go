@@ -42,6 +42,23 @@ func TestAFailedHedgeIsFollowedByAnother(t *testing.T) {
 	})
 }
 
+// Put never answers the first, and fails the second.
+func (b *unluckyBucket) Put(ctx context.Context, key string, _ []byte, _ bucket.Condition) (bucket.ETag, error) {
+	_, etag, err := b.Get(ctx, key, bucket.Range{})
+	return etag, err
+}
+
+func TestALostPutIsNotWaitedOut(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := newGateway(&unluckyBucket{}, ident.SeededRandom(1), slog.New(slog.DiscardHandler))
+		began := time.Now()
+		err := g.put(t.Context(), "key", make([]byte, 6<<20))
+		if took := time.Since(began); err != nil || took >= requestTimeout {
+			t.Errorf("the write took %v, and gave the error %v", took, err)
+		}
+	})
+}
+
 // thinBucket needs five minutes for a PUT.
 type thinBucket struct{ bucket.Bucket }
 
@@ -56,6 +73,12 @@ func TestAPackGetsThroughAThinLink(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), 15*time.Minute)
 		defer cancel()
-		check(t, newGateway(thinBucket{}, ident.SeededRandom(1), slog.New(slog.DiscardHandler)).put(ctx, "key", make([]byte, usualPackBytes)))
+		g, pack := newGateway(thinBucket{}, ident.SeededRandom(1), slog.New(slog.DiscardHandler)), make([]byte, usualPackBytes)
+		check(t, g.put(ctx, "key", pack))
+		learning := g.hedges.Load()
+		check(t, g.put(t.Context(), "key", pack))
+		if hedges := g.hedges.Load(); hedges > learning {
+			t.Errorf("%d hedges took a share of a link that was known to be thin", hedges-learning)
+		}
 	})
 }
