@@ -119,6 +119,10 @@ from reports made in it. So the planner must itself have been answered for 10 s.
 - With one zone spared, the planner had always been answered. The first other node to come back made two zones, and one of the rest was shunned.
   Now nobody is newly shunned for 10 s after any node has regained the bucket.
 
+A third fault was found by review. When a zone died, the nodes without the bucket were rightly taken back, to make two zones. But they were
+also given the dead zone's shards, which they could not load, and calls waited for over a minute where they had waited 5 s before this change. Such nodes now hold copies and
+own nothing new.
+
 A flush that never ended now takes 44 s on real processes, with one node of seven behind a frozen proxy. Of that, 30 s are the timeouts of one PUT and
 one read. Shorter ones would misjudge a slow store, and journals hold minutes of writes.
 

@@ -56,6 +56,28 @@ func TestNodesWithoutTheBucketGiveUpTheirShards(t *testing.T) {
 	}
 }
 
+func TestNodesWithoutTheBucketVoteButOwnNothingOnceAZoneDies(t *testing.T) {
+	for _, nodes := range []int{3, 6} {
+		for _, zones := range [][2]simcluster.Target{{"zone-a", "zone-b"}, {"zone-b", "zone-c"}, {"zone-c", "zone-b"}} {
+			t.Run(fmt.Sprint(nodes, zones), func(t *testing.T) {
+				simulate(t, nodes, func(w *world) {
+					stall := w.longestStall(func() {
+						w.CutBucket(zones[0])
+						check(w.T, w.flush(time.Minute))
+						time.Sleep(10 * time.Second)
+						w.Kill(zones[1])
+						time.Sleep(90 * time.Second)
+						check(w.T, w.flush(10*time.Second))
+					})
+					if stall > 10*time.Second {
+						w.Errorf("a call took %v", stall)
+					}
+				})
+			})
+		}
+	}
+}
+
 func TestAnOutageOfTheBucketIsBlamedOnNoNode(t *testing.T) {
 	for _, spared := range [][]string{nil, {"n0", "n3"}} {
 		t.Run(fmt.Sprint("sparing ", spared), func(t *testing.T) {

@@ -23,7 +23,8 @@ const (
 func (p *plan) balance() {
 	open := p.openNodes()
 	unheard := func(n *node) bool { return !n.alive() && !n.dead }
-	if len(open) < 2 || slices.ContainsFunc(p.nodes, unheard) && !p.joinsOver(joinPatience) || !p.joinsOver(joinLull) {
+	if len(open) < 2 || slices.ContainsFunc(open, (*node).withoutBucket) ||
+		slices.ContainsFunc(p.nodes, unheard) && !p.joinsOver(joinPatience) || !p.joinsOver(joinLull) {
 		return
 	}
 	if !evenlyOwned(open) {

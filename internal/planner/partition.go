@@ -97,14 +97,14 @@ func (p *plan) shunCutOff() {
 // shunWithoutBucket shuns the nodes that cannot reach the bucket, if nodes in two zones can. What they own is never
 // flushed, and would fill every journal that has a copy of it.
 func (p *plan) shunWithoutBucket(answered time.Duration) {
-	if zoneCount(p.nodes, func(n *node) bool { return n.alive() && n.report.WithoutBucket == 0 }) < config.CommitZones {
+	if zoneCount(p.nodes, func(n *node) bool { return n.alive() && !n.withoutBucket() }) < config.CommitZones {
 		return
 	}
 	if slices.ContainsFunc(p.nodes, func(n *node) bool { return n.alive() && n.report.RegainedBucket }) {
 		answered = 0 // the others may be about to follow
 	}
 	for _, n := range p.nodes {
-		if n.alive() && n.report.WithoutBucket > 0 && (n.CutOff || min(n.report.WithoutBucket, answered) >= BucketPatience) {
+		if n.withoutBucket() && (n.CutOff || min(n.report.WithoutBucket, answered) >= BucketPatience) {
 			n.shunned, n.dead = true, true
 		}
 	}
@@ -128,7 +128,7 @@ func (p *plan) outOfReach(n *node, segment *config.Segment) (replicas int) {
 
 // sealableElsewhere reports whether the owner could not finish a takeover of the shard, and another node could.
 func (p *plan) sealableElsewhere(owner *node, shard ident.Shard) bool {
-	return !p.canSeal(owner, shard) && slices.ContainsFunc(p.nodes, func(n *node) bool { return n.open() && p.canSeal(n, shard) })
+	return !p.canSeal(owner, shard) && slices.ContainsFunc(p.possibleOwners(), func(n *node) bool { return n.open() && p.canSeal(n, shard) })
 }
 
 // rescue hands off a shard that a shunned owner still serves, which spares its clients a takeover's wait.

@@ -81,13 +81,20 @@ func (p *plan) pickReplicas(shard ident.Shard, owner *node) []*node {
 	return picked
 }
 
+// possibleOwners returns the open nodes that can load a shard from the bucket, or failing those the next best.
+func (p *plan) possibleOwners() (nodes []*node) {
+	for _, fit := range []func(*node) bool{func(n *node) bool { return n.open() && !n.withoutBucket() }, (*node).open, (*node).alive} {
+		if nodes = slices.DeleteFunc(slices.Clone(p.nodes), func(n *node) bool { return !fit(n) }); len(nodes) > 0 {
+			break
+		}
+	}
+	return nodes
+}
+
 // pickOwner returns the node with the fewest shards, unless one that is preferred has less than its share. Going over
 // a share would have the shard moved again. It picks a node that is able, if there is one.
 func (p *plan) pickOwner(able, preferred func(*node) bool) *node {
-	candidates := p.openNodes()
-	if len(candidates) == 0 {
-		candidates = slices.DeleteFunc(slices.Clone(p.nodes), func(n *node) bool { return !n.alive() })
-	}
+	candidates := p.possibleOwners()
 	share, larger := len(p.Shards)/len(candidates), len(p.Shards)%len(candidates)
 	for _, n := range candidates {
 		larger -= max(0, len(n.owns)-share)

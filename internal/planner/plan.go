@@ -118,6 +118,8 @@ type node struct {
 func (n *node) alive() bool { return n != nil && n.report != nil && !n.shunned }
 func (n *node) gone() bool  { return n == nil || n.dead }
 
+func (n *node) withoutBucket() bool { return n.alive() && n.report.WithoutBucket > 0 }
+
 // open reports whether the node may be given more.
 func (n *node) open() bool { return n.alive() && n.State == config.Active }
 
