@@ -84,11 +84,13 @@ type reading struct {
 func (r *Reader) round(ctx context.Context, read *reading) (data []byte, err error) {
 	request, hash := &read.request, placeHash(read.request.Name)
 	err = errNoCacheNode
+	var slow []ident.Zone
 	for tried := make([]string, 0, nodesPerRound); len(tried) < nodesPerRound && ctx.Err() == nil; {
-		var addr string
-		if addr, request.Spread = r.choose(hash, tried); addr == "" {
+		var node *member
+		if node, request.Spread = r.choose(hash, tried, slow); node == nil {
 			break
 		}
+		addr := node.addr
 		var reply *readReply
 		err = r.watchdog.call(ctx, addr, min(1+read.failures, mostStretch), func(ctx context.Context) (err error) {
 			var payload []byte
@@ -113,6 +115,8 @@ func (r *Reader) round(ctx context.Context, read *reading) (data []byte, err err
 			continue
 		case final(err):
 			return nil, err
+		case wire.Is(err, wire.Busy): // if its way to the bucket is at fault, its zone probably shares that
+			slow = append(slow, node.zone)
 		case errors.Is(err, errBadCopy):
 			if read.badCopies++; read.badCopies == mostBadCopies {
 				return nil, wire.Errorf(wire.Corrupt, "%v", err)
@@ -124,27 +128,26 @@ func (r *Reader) round(ctx context.Context, read *reading) (data []byte, err err
 	return nil, err
 }
 
-// choose returns the node to ask next, or "", and how many it was drawn from. Suspects come last.
-func (r *Reader) choose(hash nameHash, tried []string) (addr string, spread uint8) {
+// choose returns the node to ask next, or nil, and how many it was drawn from. Slow zones come later, and suspects last.
+func (r *Reader) choose(hash nameHash, tried []string, slow []ident.Zone) (node *member, spread uint8) {
 	p := r.adoption.of(r.placements.current(), r.options.Random)
 	untried := func(m *member) bool { return !slices.Contains(tried, m.addr) }
 	trusted := func(m *member) bool { return untried(m) && r.watchdog.trusts(m.addr) }
+	promising := func(m *member) bool { return !slices.Contains(slow, m.zone) && trusted(m) }
 	if spread = r.spreads.get(hash); spread > 0 {
-		copies := p.caching.top(hash, int(spread), func(m *member) bool { return m.zone == r.options.Zone && trusted(m) })
+		copies := p.caching.top(hash, int(spread), func(m *member) bool { return m.zone == r.options.Zone && promising(m) })
 		drawn := len(copies)
-		if drawn == 0 { // the reader is in no zone that caches
-			copies, drawn = p.caching.top(hash, int(spread)*p.zones, trusted), int(spread)
+		if drawn == 0 { // the reader's zone is slow, or does not cache
+			copies, drawn = p.caching.top(hash, int(spread)*p.zones, promising), int(spread)
 		}
 		if len(copies) > 0 {
-			return copies[r.options.Random.IntN(len(copies))].addr, uint8(min(drawn, len(copies)))
+			return copies[r.options.Random.IntN(len(copies))], uint8(min(drawn, len(copies)))
 		}
 	}
-	holder := p.caching.best(hash, trusted)
-	if holder == nil {
-		holder = p.caching.best(hash, untried)
+	for _, eligible := range []func(*member) bool{promising, trusted, untried} {
+		if node = p.caching.best(hash, eligible); node != nil {
+			break
+		}
 	}
-	if holder == nil {
-		return "", 0
-	}
-	return holder.addr, 0
+	return node, 0
 }

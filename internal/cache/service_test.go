@@ -190,6 +190,21 @@ func TestNodeThatAnswersButCannotFetchIsPassedOver(t *testing.T) {
 	})
 }
 
+func TestZoneThatAnswersButCannotFetchCostsOneWait(t *testing.T) {
+	const nodes, chunks = 12, 40
+	withCluster(t, nodes, func(t *testing.T, c *cluster, r *Reader) {
+		for n := 0; n < nodes; n += 3 {
+			c.net.Cut(nodeName(n), "owner")
+		}
+		for n := range chunks {
+			c.flush(n, n+1, 1000)
+			if _, took := c.cost(r, n, n+1); took > 7*time.Second {
+				t.Errorf("chunk %d took %v", n, took)
+			}
+		}
+	})
+}
+
 func TestSlowBucketIsWaitedFor(t *testing.T) {
 	withCluster(t, 4, func(t *testing.T, c *cluster, r *Reader) {
 		c.flush(0, 3, 1<<20)
