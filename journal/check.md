@@ -71,3 +71,30 @@ a file behind that owner's back. That is by design: a restarted replica does not
 The documents had promised service whenever two zones are up, and were corrected. The file is now changed before the crashes.
 
 At 5 PUTs a second the drain took 52 to 143 s, and one write of the burst waited for up to 146 s. No promise limits either.
+
+## What the last checks found
+Each fix was followed by the whole local check again, with the same seeds. No run gave a wrong answer. Every failure was a wait.
+
+| commit | what failed | cause | cure |
+| --- | --- | --- | --- |
+| `769ae50` | zone-pause missed its 4 s, at 4.42 s | A rename had already waited 1.24 s for [the mount's own look-up](kernel-caches.md) of the changing name | `0b72618` |
+| `b95d965` | Simulator seed 4742: changes waited for 12.9 s after the faults were over | The bucket had swallowed a PUT, whose timeout was 16 s. Only changes waited, so the 8 MiB journal was probably full behind it. GETs were hedged, and PUTs were not | `aa70160` |
+| `b95d965` | In virtual time, one zone lost the bucket and then a second died. Calls waited for 22 s to over a minute, in 9 of 12 layouts | The first zone came back into service for the quorum, and was given shards that it could not load | `be4bc26` |
+| `be4bc26` | The same faults on separate machines: three reads waited for 12 to 18 s | That zone was caching again. It answered pings, so a cold read gave its nodes 3, 6 and then 9 s | `41de8aa` |
+
+Seed 4742 failed once in 20 repeats, on older code too: a seed does not fix the order of goroutines. The third row came from
+reading a new feature, and asking what happens when the node that it shuns is needed again. In a form of the test that both could run, the
+code before that feature waited 5.1 s at most, and `b95d965` failed 7 of 12. No scenario of `shoal check` cuts single nodes from the bucket.
+
+**The hard cases on separate machines** ran twice on `b95d965` and twice on `be4bc26`. `watch` cannot reach inside the cluster, so a
+small program beside it did the scenario's part with the woken owner, and timed small calls, which an excuse hides. Not knowing the
+moment of waking, it asked on 100 connections, 200 ms apart. Once its change of the file waited for 69 s behind full journals, and so it
+asked too late. On `b95d965` the drains took 131 and 66 s, and the bursts' longest calls 123 and 64 s.
+
+**Still open.**
+- Under throttling a full journal stops small writes for as long as large ones, for over a minute. In one run a node kept 99 MB dirty
+  for 80 s while the bucket took other PUTs. The cause was not looked for.
+- One call in hard-cases on `41de8aa` lost its lock, though no mount was faulted. The check allows that after 9 s. A run that passes keeps
+  no history, so what held the call up is not known.
+- A mount's descriptors rise for a while, since it keeps up to 128 open in `/proc`. The nodes' heap also rises within the soak's rule. One hour
+  cannot tell that from a slow leak.
