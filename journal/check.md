@@ -96,5 +96,5 @@ asked too late. On `b95d965` the drains took 131 and 66 s, and the bursts' longe
   for 80 s while the bucket took other PUTs. The cause was not looked for.
 - One call in hard-cases on `41de8aa` lost its lock, though no mount was faulted. The check allows that after 9 s. A run that passes keeps
   no history, so what held the call up is not known.
-- A mount's descriptors rise for a while, since it keeps up to 128 open in `/proc`. The nodes' heap also rises within the soak's rule. One hour
-  cannot tell that from a slow leak.
+- A mount's descriptors rise for a while, since it keeps up to 128 open in `/proc`. The heaps and the bucket also rise within the soak's
+  rule, and did so in an earlier hour too. One hour cannot tell that from a slow leak.
