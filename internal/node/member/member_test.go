@@ -223,6 +223,7 @@ func TestPlannerThatWaitsToReadGivesWay(t *testing.T) {
 	simulate(t, 6, 12, func(r *rig) {
 		senior := int(r.planner()[1] - '0')
 		r.running[name(senior)].bucket.cut.Store(true)
+		r.running[name(senior)].bucket.readsCut.Store(true)
 		go func() { // a request that changes nothing is proved by a read
 			_, _, _ = control.Ask.Call(r.Context(), r.operator.Client, name(senior)+":1", &planner.Request{Admit: []string{"nobody"}})
 		}()

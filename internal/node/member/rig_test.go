@@ -135,7 +135,8 @@ type process struct {
 type processBucket struct {
 	*bucket.Memory
 	rig *rig
-	cut atomic.Bool
+	// These hold back its PUTs, and its GETs.
+	cut, readsCut atomic.Bool
 }
 
 func (b *processBucket) Put(ctx context.Context, key string, data []byte, only bucket.Condition) (bucket.ETag, error) {
@@ -156,7 +157,7 @@ func (b *processBucket) Put(ctx context.Context, key string, data []byte, only b
 }
 
 func (b *processBucket) Get(ctx context.Context, key string, part bucket.Range) ([]byte, bucket.ETag, error) {
-	if b.cut.Load() {
+	if b.readsCut.Load() {
 		<-ctx.Done()
 		return nil, "", ctx.Err()
 	}
