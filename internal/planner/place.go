@@ -81,10 +81,10 @@ func (p *plan) pickReplicas(shard ident.Shard, owner *node) []*node {
 	return picked
 }
 
-// possibleOwners returns the open nodes that can load a shard from the bucket, or failing those the next best.
+// possibleOwners returns the nodes that may own a shard, or failing those the next best.
 func (p *plan) possibleOwners() (nodes []*node) {
-	for _, fit := range []func(*node) bool{func(n *node) bool { return n.open() && !n.withoutBucket() }, (*node).open, (*node).alive} {
-		if nodes = slices.DeleteFunc(slices.Clone(p.nodes), func(n *node) bool { return !fit(n) }); len(nodes) > 0 {
+	for _, fit := range []func(*node) bool{(*node).mayOwn, (*node).open, (*node).alive} {
+		if nodes = p.nodesThat(fit); len(nodes) > 0 {
 			break
 		}
 	}

@@ -123,6 +123,9 @@ func (n *node) withoutBucket() bool { return n.alive() && n.report.WithoutBucket
 // open reports whether the node may be given more.
 func (n *node) open() bool { return n.alive() && n.State == config.Active }
 
+// mayOwn reports whether the node is open, and can load a shard from the bucket.
+func (n *node) mayOwn() bool { return n.open() && !n.withoutBucket() }
+
 func newPlan(c *config.Config, view View) *plan {
 	p := &plan{
 		Config:   c,
@@ -241,9 +244,11 @@ func (p *plan) eachShard(yield func(ident.Shard) bool) {
 	}
 }
 
-func (p *plan) openNodes() []*node {
-	return slices.DeleteFunc(slices.Clone(p.nodes), func(n *node) bool { return !n.open() })
+func (p *plan) nodesThat(fit func(*node) bool) []*node {
+	return slices.DeleteFunc(slices.Clone(p.nodes), func(n *node) bool { return !fit(n) })
 }
+
+func (p *plan) openNodes() []*node { return p.nodesThat((*node).open) }
 
 func zoneCount(nodes []*node, counts func(*node) bool) int {
 	zones := map[ident.Zone]bool{}

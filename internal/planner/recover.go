@@ -37,7 +37,7 @@ func (p *plan) recoverShards() {
 		case newest == nil || p.byBoot[newest.Owner].gone() || p.stuck(shard):
 			orphans = append(orphans, shard)
 		case !p.broken(shard):
-		case p.byBoot[newest.Owner].open() && !p.byBoot[newest.Owner].withoutBucket() && p.canSeal(p.byBoot[newest.Owner], shard) &&
+		case p.byBoot[newest.Owner].mayOwn() && p.canSeal(p.byBoot[newest.Owner], shard) &&
 			(newest.Started || newest.Handoff): // a failed takeover goes elsewhere
 			p.takeOver(shard, p.byBoot[newest.Owner])
 		default:
