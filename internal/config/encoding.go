@@ -13,8 +13,10 @@ import (
 // The stored object is the magic, one byte of version, and a gzip stream of the Config. Gzip supplies the checksum,
 // and squeezes out the volume and boot ids that every segment repeats.
 const (
-	magic         = "shoal-config\n"
-	formatVersion = 1
+	magic = "shoal-config\n"
+	// formatVersion stands for all that a tree stores. A node commits an epoch before it stores anything else, so a
+	// release that is too old for any part of a tree refuses its configuration.
+	formatVersion = 2
 	maxPlainBytes = 64 << 20
 )
 
@@ -48,8 +50,8 @@ func decode(object []byte) (*Config, error) {
 	if !ours || len(rest) == 0 {
 		return nil, fmt.Errorf("%w: object %q does not begin as a Shoal configuration does", ErrDamaged, Key)
 	}
-	if rest[0] != formatVersion {
-		return nil, fmt.Errorf("%w: it is version %d, and this release reads version %d; run the release that wrote it",
+	if rest[0] == 0 || rest[0] > formatVersion {
+		return nil, fmt.Errorf("%w: it is version %d, and this release reads up to version %d; run the release that wrote it",
 			ErrVersion, rest[0], formatVersion)
 	}
 	c, err := unpack(rest[1:])

@@ -163,8 +163,8 @@ func Replay(header []byte, set func(key string, value []byte)) error {
 	if _, err := r.UnmarshalMsg(header); err != nil {
 		return fmt.Errorf("the record is damaged: %w", err)
 	}
-	if r.Format != formatVersion {
-		return fmt.Errorf("the record has format %d, but this release reads format %d", r.Format, formatVersion)
+	if r.Format == 0 || r.Format > formatVersion {
+		return fmt.Errorf("the record has format %d, but this release reads up to format %d", r.Format, formatVersion)
 	}
 	for _, w := range r.Writes {
 		if len(w.Value) == 0 {

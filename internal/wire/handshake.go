@@ -16,7 +16,7 @@ import (
 // change this layout.
 const (
 	magic           = "shoal"
-	protocolVersion = 1
+	protocolVersion = 2
 	otherVersion    = "it speaks protocol version"
 	greetingSize    = len(magic) + 2 + 1 + 2
 )
