@@ -22,6 +22,7 @@ const (
 	MaxXattrBytes = 256 << 10 // all names and values of one inode
 	MaxFileLocks  = 4096      // on one inode
 	MaxSlots      = 256       // changes that one client has in flight
+	MaxMoveDepth  = 2048      // levels from where a directory moves to, up to an ancestor of where it was
 	MaxDirPage    = 1024
 	ChunksPerPage = 256
 )

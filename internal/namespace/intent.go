@@ -64,8 +64,8 @@ func (t *Txn) Finish(tx TxID, prepared ident.Pos) (*Intent, error) {
 		return &intent, nil
 	}
 	t.Holds = nil // whatever holds these keys is this intent, or one that commutes with it
-	// A step that only confirmed a name has done its work. It held nothing else, so it might fail if taken again.
-	_, err = t.run(slices.DeleteFunc(slices.Clone(intent.Steps), func(s Step) bool { return s.Entry != nil && s.Entry.onlyConfirms() }))
+	// A step that only confirmed a name or a parent has done its work. It held nothing else, so it might fail if taken again.
+	_, err = t.run(slices.DeleteFunc(slices.Clone(intent.Steps), func(s Step) bool { return s.Pin != nil || s.Entry != nil && s.Entry.onlyConfirms() }))
 	if _, refused := err.(syscall.Errno); refused || err == ErrRaced { //nolint:errorlint // both are returned bare
 		panic(fmt.Sprintf("namespace: shard %d cannot keep its intent %+v: %v", t.shard, intent, err))
 	}

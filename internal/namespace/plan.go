@@ -23,17 +23,12 @@ func (e *UnknownError) Error() string {
 
 // Tell answers a question about this shard.
 func (t *Txn) Tell(q Question) (fact Fact, err error) {
-	switch {
-	case q.Moves:
-		fact.Moves, err = t.Summary.Moves, t.unheld(movesKey)
-	case q.Name != "":
+	if q.Name != "" {
 		fact.Attr, fact.Entry, err = t.Lookup(q.Ino, q.Name)
-	default:
-		var node inode
-		node, err = t.inode(fsop.AccessKey(q.Ino))
-		fact.Attr = node.Attr
+		return fact, err
 	}
-	return fact, err
+	node, err := t.inode(fsop.AccessKey(q.Ino))
+	return Fact{Attr: node.Attr}, err
 }
 
 // planner turns a change of names into steps. It makes every check that needs the user; the steps then need only
@@ -42,6 +37,7 @@ type planner struct {
 	txn  *Txn
 	req  *Request
 	user *fsop.User
+	pins []Step // that the checks so far rest on
 }
 
 func (t *Txn) plan(req *Request) (*Plan, error) {
@@ -63,12 +59,12 @@ func (t *Txn) plan(req *Request) (*Plan, error) {
 	return &Plan{Steps: steps}, err
 }
 
-// learn reads this shard afresh, but the count of moves only once: it must be older than every ancestor seen.
+// learn reads this shard afresh, and other shards once.
 func (p *planner) learn(q Question) (Fact, error) {
 	if fact, known := p.req.Facts[q]; known {
 		return fact, nil
 	}
-	if q.Ino.Shard() != p.txn.shard || q.Moves {
+	if q.Ino.Shard() != p.txn.shard {
 		return Fact{}, &UnknownError{Question: q}
 	}
 	return p.txn.Tell(q)

@@ -7,14 +7,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/shoal-fs/shoal/internal/fsop"
-	"github.com/shoal-fs/shoal/internal/ident"
-	"github.com/shoal-fs/shoal/internal/rule"
 )
-
-// RuleOneMove is the rule that keeps two renames from making a loop between them.
-var RuleOneMove = rule.Declare("directories change parent one at a time")
-
-var movesQuestion = Question{Ino: ident.Root, Moves: true}
 
 func (p *planner) rename(r *fsop.Rename) (*Plan, error) {
 	from, err := p.find(r.Dir, r.Name)
@@ -34,13 +27,10 @@ func (p *planner) rename(r *fsop.Rename) (*Plan, error) {
 	steps, err := p.renameSteps(r, from, to)
 	_, refused := errors.AsType[syscall.Errno](err)
 	if len(p.req.Facts) == 0 || !refused && (err != nil || len(steps) > 0) {
-		return &Plan{Steps: steps}, err
+		return &Plan{Steps: append(p.pinSteps(), steps...)}, err
 	}
 	// To do nothing is an answer too, and the facts behind it may never have been true together.
-	steps = []Step{from.becomes(from.entry), to.becomes(to.entry)}
-	if seen, asked := p.req.Facts[movesQuestion]; asked {
-		steps = append(steps, Step{Ino: ident.Root, Move: &MoveStep{Seen: seen.Moves}})
-	}
+	steps = append(p.pinSteps(), from.becomes(from.entry), to.becomes(to.entry))
 	return &Plan{Steps: steps, Refusal: err}, nil
 }
 
@@ -53,19 +43,11 @@ func (p *planner) renameSteps(r *fsop.Rename, from, to *place) ([]Step, error) {
 		return nil, nil
 	}
 
-	var steps []Step
-	if r.Dir != r.NewDir && (from.isDir() || r.Exchange && to.isDir()) && RuleOneMove.Kept() {
-		seen, err := p.learn(movesQuestion)
-		if err != nil {
-			return nil, err
-		}
-		steps = append(steps, Step{Ino: ident.Root, Move: &MoveStep{Seen: seen.Moves}})
-	}
 	moved, err := p.move(from, to)
 	if err != nil {
 		return nil, err
 	}
-	steps = append(steps, moved, to.becomes(from.entry))
+	steps := []Step{moved, to.becomes(from.entry)}
 	switch {
 	case r.Exchange:
 		back, err := p.move(to, from)
@@ -86,7 +68,7 @@ func (p *planner) move(from, to *place) (Step, error) {
 	reparents := from.isDir() && from.dir.Ino != to.dir.Ino
 	if reparents {
 		step.Links.Parent = to.dir.Ino
-		if err := p.outside(to.dir.Ino, from.entry.Ino); err != nil {
+		if err := p.outside(to, from); err != nil {
 			return step, err
 		}
 	}
@@ -101,23 +83,4 @@ func (p *planner) move(from, to *place) (Step, error) {
 		return step, syscall.EACCES
 	}
 	return step, err
-}
-
-// outside checks that dir is neither tree nor below it.
-func (p *planner) outside(dir, tree ident.Ino) error {
-	for visited := map[ident.Ino]bool{}; dir != ident.Root; {
-		if dir == tree {
-			return syscall.EINVAL
-		}
-		if visited[dir] { // the facts are from different moments
-			return ErrRaced
-		}
-		visited[dir] = true
-		fact, err := p.learn(Question{Ino: dir})
-		if err != nil {
-			return err
-		}
-		dir = fact.Attr.Parent
-	}
-	return nil
 }

@@ -5,22 +5,20 @@ import (
 	"github.com/shoal-fs/shoal/internal/ident"
 )
 
-//go:generate go tool msgp -io=false -tests=false
-//msgp:vartuple Question Fact Step Access EntryStep LinksStep MoveStep TxID Intent Vote Decision
-//msgp:limit arrays:1024
+//go:generate go tool msgp -io=false -tests=false -unexported
+//msgp:vartuple Question Fact Step Access EntryStep LinksStep PinStep countStep TxID Intent Vote Decision
+//msgp:limit arrays:16384
 
-// Question is what planning asks of a shard: an inode, a name in it, or the count of moves.
+// Question is what planning asks of a shard: an inode, or a name in it.
 type Question struct {
-	Ino   ident.Ino
-	Name  string
-	Moves bool
+	Ino  ident.Ino
+	Name string
 }
 
 // Fact answers a Question.
 type Fact struct {
 	Attr  fsop.Attr
 	Entry fsop.Entry
-	Moves uint64
 }
 
 // Step is what a plan does to one inode. Exactly one of its parts is set.
@@ -29,7 +27,8 @@ type Step struct {
 	Birth *fsop.Inode
 	Entry *EntryStep
 	Links *LinksStep
-	Move  *MoveStep
+	Count *countStep
+	Pin   *PinStep
 }
 
 // Access is the part of a directory on which a permission check rests.
@@ -48,8 +47,11 @@ type LinksStep struct {
 	Parent ident.Ino // a directory's new parent, or zero
 }
 
-// MoveStep succeeds only if no directory has changed parent since planning looked for a loop.
-type MoveStep struct{ Seen uint64 }
+// PinStep succeeds only if the directory has this parent, and keeps it there until the plan is over.
+type PinStep struct{ Parent ident.Ino }
+
+// countStep does nothing. An intent of format 1 may have one.
+type countStep struct{ Seen uint64 }
 
 // TxID names one attempt at a plan that spans shards.
 type TxID struct {

@@ -9,7 +9,7 @@ import (
 
 // Size limits for msgp deserialization
 const (
-	zd661e958limitArrays = 1024
+	zd661e958limitArrays = 16384
 )
 
 // MarshalMsg implements msgp.Marshaler
@@ -366,8 +366,8 @@ func (z *EntryStep) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Fact) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 2
+	o = append(o, 0x92)
 	o, err = z.Attr.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Attr")
@@ -378,7 +378,6 @@ func (z *Fact) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Entry")
 		return
 	}
-	o = msgp.AppendUint64(o, z.Moves)
 	return
 }
 
@@ -407,14 +406,6 @@ func (z *Fact) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.Moves, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Moves")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -429,7 +420,7 @@ func (z *Fact) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Fact) Msgsize() (s int) {
-	s = 1 + z.Attr.Msgsize() + z.Entry.Msgsize() + msgp.Uint64Size
+	s = 1 + z.Attr.Msgsize() + z.Entry.Msgsize()
 	return
 }
 
@@ -713,16 +704,20 @@ func (z *LinksStep) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z MoveStep) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *PinStep) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 1
 	o = append(o, 0x91)
-	o = msgp.AppendUint64(o, z.Seen)
+	o, err = z.Parent.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Parent")
+		return
+	}
 	return
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
-func (z *MoveStep) UnmarshalMsg(bts []byte) (o []byte, err error) {
+func (z *PinStep) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	var zb0001 uint32
 	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
@@ -730,9 +725,9 @@ func (z *MoveStep) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		return
 	}
 	for zb0001 > 0 {
-		z.Seen, bts, err = msgp.ReadUint64Bytes(bts)
+		bts, err = z.Parent.UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Seen")
+			err = msgp.WrapError(err, "Parent")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -751,23 +746,22 @@ func (z *MoveStep) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z MoveStep) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size
+func (z *PinStep) Msgsize() (s int) {
+	s = 1 + z.Parent.Msgsize()
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *Question) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 2
+	o = append(o, 0x92)
 	o, err = z.Ino.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Ino")
 		return
 	}
 	o = msgp.AppendString(o, z.Name)
-	o = msgp.AppendBool(o, z.Moves)
 	return
 }
 
@@ -796,14 +790,6 @@ func (z *Question) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.Moves, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Moves")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -818,15 +804,15 @@ func (z *Question) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Question) Msgsize() (s int) {
-	s = 1 + z.Ino.Msgsize() + msgp.StringPrefixSize + len(z.Name) + msgp.BoolSize
+	s = 1 + z.Ino.Msgsize() + msgp.StringPrefixSize + len(z.Name)
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *Step) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o, err = z.Ino.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Ino")
@@ -862,12 +848,23 @@ func (z *Step) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
-	if z.Move == nil {
+	if z.Count == nil {
 		o = msgp.AppendNil(o)
 	} else {
 		// array header, size 1
 		o = append(o, 0x91)
-		o = msgp.AppendUint64(o, z.Move.Seen)
+		o = msgp.AppendUint64(o, z.Count.Seen)
+	}
+	if z.Pin == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		// array header, size 1
+		o = append(o, 0x91)
+		o, err = z.Pin.Parent.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Pin", "Parent")
+			return
+		}
 	}
 	return
 }
@@ -977,27 +974,64 @@ func (z *Step) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if err != nil {
 				return
 			}
-			z.Move = nil
+			z.Count = nil
 		} else {
-			if z.Move == nil {
-				z.Move = new(MoveStep)
+			if z.Count == nil {
+				z.Count = new(countStep)
 			}
 			var zb0003 uint32
 			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Move")
+				err = msgp.WrapError(err, "Count")
 				return
 			}
 			for zb0003 > 0 {
-				z.Move.Seen, bts, err = msgp.ReadUint64Bytes(bts)
+				z.Count.Seen, bts, err = msgp.ReadUint64Bytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Move", "Seen")
+					err = msgp.WrapError(err, "Count", "Seen")
 					return
 				}
 				if zb0003--; zb0003 == 0 {
 					break
 				}
 				for ; zb0003 > 0; zb0003-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Pin = nil
+		} else {
+			if z.Pin == nil {
+				z.Pin = new(PinStep)
+			}
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Pin")
+				return
+			}
+			for zb0004 > 0 {
+				bts, err = z.Pin.Parent.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Pin", "Parent")
+					return
+				}
+				if zb0004--; zb0004 == 0 {
+					break
+				}
+				for ; zb0004 > 0; zb0004-- {
 					bts, err = msgp.Skip(bts)
 					if err != nil {
 						err = msgp.WrapError(err)
@@ -1039,10 +1073,15 @@ func (z *Step) Msgsize() (s int) {
 	} else {
 		s += 1 + msgp.Int8Size + z.Links.Parent.Msgsize()
 	}
-	if z.Move == nil {
+	if z.Count == nil {
 		s += msgp.NilSize
 	} else {
 		s += 1 + msgp.Uint64Size
+	}
+	if z.Pin == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + z.Pin.Parent.Msgsize()
 	}
 	return
 }
@@ -1188,5 +1227,49 @@ func (z *Vote) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Vote) Msgsize() (s int) {
 	s = 1 + z.Shard.Msgsize() + z.Prepared.Msgsize() + z.Named.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z countStep) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 1
+	o = append(o, 0x91)
+	o = msgp.AppendUint64(o, z.Seen)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *countStep) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Seen, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Seen")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z countStep) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size
 	return
 }

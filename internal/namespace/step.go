@@ -13,9 +13,6 @@ import (
 // ErrRaced means that something changed between planning and doing. Plan again, with no old facts.
 var ErrRaced = errors.New("the tree changed while the request was being planned")
 
-// movesKey lets an intent hold back Summary.Moves. Nobody leases it.
-var movesKey = fsop.Key{Ino: ident.Root}
-
 const permissionBits = 0o7777
 
 // Plan is a change of names, as steps that each touch one shard and take effect together.
@@ -55,8 +52,9 @@ func (t *Txn) run(steps []Step) (named fsop.Attr, err error) {
 			if attr, err = t.relink(step.Ino, step.Links); step.Links.Add > 0 {
 				named = attr
 			}
-		case step.Move != nil:
-			err = t.countMove(step.Move)
+		case step.Pin != nil:
+			err = t.confirmParent(step.Ino, step.Pin)
+			t.outdate(pinKey(step.Ino))
 		}
 		if _, refused := errors.AsType[syscall.Errno](err); refused {
 			err = cmp.Or(t.Confirm(steps[i+1:]), err)
@@ -137,6 +135,9 @@ func (t *Txn) setEntry(ino ident.Ino, step *EntryStep) error {
 
 func (t *Txn) relink(ino ident.Ino, step *LinksStep) (fsop.Attr, error) {
 	node, err := t.inode(fsop.AttrKey(ino))
+	if err == nil && step.Parent != 0 {
+		err = t.unheld(pinKey(ino))
+	}
 	switch {
 	case step.Add <= 0 && (errors.Is(err, syscall.ESTALE) || err == nil && node.Nlink == 0):
 		// The inode is gone for good. So the entry's step finds its name gone too, unless a salvage left that behind.
@@ -174,16 +175,4 @@ func (t *Txn) checkEmpty(dir ident.Ino) error {
 		return syscall.ENOTEMPTY
 	}
 	return err
-}
-
-func (t *Txn) countMove(step *MoveStep) error {
-	if err := t.unheld(movesKey); err != nil {
-		return err
-	}
-	if t.Summary.Moves != step.Seen {
-		return ErrRaced
-	}
-	t.Summary.Moves++
-	t.outdate(movesKey)
-	return nil
 }

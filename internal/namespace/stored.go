@@ -95,5 +95,5 @@ type Summary struct {
 	PackedBytes  int64
 	LiveBytes    int64     // of PackedBytes
 	Forgotten    ident.Pos // the newest answer that has been dropped
-	Moves        uint64    // on shard 0: how many directories have changed parent, anywhere
+	Unused       uint64    // format 1 counted moves here
 }

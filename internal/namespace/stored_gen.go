@@ -94,7 +94,7 @@ func (z *Summary) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Forgotten")
 		return
 	}
-	o = msgp.AppendUint64(o, z.Moves)
+	o = msgp.AppendUint64(o, z.Unused)
 	return
 }
 
@@ -163,9 +163,9 @@ func (z *Summary) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.Moves, bts, err = msgp.ReadUint64Bytes(bts)
+		z.Unused, bts, err = msgp.ReadUint64Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Moves")
+			err = msgp.WrapError(err, "Unused")
 			return
 		}
 		if zb0001--; zb0001 == 0 {

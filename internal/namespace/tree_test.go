@@ -128,7 +128,7 @@ func TestCrossedRenamesMakeNoLoop(t *testing.T) {
 	if bothSucceed() {
 		t.Error("each directory is now inside the other")
 	}
-	defer RuleOneMove.Omit()()
+	defer RulePinAncestors.Omit()()
 	if !bothSucceed() {
 		t.Error("the check does not depend on the rule")
 	}
