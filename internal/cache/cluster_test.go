@@ -52,7 +52,7 @@ func newCluster(t testing.TB, nodes int) *cluster {
 		Shards:  []config.Shard{{Segments: []config.Segment{{Owner: 1}}}},
 	}
 	c.ownerTier = c.newTier()
-	c.ownerStore = must(c.ownerTier.Open(0, 1, nil))
+	c.ownerStore = must(c.ownerTier.Open(t.Context(), 0, 1, nil))
 	server := wire.NewServer(wire.ServerOptions{Credential: c.credential(creds.Node)})
 	fsop.Locate.Handle(server, c.locate)
 	c.serve("owner", server)

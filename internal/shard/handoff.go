@@ -108,7 +108,7 @@ func (o *owner) warm(addr string, manifest []byte) error {
 	if err != nil {
 		return err
 	}
-	store, err := o.host.Tier.Open(o.id, o.epoch, manifest)
+	store, err := o.host.Tier.Open(ctx, o.id, o.epoch, manifest)
 	if err != nil {
 		return err
 	}

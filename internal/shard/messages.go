@@ -12,7 +12,7 @@ import (
 //go:generate go tool msgp -io=false -tests=false -unexported
 //msgp:vartuple prepareRequest prepareReply finishRequest outcomeRequest outcomeReply
 //msgp:vartuple handoffRequest previewReply copyReply runRequest yieldReply
-//msgp:limit arrays:1024
+//msgp:limit arrays:16384
 
 type prepareRequest struct {
 	Shard ident.Shard
@@ -51,9 +51,9 @@ type handoffRequest struct {
 }
 
 type previewReply struct {
-	Manifest []byte
-	Large    bool // the state is worth copying ahead
-	Holders  int  // who will have to follow the shard
+	Manifest []byte `msg:",limit=16777216"` // one of format 1 has all its levels
+	Large    bool   // the state is worth copying ahead
+	Holders  int    // who will have to follow the shard
 }
 
 // copySerial numbers an owner's copies of its state from 1.

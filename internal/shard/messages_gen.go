@@ -10,7 +10,7 @@ import (
 
 // Size limits for msgp deserialization
 const (
-	z2c18a699limitArrays = 1024
+	z2c18a699limitArrays = 16384
 )
 
 // MarshalMsg implements msgp.Marshaler
@@ -593,7 +593,7 @@ func (z *previewReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Manifest")
 			return
 		}
-		if zb0002 > z2c18a699limitArrays {
+		if zb0002 > 16777216 {
 			err = msgp.ErrLimitExceeded
 			return
 		}

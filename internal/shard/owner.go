@@ -95,7 +95,7 @@ func (o *owner) takeOver() (err error) {
 	if o.log, err = o.host.Journal.Takeover(o.ctx, o.id, o.epoch); err != nil {
 		return fmt.Errorf("taking over the log: %w", err)
 	}
-	if o.store, err = o.host.Tier.Open(o.id, o.epoch, o.log.LastCheckpoint().Manifest); err != nil {
+	if o.store, err = o.host.Tier.Open(o.ctx, o.id, o.epoch, o.log.LastCheckpoint().Manifest); err != nil {
 		return fmt.Errorf("opening the checkpoint: %w", err)
 	}
 	err = o.log.Replay(o.ctx, func(pos ident.Pos, header []byte) error {

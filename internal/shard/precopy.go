@@ -12,8 +12,8 @@ import (
 )
 
 const (
-	// smallOverlay is the most state that is worth sending inside the pause. More is copied ahead.
-	smallOverlay = 64 << 10
+	// smallExport is the most state that is worth sending inside the pause. More is copied ahead.
+	smallExport = 64 << 10
 	// copiesAtOnce keeps the copies to one node from queueing in front of the shards that are paused.
 	copiesAtOnce = 4
 	copyPatience = 2 * time.Second

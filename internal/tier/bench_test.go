@@ -45,7 +45,7 @@ func BenchmarkGrowth(b *testing.B) {
 				const count = 3_000_000
 				memory := bucket.NewMemory(bucket.MemoryOptions{})
 				tier := newTier(memory, Options{})
-				s := must(tier.Open(testShard, 1, nil))
+				s := must(tier.Open(b.Context(), testShard, 1, nil))
 				var most, last uint64
 				for n := range count {
 					if s.Put(testKey(n*scatter%count), testValue(n)); n%20_000 == 19_999 {

@@ -38,7 +38,7 @@ func TestShortObjectsAndRefusedKeysEndTheRetries(t *testing.T) {
 		if got := must(tier.ReadPack(ctx, testShard, pack.Object())); len(got.Sound) != 2 || len(got.Damaged) != 1 {
 			t.Errorf("the short pack has %d sound and %d damaged chunks", len(got.Sound), len(got.Damaged))
 		}
-		if _, err := get(ctx, must(newTier(b, Options{}).Open(testShard, 2, manifest)), testKey(0)); !wire.Is(err, wire.Corrupt) {
+		if _, err := get(ctx, must(newTier(b, Options{}).Open(t.Context(), testShard, 2, manifest)), testKey(0)); !wire.Is(err, wire.Corrupt) {
 			t.Errorf("a short run gives %v", err)
 		}
 		b.SetOptions(bucket.MemoryOptions{Denied: true})
@@ -57,7 +57,7 @@ func TestAnyFlippedBitOfARunIsFoundAndHarmless(t *testing.T) {
 	for offset := 0; offset < len(good); offset += 97 {
 		overwrite(t, b, object, good)
 		flipBit(t, b, object, offset)
-		cold := must(newTier(b, Options{}).Open(testShard, 2, manifest))
+		cold := must(newTier(b, Options{}).Open(t.Context(), testShard, 2, manifest))
 		if all, _, err := scan(ctx, cold, "", ""); err != nil || len(all) != 400 {
 			t.Fatalf("with a flip at %d a scan gives %d keys and %v", offset, len(all), err)
 		}
@@ -74,13 +74,13 @@ func TestWritesGoOnAboveARunThatIsLost(t *testing.T) {
 	options := Options{RunBytes: 64 << 10}
 	s, manifest := filled(t, newTier(b, options), 50)
 	check(t, s.tier.Delete(ctx, testShard, s.Runs()))
-	s = must(newTier(b, options).Open(testShard, 2, manifest))
+	s = must(newTier(b, options).Open(t.Context(), testShard, 2, manifest))
 	for n := 1; n < 1000; n += 2 {
 		if s.Put(testKey(n%100+n/100*1000), testValue(n)); n%50 == 1 || n == 999 {
 			manifest = checkpoint(t, s)
 		}
 	}
-	s = must(newTier(b, options).Open(testShard, 3, manifest))
+	s = must(newTier(b, options).Open(t.Context(), testShard, 3, manifest))
 	if value, err := get(ctx, s, testKey(7)); err != nil || !bytes.Equal(value, testValue(7)) {
 		t.Errorf("a new key gives %q and %v", value, err)
 	}
@@ -115,7 +115,7 @@ func TestTheLastCheckpointIsFoundFromTheBucketAlone(t *testing.T) {
 	if seal := must(tier.FindCheckpoint(ctx, testShard)); seal != nil {
 		t.Error("an empty shard has a checkpoint")
 	}
-	s := must(tier.Open(testShard, 1, nil))
+	s := must(tier.Open(t.Context(), testShard, 1, nil))
 	for round := range 40 {
 		for n := range 300 {
 			if key := testKey(n + round%20*300); round < 20 {
@@ -136,7 +136,7 @@ func TestJoinedLoadsShareOneWait(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		b := bucket.NewMemory(slowBucket)
 		_, manifest := filled(t, newTier(b, Options{}), 50_000)
-		s := must(newTier(b, Options{}).Open(testShard, 2, manifest))
+		s := must(newTier(b, Options{}).Open(t.Context(), testShard, 2, manifest))
 		loads, err := warmly(t.Context(), func() error {
 			var all *Cold
 			for n := 0; n < 100_000; n += 1000 {

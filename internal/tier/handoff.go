@@ -21,7 +21,8 @@ const (
 	peerTimeout  = 2 * time.Second
 )
 
-// Export returns the whole store for its next owner: the manifest, then the overlay as a block. No Write may be running.
+// Export returns the whole store for its next owner: the manifest with its levels, then the overlay as a block.
+// No Write may be running.
 func (s *Store) Export() []byte {
 	base := s.base.Load()
 	return s.export(base.manifest, append(overlays{s.active}, base.frozen...))
@@ -33,8 +34,11 @@ func (s *Snapshot) Export() []byte { return s.store.export(s.manifest, s.changes
 func (s *Store) export(m *manifest, changes overlays) []byte {
 	b := blockBuilder{entries: make([]byte, 0, changes.size(1))}
 	changes.flatten(b.add)
-	return append(m.encode(), b.finish(exportID(s.shard)).stored...)
+	return append(m.encodeWhole(), b.finish(exportID(s.shard)).stored...)
 }
+
+// ExportBytes estimates the size of an Export.
+func (s *Store) ExportBytes() int { return s.OverlayBytes() + s.base.Load().Msgsize() }
 
 func exportID(shard ident.Shard) BlockID { return BlockID{Run: uint64(shard)} }
 
@@ -61,10 +65,6 @@ func (t *Tier) Import(shard ident.Shard, epoch ident.Epoch, exported []byte) (*S
 // quarter of the memory. It asks fetch, unless that is nil or has failed, and otherwise the bucket. It passes over runs
 // that have been deleted since the manifest was written.
 func (t *Tier) Warm(ctx context.Context, shard ident.Shard, manifest []byte, fetch func(context.Context, chunk.Object, bucket.Range) ([]byte, error)) error {
-	m, _, err := decodeManifest(manifest)
-	if err != nil {
-		return fmt.Errorf("warm shard %d: %w", shard, err)
-	}
 	var peerFailed atomic.Bool
 	peer := func(ctx context.Context, r *run, part bucket.Range) []byte {
 		if fetch == nil || peerFailed.Load() {
@@ -77,6 +77,13 @@ func (t *Tier) Warm(ctx context.Context, shard ident.Shard, manifest []byte, fet
 			peerFailed.Store(true)
 		}
 		return body
+	}
+
+	catalog := t.newLoader(shard)
+	catalog.peer = peer
+	m, err := catalog.manifest(ctx, manifest)
+	if err != nil {
+		return fmt.Errorf("warm shard %d: %w", shard, neededRun(err))
 	}
 
 	loads, ctx := errgroup.WithContext(ctx)

@@ -96,7 +96,7 @@ func testValue(n int) []byte { return fmt.Appendf(nil, "value of %030d", n) }
 
 // filled returns a store of the even keys below 2*count, written in several scattered batches, and its manifest.
 func filled(t testing.TB, tier *Tier, count int) (s *Store, manifest []byte) {
-	s = must(tier.Open(testShard, 1, nil))
+	s = must(tier.Open(t.Context(), testShard, 1, nil))
 	for i := range count {
 		n := i * 7919 % count * 2
 		s.Put(testKey(n), testValue(n))

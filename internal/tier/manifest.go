@@ -11,7 +11,7 @@ import (
 //msgp:limit arrays:1048576
 
 const (
-	manifestVersion = 1
+	manifestVersion = 2 // version 1 is the same, and never has a catalog
 	levelCount      = 7
 )
 
@@ -20,6 +20,8 @@ const (
 type manifest struct {
 	Levels [levelCount]level
 	Digest []byte // what the writer said of these runs' content
+	// Catalog, if set, is a run that lists the levels.
+	Catalog *run
 }
 
 // level is a list of runs in order of their keys, which do not overlap.
@@ -36,7 +38,15 @@ type run struct {
 	Tombstones  uint32
 }
 
-func (m *manifest) encode() []byte {
+// encode leaves out the levels if the catalog has them.
+func (m manifest) encode() []byte {
+	if m.Catalog != nil {
+		m.Levels = [levelCount]level{}
+	}
+	return m.encodeWhole()
+}
+
+func (m *manifest) encodeWhole() []byte {
 	encoded, _ := m.MarshalMsg([]byte{manifestVersion}) // appending plain fields cannot fail
 	return encoded
 }
@@ -46,24 +56,36 @@ func decodeManifest(encoded []byte) (m manifest, rest []byte, err error) {
 	if len(encoded) == 0 {
 		return m, nil, nil
 	}
-	if encoded[0] != manifestVersion {
+	if encoded[0] < 1 || encoded[0] > manifestVersion {
 		return m, nil, unknownVersion("the manifest", encoded[0], manifestVersion)
 	}
 	if rest, err = m.UnmarshalMsg(encoded[1:]); err != nil {
 		return m, nil, damaged("the manifest cannot be decoded: %v", err)
 	}
+	return m, rest, m.check()
+}
+
+func (m *manifest) check() error {
+	for r := range m.runs {
+		if r.First > r.Last || r.IndexOffset >= r.Size {
+			return damaged("the manifest's entry for run %v is out of bounds", r.Object)
+		}
+	}
 	for _, runs := range m.Levels {
-		for i, r := range runs {
-			if r.First > r.Last || r.IndexOffset >= r.Size || i > 0 && runs[i-1].Last >= r.First {
-				return m, nil, damaged("the manifest's entry for run %v is out of order or out of bounds", r.Object)
+		for i := 1; i < len(runs); i++ {
+			if runs[i-1].Last >= runs[i].First {
+				return damaged("the manifest's entry for run %v is out of order", runs[i].Object)
 			}
 		}
 	}
-	return m, rest, nil
+	return nil
 }
 
-// runs yields every run, the newest level first.
+// runs yields every run: the catalog, and then the levels, the newest first.
 func (m *manifest) runs(yield func(*run) bool) {
+	if m.Catalog != nil && !yield(m.Catalog) {
+		return
+	}
 	for _, runs := range m.Levels {
 		for i := range runs {
 			if !yield(&runs[i]) {

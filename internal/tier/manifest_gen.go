@@ -65,8 +65,8 @@ func (z level) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *manifest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendArrayHeader(o, uint32(levelCount))
 	for za0001 := range z.Levels {
 		o = msgp.AppendArrayHeader(o, uint32(len(z.Levels[za0001])))
@@ -79,6 +79,15 @@ func (z *manifest) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendBytes(o, z.Digest)
+	if z.Catalog == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Catalog.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Catalog")
+			return
+		}
+	}
 	return
 }
 
@@ -152,6 +161,25 @@ func (z *manifest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Catalog = nil
+		} else {
+			if z.Catalog == nil {
+				z.Catalog = new(run)
+			}
+			bts, err = z.Catalog.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Catalog")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -174,6 +202,11 @@ func (z *manifest) Msgsize() (s int) {
 		}
 	}
 	s += msgp.BytesPrefixSize + len(z.Digest)
+	if z.Catalog == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Catalog.Msgsize()
+	}
 	return
 }
 

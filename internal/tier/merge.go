@@ -82,6 +82,11 @@ func (m *merger) takeNewest(ctx context.Context, ending []byte) (put func() erro
 
 // seal ends a Write with the PUT that carries its manifest. All its other runs are in the bucket by then.
 func (m *merger) seal(ctx context.Context, note []byte) error {
+	if len(m.written) > 0 {
+		if err := m.recatalog(ctx); err != nil {
+			return err
+		}
+	}
 	return m.takeNewest(ctx, encodeSeal(m.store.shard, m.manifest.encode(), note))()
 }
 

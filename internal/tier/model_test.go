@@ -98,7 +98,7 @@ func runModel(t *testing.T, seed uint64) error {
 	faults := slowBucket
 	faults.Seed, faults.LostRequests, faults.LostReplies, faults.Stalls, faults.CorruptBodies = seed, 0.02, 0.02, 0.005, 0.005
 	m := &model{t: t, random: rand.New(rand.NewPCG(seed, 0)), bucket: bucket.NewMemory(faults), want: map[string]string{}}
-	m.store = must(m.newNode().Open(testShard, 1, nil))
+	m.store = must(m.newNode().Open(t.Context(), testShard, 1, nil))
 	for range 60 {
 		m.change(1 << m.random.IntN(11))
 		switch m.random.IntN(8) {
@@ -107,7 +107,7 @@ func runModel(t *testing.T, seed uint64) error {
 			m.store = must(next.Import(testShard, m.epoch, m.store.Export()))
 		case 1:
 			next := m.newNode()
-			m.store = must(next.Open(testShard, m.epoch, checkpoint(t, m.store)))
+			m.store = must(next.Open(t.Context(), testShard, m.epoch, checkpoint(t, m.store)))
 		case 2, 3, 4:
 			if err := m.writeInBackground(); err != nil {
 				return err

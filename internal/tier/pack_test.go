@@ -18,7 +18,7 @@ import (
 )
 
 func packOf(t testing.TB, tier *Tier, sizes ...int) *Pack {
-	pack := must(tier.Open(testShard, 1, nil)).NewPack()
+	pack := must(tier.Open(t.Context(), testShard, 1, nil)).NewPack()
 	for i, size := range sizes {
 		name := chunk.Name{Ino: ident.NewIno(testShard, ident.Pos(i)), Index: 3, Version: 9}
 		pack.Add(name, chunk.AddSums(name, bytes.Repeat([]byte{byte(i)}, size)))

@@ -76,7 +76,8 @@ func (t *Tier) FindCheckpoint(ctx context.Context, shard ident.Shard) (*Seal, er
 		if seal == nil {
 			continue
 		}
-		m, _, err := decodeManifest(seal.Manifest)
+		m, err := t.newLoader(shard).manifest(ctx, seal.Manifest)
+		err = neededRun(err)
 		for r := range m.runs {
 			if sizes[r.Object] == 0 {
 				err = damaged("the checkpoint in %s needs %s, which is missing", Key(shard, object), Key(shard, r.Object))

@@ -31,8 +31,8 @@ func (s *Snapshot) RunBytes() (total int64) {
 
 // RunCount returns the number of the snapshot's runs.
 func (s *Snapshot) RunCount() (count int) {
-	for _, runs := range &s.Levels {
-		count += len(runs)
+	for range s.runs {
+		count++
 	}
 	return count
 }
@@ -52,6 +52,16 @@ func (d RunDamage) LosesKeys() bool { return !d.Mended && d.Last != "" }
 // Walk calls fn in order for each key with from <= key < to. It reads each run from the bucket, past all caches, checks
 // all of it, and holds one run of each level at a time. Within damage that is not mended, keys may be missing or outdated.
 func (s *Snapshot) Walk(ctx context.Context, from, to string, fn func(key string, value []byte)) (damage []RunDamage, _ error) {
+	if s.Catalog != nil && from == "" {
+		_, found, err := s.inspect(ctx, s.Catalog)
+		if err != nil {
+			return nil, err
+		}
+		for _, d := range found {
+			d.First, d.Last = "", "" // the store has its levels in memory, and its next Write lists them afresh
+			damage = append(damage, d)
+		}
+	}
 	entries := s.changes.cursor(from)
 	for _, runs := range &s.Levels {
 		var blocks []block

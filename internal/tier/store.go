@@ -1,6 +1,7 @@
 package tier
 
 import (
+	"context"
 	"fmt"
 	"strings"
 	"sync/atomic"
@@ -29,13 +30,11 @@ type base struct {
 }
 
 // Open returns the store that a manifest describes, for its owner in epoch. An empty manifest is an empty store.
-func (t *Tier) Open(shard ident.Shard, epoch ident.Epoch, manifest []byte) (*Store, error) {
-	m, rest, err := decodeManifest(manifest)
-	if err == nil && len(rest) > 0 {
-		err = damaged("%d stray bytes follow the manifest", len(rest))
-	}
+// It waits only for a catalog.
+func (t *Tier) Open(ctx context.Context, shard ident.Shard, epoch ident.Epoch, manifest []byte) (*Store, error) {
+	m, err := t.newLoader(shard).manifest(ctx, manifest)
 	if err != nil {
-		return nil, fmt.Errorf("open shard %d: %w", shard, err)
+		return nil, fmt.Errorf("open shard %d: %w", shard, neededRun(err))
 	}
 	return t.newStore(shard, epoch, &m, &overlay{}), nil
 }

@@ -18,7 +18,7 @@ import (
 func TestSmallStoreCostsOnePutAndOneGet(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		b := bucket.NewMemory(slowBucket)
-		s := must(newTier(b, Options{}).Open(testShard, 1, nil))
+		s := must(newTier(b, Options{}).Open(t.Context(), testShard, 1, nil))
 		var manifest []byte
 		for n := range 5000 {
 			if s.Put(testKey(n), testValue(n)); n%1000 == 999 {
@@ -29,7 +29,7 @@ func TestSmallStoreCostsOnePutAndOneGet(t *testing.T) {
 		if _, loads, _ := scan(t.Context(), s, "", ""); loads != 0 {
 			t.Errorf("a run just written took %d loads", loads)
 		}
-		next := must(newTier(b, Options{}).Open(testShard, 2, manifest))
+		next := must(newTier(b, Options{}).Open(t.Context(), testShard, 2, manifest))
 		var readers sync.WaitGroup
 		for n := range 100 {
 			readers.Go(func() {
@@ -88,7 +88,7 @@ func TestQueueLeavesNoTombstones(t *testing.T) {
 
 func TestWriteLeavesUntouchedRunsAlone(t *testing.T) {
 	tier := newTier(bucket.NewMemory(bucket.MemoryOptions{}), Options{RunBytes: 16 << 10})
-	s := must(tier.Open(testShard, 1, nil))
+	s := must(tier.Open(t.Context(), testShard, 1, nil))
 	var most, last uint64
 	for n := range 50_000 {
 		if s.Put(testKey(n), testValue(n)); n%100 == 99 {
@@ -105,14 +105,14 @@ func TestWriteLeavesUntouchedRunsAlone(t *testing.T) {
 func TestDamagedAndMissingRuns(t *testing.T) {
 	ctx, b := t.Context(), bucket.NewMemory(bucket.MemoryOptions{})
 	blocks := &mapBlocks{}
-	s := must(newTier(b, Options{Blocks: blocks}).Open(testShard, 1, nil))
+	s := must(newTier(b, Options{Blocks: blocks}).Open(t.Context(), testShard, 1, nil))
 	for n := range 2000 {
 		s.Put(testKey(n), testValue(n))
 	}
 	manifest := checkpoint(t, s)
 	object := s.Runs()[0]
 	read := func(options Options, n int) error {
-		value, err := get(ctx, must(newTier(b, options).Open(testShard, 2, manifest)), testKey(n))
+		value, err := get(ctx, must(newTier(b, options).Open(t.Context(), testShard, 2, manifest)), testKey(n))
 		if err == nil && !bytes.Equal(value, testValue(n)) {
 			t.Errorf("key %d is %q", n, value)
 		}
@@ -159,7 +159,7 @@ func TestLoadOfARunDeletedMeanwhileStartsOver(t *testing.T) {
 		b := gatedBucket{bucket.NewMemory(bucket.MemoryOptions{}), make(chan struct{}), make(chan struct{}, 1)}
 		options := Options{RunBytes: 64 << 10}
 		old, manifest := filled(t, newTier(b, options), 500)
-		s := must(newTier(b, options).Open(testShard, 2, manifest))
+		s := must(newTier(b, options).Open(t.Context(), testShard, 2, manifest))
 		_, err := s.Get(testKey(400))
 		cold, _ := errors.AsType[*Cold](err)
 		loaded := make(chan error)
@@ -204,7 +204,7 @@ func TestWarmPrefersThePreviousOwner(t *testing.T) {
 			if gets := next.Stats().Gets; (gets == 0) != (name == "sound") {
 				t.Errorf("%s owner: %d GETs", name, gets)
 			}
-			for r := range must(next.Open(testShard, 2, manifest)).base.Load().runs {
+			for r := range must(next.Open(t.Context(), testShard, 2, manifest)).base.Load().runs {
 				if next.memory.find(r.indexID()) == nil {
 					t.Errorf("%s owner: the index of %v is cold", name, r.Object)
 				}
@@ -217,13 +217,13 @@ func TestReopeningInAnEpochReusesNoName(t *testing.T) {
 	tier := newTier(bucket.NewMemory(bucket.MemoryOptions{}), Options{})
 	s, _ := filled(t, tier, 1)
 	s.Close()
-	if object := must(tier.Open(testShard, 1, nil)).NewPack().Object(); object.Seq != 2 {
+	if object := must(tier.Open(t.Context(), testShard, 1, nil)).NewPack().Object(); object.Seq != 2 {
 		t.Errorf("the pack after one run is %v", object)
 	}
 }
 
 func TestUnknownVersionsAreRefused(t *testing.T) {
-	_, err := newTier(nil, Options{}).Open(testShard, 1, []byte{9})
+	_, err := newTier(nil, Options{}).Open(t.Context(), testShard, 1, []byte{9})
 	if err == nil || !strings.Contains(err.Error(), "version 9") {
 		t.Errorf("manifest: %v", err)
 	}

@@ -53,7 +53,7 @@ func Files(ctx context.Context, b bucket.Bucket, counts map[ident.Ino]int) error
 	for shard, dirs := range byShard {
 		group.Go(func() (err error) {
 			p := &planter{objects: objects, shard: shard, base: &draft.Shards[shard].Base, client: ident.Mint[ident.Client](random)}
-			if p.store, err = objects.Open(shard, draft.Epoch, p.base.Manifest); err != nil {
+			if p.store, err = objects.Open(groupCtx, shard, draft.Epoch, p.base.Manifest); err != nil {
 				return err
 			}
 			defer p.store.Close()
