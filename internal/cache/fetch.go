@@ -8,16 +8,18 @@ import (
 
 	"github.com/shoal-fs/shoal/internal/chunk"
 	"github.com/shoal-fs/shoal/internal/fsop"
+	"github.com/shoal-fs/shoal/internal/limit"
 	"github.com/shoal-fs/shoal/internal/wire"
 )
 
 const (
-	mostFlights   = 4096
 	spreadStretch = 4
 	fanOut        = 3
 	// A fetch outlives its readers for up to flightTimeout, so that one who comes back finds it further along.
 	flightTimeout = 30 * time.Second
 )
+
+var mostFlights = limit.Declare("chunks that a node fetches at once", 4096, 1)
 
 // flight is one fetch, which all who miss the same chunk wait for. An owner's fetch has a location, and so is apart
 // from those that may be waiting for that owner.
@@ -77,7 +79,7 @@ func (s *Service) join(wanted fillRequest, askPrevious bool) (*flight, error) {
 		return nil, wire.Errorf(wire.Busy, "node %s is stopping", s.self.name)
 	}
 	// Owners have room of their own, since the other flights may all be waiting for them.
-	if len(s.flights) >= 2*mostFlights || len(s.flights) >= mostFlights && wanted.Location == (chunk.Location{}) {
+	if mostFlights.Reached(len(s.flights)/2) || mostFlights.Reached(len(s.flights)) && wanted.Location == (chunk.Location{}) {
 		return nil, wire.Errorf(wire.Busy, "node %s is fetching too many chunks", s.self.name)
 	}
 	f := &flight{done: make(chan struct{})}

@@ -4,17 +4,21 @@ import (
 	"math"
 	"sync"
 	"time"
+
+	"github.com/shoal-fs/shoal/internal/limit"
 )
 
 const (
-	// copyBytesPerSecond is the demand for a chunk that earns it one more copy. A read counts as at least leastReadCost.
-	copyBytesPerSecond = 16 << 20
-	leastReadCost      = 32 << 10
-	heatSlots          = 4096
+	// A read counts as at least leastReadCost.
+	leastReadCost = 32 << 10
+	heatSlots     = 4096
 
 	spreadSlots = 256
 	spreadFor   = time.Minute
 )
+
+// copyBytesPerSecond is the demand for a chunk that earns it one more copy.
+var copyBytesPerSecond = limit.Declare[int64]("demand that spreads a chunk", 16<<20, 16<<10)
 
 // heat estimates a node's recent demand for its most wanted chunks. Chunks that share a slot wear each other down, so
 // the hottest keeps it.
@@ -43,7 +47,7 @@ func (h *heat) note(hash nameHash, bytes int) (copies float64) {
 	default:
 		slot.hash, slot.bytes = hash, cost
 	}
-	return slot.bytes / copyBytesPerSecond
+	return copyBytesPerSecond.Multiples(slot.bytes)
 }
 
 // deservedSpread turns one node's demand for a chunk into a number of nodes in each zone. Spread is how many its reader

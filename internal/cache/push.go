@@ -6,21 +6,26 @@ import (
 	"sync"
 
 	"github.com/shoal-fs/shoal/internal/chunk"
+	"github.com/shoal-fs/shoal/internal/limit"
 	"github.com/shoal-fs/shoal/internal/wire"
 )
 
 const (
 	insertBacklogBytes = 256 << 20
 
-	// One push ends once it has this many bytes or chunks.
-	pushBytes  = 2 << 20
+	// One push ends once it has pushBytes or pushChunks.
 	pushChunks = 1024
 	// Nobody waits for a push, so it is more patient than a read.
 	pushStretch = 8
 
-	// A leaving node pushes leaveStepBytes at a time, and in all at most leaveMemories times its memory.
-	leaveStepBytes = 32 << 20
-	leaveMemories  = 4
+	// A leaving node pushes at most leaveMemories times its memory.
+	leaveMemories = 4
+)
+
+var (
+	pushBytes = limit.Declare("bytes in a push", 2<<20, 4<<10)
+	// leaveStepBytes is what a leaving node pushes at a time.
+	leaveStepBytes = limit.Declare("bytes in a step of a leaving cache", 32<<20, 16<<10)
 )
 
 // Insert sends a whole chunk to its holder in the background. It never blocks, and drops the chunk if too many are
@@ -42,7 +47,7 @@ func (s *Service) Leave(ctx context.Context) {
 		if left <= 0 || ctx.Err() != nil {
 			break
 		}
-		if stepBytes >= leaveStepBytes {
+		if leaveStepBytes.Reached(stepBytes) {
 			s.distribute(ctx, step, true)
 			step, stepBytes = nil, 0
 		}
@@ -81,7 +86,7 @@ func (s *Service) distribute(ctx context.Context, items []named, leaving bool) {
 func (s *Service) send(ctx context.Context, addr string, items []named, leaving bool) error {
 	for len(items) > 0 {
 		count, size := 0, 0
-		for ; count < min(len(items), pushChunks) && size < pushBytes; count++ {
+		for ; count < min(len(items), pushChunks) && !pushBytes.Reached(size); count++ {
 			size += items[count].size()
 		}
 		err := s.watchdog.call(ctx, addr, pushStretch, func(ctx context.Context) (err error) {

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/shoal-fs/shoal/internal/ident"
+	"github.com/shoal-fs/shoal/internal/limit"
 )
 
 //go:generate go tool msgp -io=false -tests=false
@@ -11,7 +12,7 @@ import (
 
 // departuresKept is how many departed boots keep a Tally of their own. Whoever removes a boot may not know its last
 // counters, and until its Tally is folded away a node that does can still raise it.
-const departuresKept = 64
+var departuresKept = limit.Declare("departed boots with a tally", 64, 1)
 
 // Counters count events since a node's boot.
 type Counters struct {
@@ -60,7 +61,7 @@ func (c *Config) RecordCounters(heard map[ident.Boot]Counters) {
 		}
 	}
 	// The departed go first, so that they stay in order of departure.
-	for ; len(departed) > departuresKept; departed = departed[1:] {
+	for ; departuresKept.Exceeded(len(departed)); departed = departed[1:] {
 		c.Departed = c.Departed.plus(departed[0].Counters)
 	}
 	c.Tallies = append(departed, present...)

@@ -12,6 +12,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/bucket"
 	"github.com/shoal-fs/shoal/internal/clock"
 	"github.com/shoal-fs/shoal/internal/ident"
+	"github.com/shoal-fs/shoal/internal/limit"
 	"github.com/shoal-fs/shoal/internal/rule"
 )
 
@@ -19,13 +20,13 @@ import (
 const Key = "config/current"
 
 const (
-	// writesKept is how many epochs may pass before a writer can no longer tell whether its PUT landed.
-	writesKept = 32
-
 	requestTimeout = 5 * time.Second
 	requestTries   = 4
 	retryPause     = 50 * time.Millisecond
 )
+
+// writesKept is how many epochs may pass before a writer can no longer tell whether its PUT landed.
+var writesKept = limit.Declare("writes that the configuration remembers", 32, 2)
 
 var (
 	// ErrUnreachable means that the bucket gave no usable answer. A write may have landed, or may still land.
@@ -121,7 +122,7 @@ func (s *Store) Commit(ctx context.Context, base Stored, next *Config) (Stored, 
 	if next.Epoch != base.Epoch+1 || len(next.Shards) != len(base.Shards) {
 		panic(fmt.Sprintf("config: epoch %d is no draft of epoch %d", next.Epoch, base.Epoch))
 	}
-	recent := base.Writes[max(0, len(base.Writes)-writesKept+1):]
+	recent := base.Writes[len(base.Writes)+1-writesKept.Cap(len(base.Writes)+1):]
 	next.Writes = append(slices.Clone(recent), ident.Mint[WriteID](s.random))
 	var before, after []byte
 	for i := range next.Shards {
@@ -174,7 +175,7 @@ func (s *Store) write(ctx context.Context, next *Config, only bucket.Condition) 
 			return Stored{}, err
 		case seen.Epoch >= next.Epoch && slices.Contains(seen.Writes, next.Writes[len(next.Writes)-1]):
 			return seen, nil
-		case seen.Epoch >= next.Epoch+writesKept && (try > 1 || !errors.Is(putErr, bucket.ErrCondition)):
+		case seen.Epoch >= next.Epoch+ident.Epoch(writesKept.Value()) && (try > 1 || !errors.Is(putErr, bucket.ErrCondition)):
 			return seen, ErrOutrun
 		case seen.Epoch >= next.Epoch:
 			return seen, ErrSuperseded

@@ -11,17 +11,19 @@ import (
 	"github.com/shoal-fs/shoal/internal/config"
 	"github.com/shoal-fs/shoal/internal/creds"
 	"github.com/shoal-fs/shoal/internal/ident"
+	"github.com/shoal-fs/shoal/internal/limit"
 	"github.com/shoal-fs/shoal/internal/volume"
 	"github.com/shoal-fs/shoal/internal/wire"
 )
 
 const (
 	// hedgeAfter is how long a replica has to answer a fetch before the next one is asked too.
-	hedgeAfter    = 100 * time.Millisecond
-	refetchAfter  = 50 * time.Millisecond
-	shunFor       = 3 * time.Second
-	maxFetchBytes = 4 << 20
+	hedgeAfter   = 100 * time.Millisecond
+	refetchAfter = 50 * time.Millisecond
+	shunFor      = 3 * time.Second
 )
+
+var maxFetchBytes = limit.Declare[int64]("bytes fetched from a replica at once", 4<<20, 2<<10)
 
 // stretch is a run of one segment's records from first on. Those through floor are trimmed, or precede the segment.
 type stretch struct {
@@ -49,8 +51,8 @@ func (s *Service) fetchLocal(req *fetchRequest) (stretch, error) {
 	stream := volume.StreamID(req.Segment)
 	_, durable := s.volume.State(stream)
 	got := stretch{floor: durable.Floor, first: max(req.First, durable.Floor+1)}
-	err, budget := error(nil), min(req.Bytes, maxFetchBytes)
-	for pos := got.first; pos <= req.Last && budget > 0 && len(got.records) < maxBatchRecords; pos++ {
+	err, budget := error(nil), maxFetchBytes.Cap(req.Bytes)
+	for pos := got.first; pos <= req.Last && budget > 0 && !maxBatchRecords.Reached(len(got.records)); pos++ {
 		var record volume.Record
 		if record, err = s.volume.Read(stream, pos, volume.Parts(req.HeaderOnly)); err != nil {
 			break

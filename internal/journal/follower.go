@@ -9,22 +9,26 @@ import (
 	"github.com/shoal-fs/shoal/internal/clock"
 	"github.com/shoal-fs/shoal/internal/config"
 	"github.com/shoal-fs/shoal/internal/ident"
+	"github.com/shoal-fs/shoal/internal/limit"
 	"github.com/shoal-fs/shoal/internal/volume"
 	"github.com/shoal-fs/shoal/internal/wire"
 )
 
 const (
-	// A log keeps committed records for a replica that lags: up to maxKept bytes, or minKept once the node's logs
-	// together keep maxKeptByNode.
-	minKept       = 2 << 20
-	maxKept       = 32 << 20
-	maxKeptByNode = 128 << 20
 
 	// A follower that is not getting on is retried after a pause that doubles, up to shortPause if the cause is likely
 	// to pass at any moment.
 	firstPause = time.Millisecond
 	shortPause = 16 * time.Millisecond
 	longPause  = 250 * time.Millisecond
+)
+
+// A log keeps committed records for a replica that lags: up to maxKept bytes, or minKept once the node's logs together
+// keep maxKeptByNode.
+var (
+	minKept       = limit.Declare[int64]("bytes kept for a replica when the node keeps many", 2<<20, 1<<10)
+	maxKept       = limit.Declare[int64]("bytes kept for a replica", 32<<20, 8<<10)
+	maxKeptByNode = limit.Declare[int64]("bytes that a node keeps for replicas", 128<<20, 16<<10)
 )
 
 // follower is what an owner knows of one replica of its segment. Its methods need the log's mu, unless they say so.
@@ -91,7 +95,7 @@ func (f *follower) fill(b *batch) {
 	}
 	o := f.standing()
 	o.First, f.sentTrim = f.sent.Pos+1, o.Trim
-	for limit := b.bytes + maxOfferBytes; b.bytes < limit && !b.full(); {
+	for before := b.bytes; !maxOfferBytes.Reached(b.bytes-before) && !b.full(); {
 		record, ok := l.tail.at(f.sent.Pos + 1)
 		if !ok {
 			break
@@ -231,11 +235,11 @@ func (l *Log) forget() {
 			through = min(through, max(f.acked.Pos, l.tail.dropped))
 		}
 	}
-	allowed := int64(maxKept)
-	if l.service.keptBytes.Load() > maxKeptByNode {
+	allowed := maxKept
+	if maxKeptByNode.Exceeded(l.service.keptBytes.Load()) {
 		allowed = minKept
 	}
-	for l.tail.bytesAfter(through)-l.tail.bytesAfter(committed) > allowed {
+	for allowed.Exceeded(l.tail.bytesAfter(through) - l.tail.bytesAfter(committed)) {
 		through++
 	}
 	if freed := l.tail.dropThrough(through); freed > 0 {
@@ -259,5 +263,5 @@ func (b *batch) add(f *follower, o offer) {
 
 // full reports whether the batch has reached a bound. Its last record may take it past maxBatchBytes.
 func (b *batch) full() bool {
-	return b.bytes >= maxBatchBytes || len(b.records) >= maxBatchRecords || len(b.Offers) >= maxBatchRecords
+	return maxBatchBytes.Reached(b.bytes) || maxBatchRecords.Reached(max(len(b.records), len(b.Offers)))
 }

@@ -133,7 +133,7 @@ func TestAbsentReplicaStallsNothingAndCatchesUp(t *testing.T) {
 						release()
 						w.check(l.Wait(w.within(time.Second), pos))
 					})
-					if kept := l.service.Stats().KeptBytes; kept > maxKept {
+					if kept := l.service.Stats().KeptBytes; kept > maxKept.Value() {
 						t.Fatalf("the owner keeps %d bytes", kept)
 					}
 				}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/shoal-fs/shoal/internal/creds"
+	"github.com/shoal-fs/shoal/internal/limit"
 	"github.com/shoal-fs/shoal/internal/volume"
 	"github.com/shoal-fs/shoal/internal/wire"
 )
@@ -17,7 +18,7 @@ var (
 )
 
 // maxBatchRecords bounds the records in one message.
-const maxBatchRecords = 4096
+var maxBatchRecords = limit.Declare("records in a message", 4096, 2)
 
 // joinRecords lays records out as a payload, without copying them.
 func joinRecords(records []volume.Record) (sizes []uint32, parts [][]byte) {

@@ -9,6 +9,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/clock"
 	"github.com/shoal-fs/shoal/internal/creds"
 	"github.com/shoal-fs/shoal/internal/ident"
+	"github.com/shoal-fs/shoal/internal/limit"
 	"github.com/shoal-fs/shoal/internal/wire"
 )
 
@@ -20,14 +21,18 @@ const (
 	lightBytes    = 1 << 20
 	// From busyDepth batches in flight, a peer counts as busy.
 	busyDepth = 3
-	// A batch stops taking offers at maxBatchBytes, and an offer stops taking records at maxOfferBytes.
-	maxBatchBytes = 2 << 20
-	maxOfferBytes = 1 << 20
 
 	// A batch up to smallBatch is sent by whoever built it. For a larger one, waking a goroutine is the lesser delay.
 	smallBatch = 128 << 10
 
 	callTimeout = 5 * time.Second
+)
+
+var (
+	// maxBatchBytes is where a batch stops taking offers.
+	maxBatchBytes = limit.Declare[int64]("bytes in a batch for a replica", 2<<20, 8<<10)
+	// maxOfferBytes is where an offer stops taking records.
+	maxOfferBytes = limit.Declare[int64]("bytes in an offer to a replica", 1<<20, 4<<10)
 )
 
 // peer carries all of this node's logs to one volume, which may be its own.

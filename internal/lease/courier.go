@@ -8,6 +8,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/clock"
 	"github.com/shoal-fs/shoal/internal/creds"
 	"github.com/shoal-fs/shoal/internal/fsop"
+	"github.com/shoal-fs/shoal/internal/limit"
 	"github.com/shoal-fs/shoal/internal/wire"
 )
 
@@ -18,14 +19,15 @@ import (
 // that a courier does not vouch for. So a slow or dead courier costs only time.
 const (
 	defaultCourierShare = 128
-	// maxErrandLists bounds the different lists of keys in one errand. A change has few.
-	maxErrandLists = 16
 
 	// reachPatience is how long the owner waits to hear which holders a courier can reach.
 	reachPatience = 100 * time.Millisecond
 	// carryPatience is how long a courier waits for confirmations.
 	carryPatience = 300 * time.Millisecond
 )
+
+// maxErrandLists bounds the different lists of keys in one errand. A change has few.
+var maxErrandLists = limit.Declare("lists of keys in an errand", 16, 1)
 
 // trip is one courier's share of a round.
 type trip struct {
@@ -54,7 +56,7 @@ func (t *trip) take(n *notice) bool {
 	e := &t.errand
 	list := slices.IndexFunc(e.Lists, func(keys []fsop.Key) bool { return slices.Equal(keys, n.Keys) })
 	if list < 0 {
-		if list = len(e.Lists); list == maxErrandLists {
+		if list = len(e.Lists); maxErrandLists.Reached(list) {
 			return false
 		}
 		e.Lists = append(e.Lists, n.Keys)

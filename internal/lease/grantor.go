@@ -13,15 +13,14 @@ import (
 
 	"github.com/shoal-fs/shoal/internal/clock"
 	"github.com/shoal-fs/shoal/internal/ident"
+	"github.com/shoal-fs/shoal/internal/limit"
 	"github.com/shoal-fs/shoal/internal/wire"
 )
 
 const (
 	defaultMaxLeases = 4 << 20
-	// maxTableLeases bounds one shard's part, and with it what a handoff carries.
-	maxTableLeases = 1 << 18
-	maxHolders     = math.MaxUint16
-	evictBatch     = 128
+	maxHolders       = math.MaxUint16
+	evictBatch       = 128
 
 	// forgetAfter is the silence that ends a term.
 	forgetAfter = 10 * time.Minute
@@ -29,6 +28,9 @@ const (
 	// forwardFor is how long heartbeats are told where a shard went.
 	forwardFor = 30 * time.Second
 )
+
+// maxTableLeases bounds one shard's part, and with it what a handoff carries.
+var maxTableLeases = limit.Declare[int64]("leases of a shard", 1<<18, 16)
 
 // GrantorOptions configures a Grantor.
 type GrantorOptions struct {
@@ -173,7 +175,7 @@ func (g *Grantor) makeRoom(t *Table, now clock.Instant) {
 	nearly := func(limit int64) int64 { return limit - limit/8 }
 	switch {
 	case g.evicting.Load() > g.maxLeases/8:
-	case t.weight.Load() >= nearly(maxTableLeases):
+	case t.weight.Load() >= nearly(maxTableLeases.Value()):
 		t.evict(now)
 	case g.leases.Load() >= nearly(g.maxLeases):
 		largest := t

@@ -5,6 +5,7 @@ import (
 
 	"github.com/shoal-fs/shoal/internal/clock"
 	"github.com/shoal-fs/shoal/internal/fsop"
+	"github.com/shoal-fs/shoal/internal/limit"
 )
 
 const (
@@ -14,9 +15,9 @@ const (
 	coolGaps = 4
 	minCool  = 100 * time.Millisecond
 	maxCool  = 2 * time.Second
-
-	maxWarmKeys = 1 << 14 // in one generation
 )
+
+var maxWarmKeys = limit.Declare("keys that have changed lately", 1<<14, 2) // in one generation
 
 // heat withholds leases from keys that keep changing. One change does not make a key hot, however many held it.
 type heat struct {
@@ -61,7 +62,7 @@ func (h *heat) changed(key fsop.Key, recalled bool, now clock.Instant) {
 
 // age starts a new generation if one is due.
 func (h *heat) age(now clock.Instant) {
-	if now.Sub(h.turned) > maxCool || len(h.current) >= maxWarmKeys {
+	if now.Sub(h.turned) > maxCool || maxWarmKeys.Reached(len(h.current)) {
 		h.current, h.previous, h.turned = nil, h.current, now
 	}
 }

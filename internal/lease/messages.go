@@ -7,6 +7,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/creds"
 	"github.com/shoal-fs/shoal/internal/fsop"
 	"github.com/shoal-fs/shoal/internal/ident"
+	"github.com/shoal-fs/shoal/internal/limit"
 	"github.com/shoal-fs/shoal/internal/wire"
 )
 
@@ -31,13 +32,14 @@ var (
 const (
 	// pollWait is how long a grantor holds a poll for which it has nothing.
 	pollWait = 15 * time.Second
-	// maxPollBatch bounds the revocations in one reply.
-	maxPollBatch = 256
 	// renewUnit is what one step of renewReply.For stands for.
 	renewUnit = 16 * time.Millisecond
 	// notHere, in renewReply.For, means that the node has no table for the shard.
 	notHere = math.MaxUint8
 )
+
+// maxPollBatch bounds the revocations in one reply.
+var maxPollBatch = limit.Declare("revocations in a reply", 256, 1)
 
 // grantorID identifies one run of a grantor, and scopes its noticeIDs.
 type grantorID uint64

@@ -47,7 +47,7 @@ func (g *Grantor) news(s *session, after noticeID, reply *pollReply) bool {
 	reply.Through = noticeID(g.lastNotice.Load())
 	first, _ := s.find(after + 1)
 	for _, n := range s.notices[first:] {
-		if len(reply.Revocations) == maxPollBatch {
+		if maxPollBatch.Reached(len(reply.Revocations)) {
 			reply.Through = n.ID - 1
 			break
 		}

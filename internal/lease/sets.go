@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/shoal-fs/shoal/internal/fsop"
+	"github.com/shoal-fs/shoal/internal/limit"
 )
 
 // tick counts a table's grants. A term that began after a key's last grant does not hold the key, whatever its slot.
@@ -32,7 +33,7 @@ type slotSet struct {
 	bits    []uint64
 }
 
-const maxFew = 32
+var maxFew = limit.Declare("holders in a list", 32, 1)
 
 // newHolderSets returns the sets that a handoff has brought.
 func newHolderSets(inherited []exportedKey) holderSets {
@@ -150,7 +151,7 @@ func (s *slotSet) add(holder slot) {
 		if slices.Contains(s.few, holder) {
 			return
 		}
-		if len(s.few) < maxFew {
+		if !maxFew.Reached(len(s.few)) {
 			s.few = append(s.few, holder)
 			return
 		}

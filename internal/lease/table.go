@@ -183,7 +183,7 @@ func (t *Table) reweigh() {
 
 func (t *Table) full() bool {
 	g := t.grantor
-	return g.leases.Load()+g.evicting.Load() >= g.maxLeases || t.sets.weight >= maxTableLeases
+	return g.leases.Load()+g.evicting.Load() >= g.maxLeases || maxTableLeases.Reached(int64(t.sets.weight))
 }
 
 func (t *Table) evict(now clock.Instant) {

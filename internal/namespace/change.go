@@ -110,7 +110,7 @@ func (t *Txn) Refuse(ticket fsop.Ticket, errno syscall.Errno) Answer {
 func (t *Txn) ForgetAnswers(cursor string, through ident.Pos) (next string, err error) {
 	seen := 0
 	err = each(t.Map, max(cursor, key(classAnswer)), key(classAnswer+1), func(key string, answer Answer) bool {
-		if seen++; seen > batchSize {
+		if seen++; batchSize.Exceeded(seen) {
 			next = key
 			return false
 		}

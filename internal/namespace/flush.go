@@ -33,7 +33,7 @@ func (v View) patches(after, through ident.Pos, fn func(key string, p patch)) (r
 	reached = through
 	err = each(v.Map, patchKey(after+1, 0), patchKey(through+1, 0), func(key string, p patch) bool {
 		pos := ident.Pos(number(key, 0))
-		if count++; count > batchSize && pos != last {
+		if count++; batchSize.Exceeded(count) && pos != last {
 			reached = last
 			return false
 		}

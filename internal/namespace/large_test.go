@@ -13,13 +13,13 @@ import (
 
 // Readers see each record of such a truncation, and a crash may end it after any.
 func TestTruncationOfManyRecordsShowsOnlyPrefixesOfTheFile(t *testing.T) {
-	const chunks = maxRecordKeys + 10
+	chunks := uint64(maxRecordKeys.Value() + 10)
 	tree := newTree(t)
 	ino, s := tree.create(ident.Root, "huge", aFile), tree.shards[0]
 	must(t, s.update(func(txn *Txn) error {
 		node, err := txn.inode(fsop.AttrKey(ino))
 		node.Size, node.Allocated = chunks*chunk.Size, chunks*chunk.Size
-		for index := range uint64(chunks) {
+		for index := range chunks {
 			txn.put(chunkKey(ino, index), &chunkState{Born: 1, Version: 1, BaseVersion: 1, Length: chunk.Size})
 		}
 		txn.putInode(&node)

@@ -117,6 +117,6 @@ func (t *Txn) BreakLocks(gone func(ident.Client) bool) error {
 			t.putLocks(ident.Ino(number(key, 0)), had, kept)
 			broken += had
 		}
-		return broken < maxRecordKeys
+		return !maxRecordKeys.Reached(broken)
 	})
 }

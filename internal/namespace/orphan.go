@@ -58,7 +58,7 @@ func (t *Txn) Listened(sinceLastMark time.Duration) (through ident.Pos, err erro
 func (v View) dueOrphans(through ident.Pos) (due []string, err error) {
 	err = v.Map.Scan(key(classOrphan), key(classOrphan, uint64(through)+1), func(key string, _ []byte) bool {
 		due = append(due, key)
-		return len(due) < batchSize
+		return !batchSize.Reached(len(due))
 	})
 	return due, err
 }
@@ -97,11 +97,11 @@ func (t *Txn) Purge(through ident.Pos) (more bool, err error) {
 		}
 		t.delete(queued)
 		t.Summary.Orphans--
-		if len(t.draft.writes) > maxRecordKeys {
+		if maxRecordKeys.Exceeded(len(t.draft.writes)) {
 			return true, nil
 		}
 	}
-	if len(due) == batchSize {
+	if batchSize.Reached(len(due)) {
 		return true, nil
 	}
 	return t.forgetKept(through)
@@ -113,12 +113,12 @@ func (t *Txn) forgetKept(through ident.Pos) (more bool, err error) {
 		if last.At <= through {
 			old = append(old, key)
 		}
-		return len(old) < batchSize
+		return !batchSize.Reached(len(old))
 	})
 	for _, key := range old {
 		t.delete(key)
 	}
-	return len(old) == batchSize, err
+	return batchSize.Reached(len(old)), err
 }
 
 func (t *Txn) purge(ino ident.Ino) error {

@@ -6,14 +6,14 @@ import (
 
 	"github.com/shoal-fs/shoal/internal/chunk"
 	"github.com/shoal-fs/shoal/internal/fsop"
+	"github.com/shoal-fs/shoal/internal/limit"
 )
 
-const (
+var (
 	// batchSize bounds the work that background jobs do under a shard's lock at one time.
-	batchSize = 1024
-
+	batchSize = limit.Declare("keys in a batch of background work", 1024, 2)
 	// maxRecordKeys bounds the chunks that one record drops: 256 GiB of a file.
-	maxRecordKeys = 1 << 16
+	maxRecordKeys = limit.Declare("chunks that a record drops", 1<<16, 3)
 )
 
 // ErrUnfinished means that the Txn has dropped as many chunks as one record can. Commit it, and try again.
@@ -114,18 +114,19 @@ func (t *Txn) resize(node *inode, size uint64, user *fsop.User) error {
 // end, so that readers never see zeros in place of the file's bytes.
 func (t *Txn) nextSize(node *inode, size uint64) (uint64, error) {
 	first, end := size/chunk.Size, chunksIn(node.Size)
-	if end < first+maxRecordKeys {
+	most := uint64(maxRecordKeys.Value())
+	if end < first+most {
 		return size, nil
 	}
 	found := 0
 	err := t.eachChunk(node.Ino, first, end, func(uint64, chunkState) bool {
 		found++
-		return found < maxRecordKeys
+		return !maxRecordKeys.Reached(found)
 	})
-	if found < maxRecordKeys {
+	if !maxRecordKeys.Reached(found) {
 		return size, err
 	}
-	return (end - maxRecordKeys + 1) * chunk.Size, err
+	return (end - most + 1) * chunk.Size, err
 }
 
 func (t *Txn) allocate(req *Request) (fsop.Attr, error) {
@@ -165,7 +166,7 @@ func (t *Txn) zero(node *inode, from, to uint64) error {
 	var found []indexed
 	err := t.eachChunk(node.Ino, from/chunk.Size, chunksIn(to), func(index uint64, c chunkState) bool {
 		found = append(found, indexed{index, c})
-		return len(found) < maxRecordKeys
+		return !maxRecordKeys.Reached(len(found))
 	})
 	if err != nil {
 		return err
@@ -187,7 +188,7 @@ func (t *Txn) zero(node *inode, from, to uint64) error {
 			t.patchChunk(node, c.index, c.chunkState, patch{Offset: low, Length: high - low, Zero: true}, c.Length)
 		}
 	}
-	if len(found) == maxRecordKeys {
+	if maxRecordKeys.Reached(len(found)) {
 		t.touchData(node)
 		t.putInode(node)
 		return ErrUnfinished

@@ -6,17 +6,21 @@ import (
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/ident"
+	"github.com/shoal-fs/shoal/internal/limit"
 )
 
 const (
-	// balancingMoves is the most handoffs that a node takes part in at once for the sake of balance alone.
-	balancingMoves = 12
 
 	// Load is clearly uneven when a node has unevenLoad times the mean, and at least busyLoad.
 	unevenLoad = 1.5
-	busyLoad   = 5000
 	// loadSettling is how long after any move the reported loads are trusted again.
 	loadSettling = 15 * time.Second
+)
+
+var (
+	// balancingMoves is the most handoffs that a node takes part in at once for the sake of balance alone.
+	balancingMoves = limit.Declare("handoffs of a node for balance", 12, 1)
+	busyLoad       = limit.Declare("load that is worth evening out", 5000, 5)
 )
 
 // balance evens out owners, then replicas, then load. Each waits for the one before, which does part of its work.
@@ -56,12 +60,12 @@ func (p *plan) balanceOwners(open []*node) {
 	for moved := true; moved; {
 		moved = false
 		for _, from := range open {
-			if surplus[from] <= 0 || from.moving >= balancingMoves {
+			if surplus[from] <= 0 || balancingMoves.Reached(from.moving) {
 				continue
 			}
 			var to *node
 			for _, n := range open {
-				if surplus[n] < 0 && n.moving < balancingMoves && (to == nil || surplus[n] < surplus[to]) {
+				if surplus[n] < 0 && !balancingMoves.Reached(n.moving) && (to == nil || surplus[n] < surplus[to]) {
 					to = n
 				}
 			}
@@ -107,7 +111,7 @@ func (p *plan) balanceReplicas(open []*node) (moved bool) {
 	for shard := range p.eachShard {
 		newest := p.Shards[shard].Newest()
 		owner := p.byBoot[newest.Owner]
-		if !owner.open() || owner.moving >= balancingMoves {
+		if !owner.open() || balancingMoves.Reached(owner.moving) {
 			continue
 		}
 		for _, replica := range newest.Replicas {
@@ -139,7 +143,7 @@ func (p *plan) balanceLoad(open []*node) {
 	cold := slices.MinFunc(idlest.owns, func(a, b ident.Shard) int { return cmp.Compare(shardLoad(a), shardLoad(b)) })
 	// A node may be busy with one shard, which no move helps, so the next busiest gets its turn.
 	for _, busy := range slices.Backward(slices.SortedStableFunc(slices.Values(open), byLoad)) {
-		if loads[busy] < busyLoad || float64(loads[busy]*len(open)) < unevenLoad*float64(total) {
+		if !busyLoad.Reached(loads[busy]) || float64(loads[busy]*len(open)) < unevenLoad*float64(total) {
 			return
 		}
 		peakAfter := func(hot ident.Shard) int {

@@ -6,11 +6,10 @@ import (
 
 	"github.com/shoal-fs/shoal/internal/config"
 	"github.com/shoal-fs/shoal/internal/ident"
+	"github.com/shoal-fs/shoal/internal/limit"
 )
 
 const (
-	// urgentMoves is the most handoffs that a node takes part in at once for a drain, or to replace a replica.
-	urgentMoves = 128
 
 	// handoffPatience ends a handoff that neither finishes nor fails.
 	handoffPatience = 30 * time.Second
@@ -21,6 +20,9 @@ const (
 	// silencePatience is how long an owner may leave a segment out of its reports.
 	silencePatience = 5 * time.Second
 )
+
+// urgentMoves is the most handoffs that a node takes part in at once for a drain, or to replace a replica.
+var urgentMoves = limit.Declare("urgent handoffs of a node", 128, 2)
 
 // recoverShards declares a takeover for each shard that has nobody to serve it, or to get it served.
 func (p *plan) recoverShards() {
@@ -151,7 +153,7 @@ func (p *plan) replaceReplicas() {
 		}
 		newest := p.Shards[shard].Newest()
 		owner := p.byBoot[newest.Owner]
-		if !owner.open() || owner.moving >= urgentMoves {
+		if !owner.open() || urgentMoves.Reached(owner.moving) {
 			continue
 		}
 		absent, staying := false, 0
@@ -192,10 +194,10 @@ func (p *plan) evacuate() {
 			continue
 		}
 		for _, shard := range slices.Clone(from.owns) {
-			if !p.settled(shard) || from.moving >= urgentMoves {
+			if !p.settled(shard) || urgentMoves.Reached(from.moving) {
 				continue
 			}
-			if to := p.pickOwner(from.reaches, func(n *node) bool { return p.holds(n, shard) }); to.moving < urgentMoves {
+			if to := p.pickOwner(from.reaches, func(n *node) bool { return p.holds(n, shard) }); !urgentMoves.Reached(to.moving) {
 				p.handOff(shard, to)
 			}
 		}

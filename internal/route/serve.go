@@ -7,15 +7,15 @@ import (
 
 	"github.com/shoal-fs/shoal/internal/creds"
 	"github.com/shoal-fs/shoal/internal/ident"
+	"github.com/shoal-fs/shoal/internal/limit"
 	"github.com/shoal-fs/shoal/internal/wire"
 )
 
-const (
-	// historyLimit is how many tables a node keeps as bases for deltas.
-	historyLimit = 64
-	// longestPoll is also how long a client may stay with a node that has fallen behind, if nothing fails.
-	longestPoll = 10 * time.Second
-)
+// longestPoll is also how long a client may stay with a node that has fallen behind, if nothing fails.
+const longestPoll = 10 * time.Second
+
+// historyLimit is how many tables a node keeps as bases for deltas.
+var historyLimit = limit.Declare("tables kept for deltas", 64, 1)
 
 var getTable = wire.Method[tableRequest, delta]{ID: 100, Name: "table", Role: creds.ReadOnly}
 
@@ -46,7 +46,7 @@ func (r *Router) remember(table *Table) {
 	if !r.serving {
 		return
 	}
-	if len(r.history) == historyLimit {
+	if historyLimit.Reached(len(r.history)) {
 		r.history = slices.Delete(r.history, 0, 1)
 	}
 	r.history = append(r.history, table)

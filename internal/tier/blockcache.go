@@ -8,15 +8,17 @@ import (
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/clock"
+	"github.com/shoal-fs/shoal/internal/limit"
 )
 
 const (
 	// holdFor is how long the blocks of a Load stay in memory whatever the pressure, so that its caller finds them.
-	holdFor = 2 * time.Second
-	// heldSlackBytes is how far held blocks may take the cache past its capacity before further Loads wait.
-	heldSlackBytes = 64 << 20
+	holdFor        = 2 * time.Second
 	cachedOverhead = 256
 )
+
+// heldSlackBytes is how far held blocks may take the cache past its capacity before further Loads wait.
+var heldSlackBytes = limit.Declare[int64]("bytes of held blocks past the capacity", 64<<20, 16<<10)
 
 // blockCache keeps the blocks of all of a node's stores in memory. Looking one up takes no lock. Blocks leave in the
 // order they came, but one that has been read goes round again.
@@ -87,7 +89,7 @@ func (b *cached) cost() int64 { return int64(len(b.stored)) + cachedOverhead }
 
 // newHold waits until earlier holds leave room.
 func (c *blockCache) newHold(ctx context.Context) (*hold, error) {
-	for c.size() > c.capacity+heldSlackBytes {
+	for heldSlackBytes.Exceeded(c.size() - c.capacity) {
 		if err := clock.Sleep(ctx, holdFor/16); err != nil {
 			return nil, err
 		}

@@ -4,17 +4,19 @@ import (
 	"slices"
 
 	"github.com/shoal-fs/shoal/internal/ident"
+	"github.com/shoal-fs/shoal/internal/limit"
 )
 
 const (
-	// maxBatch bounds one write, so that the first of its records is not kept waiting for long.
-	maxBatch = 8 << 20
 	// Parts shorter than copyBelow are cheaper to copy together than to pass to the kernel one by one.
 	copyBelow = 2 << 10
 	// A write ends with zeros up to the end of a page. The kernel would otherwise first read the rest of that page from
 	// the disk, whenever a recycled file has left its cache.
 	pageSize = 4 << 10
 )
+
+// maxBatch bounds one write, so that the first of its records is not kept waiting for long.
+var maxBatch = limit.Declare[int64]("bytes in a write to the journal", 8<<20, 4<<10)
 
 // queued is a record that waits to be written.
 type queued struct {
@@ -107,7 +109,7 @@ func (v *Volume) writeBatch() error {
 	file := v.active
 	room := v.fileSize - file.end - int64(len(file.index))
 	count, bytes := 0, int64(0)
-	for ; count < len(v.queue) && bytes < min(room, maxBatch); count++ {
+	for ; count < len(v.queue) && bytes < room && !maxBatch.Reached(bytes); count++ {
 		bytes += v.queue[count].Size()
 	}
 	batch := v.queue[:count]

@@ -13,16 +13,17 @@ import (
 	"sync"
 
 	"github.com/shoal-fs/shoal/internal/ident"
+	"github.com/shoal-fs/shoal/internal/limit"
 )
 
 const (
 	// MinLimit and DefaultLimit are sizes of a volume, in bytes.
 	MinLimit     = 8 << 20
 	DefaultLimit = 4 << 30
-
-	// maxQueued bounds the memory of the records that wait for a slow disk.
-	maxQueued = 256 << 20
 )
+
+// maxQueued bounds the memory of the records that wait for a slow disk.
+var maxQueued = limit.Declare[int64]("bytes that wait for the journal disk", 256<<20, 64<<10)
 
 var (
 	// ErrFull means that the volume is at its limit, or that too much waits for its disk.
@@ -273,7 +274,7 @@ func (v *Volume) Overdraw(overdraft int64, id StreamID, first ident.Pos, records
 		case s == nil || pos > s.queued.Last+1:
 			return ErrGap
 		case pos <= s.queued.Last:
-		case v.used()+record.Size() > v.limit-v.ownRoom()+overdraft || v.queuedBytes > maxQueued:
+		case v.used()+record.Size() > v.limit-v.ownRoom()+overdraft || maxQueued.Exceeded(v.queuedBytes):
 			return ErrFull
 		default:
 			s.queued.Last = pos

@@ -4,14 +4,15 @@ import (
 	"context"
 	"runtime"
 	"sync"
+
+	"github.com/shoal-fs/shoal/internal/limit"
 )
 
-const (
-	// backlogLimit is how many bytes may be queued on a link before new calls wait.
-	backlogLimit = 8 << 20
-	// senderRounds is how many outboxes a sender writes before it leaves the rest to another goroutine.
-	senderRounds = 3
-)
+// senderRounds is how many outboxes a sender writes before it leaves the rest to another goroutine.
+const senderRounds = 3
+
+// backlogLimit is how many bytes may be queued on a link before new calls wait.
+var backlogLimit = limit.Declare("bytes queued on a link", 8<<20, 8<<10)
 
 // send queues a frame, and never waits for the peer.
 func (l *link) send(h header, body outgoing) {
@@ -177,7 +178,7 @@ func (l *link) sealBatch() (err error) {
 	return err
 }
 
-func (l *link) backlogged() bool { return l.queued != nil && l.queued.size > backlogLimit }
+func (l *link) backlogged() bool { return l.queued != nil && backlogLimit.Exceeded(l.queued.size) }
 
 // awaitRoom waits until the backlog is within its limit or the link is closed. It lets go of mu only while it waits.
 func (l *link) awaitRoom(ctx context.Context) error {
