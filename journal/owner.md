@@ -61,8 +61,8 @@ copied ahead of the pause.
 ## Transactions plan optimistically
 
 The coordinator reads what it needs from other shards, makes every permission check once, and sends steps that only
-confirm what it saw. The same steps serve one shard and several, so rename is written once. Loops are ruled out by a
-counter that is read before the ancestors and raised by the rename, which needs no lock to be released after a crash.
+confirm what it saw. The same steps serve one shard and several, so rename is written once. Loops were first ruled out by a
+counter, which was wrong and slow: see [folder-moves.md](folder-moves.md).
 A retried prepare can arrive after its transaction has finished, and would then have been committed a second time. The
 decision therefore names the position of each intent that it commits.
 

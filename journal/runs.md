@@ -41,6 +41,20 @@ under 512 KiB is one object: one PUT for a checkpoint and one GET for a cold sta
 
 The bound is on average only: one run whose keys are spread thinly over a large level rewrites much of that level.
 
+## A manifest of constant size
+The manifest listed every run, at about 55 bytes each, and travelled in a handoff's preview, in the log's marks and in a stopped
+configuration. Their readers refused it at 1 KiB, 64 KiB and 1 MiB. So a shard of 550,000 files could not be handed off, and a larger one
+was written and then could not be read. We had tested large stores and handoffs, but never both at once.
+
+| option | verdict |
+| --- | --- |
+| Raise the readers' limits. | At 5 billion files a stopped configuration would be about 15 MB, and each seal's answer would carry a shard's whole list. The next limit would only be further away. |
+| Point at the seal, which has a copy already. | No further PUT. But the seal has no parity, and would be the only copy: one flipped bit would lose a shard. |
+| **Past 1 KiB, write the list as one more run, the catalog.** | Chosen. It has parity, the caches, fsck and the fetch from a peer, all without new code. It costs a large shard one PUT for each checkpoint and one GET in a cold takeover. A small shard pays nothing. |
+
+A handoff still sends the whole list with the overlay, 14 KB for 5 million files by arithmetic. Fetching the catalog instead would put a round
+trip in the pause. The list counts towards the 64 KiB above which the state is copied ahead, so the pause does not grow with it.
+
 ## Tombstones
 Queues are scanned from the front, across everything deleted so far. A Delete leaves no tombstone when the layers below
 are known not to hold the key. A merge drops a tombstone when no later level's filter passes its key. And a run moves
