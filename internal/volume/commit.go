@@ -77,7 +77,7 @@ func (v *Volume) SyncThen(done func(error)) {
 func (v *Volume) commit() {
 	v.mu.Lock()
 	if v.err == nil {
-		if err := v.writeBatch(); err != nil {
+		if err := v.retryWithoutSpace(v.writeBatch); err != nil {
 			v.stop(err)
 		}
 	}
@@ -238,6 +238,9 @@ func (v *Volume) addSpare(size int64) error {
 		err = file.Resize(size)
 	}
 	v.mu.Lock()
+	if err != nil {
+		size = 0
+	}
 	if file != nil {
 		v.free = append(v.free, slot{file, number, size})
 	}

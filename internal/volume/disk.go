@@ -11,7 +11,7 @@ import (
 )
 
 // Disk is a folder of files. Every change is durable when its call returns. A crash during a write may keep any of
-// its sectors.
+// its sectors. The bytes of a write that failed may be read back although they are not durable.
 type Disk interface {
 	fmt.Stringer
 	// Lock claims the folder, creating it if need be, or fails with ErrInUse. It comes before any other call.
@@ -20,6 +20,8 @@ type Disk interface {
 	// Open opens a file, creating it if need be.
 	Open(name string) (File, error)
 	Remove(name string) error
+	// Free returns by how many bytes the files could grow.
+	Free() (int64, error)
 }
 
 // File is one file of a Disk. Its methods may be called concurrently.
@@ -32,6 +34,9 @@ type File interface {
 	Resize(size int64) error
 	Size() (int64, error)
 }
+
+// unbounded is the free space of a disk that has no size.
+const unbounded = 1 << 60
 
 // ErrInUse means that another process has the folder.
 var ErrInUse = errors.New("another process is using it; stop that node, or give this one a folder of its own")
@@ -90,6 +95,18 @@ func (d Dir) Remove(name string) error {
 		return err
 	}
 	return syncDir(string(d))
+}
+
+// Free implements Disk.
+func (d Dir) Free() (int64, error) {
+	var stat unix.Statfs_t
+	if err := unix.Statfs(string(d), &stat); err != nil {
+		return 0, &os.PathError{Op: "statfs", Path: string(d), Err: err}
+	}
+	if stat.Blocks == 0 { // the file system has no size, as ramfs has none
+		return unbounded, nil
+	}
+	return int64(stat.Bavail) * stat.Frsize, nil
 }
 
 func syncDir(path string) error {

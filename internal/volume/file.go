@@ -74,12 +74,27 @@ func (f *logFile) writeIndex(end int64, index []byte) error {
 	return f.Write(sector, encodeWords(f.salt, uint64(end), uint64(len(index)), uint64(checksum(f.salt, index))))
 }
 
+// rewrite makes durable what a stretch now reads as. After a failed sync Linux keeps the pages and marks them clean, so
+// a later process reads bytes that the disk lacks, and that no further sync would write.
+func (f *logFile) rewrite(from, to int64) error {
+	if from <= firstRecord {
+		from = 0 // the label was part of that write
+	}
+	p, err := readAt(f, from, to-from)
+	if err != nil {
+		return err
+	}
+	return f.Write(from, p)
+}
+
 // listing is what a file holds.
 type listing struct {
 	index []byte
 	end   int64
 	// scanned means that the file had no intact index.
 	scanned bool
+	// lastWrite, if scanned, is where the only write began that is not known to have been synced.
+	lastWrite int64
 	// damaged counts the stretches that failed their checksums although a later write shows that they were synced.
 	damaged int
 }
@@ -126,7 +141,7 @@ func scan(salt uint32, whole []byte) listing {
 		index = append(index, whole[offset:offset+entrySize]...)
 		offset, inGap = offset+f.size(), false
 		if len(gaps) == 0 {
-			found.index, found.end = index, offset
+			found.index, found.end, found.lastWrite = index, offset, int64(f.batch)
 		}
 	}
 	return found

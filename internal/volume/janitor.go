@@ -1,6 +1,9 @@
 package volume
 
-import "errors"
+import (
+	"errors"
+	"time"
+)
 
 func (v *Volume) wakeJanitor() {
 	select {
@@ -12,17 +15,30 @@ func (v *Volume) wakeJanitor() {
 // runJanitor does all the disk work that no commit waits for.
 func (v *Volume) runJanitor() {
 	for {
+		var remeasure <-chan time.Time
+		if v.limit < v.allowed {
+			remeasure = time.After(remeasureEvery)
+		}
 		select {
 		case <-v.failed:
 			return
 		case <-v.chores:
+		case <-remeasure:
 		}
 		if v.Sync() != nil {
 			return
 		}
+		free, err := v.disk.Free()
 		v.mu.Lock()
+		if err != nil {
+			v.stop(err)
+		} else {
+			v.fit(free)
+		}
 		for chore := v.nextChore(); chore != nil && v.err == nil; chore = v.nextChore() {
-			if err := chore(); err != nil {
+			if err := chore(); noSpace(err) {
+				break // an index or a spare can be done without
+			} else if err != nil {
 				v.stop(err)
 			}
 			if len(v.chores) > 0 {
@@ -47,14 +63,11 @@ func (v *Volume) nextChore() func() error {
 			sparsest = file
 		}
 	}
-	footprint := v.fullBytes + v.fileSize
-	for _, spare := range v.free {
-		footprint += spare.size
-	}
+	footprint := v.fullBytes + v.fileSize + v.spareBytes()
 	switch {
 	case unindexed != nil:
 		return func() error { return v.storeIndex(unindexed) }
-	case len(v.free) > 0 && footprint > v.limit:
+	case len(v.free) > 0 && footprint > v.allowed: // room given up on a crowded disk might never come back
 		return v.removeSpare
 	case sparsest != nil && sparsest.density() <= v.worthCopying():
 		return func() error { return v.copyForward(sparsest) }

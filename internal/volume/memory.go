@@ -22,6 +22,7 @@ type Memory struct {
 	random     *rand.Rand
 	files      map[string]*memoryData
 	latency    time.Duration
+	size       int64
 	failure    error
 	unreadable error
 	life       int // raised by each crash, which ends the handles of the life before
@@ -46,7 +47,7 @@ type Snapshot struct{ files map[string]*memoryData }
 
 // NewMemory returns an empty disk. The generator decides what a crash keeps.
 func NewMemory(random *rand.Rand) *Memory {
-	return &Memory{random: random, files: map[string]*memoryData{}}
+	return &Memory{random: random, files: map[string]*memoryData{}, size: unbounded}
 }
 
 // SetLatency makes each later write take d.
@@ -54,6 +55,28 @@ func (m *Memory) SetLatency(d time.Duration) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.latency = d
+}
+
+// SetSize bounds the bytes of all the files. Beyond that they cannot grow.
+func (m *Memory) SetSize(bytes int64) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.size = bytes
+}
+
+// Free implements Disk.
+func (m *Memory) Free() (int64, error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.free(), nil
+}
+
+func (m *Memory) free() int64 {
+	free := m.size
+	for _, data := range m.files {
+		free -= data.size
+	}
+	return max(0, free)
 }
 
 // Fail makes writes fail with err, until it is called with nil.
@@ -254,17 +277,26 @@ func (f memoryFile) Write(offset int64, parts ...[]byte) error {
 	time.Sleep(latency)
 	return f.use(func() error {
 		f.disk.writing = slices.DeleteFunc(f.disk.writing, func(other *memoryWrite) bool { return other == w })
-		if f.disk.failure == nil {
+		err := f.refusal(w.offset + int64(len(w.bytes)))
+		if err == nil {
 			f.data.write(w.offset, w.bytes)
 		}
-		return f.disk.failure
+		return err
 	})
+}
+
+// refusal says why the file cannot be written as far as end, if it cannot.
+func (f memoryFile) refusal(end int64) error {
+	if end > f.data.size && end-f.data.size > f.disk.free() {
+		return syscall.ENOSPC
+	}
+	return f.disk.failure
 }
 
 func (f memoryFile) Resize(size int64) error {
 	return f.use(func() error {
-		if f.disk.failure != nil {
-			return f.disk.failure
+		if err := f.refusal(size); err != nil {
+			return err
 		}
 		if size < f.data.size {
 			f.data.write(size, make([]byte, memoryPage-size%memoryPage))

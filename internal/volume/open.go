@@ -22,7 +22,8 @@ type Options struct {
 	// Disk is a Dir, a SimulatedDir or a Memory.
 	Disk    Disk
 	Cluster ident.Cluster
-	// Limit is the most bytes that the folder holds, but for an overdraft. Zero means DefaultLimit.
+	// Limit is the most bytes that the folder holds, but for an overdraft. Zero means DefaultLimit. The volume keeps
+	// to less while its disk has no room for that.
 	Limit  int64
 	Random *rand.Rand
 	Log    *slog.Logger
@@ -39,7 +40,7 @@ func Open(o Options) (*Volume, error) {
 		return nil, fmt.Errorf("journal folder %s: %w", o.Disk, err)
 	}
 	v := &Volume{
-		cluster: o.Cluster, disk: o.Disk, lock: lock, random: o.Random, log: o.Log, sizes: sizesFor(o.Limit),
+		cluster: o.Cluster, disk: o.Disk, lock: lock, random: o.Random, log: o.Log, allowed: o.Limit, sizes: sizesFor(o.Limit),
 		chores: make(chan struct{}, 1), failed: make(chan struct{}), damageFound: make(chan struct{}, 1),
 		streams: map[StreamID]*stream{}, files: map[uint32]*logFile{},
 	}
@@ -66,14 +67,17 @@ func (v *Volume) load() error {
 		}
 	}
 	if err := v.loadIdentity(len(numbers) > 0); err != nil {
-		return err
+		return explainNoSpace(err)
 	}
 	for _, number := range numbers {
 		if err := v.loadLabel(number); err != nil {
 			return err
 		}
 	}
-	return v.loadStreams()
+	if err := v.loadStreams(); err != nil {
+		return explainNoSpace(err)
+	}
+	return v.requireRoom()
 }
 
 func (v *Volume) loadIdentity(hasLog bool) (err error) {
@@ -101,7 +105,7 @@ func (v *Volume) loadIdentity(hasLog bool) (err error) {
 			ident.Cluster(cluster), v.cluster)
 	}
 	v.id = ident.Volume(id)
-	return nil
+	return file.Write(0, p) // as in logFile.rewrite
 }
 
 // loadLabel opens a log file and sorts it into the free ones or those in use.
@@ -150,6 +154,9 @@ func (v *Volume) loadStreams() error {
 		}
 		if held.scanned {
 			file.end, file.index = held.end, held.index
+			if err := file.rewrite(held.lastWrite, held.end); err != nil {
+				return err
+			}
 		}
 		for range held.damaged {
 			_ = v.reportDamage(fmt.Errorf("%w: a stretch of %s fails its checksum", ErrDamaged, slotName(file.number)))

@@ -73,7 +73,7 @@ type Volume struct {
 	lock    io.Closer
 	random  *rand.Rand
 	log     *slog.Logger
-	sizes
+	allowed int64 // Options.Limit
 
 	chores      chan struct{} // wakes the janitor
 	failed      chan struct{} // closed once err is set
@@ -83,6 +83,7 @@ type Volume struct {
 	buffer      batchBuffer // belongs to the goroutine that is writing
 
 	mu      sync.Mutex // guards the rest, and the streams and files
+	sizes              // only the janitor changes them
 	err     error
 	streams map[StreamID]*stream
 
