@@ -303,7 +303,7 @@ func (b *blow) planWrongly() {
 }
 
 func (b *blow) scale() {
-	nodes := fewestNodes + b.random.IntN(mostNodes-fewestNodes+1)
+	nodes := fewestNodes + b.random.IntN(b.shape.mostNodes-fewestNodes+1)
 	b.note("scaling to %d nodes", nodes)
 	b.operator.want(nodes)
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/shoal-fs/shoal/internal/check/history"
 	"github.com/shoal-fs/shoal/internal/lease"
+	"github.com/shoal-fs/shoal/internal/limit"
 	"github.com/shoal-fs/shoal/internal/rule"
 	"github.com/shoal-fs/shoal/internal/simulation"
 )
@@ -58,7 +59,9 @@ func TestSeeds(t *testing.T) {
 	}
 	for seed := first; seed <= last; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			t.Parallel()
+			if !simulation.ShrinksLimits(seed) { // those that do all end before the others begin
+				t.Parallel()
+			}
 			folder := filepath.Join(*traces, fmt.Sprintf("seed-%d-process-%d", seed, os.Getpid()))
 			verdict, err := simulate(t, seed, folder)
 			if err != nil {
@@ -72,6 +75,30 @@ func TestSeeds(t *testing.T) {
 				t.Error(err)
 			}
 		})
+	}
+}
+
+// A limit that no seed reaches guards a path that has never met a fault.
+func TestSeedsReachEveryLimit(t *testing.T) {
+	if raceDetector || testing.Short() {
+		t.Skip("it takes many seeds")
+	}
+	const mostSeeds = 300
+	unreached := limit.All()
+	for seed := uint64(1); len(unreached) > 0 && seed <= mostSeeds; seed++ {
+		if simulation.ShrinksLimits(seed) {
+			folder := filepath.Join(*traces, fmt.Sprintf("seed-%d-process-%d", seed, os.Getpid()))
+			if _, err := simulate(t, seed, folder); err != nil {
+				t.Errorf("seed %d failed, and its trace is in %s:\n%v", seed, folder, err)
+			} else if err := os.RemoveAll(folder); err != nil {
+				t.Error(err)
+			}
+			unreached = slices.DeleteFunc(unreached, (*limit.Declared).WasReached)
+			t.Logf("after seed %d, %d of %d limits are left", seed, len(unreached), len(limit.All()))
+		}
+	}
+	for _, l := range unreached {
+		t.Errorf("no seed up to %d reaches the limit of %s", mostSeeds, l.Name())
 	}
 }
 

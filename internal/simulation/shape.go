@@ -6,14 +6,12 @@ import (
 
 	"github.com/shoal-fs/shoal/internal/bucket"
 	"github.com/shoal-fs/shoal/internal/check/workload"
+	"github.com/shoal-fs/shoal/internal/fsop"
 	"github.com/shoal-fs/shoal/internal/simcluster"
 	"github.com/shoal-fs/shoal/internal/volume"
 )
 
-const (
-	fewestNodes = 3
-	mostNodes   = 7
-)
+const fewestNodes = 3
 
 // shape is what a seed fixes for its whole run. Sizes are tiny, so that a short run meets every bound.
 type shape struct {
@@ -21,10 +19,12 @@ type shape struct {
 	bucket  bucket.MemoryOptions // between faults
 	load    workload.Options
 	clients int
+	// mostNodes bounds scaling.
+	mostNodes int
 	// stretch makes faults last that many times as long, so that they outlast the product's own patience.
 	stretch int
 	storms  int
-	// lull comes between the load and the audit. A long one lets owners compact, sweep and purge.
+	// lull comes between the load and the audit. A long one lets owners compact, sweep and purge, and the longest forget answers.
 	lull time.Duration
 }
 
@@ -38,8 +38,9 @@ func drawShape(seed uint64, random *rand.Rand) shape {
 			Seed: seed, Root: "check", Sets: 1, Pace: pick(random, 150*time.Millisecond, 300*time.Millisecond),
 			LedgerDirs: 3, LargestFile: pick[int64](random, 20<<10, 20<<10, 1<<20, 5<<20),
 		},
-		clients: 2 + random.IntN(2),
-		storms:  1 + random.IntN(2),
+		clients:   2 + random.IntN(2),
+		storms:    1 + random.IntN(2),
+		mostNodes: 7,
 	}
 	if s.stretch = 1; seed%32 == 0 {
 		s.stretch = 6
@@ -58,7 +59,20 @@ func drawShape(seed uint64, random *rand.Rand) shape {
 		CourierShare:  int(seed % 2), // so that even two holders are worth a courier
 		FlushAfter:    pick(random, 2*time.Second, 5*time.Second, 15*time.Second, 0),
 	}
+	s.load.Bulk = ShrinksLimits(seed)
+	if seed%7 == 0 {
+		s.widen(random)
+	}
+	if seed%61 == 0 {
+		s.lull = fsop.KeepRepliesFor + between(random, 2*time.Minute, 5*time.Minute)
+	}
 	return s
+}
+
+// widen has many shards move at once, and leaves nodes that hold nothing of most.
+func (s *shape) widen(random *rand.Rand) {
+	s.mostNodes, s.clients, s.load.LedgerDirs = 18, 3+random.IntN(3), 12
+	s.cluster.Nodes, s.cluster.Shards = pick(random, 3, 6, 12, 18), pick(random, 16, 32, 64)
 }
 
 func pick[T any](random *rand.Rand, among ...T) T { return among[random.IntN(len(among))] }

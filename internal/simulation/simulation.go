@@ -21,6 +21,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/check/history"
 	"github.com/shoal-fs/shoal/internal/check/view"
 	"github.com/shoal-fs/shoal/internal/check/workload"
+	"github.com/shoal-fs/shoal/internal/fsck"
 	"github.com/shoal-fs/shoal/internal/ident"
 	"github.com/shoal-fs/shoal/internal/simcluster"
 	"github.com/shoal-fs/shoal/internal/volume"
@@ -57,6 +58,9 @@ func Run(ctx context.Context, seed uint64, trace io.Writer) (*history.Verdict, e
 	r := &run{ctx: ctx, shape: drawShape(seed, random), log: newTrace(trace)}
 	r.shape.cluster.Log = r.log
 	r.log.Info("shape", "is", fmt.Sprintf("%+v", r.shape))
+	if ShrinksLimits(seed) {
+		defer r.shrinkLimits(seed)()
+	}
 	starting, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	var err error
@@ -126,7 +130,32 @@ func (r *run) audit(random *rand.Rand) error {
 	if err := r.settle(); err != nil {
 		return err
 	}
-	return r.auditFrom("cold-auditor")
+	if err := r.auditFrom("cold-auditor"); err != nil {
+		return err
+	}
+	return r.fsck()
+}
+
+// fsck sees what no client does, such as wrong counts of links or of a pack's live bytes.
+func (r *run) fsck() error {
+	ctx, cancel := context.WithTimeout(r.ctx, patience)
+	defer cancel()
+	operator := r.Admin()
+	router, err := operator.Router(ctx)
+	if err != nil {
+		return fmt.Errorf("fsck: %w", err)
+	}
+	defer router.Close()
+	report, err := fsck.Check(ctx, fsck.Options{Client: operator.Client, Router: router})
+	if err != nil {
+		return fmt.Errorf("fsck: %w", err)
+	}
+	for _, problem := range report.Problems {
+		if !problem.Harmless || !r.disks.rotten {
+			r.load.Fail("fsck has found %+v", problem)
+		}
+	}
+	return nil
 }
 
 func (r *run) auditFrom(host string) error {

@@ -14,7 +14,7 @@ echo "the traces of failing seeds go to $folder"
 # shellcheck disable=SC2016 # the inner shell expands them
 seq "$first" "$batch" "$last" | GOMAXPROCS=1 GOGC=400 xargs -P "$processes" -n 1 sh -c '
 	seeds=$0-$(($0 + batch - 1 < last ? $0 + batch - 1 : last))
-	if ./simulation.test -test.run "^TestSeeds$" -test.timeout 2m -seeds "$seeds" -traces . >"$seeds.txt" 2>&1; then
+	if ./simulation.test -test.run "^TestSeeds$" -test.timeout 5m -seeds "$seeds" -traces . >"$seeds.txt" 2>&1; then
 		rm "$seeds.txt"
 		echo "$seeds passed"
 	else

@@ -41,6 +41,8 @@ type Options struct {
 	Sets int
 	// Marks adds one subject of symbolic links, extended attributes and locks.
 	Marks bool
+	// Bulk has each client also make and remove crowded directories, and files of many chunks.
+	Bulk bool
 	// Pace is the mean pause between a reader's calls. Writers pause for longer.
 	Pace time.Duration
 	// LedgerDirs is how many directories, and so about how many shards, the ledger spreads over. The default is 16.
@@ -118,6 +120,9 @@ func (r *Run) Join(name string, fs view.FS) *Client {
 		c.spawn(s.write)
 	}
 	c.spawn((*thread).keepLedger)
+	if r.o.Bulk {
+		c.spawn((*thread).workInBulk)
+	}
 	return c
 }
 
