@@ -39,7 +39,7 @@ func (c *Client) Rename(ctx context.Context, user fsop.User, op fsop.Rename) err
 
 // SetAttr changes attributes. To truncate through a descriptor, use File.SetAttr.
 func (c *Client) SetAttr(ctx context.Context, user fsop.User, op fsop.SetAttr) (fsop.Attr, error) {
-	result, err := c.change(ctx, &fsop.Change{User: user, SetAttr: &op}, nil)
+	result, err := c.changeInode(ctx, &fsop.Change{User: user, SetAttr: &op})
 	return result.Attr, err
 }
 
@@ -48,26 +48,21 @@ func (c *Client) SetXattr(ctx context.Context, user fsop.User, op fsop.SetXattr)
 	if len(op.Value) > fsop.MaxXattrValue {
 		return syscall.E2BIG
 	}
-	_, err := c.change(ctx, &fsop.Change{User: user, SetXattr: &op}, nil)
+	_, err := c.changeInode(ctx, &fsop.Change{User: user, SetXattr: &op})
 	return err
 }
 
 // SetAttr changes attributes through a descriptor open for writing. It sets op.Ino and op.Opened.
 func (f *File) SetAttr(ctx context.Context, user fsop.User, op fsop.SetAttr) (fsop.Attr, error) {
-	if err := f.checkLocks(ctx); err != nil {
-		return fsop.Attr{}, err
-	}
 	op.Ino, op.Opened = f.ino, true
-	return f.client.SetAttr(ctx, user, op)
+	result, err := f.change(ctx, &fsop.Change{User: user, SetAttr: &op}, nil)
+	return result.Attr, err
 }
 
 // Allocate is fallocate. It sets op.Ino.
 func (f *File) Allocate(ctx context.Context, user fsop.User, op fsop.Allocate) (fsop.Attr, error) {
-	if err := f.checkLocks(ctx); err != nil {
-		return fsop.Attr{}, err
-	}
 	op.Ino = f.ino
-	result, err := f.client.change(ctx, &fsop.Change{User: user, Allocate: &op}, nil)
+	result, err := f.change(ctx, &fsop.Change{User: user, Allocate: &op}, nil)
 	return result.Attr, err
 }
 
@@ -91,15 +86,9 @@ func (f *File) Append(ctx context.Context, user fsop.User, data []byte) (Written
 func (f *File) write(ctx context.Context, user fsop.User, data []byte, offset uint64, atEnd bool) (Written, error) {
 	written := Written{End: offset}
 	for written.Bytes < len(data) {
-		if err := f.checkLocks(ctx); err != nil {
-			return written, err
-		}
 		piece := data[written.Bytes:min(written.Bytes+fsop.MaxIO, len(data))]
-		op := &fsop.Write{Ino: f.ino, Offset: written.End, Append: atEnd, Sum: chunk.Sum(piece), Locked: f.locked.Load()}
-		result, err := f.client.change(ctx, &fsop.Change{User: user, Write: op}, piece)
-		if err == syscall.EIO && op.Locked && f.unlockedMeanwhile(ctx) { //nolint:errorlint // errnos are bare
-			continue
-		}
+		op := &fsop.Write{Ino: f.ino, Offset: written.End, Append: atEnd, Sum: chunk.Sum(piece)}
+		result, err := f.change(ctx, &fsop.Change{User: user, Write: op}, piece)
 		if err != nil {
 			return written, err
 		}

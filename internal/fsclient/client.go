@@ -48,7 +48,9 @@ type Options struct {
 	Random     *rand.Rand // safe for concurrent use
 	CacheBytes int64      // bounds cached file data, 512 MiB if zero; metadata may take a quarter as much again
 	Observer   Observer
-	Log        *slog.Logger
+	// WriteObserver may be nil. A write lease is then released as soon as it is recalled.
+	WriteObserver WriteObserver
+	Log           *slog.Logger
 }
 
 // Client is safe for concurrent use.
@@ -68,6 +70,8 @@ type Client struct {
 	tickets tickets
 	opened  openFiles
 	locks   lockTable
+
+	writeLeases writeLeases
 
 	forecast forecast
 
@@ -115,6 +119,7 @@ func Dial(ctx context.Context, opts Options) (*Client, error) {
 	})
 	c.data.windows.limit = cmp.Or(opts.CacheBytes, defaultCacheBytes)
 	c.meta.setLimit(max(c.data.windows.limit/4, minMetadataBytes))
+	c.writeLeases.observer = opts.WriteObserver
 	c.tickets.init()
 	if err := c.router.Ready(ctx); err != nil {
 		c.Close()
@@ -126,7 +131,7 @@ func Dial(ctx context.Context, opts Options) (*Client, error) {
 }
 
 // Close gives up the client's leases, so that no writer waits for them. The Observer's cache must be out of use.
-// File locks that are still held end after fsop.KeepLocksFor.
+// File locks and write leases that are still held stay, for a successor, until a rival breaks them.
 func (c *Client) Close() {
 	c.spawnMu.Lock()
 	first := c.life.Err() == nil

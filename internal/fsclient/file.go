@@ -22,7 +22,8 @@ const (
 )
 
 // File is one opening of an inode. It keeps the inode from being purged, and has its own read-ahead. It is safe for
-// concurrent use. Once a lock taken through it is lost, its reads and changes fail with EIO.
+// concurrent use. Once a lock taken through it is lost, its reads and changes fail with EIO. So do the changes of one
+// that was opened, or made a change, under that lock.
 type File struct {
 	client *Client
 	ino    ident.Ino
@@ -36,12 +37,20 @@ type File struct {
 	triedToLock atomic.Bool
 	locked      atomic.Bool // some lock taken through it is held
 	lostLock    atomic.Bool
+	under       atomic.Pointer[tenure] // the last that it may have relied on
+
+	// For a successor. The lock table's mu guards unlocking.
+	id        uint64
+	save      func(Holding)
+	unlocking bool
 }
 
 // Open needs no message and checks nothing.
 func (c *Client) Open(ino ident.Ino) *File {
 	c.opened.count(ino, 1)
-	return &File{client: c, ino: ino}
+	f := &File{client: c, ino: ino}
+	f.under.Store(c.locks.tenure(ino))
+	return f
 }
 
 // Ino returns the file's inode number.

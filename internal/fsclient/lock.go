@@ -1,6 +1,7 @@
 package fsclient
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math"
@@ -33,6 +34,8 @@ type inodeLocks struct {
 	turn  chan struct{} // holds a token while a request may change the locks
 	users int           // who have the turn or wait for it
 	held  []heldRange
+	// tenure is nil just when nothing is held.
+	tenure *tenure
 	// asked is the range of the request that has the turn, or nil. Its caller may have given up.
 	asked *heldRange
 	// stamp is odd while the owner may differ from held for a good reason, and rises with each request.
@@ -46,6 +49,7 @@ type heldRange struct {
 	flock       bool
 	first, last uint64
 	via         *File
+	unknown     bool // it stands for whatever an earlier process took through the file
 }
 
 func (f *File) rangeOf(lock fsop.Lock) heldRange {
@@ -56,7 +60,7 @@ func (f *File) rangeOf(lock fsop.Lock) heldRange {
 }
 
 func (r heldRange) overlaps(other heldRange) bool {
-	return r.owner == other.owner && r.flock == other.flock && r.first <= other.last && other.first <= r.last
+	return r.unknown || other.unknown || r.owner == other.owner && r.flock == other.flock && r.first <= other.last && other.first <= r.last
 }
 
 // HasLocks reports whether this client holds any lock on the inode, or is asking for one.
@@ -95,13 +99,7 @@ func (t *lockTable) inodes() (inodes []ident.Ino) {
 // enter waits for the turn to change an inode's locks. The caller calls leave to pass it on.
 func (t *lockTable) enter(ctx context.Context, ino ident.Ino) (l *inodeLocks, leave func(), err error) {
 	t.mu.Lock()
-	if l = t.byInode[ino]; l == nil {
-		if t.byInode == nil {
-			t.byInode = map[ident.Ino]*inodeLocks{}
-		}
-		l = &inodeLocks{turn: make(chan struct{}, 1)}
-		t.byInode[ino] = l
-	}
+	l = t.of(ino)
 	l.users++
 	t.mu.Unlock()
 	withdraw := func() {
@@ -117,6 +115,17 @@ func (t *lockTable) enter(ctx context.Context, ino ident.Ino) (l *inodeLocks, le
 	return l, func() { <-l.turn; withdraw() }, nil
 }
 
+// of needs mu.
+func (t *lockTable) of(ino ident.Ino) *inodeLocks {
+	if t.byInode[ino] == nil {
+		if t.byInode == nil {
+			t.byInode = map[ident.Ino]*inodeLocks{}
+		}
+		t.byInode[ino] = &inodeLocks{turn: make(chan struct{}, 1)}
+	}
+	return t.byInode[ino]
+}
+
 func (t *lockTable) tidy(ino ident.Ino, l *inodeLocks) {
 	if l.users == 0 && len(l.held) == 0 {
 		delete(t.byInode, ino)
@@ -127,22 +136,44 @@ func (l *inodeLocks) doubtful(now clock.Instant) bool {
 	return len(l.held) > 0 && now.Sub(l.confirmed) > trustLocksFor
 }
 
-// replace makes held the inode's locks.
+// replace makes held the inode's locks. They belong to l.tenure.
 func (l *inodeLocks) replace(held []heldRange) {
 	still := map[*File]bool{}
+	for _, r := range l.held {
+		still[r.via] = false
+	}
 	for _, r := range held {
 		still[r.via] = true
-		r.via.locked.Store(true)
 	}
-	for _, r := range l.held {
-		r.via.locked.Store(still[r.via])
+	for f, locked := range still {
+		f.locked.Store(locked)
+		f.unlocking = f.unlocking && locked
+		f.saveHolding(l.tenure)
 	}
-	l.held = held
+	if l.held = held; len(held) == 0 {
+		l.tenure = nil
+	}
 }
 
-func (l *inodeLocks) lose() {
+// setUnlocking says whether a request to give a range up is on its way.
+func (l *inodeLocks) setUnlocking(cut heldRange, unlocking bool) {
 	for _, r := range l.held {
-		r.via.lostLock.Store(true)
+		if r.overlaps(cut) {
+			r.via.unlocking = unlocking
+			r.via.saveHolding(l.tenure)
+		}
+	}
+}
+
+// lose takes in that the owner has none of the inode's locks. The caller holds the table's mu.
+func (c *Client) lose(ino ident.Ino, l *inodeLocks) {
+	for _, r := range l.held {
+		if r.via.unlocking { // an earlier process gave them up
+			continue
+		}
+		if r.via.lostLock.Store(true); !l.tenure.lost.Swap(true) {
+			c.log.Warn("file locks were lost, since another client wanted them while this one was silent", "inode", ino)
+		}
 	}
 	l.replace(nil)
 }
@@ -150,7 +181,7 @@ func (l *inodeLocks) lose() {
 // without returns the ranges less cut.
 func without(held []heldRange, cut heldRange) (rest []heldRange) {
 	for _, r := range held {
-		if !r.overlaps(cut) {
+		if r.unknown || !r.overlaps(cut) {
 			rest = append(rest, r)
 			continue
 		}
@@ -192,8 +223,7 @@ func (c *Client) keepLocks(ctx context.Context, inodes []ident.Ino) error {
 		switch l := t.byInode[ino]; {
 		case l != was.locks || l.stamp != was.stamp:
 		case slices.Contains(reply.Unlocked, ino):
-			c.log.Warn("file locks were lost, since the cluster heard nothing from this client for too long", "inode", ino)
-			l.lose()
+			c.lose(ino, l)
 			t.tidy(ino, l)
 		default:
 			l.confirmed = max(l.confirmed, sent)
@@ -230,11 +260,6 @@ func (f *File) checkLocks(ctx context.Context) error {
 		return syscall.EIO
 	}
 	return nil
-}
-
-// unlockedMeanwhile reports whether a write was refused only because another thread gave up the lock.
-func (f *File) unlockedMeanwhile(ctx context.Context) bool {
-	return f.confirmLocks(ctx) == nil && !f.locked.Load() && !f.lostLock.Load()
 }
 
 // TryLock takes, changes or gives up a lock, or fails with EAGAIN. lock.Client is ignored. An unlock with nothing to give
@@ -275,44 +300,57 @@ func (f *File) TryLock(ctx context.Context, lock fsop.Lock) error {
 
 // setLock needs the turn.
 func (f *File) setLock(l *inodeLocks, lock fsop.Lock) error {
-	c, taking, wanted := f.client, lock.Type != fsop.Unlocked, f.rangeOf(lock)
-	// A new lock would hide the loss of the old ones.
-	if taking && c.locksInDoubt(f.ino) {
-		if err := c.keepLocks(c.life, []ident.Ino{f.ino}); err != nil {
+	if err := f.client.learnRanges(f.client.life, f.ino, l); err != nil {
+		return err
+	}
+	lock.Via = f.id
+	for {
+		if err := f.sendLock(l, lock); !errors.Is(err, fsop.Fenced) {
 			return err
 		}
 	}
-	if taking && f.lostLock.Load() {
-		return syscall.EIO
-	}
+}
+
+// sendLock fails with fsop.Fenced if it finds that the earlier locks are lost. It has then changed nothing at the owner.
+func (f *File) sendLock(l *inodeLocks, lock fsop.Lock) error {
+	c, taking, wanted := f.client, lock.Type != fsop.Unlocked, f.rangeOf(lock)
 	c.locks.mu.Lock()
-	if !taking && !slices.ContainsFunc(l.held, wanted.overlaps) {
-		c.locks.mu.Unlock()
+	defer c.locks.mu.Unlock()
+	switch {
+	case taking && f.lostLock.Load():
+		return syscall.EIO
+	case !taking && !slices.ContainsFunc(l.held, wanted.overlaps):
 		return nil
 	}
+	change := &fsop.Change{SetLock: &fsop.SetLock{Ino: f.ino, Lock: lock}, Fence: l.tenure.fence()}
 	l.stamp++
+	l.setUnlocking(wanted, !taking)
 	c.locks.mu.Unlock()
 
 	sent := c.clock.Now()
-	_, err := c.change(c.life, &fsop.Change{SetLock: &fsop.SetLock{Ino: f.ino, Lock: lock}}, nil)
+	result, err := c.change(c.life, change, nil)
 
 	c.locks.mu.Lock()
-	defer c.locks.mu.Unlock()
 	l.stamp++
-	if err != nil {
-		return err
+	if c.life.Err() != nil { // the outcome may be unknown, and what was saved says so
+		return cmp.Or[error](err, syscall.ENOTCONN)
 	}
-	doubtful := l.doubtful(c.clock.Now())
-	if taking && doubtful {
-		l.lose() // the owner can no longer tell the earlier locks from this one
+	for _, r := range l.held {
+		r.via.unlocking = false
+	}
+	if errors.Is(err, fsop.Fenced) {
+		c.lose(f.ino, l)
+	}
+	if err != nil {
+		l.replace(l.held)
+		return err
 	}
 	held := without(l.held, wanted)
 	if taking {
-		held = append(held, wanted)
+		held, l.tenure = append(held, wanted), cmp.Or(l.tenure, &tenure{token: result.Token})
+		f.under.Store(l.tenure)
 	}
-	if taking || !doubtful {
-		l.confirmed = max(l.confirmed, sent)
-	}
+	l.confirmed = max(l.confirmed, sent)
 	l.replace(held)
 	return nil
 }
@@ -324,6 +362,9 @@ func (f *File) releaseLocks() {
 		return
 	}
 	defer leave()
+	if c.learnRanges(c.life, f.ino, l) != nil {
+		return
+	}
 	c.locks.mu.Lock()
 	held := l.held
 	c.locks.mu.Unlock()

@@ -92,7 +92,7 @@ func (f *File) readCurrent(ctx context.Context, buf []byte, offset uint64) ([]by
 
 func (f *File) readFromOwner(ctx context.Context, buf []byte, offset uint64) (read []byte, attr fsop.Attr, err error) {
 	c := f.client
-	req := &fsop.ReadRequest{Ino: f.ino, Offset: offset, Length: uint32(len(buf))}
+	req := &fsop.ReadRequest{Ino: f.ino, Offset: offset, Length: uint32(len(buf)), Reader: c.id}
 	err = c.toOwner(ctx, f.ino.Shard(), func(ctx context.Context, addr string) error {
 		reply, data, err := fsop.Read.CallInto(ctx, c.wire, addr, req, buf)
 		if err != nil {
@@ -111,6 +111,9 @@ func (f *File) readFromOwner(ctx context.Context, buf []byte, offset uint64) (re
 func (f *File) readCached(ctx context.Context, inode *fsop.Inode, buf []byte, offset uint64) ([]byte, error) {
 	if offset >= inode.Size {
 		return nil, nil
+	}
+	if f.client.mustRecall(&inode.Attr) {
+		return nil, errVersionGone
 	}
 	buf = buf[:min(uint64(len(buf)), inode.Size-offset)]
 	end := offset + uint64(len(buf))

@@ -16,7 +16,7 @@ func (c *Client) Stat(ctx context.Context, ino ident.Ino) (fsop.Inode, Lease, er
 }
 
 // Contents returns what reading a file takes: its Size, DataVersion and Chunks. The lease is under its AttrKey, or
-// else under its DataKey, and the other fields may then be outdated.
+// else under its DataKey, and the other fields may then be outdated. It recalls another client's write lease.
 func (c *Client) Contents(ctx context.Context, ino ident.Ino) (fsop.Inode, Lease, error) {
 	return c.inode(ctx, ino, true)
 }
@@ -38,7 +38,7 @@ func (c *Client) inode(ctx context.Context, ino ident.Ino, onlyData bool) (fsop.
 	}
 	cached := func() (answer, bool) {
 		packed, held := c.cachedInode(ino)
-		if packed == nil && onlyData {
+		if onlyData && (packed == nil || c.mustRecall(&packed.attr)) {
 			packed, held = c.meta.contents.leased(c.holder, uint64(ino), fsop.DataKey(ino))
 		}
 		if packed == nil {
@@ -58,6 +58,11 @@ func (c *Client) inode(ctx context.Context, ino ident.Ino, onlyData bool) (fsop.
 		return answer{inode, cmp.Or(granted.Lease(fsop.DataKey(ino)), granted.Lease(fsop.AttrKey(ino)))}, err
 	})
 	return got.inode, got.held, err
+}
+
+// mustRecall reports whether the inode's chunks may lack stores that another client has yet to write back.
+func (c *Client) mustRecall(file *fsop.Attr) bool {
+	return file.LeasedAgainst(c.id) && RuleNoReadAroundWriter.Kept()
 }
 
 func (c *Client) cachedInode(ino ident.Ino) (*packedInode, Lease) {

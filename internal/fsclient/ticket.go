@@ -14,12 +14,16 @@ import (
 	"github.com/shoal-fs/shoal/internal/wire"
 )
 
-// maxWrites leaves slots for other changes while writes wait for a full journal.
-const maxWrites = fsop.MaxSlots * 3 / 4
+const (
+	// maxWrites leaves slots for other changes while writes wait for a full journal, or for a write lease to close.
+	maxWrites = fsop.MaxSlots * 3 / 4
+	// maxWriteBacks are apart from those, since another client's write-backs may in turn be waiting for them.
+	maxWriteBacks = fsop.MaxSlots / 8
+)
 
 // tickets hands out the slots that make each change take effect once.
 type tickets struct {
-	changes, writes chan struct{} // hold a token for each one in flight
+	changes, writes, writeBacks chan struct{} // hold a token for each one in flight
 
 	mu sync.Mutex
 	// free is a stack. A shard stores a reply for each slot that it has seen, so the fewer the better.
@@ -41,6 +45,7 @@ type attempt struct {
 
 func (t *tickets) init() {
 	t.changes, t.writes = make(chan struct{}, fsop.MaxSlots), make(chan struct{}, maxWrites)
+	t.writeBacks = make(chan struct{}, maxWriteBacks)
 	t.since = map[ident.Shard]ident.Pos{}
 }
 
@@ -53,6 +58,17 @@ func acquire(ctx context.Context, tokens chan<- struct{}) error {
 	}
 }
 
+// quota returns the tokens of which a change needs one beside its slot, or nil.
+func (t *tickets) quota(change *fsop.Change) chan struct{} {
+	switch {
+	case change.Write != nil && change.Write.Grant != 0:
+		return t.writeBacks
+	case change.Write != nil, change.Allocate != nil, change.LeaseWrites != nil, change.SetAttr != nil && change.SetAttr.Size != nil:
+		return t.writes
+	}
+	return nil
+}
+
 // issue waits for abandoned changes to the same inode, and for a slot.
 func (t *tickets) issue(ctx context.Context, change *fsop.Change) error {
 	subject := change.Subject()
@@ -61,14 +77,15 @@ func (t *tickets) issue(ctx context.Context, change *fsop.Change) error {
 			return err
 		}
 	}
-	if change.Write != nil {
-		if err := acquire(ctx, t.writes); err != nil {
+	quota := t.quota(change)
+	if quota != nil {
+		if err := acquire(ctx, quota); err != nil {
 			return err
 		}
 	}
 	if err := acquire(ctx, t.changes); err != nil {
-		if change.Write != nil {
-			<-t.writes
+		if quota != nil {
+			<-quota
 		}
 		return err
 	}
@@ -114,8 +131,8 @@ func (t *tickets) settle(a *attempt, pos ident.Pos) {
 	}
 	t.mu.Unlock()
 	<-t.changes
-	if a.change.Write != nil {
-		<-t.writes
+	if quota := t.quota(a.change); quota != nil {
+		<-quota
 	}
 }
 
@@ -165,6 +182,9 @@ func (c *Client) send(ctx context.Context, a *attempt) (fsop.Result, error) {
 	var payload [][]byte
 	if a.change.Write != nil {
 		method, payload = fsop.ApplyWrite, [][]byte{a.payload}
+		if a.change.Write.Grant != 0 {
+			method = fsop.WriteBack
+		}
 	}
 	for {
 		var result *fsop.Result

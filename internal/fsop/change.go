@@ -1,6 +1,7 @@
 package fsop
 
 import (
+	"syscall"
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/ident"
@@ -8,11 +9,14 @@ import (
 
 //go:generate go tool msgp -io=false -tests=false
 //msgp:vartuple Ticket Change Result Create Link Remove Rename SetAttr Write Allocate SetXattr Lock SetLock
-//msgp:vartuple TestLockRequest TestLockReply
+//msgp:vartuple TestLockRequest TestLockReply OwnLocksReply
 //msgp:limit arrays:65536
 
 // KeepRepliesFor is the least time for which a shard keeps a reply, by any clock.
 const KeepRepliesFor = 10 * time.Minute
+
+// Fenced refuses a change whose Fence has ended, and a write-back whose lease is closed. Programs get EIO.
+const Fenced = syscall.EIDRM
 
 // Ticket makes a change take effect exactly once, however often it is sent. A shard keeps the latest reply of each
 // slot, so a client has one change in flight on a slot, and raises Seq for the next.
@@ -42,6 +46,11 @@ type Change struct {
 	Allocate *Allocate
 	SetXattr *SetXattr
 	SetLock  *SetLock
+
+	LeaseWrites *LeaseWrites
+
+	// Fence, unless zero, is the Since of the locks that the client believes it has on the subject.
+	Fence ident.Pos
 }
 
 // Result is the reply to a Change.
@@ -56,6 +65,8 @@ type Result struct {
 	Attr Attr
 	// Offset is where a Write put its bytes.
 	Offset uint64
+	// Token is the Since of the client's locks after a SetLock, or the grant after LeaseWrites.
+	Token ident.Pos
 }
 
 // Create makes an inode of any type under a new name, or fails with EEXIST.
@@ -111,7 +122,8 @@ type Write struct {
 	Offset uint64
 	Append bool   // the owner picks the offset
 	Sum    uint32 // chunk.Sum of the payload
-	Locked bool   // the writer relies on a file lock: fail with EIO if its client has none left on the inode
+	// Grant, unless zero, makes this a write-back under that write lease. It does not grow the file.
+	Grant ident.Pos
 }
 
 // Allocate is fallocate. Nothing is reserved, since the bucket has no end.
@@ -151,15 +163,20 @@ type Lock struct {
 	Type        LockType
 	First, Last uint64 // inclusive
 	PID         uint32
+	Via         uint64 // the client's open file through which it was taken
+	// Since is the position from which the client has had some lock on the inode without a break. The owner sets it.
+	Since ident.Pos
 }
 
 // SetLock takes, changes or gives up a lock, or fails with EAGAIN. Lock.Client is taken from the ticket.
+// Where only silent clients are in the way, they lose all their locks on the inode.
 type SetLock struct {
 	Ino  ident.Ino
 	Lock Lock
 }
 
 // TestLockRequest asks for a lock that conflicts with Lock. The owner waits up to Wait for there to be none.
+// It breaks silent clients' locks as SetLock does, since programs rely on the answer.
 type TestLockRequest struct {
 	Ino  ident.Ino
 	Lock Lock
@@ -169,4 +186,9 @@ type TestLockRequest struct {
 // TestLockReply has a conflicting lock, or one of type Unlocked.
 type TestLockReply struct {
 	Conflict Lock
+}
+
+// OwnLocksReply has the locks that the client which asked holds on an inode.
+type OwnLocksReply struct {
+	Locks []Lock
 }

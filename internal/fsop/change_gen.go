@@ -98,8 +98,8 @@ func (z *Allocate) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
+	// array header, size 13
+	o = append(o, 0x9d)
 	o, err = z.Ticket.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Ticket")
@@ -209,6 +209,20 @@ func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "SetLock", "Lock")
 			return
 		}
+	}
+	if z.LeaseWrites == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.LeaseWrites.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "LeaseWrites")
+			return
+		}
+	}
+	o, err = z.Fence.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Fence")
+		return
 	}
 	return
 }
@@ -503,6 +517,33 @@ func (z *Change) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.LeaseWrites = nil
+		} else {
+			if z.LeaseWrites == nil {
+				z.LeaseWrites = new(LeaseWrites)
+			}
+			bts, err = z.LeaseWrites.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "LeaseWrites")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Fence.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Fence")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -563,6 +604,12 @@ func (z *Change) Msgsize() (s int) {
 	} else {
 		s += 1 + z.SetLock.Ino.Msgsize() + z.SetLock.Lock.Msgsize()
 	}
+	if z.LeaseWrites == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.LeaseWrites.Msgsize()
+	}
+	s += z.Fence.Msgsize()
 	return
 }
 
@@ -732,8 +779,8 @@ func (z *Link) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Lock) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 9
+	o = append(o, 0x99)
 	o, err = z.Client.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Client")
@@ -745,6 +792,12 @@ func (z *Lock) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.First)
 	o = msgp.AppendUint64(o, z.Last)
 	o = msgp.AppendUint32(o, z.PID)
+	o = msgp.AppendUint64(o, z.Via)
+	o, err = z.Since.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Since")
+		return
+	}
 	return
 }
 
@@ -817,6 +870,22 @@ func (z *Lock) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Via, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Via")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Since.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Since")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -831,7 +900,7 @@ func (z *Lock) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Lock) Msgsize() (s int) {
-	s = 1 + z.Client.Msgsize() + msgp.Uint64Size + msgp.BoolSize + msgp.Uint8Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint32Size
+	s = 1 + z.Client.Msgsize() + msgp.Uint64Size + msgp.BoolSize + msgp.Uint8Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint32Size + msgp.Uint64Size + z.Since.Msgsize()
 	return
 }
 
@@ -860,6 +929,77 @@ func (z *LockType) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z LockType) Msgsize() (s int) {
 	s = msgp.Uint8Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *OwnLocksReply) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 1
+	o = append(o, 0x91)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Locks)))
+	for za0001 := range z.Locks {
+		o, err = z.Locks[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Locks", za0001)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *OwnLocksReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Locks")
+			return
+		}
+		if zb0002 > ze34be19flimitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Locks) >= int(zb0002) {
+			z.Locks = (z.Locks)[:zb0002]
+		} else {
+			z.Locks = make([]Lock, zb0002)
+		}
+		for za0001 := range z.Locks {
+			bts, err = z.Locks[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Locks", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *OwnLocksReply) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize
+	for za0001 := range z.Locks {
+		s += z.Locks[za0001].Msgsize()
+	}
 	return
 }
 
@@ -1029,8 +1169,8 @@ func (z *Rename) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Result) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o, err = z.Pos.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Pos")
@@ -1043,6 +1183,11 @@ func (z *Result) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendUint64(o, z.Offset)
+	o, err = z.Token.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Token")
+		return
+	}
 	return
 }
 
@@ -1087,6 +1232,14 @@ func (z *Result) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Token.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Token")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1101,7 +1254,7 @@ func (z *Result) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Result) Msgsize() (s int) {
-	s = 1 + z.Pos.Msgsize() + msgp.BoolSize + z.Attr.Msgsize() + msgp.Uint64Size
+	s = 1 + z.Pos.Msgsize() + msgp.BoolSize + z.Attr.Msgsize() + msgp.Uint64Size + z.Token.Msgsize()
 	return
 }
 
@@ -1731,7 +1884,11 @@ func (z *Write) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.Offset)
 	o = msgp.AppendBool(o, z.Append)
 	o = msgp.AppendUint32(o, z.Sum)
-	o = msgp.AppendBool(o, z.Locked)
+	o, err = z.Grant.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Grant")
+		return
+	}
 	return
 }
 
@@ -1776,9 +1933,9 @@ func (z *Write) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.Locked, bts, err = msgp.ReadBoolBytes(bts)
+		bts, err = z.Grant.UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Locked")
+			err = msgp.WrapError(err, "Grant")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -1798,6 +1955,6 @@ func (z *Write) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Write) Msgsize() (s int) {
-	s = 1 + z.Ino.Msgsize() + msgp.Uint64Size + msgp.BoolSize + msgp.Uint32Size + msgp.BoolSize
+	s = 1 + z.Ino.Msgsize() + msgp.Uint64Size + msgp.BoolSize + msgp.Uint32Size + z.Grant.Msgsize()
 	return
 }

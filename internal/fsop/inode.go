@@ -44,6 +44,7 @@ type Attr struct {
 	DataVersion         ident.Pos // of the last change to a file's bytes or size, or to a directory's entries
 	Parent              ident.Ino // of a directory; the root is its own parent
 	HasXattrs           bool
+	Writer              ident.Client // who has a regular file's write lease, or has had it lately, or zero
 }
 
 // Type returns the S_IFMT bits of the mode.
@@ -51,6 +52,9 @@ func (a *Attr) Type() uint32 { return a.Mode & syscall.S_IFMT }
 
 // IsDir reports whether the inode is a directory.
 func (a *Attr) IsDir() bool { return a.Type() == syscall.S_IFDIR }
+
+// LeasedAgainst reports whether another client may have newer bytes of the file than its chunks hold.
+func (a *Attr) LeasedAgainst(client ident.Client) bool { return a.Writer != 0 && a.Writer != client }
 
 // Inode is all that a holder of an inode's lease needs to start reading it.
 type Inode struct {

@@ -17,6 +17,7 @@ var (
 	Read     = wire.Method[ReadRequest, ReadReply]{ID: 205, Name: "read", Role: creds.ReadOnly, Lane: wire.Bulk}
 	Keep     = wire.Method[KeepRequest, KeepReply]{ID: 206, Name: "keep", Role: creds.ReadOnly}
 	TestLock = wire.Method[TestLockRequest, TestLockReply]{ID: 207, Name: "test-lock", Role: creds.ReadOnly}
+	OwnLocks = wire.Method[InodeRequest, OwnLocksReply]{ID: 233, Name: "own-locks", Role: creds.ReadOnly}
 
 	// Locate is how a cache finds a chunk. It fails with wire.Stale if the chunk has another version now.
 	Locate = wire.Method[chunk.Name, LocateReply]{ID: 208, Name: "locate", Role: creds.ReadOnly, Lane: wire.Bulk}
@@ -50,6 +51,8 @@ func (c *Change) Subject() ident.Ino {
 		return c.SetXattr.Ino
 	case c.SetLock != nil:
 		return c.SetLock.Ino
+	case c.LeaseWrites != nil:
+		return c.LeaseWrites.Ino
 	}
 	return 0
 }

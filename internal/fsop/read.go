@@ -36,7 +36,7 @@ type LookupReply struct {
 type InodeRequest struct {
 	Holder ident.Client
 	Ino    ident.Ino
-	Data   bool // the holder is reading the file
+	Data   bool // the holder is reading the file, which recalls another client's write lease
 }
 
 // StatReply may grant KindAttr, KindAccess of a directory, and KindData if that was asked for.
@@ -89,7 +89,8 @@ type XattrsReply struct {
 type ReadRequest struct {
 	Ino    ident.Ino
 	Offset uint64
-	Length uint32 // at most MaxIO
+	Length uint32       // at most MaxIO
+	Reader ident.Client // whose own write lease is not recalled
 }
 
 // ReadReply comes with the bytes as its payload, fewer only at the end of the file.
@@ -119,7 +120,7 @@ type LocateReply struct {
 const (
 	// KeepOpenFor is how long an unlinked inode outlasts its unlinking and the last Keep that named it.
 	KeepOpenFor = 2 * time.Minute
-	// KeepLocksFor is how long a client's file locks on a shard outlast its last Keep or lock request there.
+	// KeepLocksFor is how long after a client's last Keep or lock request for an inode a rival can break its locks.
 	KeepLocksFor = 10 * time.Second
 )
 

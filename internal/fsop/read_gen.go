@@ -1059,8 +1059,8 @@ func (z *ReadReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ReadRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o, err = z.Ino.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Ino")
@@ -1068,6 +1068,11 @@ func (z *ReadRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendUint64(o, z.Offset)
 	o = msgp.AppendUint32(o, z.Length)
+	o, err = z.Reader.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Reader")
+		return
+	}
 	return
 }
 
@@ -1104,6 +1109,14 @@ func (z *ReadRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Reader.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Reader")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1118,7 +1131,7 @@ func (z *ReadRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ReadRequest) Msgsize() (s int) {
-	s = 1 + z.Ino.Msgsize() + msgp.Uint64Size + msgp.Uint32Size
+	s = 1 + z.Ino.Msgsize() + msgp.Uint64Size + msgp.Uint32Size + z.Reader.Msgsize()
 	return
 }
 

@@ -20,6 +20,9 @@ func (t *Txn) setAttr(req *Request) (fsop.Attr, error) {
 	access := accessOf(&node.Attr)
 	t.touch(&node)
 	if set.Size != nil {
+		if err := node.openTo(req.Ticket.Client, RuleChangesRecall); err != nil {
+			return fsop.Attr{}, err
+		}
 		if err := t.resize(&node, *set.Size, user); err != nil {
 			return fsop.Attr{}, err
 		}

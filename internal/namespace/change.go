@@ -25,6 +25,8 @@ type Request struct {
 	Home ident.Shard
 	// Facts is what other shards have told about this attempt.
 	Facts Facts
+	// Silent says whose locks on the subject a SetLock may break.
+	Silent Silence
 }
 
 // Outcome is what became of a Request: an answer, or a Plan that needs other shards.
@@ -67,6 +69,9 @@ func (t *Txn) Change(req *Request) (Outcome, error) {
 }
 
 func (t *Txn) carryOut(req *Request) (result fsop.Result, spanning *Plan, err error) {
+	if err := t.checkFence(req); err != nil {
+		return result, nil, err
+	}
 	switch {
 	case req.Write != nil:
 		result, err = t.write(req)
@@ -77,7 +82,9 @@ func (t *Txn) carryOut(req *Request) (result fsop.Result, spanning *Plan, err er
 	case req.SetXattr != nil:
 		err = t.setXattr(&req.User, req.SetXattr)
 	case req.SetLock != nil:
-		err = t.setLock(req.Ticket.Client, req.SetLock)
+		result.Token, err = t.setLock(req)
+	case req.LeaseWrites != nil:
+		result, err = t.leaseWrites(req)
 	default:
 		var plan *Plan
 		if plan, err = t.plan(req); err != nil || len(plan.Others(t.shard)) > 0 {

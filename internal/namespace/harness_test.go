@@ -95,7 +95,7 @@ func (tree *testTree) request(c fsop.Change) *Request {
 	if c.Ticket.Client == 0 {
 		c.Ticket = fsop.Ticket{Client: 1, Seq: tree.seq}
 	}
-	req := &Request{Change: &c, Facts: Facts{}, Home: c.Subject().Shard()}
+	req := &Request{Change: &c, Facts: Facts{}, Home: c.Subject().Shard(), Silent: func(ident.Client) bool { return false }}
 	if c.Create != nil && c.Create.Mode&syscall.S_IFMT == syscall.S_IFDIR {
 		req.Home = ident.Shard(tree.seq % 3)
 	}

@@ -1,29 +1,90 @@
 package namespace
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"syscall"
 
 	"github.com/shoal-fs/shoal/internal/fsop"
 	"github.com/shoal-fs/shoal/internal/ident"
+	"github.com/shoal-fs/shoal/internal/rule"
 )
+
+// The safety rules of file locks.
+var (
+	RuleLocksExclude = rule.Declare("a lock is refused while another owner's conflicts with it")
+	RuleFence        = rule.Declare("a change under a lock that was broken is refused")
+)
+
+// Silence reports whether a client has been silent about an inode for so long that it relies on nothing there.
+type Silence func(ident.Client) bool
 
 func (v View) locks(ino ident.Ino) ([]fsop.Lock, error) {
 	held, _, err := get[locks](v.Map, locksKey(ino))
 	return held.All, err
 }
 
-// HasLock reports whether a client has any lock on an inode.
-func (v View) HasLock(ino ident.Ino, client ident.Client) (bool, error) {
+// LocksOf returns a client's locks on an inode. They all have the same Since.
+func (v View) LocksOf(ino ident.Ino, client ident.Client) ([]fsop.Lock, error) {
 	held, err := v.locks(ino)
-	return slices.ContainsFunc(held, func(l fsop.Lock) bool { return l.Client == client }), err
+	return slices.DeleteFunc(held, func(l fsop.Lock) bool { return l.Client != client }), err
 }
 
-// Conflict returns a lock that keeps want from being taken, or one of type fsop.Unlocked.
-func (v View) Conflict(ino ident.Ino, want fsop.Lock) (fsop.Lock, error) {
-	held, err := v.locks(ino)
-	return conflict(held, ranged(want)), err
+// since returns zero if the client has none of the locks.
+func since(held []fsop.Lock, client ident.Client) ident.Pos {
+	if i := slices.IndexFunc(held, func(l fsop.Lock) bool { return l.Client == client }); i >= 0 {
+		return held[i].Since
+	}
+	return 0
+}
+
+func (t *Txn) checkFence(req *Request) error {
+	if req.Fence == 0 || !RuleFence.Kept() {
+		return nil
+	}
+	held, err := t.locks(req.Subject())
+	if err == nil && since(held, req.Ticket.Client) != req.Fence {
+		return fsop.Fenced
+	}
+	return err
+}
+
+// TestLock returns a lock that keeps want from being taken, or one of type fsop.Unlocked. If only silent clients' locks
+// do, it breaks them.
+func (t *Txn) TestLock(ino ident.Ino, want fsop.Lock, silent Silence) (fsop.Lock, error) {
+	held, err := t.locks(ino)
+	if err != nil {
+		return fsop.Lock{}, err
+	}
+	want = ranged(want)
+	var rivals []ident.Client
+	for _, l := range held {
+		switch {
+		case !conflicts(l, want):
+		case l.Client == want.Client || !silent(l.Client):
+			return l, nil
+		default:
+			rivals = append(rivals, l.Client)
+		}
+	}
+	return fsop.Lock{}, t.breakLocks(ino, held, func(c ident.Client) bool { return slices.Contains(rivals, c) })
+}
+
+// breakLocks takes all their locks on an inode from some clients, and the write lease under which they may have made
+// changes that the owner has not seen.
+func (t *Txn) breakLocks(ino ident.Ino, held []fsop.Lock, loses func(ident.Client) bool) error {
+	had := len(held)
+	kept := slices.DeleteFunc(held, func(l fsop.Lock) bool { return loses(l.Client) })
+	if len(kept) == had {
+		return nil
+	}
+	t.putLocks(ino, had, kept)
+	node, _, err := get[inode](t.Map, inodeKey(ino))
+	if err != nil || node.Writer == 0 || !loses(node.Writer) || !RuleBreakClosesLease.Kept() {
+		return err
+	}
+	return t.CloseWrites(node.writeLease())
 }
 
 // ranged gives a flock the whole file.
@@ -39,38 +100,44 @@ func sameOwner(a, b fsop.Lock) bool {
 	return a.Client == b.Client && a.Owner == b.Owner && a.Flock == b.Flock
 }
 
-func conflict(held []fsop.Lock, want fsop.Lock) fsop.Lock {
-	for _, l := range held {
-		if want.Type != fsop.Unlocked && l.Flock == want.Flock && !sameOwner(l, want) &&
-			l.First <= want.Last && want.First <= l.Last && (l.Type == fsop.Exclusive || want.Type == fsop.Exclusive) {
-			return l
-		}
-	}
-	return fsop.Lock{}
+func conflicts(l, want fsop.Lock) bool {
+	return want.Type != fsop.Unlocked && l.Flock == want.Flock && !sameOwner(l, want) &&
+		l.First <= want.Last && want.First <= l.Last && (l.Type == fsop.Exclusive || want.Type == fsop.Exclusive)
 }
 
-func (t *Txn) setLock(client ident.Client, set *fsop.SetLock) error {
-	want := ranged(set.Lock)
-	want.Client = client
+// setLock returns the Since of the client's locks.
+func (t *Txn) setLock(req *Request) (ident.Pos, error) {
+	ino, want := req.SetLock.Ino, ranged(req.SetLock.Lock)
+	want.Client = req.Ticket.Client
 	if want.Type > fsop.Exclusive || want.First > want.Last {
-		return syscall.EINVAL
+		return 0, syscall.EINVAL
 	}
-	if _, err := t.Attr(set.Ino); err != nil {
-		return err
+	if _, err := t.Attr(ino); err != nil {
+		return 0, err
 	}
-	held, err := t.locks(set.Ino)
+	if conflict, err := t.TestLock(ino, want, req.Silent); err != nil {
+		return 0, err
+	} else if conflict.Type != fsop.Unlocked && RuleLocksExclude.Kept() {
+		return 0, syscall.EAGAIN
+	}
+	held, err := t.locks(ino)
 	if err != nil {
-		return err
+		return 0, err
 	}
-	if conflict(held, want).Type != fsop.Unlocked {
-		return syscall.EAGAIN
-	}
+	want.Since = cmp.Or(since(held, want.Client), t.pos)
 	next := withLock(held, want)
-	if len(next) > fsop.MaxFileLocks {
-		return syscall.ENOLCK
+	t.putLocks(ino, len(held), next)
+	if len(next) <= fsop.MaxFileLocks {
+		return want.Since, nil
 	}
-	t.putLocks(set.Ino, len(held), next)
-	return nil
+	// Dead clients' locks that conflict with nothing must not fill the table for ever.
+	if err := t.breakLocks(ino, next, func(c ident.Client) bool { return c != want.Client && req.Silent(c) }); err != nil {
+		return 0, err
+	}
+	if next, err = t.locks(ino); len(next) > fsop.MaxFileLocks {
+		return 0, syscall.ENOLCK
+	}
+	return want.Since, err
 }
 
 // withLock replaces the owner's locks in want's range. Its locks of one type that touch become one.
@@ -106,17 +173,4 @@ func (t *Txn) putLocks(ino ident.Ino, had int, next []fsop.Lock) {
 	} else if had > 0 {
 		t.delete(locksKey(ino))
 	}
-}
-
-// BreakLocks frees the locks of clients that are gone, on a batch of inodes.
-func (t *Txn) BreakLocks(gone func(ident.Client) bool) error {
-	broken := 0
-	return each(t.Map, key(classLocks), key(classLocks+1), func(key string, held locks) bool {
-		had := len(held.All)
-		if kept := slices.DeleteFunc(held.All, func(l fsop.Lock) bool { return gone(l.Client) }); len(kept) < had {
-			t.putLocks(ident.Ino(number(key, 0)), had, kept)
-			broken += had
-		}
-		return !maxRecordKeys.Reached(broken)
-	})
 }

@@ -30,6 +30,7 @@ type write struct {
 type inode struct {
 	fsop.Attr
 	Target string
+	Grant  ident.Pos // of the open write lease, whose holder is the Writer, or zero
 }
 
 // chunkState describes a chunk as a base in a pack, overlaid with the patches after BaseVersion and cut to Length.

@@ -254,8 +254,11 @@ func TestLocksAgreeWithBytewiseModel(t *testing.T) {
 				model[lock.Owner][i] = lock.Type
 			}
 		}
-		must(t, tree.of(file).update(func(t *Txn) error { return t.BreakLocks(func(ident.Client) bool { return true }) }))
-		if has, err := tree.of(file).view().HasLock(file, 1); has || err != nil || tree.of(file).summary().LockedInodes != 0 {
+		must(t, tree.of(file).update(func(t *Txn) error {
+			_, err := t.TestLock(file, fsop.Lock{Client: 2, Type: fsop.Exclusive, Last: 11}, func(ident.Client) bool { return true })
+			return err
+		}))
+		if left, err := tree.of(file).view().LocksOf(file, 1); len(left) > 0 || err != nil || tree.of(file).summary().LockedInodes != 0 {
 			t.Fatalf("locks outlast their client: %v", err)
 		}
 	})

@@ -1,6 +1,7 @@
 package namespace
 
 import (
+	"cmp"
 	"errors"
 	"syscall"
 
@@ -25,16 +26,12 @@ func (t *Txn) write(req *Request) (fsop.Result, error) {
 	if err != nil {
 		return fsop.Result{}, err
 	}
-	if w.Locked {
-		if has, err := t.HasLock(w.Ino, req.Ticket.Client); err != nil {
-			return fsop.Result{}, err
-		} else if !has {
-			return fsop.Result{}, syscall.EIO
-		}
-	}
 	offset, length := w.Offset, uint64(req.PayloadLength)
 	if w.Append {
 		offset = node.Size
+	}
+	if w.Grant != 0 {
+		length = min(length, node.Size-min(offset, node.Size))
 	}
 	if offset > fsop.MaxFileSize-length {
 		return fsop.Result{}, syscall.EFBIG
@@ -64,11 +61,14 @@ func (t *Txn) write(req *Request) (fsop.Result, error) {
 }
 
 func (t *Txn) openedForWrite(req *Request) (inode, error) {
+	if req.Write != nil && req.Write.Grant != 0 {
+		return t.writtenBack(req)
+	}
 	node, err := t.inode(fsop.AttrKey(req.Subject()))
 	if err != nil {
 		return node, err
 	}
-	return node, mayWriteOpened(req, &node.Attr)
+	return node, cmp.Or(mayWriteOpened(req, &node.Attr), node.openTo(req.Ticket.Client, RuleChangesRecall))
 }
 
 func (t *Txn) contentsChanged(node *inode, user *fsop.User) error {

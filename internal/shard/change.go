@@ -67,7 +67,7 @@ func vet(req *namespace.Request, from creds.Identity, payload []byte) error {
 
 func onlySharesLock(c *fsop.Change) bool {
 	others := c.Write != nil || c.Create != nil || c.Link != nil || c.Remove != nil || c.Rename != nil ||
-		c.SetAttr != nil || c.Allocate != nil || c.SetXattr != nil
+		c.SetAttr != nil || c.Allocate != nil || c.SetXattr != nil || c.LeaseWrites != nil
 	return !others && c.SetLock != nil && c.SetLock.Lock.Type != fsop.Exclusive
 }
 
@@ -89,6 +89,16 @@ func (o *owner) change(ctx context.Context, req *namespace.Request, payload []by
 		return
 	}
 	answer, unsettled, err := o.carryOut(ctx, req, payload, spend)
+	if leased, is := errors.AsType[*namespace.WriteLeasedError](err); is {
+		spend() // the write-backs need credit too
+		o.leave(mine)
+		if err := o.recall(ctx, leased.Lease); err != nil {
+			reply(nil, err)
+		} else {
+			o.change(ctx, req, payload, reply)
+		}
+		return
+	}
 	finish := func(err error) {
 		o.leave(mine)
 		reply(&answer.Result, cmp.Or(err, answer.Err()))
@@ -122,9 +132,7 @@ func (o *owner) attempt(ctx context.Context, req *namespace.Request, payload []b
 		unfinished := false
 		e := &edit{payload: payload, appended: appended}
 		e.build = func(t *namespace.Txn) (err error) {
-			if req.SetLock != nil {
-				o.keeping.lockers[req.Ticket.Client] = o.host.Clock.Now()
-			}
+			o.hear(req)
 			outcome, err = t.Change(req)
 			e.detach = err == nil && outcome.Plan == nil
 			if unfinished = errors.Is(err, namespace.ErrUnfinished); unfinished {

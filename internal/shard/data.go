@@ -35,12 +35,15 @@ func (o *owner) read(ctx context.Context, req *fsop.ReadRequest) (*fsop.ReadRepl
 	err := untilFound(func() error {
 		var recipes []*namespace.Recipe
 		var end uint64
-		err := o.view(ctx, func(v namespace.View) (err error) {
+		err := o.viewBytes(ctx, func(v namespace.View) (err error) {
 			if reply.Attr, err = v.Attr(req.Ino); err != nil {
 				return err
 			}
 			if reply.Attr.IsDir() {
 				return syscall.EISDIR
+			}
+			if err := v.Readable(&reply.Attr, req.Reader); err != nil {
+				return err
 			}
 			recipes, end = nil, req.Offset
 			if req.Offset < reply.Attr.Size {

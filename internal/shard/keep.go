@@ -2,6 +2,7 @@ package shard
 
 import (
 	"context"
+	"maps"
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/clock"
@@ -13,54 +14,118 @@ import (
 // maxLockWait bounds how long one request waits for a file lock to be free.
 const maxLockWait = time.Minute
 
-// keeping is which clients have lately said that they still hold locks. It is not in the log: a new owner gives every
+// holding is a client that has locks or the write lease on an inode.
+type holding struct {
+	client ident.Client
+	ino    ident.Ino
+}
+
+// keeping is when clients last said that they still hold what they do. It is not in the log: a new owner gives every
 // client the full time to say so again. The owner's mu guards it.
 type keeping struct {
 	// since is when the owner began to listen without a break. Silence before that counts for nothing.
 	since clock.Instant
 	// marked is when it last told the orphans' clock how long it had listened.
-	marked  clock.Instant
-	lockers map[ident.Client]clock.Instant
+	marked           clock.Instant
+	lockers, writers map[holding]clock.Instant
+	// recalled counts the requests that wait for each write lease to close.
+	recalled map[fsop.WriteLease]int
+}
+
+func newKeeping() keeping {
+	return keeping{lockers: map[holding]clock.Instant{}, writers: map[holding]clock.Instant{}, recalled: map[fsop.WriteLease]int{}}
+}
+
+// forget drops what is too old to matter.
+func (k *keeping) forget(now clock.Instant) {
+	maps.DeleteFunc(k.lockers, func(_ holding, at clock.Instant) bool { return now.Sub(at) > fsop.KeepLocksFor })
+	maps.DeleteFunc(k.writers, func(_ holding, at clock.Instant) bool { return now.Sub(at) > fsop.WriteLeaseTerm })
+}
+
+// left returns how much of a term remains that began when a client was last heard. The caller holds o.mu.
+func (o *owner) left(term time.Duration, heard clock.Instant) time.Duration {
+	if RuleSilenceAfresh.Kept() {
+		heard = max(heard, o.keeping.since)
+	} else if heard == 0 {
+		return 0
+	}
+	return heard.Add(term).Sub(o.host.Clock.Now())
+}
+
+func (o *owner) writeLeaseLeft(h holding) time.Duration {
+	return o.left(fsop.WriteLeaseTerm, o.keeping.writers[h])
+}
+
+// locksLeft returns how long it is until a rival can break a client's locks, and with them its write lease.
+func (o *owner) locksLeft(h holding) time.Duration {
+	return max(o.left(fsop.KeepLocksFor, o.keeping.lockers[h]), o.writeLeaseLeft(h))
+}
+
+func (o *owner) silence(ino ident.Ino) namespace.Silence {
+	return func(client ident.Client) bool {
+		return o.locksLeft(holding{client, ino}) <= 0 || !RuleBreakOnlySilent.Kept()
+	}
+}
+
+// hear takes a request for a lock or a write lease as its first renewal. The caller holds o.mu.
+func (o *owner) hear(req *namespace.Request) {
+	switch from := (holding{req.Ticket.Client, req.Subject()}); {
+	case req.SetLock != nil:
+		o.keeping.lockers[from], req.Silent = o.host.Clock.Now(), o.silence(from.ino)
+	case req.LeaseWrites != nil:
+		o.keeping.writers[from] = o.host.Clock.Now()
+	}
 }
 
 func (o *owner) keep(ctx context.Context, req *fsop.KeepRequest) (*fsop.KeepReply, error) {
 	reply := &fsop.KeepReply{}
 	// The visible state would confirm a lock whose breaking is already in the log.
 	return reply, o.update(ctx, func(t *namespace.Txn) error {
-		o.keeping.lockers[req.Client] = o.host.Clock.Now()
 		t.Keep(req.Open)
 		reply.Unlocked = nil
 		for _, ino := range req.Locked {
-			if has, err := t.HasLock(ino, req.Client); err != nil {
+			held, err := t.LocksOf(ino, req.Client)
+			switch {
+			case err != nil:
 				return err
-			} else if !has {
+			case len(held) == 0:
 				reply.Unlocked = append(reply.Unlocked, ino)
+			default:
+				o.keeping.lockers[holding{req.Client, ino}] = o.host.Clock.Now()
 			}
 		}
 		return nil
 	})
 }
 
+func (o *owner) ownLocks(ctx context.Context, req *fsop.InodeRequest) (*fsop.OwnLocksReply, error) {
+	reply := &fsop.OwnLocksReply{}
+	return reply, o.update(ctx, func(t *namespace.Txn) (err error) {
+		reply.Locks, err = t.LocksOf(req.Ino, req.Holder)
+		return err
+	})
+}
+
+// testLock needs no admission: it only takes away locks that were admitted.
 func (o *owner) testLock(ctx context.Context, req *fsop.TestLockRequest) (*fsop.TestLockReply, error) {
 	reply := &fsop.TestLockReply{}
-	for patience := time.After(min(req.Wait, maxLockWait)); ; {
+	for deadline := o.host.Clock.Now().Add(min(req.Wait, maxLockWait)); ; {
 		var woken <-chan struct{}
-		err := o.view(ctx, func(v namespace.View) (err error) {
-			woken = o.woken
-			reply.Conflict, err = v.Conflict(req.Ino, req.Lock)
+		var untilSilent time.Duration
+		err := o.update(ctx, func(t *namespace.Txn) (err error) {
+			reply.Conflict, err = t.TestLock(req.Ino, req.Lock, o.silence(req.Ino))
+			woken, untilSilent = o.woken, o.locksLeft(holding{reply.Conflict.Client, req.Ino})
 			return err
 		})
-		if err != nil || reply.Conflict.Type == fsop.Unlocked || req.Wait <= 0 {
+		wait := deadline.Sub(o.host.Clock.Now())
+		if err != nil || reply.Conflict.Type == fsop.Unlocked || wait <= 0 {
 			return reply, err
 		}
-		select {
-		case <-woken:
-		case <-patience:
-			req.Wait = 0
-		case <-ctx.Done():
-			return nil, context.Cause(ctx)
-		case <-o.ctx.Done():
-			return nil, o.refusal()
+		if untilSilent > 0 {
+			wait = min(wait, untilSilent)
+		}
+		if _, err := o.awaitEither(ctx, woken, time.After(wait)); err != nil {
+			return nil, err
 		}
 	}
 }

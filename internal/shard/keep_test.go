@@ -43,7 +43,8 @@ func TestLockThatIsBeingBrokenIsNotConfirmed(t *testing.T) {
 			Ticket: fsop.Ticket{Client: silent, Seq: 1}, SetLock: &fsop.SetLock{Ino: ino, Lock: fsop.Lock{Flock: true, Type: fsop.Exclusive}},
 		})
 		w.must(err)
-		time.Sleep(fsop.KeepLocksFor - time.Second)
+		rival := w.client("rival").Open(ino)
+		time.Sleep(fsop.KeepLocksFor + time.Second)
 
 		w.slowDisks(200 * time.Millisecond)
 		breaking := make(chan struct{}, 1)
@@ -53,10 +54,12 @@ func TestLockThatIsBeingBrokenIsNotConfirmed(t *testing.T) {
 				breaking <- struct{}{}
 			}
 		})
+		taken := make(chan error, 1)
+		go func() { taken <- rival.TryLock(w.ctx, fsop.Lock{Flock: true, Type: fsop.Exclusive}) }()
 		<-breaking
 		reply, _, err := fsop.Keep.Call(w.ctx, c, owner, &fsop.KeepRequest{Client: silent, Locked: []ident.Ino{ino}})
 		w.must(err)
-		w.must(w.client("rival").Open(ino).TryLock(w.ctx, fsop.Lock{Flock: true, Type: fsop.Exclusive}))
+		w.must(<-taken)
 		if !slices.Contains(reply.Unlocked, ino) {
 			w.Error("the holder was told that it has the lock, and a rival has taken it")
 		}

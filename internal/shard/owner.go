@@ -9,7 +9,6 @@ import (
 	"sync/atomic"
 
 	"github.com/shoal-fs/shoal/internal/chunk"
-	"github.com/shoal-fs/shoal/internal/clock"
 	"github.com/shoal-fs/shoal/internal/config"
 	"github.com/shoal-fs/shoal/internal/fsop"
 	"github.com/shoal-fs/shoal/internal/ident"
@@ -55,7 +54,7 @@ type owner struct {
 	paused bool
 	// lateRead is set while mu is held by a read that has waited too long for a lease.
 	lateRead bool
-	// woken is closed and replaced when a hold ends, a file lock changes, a pause ends, or the overlay is written.
+	// woken is closed and replaced when a hold ends, a file lock or a write lease changes, a pause ends, or the overlay is written.
 	woken chan struct{}
 	// answering has the slots whose change is being worked on. The channel, if anybody waits, is closed at the end.
 	answering map[slot]chan struct{}
@@ -81,7 +80,7 @@ func (h *Host) newOwner(id ident.Shard, epoch ident.Epoch) *owner {
 			holds: namespace.Holds{}, wanted: map[fsop.Key]int{},
 			intents: map[namespace.TxID]chan struct{}{}, running: map[namespace.TxID]chan struct{}{},
 		},
-		keeping:   keeping{lockers: map[ident.Client]clock.Instant{}},
+		keeping:   newKeeping(),
 		tiering:   tiering{turn: make(chan struct{}, 1), nudge: make(chan struct{}, 1)},
 		history:   history{longest: max(keepAnswersFor, h.FlushAfter+spareFor)},
 		departure: departure{turn: make(chan struct{}, 1)},

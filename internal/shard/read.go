@@ -75,8 +75,11 @@ func (o *owner) lookup(ctx context.Context, req *fsop.LookupRequest) (*fsop.Look
 
 func (o *owner) stat(ctx context.Context, req *fsop.InodeRequest) (*fsop.StatReply, error) {
 	reply := &fsop.StatReply{}
-	return reply, o.view(ctx, func(v namespace.View) error {
+	return reply, o.viewBytes(ctx, func(v namespace.View) error {
 		inode, err := v.Inode(req.Ino)
+		if err == nil && req.Data {
+			err = v.Readable(&inode.Attr, req.Holder)
+		}
 		if err != nil {
 			return err
 		}

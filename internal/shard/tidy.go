@@ -2,7 +2,6 @@ package shard
 
 import (
 	"errors"
-	"maps"
 	"sync/atomic"
 	"time"
 
@@ -23,14 +22,14 @@ const (
 	keepAnswersFor = fsop.KeepRepliesFor + fsop.KeepRepliesFor/10
 )
 
-// tidyLoop drops what clients have stopped using: locks, unlinked inodes and answers. That may wait for the bucket, so
-// it is done aside, and a long purge holds up neither the freeing of locks nor the keeping of time.
+// tidyLoop drops what clients have stopped using: unlinked inodes and answers. That may wait for the bucket, so it is
+// done aside, and a long purge does not hold up the keeping of time.
 func (o *owner) tidyLoop() {
 	ticker := time.NewTicker(tidyEvery)
 	defer ticker.Stop()
 	previous := o.host.Clock.Now()
 	purged, forgot := previous.Add(-purgeEvery), previous
-	var breaking, purging, forgetting atomic.Bool
+	var purging, forgetting atomic.Bool
 	for {
 		select {
 		case <-ticker.C:
@@ -47,10 +46,7 @@ func (o *owner) tidyLoop() {
 		}
 		previous = now
 		o.history.note(now, o.visibleThrough())
-		maps.DeleteFunc(o.keeping.lockers, func(_ ident.Client, at clock.Instant) bool { return now.Sub(at) > fsop.KeepLocksFor })
-		if o.summary.LockedInodes > 0 && o.listenedFor(fsop.KeepLocksFor) {
-			o.aside(&breaking, "free the locks of silent clients", o.breakLocks)
-		}
+		o.keeping.forget(now)
 		if now.Sub(purged) >= purgeEvery && o.summary.Orphans > 0 {
 			purged = now
 			o.aside(&purging, "purge unlinked files", o.purge)
@@ -71,19 +67,6 @@ func (o *owner) aside(running *atomic.Bool, what string, job func() error) {
 			o.complain(what, job())
 		})
 	}
-}
-
-// listenedFor reports whether the owner has listened for so long without a break. A job that has waited must ask
-// again. The caller holds o.mu.
-func (o *owner) listenedFor(d time.Duration) bool { return o.host.Clock.Now().Sub(o.keeping.since) > d }
-
-func (o *owner) breakLocks() error {
-	return o.update(o.ctx, func(t *namespace.Txn) error {
-		if !o.listenedFor(fsop.KeepLocksFor) {
-			return nil
-		}
-		return t.BreakLocks(func(client ident.Client) bool { return o.keeping.lockers[client] == 0 })
-	})
 }
 
 // afterLogEnds ends an owner that has been fenced. One that stopped its log itself stays, to repeat its last reply.

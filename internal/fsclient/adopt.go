@@ -1,0 +1,89 @@
+package fsclient
+
+import (
+	"context"
+	"slices"
+
+	"github.com/shoal-fs/shoal/internal/fsop"
+	"github.com/shoal-fs/shoal/internal/ident"
+)
+
+// Holding is all that a successor, a later process with this client's id, needs to carry an open file on.
+type Holding struct {
+	Ino ident.Ino
+	// ID tells the file from the others that the client has open. It is not zero.
+	ID uint64
+	// Fence is not zero while locks that were taken through the file are held.
+	Fence ident.Pos
+	// Unlocking is set while a request is on its way that may give the last of them up.
+	Unlocking bool
+	// Lost is set once they have been lost.
+	Lost bool
+}
+
+// OpenHolding is Open for a file that may outlive this process. It needs no message. A new file has only its Ino and ID
+// set, and a successor passes what was last saved. save is called with each change, before any call returns that made
+// it. It must not block, or call the client.
+func (c *Client) OpenHolding(h Holding, save func(Holding)) *File {
+	f := c.Open(h.Ino)
+	f.id, f.save = h.ID, save
+	f.lostLock.Store(h.Lost)
+	if h.Fence == 0 {
+		return f
+	}
+	t := &c.locks
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	l := t.of(h.Ino)
+	if l.tenure == nil {
+		l.tenure = &tenure{token: h.Fence}
+	}
+	f.triedToLock.Store(true)
+	f.under.Store(l.tenure)
+	f.unlocking = h.Unlocking
+	l.replace(append(slices.Clip(l.held), heldRange{via: f, unknown: true}))
+	return f
+}
+
+// saveHolding needs the lock table's mu.
+func (f *File) saveHolding(held *tenure) {
+	if f.save == nil {
+		return
+	}
+	h := Holding{Ino: f.ino, ID: f.id, Unlocking: f.unlocking, Lost: f.lostLock.Load()}
+	if f.locked.Load() {
+		h.Fence = held.fence()
+	}
+	f.save(h)
+}
+
+// learnRanges asks the owner which locks an earlier process took through the files that were adopted. It needs the turn.
+func (c *Client) learnRanges(ctx context.Context, ino ident.Ino, l *inodeLocks) error {
+	c.locks.mu.Lock()
+	adopted := slices.DeleteFunc(slices.Clone(l.held), func(r heldRange) bool { return !r.unknown })
+	c.locks.mu.Unlock()
+	if len(adopted) == 0 {
+		return nil
+	}
+	reply, err := call(ctx, c, fsop.OwnLocks, ino.Shard(), &fsop.InodeRequest{Holder: c.id, Ino: ino})
+	if err != nil {
+		return err
+	}
+	c.locks.mu.Lock()
+	defer c.locks.mu.Unlock()
+	if len(reply.Locks) == 0 {
+		c.lose(ino, l)
+		return nil
+	}
+	held := slices.DeleteFunc(slices.Clone(l.held), func(r heldRange) bool { return slices.Contains(adopted, r) })
+	for _, r := range adopted {
+		r.via.unlocking = false
+		for _, lock := range reply.Locks {
+			if lock.Via == r.via.id && l.tenure != nil {
+				held = append(held, r.via.rangeOf(lock))
+			}
+		}
+	}
+	l.replace(held)
+	return nil
+}

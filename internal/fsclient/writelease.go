@@ -1,0 +1,264 @@
+package fsclient
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/shoal-fs/shoal/internal/chunk"
+	"github.com/shoal-fs/shoal/internal/clock"
+	"github.com/shoal-fs/shoal/internal/fsop"
+	"github.com/shoal-fs/shoal/internal/ident"
+	"github.com/shoal-fs/shoal/internal/rule"
+)
+
+// RuleNoReadAroundWriter keeps an inode that came without a recall from being used to read the file.
+var RuleNoReadAroundWriter = rule.Declare("a client reads no chunk of a file that another has the write lease on")
+
+const (
+	// trustWritesFor is how long a write lease is relied on after a renewal was sent.
+	trustWritesFor = fsop.WriteLeaseTerm - 2*clock.DriftMargin
+	// stuckAfter is how long a recalled lease is renewed with no write-back under way, so that a hung holder lapses.
+	stuckAfter = 4 * time.Second
+	// renewAgainAfter is the pause after a renewal that was refused.
+	renewAgainAfter = 500 * time.Millisecond
+)
+
+// WriteObserver keeps the pages that are changed under a client's write leases.
+type WriteObserver interface {
+	// Recall writes the file's dirty pages back and drops all its pages. It is called at most once for a lease, on a
+	// goroutine of its own, when another client wants the file or the lease is lost. The lease is released once it returns.
+	Recall(*WriteLease)
+	// Renewed says that Until has moved on. It must not block.
+	Renewed(*WriteLease)
+}
+
+// WriteLease is the sole right to a file's bytes. While it is open no other client reads or changes them, so they may be
+// changed in memory and written back later. The holder's own calls go on as usual. It is safe for concurrent use.
+type WriteLease struct {
+	client *Client
+	name   fsop.WriteLease // its Grant is set before granted is closed
+	user   fsop.User
+
+	granted chan struct{} // closed once the owner has answered
+	err     error         // its refusal
+	renewed chan struct{} // closed once Until has first been in the future
+	gone    chan struct{} // closed once the lease is out of the client's table
+
+	until    atomic.Int64 // a clock.Instant
+	recalled atomic.Bool  // or released: it is on its way out
+	release  context.CancelFunc
+	released context.Context //nolint:containedctx // ends when the pages are gone
+
+	writingBack atomic.Int64
+	progressed  atomic.Int64 // the clock.Instant of the recall, or of the end of the last write-back
+}
+
+// writeLeases has at most one lease for each inode, from when it is asked for until it is closed.
+type writeLeases struct {
+	observer WriteObserver // or nil
+	mu       sync.Mutex
+	byInode  map[ident.Ino]*WriteLease
+}
+
+// writeLease returns the inode's lease, and whether the caller has added it and so must start it.
+func (c *Client) writeLease(ino ident.Ino, user fsop.User) (l *WriteLease, added bool) {
+	t := &c.writeLeases
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if l = t.byInode[ino]; l != nil {
+		return l, false
+	}
+	l = &WriteLease{
+		client: c, name: fsop.WriteLease{Client: c.id, Ino: ino}, user: user,
+		granted: make(chan struct{}), renewed: make(chan struct{}), gone: make(chan struct{}),
+	}
+	l.released, l.release = context.WithCancel(c.life)
+	l.until.Store(1) // long past, but not closed
+	if t.byInode == nil {
+		t.byInode = map[ident.Ino]*WriteLease{}
+	}
+	t.byInode[ino] = l
+	return l, true
+}
+
+// LeaseWrites returns this client's write lease on a file that is open for writing. It waits out one that is being
+// recalled. A new lease has revoked every lease on the file's AttrKey and DataKey, this client's too. It may be recalled
+// at any moment, also before the call returns. After EINTR the client may come to hold it all the same.
+func (f *File) LeaseWrites(ctx context.Context, user fsop.User) (*WriteLease, error) {
+	c := f.client
+	for {
+		if err := f.checkFence(); err != nil {
+			return nil, err
+		}
+		l, added := c.writeLease(f.ino, user)
+		if added {
+			c.spawn(func() {
+				sent := c.clock.Now()
+				result, err := f.change(c.life, &fsop.Change{User: user, LeaseWrites: &fsop.LeaseWrites{Ino: f.ino}}, nil)
+				if l.name.Grant, l.err = result.Token, err; err == nil {
+					l.extend(sent)
+				}
+				l.run()
+			})
+		}
+		if _, err := await(ctx, l.granted); err != nil {
+			return nil, err
+		}
+		if l.err != nil && added {
+			return nil, l.err
+		}
+		usable := l.renewed
+		if l.Recalled() && !added { // its first caller gets a turn, however many others wait for the file
+			usable = nil
+		}
+		select {
+		case <-usable:
+			return l, nil
+		case <-l.gone:
+		case <-ctx.Done():
+			return nil, syscall.EINTR
+		}
+	}
+}
+
+// AdoptWriteLease carries on the lease of an earlier process that had this client's id. It needs no message, and Until
+// is in the past until the owner has answered one.
+func (c *Client) AdoptWriteLease(ino ident.Ino, grant ident.Pos, user fsop.User) *WriteLease {
+	l, added := c.writeLease(ino, user)
+	if added {
+		l.name.Grant = grant
+		c.spawn(l.run)
+	}
+	<-l.granted
+	return l
+}
+
+// Ino returns the file's inode number.
+func (l *WriteLease) Ino() ident.Ino { return l.name.Ino }
+
+// Grant returns what AdoptWriteLease needs.
+func (l *WriteLease) Grant() ident.Pos { return l.name.Grant }
+
+// Recalled reports whether the lease has been recalled, lost or released.
+func (l *WriteLease) Recalled() bool { return l.recalled.Load() }
+
+// Until returns the instant up to which the file's pages may be used. It is in the past while the owner cannot be
+// reached, and may then move on again. It is zero once the lease is closed.
+func (l *WriteLease) Until() clock.Instant { return clock.Instant(l.until.Load()) }
+
+// WriteBack returns once data is durable. It leaves out what lies past the end of the file. It needs no running lease,
+// only an open one: once another client has had the file, it fails with EIO.
+func (l *WriteLease) WriteBack(ctx context.Context, data []byte, offset uint64) error {
+	l.writingBack.Add(1)
+	defer l.writingBack.Add(-1)
+	defer l.noteProgress()
+	for len(data) > 0 {
+		piece := data[:min(len(data), fsop.MaxIO)]
+		op := &fsop.Write{Ino: l.name.Ino, Offset: offset, Sum: chunk.Sum(piece), Grant: l.name.Grant}
+		if _, err := l.client.change(ctx, &fsop.Change{User: l.user, Write: op}, piece); errors.Is(err, fsop.Fenced) {
+			return syscall.EIO
+		} else if err != nil {
+			return err
+		}
+		data, offset = data[len(piece):], offset+uint64(len(piece))
+	}
+	return nil
+}
+
+// Release closes the lease. The file's pages must be gone, and their write-backs over. After EINTR it is still closed.
+func (l *WriteLease) Release(ctx context.Context) error {
+	l.recalled.Store(true)
+	l.release()
+	_, err := await(ctx, l.gone)
+	return err
+}
+
+func (l *WriteLease) noteProgress() { l.progressed.Store(int64(l.client.clock.Now())) }
+
+// extend counts on the lease from when a message was sent that the owner took for a renewal.
+func (l *WriteLease) extend(sent clock.Instant) {
+	until := sent.Add(trustWritesFor)
+	if until <= l.client.clock.Now() {
+		return
+	}
+	if l.until.Swap(int64(until)) == 1 {
+		close(l.renewed)
+	}
+}
+
+// run sees a lease through, from the owner's answer to its close.
+func (l *WriteLease) run() {
+	c := l.client
+	close(l.granted)
+	if l.err == nil {
+		closed := l.renew()
+		if closed {
+			c.log.Warn("a write lease was lost, since another client wanted the file while this one was silent", "inode", l.name.Ino)
+			l.until.Store(0)
+			l.recall()
+		}
+		<-l.released.Done()
+		if l.until.Store(0); !closed {
+			_, _ = call(c.life, c, fsop.ReleaseWrites, l.name.Ino.Shard(), &l.name) // or else it lapses
+		}
+	}
+	l.release()
+	c.writeLeases.mu.Lock()
+	delete(c.writeLeases.byInode, l.name.Ino)
+	c.writeLeases.mu.Unlock()
+	close(l.gone)
+}
+
+// renew returns once the lease is released or closed.
+func (l *WriteLease) renew() (closed bool) {
+	c := l.client
+	for l.released.Err() == nil {
+		if l.stuck() {
+			_ = clock.Sleep(l.released, renewAgainAfter)
+			continue
+		}
+		var reply *fsop.RenewWritesReply
+		var sent clock.Instant
+		err := c.router.Do(l.released, l.name.Ino.Shard(), func(ctx context.Context, addr string) (err error) {
+			sent = c.clock.Now()
+			req := &fsop.RenewWritesRequest{Lease: l.name, Recalled: l.Recalled(), AtOnce: l.Until().Sub(sent) < trustWritesFor/2}
+			reply, _, err = fsop.RenewWrites.Call(ctx, c.wire, addr, req)
+			return err
+		})
+		switch {
+		case err != nil:
+			_ = clock.Sleep(l.released, renewAgainAfter)
+		case reply.Closed:
+			return true
+		default:
+			if l.extend(sent); c.writeLeases.observer != nil {
+				c.writeLeases.observer.Renewed(l)
+			}
+			if reply.Recalled {
+				l.recall()
+			}
+		}
+	}
+	return false
+}
+
+func (l *WriteLease) stuck() bool {
+	return l.Recalled() && l.writingBack.Load() == 0 && l.client.clock.Now().Sub(clock.Instant(l.progressed.Load())) > stuckAfter
+}
+
+func (l *WriteLease) recall() {
+	if l.recalled.Swap(true) {
+		return
+	}
+	l.noteProgress()
+	l.client.spawn(func() {
+		if observer := l.client.writeLeases.observer; observer != nil {
+			observer.Recall(l)
+		}
+		l.release()
+	})
+}

@@ -1,0 +1,53 @@
+package fsop
+
+import (
+	"time"
+
+	"github.com/shoal-fs/shoal/internal/creds"
+	"github.com/shoal-fs/shoal/internal/ident"
+	"github.com/shoal-fs/shoal/internal/wire"
+)
+
+//go:generate go tool msgp -io=false -tests=false
+//msgp:vartuple LeaseWrites WriteLease RenewWritesRequest RenewWritesReply
+
+// WriteLeaseTerm is how long after its last renewal arrived a write lease can be closed without its holder.
+const WriteLeaseTerm = 4 * time.Second
+
+// The calls of a write lease's holder.
+var (
+	// WriteBack makes a Write that has a Grant. It has a budget of its own, since other writes wait for it.
+	WriteBack = wire.Method[Change, Result]{ID: 230, Name: "write-back", Role: creds.Client, Lane: wire.Bulk, Prompt: true}
+	// RenewWrites keeps a write lease. The owner delays the reply for a second, unless it has news.
+	RenewWrites = wire.Method[RenewWritesRequest, RenewWritesReply]{ID: 231, Name: "renew-writes", Role: creds.Client}
+	// ReleaseWrites closes a write lease, if it is still open.
+	ReleaseWrites = wire.Method[WriteLease, wire.Empty]{ID: 232, Name: "release-writes", Role: creds.Client}
+)
+
+// LeaseWrites asks for the sole right to a regular file's bytes, so that the client may change them in its own memory
+// and write them back later. Result.Token is the grant. A client that has the lease already gets the same grant.
+type LeaseWrites struct {
+	Ino ident.Ino
+}
+
+// WriteLease names one grant of a write lease.
+type WriteLease struct {
+	Client ident.Client
+	Ino    ident.Ino
+	Grant  ident.Pos
+}
+
+// RenewWritesRequest renews a write lease for WriteLeaseTerm from when it was sent.
+type RenewWritesRequest struct {
+	Lease WriteLease
+	// Recalled is set once the holder knows of a recall, which is then no news.
+	Recalled bool
+	// AtOnce asks for a reply without delay.
+	AtOnce bool
+}
+
+// RenewWritesReply says what has become of a write lease.
+type RenewWritesReply struct {
+	Recalled bool // another client waits for the file
+	Closed   bool // nothing was renewed
+}
