@@ -117,7 +117,7 @@ func (c *Cluster) load() (*state, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	s := new(state)
+	s := &state{Options: Options{Hardware: &Hardware{}}}
 	if err := json.Unmarshal(text, s); err != nil || s.Options.Store == nil {
 		return nil, errors.Join(fmt.Errorf("%s is damaged: delete it, and give `shoal dev up` its options again", c.statePath()), err)
 	}

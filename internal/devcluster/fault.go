@@ -121,7 +121,13 @@ func (p process) setSlowness(slowness volume.Slowness) error {
 	return volume.SetSlowness(p.journal(), slowness)
 }
 
-func (p process) heal() error { return errors.Join(p.setCut(false), p.setSlowness(volume.Slowness{})) }
+func (p process) heal() error {
+	s, err := p.cluster.load()
+	if err != nil {
+		return err
+	}
+	return errors.Join(p.setCut(false), p.setSlowness(s.Options.Hardware.disk()))
+}
 
 // endFaults resumes and heals every process.
 func (c *Cluster) endFaults() error {

@@ -63,6 +63,7 @@ func (p process) start(ctx context.Context, s *state) error {
 	}
 	return p.withTether(func(t *tether.Tether) error {
 		t.Reset()
+		t.SetLink(s.Options.Hardware.link(p))
 		exited := p.cluster.spawn(launch)
 		return poll(context.WithoutCancel(ctx), func() (bool, error) {
 			select {
@@ -97,7 +98,7 @@ func (p process) prepare(s *state) ([]string, error) {
 			"--bucket", access.URL, "--endpoint", access.Endpoint,
 			"--journal", p.journal(), "--journal-size", size(o.JournalSize),
 			"--cache", p.cache(), "--cache-memory", size(o.CacheMemory), "--cache-disk", size(o.CacheDisk),
-		}, volume.SetSlowness(p.journal(), volume.Slowness{})
+		}, volume.SetSlowness(p.journal(), o.Hardware.disk())
 	case mountKind:
 		if err := p.unmount(); err != nil {
 			return nil, err

@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"time"
 
+	"github.com/shoal-fs/shoal/internal/devcluster/tether"
 	"github.com/shoal-fs/shoal/internal/ident"
 	"github.com/shoal-fs/shoal/internal/standin"
 	"github.com/shoal-fs/shoal/internal/volume"
@@ -30,6 +32,7 @@ type Options struct {
 	JournalSize int64             `json:"journal_size"` // of each node, in bytes, as are the next two
 	CacheMemory int64             `json:"cache_memory"` // also of each mount
 	CacheDisk   int64             `json:"cache_disk"`
+	Hardware    *Hardware         `json:"hardware"`
 
 	// DieWithCaller has the kernel kill each process when the process that started it exits.
 	DieWithCaller bool `json:"die_with_caller"`
@@ -37,11 +40,29 @@ type Options struct {
 	Progress func(step string) `json:"-"`
 }
 
+// Hardware is what a local cluster pretends to run on. A zero field leaves the machine as fast as it is.
+type Hardware struct {
+	// ZoneRoundTrip is between zones, and LocalRoundTrip within one.
+	ZoneRoundTrip  time.Duration `json:"zone_round_trip_ns"`
+	LocalRoundTrip time.Duration `json:"local_round_trip_ns"`
+	LinkSpeed      int64         `json:"link_speed"` // of each node and mount, each way, in bytes a second
+	DiskSpeed      int64         `json:"disk_speed"` // of each journal's writes, in bytes a second
+}
+
+func (h *Hardware) link(p process) tether.Link {
+	if p.kind != nodeKind && p.kind != mountKind {
+		return tether.Link{}
+	}
+	return tether.Link{Zone: uint8(1 + p.number%len(zones)), Within: h.LocalRoundTrip, Between: h.ZoneRoundTrip, BytesPerSecond: h.LinkSpeed}
+}
+
+func (h *Hardware) disk() volume.Slowness { return volume.Slowness{BytesPerSecond: h.DiskSpeed} }
+
 // Defaults let 12 nodes fit 24 GiB of memory, and 60 fit 128 GiB. A journal takes disk only as it fills.
 func Defaults() Options {
 	return Options{
 		Nodes: 6, Mounts: 2, Store: new(standin.DefaultSettings()),
-		JournalSize: 2 << 30, CacheMemory: 256 << 20, CacheDisk: 256 << 20,
+		JournalSize: 2 << 30, CacheMemory: 256 << 20, CacheDisk: 256 << 20, Hardware: &Hardware{},
 	}
 }
 
@@ -61,6 +82,7 @@ func (o Options) completedBy(before Options) Options {
 	o.JournalSize = cmp.Or(o.JournalSize, before.JournalSize)
 	o.CacheMemory = cmp.Or(o.CacheMemory, before.CacheMemory)
 	o.CacheDisk = cmp.Or(o.CacheDisk, before.CacheDisk)
+	o.Hardware = cmp.Or(o.Hardware, before.Hardware)
 	return o
 }
 
@@ -70,6 +92,8 @@ func (o Options) validate() error {
 		return errors.New("a local cluster needs a folder")
 	case o.Mounts < 0 || o.Mounts > maxMounts:
 		return fmt.Errorf("a local cluster has 0 to %d mounts, not %d", maxMounts, o.Mounts)
+	case o.Hardware.ZoneRoundTrip < 0 || o.Hardware.LocalRoundTrip < 0:
+		return errors.New("a round trip cannot be negative")
 	case o.JournalSize < volume.MinLimit:
 		return fmt.Errorf("a journal needs at least %dMiB", volume.MinLimit>>20)
 	}

@@ -45,6 +45,9 @@ type listener struct {
 // Accept goes on during a cut, as the kernel's handshakes do. Nothing crosses the connections.
 func (l listener) Accept() (net.Conn, error) {
 	inner, err := l.Listener.Accept()
+	if err == nil {
+		inner, err = l.tether.shape(inner, l.tether.shared.link.delayFrom(inner.RemoteAddr()))
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -60,7 +63,14 @@ func (t *Tether) Dial(ctx context.Context, addr string) (net.Conn, error) {
 			return nil, &net.OpError{Op: "dial", Net: "tcp", Err: ctx.Err()}
 		}
 	}
-	inner, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
+	var dialer net.Dialer
+	if link := t.shared.link; link.Within != link.Between {
+		dialer.LocalAddr = &net.TCPAddr{IP: link.source()}
+	}
+	inner, err := dialer.DialContext(ctx, "tcp", addr)
+	if err == nil {
+		inner, err = t.shape(inner, 0) // the other end adds the delay
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -40,6 +40,8 @@ type shared struct {
 	// Set by the process. The port and the processor time carry over to its next run.
 	stage, port, debugPort atomic.Uint32
 	cpuTime                atomic.Int64
+
+	link Link // set by commands while no process runs
 }
 
 // Tether is either end of the tie.
@@ -47,6 +49,8 @@ type Tether struct {
 	file   *os.File
 	memory []byte
 	shared *shared
+
+	in, out direction
 
 	mu     sync.Mutex
 	healed chan struct{} // while anything waits for a cut to end; guarded by mu
