@@ -27,6 +27,10 @@ groups:
         for: 5m
         labels: { severity: ticket }
         annotations: { summary: "A node is down or cut off. Run shoal status." }
+      - alert: ShoalNodeFaulty
+        expr: max by (job, node, fault, cure) (shoal_cluster_node_fault) > 0
+        labels: { severity: ticket }
+        annotations: { summary: "Node {{ $labels.node }} is kept out of service, because {{ $labels.cure }}." }
       - alert: ShoalFlushBehind
         expr: shoal_node_dirty_age_seconds > 600
         for: 5m

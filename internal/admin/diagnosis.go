@@ -45,8 +45,12 @@ func (s *sight) problems(health planner.Health) (problems []string) {
 		case n.Former != "":
 		case n.CutOff && s.nodes[i].Reply.Report.WithoutBucket > 0:
 			say("node %s runs, but is out of service because it cannot reach the bucket, as others can: %s", n.Name, s.nodes[i].Reply.BucketTrouble)
+		case n.Fault != config.Sound && n.State != config.Down:
+			say("node %s runs, but is kept out of service until its probes are as quick as the others', because %s", n.Name, n.Fault.Explain())
 		case n.CutOff:
 			say("node %s runs, but is out of service because it is cut off from %s: check the network between them", n.Name, s.cutFrom(i))
+		case n.Fault != config.Sound:
+			say("node %s is down, and was taken out of service because %s", n.Name, n.Fault.Explain())
 		case !s.nodes[i].Answered && n.Restarting:
 			say("node %s has exited for a restart: start it again", n.Name)
 		case !s.nodes[i].Answered && needed > 0:

@@ -55,7 +55,9 @@ type NodeStatus struct {
 	Zone ident.Zone     `json:"zone"`
 	Addr string         `json:"addr"`
 	// State is joining, active, draining or down. A node that does not answer is down.
-	State   string `json:"state"`
+	State string `json:"state"`
+	// Fault is why the node is kept out of service: process, journal, cache, network, clients, bucket or flapping.
+	Fault   string `json:"fault,omitempty"`
 	Leaving bool   `json:"leaving"`
 	Volume  string `json:"volume"`
 	Boot    string `json:"boot"`
@@ -136,7 +138,7 @@ func (s *sight) status() *Status {
 	for i, n := range s.Nodes {
 		report := &s.nodes[i].Reply.Report
 		node := NodeStatus{
-			Name: n.Name, Zone: n.Zone, Addr: n.Addr, State: n.State.String(), Leaving: n.Departing(),
+			Name: n.Name, Zone: n.Zone, Addr: n.Addr, State: n.State.String(), Fault: n.Fault.String(), Leaving: n.Departing(),
 			JournalFill: report.JournalFill, Release: report.Release,
 			Volume: n.Volume.String(), Boot: n.Boot.String(),
 			Shards: holdings[n.Volume].Shards, Segments: holdings[n.Volume].Segments,

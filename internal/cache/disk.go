@@ -15,6 +15,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/shoal-fs/shoal/internal/chunk"
+	"github.com/shoal-fs/shoal/internal/stall"
 )
 
 const (
@@ -22,6 +23,8 @@ const (
 	segmentsPerDisk  = 64
 	mostSegmentBytes = 256 << 20
 	writeTries       = 3
+	// closeTimeout lets a node exit although its cache disk hangs.
+	closeTimeout = 10 * time.Second
 )
 
 // disk is two logs of segments, which it evicts whole and oldest first. New records go to the probation log. Those that
@@ -32,6 +35,7 @@ type disk struct {
 	maxRecords int
 	backlog    *backlog
 	close      func()
+	reads      stall.Guard
 
 	log      *slog.Logger
 	complain rate.Sometimes
@@ -65,7 +69,11 @@ func openDisk(dir string, capacity int64, maxRecords int, log *slog.Logger) *dis
 	stop, stopped := make(chan struct{}), make(chan struct{})
 	d.close = sync.OnceFunc(func() {
 		close(stop)
-		<-stopped
+		select {
+		case <-stopped:
+		case <-time.After(closeTimeout):
+			d.note(stall.ErrStalled)
+		}
 	})
 	go func() {
 		defer close(stopped)
@@ -171,6 +179,16 @@ type span struct{ start, end int }
 
 // read returns the spans' bytes together, or nil.
 func (r diskRecord) read(spans ...span) []byte {
+	content, err := stall.Read(&r.disk.reads, func() ([]byte, error) { return r.readFile(spans) })
+	if errors.Is(err, stall.ErrStalled) {
+		r.disk.note(err)
+	} else if err != nil {
+		r.discard(err)
+	}
+	return content
+}
+
+func (r diskRecord) readFile(spans []span) ([]byte, error) {
 	if len(spans) == 2 && spans[0].end == spans[1].start {
 		spans = []span{{spans[0].start, spans[1].end}}
 	}
@@ -183,12 +201,11 @@ func (r diskRecord) read(spans ...span) []byte {
 	for _, s := range spans {
 		n, err := r.file.ReadAt(rest[:s.end-s.start], int64(r.at.offset)+int64(s.start))
 		if err != nil {
-			r.discard(err)
-			return nil
+			return nil, err
 		}
 		rest = rest[n:]
 	}
-	return content
+	return content, nil
 }
 
 func (r diskRecord) name() (chunk.Name, bool) {

@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"log/slog"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
@@ -87,6 +88,14 @@ func (l *Local) Stats() (stats LocalStats) {
 		stats.DiskErrors = l.disk.errors.Load()
 	}
 	return stats
+}
+
+// DiskLatency is as in stall.Guard.
+func (l *Local) DiskLatency() time.Duration {
+	if l.disk == nil {
+		return 0
+	}
+	return l.disk.reads.Latency()
 }
 
 // blockName files a run block under inode 0, which no file has.

@@ -13,6 +13,7 @@ import (
 //go:generate go tool msgp -io=false -tests=false
 //msgp:vartuple Config Node Silence
 //msgp:limit arrays:65536
+//msgp:replace Fault with:uint8
 
 // Config is the cluster at one epoch. Once published it is never changed: make a Clone.
 type Config struct {
@@ -77,7 +78,7 @@ func (s RunState) String() string {
 type NodeState uint8
 
 const (
-	// Joining nodes have announced themselves, and have nothing yet.
+	// Joining nodes are on probation, and are given nothing: they are new, or back from being Down, or have a Fault.
 	Joining NodeState = iota + 1
 	// Active nodes own shards, hold replicas and cache chunks.
 	Active
@@ -122,6 +123,15 @@ type Node struct {
 	Restarting bool
 	// CutOff is set while the node is Down although it runs, because it is cut off from other living nodes or from the bucket.
 	CutOff bool
+	// Fault is why the node is kept out of service, if it is. Strikes counts the times that this boot has lately been
+	// taken out, for a Fault or as Down.
+	Fault   Fault
+	Strikes uint8
+}
+
+// InService reports whether the node has been admitted, and has not been taken out since.
+func (n *Node) InService() bool {
+	return (n.State == Active || n.State == Draining) && n.Fault == Sound
 }
 
 // Departing reports whether the node is giving up its volume.
@@ -169,9 +179,14 @@ func (c *Config) NodeByName(name ident.NodeName) *Node {
 }
 
 // BySeniority returns the nodes in the order in which they stand to run the planner: those that are staying, then
-// those that are Draining, then those that are Down, and within each group the earliest Since first.
+// those that are Draining or have a Fault, then those that are Down, and within each group the earliest Since first.
 func (c *Config) BySeniority() []Node {
-	group := func(n Node) NodeState { return max(n.State, Active) }
+	group := func(n Node) NodeState {
+		if n.Fault != Sound {
+			return max(n.State, Draining)
+		}
+		return max(n.State, Active)
+	}
 	return slices.SortedStableFunc(slices.Values(c.Nodes), func(a, b Node) int {
 		return cmp.Or(cmp.Compare(group(a), group(b)), cmp.Compare(a.Since, b.Since))
 	})

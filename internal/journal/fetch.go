@@ -12,6 +12,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/creds"
 	"github.com/shoal-fs/shoal/internal/ident"
 	"github.com/shoal-fs/shoal/internal/limit"
+	"github.com/shoal-fs/shoal/internal/stall"
 	"github.com/shoal-fs/shoal/internal/volume"
 	"github.com/shoal-fs/shoal/internal/wire"
 )
@@ -72,7 +73,7 @@ func (s *Service) fetchLocal(req *fetchRequest) (stretch, error) {
 
 // fetch returns records of a segment from req.First on, from the nearest replica that has them.
 func (s *Service) fetch(ctx context.Context, req fetchRequest) ([]volume.Record, error) {
-	got, err := s.fetchLocal(&req)
+	got, err := stall.Read(&s.reads, func() (stretch, error) { return s.fetchLocal(&req) })
 	if err != nil {
 		got, err = s.fetchRemote(ctx, req, err)
 	}
@@ -106,6 +107,9 @@ func (s *Service) fetchRemote(ctx context.Context, req fetchRequest, local error
 			return stretch{}, errTrimmed(req.Segment.Shard, req.First)
 		}
 		sources := s.sources(v, segment)
+		if errors.Is(local, stall.ErrStalled) { // it may yet be the only one to answer
+			sources = append(sources, s.volume.ID())
+		}
 		if damage := onlyDamaged(local, sources, failures); damage != nil {
 			return stretch{}, damage
 		}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/shoal-fs/shoal/internal/config"
 	"github.com/shoal-fs/shoal/internal/ident"
+	"github.com/shoal-fs/shoal/internal/stall"
 	"github.com/shoal-fs/shoal/internal/volume"
 	"github.com/shoal-fs/shoal/internal/wire"
 )
@@ -27,7 +28,8 @@ func (s *Service) Payload(ctx context.Context, shard ident.Shard, pos ident.Pos)
 	if err != nil {
 		return nil, err
 	}
-	if record, err := s.volume.Read(volume.StreamID(req.Segment), pos, volume.Whole); err == nil {
+	stored := func() (volume.Record, error) { return s.volume.Read(volume.StreamID(req.Segment), pos, volume.Whole) }
+	if record, err := stall.Read(&s.reads, stored); err == nil {
 		return record.Payload, nil
 	}
 	req.Bytes = readAheadBytes

@@ -18,6 +18,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/clock"
 	"github.com/shoal-fs/shoal/internal/config"
 	"github.com/shoal-fs/shoal/internal/ident"
+	"github.com/shoal-fs/shoal/internal/stall"
 	"github.com/shoal-fs/shoal/internal/volume"
 	"github.com/shoal-fs/shoal/internal/wire"
 )
@@ -61,6 +62,7 @@ type Service struct {
 	writers                 atomic.Int64                         // as in room
 	admission               admission
 	readAhead               readAhead
+	reads                   stall.Guard   // of the volume, by those who can ask another replica
 	catchUpTurn, repairTurn chan struct{} // semaphores
 
 	mu       sync.Mutex // guards the rest, and the replicas and senders

@@ -60,6 +60,9 @@ func (s scrape) membership(stats node.Stats, c *config.Config) {
 		if n.State == config.Down {
 			down++
 		}
+		if n.Fault != config.Sound || n.Boot == stats.Member.Report.Boot {
+			s.fault(n)
+		}
 	}
 	s.gauge("shoal_cluster_epoch", "The epoch of this node's configuration.", float64(c.Epoch))
 	s.gauge("shoal_cluster_nodes", "Nodes in the configuration.", float64(len(c.Nodes)))
@@ -68,6 +71,17 @@ func (s scrape) membership(stats node.Stats, c *config.Config) {
 	s.gauge("shoal_cluster_shards_under_replicated", "Shards that lack a copy in one of three zones.", float64(planner.UnderReplicated(c)))
 	s.gauge("shoal_node_peers_unheard", "Nodes that leave this one's heartbeats unanswered.", float64(len(stats.Member.Report.Unheard)))
 	s.gauge("shoal_node_load", "Operations a second, counting each 16 KiB written or served as one.", float64(stats.Member.Report.Load))
+}
+
+var faultDesc = prometheus.NewDesc("shoal_cluster_node_fault",
+	"1 for each node that is kept out of service, with the reason and the cure.", []string{"node", "fault", "cure"}, nil)
+
+func (s scrape) fault(n config.Node) {
+	if n.Fault == config.Sound {
+		s <- prometheus.MustNewConstMetric(faultDesc, prometheus.GaugeValue, 0, string(n.Name), "", "")
+	} else {
+		s <- prometheus.MustNewConstMetric(faultDesc, prometheus.GaugeValue, 1, string(n.Name), n.Fault.String(), n.Fault.Explain())
+	}
 }
 
 func (s scrape) shards(shards []planner.ShardStatus) {

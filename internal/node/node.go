@@ -25,6 +25,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/node/control"
 	"github.com/shoal-fs/shoal/internal/node/member"
 	"github.com/shoal-fs/shoal/internal/planner"
+	"github.com/shoal-fs/shoal/internal/probe"
 	"github.com/shoal-fs/shoal/internal/route"
 	"github.com/shoal-fs/shoal/internal/shard"
 	"github.com/shoal-fs/shoal/internal/tier"
@@ -195,6 +196,11 @@ func (n *Node) start(ctx context.Context, o Options) error {
 		Server: n.parts.server, Peers: peers, Clock: o.Clock, Random: o.Random, Log: o.Log,
 	})
 	n.onClose(n.member.Close)
+	n.parts.prober.Start(probe.Options{
+		Self: boot, Config: n.member.Config, Sync: n.parts.volume.Probe, Echo: n.parts.router.Echo,
+		CacheLatency: n.parts.local.DiskLatency, Bucket: o.Bucket, Random: o.Random, Log: o.Log,
+	})
+	n.onClose(n.parts.prober.Close)
 	var serving sync.WaitGroup
 	serving.Go(func() {
 		if err := n.parts.server.Serve(listener); err != nil {

@@ -13,6 +13,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/lease"
 	"github.com/shoal-fs/shoal/internal/node/control"
 	"github.com/shoal-fs/shoal/internal/planner"
+	"github.com/shoal-fs/shoal/internal/probe"
 	"github.com/shoal-fs/shoal/internal/route"
 	"github.com/shoal-fs/shoal/internal/shard"
 	"github.com/shoal-fs/shoal/internal/tier"
@@ -40,10 +41,12 @@ type parts struct {
 	tier    *tier.Tier
 	cache   *cache.Service
 	host    *shard.Host
+	prober  probe.Prober
 
 	// Only Report uses these.
 	loads    map[config.SegmentID]meter
 	served   meter // from the cache
+	worked   meter
 	measured clock.Instant
 	greeting wave
 }
@@ -85,10 +88,12 @@ func (p *parts) Report() planner.Report {
 		Volume:         p.journal.Report(),
 		Unheard:        p.journal.Unheard(),
 		BucketFailures: requests.Failed,
+		Probes:         p.prober.Report(),
 		JournalFill:    p.journal.Stats().Fill, Release: p.release, Credential: p.serial,
 	}
 	now := p.clock.Now()
 	p.served = p.served.after(now.Sub(p.measured), p.cache.Stats().ServedBytes/control.BytesPerOp)
+	p.worked = p.worked.after(now.Sub(p.measured), uint64(p.volume.Stats().WrittenBytes)/control.BytesPerOp)
 	load := p.served.perSecond
 	loads := make(map[config.SegmentID]meter, len(p.loads))
 	for _, s := range p.host.Report() {
@@ -101,6 +106,7 @@ func (p *parts) Report() planner.Report {
 		})
 	}
 	p.loads, p.measured, report.Load = loads, now, uint32(load)
+	report.Work = uint32(load + p.worked.perSecond)
 	return report
 }
 

@@ -1,10 +1,6 @@
 package planner
 
-import (
-	"time"
-
-	"github.com/shoal-fs/shoal/internal/config"
-)
+import "time"
 
 // Every client connects to a node that joins. Thousands of handshakes take seconds of its processors, so it stays
 // Joining, without shards or chunks, until they have died down.
@@ -16,13 +12,6 @@ const (
 
 // awaitsClients reports whether a node that is alive should stay Joining. One that a zone needs does not wait.
 func (p *plan) awaitsClients(n *node) bool {
-	if n.State != config.Joining || p.Shards[0].Newest() == nil || p.age(n.Since) >= clientsPatience {
-		return false
-	}
-	for _, other := range p.nodes {
-		if other.Zone == n.Zone && other.open() && !other.Leaving {
-			return n.report.Greeting || p.age(n.Since) < clientsNotice
-		}
-	}
-	return false
+	age := p.age(n.Since)
+	return age < clientsPatience && p.zoneHas(n, (*node).open) && (n.report.Greeting || age < clientsNotice)
 }

@@ -41,7 +41,9 @@ func Assess(c *config.Config, view View) Health {
 	for _, n := range open {
 		owned += len(n.owns)
 	}
-	joining := slices.ContainsFunc(p.nodes, func(n *node) bool { return n.alive() && (n.State == config.Joining || n.State == config.Down) })
+	joining := slices.ContainsFunc(p.nodes, func(n *node) bool {
+		return n.alive() && n.Fault == config.Sound && (n.State == config.Joining || n.State == config.Down)
+	})
 	// Until a move is recorded, it is not known which copies of the segment before it are complete.
 	unrecorded := slices.ContainsFunc(c.Shards, func(s config.Shard) bool { return s.Newest() != nil && !s.Newest().Started })
 	health.Balanced = health.Moving == 0 && !unrecorded && owned == len(c.Shards) && !joining && evenlyOwned(open)

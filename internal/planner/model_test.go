@@ -34,6 +34,8 @@ type model struct {
 	// flushing is unset while the bucket is slow, so that owners go on needing every earlier segment.
 	flushing bool
 	loads    map[ident.Shard]uint32
+	// amend, if set, changes each report before the planner gets it.
+	amend func(*planner.Report)
 
 	handoffs, takeovers int
 }
@@ -160,6 +162,9 @@ func (m *model) run(d time.Duration) (epochs int) {
 	m.Helper()
 	for end := m.now + d; m.now < end; m.now += step {
 		view, before := m.view(), m.c
+		for i := 0; i < len(view.Alive) && m.amend != nil; i++ {
+			m.amend(view.Alive[i])
+		}
 		unchanged, _ := before.MarshalMsg(nil)
 		next := planner.Plan(before, view)
 		if after, _ := before.MarshalMsg(nil); !slices.Equal(unchanged, after) {

@@ -62,7 +62,7 @@ func (p *plan) pickReplicas(shard ident.Shard, owner *node) []*node {
 	picked := []*node{owner}
 	for len(picked) < fullZones {
 		var best *node
-		for _, usable := range []func(*node) bool{(*node).open, (*node).alive} {
+		for _, usable := range []func(*node) bool{(*node).stores, (*node).alive} {
 			for _, n := range p.nodes {
 				if usable(n) && !slices.ContainsFunc(picked, func(o *node) bool { return o.Zone == n.Zone }) &&
 					(best == nil || cost(n) < cost(best)) {

@@ -53,6 +53,10 @@ func Plan(current *config.Config, view View) *config.Config {
 	p.shunWithoutBucket(view.WithBucket)
 	p.shunCutOff()
 	p.updateStates()
+	p.judge()
+	p.relieve()
+	p.admit()
+	p.findStandIns()
 	p.applyReports()
 	p.count()
 	if p.Run == config.Quiescing || p.Run == config.Flushing {
@@ -106,6 +110,8 @@ type node struct {
 	// dead because of them, or because it cannot reach the bucket.
 	cuts    map[*node]time.Duration
 	shunned bool
+	verdict verdict
+	standIn bool // it is ailing, and keeps its zone's replicas
 
 	owns     []ident.Shard
 	replicas int
@@ -166,14 +172,17 @@ func (p *plan) updateStates() {
 			state = config.Down
 		case n.alive() && n.Leaving:
 			state = config.Draining
-		case n.alive() && !p.awaitsClients(n):
-			state = config.Active
+		case n.alive() && n.State == config.Down:
+			state = config.Joining
 		}
 		if n.CutOff != n.shunned && (n.report != nil || n.silent) {
 			n.CutOff, p.changed = n.shunned, true
 		}
 		if state == n.State {
 			continue
+		}
+		if n.State == config.Active && state == config.Down {
+			p.strike(n, config.Sound)
 		}
 		if n.State != config.Joining || state == config.Down {
 			n.Since = p.Epoch
@@ -265,7 +274,7 @@ func zoneCount(nodes []*node, counts func(*node) bool) int {
 func (p *plan) joinsOver(lull time.Duration) bool {
 	newest, longestEmpty := joinPatience, time.Duration(0)
 	for _, n := range p.nodes {
-		if n.dead || n.Leaving {
+		if n.dead || n.Leaving || n.ailing() {
 			continue
 		}
 		age := p.age(n.Since)

@@ -75,7 +75,7 @@ func (p *plan) broken(shard ident.Shard) bool {
 		return false
 	}
 	from, status, patience := p.byBoot[previous.Owner], p.status(shard, previous), handoffPatience
-	if from != nil && from.shunned && from.reaches(p.byBoot[newest.Owner]) {
+	if to := p.byBoot[newest.Owner]; from != nil && from.shunned && from.reaches(to) || from.failing() || to.failing() {
 		patience = shunnedPatience
 	} else if from.gone() {
 		return true
@@ -111,7 +111,7 @@ func (p *plan) stuck(shard ident.Shard) bool {
 	if newest.Started || newest.Handoff {
 		return false
 	}
-	if p.sealableElsewhere(p.byBoot[newest.Owner], shard) {
+	if owner := p.byBoot[newest.Owner]; p.sealableElsewhere(owner, shard) || owner.failing() && len(p.openNodes()) > 0 {
 		return true
 	}
 	latest := newest.Epoch
@@ -146,7 +146,7 @@ func (p *plan) unstarted(shard ident.Shard) (segments int) {
 
 // replaceReplicas gives a served shard better replicas, by a handoff to the same owner.
 func (p *plan) replaceReplicas() {
-	wanted := p.wantedZones()
+	wanted := min(fullZones, zoneCount(p.nodes, (*node).stores))
 	for shard := range p.eachShard {
 		if !p.settled(shard) {
 			continue
@@ -160,7 +160,7 @@ func (p *plan) replaceReplicas() {
 		for _, replica := range newest.Replicas {
 			n := p.holder(replica)
 			absent = absent || n.gone()
-			if !n.gone() && !n.Leaving {
+			if !n.gone() && !n.Leaving && !n.relieved() {
 				staying++
 			}
 		}
@@ -174,7 +174,7 @@ func (p *plan) replaceReplicas() {
 			continue // nothing to widen into, or the rest of a returning zone should take its share
 		}
 		picked := p.pickReplicas(shard, owner)
-		open := len(slices.DeleteFunc(slices.Clone(picked), func(n *node) bool { return !n.open() }))
+		open := len(slices.DeleteFunc(slices.Clone(picked), func(n *node) bool { return !n.stores() }))
 		if absent || open > staying || open == len(picked) {
 			p.declare(p.DeclareHandoff, shard, owner, picked)
 		}
@@ -184,13 +184,13 @@ func (p *plan) replaceReplicas() {
 // wantedZones is how many zones a segment can be in for now, on nodes that are staying.
 func (p *plan) wantedZones() int { return min(fullZones, zoneCount(p.nodes, (*node).open)) }
 
-// evacuate hands off the shards of draining nodes.
+// evacuate hands off the shards of the nodes that are draining, or have been relieved.
 func (p *plan) evacuate() {
 	if len(p.openNodes()) == 0 {
 		return
 	}
 	for _, from := range p.nodes {
-		if !from.Leaving {
+		if !from.Leaving && !from.ailing() {
 			continue
 		}
 		for _, shard := range slices.Clone(from.owns) {

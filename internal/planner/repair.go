@@ -56,7 +56,7 @@ func (p *plan) dropReplicas(id config.SegmentID, wanted int) {
 		switch {
 		case n == nil:
 			unwanted = true
-		case !n.dead && !n.Departing():
+		case !n.dead && !n.Departing() && !n.relieved():
 		case replica.Added != 0 && replica.CompleteIn == 0:
 			unwanted = true
 		case n.Departing() || n.Former != "" || p.age(n.Since) >= forgetAfter:
@@ -82,7 +82,7 @@ func (p *plan) addCopies(id config.SegmentID, wanted int, closedBy ident.Epoch) 
 		}
 		switch {
 		case n == nil:
-		case n.dead || n.Departing():
+		case n.dead || n.Departing() || n.relieved():
 			troubledSince = max(troubledSince, n.Since)
 		case !slices.Contains(covered, n.Zone):
 			covered = append(covered, n.Zone)

@@ -5,6 +5,7 @@ import (
 
 	"github.com/shoal-fs/shoal/internal/config"
 	"github.com/shoal-fs/shoal/internal/ident"
+	"github.com/shoal-fs/shoal/internal/probe"
 )
 
 //go:generate go tool msgp -io=false -tests=false
@@ -49,6 +50,10 @@ type Report struct {
 	WithoutBucket  time.Duration
 	// RegainedBucket is set for BucketPatience after that has ended.
 	RegainedBucket bool
+
+	Probes probe.Report
+	// Work is as Load, but counts all that the node is asked for, by other nodes too.
+	Work uint32
 }
 
 // ShardStatus is a node's word on a segment that it writes, or is getting ready to write.

@@ -76,8 +76,8 @@ func (z *Final) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 21
-	o = append(o, 0xdc, 0x0, 0x15)
+	// array header, size 23
+	o = append(o, 0xdc, 0x0, 0x17)
 	o, err = z.Boot.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Boot")
@@ -155,6 +155,12 @@ func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.BucketFailures)
 	o = msgp.AppendDuration(o, z.WithoutBucket)
 	o = msgp.AppendBool(o, z.RegainedBucket)
+	o, err = z.Probes.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Probes")
+		return
+	}
+	o = msgp.AppendUint32(o, z.Work)
 	return
 }
 
@@ -412,6 +418,22 @@ func (z *Report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Probes.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Probes")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Work, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Work")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -438,7 +460,7 @@ func (z *Report) Msgsize() (s int) {
 	for za0003 := range z.Unheard {
 		s += z.Unheard[za0003].Msgsize()
 	}
-	s += msgp.Uint32Size + msgp.Float64Size + msgp.StringPrefixSize + len(z.Release) + msgp.Uint64Size + msgp.Uint64Size + msgp.DurationSize + msgp.BoolSize
+	s += msgp.Uint32Size + msgp.Float64Size + msgp.StringPrefixSize + len(z.Release) + msgp.Uint64Size + msgp.Uint64Size + msgp.DurationSize + msgp.BoolSize + z.Probes.Msgsize() + msgp.Uint32Size
 	return
 }
 

@@ -222,7 +222,9 @@ func undrain(draft *config.Config, names []ident.NodeName) (changed bool, err er
 		n := draft.NodeByName(name)
 		changed, n.Leaving, n.Restarting = changed || n.Leaving, false, false
 		if n.State == config.Draining {
-			n.State, n.Since = config.Active, draft.Epoch
+			if n.State, n.Since = config.Active, draft.Epoch; n.Fault != config.Sound {
+				n.State = config.Joining
+			}
 		}
 	}
 	return changed, nil

@@ -26,6 +26,7 @@ func (r *Router) Serve(server *wire.Server) {
 	r.remember(r.Table())
 	r.mu.Unlock()
 	getTable.Handle(server, r.answer)
+	echoMethod.Handle(server, r.answerEcho)
 }
 
 func (r *Router) answer(ctx context.Context, _ creds.Identity, req *tableRequest, _ []byte) (*delta, [][]byte, error) {

@@ -108,7 +108,9 @@ type steppedFile struct {
 }
 
 func (f steppedFile) Write(offset int64, parts ...[]byte) error {
-	f.step(DiskWrite)
-	defer f.step(DiskSynced)
+	if !volume.OnlyProbes(parts) {
+		f.step(DiskWrite)
+		defer f.step(DiskSynced)
+	}
 	return f.File.Write(offset, parts...)
 }

@@ -132,8 +132,12 @@ func (m *Member) commit(base config.Stored, next *config.Config) error {
 func (m *Member) logChanges(before, after *config.Config) {
 	log := m.o.Log.With("epoch", after.Epoch)
 	for _, n := range after.Nodes {
-		if was := before.NodeByBoot(n.Boot); was == nil || was.State != n.State {
+		was := before.NodeByBoot(n.Boot)
+		if was == nil || was.State != n.State {
 			log.Info(fmt.Sprintf("node %s is %v", n.Name, n.State))
+		}
+		if was != nil && was.Fault != n.Fault && n.Fault != config.Sound {
+			log.Warn(fmt.Sprintf("node %s is kept out of service, because %s", n.Name, n.Fault.Explain()), "strikes", n.Strikes)
 		}
 	}
 	for _, n := range before.Nodes {

@@ -1,0 +1,40 @@
+package config
+
+// Fault is why a node that runs is kept out of service. It is a judgment of speed, on which no safety rests.
+type Fault uint8
+
+const (
+	// Sound is no fault.
+	Sound Fault = iota
+	// SlowProcess means that the node's timers fire late: it is stopped, swapped out or short of processors.
+	SlowProcess
+	// SlowJournal means that its journal disk is slow to sync.
+	SlowJournal
+	// SlowCache means that its cache disk is slow to read.
+	SlowCache
+	// SlowNetwork means that large messages to or from it are slow, or are lost.
+	SlowNetwork
+	// UnreachedByClients means that nodes reach it, and most clients do not.
+	UnreachedByClients
+	// NoBucket means that it cannot store an object and read it back.
+	NoBucket
+	// Flapping means that it keeps going down and coming back.
+	Flapping
+)
+
+func (f Fault) String() string {
+	return nameOf(f, "", "process", "journal", "cache", "network", "clients", "bucket", "flapping")
+}
+
+// Explain completes a sentence about a node with what is wrong with it, and what to do.
+func (f Fault) Explain() string {
+	return nameOf(f,
+		"it is sound",
+		"its process keeps stalling: check the machine for swapping, CPU limits and stolen time, or replace it",
+		"its journal disk is slow or hung: drain the node, and replace the disk",
+		"its cache disk is slow or hung: replace the disk, or restart the node without --cache",
+		"large packets to or from it are slow or lost: check its link and its MTU, or replace the machine",
+		"most workers cannot reach it, though nodes can: open its port to the workers, and check its routes and MTU",
+		"it cannot write to the bucket and read back: check its keys, and its route to the store",
+		"it keeps dropping out: check its link and its MTU, or replace the machine")
+}

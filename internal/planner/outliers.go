@@ -1,0 +1,182 @@
+package planner
+
+import (
+	"slices"
+	"time"
+
+	"github.com/shoal-fs/shoal/internal/config"
+	"github.com/shoal-fs/shoal/internal/probe"
+)
+
+// A node is an outlier if some part of its probes takes many times as long as that of the typical node in service. So
+// when all are slow, none is.
+const (
+	outlierFactor = 8
+	// slowWork is the least that is worth a node's place. A cache disk is worth having until the bucket is faster.
+	slowWork  = 25 * time.Millisecond
+	slowCache = 250 * time.Millisecond
+	// A node that does more than the typical one, and more than lightWork, may be slower in proportion.
+	lightWork = 1000
+
+	// A node is slow if it is an outlier in each stretch of the probes' window, and failing if nearly all its
+	// probes of the last failingSpan have timed out.
+	stretch        = probe.Window / 3
+	failingSpan    = 3 * time.Second
+	failingLatency = probe.Timeout * 3 / 4
+	failingSamples = int(failingSpan/probe.Interval) / 2
+)
+
+// measured are the faults that show as latency. An earlier one also slows the later ones, and so explains them.
+var measured = [...]config.Fault{config.SlowProcess, config.SlowJournal, config.SlowCache, config.SlowNetwork}
+
+// latencies has a time for each of measured.
+type latencies [len(measured)]time.Duration
+
+type mean struct {
+	sum   time.Duration
+	count int
+}
+
+func (m *mean) add(sample probe.Millis) { m.sum, m.count = m.sum+sample.Duration(), m.count+1 }
+func (m *mean) value() time.Duration    { return m.sum / time.Duration(max(1, m.count)) }
+
+// tally is what the probes of one span say of one node.
+type tally struct {
+	late, sync, cache mean
+	to, from          map[*node]mean // echoes, by the witness at the other end
+}
+
+func addEcho(echoes map[*node]mean, witness *node, echo probe.Millis) {
+	m := echoes[witness]
+	m.add(echo)
+	echoes[witness] = m
+}
+
+// A quorum says how many witnesses, of two or more, must find a node slow.
+type quorum func(witnesses int) int
+
+// overAThird allows for a third of the witnesses being the slow end themselves.
+func overAThird(witnesses int) int { return (witnesses+2)/3 + 1 }
+func nearlyAll(witnesses int) int  { return witnesses - witnesses/5 }
+
+// agreed returns the latency that a quorum of the witnesses find.
+func agreed(echoes map[*node]mean, needed quorum) time.Duration {
+	if len(echoes) < 2 {
+		return 0
+	}
+	var means []time.Duration
+	for _, m := range echoes {
+		means = append(means, m.value())
+	}
+	slices.Sort(means)
+	return means[len(means)-needed(len(means))]
+}
+
+// witness reports whether the node's echoes count against the other end.
+func (n *node) witness() bool {
+	return n.alive() && n.Fault == config.Sound && (n.InService() || n.report.Probes.Unproven == config.Sound)
+}
+
+// comparison sets the nodes' probes of one span side by side.
+type comparison struct {
+	of          map[*node]latencies
+	samples     map[*node]int
+	typical     latencies
+	typicalWork uint32
+}
+
+// compare takes the probes that were due from newest to oldest ago.
+func (p *plan) compare(newest, oldest time.Duration, needed quorum) *comparison {
+	tallies := map[*node]*tally{}
+	for _, n := range p.nodesThat((*node).alive) {
+		tallies[n] = &tally{to: map[*node]mean{}, from: map[*node]mean{}}
+	}
+	for n, t := range tallies {
+		for _, sample := range n.report.Probes.Samples {
+			if age := sample.Age.Duration(); age < newest || age >= oldest {
+				continue
+			}
+			t.late.add(sample.Late)
+			t.sync.add(sample.Sync)
+			t.cache.add(sample.Cache)
+			peer := p.byBoot[sample.Peer]
+			if peer.witness() {
+				addEcho(t.to, peer, sample.Echo)
+			}
+			if peer.alive() && n.witness() {
+				addEcho(tallies[peer].from, n, sample.Echo)
+			}
+		}
+	}
+	c := &comparison{of: map[*node]latencies{}, samples: map[*node]int{}}
+	for n, t := range tallies {
+		c.of[n] = latencies{t.late.value(), t.sync.value(), t.cache.value(), max(agreed(t.to, needed), agreed(t.from, needed))}
+		c.samples[n] = t.late.count
+	}
+	inService := p.nodesThat(func(n *node) bool { return n.alive() && n.InService() })
+	for part := range measured {
+		c.typical[part] = median(inService, func(n *node) time.Duration { return c.of[n][part] })
+	}
+	c.typicalWork = median(inService, func(n *node) uint32 { return n.report.Work })
+	return c
+}
+
+// median takes the lower of two, and is zero for no nodes.
+func median[T time.Duration | uint32](nodes []*node, of func(*node) T) T {
+	if len(nodes) == 0 {
+		return 0
+	}
+	values := make([]T, len(nodes))
+	for i, n := range nodes {
+		values[i] = of(n)
+	}
+	slices.Sort(values)
+	return values[(len(values)-1)/2]
+}
+
+// outlier returns the first part in which a living node is an outlier, and takes at least floor.
+func (c *comparison) outlier(n *node, floor time.Duration) (config.Fault, time.Duration) {
+	busy := max(1, float64(n.report.Work)/float64(max(c.typicalWork, lightWork)))
+	for part, fault := range measured {
+		least := slowWork
+		if fault == config.SlowCache {
+			least = slowCache
+		}
+		allowed := time.Duration(busy * float64(max(least, outlierFactor*c.typical[part])))
+		if took := c.of[n][part]; took >= max(floor, allowed) {
+			return fault, took
+		}
+	}
+	return config.Sound, 0
+}
+
+// verdict is what the probes say of a living node.
+type verdict struct {
+	fault   config.Fault // Sound unless it is slow or failing
+	took    time.Duration
+	failing bool
+	// clean is set if it is an outlier in no stretch.
+	clean bool
+}
+
+// judge gives each living node its verdict.
+func (p *plan) judge() {
+	recent := p.compare(0, failingSpan, nearlyAll)
+	var stretches []*comparison // the newest last
+	for oldest := probe.Window; oldest > 0; oldest -= stretch {
+		stretches = append(stretches, p.compare(oldest-stretch, oldest, overAThird))
+	}
+	for _, n := range p.nodesThat((*node).alive) {
+		v, slow := verdict{clean: true}, true
+		for _, c := range stretches {
+			v.fault, v.took = c.outlier(n, 0)
+			slow, v.clean = slow && v.fault != config.Sound, v.clean && v.fault == config.Sound
+		}
+		if fault, took := recent.outlier(n, failingLatency); fault != config.Sound && recent.samples[n] >= failingSamples {
+			v = verdict{fault: fault, took: took, failing: true}
+		} else if !slow {
+			v.fault = config.Sound
+		}
+		n.verdict = v
+	}
+}

@@ -1,0 +1,218 @@
+package probe
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/shoal-fs/shoal/internal/bucket"
+	"github.com/shoal-fs/shoal/internal/config"
+	"github.com/shoal-fs/shoal/internal/ident"
+)
+
+const (
+	// probationSamples is the fewest by which a new node can be judged.
+	probationSamples = 5
+
+	// BucketKey is the one object that every joining node writes, always with the same bytes.
+	BucketKey     = "config/probe"
+	bucketBytes   = 64 << 10
+	bucketTimeout = 10 * time.Second
+	bucketRetry   = 2 * time.Second
+)
+
+// Options are the work that a Prober times.
+type Options struct {
+	Self ident.Boot
+	// Config returns the latest configuration.
+	Config func() *config.Config
+	// Sync writes to the journal, and calls done once that is durable.
+	Sync func(done func(error))
+	// Echo sends a large message to another node, which sends one back.
+	Echo func(ctx context.Context, addr string) error
+	// CacheLatency returns what reads of the cache disk have taken since it was last called.
+	CacheLatency func() time.Duration
+	Bucket       bucket.Bucket
+	Random       *rand.Rand
+	Log          *slog.Logger
+}
+
+// Prober probes one boot of one node. Until Start it reports that nothing is proven.
+type Prober struct {
+	o       Options
+	stop    context.CancelFunc
+	running sync.WaitGroup
+
+	mu      sync.Mutex // guards the rest, and the probes
+	probes  []*probe   // the oldest first
+	syncing bool       // a hung disk is given one sync, which the later probes share
+	// These are set once the work has succeeded.
+	synced, echoed, stored bool
+	storing                bool
+	storeAfter             time.Time
+}
+
+// probe has zero times for the parts that are running.
+type probe struct {
+	due, began, synced, echoed time.Time
+	cache                      time.Duration
+	peer                       ident.Boot
+}
+
+// Start starts probing.
+func (p *Prober) Start(o Options) {
+	ctx, stop := context.WithCancel(context.Background())
+	p.o, p.stop = o, stop
+	p.running.Go(func() {
+		ticker := time.NewTicker(Interval)
+		defer ticker.Stop()
+		for {
+			select {
+			case due := <-ticker.C:
+				p.probe(ctx, due)
+			case <-ctx.Done():
+				return
+			}
+		}
+	})
+}
+
+// Close stops the Prober.
+func (p *Prober) Close() {
+	p.stop()
+	p.running.Wait()
+}
+
+func (p *Prober) probe(ctx context.Context, due time.Time) {
+	c := p.o.Config()
+	self := c.NodeByBoot(p.o.Self)
+	if self == nil {
+		return
+	}
+	next := &probe{due: due, began: time.Now(), cache: p.o.CacheLatency()}
+	p.mu.Lock()
+	p.probes = append(slices.DeleteFunc(p.probes, func(old *probe) bool { return time.Since(old.due) >= Window }), next)
+	if peer := p.pickPeer(c, self); peer != nil {
+		next.peer = peer.Boot
+		p.running.Go(func() { p.echo(ctx, next, peer) })
+	}
+	if self.State == config.Joining && !p.stored && !p.storing && due.After(p.storeAfter) {
+		p.storing = true
+		p.running.Go(func() { p.store(ctx) })
+	}
+	busy := p.syncing
+	p.syncing = true
+	p.mu.Unlock()
+	if !busy {
+		p.o.Sync(p.syncEnded)
+	}
+}
+
+// pickPeer keeps to the nodes in service until one has answered: a wave of joiners may share a fault. mu is held.
+func (p *Prober) pickPeer(c *config.Config, self *config.Node) *config.Node {
+	var peers []*config.Node
+	for i := range c.Nodes {
+		n := &c.Nodes[i]
+		if n != self && (n.InService() || n.State == config.Joining && p.echoed && len(p.probes) > probationSamples) {
+			peers = append(peers, n)
+		}
+	}
+	if len(peers) == 0 {
+		return nil
+	}
+	return peers[p.o.Random.IntN(len(peers))]
+}
+
+func (p *Prober) echo(ctx context.Context, of *probe, peer *config.Node) {
+	ctx, cancel := context.WithTimeout(ctx, Timeout)
+	defer cancel()
+	err := p.o.Echo(ctx, peer.Addr)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if of.echoed = time.Now(); err != nil {
+		of.echoed = of.began.Add(Timeout)
+	}
+	p.echoed = p.echoed || err == nil
+}
+
+func (p *Prober) syncEnded(err error) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.syncing = false; err != nil {
+		return
+	}
+	p.synced = true
+	for _, waiting := range p.probes {
+		if waiting.synced.IsZero() {
+			waiting.synced = time.Now()
+		}
+	}
+}
+
+// store takes throttling for success: the store was reached, and would slow any node alike.
+func (p *Prober) store(ctx context.Context) {
+	err := p.writeAndRead(ctx)
+	passed := err == nil || errors.Is(err, bucket.ErrThrottled)
+	if !passed && ctx.Err() == nil {
+		p.o.Log.Warn("this node gets no work until it can write to the bucket and read back", "error", err)
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.storing, p.stored, p.storeAfter = false, passed, time.Now().Add(bucketRetry)
+}
+
+func (p *Prober) writeAndRead(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, bucketTimeout)
+	defer cancel()
+	written := make([]byte, bucketBytes)
+	// Of simultaneous PUTs to one key, S3 may refuse all but one as a conflict.
+	if _, err := p.o.Bucket.Put(ctx, BucketKey, written, bucket.Condition{}); err != nil && !errors.Is(err, bucket.ErrCondition) {
+		return err
+	}
+	read, _, err := p.o.Bucket.Get(ctx, BucketKey, bucket.Range{})
+	if err == nil && !bytes.Equal(read, written) {
+		return bucket.ErrChecksum
+	}
+	return err
+}
+
+// Report returns the probes of the last Window.
+func (p *Prober) Report() (report Report) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	now := time.Now()
+	between := func(began, ended time.Time) Millis {
+		if ended.IsZero() {
+			ended = now
+		}
+		return millis(min(ended.Sub(began), Timeout))
+	}
+	for _, done := range slices.Backward(p.probes) {
+		if age := now.Sub(done.due); age < Window {
+			sample := Sample{
+				Age: millis(age), Late: between(done.due, done.began), Sync: between(done.began, done.synced),
+				Cache: millis(min(done.cache, Timeout)), Peer: done.peer,
+			}
+			if done.peer != 0 {
+				sample.Echo = between(done.began, done.echoed)
+			}
+			report.Samples = append(report.Samples, sample)
+		}
+	}
+	switch {
+	case !p.synced:
+		report.Unproven = config.SlowJournal
+	case !p.echoed:
+		report.Unproven = config.SlowNetwork
+	case !p.stored:
+		report.Unproven = config.NoBucket
+	case len(p.probes) < probationSamples:
+		report.Unproven = config.SlowProcess
+	}
+	return report
+}

@@ -1,0 +1,49 @@
+// Package probe times a little useful work on a node, four times a second: waking up, a sync of the journal, and a large
+// message to another node and back. It judges nothing. The planner compares one node's figures with the others'.
+package probe
+
+import (
+	"time"
+
+	"github.com/shoal-fs/shoal/internal/config"
+	"github.com/shoal-fs/shoal/internal/ident"
+)
+
+//go:generate go tool msgp -io=false -tests=false
+//msgp:vartuple Report Sample
+//msgp:limit arrays:65536
+//msgp:replace config.Fault with:uint8
+
+const (
+	// Interval is the time between two probes.
+	Interval = 250 * time.Millisecond
+	// Timeout is the most that any part of a probe counts for. One that fails counts for as much.
+	Timeout = time.Second
+	// Window is how far back a Report goes.
+	Window = 15 * time.Second
+)
+
+// Millis is a short time in milliseconds. Every report carries hundreds.
+type Millis uint16
+
+// Duration returns m as a time.Duration.
+func (m Millis) Duration() time.Duration { return time.Duration(m) * time.Millisecond }
+
+func millis(d time.Duration) Millis { return Millis(d.Milliseconds()) }
+
+// Report is a node's recent probes.
+type Report struct {
+	Samples []Sample // the newest first
+	// Unproven is the first thing that this boot has yet to show that it can do, or config.Sound.
+	Unproven config.Fault
+}
+
+// Sample is one probe. A part that is still running counts for what it has taken so far.
+type Sample struct {
+	Age   Millis // since it was due
+	Late  Millis // from then until it began
+	Sync  Millis
+	Cache Millis // what reads of the cache disk were taking
+	Echo  Millis
+	Peer  ident.Boot // that was asked for the echo, or zero
+}
