@@ -13,7 +13,6 @@ import (
 	"github.com/shoal-fs/shoal/internal/creds"
 	"github.com/shoal-fs/shoal/internal/devcluster"
 	"github.com/shoal-fs/shoal/internal/fsop"
-	"github.com/shoal-fs/shoal/internal/ident"
 	"github.com/shoal-fs/shoal/internal/wire"
 )
 
@@ -77,7 +76,7 @@ func (r *rig) pauseOwner(w *witness, owner config.Node, meanwhile func(wake time
 	for i, ask := range reads {
 		asking.Go(func() { answers[i] = ask(r.ctx) })
 	}
-	ticket := fsop.Ticket{Client: ident.Mint[ident.Client](r.random), Seq: 1}
+	ticket := fsop.Ticket{Client: q.client.ID(), Seq: 1}
 	asking.Go(func() { answers[len(reads)] = q.write(r.ctx, ticket) })
 	r.sleep(askAhead)
 	if resume(); undo != nil {

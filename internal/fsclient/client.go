@@ -51,6 +51,10 @@ type Options struct {
 	// WriteObserver may be nil. A write lease is then released as soon as it is recalled.
 	WriteObserver WriteObserver
 	Log           *slog.Logger
+	// Secret, if set, lets a later process go on as the same client.
+	Secret wire.Secret
+	// PID is the process that operators see, this one if zero.
+	PID int
 }
 
 // Client is safe for concurrent use.
@@ -96,7 +100,6 @@ func Dial(ctx context.Context, opts Options) (*Client, error) {
 	}
 	random := cmp.Or(opts.Random, ident.NewRandom())
 	c := &Client{
-		id:    ident.Mint[ident.Client](random),
 		clock: cmp.Or[clock.Clock](opts.Clock, clock.System{}),
 		log:   cmp.Or(opts.Log, slog.New(slog.DiscardHandler)),
 		facts: Facts{
@@ -110,8 +113,10 @@ func Dial(ctx context.Context, opts Options) (*Client, error) {
 	c.life, c.stop = context.WithCancel(context.Background())
 	host, _ := os.Hostname() // the name is only a label
 	c.wire = wire.NewClient(wire.ClientOptions{
-		Network: cmp.Or[wire.Network](opts.Network, wire.TCP{}), Credential: opts.Credential, Name: fmt.Sprint(host, ":", os.Getpid()),
+		Network: cmp.Or[wire.Network](opts.Network, wire.TCP{}), Credential: opts.Credential, Clock: c.clock,
+		Name: fmt.Sprint(host, ":", cmp.Or(opts.PID, os.Getpid())), Secret: opts.Secret,
 	})
+	c.id = c.wire.ID()
 	c.router = route.NewRouter(route.Options{Client: c.wire, Seeds: opts.Addrs, Random: random, Log: c.log})
 	c.chunks = cache.NewReader(cache.ReaderOptions{Router: c.router, Client: c.wire, Zone: opts.Zone, Random: random})
 	c.holder = lease.NewHolder(lease.HolderOptions{

@@ -141,7 +141,7 @@ func benchRevoke(b *testing.B, observer Observer) {
 		if _, _, err := confirmMethod.Call(b.Context(), client, addr, &pollRequest{}); err != nil {
 			b.Fatal(err)
 		}
-		holders[i] = NewHolder(HolderOptions{ID: ident.Client(i + 1), Client: client, Routes: &reader{}, Clock: clock.System{}, Drop: func([]fsop.Key) {}, Observer: observer})
+		holders[i] = NewHolder(HolderOptions{ID: client.ID(), Client: client, Routes: &reader{}, Clock: clock.System{}, Drop: func([]fsop.Key) {}, Observer: observer})
 		b.Cleanup(func() { holders[i].Close(); client.Close() })
 	}
 	for n := 0; b.Loop(); n++ {

@@ -158,7 +158,7 @@ func (w *world) reader(name string, observer Observer) *reader {
 func (w *world) readerOn(name string, client *wire.Client, observer Observer) *reader {
 	r := &reader{w: w, name: name, cache: map[fsop.Key]cachedVersion{}}
 	r.Holder = NewHolder(HolderOptions{
-		ID: ident.Client(w.seeds.Add(1)), Client: client, Routes: r, Clock: clock.Virtual{}, Drop: r.drop, Observer: observer,
+		ID: client.ID(), Client: client, Routes: r, Clock: clock.Virtual{}, Drop: r.drop, Observer: observer,
 	})
 	w.Cleanup(r.Close)
 	return r

@@ -36,9 +36,9 @@ func (w world) slowDisks(latency time.Duration) {
 
 func TestLockThatIsBeingBrokenIsNotConfirmed(t *testing.T) {
 	simulate(t, simcluster.Options{Seed: 21, Shards: 1}, func(w world) {
-		const silent = ident.Client(77)
 		ino := w.create(w.client("setup"), ident.Root, "db", syscall.S_IFREG)
 		c, owner := w.bare()
+		silent := c.ID()
 		_, _, err := fsop.Apply.Call(w.ctx, c, owner, &fsop.Change{
 			Ticket: fsop.Ticket{Client: silent, Seq: 1}, SetLock: &fsop.SetLock{Ino: ino, Lock: fsop.Lock{Flock: true, Type: fsop.Exclusive}},
 		})

@@ -22,7 +22,7 @@ func TestReadThatWaitedLongGetsNoLease(t *testing.T) {
 		reader, owner := w.bare()
 		lookUp := func() (*fsop.LookupReply, time.Duration) {
 			began := time.Now()
-			reply, _, err := fsop.Lookup.Call(w.ctx, reader, owner, &fsop.LookupRequest{Holder: 77, Dir: ident.Root, Name: "moved"})
+			reply, _, err := fsop.Lookup.Call(w.ctx, reader, owner, &fsop.LookupRequest{Holder: reader.ID(), Dir: ident.Root, Name: "moved"})
 			w.must(err)
 			return reply, time.Since(began)
 		}

@@ -26,7 +26,7 @@ func classOf(role creds.Role) class {
 }
 
 // budgets bound what running calls may hold. Each method has its own, so that calls which block for long cannot
-// starve another method. A call over budget is answered with Busy: to stop reading instead would hold up the
+// starve another method. A call over budget is answered with Busy, or queued: to stop reading instead would hold up the
 // cancellations and calls behind it, which may be the very ones that free the budget.
 var budgets = [classes]struct {
 	connection int64 // for one method on one connection
@@ -61,6 +61,7 @@ func (c *serverConn) refund(s *service, cost int64) {
 	c.held[s.id] -= cost
 	s.held[class].Add(-cost)
 	c.server.held[class].Add(-cost)
+	c.server.waiting.wake()
 }
 
 func take(held *atomic.Int64, cost, limit int64) bool {

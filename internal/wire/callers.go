@@ -6,13 +6,17 @@ import (
 	"unicode"
 )
 
-const longestCallerName = 128
+const (
+	longestCallerName = 128
+	// tagDigits of a client's id end its name, since clones of one machine may share all the rest.
+	tagDigits = 6
+)
 
 var errEvicted = Errorf(Denied, "it has been evicted: an operator can let it back in with `shoal evict --undo`")
 
 // Caller is a client that has given its name.
 type Caller struct {
-	Name       string // as in ClientOptions
+	Name       string // as host:process:tag
 	Credential string
 }
 
@@ -54,7 +58,7 @@ func (s *Server) namedConns() map[*serverConn]Caller {
 }
 
 // SetEvicted replaces the set of clients that are refused, and closes their connections. Each is a client's name, or
-// the part of it before the colon. A client says its own name, so this stops a mistake, and not an intruder.
+// the part of it before a colon. A client says its own name, so this stops a mistake, and not an intruder.
 func (s *Server) SetEvicted(names []string) {
 	s.mu.Lock()
 	same := slices.Equal(s.evicted, names)
@@ -72,6 +76,5 @@ func (s *Server) SetEvicted(names []string) {
 
 // Evicts reports whether SetEvicted of the names would refuse the client.
 func Evicts(names []string, client string) bool {
-	host, _, _ := strings.Cut(client, ":")
-	return client != "" && (slices.Contains(names, client) || slices.Contains(names, host))
+	return client != "" && slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(client+":", name+":") })
 }

@@ -1,12 +1,16 @@
 package wire
 
 import (
+	"cmp"
 	"context"
+	"crypto/rand"
 	"crypto/tls"
 	"slices"
 	"sync"
 
+	"github.com/shoal-fs/shoal/internal/clock"
 	"github.com/shoal-fs/shoal/internal/creds"
+	"github.com/shoal-fs/shoal/internal/ident"
 )
 
 // ClientOptions configures a Client.
@@ -15,6 +19,9 @@ type ClientOptions struct {
 	Credential *creds.Credential
 	// Name, as host:process, lets an operator see and evict the client. Nodes and operators' commands have none.
 	Name string
+	// Secret decides the client's ID. A zero one is drawn afresh.
+	Secret Secret
+	Clock  clock.Clock // for deadlines; package time's if nil
 	// Self, if set, answers the calls to SelfAddr without a socket.
 	Self     *Server
 	SelfAddr string
@@ -23,6 +30,8 @@ type ClientOptions struct {
 // Client keeps connections to any number of nodes, one for each lane in use.
 type Client struct {
 	name       string
+	token      string
+	clock      clock.Clock
 	network    Network
 	credential *creds.Credential
 	identity   creds.Identity
@@ -52,7 +61,12 @@ var errServerRevoked = Errorf(Unreachable, "its credential has been revoked")
 
 // NewClient makes a client. It dials on demand.
 func NewClient(options ClientOptions) *Client {
+	if options.Secret == (Secret{}) {
+		_, _ = rand.Read(options.Secret[:]) // it never fails
+	}
 	c := &Client{
+		token:      options.Secret.token(),
+		clock:      cmp.Or[clock.Clock](options.Clock, clock.Virtual{}),
 		name:       options.Name,
 		network:    options.Network,
 		credential: options.Credential,
@@ -101,18 +115,18 @@ func (c *Client) trust(conn *clientConn, server creds.Identity) error {
 	return nil
 }
 
-func (c *Client) call(ctx context.Context, to endpoint, method MethodID, lingers bool, request outgoing, into []byte) (incoming, error) {
+func (c *Client) call(ctx context.Context, to endpoint, method callKind, request outgoing, into []byte) (incoming, error) {
 	if ctx.Err() != nil {
 		return incoming{}, context.Cause(ctx)
 	}
 	if c.self != nil && to.addr == c.selfAddr {
-		return c.callSelf(ctx, method, request, into)
+		return c.callSelf(ctx, method.id, request, into)
 	}
 	conn, err := c.connection(ctx, to)
 	if err != nil {
 		return incoming{}, unsentError{err}
 	}
-	return conn.call(ctx, method, lingers, request, into)
+	return conn.call(ctx, method, request, into)
 }
 
 // callSelf copies the messages, and runs the handler on another goroutine, so that neither side can tell it from a
@@ -165,6 +179,8 @@ type selfCall struct {
 }
 
 func (call *selfCall) run() { call.service.serve(call.ctx, call.from, call.request, call) }
+
+func (call *selfCall) client() ident.Client { return 0 }
 
 func (call *selfCall) afford(int64) *Error { return nil }
 

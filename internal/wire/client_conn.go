@@ -5,6 +5,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/shoal-fs/shoal/internal/clock"
 )
 
 // spareCallsLimit bounds the finished calls that a connection keeps for reuse.
@@ -15,6 +17,9 @@ type clientConn struct {
 	link
 	addr   string
 	serial uint64 // of the server's credential, once shown; guarded by Client.mu
+	clock  clock.Clock
+	// offset is the server's clock, less the slowest of this one, when it was last heard.
+	offset atomic.Int64
 
 	dialed      chan struct{} // closed once the link is established or dialFailure is set
 	dialFailure error
@@ -24,6 +29,13 @@ type clientConn struct {
 	lastCall callID
 	calls    map[callID]*clientCall
 	spare    []*clientCall
+	waiting  int // of calls
+}
+
+// callKind is what a connection needs to know of a Method.
+type callKind struct {
+	id              MethodID
+	lingers, queues bool
 }
 
 // clientCall is a call that awaits its reply. Whoever removes it from clientConn.calls decides how it ends.
@@ -31,6 +43,10 @@ type clientCall struct {
 	into    []byte // filled only under link.mu, while the call is in clientConn.calls
 	done    chan outcome
 	lingers bool
+	// A call that may be queued keeps its message until it is invited.
+	message []byte
+	invited chan struct{}
+	waiting bool
 	// A call that nobody waits for has these in place of done.
 	then     func(outcome)
 	deadline time.Time
@@ -49,9 +65,10 @@ type outcome struct {
 	err   error
 }
 
-func newClientConn(addr string, goroutines *sync.WaitGroup) *clientConn {
-	c := &clientConn{addr: addr, dialed: make(chan struct{}), calls: make(map[callID]*clientCall)}
+func newClientConn(addr string, clock clock.Clock, goroutines *sync.WaitGroup) *clientConn {
+	c := &clientConn{addr: addr, clock: clock, dialed: make(chan struct{}), calls: make(map[callID]*clientCall)}
 	c.goroutines, c.patience, c.onTick = goroutines, callerPatience, c.endOverdue
+	c.stamp, c.noteStamp = c.deadline, c.noteReading
 	c.expectsReply = func() bool {
 		for _, call := range c.calls {
 			if !call.lingers {
@@ -63,7 +80,7 @@ func newClientConn(addr string, goroutines *sync.WaitGroup) *clientConn {
 	return c
 }
 
-func (c *clientConn) call(ctx context.Context, method MethodID, lingers bool, request outgoing, into []byte) (incoming, error) {
+func (c *clientConn) call(ctx context.Context, method callKind, request outgoing, into []byte) (incoming, error) {
 	c.mu.Lock()
 	err := c.awaitRoom(ctx)
 	if err == nil && c.failure != nil {
@@ -71,21 +88,38 @@ func (c *clientConn) call(ctx context.Context, method MethodID, lingers bool, re
 	}
 	if err != nil {
 		c.mu.Unlock()
-		return incoming{}, err
+		return incoming{}, unsentError{err}
 	}
 	call := c.spareCall()
-	call.into, call.lingers = into, lingers
-	id := c.open(call)
-	end := c.sendAndUnlock(header{kind: frameRequest, method: method, call: id}, request)
-	defer c.reclaim(id, end)
+	call.into, call.lingers = into, method.lingers
+	h := header{kind: frameRequest, method: method.id, call: c.open(call)}
+	if method.queues {
+		call.message = append(call.message[:0], request.message.bytes...)
+	}
+	var end int64
+	if method.queues && c.waiting > 0 && request.payloadSize > largestUnasked {
+		ask := h
+		ask.kind, ask.messageSize, ask.payloadSize = frameAsk, uint32(len(call.message)), uint32(request.payloadSize)
+		c.sendAndUnlock(ask, outgoing{})
+	} else {
+		end = c.sendAndUnlock(h, request)
+	}
+	defer func() { c.reclaim(h.call, end) }()
 
-	select {
-	case result := <-call.done:
-		c.recycle(call)
-		return result.reply, result.err
-	case <-ctx.Done():
-		c.abandon(id)
-		return incoming{}, context.Cause(ctx)
+	for {
+		select {
+		case result := <-call.done:
+			c.recycle(call)
+			return result.reply, result.err
+		case <-call.invited:
+			request.message = newBuffer(len(call.message))
+			copy(request.message.bytes, call.message)
+			c.mu.Lock()
+			end = max(end, c.sendAndUnlock(h, request))
+		case <-ctx.Done():
+			c.abandon(h.call)
+			return incoming{}, context.Cause(ctx)
+		}
 	}
 }
 
@@ -95,7 +129,7 @@ func (c *clientConn) spareCall() (call *clientCall) {
 		call, c.spare = c.spare[last], c.spare[:last]
 		return call
 	}
-	return &clientCall{done: make(chan outcome, 1)}
+	return &clientCall{done: make(chan outcome, 1), invited: make(chan struct{}, 1)}
 }
 
 // open is called with mu held.
@@ -109,7 +143,8 @@ func (c *clientConn) open(call *clientCall) callID {
 func (c *clientConn) recycle(call *clientCall) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if call.into = nil; len(c.spare) < spareCallsLimit {
+	c.setWaiting(call, false)
+	if call.into = nil; len(c.spare) < spareCallsLimit && len(call.invited) == 0 {
 		c.spare = append(c.spare, call)
 	}
 }
@@ -123,6 +158,7 @@ func (c *clientConn) abandon(id callID) *clientCall {
 		return nil
 	}
 	delete(c.calls, id)
+	c.setWaiting(call, false)
 	c.gaveUp = true
 	c.startWatch()
 	c.sendAndUnlock(header{kind: frameCancel, call: id}, outgoing{})
@@ -140,6 +176,10 @@ func (c *clientConn) answered(id callID) *clientCall {
 }
 
 func (c *clientConn) handle(h header) error {
+	if h.kind == frameWait || h.kind == frameInvite {
+		c.handleCredit(h)
+		return nil
+	}
 	if h.kind != frameReply && h.kind != frameError {
 		return protocolError("a server sent a frame of kind %d", h.kind)
 	}

@@ -62,7 +62,7 @@ func (c *Client) findOrDial(to endpoint) (conn *clientConn, started bool) {
 	if conn = c.conns[to]; conn != nil || c.ctx.Err() != nil {
 		return conn, false
 	}
-	conn = newClientConn(to.addr, &c.goroutines)
+	conn = newClientConn(to.addr, c.clock, &c.goroutines)
 	c.conns[to] = conn
 	c.goroutines.Go(func() {
 		defer close(conn.dialed)

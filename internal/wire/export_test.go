@@ -31,3 +31,6 @@ func Recode(from msgp.Marshaler, to msgp.Unmarshaler) (int, error) {
 	size := len(out.message.bytes)
 	return size, out.deliver().decode(to)
 }
+
+// Held returns how much of a server's budget for clients is in use.
+func Held(s *Server) int64 { return s.held[clientClass].Load() }

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 
+	"github.com/shoal-fs/shoal/internal/clock"
 	"github.com/shoal-fs/shoal/internal/creds"
 )
 
@@ -31,6 +32,9 @@ const (
 	frameCancel
 	framePing
 	framePong
+	frameAsk    // a request's header alone
+	frameWait   // the request has a place in the queue, and its body has been dropped
+	frameInvite // the request is to be sent now
 )
 
 // callID pairs a request with its reply, within one connection.
@@ -43,18 +47,28 @@ type header struct {
 	call        callID
 	messageSize uint32
 	payloadSize uint32
+	stamp       clock.Instant // by the server's clock: its reading, or a client's deadline
 }
 
-const headerSize = 1 + 2 + 8 + 4 + 4
+const headerSize = 1 + 2 + 8 + 4 + 4 + 8
 
-func (h header) size() int { return int(h.messageSize) + int(h.payloadSize) }
+func (h header) announced() int { return int(h.messageSize) + int(h.payloadSize) }
+
+// size returns how many bytes follow the header.
+func (h header) size() int {
+	if h.kind == frameAsk {
+		return 0
+	}
+	return h.announced()
+}
 
 func (h header) append(b []byte) []byte {
 	b = append(b, byte(h.kind))
 	b = binary.LittleEndian.AppendUint16(b, uint16(h.method))
 	b = binary.LittleEndian.AppendUint64(b, uint64(h.call))
 	b = binary.LittleEndian.AppendUint32(b, h.messageSize)
-	return binary.LittleEndian.AppendUint32(b, h.payloadSize)
+	b = binary.LittleEndian.AppendUint32(b, h.payloadSize)
+	return binary.LittleEndian.AppendUint64(b, uint64(h.stamp))
 }
 
 func parseHeader(b *[headerSize]byte) (header, error) {
@@ -64,12 +78,13 @@ func parseHeader(b *[headerSize]byte) (header, error) {
 		call:        callID(binary.LittleEndian.Uint64(b[3:])),
 		messageSize: binary.LittleEndian.Uint32(b[11:]),
 		payloadSize: binary.LittleEndian.Uint32(b[15:]),
+		stamp:       clock.Instant(binary.LittleEndian.Uint64(b[19:])),
 	}
 	var limit int
 	switch h.kind {
 	case frameRequest, frameReply, frameError:
 		limit = MaxFrame
-	case frameCancel, framePing, framePong:
+	case frameCancel, framePing, framePong, frameAsk, frameWait, frameInvite:
 	default:
 		return h, protocolError("unknown kind of frame %d", h.kind)
 	}

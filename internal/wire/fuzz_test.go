@@ -13,8 +13,8 @@ import (
 func FuzzFrames(f *testing.F) {
 	hanging := requestFrame(hang.ID, 1, zeroText, 0)
 	f.Add(append(requestFrame(echo.ID, 1, zeroText, 3), "abc"...))
-	f.Add(append(hanging, append([]byte{4, 0, 0, 1}, make([]byte, 15)...)...))
-	f.Add(append([]byte{5}, make([]byte, 18)...))
+	f.Add(append(hanging, append([]byte{4, 0, 0, 1}, make([]byte, 23)...)...))
+	f.Add(append([]byte{5}, make([]byte, 26)...))
 	f.Add(requestFrame(echo.ID, 1, []byte{0x93, 0xa0, 0xc4, 0, 0xdf, 0xff, 0xff, 0xff, 0xff}, 0))
 	f.Add(requestFrame(echo.ID, 1, zeroText, 1<<20))
 	f.Fuzz(func(t *testing.T, frames []byte) {

@@ -6,14 +6,16 @@ import (
 	"errors"
 	"io"
 	"net"
+	"strconv"
 	"strings"
 
+	"github.com/shoal-fs/shoal/internal/clock"
 	"github.com/shoal-fs/shoal/internal/creds"
 )
 
 // After the TLS handshake the client greets, and the server greets back. A greeting is the magic, the version, a Code
-// that is zero unless the server refuses, and a counted text: the reason, or the client's name. No version may
-// change this layout.
+// that is zero unless the server refuses, and a counted text: the reason, the client's token and name, or the
+// server's clock. No version may change this layout.
 const (
 	magic           = "shoal"
 	protocolVersion = 2
@@ -50,7 +52,7 @@ func writeGreeting(w io.Writer, code Code, text string) error {
 }
 
 // readGreeting gives an *Error if the peer refuses or must be refused, and another error if the connection failed.
-func readGreeting(r io.Reader) (name string, _ error) {
+func readGreeting(r io.Reader) (string, error) {
 	var b [greetingSize]byte
 	if _, err := io.ReadFull(r, b[:]); err != nil {
 		return "", err
@@ -69,7 +71,7 @@ func readGreeting(r io.Reader) (name string, _ error) {
 	if code := Code(fields[2]); code != 0 {
 		return "", &Error{Code: code, Message: string(text)}
 	}
-	return printable(string(text)), nil
+	return string(text), nil
 }
 
 // greetServer establishes l over conn. It gives an *Error if trying again would not help.
@@ -92,31 +94,38 @@ func (c *Client) greetServer(l *clientConn, conn net.Conn) error {
 	if err := c.trust(l, server); err != nil {
 		return err
 	}
-	if err := writeGreeting(l.tls, 0, c.name); err != nil {
+	if err := writeGreeting(l.tls, 0, c.token+" "+c.name); err != nil {
 		return err
 	}
-	if _, err := readGreeting(l.tls); err != nil {
+	text, err := readGreeting(l.tls)
+	if err != nil {
 		return err
 	}
+	reading, err := strconv.ParseInt(text, 10, 64)
+	if err != nil {
+		return Errorf(Invalid, "its greeting has no clock: %v", err)
+	}
+	l.noteReading(header{stamp: clock.Instant(reading)})
 	l.socket.established = true
 	return nil
 }
 
 // greetClient establishes c, or tells the client why not.
 func (s *Server) greetClient(c *serverConn) error {
-	name, err := readGreeting(c.tls)
+	text, err := readGreeting(c.tls)
 	refusal, refused := errors.AsType[*Error](err)
 	if err != nil && !refused {
 		return err
 	}
 	if !refused {
-		refusal = s.identify(c, name)
+		token, name, _ := strings.Cut(text, " ")
+		refusal = s.identify(c, token, printable(name))
 	}
 	if refusal != nil {
 		refusal = Errorf(refusal.Code, "the node refuses this client: %v", refusal)
 		return errors.Join(refusal, writeGreeting(c.tls, refusal.Code, refusal.Message))
 	}
-	err = writeGreeting(c.tls, 0, "")
+	err = writeGreeting(c.tls, 0, strconv.FormatInt(int64(s.clock.Now()), 10))
 	c.socket.established = true
 	return err
 }

@@ -5,6 +5,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/shoal-fs/shoal/internal/clock"
 )
 
 // link is what both ends of an established connection have in common: frames out, frames in, and a watch on the peer.
@@ -18,6 +20,9 @@ type link struct {
 	expectsReply func() bool
 	// onTick, if set, is called at each tick of the watch, without mu.
 	onTick func()
+	// stamp gives each frame its stamp as it is queued, and noteStamp sees each that arrives.
+	stamp     func() clock.Instant
+	noteStamp func(header)
 
 	heard   atomic.Bool // bytes have arrived since the watch last looked
 	crowded atomic.Bool // frames have lately arrived several at a time

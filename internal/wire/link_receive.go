@@ -41,6 +41,7 @@ func (l *link) readHeader() (header, error) {
 	l.crowded.Store(l.crowding > 0)
 	h, err := parseHeader(&l.scratch)
 	l.socket.expected = h.size()
+	l.noteStamp(h)
 	return h, err
 }
 

@@ -69,6 +69,7 @@ func (l *link) enqueue(h header, body outgoing) (end int64) {
 	if l.queued == nil {
 		l.queued = outboxes.Get().(*outbox)
 	}
+	h.stamp = l.stamp()
 	l.queuedBytes += int64(l.queued.add(h, body))
 	return l.queuedBytes
 }

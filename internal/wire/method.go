@@ -54,6 +54,8 @@ type Method[Req, Resp any] struct {
 	// Prompt means that the handler is brief and seldom waits, and calls its context's Done or WillWait before any wait.
 	// Until then it runs on the goroutine that read the request, and the connection's other calls wait for it.
 	Prompt bool
+	// Queues means that a request which the server has no room for waits its turn, in place of being answered with Busy.
+	Queues bool
 }
 
 // message is what msgp generates for the pointer to each message type.
@@ -78,7 +80,7 @@ func (m Method[Req, Resp]) CallInto(ctx context.Context, c *Client, addr string,
 	if err != nil {
 		return nil, nil, err
 	}
-	reply, err := c.call(ctx, endpoint{addr, m.Lane}, m.ID, m.Lingers, request, into)
+	reply, err := c.call(ctx, endpoint{addr, m.Lane}, callKind{m.ID, m.Lingers, m.Queues}, request, into)
 	resp, err := m.decodeReply(addr, reply, err)
 	if err != nil {
 		return nil, nil, err
@@ -122,12 +124,20 @@ func (m Method[Req, Resp]) HandleLater(s *Server, handler func(ctx context.Conte
 }
 
 func (m Method[Req, Resp]) register(s *Server, handler func(context.Context, creds.Identity, *Req, []byte, answering)) {
-	s.register(&service{id: m.ID, name: m.Name, role: m.Role, borrows: m.Borrows, lingers: m.Lingers, prompt: m.Prompt,
+	var namesOther namesOther
+	if m.Role < creds.Admin {
+		namesOther = checkOfIDs(reflect.TypeFor[Req]())
+	}
+	s.register(&service{id: m.ID, name: m.Name, role: m.Role, borrows: m.Borrows, lingers: m.Lingers, prompt: m.Prompt, queues: m.Queues,
 		widest: widestElement(reflect.TypeFor[Req](), map[reflect.Type]bool{}),
 		run: func(ctx context.Context, from creds.Identity, request incoming, a answering) {
 			req := new(Req)
 			if err := request.decodeSurveyed(asMessage(req)); err != nil {
 				a.finish(nil, nil, Errorf(Invalid, "%s request: %v", m.Name, err))
+				return
+			}
+			if namesOther != nil && from.Role != creds.Node && namesOther(reflect.ValueOf(req).Elem(), a.to.client()) {
+				a.finish(nil, nil, Errorf(Denied, "%s request: it names a client other than its sender", m.Name))
 				return
 			}
 			handler(ctx, from, req, request.payload, a)

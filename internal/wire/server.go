@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"cmp"
 	"crypto/tls"
 	"errors"
 	"log/slog"
@@ -12,6 +13,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/shoal-fs/shoal/internal/clock"
 	"github.com/shoal-fs/shoal/internal/creds"
 )
 
@@ -32,6 +34,7 @@ var (
 // ServerOptions configures a Server.
 type ServerOptions struct {
 	Credential *creds.Credential // of a node
+	Clock      clock.Clock       // for deadlines; package time's if nil
 	Log        *slog.Logger
 	// Observe, if set, is asked once for each method's Observer.
 	Observe func(method string) Observer
@@ -41,11 +44,13 @@ type ServerOptions struct {
 type Server struct {
 	credential *creds.Credential
 	tls        *tls.Config
+	clock      clock.Clock
 	log        *slog.Logger
 	observe    func(method string) Observer
 
 	services   atomic.Pointer[map[MethodID]*service] // replaced under mu
 	held       [classes]atomic.Int64
+	waiting    waitingCalls
 	workers    workers
 	greeted    atomic.Uint64
 	goroutines sync.WaitGroup
@@ -63,6 +68,8 @@ func NewServer(options ServerOptions) *Server {
 	s := &Server{
 		credential: options.Credential,
 		tls:        tlsConfig(options.Credential),
+		clock:      cmp.Or[clock.Clock](options.Clock, clock.Virtual{}),
+		waiting:    waitingCalls{freed: make(chan struct{}, 1)},
 		log:        options.Log,
 		observe:    options.Observe,
 		workers:    workers{jobs: make(chan job)},
@@ -140,13 +147,16 @@ func (s *Server) establish(c *serverConn) {
 }
 
 // identify checks the certificate that the peer has presented.
-func (s *Server) identify(c *serverConn, name string) *Error {
+func (s *Server) identify(c *serverConn, token, name string) *Error {
 	from, err := s.credential.Verify(c.tls.ConnectionState().PeerCertificates)
 	if err != nil {
 		return Errorf(Denied, "%v", err)
 	}
 	if from.Role != creds.Node {
 		s.greeted.Add(1)
+	}
+	if c.client = clientID(from.Serial, token); name != "" {
+		name += ":" + c.client.String()[:tagDigits]
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()

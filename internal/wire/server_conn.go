@@ -4,8 +4,10 @@ import (
 	"context"
 	"crypto/tls"
 	"net"
+	"sync/atomic"
 
 	"github.com/shoal-fs/shoal/internal/creds"
+	"github.com/shoal-fs/shoal/internal/ident"
 )
 
 // serverConn is the answering end of a connection.
@@ -14,10 +16,16 @@ type serverConn struct {
 	server *Server
 	from   creds.Identity
 	name   string // set with from, under the server's mu
+	client ident.Client
+	ctx    context.Context // leads a handler's context to the connection
+
+	deadline atomic.Int64                  // the clock.Instant until which the calls are wanted
+	renewed  atomic.Pointer[chan struct{}] // closed by the next deadline that has not passed; nil unless somebody waits
 
 	// link.mu guards these.
 	calls   map[callID]*serverCall
 	held    map[MethodID]int64
+	waiting int // of calls
 	traffic Traffic
 }
 
@@ -27,6 +35,7 @@ type serverCall struct {
 	id      callID
 	service *service
 	cost    int64
+	stage   callStage // conn.mu guards it
 	request incoming
 	ctx     context.Context
 	cancel  context.CancelCauseFunc
@@ -40,6 +49,8 @@ func newServerConn(s *Server, conn net.Conn) *serverConn {
 	c.socket.beforeWait = c.sendPosted
 	c.tls = tls.Server(c.socket, s.tls)
 	c.goroutines, c.patience = &s.goroutines, serverPatience
+	c.stamp, c.noteStamp = s.clock.Now, c.noteDeadline
+	c.ctx = context.WithValue(context.Background(), connKey{}, c)
 	c.expectsReply = func() bool {
 		for _, call := range c.calls {
 			if !call.service.lingers {
@@ -62,14 +73,13 @@ func (c *serverConn) startReading() {
 
 func (c *serverConn) handle(h header) error {
 	switch h.kind {
-	case frameRequest:
+	case frameRequest, frameAsk:
 		return c.handleRequest(h)
 	case frameCancel:
 		c.mu.Lock()
-		call := c.calls[h.call]
-		c.mu.Unlock()
-		if call != nil {
-			call.cancel(errCallerLeft)
+		defer c.mu.Unlock()
+		if call := c.calls[h.call]; call != nil {
+			call.giveUp()
 		}
 		return nil
 	default:
@@ -81,6 +91,8 @@ func (c *serverConn) handleRequest(h header) (err error) {
 	call, refusal := c.admit(h)
 	if refusal != nil {
 		c.send(header{kind: frameError, call: h.call}, encodeError(*refusal))
+	}
+	if call == nil {
 		return c.discardBody(h)
 	}
 	if call.request, err = c.readBody(h, call.service.borrows); err != nil {
@@ -97,33 +109,49 @@ func (c *serverConn) handleRequest(h header) (err error) {
 }
 
 // admit decides on a request before anything is allocated for it. It waits only for the peer to read its replies,
-// which depends on no call.
+// which depends on no call. It returns neither a call nor a refusal for a request that is to come again.
 func (c *serverConn) admit(h header) (*serverCall, *Error) {
 	service, refusal := c.server.find(h.method, c.from)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	_ = c.awaitRoom(context.Background()) // fails only with its context
-	cost := int64(h.size() + callCost)
+	cost, call := int64(h.announced()+callCost), c.calls[h.call]
 	switch limit := requestLimit(c.from.Role); {
 	case refusal != nil:
 		return nil, refusal
 	case c.failure != nil:
 		return nil, errCallerLeft
-	case h.size() > limit:
-		return nil, service.refuse(Invalid, "request: %d bytes is over the limit of %d", h.size(), limit)
-	case c.calls[h.call] != nil:
+	case h.announced() > limit:
+		return nil, service.refuse(Invalid, "request: %d bytes is over the limit of %d", h.announced(), limit)
+	case call != nil && (call.stage != invited || h.kind != frameRequest || call.service != service || call.cost != cost):
 		return nil, service.refuse(Invalid, "request has the number of a running call")
-	case !c.charge(service, cost):
+	case call != nil:
+		call.stage = running
+	case h.kind == frameRequest && c.charge(service, cost):
+		call = c.open(h.call, service, cost)
+	case service.queues && c.waiting < mostWaiting:
+		c.open(h.call, service, cost).queue()
+		c.enqueue(header{kind: frameWait, call: h.call}, outgoing{})
+		c.posted.Store(true)
+		return nil, nil
+	default:
 		return nil, service.busy()
 	}
-	call := &serverCall{conn: c, id: h.call, service: service, cost: cost}
-	call.ctx, call.cancel = context.WithCancelCause(context.Background())
-	c.calls[call.id] = call
 	c.traffic.Calls++
 	c.traffic.BytesIn += uint64(h.size())
-	c.startWatch()
 	return call, nil
 }
+
+// open is called with mu held.
+func (c *serverConn) open(id callID, service *service, cost int64) *serverCall {
+	call := &serverCall{conn: c, id: id, service: service, cost: cost}
+	call.ctx, call.cancel = context.WithCancelCause(c.ctx)
+	c.calls[id] = call
+	c.startWatch()
+	return call
+}
+
+func (call *serverCall) client() ident.Client { return call.conn.client }
 
 func (call *serverCall) run() { call.service.serve(call.ctx, call.conn.from, call.request, call) }
 
@@ -167,14 +195,29 @@ func (call *serverCall) afford(weight int64) *Error {
 
 // end is called with mu held.
 func (call *serverCall) end() {
-	delete(call.conn.calls, call.id)
-	call.conn.refund(call.service, call.cost)
+	c := call.conn
+	delete(c.calls, call.id)
+	if call.stage == waiting {
+		c.waiting--
+		c.server.waiting.wake()
+	} else {
+		c.refund(call.service, call.cost)
+	}
+	call.stage = ended
+}
+
+// giveUp ends a call's context, and the call itself if it has no handler to do that. mu is held.
+func (call *serverCall) giveUp() {
+	call.cancel(errCallerLeft)
+	if call.stage != running {
+		call.end()
+	}
 }
 
 func (c *serverConn) cancelCalls() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, call := range c.calls {
-		call.cancel(errCallerLeft)
+		call.giveUp()
 	}
 }

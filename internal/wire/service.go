@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/creds"
+	"github.com/shoal-fs/shoal/internal/ident"
 )
 
 // Observer is told of each call of one method: how long its handler ran, and the error's code or zero. A call refused
@@ -22,6 +23,7 @@ type service struct {
 	borrows bool
 	lingers bool
 	prompt  bool
+	queues  bool
 	widest  int64 // of the structs that a request may hold
 	run     func(context.Context, creds.Identity, incoming, answering)
 	observe Observer // may be nil
@@ -63,6 +65,8 @@ func (s *service) refuse(code Code, format string, args ...any) *Error {
 
 // caller is where a request came from.
 type caller interface {
+	// client returns the id that the caller has proved.
+	client() ident.Client
 	// afford allows or refuses the memory that the decoded request will take.
 	afford(weight int64) *Error
 	// reply ends the call.

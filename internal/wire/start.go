@@ -30,7 +30,7 @@ func (c *Client) start(to endpoint, method MethodID, request outgoing, deadline 
 	go func() {
 		ctx, cancel := context.WithDeadlineCause(context.Background(), deadline, errOverdue)
 		defer cancel()
-		reply, err := c.call(ctx, to, method, false, request, nil)
+		reply, err := c.call(ctx, to, callKind{id: method}, request, nil)
 		done(outcome{reply, err})
 	}()
 }

@@ -43,8 +43,9 @@ func (f *fixture) rawPeer(credential *creds.Credential, version byte) *rawPeer {
 	if _, err := p.conn.Write([]byte{'s', 'h', 'o', 'a', 'l', version, 0, 0, 0, 0}); err != nil {
 		f.Fatal(err)
 	}
-	if greeting := p.read(10); greeting[7] != 0 {
-		p.refusal = wire.Errorf(wire.Code(greeting[7]), "%s", p.read(int(binary.LittleEndian.Uint16(greeting[8:]))))
+	greeting := p.read(10)
+	if text := p.read(int(binary.LittleEndian.Uint16(greeting[8:]))); greeting[7] != 0 {
+		p.refusal = wire.Errorf(wire.Code(greeting[7]), "%s", text)
 	}
 	return p
 }
@@ -61,7 +62,8 @@ func requestFrame(method wire.MethodID, call uint64, message []byte, payloadSize
 	b := binary.LittleEndian.AppendUint16([]byte{1}, uint16(method))
 	b = binary.LittleEndian.AppendUint64(b, call)
 	b = binary.LittleEndian.AppendUint32(b, uint32(len(message)))
-	return append(binary.LittleEndian.AppendUint32(b, payloadSize), message...)
+	b = binary.LittleEndian.AppendUint32(b, payloadSize)
+	return append(binary.LittleEndian.AppendUint64(b, 0), message...)
 }
 
 // send announces a payload, and leaves it to the caller.
@@ -78,7 +80,7 @@ func (p *rawPeer) mustSend(method wire.MethodID, call uint64, message []byte, pa
 
 func (p *rawPeer) readError() error {
 	e := new(wire.Error)
-	if _, err := e.UnmarshalMsg(p.read(int(binary.LittleEndian.Uint32(p.read(19)[11:])))); err != nil {
+	if _, err := e.UnmarshalMsg(p.read(int(binary.LittleEndian.Uint32(p.read(27)[11:])))); err != nil {
 		p.Fatal(err)
 	}
 	return e
