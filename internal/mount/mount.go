@@ -12,6 +12,7 @@ import (
 
 	"github.com/shoal-fs/shoal/internal/fsclient"
 	"github.com/shoal-fs/shoal/internal/mount/fusedev"
+	"github.com/shoal-fs/shoal/internal/mount/shm"
 )
 
 // Options configures a mount.
@@ -36,13 +37,22 @@ func Serve(ctx context.Context, opts Options) error {
 	if err != nil {
 		return err
 	}
+	requests, err := shm.New("shoal-requests")
+	if err != nil {
+		return err
+	}
+	defer requests.Close()
+	inbox, err := fusedev.OpenInbox(requests)
+	if err != nil {
+		return err
+	}
 	fs := newFileSystem(opts.Log)
 	opts.Client.Observer, opts.Client.Clock = fs, leaseClock
 	if fs.client, err = fsclient.Dial(ctx, opts.Client); err != nil {
 		return fmt.Errorf("reach the cluster: %w", err)
 	}
 	fs.conn, err = fusedev.Mount(fusedev.Options{
-		Dir: dir, Name: "shoal", AllowOther: opts.AllowOther, ReadOnly: fs.client.Facts().ReadOnly, Log: opts.Log,
+		Dir: dir, Name: "shoal", AllowOther: opts.AllowOther, ReadOnly: fs.client.Facts().ReadOnly, Inbox: inbox, Log: opts.Log,
 	})
 	if err != nil {
 		fs.client.Close()
@@ -90,3 +100,6 @@ func (fs *fileSystem) serve(ctx context.Context, opts Options) error {
 	fs.conn.Close()
 	return err
 }
+
+// Context implements fusedev.Handler.
+func (*fileSystem) Context(*[fusedev.NotesSize]byte) context.Context { return context.Background() }

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/moby/sys/mountinfo"
 	"golang.org/x/sys/unix"
 
 	"github.com/shoal-fs/shoal/internal/mount/thread"
@@ -19,6 +20,9 @@ const (
 	device     = "/dev/fuse"
 	fusermount = "fusermount3"
 	answerWait = 5 * time.Second
+
+	abortChecks     = 20
+	abortCheckEvery = 25 * time.Millisecond
 )
 
 // Options says how to mount.
@@ -27,6 +31,7 @@ type Options struct {
 	Name       string // the source, and the type after "fuse."
 	AllowOther bool
 	ReadOnly   bool
+	Inbox      *Inbox
 	Log        *slog.Logger
 }
 
@@ -61,7 +66,7 @@ func Prepare(dir string) (string, error) {
 	case fs.Type == unix.FUSE_SUPER_MAGIC && unix.Stat(dir+"/..", &parent) == nil && parent.Dev != self.Dev:
 		return "", fmt.Errorf("%s is already mounted: unmount it first", dir)
 	}
-	return dir, nil
+	return filepath.EvalSymlinks(dir)
 }
 
 // clearDeadMounts asks with statfs, which unlike stat is never answered from the kernel's cache.
@@ -91,9 +96,11 @@ func Mount(opts Options) (*Conn, error) {
 	if err != nil {
 		return nil, fmt.Errorf("mount on %s: %w", opts.Dir, err)
 	}
-	c := &Conn{fd: fd, dir: opts.Dir, log: opts.Log, requests: map[*Request]struct{}{}}
+	c := newConn(os.NewFile(uintptr(fd), device), opts)
 	if err = c.handshake(); err == nil {
-		c.device, err = thread.DeviceOf(opts.Dir)
+		var number uint64
+		number, err = thread.DeviceOf(opts.Dir)
+		c.inbox.shared.device.Store(number)
 	}
 	if err != nil {
 		c.Close()
@@ -102,20 +109,31 @@ func Mount(opts Options) (*Conn, error) {
 	if err := c.widenReadAhead(); err != nil {
 		opts.Log.Debug("the kernel keeps its default read-ahead", "error", err)
 	}
-	if c.guard, err = newGuard(); err != nil {
-		opts.Log.Warn("the kernel will cache no names or attributes, which is slow: allow AIO, or raise fs.aio-max-nr", "error", err)
-	}
+	c.startGuard()
 	return c, nil
 }
 
+func (c *Conn) startGuard() {
+	var err error
+	if c.guard, err = newGuard(&c.inbox.shared.lastDeadline); err != nil {
+		c.log.Warn("the kernel will cache no names or attributes, which is slow: allow AIO, or raise fs.aio-max-nr", "error", err)
+	}
+}
+
+// Notifier returns a connection that is good only for notifications, which any process with the device may send.
+func Notifier(device *os.File) *Conn { return newConn(device, Options{}) }
+
+// File returns the device, which keeps the connection alive for as long as any process has it open.
+func (c *Conn) File() *os.File { return c.file }
+
 // widenReadAhead has the kernel read ahead in requests of MaxIO. INIT can only lower that limit, and only root may raise it.
 func (c *Conn) widenReadAhead() error {
-	setting := fmt.Sprintf("/sys/class/bdi/%d:%d/read_ahead_kb", unix.Major(c.device), unix.Minor(c.device))
+	setting := fmt.Sprintf("/sys/class/bdi/%d:%d/read_ahead_kb", unix.Major(c.Device()), unix.Minor(c.Device()))
 	return os.WriteFile(setting, fmt.Append(nil, MaxIO>>10), 0)
 }
 
 // Device returns the device number of the mount's files.
-func (c *Conn) Device() uint64 { return c.device }
+func (c *Conn) Device() uint64 { return c.inbox.shared.device.Load() }
 
 func mountAsRoot(dir, name, options string) (int, error) {
 	fd, err := unix.Open(device, unix.O_RDWR|unix.O_CLOEXEC, 0)
@@ -190,10 +208,25 @@ func (c *Conn) Unmount() (wasBusy bool, err error) {
 	return true, unmount(c.dir, true)
 }
 
+// Aborted reports whether a connection that has ended has left a dead mount, as it does unless it was unmounted.
+func (c *Conn) Aborted() bool {
+	// umount -f aborts first, and takes the mount away a moment later.
+	for range abortChecks {
+		mounts, _ := mountinfo.GetMounts(func(m *mountinfo.Info) (skip, stop bool) {
+			return m.Mountpoint != c.dir || unix.Mkdev(uint32(m.Major), uint32(m.Minor)) != c.Device(), false
+		})
+		if len(mounts) == 0 {
+			return false
+		}
+		time.Sleep(abortCheckEvery)
+	}
+	return true
+}
+
 // Close frees the connection, once Serve has returned and no notification is under way.
 func (c *Conn) Close() {
 	if c.guard != nil {
 		c.guard.close()
 	}
-	_ = unix.Close(c.fd)
+	c.file.Close()
 }

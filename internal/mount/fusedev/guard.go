@@ -27,6 +27,7 @@ const Lateness = 100 * time.Millisecond
 type guard struct {
 	timer int
 	ring  *aioRing
+	last  *atomic.Int64 // the latest deadline, for a successor
 
 	mu       sync.RWMutex // held shared from reading deadline until the reply is written, so that it cannot move
 	deadline clock.Instant
@@ -56,12 +57,12 @@ type aioRequest struct {
 
 const aioPoll = 5
 
-func newGuard() (*guard, error) {
+func newGuard(last *atomic.Int64) (*guard, error) {
 	timer, err := unix.TimerfdCreate(unix.CLOCK_BOOTTIME, unix.TFD_CLOEXEC)
 	if err != nil {
 		return nil, fmt.Errorf("timerfd_create: %w", err)
 	}
-	g := &guard{timer: timer}
+	g := &guard{timer: timer, last: last}
 	if _, _, errno := unix.Syscall(unix.SYS_IO_SETUP, 1, uintptr(unsafe.Pointer(&g.ring)), 0); errno != 0 {
 		_ = unix.Close(timer)
 		return nil, fmt.Errorf("io_setup: %w", errno)
@@ -87,6 +88,7 @@ func (g *guard) advance() error {
 		return nil
 	}
 	deadline := clock.System{}.Now().Add(Lateness)
+	g.last.Store(int64(deadline))
 	expiry := unix.ItimerSpec{Value: unix.NsecToTimespec(int64(deadline))}
 	if err := unix.TimerfdSettime(g.timer, unix.TFD_TIMER_ABSTIME, &expiry, nil); err != nil {
 		return fmt.Errorf("timerfd_settime: %w", err)
@@ -118,7 +120,7 @@ func (g *guard) advance() error {
 // kernel to have it by the deadline, and reports whether it set any. It must not block. If the deadline is missed, it
 // is called again with a zero deadline, and must then clear them.
 func (r *Request) ReplyCached(body []byte, setTimeouts func(deadline clock.Instant) bool) {
-	if g := r.conn.guard; g != nil && g.reply(r, body, setTimeouts) {
+	if g := r.conn.guard; g != nil && !r.conn.retiring.Load() && g.reply(r, body, setTimeouts) {
 		return
 	}
 	setTimeouts(0)
@@ -144,6 +146,6 @@ func (g *guard) reply(r *Request, body []byte, setTimeouts func(clock.Instant) b
 		return true
 	}
 	r.out = fuse.OutHeader{Length: uint32(unsafe.Sizeof(r.out)) + uint32(len(body)), Unique: r.Unique}
-	_, err := unix.Writev(r.conn.fd, [][]byte{Bytes(&r.out.Length), Bytes(g.fired), Bytes(&r.out.Unique), body})
+	err := r.conn.write(Bytes(&r.out.Length), Bytes(g.fired), Bytes(&r.out.Unique), body)
 	return !errors.Is(err, unix.EINVAL)
 }

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/shoal-fs/shoal/internal/clock"
+	"github.com/shoal-fs/shoal/internal/mount/shm"
 )
 
 // slowAbsence says that every name is absent for an hour, and stalls between deciding that and replying.
@@ -22,6 +23,21 @@ type slowAbsence struct {
 }
 
 func (*slowAbsence) Forget(NodeID, uint64) {}
+
+func (*slowAbsence) Context(*[NotesSize]byte) context.Context { return context.Background() }
+
+func newInbox(t *testing.T) *Inbox {
+	file, err := shm.New("test")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer file.Close()
+	inbox, err := OpenInbox(file)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return inbox
+}
 
 func (s *slowAbsence) Handle(r *Request) {
 	switch r.Op() {
@@ -47,7 +63,7 @@ func TestTheKernelRefusesLateTimeouts(t *testing.T) {
 		t.Skipf("FUSE is not available: %v", err)
 	}
 	dir := t.TempDir()
-	conn, err := Mount(Options{Dir: dir, Name: "test", Log: slog.Default()})
+	conn, err := Mount(Options{Dir: dir, Name: "test", Inbox: newInbox(t), Log: slog.Default()})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -85,7 +101,7 @@ func TestTheKernelRefusesLateTimeouts(t *testing.T) {
 }
 
 func TestTheGuardOutlastsItsRing(t *testing.T) {
-	g, err := newGuard()
+	g, err := newGuard(new(atomic.Int64))
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"os"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
+	"github.com/shoal-fs/shoal/internal/clock"
 	"github.com/shoal-fs/shoal/internal/mount/thread"
 )
 
@@ -19,6 +21,8 @@ const (
 	// A worker that finds this many others waiting for requests retires. The kernel wakes waiting workers in turn, so
 	// spare ones cost a lone caller cold caches.
 	maxIdleWorkers = 5
+
+	trimEvery = 5 * time.Second
 
 	signalCheckEvery = 50 * time.Millisecond
 	// A read is given up for a signal that the program handles only once it has been stuck this long, since programs
@@ -34,33 +38,48 @@ type Handler interface {
 	Handle(*Request)
 	// Forget says that the kernel has dropped count of the references that replies gave it.
 	Forget(node NodeID, count uint64)
+	// Context returns the values of the context of each request that has these notes. It never ends.
+	Context(notes *[NotesSize]byte) context.Context
 }
 
 // Conn is a mounted connection to the kernel.
 type Conn struct {
-	fd         int
-	dir        string
-	log        *slog.Logger
-	device     uint64
-	mapsDirect bool
-	guard      *guard // nil where the kernel has no AIO
+	fd    int
+	file  *os.File // owns fd
+	dir   string
+	log   *slog.Logger
+	inbox *Inbox
+	guard *guard // nil where the kernel has no AIO
+	left  inheritance
 
-	handler Handler
-	ctx     context.Context
-	idle    atomic.Int32 // workers that wait for a request, or are about to
-	spare   sync.Pool    // of *Request, from retired workers
-	workers sync.WaitGroup
+	handler            Handler
+	ctx                context.Context
+	idle               atomic.Int32 // workers that wait for a request, or are about to
+	replying           atomic.Int32
+	retiring, silenced atomic.Bool
+	workers            sync.WaitGroup
 
 	mu       sync.Mutex
 	requests map[*Request]struct{} // one for each worker
 	err      error
 }
 
+func newConn(device *os.File, opts Options) *Conn {
+	return &Conn{fd: int(device.Fd()), file: device, dir: opts.Dir, log: opts.Log, inbox: opts.Inbox, requests: map[*Request]struct{}{}}
+}
+
 // Serve handles requests until the kernel ends the connection. Each is read, handled and answered by one goroutine,
 // and one more always waits for the next. So workers are bounded by the threads that are inside the file system.
 func (c *Conn) Serve(ctx context.Context, handler Handler) error {
 	c.ctx, c.handler = ctx, handler
-	c.spare.New = func() any { return c.newRequest() }
+	if c.left.Alone != nil {
+		c.workers.Go(c.replayAll)
+	}
+	go func() {
+		for clock.Sleep(ctx, trimEvery) == nil {
+			c.inbox.trim()
+		}
+	}()
 	c.addWorker()
 	c.workers.Wait()
 	return c.err
@@ -69,21 +88,30 @@ func (c *Conn) Serve(ctx context.Context, handler Handler) error {
 func (c *Conn) addWorker() {
 	c.idle.Add(1)
 	c.workers.Go(func() {
-		r, _ := c.spare.Get().(*Request)
-		c.mu.Lock()
-		c.requests[r] = struct{}{}
-		c.mu.Unlock()
-
-		err := c.work(r)
-
-		c.mu.Lock()
-		delete(c.requests, r)
-		if err != nil && !Gone(err) {
+		r := c.newRequest(c.inbox.cells.take())
+		defer c.enlist(r)()
+		if err := c.work(r); err != nil && !Gone(err) {
+			c.mu.Lock()
+			defer c.mu.Unlock()
 			c.err = fmt.Errorf("read from /dev/fuse: %w", err)
 		}
-		c.mu.Unlock()
-		c.spare.Put(r)
 	})
+}
+
+// enlist lets interrupts find a worker's requests. Its result frees all that the worker has.
+func (c *Conn) enlist(r *Request) (retire func()) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.requests[r] = struct{}{}
+	return func() {
+		c.mu.Lock()
+		delete(c.requests, r)
+		c.mu.Unlock()
+		if r.space != nil {
+			spaces.Put(r.space)
+		}
+		c.inbox.cells.put(r.cellAt)
+	}
 }
 
 func (c *Conn) work(r *Request) error {
@@ -95,6 +123,7 @@ func (c *Conn) work(r *Request) error {
 			c.addWorker()
 		}
 		c.dispatch(r)
+		r.releaseBuffer()
 		if c.idle.Load() >= maxIdleWorkers {
 			return nil
 		}
@@ -121,9 +150,10 @@ func (c *Conn) dispatch(r *Request) {
 	default:
 		r.mu.Lock()
 		if r.ctx == nil || r.ctx.Err() != nil {
-			r.ctx, r.cancel = context.WithCancel(context.Background())
+			r.ctx, r.cancel = context.WithCancel(c.handler.Context(r.Notes()))
 		}
 		r.serving.unique, r.serving.op, r.serving.caller = r.Unique, r.Op(), r.Thread()
+		r.serving.node, r.serving.since = r.Node(), clock.System{}.Now()
 		r.mu.Unlock()
 		if c.ctx.Err() == nil {
 			c.handler.Handle(r)

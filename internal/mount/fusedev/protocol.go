@@ -49,6 +49,7 @@ const (
 	Fallocate   Opcode = 43
 	Rename2     Opcode = 45
 	Lseek       Opcode = 46
+	Tmpfile     Opcode = 51
 )
 
 // changes reports whether a request that is given up may still take effect.
@@ -71,8 +72,7 @@ const (
 	// MaxIO is the most data in one request or reply.
 	MaxIO = 1 << 20
 
-	headroom      = 4096 // for what precedes the data of a request
-	oldestMinor   = 33   // Linux 5.11: the first with HANDLE_KILLPRIV_V2
+	oldestMinor   = 33 // Linux 5.11: the first with HANDLE_KILLPRIV_V2
 	newestMinor   = 39
 	maxBackground = 256
 
@@ -91,7 +91,8 @@ func Bytes[T any](message *T) []byte {
 
 // handshake answers INIT, the first request.
 func (c *Conn) handshake() error {
-	r := c.newRequest()
+	r := c.newRequest(c.inbox.cells.take())
+	defer c.enlist(r)()
 	if err := r.receive(); err != nil {
 		return fmt.Errorf("read the kernel's first request: %w", err)
 	}
@@ -100,7 +101,7 @@ func (c *Conn) handshake() error {
 		return fmt.Errorf("the kernel speaks FUSE %d.%d: Linux 5.14 or later is needed", in.Major, in.Minor)
 	}
 	flags := in.Flags64() & capabilities
-	c.mapsDirect = flags&fuse.CAP_DIRECT_IO_ALLOW_MMAP != 0
+	c.inbox.shared.flags.Store(flags)
 	r.Reply(Bytes(&fuse.InitOut{
 		Major: 7, Minor: min(in.Minor, newestMinor), Flags: uint32(flags), Flags2: uint32(flags >> 32),
 		MaxReadAhead: in.MaxReadAhead, MaxBackground: maxBackground, CongestionThreshold: maxBackground * 3 / 4,
@@ -110,4 +111,6 @@ func (c *Conn) handshake() error {
 }
 
 // MapsDirect reports whether the kernel allows shared mappings of files opened for direct I/O, as it does from 6.6 on.
-func (c *Conn) MapsDirect() bool { return c.mapsDirect }
+func (c *Conn) MapsDirect() bool {
+	return c.inbox.shared.flags.Load()&fuse.CAP_DIRECT_IO_ALLOW_MMAP != 0
+}

@@ -12,15 +12,21 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
+	"github.com/shoal-fs/shoal/internal/clock"
 	"github.com/shoal-fs/shoal/internal/mount/thread"
 )
 
-// Request is one request of the kernel. It and its slices are reused once the handler returns.
+// Request is one request of the kernel. It and its slices are reused once the handler returns. The handler must not
+// change its bytes, since a successor may need them.
 type Request struct {
 	*fuse.InHeader
-	conn *Conn
-	buf  []byte
-	out  fuse.OutHeader
+	conn     *Conn
+	cell     *cell
+	cellAt   int64
+	buf      []byte // in the inbox
+	space    *[MaxIO]byte
+	out      fuse.OutHeader
+	replayed bool
 	// answered is nil unless the handler has asked for it.
 	answered *atomic.Bool
 
@@ -29,25 +35,53 @@ type Request struct {
 		unique uint64 // zero between requests
 		op     Opcode
 		caller thread.ID
+		node   NodeID
+		since  clock.Instant
 	}
 	ctx    context.Context // serves request after request, until one is given up
 	cancel context.CancelFunc
 }
 
-func (c *Conn) newRequest() *Request {
-	r := &Request{conn: c, buf: make([]byte, headroom+MaxIO)}
-	r.InHeader = (*fuse.InHeader)(unsafe.Pointer(&r.buf[0]))
-	return r
+var spaces = sync.Pool{New: func() any { return new([MaxIO]byte) }}
+
+func (c *Conn) newRequest(cell int64) *Request {
+	return &Request{conn: c, cell: &c.inbox.shared.cells[cell], cellAt: cell}
 }
 
+func (r *Request) point(at []byte) { r.buf, r.InHeader = at, (*fuse.InHeader)(unsafe.Pointer(&at[0])) }
+
+// receive is followed by releaseBuffer, unless it fails.
 func (r *Request) receive() error {
-	for {
-		_, err := unix.Read(r.conn.fd, r.buf)
-		if !errors.Is(err, unix.EINTR) && !errors.Is(err, unix.ENOENT) {
-			return err
-		}
+	inbox := r.conn.inbox
+	buffer, err := inbox.takeBuffer()
+	if err != nil {
+		return err
+	}
+	for err = unix.EINTR; errors.Is(err, unix.EINTR) || errors.Is(err, unix.ENOENT); {
+		_, err = unix.Read(r.conn.fd, inbox.shared.buffers[buffer][:])
+	}
+	if err != nil {
+		inbox.buffers.put(buffer)
+		return err
+	}
+	request, kept := inbox.file(r.cell, buffer)
+	if r.point(request); !kept {
+		inbox.buffers.put(buffer)
+	}
+	return nil
+}
+
+func (r *Request) releaseBuffer() {
+	if r.cell.buffer != inCell {
+		r.conn.inbox.buffers.put(r.cell.buffer)
 	}
 }
+
+// Replayed reports whether a predecessor may have begun on the request.
+func (r *Request) Replayed() bool { return r.replayed }
+
+// Notes returns memory that is zero for a new request, and as the predecessor left it for a replayed one.
+func (r *Request) Notes() *[NotesSize]byte { return &r.cell.notes }
 
 // Op returns the kind of the request.
 func (r *Request) Op() Opcode { return Opcode(r.Opcode) }
@@ -82,7 +116,12 @@ func CutName(data []byte) (string, []byte) {
 }
 
 // Space returns room for the data of a reply.
-func (r *Request) Space(size uint32) []byte { return r.buf[headroom:][:min(size, MaxIO)] }
+func (r *Request) Space(size uint32) []byte {
+	if r.space == nil {
+		r.space, _ = spaces.Get().(*[MaxIO]byte)
+	}
+	return r.space[:min(size, MaxIO)]
+}
 
 // Reply answers with success.
 func (r *Request) Reply(body []byte) { r.answer(0, body) }
@@ -93,7 +132,7 @@ func (r *Request) Fail(errno syscall.Errno) { r.answer(-int32(errno), nil) }
 func (r *Request) answer(status int32, body []byte) {
 	r.out = fuse.OutHeader{Length: uint32(unsafe.Sizeof(r.out)) + uint32(len(body)), Status: status, Unique: r.Unique}
 	// ENOENT means that nobody waits for the answer any more.
-	if _, err := unix.Writev(r.conn.fd, [][]byte{Bytes(&r.out), body}); err != nil && !Gone(err) {
+	if err := r.conn.write(Bytes(&r.out), body); err != nil && !Gone(err) {
 		r.conn.log.Error("the kernel refused a reply", "opcode", r.Opcode, "error", err)
 	}
 }

@@ -1,0 +1,96 @@
+package keeper
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"runtime"
+	"strings"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
+
+// plannedVariable is set for a server whose predecessor still runs.
+const plannedVariable = "SHOAL_KEPT_PLANNED"
+
+// server is a process that the keeper has started.
+type server struct {
+	program *os.File
+	process *os.Process
+	line    line
+	exited  chan struct{}
+
+	// These belong to the keeper's loop.
+	prepared, serving, retiring, toldAlone bool
+	end                                    *string // what it said as it ended the mount
+}
+
+// event is a server's message, or else its exit.
+type event struct {
+	from *server
+	message
+	exit *os.ProcessState
+}
+
+// start runs the program from its descriptor, so that a crash never brings in a version that has not been tried.
+func (k *keeper) start(program *os.File, planned bool) (*server, error) {
+	pair, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_SEQPACKET|unix.SOCK_CLOEXEC, 0)
+	if err != nil {
+		return nil, err
+	}
+	theirs := os.NewFile(uintptr(pair[1]), lineFile)
+	defer theirs.Close()
+	s := &server{program: program, exited: make(chan struct{})}
+	if s.line, err = newLine(os.NewFile(uintptr(pair[0]), lineFile)); err != nil {
+		return nil, err
+	}
+	names, files := []string{"program", lineFile}, []*os.File{program, theirs}
+	for name, file := range k.files {
+		names, files = append(names, name), append(files, file)
+	}
+	command := &exec.Cmd{
+		Path: "/proc/self/fd/3", Args: os.Args, Env: append(os.Environ(), filesVariable+"="+strings.Join(names, " ")),
+		Stdout: k.output, Stderr: k.output, ExtraFiles: files, SysProcAttr: &syscall.SysProcAttr{Pdeathsig: unix.SIGKILL},
+	}
+	if planned {
+		command.Env = append(command.Env, plannedVariable+"=1")
+	}
+	started, heard := make(chan error), make(chan struct{})
+	go func() {
+		runtime.LockOSThread() // Pdeathsig fires when the starting thread ends
+		defer runtime.UnlockOSThread()
+		err := command.Start()
+		if started <- err; err != nil {
+			return
+		}
+		_ = command.Wait() // the state says how it ended
+		close(s.exited)
+		<-heard
+		k.tell(event{from: s, exit: command.ProcessState})
+	}()
+	if err := <-started; err != nil {
+		s.line.Close()
+		return nil, fmt.Errorf("run %s: %w", program.Name(), err)
+	}
+	s.process = command.Process
+	go func() {
+		defer close(heard)
+		defer s.line.Close()
+		for m, err := s.line.receive(); err == nil; m, err = s.line.receive() {
+			k.tell(event{from: s, message: m})
+		}
+	}()
+	k.living[s] = true
+	return s, nil
+}
+
+func (k *keeper) tell(e event) {
+	select {
+	case k.events <- e:
+	case <-k.done:
+	}
+}
+
+// signal does nothing to a server that has exited.
+func (s *server) signal(signal syscall.Signal) { _ = s.process.Signal(signal) }
