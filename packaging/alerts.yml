@@ -41,6 +41,10 @@ groups:
         for: 10m
         labels: { severity: ticket }
         annotations: { summary: "The bucket throttles or fails more than one request a second." }
+      - alert: ShoalBucketRefuses
+        expr: max by (job) (shoal_bucket_failing) > 0
+        labels: { severity: ticket }
+        annotations: { summary: "Some requests to the bucket keep failing. shoal status gives the store's reason." }
       - alert: ShoalDamage
         expr: increase(shoal_journal_damaged_total[1h]) + increase(shoal_cache_disk_errors_total[1h]) + increase(shoal_bucket_corrupt_total[1h]) > 0
         labels: { severity: ticket }

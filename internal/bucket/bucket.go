@@ -30,6 +30,7 @@ var (
 	ErrCondition = errors.New("the object store refused the conditional write") // 412, 409, or If-Match on no object
 	ErrThrottled = errors.New("the object store asks us to slow down")
 	ErrDenied    = errors.New("the store refuses the keys: check them and the bucket's policy")
+	ErrArchived  = errors.New("the object is archived: restore it, and keep lifecycle rules from archiving this bucket's objects")
 	ErrSlow      = errors.New("time ran out while the bytes were still moving")
 	ErrShort     = errors.New("the object ends before the range does")
 	ErrChecksum  = errors.New("the body does not match the object's checksum")

@@ -59,7 +59,8 @@ func (b *s3Bucket) Put(ctx context.Context, key string, data []byte, only Condit
 	if only.Match != "" {
 		in.IfMatch = new(string(only.Match))
 	}
-	out, err := b.client.PutObject(ctx, in, s3.WithAPIOptions(v4.SwapComputePayloadSHA256ForUnsignedPayloadMiddleware))
+	out, err := b.client.PutObject(ctx, in, s3.WithAPIOptions(v4.SwapComputePayloadSHA256ForUnsignedPayloadMiddleware),
+		followingRedirects(func() io.Reader { return moving.watch(bytes.NewReader(data)) }))
 	if err != nil {
 		err = explainS3(err)
 		if errors.Is(err, ErrNotFound) && only.Match != "" {
@@ -134,7 +135,7 @@ func (b *s3Bucket) Delete(ctx context.Context, keys []string) error {
 	}
 	out, err := b.client.DeleteObjects(ctx, &s3.DeleteObjectsInput{
 		Bucket: &b.name, Delete: &types.Delete{Objects: objects, Quiet: new(true)},
-	}, s3.WithAPIOptions(sumWithMD5))
+	}, s3.WithAPIOptions(sumWithMD5), followingRedirects(nil))
 	if err != nil {
 		return b.failed("delete", what, explainS3(err))
 	}
@@ -207,6 +208,8 @@ func explainS3(err error) error {
 		return errors.New("the store has no such bucket: check its name, or create it")
 	case status == http.StatusMovedPermanently, code == "AuthorizationHeaderMalformed", code == "IllegalLocationConstraintException":
 		return fmt.Errorf("the bucket is in another region: give --region %s (%w)", cmp.Or(region, "NAME"), err)
+	case code == "InvalidObjectState":
+		return fmt.Errorf("%w (%w)", ErrArchived, err)
 	case status == http.StatusForbidden, slices.Contains(s3KeyRefusals, code):
 		return fmt.Errorf("%w (%w)", ErrDenied, err)
 	case status == http.StatusRequestedRangeNotSatisfiable:

@@ -61,6 +61,7 @@ func TestS3ExplainsRefusalsAndNeverRetries(t *testing.T) {
 		{409, "ConditionalRequestConflict", "conditional", bucket.ErrCondition},
 		{404, "NoSuchBucket", "no such bucket", nil},
 		{403, "InvalidAccessKeyId", "refuses the keys", bucket.ErrDenied},
+		{403, "InvalidObjectState", "is archived", bucket.ErrArchived},
 		{400, "ExpiredToken", "refuses the keys", bucket.ErrDenied},
 		{400, "KMS.ThrottlingException", "slow down", bucket.ErrThrottled},
 		{301, "PermanentRedirect", "give --region eu-west-1", nil},
@@ -89,6 +90,26 @@ func TestS3ExplainsRefusalsAndNeverRetries(t *testing.T) {
 				t.Errorf("%s: %v, want the kind %v", c.code, err, c.is)
 			}
 		}
+	}
+}
+
+func TestS3FollowsRedirectsWithItsBody(t *testing.T) {
+	store := serveStandin(t, standin.Settings{})
+	b := dialS3(t, "s3://test", serveHTTP(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		http.Redirect(w, r, store+r.URL.RequestURI(), http.StatusTemporaryRedirect)
+	})))
+	want := strings.Repeat("frame", 1<<20)
+	if _, err := b.Put(t.Context(), "k", []byte(want), bucket.Condition{Absent: true}); err != nil {
+		t.Fatal(err)
+	}
+	if got, _, err := b.Get(t.Context(), "k", bucket.Range{}); err != nil || string(got) != want {
+		t.Fatalf("read %d bytes back: %v", len(got), err)
+	}
+	if err := b.Delete(t.Context(), []string{"k"}); err != nil {
+		t.Fatal(err)
+	}
+	if _, _, err := b.Get(t.Context(), "k", bucket.Range{}); !errors.Is(err, bucket.ErrNotFound) {
+		t.Errorf("after the delete: %v", err)
 	}
 }
 

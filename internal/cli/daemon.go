@@ -7,6 +7,9 @@ import (
 	"net"
 	"net/http"
 	"net/http/pprof"
+	"os"
+	"os/signal"
+	"syscall"
 	"time"
 
 	systemd "github.com/coreos/go-systemd/v22/daemon"
@@ -31,13 +34,20 @@ func (l *logging) open(cmd *cobra.Command) (*slog.Logger, error) {
 	if level.UnmarshalText([]byte(l.level)) != nil {
 		return nil, fmt.Errorf("%q is not a log level: use debug, info, warn or error", l.level)
 	}
+	var log *slog.Logger
+	out := &logWriter{out: cmd.ErrOrStderr(), reportDropped: func(lines int) {
+		log.Warn("lines were dropped while nothing read this log", "lines", lines)
+	}}
 	switch options := (&slog.HandlerOptions{Level: level}); l.format {
 	case "text":
-		return slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), options)), nil
+		log = slog.New(slog.NewTextHandler(out, options))
 	case "json":
-		return slog.New(slog.NewJSONHandler(cmd.ErrOrStderr(), options)), nil
+		log = slog.New(slog.NewJSONHandler(out, options))
+	default:
+		return nil, fmt.Errorf("%q is not a log format: use text or json", l.format)
 	}
-	return nil, fmt.Errorf("%q is not a log format: use text or json", l.format)
+	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE) // or the process would die with its log's reader
+	return log, nil
 }
 
 // daemon is what nodes and mounts share: a log, metrics, a debug port, and the tie to a local cluster.

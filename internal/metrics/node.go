@@ -113,6 +113,7 @@ func (s scrape) storage(stats node.Stats) {
 	s.counter("shoal_bucket_put_bytes_total", "Bytes written to the bucket.", tier.PutBytes)
 	s.counter("shoal_bucket_throttled_total", "Requests that the bucket throttled.", tier.Throttled)
 	s.counter("shoal_bucket_failed_total", "Requests that failed otherwise.", tier.Failed)
+	s.gauge("shoal_bucket_failing", "Kinds of request that keep failing.", float64(len(stats.Member.Report.Failing)))
 	s.counter("shoal_bucket_corrupt_total", "Replies that failed a checksum.", tier.CorruptBodies)
 }
 

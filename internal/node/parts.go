@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/cache"
@@ -91,6 +92,9 @@ func (p *parts) Report() planner.Report {
 		Probes:         p.prober.Report(),
 		JournalFill:    p.journal.Stats().Fill, Release: p.release, Credential: p.serial,
 	}
+	for _, failing := range p.tier.Failing() {
+		report.Failing = append(report.Failing, planner.Failure(failing))
+	}
 	now := p.clock.Now()
 	p.served = p.served.after(now.Sub(p.measured), p.cache.Stats().ServedBytes/control.BytesPerOp)
 	p.worked = p.worked.after(now.Sub(p.measured), uint64(p.volume.Stats().WrittenBytes)/control.BytesPerOp)
@@ -108,6 +112,10 @@ func (p *parts) Report() planner.Report {
 	p.loads, p.measured, report.Load = loads, now, uint32(load)
 	report.Work = uint32(load + p.worked.perSecond)
 	return report
+}
+
+func (p *parts) putsFail() bool {
+	return slices.ContainsFunc(p.tier.Failing(), func(f tier.Failing) bool { return f.Verb == "put" })
 }
 
 func (p *parts) PushCache(ctx context.Context)     { p.cache.Leave(ctx) }

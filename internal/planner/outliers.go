@@ -177,6 +177,9 @@ func (p *plan) judge() {
 		} else if !slow {
 			v.fault = config.Sound
 		}
+		if v.fault == config.Sound && n.report.Probes.Denied { // the epoch that says so proves that the bucket takes other writes
+			v = verdict{fault: config.NoBucket}
+		}
 		n.verdict = v
 	}
 }

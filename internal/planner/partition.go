@@ -51,10 +51,11 @@ func (n *node) reaches(other *node) bool {
 	return !cut
 }
 
-// cutsToLiving counts the node's silent links to nodes that are not shunned, and gives the longest silence.
+// cutsToLiving counts the node's silent links to nodes that are not shunned, and gives the longest silence. A link to a
+// node on probation is held against that node alone, which nobody needs.
 func (n *node) cutsToLiving() (count int, longest time.Duration) {
 	for other, silence := range n.cuts {
-		if other.alive() {
+		if other.alive() && !other.onProbation() {
 			count, longest = count+1, max(longest, silence)
 		}
 	}
@@ -77,7 +78,7 @@ func (p *plan) shunCutOff() {
 		var worst *node
 		for _, n := range p.nodes {
 			count, longest := n.cutsToLiving()
-			if !n.alive() || count == 0 || longest < patience && n.State != config.Down ||
+			if !n.alive() || n.onProbation() || count == 0 || longest < patience && n.State != config.Down ||
 				worst != nil && cmp.Or(cmp.Compare(blame(n), blame(worst)), cmp.Compare(n.Since, worst.Since)) < 0 {
 				continue
 			}

@@ -290,7 +290,7 @@ func (p *plan) joinsOver(lull time.Duration) bool {
 func (p *plan) removeNodes() {
 	var spent []ident.Volume
 	for _, n := range p.nodes {
-		drained := n.Departing() && (n.dead || n.alive() && n.report.CachePushed)
+		drained := n.Departing() && (n.dead || n.ailing() || n.alive() && (n.report.CachePushed || n.report.Probes.Unproven == config.SlowNetwork))
 		// A shunned node that was forgotten would only join again.
 		if drained || n.dead && !n.CutOff && (n.Former != "" || p.age(n.Since) >= forgetAfter) {
 			spent = append(spent, n.Volume)

@@ -36,6 +36,9 @@ var (
 // ailing reports whether the node runs, and has a fault.
 func (n *node) ailing() bool { return n != nil && !n.dead && n.Fault != config.Sound }
 
+// onProbation is also true of an ailing node that is being drained.
+func (n *node) onProbation() bool { return n.State != config.Down && !n.InService() }
+
 // relieved reports whether the node is to give up its replicas for its fault.
 func (n *node) relieved() bool { return n.ailing() && !n.standIn }
 
@@ -105,7 +108,7 @@ func (p *plan) admit() {
 		}
 		fault := n.verdict.fault
 		if fault == config.Sound && n.Fault == config.Sound && p.age(n.Since) >= proofTimeout {
-			fault = n.report.Probes.Unproven
+			fault = n.unproven()
 		}
 		// The first fault that is measured stands, so that a node which is bad in two ways does not make epochs.
 		if fault != config.Sound && (n.Fault == config.Sound || n.Fault == config.Flapping) {
@@ -121,11 +124,19 @@ func (p *plan) admit() {
 
 func (p *plan) activate(n *node) { n.State, n.Fault, p.changed = config.Active, config.Sound, true }
 
+// unproven returns what a living node on probation has yet to show.
+func (n *node) unproven() config.Fault {
+	if cuts, _ := n.cutsToLiving(); cuts > 0 {
+		return config.SlowNetwork
+	}
+	return n.report.Probes.Unproven
+}
+
 // passes reports whether the probes of a node on probation are good enough.
 func (p *plan) passes(n *node, spans map[time.Duration]*comparison) bool {
 	age := p.age(n.Since)
 	switch {
-	case n.report.Probes.Unproven != config.Sound || n.verdict.fault != config.Sound:
+	case n.unproven() != config.Sound || n.verdict.fault != config.Sound:
 		return false
 	case n.Fault != config.Sound:
 		return n.verdict.clean && (age >= exclusion(n.Strikes) || !p.relievable(0))
@@ -144,7 +155,7 @@ func (p *plan) passes(n *node, spans map[time.Duration]*comparison) bool {
 // without it relief would leave writes in two zones.
 func (p *plan) findStandIns() {
 	for _, n := range p.nodes {
-		n.standIn = n.ailing() && !n.Leaving && !p.zoneHas(n, func(o *node) bool { return !o.dead && o.State == config.Active })
+		n.standIn = n.ailing() && !n.Leaving && len(n.cuts) == 0 && !p.zoneHas(n, func(o *node) bool { return !o.dead && o.State == config.Active })
 	}
 }
 

@@ -9,7 +9,7 @@ import (
 )
 
 //go:generate go tool msgp -io=false -tests=false
-//msgp:vartuple Report ShardStatus Final
+//msgp:vartuple Report Failure ShardStatus Final
 //msgp:limit arrays:65536
 
 // Report is what one boot of a node says of itself.
@@ -54,7 +54,12 @@ type Report struct {
 	Probes probe.Report
 	// Work is as Load, but counts all that the node is asked for, by other nodes too.
 	Work uint32
+	// Failing has, for each verb, why requests to the bucket keep failing.
+	Failing []Failure
 }
+
+// Failure is as tier.Failing.
+type Failure struct{ Verb, Reason string }
 
 // ShardStatus is a node's word on a segment that it writes, or is getting ready to write.
 type ShardStatus struct {

@@ -13,6 +13,59 @@ const (
 )
 
 // MarshalMsg implements msgp.Marshaler
+func (z Failure) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendString(o, z.Verb)
+	o = msgp.AppendString(o, z.Reason)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Failure) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Verb, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Verb")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Reason, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Reason")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Failure) Msgsize() (s int) {
+	s = 1 + msgp.StringPrefixSize + len(z.Verb) + msgp.StringPrefixSize + len(z.Reason)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Final) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
@@ -76,8 +129,8 @@ func (z *Final) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 23
-	o = append(o, 0xdc, 0x0, 0x17)
+	// array header, size 24
+	o = append(o, 0xdc, 0x0, 0x18)
 	o, err = z.Boot.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Boot")
@@ -161,6 +214,13 @@ func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendUint32(o, z.Work)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Failing)))
+	for za0004 := range z.Failing {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendString(o, z.Failing[za0004].Verb)
+		o = msgp.AppendString(o, z.Failing[za0004].Reason)
+	}
 	return
 }
 
@@ -434,6 +494,57 @@ func (z *Report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0006 uint32
+		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Failing")
+			return
+		}
+		if zb0006 > zc289d990limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Failing) >= int(zb0006) {
+			z.Failing = (z.Failing)[:zb0006]
+		} else {
+			z.Failing = make([]Failure, zb0006)
+		}
+		for za0004 := range z.Failing {
+			var zb0007 uint32
+			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Failing", za0004)
+				return
+			}
+			for zb0007 > 0 {
+				z.Failing[za0004].Verb, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Failing", za0004, "Verb")
+					return
+				}
+				if zb0007--; zb0007 == 0 {
+					break
+				}
+				z.Failing[za0004].Reason, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Failing", za0004, "Reason")
+					return
+				}
+				if zb0007--; zb0007 == 0 {
+					break
+				}
+				for ; zb0007 > 0; zb0007-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -460,7 +571,10 @@ func (z *Report) Msgsize() (s int) {
 	for za0003 := range z.Unheard {
 		s += z.Unheard[za0003].Msgsize()
 	}
-	s += msgp.Uint32Size + msgp.Float64Size + msgp.StringPrefixSize + len(z.Release) + msgp.Uint64Size + msgp.Uint64Size + msgp.DurationSize + msgp.BoolSize + z.Probes.Msgsize() + msgp.Uint32Size
+	s += msgp.Uint32Size + msgp.Float64Size + msgp.StringPrefixSize + len(z.Release) + msgp.Uint64Size + msgp.Uint64Size + msgp.DurationSize + msgp.BoolSize + z.Probes.Msgsize() + msgp.Uint32Size + msgp.ArrayHeaderSize
+	for za0004 := range z.Failing {
+		s += 1 + msgp.StringPrefixSize + len(z.Failing[za0004].Verb) + msgp.StringPrefixSize + len(z.Failing[za0004].Reason)
+	}
 	return
 }
 

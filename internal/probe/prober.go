@@ -10,6 +10,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/shoal-fs/shoal/internal/bucket"
 	"github.com/shoal-fs/shoal/internal/config"
 	"github.com/shoal-fs/shoal/internal/ident"
@@ -38,22 +40,25 @@ type Options struct {
 	// CacheLatency returns what reads of the cache disk have taken since it was last called.
 	CacheLatency func() time.Duration
 	Bucket       bucket.Bucket
-	Random       *rand.Rand
-	Log          *slog.Logger
+	// PutsFail reports whether the node's own writes to the bucket keep failing. The bucket is then probed again.
+	PutsFail func() bool
+	Random   *rand.Rand
+	Log      *slog.Logger
 }
 
 // Prober probes one boot of one node. Until Start it reports that nothing is proven.
 type Prober struct {
-	o       Options
-	stop    context.CancelFunc
-	running sync.WaitGroup
+	o        Options
+	stop     context.CancelFunc
+	running  sync.WaitGroup
+	complain rate.Sometimes
 
 	mu      sync.Mutex // guards the rest, and the probes
 	probes  []*probe   // the oldest first
 	syncing bool       // a hung disk is given one sync, which the later probes share
 	// These are set once the work has succeeded.
 	synced, echoed, stored bool
-	storing                bool
+	storing, denied        bool
 	storeAfter             time.Time
 }
 
@@ -67,7 +72,7 @@ type probe struct {
 // Start starts probing.
 func (p *Prober) Start(o Options) {
 	ctx, stop := context.WithCancel(context.Background())
-	p.o, p.stop = o, stop
+	p.o, p.stop, p.complain.Interval = o, stop, time.Minute
 	p.running.Go(func() {
 		ticker := time.NewTicker(Interval)
 		defer ticker.Stop()
@@ -101,7 +106,7 @@ func (p *Prober) probe(ctx context.Context, due time.Time) {
 		next.peer = peer.Boot
 		p.running.Go(func() { p.echo(ctx, next, peer) })
 	}
-	if self.State == config.Joining && !p.stored && !p.storing && due.After(p.storeAfter) {
+	if (self.State == config.Joining && !p.stored || p.denied || p.o.PutsFail()) && !p.storing && due.After(p.storeAfter) {
 		p.storing = true
 		p.running.Go(func() { p.store(ctx) })
 	}
@@ -159,11 +164,12 @@ func (p *Prober) store(ctx context.Context) {
 	err := p.writeAndRead(ctx)
 	passed := err == nil || errors.Is(err, bucket.ErrThrottled)
 	if !passed && ctx.Err() == nil {
-		p.o.Log.Warn("this node gets no work until it can write to the bucket and read back", "error", err)
+		p.complain.Do(func() { p.o.Log.Warn("this node cannot write to the bucket and read back", "error", err) })
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.storing, p.stored, p.storeAfter = false, passed, time.Now().Add(bucketRetry)
+	p.denied = errors.Is(err, bucket.ErrDenied)
 }
 
 func (p *Prober) writeAndRead(ctx context.Context) error {
@@ -204,7 +210,7 @@ func (p *Prober) Report() (report Report) {
 			report.Samples = append(report.Samples, sample)
 		}
 	}
-	switch {
+	switch report.Denied = p.denied; {
 	case !p.synced:
 		report.Unproven = config.SlowJournal
 	case !p.echoed:

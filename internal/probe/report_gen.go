@@ -43,8 +43,8 @@ func (z Millis) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Samples)))
 	for za0001 := range z.Samples {
 		o, err = z.Samples[za0001].MarshalMsg(o)
@@ -54,6 +54,7 @@ func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendUint8(o, uint8(z.Unproven))
+	o = msgp.AppendBool(o, z.Denied)
 	return
 }
 
@@ -103,6 +104,14 @@ func (z *Report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Denied, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Denied")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -121,7 +130,7 @@ func (z *Report) Msgsize() (s int) {
 	for za0001 := range z.Samples {
 		s += z.Samples[za0001].Msgsize()
 	}
-	s += msgp.Uint8Size
+	s += msgp.Uint8Size + msgp.BoolSize
 	return
 }
 

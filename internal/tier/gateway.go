@@ -35,7 +35,7 @@ const (
 )
 
 // gateway makes every request to the bucket: paced, bounded, timed out, and repeated until its context ends.
-// A store that keeps refusing the keys ends it sooner, with wire.BucketDenied.
+// A store that keeps refusing the keys, or has archived the object, ends it sooner, with wire.BucketDenied.
 type gateway struct {
 	bucket bucket.Bucket
 	// The lanes are apart, so that no reader queues behind a throttled flush, or behind what that has to read.
@@ -43,6 +43,7 @@ type gateway struct {
 	random                *rand.Rand
 	log                   *slog.Logger
 	complain              rate.Sometimes
+	failures              failures
 	getLatency            atomic.Int64 // a moving mean
 	putSlowness           atomic.Int64 // how many times longer than a prompt one recent PUTs took
 
@@ -81,20 +82,20 @@ func (g *gateway) readLane(ctx context.Context) lane {
 }
 
 func (g *gateway) put(ctx context.Context, key string, data []byte) error {
-	return g.repeat(ctx, g.writes, int64(len(data)), func(ctx context.Context) error {
+	return g.repeat(ctx, g.writes, request{verb: "put", size: int64(len(data))}, func(ctx context.Context) error {
 		return g.hedgedPut(ctx, key, data)
 	})
 }
 
 func (g *gateway) delete(ctx context.Context, keys []string) error {
-	return g.repeat(ctx, g.writes, 0, func(ctx context.Context) error {
+	return g.repeat(ctx, g.writes, request{verb: "delete"}, func(ctx context.Context) error {
 		g.deletes.Add(1)
 		return g.bucket.Delete(ctx, keys)
 	})
 }
 
 func (g *gateway) list(ctx context.Context, prefix, after string) (page []bucket.Object, more bool, err error) {
-	err = g.repeat(ctx, g.readLane(ctx), 0, func(ctx context.Context) (err error) {
+	err = g.repeat(ctx, g.readLane(ctx), request{verb: "list"}, func(ctx context.Context) (err error) {
 		g.lists.Add(1)
 		page, more, err = g.bucket.List(ctx, prefix, after)
 		return err
@@ -110,7 +111,7 @@ func (g *gateway) get(ctx context.Context, key string, part bucket.Range, accept
 	size := cmp.Or(part.Length, usualPackBytes)
 	for reads := 1; ; reads++ {
 		var body []byte
-		err := g.repeat(ctx, g.readLane(ctx), size, func(ctx context.Context) (err error) {
+		err := g.repeat(ctx, g.readLane(ctx), request{"get", key, size}, func(ctx context.Context) (err error) {
 			body, err = g.hedgedGet(ctx, key, part, size)
 			return err
 		})
@@ -142,10 +143,10 @@ func perMiB(d time.Duration, size int64) time.Duration { return d * time.Duratio
 func weight(size int64) int64 { return min(max(size, leastWeight), bytesInFlight) }
 
 // repeat makes a request until it succeeds, finds the object missing or short, is denied for good, or ctx ends.
-func (g *gateway) repeat(ctx context.Context, l lane, size int64, request func(context.Context) error) error {
-	timeout := requestTimeout + perMiB(timeoutPerMiB, size)
-	for backoff, denied := firstBackoff, 0; ; backoff = min(2*backoff, longestBackoff) {
-		err := l.send(ctx, size, timeout, request)
+func (g *gateway) repeat(ctx context.Context, l lane, r request, send func(context.Context) error) error {
+	timeout := requestTimeout + perMiB(timeoutPerMiB, r.size)
+	for backoff, denied, failed := firstBackoff, 0, 0; ; backoff = min(2*backoff, longestBackoff) {
+		err := l.send(ctx, r.size, timeout, send)
 		if errors.Is(err, bucket.ErrDenied) {
 			denied++
 		} else if errors.Is(err, bucket.ErrSlow) { // on a thin link, equal tries would all be cut short
@@ -154,16 +155,21 @@ func (g *gateway) repeat(ctx context.Context, l lane, size int64, request func(c
 		switch {
 		case err == nil || errors.Is(err, bucket.ErrNotFound) || errors.Is(err, bucket.ErrShort):
 			l.pacer.answered()
+			g.failures.succeeded(r)
 			return err
 		case ctx.Err() != nil:
 			return context.Cause(ctx)
-		case denied == deniedTries:
+		case denied == deniedTries || errors.Is(err, bucket.ErrArchived):
+			g.failures.failed(r, err)
 			return wire.Errorf(wire.BucketDenied, "%v", err)
 		case errors.Is(err, bucket.ErrThrottled):
 			g.throttled.Add(1)
 			l.pacer.throttled()
 		default:
-			g.failed.Add(1)
+			if g.failed.Add(1); failed >= failingTries-1 {
+				g.failures.failed(r, err)
+			}
+			failed++
 			g.complain.Do(func() { g.log.Warn("a request to the bucket failed, and will be repeated", "error", err) })
 		}
 		if ended := clock.Sleep(ctx, backoff/2+time.Duration(g.random.Int64N(int64(backoff/2)))); ended != nil {

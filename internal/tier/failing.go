@@ -1,0 +1,72 @@
+package tier
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+	"time"
+)
+
+const (
+	// failingTries is how often one request must fail, other than by throttling, before the operator is told.
+	failingTries = 5
+	// failingMemory outlasts the pause before a failed chore is tried again.
+	failingMemory = 10 * time.Minute
+)
+
+// Failing is a kind of request that keeps failing.
+type Failing struct {
+	Verb   string // put, get, delete or list
+	Reason string // names an object, and has the store's own words
+}
+
+// request is what failures are remembered by.
+type request struct {
+	verb string
+	key  string // of a get, since a store may refuse one object and not the next
+	size int64
+}
+
+// failures has the latest request of each verb that has kept failing.
+type failures struct {
+	mu     sync.Mutex
+	latest map[string]failure
+}
+
+type failure struct {
+	request
+	reason string
+	at     time.Time
+}
+
+func (f *failures) failed(r request, cause error) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.latest == nil {
+		f.latest = map[string]failure{}
+	}
+	f.latest[r.verb] = failure{r, cause.Error(), time.Now()}
+}
+
+// succeeded forgets a failure that the request disproves. A store may take small bodies and refuse large ones.
+func (f *failures) succeeded(r request) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if last, found := f.latest[r.verb]; found && r.key == last.key && (r.key != "" || r.size >= last.size) {
+		delete(f.latest, r.verb)
+	}
+}
+
+// Failing returns the kinds of request to the bucket that keep failing.
+func (t *Tier) Failing() (failing []Failing) {
+	f := &t.gateway.failures
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for verb, last := range f.latest {
+		if time.Since(last.at) < failingMemory {
+			failing = append(failing, Failing{verb, last.reason})
+		}
+	}
+	slices.SortFunc(failing, func(a, b Failing) int { return cmp.Compare(a.Verb, b.Verb) })
+	return failing
+}
