@@ -13,3 +13,6 @@ type Observer = lease.Observer
 // Lease says, by its Key and its Until, how long an answer stays true. The zero Lease is none: the answer was true at
 // some moment of the call.
 type Lease = lease.Lease
+
+// Tenure is a Lease that is kept for long. Its keeper must let go of it in Revoke.
+type Tenure = lease.Tenure

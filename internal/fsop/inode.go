@@ -90,6 +90,11 @@ type DirEntry struct {
 type User struct {
 	UID, GID uint32
 	Groups   []uint32
+	// Checked says that the client's kernel has allowed the change. It knows the caller's groups and capabilities, and does
+	// not pass them on.
+	Checked bool
+	// NotRoot is set by Squashed. No check then counts that the kernel may have passed for user or group 0.
+	NotRoot bool
 }
 
 // Xattr is one extended attribute.

@@ -597,14 +597,16 @@ func (z Time) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *User) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendUint32(o, z.UID)
 	o = msgp.AppendUint32(o, z.GID)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Groups)))
 	for za0001 := range z.Groups {
 		o = msgp.AppendUint32(o, z.Groups[za0001])
 	}
+	o = msgp.AppendBool(o, z.Checked)
+	o = msgp.AppendBool(o, z.NotRoot)
 	return
 }
 
@@ -658,6 +660,22 @@ func (z *User) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Checked, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Checked")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.NotRoot, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "NotRoot")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -672,7 +690,7 @@ func (z *User) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *User) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size + msgp.Uint32Size + msgp.ArrayHeaderSize + (len(z.Groups) * (msgp.Uint32Size))
+	s = 1 + msgp.Uint32Size + msgp.Uint32Size + msgp.ArrayHeaderSize + (len(z.Groups) * (msgp.Uint32Size)) + msgp.BoolSize + msgp.BoolSize
 	return
 }
 

@@ -26,6 +26,9 @@ const (
 	KindListing
 	// KindData covers only a regular file's size and chunk map, so its readers carry on while it is renamed or unlinked.
 	KindData
+	// KindSize covers only a regular file's size. It alone is revoked after a change has become visible, though before
+	// that is acknowledged, so that its holder can learn the new size and keep it.
+	KindSize
 )
 
 // Key is one thing that can be leased. It belongs to the shard of Ino.
@@ -50,6 +53,9 @@ func AccessKey(dir ident.Ino) Key { return Key{Ino: dir, Kind: KindAccess} }
 
 // DataKey returns the key of a regular file's contents.
 func DataKey(file ident.Ino) Key { return Key{Ino: file, Kind: KindData} }
+
+// SizeKey returns the key of a regular file's size.
+func SizeKey(file ident.Ino) Key { return Key{Ino: file, Kind: KindSize} }
 
 // NameKey returns the key of one name in a directory.
 func NameKey(dir ident.Ino, name string) Key {

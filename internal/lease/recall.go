@@ -8,6 +8,7 @@ import (
 
 	"github.com/shoal-fs/shoal/internal/clock"
 	"github.com/shoal-fs/shoal/internal/fsop"
+	"github.com/shoal-fs/shoal/internal/ident"
 	"github.com/shoal-fs/shoal/internal/wire"
 )
 
@@ -108,20 +109,35 @@ func (t *Table) newRecall() *Recall {
 	return r
 }
 
-// recall sends the first round, and returns nil if nobody is to be waited for.
-func (t *Table) recall(keys []fsop.Key, now clock.Instant) *Recall {
+func (t *Table) failedRecall() *Recall {
+	r := t.newRecall()
+	r.fail()
+	return r
+}
+
+// recall sends the first round to all but the spared holder, and returns nil if nobody is to be waited for.
+func (t *Table) recall(keys []fsop.Key, spared ident.Client, now clock.Instant) *Recall {
 	var earlier []*Recall
 	var held []fsop.Key
 	var round []notice
 	for _, key := range keys {
 		if open := t.recalled[key]; open != nil && !slices.Contains(earlier, open) {
 			earlier = append(earlier, open)
+			for _, before := range open.earlier { // a KindSize is leased again before its recall has ended
+				if key.Kind == fsop.KindSize && before.stage == revoking {
+					earlier = append(earlier, before)
+				}
+			}
 		}
 		set := t.sets.take(key)
 		round = slices.Grow(round, max(0, set.count()-len(round)))
 		var justKey []fsop.Key // shared by the notices
 		for at := range set.all() {
 			if int(at) < len(t.members) && t.members[at].session != nil && t.members[at].began <= set.granted {
+				if t.members[at].session.holder == spared {
+					t.sets.add(key, at, t.tick)
+					continue
+				}
 				if justKey == nil {
 					justKey, held = []fsop.Key{key}, append(held, key)
 				}
@@ -297,8 +313,14 @@ func (r *Recall) finish() {
 	r.stage, r.notices = finished, nil
 	r.stopTimer()
 	for _, key := range r.keys {
-		if t.recalled[key] == r {
-			delete(t.recalled, key)
+		if t.recalled[key] != r {
+			continue
+		}
+		delete(t.recalled, key)
+		for _, earlier := range slices.Backward(r.earlier) { // an eviction does not wait for them
+			if earlier.stage == revoking && slices.Contains(earlier.keys, key) {
+				t.recalled[key] = earlier
+			}
 		}
 	}
 	delete(t.recalls, r)

@@ -92,6 +92,11 @@ func (h *holderSets) add(key fsop.Key, holder slot, now tick) {
 	h.weight += set.weight()
 }
 
+func (h *holderSets) has(key fsop.Key) bool {
+	_, sole := h.sole[key]
+	return sole || h.shared[key] != nil
+}
+
 // take removes a key, and returns its holders, if any.
 func (h *holderSets) take(key fsop.Key) slotSet {
 	if only, held := h.sole[key]; held {

@@ -40,6 +40,11 @@ type member struct {
 // Grant leases keys to holder. It leaves out keys that keep changing or are being recalled, and all of them when there
 // is no room. Any grant also renews the holder's lease on the shard.
 func (t *Table) Grant(holder ident.Client, keys ...fsop.Key) fsop.Grant {
+	return t.grant(holder, keys, 0)
+}
+
+// grant leases the first few keys, the needed ones, whatever their heat and the room.
+func (t *Table) grant(holder ident.Client, keys []fsop.Key, needed int) fsop.Grant {
 	if holder == 0 || len(keys) == 0 {
 		return fsop.Grant{}
 	}
@@ -48,7 +53,7 @@ func (t *Table) Grant(holder ident.Client, keys ...fsop.Key) fsop.Grant {
 	g.makeRoom(t, now)
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if t.stopped || t.full() {
+	if t.stopped || needed == 0 && t.full() {
 		return fsop.Grant{}
 	}
 	t.tick++
@@ -57,11 +62,11 @@ func (t *Table) Grant(holder ident.Client, keys ...fsop.Key) fsop.Grant {
 		return fsop.Grant{}
 	}
 	grant.Keys = make([]fsop.Key, 0, len(keys))
-	for _, key := range keys {
-		if t.full() || t.heat.hot(key, now) {
+	for i, key := range keys {
+		if i >= needed && (t.full() || t.heat.hot(key, now)) {
 			continue
 		}
-		if r := t.recalled[key]; r != nil && r.stage < purging && RuleNoGrantWhileRecalled.Kept() {
+		if r := t.recalled[key]; r != nil && r.stage < purging && key.Kind != fsop.KindSize && RuleNoGrantWhileRecalled.Kept() {
 			continue
 		}
 		t.sets.add(key, at, t.tick)
@@ -97,11 +102,9 @@ func (t *Table) Revoke(keys ...fsop.Key) *Recall {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if t.stopped {
-		r := t.newRecall()
-		r.fail()
-		return r
+		return t.failedRecall()
 	}
-	r := t.recall(keys, now)
+	r := t.recall(keys, 0, now)
 	for _, key := range keys {
 		t.heat.changed(key, r != nil && t.recalled[key] == r, now)
 	}
@@ -192,7 +195,7 @@ func (t *Table) evict(now clock.Instant) {
 	defer t.mu.Unlock()
 	keys := t.sets.old(int(min(evictBatch, g.maxLeases/16+1)))
 	g.evictions.Add(uint64(len(keys)))
-	if r := t.recall(keys, now); r != nil {
+	if r := t.recall(keys, 0, now); r != nil {
 		r.evicts = int64(len(keys))
 		g.evicting.Add(r.evicts)
 		r.purgeAsked = true

@@ -42,6 +42,23 @@ func (t *Tenure) Use(key fsop.Key, mark Mark) (Lease, bool) {
 	return Lease{Key: key, tenure: t, mark: mark}, true
 }
 
+// Until returns when the leases of the term run out, unless they are renewed. It is zero for nil, and once the term has ended.
+func (t *Tenure) Until() clock.Instant {
+	if t == nil {
+		return 0
+	}
+	return clock.Instant(t.until.Load())
+}
+
+// Keep counts as a use, so that the term goes on being renewed for a cache that is read unseen.
+func (t *Tenure) Keep() {
+	t.holder.mu.Lock()
+	defer t.holder.mu.Unlock()
+	if t.link != nil {
+		t.link.keepRenewing(t.holder.Clock.Now())
+	}
+}
+
 // Ended reports whether the term is over for good.
 func (t *Tenure) Ended() bool { return t.until.Load() == 0 }
 

@@ -64,10 +64,9 @@ func assign[T any](field, value *T) {
 // maySetAttr makes the checks of Linux's setattr_prepare.
 func maySetAttr(req *Request, a *fsop.Attr) error {
 	set, user := req.SetAttr, &req.User
-	owns, root := user.Owns(a), user.UID == 0
+	owns := user.Owns(a)
 	switch {
-	case set.UID != nil && !root && (!owns || *set.UID != a.UID),
-		set.GID != nil && !root && (!owns || *set.GID != a.GID && !user.InGroup(*set.GID)),
+	case (set.UID != nil || set.GID != nil) && !user.MayGive(a, set.UID, set.GID),
 		(set.Mode != nil || set.Atime != nil || set.Mtime != nil) && !owns:
 		return syscall.EPERM
 	case set.Mode != nil && a.Type() == syscall.S_IFLNK:

@@ -151,7 +151,7 @@ func (p *planner) create(c *fsop.Create) ([]Step, error) {
 		}
 		born.Mode, born.Target, born.Size = syscall.S_IFLNK|0o777, c.Target, uint64(len(c.Target))
 	case syscall.S_IFCHR, syscall.S_IFBLK:
-		if p.user.UID != 0 {
+		if !p.user.Privileged() {
 			return nil, syscall.EPERM
 		}
 		born.Rdev = c.Rdev

@@ -75,7 +75,7 @@ func (p *planner) move(from, to *place) (Step, error) {
 	if err := p.mayChange(from); err != nil {
 		return step, err
 	}
-	if err := p.mayChange(to); err != nil || !reparents || p.user.UID == 0 {
+	if err := p.mayChange(to); err != nil || !reparents || p.user.Privileged() {
 		return step, err
 	}
 	moved, err := p.learn(Question{Ino: from.entry.Ino})

@@ -46,7 +46,7 @@ func maySetXattr(user *fsop.User, a *fsop.Attr, x *fsop.Xattr) error {
 		return syscall.EOPNOTSUPP
 	case rest == "" || strings.ContainsRune(rest, 0):
 		return syscall.EINVAL
-	case space != "user" && user.UID != 0,
+	case space != "user" && !user.Privileged(),
 		space == "user" && !a.IsDir() && a.Type() != syscall.S_IFREG,
 		a.IsDir() && a.Mode&syscall.S_ISVTX != 0 && !user.Owns(a):
 		return syscall.EPERM

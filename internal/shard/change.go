@@ -73,7 +73,7 @@ func onlySharesLock(c *fsop.Change) bool {
 
 // change may return before it has replied.
 func (o *owner) change(ctx context.Context, req *namespace.Request, payload []byte, reply func(*fsop.Result, error)) {
-	if err := o.awaitOverlayRoom(ctx); err != nil {
+	if err := cmp.Or(o.awaitOverlayRoom(ctx), o.awaitGap(ctx, req.Subject())); err != nil {
 		reply(nil, err)
 		return
 	}
@@ -131,6 +131,9 @@ func (o *owner) attempt(ctx context.Context, req *namespace.Request, payload []b
 		var outcome namespace.Outcome
 		unfinished := false
 		e := &edit{payload: payload, appended: appended}
+		if mayResize(req.Change) {
+			e.resizes = holding{req.Ticket.Client, req.Subject()}
+		}
 		e.build = func(t *namespace.Txn) (err error) {
 			o.hear(req)
 			outcome, err = t.Change(req)

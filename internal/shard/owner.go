@@ -38,6 +38,7 @@ type owner struct {
 	arrival arrival
 
 	tiering tiering
+	gaps    gaps
 	// stopped is set once the owner has given the shard up in good order, by a handoff or a clean stop.
 	stopped           atomic.Bool
 	successor         atomic.Pointer[string] // address; set before stopped

@@ -19,6 +19,7 @@ type change struct {
 	outdated []fsop.Key
 	emptied  []chunk.Object
 	recall   *lease.Recall
+	resizes  holding // the file whose size it may change, and its maker
 	after    []*change
 	// visible is made by the first to wait, and shown is set when it is closed. Both are guarded by the owner's mu.
 	visible chan struct{}

@@ -38,6 +38,8 @@ func (h *Host) serveClients() {
 	inodeShard := func(r *fsop.InodeRequest) ident.Shard { return r.Ino.Shard() }
 	handle(h, fsop.Lookup, func(r *fsop.LookupRequest) ident.Shard { return r.Dir.Shard() }, (*owner).lookup)
 	handle(h, fsop.Stat, inodeShard, (*owner).stat)
+	handle(h, fsop.LeasePages, inodeShard, (*owner).leasePages)
+	handle(h, fsop.LeaseSize, inodeShard, (*owner).leaseSize)
 	handle(h, fsop.Xattrs, inodeShard, (*owner).xattrs)
 	handle(h, fsop.List, func(r *fsop.ListRequest) ident.Shard { return r.Dir.Shard() }, (*owner).list)
 	handle(h, fsop.Chunks, func(r *fsop.ChunksRequest) ident.Shard { return r.Ino.Shard() }, (*owner).chunks)

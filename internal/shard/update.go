@@ -4,7 +4,10 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 
+	"github.com/shoal-fs/shoal/internal/fsop"
+	"github.com/shoal-fs/shoal/internal/lease"
 	"github.com/shoal-fs/shoal/internal/namespace"
 	"github.com/shoal-fs/shoal/internal/tier"
 	"github.com/shoal-fs/shoal/internal/wire"
@@ -15,6 +18,7 @@ type edit struct {
 	// build runs under o.mu, perhaps several times. If it returns an error, nothing is appended.
 	build   func(*namespace.Txn) error
 	payload []byte
+	resizes holding // see change
 	// appended, if set, runs under o.mu just after the record has got its position.
 	appended func()
 	// shown, if set, runs under o.mu as the record becomes visible.
@@ -95,6 +99,9 @@ func (o *owner) build(e *edit, c *change) error {
 
 	o.last++
 	c.pos, c.outdated, c.emptied = o.last, t.Outdated, t.Emptied
+	if slices.Contains(c.outdated, fsop.DataKey(e.resizes.ino)) {
+		c.resizes = e.resizes
+	}
 	o.log.Stage(header, e.payload)
 	c.recall = o.leases.Revoke(c.outdated...)
 	for key, value := range t.Writes {
@@ -116,24 +123,34 @@ func (o *owner) build(e *edit, c *change) error {
 
 // settle sees an appended change through. It fails only if the owner ends, and the outcome is then unknown.
 func (o *owner) settle(c *change, shown func()) error {
+	announced, err := o.reveal(c, shown)
+	if err != nil {
+		return err
+	}
+	return o.awaitAnnounced(announced)
+}
+
+// reveal returns once a change is visible. It may be acknowledged after awaitAnnounced.
+func (o *owner) reveal(c *change, shown func()) (announced *lease.Recall, _ error) {
 	if RuleCommitFirst.Kept() {
 		if err := o.log.Wait(o.ctx, c.pos); err != nil {
 			o.cancel(errFenced)
-			return o.refusal()
+			return nil, o.refusal()
 		}
 	}
 	if c.recall != nil && c.recall.Wait(o.ctx) != nil {
-		return o.refusal()
+		return nil, o.refusal()
 	}
 	o.mu.Lock()
 	for event := firstHidden(c.after); event != nil; event = firstHidden(c.after) {
 		o.mu.Unlock()
 		if o.await(o.ctx, event) != nil {
-			return o.refusal()
+			return nil, o.refusal()
 		}
 		o.mu.Lock()
 	}
 	o.pending.show(c)
+	announced = o.announceSize(c)
 	o.emptied = append(o.emptied, c.emptied...)
 	for _, im := range c.images {
 		if namespace.IsLocks(im.key) {
@@ -145,9 +162,9 @@ func (o *owner) settle(c *change, shown func()) error {
 	}
 	o.mu.Unlock()
 	if c.recall != nil && c.recall.Purge(o.ctx) != nil {
-		return o.refusal()
+		return nil, o.refusal()
 	}
-	return nil
+	return announced, nil
 }
 
 // settleLater settles a change that revokes nothing, and passes on the outcome. No goroutine waits for the commit.
@@ -158,8 +175,10 @@ func (o *owner) settleLater(c *change, done func(error)) {
 		o.mu.Unlock()
 		if mustWait {
 			go func() { done(o.settle(c, nil)) }()
+		} else if announced, err := o.reveal(c, nil); announced != nil {
+			go func() { done(o.awaitAnnounced(announced)) }()
 		} else {
-			done(o.settle(c, nil))
+			done(err)
 		}
 	})
 }

@@ -1,0 +1,40 @@
+package fsclient
+
+import (
+	"context"
+
+	"github.com/shoal-fs/shoal/internal/fsop"
+	"github.com/shoal-fs/shoal/internal/ident"
+	"github.com/shoal-fs/shoal/internal/wire"
+)
+
+// LeasePages asks the owner for a lease under a regular file's DataKey, however often the file changes. It recalls
+// another client's write lease. The lease may still be none, or be revoked by the time that it arrives.
+func (c *Client) LeasePages(ctx context.Context, file ident.Ino) (Lease, error) {
+	_, held, err := c.insist(ctx, fsop.LeasePages, fsop.DataKey(file))
+	return held, err
+}
+
+// LeaseSize is LeasePages for the file's SizeKey. It recalls nothing and waits for no change, so an Observer may call
+// it from Revoke. This client's own changes do not revoke the lease.
+func (c *Client) LeaseSize(ctx context.Context, file ident.Ino) (fsop.Attr, Lease, error) {
+	return c.insist(ctx, fsop.LeaseSize, fsop.SizeKey(file))
+}
+
+func (c *Client) insist(ctx context.Context, method wire.Method[fsop.InodeRequest, fsop.StatReply], key fsop.Key) (fsop.Attr, Lease, error) {
+	reply, granted, err := callLeased(ctx, c, method, key.Ino.Shard(), &fsop.InodeRequest{Holder: c.id, Ino: key.Ino},
+		func(r *fsop.StatReply) fsop.Grant { return r.Grant })
+	if err != nil {
+		return fsop.Attr{}, Lease{}, err
+	}
+	keepPacked(&c.meta.contents, &reply.Inode, granted.Lease(fsop.DataKey(key.Ino)))
+	return reply.Inode.Attr, granted.Lease(key), nil
+}
+
+// CachedAttr is Stat that sends no message. The lease is none unless the cache may answer.
+func (c *Client) CachedAttr(ino ident.Ino) (fsop.Attr, Lease) {
+	if packed, held := c.cachedInode(ino); packed != nil {
+		return packed.attr, held
+	}
+	return fsop.Attr{}, Lease{}
+}

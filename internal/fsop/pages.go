@@ -1,0 +1,16 @@
+package fsop
+
+import (
+	"github.com/shoal-fs/shoal/internal/creds"
+	"github.com/shoal-fs/shoal/internal/wire"
+)
+
+// A kernel uses a file's pages and its size without asking, so a mount cannot do without these leases. They are not
+// withheld from a file that keeps changing.
+var (
+	// LeasePages grants KindData. It waits for the changes that are under way, and holds new ones back meanwhile.
+	LeasePages = wire.Method[InodeRequest, StatReply]{ID: 240, Name: "lease-pages", Role: creds.ReadOnly, Prompt: true}
+	// LeaseSize grants KindSize, and KindData too if that is to be had. It waits for no change, so a holder may ask for it
+	// before it confirms a revocation. Only the Size and DataVersion of its reply are sure to be current.
+	LeaseSize = wire.Method[InodeRequest, StatReply]{ID: 241, Name: "lease-size", Role: creds.ReadOnly, Prompt: true}
+)

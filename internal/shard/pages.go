@@ -1,0 +1,135 @@
+package shard
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/shoal-fs/shoal/internal/clock"
+	"github.com/shoal-fs/shoal/internal/fsop"
+	"github.com/shoal-fs/shoal/internal/ident"
+	"github.com/shoal-fs/shoal/internal/lease"
+	"github.com/shoal-fs/shoal/internal/namespace"
+	"github.com/shoal-fs/shoal/internal/rule"
+	"github.com/shoal-fs/shoal/internal/wire"
+)
+
+// RuleAnnounceSizes is what lets a mount keep its kernel's size of an open file right.
+var RuleAnnounceSizes = rule.Declare("a change is acknowledged only once the holders of the file's size have heard of it")
+
+// gapLength is how long a file's changes are held back for those who wait to lease its pages. That lets a grant reach
+// its holder before the next revocation does.
+const gapLength = 2 * time.Millisecond
+
+// gaps has, for each file whose changes are held back, a channel that is closed at the end.
+type gaps struct{ open sync.Map }
+
+// leasePages returns no grant to a request that has waited long, since its client may have died.
+func (o *owner) leasePages(ctx context.Context, req *fsop.InodeRequest) (*fsop.StatReply, error) {
+	key, reply := fsop.DataKey(req.Ino), &fsop.StatReply{}
+	for arrived := o.host.Clock.Now(); ; {
+		var hidden []*change
+		err := o.viewBytes(ctx, func(v namespace.View) error {
+			inode, err := o.regularFile(v, req)
+			if err == nil {
+				err = v.Readable(&inode.Attr, req.Holder)
+			}
+			switch {
+			case err != nil:
+				return err
+			case o.pending.outdated[key] > 0 && RuleNoGrant.Kept():
+				hidden = slices.DeleteFunc(slices.Clone(o.pending.changes), func(c *change) bool { return !slices.Contains(c.outdated, key) })
+				o.openGap(req.Ino, hidden)
+			case o.host.Clock.Now().Sub(arrived) <= lateAfter:
+				reply.Grant = o.leases.Insist(req.Holder, key)
+			}
+			reply.Inode = *inode
+			return nil
+		})
+		if err != nil || hidden == nil {
+			return reply, err
+		}
+		wire.WillWait(ctx)
+		if err := o.awaitVisible(ctx, hidden); err != nil {
+			return nil, err
+		}
+	}
+}
+
+func (o *owner) regularFile(v namespace.View, req *fsop.InodeRequest) (*fsop.Inode, error) {
+	inode, err := v.Inode(req.Ino)
+	if err != nil {
+		return nil, err
+	}
+	if inode.Type() != syscall.S_IFREG {
+		return nil, syscall.EINVAL
+	}
+	o.host.invited.limit(&inode.Attr, inode.Chunks, req.Holder)
+	return inode, nil
+}
+
+// openGap holds new changes to a file back until some time after those that are hidden. The caller holds o.mu.
+func (o *owner) openGap(file ident.Ino, hidden []*change) {
+	closed := make(chan struct{})
+	if _, open := o.gaps.open.LoadOrStore(file, closed); open {
+		return
+	}
+	o.spawn(func() {
+		if o.awaitVisible(o.ctx, hidden) == nil {
+			_ = clock.Sleep(o.ctx, gapLength)
+		}
+		o.gaps.open.Delete(file)
+		close(closed)
+	})
+}
+
+// awaitGap waits for one gap at most, so that readers cannot starve a writer either.
+func (o *owner) awaitGap(ctx context.Context, file ident.Ino) error {
+	gap, _ := o.gaps.open.Load(file)
+	closed, open := gap.(chan struct{})
+	if !open {
+		return nil
+	}
+	return o.await(ctx, closed)
+}
+
+// leaseSize passes over holds and pauses, which may be waiting for the caller to confirm. No intent changes a size, and
+// a handoff carries every lease that is granted before its end.
+func (o *owner) leaseSize(ctx context.Context, req *fsop.InodeRequest) (*fsop.StatReply, error) {
+	reply := &fsop.StatReply{}
+	return reply, o.view(ctx, func(v namespace.View) error {
+		inode, err := o.regularFile(namespace.View{Map: v.Map}, req)
+		if err != nil || o.lateRead {
+			return err
+		}
+		keys := []fsop.Key{fsop.SizeKey(req.Ino)}
+		if data := fsop.DataKey(req.Ino); o.pending.outdated[data] == 0 && v.Holds[fsop.AttrKey(req.Ino)] == 0 && inode.Writer == 0 {
+			keys = append(keys, data)
+		}
+		reply.Inode, reply.Grant = *inode, o.leases.Insist(req.Holder, keys...)
+		return nil
+	})
+}
+
+// mayResize reports whether a request can change a file's size, or make bytes that rest on an earlier such change.
+func mayResize(c *fsop.Change) bool {
+	return c.Write != nil && c.Write.Grant == 0 || c.Allocate != nil || c.SetAttr != nil && c.SetAttr.Size != nil
+}
+
+// announceSize tells the holders of a file's size of a change that has just become visible. The caller holds o.mu.
+func (o *owner) announceSize(c *change) *lease.Recall {
+	if c.resizes.ino == 0 || !RuleAnnounceSizes.Kept() {
+		return nil
+	}
+	return o.leases.Announce(c.resizes.ino, c.resizes.client)
+}
+
+func (o *owner) awaitAnnounced(announced *lease.Recall) error {
+	if errors.Join(announced.Wait(o.ctx), announced.Purge(o.ctx)) != nil {
+		return o.refusal()
+	}
+	return nil
+}
