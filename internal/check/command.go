@@ -14,6 +14,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/shoal-fs/shoal/internal/check/ways"
 	"github.com/shoal-fs/shoal/internal/creds"
 	"github.com/shoal-fs/shoal/internal/devcluster"
 )
@@ -29,7 +30,8 @@ type settings struct {
 	clients  int
 	folder   string
 	json     bool
-	starter  bool
+	// These make the process a helper of a parent check.
+	starter, caller, box bool
 
 	cluster devcluster.Options // of the check's own clusters
 	given   access             // to somebody else's
@@ -61,7 +63,7 @@ Scenarios:
 	flags := cmd.Flags()
 	flags.Uint64Var(&s.seed, "seed", 0, "decides the load and the faults (default: a new one)")
 	flags.IntVar(&s.trials, "trials", 0, "how often a scenario repeats its fault (default: its own number)")
-	flags.DurationVar(&s.duration, "duration", time.Minute, "how long chaos, soak and watch run")
+	flags.DurationVar(&s.duration, "duration", time.Minute, "how long chaos, every-way, soak and watch run")
 	flags.DurationVar(&s.excused, "excuse", 0, "let calls wait for this long at the start of watch, for faults that rule service out")
 	flags.IntVar(&s.clients, "clients", 3, "how many Go clients make load")
 	flags.StringVar(&s.folder, "folder", os.TempDir(), "the `folder` for the clusters, and for the evidence of a failure")
@@ -74,7 +76,11 @@ Scenarios:
 	flags.StringSliceVar(&s.given.addrs, "addr", nil, "watch through Go clients of the nodes at `host:port`")
 	flags.StringVar(&s.given.credential, "credential", "", "the `file` of a client credential, with --addr")
 	flags.BoolVar(&s.starter, starterFlag, false, "only start the processes that the parent check asks for")
-	flags.Lookup(starterFlag).Hidden = true
+	flags.BoolVar(&s.caller, callerFlag, false, "only make the system calls that the parent check asks for")
+	flags.BoolVar(&s.box, boxFlag, false, "only mount /proc, and become the command that follows")
+	for _, name := range []string{starterFlag, callerFlag, boxFlag} {
+		flags.Lookup(name).Hidden = true
+	}
 	cmd.MarkFlagsRequiredTogether("addr", "credential")
 	cmd.MarkFlagsMutuallyExclusive("dir", "addr")
 	cmd.MarkFlagsMutuallyExclusive("dir", "mount")
@@ -82,8 +88,13 @@ Scenarios:
 }
 
 func (s *settings) run(cmd *cobra.Command, names []string) error {
-	if s.starter {
+	switch {
+	case s.starter:
 		return devcluster.ServeStarts()
+	case s.caller:
+		return ways.Serve()
+	case s.box:
+		return enterBox(names)
 	}
 	chosen, err := s.choose(names)
 	if err != nil {
@@ -124,7 +135,7 @@ func (s *settings) choose(names []string) (chosen []scenario, _ error) {
 	for _, name := range names {
 		before := len(chosen)
 		for _, scenario := range scenarios {
-			if name == scenario.name || name == all && scenario.name != watch {
+			if name == scenario.name || name == all && scenario.name != watch && (!scenario.needsRoot || os.Geteuid() == 0) {
 				chosen = append(chosen, scenario)
 			}
 		}
@@ -148,6 +159,8 @@ func (s *settings) choose(names []string) (chosen []scenario, _ error) {
 		return nil, errors.New(hardCasesName + " needs --nodes of at least 6")
 	case s.cluster.Mounts < 1 && slices.ContainsFunc(chosen, func(c scenario) bool { return c.needsMount }):
 		return nil, errors.New("the scenarios that fail a mount need --mounts of at least 1")
+	case os.Geteuid() != 0 && slices.ContainsFunc(chosen, func(c scenario) bool { return c.needsRoot }):
+		return nil, errors.New(everyWayName + " needs root, to act as other users and to make namespaces")
 	}
 	return chosen, nil
 }

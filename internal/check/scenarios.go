@@ -21,6 +21,7 @@ type scenario struct {
 	trials      int // zero for one that runs for a time
 	trial       func(r *rig, number int)
 	needsMount  bool
+	needsRoot   bool
 	tune        func(*settings, *devcluster.Options, *workload.Options) // may be nil
 }
 
@@ -44,6 +45,10 @@ var scenarios = []scenario{
 	mountFault("mount-pause", "a mount is paused", devcluster.Pause),
 	mountFault("mount-cut", "a mount is cut off", devcluster.Cut),
 	mountFault("mount-kill", "a mount is killed", devcluster.Kill),
+	{
+		name: everyWayName, about: "every way to read or map a file, by every kind of caller, while mounts and nodes fail and the cluster scales; needs root",
+		trial: everyWay, tune: tuneEveryWay, needsMount: true, needsRoot: true,
+	},
 	{name: watch, about: "load on a given cluster, whose faults somebody else makes", trial: watchGiven},
 }
 
