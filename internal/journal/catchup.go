@@ -45,6 +45,9 @@ func (s *Service) catchUp(r *replica, through ident.Pos) {
 func (s *Service) stillBehind(r *replica) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if r.segment.Closed {
+		r.wanted = r.segment.End // what lies beyond was never part of the log
+	}
 	queued, _ := s.volume.State(r.stream())
 	r.fetching = s.replicas[r.id] == r && queued.Last < r.wanted && s.volume.Err() == nil
 	return r.fetching

@@ -38,6 +38,7 @@ type follower struct {
 
 	sent, acked progress
 	sentTrim    ident.Pos
+	sentEnough  bool
 	lease       clock.Instant
 	refused     atomic.Bool // admission reads it without the lock
 	owed        int64       // its part of peer.owed
@@ -68,7 +69,7 @@ func (f *follower) enqueue() bool {
 	if f.scheduled || f.paused || f.refused.Load() || l.err != nil {
 		return false
 	}
-	if f.sent.Pos < l.tail.last() || f.markDue() || f.sentTrim < l.checkpoint.TrimThrough {
+	if f.sent.Pos < l.tail.last() || f.markDue() || f.sentTrim < l.checkpoint.TrimThrough || !f.sentEnough && f.log.enough() != nil {
 		f.scheduled = true
 		f.peer.enqueue(f)
 	}
@@ -80,7 +81,7 @@ func (f *follower) standing() offer {
 	l := f.log
 	return offer{
 		Segment: l.id, From: l.from, Trim: l.checkpoint.TrimThrough, Committed: l.Committed(),
-		Lease: l.latest != nil, Behind: f.behind(),
+		Lease: l.latest != nil, Behind: f.behind(), Enough: l.enough(),
 	}
 }
 
@@ -94,7 +95,7 @@ func (f *follower) fill(b *batch) {
 		return
 	}
 	o := f.standing()
-	o.First, f.sentTrim = f.sent.Pos+1, o.Trim
+	o.First, f.sentTrim, f.sentEnough = f.sent.Pos+1, o.Trim, o.Enough != nil
 	for before := b.bytes; !maxOfferBytes.Reached(b.bytes-before) && !b.full(); {
 		record, ok := l.tail.at(f.sent.Pos + 1)
 		if !ok {

@@ -241,6 +241,9 @@ func (l *Log) Stop(ctx context.Context) (Tail, error) {
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	if l.err == nil {
+		l.announceEnd(all)
+	}
 	l.end(errStopped)
 	links := extended(l.earlier, l.from, config.Link{Epoch: l.id.Epoch, End: all.Pos})
 	return Tail{Segment: l.id, End: all.Pos, Needed: untrimmed(links, l.checkpoint), Checkpoint: l.checkpoint}, nil

@@ -58,6 +58,8 @@ type offer struct {
 	First  ident.Pos
 	Count  uint32
 	Mark   *mark
+	// Enough, if set, is the most that is or can yet be committed without this replica.
+	Enough *progress
 }
 
 // offerBatch has the records of all its offers, in order, as its payload.
@@ -118,6 +120,8 @@ type sealAnswer struct {
 	Mark            *mark
 	// Damaged lists, in order, the records that the replica has found it cannot read.
 	Damaged []ident.Pos
+	// Whole means that the replica has all that is or can yet be committed, and has promised for as long as any lease runs.
+	Whole bool
 }
 
 type fetchRequest struct {

@@ -699,8 +699,8 @@ func (z *mark) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *offer) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o, err = z.Segment.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Segment")
@@ -737,6 +737,18 @@ func (z *offer) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Mark")
 			return
 		}
+	}
+	if z.Enough == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		// array header, size 2
+		o = append(o, 0x92)
+		o, err = z.Enough.Pos.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Enough", "Pos")
+			return
+		}
+		o = msgp.AppendUint64(o, z.Enough.Mark)
 	}
 	return
 }
@@ -833,6 +845,51 @@ func (z *offer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Enough = nil
+		} else {
+			if z.Enough == nil {
+				z.Enough = new(progress)
+			}
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Enough")
+				return
+			}
+			for zb0002 > 0 {
+				bts, err = z.Enough.Pos.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Enough", "Pos")
+					return
+				}
+				if zb0002--; zb0002 == 0 {
+					break
+				}
+				z.Enough.Mark, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Enough", "Mark")
+					return
+				}
+				if zb0002--; zb0002 == 0 {
+					break
+				}
+				for ; zb0002 > 0; zb0002-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -852,6 +909,11 @@ func (z *offer) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.Mark.Msgsize()
+	}
+	if z.Enough == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + z.Enough.Pos.Msgsize() + msgp.Uint64Size
 	}
 	return
 }
@@ -1146,8 +1208,8 @@ func (z *room) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *sealAnswer) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendBool(o, z.Restarted)
 	o = msgp.AppendInt64(o, z.PromiseNanos)
 	o, err = z.Last.MarshalMsg(o)
@@ -1177,6 +1239,7 @@ func (z *sealAnswer) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendBool(o, z.Whole)
 	return
 }
 
@@ -1265,6 +1328,14 @@ func (z *sealAnswer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Whole, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Whole")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1289,6 +1360,7 @@ func (z *sealAnswer) Msgsize() (s int) {
 	for za0001 := range z.Damaged {
 		s += z.Damaged[za0001].Msgsize()
 	}
+	s += msgp.BoolSize
 	return
 }
 

@@ -86,6 +86,7 @@ func decide(c *config.Config, id config.SegmentID, answers map[replicaID]testimo
 // weighSeal returns a segment's answers and when its owner's lease is surely over, or says whose answer is missing.
 func weighSeal(c *config.Config, segment *config.Segment, answers map[replicaID]testimony) (heard []testimony, promiseEnds clock.Instant, missing string) {
 	var vouching, lost int
+	var whole bool
 	var vouchedPromise clock.Instant
 	var absent []string
 	for _, r := range segment.Replicas {
@@ -98,7 +99,7 @@ func weighSeal(c *config.Config, segment *config.Segment, answers map[replicaID]
 			}
 			heard, promiseEnds = append(heard, t), max(promiseEnds, t.promiseEnds)
 			if vouches {
-				vouching, vouchedPromise = vouching+1, max(vouchedPromise, t.promiseEnds)
+				vouching, vouchedPromise, whole = vouching+1, max(vouchedPromise, t.promiseEnds), whole || t.Whole
 			}
 		case slices.Contains(c.Lost, r.Volume):
 			lost++
@@ -107,8 +108,8 @@ func weighSeal(c *config.Config, segment *config.Segment, answers map[replicaID]
 		}
 	}
 	switch {
-	case vouching >= len(segment.Replicas)-1 || vouching > 0 && !RuleSealAllButOne.Kept():
-		// Any two replicas that committed a record or gave a lease include one of these.
+	case whole || vouching >= len(segment.Replicas)-1 || vouching > 0 && !RuleSealAllButOne.Kept():
+		// Any two replicas that committed a record or gave a lease include one of these, or a whole one has all that they did.
 		return heard, vouchedPromise, ""
 	case len(absent) == 0 && lost <= 1:
 		return heard, promiseEnds, ""

@@ -30,6 +30,9 @@ type replica struct {
 	sealed    bool
 	promise   clock.Instant
 	committed ident.Pos
+	// enough is as in offer. comparing is set once the replica has set out to learn it from another.
+	enough    *progress
+	comparing bool
 
 	wanted   ident.Pos // to be fetched from the other replicas
 	fetching bool
@@ -71,6 +74,7 @@ func (s *Service) configureReplicas(c *config.Config) (owners int64) {
 		}
 	}
 	s.replicas = replicas
+	s.noteRestarts(c)
 	for _, stream := range s.volume.Streams() {
 		if stream.Epoch <= c.Epoch && replicas[config.SegmentID(stream)] == nil {
 			s.volume.Drop(stream)
@@ -204,7 +208,7 @@ func (s *Service) take(from ident.Boot, o *offer, records []volume.Record, now c
 	if o.Lease {
 		r.promise = max(r.promise, now.Add(clock.LeaseTerm))
 	}
-	r.committed = max(r.committed, o.Committed)
+	r.committed, r.enough = max(r.committed, o.Committed), cmp.Or(o.Enough, r.enough)
 	s.volume.Trim(r.stream(), max(o.From, o.Trim))
 	s.trimClosed(o.Segment.Shard, o.Trim)
 	if o.Behind {
@@ -245,18 +249,23 @@ func (s *Service) trimClosed(shard ident.Shard, through ident.Pos) {
 	}
 }
 
-// answer adds what is synced to the verdicts. That may include records taken after this batch, but none that a seal has
-// not seen: a sealed replica takes only records that are already committed.
+// answer adds what is synced to the verdicts. That may include records taken after this batch, so a replica that has
+// since been sealed refuses: it may have fetched some that its seal did not show.
 func (s *Service) answer(batch *offerBatch, answers []answer) *answerBatch {
 	for i := range answers {
 		_, durable := s.volume.State(volume.StreamID(batch.Offers[i].Segment))
 		answers[i].Synced = progress{durable.Last, markNumber(durable.Note)}
 	}
 	room := s.room()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for i := range answers {
+		if r := s.replicas[batch.Offers[i].Segment]; answers[i].Verdict != undeclared && (r == nil || r.sealed) {
+			answers[i].Verdict = refused
+		}
+	}
 	if room.fill() > paceFrom {
-		s.mu.Lock()
 		room.Weight = s.sender(batch.Envelope.From).weight
-		s.mu.Unlock()
 	}
 	return &answerBatch{Epoch: s.view.Load().Epoch, Room: room, Answers: answers}
 }
@@ -304,5 +313,6 @@ func (s *Service) seal(id config.SegmentID) (*sealAnswer, error) {
 	return &sealAnswer{
 		Restarted: s.restarted(r), PromiseNanos: int64(max(0, promise.Sub(s.clock.Now()))),
 		Last: durable.Last, Committed: max(r.committed, durable.Floor), Mark: latest, Damaged: s.volume.Damaged(r.stream()),
+		Whole: r.whole(durable),
 	}, err
 }

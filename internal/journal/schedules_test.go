@@ -9,6 +9,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/clock"
 	"github.com/shoal-fs/shoal/internal/config"
 	"github.com/shoal-fs/shoal/internal/rule"
+	"github.com/shoal-fs/shoal/internal/volume"
 )
 
 // Each schedule starts with o0 serving on r0, r1 and r2, and returns the violation that it finds, if any.
@@ -111,6 +112,39 @@ var schedules = []struct {
 		time.Sleep(10 * time.Second)
 		w.reach("o1", replicas...)
 		return w.holds(w.finish(next), "x")
+	}},
+
+	{"owner returns with an old disk, and then the other holder goes", RuleWholeHasAll, func(w *world, first *Log) error {
+		second := w.handoff(first, "o0", []string{"o0", "r1", "r2"})
+		w.report(second)
+		time.Sleep(time.Second)
+		old := w.nodes["o0"].disk.Snapshot()
+		w.reach("o0", "r2")
+		w.write(second, "x")
+		w.nodes["o0"].disk.Rollback(old)
+		w.restart("o0")
+		time.Sleep(time.Second)
+		w.kill("r2")
+		return w.holds(w.takeover("o1", spares), "x")
+	}},
+
+	{"restarted replica's acknowledgment counts late", RuleWholeHasAll, func(w *world, first *Log) error {
+		time.Sleep(time.Second)
+		old := w.nodes["r1"].disk.Snapshot()
+		w.nodes["r0"].disk.SetLatency(time.Second) // so that x is still not synced when the owner's word arrives
+		w.reach("o0", "r0", "r1")
+		pos := appendText(first, "x")
+		time.Sleep(100 * time.Millisecond)
+		w.nodes["r1"].disk.Rollback(old)
+		w.restart("r1")
+		time.Sleep(100 * time.Millisecond)
+		r0 := w.nodes["r0"]
+		r0.mu.Lock()
+		defer r0.mu.Unlock()
+		if _, durable := r0.volume.State(volume.StreamID(first.id)); r0.replicas[first.id].whole(durable) && durable.Last < pos {
+			return errors.New("r0 would vouch alone without a record that r2 can yet commit")
+		}
+		return nil
 	}},
 
 	{"start record is in one zone", RuleCopyUncertainStart, func(w *world, first *Log) error {
