@@ -2,7 +2,7 @@
 //
 // Every call is linearizable, and is retried through moves and failures until it has an answer. Errors are bare
 // syscall.Errno values: EINTR once ctx ends, ENOTCONN once the client is closed, ESTALE for an inode that is gone.
-// A change that ends with EINTR may still take effect, though before this client's later changes to the same inode.
+// Once a call has returned, its change has either happened or never will. If no owner answers, that takes fsop.OverAfter.
 // Reads check no permissions. Slices in answers are shared with the cache and must not be changed.
 package fsclient
 
@@ -125,7 +125,7 @@ func Dial(ctx context.Context, opts Options) (*Client, error) {
 	c.data.windows.limit = cmp.Or(opts.CacheBytes, defaultCacheBytes)
 	c.meta.setLimit(max(c.data.windows.limit/4, minMetadataBytes))
 	c.writeLeases.observer = opts.WriteObserver
-	c.tickets.init()
+	c.tickets.init(c.clock.Now())
 	if err := c.router.Ready(ctx); err != nil {
 		c.Close()
 		return nil, fmt.Errorf("cannot reach the cluster at %s: %w", strings.Join(opts.Addrs, ", "), err)

@@ -297,7 +297,7 @@ func TestScalingKeepsTheCacheWarm(t *testing.T) {
 	})
 }
 
-func TestCancelledWriteKeepsItsBytesAndItsOrder(t *testing.T) {
+func TestCancelledWriteIsOverWhenItReturns(t *testing.T) {
 	withPair(t, func(ctx context.Context, p pair) {
 		f := p.create(ctx, "f", []byte("...."))
 		p.cluster.Cut("a")
@@ -310,7 +310,7 @@ func TestCancelledWriteKeepsItsBytesAndItsOrder(t *testing.T) {
 		time.AfterFunc(10*time.Second, func() { p.cluster.Heal("a") })
 		must(f.Write(ctx, root, buf[:2], 0))
 		time.Sleep(time.Minute)
-		if got := readAll(ctx, f, 9); string(got) != "2211" {
+		if got := readAll(ctx, f, 9); string(got) != "22.." {
 			p.Errorf("got %q", got)
 		}
 		p.a.Close()
@@ -384,7 +384,7 @@ func TestAnUnlockWaitsOnlyForItsOwnersLock(t *testing.T) {
 		defer cancel()
 		p.want(f.TryLock(patient, fsop.Lock{Owner: 2, Last: 99}), nil)
 
-		// The abandoned request still takes the lock, so its owner's unlock must come after it.
+		// The abandoned request may have taken the lock, so its owner's unlock must come after it.
 		time.AfterFunc(time.Second, func() { p.cluster.Heal("a") })
 		p.want(f.TryLock(ctx, fsop.Lock{Owner: 1, Last: 99}), nil)
 		time.Sleep(fsop.KeepLocksFor)

@@ -20,8 +20,6 @@ const (
 	trustLocksFor = fsop.KeepLocksFor - 4*clock.DriftMargin
 	// lockWait is how long one request waits for a conflict to end.
 	lockWait = 5 * time.Second
-	// lockGrace is how long a cancelled caller still waits for the answer, so that EINTR seldom leaves a lock behind.
-	lockGrace = time.Second
 )
 
 // lockTable mirrors the locks that owners hold for this client, to tell a lost lock from one given up.
@@ -277,10 +275,14 @@ func (f *File) TryLock(ctx context.Context, lock fsop.Lock) error {
 		return err
 	}
 	c.locks.setAsked(l, new(f.rangeOf(lock)))
-	// The request goes on without its caller, so that the mirror always learns the outcome.
+	// The mirror must learn the outcome, also once the caller has left. An unlock goes on, and a lock is withdrawn.
+	wanted := ctx
+	if lock.Type == fsop.Unlocked {
+		wanted = c.life
+	}
 	outcome := make(chan error, 1)
 	c.spawn(func() {
-		err := f.setLock(l, lock)
+		err := f.setLock(wanted, l, lock)
 		c.locks.setAsked(l, nil)
 		leave()
 		outcome <- err
@@ -293,26 +295,26 @@ func (f *File) TryLock(ctx context.Context, lock fsop.Lock) error {
 	select {
 	case err := <-outcome:
 		return err
-	case <-time.After(lockGrace):
+	case <-time.After(fsop.OverAfter):
 		return syscall.EINTR
 	}
 }
 
 // setLock needs the turn.
-func (f *File) setLock(l *inodeLocks, lock fsop.Lock) error {
-	if err := f.client.learnRanges(f.client.life, f.ino, l); err != nil {
+func (f *File) setLock(ctx context.Context, l *inodeLocks, lock fsop.Lock) error {
+	if err := f.client.learnRanges(ctx, f.ino, l); err != nil {
 		return err
 	}
 	lock.Via = f.id
 	for {
-		if err := f.sendLock(l, lock); !errors.Is(err, fsop.Fenced) {
+		if err := f.sendLock(ctx, l, lock); !errors.Is(err, fsop.Fenced) {
 			return err
 		}
 	}
 }
 
 // sendLock fails with fsop.Fenced if it finds that the earlier locks are lost. It has then changed nothing at the owner.
-func (f *File) sendLock(l *inodeLocks, lock fsop.Lock) error {
+func (f *File) sendLock(ctx context.Context, l *inodeLocks, lock fsop.Lock) error {
 	c, taking, wanted := f.client, lock.Type != fsop.Unlocked, f.rangeOf(lock)
 	c.locks.mu.Lock()
 	defer c.locks.mu.Unlock()
@@ -328,7 +330,7 @@ func (f *File) sendLock(l *inodeLocks, lock fsop.Lock) error {
 	c.locks.mu.Unlock()
 
 	sent := c.clock.Now()
-	result, err := c.change(c.life, change, nil)
+	result, err := c.change(ctx, change, nil)
 
 	c.locks.mu.Lock()
 	l.stamp++
@@ -370,7 +372,7 @@ func (f *File) releaseLocks() {
 	c.locks.mu.Unlock()
 	for _, r := range held {
 		if r.via == f {
-			_ = f.setLock(l, fsop.Lock{Owner: r.owner, Flock: r.flock, First: r.first, Last: r.last}) // nobody is left to tell
+			_ = f.setLock(c.life, l, fsop.Lock{Owner: r.owner, Flock: r.flock, First: r.first, Last: r.last}) // nobody is left to tell
 		}
 	}
 }

@@ -30,29 +30,41 @@ var (
 	ApplyWrite = wire.Method[Change, Result]{ID: 210, Name: "write", Role: creds.Client, Lane: wire.Bulk, Prompt: true, Queues: true}
 )
 
-// Subject returns the inode whose shard takes the change, or zero if no operation is set.
-func (c *Change) Subject() ident.Ino {
-	switch {
-	case c.Write != nil:
-		return c.Write.Ino
-	case c.Create != nil:
-		return c.Create.Dir
-	case c.Link != nil:
-		return c.Link.Dir
-	case c.Remove != nil:
-		return c.Remove.Dir
-	case c.Rename != nil:
-		return c.Rename.Dir
-	case c.SetAttr != nil:
-		return c.SetAttr.Ino
-	case c.Allocate != nil:
-		return c.Allocate.Ino
-	case c.SetXattr != nil:
-		return c.SetXattr.Ino
-	case c.SetLock != nil:
-		return c.SetLock.Ino
-	case c.LeaseWrites != nil:
-		return c.LeaseWrites.Ino
+// Subject returns the inode whose shard takes the change, or zero unless exactly one operation is set.
+func (c *Change) Subject() (subject ident.Ino) {
+	operations := 0
+	if c.Write != nil {
+		subject, operations = c.Write.Ino, operations+1
 	}
-	return 0
+	if c.Create != nil {
+		subject, operations = c.Create.Dir, operations+1
+	}
+	if c.Link != nil {
+		subject, operations = c.Link.Dir, operations+1
+	}
+	if c.Remove != nil {
+		subject, operations = c.Remove.Dir, operations+1
+	}
+	if c.Rename != nil {
+		subject, operations = c.Rename.Dir, operations+1
+	}
+	if c.SetAttr != nil {
+		subject, operations = c.SetAttr.Ino, operations+1
+	}
+	if c.Allocate != nil {
+		subject, operations = c.Allocate.Ino, operations+1
+	}
+	if c.SetXattr != nil {
+		subject, operations = c.SetXattr.Ino, operations+1
+	}
+	if c.SetLock != nil {
+		subject, operations = c.SetLock.Ino, operations+1
+	}
+	if c.LeaseWrites != nil {
+		subject, operations = c.LeaseWrites.Ino, operations+1
+	}
+	if operations != 1 {
+		return 0
+	}
+	return subject
 }

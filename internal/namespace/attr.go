@@ -92,10 +92,12 @@ func regular(a *fsop.Attr) error {
 	return syscall.EINVAL
 }
 
-// mayWriteOpened trusts the check that the client made at open, unless that check was made for root and root is
-// squashed. The file's owner always passes, since it may have made the file read-only after opening it.
+// mayWriteOpened trusts the check that the client made at open, since the mode may have changed since. A client whose
+// root is squashed is trusted only as far as some other user could have passed that check, and not at all for nobody:
+// its kernel lets root open anything.
 func mayWriteOpened(req *Request, a *fsop.Attr) error {
-	if req.Squashed && !req.User.Owns(a) && !req.User.May(a, unix.W_OK) {
+	onlyRoot := a.UID == 0 && a.Mode&syscall.S_IWOTH == 0 && (a.GID == 0 || a.Mode&syscall.S_IWGRP == 0)
+	if req.User.NotRoot && (onlyRoot || req.User.UID == fsop.Nobody && !req.User.Owns(a) && !req.User.May(a, unix.W_OK)) {
 		return syscall.EACCES
 	}
 	return regular(a)

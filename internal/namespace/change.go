@@ -19,8 +19,6 @@ type Request struct {
 	*fsop.Change
 	// PayloadLength is the size of a Write.
 	PayloadLength int
-	// Squashed is set if User stands in for root. The client's kernel then checked nothing when it opened the file.
-	Squashed bool
 	// Home is the shard on which a Create puts its inode.
 	Home ident.Shard
 	// Facts is what other shards have told about this attempt.
@@ -43,19 +41,25 @@ func (a *Answer) Err() error {
 	return syscall.Errno(a.Errno)
 }
 
+// AnswerTo returns a change's answer, if it has one. Otherwise the result may say that answers have been forgotten.
+func (t *Txn) AnswerTo(ticket fsop.Ticket) (_ Answer, answered bool, _ error) {
+	earlier, found, err := get[Answer](t.Map, answerKey(ticket))
+	switch {
+	case err != nil, !RuleOnce.Kept():
+	case found && earlier.Seq == ticket.Seq:
+		return earlier, true, nil
+	case found && earlier.Seq > ticket.Seq:
+		err = wire.Errorf(wire.Stale, "the client has since sent a later change on slot %d", ticket.Slot)
+	case !found && ticket.Since < t.Summary.Forgotten:
+		return Answer{Result: fsop.Result{Pos: t.Summary.Forgotten, Forgotten: true}}, false, nil
+	}
+	return Answer{}, false, err
+}
+
 // Change carries out a request, unless its slot has the answer already. A refusal is an Answer, not an error.
 func (t *Txn) Change(req *Request) (Outcome, error) {
-	earlier, found, err := get[Answer](t.Map, answerKey(req.Ticket))
-	switch {
-	case err != nil:
-		return Outcome{}, err
-	case !RuleOnce.Kept():
-	case found && earlier.Seq == req.Ticket.Seq:
-		return Outcome{Answer: earlier}, nil
-	case found && earlier.Seq > req.Ticket.Seq:
-		return Outcome{}, wire.Errorf(wire.Stale, "the client has since sent a later change on slot %d", req.Ticket.Slot)
-	case !found && req.Ticket.Since < t.Summary.Forgotten:
-		return Outcome{Answer: Answer{Result: fsop.Result{Pos: t.Summary.Forgotten, Forgotten: true}}}, nil
+	if earlier, answered, err := t.AnswerTo(req.Ticket); answered || earlier.Result.Forgotten || err != nil {
+		return Outcome{Answer: earlier}, err
 	}
 
 	result, plan, err := t.carryOut(req)

@@ -25,6 +25,8 @@ const (
 	maxRacePause = 50 * time.Millisecond
 )
 
+var errBadTicket = wire.Errorf(wire.Invalid, "a ticket needs a client and a slot below %d", fsop.MaxSlots)
+
 // slot is one of a client's places for a change in flight.
 type slot struct {
 	client ident.Client
@@ -50,54 +52,58 @@ func (h *Host) change(ctx context.Context, from creds.Identity, c *fsop.Change, 
 // vet checks a request against its credential and its own claims, and squashes root.
 func vet(req *namespace.Request, from creds.Identity, payload []byte) error {
 	switch {
-	case req.Subject() == 0 || req.Ticket.Client == 0 || req.Ticket.Slot >= fsop.MaxSlots:
-		return wire.Errorf(wire.Invalid, "a change needs an operation, a client and a slot below %d", fsop.MaxSlots)
+	case req.Subject() == 0:
+		return wire.Errorf(wire.Invalid, "a change needs exactly one operation")
+	case !req.Ticket.Valid():
+		return errBadTicket
 	case len(payload) > fsop.MaxIO || req.Write == nil && len(payload) > 0:
 		return wire.Errorf(wire.Invalid, "only a write has a payload, of at most %d bytes", fsop.MaxIO)
 	case req.Write != nil && req.Write.Sum != chunk.Sum(payload):
 		return wire.Errorf(wire.Corrupt, "the bytes of a write changed on their way to the owner")
-	case from.Role < creds.Client && !onlySharesLock(req.Change):
+	case from.Role < creds.Client && (req.SetLock == nil || req.SetLock.Lock.Type == fsop.Exclusive):
 		return syscall.EROFS
 	}
 	if from.SquashRoot {
-		req.Squashed, req.User = req.User.UID == 0, req.User.Squashed()
+		req.User = req.User.Squashed()
 	}
 	return nil
 }
 
-func onlySharesLock(c *fsop.Change) bool {
-	others := c.Write != nil || c.Create != nil || c.Link != nil || c.Remove != nil || c.Rename != nil ||
-		c.SetAttr != nil || c.Allocate != nil || c.SetXattr != nil || c.LeaseWrites != nil
-	return !others && c.SetLock != nil && c.SetLock.Lock.Type != fsop.Exclusive
+// change may return before it has replied. While it waits for a client, it holds neither credit nor the slot.
+func (o *owner) change(ctx context.Context, req *namespace.Request, payload []byte, reply func(*fsop.Result, error)) {
+	for {
+		err := o.try(ctx, req, payload, reply)
+		if err == nil {
+			return
+		}
+		if leased, is := errors.AsType[*namespace.WriteLeasedError](err); is {
+			err = o.recall(ctx, leased.Lease)
+		} else if errors.Is(err, errPastDeadline) {
+			err = wire.AwaitWanted(ctx)
+		}
+		if err != nil {
+			reply(nil, err)
+			return
+		}
+		req.Facts = nil
+	}
 }
 
-// change may return before it has replied.
-func (o *owner) change(ctx context.Context, req *namespace.Request, payload []byte, reply func(*fsop.Result, error)) {
-	if err := cmp.Or(o.awaitOverlayRoom(ctx), o.awaitGap(ctx, req.Subject())); err != nil {
-		reply(nil, err)
-		return
-	}
-	spend, err := o.log.Admit(ctx, len(payload)+recordOverhead)
+// try either sees to the reply, or returns an error.
+func (o *owner) try(ctx context.Context, req *namespace.Request, payload []byte, reply func(*fsop.Result, error)) error {
+	spend, err := o.admit(ctx, len(payload))
 	if err != nil {
-		reply(nil, o.refusal())
-		return
+		return err
 	}
 	defer spend()
 	mine := slot{req.Ticket.Client, req.Ticket.Slot}
 	if err := o.enter(ctx, mine); err != nil {
-		reply(nil, err)
-		return
+		return err
 	}
 	answer, unsettled, err := o.carryOut(ctx, req, payload, spend)
-	if leased, is := errors.AsType[*namespace.WriteLeasedError](err); is {
-		spend() // the write-backs need credit too
+	if err != nil {
 		o.leave(mine)
-		if err := o.recall(ctx, leased.Lease); err != nil {
-			reply(nil, err)
-		} else {
-			o.change(ctx, req, payload, reply)
-		}
-		return
+		return err
 	}
 	finish := func(err error) {
 		o.leave(mine)
@@ -106,8 +112,51 @@ func (o *owner) change(ctx context.Context, req *namespace.Request, payload []by
 	if unsettled != nil {
 		o.settleLater(unsettled, finish)
 	} else {
-		finish(err)
+		finish(nil)
 	}
+	return nil
+}
+
+// admit waits until there is room for a client's record. Call spend once that has been appended or given up.
+func (o *owner) admit(ctx context.Context, payloadLength int) (spend func(), err error) {
+	if err := o.awaitOverlayRoom(ctx); err != nil {
+		return nil, err
+	}
+	if spend, err = o.log.Admit(ctx, payloadLength+recordOverhead); err != nil {
+		return nil, o.refusal()
+	}
+	return spend, nil
+}
+
+// inquire waits for a try that is at work on the slot, so what it tells is settled.
+func (o *owner) inquire(ctx context.Context, req *fsop.Inquiry) (*fsop.InquiryReply, error) {
+	if !req.Ticket.Valid() {
+		return nil, errBadTicket
+	}
+	e := &edit{}
+	if req.Withdraw {
+		spend, err := o.admit(ctx, 0)
+		if err != nil {
+			return nil, err
+		}
+		defer spend()
+		e.appended, req.Ticket.Retry = spend, true
+	}
+	mine := slot{req.Ticket.Client, req.Ticket.Slot}
+	if err := o.enter(ctx, mine); err != nil {
+		return nil, err
+	}
+	defer o.leave(mine)
+	var answer namespace.Answer
+	var answered bool
+	e.build = func(t *namespace.Txn) (err error) {
+		if answer, answered, err = t.AnswerTo(req.Ticket); err == nil && !answered && req.Withdraw {
+			answer = t.Refuse(req.Ticket, syscall.EINTR)
+		}
+		return err
+	}
+	err := o.apply(ctx, e)
+	return &fsop.InquiryReply{Made: answered, Result: answer.Result}, cmp.Or(err, answer.Err())
 }
 
 // carryOut attempts a change until it loses no race. The answer may be told only once unsettled, if any, has settled.
@@ -130,7 +179,7 @@ func (o *owner) attempt(ctx context.Context, req *namespace.Request, payload []b
 	for {
 		var outcome namespace.Outcome
 		unfinished := false
-		e := &edit{payload: payload, appended: appended}
+		e := &edit{payload: payload, appended: appended, forCaller: true}
 		if mayResize(req.Change) {
 			e.resizes = holding{req.Ticket.Client, req.Subject()}
 		}

@@ -63,6 +63,7 @@ func (o *owner) coordinate(ctx context.Context, req *namespace.Request, plan *na
 	if err == nil {
 		err = o.apply(ctx, &edit{
 			impatient: true,
+			forCaller: true,
 			build: func(t *namespace.Txn) (err error) {
 				answer, err = t.Decide(req, plan, decision)
 				return err

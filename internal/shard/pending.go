@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/shoal-fs/shoal/internal/chunk"
+	"github.com/shoal-fs/shoal/internal/clock"
 	"github.com/shoal-fs/shoal/internal/fsop"
 	"github.com/shoal-fs/shoal/internal/ident"
 	"github.com/shoal-fs/shoal/internal/lease"
@@ -15,6 +16,7 @@ import (
 // become visible in any order, so one slow holder delays only what it holds.
 type change struct {
 	pos      ident.Pos
+	logged   clock.Instant
 	images   []image // of the observable keys
 	outdated []fsop.Key
 	emptied  []chunk.Object
@@ -42,6 +44,8 @@ type pendingSet struct {
 	changes  []*change // in order of position
 	keys     map[string]hidden
 	outdated map[fsop.Key]int // nothing is granted on these
+	// dueBy is set by the read that holds the owner's mu. A change logged by then may have outlasted its call.
+	dueBy clock.Instant
 }
 
 func newPendingSet() pendingSet {
@@ -110,6 +114,24 @@ func firstHidden(changes []*change) <-chan struct{} {
 	return nil
 }
 
+// overdueError means that a read may be later than a change's call, so the old value will not do.
+type overdueError struct{ visible <-chan struct{} }
+
+func (*overdueError) Error() string { return "a change has been hidden for a lease term" }
+
+// overdue fails if a read must wait for a change to the key.
+func (p *pendingSet) overdue(key string) error {
+	for i, c := range p.changes {
+		if c.logged > p.dueBy || !RuleOverdue.Kept() {
+			break
+		}
+		if slices.ContainsFunc(c.images, func(im image) bool { return im.key == key }) {
+			return &overdueError{firstHidden(p.changes[i : i+1])}
+		}
+	}
+	return nil
+}
+
 // visibleThrough returns the position up to which every record is visible. The caller holds o.mu.
 func (o *owner) visibleThrough() ident.Pos {
 	if len(o.pending.changes) > 0 {
@@ -123,7 +145,7 @@ type visibleMap owner
 
 func (m *visibleMap) Get(key string) ([]byte, error) {
 	if h, ok := m.pending.keys[key]; ok && RuleHidden.Kept() {
-		return h.value, nil
+		return h.value, m.pending.overdue(key)
 	}
 	return m.store.Get(key)
 }
@@ -132,6 +154,9 @@ func (m *visibleMap) Scan(from, to string, fn func(key string, value []byte) boo
 	var overrides []string
 	for key := range m.pending.keys {
 		if from <= key && key < to {
+			if err := m.pending.overdue(key); err != nil {
+				return err
+			}
 			overrides = append(overrides, key)
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/shoal-fs/shoal/internal/clock"
 	"github.com/shoal-fs/shoal/internal/fsop"
 	"github.com/shoal-fs/shoal/internal/lease"
 	"github.com/shoal-fs/shoal/internal/namespace"
@@ -25,6 +26,8 @@ type edit struct {
 	shown func()
 	// impatient makes a hold an error. A transaction that has holds of its own must not wait for another's.
 	impatient bool
+	// forCaller means that the record is a client's change, which is logged only while its call is wanted.
+	forCaller bool
 	// detach, which build may set, has apply return as soon as the record is on its way, unless it revokes leases.
 	// The caller must then settle the change that is left in unsettled.
 	detach    bool
@@ -41,7 +44,7 @@ func (o *owner) apply(ctx context.Context, e *edit) error {
 	for {
 		c := &change{}
 		o.mu.Lock()
-		err := o.build(e, c)
+		err := o.build(ctx, e, c)
 		if c.pos != 0 {
 			o.mu.Unlock()
 			o.log.Send()
@@ -66,10 +69,13 @@ func (o *owner) apply(ctx context.Context, e *edit) error {
 	}
 }
 
-var errPaused = errors.New("the shard is about to be handed off")
+var (
+	errPaused       = errors.New("the shard is about to be handed off")
+	errPastDeadline = errors.New("the caller may have given the change up")
+)
 
 // build runs an edit, and appends its record if it has one. The caller holds o.mu.
-func (o *owner) build(e *edit, c *change) error {
+func (o *owner) build(ctx context.Context, e *edit, c *change) error {
 	switch {
 	case o.gone():
 		return o.refusal()
@@ -95,6 +101,9 @@ func (o *owner) build(e *edit, c *change) error {
 			}
 			before = append(before, value)
 		}
+	}
+	if c.logged = o.host.Clock.Now(); e.forCaller && !wire.Wanted(ctx) && RuleWanted.Kept() {
+		return errPastDeadline
 	}
 
 	o.last++
@@ -207,6 +216,9 @@ func (o *owner) unlockAndClear(ctx context.Context, err error) (again bool, _ er
 		o.mu.Unlock()
 		wire.WillWait(ctx)
 		err = obstacle.Load(ctx)
+	case *overdueError:
+		o.mu.Unlock()
+		err = o.await(ctx, obstacle.visible)
 	case *namespace.HeldError:
 		o.transactions.wanted[obstacle.Key]++
 		o.mu.Unlock()
@@ -233,6 +245,7 @@ func (o *owner) mayReply() bool {
 func (o *owner) view(ctx context.Context, read func(namespace.View) error) error {
 	for arrived := o.host.Clock.Now(); ; {
 		o.mu.Lock()
+		o.pending.dueBy = arrived.Add(-clock.LeaseTerm)
 		o.lateRead = o.host.Clock.Now().Sub(arrived) > lateAfter
 		if o.gone() {
 			o.mu.Unlock()

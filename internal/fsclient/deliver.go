@@ -1,0 +1,174 @@
+package fsclient
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/shoal-fs/shoal/internal/clock"
+	"github.com/shoal-fs/shoal/internal/fsop"
+	"github.com/shoal-fs/shoal/internal/rule"
+	"github.com/shoal-fs/shoal/internal/wire"
+)
+
+// RuleSeeOut keeps a change from taking effect after its call has ended.
+var RuleSeeOut = rule.Declare("a call whose change has no answer withdraws it, or waits until it is over")
+
+const (
+	// inquireEvery keeps the outcome of a change that waits for room known, however long that takes.
+	inquireEvery = fsop.KeepRepliesFor / 4
+	// largestResent is the payload that costs less to send in vain than to ask first whether an owner is there.
+	largestResent = 16 << 10
+)
+
+var errOutcomeUnknown = errors.New("a change went unanswered for so long that its outcome is unknown")
+
+// delivery is one change, from its ticket to its answer.
+type delivery struct {
+	client *Client
+	change *fsop.Change
+	// overAt is when no try that has ended without an answer can still take effect. It is zero if there is none.
+	overAt clock.Instant
+	ended  atomic.Bool
+
+	mu       sync.Mutex
+	unmadeAt clock.Instant // when the change was last known not to have been made
+}
+
+// deliver sends a change until it has an answer, or has been given up and is over.
+func (c *Client) deliver(ctx context.Context, change *fsop.Change, payload []byte) (fsop.Result, error) {
+	d := &delivery{client: c, change: change, unmadeAt: c.clock.Now()}
+	if change.Ticket.Retry { // an earlier process has sent it
+		d.doubt()
+	}
+	first := fsop.Inquiry{Shard: change.Subject().Shard(), Ticket: change.Ticket}
+	defer time.AfterFunc(inquireEvery, func() { d.keepInquiring(first) }).Stop()
+	defer d.ended.Store(true)
+
+	result, err := d.send(ctx, payload)
+	if err == nil || d.overAt == 0 || !RuleSeeOut.Kept() {
+		return result, err
+	}
+	if result, made := d.withdraw(); made {
+		return result, nil
+	}
+	return fsop.Result{}, err
+}
+
+func (d *delivery) doubt() {
+	d.change.Ticket.Retry, d.overAt = true, d.client.clock.Now().Add(fsop.OverAfter)
+}
+
+func (d *delivery) send(ctx context.Context, payload []byte) (fsop.Result, error) {
+	c, ticket, shard := d.client, &d.change.Ticket, d.change.Subject().Shard()
+	for {
+		var result *fsop.Result
+		var sent clock.Instant
+		tries := 0
+		err := c.toOwner(ctx, shard, func(ctx context.Context, addr string) (err error) {
+			sent, result = c.clock.Now(), nil
+			if tries++; tries > 2 && len(payload) > largestResent {
+				result, err = d.inquire(ctx, addr, &fsop.Inquiry{Shard: shard, Ticket: *ticket})
+			}
+			if result == nil && err == nil {
+				result, err = d.try(ctx, addr, payload, sent)
+			}
+			if wire.Is(err, wire.Posix) { // a refusal binds every try
+				d.overAt = 0
+			}
+			return err
+		})
+		switch {
+		case err != nil:
+			return fsop.Result{}, err
+		case !result.Forgotten:
+			return *result, nil
+		case !d.learnUnmade(sent, ticket.Retry):
+			return fsop.Result{}, c.errno(ctx, errOutcomeUnknown)
+		}
+		ticket.Since = result.Pos
+	}
+}
+
+func (d *delivery) try(ctx context.Context, addr string, payload []byte, now clock.Instant) (*fsop.Result, error) {
+	method := fsop.Apply
+	if write := d.change.Write; write != nil && write.Grant != 0 {
+		method = fsop.WriteBack
+	} else if write != nil {
+		method = fsop.ApplyWrite
+	}
+	if !d.change.Ticket.Retry {
+		d.learnUnmade(now, false)
+	}
+	result, _, err := method.Call(ctx, d.client.wire, addr, d.change, payload)
+	if err != nil && !wire.Unsent(err) && !wire.Is(err, wire.Denied) {
+		d.doubt()
+	}
+	return result, err
+}
+
+// learnUnmade takes in that the change had no answer at some moment after asked. If the shard may have forgotten
+// answers, that shows something only while this one's would still be kept.
+func (d *delivery) learnUnmade(asked clock.Instant, forgotten bool) (known bool) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if known = !forgotten || d.client.clock.Now().Sub(d.unmadeAt) < fsop.KeepRepliesFor; known {
+		d.unmadeAt = max(d.unmadeAt, asked)
+	}
+	return known
+}
+
+// inquire returns the change's result, or nil if it has none.
+func (d *delivery) inquire(ctx context.Context, addr string, inquiry *fsop.Inquiry) (*fsop.Result, error) {
+	asked := d.client.clock.Now()
+	reply, _, err := fsop.Inquire.Call(ctx, d.client.wire, addr, inquiry)
+	switch {
+	case err != nil:
+		return nil, err
+	case reply.Made:
+		return &reply.Result, nil
+	}
+	d.learnUnmade(asked, reply.Result.Forgotten)
+	return nil, nil
+}
+
+// inquireOfOwner is inquire wherever the shard is. A refusal of the change counts as an answer.
+func (d *delivery) inquireOfOwner(ctx context.Context, inquiry fsop.Inquiry) (result *fsop.Result, answered bool) {
+	err := d.client.router.Do(ctx, inquiry.Shard, func(ctx context.Context, addr string) (err error) {
+		result, err = d.inquire(ctx, addr, &inquiry)
+		return err
+	})
+	return result, err == nil || wire.Is(err, wire.Posix)
+}
+
+func (d *delivery) keepInquiring(inquiry fsop.Inquiry) {
+	for life := d.client.life; !d.ended.Load() && life.Err() == nil; {
+		ctx, cancel := context.WithTimeout(life, inquireEvery)
+		d.inquireOfOwner(ctx, inquiry)
+		<-ctx.Done()
+		cancel()
+	}
+}
+
+// withdraw returns once the change has either happened or never will, and reports whether it is known to have.
+// A lock is followed up for as long as the client lives, since the client must know which locks it holds.
+func (d *delivery) withdraw() (_ fsop.Result, made bool) {
+	c, isLock := d.client, d.change.SetLock != nil
+	ctx := c.life
+	if !isLock {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, d.overAt.Sub(c.clock.Now()))
+		defer cancel()
+	}
+	result, answered := d.inquireOfOwner(ctx, fsop.Inquiry{Shard: d.change.Subject().Shard(), Ticket: d.change.Ticket, Withdraw: true})
+	if result != nil {
+		return *result, true
+	}
+	// A closed client's locks lapse, and nothing is done under them.
+	for !answered && !isLock && c.clock.Now() < d.overAt {
+		time.Sleep(d.overAt.Sub(c.clock.Now()))
+	}
+	return fsop.Result{}, false
+}
