@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"math"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -12,7 +11,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/dustin/go-humanize"
+	"github.com/shoal-fs/shoal/internal/bytesize"
 )
 
 // byteSize is a flag such as 256MiB.
@@ -28,9 +27,9 @@ func (b *byteSize) String() string {
 }
 
 func (b *byteSize) Set(text string) error {
-	bytes, err := humanize.ParseBytes(text)
-	if err != nil || bytes > math.MaxInt64/2 {
-		return errors.New("write a size such as 256MiB")
+	bytes, err := bytesize.Parse(text)
+	if err != nil {
+		return err
 	}
 	*b = byteSize(bytes)
 	return nil

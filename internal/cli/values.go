@@ -3,11 +3,12 @@ package cli
 import (
 	"errors"
 	"fmt"
-	"math"
 	"strings"
 	"time"
 
 	"github.com/dustin/go-humanize"
+
+	"github.com/shoal-fs/shoal/internal/bytesize"
 )
 
 // size is a flag that counts bytes.
@@ -17,9 +18,9 @@ func (s *size) Type() string   { return "size" }
 func (s *size) String() string { return formatSize(int64(*s)) }
 
 func (s *size) Set(text string) error {
-	bytes, err := humanize.ParseBytes(text)
-	if err != nil || bytes == 0 || bytes > math.MaxInt64 {
-		return errors.New("write a size above zero, such as 256MiB or 4GiB")
+	bytes, err := bytesize.ParseCapacity(text)
+	if err != nil {
+		return err
 	}
 	*s = size(bytes)
 	return nil

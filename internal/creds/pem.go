@@ -1,6 +1,7 @@
 package creds
 
 import (
+	"bytes"
 	"crypto/ed25519"
 	"crypto/x509"
 	"encoding/pem"
@@ -8,6 +9,9 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
 )
 
 const (
@@ -30,6 +34,12 @@ func encodeBundle(key ed25519.PrivateKey, chain ...*x509.Certificate) []byte {
 
 // decodeBundle returns a key and at least one certificate, the first of which is the key's.
 func decodeBundle(data []byte) (key ed25519.PrivateKey, chain []*x509.Certificate, err error) {
+	if data, _, err = transform.Bytes(unicode.BOMOverride(transform.Nop), data); err != nil {
+		return nil, nil, err
+	}
+	if begun, read := bytes.Count(data, []byte("-----BEGIN")), countBlocks(data); read < begun {
+		return nil, nil, fmt.Errorf("%d of its %d PEM blocks cannot be read: copy the file again, with its lines as they were", begun-read, begun)
+	}
 	for block, rest := pem.Decode(data); block != nil; block, rest = pem.Decode(rest) {
 		switch block.Type {
 		case certificateBlock:
@@ -53,6 +63,14 @@ func decodeBundle(data []byte) (key ed25519.PrivateKey, chain []*x509.Certificat
 		return nil, nil, errors.New("the private key does not belong to the certificate")
 	}
 	return key, chain, nil
+}
+
+// countBlocks counts those that pem.Decode does not pass over in silence.
+func countBlocks(data []byte) (count int) {
+	for block, rest := pem.Decode(data); block != nil; block, rest = pem.Decode(rest) {
+		count++
+	}
+	return count
 }
 
 func load[T any](what, path string, parse func([]byte) (*T, error)) (*T, error) {

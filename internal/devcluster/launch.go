@@ -83,7 +83,7 @@ func (p process) start(ctx context.Context, s *state) error {
 // prepare readies the process's folders and returns its arguments.
 func (p process) prepare(s *state) ([]string, error) {
 	c, o := p.cluster, s.Options
-	size := func(bytes int64) string { return strconv.FormatInt(bytes, 10) }
+	size := func(bytes int64) string { return strconv.FormatInt(bytes, 10) + "B" }
 	switch p.kind {
 	case nodeKind:
 		access, err := c.bucketAccess(s)
