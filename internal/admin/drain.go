@@ -18,9 +18,9 @@ type DrainProgress struct {
 	Waiting string
 }
 
-// Drain empties the nodes, and returns nil only when the configuration no longer names their volumes, so that they
-// are safe to terminate. Name all that are to leave in one call, and no shard moves twice. It refuses a step that
-// would leave one zone. If ctx ends the drain goes on, until Undrain. progress may be nil.
+// Drain empties the nodes, and returns nil only when the configuration has neither their names nor their volumes, so that
+// their machines are safe to terminate. Name all that are to leave in one call, and no shard moves twice. It refuses a step
+// that would leave one zone. If ctx ends the drain goes on, until Undrain. progress may be nil.
 func (c *Cluster) Drain(ctx context.Context, progress func(DrainProgress), names ...ident.NodeName) error {
 	var now DrainProgress
 	show := func(waiting string) {
@@ -28,17 +28,17 @@ func (c *Cluster) Drain(ctx context.Context, progress func(DrainProgress), names
 			progress(now)
 		}
 	}
-	// The nodes are followed by volume, since a name may pass to a new node once the old one has gone. The names are
-	// looked up before the request, and again in the first epoch that is sure to hold it.
+	// Whoever terminates a machine goes by its name, so each volume that has one of the names meanwhile is followed. Its boot
+	// tells a drain that was undone from a node that has joined anew.
 	boots := map[ident.Volume]ident.Boot{} // as last seen
-	asked, resolved := false, false
+	asked := false
 	return c.watch(ctx, show, func(s *sight) (bool, error) {
-		for _, n := range s.Nodes {
-			if !resolved && slices.Contains(names, n.Name) {
-				boots[n.Volume] = n.Boot
+		if !asked {
+			for _, n := range s.Nodes {
+				if slices.Contains(names, n.Name) {
+					boots[n.Volume] = n.Boot
+				}
 			}
-		}
-		if resolved = asked; !asked {
 			err := c.ask(ctx, &planner.Request{Drain: names})
 			asked = err == nil
 			return false, err
@@ -48,11 +48,11 @@ func (c *Cluster) Drain(ctx context.Context, progress func(DrainProgress), names
 		for _, n := range s.Nodes {
 			boot, followed := boots[n.Volume]
 			switch {
-			case !followed:
+			case !followed && !slices.Contains(names, n.Name):
 				continue
-			case !n.Departing() && n.Boot == boot:
+			case !n.Departing() && n.Boot == boot && n.Former == "":
 				return true, fmt.Errorf("the drain of node %s was undone: it is not safe to terminate", n.Name)
-			case !n.Departing(): // it left, was started again, and has joined anew
+			case !n.Departing(): // it has joined anew, with its old disk or another
 				if err := c.ask(ctx, &planner.Request{Drain: []ident.NodeName{n.Name}}); err != nil {
 					return false, err
 				}

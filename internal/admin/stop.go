@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/shoal-fs/shoal/internal/config"
+	"github.com/shoal-fs/shoal/internal/ident"
 	"github.com/shoal-fs/shoal/internal/planner"
 )
 
@@ -26,7 +27,12 @@ func (c *Cluster) Stop(ctx context.Context, progress func(Progress)) error {
 	})
 }
 
-// Resume gives up a stop that has not finished.
+// Expect must succeed before the nodes' machines are started by a program, so that one that is still booting cannot undo a stop.
+func (c *Cluster) Expect(ctx context.Context, names ...ident.NodeName) error {
+	return c.ask(ctx, &planner.Request{Expect: names})
+}
+
+// Resume gives up a stop that has not finished. After one that has, it lets the nodes that were booting start the cluster.
 func (c *Cluster) Resume(ctx context.Context) error {
 	if err := c.ask(ctx, &planner.Request{Resume: true}); err != nil {
 		return fmt.Errorf("giving up the stop: %w", err)

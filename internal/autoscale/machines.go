@@ -32,6 +32,8 @@ type Machines struct {
 	Prefix      string
 	Zones       []ident.Zone
 	Start, Stop Hook
+	// Expect, if set, must succeed before Start is called for the nodes.
+	Expect func(ctx context.Context, names ...ident.NodeName) error
 	// Drain returns nil only once the nodes are safe to terminate.
 	Drain func(ctx context.Context, names ...ident.NodeName) error
 	// JoinPatience is how long a node may be starting or down before Start is called for it again.
@@ -44,6 +46,13 @@ type Machines struct {
 
 func (m *Machines) name(number int) ident.NodeName {
 	return ident.NodeName(m.Prefix + strconv.Itoa(number))
+}
+
+func (m *Machines) names(numbers []int) (names []ident.NodeName) {
+	for _, number := range numbers {
+		names = append(names, m.name(number))
+	}
+	return names
 }
 
 func (m *Machines) nodes(status *admin.Status) map[int]admin.NodeStatus {
@@ -66,7 +75,7 @@ func (m *Machines) Size(status *admin.Status) (size int) {
 	return size
 }
 
-// Resize implements Fleet. It calls Stop only for a node that it has itself seen drained.
+// Resize implements Fleet. It calls Stop only for a name that it has just seen drained.
 func (m *Machines) Resize(ctx context.Context, status *admin.Status, size int) error {
 	if m.startDue == nil {
 		m.startDue, m.stopDue = map[int]time.Time{}, map[int]time.Time{}
@@ -77,7 +86,7 @@ func (m *Machines) Resize(ctx context.Context, status *admin.Status, size int) e
 		_, back := nodes[number]
 		return back || number < size
 	})
-	return errors.Join(m.startMissing(ctx, nodes, size), m.drainSurplus(ctx, nodes, size), m.stopDrained(ctx))
+	return errors.Join(m.startMissing(ctx, nodes, size), m.stopSurplus(ctx, nodes, size))
 }
 
 func (m *Machines) startMissing(ctx context.Context, nodes map[int]admin.NodeStatus, size int) error {
@@ -94,6 +103,11 @@ func (m *Machines) startMissing(ctx context.Context, nodes map[int]admin.NodeSta
 			m.startDue[number] = time.Now()
 		}
 	}
+	if due := dueNow(m.startDue); len(due) > 0 && m.Expect != nil {
+		if err := m.Expect(ctx, m.names(due)...); err != nil {
+			return fmt.Errorf("announcing the nodes to be started: %w", err)
+		}
+	}
 	started, err := m.runDue(ctx, "start", m.Start, m.startDue)
 	for _, number := range started {
 		m.startDue[number] = time.Now().Add(m.JoinPatience)
@@ -101,27 +115,21 @@ func (m *Machines) startMissing(ctx context.Context, nodes map[int]admin.NodeSta
 	return err
 }
 
-func (m *Machines) drainSurplus(ctx context.Context, nodes map[int]admin.NodeStatus, size int) error {
+// stopSurplus also drains those again whose Stop has failed, since they may have come back.
+func (m *Machines) stopSurplus(ctx context.Context, nodes map[int]admin.NodeStatus, size int) error {
 	surplus := slices.DeleteFunc(slices.Sorted(maps.Keys(nodes)), func(number int) bool { return number < size })
-	if len(surplus) == 0 {
+	if len(surplus) > 0 {
+		m.Log.Info("draining", "nodes", m.names(surplus))
+	} else if len(dueNow(m.stopDue)) == 0 {
 		return nil
 	}
-	var names []ident.NodeName
-	for _, number := range surplus {
-		names = append(names, m.name(number))
-	}
-	m.Log.Info("draining", "nodes", names)
-	if err := m.Drain(ctx, names...); err != nil {
+	if err := m.Drain(ctx, m.names(slices.Concat(surplus, slices.Sorted(maps.Keys(m.stopDue))))...); err != nil {
 		return fmt.Errorf("drain: %w", err)
 	}
 	for _, number := range surplus {
 		m.stopDue[number] = time.Now()
 	}
-	return nil
-}
-
-// stopDrained goes on after ctx has ended, since no later run would know of these machines.
-func (m *Machines) stopDrained(ctx context.Context) error {
+	// This goes on after ctx has ended, since no later run would know of these machines.
 	stopped, err := m.runDue(context.WithoutCancel(ctx), "stop", m.Stop, m.stopDue)
 	for _, number := range stopped {
 		delete(m.stopDue, number)
@@ -129,11 +137,15 @@ func (m *Machines) stopDrained(ctx context.Context) error {
 	return err
 }
 
+func dueNow(due map[int]time.Time) []int {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(due)), func(number int) bool { return time.Now().Before(due[number]) })
+}
+
 // runDue runs a hook for all that are due at once, and returns those for which it succeeded. The others are put off.
 func (m *Machines) runDue(ctx context.Context, verb string, hook Hook, due map[int]time.Time) (done []int, err error) {
 	ctx, cancel := context.WithTimeout(ctx, hookTimeout)
 	defer cancel()
-	numbers := slices.DeleteFunc(slices.Sorted(maps.Keys(due)), func(number int) bool { return time.Now().Before(due[number]) })
+	numbers := dueNow(due)
 	failures := make([]error, len(numbers))
 	var hooks sync.WaitGroup
 	for i, number := range numbers {

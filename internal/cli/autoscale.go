@@ -78,7 +78,7 @@ drained. A local cluster needs neither command. Run one autoscaler for a cluster
 			defer cluster.Client.Close()
 			machines.Start, machines.Stop, machines.Log = shellHook(start), shellHook(stop), o.Log
 			machines.Drain = func(ctx context.Context, names ...ident.NodeName) error { return cluster.Drain(ctx, nil, names...) }
-			o.Status, o.Fleet = cluster.Status, &machines
+			o.Status, o.Fleet, machines.Expect = cluster.Status, &machines, cluster.Expect
 			return autoscale.Run(cmd.Context(), o)
 		},
 	}

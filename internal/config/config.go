@@ -49,6 +49,9 @@ type Config struct {
 	Bereft []ident.NodeName
 	// Evicted holds the clients that nodes must refuse, as in wire.Server.SetEvicted.
 	Evicted []string
+	// Booting names the nodes whose machines may be on their way up, since they have been started or were down at a
+	// stop, until they join. None of them undoes a clean stop.
+	Booting []ident.NodeName
 }
 
 // WriteID tells one attempt to write an epoch from every other.
@@ -202,6 +205,7 @@ func (c *Config) Clone() *Config {
 	clone.Left = slices.Clone(c.Left)
 	clone.Bereft = slices.Clone(c.Bereft)
 	clone.Evicted = slices.Clone(c.Evicted)
+	clone.Booting = slices.Clone(c.Booting)
 	clone.Writes = slices.Clone(c.Writes)
 	clone.Changed = slices.Clone(c.Changed)
 	clone.Shards = slices.Clone(c.Shards)

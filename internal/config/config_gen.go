@@ -15,8 +15,8 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *Config) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 16
-	o = append(o, 0xdc, 0x0, 0x10)
+	// array header, size 17
+	o = append(o, 0xdc, 0x0, 0x11)
 	o, err = z.Cluster.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Cluster")
@@ -110,6 +110,14 @@ func (z *Config) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Evicted)))
 	for za0010 := range z.Evicted {
 		o = msgp.AppendString(o, z.Evicted[za0010])
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Booting)))
+	for za0011 := range z.Booting {
+		o, err = z.Booting[za0011].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Booting", za0011)
+			return
+		}
 	}
 	return
 }
@@ -429,6 +437,31 @@ func (z *Config) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0014 uint32
+		zb0014, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Booting")
+			return
+		}
+		if zb0014 > z9d1b60cdlimitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Booting) >= int(zb0014) {
+			z.Booting = (z.Booting)[:zb0014]
+		} else {
+			z.Booting = make([]ident.NodeName, zb0014)
+		}
+		for za0011 := range z.Booting {
+			bts, err = z.Booting[za0011].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Booting", za0011)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -474,6 +507,10 @@ func (z *Config) Msgsize() (s int) {
 	s += msgp.ArrayHeaderSize
 	for za0010 := range z.Evicted {
 		s += msgp.StringPrefixSize + len(z.Evicted[za0010])
+	}
+	s += msgp.ArrayHeaderSize
+	for za0011 := range z.Booting {
+		s += z.Booting[za0011].Msgsize()
 	}
 	return
 }

@@ -39,12 +39,14 @@ type Request struct {
 	Drain   []ident.NodeName
 	Undrain []ident.NodeName
 	Stop    bool
-	Resume  bool     // give up a stop
+	Resume  bool     // give up a stop, or let any node undo one that has finished
 	Revoke  []uint64 // serials of credentials
 	// Restart has the node hand off its shards and keep its volume.
 	Restart ident.NodeName
 	Evict   []string
 	Admit   []string // undoes Evict
+	// Expect names nodes whose machines are about to be started. It is refused unless the cluster is to go on running.
+	Expect []ident.NodeName
 }
 
 // Join announces a boot.
@@ -71,12 +73,17 @@ func (r *Request) Apply(draft *config.Config) (changed bool, err error) {
 		return drain(draft, []ident.NodeName{r.Restart}, true)
 	case len(r.Evict)+len(r.Admit) > 0:
 		return evict(draft, r.Evict, r.Admit)
+	case len(r.Expect) > 0:
+		return expect(draft, r.Expect)
+	case r.Resume && draft.Run == config.Stopped:
+		changed, draft.Booting = len(draft.Booting) > 0, nil
+		return changed, nil
 	case len(r.Undrain) > 0:
 		return undrain(draft, r.Undrain)
 	case r.Stop && draft.Run == config.Running:
 		draft.Run = config.Settling
 		return true, nil
-	case r.Resume && draft.Run != config.Running && draft.Run != config.Stopped:
+	case r.Resume && draft.Run != config.Running:
 		draft.Run = config.Running
 		return true, nil
 	}
@@ -143,7 +150,7 @@ func (j *Join) apply(draft *config.Config) (bool, error) {
 	if err := j.Check(draft); err != nil {
 		return false, err
 	}
-	if draft.Run == config.Stopped && draft.Epoch-1 > j.Seen {
+	if draft.Run == config.Stopped && draft.Epoch-1 > j.Seen || Belated(draft, j.Name) {
 		return false, ErrOutdated // only a process that has seen the stop may undo it
 	}
 	// A node that starts means that somebody wants the cluster to run. Whoever still wants it to stop asks again.
@@ -165,7 +172,26 @@ func (j *Join) apply(draft *config.Config) (bool, error) {
 	}
 	own := func(name ident.NodeName) bool { return name == j.Name }
 	draft.Left, draft.Bereft = slices.DeleteFunc(draft.Left, own), slices.DeleteFunc(draft.Bereft, own)
+	draft.Booting = slices.DeleteFunc(draft.Booting, own)
 	return true, nil
+}
+
+// Belated reports whether a node must wait for another to start the file system again. Its machine was started before the
+// stop, so nobody has asked for that, and the operator may be deleting the journals.
+func Belated(c *config.Config, name ident.NodeName) bool {
+	return c.Run == config.Stopped && slices.Contains(c.Booting, name)
+}
+
+func expect(draft *config.Config, names []ident.NodeName) (changed bool, err error) {
+	if draft.Run != config.Running {
+		return false, fmt.Errorf("the cluster is %v, and a node that starts would undo its stop", draft.Run)
+	}
+	for _, name := range names {
+		if !slices.Contains(draft.Booting, name) {
+			draft.Booting, changed = append(draft.Booting[max(0, len(draft.Booting)-maxNodes+1):], name), true
+		}
+	}
+	return changed, nil
 }
 
 // Restore starts a cleanly stopped file system again, from the checkpoints of its stop. Positions carry on from

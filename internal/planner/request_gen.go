@@ -137,8 +137,8 @@ func (z *Join) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 10
+	o = append(o, 0x9a)
 	if z.Join == nil {
 		o = msgp.AppendNil(o)
 	} else {
@@ -182,6 +182,14 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Admit)))
 	for za0005 := range z.Admit {
 		o = msgp.AppendString(o, z.Admit[za0005])
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Expect)))
+	for za0006 := range z.Expect {
+		o, err = z.Expect[za0006].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Expect", za0006)
+			return
+		}
 	}
 	return
 }
@@ -363,6 +371,31 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0007 uint32
+		zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Expect")
+			return
+		}
+		if zb0007 > za023cff4limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Expect) >= int(zb0007) {
+			z.Expect = (z.Expect)[:zb0007]
+		} else {
+			z.Expect = make([]ident.NodeName, zb0007)
+		}
+		for za0006 := range z.Expect {
+			bts, err = z.Expect[za0006].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Expect", za0006)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -398,6 +431,10 @@ func (z *Request) Msgsize() (s int) {
 	s += msgp.ArrayHeaderSize
 	for za0005 := range z.Admit {
 		s += msgp.StringPrefixSize + len(z.Admit[za0005])
+	}
+	s += msgp.ArrayHeaderSize
+	for za0006 := range z.Expect {
+		s += z.Expect[za0006].Msgsize()
 	}
 	return
 }

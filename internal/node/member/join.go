@@ -29,9 +29,20 @@ var ErrUndrained = errors.New("the drain was undone, so the node stays in servic
 // Join returns once the configuration names this boot. It waits out a bucket or peers that do not answer.
 func (m *Member) Join(ctx context.Context) error {
 	for {
-		c := m.Config()
+		stored, replaced := m.current()
+		c := stored.Config
 		if c.NodeByBoot(m.o.Boot) != nil {
 			return nil
+		}
+		if planner.Belated(c, m.o.Name) {
+			m.o.Log.Warn("the cluster was stopped while this node was starting or down, so it waits: " +
+				"to bring the cluster back, start one of the nodes that were running, or run `shoal stop --undo`")
+			select {
+			case <-replaced:
+				continue
+			case <-ctx.Done():
+				return context.Cause(ctx)
+			}
 		}
 		join := &planner.Join{
 			Name: m.o.Name, Zone: m.o.Zone, Addr: m.o.Addr, Volume: m.o.Volume, Boot: m.o.Boot,
