@@ -273,16 +273,13 @@ func (c *Cluster) Router(ctx context.Context) (*route.Router, error) {
 	return route.NewRouter(route.Options{Client: c.Client, Seeds: c.addrs(), Random: ident.NewRandom()}), nil
 }
 
-// RequireSilence fails if any node that the bucket knows of answers.
-func (c *Cluster) RequireSilence(ctx context.Context) (err error) {
+// AnyRunning reports whether any node that the bucket knows of answers.
+func (c *Cluster) AnyRunning(ctx context.Context) (_ bool, err error) {
 	if c.known, err = storeIn(c.Bucket).Load(ctx); err != nil {
-		return err
+		return false, err
 	}
-	addr, err := c.findNode(ctx, c.addrs())
-	if err == nil {
-		return fmt.Errorf("a node is running at %s: end every node first", addr)
-	} else if errors.Is(err, ErrNoNode) {
-		return context.Cause(ctx)
+	if _, err = c.findNode(ctx, c.addrs()); errors.Is(err, ErrNoNode) {
+		return false, context.Cause(ctx)
 	}
-	return err
+	return err == nil, err
 }

@@ -29,6 +29,9 @@ func (s *sight) problems(health planner.Health) (problems []string) {
 		return problems
 	}
 	zones := s.answeringZones()
+	if loss := s.loss(); loss != "" {
+		say("%s", loss)
+	}
 	if obstacle := s.standstill(); obstacle != "" {
 		say("%s", obstacle)
 	}
@@ -73,13 +76,26 @@ func (s *sight) problems(health planner.Health) (problems []string) {
 	}
 	if len(zones) == 2 {
 		say("nodes answer only in zones %s and %s, so the loss of either would stop service: start a node in a third zone", zones[0], zones[1])
-	} else if health.UnderReplicated > 0 && len(zones) > 2 {
+	} else if health.UnderReplicated > 0 && len(zones) > 2 && health.Unserved == 0 {
 		say("%d shards lack a copy in one of three zones; this mends itself", health.UnderReplicated)
 	}
 	if s.Run != config.Running {
 		say("the cluster is being stopped, and is now %v", s.Run)
 	}
 	return problems
+}
+
+// loss says if the volumes that were declared lost have left shards that cannot recover.
+func (s *sight) loss() string {
+	stranded := s.StrandedShards()
+	switch {
+	case len(stranded) == 0:
+		return ""
+	case slices.ContainsFunc(stranded, func(shard ident.Shard) bool { return s.Shards[shard].Salvage == 0 }):
+		return fmt.Sprintf("%d shards have lost too many journals to recover, and perhaps acknowledged changes with them: "+
+			"`shoal salvage` says what can be kept, and brings them back", len(stranded))
+	}
+	return fmt.Sprintf("%d shards are being salvaged: if `shoal salvage` no longer runs, repeat it", len(stranded))
 }
 
 // cutFrom names the nodes that say that they cannot hear one, or that it cannot hear.
@@ -151,7 +167,7 @@ func (s *sight) standstill() string {
 	case len(s.Nodes) == 0:
 		return "no node has joined: start nodes in three zones with `shoal node run`"
 	case s.blind != nil:
-		return s.blind.Error() + ": start the nodes again with their journal folders"
+		return s.blind.Error() + ": start the nodes again with their journal folders, or if those are gone, see `shoal salvage --help`"
 	case len(zones) == 1:
 		return fmt.Sprintf("nodes answer only in zone %s, and service needs two zones: start or reconnect a node in another zone", zones[0])
 	}
@@ -200,7 +216,7 @@ func (s *sight) waits() []string {
 
 // obstacle is the likeliest reason for a drain, flush or stop to be slow.
 func (s *sight) obstacle() string {
-	if obstacle := s.standstill(); obstacle != "" {
+	if obstacle := cmp.Or(s.loss(), s.standstill()); obstacle != "" {
 		return obstacle
 	}
 	if waits := s.shardWaits(); len(waits) > 0 {

@@ -15,7 +15,7 @@ import (
 )
 
 // DefaultShards is how many shards a file system has unless its format says otherwise.
-const DefaultShards = 1024
+const DefaultShards = config.DefaultShards
 
 // ErrNotStopped means that the journals hold changes that the bucket may lack.
 var ErrNotStopped = errors.New("the file system was not stopped cleanly, so the bucket alone holds an older state " +

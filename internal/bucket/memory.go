@@ -40,6 +40,7 @@ type MemoryOptions struct {
 // MemoryStats counts the requests that a Memory has been sent, failed ones included, and what it holds.
 type MemoryStats struct {
 	Puts, Gets, Deletes, Lists, Throttled int
+	ConditionalPuts                       int // of the Puts
 	Objects                               int
 	Bytes                                 int64
 }
@@ -102,6 +103,11 @@ func (m *Memory) Stats() MemoryStats {
 func (m *Memory) Put(ctx context.Context, key string, data []byte, only Condition) (ETag, error) {
 	data = bytes.Clone(data)
 	etag := new(ETag)
+	if only != (Condition{}) {
+		m.mu.Lock()
+		m.stats.ConditionalPuts++
+		m.mu.Unlock()
+	}
 	err := m.request(ctx, &m.stats.Puts, true, func() error {
 		old, exists := m.objects.Get(key)
 		if only.Absent && exists || only.Match != "" && only.Match != old.etag {

@@ -55,6 +55,15 @@ func AddSums(name Name, data []byte) Summed {
 	return Summed{Data: data, Sums: sums}
 }
 
+// Seal fills in the checksums of a whole chunk. Those of the lost blocks are wrong, so that they read as an error.
+func (s Summed) Seal(name Name, lost []int) {
+	right := AddSums(name, s.Data)
+	copy(s.Sums, right.Sums)
+	for _, block := range lost {
+		s.Sums[block*sumSize] = ^right.Sums[block*sumSize]
+	}
+}
+
 func blockOf(data []byte, block int) []byte {
 	return data[block*BlockSize : min((block+1)*BlockSize, len(data))]
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/shoal-fs/shoal/internal/admin"
 	"github.com/shoal-fs/shoal/internal/bucket"
+	"github.com/shoal-fs/shoal/internal/config"
 	"github.com/shoal-fs/shoal/internal/creds"
 	"github.com/shoal-fs/shoal/internal/devcluster"
 	"github.com/shoal-fs/shoal/internal/wire"
@@ -32,6 +33,8 @@ type reach struct {
 	addrs      []string
 	credential string
 	bucket     bucket.S3Options
+	// withoutConfiguration lets dial go on when the bucket has lost that object.
+	withoutConfiguration bool
 }
 
 func (r *reach) addNodeFlags(cmd *cobra.Command, role string) {
@@ -126,7 +129,8 @@ func (r *reach) dial(cmd *cobra.Command) (*admin.Cluster, error) {
 			return nil, err
 		}
 		// With no node to refuse it, a stranger's credential would otherwise be enough to change the bucket.
-		if current, err := admin.Config(cmd.Context(), cluster.Bucket); err != nil && len(r.addrs) == 0 {
+		current, err := admin.Config(cmd.Context(), cluster.Bucket)
+		if needed := len(r.addrs) == 0 && (!r.withoutConfiguration || !errors.Is(err, config.ErrMissing)); err != nil && needed {
 			return nil, err
 		} else if err == nil && current.Cluster != credential.Cluster() {
 			return nil, fmt.Errorf("%s is from cluster %v, but the bucket holds cluster %v: check --credential and --bucket",

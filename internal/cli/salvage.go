@@ -5,11 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strconv"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/shoal-fs/shoal/internal/admin"
+	"github.com/shoal-fs/shoal/internal/config"
 	"github.com/shoal-fs/shoal/internal/ident"
 	"github.com/shoal-fs/shoal/internal/salvage"
 )
@@ -17,55 +19,132 @@ import (
 func salvageCommand() *cobra.Command {
 	var target reach
 	var accept bool
+	var startEmpty []uint
 	cmd := &cobra.Command{
 		Use:   "salvage",
-		Short: "Go back to what the bucket alone holds, after the journals have been lost",
-		Long: `Go back to what the bucket alone holds, after the journals have been lost.
+		Short: "Bring back shards that have lost their journals, or a tree that has lost its configuration",
+		Long: `Bring back shards that have lost their journals, or a tree that has lost its configuration.
 
-Each shard goes back to its last checkpoint, and all that was acknowledged after that is lost. So are the bytes
-that it had not yet put in the bucket: their files give EIO. Without --accept-loss the command only shows when those
-checkpoints were made. End every node and every mount first.`,
+First start every node whose disk is left, and run "shoal node lost" for the others. Each shard that cannot recover is
+then made afresh from the bucket and from the journals that are left, while the other shards go on serving. If no node
+runs, every journal is given up. Nothing is deleted from the bucket.
+
+The command gives a time before which no change is lost, and lists the files that it knows to be damaged. Without
+--accept-loss that is all that it does, except that it has running nodes put back a configuration that is missing.`,
 		Example: "  shoal salvage --bucket s3://studio/shoal --credential /etc/shoal/admin.pem --accept-loss",
 		Args:    takes(""),
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			const done = "Salvaged. Start nodes with empty journal folders, run `shoal flush`, then `shoal fsck --repair`, and mount afresh."
-			return target.administer(cmd, done, func(ctx context.Context, cluster *admin.Cluster, show func(string)) error {
-				if cluster.Bucket == nil {
-					return misuse(cmd, errors.New("--bucket is missing"))
+			o := salvage.Options{Random: ident.NewRandom()}
+			for _, shard := range startEmpty {
+				if shard >= ident.MaxShards {
+					return misuse(cmd, fmt.Errorf("there is no shard %d", shard))
 				}
-				if err := cluster.RequireSilence(ctx); err != nil {
-					return err
-				}
-				plan, err := salvage.Examine(ctx, cluster.Bucket, ident.NewRandom(), func(done, shards int) {
-					show(fmt.Sprintf("found the checkpoints of %d of %d shards", done, shards))
-				})
-				if err != nil {
-					return err
-				}
-				printSalvage(cmd.OutOrStdout(), plan)
-				if !accept {
-					return errors.New("nothing was changed. If the journals cannot come back, repeat the command with --accept-loss")
-				}
-				return plan.Apply(ctx)
+				o.StartEmpty = append(o.StartEmpty, ident.Shard(shard))
+			}
+			credential, err := target.adminCredential(cmd)
+			if err != nil {
+				return err
+			}
+			if o.Bucket, err = target.openBucket(cmd); err != nil {
+				return err
+			}
+			o.Cluster, target.withoutConfiguration = credential.Cluster(), true
+			return target.administer(cmd, "", func(ctx context.Context, cluster *admin.Cluster, show func(string)) error {
+				o.Progress = func(done, shards int) { show(fmt.Sprintf("read %d of %d shards", done, shards)) }
+				return runSalvage(ctx, cmd.OutOrStdout(), cluster, o, accept)
 			})
 		},
 	}
-	cmd.Flags().BoolVar(&accept, "accept-loss", false, "give up every journal for good, and go back to the checkpoints")
+	cmd.Flags().BoolVar(&accept, "accept-loss", false, "give up what is lost for good, and put the shards back in service")
+	cmd.Flags().UintSliceVar(&startEmpty, "start-empty", nil, "`shards` that are to start empty if none of their checkpoints can be read")
 	return addTimeout(target.forAdmin(cmd), 0)
 }
 
-func printSalvage(out io.Writer, plan *salvage.Plan) {
-	var newest time.Time
-	without := 0
-	for shard, c := range plan.Shards {
-		if c.At.IsZero() {
-			without++
-			continue
+func runSalvage(ctx context.Context, out io.Writer, cluster *admin.Cluster, o salvage.Options, accept bool) error {
+	running, err := cluster.AnyRunning(ctx)
+	if errors.Is(err, config.ErrMissing) {
+		addrs, err := salvage.LastAddrs(ctx, o.Bucket, o.Cluster)
+		if err != nil {
+			return err
 		}
-		fmt.Fprintf(out, "shard %d goes back to %s\n", shard, c.At.UTC().Format(time.RFC3339))
-		if c.At.After(newest) {
-			newest = c.At
+		cluster.Seeds = append(cluster.Seeds, addrs...)
+		if err = cluster.ReplaceConfiguration(ctx); err == nil {
+			fmt.Fprintln(out, "The running nodes have put the configuration back. Nothing was lost with it.")
+		}
+		if !errors.Is(err, admin.ErrNoNode) {
+			return err
+		}
+	} else if err != nil {
+		return err
+	} else if running {
+		o.Client = cluster.Client
+	}
+	plan, err := o.Examine(ctx)
+	if errors.Is(err, salvage.ErrNothingLost) {
+		fmt.Fprintln(out, "No shard needs a salvage. If shards wait for disks that are gone, run `shoal node lost` for those first.")
+		return nil
+	} else if err != nil {
+		return err
+	}
+	if accept {
+		if err := plan.Apply(ctx); err != nil && !errors.Is(err, salvage.ErrShardsLeft) {
+			return err
 		}
 	}
-	fmt.Fprintf(out, "%d shards have no checkpoint, and start empty. Everything after %s is lost.\n", without, newest.UTC().Format(time.RFC3339))
+	plan.FindPaths(ctx)
+	printSalvage(out, plan, running)
+	switch {
+	case !accept:
+		return errors.Join(plan.Obstacles(), errors.New("nothing was changed. If the journals cannot come back, repeat the command with --accept-loss"))
+	case plan.Obstacles() != nil:
+		return plan.Obstacles()
+	case running:
+		fmt.Fprintln(out, "Salvaged. Once `shoal status` shows every shard served, run `shoal fsck --repair`.")
+	default:
+		fmt.Fprintln(out, "Salvaged. Start nodes with empty journal folders, and run `shoal fsck --repair`.")
+	}
+	return nil
+}
+
+func printSalvage(out io.Writer, plan *salvage.Plan, running bool) {
+	// A bound is rounded down, so it stays true.
+	stamp := func(t time.Time) string { return t.UTC().Format("2006-01-02T15:04:05.0Z") }
+	ready, records, damaged := 0, 0, 0
+	for _, s := range plan.Shards {
+		switch {
+		case s.Obstacle != nil:
+			fmt.Fprintf(out, "shard %d is left as it is: %v\n", s.ID, s.Obstacle)
+			continue
+		case s.KeptBefore.IsZero():
+			fmt.Fprintf(out, "shard %d keeps what it can, and nothing says up to when\n", s.ID)
+		default:
+			fmt.Fprintf(out, "shard %d keeps all from before %s\n", s.ID, stamp(s.KeptBefore))
+		}
+		if s.Skipped != nil {
+			fmt.Fprintf(out, "shard %d does without a checkpoint: %v\n", s.ID, s.Skipped)
+		}
+		ready, records, damaged = ready+1, records+s.Records, damaged+len(s.Damaged)
+	}
+	for _, s := range plan.Shards {
+		for _, file := range s.Damaged {
+			fmt.Fprintln(out, strconv.Quote(file.Path), file.What)
+		}
+	}
+	fmt.Fprintf(out, "\nShards that need a salvage: %d of %d.\n", len(plan.Shards), plan.AllShards)
+	if running {
+		fmt.Fprintf(out, "Records taken from the journals that are left: %d.\n", records)
+	} else if plan.NewConfiguration {
+		fmt.Fprintln(out, "The configuration is missing, and no node runs. Without it no journal can be read, so all are given up.")
+	} else {
+		fmt.Fprintln(out, "No node answers, so every journal is given up. A salvage keeps more if the nodes whose disks are left are running.")
+	}
+	if plan.RevocationsLost {
+		fmt.Fprintln(out, "It is not known which credentials were revoked and which clients evicted: do both again.")
+	}
+	fmt.Fprintf(out, "Files known to be damaged: %d.\n", damaged)
+	if bound := plan.KeptBefore(); !bound.IsZero() {
+		fmt.Fprintf(out, "Those shards keep all that was acknowledged before %s. Later changes may be lost, and nothing can list them.\n", stamp(bound))
+	} else if ready > 0 {
+		fmt.Fprintln(out, "No time can be given before which all is kept. All from before a `shoal flush` that succeeded is.")
+	}
 }

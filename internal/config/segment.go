@@ -13,10 +13,12 @@ import (
 // Shard says where a shard's log is.
 type Shard struct {
 	// Base is the shard's whole state while it has no segments: zero after format, and the last checkpoint after a
-	// clean stop.
+	// clean stop or a salvage.
 	Base Checkpoint
 	// Segments are in order of epoch, the closed ones first.
 	Segments []Segment
+	// Salvage is the epoch at which a salvage has fenced the shard, until it has finished.
+	Salvage ident.Epoch
 }
 
 // Checkpoint stands in for the start of a log.

@@ -554,8 +554,8 @@ func (z *SegmentID) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Shard) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	// array header, size 3
 	o = append(o, 0x93)
 	o, err = z.Base.Through.MarshalMsg(o)
@@ -576,6 +576,11 @@ func (z *Shard) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Segments", za0001)
 			return
 		}
+	}
+	o, err = z.Salvage.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Salvage")
+		return
 	}
 	return
 }
@@ -672,6 +677,14 @@ func (z *Shard) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Salvage.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Salvage")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -690,6 +703,7 @@ func (z *Shard) Msgsize() (s int) {
 	for za0001 := range z.Segments {
 		s += z.Segments[za0001].Msgsize()
 	}
+	s += z.Salvage.Msgsize()
 	return
 }
 

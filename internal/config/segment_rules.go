@@ -37,7 +37,7 @@ func (c *Config) DeclareTakeover(shard ident.Shard, owner ident.Boot, volumes []
 // CanHandOff reports whether the shard's newest segment is known to have started. Apply its owner's report first.
 func (c *Config) CanHandOff(shard ident.Shard) bool {
 	newest := c.Shards[shard].Newest()
-	return newest != nil && (newest.Started || !RuleHandoffFollowsServing.Kept())
+	return newest != nil && c.Shards[shard].Salvage == 0 && (newest.Started || !RuleHandoffFollowsServing.Kept())
 }
 
 // DeclareHandoff adds a segment at c.Epoch that the serving owner is to pass the shard on to.
@@ -50,6 +50,9 @@ func (c *Config) DeclareHandoff(shard ident.Shard, owner ident.Boot, volumes []i
 
 func (c *Config) declare(shard ident.Shard, segment Segment, volumes []ident.Volume) error {
 	s := &c.Shards[shard]
+	if s.Salvage != 0 {
+		return fmt.Errorf("shard %d is being salvaged", shard)
+	}
 	if newest := s.Newest(); newest != nil && newest.Epoch >= c.Epoch {
 		return fmt.Errorf("shard %d already has a segment at epoch %d", shard, newest.Epoch)
 	}
@@ -86,7 +89,7 @@ func (c *Config) usableHolder(volume ident.Volume) (*Node, error) {
 // earlier ones. It reports whether c changed. An old or repeated report does no harm.
 func (c *Config) ApplyShardReport(report ShardReport) (changed bool) {
 	own := c.Segment(SegmentID{report.Shard, report.Epoch})
-	if own == nil || own.Closed {
+	if own == nil || own.Closed || c.Shards[report.Shard].Salvage != 0 {
 		return false
 	}
 	changed = !own.Started
@@ -113,7 +116,7 @@ func (c *Config) ApplyShardReport(report ShardReport) (changed bool) {
 // takeovers keep failing. It reports whether c changed. An old or repeated report does no harm.
 func (c *Config) ApplyVolumeReport(report VolumeReport) (changed bool) {
 	for _, id := range report.Void {
-		if segment := c.Segment(id); segment != nil && !segment.Started && !segment.Closed {
+		if segment := c.Segment(id); segment != nil && !segment.Started && !segment.Closed && c.Shards[id.Shard].Salvage == 0 {
 			s := &c.Shards[id.Shard]
 			s.Segments = slices.DeleteFunc(s.Segments, func(s Segment) bool { return s.Epoch == id.Epoch })
 			changed = true

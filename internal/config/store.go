@@ -19,6 +19,9 @@ import (
 // Key is the configuration's object. Nothing else uses its prefix, so flushes do not throttle it.
 const Key = "config/current"
 
+// DefaultShards is how many shards a file system has unless its format says otherwise.
+const DefaultShards = 1024
+
 const (
 	requestTimeout = 5 * time.Second
 	requestTries   = 4
@@ -66,7 +69,7 @@ func (s *Store) Load(ctx context.Context) (Stored, error) {
 	for try := 1; ; try++ {
 		object, etag, err := s.get(ctx, Key)
 		if errors.Is(err, bucket.ErrNotFound) {
-			return Stored{}, ErrUnformatted
+			return Stored{}, s.whyAbsent(ctx)
 		}
 		if err != nil {
 			return Stored{}, err
@@ -81,7 +84,7 @@ func (s *Store) Load(ctx context.Context) (Stored, error) {
 	}
 }
 
-// Format makes an empty file system, once the bucket has passed the Probe.
+// Format makes an empty file system, once the bucket has passed the Probe. It refuses a place that has objects of another.
 func (s *Store) Format(ctx context.Context, cluster ident.Cluster, shards int) (Stored, error) {
 	if shards < 1 || shards > ident.MaxShards {
 		return Stored{}, fmt.Errorf("a file system has 1 to %d shards, not %d", ident.MaxShards, shards)
@@ -170,7 +173,7 @@ func (s *Store) write(ctx context.Context, next *Config, only bucket.Condition) 
 		}
 		seen, err := s.Load(ctx)
 		switch {
-		case only.Absent && errors.Is(err, ErrUnformatted):
+		case only.Absent && (errors.Is(err, ErrUnformatted) || errors.Is(err, ErrMissing)):
 		case err != nil:
 			return Stored{}, err
 		case seen.Epoch >= next.Epoch && slices.Contains(seen.Writes, next.Writes[len(next.Writes)-1]):

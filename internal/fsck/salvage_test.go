@@ -31,7 +31,7 @@ func TestLostJournalsAreNeverPassedOverSilently(t *testing.T) {
 		old := w.put(dir, "old", 1000)
 		time.Sleep(2*time.Minute + 5*time.Second)
 		lost := w.put(dir, "lost", 1000)
-		if w.Admin().RequireSilence(w.ctx) == nil {
+		if running, err := w.Admin().AnyRunning(w.ctx); err != nil || !running {
 			w.Error("running nodes go unnoticed")
 		}
 
@@ -44,7 +44,9 @@ func TestLostJournalsAreNeverPassedOverSilently(t *testing.T) {
 		}
 
 		w.Wipe(simcluster.AllNodes)
-		w.must(w.Admin().RequireSilence(w.ctx))
+		if running, err := w.Admin().AnyRunning(w.ctx); err != nil || running {
+			w.Errorf("with no node, running is %v, and %v", running, err)
+		}
 		plan, err := w.examine()
 		w.must(err)
 		w.must(plan.Apply(w.ctx))

@@ -106,6 +106,8 @@ func New(o Options) (*Service, error) {
 	heartbeatMethod.Handle(o.Server, s.handleHeartbeat)
 	sealMethod.Handle(o.Server, s.handleSeal)
 	fetchMethod.Handle(o.Server, s.handleFetch)
+	inspectMethod.Handle(o.Server, s.handleInspect)
+	extractMethod.Handle(o.Server, s.handleFetch)
 	s.spawn(s.runHeartbeats)
 	s.spawn(s.runMender)
 	s.spawn(s.runScrubber)
@@ -130,6 +132,7 @@ func (s *Service) Configure(c *config.Config) {
 	s.view.Store(next)
 	close(previous.replaced)
 	for _, r := range s.replicas {
+		r.sealed = r.sealed || c.Shards[r.id.Shard].Salvage != 0
 		if r.segment.Closed {
 			s.catchUp(r, r.segment.End)
 		}
@@ -153,7 +156,7 @@ func (s *Service) Configure(c *config.Config) {
 
 // checkOwn fails unless the view, which must have reached its epoch, lets this boot write the segment.
 func (s *Service) checkOwn(v *view, id config.SegmentID) error {
-	if segment := v.Segment(id); segment == nil || segment.Closed || segment.Owner != s.options.Self {
+	if segment := v.Segment(id); segment == nil || segment.Closed || segment.Owner != s.options.Self || v.Shards[id.Shard].Salvage != 0 {
 		return wire.Errorf(wire.NotOwner, "shard %d has no open segment at epoch %d for this node", id.Shard, id.Epoch)
 	}
 	return nil

@@ -121,7 +121,7 @@ func TestDataSurvivesFlushesThatRaceWithChanges(t *testing.T) {
 			}
 		}
 		f.startFlush(1)()
-		if left := f.shard.summary(); left != (Summary{}) || len(f.packs) > 0 {
+		if left := f.shard.summary(); left != (Summary{LastChange: left.LastChange}) || len(f.packs) > 0 {
 			t.Fatalf("with the file gone, the shard still counts %+v and keeps %v", left, f.packs)
 		}
 	})

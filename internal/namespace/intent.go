@@ -28,7 +28,7 @@ func (t *Txn) Prepare(tx TxID, steps []Step) (intent Intent, fresh bool, err err
 	}
 	intent = Intent{Tx: tx, Vote: Vote{Shard: t.shard, Prepared: t.pos, Named: named}, Steps: steps, Keys: t.Outdated}
 	t.undo()
-	t.Outdated = intent.Keys
+	t.Outdated, t.Summary.LastChange = intent.Keys, t.pos
 	t.put(txKey(classIntent, tx), &intent)
 	return intent, true, nil
 }

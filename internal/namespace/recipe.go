@@ -19,6 +19,8 @@ type Recipe struct {
 	BaseVersion ident.Pos
 	// Spans do not overlap, and are in order of source, newest first.
 	Spans []Span
+	// Undone has the stretches that would have come from the records that RecipeWithout has left out. They may overlap.
+	Undone []Span
 }
 
 // Span is a stretch of a chunk that comes from one source.
@@ -29,6 +31,16 @@ type Span struct {
 	SourceOffset uint32
 }
 
+// blocks returns the blocks that the span touches.
+func (s Span) blocks() (first, end int) {
+	return int(s.Offset / chunk.BlockSize), int((s.Offset + s.Length + chunk.BlockSize - 1) / chunk.BlockSize)
+}
+
+// BaseName returns the name of the base, without a cache id.
+func (r *Recipe) BaseName() chunk.Name {
+	return chunk.Name{Ino: r.Name.Ino, Index: r.Name.Index, Version: r.BaseVersion}
+}
+
 // Clean reports whether the base is the whole chunk.
 func (r *Recipe) Clean() bool { return r.Name.Version == r.BaseVersion }
 
@@ -37,6 +49,15 @@ type gap struct{ from, to uint32 }
 
 // Recipe describes the bytes from one offset in a chunk up to another.
 func (v View) Recipe(ino ident.Ino, index uint64, from, to uint32) (*Recipe, error) {
+	return v.recipe(ino, index, from, to, nil)
+}
+
+// RecipeWithout describes a whole chunk as it would be if some records had not written to it.
+func (v View) RecipeWithout(ino ident.Ino, index uint64, lost LostRecords) (*Recipe, error) {
+	return v.recipe(ino, index, 0, chunk.Size, lost)
+}
+
+func (v View) recipe(ino ident.Ino, index uint64, from, to uint32, lost LostRecords) (*Recipe, error) {
 	c, _, err := get[chunkState](v.Map, chunkKey(ino, index))
 	if err != nil {
 		return nil, err
@@ -54,7 +75,13 @@ func (v View) Recipe(ino ident.Ino, index uint64, from, to uint32) (*Recipe, err
 		if !found {
 			return nil, wire.Errorf(wire.Corrupt, "%v lacks its patch at position %d", r.Name, pos)
 		}
-		gaps = r.cover(gaps, pos, p)
+		if lost[pos] && !p.Zero {
+			undone := Recipe{Spans: r.Undone}
+			undone.cover(slices.Clone(gaps), pos, p)
+			r.Undone = undone.Spans
+		} else {
+			gaps = r.cover(gaps, pos, p)
+		}
 		pos = p.Previous
 	}
 	r.cover(gaps, 0, patch{Length: c.Base.Length})
@@ -80,4 +107,28 @@ func (r *Recipe) cover(gaps []gap, record ident.Pos, p patch) []gap {
 		}
 	}
 	return slices.Replace(gaps, first, next, left...)
+}
+
+// AssembleRemains copies the spans that can be read into zeroed data, and returns the blocks that the others touch. read
+// returns a record's payload, or nil if that is lost. For the base it also says which blocks are.
+func (r *Recipe) AssembleRemains(data []byte, read func(record ident.Pos) (source []byte, lost []bool, _ error)) (lost []int, err error) {
+	var source []byte
+	var lostInSource []bool
+	for i, span := range r.Spans {
+		if i == 0 || span.Record != r.Spans[i-1].Record {
+			if source, lostInSource, err = read(span.Record); err != nil {
+				return nil, err
+			}
+		}
+		found := int(span.SourceOffset+span.Length) <= len(source)
+		if found {
+			copy(data[span.Offset:], source[span.SourceOffset:][:span.Length])
+		}
+		for block, end := span.blocks(); block < end; block++ {
+			if !found || lostInSource != nil && lostInSource[block] {
+				lost = append(lost, block)
+			}
+		}
+	}
+	return lost, nil
 }

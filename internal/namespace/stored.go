@@ -31,6 +31,8 @@ type inode struct {
 	fsop.Attr
 	Target string
 	Grant  ident.Pos // of the open write lease, whose holder is the Writer, or zero
+	// Undone is the Mtime with which a salvage left the file, if it undid writes. fsck names the file until that changes.
+	Undone fsop.Time
 }
 
 // chunkState describes a chunk as a base in a pack, overlaid with the patches after BaseVersion and cut to Length.
@@ -97,4 +99,8 @@ type Summary struct {
 	LiveBytes    int64     // of PackedBytes
 	Forgotten    ident.Pos // the newest answer that has been dropped
 	Unused       uint64    // format 1 counted moves here
+	// LastChange is the last record that changed an inode, or promised to. It is zero in a state of format 1.
+	LastChange ident.Pos
+	// Salvaged is the epoch of the last salvage. No object from before it is ever taken for a stray.
+	Salvaged ident.Epoch
 }

@@ -116,7 +116,7 @@ func (t *Txn) touch(node *inode) {
 	default:
 		node.Ctime = t.now
 	}
-	node.Version = t.pos
+	node.Version, t.Summary.LastChange = t.pos, t.pos
 }
 
 // touchData also marks the inode's contents changed.

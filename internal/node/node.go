@@ -216,6 +216,7 @@ func (n *Node) start(ctx context.Context, o Options) error {
 	if err := n.member.Join(ctx); err != nil {
 		return err
 	}
+	n.keepWatermarks(o)
 	o.Log.Info("joined", "addr", n.addr, "zone", o.Zone, "volume", n.parts.volume.ID(), "boot", boot)
 	return nil
 }

@@ -10,6 +10,8 @@ import (
 // Health counts the shards that are not as they should be.
 type Health struct {
 	Unserved int
+	// Stranded counts those of the unserved that need a salvage. They are in no other count.
+	Stranded int
 	// Moving shards have a newest segment that is not served yet.
 	Moving int
 	// UnderReplicated shards have a segment that is not on living nodes in three zones, under their current boots.
@@ -25,6 +27,11 @@ func Assess(c *config.Config, view View) Health {
 	p.count()
 	var health Health
 	for shard := range p.eachShard {
+		if c.Stranded(shard) {
+			health.Unserved++
+			health.Stranded++
+			continue
+		}
 		if newest := p.Shards[shard].Newest(); !p.serves(shard, newest) {
 			if newest != nil {
 				health.Moving++

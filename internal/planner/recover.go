@@ -26,7 +26,7 @@ var urgentMoves = limit.Declare("urgent handoffs of a node", 128, 2)
 
 // recoverShards declares a takeover for each shard that has nobody to serve it, or to get it served.
 func (p *plan) recoverShards() {
-	unplaced := p.Shards[0].Newest() == nil
+	unplaced := !slices.ContainsFunc(p.Shards, func(s config.Shard) bool { return len(s.Segments) > 0 })
 	if unplaced && (p.Run != config.Running || !p.readyForFirstStart()) {
 		return
 	}
@@ -35,6 +35,7 @@ func (p *plan) recoverShards() {
 	for shard := range p.eachShard {
 		newest := p.Shards[shard].Newest()
 		switch {
+		case p.Shards[shard].Salvage != 0:
 		case p.rescue(shard):
 		case newest == nil || p.byBoot[newest.Owner].gone() || p.stuck(shard):
 			orphans = append(orphans, shard)

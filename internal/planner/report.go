@@ -6,6 +6,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/config"
 	"github.com/shoal-fs/shoal/internal/ident"
 	"github.com/shoal-fs/shoal/internal/probe"
+	"github.com/shoal-fs/shoal/internal/watermark"
 )
 
 //go:generate go tool msgp -io=false -tests=false
@@ -75,6 +76,8 @@ type ShardStatus struct {
 	DirtyAge   time.Duration
 	// Load is the recent work of each second, in units of a small operation.
 	Load uint32
+	// Watermarks is zero unless Serving.
+	Watermarks watermark.Report
 }
 
 // Final is the state in which a clean stop left a shard.

@@ -581,8 +581,8 @@ func (z *Report) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ShardStatus) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o, err = z.Shard.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Shard")
@@ -607,6 +607,11 @@ func (z *ShardStatus) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt64(o, z.DirtyBytes)
 	o = msgp.AppendDuration(o, z.DirtyAge)
 	o = msgp.AppendUint32(o, z.Load)
+	o, err = z.Watermarks.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Watermarks")
+		return
+	}
 	return
 }
 
@@ -708,6 +713,14 @@ func (z *ShardStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Watermarks.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Watermarks")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -726,6 +739,6 @@ func (z *ShardStatus) Msgsize() (s int) {
 	for za0001 := range z.Needed {
 		s += z.Needed[za0001].Msgsize()
 	}
-	s += msgp.Int64Size + msgp.DurationSize + msgp.Uint32Size
+	s += msgp.Int64Size + msgp.DurationSize + msgp.Uint32Size + z.Watermarks.Msgsize()
 	return
 }

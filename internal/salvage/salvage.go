@@ -1,129 +1,301 @@
-// Package salvage goes back to what the bucket alone holds, when the journals are gone and the stop was not clean.
+// Package salvage brings back the shards that have lost too many journals to recover, from the bucket and from whatever
+// volumes are left. It deletes nothing, and the other shards go on serving.
 package salvage
 
 import (
+	"cmp"
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/shoal-fs/shoal/internal/bucket"
+	"github.com/shoal-fs/shoal/internal/clock"
 	"github.com/shoal-fs/shoal/internal/config"
 	"github.com/shoal-fs/shoal/internal/ident"
+	"github.com/shoal-fs/shoal/internal/node/control"
 	"github.com/shoal-fs/shoal/internal/tier"
+	"github.com/shoal-fs/shoal/internal/watermark"
+	"github.com/shoal-fs/shoal/internal/wire"
 )
 
 const (
-	shardsAtOnce = 64
-	noteVersion  = 1
-	noteSize     = 1 + 8 + 8
-
-	// skippedPositions is more than the lost logs can have held. Inode numbers and versions are positions, and one that
-	// was given out must never come to mean something else.
-	skippedPositions = 1 << 32
+	shardsAtOnce  = 64
+	packsAtOnce   = 8
+	rereadTimeout = 5 * time.Second
 )
 
-// ErrNothingLost means that the bucket already holds the whole file system.
-var ErrNothingLost = errors.New("the file system was stopped cleanly, so there is nothing to salvage: start any nodes")
+var (
+	// ErrNothingLost means that no shard needs a salvage.
+	ErrNothingLost = errors.New("no shard has lost more journals than it can do without, so there is nothing to salvage")
+	// ErrShardsLeft means that some shards have an obstacle. The others have none.
+	ErrShardsLeft = errors.New("not every shard can be salvaged yet")
+	// ErrRunning means that the salvage was told that no node runs, and one does.
+	ErrRunning = errors.New("a node is writing to the bucket, but cannot be reached from here: run the salvage where it can, or end every node")
+)
 
-// Note is what an owner stores with the runs of a checkpoint.
-type Note struct {
-	Through ident.Pos
-	At      time.Time // by the owner's clock. The checkpoint describes every change that was acknowledged before
+// Options says what a salvage has to work with.
+type Options struct {
+	Bucket bucket.Bucket
+	// Client, with an admin credential, reaches the nodes. Only the volumes that were declared lost are then given up.
+	// It is nil if no node runs, and every volume is then given up.
+	Client *wire.Client
+	// Cluster is needed only if the configuration is missing.
+	Cluster ident.Cluster
+	// StartEmpty lists shards that are to start empty if their checkpoints cannot be read.
+	StartEmpty []ident.Shard
+	Random     *rand.Rand
+	// Progress is called concurrently, and may be nil.
+	Progress func(done, shards int)
 }
 
-// Encode returns the stored form.
-func (n Note) Encode() []byte {
-	return binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64([]byte{noteVersion}, uint64(n.Through)), uint64(n.At.UnixNano()))
-}
-
-func decodeNote(stored []byte) (Note, error) {
-	if len(stored) != noteSize || stored[0] != noteVersion {
-		return Note{}, fmt.Errorf("its checkpoint has a note that is not of format version %d", noteVersion)
-	}
-	return Note{ident.Pos(binary.LittleEndian.Uint64(stored[1:])), time.Unix(0, int64(binary.LittleEndian.Uint64(stored[9:])))}, nil
-}
-
-// Plan is the state to which the bucket alone can take a file system back.
+// Plan is what a salvage would keep, or after Apply what it has kept.
 type Plan struct {
-	// Shards has each shard's last checkpoint. It is zero for one that has never written any.
-	Shards []Checkpoint
+	// Shards has, in order, those that need the salvage, of AllShards.
+	Shards    []Shard
+	AllShards int
+	// NewConfiguration is set if the configuration is missing. RevocationsLost then says that no copy was found of its
+	// lists of revoked credentials and evicted clients.
+	NewConfiguration, RevocationsLost bool
 
-	store *config.Store
-	epoch ident.Epoch
+	o       Options
+	store   *config.Store
+	objects *tier.Tier
+	packing *semaphore.Weighted
+	config  *config.Config
+	ledger  storedLedger
 }
 
-// Checkpoint is one shard's part of a Plan.
-type Checkpoint struct {
-	Note
-	manifest []byte
+// Shard is one shard's part of a Plan.
+type Shard struct {
+	ID ident.Shard
+	// Obstacle is why the shard is left as it is. The rest then means nothing.
+	Obstacle error
+	// KeptBefore is a time, by the nodes' clocks, before which no acknowledged change is lost. It is zero if none is known.
+	KeptBefore time.Time
+	// Records counts those that come from journals.
+	Records int
+	// Damaged lists the files that are kept, and are known to have lost bytes.
+	Damaged []File
+	// Skipped is why a newer checkpoint could not be used, if there was one.
+	Skipped error
+
+	lastEpoch ident.Epoch // of its objects
+	base      config.Checkpoint
 }
 
-// Examine finds each shard's last checkpoint, and changes nothing. progress is called concurrently.
+// File is a file that has lost bytes.
+type File struct {
+	Ino ident.Ino
+	// Path is set by FindPaths.
+	Path string
+	What string
+}
+
+// Examine plans the salvage of a file system in which no node runs.
 func Examine(ctx context.Context, b bucket.Bucket, random *rand.Rand, progress func(done, shards int)) (*Plan, error) {
-	store := config.NewStore(b, random)
-	stored, err := store.Load(ctx)
+	return Options{Bucket: b, Random: random, Progress: progress}.Examine(ctx)
+}
+
+// Examine plans a salvage, and changes nothing.
+func (o Options) Examine(ctx context.Context) (*Plan, error) {
+	p := &Plan{
+		o: o, store: config.NewStore(o.Bucket, o.Random), objects: tier.New(tier.Options{Bucket: o.Bucket, Random: o.Random}),
+		packing: semaphore.NewWeighted(packsAtOnce),
+	}
+	stored, err := p.store.Load(ctx)
+	if p.config = stored.Config; errors.Is(err, config.ErrMissing) && o.Client == nil {
+		err = p.supposeConfiguration(ctx)
+	} else if err == nil {
+		p.ledger, err = loadLedger(ctx, o.Bucket, p.config.Cluster)
+	}
 	if err != nil {
 		return nil, err
 	}
-	if stored.Run == config.Stopped {
+	p.AllShards = len(p.config.Shards)
+	for _, id := range o.StartEmpty {
+		if int(id) >= p.AllShards {
+			return nil, fmt.Errorf("there is no shard %d: the file system has %d", id, p.AllShards)
+		}
+	}
+	for i, shard := range p.config.Shards {
+		if id := ident.Shard(i); p.config.Stranded(id) || o.Client == nil && len(shard.Segments) > 0 {
+			p.Shards = append(p.Shards, Shard{ID: id})
+		}
+	}
+	if len(p.Shards) == 0 {
 		return nil, ErrNothingLost
 	}
-	p := &Plan{Shards: make([]Checkpoint, len(stored.Shards)), store: store, epoch: stored.Epoch}
-	objects := tier.New(tier.Options{Bucket: b, Random: random})
-	group, ctx := errgroup.WithContext(ctx)
+	p.tellNodes(ctx)
+	return p, p.eachShard(ctx, func(s *Shard) error {
+		_, err := p.examineShard(ctx, s, 0)
+		return err
+	})
+}
+
+// eachShard runs a job for each shard that has no obstacle. The job's error is that shard's obstacle, and stops no other.
+func (p *Plan) eachShard(ctx context.Context, job func(*Shard) error) error {
+	var group errgroup.Group
 	group.SetLimit(shardsAtOnce)
 	var done atomic.Int64
 	for i := range p.Shards {
 		group.Go(func() error {
-			seal, err := objects.FindCheckpoint(ctx, ident.Shard(i))
-			if err == nil && seal != nil {
-				p.Shards[i].manifest = seal.Manifest
-				p.Shards[i].Note, err = decodeNote(seal.Note)
+			if s := &p.Shards[i]; s.Obstacle == nil {
+				s.Obstacle = job(s)
 			}
-			if err != nil {
-				return fmt.Errorf("shard %d: %w", i, err)
+			if p.o.Progress != nil {
+				p.o.Progress(int(done.Add(1)), len(p.Shards))
 			}
-			progress(int(done.Add(1)), len(p.Shards))
-			return nil
+			return context.Cause(ctx)
 		})
 	}
-	if err := group.Wait(); err != nil {
-		return nil, err
-	}
-	if p.Shards[ident.Root.Shard()].manifest == nil {
-		return nil, errors.New("the root directory never reached the bucket, so nothing can be salvaged: format a new file system")
-	}
-	return p, nil
+	return group.Wait()
 }
 
-// Apply gives up every journal for good, and leaves the file system stopped at the plan's checkpoints. No node may be running.
-func (p *Plan) Apply(ctx context.Context) error {
-	var last ident.Pos
-	for _, c := range p.Shards {
-		last = max(last, c.Through)
+// tellNodes spares the nodes the wait for news of the configuration. One that misses it refuses to be read from.
+func (p *Plan) tellNodes(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, rereadTimeout)
+	defer cancel()
+	var calls sync.WaitGroup
+	for _, n := range p.config.Nodes {
+		if p.o.Client != nil && n.Addr != "" {
+			calls.Go(func() {
+				_, _ = control.Reach(ctx, control.Reread, p.o.Client, n.Addr, &control.Known{Epoch: p.config.Epoch})
+			})
+		}
 	}
-	last += skippedPositions
-	_, err := p.store.Update(ctx, func(draft *config.Config) (bool, error) {
-		if draft.Run == config.Stopped && draft.Shards[0].Base.Through == last { // an attempt that seemed to fail has landed
-			return false, nil
+	calls.Wait()
+}
+
+// KeptBefore returns the earliest of the shards' bounds, which is zero if one has none. It leaves out those with an obstacle.
+func (p *Plan) KeptBefore() (bound time.Time) {
+	var bounds []time.Time
+	for _, s := range p.Shards {
+		if s.Obstacle == nil {
+			bounds = append(bounds, s.KeptBefore)
 		}
-		if draft.Epoch-1 != p.epoch {
-			return false, errors.New("the configuration has changed meanwhile, so a node is running: end all nodes first")
+	}
+	if len(bounds) == 0 {
+		return bound
+	}
+	return slices.MinFunc(bounds, time.Time.Compare)
+}
+
+// Obstacles returns an error that names the first shard that is left as it is, or nil.
+func (p *Plan) Obstacles() error {
+	left := slices.DeleteFunc(slices.Clone(p.Shards), func(s Shard) bool { return s.Obstacle == nil })
+	if len(left) == 0 {
+		return nil
+	}
+	return fmt.Errorf("%w: %d of %d cannot, such as shard %d: %w", ErrShardsLeft, len(left), len(p.Shards), left[0].ID, left[0].Obstacle)
+}
+
+// Apply fences the shards, reads them again, and puts each back in service from a checkpoint of all that is left of it.
+// The plan then describes that second reading. It fails with Obstacles if some shards are left. It may be interrupted:
+// the shards then wait for another salvage, which finds all that this one did.
+func (p *Plan) Apply(ctx context.Context) error {
+	if !slices.ContainsFunc(p.Shards, func(s Shard) bool { return s.Obstacle == nil }) {
+		return p.Obstacles()
+	}
+	epoch, err := p.fence(ctx)
+	if err != nil {
+		return err
+	}
+	p.tellNodes(ctx)
+	err = p.eachShard(ctx, func(s *Shard) error {
+		if p.config.Shards[s.ID].Salvage != epoch {
+			return errors.New("it has recovered meanwhile, or another salvage has it")
 		}
-		for _, node := range draft.Nodes {
-			draft.Lost = append(draft.Lost, node.Volume)
+		found, err := p.examineShard(ctx, s, epoch)
+		if err == nil {
+			s.base, err = found.rebuild(ctx)
 		}
-		draft.Nodes, draft.Run = nil, config.Stopped
-		for i, c := range p.Shards {
-			draft.Shards[i] = config.Shard{Base: config.Checkpoint{Through: last, TrimThrough: last, Manifest: c.manifest}}
+		return err
+	})
+	// Every volume that is left has seen the fence, so by the end of this no old owner has a lease, nor any of its clients.
+	if err = cmp.Or(err, clock.Sleep(ctx, clock.LeaseTerm+clock.DriftMargin)); err != nil {
+		return err
+	}
+	if err := p.finish(ctx, epoch); err != nil {
+		return err
+	}
+	p.tellNodes(ctx)
+	return p.Obstacles()
+}
+
+// fence returns the epoch of the salvage.
+func (p *Plan) fence(ctx context.Context) (epoch ident.Epoch, _ error) {
+	if p.o.Client == nil {
+		if err := p.confirmSilence(ctx); err != nil {
+			return 0, err
 		}
+	}
+	if p.NewConfiguration {
+		if err := p.replaceConfiguration(ctx); err != nil {
+			return 0, err
+		}
+	}
+	stored, err := p.store.Update(ctx, func(draft *config.Config) (bool, error) {
+		if p.o.Client == nil && len(draft.Nodes) > 0 {
+			if draft.Epoch-1 != p.config.Epoch {
+				return false, ErrRunning
+			}
+			for _, node := range draft.Nodes {
+				draft.Lost = append(draft.Lost, node.Volume)
+			}
+			draft.Nodes = nil
+		}
+		for _, s := range p.Shards {
+			if s.Obstacle == nil && draft.Stranded(s.ID) {
+				draft.BeginSalvage(s.ID)
+			}
+		}
+		epoch = draft.Epoch
 		return true, nil
 	})
+	if err == nil {
+		p.config = stored.Config
+	}
+	return epoch, err
+}
+
+// confirmSilence finds nodes that run where the operator cannot reach them, by their watermarks.
+func (p *Plan) confirmSilence(ctx context.Context) error {
+	if err := clock.Sleep(ctx, time.Until(p.ledger.readAt.Add(2*watermark.Every))); err != nil {
+		return err
+	}
+	again, err := loadLedger(ctx, p.o.Bucket, p.config.Cluster)
+	if err == nil && again.etag != p.ledger.etag {
+		err = ErrRunning
+	}
 	return err
+}
+
+func (p *Plan) finish(ctx context.Context, epoch ident.Epoch) error {
+	stored, err := p.store.Update(ctx, func(draft *config.Config) (changed bool, _ error) {
+		for _, s := range p.Shards {
+			changed = s.Obstacle == nil && draft.FinishSalvage(s.ID, epoch, s.base) || changed
+		}
+		if changed && len(draft.Nodes) == 0 && !slices.ContainsFunc(draft.Shards, func(s config.Shard) bool { return len(s.Segments) > 0 }) {
+			draft.Run = config.Stopped
+		}
+		return changed, nil
+	})
+	if err != nil {
+		return err
+	}
+	p.config = stored.Config
+	for i := range p.Shards {
+		if s := &p.Shards[i]; s.Obstacle == nil && stored.Shards[s.ID].Salvage != 0 {
+			s.Obstacle = errors.New("another salvage has taken it over")
+		}
+	}
+	return nil
 }

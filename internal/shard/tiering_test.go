@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shoal-fs/shoal/internal/admin"
 	"github.com/shoal-fs/shoal/internal/bucket"
 	"github.com/shoal-fs/shoal/internal/fsop"
 	"github.com/shoal-fs/shoal/internal/ident"
@@ -121,9 +122,15 @@ func TestCompactionMovesPastADamagedChunk(t *testing.T) {
 		}
 		w.Start(simcluster.AllNodes)
 		time.Sleep(fsop.KeepOpenFor + 2*time.Minute)
-		before := w.Bucket.Stats().Puts
+		putsButWatermarks := func() int {
+			current, err := admin.Config(w.ctx, w.Bucket)
+			w.must(err)
+			stats := w.Bucket.Stats()
+			return stats.Puts - stats.ConditionalPuts + int(current.Epoch)
+		}
+		before := putsButWatermarks()
 		time.Sleep(2 * time.Minute)
-		if packed, puts := w.packedBytes(), w.Bucket.Stats().Puts-before; packed/size != 6 || puts > 0 {
+		if packed, puts := w.packedBytes(), putsButWatermarks()-before; packed/size != 6 || puts > 0 {
 			w.Errorf("the bucket has %d bytes, not the damaged pack and one file; and %d PUTs show that it is not at rest", packed, puts)
 		}
 	})

@@ -112,7 +112,7 @@ func TestSalvageGivesUpOnlyBlocksThatAreDamagedInTheBucket(t *testing.T) {
 func TestTheLastCheckpointIsFoundFromTheBucketAlone(t *testing.T) {
 	ctx, b := t.Context(), bucket.NewMemory(bucket.MemoryOptions{})
 	tier := newTier(b, Options{RunBytes: 2 << 10})
-	if seal := must(tier.FindCheckpoint(ctx, testShard)); seal != nil {
+	if seal := must(tier.FindCheckpoint(ctx, testShard, 1)).Seal; seal != nil {
 		t.Error("an empty shard has a checkpoint")
 	}
 	s := must(tier.Open(t.Context(), testShard, 1, nil))
@@ -126,8 +126,49 @@ func TestTheLastCheckpointIsFoundFromTheBucketAlone(t *testing.T) {
 		}
 		manifest := checkpoint(t, s)
 		check(t, packOf(t, tier, 10).Put(ctx))
-		if seal := must(tier.FindCheckpoint(ctx, testShard)); seal == nil || !bytes.Equal(seal.Manifest, manifest) {
+		if seal := must(tier.FindCheckpoint(ctx, testShard, 1)).Seal; seal == nil || !bytes.Equal(seal.Manifest, manifest) {
 			t.Fatalf("checkpoint %d is not found", round)
+		}
+	}
+}
+
+func TestASealOutlivesDamageToOneCopyAndToEveryReply(t *testing.T) {
+	ctx, b := t.Context(), bucket.NewMemory(bucket.MemoryOptions{})
+	s, manifest := filled(t, newTier(b, Options{}), 10)
+	object := s.Runs()[0]
+	good := stored(t, b, object)
+	sealAt := s.base.Load().find(object).sizeWithParity()
+	expectFound := func(what string, at int) {
+		t.Helper()
+		if seal := must(s.tier.FindCheckpoint(ctx, testShard, 9)).Seal; seal == nil || !bytes.Equal(seal.Manifest, manifest) {
+			t.Fatalf("the checkpoint is not found with %s at %d of %d", what, at, len(good))
+		}
+	}
+	for offset := sealAt; offset < len(good); offset++ {
+		overwrite(t, b, object, good)
+		flipBit(t, b, object, offset)
+		expectFound("a flip", offset)
+		if offset >= (sealAt+len(good))/2 {
+			overwrite(t, b, object, good[:offset])
+			expectFound("a cut", offset)
+		}
+	}
+	overwrite(t, b, object, good[:(sealAt+len(good))/2]) // as format 1 has it
+	b.SetOptions(bucket.MemoryOptions{CorruptBodies: 1})
+	for try := range 200 {
+		expectFound("damaged replies", try)
+	}
+}
+
+func TestARunThatHasLostItsSealIsNotCalledMended(t *testing.T) {
+	ctx, b := t.Context(), bucket.NewMemory(bucket.MemoryOptions{})
+	s, _ := filled(t, newTier(b, Options{}), 10)
+	object := s.Runs()[0]
+	overwrite(t, b, object, stored(t, b, object)[:s.base.Load().find(object).sizeWithParity()-1])
+	for range 2 {
+		damage := must(s.Snapshot().Walk(ctx, "", "", func(string, []byte) {}))
+		if !slices.ContainsFunc(damage, func(d RunDamage) bool { return d.Unsealed }) {
+			t.Errorf("a walk finds %+v", damage)
 		}
 	}
 }

@@ -2,15 +2,13 @@ package tier
 
 import (
 	"context"
-	"encoding/binary"
 	"fmt"
 	"slices"
 	"sync/atomic"
 
-	"github.com/zeebo/xxh3"
-
 	"github.com/shoal-fs/shoal/internal/bucket"
 	"github.com/shoal-fs/shoal/internal/chunk"
+	"github.com/shoal-fs/shoal/internal/config"
 	"github.com/shoal-fs/shoal/internal/ident"
 )
 
@@ -25,14 +23,9 @@ func (n *namer) next() chunk.Object { return chunk.Object{Epoch: n.epoch, Seq: n
 
 const objectNameFormat = "%016x-%08x"
 
-// shardPrefix leads with a hash, because an object store limits and splits its keys by their first characters.
-func shardPrefix(shard ident.Shard) string {
-	return fmt.Sprintf("%04x-%04d/", xxh3.Hash(binary.BigEndian.AppendUint16(nil, uint16(shard)))>>48, shard)
-}
-
 // Key returns the bucket's key for a pack or a run.
 func Key(shard ident.Shard, object chunk.Object) string {
-	return shardPrefix(shard) + fmt.Sprintf(objectNameFormat, object.Epoch, object.Seq)
+	return config.ShardPrefix(shard) + fmt.Sprintf(objectNameFormat, object.Epoch, object.Seq)
 }
 
 // Delete removes packs and runs. It retries until ctx ends.
@@ -55,7 +48,7 @@ func (t *Tier) List(ctx context.Context, shard ident.Shard, fn func(chunk.Object
 }
 
 func (t *Tier) listSized(ctx context.Context, shard ident.Shard, fn func(object chunk.Object, size int64) error) error {
-	prefix := shardPrefix(shard)
+	prefix := config.ShardPrefix(shard)
 	for after := ""; ; {
 		page, more, err := t.gateway.list(ctx, prefix, after)
 		if err != nil {

@@ -13,6 +13,7 @@ import (
 
 	"github.com/shoal-fs/shoal/internal/bucket"
 	"github.com/shoal-fs/shoal/internal/chunk"
+	"github.com/shoal-fs/shoal/internal/config"
 	"github.com/shoal-fs/shoal/internal/ident"
 	"github.com/shoal-fs/shoal/internal/wire"
 )
@@ -82,7 +83,7 @@ func TestListPagesAndDeleteBatches(t *testing.T) {
 		want = append(want, chunk.Object{Epoch: 1 + ident.Epoch(seq/100), Seq: seq})
 		must(b.Put(t.Context(), Key(testShard, want[seq]), nil, bucket.Condition{}))
 	}
-	for _, foreign := range []string{Key(testShard+1, want[0]), Key(testShard, want[0]) + ".bak", shardPrefix(testShard) + "notes"} {
+	for _, foreign := range []string{Key(testShard+1, want[0]), Key(testShard, want[0]) + ".bak", config.ShardPrefix(testShard) + "notes"} {
 		must(b.Put(t.Context(), foreign, nil, bucket.Condition{}))
 	}
 	if got := listed(t, tier); !reflect.DeepEqual(got, want) {

@@ -1,19 +1,26 @@
 package tier
 
 import (
+	"bytes"
+	"cmp"
 	"context"
+	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/shoal-fs/shoal/internal/bucket"
 	"github.com/shoal-fs/shoal/internal/chunk"
 	"github.com/shoal-fs/shoal/internal/ident"
 	"github.com/shoal-fs/shoal/internal/wire"
+	"github.com/zeebo/xxh3"
 )
 
 // The last run of each Write ends with a seal, so that a checkpoint can be found without any journal:
 //
 //	block        the manifest, then the caller's note
 //	trailer      the block's size (uint32), "SHCK"
+//
+// It is written twice over, since a whole shard may hang on it. Format 1 has it once.
 const (
 	sealMagic       = "SHCK"
 	sealTrailerSize = 4 + len(sealMagic)
@@ -27,7 +34,7 @@ func encodeSeal(shard ident.Shard, manifest, note []byte) []byte {
 	b.add("manifest", manifest)
 	b.add("note", note)
 	stored := b.finish(sealID(shard)).stored
-	return append(le.AppendUint32(stored, uint32(len(stored))), sealMagic...)
+	return bytes.Repeat(append(le.AppendUint32(stored, uint32(len(stored))), sealMagic...), 2)
 }
 
 // sealSize returns the size of the seal with which stored ends, or zero.
@@ -40,74 +47,154 @@ func sealSize(stored []byte) int {
 }
 
 // Seal is what a Write left beside its runs.
-type Seal struct{ Manifest, Note []byte }
+type Seal struct {
+	Manifest, Note []byte
+	Epoch          ident.Epoch // of the Write
+}
 
+// parseSeal reads the copy of a seal with which stored ends.
 func parseSeal(shard ident.Shard, stored []byte) (*Seal, error) {
-	if size := sealSize(stored); size == 0 || size != len(stored) {
-		return nil, damaged("its seal is malformed")
+	size := sealSize(stored)
+	if size == 0 || size > len(stored) {
+		return nil, damaged("its seal is missing or malformed")
 	}
-	b, err := parseBlock(sealID(shard), stored[:len(stored)-sealTrailerSize])
+	b, err := parseBlock(sealID(shard), stored[len(stored)-size:len(stored)-sealTrailerSize])
 	if err != nil || b.len() != 2 {
 		return nil, damaged("its seal fails its checksum")
 	}
 	_, manifest := b.entry(0)
 	_, note := b.entry(1)
-	return &Seal{manifest, note}, nil
+	return &Seal{Manifest: manifest, Note: note}, nil
 }
 
-// FindCheckpoint returns the seal of a shard's newest Write whose runs are all in the bucket, or nil if the shard has
-// no seal at all. It fails with wire.Corrupt if it has some and none will do. No owner may be running.
-func (t *Tier) FindCheckpoint(ctx context.Context, shard ident.Shard) (*Seal, error) {
-	var objects []chunk.Object
-	sizes := map[chunk.Object]int64{}
-	err := t.listSized(ctx, shard, func(object chunk.Object, size int64) error {
-		objects, sizes[object] = append(objects, object), size
-		return nil
-	})
-	if err != nil {
+// checkSeal fails unless all that follows a run's parity is sound copies of a seal.
+func checkSeal(shard ident.Shard, ending []byte) error {
+	for {
+		if _, err := parseSeal(shard, ending); err != nil {
+			return err
+		}
+		if ending = ending[:len(ending)-sealSize(ending)]; len(ending) == 0 {
+			return nil
+		}
+	}
+}
+
+// findSeal returns a sound copy of the seal in the last bytes of an object, or nil. Only its second copy may follow it.
+func findSeal(shard ident.Shard, tail []byte) *Seal {
+	for end := len(tail); end >= sealTrailerSize; end = bytes.LastIndex(tail[:end-1], []byte(sealMagic)) + len(sealMagic) {
+		if seal, err := parseSeal(shard, tail[:end]); err == nil && len(tail)-end <= sealSize(tail[:end]) {
+			return seal
+		}
+	}
+	return nil
+}
+
+// Search is what the bucket alone holds of a shard's checkpoints.
+type Search struct {
+	// Seal is that of the newest Write whose runs are all in the bucket, or nil.
+	Seal *Seal
+	// Skipped is why a newer seal will not do, if there is one.
+	Skipped error
+	// Runs is set if there is any object that is not a pack. LastEpoch is the highest that has written an object.
+	Runs      bool
+	LastEpoch ident.Epoch
+
+	tier  *Tier
+	shard ident.Shard
+	sizes map[chunk.Object]int64
+}
+
+// FindCheckpoint looks for a shard's newest checkpoint from an epoch up to newest. It believes that something is missing or
+// damaged only once the bucket has given the same answer twice.
+func (t *Tier) FindCheckpoint(ctx context.Context, shard ident.Shard, newest ident.Epoch) (*Search, error) {
+	s := &Search{tier: t, shard: shard}
+	if err := s.list(ctx); err != nil {
 		return nil, err
 	}
-	var unusable error
-	for _, object := range slices.Backward(objects) {
-		seal, err := t.readSeal(ctx, shard, object, sizes[object], usualSealBytes)
-		if err != nil {
-			return nil, err
-		}
-		if seal == nil {
+	objects := slices.SortedFunc(maps.Keys(s.sizes), func(a, b chunk.Object) int { return byAge(b, a) })
+	for _, object := range objects {
+		if s.LastEpoch = max(s.LastEpoch, object.Epoch); object.Epoch > newest {
 			continue
 		}
-		m, err := t.newLoader(shard).manifest(ctx, seal.Manifest)
-		err = neededRun(err)
-		for r := range m.runs {
-			if sizes[r.Object] == 0 {
-				err = damaged("the checkpoint in %s needs %s, which is missing", Key(shard, object), Key(shard, r.Object))
-			}
+		seal, err := s.readSeal(ctx, object)
+		if seal != nil {
+			err = s.Usable(ctx, seal.Manifest)
 		}
-		if !wire.Is(err, wire.Corrupt) {
-			return seal, err
+		switch {
+		case wire.Is(err, wire.Corrupt):
+			s.Skipped = cmp.Or(s.Skipped, fmt.Errorf("the checkpoint in %s cannot be used: %w", Key(shard, object), err))
+		case err != nil:
+			return nil, err
+		case seal != nil:
+			s.Seal, seal.Epoch = seal, object.Epoch
+			return s, nil
 		}
-		unusable = err
 	}
-	return nil, unusable
+	return s, nil
 }
 
-// readSeal starts with the last bytes of an object, and reads more if its seal is longer.
-func (t *Tier) readSeal(ctx context.Context, shard ident.Shard, object chunk.Object, size, last int64) (seal *Seal, err error) {
-	if last = min(last, size); last == 0 {
-		return nil, nil
-	}
-	var needed int64
-	err = t.gateway.get(ctx, Key(shard, object), bucket.Range{Offset: size - last, Length: last}, func(tail []byte) (err error) {
-		switch needed = int64(sealSize(tail)); {
-		case needed > size:
-			err = damaged("its seal is malformed")
-		case needed > 0 && needed <= last:
-			seal, err = parseSeal(shard, tail[last-needed:])
+func byAge(a, b chunk.Object) int {
+	return cmp.Or(cmp.Compare(a.Epoch, b.Epoch), cmp.Compare(a.Seq, b.Seq))
+}
+
+// list gives up on two listings that agree only if an owner keeps changing them.
+func (s *Search) list(ctx context.Context) error {
+	for range readsOfDamage {
+		sizes := map[chunk.Object]int64{}
+		err := s.tier.listSized(ctx, s.shard, func(object chunk.Object, size int64) error {
+			sizes[object] = size
+			return nil
+		})
+		if err != nil || s.sizes != nil && maps.Equal(sizes, s.sizes) {
+			return err
 		}
-		return err
-	})
-	if err == nil && needed > last {
-		return t.readSeal(ctx, shard, object, size, needed)
+		s.sizes = sizes
 	}
-	return seal, err
+	return nil
+}
+
+// Has reports whether the bucket holds one of the shard's objects.
+func (s *Search) Has(object chunk.Object) bool { return s.sizes[object] > 0 }
+
+// Usable fails with wire.Corrupt unless the bucket holds every run of a manifest.
+func (s *Search) Usable(ctx context.Context, manifest []byte) error {
+	m, err := s.tier.newLoader(s.shard).manifest(ctx, manifest)
+	if err != nil {
+		return neededRun(err)
+	}
+	for r := range m.runs {
+		if !s.Has(r.Object) {
+			return damaged("it needs %s, which is missing", Key(s.shard, r.Object))
+		}
+	}
+	return nil
+}
+
+// readSeal returns nil if the object is a pack, or a run that shows no sign of a seal.
+func (s *Search) readSeal(ctx context.Context, object chunk.Object) (*Seal, error) {
+	size, seen := s.sizes[object], map[uint64]bool{}
+	for last := min(size, usualSealBytes); last > 0; {
+		var tail []byte
+		err := s.tier.gateway.get(ctx, Key(s.shard, object), bucket.Range{Offset: size - last, Length: last}, func(body []byte) error {
+			tail = body
+			return nil
+		})
+		if err != nil || bytes.HasSuffix(tail, []byte(packMagic)) {
+			return nil, err
+		}
+		seal, needed, sum := findSeal(s.shard, tail), int64(sealSize(tail)), xxh3.Hash(tail)
+		switch {
+		case seal == nil && !seen[sum]:
+			seen[sum] = true
+			continue
+		case seal == nil && last < needed && needed <= size:
+			last = needed
+			continue
+		case seal == nil && needed > 0:
+			err = damaged("its seal fails its checksum")
+		}
+		s.Runs = true
+		return seal, err
+	}
+	return nil, nil
 }

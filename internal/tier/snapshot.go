@@ -44,6 +44,8 @@ type RunDamage struct {
 	Cause       error
 	// Mended is set if the parity made up for it. The object has then been written afresh.
 	Mended bool
+	// Unsealed is set if it is the seal of the newest run. Only another Write gives the store one again.
+	Unsealed bool
 }
 
 // LosesKeys reports whether a reader can be refused because of the damage.
@@ -98,7 +100,10 @@ func (s *Snapshot) inspect(ctx context.Context, r *run) (blocks []block, damage 
 	switch {
 	case wire.Is(err, wire.Stale):
 		blocks, damage = r.allLost(err)
-	case wire.Is(err, wire.Corrupt) && !slices.ContainsFunc(damage, func(d RunDamage) bool { return !d.Mended }):
+	case wire.Is(err, wire.Corrupt) && len(stored) > 0 && !slices.ContainsFunc(damage, RunDamage.LosesKeys):
+		if !slices.ContainsFunc(damage, func(d RunDamage) bool { return d.Mended }) {
+			break
+		}
 		if err := g.put(ctx, key, stored); err != nil {
 			return nil, nil, err
 		}
@@ -109,6 +114,16 @@ func (s *Snapshot) inspect(ctx context.Context, r *run) (blocks []block, damage 
 		damage[i].Key = key
 	}
 	return blocks, damage, nil
+}
+
+// newest reports whether r is the run with which the last Write ended. No other run's seal is of any use.
+func (s *Snapshot) newest(r *run) bool {
+	for other := range s.runs {
+		if byAge(other.Object, r.Object) > 0 {
+			return false
+		}
+	}
+	return true
 }
 
 // allLost stands in for a run that cannot be read at all.
@@ -157,10 +172,8 @@ func (s *Snapshot) parseWhole(r *run, stored []byte) (mended []byte, blocks []bl
 		copy(stored[r.Size:], parityOf(stored[:r.Size]))
 		damage = append(damage, RunDamage{Cause: damaged("its parity is wrong"), Mended: true})
 	}
-	if seal := stored[r.sizeWithParity():]; len(seal) > 0 {
-		if _, err := parseSeal(s.store.shard, seal); err != nil {
-			damage = append(damage, RunDamage{Cause: err})
-		}
+	if err := checkSeal(s.store.shard, stored[r.sizeWithParity():]); err != nil && s.newest(r) {
+		damage = append(damage, RunDamage{Cause: err, Unsealed: true})
 	}
 	return stored, append(blocks, x.block), damage
 }

@@ -20,8 +20,8 @@ import (
 	"github.com/shoal-fs/shoal/internal/fsop"
 	"github.com/shoal-fs/shoal/internal/ident"
 	"github.com/shoal-fs/shoal/internal/namespace"
-	"github.com/shoal-fs/shoal/internal/salvage"
 	"github.com/shoal-fs/shoal/internal/tier"
+	"github.com/shoal-fs/shoal/internal/watermark"
 )
 
 const (
@@ -123,7 +123,7 @@ func (p *planter) apply(pos ident.Pos, create *fsop.Create) error {
 
 func (p *planter) checkpoint(ctx context.Context) error {
 	frozen := p.store.Freeze()
-	frozen.Note = salvage.Note{Through: p.base.Through, At: time.Now()}.Encode()
+	frozen.Note = watermark.At(p.base.Through, time.Now()).Note()
 	manifest, obsolete, err := frozen.Write(ctx)
 	if err != nil {
 		return err

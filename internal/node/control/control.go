@@ -32,6 +32,8 @@ var (
 	Identify = wire.Method[wire.Empty, Identity]{ID: 705, Name: "identify", Role: creds.Admin}
 	// Join is Ask for a node that announces itself.
 	Join = wire.Method[planner.Join, Known]{ID: 706, Name: "join", Role: creds.Node}
+	// Reread has the node read the bucket, unless it has the epoch already.
+	Reread = wire.Method[Known, wire.Empty]{ID: 730, Name: "reread-config", Role: creds.Admin}
 	// Tell is how the writer of an epoch passes it on. A node that misses it fetches the epoch when next polled.
 	Tell = wire.Method[config.Delta, wire.Empty]{ID: 707, Name: "tell-config", Role: creds.Node}
 )

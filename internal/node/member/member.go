@@ -142,6 +142,7 @@ func New(o Options) *Member {
 	control.Join.Handle(o.Server, m.answerJoin)
 	control.Look.Handle(o.Server, m.answerLook)
 	control.Flush.Handle(o.Server, m.answerFlush)
+	control.Reread.Handle(o.Server, m.answerReread)
 	control.Identify.Handle(o.Server, m.answerIdentify)
 	for _, loop := range []func(){m.followLoop, m.fetchLoop, m.watchLoop, m.writeLoop, m.readLoop} {
 		m.loops.Go(loop)

@@ -1,0 +1,55 @@
+package config
+
+import (
+	"slices"
+
+	"github.com/shoal-fs/shoal/internal/ident"
+)
+
+// Stranded reports whether a shard can go on only by a salvage, because the volumes that were declared lost may have had
+// the only copies of a committed record.
+func (c *Config) Stranded(shard ident.Shard) bool {
+	s := &c.Shards[shard]
+	return s.Salvage != 0 || slices.ContainsFunc(s.Segments, c.beyondRepair)
+}
+
+// StrandedShards returns the shards that are Stranded, in order.
+func (c *Config) StrandedShards() (shards []ident.Shard) {
+	for i := range c.Shards {
+		if c.Stranded(ident.Shard(i)) {
+			shards = append(shards, ident.Shard(i))
+		}
+	}
+	return shards
+}
+
+func (c *Config) beyondRepair(segment Segment) bool {
+	lost, declared := 0, 0
+	for _, r := range segment.Replicas {
+		switch node := c.NodeByVolume(r.Volume); {
+		case slices.Contains(c.Lost, r.Volume):
+			lost++
+		case !segment.Closed:
+		case r.CompleteIn != 0 || r.Added == 0 && node != nil && node.State == Down: // which may be complete too
+			return false
+		case r.Added == 0:
+			declared++
+		}
+	}
+	if segment.Closed {
+		return declared < CommitZones
+	}
+	return lost >= CommitZones
+}
+
+// BeginSalvage fences a shard: from this epoch on nobody writes its log or changes its segments. The salvage names the
+// objects that it writes by this epoch. A later one takes the place of one that has not finished.
+func (c *Config) BeginSalvage(shard ident.Shard) { c.Shards[shard].Salvage = c.Epoch }
+
+// FinishSalvage replaces the shard's log by a checkpoint, unless another salvage has begun since the one of the epoch.
+func (c *Config) FinishSalvage(shard ident.Shard, begun ident.Epoch, base Checkpoint) (changed bool) {
+	if changed = c.Shards[shard].Salvage == begun; changed {
+		c.Shards[shard] = Shard{Base: base}
+	}
+	return changed
+}

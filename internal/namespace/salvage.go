@@ -1,0 +1,184 @@
+package namespace
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/shoal-fs/shoal/internal/chunk"
+	"github.com/shoal-fs/shoal/internal/fsop"
+	"github.com/shoal-fs/shoal/internal/ident"
+)
+
+// A salvage may find writes described whose bytes are lost. It undoes them, so that they take no older byte with them:
+//
+//   - Where the file had other bytes before, it has those again.
+//   - A file that ended in lost bytes is cut short before them, unless that would leave nothing.
+//   - Any other block that is left with nothing but lost bytes reads as an error.
+
+// LostRecords is the set of records whose payloads are gone.
+type LostRecords map[ident.Pos]bool
+
+// Payloads returns, in order, the records whose payloads a patch refers to.
+func (v View) Payloads() (records []ident.Pos, err error) {
+	err = each(v.Map, key(classPatch), key(classPatch+1), func(key string, p patch) bool {
+		if !p.Zero {
+			records = append(records, ident.Pos(number(key, 0)))
+		}
+		return true
+	})
+	return slices.Compact(records), err
+}
+
+// Loss is what one file has lost.
+type Loss struct {
+	Attr fsop.Attr // before anything is undone
+	// First is the oldest write of which some byte is lost.
+	First ident.Pos
+	// Size is what is left of the file.
+	Size uint64
+	// Reverted and Unreadable are set if some part has older bytes again, or will read as an error.
+	Reverted, Unreadable bool
+
+	chunks []uint64 // that lose a write, in order
+}
+
+// Loss returns what a file loses, or nil. dirty has the indexes of its dirty chunks, in order.
+func (v View) Loss(ino ident.Ino, dirty []uint64, lost LostRecords) (*Loss, error) {
+	attr, err := v.Attr(ino)
+	if err != nil {
+		return nil, err
+	}
+	loss := &Loss{Attr: attr, Size: attr.Size}
+	var recipes []*Recipe
+	for _, index := range dirty {
+		r, err := v.RecipeWithout(ino, index, lost)
+		if err != nil {
+			return nil, err
+		}
+		for _, span := range r.Undone {
+			loss.First = min(cmp.Or(loss.First, span.Record), span.Record)
+		}
+		if len(r.Undone) > 0 {
+			recipes, loss.chunks = append(recipes, r), append(loss.chunks, index)
+		}
+	}
+	if len(recipes) == 0 {
+		return nil, nil
+	}
+	for _, r := range slices.Backward(recipes) {
+		if start := r.Name.Index * chunk.Size; loss.Size > start && loss.Size <= start+chunk.Size {
+			loss.Size = start + uint64(r.withoutLostEnd(uint32(loss.Size-start)))
+		}
+	}
+	loss.Size = cmp.Or(loss.Size, attr.Size)
+	for _, r := range recipes {
+		start, unreadable := r.Name.Index*chunk.Size, r.UnreadableBlocks()
+		for _, span := range r.Undone {
+			if start+uint64(span.Offset) >= loss.Size {
+				continue
+			}
+			first, end := span.blocks()
+			for block := first; block < end && start+uint64(block)*chunk.BlockSize < loss.Size; block++ {
+				loss.Unreadable, loss.Reverted = loss.Unreadable || unreadable[block], loss.Reverted || !unreadable[block]
+			}
+		}
+	}
+	return loss, nil
+}
+
+// withoutLostEnd returns where the chunk ends once the lost bytes just before end are cut off.
+func (r *Recipe) withoutLostEnd(end uint32) uint32 {
+	var held uint32
+	for _, span := range r.Spans {
+		held = max(held, span.Offset+span.Length)
+	}
+	byOffset := slices.SortedFunc(slices.Values(r.Undone), func(a, b Span) int { return cmp.Compare(b.Offset+b.Length, a.Offset+a.Length) })
+	for _, span := range byOffset {
+		if span.Offset < end && end <= span.Offset+span.Length {
+			end = min(end, max(span.Offset, held))
+		}
+	}
+	return end
+}
+
+// UnreadableBlocks returns the blocks that an undone write touches, and that have no byte from elsewhere.
+func (r *Recipe) UnreadableBlocks() (blocks [chunk.Size / chunk.BlockSize]bool) {
+	for i, span := range slices.Concat(r.Undone, r.Spans) {
+		for block, end := span.blocks(); block < end; block++ {
+			blocks[block] = i < len(r.Undone)
+		}
+	}
+	return blocks
+}
+
+// Undo cuts a file to what is left, and gives new versions to the chunks that change, since caches may have the lost
+// bytes under the old ones. The chunks must then be packed from RecipeWithout, before any owner sees them.
+func (t *Txn) Undo(loss *Loss) error {
+	node, err := t.inode(fsop.AttrKey(loss.Attr.Ino))
+	if err != nil {
+		return err
+	}
+	for _, index := range loss.chunks {
+		c, found, err := get[chunkState](t.Map, chunkKey(node.Ino, index))
+		if err != nil {
+			return err
+		}
+		if found && index*chunk.Size+uint64(c.Length) <= loss.Size {
+			t.patchChunk(&node, index, c, patch{Zero: true}, c.Length)
+		}
+	}
+	if err := t.zero(&node, loss.Size, node.Size); err != nil {
+		return err
+	}
+	t.touchData(&node)
+	node.Size, node.Undone = loss.Size, node.Mtime
+	t.putInode(&node)
+	return nil
+}
+
+// Salvaged records that a salvage has made this state in an epoch.
+func (t *Txn) Salvaged(epoch ident.Epoch) { t.Summary.Salvaged, t.Summary.LastChange = epoch, t.pos }
+
+// Restate writes a key afresh, so that the next checkpoint has a run to carry a seal.
+func (t *Txn) Restate() { t.put(key(classSummary), &t.Summary) }
+
+// FilesInPacks returns, in order, the files that have a chunk in one of the packs that are picked.
+func (v View) FilesInPacks(picked func(chunk.Object) bool) (inos []ident.Ino, _ error) {
+	some := false
+	err := v.Map.Scan(key(classPack), key(classPack+1), func(key string, _ []byte) bool {
+		some = picked(chunk.Object{Epoch: ident.Epoch(number(key, 0)), Seq: uint32(number(key, 1))})
+		return !some
+	})
+	if err != nil || !some {
+		return nil, err
+	}
+	err = each(v.Map, key(classChunk), key(classChunk+1), func(key string, c chunkState) bool {
+		if c.Base != (chunk.Location{}) && picked(c.Base.Pack) {
+			inos = append(inos, ident.Ino(number(key, 0)))
+		}
+		return true
+	})
+	return slices.Compact(inos), err
+}
+
+// Place is a name in a directory.
+type Place struct {
+	Dir  ident.Ino
+	Name string
+}
+
+// FindPlaces fills in a name for each inode among the keys of places, from one directory or with zero from all of the shard's.
+func (v View) FindPlaces(dir ident.Ino, places map[ident.Ino]Place) error {
+	from, to := key(classEntry), key(classEntry+1)
+	if dir != 0 {
+		from, to = key(classEntry, uint64(dir)), key(classEntry, uint64(dir)+1)
+	}
+	missing := len(places)
+	return each(v.Map, from, to, func(key string, entry fsop.Entry) bool {
+		if place, wanted := places[entry.Ino]; wanted && place.Dir == 0 {
+			places[entry.Ino] = Place{ident.Ino(number(key, 0)), entryName(key)}
+			missing--
+		}
+		return missing > 0
+	})
+}

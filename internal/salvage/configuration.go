@@ -1,0 +1,133 @@
+package salvage
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/shoal-fs/shoal/internal/bucket"
+	"github.com/shoal-fs/shoal/internal/clock"
+	"github.com/shoal-fs/shoal/internal/config"
+	"github.com/shoal-fs/shoal/internal/ident"
+	"github.com/shoal-fs/shoal/internal/watermark"
+)
+
+const (
+	// skippedEpochs is more than can have passed since the last object was written. A node or a mount that remembers the
+	// lost configuration must take the new one for a later one.
+	skippedEpochs = 1 << 20
+
+	ledgerTries   = 8
+	ledgerTimeout = 10 * time.Second
+	ledgerPause   = 100 * time.Millisecond
+)
+
+// storedLedger is empty if the object is missing or damaged.
+type storedLedger struct {
+	*watermark.Ledger
+	etag   bucket.ETag
+	readAt time.Time
+}
+
+// loadLedger takes the object for damaged only once it has been sent the same wrong bytes twice.
+func loadLedger(ctx context.Context, b bucket.Bucket, cluster ident.Cluster) (storedLedger, error) {
+	seen := map[uint64]bool{}
+	for failures := 0; ; {
+		once, cancel := context.WithTimeout(ctx, ledgerTimeout)
+		object, etag, err := b.Get(once, watermark.Key(cluster), bucket.Range{})
+		cancel()
+		if err == nil || errors.Is(err, bucket.ErrChecksum) {
+			if ledger, err := watermark.Decode(object); err == nil {
+				return storedLedger{ledger, etag, time.Now()}, nil
+			}
+			if sum := xxh3.Hash(object); !seen[sum] {
+				seen[sum] = true
+				continue
+			}
+		} else if !errors.Is(err, bucket.ErrNotFound) {
+			if failures++; failures == ledgerTries || clock.Sleep(ctx, ledgerPause<<failures) != nil {
+				return storedLedger{}, fmt.Errorf("reading the watermarks: %w", err)
+			}
+			continue
+		}
+		return storedLedger{&watermark.Ledger{}, etag, time.Now()}, nil
+	}
+}
+
+// LastAddrs returns the addresses that the nodes had when they last stored watermarks, for when the configuration is missing.
+func LastAddrs(ctx context.Context, b bucket.Bucket, cluster ident.Cluster) ([]string, error) {
+	ledger, err := loadLedger(ctx, b, cluster)
+	if err != nil {
+		return nil, err
+	}
+	return ledger.Addrs, nil
+}
+
+// supposeConfiguration stands in for the missing one, until Apply.
+func (p *Plan) supposeConfiguration(ctx context.Context) (err error) {
+	if p.o.Cluster == 0 {
+		return config.ErrMissing
+	}
+	if p.ledger, err = loadLedger(ctx, p.o.Bucket, p.o.Cluster); err != nil {
+		return err
+	}
+	shards := len(p.ledger.Shards)
+	if p.NewConfiguration, p.RevocationsLost = true, shards == 0; shards == 0 {
+		if shards, err = p.guessShards(ctx); err != nil {
+			return err
+		}
+	}
+	p.config = p.newConfiguration(math.MaxUint64, shards)
+	return nil
+}
+
+// guessShards returns enough for every object. An inode's number names its shard, so more than there were do no harm.
+func (p *Plan) guessShards(ctx context.Context) (int, error) {
+	if others, _, err := p.store.List(ctx, config.WatermarksPrefix, ""); err != nil {
+		return 0, err
+	} else if len(others) > 0 && others[0].Key != watermark.Key(p.o.Cluster) {
+		return 0, fmt.Errorf("the credential is for cluster %v, but the bucket holds the objects of cluster %s: use that one's credentials",
+			p.o.Cluster, others[0].Key[len(config.WatermarksPrefix):])
+	}
+	used := map[string]bool{}
+	err := p.store.UsedPrefixes(ctx, func(prefix string) bool {
+		used[prefix] = true
+		return true
+	})
+	shards := ident.MaxShards
+	for shards > config.DefaultShards && !used[config.ShardPrefix(ident.Shard(shards-1))] {
+		shards--
+	}
+	return shards, err
+}
+
+// newConfiguration gives each shard a fenced segment with no replicas, which stands for all those that are forgotten.
+func (p *Plan) newConfiguration(epoch ident.Epoch, shards int) *config.Config {
+	c := &config.Config{
+		Cluster: p.o.Cluster, CacheID: ident.Mint[ident.CacheID](p.o.Random), Epoch: epoch,
+		Revoked: p.ledger.Revoked, Evicted: p.ledger.Evicted,
+		Writes: []config.WriteID{ident.Mint[config.WriteID](p.o.Random)}, Changed: slices.Repeat([]ident.Epoch{epoch}, shards),
+	}
+	for range shards {
+		c.Shards = append(c.Shards, config.Shard{Segments: []config.Segment{{Epoch: epoch}}, Salvage: epoch})
+	}
+	return c
+}
+
+func (p *Plan) replaceConfiguration(ctx context.Context) error {
+	last := p.ledger.Epoch
+	for _, s := range p.Shards {
+		last = max(last, s.lastEpoch)
+	}
+	stored, err := p.store.Replace(ctx, p.newConfiguration(last+skippedEpochs, p.AllShards))
+	if err != nil {
+		return fmt.Errorf("storing a new configuration: %w", err)
+	}
+	p.config = stored.Config
+	return nil
+}

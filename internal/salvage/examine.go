@@ -1,0 +1,294 @@
+package salvage
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/shoal-fs/shoal/internal/chunk"
+	"github.com/shoal-fs/shoal/internal/clock"
+	"github.com/shoal-fs/shoal/internal/config"
+	"github.com/shoal-fs/shoal/internal/ident"
+	"github.com/shoal-fs/shoal/internal/journal"
+	"github.com/shoal-fs/shoal/internal/namespace"
+	"github.com/shoal-fs/shoal/internal/rule"
+	"github.com/shoal-fs/shoal/internal/tier"
+	"github.com/shoal-fs/shoal/internal/watermark"
+	"github.com/shoal-fs/shoal/internal/wire"
+)
+
+// An owner that still runs is given ownerTries, a second apart, to checkpoint what only it has.
+const ownerTries = 20
+
+// The rules of a salvage.
+var (
+	RuleReadJournals = rule.Declare("a salvage keeps the records on the volumes that are left")
+	RuleBoundByLoss  = rule.Declare("a salvage's bound comes before each write whose bytes are lost, and each unfinished transaction")
+)
+
+// state is a shard as far as the bucket and the journals have it. It is for one goroutine at a time.
+type state struct {
+	*Plan
+	id      ident.Shard
+	epoch   ident.Epoch // of the salvage, or zero while it only looks
+	search  *tier.Search
+	remains *journal.Remains
+	series  watermark.Series
+
+	start config.Checkpoint
+	store *tier.Store
+	view  namespace.View
+	last  ident.Pos // the state is that after this record
+
+	lost   namespace.LostRecords
+	losses []*namespace.Loss
+}
+
+// load reads a shard's newest usable checkpoint, and the records that follow it without a gap.
+func (p *Plan) load(ctx context.Context, id ident.Shard, epoch ident.Epoch) (s *state, err error) {
+	s = &state{Plan: p, id: id, epoch: epoch, remains: journal.NoRemains(), series: p.ledger.Series(id)}
+	// The journals go first. Once they have answered under a fence, no owner can commit a checkpoint and delete what it outdates.
+	if p.o.Client != nil && RuleReadJournals.Kept() {
+		if s.remains, err = journal.FindRemains(ctx, p.o.Client, p.config, id); err != nil {
+			return nil, err
+		}
+	}
+	if err := s.pickCheckpoint(ctx); err != nil {
+		return nil, err
+	}
+	if s.store, err = p.objects.Open(ctx, id, epoch, s.start.Manifest); err != nil {
+		return nil, err
+	}
+	s.view, s.last = namespace.View{Map: loadingMap{ctx, s.store}}, s.start.Through
+	for {
+		records, err := s.remains.Read(ctx, s.last+1, math.MaxUint64, true)
+		if err != nil || len(records) == 0 {
+			return s, err
+		}
+		for _, record := range records {
+			if err := namespace.Replay(record.Header, s.set); err != nil {
+				return nil, fmt.Errorf("replaying position %d: %w", s.last+1, err)
+			}
+			s.last++
+		}
+	}
+}
+
+func (s *state) pickCheckpoint(ctx context.Context) (err error) {
+	shard, newest := &s.config.Shards[s.id], ident.Epoch(math.MaxUint64)
+	if segment := shard.Newest(); segment != nil { // any later object is from a salvage that did not finish
+		newest = segment.Epoch
+	}
+	if s.search, err = s.objects.FindCheckpoint(ctx, s.id, newest); err != nil {
+		return err
+	}
+	if seal := s.search.Seal; seal != nil {
+		mark, err := watermark.ParseNote(seal.Note)
+		if err != nil {
+			return err
+		}
+		s.series.Add(mark)
+		s.remains.Follow(seal.Epoch)
+		s.start = config.Checkpoint{Through: mark.Pos, Manifest: seal.Manifest}
+	}
+	for _, known := range append(s.remains.Checkpoints, shard.Base) {
+		if known.Through <= s.start.Through {
+			continue
+		}
+		if err := s.search.Usable(ctx, known.Manifest); err == nil {
+			s.start = known
+		} else if !wire.Is(err, wire.Corrupt) {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *state) set(key string, value []byte) {
+	if value == nil {
+		s.store.Delete(key)
+	} else {
+		s.store.Put(key, value)
+	}
+}
+
+// examineShard fills in what is kept of a shard, and what is not.
+func (p *Plan) examineShard(ctx context.Context, report *Shard, epoch ident.Epoch) (*state, error) {
+	s, err := p.load(ctx, report.ID, epoch)
+	for try := 1; err == nil && s.ownerHasMore(); try++ {
+		if try == ownerTries || clock.Sleep(ctx, time.Second) != nil {
+			return nil, errors.New("its owner has changes that no journal has, and has yet to store them: see that node's log, or end it")
+		}
+		s, err = p.load(ctx, report.ID, epoch)
+	}
+	if err != nil {
+		return nil, err
+	}
+	s.store.Close()
+	*report = Shard{ID: s.id, Records: int(s.last - s.start.Through), Skipped: s.search.Skipped, lastEpoch: s.search.LastEpoch}
+	if s.last < s.series.Flushed {
+		report.Skipped = cmp.Or(report.Skipped, errors.New("its newest checkpoint is not in the bucket"))
+	} else if s.last == 0 && s.search.Runs && len(s.series.Marks) == 0 {
+		report.Skipped = cmp.Or(report.Skipped, errors.New("none of its runs has a seal"))
+	}
+	if s.last == 0 && report.Skipped != nil && !slices.Contains(p.o.StartEmpty, s.id) {
+		return nil, fmt.Errorf("%w. Put the objects under %s back from a copy, or give up its files with --start-empty %d",
+			report.Skipped, config.ShardPrefix(s.id), s.id)
+	}
+	if err := s.findLosses(ctx); err != nil {
+		return nil, err
+	}
+	if report.Damaged, err = s.damagedFiles(); err != nil {
+		return nil, err
+	}
+	whole, err := s.wholeThrough()
+	report.KeptBefore = s.series.Before(whole)
+	return s, err
+}
+
+// ownerHasMore reports whether the log has a gap, which an owner that still runs has in its memory.
+func (s *state) ownerHasMore() bool {
+	shard := &s.config.Shards[s.id]
+	newest := shard.Newest()
+	if s.last >= s.remains.Last || shard.Salvage != 0 || !newest.Started || s.config.NodeByBoot(newest.Owner) == nil {
+		return false
+	}
+	left := slices.DeleteFunc(slices.Clone(newest.Replicas), func(r config.Replica) bool { return s.config.NodeByVolume(r.Volume) == nil })
+	return len(left) >= config.CommitZones
+}
+
+// findLosses reads every payload that the state needs from the journals.
+func (s *state) findLosses(ctx context.Context) error {
+	needed, err := s.view.Payloads()
+	if err != nil {
+		return err
+	}
+	s.lost = namespace.LostRecords{}
+	var soundThrough ident.Pos
+	for _, pos := range needed {
+		if pos > soundThrough {
+			records, err := s.remains.Read(ctx, pos, needed[len(needed)-1], false)
+			if err != nil {
+				return err
+			}
+			soundThrough, s.lost[pos] = pos+ident.Pos(len(records))-1, len(records) == 0
+		}
+	}
+	dirty, err := s.dirtyChunks()
+	if err != nil {
+		return err
+	}
+	byFile := map[ident.Ino][]uint64{}
+	for _, c := range dirty {
+		byFile[c.Ino] = append(byFile[c.Ino], c.Index)
+	}
+	for _, ino := range slices.Sorted(maps.Keys(byFile)) {
+		slices.Sort(byFile[ino])
+		if loss, err := s.view.Loss(ino, byFile[ino], s.lost); err != nil {
+			return err
+		} else if loss != nil {
+			s.losses = append(s.losses, loss)
+		}
+	}
+	return nil
+}
+
+// dirtyChunks returns them oldest first.
+func (s *state) dirtyChunks() (all []namespace.DirtyChunk, _ error) {
+	taken := map[namespace.Address]bool{}
+	for after := ident.Pos(0); after < s.last; {
+		dirty, reached, err := s.view.Dirty(after, s.last, math.MaxInt64, taken)
+		if err != nil {
+			return nil, err
+		}
+		for _, c := range dirty {
+			taken[c.Address] = true
+		}
+		all, after = append(all, dirty...), reached
+	}
+	return all, nil
+}
+
+// wholeThrough returns the position up to which every change is kept.
+func (s *state) wholeThrough() (ident.Pos, error) {
+	whole := min(s.last, max(s.start.Through, s.remains.Certain))
+	if !RuleBoundByLoss.Kept() {
+		return whole, nil
+	}
+	for _, loss := range s.losses {
+		if loss.Attr.Nlink > 0 {
+			whole = min(whole, loss.First-1)
+		}
+	}
+	// The transaction may have been acknowledged, and its coordinator may since have forgotten that it committed.
+	intents, _, err := s.view.Unfinished()
+	for _, intent := range intents {
+		whole = min(whole, intent.Vote.Prepared-1)
+	}
+	return whole, err
+}
+
+func (s *state) damagedFiles() (files []File, _ error) {
+	for _, loss := range s.losses {
+		var what []string
+		if loss.Size < loss.Attr.Size {
+			what = append(what, fmt.Sprintf("is cut from %d bytes to %d", loss.Attr.Size, loss.Size))
+		}
+		if loss.Reverted {
+			what = append(what, "has parts that are as before its last writes")
+		}
+		if loss.Unreadable {
+			what = append(what, "has parts that give an I/O error")
+		}
+		if loss.Attr.Nlink > 0 {
+			files = append(files, File{Ino: loss.Attr.Ino, What: strings.Join(what, ", and ")})
+		}
+	}
+	inos, err := s.view.FilesInPacks(func(pack chunk.Object) bool { return !s.search.Has(pack) })
+	for _, ino := range inos {
+		files = append(files, File{Ino: ino, What: "has bytes in a pack that is not in the bucket, however old they are"})
+	}
+	return files, err
+}
+
+// loadingMap is a store whose reads wait for the bucket.
+type loadingMap struct {
+	ctx   context.Context
+	store *tier.Store
+}
+
+func (m loadingMap) Get(key string) (value []byte, _ error) {
+	err := m.retry(func() (err error) {
+		value, err = m.store.Get(key)
+		return err
+	})
+	return value, err
+}
+
+func (m loadingMap) Scan(from, to string, fn func(key string, value []byte) bool) error {
+	return m.retry(func() error {
+		return m.store.Scan(from, to, func(key string, value []byte) bool {
+			from = key + "\x00"
+			return fn(key, value)
+		})
+	})
+}
+
+func (m loadingMap) retry(read func() error) error {
+	for {
+		err := read()
+		cold, isCold := errors.AsType[*tier.Cold](err)
+		if !isCold {
+			return err
+		}
+		if err := cold.Load(m.ctx); err != nil {
+			return err
+		}
+	}
+}

@@ -1,0 +1,147 @@
+package salvage
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"syscall"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/shoal-fs/shoal/internal/chunk"
+	"github.com/shoal-fs/shoal/internal/config"
+	"github.com/shoal-fs/shoal/internal/ident"
+	"github.com/shoal-fs/shoal/internal/namespace"
+	"github.com/shoal-fs/shoal/internal/watermark"
+)
+
+const (
+	// skippedPositions is more than a lost log can have held. Inode numbers and versions are positions, and one that
+	// was given out must never come to mean something else.
+	skippedPositions = 1 << 32
+
+	packBytes    = 32 << 20
+	packChunks   = 8192
+	chunksAtOnce = 16
+)
+
+// rebuild stores a checkpoint that needs no journal. It deletes no object that this outdates.
+func (s *state) rebuild(ctx context.Context) (base config.Checkpoint, _ error) {
+	s.last = max(s.last, s.remains.Last, s.series.Last()) + skippedPositions
+	for _, loss := range s.losses {
+		for err := namespace.ErrUnfinished; err != nil; {
+			if err = s.update(func(t *namespace.Txn) error { return t.Undo(loss) }); err != nil && !errors.Is(err, namespace.ErrUnfinished) {
+				return base, err
+			}
+		}
+	}
+	if err := s.flush(ctx); err != nil {
+		return base, err
+	}
+	err := s.update(func(t *namespace.Txn) error {
+		t.Salvaged(s.epoch)
+		if s.id != ident.Root.Shard() {
+			return nil
+		}
+		_, err := t.Attr(ident.Root)
+		if errors.Is(err, syscall.ESTALE) {
+			t.CreateRoot()
+			return nil
+		}
+		return err
+	})
+	if err != nil {
+		return base, err
+	}
+	frozen := s.store.Freeze()
+	frozen.Note = watermark.At(s.last, time.Now()).Note()
+	base.Through, base.TrimThrough = s.last, s.last
+	base.Manifest, _, err = frozen.Write(ctx)
+	return base, err
+}
+
+// update takes the next position for a record that goes into no log. As in an owner, one that is unfinished is applied too.
+func (s *state) update(build func(*namespace.Txn) error) error {
+	summary, err := s.view.Summary()
+	if err != nil {
+		return err
+	}
+	t := namespace.Begin(s.view, summary, s.id, s.last+1, time.Now())
+	if err = build(t); err != nil && !errors.Is(err, namespace.ErrUnfinished) {
+		return err
+	}
+	t.Header()
+	for key, value := range t.Writes {
+		s.set(key, value)
+	}
+	s.last++
+	return err
+}
+
+// flush packs every dirty chunk, and retires every patch.
+func (s *state) flush(ctx context.Context) error {
+	dirty, err := s.dirtyChunks()
+	for err == nil && len(dirty) > 0 {
+		count := 0
+		for size := 0; count < min(len(dirty), packChunks) && size < packBytes; count++ {
+			size += int(dirty[count].Length)
+		}
+		err, dirty = s.pack(ctx, dirty[:count]), dirty[count:]
+	}
+	for after, through := ident.Pos(0), s.last; err == nil && after < through; {
+		err = s.update(func(t *namespace.Txn) (err error) {
+			after, _, err = t.RetirePatches(after, through, nil)
+			return err
+		})
+	}
+	return err
+}
+
+func (s *state) pack(ctx context.Context, chunks []namespace.DirtyChunk) (err error) {
+	if err := s.packing.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer s.packing.Release(1)
+	pack, recipes, placements := s.store.NewPack(), make([]*namespace.Recipe, len(chunks)), make([]namespace.Placement, len(chunks))
+	for i, c := range chunks {
+		if recipes[i], err = s.view.RecipeWithout(c.Ino, c.Index, s.lost); err != nil {
+			return err
+		}
+		placements[i] = namespace.Placement{Name: recipes[i].Name, Location: pack.Reserve(recipes[i].Name, recipes[i].Length)}
+	}
+	group, groupCtx := errgroup.WithContext(ctx)
+	group.SetLimit(chunksAtOnce)
+	for i, entry := range pack.Entries() {
+		group.Go(func() error { return s.assemble(groupCtx, recipes[i], entry.Summed) })
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	if err := pack.Put(ctx); err != nil {
+		return err
+	}
+	return s.update(func(t *namespace.Txn) error { return t.Packed(pack.Object(), placements) })
+}
+
+func (s *state) assemble(ctx context.Context, recipe *namespace.Recipe, room chunk.Summed) error {
+	lost, err := recipe.AssembleRemains(room.Data, func(record ident.Pos) ([]byte, []bool, error) {
+		if record == 0 {
+			return s.objects.SalvageChunk(ctx, recipe.BaseName(), recipe.Base)
+		}
+		records, err := s.remains.Read(ctx, record, record, false)
+		if err != nil {
+			return nil, nil, err
+		} else if len(records) == 0 {
+			return nil, nil, fmt.Errorf("record %d could be read a moment ago, and now cannot: repeat the salvage", record)
+		}
+		return records[0].Payload, nil, nil
+	})
+	for block, unreadable := range recipe.UnreadableBlocks() {
+		if unreadable {
+			lost = append(lost, block)
+		}
+	}
+	room.Seal(recipe.Name, lost)
+	return err
+}

@@ -1,0 +1,128 @@
+package watermark
+
+import (
+	"bytes"
+	"compress/gzip"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/shoal-fs/shoal/internal/bucket"
+	"github.com/shoal-fs/shoal/internal/config"
+	"github.com/shoal-fs/shoal/internal/ident"
+)
+
+// Every is how often the ledger is written. With the age of a report, it is how much too early a salvage's bound can be.
+const Every = 3 * time.Second
+
+// The stored object is the magic, one byte of version, and a gzip stream of the Ledger.
+const (
+	magic         = "shoal-watermarks\n"
+	formatVersion = 1
+	maxPlainBytes = 64 << 20
+)
+
+// ErrDamaged means that the stored ledger cannot be read.
+var ErrDamaged = errors.New("the watermarks in the bucket are damaged")
+
+// Key returns the object of a cluster's ledger.
+func Key(cluster ident.Cluster) string { return config.WatermarksPrefix + cluster.String() }
+
+func (l *Ledger) encode() []byte {
+	plain, _ := l.MarshalMsg(nil) // appending plain fields cannot fail, and nor can writing to memory
+	object := bytes.NewBuffer(append([]byte(magic), formatVersion))
+	packer, _ := gzip.NewWriterLevel(object, gzip.BestSpeed)
+	_, _ = packer.Write(plain)
+	_ = packer.Close()
+	return object.Bytes()
+}
+
+// Decode reads a stored ledger.
+func Decode(object []byte) (*Ledger, error) {
+	packed, ours := bytes.CutPrefix(object, append([]byte(magic), formatVersion))
+	if !ours {
+		return nil, fmt.Errorf("%w, or not of format version %d", ErrDamaged, formatVersion)
+	}
+	l := new(Ledger)
+	var plain []byte
+	unpacker, err := gzip.NewReader(bytes.NewReader(packed))
+	if err == nil {
+		plain, err = io.ReadAll(io.LimitReader(unpacker, maxPlainBytes))
+	}
+	if err == nil {
+		_, err = l.UnmarshalMsg(plain)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrDamaged, err)
+	}
+	return l, nil
+}
+
+// Writer keeps the ledger of one cluster up to date. Any number may run, since none overwrites a mark that it has not read.
+// It is for one goroutine at a time.
+type Writer struct {
+	bucket bucket.Bucket
+	ledger Ledger
+	// next is the condition of the next PUT. It is zero while the stored ledger may have marks that this one lacks.
+	next    bucket.Condition
+	damaged bucket.ETag // of an object that has once been read as damaged
+}
+
+// NewWriter returns a Writer that has read nothing yet.
+func NewWriter(b bucket.Bucket) *Writer { return &Writer{bucket: b} }
+
+// Write adds the owners' reports to the stored ledger. After an error they go out with the next Write.
+func (w *Writer) Write(ctx context.Context, c *config.Config, reports map[ident.Shard]Report, now time.Time) error {
+	if w.ledger.Shards == nil {
+		w.ledger.Shards = make([]Series, len(c.Shards))
+	}
+	for shard := range w.ledger.Shards {
+		w.ledger.Shards[shard].Take(reports[ident.Shard(shard)], now)
+	}
+	w.ledger.Epoch, w.ledger.Revoked, w.ledger.Evicted, w.ledger.Addrs = c.Epoch, c.Revoked, c.Evicted, nil
+	for _, n := range c.Nodes {
+		if n.Addr != "" {
+			w.ledger.Addrs = append(w.ledger.Addrs, n.Addr)
+		}
+	}
+	if w.next == (bucket.Condition{}) {
+		if err := w.read(ctx, Key(c.Cluster)); err != nil {
+			return err
+		}
+	}
+	etag, err := w.bucket.Put(ctx, Key(c.Cluster), w.ledger.encode(), w.next)
+	if w.next = (bucket.Condition{}); err == nil {
+		w.next.Match = etag
+	}
+	return err
+}
+
+// read takes in the stored marks. It gives up an object only after it has been read as damaged twice.
+func (w *Writer) read(ctx context.Context, key string) error {
+	object, etag, err := w.bucket.Get(ctx, key, bucket.Range{})
+	if errors.Is(err, bucket.ErrNotFound) {
+		w.next.Absent = true
+		return nil
+	} else if err != nil && !errors.Is(err, bucket.ErrChecksum) {
+		return err
+	}
+	stored, err := Decode(object)
+	if err != nil && w.damaged != etag {
+		w.damaged = etag
+		return err
+	}
+	for shard := 0; err == nil && shard < min(len(stored.Shards), len(w.ledger.Shards)); shard++ {
+		series := &w.ledger.Shards[shard]
+		for _, m := range stored.Shards[shard].Marks {
+			series.Add(m)
+		}
+		series.trim(stored.Shards[shard].Flushed)
+	}
+	w.next.Match = etag
+	return nil
+}
+
+// Pause says that another Writer may write next.
+func (w *Writer) Pause() { w.next = bucket.Condition{} }
