@@ -31,6 +31,14 @@ groups:
         expr: max by (job, node, fault, cure) (shoal_cluster_node_fault) > 0
         labels: { severity: ticket }
         annotations: { summary: "Node {{ $labels.node }} is kept out of service, because {{ $labels.cure }}." }
+      - alert: ShoalDetours
+        expr: sum by (job) (shoal_node_detours) > 0
+        labels: { severity: ticket }
+        annotations: { summary: "Workers cannot reach a node. Check the firewall, routes and MTU between those that shoal status names." }
+      - alert: ShoalOutOfDescriptors
+        expr: shoal_node_out_of_descriptors > 0
+        labels: { severity: page }
+        annotations: { summary: "{{ $labels.instance }} turns workers away for want of file descriptors. Raise its LimitNOFILE." }
       - alert: ShoalFlushBehind
         expr: shoal_node_dirty_age_seconds > 600
         for: 5m

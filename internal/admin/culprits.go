@@ -5,6 +5,9 @@ import (
 	"maps"
 	"slices"
 	"strings"
+
+	"github.com/shoal-fs/shoal/internal/config"
+	"github.com/shoal-fs/shoal/internal/planner"
 )
 
 // mostNamed bounds the names in one problem.
@@ -35,6 +38,42 @@ func (s *sight) failingRequests() (problems []string) {
 	}
 	for _, verb := range slices.Sorted(maps.Keys(nodes)) {
 		problems = append(problems, fmt.Sprintf("requests to %s objects keep failing at %s, %s: %s", verb, someOf(nodes[verb]), effects[verb], reasons[verb]))
+	}
+	return problems
+}
+
+func (s *sight) crowdedNodes() []string {
+	var crowded []string
+	for i, n := range s.Nodes {
+		if s.nodes[i].Answered && s.nodes[i].Reply.Report.Clients.Crowded {
+			crowded = append(crowded, string(n.Name))
+		}
+	}
+	if crowded == nil {
+		return nil
+	}
+	return []string{fmt.Sprintf("workers are being turned away by %s, for want of file descriptors: raise LimitNOFILE there, and restart", someOf(crowded))}
+}
+
+// detours names the nodes in service that some clients reach only through others.
+func (s *sight) detours() (problems []string) {
+	byAddr := map[string]planner.Detour{}
+	for i := range s.nodes {
+		for _, d := range s.nodes[i].Reply.Report.Clients.Detours {
+			if d.Clients += byAddr[d.Addr].Clients; s.nodes[i].Answered {
+				byAddr[d.Addr] = d
+			}
+		}
+	}
+	for _, n := range s.Nodes {
+		d := byAddr[n.Addr]
+		if d.Clients > 1 {
+			d.Example += fmt.Sprintf(" and %d more", d.Clients-1)
+		}
+		if d.Clients > 0 && n.Fault == config.Sound && len(problems) < mostNamed {
+			problems = append(problems, fmt.Sprintf("worker %s must go through other nodes to reach node %s at %s: "+
+				"check the firewall, the routes and the MTU between them", d.Example, n.Name, n.Addr))
+		}
 	}
 	return problems
 }

@@ -70,7 +70,7 @@ func (s *sight) problems(health planner.Health) (problems []string) {
 			say("node %s answers, but is stuck or cannot reach another zone: check its log and its network", n.Name)
 		}
 	}
-	problems = slices.Concat(problems, s.failingRequests(), s.backlog())
+	problems = slices.Concat(problems, s.failingRequests(), s.crowdedNodes(), s.detours(), s.backlog())
 	if releases := s.releases(); len(releases) > 1 {
 		say("the nodes run different releases (%s): finish the upgrade by restarting the older ones", strings.Join(releases, ", "))
 	}

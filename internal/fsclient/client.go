@@ -17,7 +17,6 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/shoal-fs/shoal/internal/cache"
 	"github.com/shoal-fs/shoal/internal/clock"
@@ -33,10 +32,6 @@ const (
 	minMetadataBytes  = 1 << 20
 	nominalCapacity   = 1 << 60
 )
-
-// greetWithin spreads out the handshakes that a new node gets from thousands of clients. The planner gives the node no
-// work until they have died down, so no call waits behind them.
-const greetWithin = 10 * time.Second
 
 // Options configures a Client. Only Addrs and Credential are required.
 type Options struct {
@@ -131,7 +126,7 @@ func Dial(ctx context.Context, opts Options) (*Client, error) {
 		return nil, fmt.Errorf("cannot reach the cluster at %s: %w", strings.Join(opts.Addrs, ", "), err)
 	}
 	c.spawn(c.keep)
-	c.router.Greet(greetWithin, c.holder.Follow, wire.Control, wire.Bulk)
+	c.router.GreetAsClient(c.holder.Follow)
 	return c, nil
 }
 

@@ -70,6 +70,12 @@ func (s scrape) membership(stats node.Stats, c *config.Config) {
 	s.gauge("shoal_cluster_shards", "Shards of the file system.", float64(len(c.Shards)))
 	s.gauge("shoal_cluster_shards_under_replicated", "Shards that lack a copy in one of three zones.", float64(planner.UnderReplicated(c)))
 	s.gauge("shoal_node_peers_unheard", "Nodes that leave this one's heartbeats unanswered.", float64(len(stats.Member.Report.Unheard)))
+	clients, detoured := stats.Member.Report.Clients, 0.0
+	for _, detour := range clients.Detours {
+		detoured += float64(detour.Clients)
+	}
+	s.gauge("shoal_node_detours", "Clients that go through this node, once for each node that they cannot reach.", detoured)
+	s.flag("shoal_node_out_of_descriptors", "1 while clients are turned away for want of file descriptors.", clients.Crowded)
 	s.gauge("shoal_node_load", "Operations a second, counting each 16 KiB written or served as one.", float64(stats.Member.Report.Load))
 }
 

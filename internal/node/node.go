@@ -286,7 +286,8 @@ func (n *Node) connectParts(o Options, boot ident.Boot) (peers *wire.Client, err
 	n.onClose(p.journal.Close)
 	p.router = route.NewRouter(route.Options{Client: peers, Random: o.Random, Log: o.Log})
 	p.router.Serve(p.server)
-	p.router.Greet(time.Second, nil, wire.Control, wire.Bulk, wire.Background) // so that no handoff pauses for a handshake
+	p.router.GreetAsNode()
+	p.server.AllowTunnels(o.Network, p.router.Has)
 	n.onClose(p.router.Close)
 	p.grantor = lease.NewGrantor(lease.GrantorOptions{
 		Server: p.server, Clock: o.Clock, Random: o.Random, MaxLeases: o.MaxLeases, Log: o.Log,

@@ -78,7 +78,7 @@ func (p *parts) refuse(c *config.Config) {
 }
 
 func (p *parts) Report() planner.Report {
-	requests := p.tier.Stats()
+	requests, census := p.tier.Stats(), p.server.Census()
 	report := planner.Report{
 		Greeting: p.greeting.rolling(p.clock.Now(), p.server.ClientsGreeted()),
 		Pacing:   p.host.Pacing(),
@@ -92,12 +92,16 @@ func (p *parts) Report() planner.Report {
 		Probes:         p.prober.Report(),
 		JournalFill:    p.journal.Stats().Fill, Release: p.release, Credential: p.serial,
 	}
+	report.Clients = planner.Clients{Connected: uint32(census.Clients), Hellos: p.router.Hellos(), Crowded: census.Crowded}
+	for _, d := range p.router.Detours() {
+		report.Clients.Detours = append(report.Clients.Detours, planner.Detour{Addr: d.Addr, Clients: uint32(len(d.Clients)), Example: d.Clients[0]})
+	}
 	for _, failing := range p.tier.Failing() {
 		report.Failing = append(report.Failing, planner.Failure(failing))
 	}
 	now := p.clock.Now()
 	p.served = p.served.after(now.Sub(p.measured), p.cache.Stats().ServedBytes/control.BytesPerOp)
-	p.worked = p.worked.after(now.Sub(p.measured), uint64(p.volume.Stats().WrittenBytes)/control.BytesPerOp)
+	p.worked = p.worked.after(now.Sub(p.measured), census.Bytes/control.BytesPerOp)
 	load := p.served.perSecond
 	loads := make(map[config.SegmentID]meter, len(p.loads))
 	for _, s := range p.host.Report() {
@@ -110,7 +114,7 @@ func (p *parts) Report() planner.Report {
 		})
 	}
 	p.loads, p.measured, report.Load = loads, now, uint32(load)
-	report.Work = uint32(load + p.worked.perSecond)
+	report.Work = uint32(p.worked.perSecond)
 	return report
 }
 

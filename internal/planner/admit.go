@@ -1,9 +1,12 @@
 package planner
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // Every client connects to a node that joins. Thousands of handshakes take seconds of its processors, so it stays
-// Joining, without shards or chunks, until they have died down.
+// Joining, without shards or chunks, until they have died down, and half the clients have got through.
 const (
 	// clientsNotice is how long clients may take to hear of a node, and its reports to show that.
 	clientsNotice   = time.Second
@@ -13,5 +16,27 @@ const (
 // awaitsClients reports whether a node that is alive should stay Joining. One that a zone needs does not wait.
 func (p *plan) awaitsClients(n *node) bool {
 	age := p.age(n.Since)
-	return age < clientsPatience && p.zoneHas(n, (*node).open) && (n.report.Greeting || age < clientsNotice)
+	return age < clientsPatience && p.zoneHas(n, (*node).open) &&
+		(n.report.Greeting || age < clientsNotice || 2*n.report.Clients.Hellos < p.clients())
+}
+
+// clients is about how many there are, since each connects to every node.
+func (p *plan) clients() (most uint32) {
+	for _, n := range p.nodesThat((*node).alive) {
+		most = max(most, n.report.Clients.Connected)
+	}
+	return most
+}
+
+// unreached returns the nodes that most clients cannot reach, as they can the typical one.
+func (p *plan) unreached() []*node {
+	detours, living := map[string]uint32{}, p.nodesThat((*node).alive)
+	for _, n := range living {
+		for _, d := range n.report.Clients.Detours {
+			detours[d.Addr] += d.Clients
+		}
+	}
+	typical := median(p.openNodes(), func(n *node) uint32 { return detours[n.Addr] })
+	least := max(p.clients()/2, 2*typical) + 1
+	return slices.DeleteFunc(living, func(n *node) bool { return detours[n.Addr] < least })
 }

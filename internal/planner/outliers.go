@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -181,5 +182,8 @@ func (p *plan) judge() {
 			v = verdict{fault: config.NoBucket}
 		}
 		n.verdict = v
+	}
+	for _, n := range p.unreached() {
+		n.verdict.fault, n.verdict.clean = cmp.Or(n.verdict.fault, config.UnreachedByClients), false
 	}
 }

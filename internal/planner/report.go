@@ -10,7 +10,7 @@ import (
 )
 
 //go:generate go tool msgp -io=false -tests=false
-//msgp:vartuple Report Failure ShardStatus Final
+//msgp:vartuple Report Clients Detour Failure ShardStatus Final
 //msgp:limit arrays:65536
 
 // Report is what one boot of a node says of itself.
@@ -57,6 +57,24 @@ type Report struct {
 	Work uint32
 	// Failing has, for each verb, why requests to the bucket keep failing.
 	Failing []Failure
+	Clients Clients
+}
+
+// Clients is what a node knows of its clients.
+type Clients struct {
+	Connected uint32
+	// Hellos counts the clients that have exchanged large messages with this boot.
+	Hellos uint32
+	// Crowded is set while the node turns clients away for want of file descriptors.
+	Crowded bool
+	Detours []Detour
+}
+
+// Detour counts the clients that go through the node, because they cannot reach the one at Addr.
+type Detour struct {
+	Addr    string
+	Clients uint32
+	Example string // the name of one
 }
 
 // Failure is as tier.Failing.

@@ -13,6 +13,200 @@ const (
 )
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Clients) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 4
+	o = append(o, 0x94)
+	o = msgp.AppendUint32(o, z.Connected)
+	o = msgp.AppendUint32(o, z.Hellos)
+	o = msgp.AppendBool(o, z.Crowded)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Detours)))
+	for za0001 := range z.Detours {
+		// array header, size 3
+		o = append(o, 0x93)
+		o = msgp.AppendString(o, z.Detours[za0001].Addr)
+		o = msgp.AppendUint32(o, z.Detours[za0001].Clients)
+		o = msgp.AppendString(o, z.Detours[za0001].Example)
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Clients) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Connected, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Connected")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Hellos, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Hellos")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Crowded, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Crowded")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Detours")
+			return
+		}
+		if zb0002 > zc289d990limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Detours) >= int(zb0002) {
+			z.Detours = (z.Detours)[:zb0002]
+		} else {
+			z.Detours = make([]Detour, zb0002)
+		}
+		for za0001 := range z.Detours {
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Detours", za0001)
+				return
+			}
+			for zb0003 > 0 {
+				z.Detours[za0001].Addr, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Detours", za0001, "Addr")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				z.Detours[za0001].Clients, bts, err = msgp.ReadUint32Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Detours", za0001, "Clients")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				z.Detours[za0001].Example, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Detours", za0001, "Example")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				for ; zb0003 > 0; zb0003-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Clients) Msgsize() (s int) {
+	s = 1 + msgp.Uint32Size + msgp.Uint32Size + msgp.BoolSize + msgp.ArrayHeaderSize
+	for za0001 := range z.Detours {
+		s += 1 + msgp.StringPrefixSize + len(z.Detours[za0001].Addr) + msgp.Uint32Size + msgp.StringPrefixSize + len(z.Detours[za0001].Example)
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z Detour) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendString(o, z.Addr)
+	o = msgp.AppendUint32(o, z.Clients)
+	o = msgp.AppendString(o, z.Example)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Detour) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Addr, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Addr")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Clients, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Clients")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Example, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Example")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Detour) Msgsize() (s int) {
+	s = 1 + msgp.StringPrefixSize + len(z.Addr) + msgp.Uint32Size + msgp.StringPrefixSize + len(z.Example)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z Failure) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
@@ -129,8 +323,8 @@ func (z *Final) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 24
-	o = append(o, 0xdc, 0x0, 0x18)
+	// array header, size 25
+	o = append(o, 0xdc, 0x0, 0x19)
 	o, err = z.Boot.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Boot")
@@ -220,6 +414,11 @@ func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 		o = append(o, 0x92)
 		o = msgp.AppendString(o, z.Failing[za0004].Verb)
 		o = msgp.AppendString(o, z.Failing[za0004].Reason)
+	}
+	o, err = z.Clients.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Clients")
+		return
 	}
 	return
 }
@@ -545,6 +744,14 @@ func (z *Report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Clients.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Clients")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -575,6 +782,7 @@ func (z *Report) Msgsize() (s int) {
 	for za0004 := range z.Failing {
 		s += 1 + msgp.StringPrefixSize + len(z.Failing[za0004].Verb) + msgp.StringPrefixSize + len(z.Failing[za0004].Reason)
 	}
+	s += z.Clients.Msgsize()
 	return
 }
 

@@ -8,17 +8,28 @@ import (
 )
 
 var (
-	echoMethod = wire.Method[wire.Empty, wire.Empty]{ID: 101, Name: "echo", Role: creds.ReadOnly, Lane: wire.Background + 1, Borrows: true, Prompt: true}
-	// echoPayload fills more than one packet of any Ethernet, even with jumbo frames.
-	echoPayload = make([]byte, 10<<10)
+	echoMethod = wire.Method[wire.Empty, wire.Empty]{ID: 101, Name: "echo", Role: creds.ReadOnly, Lane: wire.Probe, Borrows: true, Prompt: true}
+	// helloMethod is a client's first echo from a node, over the connection that its reads and writes will use.
+	helloMethod = wire.Method[wire.Empty, wire.Empty]{ID: 102, Name: "hello", Role: creds.ReadOnly, Lane: wire.Bulk, Borrows: true, Prompt: true}
+
+	// large fills more than one packet of any Ethernet, even with jumbo frames. A wrong MTU lets only small ones through.
+	large = make([]byte, 10<<10)
 )
 
-// Echo sends a large message to a node, and waits for one back. A wrong MTU lets only small ones through.
+// Echo sends a large message straight to a node, and waits for one back.
 func (r *Router) Echo(ctx context.Context, addr string) error {
-	_, _, err := echoMethod.Call(ctx, r.client, addr, &wire.Empty{}, echoPayload)
+	_, _, err := echoMethod.Call(ctx, r.client, addr, &wire.Empty{}, large)
 	return err
 }
 
-func (r *Router) answerEcho(context.Context, creds.Identity, *wire.Empty, []byte) (*wire.Empty, [][]byte, error) {
-	return &wire.Empty{}, [][]byte{echoPayload}, nil
+func answerEcho(_ context.Context, _ creds.Identity, _ *wire.Empty, payload []byte) (*wire.Empty, [][]byte, error) {
+	return &wire.Empty{}, [][]byte{large[:min(len(large), len(payload))]}, nil
 }
+
+func (r *Router) answerHello(ctx context.Context, from creds.Identity, req *wire.Empty, payload []byte) (*wire.Empty, [][]byte, error) {
+	r.hellos.Add(1)
+	return answerEcho(ctx, from, req, payload)
+}
+
+// Hellos counts the clients' greetings that have reached this node.
+func (r *Router) Hellos() uint32 { return r.hellos.Load() }

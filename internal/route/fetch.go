@@ -144,6 +144,7 @@ func (r *Router) fetch(ctx context.Context, addr string, have *Table, wait time.
 		if err != nil {
 			return 0, err
 		}
+		r.crowd.Store(d.Crowd)
 		r.Update(table)
 	}
 	return d.Epoch, nil

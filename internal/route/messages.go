@@ -7,7 +7,7 @@ import (
 )
 
 //go:generate go tool msgp -io=false -tests=false -unexported
-//msgp:vartuple Node tableRequest delta move
+//msgp:vartuple Node tableRequest delta move vouchRequest
 //msgp:limit arrays:65535
 
 // Node is a server as clients see it.
@@ -16,6 +16,7 @@ type Node struct {
 	Zone    ident.Zone
 	Addr    string
 	Caching bool // chunks are placed on it
+	Boot    ident.Boot
 }
 
 // tableRequest asks for a table newer than Have. The node waits up to Wait for there to be one.
@@ -37,6 +38,14 @@ type delta struct {
 	// Revoked follows the first KeptRevoked serials of the base.
 	KeptRevoked uint32
 	Revoked     []uint64
+	// Crowd is how many clients the answering node has.
+	Crowd uint32
+}
+
+// vouchRequest asks whether the node at Addr is up. Detoured says that the asker already goes through this one.
+type vouchRequest struct {
+	Addr     string
+	Detoured bool
 }
 
 // move gives a shard's owners as nodeRefs of the new table.

@@ -14,8 +14,8 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *Node) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o, err = z.Name.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Name")
@@ -28,6 +28,11 @@ func (z *Node) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendString(o, z.Addr)
 	o = msgp.AppendBool(o, z.Caching)
+	o, err = z.Boot.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Boot")
+		return
+	}
 	return
 }
 
@@ -72,6 +77,14 @@ func (z *Node) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Boot.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Boot")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -86,15 +99,15 @@ func (z *Node) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Node) Msgsize() (s int) {
-	s = 1 + z.Name.Msgsize() + z.Zone.Msgsize() + msgp.StringPrefixSize + len(z.Addr) + msgp.BoolSize
+	s = 1 + z.Name.Msgsize() + z.Zone.Msgsize() + msgp.StringPrefixSize + len(z.Addr) + msgp.BoolSize + z.Boot.Msgsize()
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *delta) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o, err = z.Epoch.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Epoch")
@@ -137,6 +150,7 @@ func (z *delta) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0003 := range z.Revoked {
 		o = msgp.AppendUint64(o, z.Revoked[za0003])
 	}
+	o = msgp.AppendUint32(o, z.Crowd)
 	return
 }
 
@@ -306,6 +320,14 @@ func (z *delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Crowd, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Crowd")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -328,7 +350,7 @@ func (z *delta) Msgsize() (s int) {
 	for za0002 := range z.Moves {
 		s += 1 + z.Moves[za0002].Shard.Msgsize() + msgp.Uint16Size + msgp.Uint16Size
 	}
-	s += msgp.Uint32Size + msgp.ArrayHeaderSize + (len(z.Revoked) * (msgp.Uint64Size))
+	s += msgp.Uint32Size + msgp.ArrayHeaderSize + (len(z.Revoked) * (msgp.Uint64Size)) + msgp.Uint32Size
 	return
 }
 
@@ -452,5 +474,58 @@ func (z *tableRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *tableRequest) Msgsize() (s int) {
 	s = 1 + z.Have.Msgsize() + msgp.DurationSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z vouchRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendString(o, z.Addr)
+	o = msgp.AppendBool(o, z.Detoured)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *vouchRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Addr, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Addr")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Detoured, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Detoured")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z vouchRequest) Msgsize() (s int) {
+	s = 1 + msgp.StringPrefixSize + len(z.Addr) + msgp.BoolSize
 	return
 }

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/shoal-fs/shoal/internal/ident"
 	"github.com/shoal-fs/shoal/internal/wire"
@@ -35,10 +36,13 @@ type Router struct {
 	goroutines    sync.WaitGroup
 	refreshWanted chan struct{} // holds at most one wish
 	tries         tries
+	detours       detours
+	complaints    complaints
+	crowd, hellos atomic.Uint32        // as in delta, and in Hellos
 	view          atomic.Pointer[view] // replaced under mu
 
 	mu           sync.Mutex
-	serving      bool
+	server       *wire.Server  // set once, by Serve
 	history      []*Table      // if serving: the latest tables, oldest first
 	fetchFailure error         // of the latest refresh
 	refused      chan struct{} // closed when the seeds refuse to give the first table
@@ -66,6 +70,8 @@ func NewRouter(options Options) *Router {
 		log:           options.Log,
 		refreshWanted: make(chan struct{}, 1),
 		refused:       make(chan struct{}),
+		detours:       detours{troubled: map[string]bool{}},
+		complaints:    complaints{last: map[[2]string]time.Time{}},
 	}
 	if r.log == nil {
 		r.log = slog.New(slog.DiscardHandler)
@@ -83,7 +89,9 @@ func NewRouter(options Options) *Router {
 
 // Close makes every running and later Do fail.
 func (r *Router) Close() {
+	r.detours.mu.Lock()
 	r.cancel(errClosed)
+	r.detours.mu.Unlock()
 	r.tries.close()
 	r.goroutines.Wait()
 }

@@ -22,11 +22,13 @@ var getTable = wire.Method[tableRequest, delta]{ID: 100, Name: "table", Role: cr
 // Serve has server answer others' requests for the table.
 func (r *Router) Serve(server *wire.Server) {
 	r.mu.Lock()
-	r.serving = true
+	r.server = server
 	r.remember(r.Table())
 	r.mu.Unlock()
 	getTable.Handle(server, r.answer)
-	echoMethod.Handle(server, r.answerEcho)
+	echoMethod.Handle(server, answerEcho)
+	helloMethod.Handle(server, r.answerHello)
+	vouchMethod.Handle(server, r.answerVouch)
 }
 
 func (r *Router) answer(ctx context.Context, _ creds.Identity, req *tableRequest, _ []byte) (*delta, [][]byte, error) {
@@ -39,12 +41,14 @@ func (r *Router) answer(ctx context.Context, _ creds.Identity, req *tableRequest
 	if table.Epoch <= req.Have {
 		return &delta{Epoch: table.Epoch}, nil, nil
 	}
-	return diff(r.recall(req.Have), table), nil, nil
+	d := diff(r.recall(req.Have), table)
+	d.Crowd = uint32(r.server.Census().Clients)
+	return d, nil, nil
 }
 
 // remember is called with mu held.
 func (r *Router) remember(table *Table) {
-	if !r.serving {
+	if r.server == nil {
 		return
 	}
 	if historyLimit.Reached(len(r.history)) {

@@ -41,7 +41,7 @@ func FromConfig(c *config.Config) *Table {
 	refs := make(map[ident.Boot]nodeRef)
 	for _, node := range c.Nodes {
 		if node.State != config.Down || owning[node.Boot] {
-			t.Nodes = append(t.Nodes, Node{Name: node.Name, Zone: node.Zone, Addr: node.Addr, Caching: node.State == config.Active})
+			t.Nodes = append(t.Nodes, Node{Name: node.Name, Zone: node.Zone, Addr: node.Addr, Caching: node.State == config.Active, Boot: node.Boot})
 			refs[node.Boot] = nodeRef(len(t.Nodes))
 		}
 	}

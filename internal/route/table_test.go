@@ -52,7 +52,8 @@ func TestNodes(t *testing.T) {
 		c.Nodes[i].State = state
 	}
 	want := []Node{
-		{Name: "n1", Addr: "n1:7000"}, {Name: "n2", Addr: "n2:7000", Caching: true}, {Name: "n3", Addr: "n3:7000"}, {Name: "n5", Addr: "n5:7000"},
+		{Name: "n1", Addr: "n1:7000", Boot: 1}, {Name: "n2", Addr: "n2:7000", Caching: true, Boot: 2},
+		{Name: "n3", Addr: "n3:7000", Boot: 3}, {Name: "n5", Addr: "n5:7000", Boot: 5},
 	}
 	if got := FromConfig(c).Nodes; !reflect.DeepEqual(got, want) {
 		t.Fatalf("got %v, want %v", got, want)

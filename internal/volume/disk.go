@@ -8,6 +8,8 @@ import (
 	"path/filepath"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/shoal-fs/shoal/internal/descriptor"
 )
 
 // Disk is a folder of files. Every change is durable when its call returns. A crash during a write may keep any of
@@ -79,7 +81,7 @@ func (d Dir) List() ([]string, error) {
 
 // Open implements Disk. It syncs the file, since a killed process may have left bytes that are only in the page cache.
 func (d Dir) Open(name string) (File, error) {
-	file, err := os.OpenFile(filepath.Join(string(d), name), os.O_RDWR|os.O_CREATE, 0o600)
+	file, err := descriptor.OpenFile(filepath.Join(string(d), name), os.O_RDWR|os.O_CREATE, 0o600)
 	if err != nil {
 		return nil, err
 	}
@@ -110,7 +112,7 @@ func (d Dir) Free() (int64, error) {
 }
 
 func syncDir(path string) error {
-	folder, err := os.Open(path)
+	folder, err := descriptor.OpenFile(path, os.O_RDONLY, 0)
 	if err != nil {
 		return err
 	}

@@ -7,6 +7,7 @@ import (
 	"crypto/tls"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/shoal-fs/shoal/internal/clock"
 	"github.com/shoal-fs/shoal/internal/creds"
@@ -46,6 +47,9 @@ type Client struct {
 	mu      sync.RWMutex
 	conns   map[endpoint]*clientConn // being dialled, or established
 	revoked []uint64
+	detours map[string]string // by address: the node to go through
+
+	onFailure atomic.Pointer[func(addr string)]
 }
 
 type endpoint struct {
@@ -75,6 +79,7 @@ func NewClient(options ClientOptions) *Client {
 		self:       options.Self,
 		selfAddr:   options.SelfAddr,
 		conns:      make(map[endpoint]*clientConn),
+		detours:    make(map[string]string),
 	}
 	c.ctx, c.cancel = context.WithCancelCause(context.Background())
 	return c

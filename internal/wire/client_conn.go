@@ -21,6 +21,9 @@ type clientConn struct {
 	// offset is the server's clock, less the slowest of this one, when it was last heard.
 	offset atomic.Int64
 
+	life  context.Context // ends the dial, or the connection
+	abort context.CancelCauseFunc
+
 	dialed      chan struct{} // closed once the link is established or dialFailure is set
 	dialFailure error
 	established atomic.Bool

@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net"
@@ -63,11 +64,16 @@ func (c *Client) findOrDial(to endpoint) (conn *clientConn, started bool) {
 		return conn, false
 	}
 	conn = newClientConn(to.addr, c.clock, &c.goroutines)
+	conn.life, conn.abort = context.WithCancelCause(c.ctx)
 	c.conns[to] = conn
+	via := c.detours[to.addr]
+	if to.lane == Probe {
+		via = ""
+	}
 	c.goroutines.Go(func() {
 		defer close(conn.dialed)
-		if conn.dialFailure = c.dial(conn); conn.dialFailure != nil {
-			c.forget(to)
+		if conn.dialFailure = c.dial(conn, via); conn.dialFailure != nil {
+			c.forget(to, conn, conn.dialFailure)
 			return
 		}
 		conn.established.Store(true)
@@ -77,27 +83,34 @@ func (c *Client) findOrDial(to endpoint) (conn *clientConn, started bool) {
 }
 
 func (c *Client) receive(to endpoint, conn *clientConn) {
-	defer context.AfterFunc(c.ctx, func() { _ = conn.close(errClientClosed) })()
+	defer context.AfterFunc(conn.life, func() { _ = conn.close(context.Cause(conn.life)) })()
 	cause := conn.receive(conn.handle)
-	c.forget(to)
+	c.forget(to, conn, cause)
 	conn.failCalls(cause)
 }
 
-func (c *Client) forget(to endpoint) {
+func (c *Client) forget(to endpoint, conn *clientConn, cause error) {
+	c.noteFailure(conn, cause)
+	conn.abort(cause)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	delete(c.conns, to)
 }
 
-func (c *Client) dial(conn *clientConn) error {
-	ctx, cancel := context.WithTimeoutCause(c.ctx, dialTimeout, errDialTimeout)
+func (c *Client) dial(conn *clientConn, via string) error {
+	ctx, cancel := context.WithTimeoutCause(conn.life, dialTimeout, errDialTimeout)
 	defer cancel()
-	raw, err := c.connect(ctx, conn.addr)
+	raw, err := c.connect(ctx, cmp.Or(via, conn.addr))
 	if err != nil {
 		return err
 	}
 	stop := context.AfterFunc(ctx, func() { _ = raw.Close() })
-	err = c.greetServer(conn, raw)
+	if via != "" {
+		err = c.greetServer(newClientConn(via, c.clock, nil), raw, tunnelTo+conn.addr+" ")
+	}
+	if err == nil {
+		err = c.greetServer(conn, raw, "")
+	}
 	if !stop() {
 		return context.Cause(ctx)
 	}

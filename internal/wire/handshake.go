@@ -75,7 +75,7 @@ func readGreeting(r io.Reader) (string, error) {
 }
 
 // greetServer establishes l over conn. It gives an *Error if trying again would not help.
-func (c *Client) greetServer(l *clientConn, conn net.Conn) error {
+func (c *Client) greetServer(l *clientConn, conn net.Conn, preamble string) error {
 	l.socket = newSocket(conn)
 	l.tls = tls.Client(l.socket, c.tls)
 	if err := l.tls.Handshake(); err != nil {
@@ -94,7 +94,7 @@ func (c *Client) greetServer(l *clientConn, conn net.Conn) error {
 	if err := c.trust(l, server); err != nil {
 		return err
 	}
-	if err := writeGreeting(l.tls, 0, c.token+" "+c.name); err != nil {
+	if err := writeGreeting(l.tls, 0, preamble+c.token+" "+c.name); err != nil {
 		return err
 	}
 	text, err := readGreeting(l.tls)
@@ -118,8 +118,14 @@ func (s *Server) greetClient(c *serverConn) error {
 		return err
 	}
 	if !refused {
+		var onward string
+		if rest, tunnel := strings.CutPrefix(text, tunnelTo); tunnel {
+			onward, text, _ = strings.Cut(rest, " ")
+		}
 		token, name, _ := strings.Cut(text, " ")
-		refusal = s.identify(c, token, printable(name))
+		if refusal = s.identify(c, token, printable(name)); refusal == nil && onward != "" {
+			refusal = s.dialOnward(c, onward)
+		}
 	}
 	if refusal != nil {
 		refusal = Errorf(refusal.Code, "the node refuses this client: %v", refusal)

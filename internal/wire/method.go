@@ -28,6 +28,8 @@ const (
 	Bulk
 	// Background carries data between nodes that no write or small read should queue behind.
 	Background
+	// Probe carries the messages that test a way, so that no other waits behind one that is lost.
+	Probe
 )
 
 // BackgroundRate is how many bytes a second a node spends on moving data that nobody waits for. It follows the

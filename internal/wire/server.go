@@ -13,8 +13,11 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/shoal-fs/shoal/internal/clock"
 	"github.com/shoal-fs/shoal/internal/creds"
+	"github.com/shoal-fs/shoal/internal/descriptor"
 )
 
 const (
@@ -48,19 +51,24 @@ type Server struct {
 	log        *slog.Logger
 	observe    func(method string) Observer
 
-	services   atomic.Pointer[map[MethodID]*service] // replaced under mu
-	held       [classes]atomic.Int64
-	waiting    waitingCalls
-	workers    workers
-	greeted    atomic.Uint64
-	goroutines sync.WaitGroup
-	closed     chan struct{} // closed under mu
+	services       atomic.Pointer[map[MethodID]*service] // replaced under mu
+	held           [classes]atomic.Int64
+	waiting        waitingCalls
+	workers        workers
+	greeted, bytes atomic.Uint64
+	complain       rate.Sometimes
+	tunnels        Network // nil unless they are allowed
+	isNode         func(addr string) bool
+	goroutines     sync.WaitGroup
+	closed         chan struct{} // closed under mu
 
 	mu        sync.Mutex
 	listeners []net.Listener
 	conns     map[*serverConn]uint64 // to the peer's serial, which is zero during the handshake
 	revoked   map[uint64]bool
 	evicted   []string
+	clients   map[string]int // how many connections each named one has
+	crowdedAt time.Time
 }
 
 // NewServer makes a server with no methods.
@@ -75,6 +83,8 @@ func NewServer(options ServerOptions) *Server {
 		workers:    workers{jobs: make(chan job)},
 		closed:     make(chan struct{}),
 		conns:      make(map[*serverConn]uint64),
+		clients:    make(map[string]int),
+		complain:   rate.Sometimes{First: 5, Interval: 10 * time.Second},
 	}
 	if s.log == nil {
 		s.log = slog.New(slog.DiscardHandler)
@@ -86,6 +96,7 @@ func NewServer(options ServerOptions) *Server {
 // Serve accepts connections, and closes the listener when it returns. After Close it returns nil.
 func (s *Server) Serve(listener net.Listener) error {
 	defer listener.Close()
+	defer descriptor.Offer(s.shed)()
 	s.mu.Lock()
 	s.listeners = append(s.listeners, listener)
 	s.mu.Unlock()
@@ -96,7 +107,7 @@ func (s *Server) Serve(listener net.Listener) error {
 			s.accept(conn)
 		case s.isClosed():
 		case isShortage(err):
-			s.log.Warn("cannot accept a connection", "error", err)
+			s.complain.Do(func() { s.log.Warn("cannot accept a connection", "error", err) })
 			time.Sleep(acceptPause)
 		default:
 			return err
@@ -106,8 +117,7 @@ func (s *Server) Serve(listener net.Listener) error {
 }
 
 func isShortage(err error) bool {
-	errno, _ := errors.AsType[syscall.Errno](err)
-	return errno == syscall.EMFILE || errno == syscall.ENFILE || errno == syscall.ENOBUFS || errno == syscall.ENOMEM
+	return descriptor.Exhausted(err) || errors.Is(err, syscall.ENOBUFS) || errors.Is(err, syscall.ENOMEM)
 }
 
 func (s *Server) isClosed() bool {
@@ -138,9 +148,13 @@ func (s *Server) establish(c *serverConn) {
 	defer timeout.Stop()
 	if err := s.greetClient(c); err != nil {
 		if _, refused := errors.AsType[*Error](err); refused {
-			s.log.Warn("refused a connection", "from", c.socket.RemoteAddr(), "error", err)
+			s.complain.Do(func() { s.log.Warn("refused a connection", "from", c.socket.RemoteAddr(), "error", err) })
 		}
 		s.drop(c, c.close(err))
+		return
+	}
+	if c.onward != nil {
+		s.carry(c)
 		return
 	}
 	c.startReading() // on a stack that the handshake has not grown
@@ -166,8 +180,10 @@ func (s *Server) identify(c *serverConn, token, name string) *Error {
 	if Evicts(s.evicted, name) {
 		return errEvicted
 	}
-	c.name, c.from, s.conns[c] = name, from, from.Serial
-	return nil
+	if c.from, s.conns[c] = from, from.Serial; name == "" {
+		return nil
+	}
+	return s.enrol(c, name)
 }
 
 // ClientsGreeted counts the connections that have been accepted from anyone but nodes.
@@ -176,9 +192,14 @@ func (s *Server) ClientsGreeted() uint64 { return s.greeted.Load() }
 // drop forgets a connection whose link is closed.
 func (s *Server) drop(c *serverConn, cause error) {
 	s.log.Debug("connection ended", "from", c.socket.RemoteAddr(), "name", c.from.Name, "cause", cause)
-	c.cancelCalls()
+	if c.cancelCalls(); c.onward != nil {
+		_ = c.onward.Close()
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if _, open := s.conns[c]; open {
+		s.unenrol(c)
+	}
 	delete(s.conns, c)
 }
 

@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"net"
 	"sync/atomic"
+	"time"
 
 	"github.com/shoal-fs/shoal/internal/creds"
 	"github.com/shoal-fs/shoal/internal/ident"
@@ -13,11 +14,13 @@ import (
 // serverConn is the answering end of a connection.
 type serverConn struct {
 	link
-	server *Server
-	from   creds.Identity
-	name   string // set with from, under the server's mu
-	client ident.Client
-	ctx    context.Context // leads a handler's context to the connection
+	server   *Server
+	from     creds.Identity
+	name     string // set with from, under the server's mu
+	client   ident.Client
+	enrolled time.Time       // with name
+	onward   net.Conn        // if the connection is a tunnel
+	ctx      context.Context // leads a handler's context to the connection
 
 	deadline atomic.Int64                  // the clock.Instant until which the calls are wanted
 	renewed  atomic.Pointer[chan struct{}] // closed by the next deadline that has not passed; nil unless somebody waits
@@ -158,6 +161,7 @@ func (call *serverCall) run() { call.service.serve(call.ctx, call.conn.from, cal
 func (call *serverCall) reply(body outgoing, failure *Error) {
 	c, h := call.conn, header{kind: frameReply, call: call.id}
 	call.request.loan.repay()
+	c.server.bytes.Add(uint64(call.cost) + uint64(body.payloadSize))
 	if failure != nil {
 		h.kind, body = frameError, encodeError(*failure)
 	}
