@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -94,4 +95,15 @@ func TestCallsThatAreOverNeedTheirRules(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestTheSimulatorCatchesAChangeAfterItsCall(t *testing.T) {
+	defer fsclient.RuleSeeOut.Omit()()
+	for seed := uint64(1); seed <= 20; seed++ {
+		if _, err := simulate(t, seed, t.TempDir()); err != nil && strings.Contains(err.Error(), "not linearizable") {
+			t.Logf("seed %d: %v", seed, err)
+			return
+		}
+	}
+	t.Error("no seed noticed")
 }

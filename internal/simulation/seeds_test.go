@@ -70,7 +70,7 @@ func TestSeeds(t *testing.T) {
 			if verdict.Changes == 0 {
 				t.Errorf("seed %d changed nothing", seed)
 			}
-			t.Logf("%d operations, %d changes, longest stall %v", verdict.Ops, verdict.Changes, verdict.LongestStall)
+			t.Logf("%d operations, %d changes, %d given up, longest stall %v", verdict.Ops, verdict.Changes, verdict.GivenUp, verdict.LongestStall)
 			if err := os.RemoveAll(folder); err != nil {
 				t.Error(err)
 			}

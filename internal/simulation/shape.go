@@ -36,7 +36,7 @@ func drawShape(seed uint64, random *rand.Rand) shape {
 		},
 		load: workload.Options{
 			Seed: seed, Root: "check", Sets: 1, Pace: pick(random, 150*time.Millisecond, 300*time.Millisecond),
-			LedgerDirs: 3, LargestFile: pick[int64](random, 20<<10, 20<<10, 1<<20, 5<<20),
+			GiveUp: true, LedgerDirs: 3, LargestFile: pick[int64](random, 20<<10, 20<<10, 1<<20, 5<<20),
 		},
 		clients:   2 + random.IntN(2),
 		storms:    1 + random.IntN(2),

@@ -54,19 +54,36 @@ func (p *partition) model() porcupine.Model {
 	}
 }
 
+// input is what the search places. A change that was given up is placed twice within its call, once with no request.
+// Whichever comes first counts, so the search can choose that the change did not happen.
+type input struct {
+	request *Request
+	pair    uint64 // for such a change, a bit that stands for its thread
+}
+
+type paired[State comparable] struct {
+	State      State
+	HalfPlaced uint64
+}
+
 // modelOf takes a step function whose reply is nil for a change with no answer. Such a change never returns, so the
 // search can put it after everything else, which is the same as its not happening.
 func modelOf[State comparable](first State, step func(State, *Request, *Reply) (bool, State)) porcupine.Model {
 	seed := maphash.MakeSeed()
 	return porcupine.Model{
-		Init: func() any { return first },
-		Step: func(state, request, reply any) (bool, any) {
-			return step(state.(State), request.(*Request), reply.(*Reply))
+		Init: func() any { return paired[State]{State: first} },
+		Step: func(state, placed, reply any) (bool, any) {
+			s, in, legal := state.(paired[State]), placed.(input), true
+			if s.HalfPlaced&in.pair == 0 && in.request != nil {
+				legal, s.State = step(s.State, in.request, reply.(*Reply))
+			}
+			s.HalfPlaced ^= in.pair
+			return legal, s
 		},
-		Hash:          func(state any) uint64 { return maphash.Comparable(seed, state.(State)) },
+		Hash:          func(state any) uint64 { return maphash.Comparable(seed, state.(paired[State])) },
 		DescribeState: func(state any) string { return fmt.Sprintf("%+v", state) },
-		DescribeOperation: func(request, reply any) string {
-			text, _ := json.Marshal([]any{request, reply}) // they hold nothing that can fail
+		DescribeOperation: func(placed, reply any) string {
+			text, _ := json.Marshal([]any{placed.(input).request, reply}) // they hold nothing that can fail
 			return string(text)
 		},
 		DescribeOperationMetadata: func(op any) string { return op.(*Op).String() },
@@ -75,15 +92,24 @@ func modelOf[State comparable](first State, step func(State, *Request, *Reply) (
 
 func (p *partition) operations() []porcupine.Operation {
 	operations := make([]porcupine.Operation, len(p.ops))
-	lanes := map[int]int{}
+	lanes, pairs := map[int]int{}, map[int]uint64{}
 	for i, op := range p.ops {
 		if _, known := lanes[op.Thread]; !known {
 			lanes[op.Thread] = len(lanes)
 		}
 		operations[i] = porcupine.Operation{
-			ClientId: lanes[op.Thread], Input: &op.Request, Call: op.Called, Output: op.Reply, Return: op.Returned, Metadata: op,
+			ClientId: lanes[op.Thread], Input: input{request: &op.Request}, Call: op.Called, Output: op.Reply, Return: op.Returned, Metadata: op,
 		}
-		if op.Reply == nil {
+		if op.GivenUp {
+			if pairs[op.Thread] == 0 {
+				if pairs[op.Thread] = 1 << len(pairs); pairs[op.Thread] == 0 {
+					panic("history: over 64 threads have given up changes to one object")
+				}
+			}
+			other := operations[i]
+			operations[i].Input, other.Input = input{&op.Request, pairs[op.Thread]}, input{nil, pairs[op.Thread]}
+			operations = append(operations, other)
+		} else if op.Reply == nil {
 			operations[i].Return = math.MaxInt64
 		}
 	}

@@ -106,6 +106,8 @@ type Op struct {
 	// Reply is nil if there was no answer. The operation may then take effect at any later time, or never.
 	Reply *Reply `json:"reply"`
 	Error string `json:"error,omitempty"`
+	// GivenUp means that its caller cancelled it, and has no answer. It took effect before it returned, or never.
+	GivenUp bool `json:"given_up,omitempty"`
 
 	// Called and Returned order all events, also those at one instant of virtual time.
 	Called   int64 `json:"called"`

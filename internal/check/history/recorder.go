@@ -1,6 +1,7 @@
 package history
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -10,6 +11,9 @@ import (
 
 // Everyone stands for all clients in Recorder.Excuse.
 const Everyone = ""
+
+// ErrGivenUp is the error of a call that its caller has cancelled on purpose.
+var ErrGivenUp = errors.New("the call was given up")
 
 // Span is a named time. As an excuse, it is a time in which Client was owed no service.
 type Span struct {
@@ -60,7 +64,7 @@ func (r *Recorder) Do(op Op, call func() (Reply, error)) (Op, error) {
 	if err == nil {
 		op.Reply = &reply
 	} else {
-		op.Error = err.Error()
+		op.Error, op.GivenUp = err.Error(), errors.Is(err, ErrGivenUp)
 	}
 
 	r.mu.Lock()

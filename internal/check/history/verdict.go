@@ -23,6 +23,7 @@ type Verdict struct {
 	Ops        int `json:"operations"`
 	Changes    int `json:"changes"` // among the operations on objects
 	Unanswered int `json:"unanswered"`
+	GivenUp    int `json:"given_up"` // among the unanswered
 	Objects    int `json:"objects"`
 	// LongestStall is the longest that a call waited while it was owed service.
 	LongestStall time.Duration `json:"longest_stall_ns"`
@@ -54,6 +55,9 @@ func (h History) Check() *Verdict {
 	for _, op := range h.Ops {
 		if op.Reply == nil {
 			v.Unanswered++
+		}
+		if op.GivenUp {
+			v.GivenUp++
 		}
 		if op.Object != (Object{}) && op.Request.Verb.changes() {
 			v.Changes++

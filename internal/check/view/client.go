@@ -24,6 +24,11 @@ func Of(ctx context.Context, connected *fsclient.Client) (FS, error) {
 	return Client(fsys.WithContext(ctx)), nil
 }
 
+func (c goClient) Derive() (FS, context.CancelCauseFunc) {
+	ctx, cancel := context.WithCancelCause(context.Background())
+	return goClient{c.WithContext(ctx)}, cancel
+}
+
 func (c goClient) Open(name string, flag int) (File, error) {
 	file, err := c.OpenFile(name, flag, filePerm)
 	if err != nil {

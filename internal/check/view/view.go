@@ -1,6 +1,8 @@
 // Package view is what a check runs on: one client's view of the tree, through a mount point or the Go client.
 package view
 
+import "context"
+
 // FS is one view of a tree. Names are relative to its root, and errors wrap a syscall.Errno. Each method is a single
 // call of the file system, so that it can be recorded as one operation.
 type FS interface {
@@ -18,6 +20,12 @@ type FS interface {
 	// List returns the names in a directory of no more than a few dozen.
 	List(dir string) ([]string, error)
 	Close() error
+}
+
+// Cancellable is what a Go client can do besides.
+type Cancellable interface {
+	// Derive returns a view whose calls, and those of the files that it opens, end when cancel is called.
+	Derive() (fs FS, cancel context.CancelCauseFunc)
 }
 
 // Kernel is what a mount can do besides, with the files that it has opened.

@@ -43,6 +43,8 @@ type Options struct {
 	Marks bool
 	// Bulk has each client also make and remove crowded directories, and files of many chunks.
 	Bulk bool
+	// GiveUp has half of the Go clients' writers cancel changes at random moments.
+	GiveUp bool
 	// Pace is the mean pause between a reader's calls. Writers pause for longer.
 	Pace time.Duration
 	// LedgerDirs is how many directories, and so about how many shards, the ledger spreads over. The default is 16.

@@ -116,6 +116,9 @@ func (s *subject) read(t *thread) {
 
 func (s *subject) write(t *thread) {
 	gap := 3 * s.run.o.Pace
+	if s.run.o.GiveUp && s.layout.kind() != history.Marks && t.oneIn(2) {
+		t.startJob()
+	}
 	for {
 		if _, carryOn := t.pause(gap, nil); !carryOn {
 			return

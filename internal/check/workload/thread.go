@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"context"
 	"errors"
 	"math/rand/v2"
 	"time"
@@ -12,6 +13,9 @@ import (
 // thread makes one call at a time for its client.
 type thread struct {
 	*Client
+	// fs is the client's view, or one derived from it, which giveUp then cancels.
+	fs     view.FS
+	giveUp context.CancelCauseFunc
 	number int
 	random *rand.Rand
 	buffer []byte
@@ -24,21 +28,43 @@ type thread struct {
 
 func (c *Client) newThread() *thread {
 	number := c.run.threads.Add(1)
-	return &thread{Client: c, number: int(number), random: c.run.random(uint64(number))}
+	return &thread{Client: c, fs: c.fs, number: int(number), random: c.run.random(uint64(number))}
 }
 
 // do records a call on an object. An error is a failure, unless the client is doomed or has lost a lock.
 func (t *thread) do(on history.Object, request history.Request, call func() (history.Reply, error)) (history.Reply, error) {
+	if t.giveUp != nil && on != (history.Object{}) {
+		defer t.giveUpSoon()()
+	}
 	op, err := t.run.Do(history.Op{Client: t.name, Thread: t.number, Object: on, Request: request}, call)
 	switch {
 	case err == nil:
 		return *op.Reply, nil
 	case t.doomed.Load():
 		t.stop()
-	case !errors.Is(err, errLockLost):
+	case !errors.Is(err, errLockLost) && !op.GivenUp:
 		t.run.Fail("unexpected error: %v", op)
 	}
 	return history.Reply{}, err
+}
+
+// startJob gives the thread a view of its own, if the client's calls can be cancelled.
+func (t *thread) startJob() {
+	if cancellable, is := t.Client.fs.(view.Cancellable); is {
+		t.letGo()
+		t.fs, t.giveUp = cancellable.Derive()
+	}
+}
+
+// giveUpSoon cancels the thread's view while a call is on its way, or is stuck, unless ended comes first.
+func (t *thread) giveUpSoon() (ended func()) {
+	giveUp := t.giveUp
+	timer := time.AfterFunc(1+t.around(pick(t, []time.Duration{time.Millisecond, 50 * time.Millisecond, 2 * time.Second})), func() { giveUp(history.ErrGivenUp) })
+	return func() {
+		if !timer.Stop() {
+			t.startJob()
+		}
+	}
 }
 
 // must records a call that follows no model, and has to succeed.
