@@ -41,6 +41,7 @@ func (c *Client) OpenHolding(h Holding, save func(Holding)) *File {
 	f.triedToLock.Store(true)
 	f.under.Store(l.tenure)
 	f.unlocking = h.Unlocking
+	c.watchLocks(h.Ino.Shard())
 	l.replace(append(slices.Clip(l.held), heldRange{via: f, unknown: true}))
 	return f
 }

@@ -45,7 +45,10 @@ type Options struct {
 	Observer   Observer
 	// WriteObserver may be nil. A write lease is then released as soon as it is recalled.
 	WriteObserver WriteObserver
-	Log           *slog.Logger
+	// AwaitCloses is for a user that hears of a close only a moment after it. It returns once every file of the shard
+	// that had been closed before the call has had File.Close and File.AwaitUnlocked. It may be nil.
+	AwaitCloses func(context.Context, ident.Shard) error
+	Log         *slog.Logger
 	// Secret, if set, lets a later process go on as the same client.
 	Secret wire.Secret
 	// PID is the process that operators see, this one if zero.
@@ -116,9 +119,11 @@ func Dial(ctx context.Context, opts Options) (*Client, error) {
 	c.chunks = cache.NewReader(cache.ReaderOptions{Router: c.router, Client: c.wire, Zone: opts.Zone, Random: random})
 	c.holder = lease.NewHolder(lease.HolderOptions{
 		ID: c.id, Client: c.wire, Routes: c.router, Clock: c.clock, Drop: c.meta.drop, Observer: opts.Observer,
+		HasOpen: c.opened.any,
 	})
 	c.data.windows.limit = cmp.Or(opts.CacheBytes, defaultCacheBytes)
 	c.meta.setLimit(max(c.data.windows.limit/4, minMetadataBytes))
+	c.locks.awaitCloses, c.locks.watched = opts.AwaitCloses, map[ident.Shard]bool{}
 	c.writeLeases.observer = opts.WriteObserver
 	c.tickets.init(c.clock.Now())
 	if err := c.router.Ready(ctx); err != nil {

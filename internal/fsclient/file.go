@@ -37,7 +37,8 @@ type File struct {
 	triedToLock atomic.Bool
 	locked      atomic.Bool // some lock taken through it is held
 	lostLock    atomic.Bool
-	under       atomic.Pointer[tenure] // the last that it may have relied on
+	under       atomic.Pointer[tenure]        // the last that it may have relied on
+	released    atomic.Pointer[chan struct{}] // closed once Close has given its locks up
 
 	// For a successor. The lock table's mu guards unlocking.
 	id        uint64
@@ -65,7 +66,9 @@ func (f *File) Close() {
 	f.client.opened.count(f.ino, -1)
 	f.client.forecast.finished(f.ino, false)
 	if f.triedToLock.Load() {
-		f.client.spawn(f.releaseLocks)
+		released := make(chan struct{})
+		f.released.Store(&released)
+		f.client.spawn(func() { f.releaseLocks(); close(released) })
 	}
 }
 
@@ -96,6 +99,18 @@ func (o *openFiles) count(ino ident.Ino, change int) {
 	stripe.inodes[ino] = open
 }
 
+func (o *openFiles) any() bool {
+	for i := range o {
+		o[i].mu.Lock()
+		open := len(o[i].inodes) > 0
+		o[i].mu.Unlock()
+		if open {
+			return true
+		}
+	}
+	return false
+}
+
 // aged returns the inodes that have stayed open since its last call.
 func (o *openFiles) aged() (inodes []ident.Ino) {
 	for i := range o {
@@ -117,13 +132,19 @@ func (c *Client) keep() {
 	for round := 1; clock.Sleep(c.life, keepLocksEvery) == nil; round++ {
 		c.inBatches(c.locks.inodes(), fsop.KeepLocksFor, c.keepLocks)
 		if round%int(keepOpenEvery/keepLocksEvery) == 0 {
-			c.inBatches(c.opened.aged(), keepOpenEvery, func(ctx context.Context, open []ident.Ino) error {
-				shard := open[0].Shard()
-				_, err := call(ctx, c, fsop.Keep, shard, &fsop.KeepRequest{Client: c.id, Shard: shard, Open: open})
-				return err
-			})
+			c.inBatches(c.opened.aged(), keepOpenEvery, c.keepOpen)
 		}
 	}
+}
+
+// keepOpen also polls the owner, which can then tell whether this client falls silent.
+func (c *Client) keepOpen(ctx context.Context, open []ident.Ino) error {
+	shard := open[0].Shard()
+	return c.toOwner(ctx, shard, func(ctx context.Context, addr string) error {
+		c.holder.Follow(addr)
+		_, _, err := fsop.Keep.Call(ctx, c.wire, addr, &fsop.KeepRequest{Client: c.id, Shard: shard, Open: open})
+		return err
+	})
 }
 
 // inBatches sends the inodes of each shard in the background. The next round makes up for a failure.

@@ -26,6 +26,9 @@ const (
 type lockTable struct {
 	mu      sync.Mutex // also guards every inodeLocks
 	byInode map[ident.Ino]*inodeLocks
+
+	awaitCloses func(context.Context, ident.Shard) error // or nil
+	watched     map[ident.Shard]bool
 }
 
 type inodeLocks struct {
@@ -263,6 +266,17 @@ func (f *File) checkLocks(ctx context.Context) error {
 // TryLock takes, changes or gives up a lock, or fails with EAGAIN. lock.Client is ignored. An unlock with nothing to give
 // up needs no message and waits for no other request, so it is cheap to do at each close.
 func (f *File) TryLock(ctx context.Context, lock fsop.Lock) error {
+	if err := f.tryLock(ctx, lock); !errors.Is(err, syscall.EAGAIN) {
+		return err
+	}
+	// The lock in the way may be that of a closed file. One that is in the way after this was held during the call.
+	if conflict, err := f.TestLock(ctx, lock); err != nil || conflict.Type != fsop.Unlocked {
+		return cmp.Or[error](err, syscall.EAGAIN)
+	}
+	return f.tryLock(ctx, lock)
+}
+
+func (f *File) tryLock(ctx context.Context, lock fsop.Lock) error {
 	c := f.client
 	if lock.Type == fsop.Unlocked && !c.locks.mayHold(f.ino, f.rangeOf(lock)) {
 		return nil
@@ -305,7 +319,7 @@ func (f *File) setLock(ctx context.Context, l *inodeLocks, lock fsop.Lock) error
 	if err := f.client.learnRanges(ctx, f.ino, l); err != nil {
 		return err
 	}
-	lock.Via = f.id
+	lock.Via, lock.Lingers = f.id, f.client.locks.awaitCloses != nil
 	for {
 		if err := f.sendLock(ctx, l, lock); !errors.Is(err, fsop.Fenced) {
 			return err
@@ -325,6 +339,7 @@ func (f *File) sendLock(ctx context.Context, l *inodeLocks, lock fsop.Lock) erro
 		return nil
 	}
 	change := &fsop.Change{SetLock: &fsop.SetLock{Ino: f.ino, Lock: lock}, Fence: l.tenure.fence()}
+	c.watchLocks(f.ino.Shard())
 	l.stamp++
 	l.setUnlocking(wanted, !taking)
 	c.locks.mu.Unlock()
@@ -377,10 +392,19 @@ func (f *File) releaseLocks() {
 	}
 }
 
+// AwaitUnlocked returns once the locks that were taken through a closed file are gone.
+func (f *File) AwaitUnlocked(ctx context.Context) error {
+	if released := f.released.Load(); released != nil {
+		_, err := await(ctx, *released)
+		return err
+	}
+	return nil
+}
+
 // WaitLock is TryLock that waits for conflicting locks to go. It does not detect deadlock.
 func (f *File) WaitLock(ctx context.Context, lock fsop.Lock) error {
 	for {
-		if err := f.TryLock(ctx, lock); !errors.Is(err, syscall.EAGAIN) {
+		if err := f.tryLock(ctx, lock); !errors.Is(err, syscall.EAGAIN) {
 			return err
 		}
 		if _, err := f.conflict(ctx, lock, lockWait); err != nil {

@@ -9,7 +9,7 @@ import (
 
 //go:generate go tool msgp -io=false -tests=false
 //msgp:vartuple Ticket Change Result Create Link Remove Rename SetAttr Write Allocate SetXattr Lock SetLock
-//msgp:vartuple TestLockRequest TestLockReply OwnLocksReply
+//msgp:vartuple TestLockRequest TestLockReply OwnLocksReply WatchLocksRequest CloseCheck
 //msgp:limit arrays:65536
 
 // KeepRepliesFor is the least time for which a shard keeps a reply, by any clock.
@@ -166,6 +166,8 @@ type Lock struct {
 	Via         uint64 // the client's open file through which it was taken
 	// Since is the position from which the client has had some lock on the inode without a break. The owner sets it.
 	Since ident.Pos
+	// Lingers is set if the client hears of a close only a moment after it, and answers checks.
+	Lingers bool
 }
 
 // SetLock takes, changes or gives up a lock, or fails with EAGAIN. Lock.Client is taken from the ticket.
@@ -176,7 +178,8 @@ type SetLock struct {
 }
 
 // TestLockRequest asks for a lock that conflicts with Lock. The owner waits up to Wait for there to be none.
-// It breaks silent clients' locks as SetLock does, since programs rely on the answer.
+// It breaks silent clients' locks as SetLock does, since programs rely on the answer. Without a Wait,
+// it reports a lock that Lingers only after a check.
 type TestLockRequest struct {
 	Ino  ident.Ino
 	Lock Lock
@@ -191,4 +194,18 @@ type TestLockReply struct {
 // OwnLocksReply has the locks that the client which asked holds on an inode.
 type OwnLocksReply struct {
 	Locks []Lock
+}
+
+// CloseCheck asks a client to give up the locks of all files that its programs have closed by now. One with no Number
+// asks nothing.
+type CloseCheck struct {
+	Epoch  ident.Epoch // of the owner
+	Number uint64
+}
+
+// WatchLocksRequest waits for the shard's next CloseCheck.
+type WatchLocksRequest struct {
+	Client   ident.Client
+	Shard    ident.Shard
+	Answered CloseCheck
 }

@@ -26,6 +26,8 @@ const (
 	KindListing
 	// KindData covers only a regular file's size and chunk map, so its readers carry on while it is renamed or unlinked.
 	KindData
+	// KindOpen is never granted or revoked. Under it an owner notes who may have a file open.
+	KindOpen
 	// KindSize covers only a regular file's size. It alone is revoked after a change has become visible, though before
 	// that is acknowledged, so that its holder can learn the new size and keep it.
 	KindSize
@@ -56,6 +58,9 @@ func DataKey(file ident.Ino) Key { return Key{Ino: file, Kind: KindData} }
 
 // SizeKey returns the key of a regular file's size.
 func SizeKey(file ident.Ino) Key { return Key{Ino: file, Kind: KindSize} }
+
+// OpenKey returns the key under which a file's users are noted.
+func OpenKey(file ident.Ino) Key { return Key{Ino: file, Kind: KindOpen} }
 
 // NameKey returns the key of one name in a directory.
 func NameKey(dir ident.Ino, name string) Key {

@@ -19,6 +19,9 @@ var (
 	TestLock = wire.Method[TestLockRequest, TestLockReply]{ID: 207, Name: "test-lock", Role: creds.ReadOnly}
 	OwnLocks = wire.Method[InodeRequest, OwnLocksReply]{ID: 233, Name: "own-locks", Role: creds.ReadOnly}
 
+	// WatchLocks is a long poll of a client whose locks linger.
+	WatchLocks = wire.Method[WatchLocksRequest, CloseCheck]{ID: 235, Name: "watch-locks", Role: creds.ReadOnly, Lingers: true}
+
 	// Locate is how a cache finds a chunk. It fails with wire.Stale if the chunk has another version now.
 	Locate = wire.Method[chunk.Name, LocateReply]{ID: 208, Name: "locate", Role: creds.ReadOnly, Lane: wire.Bulk}
 	// ReadFresh spares a file's first readers the way through a cache node.

@@ -120,6 +120,8 @@ type LocateReply struct {
 const (
 	// KeepOpenFor is how long an unlinked inode outlasts its unlinking and the last Keep that named it.
 	KeepOpenFor = 2 * time.Minute
+	// KeepSilentFor is the least time for which it stays, as space allows, while a client that may have it open is silent.
+	KeepSilentFor = 24 * time.Hour
 	// KeepLocksFor is how long after a client's last Keep or lock request for an inode a rival can break its locks.
 	KeepLocksFor = 10 * time.Second
 )

@@ -24,8 +24,9 @@ type exported struct {
 
 type exportedTerm struct {
 	Holder ident.Client
-	Term   fsop.Term
+	Term   fsop.Term     // zero for a holder that only keeps its slot
 	For    time.Duration // negative once the lease has run out
+	Quiet  time.Duration // for how long the holder has been missed, or zero if it is not expected
 }
 
 type exportedKey struct {

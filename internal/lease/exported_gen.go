@@ -18,19 +18,11 @@ func (z *exported) MarshalMsg(b []byte) (o []byte, err error) {
 	o = append(o, 0x92)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Terms)))
 	for za0001 := range z.Terms {
-		// array header, size 3
-		o = append(o, 0x93)
-		o, err = z.Terms[za0001].Holder.MarshalMsg(o)
+		o, err = z.Terms[za0001].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Terms", za0001, "Holder")
+			err = msgp.WrapError(err, "Terms", za0001)
 			return
 		}
-		o, err = z.Terms[za0001].Term.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Terms", za0001, "Term")
-			return
-		}
-		o = msgp.AppendDuration(o, z.Terms[za0001].For)
 	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Keys)))
 	for za0002 := range z.Keys {
@@ -68,63 +60,29 @@ func (z *exported) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.Terms = make([]exportedTerm, zb0002)
 		}
 		for za0001 := range z.Terms {
-			var zb0003 uint32
-			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			bts, err = z.Terms[za0001].UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Terms", za0001)
 				return
-			}
-			for zb0003 > 0 {
-				bts, err = z.Terms[za0001].Holder.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Terms", za0001, "Holder")
-					return
-				}
-				if zb0003--; zb0003 == 0 {
-					break
-				}
-				bts, err = z.Terms[za0001].Term.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Terms", za0001, "Term")
-					return
-				}
-				if zb0003--; zb0003 == 0 {
-					break
-				}
-				z.Terms[za0001].For, bts, err = msgp.ReadDurationBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Terms", za0001, "For")
-					return
-				}
-				if zb0003--; zb0003 == 0 {
-					break
-				}
-				for ; zb0003 > 0; zb0003-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0004 uint32
-		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Keys")
 			return
 		}
-		if zb0004 > z0bf24a89limitArrays {
+		if zb0003 > z0bf24a89limitArrays {
 			err = msgp.ErrLimitExceeded
 			return
 		}
-		if cap(z.Keys) >= int(zb0004) {
-			z.Keys = (z.Keys)[:zb0004]
+		if cap(z.Keys) >= int(zb0003) {
+			z.Keys = (z.Keys)[:zb0003]
 		} else {
-			z.Keys = make([]exportedKey, zb0004)
+			z.Keys = make([]exportedKey, zb0003)
 		}
 		for za0002 := range z.Keys {
 			bts, err = z.Keys[za0002].UnmarshalMsg(bts)
@@ -152,7 +110,7 @@ func (z *exported) UnmarshalMsg(bts []byte) (o []byte, err error) {
 func (z *exported) Msgsize() (s int) {
 	s = 1 + msgp.ArrayHeaderSize
 	for za0001 := range z.Terms {
-		s += 1 + z.Terms[za0001].Holder.Msgsize() + z.Terms[za0001].Term.Msgsize() + msgp.DurationSize
+		s += z.Terms[za0001].Msgsize()
 	}
 	s += msgp.ArrayHeaderSize
 	for za0002 := range z.Keys {
@@ -274,8 +232,8 @@ func (z *exportedKey) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *exportedTerm) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o, err = z.Holder.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Holder")
@@ -287,6 +245,7 @@ func (z *exportedTerm) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendDuration(o, z.For)
+	o = msgp.AppendDuration(o, z.Quiet)
 	return
 }
 
@@ -323,6 +282,14 @@ func (z *exportedTerm) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Quiet, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Quiet")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -337,7 +304,7 @@ func (z *exportedTerm) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *exportedTerm) Msgsize() (s int) {
-	s = 1 + z.Holder.Msgsize() + z.Term.Msgsize() + msgp.DurationSize
+	s = 1 + z.Holder.Msgsize() + z.Term.Msgsize() + msgp.DurationSize + msgp.DurationSize
 	return
 }
 

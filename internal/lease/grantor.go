@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/clock"
+	"github.com/shoal-fs/shoal/internal/fsop"
 	"github.com/shoal-fs/shoal/internal/ident"
 	"github.com/shoal-fs/shoal/internal/limit"
 	"github.com/shoal-fs/shoal/internal/wire"
@@ -117,6 +118,7 @@ func NewGrantor(opts GrantorOptions) *Grantor {
 	renewManyMethod.Handle(opts.Server, g.serveRenewMany)
 	carryMethod.Handle(opts.Server, g.serveCarry)
 	reachMethod.Handle(opts.Server, g.serveReach)
+	restMethod.Handle(opts.Server, g.serveRest)
 	leaveMethod.Handle(opts.Server, g.serveLeave)
 	g.running.Go(func() {
 		for clock.Sleep(g.closed, sweepEvery) == nil {
@@ -156,14 +158,19 @@ func (g *Grantor) tables() []*Table {
 // sweep forgets holders that have long been silent.
 func (g *Grantor) sweep() {
 	now := g.clock.Now()
+	longestSilence := fsop.KeepSilentFor
+	if g.Stats().Holders > maxHolders/2 { // the dead must leave room for the living
+		longestSilence = forgetAfter
+	}
 	for _, t := range g.tables() {
-		t.sweep(now)
+		t.sweep(now, longestSilence)
 	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	for id, s := range g.sessions {
 		s.mu.Lock()
-		if s.forgotten = s.held == 0 && now.Sub(s.seen) > sweepEvery; s.forgotten {
+		unseen := now.Sub(s.seen)
+		if s.forgotten = s.held == 0 && unseen > sweepEvery && (!s.asked || unseen > forgetAfter); s.forgotten {
 			delete(g.sessions, id)
 		}
 		s.mu.Unlock()

@@ -21,6 +21,7 @@ func (g *Grantor) Open(shard ident.Shard, ownerLease func() clock.Instant, inher
 		grantor: g, shard: shard, ownerLease: ownerLease,
 		members:  make([]member, len(state.Terms)),
 		sets:     newHolderSets(state.Keys),
+		absent:   map[*session]slot{},
 		recalls:  map[*Recall]struct{}{},
 		recalled: map[fsop.Key]*Recall{},
 	}
@@ -56,7 +57,7 @@ func (t *Table) inherit(terms []exportedTerm) (earlier *Table, _ error) {
 				return nil, err
 			}
 		}
-		if t.members[at].session == nil {
+		if t.members[at].session == nil && t.members[at].absent == nil {
 			t.free = append(t.free, slot(at))
 		}
 	}
@@ -71,13 +72,17 @@ func (t *Table) carryOn(carried exportedTerm, at slot, now clock.Instant) error 
 		return wire.Errorf(wire.Busy, "shard %d would bring this node over %d lease holders", t.shard, maxHolders)
 	}
 	defer s.mu.Unlock()
-	if carried.Term == 0 || s.term(t) != nil {
-		return fmt.Errorf("leases of shard %d: damaged in the handoff: holder %v has not exactly one term", t.shard, carried.Holder)
+	if _, kept := t.absent[s]; kept || s.term(t) != nil {
+		return fmt.Errorf("leases of shard %d: damaged in the handoff: holder %v has two slots", t.shard, carried.Holder)
 	}
 	if !RuleCarryExpiries.Kept() {
 		carried.For = 0
 	}
-	if !s.left {
+	switch s.inherit(carried.Quiet, now); {
+	case s.left:
+	case carried.Term == 0:
+		t.keepSlot(s, at)
+	default:
 		t.begin(s, term{id: carried.Term, until: now.Add(carried.For), slot: at})
 	}
 	return nil
@@ -160,8 +165,8 @@ func (t *Table) handOver(successor Successor) (terms []exportedTerm, sets holder
 	g.places[t.shard].forward.Store(to)
 	terms = make([]exportedTerm, len(t.members))
 	carry := func(s *session, held term) {
-		terms[held.slot] = exportedTerm{s.holder, held.id, held.until.Sub(to.at)}
-		if _, polls := slices.BinarySearch(successor.Pollers, s.holder); !polls && held.until > to.at {
+		terms[held.slot] = exportedTerm{s.holder, held.id, held.until.Sub(to.at), s.quiet(to.at)}
+		if _, polls := slices.BinarySearch(successor.Pollers, s.holder); !polls && held.id != 0 && held.until > to.at {
 			g.tellToFollow(s, to)
 		}
 	}

@@ -72,7 +72,7 @@ func (l *link) wantsPoll() bool {
 	h := l.holder
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if now := h.Clock.Now(); h.life.Err() == nil && (now < l.pollUntil || now < h.busyUntil && h.Routes.Has(l.addr)) {
+	if now := h.Clock.Now(); h.life.Err() == nil && (now < l.pollUntil || (now < h.busyUntil || h.HasOpen != nil && h.HasOpen()) && h.Routes.Has(l.addr)) {
 		return true
 	}
 	l.stopped(&l.polling)
@@ -96,6 +96,7 @@ func (l *link) afterFailedPoll(usual time.Duration) time.Duration {
 func (l *link) poll() {
 	h := l.holder
 	req := pollRequest{Holder: h.ID, TakesRepeats: true}
+	defer l.rest()
 	for retry := minRetry; l.wantsPoll(); {
 		ctx, cancel := context.WithTimeout(h.life, pollWait+clock.LeaseTerm)
 		reply, _, err := pollMethod.Call(ctx, h.Client, l.addr, new(req))

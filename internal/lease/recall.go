@@ -130,6 +130,9 @@ func (t *Table) recall(keys []fsop.Key, spared ident.Client, now clock.Instant) 
 			}
 		}
 		set := t.sets.take(key)
+		if key.Kind == fsop.KindOpen {
+			continue
+		}
 		round = slices.Grow(round, max(0, set.count()-len(round)))
 		var justKey []fsop.Key // shared by the notices
 		for at := range set.all() {
@@ -142,6 +145,8 @@ func (t *Table) recall(keys []fsop.Key, spared ident.Client, now clock.Instant) 
 					justKey, held = []fsop.Key{key}, append(held, key)
 				}
 				round = t.draft(round, at, justKey)
+			} else if int(at) < len(t.members) && t.members[at].absent != nil && t.members[at].since <= set.granted {
+				t.missed(at, key)
 			}
 		}
 	}
@@ -192,6 +197,9 @@ func (r *Recall) send(round []notice, now clock.Instant) (sent int) {
 			g.post(n)
 			next, sent, keys = min(next, until), sent+1, keys+len(n.Keys)
 		} else {
+			if s.expected {
+				t.missed(n.slot, n.Keys...)
+			}
 			t.lapse(s)
 		}
 		s.mu.Unlock()
@@ -235,6 +243,7 @@ func (r *Recall) expire() {
 			return
 		}
 		g.log.Info("a client did not confirm a revocation in time", "client", n.session.holder, "shard", t.shard)
+		t.missed(n.slot, n.Keys...)
 		n.settle(false)
 		t.lapse(n.session)
 	})

@@ -23,6 +23,7 @@ func (g *Grantor) servePoll(ctx context.Context, _ creds.Identity, req *pollRequ
 	if g.closed.Err() != nil {
 		return nil, nil, errNoMoreHolders
 	}
+	s.hear(s.seen)
 	s.takesRepeats = req.TakesRepeats
 	reply := &pollReply{Grantor: g.id}
 	if !g.news(s, after, reply) {

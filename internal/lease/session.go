@@ -22,7 +22,7 @@ type session struct {
 	mu sync.Mutex // guards all below. To begin or end a term takes its table's lock too.
 	// terms are by Table.seat. They lie together, so a heartbeat reads few cache lines and the collector none.
 	terms        []*[blockTerms]term
-	held         int       // how many terms
+	held         int       // how many terms, and slots without one
 	notices      []*notice // the open ones, in order of ID
 	follow       []followNotice
 	wake         chan struct{} // of the waiting poll, if any
@@ -32,6 +32,7 @@ type session struct {
 	takesRepeats bool
 	left         bool
 	forgotten    bool // it is no longer among the grantor's sessions
+	presence
 }
 
 const blockTerms = 16
@@ -121,6 +122,7 @@ func (s *session) renew(t *Table, held *term, now clock.Instant) time.Duration {
 			until = min(until, n.sent.Add(clock.LeaseTerm))
 		}
 	}
+	s.hear(now)
 	s.renewed, held.until = now, max(held.until, until)
 	return max(until.Sub(now), 0)
 }

@@ -97,19 +97,28 @@ func (h *holderSets) has(key fsop.Key) bool {
 	return sole || h.shared[key] != nil
 }
 
-// take removes a key, and returns its holders, if any.
-func (h *holderSets) take(key fsop.Key) slotSet {
+// peek returns a key's holders, if any.
+func (h *holderSets) peek(key fsop.Key) slotSet {
 	if only, held := h.sole[key]; held {
-		delete(h.sole, key)
-		h.weight--
 		return slotSet{granted: only.granted, few: []slot{only.slot}}
 	}
 	if set := h.shared[key]; set != nil {
-		delete(h.shared, key)
-		h.weight -= set.weight()
 		return *set
 	}
 	return slotSet{}
+}
+
+// take is peek that removes the key.
+func (h *holderSets) take(key fsop.Key) slotSet {
+	set := h.peek(key)
+	if h.shared[key] != nil {
+		delete(h.shared, key)
+		h.weight -= set.weight()
+	} else if set.few != nil {
+		delete(h.sole, key)
+		h.weight--
+	}
+	return set
 }
 
 // old returns up to count keys that were granted long ago: the oldest of a sample.

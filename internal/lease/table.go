@@ -3,6 +3,7 @@ package lease
 import (
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/shoal-fs/shoal/internal/clock"
 	"github.com/shoal-fs/shoal/internal/fsop"
@@ -21,6 +22,7 @@ type Table struct {
 	mu       sync.Mutex // guards all below, and the table's recalls
 	members  []member   // by slot
 	free     []slot
+	absent   map[*session]slot // holders that have a slot but no term
 	sets     holderSets
 	tick     tick
 	heat     heat
@@ -32,9 +34,11 @@ type Table struct {
 
 // member is a table's side of one term. No two terms in a slot began at the same tick.
 type member struct {
-	session *session // nil if the slot is free
+	session *session // nil if the slot has no term
 	began   tick
-	draft   int32 // while a round is drafted, one more than the index of the holder's notice
+	absent  *session // a holder that keeps the slot without a term, since it may have files open
+	since   tick     // when the holder got the slot
+	draft   int32    // while a round is drafted, one more than the index of the holder's notice
 }
 
 // Grant leases keys to holder. It leaves out keys that keep changing or are being recalled, and all of them when there
@@ -88,7 +92,7 @@ func (t *Table) enrol(holder ident.Client, now clock.Instant) (fsop.Grant, slot)
 	}
 	held := s.term(t)
 	if held == nil {
-		held = t.begin(s, term{id: ident.Mint[fsop.Term](t.grantor.random), until: now, slot: t.freeSlot()})
+		held = t.begin(s, term{id: ident.Mint[fsop.Term](t.grantor.random), until: now, slot: t.slotFor(s)})
 	}
 	return fsop.Grant{Term: held.id, For: s.renew(t, held, now)}, held.slot
 }
@@ -127,7 +131,7 @@ func (t *Table) Quiet() bool {
 func (t *Table) Holders() int {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return len(t.members) - len(t.free)
+	return len(t.members) - len(t.free) - len(t.absent)
 }
 
 // Close ends grants and renewals, and fails open recalls. Holders' leases run out no later than the owner's.
@@ -159,6 +163,11 @@ func (t *Table) vacate(last func(*session, term)) {
 		last(s, *held)
 		s.drop(held)
 	})
+	for s := range t.absent {
+		s.mu.Lock()
+		last(s, term{slot: t.giveUpSlot(s)})
+		s.mu.Unlock()
+	}
 	t.members, t.free, t.vacated = nil, nil, true
 	g.mu.Lock()
 	defer g.mu.Unlock()
@@ -204,7 +213,7 @@ func (t *Table) evict(now clock.Instant) {
 }
 
 // sweep ends the terms that have long been silent.
-func (t *Table) sweep(now clock.Instant) {
+func (t *Table) sweep(now clock.Instant, longestSilence time.Duration) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.heat.age(now)
@@ -213,6 +222,7 @@ func (t *Table) sweep(now clock.Instant) {
 			t.end(s)
 		}
 	})
+	t.sweepAbsent(now, longestSilence)
 	t.advanceRecalls()
 }
 
@@ -228,19 +238,23 @@ func (t *Table) dismiss(s *session) {
 	t.advanceRecalls()
 }
 
-func (t *Table) freeSlot() slot {
-	if last := len(t.free) - 1; last >= 0 {
-		free := t.free[last]
-		t.free = t.free[:last]
-		return free
+// slotFor returns the slot of a holder that has no term: the one that it has kept, or a free one.
+func (t *Table) slotFor(s *session) (at slot) {
+	if _, kept := t.absent[s]; kept {
+		return t.giveUpSlot(s)
 	}
-	t.members = append(t.members, member{})
-	return slot(len(t.members) - 1)
+	if last := len(t.free) - 1; last >= 0 {
+		at, t.free = t.free[last], t.free[:last]
+	} else {
+		at, t.members = slot(len(t.members)), append(t.members, member{})
+	}
+	t.members[at].since = t.tick
+	return at
 }
 
 // begin, end and lapse need the locks of both the table and the session.
 func (t *Table) begin(s *session, begun term) *term {
-	t.members[begun.slot] = member{session: s, began: t.tick}
+	t.members[begun.slot] = member{session: s, began: t.tick, since: t.members[begun.slot].since}
 	return s.add(t, begun)
 }
 
@@ -248,11 +262,16 @@ func (t *Table) begin(s *session, begun term) *term {
 // Call advanceRecalls once the session is unlocked.
 func (t *Table) end(s *session) {
 	held := s.term(t)
-	t.members[held.slot] = member{}
-	t.free = append(t.free, held.slot)
+	if s.expected && !s.left {
+		t.keepSlot(s, held.slot)
+	} else {
+		t.members[held.slot] = member{}
+		t.free = append(t.free, held.slot)
+	}
 	s.drop(held)
 	for i := len(s.notices) - 1; i >= 0; i-- {
 		if n := s.notices[i]; n.table == t {
+			t.missed(n.slot, n.Keys...)
 			n.settle(false)
 		}
 	}

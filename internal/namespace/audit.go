@@ -94,6 +94,8 @@ func (a *Auditor) Take(key string, raw []byte) {
 		withValue(a, key, raw, a.inode)
 	case classPack:
 		withValue(a, key, raw, a.pack)
+	case classKept:
+		withValue(a, key, raw, func(_ string, last kept) { a.counted.SilentBytes += last.Bytes })
 	case classLocks:
 		a.counted.LockedInodes++
 	case classOrphan:
@@ -253,7 +255,7 @@ func (a *Auditor) Finish(hadEveryKey bool) {
 	}
 	c, s := a.counted, a.summary
 	if c.Patches != s.Patches || c.DirtyBytes != s.DirtyBytes || c.Orphans != s.Orphans || c.LockedInodes != s.LockedInodes ||
-		c.PackedBytes != s.PackedBytes || c.LiveBytes != s.LiveBytes {
+		c.PackedBytes != s.PackedBytes || c.LiveBytes != s.LiveBytes || c.SilentBytes != s.SilentBytes {
 		a.wrong(0, "its summary is %+v, but its keys add up to %+v", s, c)
 	}
 	a.report.LiveBytes = c.LiveBytes

@@ -113,9 +113,9 @@ func TestDataSurvivesFlushesThatRaceWithChanges(t *testing.T) {
 		for _, open := range []bool{true, false} {
 			through := f.shard.last
 			if open {
-				must(t, f.shard.update(func(t *Txn) error { t.Keep([]ident.Ino{f.ino}); return nil }))
+				must(t, f.shard.update(func(t *Txn) error { return t.Keep(1, []ident.Ino{f.ino}) }))
 			}
-			must(t, f.shard.update(func(t *Txn) error { _, err := t.Purge(through); return err }))
+			must(t, f.shard.update(func(t *Txn) error { _, err := t.Purge(through, silentUsers{}); return err }))
 			if _, err := f.shard.view().Attr(f.ino); (err == nil) != open {
 				t.Fatalf("open is %v, and after a purge the inode gives %v", open, err)
 			}

@@ -79,7 +79,7 @@ func TestEveryIntentCanBeKeptWhateverComesBetween(t *testing.T) {
 			default:
 				for _, s := range tree.shards {
 					_ = s.update(func(t *Txn) error { // an intent may hold an orphan
-						_, err := t.Purge(s.last)
+						_, err := t.Purge(s.last, silentUsers{})
 						return err
 					})
 				}

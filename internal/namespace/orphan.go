@@ -9,31 +9,60 @@ import (
 	"github.com/shoal-fs/shoal/internal/ident"
 )
 
+const (
+	// A shard keeps orphans for silent clients up to leastSilentBytes, or one part in silentShare of its live bytes if
+	// that is more. Each counts as at least leastOrphanBytes, which bounds their number too.
+	leastSilentBytes = 16 << 30
+	silentShare      = 16
+	leastOrphanBytes = 1 << 20
+
+	maxSilentUsers = 8
+)
+
+// Users knows which clients are silent.
+type Users interface {
+	// SilentUsers returns the silent clients that may have a file open, as far as that is known.
+	SilentUsers(file ident.Ino) []ident.Client
+	Silent(client ident.Client) bool
+}
+
 // orphan queues an inode that has no name. It stays readable until it is purged.
-func (t *Txn) orphan(ino ident.Ino) { t.queueOrphan(ino, t.pos) }
+func (t *Txn) orphan(ino ident.Ino) {
+	t.queueOrphan(ino, t.pos)
+	t.Removed = append(t.Removed, ino)
+}
 
 func (t *Txn) queueOrphan(ino ident.Ino, at ident.Pos) {
 	t.draft.set(key(classOrphan, uint64(at), uint64(ino)), marker)
 	t.Summary.Orphans++
 }
 
-// Keep notes that a client has inodes open. It never waits for the bucket: what it cannot read, it writes.
-func (t *Txn) Keep(open []ident.Ino) {
+// Keep notes that a client has inodes open. It waits for the bucket only for what has been written about an orphan: an
+// inode that it cannot read, it takes for one.
+func (t *Txn) Keep(client ident.Client, open []ident.Ino) error {
 	// An inode that still has a name is safe until long after the client's next Keep.
 	if t.Summary.Orphans == 0 || len(open) == 0 {
-		return
+		return nil
 	}
 	clock, _, _ := get[listened](t.Map, key(classListened))
 	for _, ino := range open {
-		if unlinked, err := t.Unlinked(ino); err == nil && !unlinked {
+		if ino.Shard() != t.shard || ino >= ident.NewIno(t.shard, t.pos) {
 			continue
 		}
+		if node, found, err := get[inode](t.Map, inodeKey(ino)); err == nil && (!found || node.Nlink > 0) {
+			continue
+		}
+		last, _, err := get[kept](t.Map, keptKey(ino))
+		if err != nil && t.Summary.SilentBytes > 0 {
+			return err
+		}
 		// All that is said between two marks of the clock is equally old.
-		last, _, _ := get[kept](t.Map, keptKey(ino))
 		if n := len(clock.Marks); n == 0 || last.At <= clock.Marks[n-1].Pos {
-			t.put(keptKey(ino), &kept{At: t.pos})
+			last.At, last.By = t.pos, client
+			t.put(keptKey(ino), &last)
 		}
 	}
+	return nil
 }
 
 // Listened moves the orphans' clock on. It returns the position up to which records are as old as fsop.KeepOpenFor.
@@ -77,16 +106,16 @@ func (v View) PreviewPurge(through ident.Pos, failed func(error)) {
 	}
 }
 
-// Purge removes a batch of the orphans queued at or before through. Those kept since go back in the queue, as of then.
-// It reports whether there may be more.
-func (t *Txn) Purge(through ident.Pos) (more bool, err error) {
+// Purge removes a batch of the orphans queued at or before through. Those kept since go back in the queue, as of then,
+// and so do those that stay for silent users. It reports whether there may be more.
+func (t *Txn) Purge(through ident.Pos, users Users) (more bool, err error) {
 	due, err := t.dueOrphans(through)
 	if err != nil {
 		return false, err
 	}
 	for _, queued := range due {
 		ino := ident.Ino(number(queued, 1))
-		if last, _, err := get[kept](t.Map, keptKey(ino)); err != nil {
+		if last, err := t.keepForSilent(ino, users); err != nil {
 			return false, err
 		} else if last.At > through {
 			t.queueOrphan(ino, last.At)
@@ -107,10 +136,38 @@ func (t *Txn) Purge(through ident.Pos) (more bool, err error) {
 	return t.forgetKept(through)
 }
 
+// keepForSilent decides whether an orphan that is due stays for silent clients, and returns what then keeps it.
+func (t *Txn) keepForSilent(ino ident.Ino, users Users) (kept, error) {
+	last, _, err := get[kept](t.Map, keptKey(ino))
+	if err != nil {
+		return last, err
+	}
+	silent := slices.DeleteFunc(append(last.Silent, last.By), func(c ident.Client) bool { return c == 0 || !users.Silent(c) })
+	silent = slices.Compact(slices.Sorted(slices.Values(append(silent, users.SilentUsers(ino)...))))
+	if len(silent) == 0 && last.Bytes == 0 {
+		return last, nil
+	}
+	node, _, err := get[inode](t.Map, inodeKey(ino))
+	if err != nil {
+		return last, err
+	}
+	t.Summary.SilentBytes -= last.Bytes
+	next := kept{At: t.pos, By: last.By, Silent: silent[:min(len(silent), maxSilentUsers)], Rounds: last.Rounds + 1}
+	next.Bytes = max(int64(node.Allocated), leastOrphanBytes)
+	fits := next.Bytes <= last.Bytes || t.Summary.SilentBytes+next.Bytes <= max(leastSilentBytes, t.Summary.LiveBytes/silentShare)
+	// Each round takes at least fsop.KeepOpenFor in which clients could reach the shard.
+	if len(silent) == 0 || !fits || last.Rounds >= int(fsop.KeepSilentFor/fsop.KeepOpenFor) {
+		next = kept{At: last.At, By: last.By}
+	}
+	t.Summary.SilentBytes += next.Bytes
+	t.put(keptKey(ino), &next)
+	return next, nil
+}
+
 func (t *Txn) forgetKept(through ident.Pos) (more bool, err error) {
 	var old []string
 	err = each(t.Map, key(classKept), key(classKept+1), func(key string, last kept) bool {
-		if last.At <= through {
+		if last.At <= through && t.draft.find(key) < 0 {
 			old = append(old, key)
 		}
 		return !batchSize.Reached(len(old))
@@ -139,6 +196,7 @@ func (t *Txn) purge(ino ident.Ino) error {
 	}
 	t.delete(inodeKey(ino))
 	t.outdate(fsop.AttrKey(ino))
+	t.outdate(fsop.OpenKey(ino))
 	if node.IsDir() {
 		t.outdate(fsop.AccessKey(ino))
 		t.outdate(fsop.ListingKey(ino))

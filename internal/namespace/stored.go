@@ -78,7 +78,15 @@ type Answer struct {
 // packUse counts the data in a pack, and how much of it is still some chunk's base. 0 < Live <= Stored.
 type packUse struct{ Stored, Live int64 }
 
-type kept struct{ At ident.Pos }
+// kept says why an orphan stays.
+type kept struct {
+	At ident.Pos    // when it was last said to be open, or found to have a silent user
+	By ident.Client // who last said so
+	// Silent has some of the silent clients that may have it open. While there are any, Bytes counts in the Summary.
+	Silent []ident.Client
+	Bytes  int64
+	Rounds int // how often in a row it was due to be purged, and stayed for them
+}
 
 // listened is the clock by which orphans age. It is in the log, so it goes on from owner to owner.
 type listened struct{ Marks []listenedUntil } // in order; only the first is as old as fsop.KeepOpenFor
@@ -99,6 +107,7 @@ type Summary struct {
 	LiveBytes    int64     // of PackedBytes
 	Forgotten    ident.Pos // the newest answer that has been dropped
 	Unused       uint64    // format 1 counted moves here
+	SilentBytes  int64     // of the orphans that stay for silent clients
 	// LastChange is the last record that changed an inode, or promised to. It is zero in a state of format 1.
 	LastChange ident.Pos
 	// Salvaged is the epoch of the last salvage. No object from before it is ever taken for a stray.

@@ -4,6 +4,7 @@ package namespace
 
 import (
 	"github.com/shoal-fs/shoal/internal/fsop"
+	"github.com/shoal-fs/shoal/internal/ident"
 	"github.com/tinylib/msgp/msgp"
 )
 
@@ -81,8 +82,8 @@ func (z *Answer) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Summary) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o = msgp.AppendInt64(o, z.Patches)
 	o = msgp.AppendInt64(o, z.DirtyBytes)
 	o = msgp.AppendInt64(o, z.Orphans)
@@ -95,6 +96,7 @@ func (z *Summary) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendUint64(o, z.Unused)
+	o = msgp.AppendInt64(o, z.SilentBytes)
 	o, err = z.LastChange.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "LastChange")
@@ -181,6 +183,14 @@ func (z *Summary) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.SilentBytes, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "SilentBytes")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		bts, err = z.LastChange.UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "LastChange")
@@ -211,7 +221,7 @@ func (z *Summary) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Summary) Msgsize() (s int) {
-	s = 1 + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + z.Forgotten.Msgsize() + msgp.Uint64Size + z.LastChange.Msgsize() + z.Salvaged.Msgsize()
+	s = 1 + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + z.Forgotten.Msgsize() + msgp.Uint64Size + msgp.Int64Size + z.LastChange.Msgsize() + z.Salvaged.Msgsize()
 	return
 }
 
@@ -397,13 +407,28 @@ func (z *inode) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *kept) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 1
-	o = append(o, 0x91)
+	// array header, size 5
+	o = append(o, 0x95)
 	o, err = z.At.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "At")
 		return
 	}
+	o, err = z.By.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "By")
+		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Silent)))
+	for za0001 := range z.Silent {
+		o, err = z.Silent[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Silent", za0001)
+			return
+		}
+	}
+	o = msgp.AppendInt64(o, z.Bytes)
+	o = msgp.AppendInt(o, z.Rounds)
 	return
 }
 
@@ -424,6 +449,55 @@ func (z *kept) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.By.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "By")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Silent")
+			return
+		}
+		if zb0002 > zd3e68540limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Silent) >= int(zb0002) {
+			z.Silent = (z.Silent)[:zb0002]
+		} else {
+			z.Silent = make([]ident.Client, zb0002)
+		}
+		for za0001 := range z.Silent {
+			bts, err = z.Silent[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Silent", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Bytes, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Bytes")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Rounds, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Rounds")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -438,7 +512,11 @@ func (z *kept) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *kept) Msgsize() (s int) {
-	s = 1 + z.At.Msgsize()
+	s = 1 + z.At.Msgsize() + z.By.Msgsize() + msgp.ArrayHeaderSize
+	for za0001 := range z.Silent {
+		s += z.Silent[za0001].Msgsize()
+	}
+	s += msgp.Int64Size + msgp.IntSize
 	return
 }
 

@@ -27,6 +27,8 @@ type Txn struct {
 	Outdated []fsop.Key
 	// Emptied lists the packs that nothing needs after the record.
 	Emptied []chunk.Object
+	// Removed lists the inodes that lose their last name, by the record or by the intent in it.
+	Removed []ident.Ino
 
 	shard  ident.Shard
 	pos    ident.Pos

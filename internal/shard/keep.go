@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"time"
@@ -25,15 +26,20 @@ type holding struct {
 type keeping struct {
 	// since is when the owner began to listen without a break. Silence before that counts for nothing.
 	since clock.Instant
-	// marked is when it last told the orphans' clock how long it had listened.
+	// marked is when it last told the orphans' clock how long it had listened, or a later time from which it next will.
 	marked           clock.Instant
 	lockers, writers map[holding]clock.Instant
 	// recalled counts the requests that wait for each write lease to close.
 	recalled map[fsop.WriteLease]int
+	watches  map[ident.Client]*closeWatch
+	checks   uint64 // made so far
 }
 
 func newKeeping() keeping {
-	return keeping{lockers: map[holding]clock.Instant{}, writers: map[holding]clock.Instant{}, recalled: map[fsop.WriteLease]int{}}
+	return keeping{
+		lockers: map[holding]clock.Instant{}, writers: map[holding]clock.Instant{},
+		recalled: map[fsop.WriteLease]int{}, watches: map[ident.Client]*closeWatch{},
+	}
 }
 
 // forget drops what is too old to matter.
@@ -78,10 +84,12 @@ func (o *owner) hear(req *namespace.Request) {
 }
 
 func (o *owner) keep(ctx context.Context, req *fsop.KeepRequest) (*fsop.KeepReply, error) {
+	if err := o.keepOpen(ctx, req.Client, req.Open); err != nil {
+		return nil, err
+	}
 	reply := &fsop.KeepReply{}
 	// The visible state would confirm a lock whose breaking is already in the log.
 	return reply, o.update(ctx, func(t *namespace.Txn) error {
-		t.Keep(req.Open)
 		reply.Unlocked = nil
 		for _, ino := range req.Locked {
 			held, err := t.LocksOf(ino, req.Client)
@@ -106,25 +114,34 @@ func (o *owner) ownLocks(ctx context.Context, req *fsop.InodeRequest) (*fsop.Own
 	})
 }
 
-// testLock needs no admission: it only takes away locks that were admitted.
 func (o *owner) testLock(ctx context.Context, req *fsop.TestLockRequest) (*fsop.TestLockReply, error) {
 	reply := &fsop.TestLockReply{}
-	for deadline := o.host.Clock.Now().Add(min(req.Wait, maxLockWait)); ; {
+	deadline := o.host.Clock.Now().Add(cmp.Or(min(req.Wait, maxLockWait), closesWithin))
+	for asked := map[ident.Client]bool{}; ; {
 		var woken <-chan struct{}
 		var untilSilent time.Duration
+		// This needs no admission: it only takes away locks that were admitted.
 		err := o.update(ctx, func(t *namespace.Txn) (err error) {
 			reply.Conflict, err = t.TestLock(req.Ino, req.Lock, o.silence(req.Ino))
 			woken, untilSilent = o.woken, o.locksLeft(holding{reply.Conflict.Client, req.Ino})
 			return err
 		})
-		wait := deadline.Sub(o.host.Clock.Now())
-		if err != nil || reply.Conflict.Type == fsop.Unlocked || wait <= 0 {
+		wait, holder := deadline.Sub(o.host.Clock.Now()), reply.Conflict.Client
+		switch {
+		case err != nil || reply.Conflict.Type == fsop.Unlocked || wait <= 0:
 			return reply, err
+		case req.Wait > 0:
+			if untilSilent > 0 {
+				wait = min(wait, untilSilent)
+			}
+			_, err = o.awaitEither(ctx, woken, time.After(wait))
+		case reply.Conflict.Lingers && !asked[holder] && RuleCheckCloses.Kept():
+			asked[holder] = true
+			err = o.awaitCloses(ctx, holder, wait)
+		default:
+			return reply, nil
 		}
-		if untilSilent > 0 {
-			wait = min(wait, untilSilent)
-		}
-		if _, err := o.awaitEither(ctx, woken, time.After(wait)); err != nil {
+		if err != nil {
 			return nil, err
 		}
 	}

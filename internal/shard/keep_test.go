@@ -118,7 +118,7 @@ func TestOrphansAgeAcrossOwners(t *testing.T) {
 		c := w.client("writer")
 		closed, held := w.create(c, ident.Root, "closed", syscall.S_IFREG), w.create(c, ident.Root, "held", syscall.S_IFREG)
 		holder := w.client("holder")
-		holder.Open(held)
+		open := holder.Open(held)
 		w.must(c.Remove(w.ctx, root, fsop.Remove{Dir: ident.Root, Name: "closed"}))
 		w.must(c.Remove(w.ctx, root, fsop.Remove{Dir: ident.Root, Name: "held"}))
 		restartAll := func(times int) {
@@ -139,8 +139,13 @@ func TestOrphansAgeAcrossOwners(t *testing.T) {
 		if !exists(held) {
 			w.Fatal("a file was purged 90 s after its holder fell silent")
 		}
-		if restartAll(7); exists(held) {
-			w.Error("a file is still there 5 minutes after its holder fell silent")
+		if restartAll(7); !exists(held) {
+			w.Fatal("a file was purged 5 minutes after its holder fell silent")
+		}
+		w.Heal("holder")
+		open.Close()
+		if time.Sleep(5 * time.Minute); exists(held) {
+			w.Error("a file is still there 5 minutes after its holder came back and closed it")
 		}
 	})
 }

@@ -15,5 +15,6 @@ var (
 	RuleCloseWaits      = rule.Declare("a write lease is closed only once its holder has released it or lapsed")
 	RuleSilenceAfresh   = rule.Declare("a new owner counts its clients' silence afresh")
 	RuleBreakOnlySilent = rule.Declare("a lock is broken only once its holder no longer relies on it")
+	RuleCheckCloses     = rule.Declare("a lock that lingers is reported only after its holder has caught up with its closes")
 	RuleSweepOldEpoch   = rule.Declare("an owner sweeps only strays from epochs below its own")
 )

@@ -45,6 +45,7 @@ func (h *Host) serveClients() {
 	handle(h, fsop.Chunks, func(r *fsop.ChunksRequest) ident.Shard { return r.Ino.Shard() }, (*owner).chunks)
 	handle(h, fsop.Keep, func(r *fsop.KeepRequest) ident.Shard { return r.Shard }, (*owner).keep)
 	handle(h, fsop.TestLock, func(r *fsop.TestLockRequest) ident.Shard { return r.Ino.Shard() }, (*owner).testLock)
+	handle(h, fsop.WatchLocks, func(r *fsop.WatchLocksRequest) ident.Shard { return r.Shard }, (*owner).watchLocks)
 	handle(h, fsop.OwnLocks, inodeShard, (*owner).ownLocks)
 	handle(h, fsop.RenewWrites, func(r *fsop.RenewWritesRequest) ident.Shard { return r.Lease.Ino.Shard() }, (*owner).renewWrites)
 	handle(h, fsop.ReleaseWrites, func(l *fsop.WriteLease) ident.Shard { return l.Ino.Shard() }, (*owner).releaseWrites)

@@ -1,15 +1,12 @@
 package shard
 
 import (
-	"errors"
 	"sync/atomic"
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/clock"
 	"github.com/shoal-fs/shoal/internal/fsop"
-	"github.com/shoal-fs/shoal/internal/ident"
 	"github.com/shoal-fs/shoal/internal/namespace"
-	"github.com/shoal-fs/shoal/internal/tier"
 )
 
 const (
@@ -74,34 +71,6 @@ func (o *owner) afterLogEnds() {
 	if !o.stopped.Load() {
 		o.cancel(errFenced)
 	}
-}
-
-func (o *owner) purge() error {
-	var through ident.Pos
-	err := o.update(o.ctx, func(t *namespace.Txn) (err error) {
-		// The bound is for a pause of this process that tidyLoop has yet to notice.
-		now := o.host.Clock.Now()
-		if through, err = t.Listened(min(now.Sub(max(o.keeping.since, o.keeping.marked)), 2*purgeEvery)); err == nil {
-			o.keeping.marked = now
-		}
-		return err
-	})
-	for more := through > 0; more && err == nil; {
-		err = o.update(o.ctx, func(t *namespace.Txn) (err error) {
-			var missing *tier.Cold // one by one, each block would cost a request's wait and a fresh start
-			t.PreviewPurge(through, func(err error) {
-				if cold, isCold := errors.AsType[*tier.Cold](err); isCold {
-					missing = missing.Join(cold)
-				}
-			})
-			if missing != nil {
-				return missing
-			}
-			more, err = t.Purge(through)
-			return err
-		})
-	}
-	return err
 }
 
 func (o *owner) forgetAnswers(now clock.Instant) error {

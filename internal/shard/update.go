@@ -112,6 +112,9 @@ func (o *owner) build(ctx context.Context, e *edit, c *change) error {
 		c.resizes = e.resizes
 	}
 	o.log.Stage(header, e.payload)
+	for _, ino := range t.Removed {
+		o.leases.NoteRemoved(ino)
+	}
 	c.recall = o.leases.Revoke(c.outdated...)
 	for key, value := range t.Writes {
 		if namespace.Observable(key) {

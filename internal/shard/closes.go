@@ -1,0 +1,83 @@
+package shard
+
+import (
+	"context"
+	"time"
+
+	"github.com/shoal-fs/shoal/internal/fsop"
+	"github.com/shoal-fs/shoal/internal/ident"
+)
+
+const (
+	// watchFor is how long a WatchLocks is held when there is nothing to ask.
+	watchFor = 15 * time.Second
+	// closesWithin is how long one TestLock waits for holders to catch up. After that their locks count as held.
+	closesWithin = time.Second
+)
+
+// closeWatch is the line to a client that may hear of a close only after the program has moved on. It lasts while any
+// request uses it. The owner's mu guards it.
+type closeWatch struct {
+	asked, answered uint64
+	changed         chan struct{} // closed and replaced when either rises
+	users           int
+}
+
+func (w *closeWatch) signal() {
+	close(w.changed)
+	w.changed = make(chan struct{})
+}
+
+// watching runs step under o.mu at first and after each change of the client's watch, until it reports that it is done
+// or the time is up.
+func (o *owner) watching(ctx context.Context, client ident.Client, limit time.Duration, step func(*closeWatch) (done bool)) error {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	w := o.keeping.watches[client]
+	if w == nil {
+		w = &closeWatch{changed: make(chan struct{})}
+		o.keeping.watches[client] = w
+	}
+	w.users++
+	defer func() {
+		if w.users--; w.users == 0 {
+			delete(o.keeping.watches, client)
+		}
+	}()
+	for timeout := time.After(limit); !step(w); {
+		changed := w.changed
+		o.mu.Unlock()
+		late, err := o.awaitEither(ctx, changed, timeout)
+		if o.mu.Lock(); late || err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (o *owner) watchLocks(ctx context.Context, req *fsop.WatchLocksRequest) (*fsop.CloseCheck, error) {
+	next := &fsop.CloseCheck{Epoch: o.epoch}
+	return next, o.watching(ctx, req.Client, watchFor, func(w *closeWatch) bool {
+		if req.Answered.Epoch == o.epoch && req.Answered.Number > w.answered {
+			w.answered = req.Answered.Number
+			w.signal()
+		}
+		if w.asked > w.answered {
+			next.Number = w.asked
+		}
+		return next.Number != 0
+	})
+}
+
+// awaitCloses returns once a client has given up the locks of all files that were closed before the call, or is late.
+func (o *owner) awaitCloses(ctx context.Context, client ident.Client, limit time.Duration) error {
+	var mine uint64
+	return o.watching(ctx, client, limit, func(w *closeWatch) bool {
+		if mine == 0 {
+			o.keeping.checks++
+			mine, w.asked = o.keeping.checks, o.keeping.checks
+			w.signal()
+		}
+		return w.answered >= mine
+	})
+}

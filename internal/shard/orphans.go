@@ -1,0 +1,110 @@
+package shard
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/shoal-fs/shoal/internal/fsop"
+	"github.com/shoal-fs/shoal/internal/ident"
+	"github.com/shoal-fs/shoal/internal/lease"
+	"github.com/shoal-fs/shoal/internal/namespace"
+	"github.com/shoal-fs/shoal/internal/tier"
+	"github.com/shoal-fs/shoal/internal/wire"
+)
+
+const (
+	// openAtOnce bounds the open inodes in one record, and keptBytes is about what each adds to it.
+	openAtOnce, keptBytes = 256, 48
+	// maxKeepWait is how long a Keep waits for room, or for the bucket, before the orphans stop ageing.
+	maxKeepWait = 5 * time.Second
+)
+
+var errNeedsRoom = errors.New("the record has not been admitted")
+
+// keepOpen notes that a client has inodes open. While it cannot, orphans do not age.
+func (o *owner) keepOpen(ctx context.Context, client ident.Client, open []ident.Ino) error {
+	if len(open) == 0 {
+		return nil
+	}
+	o.leases.NoteOpen(client, open)
+	brief, cancel := context.WithTimeout(ctx, maxKeepWait)
+	defer cancel()
+	for batch := range slices.Chunk(open, openAtOnce) {
+		err := o.keepOrphans(brief, client, batch)
+		if err != nil && brief.Err() != nil && ctx.Err() == nil {
+			o.mu.Lock()
+			defer o.mu.Unlock()
+			o.keeping.marked = o.host.Clock.Now().Add(fsop.KeepOpenFor / 2) // by when the client has asked again
+			return wire.Errorf(wire.Busy, "shard %d cannot record open files yet", o.id)
+		} else if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// keepOrphans waits for admission only if there is something to record, which is seldom.
+func (o *owner) keepOrphans(ctx context.Context, client ident.Client, open []ident.Ino) error {
+	e := &edit{}
+	e.build = func(t *namespace.Txn) error {
+		err := t.Keep(client, open)
+		if err == nil && e.appended == nil && t.Header() != nil {
+			return errNeedsRoom
+		}
+		return err
+	}
+	if err := o.apply(ctx, e); !errors.Is(err, errNeedsRoom) {
+		return err
+	}
+	if err := o.awaitOverlayRoom(ctx); err != nil {
+		return err
+	}
+	spend, err := o.log.Admit(ctx, len(open)*keptBytes+recordOverhead)
+	if err != nil {
+		return o.refusal()
+	}
+	defer spend()
+	e.appended = spend
+	return o.apply(ctx, e)
+}
+
+// users is what the leases know of silent clients.
+type users struct {
+	*lease.Table
+	grantor *lease.Grantor
+}
+
+func (u users) Silent(client ident.Client) bool { return u.grantor.Silent(client) }
+
+func (o *owner) purge() error {
+	var through ident.Pos
+	err := o.update(o.ctx, func(t *namespace.Txn) (err error) {
+		now := o.host.Clock.Now()
+		if now < o.keeping.marked {
+			return nil
+		}
+		// The bound is for a pause of this process that tidyLoop has yet to notice.
+		if through, err = t.Listened(min(now.Sub(max(o.keeping.since, o.keeping.marked)), 2*purgeEvery)); err == nil {
+			o.keeping.marked = now
+		}
+		return err
+	})
+	for more := through > 0; more && err == nil; {
+		err = o.update(o.ctx, func(t *namespace.Txn) (err error) {
+			var missing *tier.Cold // one by one, each block would cost a request's wait and a fresh start
+			t.PreviewPurge(through, func(err error) {
+				if cold, isCold := errors.AsType[*tier.Cold](err); isCold {
+					missing = missing.Join(cold)
+				}
+			})
+			if missing != nil {
+				return missing
+			}
+			more, err = t.Purge(through, users{o.leases, o.host.Grantor})
+			return err
+		})
+	}
+	return err
+}
