@@ -31,7 +31,7 @@ type settings struct {
 	folder   string
 	json     bool
 	// These make the process a helper of a parent check.
-	starter, caller, box bool
+	starter, caller, box, job bool
 
 	cluster devcluster.Options // of the check's own clusters
 	given   access             // to somebody else's
@@ -78,7 +78,8 @@ Scenarios:
 	flags.BoolVar(&s.starter, starterFlag, false, "only start the processes that the parent check asks for")
 	flags.BoolVar(&s.caller, callerFlag, false, "only make the system calls that the parent check asks for")
 	flags.BoolVar(&s.box, boxFlag, false, "only mount /proc, and become the command that follows")
-	for _, name := range []string{starterFlag, callerFlag, boxFlag} {
+	flags.BoolVar(&s.job, jobFlag, false, "only be a job that the parent check kills")
+	for _, name := range []string{starterFlag, callerFlag, boxFlag, jobFlag} {
 		flags.Lookup(name).Hidden = true
 	}
 	cmd.MarkFlagsRequiredTogether("addr", "credential")
@@ -93,6 +94,8 @@ func (s *settings) run(cmd *cobra.Command, names []string) error {
 		return devcluster.ServeStarts()
 	case s.caller:
 		return ways.Serve()
+	case s.job:
+		return serveJob(names)
 	case s.box:
 		return enterBox(names)
 	}

@@ -36,7 +36,7 @@ func parse(t *testing.T, output string) (parsed result) {
 // Goals of speed are left to the command's own runs: a test machine may be slow.
 func TestScenariosKeepThePromises(t *testing.T) {
 	devtest.NeedFUSE(t)
-	for _, name := range []string{"zone-cut", "disaster", "old-disk", "bad-bucket", "mount-kill"} {
+	for _, name := range []string{"zone-cut", "disaster", "old-disk", "bad-bucket", "mount-kill", "killed-jobs"} {
 		t.Run(name, func(t *testing.T) {
 			output, err := execute(t, devtest.Options(t, devcluster.Options{}), name, "--trials=1", "--json")
 			if output == "" {

@@ -49,6 +49,7 @@ var scenarios = []scenario{
 		name: everyWayName, about: "every way to read or map a file, by every kind of caller, while mounts and nodes fail and the cluster scales; needs root",
 		trial: everyWay, tune: tuneEveryWay, needsMount: true, needsRoot: true,
 	},
+	{name: "killed-jobs", about: "jobs are killed on a mount that is cut off, and their changes never land on their reruns' frames", trials: 4, trial: killedJobs, needsMount: true},
 	{name: watch, about: "load on a given cluster, whose faults somebody else makes", trial: watchGiven},
 }
 
