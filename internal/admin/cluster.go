@@ -44,6 +44,8 @@ type Cluster struct {
 
 	known config.Stored // the latest that any node or the bucket has shown
 	asked ident.Epoch   // that holds the last request; a node that is behind it is not believed
+	// unproven is set while the nodes in known have not shown that they use Bucket.
+	unproven bool
 }
 
 // sight is the cluster at one moment.
@@ -79,7 +81,7 @@ func (c *Cluster) look(ctx context.Context) (*sight, error) {
 	if err != nil {
 		return nil, errors.Join(blind, err)
 	}
-	c.known = stored
+	c.learn(stored)
 	if slices.ContainsFunc(c.addrs(), func(addr string) bool { return !slices.Contains(tried, addr) }) {
 		if found, blind = c.survey(ctx); blind == nil {
 			return found, nil
@@ -144,8 +146,8 @@ func (c *Cluster) addrs() []string {
 	return addrs
 }
 
-// findNode returns the address of a node that answers, and that is in touch with another zone if any such does.
-func (c *Cluster) findNode(ctx context.Context, addrs []string) (string, error) {
+// findAny returns the address of a node that answers, and that is in touch with another zone if any such does.
+func (c *Cluster) findAny(ctx context.Context, addrs []string) (string, error) {
 	if len(addrs) == 0 {
 		return "", fmt.Errorf("%w: none is known", ErrNoNode)
 	}
@@ -199,6 +201,9 @@ func (c *Cluster) ask(ctx context.Context, request *planner.Request) error {
 	var err error
 	for range nodesAsked {
 		addr, unfound := c.findNode(ctx, addrs)
+		if unfound == nil && c.unproven {
+			unfound = errUnproven
+		}
 		if unfound != nil {
 			err = cmp.Or(err, unfound)
 			break
@@ -213,7 +218,7 @@ func (c *Cluster) ask(ctx context.Context, request *planner.Request) error {
 	}
 	stored, err := storeIn(c.Bucket).Update(ctx, request.Apply)
 	if err == nil {
-		c.known = stored
+		c.learn(stored)
 	} else if !errors.Is(err, config.ErrUnreachable) && ctx.Err() == nil {
 		err = wire.AsError(err)
 	}
@@ -267,6 +272,9 @@ func (c *Cluster) Router(ctx context.Context) (*route.Router, error) {
 	if err == nil {
 		err = s.blind
 	}
+	if err == nil && c.unproven {
+		err = errUnproven
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -274,10 +282,12 @@ func (c *Cluster) Router(ctx context.Context) (*route.Router, error) {
 }
 
 // AnyRunning reports whether any node that the bucket knows of answers.
-func (c *Cluster) AnyRunning(ctx context.Context) (_ bool, err error) {
-	if c.known, err = storeIn(c.Bucket).Load(ctx); err != nil {
+func (c *Cluster) AnyRunning(ctx context.Context) (bool, error) {
+	stored, err := storeIn(c.Bucket).Load(ctx)
+	if err != nil {
 		return false, err
 	}
+	c.learn(stored)
 	if _, err = c.findNode(ctx, c.addrs()); errors.Is(err, ErrNoNode) {
 		return false, context.Cause(ctx)
 	}

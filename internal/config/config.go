@@ -11,7 +11,7 @@ import (
 )
 
 //go:generate go tool msgp -io=false -tests=false
-//msgp:vartuple Config Node Silence
+//msgp:vartuple Config Node Silence Life
 //msgp:limit arrays:65536
 //msgp:replace Fault with:uint8
 
@@ -52,6 +52,14 @@ type Config struct {
 	// Booting names the nodes whose machines may be on their way up, since they have been started or were down at a
 	// stop, until they join. None of them undoes a clean stop.
 	Booting []ident.NodeName
+	// Lives are the latest stretches from a start to a stop that have led to this one, oldest first.
+	Lives []Life
+}
+
+// Life is a file system's run under one cache id. Two copies of a stopped bucket go on to different ones.
+type Life struct {
+	CacheID ident.CacheID
+	Ended   ident.Epoch
 }
 
 // WriteID tells one attempt to write an epoch from every other.
@@ -206,6 +214,7 @@ func (c *Config) Clone() *Config {
 	clone.Bereft = slices.Clone(c.Bereft)
 	clone.Evicted = slices.Clone(c.Evicted)
 	clone.Booting = slices.Clone(c.Booting)
+	clone.Lives = slices.Clone(c.Lives)
 	clone.Writes = slices.Clone(c.Writes)
 	clone.Changed = slices.Clone(c.Changed)
 	clone.Shards = slices.Clone(c.Shards)

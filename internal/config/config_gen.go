@@ -15,8 +15,8 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *Config) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 17
-	o = append(o, 0xdc, 0x0, 0x11)
+	// array header, size 18
+	o = append(o, 0xdc, 0x0, 0x12)
 	o, err = z.Cluster.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Cluster")
@@ -116,6 +116,21 @@ func (z *Config) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.Booting[za0011].MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Booting", za0011)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Lives)))
+	for za0012 := range z.Lives {
+		// array header, size 2
+		o = append(o, 0x92)
+		o, err = z.Lives[za0012].CacheID.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Lives", za0012, "CacheID")
+			return
+		}
+		o, err = z.Lives[za0012].Ended.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Lives", za0012, "Ended")
 			return
 		}
 	}
@@ -462,6 +477,57 @@ func (z *Config) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0015 uint32
+		zb0015, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Lives")
+			return
+		}
+		if zb0015 > z9d1b60cdlimitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Lives) >= int(zb0015) {
+			z.Lives = (z.Lives)[:zb0015]
+		} else {
+			z.Lives = make([]Life, zb0015)
+		}
+		for za0012 := range z.Lives {
+			var zb0016 uint32
+			zb0016, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Lives", za0012)
+				return
+			}
+			for zb0016 > 0 {
+				bts, err = z.Lives[za0012].CacheID.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Lives", za0012, "CacheID")
+					return
+				}
+				if zb0016--; zb0016 == 0 {
+					break
+				}
+				bts, err = z.Lives[za0012].Ended.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Lives", za0012, "Ended")
+					return
+				}
+				if zb0016--; zb0016 == 0 {
+					break
+				}
+				for ; zb0016 > 0; zb0016-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -512,6 +578,71 @@ func (z *Config) Msgsize() (s int) {
 	for za0011 := range z.Booting {
 		s += z.Booting[za0011].Msgsize()
 	}
+	s += msgp.ArrayHeaderSize
+	for za0012 := range z.Lives {
+		s += 1 + z.Lives[za0012].CacheID.Msgsize() + z.Lives[za0012].Ended.Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Life) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.CacheID.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "CacheID")
+		return
+	}
+	o, err = z.Ended.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Ended")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Life) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.CacheID.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "CacheID")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Ended.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Ended")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Life) Msgsize() (s int) {
+	s = 1 + z.CacheID.Msgsize() + z.Ended.Msgsize()
 	return
 }
 

@@ -21,6 +21,8 @@ const (
 	maxNodes   = 4096
 	namesKept  = 256
 	maxEvicted = 4096
+	// livesKept is how many clean stops a mount can sleep through.
+	livesKept = 256
 )
 
 var (
@@ -200,6 +202,7 @@ func Restore(draft *config.Config, cacheID ident.CacheID) (changed bool) {
 	if draft.Run != config.Stopped {
 		return false
 	}
+	draft.Lives = append(draft.Lives[max(0, len(draft.Lives)-livesKept+1):], config.Life{CacheID: draft.CacheID, Ended: draft.Epoch})
 	draft.Run, draft.CacheID = config.Running, cacheID
 	return true
 }

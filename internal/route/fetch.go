@@ -132,7 +132,7 @@ func (r *Router) follow() {
 
 // fetch installs a node's table if that is newer than have, and returns its epoch.
 func (r *Router) fetch(ctx context.Context, addr string, have *Table, wait time.Duration) (ident.Epoch, error) {
-	d, _, err := getTable.Call(ctx, r.client, addr, &tableRequest{Have: have.Epoch, Wait: wait})
+	d, _, err := getTable.Call(ctx, r.client, addr, &tableRequest{Have: have.Epoch, Wait: wait, CacheID: have.CacheID})
 	if err != nil {
 		return 0, err
 	}

@@ -21,8 +21,9 @@ type Node struct {
 
 // tableRequest asks for a table newer than Have. The node waits up to Wait for there to be one.
 type tableRequest struct {
-	Have ident.Epoch
-	Wait time.Duration
+	Have    ident.Epoch
+	Wait    time.Duration
+	CacheID ident.CacheID // of the table that the asker has
 }
 
 // delta leads from the table of epoch Base, or from nothing if that is zero, to the answering node's table.

@@ -423,14 +423,19 @@ func (z *move) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *tableRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o, err = z.Have.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Have")
 		return
 	}
 	o = msgp.AppendDuration(o, z.Wait)
+	o, err = z.CacheID.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "CacheID")
+		return
+	}
 	return
 }
 
@@ -459,6 +464,14 @@ func (z *tableRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.CacheID.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "CacheID")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -473,7 +486,7 @@ func (z *tableRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *tableRequest) Msgsize() (s int) {
-	s = 1 + z.Have.Msgsize() + msgp.DurationSize
+	s = 1 + z.Have.Msgsize() + msgp.DurationSize + z.CacheID.Msgsize()
 	return
 }
 

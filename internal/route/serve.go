@@ -41,6 +41,9 @@ func (r *Router) answer(ctx context.Context, _ creds.Identity, req *tableRequest
 	if table.Epoch <= req.Have {
 		return &delta{Epoch: table.Epoch}, nil, nil
 	}
+	if !table.follows(req.Have, req.CacheID) {
+		return nil, nil, wire.Errorf(wire.Unreachable, "this node serves a copy of the client's file system: mount again to use it")
+	}
 	d := diff(r.recall(req.Have), table)
 	d.Crowd = uint32(r.server.Census().Clients)
 	return d, nil, nil

@@ -17,6 +17,7 @@ type Table struct {
 	// Revoked holds the serials of credentials that may not serve.
 	Revoked []uint64
 	shards  []owners
+	lives   []config.Life // only on a node
 }
 
 // owners are the nodes that may be serving a shard.
@@ -37,7 +38,7 @@ func FromConfig(c *config.Config) *Table {
 		boots[i] = [2]ident.Boot{serving, coming}
 		owning[serving], owning[coming] = true, true
 	}
-	t := &Table{Epoch: c.Epoch, CacheID: c.CacheID, Revoked: c.Revoked, shards: make([]owners, len(c.Shards))}
+	t := &Table{Epoch: c.Epoch, CacheID: c.CacheID, Revoked: c.Revoked, lives: c.Lives, shards: make([]owners, len(c.Shards))}
 	refs := make(map[ident.Boot]nodeRef)
 	for _, node := range c.Nodes {
 		if node.State != config.Down || owning[node.Boot] {
@@ -66,6 +67,12 @@ func ownerBoots(segments []config.Segment) (serving, coming ident.Boot) {
 		}
 	}
 	return newest.Owner, 0
+}
+
+// follows reports whether t comes after the table that a client has, and not after a copy of the bucket.
+func (t *Table) follows(epoch ident.Epoch, cacheID ident.CacheID) bool {
+	return cacheID == 0 || cacheID == t.CacheID ||
+		slices.ContainsFunc(t.lives, func(life config.Life) bool { return life.CacheID == cacheID && epoch <= life.Ended })
 }
 
 // Shards returns the number of shards.

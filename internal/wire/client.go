@@ -26,6 +26,7 @@ type ClientOptions struct {
 	// Self, if set, answers the calls to SelfAddr without a socket.
 	Self     *Server
 	SelfAddr string
+	Kin      Kin
 }
 
 // Client keeps connections to any number of nodes, one for each lane in use.
@@ -39,6 +40,7 @@ type Client struct {
 	tls        *tls.Config
 	self       *Server
 	selfAddr   string
+	kin        Kin
 
 	ctx        context.Context // ended by Close, under mu
 	cancel     context.CancelCauseFunc
@@ -78,6 +80,7 @@ func NewClient(options ClientOptions) *Client {
 		tls:        tlsConfig(options.Credential),
 		self:       options.Self,
 		selfAddr:   options.SelfAddr,
+		kin:        options.Kin,
 		conns:      make(map[endpoint]*clientConn),
 		detours:    make(map[string]string),
 	}

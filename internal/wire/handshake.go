@@ -94,12 +94,16 @@ func (c *Client) greetServer(l *clientConn, conn net.Conn, preamble string) erro
 	if err := c.trust(l, server); err != nil {
 		return err
 	}
-	if err := writeGreeting(l.tls, 0, preamble+c.token+" "+c.name); err != nil {
+	if err := writeGreeting(l.tls, 0, preamble+c.kin.sign(c.token)+" "+c.name); err != nil {
 		return err
 	}
 	text, err := readGreeting(l.tls)
 	if err != nil {
 		return err
+	}
+	text, boot := unsign(text)
+	if refusal := c.kin.judge(c.ctx, boot, "the node there is not in this node's bucket"); refusal != nil {
+		return refusal
 	}
 	reading, err := strconv.ParseInt(text, 10, 64)
 	if err != nil {
@@ -123,7 +127,11 @@ func (s *Server) greetClient(c *serverConn) error {
 			onward, text, _ = strings.Cut(rest, " ")
 		}
 		token, name, _ := strings.Cut(text, " ")
-		if refusal = s.identify(c, token, printable(name)); refusal == nil && onward != "" {
+		token, boot := unsign(token)
+		if refusal = s.identify(c, token, printable(name)); refusal == nil && c.from.Role == creds.Node {
+			refusal = s.judge(boot)
+		}
+		if refusal == nil && onward != "" {
 			refusal = s.dialOnward(c, onward)
 		}
 	}
@@ -131,7 +139,7 @@ func (s *Server) greetClient(c *serverConn) error {
 		refusal = Errorf(refusal.Code, "the node refuses this client: %v", refusal)
 		return errors.Join(refusal, writeGreeting(c.tls, refusal.Code, refusal.Message))
 	}
-	err = writeGreeting(c.tls, 0, strconv.FormatInt(int64(s.clock.Now()), 10))
+	err = writeGreeting(c.tls, 0, s.kin.sign(strconv.FormatInt(int64(s.clock.Now()), 10)))
 	c.socket.established = true
 	return err
 }

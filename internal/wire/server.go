@@ -41,6 +41,7 @@ type ServerOptions struct {
 	Log        *slog.Logger
 	// Observe, if set, is asked once for each method's Observer.
 	Observe func(method string) Observer
+	Kin     Kin
 }
 
 // Server answers calls.
@@ -50,6 +51,7 @@ type Server struct {
 	clock      clock.Clock
 	log        *slog.Logger
 	observe    func(method string) Observer
+	kin        Kin
 
 	services       atomic.Pointer[map[MethodID]*service] // replaced under mu
 	held           [classes]atomic.Int64
@@ -80,6 +82,7 @@ func NewServer(options ServerOptions) *Server {
 		waiting:    waitingCalls{freed: make(chan struct{}, 1)},
 		log:        options.Log,
 		observe:    options.Observe,
+		kin:        options.Kin,
 		workers:    workers{jobs: make(chan job)},
 		closed:     make(chan struct{}),
 		conns:      make(map[*serverConn]uint64),

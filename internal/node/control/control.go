@@ -13,7 +13,7 @@ import (
 )
 
 //go:generate go tool msgp -io=false -tests=false
-//msgp:vartuple PollRequest PollReply Known Survey Sighting Identity
+//msgp:vartuple PollRequest PollReply Known Survey Sighting Identity Token
 //msgp:limit arrays:65536
 
 var (
@@ -34,6 +34,8 @@ var (
 	Join = wire.Method[planner.Join, Known]{ID: 706, Name: "join", Role: creds.Node}
 	// Reread has the node read the bucket, unless it has the epoch already.
 	Reread = wire.Method[Known, wire.Empty]{ID: 730, Name: "reread-config", Role: creds.Admin}
+	// Witness has the node look for a config.Token in its bucket. It fails with wire.Stale if that is not there.
+	Witness = wire.Method[Token, wire.Empty]{ID: 708, Name: "witness", Role: creds.Admin}
 	// Tell is how the writer of an epoch passes it on. A node that misses it fetches the epoch when next polled.
 	Tell = wire.Method[config.Delta, wire.Empty]{ID: 707, Name: "tell-config", Role: creds.Node}
 )
@@ -50,6 +52,9 @@ func Reach[Req, Resp any](ctx context.Context, method wire.Method[Req, Resp], c 
 
 // Known is the latest epoch that the sender has.
 type Known struct{ Epoch ident.Epoch }
+
+// Token is a config.Token.
+type Token struct{ Number uint64 }
 
 // Identity tells one process from another at the same address.
 type Identity struct {

@@ -97,10 +97,13 @@ func (m *Member) awaitBucket() (done func()) {
 
 // read brings the configuration up to date from the bucket.
 func (m *Member) read() error {
-	began := m.o.Clock.Now()
+	began, had := m.o.Clock.Now(), m.Config().Epoch
 	stored, err := m.o.Store.Load(m.ctx)
 	if err == nil && stored.Cluster != m.o.Loaded.Cluster {
-		stored, err = config.Stored{}, fmt.Errorf("the bucket now holds another file system, %v", stored.Cluster)
+		stored, err = config.Stored{}, fmt.Errorf("the bucket now holds another file system, %v: keep this node's journal folder", stored.Cluster)
+		m.finish(err) // before it flushes or sweeps among that one's objects
+	} else if err == nil && stored.Epoch < had {
+		stored, err = config.Stored{}, fmt.Errorf("%w, from epoch %d to %d: check that its address does not lead to a copy", config.ErrRolledBack, had, stored.Epoch)
 	}
 	m.tookFromBucket(began, stored, err)
 	return err

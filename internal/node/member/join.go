@@ -28,6 +28,14 @@ var ErrUndrained = errors.New("the drain was undone, so the node stays in servic
 
 // Join returns once the configuration names this boot. It waits out a bucket or peers that do not answer.
 func (m *Member) Join(ctx context.Context) error {
+	withdraw, err := m.deposit(ctx)
+	if err != nil {
+		return err
+	}
+	defer withdraw(ctx)
+	if len(m.Config().Nodes) == 0 {
+		_ = m.read() // another may have joined meanwhile, who can be asked; otherwise this one races for the epoch
+	}
 	for {
 		stored, replaced := m.current()
 		c := stored.Config
@@ -67,7 +75,9 @@ func (m *Member) checkAlone(ctx context.Context, c *config.Config) error {
 		if rival == nil {
 			continue
 		}
-		if boot, _ := m.identify(ctx, rival.Addr); boot == rival.Boot {
+		if boot, err := m.identify(ctx, rival.Addr); wire.OtherBucket(err) {
+			return errOtherBucket(rival)
+		} else if boot == rival.Boot {
 			return fmt.Errorf("node %s is already running at %s: stop that process, or give this one a name and a journal folder of its own",
 				rival.Name, rival.Addr)
 		}
@@ -90,7 +100,8 @@ func (m *Member) identify(ctx context.Context, addr string) (ident.Boot, error) 
 }
 
 // findWriter returns the address to which every node sends its requests, so that they share one PUT: that of the
-// senior node if it answers, and this node's own if nobody does. It fails if the cluster runs an incompatible release.
+// senior node if it answers, and this node's own if nobody does. It fails if the cluster runs an incompatible release,
+// or on another bucket.
 func (m *Member) findWriter(ctx context.Context) (string, error) {
 	nodes := slices.DeleteFunc(m.Config().BySeniority(), func(n config.Node) bool { return n.State == config.Down })
 	if len(nodes) > 2 {
@@ -105,6 +116,8 @@ func (m *Member) findWriter(ctx context.Context) (string, error) {
 			return n.Addr, nil
 		} else if wire.OtherVersion(err) {
 			return "", fmt.Errorf("node %s runs an incompatible release: %w", n.Name, err)
+		} else if wire.OtherBucket(err) {
+			return "", errOtherBucket(&n)
 		}
 	}
 	return m.o.Addr, nil

@@ -143,6 +143,7 @@ func New(o Options) *Member {
 	control.Look.Handle(o.Server, m.answerLook)
 	control.Flush.Handle(o.Server, m.answerFlush)
 	control.Reread.Handle(o.Server, m.answerReread)
+	control.Witness.Handle(o.Server, m.answerWitness)
 	control.Identify.Handle(o.Server, m.answerIdentify)
 	for _, loop := range []func(){m.followLoop, m.fetchLoop, m.watchLoop, m.writeLoop, m.readLoop} {
 		m.loops.Go(loop)

@@ -91,9 +91,9 @@ func TestManyJoinersShareAFewPUTs(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		r := newRig(t, 60)
-		began, before := time.Now(), r.bucket.Stats().Puts
+		began, before := time.Now(), r.bucket.Stats().ConditionalPuts
 		r.start(0, 60, 0)
-		puts := r.bucket.Stats().Puts - before
+		puts := r.bucket.Stats().ConditionalPuts - before
 		t.Logf("60 joins at once: %v, %d PUTs", time.Since(began), puts)
 		if time.Since(began) > 2*time.Second || puts > 70 {
 			t.Error("the joiners fought over the configuration")

@@ -145,7 +145,7 @@ func (b *processBucket) Put(ctx context.Context, key string, data []byte, only b
 		return "", ctx.Err()
 	}
 	etag, err := b.Memory.Put(ctx, key, data, only)
-	if err == nil {
+	if err == nil && key == config.Key {
 		copied := bucket.NewMemory(bucket.MemoryOptions{})
 		_, _ = copied.Put(context.Background(), key, data, bucket.Condition{})
 		stored, _ := admin.Config(context.Background(), copied)
@@ -216,8 +216,9 @@ func (r *rig) launch(host, name string, zone ident.Zone, volume ident.Volume) er
 	if err != nil {
 		return err
 	}
-	server := wire.NewServer(wire.ServerOptions{Credential: r.credential, Log: log})
-	peers := wire.NewClient(wire.ClientOptions{Network: network, Credential: r.credential, Self: server, SelfAddr: addr})
+	kin := wire.Kin{Self: boot, Shares: func(ctx context.Context, peer ident.Boot) (bool, error) { return p.Shares(ctx, peer) }}
+	server := wire.NewServer(wire.ServerOptions{Credential: r.credential, Log: log, Kin: kin})
+	peers := wire.NewClient(wire.ClientOptions{Network: network, Credential: r.credential, Self: server, SelfAddr: addr, Kin: kin})
 	p.Member = member.New(member.Options{
 		Name: ident.NodeName(name), Zone: zone, Addr: addr, Volume: volume, Boot: boot, Store: store, Loaded: loaded,
 		Work: p.work, Server: server, Peers: peers, Clock: &r.clock, Random: random, Log: log,

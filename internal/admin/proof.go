@@ -1,0 +1,60 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/shoal-fs/shoal/internal/config"
+	"github.com/shoal-fs/shoal/internal/ident"
+	"github.com/shoal-fs/shoal/internal/node/control"
+	"github.com/shoal-fs/shoal/internal/wire"
+)
+
+// A copy of a running cluster's bucket lists that cluster's nodes. So an address that only the bucket has given counts
+// once the node there has found a token in it. If that cannot be tried, the node is looked at, and not asked for anything.
+
+var (
+	errOtherBucket = fmt.Errorf("%w on this bucket, which is a copy: the nodes that it lists run on another", ErrNoNode)
+	errUnproven    = errors.New("the nodes cannot confirm that they use this bucket, and not a copy of it: name one with --addr")
+)
+
+// learn takes the configuration from the bucket.
+func (c *Cluster) learn(stored config.Stored) { c.known, c.unproven = stored, true }
+
+// findNode is findAny for a node that is not known to use another bucket.
+func (c *Cluster) findNode(ctx context.Context, addrs []string) (string, error) {
+	addr, err := c.findAny(ctx, addrs)
+	if err != nil || !c.unproven {
+		return addr, err
+	}
+	if slices.Contains(c.Seeds, addr) {
+		c.unproven = false
+		return addr, nil
+	}
+	token := ident.Mint[config.Token](ident.NewRandom())
+	depositing, cancel := context.WithTimeout(ctx, findTimeout)
+	defer cancel()
+	withdraw, refusal := storeIn(c.Bucket).Deposit(depositing, token)
+	if refusal != nil {
+		return addr, context.Cause(ctx)
+	}
+	defer withdraw(ctx)
+	for err == nil {
+		if err = c.witness(ctx, addr, token); !wire.Is(err, wire.Stale) {
+			c.unproven = err != nil
+			return addr, nil
+		}
+		addrs = slices.DeleteFunc(slices.Clone(addrs), func(other string) bool { return other == addr })
+		addr, err = c.findAny(ctx, addrs)
+	}
+	return "", errOtherBucket
+}
+
+func (c *Cluster) witness(ctx context.Context, addr string, token config.Token) error {
+	ctx, cancel := context.WithTimeout(ctx, findTimeout)
+	defer cancel()
+	_, err := control.Reach(ctx, control.Witness, c.Client, addr, &control.Token{Number: uint64(token)})
+	return err
+}
