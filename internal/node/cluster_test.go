@@ -212,8 +212,9 @@ func TestJoinerThatReachesOnlyTheWatchers(t *testing.T) {
 			w.Grow(10)
 			time.Sleep(15 * time.Second)
 		})
-		if down := w.inState(config.Down); stall > 4500*time.Millisecond || !slices.Equal(down, []string{"n9"}) {
-			w.Errorf("a call took %v, and %v are down", stall, down)
+		down, joining := w.inState(config.Down), w.inState(config.Joining)
+		if stall > 100*time.Millisecond || len(down) > 0 || !slices.Equal(joining, []string{"n9"}) {
+			w.Errorf("a call took %v, %v are down, and %v are on probation", stall, down, joining)
 		}
 	})
 }

@@ -35,8 +35,10 @@ func staysOver[T comparable](w world, change func(context.Context) error, look f
 // lateAppend has the writer's bytes spend a while in the network.
 func lateAppend(delay time.Duration) func(w world, writer *fsclient.Client, f *file) error {
 	return func(w world, writer *fsclient.Client, f *file) error {
-		owner, reader := w.owner(f.ino), w.client("reader")
-		w.Net.SetLinkDelay("writer", owner, delay, delay)
+		reader := w.client("reader")
+		for _, name := range w.Names(simcluster.AllNodes) { // or it would go through another
+			w.Net.SetLinkDelay("writer", string(name), delay, delay)
+		}
 		return staysOver(w, func(ctx context.Context) error { return f.append(ctx, writer, 100) },
 			func() uint64 { return w.attr(reader, f.ino).Size })
 	}
