@@ -51,6 +51,8 @@ type Options struct {
 	Log         *slog.Logger
 	// Secret, if set, lets a later process go on as the same client.
 	Secret wire.Secret
+	// Predecessor is set for such a process. Dial then returns at once, and calls wait for the cluster.
+	Predecessor *Predecessor
 	// PID is the process that operators see, this one if zero.
 	PID int
 }
@@ -126,7 +128,9 @@ func Dial(ctx context.Context, opts Options) (*Client, error) {
 	c.locks.awaitCloses, c.locks.watched = opts.AwaitCloses, map[ident.Shard]bool{}
 	c.writeLeases.observer = opts.WriteObserver
 	c.tickets.init(c.clock.Now())
-	if err := c.router.Ready(ctx); err != nil {
+	if opts.Predecessor != nil {
+		c.succeed(opts.Predecessor)
+	} else if err := c.router.Ready(ctx); err != nil {
 		c.Close()
 		return nil, fmt.Errorf("cannot reach the cluster at %s: %w", strings.Join(opts.Addrs, ", "), err)
 	}

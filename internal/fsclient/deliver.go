@@ -38,8 +38,8 @@ type delivery struct {
 }
 
 // deliver sends a change until it has an answer, or has been given up and is over.
-func (c *Client) deliver(ctx context.Context, change *fsop.Change, payload []byte) (fsop.Result, error) {
-	d := &delivery{client: c, change: change, unmadeAt: c.clock.Now()}
+func (c *Client) deliver(ctx context.Context, change *fsop.Change, payload []byte, began clock.Instant) (fsop.Result, error) {
+	d := &delivery{client: c, change: change, unmadeAt: began}
 	if change.Ticket.Retry { // an earlier process has sent it
 		d.doubt()
 	}

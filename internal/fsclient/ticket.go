@@ -27,6 +27,8 @@ type tickets struct {
 	slots uint16 // ever used
 	seq   uint64
 	since map[ident.Shard]ident.Pos
+	// inherited has a predecessor's receipts, until their calls have been repeated.
+	inherited map[*Receipt]bool
 }
 
 // init starts the sequence above that of any earlier process of this machine.
@@ -85,20 +87,26 @@ func (t *tickets) issue(ctx context.Context, change *fsop.Change) error {
 
 // settle frees a change's slot. pos is from its result, or zero.
 func (t *tickets) settle(change *fsop.Change, pos ident.Pos) {
-	shard := change.Subject().Shard()
-	t.mu.Lock()
-	t.since[shard] = max(t.since[shard], pos, change.Ticket.Since)
-	t.free = append(t.free, change.Ticket.Slot)
-	t.mu.Unlock()
-	<-t.changes
+	t.release(change.Subject().Shard(), change.Ticket, pos)
 	if quota := t.quota(change); quota != nil {
 		<-quota
 	}
 }
 
+func (t *tickets) release(shard ident.Shard, ticket fsop.Ticket, pos ident.Pos) {
+	t.mu.Lock()
+	t.since[shard] = max(t.since[shard], pos, ticket.Since)
+	t.free = append(t.free, ticket.Slot)
+	t.mu.Unlock()
+	<-t.changes
+}
+
 // change makes a change exactly once. When it returns, with any error, the change has either happened or never will.
 func (c *Client) change(ctx context.Context, change *fsop.Change, payload []byte) (fsop.Result, error) {
+	receipt, repeated := c.tickets.receiptFor(ctx, change)
 	switch {
+	case repeated:
+		return c.repeat(ctx, receipt, change, payload)
 	case ctx.Err() != nil:
 		return fsop.Result{}, syscall.EINTR
 	case c.facts.ReadOnly && change.SetLock == nil:
@@ -108,7 +116,10 @@ func (c *Client) change(ctx context.Context, change *fsop.Change, payload []byte
 		return fsop.Result{}, err
 	}
 	change.Ticket.Client = c.id
-	result, err := c.deliver(ctx, change, payload)
+	now := c.clock.Now()
+	receipt.issue(change, now)
+	result, err := c.deliver(ctx, change, payload, now)
+	receipt.settle(&result, err)
 	c.tickets.settle(change, result.Pos)
 	return result, err
 }
