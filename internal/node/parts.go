@@ -110,7 +110,7 @@ func (p *parts) Report() planner.Report {
 		load += loads[id].perSecond
 		report.Shards = append(report.Shards, planner.ShardStatus{
 			Shard: s.Shard, Epoch: s.Epoch, Serving: s.Serving, Failed: s.Failed, Waiting: s.Waiting, Needed: s.Log.Needed,
-			DirtyBytes: s.DirtyBytes, DirtyAge: s.DirtyAge, Load: uint32(loads[id].perSecond),
+			DirtyBytes: s.DirtyBytes, DirtyAge: s.DirtyAge, Load: uint32(loads[id].perSecond), Watermarks: s.Watermarks,
 		})
 	}
 	p.loads, p.measured, report.Load = loads, now, uint32(load)

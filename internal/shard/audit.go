@@ -125,6 +125,12 @@ func (o auditee) audit(ctx context.Context, req *audit.ShardRequest) (*audit.Sha
 			if d.Mended {
 				what += ", and has now been mended from the run's parity"
 			}
+			if d.Unsealed {
+				if err := o.reseal(ctx); err != nil {
+					return err
+				}
+				what += ", and a new checkpoint has now been sealed"
+			}
 			addForEach(report, auditor.Described(d.First, d.Last), what, !d.LosesKeys())
 		}
 		for _, record := range req.Damaged {
@@ -142,6 +148,14 @@ func (o auditee) audit(ctx context.Context, req *audit.ShardRequest) (*audit.Sha
 		}
 		return o.auditPacks(ctx, auditor.Bases, report)
 	})
+}
+
+// reseal writes a checkpoint that a salvage can find.
+func (o auditee) reseal(ctx context.Context) error {
+	if err := o.update(ctx, func(t *namespace.Txn) error { t.Restate(); return nil }); err != nil {
+		return err
+	}
+	return o.inTurn(ctx, o.checkpoint)
 }
 
 func addForEach(report *audit.ShardReport, inos []ident.Ino, what string, harmless bool) {

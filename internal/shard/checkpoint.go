@@ -8,7 +8,6 @@ import (
 	"github.com/shoal-fs/shoal/internal/chunk"
 	"github.com/shoal-fs/shoal/internal/config"
 	"github.com/shoal-fs/shoal/internal/namespace"
-	"github.com/shoal-fs/shoal/internal/salvage"
 	"github.com/shoal-fs/shoal/internal/tier"
 )
 
@@ -37,13 +36,16 @@ func (o *owner) checkpoint(ctx context.Context) error {
 			o.copied.changes = nil
 			digest := digestOf(o.store, oldest)
 			frozen, pending, emptied = o.store.Freeze(), slices.Clone(o.pending.changes), len(o.emptied)
-			frozen.Digest = digest
+			frozen.Digest, frozen.Note = digest, o.markAt(o.last).Note()
 		}
 		if again, err := o.unlockAndClear(ctx, err); !again && err != nil {
 			return err
 		}
 	}
-	frozen.Note = salvage.Note{Through: next.Through, At: o.host.Clock.Wall()}.Encode()
+	// A salvage replays the log on top of whatever seal it finds, so none may describe a record that another owner replaces.
+	if err := o.log.Wait(ctx, next.Through); err != nil {
+		return err
+	}
 	manifest, obsolete, err := frozen.Write(ctx)
 	if err != nil {
 		return fmt.Errorf("writing a run: %w", err)
@@ -77,10 +79,11 @@ func (o *owner) checkpoint(ctx context.Context) error {
 // commit them, and those of later owners are never touched, so a woken old owner can do no harm. The caller has the turn.
 func (o *owner) sweep(ctx context.Context) error {
 	o.mu.Lock()
-	runs := o.store.Runs()
+	runs, salvaged := o.store.Runs(), o.summary.Salvaged
 	o.mu.Unlock()
 	return o.host.Tier.List(ctx, o.id, func(object chunk.Object) error {
-		if object.Epoch >= o.epoch && RuleSweepOldEpoch.Kept() || slices.Contains(runs, object) {
+		if object.Epoch >= o.epoch && RuleSweepOldEpoch.Kept() || object.Epoch < salvaged && RuleSweepSparesSalvaged.Kept() ||
+			slices.Contains(runs, object) {
 			return nil
 		}
 		return o.view(ctx, func(v namespace.View) error {

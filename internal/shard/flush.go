@@ -2,7 +2,9 @@ package shard
 
 import (
 	"context"
+	"maps"
 	"math"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -30,6 +32,9 @@ type round struct {
 // flush moves one round of dirty chunks to the bucket, oldest first, and lets go of the patches that only they needed.
 // It leaves out unlinked files that were clean at spareAfter. Every record up to through is visible. The caller has the turn.
 func (o *owner) flush(ctx context.Context, through, spareAfter ident.Pos) error {
+	if o.tiering.stranded.Load() {
+		return errStranded
+	}
 	r, err := o.pickRound(ctx, through, spareAfter)
 	if err != nil {
 		return err
@@ -99,6 +104,20 @@ func (o *owner) pickRound(ctx context.Context, through, spareAfter ident.Pos) (r
 	return r, nil
 }
 
+// flushAcknowledged is flushAll for an operator. A transaction may have been acknowledged while this shard has only its
+// intent, and the coordinator does not keep its decision for a salvage to find.
+func (o *owner) flushAcknowledged(ctx context.Context) error {
+	o.mu.Lock()
+	unresolved := slices.Collect(maps.Values(o.transactions.intents))
+	o.mu.Unlock()
+	for i := 0; i < len(unresolved) && RuleFlushResolves.Kept(); i++ {
+		if err := o.await(ctx, unresolved[i]); err != nil {
+			return err
+		}
+	}
+	return o.inTurn(ctx, o.flushAll)
+}
+
 // flushAll returns once all that is visible now is in the bucket, under a checkpoint. The caller has the turn.
 func (o *owner) flushAll(ctx context.Context) error {
 	o.mu.Lock()
@@ -118,7 +137,7 @@ func (o *owner) flushAll(ctx context.Context) error {
 	return nil
 }
 
-// hasPatchThrough can be true of a trimmed position only after a salvage.
+// hasPatchThrough can be true of a trimmed position only after a salvage by release 0.1.
 func (o *owner) hasPatchThrough(pos ident.Pos) bool {
 	o.mu.Lock()
 	defer o.mu.Unlock()

@@ -16,6 +16,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/lease"
 	"github.com/shoal-fs/shoal/internal/namespace"
 	"github.com/shoal-fs/shoal/internal/tier"
+	"github.com/shoal-fs/shoal/internal/watermark"
 )
 
 var errFenced = errors.New("the log has been sealed")
@@ -63,6 +64,7 @@ type owner struct {
 	transactions transactions
 	keeping      keeping
 	history      history
+	began        watermark.Mark // before this owner's first change
 	// emptied lists objects that the state no longer needs, but the last checkpoint may.
 	emptied []chunk.Object
 	// oldestPatch is at or before the first record that is still to be flushed, while there is one.
@@ -133,6 +135,7 @@ func (o *owner) start() error {
 	o.mu.Lock()
 	o.summary, o.oldestPatch, o.last = r.summary, r.oldestPatch, o.log.Last()
 	o.history.note(now, o.last)
+	o.began = o.watermark()
 	o.keeping.since = now
 	o.noteOverlay()
 	isNew := o.id == ident.Root.Shard() && o.last == 0
@@ -160,6 +163,7 @@ func (o *owner) spawn(fn func()) {
 
 // configure notes whether the configuration wants the old segments emptied.
 func (o *owner) configure(cfg *config.Config) {
+	o.strand(cfg.Stranded(o.id))
 	var needed ident.Pos
 	for _, segment := range cfg.Shards[o.id].Segments {
 		for _, replica := range segment.Replicas {

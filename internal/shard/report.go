@@ -7,6 +7,7 @@ import (
 
 	"github.com/shoal-fs/shoal/internal/config"
 	"github.com/shoal-fs/shoal/internal/ident"
+	"github.com/shoal-fs/shoal/internal/watermark"
 )
 
 // Status describes one segment that this node owns or is taking up.
@@ -20,6 +21,7 @@ type Status struct {
 
 	DirtyBytes int64
 	DirtyAge   time.Duration
+	Watermarks watermark.Report
 	// Counts since the owner began.
 	WrittenBytes, Ops uint64
 }
@@ -59,7 +61,19 @@ func (o *owner) status() Status {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	status.DirtyBytes, status.DirtyAge = o.summary.DirtyBytes, o.dirtyAge()
+	status.Watermarks = watermark.Report{Began: o.began, Latest: o.watermark(), Flushed: o.log.LastCheckpoint().TrimThrough}
 	return status
+}
+
+// watermark says how far the changes go that have been acknowledged so far. The caller holds o.mu.
+func (o *owner) watermark() watermark.Mark { return o.markAt(cmp.Or(o.summary.LastChange, o.last)) }
+
+// markAt gives no time unless the owner has its lease, since another may have acknowledged more. The caller holds o.mu.
+func (o *owner) markAt(pos ident.Pos) watermark.Mark {
+	if mark := watermark.At(pos, o.host.Clock.Wall()); o.mayReply() && !o.gone() {
+		return mark
+	}
+	return watermark.Mark{Pos: pos}
 }
 
 // TotalOps counts the requests that this node's owners have taken since its boot.

@@ -32,7 +32,7 @@ func (h *Host) eachOwner(job func(*owner) error) error {
 // Flush returns once all that this node's shards had acknowledged is in the bucket. It fails with wire.NotOwner if
 // one of them leaves first.
 func (h *Host) Flush(ctx context.Context) error {
-	return h.eachOwner(func(o *owner) error { return o.inTurn(ctx, o.flushAll) })
+	return h.eachOwner(func(o *owner) error { return o.flushAcknowledged(ctx) })
 }
 
 // Quiesce makes clients' changes wait, and returns once those under way are over.

@@ -52,6 +52,8 @@ type tiering struct {
 	leaving atomic.Int32
 	// vacate is the position through which the log is on volumes that the cluster wants to be rid of.
 	vacate atomic.Uint64
+	// stranded is as config.Config.Stranded.
+	stranded atomic.Bool
 	// pressing is what the shard last held of a journal that was over highPressure, or zero.
 	pressing atomic.Int64
 	// overlayBytes is the store's OverlayBytes. It changes only under the owner's mu.
@@ -174,6 +176,9 @@ func (o *owner) workDue(now clock.Instant, collect bool) (work due) {
 	defer o.mu.Unlock()
 	if o.gone() {
 		return due{}
+	}
+	if o.tiering.stranded.Load() {
+		return due{checkpoint: checkpoint.Through < o.last}
 	}
 	hasPatches := o.summary.Patches > 0
 	oldest, dirty, spareAfter := checkpoint.Through+1, o.summary.DirtyBytes, spareNothing
