@@ -30,8 +30,8 @@ const (
 	// hotFor is how long something that changed gets no timeouts. It outlasts every timeout, so that further changes
 	// find nothing in the kernel.
 	hotFor = 2 * time.Second
-	// warmFor is that time for the attributes of a directory, or of a file whose bytes have not changed. The kernel marks
-	// attributes valid just before it stores them, so the new ones must first arrive without a timeout.
+	// warmFor is that time for attributes. The kernel marks them valid just before it stores them, so the new ones must
+	// first arrive without a timeout.
 	warmFor = 100 * time.Millisecond
 	// A directory that got no lease is walked through without asking for one again, for twice as long after each refusal.
 	leastUnleased = 100 * time.Millisecond
@@ -61,25 +61,24 @@ func timeoutUnder(lease fsclient.Lease, deadline clock.Instant, limit time.Durat
 }
 
 // grantAttr returns the timeout for a reply with the inode's attributes, and records it.
-func (n *node) grantAttr(inode *fsop.Inode, lease fsclient.Lease, deadline clock.Instant) time.Duration {
+func (n *node) grantAttr(lease fsclient.Lease, deadline clock.Instant) time.Duration {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if deadline < n.attrHot || n.turn != nil || n.shown != inode.DataVersion {
+	if deadline < n.attrHot {
 		return 0
 	}
 	timeout := timeoutUnder(lease, deadline, attrTimeout)
 	if timeout > 0 {
 		n.attrExpiry = max(n.attrExpiry, deadline.Add(timeout+timeoutSlack))
-		n.passes++
 		n.creator = 0
 	}
 	return timeout
 }
 
 // dropAttr makes the inode hot, and returns once the kernel asks before each use of its attributes.
-func (fs *fileSystem) dropAttr(n *node, hot time.Duration) {
+func (fs *fileSystem) dropAttr(n *node) {
 	n.mu.Lock()
-	n.attrHot = max(n.attrHot, leaseClock.Now().Add(hot))
+	n.attrHot = max(n.attrHot, leaseClock.Now().Add(warmFor))
 	expiry := n.attrExpiry
 	n.mu.Unlock()
 	// If the kernel does not have the inode, a LOOKUP reply may be about to bring it. Once it has, it discards that reply.
@@ -94,8 +93,51 @@ func (fs *fileSystem) dropAttr(n *node, hot time.Duration) {
 	n.mu.Unlock()
 }
 
-// stat returns the inode, once the kernel may be told of it.
+// noteAttr records attributes, unless newer ones are known. It needs n.mu.
+func (n *node) noteAttr(attr *fsop.Attr) {
+	if attr.Version > n.inode.Version {
+		n.inode, n.lease = fsop.Inode{Attr: *attr}, fsclient.Lease{}
+	}
+	n.noteSize(attr)
+}
+
+// show records the attributes that a reply is about to give the kernel.
+func (n *node) show(inode *fsop.Inode, lease fsclient.Lease) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.noteAttr(&inode.Attr); inode.Version == n.inode.Version && lease.Until() != 0 {
+		n.lease = lease
+	}
+}
+
+// showInLookup is show for a reply that cannot wait for the size to be set, since its caller may hold the directory's lock.
+// It returns the lease under which the reply may have a timeout.
+func (fs *fileSystem) showInLookup(n *node, inode *fsop.Inode, lease fsclient.Lease) fsclient.Lease {
+	n.show(inode, lease)
+	return fs.keepSize(n, &inode.Attr, lease)
+}
+
+// keepSize has the kernel discard the attributes of a reply that would change the size of an open file, or give an old one.
+func (fs *fileSystem) keepSize(n *node, attr *fsop.Attr, lease fsclient.Lease) fsclient.Lease {
+	n.mu.Lock()
+	harmless := attr.Size == n.size && (n.readers == 0 || !n.tooSmall && !n.tooLarge && lasts(n.sizeLease.Until()))
+	n.mu.Unlock()
+	if harmless || attr.Type() != unix.S_IFREG {
+		return lease
+	}
+	_ = fs.conn.DropAttr(n.id)
+	return fsclient.Lease{}
+}
+
+// stat returns the inode, once the kernel has its size. The kernel discards a reply if anything has happened to the
+// inode since the request, and a seek from the end then uses the size that it has. So does stat on Linux 7.3, while
+// this mount truncates the file.
 func (fs *fileSystem) stat(ctx context.Context, n *node) (fsop.Inode, fsclient.Lease, error) {
+	if n.isOpenForReading() {
+		if err := fs.coverSize(ctx, n); err != nil {
+			return fsop.Inode{}, fsclient.Lease{}, err
+		}
+	}
 	inode, lease, err := fs.client.Stat(ctx, n.ino)
 	if err != nil {
 		return inode, lease, err
@@ -103,7 +145,9 @@ func (fs *fileSystem) stat(ctx context.Context, n *node) (fsop.Inode, fsclient.L
 	if inode.IsDir() {
 		n.noteLease(lease)
 	}
-	return inode, lease, fs.show(ctx, n, &inode, lease)
+	n.show(&inode, lease)
+	err = fs.settleSize(ctx, n)
+	return inode, fs.keepSize(n, &inode.Attr, lease), err
 }
 
 // noteLease makes a directory hot if it got no lease: it is changing, and no revocation will say so.
@@ -140,15 +184,10 @@ func (fs *fileSystem) withFreshAccess(ctx context.Context, attr fsop.Attr) (fsop
 }
 
 func (fs *fileSystem) getattr(r *request, n *node) error {
-	n.returned(r.Thread())
 	fs.confirmMove(r.Thread(), n)
 	if n.takeCreator(r.Thread()) {
 		// This is still the open that made the file, checking permissions. A lease would only delay the first write.
 		r.Reply(fusedev.Bytes(&fuse.AttrOut{Attr: kernelAttr(new(n.lastAttr()))}))
-		return nil
-	}
-	if attr := n.dictated.Load(); attr != nil && isOwn(r) {
-		r.Reply(fusedev.Bytes(&fuse.AttrOut{Attr: kernelAttr(attr)}))
 		return nil
 	}
 	if attr, hot := n.hotDir(); hot {
@@ -160,38 +199,19 @@ func (fs *fileSystem) getattr(r *request, n *node) error {
 			return nil
 		}
 	}
-	var (
-		inode fsop.Inode
-		lease fsclient.Lease
-		err   error
-	)
-	// Only read and lseek name their handle: fstat does not.
-	in, _ := fusedev.Parse[fuse.GetAttrIn](r)
-	reads := in.Flags()&fuse.FUSE_GETATTR_FH != 0
-	if reads {
-		inode, lease, err = fs.admit(r, n, fs.handle(in.Fh()))
-	} else {
-		inode, lease, err = fs.stat(r.Context(), n)
-	}
+	inode, lease, err := fs.stat(r.Context(), n)
 	if err != nil {
 		return err
 	}
 	out := fuse.AttrOut{Attr: kernelAttr(&inode.Attr)}
-	reply := func() {
-		r.ReplyCached(fusedev.Bytes(&out), func(deadline clock.Instant) bool {
-			out.SetTimeout(n.grantAttr(&inode, lease, deadline))
-			return out.Timeout() > 0
-		})
-	}
-	if reads || inode.Type() != unix.S_IFREG {
-		reply()
-		return nil
-	}
-	return fs.tellSize(r, n, reply)
+	r.ReplyCached(fusedev.Bytes(&out), func(deadline clock.Instant) bool {
+		out.SetTimeout(n.grantAttr(lease, deadline))
+		return out.Timeout() > 0
+	})
+	return nil
 }
 
 func (fs *fileSystem) setattr(r *request, n *node) error {
-	defer n.serveResize(r.Thread())()
 	attr, err := fs.changeAttr(r, n)
 	if err == nil {
 		r.Reply(fusedev.Bytes(&fuse.AttrOut{Attr: kernelAttr(&attr)}))
@@ -216,23 +236,8 @@ func (fs *fileSystem) changeAttr(r *request, n *node) (fsop.Attr, error) {
 	if id, ok := in.GetFh(); ok && op.Size != nil {
 		set = fs.handle(id).SetAttr
 	}
-	var attr fsop.Attr
-	groupsMatter := op.GID != nil || op.Mode != nil && *op.Mode&unix.S_ISGID != 0 || n.isSetgidFile()
-	err := asCaller(r, groupsMatter, func(user fsop.User) (err error) {
-		attr, err = set(r.Context(), user, op)
-		return err
-	})
-	if err == nil {
-		err = fs.changedHere(r, n, &attr, attr.Size)
-	}
-	return attr, err
-}
-
-// isSetgidFile reports whether a change may clear the setgid bit, which depends on the caller's groups.
-func (n *node) isSetgidFile() bool {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	return n.inode.Mode&unix.S_ISGID != 0 && !n.inode.IsDir()
+	// The kernel lets no page be written back during a truncate, and drops them all after it.
+	return fs.changeFile(r, n, fileChange{setsSize: true}, func() (fsop.Attr, error) { return set(r.Context(), userOf(r), op) })
 }
 
 func given[T any](value T, ok bool) *T {

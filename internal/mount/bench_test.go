@@ -8,13 +8,11 @@ import (
 	"testing"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/shoal-fs/shoal/internal/mount"
 )
 
 func BenchmarkMount(b *testing.B) {
-	cached, direct := twoMounts(b, mount.RulePageCache)
-	for name, f := range map[string]folder{"cached": cached, "direct": direct, "local": {t: b, root: b.TempDir()}} {
+	mounted, _ := twoMounts(b)
+	for name, f := range map[string]folder{"shoal": mounted, "local": {t: b, root: b.TempDir()}} {
 		b.Run(name, func(b *testing.B) { benchmarkFolder(b, f) })
 	}
 }

@@ -3,19 +3,16 @@ package mount_test
 import (
 	"bytes"
 	"cmp"
-	"context"
 	"encoding/binary"
 	"errors"
 	"flag"
 	"fmt"
 	"math/rand/v2"
 	"os"
-	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 
@@ -82,7 +79,7 @@ func checkVersion(data []byte, acknowledged uint64, length func(version uint64) 
 const racedSize = 1<<20 - 4096
 
 // raceInPlace has readers hold files open, from before a writer changes them in place. Each file is changed in a burst
-// and then left to cool, so that the page cache comes into use again and again.
+// and then left to cool, so that it is leased again and again.
 func raceInPlace(t *testing.T, writer, reader folder, size func(version uint64) int) error {
 	const files, burst = 24, 3
 	var (
@@ -250,60 +247,6 @@ func TestTheVersionCheckerComplains(t *testing.T) {
 	}
 }
 
-// stickRead starts a read of a raced file that gets stuck half way: the second page of its buffer is mapped from a frozen
-// mount. finish lets it go on, and returns what it read.
-func stickRead(t *testing.T, a folder, held *os.File) (finish func() ([]byte, error)) {
-	page := os.Getpagesize()
-	a.write("obstacle", string(make([]byte, page)))
-	coolDown()
-	readAt(t, held, 0, racedSize)
-
-	frozen := startMount(t)
-	obstacle, err := os.Open(filepath.Join(frozen.dir, filepath.Base(a.root), "obstacle"))
-	must(t, err)
-	const access = unix.PROT_READ | unix.PROT_WRITE
-	buf, err := unix.Mmap(-1, 0, racedSize, access, unix.MAP_PRIVATE|unix.MAP_ANON)
-	must(t, err)
-	t.Cleanup(func() { must(t, unix.Munmap(buf)) })
-	_, err = unix.MmapPtr(int(obstacle.Fd()), 0, unsafe.Pointer(&buf[page]), uintptr(page), access, unix.MAP_PRIVATE|unix.MAP_FIXED)
-	must(t, errors.Join(err, obstacle.Close()))
-	frozen.freeze(t)
-
-	var (
-		count   int
-		readErr error
-	)
-	reading, done := context.WithCancel(t.Context())
-	go func() {
-		defer done()
-		count, readErr = unix.Pread(int(held.Fd()), buf, 0)
-	}()
-	for buf[0] == 0 && reading.Err() == nil {
-		time.Sleep(time.Millisecond)
-	}
-	return func() ([]byte, error) {
-		frozen.signal(t, unix.SIGCONT)
-		<-reading.Done()
-		return buf[:max(count, 0)], readErr
-	}
-}
-
-func TestWithoutDrainingReadsTear(t *testing.T) {
-	a, b := twoMounts(t, mount.RuleDrainReads)
-	a.write("file", string(versionBytes(0, racedSize)))
-	coolDown()
-	held, written := b.open("file", os.O_RDONLY), a.open("file", os.O_WRONLY)
-	finish := stickRead(t, a, held)
-	_, writeErr := written.WriteAt(versionBytes(1, racedSize), 0)
-	_, refillErr := held.ReadAt(make([]byte, racedSize), 0)
-	data, readErr := finish()
-	must(t, errors.Join(writeErr, refillErr, readErr))
-	wantEqual(t, "the length of the read", len(data), racedSize)
-	if checkVersion(data, 0, sameSize) == nil {
-		t.Fatal("the read was not torn")
-	}
-}
-
 // Each mount polls the name that the other makes next, so each change must drop a name from a kernel that holds the
 // directory's lock for a change of its own.
 func TestMountsThatPollEachOtherMakeProgress(t *testing.T) {
@@ -323,35 +266,6 @@ func TestMountsThatPollEachOtherMakeProgress(t *testing.T) {
 	}
 	workers.Wait()
 	wantEqual(t, "the number of names", len(a.names(".")), 200)
-}
-
-// readAfterLateTruncate has b shorten a file, and a bring its size back before b's kernel has the reply. It returns the
-// length of a read of the whole file through b's page cache.
-func readAfterLateTruncate(a, b folder, size int) int {
-	const short = 104
-	a.write("file", string(versionBytes(0, size)))
-	coolDown()
-	held := b.open("file", os.O_RDONLY)
-	readAt(b.t, held, 0, size)
-	truncated := make(chan error, 1)
-	go func() { truncated <- os.Truncate(b.path("file"), short) }()
-	for a.stat("file").Size != short && len(truncated) == 0 {
-		time.Sleep(time.Millisecond)
-	}
-	writeAt(a.t, a.open("file", os.O_WRONLY), 0, string(versionBytes(1, size)))
-	data := readAt(b.t, held, 0, size)
-	must(b.t, errors.Join(<-truncated, checkVersion([]byte(data), 1, func(uint64) int { return len(data) })))
-	return len(data)
-}
-
-func TestALateReplyToTruncateCutsNoRead(t *testing.T) {
-	a, b := twoMounts(t, mount.RulePromptTruncate)
-	wantEqual(t, "the length of the read", readAfterLateTruncate(a, b, 8192), 8192)
-}
-
-func TestWithoutAwaitingRepliesAReadIsCut(t *testing.T) {
-	a, b := twoMounts(t, mount.RulePromptTruncate, mount.RuleAwaitSizes)
-	wantEqual(t, "whether the read was cut", readAfterLateTruncate(a, b, 8192) < 8192, true)
 }
 
 // staleAfterFirstLookup has a change a file's mode while its attributes are on their way to b's kernel, which has no inode

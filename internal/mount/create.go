@@ -16,14 +16,15 @@ func (fs *fileSystem) create(r *request, dir *node) error {
 	in, rest := fusedev.Parse[fuse.CreateIn](r)
 	name, _ := fusedev.CutName(rest)
 	at, op := place{dir, name}, fsop.Create{Name: name, Mode: in.Mode}
-	return fs.changeNames(r, true, func() error { return fs.createOrOpen(r, at, op, in.Flags) }, at)
+	repeated := fs.mayBeRepeated(r)
+	return fs.changeNames(r, true, func() error { return fs.createOrOpen(r, at, op, in.Flags, repeated) }, at)
 }
 
 // setCreator records that the caller's next GETATTR is part of its open, unless a timeout may spare it that request.
 func (n *node) setCreator(caller thread.ID) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if n.passes == 0 {
+	if n.attrExpiry == 0 {
 		n.creator = caller
 	}
 }
@@ -38,20 +39,18 @@ func (n *node) takeCreator(caller thread.ID) bool {
 }
 
 // createOrOpen answers once the file exists.
-func (fs *fileSystem) createOrOpen(r *request, at place, op fsop.Create, flags uint32) error {
+func (fs *fileSystem) createOrOpen(r *request, at place, op fsop.Create, flags uint32, repeated bool) error {
 	for {
 		attr, err := fs.newInode(r, at.dir, op)
 		if err == nil {
 			n, _ := fs.reference(r.Thread(), &attr, at)
 			n.setCreator(r.Thread())
-			out := fuse.CreateOut{EntryOut: entryOut(n, &attr), OpenOut: fs.opened(r, n, fs.client.Open(n.ino), flags)}
-			r.Reply(fusedev.Bytes(&out))
-			return nil
+			return fs.answerCreate(r, at.dir, n, flags, func() (fsop.Attr, error) { return attr, nil })
 		}
 		if !errors.Is(err, unix.EEXIST) || flags&unix.O_EXCL != 0 {
 			return err
 		}
-		if err := fs.openExisting(r, at.dir, at.name, flags); !errors.Is(err, unix.ENOENT) {
+		if err := fs.openExisting(r, at, flags, repeated); !errors.Is(err, unix.ENOENT) {
 			return err
 		}
 	}
@@ -59,8 +58,8 @@ func (fs *fileSystem) createOrOpen(r *request, at place, op fsop.Create, flags u
 
 // openExisting answers a CREATE that another mount came before. The kernel takes the file for new, so it checks no
 // permission and truncates nothing.
-func (fs *fileSystem) openExisting(r *request, dir *node, name string, flags uint32) error {
-	found, err := fs.client.Lookup(r.Context(), dir.ino, name)
+func (fs *fileSystem) openExisting(r *request, at place, flags uint32, repeated bool) error {
+	found, err := fs.client.Lookup(r.Context(), at.dir.ino, at.name)
 	switch {
 	case err != nil:
 		return err
@@ -76,21 +75,53 @@ func (fs *fileSystem) openExisting(r *request, dir *node, name string, flags uin
 		return err
 	}
 	attr := inode.Attr
-	if user := fs.userOf(r); !user.May(&attr, accessFor(flags)) {
-		return unix.EACCES
+	if err := fs.mayOpenExisting(r, at, &attr, accessFor(flags), repeated); err != nil {
+		return err
 	}
-	n, _ := fs.reference(r.Thread(), &attr, place{dir, name})
-	file := fs.client.Open(attr.Ino)
-	if flags&unix.O_TRUNC != 0 {
-		attr, err = fs.empty(r, n, file)
-	} else {
-		err = fs.changedHere(r, n, &attr, attr.Size)
+	n, _ := fs.reference(r.Thread(), &attr, at)
+	return fs.answerCreate(r, at.dir, n, flags, func() (fsop.Attr, error) {
+		if flags&unix.O_TRUNC == 0 {
+			return attr, nil
+		}
+		return fs.client.SetAttr(r.Context(), userOf(r), fsop.SetAttr{Ino: n.ino, Size: new(uint64(0)), MtimeNow: true})
+	})
+}
+
+// mayOpenExisting passes a caller who may open the file whatever its groups and capabilities. Any other is left to the
+// kernel, which looks the name up again after ESTALE. It does so only once, and the groups must then be read.
+func (fs *fileSystem) mayOpenExisting(r *request, at place, attr *fsop.Attr, want uint32, repeated bool) error {
+	may := func(groups ...uint32) bool {
+		user := fsop.User{UID: r.Uid, GID: r.Gid, Groups: groups}
+		if fs.client.Facts().SquashRoot {
+			user = user.Squashed()
+		}
+		return user.May(attr, want)
+	}
+	switch {
+	case may() && may(attr.GID) && (r.Uid != 0 || attr.UID == 0): // root may lack its capabilities
+		return nil
+	case !repeated:
+		fs.noteBounce(r, at)
+		return unix.ESTALE
+	case may(r.Thread().Groups()...):
+		return nil
+	}
+	return unix.EACCES
+}
+
+// answerCreate gives the kernel a node that has been referenced for it, with the attributes that last returns.
+func (fs *fileSystem) answerCreate(r *request, dir, n *node, flags uint32, last func() (fsop.Attr, error)) error {
+	opened, err := fs.opened(r, n, flags)
+	var attr fsop.Attr
+	if err == nil {
+		if attr, err = fs.changeFile(r, n, fileChange{bytes: flags&unix.O_TRUNC != 0, setsSize: true, under: dir}, last); err != nil {
+			fs.closeHandle(fs.takeHandle(opened.Fh))
+		}
 	}
 	if err != nil {
-		file.Close()
 		fs.Forget(n.id, 1)
 		return err
 	}
-	r.Reply(fusedev.Bytes(&fuse.CreateOut{EntryOut: entryOut(n, &attr), OpenOut: fs.opened(r, n, file, flags)}))
+	r.Reply(fusedev.Bytes(&fuse.CreateOut{EntryOut: entryOut(n, &attr), OpenOut: opened}))
 	return nil
 }

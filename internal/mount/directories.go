@@ -13,13 +13,9 @@ import (
 )
 
 // newInode makes an inode under a new name.
-func (fs *fileSystem) newInode(r *request, dir *node, op fsop.Create) (attr fsop.Attr, err error) {
+func (fs *fileSystem) newInode(r *request, dir *node, op fsop.Create) (fsop.Attr, error) {
 	op.Dir = dir.ino
-	err = asCaller(r, op.Mode&unix.S_ISGID != 0, func(user fsop.User) (err error) {
-		attr, err = fs.client.Create(r.Context(), user, op)
-		return err
-	})
-	return attr, err
+	return fs.client.Create(r.Context(), userOf(r), op)
 }
 
 // A change is answered without timeouts, since its result is not leased.
@@ -65,15 +61,10 @@ func (fs *fileSystem) link(r *request, dir *node) error {
 	n := fs.node(fusedev.NodeID(in.Oldnodeid))
 	op := fsop.Link{Dir: dir.ino, Name: name, Ino: n.ino}
 	return fs.changeNames(r, true, func() error {
-		var attr fsop.Attr
-		err := asCaller(r, false, func(user fsop.User) (err error) {
-			attr, err = fs.client.Link(r.Context(), user, op)
-			return err
+		attr, err := fs.changeFile(r, n, fileChange{setsSize: true}, func() (fsop.Attr, error) {
+			return fs.client.Link(r.Context(), userOf(r), op)
 		})
 		if err != nil {
-			return err
-		}
-		if err := fs.changedHere(r, n, &attr, attr.Size); err != nil {
 			return err
 		}
 		fs.linked(n)
@@ -87,7 +78,7 @@ func (fs *fileSystem) remove(r *request, dir *node) error {
 	name, _ := fusedev.CutName(rest)
 	op := fsop.Remove{Dir: dir.ino, Name: name, IsDir: r.Op() == fusedev.Rmdir}
 	return acknowledge(r, fs.changeNames(r, true, func() error {
-		return asCaller(r, false, func(user fsop.User) error { return fs.client.Remove(r.Context(), user, op) })
+		return fs.client.Remove(r.Context(), userOf(r), op)
 	}, place{dir, name}))
 }
 
@@ -115,7 +106,7 @@ func (fs *fileSystem) rename(r *request, dir *node) error {
 	// The kernel moves the old name's timeout to the new name. The rename's own revocation has ended it by then.
 	from, to := place{dir, op.Name}, place{newDir, op.NewName}
 	err := fs.changeNames(r, true, func() error {
-		return asCaller(r, false, func(user fsop.User) error { return fs.client.Rename(r.Context(), user, op) })
+		return fs.client.Rename(r.Context(), userOf(r), op)
 	}, from, to)
 	if err == nil {
 		fs.renamed(from, to, op.Exchange)

@@ -1,6 +1,8 @@
 package mount
 
 import (
+	"context"
+
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
@@ -10,13 +12,21 @@ import (
 	"github.com/shoal-fs/shoal/internal/mount/fusedev"
 )
 
+// openedToRun is the flag with which the kernel opens a program.
+const openedToRun = 0x20
+
 // handle is an open file.
 type handle struct {
 	*fsclient.File
-	writes bool
-	cached bool   // reads go through the page cache; otherwise each is a request
-	trial  *trial // or nil
+	node  *node
+	flags uint32
+	lost  uint64 // how many of the node's lost write-backs it has reported, or came after
+	trial *trial // or nil
 }
+
+func (h *handle) reads() bool   { return h.flags&unix.O_ACCMODE != unix.O_WRONLY }
+func (h *handle) writes() bool  { return h.flags&unix.O_ACCMODE != unix.O_RDONLY }
+func (h *handle) appends() bool { return h.writes() && h.flags&unix.O_APPEND != 0 }
 
 func (fs *fileSystem) handle(id uint64) *handle {
 	fs.mu.RLock()
@@ -24,24 +34,134 @@ func (fs *fileSystem) handle(id uint64) *handle {
 	return fs.handles[id]
 }
 
+// handleID returns the handle of a request that starts with one.
+func handleID(r *request) uint64 {
+	in, _ := fusedev.Parse[struct {
+		fuse.InHeader
+		id uint64
+	}](r)
+	return in.id
+}
+
+// describeKernel says at the start what this kernel refuses.
+func (fs *fileSystem) describeKernel() {
+	if !fs.conn.MapsDirect() && !fs.pageCache {
+		fs.log.Warn("this kernel refuses shared mappings of the tree's files with ENODEV, and private ones work: " +
+			"use Linux 6.6 or later, or mount with --page-cache to allow those of files that are open read-only")
+	}
+}
+
 // opened makes a handle of a file that the kernel is about to get.
-func (fs *fileSystem) opened(r *request, n *node, file *fsclient.File, flags uint32) fuse.OpenOut {
-	h := &handle{File: file, writes: flags&unix.O_ACCMODE != unix.O_RDONLY}
-	fs.choosePageCache(r, n, h, flags)
-	out := fuse.OpenOut{OpenFlags: fuse.FOPEN_KEEP_CACHE} // pages are dropped by version, never by an open
-	if !h.cached {
+func (fs *fileSystem) opened(r *request, n *node, flags uint32) (fuse.OpenOut, error) {
+	h := &handle{File: fs.client.Open(n.ino), node: n, flags: flags}
+	out := fuse.OpenOut{Fh: r.Unique, OpenFlags: fuse.FOPEN_KEEP_CACHE}
+	fs.addHandle(out.Fh, h, userOf(r))
+	if err := fs.prepareForReads(r.Context(), h); err != nil {
+		fs.takeHandle(out.Fh)
+		fs.closeHandle(h)
+		return out, err
+	}
+	// A read through the page cache takes no lock, so it could mix two versions. The kernel reads only a program's headers,
+	// and each mmap of a direct handle would drop the pages of all who run it.
+	if cached := !h.writes() && flags&unix.O_DIRECT == 0 && (fs.pageCache || flags&openedToRun != 0); !cached {
 		out.OpenFlags |= fuse.FOPEN_DIRECT_IO
 	}
 	// FLUSH serves only to unlock at close. Without it, a lock that is taken later goes with RELEASE, a moment after.
-	if !h.writes && !fs.client.HasLocks(n.ino) {
+	if !h.writes() && !fs.client.HasLocks(n.ino) {
 		out.OpenFlags |= fuse.FOPEN_NOFLUSH
 	}
+	if !h.writes() && fs.tryStream(n, h) {
+		h.ExpectStream(r.Context())
+	}
+	return out, nil
+}
+
+// addHandle needs no message.
+func (fs *fileSystem) addHandle(id uint64, h *handle, user fsop.User) {
+	n := h.node
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if h.lost = n.lost; fs.mayStore(h) {
+		n.storer = user
+	}
+	fs.countHandle(h, 1)
 	fs.mu.Lock()
 	defer fs.mu.Unlock()
-	fs.lastHandle++
-	out.Fh = fs.lastHandle
-	fs.handles[out.Fh] = h
-	return out
+	fs.handles[id] = h
+}
+
+// countHandle needs the node's lock.
+func (fs *fileSystem) countHandle(h *handle, change int) {
+	n := h.node
+	if h.appends() {
+		n.appenders += change
+	}
+	if fs.mayStore(h) {
+		n.storers += change
+	}
+	if !h.reads() {
+		return
+	}
+	n.readers += change
+	n.wake()
+	fs.mu.Lock()
+	defer fs.mu.Unlock()
+	if fs.watched[n] = struct{}{}; n.readers == 0 {
+		delete(fs.watched, n)
+		n.watches = 0
+	}
+}
+
+// prepareForReads returns once the kernel has no size and no page of the file that a new handle must not use.
+func (fs *fileSystem) prepareForReads(ctx context.Context, h *handle) error {
+	if !h.reads() {
+		return nil
+	}
+	n := h.node
+	if err := fs.coverSize(ctx, n); err != nil {
+		return err
+	}
+	n.mu.Lock()
+	if !n.mayFill() {
+		fs.dropPages(n)
+	}
+	late := n.mayLandOldSize()
+	n.mu.Unlock()
+	if late {
+		fs.awaitLanding(n)
+		fs.growKernel(n)
+	}
+	return nil
+}
+
+// takeHandle returns nil if there is none.
+func (fs *fileSystem) takeHandle(id uint64) *handle {
+	fs.mu.Lock()
+	defer fs.mu.Unlock()
+	h := fs.handles[id]
+	delete(fs.handles, id)
+	return h
+}
+
+func (fs *fileSystem) closeHandle(h *handle) {
+	n := h.node
+	n.mu.Lock()
+	if fs.mayStore(h) && n.storers == 1 && n.writeLease != nil {
+		n.barred++ // until the handle no longer counts
+		fs.endWriteLease(n, n.writeLease)
+		n.barred--
+	}
+	fs.countHandle(h, -1)
+	n.admit()
+	n.mu.Unlock()
+	h.trial.end(h)
+	h.Close()
+}
+
+func (n *node) isOpenForReading() bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.readers > 0
 }
 
 func (fs *fileSystem) open(r *request, n *node) error {
@@ -49,15 +169,11 @@ func (fs *fileSystem) open(r *request, n *node) error {
 	if err := fs.checkSquashed(r, n, in.Flags); err != nil {
 		return err
 	}
-	file := fs.client.Open(n.ino)
-	if in.Flags&unix.O_TRUNC != 0 {
-		if _, err := fs.empty(r, n, file); err != nil {
-			file.Close()
-			return err
-		}
+	out, err := fs.opened(r, n, in.Flags)
+	if err == nil {
+		r.Reply(fusedev.Bytes(&out))
 	}
-	r.Reply(fusedev.Bytes(new(fs.opened(r, n, file, in.Flags))))
-	return nil
+	return err
 }
 
 // accessFor returns the permissions that opening with flags takes.
@@ -71,67 +187,39 @@ func accessFor(flags uint32) (want uint32) {
 	return want
 }
 
-// userOf returns the caller as owners will see it.
-func (fs *fileSystem) userOf(r *request) fsop.User {
-	user := fsop.User{UID: r.Uid, GID: r.Gid, Groups: r.Thread().Groups()}
-	if fs.client.Facts().SquashRoot {
-		return user.Squashed()
-	}
-	return user
-}
-
 // checkSquashed checks an open by a root who counts as nobody, since the kernel lets root open anything.
 func (fs *fileSystem) checkSquashed(r *request, n *node, flags uint32) error {
 	if r.Uid != 0 || !fs.client.Facts().SquashRoot {
 		return nil
 	}
 	inode, _, err := fs.client.Stat(r.Context(), n.ino)
-	if user := fs.userOf(r); err == nil && !user.May(&inode.Attr, accessFor(flags)) {
+	if user := new(userOf(r)).Squashed(); err == nil && !user.May(&inode.Attr, accessFor(flags)) {
 		return unix.EACCES
 	}
 	return err
 }
 
-// empty is O_TRUNC, once permission has been checked.
-func (fs *fileSystem) empty(r *request, n *node, file *fsclient.File) (attr fsop.Attr, err error) {
-	err = asCaller(r, n.isSetgidFile(), func(user fsop.User) (err error) {
-		attr, err = file.SetAttr(r.Context(), user, fsop.SetAttr{Size: new(uint64(0)), MtimeNow: true})
-		return err
-	})
-	if err == nil {
-		err = fs.changedHere(r, n, &attr, attr.Size)
-	}
-	return attr, err
-}
-
 func (fs *fileSystem) release(r *request, n *node) error {
 	in, _ := fusedev.Parse[fuse.ReleaseIn](r)
-	fs.mu.Lock()
-	h := fs.handles[in.Fh]
-	delete(fs.handles, in.Fh)
-	fs.mu.Unlock()
-	n.closed(h)
-	h.trial.end(h)
-	err := fs.unlockAtRelease(r, n, h, in)
-	h.Close()
-	return acknowledge(r, err)
+	h := fs.takeHandle(in.Fh)
+	if h == nil {
+		return acknowledge(r, nil)
+	}
+	defer fs.closeHandle(h)
+	return acknowledge(r, fs.unlockAtRelease(r, n, h, in))
 }
 
 func (fs *fileSystem) read(r *request, n *node) error {
 	in, _ := fusedev.Parse[fuse.ReadIn](r)
 	h, buf := fs.handle(in.Fh), r.Space(in.Size)
-	h.trial.noteRead(h, in.Size)
-	var (
-		data []byte
-		err  error
-	)
-	if direct := in.ReadFlags&fuse.READ_LOCKOWNER != 0; direct {
-		release := n.hold(r.Thread())
-		data, err = h.View(r.Context(), buf, in.Offset)
-		release()
-	} else {
-		data, err = fs.fillPages(r, n, h, buf, in.Offset)
+	if direct := in.ReadFlags&fuse.READ_LOCKOWNER != 0; !direct {
+		return fs.fillPages(r, n, h, buf, in.Offset)
 	}
+	h.trial.noteRead()
+	if err := n.awaitWriteBacks(r.Context()); err != nil {
+		return err
+	}
+	data, err := h.View(r.Context(), buf, in.Offset)
 	if err == nil {
 		r.Reply(data)
 	}
@@ -140,36 +228,28 @@ func (fs *fileSystem) read(r *request, n *node) error {
 
 func (fs *fileSystem) write(r *request, n *node) error {
 	in, data := fusedev.Parse[fuse.WriteIn](r)
-	h := fs.handle(in.Fh)
-	user := fsop.User{UID: r.Uid, GID: r.Gid}
-	if n.isSetgidFile() {
-		user.Groups = r.Thread().Groups()
-	}
-	var (
-		written fsclient.Written
-		err     error
-	)
-	writeBack := in.WriteFlags&fuse.WRITE_CACHE != 0 // of a shared mapping
-	if writeBack {
-		n.writeBacks.Add(1)
-		defer n.writeBacks.Add(-1)
-	}
-	if in.Flags&unix.O_APPEND != 0 && !writeBack {
-		written, err = h.Append(r.Context(), user, data)
+	var err error
+	if in.WriteFlags&fuse.WRITE_CACHE != 0 {
+		err = fs.writeBack(n, data, in.Offset)
 	} else {
-		written, err = h.Write(r.Context(), user, data, in.Offset)
-	}
-	if err == nil && !writeBack {
-		err = fs.changedHere(r, n, &written.Attr, in.Offset+uint64(len(data)))
+		h := fs.handle(in.Fh)
+		_, err = fs.changeFile(r, n, fileChange{bytes: true, reach: in.Offset + uint64(len(data))}, func() (_ fsop.Attr, err error) {
+			var written fsclient.Written
+			if in.Flags&unix.O_APPEND != 0 {
+				written, err = h.Append(r.Context(), userOf(r), data)
+			} else {
+				written, err = h.Write(r.Context(), userOf(r), data, in.Offset)
+			}
+			return written.Attr, err
+		})
 	}
 	if err == nil {
-		r.Reply(fusedev.Bytes(&fuse.WriteOut{Size: uint32(written.Bytes)}))
+		r.Reply(fusedev.Bytes(&fuse.WriteOut{Size: uint32(len(data))}))
 	}
 	return err
 }
 
 func (fs *fileSystem) fallocate(r *request, n *node) error {
-	defer n.serveResize(r.Thread())()
 	in, _ := fusedev.Parse[fuse.FallocateIn](r)
 	const zeroing = unix.FALLOC_FL_PUNCH_HOLE | unix.FALLOC_FL_ZERO_RANGE
 	if in.Mode&^(zeroing|unix.FALLOC_FL_KEEP_SIZE) != 0 {
@@ -180,32 +260,35 @@ func (fs *fileSystem) fallocate(r *request, n *node) error {
 	if !op.KeepSize {
 		reach = op.Offset + op.Length
 	}
-	return acknowledge(r, asCaller(r, n.isSetgidFile(), func(user fsop.User) error {
-		attr, err := fs.handle(in.Fh).Allocate(r.Context(), user, op)
-		if err != nil {
-			return err
-		}
-		return fs.changedHere(r, n, &attr, reach)
-	}))
+	_, err := fs.changeFile(r, n, fileChange{bytes: true, reach: reach}, func() (fsop.Attr, error) {
+		return fs.handle(in.Fh).Allocate(r.Context(), userOf(r), op)
+	})
+	return acknowledge(r, err)
 }
 
 func (fs *fileSystem) lseek(r *request, n *node) error {
 	in, _ := fusedev.Parse[fuse.LseekIn](r)
-	inode, _, err := fs.client.Stat(r.Context(), n.ino)
+	inode, _, err := fs.client.Contents(r.Context(), n.ino)
 	if err != nil {
 		return err
 	}
-	offset, err := seekExtent(&inode, in.Offset, in.Whence == unix.SEEK_HOLE)
+	offset, err := seekExtent(&inode, in.Offset, in.Whence == unix.SEEK_HOLE, inode.Writer != 0)
 	if err == nil {
 		r.Reply(fusedev.Bytes(&fuse.LseekOut{Offset: offset}))
 	}
 	return err
 }
 
-// seekExtent finds the next hole, or the next data. What lies beyond the chunks that an Inode lists counts as data.
-func seekExtent(inode *fsop.Inode, offset uint64, hole bool) (uint64, error) {
-	if offset >= inode.Size {
+// seekExtent finds the next hole, or the next data. What lies beyond the chunks that an Inode lists counts as data,
+// and so does all of a file that may have dirty pages.
+func seekExtent(inode *fsop.Inode, offset uint64, hole, dirty bool) (uint64, error) {
+	switch {
+	case offset >= inode.Size:
 		return 0, unix.ENXIO
+	case dirty && hole:
+		return inode.Size, nil
+	case dirty:
+		return offset, nil
 	}
 	const listed = fsop.ChunksPerPage * chunk.Size
 	for _, ref := range inode.Chunks {

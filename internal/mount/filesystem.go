@@ -38,37 +38,38 @@ type fileSystem struct {
 	log        *slog.Logger
 	ctx        context.Context // ends when the mount stops
 	background sync.WaitGroup
+	pageCache  bool
+	ownCalls   atomic.Int32 // that are under way on its own files
 	termEnded  atomic.Int64 // a clock.Instant: when a term last ended, on any shard
 
-	mu         sync.RWMutex // guards what follows; may be taken under a node's lock
-	nodes      map[fusedev.NodeID]*node
-	inodes     map[ident.Ino][]*node
-	placed     map[place]*node
-	lastNode   fusedev.NodeID
-	handles    map[uint64]*handle
-	lastHandle uint64
-	busy       map[*node]struct{} // nodes that the sweep must visit: with cached names, or open with pages
-	watchable  map[thread.ID]bool // of recent callers
-	retries    map[thread.ID]retry
+	mu       sync.RWMutex // guards what follows; may be taken under a node's lock
+	nodes    map[fusedev.NodeID]*node
+	inodes   map[ident.Ino][]*node
+	placed   map[place]*node
+	lastNode fusedev.NodeID
+	handles  map[uint64]*handle
+	busy     map[*node]struct{} // nodes that the sweep must visit: with cached names
+	watched  map[*node]struct{} // open for reading
+	retries  map[thread.ID]retry
 }
 
 func newFileSystem(log *slog.Logger) *fileSystem {
 	root := &node{id: fusedev.RootID, ino: ident.Root, isDir: true, lookups: 1}
 	return &fileSystem{
-		log:       log,
-		nodes:     map[fusedev.NodeID]*node{root.id: root},
-		inodes:    map[ident.Ino][]*node{root.ino: {root}},
-		placed:    map[place]*node{},
-		lastNode:  root.id,
-		handles:   map[uint64]*handle{},
-		busy:      map[*node]struct{}{},
-		watchable: map[thread.ID]bool{},
-		retries:   map[thread.ID]retry{},
+		log:      log,
+		nodes:    map[fusedev.NodeID]*node{root.id: root},
+		inodes:   map[ident.Ino][]*node{root.ino: {root}},
+		placed:   map[place]*node{},
+		lastNode: root.id,
+		handles:  map[uint64]*handle{},
+		busy:     map[*node]struct{}{},
+		watched:  map[*node]struct{}{},
+		retries:  map[thread.ID]retry{},
 	}
 }
 
 // operations answer their request, or return the error to answer it with. Any other request gets ENOSYS, after which
-// the kernel stops sending it. That is right for fsync, because every write is durable when it returns.
+// the kernel stops sending it.
 var operations = [...]func(*fileSystem, *request, *node) error{
 	fusedev.Lookup:      (*fileSystem).lookup,
 	fusedev.Getattr:     (*fileSystem).getattr,
@@ -93,6 +94,7 @@ var operations = [...]func(*fileSystem, *request, *node) error{
 	fusedev.Fallocate:   (*fileSystem).fallocate,
 	fusedev.Lseek:       (*fileSystem).lseek,
 	fusedev.Ioctl:       func(*fileSystem, *request, *node) error { return unix.ENOTTY },
+	fusedev.Fsync:       (*fileSystem).fsync,
 	fusedev.Flush:       (*fileSystem).flush,
 	fusedev.Release:     (*fileSystem).release,
 	fusedev.Getlk:       (*fileSystem).getlk,
@@ -106,6 +108,9 @@ var operations = [...]func(*fileSystem, *request, *node) error{
 
 // Handle implements fusedev.Handler.
 func (fs *fileSystem) Handle(r *request) {
+	if fs.answerOwn(r) {
+		return
+	}
 	if int(r.Op()) >= len(operations) || operations[r.Op()] == nil {
 		r.Fail(unix.ENOSYS)
 		return
@@ -130,47 +135,23 @@ func (fs *fileSystem) Handle(r *request) {
 	r.Fail(errno)
 }
 
-// asCaller makes a change as the request's user. FUSE does not pass secondary groups and reading them is slow. The
-// kernel has already checked permissions, so they are read only after a refusal, or if they decide the result.
-func asCaller(r *request, groupsMatter bool, change func(fsop.User) error) error {
-	user := fsop.User{UID: r.Uid, GID: r.Gid}
-	if groupsMatter {
-		user.Groups = r.Thread().Groups()
-		return change(user)
-	}
-	err := change(user)
-	if errors.Is(err, unix.EACCES) || errors.Is(err, unix.EPERM) {
-		if user.Groups = r.Thread().Groups(); len(user.Groups) > 0 {
-			return change(user)
-		}
-	}
-	return err
-}
+// userOf returns the caller. The kernel has checked its permissions, which takes more than FUSE passes on.
+func userOf(r *request) fsop.User { return fsop.User{UID: r.Uid, GID: r.Gid, Checked: true} }
 
 // Revoke implements fsclient.Observer.
 func (fs *fileSystem) Revoke(keys []fsop.Key) (pages bool) {
-	var (
-		waits    sync.WaitGroup
-		draining []*node
-	)
+	var waits sync.WaitGroup
 	for _, key := range keys {
 		for _, n := range fs.nodesOf(key.Ino) {
 			switch key.Kind {
-			case fsop.KindAttr, fsop.KindAccess, fsop.KindData:
-				if n.isDir || n.bytesStay() {
-					fs.dropAttr(n, warmFor)
-					continue
+			case fsop.KindAttr, fsop.KindAccess:
+				if fs.dropAttr(n); !n.isDir {
+					waits.Go(func() { fs.revokeSize(n, key) })
 				}
-				fs.dropAttr(n, hotFor)
-				if n.mayBeRead() && !slices.Contains(draining, n) {
-					draining = append(draining, n)
-					limit := attrDrainLimit
-					if slices.Contains(keys, fsop.DataKey(n.ino)) {
-						limit = dataDrainLimit
-					}
-					waits.Go(func() { fs.drainInTime(n, limit) })
-				}
-				pages = pages || n.mayGetPages()
+			case fsop.KindSize:
+				waits.Go(func() { fs.revokeSize(n, key) })
+			case fsop.KindData:
+				waits.Go(func() { fs.revokePages(n) })
 			case fsop.KindName, fsop.KindListing:
 				if names := n.namesUnder(key); len(names) > 0 {
 					waits.Go(func() { fs.dropNames(n, key, names) })
@@ -179,24 +160,16 @@ func (fs *fileSystem) Revoke(keys []fsop.Key) (pages bool) {
 		}
 	}
 	waits.Wait()
-	return pages
+	return false
 }
 
-// Purge implements fsclient.Observer. It is for programs that map a file, and so never come to the gate.
-func (fs *fileSystem) Purge(keys []fsop.Key) {
-	for _, key := range keys {
-		for _, n := range fs.nodesOf(key.Ino) {
-			if !n.bytesStay() {
-				fs.purgeSoon(n)
-			}
-		}
-	}
-}
+// Purge implements fsclient.Observer.
+func (*fileSystem) Purge([]fsop.Key) {}
 
 // Extended implements fsclient.Observer. Each reply looks at its own lease.
 func (*fileSystem) Extended(ident.Shard, clock.Instant) {}
 
-// Ended implements fsclient.Observer. Timeouts end before their lease does, and pages are checked by version.
+// Ended implements fsclient.Observer. Timeouts end before their lease does, and pages are dropped before then.
 func (fs *fileSystem) Ended(ident.Shard) { fs.termEnded.Store(int64(leaseClock.Now())) }
 
 func (fs *fileSystem) markBusy(n *node) {
@@ -205,24 +178,18 @@ func (fs *fileSystem) markBusy(n *node) {
 	fs.busy[n] = struct{}{}
 }
 
-// sweep forgets what has expired, and checks the pages of open files, which may be mapped.
+// sweep forgets what has expired.
 func (fs *fileSystem) sweep() {
 	for clock.Sleep(fs.ctx, sweepEvery) == nil {
 		now := leaseClock.Now()
 		fs.mu.Lock()
 		busy := slices.Collect(maps.Keys(fs.busy))
-		clear(fs.watchable)
 		maps.DeleteFunc(fs.retries, func(_ thread.ID, r retry) bool { return now.Sub(r.at) > rememberRetryFor })
 		fs.mu.Unlock()
 
 		for _, n := range busy {
 			n.mu.Lock()
-			n.forgetExpiredNames(now)
-			switch mapped := n.opens > 0 && n.hasPages(); {
-			case mapped && !n.checking && !n.bytesLeased(now):
-				n.checking = true
-				fs.background.Go(func() { fs.checkPages(n) })
-			case !mapped && n.names == nil:
+			if n.forgetExpiredNames(now); n.names == nil {
 				fs.mu.Lock()
 				delete(fs.busy, n)
 				fs.mu.Unlock()

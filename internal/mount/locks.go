@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"cmp"
 	"errors"
 	"math"
 	"time"
@@ -72,9 +73,10 @@ func (n *node) countUnlocks(begun, ended uint64) unlocks {
 }
 
 // flush comes at each close, which gives up all of the process's fcntl locks on the file.
-func (fs *fileSystem) flush(r *request, _ *node) error {
+func (fs *fileSystem) flush(r *request, n *node) error {
 	in, _ := fusedev.Parse[fuse.FlushIn](r)
-	return acknowledge(r, fs.handle(in.Fh).TryLock(r.Context(), fsop.Lock{Owner: in.LockOwner, Last: math.MaxInt64}))
+	h := fs.handle(in.Fh)
+	return acknowledge(r, cmp.Or(h.TryLock(r.Context(), fsop.Lock{Owner: in.LockOwner, Last: math.MaxInt64}), n.reportLost(h, false)))
 }
 
 const releaseUnlocksFlock = 1 << 1

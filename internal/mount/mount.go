@@ -1,6 +1,6 @@
 // Package mount shows the file system to the kernel through FUSE, with the kernel's caches on and under the client's
-// leases. names.go, attrs.go and pages.go each keep one of those caches, and gate.go lets reads into the last. streams.go
-// takes runs of frames past it. The rest translates requests.
+// leases. names.go, attrs.go, sizes.go and pages.go each keep one of those caches, and stores.go the pages that are dirty.
+// The rest translates requests.
 package mount
 
 import (
@@ -20,6 +20,7 @@ type Options struct {
 	Dir        string
 	Client     fsclient.Options // Observer and Clock are set by the mount
 	AllowOther bool             // open the mount to all users
+	PageCache  bool             // read-only opens use the page cache
 	Ready      func()           // called once the tree is usable
 	Log        *slog.Logger
 	// Observe, if set, is asked for the observer of each kind of request, which is told how long each took.
@@ -47,7 +48,8 @@ func Serve(ctx context.Context, opts Options) error {
 		return err
 	}
 	fs := newFileSystem(opts.Log)
-	opts.Client.Observer, opts.Client.Clock = fs, leaseClock
+	fs.pageCache = opts.PageCache
+	opts.Client.Observer, opts.Client.WriteObserver, opts.Client.Clock = fs, fs, leaseClock
 	if fs.client, err = fsclient.Dial(ctx, opts.Client); err != nil {
 		return fmt.Errorf("reach the cluster: %w", err)
 	}
@@ -69,6 +71,8 @@ func (fs *fileSystem) serve(ctx context.Context, opts Options) error {
 	defer stop()
 	fs.ctx = ctx
 	fs.background.Go(fs.sweep)
+	fs.background.Go(fs.watch)
+	fs.describeKernel()
 	served := make(chan error, 1)
 	go func() { served <- fs.conn.Serve(ctx, observe(fs, opts.Observe)) }()
 	if opts.Ready != nil {

@@ -87,17 +87,14 @@ func (fs *fileSystem) lookup(r *request, dir *node) error {
 		if child, lasting = fs.reference(r.Thread(), &inode.Attr, at); !lasting {
 			found.Lease, lease = fsclient.Lease{}, fsclient.Lease{}
 		}
-		if err := fs.show(r.Context(), child, &inode, lease); err != nil {
-			fs.Forget(child.id, 1)
-			return err
-		}
+		lease = fs.showInLookup(child, &inode, lease)
 		age, _ = fs.ageOfDir(at)
 		out.NodeId, out.Attr = uint64(child.id), kernelAttr(&inode.Attr)
 	}
 	replyToLookup(r, fusedev.Bytes(&out), func(deadline clock.Instant) bool {
 		out.SetEntryTimeout(fs.grantName(dir, name, &found, age, r.Thread(), deadline))
 		if child != nil {
-			out.SetAttrTimeout(child.grantAttr(&inode, lease, deadline))
+			out.SetAttrTimeout(child.grantAttr(lease, deadline))
 		}
 		return out.EntryTimeout() > 0 || out.AttrTimeout() > 0
 	})
@@ -281,6 +278,23 @@ func (fs *fileSystem) changeNames(r *request, mayBounce bool, change func() erro
 		return unix.ESTALE
 	}
 	return change()
+}
+
+// mayBeRepeated reports whether the caller may have had the one ESTALE that the kernel hides.
+func (fs *fileSystem) mayBeRepeated(r *request) bool {
+	fs.mu.RLock()
+	defer fs.mu.RUnlock()
+	_, retried := fs.retries[r.Thread()]
+	return retried
+}
+
+// noteBounce records an ESTALE that a change answers by itself.
+func (fs *fileSystem) noteBounce(r *request, at place) {
+	fs.mu.Lock()
+	defer fs.mu.Unlock()
+	if r.Thread() != 0 {
+		fs.retries[r.Thread()] = retry{bounced: fsop.NameKey(at.dir.ino, at.name), at: leaseClock.Now()}
+	}
 }
 
 // beginChange reports whether the kernel may still hold the name.

@@ -39,9 +39,12 @@ type node struct {
 	mu sync.Mutex // guards what follows
 	attrCache
 	nameCache
+	sizeCache
 	pageCache
-	resizes
+	stores
+	watched
 	streams
+	woken   chan struct{} // closed at the next change of these, or nil
 	unlocks unlocks
 }
 
@@ -137,7 +140,7 @@ func (n *node) mayMove(to place) bool {
 func (fs *fileSystem) newNode(attr *fsop.Attr) *node {
 	fs.lastNode++
 	n := &node{id: fs.lastNode, ino: attr.Ino, isDir: attr.IsDir()}
-	n.inode.Attr, n.shown, n.sized = *attr, attr.DataVersion, true
+	n.inode.Attr, n.size, n.sizeVersion, n.clear = *attr, attr.Size, attr.DataVersion, true
 	fs.nodes[n.id] = n
 	return n
 }
@@ -170,6 +173,18 @@ func (fs *fileSystem) ageOfDir(at place) (age time.Duration, isDir bool) {
 		return leaseClock.Now().Sub(n.placedAt), true
 	}
 	return 0, false
+}
+
+// referenceAgain counts one more of the kernel's references to a file that it has. It returns nil for any other id.
+func (fs *fileSystem) referenceAgain(id fusedev.NodeID) *node {
+	fs.mu.Lock()
+	defer fs.mu.Unlock()
+	n := fs.nodes[id]
+	if n == nil || n.isDir {
+		return nil
+	}
+	n.lookups++
+	return n
 }
 
 // linked counts the reference that the reply to LINK gives the kernel.

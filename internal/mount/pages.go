@@ -1,8 +1,10 @@
 package mount
 
 import (
+	"cmp"
 	"context"
 	"os"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -11,251 +13,328 @@ import (
 	"github.com/shoal-fs/shoal/internal/clock"
 	"github.com/shoal-fs/shoal/internal/fsclient"
 	"github.com/shoal-fs/shoal/internal/fsop"
-	"github.com/shoal-fs/shoal/internal/ident"
 	"github.com/shoal-fs/shoal/internal/mount/fusedev"
 	"github.com/shoal-fs/shoal/internal/rule"
 )
 
-// RulePageCache is no safety rule: without it every read is direct, which lets a benchmark compare the two.
-var RulePageCache = rule.Declare("files that are not changing are read through the page cache")
+// RuleDropPages is what makes a mapping on one mount see another's change.
+var RuleDropPages = rule.Declare("a revocation drops the kernel's pages")
 
-const (
-	// purgeWait bounds the wait for pages that a change of this mount's own may be holding up.
-	purgeWait = 300 * time.Millisecond
-	// leaseBytesFrom is the size from which a file gets a lease on its bytes as it is opened. That costs a message, and
-	// most smaller files are read once and closed. Those that stay open get one within a second.
-	leaseBytesFrom = 64 << 10
-)
-
-// pageCache is what the kernel may hold of a file's bytes.
-//
-// A read through the page cache takes no lock, and tells nobody when it ends. All that it does first is to send GETATTR
-// if the attributes have no timeout; that request is the gate. A read shows one version because
-//
-//  1. the pages and the kernel's size are those of one version, and
-//  2. they move to another only while the gate is shut and running reads have drained.
-//
-// Under a lease, reads pass the gate freely, and the revocation drains them before the file may change. Without a lease
-// they pass one at a time, and each is fed from a snapshot of its range that was taken at the gate.
-//
-// The lease is on the file's bytes alone where possible, so that a rename or chmod neither drains nor purges. Otherwise
-// it is the one on its attributes.
-type pageCache struct {
-	shown     ident.Pos     // the data version of the pages, or unknownVersion
-	sized     bool          // the kernel's size is known to be that version's
-	leastSize uint64        // that the kernel can have
-	snapshot  *snapshot     // of the last read to pass the gate without a lease
-	turn      chan struct{} // not nil while the gate is shut; closed when it opens
-	readers
-
-	bytesLease   fsclient.Lease
-	bytesVersion ident.Pos // that bytesLease covers
-
-	opens, writers int
-	fills, purged  uint64 // the requests for pages so far, and how many of them came before the last purge
-	checking       bool   // checkPages is running
-	writeBacks     atomic.Int32
-}
+// fillGrace is how long a drop waits for fills that are reading. They are then held, and read again.
+const fillGrace = 100 * time.Millisecond
 
 var pageSize = uint64(os.Getpagesize())
 
-const unknownVersion = ^ident.Pos(0)
-
-// hasPages needs n.mu.
-func (n *node) hasPages() bool { return n.fills > n.purged }
-
-func (n *node) mayGetPages() bool {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	return n.hasPages() || n.opens > 0 && n.fills > 0 || n.cachedOpens > 0
+// pageCache is what the kernel may hold of a file's bytes. read and write go past it, but mappings, sendfile and splice
+// use its pages without asking. So a page is filled only under a lease, and is dropped before that lease is given up.
+//
+// A fill keeps its pages locked until it is answered, and a drop waits for locked pages. So a fill that has no lease
+// is held, and drops go around it.
+type pageCache struct {
+	readLease *fsclient.Tenure // under the file's DataKey, or nil
+	clear     bool             // the kernel has no pages but those that held fills have locked
+	fills     []*fill
+	barred    int    // while it is positive, no held fill goes on
+	heldSoFar uint64 // how often a fill has become held
+	asking    bool   // for a lease
+	dropping  int
+	used      bool // there has been a fill
 }
 
-// bytesLeased reports whether the version shown has a lease of its own. It needs n.mu.
-func (n *node) bytesLeased(now clock.Instant) bool {
-	return n.bytesVersion == n.shown && n.bytesLease.Until() > now
+// fill is a request for the pages from one offset up to another.
+type fill struct {
+	from, to uint64
+	state    fillState
+	err      error // why it will get no lease
 }
 
-// bytesStay reports whether a change that is being revoked leaves the file's bytes alone.
-func (n *node) bytesStay() bool {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	return n.bytesLeased(leaseClock.Now())
-}
+type fillState int
 
-// leaseBytes asks for a lease on the bytes of a file that is not changing, and has at least a size.
-func (fs *fileSystem) leaseBytes(ctx context.Context, n *node, size uint64) {
-	n.mu.Lock()
-	now := leaseClock.Now()
-	wanted := n.inode.Size >= size && n.writers == 0 && !n.bytesLeased(now) && now >= n.attrHot && n.lease.Until() > now
+const (
+	held      fillState = iota
+	admitted            // it may read
+	reading             // under the lease that admitted it
+	answering           // nothing holds it any more
+)
+
+// await waits for the next wake, with n.mu released meanwhile.
+func (n *node) await(ctx context.Context) error {
+	if n.woken == nil {
+		n.woken = make(chan struct{})
+	}
+	woken := n.woken
 	n.mu.Unlock()
-	if !wanted {
-		return
-	}
-	if version, lease, err := fs.client.LeaseContents(ctx, n.ino); err == nil { // reads work without it
-		n.mu.Lock()
-		defer n.mu.Unlock()
-		n.bytesVersion, n.bytesLease = version, lease
-	}
-}
-
-// choosePageCache decides how a new handle reads. Writers are always direct: a cached write keeps a page locked while
-// its own revocation waits for that page.
-func (fs *fileSystem) choosePageCache(r *request, n *node, h *handle, flags uint32) {
-	wanted := !h.writes && flags&(unix.O_DIRECT|unix.O_TRUNC) == 0 && r.Op() == fusedev.Open && RulePageCache.Kept() &&
-		fs.canWatch(r.Thread())
-	if wanted && fs.conn.MapsDirect() && fs.tryStream(r, n, h) {
-		wanted = false
-		h.ExpectStream(r.Context())
-	}
-	if wanted {
-		fs.leaseBytes(r.Context(), n, leaseBytesFrom)
-	}
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	now := leaseClock.Now()
-	// A file that is changing is faster direct, but an old kernel could not then map it.
-	steady := n.writers == 0 && (n.bytesLeased(now) || now >= n.attrHot && n.lease.Until() > now)
-	if h.cached = wanted && (steady || !fs.conn.MapsDirect()); h.cached {
-		n.cachedOpens++
-	}
-	if h.writes {
-		n.writers++
-	}
-	if n.opens++; n.opens == 1 && n.hasPages() {
-		fs.markBusy(n)
+	defer n.mu.Lock()
+	select {
+	case <-woken:
+		return nil
+	case <-ctx.Done():
+		return unix.EINTR
 	}
 }
 
-func (n *node) closed(h *handle) {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	n.opens--
-	if h.writes {
-		n.writers--
-	}
-	if h.cached {
-		if n.cachedOpens--; n.cachedOpens == 0 {
-			n.inside, n.snapshot = nil, nil
-		}
-	}
-}
-
-func (fs *fileSystem) purge(n *node) {
-	n.mu.Lock()
-	fills := n.fills
-	n.mu.Unlock()
-	if err := fs.conn.DropPages(n.id); err != nil && !fusedev.Gone(err) {
-		fs.log.Error("the kernel did not drop a file's pages", "inode", n.ino, "error", err)
-		return
-	}
-	n.mu.Lock()
-	n.purged = max(n.purged, fills)
-	n.mu.Unlock()
-}
-
-// show prepares the kernel for a reply with the inode's attributes. If they are of another version than the pages, the
-// reply would change the size under running reads, and then vouch for the old pages.
-func (fs *fileSystem) show(ctx context.Context, n *node, inode *fsop.Inode, lease fsclient.Lease) error {
-	if err := n.lockAtOpenGate(ctx); err != nil {
-		return err
-	}
-	if !n.moveQuietly(inode.DataVersion) {
-		n.shutGate()
-		fs.drain(n)
-		fs.purge(n)
-		fs.grow(ctx, n, inode.Size)
-		n.openGate(inode.DataVersion, false, 0)
-		n.mu.Lock()
-	}
-	if inode.Version > n.inode.Version || inode.Version == n.inode.Version && lease.Until() != 0 {
-		n.inode, n.lease = *inode, lease
-	}
-	n.leastSize = inode.Size
-	n.mu.Unlock()
-	return nil
-}
-
-// grow raises the kernel's size of a file that has grown, by storing its last byte. A purge makes the kernel discard the
-// reply that is being prepared, and a mapping ends at the size that the kernel has. It needs the gate shut.
-func (fs *fileSystem) grow(ctx context.Context, n *node, size uint64) {
-	n.mu.Lock()
-	grown := size > n.leastSize && n.opens > 0
-	if n.leastSize = size; grown {
-		n.fills++
-	}
-	n.mu.Unlock()
-	if !grown {
-		return
-	}
-	file := fs.client.Open(n.ino)
-	defer file.Close()
-	last := make([]byte, 1)
-	if count, _ := file.Read(ctx, last, size-1); count == 1 { // otherwise the size is already out of date
-		_ = fs.conn.Store(n.id, size-1, last)
-	}
-}
-
-// moveQuietly moves to a version, if that needs nothing of the kernel. It needs lockAtOpenGate.
-func (n *node) moveQuietly(version ident.Pos) bool {
-	if n.shown == version {
+// awaitFor waits up to a limit for something to be true, and reports whether it is. It needs n.mu.
+func (n *node) awaitFor(ctx context.Context, limit time.Duration, met func() bool) bool {
+	if met() {
 		return true
 	}
-	if n.cachedOpens > 0 || n.hasPages() {
-		return false
+	ctx, cancel := context.WithTimeout(ctx, limit)
+	defer cancel()
+	for !met() && n.await(ctx) == nil {
+		continue
 	}
-	n.shown, n.sized = version, false
-	return true
+	return met()
 }
 
-// changedHere is show for the reply to a change, after which the kernel sets the size by itself, to reach or more.
-func (fs *fileSystem) changedHere(r *request, n *node, attr *fsop.Attr, reach uint64) error {
-	if err := n.lockAtOpenGate(r.Context()); err != nil {
-		return err
+// wake follows each change that somebody may await. It needs n.mu.
+func (n *node) wake() {
+	if n.woken != nil {
+		close(n.woken)
+		n.woken = nil
 	}
-	n.inode.Mode, n.leastSize = attr.Mode, min(attr.Size, max(n.leastSize, reach))
-	if n.moveQuietly(attr.DataVersion) && n.cachedOpens == 0 {
-		n.sized = false
+}
+
+// pagesLeasedUntil returns when the lease ends that the file's pages need. It needs n.mu.
+func (n *node) pagesLeasedUntil() clock.Instant {
+	switch {
+	case n.writeLease != nil:
+		return n.writeLease.Until()
+	case n.storers > 0:
+		return 0
+	}
+	return n.readLease.Until()
+}
+
+// mayFill reports whether pages that are filled now have a lease, and a size that is kept right. It needs n.mu.
+func (n *node) mayFill() bool { return lasts(n.pagesLeasedUntil()) && lasts(n.sizeLease.Until()) }
+
+// admit lets all held fills go on at once if they may, so that each gets its turn before the next drop. It needs n.mu.
+func (n *node) admit() {
+	if n.barred == 0 && (n.writeLease == nil || n.changing == 0) && n.mayFill() {
+		for _, f := range n.fills {
+			if f.state == held {
+				f.state, n.clear = admitted, false
+			}
+		}
+	}
+	n.wake()
+}
+
+// hold needs n.mu.
+func (n *node) hold(f *fill) {
+	f.state = held
+	n.heldSoFar++
+	n.wake()
+}
+
+func (n *node) hasFill(state fillState) bool {
+	return slices.ContainsFunc(n.fills, func(f *fill) bool { return f.state == state })
+}
+
+// fillPages answers a request for pages.
+func (fs *fileSystem) fillPages(r *request, n *node, h *handle, buf []byte, offset uint64) error {
+	var data []byte
+	return fs.underLease(r.Context(), n, &fill{from: offset, to: offset + uint64(len(buf))}, func() (err error) {
+		if err = n.awaitWriteBacks(r.Context()); err != nil {
+			return err
+		}
+		if data, err = h.View(r.Context(), buf, offset); err != nil || len(data) == len(buf) {
+			return err
+		}
+		// The kernel pads a short answer with zeros, up to the size that it has.
+		return fs.endAt(r.Context(), n, offset, uint64(len(data)))
+	}, func() { r.Reply(data) })
+}
+
+// underLease runs read, perhaps several times, until one run has had a lease throughout. It then calls answer, which the
+// next drop comes after.
+func (fs *fileSystem) underLease(ctx context.Context, n *node, f *fill, read func() error, answer func()) error {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	defer func() {
+		n.fills = slices.DeleteFunc(n.fills, func(other *fill) bool { return other == f })
+		n.wake()
+	}()
+	n.fills, n.used = append(n.fills, f), true
+	if f.from == f.to && n.hasFill(reading) {
+		f.state = admitted // it fills nothing, and the other may be waiting for it
+	} else {
+		n.hold(f)
+	}
+	for {
+		if err := fs.awaitAdmission(ctx, n, f); err != nil {
+			return err
+		}
+		f.state = reading
+		n.noteFilled(f)
 		n.mu.Unlock()
-		return nil
+		err := read()
+		if n.mu.Lock(); err != nil {
+			return err
+		}
+		if f.state == reading && n.mayFill() {
+			break
+		} else if f.state == reading {
+			n.hold(f)
+		}
 	}
-	n.shutGate()
-	fs.drain(n)
-	shown := attr.DataVersion
-	if n.shown != shown {
-		shown = unknownVersion // since the purge may not have ended
-		fs.purgeSoon(n)
-	}
-	n.expectSize(r)
-	n.openGate(shown, false, r.Thread())
+	f.state = answering
+	n.mu.Unlock()
+	answer()
+	n.mu.Lock()
 	return nil
 }
 
-// purgeSoon is purge for a caller that the purge itself may be waiting for: dropping a dirty page writes it back first.
-func (fs *fileSystem) purgeSoon(n *node) {
-	n.mu.Lock()
-	hasPages := n.hasPages()
-	n.mu.Unlock()
-	if !hasPages {
-		return
+// awaitAdmission needs n.mu.
+func (fs *fileSystem) awaitAdmission(ctx context.Context, n *node, f *fill) error {
+	if f.state == held {
+		n.admit()
 	}
-	ctx, done := context.WithTimeout(fs.ctx, purgeWait)
-	defer done()
-	fs.background.Go(func() {
-		fs.purge(n)
-		done()
-	})
-	for n.writeBacks.Load() == 0 && clock.Sleep(ctx, time.Millisecond) == nil {
-		continue
+	for f.state == held {
+		if f.err != nil {
+			return f.err
+		}
+		if n.barred == 0 && !n.asking && !n.mayFill() {
+			n.asking = true
+			fs.background.Go(func() { fs.askForPages(n) })
+		}
+		if err := n.await(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// askForPages tries once to get the leases that held fills need.
+func (fs *fileSystem) askForPages(n *node) {
+	err := fs.coverSize(fs.ctx, n)
+	n.mu.Lock()
+	writes, holdsWrites := n.storers > 0, n.writeLease != nil
+	n.mu.Unlock()
+	switch {
+	case err != nil:
+	case holdsWrites:
+		n.mu.Lock()
+		n.awaitFor(fs.ctx, watchEvery, func() bool { return n.writeLease == nil || n.mayFill() }) // it renews itself
+		n.mu.Unlock()
+	case writes:
+		err = fs.leaseWrites(n)
+	default:
+		err = fs.leaseReads(n)
+	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for _, f := range n.fills {
+		f.err = cmp.Or(f.err, err)
+	}
+	n.asking = false
+	n.admit()
+}
+
+func (fs *fileSystem) leaseReads(n *node) error {
+	lease, err := fs.client.LeasePages(fs.ctx, n.ino)
+	if until := lease.Until(); until != 0 && !lasts(until) {
+		_ = clock.Sleep(fs.ctx, watchEvery/10) // the owner's own lease is running out
+	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	tenure := lease.Standing()
+	if tenure == nil || n.writeLease != nil {
+		return err
+	}
+	if !n.clear && tenure != n.readLease { // the pages of an earlier term
+		fs.dropPages(n)
+	}
+	n.readLease = lease.Standing()
+	n.admit()
+	return nil
+}
+
+// revokePages gives up the lease on a file's bytes.
+func (fs *fileSystem) revokePages(n *node) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.readLease != nil && RuleDropPages.Kept() {
+		n.barred++
+		fs.dropPages(n)
+		n.readLease = nil
+		n.barred--
+		n.admit()
 	}
 }
 
-// checkPages bounds how long a mapping shows old bytes of a file that has no lease, and asks for one.
-func (fs *fileSystem) checkPages(n *node) {
-	if _, _, err := fs.stat(fs.ctx, n); err != nil && fs.ctx.Err() == nil {
-		fs.purge(n)
+// dropPages returns once the kernel has no pages of the file, and has written back the dirty ones. It needs n.mu, and
+// releases it meanwhile.
+func (fs *fileSystem) dropPages(n *node) {
+	if n.clear {
+		return
 	}
-	fs.leaseBytes(fs.ctx, n, 0)
-	n.mu.Lock()
-	n.checking = false
-	n.mu.Unlock()
+	n.barred++
+	n.dropping++
+	n.awaitFor(fs.ctx, fillGrace, func() bool { return !n.hasFill(admitted) && !n.hasFill(reading) })
+	for _, f := range n.fills {
+		if f.state == admitted || f.state == reading {
+			n.hold(f)
+		}
+	}
+	if n.writeLease != nil {
+		fs.dropStores(n)
+	} else {
+		fs.dropAroundFills(n)
+	}
+	n.clear = true
+	n.dropping--
+	n.barred--
+	n.admit()
+}
+
+// dropAroundFills drops all pages but those that held fills have locked. A pass may run into a fill that the mount has
+// not seen yet, so each newly held fill starts another. It needs n.mu and the fills barred.
+func (fs *fileSystem) dropAroundFills(n *node) {
+	for {
+		var outdated atomic.Bool
+		done, heldBefore, gaps := false, n.heldSoFar, n.gaps()
+		fs.background.Go(func() {
+			for _, gap := range gaps {
+				if outdated.Load() {
+					return
+				}
+				if err := fs.conn.DropPages(n.id, gap.from, gap.to); err != nil && !fusedev.Gone(err) {
+					fs.log.Error("the kernel did not drop a file's pages", "inode", n.ino, "error", err)
+				}
+			}
+			n.mu.Lock()
+			defer n.mu.Unlock()
+			done = true
+			n.wake()
+		})
+		for !done && n.heldSoFar == heldBefore {
+			if n.await(fs.ctx) != nil {
+				return
+			}
+		}
+		if done {
+			return
+		}
+		outdated.Store(true)
+	}
+}
+
+// span is the bytes from one offset up to another.
+type span struct{ from, to uint64 }
+
+// gaps returns the parts of the file that no held fill has locked. It needs n.mu.
+func (n *node) gaps() (gaps []span) {
+	slices.SortFunc(n.fills, func(a, b *fill) int { return cmp.Compare(a.from, b.from) })
+	var at uint64
+	for _, f := range n.fills {
+		if f.state != held || f.from == f.to {
+			continue
+		}
+		if f.from > at {
+			gaps = append(gaps, span{at, f.from})
+		}
+		at = max(at, (f.to+pageSize-1)&^(pageSize-1))
+	}
+	return append(gaps, span{at, max(at, fsop.MaxFileSize) + pageSize})
 }

@@ -4,18 +4,13 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"os/exec"
 	"runtime"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/shoal-fs/shoal/internal/mount/thread"
 )
 
 func (f folder) mkdirs(names ...string) {
@@ -173,51 +168,3 @@ func TestAFolderCanSwapPlacesWithItsParent(t *testing.T) {
 	must(t, unix.Fstatat(int(inner.Fd()), "outer", new(unix.Stat_t), 0))
 }
 
-// The holder never makes a request, so only its descriptor can give it away.
-func TestAPassedDescriptorIsFound(t *testing.T) {
-	a, _ := twoMounts(t)
-	a.write("file", "")
-	file, stat := a.open("file", os.O_RDONLY), a.stat("file")
-	holder := exec.Command("sleep", "60")
-	holder.ExtraFiles = []*os.File{file}
-	must(t, holder.Start())
-	defer func() { _, _ = holder.Process.Kill(), holder.Wait() }()
-	wantEqual(t, "whether the holder is found", slices.Contains(thread.Holding(stat.Dev, stat.Ino), thread.ID(holder.Process.Pid)), true)
-	wantEqual(t, "the holders on another device", len(thread.Holding(stat.Dev+1<<40, stat.Ino)), 0)
-}
-
-// isCached reports whether the kernel has the first page of a file.
-func isCached(t *testing.T, file *os.File) bool {
-	view, err := unix.Mmap(int(file.Fd()), 0, 1, unix.PROT_READ, unix.MAP_PRIVATE)
-	must(t, err)
-	defer func() { must(t, unix.Munmap(view)) }()
-	var resident byte
-	_, _, errno := unix.Syscall(unix.SYS_MINCORE, uintptr(unsafe.Pointer(&view[0])), 1, uintptr(unsafe.Pointer(&resident)))
-	wantEqual(t, "the error of mincore", errno, 0)
-	return resident&1 != 0
-}
-
-func TestOnlyAChangeOfBytesDropsPages(t *testing.T) {
-	a, b := twoMounts(t)
-	a.mkdirs("work", "pub", "old")
-	old := string(versionBytes(1, 128<<10))
-	a.write("pub/hero", old)
-	writer := a.open("pub/hero", os.O_WRONLY)
-	coolDown()
-	held := b.open("pub/hero", os.O_RDONLY)
-	wantEqual(t, "the bytes", readAt(t, held, 0, len(old)), old)
-	a.write("work/hero", "new")
-	for i, change := range []func() error{
-		func() error { return os.Chmod(a.path("pub/hero"), 0o600) },
-		func() error { return os.Link(a.path("pub/hero"), a.path("old/hero")) },
-		func() error { return os.Rename(a.path("work/hero"), a.path("pub/hero")) },
-		func() error { return os.Remove(a.path("old/hero")) },
-	} {
-		must(t, change())
-		wantEqual(t, "the last bytes", readAt(t, held, int64(len(old))-8, 8), old[:8])
-		wantEqual(t, fmt.Sprint("whether pages outlived change ", i), isCached(t, held), true)
-	}
-	writeAt(t, writer, 0, "changed")
-	wantEqual(t, "whether pages outlived a write", isCached(t, held), false)
-	wantEqual(t, "the new bytes", readAt(t, held, 0, 7), "changed")
-}

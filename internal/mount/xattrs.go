@@ -24,7 +24,7 @@ func cutXattrName(data []byte) (name string, rest []byte, err error) {
 }
 
 func (fs *fileSystem) changeXattr(r *request, op fsop.SetXattr) error {
-	return acknowledge(r, asCaller(r, false, func(user fsop.User) error { return fs.client.SetXattr(r.Context(), user, op) }))
+	return acknowledge(r, fs.client.SetXattr(r.Context(), userOf(r), op))
 }
 
 func (fs *fileSystem) setxattr(r *request, n *node) error {
@@ -60,11 +60,6 @@ func (fs *fileSystem) getxattr(r *request, n *node) error {
 	xattrs, err := fs.client.Xattrs(r.Context(), n.ino)
 	if err != nil {
 		return err
-	}
-	if name == "security.capability" {
-		if err := fs.beginResize(r, n); err != nil {
-			return err
-		}
 	}
 	for _, xattr := range xattrs {
 		if xattr.Name == name {

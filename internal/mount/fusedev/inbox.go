@@ -46,6 +46,7 @@ type inboxLayout struct {
 type inboxHeader struct {
 	_                      shm.Version
 	flags                  atomic.Uint64 // that INIT agreed
+	minor                  atomic.Uint64 // of the kernel's protocol
 	device                 atomic.Uint64
 	lastDeadline           atomic.Int64 // a clock.Instant: the kernel takes no reply with a timeout after it
 	usedCells, usedBuffers atomic.Int64 // no later one has ever held a request

@@ -160,10 +160,6 @@ func (c *Conn) dispatch(r *Request) {
 		} else {
 			r.Fail(unix.ENOTCONN)
 		}
-		if r.answered != nil {
-			r.answered.Store(true)
-			r.answered = nil
-		}
 		r.mu.Lock()
 		r.serving.unique = 0
 		r.mu.Unlock()

@@ -22,12 +22,11 @@ func (c *Conn) DropAttr(node NodeID) error {
 	return c.notify(fuse.NOTIFY_INVAL_INODE, Bytes(&fuse.NotifyInvalInodeOut{Ino: uint64(node), Off: -1}), nil)
 }
 
-// DropPages is DropAttr that also empties the inode's page cache. It waits for reads and write-backs of those pages.
-func (c *Conn) DropPages(node NodeID) error { return c.DropPagesFrom(node, 0) }
-
-// DropPagesFrom is DropPages that spares the pages before the one with the offset.
-func (c *Conn) DropPagesFrom(node NodeID, offset uint64) error {
-	return c.notify(fuse.NOTIFY_INVAL_INODE, Bytes(&fuse.NotifyInvalInodeOut{Ino: uint64(node), Off: int64(offset)}), nil)
+// DropPages is DropAttr that also drops the pages from one offset up to another. It waits for the locked ones, and writes
+// the dirty ones back.
+func (c *Conn) DropPages(node NodeID, from, to uint64) error {
+	message := fuse.NotifyInvalInodeOut{Ino: uint64(node), Off: int64(from), Length: int64(to - from)}
+	return c.notify(fuse.NOTIFY_INVAL_INODE, Bytes(&message), nil)
 }
 
 // DropName removes a name from the kernel's cache. It waits for the directory's lock, which a change to the directory
@@ -37,8 +36,18 @@ func (c *Conn) DropName(dir NodeID, name string) error {
 	return c.notify(fuse.NOTIFY_INVAL_ENTRY, Bytes(&message), append([]byte(name), 0))
 }
 
-// Store puts bytes in a file's page cache, and raises the kernel's size of the file to cover them.
-func (c *Conn) Store(node NodeID, offset uint64, data []byte) error {
-	message := fuse.NotifyStoreOut{Nodeid: uint64(node), Offset: offset, Size: uint32(len(data))}
-	return c.notify(fuse.NOTIFY_STORE_CACHE, Bytes(&message), data)
+// RaiseSize makes the kernel's size of a file no smaller than a positive one. It then waits for the lock of the last page.
+// It stores that page's last byte from an address that cannot be read, and the kernel raises the size before it tries.
+func (c *Conn) RaiseSize(node NodeID, size uint64) error {
+	message := struct {
+		fuse.OutHeader
+		fuse.NotifyStoreOut
+	}{fuse.OutHeader{Status: -fuse.NOTIFY_STORE_CACHE}, fuse.NotifyStoreOut{Nodeid: uint64(node), Offset: size - 1, Size: 1}}
+	message.Length = uint32(unsafe.Sizeof(message)) + 1
+	parts := [...]unix.Iovec{{Base: &Bytes(&message)[0], Len: uint64(unsafe.Sizeof(message))}, {Len: 1}}
+	_, _, errno := unix.Syscall(unix.SYS_WRITEV, uintptr(c.fd), uintptr(unsafe.Pointer(&parts)), uintptr(len(parts)))
+	if errno != unix.EFAULT {
+		return errno
+	}
+	return nil
 }

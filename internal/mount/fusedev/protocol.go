@@ -31,6 +31,7 @@ const (
 	Write       Opcode = 16
 	Statfs      Opcode = 17
 	Release     Opcode = 18
+	Fsync       Opcode = 20
 	Setxattr    Opcode = 21
 	Getxattr    Opcode = 22
 	Listxattr   Opcode = 23
@@ -55,7 +56,7 @@ const (
 // changes reports whether a request that is given up may still take effect.
 func (op Opcode) changes() bool {
 	switch op {
-	case Lookup, Getattr, Readlink, Read, Getxattr, Listxattr, Readdir, Getlk, Lseek:
+	case Lookup, Getattr, Readlink, Read, Getxattr, Listxattr, Readdir, Getlk, Lseek, Fsync:
 		return false
 	default:
 		return true
@@ -72,14 +73,17 @@ const (
 	// MaxIO is the most data in one request or reply.
 	MaxIO = 1 << 20
 
-	oldestMinor   = 33 // Linux 5.11: the first with HANDLE_KILLPRIV_V2
-	newestMinor   = 39
-	maxBackground = 256
+	oldestMinor = 33 // Linux 5.11: the first with HANDLE_KILLPRIV_V2
+	newestMinor = 39
+	// Held fills count against this, and must leave room for the write-backs that they wait for.
+	maxBackground = 8192
+	// From Linux 6.16 on, a page stays in the cache until its write-back is answered.
+	plainWriteBackMinor = 44
 
-	// AUTO_INVAL_DATA makes every cached read check the attribute timeout. Write-back, READDIRPLUS and explicit
-	// invalidation stay off, since each lets the kernel answer from a cache that no timeout bounds.
-	capabilities = fuse.CAP_ASYNC_READ | fuse.CAP_POSIX_LOCKS | fuse.CAP_FLOCK_LOCKS | fuse.CAP_ATOMIC_O_TRUNC |
-		fuse.CAP_BIG_WRITES | fuse.CAP_AUTO_INVAL_DATA | fuse.CAP_ASYNC_DIO | fuse.CAP_PARALLEL_DIROPS |
+	// Pages are dropped by the mount alone. Write-back and READDIRPLUS stay off, since each lets the kernel answer from a
+	// cache that no lease bounds. So does ATOMIC_O_TRUNC, with which it would set a size under no lock.
+	capabilities = fuse.CAP_ASYNC_READ | fuse.CAP_POSIX_LOCKS | fuse.CAP_FLOCK_LOCKS |
+		fuse.CAP_BIG_WRITES | fuse.CAP_EXPLICIT_INVAL_DATA | fuse.CAP_ASYNC_DIO | fuse.CAP_PARALLEL_DIROPS |
 		fuse.CAP_MAX_PAGES | fuse.CAP_CACHE_SYMLINKS | fuse.CAP_HANDLE_KILLPRIV_V2 | fuse.CAP_INIT_EXT |
 		fuse.CAP_DIRECT_IO_ALLOW_MMAP
 )
@@ -102,6 +106,7 @@ func (c *Conn) handshake() error {
 	}
 	flags := in.Flags64() & capabilities
 	c.inbox.shared.flags.Store(flags)
+	c.inbox.shared.minor.Store(uint64(in.Minor))
 	r.Reply(Bytes(&fuse.InitOut{
 		Major: 7, Minor: min(in.Minor, newestMinor), Flags: uint32(flags), Flags2: uint32(flags >> 32),
 		MaxReadAhead: in.MaxReadAhead, MaxBackground: maxBackground, CongestionThreshold: maxBackground * 3 / 4,
@@ -114,3 +119,9 @@ func (c *Conn) handshake() error {
 func (c *Conn) MapsDirect() bool {
 	return c.inbox.shared.flags.Load()&fuse.CAP_DIRECT_IO_ALLOW_MMAP != 0
 }
+
+// DropsAwaitWriteBacks reports whether DropPages also waits for write-backs that were under way before it.
+func (c *Conn) DropsAwaitWriteBacks() bool { return c.inbox.shared.minor.Load() >= plainWriteBackMinor }
+
+// Dir returns where the file system was mounted.
+func (c *Conn) Dir() string { return c.dir }

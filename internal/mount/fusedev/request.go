@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"sync"
-	"sync/atomic"
 	"syscall"
 	"unsafe"
 
@@ -27,8 +26,6 @@ type Request struct {
 	space    *[MaxIO]byte
 	out      fuse.OutHeader
 	replayed bool
-	// answered is nil unless the handler has asked for it.
-	answered *atomic.Bool
 
 	mu      sync.Mutex // guards what follows, which only the request's own goroutine assigns
 	serving struct {
@@ -94,14 +91,6 @@ func (r *Request) Thread() thread.ID { return thread.ID(r.Pid) }
 
 // Context ends when the caller gives up, or the mount stops.
 func (r *Request) Context() context.Context { return r.ctx }
-
-// Answered returns a flag that is set once the handler has returned. Unlike the request, it may be kept.
-func (r *Request) Answered() *atomic.Bool {
-	if r.answered == nil {
-		r.answered = new(atomic.Bool)
-	}
-	return r.answered
-}
 
 // Parse returns the request as T, which starts with the header, and the bytes that follow it.
 func Parse[T any](r *Request) (*T, []byte) {

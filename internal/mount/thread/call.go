@@ -90,43 +90,6 @@ func (c Call) RepeatsIfStale() bool {
 	return c.OnlyWalks() && !slices.Contains(createCalls, c.number) || c.Stats()
 }
 
-// Allocates reports whether the call is fallocate.
-func (c Call) Allocates() bool { return c.number == unix.SYS_FALLOCATE }
-
-// Resizes reports whether the call is truncate or fallocate.
-func (c Call) Resizes() bool {
-	return c.number == unix.SYS_TRUNCATE || c.number == unix.SYS_FTRUNCATE || c.Allocates()
-}
-
-// Read is a call that depends on a file's bytes or size.
-type Read struct {
-	FD             uint64
-	Offset, Length uint64 // Length is math.MaxInt64 if it is not known
-}
-
-// ReadOf describes the call if it reads, or seeks in, the file with the device and inode numbers.
-func (c Call) ReadOf(device, ino uint64) (read Read, ok bool) {
-	read = Read{FD: c.args[0], Offset: math.MaxUint64, Length: math.MaxInt64}
-	switch c.number {
-	case unix.SYS_READ:
-		read.Length = c.args[2]
-	case unix.SYS_PREAD64:
-		read.Offset, read.Length = c.args[3], c.args[2]
-	case unix.SYS_READV:
-	case unix.SYS_PREADV, unix.SYS_PREADV2:
-		read.Offset = c.args[3]
-	case unix.SYS_LSEEK:
-		read.Length = 0
-	default:
-		return read, false
-	}
-	info, ok := c.thread.fileInfo(read.FD, device, ino)
-	if read.Offset == math.MaxUint64 {
-		read.Offset = number(field(info, "pos"), 10)
-	}
-	return read, ok
-}
-
 // DeviceOf returns the device of a file without asking its file system.
 func DeviceOf(path string) (uint64, error) {
 	var stat unix.Statx_t

@@ -1,0 +1,101 @@
+package mount
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/shoal-fs/shoal/internal/clock"
+	"github.com/shoal-fs/shoal/internal/fsclient"
+	"github.com/shoal-fs/shoal/internal/fsop"
+	"github.com/shoal-fs/shoal/internal/rule"
+)
+
+// RuleDropAtLapse is what keeps the mappings of a mount that is cut off from showing old bytes.
+var RuleDropAtLapse = rule.Declare("pages are dropped before their lease runs out")
+
+const (
+	watchEvery = 200 * time.Millisecond
+	// lapseMargin is how long a lease must still run to be relied on. It leaves a watch and a drop time enough.
+	lapseMargin = 700 * time.Millisecond
+	// raiseAfter is how long callers get to use the size that they were last told, before it is raised out of reach.
+	raiseAfter = 250 * time.Millisecond
+	// settledWatches is how many watches a file stays open for before its size gets a lease of its own.
+	settledWatches = 5
+)
+
+// watched is the state of a file that is open for reading. Only such a file's pages and size can be used.
+type watched struct {
+	appenders int // handles with O_APPEND
+	watches   int // since it was opened
+	lapsed    bool
+	renewing  bool
+}
+
+func lasts(until clock.Instant) bool { return until > leaseClock.Now().Add(lapseMargin) }
+
+// watch keeps the leases of open files running, and acts on those that are about to run out all the same.
+func (fs *fileSystem) watch() {
+	for clock.Sleep(fs.ctx, watchEvery) == nil {
+		fs.mu.RLock()
+		open := slices.Collect(maps.Keys(fs.watched))
+		fs.mu.RUnlock()
+		tenures := map[*fsclient.Tenure]struct{}{}
+		for _, n := range open {
+			n.mu.Lock()
+			if n.readers > 0 {
+				tenures[n.sizeLease] = struct{}{}
+				fs.watchFile(n)
+			}
+			n.mu.Unlock()
+		}
+		delete(tenures, nil)
+		for tenure := range tenures {
+			tenure.Keep()
+		}
+	}
+}
+
+// watchFile needs n.mu.
+func (fs *fileSystem) watchFile(n *node) {
+	covered := lasts(n.sizeLease.Until())
+	if (!covered || !n.clear && !n.mayFill() && n.dropping == 0) && !n.lapsed && RuleDropAtLapse.Kept() {
+		n.lapsed = true
+		fs.background.Go(func() { fs.lapse(n) })
+	}
+	if n.mayLandOldSize() {
+		fs.background.Go(func() { fs.awaitLanding(n) })
+	}
+	// A rename or a chmod then need not wait for this mount to ask for one.
+	if n.watches++; (!covered || n.watches >= settledWatches && n.sizeKey.Kind != fsop.KindSize) && !n.renewing {
+		n.renewing = true
+		fs.background.Go(func() {
+			if fs.leaseSize(fs.ctx, n) != nil {
+				_ = clock.Sleep(fs.ctx, clock.LeaseTerm) // the file is gone
+			}
+			n.mu.Lock()
+			defer n.mu.Unlock()
+			n.renewing = false
+		})
+	}
+}
+
+// lapse leaves the kernel nothing of a file that it could use without asking. The file may grow meanwhile, so the size
+// is raised out of reach: a fault past the old end then waits, where it would get SIGBUS.
+func (fs *fileSystem) lapse(n *node) {
+	covered := func() bool { return lasts(n.sizeLease.Until()) || n.readers == 0 }
+	raiseAt := leaseClock.Now().Add(raiseAfter)
+	fs.dropAttr(n)
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	fs.dropPages(n)
+	// The kernel takes the offset of an append from its size.
+	if !n.awaitFor(fs.ctx, raiseAt.Sub(leaseClock.Now()), covered) && n.appenders == 0 {
+		n.tooLarge = true
+		_ = fs.conn.RaiseSize(n.id, fsop.MaxFileSize+pageSize) // no fill reaches that page, so this does not block
+	}
+	for !covered() && n.await(fs.ctx) == nil {
+		continue
+	}
+	n.lapsed = false
+}

@@ -1,0 +1,131 @@
+package mount
+
+import (
+	"math"
+	"os"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"github.com/shoal-fs/shoal/internal/fsop"
+	"github.com/shoal-fs/shoal/internal/mount/fusedev"
+)
+
+// Some things that the mount needs of the kernel have no notification, so it makes calls on its own files. It finds them
+// by node id in a folder that only it can see. It keeps no descriptor, which would stand in the way of umount.
+
+const (
+	ownFolder fusedev.NodeID = math.MaxUint64 - 1
+	ownHandle                = math.MaxUint64
+)
+
+// ownName is too long to be anybody's file.
+var ownName = strings.Repeat("-", fsop.MaxName+1)
+
+var processID = os.Getpid()
+
+// isOwn reports whether a request comes from a thread of this process.
+func isOwn(r *request) bool { return r.Pid != 0 && unix.Tgkill(processID, int(r.Pid), 0) == nil }
+
+func (fs *fileSystem) ownPath(n *node) string {
+	return fs.conn.Dir() + "/" + ownName + "/" + strconv.FormatUint(uint64(n.id), 10)
+}
+
+func (fs *fileSystem) openOwn(n *node, flags int) (int, error) {
+	fs.ownCalls.Add(1)
+	defer fs.ownCalls.Add(-1)
+	return unix.Open(fs.ownPath(n), flags|unix.O_CLOEXEC|unix.O_NOFOLLOW, 0)
+}
+
+// kernelSize returns the size that the kernel has of a file.
+func (fs *fileSystem) kernelSize(n *node) (uint64, error) {
+	own, err := fs.openOwn(n, unix.O_PATH)
+	if err != nil {
+		return 0, err
+	}
+	defer func() { _ = unix.Close(own) }()
+	return fs.sizeOf(own, unix.AT_STATX_DONT_SYNC)
+}
+
+func (fs *fileSystem) sizeOf(own, sync int) (uint64, error) {
+	fs.ownCalls.Add(1)
+	defer fs.ownCalls.Add(-1)
+	var stat unix.Statx_t
+	err := unix.Statx(own, "", unix.AT_EMPTY_PATH|sync, unix.STATX_SIZE, &stat)
+	return stat.Size, err
+}
+
+// awaitInodeLock makes a call that takes the inode's lock in the kernel, and is then refused.
+func (fs *fileSystem) awaitInodeLock(n *node) {
+	fs.ownCalls.Add(1)
+	defer fs.ownCalls.Add(-1)
+	_ = unix.Lremovexattr(fs.ownPath(n), "system.shoal")
+}
+
+// answerOwn answers the requests of those calls, none of which may wait for the cluster or for a size. It reports
+// whether the request was one.
+func (fs *fileSystem) answerOwn(r *request) bool {
+	switch op := r.Op(); {
+	case op == fusedev.Read && handleID(r) == ownHandle:
+		r.Fail(unix.EIO)
+	case (op == fusedev.Release || op == fusedev.Flush) && handleID(r) == ownHandle:
+		r.Reply(nil)
+	case fs.ownCalls.Load() > 0 && (op == fusedev.Lookup || op == fusedev.Getattr || op == fusedev.Open) && isOwn(r):
+		fs.answerOwnCall(r)
+	case r.Node() == ownFolder:
+		r.Fail(unix.ENOENT)
+	default:
+		return false
+	}
+	return true
+}
+
+func (fs *fileSystem) answerOwnCall(r *request) {
+	const forever = 365 * 24 * time.Hour // so that no later call needs the root's lock
+	folder := fuse.Attr{Ino: uint64(ownFolder), Mode: unix.S_IFDIR | 0o111, Nlink: 2}
+	switch op := r.Op(); {
+	case op == fusedev.Open:
+		r.Reply(fusedev.Bytes(&fuse.OpenOut{Fh: ownHandle, OpenFlags: fuse.FOPEN_DIRECT_IO | fuse.FOPEN_KEEP_CACHE | fuse.FOPEN_NOFLUSH}))
+	case op == fusedev.Lookup && r.Node() == fusedev.RootID:
+		out := fuse.EntryOut{NodeId: uint64(ownFolder), Attr: folder}
+		out.SetEntryTimeout(forever)
+		out.SetAttrTimeout(forever)
+		r.Reply(fusedev.Bytes(&out))
+	case op == fusedev.Lookup:
+		_, rest := fusedev.Parse[fuse.InHeader](r)
+		name, _ := fusedev.CutName(rest)
+		id, _ := strconv.ParseUint(name, 10, 64)
+		n := fs.referenceAgain(fusedev.NodeID(id))
+		if n == nil {
+			r.Fail(unix.ENOENT)
+			return
+		}
+		_ = fs.conn.DropAttr(n.id) // a reply that set the size could block
+		r.Reply(fusedev.Bytes(new(entryOut(n, new(n.lastAttr())))))
+	case r.Node() == ownFolder:
+		r.Reply(fusedev.Bytes(&fuse.AttrOut{Attr: folder}))
+	default:
+		fs.answerOwnGetattr(r, fs.node(r.Node()))
+	}
+}
+
+// answerOwnGetattr sets no size but the one that was asked for.
+func (fs *fileSystem) answerOwnGetattr(r *request, n *node) {
+	if n == nil {
+		r.Fail(unix.ESTALE)
+		return
+	}
+	n.mu.Lock()
+	attr, sets := n.inode.Attr, n.settling && n.asked == n.size || !n.tooSmall && !n.tooLarge
+	attr.Size = n.size
+	n.mu.Unlock()
+	if n.isDir {
+		attr.Mode |= unix.S_IFDIR // the root may not have been seen yet
+	} else if !sets {
+		_ = fs.conn.DropAttr(n.id)
+	}
+	r.Reply(fusedev.Bytes(&fuse.AttrOut{Attr: kernelAttr(&attr)}))
+}

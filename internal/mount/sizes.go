@@ -1,0 +1,267 @@
+package mount
+
+import (
+	"context"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/shoal-fs/shoal/internal/clock"
+	"github.com/shoal-fs/shoal/internal/fsclient"
+	"github.com/shoal-fs/shoal/internal/fsop"
+	"github.com/shoal-fs/shoal/internal/ident"
+	"github.com/shoal-fs/shoal/internal/mount/fusedev"
+	"github.com/shoal-fs/shoal/internal/rule"
+)
+
+// RuleRaiseSize is what lets a mapping on one mount reach what another has appended.
+var RuleRaiseSize = rule.Declare("the kernel's size of an open file grows before a change is acknowledged")
+
+const (
+	// settleLimit bounds the tries to set a size, which the kernel ignores while it is itself truncating.
+	settleLimit = 500 * time.Millisecond
+	// pollEvery is how often the kernel's size is looked at while the call that sets it is blocked.
+	pollEvery = 200 * time.Microsecond
+)
+
+// sizeCache is the size that the kernel has of a file. Mappings, sendfile and AIO end there without asking.
+//
+// While the file is open for reading, the mount holds a lease on its size, and raises the kernel's before a change is
+// acknowledged. A size that is too large harms nothing until a fill reaches the end or a caller asks, so it is lowered then.
+type sizeCache struct {
+	readers   int              // handles that are open for reading
+	sizeLease *fsclient.Tenure // under sizeKey, or nil
+	sizeKey   fsop.Key         // the file's AttrKey, which came with a look-up, or else its SizeKey
+
+	size        uint64    // the newest that is known
+	sizeVersion ident.Pos // its DataVersion
+	// The kernel's size may be below or above it.
+	tooSmall, tooLarge bool
+	settling           bool
+	asked              uint64 // the size that the mount's own GETATTR is to set
+	landings
+}
+
+// noteSize needs n.mu.
+func (n *node) noteSize(attr *fsop.Attr) {
+	if attr.Type() != unix.S_IFREG {
+		n.size = attr.Size
+	} else if attr.DataVersion > n.sizeVersion {
+		n.tooSmall, n.tooLarge = n.tooSmall || attr.Size > n.size, n.tooLarge || attr.Size < n.size
+		n.size, n.sizeVersion = attr.Size, attr.DataVersion
+	}
+}
+
+// coverSize returns once the size is under a lease, and the kernel's is no smaller.
+func (fs *fileSystem) coverSize(ctx context.Context, n *node) error {
+	n.mu.Lock()
+	if !lasts(n.sizeLease.Until()) {
+		attr, lease := fs.client.CachedAttr(n.ino)
+		n.takeSizeLease(&attr, lease)
+	}
+	covered := lasts(n.sizeLease.Until())
+	n.mu.Unlock()
+	if !covered {
+		return fs.leaseSize(ctx, n)
+	}
+	fs.growKernel(n)
+	return nil
+}
+
+// takeSizeLease needs n.mu.
+func (n *node) takeSizeLease(attr *fsop.Attr, lease fsclient.Lease) bool {
+	tenure := lease.Standing()
+	if tenure == nil || !lasts(tenure.Until()) {
+		return false
+	}
+	n.noteAttr(attr)
+	n.sizeLease, n.sizeKey = tenure, lease.Key
+	n.admit()
+	return true
+}
+
+// leaseSize is coverSize that asks the owner.
+func (fs *fileSystem) leaseSize(ctx context.Context, n *node) error {
+	for pause := time.Duration(0); ; pause = min(2*pause+time.Millisecond, watchEvery) {
+		if clock.Sleep(ctx, pause) != nil {
+			return unix.EINTR
+		}
+		attr, lease, err := fs.client.LeaseSize(ctx, n.ino)
+		if err != nil {
+			return err
+		}
+		n.mu.Lock()
+		taken := n.takeSizeLease(&attr, lease)
+		n.mu.Unlock()
+		if taken {
+			fs.growKernel(n)
+			return nil
+		}
+	}
+}
+
+// revokeSize gives up a lease on the size, for another if the file is open. Without one, it treats the file as lapsed.
+func (fs *fileSystem) revokeSize(n *node, key fsop.Key) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if key.Kind == fsop.KindAttr && n.sizeKey != key {
+		return
+	}
+	if n.readers > 0 && RuleRaiseSize.Kept() {
+		n.mu.Unlock()
+		ctx, cancel := context.WithTimeout(fs.ctx, clock.LeaseTerm)
+		defer cancel()
+		err := fs.leaseSize(ctx, n)
+		if err == nil && key.Kind == fsop.KindSize {
+			fs.awaitLanding(n)
+			fs.growKernel(n)
+		}
+		if n.mu.Lock(); err == nil {
+			return
+		}
+	}
+	n.sizeLease, n.sizeKey = nil, fsop.Key{}
+}
+
+// growKernel raises the kernel's size to the newest that is known.
+func (fs *fileSystem) growKernel(n *node) {
+	n.mu.Lock()
+	size, version, tooSmall := n.size, n.sizeVersion, n.tooSmall
+	n.mu.Unlock()
+	if !tooSmall {
+		return
+	}
+	_ = fs.conn.DropAttr(n.id) // voids older replies that are on their way
+	if size > 0 {
+		fs.whileBlocked(n, func() {
+			if err := fs.conn.RaiseSize(n.id, size); err != nil && !fusedev.Gone(err) {
+				fs.log.Error("the kernel did not raise a file's size", "inode", n.ino, "error", err)
+			}
+			n.mu.Lock()
+			defer n.mu.Unlock()
+			n.tooLarge = n.tooLarge || n.size < size
+		}, func(kernel uint64) bool { return kernel >= size })
+	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.tooSmall = n.tooSmall && n.sizeVersion != version && n.size != size
+}
+
+// whileBlocked makes a call that sets the kernel's size, and may then block on a held fill's page. It returns once the
+// call has, or the size shows.
+func (fs *fileSystem) whileBlocked(n *node, call func(), shows func(kernel uint64) bool) (returned <-chan struct{}) {
+	done := make(chan struct{})
+	fs.background.Go(func() {
+		defer close(done)
+		call()
+	})
+	for waited := time.Duration(0); waited < settleLimit; waited += pollEvery + waited/4 {
+		select {
+		case <-done:
+			return done
+		case <-time.After(pollEvery + waited/4):
+		}
+		if size, err := fs.kernelSize(n); err == nil && shows(size) {
+			break
+		}
+	}
+	return done
+}
+
+// endAt makes the kernel's size right for a fill that found only so many bytes at an offset.
+func (fs *fileSystem) endAt(ctx context.Context, n *node, offset, found uint64) error {
+	n.mu.Lock()
+	known := n.size == offset+found || found == 0 && n.size < offset
+	n.mu.Unlock()
+	if !known {
+		if err := fs.leaseSize(ctx, n); err != nil {
+			return err
+		}
+	}
+	return fs.settleSize(ctx, n)
+}
+
+// settleSize returns once the kernel has the newest size that is known, with the other attributes.
+func (fs *fileSystem) settleSize(ctx context.Context, n *node) error {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if !n.tooSmall && !n.tooLarge {
+		return nil
+	}
+	if !n.settling {
+		n.settling = true
+		fs.background.Go(func() {
+			fs.setSize(n)
+			n.mu.Lock()
+			defer n.mu.Unlock()
+			n.settling = false
+			n.wake()
+		})
+	}
+	for n.settling && (n.tooSmall || n.tooLarge) {
+		if err := n.await(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// setSize lowers the size of an open file only under a lease on its pages. The kernel goes on to clear what lies past
+// the new end, and waits for held fills to do so. If the file had grown again by then, it would clear their bytes.
+func (fs *fileSystem) setSize(n *node) {
+	n.mu.Lock()
+	mayLower := n.tooLarge && n.readers > 0
+	n.mu.Unlock()
+	if !mayLower {
+		fs.dictateSize(n)
+		return
+	}
+	_ = fs.underLease(fs.ctx, n, &fill{}, func() error { // whoever waits for the size meets the same error
+		err := fs.leaseSize(fs.ctx, n)
+		if err == nil {
+			fs.dictateSize(n)
+		}
+		return err
+	}, func() {})
+}
+
+// dictateSize has the kernel ask for the attributes, since no notification lowers a size.
+func (fs *fileSystem) dictateSize(n *node) {
+	fs.growKernel(n)
+	own, err := fs.openOwn(n, unix.O_PATH)
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if err != nil {
+		// Only the replies to callers can set it then, so they must not be voided again.
+		fs.log.Debug("the mount cannot reach its own file", "inode", n.ino, "error", err)
+		n.tooLarge = false
+		return
+	}
+	defer func() { _ = unix.Close(own) }()
+	// While a change is under way, the kernel may refuse. The reply to that change sets the size instead.
+	for try, end := 0, leaseClock.Now().Add(settleLimit); leaseClock.Now() < end; try++ {
+		size, replies := n.size, n.replies
+		n.asked = size
+		n.mu.Unlock()
+		returned := fs.whileBlocked(n, func() { _, _ = fs.sizeOf(own, unix.AT_STATX_FORCE_SYNC) }, func(kernel uint64) bool { return kernel == size })
+		kernel, err := fs.sizeOf(own, unix.AT_STATX_DONT_SYNC)
+		n.mu.Lock()
+		shows := err == nil && kernel == size
+		if shows && n.size == size && n.replies == replies {
+			n.tooSmall, n.tooLarge = false, false
+			n.wake()
+		}
+		n.mu.Unlock()
+		select {
+		case <-returned:
+		case <-time.After(fillGrace):
+		}
+		if !shows {
+			time.Sleep(time.Duration(try) * pollEvery)
+			fs.growKernel(n)
+		}
+		if n.mu.Lock(); shows || !n.hasFill(reading) && try > 2 {
+			return
+		}
+	}
+}

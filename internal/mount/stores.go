@@ -1,0 +1,263 @@
+package mount
+
+import (
+	"bytes"
+	"context"
+	"maps"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/shoal-fs/shoal/internal/clock"
+	"github.com/shoal-fs/shoal/internal/fsclient"
+	"github.com/shoal-fs/shoal/internal/fsop"
+	"github.com/shoal-fs/shoal/internal/rule"
+)
+
+// RuleDropBeforeWrite keeps the write-back of a page from undoing a write of the same mount.
+var RuleDropBeforeWrite = rule.Declare("a write drops the pages of its own mount's write lease")
+
+const (
+	// A write lease is kept for as long as it took to get, within these bounds, so that mounts that contend for a file
+	// spend half their time at work.
+	leastHold = 500 * time.Microsecond
+	mostHold  = 50 * time.Millisecond
+
+	// probeSize is the most that the kernel reads ahead for one fadvise, by default.
+	probeSize = 128 << 10
+)
+
+// stores is what shared mappings may have changed of a file. A store to a page sends no request, and a fill does not say
+// what it is for. So while any descriptor could map the file for writing, fills need the write lease.
+type stores struct {
+	storers    int                  // open handles that could
+	storer     fsop.User            // who opened the last
+	writeLease *fsclient.WriteLease // nil unless all pages were filled under it
+	ended      *fsclient.WriteLease // the last that was given up
+	askedAt    clock.Instant
+	keepUntil  clock.Instant
+	filled     map[uint64]struct{} // in units of probeSize, since the last drop
+
+	writeBacks []*writeBack // that are not durable yet, oldest first
+	kept       atomic.Int32 // those of them that the kernel takes for done
+	lost       uint64       // write-backs that were refused
+}
+
+// writeBack is dirty pages on their way to the owner.
+type writeBack struct {
+	span
+	done, kept bool
+	err        error
+}
+
+// mayStore reports whether a handle can be mapped shared and writable.
+func (fs *fileSystem) mayStore(h *handle) bool {
+	return h.reads() && h.writes() && fs.conn.MapsDirect()
+}
+
+func (fs *fileSystem) leaseWrites(n *node) error {
+	n.mu.Lock()
+	user := n.storer
+	n.askedAt = leaseClock.Now()
+	n.mu.Unlock()
+	file := fs.client.Open(n.ino)
+	defer file.Close()
+	lease, err := file.LeaseWrites(fs.ctx, user)
+	if err != nil {
+		return err
+	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	fs.takeWriteLease(n, lease)
+	if n.storers == 0 {
+		fs.endWriteLease(n, lease)
+	}
+	return nil
+}
+
+// takeWriteLease starts to fill under a lease, unless that has been done. It needs n.mu.
+func (fs *fileSystem) takeWriteLease(n *node, lease *fsclient.WriteLease) {
+	for n.writeLease != lease && n.ended != lease {
+		if !n.clear {
+			fs.dropPages(n)
+			continue
+		}
+		now := leaseClock.Now()
+		n.writeLease, n.readLease, n.keepUntil = lease, nil, now.Add(min(max(now.Sub(n.askedAt), leastHold), mostHold))
+		n.admit()
+	}
+}
+
+// endWriteLease writes back all that was stored under a lease, and gives it up. It needs n.mu.
+func (fs *fileSystem) endWriteLease(n *node, lease *fsclient.WriteLease) {
+	if n.writeLease != lease {
+		return
+	}
+	n.barred++
+	fs.dropPages(n)
+	for len(n.writeBacks) > 0 && n.await(fs.ctx) == nil {
+		continue
+	}
+	if n.writeLease == lease && fs.ctx.Err() == nil {
+		n.writeLease, n.ended = nil, lease
+		unawaited, cancel := context.WithCancel(fs.ctx)
+		cancel()
+		_ = lease.Release(unawaited)
+	}
+	n.barred--
+	n.admit()
+}
+
+// Recall implements fsclient.WriteObserver.
+func (fs *fileSystem) Recall(lease *fsclient.WriteLease) {
+	for _, n := range fs.nodesOf(lease.Ino()) {
+		n.mu.Lock()
+		fs.takeWriteLease(n, lease) // the recall may have overtaken the grant
+		hold := n.keepUntil.Sub(leaseClock.Now())
+		n.mu.Unlock()
+		if lease.Until() != 0 {
+			time.Sleep(hold)
+		}
+		n.mu.Lock()
+		fs.endWriteLease(n, lease)
+		n.mu.Unlock()
+	}
+	// A mount that is stopping may have left dirty pages to its successor, so the lease must outlast the client.
+	for fs.ctx.Err() != nil && lease.Until() != 0 {
+		time.Sleep(time.Millisecond)
+	}
+}
+
+// Renewed implements fsclient.WriteObserver.
+func (fs *fileSystem) Renewed(lease *fsclient.WriteLease) {
+	for _, n := range fs.nodesOf(lease.Ino()) {
+		n.mu.Lock()
+		n.admit()
+		n.mu.Unlock()
+	}
+}
+
+// noteFilled needs n.mu.
+func (n *node) noteFilled(f *fill) {
+	if n.writeLease == nil {
+		return
+	}
+	if n.filled == nil {
+		n.filled = map[uint64]struct{}{}
+	}
+	for unit := f.from / probeSize; unit*probeSize < f.to; unit++ {
+		n.filled[unit] = struct{}{}
+	}
+}
+
+// dropStores is dropAroundFills for pages that may be dirty.
+func (fs *fileSystem) dropStores(n *node) {
+	filled := slices.Collect(maps.Keys(n.filled))
+	n.mu.Unlock()
+	own, err := fs.openOwn(n, unix.O_RDONLY)
+	if err == nil {
+		defer func() { _ = unix.Close(own) }()
+		// A drop would write the pages back one by one.
+		err = unix.SyncFileRange(own, 0, 0, unix.SYNC_FILE_RANGE_WRITE)
+	}
+	if n.mu.Lock(); err != nil {
+		fs.log.Warn("the mount cannot open its own file, so stores are written back slowly", "inode", n.ino, "error", err)
+	}
+	fs.dropAroundFills(n)
+	if err == nil && !fs.conn.DropsAwaitWriteBacks() {
+		// A fill does wait for its page's write-back. These are refused, since they are the mount's own.
+		n.mu.Unlock()
+		for _, unit := range filled {
+			_ = unix.Fadvise(own, int64(unit*probeSize), probeSize, unix.FADV_WILLNEED)
+		}
+		n.mu.Lock()
+		fs.dropAroundFills(n)
+	}
+	n.filled = nil
+}
+
+// writeBack answers once dirty pages are durable. If the lease lapses first, it keeps their bytes and answers at once:
+// otherwise the drop could not get past them, and a process that has them mapped could not even be killed.
+func (fs *fileSystem) writeBack(n *node, data []byte, offset uint64) error {
+	w, data := &writeBack{span: span{offset, offset + uint64(len(data))}}, bytes.Clone(data)
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	lease := n.writeLease
+	if lease == nil {
+		n.lost++
+		return unix.EIO
+	}
+	n.writeBacks = append(n.writeBacks, w)
+	fs.background.Go(func() { fs.send(n, lease, w, data) })
+	for !w.done && lasts(lease.Until()) && fs.ctx.Err() == nil {
+		n.awaitFor(fs.ctx, watchEvery, func() bool { return w.done || !lasts(lease.Until()) })
+	}
+	if !w.done {
+		w.kept = true
+		n.kept.Add(1)
+	}
+	return w.err
+}
+
+// send makes a write-back, after earlier ones of the same bytes.
+func (fs *fileSystem) send(n *node, lease *fsclient.WriteLease, w *writeBack, data []byte) {
+	overlaps := func(other *writeBack) bool { return other.from < w.to && w.from < other.to }
+	n.mu.Lock()
+	for n.writeBacks[slices.IndexFunc(n.writeBacks, overlaps)] != w && n.await(fs.ctx) == nil {
+		continue
+	}
+	n.mu.Unlock()
+	err := lease.WriteBack(fs.ctx, data, w.from)
+	if err != nil {
+		fs.log.Error("stores through a mapping are lost", "inode", n.ino, "offset", w.from, "bytes", len(data), "error", err)
+	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if w.done, w.err = true, err; err != nil {
+		n.lost++
+	}
+	if w.kept {
+		n.kept.Add(-1)
+	}
+	n.writeBacks = slices.DeleteFunc(n.writeBacks, func(other *writeBack) bool { return other == w })
+	n.wake()
+}
+
+// awaitWriteBacks returns once the owner has all that the kernel takes for written.
+func (n *node) awaitWriteBacks(ctx context.Context) error {
+	if n.kept.Load() == 0 {
+		return nil
+	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for n.kept.Load() > 0 {
+		if err := n.await(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// reportLost fails for each handle that may have stored what was refused, until an fsync has. The kernel would tell only
+// the first caller, who may be a mere reader, or a child that closes what it has inherited.
+func (n *node) reportLost(h *handle, syncs bool) error {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if !h.reads() || !h.writes() || h.lost == n.lost {
+		return nil
+	}
+	if syncs {
+		h.lost = n.lost
+	}
+	return unix.EIO
+}
+
+// fsync is for mappings. Every write is durable when it returns.
+func (fs *fileSystem) fsync(r *request, n *node) error {
+	if err := n.awaitWriteBacks(r.Context()); err != nil {
+		return err
+	}
+	return acknowledge(r, n.reportLost(fs.handle(handleID(r)), true))
+}

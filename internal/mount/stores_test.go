@@ -1,0 +1,119 @@
+package mount_test
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/shoal-fs/shoal/internal/devcluster"
+)
+
+func TestAStoreUndoesNoWrite(t *testing.T) {
+	a, b := twoMounts(t)
+	for name, writer := range map[string]folder{"there": a, "here": b} {
+		a.write(name, "....")
+		_, view := b.mapFile(name, os.O_RDWR, 4)
+		poke(t, view, 0, "s")
+		writeAt(t, writer.open(name, os.O_WRONLY), 1, "w")
+		poke(t, view, 2, "s")
+		a.wantContent(name, "sws.")
+		poke(t, view, 3, "s")
+		b.wantContent(name, "swss")
+	}
+}
+
+// Two mounts count in one page of each of two files, which they take in opposite orders. Beside them, one writes to
+// those pages, and both truncate and sync.
+func TestRacingStoresAreAllKept(t *testing.T) {
+	a, b := twoMounts(t)
+	const size, written = 8192, 2048
+	names := []string{"x", "y"}
+	for _, name := range names {
+		a.write(name, string(make([]byte, size)))
+	}
+	var (
+		counts  [2]uint64
+		workers []func(uint64) error
+	)
+	for i, f := range []folder{a, b} {
+		file, first := f.mapFile(names[i], os.O_RDWR, size)
+		_, second := f.mapFile(names[1-i], os.O_RDWR, size)
+		count := func(view []byte) error {
+			got, err := wordAt(view, i*8)
+			if err == nil && got != counts[i] {
+				err = fmt.Errorf("a counter is %d after %d stores", got, counts[i])
+			}
+			return errors.Join(err, copyMemory(view[i*8:][:8], binary.LittleEndian.AppendUint64(nil, got+1)))
+		}
+		var grown int64
+		workers = append(workers, func(uint64) error {
+			defer func() { counts[i]++ }()
+			return errors.Join(count(first), count(second))
+		}, func(uint64) error {
+			time.Sleep(5 * time.Millisecond)
+			grown = 5000 - grown
+			return errors.Join(file.Truncate(size+grown), file.Sync())
+		})
+	}
+	writer := a.open("x", os.O_RDWR)
+	must(t, race(t, func(version uint64) error {
+		if got := binary.LittleEndian.Uint64([]byte(readAt(t, writer, written, 8))); got != version-1 {
+			return fmt.Errorf("write %d was undone to %d", version-1, got)
+		}
+		_, err := writer.WriteAt(binary.LittleEndian.AppendUint64(nil, version), written)
+		time.Sleep(2 * time.Millisecond)
+		return err
+	}, workers...))
+	t.Logf("%v rounds of stores", counts)
+	for _, name := range names {
+		data := []byte(readAt(t, b.open(name, os.O_RDONLY), 0, 16))
+		wantEqual(t, "the counters", [2]uint64{binary.LittleEndian.Uint64(data), binary.LittleEndian.Uint64(data[8:])}, counts)
+	}
+}
+
+func TestARecallWritesBackManyPages(t *testing.T) {
+	a, b := twoMounts(t)
+	const size, piece = 16 << 20, 32 << 10
+	data := randomText(1, size)
+	a.write("file", "")
+	file, view := b.mapFile("file", os.O_RDWR, size)
+	must(t, file.Truncate(size))
+	for offset := 0; offset < size; offset += piece {
+		poke(t, view, offset, data[offset:offset+piece])
+	}
+	a.wantContent("file", data)
+}
+
+// A cut costs the stores to a file only if another mount has wanted it meanwhile, and then says so.
+func TestStoresOfACutOffMount(t *testing.T) {
+	f := startFarm(t)
+	f.a.write("quiet", strings.Repeat(".", 8192))
+	f.a.write("wanted", strings.Repeat(".", 8192))
+	quiet, quietView := f.b.mapFile("quiet", os.O_RDWR, 8192)
+	wanted, wantedView := f.b.mapFile("wanted", os.O_RDWR, 8192)
+	poke(t, quietView, 0, "s")
+	poke(t, wantedView, 0, "s")
+	peek(wantedView, 5000)
+	f.fault(devcluster.Cut, "mount-1")
+	synced, seen := make(chan error, 1), make(chan string, 1)
+	go func() { synced <- quiet.Sync() }()
+	writeAt(t, f.a.open("wanted", os.O_WRONLY), 1, strings.Repeat("w", 5000))
+	go func() { seen <- peek(wantedView, 5000) }()
+	time.Sleep(300 * time.Millisecond)
+	early := len(synced) + len(seen)
+	f.fault(devcluster.Heal, "mount-1")
+
+	must(t, <-synced)
+	wantEqual(t, "a mapped byte after the write", <-seen, "w")
+	wantEqual(t, "the answers while cut off", early, 0)
+	wantEqual(t, "the stored byte", readAt(t, f.a.open("quiet", os.O_RDONLY), 0, 2), "s.")
+	wantEqual(t, "the bytes of the write", readAt(t, f.a.open("wanted", os.O_RDONLY), 0, 2), ".w")
+	wantError(t, wanted.Sync(), unix.EIO)
+	must(t, wanted.Sync())
+}
