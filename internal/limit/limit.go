@@ -67,8 +67,8 @@ func (d *Declared) note(reached bool) bool {
 	return reached
 }
 
-// Name says what is limited.
-func (d *Declared) Name() string { return d.name }
+// String says what is limited.
+func (d *Declared) String() string { return d.name }
 
 // Least returns the smallest value that the code must bear.
 func (d *Declared) Least() int64 { return d.least }

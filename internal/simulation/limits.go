@@ -17,10 +17,10 @@ func (r *run) shrinkLimits(seed uint64) (restore func()) {
 	var restores []func()
 	for _, l := range limit.All() {
 		name := fnv.New64a()
-		name.Write([]byte(l.Name()))
+		name.Write([]byte(l.String()))
 		if random := ident.SeededRandom(seed ^ name.Sum64()); random.Uint64N(3) <= seed%3 {
 			value := l.Least() + random.Int64N(l.Least()+1)
-			r.log.Info("limit", "of", l.Name(), "is", value)
+			r.log.Info("limit", "of", l.String(), "is", value)
 			restores = append(restores, l.Shrink(value))
 		}
 	}

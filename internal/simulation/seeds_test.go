@@ -94,11 +94,11 @@ func TestSeedsReachEveryLimit(t *testing.T) {
 				t.Error(err)
 			}
 			unreached = slices.DeleteFunc(unreached, (*limit.Declared).WasReached)
-			t.Logf("after seed %d, %d of %d limits are left", seed, len(unreached), len(limit.All()))
+			t.Logf("after seed %d these are left: %q", seed, unreached)
 		}
 	}
 	for _, l := range unreached {
-		t.Errorf("no seed up to %d reaches the limit of %s", mostSeeds, l.Name())
+		t.Errorf("no seed up to %d reaches the limit of %v", mostSeeds, l)
 	}
 }
 
