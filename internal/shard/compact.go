@@ -56,7 +56,7 @@ func (o *owner) compact(ctx context.Context) error {
 		return fmt.Errorf("compacting: %w", err)
 	}
 	pack, moved := o.store.NewPack(), 0
-	for chunks := 0; moved < count && chunks < maxPackChunks; moved++ {
+	for chunks := 0; moved < count && !maxPackChunks.Reached(chunks); moved++ {
 		for _, entry := range kept[moved] {
 			pack.Add(entry.Name, entry.Summed)
 		}

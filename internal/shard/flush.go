@@ -70,10 +70,10 @@ func (o *owner) flush(ctx context.Context, through, spareAfter ident.Pos) error 
 func (o *owner) pickRound(ctx context.Context, through, spareAfter ident.Pos) (r round, _ error) {
 	r.spared = map[namespace.Address]bool{}
 	taken := map[namespace.Address]bool{}
-	room, packRoom := int64(packsPerRound*packBytes), int64(0)
-	for r.reached < through && room > 0 && len(taken)-len(r.spared) < packsPerRound*maxPackChunks {
+	room, mostChunks, packed := packsPerRound*fullPack.Value(), packsPerRound*maxPackChunks.Value(), int64(0)
+	for r.reached < through && room > 0 && len(taken)-len(r.spared) < mostChunks {
 		var dirty []namespace.DirtyChunk
-		after, maySpare := r.reached, len(r.spared) < packsPerRound*maxPackChunks
+		after, maySpare := r.reached, len(r.spared) < mostChunks
 		err := o.view(ctx, func(v namespace.View) (err error) {
 			dirty, r.reached, err = v.Dirty(after, through, room, taken)
 			for i := 0; err == nil && maySpare && o.summary.Orphans > 0 && i < len(dirty); i++ {
@@ -93,12 +93,12 @@ func (o *owner) pickRound(ctx context.Context, through, spareAfter ident.Pos) (r
 			if taken[c.Address] = true; r.spared[c.Address] {
 				continue
 			}
-			if packRoom <= 0 || len(r.packs[len(r.packs)-1]) == maxPackChunks {
-				r.packs, packRoom = append(r.packs, nil), packBytes
+			if len(r.packs) == 0 || fullPack.Reached(packed) || maxPackChunks.Reached(len(r.packs[len(r.packs)-1])) {
+				r.packs, packed = append(r.packs, nil), 0
 			}
 			r.packs[len(r.packs)-1] = append(r.packs[len(r.packs)-1], c)
 			room -= int64(c.Length)
-			packRoom -= int64(c.Length)
+			packed += int64(c.Length)
 		}
 	}
 	return r, nil

@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/shoal-fs/shoal/internal/chunk"
+	"github.com/shoal-fs/shoal/internal/limit"
 	"github.com/shoal-fs/shoal/internal/namespace"
 	"github.com/shoal-fs/shoal/internal/tier"
 )
@@ -15,11 +16,15 @@ const (
 	packBytes = 32 << 20
 	// maxPackBytes bounds a pack whose chunks have grown while it waited. Offsets in a pack have 32 bits.
 	maxPackBytes = 2 * packBytes
-	// maxPackChunks bounds the record that commits a pack.
-	maxPackChunks = 8192
 	// chunksAtOnce are assembled side by side for one pack. Each may wait for its base to come from the bucket.
 	chunksAtOnce = 32
 )
+
+// maxPackChunks bounds the record that commits a pack.
+var maxPackChunks = limit.Declare("chunks in a pack", 8192, 2)
+
+// fullPack is where a flush begins another pack.
+var fullPack = limit.Declare[int64]("bytes in a pack", packBytes, 16<<10)
 
 // flushChunks writes the chunks that were dealt into one pack. It takes several if they have grown much since.
 func (o *owner) flushChunks(ctx context.Context, chunks []namespace.DirtyChunk) (err error) {

@@ -8,16 +8,18 @@ import (
 	"github.com/tinylib/msgp/msgp"
 
 	"github.com/shoal-fs/shoal/internal/creds"
+	"github.com/shoal-fs/shoal/internal/limit"
 	"github.com/shoal-fs/shoal/internal/wire"
 )
 
 const (
-	// smallExport is the most state that is worth sending inside the pause. More is copied ahead.
-	smallExport = 64 << 10
 	// copiesAtOnce keeps the copies to one node from queueing in front of the shards that are paused.
 	copiesAtOnce = 4
 	copyPatience = 2 * time.Second
 )
+
+// smallExport is the most state that is worth sending inside the pause. More is copied ahead.
+var smallExport = limit.Declare("bytes of state that are not copied ahead", 64<<10, 256)
 
 // copiedAhead follows the state from the last copy that was sent to a successor. The overlay lists every unflushed
 // write, so without a copy the pause would grow with the dirty data. The owner's mu guards it.

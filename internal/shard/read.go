@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/shoal-fs/shoal/internal/fsop"
 	"github.com/shoal-fs/shoal/internal/ident"
+	"github.com/shoal-fs/shoal/internal/limit"
 	"github.com/shoal-fs/shoal/internal/namespace"
 	"github.com/shoal-fs/shoal/internal/tier"
 )
@@ -93,14 +95,13 @@ func (o *owner) stat(ctx context.Context, req *fsop.InodeRequest) (*fsop.StatRep
 	})
 }
 
+var dirPage = limit.Declare("entries in a page of a listing", fsop.MaxDirPage, 10)
+
 func (o *owner) list(ctx context.Context, req *fsop.ListRequest) (reply *fsop.ListReply, _ error) {
 	o.host.folders.note(req.Dir)
-	limit := fsop.MaxDirPage
-	if req.Limit > 0 {
-		limit = min(limit, int(req.Limit))
-	}
+	most := dirPage.Cap(cmp.Or(int(req.Limit), fsop.MaxDirPage))
 	err := o.view(ctx, func(v namespace.View) (err error) {
-		if reply, err = v.List(req.Dir, req.After, limit); err != nil {
+		if reply, err = v.List(req.Dir, req.After, most); err != nil {
 			return err
 		}
 		keys := appendInodeKeys([]fsop.Key{fsop.ListingKey(req.Dir)}, &reply.Dir)

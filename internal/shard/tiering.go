@@ -10,6 +10,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/clock"
 	"github.com/shoal-fs/shoal/internal/fsop"
 	"github.com/shoal-fs/shoal/internal/ident"
+	"github.com/shoal-fs/shoal/internal/limit"
 )
 
 const (
@@ -31,14 +32,16 @@ const (
 	sparePressure = 0.3
 	spareFor      = fsop.KeepOpenFor + 3*purgeEvery
 
-	// manyPatches are flushed however small they are, since a read walks all those of its chunk.
-	manyPatches = 8192
-	// maxReplayedRecords caps what a takeover replays.
-	maxReplayedRecords = 20000
-
 	// longestCollectEvery paces compaction, and the deleting of objects on an otherwise idle shard. A shard that flushes
 	// more often makes garbage faster, and collects as often.
 	longestCollectEvery = 30 * time.Second
+)
+
+var (
+	// manyPatches are flushed however small they are, since a read walks all those of its chunk.
+	manyPatches = limit.Declare[int64]("patches of a shard", 8192, 8)
+	// maxReplayedRecords caps what a takeover replays.
+	maxReplayedRecords = limit.Declare[ident.Pos]("records between checkpoints", 20000, 32)
 )
 
 // tiering is the work of moving a shard's data and state to the bucket.
@@ -144,7 +147,7 @@ func (o *owner) tierLoop() {
 			collectAt = now.Add(collectEvery)
 		}
 		if o.tiering.flushAt == 0 {
-			o.tiering.flushAt = packBytes/4 + o.host.Random.Int64N(packBytes)
+			o.tiering.flushAt = fullPack.Value()/4 + o.host.Random.Int64N(fullPack.Value())
 		}
 		work := o.workDue(now, collect)
 		if work.flushThrough > 0 {
@@ -203,13 +206,13 @@ func (o *owner) workDue(now clock.Instant, collect bool) (work due) {
 			work.flushThrough, work.unhurried = visible, min(dirty, packBytes)
 		case overdue || vacating:
 			work.flushThrough = visible
-		case (dirty >= o.tiering.flushAt || o.summary.Patches > manyPatches) && age >= 2*settleFor:
+		case (dirty >= o.tiering.flushAt || manyPatches.Exceeded(o.summary.Patches)) && age >= 2*settleFor:
 			work.flushThrough = o.history.olderThan(now, settleFor)
 		}
 	}
 	work.compact = collect && o.summary.Wasteful() && pressure <= highPressure
 	work.checkpoint = work.flushThrough > 0 || collect && len(o.emptied) > 0 || untrimmed && overdue ||
-		o.overlayTooLarge() || o.last-checkpoint.Through > maxReplayedRecords ||
+		o.overlayTooLarge() || maxReplayedRecords.Exceeded(o.last-checkpoint.Through) ||
 		checkpoint.TrimThrough < min(vacate, o.last) && (untrimmed || o.oldestPatch > checkpoint.TrimThrough+1)
 	return work
 }

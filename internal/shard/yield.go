@@ -55,7 +55,7 @@ func (h *Host) preview(ctx context.Context, _ creds.Identity, req *handoffReques
 		}
 	}
 	o.mu.Lock()
-	large := !o.gone() && o.store.ExportBytes() > smallExport
+	large := !o.gone() && smallExport.Exceeded(o.store.ExportBytes())
 	o.mu.Unlock()
 	return &previewReply{Manifest: o.log.LastCheckpoint().Manifest, Large: large, Holders: holders}, nil, nil
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/shoal-fs/shoal/internal/limit"
 	"github.com/shoal-fs/shoal/internal/rule"
 )
 
@@ -18,10 +19,11 @@ const (
 	// wholeLevels is how many of the first levels are small enough to move down whole, together with the overlay.
 	wholeLevels = 2
 
-	// A run moves down early if it has leastTombstones, and one for every rewritesPerTombstone entries that it overlaps.
-	leastTombstones      = 256
 	rewritesPerTombstone = 64
 )
+
+// A run moves down early if it has leastTombstones, and one for every rewritesPerTombstone entries that it overlaps.
+var leastTombstones = limit.Declare("tombstones that move a run down early", 256, 2)
 
 // levelBytes is the size beyond which a level passes runs on to the next.
 func (t *Tier) levelBytes(depth int) int {
@@ -129,7 +131,7 @@ func (m *merger) nextToMove(depth int) int {
 	cheapest, leastCost := -1, 0.0
 	for i, r := range runs {
 		bytes, entries := below.within(r.First, successor(r.Last)).total()
-		if int(r.Tombstones) >= max(leastTombstones, entries/rewritesPerTombstone) {
+		if int(r.Tombstones) >= entries/rewritesPerTombstone && leastTombstones.Reached(int(r.Tombstones)) {
 			return i
 		}
 		if cost := float64(bytes) / float64(r.Size); cheapest < 0 || cost < leastCost {
