@@ -6,34 +6,41 @@ import (
 
 	"github.com/shoal-fs/shoal/internal/check/view"
 	"github.com/shoal-fs/shoal/internal/check/workload"
+	"github.com/shoal-fs/shoal/internal/fsclient"
 	"github.com/shoal-fs/shoal/internal/simcluster"
 )
 
 // client is one of the load's machines.
 type client struct {
 	*workload.Client
-	fs    view.FS
-	dying sync.Once
+	fs     view.FS
+	holder *holder
+	dying  sync.Once
 }
 
 func (r *run) startLoad() error {
-	setup, err := r.dial(r.ctx, "setup", simcluster.Zones[0])
+	setup, connected, err := r.dial(r.ctx, "setup", fsclient.Options{Zone: simcluster.Zones[0]})
 	if err != nil {
 		return err
 	}
 	defer setup.Close()
+	if err := r.prepareHoldings(connected); err != nil {
+		return err
+	}
 	if r.load, err = workload.Start(r.ctx, r.shape.load, setup); err != nil {
 		return err
 	}
 	r.note("the history begins")
 	for i := range r.shape.clients {
 		name := fmt.Sprint("c", i)
-		fs, err := r.dial(r.ctx, name, simcluster.Zones[i%len(simcluster.Zones)])
+		holder := r.newHolder(i, name)
+		fs, connected, err := r.dial(r.ctx, name, fsclient.Options{Zone: simcluster.Zones[i%len(simcluster.Zones)], WriteObserver: holder})
 		if err != nil {
 			r.load.Stop()
 			return err
 		}
-		r.clients = append(r.clients, &client{Client: r.load.Join(name, fs), fs: fs})
+		holder.start(connected)
+		r.clients = append(r.clients, &client{Client: r.load.Join(name, fs), fs: fs, holder: holder})
 	}
 	return nil
 }
@@ -42,6 +49,7 @@ func (r *run) startLoad() error {
 func (r *run) kill(c *client) {
 	c.dying.Do(func() {
 		c.Doom()
+		c.holder.doomed.Store(true)
 		r.Net.Crash(c.Name(), false)
 		_ = c.fs.Close() // nobody hears of it
 		c.Leave()

@@ -22,6 +22,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/check/view"
 	"github.com/shoal-fs/shoal/internal/check/workload"
 	"github.com/shoal-fs/shoal/internal/fsck"
+	"github.com/shoal-fs/shoal/internal/fsclient"
 	"github.com/shoal-fs/shoal/internal/ident"
 	"github.com/shoal-fs/shoal/internal/simcluster"
 	"github.com/shoal-fs/shoal/internal/volume"
@@ -44,6 +45,7 @@ type run struct {
 	log      *slog.Logger
 	load     *workload.Run
 	clients  []*client
+	holdings holdings
 	operator *operator
 	disks    disks
 	traps    traps
@@ -70,6 +72,8 @@ func Run(ctx context.Context, seed uint64, trace io.Writer) (*history.Verdict, e
 	defer r.Close()
 	defer r.Watch(nil)
 	r.Watch(r.traps.step)
+	r.holdings.ctx, r.holdings.stop = context.WithCancel(ctx)
+	defer r.holdings.stop()
 	if err := r.startLoad(); err != nil {
 		return nil, fmt.Errorf("starting the load: %w", err)
 	}
@@ -106,6 +110,9 @@ func (r *run) play(random *rand.Rand) error {
 	}
 	if !r.load.Stop() {
 		return errors.New("the load did not end")
+	}
+	if err := r.holdings.end(ctx); err != nil {
+		return err
 	}
 	time.Sleep(r.shape.lull)
 	return r.audit(random)
@@ -161,13 +168,13 @@ func (r *run) fsck() error {
 func (r *run) auditFrom(host string) error {
 	ctx, cancel := context.WithTimeout(r.ctx, patience)
 	defer cancel()
-	fresh, err := r.dial(ctx, host, simcluster.Zones[0])
+	fresh, connected, err := r.dial(ctx, host, fsclient.Options{Zone: simcluster.Zones[0]})
 	if err != nil {
 		return err
 	}
 	defer fresh.Close()
 	r.note("%s has read %+v", host, r.load.Audit(ctx, fresh))
-	return nil
+	return r.holdings.audit(ctx, connected)
 }
 
 func (r *run) flush() error {
@@ -191,13 +198,14 @@ func (r *run) settle() error {
 	return nil
 }
 
-// dial returns a view whose calls end with ctx.
-func (r *run) dial(ctx context.Context, host string, zone ident.Zone) (view.FS, error) {
-	connected, err := r.Client(ctx, host, zone)
+// dial returns a view whose calls end with ctx, and the client under it.
+func (r *run) dial(ctx context.Context, host string, options fsclient.Options) (view.FS, *fsclient.Client, error) {
+	connected, err := r.ClientWith(ctx, host, options)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	return view.Of(ctx, connected)
+	fs, err := view.Of(ctx, connected)
+	return fs, connected, err
 }
 
 // note puts an event into both the trace and the history.
