@@ -37,6 +37,36 @@ func (t *Txn) queueOrphan(ino ident.Ino, at ident.Pos) {
 	t.Summary.Orphans++
 }
 
+// nameOrphan gives a file that has never had a name its first link.
+func (t *Txn) nameOrphan(node *inode) error {
+	last, found, err := get[kept](t.Map, keptKey(node.Ino))
+	if err != nil {
+		return err
+	}
+	if found {
+		t.delete(keptKey(node.Ino))
+		t.Summary.SilentBytes -= last.Bytes
+	}
+	t.delete(key(classOrphan, uint64(node.Queued), uint64(node.Ino)))
+	t.Summary.Orphans--
+	node.Nlink, node.Queued = 1, 0
+	return nil
+}
+
+// noteQueued keeps an orphan that can still get a name told of its place. At zero it no longer can.
+func (t *Txn) noteQueued(ino ident.Ino, at ident.Pos) error {
+	node, _, err := get[inode](t.Map, inodeKey(ino))
+	if err != nil || node.Queued == 0 {
+		return err
+	}
+	if err := t.unheld(fsop.AttrKey(ino)); err != nil {
+		return err
+	}
+	node.Queued = at
+	t.putInode(&node)
+	return nil
+}
+
 // Keep notes that a client has inodes open. It waits for the bucket only for what has been written about an orphan: an
 // inode that it cannot read, it takes for one.
 func (t *Txn) Keep(client ident.Client, open []ident.Ino) error {
@@ -118,6 +148,9 @@ func (t *Txn) Purge(through ident.Pos, users Users) (more bool, err error) {
 		if last, err := t.keepForSilent(ino, users); err != nil {
 			return false, err
 		} else if last.At > through {
+			if err := t.noteQueued(ino, last.At); err != nil {
+				return false, err
+			}
 			t.queueOrphan(ino, last.At)
 		} else if err := t.purge(ino); errors.Is(err, ErrUnfinished) {
 			return true, nil
@@ -179,6 +212,9 @@ func (t *Txn) forgetKept(through ident.Pos) (more bool, err error) {
 }
 
 func (t *Txn) purge(ino ident.Ino) error {
+	if err := t.noteQueued(ino, 0); err != nil { // it may take several records
+		return err
+	}
 	node, err := t.inode(fsop.AttrKey(ino))
 	if err != nil {
 		return err

@@ -125,8 +125,27 @@ func (p *planner) findFree(dir ident.Ino, name string) (*place, error) {
 	return at, p.mayChange(at)
 }
 
+// placeFor checks that the user may make an inode. An unnamed one's place is only its directory.
+func (p *planner) placeFor(c *fsop.Create) (*place, error) {
+	if !c.Unnamed {
+		return p.findFree(c.Dir, c.Name)
+	}
+	dir, err := p.learn(Question{Ino: c.Dir})
+	switch {
+	case err != nil:
+		return nil, err
+	case c.Name != "" || c.Mode&syscall.S_IFMT != syscall.S_IFREG:
+		return nil, syscall.EINVAL
+	case !dir.Attr.IsDir():
+		return nil, syscall.ENOTDIR
+	case !p.user.May(&dir.Attr, unix.W_OK|unix.X_OK):
+		return nil, syscall.EACCES
+	}
+	return &place{dir: dir.Attr}, nil
+}
+
 func (p *planner) create(c *fsop.Create) ([]Step, error) {
-	at, err := p.findFree(c.Dir, c.Name)
+	at, err := p.placeFor(c)
 	if err != nil {
 		return nil, err
 	}
@@ -157,6 +176,10 @@ func (p *planner) create(c *fsop.Create) ([]Step, error) {
 		born.Rdev = c.Rdev
 	default:
 		return nil, syscall.EINVAL
+	}
+	if c.Unnamed {
+		born.Nlink = 0
+		return []Step{{Ino: ident.NewIno(p.txn.shard, p.txn.pos), Birth: born}}, nil
 	}
 	// The number is final if the inode is born in this record. Otherwise it only says which shard will give one.
 	ino := ident.NewIno(p.req.Home, p.txn.pos)

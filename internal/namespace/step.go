@@ -96,6 +96,10 @@ func (t *Txn) CreateRoot() {
 func (t *Txn) giveBirth(ino ident.Ino, born *fsop.Inode) fsop.Attr {
 	node := inode{Attr: born.Attr, Target: born.Target}
 	node.Ino, node.Atime = ino, t.now
+	if node.Nlink == 0 {
+		node.Queued = t.pos
+		t.queueOrphan(ino, t.pos)
+	}
 	t.touchData(&node)
 	t.putInode(&node)
 	t.outdate(fsop.AccessKey(ino))
@@ -143,6 +147,8 @@ func (t *Txn) relink(ino ident.Ino, step *LinksStep) (fsop.Attr, error) {
 		// The inode is gone for good. So the entry's step finds its name gone too, unless a salvage left that behind.
 		return fsop.Attr{}, nil
 	case err != nil:
+	case node.Queued != 0:
+		err = t.nameOrphan(&node)
 	case node.Nlink == 0:
 		err = syscall.ENOENT
 	case node.Nlink >= fsop.MaxLinks && step.Add > 0:

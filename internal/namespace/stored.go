@@ -33,6 +33,8 @@ type inode struct {
 	Grant  ident.Pos // of the open write lease, whose holder is the Writer, or zero
 	// Undone is the Mtime with which a salvage left the file, if it undid writes. fsck names the file until that changes.
 	Undone fsop.Time
+	// Queued is the place among the orphans of a file that has never had a name and can still get one, or zero.
+	Queued ident.Pos
 }
 
 // chunkState describes a chunk as a base in a pack, overlaid with the patches after BaseVersion and cut to Length.

@@ -324,8 +324,8 @@ func (z *chunkState) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *inode) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o, err = z.Attr.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Attr")
@@ -340,6 +340,11 @@ func (z *inode) MarshalMsg(b []byte) (o []byte, err error) {
 	o, err = z.Undone.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Undone")
+		return
+	}
+	o, err = z.Queued.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Queued")
 		return
 	}
 	return
@@ -386,6 +391,14 @@ func (z *inode) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Queued.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Queued")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -400,7 +413,7 @@ func (z *inode) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *inode) Msgsize() (s int) {
-	s = 1 + z.Attr.Msgsize() + msgp.StringPrefixSize + len(z.Target) + z.Grant.Msgsize() + z.Undone.Msgsize()
+	s = 1 + z.Attr.Msgsize() + msgp.StringPrefixSize + len(z.Target) + z.Grant.Msgsize() + z.Undone.Msgsize() + z.Queued.Msgsize()
 	return
 }
 
