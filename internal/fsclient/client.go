@@ -83,7 +83,7 @@ type Client struct {
 
 	life    context.Context //nolint:containedctx // the client's lifetime
 	stop    context.CancelFunc
-	spawnMu sync.RWMutex // orders spawn and Close
+	spawnMu sync.RWMutex // orders begin and Close
 	running sync.WaitGroup
 	closed  chan struct{}
 }
@@ -141,6 +141,7 @@ func Dial(ctx context.Context, opts Options) (*Client, error) {
 
 // Close gives up the client's leases, so that no writer waits for them. The Observer's cache must be out of use.
 // File locks and write leases that are still held stay, for a successor, until a rival breaks them.
+// It returns once every change that was under way is over.
 func (c *Client) Close() {
 	c.spawnMu.Lock()
 	first := c.life.Err() == nil
@@ -158,15 +159,24 @@ func (c *Client) Close() {
 
 // spawn runs a task that ends with c.life. Once the client is closed, the task fails at once, so it runs in place.
 func (c *Client) spawn(task func()) {
-	c.spawnMu.RLock()
-	open := c.life.Err() == nil
-	if open {
-		c.running.Go(task)
-	}
-	c.spawnMu.RUnlock()
-	if !open {
+	if !c.begin() {
 		task()
+		return
 	}
+	go func() {
+		defer c.running.Done()
+		task()
+	}()
+}
+
+// begin has Close wait for a call of c.running.Done, unless the client is closed already.
+func (c *Client) begin() (open bool) {
+	c.spawnMu.RLock()
+	defer c.spawnMu.RUnlock()
+	if open = c.life.Err() == nil; open {
+		c.running.Add(1)
+	}
+	return open
 }
 
 // Facts is what statfs shows, and what the credential allows.

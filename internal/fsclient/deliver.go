@@ -5,6 +5,7 @@ import (
 	"errors"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/clock"
@@ -39,6 +40,10 @@ type delivery struct {
 
 // deliver sends a change until it has an answer, or has been given up and is over.
 func (c *Client) deliver(ctx context.Context, change *fsop.Change, payload []byte, began clock.Instant) (fsop.Result, error) {
+	if !c.begin() {
+		return fsop.Result{}, syscall.ENOTCONN
+	}
+	defer c.running.Done()
 	d := &delivery{client: c, change: change, unmadeAt: began}
 	if change.Ticket.Retry { // an earlier process has sent it
 		d.doubt()
