@@ -2,6 +2,7 @@ package admin
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -34,6 +35,10 @@ func (s *sight) problems(health planner.Health) (problems []string) {
 	}
 	if obstacle := s.standstill(); obstacle != "" {
 		say("%s", obstacle)
+	}
+	if failing := s.failingReads(); len(failing) > 0 {
+		say("programs get EIO, because %s could not read stored data in the last minute: the nodes' logs say why, "+
+			"and `shoal fsck` names the files", strings.Join(failing, ", "))
 	}
 	if health.Unserved > 0 {
 		say("%d of %d shards are not being served", health.Unserved, len(s.Shards))
@@ -96,6 +101,15 @@ func (s *sight) loss() string {
 			"`shoal salvage` says what can be kept, and brings them back", len(stranded))
 	}
 	return fmt.Sprintf("%d shards are being salvaged: if `shoal salvage` no longer runs, repeat it", len(stranded))
+}
+
+func (s *sight) failingReads() (nodes []string) {
+	for i, n := range s.Nodes {
+		if s.nodes[i].Answered && s.nodes[i].Reply.Report.Unreadable {
+			nodes = append(nodes, string(n.Name))
+		}
+	}
+	return nodes
 }
 
 // cutFrom names the nodes that say that they cannot hear one, or that it cannot hear.
@@ -166,6 +180,8 @@ func (s *sight) standstill() string {
 	switch zones := s.answeringZones(); {
 	case len(s.Nodes) == 0:
 		return "no node has joined: start nodes in three zones with `shoal node run`"
+	case errors.Is(s.blind, errOtherBucket):
+		return s.blind.Error() + ". To start a cluster of its own on it, see `shoal salvage --help`"
 	case s.blind != nil:
 		return s.blind.Error() + ": start the nodes again with their journal folders, or if those are gone, see `shoal salvage --help`"
 	case len(zones) == 1:

@@ -16,7 +16,8 @@ type Status struct {
 	Cluster string      `json:"cluster"`
 	Epoch   ident.Epoch `json:"epoch"`
 	State   string      `json:"state"` // running, a step of a clean stop, or stopped
-	// Healthy means that every shard is served, and replicated in three zones under the current boot ids.
+	// Healthy means that every shard is served, and replicated in three zones under the current boot ids, and that
+	// no node has lately failed a call for want of stored data.
 	Healthy bool `json:"healthy"`
 	// Serving means that every shard has an owner that serves it.
 	Serving bool `json:"serving"`
@@ -103,15 +104,19 @@ func (c *Cluster) Status(ctx context.Context) (*Status, error) {
 	return s.status(), nil
 }
 
-// AwaitSettled returns once the cluster is healthy and balanced, and every node is active, so that the next node can be
+// AwaitSettled returns once the cluster is replicated and balanced, and every node is active, so that the next node can be
 // restarted. It tells waiting what is amiss.
 func (c *Cluster) AwaitSettled(ctx context.Context, waiting func(string)) error {
 	return c.watch(ctx, waiting, func(s *sight) (bool, error) {
 		status := s.status()
 		waiting(slices.Concat(status.Problems, status.Waiting, []string{"shards are moving"})[0])
 		inactive := slices.ContainsFunc(status.Nodes, func(n NodeStatus) bool { return n.State != config.Active.String() })
-		return status.Healthy && status.Balanced && !inactive, nil
+		return s.replicated(planner.Assess(s.Config, s.view())) && status.Balanced && !inactive, nil
 	})
+}
+
+func (s *sight) replicated(health planner.Health) bool {
+	return health.Unserved == 0 && health.UnderReplicated == 0 && s.Run == config.Running
 }
 
 func (s *sight) status() *Status {
@@ -120,7 +125,7 @@ func (s *sight) status() *Status {
 		Cluster:               s.Cluster.String(),
 		Epoch:                 s.Epoch,
 		State:                 s.Run.String(),
-		Healthy:               health.Unserved == 0 && health.UnderReplicated == 0 && s.Run == config.Running,
+		Healthy:               s.replicated(health) && len(s.failingReads()) == 0,
 		Serving:               health.Unserved == 0,
 		Balanced:              health.Balanced,
 		Shards:                len(s.Shards),

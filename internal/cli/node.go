@@ -35,8 +35,9 @@ func runCommand() *cobra.Command {
 		Short: "Run one node, which joins the cluster by itself",
 		Long: `Run one node, which joins the cluster by itself.
 
-SIGTERM or Ctrl-C drains it, and it exits with 0 once its journal is no longer needed. A second Ctrl-C stops it at
-once, as a crash would: that loses nothing, but keep its journal folder for the next start.
+SIGTERM or Ctrl-C drains it, and it exits with 0 once its journal is no longer needed. A node without which only one
+zone would be left serves on until it can drain. If every node is told to stop, the cluster stops cleanly. A second
+Ctrl-C stops it at once, as a crash would: that loses nothing, but keep its journal folder for the next start.
 
 SIGUSR1 is for a restart: it hands off its shards, keeps its journal, and exits with 0. Start it again soon.`,
 		Example: `  shoal node run --bucket s3://studio/shoal --credential /etc/shoal/node.pem --name store1 --zone a \
@@ -119,11 +120,11 @@ func serveNode(ctx context.Context, d *daemon, o node.Options) error {
 				return fmt.Errorf("stopped without draining: keep %v, and start the node on it again", o.Journal)
 			case received == syscall.SIGUSR1:
 				d.log.Info("handing off for a restart")
-				go leave(running.Restart)
+				go leave(running.RestartInTurn)
 			default:
 				asked = true
 				d.log.Info("draining", "signal", received.String())
-				go leave(running.Drain)
+				go leave(running.Quit)
 			}
 		}
 	}

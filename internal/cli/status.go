@@ -34,6 +34,9 @@ node does. With --wait it first waits until the cluster is healthy and balanced,
 				}
 			}
 			status, err := target.status(cmd)
+			if err == nil && status.Healthy && target.administer(cmd, "", tryRoot) != nil {
+				status, err = target.status(cmd)
+			}
 			if err != nil {
 				return err
 			}
@@ -52,6 +55,10 @@ node does. With --wait it first waits until the cluster is healthy and balanced,
 
 func awaitSettled(ctx context.Context, cluster *admin.Cluster, show func(string)) error {
 	return cluster.AwaitSettled(ctx, show)
+}
+
+func tryRoot(ctx context.Context, cluster *admin.Cluster, _ func(string)) error {
+	return cluster.TryRoot(ctx)
 }
 
 func (r *reach) status(cmd *cobra.Command) (status *admin.Status, err error) {

@@ -50,6 +50,8 @@ func nodeHealth(stats node.Stats) error {
 		return errors.New("the node hears from no other zone")
 	case state != config.Active:
 		return fmt.Errorf("the node is %v", state)
+	case stats.Member.Report.Unreadable:
+		return errors.New("the node has lately failed calls, because stored data cannot be read: see `shoal status`")
 	}
 	return nil
 }

@@ -273,8 +273,9 @@ func (n *Node) openFolders(o Options) (err error) {
 func (n *Node) connectParts(o Options, boot ident.Boot) (peers *wire.Client, err error) {
 	p := &n.parts
 	p.clock, p.release, p.serial = o.Clock, o.Release, o.Credential.Identity().Serial
+	p.unreadable.clock = o.Clock
 	kin := wire.Kin{Self: boot, Shares: func(ctx context.Context, peer ident.Boot) (bool, error) { return n.member.Shares(ctx, peer) }}
-	p.server = wire.NewServer(wire.ServerOptions{Credential: o.Credential, Log: o.Log, Observe: o.Observe, Kin: kin})
+	p.server = wire.NewServer(wire.ServerOptions{Credential: o.Credential, Log: o.Log, Observe: p.unreadable.observing(o.Observe), Kin: kin})
 	peers = wire.NewClient(wire.ClientOptions{Network: o.Network, Credential: o.Credential, Self: p.server, SelfAddr: n.addr, Kin: kin})
 	p.peers = peers
 	p.journal, err = journal.New(journal.Options{
@@ -342,6 +343,15 @@ func (n *Node) Drain(ctx context.Context) error { return n.afterLeaving(n.member
 
 // Restart is like Drain, but keeps the volume in the cluster, and gives ErrRestart once nothing waits for this process.
 func (n *Node) Restart(ctx context.Context) error { return n.afterLeaving(n.member.Restart(ctx)) }
+
+// Quit is Drain for a process that has been told to end. It waits for a step that would leave one zone to become
+// possible, and stops the cluster cleanly once every living node quits.
+func (n *Node) Quit(ctx context.Context) error { return n.afterLeaving(n.member.Quit(ctx)) }
+
+// RestartInTurn is Restart, but waits for a step that would leave one zone to become possible.
+func (n *Node) RestartInTurn(ctx context.Context) error {
+	return n.afterLeaving(n.member.RestartInTurn(ctx))
+}
 
 func (n *Node) afterLeaving(err error) error {
 	select {

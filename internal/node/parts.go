@@ -44,6 +44,8 @@ type parts struct {
 	host    *shard.Host
 	prober  probe.Prober
 
+	unreadable unreadable
+
 	// Only Report uses these.
 	loads    map[config.SegmentID]meter
 	served   meter // from the cache
@@ -80,8 +82,9 @@ func (p *parts) refuse(c *config.Config) {
 func (p *parts) Report() planner.Report {
 	requests, census := p.tier.Stats(), p.server.Census()
 	report := planner.Report{
-		Greeting: p.greeting.rolling(p.clock.Now(), p.server.ClientsGreeted()),
-		Pacing:   p.host.Pacing(),
+		Greeting:   p.greeting.rolling(p.clock.Now(), p.server.ClientsGreeted()),
+		Unreadable: p.unreadable.lately(),
+		Pacing:     p.host.Pacing(),
 		Counters: config.Counters{
 			Ops: p.host.TotalOps(), Revocations: p.grantor.Stats().Revocations,
 			Puts: requests.Puts, Gets: requests.Gets, Throttled: requests.Throttled, Pauses: p.host.Pauses(),

@@ -59,6 +59,7 @@ func Plan(current *config.Config, view View) *config.Config {
 	p.findStandIns()
 	p.applyReports()
 	p.count()
+	p.stopIfAllQuit()
 	if p.Run == config.Quiescing || p.Run == config.Flushing {
 		p.continueStop()
 	}

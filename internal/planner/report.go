@@ -58,6 +58,10 @@ type Report struct {
 	// Failing has, for each verb, why requests to the bucket keep failing.
 	Failing []Failure
 	Clients Clients
+	// Quitting is set once the node's process has been told to end.
+	Quitting bool
+	// Unreadable is set for a while after the node has failed a call for want of stored data.
+	Unreadable bool
 }
 
 // Clients is what a node knows of its clients.

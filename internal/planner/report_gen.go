@@ -323,8 +323,8 @@ func (z *Final) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 25
-	o = append(o, 0xdc, 0x0, 0x19)
+	// array header, size 27
+	o = append(o, 0xdc, 0x0, 0x1b)
 	o, err = z.Boot.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Boot")
@@ -420,6 +420,8 @@ func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Clients")
 		return
 	}
+	o = msgp.AppendBool(o, z.Quitting)
+	o = msgp.AppendBool(o, z.Unreadable)
 	return
 }
 
@@ -752,6 +754,22 @@ func (z *Report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Quitting, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Quitting")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Unreadable, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Unreadable")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -782,7 +800,7 @@ func (z *Report) Msgsize() (s int) {
 	for za0004 := range z.Failing {
 		s += 1 + msgp.StringPrefixSize + len(z.Failing[za0004].Verb) + msgp.StringPrefixSize + len(z.Failing[za0004].Reason)
 	}
-	s += z.Clients.Msgsize()
+	s += z.Clients.Msgsize() + msgp.BoolSize + msgp.BoolSize
 	return
 }
 

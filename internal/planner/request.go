@@ -21,6 +21,12 @@ const (
 	maxNodes   = 4096
 	namesKept  = 256
 	maxEvicted = 4096
+	// MaxRevoked is as many as a routing table can carry.
+	MaxRevoked = 65535
+	// lostKept is how many lost volumes are remembered once no segment names them. One that then comes back is as a new one.
+	lostKept = 16384
+	// longestText bounds an address, and the name of a client.
+	longestText = 512
 	// livesKept is how many clean stops a mount can sleep through.
 	livesKept = 256
 )
@@ -89,11 +95,23 @@ func (r *Request) Apply(draft *config.Config) (changed bool, err error) {
 		draft.Run = config.Running
 		return true, nil
 	}
-	for _, serial := range r.Revoke {
-		if !slices.Contains(draft.Revoked, serial) {
-			draft.Revoked, changed = append(draft.Revoked, serial), true
+	return revoke(draft, r.Revoke)
+}
+
+func revoke(draft *config.Config, serials []uint64) (changed bool, err error) {
+	next, listed := slices.Clone(draft.Revoked), make(map[uint64]bool, len(draft.Revoked))
+	for _, serial := range next {
+		listed[serial] = true
+	}
+	for _, serial := range serials {
+		if !listed[serial] {
+			next, listed[serial] = append(next, serial), true
 		}
 	}
+	if changed = len(next) > len(draft.Revoked); changed && len(next) > MaxRevoked {
+		return false, fmt.Errorf("at most %d credentials can be revoked", MaxRevoked)
+	}
+	draft.Revoked = next
 	return changed, nil
 }
 
@@ -133,6 +151,9 @@ func (j *Join) Check(c *config.Config) error {
 	}
 	if j.Addr == "" || j.Volume == 0 || j.Boot == 0 || j.CacheID == 0 {
 		return errors.New("a join needs an address, a volume, a boot and a cache id")
+	}
+	if len(j.Addr) > longestText {
+		return fmt.Errorf("the advertised address has %d bytes, and may have %d", len(j.Addr), longestText)
 	}
 	if err := CheckVolume(c, j.Name, j.Zone, j.Volume); err != nil {
 		return err
@@ -260,6 +281,9 @@ func undrain(draft *config.Config, names []ident.NodeName) (changed bool, err er
 }
 
 func evict(draft *config.Config, evicted, admitted []string) (changed bool, err error) {
+	if slices.ContainsFunc(evicted, func(client string) bool { return len(client) > longestText }) {
+		return false, fmt.Errorf("a client's name has at most %d bytes", longestText)
+	}
 	next := slices.Concat(draft.Evicted, evicted)
 	next = slices.DeleteFunc(next, func(client string) bool { return slices.Contains(admitted, client) })
 	slices.Sort(next)
@@ -286,6 +310,11 @@ func DeclareLost(draft *config.Config, name ident.NodeName) ([]ident.Volume, err
 		return nil, unknownNode(name)
 	}
 	draft.Lost = append(draft.Lost, volumes...)
+	if surplus := len(draft.Lost) - lostKept; surplus > 0 {
+		holdings := Holdings(draft)
+		needed := slices.DeleteFunc(slices.Clone(draft.Lost[:surplus]), func(v ident.Volume) bool { return holdings[v].Segments == 0 })
+		draft.Lost = append(needed, draft.Lost[surplus:]...)
+	}
 	return volumes, nil
 }
 

@@ -11,6 +11,15 @@ import (
 // while Quiescing or Flushing, and nodes resume only on seeing a later epoch that is neither. So the PUT of Stopped,
 // however late it lands, follows no write that its checkpoints lack.
 
+// stopIfAllQuit is the only way out for the last nodes, which cannot drain.
+func (p *plan) stopIfAllQuit() {
+	quits := func(n *node) bool { return n.alive() && n.report.Quitting }
+	stays := func(n *node) bool { return !n.dead && !n.Departing() && !quits(n) }
+	if p.Run == config.Running && slices.ContainsFunc(p.nodes, quits) && !slices.ContainsFunc(p.nodes, stays) {
+		p.Run, p.changed = config.Settling, true
+	}
+}
+
 func (p *plan) beginStop() {
 	for shard := range p.eachShard {
 		if p.Shards[shard].Newest() != nil && !p.settled(shard) {

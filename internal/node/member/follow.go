@@ -229,6 +229,7 @@ func (f *follower) publishReport() {
 	report := f.o.Work.Report()
 	f.serial++
 	report.Boot, report.Serial, report.Epoch, report.CachePushed = f.o.Boot, f.serial, f.epoch, f.pushing.ended()
+	report.Quitting = f.quitting.Load() > 0
 	if attempt := f.stop; attempt != nil {
 		if attempt.quiesce.succeeded() {
 			report.Quiesced = attempt.epoch

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"sort"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/clock"
@@ -84,6 +85,7 @@ type Member struct {
 	refresh   chan chan struct{} // asks for a new report, and is closed once there is one
 	petitions chan *petition
 	planNow   chan struct{}
+	quitting  atomic.Int32 // calls of Quit
 
 	mu       sync.Mutex // guards all below
 	stored   config.Stored
