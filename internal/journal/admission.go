@@ -2,13 +2,16 @@ package journal
 
 import (
 	"context"
+	"maps"
 	"slices"
+	"sort"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/clock"
 	"github.com/shoal-fs/shoal/internal/config"
+	"github.com/shoal-fs/shoal/internal/ident"
 	"github.com/shoal-fs/shoal/internal/volume"
 )
 
@@ -19,11 +22,15 @@ import (
 //   - From paceFrom, each byte costs time, rising without bound as the volume fills.
 //   - A full volume admits nothing.
 //
-// Small changes are paced apart from large ones and have twice the window, so they do not queue behind them.
+// Small changes are paced apart from large ones and have twice the window, so they do not queue behind them. The last of
+// a volume's capacity is theirs alone. Within each kind, the clients that wait take turns by bytes.
 const (
 	smallChange = 16 << 10
 
 	largeLane, smallLane, lanes = 0, 1, 2
+
+	// An eighth of a volume is kept for small changes, up to mostForSmall.
+	mostForSmall = 256 << 20
 
 	firstWindow = 1 << 20 // until the volume has been heard from
 	maxWindow   = 64 << 20
@@ -35,7 +42,15 @@ const (
 	paceBurst = 5 * time.Millisecond
 )
 
-func (r room) fill() float64 { return min(1, float64(r.Used)/float64(max(1, r.Capacity))) }
+func (r room) capacity(lane int) int64 {
+	if lane == smallLane {
+		return r.Capacity
+	}
+	return r.Capacity - min(r.Capacity/8, mostForSmall)
+}
+
+// fill is 1 where large changes wait.
+func (r room) fill() float64 { return min(1, float64(r.Used)/float64(max(1, r.capacity(largeLane)))) }
 
 func (r room) window() int64 { return min(r.Reserve/(2*max(1, r.Owners)), maxWindow) }
 
@@ -50,7 +65,7 @@ func (r room) cost(bytes int64) time.Duration {
 	if urgency <= 0 {
 		return 0
 	}
-	share := float64(max(1, r.Capacity-r.Used)) / float64(max(1, r.Writers))
+	share := float64(max(1, r.capacity(laneOf(bytes))-r.Used)) / float64(max(1, r.Writers))
 	horizons := min(1, urgency*float64(bytes)/share)
 	if laneOf(bytes) == largeLane && r.Weight > 0 {
 		horizons = min(1, horizons/r.Weight)
@@ -58,21 +73,26 @@ func (r room) cost(bytes int64) time.Duration {
 	return time.Duration(float64(paceHorizon) * horizons)
 }
 
-// admission is the queue of changes that wait for room, in order of arrival.
+// admission is the queue of changes that wait for room, in order of their turns.
 type admission struct {
 	clock  clock.Clock
 	queued atomic.Int64 // the length of queue
 
 	mu    sync.Mutex // guards the rest
 	queue []*ticket
-	scans uint64
-	timer *time.Timer
-	due   clock.Instant // when the timer fires, or zero
+	// A lane's turns count bytes. A client's next turn comes after those that it has asked for since the queue was empty,
+	// and not before the latest that has been admitted.
+	nextTurn [lanes]map[ident.Client]int64
+	lastTurn [lanes]int64
+	scans    uint64
+	timer    *time.Timer
+	due      clock.Instant // when the timer fires, or zero
 }
 
 type ticket struct {
 	log      *Log
 	bytes    int64
+	turn     int64
 	admitted chan struct{}
 	released atomic.Bool
 }
@@ -99,10 +119,10 @@ func (a *admission) waiting() map[*peer]int64 {
 
 // Admit waits until the log's volumes have room for a change of the given size. Call release once the change has been
 // appended or given up. Records appended without Admit use the volumes' reserve, and must be those that empty them.
-func (l *Log) Admit(ctx context.Context, bytes int) (release func(), err error) {
+func (l *Log) Admit(ctx context.Context, from ident.Client, bytes int) (release func(), err error) {
 	a := &l.service.admission
 	t := &ticket{log: l, bytes: int64(bytes) + volume.Record{}.Size()}
-	if !a.enter(t) {
+	if !a.enter(t, from) {
 		select {
 		case <-t.admitted:
 		case <-ctx.Done():
@@ -125,7 +145,7 @@ func (l *Log) Admit(ctx context.Context, bytes int) (release func(), err error) 
 }
 
 // enter admits the ticket, or queues it and reports false.
-func (a *admission) enter(t *ticket) bool {
+func (a *admission) enter(t *ticket, from ident.Client) bool {
 	now := a.clock.Now()
 	a.mu.Lock()
 	defer a.mu.Unlock()
@@ -134,7 +154,16 @@ func (a *admission) enter(t *ticket) bool {
 	}
 	// It is counted before it is considered, so room that appears meanwhile is seen here or by reconsider.
 	t.admitted = make(chan struct{})
-	a.queue = append(a.queue, t)
+	if len(a.queue) == 0 {
+		a.nextTurn, a.lastTurn = [lanes]map[ident.Client]int64{{}, {}}, [lanes]int64{}
+	}
+	lane := laneOf(t.bytes)
+	if len(a.nextTurn[lane]) > 2*len(a.queue) {
+		maps.DeleteFunc(a.nextTurn[lane], func(_ ident.Client, turn int64) bool { return turn <= a.lastTurn[lane] })
+	}
+	t.turn = max(a.nextTurn[lane][from], a.lastTurn[lane])
+	a.nextTurn[lane][from] = t.turn + t.bytes
+	a.queue = slices.Insert(a.queue, sort.Search(len(a.queue), func(i int) bool { return a.queue[i].turn > t.turn }), t)
 	a.queued.Add(1)
 	a.scan(now)
 	return false
@@ -163,7 +192,7 @@ func (a *admission) reconsider() {
 	a.scan(now)
 }
 
-// scan admits what it can, oldest first. A ticket that must wait holds back none on other volumes.
+// scan admits what it can, in turn. A ticket that must wait holds back none on other volumes.
 func (a *admission) scan(now clock.Instant) {
 	a.scans++
 	a.queue = slices.DeleteFunc(a.queue, func(t *ticket) bool {
@@ -171,6 +200,7 @@ func (a *admission) scan(now clock.Instant) {
 			*blockedIn = a.scans
 			return false
 		}
+		a.lastTurn[laneOf(t.bytes)] = max(a.lastTurn[laneOf(t.bytes)], t.turn)
 		close(t.admitted)
 		return true
 	})
@@ -182,10 +212,10 @@ func (a *admission) admit(t *ticket, now clock.Instant) bool {
 	lane, open, paced := laneOf(t.bytes), 0, clock.Instant(0)
 	for _, f := range t.log.followers {
 		p, window := f.peer, int64(firstWindow)
-		if p.fill() >= 1 {
-			return false
-		}
 		if r := p.room.Load(); r != nil {
+			if r.Used >= r.capacity(lane) && !p.silent.Load() {
+				return false
+			}
 			window = r.window()
 		}
 		if p.owed.Load() < window<<lane && !f.refused.Load() {

@@ -61,7 +61,7 @@ func BenchmarkCommit(b *testing.B) {
 					writers.Go(func() {
 						for i := first; i < count; i += c.writers {
 							began := time.Now()
-							release := must(l.Admit(b.Context(), c.size))
+							release := must(l.Admit(b.Context(), 1, c.size))
 							pos := l.Append(header, payload)
 							release()
 							err := l.Wait(b.Context(), pos)

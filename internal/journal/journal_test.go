@@ -128,7 +128,7 @@ func TestAbsentReplicaStallsNothingAndCatchesUp(t *testing.T) {
 				payload := payloadOf([]byte("big"), volume.MaxPayload)
 				for range 48 {
 					w.takes(10*time.Millisecond, "a write", func() {
-						release := must(l.Admit(w.within(time.Second), len(payload)))
+						release := must(l.Admit(w.within(time.Second), 1, len(payload)))
 						pos := l.Append([]byte("big"), payload)
 						release()
 						w.check(l.Wait(w.within(time.Second), pos))
@@ -159,7 +159,7 @@ func TestStuckShardHoldsNoOtherBack(t *testing.T) {
 		w.net.Isolate("s2")
 		payload := make([]byte, volume.MaxPayload)
 		for admitted := 0; ; admitted++ {
-			release, err := stuck.Admit(w.within(time.Second), len(payload))
+			release, err := stuck.Admit(w.within(time.Second), 1, len(payload))
 			if err != nil {
 				break
 			}
@@ -170,7 +170,7 @@ func TestStuckShardHoldsNoOtherBack(t *testing.T) {
 			release()
 		}
 		w.takes(5*time.Millisecond, "a write to another shard", func() {
-			must(well.Admit(w.within(time.Second), len(payload)))()
+			must(well.Admit(w.within(time.Second), 1, len(payload)))()
 			w.write(well, "x")
 		})
 	})
@@ -357,7 +357,7 @@ func TestFullJournalSlowsBlocksAndEmptiesItself(t *testing.T) {
 		for i := range writers {
 			w.background.Go(func() {
 				for l := logs[i%len(logs)]; ; written[i].Add(1) {
-					release, err := l.Admit(ctx, size)
+					release, err := l.Admit(ctx, 1, size)
 					if err != nil {
 						return
 					}
@@ -398,7 +398,7 @@ func TestSmallChangePassesLargeOnes(t *testing.T) {
 		l := w.takeover("r0", replicas)
 		var held []func()
 		for {
-			release, err := l.Admit(w.within(time.Millisecond), volume.MaxPayload)
+			release, err := l.Admit(w.within(time.Millisecond), 1, volume.MaxPayload)
 			if err != nil {
 				break
 			}
@@ -407,12 +407,12 @@ func TestSmallChangePassesLargeOnes(t *testing.T) {
 		order := make(chan int, 3)
 		for i := range cap(order) {
 			w.background.Go(func() {
-				must(l.Admit(context.Background(), volume.MaxPayload))
+				must(l.Admit(context.Background(), 1, volume.MaxPayload))
 				order <- i
 			})
 			time.Sleep(time.Millisecond)
 		}
-		w.takes(0, "admitting a small change", func() { must(l.Admit(w.within(time.Second), 300))() })
+		w.takes(0, "admitting a small change", func() { must(l.Admit(w.within(time.Second), 1, 300))() })
 		for want := range cap(order) {
 			if held[want](); <-order != want {
 				t.Fatal("large changes were admitted out of order")
@@ -515,7 +515,7 @@ func TestOverfilledJournalEmptiesItself(t *testing.T) {
 				logs = append(logs, w.finish(w.beginTakeover(ident.Shard(shard), owner, replicas)))
 			}
 			for _, l := range logs {
-				defer must(l.Admit(w.within(time.Second), volume.MaxPayload))()
+				defer must(l.Admit(w.within(time.Second), 1, volume.MaxPayload))()
 			}
 			for _, l := range logs {
 				l.Append(nil, make([]byte, volume.MaxPayload))

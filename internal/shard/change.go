@@ -91,7 +91,7 @@ func (o *owner) change(ctx context.Context, req *namespace.Request, payload []by
 
 // try either sees to the reply, or returns an error.
 func (o *owner) try(ctx context.Context, req *namespace.Request, payload []byte, reply func(*fsop.Result, error)) error {
-	spend, err := o.admit(ctx, len(payload))
+	spend, err := o.admit(ctx, req.Ticket.Client, len(payload))
 	if err != nil {
 		return err
 	}
@@ -118,11 +118,11 @@ func (o *owner) try(ctx context.Context, req *namespace.Request, payload []byte,
 }
 
 // admit waits until there is room for a client's record. Call spend once that has been appended or given up.
-func (o *owner) admit(ctx context.Context, payloadLength int) (spend func(), err error) {
+func (o *owner) admit(ctx context.Context, from ident.Client, payloadLength int) (spend func(), err error) {
 	if err := o.awaitOverlayRoom(ctx); err != nil {
 		return nil, err
 	}
-	if spend, err = o.log.Admit(ctx, payloadLength+recordOverhead); err != nil {
+	if spend, err = o.log.Admit(ctx, from, payloadLength+recordOverhead); err != nil {
 		return nil, o.refusal()
 	}
 	return spend, nil
@@ -135,7 +135,7 @@ func (o *owner) inquire(ctx context.Context, req *fsop.Inquiry) (*fsop.InquiryRe
 	}
 	e := &edit{}
 	if req.Withdraw {
-		spend, err := o.admit(ctx, 0)
+		spend, err := o.admit(ctx, req.Ticket.Client, 0)
 		if err != nil {
 			return nil, err
 		}

@@ -61,7 +61,7 @@ func (o *owner) keepOrphans(ctx context.Context, client ident.Client, open []ide
 	if err := o.awaitOverlayRoom(ctx); err != nil {
 		return err
 	}
-	spend, err := o.log.Admit(ctx, len(open)*keptBytes+recordOverhead)
+	spend, err := o.log.Admit(ctx, client, len(open)*keptBytes+recordOverhead)
 	if err != nil {
 		return o.refusal()
 	}
