@@ -48,6 +48,22 @@ on a mount, that close waited behind a lock request, and the request waited for 
 dodging this for paused mounts, by never starting a node beside one. Processes now start from a helper that was forked
 before any file was open, and the dodge is gone.
 
+## Every way of reading
+The first release passed every scenario while mappings, `sendfile` and AIO were wrong: the load used only `pread`, as root, from one process.
+
+- **A judge of its own, not Porcupine.** A mapping may see a write in part, so its bytes are separate registers, and a search over 96 of them
+  for each file buys nothing. No two changes have one cell at once, so a cell's versions are in one order, and a read is compared byte by byte with
+  those that overlap it. Cells are 1,500 bytes, so different mounts still change one page at once, which is how a write-back undoes a write. The size is
+  the state "absent" of the cells past the end. The price: two reads during one write are not compared with each other. The other scenarios do that for `read`.
+- **Small casts on short-lived files.** An `open`, an `fstat` or another `mmap` refreshes the kernel's pages or size for everyone on that mount. With all
+  ways on one file, each would have hidden the others' faults. So a round has a new file and four callers, and lasts 2.5 s.
+- **Callers are processes that only obey.** Each makes one system call or one copy when told, in memory that it shares with the check. A page fault that
+  waits for a paused mount would stop a Go process's collector, and with it every other caller. All the logic stays in the check, written once.
+- **The 32-bit program is 72 bytes.** Since a caller only obeys, that is all it takes. Building one with `GOARCH=386` would need a compiler wherever the check
+  runs, and `int 0x80` from a 64-bit process is not a 32-bit program. Both were only reasoned.
+- **Proof both ways.** On a local folder every way passes, but for torn reads, which Linux allows itself. On the first release's mount a run of 30 s fails in
+  every way of reading. `ways.ReadsAreJudged` has a case for each verdict.
+
 ## The soak
 - **Bounded memory.** An hour at the usual pace would record 9 million calls. Render night's gates keep only a line for each
   task and version, so they carry the load. The recorded load runs beside them, slowed to 5,000 paces a run.

@@ -29,6 +29,19 @@ production nodes and clients in one `testing/synctest` bubble, under the workloa
 - **Tiny sizes** make a run of half a minute flush, merge, compact and sweep. For the last two, collection is paced by
   the shorter of 30 s and `FlushAfter`.
 
+## Small limits
+Coverage of 40 seeds showed that no batch, window or table was ever full. A listing never had a second page, a handoff was never copied ahead, a
+lease's holders never became a bitmap, a chunk was never spread, and no truncation took two records. A shard of the target's size then failed outside the
+simulator, on just such a path.
+
+- **Limits are declared, as rules are** (`internal/limit`). Options for each would have had to pass through `simcluster`, `node` and every part, about 40 times.
+  The price is that limits belong to the process, so a seed that shrinks them runs alone. Two seeds in five do, each with a third, two thirds or all of them.
+- **The comparison is the proof.** Code asks `Reached(n)`, which notes a yes, and `SeedsReachEveryLimit` fails for a limit that no seed reaches. A report of coverage would
+  have shown the same once, and then gone out of date.
+- **Small limits were not enough.** The load had no folder of more than four names and no file of more than two chunks. Those seeds now add both.
+- One seed in seven has 16 to 64 shards and up to 18 nodes, and one in 61 idles until answers are forgotten. Each ends with `fsck`, which sees wrong counts that no client does.
+- Not reached, and left to their packages' tests: a pack whose chunks grow while it waits for memory, the budgets of connections, and the cache disk.
+
 ## Bugs found
 | seeds | what happened | cause | cure |
 | --- | --- | --- | --- |
@@ -54,7 +67,7 @@ started, and the drain reported that it was undone. A drain that finds a new boo
 - Leaving out the rule that a sweep spares later epochs can lose nothing by itself: an owner deletes only after a
   checkpoint, which a replaced one cannot commit. Its check plants an object in the bucket.
 - A paused node's timers go on firing. Only a freeze of all machines at once stops them.
-- There is no mount, no file lock and no cache disk in a run, and no run lasts the 10 minutes after which answers are forgotten.
+- There is no mount, no file lock and no cache disk in a run.
 - A refusal that comes from a participant, such as a directory that is not empty, counts if the name still leads to
   that inode afterwards. A name that goes away and comes back within that one round trip would pass. That is only reasoned.
 

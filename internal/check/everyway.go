@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"syscall"
 	"time"
 
@@ -25,7 +26,7 @@ const (
 	callerFlag   = "caller"
 	boxFlag      = "box"
 	boxedName    = "mount-boxed"
-	teams        = 8
+	mostTeams    = 8
 )
 
 // tuneEveryWay leaves the processors to the callers.
@@ -36,7 +37,10 @@ func tuneEveryWay(_ *settings, _ *devcluster.Options, load *workload.Options) {
 // everyWay has package ways work on each mount, and on one more in a PID namespace of its own, while the cluster scales.
 func everyWay(r *rig, _ int) {
 	program := cmp.Or(r.settings.cluster.Binary, "/proc/self/exe")
-	options := ways.Options{Seed: r.seed, Folder: r.root + "/ways", Command: []string{program, "check", "--" + callerFlag}, Teams: teams}
+	options := ways.Options{
+		Seed: r.seed, Folder: r.root + "/ways", Command: []string{program, "check", "--" + callerFlag},
+		Teams: min(mostTeams, runtime.GOMAXPROCS(0)),
+	}
 	for i, path := range r.access.mounts {
 		options.Mounts = append(options.Mounts, ways.Mount{Name: mountName(i), Path: path})
 	}
