@@ -17,12 +17,17 @@ const (
 	// formatVersion stands for all that a tree stores. A node commits an epoch before it stores anything else, so a
 	// release that is too old for any part of a tree refuses its configuration.
 	formatVersion = 2
-	maxPlainBytes = 64 << 20
+	// maxStoredBytes leaves room in a frame for the nodes' reports beside a configuration. Format 1 had no such bound,
+	// so up to maxPlainBytes are read.
+	maxStoredBytes = 48 << 20
+	maxPlainBytes  = 1 << 30
 )
 
 var (
 	// ErrDamaged means that the stored configuration cannot be trusted.
 	ErrDamaged = errors.New("the configuration in the bucket is damaged")
+	// ErrTooLarge means that a configuration was not stored, since it could not have been read or passed on.
+	ErrTooLarge = errors.New("the configuration would be too large")
 	// ErrVersion means that another release of Shoal wrote the stored configuration.
 	ErrVersion = errors.New("the configuration in the bucket has an unknown format version")
 )
@@ -35,6 +40,9 @@ func encode(c *Config) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
+	if _, err = new(Config).UnmarshalMsg(plain); err != nil || len(plain) >= maxPlainBytes {
+		return nil, errors.Join(fmt.Errorf("%w to read back, at epoch %d", ErrTooLarge, c.Epoch), err)
+	}
 	object := bytes.NewBuffer(append([]byte(magic), formatVersion))
 	packer, err := gzip.NewWriterLevel(object, gzip.BestSpeed)
 	if err != nil {
@@ -43,6 +51,15 @@ func encode(c *Config) ([]byte, error) {
 	_, err = packer.Write(plain)
 	err = errors.Join(err, packer.Close())
 	return object.Bytes(), err
+}
+
+// oversized reports whether c is too large to pass on.
+func (c *Config) oversized() bool {
+	if c.Msgsize() <= maxStoredBytes { // which is a bound from above, and cheap
+		return false
+	}
+	plain, _ := c.MarshalMsg(nil) // appending plain fields cannot fail
+	return len(plain) > maxStoredBytes
 }
 
 func decode(object []byte) (*Config, error) {

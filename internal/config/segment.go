@@ -28,7 +28,7 @@ type Checkpoint struct {
 	// TrimThrough is the last record that nothing needs any more. TrimThrough <= Through.
 	TrimThrough ident.Pos
 	// Manifest lists the shard's runs. Only package tier reads it.
-	Manifest []byte
+	Manifest []byte `msg:",limit=16777216"` // one of format 1 has all its levels
 }
 
 // Segment is the stretch of a shard's log that one owner writes to one set of replicas.

@@ -61,7 +61,7 @@ func (z *Checkpoint) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Manifest")
 			return
 		}
-		if zb0002 > z97b3e636limitArrays {
+		if zb0002 > 16777216 {
 			err = msgp.ErrLimitExceeded
 			return
 		}
@@ -623,7 +623,7 @@ func (z *Shard) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Base", "Manifest")
 				return
 			}
-			if zb0003 > z97b3e636limitArrays {
+			if zb0003 > 16777216 {
 				err = msgp.ErrLimitExceeded
 				return
 			}

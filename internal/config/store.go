@@ -136,6 +136,9 @@ func (s *Store) Commit(ctx context.Context, base Stored, next *Config) (Stored, 
 			next.Changed[i] = next.Epoch
 		}
 	}
+	if next.oversized() && !base.oversized() {
+		return Stored{}, fmt.Errorf("%w: the limit is %d MiB", ErrTooLarge, maxStoredBytes>>20)
+	}
 	var only bucket.Condition
 	if RuleConditionalPut.Kept() {
 		only.Match = base.ETag

@@ -162,6 +162,9 @@ func ask[Req, Resp any](ctx context.Context, c *checker, method wire.Method[Req,
 		impatience.Stop()
 		began := time.Now()
 		reply, _, err = method.Call(ctx, c.Client, addr, req)
+		if report, paged := any(reply).(*audit.ShardReport); paged && err == nil {
+			err = report.Complete(ctx, c.Client, addr)
+		}
 		if left, resumed = left-time.Since(resumed), time.Now(); time.Since(began) > ownerPatience/3 { // it had an owner
 			left = ownerPatience
 		}
@@ -194,6 +197,10 @@ func (c *checker) checkJournals(ctx context.Context) error {
 			c.report.Add(report.Counts)
 			for _, record := range report.Damaged {
 				record.Node = nodes[i].Name
+				if len(c.damaged[record.Shard]) == audit.MaxFindings { // more would not fit in a request
+					c.report.Unlisted++
+					continue
+				}
 				c.damaged[record.Shard] = append(c.damaged[record.Shard], record)
 			}
 		}, nil

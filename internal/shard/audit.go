@@ -34,9 +34,14 @@ type auditee struct {
 
 func (h *Host) serveAudits() {
 	memory, packMemory := semaphore.NewWeighted(auditMemory), semaphore.NewWeighted(auditPackMemory)
+	pager := audit.NewPager(h.Server, uint64(h.Self))
 	handle(h, audit.Shard, func(r *audit.ShardRequest) ident.Shard { return r.Shard },
 		func(o *owner, ctx context.Context, r *audit.ShardRequest) (*audit.ShardReport, error) {
-			return auditee{o, memory, packMemory}.audit(ctx, r)
+			report, err := auditee{o, memory, packMemory}.audit(ctx, r)
+			if err != nil {
+				return nil, err
+			}
+			return pager.FirstPage(report), nil
 		})
 	handle(h, audit.Names, func(r *audit.NamesRequest) ident.Shard { return r.Shard },
 		func(o *owner, ctx context.Context, r *audit.NamesRequest) (*audit.NamesReply, error) {

@@ -12,7 +12,7 @@ import (
 
 //go:generate go tool msgp -io=false -tests=false
 //msgp:vartuple ShardRequest ShardReport Counts Name Claim Finding NamesRequest NamesReply JournalReport Record
-//msgp:vartuple RepairRequest InodeRepair RepairReply
+//msgp:vartuple Page RepairRequest InodeRepair RepairReply
 //msgp:limit arrays:4194304
 
 var (
@@ -54,7 +54,12 @@ type ShardReport struct {
 	Names []Name
 	// Claims are the inodes that Names must account for.
 	Claims []Claim
+	// Next, unless it is zero, has more of both.
+	Next Page
 }
+
+// Page names a part of a ShardReport that its node keeps.
+type Page struct{ Number uint64 }
 
 // Counts says how much has been checked.
 type Counts struct {
