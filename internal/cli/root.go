@@ -54,6 +54,7 @@ func rootCommand() *cobra.Command {
 		topCommand(), evictCommand(), autoscaleCommand(),
 		credentialCommand(), devCommand(), bench.Command(), check.Command(), versionCommand())
 	root.SilenceErrors, root.SilenceUsage = true, true
+	refuseOctal(root)
 	root.SetFlagErrorFunc(func(cmd *cobra.Command, err error) error {
 		if cmd.HasSubCommands() && cmd.Flags().NArg() > 0 {
 			return unknownCommand(cmd, cmd.Flags().Arg(0)) // the flag was meant for that one

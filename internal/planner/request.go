@@ -18,7 +18,8 @@ import (
 //msgp:limit arrays:65536
 
 const (
-	maxNodes   = 4096
+	// MaxNodes counts those that are down too.
+	MaxNodes   = 4096
 	namesKept  = 256
 	maxEvicted = 4096
 	// MaxRevoked is as many as a routing table can carry.
@@ -133,7 +134,7 @@ func CheckVolume(c *config.Config, name ident.NodeName, zone ident.Zone, volume 
 	switch {
 	case slices.Contains(c.Lost, volume) && RuleLostNeverRejoins.Kept():
 		return fmt.Errorf("journal volume %v was declared lost, and can never rejoin: start the node with an empty journal folder", volume)
-	case known == nil && len(c.Nodes) >= maxNodes:
+	case known == nil && len(c.Nodes) >= MaxNodes:
 		return fmt.Errorf("the cluster has %d nodes, which is the most that it can have", len(c.Nodes))
 	case known != nil && known.Zone != zone:
 		return fmt.Errorf("this journal folder holds replicas for zone %s, not %s: start the node in zone %s, and drain it before moving it",
@@ -211,7 +212,7 @@ func expect(draft *config.Config, names []ident.NodeName) (changed bool, err err
 	}
 	for _, name := range names {
 		if !slices.Contains(draft.Booting, name) {
-			draft.Booting, changed = append(draft.Booting[max(0, len(draft.Booting)-maxNodes+1):], name), true
+			draft.Booting, changed = append(draft.Booting[max(0, len(draft.Booting)-MaxNodes+1):], name), true
 		}
 	}
 	return changed, nil
