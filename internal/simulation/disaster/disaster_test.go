@@ -1,0 +1,63 @@
+package disaster_test
+
+import (
+	"bytes"
+	"flag"
+	"fmt"
+	"strings"
+	"testing"
+	"testing/synctest"
+
+	"github.com/shoal-fs/shoal/internal/rule"
+	"github.com/shoal-fs/shoal/internal/salvage"
+	"github.com/shoal-fs/shoal/internal/shard"
+	"github.com/shoal-fs/shoal/internal/simulation/disaster"
+)
+
+var seeds = flag.String("seeds", "1-8", "the seeds to simulate, as FIRST-LAST")
+
+func simulate(t *testing.T, seed uint64) (outcome disaster.Outcome, trace string, err error) {
+	var log bytes.Buffer
+	synctest.Test(t, func(t *testing.T) { outcome, err = disaster.Run(t.Context(), seed, &log) })
+	return outcome, log.String(), err
+}
+
+func TestSeeds(t *testing.T) {
+	var first, last uint64
+	if _, err := fmt.Sscanf(*seeds, "%d-%d", &first, &last); err != nil || first > last {
+		t.Fatalf("-seeds takes FIRST-LAST, not %q", *seeds)
+	}
+	for seed := first; seed <= last; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			outcome, trace, err := simulate(t, seed)
+			if err != nil {
+				t.Fatalf("seed %d failed: %v\n%s", seed, err, trace)
+			}
+			t.Logf("%+v", outcome)
+		})
+	}
+}
+
+func TestSomeSeedFailsWithoutEachRule(t *testing.T) {
+	const mostSeeds = 200
+	for _, c := range []struct {
+		rule    *rule.Rule
+		failure string
+	}{
+		{salvage.RuleReadJournals, "has lost its"},
+		{salvage.RuleBoundByLoss, "has lost its"},
+		{shard.RuleSweepSparesSalvaged, "from before a salvage"},
+	} {
+		t.Run(c.rule.Name(), func(t *testing.T) {
+			defer c.rule.Omit()()
+			for seed := range uint64(mostSeeds) {
+				if _, _, err := simulate(t, seed); err != nil && strings.Contains(err.Error(), c.failure) {
+					t.Logf("seed %d: %v", seed, err)
+					return
+				}
+			}
+			t.Errorf("%d seeds pass", mostSeeds)
+		})
+	}
+}

@@ -1,0 +1,193 @@
+package disaster
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/shoal-fs/shoal/internal/chunk"
+	"github.com/shoal-fs/shoal/internal/fsclient"
+	"github.com/shoal-fs/shoal/internal/ident"
+)
+
+// mostEarly is how much earlier than its oldest lost change a shard's bound may be.
+const mostEarly = 5 * time.Second
+
+// contents is a file as it can be read, from its first written block on.
+type contents struct {
+	linked     bool
+	start      uint64
+	data       []byte
+	unreadable []bool // for each byte of data
+}
+
+func (c contents) equal(other contents) bool {
+	return c.linked == other.linked && bytes.Equal(c.data, other.data) && slices.Equal(c.unreadable, other.unreadable)
+}
+
+func (r *run) read(client *fsclient.Client, f *file) (c contents, _ error) {
+	inode, _, err := client.Stat(r.ctx, f.ino)
+	if errors.Is(err, syscall.ESTALE) || err == nil && inode.Nlink == 0 {
+		return c, nil
+	} else if err != nil {
+		return c, fmt.Errorf("stat of inode %d: %w", f.ino, err)
+	}
+	if c.linked = true; len(f.appends) > 0 {
+		c.start = f.appends[0].offset
+	}
+	open := client.Open(f.ino)
+	defer open.Close()
+	c.data = make([]byte, inode.Size-min(inode.Size, c.start))
+	c.unreadable = make([]bool, len(c.data))
+	if n, err := open.Read(r.ctx, c.data, c.start); err == nil && n == len(c.data) {
+		return c, nil
+	}
+	for at := 0; at < len(c.data); at += chunk.BlockSize {
+		block := c.data[at:min(at+chunk.BlockSize, len(c.data))]
+		n, err := open.Read(r.ctx, block, c.start+uint64(at))
+		if errors.Is(err, syscall.EIO) {
+			clear(block)
+			copy(c.unreadable[at:], slices.Repeat([]bool{true}, len(block)))
+		} else if err != nil || n != len(block) {
+			return c, errors.Join(fmt.Errorf("a block of inode %d gave %d bytes", f.ino, n), err)
+		}
+	}
+	return c, nil
+}
+
+// holds reports whether the file has a write's bytes. Where the write has been overwritten, those of the overwrite will do.
+func (c contents) holds(w *write) bool {
+	for i := range w.data {
+		at := w.offset + uint64(i)
+		if at-c.start >= uint64(len(c.data)) || c.unreadable[at-c.start] || !w.explains(at, c.data[at-c.start]) {
+			return false
+		}
+	}
+	return true
+}
+
+func (w *write) explains(at uint64, value byte) bool {
+	return w != nil && (at-w.offset < uint64(len(w.data)) && w.data[at-w.offset] == value || w.over.explains(at, value))
+}
+
+// judgement weighs what one disaster has left against what its salvage has said.
+type judgement struct {
+	*run
+	// bounds has the salvaged shards. Any other must have lost nothing.
+	bounds     map[ident.Shard]time.Time
+	damaged    map[ident.Ino]bool
+	oldestLost map[ident.Shard]time.Time
+}
+
+// lost takes a change that is missing from the first of the shards. Any of them may be why.
+func (j *judgement) lost(f *file, c *change, shards ...ident.Shard) error {
+	if oldest, ok := j.oldestLost[shards[0]]; !ok || c.began.Before(oldest) {
+		j.oldestLost[shards[0]] = c.began
+	}
+	if c.acked.IsZero() {
+		return nil
+	}
+	j.outcome.LostChanges++
+	for _, shard := range shards {
+		if bound, salvaged := j.bounds[shard]; salvaged && !c.acked.Before(bound) && !c.acked.Before(j.flushed) {
+			return nil
+		}
+	}
+	return fmt.Errorf("inode %d on shard %d has lost its %s, which was acknowledged at %s; the last flush began at %s, and the bounds are %v",
+		f.ino, shards[0], c.what, stamp(c.acked), stamp(j.flushed), j.bounds)
+}
+
+func (j *judgement) file(client *fsclient.Client, f *file, c contents) error {
+	shard := f.ino.Shard()
+	switch {
+	case !c.linked && f.removed != nil && (!f.removed.acked.IsZero() || j.bounds[shard].Before(f.removed.began)):
+		// It is not known whether it was ever there, so neither is whether its changes were lost.
+		if j.bounds[shard].Before(f.created.acked) {
+			j.oldestLost[shard] = earliest(j.oldestLost[shard], f.created.began)
+		}
+		return nil
+	case !c.linked && f.removed != nil:
+		return nil
+	case !c.linked:
+		return j.lost(f, &f.created, shard)
+	}
+	var failures []error
+	if f.removed != nil {
+		failures = append(failures, j.lost(f, f.removed, shard))
+	}
+	if f.renamed != nil {
+		if found, err := client.Lookup(j.ctx, f.newDir, f.newName()); err != nil {
+			return err
+		} else if found.Ino != f.ino {
+			failures = append(failures, j.lost(f, f.renamed, f.newDir.Shard(), shard))
+		}
+	}
+	if found, err := client.Lookup(j.ctx, f.dir, f.name); err != nil {
+		return err
+	} else if f.renamed != nil && found.Ino != 0 {
+		failures = append(failures, j.lost(f, f.renamed, shard))
+	} else if f.renamed == nil && found.Ino != f.ino {
+		failures = append(failures, fmt.Errorf("the name of inode %d leads to %d", f.ino, found.Ino))
+	}
+	return errors.Join(append(failures, j.writes(f, c))...)
+}
+
+// writes also demands that a file is listed as damaged unless it is as it once was, and that it has no byte that nobody wrote.
+func (j *judgement) writes(f *file, c contents) error {
+	var all []*write
+	size := c.start
+	for _, w := range f.appends {
+		if all = append(all, w); w.over != nil {
+			all = append(all, w.over)
+		}
+		if c.holds(w) {
+			size = w.offset + uint64(len(w.data))
+		}
+		for at := w.offset; at < min(w.offset+uint64(len(w.data)), c.start+uint64(len(c.data))); at++ {
+			if value := c.data[at-c.start]; value != 0 && !w.explains(at, value) {
+				return fmt.Errorf("inode %d has a byte at %d that nobody wrote", f.ino, at)
+			}
+		}
+	}
+	slices.SortFunc(all, func(a, b *write) int { return a.began.Compare(b.began) })
+	var failures []error
+	asItOnceWas, missing := size == c.start+uint64(len(c.data)), false
+	for _, w := range all {
+		if !c.holds(w) {
+			failures, missing = append(failures, j.lost(f, &w.change, f.ino.Shard())), true
+		} else if missing {
+			asItOnceWas = false
+		}
+	}
+	if !asItOnceWas && !j.damaged[f.ino] {
+		failures = append(failures, fmt.Errorf("inode %d is as it never was, and the salvage has not listed it", f.ino))
+	}
+	if !missing && j.damaged[f.ino] {
+		failures = append(failures, fmt.Errorf("inode %d is listed as damaged, and has lost nothing", f.ino))
+	}
+	return errors.Join(failures...)
+}
+
+// tightness fails if a bound is too early. A shard that has lost nothing might have, until the disaster.
+func (j *judgement) tightness(struck time.Time) error {
+	for shard, bound := range j.bounds {
+		oldest := earliest(j.oldestLost[shard], struck)
+		if j.outcome.Earliest = max(j.outcome.Earliest, oldest.Sub(bound)); oldest.Sub(bound) > mostEarly {
+			return fmt.Errorf("the bound of shard %d is %s, and it has lost nothing from before %s", shard, stamp(bound), stamp(oldest))
+		}
+	}
+	return nil
+}
+
+// earliest takes a zero a for none.
+func earliest(a, b time.Time) time.Time {
+	if a.IsZero() || b.Before(a) {
+		return b
+	}
+	return a
+}
+
+func stamp(t time.Time) string { return t.UTC().Format("04:05.000") }
