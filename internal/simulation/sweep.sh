@@ -1,6 +1,7 @@
 #!/bin/sh
 # Simulates the seeds FIRST to LAST, a few in each process, so that a panic or a hang costs only those.
 # Usage: sweep.sh FIRST LAST [PROCESSES [FOLDER]]. Each batch that fails leaves its output and traces in FOLDER.
+# PACKAGE=disaster runs the simulator in that folder instead.
 set -eu
 first=$1
 export last="$2" batch=10
@@ -8,7 +9,7 @@ processes=${3:-$(nproc)}
 folder=${4:-$(mktemp -d)}
 mkdir -p "$folder"
 folder=$(realpath "$folder")
-(cd "$(dirname "$0")" && go test -c -o "$folder/simulation.test" .)
+(cd "$(dirname "$0")/${PACKAGE:-.}" && go test -c -o "$folder/simulation.test" .)
 cd "$folder"
 echo "the traces of failing seeds go to $folder"
 # shellcheck disable=SC2016 # the inner shell expands them

@@ -2,6 +2,7 @@
 // zone and through the salvage that follows, twice over. It judges what is left against what the salvage said.
 //
 //	go test ./internal/simulation/disaster -run Seeds -seeds 500-599
+//	PACKAGE=disaster internal/simulation/sweep.sh 1 5000
 package disaster
 
 import (
@@ -381,16 +382,16 @@ func (r *run) judge(j *judgement, files []*file) error {
 	}
 	var failures []error
 	for f, was := range r.settled {
-		if now, err := r.read(fresh, f); err != nil || !now.equal(was) {
+		if now, err := read(r.ctx, fresh, f); err != nil || !now.equal(was) {
 			failures = append(failures, fmt.Errorf("inode %d is not as the earlier salvage left it", f.ino), err)
 		}
 	}
 	for _, f := range files {
-		c, err := r.read(fresh, f)
+		c, err := read(r.ctx, fresh, f)
 		if err != nil {
 			return err
 		}
-		if cached, err := r.read(r.mounted, f); err != nil || !cached.equal(c) {
+		if cached, err := read(r.ctx, r.mounted, f); err != nil || !cached.equal(c) {
 			failures = append(failures, fmt.Errorf("a client that stayed reads inode %d otherwise than a new one", f.ino), err)
 		}
 		r.settled[f], failures = c, append(failures, j.file(fresh, f, c))

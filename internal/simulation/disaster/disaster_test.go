@@ -2,8 +2,11 @@ package disaster_test
 
 import (
 	"bytes"
+	"errors"
 	"flag"
 	"fmt"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -14,12 +17,15 @@ import (
 	"github.com/shoal-fs/shoal/internal/simulation/disaster"
 )
 
-var seeds = flag.String("seeds", "1-8", "the seeds to simulate, as FIRST-LAST")
+var (
+	seeds  = flag.String("seeds", "1-8", "the seeds to simulate, as FIRST-LAST")
+	traces = flag.String("traces", filepath.Join(os.TempDir(), "shoal-traces"), "the folder in which failing seeds leave their traces")
+)
 
-func simulate(t *testing.T, seed uint64) (outcome disaster.Outcome, trace string, err error) {
+func simulate(t *testing.T, seed uint64) (outcome disaster.Outcome, trace []byte, err error) {
 	var log bytes.Buffer
 	synctest.Test(t, func(t *testing.T) { outcome, err = disaster.Run(t.Context(), seed, &log) })
-	return outcome, log.String(), err
+	return outcome, log.Bytes(), err
 }
 
 func TestSeeds(t *testing.T) {
@@ -32,7 +38,8 @@ func TestSeeds(t *testing.T) {
 			t.Parallel()
 			outcome, trace, err := simulate(t, seed)
 			if err != nil {
-				t.Fatalf("seed %d failed: %v\n%s", seed, err, trace)
+				path := filepath.Join(*traces, fmt.Sprintf("disaster-%d.log", seed))
+				t.Fatalf("seed %d failed, and its trace is %s:\n%v", seed, path, errors.Join(err, os.MkdirAll(*traces, 0o755), os.WriteFile(path, trace, 0o644)))
 			}
 			t.Logf("%+v", outcome)
 		})

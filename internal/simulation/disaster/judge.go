@@ -2,6 +2,7 @@ package disaster
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -28,8 +29,8 @@ func (c contents) equal(other contents) bool {
 	return c.linked == other.linked && bytes.Equal(c.data, other.data) && slices.Equal(c.unreadable, other.unreadable)
 }
 
-func (r *run) read(client *fsclient.Client, f *file) (c contents, _ error) {
-	inode, _, err := client.Stat(r.ctx, f.ino)
+func read(ctx context.Context, client *fsclient.Client, f *file) (c contents, _ error) {
+	inode, _, err := client.Stat(ctx, f.ino)
 	if errors.Is(err, syscall.ESTALE) || err == nil && inode.Nlink == 0 {
 		return c, nil
 	} else if err != nil {
@@ -42,12 +43,12 @@ func (r *run) read(client *fsclient.Client, f *file) (c contents, _ error) {
 	defer open.Close()
 	c.data = make([]byte, inode.Size-min(inode.Size, c.start))
 	c.unreadable = make([]bool, len(c.data))
-	if n, err := open.Read(r.ctx, c.data, c.start); err == nil && n == len(c.data) {
+	if n, err := open.Read(ctx, c.data, c.start); err == nil && n == len(c.data) {
 		return c, nil
 	}
 	for at := 0; at < len(c.data); at += chunk.BlockSize {
 		block := c.data[at:min(at+chunk.BlockSize, len(c.data))]
-		n, err := open.Read(r.ctx, block, c.start+uint64(at))
+		n, err := open.Read(ctx, block, c.start+uint64(at))
 		if errors.Is(err, syscall.EIO) {
 			clear(block)
 			copy(c.unreadable[at:], slices.Repeat([]bool{true}, len(block)))

@@ -80,6 +80,9 @@ func (w *writer) changeSomething(ctx context.Context) error {
 	}
 	f := pick(w.random, live...)
 	switch {
+	case kind > 16: // so that caches have bytes that the salvage takes back
+		_, err := read(ctx, w.mounted, f)
+		return err
 	case kind < 5 && len(f.appends) > 0:
 		f.renamed, f.newDir = &change{}, pick(w.random, w.destinations...)
 		return w.call(f.renamed, "rename", func() error {
