@@ -38,6 +38,7 @@ type follower struct {
 
 	sent, acked progress
 	sentTrim    ident.Pos
+	reported    ident.Pos // the last record for which it may have given a report
 	sentEnough  bool
 	lease       clock.Instant
 	refused     atomic.Bool // admission reads it without the lock
@@ -105,6 +106,7 @@ func (f *follower) fill(b *batch) {
 		f.sent.Pos++
 		o.Count++
 	}
+	f.addReports(&o)
 	if f.markDue() {
 		o.Mark, f.sent.Mark = l.latest, l.latest.Number
 		b.bytes += int64(o.Mark.Msgsize())
@@ -212,6 +214,7 @@ func (l *Log) advance() (reached []*waiter) {
 		return true
 	})
 	l.forget()
+	l.forgetReports()
 
 	willing := 0
 	for _, f := range l.followers {

@@ -41,6 +41,7 @@ type Log struct {
 	committedMark uint64
 	checkpoint    config.Checkpoint
 	waiters       []*waiter
+	reports       []dueReport // of records that are not committed
 	stopping      bool
 	stopAt        ident.Pos
 	err           error // why it has ended

@@ -2,11 +2,12 @@ package journal
 
 import (
 	"github.com/shoal-fs/shoal/internal/config"
+	"github.com/shoal-fs/shoal/internal/fsop"
 	"github.com/shoal-fs/shoal/internal/ident"
 )
 
 //go:generate go tool msgp -io=false -tests=false -unexported
-//msgp:vartuple Tail mark envelope progress offer offerBatch answer answerBatch room sealRequest sealAnswer fetchRequest fetchAnswer
+//msgp:vartuple Tail mark envelope progress offer dueReport offerBatch answer answerBatch room sealRequest sealAnswer fetchRequest fetchAnswer
 //msgp:limit arrays:65536
 
 // Tail is what an owner that has stopped for good tells its successor. It needs no lease promise: the replicas of the
@@ -60,6 +61,13 @@ type offer struct {
 	Mark   *mark
 	// Enough, if set, is the most that is or can yet be committed without this replica.
 	Enough *progress
+	// Reports are to be given once their records, which are among these, are synced.
+	Reports []dueReport
+}
+
+type dueReport struct {
+	To     ident.Client
+	Report fsop.SyncReport
 }
 
 // offerBatch has the records of all its offers, in order, as its payload.

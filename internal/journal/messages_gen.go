@@ -312,6 +312,67 @@ func (z *answerBatch) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *dueReport) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.To.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "To")
+		return
+	}
+	o, err = z.Report.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Report")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *dueReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.To.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "To")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Report.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Report")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *dueReport) Msgsize() (s int) {
+	s = 1 + z.To.Msgsize() + z.Report.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *envelope) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 4
@@ -699,8 +760,8 @@ func (z *mark) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *offer) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o, err = z.Segment.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Segment")
@@ -749,6 +810,21 @@ func (z *offer) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 		o = msgp.AppendUint64(o, z.Enough.Mark)
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Reports)))
+	for za0001 := range z.Reports {
+		// array header, size 2
+		o = append(o, 0x92)
+		o, err = z.Reports[za0001].To.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Reports", za0001, "To")
+			return
+		}
+		o, err = z.Reports[za0001].Report.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Reports", za0001, "Report")
+			return
+		}
 	}
 	return
 }
@@ -890,6 +966,57 @@ func (z *offer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Reports")
+			return
+		}
+		if zb0003 > z2c18a699limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Reports) >= int(zb0003) {
+			z.Reports = (z.Reports)[:zb0003]
+		} else {
+			z.Reports = make([]dueReport, zb0003)
+		}
+		for za0001 := range z.Reports {
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Reports", za0001)
+				return
+			}
+			for zb0004 > 0 {
+				bts, err = z.Reports[za0001].To.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Reports", za0001, "To")
+					return
+				}
+				if zb0004--; zb0004 == 0 {
+					break
+				}
+				bts, err = z.Reports[za0001].Report.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Reports", za0001, "Report")
+					return
+				}
+				if zb0004--; zb0004 == 0 {
+					break
+				}
+				for ; zb0004 > 0; zb0004-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -914,6 +1041,10 @@ func (z *offer) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += 1 + z.Enough.Pos.Msgsize() + msgp.Uint64Size
+	}
+	s += msgp.ArrayHeaderSize
+	for za0001 := range z.Reports {
+		s += 1 + z.Reports[za0001].To.Msgsize() + z.Reports[za0001].Report.Msgsize()
 	}
 	return
 }

@@ -118,7 +118,9 @@ func (s *Service) answerOnceSynced(batch *offerBatch, answers []answer, failure 
 		if err = cmp.Or(err, failure); err != nil {
 			reply(nil, err)
 		} else {
-			reply(s.answer(batch, answers), nil)
+			answered := s.answer(batch, answers)
+			s.giveReports(batch, answered.Answers)
+			reply(answered, nil)
 		}
 	})
 }

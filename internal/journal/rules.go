@@ -15,6 +15,7 @@ var (
 	RuleRestartKeepsPromise   = rule.Declare("a restarted replica counts a promise from its boot")
 	RuleRestartedNeverVouches = rule.Declare("a restarted replica does not vouch for the end of the log")
 	RuleDamagedNeverVouches   = rule.Declare("a replica whose last records are damaged does not vouch for the end of the log")
+	RuleCountReports          = rule.Declare("what a restarted replica may have committed includes its reports")
 	RuleWholeHasAll           = rule.Declare("a replica vouches alone only once it has all that the other two may have committed")
 	RuleOverdraft             = rule.Declare("a full volume still takes the records that were admitted to it")
 )

@@ -8,6 +8,7 @@ import (
 
 	"github.com/shoal-fs/shoal/internal/clock"
 	"github.com/shoal-fs/shoal/internal/config"
+	"github.com/shoal-fs/shoal/internal/fsop"
 	"github.com/shoal-fs/shoal/internal/rule"
 	"github.com/shoal-fs/shoal/internal/volume"
 )
@@ -143,6 +144,27 @@ var schedules = []struct {
 		defer r0.mu.Unlock()
 		if _, durable := r0.volume.State(volume.StreamID(first.id)); r0.replicas[first.id].whole(durable) && durable.Last < pos {
 			return errors.New("r0 would vouch alone without a record that r2 can yet commit")
+		}
+		return nil
+	}},
+
+	{"restarted replica gave a report that the owner never heard of", RuleCountReports, func(w *world, first *Log) error {
+		time.Sleep(time.Second)
+		old := w.nodes["r1"].disk.Snapshot()
+		w.nodes["r0"].disk.SetLatency(time.Second)
+		w.net.Cut("r1", "o0")
+		w.net.Cut("r2", "o0")
+		first.ReportTo(1, fsop.SyncReport{})
+		pos := appendText(first, "x")
+		time.Sleep(100 * time.Millisecond)
+		w.nodes["r1"].disk.Rollback(old)
+		w.restart("r1")
+		time.Sleep(100 * time.Millisecond)
+		r0 := w.nodes["r0"]
+		r0.mu.Lock()
+		defer r0.mu.Unlock()
+		if _, durable := r0.volume.State(volume.StreamID(first.id)); r0.replicas[first.id].whole(durable) && durable.Last < pos {
+			return errors.New("r0 would vouch alone without a record for which r1 and r2 have given reports")
 		}
 		return nil
 	}},

@@ -21,12 +21,15 @@ func (r *replica) whole(has volume.State) bool {
 	return r.enough != nil && (has.Last >= r.enough.Pos && markNumber(has.Note) >= r.enough.Mark || !RuleWholeHasAll.Kept())
 }
 
-// enough returns what a follower that has refused had acknowledged, which is all that it is ever counted for, or nil.
-// The caller holds mu.
+// enough returns what a follower that has refused may have acknowledged, to the owner or to a client, or nil. That is all
+// that it is ever counted for. The caller holds mu.
 func (l *Log) enough() *progress {
 	for _, f := range l.followers {
 		if f.refused.Load() {
-			return new(f.acked)
+			if !RuleCountReports.Kept() {
+				return new(f.acked)
+			}
+			return &progress{max(f.acked.Pos, f.reported), f.acked.Mark}
 		}
 	}
 	return nil

@@ -23,6 +23,8 @@ type ClientOptions struct {
 	// Secret decides the client's ID. A zero one is drawn afresh.
 	Secret Secret
 	Clock  clock.Clock // for deadlines; package time's if nil
+	// OnNotice, if set, is given each notice on the goroutine that read it. It must not block, or keep the bytes.
+	OnNotice func(message []byte)
 	// Self, if set, answers the calls to SelfAddr without a socket.
 	Self     *Server
 	SelfAddr string
@@ -41,6 +43,7 @@ type Client struct {
 	self       *Server
 	selfAddr   string
 	kin        Kin
+	onNotice   func(message []byte)
 
 	ctx        context.Context // ended by Close, under mu
 	cancel     context.CancelCauseFunc
@@ -81,6 +84,7 @@ func NewClient(options ClientOptions) *Client {
 		self:       options.Self,
 		selfAddr:   options.SelfAddr,
 		kin:        options.Kin,
+		onNotice:   options.OnNotice,
 		conns:      make(map[endpoint]*clientConn),
 		detours:    make(map[string]string),
 	}

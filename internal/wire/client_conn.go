@@ -15,9 +15,10 @@ const spareCallsLimit = 32
 // clientConn is the calling end of a connection.
 type clientConn struct {
 	link
-	addr   string
-	serial uint64 // of the server's credential, once shown; guarded by Client.mu
-	clock  clock.Clock
+	addr     string
+	serial   uint64 // of the server's credential, once shown; guarded by Client.mu
+	clock    clock.Clock
+	onNotice func(message []byte) // may be nil
 	// offset is the server's clock, less the slowest of this one, when it was last heard.
 	offset atomic.Int64
 
@@ -39,6 +40,7 @@ type clientConn struct {
 type callKind struct {
 	id              MethodID
 	lingers, queues bool
+	answered        <-chan struct{} // as in CallUnless, or nil
 }
 
 // clientCall is a call that awaits its reply. Whoever removes it from clientConn.calls decides how it ends.
@@ -119,6 +121,9 @@ func (c *clientConn) call(ctx context.Context, method callKind, request outgoing
 			copy(request.message.bytes, call.message)
 			c.mu.Lock()
 			end = max(end, c.sendAndUnlock(h, request))
+		case <-method.answered:
+			c.forget(h.call, call)
+			return incoming{}, ErrForestalled
 		case <-ctx.Done():
 			c.abandon(h.call)
 			return incoming{}, context.Cause(ctx)
@@ -182,6 +187,9 @@ func (c *clientConn) handle(h header) error {
 	if h.kind == frameWait || h.kind == frameInvite {
 		c.handleCredit(h)
 		return nil
+	}
+	if h.kind == frameNotice {
+		return c.handleNotice(h)
 	}
 	if h.kind != frameReply && h.kind != frameError {
 		return protocolError("a server sent a frame of kind %d", h.kind)

@@ -64,6 +64,7 @@ func (c *Client) findOrDial(to endpoint) (conn *clientConn, started bool) {
 		return conn, false
 	}
 	conn = newClientConn(to.addr, c.clock, &c.goroutines)
+	conn.onNotice = c.onNotice
 	conn.life, conn.abort = context.WithCancelCause(c.ctx)
 	c.conns[to] = conn
 	via := c.detours[to.addr]

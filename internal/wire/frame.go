@@ -35,6 +35,7 @@ const (
 	frameAsk    // a request's header alone
 	frameWait   // the request has a place in the queue, and its body has been dropped
 	frameInvite // the request is to be sent now
+	frameNotice
 )
 
 // callID pairs a request with its reply, within one connection.
@@ -82,7 +83,7 @@ func parseHeader(b *[headerSize]byte) (header, error) {
 	}
 	var limit int
 	switch h.kind {
-	case frameRequest, frameReply, frameError:
+	case frameRequest, frameReply, frameError, frameNotice:
 		limit = MaxFrame
 	case frameCancel, framePing, framePong, frameAsk, frameWait, frameInvite:
 	default:

@@ -82,7 +82,7 @@ func (m Method[Req, Resp]) CallInto(ctx context.Context, c *Client, addr string,
 	if err != nil {
 		return nil, nil, err
 	}
-	reply, err := c.call(ctx, endpoint{addr, m.Lane}, callKind{m.ID, m.Lingers, m.Queues}, request, into)
+	reply, err := c.call(ctx, endpoint{addr, m.Lane}, callKind{m.ID, m.Lingers, m.Queues, nil}, request, into)
 	resp, err := m.decodeReply(addr, reply, err)
 	if err != nil {
 		return nil, nil, err
@@ -130,7 +130,7 @@ func (m Method[Req, Resp]) register(s *Server, handler func(context.Context, cre
 	if m.Role < creds.Admin {
 		namesOther = checkOfIDs(reflect.TypeFor[Req]())
 	}
-	s.register(&service{id: m.ID, name: m.Name, role: m.Role, borrows: m.Borrows, lingers: m.Lingers, prompt: m.Prompt, queues: m.Queues,
+	s.register(&service{id: m.ID, name: m.Name, lane: m.Lane, role: m.Role, borrows: m.Borrows, lingers: m.Lingers, prompt: m.Prompt, queues: m.Queues,
 		widest: widestElement(reflect.TypeFor[Req](), map[reflect.Type]bool{}),
 		run: func(ctx context.Context, from creds.Identity, request incoming, a answering) {
 			req := new(Req)

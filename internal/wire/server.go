@@ -56,6 +56,7 @@ type Server struct {
 	services       atomic.Pointer[map[MethodID]*service] // replaced under mu
 	held           [classes]atomic.Int64
 	waiting        waitingCalls
+	notified       sync.Map // ident.Client to the *serverConn for its notices
 	workers        workers
 	greeted, bytes atomic.Uint64
 	complain       rate.Sometimes
@@ -195,6 +196,7 @@ func (s *Server) ClientsGreeted() uint64 { return s.greeted.Load() }
 // drop forgets a connection whose link is closed.
 func (s *Server) drop(c *serverConn, cause error) {
 	s.log.Debug("connection ended", "from", c.socket.RemoteAddr(), "name", c.from.Name, "cause", cause)
+	s.notified.CompareAndDelete(c.client, c)
 	if c.cancelCalls(); c.onward != nil {
 		_ = c.onward.Close()
 	}

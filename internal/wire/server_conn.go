@@ -26,10 +26,11 @@ type serverConn struct {
 	renewed  atomic.Pointer[chan struct{}] // closed by the next deadline that has not passed; nil unless somebody waits
 
 	// link.mu guards these.
-	calls   map[callID]*serverCall
-	held    map[MethodID]int64
-	waiting int // of calls
-	traffic Traffic
+	calls    map[callID]*serverCall
+	held     map[MethodID]int64
+	waiting  int // of calls
+	traffic  Traffic
+	notified bool // see takeNotices
 }
 
 // serverCall is a call from its header until its reply is queued.
@@ -140,6 +141,7 @@ func (c *serverConn) admit(h header) (*serverCall, *Error) {
 	default:
 		return nil, service.busy()
 	}
+	c.takeNotices(service)
 	c.traffic.Calls++
 	c.traffic.BytesIn += uint64(h.size())
 	return call, nil

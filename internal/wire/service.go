@@ -19,6 +19,7 @@ type Observer func(took time.Duration, code Code)
 type service struct {
 	id      MethodID
 	name    string
+	lane    Lane
 	role    creds.Role
 	borrows bool
 	lingers bool
