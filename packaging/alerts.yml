@@ -31,6 +31,10 @@ groups:
         expr: max by (job, node, fault, cure) (shoal_cluster_node_fault) > 0
         labels: { severity: ticket }
         annotations: { summary: "Node {{ $labels.node }} is kept out of service, because {{ $labels.cure }}." }
+      - alert: ShoalSlowWorker
+        expr: max by (job, client) (shoal_lease_holder_suspended) > 0
+        labels: { severity: ticket }
+        annotations: { summary: "Worker {{ $labels.client }} is slow to confirm changes. Check it for swapping and lost packets, or shoal evict it." }
       - alert: ShoalDetours
         expr: sum by (job) (shoal_node_detours) > 0
         labels: { severity: ticket }

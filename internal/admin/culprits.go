@@ -77,3 +77,17 @@ func (s *sight) detours() (problems []string) {
 	}
 	return problems
 }
+
+func (s *sight) slowWorkers() []string {
+	var slow []string
+	for i := range s.nodes {
+		if s.nodes[i].Answered {
+			slow = append(slow, s.nodes[i].Reply.Report.Clients.Suspended...)
+		}
+	}
+	if slices.Sort(slow); slow == nil {
+		return nil
+	}
+	return []string{fmt.Sprintf("worker %s is slow to confirm changes, so it caches nothing for a while: "+
+		"check that machine for swapping and lost packets, or `shoal evict` it", someOf(slices.Compact(slow)))}
+}

@@ -69,13 +69,13 @@ func (s *sight) problems(health planner.Health) (problems []string) {
 			say("node %s in zone %s does not answer, and %d segments have a copy on its volume: start it again, or, if its "+
 				"disk is gone for good, run `shoal node lost %s`", n.Name, n.Zone, needed, name)
 		case !s.nodes[i].Answered:
-			say("node %s in zone %s does not answer at %s, and nothing needs its volume: start it again, or check that address, "+
+			say("node %s in zone %s does not answer at %s, and nothing needs its volume: start it again, or check that address and the node's link and MTU, "+
 				"or drain it to forget it", n.Name, n.Zone, n.Addr)
 		case !s.nodes[i].Reply.Connected && len(zones) >= 2:
 			say("node %s answers, but is stuck or cannot reach another zone: check its log and its network", n.Name)
 		}
 	}
-	problems = slices.Concat(problems, s.failingRequests(), s.crowdedNodes(), s.detours(), s.backlog())
+	problems = slices.Concat(problems, s.failingRequests(), s.crowdedNodes(), s.detours(), s.slowWorkers(), s.backlog())
 	if releases := s.releases(); len(releases) > 1 {
 		say("the nodes run different releases (%s): finish the upgrade by restarting the older ones", strings.Join(releases, ", "))
 	}

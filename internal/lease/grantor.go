@@ -81,6 +81,7 @@ type Grantor struct {
 	evicting   atomic.Int64  // keys whose eviction is not confirmed yet
 
 	revocations, evictions, lapses, carried atomic.Uint64
+	slow                                    suspensions
 
 	mu       sync.RWMutex
 	sessions map[ident.Client]*session

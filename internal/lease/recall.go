@@ -244,6 +244,7 @@ func (r *Recall) expire() {
 		}
 		g.log.Info("a client did not confirm a revocation in time", "client", n.session.holder, "shard", t.shard)
 		t.missed(n.slot, n.Keys...)
+		n.charge()
 		n.settle(false)
 		t.lapse(n.session)
 	})

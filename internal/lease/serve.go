@@ -24,7 +24,7 @@ func (g *Grantor) servePoll(ctx context.Context, _ creds.Identity, req *pollRequ
 		return nil, nil, errNoMoreHolders
 	}
 	s.hear(s.seen)
-	s.takesRepeats = req.TakesRepeats
+	s.takesRepeats, s.name = req.TakesRepeats, wire.CallerName(ctx)
 	reply := &pollReply{Grantor: g.id}
 	if !g.news(s, after, reply) {
 		woken := s.park()

@@ -33,6 +33,7 @@ type session struct {
 	left         bool
 	forgotten    bool // it is no longer among the grantor's sessions
 	presence
+	standing
 }
 
 const blockTerms = 16
@@ -42,6 +43,8 @@ type term struct {
 	id    fsop.Term     // zero if there is none
 	until clock.Instant // the holder relies on its lease no longer than this
 	slot  slot
+	// ending is set when the holder is suspended. The term is not renewed again.
+	ending bool
 }
 
 type followNotice struct {
@@ -123,6 +126,9 @@ func (s *session) renew(t *Table, held *term, now clock.Instant) time.Duration {
 		}
 	}
 	s.hear(now)
+	if held.ending {
+		until = min(until, held.until)
+	}
 	s.renewed, held.until = now, max(held.until, until)
 	return max(until.Sub(now), 0)
 }
@@ -186,6 +192,9 @@ func (s *session) numbered(id noticeID) *notice {
 // confirm settles a notice, if it is still open. The caller holds no lock.
 func (s *session) confirm(n *notice, pages bool) {
 	s.mu.Lock()
+	if n.open {
+		n.charge()
+	}
 	last := n.open && n.settle(pages)
 	s.mu.Unlock()
 	if last {

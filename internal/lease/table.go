@@ -1,6 +1,7 @@
 package lease
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -61,13 +62,13 @@ func (t *Table) grant(holder ident.Client, keys []fsop.Key, needed int) fsop.Gra
 		return fsop.Grant{}
 	}
 	t.tick++
-	grant, at := t.enrol(holder, now)
+	grant, at, suspended := t.enrol(holder, needed > 0, now)
 	if grant.For == 0 {
 		return fsop.Grant{}
 	}
 	grant.Keys = make([]fsop.Key, 0, len(keys))
 	for i, key := range keys {
-		if i >= needed && (t.full() || t.heat.hot(key, now)) {
+		if i >= needed && (suspended || t.full() || t.heat.hot(key, now)) {
 			continue
 		}
 		if r := t.recalled[key]; r != nil && r.stage < purging && key.Kind != fsop.KindSize && RuleNoGrantWhileRecalled.Kept() {
@@ -80,21 +81,26 @@ func (t *Table) grant(holder ident.Client, keys []fsop.Key, needed int) fsop.Gra
 	return grant
 }
 
-// enrol renews the holder's term, or begins one.
-func (t *Table) enrol(holder ident.Client, now clock.Instant) (fsop.Grant, slot) {
+// enrol renews the holder's term, or begins one. It does neither for a suspended holder, unless that needs it.
+func (t *Table) enrol(holder ident.Client, needed bool, now clock.Instant) (_ fsop.Grant, _ slot, suspended bool) {
 	s := t.grantor.lockSession(holder, now)
 	if s == nil {
-		return fsop.Grant{}, 0
+		return fsop.Grant{}, 0, false
 	}
 	defer s.mu.Unlock()
-	if s.left {
-		return fsop.Grant{}, 0
+	if suspended = s.suspended(now); s.left || suspended && !needed {
+		return fsop.Grant{}, 0, suspended
 	}
 	held := s.term(t)
+	// A notice that is still open ends the term by itself, at once.
+	if held != nil && held.ending && held.until <= now && !slices.ContainsFunc(s.notices, func(n *notice) bool { return n.table == t }) {
+		t.end(s)
+		held = nil
+	}
 	if held == nil {
 		held = t.begin(s, term{id: ident.Mint[fsop.Term](t.grantor.random), until: now, slot: t.slotFor(s)})
 	}
-	return fsop.Grant{Term: held.id, For: s.renew(t, held, now)}, held.slot
+	return fsop.Grant{Term: held.id, For: s.renew(t, held, now)}, held.slot, suspended
 }
 
 // Revoke starts to recall keys for a change. It returns nil if there is nothing to wait for.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -78,6 +79,7 @@ func (s scrape) membership(stats node.Stats, c *config.Config) {
 	}
 	s.gauge("shoal_node_detours", "Clients that go through this node, once for each node that they cannot reach.", detoured)
 	s.flag("shoal_node_out_of_descriptors", "1 while clients are turned away for want of file descriptors.", clients.Crowded)
+	s.suspended(clients.Suspended)
 	s.gauge("shoal_node_load", "Operations a second, counting each 16 KiB written or served as one.", float64(stats.Member.Report.Load))
 }
 
@@ -89,6 +91,18 @@ func (s scrape) fault(n config.Node) {
 		s <- prometheus.MustNewConstMetric(faultDesc, prometheus.GaugeValue, 0, string(n.Name), "", "")
 	} else {
 		s <- prometheus.MustNewConstMetric(faultDesc, prometheus.GaugeValue, 1, string(n.Name), n.Fault.String(), n.Fault.Explain())
+	}
+}
+
+var suspendedDesc = prometheus.NewDesc("shoal_lease_holder_suspended",
+	"1 for some of the clients that get no leases, because they are slow to confirm revocations.", []string{"client"}, nil)
+
+func (s scrape) suspended(clients []string) {
+	if len(clients) == 0 {
+		s <- prometheus.MustNewConstMetric(suspendedDesc, prometheus.GaugeValue, 0, "")
+	}
+	for _, client := range slices.Compact(slices.Clone(clients)) {
+		s <- prometheus.MustNewConstMetric(suspendedDesc, prometheus.GaugeValue, 1, client)
 	}
 }
 

@@ -25,6 +25,8 @@ import (
 const (
 	// loadMemory is the time over which a shard's load is averaged.
 	loadMemory = 5 * time.Second
+
+	mostSuspendedListed = 16
 )
 
 // parts is the member.Work of a real node.
@@ -96,6 +98,8 @@ func (p *parts) Report() planner.Report {
 		JournalFill:    p.journal.Stats().Fill, Release: p.release, Credential: p.serial,
 	}
 	report.Clients = planner.Clients{Connected: uint32(census.Clients), Hellos: p.router.Hellos(), Crowded: census.Crowded}
+	suspended := p.grantor.Suspended()
+	report.Clients.Suspended = suspended[:min(len(suspended), mostSuspendedListed)]
 	for _, d := range p.router.Detours() {
 		report.Clients.Detours = append(report.Clients.Detours, planner.Detour{Addr: d.Addr, Clients: uint32(len(d.Clients)), Example: d.Clients[0]})
 	}

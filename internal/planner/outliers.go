@@ -178,7 +178,8 @@ func (p *plan) judge() {
 		} else if !slow {
 			v.fault = config.Sound
 		}
-		if v.fault == config.Sound && n.report.Probes.Denied { // the epoch that says so proves that the bucket takes other writes
+		// The epoch that says so proves that the bucket takes another's writes. Keys that cannot even read are shunned.
+		if v.fault == config.Sound && n.report.Probes.Denied && !n.withoutBucket() && !n.report.RegainedBucket {
 			v = verdict{fault: config.NoBucket}
 		}
 		n.verdict = v

@@ -72,6 +72,8 @@ type Clients struct {
 	// Crowded is set while the node turns clients away for want of file descriptors.
 	Crowded bool
 	Detours []Detour
+	// Suspended names some of the clients that get no leases, because they are slow to confirm revocations.
+	Suspended []string
 }
 
 // Detour counts the clients that go through the node, because they cannot reach the one at Addr.

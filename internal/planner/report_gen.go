@@ -15,8 +15,8 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *Clients) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendUint32(o, z.Connected)
 	o = msgp.AppendUint32(o, z.Hellos)
 	o = msgp.AppendBool(o, z.Crowded)
@@ -27,6 +27,10 @@ func (z *Clients) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendString(o, z.Detours[za0001].Addr)
 		o = msgp.AppendUint32(o, z.Detours[za0001].Clients)
 		o = msgp.AppendString(o, z.Detours[za0001].Example)
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Suspended)))
+	for za0002 := range z.Suspended {
+		o = msgp.AppendString(o, z.Suspended[za0002])
 	}
 	return
 }
@@ -123,6 +127,31 @@ func (z *Clients) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Suspended")
+			return
+		}
+		if zb0004 > zc289d990limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Suspended) >= int(zb0004) {
+			z.Suspended = (z.Suspended)[:zb0004]
+		} else {
+			z.Suspended = make([]string, zb0004)
+		}
+		for za0002 := range z.Suspended {
+			z.Suspended[za0002], bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Suspended", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -140,6 +169,10 @@ func (z *Clients) Msgsize() (s int) {
 	s = 1 + msgp.Uint32Size + msgp.Uint32Size + msgp.BoolSize + msgp.ArrayHeaderSize
 	for za0001 := range z.Detours {
 		s += 1 + msgp.StringPrefixSize + len(z.Detours[za0001].Addr) + msgp.Uint32Size + msgp.StringPrefixSize + len(z.Detours[za0001].Example)
+	}
+	s += msgp.ArrayHeaderSize
+	for za0002 := range z.Suspended {
+		s += msgp.StringPrefixSize + len(z.Suspended[za0002])
 	}
 	return
 }

@@ -146,7 +146,7 @@ func (c *conn) send(p []byte) int {
 	if len(p) == 0 || c.out.from.paused {
 		return 0
 	}
-	to.inbox = append(to.inbox, segment{bytes: p, arrives: c.arrival()})
+	to.inbox = append(to.inbox, segment{bytes: p, arrives: c.arrival(len(p))})
 	to.buffered += len(p)
 	if len(to.inbox) == 1 {
 		to.changed.Broadcast()
@@ -156,8 +156,8 @@ func (c *conn) send(p []byte) int {
 }
 
 // arrival returns when something sent now would arrive, or zero if it is held back.
-func (c *conn) arrival() time.Time {
-	if !c.out.open() {
+func (c *conn) arrival(bytes int) time.Time {
+	if !c.out.passes(bytes) {
 		return time.Time{}
 	}
 	return time.Now().Add(c.net.drawDelay(c.out))
@@ -169,7 +169,7 @@ func (c *conn) sendEnding(err error) {
 	}
 	c.peer.ending = &segment{err: err}
 	if !c.out.from.paused {
-		c.peer.ending.arrives = c.arrival()
+		c.peer.ending.arrives = c.arrival(0)
 	}
 	c.peer.changed.Broadcast()
 }
@@ -185,8 +185,8 @@ func (c *conn) resetIfUnknown() {
 func (c *conn) settle() {
 	open := c.peer.out.open()
 	reschedule := func(s *segment) {
-		if !passed(s.arrives) && open == s.arrives.IsZero() {
-			s.arrives = c.peer.arrival()
+		if !passed(s.arrives) && c.peer.out.passes(len(s.bytes)) == s.arrives.IsZero() {
+			s.arrives = c.peer.arrival(len(s.bytes))
 		}
 	}
 	for i := range c.inbox {

@@ -41,6 +41,12 @@ func (n *Net) HealAll() {
 	})
 }
 
+// SetMTU holds back each write to or from a host that is over so many bytes, and with it the rest of its stream, as when
+// large packets are lost. Zero is no limit.
+func (n *Net) SetMTU(name string, in, out int) {
+	n.change(func() { n.machine(name).mostIn, n.machine(name).mostOut = in, out })
+}
+
 // Pause blocks a host's reads, writes, dials and accepts, until Resume. Its kernel still takes connections, and bytes
 // while it has room. Its goroutines and timers do run, so a deadline or Close still ends a blocked call.
 func (n *Net) Pause(name string) { n.change(func() { n.machine(name).paused = true }) }

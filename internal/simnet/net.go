@@ -36,6 +36,8 @@ type machine struct {
 	off      bool  // not even its kernel answers
 	paused   bool
 	isolated bool
+	// A write of more bytes than these is held back, unless they are zero.
+	mostIn, mostOut int
 }
 
 // path is one direction between two machines.
@@ -108,6 +110,12 @@ func (n *Net) path(from, to string) *path {
 
 func (p *path) open() bool {
 	return !p.cut && (p.from == p.to || !p.from.isolated && !p.to.isolated)
+}
+
+// passes reports whether a write of so many bytes gets through.
+func (p *path) passes(bytes int) bool {
+	fits := func(most int) bool { return most == 0 || bytes <= most || p.from == p.to }
+	return p.open() && fits(p.from.mostOut) && fits(p.to.mostIn)
 }
 
 func (n *Net) drawDelay(p *path) time.Duration {

@@ -11,7 +11,7 @@ const (
 	// failingTries is how often one request must fail, other than by throttling, before the operator is told.
 	failingTries = 5
 	// failingMemory outlasts the pause before a failed chore is tried again.
-	failingMemory = 10 * time.Minute
+	failingMemory = 2 * time.Minute
 )
 
 // Failing is a kind of request that keeps failing.

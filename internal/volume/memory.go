@@ -22,6 +22,7 @@ type Memory struct {
 	random     *rand.Rand
 	files      map[string]*memoryData
 	latency    time.Duration
+	hangs      int
 	size       int64
 	failure    error
 	unreadable error
@@ -55,6 +56,17 @@ func (m *Memory) SetLatency(d time.Duration) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.latency = d
+}
+
+// Hang holds every read and write until release is called, or the disk crashes.
+func (m *Memory) Hang() (release func()) {
+	count := func(change int) {
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		m.hangs += change
+	}
+	count(+1)
+	return func() { count(-1) }
 }
 
 // SetSize bounds the bytes of all the files. Beyond that they cannot grow.
@@ -250,7 +262,15 @@ func (f memoryFile) use(fn func() error) error {
 	return fn()
 }
 
+func (f memoryFile) awaitRelease() {
+	var hung bool
+	for f.use(func() error { hung = f.disk.hangs > 0; return nil }) == nil && hung {
+		time.Sleep(50 * time.Millisecond)
+	}
+}
+
 func (f memoryFile) ReadAt(p []byte, offset int64) (n int, err error) {
+	f.awaitRelease()
 	err = f.use(func() error {
 		if f.disk.unreadable != nil {
 			return f.disk.unreadable
@@ -275,6 +295,7 @@ func (f memoryFile) Write(offset int64, parts ...[]byte) error {
 		return err
 	}
 	time.Sleep(latency)
+	f.awaitRelease()
 	return f.use(func() error {
 		f.disk.writing = slices.DeleteFunc(f.disk.writing, func(other *memoryWrite) bool { return other == w })
 		err := f.refusal(w.offset + int64(len(w.bytes)))

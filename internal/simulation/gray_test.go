@@ -1,0 +1,260 @@
+package simulation_test
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/shoal-fs/shoal/internal/admin"
+	"github.com/shoal-fs/shoal/internal/bucket"
+	"github.com/shoal-fs/shoal/internal/clock"
+	"github.com/shoal-fs/shoal/internal/config"
+	"github.com/shoal-fs/shoal/internal/ident"
+	"github.com/shoal-fs/shoal/internal/lease"
+	"github.com/shoal-fs/shoal/internal/planner"
+	"github.com/shoal-fs/shoal/internal/simcluster"
+)
+
+// traffic appends to a file in each of many folders on one client, and looks at it on another.
+type traffic struct {
+	mu      sync.Mutex
+	longest time.Duration
+	running map[int]time.Time
+	stop    func()
+}
+
+func (w world) startTraffic() *traffic {
+	writer, reader := w.client("writer"), w.client("reader")
+	ctx, cancel := context.WithCancel(w.ctx)
+	var lanes sync.WaitGroup
+	t := &traffic{running: map[int]time.Time{}, stop: func() { cancel(); lanes.Wait() }}
+	for lane := range 16 {
+		f := w.newFile(writer, w.create(writer, ident.Root, fmt.Sprint(lane), syscall.S_IFDIR), "f", 1)
+		lanes.Go(func() {
+			for clock.Sleep(ctx, time.Second) == nil {
+				done := t.time(lane)
+				err := f.append(ctx, writer, 2000)
+				done()
+				done = t.time(lane)
+				seen, _, statErr := reader.Stat(ctx, f.ino)
+				if done(); ctx.Err() == nil && (err != nil || statErr != nil || seen.Size != uint64(len(f.want))) {
+					w.Errorf("lane %d: %v, %v", lane, err, statErr)
+				}
+			}
+		})
+	}
+	return t
+}
+
+func (t *traffic) time(lane int) (done func()) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.running[lane] = time.Now()
+	return func() {
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		t.longest = max(t.longest, time.Since(t.running[lane]))
+		delete(t.running, lane)
+	}
+}
+
+// longestIn returns the longest call of the next while, counting those that have yet to end.
+func (t *traffic) longestIn(d time.Duration) (longest time.Duration) {
+	time.Sleep(d)
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	longest, t.longest = t.longest, 0
+	for _, began := range t.running {
+		longest = max(longest, time.Since(began))
+	}
+	return longest
+}
+
+func (w world) status() *admin.Status {
+	w.Helper()
+	status, err := w.Admin().Status(w.ctx)
+	w.must(err)
+	return status
+}
+
+func (w world) wantProblem(words ...string) {
+	w.Helper()
+	problems := w.status().Problems
+	if !slices.ContainsFunc(problems, func(problem string) bool {
+		return !slices.ContainsFunc(words, func(word string) bool { return !strings.Contains(problem, word) })
+	}) {
+		w.Errorf("no problem says %q: %q", words, problems)
+	}
+}
+
+func (w world) blockClients(name ident.NodeName, clients ...string) (mend func()) {
+	w.Net.Partition(clients, []string{string(name)})
+	return w.Net.HealAll
+}
+
+// halfWorking has faults that can be made before a node starts, and words that status must have for each.
+var halfWorking = map[string]struct {
+	begin func(w world, name ident.NodeName) (mend func())
+	cure  string
+}{
+	"large packets in":  {func(w world, n ident.NodeName) func() { return w.LoseLargePackets(n, simcluster.Inbound) }, "MTU"},
+	"large packets out": {func(w world, n ident.NodeName) func() { return w.LoseLargePackets(n, simcluster.Outbound) }, "MTU"},
+	"firewall":          {func(w world, n ident.NodeName) func() { return w.blockClients(n, "writer", "reader") }, "open its port"},
+	"hung disk":         {func(w world, n ident.NodeName) func() { return w.Disk(n).Hang() }, "journal disk"},
+	"slow disk": {func(w world, n ident.NodeName) func() {
+		w.Disk(n).SetLatency(80 * time.Millisecond)
+		return func() { w.Disk(n).SetLatency(200 * time.Microsecond) }
+	}, "journal disk"},
+	"stutter": {func(w world, n ident.NodeName) func() {
+		return simcluster.Alternate(simcluster.Target(n), w.Pause, w.Resume, 900*time.Millisecond, 100*time.Millisecond)
+	}, "replace"},
+	"flapping link": {func(w world, n ident.NodeName) func() {
+		return simcluster.Alternate(simcluster.Target(n), w.Cut, w.Heal, 4*time.Second, 4*time.Second)
+	}, "its link"},
+}
+
+const quickCall = 20 * time.Millisecond
+
+func TestOneNodeThatHalfWorksStopsNothing(t *testing.T) {
+	for name, fault := range halfWorking {
+		// The first is the node that plans. The second has the fault from the moment that it has joined.
+		for _, culprit := range []ident.NodeName{"planner", "n6"} {
+			t.Run(fmt.Sprint(name, " of ", culprit), func(t *testing.T) {
+				t.Parallel()
+				inWorld(t, simcluster.Options{Seed: 1, Nodes: 6, Shards: 14}, func(w world) {
+					load := w.startTraffic()
+					defer load.stop()
+					if load.longestIn(2 * time.Second); culprit == "n6" {
+						w.Grow(7)
+						for w.config().NodeByName(culprit) == nil && name != "firewall" { // with the others it would not start
+							time.Sleep(10 * time.Millisecond)
+						}
+					} else {
+						culprit = w.config().BySeniority()[0].Name
+					}
+					mend := sync.OnceFunc(fault.begin(w, culprit))
+					defer mend()
+					foreseen := culprit == "n6" && name != "flapping link"
+					first, later := load.longestIn(30*time.Second), load.longestIn(10*time.Second)
+					if first > 10*time.Second || later > quickCall || foreseen && first > quickCall {
+						w.Errorf("calls took up to %v, and after 30 s up to %v", first, later)
+					}
+					w.wantProblem(string(culprit), fault.cure)
+					for _, n := range w.config().Nodes {
+						if n.Name != culprit && (!n.InService() || n.Strikes > 0) {
+							w.Errorf("a sound node is %+v", n)
+						}
+					}
+					mend()
+					_, err := w.Await(w.ctx, func(s *admin.Status) bool { return s.Balanced && len(s.Problems) == 0 })
+					w.must(err)
+				})
+			})
+		}
+	}
+}
+
+func TestWithoutReliefAHungDiskAndACrashStallCalls(t *testing.T) {
+	stall := func() (longest time.Duration) {
+		inWorld(t, simcluster.Options{Seed: 1, Nodes: 6, Shards: 14}, func(w world) {
+			load := w.startTraffic()
+			defer load.stop()
+			defer w.Disk("n4").Hang()()
+			time.Sleep(10 * time.Second)
+			w.Kill("zone-c")
+			longest = load.longestIn(15 * time.Second)
+		})
+		return longest
+	}
+	if longest := stall(); longest > 5*time.Second {
+		t.Errorf("a call took %v", longest)
+	}
+	defer planner.RuleRelief.Omit()()
+	if longest := stall(); longest < 10*time.Second {
+		t.Errorf("without relief the longest call took only %v", longest)
+	}
+}
+
+func TestAClientGoesRoundABrokenLink(t *testing.T) {
+	t.Parallel()
+	inWorld(t, simcluster.Options{Seed: 1, Nodes: 6, Shards: 14}, func(w world) {
+		load := w.startTraffic()
+		defer load.stop()
+		before := w.config().Epoch
+		mend := w.blockClients("n4", "writer")
+		if first, later := load.longestIn(10*time.Second), load.longestIn(10*time.Second); first > 6*time.Second || first < time.Second || later > quickCall {
+			w.Errorf("calls took up to %v, and then up to %v", first, later)
+		}
+		w.wantProblem("n4", "through other nodes")
+		mend()
+		if longest, status := load.longestIn(15*time.Second), w.status(); longest > quickCall || len(status.Problems) > 0 || status.Epoch != before {
+			w.Errorf("once mended, a call took %v, and the status is %+v", longest, status)
+		}
+	})
+}
+
+func TestASlowWorkerSlowsOnlyItself(t *testing.T) {
+	published := func() (count int) {
+		inWorld(t, simcluster.Options{Seed: 1, Shards: 3}, func(w world) {
+			artist := w.client("artist")
+			var files []*file
+			for i := range 40 {
+				files = append(files, w.newFile(artist, ident.Root, fmt.Sprint(i), 1))
+			}
+			ctx, cancel := context.WithCancel(w.ctx)
+			var readers sync.WaitGroup
+			defer readers.Wait()
+			defer cancel()
+			for _, name := range []string{"sound", "slow"} {
+				reader := w.client(name)
+				for _, f := range files {
+					readers.Go(func() {
+						for clock.Sleep(ctx, 100*time.Millisecond) == nil {
+							_, _, _ = reader.Stat(ctx, f.ino) // it fails only at the end
+						}
+					})
+				}
+			}
+			time.Sleep(time.Second)
+			defer simcluster.Alternate("slow", w.Pause, w.Resume, 2600*time.Millisecond, 200*time.Millisecond)()
+			for i, began := 0, time.Now(); time.Since(began) < 30*time.Second; i++ {
+				w.must(files[i%len(files)].append(w.ctx, artist, 1))
+				if time.Sleep(50 * time.Millisecond); time.Since(began) > 15*time.Second {
+					count++
+				}
+			}
+			if lease.RuleSuspendSlow.Kept() {
+				w.wantProblem("slow to confirm")
+			}
+		})
+		return count
+	}
+	if count := published(); count < 280 {
+		t.Errorf("%d files were published in 15 s, of at most 300", count)
+	}
+	defer lease.RuleSuspendSlow.Omit()()
+	if count := published(); count > 100 {
+		t.Errorf("without suspension %d were", count)
+	}
+}
+
+func TestStatusGivesTheBucketsReason(t *testing.T) {
+	t.Parallel()
+	inWorld(t, simcluster.Options{Seed: 1, Shards: 3, FlushAfter: time.Second}, func(w world) {
+		writer := w.client("writer")
+		w.Bucket.SetOptions(bucket.MemoryOptions{Denied: true})
+		w.newFile(writer, ident.Root, "f", 1000)
+		time.Sleep(20 * time.Second)
+		w.wantProblem("to put objects", bucket.ErrDenied.Error())
+		w.Bucket.SetOptions(quickBucket)
+		time.Sleep(130 * time.Second)
+		if status := w.status(); len(status.Problems) > 0 || slices.ContainsFunc(w.config().Nodes, func(n config.Node) bool { return n.Strikes > 0 }) {
+			w.Errorf("once mended: %q", status.Problems)
+		}
+	})
+}
