@@ -73,3 +73,12 @@ when the planning node died, since the node that answered the next status had ne
 would lose counts whenever `node lost` or a quick restart removed a boot. Now each boot has a tally that outlives it by
 64 departures and only rises, and a status merges what every node has heard. What no survivor has heard is still lost:
 after a power cut of all nodes, the total falls back to that of the last epoch.
+
+## Bounds
+A configuration with a manifest over 1 MiB, or over 64 MiB in all, was stored and then could not be read, which locked everyone
+out. Listing the reader's limits again in the writer would drift, so the writer decodes what it is about to store. It also
+keeps to 48 MiB, so that the whole can be sent in one frame. The reader takes far more, which opens what the first release left.
+
+Going through the other bounds at 20,000 clients, 300 nodes and 5 billion files found three more. The 65,536th revoked credential
+was stored, but no routing table could carry it. The list of lost volumes grew until it could not be read. And a shard's audit was
+one reply, which about a million folders would overflow, so it now comes in pages. The fullest table of leases stays under half a frame.

@@ -57,3 +57,15 @@ does at the first failed write, and the node exits. Both counts are guesses.
 
 Damage found while scanning ends that segment's gapless prefix on this volume, and the rest is fetched again. A disk that
 hangs without an error does not stop its node: the other two replicas commit without it.
+
+## A failed sync, and a full disk
+After a failed `fdatasync` Linux keeps the pages and marks them clean. The volume stopped, as it should, but the next process
+read the record from the cache, synced nothing, and counted it as durable. Dropping the cache with `posix_fadvise` is only
+advice. Opening now writes the identity, and the last write of each file without an index, again. Nothing earlier can be in
+doubt, since a write starts only after the one before has been synced.
+
+A disk smaller than `--journal-size` ended in ENOSPC on every node, again and again, and the manual's cure for a failed disk
+was an empty folder. Refusing to start would not help a disk that something else fills later, and allocating the whole journal
+ahead would cost a local cluster gigabytes for each node. So the janitor measures the free space, and the limit follows it.
+A write that still finds no space gives up the spare files, and then stops the volume with a message that says to keep it.
+Waiting for space was tried first. It let a volume that could store nothing go on renewing leases, which a test forbids.
