@@ -91,7 +91,10 @@ func callLeased[Req, Resp any](ctx context.Context, c *Client, method wire.Metho
 		ask := c.holder.Ask()
 		reply, _, err = method.Call(ctx, c.wire, addr, req)
 		if err == nil {
-			granted = c.holder.Accept(ask, shard, addr, grantOf(reply))
+			grant := grantOf(reply)
+			if granted = c.holder.Accept(ask, shard, addr, grant); grant.Pos != 0 {
+				c.tickets.notePos(shard, grant.Pos, c.clock.Now())
+			}
 		} else if ctx.Err() != nil || wire.Is(err, wire.Unreachable) {
 			c.holder.Follow(addr)
 		}

@@ -13,6 +13,9 @@ import (
 func (c *Client) Create(ctx context.Context, user fsop.User, op fsop.Create) (fsop.Attr, error) {
 	op.Small = op.Unnamed || c.forecast.small(op.Dir)
 	result, err := c.change(ctx, &fsop.Change{User: user, Create: &op}, nil)
+	if ino := result.Attr.Ino; err == nil && ino.Shard() != op.Dir.Shard() {
+		c.tickets.notePos(ino.Shard(), ino.Born(), c.clock.Now())
+	}
 	if err == nil && result.Attr.Type() == syscall.S_IFREG {
 		c.forecast.created(result.Attr.Ino, op.Dir)
 	}

@@ -47,6 +47,8 @@ func (c *Client) deliver(ctx context.Context, change *fsop.Change, payload []byt
 	d := &delivery{client: c, change: change, unmadeAt: began}
 	if change.Ticket.Retry { // an earlier process has sent it
 		d.doubt()
+	} else if err := d.refreshSince(ctx); err != nil {
+		return fsop.Result{}, err
 	}
 	first := fsop.Inquiry{Shard: change.Subject().Shard(), Ticket: change.Ticket}
 	defer time.AfterFunc(inquireEvery, func() { d.keepInquiring(first) }).Stop()
@@ -60,6 +62,22 @@ func (c *Client) deliver(ctx context.Context, change *fsop.Change, payload []byt
 		return result, nil
 	}
 	return fsop.Result{}, err
+}
+
+// refreshSince asks the owner only if the client has neither read nor changed anything on the shard for minutes.
+func (d *delivery) refreshSince(ctx context.Context) error {
+	c, shard := d.client, d.change.Subject().Shard()
+	pos, recent := c.tickets.recentPos(shard, c.clock.Now())
+	if !recent {
+		reply, err := call(ctx, c, fsop.Inquire, shard, &fsop.Inquiry{Shard: shard, Ticket: d.change.Ticket})
+		if err != nil {
+			return err
+		}
+		pos = reply.Result.Pos
+		c.tickets.notePos(shard, pos, c.clock.Now())
+	}
+	d.change.Ticket.Since = pos
+	return nil
 }
 
 func (d *delivery) doubt() {
@@ -89,6 +107,7 @@ func (d *delivery) send(ctx context.Context, payload []byte) (fsop.Result, error
 		case err != nil:
 			return fsop.Result{}, err
 		case !result.Forgotten:
+			c.tickets.notePos(shard, result.Pos, sent)
 			return *result, nil
 		case !d.learnUnmade(sent, ticket.Retry):
 			return fsop.Result{}, c.errno(ctx, errOutcomeUnknown)

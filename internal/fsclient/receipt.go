@@ -159,7 +159,7 @@ func (c *Client) repeat(ctx context.Context, r *Receipt, change *fsop.Change, pa
 	change.Ticket.Retry = true
 	result, err = c.deliver(ctx, change, payload, r.sent)
 	r.settle(&result, err)
-	c.tickets.release(r.subject.Shard(), change.Ticket, result.Pos)
+	c.tickets.release(change.Ticket)
 	return result, err
 }
 
@@ -174,6 +174,6 @@ func (c *Client) Discard(r *Receipt) {
 		var ticket fsop.Ticket
 		decodeFrom(r.ticket[:], &ticket)
 		r.state.Store(blank)
-		t.release(r.subject.Shard(), ticket, 0)
+		t.release(ticket)
 	}
 }

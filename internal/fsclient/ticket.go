@@ -26,9 +26,30 @@ type tickets struct {
 	free  []uint16
 	slots uint16 // ever used
 	seq   uint64
-	since map[ident.Shard]ident.Pos
+	since map[ident.Shard]heardPos
 	// inherited has a predecessor's receipts, until their calls have been repeated.
 	inherited map[*Receipt]bool
+}
+
+// heardPos is the latest position of a shard that the client has been told, and when.
+type heardPos struct {
+	pos ident.Pos
+	at  clock.Instant
+}
+
+func (t *tickets) notePos(shard ident.Shard, pos ident.Pos, now clock.Instant) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.since[shard] = heardPos{max(t.since[shard].pos, pos), now}
+}
+
+// recentPos returns a position to send as Ticket.Since. The shard must serve for minutes more before it can forget an
+// answer that is later than a recent one, so no outage can leave the change's outcome unknown.
+func (t *tickets) recentPos(shard ident.Shard, now clock.Instant) (_ ident.Pos, recent bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	heard, known := t.since[shard]
+	return heard.pos, known && now.Sub(heard.at) < fsop.KeepRepliesFor/2
 }
 
 // init starts the sequence above that of any earlier process of this machine.
@@ -36,7 +57,7 @@ func (t *tickets) init(now clock.Instant) {
 	t.seq = uint64(now)
 	t.changes, t.writes = make(chan struct{}, fsop.MaxSlots), make(chan struct{}, maxWrites)
 	t.writeBacks = make(chan struct{}, maxWriteBacks)
-	t.since = map[ident.Shard]ident.Pos{}
+	t.since = map[ident.Shard]heardPos{}
 }
 
 func acquire(ctx context.Context, tokens chan<- struct{}) error {
@@ -80,22 +101,21 @@ func (t *tickets) issue(ctx context.Context, change *fsop.Change) error {
 		t.slots++
 	}
 	t.seq++
-	change.Ticket = fsop.Ticket{Slot: t.free[len(t.free)-1], Seq: t.seq, Since: t.since[change.Subject().Shard()]}
+	change.Ticket = fsop.Ticket{Slot: t.free[len(t.free)-1], Seq: t.seq, Since: t.since[change.Subject().Shard()].pos}
 	t.free = t.free[:len(t.free)-1]
 	return nil
 }
 
-// settle frees a change's slot. pos is from its result, or zero.
-func (t *tickets) settle(change *fsop.Change, pos ident.Pos) {
-	t.release(change.Subject().Shard(), change.Ticket, pos)
+// settle frees a change's slot.
+func (t *tickets) settle(change *fsop.Change) {
+	t.release(change.Ticket)
 	if quota := t.quota(change); quota != nil {
 		<-quota
 	}
 }
 
-func (t *tickets) release(shard ident.Shard, ticket fsop.Ticket, pos ident.Pos) {
+func (t *tickets) release(ticket fsop.Ticket) {
 	t.mu.Lock()
-	t.since[shard] = max(t.since[shard], pos, ticket.Since)
 	t.free = append(t.free, ticket.Slot)
 	t.mu.Unlock()
 	<-t.changes
@@ -120,6 +140,6 @@ func (c *Client) change(ctx context.Context, change *fsop.Change, payload []byte
 	receipt.issue(change, now)
 	result, err := c.deliver(ctx, change, payload, now)
 	receipt.settle(&result, err)
-	c.tickets.settle(change, result.Pos)
+	c.tickets.settle(change)
 	return result, err
 }

@@ -29,7 +29,8 @@ type Inquiry struct {
 // Valid reports whether the ticket names a client and one of its slots.
 func (t Ticket) Valid() bool { return t.Client != 0 && t.Slot < MaxSlots }
 
-// InquiryReply says whether a change has been made. If not, only Result.Pos and Result.Forgotten may be set.
+// InquiryReply says whether a change has been made. If not, Result.Pos is how far the shard has come, and
+// Result.Forgotten is as for the change.
 type InquiryReply struct {
 	Made   bool
 	Result Result

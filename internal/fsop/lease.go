@@ -80,4 +80,6 @@ type Grant struct {
 	// For is how long the holder's lease on the shard runs, counted from when it sent the request.
 	For  time.Duration
 	Keys []Key
+	// Pos is how far the shard has come, for Ticket.Since. It is no part of the lease.
+	Pos ident.Pos
 }

@@ -42,8 +42,8 @@ func (z Cookie) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Grant) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendUint64(o, uint64(z.Term))
 	o = msgp.AppendDuration(o, z.For)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Keys)))
@@ -53,6 +53,11 @@ func (z *Grant) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Keys", za0001)
 			return
 		}
+	}
+	o, err = z.Pos.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Pos")
+		return
 	}
 	return
 }
@@ -111,6 +116,14 @@ func (z *Grant) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Pos.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Pos")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -129,6 +142,7 @@ func (z *Grant) Msgsize() (s int) {
 	for za0001 := range z.Keys {
 		s += z.Keys[za0001].Msgsize()
 	}
+	s += z.Pos.Msgsize()
 	return
 }
 

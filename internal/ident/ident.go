@@ -53,6 +53,9 @@ const (
 // NewIno numbers the inode that the record at pos creates on shard.
 func NewIno(shard Shard, pos Pos) Ino { return Ino(pos+1)<<shardBits | Ino(shard) }
 
+// Born returns the position that NewIno was given.
+func (i Ino) Born() Pos { return Pos(i>>shardBits) - 1 }
+
 // Shard returns the shard that holds the inode for its whole life.
 func (i Ino) Shard() Shard { return Shard(i & (MaxShards - 1)) }
 

@@ -152,6 +152,8 @@ func (o *owner) inquire(ctx context.Context, req *fsop.Inquiry) (*fsop.InquiryRe
 	e.build = func(t *namespace.Txn) (err error) {
 		if answer, answered, err = t.AnswerTo(req.Ticket); err == nil && !answered && req.Withdraw {
 			answer = t.Refuse(req.Ticket, syscall.EINTR)
+		} else if !answered {
+			answer.Result.Pos = o.visibleThrough()
 		}
 		return err
 	}

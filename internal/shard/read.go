@@ -27,7 +27,9 @@ func (o *owner) grant(holder ident.Client, keys ...fsop.Key) fsop.Grant {
 	if len(o.pending.outdated) > 0 && RuleNoGrant.Kept() {
 		keys = slices.DeleteFunc(keys, func(k fsop.Key) bool { return o.pending.outdated[k] > 0 })
 	}
-	return o.leases.Grant(holder, keys...)
+	grant := o.leases.Grant(holder, keys...)
+	grant.Pos = o.visibleThrough()
+	return grant
 }
 
 // appendInodeKeys adds the keys that cover an inode that is sent whole.
