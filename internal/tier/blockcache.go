@@ -18,7 +18,7 @@ const (
 )
 
 // heldSlackBytes is how far held blocks may take the cache past its capacity before further Loads wait.
-var heldSlackBytes = limit.Declare[int64]("bytes of held blocks past the capacity", 64<<20, 16<<10)
+var heldSlackBytes = limit.Declare[int64]("bytes of held blocks past the capacity", 64<<20, 64<<10)
 
 // blockCache keeps the blocks of all of a node's stores in memory. Looking one up takes no lock. Blocks leave in the
 // order they came, but one that has been read goes round again.
