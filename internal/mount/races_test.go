@@ -167,4 +167,3 @@ func TestAFolderCanSwapPlacesWithItsParent(t *testing.T) {
 	must(t, errors.Join(unix.Rename(a.path("outer/inner"), a.path("inner")), unix.Rename(a.path("outer"), a.path("inner/outer"))))
 	must(t, unix.Fstatat(int(inner.Fd()), "outer", new(unix.Stat_t), 0))
 }
-

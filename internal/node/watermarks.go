@@ -17,8 +17,8 @@ import (
 
 const (
 	watermarkTimeout = 10 * time.Second
-	// standbyPoll is how soon a node that has become the planner notices that the watermarks are now its to write.
-	standbyPoll = 500 * time.Millisecond
+	// watermarkPoll is how soon a node notices that it has become the planner, or that a shard has a new owner.
+	watermarkPoll = 500 * time.Millisecond
 )
 
 // keepWatermarks has the node store the owners' watermarks for as long as it is the one that plans.
@@ -31,19 +31,22 @@ func (n *Node) keepWatermarks(o Options) {
 	})
 	running.Go(func() {
 		writer, complain := watermark.NewWriter(o.Bucket), rate.Sometimes{Interval: time.Minute}
-		for pause := standbyPoll; clock.Sleep(ctx, pause) == nil; {
+		for due := time.Now(); clock.Sleep(ctx, watermarkPoll) == nil; {
 			c, view, planning := n.member.View()
-			if pause = standbyPoll; !planning {
+			if !planning {
 				writer.Pause()
 				continue
 			}
-			began := time.Now()
+			reports := watermarksIn(view)
+			if time.Now().Before(due) && !writer.Behind(reports) {
+				continue
+			}
+			due = time.Now().Add(watermark.Every - watermarkPoll/2)
 			once, cancel := context.WithTimeout(ctx, watermarkTimeout)
-			err := writer.Write(once, c, watermarksIn(view), o.Clock.Wall())
+			err := writer.Write(once, c, reports, o.Clock.Wall())
 			if cancel(); err != nil && ctx.Err() == nil && !errors.Is(err, bucket.ErrCondition) {
 				complain.Do(func() { o.Log.Warn("cannot store the watermarks", "error", err) })
 			}
-			pause = watermark.Every - time.Since(began)
 		}
 	})
 }

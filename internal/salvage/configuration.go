@@ -8,12 +8,11 @@ import (
 	"slices"
 	"time"
 
-	"github.com/zeebo/xxh3"
-
 	"github.com/shoal-fs/shoal/internal/bucket"
 	"github.com/shoal-fs/shoal/internal/clock"
 	"github.com/shoal-fs/shoal/internal/config"
 	"github.com/shoal-fs/shoal/internal/ident"
+	"github.com/shoal-fs/shoal/internal/tier"
 	"github.com/shoal-fs/shoal/internal/watermark"
 )
 
@@ -34,9 +33,8 @@ type storedLedger struct {
 	readAt time.Time
 }
 
-// loadLedger takes the object for damaged only once it has been sent the same wrong bytes twice.
 func loadLedger(ctx context.Context, b bucket.Bucket, cluster ident.Cluster) (storedLedger, error) {
-	seen := map[uint64]bool{}
+	seen := tier.Repeats{}
 	for failures := 0; ; {
 		once, cancel := context.WithTimeout(ctx, ledgerTimeout)
 		object, etag, err := b.Get(once, watermark.Key(cluster), bucket.Range{})
@@ -45,8 +43,7 @@ func loadLedger(ctx context.Context, b bucket.Bucket, cluster ident.Cluster) (st
 			if ledger, err := watermark.Decode(object); err == nil {
 				return storedLedger{ledger, etag, time.Now()}, nil
 			}
-			if sum := xxh3.Hash(object); !seen[sum] {
-				seen[sum] = true
+			if !seen.Settled(object) {
 				continue
 			}
 		} else if !errors.Is(err, bucket.ErrNotFound) {

@@ -6,8 +6,6 @@ import (
 	"encoding/binary"
 	"slices"
 
-	"github.com/zeebo/xxh3"
-
 	"github.com/shoal-fs/shoal/internal/bucket"
 	"github.com/shoal-fs/shoal/internal/chunk"
 	"github.com/shoal-fs/shoal/internal/ident"
@@ -83,12 +81,12 @@ func (t *Tier) ReadPack(ctx context.Context, shard ident.Shard, pack chunk.Objec
 }
 
 // SalvageChunk returns a chunk's data as far as the bucket has it, and says for each block whether it is lost.
-// It gives a block up only once it has been sent the same wrong bytes twice, since the caller may act on that for good.
+// It gives a block up only once it has been sent the same wrong bytes again and again, since the caller may act on that for good.
 func (t *Tier) SalvageChunk(ctx context.Context, name chunk.Name, location chunk.Location) (data []byte, lost []bool, _ error) {
 	data = make([]byte, location.Length)
 	lost = slices.Repeat([]bool{true}, (len(data)+chunk.BlockSize-1)/chunk.BlockSize)
 	part := bucket.Range{Offset: int64(location.Offset), Length: int64(recordSize(location))}
-	for seen := map[uint64]bool{}; slices.Contains(lost, true); {
+	for seen := (Repeats{}); slices.Contains(lost, true); {
 		var record []byte
 		err := t.gateway.get(ctx, Key(name.Ino.Shard(), location.Pack), part, func(body []byte) error {
 			record = body
@@ -106,11 +104,9 @@ func (t *Tier) SalvageChunk(ctx context.Context, name chunk.Name, location chunk
 				lost[i] = false
 			}
 		}
-		sum := xxh3.Hash(record)
-		if seen[sum] {
+		if seen.Settled(record) {
 			break
 		}
-		seen[sum] = true
 	}
 	return data, lost, nil
 }

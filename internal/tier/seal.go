@@ -12,7 +12,6 @@ import (
 	"github.com/shoal-fs/shoal/internal/chunk"
 	"github.com/shoal-fs/shoal/internal/ident"
 	"github.com/shoal-fs/shoal/internal/wire"
-	"github.com/zeebo/xxh3"
 )
 
 // The last run of each Write ends with a seal, so that a checkpoint can be found without any journal:
@@ -105,7 +104,7 @@ type Search struct {
 }
 
 // FindCheckpoint looks for a shard's newest checkpoint from an epoch up to newest. It believes that something is missing or
-// damaged only once the bucket has given the same answer twice.
+// damaged only once the bucket has repeated its answer.
 func (t *Tier) FindCheckpoint(ctx context.Context, shard ident.Shard, newest ident.Epoch) (*Search, error) {
 	s := &Search{tier: t, shard: shard}
 	if err := s.list(ctx); err != nil {
@@ -172,7 +171,7 @@ func (s *Search) Usable(ctx context.Context, manifest []byte) error {
 
 // readSeal returns nil if the object is a pack, or a run that shows no sign of a seal.
 func (s *Search) readSeal(ctx context.Context, object chunk.Object) (*Seal, error) {
-	size, seen := s.sizes[object], map[uint64]bool{}
+	size, seen := s.sizes[object], Repeats{}
 	for last := min(size, usualSealBytes); last > 0; {
 		var tail []byte
 		err := s.tier.gateway.get(ctx, Key(s.shard, object), bucket.Range{Offset: size - last, Length: last}, func(body []byte) error {
@@ -182,10 +181,9 @@ func (s *Search) readSeal(ctx context.Context, object chunk.Object) (*Seal, erro
 		if err != nil || bytes.HasSuffix(tail, []byte(packMagic)) {
 			return nil, err
 		}
-		seal, needed, sum := findSeal(s.shard, tail), int64(sealSize(tail)), xxh3.Hash(tail)
+		seal, needed := findSeal(s.shard, tail), int64(sealSize(tail))
 		switch {
-		case seal == nil && !seen[sum]:
-			seen[sum] = true
+		case seal == nil && !seen.Settled(tail):
 			continue
 		case seal == nil && last < needed && needed <= size:
 			last = needed

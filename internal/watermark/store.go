@@ -15,7 +15,7 @@ import (
 )
 
 // Every is how often the ledger is written. With the age of a report, it is how much too early a salvage's bound can be.
-const Every = 3 * time.Second
+const Every = 2 * time.Second
 
 // The stored object is the magic, one byte of version, and a gzip stream of the Ledger.
 const (
@@ -65,6 +65,7 @@ func Decode(object []byte) (*Ledger, error) {
 type Writer struct {
 	bucket bucket.Bucket
 	ledger Ledger
+	taken  map[ident.Shard]Report // by the last Write
 	// next is the condition of the next PUT. It is zero while the stored ledger may have marks that this one lacks.
 	next    bucket.Condition
 	damaged bucket.ETag // of an object that has once been read as damaged
@@ -75,7 +76,7 @@ func NewWriter(b bucket.Bucket) *Writer { return &Writer{bucket: b} }
 
 // Write adds the owners' reports to the stored ledger. After an error they go out with the next Write.
 func (w *Writer) Write(ctx context.Context, c *config.Config, reports map[ident.Shard]Report, now time.Time) error {
-	if w.ledger.Shards == nil {
+	if w.taken = reports; w.ledger.Shards == nil {
 		w.ledger.Shards = make([]Series, len(c.Shards))
 	}
 	for shard := range w.ledger.Shards {
@@ -97,6 +98,16 @@ func (w *Writer) Write(ctx context.Context, c *config.Config, reports map[ident.
 		w.next.Match = etag
 	}
 	return err
+}
+
+// Behind reports whether a shard has got a new owner since the last Write. Its last mark may be as old as a whole outage.
+func (w *Writer) Behind(reports map[ident.Shard]Report) bool {
+	for shard, report := range reports {
+		if report.Began != w.taken[shard].Began {
+			return true
+		}
+	}
+	return false
 }
 
 // read takes in the stored marks. It gives up an object only after it has been read as damaged twice.

@@ -52,6 +52,8 @@ type Outcome struct {
 	Records, LostChanges, DamagedFiles int
 	// Earliest is the most by which a bound came before its shard's oldest lost change.
 	Earliest time.Duration
+	// InOutage counts the disasters that came so soon after some shard was unserved that only the bounds' truth is judged.
+	InOutage int
 }
 
 // run is the simulation of one seed.
@@ -69,6 +71,8 @@ type run struct {
 	// mounted stays through everything, with whatever it has cached.
 	mounted *fsclient.Client
 	flushed time.Time // when the last flush that succeeded began
+	// lastOutage is when some shard may last have been without an owner.
+	lastOutage time.Time
 	// settled has the files of earlier disasters, which nothing changes any more.
 	settled map[*file]contents
 	listed  int      // damaged files, so far
@@ -91,6 +95,7 @@ func Run(ctx context.Context, seed uint64, trace io.Writer) (_ Outcome, err erro
 		return r.outcome, fmt.Errorf("starting the cluster: %w", err)
 	}
 	defer r.Close()
+	r.lastOutage = time.Now()
 	if err := r.makeFolders(); err != nil {
 		return r.outcome, fmt.Errorf("making the folders: %w", err)
 	}
@@ -203,11 +208,15 @@ func (r *run) disaster() error {
 	if err := r.AwaitSettled(r.ctx); err != nil {
 		return err
 	}
-	return errors.Join(r.judge(j, files), j.tightness(struck))
+	served := time.Now()
+	err = errors.Join(r.judge(j, files), j.tightness(struck))
+	r.lastOutage = served
+	return err
 }
 
 // carryOn is what the operator and the world do before a disaster, which may come in the middle of any of it.
 func (r *run) carryOn() {
+	defer time.Sleep(pick(r.random, 0, between(r.random, 0, 6*time.Second)))
 	for range 1 + r.random.IntN(3) {
 		time.Sleep(between(r.random, 0, 8*time.Second))
 		ctx, cancel := context.WithTimeout(r.ctx, between(r.random, 0, 8*time.Second))
@@ -226,6 +235,7 @@ func (r *run) carryOn() {
 				r.Cut(junior)
 				<-ctx.Done()
 				r.Heal(junior)
+				r.lastOutage = time.Now()
 			}
 		}
 		cancel()

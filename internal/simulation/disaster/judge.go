@@ -12,6 +12,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/chunk"
 	"github.com/shoal-fs/shoal/internal/fsclient"
 	"github.com/shoal-fs/shoal/internal/ident"
+	"github.com/shoal-fs/shoal/internal/watermark"
 )
 
 // mostEarly is how much earlier than its oldest lost change a shard's bound may be.
@@ -83,12 +84,13 @@ type judgement struct {
 	oldestLost map[ident.Shard]time.Time
 }
 
+func (j *judgement) noteLost(shard ident.Shard, c *change) {
+	j.oldestLost[shard] = earliest(j.oldestLost[shard], c.began)
+}
+
 // lost takes a change that is missing from the first of the shards. Any of them may be why.
 func (j *judgement) lost(f *file, c *change, shards ...ident.Shard) error {
-	if oldest, ok := j.oldestLost[shards[0]]; !ok || c.began.Before(oldest) {
-		j.oldestLost[shards[0]] = c.began
-	}
-	if c.acked.IsZero() {
+	if j.noteLost(shards[0], c); c.acked.IsZero() {
 		return nil
 	}
 	j.outcome.LostChanges++
@@ -103,28 +105,24 @@ func (j *judgement) lost(f *file, c *change, shards ...ident.Shard) error {
 
 func (j *judgement) file(client *fsclient.Client, f *file, c contents) error {
 	shard := f.ino.Shard()
-	switch {
-	case !c.linked && f.removed != nil && (!f.removed.acked.IsZero() || j.bounds[shard].Before(f.removed.began)):
-		// It is not known whether it was ever there, so neither is whether its changes were lost.
-		if j.bounds[shard].Before(f.created.acked) {
-			j.oldestLost[shard] = earliest(j.oldestLost[shard], f.created.began)
-		}
-		return nil
-	case !c.linked && f.removed != nil:
-		return nil
-	case !c.linked:
-		return j.lost(f, &f.created, shard)
-	}
 	var failures []error
-	if f.removed != nil {
-		failures = append(failures, j.lost(f, f.removed, shard))
-	}
 	if f.renamed != nil {
 		if found, err := client.Lookup(j.ctx, f.newDir, f.newName()); err != nil {
 			return err
 		} else if found.Ino != f.ino {
 			failures = append(failures, j.lost(f, f.renamed, f.newDir.Shard(), shard))
 		}
+	}
+	switch {
+	case !c.linked && f.removed != nil: // so it cannot be seen whether its making was kept
+		if bound, salvaged := j.bounds[shard]; salvaged && bound.Before(f.created.acked) {
+			j.noteLost(shard, &f.created)
+		}
+		return nil
+	case !c.linked:
+		return errors.Join(append(failures, j.lost(f, &f.created, shard))...)
+	case f.removed != nil:
+		failures = append(failures, j.lost(f, f.removed, shard))
 	}
 	if found, err := client.Lookup(j.ctx, f.dir, f.name); err != nil {
 		return err
@@ -164,7 +162,8 @@ func (j *judgement) writes(f *file, c contents) error {
 		}
 	}
 	if !asItOnceWas && !j.damaged[f.ino] {
-		failures = append(failures, fmt.Errorf("inode %d is as it never was, and the salvage has not listed it", f.ino))
+		failures = append(failures, fmt.Errorf("inode %d is as it never was, with %d bytes of which some are unreadable (%v), and is not listed",
+			f.ino, len(c.data), slices.Contains(c.unreadable, true)))
 	}
 	if !missing && j.damaged[f.ino] {
 		failures = append(failures, fmt.Errorf("inode %d is listed as damaged, and has lost nothing", f.ino))
@@ -172,8 +171,13 @@ func (j *judgement) writes(f *file, c contents) error {
 	return errors.Join(failures...)
 }
 
-// tightness fails if a bound is too early. A shard that has lost nothing might have, until the disaster.
+// tightness fails if a bound is too early. A shard that has lost nothing might have, until the disaster. Nobody can give
+// a watermark for a shard without an owner, so a disaster that comes before the next owner's first is not held to this.
 func (j *judgement) tightness(struck time.Time) error {
+	if struck.Before(j.lastOutage.Add(watermark.Every)) {
+		j.outcome.InOutage++
+		return nil
+	}
 	for shard, bound := range j.bounds {
 		oldest := earliest(j.oldestLost[shard], struck)
 		if j.outcome.Earliest = max(j.outcome.Earliest, oldest.Sub(bound)); oldest.Sub(bound) > mostEarly {
