@@ -92,7 +92,7 @@ func (r *round) play(t *team) {
 	writers := make([]*actor, 1+t.random.IntN(2))
 	for i := range writers {
 		w := r.cast(t, t.members[i])
-		if writers[i], w.flag = w, unix.O_RDWR; t.random.IntN(2) == 0 && (i > 0 || !r.resizing) {
+		if writers[i], w.flag = w, unix.O_RDWR; t.random.IntN(2) == 0 && (i > 0 || !r.resizing) && r.sharing {
 			w.mapping, r.stores[w.mount] = unix.MAP_SHARED, true
 		}
 	}
@@ -105,7 +105,7 @@ func (r *round) play(t *team) {
 	var reading, writing sync.WaitGroup
 	var hints []chan struct{}
 	for _, m := range t.members[len(writers):] {
-		reader, w, hint := r.cast(t, m), m.ways.deal(t.random, ways), make(chan struct{}, 1)
+		reader, w, hint := r.cast(t, m), m.ways.deal(t.random, r.ways), make(chan struct{}, 1)
 		hints = append(hints, hint)
 		reading.Go(func() { reader.keepReading(&w, hint) })
 	}

@@ -45,6 +45,9 @@ type Load struct {
 	record  *history.Recorder
 	folders []*os.File // by mount
 	callers []*caller
+	// ways are those that the kernel offers, and sharing is whether shared mappings are among them.
+	ways    []way
+	sharing bool
 	lastID  atomic.Uint32
 	// faults counts the beginnings and ends of each mount's faults, so it is odd during one.
 	faults []atomic.Int64
@@ -85,6 +88,13 @@ func Start(o Options, record *history.Recorder) (_ *Load, err error) {
 		}
 		l.folders = append(l.folders, folder)
 	}
+	if l.sharing, err = mapsShared(first + "/probe"); err != nil {
+		return nil, err
+	}
+	l.ways = slices.DeleteFunc(slices.Clone(ways), func(w way) bool { return w.mapping == unix.MAP_SHARED && !l.sharing })
+	if !l.sharing {
+		l.count("ways left out, since this kernel refuses shared mappings")
+	}
 	teams := make([]*team, o.Teams)
 	for i := range teams {
 		teams[i] = &team{Load: l, random: rand.New(rand.NewPCG(o.Seed, uint64(i)))}
@@ -103,6 +113,22 @@ func Start(o Options, record *history.Recorder) (_ *Load, err error) {
 		l.playing.Go(t.play)
 	}
 	return l, nil
+}
+
+// mapsShared reports whether a new file can be mapped shared, as on a mount it cannot before Linux 6.6.
+func mapsShared(path string) (bool, error) {
+	file, err := os.Create(path)
+	if err != nil {
+		return false, err
+	}
+	defer file.Close()
+	mapped, err := unix.Mmap(int(file.Fd()), 0, pageSize, unix.PROT_READ, unix.MAP_SHARED)
+	if errors.Is(err, unix.ENODEV) {
+		return false, nil
+	} else if err != nil {
+		return false, fmt.Errorf("map %s: %w", path, err)
+	}
+	return true, unix.Munmap(mapped)
 }
 
 // Disturb says that a mount is about to meet a fault. It may then lose stores that are not synced, and say so with EIO.
