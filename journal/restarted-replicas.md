@@ -30,7 +30,7 @@ owner has restarted before it began is sealed and compared like the rest.
 
 ## Evidence
 With real processes, six nodes, one restarted and a zone killed a second later for 40 s: the longest of 48 writes took
-2.9 s in each of two runs, on a busy machine. `TestZoneDiesJustAfterARestart` kills the zone 50 ms after the join, with and without a drain.
+2.9, 2.9 and 4.7 s in three runs, on a busy machine. `TestZoneDiesJustAfterARestart` kills the zone 50 ms after the join, with and without a drain.
 
 ## What stays, and why
 - From the crash until the others know of the restart, which is its join: about half a second after the process listens. If a
