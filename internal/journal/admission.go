@@ -50,7 +50,12 @@ func (r room) capacity(lane int) int64 {
 }
 
 // fill is 1 where large changes wait.
-func (r room) fill() float64 { return min(1, float64(r.Used)/float64(max(1, r.capacity(largeLane)))) }
+func (r room) fill() float64 {
+	if r.Used > 0 && r.Used >= r.capacity(largeLane) {
+		return 1
+	}
+	return float64(r.Used) / float64(max(1, r.Capacity))
+}
 
 func (r room) window() int64 { return min(r.Reserve/(2*max(1, r.Owners)), maxWindow) }
 
