@@ -18,6 +18,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/devcluster/tether"
 	"github.com/shoal-fs/shoal/internal/ident"
 	"github.com/shoal-fs/shoal/internal/metrics"
+	"github.com/shoal-fs/shoal/internal/mount/keeper"
 	"github.com/shoal-fs/shoal/internal/wire"
 )
 
@@ -50,6 +51,11 @@ func (l *logging) open(cmd *cobra.Command) (*slog.Logger, error) {
 	return log, nil
 }
 
+const (
+	metricsFlag = "metrics-listen"
+	debugFlag   = "debug-listen"
+)
+
 // daemon is what nodes and mounts share: a log, metrics, a debug port, and the tie to a local cluster.
 type daemon struct {
 	logging
@@ -60,13 +66,14 @@ type daemon struct {
 	debug   *http.ServeMux
 	network wire.Network
 	tether  *tether.Tether // nil outside a local cluster
+	keeper  *keeper.Link   // nil unless this is the serving process of a mount
 }
 
 func (d *daemon) addFlags(cmd *cobra.Command) {
 	d.logging.addFlags(cmd)
 	flags := cmd.Flags()
-	flags.StringVar(&d.metricsListen, "metrics-listen", "", "serve /metrics and /healthz at `host:port`, to anyone who can reach it")
-	flags.StringVar(&d.debugListen, "debug-listen", "", "serve Go profiles at `host:port`/debug/pprof/, to anyone who can reach it")
+	flags.StringVar(&d.metricsListen, metricsFlag, "", "serve /metrics and /healthz at `host:port`, to anyone who can reach it")
+	flags.StringVar(&d.debugListen, debugFlag, "", "serve Go profiles at `host:port`/debug/pprof/, to anyone who can reach it")
 	flags.StringVar(&d.tetherPath, "tether", "", "the `file` through which a local cluster controls this process")
 	flags.Lookup("tether").Hidden = true
 }
@@ -76,9 +83,9 @@ func (d *daemon) run(cmd *cobra.Command, serve func() error) (err error) {
 		return err
 	}
 	if d.metricsListen != "" {
-		listener, err := net.Listen("tcp", d.metricsListen)
+		listener, err := d.listen(metricsFlag, d.metricsListen)
 		if err != nil {
-			return fmt.Errorf("%w: choose another --metrics-listen", err)
+			return err
 		}
 		d.metrics = metrics.New(version())
 		server := &http.Server{Handler: d.metrics.Handler(), ReadHeaderTimeout: time.Minute}
@@ -88,15 +95,19 @@ func (d *daemon) run(cmd *cobra.Command, serve func() error) (err error) {
 	}
 	d.debug, d.network = http.NewServeMux(), wire.TCP{}
 	if d.tetherPath != "" {
-		if d.tether, err = tether.Attach(d.tetherPath); err != nil {
+		attach := tether.Attach
+		if d.keeper != nil {
+			attach = tether.Join
+		}
+		if d.tether, err = attach(d.tetherPath); err != nil {
 			return err
 		}
 		d.network = tetheredNetwork{d.tether}
 	}
 	if d.debugListen != "" {
-		listener, err := net.Listen("tcp", d.debugListen)
+		listener, err := d.listen(debugFlag, d.debugListen)
 		if err != nil {
-			return fmt.Errorf("%w: choose another --debug-listen", err)
+			return err
 		}
 		defer listener.Close()
 		d.serveDebug(listener)
@@ -106,6 +117,17 @@ func (d *daemon) run(cmd *cobra.Command, serve func() error) (err error) {
 	}
 	d.reach(tether.Finished)
 	return nil
+}
+
+func (d *daemon) listen(flag, addr string) (net.Listener, error) {
+	if d.keeper != nil {
+		return net.FileListener(d.keeper.File(flag))
+	}
+	listener, err := net.Listen("tcp", addr)
+	if err != nil {
+		return nil, fmt.Errorf("%w: choose another --%s", err, flag)
+	}
+	return listener, nil
 }
 
 func (d *daemon) serveDebug(listener net.Listener) {
@@ -120,6 +142,9 @@ func (d *daemon) serveDebug(listener net.Listener) {
 }
 
 func (d *daemon) reach(stage tether.Stage) {
+	if d.keeper != nil {
+		return // the keeper speaks for the mount
+	}
 	if d.tether != nil {
 		d.tether.Reach(stage)
 	}

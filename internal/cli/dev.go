@@ -190,8 +190,9 @@ TARGET is a node (n3), a zone (zone-b), all nodes (nodes), a mount (mount-1) or 
 
   kill      SIGKILL, losing unsynced writes as a power cut would
   start     start again on whatever its folders now hold, without the faults of its last run
-  restart   one node at a time: hand off its shards, exit, and start again, as in an upgrade
-  pause     SIGSTOP
+  crash     SIGKILL of a mount's serving process alone, which comes back by itself
+  restart   as in an upgrade: nodes hand off their shards, one at a time, and a mount keeps its open files
+  pause     SIGSTOP; of a mount, only its serving process, which is replaced within 5 s
   resume    SIGCONT
   cut       silently drop all its traffic
   slow      add --delay to each sync of a node's journal

@@ -14,6 +14,9 @@ import (
 	"github.com/moby/sys/mountinfo"
 	"github.com/spf13/pflag"
 	"golang.org/x/sys/unix"
+
+	"github.com/shoal-fs/shoal/internal/mount"
+	"github.com/shoal-fs/shoal/internal/mount/keeper"
 )
 
 const (
@@ -56,7 +59,7 @@ func helperArgs(args []string) ([]string, error) {
 			return nil, fmt.Errorf("unknown mount option %q: use the flags of `shoal mount --help` without dashes, as in zone=a", option)
 		}
 	}
-	if *fake || mountedAndAlive(flags.Arg(1)) {
+	if *fake || !keeper.Started() && mountedAndAlive(flags.Arg(1)) {
 		return nil, nil
 	}
 	return append(translated, "--", flags.Arg(1)), nil
@@ -66,7 +69,7 @@ func helperArgs(args []string) ([]string, error) {
 func mountedAndAlive(dir string) bool {
 	dir, _ = filepath.Abs(dir)                                         // mount(8) gives an absolute path
 	mounts, _ := mountinfo.GetMounts(mountinfo.SingleEntryFilter(dir)) // if in doubt, mounting is tried
-	return len(mounts) > 0 && mounts[0].FSType == "fuse.shoal" && unix.Statfs(dir, new(unix.Statfs_t)) == nil
+	return len(mounts) > 0 && mounts[0].FSType == mount.Type && unix.Statfs(dir, new(unix.Statfs_t)) == nil
 }
 
 // detach runs this command line again in a session of its own, and returns once that has called leaveParent or exited.

@@ -5,13 +5,15 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/signal"
 	"runtime/debug"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
 
-	"github.com/shoal-fs/shoal/internal/devcluster/tether"
 	"github.com/shoal-fs/shoal/internal/mount"
+	"github.com/shoal-fs/shoal/internal/mount/keeper"
 )
 
 const (
@@ -34,7 +36,10 @@ func mountCommand() *cobra.Command {
 		Long: `Mount the tree on a folder, and serve it until it is unmounted or this command is interrupted.
 
 Root needs only /dev/fuse. Other users also need fusermount3. The --timeout is for reaching the cluster at first:
-once mounted, it waits out every outage.`,
+once mounted, it waits out every outage.
+
+This process keeps the mount, and a child serves it. If the child dies or stalls, another takes over, and programs notice
+nothing. SIGUSR1 does the same with the program that is now installed, as does "shoal remount". SIGHUP reopens the --log-file.`,
 		Example: `  shoal mount /mnt/shoal --addr store1:7460,store2:7460 --credential /etc/shoal/client.pem --zone a
   shoal mount ~/shoal --dir /tmp/demo`,
 		Args: takes("FOLDER"),
@@ -42,28 +47,22 @@ once mounted, it waits out every outage.`,
 			if err := limitMemory(cmd, int64(maxMemory), &o.Client.CacheBytes); err != nil {
 				return err
 			}
-			if background && os.Getenv(detachedVariable) == "" {
+			link, err := keeper.Inherit()
+			switch {
+			case err != nil:
+				return err
+			case link != nil:
+				d.keeper, o.Dir = link, args[0]
+				if err := takeOverMount(cmd, &d, &target, o); !errors.Is(err, mount.ErrRetired) {
+					link.End(err) // the keeper prints it
+				}
+				return nil
+			case !background:
+				return keepMount(cmd, &d, args[0], "")
+			case os.Getenv(detachedVariable) == "":
 				return detach(cmd.Context().Done())
 			}
-			return d.run(cmd, func() (err error) {
-				if o.Client.Credential, err = target.clientCredential(cmd); err != nil {
-					return err
-				}
-				o.Client.Addrs, o.Client.Network, o.Client.Log = target.addrs, d.network, d.log
-				o.Dir, o.Log = args[0], d.log
-				if d.metrics != nil {
-					o.Observe, o.Dialed = d.metrics.MountCalls(), d.metrics.WatchMount
-				}
-				if !background {
-					return serveMount(cmd, &d, o, func() error { return nil })
-				}
-				log, err := os.OpenFile(logPath, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o640)
-				if err != nil {
-					return fmt.Errorf("%w: choose another --log-file", err)
-				}
-				defer log.Close()
-				return serveMount(cmd, &d, o, func() error { return leaveParent(log) })
-			})
+			return keepMount(cmd, &d, args[0], logPath)
 		},
 	}
 	flags := cmd.Flags()
@@ -94,8 +93,31 @@ func limitMemory(cmd *cobra.Command, limit int64, cache *int64) error {
 	return nil
 }
 
+// takeOverMount is the process that a keeper starts.
+func takeOverMount(cmd *cobra.Command, d *daemon, target *reach, o mount.Options) (err error) {
+	signal.Ignore(syscall.SIGHUP)
+	if o.State, err = mount.TakeOver(cmd.Context(), d.keeper); err != nil {
+		return err
+	}
+	return d.run(cmd, func() (err error) {
+		o.Client.Network, o.Client.Log, o.Client.PID, o.Log = d.network, d.log, os.Getppid(), d.log
+		if d.metrics != nil {
+			o.Observe, o.Dialed = d.metrics.MountCalls(), d.metrics.WatchMount
+			d.metrics.WatchKeeper(d.keeper.Replaced)
+		}
+		if o.State.Inherited() {
+			return mount.Serve(cmd.Context(), o)
+		}
+		if o.Client.Credential, err = target.clientCredential(cmd); err != nil {
+			return err
+		}
+		o.Client.Addrs = target.addrs
+		return serveMount(cmd, o)
+	})
+}
+
 // serveMount applies the timeout only until the tree is usable. From then on a mount waits out every outage.
-func serveMount(cmd *cobra.Command, d *daemon, o mount.Options, onReady func() error) error {
+func serveMount(cmd *cobra.Command, o mount.Options) error {
 	serving, abandon := context.WithCancelCause(cmd.Context())
 	defer abandon(nil)
 	ready, ended := make(chan struct{}), make(chan error, 1)
@@ -116,11 +138,5 @@ func serveMount(cmd *cobra.Command, d *daemon, o mount.Options, onReady func() e
 	if !mounted {
 		return err
 	}
-	if err := onReady(); err != nil {
-		abandon(err)
-		return errors.Join(err, <-ended)
-	}
-	d.reach(tether.Ready)
-	d.log.Info("mounted", "dir", o.Dir, "pid", os.Getpid())
 	return <-ended
 }

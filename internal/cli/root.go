@@ -50,7 +50,7 @@ func rootCommand() *cobra.Command {
 		`  shoal dev up --dir /tmp/demo --detach
   shoal status --dir /tmp/demo
   shoal dev down --dir /tmp/demo`,
-		formatCommand(), nodeCommand(), mountCommand(), statusCommand(), flushCommand(), fsckCommand(), warmCommand(), salvageCommand(), narrowCommand(), stopCommand(),
+		formatCommand(), nodeCommand(), mountCommand(), remountCommand(), statusCommand(), flushCommand(), fsckCommand(), warmCommand(), salvageCommand(), narrowCommand(), stopCommand(),
 		topCommand(), evictCommand(), autoscaleCommand(),
 		credentialCommand(), devCommand(), bench.Command(), check.Command(), versionCommand())
 	root.SilenceErrors, root.SilenceUsage = true, true

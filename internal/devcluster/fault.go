@@ -22,8 +22,9 @@ type Action string
 // The actions of Fault. A process starts without the faults of its last run.
 const (
 	Kill    Action = "kill"    // SIGKILL
+	Crash   Action = "crash"   // SIGKILL of a mount's serving process
 	Start   Action = "start"   // on whatever its folders now hold
-	Restart Action = "restart" // hand off, exit and start again, one node at a time
+	Restart Action = "restart" // as in an upgrade
 	Pause   Action = "pause"   // SIGSTOP
 	Resume  Action = "resume"  // SIGCONT
 	Cut     Action = "cut"     // silently drop all its traffic
@@ -36,12 +37,17 @@ func (c *Cluster) Fault(ctx context.Context, action Action, target string) error
 	switch action {
 	case Kill:
 		return c.affect(ctx, target, process.kill)
+	case Crash:
+		return c.replaceServer(ctx, target, func(p process) error { return p.signalServer(unix.SIGKILL) })
 	case Start:
 		return c.start(ctx, target)
 	case Restart:
+		if p, _ := c.named(target); p.kind == mountKind {
+			return c.replaceServer(ctx, target, func(p process) error { return p.signal(unix.SIGUSR1) })
+		}
 		return c.roll(ctx, target)
 	case Pause:
-		return c.affect(ctx, target, func(p process) error { return p.signal(unix.SIGSTOP) })
+		return c.affect(ctx, target, process.pause)
 	case Resume:
 		return c.affect(ctx, target, process.resume)
 	case Cut:
@@ -51,7 +57,7 @@ func (c *Cluster) Fault(ctx context.Context, action Action, target string) error
 	case Destroy:
 		return c.destroy(ctx, target)
 	}
-	return fmt.Errorf("%q is not an action: use kill, start, restart, pause, resume, cut, heal, slow or destroy", action)
+	return fmt.Errorf("%q is not an action: use kill, start, crash, restart, pause, resume, cut, heal, slow or destroy", action)
 }
 
 // Slow adds delay to each sync of the target nodes' journals, until Heal.
@@ -105,7 +111,16 @@ func (c *Cluster) affect(ctx context.Context, target string, act func(process) e
 	})
 }
 
-func (p process) resume() error { return p.signal(unix.SIGCONT) }
+func (p process) pause() error {
+	if p.kind == mountKind {
+		return p.signalServer(unix.SIGSTOP)
+	}
+	return p.signal(unix.SIGSTOP)
+}
+
+func (p process) resume() error {
+	return errors.Join(p.signal(unix.SIGCONT), p.signalServer(unix.SIGCONT))
+}
 
 func (p process) setCut(cut bool) error {
 	return p.withTether(func(t *tether.Tether) error {
@@ -176,7 +191,7 @@ func (c *Cluster) roll(ctx context.Context, target string) error {
 		var before glimpse
 		err := c.affect(ctx, p.String(), func(p process) (err error) {
 			if p.kind != nodeKind {
-				return fmt.Errorf("only nodes can be restarted, not %v: use kill and start", p)
+				return fmt.Errorf("only nodes and mounts can be restarted, not %v: use kill and start", p)
 			}
 			if before, err = p.look(); err == nil && (!before.running || before.stage < tether.Ready) {
 				return fmt.Errorf("%v is not serving: start it with `shoal dev fault start %[1]v --dir %s`", p, c.dir)

@@ -136,6 +136,7 @@ type glimpse struct {
 	runs            uint32
 	addr, debugAddr string
 	cpuTime         time.Duration
+	server          int
 }
 
 func (p process) look() (g glimpse, err error) {
@@ -144,7 +145,7 @@ func (p process) look() (g glimpse, err error) {
 	}
 	err = p.withTether(func(t *tether.Tether) error {
 		pid, err := t.PID() // first, so that all that a dead process wrote is seen
-		g = glimpse{pid != 0, t.Killed(), t.Stage(), t.Runs(), t.Addr(), t.DebugAddr(), t.CPUTime()}
+		g = glimpse{pid != 0, t.Killed(), t.Stage(), t.Runs(), t.Addr(), t.DebugAddr(), t.CPUTime(), t.Server()}
 		return err
 	})
 	return g, err
@@ -192,6 +193,13 @@ func (p process) signal(signal unix.Signal) error {
 
 // kill returns once the process has let go of its files and ports.
 func (p process) kill() error {
+	if p.kind == mountKind {
+		return p.killMount()
+	}
+	return p.killAttached()
+}
+
+func (p process) killAttached() error {
 	return p.withPidfd(func(t *tether.Tether, pidfd int) error {
 		t.MarkKilled()
 		if err := unix.PidfdSendSignal(pidfd, unix.SIGKILL, nil, 0); err != nil {

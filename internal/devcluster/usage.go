@@ -89,10 +89,12 @@ func (c *Cluster) LargestNode() (most int64, _ error) {
 	return most, nil
 }
 
-// pid is zero for a process that is not running.
+// pid is that of the process which does the work, or zero if none is running.
 func (p process) pid() (pid int, err error) {
 	err = p.withTether(func(t *tether.Tether) error {
-		pid, err = t.PID()
+		if pid, err = t.PID(); pid != 0 && t.Server() != 0 {
+			pid = t.Server()
+		}
 		return err
 	})
 	return pid, err

@@ -38,3 +38,12 @@ func (e *Endpoint) WatchMount(client *fsclient.Client) {
 		s.counter("shoal_mount_fetched_bytes_total", "File data fetched from the nodes.", stats.FetchedBytes)
 	})
 }
+
+// WatchKeeper adds how often a mount's serving process has been replaced.
+func (e *Endpoint) WatchKeeper(replaced func() (restarts, crashes uint64)) {
+	e.collect(func(s scrape) {
+		restarts, crashes := replaced()
+		s.counter("shoal_mount_restarts_total", "Planned restarts of the serving process.", restarts)
+		s.counter("shoal_mount_crashes_total", "Serving processes that were replaced because they died or stalled.", crashes)
+	})
+}

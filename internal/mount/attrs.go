@@ -179,7 +179,7 @@ func (n *node) hotDir() (fsop.Attr, bool) {
 // withFreshAccess updates what a path walk needs of a directory. The rest is old, so stat must never see the result.
 func (fs *fileSystem) withFreshAccess(ctx context.Context, attr fsop.Attr) (fsop.Attr, error) {
 	access, _, err := fs.client.Access(ctx, attr.Ino)
-	attr.Mode, attr.UID, attr.GID = access.Mode, access.UID, access.GID
+	attr.Mode, attr.UID, attr.GID, attr.Parent = access.Mode, access.UID, access.GID, access.Parent
 	return attr, err
 }
 
@@ -195,6 +195,7 @@ func (fs *fileSystem) getattr(r *request, n *node) error {
 			if attr, err = fs.withFreshAccess(r.Context(), attr); err != nil {
 				return err
 			}
+			fs.awaitParent(r, n, &attr)
 			r.Reply(fusedev.Bytes(&fuse.AttrOut{Attr: kernelAttr(&attr)}))
 			return nil
 		}
@@ -202,6 +203,9 @@ func (fs *fileSystem) getattr(r *request, n *node) error {
 	inode, lease, err := fs.stat(r.Context(), n)
 	if err != nil {
 		return err
+	}
+	if !fs.awaitParent(r, n, &inode.Attr) {
+		lease = fsclient.Lease{}
 	}
 	out := fuse.AttrOut{Attr: kernelAttr(&inode.Attr)}
 	r.ReplyCached(fusedev.Bytes(&out), func(deadline clock.Instant) bool {

@@ -20,6 +20,18 @@ func (fs *fileSystem) create(r *request, dir *node) error {
 	return fs.changeNames(r, true, func() error { return fs.createOrOpen(r, at, op, in.Flags, repeated) }, at)
 }
 
+// tmpfile makes a file with no name.
+func (fs *fileSystem) tmpfile(r *request, dir *node) error {
+	in, _ := fusedev.Parse[fuse.CreateIn](r)
+	attr, err := fs.newInode(r, dir, fsop.Create{Mode: in.Mode, Unnamed: true})
+	if err != nil {
+		return err
+	}
+	n := fs.referenceUnplaced(idOf(attr.Ino), &attr)
+	attr.Nlink = 1 // the kernel takes one off (d_tmpfile in fs/dcache.c)
+	return fs.answerCreate(r, dir, n, in.Flags, func() (fsop.Attr, error) { return attr, nil })
+}
+
 // setCreator records that the caller's next GETATTR is part of its open, unless a timeout may spare it that request.
 func (n *node) setCreator(caller thread.ID) {
 	n.mu.Lock()

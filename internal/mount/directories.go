@@ -59,6 +59,9 @@ func (fs *fileSystem) link(r *request, dir *node) error {
 	in, rest := fusedev.Parse[fuse.LinkIn](r)
 	name, _ := fusedev.CutName(rest)
 	n := fs.node(fusedev.NodeID(in.Oldnodeid))
+	if n == nil {
+		return fs.refuseStandIn(r)
+	}
 	op := fsop.Link{Dir: dir.ino, Name: name, Ino: n.ino}
 	return fs.changeNames(r, true, func() error {
 		attr, err := fs.changeFile(r, n, fileChange{setsSize: true}, func() (fsop.Attr, error) {
@@ -67,7 +70,7 @@ func (fs *fileSystem) link(r *request, dir *node) error {
 		if err != nil {
 			return err
 		}
-		fs.linked(n)
+		fs.referenceAgain(n.id)
 		r.Reply(fusedev.Bytes(new(entryOut(n, &attr))))
 		return nil
 	}, place{dir, name})

@@ -10,6 +10,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/fsclient"
 	"github.com/shoal-fs/shoal/internal/fsop"
 	"github.com/shoal-fs/shoal/internal/mount/fusedev"
+	"github.com/shoal-fs/shoal/internal/mount/ledger"
 )
 
 // openedToRun is the flag with which the kernel opens a program.
@@ -18,10 +19,11 @@ const openedToRun = 0x20
 // handle is an open file.
 type handle struct {
 	*fsclient.File
-	node  *node
-	flags uint32
-	lost  uint64 // how many of the node's lost write-backs it has reported, or came after
-	trial *trial // or nil
+	node   *node
+	flags  uint32
+	lost   uint64 // how many of the node's lost write-backs it has reported, or came after
+	trial  *trial // or nil
+	record *ledger.Record[handleRecord]
 }
 
 func (h *handle) reads() bool   { return h.flags&unix.O_ACCMODE != unix.O_WRONLY }
@@ -53,9 +55,9 @@ func (fs *fileSystem) describeKernel() {
 
 // opened makes a handle of a file that the kernel is about to get.
 func (fs *fileSystem) opened(r *request, n *node, flags uint32) (fuse.OpenOut, error) {
-	h := &handle{File: fs.client.Open(n.ino), node: n, flags: flags}
+	saved := handleRecord{Holding: fsclient.Holding{Ino: n.ino, ID: r.Unique}, Flags: flags, UID: r.Uid, GID: r.Gid}
+	h := fs.newHandle(n, handleRecords.Add(fs.state.ledger, saved), saved)
 	out := fuse.OpenOut{Fh: r.Unique, OpenFlags: fuse.FOPEN_KEEP_CACHE}
-	fs.addHandle(out.Fh, h, userOf(r))
 	if err := fs.prepareForReads(r.Context(), h); err != nil {
 		fs.takeHandle(out.Fh)
 		fs.closeHandle(h)
@@ -84,6 +86,7 @@ func (fs *fileSystem) addHandle(id uint64, h *handle, user fsop.User) {
 	if h.lost = n.lost; fs.mayStore(h) {
 		n.storer = user
 	}
+	h.saveLost()
 	fs.countHandle(h, 1)
 	fs.mu.Lock()
 	defer fs.mu.Unlock()
@@ -125,6 +128,7 @@ func (fs *fileSystem) prepareForReads(ctx context.Context, h *handle) error {
 	if !n.mayFill() {
 		fs.dropPages(n)
 	}
+	fs.watchdog.rely(n.reliedOnUntil())
 	late := n.mayLandOldSize()
 	n.mu.Unlock()
 	if late {
@@ -154,6 +158,7 @@ func (fs *fileSystem) closeHandle(h *handle) {
 	fs.countHandle(h, -1)
 	n.admit()
 	n.mu.Unlock()
+	h.record.Delete()
 	h.trial.end(h)
 	h.Close()
 }
@@ -206,7 +211,9 @@ func (fs *fileSystem) release(r *request, n *node) error {
 		return acknowledge(r, nil)
 	}
 	defer fs.closeHandle(h)
-	return acknowledge(r, fs.unlockAtRelease(r, n, h, in))
+	err := fs.unlockAtRelease(r, n, h, in)
+	h.record.Delete() // nothing is replayed after the reply
+	return acknowledge(r, err)
 }
 
 func (fs *fileSystem) read(r *request, n *node) error {

@@ -12,6 +12,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
 	"github.com/shoal-fs/shoal/internal/clock"
@@ -42,30 +43,46 @@ type fileSystem struct {
 	ownCalls   atomic.Int32 // that are under way on its own files
 	termEnded  atomic.Int64 // a clock.Instant: when a term last ended, on any shard
 
-	mu       sync.RWMutex // guards what follows; may be taken under a node's lock
-	nodes    map[fusedev.NodeID]*node
-	inodes   map[ident.Ino][]*node
-	placed   map[place]*node
-	lastNode fusedev.NodeID
-	handles  map[uint64]*handle
-	busy     map[*node]struct{} // nodes that the sweep must visit: with cached names
-	watched  map[*node]struct{} // open for reading
-	retries  map[thread.ID]retry
+	renamingUntil atomic.Int64 // a clock.Instant: up to which this mount is likely to be renaming between directories
+
+	state          *State
+	identity       identity // belongs to the sweep, but for its Dir
+	watchdog       watchdog
+	restored       chan struct{} // closed once the client, the nodes and the handles are in place
+	inheritedUntil clock.Instant // when the last timeout that a predecessor gave has ended
+
+	mu        sync.RWMutex // guards what follows; may be taken under a node's lock
+	nodes     map[fusedev.NodeID]*node
+	inodes    map[ident.Ino][]*node
+	placed    map[slot]*node // directories
+	handles   map[uint64]*handle
+	busy      map[*node]struct{} // nodes that the sweep must visit: with cached names
+	watched   map[*node]struct{} // open for reading
+	recent    map[*node]struct{} // the directories that were used last
+	retries   map[thread.ID]retry
+	sightings map[thread.ID]sighting
+	movers    map[thread.ID]*mover
 }
 
-func newFileSystem(log *slog.Logger) *fileSystem {
-	root := &node{id: fusedev.RootID, ino: ident.Root, isDir: true, lookups: 1}
-	return &fileSystem{
-		log:      log,
-		nodes:    map[fusedev.NodeID]*node{root.id: root},
-		inodes:   map[ident.Ino][]*node{root.ino: {root}},
-		placed:   map[place]*node{},
-		lastNode: root.id,
-		handles:  map[uint64]*handle{},
-		busy:     map[*node]struct{}{},
-		watched:  map[*node]struct{}{},
-		retries:  map[thread.ID]retry{},
+func newFileSystem(state *State, log *slog.Logger) *fileSystem {
+	fs := &fileSystem{
+		log:       log,
+		state:     state,
+		watchdog:  watchdog{link: state.link},
+		restored:  make(chan struct{}),
+		nodes:     map[fusedev.NodeID]*node{},
+		inodes:    map[ident.Ino][]*node{},
+		placed:    map[slot]*node{},
+		handles:   map[uint64]*handle{},
+		busy:      map[*node]struct{}{},
+		watched:   map[*node]struct{}{},
+		recent:    map[*node]struct{}{},
+		retries:   map[thread.ID]retry{},
+		sightings: map[thread.ID]sighting{},
+		movers:    map[thread.ID]*mover{},
 	}
+	fs.addNode(&node{id: fusedev.RootID, ino: ident.Root, isDir: true, lookups: 1})
+	return fs
 }
 
 // operations answer their request, or return the error to answer it with. Any other request gets ENOSYS, after which
@@ -88,12 +105,13 @@ var operations = [...]func(*fileSystem, *request, *node) error{
 	fusedev.Readdir:     (*fileSystem).readdir,
 	fusedev.Releasedir:  (*fileSystem).releasedir,
 	fusedev.Create:      (*fileSystem).create,
+	fusedev.Tmpfile:     (*fileSystem).tmpfile,
 	fusedev.Open:        (*fileSystem).open,
 	fusedev.Read:        (*fileSystem).read,
 	fusedev.Write:       (*fileSystem).write,
 	fusedev.Fallocate:   (*fileSystem).fallocate,
 	fusedev.Lseek:       (*fileSystem).lseek,
-	fusedev.Ioctl:       func(*fileSystem, *request, *node) error { return unix.ENOTTY },
+	fusedev.Ioctl:       (*fileSystem).ioctl,
 	fusedev.Fsync:       (*fileSystem).fsync,
 	fusedev.Flush:       (*fileSystem).flush,
 	fusedev.Release:     (*fileSystem).release,
@@ -111,16 +129,13 @@ func (fs *fileSystem) Handle(r *request) {
 	if fs.answerOwn(r) {
 		return
 	}
-	if int(r.Op()) >= len(operations) || operations[r.Op()] == nil {
-		r.Fail(unix.ENOSYS)
-		return
+	if r.Replayed() {
+		defer fs.client.Discard(receiptIn(r.Notes()))
+		if h := fs.takeHandle(r.Unique); h != nil { // from an open that was not answered
+			fs.closeHandle(h)
+		}
 	}
-	n := fs.node(r.Node())
-	if n == nil {
-		r.Fail(unix.ESTALE)
-		return
-	}
-	err := operations[r.Op()](fs, r, n)
+	err := fs.answer(r)
 	if err == nil {
 		return
 	}
@@ -129,10 +144,29 @@ func (fs *fileSystem) Handle(r *request) {
 	case errno == unix.EINTR:
 		errno = r.GaveUp()
 	case !ok:
-		fs.log.Error("a request failed", "opcode", r.Op(), "inode", n.ino, "error", err)
+		fs.log.Error("a request failed", "opcode", r.Op(), "inode", inoOf(r.Node()), "error", err)
 		errno = unix.EIO
 	}
 	r.Fail(errno)
+}
+
+func (fs *fileSystem) answer(r *request) error {
+	if int(r.Op()) >= len(operations) || operations[r.Op()] == nil {
+		return unix.ENOSYS
+	}
+	if r.Op() == fusedev.Lookup {
+		if _, name := fusedev.Parse[fuse.InHeader](r); string(name) == ".\x00" || string(name) == "..\x00" {
+			return fs.lookupByHandle(r, string(name[:len(name)-1]))
+		}
+	}
+	if isStandIn(r.Node()) {
+		return fs.answerStandIn(r)
+	}
+	n := fs.node(r.Node())
+	if n == nil {
+		return unix.ESTALE
+	}
+	return operations[r.Op()](fs, r, n)
 }
 
 // userOf returns the caller. The kernel has checked its permissions, which takes more than FUSE passes on.
@@ -140,6 +174,7 @@ func userOf(r *request) fsop.User { return fsop.User{UID: r.Uid, GID: r.Gid, Che
 
 // Revoke implements fsclient.Observer.
 func (fs *fileSystem) Revoke(keys []fsop.Key) (pages bool) {
+	fs.awaitPredecessor(keys)
 	var waits sync.WaitGroup
 	for _, key := range keys {
 		for _, n := range fs.nodesOf(key.Ino) {
@@ -147,6 +182,8 @@ func (fs *fileSystem) Revoke(keys []fsop.Key) (pages bool) {
 			case fsop.KindAttr, fsop.KindAccess:
 				if fs.dropAttr(n); !n.isDir {
 					waits.Go(func() { fs.revokeSize(n, key) })
+				} else if key.Kind == fsop.KindAccess {
+					fs.mayHaveMoved(n)
 				}
 			case fsop.KindSize:
 				waits.Go(func() { fs.revokeSize(n, key) })
@@ -185,7 +222,9 @@ func (fs *fileSystem) sweep() {
 		fs.mu.Lock()
 		busy := slices.Collect(maps.Keys(fs.busy))
 		maps.DeleteFunc(fs.retries, func(_ thread.ID, r retry) bool { return now.Sub(r.at) > rememberRetryFor })
+		maps.DeleteFunc(fs.sightings, func(_ thread.ID, s sighting) bool { return now.Sub(s.when) > sweepEvery })
 		fs.mu.Unlock()
+		fs.rememberNodes()
 
 		for _, n := range busy {
 			n.mu.Lock()

@@ -36,24 +36,39 @@ func lasts(until clock.Instant) bool { return until > leaseClock.Now().Add(lapse
 
 // watch keeps the leases of open files running, and acts on those that are about to run out all the same.
 func (fs *fileSystem) watch() {
+	defer fs.watchdog.stop()
 	for clock.Sleep(fs.ctx, watchEvery) == nil {
+		fs.watchdog.begin()
 		fs.mu.RLock()
 		open := slices.Collect(maps.Keys(fs.watched))
 		fs.mu.RUnlock()
-		tenures := map[*fsclient.Tenure]struct{}{}
+		tenures, leasedUntil := map[*fsclient.Tenure]struct{}{}, never
 		for _, n := range open {
 			n.mu.Lock()
 			if n.readers > 0 {
 				tenures[n.sizeLease] = struct{}{}
 				fs.watchFile(n)
+				leasedUntil = min(leasedUntil, n.reliedOnUntil())
 			}
 			n.mu.Unlock()
 		}
+		fs.watchdog.renew(leasedUntil)
 		delete(tenures, nil)
 		for tenure := range tenures {
 			tenure.Keep()
 		}
 	}
+}
+
+// reliedOnUntil returns the earliest end of a lease under which the kernel has something of an open file. It needs n.mu.
+func (n *node) reliedOnUntil() clock.Instant {
+	switch {
+	case !n.clear:
+		return min(n.sizeLease.Until(), n.pagesLeasedUntil())
+	case n.lapsed && (n.tooLarge || n.appenders > 0):
+		return never
+	}
+	return n.sizeLease.Until()
 }
 
 // watchFile needs n.mu.

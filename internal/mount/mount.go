@@ -1,10 +1,11 @@
 // Package mount shows the file system to the kernel through FUSE, with the kernel's caches on and under the client's
 // leases. names.go, attrs.go, sizes.go and pages.go each keep one of those caches, and stores.go the pages that are dirty.
-// The rest translates requests.
+// succession.go carries a mount from one process to the next. The rest translates requests.
 package mount
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -12,7 +13,15 @@ import (
 
 	"github.com/shoal-fs/shoal/internal/fsclient"
 	"github.com/shoal-fs/shoal/internal/mount/fusedev"
-	"github.com/shoal-fs/shoal/internal/mount/shm"
+)
+
+const (
+	source = "shoal"
+	// Type is what the kernel calls a mount's file system.
+	Type = "fuse." + source
+
+	// longestTimeout is how long after a reply's deadline the kernel may still use it.
+	longestTimeout = max(attrTimeout, searchTimeout) + timeoutSlack
 )
 
 // Options configures a mount.
@@ -21,6 +30,7 @@ type Options struct {
 	Client     fsclient.Options // Observer and Clock are set by the mount
 	AllowOther bool             // open the mount to all users
 	PageCache  bool             // read-only opens use the page cache
+	State      *State           // from TakeOver; if it is nil, the mount ends with this process
 	Ready      func()           // called once the tree is usable
 	Log        *slog.Logger
 	// Observe, if set, is asked for the observer of each kind of request, which is told how long each took.
@@ -29,66 +39,99 @@ type Options struct {
 	Dialed func(*fsclient.Client)
 }
 
-// Serve mounts the file system, and serves it until ctx ends or it is unmounted.
-func Serve(ctx context.Context, opts Options) error {
+// ErrRetired means that a successor waits for this process to exit, which it must do at once.
+var ErrRetired = errors.New("another process takes the mount over")
+
+// Serve mounts the file system or takes its mount over, and serves it until ctx ends or it is unmounted.
+func Serve(ctx context.Context, opts Options) (err error) {
 	if opts.Log == nil {
 		opts.Log = slog.New(slog.DiscardHandler)
 	}
-	dir, err := fusedev.Prepare(opts.Dir)
-	if err != nil {
-		return err
+	if opts.State == nil {
+		if opts.State, err = unkeptState(); err != nil {
+			return err
+		}
 	}
-	requests, err := shm.New("shoal-requests")
-	if err != nil {
-		return err
-	}
-	defer requests.Close()
-	inbox, err := fusedev.OpenInbox(requests)
-	if err != nil {
-		return err
-	}
-	fs := newFileSystem(opts.Log)
+	fs := newFileSystem(opts.State, opts.Log)
 	fs.pageCache = opts.PageCache
+	life, stop := context.WithCancel(ctx)
+	defer stop()
+	fs.ctx = life
 	opts.Client.Observer, opts.Client.WriteObserver, opts.Client.Clock = fs, fs, leaseClock
-	if fs.client, err = fsclient.Dial(ctx, opts.Client); err != nil {
-		return fmt.Errorf("reach the cluster: %w", err)
+	attach := fs.mount
+	if fs.state.Inherited() {
+		attach = fs.resume
 	}
-	fs.conn, err = fusedev.Mount(fusedev.Options{
-		Dir: dir, Name: "shoal", AllowOther: opts.AllowOther, ReadOnly: fs.client.Facts().ReadOnly, Inbox: inbox, Log: opts.Log,
-	})
-	if err != nil {
-		fs.client.Close()
+	if err := attach(opts); err != nil {
 		return err
 	}
 	if opts.Dialed != nil {
 		opts.Dialed(fs.client)
 	}
-	return fs.serve(ctx, opts)
+	return fs.serve(stop, opts)
 }
 
-func (fs *fileSystem) serve(ctx context.Context, opts Options) error {
-	ctx, stop := context.WithCancel(ctx)
-	defer stop()
-	fs.ctx = ctx
+func (fs *fileSystem) mount(opts Options) (err error) {
+	dir, err := fusedev.Prepare(opts.Dir)
+	if err != nil {
+		return err
+	}
+	close(fs.restored)
+	_, _ = rand.Read(opts.Client.Secret[:]) // it never fails
+	if fs.client, err = fsclient.Dial(fs.ctx, opts.Client); err != nil {
+		return fmt.Errorf("reach the cluster: %w", err)
+	}
+	fs.identity = identity{
+		Dir: dir, Credential: opts.Client.Credential.PEM(), Secret: opts.Client.Secret, Seeds: opts.Client.Addrs, Nodes: fs.client.Nodes(),
+	}
+	if err = fs.state.saveIdentity(&fs.identity); err == nil {
+		fs.conn, err = fusedev.Mount(fusedev.Options{
+			Dir: dir, Name: source, AllowOther: opts.AllowOther, ReadOnly: fs.client.Facts().ReadOnly, Inbox: fs.state.inbox, Log: opts.Log,
+		})
+	}
+	if err != nil {
+		fs.client.Close()
+		return err
+	}
+	fs.describeKernel()
+	if link := fs.state.link; link != nil {
+		link.Mounted(fs.conn.File())
+	}
+	return nil
+}
+
+func (fs *fileSystem) serve(stop func(), opts Options) error {
 	fs.background.Go(fs.sweep)
 	fs.background.Go(fs.watch)
-	fs.describeKernel()
+	fs.background.Go(fs.watchRecent)
+	fs.background.Go(fs.logWaits)
 	served := make(chan error, 1)
-	go func() { served <- fs.conn.Serve(ctx, observe(fs, opts.Observe)) }()
+	go func() { served <- fs.conn.Serve(fs.ctx, observe(fs, opts.Observe)) }()
+	var retired <-chan struct{}
+	if link := fs.state.link; link != nil {
+		retired = fs.retired(link)
+		fs.watchdog.renew(never)
+		link.Serving()
+	}
 	if opts.Ready != nil {
 		opts.Ready()
 	}
 
 	var err error
 	select {
+	case <-retired:
+		fs.conn.Silence()
+		return ErrRetired
 	case err = <-served:
-		stop()
-	case <-ctx.Done():
+		if stop(); err == nil && fs.conn.Aborted() {
+			err = fmt.Errorf("the kernel's connection was aborted, so programs on %s get ENOTCONN: mount it again", fs.identity.Dir)
+		}
+	case <-fs.ctx.Done():
 		fs.conn.CancelAll()
 		var wasBusy bool
 		if wasBusy, err = fs.conn.Unmount(); wasBusy {
 			// Programs that are still inside go on using the kernel's caches, so the leases must outlast those.
-			time.Sleep(fusedev.Lateness + max(attrTimeout, searchTimeout) + timeoutSlack)
+			time.Sleep(fusedev.Lateness + longestTimeout)
 		}
 		select {
 		case serveErr := <-served:
@@ -104,6 +147,3 @@ func (fs *fileSystem) serve(ctx context.Context, opts Options) error {
 	fs.conn.Close()
 	return err
 }
-
-// Context implements fusedev.Handler.
-func (*fileSystem) Context(*[fusedev.NotesSize]byte) context.Context { return context.Background() }

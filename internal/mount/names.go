@@ -61,7 +61,8 @@ func (fs *fileSystem) lookup(r *request, dir *node) error {
 	if len(name) > fsop.MaxName {
 		return unix.ENAMETOOLONG
 	}
-	fs.takeMove(r.Thread())
+	began := leaseClock.Now()
+	_, before := fs.takeTrail(r.Thread())
 	at, lookup := place{dir, name}, fs.client.Lookup
 	if _, isDir := fs.ageOfDir(at); !isDir && dir.changesHere() {
 		if call, err := r.Thread().WaitingCall(); err == nil && call.ChangesName() {
@@ -83,18 +84,36 @@ func (fs *fileSystem) lookup(r *request, dir *node) error {
 		if inode, lease, err = fs.inodeOf(r.Context(), &found); err != nil {
 			return err
 		}
+		held, err := fs.mayBeHeld(r, began, before, found.Entry, at)
+		if err != nil {
+			return err
+		}
+		if held && !inode.IsDir() {
+			r.Reply(fusedev.Bytes(&fuse.EntryOut{NodeId: uint64(idOf(found.Ino) | standIn), Attr: kernelAttr(&inode.Attr)}))
+			return nil
+		}
 		var lasting bool
-		if child, lasting = fs.reference(r.Thread(), &inode.Attr, at); !lasting {
+		if held {
+			child = fs.referenceTwin(&inode.Attr, at)
+		}
+		if child == nil {
+			child, lasting = fs.reference(r.Thread(), &inode.Attr, at)
+		}
+		if !lasting {
 			found.Lease, lease = fsclient.Lease{}, fsclient.Lease{}
 		}
 		lease = fs.showInLookup(child, &inode, lease)
-		age, _ = fs.ageOfDir(at)
+		if child.isDir {
+			age, _ = fs.ageOfDir(at)
+			fs.noteRecent(child)
+		}
 		out.NodeId, out.Attr = uint64(child.id), kernelAttr(&inode.Attr)
 	}
 	replyToLookup(r, fusedev.Bytes(&out), func(deadline clock.Instant) bool {
 		out.SetEntryTimeout(fs.grantName(dir, name, &found, age, r.Thread(), deadline))
 		if child != nil {
 			out.SetAttrTimeout(child.grantAttr(lease, deadline))
+			fs.noteSighting(r.Thread(), child, at, deadline, out.EntryTimeout())
 		}
 		return out.EntryTimeout() > 0 || out.AttrTimeout() > 0
 	})
@@ -208,6 +227,9 @@ func (fs *fileSystem) dropNames(dir *node, key fsop.Key, names []cachedName) {
 				if err != nil && !fusedev.Gone(err) {
 					return err
 				}
+				if err == nil {
+					fs.nameDropped(place{dir, cached.name}, cached.ino)
+				}
 				dir.mu.Lock()
 				defer dir.mu.Unlock()
 				if cookie := fsop.CookieOf(cached.name); dir.names[cookie].expiry == cached.expiry {
@@ -262,9 +284,8 @@ func (fs *fileSystem) changeNames(r *request, mayBounce bool, change func() erro
 	}
 	key := fsop.NameKey(places[0].dir.ino, places[0].name)
 	fs.mu.Lock()
-	for _, p := range places {
-		fs.put(fs.placed[p], p) // its age starts again
-	}
+	ended := fs.changingHere(places)
+	defer ended()
 	last, retried := fs.retries[r.Thread()]
 	// The repeated call may have found another directory at the same path, so only the names are compared.
 	bounces := cached && mayBounce && r.Thread() != 0 && (!retried || last.bounced.Name != key.Name && last.bounced != fsop.Key{})

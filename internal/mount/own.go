@@ -73,7 +73,7 @@ func (fs *fileSystem) answerOwn(r *request) bool {
 		r.Fail(unix.EIO)
 	case (op == fusedev.Release || op == fusedev.Flush) && handleID(r) == ownHandle:
 		r.Reply(nil)
-	case fs.ownCalls.Load() > 0 && (op == fusedev.Lookup || op == fusedev.Getattr || op == fusedev.Open) && isOwn(r):
+	case fs.ownCalls.Load() > 0 && (op == fusedev.Lookup || op == fusedev.Getattr || op == fusedev.Open) && isOwn(r) && !fs.isMover(r):
 		fs.answerOwnCall(r)
 	case r.Node() == ownFolder:
 		r.Fail(unix.ENOENT)

@@ -179,6 +179,7 @@ func (fs *fileSystem) underLease(ctx context.Context, n *node, f *fill, read fun
 		}
 	}
 	f.state = answering
+	fs.watchdog.rely(n.reliedOnUntil())
 	n.mu.Unlock()
 	answer()
 	n.mu.Lock()

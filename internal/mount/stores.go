@@ -86,6 +86,7 @@ func (fs *fileSystem) takeWriteLease(n *node, lease *fsclient.WriteLease) {
 		}
 		now := leaseClock.Now()
 		n.writeLease, n.readLease, n.keepUntil = lease, nil, now.Add(min(max(now.Sub(n.askedAt), leastHold), mostHold))
+		n.saveStores()
 		n.admit()
 	}
 }
@@ -102,6 +103,7 @@ func (fs *fileSystem) endWriteLease(n *node, lease *fsclient.WriteLease) {
 	}
 	if n.writeLease == lease && fs.ctx.Err() == nil {
 		n.writeLease, n.ended = nil, lease
+		n.saveStores()
 		unawaited, cancel := context.WithCancel(fs.ctx)
 		cancel()
 		_ = lease.Release(unawaited)
@@ -187,6 +189,7 @@ func (fs *fileSystem) writeBack(n *node, data []byte, offset uint64) error {
 	lease := n.writeLease
 	if lease == nil {
 		n.lost++
+		n.saveStores()
 		return unix.EIO
 	}
 	n.writeBacks = append(n.writeBacks, w)
@@ -197,6 +200,7 @@ func (fs *fileSystem) writeBack(n *node, data []byte, offset uint64) error {
 	if !w.done {
 		w.kept = true
 		n.kept.Add(1)
+		n.saveStores()
 	}
 	return w.err
 }
@@ -221,6 +225,7 @@ func (fs *fileSystem) send(n *node, lease *fsclient.WriteLease, w *writeBack, da
 	if w.kept {
 		n.kept.Add(-1)
 	}
+	n.saveStores()
 	n.writeBacks = slices.DeleteFunc(n.writeBacks, func(other *writeBack) bool { return other == w })
 	n.wake()
 }
@@ -250,6 +255,7 @@ func (n *node) reportLost(h *handle, syncs bool) error {
 	}
 	if syncs {
 		h.lost = n.lost
+		h.saveLost()
 	}
 	return unix.EIO
 }

@@ -41,6 +41,8 @@ type shared struct {
 	stage, port, debugPort atomic.Uint32
 	cpuTime                atomic.Int64
 
+	server atomic.Int64 // the id of the process that serves for the attached one, or zero
+
 	link Link // set by commands while no process runs
 }
 
@@ -96,15 +98,31 @@ func Attach(path string) (*Tether, error) {
 	return t, nil
 }
 
+// Join is Attach for a process that serves on behalf of the attached one.
+func Join(path string) (*Tether, error) {
+	t, err := Open(path)
+	if err == nil {
+		go t.meterCPU()
+	}
+	return t, err
+}
+
+// SetServer records which process has joined and serves.
+func (t *Tether) SetServer(pid int) { t.shared.server.Store(int64(pid)) }
+
+// Server returns the id that SetServer was last given in this run. That process may have exited.
+func (t *Tether) Server() int { return int(t.shared.server.Load()) }
+
 func wholeFile() *unix.Flock_t { return &unix.Flock_t{Type: unix.F_WRLCK, Whence: io.SeekStart} }
 
 // meterCPU publishes the processor time all along, since nobody can ask for it once a detached process has exited.
 func (t *Tether) meterCPU() {
-	earlierRuns := t.shared.cpuTime.Load()
+	var counted int64
 	for tick := time.Tick(100 * time.Millisecond); ; <-tick {
 		var used unix.Timespec
 		if unix.ClockGettime(unix.CLOCK_PROCESS_CPUTIME_ID, &used) == nil {
-			t.shared.cpuTime.Store(earlierRuns + used.Nano())
+			t.shared.cpuTime.Add(used.Nano() - counted)
+			counted = used.Nano()
 		}
 	}
 }
@@ -130,6 +148,7 @@ func (t *Tether) Reset() {
 	t.shared.runs.Add(1)
 	t.shared.killed.Store(false)
 	t.shared.debugPort.Store(0)
+	t.SetServer(0)
 	t.Reach(Starting)
 }
 

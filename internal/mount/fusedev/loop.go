@@ -219,7 +219,7 @@ func shouldGiveUp(op Opcode, signals thread.Signals, waited time.Duration) bool 
 	case thread.Fatal:
 		return true
 	case thread.Cancel:
-		return !op.changes() && waited >= cancelAfter
+		return !op.Changes() && waited >= cancelAfter
 	case thread.Unknown:
 		return waited >= unseenCancelAfter
 	default:
@@ -233,7 +233,7 @@ func (r *Request) GaveUp() unix.Errno {
 	switch {
 	case r.conn.ctx.Err() != nil:
 		return unix.ENOTCONN
-	case r.Op().changes() && r.Op() != Setlkw:
+	case r.Op().Changes() && r.Op() != Setlkw:
 		return unix.EIO
 	}
 	return unix.EINTR

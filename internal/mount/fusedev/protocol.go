@@ -53,8 +53,8 @@ const (
 	Tmpfile     Opcode = 51
 )
 
-// changes reports whether a request that is given up may still take effect.
-func (op Opcode) changes() bool {
+// Changes reports whether a request that is given up may still take effect.
+func (op Opcode) Changes() bool {
 	switch op {
 	case Lookup, Getattr, Readlink, Read, Getxattr, Listxattr, Readdir, Getlk, Lseek, Fsync:
 		return false
@@ -85,7 +85,7 @@ const (
 	capabilities = fuse.CAP_ASYNC_READ | fuse.CAP_POSIX_LOCKS | fuse.CAP_FLOCK_LOCKS |
 		fuse.CAP_BIG_WRITES | fuse.CAP_EXPLICIT_INVAL_DATA | fuse.CAP_ASYNC_DIO | fuse.CAP_PARALLEL_DIROPS |
 		fuse.CAP_MAX_PAGES | fuse.CAP_CACHE_SYMLINKS | fuse.CAP_HANDLE_KILLPRIV_V2 | fuse.CAP_INIT_EXT |
-		fuse.CAP_DIRECT_IO_ALLOW_MMAP
+		fuse.CAP_DIRECT_IO_ALLOW_MMAP | fuse.CAP_EXPORT_SUPPORT
 )
 
 // Bytes returns the memory of a message.

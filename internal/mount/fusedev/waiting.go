@@ -2,7 +2,6 @@ package fusedev
 
 import (
 	"cmp"
-	"context"
 	"slices"
 	"time"
 
@@ -12,11 +11,10 @@ import (
 
 // Wait describes a request that is being handled.
 type Wait struct {
-	Op      Opcode
-	Node    NodeID
-	Caller  thread.ID
-	For     time.Duration
-	Context context.Context //nolint:containedctx // for its values
+	Op     Opcode
+	Node   NodeID
+	Caller thread.ID
+	For    time.Duration
 }
 
 // Waiting returns the requests that have taken at least so long, oldest first. It leaves out waits for a lock.
@@ -27,7 +25,7 @@ func (c *Conn) Waiting(least time.Duration) (waits []Wait) {
 	for r := range c.requests {
 		r.mu.Lock()
 		if s := r.serving; s.unique != 0 && s.op != Setlkw && now.Sub(s.since) >= least {
-			waits = append(waits, Wait{s.op, s.node, s.caller, now.Sub(s.since), r.ctx})
+			waits = append(waits, Wait{s.op, s.node, s.caller, now.Sub(s.since)})
 		}
 		r.mu.Unlock()
 	}

@@ -36,8 +36,8 @@ type Options struct {
 	Program string              // the path at which a planned restart looks for the program
 	Files   map[string]*os.File // for every server
 	Restart <-chan os.Signal    // asks for a planned restart
-	// Lapse is called when a server has gone, before the next takes over. It must not block.
-	Lapse   func(device *os.File)
+	// Lapse is called when a server has gone, before the next takes over. It must not wait for a request.
+	Lapse   func(device *os.File, stalled bool)
 	Serving func(pid int) // called as each server begins to answer
 	Output  io.Writer     // takes all that servers print
 	Log     *slog.Logger
@@ -64,6 +64,8 @@ var now = clock.System{}.Now
 
 // errOver ends the keeper's loop with no error.
 var errOver = errors.New("the mount is over")
+
+var errStalled = errors.New("it stopped renewing")
 
 // Run returns when the mount is over. If ctx ends, the server is told to unmount.
 func Run(ctx context.Context, opts Options) (err error) {
@@ -207,7 +209,7 @@ func (k *keeper) check() error {
 	if deadline := clock.Instant(k.watchdog.deadline.Load()); deadline != 0 && now() > deadline && k.current.end == nil {
 		k.current.signal(unix.SIGKILL)
 		if k.files[DeviceFile] != nil {
-			return k.replace(Killed, errors.New("it stopped renewing"))
+			return k.replace(Killed, errStalled)
 		}
 	}
 	return nil
@@ -216,7 +218,7 @@ func (k *keeper) check() error {
 // replace follows the exit of the current server, or its SIGKILL.
 func (k *keeper) replace(ending Ending, cause error) (err error) {
 	old := k.current
-	k.Lapse(k.files[DeviceFile])
+	k.Lapse(k.files[DeviceFile], errors.Is(cause, errStalled))
 	select {
 	case <-old.exited:
 	case <-time.After(exitWithin):

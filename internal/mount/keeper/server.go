@@ -49,14 +49,16 @@ type Link struct {
 	asking []chan error
 }
 
+// Started reports whether a keeper has started this process.
+func Started() bool { return os.Getenv(filesVariable) != "" }
+
 // Inherit returns the link of a process that a keeper has started, and nil in any other.
 func Inherit() (*Link, error) {
-	names := strings.Fields(os.Getenv(filesVariable))
-	if len(names) == 0 {
+	if !Started() {
 		return nil, nil
 	}
 	l := &Link{files: map[string]*os.File{}, proceed: make(chan Ending, 1), alone: make(chan struct{}), retired: make(chan struct{})}
-	for i, name := range names {
+	for i, name := range strings.Fields(os.Getenv(filesVariable)) {
 		unix.CloseOnExec(3 + i)
 		l.files[name] = os.NewFile(uintptr(3+i), name)
 	}

@@ -60,7 +60,6 @@ func Pause(d time.Duration) { _ = unix.Nanosleep(new(unix.NsecToTimespec(int64(d
 
 var renameCalls = append([]uint64{unix.SYS_RENAMEAT, unix.SYS_RENAMEAT2}, oldRenameCalls...)
 
-// createCalls look up their new name in the kernel's filename_create, whose failure is final.
 var createCalls = append([]uint64{unix.SYS_MKDIRAT, unix.SYS_MKNODAT, unix.SYS_SYMLINKAT, unix.SYS_LINKAT}, oldCreateCalls...)
 
 var pathCalls = slices.Concat(renameCalls, createCalls, oldPathCalls, []uint64{
@@ -71,23 +70,10 @@ var pathCalls = slices.Concat(renameCalls, createCalls, oldPathCalls, []uint64{
 // OnlyWalks reports whether the call is known to use a directory's attributes for nothing but permission checks.
 func (c Call) OnlyWalks() bool { return slices.Contains(pathCalls, c.number) }
 
-// Renames reports whether the call is a rename.
-func (c Call) Renames() bool { return slices.Contains(renameCalls, c.number) }
-
-var statCalls = append([]uint64{unix.SYS_NEWFSTATAT, unix.SYS_FSTAT, unix.SYS_STATX}, oldStatCalls...)
-
 // ChangesName reports whether the call is known to be a rename, or an open that must create its file.
 func (c Call) ChangesName() bool {
 	const createNew = unix.O_CREAT | unix.O_EXCL
-	return c.Renames() || c.number == unix.SYS_OPENAT && c.args[2]&createNew == createNew
-}
-
-// Stats reports whether the call is a stat.
-func (c Call) Stats() bool { return slices.Contains(statCalls, c.number) }
-
-// RepeatsIfStale reports whether the kernel is known to walk the call's path a second time after a look-up gives ESTALE.
-func (c Call) RepeatsIfStale() bool {
-	return c.OnlyWalks() && !slices.Contains(createCalls, c.number) || c.Stats()
+	return slices.Contains(renameCalls, c.number) || c.number == unix.SYS_OPENAT && c.args[2]&createNew == createNew
 }
 
 // DeviceOf returns the device of a file without asking its file system.

@@ -4,8 +4,6 @@ import "golang.org/x/sys/unix"
 
 var oldRenameCalls = []uint64{unix.SYS_RENAME}
 
-var oldStatCalls = []uint64{unix.SYS_STAT, unix.SYS_LSTAT}
-
 var oldCreateCalls = []uint64{unix.SYS_MKDIR, unix.SYS_SYMLINK, unix.SYS_LINK}
 
 var oldPathCalls = []uint64{unix.SYS_OPEN, unix.SYS_CREAT, unix.SYS_RMDIR, unix.SYS_UNLINK, unix.SYS_READLINK, unix.SYS_ACCESS}

@@ -1,4 +1,4 @@
 package thread
 
 // This architecture has only the calls that take a directory descriptor.
-var oldRenameCalls, oldStatCalls, oldCreateCalls, oldPathCalls []uint64
+var oldRenameCalls, oldCreateCalls, oldPathCalls []uint64

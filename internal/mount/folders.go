@@ -1,0 +1,248 @@
+package mount
+
+import (
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/shoal-fs/shoal/internal/clock"
+	"github.com/shoal-fs/shoal/internal/fsclient"
+	"github.com/shoal-fs/shoal/internal/fsop"
+	"github.com/shoal-fs/shoal/internal/ident"
+	"github.com/shoal-fs/shoal/internal/mount/fusedev"
+	"github.com/shoal-fs/shoal/internal/mount/thread"
+)
+
+// The kernel has each directory at one place. Told of it under another parent, it moves it with locks that it only tries
+// (__d_unalias in fs/dcache.c). If a rename between directories is running, the call fails with ESTALE, and is repeated
+// once at most. So the mount records where the kernel has each directory, and where that may happen it gives the caller a
+// twin: a second node for the same directory.
+
+// renamingFor is how long after this mount's last rename between directories it expects another.
+const renamingFor = time.Second
+
+// placement is where the kernel has a directory. It is guarded by fileSystem.mu.
+type placement struct {
+	parent    *node  // nil for the root, and for a directory that came by a file handle
+	name      string // empty if only a predecessor knew it
+	cookie    fsop.Cookie
+	placedAt  clock.Instant
+	scattered bool // the kernel may not have managed to put it there
+	unnamed   bool // the kernel has since dropped the name
+
+	movedHere bool           // a change of this mount to its name is under way
+	pathLease fsclient.Lease // under which the place was last found right
+	following *following
+}
+
+// place is a name in a directory.
+type place struct {
+	dir  *node
+	name string
+}
+
+// slot is a place as a successor knows it too.
+type slot struct {
+	dir    *node
+	cookie fsop.Cookie
+}
+
+func (p place) slot() slot { return slot{p.dir, fsop.CookieOf(p.name)} }
+
+func (n *node) slot() slot { return slot{n.parent, n.cookie} }
+
+// retry says that a thread's call may have had the one ESTALE that the kernel hides.
+type retry struct {
+	at      clock.Instant
+	bounced fsop.Key // the change that this mount answered so; zero if it was something else
+	moving  *node    // the directory that the thread's last look-up left the kernel to move
+}
+
+// folderAt returns the node for a reply that puts a directory at a place. It needs fs.mu.
+func (fs *fileSystem) folderAt(caller thread.ID, attr *fsop.Attr, at place) (n *node, lasting bool) {
+	known, placed := fs.inodes[attr.Ino], fs.placed[at.slot()]
+	if placed != nil && placed.ino != attr.Ino {
+		placed = nil
+	}
+	if m := fs.movers[caller]; m != nil && known != nil {
+		m.given = known[0]
+		if m.wanted.ino == attr.Ino && fs.nodes[m.wanted.id] == m.wanted {
+			m.given = m.wanted
+		} else if placed != nil {
+			m.given = placed
+		}
+		fs.put(m.given, at, m.given.scattered || m.given.parent != at.dir)
+		return m.given, false
+	}
+	if placed != nil && !placed.scattered {
+		placed.name, placed.unnamed = at.name, false
+		return placed, true
+	}
+	for _, n := range known {
+		if n.parent == nil || n.parent == at.dir && !n.scattered { // these moves cannot fail
+			fs.put(n, at, false)
+			return n, true
+		}
+	}
+	if known != nil {
+		if n = placed; n == nil {
+			n = known[0]
+		}
+		if _, retried := fs.retries[caller]; retried || !fs.mayMove(n, at) {
+			if twin := fs.newTwin(attr, at); twin != nil {
+				return twin, true
+			}
+		}
+		fs.put(n, at, true)
+		fs.retries[caller] = retry{at: leaseClock.Now(), moving: n}
+		return n, false
+	}
+	return fs.newTwin(attr, at), true
+}
+
+// newTwin gives a directory another node, or its first. It returns nil if all its ids are taken. It needs fs.mu.
+func (fs *fileSystem) newTwin(attr *fsop.Attr, at place) *node {
+	for twin := range fusedev.NodeID(maxTwins + 1) {
+		if id := idOf(attr.Ino) | twin<<twinShift; fs.nodes[id] == nil {
+			n := fs.newNode(id, attr)
+			fs.put(n, at, false)
+			return n
+		}
+	}
+	return nil
+}
+
+// referenceTwin is reference for a caller who must not get a node that the kernel has. It may return nil.
+func (fs *fileSystem) referenceTwin(attr *fsop.Attr, at place) *node {
+	fs.mu.Lock()
+	defer fs.mu.Unlock()
+	n := fs.newTwin(attr, at)
+	if n != nil {
+		n.count()
+	}
+	return n
+}
+
+// mayMove reports whether the kernel can be left to move a directory: its locks seem free, it has no other move to make,
+// and it would not put the directory inside itself. It needs fs.mu.
+func (fs *fileSystem) mayMove(n *node, to place) bool {
+	const maxDepth = unix.PathMax / 2
+	above := to.dir
+	for depth := 0; above != nil && above != n && depth < maxDepth; depth++ {
+		above = above.parent
+	}
+	now := leaseClock.Now()
+	return above == nil && (!n.scattered || n.slot() == to.slot()) &&
+		now >= clock.Instant(fs.renamingUntil.Load()) && now >= clock.Instant(n.parent.lockedUntil.Load())
+}
+
+// put records a directory at a place. It needs fs.mu.
+func (fs *fileSystem) put(n *node, at place, scattered bool) {
+	if n == nil {
+		return
+	}
+	fs.displace(n)
+	n.parent, n.name, n.cookie, n.placedAt = at.dir, at.name, fsop.CookieOf(at.name), leaseClock.Now()
+	n.scattered, n.unnamed = scattered, false
+	fs.placed[n.slot()] = n
+	n.save()
+}
+
+// displace needs fs.mu.
+func (fs *fileSystem) displace(n *node) {
+	if fs.placed[n.slot()] == n {
+		delete(fs.placed, n.slot())
+	}
+}
+
+// ageOfDir returns how long the kernel has had a directory at a place, if it has one there.
+func (fs *fileSystem) ageOfDir(at place) (age time.Duration, isDir bool) {
+	fs.mu.RLock()
+	defer fs.mu.RUnlock()
+	if n := fs.placed[at.slot()]; n != nil {
+		return leaseClock.Now().Sub(n.placedAt), true
+	}
+	return 0, false
+}
+
+// changingHere says that this mount has begun to change the names at some places. It needs fs.mu, and its result does not.
+func (fs *fileSystem) changingHere(places []place) (ended func()) {
+	var folders []*node
+	for _, p := range places {
+		if n := fs.placed[p.slot()]; n != nil {
+			n.placedAt, n.movedHere, folders = leaseClock.Now(), true, append(folders, n)
+		}
+	}
+	lockUntil := func(until clock.Instant) {
+		for _, p := range places {
+			p.dir.lockedUntil.Store(int64(until))
+		}
+		if places[0].dir != places[len(places)-1].dir {
+			fs.renamingUntil.Store(int64(until)) // the kernel runs one such rename at a time
+		}
+	}
+	lockUntil(never)
+	return func() {
+		if lockUntil(leaseClock.Now().Add(renamingFor)); folders == nil {
+			return
+		}
+		fs.mu.Lock()
+		defer fs.mu.Unlock()
+		for _, n := range folders {
+			n.movedHere = false
+		}
+	}
+}
+
+func (fs *fileSystem) renamed(from, to place, exchanged bool) {
+	fs.mu.Lock()
+	defer fs.mu.Unlock()
+	moved, other := fs.placed[from.slot()], fs.placed[to.slot()]
+	delete(fs.placed, to.slot())
+	fs.put(moved, to, false)
+	if exchanged {
+		fs.put(other, from, false)
+	}
+}
+
+// nameDropped notes that the kernel no longer has a name for an inode.
+func (fs *fileSystem) nameDropped(at place, ino ident.Ino) {
+	fs.mu.Lock()
+	defer fs.mu.Unlock()
+	for _, n := range fs.inodes[ino] {
+		if n.isDir && n.slot() == at.slot() {
+			n.unnamed = true
+			fs.followLocked(n)
+		}
+		if n.shownAt == at {
+			n.shownUntil = 0
+		}
+	}
+}
+
+// confirmMove follows a GETATTR. If that is about the directory which the thread's last look-up left the kernel to move,
+// the move worked: otherwise the thread's next request is another look-up.
+func (fs *fileSystem) confirmMove(caller thread.ID, n *node) {
+	if moving, _ := fs.takeTrail(caller); moving == n {
+		fs.mu.Lock()
+		defer fs.mu.Unlock()
+		n.scattered = false
+		n.save()
+		delete(fs.retries, caller)
+	}
+}
+
+// takeTrail returns, once, what a thread's last request left if it was a look-up.
+func (fs *fileSystem) takeTrail(caller thread.ID) (moving *node, seen sighting) {
+	fs.mu.RLock()
+	last, seen := fs.retries[caller], fs.sightings[caller]
+	fs.mu.RUnlock()
+	if last.moving != nil || seen.ino != 0 {
+		fs.mu.Lock()
+		defer fs.mu.Unlock()
+		if delete(fs.sightings, caller); last.moving != nil {
+			fs.retries[caller] = retry{at: last.at}
+		}
+	}
+	return last.moving, seen
+}

@@ -1,0 +1,311 @@
+package mount
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"maps"
+	"runtime"
+	"slices"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/shoal-fs/shoal/internal/clock"
+	"github.com/shoal-fs/shoal/internal/fsclient"
+	"github.com/shoal-fs/shoal/internal/fsop"
+	"github.com/shoal-fs/shoal/internal/ident"
+	"github.com/shoal-fs/shoal/internal/mount/thread"
+	"github.com/shoal-fs/shoal/internal/rule"
+)
+
+// The kernel answers getcwd and ".." from where it has a directory, and no notification moves one. So when another mount
+// does, this one looks the new path up itself. A walk through ".." first checks the directory's attributes, which the move
+// has revoked, and waits there. getcwd asks nothing, so the mount also follows as soon as it hears of a change.
+
+// RuleFollow is what takes the programs inside a directory along with it.
+var RuleFollow = rule.Declare("the kernel is shown where another mount has moved a directory")
+
+const (
+	// followWait bounds a caller's wait, since it may hold a lock that the move needs.
+	followWait = time.Second
+	// followFor bounds the wait for a change to show, and the tries to move.
+	followFor      = 2 * clock.LeaseTerm
+	maxFollowPause = 500 * time.Millisecond
+
+	// An idle mount keeps its leases on the directories that it used last, since a program may be sitting in one.
+	recentFolders    = 64
+	watchRecentEvery = 5 * time.Second
+)
+
+// following is the task that follows one directory.
+type following struct {
+	again   chan struct{} // holds a wish for a try that starts later
+	settled chan struct{} // closed, and replaced, after each try that leaves the directory in its place
+}
+
+// mover is a thread of this process that is looking a directory up, to move it.
+type mover struct {
+	wanted *node
+	given  *node // in answer to its last look-up
+}
+
+func (fs *fileSystem) isMover(r *request) bool {
+	fs.mu.RLock()
+	defer fs.mu.RUnlock()
+	return fs.movers[r.Thread()] != nil
+}
+
+// mayHaveMoved follows the revocation of a directory's parent.
+func (fs *fileSystem) mayHaveMoved(n *node) {
+	fs.mu.Lock()
+	defer fs.mu.Unlock()
+	fs.followLocked(n)
+}
+
+// awaitParent reports whether the kernel has a directory under the parent that its attributes give. If not, it first
+// waits for a move.
+func (fs *fileSystem) awaitParent(r *request, n *node, attr *fsop.Attr) bool {
+	if !n.isDir {
+		return true
+	}
+	fs.noteRecent(n)
+	right := func() bool { return n.parent == nil || attr.Nlink == 0 || n.parent.ino == attr.Parent && !n.scattered }
+	fs.mu.RLock()
+	isRight, isMover := right(), fs.movers[r.Thread()] != nil
+	fs.mu.RUnlock()
+	if isRight || isMover {
+		return isRight
+	}
+	ctx, cancel := context.WithTimeout(r.Context(), followWait)
+	defer cancel()
+	fs.mu.Lock()
+	defer fs.mu.Unlock()
+	// A try that is under way may be from before the move.
+	for try := 0; try < 2 && !right() && ctx.Err() == nil; try++ {
+		task := fs.followLocked(n)
+		if task == nil {
+			break
+		}
+		settled := task.settled
+		fs.mu.Unlock()
+		select {
+		case <-settled:
+		case <-ctx.Done():
+		}
+		fs.mu.Lock()
+	}
+	return right()
+}
+
+// followLocked returns nil if there is nothing to follow. It needs fs.mu.
+func (fs *fileSystem) followLocked(n *node) *following {
+	if n.parent == nil || n.movedHere || !RuleFollow.Kept() {
+		return nil
+	}
+	if n.following == nil {
+		task := &following{again: make(chan struct{}, 1), settled: make(chan struct{})}
+		n.following = task
+		go fs.follow(n, task)
+		return task
+	}
+	select {
+	case n.following.again <- struct{}{}:
+	default:
+	}
+	return n.following
+}
+
+// follow goes on until the directory is in its place under a lease: only then has the change that it awaits been seen.
+func (fs *fileSystem) follow(n *node, task *following) {
+	pause, end := time.Millisecond, leaseClock.Now().Add(followFor)
+	for {
+		lease, err := fs.relocate(n)
+		busy := errors.Is(err, unix.ESTALE) || errors.Is(err, unix.ENOENT)
+		fs.mu.Lock()
+		n.pathLease = lease
+		done := err == nil && lease.Until() != 0 || err != nil && !busy || leaseClock.Now() > end || fs.nodes[n.id] != n
+		if done = done && len(task.again) == 0 || fs.ctx.Err() != nil; done {
+			n.following = nil
+		}
+		if done || !busy {
+			close(task.settled)
+			task.settled = make(chan struct{})
+		}
+		if errors.Is(err, errRemoved) {
+			delete(fs.recent, n)
+		}
+		if fs.mu.Unlock(); done {
+			return
+		}
+		select {
+		case <-task.again:
+			pause, end = time.Millisecond, leaseClock.Now().Add(followFor)
+		case <-time.After(pause):
+			pause = min(pause*3/2, maxFollowPause)
+		case <-fs.ctx.Done():
+		}
+	}
+}
+
+var errRemoved = errors.New("the directory has been removed")
+
+// step is one name on the way from the root.
+type step struct {
+	parent ident.Ino
+	name   string
+}
+
+// relocate has the kernel put a directory where it is now, and returns the lease on that.
+func (fs *fileSystem) relocate(n *node) (fsclient.Lease, error) {
+	last, lease, err := fs.locate(n.ino)
+	if err != nil {
+		return fsclient.Lease{}, err
+	}
+	fs.mu.Lock()
+	right := n.parent.ino == last.parent && n.cookie == fsop.CookieOf(last.name) && !n.scattered && !n.unnamed
+	if right {
+		n.name = last.name
+	}
+	needless := right || fs.nodes[n.id] != n
+	fs.mu.Unlock()
+	if needless {
+		return lease, nil
+	}
+	path := []step{last}
+	for above := last; above.parent != ident.Root; path = append(path, above) {
+		if len(path) == unix.PathMax { // the steps were not all true at once
+			return fsclient.Lease{}, unix.ESTALE
+		}
+		if above, _, err = fs.locate(above.parent); err != nil {
+			return fsclient.Lease{}, unix.ESTALE
+		}
+	}
+	slices.Reverse(path)
+	return lease, fs.walk(n, path)
+}
+
+// locate finds a directory's name, which only its parent knows.
+func (fs *fileSystem) locate(ino ident.Ino) (step, fsclient.Lease, error) {
+	access, lease, err := fs.client.Access(fs.ctx, ino)
+	if errors.Is(err, unix.ESTALE) {
+		err = errRemoved
+	}
+	if err != nil {
+		return step{}, lease, err
+	}
+	var names []string
+	fs.mu.RLock()
+	for _, n := range fs.inodes[ino] {
+		if n.name != "" {
+			names = append(names, n.name)
+		}
+	}
+	fs.mu.RUnlock()
+	for _, name := range names {
+		if found, err := fs.client.Lookup(fs.ctx, access.Parent, name); err != nil || found.Ino == ino {
+			return step{access.Parent, name}, lease, err
+		}
+	}
+	if inode, _, err := fs.client.Stat(fs.ctx, ino); err != nil || inode.Nlink == 0 {
+		return step{}, lease, cmp.Or(err, errRemoved)
+	}
+	for after, more := fsop.Cookie(0), true; more; {
+		page, err := fs.client.List(fs.ctx, access.Parent, after, false)
+		if err != nil {
+			return step{}, lease, err
+		}
+		for _, entry := range page.Entries {
+			if after = fsop.CookieOf(entry.Name); entry.Ino == ino {
+				return step{access.Parent, entry.Name}, lease, nil
+			}
+		}
+		more = page.More
+	}
+	return step{}, lease, unix.ENOENT // it has moved again
+}
+
+// walk looks a path up on the mount itself, which moves each directory on it that the kernel has elsewhere.
+func (fs *fileSystem) walk(n *node, path []step) error {
+	last := path[len(path)-1]
+	for _, parent := range fs.nodesOf(last.parent) {
+		fs.mu.RLock()
+		other := fs.placed[place{parent, last.name}.slot()]
+		fs.mu.RUnlock()
+		if other != nil && other != n {
+			_ = fs.conn.DropName(parent.id, last.name) // or the kernel might not ask
+		}
+	}
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	self, m := thread.ID(unix.Gettid()), &mover{wanted: n}
+	fs.mu.Lock()
+	fs.movers[self] = m
+	fs.mu.Unlock()
+	defer func() {
+		fs.mu.Lock()
+		defer fs.mu.Unlock()
+		delete(fs.movers, self)
+	}()
+
+	const flags = unix.O_PATH | unix.O_DIRECTORY | unix.O_NOFOLLOW | unix.O_CLOEXEC
+	at, err := unix.Open(fs.identity.Dir, flags, 0)
+	for i := 0; err == nil && i < len(path); i++ {
+		above := at
+		at, err = unix.Openat(above, path[i].name, flags, 0)
+		_ = unix.Close(above)
+		fs.mu.Lock()
+		if given := m.given; err == nil && given != nil {
+			given.scattered = false
+			given.save()
+		}
+		m.given = nil
+		fs.mu.Unlock()
+	}
+	if err == nil {
+		_ = unix.Close(at)
+	}
+	return err
+}
+
+// noteRecent follows each use of a directory that the mount sees.
+func (fs *fileSystem) noteRecent(n *node) {
+	now := leaseClock.Now()
+	if last := clock.Instant(n.usedAt.Load()); now.Sub(last) < sweepEvery {
+		return
+	}
+	n.usedAt.Store(int64(now))
+	fs.mu.Lock()
+	defer fs.mu.Unlock()
+	if fs.nodes[n.id] == n {
+		n.save()
+		fs.addRecent(n)
+	}
+}
+
+// addRecent needs fs.mu.
+func (fs *fileSystem) addRecent(n *node) {
+	if fs.recent[n] = struct{}{}; len(fs.recent) < 2*recentFolders {
+		return
+	}
+	byAge := slices.SortedFunc(maps.Keys(fs.recent), func(a, b *node) int { return cmp.Compare(a.usedAt.Load(), b.usedAt.Load()) })
+	for _, old := range byAge[:recentFolders] {
+		delete(fs.recent, old)
+	}
+}
+
+// watchRecent makes sure that the mount hears of a move of the directories that it used last.
+func (fs *fileSystem) watchRecent() {
+	for clock.Sleep(fs.ctx, watchRecentEvery) == nil {
+		idleSince := leaseClock.Now().Add(-watchRecentEvery)
+		fs.mu.Lock()
+		for n := range fs.recent {
+			if tenure := n.pathLease.Standing(); tenure != nil && tenure.Until() > leaseClock.Now() {
+				tenure.Keep()
+			} else if clock.Instant(n.usedAt.Load()) < idleSince {
+				fs.followLocked(n)
+			}
+		}
+		fs.mu.Unlock()
+	}
+}

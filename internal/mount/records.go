@@ -1,0 +1,242 @@
+package mount
+
+import (
+	"os"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+
+	"github.com/shoal-fs/shoal/internal/clock"
+	"github.com/shoal-fs/shoal/internal/fsclient"
+	"github.com/shoal-fs/shoal/internal/fsop"
+	"github.com/shoal-fs/shoal/internal/ident"
+	"github.com/shoal-fs/shoal/internal/mount/fusedev"
+	"github.com/shoal-fs/shoal/internal/mount/ledger"
+	"github.com/shoal-fs/shoal/internal/rule"
+)
+
+// The ledger has a record of each node and handle from before the kernel hears of it until it has let go. A crash may
+// leave one too many, which costs only memory. A change to either type needs a new stateVersion.
+const (
+	nodeRecords   ledger.Kind[nodeRecord]   = 1
+	handleRecords ledger.Kind[handleRecord] = 2
+)
+
+// RuleAwaitPredecessor keeps a successor from giving up a lease under which the kernel still has something.
+var RuleAwaitPredecessor = rule.Declare("a revocation waits for what the kernel has from a predecessor")
+
+type nodeRecord struct {
+	ID      fusedev.NodeID
+	Lookups uint64
+	Parent  fusedev.NodeID // of a directory, or zero
+	Cookie  fsop.Cookie
+	UsedAt  clock.Instant
+	Grant   ident.Pos // of the write lease that its pages are under, or zero
+
+	Mode      uint16
+	Lost      uint16 // the node's count, in part
+	Kept      bool   // some write-backs exist only in the memory of the process
+	Scattered bool
+}
+
+type handleRecord struct {
+	fsclient.Holding
+	Flags, UID, GID uint32
+	Lost            uint16 // the handle's count, in part
+}
+
+// save records what fileSystem.mu guards, and needs that.
+func (n *node) save() {
+	if n.record == nil {
+		return
+	}
+	n.record.Update(func(r *nodeRecord) {
+		if r.Lookups = n.lookups; n.isDir && n.parent != nil {
+			r.Parent, r.Cookie, r.Scattered, r.UsedAt = n.parent.id, n.cookie, n.scattered, clock.Instant(n.usedAt.Load())
+		}
+	})
+}
+
+// saveStores needs n.mu.
+func (n *node) saveStores() {
+	var grant ident.Pos
+	if n.writeLease != nil {
+		grant = n.writeLease.Grant()
+	}
+	n.record.Update(func(r *nodeRecord) { r.Grant, r.Lost, r.Kept = grant, uint16(n.lost), n.kept.Load() > 0 })
+}
+
+// saveLost needs the node's lock.
+func (h *handle) saveLost() { h.record.Update(func(r *handleRecord) { r.Lost = uint16(h.lost) }) }
+
+// newHandle makes the handle that a record stands for.
+func (fs *fileSystem) newHandle(n *node, record *ledger.Record[handleRecord], saved handleRecord) *handle {
+	file := fs.client.OpenHolding(saved.Holding, func(now fsclient.Holding) { record.Update(func(r *handleRecord) { r.Holding = now }) })
+	h := &handle{File: file, node: n, flags: saved.Flags, record: record}
+	fs.addHandle(saved.ID, h, fsop.User{UID: saved.UID, GID: saved.GID, Checked: true})
+	return h
+}
+
+// restore takes in the nodes and handles that predecessors have left, with no lease on any.
+func (fs *fileSystem) restore() {
+	saved, hotUntil := map[*node]nodeRecord{}, leaseClock.Now().Add(hotFor)
+	fs.mu.Lock()
+	for record, r := range nodeRecords.All(fs.state.ledger) {
+		if r.Lookups == 0 {
+			record.Delete()
+			continue
+		}
+		attr := fsop.Attr{Ino: inoOf(r.ID), Mode: uint32(r.Mode), Nlink: 1}
+		n := &node{id: r.ID, ino: attr.Ino, isDir: attr.IsDir(), record: record, lookups: r.Lookups}
+		n.inode.Attr, n.lost = attr, uint64(r.Lost)
+		if attr.Type() == unix.S_IFREG {
+			n.tooSmall, n.tooLarge = true, true
+		}
+		if fs.addNode(n); r.Parent != 0 || r.Grant != 0 || r.Kept {
+			saved[n] = r
+		}
+	}
+	// A call that a predecessor has bounced must not find a cached name, and be bounced again.
+	fs.nodes[fusedev.RootID].namesHot = hotUntil
+	for n, r := range saved {
+		if n.namesHot = hotUntil; r.Parent == 0 {
+			continue
+		}
+		n.parent, n.cookie, n.scattered = fs.nodes[r.Parent], r.Cookie, r.Scattered
+		if n.parent == nil { // the kernel has moved it, and has then let the old parent go
+			n.parent, n.scattered = fs.nodes[fusedev.RootID], true
+		} else {
+			fs.placed[n.slot()] = n
+		}
+		n.usedAt.Store(int64(r.UsedAt))
+		fs.addRecent(n)
+	}
+	fs.mu.Unlock()
+
+	open := map[*node]bool{}
+	for record, r := range handleRecords.All(fs.state.ledger) {
+		n := fs.node(idOf(r.Ino))
+		if n == nil {
+			record.Delete()
+			continue
+		}
+		h := fs.newHandle(n, record, r)
+		h.lost = uint64(r.Lost)
+		h.saveLost()
+		open[n] = open[n] || h.reads()
+	}
+	for n, r := range saved {
+		if !n.isDir {
+			fs.restoreStores(n, r)
+		}
+	}
+	for n, reads := range open {
+		n.mu.Lock()
+		if n.restoring = reads; reads {
+			fs.background.Go(func() { fs.restorePages(n) })
+		}
+		n.mu.Unlock()
+	}
+}
+
+func (fs *fileSystem) restoreStores(n *node, r nodeRecord) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if r.Kept {
+		fs.log.Error("stores through a mapping are lost, since the process that held them for the cluster has died", "inode", n.ino)
+		n.lost++
+	}
+	if r.Grant != 0 {
+		n.writeLease = fs.client.AdoptWriteLease(n.ino, r.Grant, n.storer)
+	}
+	if n.saveStores(); n.writeLease != nil && n.storers == 0 {
+		lease := n.writeLease
+		fs.background.Go(func() {
+			n.mu.Lock()
+			defer n.mu.Unlock()
+			fs.endWriteLease(n, lease)
+		})
+	}
+}
+
+// restorePages brings an open file's pages and size under this process's leases.
+func (fs *fileSystem) restorePages(n *node) {
+	n.mu.Lock()
+	fs.dropPages(n)
+	n.mu.Unlock()
+	_ = fs.coverSize(fs.ctx, n) // the watch tries again
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.restoring = false
+	n.wake()
+}
+
+// awaitPredecessor returns once the kernel has nothing under some keys that only a predecessor knew of. The owner takes
+// this process for the same holder, so it would otherwise give those leases up.
+func (fs *fileSystem) awaitPredecessor(keys []fsop.Key) {
+	if <-fs.restored; !fs.state.Inherited() || !RuleAwaitPredecessor.Kept() {
+		return
+	}
+	for _, key := range keys {
+		for _, n := range fs.nodesOf(key.Ino) {
+			if key.Kind == fsop.KindName || key.Kind == fsop.KindListing {
+				time.Sleep(fs.inheritedUntil.Sub(leaseClock.Now()))
+			} else if leaseClock.Now() < fs.inheritedUntil {
+				fs.dropInheritedAttr(n)
+			}
+			n.mu.Lock()
+			for n.restoring && n.await(fs.ctx) == nil {
+				continue
+			}
+			n.mu.Unlock()
+		}
+	}
+}
+
+func (fs *fileSystem) dropInheritedAttr(n *node) {
+	if fs.conn.DropAttr(n.id) != nil { // a reply that brings the kernel the inode may still be on its way
+		time.Sleep(fs.inheritedUntil.Sub(leaseClock.Now()))
+	}
+}
+
+const (
+	keeperDrops = 64 // at once, since each may block
+	// statsEndIn lets a stat that has found the attributes valid read the size.
+	statsEndIn = 20 * time.Millisecond
+)
+
+// lapseOpenFiles is the keeper's part, which need not wait for a successor to start: it drops the pages of open files. After
+// a stall their leases are about to run out, so it also does what lapse does to their sizes.
+func lapseOpenFiles(device *os.File, records *ledger.Ledger, stalled bool) {
+	conn, read, appended := fusedev.Notifier(device), map[fusedev.NodeID]bool{}, map[fusedev.NodeID]bool{}
+	for _, r := range handleRecords.All(records) {
+		h := handle{flags: r.Flags}
+		if h.reads() {
+			read[idOf(r.Ino)] = true
+		}
+		if h.appends() {
+			appended[idOf(r.Ino)] = true
+		}
+	}
+	go func() {
+		var drops errgroup.Group
+		drops.SetLimit(keeperDrops)
+		for id := range read {
+			drops.Go(func() error { return conn.DropPages(id, 0, fsop.MaxFileSize+pageSize) })
+		}
+		_ = drops.Wait() // the successor drops them again
+	}()
+	if !stalled {
+		return
+	}
+	for id := range read {
+		_ = conn.DropAttr(id)
+	}
+	time.Sleep(statsEndIn)
+	for id := range read {
+		if !appended[id] {
+			_ = conn.RaiseSize(id, fsop.MaxFileSize+pageSize)
+		}
+	}
+}
