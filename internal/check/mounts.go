@@ -11,7 +11,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/shoal-fs/shoal/internal/bench/night"
 	"github.com/shoal-fs/shoal/internal/check/view"
+	"github.com/shoal-fs/shoal/internal/check/workload"
 	"github.com/shoal-fs/shoal/internal/clock"
 	"github.com/shoal-fs/shoal/internal/devcluster"
 )
@@ -71,6 +73,27 @@ func mountFault(name, about string, action devcluster.Action) scenario {
 		r.deposit(1 << 10)
 		r.measure("until the mount works again", 0, r.run.Now()-back)
 	}}
+}
+
+func tuneRemounts(_ *settings, cluster *devcluster.Options, _ *workload.Options) {
+	cluster.CacheMemory, cluster.CacheDisk = soakCache, 2*soakCache
+}
+
+// remounts owes service throughout: no mount is excused, and no call may fail.
+func remounts(r *rig, _ int) {
+	r.underRenderNight(func(*night.Crew) {
+		for n, end := 0, r.run.Now()+r.duration; r.run.Now() < end && r.ctx.Err() == nil; n++ {
+			action, what := devcluster.Crash, "crashes"
+			if n%2 == 1 {
+				action, what = devcluster.Restart, "planned restarts"
+			}
+			r.sleep(r.upTo(2 * time.Second))
+			began := r.run.Now()
+			r.fault(action, mountName(r.random.IntN(len(r.access.mounts))))
+			r.measure("until a successor serves, of "+what, 0, r.run.Now()-began)
+			r.result.Counts[what]++
+		}
+	})
 }
 
 // looks returns reads that fail unless the witness has the text. With newText, it also has a neighbour of that name.

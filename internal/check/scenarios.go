@@ -45,6 +45,7 @@ var scenarios = []scenario{
 	mountFault("mount-pause", "a mount is paused", devcluster.Pause),
 	mountFault("mount-cut", "a mount is cut off", devcluster.Cut),
 	mountFault("mount-kill", "a mount is killed", devcluster.Kill),
+	{name: "remounts", about: "render night while the mounts' serving processes are crashed and restarted in turn", trial: remounts, tune: tuneRemounts, needsMount: true},
 	{
 		name: everyWayName, about: "every way to read or map a file, by every kind of caller, while mounts and nodes fail and the cluster scales; needs root",
 		trial: everyWay, tune: tuneEveryWay, needsMount: true, needsRoot: true,

@@ -38,6 +38,17 @@ func (r *rig) soakPlan() night.Plan {
 // soak runs render night beside the recorded load. Each fault stays within one zone, so service is owed throughout.
 // A restart would hide a leak, so the mounts and the first zone's nodes are never killed, and they are measured.
 func soak(r *rig, _ int) {
+	r.underRenderNight(func(crew *night.Crew) {
+		defer r.alterStore(func(s *standin.Settings) { s.PutLimit, s.GetLimit, s.SharedLimit = soakPuts, soakGets, true })()
+		judgeUsage := r.meterUsage(crew)
+		r.strikeWhileScaling(r.strikeSparingly)
+		judgeUsage()
+		r.requireThrottling()
+	})
+}
+
+// underRenderNight makes faults while render night runs, and judges that.
+func (r *rig) underRenderNight(strike func(*night.Crew)) {
 	targets, plan := r.targets(), r.soakPlan()
 	var crew *night.Crew
 	r.step("set up render night", func(ctx context.Context) (err error) {
@@ -49,19 +60,13 @@ func soak(r *rig, _ int) {
 		})
 		return err
 	})
-	restore := r.alterStore(func(s *standin.Settings) { s.PutLimit, s.GetLimit, s.SharedLimit = soakPuts, soakGets, true })
 	if r.ctx.Err() != nil {
 		return
 	}
 	if err := crew.Start(time.Now()); err != nil {
 		r.abort(err)
 	}
-	judgeUsage := r.meterUsage(crew)
-	r.strikeWhileScaling(r.strikeSparingly)
-	judgeUsage()
-	r.requireThrottling()
-	restore()
-
+	strike(crew)
 	record, err := crew.Finish()
 	if err != nil {
 		r.abort(err)
