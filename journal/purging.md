@@ -23,3 +23,31 @@ The bucket still grew by 0.5 GB a minute. A new owner waited 30 to 60 s to compa
 earlier ones had left. Both now fall due at a random time from its start, so a shard does them as often however much it moves.
 
 Clients' saved answers have the same shape, with 11 minutes. They were left: there is one for each slot of each client, however long they stay.
+
+## A day for silent clients
+A worker that was cut off for 170 s got ESTALE on a texture that had been republished meanwhile. Keeping every removed file for a day would
+keep a day of deleted frames, so the owner must know what a silent client may have open, though opening takes no message.
+
+| option | why not |
+| --- | --- |
+| Keep all that was born before some client fell silent | One dead worker pins nearly every deletion |
+| Report each open within a second or two | A message for each task and shard, and files opened from the cache in the cut's first 3 s are still missed |
+| Log every client's open files | Up to a record for each report, estimated at 40,000 a second for 4,000 workers |
+| **Go by the leases** (kept) | |
+
+Only the last was built. A client can open a file without a message only under a lease, and the lease table already moves with a handoff. It
+now also notes the files that reports name, and the holders of a file as it is removed or as they miss its revocation. A holder whose term has
+ended keeps its place in those sets.
+
+The first design took every holder whose lease had run out for silent. But an idle client lets its leases run out too, and would have pinned all that it had ever
+read. So a client polls for as long as it has any file open, and says when it stops.
+
+An orphan with a silent user goes back into the queue every two minutes, with up to eight such clients' ids in the log. Counting those
+rounds gives the day without a calendar.
+
+What is left: a takeover loses the table. A client that is silent from before the takeover is then known only for orphans that already name it in the log.
+Closing that needs the third option.
+
+## Reports filled the journal
+A report was logged without admission, even for inodes that did not exist, and 20 large ones wedged a shard. It now records only what is or may be an orphan,
+and waits for credit. While a report cannot be recorded the orphans' clock stands still, or a full journal would cost living clients their files.

@@ -46,7 +46,7 @@ type Options struct {
 	// WriteObserver may be nil. A write lease is then released as soon as it is recalled.
 	WriteObserver WriteObserver
 	// AwaitCloses is for a user that hears of a close only a moment after it. It returns once every file of the shard
-	// that had been closed before the call has had File.Close and File.AwaitUnlocked. It may be nil.
+	// that had been closed before the call has had its File.UnlockAll. It may be nil.
 	AwaitCloses func(context.Context, ident.Shard) error
 	Log         *slog.Logger
 	// Secret, if set, lets a later process go on as the same client.

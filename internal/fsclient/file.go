@@ -37,8 +37,7 @@ type File struct {
 	triedToLock atomic.Bool
 	locked      atomic.Bool // some lock taken through it is held
 	lostLock    atomic.Bool
-	under       atomic.Pointer[tenure]        // the last that it may have relied on
-	released    atomic.Pointer[chan struct{}] // closed once Close has given its locks up
+	under       atomic.Pointer[tenure] // the last that it may have relied on
 
 	// For a successor. The lock table's mu guards unlocking.
 	id        uint64
@@ -57,7 +56,7 @@ func (c *Client) Open(ino ident.Ino) *File {
 // Ino returns the file's inode number.
 func (f *File) Ino() ident.Ino { return f.ino }
 
-// Close never blocks. Locks that were taken through f and are still held are given up in the background; unlock first
+// Close never blocks. Locks that were taken through f and are still held are given up in the background; UnlockAll first
 // to have them gone on return.
 func (f *File) Close() {
 	if f.closed.Swap(true) {
@@ -66,9 +65,7 @@ func (f *File) Close() {
 	f.client.opened.count(f.ino, -1)
 	f.client.forecast.finished(f.ino, false)
 	if f.triedToLock.Load() {
-		released := make(chan struct{})
-		f.released.Store(&released)
-		f.client.spawn(func() { f.releaseLocks(); close(released) })
+		f.client.spawn(f.releaseLocks)
 	}
 }
 

@@ -392,13 +392,21 @@ func (f *File) releaseLocks() {
 	}
 }
 
-// AwaitUnlocked returns once the locks that were taken through a closed file are gone.
-func (f *File) AwaitUnlocked(ctx context.Context) error {
-	if released := f.released.Load(); released != nil {
-		_, err := await(ctx, *released)
-		return err
+// MayHoldLocks reports whether a lock has ever been taken or asked for through f.
+func (f *File) MayHoldLocks() bool { return f.triedToLock.Load() }
+
+// UnlockAll gives up every lock that was taken through f. After EINTR it still does.
+func (f *File) UnlockAll(ctx context.Context) error {
+	if !f.MayHoldLocks() {
+		return nil
 	}
-	return nil
+	released := make(chan struct{})
+	f.client.spawn(func() {
+		defer close(released)
+		f.releaseLocks()
+	})
+	_, err := await(ctx, released)
+	return err
 }
 
 // WaitLock is TryLock that waits for conflicting locks to go. It does not detect deadlock.

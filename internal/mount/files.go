@@ -204,15 +204,13 @@ func (fs *fileSystem) checkSquashed(r *request, n *node, flags uint32) error {
 	return err
 }
 
-func (fs *fileSystem) release(r *request, n *node) error {
+func (fs *fileSystem) release(r *request, _ *node) (err error) {
 	in, _ := fusedev.Parse[fuse.ReleaseIn](r)
-	h := fs.takeHandle(in.Fh)
-	if h == nil {
-		return acknowledge(r, nil)
+	if h := fs.handle(in.Fh); h != nil {
+		err = h.UnlockAll(r.Context()) // while awaitCloses can still find the handle
+		defer fs.closeHandle(fs.takeHandle(in.Fh))
+		h.record.Delete() // nothing is replayed after the reply
 	}
-	defer fs.closeHandle(h)
-	err := fs.unlockAtRelease(r, n, h, in)
-	h.record.Delete() // nothing is replayed after the reply
 	return acknowledge(r, err)
 }
 

@@ -2,21 +2,20 @@ package mount
 
 import (
 	"cmp"
-	"errors"
+	"context"
 	"math"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
-	"github.com/shoal-fs/shoal/internal/clock"
 	"github.com/shoal-fs/shoal/internal/fsop"
+	"github.com/shoal-fs/shoal/internal/ident"
 	"github.com/shoal-fs/shoal/internal/mount/fusedev"
 )
 
-// unlocks counts the flocks of an inode that RELEASE gives up. close does not wait for RELEASE, so the next lock on this
-// mount must.
-type unlocks struct{ begun, ended uint64 }
+// closesWithin outlasts the wait of the owner who asks.
+const closesWithin = 2 * time.Second
 
 var (
 	lockTypes       = map[uint32]fsop.LockType{unix.F_UNLCK: fsop.Unlocked, unix.F_RDLCK: fsop.Shared, unix.F_WRLCK: fsop.Exclusive}
@@ -41,7 +40,7 @@ func (fs *fileSystem) getlk(r *request, _ *node) error {
 	return err
 }
 
-func (fs *fileSystem) setlk(r *request, n *node) error {
+func (fs *fileSystem) setlk(r *request, _ *node) error {
 	in, _ := fusedev.Parse[fuse.LkIn](r)
 	h, lock := fs.handle(in.Fh), lockOf(in)
 	if r.Op() == fusedev.Setlkw && lock.Type != fsop.Unlocked {
@@ -51,25 +50,7 @@ func (fs *fileSystem) setlk(r *request, n *node) error {
 	if r.Op() == fusedev.Setlkw {
 		ctx = fs.ctx // an unlock does not wait for anyone, so no signal interrupts it
 	}
-	before := n.countUnlocks(0, 0)
-	err := h.TryLock(ctx, lock)
-	if begun := n.countUnlocks(0, 0).begun; errors.Is(err, unix.EAGAIN) && begun > before.ended {
-		for n.countUnlocks(0, 0).ended < begun {
-			if clock.Sleep(ctx, time.Millisecond) != nil {
-				return unix.EINTR
-			}
-		}
-		err = h.TryLock(ctx, lock)
-	}
-	return acknowledge(r, err)
-}
-
-func (n *node) countUnlocks(begun, ended uint64) unlocks {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	n.unlocks.begun += begun
-	n.unlocks.ended += ended
-	return n.unlocks
+	return acknowledge(r, h.TryLock(ctx, lock))
 }
 
 // flush comes at each close, which gives up all of the process's fcntl locks on the file.
@@ -79,13 +60,18 @@ func (fs *fileSystem) flush(r *request, n *node) error {
 	return acknowledge(r, cmp.Or(h.TryLock(r.Context(), fsop.Lock{Owner: in.LockOwner, Last: math.MaxInt64}), n.reportLost(h, false)))
 }
 
-const releaseUnlocksFlock = 1 << 1
-
-func (*fileSystem) unlockAtRelease(r *request, n *node, h *handle, in *fuse.ReleaseIn) error {
-	if in.ReleaseFlags&releaseUnlocksFlock == 0 {
-		return nil
+// awaitCloses is asked before anybody is refused for one of this mount's locks. A lock that belongs to the open file goes
+// only with RELEASE, and so does one of a descriptor that gets no FLUSH.
+func (fs *fileSystem) awaitCloses(ctx context.Context, shard ident.Shard) error {
+	ctx, cancel := context.WithTimeout(ctx, closesWithin)
+	defer cancel()
+	select {
+	case <-fs.restored:
+	case <-ctx.Done():
+		return ctx.Err()
 	}
-	n.countUnlocks(1, 0)
-	defer n.countUnlocks(0, 1)
-	return h.TryLock(r.Context(), fsop.Lock{Owner: in.LockOwner, Flock: true, Last: math.MaxInt64})
+	return fs.conn.AwaitReleases(ctx, func(id uint64) bool {
+		h := fs.handle(id)
+		return h != nil && h.Ino().Shard() == shard && h.MayHoldLocks()
+	})
 }

@@ -128,3 +128,40 @@ func TestCloseDoesNotWaitForAnUnansweredLock(t *testing.T) {
 	must(t, <-got)
 	wantError(t, unix.Flock(int(f.a.open("db", os.O_RDWR).Fd()), unix.LOCK_SH|unix.LOCK_NB), unix.EAGAIN)
 }
+
+func TestCloseFreesALockBeforeTheNextCallCanSeeIt(t *testing.T) {
+	a, b := twoMounts(t)
+	must(t, a.open("db", os.O_RDWR|os.O_CREATE).Close())
+	byRange := func(command int) func(*os.File, int16) error {
+		return func(f *os.File, kind int16) error { return unix.FcntlFlock(f.Fd(), command, &unix.Flock_t{Type: kind}) }
+	}
+	flock := func(f *os.File, kind int16) error {
+		how := map[int16]int{unix.F_RDLCK: unix.LOCK_SH, unix.F_WRLCK: unix.LOCK_EX, unix.F_UNLCK: unix.LOCK_UN}
+		return unix.Flock(int(f.Fd()), how[kind]|unix.LOCK_NB)
+	}
+	ofd := byRange(unix.F_OFD_SETLK)
+	for name, kind := range map[string]struct{ hold, want func(*os.File, int16) error }{
+		"flock": {flock, flock}, "open-file": {ofd, ofd}, "fcntl": {byRange(unix.F_SETLK), ofd},
+	} {
+		for _, on := range []folder{a, b} {
+			rival := on.open("db", os.O_RDWR)
+			for round := range 50 {
+				held := a.open("db", os.O_RDONLY)
+				must(t, kind.hold(held, unix.F_RDLCK))
+				if round == 0 {
+					wantError(t, kind.want(rival, unix.F_WRLCK), unix.EAGAIN)
+				}
+				must(t, held.Close())
+				if conflict := (unix.Flock_t{Type: unix.F_WRLCK}); round%2 == 1 {
+					must(t, unix.FcntlFlock(rival.Fd(), unix.F_OFD_GETLK, &conflict))
+					wantEqual(t, "the lock after close", conflict.Type, unix.F_UNLCK)
+				}
+				if err := kind.want(rival, unix.F_WRLCK); err != nil {
+					t.Fatalf("round %d: after a close, a lock in place of the %s lock gave %v", round, name, err)
+				}
+				must(t, kind.want(rival, unix.F_UNLCK))
+			}
+			must(t, rival.Close())
+		}
+	}
+}

@@ -57,6 +57,7 @@ func Serve(ctx context.Context, opts Options) (err error) {
 	life, stop := context.WithCancel(ctx)
 	defer stop()
 	fs.ctx = life
+	opts.Client.AwaitCloses = fs.awaitCloses
 	opts.Client.Observer, opts.Client.WriteObserver, opts.Client.Clock = fs, fs, leaseClock
 	attach := fs.mount
 	if fs.state.Inherited() {

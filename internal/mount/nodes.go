@@ -62,7 +62,6 @@ type node struct {
 	streams
 	woken     chan struct{} // closed at the next change of these, or nil
 	restoring bool          // the kernel may still have pages and a size under a predecessor's leases
-	unlocks   unlocks
 }
 
 // node returns nil for an id that the kernel has forgotten.

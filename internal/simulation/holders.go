@@ -40,6 +40,8 @@ type holder struct {
 	doomed             atomic.Bool
 }
 
+func (h *holdings) init(ctx context.Context) { h.ctx, h.stop = context.WithCancel(ctx) }
+
 func (r *run) prepareHoldings(c *fsclient.Client) error {
 	h := &r.holdings
 	h.flock, h.log.entries = r.shape.load.Seed%2 == 0, map[int]uint64{}

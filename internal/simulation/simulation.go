@@ -72,7 +72,7 @@ func Run(ctx context.Context, seed uint64, trace io.Writer) (*history.Verdict, e
 	defer r.Close()
 	defer r.Watch(nil)
 	r.Watch(r.traps.step)
-	r.holdings.ctx, r.holdings.stop = context.WithCancel(ctx)
+	r.holdings.init(ctx)
 	defer r.holdings.stop()
 	if err := r.startLoad(); err != nil {
 		return nil, fmt.Errorf("starting the load: %w", err)

@@ -1,0 +1,137 @@
+package fsclient_test
+
+import (
+	"context"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/shoal-fs/shoal/internal/fsclient"
+	"github.com/shoal-fs/shoal/internal/fsop"
+	"github.com/shoal-fs/shoal/internal/ident"
+	"github.com/shoal-fs/shoal/internal/shard"
+	"github.com/shoal-fs/shoal/internal/wire"
+)
+
+// lineage is one client in successive processes, with the memory that outlives them.
+type lineage struct {
+	pair
+	host  string
+	c     *fsclient.Client
+	mu    sync.Mutex
+	saved map[uint64]fsclient.Holding
+}
+
+func newLineage(ctx context.Context, p pair) *lineage {
+	l := &lineage{pair: p, host: "first", saved: map[uint64]fsclient.Holding{}}
+	l.c = must(p.cluster.ClientWith(ctx, l.host, fsclient.Options{Secret: wire.Secret{1}}))
+	return l
+}
+
+func (l *lineage) open(h fsclient.Holding) *fsclient.File {
+	save := func(h fsclient.Holding) {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		l.saved[h.ID] = h
+	}
+	save(h)
+	return l.c.OpenHolding(h, save)
+}
+
+// crash returns the successor's files by their IDs. It starts after down.
+func (l *lineage) crash(ctx context.Context, down func()) map[uint64]*fsclient.File {
+	l.cluster.Net.Crash(l.host, false)
+	l.mu.Lock()
+	left := l.saved
+	l.saved = map[uint64]fsclient.Holding{}
+	l.mu.Unlock()
+	l.c.Close()
+	down()
+	l.host += "+"
+	l.c = must(l.cluster.ClientWith(ctx, l.host, fsclient.Options{Secret: wire.Secret{1}, Predecessor: &fsclient.Predecessor{}}))
+	files := map[uint64]*fsclient.File{}
+	for id, h := range left {
+		files[id] = l.open(h)
+	}
+	return files
+}
+
+func oneByte(owner uint64, kind fsop.LockType) fsop.Lock {
+	return fsop.Lock{Owner: owner, Type: kind, First: owner, Last: owner}
+}
+
+func TestASuccessorCarriesLocksAndWriteLeasesOn(t *testing.T) {
+	withPair(t, func(ctx context.Context, p pair) {
+		rival, l := p.create(ctx, "db", []byte("data")), newLineage(ctx, p)
+		var f *fsclient.File
+		for id := uint64(1); id <= 3; id++ {
+			f = l.open(fsclient.Holding{Ino: rival.Ino(), ID: id})
+			p.want(f.TryLock(ctx, oneByte(id, fsop.Exclusive)), nil)
+		}
+		grant := must(f.LeaseWrites(ctx, root)).Grant()
+
+		l.crash(ctx, func() {})
+		files := l.crash(ctx, func() {})
+		lease := l.c.AdoptWriteLease(rival.Ino(), grant, root)
+		time.Sleep(3 * fsop.KeepLocksFor)
+		p.want(lease.WriteBack(ctx, []byte("D"), 0), nil)
+		p.want(files[1].TryLock(ctx, oneByte(1, fsop.Unlocked)), nil)
+		p.want(files[2].UnlockAll(ctx), nil)
+		p.want(rival.TryLock(ctx, oneByte(1, fsop.Exclusive)), nil)
+		p.want(rival.TryLock(ctx, oneByte(2, fsop.Exclusive)), nil)
+		p.want(rival.TryLock(ctx, oneByte(3, fsop.Exclusive)), syscall.EAGAIN)
+		must(files[3].Write(ctx, root, []byte("A"), 1))
+		if got := readAll(ctx, rival, 9); string(got) != "DAta" {
+			p.Errorf("read %q", got)
+		}
+	})
+}
+
+func TestASuccessorTellsALostLockFromOneGivenUp(t *testing.T) {
+	withPair(t, func(ctx context.Context, p pair) {
+		lost, given, l := p.create(ctx, "lost", nil), p.create(ctx, "given", nil), newLineage(ctx, p)
+		p.want(l.open(fsclient.Holding{Ino: lost.Ino(), ID: 1}).TryLock(ctx, oneByte(1, fsop.Exclusive)), nil)
+		giving := l.open(fsclient.Holding{Ino: given.Ino(), ID: 2})
+		p.want(giving.TryLock(ctx, oneByte(1, fsop.Exclusive)), nil)
+		for _, node := range p.cluster.Names("nodes") {
+			p.cluster.Net.Cut(string(node), l.host) // the unlock arrives, and its answer does not
+		}
+		go func() { _ = giving.TryLock(ctx, oneByte(1, fsop.Unlocked)) }()
+		time.Sleep(100 * time.Millisecond)
+
+		files := l.crash(ctx, func() { p.want(lost.WaitLock(ctx, oneByte(1, fsop.Exclusive)), nil) })
+		_, err := files[1].Write(ctx, root, []byte("x"), 0)
+		p.want(err, syscall.EIO)
+		_, err = files[2].Write(ctx, root, []byte("x"), 0)
+		p.want(err, nil)
+		_, err = l.crash(ctx, func() {})[1].Write(ctx, root, []byte("x"), 0)
+		p.want(err, syscall.EIO)
+	})
+}
+
+func TestNobodyIsRefusedForTheLockOfAClosedFile(t *testing.T) {
+	play := func(want error) {
+		inPair(t, func(ctx context.Context, p pair) {
+			rival, closed := p.create(ctx, "db", nil), make(chan *fsclient.File, 1)
+			holder := must(p.cluster.ClientWith(ctx, "holder", fsclient.Options{AwaitCloses: func(ctx context.Context, _ ident.Shard) error {
+				if len(closed) == 0 {
+					return nil
+				}
+				return (<-closed).UnlockAll(ctx)
+			}}))
+			f := holder.Open(rival.Ino())
+			p.want(f.TryLock(ctx, oneByte(1, fsop.Exclusive)), nil)
+			time.Sleep(time.Minute)
+			began := time.Now()
+			if p.want(rival.TryLock(ctx, oneByte(1, fsop.Exclusive)), syscall.EAGAIN); time.Since(began) > 100*time.Millisecond {
+				p.Errorf("the refusal took %v", time.Since(began))
+			}
+			closed <- f
+			p.want(rival.TryLock(ctx, oneByte(1, fsop.Exclusive)), want)
+		})
+	}
+	play(nil)
+	defer shard.RuleCheckCloses.Omit()()
+	play(syscall.EAGAIN)
+}
