@@ -7,6 +7,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/bucket"
 	"github.com/shoal-fs/shoal/internal/check/workload"
 	"github.com/shoal-fs/shoal/internal/fsop"
+	"github.com/shoal-fs/shoal/internal/ident"
 	"github.com/shoal-fs/shoal/internal/simcluster"
 	"github.com/shoal-fs/shoal/internal/volume"
 )
@@ -26,6 +27,8 @@ type shape struct {
 	storms  int
 	// lull comes between the load and the audit. A long one lets owners compact, sweep and purge, and the longest forget answers.
 	lull time.Duration
+	// gray draws the gray faults.
+	gray *rand.Rand
 }
 
 func drawShape(seed uint64, random *rand.Rand) shape {
@@ -40,6 +43,7 @@ func drawShape(seed uint64, random *rand.Rand) shape {
 		},
 		clients:   2 + random.IntN(2),
 		storms:    1 + random.IntN(2),
+		gray:      ident.SeededRandom(^seed),
 		mostNodes: 7,
 	}
 	if s.stretch = 1; seed%32 == 0 {

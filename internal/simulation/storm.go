@@ -17,6 +17,11 @@ const trapPatience = 2 * time.Second
 // storm makes faults, and then waits for the cluster to recover. A mild storm has one fault, which the cluster must
 // ride out within the stall limit. A wild one has any faults at once, and excuses stalls. Either may come with scaling.
 func (r *run) storm(random *rand.Rand) error {
+	if oneIn(r.shape.gray, 5) {
+		if err := r.grayStorm(r.shape.gray); err != nil {
+			return err
+		}
+	}
 	if oneIn(random, 4) {
 		r.note("a mild storm begins")
 		r.rage(random, 2*time.Second, pick(random, mildFaults...))
@@ -36,7 +41,10 @@ func (r *run) storm(random *rand.Rand) error {
 	r.note("a wild storm begins")
 	endExcuse := r.load.Excuse(history.Everyone, "a wild storm")
 	defer endExcuse()
-	r.rage(random, between(random, time.Second, 10*time.Second), chosen...)
+	span := between(random, time.Second, 10*time.Second)
+	wait := r.haunt(span, pick(r.shape.gray, 0, 0, 0, 1, 1, 3))
+	r.rage(random, span, chosen...)
+	wait()
 	defer time.AfterFunc(stormGrace, endExcuse).Stop()
 	return r.settle()
 }
