@@ -23,7 +23,7 @@ func pick[T any](random *rand.Rand, among ...T) T { return among[random.IntN(len
 // chaos makes one fault after another while the cluster scales. Most stay within one zone or mount, and service is owed
 // throughout.
 func chaos(r *rig, _ int) {
-	r.strikeWhileScaling(r.strikeNode, r.strikeNode, r.strikeNode, r.strikeZone, r.strikeZone, r.strikeMount, r.strikeMount, r.strikeBucket, r.storm)
+	r.strikeWhileScaling(r.strikeNode, r.strikeNode, r.strikeNode, r.strikeZone, r.strikeZone, r.strikeMount, r.strikeMount, r.strikeBucket, r.storm, r.strikeGray)
 }
 
 // strikeWhileScaling waits between faults until every shard has three replicas again, but not for the scaling.

@@ -31,6 +31,7 @@ var zones = []string{"a", "b", "c"}
 var undoing = map[devcluster.Action]devcluster.Action{
 	devcluster.Kill: devcluster.Start, devcluster.Destroy: devcluster.Start,
 	devcluster.Pause: devcluster.Resume, devcluster.Cut: devcluster.Heal, slow: devcluster.Heal,
+	devcluster.WrongMTU: devcluster.Heal,
 }
 
 const (

@@ -196,7 +196,8 @@ TARGET is a node (n3), a zone (zone-b), all nodes (nodes), a mount (mount-1) or 
   resume    SIGCONT
   cut       silently drop all its traffic
   slow      add --delay to each sync of a node's journal
-  heal      undo cut and slow
+  mtu       lose the large packets that it sends
+  heal      undo cut, slow and mtu
   destroy   kill a node or a zone, delete its folders, and declare it lost`,
 		Example: `  shoal dev fault pause n3 --dir /tmp/demo
   shoal dev fault slow zone-b --delay 20ms --dir /tmp/demo`,

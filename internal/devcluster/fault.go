@@ -21,15 +21,16 @@ type Action string
 
 // The actions of Fault. A process starts without the faults of its last run.
 const (
-	Kill    Action = "kill"    // SIGKILL
-	Crash   Action = "crash"   // SIGKILL of a mount's serving process
-	Start   Action = "start"   // on whatever its folders now hold
-	Restart Action = "restart" // as in an upgrade
-	Pause   Action = "pause"   // SIGSTOP
-	Resume  Action = "resume"  // SIGCONT
-	Cut     Action = "cut"     // silently drop all its traffic
-	Heal    Action = "heal"    // undo Cut and Slow
-	Destroy Action = "destroy" // kill a node, delete its folders and declare it lost
+	Kill     Action = "kill"    // SIGKILL
+	Crash    Action = "crash"   // SIGKILL of a mount's serving process
+	Start    Action = "start"   // on whatever its folders now hold
+	Restart  Action = "restart" // as in an upgrade
+	Pause    Action = "pause"   // SIGSTOP
+	Resume   Action = "resume"  // SIGCONT
+	Cut      Action = "cut"     // silently drop all its traffic
+	WrongMTU Action = "mtu"     // lose the large packets that it sends
+	Heal     Action = "heal"    // undo Cut, WrongMTU and Slow
+	Destroy  Action = "destroy" // kill a node, delete its folders and declare it lost
 )
 
 // Fault applies the action to the target: n3, zone-b, nodes, mount-1 or bucket.
@@ -52,12 +53,14 @@ func (c *Cluster) Fault(ctx context.Context, action Action, target string) error
 		return c.affect(ctx, target, process.resume)
 	case Cut:
 		return c.affect(ctx, target, func(p process) error { return p.setCut(true) })
+	case WrongMTU:
+		return c.affect(ctx, target, func(p process) error { return p.setWrongMTU(true) })
 	case Heal:
 		return c.affect(ctx, target, process.heal)
 	case Destroy:
 		return c.destroy(ctx, target)
 	}
-	return fmt.Errorf("%q is not an action: use kill, start, crash, restart, pause, resume, cut, heal, slow or destroy", action)
+	return fmt.Errorf("%q is not an action: use kill, start, crash, restart, pause, resume, cut, mtu, heal, slow or destroy", action)
 }
 
 // Slow adds delay to each sync of the target nodes' journals, until Heal.
@@ -129,6 +132,13 @@ func (p process) setCut(cut bool) error {
 	})
 }
 
+func (p process) setWrongMTU(wrong bool) error {
+	return p.withTether(func(t *tether.Tether) error {
+		t.SetWrongMTU(wrong)
+		return nil
+	})
+}
+
 func (p process) setSlowness(slowness volume.Slowness) error {
 	if p.kind != nodeKind || !exists(p.journal()) {
 		return nil
@@ -141,7 +151,7 @@ func (p process) heal() error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(p.setCut(false), p.setSlowness(s.Options.Hardware.disk()))
+	return errors.Join(p.setCut(false), p.setWrongMTU(false), p.setSlowness(s.Options.Hardware.disk()))
 }
 
 // endFaults resumes and heals every process.

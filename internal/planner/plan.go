@@ -182,7 +182,7 @@ func (p *plan) updateStates() {
 		if state == n.State {
 			continue
 		}
-		if n.State == config.Active && state == config.Down {
+		if n.State == config.Active && state == config.Down && !p.manyLost() {
 			p.strike(n, config.Sound)
 		}
 		if n.State != config.Joining || state == config.Down {

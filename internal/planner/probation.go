@@ -68,6 +68,14 @@ func (p *plan) strike(n *node, fault config.Fault) {
 	}
 }
 
+// manyLost reports whether so many nodes are going down together, as with a zone, that none is to blame.
+func (p *plan) manyLost() bool {
+	lost := len(p.nodesThat(func(n *node) bool {
+		return !n.alive() && (n.State == config.Active || n.State == config.Down && p.age(n.Since) < failingSpan)
+	}))
+	return lost > 1 && lost*relievedShare >= lost+len(p.openNodes())
+}
+
 // servingZones counts the zones that have a node in service, other than except.
 func (p *plan) servingZones(except *node) int {
 	return zoneCount(p.nodes, func(n *node) bool { return n != except && !n.dead && n.InService() })

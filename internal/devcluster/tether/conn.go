@@ -27,6 +27,7 @@ type conn struct {
 
 	holding atomic.Bool // deliver is running, and writes must queue behind it; changed under mu
 	closed  atomic.Bool // changed under mu
+	gap     atomic.Bool // a write has been lost
 
 	mu                          sync.Mutex
 	held                        []byte
@@ -63,6 +64,9 @@ func (c *conn) Read(p []byte) (n int, err error) {
 func (c *conn) flowing() bool { return !c.tether.Cut() && !c.holding.Load() }
 
 func (c *conn) Write(p []byte) (int, error) {
+	if lost, err := c.loses(p); lost {
+		return len(p), err
+	}
 	for !c.flowing() {
 		c.mu.Lock()
 		if len(c.held) < sendBufferBytes && !c.closed.Load() {
@@ -80,7 +84,7 @@ func (c *conn) Write(p []byte) (int, error) {
 
 // TryWrite implements wire.TryWriter. During a cut it takes nothing, which leaves the bytes to Write.
 func (c *conn) TryWrite(p []byte) int {
-	if !c.flowing() {
+	if lost, _ := c.loses(p); lost || !c.flowing() { // Write deals with it
 		return 0
 	}
 	return c.tryWrite(p)

@@ -44,6 +44,8 @@ type shared struct {
 	server atomic.Int64 // the id of the process that serves for the attached one, or zero
 
 	link Link // set by commands while no process runs
+
+	wrongMTU atomic.Bool // set by commands
 }
 
 // Tether is either end of the tie.
@@ -145,6 +147,7 @@ func (t *Tether) PID() (int, error) {
 // Reset prepares for a new run, which has no faults.
 func (t *Tether) Reset() {
 	t.SetCut(false)
+	t.SetWrongMTU(false)
 	t.shared.runs.Add(1)
 	t.shared.killed.Store(false)
 	t.shared.debugPort.Store(0)
