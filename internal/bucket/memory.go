@@ -27,6 +27,7 @@ type MemoryOptions struct {
 	PageSize               int           // of listings. Zero is 1,000
 	Down                   bool          // every request fails without effect
 	Denied                 bool          // every request gets ErrDenied
+	ArchivedEnding         string        // if set, a Get of an object that ends so gets ErrArchived
 
 	// The chance, from 0 to 1, of each fault.
 	LostRequests  float64       // the request fails without effect
@@ -132,6 +133,9 @@ func (m *Memory) Get(ctx context.Context, key string, part Range) ([]byte, ETag,
 		var exists bool
 		if got, exists = m.objects.Get(key); !exists {
 			return ErrNotFound
+		}
+		if ending := m.options.ArchivedEnding; ending != "" && bytes.HasSuffix(got.data, []byte(ending)) {
+			return ErrArchived
 		}
 		if part != (Range{}) {
 			if part.Offset < 0 || part.Length <= 0 {

@@ -203,7 +203,7 @@ func (o auditee) auditPack(ctx context.Context, pack chunk.Object, bases []names
 	}
 	defer o.packMemory.Release(memory)
 	contents, err := o.host.Tier.ReadPack(ctx, o.id, pack)
-	gone := wire.Is(err, wire.Stale)
+	gone := wire.Is(err, wire.Stale) || wire.Is(err, wire.BucketDenied) // as when it is archived
 	if err != nil && !gone {
 		return nil, 0, err
 	}
