@@ -2,7 +2,7 @@ package simulation
 
 import (
 	"fmt"
-	"sync"
+	"sync/atomic"
 
 	"github.com/shoal-fs/shoal/internal/check/view"
 	"github.com/shoal-fs/shoal/internal/check/workload"
@@ -15,7 +15,7 @@ type client struct {
 	*workload.Client
 	fs     view.FS
 	holder *holder
-	dying  sync.Once
+	killed atomic.Bool
 }
 
 func (r *run) startLoad() error {
@@ -47,11 +47,11 @@ func (r *run) startLoad() error {
 
 // kill cuts the power of a client, whose calls then have no answer.
 func (r *run) kill(c *client) {
-	c.dying.Do(func() {
+	if !c.killed.Swap(true) { // a sync.Once would stop virtual time while a second caller waits
 		c.Doom()
 		c.holder.doomed.Store(true)
 		r.Net.Crash(c.Name(), false)
 		_ = c.fs.Close() // nobody hears of it
 		c.Leave()
-	})
+	}
 }
