@@ -69,8 +69,16 @@ func everyWay(r *rig, _ int) {
 			}
 		}
 	}
+	// A mount that is replaced at once may lose nothing, and has no excuse.
+	replaceMount := func() (undo func()) {
+		for range 3 {
+			r.fault(pick(r.random, devcluster.Crash, devcluster.Restart), mountName(r.random.IntN(len(r.access.mounts))))
+			r.sleep(r.upTo(time.Second))
+		}
+		return func() {}
+	}
 	r.sleep(r.duration / 8)
-	r.strikeWhileScaling(strikeMount(devcluster.Pause), strikeMount(devcluster.Cut), r.strikeNode)
+	r.strikeWhileScaling(strikeMount(devcluster.Pause), strikeMount(devcluster.Cut), replaceMount, r.strikeNode)
 	maps.Copy(r.result.Counts, load.Stop())
 }
 
