@@ -18,8 +18,8 @@
 //
 // # Waiting and errors
 //
-// Calls wait while nodes join, leave or fail, for as long as it takes. To set a limit, use [FS.WithContext]. A change
-// that is cancelled may still take effect.
+// Calls wait while nodes join, leave or fail, for as long as it takes. To set a limit, use [FS.WithContext]. When a
+// cancelled change returns, it has either happened or never will. If the cluster does not answer, that takes up to 6.2 s.
 //
 // Errors are of type [*fs.PathError], or [*os.LinkError] where there are two paths. They wrap a [syscall.Errno], so
 // errors.Is works with [fs.ErrNotExist] and the like; or the cause of the context's end; or [fs.ErrClosed].

@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/shoal-fs/shoal/internal/devcluster"
 	"github.com/shoal-fs/shoal/internal/mount"
 )
 
@@ -52,19 +53,24 @@ func TestAMountInUseStops(t *testing.T) {
 	wantError(t, err, unix.ENOTCONN)
 }
 
-// A change waits for a frozen mount's lease to run out, which takes seconds.
+// The job ends while its mount is still cut off, and its change does not follow once the mount is back.
 func TestAStuckJobCanBeKilled(t *testing.T) {
-	a, b := twoMounts(t)
-	a.write("file", "")
-	coolDown()
-	b.stat("file")
-	b.freeze(t)
-	job := exec.Command("chmod", "600", a.path("file"))
+	f := startFarm(t)
+	f.a.write("file", "")
+	job := exec.Command("sh", "-c", "read go; echo dead")
+	job.Stdout = f.b.open("file", os.O_WRONLY)
+	goOn, err := job.StdinPipe()
+	must(t, err)
 	must(t, job.Start())
+	f.fault(devcluster.Cut, "mount-1")
+	must(t, goOn.Close())
 	time.Sleep(300 * time.Millisecond)
 	must(t, job.Process.Signal(unix.SIGTERM))
 	if err := job.Wait(); err == nil {
 		t.Fatal("the job was not stuck")
 	}
-	wantEqual(t, "the mode while the change still waits", a.stat("file").Mode&0o777, 0o644)
+	f.fault(devcluster.Heal, "mount-1")
+	f.b.write("later", "")
+	time.Sleep(time.Second)
+	f.a.wantContent("file", "")
 }
