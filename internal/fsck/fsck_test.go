@@ -34,6 +34,10 @@ type world struct {
 
 func simulate(t *testing.T, options simcluster.Options, test func(w *world)) {
 	t.Parallel()
+	simulateAlone(t, options, test)
+}
+
+func simulateAlone(t *testing.T, options simcluster.Options, test func(w *world)) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), 30*time.Minute)
 		defer cancel()

@@ -31,6 +31,10 @@ type testFile struct {
 func (f *testFile) chunk(index uint64) (*Recipe, []int) {
 	recipe, err := f.shard.view().Recipe(f.ino, index, 0, chunk.Size)
 	must(f.tree.t, err)
+	return recipe, f.cells(recipe)
+}
+
+func (f *testFile) cells(recipe *Recipe) []int {
 	cells := make([]int, cellsPerChunk)
 	for _, span := range recipe.Spans {
 		source, ok := f.payloads[span.Record]
@@ -42,7 +46,7 @@ func (f *testFile) chunk(index uint64) (*Recipe, []int) {
 		}
 		copy(cells[span.Offset/cell:], source[span.SourceOffset/cell:][:span.Length/cell])
 	}
-	return recipe, cells
+	return cells
 }
 
 // startFlush reads the dirty chunks now, and returns what commits them later.

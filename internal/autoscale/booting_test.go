@@ -1,0 +1,63 @@
+package autoscale_test
+
+import (
+	"context"
+	"log/slog"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/shoal-fs/shoal/internal/admin"
+	"github.com/shoal-fs/shoal/internal/autoscale"
+	"github.com/shoal-fs/shoal/internal/config"
+	"github.com/shoal-fs/shoal/internal/ident"
+	"github.com/shoal-fs/shoal/internal/simcluster"
+)
+
+// The operator has been told that the journals may be deleted. Nodes that started the cluster again would then have
+// the only copies of whatever the mounts wrote.
+func TestAMachineThatIsStillBootingDoesNotUndoAStop(t *testing.T) {
+	for name, bringBack := range map[string]func(context.Context, *simcluster.Cluster) error{
+		"until a day node starts":  func(_ context.Context, c *simcluster.Cluster) error { c.Start("n0"); return nil },
+		"until the stop is undone": func(ctx context.Context, c *simcluster.Cluster) error { return c.Admin().Resume(ctx) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				must := func(err error) {
+					t.Helper()
+					if err != nil {
+						t.Fatal(err)
+					}
+				}
+				ctx, cancel := context.WithTimeout(t.Context(), 20*time.Minute)
+				defer cancel()
+				cluster, err := simcluster.Up(ctx, simcluster.Options{Seed: 1, Nodes: 4})
+				must(err)
+				defer cluster.Close()
+				starts := make(chan ident.NodeName, 9)
+				fleet := &autoscale.Machines{
+					Prefix: "n", Zones: simcluster.Zones, JoinPatience: time.Hour, Log: slog.New(slog.DiscardHandler), Expect: cluster.Admin().Expect,
+					Start: func(_ context.Context, name ident.NodeName, _ ident.Zone) error { starts <- name; return nil },
+				}
+				status, err := cluster.Admin().Status(ctx)
+				must(err)
+				must(fleet.Resize(ctx, status, 6))
+				cluster.Kill("n3") // it reboots
+				must(cluster.Stop(ctx))
+				if err := fleet.Resize(ctx, status, 9); err == nil || len(starts) != 2 {
+					t.Errorf("going by a status from before the stop, it has started %d machines, and says %v", len(starts), err)
+				}
+
+				cluster.Start("n3")
+				cluster.Grow(6)
+				time.Sleep(time.Minute)
+				c, err := admin.Config(ctx, cluster.Bucket)
+				if must(err); c.Run != config.Stopped {
+					t.Fatalf("the cluster is %v", c.Run)
+				}
+				must(bringBack(ctx, cluster))
+				must(cluster.AwaitSettled(ctx))
+			})
+		})
+	}
+}

@@ -1,0 +1,228 @@
+package fsck_test
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/shoal-fs/shoal/internal/admin"
+	"github.com/shoal-fs/shoal/internal/config"
+	"github.com/shoal-fs/shoal/internal/creds"
+	"github.com/shoal-fs/shoal/internal/fsop"
+	"github.com/shoal-fs/shoal/internal/ident"
+	"github.com/shoal-fs/shoal/internal/planner"
+	"github.com/shoal-fs/shoal/internal/salvage"
+	"github.com/shoal-fs/shoal/internal/simcluster"
+	"github.com/shoal-fs/shoal/internal/watermark"
+)
+
+func (w *world) plan(o salvage.Options) *salvage.Plan {
+	w.Helper()
+	o.Bucket, o.Random, o.Cluster = w.Bucket, ident.SeededRandom(1), w.Credential(creds.Admin).Cluster()
+	plan, err := o.Examine(w.ctx)
+	w.must(err)
+	return plan
+}
+
+func (w *world) config() *config.Config {
+	w.Helper()
+	c, err := admin.Config(w.ctx, w.Bucket)
+	w.must(err)
+	return c
+}
+
+func (w *world) startAll() {
+	w.Start(simcluster.AllNodes)
+	w.must(w.AwaitSettled(w.ctx))
+	w.reconnect()
+}
+
+// The night nodes have taken the shard over, and the day nodes that have its unflushed records are then destroyed.
+func TestAnOwnerThatOutlivesPartOfItsLogLosesOnlyThoseBytes(t *testing.T) {
+	simulate(t, simcluster.Options{Seed: 30, Shards: 1}, func(w *world) {
+		shot := w.mkdir(ident.Root, "shot")
+		log := w.put(shot, "log", 1000)
+		w.must(w.Admin().Flush(w.ctx, nil))
+		time.Sleep(20 * time.Second)
+		firstLost := time.Now()
+		w.write(log, 1000, []byte("lost"))
+		frame := w.put(shot, "frame", 1000)
+
+		w.must(w.Scale(w.ctx, 6))
+		_, err := config.NewStore(w.Bucket, ident.SeededRandom(1)).Update(w.ctx, func(draft *config.Config) (bool, error) {
+			night := []ident.Volume{draft.NodeByName("n3").Volume, draft.NodeByName("n4").Volume, draft.NodeByName("n5").Volume}
+			return true, draft.DeclareHandoff(0, draft.NodeByName("n3").Boot, night)
+		})
+		for w.must(err); !w.config().Shards[0].Newest().Started; {
+			time.Sleep(time.Second)
+		}
+		later := w.put(shot, "later", 1000)
+		for _, day := range []simcluster.Target{"n0", "n1", "n2"} {
+			w.Wipe(day)
+		}
+		for _, day := range []simcluster.Target{"n0", "n1", "n2"} {
+			w.must(w.Destroy(w.ctx, day))
+		}
+
+		plan := w.plan(salvage.Options{Client: w.Admin().Client})
+		w.must(plan.Apply(w.ctx))
+		plan.FindPaths(w.ctx)
+		want := []salvage.File{
+			{Ino: log, Path: "/shot/log", What: "is cut from 1004 bytes to 1000"},
+			{Ino: frame, Path: "/shot/frame", What: "has parts that give an I/O error"},
+		}
+		if early := firstLost.Sub(plan.KeptBefore()); !slices.Equal(plan.Shards[0].Damaged, want) || early < 0 || early > 5*time.Second {
+			w.Errorf("the bound is %v early, and the damage is %+v", early, plan.Shards[0].Damaged)
+		}
+		w.expect(log, contents("log", 1000))
+		w.expect(frame, nil)
+		w.expect(later, contents("later", 1000))
+		w.expectHarm("/shot/frame", "/shot/log")
+		_, err = w.c.SetAttr(w.ctx, root, fsop.SetAttr{Ino: log, MtimeNow: true})
+		w.must(err)
+		w.expectHarm("/shot/frame")
+	})
+}
+
+// withoutSeal cuts a run short, into its parity.
+func withoutSeal(object []byte, _ int) []byte {
+	return object[:bytes.Index(object, []byte("manifest"))-40]
+}
+
+func TestAShardWithoutASealStopsNoOtherShardsSalvage(t *testing.T) {
+	simulate(t, simcluster.Options{Seed: 31, Shards: 4}, func(w *world) {
+		dirs := w.apart(2)
+		w.put(dirs[0], "behind the seal", 1000)
+		below, other := w.put(w.mkdirOff(dirs[0], "below", dirs[0]), "below", 1000), w.put(dirs[1], "other", 1000)
+		time.Sleep(time.Second)
+		w.must(w.Admin().Flush(w.ctx, nil))
+		time.Sleep(time.Minute) // for the deletions
+		w.Wipe(simcluster.AllNodes)
+		w.damage([]byte("behind the seal"), func(object []byte, _ int) []byte {
+			return bytes.ReplaceAll(object, []byte("manifest"), []byte("MANIFEST"))
+		})
+
+		if err := w.plan(salvage.Options{}).Apply(w.ctx); !errors.Is(err, salvage.ErrShardsLeft) || !strings.Contains(err.Error(), "--start-empty") {
+			w.Fatalf("the salvage ends with %v", err)
+		}
+		w.Start(simcluster.AllNodes)
+		_, err := w.Await(w.ctx, func(status *admin.Status) bool { return status.UnservedShards == 1 })
+		w.must(err)
+		w.expect(other, contents("other", 1000))
+
+		w.must(w.plan(salvage.Options{Client: w.Admin().Client, StartEmpty: []ident.Shard{dirs[0].Shard()}}).Apply(w.ctx))
+		w.must(w.AwaitSettled(w.ctx))
+		_, err = w.repair()
+		w.must(err)
+		time.Sleep(5 * time.Minute)
+		w.expectHarm()
+		if w.expect(below, contents("below", 1000)); !w.holds(contents("behind the seal", 1000)) {
+			w.Error("the bytes of the shard that started empty have been deleted")
+		}
+	})
+}
+
+func TestFsckLeavesASealAfterItHasMendedARunThatWasCutShort(t *testing.T) {
+	simulate(t, simcluster.Options{Seed: 32, Shards: 1}, func(w *world) {
+		file := w.put(ident.Root, "the only file", 1000)
+		w.must(w.Admin().Flush(w.ctx, nil))
+		time.Sleep(time.Minute) // for the deletions
+		w.damage([]byte("the only file"), withoutSeal)
+		if problems := w.check().Problems; len(problems) == 0 {
+			w.Fatal("fsck finds nothing")
+		}
+		w.salvageThrough(w.Bucket)
+		w.expect(file, contents("the only file", 1000))
+	})
+}
+
+func TestFoldersOutliveARootThatNeverReachedTheBucket(t *testing.T) {
+	simulate(t, simcluster.Options{Seed: 33, Shards: 4}, func(w *world) {
+		frame := w.put(w.apart(1)[0], "frame", 48<<20) // enough for a checkpoint of its own shard
+		time.Sleep(30 * time.Second)
+		w.salvageThrough(w.Bucket)
+		if done, err := w.repair(); err != nil || len(done) != 1 || !strings.HasPrefix(done[0].Path, "/lost+found") {
+			w.Errorf("the repairs were %+v, and %v", done, err)
+		}
+		got := make([]byte, 1<<20)
+		if _, err := w.c.Open(frame).Read(w.ctx, got, 0); err != nil || !bytes.Equal(got, contents("frame", len(got))) {
+			w.Errorf("the frame gives wrong bytes, or %v", err)
+		}
+	})
+}
+
+func TestASalvageGivesUpNoJournalOfNodesThatItCannotReach(t *testing.T) {
+	simulate(t, simcluster.Options{Seed: 34}, func(w *world) {
+		if err := w.plan(salvage.Options{}).Apply(w.ctx); !errors.Is(err, salvage.ErrRunning) || len(w.config().Lost) > 0 {
+			w.Errorf("the salvage ends with %v", err)
+		}
+	})
+}
+
+func TestATreeOutlivesItsConfiguration(t *testing.T) {
+	const revoked = 77
+	stopped := func(alsoDeleted func(*world) []string) func(*world) {
+		return func(w *world) {
+			w.must(w.Stop(w.ctx))
+			w.Wipe(simcluster.AllNodes)
+			w.must(w.Bucket.Delete(w.ctx, append(alsoDeleted(w), config.Key)))
+			if err := admin.Format(w.ctx, w.Bucket, 1, 1); !errors.Is(err, config.ErrMissing) {
+				w.Fatalf("format gives %v", err)
+			}
+			plan := w.plan(salvage.Options{})
+			w.must(plan.Apply(w.ctx))
+			if slices.Contains(w.config().Revoked, revoked) == plan.RevocationsLost {
+				w.Errorf("the revoked are %v, and lost is %v", w.config().Revoked, plan.RevocationsLost)
+			}
+		}
+	}
+	for name, lose := range map[string]func(*world){
+		"while stopped":       stopped(func(*world) []string { return nil }),
+		"with the watermarks": stopped(func(w *world) []string { return []string{watermark.Key(w.config().Cluster)} }),
+		"while running": func(w *world) {
+			cluster := w.config().Cluster
+			w.must(w.Bucket.Delete(w.ctx, []string{config.Key}))
+			time.Sleep(time.Minute)
+			operator := w.Admin()
+			var err error
+			operator.Seeds, err = salvage.LastAddrs(w.ctx, w.Bucket, cluster)
+			w.must(err)
+			w.Cut("n1")
+			if operator.ReplaceConfiguration(w.ctx) == nil {
+				w.Error("the configuration was replaced without the word of a node in service")
+			}
+			w.Heal("n1")
+			time.Sleep(5 * time.Second)
+			w.must(operator.ReplaceConfiguration(w.ctx))
+			w.must(w.Scale(w.ctx, 4))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, simcluster.Options{Seed: 35, Shards: 4}, func(w *world) {
+				_, err := config.NewStore(w.Bucket, ident.SeededRandom(1)).Update(w.ctx, (&planner.Request{Revoke: []uint64{revoked}}).Apply)
+				w.must(err)
+				time.Sleep(time.Minute)
+				frame := w.put(w.apart(1)[0], "frame", 1000)
+				lose(w)
+				w.startAll()
+				w.expect(frame, contents("frame", 1000))
+				w.expectHarm()
+			})
+		})
+	}
+}
+
+func TestASalvageRefusesAnotherClustersCredential(t *testing.T) {
+	simulate(t, simcluster.Options{Seed: 36, Shards: 1}, func(w *world) {
+		time.Sleep(watermark.Every)
+		w.must(w.Stop(w.ctx))
+		w.must(w.Bucket.Delete(w.ctx, []string{config.Key}))
+		_, err := salvage.Options{Bucket: w.Bucket, Random: ident.SeededRandom(1), Cluster: 1}.Examine(w.ctx)
+		if err == nil || !strings.Contains(err.Error(), "the credential is for cluster") {
+			w.Errorf("the salvage gives %v", err)
+		}
+	})
+}
