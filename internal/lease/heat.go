@@ -5,6 +5,7 @@ import (
 
 	"github.com/shoal-fs/shoal/internal/clock"
 	"github.com/shoal-fs/shoal/internal/fsop"
+	"github.com/shoal-fs/shoal/internal/ident"
 	"github.com/shoal-fs/shoal/internal/limit"
 )
 
@@ -28,6 +29,9 @@ type heat struct {
 
 type warmth struct {
 	changed, coolAt clock.Instant
+	// maker surrendered the key for its last change. If it also did for the one before, its lease costs nobody anything.
+	maker ident.Client
+	twice bool
 }
 
 func (h *heat) of(key fsop.Key) (warmth, bool) {
@@ -38,13 +42,13 @@ func (h *heat) of(key fsop.Key) (warmth, bool) {
 	return w, known
 }
 
-func (h *heat) hot(key fsop.Key, now clock.Instant) bool {
+func (h *heat) hot(key fsop.Key, holder ident.Client, now clock.Instant) bool {
 	w, _ := h.of(key)
-	return now < w.coolAt
+	return now < w.coolAt && (!w.twice || w.maker != holder)
 }
 
 // changed notes a change. Keys are followed only from a change that had to recall them.
-func (h *heat) changed(key fsop.Key, recalled bool, now clock.Instant) {
+func (h *heat) changed(key fsop.Key, maker ident.Client, recalled bool, now clock.Instant) {
 	w, known := h.of(key)
 	gap := now.Sub(w.changed)
 	switch {
@@ -53,7 +57,7 @@ func (h *heat) changed(key fsop.Key, recalled bool, now clock.Instant) {
 	case !recalled:
 		return
 	}
-	w.changed = now
+	w.changed, w.maker, w.twice = now, maker, w.maker == maker
 	if h.age(now); h.current == nil {
 		h.current = map[fsop.Key]warmth{}
 	}

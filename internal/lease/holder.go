@@ -66,11 +66,14 @@ type Holder struct {
 	// revokedAt has, for each hash of a key, the mark of its latest revocation. Both are written under mu.
 	mark      atomic.Uint64
 	revokedAt [1 << revokedAtBits]atomic.Uint64
+	// surrenders counts surrendered by hash, so that most leases are checked without the lock.
+	surrenders [1 << revokedAtBits]atomic.Int32
 
-	mu        sync.Mutex // guards the maps, every link, and writes to every Tenure
-	tenures   map[ident.Shard]*Tenure
-	links     map[string]*link
-	observing map[observed]chan struct{} // closed when the latest call for it returns
+	mu          sync.Mutex // guards the maps, every link, and writes to every Tenure
+	tenures     map[ident.Shard]*Tenure
+	links       map[string]*link
+	surrendered map[fsop.Key]int
+	observing   map[observed]chan struct{} // closed when the latest call for it returns
 	// busyUntil is when all leases have run out, unless they are renewed. Until then no node's poll is given up, so
 	// that a shard can come to it without the holder being told.
 	busyUntil  clock.Instant
@@ -82,6 +85,7 @@ type Holder struct {
 // NewHolder starts nothing until the first grant.
 func NewHolder(opts HolderOptions) *Holder {
 	h := &Holder{HolderOptions: opts, tenures: map[ident.Shard]*Tenure{}, links: map[string]*link{}, observing: map[observed]chan struct{}{}}
+	h.surrendered = map[fsop.Key]int{}
 	h.life, h.stop = context.WithCancel(context.Background())
 	return h
 }
@@ -259,9 +263,14 @@ func (h *Holder) tellObserver(r revocation) (pages bool) {
 func (h *Holder) void(keys []fsop.Key) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
+	h.voidLocked(keys)
+}
+
+func (h *Holder) voidLocked(keys []fsop.Key) Mark {
 	mark := h.mark.Load() + 1
 	for _, key := range keys {
 		h.revocationOf(key).Store(mark)
 	}
 	h.mark.Store(mark)
+	return Mark(mark)
 }

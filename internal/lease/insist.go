@@ -23,5 +23,5 @@ func (t *Table) Announce(file ident.Ino, maker ident.Client) *Recall {
 	if !t.sets.has(key) && t.recalled[key] == nil {
 		return nil
 	}
-	return t.recall([]fsop.Key{key}, maker, t.grantor.clock.Now())
+	return t.recall([]fsop.Key{key}, &Maker{Client: maker, Surrendered: []fsop.Key{key}}, t.grantor.clock.Now())
 }

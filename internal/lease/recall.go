@@ -8,7 +8,6 @@ import (
 
 	"github.com/shoal-fs/shoal/internal/clock"
 	"github.com/shoal-fs/shoal/internal/fsop"
-	"github.com/shoal-fs/shoal/internal/ident"
 	"github.com/shoal-fs/shoal/internal/wire"
 )
 
@@ -115,8 +114,8 @@ func (t *Table) failedRecall() *Recall {
 	return r
 }
 
-// recall sends the first round to all but the spared holder, and returns nil if nobody is to be waited for.
-func (t *Table) recall(keys []fsop.Key, spared ident.Client, now clock.Instant) *Recall {
+// recall sends the first round to all but the maker of the change, and returns nil if nobody is to be waited for.
+func (t *Table) recall(keys []fsop.Key, maker *Maker, now clock.Instant) *Recall {
 	var earlier []*Recall
 	var held []fsop.Key
 	var round []notice
@@ -136,9 +135,11 @@ func (t *Table) recall(keys []fsop.Key, spared ident.Client, now clock.Instant) 
 		round = slices.Grow(round, max(0, set.count()-len(round)))
 		var justKey []fsop.Key // shared by the notices
 		for at := range set.all() {
-			if int(at) < len(t.members) && t.members[at].session != nil && t.members[at].began <= set.granted {
-				if t.members[at].session.holder == spared {
-					t.sets.add(key, at, t.tick)
+			if s := t.holderAt(at, set.granted); s != nil {
+				if s.holder == maker.of(key) {
+					if t.sets.add(key, at, t.tick); !slices.Contains(maker.Spared, key) {
+						maker.Spared = append(maker.Spared, key)
+					}
 					continue
 				}
 				if justKey == nil {

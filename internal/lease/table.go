@@ -68,7 +68,7 @@ func (t *Table) grant(holder ident.Client, keys []fsop.Key, needed int) fsop.Gra
 	}
 	grant.Keys = make([]fsop.Key, 0, len(keys))
 	for i, key := range keys {
-		if i >= needed && (suspended || t.full() || t.heat.hot(key, now)) {
+		if i >= needed && (suspended || t.full() || t.heat.hot(key, holder, now)) {
 			continue
 		}
 		if r := t.recalled[key]; r != nil && r.stage < purging && key.Kind != fsop.KindSize && RuleNoGrantWhileRecalled.Kept() {
@@ -104,7 +104,10 @@ func (t *Table) enrol(holder ident.Client, needed bool, now clock.Instant) (_ fs
 }
 
 // Revoke starts to recall keys for a change. It returns nil if there is nothing to wait for.
-func (t *Table) Revoke(keys ...fsop.Key) *Recall {
+func (t *Table) Revoke(keys ...fsop.Key) *Recall { return t.RevokeFor(&Maker{}, keys) }
+
+// RevokeFor is Revoke for a change whose maker has surrendered some of the keys.
+func (t *Table) RevokeFor(maker *Maker, keys []fsop.Key) *Recall {
 	if !RuleRevoke.Kept() {
 		return nil
 	}
@@ -114,9 +117,11 @@ func (t *Table) Revoke(keys ...fsop.Key) *Recall {
 	if t.stopped {
 		return t.failedRecall()
 	}
-	r := t.recall(keys, 0, now)
-	for _, key := range keys {
-		t.heat.changed(key, r != nil && t.recalled[key] == r, now)
+	r := t.recall(keys, maker, now)
+	for i, key := range keys {
+		if by := maker.of(key); by == 0 || !slices.Contains(keys[:i], key) {
+			t.heat.changed(key, by, r != nil && t.recalled[key] == r, now)
+		}
 	}
 	return r
 }
@@ -210,7 +215,7 @@ func (t *Table) evict(now clock.Instant) {
 	defer t.mu.Unlock()
 	keys := t.sets.old(int(min(evictBatch, g.maxLeases/16+1)))
 	g.evictions.Add(uint64(len(keys)))
-	if r := t.recall(keys, 0, now); r != nil {
+	if r := t.recall(keys, &Maker{}, now); r != nil {
 		r.evicts = int64(len(keys))
 		g.evicting.Add(r.evicts)
 		r.purgeAsked = true
@@ -256,6 +261,14 @@ func (t *Table) slotFor(s *session) (at slot) {
 	}
 	t.members[at].since = t.tick
 	return at
+}
+
+// holderAt returns the session in a slot, if its term had begun when a key was last granted.
+func (t *Table) holderAt(at slot, granted tick) *session {
+	if int(at) < len(t.members) && t.members[at].began <= granted {
+		return t.members[at].session
+	}
+	return nil
 }
 
 // begin, end and lapse need the locks of both the table and the session.

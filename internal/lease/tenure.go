@@ -8,7 +8,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/ident"
 )
 
-const revokedAtBits = 9
+const revokedAtBits = 11
 
 // Mark is a point in the sequence of a holder's revocations.
 type Mark uint64
@@ -16,10 +16,11 @@ type Mark uint64
 // Mark is taken before looking in the cache.
 func (h *Holder) Mark() Mark { return Mark(h.mark.Load()) }
 
-func (h *Holder) revocationOf(key fsop.Key) *atomic.Uint64 {
-	hash := (uint64(key.Ino)<<3 + uint64(key.Kind) + uint64(key.Name)) * 0x9e3779b97f4a7c15
-	return &h.revokedAt[hash>>(64-revokedAtBits)]
+func hashOf(key fsop.Key) uint64 {
+	return (uint64(key.Ino)<<3 + uint64(key.Kind) + uint64(key.Name)) * 0x9e3779b97f4a7c15 >> (64 - revokedAtBits)
 }
+
+func (h *Holder) revocationOf(key fsop.Key) *atomic.Uint64 { return &h.revokedAt[hashOf(key)] }
 
 // Tenure is a holder's side of one term. Whatever is cached points to the Tenure that it was granted in.
 type Tenure struct {
@@ -100,7 +101,7 @@ type Lease struct {
 // off. It looks afresh at each call, without a lock, and is zero if there was no lease, Key may have been revoked since,
 // or the term has ended. It may be in the past.
 func (l Lease) Until() clock.Instant {
-	if l.tenure == nil {
+	if l.tenure == nil || l.tenure.holder.hasSurrendered(l.Key) { // first, since its end voids the key
 		return 0
 	}
 	// In this order, a renewal that follows a confirmed revocation is never seen without it.
