@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/clock"
-	"github.com/shoal-fs/shoal/internal/creds"
 	"github.com/shoal-fs/shoal/internal/fsop"
 	"github.com/shoal-fs/shoal/internal/ident"
 	"github.com/shoal-fs/shoal/internal/wire"
@@ -274,9 +273,8 @@ func TestRevocationReachesThousands(t *testing.T) {
 		o, key := w.open(w.node("n0"), nil), testKey(1)
 		var readers []*reader
 		for host := range 20 {
-			client := w.Client(fmt.Sprint("c", host), creds.ReadOnly)
 			for range 100 {
-				readers = append(readers, w.readerOn("a reader", client, nil))
+				readers = append(readers, w.reader(fmt.Sprint("c", host), nil))
 				readers[len(readers)-1].fetch(o, key)
 			}
 		}

@@ -15,7 +15,6 @@ import (
 	"github.com/shoal-fs/shoal/internal/creds"
 	"github.com/shoal-fs/shoal/internal/fsop"
 	"github.com/shoal-fs/shoal/internal/ident"
-	"github.com/shoal-fs/shoal/internal/wire"
 	"github.com/shoal-fs/shoal/internal/wiretest"
 )
 
@@ -152,10 +151,7 @@ type reader struct {
 }
 
 func (w *world) reader(name string, observer Observer) *reader {
-	return w.readerOn(name, w.Client(name, creds.ReadOnly), observer)
-}
-
-func (w *world) readerOn(name string, client *wire.Client, observer Observer) *reader {
+	client := w.Client(name, creds.ReadOnly)
 	r := &reader{w: w, name: name, cache: map[fsop.Key]cachedVersion{}}
 	r.Holder = NewHolder(HolderOptions{
 		ID: client.ID(), Client: client, Routes: r, Clock: clock.Virtual{}, Drop: r.drop, Observer: observer,
