@@ -85,8 +85,8 @@ func FindRemains(ctx context.Context, client *wire.Client, c *config.Config, sha
 		case started:
 			open, committed = extended(next.earlier, next.from, config.Link{Epoch: segment.Epoch, End: next.last}), next.from
 			r.Certain, r.untraced = math.MaxUint64, 0
-		case len(open) > 0 && len(segment.Replicas)-len(heard) >= config.CommitZones:
-			// It may have started and left no trace, and given other records the positions after the committed ones.
+		case len(open) > 0 && !segment.Handoff && len(segment.Replicas)-len(heard) >= config.CommitZones:
+			// This takeover may have started and left no trace, and given other records the positions after the committed ones.
 			r.Certain, r.untraced = committed, cmp.Or(r.untraced, segment.Epoch)
 		}
 		if started {

@@ -11,9 +11,9 @@ import (
 
 // A salvage may find writes described whose bytes are lost. It undoes them, so that they take no older byte with them:
 //
-//   - Where the file had other bytes before, it has those again.
+//   - Where the file had other bytes or a hole before, it has those again.
 //   - A file that ended in lost bytes is cut short before them, unless that would leave nothing.
-//   - Any other block that is left with nothing but lost bytes reads as an error.
+//   - A chunk that is left with nothing but lost bytes reads as an error. No smaller part can, since caches check whole chunks.
 
 // LostRecords is the set of records whose payloads are gone.
 type LostRecords map[ident.Pos]bool
@@ -72,15 +72,8 @@ func (v View) Loss(ino ident.Ino, dirty []uint64, lost LostRecords) (*Loss, erro
 	}
 	loss.Size = cmp.Or(loss.Size, attr.Size)
 	for _, r := range recipes {
-		start, unreadable := r.Name.Index*chunk.Size, r.UnreadableBlocks()
-		for _, span := range r.Undone {
-			if start+uint64(span.Offset) >= loss.Size {
-				continue
-			}
-			first, end := span.blocks()
-			for block := first; block < end && start+uint64(block)*chunk.BlockSize < loss.Size; block++ {
-				loss.Unreadable, loss.Reverted = loss.Unreadable || unreadable[block], loss.Reverted || !unreadable[block]
-			}
+		if slices.ContainsFunc(r.Undone, func(span Span) bool { return r.Name.Index*chunk.Size+uint64(span.Offset) < loss.Size }) {
+			loss.Unreadable, loss.Reverted = loss.Unreadable || len(r.Spans) == 0, loss.Reverted || len(r.Spans) > 0
 		}
 	}
 	return loss, nil
@@ -101,11 +94,11 @@ func (r *Recipe) withoutLostEnd(end uint32) uint32 {
 	return end
 }
 
-// UnreadableBlocks returns the blocks that an undone write touches, and that have no byte from elsewhere.
-func (r *Recipe) UnreadableBlocks() (blocks [chunk.Size / chunk.BlockSize]bool) {
-	for i, span := range slices.Concat(r.Undone, r.Spans) {
-		for block, end := span.blocks(); block < end; block++ {
-			blocks[block] = i < len(r.Undone)
+// UnreadableBlocks returns the blocks that the undone writes touch, if the chunk has no byte from elsewhere.
+func (r *Recipe) UnreadableBlocks() (blocks []int) {
+	for i := 0; i < len(r.Undone) && len(r.Spans) == 0; i++ {
+		for block, end := r.Undone[i].blocks(); block < end; block++ {
+			blocks = append(blocks, block)
 		}
 	}
 	return blocks

@@ -59,9 +59,10 @@ func TestUndoingLostWritesTakesNoOtherByte(t *testing.T) {
 		for i := range fileCells {
 			recipe, err := view.RecipeWithout(f.ino, uint64(i/cellsPerChunk), lost)
 			must(t, err)
-			got, unreadable := f.cells(recipe)[i%cellsPerChunk], recipe.UnreadableBlocks()[i%cellsPerChunk*cell/chunk.BlockSize]
+			got, unreadable := f.cells(recipe)[i%cellsPerChunk], slices.Contains(recipe.UnreadableBlocks(), i%cellsPerChunk*cell/chunk.BlockSize)
 			within := uint64(i*cell) < loss.Size
-			onlyLost, packedHole := within && kept[i] == 0 && missed[i] != 0, uint32(i%cellsPerChunk*cell) < recipe.Base.Length
+			onlyLost := within && missed[i] != 0 && slices.Max(kept[i-i%cellsPerChunk:][:cellsPerChunk]) == 0
+			packedHole := recipe.Base.Length > 0
 			if got != kept[i] || !within && kept[i] != 0 || unreadable && !onlyLost || onlyLost && !unreadable && !packedHole {
 				t.Fatalf("cell %d is %d, and unreadable is %v; the file has %d cells of %v, and misses %v", i, got, unreadable, loss.Size/cell, kept, missed)
 			}

@@ -137,11 +137,6 @@ func (s *state) assemble(ctx context.Context, recipe *namespace.Recipe, room chu
 		}
 		return records[0].Payload, nil, nil
 	})
-	for block, unreadable := range recipe.UnreadableBlocks() {
-		if unreadable {
-			lost = append(lost, block)
-		}
-	}
-	room.Seal(recipe.Name, lost)
+	room.Seal(recipe.Name, append(lost, recipe.UnreadableBlocks()...))
 	return err
 }
