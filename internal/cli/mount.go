@@ -68,7 +68,8 @@ nothing. SIGUSR1 does the same with the program that is now installed, as does "
 	flags := cmd.Flags()
 	target.addNodeFlags(cmd, "a client or read-only")
 	flags.StringVar((*string)(&o.Client.Zone), "zone", "", "this machine's `zone`, to read from nearby nodes")
-	flags.Var((*size)(&o.Client.CacheBytes), "cache-memory", "the most file data to cache, beside the kernel's own cache")
+	flags.Var((*size)(&o.Client.CacheBytes), "cache-memory", "the most file data to cache")
+	flags.BoolVar(&o.PageCache, "page-cache", false, "read files that are open read-only through the kernel's cache, so that Linux before 6.6 can map them shared; a read that races an overwrite may then mix versions")
 	flags.BoolVar(&o.AllowOther, "allow-other", os.Geteuid() == 0, "let all users in, subject to permissions; the default for root")
 	flags.Var(&maxMemory, "max-memory", "keep the whole process near this size, with at most a third of it for --cache-memory")
 	flags.Lookup("max-memory").DefValue = ""

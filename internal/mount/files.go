@@ -150,12 +150,9 @@ func (fs *fileSystem) takeHandle(id uint64) *handle {
 func (fs *fileSystem) closeHandle(h *handle) {
 	n := h.node
 	n.mu.Lock()
-	if fs.mayStore(h) && n.storers == 1 && n.writeLease != nil {
-		n.barred++ // until the handle no longer counts
+	if fs.countHandle(h, -1); n.storers == 0 && n.writeLease != nil {
 		fs.endWriteLease(n, n.writeLease)
-		n.barred--
 	}
-	fs.countHandle(h, -1)
 	n.admit()
 	n.mu.Unlock()
 	h.record.Delete()

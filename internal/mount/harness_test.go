@@ -76,7 +76,7 @@ func serveChild(dir, addrs, credentialFile string, omitted []string) error {
 	}()
 	log := slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelWarn}))
 	return mount.Serve(ctx, mount.Options{
-		Dir: dir, AllowOther: os.Geteuid() == 0, Ready: func() { fmt.Println("ready") }, Log: log,
+		Dir: dir, AllowOther: os.Geteuid() == 0, Ready: func() { fmt.Println("ready") }, Log: log, PageCache: !mount.RuleDirectReads.Kept(),
 		Client: fsclient.Options{Addrs: strings.Split(addrs, ","), Credential: credential, Log: log},
 	})
 }
@@ -122,12 +122,12 @@ func startMount(t testing.TB, omitted ...*rule.Rule) *mounted {
 
 func startMountOn(t testing.TB, dir string, omitted ...*rule.Rule) *mounted {
 	t.Helper()
-	return startMountWith(t, dir, cluster.CredentialFile(creds.Client), omitted...)
+	return startMountWith(t, cluster, dir, cluster.CredentialFile(creds.Client), omitted...)
 }
 
-func startMountWith(t testing.TB, dir, credentialFile string, omitted ...*rule.Rule) *mounted {
+func startMountWith(t testing.TB, of *devcluster.Cluster, dir, credentialFile string, omitted ...*rule.Rule) *mounted {
 	t.Helper()
-	process := exec.Command(os.Args[0], dir, strings.Join(cluster.Addrs(), ","), credentialFile)
+	process := exec.Command(os.Args[0], dir, strings.Join(of.Addrs(), ","), credentialFile)
 	for _, r := range omitted {
 		process.Args = append(process.Args, r.Name())
 	}

@@ -14,8 +14,11 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/shoal-fs/shoal/internal/clock"
+	"github.com/shoal-fs/shoal/internal/creds"
 	"github.com/shoal-fs/shoal/internal/devcluster"
 	"github.com/shoal-fs/shoal/internal/mount"
+	"github.com/shoal-fs/shoal/internal/rule"
 )
 
 // busError is what peek gives where a program would get SIGBUS.
@@ -292,4 +295,42 @@ func TestACutOffMappingWaits(t *testing.T) {
 	end, err := held.Seek(0, io.SeekEnd)
 	must(t, err)
 	wantEqual(t, "the end", int(end), len(fresh))
+}
+
+// A mount that nobody uses can be unmounted meanwhile too.
+func TestPagesGoBeforeTheirLeaseOnlyByTheRule(t *testing.T) {
+	f := startFarm(t)
+	f.a.write("file", "o")
+	start := func(omitted ...*rule.Rule) folder {
+		dir, err := os.MkdirTemp(scratch, "mnt-")
+		must(t, err)
+		return folder{startMountWith(t, f.Cluster, dir, f.CredentialFile(creds.Client), omitted...), t, dir}
+	}
+	_, with := start().mapFile("file", os.O_RDONLY, 1)
+	_, without := start(mount.RuleDropAtLapse).mapFile("file", os.O_RDONLY, 1)
+	unused := start()
+	unused.wantContent("file", "o")
+	wantEqual(t, "the mapped bytes", peek(with, 0)+peek(without, 0), "oo")
+	f.fault(devcluster.Pause, "nodes")
+	defer f.fault(devcluster.Resume, "nodes")
+	time.Sleep(clock.LeaseTerm)
+	wantEqual(t, "whether the page outlived its lease", isResident(t, with), false)
+	wantEqual(t, "whether it did without the rule", isResident(t, without), true)
+	if os.Geteuid() == 0 {
+		must(t, unix.Unmount(unused.dir, 0))
+	}
+}
+
+func TestThePageCacheOptionStaysFresh(t *testing.T) {
+	a, b := twoMounts(t, mount.RuleDirectReads)
+	a.write("file", "old")
+	held := b.open("file", os.O_RDONLY)
+	view, err := unix.Mmap(int(held.Fd()), 0, 1, unix.PROT_READ, unix.MAP_SHARED)
+	must(t, err)
+	defer func() { must(t, unix.Munmap(view)) }()
+	for i, data := range []string{randomText(1, 100_000), "short", randomText(2, 300_000), "", "last"} {
+		[]folder{a, b}[i%2].write("file", data)
+		wantEqual(t, "whether a read is fresh", readAt(t, held, 0, 1<<20) == data, true)
+	}
+	wantEqual(t, "whether a read left its page", isResident(t, view), true)
 }

@@ -278,12 +278,12 @@ func (fs *fileSystem) dropPages(n *node) {
 			n.hold(f)
 		}
 	}
-	if n.writeLease != nil {
+	if n.writeLease != nil && n.storers > 0 { // a handle is released only after its write-backs
 		fs.dropStores(n)
 	} else {
 		fs.dropAroundFills(n)
 	}
-	n.clear = true
+	n.clear, n.filled = true, nil
 	n.dropping--
 	n.barred--
 	n.admit()

@@ -198,7 +198,8 @@ func (fs *fileSystem) settleSize(ctx context.Context, n *node) error {
 			n.wake()
 		})
 	}
-	for n.settling && (n.tooSmall || n.tooLarge) {
+	// Unless a fill may be in its way, the call is waited out, so that it does not keep the mount busy afterwards.
+	for n.settling && (n.tooSmall || n.tooLarge || len(n.fills) == 0) {
 		if err := n.await(ctx); err != nil {
 			return err
 		}

@@ -177,7 +177,6 @@ func (fs *fileSystem) dropStores(n *node) {
 		n.mu.Lock()
 		fs.dropAroundFills(n)
 	}
-	n.filled = nil
 }
 
 // writeBack answers once dirty pages are durable. If the lease lapses first, it keeps their bytes and answers at once:

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/shoal-fs/shoal/internal/devcluster"
+	"github.com/shoal-fs/shoal/internal/mount"
 )
 
 func TestAStoreUndoesNoWrite(t *testing.T) {
@@ -26,6 +27,26 @@ func TestAStoreUndoesNoWrite(t *testing.T) {
 		poke(t, view, 3, "s")
 		b.wantContent(name, "swss")
 	}
+}
+
+// afterStoreDuringWrite stores to a page between the kernel's sending a write of the same mount and the mount's making it.
+func afterStoreDuringWrite(a, b folder) string {
+	a.write("file", "..")
+	file, view := b.mapFile("file", os.O_RDWR, 2)
+	written := make(chan error)
+	go func() { _, err := file.WriteAt([]byte("w"), 1); written <- err }()
+	time.Sleep(mount.RequestDelay / 4)
+	poke(b.t, view, 0, "s")
+	must(b.t, <-written)
+	return readAt(a.t, a.open("file", os.O_RDONLY), 0, 2)
+}
+
+func TestAStoreDuringAWriteKeepsBoth(t *testing.T) {
+	wantEqual(t, "the file", afterStoreDuringWrite(twoMounts(t, mount.RulePromptRequests)), "sw")
+}
+
+func TestWithoutDroppingItsOwnPagesAMountUndoesAWrite(t *testing.T) {
+	wantEqual(t, "the file", afterStoreDuringWrite(twoMounts(t, mount.RulePromptRequests, mount.RuleDropBeforeWrite)), "s.")
 }
 
 // Two mounts count in one page of each of two files, which they take in opposite orders. Beside them, one writes to

@@ -3,65 +3,64 @@ package thread
 import (
 	"bytes"
 	"errors"
-	"math"
 	"slices"
 	"time"
 
 	"golang.org/x/sys/unix"
 )
 
+const (
+	// fallsAsleepIn is how long a thread that has sent a request takes to fall asleep, unless it loses its processor.
+	fallsAsleepIn = 30 * time.Microsecond
+	// longestLook is about what the message costs that knowing the call would save.
+	longestLook = 500 * time.Microsecond
+)
+
 // Call is the system call in which a thread sleeps.
 type Call struct {
-	thread ID
-	number uint64 // math.MaxUint64 outside any call, as in a page fault
+	number uint64
 	args   [6]uint64
 }
 
-// Call returns what the thread sleeps in, or ErrRunning. It needs the permission that ptrace does.
-func (id ID) Call() (Call, error) {
+// WaitingCall returns the call of a thread that waits for a reply. It needs the permission that ptrace does.
+func (id ID) WaitingCall() (Call, error) {
 	var text [256]byte
-	length, err := id.readCall(text[:])
-	if err != nil {
-		return Call{}, err
-	}
-	words := bytes.Fields(text[:length])
-	if len(words) == 1 {
-		return Call{}, ErrRunning
-	}
-	call := Call{thread: id, number: math.MaxUint64}
-	if len(words) > len(call.args) {
-		call.number = number(words[0], 10)
-		for i := range call.args {
-			call.args[i] = number(words[i+1], 0)
+	for start := time.Now(); ; {
+		length, err := id.readCall(text[:])
+		if err != nil {
+			return Call{}, err
 		}
+		words, waited := bytes.Fields(text[:length]), time.Since(start)
+		if running := len(words) == 1; !running || waited > longestLook {
+			return parseCall(words)
+		}
+		if waited > fallsAsleepIn {
+			_ = unix.Nanosleep(new(unix.NsecToTimespec(int64(waited))), nil) // time.Sleep would take a millisecond
+		}
+	}
+}
+
+var errNoCall = errors.New("the thread is not asleep in a call of its own")
+
+// parseCall takes a call's number, its arguments, the stack pointer and the program counter. A worker of io_uring shows
+// the call in which it was started, and no stack.
+func parseCall(words [][]byte) (call Call, _ error) {
+	const stack = 1 + len(call.args)
+	if len(words) <= stack || number(words[stack], 0) == 0 {
+		return call, errNoCall
+	}
+	call.number = number(words[0], 10)
+	for i := range call.args {
+		call.args[i] = number(words[i+1], 0)
 	}
 	return call, nil
 }
-
-// WaitingCall is Call for a thread that waits for a reply, and so is asleep or about to be.
-func (id ID) WaitingCall() (Call, error) {
-	for start := time.Now(); ; {
-		call, err := id.Call()
-		waited := time.Since(start)
-		if !errors.Is(err, ErrRunning) || waited > 2*time.Second {
-			return call, err
-		}
-		if waited > fallsAsleepIn {
-			Pause(waited)
-		}
-	}
-}
-
-// fallsAsleepIn is how long a thread that has sent a request takes to fall asleep, unless it loses its processor.
-const fallsAsleepIn = 30 * time.Microsecond
-
-// Pause sleeps between two looks at a thread. time.Sleep would round a short pause up to a millisecond.
-func Pause(d time.Duration) { _ = unix.Nanosleep(new(unix.NsecToTimespec(int64(d))), nil) }
 
 var renameCalls = append([]uint64{unix.SYS_RENAMEAT, unix.SYS_RENAMEAT2}, oldRenameCalls...)
 
 var createCalls = append([]uint64{unix.SYS_MKDIRAT, unix.SYS_MKNODAT, unix.SYS_SYMLINKAT, unix.SYS_LINKAT}, oldCreateCalls...)
 
+// pathCalls has no number that stands for a stat in a 32-bit program, since /proc does not say which numbering is meant.
 var pathCalls = slices.Concat(renameCalls, createCalls, oldPathCalls, []uint64{
 	unix.SYS_OPENAT, unix.SYS_OPENAT2, unix.SYS_UNLINKAT, unix.SYS_READLINKAT, unix.SYS_FACCESSAT, unix.SYS_FACCESSAT2,
 	unix.SYS_FCHMODAT, unix.SYS_FCHOWNAT, unix.SYS_UTIMENSAT, unix.SYS_CHDIR, unix.SYS_EXECVE,

@@ -27,7 +27,7 @@ func (id ID) readCall(buf []byte) (int, error) {
 		}
 		p.thread, _ = 0, unix.Close(p.fd)
 	}
-	fd, err := unix.Open(id.path("syscall"), unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	fd, err := id.open("syscall")
 	if err != nil {
 		return 0, err
 	}

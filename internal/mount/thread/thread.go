@@ -1,10 +1,12 @@
-// Package thread reads from /proc what FUSE does not say about the thread behind a request.
+// Package thread reads from /proc what FUSE does not say about the one thread behind a request. Any of it may be
+// unavailable, and nothing that a program reads depends on it.
 package thread
 
 import (
 	"bytes"
-	"errors"
+	"os"
 	"strconv"
+	"sync"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -13,11 +15,22 @@ import (
 // ID is a thread, or a process by its first thread. FUSE gives zero for one outside this process's PID namespace.
 type ID uint32
 
-func (id ID) path(name string) string { return "/proc/" + strconv.Itoa(int(id)) + "/" + name }
+// sharesIDs reports whether /proc numbers threads as FUSE does. A container may have been given its host's.
+var sharesIDs = sync.OnceValue(func() bool {
+	self, _ := os.Readlink("/proc/self")
+	return self == strconv.Itoa(os.Getpid())
+})
+
+func (id ID) open(name string) (fd int, err error) {
+	if !sharesIDs() {
+		return 0, unix.ENOENT
+	}
+	return unix.Open("/proc/"+strconv.Itoa(int(id))+"/"+name, unix.O_RDONLY|unix.O_CLOEXEC, 0)
+}
 
 // read returns a file of the thread. It makes half the system calls of os.ReadFile, which matters on a request's path.
 func (id ID) read(name string) ([]byte, error) {
-	fd, err := unix.Open(id.path(name), unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	fd, err := id.open(name)
 	if err != nil {
 		return nil, err
 	}
@@ -102,6 +115,3 @@ func (id ID) Signals() Signals {
 	}
 	return Harmless
 }
-
-// ErrRunning means that a thread is on a CPU or waits for one, so that its system call cannot be seen.
-var ErrRunning = errors.New("the thread is running")
