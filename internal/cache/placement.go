@@ -82,6 +82,9 @@ func (ps *placements) current() *placement {
 	p := &placement{table: table, addrs: map[ident.NodeName]string{}}
 	zones := map[ident.Zone]bool{}
 	for _, node := range table.Nodes {
+		if node.Slow {
+			continue
+		}
 		p.addrs[node.Name] = node.Addr
 		m := memberNamed(node.Name)
 		m.zone, m.addr = node.Zone, node.Addr

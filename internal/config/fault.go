@@ -26,6 +26,9 @@ func (f Fault) String() string {
 	return nameOf(f, "", "process", "journal", "cache", "network", "clients", "bucket", "flapping")
 }
 
+// SlowsReads reports whether the fault also holds up reads of what the node has cached.
+func (f Fault) SlowsReads() bool { return f != Sound && f != SlowJournal && f != NoBucket }
+
 // Explain completes a sentence about a node with what is wrong with it, and what to do.
 func (f Fault) Explain() string {
 	return nameOf(f,

@@ -49,6 +49,8 @@ func nodeHealth(stats node.Stats) error {
 	switch state := stats.Member.State; {
 	case !stats.Member.Connected:
 		return errors.New("the node hears from no other zone")
+	case stats.Member.Fault != config.Sound:
+		return fmt.Errorf("the node is kept out of service, because %s", stats.Member.Fault.Explain())
 	case state != config.Active:
 		return fmt.Errorf("the node is %v", state)
 	case stats.Member.Report.Unreadable:

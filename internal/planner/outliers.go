@@ -179,7 +179,7 @@ func (p *plan) judge() {
 			v.fault = config.Sound
 		}
 		// The epoch that says so proves that the bucket takes another's writes. Keys that cannot even read are shunned.
-		if v.fault == config.Sound && n.report.Probes.Denied && !n.withoutBucket() && !n.report.RegainedBucket {
+		if v.fault == config.Sound && n.report.Probes.Barred && !n.withoutBucket() && !n.report.RegainedBucket {
 			v = verdict{fault: config.NoBucket}
 		}
 		n.verdict = v

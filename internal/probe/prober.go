@@ -26,6 +26,7 @@ const (
 	bucketBytes   = 64 << 10
 	bucketTimeout = 10 * time.Second
 	bucketRetry   = 2 * time.Second
+	barredAfter   = 3 // failures
 )
 
 // Options are the work that a Prober times.
@@ -58,7 +59,8 @@ type Prober struct {
 	syncing bool       // a hung disk is given one sync, which the later probes share
 	// These are set once the work has succeeded.
 	synced, echoed, stored bool
-	storing, denied        bool
+	storing, barred        bool
+	storeFailures          int // in a row
 	storeAfter             time.Time
 }
 
@@ -106,7 +108,7 @@ func (p *Prober) probe(ctx context.Context, due time.Time) {
 		next.peer = peer.Boot
 		p.running.Go(func() { p.echo(ctx, next, peer) })
 	}
-	if (self.State == config.Joining && !p.stored || p.denied || p.o.PutsFail()) && !p.storing && due.After(p.storeAfter) {
+	if (self.State == config.Joining && !p.stored || p.barred || p.o.PutsFail()) && !p.storing && due.After(p.storeAfter) {
 		p.storing = true
 		p.running.Go(func() { p.store(ctx) })
 	}
@@ -169,7 +171,10 @@ func (p *Prober) store(ctx context.Context) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.storing, p.stored, p.storeAfter = false, passed, time.Now().Add(bucketRetry)
-	p.denied = errors.Is(err, bucket.ErrDenied)
+	if p.storeFailures++; passed {
+		p.storeFailures = 0
+	}
+	p.barred = errors.Is(err, bucket.ErrDenied) || p.storeFailures >= barredAfter
 }
 
 func (p *Prober) writeAndRead(ctx context.Context) error {
@@ -210,7 +215,7 @@ func (p *Prober) Report() (report Report) {
 			report.Samples = append(report.Samples, sample)
 		}
 	}
-	switch report.Denied = p.denied; {
+	switch report.Barred = p.barred; {
 	case !p.synced:
 		report.Unproven = config.SlowJournal
 	case !p.echoed:

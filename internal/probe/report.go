@@ -36,8 +36,8 @@ type Report struct {
 	Samples []Sample // the newest first
 	// Unproven is the first thing that this boot has yet to show that it can do, or config.Sound.
 	Unproven config.Fault
-	// Denied is set while the bucket refuses the node's keys a write.
-	Denied bool
+	// Barred is set while the node's writes to the bucket are refused, or keep failing.
+	Barred bool
 }
 
 // Sample is one probe. A part that is still running counts for what it has taken so far.

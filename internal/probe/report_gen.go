@@ -54,7 +54,7 @@ func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendUint8(o, uint8(z.Unproven))
-	o = msgp.AppendBool(o, z.Denied)
+	o = msgp.AppendBool(o, z.Barred)
 	return
 }
 
@@ -104,9 +104,9 @@ func (z *Report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.Denied, bts, err = msgp.ReadBoolBytes(bts)
+		z.Barred, bts, err = msgp.ReadBoolBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Denied")
+			err = msgp.WrapError(err, "Barred")
 			return
 		}
 		if zb0001--; zb0001 == 0 {

@@ -17,6 +17,8 @@ type Node struct {
 	Addr    string
 	Caching bool // chunks are placed on it
 	Boot    ident.Boot
+	// Slow is set if the bucket is a better source than whatever the node has cached.
+	Slow bool
 }
 
 // tableRequest asks for a table newer than Have. The node waits up to Wait for there to be one.

@@ -42,7 +42,10 @@ func FromConfig(c *config.Config) *Table {
 	refs := make(map[ident.Boot]nodeRef)
 	for _, node := range c.Nodes {
 		if node.State != config.Down || owning[node.Boot] {
-			t.Nodes = append(t.Nodes, Node{Name: node.Name, Zone: node.Zone, Addr: node.Addr, Caching: node.State == config.Active, Boot: node.Boot})
+			t.Nodes = append(t.Nodes, Node{
+				Name: node.Name, Zone: node.Zone, Addr: node.Addr,
+				Caching: node.State == config.Active, Boot: node.Boot, Slow: node.Fault.SlowsReads(),
+			})
 			refs[node.Boot] = nodeRef(len(t.Nodes))
 		}
 	}

@@ -243,6 +243,37 @@ func TestASlowWorkerSlowsOnlyItself(t *testing.T) {
 	}
 }
 
+func TestReadersLeaveARelievedNodeAtOnce(t *testing.T) {
+	t.Parallel()
+	inWorld(t, simcluster.Options{Seed: 1, Nodes: 6, Shards: 6}, func(w world) {
+		writer := w.client("writer")
+		var files []*file
+		for i := range 60 {
+			files = append(files, w.newFile(writer, ident.Root, fmt.Sprint(i), 200_000))
+		}
+		w.must(w.Admin().Flush(w.ctx, nil))
+		reader := w.client("reader")
+		longestRead := func(offset uint64) (longest time.Duration) {
+			for _, f := range files {
+				open, began := reader.Open(f.ino), time.Now()
+				_, err := open.Read(w.ctx, make([]byte, 100), offset)
+				w.must(err)
+				open.Close()
+				longest = max(longest, time.Since(began))
+			}
+			return longest
+		}
+		longestRead(100_000)
+		for _, host := range append(w.nodesBut("n4"), "reader") {
+			w.Net.SetLinkDelay("n4", host, 100*time.Millisecond, 100*time.Millisecond)
+		}
+		time.Sleep(20 * time.Second)
+		if longest := longestRead(190_000); longest >= 100*time.Millisecond {
+			t.Errorf("a read took %v", longest)
+		}
+	})
+}
+
 func TestStatusGivesTheBucketsReason(t *testing.T) {
 	t.Parallel()
 	inWorld(t, simcluster.Options{Seed: 1, Shards: 3, FlushAfter: time.Second}, func(w world) {

@@ -304,6 +304,7 @@ type Stats struct {
 	Epoch ident.Epoch
 	// State is zero while the configuration does not name this boot.
 	State                         config.NodeState
+	Fault                         config.Fault
 	Connected, Watching, Planning bool
 	// Report is the node's latest.
 	Report planner.Report
@@ -315,7 +316,7 @@ func (m *Member) Stats() Stats {
 	defer m.mu.Unlock()
 	stats := Stats{Epoch: m.stored.Epoch, Connected: m.connected(), Watching: m.watch.watching, Planning: m.planning(), Report: m.report}
 	if self := m.stored.NodeByBoot(m.o.Boot); self != nil {
-		stats.State = self.State
+		stats.State, stats.Fault = self.State, self.Fault
 	}
 	return stats
 }
