@@ -61,7 +61,7 @@ func (r *rig) keepScaling(ctx context.Context, random *rand.Rand) {
 func (r *rig) scale(ctx context.Context, nodes int) error {
 	ctx, cancel := context.WithTimeout(ctx, 2*stepTimeout)
 	defer cancel()
-	return r.cluster.Scale(ctx, nodes)
+	return r.cluster.ScaleAroundFaults(ctx, nodes)
 }
 
 func (r *rig) awaitHealth(ctx context.Context) error {

@@ -2,6 +2,7 @@ package check
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"time"
 
@@ -64,4 +65,16 @@ func (r *rig) alternate(action devcluster.Action, target string, faultyFor, soun
 		running.Wait()
 		r.note("%s %s", undoing[action], target)
 	}
+}
+
+// pardon restarts the nodes that earlier faults keep out of service, as an operator would once those are mended.
+func (r *rig) pardon(ctx context.Context) error {
+	status, err := r.cluster.Status(ctx)
+	for i := 0; err == nil && i < len(status.Nodes); i++ {
+		if n := status.Nodes[i]; n.Fault != "" {
+			r.note("restart %s, which is kept out for the fault %q", n.Name, n.Fault)
+			err = errors.Join(r.cluster.Fault(ctx, devcluster.Kill, string(n.Name)), r.cluster.Fault(ctx, devcluster.Start, string(n.Name)))
+		}
+	}
+	return err
 }

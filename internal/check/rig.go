@@ -167,9 +167,18 @@ func (r *rig) inflictOnMount(action devcluster.Action, number int) (undo func())
 
 // settle waits until the cluster is healthy, balanced and of its usual size.
 func (r *rig) settle() {
-	if r.cluster != nil {
-		r.step("wait for the cluster to settle", func(ctx context.Context) error { return r.cluster.Scale(ctx, r.settings.cluster.Nodes) })
+	if r.cluster == nil {
+		return
 	}
+	r.step("wait for the cluster to settle", func(ctx context.Context) error {
+		if err := r.cluster.ScaleAroundFaults(ctx, r.settings.cluster.Nodes); err != nil {
+			return err
+		}
+		if err := r.pardon(ctx); err != nil {
+			return err
+		}
+		return r.cluster.Scale(ctx, r.settings.cluster.Nodes)
+	})
 }
 
 // deposit has every client write to all of the ledger's directories, and waits for that.

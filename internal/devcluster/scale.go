@@ -23,18 +23,31 @@ const scaleEvery = 200 * time.Millisecond
 // Scale returns when the nodes numbered below count serve, balanced, and all others have drained and exited. It puts
 // a new node in the place of a destroyed or drained one, but waits for a killed, paused or cut one to be brought back.
 func (c *Cluster) Scale(ctx context.Context, count int) error {
-	if err := ValidateNodes(count); err != nil {
-		return err
-	}
-	err := c.whileUp(ctx, func(s *state) error {
-		s.Options.Nodes = count
-		return c.save(s)
-	})
-	if err != nil {
+	if err := c.want(ctx, count); err != nil {
 		return err
 	}
 	return c.converge(ctx, count)
 }
+
+// ScaleAroundFaults is Scale, but does not wait for the nodes that are kept out of service for a fault.
+func (c *Cluster) ScaleAroundFaults(ctx context.Context, count int) error {
+	if err := c.want(ctx, count); err != nil {
+		return err
+	}
+	return c.convergeOn(ctx, count, func(n admin.NodeStatus) bool { return isActive(n) || n.Fault != "" })
+}
+
+func (c *Cluster) want(ctx context.Context, count int) error {
+	if err := ValidateNodes(count); err != nil {
+		return err
+	}
+	return c.whileUp(ctx, func(s *state) error {
+		s.Options.Nodes = count
+		return c.save(s)
+	})
+}
+
+func isActive(n admin.NodeStatus) bool { return n.State == config.Active.String() }
 
 // Enlarge starts the nodes that a cluster of count has not yet had. It waits for nothing, and touches no other node.
 func (c *Cluster) Enlarge(ctx context.Context, count int) error {
@@ -53,6 +66,10 @@ func (c *Cluster) Enlarge(ctx context.Context, count int) error {
 
 // converge keeps nothing between its rounds, so it can be interrupted, repeated and run beside faults.
 func (c *Cluster) converge(ctx context.Context, count int) error {
+	return c.convergeOn(ctx, count, isActive)
+}
+
+func (c *Cluster) convergeOn(ctx context.Context, count int, ready func(admin.NodeStatus) bool) error {
 	cluster, err := c.dialAdmin(ctx)
 	if err != nil {
 		return err
@@ -66,7 +83,7 @@ func (c *Cluster) converge(ctx context.Context, count int) error {
 		status, err := cluster.Status(ctx)
 		if err == nil {
 			if err = c.retireSurplus(ctx, cluster, status, count); err == nil {
-				if waiting = c.shortfall(status, count); waiting == "" {
+				if waiting = c.shortfall(status, count, ready); waiting == "" {
 					return nil
 				}
 			}
@@ -169,10 +186,10 @@ func names(current *config.Config, p process) bool {
 }
 
 // shortfall says how the cluster differs from one of count settled nodes, or returns "".
-func (c *Cluster) shortfall(status *Status, count int) string {
+func (c *Cluster) shortfall(status *Status, count int, ready func(admin.NodeStatus) bool) string {
 	active, surplus := 0, 0
 	for _, n := range status.Nodes {
-		if p, ok := c.named(string(n.Name)); ok && p.number < count && n.State == config.Active.String() && !n.Leaving {
+		if p, ok := c.named(string(n.Name)); ok && p.number < count && ready(n) && !n.Leaving {
 			active++
 		}
 	}

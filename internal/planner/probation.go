@@ -21,8 +21,8 @@ const (
 	// A node's first strike costs it nothing more. The second keeps it out for firstExclusion, and each later one doubles that.
 	firstExclusion = 20 * time.Second
 	mostStrikes    = 9
-	// forgiveAfter is the time in service that wipes out a node's strikes.
-	forgiveAfter = 5 * time.Minute
+	// A node's strikes are wiped out once it has served for as long as it was last kept out, and forgiveAfter more.
+	forgiveAfter = 2 * time.Minute
 	// At most one node in relievedShare is kept out after it has served.
 	relievedShare = 3
 )
@@ -57,7 +57,7 @@ func exclusion(strikes uint8) time.Duration {
 
 // strike counts one more time that the node has been taken out of service.
 func (p *plan) strike(n *node, fault config.Fault) {
-	if p.age(n.Since) >= exclusion(n.Strikes)+forgiveAfter {
+	if p.age(n.Since) >= 2*exclusion(n.Strikes)+forgiveAfter {
 		n.Strikes = 0
 	}
 	if n.Strikes = min(n.Strikes+1, mostStrikes); fault != config.Sound {
