@@ -4,11 +4,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 
 	"golang.org/x/sys/unix"
 )
 
-// Offsets are under 2 GiB and mappings start at zero, so a 32-bit program passes the same arguments.
+// Offsets are under 2 GiB and mappings start at zero, so a 32-bit program nearly always passes the same arguments.
 var (
 	sysRead          = trap{unix.SYS_READ, 3}
 	sysClose         = trap{unix.SYS_CLOSE, 6}
@@ -24,6 +25,8 @@ var (
 	sysIOGetevents   = trap{unix.SYS_IO_GETEVENTS, 247}
 	sysIOSubmit      = trap{unix.SYS_IO_SUBMIT, 248}
 	sysOpenat        = trap{unix.SYS_OPENAT, 295}
+	sysUtimensat     = trap{unix.SYS_UTIMENSAT, 320}
+	sysFallocate     = trap{unix.SYS_FALLOCATE, 324}
 	sysSplice        = trap{unix.SYS_SPLICE, 313}
 	sysPipe2         = trap{unix.SYS_PIPE2, 331}
 	sysMemfdCreate   = trap{unix.SYS_MEMFD_CREATE, 356}
@@ -97,6 +100,7 @@ type file struct {
 	*tools
 	folder, fd word
 	mapped     word // zero if it is not
+	closed     bool // the descriptor, which a mapping outlives
 }
 
 func (t *tools) open(mount int, name string, flag int, mapping word) (*file, error) {
@@ -122,10 +126,23 @@ func (f *file) close() (err error) {
 	if f.mapped != 0 {
 		_, err = f.call(sysMunmap, f.mapped, span)
 	}
-	if _, closed := f.call(sysClose, f.fd); closed != nil {
-		return fmt.Errorf("close: %w", closed)
+	return errors.Join(err, f.closeDescriptor())
+}
+
+func (f *file) closeDescriptor() error {
+	if f.closed {
+		return nil
 	}
-	return err
+	f.closed = true
+	if _, err := f.call(sysClose, f.fd); err != nil {
+		return fmt.Errorf("close: %w", err)
+	}
+	return nil
+}
+
+func (f *file) seekEnd() (int, error) {
+	size, err := f.call(sysLseek, f.fd, 0, io.SeekEnd)
+	return int(size), err
 }
 
 func (f *file) pread(from, to int) (int, error) { return f.preadOf(f.fd, from, to, 0) }
@@ -221,6 +238,21 @@ func (f *file) pwrite(from, to int) error {
 
 func (f *file) truncate(size int) error {
 	_, err := f.call(sysFtruncate, f.fd, word(size))
+	return err
+}
+
+func (f *file) punch(from, to int) error {
+	args := []word{f.fd, unix.FALLOC_FL_PUNCH_HOLE | unix.FALLOC_FL_KEEP_SIZE, word(from), word(to - from)}
+	if f.who == Program32 { // an offset takes two registers
+		args = slices.Insert(args, 3, 0)
+	}
+	_, err := f.call(sysFallocate, args...)
+	return err
+}
+
+// touch changes only the times, but its reply carries a size, which may be old by then.
+func (f *file) touch() error {
+	_, err := f.call(sysUtimensat, f.fd)
 	return err
 }
 

@@ -94,6 +94,11 @@ func (r *round) play(t *team) {
 		w := r.cast(t, t.members[i])
 		if writers[i], w.flag = w, unix.O_RDWR; t.random.IntN(2) == 0 && (i > 0 || !r.resizing) && r.sharing {
 			w.mapping, r.stores[w.mount] = unix.MAP_SHARED, true
+		} else {
+			w.flag = pick(t.random, unix.O_RDWR, unix.O_WRONLY)
+			if r.resizing && t.random.IntN(3) == 0 {
+				w.flag |= unix.O_APPEND
+			}
 		}
 	}
 	maker := writers[0]
@@ -183,9 +188,12 @@ func (a *actor) do(what string, request history.Request, call func() error) erro
 func (a *actor) use(what string, request history.Request, call func(*file) error) (err error) {
 	if a.file == nil {
 		if err := a.do("open for "+what, history.Request{}, func() (err error) {
-			a.file, err = a.tools.open(a.mount, a.name, a.flag, a.mapping)
+			if a.file, err = a.tools.open(a.mount, a.name, a.flag, a.mapping); err == nil && a.mapping != 0 && a.random.IntN(2) == 0 {
+				err = a.file.closeDescriptor()
+			}
 			return err
 		}); err != nil {
+			a.letGo()
 			return err
 		}
 	}
@@ -209,13 +217,33 @@ func (a *actor) around(mean time.Duration) time.Duration {
 // keepReading reads at once when a change is acknowledged, and once more when the hints end.
 func (a *actor) keepReading(w *way, hints <-chan struct{}) {
 	defer a.letGo()
-	a.flag, a.mapping = w.flag, w.mapping
+	a.flag, a.mapping = w.flag|pick(a.random, unix.O_RDONLY, unix.O_RDONLY, unix.O_RDWR), w.mapping
+	seeks := w.mapping == 0 && a.random.IntN(3) == 0
 	for more := true; more && !a.failed.Load(); {
 		select {
 		case _, more = <-hints:
 		case <-time.After(a.around(readPause)):
 		}
+		if seeks {
+			a.seekEnd()
+		}
 		a.read(w, pick(a.random, 0, 0, a.random.IntN(span/pageSize))*pageSize)
+	}
+}
+
+func (a *actor) seekEnd() {
+	const what = "lseek to the end"
+	var r sight
+	var size int
+	if a.use(what, history.Request{}, func(f *file) (err error) {
+		r.began, _ = a.now()
+		size, err = f.seekEnd()
+		r.ended, _ = a.now()
+		return err
+	}) == nil {
+		if err := a.judgeSize(size, &r); err != nil {
+			a.fail(what, err)
+		}
 	}
 }
 
@@ -245,7 +273,11 @@ func (a *actor) read(w *way, from int) {
 
 func (a *actor) keepChanging(ctx context.Context, hints []chan struct{}) {
 	for clock.Sleep(ctx, a.around(a.gap)) == nil && !a.failed.Load() {
-		a.change()
+		if a.mapping == 0 && a.random.IntN(6) == 0 {
+			_ = a.use("touch", history.Request{}, (*file).touch) // recorded
+		} else {
+			a.change()
+		}
 		for _, hint := range hints {
 			select {
 			case hint <- struct{}{}:
@@ -260,11 +292,15 @@ func (a *actor) choose() *change {
 	for range 8 {
 		_, size := a.now()
 		c := &change{id: a.newID(), action: write, mount: a.mount, first: a.random.IntN(cells)}
-		switch kind := a.random.IntN(4); {
+		switch kind := a.random.IntN(5); {
 		case a.mapping != 0:
 			c.action, c.first = store, a.random.IntN(max(size, 1))
 		case a.resizing && kind == 0:
 			c.action = truncate
+		case a.flag&unix.O_APPEND != 0:
+			c.appends = true
+		case kind == 2:
+			c.action, c.first = punch, a.random.IntN(max(size, 1))
 		case a.resizing && kind == 1:
 			c.first = min(size, cells-1)
 		}
@@ -288,6 +324,8 @@ func (a *actor) change() {
 		switch c.action {
 		case truncate:
 			err = f.truncate(to)
+		case punch:
+			err = f.punch(from, to)
 		case write:
 			err = f.pwrite(from, to)
 		default:
@@ -304,6 +342,6 @@ func (a *actor) change() {
 		a.finish(c, false, false)
 	}
 	if err == nil {
-		a.count(string(c.action)+"s", "calls by "+string(a.tools.who), "calls on "+a.o.Mounts[a.mount].Name)
+		a.count("changes by "+string(c.action), "calls by "+string(a.tools.who), "calls on "+a.o.Mounts[a.mount].Name)
 	}
 }

@@ -24,15 +24,17 @@ type action string
 const (
 	write    action = "write"
 	store    action = "store"
+	punch    action = "punch"
 	truncate action = "truncate"
 )
 
-// change is a write or a store to the cells from first to end, or a truncation to end.
+// change is a write, a store or a hole in the cells from first to end, or a truncation to end.
 type change struct {
 	id         history.ID
 	action     action
 	first, end int
 	mount      int
+	appends    bool
 	// synced is whether a store has outlived msync. Until then a fault of its mount may lose it.
 	synced bool
 
@@ -89,10 +91,16 @@ func (s *sheet) now() (tick, size int) {
 
 func (s *sheet) stream(c *change) pattern.Stream { return pattern.For(s.seed, s.name, uint64(c.id)) }
 
-// begin reports false if another change has one of the cells, or a store would be past the end.
+// begin reports false if another change has one of the cells, or a store or a hole would be past the end.
+// A change that appends is moved to the end.
 func (s *sheet) begin(c *change) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if c.appends {
+		if c.first, c.end = s.size, min(cells, s.size+c.end-c.first); c.first == cells {
+			return false
+		}
+	}
 	c.size, c.kept = max(s.size, c.end), [2]int{c.first, c.end}
 	if c.action == truncate {
 		c.size, c.first = c.end, c.end
@@ -100,13 +108,15 @@ func (s *sheet) begin(c *change) bool {
 	if c.size != s.size || c.action == truncate {
 		c.kept = [2]int{min(c.first, s.size, cells-1), cells} // so that the size too has one change at a time
 	}
-	if c.action == store && c.size != s.size || slices.Contains(s.taken[c.kept[0]:c.kept[1]], true) {
+	if (c.action == store || c.action == punch) && c.size != s.size || slices.Contains(s.taken[c.kept[0]:c.kept[1]], true) {
 		return false
 	}
 	s.ticks++
 	c.began, c.ended = s.ticks, never
 	for i := c.kept[0]; i < c.kept[1]; i++ {
 		switch s.taken[i] = true; {
+		case c.action == punch:
+			s.versions[i] = append(s.versions[i], version{c, blank})
 		case i >= c.first && i < c.end:
 			s.versions[i] = append(s.versions[i], version{c, filled})
 		case i >= s.size && i < c.size:
@@ -199,6 +209,19 @@ func (s *sheet) judge(r *sight) error {
 		if other, torn := missed[c]; torn && r.way.whole {
 			return fmt.Errorf("a torn read: cell %d shows %v, and cell %d does not", cell, c, other)
 		}
+	}
+	return nil
+}
+
+// judgeSize returns what is wrong with a size that a call has given.
+func (s *sheet) judgeSize(size int, r *sight) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	end := size / cellSize
+	if size%cellSize != 0 || end > cells ||
+		end < cells && !slices.ContainsFunc(s.possible(end, r), isAbsent) ||
+		end > 0 && !slices.ContainsFunc(s.possible(end-1, r), func(v version) bool { return !isAbsent(v) }) {
+		return fmt.Errorf("a wrong size: %d, where %d is the latest acknowledged", size, s.size*cellSize)
 	}
 	return nil
 }

@@ -84,6 +84,21 @@ func TestReadsAreJudged(t *testing.T) {
 	}
 }
 
+func TestOnlyThePresentSizeAndOneUnderWayAreRight(t *testing.T) {
+	s := &story{sheet: newSheet(1, "file", nil), copies: [][]byte{nil}}
+	s.make(write, 0, 2)
+	s.make(write, 2, 4)
+	s.start(write, 4, 5)
+	r := &sight{}
+	r.began, _ = s.now()
+	r.ended, _ = s.now()
+	for size, right := range map[int]bool{2 * cellSize: false, 4 * cellSize: true, 4*cellSize + 1: false, 5 * cellSize: true, 6 * cellSize: false, 1 << 46: false} {
+		if err := s.judgeSize(size, r); (err == nil) != right {
+			t.Errorf("size %d gave %v", size, err)
+		}
+	}
+}
+
 func TestSIGBUSIsRightOnlyPastAnEnd(t *testing.T) {
 	s := &story{sheet: newSheet(1, "file", nil), copies: [][]byte{nil}}
 	s.make(write, 0, 4)

@@ -34,7 +34,7 @@ func TestALocalFolderShowsNothingStaleInAnyWay(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	wanted := []string{"stores", "writes", "truncates"}
+	wanted := []string{"changes by store", "changes by write", "changes by punch", "changes by truncate"}
 	for _, w := range ways {
 		wanted = append(wanted, "reads by "+w.name)
 	}
