@@ -2,7 +2,6 @@ package cli
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"os"
 	"os/signal"
@@ -53,9 +52,7 @@ nothing. SIGUSR1 does the same with the program that is now installed, as does "
 				return err
 			case link != nil:
 				d.keeper, o.Dir = link, args[0]
-				if err := takeOverMount(cmd, &d, &target, o); !errors.Is(err, mount.ErrRetired) {
-					link.End(err) // the keeper prints it
-				}
+				link.End(takeOverMount(cmd, &d, &target, o)) // the keeper prints the error
 				return nil
 			case !background:
 				return keepMount(cmd, &d, args[0], "")

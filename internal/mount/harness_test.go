@@ -25,6 +25,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/devcluster/devtest"
 	"github.com/shoal-fs/shoal/internal/fsclient"
 	"github.com/shoal-fs/shoal/internal/mount"
+	"github.com/shoal-fs/shoal/internal/mount/keeper"
 	"github.com/shoal-fs/shoal/internal/rule"
 )
 
@@ -70,13 +71,19 @@ func serveChild(dir, addrs, credentialFile string, omitted []string) error {
 	}
 	ctx, stop := signal.NotifyContext(context.Background(), unix.SIGTERM)
 	defer stop()
-	go func() {
-		_, _ = io.Copy(io.Discard, os.Stdin) // until the test has gone
-		stop()
-	}()
+	if !keeper.Started() {
+		go func() {
+			_, _ = io.Copy(io.Discard, os.Stdin) // until the test has gone
+			stop()
+		}()
+	}
 	log := slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelWarn}))
-	return mount.Serve(ctx, mount.Options{
-		Dir: dir, AllowOther: os.Geteuid() == 0, Ready: func() { fmt.Println("ready") }, Log: log, PageCache: !mount.RuleDirectReads.Kept(),
+	serve := mount.Serve
+	if os.Getenv(childVariable) == kept {
+		serve = serveKept
+	}
+	return serve(ctx, mount.Options{
+		Dir: dir, AllowOther: os.Geteuid() == 0, Ready: func() { fmt.Println(os.Getpid()) }, Log: log, PageCache: !mount.RuleDirectReads.Kept(),
 		Client: fsclient.Options{Addrs: strings.Split(addrs, ","), Credential: credential, Log: log},
 	})
 }
@@ -104,6 +111,8 @@ func startCluster() (err error) {
 type mounted struct {
 	dir     string
 	process *exec.Cmd
+	said    *bufio.Reader
+	server  int // the process that last began to serve for a kept mount
 }
 
 func needCluster(t testing.TB) {
@@ -127,17 +136,22 @@ func startMountOn(t testing.TB, dir string, omitted ...*rule.Rule) *mounted {
 
 func startMountWith(t testing.TB, of *devcluster.Cluster, dir, credentialFile string, omitted ...*rule.Rule) *mounted {
 	t.Helper()
+	return startChild(t, of, "plain", dir, credentialFile, omitted)
+}
+
+func startChild(t testing.TB, of *devcluster.Cluster, kind, dir, credentialFile string, omitted []*rule.Rule) *mounted {
+	t.Helper()
 	process := exec.Command(os.Args[0], dir, strings.Join(of.Addrs(), ","), credentialFile)
 	for _, r := range omitted {
 		process.Args = append(process.Args, r.Name())
 	}
-	process.Env, process.Stderr = append(os.Environ(), childVariable+"=1", "GORACE=atexit_sleep_ms=0"), os.Stderr
+	process.Env, process.Stderr = append(os.Environ(), childVariable+"="+kind, "GORACE=atexit_sleep_ms=0"), os.Stderr
 	output, err := process.StdoutPipe()
 	must(t, err)
 	_, err = process.StdinPipe()
 	must(t, err)
 	must(t, process.Start())
-	m := &mounted{dir, process}
+	m := &mounted{dir: dir, process: process, said: bufio.NewReader(output)}
 	t.Cleanup(func() {
 		if process.ProcessState == nil {
 			m.signal(t, unix.SIGCONT)
@@ -145,10 +159,16 @@ func startMountWith(t testing.TB, of *devcluster.Cluster, dir, credentialFile st
 			must(t, process.Wait())
 		}
 	})
-	if _, err := bufio.NewReader(output).ReadString('\n'); err != nil {
-		t.Fatalf("the mount did not start: %v", err)
-	}
+	m.awaitServer(t)
 	return m
+}
+
+// awaitServer returns once one more process has begun to serve.
+func (m *mounted) awaitServer(t testing.TB) {
+	t.Helper()
+	if _, err := fmt.Fscanln(m.said, &m.server); err != nil {
+		t.Fatalf("the mount is not served: %v", err)
+	}
 }
 
 func (m *mounted) signal(t testing.TB, signal syscall.Signal) {
@@ -176,7 +196,12 @@ func twoMounts(t testing.TB, omitted ...*rule.Rule) (a, b folder) {
 	if test, ok := t.(*testing.T); ok {
 		test.Parallel()
 	}
-	a, b = folder{mounted: startMount(t), t: t}, folder{mounted: startMount(t, omitted...), t: t}
+	return inNewFolder(t, startMount(t), startMount(t, omitted...))
+}
+
+func inNewFolder(t testing.TB, first, second *mounted) (a, b folder) {
+	t.Helper()
+	a, b = folder{mounted: first, t: t}, folder{mounted: second, t: t}
 	root, err := os.MkdirTemp(a.dir, "test-")
 	must(t, err)
 	must(t, os.Chmod(root, 0o777))

@@ -39,9 +39,6 @@ type Options struct {
 	Dialed func(*fsclient.Client)
 }
 
-// ErrRetired means that a successor waits for this process to exit, which it must do at once.
-var ErrRetired = errors.New("another process takes the mount over")
-
 // Serve mounts the file system or takes its mount over, and serves it until ctx ends or it is unmounted.
 func Serve(ctx context.Context, opts Options) (err error) {
 	if opts.Log == nil {
@@ -122,7 +119,7 @@ func (fs *fileSystem) serve(stop func(), opts Options) error {
 	select {
 	case <-retired:
 		fs.conn.Silence()
-		return ErrRetired
+		fs.state.link.Retire()
 	case err = <-served:
 		if stop(); err == nil && fs.conn.Aborted() {
 			err = fmt.Errorf("the kernel's connection was aborted, so programs on %s get ENOTCONN: mount it again", fs.identity.Dir)

@@ -190,7 +190,7 @@ func (fs *fileSystem) resume(opts Options) (err error) {
 func (fs *fileSystem) retired(link *keeper.Link) <-chan struct{} {
 	retired := make(chan struct{})
 	go func() {
-		<-link.Retired()
+		<-link.Succeeded()
 		fs.conn.Retire()
 		for leaseClock.Now() < fs.state.inbox.LastDeadline().Add(longestTimeout) || fs.keepsWriteBacks() {
 			if clock.Sleep(fs.ctx, timeoutSlack) != nil {

@@ -12,6 +12,7 @@ const (
 	// stallLimit is how long a process may stand still while the kernel has nothing that only it would take back. Its
 	// successor is then in time to keep its locks.
 	stallLimit = 5 * time.Second
+	stopLimit  = 20 * time.Second
 	// keeperMargin is what the keeper gets of a lease, to notice and to drop.
 	keeperMargin = 4 * keeper.CheckEvery
 	// leastStall spares a process that is itself acting on a lapse.
@@ -57,7 +58,7 @@ func (w *watchdog) rely(until clock.Instant) {
 func (w *watchdog) stop() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.set(0)
+	w.set(leaseClock.Now().Add(stopLimit))
 }
 
 func (w *watchdog) set(deadline clock.Instant) {

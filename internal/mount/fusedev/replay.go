@@ -141,7 +141,7 @@ func (c *Conn) replay(r *Request) {
 // Retire prepares for a successor, which then need not wait for the kernel's caches: from now on no reply has a timeout.
 func (c *Conn) Retire() { c.retiring.Store(true) }
 
-// Silence returns once no reply is being written, and lets no more out. The process must then exit.
+// Silence returns once no reply is being written, and lets no more out. The process must then end.
 func (c *Conn) Silence() {
 	c.silenced.Store(true)
 	for c.replying.Load() > 0 {

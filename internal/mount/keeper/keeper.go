@@ -147,7 +147,7 @@ func (k *keeper) handle(e event) (err error) {
 	switch s := e.from; {
 	case e.exit != nil:
 		delete(k.living, s)
-		err = k.exited(s, e.exit)
+		err = k.exited(s, errors.New(e.exit.String()), e.exit.Exited())
 	case e.word == ended:
 		s.end = &e.text
 	case e.word == mounted:
@@ -168,6 +168,9 @@ func (k *keeper) handle(e event) (err error) {
 		}
 	case e.word == restart:
 		k.planRestart()
+	case e.word == retired:
+		s.signal(unix.SIGKILL)
+		err = k.replace(Retired, nil)
 	}
 	if s := k.current; err == nil && !s.toldAlone && (len(k.living) == 1 || len(k.living) == 2 && k.next != nil) {
 		s.toldAlone = true
@@ -176,8 +179,7 @@ func (k *keeper) handle(e event) (err error) {
 	return err
 }
 
-func (k *keeper) exited(s *server, state *os.ProcessState) error {
-	cause := errors.New(state.String())
+func (k *keeper) exited(s *server, cause error, byItself bool) error {
 	if s.end != nil && *s.end != "" {
 		cause = errors.New(*s.end)
 	}
@@ -191,9 +193,7 @@ func (k *keeper) exited(s *server, state *os.ProcessState) error {
 		return errOver
 	case s.end != nil && s.serving, k.files[DeviceFile] == nil:
 		return cause
-	case s.retiring && state.Success():
-		return k.replace(Retired, nil)
-	case state.Exited():
+	case byItself:
 		return k.replace(Panicked, cause)
 	}
 	return k.replace(Killed, cause)
@@ -205,6 +205,14 @@ func (k *keeper) check() error {
 	}
 	if k.stopUntil != 0 && now() > k.stopUntil {
 		return fmt.Errorf("the serving process did not stop within %v", startWithin)
+	}
+	// The first sight leaves time for an ordinary exit, whose state says more.
+	if s := k.current; s.dying() {
+		if s.seenDying {
+			return k.exited(s, errors.New("it is exiting"), false)
+		}
+		s.seenDying = true
+		return nil
 	}
 	if deadline := clock.Instant(k.watchdog.deadline.Load()); deadline != 0 && now() > deadline && k.current.end == nil {
 		k.current.signal(unix.SIGKILL)

@@ -20,6 +20,7 @@ const (
 	mounted  word = "mounted"  // with the device
 	serving  word = "serving"
 	restart  word = "restart" // someone has asked for a planned one
+	retired  word = "retired" // it answers nothing more, and waits to be killed
 	ended    word = "ended"   // the mount is over; with the error, if any
 
 	// From the keeper.

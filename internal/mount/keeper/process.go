@@ -5,6 +5,7 @@ import (
 	"os"
 	"os/exec"
 	"runtime"
+	"strconv"
 	"strings"
 	"syscall"
 
@@ -23,6 +24,7 @@ type server struct {
 
 	// These belong to the keeper's loop.
 	prepared, serving, retiring, toldAlone bool
+	seenDying                              bool
 	end                                    *string // what it said as it ended the mount
 }
 
@@ -90,6 +92,20 @@ func (k *keeper) tell(e event) {
 	case k.events <- e:
 	case <-k.done:
 	}
+}
+
+// dying reports whether the process has begun to exit. Wait says nothing while one of its threads is waiting for the
+// mount, which only a successor can end.
+func (s *server) dying() bool {
+	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", s.process.Pid)) // Wait reports one that has gone
+	for line := range strings.Lines(string(status)) {
+		name, value, _ := strings.Cut(strings.TrimSpace(line), ":\t")
+		pending, _ := strconv.ParseUint(value, 16, 64)
+		if name == "State" && value[0] == 'Z' || name == "SigPnd" && pending&(1<<(unix.SIGKILL-1)) != 0 {
+			return true
+		}
+	}
+	return false
 }
 
 // signal does nothing to a server that has exited.

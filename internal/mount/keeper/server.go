@@ -42,8 +42,8 @@ type Link struct {
 	files    map[string]*os.File
 	watchdog *watchdog
 
-	proceed        chan Ending
-	alone, retired chan struct{}
+	proceed      chan Ending
+	alone, asked chan struct{}
 
 	mu     sync.Mutex
 	asking []chan error
@@ -57,7 +57,7 @@ func Inherit() (*Link, error) {
 	if !Started() {
 		return nil, nil
 	}
-	l := &Link{files: map[string]*os.File{}, proceed: make(chan Ending, 1), alone: make(chan struct{}), retired: make(chan struct{})}
+	l := &Link{files: map[string]*os.File{}, proceed: make(chan Ending, 1), alone: make(chan struct{}), asked: make(chan struct{})}
 	for i, name := range strings.Fields(os.Getenv(filesVariable)) {
 		unix.CloseOnExec(3 + i)
 		l.files[name] = os.NewFile(uintptr(3+i), name)
@@ -82,7 +82,7 @@ func (l *Link) listen() {
 		case alone:
 			close(l.alone)
 		case retire:
-			close(l.retired)
+			close(l.asked)
 		case refused:
 			l.mu.Lock()
 			for _, asker := range l.asking {
@@ -123,8 +123,14 @@ func (l *Link) Serving() { l.line.send(message{word: serving}) }
 // Renew has the keeper replace this server at the deadline, unless it is called again.
 func (l *Link) Renew(deadline clock.Instant) { l.watchdog.deadline.Store(int64(deadline)) }
 
-// Retired is closed when a successor is prepared. The server should then exit, and leave the mount as it is.
-func (l *Link) Retired() <-chan struct{} { return l.retired }
+// Succeeded is closed when a successor is prepared. The server should then call Retire.
+func (l *Link) Succeeded() <-chan struct{} { return l.asked }
+
+// Retire has the keeper kill this process, and leave the mount as it is. It does not return.
+func (l *Link) Retire() {
+	l.line.send(message{word: retired})
+	select {}
+}
 
 // Restart asks for a planned restart. If that works, this process ends, so it returns only an error.
 func (l *Link) Restart(ctx context.Context) error {

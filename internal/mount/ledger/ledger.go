@@ -148,6 +148,7 @@ func (r *Record[T]) Delete() {
 	}
 	r.ledger.mu.Lock()
 	defer r.ledger.mu.Unlock()
-	s.kind.Store(0)
-	r.ledger.free = append(r.ledger.free, s)
+	if s.kind.Store(0); r.ledger.scanned {
+		r.ledger.free = append(r.ledger.free, s)
+	}
 }

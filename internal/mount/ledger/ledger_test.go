@@ -37,16 +37,21 @@ func TestASuccessorFindsWhatWasLeft(t *testing.T) {
 	}
 
 	second := open()
-	pairs.Add(second, [2]int{5, 50})
+	for record := range others.All(second) {
+		record.Delete()
+	}
+	for i := 5; i < 8; i++ {
+		pairs.Add(second, [2]int{i, 10 * i})
+	}
 	got := map[int]int{}
 	for _, p := range pairs.All(second) {
 		got[p[0]] = p[1]
 	}
-	if want := map[int]int{1: 11, 3: 30, 5: 50}; !maps.Equal(got, want) {
+	if want := map[int]int{1: 11, 3: 30, 5: 50, 6: 60, 7: 70}; !maps.Equal(got, want) {
 		t.Errorf("the records are %v, want %v", got, want)
 	}
-	if used := second.shared.used.Load(); used != 4 {
-		t.Errorf("four records have used %d slots", used)
+	if used := second.shared.used.Load(); used != 5 {
+		t.Errorf("five records have used %d slots", used)
 	}
 	if string(second.Note()) != longest {
 		t.Error("the note is lost")

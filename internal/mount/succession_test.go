@@ -1,0 +1,291 @@
+package mount_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/shoal-fs/shoal/internal/clock"
+	"github.com/shoal-fs/shoal/internal/creds"
+	"github.com/shoal-fs/shoal/internal/devcluster"
+	"github.com/shoal-fs/shoal/internal/fsclient"
+	"github.com/shoal-fs/shoal/internal/mount"
+	"github.com/shoal-fs/shoal/internal/mount/fusedev"
+	"github.com/shoal-fs/shoal/internal/mount/keeper"
+	"github.com/shoal-fs/shoal/internal/rule"
+)
+
+// kept is the kind of child that has a keeper.
+const kept = "kept"
+
+// installedFor is where the keeper of a mount looks for the program.
+func installedFor(dir string) string { return dir + ".program" }
+
+func serveKept(ctx context.Context, opts mount.Options) error {
+	link, err := keeper.Inherit()
+	if err != nil {
+		return err
+	}
+	if link == nil {
+		return mount.Keep(ctx, keeper.Options{
+			Program: installedFor(opts.Dir), Serving: func(pid int) { fmt.Println(pid) }, Output: os.Stderr, Log: slog.New(slog.DiscardHandler),
+		})
+	}
+	if opts.State, err = mount.TakeOver(ctx, link); err == nil {
+		opts.Ready = nil
+		err = mount.Serve(ctx, opts)
+	}
+	link.End(err)
+	return nil
+}
+
+// withKeeper is twoMounts, of which the second has a keeper.
+func withKeeper(t *testing.T, omitted ...*rule.Rule) (a, b folder) {
+	t.Parallel()
+	first := startMount(t)
+	dir, err := os.MkdirTemp(scratch, "mnt-")
+	must(t, err)
+	self, err := os.Executable()
+	must(t, errors.Join(err, os.Symlink(self, installedFor(dir))))
+	return inNewFolder(t, first, startChild(t, cluster, kept, dir, cluster.CredentialFile(creds.Client), omitted))
+}
+
+func (f folder) crash() {
+	f.t.Helper()
+	must(f.t, unix.Kill(f.server, unix.SIGKILL))
+	f.awaitServer(f.t)
+}
+
+func (f folder) restart() {
+	f.t.Helper()
+	must(f.t, mount.Restart(f.t.Context(), f.root))
+	f.awaitServer(f.t)
+}
+
+func TestAProgramKeepsAllThatItHas(t *testing.T) {
+	a, b := withKeeper(t)
+	a.mkdirs("job/inner", "elsewhere")
+	a.write("job/texture", "old")
+	a.write("mapped", "----")
+	texture, inside := b.open("job/texture", os.O_RDONLY), b.open("job/inner", os.O_RDONLY)
+	ranged, flocked, gone := b.open("ranged", os.O_RDWR|os.O_CREATE), b.open("flocked", os.O_RDWR|os.O_CREATE), b.open("gone", os.O_RDWR|os.O_CREATE)
+	must(t, errors.Join(lockAll(ranged, unix.F_OFD_SETLK), unix.Flock(int(flocked.Fd()), unix.LOCK_EX), os.Remove(b.path("gone"))))
+	_, view := b.mapFile("mapped", os.O_RDWR, 4)
+	rivals := []func() error{
+		func() error { return lockAll(a.open("ranged", os.O_RDWR), unix.F_OFD_SETLK) },
+		func() error { return unix.Flock(int(a.open("flocked", os.O_RDWR).Fd()), unix.LOCK_EX|unix.LOCK_NB) },
+	}
+	for i, replace := range []func(){b.crash, b.restart, b.crash} {
+		round := strconv.Itoa(i)
+		poke(t, view, i, round)
+		writeAt(t, gone, int64(i), round)
+		replace()
+		a.write("job/texture", "new"+round)
+		wantEqual(t, "the held texture", readAt(t, texture, 0, 9), "new"+round)
+		must(t, unix.Mkdirat(int(inside.Fd()), round, 0o755))
+		writeAt(t, ranged, 0, round)
+		for _, rival := range rivals {
+			wantError(t, rival(), unix.EAGAIN)
+		}
+	}
+	a.wantContent("mapped", "012-")
+	wantEqual(t, "the removed file", readAt(t, gone, 0, 9), "012")
+	must(t, unix.Rename(a.path("job/inner"), a.path("elsewhere/inner")))
+	wantEqual(t, "the parent of the held folder", parentOf(t, inside), a.stat("elsewhere").Ino)
+	must(t, errors.Join(unix.FcntlFlock(ranged.Fd(), unix.F_OFD_SETLK, &unix.Flock_t{Type: unix.F_UNLCK}), unix.Flock(int(flocked.Fd()), unix.LOCK_UN)))
+	for _, rival := range rivals {
+		must(t, rival())
+	}
+}
+
+// repeatsAcrossCrashes has programs make changes that show if they are made twice, while the server is killed again and again.
+func repeatsAcrossCrashes(a, b folder) error {
+	const crashes = 25
+	var (
+		stop    atomic.Bool
+		workers sync.WaitGroup
+		errs    = make([]error, 6)
+	)
+	for w := range errs {
+		dir := fmt.Sprint(w)
+		b.mkdirs(dir)
+		log := b.open(dir+"/log", os.O_WRONLY|os.O_CREATE|os.O_APPEND)
+		workers.Go(func() {
+			record := []byte(strings.Repeat("r", []int{1, 100_000}[w%2])) // the longer keeps its buffer
+			count := 0
+			for ; !stop.Load() && errs[w] == nil; count++ {
+				_, err := log.Write(record)
+				if errs[w] = err; w < 4 {
+					continue
+				}
+				made, moved := b.path(dir+"/made"), b.path(dir+"/moved")
+				errs[w] = errors.Join(err, b.create(dir+"/made", os.O_EXCL), unix.Rename(made, moved), unix.Link(moved, made),
+					unix.Unlink(moved), unix.Unlink(made), unix.Mkdir(made, 0o755), unix.Rmdir(made))
+			}
+			if size := a.stat(dir + "/log").Size; errs[w] == nil && size != int64(count*len(record)) {
+				errs[w] = fmt.Errorf("%d appends of %d bytes have made %d", count, len(record), size)
+			}
+		})
+	}
+	for i := range crashes {
+		time.Sleep(time.Duration(60+7*i) * time.Millisecond)
+		b.crash()
+	}
+	stop.Store(true)
+	workers.Wait()
+	return errors.Join(errs...)
+}
+
+func TestNothingIsMadeTwiceAcrossCrashes(t *testing.T) {
+	must(t, repeatsAcrossCrashes(withKeeper(t)))
+}
+
+func TestWithoutReceiptsACrashRepeatsChanges(t *testing.T) {
+	if repeatsAcrossCrashes(withKeeper(t, fsclient.RuleReceipt)) == nil {
+		t.Error("no change was made twice")
+	}
+}
+
+// waitsOnAfterCrash reports whether a wait for a lock that was under way in a crash goes on, after the lock is freed.
+func waitsOnAfterCrash(t *testing.T, omitted ...*rule.Rule) bool {
+	a, b := withKeeper(t, omitted...)
+	holder, waiter := a.open("file", os.O_RDWR|os.O_CREATE), b.open("file", os.O_RDONLY)
+	must(t, unix.Flock(int(holder.Fd()), unix.LOCK_EX))
+	taken := make(chan error, 1)
+	go func() { taken <- unix.Flock(int(waiter.Fd()), unix.LOCK_SH) }()
+	time.Sleep(time.Second)
+	b.crash()
+	must(t, unix.Flock(int(holder.Fd()), unix.LOCK_UN))
+	select {
+	case err := <-taken:
+		must(t, err)
+		return false
+	case <-time.After(2 * clock.LeaseTerm):
+		return true // until the mount ends
+	}
+}
+
+func TestAWaitingCallIsAnsweredByTheSuccessor(t *testing.T) {
+	wantEqual(t, "whether the call still waits", waitsOnAfterCrash(t), false)
+}
+
+func TestWithoutReplayACallWaitsForEver(t *testing.T) {
+	wantEqual(t, "whether the call still waits", waitsOnAfterCrash(t, fusedev.RuleReplay), true)
+}
+
+// staleAfterCrash reports whether the kernel ever answers with a name that it has from a dead server, after it has changed.
+func staleAfterCrash(a, b folder) (stale bool) {
+	coolDown()
+	for i := 0; i < 5 && !stale; i++ {
+		name := fmt.Sprint(i, "/file")
+		a.mkdirs(fmt.Sprint(i))
+		inside := b.open(fmt.Sprint(i), os.O_RDONLY)
+		a.write(name, "")
+		coolDown()
+		must(b.t, unix.Fstatat(int(inside.Fd()), "file", new(unix.Stat_t), 0))
+		b.crash()
+		must(a.t, os.Remove(a.path(name)))
+		stale = unix.Fstatat(int(inside.Fd()), "file", new(unix.Stat_t), 0) == nil
+	}
+	return stale
+}
+
+func TestASuccessorShowsNothingStale(t *testing.T) {
+	wantEqual(t, "whether a removed name was found", staleAfterCrash(withKeeper(t)), false)
+}
+
+func TestAStoppedServerLeavesNoMappingStale(t *testing.T) {
+	a, b := withKeeper(t)
+	const size, grown = 10_000, 50_000
+	a.write("file", strings.Repeat("o", size))
+	_, view := b.mapFile("file", os.O_RDONLY, grown)
+	wantEqual(t, "the mapped byte", peek(view, 5000), "o")
+	must(t, unix.Kill(b.server, unix.SIGSTOP))
+	writeAt(t, a.open("file", os.O_WRONLY), 0, strings.Repeat("n", grown))
+	wantEqual(t, "the mapped byte", peek(view, 5000), "n")
+	wantEqual(t, "the byte past the old end", peek(view, grown-1), "n")
+	wantEqual(t, "the size", b.stat("file").Size, grown)
+}
+
+func TestAProgramThatCannotTakeOverChangesNothing(t *testing.T) {
+	_, b := withKeeper(t)
+	held, installed := b.open("held", os.O_RDWR|os.O_CREATE), installedFor(b.dir)
+	for want, program := range map[string]string{"exit status 1": "/bin/false", "no such file": "/nowhere", "permission denied": "/etc/passwd"} {
+		must(t, errors.Join(os.Remove(installed), os.Symlink(program, installed)))
+		if err := mount.Restart(t.Context(), b.dir); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("a restart with %s gave %v", program, err)
+		}
+		must(t, unix.Kill(b.server, 0))
+	}
+	b.crash() // which brings back the program that ran
+	writeAt(t, held, 0, "data")
+	if err := mount.Restart(t.Context(), scratch); err == nil || !strings.Contains(err.Error(), "not a Shoal mount") {
+		t.Errorf("a restart of a plain folder gave %v", err)
+	}
+	if os.Geteuid() == 0 {
+		err := as(1234, 1234, nil, func() error { return mount.AskForRestart(b.root) })
+		if err == nil || !strings.Contains(err.Error(), "only root") {
+			t.Errorf("a stranger's restart gave %v", err)
+		}
+	}
+}
+
+func TestAnAbortedConnectionIsAnError(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("only root can abort a connection")
+	}
+	_, b := withKeeper(t)
+	b.open(".", unix.O_PATH)
+	wantError(t, unix.Unmount(b.dir, unix.MNT_FORCE), unix.EBUSY)
+	defer func() { must(t, unix.Unmount(b.dir, unix.MNT_DETACH)) }()
+	if b.process.Wait() == nil {
+		t.Error("the keeper of a dead mount has exited with 0")
+	}
+}
+
+func TestUnmountingIsNoError(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("only root can call umount")
+	}
+	_, b := withKeeper(t)
+	b.crash()
+	must(t, unix.Unmount(b.dir, unix.MNT_DETACH))
+	must(t, b.process.Wait())
+}
+
+func TestACutOffMountSaysWhyAndOutlivesACrash(t *testing.T) {
+	f := startFarm(t)
+	log := f.b.open("log", os.O_WRONLY|os.O_CREATE|os.O_APPEND)
+	f.fault(devcluster.Cut, "mount-1")
+	written := make(chan error)
+	go func() {
+		_, err := log.WriteString("once")
+		written <- err
+	}()
+	awaitLine := func(text string) {
+		for logged := []byte(nil); !strings.Contains(string(logged), text); logged, _ = os.ReadFile(filepath.Join(f.Dir(), "logs", "mount-1.log")) {
+			if clock.Sleep(f.ctx, 100*time.Millisecond) != nil {
+				t.Fatalf("the log lacks %q:\n%s", text, logged)
+			}
+		}
+	}
+	awaitLine("does not answer: check the network")
+	f.fault(devcluster.Crash, "mount-1")
+	awaitLine("no node can be reached")
+	f.fault(devcluster.Heal, "mount-1")
+	must(t, <-written)
+	awaitLine("calls are being answered again")
+	f.fault(devcluster.Restart, "mount-1")
+	f.a.wantContent("log", "once")
+}
