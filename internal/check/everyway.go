@@ -39,7 +39,7 @@ func everyWay(r *rig, _ int) {
 	program := cmp.Or(r.settings.cluster.Binary, "/proc/self/exe")
 	options := ways.Options{
 		Seed: r.seed, Folder: r.root + "/ways", Command: []string{program, "check", "--" + callerFlag},
-		Teams: min(mostTeams, runtime.GOMAXPROCS(0)),
+		Teams: min(mostTeams, runtime.GOMAXPROCS(0)), Hung: func() { r.saveProfiles("hung-", "goroutine") },
 	}
 	for i, path := range r.access.mounts {
 		options.Mounts = append(options.Mounts, ways.Mount{Name: mountName(i), Path: path})

@@ -37,6 +37,8 @@ type Options struct {
 	Command []string
 	// Teams is how many rounds run at once. Each has a process for each kind of caller.
 	Teams int
+	// Hung, if set, is called before callers that do not return are killed.
+	Hung func()
 }
 
 // Load is a running load.
@@ -146,6 +148,9 @@ func (l *Load) Stop() (counts map[string]int64) {
 	hung := workload.Within(ctx, l.playing.Wait) != nil
 	if hung {
 		l.record.Fail("callers were still waiting %v after their load had ended", timeout)
+		if l.o.Hung != nil {
+			l.o.Hung()
+		}
 	}
 	for _, c := range l.callers {
 		c.kill()
