@@ -23,12 +23,12 @@ groups:
         labels: { severity: page }
         annotations: { summary: "Writes are being slowed at {{ $labels.instance }}. Check the bucket." }
       - alert: ShoalNodeDown
-        expr: max by (job) (shoal_cluster_nodes_down) > 0
-        for: 5m
+        expr: max by (job, node, cure) (shoal_cluster_node_fault{fault="down"}) > 0
+        for: 15s
         labels: { severity: ticket }
-        annotations: { summary: "A node is down or cut off. Run shoal status." }
+        annotations: { summary: "Node {{ $labels.node }} is down, because {{ $labels.cure }}." }
       - alert: ShoalNodeFaulty
-        expr: max by (job, node, fault, cure) (shoal_cluster_node_fault) > 0
+        expr: max by (job, node, fault, cure) (shoal_cluster_node_fault{fault!="down"}) > 0
         labels: { severity: ticket }
         annotations: { summary: "Node {{ $labels.node }} is kept out of service, because {{ $labels.cure }}." }
       - alert: ShoalSlowWorker

@@ -65,7 +65,7 @@ func (s scrape) membership(stats node.Stats, c *config.Config) {
 		if n.State == config.Down {
 			down++
 		}
-		if n.Fault != config.Sound || n.Boot == stats.Member.Report.Boot {
+		if n.Fault != config.Sound || n.State == config.Down || n.Boot == stats.Member.Report.Boot {
 			s.fault(n)
 		}
 	}
@@ -86,14 +86,16 @@ func (s scrape) membership(stats node.Stats, c *config.Config) {
 }
 
 var faultDesc = prometheus.NewDesc("shoal_cluster_node_fault",
-	"1 for each node that is kept out of service, with the reason and the cure.", []string{"node", "fault", "cure"}, nil)
+	"1 for each node that is down or is kept out of service, with the reason and the cure.", []string{"node", "fault", "cure"}, nil)
 
 func (s scrape) fault(n config.Node) {
-	if n.Fault == config.Sound {
-		s <- prometheus.MustNewConstMetric(faultDesc, prometheus.GaugeValue, 0, string(n.Name), "", "")
-	} else {
-		s <- prometheus.MustNewConstMetric(faultDesc, prometheus.GaugeValue, 1, string(n.Name), n.Fault.String(), n.Fault.Explain())
+	value, fault, cure := 1.0, n.Fault.String(), n.Fault.Explain()
+	if n.Fault == config.Sound && n.State == config.Down {
+		fault, cure = "down", "it does not answer, or is cut off: start it again, or check its link and its MTU"
+	} else if n.Fault == config.Sound {
+		value, cure = 0, ""
 	}
+	s <- prometheus.MustNewConstMetric(faultDesc, prometheus.GaugeValue, value, string(n.Name), fault, cure)
 }
 
 var suspendedDesc = prometheus.NewDesc("shoal_lease_holder_suspended",

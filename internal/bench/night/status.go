@@ -10,13 +10,13 @@ import (
 func (s *Sample) Note(status *admin.Status) {
 	s.Membership = Membership{}
 	for _, node := range status.Nodes {
-		switch node.State {
-		case config.Down.String():
+		switch {
+		case node.State == config.Down.String() || node.Fault != "":
 			s.Down++
 			continue
-		case config.Joining.String():
+		case node.State == config.Joining.String():
 			s.Joining++
-		case config.Draining.String():
+		case node.State == config.Draining.String():
 			s.Draining++
 		}
 		s.Nodes++
