@@ -51,35 +51,35 @@ type fileSystem struct {
 	restored       chan struct{} // closed once the client, the nodes and the handles are in place
 	inheritedUntil clock.Instant // when the last timeout that a predecessor gave has ended
 
-	mu        sync.RWMutex // guards what follows; may be taken under a node's lock
-	nodes     map[fusedev.NodeID]*node
-	inodes    map[ident.Ino][]*node
-	placed    map[slot]*node // directories
-	handles   map[uint64]*handle
-	busy      map[*node]struct{} // nodes that the sweep must visit: with cached names
-	watched   map[*node]struct{} // open for reading
-	recent    map[*node]struct{} // the directories that were used last
-	retries   map[thread.ID]retry
-	sightings map[thread.ID]sighting
-	movers    map[thread.ID]*mover
+	mu      sync.RWMutex // guards what follows; may be taken under a node's lock
+	nodes   map[fusedev.NodeID]*node
+	inodes  map[ident.Ino][]*node
+	placed  map[slot]*node // directories
+	handles map[uint64]*handle
+	busy    map[*node]struct{} // nodes that the sweep must visit: with cached names
+	watched map[*node]struct{} // open for reading
+	recent  map[*node]struct{} // the directories that were used last
+	retries map[thread.ID]retry
+	trails  map[thread.ID]trail
+	movers  map[thread.ID]*mover
 }
 
 func newFileSystem(state *State, log *slog.Logger) *fileSystem {
 	fs := &fileSystem{
-		log:       log,
-		state:     state,
-		watchdog:  watchdog{link: state.link},
-		restored:  make(chan struct{}),
-		nodes:     map[fusedev.NodeID]*node{},
-		inodes:    map[ident.Ino][]*node{},
-		placed:    map[slot]*node{},
-		handles:   map[uint64]*handle{},
-		busy:      map[*node]struct{}{},
-		watched:   map[*node]struct{}{},
-		recent:    map[*node]struct{}{},
-		retries:   map[thread.ID]retry{},
-		sightings: map[thread.ID]sighting{},
-		movers:    map[thread.ID]*mover{},
+		log:      log,
+		state:    state,
+		watchdog: watchdog{link: state.link},
+		restored: make(chan struct{}),
+		nodes:    map[fusedev.NodeID]*node{},
+		inodes:   map[ident.Ino][]*node{},
+		placed:   map[slot]*node{},
+		handles:  map[uint64]*handle{},
+		busy:     map[*node]struct{}{},
+		watched:  map[*node]struct{}{},
+		recent:   map[*node]struct{}{},
+		retries:  map[thread.ID]retry{},
+		trails:   map[thread.ID]trail{},
+		movers:   map[thread.ID]*mover{},
 	}
 	fs.addNode(&node{id: fusedev.RootID, ino: ident.Root, isDir: true, lookups: 1})
 	return fs
@@ -222,7 +222,7 @@ func (fs *fileSystem) sweep() {
 		fs.mu.Lock()
 		busy := slices.Collect(maps.Keys(fs.busy))
 		maps.DeleteFunc(fs.retries, func(_ thread.ID, r retry) bool { return now.Sub(r.at) > rememberRetryFor })
-		maps.DeleteFunc(fs.sightings, func(_ thread.ID, s sighting) bool { return now.Sub(s.when) > sweepEvery })
+		maps.DeleteFunc(fs.trails, func(_ thread.ID, t trail) bool { return now.Sub(t.when) > keepTrailsFor })
 		fs.mu.Unlock()
 		fs.rememberNodes()
 

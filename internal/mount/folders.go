@@ -233,16 +233,16 @@ func (fs *fileSystem) confirmMove(caller thread.ID, n *node) {
 }
 
 // takeTrail returns, once, what a thread's last request left if it was a look-up.
-func (fs *fileSystem) takeTrail(caller thread.ID) (moving *node, seen sighting) {
+func (fs *fileSystem) takeTrail(caller thread.ID) (moving *node, left trail) {
 	fs.mu.RLock()
-	last, seen := fs.retries[caller], fs.sightings[caller]
+	last, left := fs.retries[caller], fs.trails[caller]
 	fs.mu.RUnlock()
-	if last.moving != nil || seen.ino != 0 {
+	if last.moving != nil || left.when != 0 {
 		fs.mu.Lock()
 		defer fs.mu.Unlock()
-		if delete(fs.sightings, caller); last.moving != nil {
+		if delete(fs.trails, caller); last.moving != nil {
 			fs.retries[caller] = retry{at: last.at}
 		}
 	}
-	return last.moving, seen
+	return last.moving, left
 }

@@ -62,7 +62,7 @@ func (fs *fileSystem) lookup(r *request, dir *node) error {
 		return unix.ENAMETOOLONG
 	}
 	began := leaseClock.Now()
-	_, before := fs.takeTrail(r.Thread())
+	_, trail := fs.takeTrail(r.Thread())
 	at, lookup := place{dir, name}, fs.client.Lookup
 	if _, isDir := fs.ageOfDir(at); !isDir && dir.changesHere() {
 		if call, err := r.Thread().WaitingCall(); err == nil && call.ChangesName() {
@@ -73,6 +73,7 @@ func (fs *fileSystem) lookup(r *request, dir *node) error {
 	if err != nil {
 		return err
 	}
+	before := trail.before(at)
 	var (
 		out   fuse.EntryOut // with no node, says that the name is absent
 		child *node
@@ -89,6 +90,7 @@ func (fs *fileSystem) lookup(r *request, dir *node) error {
 			return err
 		}
 		if held && !inode.IsDir() {
+			fs.leaveTrail(r.Thread(), before, sighting{found.Ino, at})
 			r.Reply(fusedev.Bytes(&fuse.EntryOut{NodeId: uint64(idOf(found.Ino) | standIn), Attr: kernelAttr(&inode.Attr)}))
 			return nil
 		}
@@ -109,11 +111,12 @@ func (fs *fileSystem) lookup(r *request, dir *node) error {
 		}
 		out.NodeId, out.Attr = uint64(child.id), kernelAttr(&inode.Attr)
 	}
+	fs.leaveTrail(r.Thread(), before, sighting{found.Ino, at})
 	replyToLookup(r, fusedev.Bytes(&out), func(deadline clock.Instant) bool {
 		out.SetEntryTimeout(fs.grantName(dir, name, &found, age, r.Thread(), deadline))
 		if child != nil {
 			out.SetAttrTimeout(child.grantAttr(lease, deadline))
-			fs.noteSighting(r.Thread(), child, at, deadline, out.EntryTimeout())
+			fs.noteShown(r.Thread(), child, at, deadline, out.EntryTimeout())
 		}
 		return out.EntryTimeout() > 0 || out.AttrTimeout() > 0
 	})

@@ -1,6 +1,7 @@
 package mount_test
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -76,24 +77,35 @@ func TestThePathFollowsAMoveUnasked(t *testing.T) {
 	}
 }
 
-func TestWithoutStandInsTwoRenamesWin(t *testing.T) {
-	a, b := twoMounts(t, mount.RuleStandIn, mount.RulePromptSecondLookup)
-	wantError(t, renameAfterRival(a, b), nil)
-}
-
 func TestARenameLosesToOneBetweenItsLookups(t *testing.T) {
 	a, b := twoMounts(t, mount.RulePromptSecondLookup)
-	wantError(t, renameAfterRival(a, b), unix.ENOENT)
+	wantEqual(t, "the races with two winners", doubleWins(a, b), 0)
 }
 
-// renameAfterRival makes the same rename on both mounts, on a between the two look-ups of b.
-func renameAfterRival(a, b folder) error {
-	a.write("task", "")
-	renamed := make(chan error)
-	go func() { renamed <- unix.Rename(b.path("task"), b.path(mount.SlowName)) }()
-	time.Sleep(mount.SlowFor / 4)
-	must(a.t, unix.Rename(a.path("task"), a.path(mount.SlowName)))
-	return <-renamed
+func TestWithoutStandInsTwoRenamesWin(t *testing.T) {
+	a, b := twoMounts(t, mount.RuleStandIn, mount.RulePromptSecondLookup)
+	wantEqual(t, "whether any race had two winners", doubleWins(a, b) > 0, true)
+}
+
+// doubleWins makes the same rename on both mounts, on a between the two look-ups of b: of a file, of a file over one that b
+// knows, and of a folder.
+func doubleWins(a, b folder) (wins int) {
+	a.mkdirs("new", "over", "folder/task")
+	a.write("new/task", "")
+	a.write("over/task", "")
+	b.write("over/"+mount.SlowName, "")
+	for _, dir := range []string{"new/", "over/", "folder/"} {
+		renamed := make(chan error)
+		go func() { renamed <- unix.Rename(b.path(dir+"task"), b.path(dir+mount.SlowName)) }()
+		time.Sleep(mount.SlowFor / 4)
+		rival, own := unix.Rename(a.path(dir+"task"), a.path(dir+mount.SlowName)), <-renamed
+		if rival == nil && own == nil {
+			wins++
+		} else {
+			wantError(a.t, cmp.Or(rival, own), unix.ENOENT)
+		}
+	}
+	return wins
 }
 
 func TestFileHandlesWorkOnEveryMountAndAfterACrash(t *testing.T) {

@@ -26,14 +26,38 @@ const (
 	// unseenFor is how long a look-up by a caller without a thread id counts as the last request of all such callers.
 	unseenFor = 200 * time.Millisecond
 	// repeatWithin is how soon after an ESTALE the kernel has repeated a call's look-ups, which then use no cached name.
-	repeatWithin = time.Second
+	repeatWithin  = time.Second
+	keepTrailsFor = 10 * time.Second
 )
 
-// sighting is an inode that a thread's last request has looked up.
+// sighting is what a look-up has found, with no inode if that was nothing.
 type sighting struct {
-	ino  ident.Ino
-	at   place
-	when clock.Instant
+	ino ident.Ino
+	at  place
+}
+
+// trail is a thread's last requests, if they were look-ups. The kernel looks a name up twice in a row if it has changed.
+type trail struct {
+	last    sighting
+	earlier sighting // of the name before
+	when    clock.Instant
+}
+
+// before returns the sighting of the name that the thread has looked up before it came to a place.
+func (t trail) before(at place) sighting {
+	if t.last.at == at {
+		return t.earlier
+	}
+	return t.last
+}
+
+func (fs *fileSystem) leaveTrail(caller thread.ID, earlier, last sighting) {
+	if earlier.ino == 0 && last.ino == 0 {
+		return
+	}
+	fs.mu.Lock()
+	defer fs.mu.Unlock()
+	fs.trails[caller] = trail{last, earlier, leaseClock.Now()}
 }
 
 // shown is the last name of a node that the kernel could use without asking. It is guarded by fileSystem.mu.
@@ -42,18 +66,16 @@ type shown struct {
 	shownUntil clock.Instant
 }
 
-// noteSighting follows a look-up whose reply has a deadline, and gives the name a timeout, or none.
-func (fs *fileSystem) noteSighting(caller thread.ID, n *node, at place, deadline clock.Instant, timeout time.Duration) {
-	now, expiry := leaseClock.Now(), clock.Instant(0)
-	if timeout > 0 {
-		expiry = deadline.Add(timeout + timeoutSlack)
-	}
-	if caller == 0 {
-		expiry = max(expiry, now.Add(unseenFor))
+// noteShown follows a look-up whose reply has a deadline, and gives the name a timeout, or none.
+func (fs *fileSystem) noteShown(caller thread.ID, n *node, at place, deadline clock.Instant, timeout time.Duration) {
+	expiry := deadline.Add(timeout + timeoutSlack)
+	if timeout == 0 {
+		if expiry = leaseClock.Now().Add(unseenFor); caller != 0 {
+			return
+		}
 	}
 	fs.mu.Lock()
 	defer fs.mu.Unlock()
-	fs.sightings[caller] = sighting{n.ino, at, now}
 	if expiry > n.shownUntil {
 		n.shown = shown{at, expiry}
 	}
@@ -75,7 +97,7 @@ func (fs *fileSystem) mayBeHeld(r *request, began clock.Instant, before sighting
 	}
 	isMover := fs.movers[r.Thread()] != nil
 	fs.mu.RUnlock()
-	if before.ino == found.Ino && before.at != at && (r.Thread() != 0 || !repeated) {
+	if before.ino == found.Ino && (r.Thread() != 0 || !repeated) {
 		held = before.at
 	}
 	if held.dir == nil || isMover {
@@ -92,6 +114,7 @@ func (fs *fileSystem) answerStandIn(r *request) error {
 	if r.Op() != fusedev.Getattr {
 		return fs.refuseStandIn(r)
 	}
+	fs.takeTrail(r.Thread())
 	inode, _, err := fs.client.Stat(r.Context(), inoOf(r.Node()))
 	if err == nil {
 		r.Reply(fusedev.Bytes(&fuse.AttrOut{Attr: kernelAttr(&inode.Attr)}))
@@ -102,6 +125,7 @@ func (fs *fileSystem) answerStandIn(r *request) error {
 func (fs *fileSystem) refuseStandIn(r *request) error {
 	fs.mu.Lock()
 	defer fs.mu.Unlock()
+	delete(fs.trails, r.Thread())
 	fs.retries[r.Thread()] = retry{at: leaseClock.Now()}
 	return unix.ESTALE
 }

@@ -17,7 +17,7 @@ var RulePromptSecondLookup = rule.Declare("a rename's second look-up is prompt")
 
 const (
 	SlowName = "taken"
-	SlowFor  = 800 * time.Millisecond
+	SlowFor  = time.Second
 )
 
 func init() {
