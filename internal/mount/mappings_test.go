@@ -318,6 +318,7 @@ func TestPagesGoBeforeTheirLeaseOnlyByTheRule(t *testing.T) {
 	wantEqual(t, "whether it did without the rule", isResident(t, without), true)
 	if os.Geteuid() == 0 {
 		must(t, unix.Unmount(unused.dir, 0))
+		must(t, unused.process.Wait())
 	}
 }
 

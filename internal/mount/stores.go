@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/sys/unix"
 
 	"github.com/shoal-fs/shoal/internal/clock"
@@ -25,6 +26,9 @@ const (
 	leastHold = 500 * time.Microsecond
 	mostHold  = 50 * time.Millisecond
 
+	// mostInFlight bounds the bytes of one file's write-backs that are sent at once, so that other calls get through.
+	mostInFlight = 8 << 20
+
 	// probeSize is the most that the kernel reads ahead for one fadvise, by default.
 	probeSize = 128 << 10
 )
@@ -41,6 +45,7 @@ type stores struct {
 	filled     map[uint64]struct{} // in units of probeSize, since the last drop
 
 	writeBacks []*writeBack // that are not durable yet, oldest first
+	inFlight   *semaphore.Weighted
 	kept       atomic.Int32 // those of them that the kernel takes for done
 	lost       uint64       // write-backs that were refused
 }
@@ -191,7 +196,9 @@ func (fs *fileSystem) writeBack(n *node, data []byte, offset uint64) error {
 		n.saveStores()
 		return unix.EIO
 	}
-	n.writeBacks = append(n.writeBacks, w)
+	if n.writeBacks = append(n.writeBacks, w); n.inFlight == nil {
+		n.inFlight = semaphore.NewWeighted(mostInFlight)
+	}
 	fs.background.Go(func() { fs.send(n, lease, w, data) })
 	for !w.done && lasts(lease.Until()) && fs.ctx.Err() == nil {
 		n.awaitFor(fs.ctx, watchEvery, func() bool { return w.done || !lasts(lease.Until()) })
@@ -212,7 +219,11 @@ func (fs *fileSystem) send(n *node, lease *fsclient.WriteLease, w *writeBack, da
 		continue
 	}
 	n.mu.Unlock()
-	err := lease.WriteBack(fs.ctx, data, w.from)
+	err := n.inFlight.Acquire(fs.ctx, int64(len(data)))
+	if err == nil {
+		err = lease.WriteBack(fs.ctx, data, w.from)
+		n.inFlight.Release(int64(len(data)))
+	}
 	if err != nil {
 		fs.log.Error("stores through a mapping are lost", "inode", n.ino, "offset", w.from, "bytes", len(data), "error", err)
 	}
