@@ -131,7 +131,7 @@ func (t *Table) SilentUsers(file ident.Ino) (holders []ident.Client) {
 	now := t.grantor.clock.Now()
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	for _, key := range []fsop.Key{fsop.OpenKey(file), fsop.DataKey(file), fsop.AttrKey(file)} {
+	for _, key := range []fsop.Key{fsop.OpenKey(file), fsop.SizeKey(file), fsop.DataKey(file), fsop.AttrKey(file)} {
 		t.eachUser(key, func(_ slot, s *session) {
 			s.mu.Lock()
 			defer s.mu.Unlock()
@@ -168,7 +168,7 @@ func (t *Table) mayHaveOpen(at slot, file ident.Ino) {
 // missed records that a holder has not heard of the revocation of some keys.
 func (t *Table) missed(at slot, keys ...fsop.Key) {
 	for _, key := range keys {
-		if key.Kind == fsop.KindAttr || key.Kind == fsop.KindData {
+		if key.Kind == fsop.KindAttr || key.Kind == fsop.KindData || key.Kind == fsop.KindSize {
 			t.mayHaveOpen(at, key.Ino)
 		}
 	}

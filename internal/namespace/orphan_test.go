@@ -6,6 +6,7 @@ import (
 	"slices"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/shoal-fs/shoal/internal/fsop"
 	"github.com/shoal-fs/shoal/internal/ident"
@@ -51,9 +52,9 @@ func (tree *testTree) removed(bytes uint64) ident.Ino {
 func TestAnOrphanStaysADayForASilentClient(t *testing.T) {
 	tree := newTree(t)
 	ino, s := tree.removed(0), tree.shards[0]
-	for round := range fsop.KeepSilentFor / fsop.KeepOpenFor {
+	for age := time.Duration(0); age < fsop.KeepSilentFor; age += fsop.KeepOpenFor {
 		if s.purgeRound(silentUsers{7}); !s.has(ino) {
-			t.Fatalf("it was purged after %v", round*fsop.KeepOpenFor)
+			t.Fatalf("it was purged after %v", age)
 		}
 	}
 	if s.purgeRound(silentUsers{7}); s.has(ino) || s.summary().SilentBytes != 0 {

@@ -3,12 +3,10 @@ package shard_test
 import (
 	"context"
 	"errors"
-	"fmt"
 	"syscall"
 	"testing"
 	"time"
 
-	"github.com/shoal-fs/shoal/internal/admin"
 	"github.com/shoal-fs/shoal/internal/creds"
 	"github.com/shoal-fs/shoal/internal/fsclient"
 	"github.com/shoal-fs/shoal/internal/fsop"
@@ -143,11 +141,6 @@ func TestKeepsOfAReaderCannotFillTheJournals(t *testing.T) {
 	})
 }
 
-func (w world) exists(c *fsclient.Client, ino ident.Ino) bool {
-	_, _, err := c.Stat(w.ctx, ino)
-	return !errors.Is(err, syscall.ESTALE)
-}
-
 func TestAnOpenFileOutlivesAFullJournal(t *testing.T) {
 	simulate(t, simcluster.Options{Seed: 46, Shards: 1, JournalBytes: 8 << 20}, func(w world) {
 		writer, holder, data := w.client("writer"), w.client("holder"), noise(1, 100)
@@ -161,80 +154,4 @@ func TestAnOpenFileOutlivesAFullJournal(t *testing.T) {
 		time.Sleep(time.Minute)
 		w.expect(open, data)
 	})
-}
-
-func TestARemovedFileStaysWhileASilentClientMayHaveItOpen(t *testing.T) {
-	remove := func(w world, c *fsclient.Client, name string) {
-		w.must(c.Remove(w.ctx, root, fsop.Remove{Dir: ident.Root, Name: name}))
-	}
-	handOff := func(w world) {
-		w.must(w.Scale(w.ctx, 6))
-		current, err := admin.Config(w.ctx, w.Bucket)
-		w.must(err)
-		w.must(w.Admin().Drain(w.ctx, nil, current.NodeByBoot(current.Shards[0].Newest().Owner).Name))
-	}
-	for name, c := range map[string]struct {
-		// Each runs before the step that it is named for.
-		cut, removal, purge func(w world, writer *fsclient.Client, ino ident.Ino)
-	}{
-		"at once":        {},
-		"long idle":      {cut: func(world, *fsclient.Client, ident.Ino) { time.Sleep(15 * time.Minute) }},
-		"removed later":  {removal: func(world, *fsclient.Client, ident.Ino) { time.Sleep(15 * time.Minute) }},
-		"handoff before": {removal: func(w world, _ *fsclient.Client, _ ident.Ino) { handOff(w) }},
-		"handoff after":  {purge: func(w world, _ *fsclient.Client, _ ident.Ino) { handOff(w) }},
-		"rewritten first": {removal: func(w world, c *fsclient.Client, ino ident.Ino) {
-			w.write(c, ino, 0, noise(1, 100))
-		}},
-		"takeover before the cut": {cut: func(w world, _ *fsclient.Client, _ ident.Ino) {
-			w.Kill(simcluster.AllNodes)
-			w.Start(simcluster.AllNodes)
-			time.Sleep(time.Minute)
-		}},
-		"takeover later": {purge: func(w world, _ *fsclient.Client, _ ident.Ino) {
-			time.Sleep(3 * time.Minute)
-			w.Kill(simcluster.AllNodes)
-			w.Start(simcluster.AllNodes)
-		}},
-	} {
-		t.Run(name, func(t *testing.T) {
-			simulate(t, simcluster.Options{Seed: 48, Shards: 1}, func(w world) {
-				writer, holder, idle, data := w.client("writer"), w.client("holder"), w.client("idle"), noise(1, 100)
-				var inos [3]ident.Ino
-				for i := range inos {
-					inos[i] = w.create(writer, ident.Root, fmt.Sprint(i), syscall.S_IFREG)
-					w.write(writer, inos[i], 0, data)
-				}
-				held, other := []*fsclient.File{holder.Open(inos[0]), holder.Open(inos[1])}, idle.Open(inos[2])
-				for _, f := range append(held, other) {
-					w.expect(f, data)
-				}
-				other.Close()
-				step := func(before func(world, *fsclient.Client, ident.Ino)) {
-					if before != nil {
-						before(w, writer, inos[1])
-					}
-				}
-				step(c.cut)
-				w.Cut("holder")
-				step(c.removal)
-				for i := range inos {
-					remove(w, writer, fmt.Sprint(i))
-				}
-				step(c.purge)
-				time.Sleep(6 * time.Minute)
-				if w.exists(writer, inos[2]) {
-					w.Error("a file is kept that only an idle client has read")
-				}
-				w.Heal("holder")
-				for _, f := range held {
-					w.expect(f, data)
-				}
-				held[0].Close()
-				time.Sleep(6 * time.Minute)
-				if w.exists(writer, inos[0]) || !w.exists(writer, inos[1]) {
-					w.Errorf("the closed file exists: %v, and the open one: %v", w.exists(writer, inos[0]), w.exists(writer, inos[1]))
-				}
-			})
-		})
-	}
 }

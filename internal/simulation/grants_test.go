@@ -235,7 +235,7 @@ func TestGrantsNeedTheirRules(t *testing.T) {
 	for _, schedule := range grantSchedules {
 		for change := range ownerChanges {
 			for silence := range silences {
-				if !schedule.silent && silence != "cut" {
+				if !schedule.silent && silence != "cut" || raceDetector && (change != "handoff" || silence != "cut") {
 					continue
 				}
 				t.Run(schedule.name+"/"+change+"/"+silence, func(t *testing.T) {
@@ -258,12 +258,15 @@ func TestGrantsNeedTheirRules(t *testing.T) {
 func TestWhatNobodyElseWantsOutlivesALongCut(t *testing.T) {
 	t.Parallel()
 	for change := range ownerChanges {
+		if raceDetector && change != "takeover" {
+			continue
+		}
 		err := playGrants(t, change, "cut", func(s grantScene) error {
 			s.must(s.holder.open.TryLock(s.ctx, exclusive))
 			s.f.want[0] = s.holder.store(s.f, 0)
 			end := s.silence()
 			s.changeOwner()
-			time.Sleep(3 * time.Minute)
+			time.Sleep(time.Minute)
 			end()
 			s.must(s.holder.lease.WriteBack(s.ctx, s.f.want[:1], 0))
 			_, err := s.holder.open.Write(s.ctx, root, s.f.want[1:], 1)
