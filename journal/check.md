@@ -61,8 +61,11 @@ The first release passed every scenario while mappings, `sendfile` and AIO were 
   waits for a paused mount would stop a Go process's collector, and with it every other caller. All the logic stays in the check, written once.
 - **The 32-bit program is 72 bytes.** Since a caller only obeys, that is all it takes. Building one with `GOARCH=386` would need a compiler wherever the check
   runs, and `int 0x80` from a 64-bit process is not a 32-bit program. Both were only reasoned.
-- **Proof both ways.** On a local folder every way passes, but for torn reads, which Linux allows itself. On the first release's mount a run of 30 s fails in
-  every way of reading. `ways.ReadsAreJudged` has a case for each verdict.
+- **What programs do to descriptors.** Half the mappings outlive their descriptor, a third of the readers open for writing too, and writers also append, punch
+  holes and touch the file, since the reply to any change of attributes carries a size.
+- **Proof both ways.** On a local folder every way passes, but for torn reads, which Linux allows itself. On the first release's mount a run of 30 s failed 134 times,
+  in every way of reading: 66 with stale bytes, 39 with a wrong size, 24 with SIGBUS and 5 with zeros. It saw no torn read there, since the first failure ends a round.
+  `ways.ReadsAreJudged` has a case for each verdict.
 
 ## The soak
 - **Bounded memory.** An hour at the usual pace would record 9 million calls. Render night's gates keep only a line for each
