@@ -77,3 +77,16 @@ func TestASquashedCredentialCannotChangeRootsFile(t *testing.T) {
 		w.expect(owner.Open(ino), data)
 	})
 }
+
+func TestAChangeHasOneOperation(t *testing.T) {
+	simulate(t, simcluster.Options{Seed: 53, Shards: 1}, func(w world) {
+		c, owner := w.bare()
+		_, _, err := fsop.Apply.Call(w.ctx, c, owner, &fsop.Change{
+			Ticket: fsop.Ticket{Client: c.ID(), Seq: 1},
+			Create: &fsop.Create{Dir: ident.Root, Name: "new", Mode: syscall.S_IFREG}, SetAttr: &fsop.SetAttr{Ino: ident.Root, MtimeNow: true},
+		})
+		if !wire.Is(err, wire.Invalid) {
+			w.Errorf("a change with two gave %v", err)
+		}
+	})
+}

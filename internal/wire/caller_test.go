@@ -141,3 +141,36 @@ func TestQueuedCallsAllRunAndLeaveNothingHeld(t *testing.T) {
 		}
 	})
 }
+
+func TestClonesAreEvictedApart(t *testing.T) {
+	simulate(t, func(f *fixture) {
+		credential := f.Credential("farm", creds.Client)
+		var clones []*wire.Client
+		for _, host := range []string{"a", "b"} {
+			c := wire.NewClient(wire.ClientOptions{Network: f.Net.Host(host), Credential: credential, Name: "worker:1"})
+			defer c.Close()
+			clones = append(clones, c)
+		}
+		admitted := func() (count int) {
+			time.Sleep(time.Second)
+			for _, c := range clones {
+				if f.echo(c) == nil {
+					count++
+				}
+			}
+			return count
+		}
+		if admitted() != 2 || len(f.node.Server.Callers()) != 2 {
+			f.Fatalf("the callers are %v", f.node.Server.Callers())
+		}
+		wants := map[string]int{"worker": 0, "worker:1": 0, "work": 2}
+		for caller := range f.node.Server.Callers() {
+			wants[caller.Name] = 1
+		}
+		for name, want := range wants {
+			if f.node.Server.SetEvicted([]string{name}); admitted() != want {
+				f.Errorf("evicting %q does not leave %d", name, want)
+			}
+		}
+	})
+}
