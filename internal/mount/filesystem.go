@@ -49,6 +49,7 @@ type fileSystem struct {
 	identity       identity // belongs to the sweep, but for its Dir
 	watchdog       watchdog
 	restored       chan struct{} // closed once the client, the nodes and the handles are in place
+	repeatsUntil   clock.Instant // before it, any call may be one that a predecessor has bounced
 	inheritedUntil clock.Instant // when the last timeout that a predecessor gave has ended
 
 	mu      sync.RWMutex // guards what follows; may be taken under a node's lock

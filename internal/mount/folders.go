@@ -88,7 +88,7 @@ func (fs *fileSystem) folderAt(caller thread.ID, attr *fsop.Attr, at place) (n *
 		if n = placed; n == nil {
 			n = known[0]
 		}
-		if _, retried := fs.retries[caller]; retried || !fs.mayMove(n, at) {
+		if fs.mayRepeat(caller) || !fs.mayMove(n, at) {
 			if twin := fs.newTwin(attr, at); twin != nil {
 				return twin, true
 			}

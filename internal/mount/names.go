@@ -291,7 +291,8 @@ func (fs *fileSystem) changeNames(r *request, mayBounce bool, change func() erro
 	defer ended()
 	last, retried := fs.retries[r.Thread()]
 	// The repeated call may have found another directory at the same path, so only the names are compared.
-	bounces := cached && mayBounce && r.Thread() != 0 && (!retried || last.bounced.Name != key.Name && last.bounced != fsop.Key{})
+	bounces := cached && mayBounce && r.Thread() != 0 && leaseClock.Now() >= fs.repeatsUntil &&
+		(!retried || last.bounced.Name != key.Name && last.bounced != fsop.Key{})
 	if bounces {
 		fs.retries[r.Thread()] = retry{bounced: key, at: leaseClock.Now()}
 	} else {
@@ -308,8 +309,13 @@ func (fs *fileSystem) changeNames(r *request, mayBounce bool, change func() erro
 func (fs *fileSystem) mayBeRepeated(r *request) bool {
 	fs.mu.RLock()
 	defer fs.mu.RUnlock()
-	_, retried := fs.retries[r.Thread()]
-	return retried
+	return fs.mayRepeat(r.Thread())
+}
+
+// mayRepeat needs fs.mu.
+func (fs *fileSystem) mayRepeat(caller thread.ID) bool {
+	_, retried := fs.retries[caller]
+	return retried || leaseClock.Now() < fs.repeatsUntil
 }
 
 // noteBounce records an ESTALE that a change answers by itself.

@@ -97,13 +97,14 @@ func (fs *fileSystem) restore() {
 			saved[n] = r
 		}
 	}
-	// A call that a predecessor has bounced must not find a cached name, and be bounced again.
+	// Any call may have had its one ESTALE from a predecessor, and must meet no cause for another.
+	fs.repeatsUntil = hotUntil
 	fs.nodes[fusedev.RootID].namesHot = hotUntil
 	for n, r := range saved {
 		if n.namesHot = hotUntil; r.Parent == 0 {
 			continue
 		}
-		n.parent, n.cookie, n.scattered = fs.nodes[r.Parent], r.Cookie, r.Scattered
+		n.parent, n.cookie, n.scattered, n.placedAt = fs.nodes[r.Parent], r.Cookie, r.Scattered, leaseClock.Now()
 		if n.parent == nil { // the kernel has moved it, and has then let the old parent go
 			n.parent, n.scattered = fs.nodes[fusedev.RootID], true
 		} else {

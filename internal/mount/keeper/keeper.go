@@ -207,11 +207,11 @@ func (k *keeper) check() error {
 		return fmt.Errorf("the serving process did not stop within %v", startWithin)
 	}
 	// The first sight leaves time for an ordinary exit, whose state says more.
-	if s := k.current; s.dying() {
-		if s.seenDying {
-			return k.exited(s, errors.New("it is exiting"), false)
+	if dying, byItself := k.current.dying(); dying {
+		if k.current.seenDying {
+			return k.exited(k.current, errors.New("it is exiting"), byItself)
 		}
-		s.seenDying = true
+		k.current.seenDying = true
 		return nil
 	}
 	if deadline := clock.Instant(k.watchdog.deadline.Load()); deadline != 0 && now() > deadline && k.current.end == nil {

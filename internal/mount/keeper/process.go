@@ -94,18 +94,21 @@ func (k *keeper) tell(e event) {
 	}
 }
 
-// dying reports whether the process has begun to exit. Wait says nothing while one of its threads is waiting for the
-// mount, which only a successor can end.
-func (s *server) dying() bool {
+// dying reports whether the process has begun to exit, and whether it was not killed. Wait says nothing while one of its
+// threads is waiting for the mount, which only a successor can end.
+func (s *server) dying() (dying, byItself bool) {
 	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", s.process.Pid)) // Wait reports one that has gone
+	fields := map[string]string{}
 	for line := range strings.Lines(string(status)) {
-		name, value, _ := strings.Cut(strings.TrimSpace(line), ":\t")
-		pending, _ := strconv.ParseUint(value, 16, 64)
-		if name == "State" && value[0] == 'Z' || name == "SigPnd" && pending&(1<<(unix.SIGKILL-1)) != 0 {
-			return true
-		}
+		name, value, _ := strings.Cut(line, ":")
+		fields[name] = strings.TrimSpace(value)
 	}
-	return false
+	hasKill := func(name string) bool {
+		pending, _ := strconv.ParseUint(fields[name], 16, 64)
+		return pending&(1<<(unix.SIGKILL-1)) != 0
+	}
+	// An exit sends SIGKILL to each thread, and kill to the process as well.
+	return strings.HasPrefix(fields["State"], "Z") || hasKill("SigPnd"), !hasKill("ShdPnd")
 }
 
 // signal does nothing to a server that has exited.
