@@ -88,10 +88,10 @@ func callLeased[Req, Resp any](ctx context.Context, c *Client, method wire.Metho
 	grantOf func(*Resp) fsop.Grant,
 ) (reply *Resp, granted lease.Granted, err error) {
 	err = c.toOwner(ctx, shard, func(ctx context.Context, addr string) (err error) {
-		ask := c.holder.Ask()
+		ask, asked := c.holder.Ask(), c.clock.Now()
 		reply, _, err = method.Call(ctx, c.wire, addr, req)
 		if err == nil {
-			grant := grantOf(reply)
+			grant := c.withoutInherited(shard, asked, grantOf(reply))
 			if granted = c.holder.Accept(ask, shard, addr, grant); grant.Pos != 0 {
 				c.tickets.notePos(shard, grant.Pos, c.clock.Now())
 			}

@@ -9,12 +9,15 @@ import (
 )
 
 // Create makes an inode under a new name, or fails with EEXIST. Like every change, it is checked against user by the
-// owner, revokes this client's leases as it does any other's, and returns attributes that are not leased.
+// owner, and returns attributes that are not leased.
 func (c *Client) Create(ctx context.Context, user fsop.User, op fsop.Create) (fsop.Attr, error) {
 	op.Small = op.Unnamed || c.forecast.small(op.Dir)
 	result, err := c.change(ctx, &fsop.Change{User: user, Create: &op}, nil)
 	if ino := result.Attr.Ino; err == nil && ino.Shard() != op.Dir.Shard() {
 		c.tickets.notePos(ino.Shard(), ino.Born(), c.clock.Now())
+	}
+	if err == nil && result.Attr.IsDir() {
+		c.noteMade(result.Attr.Ino)
 	}
 	if err == nil && result.Attr.Type() == syscall.S_IFREG {
 		c.forecast.created(result.Attr.Ino, op.Dir)

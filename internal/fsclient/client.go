@@ -21,6 +21,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/cache"
 	"github.com/shoal-fs/shoal/internal/clock"
 	"github.com/shoal-fs/shoal/internal/creds"
+	"github.com/shoal-fs/shoal/internal/fsop"
 	"github.com/shoal-fs/shoal/internal/ident"
 	"github.com/shoal-fs/shoal/internal/lease"
 	"github.com/shoal-fs/shoal/internal/route"
@@ -43,6 +44,10 @@ type Options struct {
 	Random     *rand.Rand // safe for concurrent use
 	CacheBytes int64      // bounds cached file data, 512 MiB if zero; metadata may take a quarter as much again
 	Observer   Observer
+	// LetGo is needed with an Observer, which is not told of the keys that this client's own changes outdate. It is called
+	// before each change, when Until is already zero on those. It reports whether the second cache holds nothing under
+	// them that the change makes wrong; otherwise they are revoked as usual. Their later revocations still come.
+	LetGo func(keys []fsop.Key) bool
 	// WriteObserver may be nil. A write lease is then released as soon as it is recalled.
 	WriteObserver WriteObserver
 	// AwaitCloses is for a user that hears of a close only a moment after it. It returns once every file of the shard
@@ -67,11 +72,15 @@ type Client struct {
 	router *route.Router
 	chunks *cache.Reader
 	holder *lease.Holder
+	letGo  func(keys []fsop.Key) bool
+	// inDoubtUntil is, for each shard, when no change of a predecessor can still be logged.
+	inDoubtUntil map[ident.Shard]clock.Instant
 
 	meta    metadata
 	data    dataCache
 	flights flights
 	tickets tickets
+	early   earlyAnswers
 	opened  openFiles
 	locks   lockTable
 
@@ -79,7 +88,7 @@ type Client struct {
 
 	forecast forecast
 
-	requests, fetchedBytes, freshBytes atomic.Uint64
+	requests, fetchedBytes, freshBytes, earlyAnswers atomic.Uint64
 
 	life    context.Context //nolint:containedctx // the client's lifetime
 	stop    context.CancelFunc
@@ -114,7 +123,7 @@ func Dial(ctx context.Context, opts Options) (*Client, error) {
 	host, _ := os.Hostname() // the name is only a label
 	c.wire = wire.NewClient(wire.ClientOptions{
 		Network: cmp.Or[wire.Network](opts.Network, wire.TCP{}), Credential: opts.Credential, Clock: c.clock,
-		Name: fmt.Sprint(host, ":", cmp.Or(opts.PID, os.Getpid())), Secret: opts.Secret,
+		Name: fmt.Sprint(host, ":", cmp.Or(opts.PID, os.Getpid())), Secret: opts.Secret, OnNotice: c.early.take,
 	})
 	c.id = c.wire.ID()
 	c.router = route.NewRouter(route.Options{Client: c.wire, Seeds: opts.Addrs, Random: random, Log: c.log})
@@ -123,6 +132,9 @@ func Dial(ctx context.Context, opts Options) (*Client, error) {
 		ID: c.id, Client: c.wire, Routes: c.router, Clock: c.clock, Drop: c.meta.drop, Observer: opts.Observer,
 		HasOpen: c.opened.any,
 	})
+	if c.letGo = opts.LetGo; c.letGo == nil {
+		c.letGo = func([]fsop.Key) bool { return opts.Observer == nil }
+	}
 	c.data.windows.limit = cmp.Or(opts.CacheBytes, defaultCacheBytes)
 	c.meta.setLimit(max(c.data.windows.limit/4, minMetadataBytes))
 	c.locks.awaitCloses, c.locks.watched = opts.AwaitCloses, map[ident.Shard]bool{}
@@ -195,11 +207,12 @@ type Stats struct {
 	Requests     uint64 // reads and changes sent to owners, not counting retries
 	FetchedBytes uint64 // into the cache, read-ahead included
 	FreshBytes   uint64 // those of them that came straight from an owner's log
+	EarlyAnswers uint64 // changes whose replicas answered before the owner did
 }
 
 // Stats returns the counts so far.
 func (c *Client) Stats() Stats {
-	return Stats{c.requests.Load(), c.fetchedBytes.Load(), c.freshBytes.Load()}
+	return Stats{c.requests.Load(), c.fetchedBytes.Load(), c.freshBytes.Load(), c.earlyAnswers.Load()}
 }
 
 type providedKey struct{}

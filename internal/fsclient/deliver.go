@@ -10,6 +10,7 @@ import (
 
 	"github.com/shoal-fs/shoal/internal/clock"
 	"github.com/shoal-fs/shoal/internal/fsop"
+	"github.com/shoal-fs/shoal/internal/lease"
 	"github.com/shoal-fs/shoal/internal/rule"
 	"github.com/shoal-fs/shoal/internal/wire"
 )
@@ -33,6 +34,9 @@ type delivery struct {
 	// overAt is when no try that has ended without an answer can still take effect. It is zero if there is none.
 	overAt clock.Instant
 	ended  atomic.Bool
+	// renewal came with the answer, if anything did, and granted is the part of it that the holder took.
+	renewal *fsop.Renewal
+	granted lease.Granted
 
 	mu       sync.Mutex
 	unmadeAt clock.Instant // when the change was last known not to have been made
@@ -53,6 +57,9 @@ func (c *Client) deliver(ctx context.Context, change *fsop.Change, payload []byt
 	first := fsop.Inquiry{Shard: change.Subject().Shard(), Ticket: change.Ticket}
 	defer time.AfterFunc(inquireEvery, func() { d.keepInquiring(first) }).Stop()
 	defer d.ended.Store(true)
+
+	surrendered := c.surrender(change)
+	defer func() { c.renew(surrendered, d.renewal, d.granted) }()
 
 	result, err := d.send(ctx, payload)
 	if err == nil || d.overAt == 0 || !RuleSeeOut.Kept() {
@@ -108,6 +115,7 @@ func (d *delivery) send(ctx context.Context, payload []byte) (fsop.Result, error
 			return fsop.Result{}, err
 		case !result.Forgotten:
 			c.tickets.notePos(shard, result.Pos, sent)
+			c.noteOwnChange(d.change.Subject(), result.Pos)
 			return *result, nil
 		case !d.learnUnmade(sent, ticket.Retry):
 			return fsop.Result{}, c.errno(ctx, errOutcomeUnknown)
@@ -123,14 +131,33 @@ func (d *delivery) try(ctx context.Context, addr string, payload []byte, now clo
 	} else if write != nil {
 		method = fsop.ApplyWrite
 	}
-	if !d.change.Ticket.Retry {
+	c, ticket := d.client, d.change.Ticket
+	early := &earlyAnswer{}
+	if !ticket.Retry {
 		d.learnUnmade(now, false)
+		early = c.early.expect(ticket)
+		defer c.early.forget(ticket)
 	}
-	result, _, err := method.Call(ctx, d.client.wire, addr, d.change, payload)
-	if err != nil && !wire.Unsent(err) && !wire.Is(err, wire.Denied) {
-		d.doubt()
+	ask := c.holder.Ask()
+	reply, err := method.CallUnless(ctx, c.wire, addr, d.change, early.committed, payload)
+	if errors.Is(err, wire.ErrForestalled) {
+		reply, err = &early.reply, nil
+		c.earlyAnswers.Add(1)
 	}
-	return result, err
+	if err != nil {
+		if !wire.Unsent(err) && !wire.Is(err, wire.Denied) {
+			d.doubt()
+		}
+		if !ticket.Retry && (ctx.Err() != nil || wire.Is(err, wire.Unreachable)) {
+			c.holder.Follow(addr)
+		}
+		return nil, err
+	}
+	if d.renewal = reply.Renewal; d.renewal != nil {
+		shard := d.change.Subject().Shard()
+		d.granted = c.holder.Accept(ask, shard, addr, c.withoutInherited(shard, now, d.renewal.Grant))
+	}
+	return &reply.Result, nil
 }
 
 // learnUnmade takes in that the change had no answer at some moment after asked. If the shard may have forgotten

@@ -1,7 +1,10 @@
 package fsclient
 
 import (
+	"cmp"
 	"context"
+	"maps"
+	"math"
 	"slices"
 	"sync/atomic"
 
@@ -21,28 +24,83 @@ type listing struct {
 	version ident.Pos
 	entries []fsop.DirEntry
 	cookies []fsop.Cookie
+	// edits are this client's own changes since, newest last, with no entry for a removal. They are kept apart so that
+	// each need not copy a large listing.
+	edits   []fsop.Named
 	more    bool
+	through fsop.Cookie   // the last that has been fetched
 	names   int           // bytes
 	visits  *atomic.Int64 // look-ups of files whose inodes were not cached
 }
 
-// last returns the cookie after which the listing goes on.
-func (l *listing) last() fsop.Cookie {
-	if len(l.cookies) == 0 {
-		return 0
-	}
-	return l.cookies[len(l.cookies)-1]
-}
-
-func (l *listing) covers(cookie fsop.Cookie) bool { return !l.more || cookie <= l.last() }
+func (l *listing) covers(cookie fsop.Cookie) bool { return !l.more || cookie <= l.through }
 
 func (l *listing) find(cookie fsop.Cookie, name string) fsop.Entry {
+	for _, edit := range slices.Backward(l.edits) {
+		if edit.Name == name {
+			return edit.Entry
+		}
+	}
 	for i, _ := slices.BinarySearch(l.cookies, cookie); i < len(l.cookies) && l.cookies[i] == cookie; i++ {
 		if l.entries[i].Name == name {
 			return l.entries[i].Entry
 		}
 	}
 	return fsop.Entry{}
+}
+
+// with returns the listing after a change to some names.
+func (l listing) with(changed []fsop.Named, version ident.Pos) *listing {
+	l.edits, l.version = append(slices.Clip(l.edits), changed...), version
+	for _, edit := range changed {
+		l.names += len(edit.Name)
+	}
+	if len(l.edits)*len(l.edits) > len(l.entries) {
+		return l.merged()
+	}
+	return &l
+}
+
+// merged returns the listing with its edits among its entries.
+func (l listing) merged() *listing {
+	if len(l.edits) == 0 {
+		return &l
+	}
+	latest := map[string]fsop.Entry{}
+	for _, edit := range l.edits {
+		latest[edit.Name] = edit.Entry
+	}
+	names := slices.SortedFunc(maps.Keys(latest), func(a, b string) int { return cmp.Compare(fsop.CookieOf(a), fsop.CookieOf(b)) })
+	old, room := l, len(l.entries)+len(names)
+	l.entries, l.cookies, l.edits, l.names = make([]fsop.DirEntry, 0, room), make([]fsop.Cookie, 0, room), nil, 0
+	next := 0
+	keepThrough := func(cookie fsop.Cookie) {
+		for ; next < len(old.entries) && old.cookies[next] <= cookie; next++ {
+			line := old.entries[next]
+			if old.cookies[next] == cookie {
+				if _, edited := latest[line.Name]; edited {
+					continue
+				}
+			}
+			l.add(line.Name, line.Entry, old.cookies[next])
+		}
+	}
+	for _, name := range names {
+		cookie := fsop.CookieOf(name)
+		if keepThrough(cookie); latest[name].Ino != 0 && l.covers(cookie) {
+			l.add(name, latest[name], cookie)
+		}
+	}
+	keepThrough(math.MaxUint64)
+	return &l
+}
+
+func (l *listing) add(name string, found fsop.Entry, cookie fsop.Cookie) {
+	l.entries, l.cookies, l.names = append(l.entries, fsop.DirEntry{Name: name, Entry: found}), append(l.cookies, cookie), l.names+len(name)
+}
+
+func (l *listing) entry() *entry[listing] {
+	return &entry[listing]{extra: uint32(sizeOf(l.entries) + sizeOf(l.cookies) + sizeOf(l.edits) + l.names), value: *l}
 }
 
 // page returns the entries after a cookie, without parting names that share one.
@@ -59,10 +117,16 @@ func (l *listing) page(after fsop.Cookie, held Lease) Page {
 // brings its files' inodes into the cache. Without, the client fetches them once it sees the names being looked up.
 func (c *Client) List(ctx context.Context, dir ident.Ino, after fsop.Cookie, inodes bool) (Page, error) {
 	cached := func() (Page, bool) {
-		if l, held := c.cachedListing(dir); l != nil && l.covers(after+1) {
-			return l.page(after, held), true
+		l, held := c.cachedListing(dir)
+		if l == nil || !l.covers(after+1) {
+			return Page{}, false
 		}
-		return Page{}, false
+		if len(l.edits) > 0 {
+			l = l.merged()
+			c.meta.listings.putLeased(uint64(dir), held, l.entry())
+		}
+		page := l.page(after, held)
+		return page, len(page.Entries) > 0 || !page.More
 	}
 	if page, hit := cached(); hit {
 		return page, nil
@@ -101,21 +165,22 @@ func (m *metadata) keepPage(after fsop.Cookie, reply *fsop.ListReply, held Lease
 		}
 		l := listing{version: reply.Dir.DataVersion, more: true, visits: new(atomic.Int64)}
 		if old != nil && old.value.version == l.version {
-			l = old.value
+			l = *old.value.merged()
 		}
 		switch {
-		case l.more && after == l.last():
+		case l.more && after == l.through:
 			// Readers of the old entry see only its length, so the arrays can be shared.
 			l.entries, l.cookies = slices.Grow(l.entries, len(reply.Entries)), slices.Grow(l.cookies, len(reply.Entries))
 			for _, line := range reply.Entries {
-				l.entries = append(l.entries, fsop.DirEntry{Name: line.Name, Entry: line.Entry})
-				l.cookies = append(l.cookies, fsop.CookieOf(line.Name))
-				l.names += len(line.Name)
+				l.through = fsop.CookieOf(line.Name)
+				l.add(line.Name, line.Entry, l.through)
 			}
 			l.more = reply.More
 		case l.more && len(l.entries) == 0:
 			return nil
 		}
-		return &entry[listing]{tenure: tenure, extra: uint32(sizeOf(l.entries) + sizeOf(l.cookies) + l.names), value: l}
+		e := l.entry()
+		e.tenure = tenure
+		return e
 	})
 }

@@ -2,11 +2,11 @@ package fsclient
 
 import (
 	"context"
-	"strings"
 	"syscall"
 
 	"github.com/shoal-fs/shoal/internal/fsop"
 	"github.com/shoal-fs/shoal/internal/ident"
+	"github.com/shoal-fs/shoal/internal/lease"
 )
 
 // Found is the answer to Lookup.
@@ -63,16 +63,23 @@ func (c *Client) lookup(ctx context.Context, dir ident.Ino, name string, leased 
 }
 
 func (c *Client) cachedName(ctx context.Context, key fsop.Key, wanted string) (Found, bool) {
-	if n, held := c.meta.names.leased(c.holder, nameID(key), key); n != nil && n.dir == key.Ino && n.name == wanted {
-		return Found{Entry: n.Entry, Lease: held}, true
+	found, l := c.meta.name(c.holder, key, wanted)
+	if l != nil {
+		c.statAhead(ctx, key.Ino, l, found.Entry)
 	}
-	l, held := c.cachedListing(key.Ino)
+	return found, found.Lease.Key != fsop.Key{}
+}
+
+// name returns what the cache knows of a name, and the listing that told it, if one did.
+func (m *metadata) name(holder *lease.Holder, key fsop.Key, wanted string) (Found, *listing) {
+	if n, held := m.names.leased(holder, nameID(key), key); n != nil && n.dir == key.Ino && n.name == wanted {
+		return Found{Entry: n.Entry, Lease: held}, nil
+	}
+	l, held := m.listings.leased(holder, uint64(key.Ino), fsop.ListingKey(key.Ino))
 	if l == nil || !l.covers(key.Name) {
-		return Found{}, false
+		return Found{}, nil
 	}
-	found := l.find(key.Name, wanted)
-	c.statAhead(ctx, key.Ino, l, found)
-	return Found{Entry: found, Lease: held}, true
+	return Found{Entry: l.find(key.Name, wanted), Lease: held}, l
 }
 
 // fetchUnleased also brings a file that lives on another shard, since the caller's Stat would lease it.
@@ -98,8 +105,7 @@ func (c *Client) fetchName(ctx context.Context, key fsop.Key, wanted string, imp
 		return Found{}, err
 	}
 	held := granted.Lease(key)
-	// The clone keeps a whole path, or a request's buffer, from staying alive.
-	c.meta.names.putLeased(nameID(key), held, &entry[name]{extra: uint32(len(wanted)), value: name{dir, strings.Clone(wanted), reply.Entry}})
+	c.meta.keepName(fsop.Named{Dir: dir, Name: wanted, Entry: reply.Entry}, held)
 	c.meta.keepAccess(&reply.Dir, granted)
 	if reply.Inode != nil {
 		c.meta.keepInode(reply.Inode, granted)

@@ -50,6 +50,23 @@ func (c *Client) noteMiss(dir *fsop.Attr) {
 	})
 }
 
+// noteOwnChange keeps this client's change to a directory from counting against listing it.
+func (c *Client) noteOwnChange(dir ident.Ino, version ident.Pos) {
+	c.meta.probes.update(uint64(dir), func(old *entry[probe]) *entry[probe] {
+		if old == nil {
+			return nil
+		}
+		e := &entry[probe]{value: old.value}
+		e.value.version = version
+		return e
+	})
+}
+
+// noteMade has a directory that this client has made listed at the first look-up in it.
+func (c *Client) noteMade(dir ident.Ino) {
+	c.meta.probes.put(uint64(dir), &entry[probe]{value: probe{misses: firstMisses, needed: firstMisses}})
+}
+
 // listAhead fetches the next page of a directory in which look-ups keep missing, and reports whether it did.
 func (c *Client) listAhead(ctx context.Context, dir ident.Ino) bool {
 	due := false
@@ -68,7 +85,7 @@ func (c *Client) listAhead(ctx context.Context, dir ident.Ino) bool {
 		if len(l.entries) >= maxAhead {
 			return false
 		}
-		after = l.last()
+		after = l.through
 	}
 	_, err := c.List(ctx, dir, after, false)
 	return err == nil
@@ -86,7 +103,7 @@ func (c *Client) statAhead(ctx context.Context, dir ident.Ino, l *listing, found
 	if l.visits.Add(1) != int64(max(firstMisses, len(l.entries)/inodesPerVisit)) {
 		return
 	}
-	for after := fsop.Cookie(0); after < l.last(); {
+	for after := fsop.Cookie(0); l.covers(after + 1); {
 		page, err := c.fetchPage(ctx, dir, after, true)
 		if err != nil || !page.More || len(page.Entries) == 0 {
 			return // the Stat that follows meets any error again

@@ -80,7 +80,7 @@ func decodeFrom(room []byte, value msgp.Unmarshaler) {
 // revoke something that the predecessor held.
 func (c *Client) succeed(p *Predecessor) {
 	t := &c.tickets
-	t.inherited = map[*Receipt]bool{}
+	t.inherited, c.inDoubtUntil = map[*Receipt]bool{}, map[ident.Shard]clock.Instant{}
 	var taken [fsop.MaxSlots]bool
 	for _, r := range p.Receipts {
 		if r.state.Load() != blank {
@@ -91,6 +91,7 @@ func (c *Client) succeed(p *Predecessor) {
 			decodeFrom(r.ticket[:], &ticket)
 			taken[ticket.Slot], t.slots = true, max(t.slots, ticket.Slot+1)
 			t.changes <- struct{}{}
+			c.inDoubtUntil[r.subject.Shard()] = c.clock.Now().Add(fsop.OverAfter)
 		}
 	}
 	for slot := t.slots; slot > 0; slot-- {

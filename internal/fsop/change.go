@@ -51,6 +51,9 @@ type Change struct {
 
 	// Fence, unless zero, is the Since of the locks that the client believes it has on the subject.
 	Fence ident.Pos
+
+	// Surrendered are keys that the client does not use until the change is over, so that the owner need not revoke them from it.
+	Surrendered []Key
 }
 
 // Result is the reply to a Change.

@@ -98,8 +98,8 @@ func (z *Allocate) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 13
-	o = append(o, 0x9d)
+	// array header, size 14
+	o = append(o, 0x9e)
 	o, err = z.Ticket.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Ticket")
@@ -223,6 +223,14 @@ func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 	if err != nil {
 		err = msgp.WrapError(err, "Fence")
 		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Surrendered)))
+	for za0001 := range z.Surrendered {
+		o, err = z.Surrendered[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Surrendered", za0001)
+			return
+		}
 	}
 	return
 }
@@ -544,6 +552,31 @@ func (z *Change) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Surrendered")
+			return
+		}
+		if zb0005 > ze34be19flimitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Surrendered) >= int(zb0005) {
+			z.Surrendered = (z.Surrendered)[:zb0005]
+		} else {
+			z.Surrendered = make([]Key, zb0005)
+		}
+		for za0001 := range z.Surrendered {
+			bts, err = z.Surrendered[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Surrendered", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -609,7 +642,10 @@ func (z *Change) Msgsize() (s int) {
 	} else {
 		s += z.LeaseWrites.Msgsize()
 	}
-	s += z.Fence.Msgsize()
+	s += z.Fence.Msgsize() + msgp.ArrayHeaderSize
+	for za0001 := range z.Surrendered {
+		s += z.Surrendered[za0001].Msgsize()
+	}
 	return
 }
 

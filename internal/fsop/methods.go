@@ -28,9 +28,9 @@ var (
 	ReadFresh = wire.Method[FreshRequest, FreshReply]{ID: 211, Name: "read-fresh", Role: creds.ReadOnly, Lane: wire.Bulk}
 
 	// Apply makes any change but a Write. The owner lets a read-only client set only shared locks.
-	Apply = wire.Method[Change, Result]{ID: 209, Name: "change", Role: creds.ReadOnly, Prompt: true}
+	Apply = wire.Method[Change, Reply]{ID: 209, Name: "change", Role: creds.ReadOnly, Prompt: true}
 	// ApplyWrite makes a Write. It waits while the journal is too full.
-	ApplyWrite = wire.Method[Change, Result]{ID: 210, Name: "write", Role: creds.Client, Lane: wire.Bulk, Prompt: true, Queues: true}
+	ApplyWrite = wire.Method[Change, Reply]{ID: 210, Name: "write", Role: creds.Client, Lane: wire.Bulk, Prompt: true, Queues: true}
 )
 
 // Subject returns the inode whose shard takes the change, or zero unless exactly one operation is set.

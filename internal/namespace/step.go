@@ -133,6 +133,7 @@ func (t *Txn) setEntry(ino ident.Ino, step *EntryStep) error {
 	} else {
 		t.put(entryKey(ino, step.Name), &step.Becomes)
 	}
+	t.Named = append(t.Named, fsop.Named{Dir: ino, Name: step.Name, Entry: step.Becomes})
 	t.outdate(fsop.ListingKey(ino))
 	return nil
 }

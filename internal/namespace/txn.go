@@ -25,6 +25,8 @@ type Txn struct {
 	Summary Summary
 	// Outdated lists what holders may have cached that the record changes.
 	Outdated []fsop.Key
+	// Named lists the names that the record changes.
+	Named []fsop.Named
 	// Emptied lists the packs that nothing needs after the record.
 	Emptied []chunk.Object
 	// Removed lists the inodes that lose their last name, by the record or by the intent in it.
@@ -101,6 +103,7 @@ func (t *Txn) delete(key string)                    { t.draft.set(key, nil) }
 
 // undo forgets all that the Txn has done.
 func (t *Txn) undo() {
+	t.Named = nil
 	t.draft.writes, t.draft.index = t.draft.writes[:0], nil
 	t.Summary, t.Outdated, t.Emptied = t.before, nil, nil
 }

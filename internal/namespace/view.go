@@ -34,12 +34,19 @@ func (e *HeldError) Error() string {
 type View struct {
 	Map   Map
 	Holds Holds
+	// Settled, if set, fails for a key whose value in Map may be outdated already.
+	Settled func(fsop.Key) error
 }
 
 func (v View) unheld(keys ...fsop.Key) error {
 	for _, k := range keys {
 		if v.Holds[k] > 0 {
 			return &HeldError{Key: k}
+		}
+		if v.Settled != nil {
+			if err := v.Settled(k); err != nil {
+				return err
+			}
 		}
 	}
 	return nil

@@ -33,7 +33,7 @@ type slot struct {
 	number uint16
 }
 
-func (h *Host) change(ctx context.Context, from creds.Identity, c *fsop.Change, payload []byte, reply func(*fsop.Result, error)) {
+func (h *Host) change(ctx context.Context, from creds.Identity, c *fsop.Change, payload []byte, reply func(*fsop.Reply, error)) {
 	req := &namespace.Request{Change: c, PayloadLength: len(payload)}
 	if err := vet(req, from, payload); err != nil {
 		reply(nil, err)
@@ -56,6 +56,8 @@ func vet(req *namespace.Request, from creds.Identity, payload []byte) error {
 		return wire.Errorf(wire.Invalid, "a change needs exactly one operation")
 	case !req.Ticket.Valid():
 		return errBadTicket
+	case len(req.Surrendered) > fsop.MaxSurrendered:
+		return wire.Errorf(wire.Invalid, "a change surrenders at most %d keys", fsop.MaxSurrendered)
 	case len(payload) > fsop.MaxIO || req.Write == nil && len(payload) > 0:
 		return wire.Errorf(wire.Invalid, "only a write has a payload, of at most %d bytes", fsop.MaxIO)
 	case req.Write != nil && req.Write.Sum != chunk.Sum(payload):
@@ -70,7 +72,7 @@ func vet(req *namespace.Request, from creds.Identity, payload []byte) error {
 }
 
 // change may return before it has replied. While it waits for a client, it holds neither credit nor the slot.
-func (o *owner) change(ctx context.Context, req *namespace.Request, payload []byte, reply func(*fsop.Result, error)) {
+func (o *owner) change(ctx context.Context, req *namespace.Request, payload []byte, reply func(*fsop.Reply, error)) {
 	for {
 		err := o.try(ctx, req, payload, reply)
 		if err == nil {
@@ -90,7 +92,7 @@ func (o *owner) change(ctx context.Context, req *namespace.Request, payload []by
 }
 
 // try either sees to the reply, or returns an error.
-func (o *owner) try(ctx context.Context, req *namespace.Request, payload []byte, reply func(*fsop.Result, error)) error {
+func (o *owner) try(ctx context.Context, req *namespace.Request, payload []byte, reply func(*fsop.Reply, error)) error {
 	spend, err := o.admit(ctx, req.Ticket.Client, len(payload))
 	if err != nil {
 		return err
@@ -100,14 +102,15 @@ func (o *owner) try(ctx context.Context, req *namespace.Request, payload []byte,
 	if err := o.enter(ctx, mine); err != nil {
 		return err
 	}
-	answer, unsettled, err := o.carryOut(ctx, req, payload, spend)
+	m := makerOf(req)
+	answer, unsettled, err := o.carryOut(ctx, req, m, payload, spend)
 	if err != nil {
 		o.leave(mine)
 		return err
 	}
 	finish := func(err error) {
 		o.leave(mine)
-		reply(&answer.Result, cmp.Or(err, answer.Err()))
+		reply(&fsop.Reply{Result: answer.Result, Renewal: m.renewal}, cmp.Or(err, answer.Err()))
 	}
 	if unsettled != nil {
 		o.settleLater(unsettled, finish)
@@ -162,10 +165,10 @@ func (o *owner) inquire(ctx context.Context, req *fsop.Inquiry) (*fsop.InquiryRe
 }
 
 // carryOut attempts a change until it loses no race. The answer may be told only once unsettled, if any, has settled.
-func (o *owner) carryOut(ctx context.Context, req *namespace.Request, payload []byte, appended func()) (_ namespace.Answer, unsettled *change, _ error) {
+func (o *owner) carryOut(ctx context.Context, req *namespace.Request, m *maker, payload []byte, appended func()) (_ namespace.Answer, unsettled *change, _ error) {
 	req.Home = o.homeFor(req.Change)
 	for pause := time.Millisecond; ; pause = min(2*pause, maxRacePause) {
-		answer, unsettled, err := o.attempt(ctx, req, payload, appended)
+		answer, unsettled, err := o.attempt(ctx, req, m, payload, appended)
 		if !errors.Is(err, namespace.ErrRaced) {
 			return answer, unsettled, err
 		}
@@ -177,17 +180,20 @@ func (o *owner) carryOut(ctx context.Context, req *namespace.Request, payload []
 }
 
 // attempt plans a change, asking other shards for what it needs, and carries it out.
-func (o *owner) attempt(ctx context.Context, req *namespace.Request, payload []byte, appended func()) (namespace.Answer, *change, error) {
+func (o *owner) attempt(ctx context.Context, req *namespace.Request, m *maker, payload []byte, appended func()) (namespace.Answer, *change, error) {
 	for {
 		var outcome namespace.Outcome
 		unfinished := false
-		e := &edit{payload: payload, appended: appended, forCaller: true}
+		e := &edit{payload: payload, maker: m, appended: appended, forCaller: true}
 		if mayResize(req.Change) {
 			e.resizes = holding{req.Ticket.Client, req.Subject()}
 		}
 		e.build = func(t *namespace.Txn) (err error) {
 			o.hear(req)
 			outcome, err = t.Change(req)
+			if m.answer = nil; err == nil && outcome.Plan == nil && outcome.Errno == 0 {
+				m.answer, m.alone = &outcome.Answer, req.SetLock == nil && req.LeaseWrites == nil
+			}
 			e.detach = err == nil && outcome.Plan == nil
 			if unfinished = errors.Is(err, namespace.ErrUnfinished); unfinished {
 				return nil
@@ -209,7 +215,7 @@ func (o *owner) attempt(ctx context.Context, req *namespace.Request, payload []b
 		case unfinished:
 			continue
 		case outcome.Plan != nil:
-			answer, err := o.coordinate(ctx, req, outcome.Plan)
+			answer, err := o.coordinate(ctx, req, m, outcome.Plan)
 			return answer, nil, err
 		case len(payload) > 0:
 			o.wrote(len(payload))

@@ -48,7 +48,7 @@ func (o *owner) learn(ctx context.Context, req *namespace.Request, q namespace.Q
 	return nil
 }
 
-func (o *owner) coordinate(ctx context.Context, req *namespace.Request, plan *namespace.Plan) (answer namespace.Answer, _ error) {
+func (o *owner) coordinate(ctx context.Context, req *namespace.Request, m *maker, plan *namespace.Plan) (answer namespace.Answer, _ error) {
 	others := plan.Others(o.id)
 	over := make(chan struct{})
 	o.mu.Lock()
@@ -61,7 +61,9 @@ func (o *owner) coordinate(ctx context.Context, req *namespace.Request, plan *na
 	decided := false
 	err := o.collectVotes(ctx, plan, others, decision)
 	if err == nil {
+		m.answer, m.alone = &answer, false
 		err = o.apply(ctx, &edit{
+			maker:     m,
 			impatient: true,
 			forCaller: true,
 			build: func(t *namespace.Txn) (err error) {

@@ -80,6 +80,9 @@ func untilFound(read func() error) (err error) {
 }
 
 func (o *owner) locate(ctx context.Context, name *chunk.Name) (*fsop.LocateReply, [][]byte, error) {
+	if err := o.awaitVersion(ctx, name.Version); err != nil {
+		return nil, nil, err
+	}
 	reply := &fsop.LocateReply{}
 	var parts [][]byte
 	outdated := name.Cache != o.cacheID()

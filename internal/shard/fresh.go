@@ -64,6 +64,9 @@ func (o *owner) readFresh(ctx context.Context, req *fsop.FreshRequest) (*fsop.Fr
 	if req.Length > fsop.MaxIO || req.Offset > chunk.Size-req.Length {
 		return nil, nil, wire.Errorf(wire.Invalid, "%d bytes at %d are too many, or outside a chunk", req.Length, req.Offset)
 	}
+	if err := o.awaitVersion(ctx, name.Version); err != nil {
+		return nil, nil, err
+	}
 	var recipe *namespace.Recipe
 	err := o.view(ctx, func(v namespace.View) (err error) {
 		recipe, err = v.Recipe(name.Ino, name.Index, req.Offset, req.Offset+req.Length)

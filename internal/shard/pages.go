@@ -101,7 +101,7 @@ func (o *owner) awaitGap(ctx context.Context, file ident.Ino) error {
 func (o *owner) leaseSize(ctx context.Context, req *fsop.InodeRequest) (*fsop.StatReply, error) {
 	reply := &fsop.StatReply{}
 	return reply, o.view(ctx, func(v namespace.View) error {
-		inode, err := o.regularFile(namespace.View{Map: v.Map}, req)
+		inode, err := o.regularFile(namespace.View{Map: v.Map, Settled: v.Settled}, req)
 		if err != nil || o.lateRead {
 			return err
 		}

@@ -23,6 +23,7 @@ type change struct {
 	recall   *lease.Recall
 	resizes  holding // the file whose size it may change, and its maker
 	after    []*change
+	early    bool // its maker may hear of its commit first
 	// visible is made by the first to wait, and shown is set when it is closed. Both are guarded by the owner's mu.
 	visible chan struct{}
 	shown   bool
@@ -43,13 +44,15 @@ type hidden struct {
 type pendingSet struct {
 	changes  []*change // in order of position
 	keys     map[string]hidden
-	outdated map[fsop.Key]int // nothing is granted on these
+	outdated map[fsop.Key]int     // nothing is granted on these
+	early    map[fsop.Key]*change // the newest early change to each key
+	awaited  map[fsop.Key]int     // by reads that have met an early change
 	// dueBy is set by the read that holds the owner's mu. A change logged by then may have outlasted its call.
 	dueBy clock.Instant
 }
 
 func newPendingSet() pendingSet {
-	return pendingSet{keys: map[string]hidden{}, outdated: map[fsop.Key]int{}}
+	return pendingSet{keys: map[string]hidden{}, outdated: map[fsop.Key]int{}, early: map[fsop.Key]*change{}, awaited: map[fsop.Key]int{}}
 }
 
 // hide notes that c changes a key from one value to another.
@@ -71,7 +74,9 @@ func (c *change) buildOn(earlier *change) {
 func (p *pendingSet) add(c *change) {
 	p.changes = append(p.changes, c)
 	for _, k := range c.outdated {
-		p.outdated[k]++
+		if p.outdated[k]++; c.early {
+			p.early[k] = c
+		}
 	}
 }
 
@@ -85,7 +90,9 @@ func (p *pendingSet) show(c *change) {
 		}
 	}
 	for _, k := range c.outdated {
-		decrement(p.outdated, k)
+		if decrement(p.outdated, k); p.early[k] == c {
+			delete(p.early, k)
+		}
 	}
 	i := slices.Index(p.changes, c)
 	p.changes = slices.Delete(p.changes, i, i+1)

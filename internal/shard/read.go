@@ -46,7 +46,8 @@ func (o *owner) localInode(v namespace.View, entry fsop.Entry, reader ident.Clie
 		return nil, nil
 	}
 	inode, err := v.Inode(entry.Ino)
-	if _, held := errors.AsType[*namespace.HeldError](err); held {
+	_, early := errors.AsType[*earlyError](err) // a listing would wait for each file that is being written in turn
+	if _, held := errors.AsType[*namespace.HeldError](err); held || early && reader == 0 {
 		return nil, nil
 	}
 	if err == nil {

@@ -20,6 +20,7 @@ type edit struct {
 	build   func(*namespace.Txn) error
 	payload []byte
 	resizes holding // see change
+	maker   *maker  // if the record is a client's change
 	// appended, if set, runs under o.mu just after the record has got its position.
 	appended func()
 	// shown, if set, runs under o.mu as the record becomes visible.
@@ -111,17 +112,22 @@ func (o *owner) build(ctx context.Context, e *edit, c *change) error {
 	if slices.Contains(c.outdated, fsop.DataKey(e.resizes.ino)) {
 		c.resizes = e.resizes
 	}
-	o.log.Stage(header, e.payload)
 	for _, ino := range t.Removed {
 		o.leases.NoteRemoved(ino)
 	}
-	c.recall = o.leases.Revoke(c.outdated...)
+	m := cmp.Or(e.maker, &maker{})
+	m.Spared = nil
+	c.recall = o.leases.RevokeFor(&m.Maker, c.outdated)
 	for key, value := range t.Writes {
 		if namespace.Observable(key) {
 			o.pending.hide(c, key, before[len(c.images)], value)
 		}
 		o.set(key, value)
 	}
+	if m.answer != nil {
+		o.answerMaker(m, c, t)
+	}
+	o.log.Stage(header, e.payload)
 	o.pending.add(c)
 	if o.summary.Patches == 0 {
 		o.oldestPatch = c.pos
@@ -219,6 +225,9 @@ func (o *owner) unlockAndClear(ctx context.Context, err error) (again bool, _ er
 		o.mu.Unlock()
 		wire.WillWait(ctx)
 		err = obstacle.Load(ctx)
+	case *earlyError:
+		o.mu.Unlock()
+		err = o.await(ctx, obstacle.visible)
 	case *overdueError:
 		o.mu.Unlock()
 		err = o.await(ctx, obstacle.visible)
@@ -246,6 +255,16 @@ func (o *owner) mayReply() bool {
 
 // view runs read, perhaps several times, under o.mu on the state that readers may see.
 func (o *owner) view(ctx context.Context, read func(namespace.View) error) error {
+	var awaited []fsop.Key
+	defer func() {
+		if awaited != nil {
+			o.mu.Lock()
+			defer o.mu.Unlock()
+			for _, key := range awaited {
+				decrement(o.pending.awaited, key)
+			}
+		}
+	}()
 	for arrived := o.host.Clock.Now(); ; {
 		o.mu.Lock()
 		o.pending.dueBy = arrived.Add(-clock.LeaseTerm)
@@ -254,7 +273,12 @@ func (o *owner) view(ctx context.Context, read func(namespace.View) error) error
 			o.mu.Unlock()
 			return o.refusal()
 		}
-		again, err := o.unlockAndClear(ctx, read(namespace.View{Map: (*visibleMap)(o), Holds: o.holds()}))
+		err := read(namespace.View{Map: (*visibleMap)(o), Holds: o.holds(), Settled: o.pending.settled})
+		if early, is := errors.AsType[*earlyError](err); is {
+			awaited = append(awaited, early.key)
+			o.pending.awaited[early.key]++
+		}
+		again, err := o.unlockAndClear(ctx, err)
 		if again {
 			continue
 		}

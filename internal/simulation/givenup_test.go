@@ -75,6 +75,7 @@ func TestCallsThatAreOverNeedTheirRules(t *testing.T) {
 
 		{"write is logged in time and committed late", shard.RuleOverdue, func(w world, writer *fsclient.Client, f *file) error {
 			reader := w.client("reader")
+			w.attr(reader, f.ino) // so that the write revokes something, and is not an early one, for which reads wait anyway
 			w.stallDisks()
 			return staysOver(w, func(ctx context.Context) error { return f.append(ctx, writer, 100) },
 				func() uint64 { return w.attr(reader, f.ino).Size })

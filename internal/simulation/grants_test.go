@@ -147,7 +147,7 @@ var grantSchedules = []struct {
 		s.Cut("holder")
 		s.changeOwner()
 		s.attr(s.rival, s.f.ino)
-		time.AfterFunc(time.Second, func() { s.Heal("holder") })
+		defer time.AfterFunc(time.Second, func() { s.Heal("holder") }).Stop()
 		return s.f.check(s.ctx, s.rival)
 	}},
 

@@ -34,8 +34,8 @@ func newLoopback(t testing.TB) *loopback {
 	l := &loopback{TB: t, addr: listener.Addr().String(), credential: wiretest.New(t, 1).Credential("n", creds.Node)}
 	l.server = wire.NewServer(wire.ServerOptions{Credential: l.credential})
 	handleAll(l.server)
-	fsop.ApplyWrite.Handle(l.server, func(context.Context, creds.Identity, *fsop.Change, []byte) (*fsop.Result, [][]byte, error) {
-		return &fsop.Result{Pos: 1 << 20, Attr: sampleAttr}, nil, nil
+	fsop.ApplyWrite.Handle(l.server, func(context.Context, creds.Identity, *fsop.Change, []byte) (*fsop.Reply, [][]byte, error) {
+		return &fsop.Reply{Result: fsop.Result{Pos: 1 << 20, Attr: sampleAttr}}, nil, nil
 	})
 	t.Cleanup(l.server.Close)
 	go func() { _ = l.server.Serve(listener) }()
