@@ -14,7 +14,7 @@ const (
 	SlowCache
 	// SlowNetwork means that large messages to or from it are slow, or are lost.
 	SlowNetwork
-	// UnreachedByClients means that nodes reach it, and most clients do not.
+	// UnreachedByClients means that nodes reach it, and most clients do not, or only slowly.
 	UnreachedByClients
 	// NoBucket means that it cannot store an object and read it back.
 	NoBucket
@@ -37,7 +37,7 @@ func (f Fault) Explain() string {
 		"its journal disk is slow or hung: drain the node, and replace the disk",
 		"its cache disk is slow or hung: replace the disk, or restart the node without --cache",
 		"large packets to or from it are slow or lost: check its link and its MTU, or replace the machine",
-		"most workers cannot reach it, though nodes can: open its port to the workers, and check its routes and MTU",
+		"workers reach it slowly or not at all, though nodes can: open its port to the workers, and check its links, routes and MTU",
 		"it cannot write to the bucket and read back: check its keys, and its route to the store",
 		"it keeps dropping out: check its link and its MTU, or replace the machine")
 }

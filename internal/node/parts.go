@@ -98,6 +98,11 @@ func (p *parts) Report() planner.Report {
 		JournalFill:    p.journal.Stats().Fill, Release: p.release, Credential: p.serial,
 	}
 	report.Clients = planner.Clients{Connected: uint32(census.Clients), Hellos: p.router.Hellos(), Crowded: census.Crowded}
+	for _, t := range p.router.Timings() {
+		if age := time.Since(t.At); age < probe.Window {
+			report.Probes.Timings = append(report.Probes.Timings, probe.Timing{Age: probe.ToMillis(age), Echo: probe.ToMillis(t.Took), Of: t.Of, Client: t.Client})
+		}
+	}
 	suspended := p.grantor.Suspended()
 	report.Clients.Suspended = suspended[:min(len(suspended), mostSuspendedListed)]
 	for _, d := range p.router.Detours() {

@@ -28,7 +28,7 @@ const (
 )
 
 // measured are the faults that show as latency. An earlier one also slows the later ones, and so explains them.
-var measured = [...]config.Fault{config.SlowProcess, config.SlowJournal, config.SlowCache, config.SlowNetwork}
+var measured = [...]config.Fault{config.SlowProcess, config.SlowJournal, config.SlowCache, config.SlowNetwork, config.UnreachedByClients}
 
 // latencies has a time for each of measured.
 type latencies [len(measured)]time.Duration
@@ -45,9 +45,10 @@ func (m *mean) value() time.Duration    { return m.sum / time.Duration(max(1, m.
 type tally struct {
 	late, sync, cache mean
 	to, from          map[*node]mean // echoes, by the witness at the other end
+	clients           map[uint32]mean
 }
 
-func addEcho(echoes map[*node]mean, witness *node, echo probe.Millis) {
+func addEcho[Witness comparable](echoes map[Witness]mean, witness Witness, echo probe.Millis) {
 	m := echoes[witness]
 	m.add(echo)
 	echoes[witness] = m
@@ -61,7 +62,7 @@ func overAThird(witnesses int) int { return (witnesses+2)/3 + 1 }
 func nearlyAll(witnesses int) int  { return witnesses - witnesses/5 }
 
 // agreed returns the latency that a quorum of the witnesses find.
-func agreed(echoes map[*node]mean, needed quorum) time.Duration {
+func agreed[Witness comparable](echoes map[Witness]mean, needed quorum) time.Duration {
 	if len(echoes) < 2 {
 		return 0
 	}
@@ -90,9 +91,14 @@ type comparison struct {
 func (p *plan) compare(newest, oldest time.Duration, needed quorum) *comparison {
 	tallies := map[*node]*tally{}
 	for _, n := range p.nodesThat((*node).alive) {
-		tallies[n] = &tally{to: map[*node]mean{}, from: map[*node]mean{}}
+		tallies[n] = &tally{to: map[*node]mean{}, from: map[*node]mean{}, clients: map[uint32]mean{}}
 	}
 	for n, t := range tallies {
+		for _, timing := range n.report.Probes.Timings {
+			if age, of := timing.Age.Duration(), tallies[p.byBoot[timing.Of]]; of != nil && age >= newest && age < oldest {
+				addEcho(of.clients, timing.Client, timing.Echo)
+			}
+		}
 		for _, sample := range n.report.Probes.Samples {
 			if age := sample.Age.Duration(); age < newest || age >= oldest {
 				continue
@@ -111,7 +117,7 @@ func (p *plan) compare(newest, oldest time.Duration, needed quorum) *comparison 
 	}
 	c := &comparison{of: map[*node]latencies{}, samples: map[*node]int{}}
 	for n, t := range tallies {
-		c.of[n] = latencies{t.late.value(), t.sync.value(), t.cache.value(), max(agreed(t.to, needed), agreed(t.from, needed))}
+		c.of[n] = latencies{t.late.value(), t.sync.value(), t.cache.value(), max(agreed(t.to, needed), agreed(t.from, needed)), agreed(t.clients, needed)}
 		c.samples[n] = t.late.count
 	}
 	inService := p.nodesThat(func(n *node) bool { return n.alive() && n.InService() })
@@ -173,7 +179,8 @@ func (p *plan) judge() {
 			v.fault, v.took = c.outlier(n, 0)
 			slow, v.clean = slow && v.fault != config.Sound, v.clean && v.fault == config.Sound
 		}
-		if fault, took := recent.outlier(n, failingLatency); fault != config.Sound && recent.samples[n] >= failingSamples {
+		// Clients time too few echoes for so short a span, and go round a node that fails them.
+		if fault, took := recent.outlier(n, failingLatency); fault != config.Sound && fault != config.UnreachedByClients && recent.samples[n] >= failingSamples {
 			v = verdict{fault: fault, took: took, failing: true}
 		} else if !slow {
 			v.fault = config.Sound

@@ -201,13 +201,13 @@ func (p *Prober) Report() (report Report) {
 		if ended.IsZero() {
 			ended = now
 		}
-		return millis(min(ended.Sub(began), Timeout))
+		return ToMillis(min(ended.Sub(began), Timeout))
 	}
 	for _, done := range slices.Backward(p.probes) {
 		if age := now.Sub(done.due); age < Window {
 			sample := Sample{
-				Age: millis(age), Late: between(done.due, done.began), Sync: between(done.began, done.synced),
-				Cache: millis(min(done.cache, Timeout)), Peer: done.peer,
+				Age: ToMillis(age), Late: between(done.due, done.began), Sync: between(done.began, done.synced),
+				Cache: ToMillis(min(done.cache, Timeout)), Peer: done.peer,
 			}
 			if done.peer != 0 {
 				sample.Echo = between(done.began, done.echoed)

@@ -10,7 +10,7 @@ import (
 )
 
 //go:generate go tool msgp -io=false -tests=false
-//msgp:vartuple Report Sample
+//msgp:vartuple Report Sample Timing
 //msgp:limit arrays:65536
 //msgp:replace config.Fault with:uint8
 
@@ -29,7 +29,8 @@ type Millis uint16
 // Duration returns m as a time.Duration.
 func (m Millis) Duration() time.Duration { return time.Duration(m) * time.Millisecond }
 
-func millis(d time.Duration) Millis { return Millis(d.Milliseconds()) }
+// ToMillis takes up to a minute.
+func ToMillis(d time.Duration) Millis { return Millis(d.Milliseconds()) }
 
 // Report is a node's recent probes.
 type Report struct {
@@ -38,6 +39,15 @@ type Report struct {
 	Unproven config.Fault
 	// Barred is set while the node's writes to the bucket are refused, or keep failing.
 	Barred bool
+	// Timings are of any node, by clients.
+	Timings []Timing
+}
+
+// Timing is how long a client waited for an echo.
+type Timing struct {
+	Age, Echo Millis
+	Of        ident.Boot
+	Client    uint32 // tells one from another
 }
 
 // Sample is one probe. A part that is still running counts for what it has taken so far.

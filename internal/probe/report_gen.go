@@ -43,8 +43,8 @@ func (z Millis) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Samples)))
 	for za0001 := range z.Samples {
 		o, err = z.Samples[za0001].MarshalMsg(o)
@@ -55,6 +55,14 @@ func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendUint8(o, uint8(z.Unproven))
 	o = msgp.AppendBool(o, z.Barred)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Timings)))
+	for za0002 := range z.Timings {
+		o, err = z.Timings[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Timings", za0002)
+			return
+		}
+	}
 	return
 }
 
@@ -112,6 +120,31 @@ func (z *Report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Timings")
+			return
+		}
+		if zb0004 > zc289d990limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Timings) >= int(zb0004) {
+			z.Timings = (z.Timings)[:zb0004]
+		} else {
+			z.Timings = make([]Timing, zb0004)
+		}
+		for za0002 := range z.Timings {
+			bts, err = z.Timings[za0002].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Timings", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -130,7 +163,10 @@ func (z *Report) Msgsize() (s int) {
 	for za0001 := range z.Samples {
 		s += z.Samples[za0001].Msgsize()
 	}
-	s += msgp.Uint8Size + msgp.BoolSize
+	s += msgp.Uint8Size + msgp.BoolSize + msgp.ArrayHeaderSize
+	for za0002 := range z.Timings {
+		s += z.Timings[za0002].Msgsize()
+	}
 	return
 }
 
@@ -244,5 +280,88 @@ func (z *Sample) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Sample) Msgsize() (s int) {
 	s = 1 + msgp.Uint16Size + msgp.Uint16Size + msgp.Uint16Size + msgp.Uint16Size + msgp.Uint16Size + z.Peer.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Timing) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 4
+	o = append(o, 0x94)
+	o = msgp.AppendUint16(o, uint16(z.Age))
+	o = msgp.AppendUint16(o, uint16(z.Echo))
+	o, err = z.Of.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Of")
+		return
+	}
+	o = msgp.AppendUint32(o, z.Client)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Timing) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		{
+			var zb0002 uint16
+			zb0002, bts, err = msgp.ReadUint16Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Age")
+				return
+			}
+			z.Age = Millis(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0003 uint16
+			zb0003, bts, err = msgp.ReadUint16Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Echo")
+				return
+			}
+			z.Echo = Millis(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Of.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Of")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Client, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Client")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Timing) Msgsize() (s int) {
+	s = 1 + msgp.Uint16Size + msgp.Uint16Size + z.Of.Msgsize() + msgp.Uint32Size
 	return
 }

@@ -25,9 +25,10 @@ func (r *Router) GreetAsNode() {
 }
 
 // GreetAsClient connects to each node ahead of the first call to it, proves that large messages pass both ways, and then
-// calls greeted. From now on the client also goes through another node to any that it cannot reach.
+// calls greeted. From now on the client also times the nodes, and goes through another node to any that it cannot reach.
 func (r *Router) GreetAsClient(greeted func(addr string)) {
 	r.client.OnFailure(r.noteFailure)
+	r.goroutines.Go(r.timeEchoes)
 	spread := func() time.Duration { return min(time.Duration(1+r.crowd.Load())*greetingGap, longestGreeting) }
 	r.greet(spread, func(addr string) {
 		ctx, cancel := context.WithTimeout(r.ctx, helloTimeout)

@@ -7,7 +7,7 @@ import (
 )
 
 //go:generate go tool msgp -io=false -tests=false -unexported
-//msgp:vartuple Node tableRequest delta move vouchRequest
+//msgp:vartuple Node tableRequest delta move vouchRequest timing
 //msgp:limit arrays:65535
 
 // Node is a server as clients see it.
@@ -49,6 +49,12 @@ type delta struct {
 type vouchRequest struct {
 	Addr     string
 	Detoured bool
+}
+
+// timing is how long the asker's last echo took, unless Of is zero.
+type timing struct {
+	Of   ident.Boot
+	Took time.Duration
 }
 
 // move gives a shard's owners as nodeRefs of the new table.

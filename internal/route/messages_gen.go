@@ -500,6 +500,63 @@ func (z *tableRequest) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *timing) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.Of.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Of")
+		return
+	}
+	o = msgp.AppendDuration(o, z.Took)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *timing) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Of.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Of")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Took, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Took")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *timing) Msgsize() (s int) {
+	s = 1 + z.Of.Msgsize() + msgp.DurationSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z vouchRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2

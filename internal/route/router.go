@@ -38,6 +38,7 @@ type Router struct {
 	tries         tries
 	detours       detours
 	complaints    complaints
+	timings       timings
 	crowd, hellos atomic.Uint32        // as in delta, and in Hellos
 	view          atomic.Pointer[view] // replaced under mu
 

@@ -28,6 +28,7 @@ func (r *Router) Serve(server *wire.Server) {
 	getTable.Handle(server, r.answer)
 	echoMethod.Handle(server, answerEcho)
 	helloMethod.Handle(server, r.answerHello)
+	timedMethod.Handle(server, r.answerTimed)
 	vouchMethod.Handle(server, r.answerVouch)
 }
 

@@ -32,6 +32,7 @@ type tries struct {
 	timer   *time.Timer
 	ticking bool
 	closed  bool
+	added   uint64
 }
 
 type runningTry struct {
@@ -71,6 +72,7 @@ func (t *tries) add(try *runningTry) bool {
 	if t.closed {
 		return false
 	}
+	t.added++
 	try.previous, try.next = &t.running, t.running.next
 	try.previous.next, try.next.previous = try, try
 	if !t.ticking {
@@ -78,6 +80,13 @@ func (t *tries) add(try *runningTry) bool {
 		t.timer.Reset(tick)
 	}
 	return true
+}
+
+// count returns how many there have been.
+func (t *tries) count() uint64 {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.added
 }
 
 func (t *tries) remove(try *runningTry) {

@@ -36,7 +36,7 @@ func (w world) startTraffic() *traffic {
 	for lane := range 16 {
 		f := w.newFile(writer, w.create(writer, ident.Root, fmt.Sprint(lane), syscall.S_IFDIR), "f", 1)
 		lanes.Go(func() {
-			for clock.Sleep(ctx, time.Second) == nil {
+			for clock.Sleep(ctx, time.Second+time.Duration(lane)*10*time.Millisecond) == nil {
 				done := t.time(lane)
 				err := f.append(ctx, writer, 2000)
 				done()
@@ -105,7 +105,15 @@ var halfWorking = map[string]struct {
 	"large packets in":  {func(w world, n ident.NodeName) func() { return w.LoseLargePackets(n, simcluster.Inbound) }, "MTU"},
 	"large packets out": {func(w world, n ident.NodeName) func() { return w.LoseLargePackets(n, simcluster.Outbound) }, "MTU"},
 	"firewall":          {func(w world, n ident.NodeName) func() { return w.blockClients(n, "writer", "reader") }, "open its port"},
-	"hung disk":         {func(w world, n ident.NodeName) func() { return w.Disk(n).Hang() }, "journal disk"},
+	"slow way to the workers": {func(w world, n ident.NodeName) func() {
+		delay := func(d time.Duration) {
+			w.Net.SetLinkDelay(string(n), "writer", d, d)
+			w.Net.SetLinkDelay(string(n), "reader", d, d)
+		}
+		delay(80 * time.Millisecond)
+		return func() { delay(100 * time.Microsecond) }
+	}, "workers reach it slowly"},
+	"hung disk": {func(w world, n ident.NodeName) func() { return w.Disk(n).Hang() }, "journal disk"},
 	"slow disk": {func(w world, n ident.NodeName) func() {
 		w.Disk(n).SetLatency(80 * time.Millisecond)
 		return func() { w.Disk(n).SetLatency(200 * time.Microsecond) }
@@ -139,7 +147,7 @@ func TestOneNodeThatHalfWorksStopsNothing(t *testing.T) {
 					}
 					mend := sync.OnceFunc(fault.begin(w, culprit))
 					defer mend()
-					foreseen := culprit == "n6" && name != "flapping link"
+					foreseen := culprit == "n6" && name != "flapping link" && name != "slow way to the workers"
 					first, later := load.longestIn(30*time.Second), load.longestIn(10*time.Second)
 					if first > 10*time.Second || later > quickCall || foreseen && first > quickCall {
 						w.Errorf("calls took up to %v, and after 30 s up to %v", first, later)

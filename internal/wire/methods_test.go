@@ -20,6 +20,7 @@ import (
 var trust = []struct{ role, methods, rule string }{
 	{"ReadOnly", "table cache-ping echo hello", "Nothing: they tell where nodes are, or that they are up."},
 	{"ReadOnly", "vouch", "The address must be a node's. That the sender cannot reach it is only reported."},
+	{"ReadOnly", "timed-echo", "The time that it reports. With enough names it could have up to a third of the nodes relieved."},
 	{"ReadOnly", "lookup stat list chunks xattrs read read-fresh locate lease-pages lease-size",
 		"That the user may read, which only the client's machine checks. A lease is the sender's own, and delays a change by one term at most."},
 	{"ReadOnly", "cache-read", "The same. The node asks the owner where the chunk is, and what the reader says of its spread affects only placement."},

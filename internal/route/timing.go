@@ -1,0 +1,79 @@
+package route
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/shoal-fs/shoal/internal/clock"
+	"github.com/shoal-fs/shoal/internal/creds"
+	"github.com/shoal-fs/shoal/internal/ident"
+	"github.com/shoal-fs/shoal/internal/wire"
+)
+
+// A busy client times an echo from a random node now and then, and tells the next node that it picks. However many
+// clients there are, each node is timed about once in timingEvery.
+const (
+	timingEvery   = 250 * time.Millisecond
+	timingTimeout = time.Second
+	timingsKept   = 128
+)
+
+var timedMethod = wire.Method[timing, wire.Empty]{ID: 104, Name: "timed-echo", Role: creds.ReadOnly, Borrows: true, Prompt: true}
+
+func (r *Router) timeEchoes() {
+	var last timing
+	for seen := uint64(0); ; {
+		share := max(1, time.Duration(r.crowd.Load())/time.Duration(max(1, len(r.Table().Nodes))))
+		if clock.Sleep(r.ctx, r.jitter(share*timingEvery)+share*timingEvery/4) != nil {
+			return
+		}
+		nodes, tries := r.Table().Nodes, r.tries.count()
+		if tries == seen || len(nodes) == 0 {
+			last = timing{}
+			continue
+		}
+		node, began := nodes[r.random.IntN(len(nodes))], time.Now()
+		ctx, cancel := context.WithTimeout(r.ctx, timingTimeout)
+		_, _, err := timedMethod.Call(ctx, r.client, node.Addr, &last, large)
+		if cancel(); err != nil {
+			last = timing{node.Boot, timingTimeout}
+		} else {
+			last = timing{node.Boot, time.Since(began)}
+		}
+		seen = tries
+	}
+}
+
+// Timing is a client's word on how long a node took to echo.
+type Timing struct {
+	Of     ident.Boot
+	Client uint32 // a hash of its name
+	Took   time.Duration
+	At     time.Time
+}
+
+type timings struct {
+	mu     sync.Mutex
+	latest []Timing
+}
+
+func (r *Router) answerTimed(ctx context.Context, from creds.Identity, last *timing, payload []byte) (*wire.Empty, [][]byte, error) {
+	if t := &r.timings; last.Of != 0 {
+		heard := Timing{last.Of, uint32(xxh3.HashString(wire.CallerName(ctx))), min(max(last.Took, 0), timingTimeout), time.Now()}
+		t.mu.Lock()
+		t.latest = append(t.latest[max(0, len(t.latest)+1-timingsKept):], heard)
+		t.mu.Unlock()
+	}
+	return answerEcho(ctx, from, nil, payload)
+}
+
+// Timings returns the latest that clients have told this node.
+func (r *Router) Timings() []Timing {
+	r.timings.mu.Lock()
+	defer r.timings.mu.Unlock()
+	return slices.Clone(r.timings.latest)
+}
