@@ -13,9 +13,6 @@ import (
 // when all are slow, none is.
 const (
 	outlierFactor = 8
-	// slowWork is the least that is worth a node's place. A cache disk is worth having until the bucket is faster.
-	slowWork  = 25 * time.Millisecond
-	slowCache = 250 * time.Millisecond
 	// A node that does more than the typical one, and more than lightWork, may be slower in proportion.
 	lightWork = 1000
 
@@ -29,6 +26,10 @@ const (
 
 // measured are the faults that show as latency. An earlier one also slows the later ones, and so explains them.
 var measured = [...]config.Fault{config.SlowProcess, config.SlowJournal, config.SlowCache, config.SlowNetwork, config.UnreachedByClients}
+
+// floors are the least that is worth a node's place. Every call waits for the network, while a commit passes over one
+// slow journal of three, and a cache disk is worth having until the bucket is faster.
+var floors = latencies{25 * time.Millisecond, 25 * time.Millisecond, 250 * time.Millisecond, 10 * time.Millisecond, 25 * time.Millisecond}
 
 // latencies has a time for each of measured.
 type latencies [len(measured)]time.Duration
@@ -145,11 +146,7 @@ func median[T time.Duration | uint32](nodes []*node, of func(*node) T) T {
 func (c *comparison) outlier(n *node, floor time.Duration) (config.Fault, time.Duration) {
 	busy := max(1, float64(n.report.Work)/float64(max(c.typicalWork, lightWork)))
 	for part, fault := range measured {
-		least := slowWork
-		if fault == config.SlowCache {
-			least = slowCache
-		}
-		allowed := time.Duration(busy * float64(max(least, outlierFactor*c.typical[part])))
+		allowed := time.Duration(busy * float64(max(floors[part], outlierFactor*c.typical[part])))
 		if took := c.of[n][part]; took >= max(floor, allowed) {
 			return fault, took
 		}
