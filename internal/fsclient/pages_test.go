@@ -60,7 +60,10 @@ func (k *sizeKeeper) trusted() (size uint64, leased bool) {
 	return k.size, leased
 }
 
-func (k *sizeKeeper) Revoke([]fsop.Key) bool {
+func (k *sizeKeeper) Revoke(keys []fsop.Key) bool {
+	if keys[0].Kind != fsop.KindSize {
+		return false
+	}
 	time.Sleep(k.slow)
 	k.renew(context.Background())
 	return false
@@ -166,6 +169,49 @@ func TestPagesAreLeasedBetweenEndlessChanges(t *testing.T) {
 		}
 		if stop(); usable < asks/2 || appends.Load() < asks {
 			p.Errorf("%d of %d leases were usable, between %d appends", usable, asks, appends.Load())
+		}
+	})
+}
+
+// An append is visible, but a keeper of the size has yet to act on its announcement, or made it and has no answer yet.
+func TestAnOverwriteWaitsOnlyForSizesThatAreUnheard(t *testing.T) {
+	short := func() (count int) {
+		inPair(t, func(ctx context.Context, p pair) {
+			for i := range 2 {
+				f := p.create(ctx, fmt.Sprint(i), nil)
+				k := p.sizeKeeper(ctx, fmt.Sprint("keeper", i), f.Ino(), 50*time.Millisecond)
+				var appending sync.WaitGroup
+				appending.Go(func() { must([]*fsclient.File{f, k.client.Open(f.Ino())}[i].Append(ctx, root, []byte("old"))) })
+				time.Sleep(20 * time.Millisecond)
+				other := p.b.Open(f.Ino())
+				must(other.Write(ctx, root, []byte("new"), 0))
+				if size, _ := k.trusted(); size < 3 {
+					count++
+				}
+				appending.Wait()
+				if sent := requestsOf(k.client, func() { must(other.Write(ctx, root, []byte("NEW"), 0)) }); sent > 0 {
+					p.Errorf("a later overwrite cost the keeper %d requests", sent)
+				}
+			}
+		})
+		return count
+	}
+	if count := short(); count > 0 {
+		t.Errorf("%d keepers had a size that ends before an acknowledged write", count)
+	}
+	defer shard.RuleAnnounceUnheard.Omit()()
+	if count := short(); count != 2 {
+		t.Errorf("without the rule %d had", count)
+	}
+}
+
+// Like the files of a burst, most folders are born on other shards, by an intent that is open when the create returns.
+func TestLeasingASizeFindsAnInodeThatIsBeingBorn(t *testing.T) {
+	withPair(t, func(ctx context.Context, p pair) {
+		for i := range 20 {
+			dir := must(p.a.Create(ctx, root, fsop.Create{Dir: ident.Root, Name: fmt.Sprint(i), Mode: syscall.S_IFDIR | 0o755}))
+			_, _, err := p.a.LeaseSize(ctx, dir.Ino)
+			p.want(err, syscall.EINVAL)
 		}
 	})
 }

@@ -11,9 +11,20 @@ func (t *Table) Insist(holder ident.Client, keys ...fsop.Key) fsop.Grant {
 	return t.grant(holder, keys, 1)
 }
 
+// sparedKey is held by the maker of a file's last change of size, who was not told of it and may not have its answer yet.
+func sparedKey(file ident.Ino) fsop.Key { return fsop.Key{Ino: file, Kind: fsop.KindSize, Name: 1} }
+
+// SizeUnheard reports whether some holder of a file's size, other than a client, may still have an older one.
+func (t *Table) SizeUnheard(file ident.Ino, but ident.Client) bool {
+	t.mu.Lock()
+	announcing := t.recalled[fsop.SizeKey(file)] != nil
+	t.mu.Unlock()
+	return announcing || t.HeldByOthers(sparedKey(file), but)
+}
+
 // Announce starts to recall a file's KindSize for a change that has become visible. The change's maker knows of it, and
 // keeps its lease. It returns nil if there is nothing to wait for.
-func (t *Table) Announce(file ident.Ino, maker ident.Client) *Recall {
+func (t *Table) Announce(file ident.Ino, maker ident.Client, resized bool) *Recall {
 	key := fsop.SizeKey(file)
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -23,5 +34,12 @@ func (t *Table) Announce(file ident.Ino, maker ident.Client) *Recall {
 	if !t.sets.has(key) && t.recalled[key] == nil {
 		return nil
 	}
-	return t.recall([]fsop.Key{key}, &Maker{Client: maker, Surrendered: []fsop.Key{key}}, t.grantor.clock.Now())
+	t.sets.take(sparedKey(file)) // its holder has the size too, and is told now
+	m := &Maker{Client: maker, Surrendered: []fsop.Key{key}}
+	recall := t.recall([]fsop.Key{key}, m, t.grantor.clock.Now())
+	if resized && len(m.Spared) > 0 {
+		t.sets.add(sparedKey(file), t.sets.sole[key].slot, t.tick)
+	}
+	t.reweigh()
+	return recall
 }

@@ -25,6 +25,8 @@ type Txn struct {
 	Summary Summary
 	// Outdated lists what holders may have cached that the record changes.
 	Outdated []fsop.Key
+	// Resized says that the record changes the size of a file.
+	Resized bool
 	// Named lists the names that the record changes.
 	Named []fsop.Named
 	// Emptied lists the packs that nothing needs after the record.
@@ -105,7 +107,7 @@ func (t *Txn) delete(key string)                    { t.draft.set(key, nil) }
 func (t *Txn) undo() {
 	t.Named = nil
 	t.draft.writes, t.draft.index = t.draft.writes[:0], nil
-	t.Summary, t.Outdated, t.Emptied = t.before, nil, nil
+	t.Summary, t.Outdated, t.Emptied, t.Resized = t.before, nil, nil, false
 }
 
 func (t *Txn) outdate(k fsop.Key) { t.Outdated = append(t.Outdated, k) }

@@ -52,7 +52,7 @@ func (t *Txn) write(req *Request) (fsop.Result, error) {
 		t.patchChunk(&node, index, c, p, max(c.Length, p.Offset+p.Length))
 		done += part
 	}
-	node.Size = max(node.Size, offset+length)
+	t.setSize(&node, max(node.Size, offset+length))
 	if err := t.contentsChanged(&node, &req.User); err != nil {
 		return fsop.Result{}, err
 	}
@@ -69,6 +69,10 @@ func (t *Txn) openedForWrite(req *Request) (inode, error) {
 		return node, err
 	}
 	return node, cmp.Or(mayWriteOpened(req, &node.Attr), node.openTo(req.Ticket.Client, RuleChangesRecall))
+}
+
+func (t *Txn) setSize(node *inode, size uint64) {
+	node.Size, t.Resized = size, t.Resized || size != node.Size
 }
 
 func (t *Txn) contentsChanged(node *inode, user *fsop.User) error {
@@ -102,7 +106,7 @@ func (t *Txn) resize(node *inode, size uint64, user *fsop.User) error {
 	if err := t.zero(node, reached, node.Size); err != nil {
 		return err
 	}
-	node.Size = reached
+	t.setSize(node, reached)
 	if err := t.contentsChanged(node, user); err != nil || reached == size {
 		return err
 	}
@@ -145,7 +149,7 @@ func (t *Txn) allocate(req *Request) (fsop.Attr, error) {
 		return fsop.Attr{}, err
 	}
 	if !a.KeepSize {
-		node.Size = max(node.Size, a.Offset+a.Length)
+		t.setSize(&node, max(node.Size, a.Offset+a.Length))
 	}
 	if err := t.contentsChanged(&node, &req.User); err != nil {
 		return fsop.Attr{}, err

@@ -93,6 +93,9 @@ func (o *owner) change(ctx context.Context, req *namespace.Request, payload []by
 
 // try either sees to the reply, or returns an error.
 func (o *owner) try(ctx context.Context, req *namespace.Request, payload []byte, reply func(*fsop.Reply, error)) error {
+	if err := o.awaitGap(ctx, req.Subject()); err != nil {
+		return err
+	}
 	spend, err := o.admit(ctx, req.Ticket.Client, len(payload))
 	if err != nil {
 		return err

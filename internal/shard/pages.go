@@ -20,6 +20,9 @@ import (
 // RuleAnnounceSizes is what lets a mount keep its kernel's size of an open file right.
 var RuleAnnounceSizes = rule.Declare("a change is acknowledged only once the holders of the file's size have heard of it")
 
+// RuleAnnounceUnheard keeps an overwrite of bytes that have just been appended from being acknowledged first.
+var RuleAnnounceUnheard = rule.Declare("an overwrite announces a size that some holder may not have heard of")
+
 // gapLength is how long a file's changes are held back for those who wait to lease its pages. That lets a grant reach
 // its holder before the next revocation does.
 const gapLength = 2 * time.Millisecond
@@ -102,6 +105,9 @@ func (o *owner) leaseSize(ctx context.Context, req *fsop.InodeRequest) (*fsop.St
 	reply := &fsop.StatReply{}
 	return reply, o.view(ctx, func(v namespace.View) error {
 		inode, err := o.regularFile(namespace.View{Map: v.Map, Settled: v.Settled}, req)
+		if errors.Is(err, syscall.ESTALE) { // an intent may be about to make it, and nobody holds its size yet
+			inode, err = o.regularFile(v, req)
+		}
 		if err != nil || o.lateRead {
 			return err
 		}
@@ -119,12 +125,19 @@ func mayResize(c *fsop.Change) bool {
 	return c.Write != nil && c.Write.Grant == 0 || c.Allocate != nil || c.SetAttr != nil && c.SetAttr.Size != nil
 }
 
+// restsOnUnheardSize reports whether a change that keeps a file's size may lie past the end that some holder knows.
+// The caller holds o.mu.
+func (o *owner) restsOnUnheardSize(c *change, of holding) bool {
+	hidden := slices.ContainsFunc(c.after, func(beneath *change) bool { return !beneath.shown && beneath.resizes.ino == of.ino })
+	return (hidden || o.leases.SizeUnheard(of.ino, of.client)) && RuleAnnounceUnheard.Kept()
+}
+
 // announceSize tells the holders of a file's size of a change that has just become visible. The caller holds o.mu.
 func (o *owner) announceSize(c *change) *lease.Recall {
 	if c.resizes.ino == 0 || !RuleAnnounceSizes.Kept() {
 		return nil
 	}
-	return o.leases.Announce(c.resizes.ino, c.resizes.client)
+	return o.leases.Announce(c.resizes.ino, c.resizes.client, c.resized)
 }
 
 func (o *owner) awaitAnnounced(announced *lease.Recall) error {

@@ -21,7 +21,8 @@ type change struct {
 	outdated []fsop.Key
 	emptied  []chunk.Object
 	recall   *lease.Recall
-	resizes  holding // the file whose size it may change, and its maker
+	resizes  holding // the file whose size it must announce, and its maker
+	resized  bool    // by the change itself
 	after    []*change
 	early    bool // its maker may hear of its commit first
 	// visible is made by the first to wait, and shown is set when it is closed. Both are guarded by the owner's mu.

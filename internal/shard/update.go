@@ -109,8 +109,8 @@ func (o *owner) build(ctx context.Context, e *edit, c *change) error {
 
 	o.last++
 	c.pos, c.outdated, c.emptied = o.last, t.Outdated, t.Emptied
-	if slices.Contains(c.outdated, fsop.DataKey(e.resizes.ino)) {
-		c.resizes = e.resizes
+	if slices.Contains(c.outdated, fsop.DataKey(e.resizes.ino)) && (t.Resized || o.restsOnUnheardSize(c, e.resizes)) {
+		c.resizes, c.resized = e.resizes, t.Resized
 	}
 	for _, ino := range t.Removed {
 		o.leases.NoteRemoved(ino)
