@@ -71,3 +71,12 @@ groups:
         for: 2m
         labels: { severity: ticket }
         annotations: { summary: "The mount at {{ $labels.instance }} cannot use the cluster." }
+      - alert: ShoalMountDead
+        expr: up == 0 and on (job, instance) last_over_time(shoal_mount_healthy[1d])
+        for: 1m
+        labels: { severity: page }
+        annotations: { summary: "The mount at {{ $labels.instance }} has exited, or its worker is down. Jobs there fail until it is mounted again." }
+      - alert: ShoalMountCrashes
+        expr: increase(shoal_mount_crashes_total[1h]) > 0
+        labels: { severity: ticket }
+        annotations: { summary: "The process that serves the mount at {{ $labels.instance }} died or stalled, and was replaced. Read its log." }

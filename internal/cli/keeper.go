@@ -42,6 +42,9 @@ func keepMount(cmd *cobra.Command, d *daemon, dir, logPath string) (err error) {
 			return err
 		}
 	}
+	if d.tether == nil && os.Geteuid() == 0 {
+		keepUpdatedbOut(updatedbConfig, d.log)
+	}
 	leave := func() error { return nil }
 	if logPath != "" {
 		if leave, err = prepareToLeave(d, logPath, hangups); err != nil {

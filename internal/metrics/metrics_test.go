@@ -55,9 +55,10 @@ func TestFiguresAndHealthFollowTheCluster(t *testing.T) {
 		node.WatchNode(must(cluster.Node("n0")))
 		node.NodeCalls()("read")(2*time.Second, wire.Corrupt)
 		mount.WatchMount(client)
+		mount.WatchKeeper(func() (restarts, crashes uint64) { return 1, 2 })
 		mount.MountCalls()("read")(time.Second)
 		must(client.Create(t.Context(), fsop.User{}, fsop.Create{Dir: ident.Root, Name: "f", Mode: 0o100644}))
-		pages := want(mount, http.StatusOK, "shoal_mount_healthy 1") + want(node, http.StatusOK,
+		pages := want(mount, http.StatusOK, "shoal_mount_healthy 1", "shoal_mount_restarts_total 1", "shoal_mount_crashes_total 2") + want(node, http.StatusOK,
 			"shoal_node_shards_serving 2", "shoal_cluster_shards_under_replicated 0",
 			`shoal_node_call_failures_total{method="read"} 1`, `shoal_node_call_seconds_bucket{method="read",le="1"} 0`)
 
