@@ -14,6 +14,7 @@ import (
 
 	"github.com/shoal-fs/shoal/internal/bench/burst"
 	"github.com/shoal-fs/shoal/internal/bench/night"
+	"github.com/shoal-fs/shoal/internal/bench/program"
 	"github.com/shoal-fs/shoal/internal/bench/referee"
 	"github.com/shoal-fs/shoal/internal/bench/report"
 	"github.com/shoal-fs/shoal/internal/clock"
@@ -74,7 +75,7 @@ func burstCommand() *cobra.Command {
 func (f *burstFlags) plan() (start time.Time, err error) {
 	b, shares := &f.burst, 1
 	switch {
-	case b.Writers < 1 || b.Folders < 1 || b.MinFrame < night.MinPiece || b.MaxFrame < b.MinFrame:
+	case b.Writers < 1 || b.Folders < 1 || b.MinFrame < program.MinPiece || b.MaxFrame < b.MinFrame:
 		return start, errors.New("--writers and --folders must be at least 1, and --frame-size at least 4KiB, the smaller size first")
 	case (f.share != "" || f.keep) && f.site.startsCluster():
 		return start, errors.New("--share and --keep need a file system that outlives the run: give --mount, --dir or --addr")

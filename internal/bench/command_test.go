@@ -25,7 +25,7 @@ func TestMain(m *testing.M) {
 }
 
 const (
-	tinyPlan   = " --rate 40 --think 20ms --misses 10 --assets 10 --textures 4 --texture-size 64KiB --tiles 4 --frame-size 10KB-20KB --publish-every 50ms"
+	tinyPlan   = " --rate 40 --think 20ms --misses 10 --modules 10 --layers 4 --shots 8 --assets 10 --textures 4 --texture-size 64KiB --tiles 4 --frame-size 10KB-20KB --publish-every 50ms"
 	tinyTiming = " --warm-up 100ms --duration 1s"
 )
 

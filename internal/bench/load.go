@@ -25,6 +25,7 @@ type Job struct {
 	Plan        night.Plan
 	Lane        night.Lane
 	MountPoints []string
+	Sync        bool
 	Clients     int
 	Dialer      dialer // without addresses, the audit goes through the mounts
 }
@@ -52,7 +53,7 @@ func newOwnLoad(ctx context.Context, job Job) (*ownLoad, error) {
 	if err != nil {
 		return nil, err
 	}
-	options := night.CrewOptions{Plan: job.Plan, Lane: job.Lane, Targets: append(targets, target.Mounts(job.MountPoints)...)}
+	options := night.CrewOptions{Plan: job.Plan, Lane: job.Lane, Targets: append(targets, mountViews(job.MountPoints, job.Sync)...)}
 	if len(job.Dialer.Addrs) > 0 {
 		options.Auditors = func() ([]target.FS, error) { return dial(1) }
 	}

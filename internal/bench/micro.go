@@ -140,7 +140,7 @@ func (f *microFlags) run(ctx context.Context, command *cobra.Command, console *c
 		if !f.keep {
 			defer func() { err = errors.Join(err, s.removeTree(ctx, console, options.Targets[0], options.Tree)) }()
 		}
-		file := microFile{Version: 1, Setting: fmt.Sprintf("%d %s; %s; seed %d", len(options.Targets), s.via(), describeMachine(), options.Seed)}
+		file := microFile{Version: 1, Setting: fmt.Sprintf("%d %s; %s; seed %d", len(options.Targets), s.via(), s.machine(), options.Seed)}
 		var verdict referee.Verdict
 		for _, workload := range f.workloads {
 			console.step("%s: %s", workload.Name, workload.About)

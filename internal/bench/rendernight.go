@@ -89,6 +89,8 @@ func planFlagSet(p *night.Plan) *pflag.FlagSet {
 	flags.DurationVar(&p.Think, "think", p.Think, "how long a task sleeps with its textures open (default: 1s, or 0 in a closed loop)")
 	flags.Var(sizeRange{&p.MinFrame, &p.MaxFrame}, "frame-size", "the sizes of frames; the full job has 10MB-25MB")
 	flags.IntVar(&p.Misses, "misses", p.Misses, "failed look-ups of each task")
+	flags.IntVar(&p.Modules, "modules", p.Modules, "modules and libraries that each task imports")
+	flags.IntVar(&p.Layers, "layers", p.Layers, "assets that each task opens")
 	flags.IntVar(&p.Assets, "assets", p.Assets, "small scene files, on which the clients take leases before the run")
 	flags.Var((*byteSize)(&p.MaxAsset), "largest-asset", "the size of the largest of them (default 16KiB)")
 	flags.IntVar(&p.Textures, "textures", p.Textures, "textures in the tree")
@@ -96,7 +98,10 @@ func planFlagSet(p *night.Plan) *pflag.FlagSet {
 	flags.IntVar(&p.OpenTextures, "open-textures", p.OpenTextures, "textures that each task holds open")
 	flags.IntVar(&p.Tiles, "tiles", p.Tiles, "tiles that each task reads")
 	flags.IntVar(&p.Shots, "shots", p.Shots, "folders that the frames go to")
-	flags.IntVar(&p.KeptFrames, "kept-frames", p.KeptFrames, "frames left for the audit; the others are deleted once verified")
+	flags.IntVar(&p.KeptFrames, "kept-frames", p.KeptFrames, "frames that are never deleted, and that the audit reads")
+	flags.Var((*byteSize)(&p.FrameRoom), "frame-room", "keep frames up to this size, and then delete the oldest (default: a third of the free disk)")
+	flags.DurationVar(&p.KeepFor, "keep-for", p.KeepFor, "end the run rather than delete a younger frame (default: 2m30s, the time to flush one)")
+	flags.StringVar(&p.Writer, "writer", p.Writer, "have one `program` write all the frames: blender, oiiotool or tiled")
 	flags.DurationVar(&p.PublishEvery, "publish-every", p.PublishEvery, "time between two republished textures")
 	flags.Uint64Var(&p.Seed, "seed", p.Seed, "decides the data and the schedule (default: a new one)")
 	return flags
@@ -122,7 +127,7 @@ func (f *nightFlags) choosePlan(clients int, freeDisk int64) (night.Plan, error)
 	})
 	if !f.planFlags.Changed("workers") {
 		// On a schedule there are enough that a task is late only if the file system holds the others up for seconds.
-		if plan.Workers = int(math.Ceil(plan.Rate * (plan.Think.Seconds() + 4))); plan.ClosedLoop {
+		if plan.Workers = int(math.Ceil(plan.Rate * (plan.Think.Seconds() + 15))); plan.ClosedLoop {
 			plan.Workers = max(2*cores(), 8)
 		}
 	}
@@ -147,8 +152,8 @@ func (f *nightFlags) check(flags *pflag.FlagSet) (lane night.Lane, startAt time.
 		err = errors.New("--closed-loop has no rate: set --workers instead")
 	case (f.setupOnly || f.share != "" || f.keep) && f.site.startsCluster():
 		err = errors.New("--setup-only, --share and --keep need a file system that outlives the run: give --mount, --dir or --addr")
-	case f.assetsOf != "" && (f.share != "" || flags.Changed("assets") || flags.Changed("largest-asset")):
-		err = errors.New("--assets-of decides the assets as a tree is set up: leave out --share, --assets and --largest-asset")
+	case f.assetsOf != "" && (f.share != "" || flags.Changed("assets") || flags.Changed("modules") || flags.Changed("largest-asset")):
+		err = errors.New("--assets-of decides the assets as a tree is set up: leave out --share, --modules, --assets and --largest-asset")
 	case f.share != "" && (f.setupOnly || f.tree == "" || f.startAt == ""):
 		err = errors.New("--share needs the --tree that an earlier --setup-only made, and the --start-at that all shares agree on")
 	}
@@ -220,7 +225,7 @@ func (f *nightFlags) run(ctx context.Context, command *cobra.Command, console *c
 			return err
 		}
 		console.clear()
-		share.Setting = night.Setting{Machine: describeMachine(), Via: s.via(), Notes: s.notes}
+		share.Setting = night.Setting{Machine: s.machine(), Via: s.via(), Notes: s.notes}
 		return f.outputs.write(command.OutOrStdout(), []*night.Share{share}, 0, f.share != "")
 	})
 }
@@ -278,7 +283,7 @@ func (f *nightFlags) jobs(s *site, plan night.Plan, lane night.Lane, peak int) (
 	jobs := make([]Job, lane.Processes)
 	for lane.Process = range jobs {
 		from, to := night.Slice(s.clients, lane.Process, lane.Processes)
-		jobs[lane.Process] = Job{Plan: plan, Lane: lane, MountPoints: s.mountPoints, Clients: to - from, Dialer: s.auditor()}
+		jobs[lane.Process] = Job{Plan: plan, Lane: lane, MountPoints: s.mountPoints, Sync: s.sync, Clients: to - from, Dialer: s.auditor()}
 	}
 	return jobs, nil
 }

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"github.com/dustin/go-humanize"
 	"github.com/spf13/pflag"
 
 	"github.com/shoal-fs/shoal/internal/bench/referee"
@@ -24,6 +25,7 @@ const defaultClients = 8
 // siteFlags say where a workload runs.
 type siteFlags struct {
 	mountPoints     []string
+	sync            bool
 	clients         int
 	clientCache     byteSize
 	dir             string
@@ -32,11 +34,13 @@ type siteFlags struct {
 	adminCredential string
 	zones           []string
 	nodes, mounts   int
+	hardware        devcluster.Hardware
 	cluster         devcluster.Options // further settings of a cluster to start
 }
 
 func (f *siteFlags) register(flags *pflag.FlagSet) {
 	flags.StringSliceVar(&f.mountPoints, "mount", nil, "run on these `folders`, which all show the same tree, of any file system")
+	flags.BoolVar(&f.sync, "sync", false, "on mounts, open every file for writing with O_SYNC")
 	flags.IntVar(&f.clients, "clients", 0, "run on this many Go clients, instead of mounts")
 	flags.Var(&f.clientCache, "client-cache", "each Go client's cache (default: a share of a quarter of the memory)")
 	flags.StringVar(&f.dir, "dir", "", "use the local cluster in this `folder`")
@@ -46,6 +50,10 @@ func (f *siteFlags) register(flags *pflag.FlagSet) {
 	flags.StringSliceVar(&f.zones, "zone", nil, "the `zones` that Go clients are dealt to (default: those of a local cluster)")
 	flags.IntVar(&f.nodes, "nodes", 6, "nodes of the cluster to start, if none is named")
 	flags.IntVar(&f.mounts, "mounts", 4, "mounts of the cluster to start, if none is named")
+	flags.DurationVar(&f.hardware.ZoneRoundTrip, "zone-round-trip", 0, "in the cluster to start, the delay added between zones")
+	flags.DurationVar(&f.hardware.LocalRoundTrip, "local-round-trip", 0, "in the cluster to start, the delay added within a zone")
+	flags.Var((*byteSize)(&f.hardware.LinkSpeed), "link-speed", "in the cluster to start, what each node and mount can send, and receive, in a second")
+	flags.Var((*byteSize)(&f.hardware.DiskSpeed), "disk-speed", "in the cluster to start, what each journal can write in a second")
 }
 
 // startsCluster reports whether no cluster is named.
@@ -67,6 +75,8 @@ func (f *siteFlags) check(flags *pflag.FlagSet) error {
 		return errors.New("Go clients need --credential") //nolint:staticcheck // Go is a name
 	case !f.startsCluster() && (flags.Changed("nodes") || flags.Changed("mounts")):
 		return errors.New("--nodes and --mounts describe a cluster to start, so they cannot go with --mount, --dir or --addr")
+	case !f.startsCluster() && f.hardware != devcluster.Hardware{}:
+		return errors.New("round trips and speeds describe a cluster to start: give them to `shoal dev up` for one that is named")
 	case f.nodes < 3:
 		return errors.New("--nodes must be at least 3, one for each zone")
 	}
@@ -76,18 +86,20 @@ func (f *siteFlags) check(flags *pflag.FlagSet) error {
 // site is the place of a run: either mount points or a number of clients, and the cluster behind them if it is known.
 type site struct {
 	mountPoints []string
+	sync        bool
 	clients     int
 	dialer      dialer              // has no addresses without a cluster and a client's credential
 	local       *devcluster.Cluster // nil unless the cluster is a local one
 	temporary   bool                // the cluster goes when the run ends
 	watcher     *watcher            // nil if the cluster's status cannot be had
+	hardware    devcluster.Hardware // what a local cluster pretends to run on
 	notes       []string
 }
 
 // visit opens the site, and always leaves it tidy after run. The logs of a temporary cluster outlive a failure.
 func (f *siteFlags) visit(ctx context.Context, console *console, run func(*site) error) (err error) {
 	s := &site{
-		mountPoints: f.mountPoints, clients: f.clients, temporary: f.startsCluster(),
+		mountPoints: f.mountPoints, sync: f.sync, clients: f.clients, temporary: f.startsCluster(),
 		dialer: dialer{Addrs: f.addrs, CredentialFile: f.credential, Zones: f.zones, CacheBytes: int64(f.clientCache)},
 	}
 	if s.temporary {
@@ -104,6 +116,11 @@ func (f *siteFlags) visit(ctx context.Context, console *console, run func(*site)
 		return err
 	}
 	if s.local != nil {
+		options, err := devcluster.Remembered(s.local.Dir())
+		if err != nil {
+			return err
+		}
+		s.hardware = *options.Hardware
 		s.dialer.Addrs, s.dialer.CredentialFile = s.local.Addrs(), s.local.CredentialFile(creds.Client)
 		if len(s.dialer.Zones) == 0 {
 			s.dialer.Zones = []string{"a", "b", "c"}
@@ -130,6 +147,7 @@ func (f *siteFlags) visit(ctx context.Context, console *console, run func(*site)
 func (f *siteFlags) startCluster(ctx context.Context, console *console, s *site, dir string) (*devcluster.Cluster, error) {
 	options := f.cluster
 	options.Dir, options.Nodes, options.Progress = dir, f.nodes, console.progress
+	options.Hardware = &f.hardware
 	if f.clients == 0 {
 		if err := fusedev.Available(); err != nil {
 			s.notes = append(s.notes, fmt.Sprintf("FUSE is not available (%v), so this run uses the Go client.", err))
@@ -156,9 +174,27 @@ func discardCluster(console *console, dir string, keepLogs bool) error {
 	return os.RemoveAll(dir)
 }
 
+// machine describes this one, and what a local cluster adds to it.
+func (s *site) machine() string {
+	text, h := describeMachine(), s.hardware
+	if h.ZoneRoundTrip+h.LocalRoundTrip > 0 {
+		text += fmt.Sprintf(", with %v added between zones and %v within one", h.ZoneRoundTrip, h.LocalRoundTrip)
+	}
+	if h.LinkSpeed > 0 {
+		text += fmt.Sprintf(", links of %s/s", humanize.Bytes(uint64(h.LinkSpeed)))
+	}
+	if h.DiskSpeed > 0 {
+		text += fmt.Sprintf(", journals of %s/s", humanize.Bytes(uint64(h.DiskSpeed)))
+	}
+	return text
+}
+
 func (s *site) via() string {
 	if s.clients > 0 {
 		return "Go clients"
+	}
+	if s.sync {
+		return "mounts with O_SYNC"
 	}
 	return "mounts"
 }
@@ -186,7 +222,14 @@ func (s *site) views(ctx context.Context, most int) ([]target.FS, error) {
 			return nil, fmt.Errorf("--mount: %s is not a folder", point)
 		}
 	}
-	return target.Mounts(s.mountPoints), nil
+	return mountViews(s.mountPoints, s.sync), nil
+}
+
+func mountViews(points []string, sync bool) []target.FS {
+	if sync {
+		return target.Synced(target.Mounts(points))
+	}
+	return target.Mounts(points)
 }
 
 // auditor returns a dialer for the audit's fresh client, if a client would see the same tree as the targets do.

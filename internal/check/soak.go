@@ -30,7 +30,7 @@ func tuneSoak(s *settings, cluster *devcluster.Options, load *workload.Options) 
 func (r *rig) soakPlan() night.Plan {
 	return night.Plan{
 		Tree: r.root + "/night", Seed: r.seed, Rate: 3, Workers: 32, Think: time.Second, PublishEvery: time.Second,
-		Misses: 2000, Assets: 2000, Textures: 128, TextureSize: 2 << 20, OpenTextures: 8, Tiles: 256,
+		Misses: 2000, Modules: 32, Layers: 16, Assets: 2000, Textures: 128, TextureSize: 2 << 20, OpenTextures: 8, Tiles: 256,
 		MinFrame: night.MinFrame / 5, MaxFrame: night.MaxFrame / 5, Shots: 8, KeptFrames: 64,
 	}
 }
@@ -74,7 +74,7 @@ func (r *rig) underRenderNight(strike func(*night.Crew)) {
 	}
 	verdict := record.Judge()
 	r.failAt("render night", verdict, referee.Gates()...)
-	r.measure("longest call of render night", referee.CallLimit, verdict.Longest.Took)
+	r.measure("longest call of render night", referee.CallLimit, max(verdict.Longest.Took, record.LongestUntimed.Took))
 	r.result.Counts["render night's audited files"] = record.AuditedFiles
 	for _, task := range record.Tasks {
 		if !task.Unfinished {

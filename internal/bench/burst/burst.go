@@ -9,8 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/shoal-fs/shoal/internal/bench/night"
 	"github.com/shoal-fs/shoal/internal/bench/pattern"
+	"github.com/shoal-fs/shoal/internal/bench/program"
 	"github.com/shoal-fs/shoal/internal/bench/referee"
 	"github.com/shoal-fs/shoal/internal/bench/target"
 )
@@ -83,7 +83,7 @@ func (b *Burst) Write(ctx context.Context) (creating time.Duration) {
 			if !ok {
 				continue
 			}
-			ok = night.WritePixels(file, random, stream, size)
+			ok = program.Tiled.WritePixels(file, random, stream, size)
 			if file.Close() && ok && (path == name || tree.Rename(path, name)) {
 				b.Written.Add(size)
 			}

@@ -9,8 +9,8 @@ import (
 
 	"github.com/shoal-fs/shoal/client"
 	"github.com/shoal-fs/shoal/internal/admin"
-	"github.com/shoal-fs/shoal/internal/bench/night"
 	"github.com/shoal-fs/shoal/internal/bench/pattern"
+	"github.com/shoal-fs/shoal/internal/bench/program"
 	"github.com/shoal-fs/shoal/internal/bench/referee"
 	"github.com/shoal-fs/shoal/internal/bench/target"
 	"github.com/shoal-fs/shoal/internal/clock"
@@ -70,9 +70,9 @@ func (r *run) writeFrames(ctx context.Context, views []target.FS) error {
 			return
 		}
 		defer file.Close()
-		random, buffer := rand.New(rand.NewPCG(r.Seed, uint64(i))), make([]byte, night.MaxPiece)
+		random, buffer := rand.New(rand.NewPCG(r.Seed, uint64(i))), make([]byte, program.MaxPiece)
 		for offset := int64(0); ok && offset < r.FrameSize; {
-			piece := buffer[:min(night.PieceSize(random), r.FrameSize-offset)]
+			piece := buffer[:min(program.Tiled.Piece(random), r.FrameSize-offset)]
 			r.Fill(stream, piece, offset)
 			ok, offset = file.WriteBytes(piece, offset), offset+int64(len(piece))
 		}

@@ -37,7 +37,7 @@ func (c *Crew) republishTextures(artist int, caller *referee.Caller) {
 
 func (c *Crew) republish(tree referee.Tree, name string, shelf *shelf) {
 	shelf.begun++
-	if !c.Plan.writeTexture(tree, name+".tmp", name, shelf.begun) {
+	if !c.Plan.textures().Write(tree, name+".tmp", name, shelf.begun) {
 		return
 	}
 	began := c.now()
@@ -56,12 +56,12 @@ func (c *Crew) republish(tree referee.Tree, name string, shelf *shelf) {
 func (c *Crew) publishPlugins(_ int, caller *referee.Caller) {
 	for i := 0; c.sleepUntil(time.Duration(i) * c.Plan.PublishEvery); i++ {
 		tree := caller.On(c.Targets[i%len(c.Targets)])
-		name, stream, size := c.Plan.smallFile(c.Plan.plugin(i))
+		file := c.Plan.plugin(i)
 		began := c.now()
-		if !tree.Put(name+".tmp", stream, size) || !tree.Rename(name+".tmp", name) {
+		if !tree.Put(file.Name+".tmp", file.Stream, file.Size) || !tree.Rename(file.Name+".tmp", file.Name) {
 			return
 		}
-		c.ledger.saw(name, 1, began, c.now())
+		c.ledger.saw(file.Name, 1, began, c.now())
 		c.library.plugins.Add(1)
 	}
 }

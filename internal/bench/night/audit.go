@@ -2,45 +2,11 @@ package night
 
 import (
 	"context"
-	"math/rand/v2"
 	"path"
-	"slices"
 	"strings"
-	"sync"
 
 	"github.com/shoal-fs/shoal/internal/bench/referee"
 )
-
-// frameStore keeps an even sample of all finished frames, so that the audit covers every phase within bounded space.
-type frameStore struct {
-	capacity int
-
-	mu      sync.Mutex // guards the rest
-	random  *rand.Rand
-	offered int
-	kept    []string
-}
-
-// offer adds a frame, and returns the one to delete for it, if any.
-func (s *frameStore) offer(name string) (unwanted string) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.offered++
-	if len(s.kept) < s.capacity {
-		s.kept = append(s.kept, name)
-		return ""
-	}
-	if i := s.random.IntN(s.offered); i < len(s.kept) {
-		name, s.kept[i] = s.kept[i], name
-	}
-	return name
-}
-
-func (s *frameStore) list() []string {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return slices.Clone(s.kept)
-}
 
 // audit reads all that should remain of this lane's work, and this lane's part of the files that never change.
 func (c *Crew) audit() error {
@@ -51,23 +17,30 @@ func (c *Crew) audit() error {
 			return err
 		}
 	}
-	before := c.referee.Verdict()
+	before := c.verdict()
 	// After a failed or hung call it is not known which of its names exist.
 	namesKnown := before.Count() == 0
 	each := func(items int, check func(i int, tree referee.Tree)) {
-		c.referee.Each(c.ctx, views, referee.Threads, items, func(i int, tree referee.Tree) {
+		c.untimed.Each(c.ctx, views, referee.Threads, items, func(i int, tree referee.Tree) {
 			check(i, tree)
 			c.audited.Add(1)
 		})
 	}
-	kept := c.frames.list()
-	each(len(kept), func(i int, tree referee.Tree) { tree.Check(c.Plan.frameFile(kept[i])) })
-	each(c.Plan.Shots, func(shot int, tree referee.Tree) { c.auditShot(tree, c.Plan.shotDir(shot), kept, namesKnown) })
-	from, to := c.Lane.slice(modules + c.Plan.Assets)
-	each(to-from, func(i int, tree referee.Tree) { tree.Check(c.Plan.fixedFile(from + i)) })
+	kept, sample, _ := c.frames.list()
+	each(len(sample), func(i int, tree referee.Tree) { sample[i].Check(tree) })
+	inShot := map[string][]string{}
+	for _, name := range kept {
+		inShot[path.Dir(name)] = append(inShot[path.Dir(name)], name)
+	}
+	each(c.Plan.Shots, func(shot int, tree referee.Tree) {
+		dir := c.Plan.shotDir(shot)
+		c.auditShot(tree, dir, inShot[dir], namesKnown)
+	})
+	from, to := c.Lane.slice(c.Plan.Modules + c.Plan.Assets)
+	each(to-from, func(i int, tree referee.Tree) { c.Plan.fixedFile(c.python, from+i).Check(tree) })
 	if c.Lane.leads() {
 		each(c.Plan.Textures, c.auditTexture)
-		each(int(c.library.plugins.Load()), func(i int, tree referee.Tree) { tree.Check(c.Plan.smallFile(c.Plan.plugin(i))) })
+		each(int(c.library.plugins.Load()), func(i int, tree referee.Tree) { c.Plan.plugin(i).Check(tree) })
 	}
 	return context.Cause(c.ctx)
 }
@@ -79,9 +52,7 @@ func (c *Crew) auditShot(tree referee.Tree, dir string, kept []string, namesKnow
 	}
 	unlisted := map[string]bool{}
 	for _, name := range kept {
-		if path.Dir(name) == dir {
-			unlisted[name] = true
-		}
+		unlisted[name] = true
 	}
 	for _, entry := range entries {
 		name := dir + "/" + entry.Name
@@ -97,13 +68,13 @@ func (c *Crew) auditShot(tree referee.Tree, dir string, kept []string, namesKnow
 
 func (c *Crew) auditTexture(i int, tree referee.Tree) {
 	acknowledged := c.library.textures[i].acknowledged.Load()
-	t, ok := c.Plan.openTexture(tree, c.Plan.texture(i))
+	t, ok := c.Plan.textures().Open(tree, c.Plan.texture(i))
 	if !ok {
 		return
 	}
-	if t.version < acknowledged {
-		tree.Fail(referee.Lost, "%s ends the run at version %d, but version %d was acknowledged", t.name, t.version, acknowledged)
+	if t.Version < acknowledged {
+		tree.Fail(referee.Lost, "%s ends the run at version %d, but version %d was acknowledged", t.Name, t.Version, acknowledged)
 	}
-	t.Read(versionBytes, t.size-versionBytes, t.judge)
+	t.ReadAll()
 	t.Close()
 }

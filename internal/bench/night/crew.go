@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/shoal-fs/shoal/internal/bench/pattern"
+	"github.com/shoal-fs/shoal/internal/bench/program"
 	"github.com/shoal-fs/shoal/internal/bench/referee"
 	"github.com/shoal-fs/shoal/internal/bench/target"
 	"github.com/shoal-fs/shoal/internal/clock"
@@ -22,11 +23,12 @@ const maxTasks = 2_000_000
 
 // Task is what one task took. Its times count from the start of the run.
 type Task struct {
-	Due   time.Duration             `json:"due_ns"`
-	Late  time.Duration             `json:"late_ns"`
-	Ended time.Duration             `json:"ended_ns"`
-	Parts [len(Parts)]time.Duration `json:"parts_ns"`
-	Usage referee.Usage             `json:"usage"` // of all parts, the compositor's too
+	Due    time.Duration             `json:"due_ns"`
+	Late   time.Duration             `json:"late_ns"`
+	Ended  time.Duration             `json:"ended_ns"`
+	Parts  [len(Parts)]time.Duration `json:"parts_ns"`
+	Usage  referee.Usage             `json:"usage"` // of all parts, the compositor's too
+	Writer string                    `json:"writer,omitempty"`
 	// Unfinished marks a task that had not begun, or hung, when the run ended. Late is its wait up to then.
 	Unfinished bool `json:"unfinished,omitempty"`
 }
@@ -39,14 +41,19 @@ type Publish struct {
 
 // Record is all that one load process saw.
 type Record struct {
-	Lane         Lane            `json:"lane"`
-	Targets      int             `json:"targets"`
-	Workers      int             `json:"workers"`
-	Tasks        []Task          `json:"tasks"`
-	Publishes    []Publish       `json:"publishes"`
-	Sightings    []Sighting      `json:"sightings"`
-	AuditedFiles int64           `json:"audited_files"`
-	Verdict      referee.Verdict `json:"verdict"`
+	Lane          Lane       `json:"lane"`
+	Targets       int        `json:"targets"`
+	Workers       int        `json:"workers"`
+	Tasks         []Task     `json:"tasks"`
+	Publishes     []Publish  `json:"publishes"`
+	Sightings     []Sighting `json:"sightings"`
+	AuditedFiles  int64      `json:"audited_files"`
+	KeptFrames    int        `json:"kept_frames"`
+	DeletedFrames int        `json:"deleted_frames"`
+	// Verdict has the failures of all calls, but the longest only of the tasks' and the artists'.
+	Verdict referee.Verdict `json:"verdict"`
+	// LongestUntimed is the longest call in readying the targets and in the audit.
+	LongestUntimed referee.Call `json:"longest_untimed_call"`
 }
 
 // Progress is how far a load has come.
@@ -79,8 +86,9 @@ type Crew struct {
 	CrewOptions
 	ctx     context.Context
 	referee referee.Referee
+	untimed referee.Referee // for the calls before and after the tasks
 	ledger  ledger
-	misses  []string
+	python  *program.Python
 	workers int
 	frames  frameStore
 	library library
@@ -103,7 +111,7 @@ type Crew struct {
 // the assets, so that it begins with the leases of a client that has been at work. The crew stops when ctx ends.
 func NewCrew(ctx context.Context, options CrewOptions) (*Crew, error) {
 	plan := options.Plan
-	c := &Crew{CrewOptions: options, ctx: ctx, misses: plan.missedNames()}
+	c := &Crew{CrewOptions: options, ctx: ctx, python: plan.python()}
 	c.ledger.sightings = map[nameVersion]Sighting{}
 	c.library.textures = make([]shelf, plan.Textures)
 	c.arrivals = c.random("arrivals", 0)
@@ -111,17 +119,17 @@ func NewCrew(ctx context.Context, options CrewOptions) (*Crew, error) {
 	from, to := c.Lane.slice(plan.Workers)
 	c.workers = max(to-from, len(c.Targets))
 	from, to = c.Lane.slice(plan.KeptFrames)
-	c.frames = frameStore{capacity: to - from, random: c.random("frames", 0)}
+	c.frames = frameStore{room: plan.FrameRoom / int64(c.Lane.Shares*c.Lane.Processes), keepFor: plan.KeepFor, sampleSize: to - from, random: c.random("frames", 0)}
 
 	if plan.runs(Start) {
 		first, last := c.Lane.slice(plan.Assets)
-		c.referee.Each(ctx, c.Targets, referee.Threads, len(c.Targets), func(i int, tree referee.Tree) {
+		c.untimed.Each(ctx, c.Targets, referee.Threads, len(c.Targets), func(i int, tree referee.Tree) {
 			tree = tree.On(c.Targets[i])
-			c.loadModules(tree)
+			c.python.Start(tree)
 			from, to := Slice(last-first, i, len(c.Targets))
 			for asset := first + from; asset < first+to && ctx.Err() == nil; asset++ {
-				name, _, size := plan.fixedFile(modules + asset)
-				tree.CheckStat(name, size)
+				file := plan.asset(asset)
+				tree.CheckStat(file.Name, file.Size)
 			}
 		})
 	}
@@ -200,16 +208,23 @@ func (c *Crew) work(i int, caller *referee.Caller) {
 	}
 }
 
+func (c *Crew) verdict() referee.Verdict {
+	verdict := c.referee.Verdict()
+	verdict.Merge(referee.Verdict{Failed: c.untimed.Verdict().Failed})
+	return verdict
+}
+
 // Progress implements Load.
 func (c *Crew) Progress() (Progress, error) {
 	var usage unix.Rusage
 	if err := unix.Getrusage(unix.RUSAGE_SELF, &usage); err != nil {
 		return Progress{}, err
 	}
-	verdict := c.referee.Verdict()
+	verdict := c.verdict()
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return Progress{Tasks: c.finished, Failures: verdict.Count(), CPU: time.Duration(usage.Utime.Nano() + usage.Stime.Nano())}, nil
+	progress := Progress{Tasks: c.finished, Failures: verdict.Count(), CPU: time.Duration(usage.Utime.Nano() + usage.Stime.Nano())}
+	return progress, c.frames.err()
 }
 
 // Finish implements Load.
@@ -229,9 +244,11 @@ func (c *Crew) Finish() (*Record, error) {
 			break
 		}
 	}
+	kept, _, deleted := c.frames.list()
 	record := &Record{
 		Lane: c.Lane, Targets: len(c.Targets), Workers: c.workers,
-		Sightings: c.ledger.list(), AuditedFiles: c.audited.Load(), Verdict: c.referee.Verdict(),
+		Sightings: c.ledger.list(), AuditedFiles: c.audited.Load(), Verdict: c.verdict(),
+		KeptFrames: len(kept), DeletedFrames: deleted, LongestUntimed: c.untimed.Verdict().Longest,
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()

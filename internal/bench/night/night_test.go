@@ -26,7 +26,7 @@ import (
 func smallPlan() Plan {
 	return Plan{
 		Tree: "night", Seed: 1, Rate: 4, Workers: 16, Think: time.Second, PublishEvery: time.Second,
-		Misses: 8, Assets: 10, Textures: 4, TextureSize: 64 << 10, OpenTextures: 2, Tiles: 8,
+		Misses: 8, Modules: 10, Layers: 4, Assets: 10, Textures: 4, TextureSize: 64 << 10, OpenTextures: 2, Tiles: 8,
 		MinFrame: 20_000, MaxFrame: 50_000, Shots: 2, KeptFrames: 6,
 	}
 }
@@ -113,6 +113,60 @@ func TestASoundFileSystemPassesAndKeepsOnlySomeFrames(t *testing.T) {
 	})
 }
 
+func TestFramesAreDeletedOldestFirstAndNeverYoung(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		plan := smallPlan()
+		plan.KeptFrames, plan.KeepFor, plan.FrameRoom = 0, time.Second, 16*plan.MaxFrame
+		folder := setUp(t, plan)
+		var made sync.Map
+		var lastMade time.Time
+		view := targettest.Faulty{FS: folder, Only: ".exr", OnOpen: func(name string, flag int) (target.File, error) {
+			made.LoadOrStore(name, time.Now())
+			return folder.Open(name, flag)
+		}, OnRemove: func(name string) error {
+			at, _ := made.Load(name)
+			if time.Since(at.(time.Time)) < plan.KeepFor || at.(time.Time).Before(lastMade) {
+				t.Errorf("%s was deleted too soon, or out of turn", name)
+			}
+			lastMade = at.(time.Time)
+			return folder.Remove(name)
+		}}
+		summary := runOn(t, plan, view, view)
+		must(t, summary.Err())
+		frames, _ := filepath.Glob(string(folder) + "/night/frames/*/*")
+		if summary.DeletedFrames == 0 || summary.KeptFrames < 16 || len(frames) != summary.KeptFrames || len(summary.Whole.Writers) != len(WriterNames) {
+			t.Errorf("%d frames were deleted and %d kept, %d are left, and the writers were %v", summary.DeletedFrames, summary.KeptFrames, len(frames), summary.Whole.Writers)
+		}
+	})
+}
+
+func TestARunEndsRatherThanDeleteAYoungFrame(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		plan := smallPlan()
+		plan.KeepFor, plan.FrameRoom = time.Minute, 8*plan.MaxFrame
+		view := targettest.Faulty{FS: setUp(t, plan), OnRemove: func(name string) error { t.Errorf("%s was deleted", name); return nil }}
+		crew, err := NewCrew(t.Context(), CrewOptions{Plan: plan, Lane: alone, Targets: []target.FS{view}})
+		must(t, err)
+		if _, err := Conduct(t.Context(), Options{Plan: plan, Timing: smallTiming, Loads: []Load{crew}}); err == nil || !strings.Contains(err.Error(), "--frame-room") {
+			t.Errorf("got %v", err)
+		}
+	})
+}
+
+func TestTheAuditsCallsAreReportedApart(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		plan := smallPlan()
+		folder := setUp(t, plan)
+		auditors := func() ([]target.FS, error) {
+			return []target.FS{delayed(folder, func() time.Duration { return 6 * time.Second })}, nil
+		}
+		summary := summarize(t, conduct(t, Options{Plan: plan, Timing: smallTiming}, CrewOptions{Lane: alone, Targets: []target.FS{folder}, Auditors: auditors}))
+		if summary.Verdict.Longest.Took != 0 || summary.LongestUntimed.Took != 6*time.Second {
+			t.Errorf("the tasks' longest call is %+v, and the audit's %+v", summary.Verdict.Longest, summary.LongestUntimed)
+		}
+	})
+}
+
 type unclosed struct{ target.File }
 
 func (unclosed) Close() error { return nil }
@@ -191,8 +245,9 @@ func TestEachGateCanFail(t *testing.T) {
 		{"removed frame stays", referee.Stale, "after it was renamed or removed", hooked(targettest.Faulty{OnRemove: func(string) error { return nil }})},
 		{"bit in a texture", referee.Corrupt, "wrong byte", hooked(targettest.Faulty{Only: ".tx", OnRead: targettest.FlipLastBit})},
 		{"bit in an asset", referee.Corrupt, "wrong byte", hooked(targettest.Faulty{Only: ".usd", OnRead: targettest.FlipLastBit})},
+		{"bit in a library", referee.Corrupt, "wrong byte", hooked(targettest.Faulty{Only: "module04.so", OnRead: targettest.FlipLastBit})},
 		{"bit in a frame", referee.Corrupt, "wrong byte", hooked(targettest.Faulty{Only: ".exr", OnRead: targettest.FlipLastBit})},
-		{"read fills nothing", referee.Corrupt, "wrong byte", hooked(targettest.Faulty{Only: ".so", OnRead: func(_ target.File, _ string, p []byte, _ int64) (int, error) {
+		{"read fills nothing", referee.Corrupt, "wrong byte", hooked(targettest.Faulty{Only: "plugin", OnRead: func(_ target.File, _ string, p []byte, _ int64) (int, error) {
 			return len(p), nil
 		}})},
 		{"seek back is dropped", referee.Corrupt, "wrong byte at offset 0", hooked(targettest.Faulty{Only: ".exr", OnWrite: func(file target.File, p []byte, offset int64) (int, error) {
@@ -360,7 +415,7 @@ func TestAPartRunsAlone(t *testing.T) {
 			}}
 			summary := runOn(t, plan, view, view)
 			must(t, summary.Err())
-			opens := map[Part]int{Start: SmallFilesPerTask + 1, Textures: 2, Frames: 1, Composite: 1}[part]
+			opens := map[Part]int{Start: plan.Modules + plan.Layers + 1, Textures: 2, Frames: 1, Composite: 1}[part]
 			want := time.Duration(opens) * time.Millisecond
 			if got := summary.Phase(Steady).Wait.P50; got != want {
 				t.Errorf("%s alone waits %v, want %v", part, got, want)

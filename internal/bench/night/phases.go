@@ -71,8 +71,9 @@ type Sample struct {
 	At time.Duration `json:"at_ns"`
 	Membership
 	Counters
-	CPU    CPU           `json:"cpu"`
-	Pauses config.Pauses `json:"handoff_pauses,omitzero"`
+	Unflushed int64         `json:"unflushed_bytes"`
+	CPU       CPU           `json:"cpu"`
+	Pauses    config.Pauses `json:"handoff_pauses,omitzero"`
 }
 
 type samples []Sample

@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"github.com/shoal-fs/shoal/internal/bench/program"
 )
 
 // Part is one part of a task.
@@ -25,11 +27,18 @@ var Parts = [...]Part{Start, Textures, Frames, Composite}
 
 // Sizes that belong to the definition of the job, in bytes.
 const (
-	MinTile, MaxTile           = 4 << 10, 16 << 10
-	MinPiece, MaxPiece         = 4 << 10, 400 << 10
 	MinSmallFile, MaxSmallFile = 1 << 10, 16 << 10
 	MinFrame, MaxFrame         = 10_000_000, 25_000_000
 )
+
+// FlushTime is how long a frame may take to reach the bucket: a node's default --flush-after, and time for the flush.
+const FlushTime = 150 * time.Second
+
+// writers take turns at the frames, so half of them are Blender's.
+var writers = [...]program.Writer{program.Blender, program.Oiiotool, program.Blender, program.Tiled}
+
+// WriterNames lists the programs that write frames.
+var WriterNames = [...]string{program.Blender.Name, program.Oiiotool.Name, program.Tiled.Name}
 
 // Plan is the workload. All the processes of a run follow the same one.
 type Plan struct {
@@ -46,6 +55,8 @@ type Plan struct {
 	Only       Part          `json:"only,omitempty"`
 
 	Misses       int   `json:"failed_lookups"`
+	Modules      int   `json:"modules"` // of the program
+	Layers       int   `json:"layers"`  // assets that one task opens
 	Assets       int   `json:"assets"`
 	MaxAsset     int64 `json:"max_asset_bytes,omitempty"` // zero is MaxSmallFile
 	Textures     int   `json:"textures"`
@@ -55,7 +66,12 @@ type Plan struct {
 	MinFrame     int64 `json:"min_frame_bytes"`
 	MaxFrame     int64 `json:"max_frame_bytes"`
 	Shots        int   `json:"shots"`       // folders that frames go to
-	KeptFrames   int   `json:"kept_frames"` // left for the audit; the others are deleted once verified
+	KeptFrames   int   `json:"kept_frames"` // an even sample, never deleted, which the audit reads
+
+	// The oldest frames are deleted to keep all within FrameRoom. The run ends if one of those is younger than KeepFor.
+	FrameRoom int64         `json:"frame_room_bytes"`
+	KeepFor   time.Duration `json:"keep_for_ns"`
+	Writer    string        `json:"writer,omitempty"` // of every frame; empty is a mix
 
 	PublishEvery time.Duration `json:"publish_every_ns"` // a texture is republished, and a new name appears
 }
@@ -64,15 +80,16 @@ type Plan struct {
 func DefaultRate(cores int) float64 { return min(max(float64(cores)/2, 4), 32) }
 
 // DefaultPlan sizes the job for such a machine. Frames are made smaller if the cores could not write them at the given
-// rate, or if a third of the free disk could not hold all that a run writes: deleted frames may stay in the journals
-// and the bucket for longer than it lasts.
+// rate, or if a third of the free disk could not hold all that a run writes, in three journals and the bucket.
 func DefaultPlan(cores int, freeDisk int64, rate float64) Plan {
 	plan := Plan{
 		Rate: rate, Think: time.Second, PublishEvery: time.Second,
-		Misses: 2000, Assets: 2000, Textures: 128, TextureSize: 8 << 20, OpenTextures: 8, Tiles: 256, Shots: 8, KeptFrames: 32,
+		Misses: 2000, Modules: program.PythonModules, Layers: 200, Assets: 2000, Textures: 128, TextureSize: 8 << 20, OpenTextures: 8, Tiles: 256, Shots: 256, KeptFrames: 32,
+		FrameRoom: freeDisk / 3, KeepFor: FlushTime,
 	}
 	if cores < 8 {
 		plan.Misses, plan.Assets, plan.Textures, plan.TextureSize, plan.Tiles = 1000, 500, 64, 2<<20, 64
+		plan.Modules, plan.Layers, plan.Shots = 100, 25, 64
 	}
 	const bytesPerCoreSecond, copies, runSeconds = 4e6, 4, 150
 	bytesPerSecond := min(float64(cores)*bytesPerCoreSecond, float64(freeDisk)/3/copies/runSeconds)
@@ -93,20 +110,29 @@ func (p *Plan) Validate() error {
 		return fmt.Errorf("there is no part %q: the parts are %v", p.Only, Parts)
 	case !p.ClosedLoop && !(p.Rate > 0 && p.Rate <= 1e6):
 		return errors.New("the rate must be above zero, and at most a million tasks a second")
-	case p.MinFrame < MinPiece || p.MaxFrame < p.MinFrame:
+	case p.MinFrame < program.MinPiece || p.MaxFrame < p.MinFrame:
 		return errors.New("frames must have at least 4KiB, with the smaller size first")
 	case p.MaxAsset != 0 && p.MaxAsset < MinSmallFile:
 		return errors.New("assets must have at least 1KiB")
-	case p.TextureSize < 4*MaxTile:
+	case p.TextureSize < 4*program.MaxTile:
 		return errors.New("textures must have at least 64KiB")
-	case min(p.Workers, p.Assets, p.Textures, p.OpenTextures, p.Shots) < 1:
-		return errors.New("workers, assets, textures, open textures and shots must each be at least 1")
-	case min(p.Misses, p.Tiles, p.KeptFrames) < 0 || p.Think < 0:
-		return errors.New("misses, tiles, kept frames and think time cannot be negative")
+	case min(p.Workers, p.Modules, p.Assets, p.Textures, p.OpenTextures, p.Shots) < 1:
+		return errors.New("workers, modules, assets, textures, open textures and shots must each be at least 1")
+	case min(p.Misses, p.Layers, p.Tiles, p.KeptFrames) < 0 || min(p.Think, p.KeepFor) < 0:
+		return errors.New("misses, layers, tiles, kept frames and times cannot be negative")
+	case p.Writer != "" && !slices.Contains(WriterNames[:], p.Writer):
+		return fmt.Errorf("there is no writer %q: the writers are %v", p.Writer, WriterNames)
 	case p.PublishEvery <= 0:
 		return errors.New("the time between publishes must be above zero")
 	}
 	return nil
+}
+
+func (p *Plan) writer(task int) program.Writer {
+	if i := slices.IndexFunc(writers[:], func(w program.Writer) bool { return w.Name == p.Writer }); i >= 0 {
+		return writers[i]
+	}
+	return writers[(task+task/p.Shots)%len(writers)] // so that no shot has only one
 }
 
 func (p *Plan) runs(part Part) bool {

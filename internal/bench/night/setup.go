@@ -13,7 +13,7 @@ import (
 )
 
 // formatVersion covers the plan stored in a tree, the tree's layout and contents, and a stored Share.
-const formatVersion = 1
+const formatVersion = 2
 
 const (
 	maxPlanBytes    = 64 << 10
@@ -35,7 +35,7 @@ func SetUp(ctx context.Context, plan Plan, targets []target.FS) error {
 	}
 	var judge referee.Referee
 	judge.MakeDirs(ctx, targets, plan.Tree, plan.dirs())
-	fixed := modules + plan.Assets
+	python, fixed := plan.python(), plan.Modules+plan.Assets
 	if plan.AssetsOf != "" {
 		fixed = 0
 	}
@@ -43,8 +43,8 @@ func SetUp(ctx context.Context, plan Plan, targets []target.FS) error {
 		items, threads int
 		write          func(i int, tree referee.Tree)
 	}{
-		{fixed, min(max(plan.Workers, referee.Threads), maxSetUpThreads), func(i int, tree referee.Tree) { tree.Put(plan.fixedFile(i)) }},
-		{plan.Textures, referee.Threads, func(i int, tree referee.Tree) { plan.writeTexture(tree, plan.texture(i), plan.texture(i), 0) }},
+		{fixed, min(max(plan.Workers, referee.Threads), maxSetUpThreads), func(i int, tree referee.Tree) { plan.fixedFile(python, i).Put(tree) }},
+		{plan.Textures, referee.Threads, func(i int, tree referee.Tree) { plan.textures().Write(tree, plan.texture(i), plan.texture(i), 0) }},
 		{1, 1, func(_ int, tree referee.Tree) {
 			if file, ok := tree.Create(planFile(plan.Tree), 0); ok {
 				file.WriteBytes(stored, 0)
@@ -67,6 +67,7 @@ func SetUp(ctx context.Context, plan Plan, targets []target.FS) error {
 func (p *Plan) BorrowAssets(view target.FS, tree string) error {
 	lender, err := readPlan(view, tree)
 	p.AssetsOf, p.AssetSeed, p.Assets, p.MaxAsset = lender.fixedTree(), lender.fixedSeed(), lender.Assets, lender.MaxAsset
+	p.Modules = lender.Modules
 	return err
 }
 

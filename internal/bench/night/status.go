@@ -21,6 +21,7 @@ func (s *Sample) Note(status *admin.Status) {
 		}
 		s.Nodes++
 	}
+	s.Unflushed = status.DirtyBytes
 	s.Pauses = s.Pauses.Latest(status.HandoffPauses.All)
 	s.Ops = max(s.Ops, int64(status.Ops))
 	s.Revocations = max(s.Revocations, int64(status.Revocations))

@@ -44,16 +44,18 @@ type PhaseSummary struct {
 	// Wait is lateness plus the time inside the calls of the charged parts.
 	Wait Spread `json:"wait"`
 	// Ratio is Wait.P99 over that of the steady phase, or zero if either has no tasks.
-	Ratio      float64         `json:"p99_ratio"`
-	Late       Spread          `json:"late"`
-	Parts      map[Part]Spread `json:"parts"`
-	Republish  Spread          `json:"republish"`
-	Unfinished int             `json:"unfinished_tasks"`
+	Ratio      float64           `json:"p99_ratio"`
+	Late       Spread            `json:"late"`
+	Parts      map[Part]Spread   `json:"parts"`
+	Writers    map[string]Spread `json:"writers"` // the frames part, by who wrote
+	Republish  Spread            `json:"republish"`
+	Unfinished int               `json:"unfinished_tasks"`
 	// Completed counts the tasks that ended in the window, and Usage adds up their calls.
 	Completed         int                 `json:"completed_tasks"`
 	Usage             referee.Usage       `json:"usage"`
 	TasksPerSecond    float64             `json:"tasks_per_second"`
 	TasksPerCPUSecond float64             `json:"tasks_per_cpu_second"`
+	Unflushed         int64               `json:"unflushed_bytes"` // at its end
 	Counters          Counters            `json:"counters"`
 	CPU               CPU                 `json:"cpu"`
 	HandoffPauses     admin.HandoffPauses `json:"handoff_pauses"`
@@ -70,19 +72,23 @@ type Point struct {
 
 // Summary is the result of a run.
 type Summary struct {
-	Version      int             `json:"version"`
-	Passed       bool            `json:"passed"`
-	Aborted      string          `json:"aborted,omitempty"`
-	Verdict      referee.Verdict `json:"verdict"`
-	Started      time.Time       `json:"started"`
-	Plan         Plan            `json:"plan"`
-	Timing       Timing          `json:"timing"`
-	Settings     []Setting       `json:"settings"`
-	Processes    int             `json:"load_processes"`
-	Targets      int             `json:"targets"`
-	Workers      int             `json:"workers"`
-	AuditedFiles int64           `json:"audited_files"`
-	Notes        []string        `json:"notes,omitempty"`
+	Version       int             `json:"version"`
+	Passed        bool            `json:"passed"`
+	Aborted       string          `json:"aborted,omitempty"`
+	Verdict       referee.Verdict `json:"verdict"`
+	Started       time.Time       `json:"started"`
+	Plan          Plan            `json:"plan"`
+	Timing        Timing          `json:"timing"`
+	Settings      []Setting       `json:"settings"`
+	Processes     int             `json:"load_processes"`
+	Targets       int             `json:"targets"`
+	Workers       int             `json:"workers"`
+	AuditedFiles  int64           `json:"audited_files"`
+	KeptFrames    int             `json:"kept_frames"`
+	DeletedFrames int             `json:"deleted_frames"`
+	// LongestUntimed is the longest call before and after the tasks. The verdict's is the longest among them.
+	LongestUntimed referee.Call `json:"longest_untimed_call"`
+	Notes          []string     `json:"notes,omitempty"`
 	// Whole covers all but the warm-up.
 	Whole    PhaseSummary   `json:"whole"`
 	Phases   []PhaseSummary `json:"phases"`
@@ -138,6 +144,11 @@ func Summarize(shares []*Share, skew time.Duration) (*Summary, error) {
 		s.Targets += record.Targets
 		s.Workers += record.Workers
 		s.AuditedFiles += record.AuditedFiles
+		s.KeptFrames += record.KeptFrames
+		s.DeletedFrames += record.DeletedFrames
+		if record.LongestUntimed.Took > s.LongestUntimed.Took {
+			s.LongestUntimed = record.LongestUntimed
+		}
 		s.Verdict.Merge(record.Verdict)
 		r.tasks = append(r.tasks, record.Tasks...)
 		r.publishes = append(r.publishes, record.Publishes...)
@@ -227,6 +238,8 @@ func (r *run) summarize(window Window, charged []Task) PhaseSummary {
 		Window: window, NodesBefore: seen.at(window.From).Nodes, NodesAfter: seen.at(window.To).Nodes,
 		Wait: spreadOf(charged, r.wait), Late: spreadOf(charged, func(t Task) time.Duration { return t.Late }),
 		Parts:         map[Part]Spread{},
+		Writers:       map[string]Spread{},
+		Unflushed:     seen.at(window.To).Unflushed,
 		HandoffPauses: admin.DescribePauses(seen.at(window.To).Pauses.Since(seen.at(window.From).Pauses)),
 		Counters: Counters{
 			Ops:         count(func(s Sample) int64 { return s.Ops }),
@@ -250,6 +263,11 @@ func (r *run) summarize(window Window, charged []Task) PhaseSummary {
 	for i, part := range Parts {
 		if r.plan.runs(part) {
 			p.Parts[part] = spreadOf(finished, func(t Task) time.Duration { return t.Parts[i] })
+		}
+	}
+	for _, writer := range WriterNames {
+		if wrote := slices.DeleteFunc(slices.Clone(finished), func(t Task) bool { return t.Writer != writer }); len(wrote) > 0 {
+			p.Writers[writer] = spreadOf(wrote, func(t Task) time.Duration { return t.Parts[slices.Index(Parts[:], Frames)] })
 		}
 	}
 	within := func(t time.Duration) bool { return window.From <= t && t < window.To }
@@ -316,6 +334,9 @@ func (r *run) notes(s *Summary, records []*Record, skew time.Duration) []string 
 	note(len(r.shares) > 1, "Between machines, an answer counts as stale only if it is more than %v out of date.", skew)
 	note(r.plan.ClosedLoop, "Tasks ran back to back, so the waits understate any stall.")
 	note(r.plan.MaxFrame < MaxFrame, "Frames are scaled down from the full job's 10 to 25 MB.")
+	note(s.DeletedFrames > 0 && r.plan.KeepFor < FlushTime, "Frames may have been deleted before they were flushed, which spares the cluster that work.")
+	note(r.plan.runs(Frames) && s.Whole.NodesAfter > 0 && s.Timing.WarmUp < FlushTime,
+		"The warm-up was under %v, so the steady phase may flush less than a long night does, and leave the rest to a drain.", FlushTime)
 	note(s.Whole.Unfinished > 0, "%d tasks had not begun or had hung when the run ended. They are charged their wait up to then.", s.Whole.Unfinished)
 	note(r.cluster.MissedSamples > 0, "The cluster did not give its status %d times in %d.", r.cluster.MissedSamples, len(r.cluster.Samples))
 	for _, record := range records {

@@ -1,11 +1,10 @@
 package night
 
 import (
-	"math"
 	"math/rand/v2"
 	"time"
 
-	"github.com/shoal-fs/shoal/internal/bench/pattern"
+	"github.com/shoal-fs/shoal/internal/bench/program"
 	"github.com/shoal-fs/shoal/internal/bench/referee"
 	"github.com/shoal-fs/shoal/internal/clock"
 )
@@ -18,9 +17,8 @@ const (
 	// bursts is how many times a task reads some tiles and then thinks.
 	bursts = 4
 
-	finalNameOneIn = 3  // frames written under their final name
-	fsyncOneIn     = 10 // frames synced
-	polledOneIn    = 4  // frames that the compositor looks for before they exist
+	// polledOneIn is how rarely the compositor looks for a frame before it exists.
+	polledOneIn = 4
 )
 
 // worker runs one task at a time on one target, and then composites its frame on another.
@@ -54,7 +52,7 @@ func (w *worker) run(number int, due time.Duration) Task {
 	compositor := w.tree.On(w.Targets[(w.target+1+w.random.IntN(max(len(w.Targets)-1, 1)))%len(w.Targets)])
 	polled := w.Plan.runs(Composite) && w.oneIn(polledOneIn)
 	if polled {
-		compositor.Miss(frame)
+		compositor.Miss(frame.Name)
 		task.Usage.Add(w.tree.Take())
 	}
 	written := false
@@ -68,7 +66,8 @@ func (w *worker) run(number int, due time.Duration) Task {
 		case Textures:
 			w.readTextures()
 		case Frames:
-			written = w.writeFrame(frame)
+			writer := w.Plan.writer(number)
+			task.Writer, written = writer.Name, writer.Write(w.tree, w.random, frame)
 		case Composite:
 			written = written && w.composite(compositor, frame, polled)
 		}
@@ -86,21 +85,10 @@ func (w *worker) run(number int, due time.Duration) Task {
 	return task
 }
 
-// loadModules is the part of starting the program that is the same each time.
-func (c *Crew) loadModules(tree referee.Tree) {
-	for module := range modules {
-		from, to := Slice(len(c.misses), module, modules)
-		for _, name := range c.misses[from:to] {
-			tree.Miss(name)
-		}
-		tree.Check(c.Plan.fixedFile(module))
-	}
-}
-
 func (w *worker) startProgram() {
-	w.loadModules(w.tree)
-	for range taskAssets {
-		w.tree.Check(w.Plan.fixedFile(modules + int(w.assets.Uint64())))
+	w.python.Start(w.tree)
+	for range w.Plan.Layers {
+		program.OpenLayer(w.tree, w.Plan.asset(int(w.assets.Uint64())))
 	}
 	// The name that was absent last time has probably been published since. The next one has probably not.
 	w.lookForPlugin(w.awaited)
@@ -109,33 +97,32 @@ func (w *worker) startProgram() {
 }
 
 func (w *worker) lookForPlugin(i int) {
-	name, began := w.Plan.plugin(i), w.now()
+	plugin := w.Plan.plugin(i)
+	name, began := plugin.Name, w.now()
 	if _, found, ok := w.tree.Probe(name); found {
 		w.ledger.saw(name, 1, began, w.now())
-		w.tree.Check(w.Plan.smallFile(name))
+		plugin.Check(w.tree)
 	} else if ok {
 		w.ledger.saw(name, 0, began, w.now())
 	}
 }
 
 func (w *worker) readTextures() {
-	var open []*texture
+	var open []*program.Texture
 	for range w.Plan.OpenTextures {
 		pick := int(w.textures.Uint64())
 		if w.oneIn(coldOneIn) {
 			pick = w.random.IntN(w.Plan.Textures)
 		}
 		began := w.now()
-		if t, ok := w.Plan.openTexture(w.tree, w.Plan.texture(pick)); ok {
-			w.ledger.saw(t.name, t.version, began, w.now())
+		if t, ok := w.Plan.textures().Open(w.tree, w.Plan.texture(pick)); ok {
+			w.ledger.saw(t.Name, t.Version, began, w.now())
 			open = append(open, t)
 		}
 	}
 	for burst := 0; burst < bursts && len(open) > 0; burst++ {
 		for tile, last := Slice(w.Plan.Tiles, burst, bursts); tile < last; tile++ {
-			t := open[w.random.IntN(len(open))]
-			length := MinTile + w.random.Int64N(MaxTile-MinTile+1)
-			t.Read(versionBytes+w.random.Int64N(t.size-versionBytes-length+1), length, t.judge)
+			open[w.random.IntN(len(open))].ReadTile(w.random)
 		}
 		if w.Plan.Think > 0 && clock.Sleep(w.ctx, w.Plan.Think/bursts) != nil {
 			break
@@ -146,54 +133,22 @@ func (w *worker) readTextures() {
 	}
 }
 
-// PieceSize draws the size of one write to a frame. Each doubling is as likely as the next.
-func PieceSize(random *rand.Rand) int64 {
-	return int64(MinPiece * math.Pow(MaxPiece/MinPiece, random.Float64()))
-}
-
-// WritePixels writes a frame as an OpenEXR writer does: room for a table of offsets, the pixels, and then back to the table.
-func WritePixels(file referee.File, random *rand.Rand, stream pattern.Stream, size int64) bool {
-	const table = MinPiece
-	ok := file.Write(^stream, 0, table)
-	for offset := int64(table); ok && offset < size; {
-		piece := min(PieceSize(random), size-offset)
-		ok = file.Write(stream, offset, piece)
-		offset += piece
-	}
-	return ok && file.Write(stream, 0, table)
-}
-
-func (w *worker) writeFrame(name string) bool {
-	_, stream, size := w.Plan.frameFile(name)
-	path := name + ".tmp"
-	if w.oneIn(finalNameOneIn) {
-		path = name
-	}
-	file, ok := w.tree.Create(path, 0)
-	if !ok {
-		return false
-	}
-	ok = WritePixels(file, w.random, stream, size) && (!w.oneIn(fsyncOneIn) || file.Sync())
-	ok = file.Close() && ok
-	return ok && (path == name || w.tree.Rename(path, name))
-}
-
-func (w *worker) composite(compositor referee.Tree, name string, polled bool) bool {
+func (w *worker) composite(compositor referee.Tree, frame program.File, polled bool) bool {
 	if polled {
-		if _, found, ok := compositor.Probe(name); ok && !found {
-			compositor.Fail(referee.Stale, "%s is still absent for a compositor that had looked before it was written", name)
+		if _, found, ok := compositor.Probe(frame.Name); ok && !found {
+			compositor.Fail(referee.Stale, "%s is still absent for a compositor that had looked before it was written", frame.Name)
 			return false
 		}
 	}
-	return compositor.Check(w.Plan.frameFile(name))
+	return program.Read(compositor, frame, program.ReadSizes[w.random.IntN(len(program.ReadSizes))])
 }
 
-// retire keeps a finished frame for the audit or deletes it. A frame that no compositor has read is read first.
-func (w *worker) retire(compositor referee.Tree, name string) {
-	if !w.Plan.runs(Composite) && !compositor.Check(w.Plan.frameFile(name)) {
+// retire keeps a finished frame, and deletes old ones to make room. A frame that no compositor has read is read first.
+func (w *worker) retire(compositor referee.Tree, frame program.File) {
+	if !w.Plan.runs(Composite) && !frame.Check(compositor) {
 		return
 	}
-	if unwanted := w.frames.offer(name); unwanted != "" {
+	for _, unwanted := range w.frames.add(frame, w.now()) {
 		compositor.Remove(unwanted)
 	}
 }

@@ -63,6 +63,16 @@ func (t Tree) Stat(name string) (size int64, ok bool) {
 	return size, found
 }
 
+// Lstat looks up a name that must exist, without following it.
+func (t Tree) Lstat(name string) bool {
+	t.begin("lstat", name)
+	found, ok := t.endLookup(t.fs.Lstat(name))
+	if ok && !found {
+		t.Fail(Lost, "%s is missing", name)
+	}
+	return found
+}
+
 // CheckStat looks up a file that must have the given size.
 func (t Tree) CheckStat(name string, want int64) bool {
 	size, ok := t.Stat(name)
@@ -88,6 +98,12 @@ func (t Tree) Mkdir(name string) bool {
 func (t Tree) Rename(from, to string) bool {
 	t.begin("rename", to)
 	return t.end(t.fs.Rename(from, to))
+}
+
+// Chmod sets the mode of a file.
+func (t Tree) Chmod(name string, mode fs.FileMode) bool {
+	t.begin("chmod", name)
+	return t.end(t.fs.Chmod(name, mode))
 }
 
 // Truncate sets the size of a file.
@@ -190,13 +206,28 @@ func (f File) ReadBytes(p []byte, offset int64) bool {
 
 // Check reads length bytes, which must be the stream's.
 func (f File) Check(stream pattern.Stream, offset, length int64) bool {
-	return f.Read(offset, length, func(p []byte, offset int64) bool {
-		at, differs := stream.Mismatch(p, offset)
-		if differs {
-			f.caller.Fail(Corrupt, "%s has a wrong byte at offset %d", f.name, at)
+	return f.Read(offset, length, func(p []byte, offset int64) bool { return f.matches(stream, p, offset) })
+}
+
+// CheckMapped is Check through a private mapping.
+func (f File) CheckMapped(stream pattern.Stream, offset, length int64) bool {
+	return inPieces(offset, length, func(p []byte, offset int64) bool {
+		clear(p)
+		f.caller.begin("mmap", f.name)
+		if !f.caller.end(f.file.ReadMapped(p, offset)) {
+			return false
 		}
-		return !differs
+		f.caller.usage.Read += int64(len(p))
+		return f.matches(stream, p, offset)
 	})
+}
+
+func (f File) matches(stream pattern.Stream, p []byte, offset int64) bool {
+	at, differs := stream.Mismatch(p, offset)
+	if differs {
+		f.caller.Fail(Corrupt, "%s has a wrong byte at offset %d", f.name, at)
+	}
+	return !differs
 }
 
 // Read reads length bytes, in as few calls as MaxPiece allows, and has judge check each piece.

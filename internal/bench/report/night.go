@@ -81,10 +81,13 @@ func headlines(s *night.Summary) []fact {
 		}
 	}
 	slices.Sort(counted)
-	longest := s.Verdict.Longest
 	return append(facts,
-		fact{"longest call", duration(longest.Took), longest.Op + " " + strings.TrimPrefix(longest.Name, s.Plan.Tree+"/")},
+		fact{"longest call", duration(s.Verdict.Longest.Took), describeCall(s, s.Verdict.Longest)},
 		fact{"tasks per CPU-second", figure(s.Whole.TasksPerCPUSecond), "counting " + cmp.Or(strings.Join(counted, ", "), "nothing")})
+}
+
+func describeCall(s *night.Summary, call referee.Call) string {
+	return call.Op + " " + strings.TrimPrefix(call.Name, s.Plan.Tree+"/")
 }
 
 func nodes(p night.PhaseSummary) string {
@@ -113,10 +116,15 @@ func phaseTables(s *night.Summary) []*table {
 		parts.Head = append(parts.Head, string(part))
 	}
 	parts.Head = append(parts.Head, "republish")
+	writers := &table{
+		Title:   "Writing a frame, median / p99",
+		Caption: "Blender writes about 30 KB at a time, oiiotool 8 KiB, and the tiled renderer 4 to 400 KiB.",
+		Head:    append([]string{"phase"}, night.WriterNames[:]...),
+	}
 	traffic := &table{
 		Title:   "Traffic",
 		Caption: "Calls are the programs' own, cache hits included. Server operations are those that reached a shard's owner.",
-		Head:    []string{"phase", "tasks/s", "read", "written", "calls/s", "server ops/s", "revocations", "bucket GETs", "PUTs", "throttled"},
+		Head:    []string{"phase", "tasks/s", "read", "written", "calls/s", "server ops/s", "revocations", "bucket GETs", "PUTs", "throttled", "left unflushed"},
 	}
 	cpu := &table{
 		Title:   "CPU-seconds",
@@ -143,12 +151,18 @@ func phaseTables(s *night.Summary) []*table {
 			row = append(row, spread(p.Parts[part]))
 		}
 		parts.add(append(row, spread(p.Republish))...)
+		if row = []string{name}; len(s.Whole.Writers) > 0 {
+			for _, writer := range night.WriterNames {
+				row = append(row, spread(p.Writers[writer]))
+			}
+			writers.add(row...)
+		}
 		rate := func(n int64) float64 { return night.PerSecond(n, length) }
 		row = []string{name, number(p.TasksPerSecond), size(int64(rate(p.Usage.Read))) + "/s", size(int64(rate(p.Usage.Written))) + "/s", number(rate(p.Usage.Calls))}
 		if c := p.Counters; p.NodesAfter > 0 {
-			traffic.add(append(row, figure(rate(c.Ops)), count(c.Revocations), count(c.Gets), count(c.Puts), count(c.Throttled))...)
+			traffic.add(append(row, figure(rate(c.Ops)), count(c.Revocations), count(c.Gets), count(c.Puts), count(c.Throttled), size(p.Unflushed))...)
 		} else {
-			traffic.add(append(row, none, none, none, none, none)...)
+			traffic.add(append(row, none, none, none, none, none, none)...)
 		}
 		if h := p.HandoffPauses.All; h.Count() > 0 {
 			pauses.add(name, count(h.Count()), duration(h.Percentile(50)), duration(h.Percentile(99)), duration(h.Worst))
@@ -156,7 +170,7 @@ func phaseTables(s *night.Summary) []*table {
 		cpu.add(name, figure(p.CPU.Nodes.Seconds()), figure(p.CPU.Mounts.Seconds()), figure(p.CPU.Store.Seconds()),
 			figure(p.CPU.Load.Seconds()), figure(p.TasksPerCPUSecond), figure(p.CPU.Machine.Seconds()))
 	}
-	return slices.DeleteFunc([]*table{waits, parts, pauses, traffic, cpu}, func(t *table) bool { return len(t.Rows) == 0 })
+	return slices.DeleteFunc([]*table{waits, parts, writers, pauses, traffic, cpu}, func(t *table) bool { return len(t.Rows) == 0 })
 }
 
 // subtitle says in one line what ran.
@@ -181,11 +195,13 @@ func conditions(s *night.Summary) []fact {
 	return []fact{
 		{Label: "Machine", Value: fmt.Sprintf("%d × %s", len(machines), strings.Join(slices.Compact(machines), " or "))},
 		{Label: "Load", Value: fmt.Sprintf("%s; workers: %s; processes: %d", subtitle(s), count(s.Workers), s.Processes)},
-		{Label: "Task", Value: fmt.Sprintf("%s failed look-ups, %d small files, %s tiles of 4 to 16 KiB from %d textures held open for %v, and one frame",
-			count(p.Misses), night.SmallFilesPerTask, count(p.Tiles), p.OpenTextures, p.Think)},
+		{Label: "Task", Value: fmt.Sprintf("%s failed look-ups, %s modules, %s layers, %s tiles of 4 to 16 KiB from %d textures held open for %v, and one frame",
+			count(p.Misses), count(p.Modules), count(p.Layers), count(p.Tiles), p.OpenTextures, p.Think)},
 		{Label: "Tree", Value: fmt.Sprintf("%s textures of %s, %s assets and %s shot folders; a publish every %v; seed %d",
 			count(p.Textures), humanize.IBytes(uint64(p.TextureSize)), count(p.Assets), count(p.Shots), p.PublishEvery, p.Seed)},
-		{Label: "Audit", Value: count(s.AuditedFiles) + " files and folders read again at the end"},
+		{Label: "Frames", Value: fmt.Sprintf("%s kept to the end, and %s deleted oldest first", count(s.KeptFrames), count(s.DeletedFrames))},
+		{Label: "Audit", Value: fmt.Sprintf("%s files and folders read again at the end; the longest call before or after the tasks took %s (%s)",
+			count(s.AuditedFiles), duration(s.LongestUntimed.Took), describeCall(s, s.LongestUntimed))},
 	}
 }
 

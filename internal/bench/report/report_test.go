@@ -21,7 +21,7 @@ func summaryWith(t *testing.T, tasks int, stall time.Duration) *night.Summary {
 	record.Verdict.Fail(referee.Lost, "%s is missing", hostile)
 	record.Verdict.Longest = referee.Call{Op: "open", Name: hostile, Took: stall}
 	share := &night.Share{
-		Version: 1, Ended: time.Minute, Records: []*night.Record{record},
+		Version: 2, Ended: time.Minute, Records: []*night.Record{record},
 		Timing:  night.Timing{WarmUp: 5 * time.Second, Settle: 10 * time.Second},
 		Setting: night.Setting{Machine: hostile, Via: hostile, Notes: []string{hostile}},
 		Changes: []night.Change{{Phase: night.Growing, From: 30 * time.Second, To: 35 * time.Second}},

@@ -1,6 +1,10 @@
 package target
 
-import "github.com/shoal-fs/shoal/client"
+import (
+	"io/fs"
+
+	"github.com/shoal-fs/shoal/client"
+)
 
 // Client is the tree as a Go client sees it.
 type Client struct{ FS *client.FS }
@@ -13,6 +17,15 @@ func (c Client) Stat(name string) (int64, error) {
 	}
 	return info.Size(), nil
 }
+
+// Lstat implements FS.
+func (c Client) Lstat(name string) error {
+	_, err := c.FS.Lstat(name)
+	return err
+}
+
+// Chmod implements FS.
+func (c Client) Chmod(name string, mode fs.FileMode) error { return c.FS.Chmod(name, mode) }
 
 // Open implements FS.
 func (c Client) Open(name string, flag int) (File, error) {
@@ -49,4 +62,11 @@ func (f clientFile) Size() (int64, error) {
 		return 0, err
 	}
 	return info.Size(), nil
+}
+
+func (f clientFile) ReadMapped(p []byte, offset int64) error {
+	if n, err := f.ReadAt(p, offset); n < len(p) {
+		return err
+	}
+	return nil
 }

@@ -22,6 +22,24 @@ func Mounts(folders []string) []FS {
 	return targets
 }
 
+// Synced returns targets that open every file for writing with O_SYNC.
+func Synced(targets []FS) []FS {
+	all := make([]FS, len(targets))
+	for i, view := range targets {
+		all[i] = synced{view}
+	}
+	return all
+}
+
+type synced struct{ FS }
+
+func (s synced) Open(name string, flag int) (File, error) {
+	if flag&unix.O_ACCMODE != os.O_RDONLY {
+		flag |= os.O_SYNC
+	}
+	return s.FS.Open(name, flag)
+}
+
 func (m Mount) path(name string) string { return string(m) + "/" + name }
 
 // uninterrupted repeats a system call that a signal has cut short, as package os does.
@@ -39,6 +57,15 @@ func (m Mount) Stat(name string) (int64, error) {
 	err := uninterrupted(func() error { return unix.Stat(m.path(name), &stat) })
 	return stat.Size, err
 }
+
+// Lstat implements FS.
+func (m Mount) Lstat(name string) error {
+	var stat unix.Stat_t
+	return uninterrupted(func() error { return unix.Lstat(m.path(name), &stat) })
+}
+
+// Chmod implements FS.
+func (m Mount) Chmod(name string, mode fs.FileMode) error { return os.Chmod(m.path(name), mode) }
 
 // Open implements FS.
 func (m Mount) Open(name string, flag int) (File, error) {
@@ -82,6 +109,20 @@ type descriptor int
 
 func (d descriptor) ReadAt(p []byte, offset int64) (int, error) {
 	return d.transfer(unix.Pread, p, offset, io.EOF)
+}
+
+// ReadMapped takes its page faults inside a system call. Outside one, a slow fault would hold up the garbage collector,
+// and with it every other caller.
+func (d descriptor) ReadMapped(p []byte, offset int64) error {
+	before := int(offset) % os.Getpagesize() // pages may be larger than the workload's
+	mapped, err := unix.Mmap(int(d), offset-int64(before), before+len(p), unix.PROT_READ, unix.MAP_PRIVATE)
+	if err != nil {
+		return err
+	}
+	if err = uninterrupted(func() error { return unix.Madvise(mapped, unix.MADV_POPULATE_READ) }); err == nil {
+		copy(p, mapped[before:])
+	}
+	return errors.Join(err, unix.Munmap(mapped))
 }
 
 func (d descriptor) WriteAt(p []byte, offset int64) (int, error) {

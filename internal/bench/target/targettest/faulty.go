@@ -72,6 +72,14 @@ func (f faultyFile) ReadAt(p []byte, offset int64) (int, error) {
 	return f.File.ReadAt(p, offset)
 }
 
+func (f faultyFile) ReadMapped(p []byte, offset int64) error {
+	if f.hooks.OnRead != nil {
+		_, err := f.ReadAt(p, offset)
+		return err
+	}
+	return f.File.ReadMapped(p, offset)
+}
+
 func (f faultyFile) WriteAt(p []byte, offset int64) (int, error) {
 	if f.hooks.OnWrite != nil {
 		return f.hooks.OnWrite(f.File, p, offset)

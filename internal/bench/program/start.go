@@ -1,0 +1,89 @@
+package program
+
+import (
+	"fmt"
+	"path"
+
+	"github.com/shoal-fs/shoal/internal/bench/pattern"
+	"github.com/shoal-fs/shoal/internal/bench/referee"
+)
+
+// Importing USD and Qt, Python makes 623 opens, 1,182 stats and 467 private mappings, and its median read has 630 bytes.
+const (
+	PythonModules = 623
+
+	libraryOneIn           = 5
+	segments               = 4 // the mappings of one library
+	elfHeader              = 832
+	page                   = 4 << 10
+	minSource, maxSource   = 32, 16 << 10
+	minLibrary, maxLibrary = segments * 2 * page, 1 << 20
+)
+
+// Python is an interpreter's modules and libraries, and the places where it looks for them in vain.
+type Python struct {
+	Dirs    []string
+	Modules []File
+	misses  []string
+}
+
+// NewPython lays a program out below root.
+func NewPython(seed uint64, root string, searchDirs, modules, misses int) *Python {
+	p := &Python{}
+	for i := range searchDirs {
+		p.Dirs = append(p.Dirs, fmt.Sprintf("%s/package%02d/lib/python", root, i))
+	}
+	for i := range modules {
+		suffix, least, most := ".py", int64(minSource), int64(maxSource)
+		if isLibrary(i) {
+			suffix, least, most = ".so", minLibrary, maxLibrary
+		}
+		name := fmt.Sprintf("%s/module%02d%s", p.Dirs[i%searchDirs], i, suffix)
+		stream := pattern.For(seed, name, 0)
+		p.Modules = append(p.Modules, File{Name: name, Stream: stream, Size: SizeOf(stream, least, most)})
+	}
+	suffixes := []string{".so", ".abi3.so", ".py", ".pyc"}
+	for i := range misses {
+		attempt := i / len(suffixes)
+		p.misses = append(p.misses, fmt.Sprintf("%s/optional%03d%s", p.Dirs[attempt%searchDirs], attempt/searchDirs, suffixes[i%len(suffixes)]))
+	}
+	return p
+}
+
+func isLibrary(module int) bool { return module%libraryOneIn == libraryOneIn-1 }
+
+// Start imports every module. It makes the same calls each time.
+func (p *Python) Start(tree referee.Tree) bool {
+	ok := true
+	for i, module := range p.Modules {
+		for _, name := range p.misses[len(p.misses)*i/len(p.Modules) : len(p.misses)*(i+1)/len(p.Modules)] {
+			ok = tree.Miss(name) && ok
+		}
+		_, found := tree.Stat(path.Dir(module.Name)) // the importer asks whether the folder has changed
+		load := File.Check
+		if isLibrary(i) {
+			load = File.link
+		}
+		ok = found && tree.CheckStat(module.Name, module.Size) && load(module, tree) && ok
+	}
+	return ok
+}
+
+// link loads a library as the dynamic linker does, and touches the first page of each segment.
+func (f File) link(tree referee.Tree) bool {
+	return f.opened(tree, func(file referee.File) bool {
+		ok := file.Check(f.Stream, 0, elfHeader) && file.CheckSize(f.Size)
+		for segment := int64(0); ok && segment < segments; segment++ {
+			ok = file.CheckMapped(f.Stream, f.Size*segment/segments/page*page, page)
+		}
+		return ok
+	})
+}
+
+// OpenLayer opens a scene file as USD does: three lstats to resolve its name, two stats, and a private mapping.
+func OpenLayer(tree referee.Tree, f File) bool {
+	dir := path.Dir(f.Name)
+	return tree.Lstat(path.Dir(dir)) && tree.Lstat(dir) && tree.Lstat(f.Name) &&
+		tree.CheckStat(f.Name, f.Size) && tree.CheckStat(f.Name, f.Size) &&
+		f.opened(tree, func(file referee.File) bool { return file.CheckMapped(f.Stream, 0, f.Size) })
+}
