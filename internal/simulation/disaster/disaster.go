@@ -73,6 +73,7 @@ type run struct {
 	flushed time.Time // when the last flush that succeeded began
 	// lastOutage is when some shard may last have been without an owner.
 	lastOutage time.Time
+	cutOff     []ident.NodeName // at any time
 	// settled has the files of earlier disasters, which nothing changes any more.
 	settled map[*file]contents
 	listed  int      // damaged files, so far
@@ -194,6 +195,9 @@ func (r *run) disaster() error {
 		return err
 	}
 	j := &judgement{run: r, bounds: map[ident.Shard]time.Time{}, damaged: map[ident.Ino]bool{}, oldestLost: map[ident.Shard]time.Time{}}
+	if j.journaled, err = r.journaled(victims, struck); err != nil {
+		return err
+	}
 	if len(victims) == len(r.Names(simcluster.AllNodes)) {
 		err = r.salvageFromBucket(j)
 	} else {
@@ -214,6 +218,25 @@ func (r *run) disaster() error {
 	return err
 }
 
+// journaled is as in judgement. A node that has been cut off may be far behind, and any other only by what was in flight.
+func (r *run) journaled(victims []ident.NodeName, struck time.Time) (map[ident.Shard]time.Time, error) {
+	c, err := admin.Config(r.ctx, r.Bucket)
+	if err != nil {
+		return nil, err
+	}
+	sound := func(replica config.Replica) bool {
+		node := c.NodeByVolume(replica.Volume)
+		return node != nil && replica.Added == 0 && !slices.Contains(victims, node.Name) && !slices.Contains(r.cutOff, node.Name)
+	}
+	journaled := map[ident.Shard]time.Time{}
+	for i, shard := range c.Shards {
+		if !slices.ContainsFunc(shard.Segments, func(s config.Segment) bool { return !slices.ContainsFunc(s.Replicas, sound) }) {
+			journaled[ident.Shard(i)] = struck.Add(-time.Second)
+		}
+	}
+	return journaled, nil
+}
+
 // carryOn is what the operator and the world do before a disaster, which may come in the middle of any of it.
 func (r *run) carryOn() {
 	defer time.Sleep(pick(r.random, 0, between(r.random, 0, 6*time.Second)))
@@ -232,6 +255,7 @@ func (r *run) carryOn() {
 			if c, err := admin.Config(ctx, r.Bucket); err == nil {
 				junior := simcluster.Target(pick(r.random, c.BySeniority()[1:]...).Name)
 				r.note("cutting off %s", junior)
+				r.cutOff = append(r.cutOff, ident.NodeName(junior))
 				r.Cut(junior)
 				<-ctx.Done()
 				r.Heal(junior)

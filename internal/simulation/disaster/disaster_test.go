@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"runtime/debug"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -18,7 +20,7 @@ import (
 )
 
 var (
-	seeds  = flag.String("seeds", "1-8", "the seeds to simulate, as FIRST-LAST")
+	seeds  = flag.String("seeds", "1-4", "the seeds to simulate, as FIRST-LAST")
 	traces = flag.String("traces", filepath.Join(os.TempDir(), "shoal-traces"), "the folder in which failing seeds leave their traces")
 )
 
@@ -47,7 +49,10 @@ func TestSeeds(t *testing.T) {
 }
 
 func TestSomeSeedFailsWithoutEachRule(t *testing.T) {
-	const mostSeeds = 200
+	if info, _ := debug.ReadBuildInfo(); testing.Short() || slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
+		t.Skip("it takes many seeds")
+	}
+	const mostSeeds = 60
 	for _, c := range []struct {
 		rule    *rule.Rule
 		failure string

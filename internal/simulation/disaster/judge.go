@@ -79,7 +79,9 @@ func (w *write) explains(at uint64, value byte) bool {
 type judgement struct {
 	*run
 	// bounds has the salvaged shards. Any other must have lost nothing.
-	bounds     map[ident.Shard]time.Time
+	bounds map[ident.Shard]time.Time
+	// journaled has, for each shard with a sound replica left of every segment, a time before which that had everything.
+	journaled  map[ident.Shard]time.Time
 	damaged    map[ident.Ino]bool
 	oldestLost map[ident.Shard]time.Time
 }
@@ -95,12 +97,12 @@ func (j *judgement) lost(f *file, c *change, shards ...ident.Shard) error {
 	}
 	j.outcome.LostChanges++
 	for _, shard := range shards {
-		if bound, salvaged := j.bounds[shard]; salvaged && !c.acked.Before(bound) && !c.acked.Before(j.flushed) {
+		if bound, salvaged := j.bounds[shard]; salvaged && !slices.ContainsFunc([]time.Time{bound, j.flushed, j.journaled[shard]}, c.acked.Before) {
 			return nil
 		}
 	}
-	return fmt.Errorf("inode %d on shard %d has lost its %s, which was acknowledged at %s; the last flush began at %s, and the bounds are %v",
-		f.ino, shards[0], c.what, stamp(c.acked), stamp(j.flushed), j.bounds)
+	return fmt.Errorf("inode %d on shard %d has lost its %s, which was acknowledged at %s; the last flush began at %s, the bounds are %v, and journals had %v",
+		f.ino, shards[0], c.what, stamp(c.acked), stamp(j.flushed), j.bounds, j.journaled)
 }
 
 func (j *judgement) file(client *fsclient.Client, f *file, c contents) error {
