@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/chunk"
+	"github.com/shoal-fs/shoal/internal/clock"
 	"github.com/shoal-fs/shoal/internal/fsclient"
 	"github.com/shoal-fs/shoal/internal/ident"
 	"github.com/shoal-fs/shoal/internal/watermark"
@@ -182,6 +183,9 @@ func (j *judgement) tightness(struck time.Time) error {
 	}
 	for shard, bound := range j.bounds {
 		oldest := earliest(j.oldestLost[shard], struck)
+		if _, lost := j.oldestLost[shard]; !lost {
+			oldest = struck.Add(-clock.LeaseTerm) // it may have been waiting out its last owner's lease
+		}
 		if j.outcome.Earliest = max(j.outcome.Earliest, oldest.Sub(bound)); oldest.Sub(bound) > mostEarly {
 			return fmt.Errorf("the bound of shard %d is %s, and it has lost nothing from before %s", shard, stamp(bound), stamp(oldest))
 		}
