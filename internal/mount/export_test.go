@@ -10,30 +10,36 @@ import (
 	"github.com/shoal-fs/shoal/internal/rule"
 )
 
-// RulePromptSetattr is for staging a race. Without it, the reply to SETATTR is written a while after it was made.
+// RulePromptSetattr is for staging a race. Without it, the reply to SETATTR is written only once the file has grown.
 var RulePromptSetattr = rule.Declare("a chmod is answered at once")
 
 // RulePromptLookup is for staging a race. Without it, the reply to LOOKUP is written a while after it got its timeouts.
 var RulePromptLookup = rule.Declare("a look-up is answered at once")
 
-// RulePromptRequests is for staging races. Without it, each WRITE and CREATE is begun a while after the kernel sent it.
+// RulePromptRequests is for staging races. Without it, a write waits for a store, and a create for its name to be taken.
 var RulePromptRequests = rule.Declare("writes and creates are begun at once")
 
 // RuleDirectReads stands for leaving out --page-cache.
 var RuleDirectReads = rule.Declare("reads are direct")
 
-// RequestDelay is that while.
-const RequestDelay = 400 * time.Millisecond
-
 func init() {
-	for _, op := range []fusedev.Opcode{fusedev.Write, fusedev.Create} {
-		prompt := operations[op]
-		operations[op] = func(fs *fileSystem, r *request, n *node) error {
-			if !RulePromptRequests.Kept() {
-				time.Sleep(RequestDelay)
-			}
-			return prompt(fs, r, n)
+	write, create := operations[fusedev.Write], operations[fusedev.Create]
+	operations[fusedev.Write] = func(fs *fileSystem, r *request, n *node) error {
+		if !RulePromptRequests.Kept() && r.Pid != 0 {
+			n.poll(func() bool { return !n.clear && len(n.fills) == 0 })
+			time.Sleep(100 * time.Millisecond)
 		}
+		return write(fs, r, n)
+	}
+	operations[fusedev.Create] = func(fs *fileSystem, r *request, dir *node) error {
+		_, rest := fusedev.Parse[fuse.CreateIn](r)
+		name, _ := fusedev.CutName(rest)
+		for !RulePromptRequests.Kept() {
+			if found, err := fs.client.LookupToChange(r.Context(), dir.ino, name); err != nil || found.Ino != 0 {
+				break
+			}
+		}
+		return create(fs, r, dir)
 	}
 
 	replyToLookup = func(r *request, body []byte, setTimeouts func(clock.Instant) bool) {
@@ -48,11 +54,20 @@ func init() {
 	operations[fusedev.Setattr] = func(fs *fileSystem, r *request, n *node) error {
 		attr, err := fs.changeAttr(r, n)
 		if !RulePromptSetattr.Kept() {
-			time.Sleep(landingLimit / 2)
+			n.poll(func() bool { return n.size > attr.Size && !n.tooSmall })
 		}
 		if err == nil {
 			r.Reply(fusedev.Bytes(&fuse.AttrOut{Attr: kernelAttr(&attr)}))
 		}
 		return err
+	}
+}
+
+// poll waits until something that n.mu guards is true.
+func (n *node) poll(met func() bool) {
+	for done := false; !done; time.Sleep(time.Millisecond) {
+		n.mu.Lock()
+		done = met()
+		n.mu.Unlock()
 	}
 }

@@ -125,6 +125,9 @@ func (fs *fileSystem) prepareForReads(ctx context.Context, h *handle) error {
 		return err
 	}
 	n.mu.Lock()
+	for n.clearing() && n.await(ctx) == nil { // it may have begun with no reader, and so with no lease
+		continue
+	}
 	if !n.mayFill() {
 		fs.dropPages(n)
 	}

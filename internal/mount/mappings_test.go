@@ -256,7 +256,7 @@ func appendedByteAfterLateChmod(a, b folder) string {
 	for a.stat("file").Mode&0o777 != 0o600 {
 		time.Sleep(time.Millisecond)
 	}
-	time.Sleep(50 * time.Millisecond)
+	time.Sleep(200 * time.Millisecond) // for b to make its reply
 	writeAt(a.t, written, 100_000, "n")
 	must(b.t, <-changed)
 	return peek(view, 100_000)
@@ -334,4 +334,25 @@ func TestThePageCacheOptionStaysFresh(t *testing.T) {
 		wantEqual(t, "whether a read is fresh", readAt(t, held, 0, 1<<20) == data, true)
 	}
 	wantEqual(t, "whether a read left its page", isResident(t, view), true)
+}
+
+// The kernel clears the rest of the last page when its size is lowered. That must never hit the bytes of later growth.
+func TestAShrinkClearsNothingThatIsWrittenLater(t *testing.T) {
+	a, b := twoMounts(t)
+	const size, end = 20_000, 10_000
+	a.write("file", strings.Repeat("x", size))
+	held, view := b.mapFile("file", os.O_RDONLY, size)
+	written := a.open("file", os.O_WRONLY)
+	fault := func(uint64) error { peek(view, end); return nil }
+	must(t, race(t, func(version uint64) error {
+		err := written.Truncate(end)
+		time.Sleep(time.Duration(version%8) * 100 * time.Microsecond)
+		writeAt(t, written, end, strings.Repeat("x", size-end))
+		for range 3 {
+			if got := peek(view, end+1); got != "x" {
+				return fmt.Errorf("a mapped byte is %q after the write", got)
+			}
+		}
+		return err
+	}, fault, fault, func(uint64) error { return unix.Fstat(int(held.Fd()), new(unix.Stat_t)) }))
 }

@@ -112,14 +112,14 @@ func (fs *fileSystem) answerOwnCall(r *request) {
 	}
 }
 
-// answerOwnGetattr sets no size but the one that was asked for.
+// answerOwnGetattr sets no size but a dictated one. Any other call may be holding back the fills that a new size waits for.
 func (fs *fileSystem) answerOwnGetattr(r *request, n *node) {
 	if n == nil {
 		r.Fail(unix.ESTALE)
 		return
 	}
 	n.mu.Lock()
-	attr, sets := n.inode.Attr, n.settling && n.asked == n.size || !n.tooSmall && !n.tooLarge
+	attr, sets := n.inode.Attr, n.dictation != nil && n.dictation.thread == int(r.Pid) && n.dictation.size == n.size
 	attr.Size = n.size
 	n.mu.Unlock()
 	if n.isDir {

@@ -108,16 +108,24 @@ func (n *node) pagesLeasedUntil() clock.Instant {
 // mayFill reports whether pages that are filled now have a lease, and a size that is kept right. It needs n.mu.
 func (n *node) mayFill() bool { return lasts(n.pagesLeasedUntil()) && lasts(n.sizeLease.Until()) }
 
-// admit lets all held fills go on at once if they may, so that each gets its turn before the next drop. It needs n.mu.
+// admit lets held fills go on if they may, and wakes whoever waits. It needs n.mu.
 func (n *node) admit() {
-	if n.barred == 0 && (n.writeLease == nil || n.changing == 0) && n.mayFill() {
-		for _, f := range n.fills {
-			if f.state == held {
-				f.state, n.clear = admitted, false
-			}
+	n.admitUnder(n.mayFill())
+	n.wake()
+}
+
+// admitUnder admits all at once, so that each gets its turn before the next drop. It needs n.mu.
+func (n *node) admitUnder(leased bool) {
+	barred := n.barred > 0 || n.writeLease != nil && n.changing > 0
+	if !leased || barred && (!n.clearing() || n.dictation.outlasted) { // a drop waits for the clearing, and that for fills
+		return
+	}
+	for _, f := range n.fills {
+		if f.state == held {
+			f.state, n.clear = admitted, false
+			n.wake()
 		}
 	}
-	n.wake()
 }
 
 // hold needs n.mu.
@@ -188,14 +196,15 @@ func (fs *fileSystem) underLease(ctx context.Context, n *node, f *fill, read fun
 
 // awaitAdmission needs n.mu.
 func (fs *fileSystem) awaitAdmission(ctx context.Context, n *node, f *fill) error {
-	if f.state == held {
-		n.admit()
-	}
-	for f.state == held {
+	for {
+		leased := n.mayFill() // once, since a renewal changes it and wakes nobody
+		if n.admitUnder(leased); f.state != held {
+			return nil
+		}
 		if f.err != nil {
 			return f.err
 		}
-		if n.barred == 0 && !n.asking && !n.mayFill() {
+		if n.barred == 0 && !n.asking && !leased {
 			n.asking = true
 			fs.background.Go(func() { fs.askForPages(n) })
 		}
@@ -203,7 +212,6 @@ func (fs *fileSystem) awaitAdmission(ctx context.Context, n *node, f *fill) erro
 			return err
 		}
 	}
-	return nil
 }
 
 // askForPages tries once to get the leases that held fills need.
@@ -272,12 +280,7 @@ func (fs *fileSystem) dropPages(n *node) {
 	}
 	n.barred++
 	n.dropping++
-	n.awaitFor(fs.ctx, fillGrace, func() bool { return !n.hasFill(admitted) && !n.hasFill(reading) })
-	for _, f := range n.fills {
-		if f.state == admitted || f.state == reading {
-			n.hold(f)
-		}
-	}
+	fs.awaitFills(n)
 	if n.writeLease != nil && n.storers > 0 { // a handle is released only after its write-backs
 		fs.dropStores(n)
 	} else {
@@ -287,6 +290,24 @@ func (fs *fileSystem) dropPages(n *node) {
 	n.dropping--
 	n.barred--
 	n.admit()
+}
+
+// awaitFills lets the fills that are under way end, and holds those that take too long. It needs n.mu and the fills barred.
+func (fs *fileSystem) awaitFills(n *node) {
+	for {
+		n.awaitFor(fs.ctx, fillGrace, func() bool { return !n.hasFill(admitted) && !n.hasFill(reading) && !n.clearing() })
+		if !n.clearing() || !n.mayFill() || fs.ctx.Err() != nil {
+			break
+		}
+	}
+	if n.clearing() {
+		n.dictation.outlasted = true
+	}
+	for _, f := range n.fills {
+		if f.state == admitted || f.state == reading {
+			n.hold(f)
+		}
+	}
 }
 
 // dropAroundFills drops all pages but those that held fills have locked. A pass may run into a fill that the mount has

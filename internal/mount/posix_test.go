@@ -315,7 +315,7 @@ func TestMappingsAndPrograms(t *testing.T) {
 	a, b := twoMounts(t)
 	a.write("mapped", strings.Repeat("o", 8192))
 	coolDown()
-	view, err := unix.Mmap(int(b.open("mapped", os.O_RDONLY).Fd()), 0, 8192, unix.PROT_READ, unix.MAP_SHARED)
+	view, err := unix.Mmap(int(b.open("mapped", os.O_RDONLY).Fd()), 0, 8192, unix.PROT_READ, unix.MAP_PRIVATE)
 	must(t, err)
 	defer func() { must(t, unix.Munmap(view)) }()
 	wantEqual(t, "a mapped byte", view[5000], 'o')

@@ -2,6 +2,8 @@ package mount
 
 import (
 	"context"
+	"runtime"
+	"slices"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -38,8 +40,18 @@ type sizeCache struct {
 	// The kernel's size may be below or above it.
 	tooSmall, tooLarge bool
 	settling           bool
-	asked              uint64 // the size that the mount's own GETATTR is to set
+	rounds             uint64     // of settling, so far
+	dictation          *dictation // or nil
 	landings
+}
+
+// dictation is a call of the mount's own whose GETATTR is to set a size.
+type dictation struct {
+	thread    int
+	size      uint64
+	clears    bool // it may lower the size
+	blocked   bool // it has not returned, though the size shows or its time is up
+	outlasted bool // the lease under which it began
 }
 
 // noteSize needs n.mu.
@@ -104,10 +116,10 @@ func (fs *fileSystem) leaseSize(ctx context.Context, n *node) error {
 func (fs *fileSystem) revokeSize(n *node, key fsop.Key) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if key.Kind == fsop.KindAttr && n.sizeKey != key {
+	if key.Kind == fsop.KindAttr && n.sizeKey != key || !RuleRaiseSize.Kept() {
 		return
 	}
-	if n.readers > 0 && RuleRaiseSize.Kept() {
+	if n.readers > 0 {
 		n.mu.Unlock()
 		ctx, cancel := context.WithTimeout(fs.ctx, clock.LeaseTerm)
 		defer cancel()
@@ -133,14 +145,17 @@ func (fs *fileSystem) growKernel(n *node) {
 	}
 	_ = fs.conn.DropAttr(n.id) // voids older replies that are on their way
 	if size > 0 {
-		fs.whileBlocked(n, func() {
+		fs.whileBlocked(func() {
 			if err := fs.conn.RaiseSize(n.id, size); err != nil && !fusedev.Gone(err) {
 				fs.log.Error("the kernel did not raise a file's size", "inode", n.ino, "error", err)
 			}
 			n.mu.Lock()
 			defer n.mu.Unlock()
 			n.tooLarge = n.tooLarge || n.size < size
-		}, func(kernel uint64) bool { return kernel >= size })
+		}, func() bool {
+			kernel, err := fs.kernelSize(n)
+			return err == nil && kernel >= size
+		})
 	}
 	n.mu.Lock()
 	defer n.mu.Unlock()
@@ -149,7 +164,7 @@ func (fs *fileSystem) growKernel(n *node) {
 
 // whileBlocked makes a call that sets the kernel's size, and may then block on a held fill's page. It returns once the
 // call has, or the size shows.
-func (fs *fileSystem) whileBlocked(n *node, call func(), shows func(kernel uint64) bool) (returned <-chan struct{}) {
+func (fs *fileSystem) whileBlocked(call func(), shows func() bool) (returned <-chan struct{}) {
 	done := make(chan struct{})
 	fs.background.Go(func() {
 		defer close(done)
@@ -161,7 +176,7 @@ func (fs *fileSystem) whileBlocked(n *node, call func(), shows func(kernel uint6
 			return done
 		case <-time.After(pollEvery + waited/4):
 		}
-		if size, err := fs.kernelSize(n); err == nil && shows(size) {
+		if shows() {
 			break
 		}
 	}
@@ -185,11 +200,17 @@ func (fs *fileSystem) endAt(ctx context.Context, n *node, offset, found uint64) 
 func (fs *fileSystem) settleSize(ctx context.Context, n *node) error {
 	n.mu.Lock()
 	defer n.mu.Unlock()
+	if n.tooSmall || n.tooLarge { // a round that is under way may be for an older size
+		if err := n.awaitSettled(ctx); err != nil {
+			return err
+		}
+	}
 	if !n.tooSmall && !n.tooLarge {
 		return nil
 	}
 	if !n.settling {
 		n.settling = true
+		n.rounds++
 		fs.background.Go(func() {
 			fs.setSize(n)
 			n.mu.Lock()
@@ -198,8 +219,14 @@ func (fs *fileSystem) settleSize(ctx context.Context, n *node) error {
 			n.wake()
 		})
 	}
-	// Unless a fill may be in its way, the call is waited out, so that it does not keep the mount busy afterwards.
-	for n.settling && (n.tooSmall || n.tooLarge || len(n.fills) == 0) {
+	return n.awaitSettled(ctx)
+}
+
+// awaitSettled waits for the end of a round, or until that may be waiting for a fill. It needs n.mu.
+func (n *node) awaitSettled(ctx context.Context) error {
+	round := n.rounds
+	inTheWay := func() bool { return len(n.fills) > 0 && n.dictation != nil && n.dictation.blocked }
+	for n.settling && n.rounds == round && !inTheWay() {
 		if err := n.await(ctx); err != nil {
 			return err
 		}
@@ -208,61 +235,98 @@ func (fs *fileSystem) settleSize(ctx context.Context, n *node) error {
 }
 
 // setSize lowers the size of an open file only under a lease on its pages. The kernel goes on to clear what lies past
-// the new end, and waits for held fills to do so. If the file had grown again by then, it would clear their bytes.
+// the new end, and waits for locked pages to do so. If the file had grown again by then, it would clear their new bytes.
 func (fs *fileSystem) setSize(n *node) {
-	n.mu.Lock()
-	mayLower := n.tooLarge && n.readers > 0
-	n.mu.Unlock()
-	if !mayLower {
-		fs.dictateSize(n)
+	if fs.dictateSize(n, nil) {
 		return
 	}
-	_ = fs.underLease(fs.ctx, n, &fill{}, func() error { // whoever waits for the size meets the same error
+	f := &fill{}
+	_ = fs.underLease(fs.ctx, n, f, func() error { // whoever waits for the size meets the same error
 		err := fs.leaseSize(fs.ctx, n)
 		if err == nil {
-			fs.dictateSize(n)
+			fs.dictateSize(n, f)
 		}
 		return err
 	}, func() {})
 }
 
-// dictateSize has the kernel ask for the attributes, since no notification lowers a size.
-func (fs *fileSystem) dictateSize(n *node) {
-	fs.growKernel(n)
-	own, err := fs.openOwn(n, unix.O_PATH)
+// dictateSize has the kernel ask for the attributes, since no notification lowers a size. It reports false if that needs a
+// lease, and it has none through a fill.
+func (fs *fileSystem) dictateSize(n *node, under *fill) bool {
+	allowed := func() bool { return !n.tooLarge || n.readers == 0 || under != nil && under.state == reading }
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if err != nil {
+	if !allowed() {
+		return false
+	}
+	n.mu.Unlock()
+	own, err := fs.openOwn(n, unix.O_PATH)
+	if fs.growKernel(n); err != nil {
 		// Only the replies to callers can set it then, so they must not be voided again.
 		fs.log.Debug("the mount cannot reach its own file", "inode", n.ino, "error", err)
+		n.mu.Lock()
 		n.tooLarge = false
-		return
+		return true
 	}
 	defer func() { _ = unix.Close(own) }()
-	// While a change is under way, the kernel may refuse. The reply to that change sets the size instead.
-	for try, end := 0, leaseClock.Now().Add(settleLimit); leaseClock.Now() < end; try++ {
-		size, replies := n.size, n.replies
-		n.asked = size
+	// While it truncates the file, the kernel refuses. The reply to that change sets the size instead.
+	n.mu.Lock()
+	for try, end := 0, leaseClock.Now().Add(settleLimit); allowed(); try++ {
+		if fs.dictateOnce(n, own) || leaseClock.Now() > end || try > 2 && !n.awaitsEnd() {
+			return true
+		}
 		n.mu.Unlock()
-		returned := fs.whileBlocked(n, func() { _, _ = fs.sizeOf(own, unix.AT_STATX_FORCE_SYNC) }, func(kernel uint64) bool { return kernel == size })
-		kernel, err := fs.sizeOf(own, unix.AT_STATX_DONT_SYNC)
+		time.Sleep(time.Duration(try) * pollEvery)
+		fs.growKernel(n)
 		n.mu.Lock()
-		shows := err == nil && kernel == size
-		if shows && n.size == size && n.replies == replies {
-			n.tooSmall, n.tooLarge = false, false
-			n.wake()
-		}
-		n.mu.Unlock()
-		select {
-		case <-returned:
-		case <-time.After(fillGrace):
-		}
-		if !shows {
-			time.Sleep(time.Duration(try) * pollEvery)
-			fs.growKernel(n)
-		}
-		if n.mu.Lock(); shows || !n.hasFill(reading) && try > 2 {
-			return
-		}
 	}
+	return false
 }
+
+// awaitsEnd reports whether a fill may be waiting for the size. It needs n.mu.
+func (n *node) awaitsEnd() bool {
+	return slices.ContainsFunc(n.fills, func(f *fill) bool { return f.state == reading && f.to > n.size })
+}
+
+// dictateOnce makes the one call whose reply may set the size, and reports whether the kernel then had it. It returns once
+// that call has. It needs n.mu, and releases it meanwhile.
+func (fs *fileSystem) dictateOnce(n *node, own int) bool {
+	d, replies := &dictation{size: n.size, clears: n.tooLarge}, n.replies
+	n.dictation = d
+	n.admit()
+	n.mu.Unlock()
+	kernelHasIt := func() bool {
+		kernel, err := fs.sizeOf(own, unix.AT_STATX_DONT_SYNC)
+		return err == nil && kernel == d.size
+	}
+	returned := fs.whileBlocked(func() {
+		runtime.LockOSThread()
+		defer runtime.UnlockOSThread()
+		n.mu.Lock()
+		d.thread = unix.Gettid()
+		n.mu.Unlock()
+		_, _ = fs.sizeOf(own, unix.AT_STATX_FORCE_SYNC)
+	}, kernelHasIt)
+	shows := kernelHasIt()
+	n.mu.Lock()
+	if shows && n.size == d.size && n.replies == replies {
+		n.tooSmall, n.tooLarge = false, false
+	}
+	select {
+	case <-returned:
+	default:
+		d.blocked = true
+	}
+	n.wake()
+	n.mu.Unlock()
+	<-returned
+	n.mu.Lock()
+	n.dictation = nil
+	if n.wake(); d.outlasted {
+		fs.dropPages(n)
+	}
+	return shows
+}
+
+// clearing reports whether the kernel may yet clear what lies past a lowered end. It needs n.mu.
+func (n *node) clearing() bool { return n.dictation != nil && n.dictation.clears }

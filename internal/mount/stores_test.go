@@ -33,10 +33,12 @@ func TestAStoreUndoesNoWrite(t *testing.T) {
 func afterStoreDuringWrite(a, b folder) string {
 	a.write("file", "..")
 	file, view := b.mapFile("file", os.O_RDWR, 2)
-	written := make(chan error)
+	written := make(chan error, 1)
 	go func() { _, err := file.WriteAt([]byte("w"), 1); written <- err }()
-	time.Sleep(mount.RequestDelay / 4)
-	poke(b.t, view, 0, "s")
+	for len(written) == 0 {
+		time.Sleep(10 * time.Millisecond)
+		poke(b.t, view, 0, "s")
+	}
 	must(b.t, <-written)
 	return readAt(a.t, a.open("file", os.O_RDONLY), 0, 2)
 }

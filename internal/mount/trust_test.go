@@ -137,7 +137,7 @@ func TestACreateThatMeetsAFileIsCheckedAsAnOpen(t *testing.T) {
 		must(t, errors.Join(os.Chown(a.path("draft"), 0, 4400), os.Chmod(a.path("draft"), c.mode)))
 		opened := make(chan error)
 		go func() { opened <- c.caller(func() error { return b.create(name, unix.O_TRUNC) }) }()
-		time.Sleep(mount.RequestDelay / 4)
+		time.Sleep(100 * time.Millisecond)
 		must(t, os.Rename(a.path("draft"), a.path(name)))
 		wantError(t, <-opened, c.err)
 		a.wantContent(name, c.left)
