@@ -38,8 +38,7 @@ manifest object would add a third PUT to each flush. It now rides at the end of 
 after the others. A merge always keeps its first entry, so that there is such a run.
 
 Shards go back to different moments, so salvage is never automatic. Positions jump by 2³², since a dangling entry would
-otherwise come to name a new file. Bytes that were only in the log take the path of any unreadable chunk. A test showed that
-`shoal flush` passed over them, because their positions counted as trimmed, so that fsck did not name their files.
+otherwise come to name a new file. [Salvage](salvage.md) has what was wrong with the first version, and the design that replaced it.
 
 ## Repairing names
 At first fsck only named what a salvage had left half done. That was worse than it looked. A name without an inode could

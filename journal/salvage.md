@@ -1,0 +1,79 @@
+# Salvage
+
+## The problem
+The first salvage stopped the whole cluster, and took every shard back to the newest seal that one reading of the bucket showed.
+It was tested only where it was expected to work. Tests written against it found:
+
+- One flipped bit in a reply made a seal look absent. The shard started empty, and its owner swept its sound packs.
+- A lost append made its whole chunk unreadable, with the 3 MiB that had been flushed before it.
+- A rename from before a successful flush was undone. The participant's checkpoint had only the intent, and the coordinator had forgotten its decision.
+- A second salvage gave out inode numbers again, because the first one's jump was only in the configuration.
+- The time that it printed was that of the *newest* checkpoint. After 18 of 24 nodes vanished, 151 files from 20 s before that time were lost.
+- With only the configuration deleted, `status` advised `format`, after which 0 of 40 frames could be read.
+
+Three more were suspected from reading, and all three were real. One damaged seal ended the whole salvage with an error. fsck rewrote
+a run that was cut short and called it mended, though its seal was gone. And a booting machine undid a stop: see [stopping](stops-and-drains.md).
+
+## Who rebuilds a shard
+Only the chosen design was built. The comparison is reasoning.
+
+| Option | Verdict |
+| --- | --- |
+| Reset the stranded shards to their seals, while the others serve | Simple, but a shard that has lost two volumes usually has a third with every record |
+| Let a takeover go on from one replica, if the operator allows | Lost positions may have been shown, so the log must jump, and a log has no gaps. It needs a second mode in recovery, the code that can least afford one, and it has no dry run |
+| The command reads the volumes that are left, and writes a checkpoint that needs no log | Chosen. A shard with a checkpoint and no segments is what a clean stop leaves, so nodes learn nothing new but a fence. The dry run is the same code without the PUTs |
+
+The price is that unflushed bytes pass through the operator's machine. The fence is a field in the configuration, and its epoch names the
+salvage's objects. A repeat ignores the objects of an unfinished attempt. Otherwise it would find a clean checkpoint, and report no loss.
+
+Replaying records on a seal is right only if the seal describes committed records, so an owner now waits for the commit before it writes one.
+
+An owner can outlive every copy of a closed segment, as when a shard has just moved to other nodes. Its memory is then all that bridges the gap, and its
+flush waits for ever. It now checkpoints without flushing, and takes no more changes, which would fill journals that other shards share.
+
+## A bound that is true and close
+A checkpoint's time is a true bound only if it describes no lost bytes, and for a quiet shard it is hours early. When all three volumes are gone,
+only something that was written elsewhere can say that the shard was still quiet a moment ago.
+
+| Option | Verdict |
+| --- | --- |
+| The oldest checkpoint's time | As early as the quietest shard |
+| A time in each record and patch | Dates what is left, and says nothing of when the first missing record came |
+| Each node stores its own shards' marks | 30 PUTs a second at 60 nodes, and objects to collect |
+| Store marks only when they change | An idle cluster makes no PUT, but the first change after a quiet hour has a bound an hour early |
+| The planner's node stores every shard's position every 2 s | Chosen. One object, and 43,200 PUTs a day, or $0.22 |
+
+A mark says that all that was acknowledged before a time is at or before a position. That stays true whatever happens later, so writers need only merge.
+The position is that of the last change to an inode, kept in the shard's summary so that it survives handoffs. The last record would not do: bookkeeping
+after a checkpoint would look like a loss. It costs a create or an unlink one more small key in its record.
+
+The first version wrote every 3 s. Of the first 360 seeds 8 were over the 5 s, by up to 4 s. Some of those were the judge's fault: it missed a lost rename
+when the file was lost too. The others had a shard without an owner shortly before, for which nobody can give a mark. So the period is 2 s, and a new owner's mark is stored at once.
+A disaster in the first second or so after an outage still gets a bound from before the outage. The simulator judges only the truth of those.
+
+## Bytes that are described and lost
+| Option | Verdict |
+| --- | --- |
+| EIO in the chunk, as before | Takes flushed bytes with it, so no bound could be true |
+| EIO in the 16 KiB blocks that the write touched | The same, at the edges of the write |
+| Undo the write, and give EIO in blocks that are left with nothing | Built first, in commit "salvage: rebuild only the stranded shards". One seed in 800 showed the flushed bytes beside such a block unreadable, since caches check whole chunks |
+| Undo the write, and give EIO only in a chunk that is left with nothing | Chosen |
+
+So a damaged file can now give older bytes or zeros without an error, which the first release promised never to do. A file changed after its shard's last
+checkpoint always could. To make up for it, the inode is marked, and fsck names it until somebody writes or touches it.
+
+## Reading twice was not enough
+At first damage was believed once the same wrong bytes had come twice. The simulator flips bits mostly near the end of a reply, and one seed in 600
+flipped the same bit twice, so a sound block was given up for good. Real faults repeat too. It now takes four like replies.
+
+A seal is also stored twice in its object, since a manifest is now at most about 1 KiB and a whole shard hangs on it. A sweep spares everything from before a salvage.
+That leaks the few packs that were put after the last checkpoint, and keeps every object of a shard that had to start empty.
+
+## A lost configuration
+Putting the cluster's id in every key would keep two file systems apart, but the second would still hide the first, and old trees would need both layouts.
+So `format` looks for a tree's keys instead, skipping from one possible prefix to the next, which costs one request in an empty place. Running nodes can put the object back.
+Otherwise it is a salvage of every shard. The watermarks carry what the checkpoints cannot: the number of shards, the revoked credentials and the nodes' addresses.
+
+## The simulator
+`simulation/disaster` is apart from the other simulator, whose judge allows no loss. Its load makes each change visible by itself, so the judge knows the oldest lost one exactly.
+With the reading of journals left out, 200 seeds at first still passed: a salvage that keeps less and says so breaks no bound. The judge now demands whatever a sound replica had.
