@@ -104,6 +104,15 @@ func (c *Cluster) Status(ctx context.Context) (*Status, error) {
 	return s.status(), nil
 }
 
+// Config returns the cluster's configuration.
+func (c *Cluster) Config(ctx context.Context) (*config.Config, error) {
+	s, err := c.look(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return s.Config, nil
+}
+
 // AwaitSettled returns once the cluster is replicated and balanced, and every node is active, so that the next node can be
 // restarted. It tells waiting what is amiss.
 func (c *Cluster) AwaitSettled(ctx context.Context, waiting func(string)) error {

@@ -39,7 +39,10 @@ type microFile struct {
 
 func microCommands() []*cobra.Command {
 	all, _ := microCommand("all", "Run the workloads that are compared with other file systems, into one table", micro.Table()...)
-	commands := []*cobra.Command{all, smallFilesCommand()}
+	commands := []*cobra.Command{all, smallFilesCommand(), loadsCommand("loads", "Run four kinds of render task back to back, into one table", micro.Loads()...)}
+	for _, load := range micro.Loads() {
+		commands = append(commands, loadsCommand(load.Name, "Measure tasks that "+load.About, load))
+	}
 	for _, workload := range append(micro.Table(), micro.Metadata(), micro.CachedRead()) {
 		command, _ := microCommand(workload.Name, "Measure: "+workload.About, workload)
 		commands = append(commands, command)
@@ -66,6 +69,12 @@ func microCommand(name, short string, workloads ...micro.Workload) (*cobra.Comma
 	flags.BoolVar(&f.keep, "keep", false, "leave the run's folder in place")
 	flags.StringVar(&f.json, "json", "", "save the figures in this `file`")
 	return command, f
+}
+
+func loadsCommand(name, short string, loads ...micro.Workload) *cobra.Command {
+	command, f := microCommand(name, short, loads...)
+	command.Flags().Uint64Var(&f.options.Shape, "shape", 0, "draw the tasks' sizes from this `number` (default: the usual sizes)")
+	return command
 }
 
 func smallFilesCommand() *cobra.Command {

@@ -4,11 +4,14 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/admin"
 	"github.com/shoal-fs/shoal/internal/creds"
+	"github.com/shoal-fs/shoal/internal/devcluster/tether"
+	"github.com/shoal-fs/shoal/internal/ident"
 	"github.com/shoal-fs/shoal/internal/wire"
 )
 
@@ -24,6 +27,20 @@ func (c *Cluster) Mounts() []string {
 		}
 	}
 	return points
+}
+
+// MountPlace returns a mount's zone, and the network as it is from there on the given hardware.
+func (c *Cluster) MountPlace(number int, hardware Hardware) (ident.Zone, wire.Network) {
+	return c.mount(number).zone(), zonedNetwork{link: hardware.link(c.mount(number))}
+}
+
+type zonedNetwork struct {
+	wire.TCP
+	link tether.Link
+}
+
+func (n zonedNetwork) Dial(ctx context.Context, addr string) (net.Conn, error) {
+	return n.link.Dial(ctx, addr)
 }
 
 // Addrs returns where the nodes listen, followed by where those that are not running will listen again.

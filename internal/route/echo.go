@@ -22,6 +22,12 @@ func (r *Router) Echo(ctx context.Context, addr string) error {
 	return err
 }
 
+// Ping makes an empty call to a node.
+func Ping(ctx context.Context, client *wire.Client, addr string) error {
+	_, _, err := echoMethod.Call(ctx, client, addr, &wire.Empty{})
+	return err
+}
+
 func answerEcho(_ context.Context, _ creds.Identity, _ *wire.Empty, payload []byte) (*wire.Empty, [][]byte, error) {
 	return &wire.Empty{}, [][]byte{large[:min(len(large), len(payload))]}, nil
 }

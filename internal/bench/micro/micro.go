@@ -11,6 +11,7 @@ import (
 	"github.com/HdrHistogram/hdrhistogram-go"
 
 	"github.com/shoal-fs/shoal/internal/bench/pattern"
+	"github.com/shoal-fs/shoal/internal/bench/program"
 	"github.com/shoal-fs/shoal/internal/bench/referee"
 	"github.com/shoal-fs/shoal/internal/bench/target"
 	"github.com/shoal-fs/shoal/internal/clock"
@@ -21,6 +22,7 @@ type Options struct {
 	Targets  []target.FS
 	Tree     string // a folder that exists; the workload works in one of its own name inside
 	Seed     uint64
+	Shape    uint64        // of a load; zero is the usual one
 	Duration time.Duration // of the measurement, unless Files or Bytes run out first
 	StartAt  time.Time     // of the first measurement or its warm-up, so that machines run together; zero is at once
 	Threads  int           // zero is the workload's own number
@@ -63,6 +65,7 @@ type session struct {
 	referee.Referee
 	ctx    context.Context
 	dir    string
+	about  string // the operation, if it depends on the shape
 	result Result
 }
 
@@ -71,7 +74,7 @@ func (w Workload) Run(ctx context.Context, options Options) (Result, error) {
 	options.Threads, options.Files = cmp.Or(options.Threads, w.threads), cmp.Or(options.Files, w.files)
 	s := &session{Options: options, ctx: ctx, dir: options.Tree + "/" + w.Name}
 	w.run(s)
-	s.result.Name, s.result.About, s.result.Threads, s.result.Verdict = w.Name, w.About, s.Threads, s.Verdict()
+	s.result.Name, s.result.About, s.result.Threads, s.result.Verdict = w.Name, cmp.Or(s.about, w.About), s.Threads, s.Verdict()
 	return s.result, context.Cause(ctx)
 }
 
@@ -162,25 +165,26 @@ func (s *session) serverOps() (int64, bool) {
 	return ops, err == nil
 }
 
-// measureWrites measures write, which makes a file and names it, and then reads each file through another target.
-func (s *session) measureWrites(limit int, size int64, write func(thread, i int, tree referee.Tree) (name string, ok bool)) {
+// measureWrites measures write, which makes a file, and then reads each file through another target. It returns their number.
+func (s *session) measureWrites(limit int, write func(thread, i int, tree referee.Tree) (program.File, bool)) int {
 	type written struct {
-		name   string
+		program.File
 		thread int
 	}
 	var mu sync.Mutex // guards files
 	var files []written
 	s.measure(s.Targets, limit, func(thread, i int, tree referee.Tree) bool {
-		name, ok := write(thread, i, tree)
+		file, ok := write(thread, i, tree)
 		mu.Lock()
 		defer mu.Unlock()
-		files = append(files, written{name, thread})
+		files = append(files, written{file, thread})
 		return ok
 	})
 	mu.Lock()
 	all := files
 	mu.Unlock()
 	s.each(s.Targets, len(all), func(i int, tree referee.Tree) {
-		tree.On(s.Targets[(all[i].thread+1)%len(s.Targets)]).Check(s.file(all[i].name, size))
+		all[i].Check(tree.On(s.Targets[(all[i].thread+1)%len(s.Targets)]))
 	})
+	return len(all)
 }

@@ -5,6 +5,7 @@ import (
 	"os"
 	"time"
 
+	"github.com/shoal-fs/shoal/internal/bench/program"
 	"github.com/shoal-fs/shoal/internal/bench/referee"
 	"github.com/shoal-fs/shoal/internal/bench/target"
 )
@@ -102,14 +103,14 @@ func (s *session) threadDirs(shared bool) []string {
 func creates(shared bool) func(*session) {
 	return func(s *session) {
 		dirs := s.threadDirs(shared)
-		s.measureWrites(s.Files, smallSize, func(thread, i int, tree referee.Tree) (string, bool) {
-			name, stream, size := s.file(fmt.Sprintf("%s/file%d", dirs[thread], i), smallSize)
-			file, ok := tree.Create(name+".tmp", os.O_EXCL)
+		s.measureWrites(s.Files, func(thread, i int, tree referee.Tree) (program.File, bool) {
+			f := program.NewFile(s.Seed, fmt.Sprintf("%s/file%d", dirs[thread], i), smallSize, smallSize)
+			file, ok := tree.Create(f.Name+".tmp", os.O_EXCL)
 			if !ok {
-				return name, false
+				return f, false
 			}
-			ok = file.Write(stream, 0, size) && file.Sync()
-			return name, file.Close() && ok && tree.Rename(name+".tmp", name)
+			ok = file.Write(f.Stream, 0, f.Size) && file.Sync()
+			return f, file.Close() && ok && tree.Rename(f.Name+".tmp", f.Name)
 		})
 	}
 }
@@ -118,17 +119,17 @@ func creates(shared bool) func(*session) {
 func frames(flag int) func(*session) {
 	return func(s *session) {
 		dirs := s.threadDirs(false)
-		s.measureWrites(int(max(s.Bytes/frameSize, 1)), frameSize, func(thread, i int, tree referee.Tree) (string, bool) {
-			name, stream, size := s.file(fmt.Sprintf("%s/frame%d", dirs[thread], i), frameSize)
-			file, ok := tree.Create(name, flag)
+		s.measureWrites(int(max(s.Bytes/frameSize, 1)), func(thread, i int, tree referee.Tree) (program.File, bool) {
+			f := program.NewFile(s.Seed, fmt.Sprintf("%s/frame%d", dirs[thread], i), frameSize, frameSize)
+			file, ok := tree.Create(f.Name, flag)
 			if !ok {
-				return name, false
+				return f, false
 			}
-			for offset := int64(0); ok && offset < size; offset += pieceSize {
-				ok = file.Write(stream, offset, pieceSize)
+			for offset := int64(0); ok && offset < f.Size; offset += pieceSize {
+				ok = file.Write(f.Stream, offset, pieceSize)
 			}
 			ok = ok && (flag == os.O_SYNC || file.Sync())
-			return name, file.Close() && ok
+			return f, file.Close() && ok
 		})
 	}
 }

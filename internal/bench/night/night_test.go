@@ -491,7 +491,7 @@ func TestTheDefaultPlanFitsTheMachine(t *testing.T) {
 		cores    int
 		freeDisk int64
 		maxFrame int64
-	}{{2, 50e9, 2_500_000}, {32, 500e9, 6_250_000}, {32, 10e9, 250_000}, {192, 2e12, MaxFrame}} {
+	}{{2, 50e9, 1_250_000}, {32, 500e9, 6_250_000}, {32, 10e9, 250_000}, {192, 2e12, MaxFrame}} {
 		if plan := DefaultPlan(test.cores, test.freeDisk, DefaultRate(test.cores)); plan.MaxFrame != test.maxFrame {
 			t.Errorf("%+v: frames of up to %d bytes", test, plan.MaxFrame)
 		}

@@ -77,7 +77,7 @@ type Plan struct {
 }
 
 // DefaultRate is how many tasks a second suit a machine that also runs the cluster.
-func DefaultRate(cores int) float64 { return min(max(float64(cores)/2, 4), 32) }
+func DefaultRate(cores int) float64 { return min(max(float64(cores)/2, 3), 32) }
 
 // DefaultPlan sizes the job for such a machine. Frames are made smaller if the cores could not write them at the given
 // rate, or if a third of the free disk could not hold all that a run writes, in three journals and the bucket.
@@ -87,11 +87,13 @@ func DefaultPlan(cores int, freeDisk int64, rate float64) Plan {
 		Misses: 2000, Modules: program.PythonModules, Layers: 200, Assets: 2000, Textures: 128, TextureSize: 8 << 20, OpenTextures: 8, Tiles: 256, Shots: 256, KeptFrames: 32,
 		FrameRoom: freeDisk / 3, KeepFor: FlushTime,
 	}
+	bytesPerCoreSecond := 4e6
 	if cores < 8 {
+		bytesPerCoreSecond /= 2
 		plan.Misses, plan.Assets, plan.Textures, plan.TextureSize, plan.Tiles = 1000, 500, 64, 2<<20, 64
 		plan.Modules, plan.Layers, plan.Shots = 100, 25, 64
 	}
-	const bytesPerCoreSecond, copies, runSeconds = 4e6, 4, 150
+	const copies, runSeconds = 4, 150
 	bytesPerSecond := min(float64(cores)*bytesPerCoreSecond, float64(freeDisk)/3/copies/runSeconds)
 	divisor := int64(1)
 	for _, next := range []int64{2, 4, 5, 10, 20, 50, 100, 250} {

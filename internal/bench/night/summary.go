@@ -22,14 +22,21 @@ type Spread struct {
 }
 
 func spreadOf[T any](items []T, wait func(T) time.Duration) Spread {
-	if len(items) == 0 {
-		return Spread{}
-	}
 	waits := make([]time.Duration, len(items))
-	var sum time.Duration
 	for i, item := range items {
 		waits[i] = wait(item)
-		sum += waits[i]
+	}
+	return SpreadOf(waits)
+}
+
+// SpreadOf sorts the waits, and describes them.
+func SpreadOf(waits []time.Duration) Spread {
+	if len(waits) == 0 {
+		return Spread{}
+	}
+	var sum time.Duration
+	for _, wait := range waits {
+		sum += wait
 	}
 	slices.Sort(waits)
 	n := len(waits)

@@ -83,7 +83,11 @@ func (f File) link(tree referee.Tree) bool {
 // OpenLayer opens a scene file as USD does: three lstats to resolve its name, two stats, and a private mapping.
 func OpenLayer(tree referee.Tree, f File) bool {
 	dir := path.Dir(f.Name)
-	return tree.Lstat(path.Dir(dir)) && tree.Lstat(dir) && tree.Lstat(f.Name) &&
-		tree.CheckStat(f.Name, f.Size) && tree.CheckStat(f.Name, f.Size) &&
+	for _, name := range [...]string{path.Dir(dir), dir, f.Name} {
+		if _, ok := tree.Lstat(name); !ok {
+			return false
+		}
+	}
+	return tree.CheckStat(f.Name, f.Size) && tree.CheckStat(f.Name, f.Size) &&
 		f.opened(tree, func(file referee.File) bool { return file.CheckMapped(f.Stream, 0, f.Size) })
 }

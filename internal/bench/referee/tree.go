@@ -63,14 +63,15 @@ func (t Tree) Stat(name string) (size int64, ok bool) {
 	return size, found
 }
 
-// Lstat looks up a name that must exist, without following it.
-func (t Tree) Lstat(name string) bool {
+// Lstat returns the permissions of a name that must exist, without following it.
+func (t Tree) Lstat(name string) (fs.FileMode, bool) {
 	t.begin("lstat", name)
-	found, ok := t.endLookup(t.fs.Lstat(name))
+	mode, err := t.fs.Lstat(name)
+	found, ok := t.endLookup(err)
 	if ok && !found {
 		t.Fail(Lost, "%s is missing", name)
 	}
-	return found
+	return mode, found
 }
 
 // CheckStat looks up a file that must have the given size.

@@ -19,9 +19,12 @@ func (c Client) Stat(name string) (int64, error) {
 }
 
 // Lstat implements FS.
-func (c Client) Lstat(name string) error {
-	_, err := c.FS.Lstat(name)
-	return err
+func (c Client) Lstat(name string) (fs.FileMode, error) {
+	info, err := c.FS.Lstat(name)
+	if err != nil {
+		return 0, err
+	}
+	return info.Mode().Perm(), nil
 }
 
 // Chmod implements FS.

@@ -59,9 +59,10 @@ func (m Mount) Stat(name string) (int64, error) {
 }
 
 // Lstat implements FS.
-func (m Mount) Lstat(name string) error {
+func (m Mount) Lstat(name string) (fs.FileMode, error) {
 	var stat unix.Stat_t
-	return uninterrupted(func() error { return unix.Lstat(m.path(name), &stat) })
+	err := uninterrupted(func() error { return unix.Lstat(m.path(name), &stat) })
+	return fs.FileMode(stat.Mode).Perm(), err
 }
 
 // Chmod implements FS.

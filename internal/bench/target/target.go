@@ -7,8 +7,8 @@ import "io/fs"
 type FS interface {
 	// Stat returns the size of a file.
 	Stat(name string) (size int64, err error)
-	// Lstat looks a name up without following it.
-	Lstat(name string) error
+	// Lstat returns the permissions of a name, without following it.
+	Lstat(name string) (fs.FileMode, error)
 	// Open takes the flags of os.OpenFile.
 	Open(name string, flag int) (File, error)
 	Mkdir(name string) error

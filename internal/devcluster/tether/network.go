@@ -54,6 +54,15 @@ func (l listener) Accept() (net.Conn, error) {
 	return newConn(inner, l.tether), nil
 }
 
+// Dial makes a TCP connection from the link's zone, with no limit on its speed.
+func (l Link) Dial(ctx context.Context, addr string) (net.Conn, error) {
+	var dialer net.Dialer
+	if l.Within != l.Between {
+		dialer.LocalAddr = &net.TCPAddr{IP: l.source()}
+	}
+	return dialer.DialContext(ctx, "tcp", addr)
+}
+
 // Dial makes a TCP connection, once there is no cut.
 func (t *Tether) Dial(ctx context.Context, addr string) (net.Conn, error) {
 	if t.Cut() {
@@ -63,11 +72,7 @@ func (t *Tether) Dial(ctx context.Context, addr string) (net.Conn, error) {
 			return nil, &net.OpError{Op: "dial", Net: "tcp", Err: ctx.Err()}
 		}
 	}
-	var dialer net.Dialer
-	if link := t.shared.link; link.Within != link.Between {
-		dialer.LocalAddr = &net.TCPAddr{IP: link.source()}
-	}
-	inner, err := dialer.DialContext(ctx, "tcp", addr)
+	inner, err := t.shared.link.Dial(ctx, addr)
 	if err == nil {
 		inner, err = t.shape(inner, 0) // the other end adds the delay
 	}
