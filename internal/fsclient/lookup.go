@@ -22,13 +22,21 @@ type Found struct {
 
 // Lookup returns what a name stands for. An absent name is no error. It does not know "." and "..".
 func (c *Client) Lookup(ctx context.Context, dir ident.Ino, name string) (Found, error) {
-	return c.lookup(ctx, dir, name, true)
-}
-
-// LookupToChange is Lookup of a name that the caller is about to change. It asks for no lease, which the change would
-// only have to revoke.
-func (c *Client) LookupToChange(ctx context.Context, dir ident.Ino, name string) (Found, error) {
-	return c.lookup(ctx, dir, name, false)
+	if len(name) > fsop.MaxName {
+		return Found{}, syscall.ENAMETOOLONG
+	}
+	key := fsop.NameKey(dir, name)
+	cached := func() (Found, bool) { return c.cachedName(ctx, key, name) }
+	if found, hit := cached(); hit {
+		return found, nil
+	}
+	if c.listAhead(ctx, dir) {
+		if found, hit := cached(); hit {
+			return found, nil
+		}
+	}
+	return merged(ctx, &c.flights, question{method: fsop.Lookup.ID, ino: dir, name: name}, cached,
+		func() (Found, error) { return c.fetchName(ctx, key, name, false) })
 }
 
 // LookupUnlessChanging is Lookup for an Observer, which must not wait for a change that is waiting for it. It fails
@@ -39,27 +47,6 @@ func (c *Client) LookupUnlessChanging(ctx context.Context, dir ident.Ino, name s
 		return found, nil
 	}
 	return c.fetchName(ctx, key, name, true)
-}
-
-func (c *Client) lookup(ctx context.Context, dir ident.Ino, name string, leased bool) (Found, error) {
-	if len(name) > fsop.MaxName {
-		return Found{}, syscall.ENAMETOOLONG
-	}
-	key := fsop.NameKey(dir, name)
-	cached := func() (Found, bool) { return c.cachedName(ctx, key, name) }
-	if found, hit := cached(); hit {
-		return found, nil
-	}
-	if !leased {
-		return c.fetchUnleased(ctx, dir, name)
-	}
-	if c.listAhead(ctx, dir) {
-		if found, hit := cached(); hit {
-			return found, nil
-		}
-	}
-	return merged(ctx, &c.flights, question{method: fsop.Lookup.ID, ino: dir, name: name}, cached,
-		func() (Found, error) { return c.fetchName(ctx, key, name, false) })
 }
 
 func (c *Client) cachedName(ctx context.Context, key fsop.Key, wanted string) (Found, bool) {
@@ -80,21 +67,6 @@ func (m *metadata) name(holder *lease.Holder, key fsop.Key, wanted string) (Foun
 		return Found{}, nil
 	}
 	return Found{Entry: l.find(key.Name, wanted), Lease: held}, l
-}
-
-// fetchUnleased also brings a file that lives on another shard, since the caller's Stat would lease it.
-func (c *Client) fetchUnleased(ctx context.Context, dir ident.Ino, name string) (Found, error) {
-	reply, err := call(ctx, c, fsop.Lookup, dir.Shard(), &fsop.LookupRequest{Dir: dir, Name: name})
-	if err != nil {
-		return Found{}, err
-	}
-	found := Found{Entry: reply.Entry, Inode: reply.Inode}
-	if cached, _ := c.cachedInode(found.Ino); cached == nil && found.Inode == nil && found.Type == syscall.S_IFREG {
-		if stat, err := call(ctx, c, fsop.Stat, found.Ino.Shard(), &fsop.InodeRequest{Ino: found.Ino}); err == nil {
-			found.Inode = &stat.Inode
-		}
-	}
-	return found, nil
 }
 
 func (c *Client) fetchName(ctx context.Context, key fsop.Key, wanted string, impatient bool) (Found, error) {

@@ -169,7 +169,10 @@ func (n *node) lastAttr() fsop.Attr {
 }
 
 // hotDir returns the last attributes of a directory that is changing, so that fresh ones would cost a message.
-func (n *node) hotDir() (fsop.Attr, bool) {
+func (fs *fileSystem) hotDir(n *node) (fsop.Attr, bool) {
+	if _, lease := fs.client.CachedAttr(n.ino); lease.Until() != 0 {
+		return fsop.Attr{}, false
+	}
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	now := leaseClock.Now()
@@ -190,7 +193,7 @@ func (fs *fileSystem) getattr(r *request, n *node) error {
 		r.Reply(fusedev.Bytes(&fuse.AttrOut{Attr: kernelAttr(new(n.lastAttr()))}))
 		return nil
 	}
-	if attr, hot := n.hotDir(); hot {
+	if attr, hot := fs.hotDir(n); hot {
 		if call, err := r.Thread().WaitingCall(); err == nil && call.OnlyWalks() {
 			if attr, err = fs.withFreshAccess(r.Context(), attr); err != nil {
 				return err

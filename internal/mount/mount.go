@@ -56,6 +56,7 @@ func Serve(ctx context.Context, opts Options) (err error) {
 	fs.ctx = life
 	opts.Client.AwaitCloses = fs.awaitCloses
 	opts.Client.Observer, opts.Client.WriteObserver, opts.Client.Clock = fs, fs, leaseClock
+	opts.Client.LetGo = fs.letGo
 	attach := fs.mount
 	if fs.state.Inherited() {
 		attach = fs.resume

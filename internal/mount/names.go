@@ -38,10 +38,9 @@ const (
 
 // nameCache is what the kernel may hold of a directory's names, present or absent.
 type nameCache struct {
-	names         map[fsop.Cookie]cachedName
-	namesHot      clock.Instant // until it, there are no timeouts
-	changedHereAt clock.Instant
-	changes       int // under way from this mount, whose kernel holds the directory's lock meanwhile
+	names    map[fsop.Cookie]cachedName
+	namesHot clock.Instant // until it, there are no timeouts
+	changes  int           // under way from this mount, whose kernel holds the directory's lock meanwhile
 }
 
 type cachedName struct {
@@ -63,13 +62,8 @@ func (fs *fileSystem) lookup(r *request, dir *node) error {
 	}
 	began := leaseClock.Now()
 	_, trail := fs.takeTrail(r.Thread())
-	at, lookup := place{dir, name}, fs.client.Lookup
-	if _, isDir := fs.ageOfDir(at); !isDir && dir.changesHere() {
-		if call, err := r.Thread().WaitingCall(); err == nil && call.ChangesName() {
-			lookup = fs.client.LookupToChange
-		}
-	}
-	found, err := lookup(r.Context(), dir.ino, name)
+	at := place{dir, name}
+	found, err := fs.client.Lookup(r.Context(), dir.ino, name)
 	if err != nil {
 		return err
 	}
@@ -129,7 +123,7 @@ func (fs *fileSystem) inodeOf(ctx context.Context, found *fsclient.Found) (fsop.
 		return *found.Inode, found.InodeLease, nil
 	}
 	for _, n := range fs.nodesOf(found.Ino) {
-		if attr, hot := n.hotDir(); hot {
+		if attr, hot := fs.hotDir(n); hot {
 			attr, err := fs.withFreshAccess(ctx, attr)
 			return fsop.Inode{Attr: attr}, fsclient.Lease{}, err
 		}
@@ -345,13 +339,5 @@ func (n *node) endChange() {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.changes--
-	n.changedHereAt = leaseClock.Now()
-	n.namesHot = n.changedHereAt.Add(hotFor)
-}
-
-// changesHere reports whether this mount has lately changed the directory.
-func (n *node) changesHere() bool {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	return leaseClock.Now().Sub(n.changedHereAt) < hotFor
+	n.namesHot = leaseClock.Now().Add(hotFor)
 }

@@ -17,10 +17,7 @@ const (
 )
 
 // Call is the system call in which a thread sleeps.
-type Call struct {
-	number uint64
-	args   [6]uint64
-}
+type Call struct{ number uint64 }
 
 // WaitingCall returns the call of a thread that waits for a reply. It needs the permission that ptrace does.
 func (id ID) WaitingCall() (Call, error) {
@@ -45,14 +42,11 @@ var errNoCall = errors.New("the thread is not asleep in a call of its own")
 // parseCall takes a call's number, its arguments, the stack pointer and the program counter. A worker of io_uring shows
 // the call in which it was started, and no stack.
 func parseCall(words [][]byte) (call Call, _ error) {
-	const stack = 1 + len(call.args)
+	const stack = 1 + 6 // after the number and the arguments
 	if len(words) <= stack || number(words[stack], 0) == 0 {
 		return call, errNoCall
 	}
 	call.number = number(words[0], 10)
-	for i := range call.args {
-		call.args[i] = number(words[i+1], 0)
-	}
 	return call, nil
 }
 
@@ -68,12 +62,6 @@ var pathCalls = slices.Concat(renameCalls, createCalls, oldPathCalls, []uint64{
 
 // OnlyWalks reports whether the call is known to use a directory's attributes for nothing but permission checks.
 func (c Call) OnlyWalks() bool { return slices.Contains(pathCalls, c.number) }
-
-// ChangesName reports whether the call is known to be a rename, or an open that must create its file.
-func (c Call) ChangesName() bool {
-	const createNew = unix.O_CREAT | unix.O_EXCL
-	return slices.Contains(renameCalls, c.number) || c.number == unix.SYS_OPENAT && c.args[2]&createNew == createNew
-}
 
 // DeviceOf returns the device of a file without asking its file system.
 func DeviceOf(path string) (uint64, error) {

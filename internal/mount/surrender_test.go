@@ -1,0 +1,54 @@
+package mount_test
+
+import (
+	"os"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/shoal-fs/shoal/internal/mount"
+)
+
+// makerFallsBehind has b's chmod become visible while b cannot hear of it, and reports whether b then shows an older
+// mode than a has.
+func makerFallsBehind(t *testing.T, a, b folder, name string) bool {
+	mode := func(m folder) os.FileMode {
+		info, err := os.Stat(m.path(name))
+		must(t, err)
+		return info.Mode()
+	}
+	a.write(name, "pixels")
+	coolDown()
+	old := mode(a)
+	mode(b)
+	a.freeze(t)
+	changed := make(chan error, 1)
+	go func() { changed <- os.Chmod(b.path(name), 0o400) }()
+	time.Sleep(50 * time.Millisecond)
+	b.freeze(t)
+	a.signal(t, unix.SIGCONT)
+	time.Sleep(50 * time.Millisecond)
+	first := mode(a)
+	thaw := time.AfterFunc(200*time.Millisecond, func() { b.signal(t, unix.SIGCONT) })
+	defer thaw.Stop()
+	second := mode(b)
+	must(t, <-changed)
+	return first != old && second == old
+}
+
+func TestAMountNeverFallsBehindItsOwnChange(t *testing.T) {
+	if a, b := twoMounts(t); makerFallsBehind(t, a, b, "file") {
+		t.Error("the mount that made a change showed the old mode after another had shown the new")
+	}
+}
+
+func TestWithoutLettingGoAMountFallsBehindItsOwnChange(t *testing.T) {
+	a, b := twoMounts(t, mount.RuleLetGo)
+	for _, name := range []string{"first", "second", "third", "fourth"} { // a slow machine may let the timeouts run out
+		if makerFallsBehind(t, a, b, name) {
+			return
+		}
+	}
+	t.Fatal("the kernel gave fresh answers without being told to")
+}
