@@ -12,6 +12,7 @@ import (
 // owner, and returns attributes that are not leased.
 func (c *Client) Create(ctx context.Context, user fsop.User, op fsop.Create) (fsop.Attr, error) {
 	op.Small = op.Unnamed || c.forecast.small(op.Dir)
+	op.InTurn = op.Mode&syscall.S_IFMT == syscall.S_IFREG && c.forecast.begin()
 	result, err := c.change(ctx, &fsop.Change{User: user, Create: &op}, nil)
 	if ino := result.Attr.Ino; err == nil && ino.Shard() != op.Dir.Shard() {
 		c.tickets.notePos(ino.Shard(), ino.Born(), c.clock.Now())

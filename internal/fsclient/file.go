@@ -63,7 +63,7 @@ func (f *File) Close() {
 		return
 	}
 	f.client.opened.count(f.ino, -1)
-	f.client.forecast.finished(f.ino, false)
+	f.client.forecast.closed(f.ino)
 	if f.triedToLock.Load() {
 		f.client.spawn(f.releaseLocks)
 	}

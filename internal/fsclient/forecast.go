@@ -23,6 +23,9 @@ type forecast struct {
 	// unfinished samples the files that were created and have not been closed. Closing any other takes no lock.
 	unfinished [128]atomic.Pointer[newFile]
 
+	// latest is the last file that was created, until it is closed.
+	latest atomic.Uint64
+
 	mu sync.Mutex
 	// runs counts each directory's small files in a row, up to smallRun.
 	runs map[ident.Ino]int
@@ -36,8 +39,17 @@ func (f *forecast) small(dir ident.Ino) bool {
 	return f.runs[dir] == smallRun
 }
 
+// begin reports whether the file before this one has been closed. Until created, the answer for any other is no.
+func (f *forecast) begin() (inTurn bool) { return f.latest.Swap(uint64(ident.Root)) == 0 }
+
 func (f *forecast) created(ino, dir ident.Ino) {
+	f.latest.Store(uint64(ino))
 	bucketOf(f.unfinished[:], uint64(ino)).Store(&newFile{ino, dir})
+}
+
+func (f *forecast) closed(ino ident.Ino) {
+	f.latest.CompareAndSwap(uint64(ino), 0)
+	f.finished(ino, false)
 }
 
 // finished learns from a file that has been closed or has grown large, whichever comes first.

@@ -81,6 +81,8 @@ type Create struct {
 	Target string // of a symbolic link
 	// Small is the client's guess that a regular file will stay small, and so belongs on its directory's shard.
 	Small bool
+	// InTurn says that the client has closed the last file that it made.
+	InTurn bool
 	// Unnamed makes a regular file with no Name, as O_TMPFILE does. It lasts while it is open, or once a Link has named it.
 	Unnamed bool
 }

@@ -709,8 +709,8 @@ func (z *CloseCheck) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Create) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o, err = z.Dir.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Dir")
@@ -721,6 +721,7 @@ func (z *Create) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint32(o, z.Rdev)
 	o = msgp.AppendString(o, z.Target)
 	o = msgp.AppendBool(o, z.Small)
+	o = msgp.AppendBool(o, z.InTurn)
 	o = msgp.AppendBool(o, z.Unnamed)
 	return
 }
@@ -782,6 +783,14 @@ func (z *Create) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.InTurn, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "InTurn")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		z.Unnamed, bts, err = msgp.ReadBoolBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Unnamed")
@@ -804,7 +813,7 @@ func (z *Create) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Create) Msgsize() (s int) {
-	s = 1 + z.Dir.Msgsize() + msgp.StringPrefixSize + len(z.Name) + msgp.Uint32Size + msgp.Uint32Size + msgp.StringPrefixSize + len(z.Target) + msgp.BoolSize + msgp.BoolSize
+	s = 1 + z.Dir.Msgsize() + msgp.StringPrefixSize + len(z.Name) + msgp.Uint32Size + msgp.Uint32Size + msgp.StringPrefixSize + len(z.Target) + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
 	return
 }
 

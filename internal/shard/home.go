@@ -28,7 +28,7 @@ func (o *owner) homeFor(c *fsop.Change) ident.Shard {
 		return o.id
 	}
 	h, kind := o.host, c.Create.Mode&syscall.S_IFMT
-	if kind == syscall.S_IFDIR || kind == syscall.S_IFREG && !c.Create.Small && h.births.crowded(c.Create.Dir, h.Clock.Now()) {
+	if kind == syscall.S_IFDIR || kind == syscall.S_IFREG && !c.Create.Small && h.births.crowded(c, h.Clock.Now()) {
 		return ident.Shard(h.Random.IntN(len(h.config.Load().Shards)))
 	}
 	return o.id
@@ -39,20 +39,30 @@ func (o *owner) homeFor(c *fsop.Change) ident.Shard {
 type births struct {
 	mu   sync.Mutex
 	dirs [watchedDirs]struct {
-		ino    ident.Ino
-		calmAt clock.Instant // when its recent files will have been paid for, at keptEvery each
+		ino         ident.Ino
+		maker       ident.Client  // of the last
+		sharedUntil clock.Instant // an allowance after the maker last changed
+		calmAt      clock.Instant // when its recent files will have been paid for, at keptEvery each
 	}
 }
 
 // crowded counts a new file, and reports whether it is over its directory's allowance. Those that are count too, so a
-// lasting burst leaves its directory's shard no more than any other.
-func (b *births) crowded(dir ident.Ino, now clock.Instant) bool {
+// lasting burst leaves its directory's shard no more than any other. One client that writes one file after another is no
+// burst: it would gain nothing from more shards.
+func (b *births) crowded(c *fsop.Change, now clock.Instant) bool {
 	const allowance = keptAtOnce * keptEvery
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	dir := c.Create.Dir
 	d := &b.dirs[dir%watchedDirs]
 	if d.ino != dir {
-		d.ino, d.calmAt = dir, now
+		d.ino, d.calmAt, d.maker, d.sharedUntil = dir, now, c.Ticket.Client, 0
+	}
+	if d.maker != c.Ticket.Client {
+		d.maker, d.sharedUntil = c.Ticket.Client, now.Add(allowance)
+	}
+	if c.Create.InTurn && now >= d.sharedUntil {
+		return false
 	}
 	d.calmAt = min(max(d.calmAt, now).Add(keptEvery), now.Add(2*allowance))
 	return d.calmAt.Sub(now) > allowance

@@ -47,6 +47,11 @@ func TestSmallAndRareFilesStayWithTheirDirectory(t *testing.T) {
 	simulate(t, simcluster.Options{Seed: 8, Shards: 16}, func(w world) {
 		const large = 300 << 10
 		renderer, unpacker := w.client("renderer"), w.client("unpacker")
+		for i := range 30 {
+			if !w.put(renderer, ident.Root, fmt.Sprint("copy", i), large) {
+				w.Errorf("file %d of a lone copy was sent away", i)
+			}
+		}
 		for i := range 12 {
 			if time.Sleep(time.Second); !w.put(renderer, ident.Root, fmt.Sprint("rare", i), large) {
 				w.Errorf("frame %d of one a second was sent away", i)
@@ -58,8 +63,9 @@ func TestSmallAndRareFilesStayWithTheirDirectory(t *testing.T) {
 			}
 		}
 
-		kept := 0
+		kept, renderers := 0, []*fsclient.Client{renderer, w.client("second")}
 		for i := range 30 {
+			renderer := renderers[i%2]
 			for sidecar := range 5 {
 				w.put(renderer, ident.Root, fmt.Sprint("sidecar", i, ".", sidecar), 100)
 			}
