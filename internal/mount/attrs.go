@@ -188,6 +188,7 @@ func (fs *fileSystem) withFreshAccess(ctx context.Context, attr fsop.Attr) (fsop
 
 func (fs *fileSystem) getattr(r *request, n *node) error {
 	fs.confirmMove(r.Thread(), n)
+	n.awaitCleared(r.Thread())
 	if n.takeCreator(r.Thread()) {
 		// This is still the open that made the file, checking permissions. A lease would only delay the first write.
 		r.Reply(fusedev.Bytes(&fuse.AttrOut{Attr: kernelAttr(new(n.lastAttr()))}))

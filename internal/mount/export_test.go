@@ -35,7 +35,7 @@ func init() {
 		_, rest := fusedev.Parse[fuse.CreateIn](r)
 		name, _ := fusedev.CutName(rest)
 		for !RulePromptRequests.Kept() {
-			if found, err := fs.client.LookupToChange(r.Context(), dir.ino, name); err != nil || found.Ino != 0 {
+			if found, err := fs.client.Lookup(r.Context(), dir.ino, name); err != nil || found.Ino != 0 {
 				break
 			}
 		}

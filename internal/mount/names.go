@@ -41,6 +41,8 @@ type nameCache struct {
 	names    map[fsop.Cookie]cachedName
 	namesHot clock.Instant // until it, there are no timeouts
 	changes  int           // under way from this mount, whose kernel holds the directory's lock meanwhile
+	// clearingFor has, for each caller whose change was bounced, what is closed once the kernel has no absent name here.
+	clearingFor map[thread.ID]chan struct{}
 }
 
 type cachedName struct {
@@ -273,6 +275,7 @@ func (fs *fileSystem) leaseAlone(ctx context.Context, dir *node, cached cachedNa
 // changeNames makes a change to names. A mount cannot drop a name under its own kernel's lock on the directory, so a
 // change to a cached name would wait for the timeout. It is bounced with ESTALE instead: the kernel then looks the name
 // up again, gets no timeout because the directory is hot by now, and repeats the change unseen.
+// So is a change beside absent names, which others may be about to create: each would wait for the other's lock.
 func (fs *fileSystem) changeNames(r *request, mayBounce bool, change func() error, places ...place) error {
 	cached := false
 	for _, p := range places {
@@ -294,9 +297,58 @@ func (fs *fileSystem) changeNames(r *request, mayBounce bool, change func() erro
 	}
 	fs.mu.Unlock()
 	if bounces {
+		for _, p := range places {
+			fs.clearAbsent(p.dir, r.Thread())
+		}
 		return unix.ESTALE
 	}
 	return change()
+}
+
+// absentNames returns those that the kernel may hold. It needs n.mu.
+func (n *node) absentNames() (names []cachedName) {
+	now := leaseClock.Now()
+	for _, cached := range n.names {
+		if cached.ino == 0 && cached.expiry > now {
+			names = append(names, cached)
+		}
+	}
+	return names
+}
+
+// clearAbsent drops a directory's absent names as soon as the caller, who is being bounced, lets go of its lock. The
+// repeated call checks its permission to search the directory before it takes the lock again, and waits there.
+func (fs *fileSystem) clearAbsent(dir *node, caller thread.ID) {
+	dir.mu.Lock()
+	names, cleared := dir.absentNames(), make(chan struct{})
+	if len(names) == 0 || dir.clearingFor[caller] != nil {
+		dir.mu.Unlock()
+		return
+	}
+	if dir.clearingFor == nil {
+		dir.clearingFor = map[thread.ID]chan struct{}{}
+	}
+	dir.clearingFor[caller] = cleared
+	dir.mu.Unlock()
+	fs.dropAttr(dir)
+	fs.background.Go(func() {
+		fs.dropNames(dir, fsop.Key{}, names)
+		dir.mu.Lock()
+		defer dir.mu.Unlock()
+		delete(dir.clearingFor, caller)
+		close(cleared)
+	})
+}
+
+// awaitCleared waits no longer than the names last, even if the caller has the lock after all.
+func (n *node) awaitCleared(caller thread.ID) {
+	n.mu.Lock()
+	cleared := n.clearingFor[caller]
+	delete(n.clearingFor, caller)
+	n.mu.Unlock()
+	if cleared != nil {
+		<-cleared
+	}
 }
 
 // mayBeRepeated reports whether the caller may have had the one ESTALE that the kernel hides.
@@ -321,7 +373,7 @@ func (fs *fileSystem) noteBounce(r *request, at place) {
 	}
 }
 
-// beginChange reports whether the kernel may still hold the name.
+// beginChange reports whether the kernel may still hold the name, or any absent one.
 func (n *node) beginChange(name string, caller thread.ID) bool {
 	cookie := fsop.CookieOf(name)
 	n.mu.Lock()
@@ -330,9 +382,8 @@ func (n *node) beginChange(name string, caller thread.ID) bool {
 	cached := n.names[cookie]
 	if caller != 0 && cached.endedFor == caller && cached.name == name {
 		delete(n.names, cookie)
-		return false
 	}
-	return cached.expiry > leaseClock.Now()
+	return n.names[cookie].expiry > leaseClock.Now() || len(n.absentNames()) > 0
 }
 
 func (n *node) endChange() {
