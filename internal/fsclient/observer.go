@@ -2,7 +2,7 @@ package fsclient
 
 import "github.com/shoal-fs/shoal/internal/lease"
 
-// Observer keeps a second cache, the kernel's, under the client's leases. It has the methods Revoke, Purge, Extended
+// Observer keeps a second cache, the kernel's, under the client's leases. It has the methods Revoke, Extended
 // and Ended.
 //
 // To put an answer in that cache without racing a revocation: first record, where Revoke will find it, that the cache

@@ -60,16 +60,14 @@ func (k *sizeKeeper) trusted() (size uint64, leased bool) {
 	return k.size, leased
 }
 
-func (k *sizeKeeper) Revoke(keys []fsop.Key) bool {
+func (k *sizeKeeper) Revoke(keys []fsop.Key) {
 	if keys[0].Kind != fsop.KindSize {
-		return false
+		return
 	}
 	time.Sleep(k.slow)
 	k.renew(context.Background())
-	return false
 }
 
-func (*sizeKeeper) Purge([]fsop.Key)                    {}
 func (*sizeKeeper) Extended(ident.Shard, clock.Instant) {}
 func (*sizeKeeper) Ended(ident.Shard)                   {}
 

@@ -151,7 +151,7 @@ func benchRevoke(b *testing.B, observer Observer) {
 		}
 		b.StartTimer()
 		recall := tables[0].Revoke(testKey(n))
-		if recall.Wait(b.Context()) != nil || recall.Purge(b.Context()) != nil || g.Stats().Lapses > 0 {
+		if recall.Wait(b.Context()) != nil || recall.Close() != nil || g.Stats().Lapses > 0 {
 			b.Fatal("the recall failed")
 		}
 	}

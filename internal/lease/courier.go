@@ -12,7 +12,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/wire"
 )
 
-// A round of a recall costs a message to each holder and one back. With many holders, the owner shares that out among
+// A recall costs a message to each holder and one back. With many holders, the owner shares that out among
 // other nodes, its couriers. Holders poll those anyway, and act on a revocation whichever node it comes from.
 //
 // A courier keeps no lease. The notices stay open at the owner, who alone renews and lapses, and who tells every holder
@@ -37,7 +37,7 @@ type trip struct {
 }
 
 // planTrips returns a trip for each courier that a round of this size is worth.
-func (g *Grantor) planTrips(holders int, purge bool) []trip {
+func (g *Grantor) planTrips(holders int) []trip {
 	worth := holders/g.courierShare - 1
 	if worth < 1 || g.couriers == nil {
 		return nil
@@ -46,7 +46,7 @@ func (g *Grantor) planTrips(holders int, purge bool) []trip {
 	g.random.Shuffle(len(addrs), func(i, j int) { addrs[i], addrs[j] = addrs[j], addrs[i] })
 	trips := make([]trip, min(worth, len(addrs)))
 	for i := range trips {
-		trips[i] = trip{addr: addrs[i], errand: errand{Purge: purge}}
+		trips[i] = trip{addr: addrs[i]}
 	}
 	return trips
 }
@@ -84,9 +84,9 @@ func (g *Grantor) dispatch(t *trip) {
 	})
 	g.running.Go(func() {
 		for i, outcome := range ask(carryMethod, carryPatience+reachPatience, &t.errand) {
-			if n := t.notices[i]; outcome == confirmed || outcome == confirmedWithPages {
+			if n := t.notices[i]; outcome == confirmed {
 				g.carried.Add(1)
-				n.session.confirm(n, outcome == confirmedWithPages)
+				n.session.confirm(n)
 			} else {
 				g.tellDirectly(n)
 			}
@@ -142,7 +142,7 @@ func (g *Grantor) serveCarry(ctx context.Context, _ creds.Identity, e *errand, _
 	round.unsettled.Add(1) // until all are posted
 	for i := range notices {
 		if s := g.lockReachable(e, i, now); s != nil {
-			notices[i] = notice{revocation: revocation{Purge: e.Purge, Keys: e.Lists[e.ListOf[i]]}, tally: round, session: s, open: true}
+			notices[i] = notice{revocation: revocation{Keys: e.Lists[e.ListOf[i]]}, tally: round, session: s, open: true}
 			round.unsettled.Add(1)
 			g.post(&notices[i])
 			s.mu.Unlock()
@@ -165,12 +165,9 @@ func (n *notice) withdraw() byte {
 	n.session.mu.Lock()
 	defer n.session.mu.Unlock()
 	if n.open {
-		if n.settle(false); RuleCourierVouches.Kept() {
+		if n.settle(); RuleCourierVouches.Kept() {
 			return unreached
 		}
-	}
-	if n.pages {
-		return confirmedWithPages
 	}
 	return confirmed
 }

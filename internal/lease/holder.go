@@ -22,11 +22,8 @@ type Observer interface {
 	// Revoke drops whatever is held under keys. By now the holder's own cache has dropped them, and Until is zero for
 	// every earlier Lease on them. It is called for every key that the owner revokes, cached by the holder or not, and
 	// may be called again for the same change, though only once the earlier call has returned. It may block for about a second: the change waits, while
-	// other revocations and renewals go on. It reports whether pages of any of the inodes may be cached.
-	Revoke(keys []fsop.Key) (pages bool)
-	// Purge is the second round, after a Revoke that reported pages. The change is now visible, and is acknowledged
-	// once Purge returns. It may block as Revoke may, and may read through the client.
-	Purge(keys []fsop.Key)
+	// other revocations and renewals go on.
+	Revoke(keys []fsop.Key)
 	// Extended says that the lease on a shard now runs until the instant. Concurrent calls may arrive out of order.
 	// It must not block.
 	Extended(shard ident.Shard, until clock.Instant)
@@ -73,7 +70,7 @@ type Holder struct {
 	tenures     map[ident.Shard]*Tenure
 	links       map[string]*link
 	surrendered map[fsop.Key]int
-	observing   map[observed]chan struct{} // closed when the latest call for it returns
+	observing   map[fsop.Key]chan struct{} // closed when the latest call for it returns
 	// busyUntil is when all leases have run out, unless they are renewed. Until then no node's poll is given up, so
 	// that a shard can come to it without the holder being told.
 	busyUntil  clock.Instant
@@ -84,7 +81,7 @@ type Holder struct {
 
 // NewHolder starts nothing until the first grant.
 func NewHolder(opts HolderOptions) *Holder {
-	h := &Holder{HolderOptions: opts, tenures: map[ident.Shard]*Tenure{}, links: map[string]*link{}, observing: map[observed]chan struct{}{}}
+	h := &Holder{HolderOptions: opts, tenures: map[ident.Shard]*Tenure{}, links: map[string]*link{}, observing: map[fsop.Key]chan struct{}{}}
 	h.surrendered = map[fsop.Key]int{}
 	h.life, h.stop = context.WithCancel(context.Background())
 	return h
@@ -222,42 +219,31 @@ func (h *Holder) revoke(keys []fsop.Key) {
 	h.void(keys)
 }
 
-// observed is a key in one of a recall's two rounds.
-type observed struct {
-	key   fsop.Key
-	purge bool
-}
-
 // tellObserver passes a revocation on, after earlier ones of its keys. One that came by a courier may come again from
 // the owner, and the second call could find nothing left to do while the first is still doing it.
-func (h *Holder) tellObserver(r revocation) (pages bool) {
+func (h *Holder) tellObserver(r revocation) {
 	done := make(chan struct{})
 	var earlier []chan struct{}
 	h.mu.Lock()
 	for _, key := range r.Keys {
-		if running := h.observing[observed{key, r.Purge}]; running != nil && running != done && RuleRepeatWaits.Kept() {
+		if running := h.observing[key]; running != nil && running != done && RuleRepeatWaits.Kept() {
 			earlier = append(earlier, running)
 		}
-		h.observing[observed{key, r.Purge}] = done
+		h.observing[key] = done
 	}
 	h.mu.Unlock()
 	for _, running := range earlier {
 		<-running
 	}
-	if r.Purge {
-		h.Observer.Purge(r.Keys)
-	} else {
-		pages = h.Observer.Revoke(r.Keys)
-	}
+	h.Observer.Revoke(r.Keys)
 	close(done)
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	for _, key := range r.Keys {
-		if h.observing[observed{key, r.Purge}] == done {
-			delete(h.observing, observed{key, r.Purge})
+		if h.observing[key] == done {
+			delete(h.observing, key)
 		}
 	}
-	return pages
 }
 
 func (h *Holder) void(keys []fsop.Key) {

@@ -116,23 +116,6 @@ func TestHolderThatRenewsButNeverConfirms(t *testing.T) {
 	})
 }
 
-func TestOnlyHoldersOfPagesArePurged(t *testing.T) {
-	inWorld(t, func(w *world) {
-		o, with, without := w.open(w.node("n0"), nil), &kernel{pages: true}, &kernel{}
-		w.reader("c0", with).fetch(o, testKey(1))
-		w.reader("c1", without).fetch(o, testKey(1))
-		recall := o.begin(testKey(1))
-		time.Sleep(time.Second)
-		if with.purges.Load() != 0 {
-			w.Error("purged before the change was visible")
-		}
-		o.finish(testKey(1), recall)
-		if with.purges.Load() != 1 || without.purges.Load() != 0 || without.revokes.Load() != 1 {
-			w.Errorf("purges: %d with pages, %d without", with.purges.Load(), without.purges.Load())
-		}
-	})
-}
-
 func TestOnlyRepeatedChangesWithholdLeases(t *testing.T) {
 	inWorld(t, func(w *world) {
 		o, r, key := w.open(w.node("n0"), nil), w.reader("c0", nil), testKey(1)
@@ -314,7 +297,7 @@ func TestNoStaleReadUnderFaults(t *testing.T) {
 				})
 			}
 			for i := range 4 {
-				r := w.reader(fmt.Sprint("c", i), []Observer{nil, &kernel{pages: true}}[i%2])
+				r := w.reader(fmt.Sprint("c", i), []Observer{nil, &kernel{}}[i%2])
 				repeat(20*time.Millisecond, func() {
 					key := testKey(random.IntN(keys))
 					if r.stale(key) {

@@ -112,9 +112,7 @@ func (l *link) poll() {
 			h.follow(addr, retellAfter)
 		}
 		for _, r := range reply.Revocations {
-			if !r.Purge {
-				h.revoke(r.Keys)
-			}
+			h.revoke(r.Keys)
 		}
 		req.Confirmed = l.observe(reply)
 	}
@@ -135,7 +133,8 @@ func (l *link) observe(reply *pollReply) (ready []confirmation) {
 	defer stop()
 	for _, r := range reply.Revocations {
 		h.running.Go(func() {
-			done := confirmation{ID: r.ID, Pages: h.tellObserver(r)}
+			h.tellObserver(r)
+			done := confirmation{ID: r.ID}
 			select {
 			case prompt <- done:
 			case <-waiting.Done():

@@ -66,14 +66,12 @@ type pollReply struct {
 }
 
 type revocation struct {
-	ID    noticeID
-	Purge bool // the second round
-	Keys  []fsop.Key
+	ID   noticeID
+	Keys []fsop.Key
 }
 
 type confirmation struct {
-	ID    noticeID
-	Pages bool
+	ID noticeID
 }
 
 // renewRequest is the heartbeat. It stands for its terms by a digest, since they seldom differ from the grantor's.
@@ -99,12 +97,11 @@ type renewed struct {
 	Replies []*renewReply
 }
 
-// errand is a part of one round of a recall.
+// errand is a part of a recall.
 type errand struct {
 	Holders []ident.Client
 	Lists   [][]fsop.Key
 	ListOf  []byte // for each holder, an index into Lists
-	Purge   bool
 }
 
 type outcomes struct {
@@ -115,7 +112,6 @@ const (
 	unreached = iota
 	reachable
 	confirmed
-	confirmedWithPages
 )
 
 type move struct {

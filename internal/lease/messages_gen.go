@@ -16,10 +16,9 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z confirmation) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 1
+	o = append(o, 0x91)
 	o = msgp.AppendUint64(o, uint64(z.ID))
-	o = msgp.AppendBool(o, z.Pages)
 	return
 }
 
@@ -44,14 +43,6 @@ func (z *confirmation) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.Pages, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Pages")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -66,15 +57,15 @@ func (z *confirmation) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z confirmation) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.BoolSize
+	s = 1 + msgp.Uint64Size
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *errand) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Holders)))
 	for za0001 := range z.Holders {
 		o, err = z.Holders[za0001].MarshalMsg(o)
@@ -95,7 +86,6 @@ func (z *errand) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendBytes(o, z.ListOf)
-	o = msgp.AppendBool(o, z.Purge)
 	return
 }
 
@@ -199,14 +189,6 @@ func (z *errand) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.Purge, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Purge")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -232,7 +214,7 @@ func (z *errand) Msgsize() (s int) {
 			s += z.Lists[za0002][za0003].Msgsize()
 		}
 	}
-	s += msgp.BytesPrefixSize + len(z.ListOf) + msgp.BoolSize
+	s += msgp.BytesPrefixSize + len(z.ListOf)
 	return
 }
 
@@ -601,10 +583,9 @@ func (z *pollRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, uint64(z.After))
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Confirmed)))
 	for za0001 := range z.Confirmed {
-		// array header, size 2
-		o = append(o, 0x92)
+		// array header, size 1
+		o = append(o, 0x91)
 		o = msgp.AppendUint64(o, uint64(z.Confirmed[za0001].ID))
-		o = msgp.AppendBool(o, z.Confirmed[za0001].Pages)
 	}
 	o = msgp.AppendBool(o, z.TakesRepeats)
 	return
@@ -686,14 +667,6 @@ func (z *pollRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if zb0005--; zb0005 == 0 {
 					break
 				}
-				z.Confirmed[za0001].Pages, bts, err = msgp.ReadBoolBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Confirmed", za0001, "Pages")
-					return
-				}
-				if zb0005--; zb0005 == 0 {
-					break
-				}
 				for ; zb0005 > 0; zb0005-- {
 					bts, err = msgp.Skip(bts)
 					if err != nil {
@@ -728,7 +701,7 @@ func (z *pollRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *pollRequest) Msgsize() (s int) {
-	s = 1 + z.Holder.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Confirmed) * (10 + msgp.Uint64Size + msgp.BoolSize)) + msgp.BoolSize
+	s = 1 + z.Holder.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Confirmed) * (4 + msgp.Uint64Size)) + msgp.BoolSize
 	return
 }
 
@@ -1185,10 +1158,9 @@ func (z *renewed) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *revocation) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 2
+	o = append(o, 0x92)
 	o = msgp.AppendUint64(o, uint64(z.ID))
-	o = msgp.AppendBool(o, z.Purge)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Keys)))
 	for za0001 := range z.Keys {
 		o, err = z.Keys[za0001].MarshalMsg(o)
@@ -1217,14 +1189,6 @@ func (z *revocation) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 			z.ID = noticeID(zb0002)
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Purge, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Purge")
-			return
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -1268,7 +1232,7 @@ func (z *revocation) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *revocation) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.BoolSize + msgp.ArrayHeaderSize
+	s = 1 + msgp.Uint64Size + msgp.ArrayHeaderSize
 	for za0001 := range z.Keys {
 		s += z.Keys[za0001].Msgsize()
 	}

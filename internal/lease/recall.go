@@ -17,27 +17,24 @@ type stage uint8
 const (
 	revoking stage = iota
 	revoked
-	purging
 	finished
 )
 
-// Recall is the revocation of some keys from all their holders. It is open until its Purge has run its course.
+// Recall is the revocation of some keys from all their holders. It is open until it has been closed.
 // The methods of a nil Recall return at once.
 type Recall struct {
 	table   *Table
 	earlier []*Recall     // open recalls of the same keys, whose holders may still be using them
 	revoked chan struct{} // closed on reaching that stage
-	done    chan struct{} // closed on finishing
 	err     error
 	tally
 
-	stage      stage
-	keys       []fsop.Key // those that had holders
-	notices    []notice   // of the running round
-	pages      []*notice  // of the first round, whose holders may hold pages
-	purgeAsked bool
-	evicts     int64 // keys, if it is an eviction
-	timer      *time.Timer
+	stage   stage
+	keys    []fsop.Key // those that had holders
+	notices []notice
+	closing bool
+	evicts  int64 // keys, if it is an eviction
+	timer   *time.Timer
 }
 
 // tally counts a round's open notices, without a lock of its own.
@@ -46,18 +43,17 @@ type tally struct {
 	over      func() // called, with no lock held, after a confirmation that leaves none
 }
 
-// notice is one round of a recall at one holder.
+// notice is a recall at one holder.
 type notice struct {
 	revocation        // the session's lock guards its ID
 	table      *Table // nil if it is carried for another node
 	tally      *tally
 	session    *session
-	began      tick // with slot, names the term
 	slot       slot
 	sent       clock.Instant
 	// The session's lock guards these. An open notice is among the session's, and its term has not ended.
 	// Polls pass over one that is away with a courier.
-	open, away, pages bool
+	open, away bool
 }
 
 // Wait returns once each holder has confirmed or lapsed. It fails with wire.NotOwner if the table stops first.
@@ -66,29 +62,29 @@ func (r *Recall) Wait(ctx context.Context) error {
 		return nil
 	}
 	for _, earlier := range r.earlier {
-		if err := earlier.await(ctx, earlier.revoked); err != nil {
+		if err := earlier.await(ctx); err != nil {
 			return err
 		}
 	}
-	return r.await(ctx, r.revoked)
+	return r.await(ctx)
 }
 
-// Purge runs the second round, at holders that said they may hold pages, and closes the recall. Call it once the change
-// is visible or given up, even if Wait failed. The round goes on if ctx ends.
-func (r *Recall) Purge(ctx context.Context) error {
+// Close ends the recall, once its holders have confirmed or lapsed. Call it when the change is visible or given up, even
+// if Wait failed. It fails as Wait does, and never blocks.
+func (r *Recall) Close() error {
 	if r == nil {
 		return nil
 	}
 	r.table.mu.Lock()
-	r.purgeAsked = true
+	defer r.table.mu.Unlock()
+	r.closing = true
 	r.advance()
-	r.table.mu.Unlock()
-	return r.await(ctx, r.done)
+	return r.err
 }
 
-func (r *Recall) await(ctx context.Context, reached chan struct{}) error {
+func (r *Recall) await(ctx context.Context) error {
 	select {
-	case <-reached:
+	case <-r.revoked:
 	case <-ctx.Done():
 		return context.Cause(ctx)
 	}
@@ -98,7 +94,7 @@ func (r *Recall) await(ctx context.Context, reached chan struct{}) error {
 }
 
 func (t *Table) newRecall() *Recall {
-	r := &Recall{table: t, revoked: make(chan struct{}), done: make(chan struct{})}
+	r := &Recall{table: t, revoked: make(chan struct{})}
 	r.over = func() {
 		t.mu.Lock()
 		defer t.mu.Unlock()
@@ -114,7 +110,7 @@ func (t *Table) failedRecall() *Recall {
 	return r
 }
 
-// recall sends the first round to all but the maker of the change, and returns nil if nobody is to be waited for.
+// recall sends notices to all but the maker of the change, and returns nil if nobody is to be waited for.
 func (t *Table) recall(keys []fsop.Key, maker *Maker, now clock.Instant) *Recall {
 	var earlier []*Recall
 	var held []fsop.Key
@@ -177,7 +173,7 @@ func (t *Table) draft(round []notice, at slot, keys []fsop.Key) []notice {
 		return round
 	}
 	m.draft = int32(len(round) + 1)
-	return append(round, notice{revocation: revocation{Keys: slices.Clip(keys)}, session: m.session, began: m.began, slot: at})
+	return append(round, notice{revocation: revocation{Keys: slices.Clip(keys)}, session: m.session, slot: at})
 }
 
 // send starts a round, and returns how many holders it waits for. Those whose leases have run out lapse instead.
@@ -185,13 +181,13 @@ func (r *Recall) send(round []notice, now clock.Instant) (sent int) {
 	t, g := r.table, r.table.grantor
 	r.notices = round
 	next, keys := now.Add(clock.LeaseTerm), 0
-	trips := g.planTrips(len(round), r.stage == purging)
+	trips := g.planTrips(len(round))
 	for i := range round {
 		n, s := &round[i], round[i].session
 		t.members[n.slot].draft = 0
-		n.table, n.tally, n.sent, n.Purge = t, &r.tally, now, r.stage == purging
+		n.table, n.tally, n.sent = t, &r.tally, now
 		s.mu.Lock()
-		if until := s.term(t).until; until > now || n.Purge {
+		if until := s.term(t).until; until > now {
 			share := sent % (len(trips) + 1) // the last is the owner's
 			n.open, n.away = true, share < len(trips) && trips[share].take(n)
 			r.unsettled.Add(1)
@@ -208,9 +204,7 @@ func (r *Recall) send(round []notice, now clock.Instant) (sent int) {
 	for i := range trips[:min(len(trips), sent)] {
 		g.dispatch(&trips[i])
 	}
-	if r.stage == revoking {
-		g.revocations.Add(uint64(keys))
-	}
+	g.revocations.Add(uint64(keys))
 	r.expireAt(next, now)
 	if r.advance(); sent < len(round) {
 		t.advanceRecalls()
@@ -246,7 +240,7 @@ func (r *Recall) expire() {
 		g.log.Info("a client did not confirm a revocation in time", "client", n.session.holder, "shard", t.shard)
 		t.missed(n.slot, n.Keys...)
 		n.charge()
-		n.settle(false)
+		n.settle()
 		t.lapse(n.session)
 	})
 	r.expireAt(next, now)
@@ -267,9 +261,9 @@ func (r *Recall) eachOpen(visit func(*notice)) {
 
 // settle records that the holder has confirmed an open notice, or that its term has ended. The caller holds the
 // session's lock.
-func (n *notice) settle(pages bool) (last bool) {
+func (n *notice) settle() (last bool) {
 	n.session.unlist(n)
-	n.open, n.pages = false, pages
+	n.open = false
 	return n.tally.unsettled.Add(-1) == 0
 }
 
@@ -279,40 +273,18 @@ func (r *Recall) advance() {
 		return
 	}
 	if r.stage == revoking {
-		for i := range r.notices {
-			if n := &r.notices[i]; n.pages {
-				r.pages = append(r.pages, n)
-			}
-		}
 		r.stage = revoked
 		r.stopTimer()
 		close(r.revoked)
 	}
-	if r.stage == revoked && r.purgeAsked {
-		r.stage = purging
-		r.sendPurges()
-	} else if r.stage == purging {
+	if r.stage == revoked && r.closing {
 		r.finish()
 	}
 }
 
-func (r *Recall) sendPurges() {
-	t := r.table
-	var round []notice
-	// An earlier recall's holders have no lease now, but may have filled pages since its purge.
-	for _, source := range append(slices.Clip(r.earlier), r) {
-		for _, n := range source.pages {
-			if m := t.members[n.slot]; m.session != nil && m.began == n.began {
-				round = t.draft(round, n.slot, n.Keys)
-			}
-		}
-	}
-	r.send(round, t.grantor.clock.Now())
-}
-
 func (r *Recall) fail() {
 	r.err = wire.Errorf(wire.NotOwner, "shard %d has stopped giving leases here", r.table.shard)
-	r.eachOpen(func(n *notice) { n.settle(false) })
+	r.eachOpen(func(n *notice) { n.settle() })
 	if r.stage == revoking {
 		close(r.revoked)
 	}
@@ -336,5 +308,4 @@ func (r *Recall) finish() {
 	}
 	delete(t.recalls, r)
 	t.grantor.evicting.Add(-r.evicts)
-	close(r.done)
 }

@@ -52,7 +52,7 @@ var schedules = map[*rule.Rule]func(w *world, o *owner, r *reader) (stale bool){
 		recall := o.begin(testKey(1))
 		go func() {
 			if recall.Wait(w.Context()) == nil {
-				_ = recall.Purge(w.Context())
+				_ = recall.Close()
 			}
 		}()
 		o.handOff(w.node("n1"))

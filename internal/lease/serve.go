@@ -76,7 +76,7 @@ func (g *Grantor) confirm(req *pollRequest) {
 	if s := g.knownSession(req.Holder); s != nil {
 		for _, c := range req.Confirmed {
 			if n := s.numbered(c.ID); n != nil {
-				s.confirm(n, c.Pages)
+				s.confirm(n)
 			}
 		}
 	}

@@ -190,12 +190,12 @@ func (s *session) numbered(id noticeID) *notice {
 }
 
 // confirm settles a notice, if it is still open. The caller holds no lock.
-func (s *session) confirm(n *notice, pages bool) {
+func (s *session) confirm(n *notice) {
 	s.mu.Lock()
 	if n.open {
 		n.charge()
 	}
-	last := n.open && n.settle(pages)
+	last := n.open && n.settle()
 	s.mu.Unlock()
 	if last {
 		n.tally.over()

@@ -71,7 +71,7 @@ func (t *Table) grant(holder ident.Client, keys []fsop.Key, needed int) fsop.Gra
 		if i >= needed && (suspended || t.full() || t.heat.hot(key, holder, now)) {
 			continue
 		}
-		if r := t.recalled[key]; r != nil && r.stage < purging && key.Kind != fsop.KindSize && RuleNoGrantWhileRecalled.Kept() {
+		if t.recalled[key] != nil && key.Kind != fsop.KindSize && RuleNoGrantWhileRecalled.Kept() {
 			continue
 		}
 		t.sets.add(key, at, t.tick)
@@ -218,7 +218,7 @@ func (t *Table) evict(now clock.Instant) {
 	if r := t.recall(keys, &Maker{}, now); r != nil {
 		r.evicts = int64(len(keys))
 		g.evicting.Add(r.evicts)
-		r.purgeAsked = true
+		r.closing = true
 		r.advance()
 	}
 }
@@ -291,7 +291,7 @@ func (t *Table) end(s *session) {
 	for i := len(s.notices) - 1; i >= 0; i-- {
 		if n := s.notices[i]; n.table == t {
 			t.missed(n.slot, n.Keys...)
-			n.settle(false)
+			n.settle()
 		}
 	}
 }

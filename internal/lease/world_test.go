@@ -111,7 +111,7 @@ func (o *owner) finish(key fsop.Key, recall *Recall) {
 		o.w.Error(err)
 	}
 	o.w.show(key)
-	if err := recall.Purge(context.Background()); err != nil {
+	if err := recall.Close(); err != nil {
 		o.w.Error(err)
 	}
 }
@@ -234,20 +234,17 @@ func (r *reader) keepHitting(key fsop.Key, d time.Duration) {
 
 // kernel is an Observer.
 type kernel struct {
-	pages                     bool
-	delay                     func(fsop.Key) time.Duration
-	revokes, purges, extended atomic.Int64
-	ended                     atomic.Int64
+	delay             func(fsop.Key) time.Duration
+	revokes, extended atomic.Int64
+	ended             atomic.Int64
 }
 
-func (k *kernel) Revoke(keys []fsop.Key) bool {
+func (k *kernel) Revoke(keys []fsop.Key) {
 	if k.delay != nil {
 		time.Sleep(k.delay(keys[0]))
 	}
 	k.revokes.Add(1)
-	return k.pages
 }
 
-func (k *kernel) Purge([]fsop.Key)                    { k.purges.Add(1) }
 func (k *kernel) Extended(ident.Shard, clock.Instant) { k.extended.Add(1) }
 func (k *kernel) Ended(ident.Shard)                   { k.ended.Add(1) }

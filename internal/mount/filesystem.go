@@ -174,7 +174,7 @@ func (fs *fileSystem) answer(r *request) error {
 func userOf(r *request) fsop.User { return fsop.User{UID: r.Uid, GID: r.Gid, Checked: true} }
 
 // Revoke implements fsclient.Observer.
-func (fs *fileSystem) Revoke(keys []fsop.Key) (pages bool) {
+func (fs *fileSystem) Revoke(keys []fsop.Key) {
 	fs.awaitPredecessor(keys)
 	var waits sync.WaitGroup
 	for _, key := range keys {
@@ -198,11 +198,7 @@ func (fs *fileSystem) Revoke(keys []fsop.Key) (pages bool) {
 		}
 	}
 	waits.Wait()
-	return false
 }
-
-// Purge implements fsclient.Observer.
-func (*fileSystem) Purge([]fsop.Key) {}
 
 // Extended implements fsclient.Observer. Each reply looks at its own lease.
 func (*fileSystem) Extended(ident.Shard, clock.Instant) {}

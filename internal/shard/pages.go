@@ -141,7 +141,7 @@ func (o *owner) announceSize(c *change) *lease.Recall {
 }
 
 func (o *owner) awaitAnnounced(announced *lease.Recall) error {
-	if errors.Join(announced.Wait(o.ctx), announced.Purge(o.ctx)) != nil {
+	if errors.Join(announced.Wait(o.ctx), announced.Close()) != nil {
 		return o.refusal()
 	}
 	return nil

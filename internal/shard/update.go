@@ -179,7 +179,7 @@ func (o *owner) reveal(c *change, shown func()) (announced *lease.Recall, _ erro
 		shown()
 	}
 	o.mu.Unlock()
-	if c.recall != nil && c.recall.Purge(o.ctx) != nil {
+	if c.recall.Close() != nil {
 		return nil, o.refusal()
 	}
 	return announced, nil
