@@ -142,6 +142,9 @@ func (n *node) hasFill(state fillState) bool {
 // fillPages answers a request for pages.
 func (fs *fileSystem) fillPages(r *request, n *node, h *handle, buf []byte, offset uint64) error {
 	var data []byte
+	n.mu.Lock()
+	refusals := n.refusals
+	n.mu.Unlock()
 	return fs.underLease(r.Context(), n, &fill{from: offset, to: offset + uint64(len(buf))}, func() (err error) {
 		if err = n.awaitWriteBacks(r.Context()); err != nil {
 			return err
@@ -150,7 +153,7 @@ func (fs *fileSystem) fillPages(r *request, n *node, h *handle, buf []byte, offs
 			return err
 		}
 		// The kernel pads a short answer with zeros, up to the size that it has.
-		return fs.endAt(r.Context(), n, offset, uint64(len(data)))
+		return fs.endAt(r.Context(), n, offset, uint64(len(data)), refusals)
 	}, func() { r.Reply(data) })
 }
 

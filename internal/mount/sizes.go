@@ -2,6 +2,7 @@ package mount
 
 import (
 	"context"
+	"errors"
 	"runtime"
 	"slices"
 	"time"
@@ -22,6 +23,7 @@ var RuleRaiseSize = rule.Declare("the kernel's size of an open file grows before
 const (
 	// settleLimit bounds the tries to set a size, which the kernel ignores while it is itself truncating.
 	settleLimit = 500 * time.Millisecond
+	leastTries  = 3
 	// pollEvery is how often the kernel's size is looked at while the call that sets it is blocked.
 	pollEvery = 200 * time.Microsecond
 )
@@ -40,6 +42,7 @@ type sizeCache struct {
 	// The kernel's size may be below or above it.
 	tooSmall, tooLarge bool
 	settling           bool
+	refusals           uint64     // rounds that were given up
 	rounds             uint64     // of settling, so far
 	dictation          *dictation // or nil
 	landings
@@ -183,9 +186,14 @@ func (fs *fileSystem) whileBlocked(call func(), shows func() bool) (returned <-c
 	return done
 }
 
-// endAt makes the kernel's size right for a fill that found only so many bytes at an offset.
-func (fs *fileSystem) endAt(ctx context.Context, n *node, offset, found uint64) error {
+// endAt makes the kernel's size right for a fill that found only so many bytes at an offset. It does not try again
+// if the kernel has refused since the fill came, when there had been so many refusals.
+func (fs *fileSystem) endAt(ctx context.Context, n *node, offset, found, refusals uint64) error {
 	n.mu.Lock()
+	if n.refusals != refusals {
+		n.mu.Unlock()
+		return nil
+	}
 	known := n.size == offset+found || found == 0 && n.size < offset
 	n.mu.Unlock()
 	if !known {
@@ -200,12 +208,13 @@ func (fs *fileSystem) endAt(ctx context.Context, n *node, offset, found uint64) 
 func (fs *fileSystem) settleSize(ctx context.Context, n *node) error {
 	n.mu.Lock()
 	defer n.mu.Unlock()
+	refusals := n.refusals
 	if n.tooSmall || n.tooLarge { // a round that is under way may be for an older size
 		if err := n.awaitSettled(ctx); err != nil {
 			return err
 		}
 	}
-	if !n.tooSmall && !n.tooLarge {
+	if !n.tooSmall && !n.tooLarge || n.refusals != refusals {
 		return nil
 	}
 	if !n.settling {
@@ -237,23 +246,46 @@ func (n *node) awaitSettled(ctx context.Context) error {
 // setSize lowers the size of an open file only under a lease on its pages. The kernel goes on to clear what lies past
 // the new end, and waits for locked pages to do so. If the file had grown again by then, it would clear their new bytes.
 func (fs *fileSystem) setSize(n *node) {
-	if fs.dictateSize(n, nil) {
+	round := &round{}
+	if fs.dictateSize(n, round) {
 		return
 	}
-	f := &fill{}
-	_ = fs.underLease(fs.ctx, n, f, func() error { // whoever waits for the size meets the same error
+	round.under = &fill{}
+	_ = fs.underLease(fs.ctx, n, round.under, func() error { // whoever waits for the size meets the same error
 		err := fs.leaseSize(fs.ctx, n)
-		if err == nil {
-			fs.dictateSize(n, f)
+		if err == nil && fs.dictateSize(n, round) {
+			return errRoundOver // whether or not the lease has lasted
 		}
 		return err
 	}, func() {})
 }
 
+// round is one effort to set the kernel's size, under as many leases as it takes.
+type round struct {
+	under     *fill // or nil
+	tries     int
+	refusedAt clock.Instant // first
+}
+
+var errRoundOver = errors.New("the round is over")
+
+// hopeless notes a refusal. The kernel refuses while it truncates the file, which it may not finish before a fill that waits
+// for the size has been answered. The reply to that change sets the size instead. It needs n.mu.
+func (r *round) hopeless(n *node) bool {
+	now, limit := leaseClock.Now(), settleLimit
+	if r.tries++; r.tries == 1 {
+		r.refusedAt = now
+	}
+	if n.landing != nil && n.landing.setsSize {
+		limit = fillGrace / 2
+	}
+	return r.tries > leastTries && (!n.awaitsEnd() || now.Sub(r.refusedAt) > limit)
+}
+
 // dictateSize has the kernel ask for the attributes, since no notification lowers a size. It reports false if that needs a
 // lease, and it has none through a fill.
-func (fs *fileSystem) dictateSize(n *node, under *fill) bool {
-	allowed := func() bool { return !n.tooLarge || n.readers == 0 || under != nil && under.state == reading }
+func (fs *fileSystem) dictateSize(n *node, r *round) bool {
+	allowed := func() bool { return !n.tooLarge || n.readers == 0 || r.under != nil && r.under.state == reading }
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if !allowed() {
@@ -269,14 +301,16 @@ func (fs *fileSystem) dictateSize(n *node, under *fill) bool {
 		return true
 	}
 	defer func() { _ = unix.Close(own) }()
-	// While it truncates the file, the kernel refuses. The reply to that change sets the size instead.
-	n.mu.Lock()
-	for try, end := 0, leaseClock.Now().Add(settleLimit); allowed(); try++ {
-		if fs.dictateOnce(n, own) || leaseClock.Now() > end || try > 2 && !n.awaitsEnd() {
+	for n.mu.Lock(); allowed(); {
+		if fs.dictateOnce(n, own) {
+			return true
+		}
+		if r.hopeless(n) {
+			n.refusals++
 			return true
 		}
 		n.mu.Unlock()
-		time.Sleep(time.Duration(try) * pollEvery)
+		time.Sleep(time.Duration(r.tries) * pollEvery)
 		fs.growKernel(n)
 		n.mu.Lock()
 	}
@@ -285,7 +319,7 @@ func (fs *fileSystem) dictateSize(n *node, under *fill) bool {
 
 // awaitsEnd reports whether a fill may be waiting for the size. It needs n.mu.
 func (n *node) awaitsEnd() bool {
-	return slices.ContainsFunc(n.fills, func(f *fill) bool { return f.state == reading && f.to > n.size })
+	return slices.ContainsFunc(n.fills, func(f *fill) bool { return f.from < f.to && f.to > n.size })
 }
 
 // dictateOnce makes the one call whose reply may set the size, and reports whether the kernel then had it. It returns once
