@@ -18,6 +18,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/lease"
 	"github.com/shoal-fs/shoal/internal/planner"
 	"github.com/shoal-fs/shoal/internal/simcluster"
+	"github.com/shoal-fs/shoal/internal/stall"
 )
 
 // traffic appends to a file in each of many folders on one client, and looks at it on another.
@@ -168,7 +169,7 @@ func TestOneNodeThatHalfWorksStopsNothing(t *testing.T) {
 }
 
 func TestWithoutReliefAHungDiskAndACrashStallCalls(t *testing.T) {
-	stall := func() (longest time.Duration) {
+	longestCall := func() (longest time.Duration) {
 		inWorld(t, simcluster.Options{Seed: 1, Nodes: 6, Shards: 14}, func(w world) {
 			load := w.startTraffic()
 			defer load.stop()
@@ -179,11 +180,11 @@ func TestWithoutReliefAHungDiskAndACrashStallCalls(t *testing.T) {
 		})
 		return longest
 	}
-	if longest := stall(); longest > 5*time.Second {
+	if longest := longestCall(); longest > 5*time.Second {
 		t.Errorf("a call took %v", longest)
 	}
 	defer planner.RuleRelief.Omit()()
-	if longest := stall(); longest < 10*time.Second {
+	if longest := longestCall(); longest < 10*time.Second {
 		t.Errorf("without relief the longest call took only %v", longest)
 	}
 }
@@ -294,6 +295,21 @@ func TestStatusGivesTheBucketsReason(t *testing.T) {
 		time.Sleep(130 * time.Second)
 		if status := w.status(); len(status.Problems) > 0 || slices.ContainsFunc(w.config().Nodes, func(n config.Node) bool { return n.Strikes > 0 }) {
 			w.Errorf("once mended: %q", status.Problems)
+		}
+	})
+}
+
+func TestAnOwnerWithAHungDiskReadsFromItsReplicas(t *testing.T) {
+	t.Parallel()
+	inWorld(t, simcluster.Options{Seed: 1, Shards: 1}, func(w world) {
+		f := w.newFile(w.client("writer"), ident.Root, "f", 500_000)
+		time.Sleep(5 * time.Second) // the owner no longer has the record in memory
+		defer w.Disk(ident.NodeName(w.owner(f.ino))).Hang()()
+		open, got, began := w.client("reader").Open(f.ino), make([]byte, len(f.want)), time.Now()
+		defer open.Close()
+		_, err := open.Read(w.ctx, got, 0)
+		if took := time.Since(began); err != nil || !slices.Equal(got, f.want) || took < stall.Timeout || took > 2*stall.Timeout {
+			w.Errorf("the read took %v: %v", took, err)
 		}
 	})
 }
