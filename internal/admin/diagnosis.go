@@ -56,7 +56,7 @@ func (s *sight) problems(health planner.Health) (problems []string) {
 		case n.Fault != config.Sound && n.State != config.Down:
 			say("node %s runs, but is kept out of service until its probes are as quick as the others', because %s", n.Name, n.Fault.Explain())
 		case n.CutOff:
-			say("node %s runs, but is out of service because it is cut off from %s: check the network between them", n.Name, s.cutFrom(i))
+			say("node %s runs, but is out of service because it is cut off from %s: check the network between them, and its MTU", n.Name, s.cutFrom(i))
 		case n.Fault != config.Sound:
 			say("node %s is down, and was taken out of service because %s", n.Name, n.Fault.Explain())
 		case !s.nodes[i].Answered && n.Restarting:

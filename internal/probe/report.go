@@ -59,3 +59,19 @@ type Sample struct {
 	Echo  Millis
 	Peer  ident.Boot // that was asked for the echo, or zero
 }
+
+// EchoesFail reports whether each of the last few echoes that have had their time has failed.
+func (r *Report) EchoesFail() bool {
+	const few = 3
+	failed := 0
+	for _, sample := range r.Samples {
+		if sample.Age.Duration() < Timeout || failed == few {
+			continue
+		}
+		if sample.Echo.Duration() < Timeout {
+			return false
+		}
+		failed++
+	}
+	return failed == few
+}

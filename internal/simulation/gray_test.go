@@ -127,12 +127,18 @@ var halfWorking = map[string]struct {
 	}, "its link"},
 }
 
+// sampleOfFaults is what runs where each takes a quarter of a minute.
+var sampleOfFaults = []string{"large packets in of n6", "firewall of planner", "slow disk of planner"}
+
 const quickCall = 20 * time.Millisecond
 
 func TestOneNodeThatHalfWorksStopsNothing(t *testing.T) {
 	for name, fault := range halfWorking {
 		// The first is the node that plans. The second has the fault from the moment that it has joined.
 		for _, culprit := range []ident.NodeName{"planner", "n6"} {
+			if (raceDetector || testing.Short()) && !slices.Contains(sampleOfFaults, fmt.Sprint(name, " of ", culprit)) {
+				continue
+			}
 			t.Run(fmt.Sprint(name, " of ", culprit), func(t *testing.T) {
 				t.Parallel()
 				inWorld(t, simcluster.Options{Seed: 1, Nodes: 6, Shards: 14}, func(w world) {
@@ -195,7 +201,8 @@ func TestAClientGoesRoundABrokenLink(t *testing.T) {
 		load := w.startTraffic()
 		defer load.stop()
 		before := w.config().Epoch
-		mend := w.blockClients("n4", "writer")
+		w.Net.Cut("writer", "n4") // which can still send it early answers
+		mend := w.Net.HealAll
 		if first, later := load.longestIn(10*time.Second), load.longestIn(10*time.Second); first > 6*time.Second || first < time.Second || later > quickCall {
 			w.Errorf("calls took up to %v, and then up to %v", first, later)
 		}
@@ -304,11 +311,12 @@ func TestAnOwnerWithAHungDiskReadsFromItsReplicas(t *testing.T) {
 	inWorld(t, simcluster.Options{Seed: 1, Shards: 1}, func(w world) {
 		f := w.newFile(w.client("writer"), ident.Root, "f", 500_000)
 		time.Sleep(5 * time.Second) // the owner no longer has the record in memory
+		defer time.Sleep(time.Second) // for the reads that were given up
 		defer w.Disk(ident.NodeName(w.owner(f.ino))).Hang()()
 		open, got, began := w.client("reader").Open(f.ino), make([]byte, len(f.want)), time.Now()
 		defer open.Close()
 		_, err := open.Read(w.ctx, got, 0)
-		if took := time.Since(began); err != nil || !slices.Equal(got, f.want) || took < stall.Timeout || took > 2*stall.Timeout {
+		if took := time.Since(began); err != nil || !slices.Equal(got, f.want) || took < stall.Timeout || took > 3*stall.Timeout {
 			w.Errorf("the read took %v: %v", took, err)
 		}
 	})

@@ -33,6 +33,9 @@ type link struct {
 	crowding       int
 	unacknowledged int
 	acknowledgedAt time.Time
+	lastPong       int64 // queuedBytes, just after it
+	// answering is unset for a notice, which comes even if nothing reaches the peer, and so does not count as heard.
+	answering bool
 
 	// sealing is held while bytes pass from sending into TLS, which never waits. It is taken before mu.
 	sealing     sync.Mutex

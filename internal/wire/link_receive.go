@@ -31,6 +31,7 @@ func (l *link) receive(handle func(header) error) error {
 
 func (l *link) readHeader() (header, error) {
 	reads := l.socket.reads
+	l.answering = false
 	if err := l.read(l.scratch[:]); err != nil {
 		return header{}, err
 	}
@@ -40,6 +41,9 @@ func (l *link) readHeader() (header, error) {
 	}
 	l.crowded.Store(l.crowding > 0)
 	h, err := parseHeader(&l.scratch)
+	if l.answering = h.kind != frameNotice; l.answering {
+		l.heard.Store(true)
+	}
 	l.socket.expected = h.size()
 	l.noteStamp(h)
 	return h, err
@@ -52,8 +56,9 @@ func (l *link) read(p []byte) error {
 		if p = p[n:]; err != nil && len(p) > 0 {
 			return err
 		}
-		l.socket.expected -= n
-		l.heard.Store(true)
+		if l.socket.expected -= n; l.answering {
+			l.heard.Store(true)
+		}
 		l.acknowledge(n)
 	}
 	return nil
@@ -71,14 +76,14 @@ func (l *link) acknowledge(received int) {
 	}
 }
 
-// pong adds nothing to frames that are queued already, since any bytes show life.
+// pong adds nothing while an earlier one is still queued.
 func (l *link) pong() {
 	l.mu.Lock()
-	if l.queued != nil {
+	if l.sealedBytes.Load() < l.lastPong {
 		l.mu.Unlock()
 		return
 	}
-	l.sendAndUnlock(header{kind: framePong}, outgoing{})
+	l.lastPong = l.sendAndUnlock(header{kind: framePong}, outgoing{})
 }
 
 func (l *link) readMessage(h header) (*buffer, error) {

@@ -75,7 +75,7 @@ type PollRequest struct {
 	Connected bool
 	// Able is set if it could also run the planner, because the bucket takes its writes.
 	Able bool
-	// Seasoned is set if it has watched for long enough to know who is dead. That goes before seniority.
+	// Seasoned is set if it has watched for long enough to know who is dead, and its large messages get through. That goes before seniority.
 	Seasoned bool
 	// Missing lists the nodes that have not answered the watcher's last polls.
 	Missing []ident.Boot

@@ -186,7 +186,7 @@ func (m *Member) connected() bool {
 func (m *Member) pollRequest(watching bool) *control.PollRequest {
 	return &control.PollRequest{
 		Boot: m.o.Boot, Addr: m.o.Addr, Epoch: m.stored.Epoch,
-		Watching: watching, Connected: m.watch.hearing, Able: m.able(), Seasoned: m.watch.grace == 0,
+		Watching: watching, Connected: m.watch.hearing, Able: m.able(), Seasoned: m.watch.grace == 0 && !m.report.Probes.EchoesFail(),
 	}
 }
 
