@@ -112,7 +112,7 @@ func jobStarts(s *session) {
 		popular := rand.NewZipf(s.random(int(tasks.Add(1))), popularity, 1, uint64(len(layers)-1))
 		ok := python.Start(tree)
 		for i := 0; ok && i < opened; i++ {
-			ok = program.OpenLayer(tree, layers[popular.Uint64()])
+			ok = program.OpenLayer(tree, layers[popular.Uint64()], i)
 		}
 		return ok
 	})

@@ -87,8 +87,8 @@ func (w *worker) run(number int, due time.Duration) Task {
 
 func (w *worker) startProgram() {
 	w.python.Start(w.tree)
-	for range w.Plan.Layers {
-		program.OpenLayer(w.tree, w.Plan.asset(int(w.assets.Uint64())))
+	for n := range w.Plan.Layers {
+		program.OpenLayer(w.tree, w.Plan.asset(int(w.assets.Uint64())), n)
 	}
 	// The name that was absent last time has probably been published since. The next one has probably not.
 	w.lookForPlugin(w.awaited)

@@ -20,6 +20,18 @@ const (
 	minLibrary, maxLibrary = segments * 2 * page, 1 << 20
 )
 
+// mappedOneIn is how rarely a file that a program would map is really mapped. The others' pages are fetched by pread.
+// Real programs each have an address space, but here all tasks share one, and would mostly measure the wait for its lock.
+const mappedOneIn = 32
+
+// touch checks some bytes of the nth file that a program maps.
+func (f File) touch(file referee.File, n int, offset, length int64) bool {
+	if n%mappedOneIn == 0 {
+		return file.CheckMapped(f.Stream, offset, length)
+	}
+	return file.Check(f.Stream, offset, length)
+}
+
 // Python is an interpreter's modules and libraries, and the places where it looks for them in vain.
 type Python struct {
 	Dirs    []string
@@ -60,28 +72,30 @@ func (p *Python) Start(tree referee.Tree) bool {
 			ok = tree.Miss(name) && ok
 		}
 		_, found := tree.Stat(path.Dir(module.Name)) // the importer asks whether the folder has changed
-		load := File.Check
-		if isLibrary(i) {
-			load = File.link
+		if !found || !tree.CheckStat(module.Name, module.Size) {
+			ok = false
+		} else if isLibrary(i) {
+			ok = module.link(tree, i/libraryOneIn) && ok
+		} else {
+			ok = module.Check(tree) && ok
 		}
-		ok = found && tree.CheckStat(module.Name, module.Size) && load(module, tree) && ok
 	}
 	return ok
 }
 
-// link loads a library as the dynamic linker does, and touches the first page of each segment.
-func (f File) link(tree referee.Tree) bool {
+// link loads the nth library as the dynamic linker does, and touches the first page of each segment.
+func (f File) link(tree referee.Tree, n int) bool {
 	return f.opened(tree, func(file referee.File) bool {
 		ok := file.Check(f.Stream, 0, elfHeader) && file.CheckSize(f.Size)
 		for segment := int64(0); ok && segment < segments; segment++ {
-			ok = file.CheckMapped(f.Stream, f.Size*segment/segments/page*page, page)
+			ok = f.touch(file, n, f.Size*segment/segments/page*page, page)
 		}
 		return ok
 	})
 }
 
-// OpenLayer opens a scene file as USD does: three lstats to resolve its name, two stats, and a private mapping.
-func OpenLayer(tree referee.Tree, f File) bool {
+// OpenLayer opens the nth file of a scene as USD does: three lstats to resolve its name, two stats, and a private mapping.
+func OpenLayer(tree referee.Tree, f File, n int) bool {
 	dir := path.Dir(f.Name)
 	for _, name := range [...]string{path.Dir(dir), dir, f.Name} {
 		if _, ok := tree.Lstat(name); !ok {
@@ -89,5 +103,5 @@ func OpenLayer(tree referee.Tree, f File) bool {
 		}
 	}
 	return tree.CheckStat(f.Name, f.Size) && tree.CheckStat(f.Name, f.Size) &&
-		f.opened(tree, func(file referee.File) bool { return file.CheckMapped(f.Stream, 0, f.Size) })
+		f.opened(tree, func(file referee.File) bool { return f.touch(file, n, 0, f.Size) })
 }
