@@ -96,6 +96,9 @@ func (t *Txn) CreateRoot() {
 func (t *Txn) giveBirth(ino ident.Ino, born *fsop.Inode) fsop.Attr {
 	node := inode{Attr: born.Attr, Target: born.Target}
 	node.Ino, node.Atime = ino, t.now
+	if !node.IsDir() {
+		node.Folder, node.Parent = node.Parent, 0
+	}
 	if node.Nlink == 0 {
 		node.Queued = t.pos
 		t.queueOrphan(ino, t.pos)

@@ -35,6 +35,8 @@ type inode struct {
 	Undone fsop.Time
 	// Queued is the place among the orphans of a file that has never had a name and can still get one, or zero.
 	Queued ident.Pos
+	// Folder is where a regular file was made, or zero. It only says which files are likely to be read together.
+	Folder ident.Ino
 }
 
 // chunkState describes a chunk as a base in a pack, overlaid with the patches after BaseVersion and cut to Length.

@@ -324,8 +324,8 @@ func (z *chunkState) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *inode) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o, err = z.Attr.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Attr")
@@ -345,6 +345,11 @@ func (z *inode) MarshalMsg(b []byte) (o []byte, err error) {
 	o, err = z.Queued.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Queued")
+		return
+	}
+	o, err = z.Folder.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Folder")
 		return
 	}
 	return
@@ -399,6 +404,14 @@ func (z *inode) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Folder.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Folder")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -413,7 +426,7 @@ func (z *inode) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *inode) Msgsize() (s int) {
-	s = 1 + z.Attr.Msgsize() + msgp.StringPrefixSize + len(z.Target) + z.Grant.Msgsize() + z.Undone.Msgsize() + z.Queued.Msgsize()
+	s = 1 + z.Attr.Msgsize() + msgp.StringPrefixSize + len(z.Target) + z.Grant.Msgsize() + z.Undone.Msgsize() + z.Queued.Msgsize() + z.Folder.Msgsize()
 	return
 }
 

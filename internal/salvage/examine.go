@@ -264,7 +264,7 @@ type loadingMap struct {
 }
 
 func (m loadingMap) Get(key string) (value []byte, _ error) {
-	err := m.retry(func() (err error) {
+	err := tier.Warmly(m.ctx, func() (err error) {
 		value, err = m.store.Get(key)
 		return err
 	})
@@ -272,23 +272,10 @@ func (m loadingMap) Get(key string) (value []byte, _ error) {
 }
 
 func (m loadingMap) Scan(from, to string, fn func(key string, value []byte) bool) error {
-	return m.retry(func() error {
+	return tier.Warmly(m.ctx, func() error {
 		return m.store.Scan(from, to, func(key string, value []byte) bool {
 			from = key + "\x00"
 			return fn(key, value)
 		})
 	})
-}
-
-func (m loadingMap) retry(read func() error) error {
-	for {
-		err := read()
-		cold, isCold := errors.AsType[*tier.Cold](err)
-		if !isCold {
-			return err
-		}
-		if err := cold.Load(m.ctx); err != nil {
-			return err
-		}
-	}
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/shoal-fs/shoal/internal/chunk"
+	"github.com/shoal-fs/shoal/internal/clock"
 	"github.com/shoal-fs/shoal/internal/config"
 	"github.com/shoal-fs/shoal/internal/namespace"
 	"github.com/shoal-fs/shoal/internal/tier"
@@ -18,6 +19,7 @@ func (o *owner) checkpoint(ctx context.Context) error {
 		next    config.Checkpoint
 		trimmed = o.log.LastCheckpoint().TrimThrough
 		frozen  *tier.Frozen
+		loaded  tier.Hold
 		pending []*change
 		emptied int // objects that no record after next.Through needs
 	)
@@ -25,6 +27,7 @@ func (o *owner) checkpoint(ctx context.Context) error {
 		o.mu.Lock()
 		if o.gone() {
 			o.mu.Unlock()
+			loaded.Release()
 			return o.refusal()
 		}
 		oldest, err := namespace.View{Map: o.store}.OldestPatch()
@@ -38,7 +41,7 @@ func (o *owner) checkpoint(ctx context.Context) error {
 			frozen, pending, emptied = o.store.Freeze(), slices.Clone(o.pending.changes), len(o.emptied)
 			frozen.Digest, frozen.Note = digest, o.markAt(o.last).Note()
 		}
-		if again, err := o.unlockAndClear(ctx, err); !again && err != nil {
+		if again, err := o.unlockAndClear(ctx, &loaded, err); !again && err != nil {
 			return err
 		}
 	}
@@ -75,8 +78,20 @@ func (o *owner) checkpoint(ctx context.Context) error {
 	return nil
 }
 
+// sweepOnce runs beside the flushes, since listing a large shard takes minutes.
+func (o *owner) sweepOnce() {
+	every := o.collectEvery()
+	for pause := o.within(4 * every); clock.Sleep(o.ctx, pause) == nil && !o.stopped.Load(); pause = every + o.within(every) {
+		err := o.sweep(tier.AsChore(o.ctx))
+		if o.complain("look for stray objects", err); err == nil {
+			return
+		}
+	}
+}
+
 // sweep finds objects that earlier owners wrote and never committed, or never got to delete. No later owner can
-// commit them, and those of later owners are never touched, so a woken old owner can do no harm. The caller has the turn.
+// commit them, and those of later owners are never touched, so a woken old owner can do no harm.
+// What it finds waits for a checkpoint that has yet to freeze the state.
 func (o *owner) sweep(ctx context.Context) error {
 	o.mu.Lock()
 	runs, salvaged := o.store.Runs(), o.summary.Salvaged
@@ -90,6 +105,7 @@ func (o *owner) sweep(ctx context.Context) error {
 			needed, err := v.NeedsPack(object)
 			if err == nil && !needed {
 				o.emptied = append(o.emptied, object)
+				o.tiering.swept.Store(true)
 			}
 			return err
 		})

@@ -95,7 +95,9 @@ func (o *owner) locate(ctx context.Context, name *chunk.Name) (*fsop.LocateReply
 			return nil
 		}
 		if recipe.Clean() {
-			reply.Location = recipe.Base
+			if reply.Location = recipe.Base; name.Index == 0 && recipe.Length <= namespace.SmallFileBytes {
+				o.noteColdFile(name.Ino)
+			}
 			return nil
 		}
 		summed, err := o.assembleWhole(ctx, recipe)

@@ -63,6 +63,7 @@ type Host struct {
 	folders    folderCounts
 	totalOps   atomic.Uint64
 	births     births
+	prefetches prefetches
 	invited    invitations
 	serving    [ident.MaxShards]atomic.Pointer[owner]
 

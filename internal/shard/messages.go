@@ -11,7 +11,7 @@ import (
 
 //go:generate go tool msgp -io=false -tests=false -unexported
 //msgp:vartuple prepareRequest prepareReply finishRequest outcomeRequest outcomeReply
-//msgp:vartuple handoffRequest previewReply copyReply runRequest yieldReply
+//msgp:vartuple handoffRequest previewReply copyReply runRequest yieldReply prefetchRequest prefetchBudget coldRead
 //msgp:limit arrays:16384
 
 type prepareRequest struct {
@@ -76,4 +76,23 @@ type yieldReply struct {
 	ServedFor, AbandonedPause time.Duration
 	// OnlyChanges means that in place of the store come its changes since the request's Copy.
 	OnlyChanges bool
+}
+
+// prefetchRequest names entries of one folder whose inodes are on Shard.
+type prefetchRequest struct {
+	Shard          ident.Shard
+	Files, Folders []ident.Ino
+	Budget         prefetchBudget // for each folder. The files' bytes are wanted if it has any
+}
+
+// prefetchBudget bounds a prefetch of all that is in and below a folder.
+type prefetchBudget struct {
+	Inodes int   // folders, and files that are not on their folder's shard
+	Bytes  int64 // of small files; zero for metadata alone
+}
+
+// coldRead tells a folder that a small file has been read from the bucket. Via is its entry that leads there.
+type coldRead struct {
+	Folder, Via ident.Ino
+	Above       int // how many of the folder's ancestors are to be told too
 }

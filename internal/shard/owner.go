@@ -40,6 +40,8 @@ type owner struct {
 
 	tiering tiering
 	gaps    gaps
+	// coldUntil is a clock.Instant: coldFor after the shard last needed metadata from the bucket.
+	coldUntil atomic.Int64
 	// stopped is set once the owner has given the shard up in good order, by a handoff or a clean stop.
 	stopped           atomic.Bool
 	successor         atomic.Pointer[string] // address; set before stopped
@@ -147,6 +149,7 @@ func (o *owner) start() error {
 	}
 	o.spawn(o.tidyLoop)
 	o.spawn(o.tierLoop)
+	o.spawn(o.sweepOnce)
 	o.mu.Unlock()
 	if isNew {
 		return o.update(o.ctx, func(t *namespace.Txn) error { t.CreateRoot(); return nil })

@@ -1,12 +1,15 @@
 package shard
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/shoal-fs/shoal/internal/chunk"
+	"github.com/shoal-fs/shoal/internal/ident"
 	"github.com/shoal-fs/shoal/internal/limit"
 	"github.com/shoal-fs/shoal/internal/namespace"
 	"github.com/shoal-fs/shoal/internal/tier"
@@ -61,8 +64,11 @@ func (o *owner) flushPack(ctx context.Context, chunks []namespace.DirtyChunk) (r
 			}
 			memory = size
 		}
-		pack.Reserve(recipe.Name, recipe.Length)
 		recipes = append(recipes, recipe)
+	}
+	slices.SortStableFunc(recipes, func(a, b packRecipe) int { return cmp.Compare(a.folder, b.folder) })
+	for _, recipe := range recipes {
+		pack.Reserve(recipe.Name, recipe.Length)
 	}
 	if err := o.fillPack(ctx, pack, recipes); err != nil {
 		return nil, err
@@ -73,13 +79,17 @@ func (o *owner) flushPack(ctx context.Context, chunks []namespace.DirtyChunk) (r
 // packRecipe is a whole chunk on its way into a pack.
 type packRecipe struct {
 	*namespace.Recipe
-	unlinked bool // so it will hardly be read again
+	unlinked bool      // so it will hardly be read again
+	folder   ident.Ino // of a small file, which is kept with the others from there
 }
 
 func (o *owner) recipeToPack(ctx context.Context, at namespace.Address) (r packRecipe, _ error) {
 	err := o.view(ctx, func(v namespace.View) (err error) {
 		if r.Recipe, err = v.Recipe(at.Ino, at.Index, 0, chunk.Size); err == nil {
 			r.unlinked, err = v.Unlinked(at.Ino)
+		}
+		if err == nil {
+			r.folder, err = v.Folder(at.Ino)
 		}
 		return err
 	})

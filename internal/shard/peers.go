@@ -28,6 +28,7 @@ func (h *Host) servePeers() {
 	handle(h, prepareMethod, func(r *prepareRequest) ident.Shard { return r.Shard }, (*owner).prepare)
 	handle(h, finishMethod, func(r *finishRequest) ident.Shard { return r.Shard }, (*owner).finish)
 	handle(h, outcomeMethod, func(r *outcomeRequest) ident.Shard { return r.Tx.Coordinator }, (*owner).outcome)
+	h.servePrefetches()
 	h.serveAudits()
 	h.serveRepairs()
 	previewMethod.Handle(h.Server, h.preview)

@@ -126,6 +126,9 @@ func (o *owner) list(ctx context.Context, req *fsop.ListRequest) (reply *fsop.Li
 		reply.Grant = o.grant(req.Holder, keys...)
 		return nil
 	})
+	if err == nil && req.After == 0 {
+		o.noteListing(req.Dir)
+	}
 	return reply, err
 }
 

@@ -22,17 +22,12 @@ type resumption struct {
 }
 
 // resume reads a store that nobody else uses yet. It needs the bucket only if the runs have no digest.
-func resume(ctx context.Context, store *tier.Store) (resumption, error) {
-	for {
-		r, err := readResumption(store)
-		cold, isCold := errors.AsType[*tier.Cold](err)
-		if !isCold {
-			return r, err
-		}
-		if err := cold.Load(ctx); err != nil {
-			return r, err
-		}
-	}
+func resume(ctx context.Context, store *tier.Store) (r resumption, _ error) {
+	err := tier.Warmly(ctx, func() (err error) {
+		r, err = readResumption(store)
+		return err
+	})
+	return r, err
 }
 
 func readResumption(store *tier.Store) (r resumption, err error) {

@@ -55,6 +55,8 @@ type tiering struct {
 	leaving atomic.Int32
 	// vacate is the position through which the log is on volumes that the cluster wants to be rid of.
 	vacate atomic.Uint64
+	// swept is set when the sweep finds a stray, which is forgotten if the shard moves before it collects.
+	swept atomic.Bool
 	// stranded is as config.Config.Stranded.
 	stranded atomic.Bool
 	// pressing is what the shard last held of a journal that was over highPressure, or zero.
@@ -119,13 +121,18 @@ type due struct {
 	unhurried int64
 }
 
+// within spreads out the work of shards that arrived together. It may fall due at once, or one that keeps moving would
+// never collect.
+func (o *owner) within(d time.Duration) time.Duration {
+	return time.Duration(o.host.Random.Int64N(int64(d)))
+}
+
+func (o *owner) collectEvery() time.Duration { return min(longestCollectEvery, o.host.FlushAfter) }
+
 func (o *owner) tierLoop() {
-	// Shards that arrived together spread their work out. It may fall due at once, or one that keeps moving would never collect.
-	within := func(d time.Duration) time.Duration { return time.Duration(o.host.Random.Int64N(int64(d))) }
-	jitter := func(d time.Duration) time.Duration { return d + within(d) }
-	now, collectEvery := o.host.Clock.Now(), min(longestCollectEvery, o.host.FlushAfter)
-	collectAt, sweepAt := now.Add(within(collectEvery)), now.Add(within(4*collectEvery))
-	for timer := time.NewTimer(jitter(tierEvery)); !o.stopped.Load(); timer.Reset(tierEvery) {
+	now, collectEvery := o.host.Clock.Now(), o.collectEvery()
+	collectAt := now.Add(o.within(collectEvery))
+	for timer := time.NewTimer(tierEvery + o.within(tierEvery)); !o.stopped.Load(); timer.Reset(tierEvery) {
 		select {
 		case <-timer.C:
 		case <-o.tiering.nudge:
@@ -133,16 +140,7 @@ func (o *owner) tierLoop() {
 			return
 		}
 		now = o.host.Clock.Now()
-		if sweepAt != 0 && now > sweepAt {
-			sweepAt = 0
-			if err := o.inTurn(o.ctx, o.sweep); err != nil {
-				o.complain("look for stray objects", err)
-				sweepAt = now.Add(jitter(collectEvery))
-			} else {
-				collectAt = 0 // what it has found is forgotten if the shard moves
-			}
-		}
-		collect := now > collectAt
+		collect := o.tiering.swept.Swap(false) || now > collectAt
 		if collect {
 			collectAt = now.Add(collectEvery)
 		}

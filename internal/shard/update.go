@@ -42,12 +42,14 @@ func (o *owner) update(ctx context.Context, build func(*namespace.Txn) error) er
 // apply returns once all that the edit has written or read may be told to anyone. That goes for its errors too.
 // Once a record is appended, ctx no longer matters.
 func (o *owner) apply(ctx context.Context, e *edit) error {
+	var loaded tier.Hold
 	for {
 		c := &change{}
 		o.mu.Lock()
 		err := o.build(ctx, e, c)
 		if c.pos != 0 {
 			o.mu.Unlock()
+			loaded.Release()
 			o.log.Send()
 			if e.detach && c.recall == nil && RuleCommitFirst.Kept() {
 				e.unsettled = c
@@ -59,7 +61,7 @@ func (o *owner) apply(ctx context.Context, e *edit) error {
 		if _, held := errors.AsType[*namespace.HeldError](err); held && e.impatient {
 			err = namespace.ErrRaced
 		}
-		again, err := o.unlockAndClear(ctx, err)
+		again, err := o.unlockAndClear(ctx, &loaded, err)
 		if again {
 			continue
 		}
@@ -217,14 +219,21 @@ func (o *owner) awaitVisible(ctx context.Context, changes []*change) error {
 }
 
 // unlockAndClear releases o.mu. If err is an obstacle that passes, it waits for that and asks for another try.
-// Otherwise it returns err.
-func (o *owner) unlockAndClear(ctx context.Context, err error) (again bool, _ error) {
-	woken := o.woken
-	switch obstacle := err.(type) { //nolint:errorlint // obstacles are returned bare
-	case *tier.Cold:
+// Otherwise it returns err. loaded keeps what cold tries in a row have needed, and is empty after any other outcome.
+func (o *owner) unlockAndClear(ctx context.Context, loaded *tier.Hold, err error) (again bool, _ error) {
+	if cold, isCold := err.(*tier.Cold); isCold { //nolint:errorlint // obstacles are returned bare
 		o.mu.Unlock()
 		wire.WillWait(ctx)
-		err = obstacle.Load(ctx)
+		if err = cold.Load(ctx, loaded); err != nil {
+			loaded.Release()
+		} else if loaded.Fetched() {
+			o.coldUntil.Store(int64(o.host.Clock.Now().Add(coldFor)))
+		}
+		return err == nil, err
+	}
+	loaded.Release()
+	woken := o.woken
+	switch obstacle := err.(type) { //nolint:errorlint // obstacles are returned bare
 	case *earlyError:
 		o.mu.Unlock()
 		err = o.await(ctx, obstacle.visible)
@@ -255,6 +264,7 @@ func (o *owner) mayReply() bool {
 
 // view runs read, perhaps several times, under o.mu on the state that readers may see.
 func (o *owner) view(ctx context.Context, read func(namespace.View) error) error {
+	var loaded tier.Hold
 	var awaited []fsop.Key
 	defer func() {
 		if awaited != nil {
@@ -271,6 +281,7 @@ func (o *owner) view(ctx context.Context, read func(namespace.View) error) error
 		o.lateRead = o.host.Clock.Now().Sub(arrived) > lateAfter
 		if o.gone() {
 			o.mu.Unlock()
+			loaded.Release()
 			return o.refusal()
 		}
 		err := read(namespace.View{Map: (*visibleMap)(o), Holds: o.holds(), Settled: o.pending.settled})
@@ -278,7 +289,7 @@ func (o *owner) view(ctx context.Context, read func(namespace.View) error) error
 			awaited = append(awaited, early.key)
 			o.pending.awaited[early.key]++
 		}
-		again, err := o.unlockAndClear(ctx, err)
+		again, err := o.unlockAndClear(ctx, &loaded, err)
 		if again {
 			continue
 		}

@@ -2,6 +2,7 @@ package tier
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -47,18 +48,54 @@ func (c *Cold) Error() string {
 	return fmt.Sprintf("metadata of shard %d is not in memory", c.store.shard)
 }
 
-// Load brings the missing blocks into memory, where they stay for a while whatever the pressure. Call it without the
-// shard's lock, then start over. It fails when ctx ends, and with wire.Corrupt if a run that the store still needs is
-// damaged or gone. A later owner's clean-up looks just like that, so only a store that still owns its shard may tell.
-func (c *Cold) Load(ctx context.Context) (err error) {
+// Hold keeps what a reader has loaded in memory, whatever the pressure, until it has read all that it needs. Other
+// readers may be waiting for its room, so it must be released before any wait but a Load. The zero value is empty.
+type Hold struct {
+	held    *hold
+	fetched bool
+}
+
+// Release empties the hold, which can then be used again.
+func (h *Hold) Release() {
+	if h.held != nil {
+		h.held.release()
+		h.held = nil
+	}
+}
+
+// Fetched reports whether any Load has had to ask the bucket.
+func (h *Hold) Fetched() bool { return h.fetched }
+
+// Warmly repeats read until it is no longer Cold. It is for a store that needs no lock.
+func Warmly(ctx context.Context, read func() error) error {
+	var hold Hold
+	defer hold.Release()
+	for {
+		err := read()
+		cold, isCold := errors.AsType[*Cold](err)
+		if !isCold {
+			return err
+		}
+		if err := cold.Load(ctx, &hold); err != nil {
+			return err
+		}
+	}
+}
+
+// Load brings the missing blocks into memory, and into h. Call it without the shard's lock, then start over. It fails
+// when ctx ends, and with wire.Corrupt if a run that the store still needs is damaged or gone. A later owner's clean-up
+// looks just like that, so only a store that still owns its shard may tell.
+func (c *Cold) Load(ctx context.Context, h *Hold) (err error) {
 	s := c.store
 	s.tier.coldLoads.Add(1)
-	l := s.tier.newLoader(s.shard)
-	if l.hold, err = s.tier.memory.newHold(ctx); err != nil {
-		return err
+	if h.held == nil {
+		if h.held, err = s.tier.memory.newHold(ctx); err != nil {
+			return err
+		}
 	}
-	defer s.tier.memory.release(l.hold)
-	l.keep = true
+	defer func() { h.fetched = h.fetched || h.held.fetched.Load() }()
+	l := s.tier.newLoader(s.shard)
+	l.keep, l.hold = true, h.held
 
 	loaded := s.base.Load().manifest
 	var levels errgroup.Group
@@ -91,8 +128,12 @@ func (s *Store) coldKey(key string) *Cold {
 		if r == nil {
 			return nil
 		}
+		may, err := r.mayHold(hashKey(key), func(part indexPart) (block, error) { return l.part(ctx, r, part) })
+		if !may {
+			return err
+		}
 		x, err := l.index(ctx, r)
-		if err != nil || !x.filter().mayHold(hashKey(key)) {
+		if err != nil {
 			return err
 		}
 		i := x.blockFor(key)

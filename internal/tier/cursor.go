@@ -77,14 +77,10 @@ var errNotInMemory = errors.New("the block is not in memory")
 
 // read is how a Get or a Scan reads blocks.
 func (c *blockCache) read(r *run, x index, i int) (block, error) {
-	id := r.indexID()
-	if i != indexBlock {
-		id = r.blockID(x.offset(i))
+	if i == indexBlock {
+		return c.get(r.partID(fencesPart))
 	}
-	if b, ok := c.get(id); ok {
-		return b, nil
-	}
-	return block{}, errNotInMemory
+	return c.get(r.blockID(x.offset(i)))
 }
 
 // mergeCursor walks several cursors as one. Where they share a key, the earliest wins.

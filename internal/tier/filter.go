@@ -17,10 +17,13 @@ const (
 
 func hashKey(key string) uint64 { return xxh3.HashString(key) }
 
+func filterLines(keys int) int { return keys*filterBitsPerKey/8/filterLineBytes + 1 }
+
 func newFilter(hashes []uint64) filter {
-	f := make(filter, (len(hashes)*filterBitsPerKey/8/filterLineBytes+1)*filterLineBytes)
+	lines := filterLines(len(hashes))
+	f := make(filter, lines*filterLineBytes)
 	for _, hash := range hashes {
-		line, probes := f.place(hash)
+		line, probes := f.place(lineFor(hash, lines), hash)
 		for range filterProbes {
 			line[probes>>3%filterLineBytes] |= 1 << (probes & 7)
 			probes >>= 9
@@ -29,8 +32,14 @@ func newFilter(hashes []uint64) filter {
 	return f
 }
 
-func (f filter) mayHold(hash uint64) bool {
-	line, probes := f.place(hash)
+func lineFor(hash uint64, lines int) int {
+	number, _ := bits.Mul64(hash, uint64(lines))
+	return int(number)
+}
+
+// passes reports whether a line has all of a key's bits.
+func (f filter) passes(number int, hash uint64) bool {
+	line, probes := f.place(number, hash)
 	for range filterProbes {
 		if line[probes>>3%filterLineBytes]&(1<<(probes&7)) == 0 {
 			return false
@@ -40,8 +49,7 @@ func (f filter) mayHold(hash uint64) bool {
 	return true
 }
 
-// place returns a key's line, and nine bits for each probe of it.
-func (f filter) place(hash uint64) (line *[filterLineBytes]byte, probes uint64) {
-	number, _ := bits.Mul64(hash, uint64(len(f)/filterLineBytes))
+// place returns a line, and nine bits for each probe of it.
+func (f filter) place(number int, hash uint64) (line *[filterLineBytes]byte, probes uint64) {
 	return (*[filterLineBytes]byte)(f[number*filterLineBytes:]), hash * 0x9e3779b97f4a7c15
 }

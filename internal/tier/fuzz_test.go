@@ -36,7 +36,8 @@ func FuzzRun(f *testing.F) {
 		if err != nil || key > r.Last {
 			return
 		}
-		x.filter().mayHold(hashKey(key))
+		parts := r.split(x)
+		must(r.mayHold(hashKey(key), func(part indexPart) (block, error) { return parts[part], nil }))
 		if i := x.blockFor(key); x.offset(i) >= x.offset(i+1) || x.offset(i+1) > r.IndexOffset {
 			t.Errorf("block %d is out of bounds", i)
 		}

@@ -102,8 +102,9 @@ func (t *Tier) Warm(ctx context.Context, shard ident.Shard, manifest []byte, fet
 		loads.Go(func() (err error) {
 			if size == int(r.Size) {
 				_, err = l.all(ctx, r)
-			} else {
-				_, err = l.index(ctx, r)
+			}
+			if err == nil {
+				_, err = l.allParts(ctx, r)
 			}
 			if wire.Is(err, wire.Stale) {
 				return nil
@@ -133,16 +134,18 @@ func (t *Tier) ReadRun(ctx context.Context, shard ident.Shard, object chunk.Obje
 		return nil, wire.Errorf(wire.Invalid, "run %s has no %d bytes at %d", Key(shard, object), part.Length, part.Offset)
 	}
 	ctx, l := AsChore(ctx), t.newLoader(shard)
-	if inIndex := part.Offset - int64(r.IndexOffset); inIndex >= 0 {
-		x, err := l.index(ctx, r)
-		if err != nil {
-			return nil, err
-		}
-		return x.stored[inIndex:][:part.Length], nil
-	}
-	blocks, err := l.all(ctx, r)
+	parts, err := l.allParts(ctx, r)
 	if err != nil {
 		return nil, err
 	}
-	return joinBlocks(blocks)[part.Offset:][:part.Length], nil
+	whole := r.join(parts)
+	if inIndex := part.Offset - int64(r.IndexOffset); inIndex >= 0 {
+		return whole.stored[inIndex:][:part.Length], nil
+	}
+	x := index{whole}
+	blocks, err := l.blocks(ctx, r, x, 0, x.blocks())
+	if err != nil {
+		return nil, err
+	}
+	return joinBlocks(append(blocks, whole))[part.Offset:][:part.Length], nil
 }

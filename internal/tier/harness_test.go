@@ -49,17 +49,14 @@ func check(t testing.TB, err error) {
 
 // warmly repeats read, as a shard would, until it is no longer cold.
 func warmly(ctx context.Context, read func() error) (loads int, err error) {
-	for ; loads < 100; loads++ {
-		err := read()
-		cold, ok := errors.AsType[*Cold](err)
-		if !ok {
-			return loads, err
+	loads = -1
+	err = Warmly(ctx, func() error {
+		if loads++; loads == 100 {
+			return errors.New("loading makes no progress")
 		}
-		if err := cold.Load(ctx); err != nil {
-			return loads, err
-		}
-	}
-	return loads, errors.New("loading makes no progress")
+		return read()
+	})
+	return loads, err
 }
 
 func get(ctx context.Context, s *Store, key string) (value []byte, err error) {

@@ -18,8 +18,8 @@ type levelWriter struct {
 
 	below   []level
 	filters [levelCount]struct { // of the run last consulted in each of those
-		run *run
-		filter
+		run   *run
+		parts []block
 	}
 }
 
@@ -61,15 +61,15 @@ func (w *levelWriter) hidesOlder(ctx context.Context, key string) (bool, error) 
 			continue
 		}
 		if last.run != r {
-			x, err := s.tier.newLoader(s.shard).index(ctx, r)
+			parts, err := s.tier.newLoader(s.shard).allParts(ctx, r)
 			if wire.Is(neededRun(err), wire.Corrupt) {
 				return true, nil
 			} else if err != nil {
 				return false, err
 			}
-			last.run, last.filter = r, x.filter()
+			last.run, last.parts = r, parts
 		}
-		if last.mayHold(hashKey(key)) {
+		if may, _ := r.mayHold(hashKey(key), func(part indexPart) (block, error) { return last.parts[part], nil }); may {
 			return RuleKeepTombstones.Kept(), nil
 		}
 	}

@@ -3,7 +3,6 @@ package tier
 import (
 	"bytes"
 	"context"
-	"slices"
 	"sync"
 
 	"github.com/shoal-fs/shoal/internal/bucket"
@@ -28,39 +27,62 @@ func (t *Tier) newLoader(shard ident.Shard) loader {
 	return loader{Tier: t, shard: shard, whole: t.levelBytes(0)}
 }
 
-func (l loader) index(ctx context.Context, r *run) (x index, err error) {
-	parse := func(stored []byte) (block, error) {
-		x, err := r.parseIndex(stored)
-		return x.block, err
+// index returns a run's fences.
+func (l loader) index(ctx context.Context, r *run) (index, error) {
+	fences, err := l.part(ctx, r, fencesPart)
+	return index{fences}, err
+}
+
+func (l loader) part(ctx context.Context, r *run, part indexPart) (block, error) {
+	if b := l.nearby(r, r.partID(part)); b.stored != nil {
+		return b, nil
 	}
-	id := r.indexID()
-	unlock, err := l.loading.lock(ctx, id)
+	parts, err := l.parts(ctx, r, part, part+1)
 	if err != nil {
-		return x, err
+		return block{}, err
+	}
+	return parts[0], nil
+}
+
+func (l loader) allParts(ctx context.Context, r *run) ([]block, error) {
+	return l.parts(ctx, r, 0, r.parts())
+}
+
+// parts returns the parts of a run's index from first up to end, with at most one request.
+func (l loader) parts(ctx context.Context, r *run, first, end indexPart) (parts []block, _ error) {
+	unlock, err := l.loading.lock(ctx, r.indexID())
+	if err != nil {
+		return nil, err
 	}
 	defer unlock()
-	if x.block = l.nearby(id, parse); x.stored != nil {
-		return x, nil
+	for part := first; part < end; part++ {
+		if b := l.nearby(r, r.partID(part)); b.stored != nil {
+			parts = append(parts, b)
+		}
+	}
+	if len(parts) == int(end-first) {
+		return parts, nil
 	}
 	start := r.IndexOffset
 	if int(r.Size) <= l.whole {
 		start = 0
 	}
-	err = l.fetch(ctx, r, start, r.Size, func(body []byte) (err error) {
-		if x, err = r.parseIndex(bytes.Clone(body[r.IndexOffset-start:])); err != nil {
+	err = l.fetch(ctx, r, start, r.Size, func(body []byte) error {
+		x, err := r.parseIndex(body[r.IndexOffset-start:])
+		if err != nil {
 			return err
 		}
 		if start == 0 {
 			// A damaged data block must not cost the run's other keys. Whoever needs it will fetch it again.
 			_ = l.takeBlocks(r, x, 0, make([]block, x.blocks()), body)
 		}
-		l.take(id, x.block)
+		parts = l.takeIndex(r, x)[first:end]
 		return nil
 	})
-	return x, err
+	return parts, err
 }
 
-// blocks returns a run's data blocks from first up to end, with at most one request.
+// blocks returns a run's data blocks from first up to end.
 func (l loader) blocks(ctx context.Context, r *run, x index, first, end int) ([]block, error) {
 	unlock, err := l.loading.lock(ctx, r.blockID(x.offset(first)))
 	if err != nil {
@@ -68,24 +90,38 @@ func (l loader) blocks(ctx context.Context, r *run, x index, first, end int) ([]
 	}
 	defer unlock()
 	blocks := make([]block, end-first)
-	for i := range blocks {
-		id := r.blockID(x.offset(first + i))
-		blocks[i] = l.nearby(id, func(stored []byte) (block, error) { return parseBlock(id, stored) })
+	from, to := l.fillNearby(r, x, first, blocks)
+	if from < to && l.hold != nil && !isPrefetch(ctx) {
+		if err := l.fetchAround(ctx, r, x, first, blocks); err != nil {
+			return nil, err
+		}
+		from, to = l.fillNearby(r, x, first, blocks)
 	}
-	from := slices.IndexFunc(blocks, func(b block) bool { return b.stored == nil })
-	if from < 0 {
+	if from == to {
 		return blocks, nil
 	}
-	to := len(blocks)
-	for blocks[to-1].stored != nil {
-		to--
-	}
-	return blocks, l.fetch(ctx, r, x.offset(first+from), x.offset(first+to), func(body []byte) error {
-		return l.takeBlocks(r, x, first+from, blocks[from:to], body)
+	return blocks, l.fetch(ctx, r, x.offset(from), x.offset(to), func(body []byte) error {
+		return l.takeBlocks(r, x, from, blocks[from-first:to-first], body)
 	})
 }
 
-// all returns every block of a run, the index last.
+// fillNearby fills what it can of the gaps in blocks, which start with data block first. The rest are from from up to to.
+func (l loader) fillNearby(r *run, x index, first int, blocks []block) (from, to int) {
+	for i := range blocks {
+		if blocks[i].stored == nil {
+			blocks[i] = l.nearby(r, r.blockID(x.offset(first+i)))
+		}
+		if blocks[i].stored == nil {
+			if to == 0 {
+				from = first + i
+			}
+			to = first + i + 1
+		}
+	}
+	return from, to
+}
+
+// all returns every data block of a run, and then its fences.
 func (l loader) all(ctx context.Context, r *run) ([]block, error) {
 	x, err := l.index(ctx, r)
 	if err != nil {
@@ -96,14 +132,14 @@ func (l loader) all(ctx context.Context, r *run) ([]block, error) {
 }
 
 // nearby returns a block from memory or the local cache, or else the zero block.
-func (l loader) nearby(id BlockID, parse func([]byte) (block, error)) (b block) {
+func (l loader) nearby(r *run, id BlockID) (b block) {
 	if found := l.memory.find(id); found != nil {
 		b = found.block
 	} else if stored := l.local.Block(id); stored != nil {
-		b, _ = parse(stored)
+		b, _ = parseBlock(id, stored)
 	}
 	if b.stored != nil && l.keep {
-		l.memory.add(id, b, l.hold)
+		l.memory.add(r, id, b, l.hold)
 	}
 	return b
 }
@@ -115,11 +151,21 @@ func (l loader) fetch(ctx context.Context, r *run, start, end uint32, accept fun
 			return nil
 		}
 	}
-	err := l.gateway.get(ctx, Key(l.shard, r.Object), part, accept)
+	err := l.get(ctx, r, part, accept)
 	if wire.Is(err, wire.Corrupt) {
 		return l.mend(ctx, r, start, end, accept)
 	}
 	return err
+}
+
+func (l loader) get(ctx context.Context, r *run, part bucket.Range, accept func(body []byte) error) error {
+	if isPrefetch(ctx) && !l.mayFetchAhead(part.Length) {
+		return errNoBudget
+	}
+	if l.hold != nil {
+		l.hold.fetched.Store(true)
+	}
+	return l.gateway.get(ctx, Key(l.shard, r.Object), part, accept)
 }
 
 // takeBlocks fills the gaps in blocks, which start with data block first, from their stored bytes. It takes all the good
@@ -137,16 +183,25 @@ func (l loader) takeBlocks(r *run, x index, first int, blocks []block, body []by
 			continue
 		}
 		blocks[i] = b
-		l.take(r.blockID(start), b)
+		l.take(r, r.blockID(start), b)
 	}
 	return failure
 }
 
+// takeIndex caches the parts of an index that is new to this node, and returns them.
+func (l loader) takeIndex(r *run, x index) []block {
+	parts := r.split(x)
+	for part, b := range parts {
+		l.take(r, r.partID(indexPart(part)), b)
+	}
+	return parts
+}
+
 // take caches a block that is new to this node.
-func (l loader) take(id BlockID, b block) {
+func (l loader) take(r *run, id BlockID, b block) {
 	l.local.PutBlock(id, b.stored)
 	if l.keep {
-		l.memory.add(id, b, l.hold)
+		l.memory.add(r, id, b, l.hold)
 	}
 }
 

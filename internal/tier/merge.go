@@ -74,10 +74,11 @@ func (m *merger) takeNewest(ctx context.Context, ending []byte) (put func() erro
 		l := s.tier.newLoader(s.shard)
 		l.keep = true
 		offset := uint32(0)
-		for _, b := range blocks {
-			l.take(r.blockID(offset), b)
+		for _, b := range blocks[:len(blocks)-1] {
+			l.take(&r, r.blockID(offset), b)
 			offset += uint32(len(b.stored))
 		}
+		l.takeIndex(&r, index{blocks[len(blocks)-1]})
 		return s.tier.gateway.put(ctx, Key(s.shard, r.Object), append(withParity(joinBlocks(blocks)), ending...))
 	}
 }

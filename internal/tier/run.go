@@ -17,7 +17,7 @@ func (r *run) parseIndex(stored []byte) (index, error) {
 		return index{}, err
 	}
 	x := index{b}
-	if x.blocks() < 1 || len(x.filter()) < filterLineBytes || x.lastKey(x.blocks()-1) != r.Last {
+	if x.blocks() < 1 || len(x.filter()) != filterLines(int(r.Entries))*filterLineBytes || x.lastKey(x.blocks()-1) != r.Last {
 		return index{}, damaged("the index does not match the manifest")
 	}
 	for i := range x.blocks() {

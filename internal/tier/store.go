@@ -88,14 +88,17 @@ func (s *Store) getBase(key string) ([]byte, error) {
 		if r == nil {
 			continue
 		}
+		may, err := r.mayHold(hash, func(part indexPart) (block, error) { return s.tier.memory.get(r.partID(part)) })
+		if err != nil {
+			return nil, err
+		} else if !may {
+			continue
+		}
 		b, err := s.tier.memory.read(r, index{}, indexBlock)
 		if err != nil {
 			return nil, err
 		}
 		x := index{b}
-		if !x.filter().mayHold(hash) {
-			continue
-		}
 		if b, err = s.tier.memory.read(r, x, x.blockFor(key)); err != nil {
 			return nil, err
 		}

@@ -8,7 +8,6 @@ import (
 	"sync"
 	"testing"
 	"testing/synctest"
-	"time"
 
 	"github.com/shoal-fs/shoal/internal/bucket"
 	"github.com/shoal-fs/shoal/internal/chunk"
@@ -55,7 +54,6 @@ func TestScanLargerThanTheCacheFinishesAndMemoryReturns(t *testing.T) {
 		if len(found) != count || loads == 0 || loads > 20 {
 			t.Errorf("%d entries after %d loads: %v", len(found), loads, err)
 		}
-		time.Sleep(2 * holdFor)
 		if used, gets := tier.Stats().MemoryBytes, b.Stats().Gets; used > memory || gets > 0 {
 			t.Errorf("%d bytes in memory, and %d GETs of blocks that the local cache has", used, gets)
 		}
@@ -163,7 +161,7 @@ func TestLoadOfARunDeletedMeanwhileStartsOver(t *testing.T) {
 		_, err := s.Get(testKey(400))
 		cold, _ := errors.AsType[*Cold](err)
 		loaded := make(chan error)
-		go func() { loaded <- cold.Load(t.Context()) }()
+		go func() { loaded <- cold.Load(t.Context(), &Hold{}) }()
 		synctest.Wait()
 
 		// The old store stands in for a Write by s, which would wait for the Load's lock.
@@ -205,7 +203,7 @@ func TestWarmPrefersThePreviousOwner(t *testing.T) {
 				t.Errorf("%s owner: %d GETs", name, gets)
 			}
 			for r := range must(next.Open(t.Context(), testShard, 2, manifest)).base.Load().runs {
-				if next.memory.find(r.indexID()) == nil {
+				if next.memory.find(r.partID(fencesPart)) == nil {
 					t.Errorf("%s owner: the index of %v is cold", name, r.Object)
 				}
 			}
@@ -240,7 +238,7 @@ func TestFilterPassesFewAbsentKeys(t *testing.T) {
 	}
 	f, passed := newFilter(hashes[:10_000]), 0
 	for _, hash := range hashes {
-		if f.mayHold(hash) {
+		if f.passes(lineFor(hash, filterLines(10_000)), hash) {
 			passed++
 		}
 	}

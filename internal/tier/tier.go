@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
 
 	"github.com/shoal-fs/shoal/internal/bucket"
 	"github.com/shoal-fs/shoal/internal/ident"
@@ -60,8 +61,10 @@ type Tier struct {
 	random   *rand.Rand
 	runBytes int
 	visits   packVisits
+	misses   runMisses
+	ahead    *rate.Limiter
 
-	coldLoads atomic.Uint64
+	coldLoads, aheadBytes atomic.Uint64
 
 	mu     sync.Mutex // guards the maps
 	stores map[ident.Shard]*Store
@@ -75,6 +78,7 @@ type Stats struct {
 	Throttled, Failed          uint64 // requests
 	Hedges, CorruptBodies      uint64
 	ColdLoads                  uint64
+	AheadBytes                 uint64 // of GetBytes, which nobody had asked for
 	MemoryBytes                int64
 }
 
@@ -86,6 +90,7 @@ func New(options Options) *Tier {
 		memory:   &blockCache{capacity: cmp.Or(options.MemoryBytes, defaultMemoryBytes)},
 		loading:  loadLocks{held: map[loadID]chan struct{}{}},
 		merging:  semaphore.NewWeighted(mergeMemoryBytes),
+		ahead:    rate.NewLimiter(aheadPerSecond, aheadSavedFor*aheadPerSecond),
 		random:   options.Random,
 		runBytes: cmp.Or(options.RunBytes, defaultRunBytes),
 		stores:   map[ident.Shard]*Store{},
@@ -106,7 +111,7 @@ func (t *Tier) Stats() Stats {
 		GetBytes: g.getBytes.Load(), PutBytes: g.putBytes.Load(),
 		Throttled: g.throttled.Load(), Failed: g.failed.Load(),
 		Hedges: g.hedges.Load(), CorruptBodies: g.corruptBodies.Load(),
-		ColdLoads: t.coldLoads.Load(), MemoryBytes: t.memory.size(),
+		ColdLoads: t.coldLoads.Load(), AheadBytes: t.aheadBytes.Load(), MemoryBytes: t.memory.size(),
 	}
 }
 

@@ -86,14 +86,11 @@ type planter struct {
 }
 
 func (p *planter) create(ctx context.Context, dir ident.Ino, name string) error {
-	for pos := p.base.Through + 1; p.base.Through < pos; {
-		err := p.apply(pos, &fsop.Create{Dir: dir, Name: name, Mode: syscall.S_IFREG | 0o644})
-		if cold, ok := errors.AsType[*tier.Cold](err); ok {
-			err = cold.Load(ctx)
-		}
-		if err != nil {
-			return err
-		}
+	err := tier.Warmly(ctx, func() error {
+		return p.apply(p.base.Through+1, &fsop.Create{Dir: dir, Name: name, Mode: syscall.S_IFREG | 0o644})
+	})
+	if err != nil {
+		return err
 	}
 	if p.store.OverlayBytes() > overlayBytes {
 		return p.checkpoint(ctx)
