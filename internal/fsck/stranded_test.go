@@ -93,13 +93,13 @@ func withoutSeal(object []byte, _ int) []byte {
 }
 
 func TestAShardWithoutASealStopsNoOtherShardsSalvage(t *testing.T) {
-	simulate(t, simcluster.Options{Seed: 31, Shards: 4}, func(w *world) {
+	simulate(t, simcluster.Options{Seed: 31, Shards: 4, FlushAfter: 3 * time.Second}, func(w *world) {
 		dirs := w.apart(2)
 		w.put(dirs[0], "behind the seal", 1000)
 		below, other := w.put(w.mkdirOff(dirs[0], "below", dirs[0]), "below", 1000), w.put(dirs[1], "other", 1000)
 		time.Sleep(time.Second)
 		w.must(w.Admin().Flush(w.ctx, nil))
-		time.Sleep(time.Minute) // for the deletions
+		time.Sleep(10 * time.Second) // for the deletions
 		w.Wipe(simcluster.AllNodes)
 		w.damage([]byte("behind the seal"), func(object []byte, _ int) []byte {
 			return bytes.ReplaceAll(object, []byte("manifest"), []byte("MANIFEST"))
@@ -117,7 +117,7 @@ func TestAShardWithoutASealStopsNoOtherShardsSalvage(t *testing.T) {
 		w.must(w.AwaitSettled(w.ctx))
 		_, err = w.repair()
 		w.must(err)
-		time.Sleep(5 * time.Minute)
+		time.Sleep(30 * time.Second) // for the sweep
 		w.expectHarm()
 		if w.expect(below, contents("below", 1000)); !w.holds(contents("behind the seal", 1000)) {
 			w.Error("the bytes of the shard that started empty have been deleted")

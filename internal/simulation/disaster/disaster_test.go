@@ -7,8 +7,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"runtime/debug"
-	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -20,9 +18,11 @@ import (
 )
 
 var (
-	seeds  = flag.String("seeds", "1-4", "the seeds to simulate, as FIRST-LAST")
+	seeds  = flag.String("seeds", "", "the seeds to simulate, as FIRST-LAST, if not a small sample")
 	traces = flag.String("traces", filepath.Join(os.TempDir(), "shoal-traces"), "the folder in which failing seeds leave their traces")
 )
+
+var raceDetector bool
 
 func simulate(t *testing.T, seed uint64) (outcome disaster.Outcome, trace []byte, err error) {
 	var log bytes.Buffer
@@ -31,8 +31,11 @@ func simulate(t *testing.T, seed uint64) (outcome disaster.Outcome, trace []byte
 }
 
 func TestSeeds(t *testing.T) {
-	var first, last uint64
-	if _, err := fmt.Sscanf(*seeds, "%d-%d", &first, &last); err != nil || first > last {
+	first, last := uint64(1), uint64(24)
+	if raceDetector || testing.Short() {
+		last = 2
+	}
+	if _, err := fmt.Sscanf(*seeds, "%d-%d", &first, &last); *seeds != "" && (err != nil || first > last) {
 		t.Fatalf("-seeds takes FIRST-LAST, not %q", *seeds)
 	}
 	for seed := first; seed <= last; seed++ {
@@ -49,7 +52,7 @@ func TestSeeds(t *testing.T) {
 }
 
 func TestSomeSeedFailsWithoutEachRule(t *testing.T) {
-	if info, _ := debug.ReadBuildInfo(); testing.Short() || slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
+	if raceDetector || testing.Short() {
 		t.Skip("it takes many seeds")
 	}
 	const mostSeeds = 60
