@@ -46,7 +46,7 @@ func (n *node) relieved() bool { return n.ailing() && !n.standIn }
 func (n *node) stores() bool { return n.open() || n.alive() && n.standIn }
 
 // failing reports whether the node has been relieved, and cannot be counted on to finish a handoff.
-func (n *node) failing() bool { return n.ailing() && n.verdict.failing }
+func (n *node) failing() bool { return n.ailing() && (n.verdict.failing || !n.alive()) }
 
 func exclusion(strikes uint8) time.Duration {
 	if strikes < 2 {
