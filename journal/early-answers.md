@@ -1,0 +1,68 @@
+# A change in one round trip
+
+## The problem
+X is a round trip between zones, z one within a zone, and S a sync. Promise 1 needs X+S for a change. We took 2X+S: the request
+went to the owner, the record to two more zones, and both answers came back the same way. On separate machines, 1.37 s of a task's 1.82 s
+was its frame's 200 writes. [Tuning the path](write-path.md) had gained a few percent.
+
+Changes of names were much worse than that, which we saw only once the local cluster had a delay. With X = 5 ms and z = 1 ms a write took
+13.5 ms through a mount, but a create 33 and a rename 44. The kernel asks for the folder's attributes and for each name before it sends the change.
+The mount's previous change had revoked the mount's own leases on all of those, so each question was another round trip.
+
+## Options
+| option | a write | a create | verdict |
+| --- | --- | --- | --- |
+| Buffer writes, as the peers do. | 0 | 2X+S | Breaks promise 1. |
+| Put each file's owner in its writer's zone. | X+z+S | 4X+2S | Every create becomes a transaction. Not built. |
+| The client streams to three replicas itself. | X+S | 2X+S | Saves z/2 more on writes alone, and needs a second kind of log, with its own seals, credit and repair. Not built. |
+| **The replicas report their syncs to the client.** | X+z/2+S | X+z/2+S | Chosen. Order, recovery, credit and fencing stay at the owner. |
+
+The owner puts its whole reply beside the record, and each replica forwards it once it has synced. Two reports of one epoch and position are the
+same evidence on which the owner itself commits. We first planned a separate early message from the owner with the result, and reports from
+only the replica in the client's zone. But the owner's own volume is one of the replicas, so its report can carry the result. Letting all three report needs
+no knowledge of the client's zone, and takes the faster of two on a flat network. The price is nine messages for a change where there were six. The ordinary
+reply always follows, so a lost report costs nothing but the gain.
+
+## What an early change demands
+The client may now know of a commit that the owner does not. Each rule has a schedule in `simulation.EarlyAnswersNeedTheirRules` that fails without it.
+
+- It revokes nothing, nobody else holds the file's size, and whatever hidden change it builds on is early too. Otherwise it takes the old path.
+- A read waits for it. We first meant a read to wait only for the changes logged before it came. That is not enough for a read of two keys, such
+  as a look-up with its inode: it could see a later rename without the write that was acknowledged before that began. It is not enough for a lease on a size either, which is
+  granted even while a change is hidden. So a read waits for every early change to what it reads, and while it waits no further change to those keys is early.
+- That wait is by lease key and not by stored key. By stored key, each look-up in a busy folder would wait for a commit, since every create rewrites the folder's inode.
+- **A fault found by reading.** A replica may [vouch alone](restarted-replicas.md) once it has all that a restarted one had acknowledged. The owner knew that
+  from the acknowledgments that it had heard. A report to a client is one that it may never hear, so it now counts all that it has asked to be reported.
+
+## The maker's own leases
+A lone client's change nearly always revoked something: its own lease. So nothing would have been early.
+
+| option | verdict |
+| --- | --- |
+| Take no lease before a change. | What the mount did, by reading the caller's system call from `/proc`. The look-up itself still costs a round trip each time. Removed. |
+| Let the answer carry the revocation. | Wrong: between the commit and the answer, another thread here reads the old value after another machine has read the new. |
+| Give the leases up with the request, and get new ones with the answer. | The kernel holds other names under a folder's listing. They would be uncovered whenever no new lease came, and cannot be dropped under the folder's lock. |
+| **Promise not to use them, and stay among their holders.** | Chosen. Others' revocations still arrive, so nothing is ever uncovered, and an answer without a renewal only empties the cache. |
+
+The answer renews what the maker held, with the change applied. A listing takes the change as an edit, and merges its edits at the square root of its length, or filling a
+large folder would be quadratic. A key that keeps changing is leased to nobody, except to a client that made both of its last two changes.
+A restarted mount cannot know all that its predecessor had promised, so it takes no such lease on those shards until the old requests have expired.
+
+## Two more causes of round trips
+**One large file sent the next 64 to other shards.** The first trial still showed creates of 23 ms. The test had written 300 KB in each folder, and the
+[forecast](frame-bursts.md) then took the folder for one of frames. A copied tree is just like that. Now a folder in which one client closes each file before it makes the next keeps them all.
+Our first form of that rule looked only at the file before. It kept every frame that followed its own small files, which a test caught.
+
+**Mounts that look for frames and then create their own** each waited 1.65 s. Each kernel held the others' names as absent, under a folder lock that its own create had taken.
+A change is now bounced while any absent name is cached, and the repeated call waits until those are dropped. That took three tries, with 20 mounts and 160 creates:
+
+| | creates over 1 s |
+| --- | --- |
+| before | 140 |
+| wait in the repeated call's GETATTR | 40 to 60; it did not help to wait for longer |
+| also in its LOOKUP of the folder, which can make that GETATTR needless | 40 |
+| a revocation stops waiting for a name that another call has dropped | 0; the longest took 42 and 87 ms in two runs |
+
+## Not done
+`mkdir` is still a transaction, at 4X+2S, since a new folder goes to another shard. An intent logged ahead of time for a blank inode would make it one commit, but the first
+change in the folder would then wait for that intent to finish. A create in a folder whose attributes other mounts hold still revokes them, at 2X+S.
