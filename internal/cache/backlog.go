@@ -12,6 +12,7 @@ const backlogEntryOverhead = 128
 type named struct {
 	name  chunk.Name
 	whole chunk.Summed
+	queue queue // that it starts in
 }
 
 func (n named) size() int { return len(n.whole.Data) + len(n.whole.Sums) }

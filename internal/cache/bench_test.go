@@ -1,8 +1,8 @@
 package cache
 
 import (
-	"runtime"
 	"testing"
+	"time"
 
 	"github.com/shoal-fs/shoal/internal/chunk"
 	"github.com/shoal-fs/shoal/internal/ident"
@@ -37,19 +37,23 @@ func BenchmarkDiskTile(b *testing.B) {
 	}
 }
 
-func BenchmarkRestartWithAMillionChunks(b *testing.B) {
-	const count = 1_000_000
-	options := LocalOptions{MemoryBytes: 1 << 30, Dir: b.TempDir(), DiskBytes: 1 << 30}
+func BenchmarkRestartWithTenMillionChunks(b *testing.B) {
+	const count = 10_000_000
+	options := LocalOptions{MemoryBytes: 1 << 20, Dir: b.TempDir(), DiskBytes: 11 << 30}
 	l := openLocal(b, options)
 	for n := range count {
-		for !l.disk.backlog.add(named{testName(n), testChunk(n, 10)}) {
-			runtime.Gosched()
+		for !l.disk.backlog.add(named{name: testName(n), whole: chunk.AddSums(testName(n), []byte{1})}) {
+			time.Sleep(time.Millisecond)
 		}
+	}
+	for l.Stats().DiskEntries < count && l.Stats().DiskErrors == 0 {
+		time.Sleep(time.Second)
 	}
 	l.Close()
 	for b.Loop() {
 		l := must(OpenLocal(options))
-		if l.Close(); l.Stats().DiskEntries != count {
+		found := l.has(testName(0)) && l.has(testName(count-1))
+		if l.Close(); !found || l.Stats().DiskEntries != count {
 			b.Fatalf("%+v", l.Stats())
 		}
 	}

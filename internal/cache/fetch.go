@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/chunk"
-	"github.com/shoal-fs/shoal/internal/fsop"
 	"github.com/shoal-fs/shoal/internal/limit"
 	"github.com/shoal-fs/shoal/internal/wire"
 )
@@ -33,7 +32,11 @@ func (r fillRequest) key() fillRequest { return fillRequest{Name: r.Name, Locati
 
 // blocks returns blocks of a chunk, and fetches it if it must. Errors that a retry may mend are wire.Busy.
 func (s *Service) blocks(ctx context.Context, wanted fillRequest, first, count int) (chunk.Summed, error) {
-	if blocks, found := s.local.get(wanted.Name, first, count); found {
+	blocks, found := s.local.get(wanted.Name, first, count)
+	if isTile(first, count) {
+		s.tiles.note(count, found)
+	}
+	if found {
 		s.hits.Add(1)
 		return blocks, nil
 	}
@@ -46,20 +49,34 @@ func (s *Service) blocks(ctx context.Context, wanted fillRequest, first, count i
 		}
 		askPrevious = !errors.Is(err, errNotHeld)
 	}
-	f, err := s.join(wanted, askPrevious)
+	var whole chunk.Summed
+	if isTile(first, count) && !askPrevious && !s.fetching(wanted) {
+		if s.tiles.affordChunk(s.local.capacity()) {
+			defer func() { s.tiles.refund(len(whole.Data)) }()
+		} else if blocks, found := s.fetchTile(ctx, wanted.Name, first, count); found {
+			return blocks, nil
+		}
+	}
+	whole, err := s.await(ctx, wanted, askPrevious, probation)
+	if err != nil {
+		return chunk.Summed{}, err
+	}
+	s.local.memory.get(wanted.Name, first, count) // counts as its use
+	return whole.Blocks(first, count), nil
+}
+
+// await waits for a fetch of a whole chunk. If it has to start one, the chunk goes into that queue of the memory.
+func (s *Service) await(ctx context.Context, wanted fillRequest, askPrevious bool, into queue) (chunk.Summed, error) {
+	f, err := s.join(wanted, askPrevious, into)
 	if err != nil {
 		return chunk.Summed{}, err
 	}
 	select {
 	case <-f.done:
+		return f.whole, f.err
 	case <-ctx.Done():
 		return chunk.Summed{}, context.Cause(ctx)
 	}
-	if f.err != nil {
-		return chunk.Summed{}, f.err
-	}
-	s.local.memory.get(wanted.Name, first, count) // counts as its use
-	return f.whole.Blocks(first, count), nil
 }
 
 func (s *Service) fetching(wanted fillRequest) bool {
@@ -68,7 +85,7 @@ func (s *Service) fetching(wanted fillRequest) bool {
 	return s.flights[wanted.key()] != nil
 }
 
-func (s *Service) join(wanted fillRequest, askPrevious bool) (*flight, error) {
+func (s *Service) join(wanted fillRequest, askPrevious bool, into queue) (*flight, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if f := s.flights[wanted.key()]; f != nil {
@@ -89,7 +106,7 @@ func (s *Service) join(wanted fillRequest, askPrevious bool) (*flight, error) {
 		defer cancel()
 		switch f.whole, f.err = s.fetch(ctx, wanted, askPrevious); {
 		case f.err == nil:
-			s.local.put(wanted.Name, f.whole)
+			s.local.putIn(wanted.Name, f.whole, into, probation)
 		case !final(f.err):
 			f.err = wire.Errorf(wire.Busy, "node %s could not fetch %v: %v", s.self.name, wanted.Name, f.err)
 		}
@@ -175,12 +192,7 @@ func (s *Service) locate(ctx context.Context, name chunk.Name) (chunk.Summed, er
 	var gone chunk.Location
 	var goneErr error
 	for badCopies := 0; ; {
-		var reply *fsop.LocateReply
-		var payload []byte
-		err := s.placements.router.Do(ctx, name.Ino.Shard(), func(ctx context.Context, addr string) (err error) {
-			reply, payload, err = fsop.Locate.Call(ctx, s.peers, addr, &name)
-			return err
-		})
+		reply, payload, err := s.askOwner(ctx, name)
 		switch {
 		case errors.Is(err, syscall.ESTALE):
 			return chunk.Summed{}, wire.Errorf(wire.Stale, "the file of %v is gone", name)
@@ -213,7 +225,7 @@ func (s *Service) fromPack(ctx context.Context, name chunk.Name, location chunk.
 	}
 	for _, neighbour := range neighbours {
 		neighbour.Name.Cache = name.Cache
-		s.Insert(neighbour.Name, neighbour.Summed)
+		s.enqueue(named{name: neighbour.Name, whole: neighbour.Summed})
 		s.neighbours.Add(1)
 	}
 	return whole, err

@@ -25,17 +25,13 @@ const (
 	// A chunk on disk moves to memory at its first read if it is up to smallChunkBytes, and else at its promoteAfterReads.
 	smallChunkBytes   = 128 << 10
 	promoteAfterReads = 16
-
-	// The disk's index takes about diskIndexEntryBytes of memory for each entry, and at most a quarter of MemoryBytes.
-	diskIndexEntryBytes = 64
-	leastDiskEntries    = 1 << 16
 )
 
 var le = binary.LittleEndian
 
 // LocalOptions configures a Local.
 type LocalOptions struct {
-	MemoryBytes int64  // for chunks; zero is 256 MiB. A disk adds up to a quarter as much, and 64 MiB of queued writes
+	MemoryBytes int64  // for chunks; zero is 256 MiB. A disk adds 64 MiB of queued writes
 	Dir         string // "" for no disk
 	DiskBytes   int64
 	Log         *slog.Logger
@@ -65,8 +61,7 @@ func OpenLocal(options LocalOptions) (*Local, error) {
 		if options.DiskBytes <= 0 {
 			return nil, fmt.Errorf("the cache in %s needs a size above zero, not %d bytes", options.Dir, options.DiskBytes)
 		}
-		entries := max(leastDiskEntries, int(options.MemoryBytes/4/diskIndexEntryBytes))
-		l.disk = openDisk(options.Dir, options.DiskBytes, entries, orDiscard(options.Log))
+		l.disk = openDisk(options.Dir, options.DiskBytes, orDiscard(options.Log))
 	}
 	return l, nil
 }
@@ -106,9 +101,9 @@ func blockName(id tier.BlockID) chunk.Name {
 // PutBlock implements tier.BlockStore. The tier has a memory of its own, so blocks take ours only if there is no disk.
 func (l *Local) PutBlock(id tier.BlockID, stored []byte) {
 	if l.disk == nil {
-		l.memory.put(blockName(id), chunk.Summed{Data: stored})
+		l.memory.put(blockName(id), chunk.Summed{Data: stored}, probation)
 	} else {
-		l.disk.put(blockName(id), chunk.Summed{Data: stored})
+		l.disk.put(named{blockName(id), chunk.Summed{Data: stored}, metadata})
 	}
 }
 
@@ -118,54 +113,68 @@ func (l *Local) Block(id tier.BlockID) []byte {
 		block, _, _ := l.memory.get(blockName(id), 0, 1)
 		return block.Data
 	}
-	record, found := l.disk.use(blockName(id))
+	record, found := l.disk.find(blockName(id))
 	if !found {
 		return nil
 	}
-	return record.read(span{0, record.length})
+	record.use()
+	return record.read(span{0, record.length()})
 }
 
 // put keeps a whole, verified chunk without copying it. It never blocks.
-func (l *Local) put(name chunk.Name, whole chunk.Summed) {
-	l.memory.put(name, whole)
-	if l.disk != nil && !l.disk.has(name) {
-		l.disk.put(name, whole)
+func (l *Local) put(name chunk.Name, whole chunk.Summed) { l.putIn(name, whole, probation, probation) }
+
+func (l *Local) putIn(name chunk.Name, whole chunk.Summed, inMemory, onDisk queue) {
+	l.memory.put(name, whole, inMemory)
+	if l.disk != nil {
+		l.disk.put(named{name, whole, onDisk})
 	}
 }
 
 func (l *Local) has(name chunk.Name) bool {
 	_, found := l.memory.peek(name)
-	return found || l.disk != nil && l.disk.has(name)
+	if !found && l.disk != nil {
+		_, found = l.disk.find(name)
+	}
+	return found
+}
+
+// capacity is about the most that it holds, since what is in memory is mostly on disk too.
+func (l *Local) capacity() int64 {
+	if l.disk == nil {
+		return l.memory.capacity
+	}
+	return max(l.memory.capacity, l.disk.capacity)
 }
 
 // get returns some blocks of a chunk. Those from memory are not copied, and those from disk are verified.
 func (l *Local) get(name chunk.Name, first, count int) (chunk.Summed, bool) {
 	if whole, found, reused := l.memory.get(name, first, count); found {
 		if reused && l.disk != nil {
-			l.disk.use(name)
+			l.disk.noteUse(name)
 		}
 		return whole.Blocks(first, count), true
 	}
 	if l.disk == nil {
 		return chunk.Summed{}, false
 	}
-	record, found := l.disk.use(name)
+	record, found := l.disk.find(name)
 	if !found {
 		return chunk.Summed{}, false
 	}
-	if record.length > smallChunkBytes && record.uses < promoteAfterReads || int64(record.length) > l.memory.capacity {
+	if uses := record.use(); record.length() > smallChunkBytes && uses < promoteAfterReads || int64(record.length()) > l.memory.capacity {
 		return readBlocks(record, name, first, count)
 	}
 	whole, found := readBlocks(record, name, 0, blocksPerChunk)
 	if found {
-		l.memory.put(name, whole)
+		l.memory.put(name, whole, probation)
 	}
 	return whole.Blocks(first, count), found
 }
 
 // readBlocks reads only the blocks asked for, and their checksums.
 func readBlocks(record diskRecord, name chunk.Name, first, count int) (chunk.Summed, bool) {
-	length := dataLength(record.length)
+	length := dataLength(record.length())
 	start, end := min(first*chunk.BlockSize, length), min((first+count)*chunk.BlockSize, length)
 	sumsUpTo := func(offset int) int { return length + chunk.StoredSize(offset) - offset }
 	stored := record.read(span{start, end}, span{sumsUpTo(start), sumsUpTo(end)})
@@ -205,9 +214,8 @@ func (l *Local) hottest(yield func(chunk.Name, chunk.Summed) bool) {
 	if l.disk == nil {
 		return
 	}
-	for record := range l.disk.reused {
-		name, found := record.name()
-		if _, inMemory := l.memory.peek(name); !found || inMemory || name.Ino == 0 {
+	for name, record := range l.disk.reused {
+		if _, inMemory := l.memory.peek(name); inMemory {
 			continue
 		}
 		if whole, found := readBlocks(record, name, 0, blocksPerChunk); found && !yield(name, whole) {

@@ -1,7 +1,6 @@
 package cache
 
 import (
-	"bytes"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -110,8 +109,10 @@ func TestDiskOutlastsAScanAndARestartWithinItsBounds(t *testing.T) {
 		readAll(t, l, 0, 500, size)
 		putAll(l, 500, 10_000, size)
 		l.PutBlock(tier.BlockID{Run: 1, Offset: 2}, []byte("block"))
+		synctest.Wait()
+		counted := l.Stats().DiskBytes
 		l.Close()
-		if used, files := folderSize(options.Dir); used > options.DiskBytes || used != l.Stats().DiskBytes || files > 4*segmentsPerDisk {
+		if used, files := folderSize(options.Dir); used > options.DiskBytes || used != counted || files > 4*segmentsPerDisk {
 			t.Errorf("%d bytes in %d files; %+v", used, files, l.Stats())
 		}
 
@@ -132,14 +133,86 @@ func TestDiskOutlastsAScanAndARestartWithinItsBounds(t *testing.T) {
 	})
 }
 
-func TestDiskIndexIsBounded(t *testing.T) {
+func TestDiskFillsWithSmallFilesInLittleMemoryAndFewDescriptors(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		l := openLocal(t, LocalOptions{MemoryBytes: 1, Dir: t.TempDir(), DiskBytes: 1 << 30})
-		putAll(l, 0, leastDiskEntries+5000, 1)
-		if entries := l.Stats().DiskEntries; entries > leastDiskEntries || entries < leastDiskEntries*9/10 {
-			t.Errorf("%d entries", entries)
+		const files, size = 70_000, 1 << 10
+		descriptors := func() int { return len(must(os.ReadDir("/proc/self/fd"))) }
+		options := LocalOptions{MemoryBytes: 1, Dir: t.TempDir(), DiskBytes: files * size * 11 / 10}
+		l, before := openLocal(t, options), descriptors()
+		putAll(l, 0, files, size)
+		if opened := descriptors() - before; opened > int(queues) {
+			t.Errorf("%d more descriptors are open", opened)
+		}
+		l.Close()
+		if hits := readAll(t, openLocal(t, options), 0, files, size); hits < files*99/100 {
+			t.Errorf("%d of %d files are there", hits, files)
 		}
 	})
+}
+
+func TestMetadataHasFirstClaimOnHalfTheDisk(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const size = 16 << 10
+		l := openLocal(t, LocalOptions{MemoryBytes: 1, Dir: t.TempDir(), DiskBytes: 256 * size})
+		putBlocks := func(from, to uint64) {
+			for run := from; run < to; run++ {
+				l.PutBlock(tier.BlockID{Run: run}, make([]byte, size))
+			}
+			synctest.Wait()
+		}
+		putBlocks(0, 120)
+		for n := 0; n < 600; n += 20 {
+			putAll(l, n, n+20, size)
+			readAll(t, l, n, n+20, size)
+		}
+		for run := range uint64(120) {
+			if l.Block(tier.BlockID{Run: run}) == nil {
+				t.Fatalf("file data pushed block %d out", run)
+			}
+		}
+		if putBlocks(120, 1000); readAll(t, l, 0, 600, size) < 80 {
+			t.Error("metadata took more than its share from data in use")
+		}
+	})
+}
+
+func TestWhatWasJustWrittenHasAShareOfAFullCache(t *testing.T) {
+	const size, room = 16 << 10, 256
+	for _, options := range []LocalOptions{{MemoryBytes: room * size}, {MemoryBytes: 1, Dir: t.TempDir(), DiskBytes: room * size}} {
+		synctest.Test(t, func(t *testing.T) {
+			l := openLocal(t, options)
+			for n := 0; n < 2*room; n += 16 {
+				putAll(l, n, n+16, size)
+				readAll(t, l, n, n+16, size)
+				readAll(t, l, n, n+16, size)
+			}
+			write := func(from, to int) {
+				for n := from; n < to; n++ {
+					l.putIn(testName(n), testChunk(n, size), expected, expected)
+				}
+				synctest.Wait()
+			}
+			write(1000, 1000+room/6)
+			putAll(l, 2000, 2000+room, size) // a scan
+			if hits := readAll(t, l, 1000, 1000+room/6, size); hits != room/6 {
+				t.Errorf("%+v: %d of %d written chunks are left", options, hits, room/6)
+			}
+			if write(3000, 3000+4*room); readAll(t, l, 0, 2*room, size) < room/3 {
+				t.Errorf("%+v: writes pushed out the data in use", options)
+			}
+		})
+	}
+}
+
+func TestACacheOfAnotherReleaseIsDropped(t *testing.T) {
+	dir := t.TempDir()
+	for _, name := range []string{"shoal-0-0000000000000001.data", "shoal-1-0000000000000002.keys", "shoal-9-0000000000000003.records"} {
+		check(t, os.WriteFile(filepath.Join(dir, name), []byte("shoal cache, version 1\n"), 0o600))
+	}
+	l := openLocal(t, LocalOptions{Dir: dir, DiskBytes: 1 << 20})
+	if _, files := folderSize(dir); files != 1 || l.Stats().DiskErrors > 0 {
+		t.Errorf("%d files are left; %+v", files, l.Stats())
+	}
 }
 
 func TestDiskReadsOnlyTheBlocksAskedFor(t *testing.T) {
@@ -148,8 +221,8 @@ func TestDiskReadsOnlyTheBlocksAskedFor(t *testing.T) {
 		dir := t.TempDir()
 		l := openLocal(t, LocalOptions{MemoryBytes: 1, Dir: dir, DiskBytes: 1 << 30})
 		putAll(l, 0, 1, size)
-		data := must(os.OpenFile(must(filepath.Glob(dir + "/*.data"))[0], os.O_WRONLY, 0))
-		must(data.WriteAt([]byte("damage"), nameSize+100*chunk.BlockSize))
+		data := must(os.OpenFile(must(filepath.Glob(dir + "/*" + segmentExtension))[0], os.O_WRONLY, 0))
+		must(data.WriteAt([]byte("damage"), countSize+recordHeadSize+100*chunk.BlockSize))
 		check(t, data.Close())
 		for _, first := range []int{0, 97, 101, 254} {
 			if got, _ := l.get(testName(0), first, 3); !reflect.DeepEqual(got, testChunk(0, size).Blocks(first, 3)) {
@@ -175,11 +248,16 @@ func TestDiskTroubleOnlyMisses(t *testing.T) {
 		return content
 	}
 	for name, trouble := range map[string]func(dir string){
-		"flipped data":    eachFile("*.data", flip),
-		"flipped keys":    eachFile("*.keys", flip),
-		"truncated":       eachFile("*", func(content []byte) []byte { return content[:len(content)*2/3] }),
-		"another version": eachFile("*.keys", func(content []byte) []byte { return bytes.Replace(content, []byte("1"), []byte("2"), 1) }),
-		"deleted":         func(dir string) { check(t, os.RemoveAll(dir)) },
+		"flipped data": eachFile("*"+segmentExtension, flip),
+		"flipped index": eachFile(indexFile, func(content []byte) []byte {
+			for i := 0; i < len(content); i += slotSize + 1 {
+				content[i] ^= 1
+			}
+			return content
+		}),
+		"truncated": eachFile("*", func(content []byte) []byte { return content[:len(content)*2/3] }),
+		"no index":  func(dir string) { check(t, os.Remove(filepath.Join(dir, indexFile))) },
+		"deleted":   func(dir string) { check(t, os.RemoveAll(dir)) },
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			const size = 5000

@@ -11,9 +11,7 @@ import (
 )
 
 const (
-	// probationShare is the part of a full cache that is left to entries which have been used only once.
-	probationShare = 10
-	mostChances    = 3
+	mostChances = 3
 
 	memoryEntryOverhead = 320
 	bytesPerGhost       = 8 << 10
@@ -25,10 +23,10 @@ const (
 type memory struct {
 	capacity int64
 
-	mu                   sync.Mutex // guards the rest, and the entries
-	entries              map[chunk.Name]*memoryEntry
-	probation, protected memoryQueue
-	ghosts               []nameHash // of chunks that left probation lately. One that comes back is protected
+	mu      sync.Mutex // guards the rest, and the entries
+	entries map[chunk.Name]*memoryEntry
+	queues  [queues]memoryQueue
+	ghosts  []nameHash // of chunks that left probation lately. One that comes back is protected
 }
 
 type memoryQueue struct {
@@ -90,10 +88,10 @@ func (m *memory) peek(name chunk.Name) (chunk.Summed, bool) {
 	return chunk.Summed{}, false
 }
 
-func (m *memory) put(name chunk.Name, whole chunk.Summed) {
+func (m *memory) put(name chunk.Name, whole chunk.Summed, into queue) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	e, queue := &memoryEntry{name: name, whole: whole}, &m.probation
+	e, queue := &memoryEntry{name: name, whole: whole}, &m.queues[into]
 	if e.cost() > m.capacity {
 		return
 	}
@@ -101,9 +99,9 @@ func (m *memory) put(name chunk.Name, whole chunk.Summed) {
 		e.seen, e.reuses, e.chances, queue = old.seen, old.reuses, old.chances, old.queue
 		m.remove(old)
 	} else if hash, ghost := m.ghost(name); *ghost == hash {
-		queue = &m.protected
+		queue = &m.queues[protected]
 	}
-	for m.probation.bytes+m.protected.bytes+e.cost() > m.capacity {
+	for m.bytes()+e.cost() > m.capacity {
 		m.advance()
 	}
 	m.entries[name] = e
@@ -121,7 +119,7 @@ func (m *memory) drop(name chunk.Name) {
 func (m *memory) size() (bytes int64, entries int) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	return m.probation.bytes + m.protected.bytes, len(m.entries)
+	return m.bytes(), len(m.entries)
 }
 
 // namesByUse puts the most reused first, and among equals the newest.
@@ -132,7 +130,7 @@ func (m *memory) namesByUse() []chunk.Name {
 	}
 	m.mu.Lock()
 	all := make([]used, 0, len(m.entries))
-	for _, queue := range []*memoryQueue{&m.protected, &m.probation} {
+	for _, queue := range []*memoryQueue{&m.queues[protected], &m.queues[probation], &m.queues[expected]} {
 		for place := queue.Back(); place != nil; place = place.Prev() {
 			e := place.Value.(*memoryEntry)
 			all = append(all, used{e.name, e.reuses})
@@ -149,21 +147,25 @@ func (m *memory) namesByUse() []chunk.Name {
 
 // advance evicts the next entry, or spends one of its chances. It and what follows need mu.
 func (m *memory) advance() {
-	queue := &m.protected
-	if m.probation.bytes > m.capacity/probationShare || queue.Len() == 0 {
-		queue = &m.probation
-	}
-	e := queue.Front().Value.(*memoryEntry)
+	from := nextToEvict(m.capacity, func(q queue) int64 { return m.queues[q].bytes })
+	e := m.queues[from].Front().Value.(*memoryEntry)
 	if e.chances > 0 {
 		e.chances--
-		e.moveTo(&m.protected)
+		e.moveTo(&m.queues[protected])
 		return
 	}
 	m.remove(e)
-	if queue == &m.probation {
+	if from == probation {
 		hash, ghost := m.ghost(e.name)
 		*ghost = hash
 	}
+}
+
+func (m *memory) bytes() (bytes int64) {
+	for q := range queues {
+		bytes += m.queues[q].bytes
+	}
+	return bytes
 }
 
 // ghost returns a name's hash and its slot. There are about as many slots in use as entries, so that a chunk is

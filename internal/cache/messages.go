@@ -17,6 +17,8 @@ import (
 var (
 	// readMethod returns blocks of a chunk, which the node fetches if it must.
 	readMethod = wire.Method[readRequest, readReply]{ID: 400, Name: "cache-read", Role: creds.ReadOnly, Lane: wire.Bulk}
+	// loadMethod returns once the node has a chunk that is about to be read.
+	loadMethod = wire.Method[chunk.Name, wire.Empty]{ID: 419, Name: "cache-load", Role: creds.ReadOnly, Lane: wire.Bulk}
 	// pingMethod tells a node that is slow to fetch from one that is gone.
 	pingMethod = wire.Method[wire.Empty, wire.Empty]{ID: 401, Name: "cache-ping", Role: creds.ReadOnly}
 	// recheckMethod says that a reply failed its checksum. The node drops its copy if that fails too.
@@ -76,6 +78,8 @@ type offerReply struct {
 type pushRequest struct {
 	Names []chunk.Name
 	Sizes []uint32 // of each one's part of the payload
+	// Written says of each whether it has just been written.
+	Written []bool
 }
 
 type historyReply struct {

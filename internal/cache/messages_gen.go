@@ -439,8 +439,8 @@ func (z *peekRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *pushRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Names)))
 	for za0001 := range z.Names {
 		o, err = z.Names[za0001].MarshalMsg(o)
@@ -452,6 +452,10 @@ func (z *pushRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Sizes)))
 	for za0002 := range z.Sizes {
 		o = msgp.AppendUint32(o, z.Sizes[za0002])
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Written)))
+	for za0003 := range z.Written {
+		o = msgp.AppendBool(o, z.Written[za0003])
 	}
 	return
 }
@@ -515,6 +519,31 @@ func (z *pushRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Written")
+			return
+		}
+		if zb0004 > z2c18a699limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Written) >= int(zb0004) {
+			z.Written = (z.Written)[:zb0004]
+		} else {
+			z.Written = make([]bool, zb0004)
+		}
+		for za0003 := range z.Written {
+			z.Written[za0003], bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Written", za0003)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -533,7 +562,7 @@ func (z *pushRequest) Msgsize() (s int) {
 	for za0001 := range z.Names {
 		s += z.Names[za0001].Msgsize()
 	}
-	s += msgp.ArrayHeaderSize + (len(z.Sizes) * (msgp.Uint32Size))
+	s += msgp.ArrayHeaderSize + (len(z.Sizes) * (msgp.Uint32Size)) + msgp.ArrayHeaderSize + (len(z.Written) * (msgp.BoolSize))
 	return
 }
 

@@ -27,7 +27,7 @@ func (s *Service) Prefetch(ctx context.Context, shard ident.Shard, chunks []tier
 	}
 	asking.Wait()
 	s.tier.PrefetchChunks(ctx, shard, slices.Concat(lacking...), func(c tier.PackEntry) {
-		s.Insert(c.Name, c.Summed)
+		s.enqueue(named{name: c.Name, whole: c.Summed})
 		s.neighbours.Add(1)
 	})
 }

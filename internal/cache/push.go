@@ -28,10 +28,14 @@ var (
 	leaveStepBytes = limit.Declare("bytes in a step of a leaving cache", 32<<20, 16<<10)
 )
 
-// Insert sends a whole chunk to its holder in the background. It never blocks, and drops the chunk if too many are
-// waiting. Nobody may change the chunk afterwards.
+// Insert sends a whole chunk that has just been written to its holder, in the background. It never blocks, and drops
+// the chunk if too many are waiting. Nobody may change the chunk afterwards.
 func (s *Service) Insert(name chunk.Name, whole chunk.Summed) {
-	if !s.inserts.add(named{name, whole}) {
+	s.enqueue(named{name, whole, expected})
+}
+
+func (s *Service) enqueue(item named) {
+	if !s.inserts.add(item) {
 		s.droppedInserts.Add(1)
 	}
 }
@@ -42,7 +46,7 @@ func (s *Service) Leave(ctx context.Context) {
 	var step []named
 	stepBytes, left := 0, leaveMemories*s.local.memory.capacity
 	for name, whole := range s.local.hottest {
-		item := named{name, whole}
+		item := named{name: name, whole: whole}
 		step, stepBytes, left = append(step, item), stepBytes+item.size()+backlogEntryOverhead, left-int64(item.size())
 		if left <= 0 || ctx.Err() != nil {
 			break
@@ -110,6 +114,7 @@ func describe(items []named) *pushRequest {
 	request := &pushRequest{}
 	for _, item := range items {
 		request.Names, request.Sizes = append(request.Names, item.name), append(request.Sizes, uint32(item.size()))
+		request.Written = append(request.Written, item.queue == expected)
 	}
 	return request
 }

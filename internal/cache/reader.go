@@ -72,6 +72,16 @@ func (r *Reader) Read(ctx context.Context, name chunk.Name, offset, length int) 
 	}
 }
 
+// Load has a chunk's holder fetch it, since it is about to be read. It tries once, and no bytes come here.
+func (r *Reader) Load(ctx context.Context, name chunk.Name) error {
+	node, _ := r.choose(placeHash(name), nil, nil)
+	if node == nil {
+		return errNoCacheNode
+	}
+	_, _, err := loadMethod.Call(ctx, r.options.Client, node.addr, &name)
+	return err
+}
+
 var errNoCacheNode = errors.New("no node is caching")
 
 // reading is one Read so far.

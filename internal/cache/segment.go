@@ -1,7 +1,6 @@
 package cache
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"os"
@@ -10,135 +9,130 @@ import (
 	"github.com/shoal-fs/shoal/internal/chunk"
 )
 
-// A segment is two files that only grow, and are never synced:
+// A segment is a file that only grows, and is never synced:
 //
-//	NAME.data    records: a name, then a chunk.Summed or a run block, which carry their own checksums
-//	NAME.keys    keysHeader, then for each record: the name's hash (uint64), offset, length, checksum (uint32 each)
+//	count        of its records (uint32)
+//	record...    a name, the content's length (uint32), then a chunk.Summed or a run block, which carry their own checksums
 //
-// A restart reads only the keys.
+// It is open only while it is written or read, so a disk of any size needs few descriptors. Another layout gets another
+// extension, and files with any but this one are dropped.
 const (
-	keysHeader    = "shoal cache, version 1\n"
-	keySize       = 8 + 3*4
-	dataExtension = ".data"
-	keysExtension = ".keys"
-	nameFormat    = "shoal-%d-%016x"
+	countSize        = 4
+	recordHeadSize   = nameSize + 4
+	segmentExtension = ".records"
+	nameFormat       = "shoal-%d-%016x"
+
+	// useGrain is how finely a segment remembers where it was used. Smaller records share their neighbours' uses.
+	useGrain = 1 << 10
 )
 
+// segmentNumber counts from 1, through all of a folder's queues.
+type segmentNumber uint32
+
 type segment struct {
-	id        uint32 // within this process
-	protected bool
-	path      string // without an extension
-	data      *os.File
+	number segmentNumber
+	queue  queue
+	path   string
 
-	// Only the disk's writer uses these.
-	keys      *os.File // nil once the segment is sealed
-	newKeys   []byte   // not yet in keys
-	dataBytes int64
-	hashes    []nameHash // of all its records, replaced ones included
+	// The disk's mu guards these, and only its writer changes the first two.
+	size    int64
+	records uint32
+	used    map[uint32]uint64 // a bit for each useGrain in which a record starts that has been used since it was written
+
+	file *os.File // the writer's; nil once the segment is sealed
 }
 
-// place is where a record's content is. It has no pointers, so the garbage collector skips the index.
-type place struct {
-	segment        uint32
-	offset, length uint32
-	uses           uint8 // since it was written
+func newSegment(dir string, q queue, number segmentNumber) *segment {
+	path := filepath.Join(dir, fmt.Sprintf(nameFormat, q, number)+segmentExtension)
+	return &segment{number: number, queue: q, path: path, used: map[uint32]uint64{}}
 }
 
-func segmentPath(dir string, protected bool, number uint64) string {
-	kind := 0
-	if protected {
-		kind = 1
-	}
-	return filepath.Join(dir, fmt.Sprintf(nameFormat, kind, number))
-}
-
-// parseSegmentFile recognises either of a segment's files.
-func parseSegmentFile(file string) (protected bool, number uint64, ok bool) {
-	var kind int
+// parseSegmentFile recognises a segment's file, in any release's layout.
+func parseSegmentFile(file string) (q queue, number segmentNumber, ours bool) {
 	var extension string
-	_, err := fmt.Sscanf(file, nameFormat+"%s", &kind, &number, &extension)
-	ours := err == nil && filepath.Base(segmentPath("", kind == 1, number))+extension == file
-	return kind == 1, number, ours && (extension == dataExtension || extension == keysExtension)
+	_, err := fmt.Sscanf(file, nameFormat+".%s", &q, &number, &extension)
+	return q, number, err == nil && fmt.Sprintf(nameFormat+".%s", q, number, extension) == file
 }
 
 func (s *segment) create() (err error) {
 	if err := os.MkdirAll(filepath.Dir(s.path), 0o700); err != nil {
 		return err
 	}
-	const flags = os.O_RDWR | os.O_CREATE | os.O_EXCL
-	if s.data, err = os.OpenFile(s.path+dataExtension, flags, 0o600); err != nil {
-		return err
-	}
-	s.newKeys = []byte(keysHeader)
-	s.keys, err = os.OpenFile(s.path+keysExtension, flags, 0o600)
+	s.size = countSize
+	s.file, err = os.OpenFile(s.path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 	return err
 }
 
-// open passes each sound key of an earlier process's segment to found.
-func (s *segment) open(found func(nameHash, place)) error {
-	keys, err := os.ReadFile(s.path + keysExtension)
+// measure takes up an earlier process's segment.
+func (s *segment) measure() error {
+	info, err := os.Stat(s.path)
 	if err != nil {
 		return err
 	}
-	keys, known := bytes.CutPrefix(keys, []byte(keysHeader))
-	if !known {
-		return fmt.Errorf("%s is damaged, or of another version of Shoal", s.path+keysExtension)
+	count, err := s.read(0, span{0, countSize})
+	if err == nil {
+		s.size, s.records = info.Size(), le.Uint32(count)
 	}
-	if s.data, err = os.Open(s.path + dataExtension); err != nil {
-		return err
+	return err
+}
+
+// span is a range of a file, from some origin.
+type span struct{ start, end int }
+
+// read returns the spans' bytes together.
+func (s *segment) read(origin uint32, spans ...span) ([]byte, error) {
+	if len(spans) == 2 && spans[0].end == spans[1].start {
+		spans = []span{{spans[0].start, spans[1].end}}
 	}
-	info, err := s.data.Stat()
+	file, err := os.Open(s.path)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	s.dataBytes = info.Size()
-	for ; len(keys) >= keySize; keys = keys[keySize:] {
-		hash, at := nameHash(le.Uint64(keys)), place{segment: s.id, offset: le.Uint32(keys[8:]), length: le.Uint32(keys[12:])}
-		if chunk.Sum(keys[:16]) == le.Uint32(keys[16:]) && int64(at.offset)+int64(at.length) <= s.dataBytes {
-			s.hashes = append(s.hashes, hash)
-			found(hash, at)
+	defer file.Close()
+	size := 0
+	for _, part := range spans {
+		size += part.end - part.start
+	}
+	content := make([]byte, size)
+	rest := content
+	for _, part := range spans {
+		n, err := file.ReadAt(rest[:part.end-part.start], int64(origin)+int64(part.start))
+		if err != nil {
+			return nil, err
 		}
+		rest = rest[n:]
 	}
-	return nil
+	return content, nil
 }
 
-// append writes a record: a name, then its content.
-func (s *segment) append(hash nameHash, record []byte) (place, error) {
-	at := place{segment: s.id, offset: uint32(s.dataBytes) + nameSize, length: uint32(len(record)) - nameSize}
-	written, err := s.data.Write(record)
-	s.dataBytes += int64(written)
-	if err != nil {
-		return at, err
-	}
-	s.hashes = append(s.hashes, hash)
-	s.newKeys = le.AppendUint32(le.AppendUint32(le.AppendUint64(s.newKeys, uint64(hash)), at.offset), at.length)
-	s.newKeys = le.AppendUint32(s.newKeys, chunk.Sum(s.newKeys[len(s.newKeys)-16:]))
-	return at, nil
+func useBit(at place) (word uint32, bit uint64) {
+	return at.offset / useGrain / 64, 1 << (at.offset / useGrain % 64)
 }
 
-func (s *segment) size() int64 { return s.dataBytes + int64(len(keysHeader)+len(s.hashes)*keySize) }
+func appendRecordHead(to []byte, name chunk.Name, length int) []byte {
+	encoded := encodeName(name)
+	return le.AppendUint32(append(to, encoded[:]...), uint32(length))
+}
 
-func (s *segment) flushKeys() error {
-	if s.keys == nil || len(s.newKeys) == 0 {
+func (s *segment) writeCount() error {
+	if s.file == nil {
 		return nil
 	}
-	_, err := s.keys.Write(s.newKeys)
-	s.newKeys = nil
+	_, err := s.file.WriteAt(le.AppendUint32(nil, s.records), 0)
 	return err
 }
 
 func (s *segment) seal() error {
-	if s.keys == nil {
+	if s.file == nil {
 		return nil
 	}
-	err := errors.Join(s.flushKeys(), s.keys.Close())
-	s.keys = nil
+	err := errors.Join(s.writeCount(), s.file.Close())
+	s.file = nil
 	return err
 }
 
-// remove copes with files that were never opened, or are already gone.
+// remove copes with a file that was never opened, or is already gone.
 func (s *segment) remove() error {
-	s.keys.Close()
-	s.data.Close()
-	return errors.Join(os.RemoveAll(s.path+keysExtension), os.RemoveAll(s.path+dataExtension))
+	s.file.Close()
+	return os.RemoveAll(s.path)
 }

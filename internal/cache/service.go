@@ -46,6 +46,7 @@ type Service struct {
 	placements placements
 	watchdog   *watchdog
 	heat       heat
+	tiles      tiles
 	inserts    *backlog
 	inherit    inheritance
 
@@ -95,6 +96,7 @@ func NewService(options Options) *Service {
 	s.watchdog = newWatchdog(s.ctx, s.peers)
 
 	readMethod.Handle(options.Server, s.handleRead)
+	loadMethod.Handle(options.Server, s.handleLoad)
 	pingMethod.Handle(options.Server, s.handlePing)
 	recheckMethod.Handle(options.Server, s.handleRecheck)
 	fillMethod.Handle(options.Server, s.handleFill)
@@ -228,6 +230,17 @@ func (s *Service) handleRead(ctx context.Context, _ creds.Identity, request *rea
 	return reply, payload, nil
 }
 
+func (s *Service) handleLoad(ctx context.Context, _ creds.Identity, name *chunk.Name, _ []byte) (*wire.Empty, [][]byte, error) {
+	if name.Ino == 0 {
+		return nil, nil, wire.Errorf(wire.Invalid, "%v is of no file", name)
+	}
+	var err error
+	if !s.local.has(*name) {
+		_, err = s.await(ctx, fillRequest{Name: *name}, true, expected)
+	}
+	return &wire.Empty{}, nil, err
+}
+
 func (s *Service) handleFill(ctx context.Context, _ creds.Identity, request *fillRequest, _ []byte) (*wire.Empty, [][]byte, error) {
 	whole, err := s.blocks(ctx, *request, 0, blocksPerChunk)
 	return &wire.Empty{}, whole.Parts(), err
@@ -257,8 +270,8 @@ func (s *Service) handleOffer(ctx context.Context, _ creds.Identity, request *pu
 }
 
 func (s *Service) handlePush(_ context.Context, _ creds.Identity, request *pushRequest, payload []byte) (*wire.Empty, [][]byte, error) {
-	if len(request.Sizes) != len(request.Names) {
-		return nil, nil, wire.Errorf(wire.Invalid, "a push has %d names and %d sizes", len(request.Names), len(request.Sizes))
+	if len(request.Sizes) != len(request.Names) || len(request.Written) != len(request.Names) {
+		return nil, nil, wire.Errorf(wire.Invalid, "a push has %d names, %d sizes and %d flags", len(request.Names), len(request.Sizes), len(request.Written))
 	}
 	for i, name := range request.Names {
 		size := int(request.Sizes[i])
@@ -267,7 +280,11 @@ func (s *Service) handlePush(_ context.Context, _ creds.Identity, request *pushR
 		}
 		// Each chunk gets its own buffer, so that evicting it frees its memory.
 		if whole, err := chunk.Verify(name, 0, bytes.Clone(payload[:size])); err == nil {
-			s.local.put(name, whole)
+			into := probation
+			if request.Written[i] {
+				into = expected
+			}
+			s.local.putIn(name, whole, into, into)
 			s.received.Add(1)
 		}
 		payload = payload[size:]

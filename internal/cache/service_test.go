@@ -132,7 +132,8 @@ func TestHottestChunksLeaveFirst(t *testing.T) {
 		for _, n := range []int{8, 8, 8, 7, 7} {
 			readAll(t, l, n, n+1, 1000)
 		}
-		l.disk.use(testName(2))
+		l.disk.noteUse(testName(2))
+		synctest.Wait()
 		var order []chunk.Name
 		for name := range l.hottest {
 			order = append(order, name)
