@@ -96,6 +96,9 @@ func (f *FS) openExisting(name string, flag int, t target) (*File, error) {
 		return nil, err
 	}
 	file := f.newFile(name, flag, &attr)
+	if want == unix.R_OK && !isDir {
+		file.inner.OpenedAs(t.dir, t.name, attr.Size)
+	}
 	if flag&os.O_TRUNC != 0 {
 		if _, err := file.inner.SetAttr(f.ctx, f.user, fsop.SetAttr{Size: new(uint64(0))}); err != nil {
 			file.inner.Close()

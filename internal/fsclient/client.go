@@ -86,7 +86,8 @@ type Client struct {
 
 	writeLeases writeLeases
 
-	forecast forecast
+	forecast  forecast
+	sequences sequences
 
 	requests, fetchedBytes, freshBytes, earlyAnswers atomic.Uint64
 

@@ -68,6 +68,8 @@ type ChunksRequest struct {
 	Holder ident.Client
 	Ino    ident.Ino
 	Page   uint64
+	// Onward asks for the next ChunksPerPage chunks from the start of that page, however far they lie.
+	Onward bool
 }
 
 // ChunksReply may grant KindAttr.

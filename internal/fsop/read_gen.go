@@ -113,8 +113,8 @@ func (z *ChunksReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ChunksRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o, err = z.Holder.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Holder")
@@ -126,6 +126,7 @@ func (z *ChunksRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendUint64(o, z.Page)
+	o = msgp.AppendBool(o, z.Onward)
 	return
 }
 
@@ -162,6 +163,14 @@ func (z *ChunksRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Onward, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Onward")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -176,7 +185,7 @@ func (z *ChunksRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ChunksRequest) Msgsize() (s int) {
-	s = 1 + z.Holder.Msgsize() + z.Ino.Msgsize() + msgp.Uint64Size
+	s = 1 + z.Holder.Msgsize() + z.Ino.Msgsize() + msgp.Uint64Size + msgp.BoolSize
 	return
 }
 

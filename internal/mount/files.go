@@ -6,7 +6,6 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
-	"github.com/shoal-fs/shoal/internal/chunk"
 	"github.com/shoal-fs/shoal/internal/fsclient"
 	"github.com/shoal-fs/shoal/internal/fsop"
 	"github.com/shoal-fs/shoal/internal/mount/fusedev"
@@ -273,47 +272,9 @@ func (fs *fileSystem) fallocate(r *request, n *node) error {
 
 func (fs *fileSystem) lseek(r *request, n *node) error {
 	in, _ := fusedev.Parse[fuse.LseekIn](r)
-	inode, _, err := fs.client.Contents(r.Context(), n.ino)
-	if err != nil {
-		return err
-	}
-	offset, err := seekExtent(&inode, in.Offset, in.Whence == unix.SEEK_HOLE, inode.Writer != 0)
+	offset, err := fs.client.SeekExtent(r.Context(), n.ino, in.Offset, in.Whence == unix.SEEK_HOLE)
 	if err == nil {
 		r.Reply(fusedev.Bytes(&fuse.LseekOut{Offset: offset}))
 	}
 	return err
-}
-
-// seekExtent finds the next hole, or the next data. What lies beyond the chunks that an Inode lists counts as data,
-// and so does all of a file that may have dirty pages.
-func seekExtent(inode *fsop.Inode, offset uint64, hole, dirty bool) (uint64, error) {
-	switch {
-	case offset >= inode.Size:
-		return 0, unix.ENXIO
-	case dirty && hole:
-		return inode.Size, nil
-	case dirty:
-		return offset, nil
-	}
-	const listed = fsop.ChunksPerPage * chunk.Size
-	for _, ref := range inode.Chunks {
-		start := ref.Index * chunk.Size
-		end := start + uint64(ref.Length)
-		switch {
-		case end <= offset:
-		case !hole:
-			return max(offset, start), nil
-		case start <= offset:
-			offset = end
-		}
-	}
-	switch {
-	case hole && offset >= listed:
-		return inode.Size, nil
-	case hole:
-		return min(offset, inode.Size), nil
-	case inode.Size <= listed:
-		return 0, unix.ENXIO
-	}
-	return max(offset, listed), nil
 }

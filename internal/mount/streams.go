@@ -30,11 +30,14 @@ func (fs *fileSystem) tryStream(n *node, h *handle) bool {
 	size, again := n.size, n.wasRead
 	n.wasRead = true
 	n.mu.Unlock()
-	if size < leastStream {
-		return false
-	}
 	dir := fs.parentOf(n)
 	if dir == nil {
+		return false
+	}
+	fs.mu.RLock()
+	name := n.name
+	fs.mu.RUnlock()
+	if h.OpenedAs(dir.ino, name, size); size < leastStream {
 		return false
 	}
 	dir.mu.Lock()

@@ -119,15 +119,22 @@ func (v View) Inode(ino ident.Ino) (*fsop.Inode, error) {
 }
 
 // Chunks returns one page of a file's chunks.
-func (v View) Chunks(file *fsop.Attr, page uint64) (refs []fsop.ChunkRef, err error) {
+func (v View) Chunks(file *fsop.Attr, page uint64) ([]fsop.ChunkRef, error) {
+	return v.chunksFrom(file, page, (page+1)*fsop.ChunksPerPage)
+}
+
+// ChunksOnward returns as many chunks as a page can have, from the start of one.
+func (v View) ChunksOnward(file *fsop.Attr, page uint64) ([]fsop.ChunkRef, error) {
+	return v.chunksFrom(file, page, chunksIn(file.Size))
+}
+
+func (v View) chunksFrom(file *fsop.Attr, page, end uint64) (refs []fsop.ChunkRef, err error) {
 	if file.Allocated == 0 || page > fsop.MaxFileSize/chunk.Size/fsop.ChunksPerPage {
 		return nil, nil
 	}
-	first := page * fsop.ChunksPerPage
-	end := min(first+fsop.ChunksPerPage, chunksIn(file.Size))
-	err = v.eachChunk(file.Ino, first, end, func(index uint64, c chunkState) bool {
+	err = v.eachChunk(file.Ino, page*fsop.ChunksPerPage, min(end, chunksIn(file.Size)), func(index uint64, c chunkState) bool {
 		refs = append(refs, fsop.ChunkRef{Index: index, Version: c.Version, Length: c.Length, Fresh: c.Base == chunk.Location{}})
-		return true
+		return len(refs) < fsop.ChunksPerPage
 	})
 	return refs, err
 }

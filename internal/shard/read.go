@@ -138,7 +138,11 @@ func (o *owner) chunks(ctx context.Context, req *fsop.ChunksRequest) (*fsop.Chun
 		if reply.Attr, err = v.Attr(req.Ino); err != nil {
 			return err
 		}
-		if reply.Chunks, err = v.Chunks(&reply.Attr, req.Page); err == nil {
+		list := v.Chunks
+		if req.Onward {
+			list = v.ChunksOnward
+		}
+		if reply.Chunks, err = list(&reply.Attr, req.Page); err == nil {
 			o.host.invited.limit(&reply.Attr, reply.Chunks, req.Holder)
 			reply.Grant = o.grant(req.Holder, fsop.AttrKey(req.Ino))
 		}
