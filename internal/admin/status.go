@@ -44,6 +44,9 @@ type Status struct {
 	// HandoffPauses also counts since the format.
 	HandoffPauses HandoffPauses `json:"handoff_pauses"`
 
+	// SlowCalls are the slowest of the last few minutes. Only the status command gathers them.
+	SlowCalls []SlowCall `json:"slow_calls"`
+
 	// Problems says in plain words what is wrong and what to do, the worst first.
 	Problems []string `json:"problems"`
 	// Waiting says in plain words what shards and drains are waiting for.

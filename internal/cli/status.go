@@ -1,17 +1,20 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
 	"io"
 	"strings"
 	"text/tabwriter"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/shoal-fs/shoal/internal/admin"
 	"github.com/shoal-fs/shoal/internal/devcluster"
+	"github.com/shoal-fs/shoal/internal/slow"
 )
 
 func statusCommand() *cobra.Command {
@@ -40,6 +43,7 @@ node does. With --wait it first waits until the cluster is healthy and balanced,
 			if err != nil {
 				return err
 			}
+			status.SlowCalls = slowCalls(cmd, &target, status.Nodes)
 			if !asJSON {
 				return printStatus(cmd.OutOrStdout(), status)
 			}
@@ -55,6 +59,19 @@ node does. With --wait it first waits until the cluster is healthy and balanced,
 
 func awaitSettled(ctx context.Context, cluster *admin.Cluster, show func(string)) error {
 	return cluster.AwaitSettled(ctx, show)
+}
+
+const slowCallsInJSON, slowCallsInText = 100, 5
+
+// slowCalls gives none if no node answers, which the status itself explains.
+func slowCalls(cmd *cobra.Command, target *reach, nodes []admin.NodeStatus) []admin.SlowCall {
+	var gathered admin.SlowCalls
+	_ = target.administer(cmd, "", func(ctx context.Context, cluster *admin.Cluster, _ func(string)) error {
+		cluster.GatherSlowCalls(ctx, nodes, slow.KeptFor, &gathered)
+		return nil
+	})
+	calls := gathered.List()
+	return calls[:min(len(calls), slowCallsInJSON)]
 }
 
 func tryRoot(ctx context.Context, cluster *admin.Cluster, _ func(string)) error {
@@ -90,6 +107,12 @@ func printStatus(out io.Writer, s *admin.Status) error {
 	printList(out, "Evicted clients", s.Evicted)
 	printList(out, "Problems", s.Problems)
 	printList(out, "Waiting", s.Waiting)
+	var calls []string
+	for _, c := range s.SlowCalls[:min(len(s.SlowCalls), slowCallsInText)] {
+		calls = append(calls, fmt.Sprintf("%.2fs, %v ago: %s by %s at %s. Client: %v. Node: %v.",
+			c.Seconds, time.Since(c.Ended).Round(time.Second), cmp.Or(c.Method, "a call"), c.Client, cmp.Or(c.Node, "no node"), c.AtClient, c.AtNode))
+	}
+	printList(out, "Slowest recent calls", calls)
 	if len(s.Nodes) == 0 {
 		return nil
 	}

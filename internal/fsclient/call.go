@@ -63,7 +63,7 @@ func await[T any](ctx context.Context, ready <-chan T) (value T, err error) {
 func (c *Client) toOwner(ctx context.Context, shard ident.Shard, try func(ctx context.Context, addr string) error) error {
 	c.requests.Add(1)
 	damaged := 0
-	return c.errno(ctx, c.router.Do(ctx, shard, func(ctx context.Context, addr string) error {
+	retryingDamage := func(ctx context.Context, addr string) error {
 		err := try(ctx, addr)
 		if wire.Is(err, wire.Corrupt) {
 			if damaged++; damaged < corruptTries {
@@ -71,7 +71,8 @@ func (c *Client) toOwner(ctx context.Context, shard ident.Shard, try func(ctx co
 			}
 		}
 		return err
-	}))
+	}
+	return c.errno(ctx, c.router.Traced(ctx, func(ctx context.Context) error { return c.router.Do(ctx, shard, retryingDamage) }))
 }
 
 // call makes a request that asks for no lease.

@@ -308,6 +308,7 @@ func (n *Node) connectParts(o Options, boot ident.Boot) (peers *wire.Client, err
 	})
 	n.onClose(p.host.Close)
 	control.Observe.Handle(p.server, p.observe)
+	control.ListSlowCalls.Handle(p.server, p.listSlowCalls)
 	return peers, nil
 }
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/ident"
+	"github.com/shoal-fs/shoal/internal/slow"
 	"github.com/shoal-fs/shoal/internal/wire"
 )
 
@@ -55,7 +56,8 @@ func (r *Router) Do(ctx context.Context, shard ident.Shard, try func(ctx context
 			hintsFollowed++
 			continue
 		}
-		if err := r.pause(ctx, v, backoff); err != nil {
+		err = r.pause(ctx, v, backoff)
+		if slow.From(ctx).Mark(slow.Owner); err != nil {
 			return err
 		}
 		v, backoff, hintsFollowed = r.view.Load(), min(2*backoff, longestBackoff), 0

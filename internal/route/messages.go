@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/ident"
+	"github.com/shoal-fs/shoal/internal/slow"
 )
 
 //go:generate go tool msgp -io=false -tests=false -unexported
@@ -55,6 +56,8 @@ type vouchRequest struct {
 type timing struct {
 	Of   ident.Boot
 	Took time.Duration
+	// Slow has the asker's slowest calls since then.
+	Slow []slow.Call
 }
 
 // move gives a shard's owners as nodeRefs of the new table.

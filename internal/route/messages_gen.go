@@ -3,6 +3,7 @@
 package route
 
 import (
+	"github.com/shoal-fs/shoal/internal/slow"
 	"github.com/tinylib/msgp/msgp"
 )
 
@@ -502,14 +503,22 @@ func (z *tableRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *timing) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o, err = z.Of.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Of")
 		return
 	}
 	o = msgp.AppendDuration(o, z.Took)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Slow)))
+	for za0001 := range z.Slow {
+		o, err = z.Slow[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Slow", za0001)
+			return
+		}
+	}
 	return
 }
 
@@ -538,6 +547,31 @@ func (z *timing) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Slow")
+			return
+		}
+		if zb0002 > z2c18a699limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Slow) >= int(zb0002) {
+			z.Slow = (z.Slow)[:zb0002]
+		} else {
+			z.Slow = make([]slow.Call, zb0002)
+		}
+		for za0001 := range z.Slow {
+			bts, err = z.Slow[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Slow", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -552,7 +586,10 @@ func (z *timing) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *timing) Msgsize() (s int) {
-	s = 1 + z.Of.Msgsize() + msgp.DurationSize
+	s = 1 + z.Of.Msgsize() + msgp.DurationSize + msgp.ArrayHeaderSize
+	for za0001 := range z.Slow {
+		s += z.Slow[za0001].Msgsize()
+	}
 	return
 }
 

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/ident"
+	"github.com/shoal-fs/shoal/internal/slow"
 	"github.com/shoal-fs/shoal/internal/wire"
 )
 
@@ -39,6 +40,7 @@ type Router struct {
 	detours       detours
 	complaints    complaints
 	timings       timings
+	untold, told  slow.Log             // a client's own slow calls; those that a node has heard of
 	crowd, hellos atomic.Uint32        // as in delta, and in Hellos
 	view          atomic.Pointer[view] // replaced under mu
 

@@ -8,6 +8,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/creds"
 	"github.com/shoal-fs/shoal/internal/ident"
 	"github.com/shoal-fs/shoal/internal/limit"
+	"github.com/shoal-fs/shoal/internal/slow"
 	"github.com/shoal-fs/shoal/internal/wire"
 )
 
@@ -34,6 +35,7 @@ func (r *Router) Serve(server *wire.Server) {
 
 func (r *Router) answer(ctx context.Context, _ creds.Identity, req *tableRequest, _ []byte) (*delta, [][]byte, error) {
 	if req.Wait > 0 {
+		slow.From(ctx).Excuse()
 		ctx, cancel := context.WithTimeout(ctx, min(req.Wait, longestPoll))
 		defer cancel()
 		_, _ = r.Next(ctx, req.Have) // however the wait ends, the answer is the table as it then is

@@ -32,7 +32,7 @@ func (r *Router) timeEchoes() {
 			return
 		}
 		nodes, tries := r.Table().Nodes, r.tries.count()
-		if tries == seen || len(nodes) == 0 {
+		if last.Slow = r.untold.Take(); tries == seen && len(last.Slow) == 0 || len(nodes) == 0 {
 			last = timing{}
 			continue
 		}
@@ -40,9 +40,9 @@ func (r *Router) timeEchoes() {
 		ctx, cancel := context.WithTimeout(r.ctx, timingTimeout)
 		_, _, err := timedMethod.Call(ctx, r.client, node.Addr, &last, large)
 		if cancel(); err != nil {
-			last = timing{node.Boot, timingTimeout}
+			last = timing{Of: node.Boot, Took: timingTimeout}
 		} else {
-			last = timing{node.Boot, time.Since(began)}
+			last = timing{Of: node.Boot, Took: time.Since(began)}
 		}
 		seen = tries
 	}
@@ -67,6 +67,10 @@ func (r *Router) answerTimed(ctx context.Context, from creds.Identity, last *tim
 		t.mu.Lock()
 		t.latest = append(t.latest[max(0, len(t.latest)+1-timingsKept):], heard)
 		t.mu.Unlock()
+	}
+	for _, call := range last.Slow {
+		call.Client = wire.CallerName(ctx)
+		r.told.Add(call)
 	}
 	return answerEcho(ctx, from, nil, payload)
 }

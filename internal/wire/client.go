@@ -12,6 +12,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/clock"
 	"github.com/shoal-fs/shoal/internal/creds"
 	"github.com/shoal-fs/shoal/internal/ident"
+	"github.com/shoal-fs/shoal/internal/slow"
 )
 
 // ClientOptions configures a Client.
@@ -134,8 +135,12 @@ func (c *Client) call(ctx context.Context, to endpoint, method callKind, request
 	if c.self != nil && to.addr == c.selfAddr {
 		return c.callSelf(ctx, method.id, request, into)
 	}
+	trace := slow.From(ctx)
+	if trace.Mark(slow.Work); method.lingers {
+		trace.Excuse()
+	}
 	conn, err := c.connection(ctx, to)
-	if err != nil {
+	if trace.Mark(slow.Connect); err != nil {
 		return incoming{}, unsentError{err}
 	}
 	return conn.call(ctx, method, request, into)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/clock"
+	"github.com/shoal-fs/shoal/internal/slow"
 )
 
 // spareCallsLimit bounds the finished calls that a connection keeps for reuse.
@@ -110,6 +111,7 @@ func (c *clientConn) call(ctx context.Context, method callKind, request outgoing
 		end = c.sendAndUnlock(h, request)
 	}
 	defer func() { c.reclaim(h.call, end) }()
+	defer slow.From(ctx).MarkReply(slow.Request{Addr: c.addr, Method: uint16(method.id), Number: uint64(h.call)})
 
 	for {
 		select {

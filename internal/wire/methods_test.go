@@ -20,7 +20,7 @@ import (
 var trust = []struct{ role, methods, rule string }{
 	{"ReadOnly", "table cache-ping echo hello", "Nothing: they tell where nodes are, or that they are up."},
 	{"ReadOnly", "vouch", "The address must be a node's. That the sender cannot reach it is only reported."},
-	{"ReadOnly", "timed-echo", "The time that it reports. With enough names it could have up to a third of the nodes relieved."},
+	{"ReadOnly", "timed-echo", "The times that it reports. Its slow calls are only shown, under its own name. With enough names it could have up to a third of the nodes relieved."},
 	{"ReadOnly", "lookup stat list chunks xattrs read read-fresh locate lease-pages lease-size",
 		"That the user may read, which only the client's machine checks. A lease is the sender's own, and delays a change by one term at most."},
 	{"ReadOnly", "cache-read", "The same. The node asks the owner where the chunk is, and what the reader says of its spread affects only placement."},
@@ -35,7 +35,7 @@ var trust = []struct{ role, methods, rule string }{
 			"kernel, except that a squashed credential gets nothing that only root or root's group could."},
 	{"Client", "write write-back", "As for change. The bytes must match their checksum, and a write-back needs the sender's own open lease."},
 	{"Client", "renew-writes release-writes", "The lease is the sender's own."},
-	{"Admin", "identify witness fetch-config reread-config survey observe flush audit-shard audit-page audit-names audit-journal journal.Inspect journal.Extract",
+	{"Admin", "identify witness fetch-config reread-config survey observe slow-calls flush audit-shard audit-page audit-names audit-journal journal.Inspect journal.Extract",
 		"An operator may read everything, and have the nodes do their usual work sooner."},
 	{"Admin", "ask repair lost-and-found", "An operator may drain, stop, evict, revoke and repair. The planner and the owners check each against their own state."},
 }

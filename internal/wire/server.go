@@ -18,6 +18,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/clock"
 	"github.com/shoal-fs/shoal/internal/creds"
 	"github.com/shoal-fs/shoal/internal/descriptor"
+	"github.com/shoal-fs/shoal/internal/slow"
 )
 
 const (
@@ -58,6 +59,7 @@ type Server struct {
 	waiting        waitingCalls
 	notified       sync.Map // ident.Client to the *serverConn for its notices
 	workers        workers
+	slow           slow.Log
 	greeted, bytes atomic.Uint64
 	complain       rate.Sometimes
 	tunnels        Network // nil unless they are allowed
@@ -188,6 +190,17 @@ func (s *Server) identify(c *serverConn, token, name string) *Error {
 		return nil
 	}
 	return s.enrol(c, name)
+}
+
+// SlowCalls has the named clients' calls that the server was slow to answer.
+func (s *Server) SlowCalls() *slow.Log { return &s.slow }
+
+// MethodName returns the name of a method that the server answers, or else nothing.
+func (s *Server) MethodName(method MethodID) string {
+	if found := (*s.services.Load())[method]; found != nil {
+		return found.name
+	}
+	return ""
 }
 
 // ClientsGreeted counts the connections that have been accepted from anyone but nodes.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/shoal-fs/shoal/internal/creds"
 	"github.com/shoal-fs/shoal/internal/ident"
+	"github.com/shoal-fs/shoal/internal/slow"
 )
 
 // serverConn is the answering end of a connection.
@@ -43,6 +44,7 @@ type serverCall struct {
 	request incoming
 	ctx     context.Context
 	cancel  context.CancelCauseFunc
+	trace   *slow.Trace // nil unless the caller is a named client, which waits for an answer
 	// onReader means that the handler is running, and that the connection is not read meanwhile. conn.mu guards it.
 	onReader bool
 }
@@ -105,6 +107,7 @@ func (c *serverConn) handleRequest(h header) (err error) {
 		c.mu.Unlock()
 		return err
 	}
+	call.trace.Mark(slow.Receive)
 	if call.service.prompt {
 		return call.runPromptly()
 	}
@@ -131,6 +134,7 @@ func (c *serverConn) admit(h header) (*serverCall, *Error) {
 		return nil, service.refuse(Invalid, "request has the number of a running call")
 	case call != nil:
 		call.stage = running
+		call.trace.Mark(slow.Memory)
 	case h.kind == frameRequest && c.charge(service, cost):
 		call = c.open(h.call, service, cost)
 	case service.queues && c.waiting < mostWaiting:
@@ -151,6 +155,10 @@ func (c *serverConn) admit(h header) (*serverCall, *Error) {
 func (c *serverConn) open(id callID, service *service, cost int64) *serverCall {
 	call := &serverCall{conn: c, id: id, service: service, cost: cost}
 	call.ctx, call.cancel = context.WithCancelCause(c.ctx)
+	if c.name != "" && !service.lingers {
+		call.trace = new(slow.Trace)
+		call.ctx = call.trace.Begin(call.ctx)
+	}
 	c.calls[id] = call
 	c.startWatch()
 	return call
@@ -163,6 +171,7 @@ func (call *serverCall) run() { call.service.serve(call.ctx, call.conn.from, cal
 func (call *serverCall) reply(body outgoing, failure *Error) {
 	c, h := call.conn, header{kind: frameReply, call: call.id}
 	call.request.loan.repay()
+	call.noteIfSlow()
 	c.server.bytes.Add(uint64(call.cost) + uint64(body.payloadSize))
 	if failure != nil {
 		h.kind, body = frameError, encodeError(*failure)
@@ -179,6 +188,16 @@ func (call *serverCall) reply(body outgoing, failure *Error) {
 		c.sendAndUnlock(h, body)
 	}
 	call.cancel(errCallerLeft)
+}
+
+func (call *serverCall) noteIfSlow() {
+	if call.trace == nil {
+		return
+	}
+	if account, isSlow := call.trace.End(slow.ForNode); isSlow {
+		account.Client, account.Request = call.conn.name, slow.Request{Method: uint16(call.service.id), Number: uint64(call.id)}
+		call.conn.server.slow.Add(account)
+	}
 }
 
 // afford charges for a request that will take more memory, once decoded, than callCost covers.
