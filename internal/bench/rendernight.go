@@ -224,7 +224,9 @@ func (f *nightFlags) run(ctx context.Context, command *cobra.Command, console *c
 		if err != nil {
 			return err
 		}
-		console.clear()
+		if console.clear(); s.watcher != nil {
+			share.SlowCalls = s.watcher.slowCalls(ctx)
+		}
 		share.Setting = night.Setting{Machine: s.machine(), Via: s.via(), Notes: s.notes}
 		return f.outputs.write(command.OutOrStdout(), []*night.Share{share}, 0, f.share != "")
 	})

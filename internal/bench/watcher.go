@@ -12,14 +12,19 @@ import (
 	"github.com/shoal-fs/shoal/internal/devcluster"
 )
 
+// gatherEvery is how often slow calls are fetched. A node that leaves takes its own with it.
+const gatherEvery = 2 * time.Second
+
 // watcher follows a cluster's status.
 type watcher struct {
 	local *devcluster.Cluster // may be nil
 	nodes int                 // at first
 
-	turn    chan struct{} // held while using the rest
-	cluster *admin.Cluster
-	owned   []int // each node's shards at the last observation
+	turn     chan struct{} // held while using the rest
+	cluster  *admin.Cluster
+	owned    []int // each node's shards at the last observation
+	slow     admin.SlowCalls
+	gathered time.Time // when slow was last added to
 }
 
 // newWatcher follows the local cluster, or if that is nil, the one at addrs.
@@ -68,6 +73,24 @@ func (w *watcher) flush(ctx context.Context) error {
 	return w.inTurn(ctx, func() error { return w.cluster.Flush(ctx, nil) })
 }
 
+// gather looks back far enough for a client among thousands to have had its turn to tell.
+func (w *watcher) gather(ctx context.Context, status *admin.Status) {
+	w.cluster.GatherSlowCalls(ctx, status.Nodes, time.Minute, &w.slow)
+	w.gathered = time.Now()
+}
+
+// slowCalls returns all that have been seen.
+func (w *watcher) slowCalls(ctx context.Context) (calls []admin.SlowCall) {
+	_ = w.inTurn(ctx, func() error { // fails only once the run is interrupted
+		if status, err := w.cluster.Status(ctx); err == nil {
+			w.gather(ctx, status)
+		}
+		calls = w.slow.List()
+		return nil
+	})
+	return calls
+}
+
 func (w *watcher) serverOps(ctx context.Context) (int64, error) {
 	var sample night.Sample
 	err := w.observe(ctx, &sample)
@@ -101,6 +124,9 @@ func (w *watcher) observe(ctx context.Context, sample *night.Sample) error {
 		sample.Note(status)
 		sample.Moved = status.MovingShards > 0 || w.owned != nil && !slices.Equal(owned, w.owned)
 		w.owned = owned
+		if time.Since(w.gathered) > gatherEvery {
+			w.gather(ctx, status)
+		}
 		return nil
 	}))
 }

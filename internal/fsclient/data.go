@@ -159,7 +159,10 @@ func (c *Client) fetch(name chunk.Name, e *extent, fresh bool) {
 		e.data = c.readFresh(ctx, name, e)
 	}
 	if e.data == nil {
-		e.data, e.err = c.chunks.Read(ctx, name, e.from, size)
+		e.err = c.router.Traced(ctx, func(ctx context.Context) (err error) {
+			e.data, err = c.chunks.Read(ctx, name, e.from, size)
+			return err
+		})
 	}
 	if e.err == nil && len(e.data) != size {
 		e.err = wire.Errorf(wire.Corrupt, "got %d bytes of %v in place of %d", len(e.data), name, size)

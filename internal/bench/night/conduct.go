@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/shoal-fs/shoal/internal/admin"
 	"github.com/shoal-fs/shoal/internal/clock"
 )
 
@@ -49,6 +50,8 @@ type Share struct {
 	Setting Setting       `json:"setting"`
 	Changes []Change      `json:"changes"`
 	Samples []Sample      `json:"samples"`
+	// SlowCalls are those that the cluster kept, the slowest first.
+	SlowCalls []admin.SlowCall `json:"slow_calls,omitempty"`
 	// MissedSamples counts the times that the cluster did not answer in full.
 	MissedSamples int `json:"missed_samples"`
 	// Aborted says why the run was cut short, if it was.

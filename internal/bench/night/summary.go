@@ -43,6 +43,8 @@ func SpreadOf(waits []time.Duration) Spread {
 	return Spread{Count: n, Mean: sum / time.Duration(n), P50: waits[(n-1)/2], P99: waits[(n*99+99)/100-1], Max: waits[n-1]}
 }
 
+const slowCallsPerPhase = 20
+
 // PhaseSummary is what happened in one window.
 type PhaseSummary struct {
 	Window
@@ -66,6 +68,8 @@ type PhaseSummary struct {
 	Counters          Counters            `json:"counters"`
 	CPU               CPU                 `json:"cpu"`
 	HandoffPauses     admin.HandoffPauses `json:"handoff_pauses"`
+	// SlowCalls are the slowest of those that ended in the window.
+	SlowCalls []admin.SlowCall `json:"slow_calls,omitempty"`
 }
 
 // Point is one step of the timeline.
@@ -282,6 +286,11 @@ func (r *run) summarize(window Window, charged []Task) PhaseSummary {
 		if !task.Unfinished && within(task.Ended) {
 			p.Completed++
 			p.Usage.Add(task.Usage)
+		}
+	}
+	for _, call := range r.cluster.SlowCalls {
+		if within(call.Ended.Sub(r.cluster.Started)) && len(p.SlowCalls) < slowCallsPerPhase {
+			p.SlowCalls = append(p.SlowCalls, call)
 		}
 	}
 	publishes := slices.DeleteFunc(slices.Clone(r.publishes), func(p Publish) bool { return !within(p.At) })

@@ -136,6 +136,17 @@ func phaseTables(s *night.Summary) []*table {
 		Caption: "From the first change that a shard's old owner holds back until its new owner serves. Figures may be up to a fifth too high.",
 		Head:    []string{"phase", "handoffs", "median", "p99", "worst"},
 	}
+	slowCalls := &table{
+		Title:   "Slowest calls to the cluster",
+		Caption: "Up to three of each phase that took over 100 ms, with the two longest stages on each end.",
+		Head:    []string{"phase", "took", "call", "node", "at the client", "at the node"},
+	}
+	for _, p := range s.Phases {
+		for _, c := range p.SlowCalls[:min(len(p.SlowCalls), 3)] {
+			took := time.Duration(c.Seconds * float64(time.Second))
+			slowCalls.add(string(p.Phase), duration(took), cmp.Or(c.Method, none), cmp.Or(string(c.Node), none), c.AtClient.String(), c.AtNode.String())
+		}
+	}
 	spread := func(s night.Spread) string {
 		if s.Max == 0 {
 			return none
@@ -170,7 +181,7 @@ func phaseTables(s *night.Summary) []*table {
 		cpu.add(name, figure(p.CPU.Nodes.Seconds()), figure(p.CPU.Mounts.Seconds()), figure(p.CPU.Store.Seconds()),
 			figure(p.CPU.Load.Seconds()), figure(p.TasksPerCPUSecond), figure(p.CPU.Machine.Seconds()))
 	}
-	return slices.DeleteFunc([]*table{waits, parts, writers, pauses, traffic, cpu}, func(t *table) bool { return len(t.Rows) == 0 })
+	return slices.DeleteFunc([]*table{waits, parts, writers, slowCalls, pauses, traffic, cpu}, func(t *table) bool { return len(t.Rows) == 0 })
 }
 
 // subtitle says in one line what ran.

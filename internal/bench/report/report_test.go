@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shoal-fs/shoal/internal/admin"
 	"github.com/shoal-fs/shoal/internal/bench/night"
 	"github.com/shoal-fs/shoal/internal/bench/referee"
 )
@@ -26,6 +27,7 @@ func summaryWith(t *testing.T, tasks int, stall time.Duration) *night.Summary {
 		Setting: night.Setting{Machine: hostile, Via: hostile, Notes: []string{hostile}},
 		Changes: []night.Change{{Phase: night.Growing, From: 30 * time.Second, To: 35 * time.Second}},
 	}
+	share.SlowCalls = []admin.SlowCall{{Ended: share.Started.Add(32 * time.Second), Method: hostile, Seconds: 0.2, AtNode: admin.Stages{{Stage: "committing", Seconds: 0.19}}}}
 	for i := range tasks {
 		task := night.Task{Due: time.Minute * time.Duration(i) / time.Duration(tasks), Late: 100 * time.Millisecond}
 		if task.Due.Truncate(time.Second) == 32*time.Second {
@@ -49,7 +51,7 @@ func TestReportsGiveTheRatioAndEscapeNames(t *testing.T) {
 		t.Fatal(err)
 	}
 	for _, report := range []string{page.String(), NightText(summary)} {
-		for _, want := range []string{"2.50×", "250 ms of 150 tasks, against 100 ms of 250 steady", "6 → 12", "is missing"} {
+		for _, want := range []string{"2.50×", "250 ms of 150 tasks, against 100 ms of 250 steady", "6 → 12", "is missing", "committing 190 ms"} {
 			if !strings.Contains(report, want) {
 				t.Errorf("no %q in:\n%s", want, report)
 			}
