@@ -30,12 +30,7 @@ It accepts any keys, from anyone who can reach it.`,
 				return err
 			}
 			defer store.Close()
-			server := &http.Server{Addr: listen, Handler: store}
-			defer context.AfterFunc(cmd.Context(), func() { server.Close() })()
-			if err := server.ListenAndServe(); !errors.Is(err, http.ErrServerClosed) {
-				return err
-			}
-			return nil
+			return serveHTTP(cmd.Context(), listen, store)
 		},
 	}
 	cmd.Flags().StringVar(&options.Dir, "data", "", "the `folder` that holds the objects")
@@ -43,4 +38,38 @@ It accepts any keys, from anyone who can reach it.`,
 	cmd.Flags().StringVar(&listen, "listen", "127.0.0.1:9000", "the `host:port` to listen on")
 	addStoreFlags(cmd.Flags(), &options.Settings)
 	return cmd
+}
+
+func spreadCommand() *cobra.Command {
+	var listen string
+	var stores []string
+	cmd := &cobra.Command{
+		Use:   "spread --stores HOST:PORT,...",
+		Short: "Show several stand-ins for S3 as one bucket",
+		Long: `Show several stand-ins for S3 as one bucket, so that a test is not held to one machine's disk and network.
+
+Run "shoal dev store" on each store's machine, and this on each node's. Every one must be given the same stores in the
+same order, for as long as the bucket is in use.`,
+		Example: "  shoal dev spread --stores store0:9000,store1:9000 --listen 127.0.0.1:9000",
+		Args:    takes("", "stores"),
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			spread, err := standin.NewSpread(stores, slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil)))
+			if err != nil {
+				return misuse(cmd, err)
+			}
+			return serveHTTP(cmd.Context(), listen, spread)
+		},
+	}
+	cmd.Flags().StringSliceVar(&stores, "stores", nil, "the `addresses` of the stores")
+	cmd.Flags().StringVar(&listen, "listen", "127.0.0.1:9000", "the `host:port` to listen on")
+	return cmd
+}
+
+func serveHTTP(ctx context.Context, listen string, handler http.Handler) error {
+	server := &http.Server{Addr: listen, Handler: handler}
+	defer context.AfterFunc(ctx, func() { server.Close() })()
+	if err := server.ListenAndServe(); !errors.Is(err, http.ErrServerClosed) {
+		return err
+	}
+	return nil
 }

@@ -168,13 +168,43 @@ func parseRange(header string, size int64) (offset, length int64, err error) {
 	return offset, end - offset, nil
 }
 
+func pageSize(query url.Values) (int, error) {
+	limit, err := strconv.Atoi(cmp.Or(query.Get("max-keys"), strconv.Itoa(maxBatchKeys)))
+	if err != nil || limit < 1 {
+		return 0, errBadArgument
+	}
+	return min(limit, maxBatchKeys), nil
+}
+
+type listed struct {
+	Key  string
+	Size int64
+}
+
+type listing struct {
+	XMLName               xml.Name `xml:"ListBucketResult"`
+	Name, Prefix          string
+	KeyCount              int
+	IsTruncated           bool
+	NextContinuationToken string `xml:",omitempty"`
+	Contents              []listed
+}
+
+func newListing(bucket, prefix string, page []listed, more bool) *listing {
+	result := &listing{Name: bucket, Prefix: prefix, KeyCount: len(page), IsTruncated: more, Contents: page}
+	if more {
+		result.NextContinuationToken = page[len(page)-1].Key
+	}
+	return result
+}
+
 func (x *exchange) list(query url.Values) error {
 	if query.Get("delimiter") != "" {
 		return errUnsupported
 	}
-	limit, err := strconv.Atoi(cmp.Or(query.Get("max-keys"), strconv.Itoa(maxBatchKeys)))
-	if err != nil || limit < 1 {
-		return errBadArgument
+	limit, err := pageSize(query)
+	if err != nil {
+		return err
 	}
 	prefix := query.Get("prefix")
 	if !x.admit(&x.getLimiter, x.settings.GetLimit, prefix) {
@@ -182,56 +212,52 @@ func (x *exchange) list(query url.Values) error {
 	}
 	x.lists.Add(1)
 	x.awaitEffect()
-	page, more := x.disk.list(prefix, cmp.Or(query.Get("continuation-token"), query.Get("start-after")), min(limit, maxBatchKeys))
-
-	type content struct {
-		Key  string
-		Size int64
+	page, more := x.disk.list(prefix, cmp.Or(query.Get("continuation-token"), query.Get("start-after")), limit)
+	objects := make([]listed, len(page))
+	for i, e := range page {
+		objects[i] = listed{e.key, e.size}
 	}
-	result := struct {
-		XMLName               xml.Name `xml:"ListBucketResult"`
-		Name, Prefix          string
-		KeyCount              int
-		IsTruncated           bool
-		NextContinuationToken string `xml:",omitempty"`
-		Contents              []content
-	}{Name: x.bucket, Prefix: prefix, KeyCount: len(page), IsTruncated: more}
-	for _, e := range page {
-		result.Contents = append(result.Contents, content{e.key, e.size})
-	}
-	if more {
-		result.NextContinuationToken = page[len(page)-1].key
-	}
-	x.replyXML(http.StatusOK, result)
+	x.replyXML(http.StatusOK, newListing(x.bucket, prefix, objects, more))
 	return nil
 }
 
-func (x *exchange) delete() error {
-	body, err := verified(http.MaxBytesReader(x.w, x.r.Body, maxDeleteBytes), x.r.Header)
+type named struct{ Key string }
+
+type deletion struct {
+	Objects []named `xml:"Object"`
+	Quiet   bool
+}
+
+type deleteResult struct {
+	XMLName xml.Name `xml:"DeleteResult"`
+	Deleted []named
+	Error   []refusal
+}
+
+func readDeletion(w http.ResponseWriter, r *http.Request) (request deletion, _ error) {
+	body, err := verified(http.MaxBytesReader(w, r.Body, maxDeleteBytes), r.Header)
 	if err != nil {
-		return err
+		return request, err
 	}
 	text, err := io.ReadAll(body)
 	if err != nil {
-		return errors.Join(err, errBadArgument)
+		return request, errors.Join(err, errBadArgument)
 	}
-	var request struct {
-		Keys  []string `xml:"Object>Key"`
-		Quiet bool
+	if xml.Unmarshal(text, &request) != nil || len(request.Objects) == 0 || len(request.Objects) > maxBatchKeys {
+		return request, errBadArgument
 	}
-	if xml.Unmarshal(text, &request) != nil || len(request.Keys) == 0 || len(request.Keys) > maxBatchKeys {
-		return errBadArgument
-	}
+	return request, nil
+}
 
-	type deleted struct{ Key string }
-	var result struct {
-		XMLName xml.Name `xml:"DeleteResult"`
-		Deleted []deleted
-		Error   []refusal
+func (x *exchange) delete() error {
+	request, err := readDeletion(x.w, x.r)
+	if err != nil {
+		return err
 	}
+	var result deleteResult
 	var doomed []string
-	for _, key := range request.Keys {
-		switch {
+	for _, object := range request.Objects {
+		switch key := object.Key; {
 		case !x.admit(&x.putLimiter, x.settings.PutLimit, key):
 			result.Error = append(result.Error, errSlowDown.about(key))
 		case x.happens(x.settings.FailDelete):
@@ -239,7 +265,7 @@ func (x *exchange) delete() error {
 		default:
 			doomed = append(doomed, key)
 			if !request.Quiet {
-				result.Deleted = append(result.Deleted, deleted{key})
+				result.Deleted = append(result.Deleted, object)
 			}
 		}
 	}

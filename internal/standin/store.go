@@ -125,8 +125,15 @@ func (s *Store) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
+func splitPath(r *http.Request) (bucket, key string) {
+	bucket, key, _ = strings.Cut(strings.TrimPrefix(r.URL.Path, "/"), "/")
+	return bucket, key
+}
+
+func prefixOf(key string) string { return key[:strings.LastIndexByte(key, '/')+1] }
+
 func (x *exchange) route() error {
-	bucket, key, _ := strings.Cut(strings.TrimPrefix(x.r.URL.Path, "/"), "/")
+	bucket, key := splitPath(x.r)
 	query := x.r.URL.Query()
 	query.Del("x-id") // the SDK's name for the operation
 	switch method := x.r.Method; {
@@ -163,7 +170,7 @@ func (x *exchange) happens(chance float64) bool { return chance > 0 && x.random.
 
 // admit charges one request to the key's prefix.
 func (x *exchange) admit(limiter *limiter, perSecond int, key string) bool {
-	prefix := key[:strings.LastIndexByte(key, '/')+1]
+	prefix := prefixOf(key)
 	if x.settings.SharedLimit {
 		prefix = ""
 	}

@@ -29,7 +29,7 @@ func openStore(t testing.TB, dir string, settings Settings) *Store {
 	return store
 }
 
-func connect(t testing.TB, store *Store) bucket.Bucket {
+func connect(t testing.TB, store http.Handler) bucket.Bucket {
 	server := httptest.NewServer(store)
 	t.Cleanup(server.Close)
 	b, err := bucket.NewS3(t.Context(), bucket.S3Options{URL: "s3://b", Endpoint: server.URL, AccessKey: "a", SecretKey: "s"})
