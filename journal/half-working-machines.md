@@ -1,0 +1,73 @@
+# Machines that half work
+
+## The problem
+
+A node counted as alive if it answered a small ping, and a joiner got shards 1 s after it appeared. Scripts that put each process
+in a network namespace of its own showed what that cost in the first release. Three joiners with a wrong MTU, or with a firewall
+against workers, hung every worker for good. A hung journal disk went unseen until a crash elsewhere stalled calls for 40 s. A node that was stopped
+for 0.9 s of each second raised the p99 of a write from 8 to 744 ms, and kept its shards.
+
+## What to measure
+
+| Option | Verdict |
+| --- | --- |
+| The latency of real calls | Passed over. It mixes in locks, cold reads and back-pressure, an idle node has none, and a relieved one could never show that it is well |
+| The three watchers probe every node | Passed over. At 300 nodes each would move 19 MB/s, and a sick watcher sees everyone as slow |
+| One probe that waits for the peer's sync | Passed over. A timeout would not say whether to replace the disk or the cable |
+| Each node times its own timer and sync, and an echo from one random peer | Chosen. It costs each node 160 KB/s and four syncs a second, whatever the cluster's size |
+
+The cache disk is timed by its real reads. A probe would be answered by the page cache, and an fsync there waits for all that is dirty.
+
+Reports carry the raw samples of 15 s, about 20 bytes each. So the planner stays a pure function, and one that takes over loses nothing.
+
+## Who is slow
+
+A sick node is one end of 2 in 6 of a six-node cluster's echoes, so a plain mean blames everyone. Each direction is therefore averaged by witness, and
+over a third of the witnesses must agree. Only one node is relieved in each plan, after which it is no witness.
+
+An outlier takes 8 times as long as the median node, in each of three stretches of 5 s. Timeouts need only 3 s. A first version asked a third
+of the witnesses for that too, and the planner's model showed a hiccup of 2 s relieving a node: in 3 s most witnesses have one sample. It now asks four fifths.
+
+A burst into one folder saturates three nodes while the rest idle. The allowance therefore grows with the bytes that a node is asked for, by
+nodes as well as by clients. A throttled disk does little work, so it is not excused.
+
+The floor for links was 25 ms, and is 10. Even so, a node that lost a fifth of its incoming packets alone was not relieved on a machine with a load
+average above 200, where the median node's echo is itself several milliseconds. With loss both ways it is.
+
+## One remedy
+
+Relief could have been a fifth state. Sending the node back to `joining` needed none, and made joiners, returning nodes and outliers one case.
+
+"Never relieve so many that losing a zone would stop service" would forbid relief in a cluster of three. Instead a relieved node that is alone in its zone
+keeps the third copies, which no commit waits for. The cap of a third is then only about capacity.
+
+Strikes belong to a boot. Carrying them over a restart would also hold out a node that crashes in a loop, but a restart is the operator's way to say "mended". Nodes that go down
+together get none, or two cuts of a zone would idle a third of the cluster.
+
+## What went wrong on the way
+
+- With three bad joiners, **sound nodes were taken out**: the older rule for broken links blamed whichever end had most, and each sound node had three. A link to a node on probation now counts against that node alone.
+- Readers kept to a relieved node's cache for 40 s, as they do for one that drains. The simulator found a read of 10.7 s.
+- A planner whose large packets were lost relieved itself, and nobody heard of that epoch for 4 s. It now steps back when its own echoes fail.
+- Early answers kept a client's connection alive while nothing that it sent arrived: 12.8 s in the simulator. Notices no longer count as signs of life.
+- Suspending a slow worker changed nothing at first (58 files published, against 971 without the fault). Every open file has a lease on its size, and every overwrite recalled it. Overwrites no longer do.
+
+## Going round a broken link
+
+Forwarding requests would have made the go-between speak for the client, whose id and deadlines are bound to its connection. It copies TCP bytes instead, and TLS runs end to end.
+
+The client first asks another node whether the target is up, and only then tries an echo. In the other order, a client or a node that had just recovered would be reported.
+A dead node costs each client one small call, and no tunnel. The go-between's list of such clients is also the evidence that most workers cannot reach a node.
+
+A joiner waits for half of the clients to exchange 10 KiB with it. Clients used to spread their greetings over 10 s however few they were, so the spread now follows their number.
+
+## Slow workers
+
+Refusing new leases is not enough: 200 old ones at 2.6 s each keep writers waiting for minutes. So the holder's terms are also left to run out. Each node judges for itself, by the time that its changes have
+waited, and one pause can never add up to the limit. A worker that stalls for over a second also has its serving process replaced, and the successor leases pages again. Publishing then kept a quarter of its speed (215 of 883), against
+all of it with stalls of 0.6 s (764 of 718).
+
+## Descriptors
+
+A count of connections cannot know what the journal, the cache and the bucket have open. The kernel gives out the lowest free number, so a new connection's own number says how full the table is.
+If the journal still finds none, it closes the newest client's connection. With a limit of 48 no node exits, but a journal of 64 files cannot fill either, and a large write waits.
