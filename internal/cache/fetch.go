@@ -8,6 +8,7 @@ import (
 
 	"github.com/shoal-fs/shoal/internal/chunk"
 	"github.com/shoal-fs/shoal/internal/limit"
+	"github.com/shoal-fs/shoal/internal/slow"
 	"github.com/shoal-fs/shoal/internal/wire"
 )
 
@@ -41,6 +42,7 @@ func (s *Service) blocks(ctx context.Context, wanted fillRequest, first, count i
 		return blocks, nil
 	}
 	s.misses.Add(1)
+	defer slow.From(ctx).Mark(slow.Fetch)
 	askPrevious := true
 	if count <= borrowedBlocks && !wanted.Spread && !s.fetching(wanted) {
 		blocks, err := s.borrow(ctx, wanted.Name, first, count)

@@ -13,6 +13,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/fsop"
 	"github.com/shoal-fs/shoal/internal/ident"
 	"github.com/shoal-fs/shoal/internal/namespace"
+	"github.com/shoal-fs/shoal/internal/slow"
 	"github.com/shoal-fs/shoal/internal/wire"
 )
 
@@ -80,6 +81,7 @@ func (o *owner) change(ctx context.Context, req *namespace.Request, payload []by
 		}
 		if leased, is := errors.AsType[*namespace.WriteLeasedError](err); is {
 			err = o.recall(ctx, leased.Lease)
+			slow.From(ctx).Mark(slow.Revoke)
 		} else if errors.Is(err, errPastDeadline) {
 			err = wire.AwaitWanted(ctx)
 		}
@@ -125,6 +127,9 @@ func (o *owner) try(ctx context.Context, req *namespace.Request, payload []byte,
 
 // admit waits until there is room for a client's record. Call spend once that has been appended or given up.
 func (o *owner) admit(ctx context.Context, from ident.Client, payloadLength int) (spend func(), err error) {
+	trace := slow.From(ctx)
+	trace.Mark(slow.Work)
+	defer trace.Mark(slow.Room)
 	if err := o.awaitOverlayRoom(ctx); err != nil {
 		return nil, err
 	}

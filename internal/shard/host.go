@@ -22,6 +22,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/journal"
 	"github.com/shoal-fs/shoal/internal/lease"
 	"github.com/shoal-fs/shoal/internal/route"
+	"github.com/shoal-fs/shoal/internal/slow"
 	"github.com/shoal-fs/shoal/internal/tier"
 	"github.com/shoal-fs/shoal/internal/wire"
 )
@@ -209,6 +210,7 @@ func (h *Host) owner(ctx context.Context, id ident.Shard) (*owner, error) {
 	if previous := s.previous.Load(); previous != nil {
 		return nil, notOwner(id, *previous)
 	}
+	defer slow.From(ctx).Mark(slow.Shard)
 	select {
 	case <-s.settled:
 		if s.owner != nil {

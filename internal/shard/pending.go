@@ -9,6 +9,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/ident"
 	"github.com/shoal-fs/shoal/internal/lease"
 	"github.com/shoal-fs/shoal/internal/namespace"
+	"github.com/shoal-fs/shoal/internal/slow"
 )
 
 // change is a record that is in the log and in the store, but hidden from readers. It becomes visible once it is
@@ -17,7 +18,8 @@ import (
 type change struct {
 	pos      ident.Pos
 	logged   clock.Instant
-	images   []image // of the observable keys
+	trace    *slow.Trace // of the call that made it, or nil
+	images   []image     // of the observable keys
 	outdated []fsop.Key
 	emptied  []chunk.Object
 	recall   *lease.Recall

@@ -10,6 +10,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/fsop"
 	"github.com/shoal-fs/shoal/internal/lease"
 	"github.com/shoal-fs/shoal/internal/namespace"
+	"github.com/shoal-fs/shoal/internal/slow"
 	"github.com/shoal-fs/shoal/internal/tier"
 	"github.com/shoal-fs/shoal/internal/wire"
 )
@@ -44,12 +45,13 @@ func (o *owner) update(ctx context.Context, build func(*namespace.Txn) error) er
 func (o *owner) apply(ctx context.Context, e *edit) error {
 	var loaded tier.Hold
 	for {
-		c := &change{}
+		c := &change{trace: slow.From(ctx)}
 		o.mu.Lock()
 		err := o.build(ctx, e, c)
 		if c.pos != 0 {
 			o.mu.Unlock()
 			loaded.Release()
+			c.trace.Mark(slow.Work)
 			o.log.Send()
 			if e.detach && c.recall == nil && RuleCommitFirst.Kept() {
 				e.unsettled = c
@@ -147,6 +149,7 @@ func (o *owner) settle(c *change, shown func()) error {
 	if err != nil {
 		return err
 	}
+	defer c.trace.Mark(slow.Revoke)
 	return o.awaitAnnounced(announced)
 }
 
@@ -158,8 +161,11 @@ func (o *owner) reveal(c *change, shown func()) (announced *lease.Recall, _ erro
 			return nil, o.refusal()
 		}
 	}
-	if c.recall != nil && c.recall.Wait(o.ctx) != nil {
-		return nil, o.refusal()
+	if c.trace.Mark(slow.Commit); c.recall != nil {
+		if c.recall.Wait(o.ctx) != nil {
+			return nil, o.refusal()
+		}
+		c.trace.Mark(slow.Revoke)
 	}
 	o.mu.Lock()
 	for event := firstHidden(c.after); event != nil; event = firstHidden(c.after) {
@@ -167,6 +173,7 @@ func (o *owner) reveal(c *change, shown func()) (announced *lease.Recall, _ erro
 		if o.await(o.ctx, event) != nil {
 			return nil, o.refusal()
 		}
+		c.trace.Mark(slow.Others)
 		o.mu.Lock()
 	}
 	o.pending.show(c)
@@ -196,7 +203,11 @@ func (o *owner) settleLater(c *change, done func(error)) {
 		if mustWait {
 			go func() { done(o.settle(c, nil)) }()
 		} else if announced, err := o.reveal(c, nil); announced != nil {
-			go func() { done(o.awaitAnnounced(announced)) }()
+			go func() {
+				err := o.awaitAnnounced(announced)
+				c.trace.Mark(slow.Revoke)
+				done(err)
+			}()
 		} else {
 			done(err)
 		}
@@ -214,6 +225,7 @@ func (o *owner) awaitVisible(ctx context.Context, changes []*change) error {
 		if err := o.await(ctx, event); err != nil {
 			return err
 		}
+		slow.From(ctx).Mark(slow.Others)
 	}
 	return nil
 }
@@ -224,6 +236,7 @@ func (o *owner) unlockAndClear(ctx context.Context, loaded *tier.Hold, err error
 	if cold, isCold := err.(*tier.Cold); isCold { //nolint:errorlint // obstacles are returned bare
 		o.mu.Unlock()
 		wire.WillWait(ctx)
+		defer slow.From(ctx).Mark(slow.Bucket)
 		if err = cold.Load(ctx, loaded); err != nil {
 			loaded.Release()
 		} else if loaded.Fetched() {
@@ -232,7 +245,7 @@ func (o *owner) unlockAndClear(ctx context.Context, loaded *tier.Hold, err error
 		return err == nil, err
 	}
 	loaded.Release()
-	woken := o.woken
+	woken, stage := o.woken, slow.Others
 	switch obstacle := err.(type) { //nolint:errorlint // obstacles are returned bare
 	case *earlyError:
 		o.mu.Unlock()
@@ -252,8 +265,9 @@ func (o *owner) unlockAndClear(ctx context.Context, loaded *tier.Hold, err error
 		if !errors.Is(err, errPaused) {
 			return false, err
 		}
-		err = o.await(ctx, woken)
+		stage, err = slow.Shard, o.await(ctx, woken)
 	}
+	slow.From(ctx).Mark(stage)
 	return err == nil, err
 }
 

@@ -13,8 +13,8 @@ func TestStagesAddUpAndTheLongestRequestNamesTheCall(t *testing.T) {
 		var trace Trace
 		ctx, cancel := context.WithCancel(trace.Begin(t.Context()))
 		defer cancel()
-		for number, took := range []time.Duration{10, 70, 20} {
-			time.Sleep(took * time.Millisecond)
+		for number, millis := range []int{10, 70, 20} {
+			time.Sleep(time.Duration(millis) * time.Millisecond)
 			From(ctx).MarkReply(Request{Number: uint64(number)})
 			time.Sleep(time.Millisecond)
 			From(ctx).Mark(Owner)

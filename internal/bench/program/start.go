@@ -102,6 +102,10 @@ func OpenLayer(tree referee.Tree, f File, n int) bool {
 			return false
 		}
 	}
-	return tree.CheckStat(f.Name, f.Size) && tree.CheckStat(f.Name, f.Size) &&
-		f.opened(tree, func(file referee.File) bool { return f.touch(file, n, 0, f.Size) })
+	for range 2 {
+		if !tree.CheckStat(f.Name, f.Size) {
+			return false
+		}
+	}
+	return f.opened(tree, func(file referee.File) bool { return f.touch(file, n, 0, f.Size) })
 }
