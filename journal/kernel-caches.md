@@ -8,6 +8,9 @@ trust only large ratios. Nothing here was run on an older kernel: what is said o
 
 ## Pages: direct I/O or the page cache
 
+This section, the last finding on `stat` below and the section on late drains describe the first release. [Direct reads](direct-reads.md) replaced
+that design, and the files and tests that they name are gone.
+
 A read through the page cache takes no lock, copies in batches, and tells nobody when it ends. All that the mount can see
 is the GETATTR at its start, and only if the attributes have no timeout. A descriptor cannot become direct once it is open.
 
@@ -106,7 +109,7 @@ gets a timeout. go-fuse's server cannot write such a reply, so the loop is ours 
 - The kernel checks permissions on each directory of a path with the same GETATTR as for stat, and a directory that is being
   written has no lease on its times. If `/proc` shows that the caller is not in stat, the answer comes from the access lease.
 - The GETATTR that follows CREATE inside the same open is answered from the create's result.
-- fsync is never sent: each write is durable when it returns.
+- fsync needs no message: each write is durable when it returns.
 - A name that came from a revoked listing is moved to a lease of its own where possible. Dropping a present name detaches
   mounts below it and makes getcwd fail.
 
@@ -146,7 +149,7 @@ the same thread as failure, so a wrong guess costs only a new node.
 
 ## What the kernel does not allow
 
-[docs/posix.md](../docs/posix.md#what-the-kernel-makes-impossible) has the list. The worst is a cached read that has copied part
+[docs/posix.md](../docs/posix.md#what-the-kernel-makes-impossible) has the list. The worst in the first release was a cached read that has copied part
 of a version when the lease is lost. `filemap_read` returns what it has copied on any error, so the read cannot be started again,
 and the owner keeps no old version to finish it from. Only direct I/O for every open closes that, at half the task rate.
 
