@@ -77,6 +77,24 @@ func TestAShortSoakRendersAndMeasures(t *testing.T) {
 	}
 }
 
+func TestEveryWayOfReadingIsFresh(t *testing.T) {
+	devtest.NeedFUSE(t)
+	if os.Geteuid() != 0 {
+		t.Skip("only root can start every kind of caller")
+	}
+	output, err := execute(t, devtest.Options(t, devcluster.Options{}), everyWayName, "--duration=20s", "--clients=1", "--json")
+	if output == "" {
+		t.Fatal(err)
+	}
+	got := parse(t, output)
+	for _, failure := range got.Failures {
+		t.Error(failure)
+	}
+	if got.Counts["faults"] == 0 || got.Counts["calls on "+boxedName] == 0 {
+		t.Errorf("it did too little: %s", output)
+	}
+}
+
 func TestWatchingTwoTreesThatDivergeFails(t *testing.T) {
 	output, err := execute(t, devcluster.Options{}, watch, "--duration=1ms", "--json", "--mount", t.TempDir()+","+t.TempDir())
 	got := parse(t, output)
