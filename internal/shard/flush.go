@@ -3,12 +3,12 @@ package shard
 import (
 	"context"
 	"maps"
-	"math"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/shoal-fs/shoal/internal/chunk"
+	"github.com/shoal-fs/shoal/internal/flushpolicy"
 	"github.com/shoal-fs/shoal/internal/ident"
 	"github.com/shoal-fs/shoal/internal/namespace"
 )
@@ -18,8 +18,6 @@ const (
 	packsPerRound = 8
 	// packMemory bounds the bytes in packs under way on one node.
 	packMemory = packsPerRound * (packBytes + chunk.Size)
-
-	spareNothing = ident.Pos(math.MaxUint64)
 )
 
 // round is the work of one flush.
@@ -46,22 +44,22 @@ func (o *owner) flush(ctx context.Context, through, spareAfter ident.Pos) error 
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	var left spared
-	for left.through < r.reached {
-		var batch spared
+	var left flushpolicy.Spared
+	for left.Through < r.reached {
+		var batch flushpolicy.Spared
 		err := o.update(ctx, func(t *namespace.Txn) (err error) {
-			batch.through, batch.bytes, err = t.RetirePatches(left.through, r.reached, r.spared)
+			batch.Through, batch.Bytes, err = t.RetirePatches(left.Through, r.reached, r.spared)
 			return err
 		})
 		if err != nil {
 			return err
 		}
-		left = spared{batch.through, left.bytes + batch.bytes}
+		left = flushpolicy.Spared{Through: batch.Through, Bytes: left.Bytes + batch.Bytes}
 	}
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if o.tiering.spared = left; len(r.spared) == 0 {
-		o.tiering.spared, o.oldestPatch = spared{}, max(o.oldestPatch, r.reached+1)
+		o.tiering.spared, o.oldestPatch = flushpolicy.Spared{}, max(o.oldestPatch, r.reached+1)
 	}
 	return nil
 }
@@ -127,7 +125,7 @@ func (o *owner) flushAll(ctx context.Context) error {
 		return err
 	}
 	for o.log.LastCheckpoint().TrimThrough < through || o.hasPatchThrough(through) {
-		if err := o.flush(ctx, through, spareNothing); err != nil {
+		if err := o.flush(ctx, through, flushpolicy.SpareNothing); err != nil {
 			return err
 		}
 		if err := o.checkpoint(ctx); err != nil {

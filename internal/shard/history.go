@@ -48,6 +48,15 @@ func (h *history) age(now clock.Instant, pos ident.Pos) time.Duration {
 	return now.Sub(h.marks[i].at)
 }
 
+// agesAt is a history as of one moment.
+type agesAt struct {
+	*history
+	now clock.Instant
+}
+
+func (a agesAt) Of(pos ident.Pos) time.Duration        { return a.age(a.now, pos) }
+func (a agesAt) OlderThan(age time.Duration) ident.Pos { return a.olderThan(a.now, age) }
+
 // dirtyAge returns the age of the oldest write that is not in the bucket. The caller holds o.mu.
 func (o *owner) dirtyAge() time.Duration {
 	if o.summary.Patches == 0 {

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/shoal-fs/shoal/internal/chunk"
+	"github.com/shoal-fs/shoal/internal/flushpolicy"
 	"github.com/shoal-fs/shoal/internal/ident"
 	"github.com/shoal-fs/shoal/internal/limit"
 	"github.com/shoal-fs/shoal/internal/namespace"
@@ -16,7 +17,7 @@ import (
 )
 
 const (
-	packBytes = 32 << 20
+	packBytes = flushpolicy.PackBytes
 	// maxPackBytes bounds a pack whose chunks have grown while it waited. Offsets in a pack have 32 bits.
 	maxPackBytes = 2 * packBytes
 	// chunksAtOnce are assembled side by side for one pack. Each may wait for its base to come from the bucket.
