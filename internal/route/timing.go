@@ -27,8 +27,8 @@ var timedMethod = wire.Method[timing, wire.Empty]{ID: 104, Name: "timed-echo", R
 func (r *Router) timeEchoes() {
 	var last timing
 	for seen := uint64(0); ; {
-		share := max(1, time.Duration(r.crowd.Load())/time.Duration(max(1, len(r.Table().Nodes))))
-		if clock.Sleep(r.ctx, r.jitter(share*timingEvery)+share*timingEvery/4) != nil {
+		period := timingEvery * time.Duration(max(1, int(r.crowd.Load())/max(1, len(r.Table().Nodes))))
+		if clock.Sleep(r.ctx, r.jitter(period)+period/4) != nil {
 			return
 		}
 		nodes, tries := r.Table().Nodes, r.tries.count()

@@ -310,7 +310,7 @@ func TestAnOwnerWithAHungDiskReadsFromItsReplicas(t *testing.T) {
 	t.Parallel()
 	inWorld(t, simcluster.Options{Seed: 1, Shards: 1}, func(w world) {
 		f := w.newFile(w.client("writer"), ident.Root, "f", 500_000)
-		time.Sleep(5 * time.Second) // the owner no longer has the record in memory
+		time.Sleep(5 * time.Second)   // the owner no longer has the record in memory
 		defer time.Sleep(time.Second) // for the reads that were given up
 		defer w.Disk(ident.NodeName(w.owner(f.ino))).Hang()()
 		open, got, began := w.client("reader").Open(f.ino), make([]byte, len(f.want)), time.Now()
