@@ -20,7 +20,7 @@ func (w *world) slowCalls(while time.Duration) []admin.SlowCall {
 }
 
 func TestASlowCallIsShownWithItsStagesOnBothEnds(t *testing.T) {
-	simulate(t, 3, func(w *world) {
+	simulate(t, 6, func(w *world) {
 		time.Sleep(time.Minute)
 		holder, err := w.Client(w.ctx, "holder", "a")
 		w.check(err)
