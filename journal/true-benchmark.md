@@ -7,7 +7,7 @@ took 1.5 times as long. Twelve traced resizes on 48 machines then showed that th
 | It did | Which hid |
 | --- | --- |
 | Deleted each frame once it was verified | The flush spares deleted files until a drain. So the steady phase hardly flushed, and a shrink began with 6 to 7.5 GiB unflushed, against 1.2 to 1.9 with frames kept |
-| Wrote into 8 shots | Frames lived on at most 8 of 1,024 shards |
+| Wrote into 8 shots | Frames lived mostly on 8 of 1,024 shards |
 | Wrote pieces of 86 KiB on average | A 21 MB frame took 240 writes. Blender makes 720, and oiiotool 2,600. Each is a commit |
 | Started a program with 2,000 failed look-ups and 48 opens | Python makes 623 opens and 1,182 stats for 633 failures. A cached failure never leaves the kernel, but every open calls the mount. So the part where Shoal was 46 times ahead was mostly its cheapest call |
 | Counted the audit in the longest call | Calls of 6 s that were in no task |
@@ -31,8 +31,8 @@ A process for each task would be truer, and was not built.
 
 A page fault is taken inside `madvise`, since Go's collector cannot stop a thread that faults on a slow file, and would hold up every other task.
 
-**The size for two cores.** With the new shapes, the old default of 4 tasks a second and frames of up to 2.5 MB took 0.4 CPU-seconds a task, and waits grew
-to 25 s. It is now 3 a second, with frames half that size.
+**The size for two cores.** With the new shapes, the old default of 4 tasks a second and frames of up to 2.5 MB took 0.4 CPU-seconds a task, and on two cores
+that other work shared, waits grew to 25 s. It is now 3 a second, with frames half that size.
 
 ## Loads that cannot be tuned for
 The four added loads draw their sizes from `--shape`. A change that helps the usual shape alone has fitted the benchmark.

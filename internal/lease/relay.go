@@ -13,6 +13,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/creds"
 	"github.com/shoal-fs/shoal/internal/fsop"
 	"github.com/shoal-fs/shoal/internal/wire"
+	"github.com/shoal-fs/shoal/internal/slow"
 )
 
 // One heartbeat from each holder to each node would grow as their product. So a holder with many nodes sends all its
@@ -155,6 +156,7 @@ func (r *Relay) serve(ctx context.Context, _ creds.Identity, many *renewals, _ [
 	}
 	r.mu.Unlock()
 
+	slow.From(ctx).Excuse() // a batch gathers on purpose
 	ctx, cancel := context.WithTimeout(ctx, relayPatience)
 	defer cancel()
 	answer := &renewed{Replies: make([]*renewReply, len(batches))}

@@ -119,16 +119,15 @@ func TestFramesAreDeletedOldestFirstAndNeverYoung(t *testing.T) {
 		plan.KeptFrames, plan.KeepFor, plan.FrameRoom = 0, time.Second, 16*plan.MaxFrame
 		folder := setUp(t, plan)
 		var made sync.Map
-		var lastMade time.Time
+		var lastMade atomic.Int64
 		view := targettest.Faulty{FS: folder, Only: ".exr", OnOpen: func(name string, flag int) (target.File, error) {
 			made.LoadOrStore(name, time.Now())
 			return folder.Open(name, flag)
 		}, OnRemove: func(name string) error {
 			at, _ := made.Load(name)
-			if time.Since(at.(time.Time)) < plan.KeepFor || at.(time.Time).Before(lastMade) {
+			if time.Since(at.(time.Time)) < plan.KeepFor || at.(time.Time).UnixNano() < lastMade.Swap(at.(time.Time).UnixNano()) {
 				t.Errorf("%s was deleted too soon, or out of turn", name)
 			}
-			lastMade = at.(time.Time)
 			return folder.Remove(name)
 		}}
 		summary := runOn(t, plan, view, view)
