@@ -12,8 +12,8 @@ import (
 	"github.com/shoal-fs/shoal/internal/clock"
 	"github.com/shoal-fs/shoal/internal/creds"
 	"github.com/shoal-fs/shoal/internal/fsop"
-	"github.com/shoal-fs/shoal/internal/wire"
 	"github.com/shoal-fs/shoal/internal/slow"
+	"github.com/shoal-fs/shoal/internal/wire"
 )
 
 // One heartbeat from each holder to each node would grow as their product. So a holder with many nodes sends all its

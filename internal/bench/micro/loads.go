@@ -162,6 +162,7 @@ func republishedTiles(s *session) {
 		Textures: program.Textures{Seed: s.Seed, Size: shape.size(1<<20, 4<<20, 8<<20)},
 		dir:      s.dir, acknowledged: make([]atomic.Uint64, shape.count(8, 24, 64)),
 	}
+	textures.Size = max(min(textures.Size, s.Bytes/int64(len(textures.acknowledged))), 4*program.MaxTile)
 	opened, tiles, every := shape.count(2, 6, 16), shape.count(8, 32, 128), time.Duration(shape.size(50, 250, 1000))*time.Millisecond
 	size := shape.size(500e3, 2e6, 8e6)
 	writer, writes := shape.writer(5<<10, 8<<10, 32<<10)

@@ -11,17 +11,17 @@ import (
 	"github.com/shoal-fs/shoal/internal/bench/target/targettest"
 )
 
-// runLoad runs a load for a second of virtual time, in which each open takes 10 ms.
+// runLoad runs a load for a second of virtual time, in which each open takes 50 ms.
 func runLoad(t *testing.T, load Workload, view target.FS, shape uint64) (result Result) {
 	t.Helper()
 	synctest.Test(t, func(t *testing.T) {
 		slow := targettest.Faulty{FS: view, OnOpen: func(name string, flag int) (target.File, error) {
-			time.Sleep(10 * time.Millisecond)
+			time.Sleep(50 * time.Millisecond)
 			return view.Open(name, flag)
 		}}
 		var err error
 		result, err = load.Run(t.Context(), Options{
-			Targets: []target.FS{slow, slow}, Tree: "tree", Seed: 1, Shape: shape, Duration: time.Second, Threads: 2, Bytes: 48e6,
+			Targets: []target.FS{slow, slow}, Tree: "tree", Seed: 1, Shape: shape, Duration: time.Second, Threads: 2, Bytes: 8e6,
 		})
 		if err != nil {
 			t.Fatal(err)
