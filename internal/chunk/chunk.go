@@ -21,7 +21,28 @@ type Name struct {
 	Version ident.Pos
 }
 
+// layerBit is set in the index of a layer, which holds only the parts of a chunk that a flush found changed.
+const layerBit = 1 << 63
+
+// Layer returns the name of the layer that brings the chunk to this version.
+func (n Name) Layer() Name {
+	n.Index |= layerBit
+	return n
+}
+
+// Chunk is the inverse of Layer.
+func (n Name) Chunk() Name {
+	n.Index &^= layerBit
+	return n
+}
+
+// IsLayer reports whether the name is a layer's.
+func (n Name) IsLayer() bool { return n.Index&layerBit != 0 }
+
 func (n Name) String() string {
+	if n.IsLayer() {
+		return "a layer of " + n.Chunk().String()
+	}
 	return fmt.Sprintf("chunk %d of inode %d at version %d", n.Index, n.Ino, n.Version)
 }
 

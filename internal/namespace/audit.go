@@ -36,6 +36,7 @@ type Auditor struct {
 	packs    map[chunk.Object]packUse
 	counted  Summary
 	summary  Summary
+	layers   map[Address]int // that are counted, and have not been seen
 }
 
 type contents struct {
@@ -53,6 +54,7 @@ func NewAuditor(shard ident.Shard, report *audit.ShardReport, watched []ident.Po
 	a := &Auditor{
 		Bases: map[chunk.Object][]Placement{}, shard: shard, report: report, watched: map[ident.Pos][]ident.Ino{},
 		unlinked: map[ident.Ino]bool{}, dirty: map[string]ident.Ino{}, sparse: map[string]bool{}, packs: map[chunk.Object]packUse{},
+		layers: map[Address]int{},
 	}
 	for _, pos := range watched {
 		a.watched[pos] = nil
@@ -88,6 +90,8 @@ func (a *Auditor) Take(key string, raw []byte) {
 	switch key[0] {
 	case classChunk:
 		withValue(a, key, raw, a.chunk)
+	case classLayer:
+		withValue(a, key, raw, a.layer)
 	case classEntry:
 		withValue(a, key, raw, a.entry)
 	case classInode:
@@ -135,8 +139,20 @@ func (a *Auditor) chunk(key string, c chunkState) {
 	if c.Base != (chunk.Location{}) {
 		a.Bases[c.Base.Pack] = append(a.Bases[c.Base.Pack], Placement{chunk.Name{Ino: ino, Index: index, Version: c.BaseVersion}, c.Base})
 	}
+	if c.Layers > 0 {
+		a.layers[Address{ino, index}] = int(c.Layers)
+	}
 	if c.needs(c.Version) {
 		a.dirty[patchKey(c.Version, index)] = ino
+	}
+}
+
+func (a *Auditor) layer(key string, l Layer) {
+	name := chunk.Name{Ino: ident.Ino(number(key, 0)), Index: number(key, 1), Version: l.Version}
+	a.Bases[l.Location.Pack] = append(a.Bases[l.Location.Pack], Placement{name.Layer(), l.Location})
+	at := Address{name.Ino, name.Index}
+	if a.layers[at]--; a.layers[at] == 0 {
+		delete(a.layers, at)
 	}
 }
 
@@ -237,6 +253,9 @@ func (a *Auditor) Finish(hadEveryKey bool) {
 	for _, ino := range slices.Sorted(maps.Values(a.dirty)) {
 		a.wrong(ino, "the description of a write to it is missing")
 	}
+	for at := range a.layers {
+		a.wrong(at.Ino, "its chunk %d does not have the layers that it counts", at.Index)
+	}
 	if len(a.sparse) > 0 {
 		a.wrong(0, "%d sparse packs are not queued for compaction", len(a.sparse))
 	}
@@ -277,7 +296,7 @@ func (a *Auditor) Described(first, last string) (inos []ident.Ino) {
 	}
 	slices.Sort(known)
 	for _, ino := range slices.Compact(known) {
-		if within(classInode, ino) || dirs[ino] && within(classEntry, ino) || !dirs[ino] && within(classChunk, ino) {
+		if within(classInode, ino) || dirs[ino] && within(classEntry, ino) || !dirs[ino] && (within(classChunk, ino) || within(classLayer, ino)) {
 			inos = append(inos, ino)
 		}
 	}

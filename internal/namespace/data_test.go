@@ -38,8 +38,8 @@ func (f *testFile) cells(recipe *Recipe) []int {
 	cells := make([]int, cellsPerChunk)
 	for _, span := range recipe.Spans {
 		source, ok := f.payloads[span.Record]
-		if span.Record == 0 {
-			source, ok = f.packs[recipe.Base]
+		if p, packed := recipe.Packed(span.Record); packed {
+			source, ok = f.packs[p.Location]
 		}
 		if !ok {
 			f.tree.t.Fatalf("the source of %+v in %+v has been dropped", span, recipe)
@@ -56,14 +56,18 @@ func (f *testFile) startFlush(limit int64) func() {
 	f.tree.seq++
 	pack := chunk.Object{Epoch: 1, Seq: uint32(f.tree.seq)}
 	var placements []Placement
+	var made []*Recipe
 	for i, c := range dirty {
-		recipe, cells := f.chunk(c.Index)
+		recipe, _ := f.chunk(c.Index)
+		recipe = recipe.ToPack()
+		cells := f.cells(recipe)
+		made = append(made, recipe)
 		at := chunk.Location{Pack: pack, Offset: uint32(i), Length: recipe.Length}
 		f.packs[at] = cells[:recipe.Length/cell]
 		placements = append(placements, Placement{Name: recipe.Name, Location: at})
 	}
 	return func() {
-		must(f.tree.t, f.shard.update(func(t *Txn) error { return t.Packed(pack, placements) }))
+		must(f.tree.t, f.shard.update(func(t *Txn) error { return t.Packed(pack, placements, made...) }))
 		must(f.tree.t, f.shard.update(func(t *Txn) error { _, _, err := t.RetirePatches(0, reached, nil); return err }))
 		maps.DeleteFunc(f.payloads, func(pos ident.Pos, _ []int) bool { return pos <= reached })
 		maps.DeleteFunc(f.packs, func(at chunk.Location, _ []int) bool { return slices.Contains(f.shard.emptied, at.Pack) })

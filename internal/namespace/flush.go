@@ -108,13 +108,17 @@ type Placement struct {
 	Location chunk.Location
 }
 
-// Packed makes the chunks in a pack that has been stored the bases of those chunks that they still describe.
-// It changes no chunk's bytes or name, so it outdates nothing.
-func (t *Txn) Packed(pack chunk.Object, placements []Placement) error {
+// Packed puts what a stored pack holds under those chunks that it still describes. made has the recipes of what is new,
+// and the rest has been moved. It changes no chunk's bytes or name, so it outdates nothing.
+func (t *Txn) Packed(pack chunk.Object, placements []Placement, made ...*Recipe) error {
+	recipes := make(map[chunk.Name]*Recipe, len(made))
+	for _, r := range made {
+		recipes[r.Name] = r
+	}
 	var use packUse
 	for _, p := range placements {
 		use.Stored += int64(p.Location.Length)
-		key := chunkKey(p.Name.Ino, p.Name.Index)
+		key := chunkKey(p.Name.Ino, p.Name.Chunk().Index)
 		c, found, err := get[chunkState](t.Map, key)
 		if err != nil {
 			return err
@@ -122,13 +126,30 @@ func (t *Txn) Packed(pack chunk.Object, placements []Placement) error {
 		if !found || c.Born > p.Name.Version || c.BaseVersion > p.Name.Version {
 			continue
 		}
-		if err := t.release(c.Base); err != nil {
+		used := true
+		if p.Name.IsLayer() {
+			used, err = t.placeLayer(&c, p, recipes[p.Name])
+		} else {
+			err = t.placeBase(&c, p, recipes[p.Name])
+		}
+		if err != nil {
 			return err
 		}
-		c.Base, c.BaseVersion = p.Location, p.Name.Version
-		t.put(key, &c)
-		use.Live += int64(p.Location.Length)
+		if used {
+			t.put(key, &c)
+			use.Live += int64(p.Location.Length)
+		}
 	}
 	t.setPackUse(pack, packUse{}, use)
 	return nil
+}
+
+func (t *Txn) placeBase(c *chunkState, p Placement, made *Recipe) error {
+	if err := t.release(c.Base); err != nil {
+		return err
+	}
+	if c.Base, c.BaseVersion = p.Location, p.Name.Version; made != nil {
+		c.Scarred = made.Scarred
+	}
+	return t.dropLayers(p.Name.Ino, p.Name.Index, c, 0, p.Name.Version)
 }

@@ -15,6 +15,7 @@ const (
 	classInode    = 'i' // inode → inode
 	classEntry    = 'e' // directory, cookie, name → fsop.Entry
 	classChunk    = 'c' // inode, index → chunkState
+	classLayer    = 'd' // inode, index, version → Layer
 	classXattrs   = 'x' // inode → xattrs
 	classLocks    = 'l' // inode → locks
 	classIntent   = 't' // transaction → Intent
@@ -36,7 +37,7 @@ var marker = []byte{1}
 // visible. The other keys are bookkeeping, for which the order of the log is enough.
 func Observable(key string) bool {
 	switch key[0] {
-	case classInode, classEntry, classChunk, classXattrs, classLocks, classIntent, classDecision:
+	case classInode, classEntry, classChunk, classLayer, classXattrs, classLocks, classIntent, classDecision:
 		return true
 	}
 	return false
@@ -70,6 +71,10 @@ func entryName(key string) string { return key[1+2*8:] }
 
 func chunkKey(ino ident.Ino, index uint64) string { return key(classChunk, uint64(ino), index) }
 func patchKey(pos ident.Pos, index uint64) string { return key(classPatch, uint64(pos), index) }
+
+func layerKey(ino ident.Ino, index uint64, version ident.Pos) string {
+	return key(classLayer, uint64(ino), index, uint64(version))
+}
 
 func answerKey(ticket fsop.Ticket) string {
 	return key(classAnswer, uint64(ticket.Client), uint64(ticket.Slot))

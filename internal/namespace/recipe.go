@@ -17,16 +17,23 @@ type Recipe struct {
 	// Base holds the chunk as it was at BaseVersion.
 	Base        chunk.Location
 	BaseVersion ident.Pos
+	Layers      []Layer // over the base, newest first
+	Scarred     bool    // some of what is packed is known to be lost
 	// Spans do not overlap, and are in order of source, newest first.
 	Spans []Span
 	// Undone has the stretches that would have come from the records that RecipeWithout has left out. They may overlap.
 	Undone []Span
+
+	zeroed []Span // by patches and layers
+	// These are set in the recipe for a new layer, which replaces those after the version over.
+	layer *Layer
+	over  ident.Pos
 }
 
 // Span is a stretch of a chunk that comes from one source.
 type Span struct {
 	Offset, Length uint32
-	// Record is the log record whose payload has the bytes, or zero if the base has them.
+	// Record is the log record whose payload has the bytes, or the version of the layer that has them, or zero for the base.
 	Record       ident.Pos
 	SourceOffset uint32
 }
@@ -36,13 +43,38 @@ func (s Span) blocks() (first, end int) {
 	return int(s.Offset / chunk.BlockSize), int((s.Offset + s.Length + chunk.BlockSize - 1) / chunk.BlockSize)
 }
 
-// BaseName returns the name of the base, without a cache id.
-func (r *Recipe) BaseName() chunk.Name {
-	return chunk.Name{Ino: r.Name.Ino, Index: r.Name.Index, Version: r.BaseVersion}
+// Packed returns the name, without a cache id, and the place of the source of spans with that Record. It is not found if
+// that is a payload in the log.
+func (r *Recipe) Packed(record ident.Pos) (_ Placement, found bool) {
+	name := r.Name.Chunk()
+	if name.Version = r.BaseVersion; record == 0 {
+		return Placement{name, r.Base}, true
+	}
+	for _, l := range r.Layers {
+		if name.Version = l.Version; l.Version == record {
+			return Placement{name.Layer(), l.Location}, true
+		}
+	}
+	return Placement{}, false
+}
+
+// Uses reports whether the chunk has its base or a layer at a location.
+func (r *Recipe) Uses(at chunk.Location) bool {
+	return r.Base == at || slices.ContainsFunc(r.Layers, func(l Layer) bool { return l.Location == at })
 }
 
 // Clean reports whether the base is the whole chunk.
 func (r *Recipe) Clean() bool { return r.Name.Version == r.BaseVersion }
+
+// Flushed reports whether the chunk needs nothing from the log.
+func (r *Recipe) Flushed() bool { return r.Name.Version == r.flushedVersion() }
+
+func (r *Recipe) flushedVersion() ident.Pos {
+	if len(r.Layers) > 0 {
+		return r.Layers[0].Version
+	}
+	return r.BaseVersion
+}
 
 // gap is a range that no newer patch has covered.
 type gap struct{ from, to uint32 }
@@ -62,7 +94,10 @@ func (v View) recipe(ino ident.Ino, index uint64, from, to uint32, lost LostReco
 	if err != nil {
 		return nil, err
 	}
-	r := &Recipe{Name: chunk.Name{Ino: ino, Index: index, Version: c.Version}, Length: c.Length, Base: c.Base, BaseVersion: c.BaseVersion}
+	r := &Recipe{Name: chunk.Name{Ino: ino, Index: index, Version: c.Version}, Length: c.Length, Base: c.Base, BaseVersion: c.BaseVersion, Scarred: c.Scarred}
+	if r.Layers, err = v.layers(ino, index, &c); err != nil {
+		return nil, err
+	}
 	var gaps []gap
 	if to = min(to, c.Length); from < to {
 		gaps = append(gaps, gap{from, to})
@@ -84,6 +119,9 @@ func (v View) recipe(ino ident.Ino, index uint64, from, to uint32, lost LostReco
 		}
 		pos = p.Previous
 	}
+	for i := 0; i < len(r.Layers) && len(gaps) > 0; i++ {
+		gaps = r.coverFrom(gaps, &r.Layers[i])
+	}
 	r.cover(gaps, 0, patch{Length: c.Base.Length})
 	return r, nil
 }
@@ -91,12 +129,17 @@ func (v View) recipe(ino ident.Ino, index uint64, from, to uint32, lost LostReco
 // cover fills what it can of the gaps, which are in order, from one source. It returns the rest in their place.
 func (r *Recipe) cover(gaps []gap, record ident.Pos, p patch) []gap {
 	start, end := p.Offset, p.Offset+p.Length
+	if start == end {
+		return gaps
+	}
 	first := sort.Search(len(gaps), func(i int) bool { return gaps[i].to > start })
 	next, left := first, make([]gap, 0, 2)
 	for ; next < len(gaps) && gaps[next].from < end; next++ {
 		g := gaps[next]
 		from, to := max(g.from, start), min(g.to, end)
-		if !p.Zero {
+		if p.Zero {
+			r.zeroed = append(r.zeroed, Span{Offset: from, Length: to - from, Record: record})
+		} else {
 			r.Spans = append(r.Spans, Span{Offset: from, Length: to - from, Record: record, SourceOffset: p.PayloadOffset + from - start})
 		}
 		if g.from < from {
@@ -110,7 +153,7 @@ func (r *Recipe) cover(gaps []gap, record ident.Pos, p patch) []gap {
 }
 
 // AssembleRemains copies the spans that can be read into zeroed data, and returns the blocks that the others touch. read
-// returns a record's payload, or nil if that is lost. For the base it also says which blocks are.
+// returns a record's payload, or nil if that is lost. For a source in a pack it also says which blocks are.
 func (r *Recipe) AssembleRemains(data []byte, read func(record ident.Pos) (source []byte, lost []bool, _ error)) (lost []int, err error) {
 	var source []byte
 	var lostInSource []bool
@@ -125,7 +168,9 @@ func (r *Recipe) AssembleRemains(data []byte, read func(record ident.Pos) (sourc
 			copy(data[span.Offset:], source[span.SourceOffset:][:span.Length])
 		}
 		for block, end := span.blocks(); block < end; block++ {
-			if !found || lostInSource != nil && lostInSource[block] {
+			from, to := max(uint32(block*chunk.BlockSize), span.Offset), min(uint32(block+1)*chunk.BlockSize, span.Offset+span.Length)
+			first, last := Span{Offset: from - span.Offset + span.SourceOffset, Length: to - from}.blocks()
+			if !found || lostInSource != nil && slices.Contains(lostInSource[first:last], true) {
 				lost = append(lost, block)
 			}
 		}

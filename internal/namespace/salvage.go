@@ -151,6 +151,16 @@ func (v View) FilesInPacks(picked func(chunk.Object) bool) (inos []ident.Ino, _ 
 		}
 		return true
 	})
+	if err != nil {
+		return nil, err
+	}
+	err = each(v.Map, key(classLayer), key(classLayer+1), func(key string, l Layer) bool {
+		if picked(l.Location.Pack) {
+			inos = append(inos, ident.Ino(number(key, 0)))
+		}
+		return true
+	})
+	slices.Sort(inos)
 	return slices.Compact(inos), err
 }
 

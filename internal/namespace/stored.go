@@ -9,7 +9,7 @@ import (
 )
 
 //go:generate go tool msgp -io=false -tests=false -unexported
-//msgp:vartuple record write inode chunkState patch xattrs locks Answer packUse Summary kept listened listenedUntil
+//msgp:vartuple record write inode chunkState Layer Extent patch xattrs locks Answer packUse Summary kept listened listenedUntil
 //msgp:limit arrays:1048576
 
 // formatVersion covers log records, and the keys and values in them and in runs.
@@ -39,7 +39,7 @@ type inode struct {
 	Folder ident.Ino
 }
 
-// chunkState describes a chunk as a base in a pack, overlaid with the patches after BaseVersion and cut to Length.
+// chunkState describes a chunk as a base in a pack, overlaid with layers in packs, then with patches, and cut to Length.
 // Every change adds a patch, so the newest is at Version. Born <= Version and BaseVersion <= Version.
 type chunkState struct {
 	Born        ident.Pos
@@ -47,10 +47,29 @@ type chunkState struct {
 	Length      uint32
 	Base        chunk.Location
 	BaseVersion ident.Pos
+	Layers      uint16
+	Layered     ident.Pos // the version of the last layer that was added
+	Scarred     bool      // it was packed with blocks lost, which only writing it whole can replace
+}
+
+// Layer has what changed in a chunk up to a version, since the layer or the base below.
+type Layer struct {
+	Version  ident.Pos
+	Location chunk.Location // of the extents' bytes, one after the other
+	Length   uint32         // of the chunk. Nothing below shows beyond it
+	Extents  []Extent       // in order
+}
+
+// Extent is a range of a chunk that a layer has.
+type Extent struct {
+	Offset, Length uint32
+	Zero           bool // it has become zeros, and takes no room
 }
 
 // needs reports whether the chunk's bytes may depend on the patch at pos.
-func (c *chunkState) needs(pos ident.Pos) bool { return pos >= c.Born && pos > c.BaseVersion }
+func (c *chunkState) needs(pos ident.Pos) bool {
+	return pos >= c.Born && pos > max(c.BaseVersion, c.Layered)
+}
 
 // patch is what one record did to one chunk.
 type patch struct {

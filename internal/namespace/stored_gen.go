@@ -80,6 +80,205 @@ func (z *Answer) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z Extent) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendUint32(o, z.Offset)
+	o = msgp.AppendUint32(o, z.Length)
+	o = msgp.AppendBool(o, z.Zero)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Extent) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Offset, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Offset")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Length, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Length")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Zero, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Zero")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Extent) Msgsize() (s int) {
+	s = 1 + msgp.Uint32Size + msgp.Uint32Size + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Layer) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 4
+	o = append(o, 0x94)
+	o, err = z.Version.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Version")
+		return
+	}
+	o, err = z.Location.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Location")
+		return
+	}
+	o = msgp.AppendUint32(o, z.Length)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Extents)))
+	for za0001 := range z.Extents {
+		// array header, size 3
+		o = append(o, 0x93)
+		o = msgp.AppendUint32(o, z.Extents[za0001].Offset)
+		o = msgp.AppendUint32(o, z.Extents[za0001].Length)
+		o = msgp.AppendBool(o, z.Extents[za0001].Zero)
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Layer) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Version.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Version")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Location.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Location")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Length, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Length")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Extents")
+			return
+		}
+		if zb0002 > zd3e68540limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Extents) >= int(zb0002) {
+			z.Extents = (z.Extents)[:zb0002]
+		} else {
+			z.Extents = make([]Extent, zb0002)
+		}
+		for za0001 := range z.Extents {
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Extents", za0001)
+				return
+			}
+			for zb0003 > 0 {
+				z.Extents[za0001].Offset, bts, err = msgp.ReadUint32Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Extents", za0001, "Offset")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				z.Extents[za0001].Length, bts, err = msgp.ReadUint32Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Extents", za0001, "Length")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				z.Extents[za0001].Zero, bts, err = msgp.ReadBoolBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Extents", za0001, "Zero")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				for ; zb0003 > 0; zb0003-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Layer) Msgsize() (s int) {
+	s = 1 + z.Version.Msgsize() + z.Location.Msgsize() + msgp.Uint32Size + msgp.ArrayHeaderSize + (len(z.Extents) * (20 + msgp.Uint32Size + msgp.Uint32Size + msgp.BoolSize))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Summary) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 11
@@ -228,8 +427,8 @@ func (z *Summary) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *chunkState) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 8
+	o = append(o, 0x98)
 	o, err = z.Born.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Born")
@@ -251,6 +450,13 @@ func (z *chunkState) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "BaseVersion")
 		return
 	}
+	o = msgp.AppendUint16(o, z.Layers)
+	o, err = z.Layered.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Layered")
+		return
+	}
+	o = msgp.AppendBool(o, z.Scarred)
 	return
 }
 
@@ -303,6 +509,30 @@ func (z *chunkState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Layers, bts, err = msgp.ReadUint16Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Layers")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Layered.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Layered")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Scarred, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Scarred")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -317,7 +547,7 @@ func (z *chunkState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *chunkState) Msgsize() (s int) {
-	s = 1 + z.Born.Msgsize() + z.Version.Msgsize() + msgp.Uint32Size + z.Base.Msgsize() + z.BaseVersion.Msgsize()
+	s = 1 + z.Born.Msgsize() + z.Version.Msgsize() + msgp.Uint32Size + z.Base.Msgsize() + z.BaseVersion.Msgsize() + msgp.Uint16Size + z.Layered.Msgsize() + msgp.BoolSize
 	return
 }
 

@@ -133,7 +133,7 @@ func (v View) chunksFrom(file *fsop.Attr, page, end uint64) (refs []fsop.ChunkRe
 		return nil, nil
 	}
 	err = v.eachChunk(file.Ino, page*fsop.ChunksPerPage, min(end, chunksIn(file.Size)), func(index uint64, c chunkState) bool {
-		refs = append(refs, fsop.ChunkRef{Index: index, Version: c.Version, Length: c.Length, Fresh: c.Base == chunk.Location{}})
+		refs = append(refs, fsop.ChunkRef{Index: index, Version: c.Version, Length: c.Length, Fresh: c.Base == chunk.Location{} && c.Layers == 0})
 		return len(refs) < fsop.ChunksPerPage
 	})
 	return refs, err

@@ -100,6 +100,9 @@ func (t *Txn) resize(node *inode, size uint64, user *fsop.User) error {
 		return syscall.EFBIG
 	}
 	reached, err := t.nextSize(node, size)
+	if err == nil {
+		reached, err = t.sizeWithinLayers(node, reached)
+	}
 	if err != nil {
 		return err
 	}
@@ -168,9 +171,13 @@ func (t *Txn) zero(node *inode, from, to uint64) error {
 		chunkState
 	}
 	var found []indexed
+	layers, unfinished := 0, false
 	err := t.eachChunk(node.Ino, from/chunk.Size, chunksIn(to), func(index uint64, c chunkState) bool {
-		found = append(found, indexed{index, c})
-		return !maxRecordKeys.Reached(len(found))
+		if layers += int(c.Layers); layers <= maxRecordLayers {
+			found = append(found, indexed{index, c})
+		}
+		unfinished = layers > maxRecordLayers || maxRecordKeys.Reached(len(found))
+		return !unfinished
 	})
 	if err != nil {
 		return err
@@ -183,7 +190,7 @@ func (t *Txn) zero(node *inode, from, to uint64) error {
 		case low == 0 && high == c.Length:
 			node.Allocated -= uint64(c.Length)
 			t.delete(chunkKey(node.Ino, c.index))
-			if err := t.release(c.Base); err != nil {
+			if err := cmp.Or(t.release(c.Base), t.dropLayers(node.Ino, c.index, &c.chunkState, 0, c.Layered)); err != nil {
 				return err
 			}
 		case high == c.Length:
@@ -192,7 +199,7 @@ func (t *Txn) zero(node *inode, from, to uint64) error {
 			t.patchChunk(node, c.index, c.chunkState, patch{Offset: low, Length: high - low, Zero: true}, c.Length)
 		}
 	}
-	if maxRecordKeys.Reached(len(found)) {
+	if unfinished {
 		t.touchData(node)
 		t.putInode(node)
 		return ErrUnfinished

@@ -121,13 +121,13 @@ func (s *state) pack(ctx context.Context, chunks []namespace.DirtyChunk) (err er
 	if err := pack.Put(ctx); err != nil {
 		return err
 	}
-	return s.update(func(t *namespace.Txn) error { return t.Packed(pack.Object(), placements) })
+	return s.update(func(t *namespace.Txn) error { return t.Packed(pack.Object(), placements, recipes...) })
 }
 
 func (s *state) assemble(ctx context.Context, recipe *namespace.Recipe, room chunk.Summed) error {
 	lost, err := recipe.AssembleRemains(room.Data, func(record ident.Pos) ([]byte, []bool, error) {
-		if record == 0 {
-			return s.objects.SalvageChunk(ctx, recipe.BaseName(), recipe.Base)
+		if p, packed := recipe.Packed(record); packed {
+			return s.objects.SalvageChunk(ctx, p.Name, p.Location)
 		}
 		records, err := s.remains.Read(ctx, record, record, false)
 		if err != nil {
@@ -137,6 +137,8 @@ func (s *state) assemble(ctx context.Context, recipe *namespace.Recipe, room chu
 		}
 		return records[0].Payload, nil, nil
 	})
-	room.Seal(recipe.Name, append(lost, recipe.UnreadableBlocks()...))
+	lost = append(lost, recipe.UnreadableBlocks()...)
+	room.Seal(recipe.Name, lost)
+	recipe.Scarred = len(lost) > 0
 	return err
 }

@@ -221,8 +221,11 @@ func (o auditee) auditPack(ctx context.Context, pack chunk.Object, bases []names
 				return nil, 0, err
 			}
 		}
-		if start := base.Name.Index * chunk.Size; err != nil {
+		if start := base.Name.Chunk().Index * chunk.Size; err != nil {
 			what := fmt.Sprintf("its bytes from %d to %d cannot be read: %v", start, start+uint64(base.Location.Length), err)
+			if base.Name.IsLayer() {
+				what = fmt.Sprintf("some of its bytes from %d to %d cannot be read: %v", start, start+chunk.Size, err)
+			}
 			findings = append(findings, audit.Finding{Ino: base.Name.Ino, What: what})
 		}
 	}

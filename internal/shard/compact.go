@@ -76,7 +76,7 @@ func (o *owner) compact(ctx context.Context) error {
 	})
 }
 
-// liveChunks returns the chunks that have their base in a pack, but for those of which there is no good copy.
+// liveChunks returns the bases and layers in a pack that are in use, but for those of which there is no good copy.
 func (o *owner) liveChunks(ctx context.Context, pack chunk.Object) (live []tier.PackEntry, _ error) {
 	contents, err := o.host.Tier.ReadPack(ctx, o.id, pack)
 	if wire.Is(err, wire.Stale) {
@@ -88,13 +88,13 @@ func (o *owner) liveChunks(ctx context.Context, pack chunk.Object) (live []tier.
 		o.logger.Error("a pack is damaged: `shoal fsck` names the files", "key", tier.Key(o.id, pack), "error", contents.Fault)
 	}
 	for i, entry := range slices.Concat(contents.Sound, contents.Damaged) {
-		var isBase bool
+		var used bool
 		err := o.view(ctx, func(v namespace.View) error {
-			recipe, err := v.Recipe(entry.Name.Ino, entry.Name.Index, 0, 0)
-			isBase = err == nil && recipe.Base == entry.Location
+			recipe, err := v.Recipe(entry.Name.Ino, entry.Name.Chunk().Index, 0, 0)
+			used = err == nil && recipe.Uses(entry.Location)
 			return err
 		})
-		if err == nil && isBase && i >= len(contents.Sound) {
+		if err == nil && used && i >= len(contents.Sound) {
 			cached := entry.Name
 			cached.Cache = o.cacheID()
 			entry.Summed, err = o.host.Cache.Chunk(ctx, cached, entry.Location)
@@ -102,7 +102,7 @@ func (o *owner) liveChunks(ctx context.Context, pack chunk.Object) (live []tier.
 		if err != nil && !unreadable(err) {
 			return nil, err
 		}
-		if err == nil && isBase {
+		if err == nil && used {
 			live = append(live, entry)
 		}
 	}

@@ -14,7 +14,7 @@ func unreadable(err error) bool { return wire.Is(err, wire.Corrupt) || wire.Is(e
 
 // assembleInto fills a chunk's zeroed room in a pack. Blocks of which some source has no good copy get a wrong checksum,
 // so that the log can be trimmed and the chunk still reads as an error until they are overwritten. The caller has the turn.
-func (o *owner) assembleInto(ctx context.Context, recipe *namespace.Recipe, room chunk.Summed) (whole bool, err error) {
+func (o *owner) assembleInto(ctx context.Context, recipe *namespace.Recipe, room chunk.Summed) (err error) {
 	var lost []int
 	if err = o.assemble(ctx, recipe, room.Data, 0); unreadable(err) {
 		cause := err
@@ -24,17 +24,18 @@ func (o *owner) assembleInto(ctx context.Context, recipe *namespace.Recipe, room
 		}
 	}
 	room.Seal(recipe.Name, lost)
-	return len(lost) == 0, err
+	recipe.Scarred = len(lost) > 0
+	return err
 }
 
 // remainsOf returns as much of a source as has a good copy, for namespace.Recipe.AssembleRemains.
 func (o *owner) remainsOf(ctx context.Context, recipe *namespace.Recipe, record ident.Pos) (source []byte, lost []bool, _ error) {
 	source, err := o.source(ctx, recipe, record)
-	switch {
-	case !unreadable(err):
+	if !unreadable(err) {
 		return source, nil, err
-	case record == 0:
-		return o.host.Tier.SalvageChunk(ctx, recipe.BaseName(), recipe.Base)
+	}
+	if p, packed := recipe.Packed(record); packed {
+		return o.host.Tier.SalvageChunk(ctx, p.Name, p.Location)
 	}
 	return nil, nil, nil
 }

@@ -187,13 +187,13 @@ func (o *owner) fetchSpans(ctx context.Context, recipe *namespace.Recipe, use fu
 	return group.Wait()
 }
 
-// source returns a record's payload, or with no record the recipe's base.
+// source returns what a recipe's spans with that Record come from.
 func (o *owner) source(ctx context.Context, recipe *namespace.Recipe, record ident.Pos) ([]byte, error) {
-	if record != 0 {
+	p, packed := recipe.Packed(record)
+	if !packed {
 		return o.host.Journal.Payload(ctx, o.id, record)
 	}
-	name := recipe.Name
-	name.Cache, name.Version = o.cacheID(), recipe.BaseVersion
-	base, err := o.host.Cache.Chunk(ctx, name, recipe.Base)
-	return base.Data, err
+	p.Name.Cache = o.cacheID()
+	whole, err := o.host.Cache.Chunk(ctx, p.Name, p.Location)
+	return whole.Data, err
 }

@@ -56,9 +56,10 @@ func (o *owner) flushPack(ctx context.Context, chunks []namespace.DirtyChunk) (r
 		if err != nil {
 			return nil, err
 		}
-		if recipe.Clean() { // or gone
+		if recipe.Flushed() { // or gone
 			continue
 		}
+		recipe.Recipe = recipe.ToPack()
 		if size += int64(recipe.Length); size > memory && len(recipes) > 0 {
 			if size > maxPackBytes || !o.host.packMemory.TryAcquire(size-memory) {
 				break
@@ -68,16 +69,18 @@ func (o *owner) flushPack(ctx context.Context, chunks []namespace.DirtyChunk) (r
 		recipes = append(recipes, recipe)
 	}
 	slices.SortStableFunc(recipes, func(a, b packRecipe) int { return cmp.Compare(a.folder, b.folder) })
-	for _, recipe := range recipes {
+	made := make([]*namespace.Recipe, len(recipes))
+	for i, recipe := range recipes {
 		pack.Reserve(recipe.Name, recipe.Length)
+		made[i] = recipe.Recipe
 	}
 	if err := o.fillPack(ctx, pack, recipes); err != nil {
 		return nil, err
 	}
-	return chunks, o.storePack(ctx, pack)
+	return chunks, o.storePack(ctx, pack, made...)
 }
 
-// packRecipe is a whole chunk on its way into a pack.
+// packRecipe is a chunk or a layer on its way into a pack.
 type packRecipe struct {
 	*namespace.Recipe
 	unlinked bool      // so it will hardly be read again
@@ -99,12 +102,12 @@ func (o *owner) recipeToPack(ctx context.Context, at namespace.Address) (r packR
 
 // fillPack assembles the chunks that the pack has reserved room for, and offers them to the cache.
 func (o *owner) fillPack(ctx context.Context, pack *tier.Pack, recipes []packRecipe) error {
-	entries, whole := pack.Entries(), make([]bool, len(recipes))
+	entries := pack.Entries()
 	group, groupCtx := errgroup.WithContext(ctx)
 	group.SetLimit(chunksAtOnce)
 	for i, recipe := range recipes {
-		group.Go(func() (err error) {
-			if whole[i], err = o.assembleInto(groupCtx, recipe.Recipe, entries[i].Summed); err != nil {
+		group.Go(func() error {
+			if err := o.assembleInto(groupCtx, recipe.Recipe, entries[i].Summed); err != nil {
 				return fmt.Errorf("reading %v back: %w", recipe.Name, err)
 			}
 			return nil
@@ -114,8 +117,9 @@ func (o *owner) fillPack(ctx context.Context, pack *tier.Pack, recipes []packRec
 		return err
 	}
 	// The chunks travel while the pack does. Otherwise a reader who came just after the commit would go to the bucket.
+	// A layer does not, since its name stands for these bytes only once they are committed.
 	for i, entry := range entries {
-		if entry.Name.Cache = o.cacheID(); whole[i] && !recipes[i].unlinked {
+		if entry.Name.Cache = o.cacheID(); !recipes[i].Scarred && !recipes[i].unlinked && !entry.Name.IsLayer() {
 			o.host.Cache.Insert(entry.Name, entry.Summed)
 		}
 	}
@@ -123,7 +127,7 @@ func (o *owner) fillPack(ctx context.Context, pack *tier.Pack, recipes []packRec
 }
 
 // storePack puts a pack in the bucket, and then commits the record that says so.
-func (o *owner) storePack(ctx context.Context, pack *tier.Pack) error {
+func (o *owner) storePack(ctx context.Context, pack *tier.Pack, made ...*namespace.Recipe) error {
 	var placements []namespace.Placement
 	for _, entry := range pack.Entries() {
 		placements = append(placements, namespace.Placement{Name: entry.Name, Location: entry.Location})
@@ -135,7 +139,7 @@ func (o *owner) storePack(ctx context.Context, pack *tier.Pack) error {
 	err := pack.Put(ctx)
 	if err == nil {
 		err = o.apply(ctx, &edit{
-			build:    func(t *namespace.Txn) error { return t.Packed(pack.Object(), placements) },
+			build:    func(t *namespace.Txn) error { return t.Packed(pack.Object(), placements, made...) },
 			appended: func() { appended = true },
 		})
 	}
