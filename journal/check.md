@@ -67,6 +67,15 @@ The first release passed every scenario while mappings, `sendfile` and AIO were 
   in every way of reading: 66 with stale bytes, 39 with a wrong size, 24 with SIGBUS and 5 with zeros. It saw no torn read there, since the first failure ends a round.
   `ways.ReadsAreJudged` has a case for each verdict.
 
+What it found in the new mount, within its first ten runs:
+
+| what | when |
+| --- | --- |
+| A held mapping showed zeros from a former end of the file to the end of that page | The kernel cleared past a lowered size only after the page had been filled again |
+| A fault on a mapping was never answered | Its mount was paused, and another process there truncated the file |
+| Every successor of a crashed mount panicked, on a replayed write whose handle was gone | A crash 20 ms after the open, soon after a restart |
+| `rmdir` gave ESTALE | It was in flight when its mount was paused |
+
 ## The soak
 - **Bounded memory.** An hour at the usual pace would record 9 million calls. Render night's gates keep only a line for each
   task and version, so they carry the load. The recorded load runs beside them, slowed to 5,000 paces a run.

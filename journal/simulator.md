@@ -40,6 +40,9 @@ simulator, on just such a path.
   have shown the same once, and then gone out of date.
 - **Small limits were not enough.** The load had no folder of more than four names and no file of more than two chunks. Those seeds now add both.
 - One seed in seven has 16 to 64 shards and up to 18 nodes, and one in 61 idles until answers are forgotten. Each ends with `fsck`, which sees wrong counts that no client does.
+- **A wrong guess:** that a stall under a tiny limit is the limit's fault. Seed 10351 waited 15 s for cold reads, and the least slack for held blocks was raised. Two more seeds
+  then never finished a flush. Blocks were held for a time, and not until their reader was done, which fails at any size. That was fixed, and the least value put back.
+- One least value was too small. With one fetch at a time, 32 cold readers of a 200 ms bucket need 6 s a turn, and in seed 31500 some waited 10.5 s. It is now two.
 - Not reached, and left to their packages' tests: a pack whose chunks grow while it waits for memory, the budgets of connections, and the cache disk.
 
 ## Bugs found

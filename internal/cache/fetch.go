@@ -19,7 +19,7 @@ const (
 	flightTimeout = 30 * time.Second
 )
 
-var mostFlights = limit.Declare("chunks that a node fetches at once", 4096, 1)
+var mostFlights = limit.Declare("chunks that a node fetches at once", 4096, 2)
 
 // flight is one fetch, which all who miss the same chunk wait for. An owner's fetch has a location, and so is apart
 // from those that may be waiting for that owner.
