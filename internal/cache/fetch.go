@@ -35,7 +35,7 @@ func (r fillRequest) key() fillRequest { return fillRequest{Name: r.Name, Locati
 func (s *Service) blocks(ctx context.Context, wanted fillRequest, first, count int) (chunk.Summed, error) {
 	blocks, found := s.local.get(wanted.Name, first, count)
 	if isTile(first, count) {
-		s.tiles.note(count, found)
+		s.tiles.note(count, found || s.fetching(wanted))
 	}
 	if found {
 		s.hits.Add(1)

@@ -10,9 +10,9 @@ import (
 
 const (
 	// tileRepays is how many bytes of whole chunks each byte of a tile pays for.
-	tileRepays = 3
+	tileRepays = 2
 	// blindShare is the part of a cache that tiles may fill before any of them has hit.
-	blindShare = 0.25
+	blindShare = 0.2
 	// The hit rate follows about the last hitRateReads tiles.
 	hitRateReads = 24
 
