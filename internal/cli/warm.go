@@ -3,6 +3,8 @@ package cli
 import (
 	"context"
 	"fmt"
+	"io"
+	"os"
 	"path/filepath"
 	"strings"
 
@@ -18,16 +20,27 @@ import (
 
 func warmCommand() *cobra.Command {
 	var target reach
+	var list string
 	cmd := &cobra.Command{
-		Use:   "warm PATH...",
+		Use:   "warm [PATH...] [--list FILE]",
 		Short: "Load files and folders into the cluster's caches before a job",
 		Long: `Load files and folders into the cluster's caches before a job.
 
 A path is either inside a mount on this machine, or starts at the file system's root. Symbolic links below it are not
 followed. Nothing is pinned: what does not fit in the caches, or is not used, leaves them again.`,
 		Example: "  shoal warm /shows/reef/textures --addr store1:7460 --credential /etc/shoal/client.pem",
-		Args:    takes("PATH..."),
+		Args: func(cmd *cobra.Command, paths []string) error {
+			if list != "" {
+				return nil
+			}
+			return takes("PATH...")(cmd, paths)
+		},
 		RunE: func(cmd *cobra.Command, paths []string) error {
+			listed, err := readList(cmd, list)
+			if err != nil {
+				return err
+			}
+			paths = append(paths, listed...)
 			credential, err := target.clientCredential(cmd)
 			if err != nil {
 				return err
@@ -52,10 +65,12 @@ followed. Nothing is pinned: what does not fit in the caches, or is not used, le
 				done, err = warm.Trees(ctx, options, paths...)
 				return err
 			})
+			if err == nil || done.Files > 0 {
+				fmt.Fprintf(cmd.OutOrStdout(), "Loaded %s in %s files.\n", formatSize(done.LoadedBytes), humanize.Comma(done.Files))
+			}
 			if err != nil {
 				return err
 			}
-			fmt.Fprintf(cmd.OutOrStdout(), "Loaded %s in %s files.\n", formatSize(done.LoadedBytes), humanize.Comma(done.Files))
 			if len(done.Damaged) > 0 {
 				return fmt.Errorf("some files are damaged, and `shoal fsck` names them all: %s", strings.Join(done.Damaged, ", "))
 			}
@@ -63,7 +78,19 @@ followed. Nothing is pinned: what does not fit in the caches, or is not used, le
 		},
 	}
 	target.addNodeFlags(cmd, "any")
+	cmd.Flags().StringVar(&list, "list", "", "a `file` of further paths, one a line, or - for standard input")
 	return addTimeout(cmd, 0)
+}
+
+// readList returns the lines of a file that are not empty. An empty name is no file.
+func readList(cmd *cobra.Command, name string) (_ []string, err error) {
+	var text []byte
+	if name == "-" {
+		text, err = io.ReadAll(cmd.InOrStdin())
+	} else if name != "" {
+		text, err = os.ReadFile(name)
+	}
+	return strings.FieldsFunc(strings.TrimPrefix(string(text), "\ufeff"), func(r rune) bool { return r == '\n' || r == '\r' }), err
 }
 
 // fromRoot turns a path inside a mount into one from the file system's root, and leaves any other alone.

@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"path"
 	"slices"
-	"strings"
 	"sync"
 	"syscall"
 
@@ -29,6 +28,7 @@ const (
 	bytesPerNode = 128 << 20
 	leastBytes   = 512 << 10
 	maxDamaged   = 100
+	maxNamed     = 10 // of the paths that lead nowhere
 )
 
 // Options configures a warming.
@@ -53,6 +53,7 @@ type warmer struct {
 	walkers  chan struct{}
 	fetching *semaphore.Weighted
 	group    *errgroup.Group
+	folders  sync.Map // from a path to its *folder
 
 	mu       sync.Mutex // guards progress
 	progress Progress
@@ -70,16 +71,30 @@ func Trees(ctx context.Context, options Options, paths ...string) (Progress, err
 		walkers:  make(chan struct{}, entriesAtOnce),
 		fetching: semaphore.NewWeighted(bytesPerNode * int64(max(1, len(options.Router.Table().Nodes)))),
 	}
-	tops := make([]fsop.DirEntry, len(paths))
+	// The paths that lead nowhere are reported at the end, so that one outdated line does not cost a job its whole list.
+	var resolving errgroup.Group
+	resolving.SetLimit(entriesAtOnce)
+	tops, failures := make([]fsop.DirEntry, len(paths)), make([]error, len(paths))
 	for i, name := range paths {
-		var err error
-		if tops[i], err = w.resolve(ctx, path.Join("/", name)); err != nil {
-			return Progress{}, err
-		}
+		resolving.Go(func() error {
+			tops[i].Name = path.Join("/", name)
+			if tops[i].Entry, failures[i] = w.resolve(ctx, tops[i].Name); failures[i] != nil {
+				failures[i] = fmt.Errorf("%s: %w", tops[i].Name, failures[i])
+			}
+			return ctx.Err()
+		})
 	}
+	if err := resolving.Wait(); err != nil {
+		return Progress{}, context.Cause(ctx)
+	}
+	if failures = slices.DeleteFunc(failures, func(err error) bool { return err == nil }); len(failures) > maxNamed {
+		failures = append(failures[:maxNamed], fmt.Errorf("and %d more paths", len(failures)-maxNamed))
+	}
+	slices.SortFunc(tops, func(a, b fsop.DirEntry) int { return cmp.Compare(a.Ino, b.Ino) })
+	tops = slices.CompactFunc(tops, func(a, b fsop.DirEntry) bool { return a.Ino == b.Ino })
 	w.group, ctx = errgroup.WithContext(ctx)
 	w.group.Go(func() error { return w.visitAll(ctx, "/", tops) })
-	err := w.group.Wait()
+	err := cmp.Or(w.group.Wait(), errors.Join(failures...))
 	return w.progress, err
 }
 
@@ -87,21 +102,44 @@ func ask[Req, Resp any](ctx context.Context, w *warmer, method wire.Method[Req, 
 	return route.Call(ctx, w.Router, w.Client, method, ino.Shard(), req)
 }
 
-func (w *warmer) resolve(ctx context.Context, name string) (fsop.DirEntry, error) {
-	entry := fsop.Entry{Ino: ident.Root, Type: syscall.S_IFDIR}
-	for part := range strings.FieldsFuncSeq(name, func(r rune) bool { return r == '/' }) {
-		reply, err := ask(ctx, w, fsop.Lookup, entry.Ino, &fsop.LookupRequest{Dir: entry.Ino, Name: part})
-		switch {
-		case err != nil:
-			return fsop.DirEntry{}, fmt.Errorf("%s: %w", name, err)
-		case reply.Entry.Ino == 0:
-			return fsop.DirEntry{}, fmt.Errorf("%s: %w: give a path from the file system's root, or one inside a mount", name, syscall.ENOENT)
-		case reply.Entry.Type == syscall.S_IFLNK:
-			return fsop.DirEntry{}, fmt.Errorf("%s: %s is a symbolic link: give the path that it leads to", name, part)
-		}
-		entry = reply.Entry
+// resolve takes a clean path from the root.
+func (w *warmer) resolve(ctx context.Context, name string) (fsop.Entry, error) {
+	if name == "/" {
+		return fsop.Entry{Ino: ident.Root, Type: syscall.S_IFDIR}, nil
 	}
-	return fsop.DirEntry{Name: name, Entry: entry}, nil
+	dir, err := w.resolveFolder(ctx, path.Dir(name))
+	if err != nil {
+		return fsop.Entry{}, err
+	}
+	reply, err := ask(ctx, w, fsop.Lookup, dir.Ino, &fsop.LookupRequest{Dir: dir.Ino, Name: path.Base(name)})
+	switch {
+	case err != nil:
+		return fsop.Entry{}, err
+	case reply.Entry.Ino == 0:
+		return fsop.Entry{}, fmt.Errorf("%w: give a path from the file system's root, or one inside a mount", syscall.ENOENT)
+	case reply.Entry.Type == syscall.S_IFLNK:
+		return fsop.Entry{}, fmt.Errorf("%s is a symbolic link: give the path that it leads to", path.Base(name))
+	}
+	return reply.Entry, nil
+}
+
+// folder is the result of resolving a path, once done is closed.
+type folder struct {
+	done  chan struct{}
+	entry fsop.Entry
+	err   error
+}
+
+// resolveFolder looks each path up once.
+func (w *warmer) resolveFolder(ctx context.Context, name string) (fsop.Entry, error) {
+	found, known := w.folders.LoadOrStore(name, &folder{done: make(chan struct{})})
+	f := found.(*folder)
+	if !known {
+		f.entry, f.err = w.resolve(ctx, name)
+		close(f.done)
+	}
+	<-f.done
+	return f.entry, f.err
 }
 
 func (w *warmer) update(change func(*Progress)) {

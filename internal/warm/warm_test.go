@@ -54,6 +54,10 @@ func TestAWarmedTreeIsReadWithoutTheBucket(t *testing.T) {
 		if _, err := warm.Trees(ctx, options, "/show/missing"); !errors.Is(err, syscall.ENOENT) {
 			t.Errorf("a missing path gives %v", err)
 		}
+		list := []string{"/show/textures/1", "show/gone/1", "/show/textures/2", "/show/textures/../textures/1"}
+		if done, err := warm.Trees(ctx, options, list...); done.LoadedBytes != 2*size || !errors.Is(err, syscall.ENOENT) {
+			t.Errorf("a list of two files, one twice, and a missing one gives %+v and %v", done, err)
+		}
 		if done := must(warm.Trees(ctx, options, "show")); done.Files != files || done.LoadedBytes != files*size {
 			t.Errorf("warming gives %+v", done)
 		}
