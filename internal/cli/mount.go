@@ -2,10 +2,8 @@ package cli
 
 import (
 	"context"
-	"fmt"
 	"os"
 	"os/signal"
-	"runtime/debug"
 	"syscall"
 	"time"
 
@@ -13,12 +11,6 @@ import (
 
 	"github.com/shoal-fs/shoal/internal/mount"
 	"github.com/shoal-fs/shoal/internal/mount/keeper"
-)
-
-const (
-	leastMountMemory = 128 << 20
-	// programBytes is about what the program's own pages take, which the collector does not count.
-	programBytes = 24 << 20
 )
 
 func mountCommand() *cobra.Command {
@@ -43,7 +35,7 @@ nothing. SIGUSR1 does the same with the program that is now installed, as does "
   shoal mount ~/shoal --dir /tmp/demo`,
 		Args: takes("FOLDER"),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			if err := limitMemory(cmd, int64(maxMemory), &o.Client.CacheBytes); err != nil {
+			if err := limitMountMemory(cmd, int64(maxMemory), &o); err != nil {
 				return err
 			}
 			link, err := keeper.Inherit()
@@ -68,27 +60,12 @@ nothing. SIGUSR1 does the same with the program that is now installed, as does "
 	flags.Var((*size)(&o.Client.CacheBytes), "cache-memory", "the most file data to cache")
 	flags.BoolVar(&o.PageCache, "page-cache", false, "read files that are open read-only through the kernel's cache, so that Linux before 6.6 can map them shared; a read that races an overwrite may then mix versions")
 	flags.BoolVar(&o.AllowOther, "allow-other", os.Geteuid() == 0, "let all users in, subject to permissions; the default for root")
-	flags.Var(&maxMemory, "max-memory", "keep the whole process near this size, with at most a third of it for --cache-memory")
+	flags.Var(&maxMemory, "max-memory", "keep the whole process within this size, with at most a third of it for --cache-memory")
 	flags.Lookup("max-memory").DefValue = ""
 	flags.BoolVar(&background, "detach", false, "return once the tree is usable, and serve it in the background")
 	flags.StringVar(&logPath, "log-file", "/var/log/shoal-mount.log", "with --detach: the `file` that the log is added to")
 	d.addFlags(cmd)
 	return addTimeout(cmd, 30*time.Second)
-}
-
-// limitMemory has the collector keep to a limit, unless that is zero, and fits the cache under it.
-func limitMemory(cmd *cobra.Command, limit int64, cache *int64) error {
-	switch {
-	case limit == 0:
-		return nil
-	case limit < leastMountMemory:
-		return fmt.Errorf("a mount needs a --max-memory of at least %s", formatSize(leastMountMemory))
-	case *cache > limit/3 && cmd.Flags().Changed("cache-memory"):
-		return fmt.Errorf("--cache-memory does not fit under --max-memory: give at most %s, or leave it out", formatSize(limit/3))
-	}
-	*cache = min(*cache, limit/3)
-	debug.SetMemoryLimit(limit - programBytes)
-	return nil
 }
 
 // takeOverMount is the process that a keeper starts.

@@ -29,7 +29,8 @@ func runCommand() *cobra.Command {
 	var access bucket.S3Options
 	var credential, journal string
 	o := node.Options{JournalBytes: volume.DefaultLimit}
-	o.Cache.MemoryBytes, o.Cache.DiskBytes = 1<<30, 16<<30
+	o.Cache.DiskBytes = 16 << 30
+	var maxMemory size
 	cmd := &cobra.Command{
 		Use:   "run --bucket URL --credential FILE --name NAME --zone ZONE --journal FOLDER",
 		Short: "Run one node, which joins the cluster by itself",
@@ -45,6 +46,9 @@ SIGUSR1 is for a restart: it hands off its shards, keeps its journal, and exits 
 		Args: takes("", "bucket", "credential", "name", "zone", "journal"),
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			return d.run(cmd, func() (err error) {
+				if err := limitNodeMemory(int64(maxMemory), &o); err != nil {
+					return err
+				}
 				if o.Credential, err = creds.Load(credential); err != nil {
 					return err
 				}
@@ -75,7 +79,9 @@ SIGUSR1 is for a restart: it hands off its shards, keeps its journal, and exits 
 	flags.Var((*size)(&o.JournalBytes), "journal-size", "the most that the journal holds")
 	flags.StringVar(&o.Cache.Dir, "cache", "", "the `folder` for its disk cache, which may be lost at any time (default: no disk cache)")
 	flags.Var((*size)(&o.Cache.DiskBytes), "cache-disk", "the most that the disk cache holds")
-	flags.Var((*size)(&o.Cache.MemoryBytes), "cache-memory", "the most file data to cache in memory")
+	flags.Var((*size)(&o.Cache.MemoryBytes), "cache-memory", "the most file data to cache in memory (default: about a seventh of --max-memory)")
+	flags.Var(&maxMemory, "max-memory", "the memory that its caches and tables are sized for (default: its cgroup's limit, or the machine's)")
+	flags.Lookup("cache-memory").DefValue, flags.Lookup("max-memory").DefValue = "", ""
 	flags.DurationVar(&o.FlushAfter, "flush-after", 0, "how long a write may stay out of the bucket (default 2m)")
 	d.addFlags(cmd)
 	return cmd

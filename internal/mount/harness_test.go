@@ -82,8 +82,13 @@ func serveChild(dir, addrs, credentialFile string, omitted []string) error {
 	if os.Getenv(childVariable) == kept {
 		serve = serveKept
 	}
+	var inodeBytes int64
+	if os.Getenv(childVariable) == forgetful {
+		inodeBytes = mostInodes << 10
+	}
 	return serve(ctx, mount.Options{
-		Dir: dir, AllowOther: os.Geteuid() == 0, Ready: func() { fmt.Println(os.Getpid()) }, Log: log, PageCache: !mount.RuleDirectReads.Kept(),
+		InodeBytes: inodeBytes,
+		Dir:        dir, AllowOther: os.Geteuid() == 0, Ready: func() { fmt.Println(os.Getpid()) }, Log: log, PageCache: !mount.RuleDirectReads.Kept(),
 		Client: fsclient.Options{Addrs: strings.Split(addrs, ","), Credential: credential, Log: log},
 	})
 }

@@ -30,6 +30,7 @@ type Options struct {
 	Client     fsclient.Options // Observer and Clock are set by the mount
 	AllowOther bool             // open the mount to all users
 	PageCache  bool             // read-only opens use the page cache
+	InodeBytes int64            // for the inodes that the kernel knows; zero leaves their number to the kernel
 	State      *State           // from TakeOver; if it is nil, the mount ends with this process
 	Ready      func()           // called once the tree is usable
 	Log        *slog.Logger
@@ -104,6 +105,9 @@ func (fs *fileSystem) serve(stop func(), opts Options) error {
 	fs.background.Go(fs.watch)
 	fs.background.Go(fs.watchRecent)
 	fs.background.Go(fs.logWaits)
+	if opts.InodeBytes > 0 {
+		fs.background.Go(func() { fs.prune(int(opts.InodeBytes / nodeBytes)) })
+	}
 	served := make(chan error, 1)
 	go func() { served <- fs.conn.Serve(fs.ctx, observe(fs, opts.Observe)) }()
 	var retired <-chan struct{}

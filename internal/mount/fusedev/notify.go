@@ -51,3 +51,9 @@ func (c *Conn) RaiseSize(node NodeID, size uint64) error {
 	}
 	return nil
 }
+
+// Prune has the kernel forget those of the inodes that nothing uses. Before Linux 6.18 it fails with EINVAL.
+func (c *Conn) Prune(nodes []NodeID) error {
+	ids := unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(nodes))), len(nodes)*int(unsafe.Sizeof(NodeID(0))))
+	return c.notify(fuse.NOTIFY_PRUNE, Bytes(&fuse.NotifyPruneOut{Count: uint32(len(nodes))}), ids)
+}
