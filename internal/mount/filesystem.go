@@ -62,7 +62,7 @@ type fileSystem struct {
 	recent  map[*node]struct{} // the directories that were used last
 	retries map[thread.ID]retry
 	trails  map[thread.ID]trail
-	movers  map[thread.ID]*mover
+	movers  map[thread.ID]*node // what each is to move
 }
 
 func newFileSystem(state *State, log *slog.Logger) *fileSystem {
@@ -80,7 +80,7 @@ func newFileSystem(state *State, log *slog.Logger) *fileSystem {
 		recent:   map[*node]struct{}{},
 		retries:  map[thread.ID]retry{},
 		trails:   map[thread.ID]trail{},
-		movers:   map[thread.ID]*mover{},
+		movers:   map[thread.ID]*node{},
 	}
 	fs.addNode(&node{id: fusedev.RootID, ino: ident.Root, isDir: true, lookups: 1})
 	return fs

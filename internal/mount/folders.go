@@ -1,6 +1,8 @@
 package mount
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -55,7 +57,12 @@ func (n *node) slot() slot { return slot{n.parent, n.cookie} }
 type retry struct {
 	at      clock.Instant
 	bounced fsop.Key // the change that this mount answered so; zero if it was something else
-	moving  *node    // the directory that the thread's last look-up left the kernel to move
+	moving  move     // that the thread's last look-up left the kernel to make
+}
+
+type move struct {
+	dir *node
+	to  slot
 }
 
 // folderAt returns the node for a reply that puts a directory at a place. It needs fs.mu.
@@ -64,15 +71,12 @@ func (fs *fileSystem) folderAt(caller thread.ID, attr *fsop.Attr, at place) (n *
 	if placed != nil && placed.ino != attr.Ino {
 		placed = nil
 	}
-	if m := fs.movers[caller]; m != nil && known != nil {
-		m.given = known[0]
-		if m.wanted.ino == attr.Ino && fs.nodes[m.wanted.id] == m.wanted {
-			m.given = m.wanted
-		} else if placed != nil {
-			m.given = placed
+	if wanted := fs.movers[caller]; wanted != nil && known != nil {
+		if n = cmp.Or(placed, known[0]); slices.Contains(known, wanted) {
+			n = wanted
 		}
-		fs.put(m.given, at, m.given.scattered || m.given.parent != at.dir)
-		return m.given, false
+		fs.put(n, at, n.scattered || n.parent != at.dir)
+		return n, false
 	}
 	if placed != nil && !placed.scattered {
 		placed.name, placed.unnamed = at.name, false
@@ -85,16 +89,14 @@ func (fs *fileSystem) folderAt(caller thread.ID, attr *fsop.Attr, at place) (n *
 		}
 	}
 	if known != nil {
-		if n = placed; n == nil {
-			n = known[0]
-		}
+		n = cmp.Or(placed, known[0])
 		if fs.mayRepeat(caller) || !fs.mayMove(n, at) {
 			if twin := fs.newTwin(attr, at); twin != nil {
 				return twin, true
 			}
 		}
 		fs.put(n, at, true)
-		fs.retries[caller] = retry{at: leaseClock.Now(), moving: n}
+		fs.retries[caller] = retry{at: leaseClock.Now(), moving: move{n, at.slot()}}
 		return n, false
 	}
 	return fs.newTwin(attr, at), true
@@ -223,24 +225,24 @@ func (fs *fileSystem) nameDropped(at place, ino ident.Ino) {
 // confirmMove follows a GETATTR. If that is about the directory which the thread's last look-up left the kernel to move,
 // the move worked: otherwise the thread's next request is another look-up.
 func (fs *fileSystem) confirmMove(caller thread.ID, n *node) {
-	if moving, _ := fs.takeTrail(caller); moving == n {
+	if moving, _ := fs.takeTrail(caller); moving.dir == n {
 		fs.mu.Lock()
 		defer fs.mu.Unlock()
-		n.scattered = false
+		n.scattered = n.slot() != moving.to
 		n.save()
 		delete(fs.retries, caller)
 	}
 }
 
 // takeTrail returns, once, what a thread's last request left if it was a look-up.
-func (fs *fileSystem) takeTrail(caller thread.ID) (moving *node, left trail) {
+func (fs *fileSystem) takeTrail(caller thread.ID) (moving move, left trail) {
 	fs.mu.RLock()
 	last, left := fs.retries[caller], fs.trails[caller]
 	fs.mu.RUnlock()
-	if last.moving != nil || left.when != 0 {
+	if last.moving.dir != nil || left.when != 0 {
 		fs.mu.Lock()
 		defer fs.mu.Unlock()
-		if delete(fs.trails, caller); last.moving != nil {
+		if delete(fs.trails, caller); last.moving.dir != nil {
 			fs.retries[caller] = retry{at: last.at}
 		}
 	}

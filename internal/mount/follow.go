@@ -3,6 +3,7 @@ package mount
 import (
 	"cmp"
 	"context"
+	"encoding/binary"
 	"errors"
 	"maps"
 	"runtime"
@@ -15,6 +16,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/fsclient"
 	"github.com/shoal-fs/shoal/internal/fsop"
 	"github.com/shoal-fs/shoal/internal/ident"
+	"github.com/shoal-fs/shoal/internal/mount/fusedev"
 	"github.com/shoal-fs/shoal/internal/mount/thread"
 	"github.com/shoal-fs/shoal/internal/rule"
 )
@@ -44,12 +46,7 @@ type following struct {
 	settled chan struct{} // closed, and replaced, after each try that leaves the directory in its place
 }
 
-// mover is a thread of this process that is looking a directory up, to move it.
-type mover struct {
-	wanted *node
-	given  *node // in answer to its last look-up
-}
-
+// isMover reports whether a request is from a thread of this process that is looking a directory up, to move it.
 func (fs *fileSystem) isMover(r *request) bool {
 	fs.mu.RLock()
 	defer fs.mu.RUnlock()
@@ -238,9 +235,9 @@ func (fs *fileSystem) walk(n *node, path []step) error {
 	}
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
-	self, m := thread.ID(unix.Gettid()), &mover{wanted: n}
+	self := thread.ID(unix.Gettid())
 	fs.mu.Lock()
-	fs.movers[self] = m
+	fs.movers[self] = n
 	fs.mu.Unlock()
 	defer func() {
 		fs.mu.Lock()
@@ -252,20 +249,36 @@ func (fs *fileSystem) walk(n *node, path []step) error {
 	at, err := unix.Open(fs.identity.Dir, flags, 0)
 	for i := 0; err == nil && i < len(path); i++ {
 		above := at
-		at, err = unix.Openat(above, path[i].name, flags, 0)
-		_ = unix.Close(above)
-		fs.mu.Lock()
-		if given := m.given; err == nil && given != nil {
-			given.scattered = false
-			given.save()
+		if at, err = unix.Openat(above, path[i].name, flags, 0); err == nil {
+			fs.confirmPlace(kernelID(at), kernelID(above), path[i].name)
 		}
-		m.given = nil
-		fs.mu.Unlock()
+		_ = unix.Close(above)
 	}
 	if err == nil {
 		_ = unix.Close(at)
 	}
 	return err
+}
+
+// kernelID returns the node behind a descriptor, which its file handle holds, or zero. The kernel may have taken another
+// thread's answer for the same name.
+func kernelID(fd int) fusedev.NodeID {
+	handle, _, err := unix.NameToHandleAt(fd, "", unix.AT_EMPTY_PATH)
+	if err != nil || handle.Size() < 8 {
+		return 0
+	}
+	high, low := binary.NativeEndian.Uint32(handle.Bytes()), binary.NativeEndian.Uint32(handle.Bytes()[4:])
+	return fusedev.NodeID(high)<<32 | fusedev.NodeID(low)
+}
+
+// confirmPlace says where the kernel has just had a directory. It may since have been told of another place.
+func (fs *fileSystem) confirmPlace(id, parent fusedev.NodeID, name string) {
+	fs.mu.Lock()
+	defer fs.mu.Unlock()
+	if n := fs.nodes[id]; n != nil && n.isDir && n.parent != nil {
+		n.scattered = n.slot() != place{fs.nodes[parent], name}.slot()
+		n.save()
+	}
 }
 
 // noteRecent follows each use of a directory that the mount sees.

@@ -186,23 +186,28 @@ func TestWithoutReplayACallWaitsForEver(t *testing.T) {
 
 // staleAfterCrash reports whether the kernel ever answers with a name that it has from a dead server, after it has changed.
 func staleAfterCrash(a, b folder) (stale bool) {
-	coolDown()
-	for i := 0; i < 5 && !stale; i++ {
-		name := fmt.Sprint(i, "/file")
+	const tries = 4
+	for i := range tries {
 		a.mkdirs(fmt.Sprint(i))
-		inside := b.open(fmt.Sprint(i), os.O_RDONLY)
-		a.write(name, "")
+		a.write(fmt.Sprint(i, "/file"), "")
+	}
+	for i := 0; i < tries && !stale; i++ {
 		coolDown()
-		must(b.t, unix.Fstatat(int(inside.Fd()), "file", new(unix.Stat_t), 0))
+		found := func() bool { return unix.Stat(b.path(fmt.Sprint(i, "/file")), new(unix.Stat_t)) == nil }
+		wantEqual(b.t, "whether the file was found", found(), true)
 		b.crash()
-		must(a.t, os.Remove(a.path(name)))
-		stale = unix.Fstatat(int(inside.Fd()), "file", new(unix.Stat_t), 0) == nil
+		must(a.t, os.Remove(a.path(fmt.Sprint(i, "/file"))))
+		stale = found()
 	}
 	return stale
 }
 
 func TestASuccessorShowsNothingStale(t *testing.T) {
 	wantEqual(t, "whether a removed name was found", staleAfterCrash(withKeeper(t)), false)
+}
+
+func TestWithoutAwaitingThePredecessorANameIsStale(t *testing.T) {
+	wantEqual(t, "whether a removed name was found", staleAfterCrash(withKeeper(t, mount.RuleAwaitPredecessor)), true)
 }
 
 func TestAStoppedServerLeavesNoMappingStale(t *testing.T) {
