@@ -140,9 +140,6 @@ func (fs *fileSystem) mayMove(n *node, to place) bool {
 
 // put records a directory at a place. It needs fs.mu.
 func (fs *fileSystem) put(n *node, at place, scattered bool) {
-	if n == nil {
-		return
-	}
 	fs.displace(n)
 	n.parent, n.name, n.cookie, n.placedAt = at.dir, at.name, fsop.CookieOf(at.name), leaseClock.Now()
 	n.scattered, n.unnamed = scattered, false
@@ -201,10 +198,26 @@ func (fs *fileSystem) renamed(from, to place, exchanged bool) {
 	defer fs.mu.Unlock()
 	moved, other := fs.placed[from.slot()], fs.placed[to.slot()]
 	delete(fs.placed, to.slot())
-	fs.put(moved, to, false)
+	fs.carry(moved, to)
 	if exchanged {
-		fs.put(other, from, false)
+		fs.carry(other, from)
 	}
+}
+
+// carry records that a rename has moved a directory. If it has twins, the kernel may have moved any one of them.
+// It needs fs.mu.
+func (fs *fileSystem) carry(n *node, to place) {
+	if n == nil {
+		return
+	}
+	unsure := n.scattered
+	for _, twin := range fs.inodes[n.ino] {
+		if twin != n {
+			unsure, twin.scattered = true, true
+			twin.save()
+		}
+	}
+	fs.put(n, to, unsure)
 }
 
 // nameDropped notes that the kernel no longer has a name for an inode.
