@@ -65,8 +65,19 @@ type move struct {
 	to  slot
 }
 
-// folderAt returns the node for a reply that puts a directory at a place. It needs fs.mu.
+// folderAt returns the node for a reply that puts a directory at a place. It needs fs.mu, and may release it meanwhile.
 func (fs *fileSystem) folderAt(caller thread.ID, attr *fsop.Attr, at place) (n *node, lasting bool) {
+	if n, lasting = fs.placeFolder(caller, attr, at, nil); n != nil {
+		return n, lasting
+	}
+	fs.mu.Unlock()
+	repeats := caller.RepeatsIfStale() // if that cannot be told, the caller gets a twin
+	fs.mu.Lock()
+	return fs.placeFolder(caller, attr, at, &repeats)
+}
+
+// placeFolder returns nil if repeats is nil, and it must know whether the kernel would repeat the call. It needs fs.mu.
+func (fs *fileSystem) placeFolder(caller thread.ID, attr *fsop.Attr, at place, repeats *bool) (n *node, lasting bool) {
 	known, placed := fs.inodes[attr.Ino], fs.placed[at.slot()]
 	if placed != nil && placed.ino != attr.Ino {
 		placed = nil
@@ -90,7 +101,11 @@ func (fs *fileSystem) folderAt(caller thread.ID, attr *fsop.Attr, at place) (n *
 	}
 	if known != nil {
 		n = cmp.Or(placed, known[0])
-		if fs.mayRepeat(caller) || !fs.mayMove(n, at) {
+		mayMove := !fs.mayRepeat(caller) && fs.mayMove(n, at)
+		if mayMove && repeats == nil {
+			return nil, false
+		}
+		if !mayMove || !*repeats {
 			if twin := fs.newTwin(attr, at); twin != nil {
 				return twin, true
 			}

@@ -154,10 +154,11 @@ func (k *keeper) handle(e event) (err error) {
 		k.files[DeviceFile] = e.file
 	case e.word == prepared:
 		s.prepared = true
-		if s == k.next {
+		switch s {
+		case k.next:
 			k.current.retiring = true
 			k.current.line.send(message{word: retire})
-		} else if s == k.current {
+		case k.current:
 			s.line.send(message{word: proceed, text: string(k.ending)})
 		}
 	case s != k.current:

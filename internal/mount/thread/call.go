@@ -63,6 +63,18 @@ var pathCalls = slices.Concat(renameCalls, createCalls, oldPathCalls, []uint64{
 // OnlyWalks reports whether the call is known to use a directory's attributes for nothing but permission checks.
 func (c Call) OnlyWalks() bool { return slices.Contains(pathCalls, c.number) }
 
+// RepeatsIfStale reports whether the kernel is known to walk a waiting thread's path a second time after a look-up gives
+// ESTALE. It does not for the name that a call creates. This is seldom asked, so it gives a starved thread time to fall asleep.
+func (id ID) RepeatsIfStale() bool {
+	const looks = 200
+	call, err := id.WaitingCall()
+	for i := 0; i < looks && errors.Is(err, errNoCall); i++ {
+		call, err = id.WaitingCall()
+	}
+	stats := call.number == unix.SYS_NEWFSTATAT || call.number == unix.SYS_STATX
+	return err == nil && (stats || call.OnlyWalks() && !slices.Contains(createCalls, call.number))
+}
+
 // DeviceOf returns the device of a file without asking its file system.
 func DeviceOf(path string) (uint64, error) {
 	var stat unix.Statx_t

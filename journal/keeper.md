@@ -1,0 +1,65 @@
+# A mount that outlives its process
+
+## The problem
+A mount was one process. When it was upgraded, or the kernel ended it for memory, every open file, working folder and container's
+bind mount on the worker gave ENOTCONN for good. So workers had to be emptied for an upgrade. A process that was only stopped
+was worse: mappings make no request, so they showed old bytes for as long as it stood still.
+
+## Options
+
+| option | verdict |
+| --- | --- |
+| Mount again over the dead mount, as the service did. | New opens work. Nothing that was open does. |
+| Hand the device from the old process to the new, with the state in a file. | Covers upgrades alone. It would be a second path, run a few times a year. |
+| Keep the device in systemd's store of descriptors. | Needs systemd, and nothing acts on a stall. |
+| A keeper, with the kernel's `FUSE_NOTIFY_RESEND`. | Needs Linux 6.9. A ticket would still have to be kept for each request. |
+| **A keeper, with requests read straight into shared memory.** | Chosen. A planned restart is a crash that first lets the kernel's timeouts run out. |
+
+Only the last was built in Go. A throwaway prototype in C had compared the last two, and found no error with either in 1,000 kills.
+
+## What a successor gets
+- **The requests.** A read from the device needs room for 1 MiB, with every page present, since the kernel fails a request that it cannot
+  copy to a process that is being killed. Thousands can wait at once, so all but large writes move on to a cell of 8 KiB.
+- **Which of them are unanswered.** We began with a state in each cell, and found two holes. A killed thread can finish a read and never
+  return to set it, and a reply can be written just before it is cleared. So the kernel is asked instead. An answer of "try again" to an
+  interrupt fails with ENOENT unless the request has been handed over whole and has no reply, and it brings back an interrupt that the dead process had taken.
+- **A receipt for each.** It holds the change's ticket from before the first send, and its result from before the slot is reused.
+  Holding the slot until the kernel has its reply would be simpler, but a reply can wait for write-backs, which need slots.
+- **Nodes and handles,** in records of 64 bytes. We first meant to make nodes anew from their ids, and drop the counts of references.
+  But a FORGET of an inode's last life can come after a look-up of its next, and only the count tells them apart.
+- **The identity:** the secret, the credential and the nodes' addresses. The seeds may have left the cluster since the mount began.
+
+It gets no lease. The owners take it for the same holder, so it confirms no revocation until the kernel has nothing from before: 1.65 s
+at most for a name. Under a new identity every writer would have waited 3 s for the old one to lapse, and the locks would have gone.
+
+## The keeper does little
+The prototype's keeper served requests, so that its drops could get past dirty pages and waiting fills. Ours starts the drops, and leaves the rest to a
+successor that is up in about 20 ms. That keeps one copy of the rules for pages, and the dirty ones are written back and not refused.
+
+The server tells the keeper when its earliest lease on an open file ends, less 200 ms. It gets 5 s if there is none. A fixed limit would have to be
+under the 700 ms that a lease can have left, and a busy worker stalls for that long.
+
+## What went wrong
+- **A killed process may not exit.** A thread that is inside a notification, or a call on its own mount, waits for an answer that only the successor can give.
+  We knew that of stalls, and forgot it for planned restarts: the tenth under load hung. The keeper now never waits to reap.
+- **A slot was handed out twice,** if it was freed before the successor's first scan for free ones. Handles and nodes were then lost at the *second* restart,
+  which no test of one restart shows. It also showed that a request which crashes each successor must be given up: it gets EIO after three.
+- **A call was bounced twice.** The kernel repeats a call once after ESTALE, and the mount uses that. A successor does not know who has had theirs, so for 2 s it assumes that all have.
+
+## Results
+`shoal check remounts --duration 430s --seed 2`: 6 nodes, 2 mounts and 3 Go clients, on a machine of 32 cores that others kept at a load above 100.
+
+| | |
+| --- | --- |
+| crashes, planned restarts | 109, 109 |
+| render night | 1,220 tasks, 3.1 million calls, no error, longest call 2.0 s |
+| recorded calls | 1,275,255, all linearizable, with every append once |
+| from a kill until a successor serves | median 139 ms, worst 237 ms |
+| from asking for a restart | median 1.8 s, in which the old process still serves |
+
+## What is left
+- The kernel fails a request if the pages of its reply are not present at the moment of a kill. They have just been written, but NUMA balancing or
+  compaction could take one. It was not seen, on a machine of one NUMA node.
+- Locks and write-backs have no receipt, since repeating them is harmless. A first copy that is still on its way is refused once its deadline has passed or its
+  connection is seen to be closed, but within that time it could come after a later one.
+- The keeper itself is not upgraded. A release that changes the shared memory refuses to take over, and says to mount again.

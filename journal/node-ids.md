@@ -1,0 +1,39 @@
+# Node ids, and folders that move
+
+## The problem
+Node ids were a counter. After a restart of the mount they began again, and a write through the kernel's NFS server went into the wrong file. A handle meant
+nothing once the kernel had forgotten its inode. And after another mount had moved a folder, `../f` inside it read the old parent's file for ever.
+
+## Ids are inode numbers
+Any mount can then resolve any handle. But the kernel assumes that names move only through it, and twice the mount must show it another id for one inode.
+Both use the top byte, so they too need no table.
+
+**A rename whose two names give one node returns 0 without asking.** Another mount can move the file between the two look-ups, and both then win a race
+for a task. The mount used to read from `/proc` whether the caller was renaming. We thought through four answers for a look-up that may be the second of a rename:
+
+| answer | what else it hits |
+| --- | --- |
+| "Absent" | Right for a rename, and a wrong answer for `stat`. |
+| ESTALE | `link` and `mkdir` do not repeat that look-up, and would fail with it. |
+| A full second node | Two page caches for one file. |
+| **A stand-in, good only for `stat`** | `open` is refused with ESTALE and repeated unseen. A handle or an `O_PATH` descriptor made just then is useless. |
+
+So the test for "may be" has to be narrow. It is that the thread's very last request looked the same inode up under another name, or that the kernel could still use
+such a name. Any new call after a move first checks the changed folder's attributes, which is a request, so `stat` of the old name and then of the new does not match.
+The first version failed after two minutes of recorded load: over an existing name the kernel looks up twice, and the second look-up came after a look-up of the same name.
+
+**The kernel moves a folder with locks that it only tries,** so the look-up fails while any rename between folders runs. Such a caller gets a twin. We tried
+to do without `/proc` here too, by giving twins only within a second of such a rename. The first rename after a quiet second then made `mkdir` fail with ESTALE, in 2 of some 30 runs.
+`/proc` is back as a hint: where it says nothing, the caller gets a twin.
+
+## Following a move
+No notification moves a name, and dropping it makes `getcwd` fail. Only a look-up of the new path does it, so the mount makes one itself.
+
+- `..` is exact. The walk checks the folder's attributes first, the move has revoked those, and the answer waits for the look-up.
+- `getcwd` asks nothing. The mount follows when the revocation comes, so it is right a few milliseconds after the move. To hold the rename's answer until then would need
+  a second round of revocation, after the decision of a transaction.
+- An idle mount has no leases, and nothing says which folders have a program in them. It keeps leases on the 64 or more that it used last. Keeping them on all that the
+  kernel has would have each worker ask for a million after a `find` and a takeover.
+
+Believing our own look-up was a mistake. The kernel may take another thread's answer for the same name, so the mount reads from the descriptor's file handle which node it got.
+A rename of a folder with twins may also have moved any of them. Each mistake gave ESTALE in about one run in five of a folder moved to and fro from two mounts.
