@@ -107,12 +107,16 @@ func jobStarts(s *session) {
 	s.MakeDirs(s.ctx, s.writer(), s.Tree, dirs)
 	s.putAll(python.Modules)
 	s.putAll(layers)
+	mapping := program.MapSome
+	if s.Threads == 1 {
+		mapping = program.MapAll
+	}
 	var tasks atomic.Int64
 	s.measureWarm(s.Targets, func(_ int, tree referee.Tree) bool {
 		popular := rand.NewZipf(s.random(int(tasks.Add(1))), popularity, 1, uint64(len(layers)-1))
-		ok := python.Start(tree)
+		ok := python.Start(tree, mapping)
 		for i := 0; ok && i < opened; i++ {
-			ok = program.OpenLayer(tree, layers[popular.Uint64()], i)
+			ok = program.OpenLayer(tree, layers[popular.Uint64()], mapping, i)
 		}
 		return ok
 	})

@@ -125,7 +125,7 @@ func NewCrew(ctx context.Context, options CrewOptions) (*Crew, error) {
 		first, last := c.Lane.slice(plan.Assets)
 		c.untimed.Each(ctx, c.Targets, referee.Threads, len(c.Targets), func(i int, tree referee.Tree) {
 			tree = tree.On(c.Targets[i])
-			c.python.Start(tree)
+			c.python.Start(tree, program.MapSome)
 			from, to := Slice(last-first, i, len(c.Targets))
 			for asset := first + from; asset < first+to && ctx.Err() == nil; asset++ {
 				file := plan.asset(asset)

@@ -86,9 +86,9 @@ func (w *worker) run(number int, due time.Duration) Task {
 }
 
 func (w *worker) startProgram() {
-	w.python.Start(w.tree)
+	w.python.Start(w.tree, program.MapSome)
 	for n := range w.Plan.Layers {
-		program.OpenLayer(w.tree, w.Plan.asset(int(w.assets.Uint64())), n)
+		program.OpenLayer(w.tree, w.Plan.asset(int(w.assets.Uint64())), program.MapSome, n)
 	}
 	// The name that was absent last time has probably been published since. The next one has probably not.
 	w.lookForPlugin(w.awaited)

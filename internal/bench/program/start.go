@@ -20,16 +20,21 @@ const (
 	minLibrary, maxLibrary = segments * 2 * page, 1 << 20
 )
 
-// mappedOneIn is how rarely a file that a program would map is really mapped. The others' pages are fetched by pread.
-// Real programs each have an address space, but here all tasks share one, and would mostly measure the wait for its lock.
-const mappedOneIn = 32
+// Mapping is how rarely a file that a program would map is really mapped. The others' pages are fetched by pread.
+type Mapping int
+
+// Real programs each have an address space. Tasks that run at once here share one, and would mostly wait for its lock.
+const (
+	MapAll  Mapping = 1
+	MapSome Mapping = 32
+)
 
 // touch checks some bytes of the nth file that a program maps.
-func (f File) touch(file referee.File, n int, offset, length int64) bool {
-	if n%mappedOneIn == 0 {
-		return file.CheckMapped(f.Stream, offset, length)
+func (m Mapping) touch(file referee.File, n int, stream pattern.Stream, offset, length int64) bool {
+	if n%int(m) == 0 {
+		return file.CheckMapped(stream, offset, length)
 	}
-	return file.Check(f.Stream, offset, length)
+	return file.Check(stream, offset, length)
 }
 
 // Python is an interpreter's modules and libraries, and the places where it looks for them in vain.
@@ -65,7 +70,7 @@ func NewPython(seed uint64, root string, searchDirs, modules, misses int) *Pytho
 func isLibrary(module int) bool { return module%libraryOneIn == libraryOneIn-1 }
 
 // Start imports every module. It makes the same calls each time.
-func (p *Python) Start(tree referee.Tree) bool {
+func (p *Python) Start(tree referee.Tree, m Mapping) bool {
 	ok := true
 	for i, module := range p.Modules {
 		for _, name := range p.misses[len(p.misses)*i/len(p.Modules) : len(p.misses)*(i+1)/len(p.Modules)] {
@@ -75,7 +80,7 @@ func (p *Python) Start(tree referee.Tree) bool {
 		if !found || !tree.CheckStat(module.Name, module.Size) {
 			ok = false
 		} else if isLibrary(i) {
-			ok = module.link(tree, i/libraryOneIn) && ok
+			ok = module.link(tree, m, i/libraryOneIn) && ok
 		} else {
 			ok = module.Check(tree) && ok
 		}
@@ -84,18 +89,18 @@ func (p *Python) Start(tree referee.Tree) bool {
 }
 
 // link loads the nth library as the dynamic linker does, and touches the first page of each segment.
-func (f File) link(tree referee.Tree, n int) bool {
+func (f File) link(tree referee.Tree, m Mapping, n int) bool {
 	return f.opened(tree, func(file referee.File) bool {
 		ok := file.Check(f.Stream, 0, elfHeader) && file.CheckSize(f.Size)
 		for segment := int64(0); ok && segment < segments; segment++ {
-			ok = f.touch(file, n, f.Size*segment/segments/page*page, page)
+			ok = m.touch(file, n, f.Stream, f.Size*segment/segments/page*page, page)
 		}
 		return ok
 	})
 }
 
 // OpenLayer opens the nth file of a scene as USD does: three lstats to resolve its name, two stats, and a private mapping.
-func OpenLayer(tree referee.Tree, f File, n int) bool {
+func OpenLayer(tree referee.Tree, f File, m Mapping, n int) bool {
 	dir := path.Dir(f.Name)
 	for _, name := range [...]string{path.Dir(dir), dir, f.Name} {
 		if _, ok := tree.Lstat(name); !ok {
@@ -107,5 +112,5 @@ func OpenLayer(tree referee.Tree, f File, n int) bool {
 			return false
 		}
 	}
-	return f.opened(tree, func(file referee.File) bool { return f.touch(file, n, 0, f.Size) })
+	return f.opened(tree, func(file referee.File) bool { return m.touch(file, n, f.Stream, 0, f.Size) })
 }
