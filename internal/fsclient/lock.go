@@ -64,13 +64,6 @@ func (r heldRange) overlaps(other heldRange) bool {
 	return r.unknown || other.unknown || r.owner == other.owner && r.flock == other.flock && r.first <= other.last && other.first <= r.last
 }
 
-// HasLocks reports whether this client holds any lock on the inode, or is asking for one.
-func (c *Client) HasLocks(ino ident.Ino) bool {
-	c.locks.mu.Lock()
-	defer c.locks.mu.Unlock()
-	return c.locks.byInode[ino] != nil
-}
-
 // mayHold reports whether the range's owner holds any of it, or may come to through a request that is on its way.
 func (t *lockTable) mayHold(ino ident.Ino, r heldRange) bool {
 	t.mu.Lock()

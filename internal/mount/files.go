@@ -67,10 +67,6 @@ func (fs *fileSystem) opened(r *request, n *node, flags uint32) (fuse.OpenOut, e
 	if cached := !h.writes() && flags&unix.O_DIRECT == 0 && (fs.pageCache || flags&openedToRun != 0); !cached {
 		out.OpenFlags |= fuse.FOPEN_DIRECT_IO
 	}
-	// FLUSH serves only to unlock at close. Without it, a lock that is taken later goes with RELEASE, a moment after.
-	if !h.writes() && !fs.client.HasLocks(n.ino) {
-		out.OpenFlags |= fuse.FOPEN_NOFLUSH
-	}
 	if !h.writes() && fs.tryStream(n, h) {
 		h.ExpectStream(r.Context())
 	}

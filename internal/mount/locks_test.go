@@ -129,8 +129,19 @@ func TestCloseDoesNotWaitForAnUnansweredLock(t *testing.T) {
 	wantError(t, unix.Flock(int(f.a.open("db", os.O_RDWR).Fd()), unix.LOCK_SH|unix.LOCK_NB), unix.EAGAIN)
 }
 
-func TestCloseFreesALockBeforeTheNextCallCanSeeIt(t *testing.T) {
+func TestClosingAnyDescriptorEndsAnFcntlLock(t *testing.T) {
 	a, b := twoMounts(t)
+	a.write("db", "")
+	held := a.open("db", os.O_RDONLY)
+	must(t, unix.FcntlFlock(held.Fd(), unix.F_SETLK, &unix.Flock_t{Type: unix.F_RDLCK}))
+	second, err := unix.FcntlInt(held.Fd(), unix.F_DUPFD_CLOEXEC, 0)
+	must(t, errors.Join(err, unix.Close(second)))
+	must(t, lockAll(b.open("db", os.O_RDWR), unix.F_SETLK))
+}
+
+// It runs alone, since another test's child would keep the file open until its exec.
+func TestCloseFreesALockBeforeTheNextCallCanSeeIt(t *testing.T) {
+	a, b := inNewFolder(t, startMount(t), startMount(t))
 	must(t, a.open("db", os.O_RDWR|os.O_CREATE).Close())
 	byRange := func(command int) func(*os.File, int16) error {
 		return func(f *os.File, kind int16) error { return unix.FcntlFlock(f.Fd(), command, &unix.Flock_t{Type: kind}) }
