@@ -31,7 +31,8 @@ ran alternately, three times each. Trust the ratios, and only the large ones.
 | the same: tasks per CPU-second of the callers | 442 to 552 | 299 to 305 | |
 | `rsync -aX` of 300 small files | 20 to 37 s | 3.0 to 3.3 s | |
 
-Every `close` now reaches the mount, since one that did not left an `fcntl` lock in place.
+Every `close` now reaches the mount too, since one that did not left an `fcntl` lock in place. Open, a 64 KiB read and close make four requests where they made two, and took 48 to 153 µs against 22 to 56.
+With the silent `close` they took 44 to 85 µs.
 
 With idle cores a tile takes 55 to 90 µs, since each call then wakes two sleeping processors. In a profile of that, 87% of the mount's time is in the
 kernel and 68% in switching and waking; looking the bytes up is under 3%, and they are not copied in the mount. Spinning on the device would save

@@ -163,7 +163,7 @@ func waitsOnAfterCrash(t *testing.T, omitted ...*rule.Rule) bool {
 	holder, waiter := a.open("file", os.O_RDWR|os.O_CREATE), b.open("file", os.O_RDONLY)
 	must(t, unix.Flock(int(holder.Fd()), unix.LOCK_EX))
 	taken := make(chan error, 1)
-	go func() { taken <- unix.Flock(int(waiter.Fd()), unix.LOCK_SH) }()
+	go func(fd int) { taken <- unix.Flock(fd, unix.LOCK_SH) }(int(waiter.Fd()))
 	time.Sleep(time.Second)
 	b.crash()
 	must(t, unix.Flock(int(holder.Fd()), unix.LOCK_UN))
