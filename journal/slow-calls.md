@@ -17,6 +17,9 @@ A client's account rides on the timed echo that it already sends to a random nod
 with equal limits, a call of 110 ms that spent 95 at the node would have no account there.
 
 A mark charges the time since the previous mark, so the stages always add up to the call, and a wait that nobody marked shows as other work.
+A trace with six marks took 0.7 to 0.85 µs and one allocation of 208 bytes, on a busy machine.
+
+The first report was full of relayed heartbeats, which wait 100 ms on purpose. A handler that waits for news must excuse its call.
 
 ## Left as it is
 The client's clock starts at its request to a node. Time in the kernel's folder lock, or in the mount before that request, shows only in the
