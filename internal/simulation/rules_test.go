@@ -57,6 +57,9 @@ var schedules = []struct {
 	{"reader asks while a change commits", shard.RuleNoGrant, 1, func(w world, writer *fsclient.Client, f *file) error {
 		reader := w.client("reader")
 		w.lookup(reader, ident.Root, "absent")
+		// With the size leased the change is not early, which would hold the reader back, and it still recalls nothing.
+		_, _, err := w.client("holder").LeaseSize(w.ctx, f.ino)
+		w.must(err)
 		for _, name := range w.Names(simcluster.AllNodes) {
 			w.Disk(name).SetLatency(200 * time.Millisecond)
 		}
@@ -114,12 +117,16 @@ var schedules = []struct {
 	}},
 
 	{"answer to an append is lost", namespace.RuleOnce, 1, func(w world, writer *fsclient.Client, f *file) error {
-		owner := w.owner(f.ino)
-		w.Net.Cut(owner, "writer")
+		nodes := w.nodesBut("") // the replicas would answer too
+		for _, node := range nodes {
+			w.Net.Cut(node, "writer")
+		}
 		wrote := background(func() error { return f.append(w.ctx, writer, 100) })
 		time.Sleep(100 * time.Millisecond)
-		w.Net.Reset(owner, "writer")
-		w.Net.Heal(owner, "writer")
+		for _, node := range nodes {
+			w.Net.Reset(node, "writer")
+			w.Net.Heal(node, "writer")
+		}
 		w.must(wrote())
 		return f.check(w.ctx, w.client("reader"))
 	}},
