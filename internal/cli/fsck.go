@@ -23,19 +23,26 @@ func fsckCommand() *cobra.Command {
 	var target reach
 	var options fsck.Options
 	var asJSON, repair bool
+	var percent float64
 	cmd := &cobra.Command{
-		Use:   "fsck",
+		Use:   "fsck [PATH...]",
 		Short: "Check the tree and every stored checksum, while the cluster runs",
 		Long: `Check the tree and every stored checksum, while the cluster runs.
 
 The nodes read their journals, and all that their shards have in the bucket. Damaged files are named by path. The exit
 status is 0 only if all was checked and nothing was wrong.
 
+Nearly all that it reads is the files' bytes. With paths, which start at the file system's root, it reads only the bytes
+of files under them. It checks all metadata in any case.
+
 With --repair it first makes names and inodes agree, which they may not after a salvage. It removes names that lead
 nowhere, corrects link counts, and puts what has no name in a new folder /lost+found.N. It removes no file.`,
 		Example: "  shoal fsck --addr store1:7460 --credential /etc/shoal/admin.pem",
-		Args:    takes(""),
-		RunE: func(cmd *cobra.Command, _ []string) error {
+		RunE: func(cmd *cobra.Command, paths []string) error {
+			if !(percent > 0 && percent <= 100) { //nolint:staticcheck // NaN fails too
+				return misuse(cmd, fmt.Errorf("--sample takes a percentage above 0 and up to 100, not %v", percent))
+			}
+			options.Paths, options.Sample = paths, percent/100
 			var report fsckReport
 			err := target.administer(cmd, "", func(ctx context.Context, cluster *admin.Cluster, show func(string)) (err error) {
 				if options.Router, err = cluster.Router(ctx); err != nil {
@@ -67,8 +74,11 @@ nowhere, corrects link counts, and puts what has no name in a new folder /lost+f
 		},
 	}
 	cmd.Flags().BoolVar(&options.SkipPacks, "skip-data", false, "do not read the files' bytes from the bucket")
+	cmd.Flags().Float64Var(&percent, "sample", 100, "read only this `percentage` of the packs, drawn at random")
+	cmd.Flags().StringVar(&options.Resume, "resume", "", "a `folder` that keeps each shard's result, so that the same command goes on after an interruption")
 	cmd.Flags().BoolVar(&repair, "repair", false, "first make names and inodes agree, after a salvage")
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print the report as JSON")
+	cmd.MarkFlagsMutuallyExclusive("repair", "resume")
 	return addTimeout(target.forAdmin(cmd), 0)
 }
 

@@ -8,6 +8,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"sync"
 	"time"
@@ -32,6 +33,12 @@ type Options struct {
 	Router *route.Router
 	// SkipPacks leaves out the files' bytes in the bucket, which are nearly all that a check reads.
 	SkipPacks bool
+	// Sample, unless it is zero, is the share of the packs that are read. They are drawn at random.
+	Sample float64
+	// Paths, if there are any, start at the root. Only packs with bytes of files under them are read.
+	Paths []string
+	// Resume, if set, is a folder that keeps each shard's result until the check is complete.
+	Resume string
 	// Progress, if set, is called as the check advances, one call at a time.
 	Progress func(Progress)
 }
@@ -65,6 +72,8 @@ type Problem struct {
 type checker struct {
 	Options
 	shards int
+	kind   string                      // as in kindOf
+	chosen map[ident.Shard][]ident.Ino // the files under Paths
 
 	mu       sync.Mutex // guards the rest
 	report   Report
@@ -84,8 +93,14 @@ func inspect(ctx context.Context, options Options) (*checker, error) {
 	c := &checker{
 		Options: options, shards: options.Router.Table().Shards(),
 		damaged: map[ident.Shard][]audit.Record{}, unserved: map[ident.Shard]bool{}, tree: newTree(),
+		kind: kindOf(&options), chosen: map[ident.Shard][]ident.Ino{},
 	}
-	for _, step := range []func(context.Context) error{c.checkJournals, c.checkShards, c.settle} {
+	if options.Resume != "" {
+		if err := os.MkdirAll(options.Resume, 0o700); err != nil {
+			return nil, err
+		}
+	}
+	for _, step := range []func(context.Context) error{c.chooseFiles, c.checkJournals, c.checkShards, c.settle} {
 		if err := step(ctx); err != nil {
 			return nil, err
 		}
@@ -107,7 +122,7 @@ func Check(ctx context.Context, options Options) (*Report, error) {
 	}
 	slices.SortFunc(c.report.Problems, func(a, b Problem) int { return cmp.Or(cmp.Compare(a.Path, b.Path), cmp.Compare(a.What, b.What)) })
 	c.report.Problems = slices.Compact(c.report.Problems)
-	return &c.report, nil
+	return &c.report, c.dropSaved()
 }
 
 // found needs mu, unless nothing else is running.
@@ -211,9 +226,17 @@ func (c *checker) checkJournals(ctx context.Context) error {
 func eachShard[Req, Resp any](ctx context.Context, c *checker, step string, method wire.Method[Req, Resp],
 	request func(ident.Shard) *Req, keep func(ident.Shard, *Resp),
 ) error {
+	return fromEachShard(ctx, c, step, func(ctx context.Context, shard ident.Shard) (*Resp, error) {
+		return ask(ctx, c, method, shard, request(shard))
+	}, keep)
+}
+
+func fromEachShard[Resp any](ctx context.Context, c *checker, step string,
+	get func(context.Context, ident.Shard) (*Resp, error), keep func(ident.Shard, *Resp),
+) error {
 	return c.each(ctx, step, c.shards, func(ctx context.Context, i int) (func(), error) {
 		shard := ident.Shard(i)
-		reply, err := ask(ctx, c, method, shard, request(shard))
+		reply, err := get(ctx, shard)
 		if errors.Is(err, errUnserved) {
 			return func() {}, nil
 		} else if err != nil {
@@ -223,11 +246,22 @@ func eachShard[Req, Resp any](ctx context.Context, c *checker, step string, meth
 	})
 }
 
-func (c *checker) checkShards(ctx context.Context) error {
-	request := func(shard ident.Shard) *audit.ShardRequest {
-		return &audit.ShardRequest{Shard: shard, SkipPacks: c.SkipPacks, Damaged: c.damaged[shard]}
+func (c *checker) auditShard(ctx context.Context, shard ident.Shard) (*audit.ShardReport, error) {
+	if report := c.saved(shard); report != nil {
+		return report, nil
 	}
-	return eachShard(ctx, c, "shards", audit.Shard, request, func(shard ident.Shard, report *audit.ShardReport) {
+	report, err := ask(ctx, c, audit.Shard, shard, &audit.ShardRequest{
+		Shard: shard, SkipPacks: c.SkipPacks || len(c.Paths) > 0 && len(c.chosen[shard]) == 0,
+		Damaged: c.damaged[shard], Sample: c.Sample, Only: c.chosen[shard],
+	})
+	if err != nil {
+		return nil, err
+	}
+	return report, c.save(shard, report)
+}
+
+func (c *checker) checkShards(ctx context.Context) error {
+	return fromEachShard(ctx, c, "shards", c.auditShard, func(shard ident.Shard, report *audit.ShardReport) {
 		c.report.Add(report.Counts)
 		c.tree.add(report)
 		for _, f := range report.Findings {

@@ -136,6 +136,7 @@ func (s scrape) storage(stats node.Stats) {
 	s.counter("shoal_bucket_gets_total", "GET requests.", tier.Gets)
 	s.counter("shoal_bucket_puts_total", "PUT requests.", tier.Puts)
 	s.counter("shoal_bucket_get_bytes_total", "Bytes read from the bucket.", tier.GetBytes)
+	s.counter("shoal_bucket_prefetch_bytes_total", "Those of them that nobody had asked for yet.", tier.AheadBytes)
 	s.counter("shoal_bucket_put_bytes_total", "Bytes written to the bucket.", tier.PutBytes)
 	s.counter("shoal_bucket_throttled_total", "Requests that the bucket throttled.", tier.Throttled)
 	s.counter("shoal_bucket_failed_total", "Requests that failed otherwise.", tier.Failed)

@@ -3,6 +3,7 @@ package shard
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 
@@ -151,7 +152,20 @@ func (o auditee) audit(ctx context.Context, req *audit.ShardRequest) (*audit.Sha
 		if req.SkipPacks {
 			return nil
 		}
+		o.choosePacks(auditor.Bases, req)
 		return o.auditPacks(ctx, auditor.Bases, report)
+	})
+}
+
+// choosePacks removes the packs that a request does not ask for.
+func (o auditee) choosePacks(packs map[chunk.Object][]namespace.Placement, req *audit.ShardRequest) {
+	slices.Sort(req.Only)
+	chosen := func(p namespace.Placement) bool {
+		_, found := slices.BinarySearch(req.Only, p.Name.Ino)
+		return found || len(req.Only) == 0
+	}
+	maps.DeleteFunc(packs, func(_ chunk.Object, used []namespace.Placement) bool {
+		return !slices.ContainsFunc(used, chosen) || req.Sample > 0 && o.host.Random.Float64() >= req.Sample
 	})
 }
 

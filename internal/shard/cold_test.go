@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/bench/plant"
+	"github.com/shoal-fs/shoal/internal/bucket"
+	"github.com/shoal-fs/shoal/internal/config"
 	"github.com/shoal-fs/shoal/internal/fsclient"
 	"github.com/shoal-fs/shoal/internal/fsop"
 	"github.com/shoal-fs/shoal/internal/ident"
@@ -120,5 +122,26 @@ func TestALargeColdFolderTakesFewGets(t *testing.T) {
 				w.must(err)
 			}
 		})
+	})
+}
+
+func TestFlushesGoOnWhileANewOwnerListsItsShard(t *testing.T) {
+	slow := bucket.MemoryOptions{MinLatency: 100 * time.Millisecond, MaxLatency: 100 * time.Millisecond, PageSize: 1}
+	simulate(t, simcluster.Options{Seed: 72, Shards: 1, FlushAfter: 2 * time.Second, Bucket: &slow}, func(w world) {
+		c := w.chill("writer", func() {
+			for i := range 300 {
+				_, err := w.Bucket.Put(w.ctx, fmt.Sprint(config.ShardPrefix(0), "foreign-", i), []byte("x"), bucket.Condition{})
+				w.must(err)
+			}
+		})
+		file, lists := w.create(c, ident.Root, "log", syscall.S_IFREG), w.Bucket.Stats().Lists
+		for range 20 {
+			w.write(c, file, 0, []byte("x"))
+			w.within(3*time.Second, "a flush", func() { w.must(w.Admin().Flush(w.ctx, nil)) })
+			time.Sleep(time.Second)
+		}
+		if lists = w.Bucket.Stats().Lists - lists; lists < 100 {
+			t.Errorf("the owner listed only %d pages meanwhile", lists)
+		}
 	})
 }

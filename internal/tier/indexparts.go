@@ -7,10 +7,9 @@ import "slices"
 // the fences, is the index without its filter. Each of the others is a page of the filter.
 type indexPart int
 
-const (
-	fencesPart      indexPart = 0
-	filterPageLines           = 64
-)
+const fencesPart indexPart = 0
+
+const filterPageLines = 64
 
 // partID is no stored block's, because an index has more bytes than parts.
 func (r *run) partID(part indexPart) BlockID { return r.blockID(r.IndexOffset + 1 + uint32(part)) }

@@ -37,6 +37,10 @@ type ShardRequest struct {
 	SkipPacks bool
 	// Damaged lists the shard's records of which some journal has a bad copy.
 	Damaged []Record
+	// Sample, unless it is zero, is each pack's chance of being read.
+	Sample float64
+	// Only, unless it is empty, lists the files whose packs are to be read.
+	Only []ident.Ino
 }
 
 // Record is one copy of a log record.

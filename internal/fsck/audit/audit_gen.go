@@ -1475,8 +1475,8 @@ func (z *ShardReport) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ShardRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 5
+	o = append(o, 0x95)
 	o, err = z.Shard.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Shard")
@@ -1500,6 +1500,15 @@ func (z *ShardRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.Damaged[za0001].Pos.MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Damaged", za0001, "Pos")
+			return
+		}
+	}
+	o = msgp.AppendFloat64(o, z.Sample)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Only)))
+	for za0002 := range z.Only {
+		o, err = z.Only[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Only", za0002)
 			return
 		}
 	}
@@ -1590,6 +1599,39 @@ func (z *ShardRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Sample, bts, err = msgp.ReadFloat64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Sample")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Only")
+			return
+		}
+		if zb0004 > zc8a420d4limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Only) >= int(zb0004) {
+			z.Only = (z.Only)[:zb0004]
+		} else {
+			z.Only = make([]ident.Ino, zb0004)
+		}
+		for za0002 := range z.Only {
+			bts, err = z.Only[za0002].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Only", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1607,6 +1649,10 @@ func (z *ShardRequest) Msgsize() (s int) {
 	s = 1 + z.Shard.Msgsize() + msgp.BoolSize + msgp.ArrayHeaderSize
 	for za0001 := range z.Damaged {
 		s += 1 + z.Damaged[za0001].Node.Msgsize() + z.Damaged[za0001].Shard.Msgsize() + z.Damaged[za0001].Pos.Msgsize()
+	}
+	s += msgp.Float64Size + msgp.ArrayHeaderSize
+	for za0002 := range z.Only {
+		s += z.Only[za0002].Msgsize()
 	}
 	return
 }
