@@ -29,6 +29,7 @@ ran alternately, three times each. Trust the ratios, and only the large ones.
 | twenty starts of a program that links LLVM (117 MB), one by one | 0.56 to 0.67 s | 2.28 to 2.87 s | 0.62 to 0.71 s |
 | render night's textures alone, back to back: tasks a second | 544 to 919 | 234 to 286 | |
 | the same: tasks per CPU-second of the callers | 442 to 552 | 299 to 305 | |
+| a warm task of `shoal bench job-starts --threads 1`, median | 48 to 69 ms | 197 to 289 ms | |
 | `rsync -aX` of 300 small files | 20 to 37 s | 3.0 to 3.3 s | |
 
 Every `close` now reaches the mount too, since one that did not left an `fcntl` lock in place. Open, a 64 KiB read and close make four requests where they made two, and took 48 to 153 µs against 22 to 56.
