@@ -35,12 +35,17 @@ var s3KeyRefusals = []string{"ExpiredToken", "InvalidToken", "TokenRefreshRequir
 
 type s3Bucket struct {
 	client *s3.Client
+	keys   *aws.CredentialsCache
+	class  Class
 	name   string
 	prefix string // empty, or ends in a slash
 	label  string // for messages
 }
 
 func (b *s3Bucket) String() string { return b.label }
+
+// Class is for ClassOf.
+func (b *s3Bucket) Class() Class { return b.class }
 
 // Put signs the body's CRC-32C in place of its SHA-256, which would cost over ten times as much to compute.
 func (b *s3Bucket) Put(ctx context.Context, key string, data []byte, only Condition) (ETag, error) {
@@ -52,6 +57,9 @@ func (b *s3Bucket) Put(ctx context.Context, key string, data []byte, only Condit
 		Body:           readSeeker{moving.watch(body), body},
 		ContentLength:  new(int64(len(data))),
 		ChecksumCRC32C: new(base64.StdEncoding.EncodeToString(sum)),
+	}
+	if b.class != Standard && len(data) >= LeastClassBytes && ctx.Value(fileDataKey{}) != nil {
+		in.StorageClass = types.StorageClass(b.class)
 	}
 	if only.Absent {
 		in.IfNoneMatch = new("*")
@@ -182,6 +190,7 @@ func (b *s3Bucket) List(ctx context.Context, prefix, after string) ([]Object, bo
 }
 
 func (b *s3Bucket) failed(verb, what string, cause error) error {
+	b.dropKeysIfRefused(cause)
 	return fmt.Errorf("%s %s in %s: %w", verb, what, b.label, cause)
 }
 

@@ -1,6 +1,7 @@
 package bucket
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net"
@@ -31,11 +32,15 @@ type S3Options struct {
 
 	// AccessKey and SecretKey, if set, replace the keys in the environment and the AWS files.
 	AccessKey, SecretKey string
+	// InstanceRole lets the machine's instance-metadata service supply the keys, if nothing else does.
+	InstanceRole bool
+	// Class is for files' data. The default is Intelligent at Amazon, and Standard elsewhere.
+	Class Class
 	// Dial, if set, makes the connections.
 	Dial func(ctx context.Context, addr string) (net.Conn, error)
 }
 
-// NewS3 makes no request to the store, and never asks an instance-metadata service for anything.
+// NewS3 makes no request to the store. Without InstanceRole, it never asks an instance-metadata service for anything.
 func NewS3(ctx context.Context, options S3Options) (Bucket, error) {
 	path, isS3 := strings.CutPrefix(options.URL, "s3://")
 	name, prefix, _ := strings.Cut(path, "/")
@@ -52,18 +57,26 @@ func NewS3(ctx context.Context, options S3Options) (Bucket, error) {
 	if prefix = strings.Trim(prefix, "/"); prefix != "" {
 		prefix += "/"
 	}
+	if err := options.Class.validate(); err != nil {
+		return nil, err
+	}
 	settings, err := loadAWSSettings(ctx, options)
 	if err != nil {
 		return nil, err
 	}
-	b := &s3Bucket{name: name, prefix: prefix, label: options.URL}
+	b := &s3Bucket{name: name, prefix: prefix, label: options.URL, keys: renewedKeys(options), class: cmp.Or(options.Class, Intelligent)}
+	if _, err := b.keys.Retrieve(ctx); err != nil {
+		return nil, fmt.Errorf("no keys for %s: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, "+
+			"put them in ~/.aws/credentials, or give --instance-role (%w)", options.URL, err)
+	}
+	settings.Credentials = b.keys
 	b.client = s3.NewFromConfig(settings, func(o *s3.Options) {
 		// In the settings, the endpoint would be sent the requests for temporary keys too.
 		if options.Endpoint != "" {
 			o.BaseEndpoint = &options.Endpoint
 		}
 		if o.BaseEndpoint != nil {
-			o.UsePathStyle = true
+			o.UsePathStyle, b.class = true, cmp.Or(options.Class, Standard)
 			b.label += " at " + *o.BaseEndpoint
 		}
 		o.Retryer = aws.NopRetryer{} // SlowDown must reach the caller's back-pressure
@@ -76,10 +89,12 @@ func NewS3(ctx context.Context, options S3Options) (Bucket, error) {
 
 func loadAWSSettings(ctx context.Context, options S3Options) (aws.Config, error) {
 	load := []func(*awsconfig.LoadOptions) error{
-		awsconfig.WithEC2IMDSClientEnableState(imds.ClientDisabled),
 		awsconfig.WithRegion(options.Region),
 		awsconfig.WithDefaultRegion("us-east-1"),
 		awsconfig.WithHTTPClient(newS3HTTPClient(options.Dial)),
+	}
+	if !options.InstanceRole {
+		load = append(load, awsconfig.WithEC2IMDSClientEnableState(imds.ClientDisabled))
 	}
 	if options.AccessKey != "" {
 		load = append(load, awsconfig.WithCredentialsProvider(
@@ -88,10 +103,6 @@ func loadAWSSettings(ctx context.Context, options S3Options) (aws.Config, error)
 	settings, err := awsconfig.LoadDefaultConfig(ctx, load...)
 	if err != nil {
 		return aws.Config{}, fmt.Errorf("read the AWS settings: %w", err)
-	}
-	if _, err := settings.Credentials.Retrieve(ctx); err != nil {
-		return aws.Config{}, fmt.Errorf("no keys for %s: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, "+
-			"or put them in ~/.aws/credentials (%w)", options.URL, err)
 	}
 	return settings, nil
 }

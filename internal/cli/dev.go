@@ -23,7 +23,7 @@ func devCommand() *cobra.Command {
   shoal dev scale 12 --dir /tmp/demo
   shoal dev fault kill zone-b --dir /tmp/demo
   shoal dev down --dir /tmp/demo`,
-		upCommand(), scaleCommand(), faultCommand(), downCommand(), bucketCommand(), storeCommand(), spreadCommand(), profileCommand(), serveBucketCommand())
+		upCommand(), scaleCommand(), faultCommand(), downCommand(), bucketCommand(), billCommand(), storeCommand(), spreadCommand(), profileCommand(), serveBucketCommand())
 }
 
 // onLocal gives cmd the flag --dir, and runs it on the cluster there.

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"fmt"
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
@@ -44,6 +45,32 @@ A flag that is left out keeps its value.`,
 	})
 	addStoreFlags(cmd.Flags(), new(standin.DefaultSettings()))
 	return cmd
+}
+
+func billCommand() *cobra.Command {
+	return onLocal(&cobra.Command{
+		Use:   "bill --dir FOLDER",
+		Short: "Show what a local cluster's object store would cost at Amazon",
+		Long: `Show what a local cluster's object store would cost at Amazon, in dollars, by storage class.
+
+A cold month is one after nothing has been read for 90 days. Requests and early deletes count from the store's start.`,
+		Example: "  shoal dev bill --dir /tmp/demo",
+		Args:    takes("", "dir"),
+	}, func(cmd *cobra.Command, local *devcluster.Cluster, _ []string) error {
+		bill, err := local.StoreBill(cmd.Context())
+		if err != nil {
+			return err
+		}
+		rows := [][]any{{"CLASS", "OBJECTS", "SIZE", "A MONTH", "A COLD MONTH", "REQUESTS", "EARLY DELETES"}}
+		for _, line := range bill {
+			row := []any{line.Class, line.Objects, formatSize(line.Bytes)}
+			for _, dollars := range []float64{line.Month, line.ColdMonth, line.Requests, line.EarlyDeletes} {
+				row = append(row, fmt.Sprintf("%.4f", dollars))
+			}
+			rows = append(rows, row)
+		}
+		return printTable(cmd.OutOrStdout(), rows)
+	})
 }
 
 func serveBucketCommand() *cobra.Command {

@@ -25,6 +25,11 @@ func addBucketFlags(cmd *cobra.Command, options *bucket.S3Options) {
 	flags.StringVar(&options.URL, "bucket", "", "the bucket's `URL`: s3://name or s3://name/prefix. Its keys come from the AWS environment variables or files")
 	flags.StringVar(&options.Endpoint, "endpoint", "", "the `URL` of the S3 server, if it is not Amazon's")
 	flags.StringVar(&options.Region, "region", "", "the bucket's `region`, if the AWS settings do not give it")
+	flags.BoolVar(&options.InstanceRole, "instance-role", false, "ask the instance-metadata service for keys, if the AWS settings give none")
+	if cmd.Name() == "run" {
+		flags.StringVar((*string)(&options.Class), "storage-class", "", "the `class` for files' data: STANDARD, INTELLIGENT_TIERING, STANDARD_IA or GLACIER_IR "+
+			"(default INTELLIGENT_TIERING, or STANDARD with an endpoint)")
+	}
 }
 
 // reach holds the flags that say which cluster a command is for.

@@ -16,6 +16,7 @@ import (
 	"github.com/moby/sys/mountinfo"
 	"golang.org/x/sys/unix"
 
+	"github.com/shoal-fs/shoal/internal/bucket"
 	"github.com/shoal-fs/shoal/internal/creds"
 	"github.com/shoal-fs/shoal/internal/devcluster/tether"
 	"github.com/shoal-fs/shoal/internal/volume"
@@ -95,7 +96,7 @@ func (p process) prepare(s *state) ([]string, error) {
 		}
 		return []string{
 			"node", "run", "--name", p.String(), "--zone", string(p.zone()), "--credential", c.CredentialFile(creds.Node),
-			"--bucket", access.URL, "--endpoint", access.Endpoint,
+			"--bucket", access.URL, "--endpoint", access.Endpoint, "--storage-class", string(bucket.Intelligent),
 			"--journal", p.journal(), "--journal-size", size(o.JournalSize),
 			"--cache", p.cache(), "--cache-memory", size(o.CacheMemory), "--cache-disk", size(o.CacheDisk),
 		}, volume.SetSlowness(p.journal(), o.Hardware.disk())

@@ -18,6 +18,7 @@ import (
 const (
 	storeKey     = "stand-in" // any key passes
 	countersPath = "/store/counters"
+	billPath     = "/store/bill"
 	reloadPath   = "/store/reload"
 )
 
@@ -35,6 +36,13 @@ func (c *Cluster) ServeStore(ctx context.Context, t *tether.Tether, debug *http.
 	defer store.Close()
 	debug.HandleFunc(countersPath, func(w http.ResponseWriter, _ *http.Request) {
 		_ = json.NewEncoder(w).Encode(store.Counters()) // fails only if the caller has gone
+	})
+	debug.HandleFunc(billPath, func(w http.ResponseWriter, _ *http.Request) {
+		if bill, err := store.Bill(); err != nil {
+			http.Error(w, err.Error(), http.StatusInternalServerError)
+		} else {
+			_ = json.NewEncoder(w).Encode(bill) // fails only if the caller has gone
+		}
 	})
 	debug.HandleFunc(reloadPath, func(w http.ResponseWriter, _ *http.Request) {
 		s, err := c.load()
@@ -106,6 +114,12 @@ func (c *Cluster) StoreCounters(ctx context.Context) (counters standin.Counters,
 	defer cancel()
 	err = c.store().debug(ctx, countersPath, func(body io.Reader) error { return json.NewDecoder(body).Decode(&counters) })
 	return counters, err
+}
+
+// StoreBill returns what the object store would cost at Amazon.
+func (c *Cluster) StoreBill(ctx context.Context) (bill []standin.BillLine, err error) {
+	err = c.store().debug(ctx, billPath, func(body io.Reader) error { return json.NewDecoder(body).Decode(&bill) })
+	return bill, err
 }
 
 // ChangeStore alters the object store's settings, now and for its later runs, and returns the result.

@@ -115,7 +115,7 @@ func (t *Txn) Packed(pack chunk.Object, placements []Placement, made ...*Recipe)
 	for _, r := range made {
 		recipes[r.Name] = r
 	}
-	var use packUse
+	use := packUse{Written: t.now}
 	for _, p := range placements {
 		use.Stored += int64(p.Location.Length)
 		key := chunkKey(p.Name.Ino, p.Name.Chunk().Index)

@@ -2,6 +2,7 @@ package namespace
 
 import (
 	"github.com/shoal-fs/shoal/internal/chunk"
+	"github.com/shoal-fs/shoal/internal/fsop"
 	"github.com/shoal-fs/shoal/internal/ident"
 	"github.com/shoal-fs/shoal/internal/wire"
 )
@@ -21,7 +22,7 @@ func (t *Txn) release(base chunk.Location) error {
 	if !found {
 		return wire.Errorf(wire.Corrupt, "a chunk is in pack %+v, which shard %d does not know", base.Pack, t.shard)
 	}
-	t.setPackUse(base.Pack, use, packUse{Stored: use.Stored, Live: use.Live - int64(base.Length)})
+	t.setPackUse(base.Pack, use, packUse{Stored: use.Stored, Live: use.Live - int64(base.Length), Written: use.Written})
 	return nil
 }
 
@@ -49,7 +50,7 @@ func (t *Txn) setPackUse(pack chunk.Object, was, now packUse) {
 func (t *Txn) WriteOffPack(pack chunk.Object) error {
 	use, found, err := get[packUse](t.Map, packKey(pack))
 	if found && err == nil {
-		t.setPackUse(pack, use, packUse{Stored: use.Live, Live: use.Live})
+		t.setPackUse(pack, use, packUse{Stored: use.Live, Live: use.Live, Written: use.Written})
 	}
 	return err
 }
@@ -72,18 +73,26 @@ type SparsePack struct {
 	Stored, Live int64
 }
 
-// SparsePacks returns up to limit of them, the emptiest first.
-func (v View) SparsePacks(limit int) (packs []SparsePack, err error) {
-	err = v.Map.Scan(key(classSparse), key(classSparse+1), func(key string, _ []byte) bool {
-		packs = append(packs, SparsePack{Object: chunk.Object{Epoch: ident.Epoch(number(key, 1)), Seq: uint32(number(key, 2))}})
-		return len(packs) < limit
-	})
-	for i := 0; err == nil && i < len(packs); i++ {
-		var use packUse
-		use, _, err = get[packUse](v.Map, packKey(packs[i].Object))
-		packs[i].Stored, packs[i].Live = use.Stored, use.Live
+// SparsePacks returns up to limit of those that were written by some time, the emptiest first.
+func (v View) SparsePacks(limit int, writtenBy fsop.Time) (packs []SparsePack, err error) {
+	for tenth := uint64(0); tenth < sparseTenths && len(packs) < limit; tenth++ {
+		var queued []chunk.Object // oldest first
+		err = v.Map.Scan(key(classSparse, tenth), key(classSparse, tenth+1), func(key string, _ []byte) bool {
+			queued = append(queued, chunk.Object{Epoch: ident.Epoch(number(key, 1)), Seq: uint32(number(key, 2))})
+			return len(packs)+len(queued) < limit
+		})
+		for i := 0; err == nil && i < len(queued); i++ {
+			var use packUse
+			if use, _, err = get[packUse](v.Map, packKey(queued[i])); use.Written > writtenBy {
+				break
+			}
+			packs = append(packs, SparsePack{queued[i], use.Stored, use.Live})
+		}
+		if err != nil {
+			return nil, err
+		}
 	}
-	return packs, err
+	return packs, nil
 }
 
 // NeedsPack reports whether any chunk has its base in the object.

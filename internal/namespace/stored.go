@@ -99,7 +99,10 @@ type Answer struct {
 }
 
 // packUse counts the data in a pack, and how much of it is still some chunk's base. 0 < Live <= Stored.
-type packUse struct{ Stored, Live int64 }
+type packUse struct {
+	Stored, Live int64
+	Written      fsop.Time // zero in format 1
+}
 
 // kept says why an orphan stays.
 type kept struct {

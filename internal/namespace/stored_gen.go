@@ -1005,12 +1005,17 @@ func (z *locks) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z packUse) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *packUse) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendInt64(o, z.Stored)
 	o = msgp.AppendInt64(o, z.Live)
+	o, err = z.Written.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Written")
+		return
+	}
 	return
 }
 
@@ -1039,6 +1044,14 @@ func (z *packUse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Written.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Written")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1052,8 +1065,8 @@ func (z *packUse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z packUse) Msgsize() (s int) {
-	s = 1 + msgp.Int64Size + msgp.Int64Size
+func (z *packUse) Msgsize() (s int) {
+	s = 1 + msgp.Int64Size + msgp.Int64Size + z.Written.Msgsize()
 	return
 }
 

@@ -4,11 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/shoal-fs/shoal/internal/chunk"
+	"github.com/shoal-fs/shoal/internal/fsop"
 	"github.com/shoal-fs/shoal/internal/namespace"
 	"github.com/shoal-fs/shoal/internal/tier"
 	"github.com/shoal-fs/shoal/internal/wire"
@@ -21,18 +24,29 @@ const (
 	compactedReadBytes = 2 * packBytes
 )
 
+// agingPause is how long compaction rests when every sparse pack is too young.
+const agingPause = time.Hour
+
 // errCrowded puts a compaction off. If it queued for memory, the node's flushes would queue behind it.
 var errCrowded = errors.New("the node has too many packs under way")
 
 // compact rewrites what is live in the emptiest packs as one new pack. The caller has the turn.
 func (o *owner) compact(ctx context.Context) error {
 	var sparse []namespace.SparsePack
+	writtenBy := fsop.Time(math.MaxInt64)
+	if age := o.host.Tier.PackMinimumAge(); age > 0 { // a younger pack would be paid for twice
+		writtenBy = fsop.Time(o.host.Clock.Wall().Add(-age).UnixNano())
+	}
 	err := o.view(ctx, func(v namespace.View) (err error) {
-		sparse, err = v.SparsePacks(maxCompactedPacks)
+		sparse, err = v.SparsePacks(maxCompactedPacks, writtenBy)
 		return err
 	})
 	if err != nil {
 		return err
+	}
+	if len(sparse) == 0 && o.host.Tier.PackMinimumAge() > 0 {
+		o.tiering.compactAfter = o.host.Clock.Now().Add(agingPause)
+		return nil
 	}
 	var count int
 	var stored, live int64

@@ -47,6 +47,8 @@ type tiering struct {
 	// flushAt is how much makes the next flush worth while. It is drawn at random, or shards that are written at the
 	// same rate would all flush at once. Only the tiering loop uses it.
 	flushAt int64
+	// compactAfter is when to look for sparse packs again. Only the tiering loop uses it.
+	compactAfter clock.Instant
 
 	// The owner's mu guards the rest.
 	spared flushpolicy.Spared
@@ -153,7 +155,7 @@ func (o *owner) workDue(now clock.Instant, collect bool) flushpolicy.Work {
 		return flushpolicy.Work{Checkpoint: checkpoint.Through < o.last}
 	}
 	s.Ages, s.Visible, s.Last, s.OldestPatch, s.Spared = agesAt{&o.history, now}, o.visibleThrough(), o.last, o.oldestPatch, o.tiering.spared
-	s.Patches, s.DirtyBytes, s.Wasteful = o.summary.Patches, o.summary.DirtyBytes, o.summary.Wasteful()
+	s.Patches, s.DirtyBytes, s.Wasteful = o.summary.Patches, o.summary.DirtyBytes, o.summary.Wasteful() && now >= o.tiering.compactAfter
 	s.Emptied, s.OverlayTooLarge = len(o.emptied) > 0, o.overlayTooLarge()
 	work := flushpolicy.Decide(&s)
 	o.tiering.pressing.Store(work.Pressing)

@@ -18,13 +18,16 @@ import (
 	"github.com/tidwall/btree"
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sys/unix"
+
+	"github.com/shoal-fs/shoal/internal/bucket"
 )
 
 // An object is one file, named by its escaped key. The file holds the object's bytes and then a trailer:
-// their 128-bit XXH3, which is the ETag; their CRC-32C; and trailerMagic, whose last byte is the format's version.
+// their 128-bit XXH3, which is the ETag; their CRC-32C; trailerMagic; and the mark of their storage class.
 const (
-	trailerMagic = "S3O\x01"
-	trailerBytes = 16 + 4 + 4 // hash, CRC, magic
+	trailerMagic = "S3O"
+	classMarks   = "\x01TIG" // in the order of bucket.Classes
+	trailerBytes = 16 + 4 + 3 + 1
 	uploadPrefix = "%upload-" // no key escapes to this
 	maxNameBytes = 255
 )
@@ -49,10 +52,11 @@ type entry struct {
 
 // object is an open file with its trailer read.
 type object struct {
-	file *os.File
-	size int64
-	hash [16]byte
-	crc  [4]byte
+	file  *os.File
+	size  int64
+	hash  [16]byte
+	crc   [4]byte
+	class bucket.Class
 }
 
 func (o *object) etag() string { return `"` + hex.EncodeToString(o.hash[:]) + `"` }
@@ -132,20 +136,21 @@ func (d *disk) openLocked(key string) (*object, error) {
 	if err == nil {
 		_, err = io.ReadFull(file, trailer[:])
 	}
-	if err != nil || string(trailer[20:]) != trailerMagic {
+	class := strings.IndexByte(classMarks, trailer[23])
+	if err != nil || string(trailer[20:23]) != trailerMagic || class < 0 {
 		file.Close()
 		return nil, errors.Join(fmt.Errorf("%s is damaged, or of an unknown format version", file.Name()), err)
 	}
-	return &object{file: file, size: size, hash: [16]byte(trailer[:16]), crc: [4]byte(trailer[16:20])}, nil
+	return &object{file: file, size: size, hash: [16]byte(trailer[:16]), crc: [4]byte(trailer[16:20]), class: bucket.Classes[class]}, nil
 }
 
 // receive syncs body to a file that no key names yet. The caller then commits or discards it.
-func (d *disk) receive(body io.Reader) (*object, error) {
+func (d *disk) receive(body io.Reader, class bucket.Class) (*object, error) {
 	file, err := os.CreateTemp(d.dir.Name(), uploadPrefix)
 	if err != nil {
 		return nil, err
 	}
-	upload := &object{file: file}
+	upload := &object{file: file, class: class}
 	if err := errors.Join(upload.fill(body), file.Close()); err != nil {
 		return nil, errors.Join(err, upload.discard())
 	}
@@ -161,7 +166,7 @@ func (o *object) fill(body io.Reader) (err error) {
 	}
 	o.hash = hash.Sum128().Bytes()
 	binary.BigEndian.PutUint32(o.crc[:], crc.Sum32())
-	if _, err := o.file.Write(slices.Concat(o.hash[:], o.crc[:], []byte(trailerMagic))); err != nil {
+	if _, err := o.file.Write(slices.Concat(o.hash[:], o.crc[:], []byte(trailerMagic), []byte{classMarks[slices.Index(bucket.Classes, o.class)]})); err != nil {
 		return err
 	}
 	return o.file.Sync()

@@ -12,8 +12,11 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
 	"strings"
+
+	"github.com/shoal-fs/shoal/internal/bucket"
 )
 
 const (
@@ -88,15 +91,20 @@ func (x *exchange) put(key string) error {
 	if size < 0 || size > maxObjectBytes {
 		return errBadArgument
 	}
+	class := cmp.Or(bucket.Class(header.Get("X-Amz-Storage-Class")), bucket.Standard)
+	if !slices.Contains(bucket.Classes, class) {
+		return errBadClass
+	}
 	if !x.admit(&x.putLimiter, x.settings.PutLimit, key) {
 		return errSlowDown
 	}
 	x.puts.Add(1)
+	x.spent.add(class, prices[class].put, 0)
 	body, err := verified(x.maybeCorrupt(x.r.Body, size), header)
 	if err != nil {
 		return err
 	}
-	upload, err := x.disk.receive(body)
+	upload, err := x.disk.receive(body, class)
 	if err != nil {
 		return err
 	}
@@ -144,6 +152,7 @@ func (x *exchange) get(key string) error {
 		length = x.random.Int64N(length)
 	}
 	x.getBytes.Add(uint64(length))
+	x.spent.add(object.class, prices[object.class].get+prices[object.class].gibRead*float64(length)/gib, 0)
 	// A limited file goes out by sendfile. After a short body, for whatever reason, net/http closes the connection.
 	_, _ = io.Copy(x.w, x.maybeCorrupt(io.LimitReader(object.file, length), length))
 	return nil
@@ -211,6 +220,7 @@ func (x *exchange) list(query url.Values) error {
 		return errSlowDown
 	}
 	x.lists.Add(1)
+	x.spent.add(bucket.Standard, prices[bucket.Standard].put, 0)
 	x.awaitEffect()
 	page, more := x.disk.list(prefix, cmp.Or(query.Get("continuation-token"), query.Get("start-after")), limit)
 	objects := make([]listed, len(page))
@@ -264,6 +274,7 @@ func (x *exchange) delete() error {
 			result.Error = append(result.Error, errInjected.about(key))
 		default:
 			doomed = append(doomed, key)
+			x.chargeForDelete(key)
 			if !request.Quiet {
 				result.Deleted = append(result.Deleted, object)
 			}

@@ -13,6 +13,8 @@ import (
 	"strings"
 	"sync/atomic"
 	"time"
+
+	"github.com/shoal-fs/shoal/internal/bucket"
 )
 
 // Options configure a Store.
@@ -33,6 +35,7 @@ type Store struct {
 	settings atomic.Pointer[Settings]
 
 	putLimiter, getLimiter limiter
+	spent                  spending
 
 	puts, gets, lists, deletes, throttled, putBytes, getBytes atomic.Uint64
 }
@@ -40,6 +43,7 @@ type Store struct {
 // Open takes the folder for itself, making it if need be.
 func Open(options Options) (*Store, error) {
 	s := &Store{bucket: options.Bucket, random: options.Random, log: options.Log}
+	s.spent.lines = map[bucket.Class]BillLine{}
 	if err := s.Change(options.Settings); err != nil {
 		return nil, err
 	}
@@ -96,6 +100,7 @@ var (
 	errBadKey       = refuse(http.StatusBadRequest, "KeyTooLongError", "The escaped key does not make a file name.")
 	errBadDigest    = refuse(http.StatusBadRequest, "BadDigest", "The body does not match its checksum.")
 	errBadArgument  = refuse(http.StatusBadRequest, "InvalidArgument", "The request is malformed or too large.")
+	errBadClass     = refuse(http.StatusBadRequest, "InvalidStorageClass", "This store has no such storage class.")
 	errBadRange     = refuse(http.StatusRequestedRangeNotSatisfiable, "InvalidRange", "The range is outside the object.")
 	errPrecondition = refuse(http.StatusPreconditionFailed, "PreconditionFailed", "The condition does not hold.")
 	errSlowDown     = refuse(http.StatusServiceUnavailable, "SlowDown", "Too many requests for this prefix.")

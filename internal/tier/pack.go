@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 
+	"github.com/shoal-fs/shoal/internal/bucket"
 	"github.com/shoal-fs/shoal/internal/chunk"
 	"github.com/shoal-fs/shoal/internal/ident"
 )
@@ -95,7 +96,7 @@ func splitRecord(record []byte, location chunk.Location) chunk.Summed {
 // Put stores the pack. It retries until ctx ends.
 func (p *Pack) Put(ctx context.Context) error {
 	p.Entries()
-	return p.store.tier.gateway.put(ctx, Key(p.store.shard, p.object), p.stored)
+	return p.store.tier.gateway.put(bucket.AsFileData(ctx), Key(p.store.shard, p.object), p.stored)
 }
 
 func packIndexID(pack chunk.Object, offset uint32) BlockID {
