@@ -61,10 +61,10 @@ are known not to hold the key. A merge drops a tombstone when no later level's f
 down early once it has 256 tombstones, and one for each 64 entries that the move would rewrite.
 
 ## A cold scan must finish
-If Load only filled a cache, a scan longer than the cache would evict its own start for ever. A pin that the caller must
-release would leak on every error path. So a Load holds its blocks for two seconds, and a scan's Load holds all that the
+If Load only filled a cache, a scan longer than the cache would evict its own start for ever. So a scan's Load holds all that the
 scan has passed and as much again, which doubles its reach at each try. The cache can pass its bound by what is held, so
-further Loads wait once it is 64 MiB over. One Load is not limited: scans of a whole big store should go by pages.
+further readers wait once it is 64 MiB over. One Load is not limited: scans of a whole big store should go by pages.
+Holds first ended after two seconds, for fear of leaks. [That was a mistake](cold-metadata.md).
 
 ## The request rate
 Halving the rate at each 503 would let a stray refusal in every hundred wear it down to nothing. Instead each answer

@@ -145,3 +145,21 @@ func TestFlushesGoOnWhileANewOwnerListsItsShard(t *testing.T) {
 		}
 	})
 }
+
+func TestEachPageOfAColdListingStartsOnItsScatteredEntries(t *testing.T) {
+	simulate(t, simcluster.Options{Seed: 73, Shards: 32}, func(w world) {
+		c := w.client("writer")
+		var folders []ident.Ino
+		for i := range 30 {
+			folders = append(folders, w.create(c, ident.Root, fmt.Sprint("folder", i), syscall.S_IFDIR))
+		}
+		c = w.chill("reader", func() { w.must(plant.Files(w.ctx, w.Bucket, map[ident.Ino]int{ident.Root: 8 * fsop.MaxDirPage})) })
+		w.list(c, ident.Root)
+		w.within(500*time.Millisecond, "a stat of each folder", func() {
+			for _, folder := range folders {
+				_, _, err := c.Stat(w.ctx, folder)
+				w.must(err)
+			}
+		})
+	})
+}
