@@ -51,7 +51,8 @@ type prefetches struct {
 }
 
 type folderPrefetch struct {
-	ino, via ident.Ino // via led to the last cold read, which counts until relatedUntil
+	ino, via ident.Ino   // via led to the last cold read, which counts until relatedUntil
+	lastPage fsop.Cookie // after which the furthest page that has been started on begins
 	// Until these times nothing more is started for the metadata below it, the files below it, or the files in it.
 	relatedUntil, metadataUntil, treeUntil, filesUntil clock.Instant
 }
@@ -97,11 +98,35 @@ func (o *owner) ahead(job func(context.Context) error) {
 	})
 }
 
-func (o *owner) noteListing(folder ident.Ino) {
+// noteListing starts on all that is below a cold folder at its first page, and at each later one on that page's inodes.
+func (o *owner) noteListing(req *fsop.ListRequest, page []fsop.DirEntry) {
 	now := o.host.Clock.Now()
-	if int64(now) < o.coldUntil.Load() && o.host.prefetches.with(folder, func(f *folderPrefetch) bool { return lapsed(&f.metadataUntil, now) }) {
-		o.prefetchFolder(folder, prefetchBudget{Inodes: prefetchInodes})
+	due := int64(now) < o.coldUntil.Load() && o.host.prefetches.with(req.Dir, func(f *folderPrefetch) bool {
+		if req.After == 0 && lapsed(&f.metadataUntil, now) || req.After > f.lastPage {
+			f.lastPage = req.After
+			return true
+		}
+		return false
+	})
+	if !due {
+		return
 	}
+	if req.After == 0 {
+		o.prefetchFolder(req.Dir, prefetchBudget{Inodes: prefetchInodes})
+		return
+	}
+	var scattered []fsop.Entry
+	for _, e := range page {
+		if e.Ino.Shard() != o.id && len(scattered) < prefetchInodes {
+			scattered = append(scattered, e.Entry)
+		}
+	}
+	o.ahead(func(ctx context.Context) error {
+		var sharing sync.WaitGroup
+		o.share(ctx, &sharing, scattered, prefetchBudget{Inodes: len(scattered)})
+		sharing.Wait()
+		return nil
+	})
 }
 
 // noteColdFile is told of a small file that no cache has.

@@ -126,8 +126,8 @@ func (o *owner) list(ctx context.Context, req *fsop.ListRequest) (reply *fsop.Li
 		reply.Grant = o.grant(req.Holder, keys...)
 		return nil
 	})
-	if err == nil && req.After == 0 {
-		o.noteListing(req.Dir)
+	if err == nil {
+		o.noteListing(req, reply.Entries)
 	}
 	return reply, err
 }
