@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	// leastFrame is the size from which a file may be a frame of a sequence.
-	leastFrame = 256 << 10
+	// LeastFrame is the size from which a file may be a frame of a sequence.
+	LeastFrame = 256 << 10
 	// A reader is ahead by framesGain frames for each that it has opened in step, up to both of these limits.
 	framesGain      = 4
 	mostFramesAhead = 24
@@ -102,7 +102,7 @@ func (s *sequence) advance(f *File, number int64, size uint64) (ahead []int64) {
 // OpenedAs gives the name by which a file of some size has been opened for reading. If numbered files are being read one
 // after another, the nodes fetch those that come next. It does not wait, and takes no lease.
 func (f *File) OpenedAs(dir ident.Ino, name string, size uint64) {
-	if size < leastFrame || size > mostBytesAhead {
+	if size < LeastFrame || size > mostBytesAhead {
 		return
 	}
 	parts := frameName.FindStringSubmatch(name)

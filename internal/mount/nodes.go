@@ -5,6 +5,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/shoal-fs/shoal/internal/fsclient"
 	"github.com/shoal-fs/shoal/internal/fsop"
 	"github.com/shoal-fs/shoal/internal/ident"
 	"github.com/shoal-fs/shoal/internal/mount/fusedev"
@@ -87,7 +88,9 @@ func (fs *fileSystem) reference(caller thread.ID, attr *fsop.Attr, at place) (n 
 		n, lasting = fs.folderAt(caller, attr, at)
 	} else {
 		n, lasting = fs.nodeFor(idOf(attr.Ino), attr), true
-		n.parent = at.dir
+		if n.parent, n.name = at.dir, ""; attr.Size >= fsclient.LeastFrame { // only for tryStream
+			n.name = at.name
+		}
 	}
 	n.count()
 	return n, lasting
