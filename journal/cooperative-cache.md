@@ -66,5 +66,4 @@ are copied to the protected log. Nothing is synced: a lost write is a miss, and 
 segment has a file of keys, so a restart with a million chunks takes 0.27 s. Reading and checking one 16 KiB block of a
 chunk takes 9.5 µs from the page cache. Use counts do not survive a restart.
 
-The index is in memory, bounded at a quarter of the cache's memory. With 4 GiB that is 16 million entries, so a disk of
-nothing but 8 KB files would stop filling at about 130 GB.
+That index was in memory, and stopped a disk of small files from filling. [It is now on the disk](cache-disk.md), and there are more queues.
