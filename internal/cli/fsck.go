@@ -39,7 +39,7 @@ With --repair it first makes names and inodes agree, which they may not after a 
 nowhere, corrects link counts, and puts what has no name in a new folder /lost+found.N. It removes no file.`,
 		Example: "  shoal fsck --addr store1:7460 --credential /etc/shoal/admin.pem",
 		RunE: func(cmd *cobra.Command, paths []string) error {
-			if !(percent > 0 && percent <= 100) { //nolint:staticcheck // NaN fails too
+			if !(percent > 0 && percent <= 100) { // NaN fails too
 				return misuse(cmd, fmt.Errorf("--sample takes a percentage above 0 and up to 100, not %v", percent))
 			}
 			options.Paths, options.Sample = paths, percent/100
