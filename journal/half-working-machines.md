@@ -31,8 +31,8 @@ of the witnesses for that too, and the planner's model showed a hiccup of 2 s re
 A burst into one folder saturates three nodes while the rest idle. The allowance therefore grows with the bytes that a node is asked for, by
 nodes as well as by clients. A throttled disk does little work, so it is not excused.
 
-The floor for links was 25 ms, and is 10. Even so, a node that lost a fifth of its incoming packets alone was not relieved on a machine with a load
-average above 200, where the median node's echo is itself several milliseconds. With loss both ways it is.
+The floor for links was 25 ms, and is 10. Even so, a node that lost a fifth of its incoming packets alone was relieved in only one run of seven, on a machine with a load
+average of 100 to 300. With loss both ways it was relieved within 30 s.
 
 ## One remedy
 
@@ -51,6 +51,7 @@ together get none, or two cuts of a zone would idle a third of the cluster.
 - A planner whose large packets were lost relieved itself, and nobody heard of that epoch for 4 s. It now steps back when its own echoes fail.
 - Early answers kept a client's connection alive while nothing that it sent arrived: 12.8 s in the simulator. Notices no longer count as signs of life.
 - Suspending a slow worker changed nothing at first (58 files published, against 971 without the fault). Every open file has a lease on its size, and every overwrite recalled it. Overwrites no longer do.
+- A probe is the first write after a restart. On a full disk it looped for ever, making a spare file and giving it up.
 
 ## Going round a broken link
 

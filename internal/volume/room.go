@@ -67,7 +67,8 @@ func (v *Volume) requireRoom() error {
 // The caller holds mu.
 func (v *Volume) retryWithoutSpace(write func() error) error {
 	err := write()
-	for noSpace(err) && len(v.free) > 0 {
+	// A write that fails may itself have made a spare.
+	for spares := len(v.free); noSpace(err) && len(v.free) > 0 && spares > 0; spares-- {
 		if err = v.removeSpare(); err == nil {
 			err = write()
 		}
