@@ -45,6 +45,8 @@ under the 700 ms that a lease can have left, and a busy worker stalls for that l
 - **A slot was handed out twice,** if it was freed before the successor's first scan for free ones. Handles and nodes were then lost at the *second* restart,
   which no test of one restart shows. It also showed that a request which crashes each successor must be given up: it gets EIO after three.
 - **A call was bounced twice.** The kernel repeats a call once after ESTALE, and the mount uses that. A successor does not know who has had theirs, so for 2 s it assumes that all have.
+- **A removed file was purged while it was open.** A client first tells owners of its open files after 20 to 40 s, and under a restart every few seconds none
+  lived that long. One read in a million calls got ESTALE, with seed 3 after seed 2 had passed. A successor now tells them at once.
 
 ## Results
 `shoal check remounts --duration 430s --seed 2`: 6 nodes, 2 mounts and 3 Go clients, on a machine of 32 cores that others kept at a load above 100.

@@ -46,6 +46,14 @@ func (c *Client) OpenHolding(h Holding, save func(Holding)) *File {
 	return f
 }
 
+// KeepAdopted tells the owners at once of the files that a successor has adopted. It may itself be replaced before its
+// first round of that, and so may the next.
+func (c *Client) KeepAdopted() {
+	c.opened.aged() // which all are
+	c.inBatches(c.opened.aged(), keepOpenEvery, c.keepOpen)
+	c.inBatches(c.locks.inodes(), fsop.KeepLocksFor, c.keepLocks)
+}
+
 // saveHolding needs the lock table's mu.
 func (f *File) saveHolding(held *tenure) {
 	if f.save == nil {

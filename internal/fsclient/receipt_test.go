@@ -86,3 +86,20 @@ func TestWithoutReceiptsARepeatedChangeIsMadeTwice(t *testing.T) {
 		}
 	})
 }
+
+func TestARemovedFileOutlastsShortLivedSuccessors(t *testing.T) {
+	withPair(t, func(ctx context.Context, p pair) {
+		made := p.create(ctx, "scratch", []byte("data"))
+		made.Close()
+		p.want(p.a.Remove(ctx, root, fsop.Remove{Dir: ident.Root, Name: "scratch"}), nil)
+		var held *fsclient.File
+		for range 3 * fsop.KeepOpenFor / (5 * time.Second) {
+			client := must(p.cluster.ClientWith(ctx, "c", fsclient.Options{Zone: "a", Secret: wire.Secret{1}, Predecessor: new(fsclient.Predecessor)}))
+			held = client.OpenHolding(fsclient.Holding{Ino: made.Ino(), ID: 1}, func(fsclient.Holding) {})
+			client.KeepAdopted()
+			time.Sleep(5 * time.Second)
+		}
+		_, err := held.Read(ctx, make([]byte, 4), 0)
+		p.want(err, nil)
+	})
+}

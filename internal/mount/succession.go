@@ -179,6 +179,7 @@ func (fs *fileSystem) resume(opts Options) (err error) {
 		return err
 	}
 	fs.restore()
+	fs.client.KeepAdopted()
 	close(fs.restored)
 	fs.mu.RLock()
 	defer fs.mu.RUnlock()
