@@ -1,0 +1,66 @@
+package namespace
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/shoal-fs/shoal/internal/chunk"
+	"github.com/shoal-fs/shoal/internal/fsop"
+	"github.com/shoal-fs/shoal/internal/ident"
+)
+
+func TestAChunkWithLostBlocksIsWrittenWhole(t *testing.T) {
+	tree := newTree(t)
+	ino, s := tree.create(ident.Root, "f", aFile), tree.shards[0]
+	for i, step := range []struct{ layer, losesBlocks bool }{{true, false}, {true, true}, {false, true}, {false, false}, {true, false}} {
+		req := tree.request(fsop.Change{Write: &fsop.Write{Ino: ino, Offset: chunk.Size - 1}})
+		req.PayloadLength = 1
+		_, err := tree.run(req)
+		must(t, err)
+		recipe, err := s.view().Recipe(ino, 0, 0, chunk.Size)
+		must(t, err)
+		if recipe = recipe.ToPack(); recipe.Name.IsLayer() != step.layer {
+			t.Fatalf("flush %d stores %v", i, recipe.Name)
+		}
+		recipe.Scarred = step.losesBlocks
+		at := chunk.Location{Pack: chunk.Object{Epoch: 1, Seq: uint32(i + 1)}, Length: recipe.Length}
+		must(t, s.update(func(txn *Txn) error { return txn.Packed(at.Pack, []Placement{{recipe.Name, at}}, recipe) }))
+	}
+}
+
+func TestTruncationOfManyLayersTakesSeveralRecordsAndShowsOnlyPrefixes(t *testing.T) {
+	each := mostLayers.Value()
+	chunks := uint64(maxRecordLayers/each + 10)
+	tree := newTree(t)
+	ino, s := tree.create(ident.Root, "image", aFile), tree.shards[0]
+	must(t, s.update(func(txn *Txn) error {
+		node, err := txn.inode(fsop.AttrKey(ino))
+		node.Size, node.Allocated = chunks*chunk.Size, chunks*chunk.Size
+		for index := range chunks {
+			last := ident.Pos(each)
+			txn.put(chunkKey(ino, index), &chunkState{Born: 1, Version: last, Layered: last, Layers: uint16(each), Length: chunk.Size})
+			for version := ident.Pos(1); version <= last; version++ {
+				txn.put(layerKey(ino, index, version), &Layer{Version: version})
+			}
+		}
+		txn.putInode(&node)
+		return err
+	}))
+	req := tree.request(fsop.Change{SetAttr: &fsop.SetAttr{Ino: ino, Size: new(uint64(0))}})
+	for _, left := range []uint64{10 * chunk.Size, 0} {
+		must(t, s.update(func(txn *Txn) error {
+			if _, err := txn.Change(req); !errors.Is(err, ErrUnfinished) || left == 0 {
+				return err
+			}
+			return nil
+		}))
+		attr, err := s.view().Attr(ino)
+		if must(t, err); attr.Size != left || attr.Allocated != left {
+			t.Fatalf("the file has %d bytes, of which %d are not holes", attr.Size, attr.Allocated)
+		}
+	}
+	must(t, s.view().Map.Scan(key(classLayer), key(classLayer+1), func(key string, _ []byte) bool {
+		t.Errorf("layer %x is left", key)
+		return false
+	}))
+}
