@@ -18,7 +18,8 @@ Only the last was built.
 A slot whose segment has gone is free, so eviction never touches the index. A slot has a checksum in its tag, and needs no lock and no sync. Uses are
 bits in memory, one for each KiB in which a used record starts. A segment is opened for each read, which costs two system calls and needs no pool.
 
-A look-up may now cost a read of the disk, and so may each insert. That has been measured only with the index in the page cache.
+A look-up may now cost a read of the disk, and so may each insert. That has been measured only with the index in the page cache, on a busy 32-core machine.
+A block of 16 KiB takes 35 µs, where it took 21. A disk with 10 million entries reopens in 1.2 ms (`BenchmarkRestartWithTenMillionChunks`, whose records have one byte each).
 
 ## Shares
 Memory and disk evict from the queue that is furthest over its share: a tenth for what was used once, a fifth for what is
@@ -40,6 +41,9 @@ Sixteen readers of random 16 KiB tiles, through mounts, on six nodes with 128 Mi
 | whole chunks always | | 165 | 16,040 |
 | a quarter, 3 times | 19.0 | 7.1 | 16,336 |
 | a fifth, 2 times | 17.2 | 5.7 | 16,626 |
+| 15%, 2 times | 16.8 | 5.4 | 14,359 |
+
+A fifth was chosen. A lower lead slows the texture that fits, and hardly helps while empty caches fill.
 
 A lead of a fifth or less first doubled the GETs of a texture that fits. Tiles whose chunk was already on its way counted as misses, so the
 hit rate lagged just when it mattered. They now count as hits.
