@@ -78,4 +78,5 @@ Otherwise it is a salvage of every shard. The watermarks carry what the checkpoi
 `simulation/disaster` is apart from the other simulator, whose judge allows no loss. Its load makes each change visible by itself, so the judge knows the oldest lost one exactly.
 With the reading of journals left out, 200 seeds at first still passed: a salvage that keeps less and says so breaks no bound. The judge now demands whatever a sound replica had.
 Seed 11515 failed on a shard that had lost nothing, and was still waiting out its last owner's lease. The judge wanted its bound within 5 s of the disaster,
-and it was 5.2 s before. For a shard that has lost nothing the judge now allows that wait too. For one that has lost something it allows no more than before.
+and it was 5.2 s before. For a shard that has lost nothing the judge now allows that wait too, but only within 5 s of a start or of a cut's end.
+For one that has lost something it allows no more than before.

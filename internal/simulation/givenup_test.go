@@ -80,6 +80,13 @@ func TestCallsThatAreOverNeedTheirRules(t *testing.T) {
 			return staysOver(w, func(ctx context.Context) error { return f.append(ctx, writer, 100) },
 				func() uint64 { return w.attr(reader, f.ino).Size })
 		}},
+
+		{"early write is logged in time and committed late", nil, func(w world, writer *fsclient.Client, f *file) error {
+			reader := w.client("reader")
+			w.stallDisks()
+			return staysOver(w, func(ctx context.Context) error { return f.append(ctx, writer, 100) },
+				func() uint64 { return w.attr(reader, f.ino).Size })
+		}},
 	} {
 		t.Run(schedule.name, func(t *testing.T) {
 			play := func() (violation error) {
@@ -91,6 +98,9 @@ func TestCallsThatAreOverNeedTheirRules(t *testing.T) {
 			}
 			if violation := play(); violation != nil {
 				t.Fatal(violation)
+			}
+			if schedule.rule == nil { // either of two rules will do
+				return
 			}
 			defer schedule.rule.Omit()()
 			if play() == nil {

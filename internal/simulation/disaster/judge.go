@@ -183,7 +183,7 @@ func (j *judgement) tightness(struck time.Time) error {
 	}
 	for shard, bound := range j.bounds {
 		oldest := earliest(j.oldestLost[shard], struck)
-		if _, lost := j.oldestLost[shard]; !lost {
+		if _, lost := j.oldestLost[shard]; !lost && struck.Before(j.lastOutage.Add(clock.LeaseTerm+watermark.Every)) {
 			oldest = struck.Add(-clock.LeaseTerm) // it may have been waiting out its last owner's lease
 		}
 		if j.outcome.Earliest = max(j.outcome.Earliest, oldest.Sub(bound)); oldest.Sub(bound) > mostEarly {
