@@ -49,7 +49,7 @@ after a checkpoint would look like a loss. It costs a create or an unlink one mo
 
 The first version wrote every 3 s. Of the first 360 seeds 8 were over the 5 s, by up to 4 s. Some of those were the judge's fault: it missed a lost rename
 when the file was lost too. The others had a shard without an owner shortly before, for which nobody can give a mark. So the period is 2 s, and a new owner's mark is stored at once.
-A disaster in the first second or so after an outage still gets a bound from before the outage. The simulator judges only the truth of those.
+A disaster in the first second or so after an outage still gets a bound from before the outage. After a start, the simulator judges only the truth of those.
 
 ## Bytes that are described and lost
 | Option | Verdict |
@@ -80,3 +80,4 @@ With the reading of journals left out, 200 seeds at first still passed: a salvag
 Seed 11515 failed on a shard that had lost nothing, and was still waiting out its last owner's lease. The judge wanted its bound within 5 s of the disaster,
 and it was 5.2 s before. For a shard that has lost nothing the judge now allows that wait too, but only within 5 s of a start or of a cut's end.
 For one that has lost something it allows no more than before.
+At first a disaster within 2 s of any outage was not judged for closeness, which was 180 of 1,002. One after a cut now counts from the cut's beginning, and 32 of 600 are left, all after a start.

@@ -52,7 +52,7 @@ type Outcome struct {
 	Records, LostChanges, DamagedFiles int
 	// Earliest is the most by which a bound came before its shard's oldest lost change.
 	Earliest time.Duration
-	// InOutage counts the disasters that came so soon after some shard was unserved that only the bounds' truth is judged.
+	// InOutage counts the disasters that came so soon after a start that only the bounds' truth is judged.
 	InOutage int
 }
 
@@ -73,7 +73,9 @@ type run struct {
 	flushed time.Time // when the last flush that succeeded began
 	// lastOutage is when some shard may last have been without an owner.
 	lastOutage time.Time
-	cutOff     []ident.NodeName // at any time
+	// outageBegan is when that outage, and those that ran into it, began. It is zero if the first was a start.
+	outageBegan time.Time
+	cutOff      []ident.NodeName // at any time
 	// settled has the files of earlier disasters, which nothing changes any more.
 	settled map[*file]contents
 	listed  int      // damaged files, so far
@@ -214,7 +216,7 @@ func (r *run) disaster() error {
 	}
 	served := time.Now()
 	err = errors.Join(r.judge(j, files), j.tightness(struck))
-	r.lastOutage = served
+	r.lastOutage, r.outageBegan = served, time.Time{}
 	return err
 }
 
@@ -256,6 +258,9 @@ func (r *run) carryOn() {
 				junior := simcluster.Target(pick(r.random, c.BySeniority()[1:]...).Name)
 				r.note("cutting off %s", junior)
 				r.cutOff = append(r.cutOff, ident.NodeName(junior))
+				if !r.justAfterOutage(time.Now()) {
+					r.outageBegan = time.Now()
+				}
 				r.Cut(junior)
 				<-ctx.Done()
 				r.Heal(junior)

@@ -175,15 +175,19 @@ func (j *judgement) writes(f *file, c contents) error {
 }
 
 // tightness fails if a bound is too early. A shard that has lost nothing might have, until the disaster. Nobody can give
-// a watermark for a shard without an owner, so a disaster that comes before the next owner's first is not held to this.
+// a watermark for a shard without an owner, so a disaster that comes before the next owner's first counts from the
+// outage's beginning. After a start that is not known.
 func (j *judgement) tightness(struck time.Time) error {
 	if struck.Before(j.lastOutage.Add(watermark.Every)) {
-		j.outcome.InOutage++
-		return nil
+		if j.outageBegan.IsZero() {
+			j.outcome.InOutage++
+			return nil
+		}
+		struck = j.outageBegan
 	}
 	for shard, bound := range j.bounds {
 		oldest := earliest(j.oldestLost[shard], struck)
-		if _, lost := j.oldestLost[shard]; !lost && struck.Before(j.lastOutage.Add(clock.LeaseTerm+watermark.Every)) {
+		if _, lost := j.oldestLost[shard]; !lost && j.justAfterOutage(struck) {
 			oldest = struck.Add(-clock.LeaseTerm) // it may have been waiting out its last owner's lease
 		}
 		if j.outcome.Earliest = max(j.outcome.Earliest, oldest.Sub(bound)); oldest.Sub(bound) > mostEarly {
@@ -191,6 +195,11 @@ func (j *judgement) tightness(struck time.Time) error {
 		}
 	}
 	return nil
+}
+
+// justAfterOutage reports whether some shard may still be without a new owner's watermark.
+func (r *run) justAfterOutage(at time.Time) bool {
+	return at.Before(r.lastOutage.Add(clock.LeaseTerm + watermark.Every))
 }
 
 // earliest takes a zero a for none.
