@@ -13,6 +13,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/clock"
 	"github.com/shoal-fs/shoal/internal/fsop"
 	"github.com/shoal-fs/shoal/internal/ident"
+	"github.com/shoal-fs/shoal/internal/rule"
 )
 
 const (
@@ -21,6 +22,9 @@ const (
 	// lockWait is how long one request waits for a conflict to end.
 	lockWait = 5 * time.Second
 )
+
+// RuleConfirmLateGrant keeps a program from being given a lock that was broken while the reply was on its way.
+var RuleConfirmLateGrant = rule.Declare("a lock whose grant comes late is confirmed before it is reported")
 
 // lockTable mirrors the locks that owners hold for this client, to tell a lost lock from one given up.
 type lockTable struct {
@@ -320,7 +324,7 @@ func (f *File) setLock(ctx context.Context, l *inodeLocks, lock fsop.Lock) error
 	}
 }
 
-// sendLock fails with fsop.Fenced if it finds that the earlier locks are lost. It has then changed nothing at the owner.
+// sendLock fails with fsop.Fenced if it finds that the earlier locks are lost, or the new one. The owner then has none.
 func (f *File) sendLock(ctx context.Context, l *inodeLocks, lock fsop.Lock) error {
 	c, taking, wanted := f.client, lock.Type != fsop.Unlocked, f.rangeOf(lock)
 	c.locks.mu.Lock()
@@ -339,6 +343,9 @@ func (f *File) sendLock(ctx context.Context, l *inodeLocks, lock fsop.Lock) erro
 
 	sent := c.clock.Now()
 	result, err := c.change(ctx, change, nil)
+	if err == nil && taking && RuleConfirmLateGrant.Kept() {
+		sent, err = c.confirmGrant(f.ino, sent)
+	}
 
 	c.locks.mu.Lock()
 	l.stamp++
@@ -363,6 +370,21 @@ func (f *File) sendLock(ctx context.Context, l *inodeLocks, lock fsop.Lock) erro
 	l.confirmed = max(l.confirmed, sent)
 	l.replace(held)
 	return nil
+}
+
+// confirmGrant takes a time at which the owner had the inode's locks, and returns one that is recent enough to trust. The
+// caller has the turn. The lock may be held whether or not anyone still waits for it, so this ends only with the client.
+func (c *Client) confirmGrant(ino ident.Ino, confirmed clock.Instant) (clock.Instant, error) {
+	for c.clock.Now().Sub(confirmed) > trustLocksFor {
+		confirmed = c.clock.Now()
+		reply, err := call(c.life, c, fsop.Keep, ino.Shard(), &fsop.KeepRequest{Client: c.id, Shard: ino.Shard(), Locked: []ident.Ino{ino}})
+		if err != nil {
+			return 0, err
+		} else if len(reply.Unlocked) > 0 {
+			return 0, fsop.Fenced
+		}
+	}
+	return confirmed, nil
 }
 
 func (f *File) releaseLocks() {

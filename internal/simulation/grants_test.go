@@ -184,6 +184,26 @@ var grantSchedules = []struct {
 		return refused(s.rival.Open(s.f.ino).TryLock(s.ctx, exclusive), syscall.EAGAIN)
 	}},
 
+	{name: "grant comes after the lock is broken", rule: fsclient.RuleConfirmLateGrant, play: func(s grantScene) error {
+		s.must(s.f.check(s.ctx, s.holder.c))
+		owner := s.owner(s.f.ino)
+		s.Net.Cut(owner, "holder")
+		late := background(func() error { return s.holder.open.TryLock(s.ctx, exclusive) })
+		time.Sleep(50 * time.Millisecond)
+		s.Cut("holder")
+		s.changeOwner()
+		rival := s.rival.Open(s.f.ino)
+		s.must(refused(rival.TryLock(s.ctx, exclusive), syscall.EAGAIN))
+		s.must(rival.WaitLock(s.ctx, exclusive))
+		s.Net.Heal(owner, "holder")
+		s.Heal("holder")
+		if err := refused(late(), syscall.EAGAIN); err != nil {
+			return err
+		}
+		s.must(rival.UnlockAll(s.ctx))
+		return s.holder.open.TryLock(s.ctx, exclusive)
+	}},
+
 	{name: "truncate comes after the lock is broken", rule: namespace.RuleFence, silent: true, play: func(s grantScene) error {
 		s.must(s.holder.open.TryLock(s.ctx, exclusive))
 		end := s.silence()
