@@ -54,8 +54,8 @@ func (p *partition) model() porcupine.Model {
 	}
 }
 
-// input is what the search places. A change that was given up is placed twice within its call, once with no request.
-// Whichever comes first counts, so the search can choose that the change did not happen.
+// input is what the search places. A change that was given up is placed twice: within its call, and with no
+// request as that returns. Whichever comes first counts, so the search can choose that the change did not happen.
 type input struct {
 	request *Request
 	pair    uint64 // for such a change, a bit that stands for its thread
@@ -108,6 +108,7 @@ func (p *partition) operations() []porcupine.Operation {
 			}
 			other := operations[i]
 			operations[i].Input, other.Input = input{&op.Request, pairs[op.Thread]}, input{nil, pairs[op.Thread]}
+			other.Call = other.Return
 			operations = append(operations, other)
 		} else if op.Reply == nil {
 			operations[i].Return = math.MaxInt64
@@ -138,11 +139,14 @@ type violation struct {
 
 // check returns nil if the operations are linearizable.
 func (p *partition) check() *violation {
-	if model, _ := p.limited(); porcupine.CheckOperations(model, p.operations()) {
+	if p.hasOrder() {
 		return nil
 	}
 	model, exhausted := p.limited()
-	_, info := porcupine.CheckOperationsVerbose(model, p.operations(), 0)
+	result, info := porcupine.CheckOperationsVerbose(model, p.operations(), 0)
+	if result == porcupine.Ok {
+		return nil
+	}
 	return &violation{partition: p, undecided: exhausted(), info: info}
 }
 
