@@ -12,6 +12,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/clock"
 	"github.com/shoal-fs/shoal/internal/config"
 	"github.com/shoal-fs/shoal/internal/ident"
+	"github.com/shoal-fs/shoal/internal/planner"
 	"github.com/shoal-fs/shoal/internal/simcluster"
 )
 
@@ -104,9 +105,10 @@ func (o *operator) operate(ctx context.Context) {
 	var drain, undrain []ident.NodeName
 	o.mu.Lock()
 	o.grow()
-	stopping := o.stopping > 0
+	stopping, belated := o.stopping > 0, true
 	for number, name := range o.Names(simcluster.AllNodes) {
 		n, wanted := c.NodeByName(name), number < o.wanted
+		belated = belated && (!wanted || planner.Belated(c, name))
 		if outcome, exited := exits[name]; exited && !stopping && o.keptDown[name] == 0 {
 			o.attend(name, outcome, wanted || n != nil)
 		}
@@ -123,6 +125,9 @@ func (o *operator) operate(ctx context.Context) {
 	defer cancel()
 	if !stopping && c.Run != config.Running && c.Run != config.Stopped {
 		o.log.Info("== the operator gives up the stop", "error", o.Admin().Resume(ask))
+	}
+	if !stopping && belated {
+		o.log.Info("== the operator undoes the stop, since every node that is wanted waits", "error", o.Admin().Resume(ask))
 	}
 	if len(undrain) > 0 {
 		o.log.Info("== the operator has undrained", "nodes", undrain, "error", o.Admin().Undrain(ask, undrain...))
