@@ -1,0 +1,37 @@
+package simulation
+
+import (
+	"context"
+	"io"
+	"testing"
+	"testing/synctest"
+
+	"github.com/shoal-fs/shoal/internal/config"
+	"github.com/shoal-fs/shoal/internal/ident"
+	"github.com/shoal-fs/shoal/internal/simcluster"
+)
+
+func TestTheOperatorEndsAStopThatEveryNodeWaitsOn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		must := func(err error) {
+			if t.Helper(); err != nil {
+				t.Fatal(err)
+			}
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), patience)
+		defer cancel()
+		r := &run{ctx: ctx, log: newTrace(io.Discard), shape: shape{cluster: simcluster.Options{Seed: 1, Nodes: 3, Shards: 1}}}
+		var err error
+		r.Cluster, err = simcluster.Up(ctx, r.shape.cluster)
+		must(err)
+		defer r.Close()
+		must(r.Stop(ctx))
+		_, err = config.NewStore(r.Bucket, ident.SeededRandom(0)).Update(ctx, func(draft *config.Config) (bool, error) {
+			draft.Booting = r.Names(simcluster.AllNodes)
+			return true, nil
+		})
+		must(err)
+		defer startOperator(r).stop()
+		must(r.AwaitSettled(ctx))
+	})
+}
