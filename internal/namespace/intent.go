@@ -26,7 +26,7 @@ func (t *Txn) Prepare(tx TxID, steps []Step) (intent Intent, fresh bool, err err
 	if err != nil {
 		return Intent{}, false, err
 	}
-	intent = Intent{Tx: tx, Vote: Vote{Shard: t.shard, Prepared: t.pos, Named: named}, Steps: steps, Keys: t.Outdated}
+	intent = Intent{Tx: tx, Vote: Vote{Shard: t.shard, Prepared: t.pos, Named: named}, Steps: steps, Keys: t.Outdated, At: t.now}
 	t.undo()
 	t.Outdated, t.Summary.LastChange = intent.Keys, t.pos
 	t.put(txKey(classIntent, tx), &intent)

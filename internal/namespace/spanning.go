@@ -66,6 +66,8 @@ type Intent struct {
 	Vote  Vote
 	Steps []Step
 	Keys  []fsop.Key
+	// At is when it was prepared, or zero. The shard had acknowledged nothing from Vote.Prepared on before then.
+	At fsop.Time
 }
 
 // Vote is a participant's yes.

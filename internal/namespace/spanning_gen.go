@@ -427,8 +427,8 @@ func (z *Fact) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Intent) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	// array header, size 3
 	o = append(o, 0x93)
 	o, err = z.Tx.Coordinator.MarshalMsg(o)
@@ -474,6 +474,11 @@ func (z *Intent) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Keys", za0002)
 			return
 		}
+	}
+	o, err = z.At.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "At")
+		return
 	}
 	return
 }
@@ -621,6 +626,14 @@ func (z *Intent) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.At.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "At")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -643,6 +656,7 @@ func (z *Intent) Msgsize() (s int) {
 	for za0002 := range z.Keys {
 		s += z.Keys[za0002].Msgsize()
 	}
+	s += z.At.Msgsize()
 	return
 }
 

@@ -230,6 +230,8 @@ func (s *state) wholeThrough() (ident.Pos, error) {
 	intents, _, err := s.view.Unfinished()
 	for _, intent := range intents {
 		whole = min(whole, intent.Vote.Prepared-1)
+		// The ledger keeps no mark from before a checkpoint, which may hold the intent.
+		s.series.Add(watermark.Mark{Pos: intent.Vote.Prepared - 1, At: int64(intent.At)})
 	}
 	return whole, err
 }
