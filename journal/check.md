@@ -13,6 +13,9 @@ a stale cache. The same code has to run under virtual time.
   is a count. Letting the search try each order of concurrent appends was passed over on reasoning.
 - **A search is bounded by steps, not by time.** A timeout never fires in a synctest bubble while the search runs, and
   gives different verdicts on different machines. A search that runs out fails the check.
+- **A read is placed as soon as it is legal.** Each read that waits out a fault doubles Porcupine's work. In seed 201376 five did, beside many changes that
+  were given up, and 40 million steps did not decide 780 operations. Choosing "it never happened" only as such a change returns made that 9 million, and found an order.
+  A search of our own that never takes a read back finds one within the bound of 2.4 million. Porcupine judges whatever it finds no order for, and a test compares the two.
 - **Order comes from a counter.** Under virtual time many calls share an instant, and would all count as concurrent.
 
 ## Making caches matter

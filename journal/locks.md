@@ -18,6 +18,10 @@ in the record that gives a rival its lock, and the sweep is gone. `F_GETLK` brea
 not say "free" of a lock that may come back. Silence is counted for each inode, so a lock that a living client has forgotten can be broken as well.
 A dead client's lock that nobody wants stays until its file is purged, or the file's table of locks is full.
 
+A lock can also be broken while its grant is on the way. Seed 208687 paused a client there, and its call succeeded while a rival held the lock.
+The fence would have stopped its changes to that file, but not to files that the lock guards. So a grant that comes later than a lock is trusted
+is confirmed first, and asked for afresh if it is gone. Having the simulator overlook a turn in which no call succeeded would have hidden this.
+
 ## Closing
 The kernel frees a `flock` or an open-file lock by RELEASE, which `close` queues and does not wait for (`fuse_file_put` in `fs/fuse/file.c`).
 293 of 300 locks outlived their `close`.

@@ -51,6 +51,9 @@ The first version wrote every 3 s. Of the first 360 seeds 8 were over the 5 s, b
 when the file was lost too. The others had a shard without an owner shortly before, for which nobody can give a mark. So the period is 2 s, and a new owner's mark is stored at once.
 A disaster in the first second or so after an outage still gets a bound from before the outage. After a start, the simulator judges only the truth of those.
 
+A checkpoint may hold the intent of an unfinished rename. The bound must come before that, where the ledger has dropped its marks, so seed 303921 got none.
+Keeping a few more marks would be a guess at how long an intent lasts. The intent carries its own time instead, which is a mark for the position before it.
+
 ## Bytes that are described and lost
 | Option | Verdict |
 | --- | --- |

@@ -26,3 +26,6 @@ and the operator deleted the journals as they had been told that they could.
 | Record the names that may be on their way | Chosen. The autoscaler announces a name before its hook, which is refused once a stop has begun, and a stop adds the nodes that are down |
 
 Machines that something else starts are not known, and can still undo a stop. If their disks are then deleted, a salvage loses only what was written since.
+
+In seed 200516 three nodes were down at a stop and the other three were being drained, so every node that came back waited, and logged that `shoal stop --undo` ends that.
+The simulator's operator now does so, but only when every node that it wants is waiting.
