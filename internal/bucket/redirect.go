@@ -29,5 +29,8 @@ func (c resending) Do(req *http.Request) (*http.Response, error) {
 		req.Body = io.NopCloser(c.again())
 	}
 	req.GetBody = func() (io.ReadCloser, error) { return io.NopCloser(c.again()), nil }
+	// The SDK leaves the version unset, and net/http then sends a large body without waiting for its 100 Continue. A store
+	// that answers and closes would reset the connection, and its answer would be lost.
+	req.ProtoMajor, req.ProtoMinor = 1, 1
 	return c.HTTPClient.Do(req)
 }

@@ -82,6 +82,7 @@ func NewS3(ctx context.Context, options S3Options) (Bucket, error) {
 		o.Retryer = aws.NopRetryer{} // SlowDown must reach the caller's back-pressure
 		o.RequestChecksumCalculation = aws.RequestChecksumCalculationWhenRequired
 		o.ResponseChecksumValidation = aws.ResponseChecksumValidationWhenRequired
+		o.ContinueHeaderThresholdBytes = 256 << 10 // a server that refuses a request may read no more of it than this
 		o.DisableLogOutputChecksumValidationSkipped = true
 	})
 	return b, nil
