@@ -73,7 +73,7 @@ func TestASuccessorCarriesLocksAndWriteLeasesOn(t *testing.T) {
 
 		l.crash(ctx, func() {})
 		files := l.crash(ctx, func() {})
-		lease := l.c.AdoptWriteLease(rival.Ino(), grant, root)
+		lease := l.c.AdoptWriteLease(rival.Ino(), grant, 0, root)
 		time.Sleep(3 * fsop.KeepLocksFor)
 		p.want(lease.WriteBack(ctx, []byte("D"), 0), nil)
 		p.want(files[1].TryLock(ctx, oneByte(1, fsop.Unlocked)), nil)

@@ -125,12 +125,13 @@ func (f *File) LeaseWrites(ctx context.Context, user fsop.User) (*WriteLease, er
 	}
 }
 
-// AdoptWriteLease carries on the lease of an earlier process that had this client's id. It needs no message, and Until
-// is in the past until the owner has answered one.
-func (c *Client) AdoptWriteLease(ino ident.Ino, grant ident.Pos, user fsop.User) *WriteLease {
+// AdoptWriteLease carries on the lease of an earlier process that had this client's id. It needs no message. until is
+// an Until that the lease has had, from when it was not being released.
+func (c *Client) AdoptWriteLease(ino ident.Ino, grant ident.Pos, until clock.Instant, user fsop.User) *WriteLease {
 	l, added := c.writeLease(ino, user)
 	if added {
 		l.name.Grant = grant
+		l.extend(until.Add(-trustWritesFor))
 		c.spawn(l.run)
 	}
 	<-l.granted

@@ -31,8 +31,8 @@ type nodeRecord struct {
 	Lookups uint64
 	Parent  fusedev.NodeID // of a directory, or zero
 	Cookie  fsop.Cookie
-	UsedAt  clock.Instant
-	Grant   ident.Pos // of the write lease that its pages are under, or zero
+	At      clock.Instant // when a directory was last used, or a file's write lease runs out
+	Grant   ident.Pos     // of the write lease that its pages are under, or zero
 
 	Mode      uint16
 	Lost      uint16 // the node's count, in part
@@ -53,7 +53,7 @@ func (n *node) save() {
 	}
 	n.record.Update(func(r *nodeRecord) {
 		if r.Lookups = n.lookups; n.isDir && n.parent != nil {
-			r.Parent, r.Cookie, r.Scattered, r.UsedAt = n.parent.id, n.cookie, n.scattered, clock.Instant(n.usedAt.Load())
+			r.Parent, r.Cookie, r.Scattered, r.At = n.parent.id, n.cookie, n.scattered, clock.Instant(n.usedAt.Load())
 		}
 	})
 }
@@ -61,10 +61,13 @@ func (n *node) save() {
 // saveStores needs n.mu.
 func (n *node) saveStores() {
 	var grant ident.Pos
+	var until clock.Instant
 	if n.writeLease != nil {
-		grant = n.writeLease.Grant()
+		grant, until = n.writeLease.Grant(), n.writeLease.Until()
 	}
-	n.record.Update(func(r *nodeRecord) { r.Grant, r.Lost, r.Kept = grant, uint16(n.lost), n.kept.Load() > 0 })
+	n.record.Update(func(r *nodeRecord) {
+		r.Grant, r.At, r.Lost, r.Kept = grant, until, uint16(n.lost), n.kept.Load() > 0
+	})
 }
 
 // saveLost needs the node's lock.
@@ -110,7 +113,7 @@ func (fs *fileSystem) restore() {
 		} else {
 			fs.placed[n.slot()] = n
 		}
-		n.usedAt.Store(int64(r.UsedAt))
+		n.usedAt.Store(int64(r.At))
 		fs.addRecent(n)
 	}
 	fs.mu.Unlock()
@@ -149,7 +152,7 @@ func (fs *fileSystem) restoreStores(n *node, r nodeRecord) {
 		n.lost++
 	}
 	if r.Grant != 0 {
-		n.writeLease = fs.client.AdoptWriteLease(n.ino, r.Grant, n.storer)
+		n.writeLease = fs.client.AdoptWriteLease(n.ino, r.Grant, r.At, n.storer)
 	}
 	if n.saveStores(); n.writeLease != nil && n.storers == 0 {
 		lease := n.writeLease
@@ -163,9 +166,19 @@ func (fs *fileSystem) restoreStores(n *node, r nodeRecord) {
 
 // restorePages brings an open file's pages and size under this process's leases.
 func (fs *fileSystem) restorePages(n *node) {
+	drop := func() {
+		n.mu.Lock()
+		defer n.mu.Unlock()
+		fs.dropPages(n)
+	}
 	n.mu.Lock()
-	fs.dropPages(n)
+	leased := n.writeLease != nil && lasts(n.writeLease.Until())
 	n.mu.Unlock()
+	if leased { // a revocation must not wait for the write-backs, which may be what it is for
+		fs.background.Go(drop)
+	} else {
+		drop()
+	}
 	_ = fs.coverSize(fs.ctx, n) // the watch tries again
 	n.mu.Lock()
 	defer n.mu.Unlock()

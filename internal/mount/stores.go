@@ -141,6 +141,7 @@ func (fs *fileSystem) Recall(lease *fsclient.WriteLease) {
 func (fs *fileSystem) Renewed(lease *fsclient.WriteLease) {
 	for _, n := range fs.nodesOf(lease.Ino()) {
 		n.mu.Lock()
+		n.saveStores()
 		n.admit()
 		n.mu.Unlock()
 	}

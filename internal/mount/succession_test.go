@@ -20,6 +20,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/creds"
 	"github.com/shoal-fs/shoal/internal/devcluster"
 	"github.com/shoal-fs/shoal/internal/fsclient"
+	"github.com/shoal-fs/shoal/internal/fsop"
 	"github.com/shoal-fs/shoal/internal/mount"
 	"github.com/shoal-fs/shoal/internal/mount/fusedev"
 	"github.com/shoal-fs/shoal/internal/mount/keeper"
@@ -293,4 +294,26 @@ func TestACutOffMountSaysWhyAndOutlivesACrash(t *testing.T) {
 	awaitLine("calls are being answered again")
 	f.fault(devcluster.Restart, "mount-1")
 	f.a.wantContent("log", "once")
+}
+
+// A successor that has not reached the owner yet must leave a write-back unanswered for as long as its predecessor would have.
+func TestAStoreOutlivesTwoCrashesInARow(t *testing.T) {
+	f := startFarm(t)
+	f.a.write("file", strings.Repeat(".", 8192))
+	file, view := f.b.mapFile("file", os.O_RDWR, 8192)
+	began := time.Now()
+	poke(t, view, 0, "s")
+	f.fault(devcluster.Cut, "mount-1")
+	for range 2 {
+		f.fault(devcluster.Crash, "mount-1")
+		time.Sleep(300 * time.Millisecond)
+	}
+	cutFor := time.Since(began)
+	f.fault(devcluster.Heal, "mount-1")
+	if err := file.Sync(); err != nil && cutFor > fsop.WriteLeaseTerm*3/4 {
+		t.Skipf("the machine is so slow that the write lease ran out: %v", err)
+	} else {
+		must(t, err)
+	}
+	wantEqual(t, "the stored byte", readAt(t, f.a.open("file", os.O_RDONLY), 0, 2), "s.")
 }
