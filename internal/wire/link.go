@@ -25,6 +25,7 @@ type link struct {
 	noteStamp func(header)
 
 	heard   atomic.Bool // bytes have arrived since the watch last looked
+	ponged  atomic.Bool // among them a pong, which shows that the peer receives
 	crowded atomic.Bool // frames have lately arrived several at a time
 	posted  atomic.Bool // frames may be queued that nobody is about to write
 

@@ -14,7 +14,9 @@ func (l *link) receive(handle func(header) error) error {
 	for {
 		h, err := l.readHeader()
 		switch {
-		case err != nil, h.kind == framePong:
+		case err != nil:
+		case h.kind == framePong:
+			l.ponged.Store(true)
 		case h.kind == framePing:
 			l.pong()
 		default:

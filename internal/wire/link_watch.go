@@ -15,10 +15,13 @@ type patience struct {
 	// pausesReading is set where the reading goroutine is the one that waits for room. Silence then means nothing,
 	// and writeStall judges the peer.
 	pausesReading bool
+	// needsPong is set where only a pong ends a silence. Replies to earlier calls, and the peer's own pings, come even if
+	// nothing reaches it any more. A tick in which they come is not counted, though, since the pong may be behind them.
+	needsPong bool
 }
 
 var (
-	callerPatience = patience{ping: 2, giveUp: 6}
+	callerPatience = patience{ping: 2, giveUp: 6, needsPong: true}
 	// A waiting caller pings first, so a server hardly ever has to.
 	serverPatience = patience{ping: 10, giveUp: 20, pausesReading: true}
 )
@@ -31,6 +34,7 @@ func (l *link) startWatch() {
 	}
 	l.watching, l.silent = true, 0
 	l.heard.Store(false)
+	l.ponged.Store(false)
 	if l.watch == nil {
 		l.watch = time.AfterFunc(watchTick, l.tick)
 	} else {
@@ -40,9 +44,12 @@ func (l *link) startWatch() {
 
 func (l *link) tick() {
 	l.mu.Lock()
-	l.silent++
-	if l.heard.Swap(false) || l.patience.pausesReading && l.room != nil {
+	heard, ponged := l.heard.Swap(false), l.ponged.Swap(false)
+	switch {
+	case ponged, heard && !l.patience.needsPong, l.patience.pausesReading && l.room != nil:
 		l.silent = 0
+	case !heard:
+		l.silent++
 	}
 	silent := l.silent
 	l.watching = l.failure == nil && (silent > 0 || l.gaveUp || l.expectsReply())
@@ -54,10 +61,10 @@ func (l *link) tick() {
 	if l.onTick != nil {
 		l.onTick()
 	}
-	switch silent {
-	case l.patience.ping:
-		l.send(header{kind: framePing}, outgoing{})
-	case l.patience.giveUp:
+	switch {
+	case silent == l.patience.giveUp:
 		_ = l.close(fmt.Errorf("no answer for %v", time.Duration(silent)*watchTick))
+	case silent == l.patience.ping, silent > 0 && heard:
+		l.send(header{kind: framePing}, outgoing{})
 	}
 }

@@ -2,10 +2,12 @@ package wire_test
 
 import (
 	"context"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/clock"
+	"github.com/shoal-fs/shoal/internal/creds"
 	"github.com/shoal-fs/shoal/internal/wire"
 )
 
@@ -25,5 +27,21 @@ func TestNoticesDoNotKeepAOneWayLinkAlive(t *testing.T) {
 		if f.wantCode(err, wire.Unreachable, "no answer"); time.Since(began) < 4*time.Second {
 			f.Errorf("a sound link was given up after %v", time.Since(began))
 		}
+	})
+}
+
+func TestLateRepliesDoNotKeepAOneWayLinkAlive(t *testing.T) {
+	simulate(t, func(f *fixture) {
+		late := wire.Method[text, text]{ID: 5, Name: "late", Role: creds.ReadOnly}
+		var calls atomic.Int64
+		late.Handle(f.node.Server, func(ctx context.Context, _ creds.Identity, req *text, _ []byte) (*text, [][]byte, error) {
+			return req, nil, clock.Sleep(ctx, time.Duration(calls.Add(1))*1700*time.Millisecond)
+		})
+		for range 6 {
+			go func() { _, _, _ = late.Call(f.Context(), f.client, f.node.Addr, nil) }() // most fail with the link
+		}
+		time.Sleep(100 * time.Millisecond)
+		f.Net.Cut("c", "n")
+		f.within(5*time.Second, func() { f.wantCode(f.echo(f.client), wire.Unreachable, "no answer") })
 	})
 }
