@@ -139,8 +139,10 @@ func (r *Reader) round(ctx context.Context, read *reading) (data []byte, err err
 }
 
 // choose returns the node to ask next, or nil, and how many it was drawn from. Slow zones come later, and suspects last.
+// When the nodes in use are exhausted any other will do, since there may be times when all are joining or leaving.
 func (r *Reader) choose(hash nameHash, tried []string, slow []ident.Zone) (node *member, spread uint8) {
-	p := r.adoption.of(r.placements.current(), r.options.Random)
+	newest := r.placements.current()
+	p := r.adoption.of(newest, r.options.Random)
 	untried := func(m *member) bool { return !slices.Contains(tried, m.addr) }
 	trusted := func(m *member) bool { return untried(m) && r.watchdog.trusts(m.addr) }
 	promising := func(m *member) bool { return !slices.Contains(slow, m.zone) && trusted(m) }
@@ -155,9 +157,11 @@ func (r *Reader) choose(hash nameHash, tried []string, slow []ident.Zone) (node 
 		}
 	}
 	for _, eligible := range []func(*member) bool{promising, trusted, untried} {
-		if node = p.caching.best(hash, eligible); node != nil {
-			break
+		for _, among := range []members{p.caching, newest.caching, newest.all} {
+			if node = among.best(hash, eligible); node != nil {
+				return node, 0
+			}
 		}
 	}
-	return node, 0
+	return nil, 0
 }

@@ -206,6 +206,37 @@ func TestZoneThatAnswersButCannotFetchCostsOneWait(t *testing.T) {
 	})
 }
 
+func TestReadsGoOnWhileEveryNodeIsJoiningOrLeaving(t *testing.T) {
+	withCluster(t, 4, func(t *testing.T, c *cluster, r *Reader) {
+		c.flush(0, 1, 1000)
+		c.setState(config.Joining, 0, 2)
+		c.setState(config.Draining, 2, 4)
+		if _, took := c.cost(r, 0, 1); took > time.Second {
+			t.Errorf("the read took %v", took)
+		}
+	})
+}
+
+func TestAReaderTurnsToNewNodesAtOnceIfItsOwnFail(t *testing.T) {
+	withCluster(t, 1, func(t *testing.T, c *cluster, _ *Reader) {
+		c.flush(0, 2, 1000)
+		var readers []*Reader
+		for range 8 {
+			r := c.newReader(zoneOf(0))
+			c.cost(r, 0, 1)
+			readers = append(readers, r)
+		}
+		c.grow(2)
+		c.net.Pause(nodeName(0))
+		defer c.net.Resume(nodeName(0))
+		for _, r := range readers {
+			if _, took := c.cost(r, 1, 2); took > 2*time.Second {
+				t.Errorf("a read took %v", took)
+			}
+		}
+	})
+}
+
 func TestSlowBucketIsWaitedFor(t *testing.T) {
 	withCluster(t, 4, func(t *testing.T, c *cluster, r *Reader) {
 		c.flush(0, 3, 1<<20)
