@@ -19,7 +19,17 @@ const (
 	flightTimeout = 30 * time.Second
 )
 
-var mostFlights = limit.Declare("chunks that a node fetches at once", 4096, 2)
+var mostFlights = limit.Declare("chunks that a node fetches at once", 4096, 1)
+
+// whenFull says what a miss does at a node that is fetching all it can.
+type whenFull bool
+
+const (
+	// waitTurn is first come, first served. A reader that was refused would lose to each newcomer while it backed off.
+	waitTurn whenFull = true
+	// refuse is for hints, and for other nodes' flights, which would hold their own places while waiting for ours.
+	refuse whenFull = false
+)
 
 // flight is one fetch, which all who miss the same chunk wait for. An owner's fetch has a location, and so is apart
 // from those that may be waiting for that owner.
@@ -32,7 +42,7 @@ type flight struct {
 func (r fillRequest) key() fillRequest { return fillRequest{Name: r.Name, Location: r.Location} }
 
 // blocks returns blocks of a chunk, and fetches it if it must. Errors that a retry may mend are wire.Busy.
-func (s *Service) blocks(ctx context.Context, wanted fillRequest, first, count int) (chunk.Summed, error) {
+func (s *Service) blocks(ctx context.Context, wanted fillRequest, first, count int, full whenFull) (chunk.Summed, error) {
 	blocks, found := s.local.get(wanted.Name, first, count)
 	if isTile(first, count) {
 		s.tiles.note(count, found || s.fetching(wanted))
@@ -59,7 +69,7 @@ func (s *Service) blocks(ctx context.Context, wanted fillRequest, first, count i
 			return blocks, nil
 		}
 	}
-	whole, err := s.await(ctx, wanted, askPrevious, probation)
+	whole, err := s.await(ctx, wanted, askPrevious, probation, full)
 	if err != nil {
 		return chunk.Summed{}, err
 	}
@@ -68,8 +78,8 @@ func (s *Service) blocks(ctx context.Context, wanted fillRequest, first, count i
 }
 
 // await waits for a fetch of a whole chunk. If it has to start one, the chunk goes into that queue of the memory.
-func (s *Service) await(ctx context.Context, wanted fillRequest, askPrevious bool, into queue) (chunk.Summed, error) {
-	f, err := s.join(wanted, askPrevious, into)
+func (s *Service) await(ctx context.Context, wanted fillRequest, askPrevious bool, into queue, full whenFull) (chunk.Summed, error) {
+	f, err := s.join(ctx, wanted, askPrevious, into, full)
 	if err != nil {
 		return chunk.Summed{}, err
 	}
@@ -81,25 +91,55 @@ func (s *Service) await(ctx context.Context, wanted fillRequest, askPrevious boo
 	}
 }
 
-func (s *Service) fetching(wanted fillRequest) bool {
+func (s *Service) fetching(wanted fillRequest) bool { return s.flight(wanted) != nil }
+
+func (s *Service) flight(wanted fillRequest) *flight {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.flights[wanted.key()] != nil
+	return s.flights[wanted.key()]
 }
 
-func (s *Service) join(wanted fillRequest, askPrevious bool, into queue) (*flight, error) {
+// takePlace gets room for one more flight.
+func (s *Service) takePlace(ctx context.Context, places chan<- struct{}, full whenFull) error {
+	select {
+	case places <- struct{}{}:
+		return nil
+	default:
+	}
+	mostFlights.Reached(cap(places)) // only notes it
+	if full == refuse {
+		return wire.Errorf(wire.Busy, "node %s is fetching too many chunks", s.self.name)
+	}
+	select {
+	case places <- struct{}{}:
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
+
+func (s *Service) join(ctx context.Context, wanted fillRequest, askPrevious bool, into queue, full whenFull) (*flight, error) {
+	if f := s.flight(wanted); f != nil {
+		s.merged.Add(1)
+		return f, nil
+	}
+	places := s.places
+	if wanted.Location != (chunk.Location{}) {
+		places = s.ownersPlaces
+	}
+	if err := s.takePlace(ctx, places, full); err != nil {
+		return nil, err
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if f := s.flights[wanted.key()]; f != nil {
+		<-places
 		s.merged.Add(1)
 		return f, nil
 	}
 	if s.ctx.Err() != nil {
+		<-places
 		return nil, wire.Errorf(wire.Busy, "node %s is stopping", s.self.name)
-	}
-	// Owners have room of their own, since the other flights may all be waiting for them.
-	if mostFlights.Reached(len(s.flights)/2) || mostFlights.Reached(len(s.flights)) && wanted.Location == (chunk.Location{}) {
-		return nil, wire.Errorf(wire.Busy, "node %s is fetching too many chunks", s.self.name)
 	}
 	f := &flight{done: make(chan struct{})}
 	s.flights[wanted.key()] = f
@@ -116,6 +156,7 @@ func (s *Service) join(wanted fillRequest, askPrevious bool, into queue) (*fligh
 		defer s.mu.Unlock()
 		delete(s.flights, wanted.key())
 		close(f.done)
+		<-places
 	})
 	return f, nil
 }

@@ -58,6 +58,9 @@ type Service struct {
 	stop    context.CancelFunc
 	running sync.WaitGroup
 
+	// Each flight holds a place. Owners have their own, since the other flights may all be waiting for them.
+	places, ownersPlaces chan struct{}
+
 	mu      sync.Mutex // guards flights and takes, and orders running.Go against Close
 	flights map[fillRequest]*flight
 	takes   map[chunk.Name]struct{}
@@ -90,6 +93,7 @@ func NewService(options Options) *Service {
 		self: memberNamed(options.Self), local: options.Local, tier: options.Tier, peers: options.Peers, log: orDiscard(options.Log),
 		placements: placements{router: options.Router}, inserts: newBacklog(insertBacklogBytes),
 		learned: make(chan struct{}), flights: map[fillRequest]*flight{}, takes: map[chunk.Name]struct{}{},
+		places: make(chan struct{}, mostFlights.Value()), ownersPlaces: make(chan struct{}, mostFlights.Value()),
 	}
 	s.inherit.sending, s.inherit.receiving = newPace(), newPace()
 	s.ctx, s.stop = context.WithCancel(context.Background())
@@ -148,7 +152,7 @@ func (s *Service) Chunk(ctx context.Context, name chunk.Name, location chunk.Loc
 	// An owner makes new checksums for what it builds on these bytes, so a flipped bit must stop here.
 	s.recheck(name)
 	for {
-		whole, err := s.blocks(ctx, fillRequest{Name: name, Location: location}, 0, blocksPerChunk)
+		whole, err := s.blocks(ctx, fillRequest{Name: name, Location: location}, 0, blocksPerChunk, waitTurn)
 		if !wire.Is(err, wire.Busy) || s.ctx.Err() != nil {
 			return whole, err
 		}
@@ -221,7 +225,7 @@ func (s *Service) handleRead(ctx context.Context, _ creds.Identity, request *rea
 		reply.Redirect = true
 		return reply, nil, nil
 	}
-	blocks, err := s.blocks(ctx, fillRequest{Name: request.Name, Spread: request.Spread > 0}, first, count)
+	blocks, err := s.blocks(ctx, fillRequest{Name: request.Name, Spread: request.Spread > 0}, first, count, waitTurn)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -236,13 +240,13 @@ func (s *Service) handleLoad(ctx context.Context, _ creds.Identity, name *chunk.
 	}
 	var err error
 	if !s.local.has(*name) {
-		_, err = s.await(ctx, fillRequest{Name: *name}, true, expected)
+		_, err = s.await(ctx, fillRequest{Name: *name}, true, expected, refuse)
 	}
 	return &wire.Empty{}, nil, err
 }
 
 func (s *Service) handleFill(ctx context.Context, _ creds.Identity, request *fillRequest, _ []byte) (*wire.Empty, [][]byte, error) {
-	whole, err := s.blocks(ctx, *request, 0, blocksPerChunk)
+	whole, err := s.blocks(ctx, *request, 0, blocksPerChunk, refuse)
 	return &wire.Empty{}, whole.Parts(), err
 }
 
