@@ -42,7 +42,10 @@ simulator, on just such a path.
 - One seed in seven has 16 to 64 shards and up to 18 nodes, and one in 61 idles until answers are forgotten. Each ends with `fsck`, which sees wrong counts that no client does.
 - **A wrong guess:** that a stall under a tiny limit is the limit's fault. Seed 10351 waited 15 s for cold reads, and the least slack for held blocks was raised. Two more seeds
   then never finished a flush. Blocks were held for a time, and not until their reader was done, which fails at any size. That was fixed, and the least value put back.
-- One least value was too small. With one fetch at a time, 32 cold readers of a 200 ms bucket need 6 s a turn, and in seed 31500 some waited 10.5 s. It is now two.
+- **The same wrong guess again.** With one fetch at a time, some cold readers of seed 31500 waited 10.5 s, and the least value was raised to two. But 32 readers of a 200 ms bucket need only
+  6.4 s a turn. A full node refused them, and one that was backing off lost each free place to a newcomer: in a scripted test, for 83 s. They now queue, and the least value is one again.
+  The longest read of that test takes 5.0 s with three nodes. With one it takes 9.4 s, since a reader leaves the queue after 3 s to look for another node.
+  Other nodes' fetches are still refused, or two full nodes could wait for each other.
 - Not reached, and left to their packages' tests: a pack whose chunks grow while it waits for memory, the budgets of connections, and the cache disk.
 
 ## Bugs found
@@ -54,6 +57,8 @@ simulator, on just such a path.
 | 20492, 20684, with stretched faults | an open took 16 to 28 s on a healthy cluster | a listing loaded cold inodes one by one, and lost the first before it had the last | they are loaded together: 200 files take 3 s, not 43 s |
 | 4166, 6594 | a read took over 10 s after the bucket was well again | a GET stalled, and got only one hedge | hedges repeat at doubling intervals |
 | 4742, once in 20 runs | writes waited 13 s after the bucket was well again | the PUT that would make room in the journal stalled, and was waited out: 10 s and 1 s a MiB | PUTs are hedged too, after 2 s and 0.1 s a MiB, and later where they have been slow. A shorter timeout would never let a pack through a thin link |
+| 208027 | reads stalled for up to 16 s, though the shards were served | a sick planner took two nodes down as two others began to drain. All were then joining or leaving, and readers asked only active nodes | a reader that has exhausted its nodes asks any other |
+| 204563 | an open took 10.3 s after a client's link to a node broke one way | two late replies and the node's own ping each started the 3 s of silence again, so the detour began after 9 s | only a pong ends a caller's silence |
 
 Each has a regression test. The faults that a seed draws have changed since the first two were found.
 

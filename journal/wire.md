@@ -90,6 +90,9 @@ The first version stopped watching once no call was open and the peer had been h
 that a call which gave up within that tick left a dead connection unnoticed. Watching on after every such call then
 sent needless pings on healthy connections; now a late reply ends the watch too.
 
+Any bytes used to end a silence, but replies to earlier calls come even when nothing reaches the peer any more. Now only a pong does. To ignore the rest
+would give up a thin link whose pong is behind megabytes of replies, so a tick in which they come is neither counted nor starts the count again.
+
 ## Trust
 Certificates never expire and no clock is consulted: a jump of the wall clock must not split a cluster. Credentials
 end by revocation, which nodes check both of their callers and of the nodes that they call. Clients learn of revoked nodes
