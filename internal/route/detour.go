@@ -89,7 +89,7 @@ func (r *Router) drawGoBetween() string {
 func (r *Router) vouches(via, addr string, detoured bool) bool {
 	ctx, cancel := context.WithTimeout(r.ctx, echoTimeout)
 	defer cancel()
-	_, _, err := vouchMethod.Call(ctx, r.client, via, &vouchRequest{Addr: addr, Detoured: detoured}, large)
+	_, _, err := vouchMethod.Call(ctx, r.client, via, &vouchRequest{Addr: addr, Detoured: detoured}, Large)
 	if ctx.Err() != nil {
 		r.noteFailure(via)
 	}
@@ -129,7 +129,7 @@ func (r *Router) answerVouch(ctx context.Context, _ creds.Identity, req *vouchRe
 		defer r.complaints.mu.Unlock()
 		r.complaints.last[[2]string{req.Addr, client}] = time.Now()
 	}
-	return &wire.Empty{}, [][]byte{large}, nil
+	return &wire.Empty{}, [][]byte{Large}, nil
 }
 
 // Detours returns the detours that lead through this node.

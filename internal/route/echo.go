@@ -12,13 +12,13 @@ var (
 	// helloMethod is a client's first echo from a node, over the connection that its reads and writes will use.
 	helloMethod = wire.Method[wire.Empty, wire.Empty]{ID: 102, Name: "hello", Role: creds.ReadOnly, Lane: wire.Bulk, Borrows: true, Prompt: true}
 
-	// large fills more than one packet of any Ethernet, even with jumbo frames. A wrong MTU lets only small ones through.
-	large = make([]byte, 10<<10)
+	// Large fills more than one packet of any Ethernet, even with jumbo frames. A wrong MTU lets only small ones through.
+	Large = make([]byte, 10<<10)
 )
 
 // Echo sends a large message straight to a node, and waits for one back.
 func (r *Router) Echo(ctx context.Context, addr string) error {
-	_, _, err := echoMethod.Call(ctx, r.client, addr, &wire.Empty{}, large)
+	_, _, err := echoMethod.Call(ctx, r.client, addr, &wire.Empty{}, Large)
 	return err
 }
 
@@ -29,7 +29,7 @@ func Ping(ctx context.Context, client *wire.Client, addr string) error {
 }
 
 func answerEcho(_ context.Context, _ creds.Identity, _ *wire.Empty, payload []byte) (*wire.Empty, [][]byte, error) {
-	return &wire.Empty{}, [][]byte{large[:min(len(large), len(payload))]}, nil
+	return &wire.Empty{}, [][]byte{Large[:min(len(Large), len(payload))]}, nil
 }
 
 func (r *Router) answerHello(ctx context.Context, from creds.Identity, req *wire.Empty, payload []byte) (*wire.Empty, [][]byte, error) {

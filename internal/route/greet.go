@@ -34,7 +34,7 @@ func (r *Router) GreetAsClient(greeted func(addr string)) {
 		ctx, cancel := context.WithTimeout(r.ctx, helloTimeout)
 		defer cancel()
 		r.client.Connect(ctx, addr, wire.Control)
-		if _, _, err := helloMethod.Call(ctx, r.client, addr, &wire.Empty{}, large); err != nil {
+		if _, _, err := helloMethod.Call(ctx, r.client, addr, &wire.Empty{}, Large); err != nil {
 			r.noteFailure(addr)
 		}
 		greeted(addr)

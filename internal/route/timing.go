@@ -38,7 +38,7 @@ func (r *Router) timeEchoes() {
 		}
 		node, began := nodes[r.random.IntN(len(nodes))], time.Now()
 		ctx, cancel := context.WithTimeout(r.ctx, timingTimeout)
-		_, _, err := timedMethod.Call(ctx, r.client, node.Addr, &last, large)
+		_, _, err := timedMethod.Call(ctx, r.client, node.Addr, &last, Large)
 		if cancel(); err != nil {
 			last = timing{Of: node.Boot, Took: timingTimeout}
 		} else {

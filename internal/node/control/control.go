@@ -42,10 +42,10 @@ var (
 
 // Reach makes a call that is harmless to repeat, and repeats it once if its connection fails. After a peer's power
 // cut, the first call only finds out that the old connection is dead.
-func Reach[Req, Resp any](ctx context.Context, method wire.Method[Req, Resp], c *wire.Client, addr string, req *Req) (*Resp, error) {
-	reply, _, err := method.Call(ctx, c, addr, req)
+func Reach[Req, Resp any](ctx context.Context, method wire.Method[Req, Resp], c *wire.Client, addr string, req *Req, payload ...[]byte) (*Resp, error) {
+	reply, _, err := method.Call(ctx, c, addr, req, payload...)
 	if wire.Is(err, wire.Unreachable) {
-		reply, _, err = method.Call(ctx, c, addr, req)
+		reply, _, err = method.Call(ctx, c, addr, req, payload...)
 	}
 	return reply, err
 }

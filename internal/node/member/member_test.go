@@ -394,3 +394,19 @@ func TestStatusWithNoNodeRunning(t *testing.T) {
 		r.await(10*time.Second, settled(3))
 	})
 }
+
+// A joiner's report is small, and still arrives when those of the nodes with shards do not.
+func TestAWatcherThatLosesLargePacketsAccusesNobody(t *testing.T) {
+	simulate(t, 3, 300, func(r *rig) {
+		sick := r.planner()
+		r.start(3, 6, 0)
+		time.Sleep(500 * time.Millisecond)
+		began := time.Now()
+		r.net.SetMTU(sick, 1400, 0)
+		defer r.net.SetMTU(sick, 0, 0)
+		time.Sleep(10 * time.Second)
+		if down := everDown(r.since(began)); slices.ContainsFunc(down, func(name string) bool { return name != sick }) {
+			r.Errorf("%s loses packets, and %v were taken for dead", sick, down)
+		}
+	})
+}

@@ -3,6 +3,7 @@ package member
 import (
 	"context"
 	"math"
+	"slices"
 	"sync"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/ident"
 	"github.com/shoal-fs/shoal/internal/node/control"
 	"github.com/shoal-fs/shoal/internal/planner"
+	"github.com/shoal-fs/shoal/internal/route"
 )
 
 // The senior node of each zone is a watcher: at every tick it polls every node. The senior watcher runs the planner.
@@ -30,6 +32,9 @@ const (
 	// After relayTicks, a watcher asks the others for a node's report. If one of them hears the node, only a link is down,
 	// and the planner can choose which end to do without.
 	relayTicks = 3
+	// After padTicks, and until the node is Down, all polls and their replies are large. A watcher that loses large packets
+	// then hears nobody before deadTicks, and does not blame just the nodes with the longest reports.
+	padTicks = deadTicks - suspectTicks - 1
 
 	// pollLapse is how long being polled counts for.
 	pollLapse = time.Second
@@ -110,11 +115,15 @@ func (m *Member) watchTick() {
 			request.Missing = append(request.Missing, boot)
 		}
 	}
+	var padding [][]byte
+	if slices.ContainsFunc(m.stored.Nodes, func(n config.Node) bool { return n.State != config.Down && w.peers[n.Boot].missed >= padTicks }) {
+		padding = [][]byte{route.Large}
+	}
 	for _, n := range m.stored.Nodes {
 		if p := w.peers[n.Boot]; !p.awaiting && n.Addr != "" {
 			p.awaiting = true
 			m.loops.Go(func() {
-				m.poll(m.ctx, callTimeout, n, request)
+				m.poll(m.ctx, callTimeout, n, request, padding...)
 				m.mu.Lock()
 				defer m.mu.Unlock()
 				p.awaiting = false
@@ -191,10 +200,10 @@ func (m *Member) pollRequest(watching bool) *control.PollRequest {
 }
 
 // poll records a node's reply, and reports whether there was one.
-func (m *Member) poll(ctx context.Context, timeout time.Duration, n config.Node, request *control.PollRequest) (answered bool) {
+func (m *Member) poll(ctx context.Context, timeout time.Duration, n config.Node, request *control.PollRequest, padding ...[]byte) (answered bool) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	reply, err := control.Reach(ctx, control.Poll, m.o.Peers, n.Addr, request)
+	reply, err := control.Reach(ctx, control.Poll, m.o.Peers, n.Addr, request, padding...)
 	if err != nil {
 		return false
 	}
@@ -226,7 +235,7 @@ func (m *Member) poll(ctx context.Context, timeout time.Duration, n config.Node,
 	return true
 }
 
-func (m *Member) answerPoll(ctx context.Context, _ creds.Identity, from *control.PollRequest, _ []byte) (*control.PollReply, [][]byte, error) {
+func (m *Member) answerPoll(ctx context.Context, _ creds.Identity, from *control.PollRequest, padding []byte) (*control.PollReply, [][]byte, error) {
 	if !from.Watching {
 		m.awaitFreshReport(ctx)
 	}
@@ -261,7 +270,7 @@ func (m *Member) answerPoll(ctx context.Context, _ creds.Identity, from *control
 			reply.SeniorSilence = min(reply.SeniorSilence, now.Sub(by.at))
 		}
 	}
-	return reply, nil, nil
+	return reply, [][]byte{padding}, nil
 }
 
 // view returns what the planner needs, unless another node is the one to plan.
