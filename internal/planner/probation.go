@@ -45,8 +45,11 @@ func (n *node) relieved() bool { return n.ailing() && !n.standIn }
 // stores reports whether the node may be given replicas.
 func (n *node) stores() bool { return n.open() || n.alive() && n.standIn }
 
-// failing reports whether the node has been relieved, and cannot be counted on to finish a handoff.
-func (n *node) failing() bool { return n.ailing() && (n.verdict.failing || !n.alive()) }
+// failing reports whether the node has been relieved, and cannot be counted on to finish a handoff. The verdict alone
+// comes and goes with the witnesses that were drawn.
+func (n *node) failing() bool {
+	return n.ailing() && (n.verdict.failing || !n.alive() || n.report.Probes.EchoesFail())
+}
 
 func exclusion(strikes uint8) time.Duration {
 	if strikes < 2 {

@@ -321,3 +321,27 @@ func TestAnOwnerWithAHungDiskReadsFromItsReplicas(t *testing.T) {
 		}
 	})
 }
+
+func TestAHandoffFromANodeThatLosesLargePacketsIsSoonGivenUp(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(8) {
+		inWorld(t, simcluster.Options{Seed: seed, Nodes: 5, Shards: 1}, func(w world) {
+			writer := w.client("writer")
+			for i := range 40 { // so that the state is large
+				w.newFile(writer, ident.Root, fmt.Sprint(i), 1)
+			}
+			sick := ident.NodeName(w.owner(ident.Root))
+			defer w.LoseLargePackets(sick, simcluster.Inbound|simcluster.Outbound)()
+			for w.config().NodeByName(sick).InService() {
+				time.Sleep(50 * time.Millisecond)
+			}
+			relieved := time.Now()
+			for w.config().Shards[0].Newest().Handoff {
+				time.Sleep(50 * time.Millisecond)
+			}
+			if took := time.Since(relieved); took > 2500*time.Millisecond {
+				w.Errorf("with seed %d the handoff was waited for for %v", seed, took)
+			}
+		})
+	}
+}
