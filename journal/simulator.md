@@ -59,12 +59,15 @@ simulator, on just such a path.
 | 4742, once in 20 runs | writes waited 13 s after the bucket was well again | the PUT that would make room in the journal stalled, and was waited out: 10 s and 1 s a MiB | PUTs are hedged too, after 2 s and 0.1 s a MiB, and later where they have been slow. A shorter timeout would never let a pack through a thin link |
 | 208027 | reads stalled for up to 16 s, though the shards were served | a sick planner took two nodes down as two others began to drain. All were then joining or leaving, and readers asked only active nodes | a reader that has exhausted its nodes asks any other |
 | 204563 | an open took 10.3 s after a client's link to a node broke one way | two late replies and the node's own ping each started the 3 s of silence again, so the detour began after 9 s | only a pong ends a caller's silence |
+| 408057, 403017, and the start of 208027 | calls stalled for 12 to 16 s | a planner that lost large packets heard only the joiners, whose reports are short, and took the sound nodes for dead | polls are large while any node is missing, so it hears nobody |
+| 401966 | a read took 10.03 s | a handoff from a relieved node was waited for for 4.8 s, not 2 s, since the verdict that it was failing came and went | the node's own failed echoes count too |
 
 Each has a regression test. The faults that a seed draws have changed since the first two were found.
 
 One failure was the tests' own. Seeds 6072 and 6439 ended before any writer had changed anything, so the load now
 lasts at least 10 s. Another was at first taken for one: a node that crashes just as its drain ends joins anew when it is
 started, and the drain reported that it was undone. A drain that finds a new boot of its node now asks again.
+In seed 405010 a killed client's call was timed until its process had closed, 6 s later. It is now timed until the kill.
 
 ## What it does not see
 - The seeds are weak against rules that need a long, exact schedule. With one rule left out, 30 seeds failed 30 times

@@ -48,6 +48,7 @@ func (r *run) startLoad() error {
 // kill cuts the power of a client, whose calls then have no answer.
 func (r *run) kill(c *client) {
 	if !c.killed.Swap(true) { // a sync.Once would stop virtual time while a second caller waits
+		r.load.Excuse(c.Name(), "killed") // for good: its calls end only as it closes
 		c.Doom()
 		c.holder.doomed.Store(true)
 		r.Net.Crash(c.Name(), false)
