@@ -61,6 +61,7 @@ simulator, on just such a path.
 | 204563 | an open took 10.3 s after a client's link to a node broke one way | two late replies and the node's own ping each started the 3 s of silence again, so the detour began after 9 s | only a pong ends a caller's silence |
 | 408057, 403017, and the start of 208027 | calls stalled for 12 to 16 s | a planner that lost large packets heard only the joiners, whose reports are short, and took the sound nodes for dead | polls are large while any node is missing, so it hears nobody |
 | 401966 | a read took 10.03 s | a handoff from a relieved node was waited for for 4.8 s, not 2 s, since the verdict that it was failing came and went | the node's own failed echoes count too |
+| 741268 | large writes waited 6 s for room with no fault, and then met a crash | probably a compaction over cold metadata, which kept the flush from its turn. The trace does not show it, but a script gave 6.7 s | a full journal ends a compaction |
 
 Each has a regression test. The faults that a seed draws have changed since the first two were found.
 

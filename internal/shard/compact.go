@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/shoal-fs/shoal/internal/chunk"
+	"github.com/shoal-fs/shoal/internal/clock"
 	"github.com/shoal-fs/shoal/internal/fsop"
 	"github.com/shoal-fs/shoal/internal/namespace"
 	"github.com/shoal-fs/shoal/internal/tier"
@@ -29,6 +30,31 @@ const agingPause = time.Hour
 
 // errCrowded puts a compaction off. If it queued for memory, the node's flushes would queue behind it.
 var errCrowded = errors.New("the node has too many packs under way")
+
+// errPressed ends a compaction that has the turn while writers wait for a flush.
+var errPressed = errors.New("the journal is full")
+
+// lookForWritersEvery is how often a compaction checks for that.
+const lookForWritersEvery = 100 * time.Millisecond
+
+// compactUnlessPressed is compact, which may take long over cold metadata, for as long as the journal has room.
+func (o *owner) compactUnlessPressed(ctx context.Context) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	go func() {
+		for clock.Sleep(ctx, lookForWritersEvery) == nil {
+			if o.log.Pressure() >= 1 {
+				cancel(errPressed)
+				o.tiering.wake()
+			}
+		}
+	}()
+	err := o.compact(ctx)
+	if err != nil && ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
+	return err
+}
 
 // compact rewrites what is live in the emptiest packs as one new pack. The caller has the turn.
 func (o *owner) compact(ctx context.Context) error {

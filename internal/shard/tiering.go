@@ -126,7 +126,7 @@ func (o *owner) tierLoop() {
 		if work.Compact {
 			collectAt = now
 		}
-		if err := o.inTurn(o.ctx, func(ctx context.Context) error { return o.do(ctx, work) }); errors.Is(err, errCrowded) {
+		if err := o.inTurn(o.ctx, func(ctx context.Context) error { return o.do(ctx, work) }); errors.Is(err, errCrowded) || errors.Is(err, errPressed) {
 			continue
 		} else if err != nil {
 			o.complain("write to the bucket", err)
@@ -170,7 +170,7 @@ func (o *owner) do(ctx context.Context, work flushpolicy.Work) error {
 	}
 	var err error
 	if work.Compact {
-		err = o.compact(ctx)
+		err = o.compactUnlessPressed(ctx)
 	}
 	if err == nil || work.Checkpoint {
 		err = cmp.Or(o.checkpoint(ctx), err)
