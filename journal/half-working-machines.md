@@ -43,6 +43,8 @@ keeps the third copies, which no commit waits for. The cap of a third is then on
 
 Strikes belong to a boot. Carrying them over a restart would also hold out a node that crashes in a loop, but a restart is the operator's way to say "mended". Nodes that go down
 together get none, or two cuts of a zone would idle a third of the cluster.
+A node that is needed before its time out is over gets a strike back. In seed 406793 one cut cost a node three strikes in 5 s, and so 160 s out of service,
+because it was pressed into service whenever another zone went down.
 
 ## What went wrong on the way
 

@@ -133,7 +133,13 @@ func (p *plan) admit() {
 	}
 }
 
-func (p *plan) activate(n *node) { n.State, n.Fault, p.changed = config.Active, config.Sound, true }
+// activate gives a strike back to a node that is needed before its time out is over. If it then fails, that is no relapse.
+func (p *plan) activate(n *node) {
+	if n.ailing() && p.age(n.Since) < exclusion(n.Strikes) {
+		n.Strikes--
+	}
+	n.State, n.Fault, p.changed = config.Active, config.Sound, true
+}
 
 // unproven returns what a living node on probation has yet to show.
 func (n *node) unproven() config.Fault {
