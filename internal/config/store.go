@@ -179,7 +179,7 @@ func (s *Store) write(ctx context.Context, next *Config, only bucket.Condition) 
 		case only.Absent && (errors.Is(err, ErrUnformatted) || errors.Is(err, ErrMissing)):
 		case err != nil:
 			return Stored{}, err
-		case seen.Epoch >= next.Epoch && slices.Contains(seen.Writes, next.Writes[len(next.Writes)-1]):
+		case seen.follows(next):
 			return seen, nil
 		case seen.Epoch >= next.Epoch+ident.Epoch(writesKept.Value()) && (try > 1 || !errors.Is(putErr, bucket.ErrCondition)):
 			return seen, ErrOutrun
@@ -194,6 +194,15 @@ func (s *Store) write(ctx context.Context, next *Config, only bucket.Condition) 
 			return Stored{}, err
 		}
 	}
+}
+
+// follows reports whether c is known to be an earlier configuration itself, or to have come from it. An id counts only
+// at its own epoch.
+func (c *Config) follows(earlier *Config) bool {
+	if c.Epoch < earlier.Epoch || c.Epoch-earlier.Epoch >= ident.Epoch(len(c.Writes)) {
+		return false
+	}
+	return c.Writes[len(c.Writes)-1-int(c.Epoch-earlier.Epoch)] == earlier.Writes[len(earlier.Writes)-1]
 }
 
 func (s *Store) put(ctx context.Context, key string, data []byte, only bucket.Condition) (bucket.ETag, error) {

@@ -227,3 +227,19 @@ func TestDeltaBringsAnyLaterEpochUpToDate(t *testing.T) {
 		t.Errorf("one epoch's delta has %d shards", len(which))
 	}
 }
+
+// Two writers whose sources of randomness are alike draw the same ids.
+func TestALostRaceIsNotTakenForAnEarlierWriteOfTheSameID(t *testing.T) {
+	b, other, _ := formatted(t, 1)
+	unchanged := func(*config.Config) (bool, error) { return true, nil }
+	base, err := config.NewStore(b, ident.SeededRandom(2)).Update(t.Context(), unchanged)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if _, err := other.Update(t.Context(), unchanged); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := config.NewStore(b, ident.SeededRandom(2)).Commit(t.Context(), base, base.Draft()); !errors.Is(err, config.ErrSuperseded) {
+		t.Errorf("the loser's commit gives %v", err)
+	}
+}
