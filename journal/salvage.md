@@ -65,6 +65,15 @@ Keeping a few more marks would be a guess at how long an intent lasts. The inten
 So a damaged file can now give older bytes or zeros without an error, which the first release promised never to do. A file changed after its shard's last
 checkpoint always could. To make up for it, the inode is marked, and fsck names it until somebody writes or touches it.
 
+Layers came later, and store no zeros. A chunk that ended in flushed zeros, as after a punched hole, so looked as if it ended in the lost write,
+and the file was cut below its flushed size. All that the newest layer covers now counts as held.
+
+## A fence that was never stored
+One test failed now and then with "it has recovered meanwhile". The first guess was that the owner had flushed just in time. It had not: the shard was
+still stranded and unfenced, and nothing was lost. The fence's PUT had lost a race with the planner, read back, and found its own id among the recent writes.
+That id was of epoch 13, from another writer that the test had seeded alike. A probe counted 57 such matches in 332 runs. Real ids are 64 random bits,
+so a real cluster would hardly meet this. An id now counts only at its own epoch, and the test is as it was.
+
 ## Reading twice was not enough
 At first damage was believed once the same wrong bytes had come twice. The simulator flips bits mostly near the end of a reply, and one seed in 600
 flipped the same bit twice, so a sound block was given up for good. Real faults repeat too. It now takes four like replies.

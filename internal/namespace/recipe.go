@@ -25,6 +25,8 @@ type Recipe struct {
 	Undone []Span
 
 	zeroed []Span // by patches and layers
+	// layeredEnd is the end of the last stretch that is as the newest layer left it, be that bytes or zeros.
+	layeredEnd uint32
 	// These are set in the recipe for a new layer, which replaces those after the version over.
 	layer *Layer
 	over  ident.Pos
@@ -118,6 +120,9 @@ func (v View) recipe(ino ident.Ino, index uint64, from, to uint32, lost LostReco
 			gaps = r.cover(gaps, pos, p)
 		}
 		pos = p.Previous
+	}
+	for i := 0; i < len(gaps) && len(r.Layers) > 0 && gaps[i].from < r.Layers[0].Length; i++ {
+		r.layeredEnd = min(gaps[i].to, r.Layers[0].Length)
 	}
 	for i := 0; i < len(r.Layers) && len(gaps) > 0; i++ {
 		gaps = r.coverFrom(gaps, &r.Layers[i])

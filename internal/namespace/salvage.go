@@ -73,18 +73,24 @@ func (v View) Loss(ino ident.Ino, dirty []uint64, lost LostRecords) (*Loss, erro
 	loss.Size = cmp.Or(loss.Size, attr.Size)
 	for _, r := range recipes {
 		if slices.ContainsFunc(r.Undone, func(span Span) bool { return r.Name.Index*chunk.Size+uint64(span.Offset) < loss.Size }) {
-			loss.Unreadable, loss.Reverted = loss.Unreadable || len(r.Spans) == 0, loss.Reverted || len(r.Spans) > 0
+			loss.Unreadable, loss.Reverted = loss.Unreadable || r.heldEnd() == 0, loss.Reverted || r.heldEnd() > 0
 		}
 	}
 	return loss, nil
 }
 
+// heldEnd returns the end of the chunk's last byte that is not lost, or zero. A layer holds zeros without storing them.
+func (r *Recipe) heldEnd() uint32 {
+	end := r.layeredEnd
+	for _, span := range r.Spans {
+		end = max(end, span.Offset+span.Length)
+	}
+	return end
+}
+
 // withoutLostEnd returns where the chunk ends once the lost bytes just before end are cut off.
 func (r *Recipe) withoutLostEnd(end uint32) uint32 {
-	var held uint32
-	for _, span := range r.Spans {
-		held = max(held, span.Offset+span.Length)
-	}
+	held := r.heldEnd()
 	byOffset := slices.SortedFunc(slices.Values(r.Undone), func(a, b Span) int { return cmp.Compare(b.Offset+b.Length, a.Offset+a.Length) })
 	for _, span := range byOffset {
 		if span.Offset < end && end <= span.Offset+span.Length {
@@ -96,8 +102,11 @@ func (r *Recipe) withoutLostEnd(end uint32) uint32 {
 
 // UnreadableBlocks returns the blocks that the undone writes touch, if the chunk has no byte from elsewhere.
 func (r *Recipe) UnreadableBlocks() (blocks []int) {
-	for i := 0; i < len(r.Undone) && len(r.Spans) == 0; i++ {
-		for block, end := r.Undone[i].blocks(); block < end; block++ {
+	if r.heldEnd() > 0 {
+		return nil
+	}
+	for _, span := range r.Undone {
+		for block, end := span.blocks(); block < end; block++ {
 			blocks = append(blocks, block)
 		}
 	}
