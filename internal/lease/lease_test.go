@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/clock"
+	"github.com/shoal-fs/shoal/internal/creds"
 	"github.com/shoal-fs/shoal/internal/fsop"
 	"github.com/shoal-fs/shoal/internal/ident"
 	"github.com/shoal-fs/shoal/internal/wire"
@@ -256,8 +257,9 @@ func TestRevocationReachesThousands(t *testing.T) {
 		o, key := w.open(w.node("n0"), nil), testKey(1)
 		var readers []*reader
 		for host := range 20 {
+			client := w.Client(fmt.Sprint("c", host), creds.Node) // whose connections may speak for any holder
 			for range 100 {
-				readers = append(readers, w.reader(fmt.Sprint("c", host), nil))
+				readers = append(readers, w.readerOn("a reader", client, ident.Client(len(readers)+1), nil))
 				readers[len(readers)-1].fetch(o, key)
 			}
 		}

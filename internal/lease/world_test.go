@@ -15,6 +15,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/creds"
 	"github.com/shoal-fs/shoal/internal/fsop"
 	"github.com/shoal-fs/shoal/internal/ident"
+	"github.com/shoal-fs/shoal/internal/wire"
 	"github.com/shoal-fs/shoal/internal/wiretest"
 )
 
@@ -152,9 +153,13 @@ type reader struct {
 
 func (w *world) reader(name string, observer Observer) *reader {
 	client := w.Client(name, creds.ReadOnly)
+	return w.readerOn(name, client, client.ID(), observer)
+}
+
+func (w *world) readerOn(name string, client *wire.Client, id ident.Client, observer Observer) *reader {
 	r := &reader{w: w, name: name, cache: map[fsop.Key]cachedVersion{}}
 	r.Holder = NewHolder(HolderOptions{
-		ID: client.ID(), Client: client, Routes: r, Clock: clock.Virtual{}, Drop: r.drop, Observer: observer,
+		ID: id, Client: client, Routes: r, Clock: clock.Virtual{}, Drop: r.drop, Observer: observer,
 	})
 	w.Cleanup(r.Close)
 	return r

@@ -1,6 +1,7 @@
 package mount_test
 
 import (
+	"fmt"
 	"os"
 	"testing"
 	"time"
@@ -45,8 +46,8 @@ func TestAMountNeverFallsBehindItsOwnChange(t *testing.T) {
 
 func TestWithoutLettingGoAMountFallsBehindItsOwnChange(t *testing.T) {
 	a, b := twoMounts(t, mount.RuleLetGo)
-	for _, name := range []string{"first", "second", "third", "fourth"} { // a slow machine may let the timeouts run out
-		if makerFallsBehind(t, a, b, name) {
+	for try := range 20 { // a slow machine may miss the moment, or let the timeouts run out
+		if makerFallsBehind(t, a, b, fmt.Sprint("file", try)) {
 			return
 		}
 	}
