@@ -25,12 +25,11 @@ import (
 
 var modelSeeds = flag.String("seeds", "1-2", "the seeds of the model tests, as FIRST-LAST")
 
-var raceDetector bool
 
 const modelRunsFor = 200 * time.Second
 
 func eachModelSeed(t *testing.T, test func(t *testing.T, seed uint64)) {
-	if raceDetector || testing.Short() {
+	if simcluster.RaceDetector || testing.Short() {
 		t.Skip("a seed takes minutes under the race detector")
 	}
 	t.Parallel()

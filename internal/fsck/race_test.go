@@ -2,4 +2,4 @@
 
 package fsck_test
 
-func init() { raceDetector = true }
+func init() { simcluster.RaceDetector = true }

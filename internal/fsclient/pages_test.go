@@ -91,6 +91,9 @@ func (p pair) appendUntil(ctx context.Context, ino ident.Ino, pause time.Duratio
 
 // Appends overlap each other's announcements, through handoffs, a takeover, and a keeper that is cut off.
 func TestALeasedSizeCoversEachAcknowledgedAppend(t *testing.T) {
+	if simcluster.RaceDetector {
+		t.Skip("it takes ten minutes under the race detector, so CI runs it without")
+	}
 	run := func() (checked, short int64) {
 		var checks, shorts atomic.Int64
 		inPair(t, func(ctx context.Context, p pair) {

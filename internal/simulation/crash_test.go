@@ -17,9 +17,6 @@ import (
 
 var everyStep = flag.Bool("every-step", false, "crash at every step of the long procedures too")
 
-// raceDetector makes everything cost some twenty times as much, so the samples are then smaller.
-var raceDetector bool
-
 // A procedure readies a cluster, and returns what is to be interrupted and what must hold afterwards.
 type procedure struct {
 	nodes, shards int
@@ -207,7 +204,7 @@ func crashAt(t *testing.T, p procedure, victim simcluster.Target, step int) (cra
 func TestCrashAtEveryStep(t *testing.T) {
 	// Each lane takes its share of a victim's steps, until the procedure ends before the crash.
 	lanes, thinning := 2, 1
-	if !*everyStep && (raceDetector || testing.Short()) {
+	if !*everyStep && (simcluster.RaceDetector || testing.Short()) {
 		lanes, thinning = 1, 13
 	}
 	for name, p := range procedures {

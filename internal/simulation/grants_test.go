@@ -255,7 +255,7 @@ func TestGrantsNeedTheirRules(t *testing.T) {
 	for _, schedule := range grantSchedules {
 		for change := range ownerChanges {
 			for silence := range silences {
-				if !schedule.silent && silence != "cut" || raceDetector && (change != "handoff" || silence != "cut") {
+				if !schedule.silent && silence != "cut" || simcluster.RaceDetector && (change != "handoff" || silence != "cut") {
 					continue
 				}
 				t.Run(schedule.name+"/"+change+"/"+silence, func(t *testing.T) {
@@ -278,7 +278,7 @@ func TestGrantsNeedTheirRules(t *testing.T) {
 func TestWhatNobodyElseWantsOutlivesALongCut(t *testing.T) {
 	t.Parallel()
 	for change := range ownerChanges {
-		if raceDetector && change != "takeover" {
+		if simcluster.RaceDetector && change != "takeover" {
 			continue
 		}
 		err := playGrants(t, change, "cut", func(s grantScene) error {

@@ -136,7 +136,7 @@ func TestOneNodeThatHalfWorksStopsNothing(t *testing.T) {
 	for name, fault := range halfWorking {
 		// The first is the node that plans. The second has the fault from the moment that it has joined.
 		for _, culprit := range []ident.NodeName{"planner", "n6"} {
-			if (raceDetector || testing.Short()) && !slices.Contains(sampleOfFaults, fmt.Sprint(name, " of ", culprit)) {
+			if (simcluster.RaceDetector || testing.Short()) && !slices.Contains(sampleOfFaults, fmt.Sprint(name, " of ", culprit)) {
 				continue
 			}
 			t.Run(fmt.Sprint(name, " of ", culprit), func(t *testing.T) {

@@ -251,7 +251,7 @@ func TestMakersThatShareAFolderSeeNothingOld(t *testing.T) {
 }
 
 func TestMakersThatShareAFolderNeedTheirRules(t *testing.T) {
-	if raceDetector {
+	if simcluster.RaceDetector {
 		t.Skip("it takes many seeds")
 	}
 	for _, r := range []*rule.Rule{lease.RuleSurrender, shard.RuleAwaitEarly} {

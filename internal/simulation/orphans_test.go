@@ -37,7 +37,7 @@ func TestARemovedFileStaysWhileASilentClientMayHaveItOpen(t *testing.T) {
 		"takeover first":  {cut: func(w world, _ *fsclient.Client, _ *file) { restartAll(w); time.Sleep(time.Minute) }},
 		"takeover later":  {purge: func(w world, _ *fsclient.Client, _ *file) { time.Sleep(3 * time.Minute); restartAll(w) }},
 	} {
-		if raceDetector && name != "handoff before" {
+		if simcluster.RaceDetector && name != "handoff before" {
 			continue
 		}
 		t.Run(name, func(t *testing.T) {

@@ -15,6 +15,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/lease"
 	"github.com/shoal-fs/shoal/internal/limit"
 	"github.com/shoal-fs/shoal/internal/rule"
+	"github.com/shoal-fs/shoal/internal/simcluster"
 	"github.com/shoal-fs/shoal/internal/simulation"
 )
 
@@ -44,7 +45,7 @@ func simulate(t *testing.T, seed uint64, folder string) (verdict *history.Verdic
 
 func TestSeeds(t *testing.T) {
 	first, last := uint64(1), uint64(32)
-	if raceDetector || testing.Short() {
+	if simcluster.RaceDetector || testing.Short() {
 		last = 6
 	}
 	if _, err := fmt.Sscanf(*seeds, "%d-%d", &first, &last); *seeds != "" && (err != nil || first > last) {
@@ -80,7 +81,7 @@ func TestSeeds(t *testing.T) {
 
 // A limit that no seed reaches guards a path that has never met a fault.
 func TestSeedsReachEveryLimit(t *testing.T) {
-	if raceDetector || testing.Short() {
+	if simcluster.RaceDetector || testing.Short() {
 		t.Skip("it takes many seeds")
 	}
 	const mostSeeds = 300

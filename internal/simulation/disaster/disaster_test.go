@@ -14,6 +14,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/rule"
 	"github.com/shoal-fs/shoal/internal/salvage"
 	"github.com/shoal-fs/shoal/internal/shard"
+	"github.com/shoal-fs/shoal/internal/simcluster"
 	"github.com/shoal-fs/shoal/internal/simulation/disaster"
 )
 
@@ -21,8 +22,6 @@ var (
 	seeds  = flag.String("seeds", "", "the seeds to simulate, as FIRST-LAST, if not a small sample")
 	traces = flag.String("traces", filepath.Join(os.TempDir(), "shoal-traces"), "the folder in which failing seeds leave their traces")
 )
-
-var raceDetector bool
 
 func simulate(t *testing.T, seed uint64) (outcome disaster.Outcome, trace []byte, err error) {
 	var log bytes.Buffer
@@ -32,7 +31,7 @@ func simulate(t *testing.T, seed uint64) (outcome disaster.Outcome, trace []byte
 
 func TestSeeds(t *testing.T) {
 	first, last := uint64(1), uint64(24)
-	if raceDetector || testing.Short() {
+	if simcluster.RaceDetector || testing.Short() {
 		last = 2
 	}
 	if _, err := fmt.Sscanf(*seeds, "%d-%d", &first, &last); *seeds != "" && (err != nil || first > last) {
@@ -52,7 +51,7 @@ func TestSeeds(t *testing.T) {
 }
 
 func TestSomeSeedFailsWithoutEachRule(t *testing.T) {
-	if raceDetector || testing.Short() {
+	if simcluster.RaceDetector || testing.Short() {
 		t.Skip("it takes many seeds")
 	}
 	const mostSeeds = 60

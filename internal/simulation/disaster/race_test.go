@@ -1,5 +1,0 @@
-//go:build race
-
-package disaster_test
-
-func init() { raceDetector = true }

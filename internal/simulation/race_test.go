@@ -1,5 +1,0 @@
-//go:build race
-
-package simulation_test
-
-func init() { raceDetector = true }
