@@ -1,6 +1,8 @@
 package mount
 
 import (
+	"fmt"
+	"os"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -15,6 +17,11 @@ var RulePromptSetattr = rule.Declare("a chmod is answered at once")
 
 // RulePromptLookup is for staging a race. Without it, the reply to LOOKUP is written a while after it got its timeouts.
 var RulePromptLookup = rule.Declare("a look-up is answered at once")
+
+// RulePromptForAll is the same for one caller: without it, the reply is late if the thread is named LateThread.
+var RulePromptForAll = rule.Declare("look-ups are answered in order")
+
+const LateThread = "late"
 
 // RulePromptRequests is for staging races. Without it, a write waits for a store, and a create for its name to be taken.
 var RulePromptRequests = rule.Declare("writes and creates are begun at once")
@@ -44,7 +51,7 @@ func init() {
 
 	replyToLookup = func(r *request, body []byte, setTimeouts func(clock.Instant) bool) {
 		r.ReplyCached(body, func(deadline clock.Instant) bool {
-			if !RulePromptLookup.Kept() {
+			if !RulePromptLookup.Kept() || !RulePromptForAll.Kept() && isLate(r) {
 				defer time.Sleep(fusedev.Lateness * 2 / 5)
 			}
 			return setTimeouts(deadline)
@@ -61,6 +68,11 @@ func init() {
 		}
 		return err
 	}
+}
+
+func isLate(r *request) bool {
+	name, _ := os.ReadFile(fmt.Sprintf("/proc/%d/comm", r.Pid))
+	return string(name) == LateThread+"\n"
 }
 
 // poll waits until something that n.mu guards is true.

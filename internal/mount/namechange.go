@@ -33,11 +33,18 @@ func (fs *fileSystem) changeNames(r *request, mayBounce bool, change func() erro
 	fs.mu.Unlock()
 	if bounces {
 		for _, p := range places {
+			p.dir.pendingFor(p.name).await(r.Thread()) // or the repeated look-up could not end them
 			fs.clearAbsent(p.dir, r.Thread())
 		}
 		return unix.ESTALE
 	}
 	return change()
+}
+
+func (n *node) pendingFor(name string) pendingTimeouts {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.names[fsop.CookieOf(name)].pending
 }
 
 // absentNames returns those that the kernel may hold. It needs n.mu.

@@ -3,6 +3,7 @@ package mount
 import (
 	"context"
 	"maps"
+	"sync/atomic"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -51,7 +52,12 @@ type cachedName struct {
 	expiry    clock.Instant
 	byListing bool      // held under the directory's listing, not a lease of its own
 	endedFor  thread.ID // was since given no timeout, so the kernel has none by this thread's next request
+	isDir     bool
+	serial    uint64          // tells this grant from a later one, which need not have a later expiry
+	pending   pendingTimeouts // none for an absent name, which the kernel looks up under the directory's lock
 }
+
+var nameGrants atomic.Uint64
 
 // replyToLookup is where tests hold a reply back.
 var replyToLookup = (*request).ReplyCached
@@ -109,14 +115,20 @@ func (fs *fileSystem) lookup(r *request, dir *node) error {
 		out.NodeId, out.Attr = uint64(child.id), kernelAttr(&inode.Attr)
 	}
 	fs.leaveTrail(r.Thread(), before, sighting{found.Ino, at})
+	var pending *pendingTimeout
 	replyToLookup(r, fusedev.Bytes(&out), func(deadline clock.Instant) bool {
-		out.SetEntryTimeout(fs.grantName(dir, name, &found, age, r.Thread(), deadline))
+		var timeout time.Duration
+		timeout, pending = fs.grantName(dir, name, &found, age, r.Thread(), deadline)
+		out.SetEntryTimeout(timeout)
 		if child != nil {
 			out.SetAttrTimeout(child.grantAttr(lease, deadline))
 			fs.noteShown(r.Thread(), child, at, deadline, out.EntryTimeout())
 		}
 		return out.EntryTimeout() > 0 || out.AttrTimeout() > 0
 	})
+	if pending != nil {
+		pending.noteWritten()
+	}
 	return nil
 }
 
@@ -136,11 +148,12 @@ func (fs *fileSystem) inodeOf(ctx context.Context, found *fsclient.Found) (fsop.
 
 // grantName returns the timeout for a reply to the caller's look-up, and records it. age is how long the name has stood
 // for this directory, if it stands for one.
-func (fs *fileSystem) grantName(dir *node, name string, found *fsclient.Found, age time.Duration, caller thread.ID, deadline clock.Instant) time.Duration {
+func (fs *fileSystem) grantName(dir *node, name string, found *fsclient.Found, age time.Duration, caller thread.ID, deadline clock.Instant) (time.Duration, *pendingTimeout) {
 	cookie := fsop.CookieOf(name)
 	dir.mu.Lock()
 	defer dir.mu.Unlock()
 	cached, known := dir.names[cookie]
+	cached.pending = cached.pending.withoutStarted(caller)
 	limit := nameTimeout
 	if found.Ino == 0 && found.Lease.Key.Kind == fsop.KindListing {
 		quiet := deadline.Sub(max(dir.namesHot.Add(-hotFor), clock.Instant(fs.termEnded.Load())))
@@ -158,11 +171,16 @@ func (fs *fileSystem) grantName(dir *node, name string, found *fsclient.Found, a
 		}
 	}
 	if timeout == 0 || dir.changes > 0 || known && cached.name != name {
-		if cached.name == name {
+		if cached.name == name && len(cached.pending) == 0 {
 			cached.endedFor = caller
 			dir.names[cookie] = cached
 		}
-		return 0
+		return 0, nil
+	}
+	var pending *pendingTimeout
+	if found.Ino != 0 {
+		pending = newPendingTimeout(caller, deadline)
+		cached.pending = append(cached.pending, pending)
 	}
 	if dir.names == nil {
 		dir.names = map[fsop.Cookie]cachedName{}
@@ -171,8 +189,9 @@ func (fs *fileSystem) grantName(dir *node, name string, found *fsclient.Found, a
 	dir.names[cookie] = cachedName{
 		name: name, ino: found.Ino, byListing: found.Lease.Key.Kind == fsop.KindListing,
 		expiry: max(cached.expiry, deadline.Add(timeout+timeoutSlack)),
+		isDir:  found.Type == unix.S_IFDIR, serial: nameGrants.Add(1), pending: cached.pending,
 	}
-	return timeout
+	return timeout, pending
 }
 
 // forgetExpiredNames needs n.mu.
@@ -251,6 +270,9 @@ func (fs *fileSystem) dropNames(dir *node, key fsop.Key, names []cachedName) {
 }
 
 func (fs *fileSystem) dropName(ctx context.Context, dir *node, cached cachedName) error {
+	if cached.isDir { // the kernel never uses a file's entry again
+		cached.pending.await(0)
+	}
 	if ctx.Err() != nil {
 		return ctx.Err()
 	}
@@ -261,7 +283,7 @@ func (fs *fileSystem) dropName(ctx context.Context, dir *node, cached cachedName
 	}
 	dir.mu.Lock()
 	defer dir.mu.Unlock()
-	if cookie := fsop.CookieOf(cached.name); dir.names[cookie].expiry == cached.expiry {
+	if cookie := fsop.CookieOf(cached.name); dir.names[cookie].serial == cached.serial {
 		delete(dir.names, cookie)
 	}
 	return nil
@@ -286,7 +308,7 @@ func (fs *fileSystem) leaseAlone(ctx context.Context, dir *node, cached cachedNa
 	if found.Lease.Until() < cached.expiry {
 		return false
 	}
-	if now, ok := dir.names[found.Lease.Key.Name]; ok && now.expiry == cached.expiry {
+	if now, ok := dir.names[found.Lease.Key.Name]; ok && now.serial == cached.serial {
 		now.byListing = false
 		dir.names[found.Lease.Key.Name] = now
 	}

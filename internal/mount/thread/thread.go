@@ -4,6 +4,7 @@ package thread
 
 import (
 	"bytes"
+	"errors"
 	"os"
 	"strconv"
 	"sync"
@@ -74,6 +75,16 @@ func (id ID) Groups() []uint32 {
 		groups = append(groups, uint32(number(group, 10)))
 	}
 	return groups
+}
+
+// IsAtRest reports whether the thread is known to have ended, stopped, or gone into a sleep that a signal would end.
+func (id ID) IsAtRest() bool {
+	if _, err := unix.Getpgid(int(id)); err != nil {
+		return errors.Is(err, unix.ESRCH)
+	}
+	status, _ := id.read("status")
+	state := field(status, "State")
+	return len(state) > 0 && bytes.ContainsAny(state[:1], "STtZ")
 }
 
 // Signals is what the signals pending on a thread ask of it.
