@@ -37,3 +37,14 @@ No notification moves a name, and dropping it makes `getcwd` fail. Only a look-u
 
 Believing our own look-up was a mistake. The kernel may take another thread's answer for the same name, so the mount reads from the descriptor's file handle which node it got.
 A rename of a folder with twins may also have moved any of them. Each mistake gave ESTALE in about one run in five of a folder moved to and fro from two mounts.
+
+## A timeout that went to another name
+One soak on a loaded machine saw `stat` give a wrong answer for a folder's name, and its history was lost. A load of nothing but folder names did not
+repeat that in a million calls, so the cause below was found by reading, and is not proven to be that run's.
+
+The kernel checks a name that it already has without the directory's lock, and starts the reply's timeout when the caller wakes, on the entry and not on the name.
+A rename on the same mount could overtake such a reply. So could another mount's rename of a folder, since following it uses the same entry again. The mount had by then struck
+the timeout from its record, and the new name stayed cached with no lease. With one reply held back for 40 ms, 44 of 48 rounds found a name that had gone.
+
+Now a timeout counts as ended only once it has started. Waiting out the lateness and the slack each time would add up to 150 ms to `stat x; mv x y`. So the wait ends
+as soon as the reply is written and its caller has asked again, gone to sleep or ended. A caller that is still running gets the 50 ms of slack, which every timeout already assumes.
