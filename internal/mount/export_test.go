@@ -18,10 +18,13 @@ var RulePromptSetattr = rule.Declare("a chmod is answered at once")
 // RulePromptLookup is for staging a race. Without it, the reply to LOOKUP is written a while after it got its timeouts.
 var RulePromptLookup = rule.Declare("a look-up is answered at once")
 
-// RulePromptForAll is the same for one caller: without it, the reply is late if the thread is named LateThread.
-var RulePromptForAll = rule.Declare("look-ups are answered in order")
+// RulePromptForAll is the same for one caller: without it, look-ups and renames are late if the thread is named LateThread.
+var RulePromptForAll = rule.Declare("all callers are answered alike")
 
-const LateThread = "late"
+const (
+	LateThread = "late"
+	lateBy     = 400 * time.Millisecond
+)
 
 // RulePromptRequests is for staging races. Without it, a write waits for a store, and a create for its name to be taken.
 var RulePromptRequests = rule.Declare("writes and creates are begun at once")
@@ -49,9 +52,23 @@ func init() {
 		return create(fs, r, dir)
 	}
 
+	rename := operations[fusedev.Rename]
+	operations[fusedev.Rename] = func(fs *fileSystem, r *request, dir *node) error {
+		if !RulePromptForAll.Kept() && isLate(r) {
+			time.Sleep(lateBy)
+		}
+		return rename(fs, r, dir)
+	}
+
 	replyToLookup = func(r *request, body []byte, setTimeouts func(clock.Instant) bool) {
+		if !RulePromptForAll.Kept() && isLate(r) {
+			setTimeouts(leaseClock.Now().Add(2 * lateBy))
+			time.Sleep(lateBy)
+			r.Reply(body)
+			return
+		}
 		r.ReplyCached(body, func(deadline clock.Instant) bool {
-			if !RulePromptLookup.Kept() || !RulePromptForAll.Kept() && isLate(r) {
+			if !RulePromptLookup.Kept() {
 				defer time.Sleep(fusedev.Lateness * 2 / 5)
 			}
 			return setTimeouts(deadline)

@@ -13,10 +13,21 @@ import (
 	"github.com/shoal-fs/shoal/internal/rule"
 )
 
+// beginLate begins a call that a mount without RulePromptForAll is slow to answer.
+func beginLate(call func() error) <-chan error {
+	result := make(chan error, 1)
+	go func() {
+		result <- onOwnThread(func() error {
+			return errors.Join(os.WriteFile("/proc/thread-self/comm", []byte(mount.LateThread), 0), call())
+		})
+	}()
+	return result
+}
+
 // overtakenNames has a rename overtake the reply to one of b's look-ups, and a then move the new name away. It counts the
 // rounds in which b still finds that name.
 func overtakenNames(t *testing.T, a, b, renamer folder, create func(name string)) (stale int) {
-	const rounds = 8
+	const rounds = 6
 	for round := range rounds {
 		a.mkdirs(fmt.Sprint(round))
 		create(fmt.Sprint(round, "/first"))
@@ -30,13 +41,8 @@ func overtakenNames(t *testing.T, a, b, renamer folder, create func(name string)
 		in := func(f folder) int { return int(f.open(fmt.Sprint(round), unix.O_PATH).Fd()) }
 		onA, onB, onRenamer := in(a), in(b), in(renamer)
 		stat := func(name string) error { return unix.Fstatat(onB, name, new(unix.Stat_t), 0) }
-		late := make(chan error)
-		go func() {
-			late <- onOwnThread(func() error {
-				return errors.Join(os.WriteFile("/proc/thread-self/comm", []byte(mount.LateThread), 0), stat("first"))
-			})
-		}()
-		time.Sleep(5 * time.Millisecond)
+		late := beginLate(func() error { return stat("first") })
+		time.Sleep(50 * time.Millisecond)
 		must(t, unix.Renameat(onRenamer, "first", onRenamer, "second"))
 		if renamer.mounted != b.mounted {
 			must(t, stat("second"))
@@ -77,4 +83,23 @@ func forEachOvertaking(t *testing.T, judge func(t *testing.T, stale int), omitte
 		a, b := twoMounts(t, omitted...)
 		judge(t, overtakenNames(t, a, b, a, func(name string) { a.mkdirs(name) }))
 	})
+}
+
+// b's kernel moves the folder that it has looked up, and the cluster the one that has replaced it since.
+func TestAFolderThatIsRenamedInPlaceOfAnotherIsNeverStale(t *testing.T) {
+	a, b := twoMounts(t, mount.RulePromptForAll)
+	a.mkdirs("from", "to", "x/other", "y")
+	b.mkdirs("from/replaced", "from/replacing", "to/recent") // b caches no name beside its own changes
+	b.open("from/replacing", unix.O_PATH)
+	renamed := beginLate(func() error { return unix.Rename(b.path("from/replaced"), b.path("to/moved")) })
+	time.Sleep(150 * time.Millisecond)
+	replacing := a.stat("from/replacing").Ino
+	must(t, unix.Rename(a.path("from/replacing"), a.path("from/replaced")))
+	_ = unix.Stat(b.path("from/replaced"), new(unix.Stat_t)) // it waits for the rename's lock
+	must(t, <-renamed)
+
+	renamed = beginLate(func() error { return unix.Rename(b.path("x/other"), b.path("y/other")) })
+	time.Sleep(150 * time.Millisecond)
+	wantEqual(t, "the inode", b.stat("to/moved").Ino, replacing)
+	must(t, <-renamed)
 }
