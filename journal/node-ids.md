@@ -48,3 +48,7 @@ the timeout from its record, and the new name stayed cached with no lease. With 
 
 Now a timeout counts as ended only once it has started. Waiting out the lateness and the slack each time would add up to 150 ms to `stat x; mv x y`. So the wait ends
 as soon as the reply is written and its caller has asked again, gone to sleep or ended. A caller that is still running gets the 50 ms of slack, which every timeout already assumes.
+
+That load also gave one `stat` ESTALE. Another mount had replaced a folder between a rename's look-up and its request, so the kernel moved one folder and the cluster another.
+A third thread's check of the name had meanwhile put the second there in the mount's record, though the kernel had not moved it. The record then promised a move that could not fail.
+A rename now trusts a move within a parent only if its own thread was the last to be told of it.

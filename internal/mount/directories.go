@@ -112,7 +112,7 @@ func (fs *fileSystem) rename(r *request, dir *node) error {
 		return fs.client.Rename(r.Context(), userOf(r), op)
 	}, from, to)
 	if err == nil {
-		fs.renamed(from, to, op.Exchange)
+		fs.renamed(r.Thread(), from, to, op.Exchange)
 	}
 	return acknowledge(r, err)
 }

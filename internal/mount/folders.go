@@ -31,6 +31,10 @@ type placement struct {
 	placedAt  clock.Instant
 	scattered bool // the kernel may not have managed to put it there
 	unnamed   bool // the kernel has since dropped the name
+	// A look-up that only checks a cached name moves nothing, and the one that follows it waits for the parent's lock. So a
+	// move within a parent is certain only for the thread that was last told of it.
+	unconfirmed bool
+	toldTo      thread.ID
 
 	movedHere bool           // a change of this mount to its name is under way
 	pathLease fsclient.Lease // under which the place was last found right
@@ -87,15 +91,17 @@ func (fs *fileSystem) placeFolder(caller thread.ID, attr *fsop.Attr, at place, r
 			n = wanted
 		}
 		fs.put(n, at, n.scattered || n.parent != at.dir)
+		n.unconfirmed, n.toldTo = true, caller
 		return n, false
 	}
 	if placed != nil && !placed.scattered {
-		placed.name, placed.unnamed = at.name, false
+		placed.name, placed.unnamed, placed.toldTo = at.name, false, caller
 		return placed, true
 	}
 	for _, n := range known {
 		if n.parent == nil || n.parent == at.dir && !n.scattered { // these moves cannot fail
 			fs.put(n, at, false)
+			n.unconfirmed, n.toldTo = true, caller
 			return n, true
 		}
 	}
@@ -157,7 +163,7 @@ func (fs *fileSystem) mayMove(n *node, to place) bool {
 func (fs *fileSystem) put(n *node, at place, scattered bool) {
 	fs.displace(n)
 	n.parent, n.name, n.cookie, n.placedAt = at.dir, at.name, fsop.CookieOf(at.name), leaseClock.Now()
-	n.scattered, n.unnamed = scattered, false
+	n.scattered, n.unnamed, n.unconfirmed = scattered, false, false
 	fs.placed[n.slot()] = n
 	n.save()
 }
@@ -208,24 +214,24 @@ func (fs *fileSystem) changingHere(places []place) (ended func()) {
 	}
 }
 
-func (fs *fileSystem) renamed(from, to place, exchanged bool) {
+func (fs *fileSystem) renamed(caller thread.ID, from, to place, exchanged bool) {
 	fs.mu.Lock()
 	defer fs.mu.Unlock()
 	moved, other := fs.placed[from.slot()], fs.placed[to.slot()]
 	delete(fs.placed, to.slot())
-	fs.carry(moved, to)
+	fs.carry(caller, moved, to)
 	if exchanged {
-		fs.carry(other, from)
+		fs.carry(caller, other, from)
 	}
 }
 
 // carry records that a rename has moved a directory. If it has twins, the kernel may have moved any one of them.
 // It needs fs.mu.
-func (fs *fileSystem) carry(n *node, to place) {
+func (fs *fileSystem) carry(caller thread.ID, n *node, to place) {
 	if n == nil {
 		return
 	}
-	unsure := n.scattered
+	unsure := n.scattered || n.unconfirmed && (n.toldTo != caller || caller == 0)
 	for _, twin := range fs.inodes[n.ino] {
 		if twin != n {
 			unsure, twin.scattered = true, true

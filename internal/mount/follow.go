@@ -277,6 +277,7 @@ func (fs *fileSystem) confirmPlace(id, parent fusedev.NodeID, name string) {
 	defer fs.mu.Unlock()
 	if n := fs.nodes[id]; n != nil && n.isDir && n.parent != nil {
 		n.scattered = n.slot() != place{fs.nodes[parent], name}.slot()
+		n.unconfirmed = false
 		n.save()
 	}
 }
