@@ -18,12 +18,13 @@ var RulePromptSetattr = rule.Declare("a chmod is answered at once")
 // RulePromptLookup is for staging a race. Without it, the reply to LOOKUP is written a while after it got its timeouts.
 var RulePromptLookup = rule.Declare("a look-up is answered at once")
 
-// RulePromptForAll is the same for one caller: without it, look-ups and renames are late if the thread is named LateThread.
+// RulePromptForAll is the same for one caller: without it, a thread named LateLookups or LateRenames gets those late.
 var RulePromptForAll = rule.Declare("all callers are answered alike")
 
 const (
-	LateThread = "late"
-	lateBy     = 400 * time.Millisecond
+	LateLookups = "late look-ups"
+	LateRenames = "late renames"
+	lateBy      = 400 * time.Millisecond
 )
 
 // RulePromptRequests is for staging races. Without it, a write waits for a store, and a create for its name to be taken.
@@ -54,14 +55,14 @@ func init() {
 
 	rename := operations[fusedev.Rename]
 	operations[fusedev.Rename] = func(fs *fileSystem, r *request, dir *node) error {
-		if !RulePromptForAll.Kept() && isLate(r) {
+		if isLate(r, LateRenames) {
 			time.Sleep(lateBy)
 		}
 		return rename(fs, r, dir)
 	}
 
 	replyToLookup = func(r *request, body []byte, setTimeouts func(clock.Instant) bool) {
-		if !RulePromptForAll.Kept() && isLate(r) {
+		if isLate(r, LateLookups) {
 			setTimeouts(leaseClock.Now().Add(2 * lateBy))
 			time.Sleep(lateBy)
 			r.Reply(body)
@@ -87,9 +88,12 @@ func init() {
 	}
 }
 
-func isLate(r *request) bool {
+func isLate(r *request, threadName string) bool {
+	if RulePromptForAll.Kept() {
+		return false
+	}
 	name, _ := os.ReadFile(fmt.Sprintf("/proc/%d/comm", r.Pid))
-	return string(name) == LateThread+"\n"
+	return string(name) == threadName+"\n"
 }
 
 // poll waits until something that n.mu guards is true.

@@ -14,11 +14,11 @@ import (
 )
 
 // beginLate begins a call that a mount without RulePromptForAll is slow to answer.
-func beginLate(call func() error) <-chan error {
+func beginLate(threadName string, call func() error) <-chan error {
 	result := make(chan error, 1)
 	go func() {
 		result <- onOwnThread(func() error {
-			return errors.Join(os.WriteFile("/proc/thread-self/comm", []byte(mount.LateThread), 0), call())
+			return errors.Join(os.WriteFile("/proc/thread-self/comm", []byte(threadName), 0), call())
 		})
 	}()
 	return result
@@ -41,7 +41,7 @@ func overtakenNames(t *testing.T, a, b, renamer folder, create func(name string)
 		in := func(f folder) int { return int(f.open(fmt.Sprint(round), unix.O_PATH).Fd()) }
 		onA, onB, onRenamer := in(a), in(b), in(renamer)
 		stat := func(name string) error { return unix.Fstatat(onB, name, new(unix.Stat_t), 0) }
-		late := beginLate(func() error { return stat("first") })
+		late := beginLate(mount.LateLookups, func() error { return stat("first") })
 		time.Sleep(50 * time.Millisecond)
 		must(t, unix.Renameat(onRenamer, "first", onRenamer, "second"))
 		if renamer.mounted != b.mounted {
@@ -91,15 +91,14 @@ func TestAFolderThatIsRenamedInPlaceOfAnotherIsNeverStale(t *testing.T) {
 	a.mkdirs("from", "to", "x/other", "y")
 	b.mkdirs("from/replaced", "from/replacing", "to/recent") // b caches no name beside its own changes
 	b.open("from/replacing", unix.O_PATH)
-	renamed := beginLate(func() error { return unix.Rename(b.path("from/replaced"), b.path("to/moved")) })
+	renamed := beginLate(mount.LateRenames, func() error { return unix.Rename(b.path("from/replaced"), b.path("to/moved")) })
 	time.Sleep(150 * time.Millisecond)
-	replacing := a.stat("from/replacing").Ino
 	must(t, unix.Rename(a.path("from/replacing"), a.path("from/replaced")))
 	_ = unix.Stat(b.path("from/replaced"), new(unix.Stat_t)) // it waits for the rename's lock
 	must(t, <-renamed)
 
-	renamed = beginLate(func() error { return unix.Rename(b.path("x/other"), b.path("y/other")) })
+	renamed = beginLate(mount.LateRenames, func() error { return unix.Rename(b.path("x/other"), b.path("y/other")) })
 	time.Sleep(150 * time.Millisecond)
-	wantEqual(t, "the inode", b.stat("to/moved").Ino, replacing)
+	wantEqual(t, "the inode", b.stat("to/moved").Ino, a.stat("to/moved").Ino)
 	must(t, <-renamed)
 }
