@@ -29,7 +29,7 @@ Only the last was built in Go. A throwaway prototype in C had compared the last 
   But a FORGET of an inode's last life can come after a look-up of its next, and only the count tells them apart.
 - **The identity:** the secret, the credential and the nodes' addresses. The seeds may have left the cluster since the mount began.
 
-It gets no lease. The owners take it for the same holder, so it confirms no revocation until the kernel has nothing from before: 1.65 s
+It gets no read lease. The owners take it for the same holder, so it confirms no revocation until the kernel has nothing from before: 1.65 s
 at most for a name. Under a new identity every writer would have waited 3 s for the old one to lapse, and the locks would have gone.
 
 ## The keeper does little
@@ -47,6 +47,8 @@ under the 700 ms that a lease can have left, and a busy worker stalls for that l
 - **A call was bounced twice.** The kernel repeats a call once after ESTALE, and the mount uses that. A successor does not know who has had theirs, so for 2 s it assumes that all have.
 - **A removed file was purged while it was open.** A client first tells owners of its open files after 20 to 40 s, and under a restart every few seconds none
   lived that long. One read in a million calls got ESTALE, with seed 3 after seed 2 had passed. A successor now tells them at once.
+- **Two crashes in a row lost a store.** A successor took its write lease for lapsed until it had reached the owner, so it answered write-backs at once, from its memory.
+  Every-way found that with a crash 0.2 s after a restart. The node's record now has the lease's end. A revocation then must not wait for the drop of those pages, since their write-backs may be its cause.
 
 ## Results
 `shoal check remounts --duration 430s --seed 2`: 6 nodes, 2 mounts and 3 Go clients, on a machine of 32 cores that others kept at a load above 100.
