@@ -63,6 +63,15 @@ A change is now bounced while any absent name is cached, and the repeated call w
 | also in its LOOKUP of the folder, which can make that GETATTR needless | 40 |
 | a revocation stops waiting for a name that another call has dropped | 0; the longest took 42 and 87 ms in two runs |
 
+## What it gave
+[The figures](../docs/performance.md#across-zones) are from separate machines. A write fell from 20.1 to 12.0 ms, a create from 39.5 to 12.0 and a rename from 49.3 to 12.8, against a
+floor of 9.17. Of the 2.8 ms left, about 0.8 is the half round trip inside the client's zone and 0.1 the FUSE call. The rest has not been profiled.
+Direct streams could save only the first of those, so they were not built.
+
+We expected render night's median wait to fall by two fifths, as a write's did. It fell by about a fifth. The runs were short, and the same build had made warm
+starts slower, by [reading directly](direct-reads.md). `crowded-folder` got slower too, from 313 to 217 tasks a second in one run each, and we do not yet know which change did that.
+One suspect is that a look-up before a create is now leased, and a listing with it, where other mounts are about to revoke both.
+
 ## Not done
 `mkdir` is still a transaction, at 4X+2S, since a new folder goes to another shard. An intent logged ahead of time for a blank inode would make it one commit, but the first
 change in the folder would then wait for that intent to finish. A create in a folder whose attributes other mounts hold still revokes them, at 2X+S.
