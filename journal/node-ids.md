@@ -52,3 +52,8 @@ as soon as the reply is written and its caller has asked again, gone to sleep or
 That load also gave one `stat` ESTALE. Another mount had replaced a folder between a rename's look-up and its request, so the kernel moved one folder and the cluster another.
 A third thread's check of the name had meanwhile put the second there in the mount's record, though the kernel had not moved it. The record then promised a move that could not fail.
 A rename now trusts a move within a parent only if its own thread was the last to be told of it.
+
+## There and back
+After those fixes the same load gave a history with the soak's symptom, once in 1.3 million calls. The `stat` was right: a rename before it had returned 0 and done nothing.
+Its two look-ups had found one folder, which another mount had moved in between. The mount then checked the first name, to tell a move from two links, and by then a third client
+had moved the folder back. Two names now count as links only if the lease on the second has outlasted the check of the first.

@@ -8,6 +8,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/shoal-fs/shoal/internal/clock"
+	"github.com/shoal-fs/shoal/internal/fsclient"
 	"github.com/shoal-fs/shoal/internal/mount/fusedev"
 	"github.com/shoal-fs/shoal/internal/rule"
 )
@@ -59,6 +60,14 @@ func init() {
 			time.Sleep(lateBy)
 		}
 		return rename(fs, r, dir)
+	}
+
+	lookup := lookupHeld
+	lookupHeld = func(fs *fileSystem, r *request, held place) (fsclient.Found, error) {
+		if isLate(r, LateLookups) {
+			time.Sleep(lateBy)
+		}
+		return lookup(fs, r, held)
 	}
 
 	replyToLookup = func(r *request, body []byte, setTimeouts func(clock.Instant) bool) {

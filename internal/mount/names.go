@@ -87,7 +87,7 @@ func (fs *fileSystem) lookup(r *request, dir *node) error {
 		if inode, lease, err = fs.inodeOf(r.Context(), &found); err != nil {
 			return err
 		}
-		held, err := fs.mayBeHeld(r, began, before, found.Entry, at)
+		held, err := fs.mayBeHeld(r, began, before, &found, at)
 		if err != nil {
 			return err
 		}

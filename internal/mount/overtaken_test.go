@@ -102,3 +102,30 @@ func TestAFolderThatIsRenamedInPlaceOfAnotherIsNeverStale(t *testing.T) {
 	wantEqual(t, "the inode", b.stat("to/moved").Ino, a.stat("to/moved").Ino)
 	must(t, <-renamed)
 }
+
+// a makes b's rename between b's two look-ups, and undoes it while b checks whether the first name still stands.
+func TestARenameIsNotLostToAMoveThereAndBack(t *testing.T) {
+	a, b := twoMounts(t, mount.RulePromptForAll)
+	for kind, create := range map[string]func(name string){
+		"folder": func(name string) { b.mkdirs(name) },
+		"linked": func(name string) { b.write(name, ""); must(t, os.Link(b.path(name), b.path("link"))) },
+	} {
+		a.mkdirs(kind)
+		onA, onB := int(a.open(kind, unix.O_PATH).Fd()), int(b.open(kind, unix.O_PATH).Fd())
+		moves := func(err error) int {
+			if errors.Is(err, unix.ENOENT) {
+				return 0
+			}
+			must(t, err)
+			return 1
+		}
+		create(kind + "/here")
+		late := beginLate(mount.LateLookups, func() error { return unix.Renameat(onB, "here", onB, "there") })
+		time.Sleep(200 * time.Millisecond)
+		ahead := moves(unix.Renameat(onA, "here", onA, "there"))
+		time.Sleep(400 * time.Millisecond)
+		ahead -= moves(unix.Renameat(onA, "there", onA, "here"))
+		ahead += moves(<-late)
+		wantEqual(t, "where the "+kind+" name is", a.names(kind)[0], []string{"here", "there"}[ahead])
+	}
+}

@@ -7,7 +7,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/shoal-fs/shoal/internal/clock"
-	"github.com/shoal-fs/shoal/internal/fsop"
+	"github.com/shoal-fs/shoal/internal/fsclient"
 	"github.com/shoal-fs/shoal/internal/ident"
 	"github.com/shoal-fs/shoal/internal/mount/fusedev"
 	"github.com/shoal-fs/shoal/internal/mount/thread"
@@ -83,7 +83,7 @@ func (fs *fileSystem) noteShown(caller thread.ID, n *node, at place, deadline cl
 
 // mayBeHeld reports whether the caller of a look-up, which began at a time and after a sighting, may be holding what
 // it has found under a name that no longer stands for it.
-func (fs *fileSystem) mayBeHeld(r *request, began clock.Instant, before sighting, found fsop.Entry, at place) (bool, error) {
+func (fs *fileSystem) mayBeHeld(r *request, began clock.Instant, before sighting, found *fsclient.Found, at place) (bool, error) {
 	if found.Type != unix.S_IFREG && found.Type != unix.S_IFLNK && found.Type != unix.S_IFDIR || !RuleStandIn.Kept() {
 		return false, nil // the kernel would open a special file's stand-in by itself
 	}
@@ -103,11 +103,18 @@ func (fs *fileSystem) mayBeHeld(r *request, began clock.Instant, before sighting
 	if held.dir == nil || isMover {
 		return false, nil
 	}
-	there, err := fs.client.Lookup(r.Context(), held.dir.ino, held.name)
+	there, err := lookupHeld(fs, r, held)
 	if err == unix.ESTALE { //nolint:errorlint // errnos are bare
 		err = nil // that directory is gone
 	}
-	return there.Ino != found.Ino, err
+	// Both names stood for it at once only if this one has not changed since: it may have been moved back meanwhile.
+	sameName := held.dir.ino == at.dir.ino && held.name == at.name
+	return there.Ino != found.Ino || !sameName && found.Lease.Until() <= leaseClock.Now(), err
+}
+
+// lookupHeld is where tests let time pass.
+var lookupHeld = func(fs *fileSystem, r *request, held place) (fsclient.Found, error) {
+	return fs.client.Lookup(r.Context(), held.dir.ino, held.name)
 }
 
 func (fs *fileSystem) answerStandIn(r *request) error {
