@@ -129,7 +129,10 @@ func TestStoresOfACutOffMount(t *testing.T) {
 	writeAt(t, f.a.open("wanted", os.O_WRONLY), 1, strings.Repeat("w", 5000))
 	go func() { seen <- peek(wantedView, 5000) }()
 	time.Sleep(300 * time.Millisecond)
-	early := len(synced) + len(seen)
+	early := len(seen)
+	if len(synced) > 0 { // right only if the page went out before the cut, as it does when a forked child closes its copy of the file
+		wantEqual(t, "a byte whose fsync returned during the cut", readAt(t, f.a.open("quiet", os.O_RDONLY), 0, 1), "s")
+	}
 	f.fault(devcluster.Heal, "mount-1")
 
 	must(t, <-synced)
