@@ -25,7 +25,6 @@ import (
 
 var modelSeeds = flag.String("seeds", "1-2", "the seeds of the model tests, as FIRST-LAST")
 
-
 const modelRunsFor = 200 * time.Second
 
 func eachModelSeed(t *testing.T, test func(t *testing.T, seed uint64)) {
