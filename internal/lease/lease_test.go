@@ -252,14 +252,21 @@ func TestEvictionKeepsTheBoundAndCoherence(t *testing.T) {
 	})
 }
 
-func TestRevocationReachesThousands(t *testing.T) {
+func TestRevocationReachesThousands(t *testing.T) { reachThousands(t, true) }
+
+// reachThousands gives each holder a client of its own, unless they are shared.
+func reachThousands(t *testing.T, shared bool) {
 	inWorld(t, func(w *world) {
 		o, key := w.open(w.node("n0"), nil), testKey(1)
 		var readers []*reader
 		for host := range 20 {
 			client := w.Client(fmt.Sprint("c", host), creds.Node) // whose connections may speak for any holder
 			for range 100 {
-				readers = append(readers, w.readerOn("a reader", client, ident.Client(len(readers)+1), nil))
+				if shared {
+					readers = append(readers, w.readerOn("a reader", client, ident.Client(len(readers)+1), nil))
+				} else {
+					readers = append(readers, w.reader(fmt.Sprint("c", host), nil))
+				}
 				readers[len(readers)-1].fetch(o, key)
 			}
 		}

@@ -1,5 +1,0 @@
-//go:build race
-
-package fsck_test
-
-func init() { simcluster.RaceDetector = true }
