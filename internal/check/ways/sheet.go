@@ -218,15 +218,22 @@ func (s *sheet) judgeSize(size int, r *sight) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	end := size / cellSize
+	if size%cellSize != 0 && end < cells {
+		possible := s.possible(end, r)
+		if slices.ContainsFunc(possible, isAbsent) && slices.ContainsFunc(possible, isPresent) {
+			return fmt.Errorf("a torn read: the size %d shows a part of a change", size)
+		}
+	}
 	if size%cellSize != 0 || end > cells ||
 		end < cells && !slices.ContainsFunc(s.possible(end, r), isAbsent) ||
-		end > 0 && !slices.ContainsFunc(s.possible(end-1, r), func(v version) bool { return !isAbsent(v) }) {
+		end > 0 && !slices.ContainsFunc(s.possible(end-1, r), isPresent) {
 		return fmt.Errorf("a wrong size: %d, where %d is the latest acknowledged", size, s.size*cellSize)
 	}
 	return nil
 }
 
-func isAbsent(v version) bool { return v.state == absent }
+func isAbsent(v version) bool  { return v.state == absent }
+func isPresent(v version) bool { return v.state != absent }
 
 // match returns the versions that a cell shows all through, or none if it shows a mixture that is allowed.
 func (s *sheet) match(cell int, possible []version, r *sight) (matching []version, _ error) {
