@@ -4,6 +4,7 @@ import (
 	"archive/zip"
 	"bytes"
 	"crypto/sha256"
+	"errors"
 	"flag"
 	"fmt"
 	"io/fs"
@@ -99,6 +100,46 @@ func (s *site) plant(dir string) {
 	check(s.T, s.inner.SetXattr(s.Context(), fsop.User{}, fsop.SetXattr{Ino: ino, Xattr: fsop.Xattr{Name: "user.shot", Value: []byte(dir)}}))
 }
 
+// hold adds a file with a layer, one that is locked, and one that is removed but open. It notes the inodes of the last two in the file "held".
+func (s *site) hold(dir string) {
+	check(s.T, s.tree.WriteFile(dir+"/layered", bytes.Repeat([]byte("a base in a pack "), 16<<10), 0o644))
+	check(s.T, s.admin.Flush(s.Context(), nil))
+	layered := must(s.tree.OpenFile(dir+"/layered", os.O_WRONLY, 0))
+	defer layered.Close()
+	must(layered.WriteAt([]byte("a layer"), 100<<10))
+	check(s.T, s.admin.Flush(s.Context(), nil))
+
+	open := func(path string) *fsclient.File {
+		check(s.T, s.tree.WriteFile(path, []byte(heldBytes), 0o644))
+		return s.inner.Open(ident.Ino(must(s.tree.Stat(path)).Sys().(*client.Attr).Ino))
+	}
+	locked, removed := open(dir+"/locked"), open(dir+"/removed")
+	check(s.T, locked.TryLock(s.Context(), heldLock))
+	check(s.T, s.tree.Remove(dir+"/removed"))
+	check(s.T, os.WriteFile(filepath.Join(s.dir, "held"), fmt.Appendln(nil, uint64(locked.Ino()), uint64(removed.Ino())), 0o644))
+}
+
+const heldBytes = "held by a client"
+
+var heldLock = fsop.Lock{Owner: 1, Type: fsop.Exclusive, First: 3, Last: 9}
+
+// checkHeld finds what hold has left. The trees of 0.1.0 have none of it.
+func (s *site) checkHeld() {
+	note, err := os.ReadFile(filepath.Join(s.dir, "held"))
+	if errors.Is(err, fs.ErrNotExist) {
+		return
+	}
+	var locked, removed ident.Ino
+	must(fmt.Sscan(string(note), &locked, &removed))
+	if got := must(s.inner.Open(locked).TestLock(s.Context(), heldLock)); got.Type != heldLock.Type || got.First != heldLock.First || got.Last != heldLock.Last {
+		s.Errorf("the stored lock is %+v", got)
+	}
+	got := make([]byte, 100)
+	if got = got[:must(s.inner.Open(removed).Read(s.Context(), got, 0))]; string(got) != heldBytes {
+		s.Errorf("the removed file holds %q", got)
+	}
+}
+
 // listing is stored with each tree, so what it says of a file must never change.
 func (s *site) listing() string {
 	var lines strings.Builder
@@ -144,6 +185,7 @@ func storeTrees(t *testing.T) {
 	check(t, credential(t, 7, creds.Node).Save(filepath.Join(s.dir, "node.pem")))
 	s.start(1)
 	s.plant("flushed")
+	s.hold("flushed")
 	listing := s.listing()
 	check(t, s.admin.Stop(t.Context(), nil))
 	s.crash()
@@ -153,6 +195,8 @@ func storeTrees(t *testing.T) {
 	s.save("testdata/"+*storeAs+"-stopped.zip", listing)
 
 	s.start(2)
+	check(t, s.tree.Mkdir("journaled", 0o750))
+	s.hold("journaled")
 	s.plant("journaled")
 	patched := must(s.tree.OpenFile("flushed/small9", os.O_WRONLY, 0))
 	must(patched.WriteAt([]byte("a patch on a base in a pack"), 100))
@@ -174,6 +218,7 @@ func openTree(t *testing.T, path string) {
 	s.start(3)
 	defer s.crash()
 	defer time.AfterFunc(time.Minute, s.inner.Close).Stop() // a shard that cannot be read is waited for without end
+	s.checkHeld()
 	if got, want := s.listing(), string(must(fs.ReadFile(archive, "listing"))); got != want {
 		t.Errorf("the tree is\n%s\nand was stored as\n%s", got, want)
 	}
