@@ -24,18 +24,20 @@ type MemoryOptions struct {
 
 	MinLatency, MaxLatency time.Duration // each request takes effect half-way through a time drawn between them
 	RequestsPerSecond      float64       // over all keys; beyond it requests get ErrThrottled. Zero is no limit
+	OnlyWritesLimited      bool          // Get and List pass that limit
 	PageSize               int           // of listings. Zero is 1,000
 	Down                   bool          // every request fails without effect
 	Denied                 bool          // every request gets ErrDenied
 	ArchivedEnding         string        // if set, a Get of an object that ends so gets ErrArchived
 
 	// The chance, from 0 to 1, of each fault.
-	LostRequests  float64       // the request fails without effect
-	LostReplies   float64       // the request takes effect, and fails
-	LateWrites    float64       // a Put or Delete fails, and takes effect up to LateBy afterwards
-	LateBy        time.Duration // the most that a late write is late by
-	Stalls        float64       // the request has no effect, and no answer until its context ends
-	CorruptBodies float64       // a Get returns one flipped bit
+	FalseNotFounds float64       // a Get of a range gives ErrNotFound for an object that exists
+	LostRequests   float64       // the request fails without effect
+	LostReplies    float64       // the request takes effect, and fails
+	LateWrites     float64       // a Put or Delete fails, and takes effect up to LateBy afterwards
+	LateBy         time.Duration // the most that a late write is late by
+	Stalls         float64       // the request has no effect, and no answer until its context ends
+	CorruptBodies  float64       // a Get returns one flipped bit
 }
 
 // MemoryStats counts the requests that a Memory has been sent, failed ones included, and what it holds.
@@ -131,7 +133,7 @@ func (m *Memory) Get(ctx context.Context, key string, part Range) ([]byte, ETag,
 	var got memoryObject
 	err := m.request(ctx, &m.stats.Gets, false, func() error {
 		var exists bool
-		if got, exists = m.objects.Get(key); !exists {
+		if got, exists = m.objects.Get(key); !exists || part != (Range{}) && m.happens(m.options.FalseNotFounds) {
 			return ErrNotFound
 		}
 		if ending := m.options.ArchivedEnding; ending != "" && bytes.HasSuffix(got.data, []byte(ending)) {
@@ -233,7 +235,7 @@ func (m *Memory) arrive(writes bool, apply func() error) error {
 		return errMemoryFault
 	case m.options.Denied:
 		return ErrDenied
-	case m.limiter != nil && !m.limiter.Allow():
+	case m.limiter != nil && (writes || !m.options.OnlyWritesLimited) && !m.limiter.Allow():
 		m.stats.Throttled++
 		return ErrThrottled
 	case writes && m.happens(m.options.LateWrites):

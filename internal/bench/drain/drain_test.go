@@ -39,7 +39,9 @@ func (s simulated) Destroy(ctx context.Context, name ident.NodeName) error {
 }
 
 func (s simulated) Throttle(_ context.Context, puts int) error {
-	s.Bucket.SetOptions(bucket.MemoryOptions{MinLatency: 50 * time.Millisecond, MaxLatency: 200 * time.Millisecond, RequestsPerSecond: float64(puts)})
+	s.Bucket.SetOptions(bucket.MemoryOptions{
+		MinLatency: 50 * time.Millisecond, MaxLatency: 200 * time.Millisecond, RequestsPerSecond: float64(puts), OnlyWritesLimited: true,
+	})
 	return nil
 }
 
