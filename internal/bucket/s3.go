@@ -69,6 +69,9 @@ func (b *s3Bucket) Put(ctx context.Context, key string, data []byte, only Condit
 	}
 	out, err := b.client.PutObject(ctx, in, s3.WithAPIOptions(v4.SwapComputePayloadSHA256ForUnsignedPayloadMiddleware),
 		followingRedirects(func() io.Reader { return moving.watch(bytes.NewReader(data)) }))
+	if err == nil {
+		err = vetPut(in, out)
+	}
 	if err != nil {
 		err = explainS3(err)
 		if errors.Is(err, ErrNotFound) && only.Match != "" {
@@ -96,6 +99,9 @@ func (b *s3Bucket) Get(ctx context.Context, key string, part Range) ([]byte, ETa
 		return nil, "", b.failed("get", key, explainS3(err))
 	}
 	defer out.Body.Close()
+	if aws.ToString(out.ETag) == "" {
+		return nil, "", b.failed("get", key, notTheStore("it has no ETag"))
+	}
 	data, err := readS3Body(out, moving.watch(out.Body), part)
 	if err != nil {
 		return data, "", b.failed("get", key, moving.explain(ctx, err))
@@ -172,12 +178,15 @@ func (b *s3Bucket) List(ctx context.Context, prefix, after string) ([]Object, bo
 	}
 	for {
 		out, err := b.client.ListObjectsV2(ctx, in)
+		if err == nil {
+			err = vetListing(in, out)
+		}
 		if err != nil {
 			return nil, false, b.failed("list", prefix+"*", explainS3(err))
 		}
-		more := aws.ToBool(out.IsTruncated)
+		more := *out.IsTruncated
 		// A versioned bucket can answer with an empty page of delete markers, which has no key to carry on after.
-		if more && len(out.Contents) == 0 && out.NextContinuationToken != nil {
+		if more && len(out.Contents) == 0 {
 			in.ContinuationToken = out.NextContinuationToken
 			continue
 		}
@@ -196,6 +205,9 @@ func (b *s3Bucket) failed(verb, what string, cause error) error {
 
 // explainS3 turns the SDK's error into one of this package's, or into one that names the cure.
 func explainS3(err error) error {
+	if sent, ok := errors.AsType[*smithyhttp.RequestSendError](err); ok && errors.Is(err, errNotTheStore) {
+		return sent.Err
+	}
 	var status int
 	var region string
 	if reply, ok := errors.AsType[*awshttp.ResponseError](err); ok {

@@ -114,7 +114,10 @@ func TestS3FollowsRedirectsWithItsBody(t *testing.T) {
 }
 
 func TestS3RefusesAReplyThatIgnoresTheRange(t *testing.T) {
-	b := dialS3(t, "s3://test", serveHTTP(t, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, "0123") })))
+	b := dialS3(t, "s3://test", serveHTTP(t, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("ETag", "e")
+		fmt.Fprint(w, "0123")
+	})))
 	if got, _, err := b.Get(t.Context(), "k", bucket.Range{Offset: 2, Length: 4}); err == nil {
 		t.Errorf("got %q", got)
 	}
@@ -213,7 +216,7 @@ func thinLink(ctx context.Context, seconds int) net.Conn {
 		}
 		move := func(p []byte) (int, error) { return io.ReadFull(request.Body, p) }
 		if request.Method == http.MethodGet {
-			fmt.Fprintf(server, "HTTP/1.1 200 OK\r\nContent-Length: %d\r\n\r\n", 32<<20)
+			fmt.Fprintf(server, "HTTP/1.1 200 OK\r\nETag: e\r\nContent-Length: %d\r\n\r\n", 32<<20)
 			move = server.Write
 		}
 		for ; seconds > 0 && err == nil; seconds-- {

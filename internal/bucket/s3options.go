@@ -21,7 +21,7 @@ import (
 const (
 	s3Connections   = 1024 // at once, and kept idle
 	s3DialTimeout   = 5 * time.Second
-	s3HeaderTimeout = 30 * time.Second // from the end of a request to the start of its reply
+	s3HeaderTimeout = 30 * time.Second // from the end of a request that has no deadline to the start of its reply
 )
 
 // S3Options name a bucket on Amazon S3, or on any store that speaks its protocol.
@@ -79,6 +79,7 @@ func NewS3(ctx context.Context, options S3Options) (Bucket, error) {
 			o.UsePathStyle, b.class = true, cmp.Or(options.Class, Standard)
 			b.label += " at " + *o.BaseEndpoint
 		}
+		o.HTTPClient = newExchanger(o.HTTPClient)
 		o.Retryer = aws.NopRetryer{} // SlowDown must reach the caller's back-pressure
 		o.RequestChecksumCalculation = aws.RequestChecksumCalculationWhenRequired
 		o.ResponseChecksumValidation = aws.ResponseChecksumValidationWhenRequired
@@ -116,7 +117,6 @@ func newS3HTTPClient(dial func(context.Context, string) (net.Conn, error)) *awsh
 	}
 	return awshttp.NewBuildableClient().WithTransportOptions(func(t *http.Transport) {
 		t.MaxConnsPerHost, t.MaxIdleConnsPerHost, t.MaxIdleConns = s3Connections, s3Connections, s3Connections
-		t.ResponseHeaderTimeout = s3HeaderTimeout
 		t.DialContext = func(ctx context.Context, _, addr string) (net.Conn, error) {
 			ctx, cancel := context.WithTimeout(ctx, s3DialTimeout)
 			defer cancel()

@@ -23,7 +23,7 @@ type Failing struct {
 // request is what failures are remembered by.
 type request struct {
 	verb string
-	key  string // of a get, since a store may refuse one object and not the next
+	key  string // of a get or a put
 	size int64
 }
 
@@ -48,11 +48,12 @@ func (f *failures) failed(r request, cause error) {
 	f.latest[r.verb] = failure{r, cause.Error(), time.Now()}
 }
 
-// succeeded forgets a failure that the request disproves. A store may take small bodies and refuse large ones.
+// succeeded forgets a failure that the request disproves. A store may refuse to read one object and not the next,
+// or take small bodies and refuse large ones.
 func (f *failures) succeeded(r request) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if last, found := f.latest[r.verb]; found && r.key == last.key && (r.key != "" || r.size >= last.size) {
+	if last, found := f.latest[r.verb]; found && (r.verb == "get" && r.key == last.key || r.verb != "get" && r.size >= last.size) {
 		delete(f.latest, r.verb)
 	}
 }

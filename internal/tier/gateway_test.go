@@ -82,3 +82,37 @@ func TestAPackGetsThroughAThinLink(t *testing.T) {
 		}
 	})
 }
+
+// bufferedBucket is behind a proxy that says nothing about a large body until it has passed all of it on.
+type bufferedBucket struct {
+	bucket.Bucket
+	takes time.Duration
+}
+
+func (b bufferedBucket) Put(ctx context.Context, key string, data []byte, only bucket.Condition) (bucket.ETag, error) {
+	if err := clock.Sleep(ctx, b.takes); err != nil {
+		return "", err
+	}
+	return b.Bucket.Put(ctx, key, data, only)
+}
+
+func TestAPutThatIsAnsweredLateGetsMoreTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Minute)
+		defer cancel()
+		tier := newTier(bufferedBucket{bucket.NewMemory(slowBucket), 100 * time.Second}, Options{})
+		check(t, tier.gateway.put(ctx, "key", make([]byte, 1<<20)))
+	})
+}
+
+func TestAnOutageThatSwallowsRequestsEarnsThemNoMoreTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const outage = 11 * time.Minute
+		b, began := bucket.NewMemory(bucket.MemoryOptions{Stalls: 1}), time.Now()
+		time.AfterFunc(outage, func() { b.SetOptions(slowBucket) })
+		check(t, newTier(b, Options{}).gateway.put(t.Context(), "key", nil))
+		if late := time.Since(began) - outage; late > 10*time.Second {
+			t.Errorf("the PUT ended %v after the outage", late)
+		}
+	})
+}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/shoal-fs/shoal/internal/chunk"
 	"github.com/shoal-fs/shoal/internal/ident"
+	"github.com/shoal-fs/shoal/internal/wire"
 )
 
 const (
@@ -26,6 +27,10 @@ func (t *Tier) ReadChunkAndNeighbours(ctx context.Context, name chunk.Name, loca
 	shard := name.Ino.Shard()
 	extra := t.visits.worthReadingAfter(shard, location)
 	summed, read, err := t.readRecord(ctx, name, location, extra)
+	if extra > 0 && wire.Is(err, wire.Corrupt) { // the pack may be cut short only in bytes that nobody asked for
+		extra = 0
+		summed, read, err = t.readRecord(ctx, name, location, extra)
+	}
 	if err != nil {
 		return chunk.Summed{}, nil, err
 	}

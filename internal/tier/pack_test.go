@@ -197,3 +197,19 @@ func TestClientsReadAheadOfThrottledChores(t *testing.T) {
 		}
 	})
 }
+
+func TestAPackThatIsCutShortStillGivesTheChunksBeforeTheCut(t *testing.T) {
+	b := bucket.NewMemory(bucket.MemoryOptions{})
+	tier := newTier(b, Options{})
+	pack := packOf(t, tier, slices.Repeat([]int{20 << 10}, 20)...)
+	check(t, pack.Put(t.Context()))
+	key := Key(testShard, pack.Object())
+	stored, _, err := b.Get(t.Context(), key, bucket.Range{})
+	check(t, err)
+	must(b.Put(t.Context(), key, stored[:len(stored)-16], bucket.Condition{}))
+	for i, e := range pack.entries {
+		if summed, _, err := tier.ReadChunkAndNeighbours(t.Context(), e.Name, e.Location); !reflect.DeepEqual(summed, e.Summed) {
+			t.Errorf("chunk %d reads back changed: %v", i, err)
+		}
+	}
+}
