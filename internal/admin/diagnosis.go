@@ -26,7 +26,11 @@ const (
 func (s *sight) problems(health planner.Health) (problems []string) {
 	say := func(format string, args ...any) { problems = append(problems, fmt.Sprintf(format, args...)) }
 	if s.Run == config.Stopped {
-		say("the cluster was stopped cleanly, and the bucket holds everything: start nodes to bring it back")
+		cure := "start nodes"
+		if s.Held {
+			cure = "run `shoal start` and start nodes"
+		}
+		say("the cluster was stopped cleanly, and the bucket holds everything: %s to bring it back", cure)
 		return problems
 	}
 	zones := s.answeringZones()
@@ -78,6 +82,10 @@ func (s *sight) problems(health planner.Health) (problems []string) {
 	problems = slices.Concat(problems, s.failingRequests(), s.crowdedNodes(), s.detours(), s.slowWorkers(), s.backlog())
 	if releases := s.releases(); len(releases) > 1 {
 		say("the nodes run different releases (%s): finish the upgrade by restarting the older ones", strings.Join(releases, ", "))
+	}
+	if all := s.Zones(); len(all) > 3 {
+		say("the nodes are in %d zones, %v, and a cluster has three: if one is a misspelling of another, a write may be in one zone only, "+
+			"so drain the nodes that have it", len(all), all)
 	}
 	if len(zones) == 2 {
 		say("nodes answer only in zones %s and %s, so the loss of either would stop service: start a node in a third zone", zones[0], zones[1])

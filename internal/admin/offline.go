@@ -107,15 +107,15 @@ func RefuseIfRunning(ctx context.Context, b bucket.Bucket, network wire.Network,
 	return nil
 }
 
-// Restore readies a cleanly stopped file system to start from the bucket alone, with new or old volumes. The first
-// node to join does the same, so call this to be sure, before starting nodes without their journals, that nothing
-// is missing: it fails with ErrNotStopped otherwise.
+// Restore is Cluster.Resume for nodes that are to start without their journals. It fails with ErrNotStopped unless the
+// bucket alone holds the file system.
 func Restore(ctx context.Context, b bucket.Bucket) error {
+	request := resumption()
 	_, err := storeIn(b).Update(ctx, func(draft *config.Config) (bool, error) {
 		if slices.ContainsFunc(draft.Shards, func(s config.Shard) bool { return len(s.Segments) > 0 }) {
 			return false, ErrNotStopped
 		}
-		return planner.Restore(draft, ident.Mint[ident.CacheID](ident.NewRandom())), nil
+		return request.Apply(draft)
 	})
 	return err
 }

@@ -38,9 +38,11 @@ type Status struct {
 	// Load is the recent work of each second: operations, and each 16 KiB written or read from a cache.
 	Load uint64 `json:"load"`
 	// Evicted lists the clients that the nodes refuse.
-	Evicted []string     `json:"evicted"`
-	Nodes   []NodeStatus `json:"nodes"`
-	Bucket  BucketCounts `json:"bucket"`
+	Evicted []string `json:"evicted"`
+	// Drained lists the names that an operator has drained, under which no new node joins.
+	Drained []ident.NodeName `json:"drained"`
+	Nodes   []NodeStatus     `json:"nodes"`
+	Bucket  BucketCounts     `json:"bucket"`
 	// HandoffPauses also counts since the format.
 	HandoffPauses HandoffPauses `json:"handoff_pauses"`
 
@@ -147,6 +149,7 @@ func (s *sight) status() *Status {
 		DirtyBytes:            s.dirtyBytes(),
 		Nodes:                 []NodeStatus{},
 		Evicted:               append([]string{}, s.Evicted...),
+		Drained:               append([]ident.NodeName{}, s.Barred...),
 		Problems:              append([]string{}, s.problems(health)...),
 		Waiting:               append([]string{}, s.waits()...),
 	}

@@ -17,10 +17,7 @@ import (
 // The operator has been told that the journals may be deleted. Nodes that started the cluster again would then have
 // the only copies of whatever the mounts wrote.
 func TestAMachineThatIsStillBootingDoesNotUndoAStop(t *testing.T) {
-	for name, bringBack := range map[string]func(context.Context, *simcluster.Cluster) error{
-		"until a day node starts":  func(_ context.Context, c *simcluster.Cluster) error { c.Start("n0"); return nil },
-		"until the stop is undone": func(ctx context.Context, c *simcluster.Cluster) error { return c.Admin().Resume(ctx) },
-	} {
+	for name, returning := range map[string][]simcluster.Target{"alone": {"n3"}, "nor does a day node": {"n3", "n0"}} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				must := func(err error) {
@@ -48,14 +45,16 @@ func TestAMachineThatIsStillBootingDoesNotUndoAStop(t *testing.T) {
 					t.Errorf("going by a status from before the stop, it has started %d machines, and says %v", len(starts), err)
 				}
 
-				cluster.Start("n3")
+				for _, machine := range returning {
+					cluster.Start(machine)
+				}
 				cluster.Grow(6)
 				time.Sleep(time.Minute)
 				c, err := admin.Config(ctx, cluster.Bucket)
 				if must(err); c.Run != config.Stopped {
 					t.Fatalf("the cluster is %v", c.Run)
 				}
-				must(bringBack(ctx, cluster))
+				must(cluster.Admin().Resume(ctx))
 				must(cluster.AwaitSettled(ctx))
 			})
 		})

@@ -86,7 +86,7 @@ func (m *Machines) Resize(ctx context.Context, status *admin.Status, size int) e
 		_, back := nodes[number]
 		return back || number < size
 	})
-	return errors.Join(m.startMissing(ctx, nodes, size), m.stopSurplus(ctx, nodes, size))
+	return errors.Join(m.startMissing(ctx, nodes, size), m.stopSurplus(ctx, m.surplus(status, size)))
 }
 
 func (m *Machines) startMissing(ctx context.Context, nodes map[int]admin.NodeStatus, size int) error {
@@ -115,9 +115,35 @@ func (m *Machines) startMissing(ctx context.Context, nodes map[int]admin.NodeSta
 	return err
 }
 
+// surplus returns the numbers from size on that may leave. No drain begins in a cluster that is not healthy, and none takes
+// a zone's last active node.
+func (m *Machines) surplus(status *admin.Status, size int) (numbers []int) {
+	nodes := m.nodes(status)
+	serving := func(n admin.NodeStatus) bool { return n.State == config.Active.String() && !n.Leaving }
+	active := map[ident.Zone]int{}
+	for _, n := range status.Nodes {
+		if serving(n) {
+			active[n.Zone]++
+		}
+	}
+	for _, number := range slices.Backward(slices.Sorted(maps.Keys(nodes))) {
+		switch n := nodes[number]; {
+		case number < size, !n.Leaving && !status.Healthy:
+			continue
+		case n.Leaving || n.State == config.Down.String():
+		case serving(n) && active[n.Zone] > 1:
+			active[n.Zone]--
+		case serving(n) || active[n.Zone] == 0:
+			continue
+		}
+		numbers = append(numbers, number)
+	}
+	slices.Sort(numbers)
+	return numbers
+}
+
 // stopSurplus also drains those again whose Stop has failed, since they may have come back.
-func (m *Machines) stopSurplus(ctx context.Context, nodes map[int]admin.NodeStatus, size int) error {
-	surplus := slices.DeleteFunc(slices.Sorted(maps.Keys(nodes)), func(number int) bool { return number < size })
+func (m *Machines) stopSurplus(ctx context.Context, surplus []int) error {
 	if len(surplus) > 0 {
 		m.Log.Info("draining", "nodes", m.names(surplus))
 	} else if len(dueNow(m.stopDue)) == 0 {

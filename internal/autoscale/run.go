@@ -40,7 +40,7 @@ func Run(ctx context.Context, o Options) error {
 	decider := NewDecider(o.Policy, size)
 	o.Log.Info("following the cluster", "cluster", status.Cluster, "nodes", size)
 	for {
-		if err != nil || status.State != config.Running.String() { // starting a node would undo an operator's stop
+		if err != nil || status.State != config.Running.String() { // a cluster that is being stopped needs no machines
 			decider.Forget()
 		} else {
 			if next := decider.Decide(time.Now(), float64(status.Load), status.Healthy); next != size {

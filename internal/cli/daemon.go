@@ -149,9 +149,14 @@ func (d *daemon) reach(stage tether.Stage) {
 		d.tether.Reach(stage)
 	}
 	if stage == tether.Ready {
-		if _, err := systemd.SdNotify(false, systemd.SdNotifyReady); err != nil {
-			d.log.Warn("cannot tell systemd that the service is ready", "error", err)
-		}
+		d.tellSystemd()
+	}
+}
+
+// tellSystemd says that the service has started.
+func (d *daemon) tellSystemd() {
+	if _, err := systemd.SdNotify(false, systemd.SdNotifyReady); err != nil {
+		d.log.Warn("cannot tell systemd that the service is ready", "error", err)
 	}
 }
 

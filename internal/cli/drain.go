@@ -23,7 +23,9 @@ func drainCommand() *cobra.Command {
 		Long: `Empty nodes, and exit with 0 only when they are safe to terminate.
 
 Name all that are to leave at once, and no shard moves twice. A drain that would leave one zone is refused. If this
-command is interrupted the drain goes on: repeat the command to follow it, or add --undo.`,
+command is interrupted the drain goes on: repeat the command to follow it, or add --undo.
+
+A machine that comes back under a drained name waits, until --undo or the autoscaler asks for it.`,
 		Example: drainExample,
 		Args:    takes("NAME..."),
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -33,7 +35,7 @@ command is interrupted the drain goes on: repeat the command to follow it, or ad
 			}
 			list := strings.Join(args, ", ")
 			if undo {
-				return target.administer(cmd, "No longer draining: "+list, func(ctx context.Context, cluster *admin.Cluster, _ func(string)) error {
+				return target.administer(cmd, "No longer draining: "+list+". Start any that has exited.", func(ctx context.Context, cluster *admin.Cluster, _ func(string)) error {
 					return cluster.Undrain(ctx, names...)
 				})
 			}
@@ -44,7 +46,7 @@ command is interrupted the drain goes on: repeat the command to follow it, or ad
 			})
 		},
 	}
-	cmd.Flags().BoolVar(&undo, "undo", false, "reverse a drain that has not finished")
+	cmd.Flags().BoolVar(&undo, "undo", false, "reverse a drain, or let drained names join again")
 	return addTimeout(target.forAdmin(cmd), 0)
 }
 

@@ -32,23 +32,41 @@ func stopCommand() *cobra.Command {
 		Short: "Stop the whole cluster cleanly, leaving everything in the bucket",
 		Long: `Stop the whole cluster cleanly, leaving everything in the bucket.
 
-The nodes then exit, and their journals and caches may be deleted. Starting any nodes brings the tree back. If this
-command is interrupted the stop goes on: repeat the command to follow it, or add --undo.`,
+The nodes then exit, and their journals and caches may be deleted. A node that is started waits until "shoal start". If
+this command is interrupted the stop goes on: repeat the command to follow it, or add --undo.`,
 		Example: "  shoal stop --bucket s3://studio/shoal --credential /etc/shoal/admin.pem",
 		Args:    takes(""),
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if undo {
-				return target.administer(cmd, "The cluster is running.", func(ctx context.Context, cluster *admin.Cluster, _ func(string)) error {
-					return cluster.Resume(ctx)
-				})
+				return target.resume(cmd)
 			}
-			return target.administer(cmd, "Stopped. The bucket holds everything.", func(ctx context.Context, cluster *admin.Cluster, show func(string)) error {
+			return target.administer(cmd, "Stopped. The bucket holds everything. To bring the cluster back, run `shoal start`.", func(ctx context.Context, cluster *admin.Cluster, show func(string)) error {
 				return cluster.Stop(ctx, showFlushing(show))
 			})
 		},
 	}
-	cmd.Flags().BoolVar(&undo, "undo", false, "give up a stop that has not finished")
+	cmd.Flags().BoolVar(&undo, "undo", false, "do as shoal start does")
 	return addTimeout(target.forAdmin(cmd), 0)
+}
+
+func startCommand() *cobra.Command {
+	var target reach
+	return addTimeout(target.forAdmin(&cobra.Command{
+		Use:   "start",
+		Short: "Let nodes bring back a cluster that shoal stop has stopped",
+		Long: `Let nodes bring back a cluster that "shoal stop" has stopped, or give up a stop that has not finished.
+
+Nodes that are waiting then join, and the others can be started. From now on their journals are needed again. A new file
+system, a power cut, a reboot and a salvage need no such step.`,
+		Example: "  shoal start --bucket s3://studio/shoal --credential /etc/shoal/admin.pem",
+		Args:    takes(""),
+		RunE:    func(cmd *cobra.Command, _ []string) error { return target.resume(cmd) },
+	}), 0)
+}
+
+func (r *reach) resume(cmd *cobra.Command) error {
+	const done = "The stop is lifted. Nodes that wait join now: start any that have exited."
+	return r.administer(cmd, done, func(ctx context.Context, cluster *admin.Cluster, _ func(string)) error { return cluster.Resume(ctx) })
 }
 
 func showFlushing(show func(string)) func(admin.Progress) {

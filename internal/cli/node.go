@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/signal"
 	"runtime"
+	"sync/atomic"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -46,6 +47,9 @@ SIGUSR1 is for a restart: it hands off its shards, keeps its journal, and exits 
 		Args: takes("", "bucket", "credential", "name", "zone", "journal"),
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			return d.run(cmd, func() (err error) {
+				if o.FlushAfter < 0 {
+					return misuse(cmd, fmt.Errorf("--flush-after is %v, and may not be negative", o.FlushAfter))
+				}
 				if err := limitNodeMemory(int64(maxMemory), &o); err != nil {
 					return err
 				}
@@ -87,14 +91,31 @@ SIGUSR1 is for a restart: it hands off its shards, keeps its journal, and exits 
 	return cmd
 }
 
+// startNode returns neither a node nor an error if it is told to end or restart while it waits for an operator.
+func startNode(ctx context.Context, d *daemon, o node.Options) (*node.Node, error) {
+	ctx, stop := signal.NotifyContext(ctx, syscall.SIGUSR1)
+	defer stop()
+	var fenced atomic.Bool
+	o.Fenced = func() {
+		fenced.Store(true)
+		d.tellSystemd() // or the machine's boot would wait too
+	}
+	running, err := node.Start(ctx, o)
+	if err != nil && ctx.Err() != nil && fenced.Load() {
+		d.log.Info("exiting without having joined")
+		return nil, nil
+	}
+	return running, err
+}
+
 // serveNode returns once the node has left the cluster, or has failed.
 func serveNode(ctx context.Context, d *daemon, o node.Options) error {
 	defer runtime.KeepAlive(make([]byte, node.HeapBallast))
 	signals := make(chan os.Signal, 2)
 	signal.Notify(signals, os.Interrupt, syscall.SIGTERM, syscall.SIGUSR1)
 	defer signal.Stop(signals)
-	running, err := node.Start(ctx, o)
-	if err != nil {
+	running, err := startNode(ctx, d, o)
+	if running == nil {
 		return err
 	}
 	defer running.Close()

@@ -50,8 +50,8 @@ func rootCommand() *cobra.Command {
 		`  shoal dev up --dir /tmp/demo --detach
   shoal status --dir /tmp/demo
   shoal dev down --dir /tmp/demo`,
-		formatCommand(), nodeCommand(), mountCommand(), remountCommand(), statusCommand(), flushCommand(), fsckCommand(), warmCommand(), salvageCommand(), narrowCommand(), stopCommand(),
-		topCommand(), evictCommand(), autoscaleCommand(),
+		formatCommand(), nodeCommand(), mountCommand(), remountCommand(), statusCommand(), flushCommand(), fsckCommand(), warmCommand(), salvageCommand(), narrowCommand(),
+		stopCommand(), startCommand(), topCommand(), evictCommand(), autoscaleCommand(),
 		credentialCommand(), devCommand(), bench.Command(), check.Command(), versionCommand())
 	root.SilenceErrors, root.SilenceUsage = true, true
 	refuseOctal(root)

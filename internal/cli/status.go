@@ -104,6 +104,9 @@ func printStatus(out io.Writer, s *admin.Status) error {
 		s.Shards, s.UnservedShards, s.MovingShards, s.UnderReplicatedShards)
 	fmt.Fprintf(out, "Not yet in the bucket: %s, the oldest for %.0fs.\n", formatSize(s.DirtyBytes), s.DirtySeconds)
 	fmt.Fprintf(out, "Bucket: %d PUTs, %d GETs, %d throttled. Leases revoked: %d.\n", s.Bucket.Puts, s.Bucket.Gets, s.Bucket.Throttled, s.Revocations)
+	if len(s.Drained) > 0 {
+		fmt.Fprintf(out, "Drained, and kept out until `shoal node drain --undo`: %s.\n", strings.Trim(fmt.Sprint(s.Drained), "[]"))
+	}
 	printList(out, "Evicted clients", s.Evicted)
 	printList(out, "Problems", s.Problems)
 	printList(out, "Waiting", s.Waiting)

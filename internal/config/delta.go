@@ -61,5 +61,5 @@ func (d *Delta) Apply(have Stored) (Stored, error) {
 	if err := next.Validate(); err != nil {
 		return have, fmt.Errorf("epoch %d from a peer: %w", next.Epoch, err)
 	}
-	return Stored{&next, d.ETag}, nil
+	return Stored{Config: &next, ETag: d.ETag}, nil
 }

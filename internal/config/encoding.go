@@ -16,7 +16,7 @@ const (
 	magic = "shoal-config\n"
 	// formatVersion stands for all that a tree stores. A node commits an epoch before it stores anything else, so a
 	// release that is too old for any part of a tree refuses its configuration.
-	formatVersion = 2
+	formatVersion = 3
 	// maxStoredBytes leaves room in a frame for the nodes' reports beside a configuration. Format 1 had no such bound,
 	// so up to maxPlainBytes are read.
 	maxStoredBytes = 48 << 20

@@ -44,6 +44,9 @@ var (
 	ErrOutrun = errors.New("the configuration has changed too often to tell whether this change was stored")
 	// ErrRolledBack means that the bucket shows an epoch older than one that it has accepted.
 	ErrRolledBack = errors.New("the configuration in the bucket has gone back in time")
+	// ErrOlderNodes means that a change was not stored, since the nodes could not have read the configuration afterwards.
+	ErrOlderNodes = errors.New("the cluster's nodes are of an earlier release, and this command would lock them out, so nothing was changed: " +
+		"use that release's command, or first start the nodes with this release")
 
 	// RuleConditionalPut lets only one writer make each epoch.
 	RuleConditionalPut = rule.Declare("the configuration changes only by conditional PUT")
@@ -53,6 +56,8 @@ var (
 type Stored struct {
 	*Config
 	ETag bucket.ETag
+	// older is set if it was read in the format of an earlier release.
+	older bool
 }
 
 // Store reads and writes the configuration. It keeps no state, and is safe for concurrent use.
@@ -76,7 +81,7 @@ func (s *Store) Load(ctx context.Context) (Stored, error) {
 		}
 		c, err := decode(object)
 		if err == nil {
-			return Stored{c, etag}, nil
+			return Stored{Config: c, ETag: etag, older: object[len(magic)] < formatVersion}, nil
 		}
 		if try == requestTries { // so the damage was not done in transit
 			return Stored{}, err
@@ -147,13 +152,17 @@ func (s *Store) Commit(ctx context.Context, base Stored, next *Config) (Stored, 
 }
 
 // Update commits what change does to a Draft of the current configuration, starting over whenever another writer is
-// first. change reports whether it changed anything, and must be harmless to repeat on its own result.
+// first. change reports whether it changed anything, and must be harmless to repeat on its own result. It is for
+// commands, and so leaves alone a configuration that nodes of an earlier release may still be using.
 func (s *Store) Update(ctx context.Context, change func(draft *Config) (bool, error)) (Stored, error) {
 	current, err := s.Load(ctx)
 	for err == nil || errors.Is(err, ErrSuperseded) || errors.Is(err, ErrOutrun) {
 		draft := current.Draft()
 		if changed, err := change(draft); err != nil || !changed {
 			return current, err
+		}
+		if current.older && len(current.Nodes) > 0 {
+			return current, ErrOlderNodes
 		}
 		if current, err = s.Commit(ctx, current, draft); err == nil {
 			return current, nil
@@ -172,7 +181,7 @@ func (s *Store) write(ctx context.Context, next *Config, only bucket.Condition) 
 	for try := 1; ; try++ {
 		etag, putErr := s.put(ctx, Key, object, only)
 		if putErr == nil {
-			return Stored{next, etag}, nil
+			return Stored{Config: next, ETag: etag}, nil
 		}
 		seen, err := s.Load(ctx)
 		switch {

@@ -100,12 +100,22 @@ func (c *Cluster) launch(ctx context.Context, s *state) error {
 	if err != nil {
 		return err
 	}
-	return each(c.nodes(), func(p process) error {
-		if current.Run == config.Stopped {
-			if err := p.killAfter(exitGrace); err != nil {
-				return err
-			}
+	if current.Run == config.Stopped {
+		if err := each(c.nodes(), func(p process) error { return p.killAfter(exitGrace) }); err != nil {
+			return err
 		}
+	}
+	if current.Held {
+		cluster, err := c.dialAdmin(ctx)
+		if err != nil {
+			return err
+		}
+		defer cluster.Client.Close()
+		if err := cluster.Resume(ctx); err != nil {
+			return err
+		}
+	}
+	return each(c.nodes(), func(p process) error {
 		if p.number >= s.Options.Nodes && !names(current, p) {
 			return nil // converge deletes it
 		}
@@ -175,7 +185,6 @@ func (c *Cluster) stopCleanly(ctx context.Context, s *state) error {
 	if len(current.Nodes) == 0 {
 		return nil
 	}
-	// A node that joined after the stop would start the file system again.
 	if err := each(c.nodes(), func(p process) error {
 		if !slices.Contains(needed, p) {
 			return p.kill()

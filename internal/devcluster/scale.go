@@ -54,8 +54,22 @@ func (c *Cluster) Enlarge(ctx context.Context, count int) error {
 	if err := ValidateNodes(count); err != nil {
 		return err
 	}
+	cluster, err := c.dialAdmin(ctx)
+	if err != nil {
+		return err
+	}
+	defer cluster.Client.Close()
 	return c.whileUp(ctx, func(s *state) error {
 		added := firstOf(count, c.node)[min(s.Options.Nodes, count):]
+		var coming []ident.NodeName
+		for _, p := range added {
+			coming = append(coming, p.nodeName())
+		}
+		if len(coming) > 0 {
+			if err := cluster.Expect(ctx, coming...); err != nil {
+				return err
+			}
+		}
 		s.Options.Nodes += len(added)
 		if err := c.save(s); err != nil {
 			return err
@@ -82,7 +96,7 @@ func (c *Cluster) convergeOn(ctx context.Context, count int, ready func(admin.No
 		cluster.Seeds = c.Addrs()
 		status, err := cluster.Status(ctx)
 		if err == nil {
-			if err = c.retireSurplus(ctx, cluster, status, count); err == nil {
+			if err = cmp.Or(c.askBack(ctx, cluster, status, count), c.retireSurplus(ctx, cluster, status, count)); err == nil {
 				if waiting = c.shortfall(status, count, ready); waiting == "" {
 					return nil
 				}
@@ -125,6 +139,18 @@ func (c *Cluster) fillPlaces(ctx context.Context, count int) error {
 		}
 		return each(vacant, func(p process) error { return p.start(ctx, s) })
 	})
+}
+
+// askBack lets the wanted nodes join whose drains have finished.
+func (c *Cluster) askBack(ctx context.Context, cluster *admin.Cluster, status *Status, count int) error {
+	wanted := slices.DeleteFunc(slices.Clone(status.Drained), func(name ident.NodeName) bool {
+		p, ok := c.named(string(name))
+		return !ok || p.number >= count || slices.ContainsFunc(status.Nodes, func(n admin.NodeStatus) bool { return n.Name == name })
+	})
+	if len(wanted) == 0 {
+		return nil
+	}
+	return cluster.Expect(ctx, wanted...)
 }
 
 // retireSurplus takes the nodes numbered from count on one step further: drain, exit, delete.

@@ -13,7 +13,7 @@ import (
 //msgp:limit arrays:1048576
 
 // formatVersion covers log records, and the keys and values in them and in runs.
-const formatVersion = 2
+const formatVersion = 3
 
 // record is the header of one log record. Its payload, if any, is the bytes of a write.
 type record struct {

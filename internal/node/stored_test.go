@@ -54,6 +54,9 @@ type site struct {
 func (s *site) start(seed uint64) {
 	credential, network := must(creds.Load(filepath.Join(s.dir, "node.pem"))), simnet.New(seed)
 	random := ident.SeededRandom(seed)
+	if must(admin.Config(s.Context(), s.bucket)).Held {
+		check(s.T, admin.Restore(s.Context(), s.bucket))
+	}
 	var addrs []string
 	for _, name := range []string{"a", "b", "c"} {
 		addrs = append(addrs, name+":1")

@@ -10,16 +10,16 @@ import (
 
 func TestJoinerWaitsForClientsToConnect(t *testing.T) {
 	for name, test := range map[string]struct {
-		zones              int // with four, the joiner is alone in its own
+		zones              int // before it joins; with two, it is alone in the third
 		greetsFor, waitsTo time.Duration
 	}{
 		"no clients":           {3, 0, time.Second},
 		"a wave":               {3, 5 * time.Second, 5 * time.Second},
 		"a wave without end":   {3, time.Hour, 15 * time.Second},
-		"its zone has no node": {4, time.Hour, 0},
+		"its zone has no node": {2, time.Hour, 0},
 	} {
-		m := settledModel(t, 3, 12)
-		m.boot(3, test.zones, false)
+		m := settledModel(t, test.zones, 12)
+		m.boot(test.zones, 3, false)
 		var waited time.Duration
 		for ; waited < time.Minute; waited, m.now = waited+step, m.now+step {
 			view := m.view()
@@ -29,7 +29,7 @@ func TestJoinerWaitsForClientsToConnect(t *testing.T) {
 			if next := planner.Plan(m.c, view); next != nil {
 				m.publish(next)
 			}
-			joiner := m.c.NodeByName(nodeName(3))
+			joiner := m.c.NodeByName(nodeName(test.zones))
 			if joiner.State == config.Active {
 				break
 			}

@@ -74,8 +74,7 @@ func ownerBoots(segments []config.Segment) (serving, coming ident.Boot) {
 
 // follows reports whether t comes after the table that a client has, and not after a copy of the bucket.
 func (t *Table) follows(epoch ident.Epoch, cacheID ident.CacheID) bool {
-	return cacheID == 0 || cacheID == t.CacheID ||
-		slices.ContainsFunc(t.lives, func(life config.Life) bool { return life.CacheID == cacheID && epoch <= life.Ended })
+	return cacheID == 0 || config.Lineage{Present: t.CacheID, Earlier: t.lives}.Includes(cacheID, epoch)
 }
 
 // Shards returns the number of shards.

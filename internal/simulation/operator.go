@@ -12,7 +12,6 @@ import (
 	"github.com/shoal-fs/shoal/internal/clock"
 	"github.com/shoal-fs/shoal/internal/config"
 	"github.com/shoal-fs/shoal/internal/ident"
-	"github.com/shoal-fs/shoal/internal/planner"
 	"github.com/shoal-fs/shoal/internal/simcluster"
 )
 
@@ -105,14 +104,13 @@ func (o *operator) operate(ctx context.Context) {
 	var drain, undrain []ident.NodeName
 	o.mu.Lock()
 	o.grow()
-	stopping, belated := o.stopping > 0, true
+	stopping := o.stopping > 0
 	for number, name := range o.Names(simcluster.AllNodes) {
 		n, wanted := c.NodeByName(name), number < o.wanted
-		belated = belated && (!wanted || planner.Belated(c, name))
 		if outcome, exited := exits[name]; exited && !stopping && o.keptDown[name] == 0 {
 			o.attend(name, outcome, wanted || n != nil)
 		}
-		if n != nil && n.Leaving && wanted {
+		if wanted && (n != nil && n.Leaving || slices.Contains(c.Barred, name)) {
 			undrain = append(undrain, name)
 		} else if n != nil && !n.Leaving && !wanted {
 			drain = append(drain, name)
@@ -123,11 +121,8 @@ func (o *operator) operate(ctx context.Context) {
 	// Whatever fails here is found undone at the next look.
 	ask, cancel := context.WithTimeout(ctx, requestPatience)
 	defer cancel()
-	if !stopping && c.Run != config.Running && c.Run != config.Stopped {
-		o.log.Info("== the operator gives up the stop", "error", o.Admin().Resume(ask))
-	}
-	if !stopping && belated {
-		o.log.Info("== the operator undoes the stop, since every node that is wanted waits", "error", o.Admin().Resume(ask))
+	if !stopping && c.Run != config.Running {
+		o.log.Info("== the operator lifts the stop", "error", o.Admin().Resume(ask))
 	}
 	if len(undrain) > 0 {
 		o.log.Info("== the operator has undrained", "nodes", undrain, "error", o.Admin().Undrain(ask, undrain...))

@@ -6,8 +6,6 @@ import (
 	"testing"
 	"testing/synctest"
 
-	"github.com/shoal-fs/shoal/internal/config"
-	"github.com/shoal-fs/shoal/internal/ident"
 	"github.com/shoal-fs/shoal/internal/simcluster"
 )
 
@@ -26,11 +24,6 @@ func TestTheOperatorEndsAStopThatEveryNodeWaitsOn(t *testing.T) {
 		must(err)
 		defer r.Close()
 		must(r.Stop(ctx))
-		_, err = config.NewStore(r.Bucket, ident.SeededRandom(0)).Update(ctx, func(draft *config.Config) (bool, error) {
-			draft.Booting = r.Names(simcluster.AllNodes)
-			return true, nil
-		})
-		must(err)
 		defer startOperator(r).stop()
 		must(r.AwaitSettled(ctx))
 	})

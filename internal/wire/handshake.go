@@ -18,7 +18,7 @@ import (
 // server's clock. No version may change this layout.
 const (
 	magic           = "shoal"
-	protocolVersion = 2
+	protocolVersion = 3
 	otherVersion    = "it speaks protocol version"
 	greetingSize    = len(magic) + 2 + 1 + 2
 )

@@ -35,6 +35,8 @@ var ErrClosed = errors.New("the node was closed without draining")
 // ErrRestart is the outcome of a member that has handed off its shards, and whose volume the cluster expects back.
 var ErrRestart = errors.New("the node has handed off its shards for a restart")
 
+var errOtherLife = errors.New("another copy of the file system has been put in the bucket while this node ran: keep its journal folder")
+
 // Work is the rest of the node. Configure, Report and Resume are called from one goroutine.
 type Work interface {
 	// Configure is given ever later configurations that name this boot. It does not block.
@@ -62,6 +64,8 @@ type Options struct {
 	Store *config.Store
 	// Loaded is a configuration that has just been read from the Store.
 	Loaded config.Stored
+	// Fenced, if set, is called when Join begins to wait for an operator.
+	Fenced func()
 	Work   Work
 	Server *wire.Server
 	Peers  *wire.Client
@@ -190,6 +194,10 @@ func (m *Member) install(next config.Stored) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if m.stored.Config != nil && (next.Epoch <= m.stored.Epoch || next.Cluster != m.stored.Cluster) {
+		return
+	}
+	if m.stored.Config != nil && !next.Lineage().Includes(m.stored.CacheID, m.stored.Epoch) {
+		m.finish(errOtherLife)
 		return
 	}
 	m.stored = next

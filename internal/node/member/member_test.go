@@ -241,7 +241,9 @@ func TestNamesAndVolumes(t *testing.T) {
 
 		r.net.Pause("n1")
 		r.check(r.launch("x4", "n1", "b", 77))
-		if old := r.running["x4"].Config().NodeByVolume(volume(1)); old == nil || old.State != config.Down || old.Former != "n1" {
+		epochs := r.since(time.Time{}) // a later one may have done with the old volume
+		joined := epochs[slices.IndexFunc(epochs, func(e epochAt) bool { return e.NodeByVolume(77) != nil })]
+		if old := joined.NodeByVolume(volume(1)); old == nil || old.State != config.Down || old.Former != "n1" {
 			r.Fatalf("the old volume is %+v", old)
 		}
 		r.await(10*time.Second, func(s *admin.Status) bool { return settled(6)(s) && len(s.Nodes) == 6 })
@@ -366,6 +368,7 @@ func TestStopOutlivesItsPlannerAndIsRestored(t *testing.T) {
 		r.await(0, func(s *admin.Status) bool { return s.State == "stopped" && len(s.Nodes) == 0 })
 		r.check(r.operator.Stop(r.Context(), nil))
 
+		r.check(r.operator.Resume(r.Context()))
 		r.start(3, 9, 0)
 		r.await(10*time.Second, settled(6))
 		if r.running["n3"].Config().CacheID == last.CacheID {

@@ -1,0 +1,40 @@
+package config
+
+import (
+	"slices"
+
+	"github.com/shoal-fs/shoal/internal/ident"
+)
+
+// livesKept is how many earlier lives a configuration remembers. A stop and a start take two.
+const livesKept = 512
+
+// Lineage is the present life and those that led to it. Two copies of a bucket count the same epochs, positions and inode
+// numbers, so nothing from a life outside the lineage may be taken for this tree's.
+type Lineage struct {
+	Present ident.CacheID
+	Earlier []Life
+}
+
+// Lineage returns the configuration's.
+func (c *Config) Lineage() Lineage { return Lineage{c.CacheID, c.Lives} }
+
+// Includes reports whether a life, as it was at an epoch, is part of the lineage. An epoch of zero stands for its start.
+func (l Lineage) Includes(life ident.CacheID, epoch ident.Epoch) bool {
+	return life == l.Present || slices.ContainsFunc(l.Earlier, func(e Life) bool { return e.CacheID == life && epoch <= e.Ended })
+}
+
+// AtRest reports whether the bucket alone holds the file system, and no node has joined it.
+func (c *Config) AtRest() bool {
+	return len(c.Nodes) == 0 && !slices.ContainsFunc(c.Shards, func(s Shard) bool { return len(s.Segments) > 0 })
+}
+
+// BeginLife has a draft that is AtRest run again. Positions carry on from its checkpoints, and the new cache id retires
+// whatever an old cache disk holds.
+func (c *Config) BeginLife(life ident.CacheID) {
+	if !c.AtRest() || life == 0 {
+		panic("config: a life needs a new cache id, and a file system at rest")
+	}
+	c.Lives = append(c.Lives[max(0, len(c.Lives)-livesKept+1):], Life{CacheID: c.CacheID, Ended: c.Epoch})
+	c.Run, c.CacheID, c.Held = Running, life, false
+}

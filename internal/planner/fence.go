@@ -1,0 +1,80 @@
+package planner
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/shoal-fs/shoal/internal/config"
+	"github.com/shoal-fs/shoal/internal/ident"
+)
+
+// What an operator has stopped or drained stays so until an operator asks, since the disks may be deleted at any moment
+// from then on. A stop or a drain that comes from a signal tells nobody so, and is not fenced.
+
+// Fenced says what a node must wait for before it joins, if anything. A volume that the configuration has is always let in.
+func Fenced(c *config.Config, name ident.NodeName, volume ident.Volume) error {
+	switch {
+	case c.NodeByVolume(volume) != nil:
+		return nil
+	case c.Run == config.Stopped && c.Held:
+		return errors.New("an operator has stopped the cluster, so this node waits for `shoal start`")
+	case slices.Contains(c.Barred, name):
+		return fmt.Errorf("an operator has drained this node, so it waits for `shoal node drain --undo %s`", name)
+	}
+	return nil
+}
+
+func holdStop(draft *config.Config) (changed bool) {
+	if draft.Held {
+		return false
+	}
+	if draft.Run, draft.Held = max(draft.Run, config.Settling), true; draft.AtRest() {
+		draft.Run = config.Stopped
+	}
+	return true
+}
+
+func resume(draft *config.Config, life ident.CacheID) (changed bool, _ error) {
+	switch {
+	case draft.Run == config.Running:
+		return false, nil
+	case draft.Run != config.Stopped:
+		draft.Run, draft.Held = config.Running, false
+	case life == 0:
+		return false, errors.New("a start needs a cache id")
+	default:
+		draft.BeginLife(life)
+	}
+	return true, nil
+}
+
+func expect(draft *config.Config, names []ident.NodeName) (changed bool, err error) {
+	if draft.Run != config.Running {
+		return false, fmt.Errorf("the cluster is %v, so no node is to be started", draft.Run)
+	}
+	return unbar(draft, names), nil
+}
+
+// bar forgets the oldest names once there are more than a cluster can have nodes.
+func bar(draft *config.Config, names []ident.NodeName) (changed bool) {
+	for _, name := range names {
+		if !slices.Contains(draft.Barred, name) {
+			draft.Barred, changed = append(draft.Barred[max(0, len(draft.Barred)-MaxNodes+1):], name), true
+		}
+	}
+	return changed
+}
+
+// unbar keeps in Left the names that are not back, so that a repeated command is not taken for a mistyped one.
+func unbar(draft *config.Config, names []ident.NodeName) (changed bool) {
+	for _, name := range names {
+		if i := slices.Index(draft.Barred, name); i >= 0 {
+			draft.Barred, changed = slices.Delete(draft.Barred, i, i+1), true
+			if draft.NodeByName(name) == nil && !slices.Contains(draft.Left, name) {
+				draft.Left = remember(draft.Left, name)
+			}
+		}
+	}
+	return changed
+}
