@@ -18,7 +18,9 @@ func TestJoinerWaitsForClientsToConnect(t *testing.T) {
 		"a wave without end":   {3, time.Hour, 15 * time.Second},
 		"its zone has no node": {2, time.Hour, 0},
 	} {
-		m := settledModel(t, test.zones, 12)
+		m := newModel(t, 12)
+		m.grow(0, test.zones)
+		m.settle(10 * time.Second)
 		m.boot(test.zones, 3, false)
 		var waited time.Duration
 		for ; waited < time.Minute; waited, m.now = waited+step, m.now+step {
