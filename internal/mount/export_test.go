@@ -13,8 +13,8 @@ import (
 	"github.com/shoal-fs/shoal/internal/rule"
 )
 
-// RulePromptSetattr is for staging a race. Without it, the reply to SETATTR is written only once the file has grown.
-var RulePromptSetattr = rule.Declare("a chmod is answered at once")
+// RulePromptSizes is for staging a race. Without it, a reply that sets a size is written a while after the file has grown.
+var RulePromptSizes = rule.Declare("a chmod or a link is answered at once")
 
 // RulePromptLookup is for staging a race. Without it, the reply to LOOKUP is written a while after it got its timeouts.
 var RulePromptLookup = rule.Declare("a look-up is answered at once")
@@ -85,15 +85,12 @@ func init() {
 		})
 	}
 
-	operations[fusedev.Setattr] = func(fs *fileSystem, r *request, n *node) error {
-		attr, err := fs.changeAttr(r, n)
-		if !RulePromptSetattr.Kept() {
-			n.poll(func() bool { return n.size > attr.Size && !n.tooSmall })
+	beforeLanding = func(r *request, n *node, size uint64) {
+		if RulePromptSizes.Kept() || r.Op() == fusedev.Write {
+			return
 		}
-		if err == nil {
-			r.Reply(fusedev.Bytes(&fuse.AttrOut{Attr: kernelAttr(&attr)}))
-		}
-		return err
+		n.poll(func() bool { return n.size > size && (RuleAwaitLanding.Kept() || !n.tooSmall) })
+		time.Sleep(lateBy)
 	}
 }
 

@@ -263,11 +263,11 @@ func appendedByteAfterLateChmod(a, b folder) string {
 }
 
 func TestALateReplyRestoresNoOldSize(t *testing.T) {
-	wantEqual(t, "the appended byte", appendedByteAfterLateChmod(twoMounts(t, mount.RulePromptSetattr)), "n")
+	wantEqual(t, "the appended byte", appendedByteAfterLateChmod(twoMounts(t, mount.RulePromptSizes)), "n")
 }
 
 func TestWithoutAwaitingRepliesAnOldSizeReturns(t *testing.T) {
-	a, b := twoMounts(t, mount.RulePromptSetattr, mount.RuleAwaitLanding)
+	a, b := twoMounts(t, mount.RulePromptSizes, mount.RuleAwaitLanding)
 	wantEqual(t, "the appended byte", appendedByteAfterLateChmod(a, b), busError)
 }
 
