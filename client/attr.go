@@ -60,10 +60,12 @@ func (f *FS) Truncate(name string, size int64) error {
 }
 
 func (f *FS) setAttr(op, name string, follow bool, change fsop.SetAttr) error {
-	t, err := f.existing(name, follow)
-	if err == nil {
-		change.Ino = t.Ino
-		_, err = f.client.SetAttr(f.ctx, f.user, change)
-	}
-	return f.pathError(op, name, err)
+	return f.pathError(op, name, changeAfresh(func() error {
+		t, err := f.existing(name, follow)
+		if err == nil {
+			change.Ino = t.Ino
+			_, err = f.client.SetAttr(f.ctx, f.user, change)
+		}
+		return err
+	}))
 }

@@ -108,7 +108,6 @@ func TestAgreesWithTheLocalDisk(t *testing.T) {
 			case "remove":
 				gotErr, wantErr = fsys.Remove(name), os.Remove(onDisk)
 			case "removeall":
-				name, onDisk = strings.TrimSuffix(name, "/"), strings.TrimSuffix(onDisk, "/")
 				gotErr, wantErr = fsys.RemoveAll(name), os.RemoveAll(onDisk)
 			case "truncate":
 				gotErr, wantErr = fsys.Truncate(name, int64(step%7)), os.Truncate(onDisk, int64(step%7))

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"errors"
 	"io"
 	"io/fs"
 	"os"
@@ -15,12 +16,14 @@ import (
 
 // ReadDir lists a directory, sorted by name.
 func (f *FS) ReadDir(name string) ([]fs.DirEntry, error) {
-	dir, err := f.OpenFile(name, os.O_RDONLY|syscall.O_DIRECTORY, 0)
-	if err != nil {
-		return nil, err
-	}
-	defer dir.inner.Close()
-	entries, err := dir.ReadDir(-1)
+	entries, err := afresh(func() ([]fs.DirEntry, error) {
+		dir, err := f.OpenFile(name, os.O_RDONLY|syscall.O_DIRECTORY, 0)
+		if err != nil {
+			return nil, err
+		}
+		defer dir.inner.Close()
+		return dir.readDir(-1)
+	})
 	slices.SortFunc(entries, func(a, b fs.DirEntry) int { return strings.Compare(a.Name(), b.Name()) })
 	return entries, err
 }
@@ -28,6 +31,14 @@ func (f *FS) ReadDir(name string) ([]fs.DirEntry, error) {
 // ReadDir implements [fs.ReadDirFile]. Entries come in no useful order. Each name that stays in the directory comes
 // exactly once, whatever else changes meanwhile.
 func (f *File) ReadDir(n int) ([]fs.DirEntry, error) {
+	entries, err := f.readDir(n)
+	if errors.Is(err, syscall.ESTALE) {
+		err = f.fail("readdir", syscall.ENOENT)
+	}
+	return entries, err
+}
+
+func (f *File) readDir(n int) ([]fs.DirEntry, error) {
 	if err := f.takeTurn(); err != nil {
 		return nil, f.fail("readdir", err)
 	}
@@ -63,8 +74,15 @@ type cursor struct {
 	ended bool
 }
 
+// next fails with ESTALE once the directory has been removed.
 func (c *cursor) next(f *FS) ([]fsop.DirEntry, error) {
 	page, err := f.client.List(f.ctx, c.dir, c.after, false)
+	if err == nil && len(page.Entries) == 0 {
+		var dir fsop.Inode
+		if dir, _, err = f.client.Stat(f.ctx, c.dir); err == nil && dir.Nlink == 0 {
+			err = syscall.ESTALE
+		}
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -87,14 +105,16 @@ func (e *dirEntry) String() string    { return fs.FormatDirEntry(e) }
 
 func (e *dirEntry) Info() (fs.FileInfo, error) {
 	f := e.dir.fsys
-	t, err := f.lookup(place{dir: e.dir.inner.Ino(), name: e.name})
-	if err == nil && t.Ino == 0 {
-		err = syscall.ENOENT
-	}
-	var inode fsop.Inode
-	if err == nil {
-		inode, err = f.inodeOf(t)
-	}
+	inode, err := afresh(func() (fsop.Inode, error) {
+		t, err := f.lookup(place{dir: e.dir.inner.Ino(), name: e.name})
+		if unlessGone(err) == nil && t.Ino == 0 {
+			err = syscall.ENOENT
+		}
+		if err != nil {
+			return fsop.Inode{}, err
+		}
+		return f.inodeOf(t)
+	})
 	if err != nil {
 		return nil, f.pathError("lstat", path.Join(e.dir.name, e.name), err)
 	}

@@ -22,7 +22,7 @@
 // cancelled change returns, it has either happened or never will. If the cluster does not answer, that takes up to 6.2 s.
 //
 // Errors are of type [*fs.PathError], or [*os.LinkError] where there are two paths. They wrap a [syscall.Errno], so
-// errors.Is works with [fs.ErrNotExist] and the like; or the cause of the context's end; or [fs.ErrClosed].
+// errors.Is works with [fs.ErrNotExist] and the like; or the context's error; or [fs.ErrClosed].
 //
 // # Paths and users
 //

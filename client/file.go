@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 	"syscall"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/shoal-fs/shoal/internal/fsclient"
 	"github.com/shoal-fs/shoal/internal/fsop"
 )
@@ -141,7 +143,7 @@ func (f *File) WriteAt(p []byte, offset int64) (int, error) {
 	return written.Bytes, f.fail("write", err)
 }
 
-// Seek implements [io.Seeker]. On a directory it starts the listing again.
+// Seek implements [io.Seeker], and also takes SEEK_DATA and SEEK_HOLE. On a directory it starts the listing again.
 func (f *File) Seek(offset int64, whence int) (int64, error) {
 	if err := f.takeTurn(); err != nil {
 		return 0, f.fail("seek", err)
@@ -157,6 +159,12 @@ func (f *File) Seek(offset int64, whence int) (int64, error) {
 			return 0, f.fail("seek", err)
 		}
 		offset += int64(inode.Size)
+	case unix.SEEK_DATA, unix.SEEK_HOLE:
+		found, err := f.fsys.client.SeekExtent(f.fsys.ctx, f.inner.Ino(), uint64(offset), whence == unix.SEEK_HOLE)
+		if err != nil {
+			return 0, f.fail("seek", err)
+		}
+		offset = int64(found)
 	default:
 		offset = -1
 	}

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io/fs"
 	"os"
@@ -55,6 +56,9 @@ func Dial(ctx context.Context, opts Options) (*FS, error) {
 		user.Groups = append(user.Groups, uint32(group))
 	}
 	c, err := connect(ctx, opts)
+	if err != nil && ctx.Err() != nil {
+		err = endedError{ctx.Err(), err.Error()}
+	}
 	if err != nil {
 		return nil, fmt.Errorf("shoal: %w", err)
 	}
@@ -108,12 +112,44 @@ func (f *FS) WithUmask(umask fs.FileMode) *FS {
 	return &derived
 }
 
+// endedError is a context's error. It has the cause only in its text, since that may be any error of the program's, and
+// must not pass for the end of a file or for a missing one.
+type endedError struct {
+	ended error
+	text  string
+}
+
+func (e endedError) Error() string { return e.text }
+func (e endedError) Unwrap() error { return e.ended }
+
+// walks is how often a call resolves its path. Each further one takes a file that is removed and purged within the call.
+const walks = 4
+
+// afresh runs a call that resolves a path, and runs it again if an inode on the way has gone, since the name may stand
+// for another by now. A call that fails in that way has changed nothing.
+func afresh[T any](call func() (T, error)) (result T, err error) {
+	for range walks {
+		if result, err = call(); !errors.Is(err, syscall.ESTALE) {
+			break
+		}
+	}
+	return result, err
+}
+
+// changeAfresh is afresh for a call that has no result.
+func changeAfresh(call func() error) error {
+	_, err := afresh(func() (struct{}, error) { return struct{}{}, call() })
+	return err
+}
+
 // cause puts an error of the inner client in this package's terms.
 func (f *FS) cause(err error) error {
 	switch err { //nolint:errorlint // errnos are bare
 	case syscall.EINTR:
-		if cause := context.Cause(f.ctx); cause != nil {
-			return cause
+		if ended, cause := f.ctx.Err(), context.Cause(f.ctx); ended != nil && cause == ended { //nolint:errorlint // it is the very same unless one was given
+			return ended
+		} else if ended != nil {
+			return endedError{ended, fmt.Sprintf("%v: %v", ended, cause)}
 		}
 	case syscall.ENOTCONN:
 		return fs.ErrClosed
@@ -124,9 +160,6 @@ func (f *FS) cause(err error) error {
 func (f *FS) pathError(op, path string, err error) error {
 	if err == nil {
 		return nil
-	}
-	if err == syscall.ESTALE { //nolint:errorlint // errnos are bare
-		err = syscall.ENOENT // something on the path was removed during the call
 	}
 	return &fs.PathError{Op: op, Path: path, Err: f.cause(err)}
 }

@@ -41,11 +41,13 @@ func (f *FS) Readlink(name string) (string, error) {
 }
 
 func (f *FS) inodeAt(name string, follow bool) (fsop.Inode, error) {
-	t, err := f.existing(name, follow)
-	if err != nil {
-		return fsop.Inode{}, err
-	}
-	return f.inodeOf(t)
+	return afresh(func() (fsop.Inode, error) {
+		t, err := f.existing(name, follow)
+		if err != nil {
+			return fsop.Inode{}, err
+		}
+		return f.inodeOf(t)
+	})
 }
 
 type fileInfo struct {

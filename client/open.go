@@ -24,7 +24,7 @@ func (f *FS) Create(name string) (*File, error) {
 // OpenFile takes the flags of [os.OpenFile], and syscall.O_NOFOLLOW and O_DIRECTORY. A new file gets perm less the
 // umask. O_EXCL and O_APPEND hold across all clients. Devices, pipes and sockets cannot be opened.
 func (f *FS) OpenFile(name string, flag int, perm fs.FileMode) (*File, error) {
-	file, err := f.open(name, flag, syscall.S_IFREG|unixMode(perm&^f.umask))
+	file, err := afresh(func() (*File, error) { return f.open(name, flag, syscall.S_IFREG|unixMode(perm&^f.umask)) })
 	return file, f.pathError("open", name, err)
 }
 
@@ -125,6 +125,10 @@ func (f *FS) permitted(t target, want uint32) (attr fsop.Attr, err error) {
 
 // ReadFile returns a file's contents.
 func (f *FS) ReadFile(name string) ([]byte, error) {
+	return afresh(func() ([]byte, error) { return f.readFile(name) })
+}
+
+func (f *FS) readFile(name string) ([]byte, error) {
 	file, err := f.Open(name)
 	if err != nil {
 		return nil, err
@@ -136,7 +140,7 @@ func (f *FS) ReadFile(name string) ([]byte, error) {
 	for {
 		n, err := file.ReadAt(data[len(data):cap(data)], int64(len(data)))
 		data = data[:len(data)+n]
-		if errors.Is(err, io.EOF) {
+		if err == io.EOF { //nolint:errorlint // never wrapped
 			return data, nil
 		}
 		if err != nil {
@@ -154,11 +158,13 @@ func (f *FS) ReadFile(name string) ([]byte, error) {
 // WriteFile makes or empties a file, and writes data to it. Others can see the steps between: to publish a file in one,
 // write it under another name and Rename it.
 func (f *FS) WriteFile(name string, data []byte, perm fs.FileMode) error {
-	file, err := f.OpenFile(name, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, perm)
-	if err != nil {
+	return changeAfresh(func() error {
+		file, err := f.OpenFile(name, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, perm)
+		if err != nil {
+			return err
+		}
+		defer file.inner.Close()
+		_, err = file.WriteAt(data, 0)
 		return err
-	}
-	defer file.inner.Close()
-	_, err = file.WriteAt(data, 0)
-	return err
+	})
 }

@@ -13,11 +13,25 @@ import (
 
 // Mkdir makes a directory, with perm less the umask.
 func (f *FS) Mkdir(name string, perm fs.FileMode) error {
-	at, err := f.placeOf(name)
-	if err == nil {
-		_, err = f.create(at, syscall.S_IFDIR|unixMode(perm&^f.umask), "")
-	}
-	return f.pathError("mkdir", name, err)
+	return f.pathError("mkdir", name, f.make(name, syscall.S_IFDIR|unixMode(perm&^f.umask), ""))
+}
+
+// changeAt makes a change to the last name of a path.
+func (f *FS) changeAt(path string, change func(place) error) error {
+	return changeAfresh(func() error {
+		at, err := f.placeOf(path)
+		if err != nil {
+			return err
+		}
+		return change(at)
+	})
+}
+
+func (f *FS) make(path string, mode uint32, linkTarget string) error {
+	return f.changeAt(path, func(at place) error {
+		_, err := f.create(at, mode, linkTarget)
+		return err
+	})
 }
 
 // MkdirAll makes a directory and any parents that it lacks. Several clients may make the same one at once.
@@ -43,11 +57,7 @@ func (f *FS) MkdirAll(path string, perm fs.FileMode) error {
 
 // Symlink makes newname a symbolic link to oldname.
 func (f *FS) Symlink(oldname, newname string) error {
-	at, err := f.placeOf(newname)
-	if err == nil {
-		_, err = f.create(at, syscall.S_IFLNK|0o777, oldname)
-	}
-	return f.linkError("symlink", oldname, newname, err)
+	return f.linkError("symlink", oldname, newname, f.make(newname, syscall.S_IFLNK|0o777, oldname))
 }
 
 func (f *FS) create(at place, mode uint32, linkTarget string) (fsop.Attr, error) {
@@ -72,9 +82,10 @@ func (f *FS) mayMake(at place, fileType uint32) error {
 	return syscall.ENOENT
 }
 
-// Link makes newname a hard link to oldname.
+// Link makes newname a hard link to oldname. As on Linux with fs.protected_hardlinks, the user must own the file, or be
+// able to read and write it.
 func (f *FS) Link(oldname, newname string) error {
-	return f.linkError("link", oldname, newname, f.link(oldname, newname))
+	return f.linkError("link", oldname, newname, changeAfresh(func() error { return f.link(oldname, newname) }))
 }
 
 func (f *FS) link(oldname, newname string) error {
@@ -89,13 +100,37 @@ func (f *FS) link(oldname, newname string) error {
 	if err := f.mayMake(at, old.Type); err != nil {
 		return err
 	}
+	if err := f.mayLink(old); err != nil {
+		return err
+	}
 	_, err = f.client.Link(f.ctx, f.user, fsop.Link{Dir: at.dir, Name: at.name, Ino: old.Ino})
+	if errors.Is(err, syscall.ENOENT) {
+		if now, again := f.existing(oldname, false); again == nil && now.Ino != old.Ino {
+			return syscall.ESTALE // the file has lost its last name to another
+		}
+	}
 	return err
+}
+
+func (f *FS) mayLink(old target) error {
+	if f.user.UID == 0 {
+		return nil
+	}
+	inode, err := f.inodeOf(old)
+	if err != nil || inode.UID == f.user.UID {
+		return err
+	}
+	const setgidProgram = syscall.S_ISGID | syscall.S_IXGRP
+	setsID := inode.Mode&syscall.S_ISUID != 0 || inode.Mode&setgidProgram == setgidProgram
+	if old.Type != syscall.S_IFREG || setsID || !f.user.May(&inode.Attr, unix.R_OK|unix.W_OK) {
+		return syscall.EPERM
+	}
+	return nil
 }
 
 // Rename moves a file or directory in one step. As rename(2) does, it replaces a file, or an empty directory.
 func (f *FS) Rename(oldpath, newpath string) error {
-	return f.linkError("rename", oldpath, newpath, f.rename(oldpath, newpath))
+	return f.linkError("rename", oldpath, newpath, changeAfresh(func() error { return f.rename(oldpath, newpath) }))
 }
 
 func (f *FS) rename(oldpath, newpath string) error {
@@ -122,11 +157,7 @@ func (f *FS) rename(oldpath, newpath string) error {
 
 // Remove removes a file or an empty directory.
 func (f *FS) Remove(name string) error {
-	at, err := f.placeOf(name)
-	if err == nil {
-		err = f.remove(at)
-	}
-	return f.pathError("remove", name, err)
+	return f.pathError("remove", name, f.changeAt(name, f.remove))
 }
 
 func (f *FS) remove(at place) error {
@@ -143,10 +174,11 @@ func (f *FS) remove(at place) error {
 // RemoveAll removes a path and all that it holds, without following symbolic links. It removes what it can, and returns
 // the first error. A path that does not exist is no error.
 func (f *FS) RemoveAll(path string) error {
-	at, err := f.placeOf(path)
+	at, err := afresh(func() (place, error) { return f.placeOf(path) })
 	if err != nil {
 		return f.pathError("remove", path, unlessGone(err))
 	}
+	at.wantDir = false // a final slash follows no link here
 	return f.removeAll(at, path)
 }
 

@@ -24,7 +24,8 @@ func (c *Client) errno(ctx context.Context, err error) error {
 	if err == nil {
 		return nil
 	}
-	if errno, bare := err.(syscall.Errno); bare { //nolint:errorlint // a wrapped errno is the network's trouble
+	// The caller may have ended its context with any error, and that is nobody's answer.
+	if errno, bare := err.(syscall.Errno); bare && !errors.Is(context.Cause(ctx), errno) { //nolint:errorlint // a wrapped errno is the network's trouble
 		return errno
 	}
 	refusal, fromNode := errors.AsType[*wire.Error](err)
@@ -35,8 +36,6 @@ func (c *Client) errno(ctx context.Context, err error) error {
 		return syscall.ENOTCONN
 	case ctx.Err() != nil:
 		return syscall.EINTR
-	case wire.Is(err, wire.Denied) && c.facts.ReadOnly:
-		return syscall.EROFS
 	case wire.Is(err, wire.Denied):
 		return syscall.EACCES
 	}

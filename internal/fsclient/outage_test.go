@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shoal-fs/shoal/internal/creds"
+	"github.com/shoal-fs/shoal/internal/fsclient"
 	"github.com/shoal-fs/shoal/internal/fsop"
 	"github.com/shoal-fs/shoal/internal/ident"
 	"github.com/shoal-fs/shoal/internal/simcluster"
@@ -48,5 +50,19 @@ func TestAChangeAfterALookUpIsOneRequest(t *testing.T) {
 		}); sent != 8 {
 			p.Errorf("8 changes took %d requests", sent)
 		}
+	})
+}
+
+func TestARevokedReadOnlyClientIsDeniedItsReads(t *testing.T) {
+	withPair(t, func(ctx context.Context, p pair) {
+		credential := must(p.cluster.Issue(creds.Identity{Name: "viewer", Role: creds.ReadOnly}))
+		viewer := must(fsclient.Dial(ctx, fsclient.Options{
+			Addrs: p.cluster.Addrs(), Credential: credential, Network: p.cluster.Net.Host("viewer"), Clock: p.cluster.Clock("viewer"), Random: ident.SeededRandom(1),
+		}))
+		defer viewer.Close()
+		p.want(p.cluster.Admin().Revoke(ctx, credential.Identity().Serial), nil)
+		time.Sleep(5 * time.Second)
+		_, err := viewer.Lookup(ctx, ident.Root, "name")
+		p.want(err, syscall.EACCES)
 	})
 }
