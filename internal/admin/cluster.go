@@ -91,7 +91,23 @@ func (c *Cluster) look(ctx context.Context) (*sight, error) {
 	return &sight{Config: stored.Config, nodes: silent, total: stored.TotalCounters(nil), blind: blind}, nil
 }
 
+// resolveSeeds adds to Seeds the addresses of each name that stands for several nodes.
+func (c *Cluster) resolveSeeds(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, findTimeout)
+	defer cancel()
+	for _, seed := range c.Seeds {
+		for _, addr := range c.Client.Resolve(ctx, seed) {
+			if !slices.Contains(c.Seeds, addr) {
+				c.Seeds = append(slices.Clip(c.Seeds), addr)
+			}
+		}
+	}
+}
+
 func (c *Cluster) survey(ctx context.Context) (*sight, error) {
+	if c.known.Config == nil {
+		c.resolveSeeds(ctx)
+	}
 	addr, err := c.findNode(ctx, c.addrs())
 	if err != nil {
 		return nil, err

@@ -50,25 +50,44 @@ func (r *Router) refreshWhenWanted() {
 func (r *Router) refresh() (failure error) {
 	ctx, cancel := context.WithCancel(r.ctx)
 	defer cancel()
+	done := make(chan struct{})
+	defer close(done)
 	have := r.Table()
 	sources := r.sources(have)
 	type answer struct {
 		epoch ident.Epoch
 		err   error
+		addrs []string // of a seed that is a name for several nodes, none of which has been asked
 	}
-	answers := make(chan answer, len(sources))
+	answers := make(chan answer)
 	for asking, agreeing := 0, 0; len(sources)+asking > 0; {
 		if len(sources) > 0 {
 			addr := sources[0]
 			sources, asking = sources[1:], asking+1
 			r.goroutines.Go(func() {
-				epoch, err := r.fetch(ctx, addr, have, 0)
-				answers <- answer{epoch, err}
+				var a answer
+				if slices.Contains(r.seeds, addr) && !have.Has(addr) {
+					a.addrs = r.client.Resolve(ctx, addr)
+				}
+				if a.addrs == nil {
+					a.epoch, a.err = r.fetch(ctx, addr, have, 0)
+				}
+				select {
+				case answers <- a:
+				case <-done:
+				}
 			})
 		}
 		select {
 		case a := <-answers:
 			asking--
+			if a.addrs != nil {
+				sources = append(r.shuffled(a.addrs), sources...)
+				continue
+			}
+			if fault, stranger := wire.Stranger(a.err); stranger && !r.proven {
+				a.err = fault
+			}
 			if a.err != nil && !isRefusal(failure) {
 				failure = a.err
 			}
@@ -111,12 +130,19 @@ func (r *Router) sources(table *Table) []string {
 	for _, i := range r.random.Perm(len(table.Nodes)) {
 		addrs = append(addrs, table.Nodes[i].Addr)
 	}
-	for _, i := range r.random.Perm(len(r.seeds)) {
-		if !slices.Contains(addrs, r.seeds[i]) {
-			addrs = append(addrs, r.seeds[i])
+	for _, seed := range r.shuffled(r.seeds) {
+		if !slices.Contains(addrs, seed) {
+			addrs = append(addrs, seed)
 		}
 	}
 	return addrs
+}
+
+func (r *Router) shuffled(addrs []string) (mixed []string) {
+	for _, i := range r.random.Perm(len(addrs)) {
+		mixed = append(mixed, addrs[i])
+	}
+	return mixed
 }
 
 // follow keeps one long poll open to some node, so that a client which meets no errors still learns of changes.

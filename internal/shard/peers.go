@@ -40,7 +40,12 @@ func (h *Host) servePeers() {
 	})
 }
 
-// ask calls a method on the owner of a shard, wherever that is, until it answers or ctx ends.
+// ask calls a method on the owner of a shard, wherever that is, until it answers or ctx ends. A peer that refuses this node
+// says nothing of the client's request, which another owner may be allowed to make.
 func ask[Req, Resp any](ctx context.Context, h *Host, method wire.Method[Req, Resp], shard ident.Shard, req *Req) (*Resp, error) {
-	return route.Call(ctx, h.Router, h.Peers, method, shard, req)
+	reply, err := route.Call(ctx, h.Router, h.Peers, method, shard, req)
+	if wire.Is(err, wire.Denied) {
+		return nil, wire.Errorf(wire.Unreachable, "%v", err)
+	}
+	return reply, err
 }

@@ -25,6 +25,17 @@ func (c *Client) Connect(ctx context.Context, addr string, lanes ...Lane) {
 	}
 }
 
+// Resolve returns the addresses of a name that stands for several nodes, and otherwise none. Each must be tried by
+// itself, since a dial of the name takes the first that accepts, and so does a node that hangs.
+func (c *Client) Resolve(ctx context.Context, addr string) []string {
+	if resolver, can := c.network.(Resolver); can {
+		if addrs := resolver.Resolve(ctx, addr); len(addrs) > 1 {
+			return addrs
+		}
+	}
+	return nil
+}
+
 // connection returns the established connection to an endpoint. Callers share one dial.
 func (c *Client) connection(ctx context.Context, to endpoint) (*clientConn, error) {
 	for first := true; ; first = false {
@@ -153,8 +164,11 @@ func (c *Client) connect(ctx context.Context, addr string) (net.Conn, error) {
 	return nil, context.Cause(ctx)
 }
 
-// connectionError keeps the code of a refusal. Any other cause is Unreachable.
-func connectionError(addr string, cause error) *Error {
+// connectionError keeps the code of a refusal by a node of this cluster. Any other cause is Unreachable.
+func connectionError(addr string, cause error) error {
+	if stranger, ok := errors.AsType[strangerError](cause); ok {
+		return strangerError{Errorf(stranger.fault.Code, "cannot use %s: %v", addr, cause)}
+	}
 	if refusal, ok := errors.AsType[*Error](cause); ok {
 		return Errorf(refusal.Code, "cannot use %s: %v", addr, cause)
 	}

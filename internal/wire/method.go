@@ -18,6 +18,12 @@ type Network interface {
 	Dial(ctx context.Context, addr string) (net.Conn, error)
 }
 
+// Resolver is a Network on which one name may stand for several nodes.
+type Resolver interface {
+	// Resolve returns each address of a HOST:PORT, or none if it cannot tell.
+	Resolve(ctx context.Context, addr string) []string
+}
+
 // Lane picks one of the connections to a peer, so that heartbeats and revocations never queue behind file data.
 type Lane uint8
 

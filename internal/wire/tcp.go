@@ -33,6 +33,19 @@ func (TCP) Dial(ctx context.Context, addr string) (net.Conn, error) {
 	return (&net.Dialer{KeepAlive: keepAlive, Control: resendSooner}).DialContext(ctx, "tcp", addr)
 }
 
+// Resolve implements Resolver.
+func (TCP) Resolve(ctx context.Context, addr string) (addrs []string) {
+	host, port, err := net.SplitHostPort(addr)
+	if err != nil {
+		return nil
+	}
+	hosts, _ := net.DefaultResolver.LookupHost(ctx, host) // Dial reports a failure
+	for _, host := range hosts {
+		addrs = append(addrs, net.JoinHostPort(host, port))
+	}
+	return addrs
+}
+
 func resendSooner(_, _ string, socket syscall.RawConn) error {
 	return socket.Control(func(fd uintptr) {
 		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_RTO_MIN_US, int(resendAfter.Microseconds())) // before Linux 6.15 it stays 200 ms

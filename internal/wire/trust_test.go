@@ -124,7 +124,12 @@ func TestClientRefusesStrangers(t *testing.T) {
 	simulate(t, func(f *fixture) {
 		call := func(addr string) error {
 			_, _, err := echo.Call(f.Context(), f.client, addr, nil)
-			return err
+			f.wantCode(err, wire.Unreachable, addr)
+			fault, is := wire.Stranger(err)
+			if !is {
+				f.Fatalf("%v does not say that the server is a stranger", err)
+			}
+			return fault
 		}
 		f.wantCode(call(f.serve("a", wire.ServerOptions{Credential: f.foreignCredential(7)})), wire.Denied, "is for cluster")
 		f.wantCode(call(f.serve("b", wire.ServerOptions{Credential: f.Credential("b", creds.Admin)})), wire.Denied, "not of a node")
