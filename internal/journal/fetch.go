@@ -66,8 +66,10 @@ func (s *Service) fetchLocal(req *fetchRequest) (stretch, error) {
 		return got, nil
 	case errors.Is(err, volume.ErrDamaged):
 		return got, wire.Errorf(wire.Corrupt, "%v", err)
-	default:
+	case err == nil || errors.Is(err, volume.ErrAbsent):
 		return got, errNotHere
+	default: // the disk has failed the read, or the volume has stopped, which says nothing about the record
+		return got, wire.Errorf(wire.Busy, "%v", err)
 	}
 }
 
@@ -107,7 +109,7 @@ func (s *Service) fetchRemote(ctx context.Context, req fetchRequest, local error
 			return stretch{}, errTrimmed(req.Segment.Shard, req.First)
 		}
 		sources := s.sources(v, segment)
-		if errors.Is(local, stall.ErrStalled) { // it may yet be the only one to answer
+		if local != nil && !lacking(local) { // it may yet be the only one to answer
 			sources = append(sources, s.volume.ID())
 		}
 		if damage := onlyDamaged(local, sources, failures); damage != nil {

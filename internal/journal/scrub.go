@@ -14,7 +14,7 @@ func (s *Service) Scrub(ctx context.Context, fn func(shard ident.Shard, pos iden
 		_, durable := s.volume.State(stream)
 		for pos := durable.Floor + 1; pos <= durable.Last && ctx.Err() == nil; pos++ {
 			record, err := s.volume.Read(stream, pos, volume.Whole)
-			if err == nil || errors.Is(err, volume.ErrDamaged) {
+			if err == nil || errors.Is(err, volume.ErrDamaged) || errors.Is(err, volume.ErrUnreadable) {
 				fn(stream.Shard, pos, record.Size(), err != nil)
 			} else if !errors.Is(err, volume.ErrAbsent) { // which means trimmed meanwhile
 				return err

@@ -150,6 +150,10 @@ func (a *Auditor) chunk(key string, c chunkState) {
 func (a *Auditor) layer(key string, l Layer) {
 	name := chunk.Name{Ino: ident.Ino(number(key, 0)), Index: number(key, 1), Version: l.Version}
 	a.Bases[l.Location.Pack] = append(a.Bases[l.Location.Pack], Placement{name.Layer(), l.Location})
+	if i := slices.IndexFunc(l.Extents, func(e Extent) bool { return e.Lost }); i >= 0 {
+		start := name.Index*chunk.Size + uint64(l.Extents[i].Offset)
+		a.report.Add(audit.Finding{Ino: name.Ino, What: fmt.Sprintf("some of its bytes from %d on are lost: every journal's copy of them was damaged", start)})
+	}
 	at := Address{name.Ino, name.Index}
 	if a.layers[at]--; a.layers[at] == 0 {
 		delete(a.layers, at)

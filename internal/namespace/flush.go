@@ -18,6 +18,9 @@ type DirtyChunk struct {
 	Since  ident.Pos // the oldest such patch
 }
 
+// MayBeLayered reports whether a flush may store less than the chunk's length.
+func (c DirtyChunk) MayBeLayered() bool { return leastLayered.Exceeded(c.Length) }
+
 // OldestPatch returns the first record whose payload may still be needed, or zero.
 func (v View) OldestPatch() (pos ident.Pos, err error) {
 	err = v.Map.Scan(key(classPatch), key(classPatch+1), func(key string, _ []byte) bool {
@@ -106,6 +109,33 @@ func (t *Txn) RetirePatches(after, through ident.Pos, spared map[Address]bool) (
 type Placement struct {
 	Name     chunk.Name
 	Location chunk.Location
+}
+
+// What a record of Packed takes, at most: for each placement, for each extent of a layer, and for each source that it releases.
+const placementBytes, extentBytes, releaseBytes = 256, 16, 160
+
+// RecordBytes bounds what storing the result of ToPack or Around adds to the record of Packed.
+func (r *Recipe) RecordBytes() int64 {
+	bytes := placementBytes + releaseBytes
+	for _, l := range r.Layers {
+		if l.Version > r.over {
+			bytes += releaseBytes
+		}
+	}
+	if r.layer != nil {
+		bytes += extentBytes * len(r.layer.Extents)
+	}
+	return int64(bytes)
+}
+
+// MoveBytes is RecordBytes for moving the chunk's base or layer from a location.
+func (r *Recipe) MoveBytes(from chunk.Location) int64 {
+	for _, l := range r.Layers {
+		if l.Location == from {
+			return int64(placementBytes + extentBytes*len(l.Extents))
+		}
+	}
+	return placementBytes
 }
 
 // Packed puts what a stored pack holds under those chunks that it still describes. made has the recipes of what is new,

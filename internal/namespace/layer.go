@@ -16,6 +16,8 @@ const (
 	layerShare = 4
 	// An extent counts as at least one part in mostExtents of its chunk, which bounds their number.
 	mostExtents = 1024
+	// Over a source that cannot be read, layers are merged up to mostMergedExtents, and pile up to mostLayersOverDamage.
+	mostMergedExtents, mostLayersOverDamage = 1 << 14, 1024
 	// maxRecordLayers bounds those that one record drops.
 	maxRecordLayers = 1 << 14
 )
@@ -46,53 +48,117 @@ func (v View) layers(ino ident.Ino, index uint64, c *chunkState) (all []Layer, e
 func (r *Recipe) coverFrom(gaps []gap, l *Layer) []gap {
 	var stored uint32
 	for _, e := range l.Extents {
+		first := len(r.Spans)
 		gaps = r.cover(gaps, l.Version, patch{Offset: e.Offset, Length: e.Length, PayloadOffset: stored, Zero: e.Zero})
-		if !e.Zero {
-			stored += e.Length
+		for i := first; e.Lost && i < len(r.Spans); i++ {
+			r.Spans[i].Lost = true
 		}
+		stored += e.stored()
 	}
 	return r.cover(gaps, l.Version, patch{Offset: l.Length, Length: chunk.Size - l.Length, Zero: true})
 }
 
 // ToPack returns what a flush stores of a whole chunk: the chunk itself, or else a recipe for the bytes of a new layer.
-// A chunk is written whole again once its layers are as large as it is, which at most doubles both uploads and storage.
+// A chunk is written afresh once it would store over twice what it shows, which at most doubles both uploads and storage.
 func (r *Recipe) ToPack() *Recipe {
-	weigh := func(length uint32) uint32 { return max(length, r.Length/mostExtents) }
-	weights, total := make([]uint32, len(r.Layers)), uint32(0)
-	for i, l := range r.Layers {
-		for _, e := range l.Extents {
-			weights[i] += weigh(e.stored())
-		}
-		total += weights[i]
-	}
-	var weight uint32
-	for _, e := range r.extentsAfter(r.flushedVersion()) {
-		weight += weigh(e.stored())
-	}
-	if r.Scarred || !leastLayered.Exceeded(r.Length) || weight > r.Length/layerShare || total+weight >= r.Length {
+	if r.Scarred || !leastLayered.Exceeded(r.Length) {
 		return r
 	}
-	// With too many layers, the new one takes in the newest, up to one that is much larger.
-	below := r.Layers
-	if mostLayers.Reached(len(below)) {
-		for i := 0; i < len(weights) && (i < 2 || weights[i] <= weight/2); i++ {
-			weight, below = weight+weights[i], below[1:]
+	added := r.extentsAfter(r.flushedVersion(), nil)
+	total, stored := r.weigh(added), int64(r.Base.Length)
+	for _, l := range r.Layers {
+		total, stored = total+r.weigh(l.Extents), stored+int64(l.Location.Length)
+	}
+	var shown int64
+	for _, span := range r.Spans {
+		if shown += int64(span.Length); span.Record > r.flushedVersion() {
+			stored += int64(span.Length)
 		}
 	}
-	next := *r
-	if next.over = r.BaseVersion; len(below) > 0 {
-		next.over = below[0].Version
+	if stored > 2*shown+chunk.BlockSize {
+		return r.afresh()
 	}
-	next.Name, next.Spans = r.Name.Layer(), nil
-	next.layer = &Layer{Version: r.Name.Version, Length: r.Length, Extents: r.extentsAfter(next.over)}
-	starts, stored := make([]uint32, len(next.layer.Extents)), uint32(0)
-	for i, e := range next.layer.Extents {
+	if length := int64(r.Length); r.weigh(added) > length/layerShare || total >= length {
+		return r
+	}
+	return r.layerOver(r.mergeDownTo(0), nil)
+}
+
+// afresh returns the chunk itself, or if that is mostly zeros, one layer that has nothing below it.
+func (r *Recipe) afresh() *Recipe {
+	extents := joinExtents(r.Spans, nil)
+	if r.weigh(extents) > int64(r.Length)/2 {
+		return r
+	}
+	next := r.asLayer(extents, r.Spans)
+	next.bare = true
+	return next
+}
+
+// Around is ToPack for a chunk of which the sources with these Records cannot be read. It returns a layer that needs none
+// of them. Those in packs stay below it, to be read again once they are back. The bytes of those in the log are given up.
+func (r *Recipe) Around(unread []ident.Pos) (*Recipe, error) {
+	var keep ident.Pos
+	var lost []ident.Pos
+	for _, record := range unread {
+		if _, packed := r.Packed(record); packed {
+			keep = max(keep, record)
+		} else {
+			lost = append(lost, record)
+		}
+	}
+	if len(r.Layers) >= mostLayersOverDamage {
+		return nil, wire.Errorf(wire.Corrupt, "%v has %d layers that cannot be merged", r.Name, len(r.Layers))
+	}
+	return r.layerOver(r.mergeDownTo(keep), lost), nil
+}
+
+func (r *Recipe) weigh(extents []Extent) (weight int64) {
+	for _, e := range extents {
+		weight += int64(max(e.stored(), r.Length/mostExtents))
+	}
+	return weight
+}
+
+// mergeDownTo returns the version that a new layer goes over, which is no older than keep. With too many layers, the new
+// one takes in the newest, up to one that is much larger.
+func (r *Recipe) mergeDownTo(keep ident.Pos) ident.Pos {
+	below := r.Layers
+	if mostLayers.Reached(len(below)) {
+		added := r.extentsAfter(r.flushedVersion(), nil)
+		weight, extents := r.weigh(added), len(added)
+		for i, l := range r.Layers {
+			if extents += len(l.Extents); l.Version <= keep || extents > mostMergedExtents || i >= 2 && r.weigh(l.Extents) > weight/2 {
+				break
+			}
+			weight, below = weight+r.weigh(l.Extents), below[1:]
+		}
+	}
+	if len(below) > 0 {
+		return below[0].Version
+	}
+	return r.BaseVersion
+}
+
+// layerOver returns the recipe for a layer of all that is newer than a version, in which some records are lost.
+func (r *Recipe) layerOver(version ident.Pos, lost []ident.Pos) *Recipe {
+	next := r.asLayer(r.extentsAfter(version, lost), spansAfter(r.Spans, version, lost))
+	next.over = version
+	return next
+}
+
+// asLayer lays spans out as the bytes of the extents that they make up.
+func (r *Recipe) asLayer(extents []Extent, spans []Span) *Recipe {
+	next := *r
+	next.Name, next.Spans, next.layer = r.Name.Layer(), nil, &Layer{Version: r.Name.Version, Length: r.Length, Extents: extents}
+	starts, stored := make([]uint32, len(extents)), uint32(0)
+	for i, e := range extents {
 		starts[i], stored = stored, stored+e.stored()
 	}
-	for _, span := range r.Spans {
-		if span.Record > next.over {
-			i, _ := slices.BinarySearchFunc(next.layer.Extents, span.Offset, func(e Extent, at uint32) int { return cmp.Compare(e.Offset+e.Length-1, at) })
-			span.Offset = starts[i] + span.Offset - next.layer.Extents[i].Offset
+	for _, span := range spans {
+		if !span.Lost {
+			i, _ := slices.BinarySearchFunc(extents, span.Offset, func(e Extent, at uint32) int { return cmp.Compare(e.Offset+e.Length-1, at) })
+			span.Offset = starts[i] + span.Offset - extents[i].Offset
 			next.Spans = append(next.Spans, span)
 		}
 	}
@@ -101,23 +167,36 @@ func (r *Recipe) ToPack() *Recipe {
 }
 
 func (e Extent) stored() uint32 {
-	if e.Zero {
+	if e.Zero || e.Lost {
 		return 0
 	}
 	return e.Length
 }
 
-// extentsAfter returns, in order, the parts of the chunk that are newer than a version that has been flushed.
-func (r *Recipe) extentsAfter(version ident.Pos) (extents []Extent) {
-	var parts []Extent
-	for i, span := range slices.Concat(r.Spans, r.zeroed) {
+// spansAfter returns the spans that are newer than a version, with those of some records marked as lost.
+func spansAfter(spans []Span, version ident.Pos, lost []ident.Pos) (newer []Span) {
+	for _, span := range spans {
 		if span.Record > version {
-			parts = append(parts, Extent{Offset: span.Offset, Length: span.Length, Zero: i >= len(r.Spans)})
+			span.Lost = span.Lost || slices.Contains(lost, span.Record)
+			newer = append(newer, span)
 		}
+	}
+	return newer
+}
+
+// extentsAfter returns, in order, the parts of the chunk that are newer than a version that has been flushed.
+func (r *Recipe) extentsAfter(version ident.Pos, lost []ident.Pos) []Extent {
+	return joinExtents(spansAfter(r.Spans, version, lost), spansAfter(r.zeroed, version, nil))
+}
+
+func joinExtents(spans, zeroed []Span) (extents []Extent) {
+	var parts []Extent
+	for i, span := range slices.Concat(spans, zeroed) {
+		parts = append(parts, Extent{Offset: span.Offset, Length: span.Length, Zero: i >= len(spans), Lost: span.Lost})
 	}
 	slices.SortFunc(parts, func(a, b Extent) int { return cmp.Compare(a.Offset, b.Offset) })
 	for _, e := range parts {
-		if n := len(extents) - 1; n >= 0 && extents[n].Zero == e.Zero && extents[n].Offset+extents[n].Length == e.Offset {
+		if n := len(extents) - 1; n >= 0 && extents[n].Zero == e.Zero && extents[n].Lost == e.Lost && extents[n].Offset+extents[n].Length == e.Offset {
 			extents[n].Length += e.Length
 		} else {
 			extents = append(extents, e)
@@ -145,6 +224,12 @@ func (t *Txn) placeLayer(c *chunkState, p Placement, made *Recipe) (bool, error)
 	}
 	if err := t.dropLayers(name.Ino, name.Index, c, made.over, name.Version); err != nil {
 		return false, err
+	}
+	if made.bare {
+		if err := t.release(c.Base); err != nil {
+			return false, err
+		}
+		c.Base, c.BaseVersion = chunk.Location{}, 0
 	}
 	l := *made.layer
 	l.Location = p.Location

@@ -18,7 +18,7 @@ type Recipe struct {
 	Base        chunk.Location
 	BaseVersion ident.Pos
 	Layers      []Layer // over the base, newest first
-	Scarred     bool    // some of what is packed is known to be lost
+	Scarred     bool    // some of it could not be read when it was last packed
 	// Spans do not overlap, and are in order of source, newest first.
 	Spans []Span
 	// Undone has the stretches that would have come from the records that RecipeWithout has left out. They may overlap.
@@ -27,9 +27,10 @@ type Recipe struct {
 	zeroed []Span // by patches and layers
 	// layeredEnd is the end of the last stretch that is as the newest layer left it, be that bytes or zeros.
 	layeredEnd uint32
-	// These are set in the recipe for a new layer, which replaces those after the version over.
+	// These are set in the recipe for a new layer, which replaces those after the version over. A bare one replaces the base too.
 	layer *Layer
 	over  ident.Pos
+	bare  bool
 }
 
 // Span is a stretch of a chunk that comes from one source.
@@ -38,6 +39,7 @@ type Span struct {
 	// Record is the log record whose payload has the bytes, or the version of the layer that has them, or zero for the base.
 	Record       ident.Pos
 	SourceOffset uint32
+	Lost         bool // the layer has no bytes for it, and it reads as an error
 }
 
 // blocks returns the blocks that the span touches.
@@ -157,18 +159,31 @@ func (r *Recipe) cover(gaps []gap, record ident.Pos, p patch) []gap {
 	return slices.Replace(gaps, first, next, left...)
 }
 
-// AssembleRemains copies the spans that can be read into zeroed data, and returns the blocks that the others touch. read
-// returns a record's payload, or nil if that is lost. For a source in a pack it also says which blocks are.
-func (r *Recipe) AssembleRemains(data []byte, read func(record ident.Pos) (source []byte, lost []bool, _ error)) (lost []int, err error) {
+// ReadRemains returns a record's payload, or nil if that cannot be read. For a source in a pack it also says which blocks cannot.
+type ReadRemains func(record ident.Pos) (source []byte, lost []bool, _ error)
+
+// AssembleRemains copies the spans that can be read into zeroed data, and returns the blocks that the others touch.
+func (r *Recipe) AssembleRemains(data []byte, read ReadRemains) (lost []int, err error) {
+	err = r.assembleRemains(data, read, func(_ Span, block int) { lost = append(lost, block) })
+	return lost, err
+}
+
+// AssembleOrList is AssembleRemains, but returns the Records of the others. If there are none, data is complete.
+func (r *Recipe) AssembleOrList(data []byte, read ReadRemains) (unread []ident.Pos, err error) {
+	err = r.assembleRemains(data, read, func(span Span, _ int) { unread = append(unread, span.Record) })
+	return slices.Compact(unread), err
+}
+
+func (r *Recipe) assembleRemains(data []byte, read ReadRemains, missing func(span Span, block int)) (err error) {
 	var source []byte
 	var lostInSource []bool
 	for i, span := range r.Spans {
 		if i == 0 || span.Record != r.Spans[i-1].Record {
 			if source, lostInSource, err = read(span.Record); err != nil {
-				return nil, err
+				return err
 			}
 		}
-		found := int(span.SourceOffset+span.Length) <= len(source)
+		found := !span.Lost && int(span.SourceOffset+span.Length) <= len(source)
 		if found {
 			copy(data[span.Offset:], source[span.SourceOffset:][:span.Length])
 		}
@@ -176,9 +191,9 @@ func (r *Recipe) AssembleRemains(data []byte, read func(record ident.Pos) (sourc
 			from, to := max(uint32(block*chunk.BlockSize), span.Offset), min(uint32(block+1)*chunk.BlockSize, span.Offset+span.Length)
 			first, last := Span{Offset: from - span.Offset + span.SourceOffset, Length: to - from}.blocks()
 			if !found || lostInSource != nil && slices.Contains(lostInSource[first:last], true) {
-				lost = append(lost, block)
+				missing(span, block)
 			}
 		}
 	}
-	return lost, nil
+	return nil
 }

@@ -49,7 +49,7 @@ type chunkState struct {
 	BaseVersion ident.Pos
 	Layers      uint16
 	Layered     ident.Pos // the version of the last layer that was added
-	Scarred     bool      // it was packed with blocks lost, which only writing it whole can replace
+	Scarred     bool      // some of it could not be read when it was last packed, so each flush tries to write it whole
 }
 
 // Layer has what changed in a chunk up to a version, since the layer or the base below.
@@ -64,6 +64,7 @@ type Layer struct {
 type Extent struct {
 	Offset, Length uint32
 	Zero           bool // it has become zeros, and takes no room
+	Lost           bool // every copy of its record failed its checksum, so it reads as an error, and takes no room
 }
 
 // needs reports whether the chunk's bytes may depend on the patch at pos.

@@ -80,13 +80,14 @@ func (z *Answer) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z Extent) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *Extent) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendUint32(o, z.Offset)
 	o = msgp.AppendUint32(o, z.Length)
 	o = msgp.AppendBool(o, z.Zero)
+	o = msgp.AppendBool(o, z.Lost)
 	return
 }
 
@@ -123,6 +124,14 @@ func (z *Extent) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Lost, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Lost")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -136,8 +145,8 @@ func (z *Extent) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z Extent) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size + msgp.Uint32Size + msgp.BoolSize
+func (z *Extent) Msgsize() (s int) {
+	s = 1 + msgp.Uint32Size + msgp.Uint32Size + msgp.BoolSize + msgp.BoolSize
 	return
 }
 
@@ -159,11 +168,11 @@ func (z *Layer) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint32(o, z.Length)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Extents)))
 	for za0001 := range z.Extents {
-		// array header, size 3
-		o = append(o, 0x93)
-		o = msgp.AppendUint32(o, z.Extents[za0001].Offset)
-		o = msgp.AppendUint32(o, z.Extents[za0001].Length)
-		o = msgp.AppendBool(o, z.Extents[za0001].Zero)
+		o, err = z.Extents[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Extents", za0001)
+			return
+		}
 	}
 	return
 }
@@ -217,44 +226,10 @@ func (z *Layer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.Extents = make([]Extent, zb0002)
 		}
 		for za0001 := range z.Extents {
-			var zb0003 uint32
-			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			bts, err = z.Extents[za0001].UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Extents", za0001)
 				return
-			}
-			for zb0003 > 0 {
-				z.Extents[za0001].Offset, bts, err = msgp.ReadUint32Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Extents", za0001, "Offset")
-					return
-				}
-				if zb0003--; zb0003 == 0 {
-					break
-				}
-				z.Extents[za0001].Length, bts, err = msgp.ReadUint32Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Extents", za0001, "Length")
-					return
-				}
-				if zb0003--; zb0003 == 0 {
-					break
-				}
-				z.Extents[za0001].Zero, bts, err = msgp.ReadBoolBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Extents", za0001, "Zero")
-					return
-				}
-				if zb0003--; zb0003 == 0 {
-					break
-				}
-				for ; zb0003 > 0; zb0003-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
@@ -274,7 +249,10 @@ func (z *Layer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Layer) Msgsize() (s int) {
-	s = 1 + z.Version.Msgsize() + z.Location.Msgsize() + msgp.Uint32Size + msgp.ArrayHeaderSize + (len(z.Extents) * (20 + msgp.Uint32Size + msgp.Uint32Size + msgp.BoolSize))
+	s = 1 + z.Version.Msgsize() + z.Location.Msgsize() + msgp.Uint32Size + msgp.ArrayHeaderSize
+	for za0001 := range z.Extents {
+		s += z.Extents[za0001].Msgsize()
+	}
 	return
 }
 

@@ -84,7 +84,7 @@ func (o *owner) compact(ctx context.Context) error {
 	}
 	defer o.host.packMemory.Release(stored + live)
 
-	kept := make([][]tier.PackEntry, count)
+	kept := make([][]liveChunk, count)
 	group, groupCtx := errgroup.WithContext(ctx)
 	for i := range kept {
 		group.Go(func() (err error) {
@@ -95,15 +95,22 @@ func (o *owner) compact(ctx context.Context) error {
 	if err := group.Wait(); err != nil {
 		return fmt.Errorf("compacting: %w", err)
 	}
-	pack, moved := o.store.NewPack(), 0
-	for chunks := 0; moved < count && !maxPackChunks.Reached(chunks); moved++ {
-		for _, entry := range kept[moved] {
-			pack.Add(entry.Name, entry.Summed)
+	var moving []liveChunk
+	var moved int
+	for record := int64(0); moved < count && !maxPackChunks.Reached(len(moving)) && !maxPackRecord.Reached(record); moved++ {
+		for _, c := range kept[moved] {
+			moving, record = append(moving, c), record+c.recordBytes
 		}
-		chunks += len(kept[moved])
 	}
-	if err := o.storePack(ctx, pack); err != nil {
-		return err
+	for len(moving) > 0 {
+		pack := o.store.NewPack()
+		for record := int64(0); len(moving) > 0 && !maxPackRecord.Reached(record); moving = moving[1:] {
+			pack.Add(moving[0].Name, moving[0].Summed)
+			record += moving[0].recordBytes
+		}
+		if err := o.storePack(ctx, pack); err != nil {
+			return err
+		}
 	}
 	// A pack that is still needed now has chunks that cannot be read. It stays, for fsck and for an operator.
 	return o.update(ctx, func(t *namespace.Txn) error {
@@ -116,8 +123,14 @@ func (o *owner) compact(ctx context.Context) error {
 	})
 }
 
+// liveChunk is a base or a layer that is to be moved, with what that adds to a record.
+type liveChunk struct {
+	tier.PackEntry
+	recordBytes int64
+}
+
 // liveChunks returns the bases and layers in a pack that are in use, but for those of which there is no good copy.
-func (o *owner) liveChunks(ctx context.Context, pack chunk.Object) (live []tier.PackEntry, _ error) {
+func (o *owner) liveChunks(ctx context.Context, pack chunk.Object) (live []liveChunk, _ error) {
 	contents, err := o.host.Tier.ReadPack(ctx, o.id, pack)
 	if wire.Is(err, wire.Stale) {
 		contents.Fault = err
@@ -129,9 +142,12 @@ func (o *owner) liveChunks(ctx context.Context, pack chunk.Object) (live []tier.
 	}
 	for i, entry := range slices.Concat(contents.Sound, contents.Damaged) {
 		var used bool
+		var recordBytes int64
 		err := o.view(ctx, func(v namespace.View) error {
 			recipe, err := v.Recipe(entry.Name.Ino, entry.Name.Chunk().Index, 0, 0)
-			used = err == nil && recipe.Uses(entry.Location)
+			if used = err == nil && recipe.Uses(entry.Location); used {
+				recordBytes = recipe.MoveBytes(entry.Location)
+			}
 			return err
 		})
 		if err == nil && used && i >= len(contents.Sound) {
@@ -143,7 +159,7 @@ func (o *owner) liveChunks(ctx context.Context, pack chunk.Object) (live []tier.
 			return nil, err
 		}
 		if err == nil && used {
-			live = append(live, entry)
+			live = append(live, liveChunk{entry, recordBytes})
 		}
 	}
 	return live, nil

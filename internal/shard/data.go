@@ -158,6 +158,9 @@ func (o *owner) gather(ctx context.Context, recipe *namespace.Recipe, from, to u
 
 // fetchSpans passes each span to use with its source, several at a time.
 func (o *owner) fetchSpans(ctx context.Context, recipe *namespace.Recipe, use func(namespace.Span, []byte)) error {
+	if slices.ContainsFunc(recipe.Spans, func(span namespace.Span) bool { return span.Lost }) {
+		return wire.Errorf(wire.Corrupt, "part of %v is lost: every journal's copy of it was damaged", recipe.Name)
+	}
 	fill := func(spans []namespace.Span) error {
 		source, err := o.source(ctx, recipe, spans[0].Record)
 		if err != nil {

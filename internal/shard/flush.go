@@ -74,6 +74,9 @@ func (o *owner) pickRound(ctx context.Context, through, spareAfter ident.Pos) (r
 		after, maySpare := r.reached, len(r.spared) < mostChunks
 		err := o.view(ctx, func(v namespace.View) (err error) {
 			dirty, r.reached, err = v.Dirty(after, through, room, taken)
+			for i := 0; err == nil && i < len(dirty); i++ {
+				dirty[i].Length, err = packedWeight(v, dirty[i])
+			}
 			for i := 0; err == nil && maySpare && o.summary.Orphans > 0 && i < len(dirty); i++ {
 				var unlinked bool
 				if c := dirty[i]; c.Since > spareAfter {
@@ -100,6 +103,20 @@ func (o *owner) pickRound(ctx context.Context, through, spareAfter ident.Pos) (r
 		}
 	}
 	return r, nil
+}
+
+// packedWeight returns how much of a pack a chunk is dealt: what it will store, or the share of the pack's record that it
+// will take if that is more. A small write to a large chunk stores little.
+func packedWeight(v namespace.View, c namespace.DirtyChunk) (uint32, error) {
+	if !c.MayBeLayered() {
+		return c.Length, nil
+	}
+	recipe, err := v.Recipe(c.Ino, c.Index, 0, chunk.Size)
+	if err != nil {
+		return 0, err
+	}
+	recipe = recipe.ToPack()
+	return max(recipe.Length, uint32(min(int64(c.Length), recipe.RecordBytes()*2*packBytes/maxPackRecord.Value()))), nil
 }
 
 // flushAcknowledged is flushAll for an operator. A transaction may have been acknowledged while this shard has only its

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -24,8 +25,11 @@ const (
 	chunksAtOnce = 32
 )
 
-// maxPackChunks bounds the record that commits a pack.
-var maxPackChunks = limit.Declare("chunks in a pack", 8192, 2)
+// These bound the record that commits a pack.
+var (
+	maxPackChunks = limit.Declare("chunks in a pack", 8192, 2)
+	maxPackRecord = limit.Declare[int64]("bytes of a pack's record", 4<<20, 1<<10)
+)
 
 // fullPack is where a flush begins another pack.
 var fullPack = limit.Declare[int64]("bytes in a pack", packBytes, 16<<10)
@@ -49,33 +53,37 @@ func (o *owner) flushPack(ctx context.Context, chunks []namespace.DirtyChunk) (r
 	}
 	defer func() { o.host.packMemory.Release(memory) }()
 
-	pack, size := o.store.NewPack(), int64(0)
+	var size, record int64
 	var recipes []packRecipe
-	for ; len(chunks) > 0; chunks = chunks[1:] {
+	for ; len(chunks) > 0 && !maxPackRecord.Reached(record); chunks = chunks[1:] {
 		recipe, err := o.recipeToPack(ctx, chunks[0].Address)
 		if err != nil {
 			return nil, err
 		}
-		if recipe.Flushed() { // or gone
+		if recipe.whole.Flushed() { // or gone
 			continue
 		}
-		recipe.Recipe = recipe.ToPack()
+		recipe.Recipe = recipe.whole.ToPack()
 		if size += int64(recipe.Length); size > memory && len(recipes) > 0 {
 			if size > maxPackBytes || !o.host.packMemory.TryAcquire(size-memory) {
 				break
 			}
 			memory = size
 		}
-		recipes = append(recipes, recipe)
+		recipes, record = append(recipes, recipe), record+recipe.RecordBytes()
 	}
 	slices.SortStableFunc(recipes, func(a, b packRecipe) int { return cmp.Compare(a.folder, b.folder) })
+	var pack *tier.Pack
+	for pack == nil {
+		var err error
+		if pack, err = o.fillPack(ctx, recipes); err != nil {
+			return nil, err
+		}
+	}
+	o.offerToCache(pack, recipes)
 	made := make([]*namespace.Recipe, len(recipes))
 	for i, recipe := range recipes {
-		pack.Reserve(recipe.Name, recipe.Length)
-		made[i] = recipe.Recipe
-	}
-	if err := o.fillPack(ctx, pack, recipes); err != nil {
-		return nil, err
+		made[i], recipe.Scarred = recipe.Recipe, len(recipe.unread) > 0
 	}
 	return chunks, o.storePack(ctx, pack, made...)
 }
@@ -83,13 +91,15 @@ func (o *owner) flushPack(ctx context.Context, chunks []namespace.DirtyChunk) (r
 // packRecipe is a chunk or a layer on its way into a pack.
 type packRecipe struct {
 	*namespace.Recipe
-	unlinked bool      // so it will hardly be read again
-	folder   ident.Ino // of a small file, which is kept with the others from there
+	whole    *namespace.Recipe
+	unread   []ident.Pos // the sources of whole that it does without
+	unlinked bool        // so it will hardly be read again
+	folder   ident.Ino   // of a small file, which is kept with the others from there
 }
 
 func (o *owner) recipeToPack(ctx context.Context, at namespace.Address) (r packRecipe, _ error) {
 	err := o.view(ctx, func(v namespace.View) (err error) {
-		if r.Recipe, err = v.Recipe(at.Ino, at.Index, 0, chunk.Size); err == nil {
+		if r.whole, err = v.Recipe(at.Ino, at.Index, 0, chunk.Size); err == nil {
 			r.unlinked, err = v.Unlinked(at.Ino)
 		}
 		if err == nil {
@@ -100,30 +110,44 @@ func (o *owner) recipeToPack(ctx context.Context, at namespace.Address) (r packR
 	return r, err
 }
 
-// fillPack assembles the chunks that the pack has reserved room for, and offers them to the cache.
-func (o *owner) fillPack(ctx context.Context, pack *tier.Pack, recipes []packRecipe) error {
-	entries := pack.Entries()
+// fillPack assembles the recipes in a new pack. If a source cannot be read, it changes the recipe to do without, and returns nil.
+func (o *owner) fillPack(ctx context.Context, recipes []packRecipe) (*tier.Pack, error) {
+	pack := o.store.NewPack()
+	for _, recipe := range recipes {
+		pack.Reserve(recipe.Name, recipe.Length)
+	}
+	var changed atomic.Bool
 	group, groupCtx := errgroup.WithContext(ctx)
 	group.SetLimit(chunksAtOnce)
-	for i, recipe := range recipes {
+	for i, entry := range pack.Entries() {
 		group.Go(func() error {
-			if err := o.assembleInto(groupCtx, recipe.Recipe, entries[i].Summed); err != nil {
-				return fmt.Errorf("reading %v back: %w", recipe.Name, err)
+			r := &recipes[i]
+			unread, err := o.assembleInto(groupCtx, r.Recipe, entry.Summed)
+			if err == nil && len(unread) > 0 {
+				changed.Store(true)
+				r.unread = append(r.unread, unread...)
+				r.Recipe, err = r.whole.Around(r.unread)
+			}
+			if err != nil {
+				return fmt.Errorf("reading %v back: %w", entry.Name, err)
 			}
 			return nil
 		})
 	}
-	if err := group.Wait(); err != nil {
-		return err
+	if err := group.Wait(); err != nil || changed.Load() {
+		return nil, err
 	}
-	// The chunks travel while the pack does. Otherwise a reader who came just after the commit would go to the bucket.
-	// A layer does not, since its name stands for these bytes only once they are committed.
-	for i, entry := range entries {
-		if entry.Name.Cache = o.cacheID(); !recipes[i].Scarred && !recipes[i].unlinked && !entry.Name.IsLayer() {
+	return pack, nil
+}
+
+// offerToCache lets the chunks travel while the pack does. Otherwise a reader who came just after the commit would go to
+// the bucket. A layer does not, since its name stands for these bytes only once they are committed.
+func (o *owner) offerToCache(pack *tier.Pack, recipes []packRecipe) {
+	for i, entry := range pack.Entries() {
+		if entry.Name.Cache = o.cacheID(); !recipes[i].unlinked && !entry.Name.IsLayer() {
 			o.host.Cache.Insert(entry.Name, entry.Summed)
 		}
 	}
-	return nil
 }
 
 // storePack puts a pack in the bucket, and then commits the record that says so.

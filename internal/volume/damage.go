@@ -36,8 +36,8 @@ func (v *Volume) Mend(id StreamID, pos ident.Pos, record Record) {
 	}
 }
 
-// markDamaged notes that a record could not be read from a file, and returns ErrDamaged. It returns nil if the record
-// is no longer there, since the file may then have been recycled during the read.
+// markDamaged notes that a record could not be read from a file, and returns ErrDamaged or ErrUnreadable. It returns nil
+// if the record is no longer there, since the file may then have been recycled during the read.
 func (v *Volume) markDamaged(file *logFile, e entry, cause error) error {
 	v.mu.Lock()
 	s := v.streams[e.stream]
@@ -60,7 +60,7 @@ func (v *Volume) markDamaged(file *logFile, e entry, cause error) error {
 	return v.reportDamage(cause)
 }
 
-// reportDamage counts and logs a failed read, and returns it as ErrDamaged.
+// reportDamage counts and logs a failed read, and returns it as ErrDamaged or ErrUnreadable.
 func (v *Volume) reportDamage(cause error) error {
 	v.mu.Lock()
 	v.stats.Damaged++
@@ -83,5 +83,5 @@ func asDamage(cause error) error {
 	if errors.Is(cause, ErrDamaged) {
 		return cause
 	}
-	return fmt.Errorf("%w: %w", ErrDamaged, cause)
+	return fmt.Errorf("%w: %w", ErrUnreadable, cause)
 }
