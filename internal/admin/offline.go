@@ -2,6 +2,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,6 +12,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/config"
 	"github.com/shoal-fs/shoal/internal/ident"
 	"github.com/shoal-fs/shoal/internal/planner"
+	"github.com/shoal-fs/shoal/internal/watermark"
 	"github.com/shoal-fs/shoal/internal/wire"
 )
 
@@ -85,26 +87,46 @@ func LostOnce(ctx context.Context, b bucket.Bucket, name ident.NodeName) (volume
 	return volumes, nil, nil
 }
 
-// RefuseIfRunning fails if a bare name means a node that is in service and whose port is open. Its disk is then not
-// gone, and the name is probably mistyped.
+// RefuseIfRunning fails if LostOnce would give up the volume of a node that runs. Its disk is then not gone, and the name
+// is probably mistyped. It takes some seconds to be sure.
 func RefuseIfRunning(ctx context.Context, b bucket.Bucket, network wire.Network, name ident.NodeName) error {
 	current, err := Config(ctx, b)
 	if err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, findTimeout)
-	defer cancel()
 	for _, n := range planner.Meant(current, name) {
-		if n.Name != name || n.Replacement || n.State == config.Down && !n.CutOff {
+		if n.Replacement && n.Name == name && n.Former == "" {
 			continue
 		}
-		if conn, err := network.Dial(ctx, n.Addr); err == nil {
-			conn.Close()
+		own := cmp.Or(n.Former, n.Name)
+		pulses, err := watermark.ReadPulses(ctx, storeIn(b), current.Cluster, own)
+		if err != nil {
+			return err
+		}
+		if n.Name == name && listens(ctx, network, n.Addr) {
 			return fmt.Errorf("node %s still listens at %s, so its disk is not gone: check the name, or drain the node. "+
 				"If another program has that address, write %s", name, n.Addr, n.VolumeName())
 		}
+		if beating, err := pulses.Beating(ctx); err != nil {
+			return err
+		} else if beating[own] == n.Volume.String() {
+			return fmt.Errorf("node %s still writes to the bucket, so it runs and its disk is not gone: check the name, or drain the node", own)
+		}
 	}
 	return nil
+}
+
+func listens(ctx context.Context, network wire.Network, addr string) bool {
+	if addr == "" {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, findTimeout)
+	defer cancel()
+	conn, err := network.Dial(ctx, addr)
+	if err == nil {
+		conn.Close()
+	}
+	return err == nil
 }
 
 // Restore is Cluster.Resume for nodes that are to start without their journals. It fails with ErrNotStopped unless the

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"runtime/debug"
+	"slices"
 	"strings"
 	"syscall"
 
@@ -86,7 +87,9 @@ func group(use, short, example string, members ...*cobra.Command) *cobra.Command
 
 func unknownCommand(parent *cobra.Command, name string) error {
 	if alike := parent.SuggestionsFor(name); len(alike) > 0 {
-		return fmt.Errorf("unknown command %q: perhaps you meant `%s %s`", name, parent.CommandPath(), alike[0])
+		misfit := func(command string) int { return max(len(command)-len(name), len(name)-len(command)) }
+		likeliest := slices.MinFunc(alike, func(a, b string) int { return misfit(a) - misfit(b) })
+		return fmt.Errorf("unknown command %q: perhaps you meant `%s %s`", name, parent.CommandPath(), likeliest)
 	}
 	return misuse(parent, fmt.Errorf("unknown command %q", name))
 }

@@ -53,7 +53,7 @@ func (s *Store) race(ctx context.Context, key, header string, only bucket.Condit
 			})
 		}
 		racers.Wait()
-		data, etag, err := s.get(ctx, key)
+		data, etag, err := s.Get(ctx, key)
 		if err != nil && !errors.Is(err, bucket.ErrNotFound) {
 			return "", err
 		}
@@ -80,7 +80,7 @@ func (s *Store) refused(ctx context.Context, key, what string, only bucket.Condi
 	body := []byte("must not land")
 	for try := 1; ; try++ {
 		_, failure := s.put(ctx, key, body, only)
-		data, _, err := s.get(ctx, key)
+		data, _, err := s.Get(ctx, key)
 		switch {
 		case err != nil:
 			return err

@@ -72,7 +72,7 @@ func NewStore(b bucket.Bucket, random *rand.Rand) *Store { return &Store{bucket:
 // Load reads the current configuration.
 func (s *Store) Load(ctx context.Context) (Stored, error) {
 	for try := 1; ; try++ {
-		object, etag, err := s.get(ctx, Key)
+		object, etag, err := s.Get(ctx, Key)
 		if errors.Is(err, bucket.ErrNotFound) {
 			return Stored{}, s.whyAbsent(ctx)
 		}
@@ -220,8 +220,8 @@ func (s *Store) put(ctx context.Context, key string, data []byte, only bucket.Co
 	return s.bucket.Put(ctx, key, data, only)
 }
 
-// get fails with bucket.ErrNotFound, ErrUnreachable or the end of ctx.
-func (s *Store) get(ctx context.Context, key string) ([]byte, bucket.ETag, error) {
+// Get reads a small object. It fails with bucket.ErrNotFound, ErrUnreachable or the end of ctx.
+func (s *Store) Get(ctx context.Context, key string) ([]byte, bucket.ETag, error) {
 	for try := 1; ; try++ {
 		once, cancel := context.WithTimeout(ctx, requestTimeout)
 		data, etag, err := s.bucket.Get(once, key, bucket.Range{})

@@ -36,7 +36,7 @@ func (s *Store) Deposit(ctx context.Context, token Token) (withdraw func(context
 
 // Holds reports whether the bucket has a token.
 func (s *Store) Holds(ctx context.Context, token Token) (bool, error) {
-	_, _, err := s.get(ctx, token.key())
+	_, _, err := s.Get(ctx, token.key())
 	if errors.Is(err, bucket.ErrNotFound) {
 		return false, nil
 	}

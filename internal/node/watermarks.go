@@ -10,6 +10,7 @@ import (
 
 	"github.com/shoal-fs/shoal/internal/bucket"
 	"github.com/shoal-fs/shoal/internal/clock"
+	"github.com/shoal-fs/shoal/internal/config"
 	"github.com/shoal-fs/shoal/internal/ident"
 	"github.com/shoal-fs/shoal/internal/planner"
 	"github.com/shoal-fs/shoal/internal/watermark"
@@ -21,7 +22,7 @@ const (
 	watermarkPoll = 500 * time.Millisecond
 )
 
-// keepWatermarks has the node store the owners' watermarks for as long as it is the one that plans.
+// keepWatermarks has the node store its pulse, and the owners' watermarks for as long as it is the one that plans.
 func (n *Node) keepWatermarks(o Options) {
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
@@ -29,6 +30,7 @@ func (n *Node) keepWatermarks(o Options) {
 		cancel()
 		running.Wait()
 	})
+	running.Go(func() { n.keepPulse(ctx, o) })
 	running.Go(func() {
 		writer, complain := watermark.NewWriter(o.Bucket), rate.Sometimes{Interval: time.Minute}
 		for due := time.Now(); clock.Sleep(ctx, watermarkPoll) == nil; {
@@ -49,6 +51,19 @@ func (n *Node) keepWatermarks(o Options) {
 			}
 		}
 	})
+}
+
+// keepPulse gives up on a PUT that is overdue, so that one lost request does not silence the node. Other requests report
+// what is wrong with the bucket.
+func (n *Node) keepPulse(ctx context.Context, o Options) {
+	for ctx.Err() == nil {
+		beat, cancel := context.WithTimeout(ctx, watermark.Every)
+		if c := n.member.Config(); c.Run != config.Stopped {
+			_ = watermark.Beat(beat, o.Bucket, c.Cluster, o.Name, n.parts.volume.ID(), o.Random)
+		}
+		<-beat.Done()
+		cancel()
+	}
 }
 
 // watermarksIn returns the latest report on each shard.
