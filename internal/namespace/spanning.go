@@ -45,6 +45,7 @@ type EntryStep struct {
 type LinksStep struct {
 	Add    int8
 	Parent ident.Ino // a directory's new parent, or zero
+	Owner  *uint32   // who must still own the inode, if a sticky directory's check rests on that
 }
 
 // PinStep succeeds only if the directory has this parent, and keeps it there until the plan is over.

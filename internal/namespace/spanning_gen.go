@@ -663,13 +663,18 @@ func (z *Intent) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *LinksStep) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendInt8(o, z.Add)
 	o, err = z.Parent.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Parent")
 		return
+	}
+	if z.Owner == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o = msgp.AppendUint32(o, *z.Owner)
 	}
 	return
 }
@@ -699,6 +704,25 @@ func (z *LinksStep) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Owner = nil
+		} else {
+			if z.Owner == nil {
+				z.Owner = new(uint32)
+			}
+			*z.Owner, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Owner")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -714,6 +738,11 @@ func (z *LinksStep) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *LinksStep) Msgsize() (s int) {
 	s = 1 + msgp.Int8Size + z.Parent.Msgsize()
+	if z.Owner == nil {
+		s += msgp.NilSize
+	} else {
+		s += msgp.Uint32Size
+	}
 	return
 }
 
@@ -853,12 +882,9 @@ func (z *Step) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Links == nil {
 		o = msgp.AppendNil(o)
 	} else {
-		// array header, size 2
-		o = append(o, 0x92)
-		o = msgp.AppendInt8(o, z.Links.Add)
-		o, err = z.Links.Parent.MarshalMsg(o)
+		o, err = z.Links.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Links", "Parent")
+			err = msgp.WrapError(err, "Links")
 			return
 		}
 	}
@@ -948,24 +974,35 @@ func (z *Step) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if z.Links == nil {
 				z.Links = new(LinksStep)
 			}
-			var zb0002 uint32
-			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			bts, err = z.Links.UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Links")
 				return
 			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Count = nil
+		} else {
+			if z.Count == nil {
+				z.Count = new(countStep)
+			}
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Count")
+				return
+			}
 			for zb0002 > 0 {
-				z.Links.Add, bts, err = msgp.ReadInt8Bytes(bts)
+				z.Count.Seen, bts, err = msgp.ReadUint64Bytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Links", "Add")
-					return
-				}
-				if zb0002--; zb0002 == 0 {
-					break
-				}
-				bts, err = z.Links.Parent.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Links", "Parent")
+					err = msgp.WrapError(err, "Count", "Seen")
 					return
 				}
 				if zb0002--; zb0002 == 0 {
@@ -988,64 +1025,27 @@ func (z *Step) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if err != nil {
 				return
 			}
-			z.Count = nil
+			z.Pin = nil
 		} else {
-			if z.Count == nil {
-				z.Count = new(countStep)
+			if z.Pin == nil {
+				z.Pin = new(PinStep)
 			}
 			var zb0003 uint32
 			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Count")
+				err = msgp.WrapError(err, "Pin")
 				return
 			}
 			for zb0003 > 0 {
-				z.Count.Seen, bts, err = msgp.ReadUint64Bytes(bts)
+				bts, err = z.Pin.Parent.UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Count", "Seen")
+					err = msgp.WrapError(err, "Pin", "Parent")
 					return
 				}
 				if zb0003--; zb0003 == 0 {
 					break
 				}
 				for ; zb0003 > 0; zb0003-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		if msgp.IsNil(bts) {
-			bts, err = msgp.ReadNilBytes(bts)
-			if err != nil {
-				return
-			}
-			z.Pin = nil
-		} else {
-			if z.Pin == nil {
-				z.Pin = new(PinStep)
-			}
-			var zb0004 uint32
-			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Pin")
-				return
-			}
-			for zb0004 > 0 {
-				bts, err = z.Pin.Parent.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Pin", "Parent")
-					return
-				}
-				if zb0004--; zb0004 == 0 {
-					break
-				}
-				for ; zb0004 > 0; zb0004-- {
 					bts, err = msgp.Skip(bts)
 					if err != nil {
 						err = msgp.WrapError(err)
@@ -1085,7 +1085,7 @@ func (z *Step) Msgsize() (s int) {
 	if z.Links == nil {
 		s += msgp.NilSize
 	} else {
-		s += 1 + msgp.Int8Size + z.Links.Parent.Msgsize()
+		s += z.Links.Msgsize()
 	}
 	if z.Count == nil {
 		s += msgp.NilSize

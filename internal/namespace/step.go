@@ -151,6 +151,8 @@ func (t *Txn) relink(ino ident.Ino, step *LinksStep) (fsop.Attr, error) {
 		// The inode is gone for good. So the entry's step finds its name gone too, unless a salvage left that behind.
 		return fsop.Attr{}, nil
 	case err != nil:
+	case step.Owner != nil && *step.Owner != node.UID:
+		err = ErrRaced
 	case node.Queued != 0:
 		err = t.nameOrphan(&node)
 	case node.Nlink == 0:

@@ -27,6 +27,8 @@ type Txn struct {
 	Outdated []fsop.Key
 	// Resized says that the record changes the size of a file.
 	Resized bool
+	// GivenAway says that it changes a file's user or group, which a kernel checks an open file's chmod against unasked.
+	GivenAway bool
 	// Named lists the names that the record changes.
 	Named []fsop.Named
 	// Emptied lists the packs that nothing needs after the record.
@@ -107,7 +109,7 @@ func (t *Txn) delete(key string)                    { t.draft.set(key, nil) }
 func (t *Txn) undo() {
 	t.Named = nil
 	t.draft.writes, t.draft.index = t.draft.writes[:0], nil
-	t.Summary, t.Outdated, t.Emptied, t.Resized = t.before, nil, nil, false
+	t.Summary, t.Outdated, t.Emptied, t.Resized, t.GivenAway = t.before, nil, nil, false, false
 }
 
 func (t *Txn) outdate(k fsop.Key) { t.Outdated = append(t.Outdated, k) }

@@ -77,7 +77,10 @@ func (t *Txn) setSize(node *inode, size uint64) {
 
 func (t *Txn) contentsChanged(node *inode, user *fsop.User) error {
 	t.touchData(node)
-	return t.dropPrivileges(node, user.UID != 0)
+	if !user.KeepsSetID() {
+		dropSetID(node, user)
+	}
+	return t.dropCapabilities(node)
 }
 
 // patchChunk gives a chunk, which is new if c is zero, its next version.

@@ -48,7 +48,7 @@ func maySetXattr(user *fsop.User, a *fsop.Attr, x *fsop.Xattr) error {
 		return syscall.EINVAL
 	case space != "user" && !user.Privileged(),
 		space == "user" && !a.IsDir() && a.Type() != syscall.S_IFREG,
-		a.IsDir() && a.Mode&syscall.S_ISVTX != 0 && !user.Owns(a):
+		space == "user" && a.IsDir() && a.Mode&syscall.S_ISVTX != 0 && !user.Owns(a):
 		return syscall.EPERM
 	case !user.May(a, unix.W_OK):
 		return syscall.EACCES

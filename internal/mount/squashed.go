@@ -1,0 +1,90 @@
+package mount
+
+import (
+	"context"
+	"errors"
+	"strings"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/shoal-fs/shoal/internal/fsclient"
+	"github.com/shoal-fs/shoal/internal/fsop"
+	"github.com/shoal-fs/shoal/internal/ident"
+	"github.com/shoal-fs/shoal/internal/mount/fusedev"
+)
+
+// The kernel does not know that a credential squashes root, and lets user and group 0 do all that they could on a disk. The
+// cluster checks changes, and the mount checks what only reads: each step of a path, an open, and an extended attribute.
+
+// openToAll reports whether a mode gives everybody some permissions.
+func openToAll(attr *fsop.Attr, want uint32) bool { return attr.Mode&(want*0o111) == want*0o111 }
+
+// squashingBars reports whether the caller is refused an inode that the kernel may have allowed it as user or group 0.
+func squashingBars(r *request, attr *fsop.Attr, want uint32) bool {
+	if openToAll(attr, want) || r.Uid != 0 && attr.UID != 0 && attr.GID != 0 || isOwn(r) {
+		return false
+	}
+	return !new(new(userOf(r)).Squashed()).May(attr, want)
+}
+
+// checkSquashed refuses a caller who needs root's rights for some permissions.
+func (fs *fileSystem) checkSquashed(r *request, n *node, want uint32) error {
+	if !fs.client.Facts().SquashRoot {
+		return nil
+	}
+	stat := fs.client.Access
+	if !n.isDir {
+		stat = fs.statAttr
+	}
+	attr, _, err := stat(r.Context(), n.ino)
+	if err == nil && squashingBars(r, &attr, want) {
+		return unix.EACCES
+	}
+	return err
+}
+
+func (fs *fileSystem) statAttr(ctx context.Context, ino ident.Ino) (fsop.Attr, fsclient.Lease, error) {
+	inode, lease, err := fs.client.Stat(ctx, ino)
+	return inode.Attr, lease, err
+}
+
+func (fs *fileSystem) checkSquashedXattr(r *request, n *node, name string) error {
+	switch {
+	case strings.HasPrefix(name, "user."):
+		return fs.checkSquashed(r, n, unix.R_OK)
+	case strings.HasPrefix(name, "trusted.") && fs.client.Facts().SquashRoot:
+		return unix.ENODATA
+	}
+	return nil
+}
+
+// barsLookup checks one step of a path. An error would make the kernel drop the name for everybody, so that getcwd failed
+// in it and the mounts below it were detached. So where the kernel has the inode the look-up is answered, but barred: the
+// caller's next request about that inode is refused instead.
+func (fs *fileSystem) barsLookup(r *request, t *trail, dir *node, found *fsclient.Found) (barred bool, err error) {
+	if fs.client.Facts().SquashRoot && t.isBarredFrom(dir.id) {
+		err = unix.EACCES
+	} else {
+		err = fs.checkSquashed(r, dir, unix.X_OK)
+	}
+	if errors.Is(err, unix.EACCES) && r.Thread() != 0 && found.Type != unix.S_IFLNK && fs.nodesOf(found.Ino) != nil {
+		return true, nil
+	}
+	return false, err
+}
+
+// isTrespassing reports whether a request follows a barred look-up of its inode.
+func (fs *fileSystem) isTrespassing(r *request) bool {
+	switch r.Op() {
+	case fusedev.Getattr, fusedev.Setattr, fusedev.Open, fusedev.Opendir, fusedev.Getxattr, fusedev.Listxattr, fusedev.Setxattr, fusedev.Removexattr:
+		return fs.client.Facts().SquashRoot && fs.trailOf(r.Thread()).isBarredFrom(r.Node())
+	default:
+		return false
+	}
+}
+
+func (t *trail) isBarredFrom(id fusedev.NodeID) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.last.barred && t.last.id == id
+}
