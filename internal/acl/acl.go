@@ -58,7 +58,7 @@ func allowed(stored []byte) (fs.FileMode, error) {
 }
 
 // Narrow takes from each file in the folder copied the rights that the ACL of its original in source withheld from anyone.
-// It never adds one. changed is told of each file that it changes.
+// It never adds one. changed is told of each file that it changes. It fails unless it has seen the ACL of every file's original.
 func Narrow(ctx context.Context, source, copied string, changed func(path string, was, now fs.FileMode)) error {
 	from, err := os.Stat(source)
 	if err != nil {
@@ -74,13 +74,16 @@ func Narrow(ctx context.Context, source, copied string, changed func(path string
 	}
 	buffer := make([]byte, largestSize)
 	source += string(filepath.Separator) // so that it may be a symbolic link
+	if err := checkOriginals(ctx, source, copied, buffer); err != nil {
+		return err
+	}
 	return filepath.WalkDir(source, func(original string, entry fs.DirEntry, err error) error {
 		if err != nil || ctx.Err() != nil || entry.Type() == fs.ModeSymlink {
 			return errors.Join(err, context.Cause(ctx))
 		}
 		most, err := allowedFor(original, buffer)
 		if err != nil {
-			return fmt.Errorf("%s: %w", original, err)
+			return fmt.Errorf("%q: %w", original, err)
 		} else if most == ^fs.FileMode(0) {
 			return nil
 		}
@@ -90,13 +93,34 @@ func Narrow(ctx context.Context, source, copied string, changed func(path string
 		}
 		info, err := root.Lstat(path)
 		if err != nil || info.Mode().Type() != entry.Type() {
-			return errors.Join(fmt.Errorf("%s has no copy of %s: copy the tree again", copied, original), err)
+			return errors.Join(fmt.Errorf("%s has no copy of %q: copy the tree again", copied, original), err)
 		}
 		if was := info.Mode(); was&most != was {
 			if err := root.Chmod(path, was&most); err != nil {
 				return err
 			}
 			changed(path, was, was&most)
+		}
+		return nil
+	})
+}
+
+// checkOriginals fails if the copy has a file that is not in the source, or has an ACL itself, as when the two are swapped.
+func checkOriginals(ctx context.Context, source, copied string, buffer []byte) error {
+	copied += string(filepath.Separator)
+	return filepath.WalkDir(copied, func(file string, entry fs.DirEntry, err error) error {
+		if err != nil || ctx.Err() != nil || entry.Type() == fs.ModeSymlink {
+			return errors.Join(err, context.Cause(ctx))
+		}
+		if _, err := unix.Lgetxattr(file, accessAttribute, buffer); err == nil {
+			return fmt.Errorf("%q has an ACL, so it is no copy in Shoal: name the source first, and then the copy", file)
+		}
+		path, err := filepath.Rel(copied, file)
+		if err != nil {
+			return err
+		}
+		if original, err := os.Lstat(source + path); err != nil || original.Mode().Type() != entry.Type() {
+			return errors.Join(fmt.Errorf("%q has no original in %s, so its ACL is not known: check the source, or copy again with --delete", file, source), err)
 		}
 		return nil
 	})
@@ -111,6 +135,8 @@ func allowedFor(path string, buffer []byte) (fs.FileMode, error) {
 		if _, err := unix.Lgetxattr(path, nfs4Attribute, nil); err == nil {
 			return 0, errors.New("NFS 4 does not show POSIX ACLs: read the tree on its server, or through NFS 3")
 		}
+		return 0, errors.New("its file system does not show POSIX ACLs: name the source first, and mount it without noacl. " +
+			"If it never had any, there is nothing to narrow")
 	case !errors.Is(err, syscall.ENODATA):
 		return 0, err
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/ident"
 	"github.com/shoal-fs/shoal/internal/node/control"
 	"github.com/shoal-fs/shoal/internal/planner"
+	"github.com/shoal-fs/shoal/internal/watermark"
 	"github.com/shoal-fs/shoal/internal/wire"
 )
 
@@ -16,6 +17,10 @@ import (
 // service would stop, since nothing undoes it.
 func (c *Cluster) Revoke(ctx context.Context, serials ...uint64) error {
 	s, err := c.look(ctx)
+	if err != nil {
+		return err
+	}
+	unheard, err := c.unheard(ctx, s)
 	if err != nil {
 		return err
 	}
@@ -29,10 +34,39 @@ func (c *Cluster) Revoke(ctx context.Context, serials ...uint64) error {
 			zonesLeft[n.Zone] = true
 		}
 	}
-	if shutOut > 0 && len(zonesLeft) < config.CommitZones {
+	switch {
+	case len(zonesLeft) >= config.CommitZones:
+	case shutOut > 0:
 		return fmt.Errorf("%d running nodes use that credential, and service would stop without them: "+
 			"first issue another, and restart them on it one at a time", shutOut)
+	case unheard > 0:
+		return fmt.Errorf("%d nodes seem to run but do not answer, and service would stop if they use that credential: "+
+			"repeat the command where it can reach them", unheard)
 	}
+	return c.RevokeOthers(ctx, serials...)
+}
+
+// unheard counts the nodes that have not answered, and may yet be running.
+func (c *Cluster) unheard(ctx context.Context, s *sight) (count int, _ error) {
+	var silent []ident.NodeName
+	for i, n := range s.Nodes {
+		if !s.nodes[i].Answered && n.State != config.Down {
+			silent = append(silent, n.Name)
+		}
+	}
+	if len(silent) == 0 || c.Bucket == nil {
+		return len(silent), nil
+	}
+	pulses, err := watermark.ReadPulses(ctx, storeIn(c.Bucket), s.Cluster, silent...)
+	if err != nil {
+		return 0, err
+	}
+	beating, err := pulses.Beating(ctx)
+	return len(beating), err
+}
+
+// RevokeOthers is Revoke for credentials that are known to be no node's.
+func (c *Cluster) RevokeOthers(ctx context.Context, serials ...uint64) error {
 	return c.ask(ctx, &planner.Request{Revoke: serials})
 }
 
@@ -50,7 +84,19 @@ func (c *Cluster) Evict(ctx context.Context, name string) error {
 	return c.ask(ctx, &planner.Request{Evict: []string{name}})
 }
 
-// Admit undoes Evict.
+// Admit undoes Evict, for a client or for all those of a host. It refuses a client whose whole host is evicted.
 func (c *Cluster) Admit(ctx context.Context, name string) error {
-	return c.ask(ctx, &planner.Request{Admit: []string{name}})
+	s, err := c.look(ctx)
+	if err != nil {
+		return err
+	}
+	admitted := []string{name}
+	for _, evicted := range s.Evicted {
+		if wire.Evicts([]string{name}, evicted) {
+			admitted = append(admitted, evicted)
+		} else if wire.Evicts([]string{evicted}, name) {
+			return fmt.Errorf("%q stays out for as long as all of %q is evicted: undo that instead", name, evicted)
+		}
+	}
+	return c.ask(ctx, &planner.Request{Admit: admitted})
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/node/control"
 	"github.com/shoal-fs/shoal/internal/planner"
 	"github.com/shoal-fs/shoal/internal/route"
+	"github.com/shoal-fs/shoal/internal/watermark"
 	"github.com/shoal-fs/shoal/internal/wire"
 )
 
@@ -115,6 +116,11 @@ func (c *Cluster) survey(ctx context.Context) (*sight, error) {
 	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
 	defer cancel()
 	reply, _, err := control.Look.Call(ctx, c.Client, addr, c.epoch())
+	if err == nil && reply.Delta.Config.Epoch < c.newest() { // as when a command has written the bucket past the nodes
+		if _, _, unread := control.Reread.Call(ctx, c.Client, addr, &control.Known{Epoch: c.newest()}); unread == nil {
+			reply, _, err = control.Look.Call(ctx, c.Client, addr, c.epoch())
+		}
+	}
 	if err != nil {
 		return nil, fmt.Errorf("%w: %s: %w", ErrNoNode, addr, err)
 	}
@@ -211,7 +217,7 @@ func (c *Cluster) findAny(ctx context.Context, addrs []string) (string, error) {
 func (c *Cluster) ask(ctx context.Context, request *planner.Request) error {
 	if c.known.Config == nil {
 		// The configuration names the senior node. Any other would race its planner for each epoch, and can keep losing.
-		_, _ = c.survey(ctx) // without it, the seeds are asked
+		_, _ = c.look(ctx) // without it, the seeds are asked
 	}
 	addrs := c.addrs()
 	var err error
@@ -234,7 +240,9 @@ func (c *Cluster) ask(ctx context.Context, request *planner.Request) error {
 	}
 	stored, err := storeIn(c.Bucket).Update(ctx, request.Apply)
 	if err == nil {
-		c.learn(stored)
+		if c.learn(stored); request.ChangesAccess() {
+			return watermark.CopyAccess(ctx, c.Bucket, stored.Config)
+		}
 	} else if !errors.Is(err, config.ErrUnreachable) && ctx.Err() == nil {
 		err = wire.AsError(err)
 	}

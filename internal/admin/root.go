@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"fmt"
 
 	"github.com/shoal-fs/shoal/internal/fsop"
 	"github.com/shoal-fs/shoal/internal/ident"
@@ -20,4 +21,13 @@ func (c *Cluster) TryRoot(ctx context.Context) error {
 	defer router.Close()
 	_, err = route.Call(ctx, router, c.Client, fsop.List, ident.Root.Shard(), &fsop.ListRequest{Dir: ident.Root})
 	return err
+}
+
+// NoteRootFailure adds the error of TryRoot to a later status that has no explanation for it.
+func (s *Status) NoteRootFailure(failure error) {
+	if s.Healthy {
+		s.Healthy = false
+		s.Problems = append(s.Problems, fmt.Sprintf("the root folder cannot be listed (%v): check that its owner reaches the bucket, "+
+			"and that this machine reaches every node", failure))
+	}
 }

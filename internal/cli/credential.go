@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 	"strconv"
 
 	"github.com/spf13/cobra"
@@ -71,7 +72,10 @@ func issueOnce(authorityPath string, holder creds.Identity, path string) (*creds
 		if credential, err = authority.Issue(holder); err != nil {
 			return nil, err
 		}
-		return credential, credential.Save(path)
+		if err = credential.Save(path); !errors.Is(err, fs.ErrExist) {
+			return credential, err
+		}
+		credential, err = creds.Load(path) // another command was first
 	}
 	if err == nil {
 		holder.Serial = credential.Identity().Serial
@@ -113,6 +117,10 @@ func revokeCommand() *cobra.Command {
 						return fmt.Errorf("the credential of %s is from cluster %v, not from %s: revoke it there",
 							credential.Identity().Name, credential.Cluster(), status.Cluster)
 					}
+				}
+				isNodes := func(c *creds.Credential) bool { return c.Identity().Role == creds.Node }
+				if len(revoked) == len(serials) && !slices.ContainsFunc(revoked, isNodes) {
+					return cluster.RevokeOthers(ctx, serials...)
 				}
 				return cluster.Revoke(ctx, serials...)
 			})

@@ -61,7 +61,7 @@ nowhere, corrects link counts, and puts what has no name in a new folder /lost+f
 				return err
 			})
 			for i := 0; i < len(report.Repairs) && (!asJSON || err != nil); i++ {
-				fmt.Fprintf(cmd.OutOrStdout(), "%s: %s\n", report.Repairs[i].Path, report.Repairs[i].What)
+				fmt.Fprintf(cmd.OutOrStdout(), "%s: %s\n", asText(report.Repairs[i].Path), asText(report.Repairs[i].What))
 			}
 			if err != nil {
 				return err
@@ -91,7 +91,7 @@ func printFsck(out io.Writer, r *fsck.Report) {
 		if p.Harmless {
 			line += " [programs are not affected]"
 		}
-		fmt.Fprintln(out, line)
+		fmt.Fprintln(out, asText(line))
 	}
 	n := humanize.Comma
 	fmt.Fprintf(out, "Checked %s files and %s directories: %s journal records, %s runs and %s packs, %s in all.\n",

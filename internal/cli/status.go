@@ -37,8 +37,12 @@ node does. With --wait it first waits until the cluster is healthy and balanced,
 				}
 			}
 			status, err := target.status(cmd)
-			if err == nil && status.Healthy && target.administer(cmd, "", tryRoot) != nil {
-				status, err = target.status(cmd)
+			if err == nil && status.Healthy {
+				if failure := target.administer(cmd, "", tryRoot); failure != nil {
+					if status, err = target.status(cmd); err == nil {
+						status.NoteRootFailure(failure)
+					}
+				}
 			}
 			if err != nil {
 				return err

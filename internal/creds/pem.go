@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"golang.org/x/sys/unix"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 )
@@ -85,7 +86,8 @@ func load[T any](what, path string, parse func([]byte) (*T, error)) (*T, error) 
 	return parsed, nil
 }
 
-// saveSecret replaces the file at path, durably and all at once, with one that only its owner can read.
+// saveSecret makes a file that only its owner can read, durably and all at once. A key that is replaced is gone for good,
+// so it fails with fs.ErrExist if there is one.
 func saveSecret(path string, data []byte) error {
 	dir, err := os.Open(filepath.Dir(path))
 	if err != nil {
@@ -98,10 +100,24 @@ func saveSecret(path string, data []byte) error {
 	}
 	_, err = file.Write(data)
 	if err = errors.Join(err, file.Sync(), file.Close()); err == nil {
-		err = os.Rename(file.Name(), path)
+		err = renameToNew(file.Name(), path)
 	}
 	if err != nil {
 		return errors.Join(err, os.Remove(file.Name()))
 	}
 	return dir.Sync()
+}
+
+// renameToNew uses a link where the file system has no such rename, as NFS has not.
+func renameToNew(from, to string) error {
+	err := unix.Renameat2(unix.AT_FDCWD, from, unix.AT_FDCWD, to, unix.RENAME_NOREPLACE)
+	if errors.Is(err, unix.EINVAL) || errors.Is(err, unix.ENOSYS) {
+		if err = os.Link(from, to); err != nil {
+			return err
+		}
+		return os.Remove(from)
+	} else if err != nil {
+		return &os.LinkError{Op: "rename", Old: from, New: to, Err: err}
+	}
+	return nil
 }

@@ -131,7 +131,7 @@ func (r *repairer) adopt(ctx context.Context, inode *fsop.Attr) (err error) {
 func (r *repairer) send(ctx context.Context, req *audit.RepairRequest, path, what string) error {
 	reply, err := ask(ctx, r.checker, audit.Repair, req.Shard(), req)
 	if err != nil {
-		return fmt.Errorf("repairing %s: %w", path, err)
+		return fmt.Errorf("repairing %q: %w", path, err)
 	}
 	if !reply.Outdated {
 		r.done = append(r.done, Problem{Path: path, What: what})

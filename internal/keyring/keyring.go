@@ -76,7 +76,10 @@ func (d Dir) found() (*creds.Authority, error) {
 	if err != nil {
 		return nil, err
 	}
-	return authority, authority.Save(d.Authority())
+	if err = authority.Save(d.Authority()); errors.Is(err, fs.ErrExist) { // another command was first
+		return creds.LoadAuthority(d.Authority())
+	}
+	return authority, err
 }
 
 func (d Dir) has(role creds.Role) bool {
@@ -93,7 +96,7 @@ func (d Dir) fill(authority *creds.Authority) error {
 		if err != nil {
 			return err
 		}
-		if err := credential.Save(d.Credential(role)); err != nil {
+		if err := credential.Save(d.Credential(role)); err != nil && !errors.Is(err, fs.ErrExist) {
 			return err
 		}
 	}

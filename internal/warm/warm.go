@@ -79,7 +79,7 @@ func Trees(ctx context.Context, options Options, paths ...string) (Progress, err
 		resolving.Go(func() error {
 			tops[i].Name = path.Join("/", name)
 			if tops[i].Entry, failures[i] = w.resolve(ctx, tops[i].Name); failures[i] != nil {
-				failures[i] = fmt.Errorf("%s: %w", tops[i].Name, failures[i])
+				failures[i] = fmt.Errorf("%q: %w", tops[i].Name, failures[i])
 			}
 			return ctx.Err()
 		})
@@ -159,7 +159,7 @@ func (w *warmer) tolerate(name string, err error) error {
 			}
 		})
 	} else if err != nil && !errors.Is(err, syscall.ESTALE) && !wire.Is(err, wire.Stale) {
-		return fmt.Errorf("%s: %w", name, err)
+		return fmt.Errorf("%q: %w", name, err)
 	}
 	return nil
 }

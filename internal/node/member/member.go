@@ -66,12 +66,14 @@ type Options struct {
 	Loaded config.Stored
 	// Fenced, if set, is called when Join begins to wait for an operator.
 	Fenced func()
-	Work   Work
-	Server *wire.Server
-	Peers  *wire.Client
-	Clock  clock.Clock
-	Random *rand.Rand
-	Log    *slog.Logger
+	// CopyAccess, if set, is as watermark.CopyAccess.
+	CopyAccess func(context.Context, *config.Config) error
+	Work       Work
+	Server     *wire.Server
+	Peers      *wire.Client
+	Clock      clock.Clock
+	Random     *rand.Rand
+	Log        *slog.Logger
 }
 
 // Member is one boot of one node.

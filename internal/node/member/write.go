@@ -193,9 +193,14 @@ func (m *Member) answerJoin(ctx context.Context, _ creds.Identity, join *planner
 }
 
 func (m *Member) answerRequest(ctx context.Context, request *planner.Request) (*control.Known, [][]byte, error) {
-	for {
-		if err := m.submit(ctx, request); !errors.Is(err, config.ErrSuperseded) {
-			return &control.Known{Epoch: m.Config().Epoch}, nil, err
+	err := config.ErrSuperseded
+	for errors.Is(err, config.ErrSuperseded) {
+		err = m.submit(ctx, request)
+	}
+	if err == nil && request.ChangesAccess() && m.o.CopyAccess != nil {
+		if err := m.o.CopyAccess(ctx, m.Config()); err != nil {
+			return nil, nil, wire.Errorf(wire.Busy, "node %s: %v", m.o.Name, err)
 		}
 	}
+	return &control.Known{Epoch: m.Config().Epoch}, nil, err
 }
