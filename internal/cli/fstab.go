@@ -11,10 +11,10 @@ import (
 	"strings"
 	"syscall"
 
-	"github.com/moby/sys/mountinfo"
 	"github.com/spf13/pflag"
 	"golang.org/x/sys/unix"
 
+	"github.com/shoal-fs/shoal/internal/creds"
 	"github.com/shoal-fs/shoal/internal/mount"
 	"github.com/shoal-fs/shoal/internal/mount/keeper"
 )
@@ -45,9 +45,13 @@ func helperArgs(args []string) ([]string, error) {
 	}
 	known := mountCommand().Flags()
 	translated := []string{"mount", "--detach", "--addr", flags.Arg(0)}
+	var credential string
 	for _, option := range *options {
 		name, value, hasValue := strings.Cut(option, "=")
 		flag := strings.ReplaceAll(name, "_", "-")
+		if name == "credential" {
+			credential = value
+		}
 		switch {
 		case known.Lookup(flag) != nil && hasValue:
 			translated = append(translated, "--"+flag+"="+value)
@@ -59,17 +63,17 @@ func helperArgs(args []string) ([]string, error) {
 			return nil, fmt.Errorf("unknown mount option %q: use the flags of `shoal mount --help` without dashes, as in zone=a", option)
 		}
 	}
-	if *fake || !keeper.Started() && mountedAndAlive(flags.Arg(1)) {
+	if *fake || !keeper.Started() && alreadyMounted(flags.Arg(1), credential) {
 		return nil, nil
 	}
 	return append(translated, "--", flags.Arg(1)), nil
 }
 
-// mountedAndAlive makes `mount -a` safe to repeat. It cannot tell by itself, since a mount's source is not its address.
-func mountedAndAlive(dir string) bool {
-	dir, _ = filepath.Abs(dir)                                         // mount(8) gives an absolute path
-	mounts, _ := mountinfo.GetMounts(mountinfo.SingleEntryFilter(dir)) // if in doubt, mounting is tried
-	return len(mounts) > 0 && mounts[0].FSType == mount.Type && unix.Statfs(dir, new(unix.Statfs_t)) == nil
+// alreadyMounted makes `mount -a` safe to repeat. It cannot tell by itself, since a mount's source is not its address.
+func alreadyMounted(dir, credentialFile string) bool {
+	dir, _ = filepath.Abs(dir) // mount(8) gives an absolute path
+	credential, err := creds.Load(credentialFile)
+	return err == nil && mount.IsServed(dir, credential) // if in doubt, mounting is tried
 }
 
 // detach runs this command line again in a session of its own, and returns once that has called leaveParent or exited.

@@ -70,7 +70,7 @@ nothing. SIGUSR1 does the same with the program that is now installed, as does "
 
 // takeOverMount is the process that a keeper starts.
 func takeOverMount(cmd *cobra.Command, d *daemon, target *reach, o mount.Options) (err error) {
-	signal.Ignore(syscall.SIGHUP)
+	signal.Ignore(syscall.SIGHUP, syscall.SIGPIPE) // its output goes to the keeper, which it may outlive
 	if o.State, err = mount.TakeOver(cmd.Context(), d.keeper); err != nil {
 		return err
 	}

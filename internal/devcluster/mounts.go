@@ -47,13 +47,15 @@ func (p process) signalServer(signal unix.Signal) error {
 	return p.withServer(func(pidfd int) error { return unix.PidfdSendSignal(pidfd, signal, nil, 0) })
 }
 
-// killMount kills the keeper, whose death kills the server. A thread of either that waits for its own mount outlasts
+// killMount kills both processes, and leaves neither time to act on the other's death. A thread of either that waits for its own mount outlasts
 // SIGKILL, until the connection is aborted.
 func (p process) killMount() error {
 	abort := time.AfterFunc(abortAfter, func() { _ = p.unmount() }) // the waits below report a failure
 	defer abort.Stop()
 	err := p.withServer(func(pidfd int) error {
+		_ = unix.PidfdSendSignal(pidfd, unix.SIGSTOP, nil, 0) // it may have exited
 		err := p.killAttached()
+		_ = unix.PidfdSendSignal(pidfd, unix.SIGKILL, nil, 0)
 		if err == nil && !exitsWithin(pidfd, killPatience) {
 			err = fmt.Errorf("its serving process is still there %v after SIGKILL", killPatience)
 		}

@@ -2,6 +2,8 @@ package mount_test
 
 import (
 	"context"
+	"fmt"
+	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -11,7 +13,10 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/shoal-fs/shoal/internal/clock"
+	"github.com/shoal-fs/shoal/internal/creds"
 	"github.com/shoal-fs/shoal/internal/devcluster"
+	"github.com/shoal-fs/shoal/internal/fsclient"
 	"github.com/shoal-fs/shoal/internal/mount"
 )
 
@@ -37,6 +42,82 @@ func TestADeadMountIsCleared(t *testing.T) {
 	wantError(t, unix.Statfs(a.dir, new(unix.Statfs_t)), unix.ENOTCONN)
 	startMountOn(t, a.dir)
 	a.wantContent("kept", "data")
+}
+
+// The new mount cannot reach its cluster, as in an outage.
+func TestADeadMountStaysUntilAnotherTakesItsPlace(t *testing.T) {
+	a, _ := twoMounts(t)
+	a.signal(t, unix.SIGKILL)
+	_ = a.process.Wait() // it was killed
+	credential, err := creds.Load(cluster.CredentialFile(creds.Client))
+	must(t, err)
+	silent, err := net.Listen("tcp", "127.0.0.1:0")
+	must(t, err)
+	defer silent.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	err = mount.Serve(ctx, mount.Options{Dir: a.dir, Client: fsclient.Options{Addrs: []string{silent.Addr().String()}, Credential: credential}})
+	if err == nil || !strings.Contains(err.Error(), "reach the cluster") {
+		t.Errorf("mounting gave %v", err)
+	}
+	wantError(t, os.WriteFile(filepath.Join(a.dir, "frame"), nil, 0o644), unix.ENOTCONN)
+
+	next := startMountOn(t, a.dir)
+	next.signal(t, unix.SIGTERM)
+	must(t, next.process.Wait())
+	must(t, os.Remove(a.dir)) // so no mount is left on it
+}
+
+func TestEndingADetachedMountLeavesTheNextOneAlone(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("the test detaches as root")
+	}
+	a, _ := twoMounts(t)
+	a.write("kept", "data")
+	a.open("kept", os.O_RDONLY)
+	must(t, unix.Unmount(a.dir, unix.MNT_DETACH))
+	startMountOn(t, a.dir)
+	a.signal(t, unix.SIGTERM)
+	must(t, a.process.Wait())
+	a.wantContent("kept", "data")
+}
+
+func TestAMountIsKnownByItsCredential(t *testing.T) {
+	a, _ := twoMounts(t)
+	for role, want := range map[creds.Role]bool{creds.Client: true, creds.ReadOnly: false} {
+		credential, err := creds.Load(cluster.CredentialFile(role))
+		must(t, err)
+		wantEqual(t, fmt.Sprint("whether it is served as ", role), mount.IsServed(a.dir, credential), want)
+	}
+}
+
+// The nodes have the change in their sockets, and take it up when they resume.
+func TestAStoppingMountLetsNoCallerGoBeforeItsChangeIsOver(t *testing.T) {
+	f := startFarm(t)
+	f.a.write("file", "old")
+	dir, err := os.MkdirTemp(scratch, "mnt-")
+	must(t, err)
+	stopping := startMountWith(t, f.Cluster, dir, f.CredentialFile(creds.Client))
+	file := folder{stopping, t, dir}.open("file", os.O_WRONLY)
+	writeAt(t, file, 0, "old")
+	for _, node := range []string{"n0", "n1", "n2"} {
+		f.fault(devcluster.Pause, node)
+	}
+	began, written := time.Now(), make(chan error)
+	go func() {
+		_, err := file.WriteAt([]byte("new"), 0)
+		written <- err
+	}()
+	time.Sleep(300 * time.Millisecond)
+	stopping.signal(t, unix.SIGTERM)
+	if err, took := <-written, time.Since(began); err == nil || took < clock.LeaseTerm {
+		t.Errorf("the write gave %v after %v, while the nodes could still have made it", err, took)
+	}
+	for _, node := range []string{"n0", "n1", "n2"} {
+		f.fault(devcluster.Resume, node)
+	}
+	must(t, stopping.process.Wait())
+	f.a.wantContent("file", "old")
 }
 
 func TestAMountInUseStops(t *testing.T) {

@@ -63,7 +63,7 @@ func TestTheKernelRefusesLateTimeouts(t *testing.T) {
 		t.Skipf("FUSE is not available: %v", err)
 	}
 	dir := t.TempDir()
-	conn, err := Mount(Options{Dir: dir, Name: "test", Inbox: newInbox(t), Log: slog.Default()})
+	conn, err := Mount(Options{Dir: dir, Subtype: "test", Source: "test", Inbox: newInbox(t), Log: slog.Default()})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -90,3 +90,17 @@ func (l line) receive() (message, error) {
 	}
 	return m, nil
 }
+
+// hungUp reports whether the other end has gone.
+func (l line) hungUp() bool {
+	state := []unix.PollFd{{Events: unix.POLLRDHUP}}
+	if socket, err := l.SyscallConn(); err == nil {
+		_ = socket.Control(func(fd uintptr) { // it is never closed
+			state[0].Fd = int32(fd)
+			for _, err := unix.Poll(state, 0); errors.Is(err, unix.EINTR); _, err = unix.Poll(state, 0) {
+				continue
+			}
+		})
+	}
+	return state[0].Revents != 0
+}

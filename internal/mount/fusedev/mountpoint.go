@@ -1,0 +1,133 @@
+package fusedev
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/moby/sys/mountinfo"
+	"golang.org/x/sys/unix"
+)
+
+// Jobs that find the mount point bare write their frames to the local disk. So a dead mount stays, failing every call,
+// and root's next mount covers it. Only an order to unmount takes either away.
+
+const (
+	answerWait = 5 * time.Second
+
+	abortChecks     = 20
+	abortCheckEvery = 25 * time.Millisecond
+)
+
+// Prepare checks that dir can be mounted on, and returns its real path.
+func Prepare(dir string) (string, error) {
+	if _, err := os.Stat(device); err != nil {
+		return "", fmt.Errorf("FUSE is not available (load the fuse module, or give the container the device): %w", err)
+	}
+	// Unlike stat, this asks nothing of a mount on the folder.
+	folder, err := unix.Open(dir, unix.O_PATH|unix.O_DIRECTORY|unix.O_CLOEXEC, 0)
+	switch {
+	case errors.Is(err, unix.ENOENT):
+		return "", fmt.Errorf("the folder %s does not exist: create it first", dir)
+	case errors.Is(err, unix.ENOTDIR):
+		return "", fmt.Errorf("%s is not a folder", dir)
+	case err != nil:
+		return "", fmt.Errorf("cannot mount on %s: %w", dir, err)
+	}
+	defer unix.Close(folder)
+	if dir, err = os.Readlink(fmt.Sprint("/proc/self/fd/", folder)); err != nil {
+		return "", err
+	}
+	if top := TopMount(dir); top == nil || !strings.HasPrefix(top.FSType, "fuse") {
+		return dir, nil
+	}
+	dead := make(chan bool, 1)
+	go func() { dead <- IsDead(dir) }()
+	select {
+	case isDead := <-dead:
+		if !isDead {
+			return "", fmt.Errorf("%s is already mounted: unmount it first", dir)
+		}
+		return dir, nil
+	case <-time.After(answerWait):
+		return "", fmt.Errorf("the mount on %s does not answer: resume its process, or run umount -f -l on it", dir)
+	}
+}
+
+// mountsOn returns those on a real path, the lowest first.
+func mountsOn(dir string) []*mountinfo.Info {
+	mounts, _ := mountinfo.GetMounts(func(m *mountinfo.Info) (skip, stop bool) { return m.Mountpoint != dir, false }) // a mount needs /proc anyway
+	return mounts
+}
+
+func deviceOf(m *mountinfo.Info) uint64 { return unix.Mkdev(uint32(m.Major), uint32(m.Minor)) }
+
+// TopMount returns the mount that shows at a real path, or nil if that is no mount point.
+func TopMount(dir string) *mountinfo.Info {
+	if mounts := mountsOn(dir); len(mounts) > 0 {
+		return mounts[len(mounts)-1]
+	}
+	return nil
+}
+
+// IsDead reports whether a folder shows a mount that no process serves. It asks with statfs, which unlike stat is never
+// answered from the kernel's cache.
+func IsDead(dir string) bool { return errors.Is(unix.Statfs(dir, new(unix.Statfs_t)), unix.ENOTCONN) }
+
+func clearDeadMounts(dir string) error {
+	for IsDead(dir) {
+		if err := unmount(dir, true); err != nil {
+			return fmt.Errorf("clear the dead mount on %s: %w", dir, err)
+		}
+	}
+	return nil
+}
+
+func unmount(dir string, evenIfBusy bool) error {
+	switch root := os.Geteuid() == 0; {
+	case root && evenIfBusy:
+		return unix.Unmount(dir, unix.MNT_FORCE|unix.MNT_DETACH)
+	case root:
+		return unix.Unmount(dir, 0)
+	case evenIfBusy:
+		return run(exec.Command(fusermount, "-u", "-z", "--", dir))
+	}
+	return run(exec.Command(fusermount, "-u", "--", dir))
+}
+
+// Unmount takes the mount away, unless it has been detached. If programs still use it, they get errors from then on.
+func (c *Conn) Unmount() (wasBusy bool, err error) {
+	if !c.isAt(c.dir) { // it was detached, and the folder may be another mount's by now
+		return true, nil
+	}
+	if unmount(c.dir, false) == nil {
+		return false, nil
+	}
+	return true, unmount(c.dir, true)
+}
+
+// ClearCovered follows an unmount, and takes away the dead mounts that this one had covered. It asks nothing of any
+// other mount that is there by now, since that may hang.
+func (c *Conn) ClearCovered() error {
+	covered := c.inbox.shared.covered.Load()
+	if top := TopMount(c.dir); covered == 0 || top == nil || deviceOf(top) != covered {
+		return nil
+	}
+	return clearDeadMounts(c.dir)
+}
+
+// Aborted reports whether a connection that has ended has left a dead mount, as it does unless it was unmounted.
+func (c *Conn) Aborted() bool {
+	// umount -f aborts first, and takes the mount away a moment later.
+	for range abortChecks {
+		if !slices.ContainsFunc(mountsOn(c.dir), func(m *mountinfo.Info) bool { return deviceOf(m) == c.Device() }) {
+			return false
+		}
+		time.Sleep(abortCheckEvery)
+	}
+	return true
+}
