@@ -20,11 +20,12 @@ func must[T any](value T, err error) T {
 
 func TestSavedAuthorityIssuesCredentialsThatLoad(t *testing.T) {
 	dir := t.TempDir()
-	authorityPath, path := filepath.Join(dir, "ca.pem"), filepath.Join(dir, "worker.pem")
+	authorityPath := filepath.Join(dir, "ca.pem")
 	if err := must(creds.NewAuthority(42)).Save(authorityPath); err != nil {
 		t.Fatal(err)
 	}
 	for role := creds.ReadOnly; role <= creds.Node; role++ {
+		path := filepath.Join(dir, role.String()+".pem")
 		want := creds.Identity{Name: "wörker 7", Serial: 1<<63 + 5, Role: role, SquashRoot: role%2 == 0}
 		if err := must(must(creds.LoadAuthority(authorityPath)).Issue(want)).Save(path); err != nil {
 			t.Fatal(err)
@@ -41,7 +42,7 @@ func TestSavedAuthorityIssuesCredentialsThatLoad(t *testing.T) {
 	if _, err := creds.Load(authorityPath); !strings.Contains(fmt.Sprint(err), "it is the cluster's authority") {
 		t.Errorf("loading the authority as a credential: %v", err)
 	}
-	if _, err := creds.LoadAuthority(path); !strings.Contains(fmt.Sprint(err), "it is a credential") {
+	if _, err := creds.LoadAuthority(filepath.Join(dir, "node.pem")); !strings.Contains(fmt.Sprint(err), "it is a credential") {
 		t.Errorf("loading a credential as the authority: %v", err)
 	}
 }

@@ -30,6 +30,8 @@ type ClientOptions struct {
 	Self     *Server
 	SelfAddr string
 	Kin      Kin
+	// Life is set for a client that keeps anything of the file system between its calls.
+	Life *Life
 }
 
 // Client keeps connections to any number of nodes, one for each lane in use.
@@ -44,6 +46,7 @@ type Client struct {
 	self       *Server
 	selfAddr   string
 	kin        Kin
+	life       *Life // may be nil
 	onNotice   func(message []byte)
 
 	ctx        context.Context // ended by Close, under mu
@@ -85,6 +88,7 @@ func NewClient(options ClientOptions) *Client {
 		self:       options.Self,
 		selfAddr:   options.SelfAddr,
 		kin:        options.Kin,
+		life:       options.Life,
 		onNotice:   options.OnNotice,
 		conns:      make(map[endpoint]*clientConn),
 		detours:    make(map[string]string),

@@ -11,6 +11,7 @@ import (
 
 	"github.com/shoal-fs/shoal/internal/clock"
 	"github.com/shoal-fs/shoal/internal/creds"
+	"github.com/shoal-fs/shoal/internal/ident"
 )
 
 // After the TLS handshake the client greets, and the server greets back. A greeting is the magic, the version, a Code
@@ -94,12 +95,23 @@ func (c *Client) greetServer(l *clientConn, conn net.Conn, preamble string) erro
 	if err := c.trust(l, server); err != nil {
 		return err
 	}
-	if err := writeGreeting(l.tls, 0, preamble+c.kin.sign(c.token)+" "+c.name); err != nil {
+	token, named := c.kin.sign(c.token), ident.CacheID(0)
+	if c.life != nil {
+		named = c.life.current()
+		token = withLife(token, named)
+	}
+	if err := writeGreeting(l.tls, 0, preamble+token+" "+c.name); err != nil {
 		return err
 	}
 	text, err := readGreeting(l.tls)
 	if err != nil {
 		return err
+	}
+	text, life, _ := cutLife(text)
+	if c.life != nil {
+		if err := c.life.advance(named, life); err != nil {
+			return err
+		}
 	}
 	text, boot := unsign(text)
 	if refusal := c.kin.judge(c.ctx, boot, "the node there is not in this node's bucket"); refusal != nil {
@@ -121,15 +133,20 @@ func (s *Server) greetClient(c *serverConn) error {
 	if err != nil && !refused {
 		return err
 	}
+	var life ident.CacheID
 	if !refused {
 		var onward string
 		if rest, tunnel := strings.CutPrefix(text, tunnelTo); tunnel {
 			onward, text, _ = strings.Cut(rest, " ")
 		}
 		token, name, _ := strings.Cut(text, " ")
+		token, named, hasLife := cutLife(token)
 		token, boot := unsign(token)
 		if refusal = s.identify(c, token, printable(name)); refusal == nil && c.from.Role == creds.Node {
 			refusal = s.judge(boot)
+		}
+		if refusal == nil && hasLife {
+			life, refusal = s.lifeFor(named)
 		}
 		if refusal == nil && onward != "" {
 			refusal = s.dialOnward(c, onward)
@@ -139,7 +156,7 @@ func (s *Server) greetClient(c *serverConn) error {
 		refusal = Errorf(refusal.Code, "the node refuses this client: %v", refusal)
 		return errors.Join(refusal, writeGreeting(c.tls, refusal.Code, refusal.Message))
 	}
-	err = writeGreeting(c.tls, 0, s.kin.sign(strconv.FormatInt(int64(s.clock.Now()), 10)))
+	err = writeGreeting(c.tls, 0, withLife(s.kin.sign(strconv.FormatInt(int64(s.clock.Now()), 10)), life))
 	c.socket.established = true
 	return err
 }

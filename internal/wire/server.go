@@ -53,6 +53,7 @@ type Server struct {
 	log        *slog.Logger
 	observe    func(method string) Observer
 	kin        Kin
+	served     served
 
 	services       atomic.Pointer[map[MethodID]*service] // replaced under mu
 	held           [classes]atomic.Int64
@@ -86,6 +87,7 @@ func NewServer(options ServerOptions) *Server {
 		log:        options.Log,
 		observe:    options.Observe,
 		kin:        options.Kin,
+		served:     served{known: make(chan struct{})},
 		workers:    workers{jobs: make(chan job)},
 		closed:     make(chan struct{}),
 		conns:      make(map[*serverConn]uint64),
