@@ -112,6 +112,8 @@ type room struct {
 	Owners, Writers int64
 	// Weight is the answered owner's share of the room for large changes, as a multiple of an equal one. Zero means one.
 	Weight float64
+	// Freed is as in volume.Space.
+	Freed int64
 }
 
 type sealRequest struct {

@@ -1250,14 +1250,15 @@ func (z *progress) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *room) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendInt64(o, z.Used)
 	o = msgp.AppendInt64(o, z.Capacity)
 	o = msgp.AppendInt64(o, z.Reserve)
 	o = msgp.AppendInt64(o, z.Owners)
 	o = msgp.AppendInt64(o, z.Writers)
 	o = msgp.AppendFloat64(o, z.Weight)
+	o = msgp.AppendInt64(o, z.Freed)
 	return
 }
 
@@ -1318,6 +1319,14 @@ func (z *room) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Freed, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Freed")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1332,7 +1341,7 @@ func (z *room) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *room) Msgsize() (s int) {
-	s = 1 + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Float64Size
+	s = 1 + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Float64Size + msgp.Int64Size
 	return
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -18,6 +19,8 @@ const (
 	packsPerRound = 8
 	// packMemory bounds the bytes in packs under way on one node.
 	packMemory = packsPerRound * (packBytes + chunk.Size)
+
+	tryFlushingFor = 3 * time.Second
 )
 
 // round is the work of one flush.
@@ -30,6 +33,18 @@ type round struct {
 // flush moves one round of dirty chunks to the bucket, oldest first, and lets go of the patches that only they needed.
 // It leaves out unlinked files that were clean at spareAfter. Every record up to through is visible. The caller has the turn.
 func (o *owner) flush(ctx context.Context, through, spareAfter ident.Pos) error {
+	err := o.flushRound(ctx, through, spareAfter)
+	if unreadable(err) {
+		o.tiering.stuck.Store(true)
+	} else if err == nil && o.tiering.stuck.Swap(false) {
+		o.mu.Lock()
+		defer o.mu.Unlock()
+		o.wake()
+	}
+	return err
+}
+
+func (o *owner) flushRound(ctx context.Context, through, spareAfter ident.Pos) error {
 	if o.tiering.stranded.Load() {
 		return errStranded
 	}
@@ -117,6 +132,29 @@ func packedWeight(v namespace.View, c namespace.DirtyChunk) (uint32, error) {
 	}
 	recipe = recipe.ToPack()
 	return max(recipe.Length, uint32(min(int64(c.Length), recipe.RecordBytes()*2*packBytes/maxPackRecord.Value()))), nil
+}
+
+// tryFlushing begins to read what every flush needs. An owner serves before it has read that, and a burst could fill the
+// journals before its first flush. A bucket that does not answer says nothing about this shard.
+func (o *owner) tryFlushing() {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.tiering.trying.Store(true)
+	o.spawn(func() {
+		ctx, cancel := context.WithTimeout(o.ctx, tryFlushingFor)
+		defer cancel()
+		err := o.view(ctx, func(v namespace.View) error {
+			_, _, err := v.Dirty(0, o.last, 0, nil)
+			return err
+		})
+		o.mu.Lock()
+		defer o.mu.Unlock()
+		if unreadable(err) {
+			o.tiering.stuck.Store(true)
+		}
+		o.tiering.trying.Store(false)
+		o.wake()
+	})
 }
 
 // flushAcknowledged is flushAll for an operator. A transaction may have been acknowledged while this shard has only its

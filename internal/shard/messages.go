@@ -18,11 +18,14 @@ type prepareRequest struct {
 	Shard ident.Shard
 	Tx    namespace.TxID
 	Steps []namespace.Step
+	// Rehearse asks for no intent, only for an answer once one could be logged without a wait.
+	Rehearse bool
 }
 
 type prepareReply struct {
-	Vote  namespace.Vote
-	Raced bool // a no that a new plan may overcome
+	Vote    namespace.Vote
+	Raced   bool // a no that a new plan may overcome
+	GaveWay bool // and the cause is a long wait for room or for the bucket
 }
 
 type finishRequest struct {

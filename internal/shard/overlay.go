@@ -1,8 +1,6 @@
 package shard
 
 import (
-	"context"
-
 	"github.com/shoal-fs/shoal/internal/limit"
 )
 
@@ -31,23 +29,4 @@ func (o *owner) overlayTooLarge() bool {
 func (o *owner) overlayFull() bool {
 	size := o.tiering.overlayBytes.Load()
 	return fullOverlayBytes.Exceeded(size) || maxOverlayBytes.Exceeded(size) && fullNodeOverlayBytes.Exceeded(o.host.census().overlayBytes)
-}
-
-// awaitOverlayRoom holds a client's change back while the overlay is full.
-func (o *owner) awaitOverlayRoom(ctx context.Context) error {
-	for o.overlayFull() {
-		o.mu.Lock()
-		woken, gone, full := o.woken, o.gone(), o.overlayFull()
-		o.mu.Unlock()
-		switch {
-		case gone:
-			return o.refusal()
-		case !full:
-			return nil
-		}
-		if err := o.await(ctx, woken); err != nil {
-			return err
-		}
-	}
-	return nil
 }

@@ -20,10 +20,10 @@ func TestDrainOutlastsARejoin(t *testing.T) {
 				time.Sleep(100 * time.Millisecond)
 			}
 			w.Start("n3")
-			_, err := w.Node("n3")
-			w.must(err)
+			time.Sleep(10 * time.Second) // in which it would join, if it might
 			restarted = true
 		}, "n3"))
+		time.Sleep(time.Minute)
 		current, err := admin.Config(w.ctx, w.Bucket)
 		if w.must(err); !restarted || current.NodeByName("n3") != nil {
 			w.Errorf("restarted is %v, and the drain has left %+v", restarted, current.NodeByName("n3"))

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -39,6 +40,9 @@ type tiering struct {
 	swept atomic.Bool
 	// stranded is as config.Config.Stranded.
 	stranded atomic.Bool
+	// stuck is set while flushes fail because the shard's metadata cannot be read. trying is set during tryFlushing.
+	stuck, trying atomic.Bool
+	tried         sync.Once
 	// pressing is what the shard last held of a journal that was over HighPressure, or zero.
 	pressing atomic.Int64
 	// overlayBytes is the store's OverlayBytes. It changes only under the owner's mu.
@@ -51,9 +55,24 @@ type tiering struct {
 	compactAfter clock.Instant
 
 	// The owner's mu guards the rest.
-	spared flushpolicy.Spared
+	spared  flushpolicy.Spared
+	headers headerSizes
 	// audits counts those that are running. No object is deleted meanwhile.
 	audits int
+}
+
+// headerSizes averages the headers that this owner has logged since about the last trim.
+type headerSizes struct{ records, bytes int64 }
+
+func (h *headerSizes) add(bytes int) { h.records, h.bytes = h.records+1, h.bytes+int64(bytes) }
+
+// mean forgets all but so many records.
+func (h *headerSizes) mean(untrimmed int64) int64 {
+	mean := h.bytes / max(1, h.records)
+	if h.records > untrimmed {
+		h.records, h.bytes = untrimmed, mean*untrimmed
+	}
+	return mean
 }
 
 // census describes the shards that a node serves.
@@ -82,6 +101,7 @@ func (t *tiering) wake() {
 
 func (o *owner) wrote(bytes int) {
 	o.writtenBytes.Add(uint64(bytes))
+	o.tiering.tried.Do(o.tryFlushing)
 	if o.log.Pressure() > flushpolicy.SomePressure {
 		o.tiering.wake()
 	}
@@ -140,7 +160,7 @@ func (o *owner) tierLoop() {
 func (o *owner) workDue(now clock.Instant, collect bool) flushpolicy.Work {
 	checkpoint := o.log.LastCheckpoint()
 	s := flushpolicy.Shard{
-		Trimmed: checkpoint.TrimThrough, Checkpointed: checkpoint.Through, RecordBytes: recordOverhead, Vacate: ident.Pos(o.tiering.vacate.Load()),
+		Trimmed: checkpoint.TrimThrough, Checkpointed: checkpoint.Through, Vacate: ident.Pos(o.tiering.vacate.Load()),
 		Pressure: o.log.Pressure(), FlushAt: o.tiering.flushAt, FlushAfter: o.host.FlushAfter, SpareFor: spareFor, Collect: collect,
 	}
 	if s.Pressure > flushpolicy.HighPressure {
@@ -156,6 +176,11 @@ func (o *owner) workDue(now clock.Instant, collect bool) flushpolicy.Work {
 	}
 	s.Ages, s.Visible, s.Last, s.OldestPatch, s.Spared = agesAt{&o.history, now}, o.visibleThrough(), o.last, o.oldestPatch, o.tiering.spared
 	s.Patches, s.DirtyBytes, s.Wasteful = o.summary.Patches, o.summary.DirtyBytes, o.summary.Wasteful() && now >= o.tiering.compactAfter
+	s.RecordBytes = max(recordOverhead, o.tiering.headers.mean(int64(s.Last-s.Trimmed)))
+	if o.tiering.stuck.Load() {
+		s.FlushAfter = 0
+		o.wake() // the pressure may have fallen
+	}
 	s.Emptied, s.OverlayTooLarge = len(o.emptied) > 0, o.overlayTooLarge()
 	work := flushpolicy.Decide(&s)
 	o.tiering.pressing.Store(work.Pressing)

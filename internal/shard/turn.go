@@ -6,6 +6,11 @@ import (
 	"github.com/shoal-fs/shoal/internal/tier"
 )
 
+type turnKey struct{}
+
+// hasTurn reports whether a context is that of a job that inTurn runs.
+func hasTurn(ctx context.Context) bool { return ctx.Value(turnKey{}) != nil }
+
 // inTurn runs a job that needs the bucket, unless the shard leaves first.
 func (o *owner) inTurn(ctx context.Context, job func(context.Context) error) error {
 	select {
@@ -16,7 +21,7 @@ func (o *owner) inTurn(ctx context.Context, job func(context.Context) error) err
 		return o.refusal()
 	}
 	defer func() { <-o.tiering.turn }()
-	ctx, cancel := context.WithCancel(tier.AsChore(ctx))
+	ctx, cancel := context.WithCancel(context.WithValue(tier.AsChore(ctx), turnKey{}, true))
 	defer cancel()
 	defer context.AfterFunc(o.ctx, cancel)()
 	o.tiering.interrupt.Store(&cancel)

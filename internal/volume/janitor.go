@@ -126,7 +126,7 @@ func (v *Volume) recycle(file *logFile) error {
 	}
 	v.mu.Lock()
 	delete(v.files, file.number)
-	v.fullBytes -= file.size
+	v.fullBytes, v.recycled = v.fullBytes-file.size, v.recycled+file.size
 	v.free = append(v.free, spare)
 	return err
 }
