@@ -213,6 +213,15 @@ func (s *sight) shardWaits() (waits []string) {
 			}
 		}
 	}
+	for shard, nodes := range planner.Awaited(s.Config, s.view()) {
+		var names []string
+		for _, n := range nodes {
+			names = append(names, "node "+string(n.Name))
+		}
+		slices.Sort(names)
+		reason := fmt.Sprintf("waiting for %s to answer; start it, or if its disk is gone for good, run shoal node lost", strings.Join(names, " or "))
+		shards[reason] = append(shards[reason], shard)
+	}
 	reasons := slices.SortedFunc(maps.Keys(shards), func(a, b string) int {
 		return cmp.Or(cmp.Compare(len(shards[b]), len(shards[a])), cmp.Compare(a, b))
 	})

@@ -145,7 +145,10 @@ func (m *model) reportShard(shard ident.Shard, reports map[ident.Boot]*planner.R
 			}
 		}
 		if i == len(segments)-1 && m.up(segment.Owner) {
-			passedOn := !segment.Handoff || i == 0 || m.up(segments[i-1].Owner)
+			passedOn := m.awaited(shard, segment.Epoch) == nil
+			if segment.Handoff {
+				passedOn = i == 0 || m.up(segments[i-1].Owner)
+			}
 			m.started[id] = m.started[id] || usable >= config.CommitZones && passedOn && !m.failed[id] && m.now > m.bornAt[segment.Epoch]+step
 			reports[segment.Owner].Shards = append(reports[segment.Owner].Shards, planner.ShardStatus{
 				Shard: shard, Epoch: segment.Epoch, Serving: m.started[id] && !m.failed[id], Failed: m.failed[id], Needed: needed, Load: m.loads[shard],
@@ -154,6 +157,45 @@ func (m *model) reportShard(shard ident.Shard, reports map[ident.Boot]*planner.R
 		if m.started[id] && !m.flushing {
 			needed = append(needed, config.Link{Epoch: segment.Epoch, End: 1})
 		}
+	}
+}
+
+// awaited returns the volumes that are away of the first segment before the epoch that has too few to be sealed.
+func (m *model) awaited(shard ident.Shard, before ident.Epoch) []ident.Volume {
+	for _, segment := range m.c.Shards[shard].Segments {
+		var away []ident.Volume
+		for _, r := range segment.Replicas {
+			if n := m.c.NodeByVolume(r.Volume); n == nil || !m.up(n.Boot) {
+				away = append(away, r.Volume)
+			}
+		}
+		if !segment.Closed && segment.Epoch < before && len(away) > 1 {
+			return away
+		}
+	}
+	return nil
+}
+
+// salvage does what an operator must for the shards that have lost two volumes for good, and for no others.
+func (m *model) salvage() {
+	m.Helper()
+	for i := range m.c.Shards {
+		shard := ident.Shard(i)
+		away := m.awaited(shard, m.c.Epoch+1)
+		if away == nil {
+			continue
+		}
+		draft := m.c.Draft()
+		for _, volume := range away {
+			if n := draft.NodeByVolume(volume); n != nil {
+				if _, err := planner.DeclareLost(draft, n.VolumeName()); err != nil {
+					m.Fatalf("node lost: %v", err)
+				}
+			}
+		}
+		draft.BeginSalvage(shard)
+		draft.FinishSalvage(shard, draft.Epoch, config.Checkpoint{})
+		m.publish(draft)
 	}
 }
 

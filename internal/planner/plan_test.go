@@ -65,6 +65,7 @@ func TestAnyHistorySettles(t *testing.T) {
 		})
 		m.boot(most, zones, false) // two zones, whatever has been lost
 		m.boot(most+1, zones, false)
+		m.salvage()
 		m.settle(45 * time.Second)
 	})
 }

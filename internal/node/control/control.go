@@ -75,7 +75,8 @@ type PollRequest struct {
 	Connected bool
 	// Able is set if it could also run the planner, because the bucket takes its writes.
 	Able bool
-	// Seasoned is set if it has watched for long enough to know who is dead, and its large messages get through. That goes before seniority.
+	// Seasoned is set if it has watched for long enough to know who is dead, its large messages get through, and it is not
+	// on the worse end of a cut. That goes before seniority.
 	Seasoned bool
 	// Missing lists the nodes that have not answered the watcher's last polls.
 	Missing []ident.Boot
@@ -96,6 +97,8 @@ type PollReply struct {
 	Heard []config.Tally
 	// Relayed has the reports of those Missing nodes that this one, if it watches, has just heard from.
 	Relayed []planner.Report
+	// PolledBy lists those Missing nodes that have just polled this one, and so are watchers that live.
+	PolledBy []ident.Boot
 }
 
 // Survey is the cluster as one node finds it.

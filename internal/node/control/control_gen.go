@@ -135,8 +135,8 @@ func (z *Known) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *PollReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o, err = z.Epoch.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Epoch")
@@ -163,6 +163,14 @@ func (z *PollReply) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.Relayed[za0002].MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Relayed", za0002)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.PolledBy)))
+	for za0003 := range z.PolledBy {
+		o, err = z.PolledBy[za0003].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "PolledBy", za0003)
 			return
 		}
 	}
@@ -268,6 +276,31 @@ func (z *PollReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "PolledBy")
+			return
+		}
+		if zb0004 > zfe1bd8eflimitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.PolledBy) >= int(zb0004) {
+			z.PolledBy = (z.PolledBy)[:zb0004]
+		} else {
+			z.PolledBy = make([]ident.Boot, zb0004)
+		}
+		for za0003 := range z.PolledBy {
+			bts, err = z.PolledBy[za0003].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "PolledBy", za0003)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -289,6 +322,10 @@ func (z *PollReply) Msgsize() (s int) {
 	s += msgp.ArrayHeaderSize
 	for za0002 := range z.Relayed {
 		s += z.Relayed[za0002].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0003 := range z.PolledBy {
+		s += z.PolledBy[za0003].Msgsize()
 	}
 	return
 }
