@@ -37,6 +37,9 @@ func (s *sight) problems(health planner.Health) (problems []string) {
 	if loss := s.loss(); loss != "" {
 		say("%s", loss)
 	}
+	if s.Unrepaired != 0 && s.loss() == "" {
+		say("a salvage may have left names and inodes that disagree, so no removed file is purged: run `shoal fsck --repair`")
+	}
 	if obstacle := s.standstill(); obstacle != "" {
 		say("%s", obstacle)
 	}

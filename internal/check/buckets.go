@@ -106,17 +106,21 @@ func badBucket(r *rig, _ int) {
 	defer restore()
 	r.deposit(256 << 10)
 	owed := r.run.Excuse(history.Everyone, "the cluster is stopped")
-	r.note("stop cleanly")
-	r.step("stop cleanly", func(ctx context.Context) error {
-		operator, err := r.cluster.Admin(ctx)
-		if err != nil {
-			return err
-		}
-		defer operator.Client.Close()
-		return operator.Stop(ctx, nil)
-	})
+	administer := func(what string, do func(*admin.Cluster, context.Context) error) {
+		r.note("%s", what)
+		r.step(what, func(ctx context.Context) error {
+			operator, err := r.cluster.Admin(ctx)
+			if err != nil {
+				return err
+			}
+			defer operator.Client.Close()
+			return do(operator, ctx)
+		})
+	}
+	administer("stop cleanly", func(operator *admin.Cluster, ctx context.Context) error { return operator.Stop(ctx, nil) })
 	r.fault(devcluster.Kill, "nodes")
 	r.deleteFolders("journal", "cache")
+	administer("lift the stop", (*admin.Cluster).Resume)
 	r.fault(devcluster.Start, "nodes")
 	owed()
 	started := r.run.Now()

@@ -64,6 +64,17 @@ func (s Summed) Seal(name Name, lost []int) {
 	}
 }
 
+// AsSealed reports whether a whole chunk is just as Seal left it, with or without lost blocks.
+func (s Summed) AsSealed(name Name) bool {
+	right := AddSums(name, s.Data).Sums
+	for i, sum := range s.Sums {
+		if sum != right[i] && (i%sumSize != 0 || sum != ^right[i]) {
+			return false
+		}
+	}
+	return true
+}
+
 func blockOf(data []byte, block int) []byte {
 	return data[block*BlockSize : min((block+1)*BlockSize, len(data))]
 }

@@ -24,6 +24,12 @@ func (l Lineage) Includes(life ident.CacheID, epoch ident.Epoch) bool {
 	return life == l.Present || slices.ContainsFunc(l.Earlier, func(e Life) bool { return e.CacheID == life && epoch <= e.Ended })
 }
 
+// Disowns reports whether what a life stored in an epoch is known to be from a run that a restore has undone. The life is
+// zero for what an earlier format stored.
+func (c *Config) Disowns(life ident.CacheID, epoch ident.Epoch) bool {
+	return c.LivesSince != 0 && epoch >= c.LivesSince && !c.Lineage().Includes(life, 0)
+}
+
 // AtRest reports whether the bucket alone holds the file system, and no node has joined it.
 func (c *Config) AtRest() bool {
 	return len(c.Nodes) == 0 && !slices.ContainsFunc(c.Shards, func(s Shard) bool { return len(s.Segments) > 0 })
@@ -35,6 +41,9 @@ func (c *Config) BeginLife(life ident.CacheID) {
 	if !c.AtRest() || life == 0 {
 		panic("config: a life needs a new cache id, and a file system at rest")
 	}
-	c.Lives = append(c.Lives[max(0, len(c.Lives)-livesKept+1):], Life{CacheID: c.CacheID, Ended: c.Epoch})
+	for ; len(c.Lives) >= livesKept; c.Lives = c.Lives[1:] {
+		c.LivesSince = max(c.LivesSince, c.Lives[0].Ended)
+	}
+	c.Lives = append(c.Lives, Life{CacheID: c.CacheID, Ended: c.Epoch})
 	c.Run, c.CacheID, c.Held = Running, life, false
 }

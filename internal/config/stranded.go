@@ -1,6 +1,7 @@
 package config
 
 import (
+	"errors"
 	"slices"
 
 	"github.com/shoal-fs/shoal/internal/ident"
@@ -44,12 +45,49 @@ func (c *Config) beyondRepair(segment Segment) bool {
 
 // BeginSalvage fences a shard: from this epoch on nobody writes its log or changes its segments. The salvage names the
 // objects that it writes by this epoch. A later one takes the place of one that has not finished.
-func (c *Config) BeginSalvage(shard ident.Shard) { c.Shards[shard].Salvage = c.Epoch }
+func (c *Config) BeginSalvage(shard ident.Shard) {
+	c.Shards[shard].Salvage, c.Unrepaired = c.Epoch, c.Epoch
+}
 
 // FinishSalvage replaces the shard's log by a checkpoint, unless another salvage has begun since the one of the epoch.
 func (c *Config) FinishSalvage(shard ident.Shard, begun ident.Epoch, base Checkpoint) (changed bool) {
 	if changed = c.Shards[shard].Salvage == begun; changed {
-		c.Shards[shard] = Shard{Base: base}
+		c.Shards[shard], c.Unrepaired = Shard{Base: base}, c.Epoch
 	}
 	return changed
+}
+
+// FinishRepair ends the last salvage, if the check that has passed began after it.
+func (c *Config) FinishRepair(checked ident.Epoch) (changed bool, _ error) {
+	if c.Unrepaired > checked || len(c.StrandedShards()) > 0 {
+		return false, errors.New("a salvage was still under way as the repair began: repeat the repair")
+	}
+	changed, c.Unrepaired = c.Unrepaired != 0, 0
+	return changed, nil
+}
+
+// NamesInDoubt reports whether a salvage may bring back, or has brought back, a name whose inode takes itself for unlinked.
+// That holds from the moment at which a segment has too few living replicas, since their disks may be gone.
+func (c *Config) NamesInDoubt() bool {
+	if c.Unrepaired != 0 {
+		return true
+	}
+	living := make(map[ident.Volume]bool, len(c.Nodes))
+	for i := range c.Nodes {
+		living[c.Nodes[i].Volume] = c.Nodes[i].State != Down
+	}
+	for i := range c.Shards {
+		for _, segment := range c.Shards[i].Segments {
+			gone := 0
+			for _, r := range segment.Replicas {
+				if !living[r.Volume] {
+					gone++
+				}
+			}
+			if gone >= CommitZones && !segment.Closed || c.beyondRepair(segment) || gone == len(segment.Replicas) {
+				return true
+			}
+		}
+	}
+	return false
 }

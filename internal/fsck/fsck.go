@@ -83,6 +83,7 @@ type checker struct {
 	tree     tree
 	// steady has the suspects that did not change while their names were looked for.
 	steady      map[ident.Ino]sighting
+	changing    []ident.Ino // the other suspects
 	namesHidden bool
 }
 

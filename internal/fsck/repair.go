@@ -8,11 +8,12 @@ import (
 	"maps"
 	"slices"
 	"strconv"
+	"syscall"
 
 	"github.com/shoal-fs/shoal/internal/fsck/audit"
-	"github.com/shoal-fs/shoal/internal/fsop"
 	"github.com/shoal-fs/shoal/internal/ident"
-	"github.com/shoal-fs/shoal/internal/namespace"
+	"github.com/shoal-fs/shoal/internal/node/control"
+	"github.com/shoal-fs/shoal/internal/planner"
 	"github.com/shoal-fs/shoal/internal/wire"
 )
 
@@ -23,12 +24,18 @@ const repairRounds = 6
 // ErrNamesUnknown refuses a repair. A link count that left out a name would later lose the file.
 var ErrNamesUnknown = errors.New("nothing more can be repaired while a shard is unserved or its metadata is damaged, since names may be hidden there")
 
-// Repair makes the names and the inodes of different shards agree, and removes no inode. It returns what it has done,
-// with an error too.
+// Repair makes the names and the inodes of different shards agree, and removes no inode. Once they do, it ends the last
+// salvage. It returns what it has done, with an error too.
 func Repair(ctx context.Context, options Options) ([]Problem, error) {
 	options.SkipPacks = true
 	r := &repairer{}
-	for range repairRounds {
+	// An inode whose names are being changed looks wrong for a moment. One that is wrong looks so in every round.
+	var doubtful []ident.Ino
+	for round, afresh := 0, true; round < repairRounds; round++ {
+		if err := options.Router.Ready(ctx); err != nil {
+			return r.done, err
+		}
+		began := options.Router.Table().Epoch
 		var err error
 		if r.checker, err = inspect(ctx, options); err != nil {
 			return r.done, err
@@ -36,11 +43,26 @@ func Repair(ctx context.Context, options Options) ([]Problem, error) {
 		if len(r.unserved) > 0 || r.namesHidden {
 			return r.done, ErrNamesUnknown
 		}
-		if tried, err := r.round(ctx); err != nil || !tried {
+		if afresh {
+			doubtful = r.changing
+		}
+		doubtful = slices.DeleteFunc(doubtful, func(ino ident.Ino) bool {
+			_, still := slices.BinarySearch(r.changing, ino)
+			return !still
+		})
+		if afresh, err = r.round(ctx); err != nil {
 			return r.done, err
+		} else if !afresh && len(doubtful) == 0 {
+			return r.done, r.finish(ctx, began)
 		}
 	}
-	return r.done, nil
+	return r.done, errors.New("the repair has not finished, since the names of some inodes that may be wrong keep changing: repeat it")
+}
+
+// finish lets the shards purge again.
+func (r *repairer) finish(ctx context.Context, checked ident.Epoch) error {
+	_, err := ask(ctx, r.checker, control.Ask, ident.Root.Shard(), &planner.Request{Repaired: checked})
+	return err
 }
 
 type repairer struct {
@@ -54,10 +76,10 @@ func (r *repairer) round(ctx context.Context) (tried bool, _ error) {
 	inos := slices.Sorted(maps.Keys(r.steady))
 	for _, ino := range inos {
 		seen, names := r.steady[ino], r.tree.names[ino]
-		if seen.unreadable != "" || disagreement(seen.claim(ino), names) == "" {
+		if seen.unreadable != "" || disagreement(seen.Claim, names) == "" {
 			continue
 		}
-		if err := r.reconcile(ctx, &seen.Attr, names); err != nil {
+		if err := r.reconcile(ctx, &seen.Sighting, names); err != nil {
 			return true, err
 		}
 		tried = true
@@ -78,29 +100,32 @@ func (r *repairer) round(ctx context.Context) (tried bool, _ error) {
 	return tried, nil
 }
 
-// reconcile takes the word of an inode that is gone or unlinked, and otherwise that of its names.
-func (r *repairer) reconcile(ctx context.Context, inode *fsop.Attr, names []audit.Name) error {
+// reconcile takes the word of the names, unless their inode is gone.
+func (r *repairer) reconcile(ctx context.Context, inode *audit.Sighting, names []audit.Name) error {
 	switch {
-	case namespace.NamesDue(inode) == 0:
-		return r.drop(ctx, names, "removed this name, which led nowhere")
+	case inode.Ino == 0 || inode.Ino == ident.Root:
+		return r.drop(ctx, names, "removed this name, which led nowhere: what it stood for is lost")
 	case len(names) == 0:
 		return r.adopt(ctx, inode)
-	case !inode.IsDir():
+	case inode.Type != syscall.S_IFDIR:
 		return r.send(ctx, recount(inode, len(names), 0), r.tree.path(names[0]), fmt.Sprintf("set its link count to %d", len(names)))
 	}
 	slices.SortFunc(names, func(a, b audit.Name) int { return cmp.Or(cmp.Compare(a.Dir, b.Dir), cmp.Compare(a.Name, b.Name)) })
 	kept := slices.IndexFunc(names, func(n audit.Name) bool { return n.Dir == inode.Parent })
-	if kept < 0 {
-		kept = 0
-		if err := r.send(ctx, recount(inode, 1, names[0].Dir), r.tree.path(names[0]), "corrected its parent"); err != nil {
+	if kept < 0 || inode.Names == 0 {
+		what := "corrected its parent"
+		if kept = max(kept, 0); inode.Names == 0 {
+			what = "undid its half-done removal"
+		}
+		if err := r.send(ctx, recount(inode, 1, names[kept].Dir), r.tree.path(names[kept]), what); err != nil {
 			return err
 		}
 	}
 	return r.drop(ctx, slices.Concat(names[:kept], names[kept+1:]), "removed this second name of "+r.tree.path(names[kept]))
 }
 
-func recount(inode *fsop.Attr, names int, parent ident.Ino) *audit.RepairRequest {
-	return &audit.RepairRequest{Inode: &audit.InodeRepair{Ino: inode.Ino, Seen: inode.Version, Names: uint32(names), Parent: parent}}
+func recount(inode *audit.Sighting, names int, parent ident.Ino) *audit.RepairRequest {
+	return &audit.RepairRequest{Inode: &audit.InodeRepair{Ino: inode.Ino, Seen: inode.Named, Names: uint32(names), Parent: parent}}
 }
 
 func (r *repairer) drop(ctx context.Context, names []audit.Name, what string) error {
@@ -113,7 +138,7 @@ func (r *repairer) drop(ctx context.Context, names []audit.Name, what string) er
 }
 
 // adopt names an inode. The inode goes first, which confirms that it still has no name.
-func (r *repairer) adopt(ctx context.Context, inode *fsop.Attr) (err error) {
+func (r *repairer) adopt(ctx context.Context, inode *audit.Sighting) (err error) {
 	if r.lostAndFound == nil {
 		if r.lostAndFound, err = ask(ctx, r.checker, audit.LostAndFound, ident.Root.Shard(), &wire.Empty{}); err != nil {
 			return err
@@ -123,7 +148,7 @@ func (r *repairer) adopt(ctx context.Context, inode *fsop.Attr) (err error) {
 	if reply, err := ask(ctx, r.checker, audit.Repair, claim.Shard(), claim); err != nil || reply.Outdated {
 		return err
 	}
-	name := audit.Name{Dir: r.lostAndFound.Ino, Name: strconv.FormatUint(uint64(inode.Ino), 10), Entry: fsop.Entry{Ino: inode.Ino, Type: inode.Type()}}
+	name := audit.Name{Dir: r.lostAndFound.Ino, Name: strconv.FormatUint(uint64(inode.Ino), 10), Entry: inode.Entry}
 	return r.send(ctx, &audit.RepairRequest{Add: &name}, "/"+r.lostAndFound.Name+"/"+name.Name, "gave it this name, since it had none")
 }
 

@@ -9,21 +9,16 @@ import (
 	"github.com/shoal-fs/shoal/internal/fsck/audit"
 	"github.com/shoal-fs/shoal/internal/fsop"
 	"github.com/shoal-fs/shoal/internal/ident"
-	"github.com/shoal-fs/shoal/internal/namespace"
 	"github.com/shoal-fs/shoal/internal/wire"
 )
 
 // inosPerLook bounds one request for names.
 const inosPerLook = 1 << 16
 
-// sighting is an inode at one moment. It has no attributes if the inode is missing or cannot be read.
+// sighting is an inode at one moment. It claims nothing if the inode is missing or cannot be read.
 type sighting struct {
-	fsop.Attr
+	audit.Sighting
 	unreadable string
-}
-
-func (s *sighting) claim(ino ident.Ino) audit.Claim {
-	return audit.Claim{Entry: fsop.Entry{Ino: ino, Type: s.Type()}, Names: namespace.NamesDue(&s.Attr), Parent: s.Parent}
 }
 
 // settle looks again at the suspects, and finds the names of all that has been reported.
@@ -49,13 +44,14 @@ func (c *checker) settle(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	// Each change of an inode's names changes its version, so those of a steady one were the same throughout.
+	// The names of a steady inode were the same throughout, however much it was written.
 	c.steady = map[ident.Ino]sighting{}
 	for i, ino := range suspects {
 		if before[i] == after[i] && !unsettled[ino] {
 			c.steady[ino] = after[i]
 		} else {
 			c.report.Changing++
+			c.changing = append(c.changing, ino)
 		}
 	}
 	for ino := range c.steady {
@@ -66,7 +62,7 @@ func (c *checker) settle(ctx context.Context) error {
 
 func (c *checker) judge(ino ident.Ino) {
 	seen, names := c.steady[ino], c.tree.names[ino]
-	claim := seen.claim(ino)
+	claim := seen.Claim
 	switch wrong := disagreement(claim, names); {
 	case seen.unreadable != "":
 		c.found(ino, "its inode cannot be read: %s", seen.unreadable)
@@ -92,10 +88,10 @@ func (c *checker) inLoop(ino ident.Ino) bool {
 func (c *checker) sight(ctx context.Context, inos []ident.Ino) ([]sighting, error) {
 	seen := make([]sighting, len(inos))
 	return seen, c.each(ctx, "inodes that disagreed", len(inos), func(ctx context.Context, i int) (func(), error) {
-		reply, err := ask(ctx, c, fsop.Stat, inos[i].Shard(), &fsop.InodeRequest{Ino: inos[i]})
+		reply, err := ask(ctx, c, audit.Sight, inos[i].Shard(), &fsop.InodeRequest{Ino: inos[i]})
 		switch {
 		case err == nil:
-			seen[i].Attr = reply.Inode.Attr
+			seen[i].Sighting = *reply
 		case errors.Is(err, errUnserved) || wire.Is(err, wire.Corrupt) || wire.Is(err, wire.Invalid):
 			seen[i].unreadable = err.Error()
 		case !errors.Is(err, syscall.ESTALE):

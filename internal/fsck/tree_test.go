@@ -19,7 +19,7 @@ func TestLoopsAndWrongParentsAreFound(t *testing.T) {
 		c.tree.add(&audit.ShardReport{
 			Names: []audit.Name{{Dir: d.in, Name: "d", Entry: entry}}, Claims: []audit.Claim{{Entry: entry, Names: 1, Parent: d.parent}},
 		})
-		c.steady[d.ino] = sighting{Attr: fsop.Attr{Ino: d.ino, Mode: syscall.S_IFDIR, Nlink: 2, Parent: d.parent}}
+		c.steady[d.ino] = sighting{Sighting: audit.Sighting{Claim: audit.Claim{Entry: entry, Names: 1, Parent: d.parent}}}
 	}
 	suspects := c.tree.suspects()
 	for _, ino := range suspects {

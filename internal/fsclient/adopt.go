@@ -15,6 +15,8 @@ type Holding struct {
 	ID uint64
 	// Fence is not zero while locks that were taken through the file are held.
 	Fence ident.Pos
+	// Began is as in fsop.Change.
+	Began ident.Pos
 	// Unlocking is set while a request is on its way that may give the last of them up.
 	Unlocking bool
 	// Lost is set once they have been lost.
@@ -28,6 +30,7 @@ func (c *Client) OpenHolding(h Holding, save func(Holding)) *File {
 	f := c.Open(h.Ino)
 	f.id, f.save = h.ID, save
 	f.lostLock.Store(h.Lost)
+	f.began.Store(uint64(h.Began))
 	if h.Fence == 0 {
 		return f
 	}
@@ -59,7 +62,7 @@ func (f *File) saveHolding(held *tenure) {
 	if f.save == nil {
 		return
 	}
-	h := Holding{Ino: f.ino, ID: f.id, Unlocking: f.unlocking, Lost: f.lostLock.Load()}
+	h := Holding{Ino: f.ino, ID: f.id, Began: ident.Pos(f.began.Load()), Unlocking: f.unlocking, Lost: f.lostLock.Load()}
 	if f.locked.Load() {
 		h.Fence = held.fence()
 	}

@@ -76,6 +76,9 @@ func (t *Txn) carryOut(req *Request) (result fsop.Result, spanning *Plan, err er
 	if err := t.checkFence(req); err != nil {
 		return result, nil, err
 	}
+	if err := t.checkUnsalvaged(req); err != nil {
+		return result, nil, err
+	}
 	switch {
 	case req.Write != nil:
 		result, err = t.write(req)

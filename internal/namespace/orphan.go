@@ -223,6 +223,7 @@ func (t *Txn) purge(ino ident.Ino) error {
 	if err != nil {
 		return err
 	}
+	node.Purging = true // which is stored if this record does not finish
 	if err := t.zero(&node, 0, node.Size); err != nil {
 		return err
 	}

@@ -29,17 +29,50 @@ func (t *Txn) repairInode(r *audit.InodeRepair) error {
 	switch {
 	case err != nil:
 		return err
-	case node.Version != r.Seen || node.Nlink == 0:
+	case node.Named != r.Seen || node.Purging:
 		return ErrRaced
-	case node.IsDir():
-		node.Parent = r.Parent
+	case node.Nlink == 0:
+		if err := t.revive(&node); err != nil {
+			return err
+		}
+	}
+	if node.Named = t.pos; node.IsDir() {
+		node.Nlink, node.Parent = max(node.Nlink, 2), r.Parent // one that was removed is empty
 		t.outdate(fsop.AccessKey(r.Ino))
-	default:
+	} else {
 		node.Nlink = max(r.Names, 1)
 	}
 	t.touch(&node)
 	t.putInode(&node)
 	return nil
+}
+
+// revive takes an inode out of the queue of orphans. Undoing half of a removal loses nothing, and finishing it may.
+func (t *Txn) revive(node *inode) error {
+	err := t.Map.Scan(key(classOrphan), key(classOrphan+1), func(queued string, _ []byte) bool {
+		if ident.Ino(number(queued, 1)) == node.Ino {
+			node.Queued = ident.Pos(number(queued, 0))
+		}
+		return node.Queued == 0
+	})
+	if err != nil || node.Queued == 0 {
+		return err
+	}
+	return t.nameOrphan(node)
+}
+
+// Sight returns what an inode says of its names. One that is being purged counts as gone.
+func (v View) Sight(ino ident.Ino) (audit.Sighting, error) {
+	node, err := v.inode(fsop.AttrKey(ino))
+	if err == nil && node.Purging {
+		err = syscall.ESTALE
+	}
+	if err != nil {
+		return audit.Sighting{}, err
+	}
+	return audit.Sighting{
+		Claim: audit.Claim{Entry: fsop.Entry{Ino: ino, Type: node.Type()}, Names: NamesDue(&node.Attr), Parent: node.Parent}, Named: node.Named,
+	}, nil
 }
 
 func (t *Txn) repairName(name *audit.Name, was, becomes fsop.Entry) error {

@@ -3,6 +3,7 @@ package namespace
 import (
 	"cmp"
 	"slices"
+	"syscall"
 
 	"github.com/shoal-fs/shoal/internal/chunk"
 	"github.com/shoal-fs/shoal/internal/fsop"
@@ -139,7 +140,18 @@ func (t *Txn) Undo(loss *Loss) error {
 }
 
 // Salvaged records that a salvage has made this state in an epoch.
-func (t *Txn) Salvaged(epoch ident.Epoch) { t.Summary.Salvaged, t.Summary.LastChange = epoch, t.pos }
+func (t *Txn) Salvaged(epoch ident.Epoch) {
+	t.Summary.Salvaged, t.Summary.SalvagedAt, t.Summary.LastChange = epoch, t.pos, t.pos
+}
+
+// checkUnsalvaged refuses to go on with a file that was being written at a salvage. Nobody knows which of the earlier writes
+// are lost, and later ones would make it look whole.
+func (t *Txn) checkUnsalvaged(req *Request) error {
+	if req.Began != 0 && req.Began < t.Summary.SalvagedAt {
+		return syscall.EIO
+	}
+	return nil
+}
 
 // Restate writes a key afresh, so that the next checkpoint has a run to carry a seal.
 func (t *Txn) Restate() { t.put(key(classSummary), &t.Summary) }

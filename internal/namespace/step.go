@@ -173,6 +173,7 @@ func (t *Txn) relink(ino ident.Ino, step *LinksStep) (fsop.Attr, error) {
 	if node.Nlink == 0 {
 		t.orphan(ino)
 	}
+	node.Named = t.pos
 	t.touch(&node)
 	t.putInode(&node)
 	if node.IsDir() {

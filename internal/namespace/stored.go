@@ -37,6 +37,10 @@ type inode struct {
 	Queued ident.Pos
 	// Folder is where a regular file was made, or zero. It only says which files are likely to be read together.
 	Folder ident.Ino
+	// Named is the last record that added, moved or removed one of its names. It is zero before the first, and before format 3.
+	Named ident.Pos
+	// Purging is set once a purge has taken some of its bytes.
+	Purging bool
 }
 
 // chunkState describes a chunk as a base in a pack, overlaid with layers in packs, then with patches, and cut to Length.
@@ -139,4 +143,6 @@ type Summary struct {
 	LastChange ident.Pos
 	// Salvaged is the epoch of the last salvage. No object from before it is ever taken for a stray.
 	Salvaged ident.Epoch
+	// SalvagedAt is the last position of that salvage, which is above that of every record that it lost.
+	SalvagedAt ident.Pos
 }

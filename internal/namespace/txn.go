@@ -48,7 +48,7 @@ func Begin(base View, summary Summary, shard ident.Shard, pos ident.Pos, now tim
 	t := &Txn{Summary: summary, before: summary, shard: shard, pos: pos, now: fsop.Time(now.UnixNano())}
 	t.draft.Map = base.Map
 	t.draft.writes = t.draft.room[:0]
-	t.View = View{Map: &t.draft, Holds: base.Holds}
+	t.View = View{Map: &t.draft, Holds: base.Holds, SalvagedAt: summary.SalvagedAt}
 	return t
 }
 

@@ -36,6 +36,8 @@ type View struct {
 	Holds Holds
 	// Settled, if set, fails for a key whose value in Map may be outdated already.
 	Settled func(fsop.Key) error
+	// SalvagedAt is as in Summary. No inode shows a lower version, since a client may know one from a lost record.
+	SalvagedAt ident.Pos
 }
 
 func (v View) unheld(keys ...fsop.Key) error {
@@ -99,6 +101,7 @@ func (v View) inode(aspect fsop.Key) (inode, error) {
 	if err == nil && !found {
 		err = syscall.ESTALE
 	}
+	node.Version, node.DataVersion = max(node.Version, v.SalvagedAt), max(node.DataVersion, v.SalvagedAt)
 	return node, err
 }
 

@@ -41,6 +41,10 @@ type state struct {
 	remains *journal.Remains
 	series  watermark.Series
 
+	// unusable is the position of the newest checkpoint that the configuration or a journal names, and that will not do.
+	unusable    ident.Pos
+	whyUnusable error
+
 	start config.Checkpoint
 	store *tier.Store
 	view  namespace.View
@@ -50,8 +54,9 @@ type state struct {
 	losses []*namespace.Loss
 }
 
-// load reads a shard's newest usable checkpoint, and the records that follow it without a gap.
-func (p *Plan) load(ctx context.Context, id ident.Shard, epoch ident.Epoch) (s *state, err error) {
+// load reads a shard's newest usable checkpoint, and the records that follow it without a gap. If damage is set, it
+// gives up every checkpoint for that reason.
+func (p *Plan) load(ctx context.Context, id ident.Shard, epoch ident.Epoch, damage error) (s *state, err error) {
 	s = &state{Plan: p, id: id, epoch: epoch, remains: journal.NoRemains(), series: p.ledger.Series(id)}
 	// The journals go first. Once they have answered under a fence, no owner can commit a checkpoint and delete what it outdates.
 	if p.o.Client != nil && RuleReadJournals.Kept() {
@@ -61,6 +66,9 @@ func (p *Plan) load(ctx context.Context, id ident.Shard, epoch ident.Epoch) (s *
 	}
 	if err := s.pickCheckpoint(ctx); err != nil {
 		return nil, err
+	}
+	if damage != nil {
+		s.start, s.search.Skipped = config.Checkpoint{}, damage
 	}
 	if s.store, err = p.objects.Open(ctx, id, epoch, s.start.Manifest); err != nil {
 		return nil, err
@@ -85,11 +93,11 @@ func (s *state) pickCheckpoint(ctx context.Context) (err error) {
 	if segment := shard.Newest(); segment != nil { // any later object is from a salvage that did not finish
 		newest = segment.Epoch
 	}
-	if s.search, err = s.objects.FindCheckpoint(ctx, s.id, newest); err != nil {
+	if s.search, err = s.objects.FindCheckpoint(ctx, s.id, newest, s.undone); err != nil {
 		return err
 	}
 	if seal := s.search.Seal; seal != nil {
-		mark, err := watermark.ParseNote(seal.Note)
+		mark, _, err := watermark.ParseNote(seal.Note)
 		if err != nil {
 			return err
 		}
@@ -105,9 +113,17 @@ func (s *state) pickCheckpoint(ctx context.Context) (err error) {
 			s.start = known
 		} else if !wire.Is(err, wire.Corrupt) {
 			return err
+		} else if known.Through > s.unusable {
+			s.unusable, s.whyUnusable = known.Through, fmt.Errorf("the checkpoint at position %d cannot be used: %w", known.Through, err)
 		}
 	}
 	return nil
+}
+
+// undone reports whether a seal has been left by a run that a restore has undone.
+func (s *state) undone(seal *tier.Seal) bool {
+	_, life, err := watermark.ParseNote(seal.Note)
+	return err == nil && s.config.Disowns(life, seal.Epoch)
 }
 
 func (s *state) set(key string, value []byte) {
@@ -120,26 +136,27 @@ func (s *state) set(key string, value []byte) {
 
 // examineShard fills in what is kept of a shard, and what is not.
 func (p *Plan) examineShard(ctx context.Context, report *Shard, epoch ident.Epoch) (*state, error) {
-	s, err := p.load(ctx, report.ID, epoch)
+	s, err := p.load(ctx, report.ID, epoch, report.damage)
 	for try := 1; err == nil && s.ownerHasMore(); try++ {
 		if try == ownerTries || clock.Sleep(ctx, time.Second) != nil {
 			return nil, errors.New("its owner has changes that no journal has, and has yet to store them: see that node's log, or end it")
 		}
-		s, err = p.load(ctx, report.ID, epoch)
+		s, err = p.load(ctx, report.ID, epoch, report.damage)
 	}
 	if err != nil {
 		return nil, err
 	}
 	s.store.Close()
-	*report = Shard{ID: s.id, Records: int(s.last - s.start.Through), Skipped: s.search.Skipped, lastEpoch: s.search.LastEpoch}
-	if s.last < s.series.Flushed {
+	*report = Shard{ID: s.id, Records: int(s.last - s.start.Through), Skipped: s.search.Skipped, lastEpoch: s.search.LastEpoch, damage: report.damage}
+	if s.last < s.unusable {
+		report.Skipped = cmp.Or(report.Skipped, s.whyUnusable)
+	} else if s.last < s.series.Flushed {
 		report.Skipped = cmp.Or(report.Skipped, errors.New("its newest checkpoint is not in the bucket"))
 	} else if s.last == 0 && s.search.Runs && len(s.series.Marks) == 0 {
 		report.Skipped = cmp.Or(report.Skipped, errors.New("none of its runs has a seal"))
 	}
 	if s.last == 0 && report.Skipped != nil && !slices.Contains(p.o.StartEmpty, s.id) {
-		return nil, fmt.Errorf("%w. Put the objects under %s back from a copy, or give up its files with --start-empty %d",
-			report.Skipped, config.ShardPrefix(s.id), s.id)
+		return nil, withCure(s.id, report.Skipped)
 	}
 	if err := s.findLosses(ctx); err != nil {
 		return nil, err
@@ -150,6 +167,23 @@ func (p *Plan) examineShard(ctx context.Context, report *Shard, epoch ident.Epoc
 	whole, err := s.wholeThrough()
 	report.KeptBefore = s.series.Before(whole)
 	return s, err
+}
+
+func withCure(id ident.Shard, damage error) error {
+	return fmt.Errorf("%s. Put the objects under %s back from a copy, or give up its files with --start-empty %d", damage.Error(), config.ShardPrefix(id), id)
+}
+
+// orEmpty runs a job that reads a shard. If that meets damage in the checkpoint, a shard that may start empty does without it.
+func (p *Plan) orEmpty(s *Shard, job func(*Shard) error) error {
+	err := job(s)
+	switch {
+	case !wire.Is(err, wire.Corrupt) || s.damage != nil:
+		return err
+	case !slices.Contains(p.o.StartEmpty, s.ID):
+		return withCure(s.ID, err)
+	}
+	s.damage = err
+	return job(s)
 }
 
 // ownerHasMore reports whether the log has a gap, which an owner that still runs has in its memory.

@@ -57,7 +57,7 @@ func (f *pathFinder) with(id ident.Shard, read func(namespace.View)) {
 	shard.mu.Lock()
 	defer shard.mu.Unlock()
 	if !shard.loaded {
-		shard.state, _ = f.load(f.ctx, id, 0)
+		shard.state, _ = f.load(f.ctx, id, 0, nil)
 		shard.loaded = true
 	}
 	if shard.state != nil {

@@ -55,7 +55,7 @@ func (s *state) rebuild(ctx context.Context) (base config.Checkpoint, _ error) {
 		return base, err
 	}
 	frozen := s.store.Freeze()
-	frozen.Note = watermark.At(s.last, time.Now()).Note()
+	frozen.Note = watermark.At(s.last, time.Now()).Note(s.config.CacheID)
 	base.Through, base.TrimThrough = s.last, s.last
 	base.Manifest, _, err = frozen.Write(ctx)
 	return base, err

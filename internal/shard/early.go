@@ -88,7 +88,7 @@ func (o *owner) renew(m *maker, c *change, t *namespace.Txn) *fsop.Renewal {
 		if key.Kind != fsop.KindAttr {
 			return false
 		}
-		latest := namespace.View{Map: o.store}
+		latest := namespace.View{Map: o.store, SalvagedAt: o.summary.SalvagedAt}
 		if attr, err := latest.Attr(key.Ino); err != nil || attr.Size > largestRenewed {
 			return true
 		}

@@ -6,6 +6,7 @@ import (
 	"syscall"
 
 	"github.com/shoal-fs/shoal/internal/fsck/audit"
+	"github.com/shoal-fs/shoal/internal/fsop"
 	"github.com/shoal-fs/shoal/internal/ident"
 	"github.com/shoal-fs/shoal/internal/namespace"
 	"github.com/shoal-fs/shoal/internal/wire"
@@ -13,7 +14,16 @@ import (
 
 func (h *Host) serveRepairs() {
 	handle(h, audit.Repair, (*audit.RepairRequest).Shard, (*owner).repair)
+	handle(h, audit.Sight, func(r *fsop.InodeRequest) ident.Shard { return r.Ino.Shard() }, (*owner).sight)
 	handle(h, audit.LostAndFound, func(*wire.Empty) ident.Shard { return ident.Root.Shard() }, (*owner).makeLostAndFound)
+}
+
+func (o *owner) sight(ctx context.Context, req *fsop.InodeRequest) (*audit.Sighting, error) {
+	seen := new(audit.Sighting)
+	return seen, o.view(ctx, func(v namespace.View) (err error) {
+		*seen, err = v.Sight(req.Ino)
+		return err
+	})
 }
 
 func (o *owner) repair(ctx context.Context, req *audit.RepairRequest) (*audit.RepairReply, error) {

@@ -112,7 +112,7 @@ func TestSalvageGivesUpOnlyBlocksThatAreDamagedInTheBucket(t *testing.T) {
 func TestTheLastCheckpointIsFoundFromTheBucketAlone(t *testing.T) {
 	ctx, b := t.Context(), bucket.NewMemory(bucket.MemoryOptions{})
 	tier := newTier(b, Options{RunBytes: 2 << 10})
-	if seal := must(tier.FindCheckpoint(ctx, testShard, 1)).Seal; seal != nil {
+	if seal := must(tier.FindCheckpoint(ctx, testShard, 1, nil)).Seal; seal != nil {
 		t.Error("an empty shard has a checkpoint")
 	}
 	s := must(tier.Open(t.Context(), testShard, 1, nil))
@@ -126,7 +126,7 @@ func TestTheLastCheckpointIsFoundFromTheBucketAlone(t *testing.T) {
 		}
 		manifest := checkpoint(t, s)
 		check(t, packOf(t, tier, 10).Put(ctx))
-		if seal := must(tier.FindCheckpoint(ctx, testShard, 1)).Seal; seal == nil || !bytes.Equal(seal.Manifest, manifest) {
+		if seal := must(tier.FindCheckpoint(ctx, testShard, 1, nil)).Seal; seal == nil || !bytes.Equal(seal.Manifest, manifest) {
 			t.Fatalf("checkpoint %d is not found", round)
 		}
 	}
@@ -140,7 +140,7 @@ func TestASealOutlivesDamageToOneCopyAndToEveryReply(t *testing.T) {
 	sealAt := s.base.Load().find(object).sizeWithParity()
 	expectFound := func(what string, at int) {
 		t.Helper()
-		if seal := must(s.tier.FindCheckpoint(ctx, testShard, 9)).Seal; seal == nil || !bytes.Equal(seal.Manifest, manifest) {
+		if seal := must(s.tier.FindCheckpoint(ctx, testShard, 9, nil)).Seal; seal == nil || !bytes.Equal(seal.Manifest, manifest) {
 			t.Fatalf("the checkpoint is not found with %s at %d of %d", what, at, len(good))
 		}
 	}

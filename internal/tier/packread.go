@@ -16,7 +16,8 @@ import (
 type PackContents struct {
 	Sound   []PackEntry // verified; they share one buffer
 	Damaged []PackEntry // without their bytes
-	// Fault is nil only if every byte is sound. Chunks may be in neither list if the pack's index is at fault.
+	// Fault is nil only if every byte is as it was stored, which may be with lost blocks.
+	// Chunks may be in neither list if the pack's index is at fault.
 	Fault error
 }
 
@@ -28,7 +29,10 @@ func parsePack(pack chunk.Object, stored []byte) (c PackContents) {
 	for _, e := range entries {
 		record := stored[e.Location.Offset:]
 		if err := e.verify(record); err != nil {
-			c.Damaged, c.Fault = append(c.Damaged, e), cmp.Or(c.Fault, err)
+			c.Damaged = append(c.Damaged, e)
+			if recordSize(e.Location) > len(record) || !splitRecord(record, e.Location).AsSealed(e.Name) {
+				c.Fault = cmp.Or(c.Fault, err)
+			}
 			continue
 		}
 		if c.Sound = append(c.Sound, e); c.Fault == nil && !soundHead(record) {

@@ -103,9 +103,10 @@ type Search struct {
 	sizes map[chunk.Object]int64
 }
 
-// FindCheckpoint looks for a shard's newest checkpoint from an epoch up to newest. It believes that something is missing or
+// FindCheckpoint looks for a shard's newest checkpoint from an epoch up to newest, and passes over the seals that are
+// foreign, which may be nil. It believes that something is missing or
 // damaged only once the bucket has repeated its answer.
-func (t *Tier) FindCheckpoint(ctx context.Context, shard ident.Shard, newest ident.Epoch) (*Search, error) {
+func (t *Tier) FindCheckpoint(ctx context.Context, shard ident.Shard, newest ident.Epoch, foreign func(*Seal) bool) (*Search, error) {
 	s := &Search{tier: t, shard: shard}
 	if err := s.list(ctx); err != nil {
 		return nil, err
@@ -115,8 +116,13 @@ func (t *Tier) FindCheckpoint(ctx context.Context, shard ident.Shard, newest ide
 		if s.LastEpoch = max(s.LastEpoch, object.Epoch); object.Epoch > newest {
 			continue
 		}
+		runs := s.Runs
 		seal, err := s.readSeal(ctx, object)
 		if seal != nil {
+			if seal.Epoch = object.Epoch; foreign != nil && foreign(seal) {
+				s.Runs = runs
+				continue
+			}
 			err = s.Usable(ctx, seal.Manifest)
 		}
 		switch {
@@ -125,7 +131,7 @@ func (t *Tier) FindCheckpoint(ctx context.Context, shard ident.Shard, newest ide
 		case err != nil:
 			return nil, err
 		case seal != nil:
-			s.Seal, seal.Epoch = seal, object.Epoch
+			s.Seal = seal
 			return s, nil
 		}
 	}

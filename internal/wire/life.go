@@ -30,7 +30,7 @@ type Life struct {
 	// ID is where the client starts from. Only the Client changes it.
 	ID ident.CacheID
 	// Changed, if set, is told of each new life before any answer from it is used.
-	Changed func(ident.CacheID) error
+	Changed func(ident.CacheID)
 
 	mu sync.Mutex
 }
@@ -51,9 +51,7 @@ func (l *Life) advance(named, next ident.CacheID) error {
 		return errLifeMoved
 	}
 	if l.Changed != nil {
-		if err := l.Changed(next); err != nil {
-			return err
-		}
+		l.Changed(next)
 	}
 	l.ID = next
 	return nil

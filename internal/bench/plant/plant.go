@@ -52,7 +52,7 @@ func Files(ctx context.Context, b bucket.Bucket, counts map[ident.Ino]int) error
 	group.SetLimit(shardsPerCore * runtime.GOMAXPROCS(0))
 	for shard, dirs := range byShard {
 		group.Go(func() (err error) {
-			p := &planter{objects: objects, shard: shard, base: &draft.Shards[shard].Base, client: ident.Mint[ident.Client](random)}
+			p := &planter{objects: objects, life: draft.CacheID, shard: shard, base: &draft.Shards[shard].Base, client: ident.Mint[ident.Client](random)}
 			if p.store, err = objects.Open(groupCtx, shard, draft.Epoch, p.base.Manifest); err != nil {
 				return err
 			}
@@ -77,6 +77,7 @@ func Files(ctx context.Context, b bucket.Bucket, counts map[ident.Ino]int) error
 
 type planter struct {
 	objects *tier.Tier
+	life    ident.CacheID
 	shard   ident.Shard
 	store   *tier.Store
 	base    *config.Checkpoint
@@ -120,7 +121,7 @@ func (p *planter) apply(pos ident.Pos, create *fsop.Create) error {
 
 func (p *planter) checkpoint(ctx context.Context) error {
 	frozen := p.store.Freeze()
-	frozen.Note = watermark.At(p.base.Through, time.Now()).Note()
+	frozen.Note = watermark.At(p.base.Through, time.Now()).Note(p.life)
 	manifest, obsolete, err := frozen.Write(ctx)
 	if err != nil {
 		return err

@@ -12,7 +12,7 @@ import (
 
 //go:generate go tool msgp -io=false -tests=false
 //msgp:vartuple ShardRequest ShardReport Counts Name Claim Finding NamesRequest NamesReply JournalReport Record
-//msgp:vartuple Page RepairRequest InodeRepair RepairReply
+//msgp:vartuple Page RepairRequest InodeRepair RepairReply Sighting
 //msgp:limit arrays:4194304
 
 var (
@@ -24,6 +24,8 @@ var (
 	Journal = wire.Method[wire.Empty, JournalReport]{ID: 652, Name: "audit-journal", Role: creds.Admin, Lane: wire.Bulk}
 	// Repair changes a name without its inode, or an inode without its names.
 	Repair = wire.Method[RepairRequest, RepairReply]{ID: 653, Name: "repair", Role: creds.Admin, Lane: wire.Bulk}
+	// Sight returns what one inode says of its names, or fails with ESTALE.
+	Sight = wire.Method[fsop.InodeRequest, Sighting]{ID: 659, Name: "audit-inode", Role: creds.Admin, Lane: wire.Bulk}
 	// LostAndFound makes a new directory in the root.
 	LostAndFound = wire.Method[wire.Empty, Name]{ID: 654, Name: "lost-and-found", Role: creds.Admin, Lane: wire.Bulk}
 )
@@ -105,6 +107,12 @@ type Claim struct {
 	Parent ident.Ino // of a directory
 }
 
+// Sighting is an inode at one moment. Every change to its names changes Named, and no other change does.
+type Sighting struct {
+	Claim
+	Named ident.Pos
+}
+
 // Finding is one thing that is wrong.
 type Finding struct {
 	Ino  ident.Ino // the file or directory that it concerns, if any
@@ -151,7 +159,7 @@ func (r *RepairRequest) Shard() ident.Shard {
 	return cmp.Or(r.Inode, &InodeRepair{}).Ino.Shard()
 }
 
-// InodeRepair sets a file's link count or a directory's parent, if the inode is still at the version that was seen.
+// InodeRepair sets a file's link count or a directory's parent, and revives an orphan, if its Named is still as it was seen.
 type InodeRepair struct {
 	Ino    ident.Ino
 	Seen   ident.Pos

@@ -1656,3 +1656,106 @@ func (z *ShardRequest) Msgsize() (s int) {
 	}
 	return
 }
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Sighting) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
+	o, err = z.Claim.Entry.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Claim", "Entry")
+		return
+	}
+	o = msgp.AppendInt64(o, z.Claim.Names)
+	o, err = z.Claim.Parent.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Claim", "Parent")
+		return
+	}
+	o, err = z.Named.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Named")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Sighting) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Claim")
+			return
+		}
+		for zb0002 > 0 {
+			bts, err = z.Claim.Entry.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Claim", "Entry")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			z.Claim.Names, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Claim", "Names")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			bts, err = z.Claim.Parent.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Claim", "Parent")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			for ; zb0002 > 0; zb0002-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Named.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Named")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Sighting) Msgsize() (s int) {
+	s = 1 + 1 + z.Claim.Entry.Msgsize() + msgp.Int64Size + z.Claim.Parent.Msgsize() + z.Named.Msgsize()
+	return
+}

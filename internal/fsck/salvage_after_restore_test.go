@@ -1,0 +1,98 @@
+package fsck_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/shoal-fs/shoal/internal/bucket"
+	"github.com/shoal-fs/shoal/internal/config"
+	"github.com/shoal-fs/shoal/internal/creds"
+	"github.com/shoal-fs/shoal/internal/ident"
+	"github.com/shoal-fs/shoal/internal/salvage"
+	"github.com/shoal-fs/shoal/internal/simcluster"
+	"github.com/shoal-fs/shoal/internal/wire"
+)
+
+// backUp returns a function that copies the bucket's present objects over it, and deletes none.
+func backUp(w *world) (restore func()) {
+	objects, _, err := w.Bucket.List(w.ctx, "", "")
+	w.must(err)
+	saved := map[string][]byte{}
+	for _, object := range objects {
+		saved[object.Key], _, err = w.Bucket.Get(w.ctx, object.Key, bucket.Range{})
+		w.must(err)
+	}
+	return func() {
+		for _, object := range objects {
+			_, err := w.Bucket.Put(w.ctx, object.Key, saved[object.Key], bucket.Condition{})
+			w.must(err)
+		}
+	}
+}
+
+// The undone run's seals stay in the bucket, under epochs and numbers that are as high as the real ones, or higher.
+func TestASalvageAfterARestoreBringsNothingUndoneBack(t *testing.T) {
+	for name, lose := range map[string]func(*world){
+		"the journals are lost": func(w *world) { w.Wipe(simcluster.AllNodes) },
+		"the configuration is lost": func(w *world) {
+			w.must(w.Stop(w.ctx))
+			w.must(w.Bucket.Delete(w.ctx, []string{config.Key}))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, simcluster.Options{Seed: 83, Shards: 1, Bucket: &bucket.MemoryOptions{}}, func(w *world) {
+				w.put(ident.Root, "sunday", 1000)
+				w.must(w.Stop(w.ctx))
+				restore := backUp(w)
+				w.startAll()
+				for i := range 8 {
+					w.put(ident.Root, fmt.Sprint("monday", i), 1000)
+					w.must(w.Admin().Flush(w.ctx, nil))
+				}
+				w.must(w.Stop(w.ctx))
+				restore()
+				w.Wipe(simcluster.AllNodes)
+				w.startAll()
+				w.put(ident.Root, "friday", 1000)
+				w.must(w.Admin().Flush(w.ctx, nil))
+				time.Sleep(3 * time.Second)
+
+				lose(w)
+				w.must(w.plan(salvage.Options{}).Apply(w.ctx))
+				w.startAll()
+				if w.inoOf(ident.Root, "monday0") != 0 {
+					w.Error("a file of the undone run is back")
+				}
+				for _, name := range []string{"sunday", "friday"} {
+					if ino := w.inoOf(ident.Root, name); ino == 0 {
+						w.Errorf("%s was flushed, and is gone", name)
+					} else {
+						w.expect(ino, contents(name, 1000))
+					}
+				}
+			})
+		})
+	}
+}
+
+func TestANewConfigurationHasEveryRevocation(t *testing.T) {
+	for name, stopped := range map[string]bool{"while the cluster is stopped": true, "just before a crash": false} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, simcluster.Options{Seed: 84, Shards: 1}, func(w *world) {
+				if w.must(w.Admin().Flush(w.ctx, nil)); stopped {
+					w.must(w.Stop(w.ctx))
+				}
+				w.must(w.Admin().Revoke(w.ctx, w.Credential(creds.Client).Identity().Serial))
+				w.Wipe(simcluster.AllNodes)
+				w.must(w.Bucket.Delete(w.ctx, []string{config.Key}))
+				w.must(w.plan(salvage.Options{}).Apply(w.ctx))
+				w.Start(simcluster.AllNodes)
+				w.must(w.AwaitSettled(w.ctx))
+				if _, err := w.Client(w.ctx, "thief", "a"); !wire.Is(err, wire.Denied) {
+					w.Errorf("the revoked credential gives %v", err)
+				}
+			})
+		})
+	}
+}
