@@ -3,6 +3,7 @@ package workload
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"time"
 
@@ -35,6 +36,14 @@ func (c *Client) newThread() *thread {
 func (t *thread) do(on history.Object, request history.Request, call func() (history.Reply, error)) (history.Reply, error) {
 	if t.giveUp != nil && on != (history.Object{}) {
 		defer t.giveUpSoon()()
+		cancellable := call
+		call = func() (history.Reply, error) {
+			reply, err := cancellable()
+			if errors.Is(err, context.Canceled) { // nothing else cancels the thread's view
+				err = fmt.Errorf("%w: %w", history.ErrGivenUp, err)
+			}
+			return reply, err
+		}
 	}
 	op, err := t.run.Do(history.Op{Client: t.name, Thread: t.number, Object: on, Request: request}, call)
 	switch {
