@@ -153,7 +153,7 @@ func New(o Options) *Member {
 	control.Reread.Handle(o.Server, m.answerReread)
 	control.Witness.Handle(o.Server, m.answerWitness)
 	control.Identify.Handle(o.Server, m.answerIdentify)
-	for _, loop := range []func(){m.followLoop, m.fetchLoop, m.watchLoop, m.writeLoop, m.readLoop} {
+	for _, loop := range []func(){m.followLoop, m.fetchLoop, m.watchLoop, m.writeLoop, m.readLoop, m.pulseLoop} {
 		m.loops.Go(loop)
 	}
 	return m
