@@ -89,6 +89,8 @@ func (c *Conn) inherit(cell int64) *Request {
 	r := c.newRequest(cell)
 	r.point(c.inbox.requestOf(r.cell))
 	r.replayed = true
+	r.expect(0)
+	r.retire = c.enlist(r)
 	c.left.seen[r.Unique] = true
 	return r
 }
@@ -96,6 +98,9 @@ func (c *Conn) inherit(cell int64) *Request {
 // replayAll also finds the requests that were read, but had not reached a cell.
 func (c *Conn) replayAll() {
 	if !RuleReplay.Kept() {
+		for _, r := range c.left.requests {
+			r.arriving.Store(0)
+		}
 		return
 	}
 	for _, r := range c.left.requests {
@@ -128,9 +133,10 @@ func (c *Conn) replayAll() {
 }
 
 func (c *Conn) replay(r *Request) {
-	defer c.enlist(r)()
+	defer r.retire()
 	if r.cell.panics >= maxPanics {
 		c.log.Error("a request has been under way in each of several crashes, so the program gets EIO", "request", r.Op(), "inode", r.Node())
+		r.arriving.Store(0)
 		r.Fail(unix.EIO)
 	} else {
 		c.dispatch(r)

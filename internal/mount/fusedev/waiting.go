@@ -20,14 +20,8 @@ type Wait struct {
 // Waiting returns the requests that have taken at least so long, oldest first. It leaves out waits for a lock.
 func (c *Conn) Waiting(least time.Duration) (waits []Wait) {
 	now := clock.System{}.Now()
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	for r := range c.requests {
-		r.mu.Lock()
-		if s := r.serving; s.unique != 0 && s.op != Setlkw && now.Sub(s.since) >= least {
-			waits = append(waits, Wait{s.op, s.node, s.caller, now.Sub(s.since)})
-		}
-		r.mu.Unlock()
+	for _, s := range c.find(func(s *serving) bool { return s.op != Setlkw && now.Sub(s.since) >= least }) {
+		waits = append(waits, Wait{s.op, s.node, s.caller, now.Sub(s.since)})
 	}
 	slices.SortFunc(waits, func(a, b Wait) int { return cmp.Compare(b.For, a.For) })
 	return waits

@@ -1,0 +1,79 @@
+package thread
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+
+	"golang.org/x/sys/unix"
+)
+
+// A thread's flags, from linux/sched.h.
+const (
+	flagExiting      = 0x4
+	flagPostCoreDump = 0x8 // which is the first step of any exit
+	flagIOWorker     = 0x10
+	flagDumpsCore    = 0x200
+	flagSignaled     = 0x400
+	flagKernel       = 0x200000
+)
+
+type state struct{ flags, pending uint64 }
+
+func (id ID) state() (state, error) {
+	const flags, pending = 6, 28 // after the name
+	stat, err := id.read("stat")
+	words := bytes.Fields(stat[bytes.LastIndexByte(stat, ')')+1:])
+	if len(words) <= pending {
+		return state{}, fmt.Errorf("thread %d has no state: %w", id, err)
+	}
+	return state{number(words[flags], 10), number(words[pending], 10)}, nil
+}
+
+// Process returns the thread's process, or zero if that cannot be seen, or the thread is the kernel's own.
+func (id ID) Process() ID {
+	if s, err := id.state(); err != nil || s.flags&flagKernel != 0 {
+		return 0
+	}
+	status, _ := id.read("status")
+	return ID(number(field(status, "Tgid"), 10))
+}
+
+// Fate is what is known to have become of a process.
+type Fate int
+
+const (
+	// Lives is also the fate of a process that cannot be seen.
+	Lives Fate = iota
+	// Exits means that the process has ended by itself, or is doing so.
+	Exits
+	// Killed is also the fate of a process that is gone.
+	Killed
+)
+
+// Fate returns that of a process.
+func (id ID) Fate() Fate {
+	if !id.IsVisible() {
+		return Lives
+	} else if id.HasEnded() {
+		return Killed
+	}
+	threads, err := os.ReadDir(fmt.Sprint("/proc/", id, "/task"))
+	if err != nil {
+		return Lives
+	}
+	fate := Killed
+	for _, entry := range threads {
+		thread := ID(number([]byte(entry.Name()), 10))
+		switch s, err := thread.state(); {
+		case s.flags&(flagDumpsCore|flagExiting|flagPostCoreDump) == flagDumpsCore:
+			return Lives // it is still writing
+		case err != nil && thread.HasEnded(), s.flags&flagIOWorker != 0, s.flags&flagSignaled != 0, s.pending&mask(unix.SIGKILL) != 0:
+		case s.flags&(flagExiting|flagPostCoreDump) != 0:
+			fate = Exits
+		default:
+			return Lives
+		}
+	}
+	return fate
+}

@@ -1,0 +1,264 @@
+package mount
+
+import (
+	"slices"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"github.com/shoal-fs/shoal/internal/clock"
+	"github.com/shoal-fs/shoal/internal/fsclient"
+	"github.com/shoal-fs/shoal/internal/fsop"
+	"github.com/shoal-fs/shoal/internal/mount/fusedev"
+	"github.com/shoal-fs/shoal/internal/mount/thread"
+)
+
+const (
+	// leastPiece is the fewest bytes after which the kernel splits a call: a request holds so many parts of pages.
+	leastPiece  = 256
+	rwfNoAppend = 0x20
+)
+
+// wholeCalls makes one change of a call that takes several requests, or that the kernel goes on with after the reply.
+// The call has the inode's lock, which keeps out this mount's changes, and the write lease keeps out other mounts.
+type wholeCalls struct {
+	call         *wholeCall // or nil
+	calls        uint64     // so far
+	waitingReads int        // for the end of call; they go before the next
+}
+
+type wholeCall struct {
+	caller thread.ID
+	unique uint64 // of its first request
+	writeCall
+	next   uint64 // the offset of its next piece
+	failed bool   // its last piece did
+}
+
+// writeCall is what is known of the call behind a write.
+type writeCall struct {
+	appends bool
+	split   bool   // it may have other pieces, and is to be one change with them
+	left    uint64 // its bytes from this piece on, or zero if that is not known
+}
+
+func (fs *fileSystem) write(r *request, n *node) error {
+	in, data := fusedev.Parse[fuse.WriteIn](r)
+	var err error
+	if in.WriteFlags&fuse.WRITE_CACHE != 0 {
+		err = fs.writeBack(n, data, in.Offset)
+	} else if err = fs.writeDirect(r, n, in, data); err != nil {
+		n.noteFailedWrite()
+	}
+	if err == nil {
+		r.Reply(fusedev.Bytes(&fuse.WriteOut{Size: uint32(len(data))}))
+	}
+	return err
+}
+
+func (fs *fileSystem) writeDirect(r *request, n *node, in *fuse.WriteIn, data []byte) error {
+	w, err := fs.callBehind(r, n, in, data)
+	if err != nil {
+		return err
+	}
+	var call *wholeCall
+	if w.split {
+		if call, err = fs.holdThroughCall(r, n); err != nil {
+			return err
+		}
+	}
+	h, end := fs.handle(in.Fh), in.Offset+uint64(len(data))
+	_, err = fs.changeFile(r, n, fileChange{bytes: true, reach: end}, func() (_ fsop.Attr, err error) {
+		var written fsclient.Written
+		if w.appends {
+			written, err = h.Append(r.Context(), writerOf(r, n), data)
+		} else {
+			written, err = h.Write(r.Context(), writerOf(r, n), data, in.Offset)
+		}
+		return written.Attr, err
+	})
+	if call != nil {
+		w.left -= min(w.left, uint64(len(data)))
+		n.mu.Lock()
+		call.writeCall, call.next, call.failed = w, end, err != nil
+		n.mu.Unlock()
+	}
+	return err
+}
+
+// callBehind finds out what a request does not say of its call. It returns once the earlier pieces of an append are over.
+func (fs *fileSystem) callBehind(r *request, n *node, in *fuse.WriteIn, data []byte) (writeCall, error) {
+	w, length := writeCall{appends: in.Flags&unix.O_APPEND != 0}, uint64(len(data))
+	defer fs.actFor(r)()
+	seen := slices.DeleteFunc(transfersOf(r), func(t thread.Transfer) bool { return !t.Writes })
+	mayAppend := w.appends || slices.ContainsFunc(seen, func(t thread.Transfer) bool { return t.Flags&unix.RWF_APPEND != 0 })
+	if mayAppend && (len(seen) == 0 || seen[0].Async) {
+		if err := r.AwaitEarlierPieces(); err != nil {
+			return w, err
+		}
+	}
+	n.mu.Lock()
+	var last wholeCall
+	if c := n.call; c != nil && c.caller == r.Thread() && c.next == in.Offset {
+		last = *c
+	}
+	extends := in.Offset+length > n.size
+	n.mu.Unlock()
+	if last.failed && last.appends {
+		return w, unix.EIO // it would follow a gap
+	} else if last.left > 0 {
+		return last.writeCall, nil
+	}
+	for _, t := range seen {
+		appends := w.appends && t.Flags&rwfNoAppend == 0 || t.Flags&unix.RWF_APPEND != 0
+		// The thread may have gone on to this call from one that was asynchronous. None of those extends the file.
+		if t.Async || appends != w.appends {
+			start, ok := t.In(uint64(n.ino))
+			if appends {
+				ok = ok && (extends && !t.Async || t.StartsWith(data))
+			} else {
+				ok = ok && start <= in.Offset && in.Offset+length <= start+t.Length()
+			}
+			if !ok {
+				continue
+			}
+		}
+		w.appends = appends
+		w.left = t.Length()
+		w.split = w.left > length && (w.appends || w.left <= fusedev.MaxIO)
+		return w, nil
+	}
+	w.split = w.appends && length >= leastPiece
+	return w, nil
+}
+
+// transfersOf returns the reads and writes of the call in which a request's thread sleeps. It needs actFor.
+func transfersOf(r *request) []thread.Transfer {
+	call, err := r.Thread().Call(r.Context())
+	if err != nil {
+		return nil
+	}
+	return r.Thread().Transfers(call)
+}
+
+func (fs *fileSystem) fallocate(r *request, n *node) error {
+	in, _ := fusedev.Parse[fuse.FallocateIn](r)
+	const zeroing = unix.FALLOC_FL_PUNCH_HOLE | unix.FALLOC_FL_ZERO_RANGE
+	if in.Mode&^(zeroing|unix.FALLOC_FL_KEEP_SIZE) != 0 {
+		return unix.EOPNOTSUPP
+	}
+	op := fsop.Allocate{Offset: in.Offset, Length: in.Length, Zero: in.Mode&zeroing != 0, KeepSize: in.Mode&unix.FALLOC_FL_KEEP_SIZE != 0}
+	var reach uint64
+	if !op.KeepSize {
+		reach = op.Offset + op.Length
+	}
+	n.noteAllocation()
+	if op.Zero { // the kernel clears parts of pages after the reply, so no later write may be in them by then
+		if _, err := fs.holdThroughCall(r, n); err != nil {
+			return err
+		}
+	}
+	_, err := fs.changeFile(r, n, fileChange{bytes: true, reach: reach}, func() (fsop.Attr, error) {
+		return fs.handle(in.Fh).Allocate(r.Context(), userOf(r), op)
+	})
+	return acknowledge(r, err)
+}
+
+// holdThroughCall keeps the write lease until the caller lets go of the inode's lock.
+func (fs *fileSystem) holdThroughCall(r *request, n *node) (*wholeCall, error) {
+	n.lockPassed(r)
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for n.call == nil {
+		if fs.stopping.Load() {
+			return nil, unix.ENOTCONN
+		}
+		if n.ending > 0 || n.waitingReads > 0 {
+			if err := n.await(r.Context()); err != nil {
+				return nil, err
+			}
+			continue
+		}
+		n.askedAt = leaseClock.Now()
+		n.mu.Unlock()
+		lease, err := fs.handle(handleID(r)).LeaseWrites(r.Context(), userOf(r))
+		if n.mu.Lock(); err != nil {
+			return nil, err
+		}
+		if fs.takeWriteLease(n, lease); n.writeLease == lease && n.ending == 0 && n.call == nil {
+			call := &wholeCall{caller: r.Thread(), unique: r.Unique}
+			n.call = call
+			n.calls++
+			fs.background.Go(func() { fs.afterCall(n, call, lease) })
+		}
+	}
+	return n.call, nil
+}
+
+// afterCall gives the lease up once the call is over, unless mappings use it.
+func (fs *fileSystem) afterCall(n *node, call *wholeCall, lease *fsclient.WriteLease) {
+	locked := fs.awaitInodeLock(n) // whose request ends the call
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if !locked {
+		n.awaitSilence(fs, call, fillGrace)
+	} else if n.call == call {
+		n.endCall()
+	}
+	if n.call == nil && (len(n.storing) == 0 || n.clear && len(n.fills) == 0) {
+		fs.endWriteLease(n, lease)
+	}
+}
+
+// awaitSilence returns once a call is over. It takes one for that which has sent nothing for a while. It needs n.mu.
+func (n *node) awaitSilence(fs *fileSystem, call *wholeCall, while time.Duration) {
+	for n.call == call && fs.ctx.Err() == nil {
+		replies := n.replies
+		if !n.awaitFor(fs.ctx, while, func() bool { return n.call != call }) && n.changing == 0 && n.replies == replies {
+			n.endCall()
+		}
+	}
+}
+
+// awaitCall is for the end of a write lease. It needs n.mu.
+func (fs *fileSystem) awaitCall(n *node, lease *fsclient.WriteLease) {
+	// A call that sends nothing for so long may be waiting for a page of a file that the other mount holds in the same way.
+	for n.call != nil && n.writeLease == lease && lease.Until() != 0 && fs.ctx.Err() == nil {
+		n.awaitSilence(fs, n.call, clock.LeaseTerm)
+	}
+}
+
+// endCall needs n.mu.
+func (n *node) endCall() {
+	n.call = nil
+	n.wake()
+}
+
+// betweenCalls runs read, again if need be, until no call's pieces have come between its start and its end.
+func (n *node) betweenCalls(r *request, read func() error) error {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if calls := n.calls; n.call == nil {
+		n.mu.Unlock()
+		err := read()
+		if n.mu.Lock(); err != nil || n.calls == calls {
+			return err
+		}
+	}
+	n.waitingReads++
+	defer func() { n.waitingReads--; n.wake() }()
+	for {
+		for n.call != nil {
+			if err := n.await(r.Context()); err != nil {
+				return err
+			}
+		}
+		calls := n.calls
+		n.mu.Unlock()
+		err := read()
+		if n.mu.Lock(); err != nil || n.calls == calls {
+			return err
+		}
+	}
+}
