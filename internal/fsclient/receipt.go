@@ -101,9 +101,7 @@ func (c *Client) succeed(p *Predecessor) {
 	}
 	c.spawn(func() {
 		if c.router.Ready(c.life) == nil {
-			for _, addr := range c.Nodes() {
-				c.holder.Follow(addr)
-			}
+			c.followAll()
 		}
 	})
 }

@@ -83,3 +83,6 @@ type Grant struct {
 	// Pos is how far the shard has come, for Ticket.Since. It is no part of the lease.
 	Pos ident.Pos
 }
+
+// LetsOpen reports whether a client with a lease on the key may open the file without a message.
+func (k Key) LetsOpen() bool { return k.Kind == KindAttr || k.Kind == KindData || k.Kind == KindSize }

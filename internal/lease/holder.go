@@ -49,8 +49,6 @@ type HolderOptions struct {
 	// under a lock that Drop also takes.
 	Drop     func(keys []fsop.Key)
 	Observer Observer // or nil
-	// HasOpen reports whether the client has any file open. It must not block, and may be nil.
-	HasOpen func() bool
 }
 
 // Holder keeps one client's leases alive, and answers their revocation.

@@ -72,7 +72,7 @@ func (l *link) wantsPoll() bool {
 	h := l.holder
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if now := h.Clock.Now(); h.life.Err() == nil && (now < l.pollUntil || (now < h.busyUntil || h.HasOpen != nil && h.HasOpen()) && h.Routes.Has(l.addr)) {
+	if now := h.Clock.Now(); h.life.Err() == nil && (now < l.pollUntil || now < h.busyUntil && h.Routes.Has(l.addr)) {
 		return true
 	}
 	l.stopped(&l.polling)

@@ -21,7 +21,7 @@ var (
 	confirmMethod = wire.Method[pollRequest, wire.Empty]{ID: 301, Name: "lease-confirm", Role: creds.ReadOnly, Prompt: true}
 	renewMethod   = wire.Method[renewRequest, renewReply]{ID: 302, Name: "lease-renew", Role: creds.ReadOnly, Prompt: true}
 	leaveMethod   = wire.Method[leaveRequest, wire.Empty]{ID: 303, Name: "lease-leave", Role: creds.ReadOnly}
-	// restMethod says that a holder stops polling, since it has no file open and no lease in use.
+	// restMethod says that a holder stops polling.
 	restMethod = wire.Method[leaveRequest, wire.Empty]{ID: 234, Name: "lease-rest", Role: creds.ReadOnly}
 	// relayMethod takes one holder's heartbeats for many nodes, and renewManyMethod many holders' for one.
 	relayMethod     = wire.Method[renewals, renewed]{ID: 304, Name: "lease-relay", Role: creds.ReadOnly}

@@ -23,14 +23,13 @@ const (
 type Users interface {
 	// SilentUsers returns the silent clients that may have a file open, as far as that is known.
 	SilentUsers(file ident.Ino) []ident.Client
+	// Untold returns those of which nothing is known, and that were there when the file was made.
+	Untold(file ident.Ino) []ident.Client
 	Silent(client ident.Client) bool
 }
 
 // orphan queues an inode that has no name. It stays readable until it is purged.
-func (t *Txn) orphan(ino ident.Ino) {
-	t.queueOrphan(ino, t.pos)
-	t.Removed = append(t.Removed, ino)
-}
+func (t *Txn) orphan(ino ident.Ino) { t.queueOrphan(ino, t.pos) }
 
 func (t *Txn) queueOrphan(ino ident.Ino, at ident.Pos) {
 	t.draft.set(key(classOrphan, uint64(at), uint64(ino)), marker)
@@ -177,6 +176,10 @@ func (t *Txn) keepForSilent(ino ident.Ino, users Users) (kept, error) {
 	}
 	silent := slices.DeleteFunc(append(last.Silent, last.By), func(c ident.Client) bool { return c == 0 || !users.Silent(c) })
 	silent = slices.Compact(slices.Sorted(slices.Values(append(silent, users.SilentUsers(ino)...))))
+	room := max(leastSilentBytes, t.Summary.LiveBytes/silentShare)
+	if len(silent) == 0 { // what is kept only in case must leave room for the rest
+		silent, room = slices.Sorted(slices.Values(users.Untold(ino))), room/2
+	}
 	if len(silent) == 0 && last.Bytes == 0 {
 		return last, nil
 	}
@@ -187,7 +190,7 @@ func (t *Txn) keepForSilent(ino ident.Ino, users Users) (kept, error) {
 	t.Summary.SilentBytes -= last.Bytes
 	next := kept{At: t.pos, By: last.By, Silent: silent[:min(len(silent), maxSilentUsers)], Rounds: last.Rounds + 1}
 	next.Bytes = max(int64(node.Allocated), leastOrphanBytes)
-	fits := next.Bytes <= last.Bytes || t.Summary.SilentBytes+next.Bytes <= max(leastSilentBytes, t.Summary.LiveBytes/silentShare)
+	fits := next.Bytes <= last.Bytes || t.Summary.SilentBytes+next.Bytes <= room
 	// Each round takes at least fsop.KeepOpenFor in which clients could reach the shard.
 	if len(silent) == 0 || !fits || last.Rounds >= int(fsop.KeepSilentFor/fsop.KeepOpenFor) {
 		next = kept{At: last.At, By: last.By}

@@ -16,6 +16,7 @@ import (
 type silentUsers []ident.Client
 
 func (u silentUsers) SilentUsers(ident.Ino) []ident.Client { return u }
+func (u silentUsers) Untold(ident.Ino) []ident.Client      { return nil }
 func (u silentUsers) Silent(c ident.Client) bool           { return slices.Contains(u, c) }
 
 // purgeRound purges as if all records so far had come of age.

@@ -33,8 +33,6 @@ type Txn struct {
 	Named []fsop.Named
 	// Emptied lists the packs that nothing needs after the record.
 	Emptied []chunk.Object
-	// Removed lists the inodes that lose their last name, by the record or by the intent in it.
-	Removed []ident.Ino
 
 	shard  ident.Shard
 	pos    ident.Pos

@@ -20,6 +20,7 @@ type prepareRequest struct {
 	Steps []namespace.Step
 	// Rehearse asks for no intent, only for an answer once one could be logged without a wait.
 	Rehearse bool
+	Client   ident.Client // whose change it is
 }
 
 type prepareReply struct {

@@ -765,8 +765,8 @@ func (z *prepareReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *prepareRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o, err = z.Shard.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Shard")
@@ -786,6 +786,11 @@ func (z *prepareRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendBool(o, z.Rehearse)
+	o, err = z.Client.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Client")
+		return
+	}
 	return
 }
 
@@ -847,6 +852,14 @@ func (z *prepareRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Client.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Client")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -865,7 +878,7 @@ func (z *prepareRequest) Msgsize() (s int) {
 	for za0001 := range z.Steps {
 		s += z.Steps[za0001].Msgsize()
 	}
-	s += msgp.BoolSize
+	s += msgp.BoolSize + z.Client.Msgsize()
 	return
 }
 

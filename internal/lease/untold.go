@@ -1,0 +1,98 @@
+package lease
+
+import (
+	"time"
+
+	"github.com/shoal-fs/shoal/internal/clock"
+	"github.com/shoal-fs/shoal/internal/fsop"
+	"github.com/shoal-fs/shoal/internal/ident"
+)
+
+// A table loses track of what a holder may have open in a takeover, and when it has no room. The holder is then untold:
+// it may have any file open, until it has had time to name them all. Each client polls each node, so a new owner knows
+// who they are.
+
+// toldAllAfter is how long a holder takes to name every file that it has open, and half as much again.
+const toldAllAfter = time.Minute
+
+// holder returns the session in a slot, with or without a term, or nil.
+func (m *member) holder() *session {
+	if m.session != nil {
+		return m.session
+	}
+	return m.absent
+}
+
+// loseTrack needs t.mu.
+func (t *Table) loseTrack(s *session) {
+	if s != nil {
+		t.untold[s.holder] = t.grantor.clock.Now()
+	}
+}
+
+// Untold returns the silent holders that may have any file open.
+func (t *Table) Untold() (holders []ident.Client) {
+	now := t.grantor.clock.Now()
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for holder, since := range t.untold {
+		s := t.grantor.knownSession(holder)
+		if s == nil {
+			delete(t.untold, holder)
+			continue
+		}
+		s.mu.Lock()
+		switch {
+		case !s.awaited(now, fsop.KeepSilentFor):
+			delete(t.untold, holder)
+		case s.silent(now):
+			holders = append(holders, holder)
+		case s.heard.Sub(max(since, s.backAt)) >= toldAllAfter:
+			delete(t.untold, holder)
+		}
+		s.mu.Unlock()
+	}
+	return holders
+}
+
+// exportMissed returns the untold holders, and the silent ones. The successor may have joined since those last polled,
+// and must know of them if it takes another shard over. It needs t.mu.
+func (t *Table) exportMissed() (missed []missedHolder) {
+	t.grantor.eachAwaited(func(s *session, now clock.Instant) {
+		if _, untold := t.untold[s.holder]; untold || s.silent(now) {
+			missed = append(missed, missedHolder{s.holder, s.quiet(now), untold})
+		}
+	})
+	return missed
+}
+
+// inheritMissed is for a table that is not in use yet.
+func (t *Table) inheritMissed(missed []missedHolder) {
+	now := t.grantor.clock.Now()
+	for _, m := range missed {
+		if s := t.grantor.lockSession(m.Holder, now); s != nil {
+			if s.inherit(m.Quiet, now); m.Untold {
+				t.loseTrack(s)
+			}
+			s.mu.Unlock()
+		}
+	}
+}
+
+// eachAwaited calls visit under each session's lock in turn.
+func (g *Grantor) eachAwaited(visit func(*session, clock.Instant)) {
+	now := g.clock.Now()
+	g.mu.RLock()
+	defer g.mu.RUnlock()
+	for _, s := range g.sessions {
+		if s.mu.Lock(); s.awaited(now, fsop.KeepSilentFor) {
+			visit(s, now)
+		}
+		s.mu.Unlock()
+	}
+}
+
+// awaited reports whether the holder is there, or has been missed for no longer than longest.
+func (s *session) awaited(now clock.Instant, longest time.Duration) bool {
+	return s.expected && !s.left && s.quiet(now) <= longest
+}

@@ -1,0 +1,99 @@
+package simulation_test
+
+import (
+	"context"
+	"fmt"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/shoal-fs/shoal/internal/fsclient"
+	"github.com/shoal-fs/shoal/internal/fsop"
+	"github.com/shoal-fs/shoal/internal/ident"
+	"github.com/shoal-fs/shoal/internal/knownbug"
+	"github.com/shoal-fs/shoal/internal/simcluster"
+)
+
+// cutWithOpenFiles has a worker open the files of the root folder, and be cut off before it has named them to an owner.
+// They are then removed, and must still be there five minutes later.
+func cutWithOpenFiles(t *testing.T, options simcluster.Options, open func(w world, worker, other *fsclient.Client), inCut func(w world)) {
+	inWorld(t, options, func(w world) {
+		var cancel context.CancelFunc
+		w.ctx, cancel = context.WithTimeout(w.Context(), time.Hour)
+		defer cancel()
+		worker, other := w.client("worker"), w.client("other")
+		open(w, worker, other)
+		w.Cut("worker")
+		inCut(w)
+		page, err := other.List(w.ctx, ident.Root, 0, false)
+		w.must(err)
+		for _, entry := range page.Entries {
+			w.must(other.Remove(w.ctx, root, fsop.Remove{Dir: ident.Root, Name: entry.Name}))
+		}
+		time.Sleep(5 * time.Minute)
+		for _, entry := range page.Entries {
+			if !w.exists(other, &file{ino: entry.Ino}) {
+				w.Errorf("%s, on shard %d, has been purged", entry.Name, entry.Ino.Shard())
+			}
+		}
+		if len(page.Entries) == 0 {
+			w.Error("no file was open")
+		}
+	})
+}
+
+func openATexture(w world, worker, other *fsclient.Client) {
+	texture := w.newFile(other, ident.Root, "texture", 100)
+	worker.Open(texture.ino)
+	w.must(texture.check(w.ctx, worker))
+}
+
+func TestFilesThatAWorkerHasJustMadeOutlastItsCut(t *testing.T) {
+	t.Parallel()
+	cutWithOpenFiles(t, simcluster.Options{Seed: 1, Nodes: 3, Shards: 4}, func(w world, worker, _ *fsclient.Client) {
+		time.Sleep(90 * time.Second) // until the shards' first owners know all that it has open
+		elsewhere := 0
+		for i := range 20 {
+			made := w.create(worker, ident.Root, fmt.Sprint(i), syscall.S_IFREG)
+			if worker.Open(made); made.Shard() != ident.Root.Shard() {
+				elsewhere++
+			}
+		}
+		if elsewhere == 0 {
+			w.Error("no file was born on another shard than its folder")
+		}
+	}, func(world) {})
+}
+
+func TestAFileWhoseLeaseWasEvictedOutlastsACut(t *testing.T) {
+	t.Parallel()
+	cutWithOpenFiles(t, simcluster.Options{Seed: 1, Nodes: 3, Shards: 1, MaxLeases: 64}, func(w world, worker, other *fsclient.Client) {
+		time.Sleep(90 * time.Second)
+		openATexture(w, worker, other)
+		for i := range 500 {
+			w.lookup(other, ident.Root, fmt.Sprint("absent", i))
+			time.Sleep(5 * time.Millisecond)
+		}
+	}, func(world) {})
+}
+
+func TestAnOpenFileOutlastsATakeoverByANodeThatJoinedInTheCut(t *testing.T) {
+	t.Parallel()
+	cutWithOpenFiles(t, simcluster.Options{Seed: 1, Nodes: 3, Shards: 6}, openATexture, func(w world) {
+		time.Sleep(time.Minute)
+		w.must(w.Scale(w.ctx, 6))
+		w.must(w.AwaitSettled(w.ctx))
+		for _, old := range []simcluster.Target{"n0", "n1", "n2"} {
+			w.Kill(old)
+			time.Sleep(15 * time.Second)
+		}
+	})
+}
+
+func TestAnOpenFileOutlastsARestartOfAllNodesInTheCut(t *testing.T) {
+	knownbug.Open(t, "L3")
+	cutWithOpenFiles(t, simcluster.Options{Seed: 1, Nodes: 3, Shards: 1}, openATexture, func(w world) {
+		w.Kill(simcluster.AllNodes)
+		w.Start(simcluster.AllNodes)
+	})
+}

@@ -1,0 +1,17 @@
+# A cut-off worker's open files were purged if a node failed meanwhile
+
+**Found by** the review of the code, a model.
+
+**How it showed.** A worker held a texture open and was cut off with its zone. The texture was replaced, and five minutes later the worker got ESTALE.
+
+**Cause.** What a client may have open was known only from the owner's table of leases, and a takeover loses that.
+
+**Fix.** Every client polls every node, so a new owner knows who was there. Each of them is *untold* until it has been heard for a minute, in which it names its files. An untold client that is silent counts as having every file open that was made before its silence, so what it holds back cannot grow. Such files may take half of the space for silent clients, which leaves room for those known to be open. A handoff carries the untold and the silent clients, so a node that joined during the cut knows of them too.
+
+**Test.** `simulation.TestAnOpenFileOutlastsACutOfFiveMinutes` and `TestAnOpenFileOutlastsATakeoverByANodeThatJoinedInTheCut`. `TestARemovedFileStaysWhileASilentClientMayHaveItOpen`, which also demands that other files go, is unchanged.
+
+**Cost.** Idle clients go on polling. A worker that dies within a minute of a failover keeps up to 8 GiB of deleted files on each of those shards for a day.
+
+**Still open.** If all nodes restart during the cut, none knows that the client exists: `TestAnOpenFileOutlastsARestartOfAllNodesInTheCut` is expected to fail. Keeping every old file for a day after such a restart would close it, but a restart would then stop all purging of old files, which the test above forbids. Logging the silent clients in each shard misses one that is cut off by the same power failure. What is left to try is one list of all clients, in the bucket.
+
+**Passed over.** Dropping the bound on space. Each kept file is logged again every two minutes, so one dead worker and one `rm -r` of ten million files would cost 80,000 records a second.
