@@ -1,6 +1,7 @@
 package fsclient
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -17,8 +18,8 @@ type Holding struct {
 	Fence ident.Pos
 	// Began is as in fsop.Change.
 	Began ident.Pos
-	// Unlocking is set while a request is on its way that may give the last of them up.
-	Unlocking bool
+	// InDoubt is set while a request is on its way that may take the first lock, or give the last up.
+	InDoubt bool
 	// Lost is set once they have been lost.
 	Lost bool
 }
@@ -27,23 +28,22 @@ type Holding struct {
 // set, and a successor passes what was last saved. save is called with each change, before any call returns that made
 // it. It must not block, or call the client.
 func (c *Client) OpenHolding(h Holding, save func(Holding)) *File {
-	f := c.Open(h.Ino)
-	f.id, f.save = h.ID, save
+	f := c.open(h.Ino, h.ID, save)
 	f.lostLock.Store(h.Lost)
 	f.began.Store(uint64(h.Began))
-	if h.Fence == 0 {
+	if h.Fence == 0 && !h.InDoubt {
 		return f
 	}
 	t := &c.locks
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	l := t.of(h.Ino)
-	if l.tenure == nil {
+	if l.tenure == nil && h.Fence != 0 {
 		l.tenure = &tenure{token: h.Fence}
 	}
 	f.triedToLock.Store(true)
 	f.under.Store(l.tenure)
-	f.unlocking = h.Unlocking
+	f.inDoubt = h.InDoubt
 	c.watchLocks(h.Ino.Shard())
 	l.replace(append(slices.Clip(l.held), heldRange{via: f, unknown: true}))
 	return f
@@ -62,7 +62,7 @@ func (f *File) saveHolding(held *tenure) {
 	if f.save == nil {
 		return
 	}
-	h := Holding{Ino: f.ino, ID: f.id, Began: ident.Pos(f.began.Load()), Unlocking: f.unlocking, Lost: f.lostLock.Load()}
+	h := Holding{Ino: f.ino, ID: f.id, Began: ident.Pos(f.began.Load()), InDoubt: f.inDoubt, Lost: f.lostLock.Load()}
 	if f.locked.Load() {
 		h.Fence = held.fence()
 	}
@@ -87,15 +87,31 @@ func (c *Client) learnRanges(ctx context.Context, ino ident.Ino, l *inodeLocks) 
 		c.lose(ino, l)
 		return nil
 	}
-	held := slices.DeleteFunc(slices.Clone(l.held), func(r heldRange) bool { return slices.Contains(adopted, r) })
+	// Every lock at the owner must be in the mirror, or nobody would keep it or give it up.
+	var held []heldRange
+	for _, lock := range reply.Locks {
+		via := c.takenThrough(lock, adopted)
+		via.triedToLock.Store(true)
+		held = append(held, via.rangeOf(lock))
+	}
+	l.tenure = cmp.Or(l.tenure, &tenure{token: reply.Locks[0].Since})
 	for _, r := range adopted {
-		r.via.unlocking = false
-		for _, lock := range reply.Locks {
-			if lock.Via == r.via.id && l.tenure != nil {
-				held = append(held, r.via.rangeOf(lock))
-			}
-		}
+		r.via.inDoubt = false
 	}
 	l.replace(held)
 	return nil
+}
+
+// takenThrough returns the file that a lock belongs to. The owner merges a process's locks that touch, and names only the
+// file of the newest. That one may hold nothing by its own account, or have been closed.
+func (c *Client) takenThrough(lock fsop.Lock, adopted []heldRange) *File {
+	if i := slices.IndexFunc(adopted, func(r heldRange) bool { return r.via.id == lock.Via }); i >= 0 {
+		return adopted[i].via
+	}
+	for key := range c.files.Range {
+		if f, _ := key.(*File); f.ino == adopted[0].via.ino && f.id == lock.Via {
+			return f
+		}
+	}
+	return adopted[0].via
 }

@@ -2,6 +2,7 @@ package fsclient_test
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"syscall"
 	"testing"
@@ -134,4 +135,61 @@ func TestNobodyIsRefusedForTheLockOfAClosedFile(t *testing.T) {
 	play(nil)
 	defer shard.RuleCheckCloses.Omit()()
 	play(syscall.EAGAIN)
+}
+
+func TestASuccessorKeepsALockThatTheOwnerHasMergedWithAnotherFiles(t *testing.T) {
+	withPair(t, func(ctx context.Context, p pair) {
+		rival, l := p.create(ctx, "db", []byte("data")), newLineage(ctx, p)
+		first, second := l.open(fsclient.Holding{Ino: rival.Ino(), ID: 1}), l.open(fsclient.Holding{Ino: rival.Ino(), ID: 2})
+		kept := fsop.Lock{Owner: 1, Type: fsop.Exclusive, Last: 99}
+		p.want(first.TryLock(ctx, kept), nil)
+		p.want(second.TryLock(ctx, fsop.Lock{Owner: 1, Type: fsop.Exclusive, First: 100, Last: 199}), nil)
+		p.want(second.TryLock(ctx, fsop.Lock{Owner: 1, First: 100, Last: 199}), nil)
+
+		first = l.crash(ctx, func() {})[1]
+		p.want(first.TryLock(ctx, oneByte(500, fsop.Unlocked)), nil) // which has it ask what it holds
+		time.Sleep(3 * fsop.KeepLocksFor)
+		p.want(rival.TryLock(ctx, kept), syscall.EAGAIN)
+		p.want(first.TryLock(ctx, fsop.Lock{Owner: 1, Last: 99}), nil)
+		p.want(rival.TryLock(ctx, kept), nil)
+	})
+}
+
+func TestALockWhoseGrantWasLostInACrashGoesWithItsFile(t *testing.T) {
+	withPair(t, func(ctx context.Context, p pair) {
+		rival, l := p.create(ctx, "db", []byte("data")), newLineage(ctx, p)
+		var beforeTheGrant fsclient.Holding
+		job := l.c.OpenHolding(fsclient.Holding{Ino: rival.Ino(), ID: 1}, func(h fsclient.Holding) {
+			if h.Fence == 0 {
+				beforeTheGrant = h
+			}
+		})
+		beforeTheGrant = fsclient.Holding{Ino: rival.Ino(), ID: 1}
+		p.want(job.TryLock(ctx, oneByte(1, fsop.Exclusive)), nil)
+		l.saved[1] = beforeTheGrant
+
+		p.want(l.crash(ctx, func() {})[1].UnlockAll(ctx), nil)
+		p.want(rival.TryLock(ctx, oneByte(1, fsop.Exclusive)), nil)
+	})
+}
+
+func TestTwoHoldersThatUpgradeASharedFlockTakeTurns(t *testing.T) {
+	withPair(t, func(ctx context.Context, p pair) {
+		first := p.create(ctx, "db", nil)
+		ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
+		defer cancel()
+		files := []*fsclient.File{first, p.b.Open(first.Ino())}
+		for _, f := range files {
+			p.want(f.TryLock(ctx, fsop.Lock{Flock: true, Type: fsop.Shared}), nil)
+		}
+		var upgrades sync.WaitGroup
+		for _, f := range files {
+			upgrades.Go(func() {
+				if err := errors.Join(f.WaitLock(ctx, fsop.Lock{Flock: true, Type: fsop.Exclusive}), f.UnlockAll(ctx)); err != nil {
+					p.Error(err)
+				}
+			})
+		}
+		upgrades.Wait()
+	})
 }
