@@ -42,10 +42,14 @@ func cutWithOpenFiles(t *testing.T, options simcluster.Options, open func(w worl
 	})
 }
 
-func openATexture(w world, worker, other *fsclient.Client) {
-	texture := w.newFile(other, ident.Root, "texture", 100)
-	worker.Open(texture.ino)
-	w.must(texture.check(w.ctx, worker))
+// openTextures takes enough of them to reach every shard.
+func openTextures(w world, worker, other *fsclient.Client) {
+	time.Sleep(90 * time.Second) // until the shards' first owners know all that the worker has open
+	for i := range 40 {
+		texture := w.newFile(other, ident.Root, fmt.Sprint("texture", i), 100)
+		worker.Open(texture.ino)
+		w.must(texture.check(w.ctx, worker))
+	}
 }
 
 func TestFilesThatAWorkerHasJustMadeOutlastItsCut(t *testing.T) {
@@ -67,19 +71,12 @@ func TestFilesThatAWorkerHasJustMadeOutlastItsCut(t *testing.T) {
 
 func TestAFileWhoseLeaseWasEvictedOutlastsACut(t *testing.T) {
 	t.Parallel()
-	cutWithOpenFiles(t, simcluster.Options{Seed: 1, Nodes: 3, Shards: 1, MaxLeases: 64}, func(w world, worker, other *fsclient.Client) {
-		time.Sleep(90 * time.Second)
-		openATexture(w, worker, other)
-		for i := range 500 {
-			w.lookup(other, ident.Root, fmt.Sprint("absent", i))
-			time.Sleep(5 * time.Millisecond)
-		}
-	}, func(world) {})
+	cutWithOpenFiles(t, simcluster.Options{Seed: 1, Nodes: 3, Shards: 1, MaxLeases: 32}, openTextures, func(world) {})
 }
 
 func TestAnOpenFileOutlastsATakeoverByANodeThatJoinedInTheCut(t *testing.T) {
 	t.Parallel()
-	cutWithOpenFiles(t, simcluster.Options{Seed: 1, Nodes: 3, Shards: 6}, openATexture, func(w world) {
+	cutWithOpenFiles(t, simcluster.Options{Seed: 1, Nodes: 3, Shards: 6}, openTextures, func(w world) {
 		time.Sleep(time.Minute)
 		w.must(w.Scale(w.ctx, 6))
 		w.must(w.AwaitSettled(w.ctx))
@@ -92,7 +89,7 @@ func TestAnOpenFileOutlastsATakeoverByANodeThatJoinedInTheCut(t *testing.T) {
 
 func TestAnOpenFileOutlastsARestartOfAllNodesInTheCut(t *testing.T) {
 	knownbug.Open(t, "L3")
-	cutWithOpenFiles(t, simcluster.Options{Seed: 1, Nodes: 3, Shards: 1}, openATexture, func(w world) {
+	cutWithOpenFiles(t, simcluster.Options{Seed: 1, Nodes: 3, Shards: 1}, openTextures, func(w world) {
 		w.Kill(simcluster.AllNodes)
 		w.Start(simcluster.AllNodes)
 	})
