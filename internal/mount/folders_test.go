@@ -1,0 +1,159 @@
+package mount_test
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/shoal-fs/shoal/internal/mount"
+	"github.com/shoal-fs/shoal/internal/rule"
+)
+
+// findsOldName has a rename a busy folder while a caller on b has yet to start a timeout for its name. The caller starts it
+// after a while, or only once the rename has given up on b's lease. It reports whether b then finds the old name.
+func findsOldName(t *testing.T, outlastsLease bool, omitted ...*rule.Rule) bool {
+	a, b := twoMounts(t, append(omitted, mount.RuleNoGates, mount.RuleShortFolderTimeout, mount.RuleFollow)...)
+	for try := range 3 { // a slow machine may let the timeout run out
+		old := fmt.Sprint("old", try)
+		a.mkdirs(old)
+		dir := int(b.open(".", unix.O_PATH).Fd())
+		b.open(old, unix.O_PATH) // so that the late look-up takes no lock
+		find := func() error { return unix.Fstatat(dir, old, new(unix.Stat_t), 0) }
+		var stop atomic.Bool
+		wake := b.heldUp(mount.AtTimedReply, old, func() (err error) {
+			for err == nil && !stop.Load() {
+				err = find()
+			}
+			return nil
+		})
+		stop.Store(true)
+		renamed := make(chan error, 1)
+		go func() { renamed <- a.rename(old, fmt.Sprint("new", try)) }()
+		if outlastsLease {
+			eventually(t, "the rename is over", func() bool { return len(renamed) > 0 })
+		} else {
+			time.Sleep(200 * time.Millisecond)
+		}
+		woken := make(chan error)
+		go func() { woken <- wake() }()
+		must(t, <-renamed)
+		time.Sleep(50 * time.Millisecond)
+		err := find()
+		if must(t, <-woken); err == nil {
+			return true
+		}
+		if wantError(t, err, unix.ENOENT); omitted == nil {
+			break
+		}
+	}
+	return false
+}
+
+func TestARenameWaitsOutABusyFoldersName(t *testing.T) {
+	wantEqual(t, "whether the old name was found", findsOldName(t, false), false)
+}
+
+// This also shows that a busy folder's name is cached, which no other test would notice.
+func TestWithoutWaitingABusyFoldersNameIsStale(t *testing.T) {
+	wantEqual(t, "whether the old name was found", findsOldName(t, false, mount.RuleAwaitName), true)
+}
+
+func TestACallerThatOutsleepsTheLeaseRevivesNoName(t *testing.T) {
+	wantEqual(t, "whether the old name was found", findsOldName(t, true), false)
+}
+
+func TestWithoutAwaitingLapsedNamesALateCallerRevivesOne(t *testing.T) {
+	wantEqual(t, "whether the old name was found", findsOldName(t, true, mount.RuleAwaitLapsedName), true)
+}
+
+// b's rename takes its first name from the kernel's cache, and so leaves no trail.
+func TestOnlyOneWorkerClaimsABusyFolder(t *testing.T) {
+	a, b := twoMounts(t, mount.RuleNoGates, mount.RuleShortFolderTimeout)
+	a.mkdirs("task")
+	for range 50 {
+		b.stat("task")
+	}
+	finish := b.heldUp(mount.AtLookup, "claimed", func() error { return b.rename("task", "claimed") })
+	must(t, a.rename("task", "claimed"))
+	wantError(t, finish(), unix.ENOENT)
+}
+
+// The kernel cannot move a folder while a rename between folders runs.
+func TestDotDotWaitsForAMoveThatIsHeldUp(t *testing.T) {
+	a, b := twoMounts(t, mount.RuleNoGates)
+	a.mkdirs("old/job", "new", "x/other", "y")
+	inside := b.open("old/job", os.O_RDONLY)
+	finish := b.heldUp(mount.AtChange, "other", func() error { return b.rename("x/other", "y/other") })
+	must(t, a.rename("old/job", "new/job"))
+	finished := make(chan error)
+	time.AfterFunc(2*time.Second, func() { finished <- finish() })
+	wantEqual(t, "the parent", parentOf(t, inside), a.stat("new").Ino)
+	must(t, <-finished)
+}
+
+// Renames that queue pass the kernel's lock from one to the next.
+func TestDotDotFollowsAMoveBesideAQueueOfRenames(t *testing.T) {
+	a, b := twoMounts(t)
+	a.mkdirs("0/job", "1")
+	inside := b.open("0/job", os.O_RDONLY)
+	var renamers []func(uint64) error
+	for i := range 4 {
+		here, there := fmt.Sprint("x", i, "/file"), fmt.Sprint("y", i, "/file")
+		a.mkdirs(fmt.Sprint("x", i), fmt.Sprint("y", i))
+		a.write(here, "")
+		renamers = append(renamers, func(uint64) error { return errors.Join(b.rename(here, there), b.rename(there, here)) })
+	}
+	must(t, race(t, func(version uint64) error {
+		from, to := fmt.Sprint((version-1)%2), fmt.Sprint(version%2)
+		var parent unix.Stat_t
+		err := errors.Join(a.rename(from+"/job", to+"/job"), unix.Fstatat(int(inside.Fd()), "..", &parent, 0))
+		if err == nil && parent.Ino != a.stat(to).Ino {
+			return errors.New("the parent is the old one")
+		}
+		return err
+	}, renamers...))
+}
+
+// The kernel refuses a rename unasked if, as it has the folders, one name is above the other.
+func TestAFolderCanBeMovedIntoOneThatHasJustLeftIt(t *testing.T) {
+	seenAndUnseen(t, func(t *testing.T, a, b folder) {
+		for round := range 10 {
+			a, b := a.below(fmt.Sprint(round)), b.below(fmt.Sprint(round))
+			a.mkdirs("top/middle/bottom")
+			bottom := b.open("top/middle/bottom", os.O_RDONLY)
+			must(t, a.rename("top/middle", "middle"))
+			must(t, unix.Renameat(unix.AT_FDCWD, b.path("top"), int(bottom.Fd()), "top"))
+			a.stat("middle/bottom/top")
+		}
+	})
+}
+
+// Each write voids some of a mount's other leases by chance, so that a name can be left with none.
+func TestAFolderKeepsItsMountsWhileItsNeighboursChange(t *testing.T) {
+	a, b := twoMounts(t)
+	needRoot(t)
+	a.mkdirs("shot/tmp")
+	b.mountBelow("shot/tmp")
+	inside := b.open("shot", os.O_RDONLY)
+	coolDown()
+	b.names(".")
+	b.stat("shot")
+	b.freeze(t) // it hears of the change only after its lease has run out
+	a.write("first", "")
+	b.signal(t, unix.SIGCONT)
+	log := b.open("log", os.O_WRONLY|os.O_CREATE)
+	must(t, race(t, func(version uint64) error {
+		b.names(".")
+		b.wantContent("shot/tmp/scratch", "local")
+		wantEqual(t, "the path", pathOf(t, inside), b.path("shot"))
+		return a.create(fmt.Sprint(version), 0)
+	}, func(uint64) error {
+		_, err := log.WriteAt([]byte("x"), 0)
+		return err
+	}))
+}

@@ -1,0 +1,85 @@
+package mount_test
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/shoal-fs/shoal/internal/creds"
+	"github.com/shoal-fs/shoal/internal/mount"
+	"github.com/shoal-fs/shoal/internal/rule"
+)
+
+// boxed is the kind of child that has a PID namespace of its own, as in a container. It sees none of its callers.
+const boxed = "boxed"
+
+func needRoot(t testing.TB) {
+	t.Helper()
+	if os.Geteuid() != 0 {
+		t.Skip("only root can take on other users, and make mounts and namespaces")
+	}
+}
+
+// withBoxed is twoMounts, of which the second is boxed.
+func withBoxed(t *testing.T, omitted ...*rule.Rule) (a, b folder) {
+	needRoot(t)
+	t.Parallel()
+	first := startMount(t)
+	dir, err := os.MkdirTemp(scratch, "mnt-")
+	must(t, err)
+	return inNewFolder(t, first, startChild(t, cluster, boxed, dir, cluster.CredentialFile(creds.Client), omitted))
+}
+
+// seenAndUnseen runs a test on two mounts, and again with the second boxed.
+func seenAndUnseen(t *testing.T, test func(t *testing.T, a, b folder), omitted ...*rule.Rule) {
+	t.Parallel()
+	t.Run("seen", func(t *testing.T) {
+		a, b := twoMounts(t, omitted...)
+		test(t, a, b)
+	})
+	t.Run("unseen", func(t *testing.T) {
+		a, b := withBoxed(t, omitted...)
+		test(t, a, b)
+	})
+}
+
+// eventually waits for something that is bound to come true.
+func eventually(t testing.TB, what string, isTrue func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(time.Minute); !isTrue(); time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatal("gave up waiting until", what)
+		}
+	}
+}
+
+// heldUp begins a call on a thread of its own, and returns once that waits at a gate of a mount without RuleNoGates. The
+// result lets it go on, and returns the call's.
+func (f folder) heldUp(point, name string, call func() error) (finish func() error) {
+	f.t.Helper()
+	gate := mount.GatePath(f.dir, point, filepath.Base(name))
+	must(f.t, os.WriteFile(gate, nil, 0o644))
+	f.t.Cleanup(func() { _ = os.Remove(gate) })
+	result := make(chan error, 1)
+	go func() { result <- onOwnThread(call) }()
+	eventually(f.t, "the call is at the gate", func() bool {
+		if len(result) > 0 {
+			f.t.Fatal("the call ended before the gate:", <-result)
+		}
+		_, err := os.Lstat(gate + ".reached")
+		return err == nil
+	})
+	return func() error {
+		must(f.t, os.Remove(gate))
+		defer func() { must(f.t, os.Remove(gate+".reached")) }()
+		return <-result
+	}
+}
+
+// changesOf returns how many requests to change a name a mount without RuleNoGates has had.
+func (f folder) changesOf(name string) int {
+	requests, err := filepath.Glob(mount.GatePath(f.dir, mount.AtChange, name) + ".request-*")
+	must(f.t, err)
+	return len(requests)
+}
