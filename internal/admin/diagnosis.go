@@ -101,7 +101,7 @@ func (s *sight) problems(health planner.Health) (problems []string) {
 	return problems
 }
 
-// loss says if the volumes that were declared lost have left shards that cannot recover.
+// loss says if lost or damaged volumes have left shards that cannot recover.
 func (s *sight) loss() string {
 	stranded := s.StrandedShards()
 	switch {

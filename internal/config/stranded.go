@@ -7,8 +7,8 @@ import (
 	"github.com/shoal-fs/shoal/internal/ident"
 )
 
-// Stranded reports whether a shard can go on only by a salvage, because the volumes that were declared lost may have had
-// the only copies of a committed record.
+// Stranded reports whether a shard can go on only by a salvage, because the volumes that are damaged, or were declared lost,
+// may have had the only copies of a committed record.
 func (c *Config) Stranded(shard ident.Shard) bool {
 	s := &c.Shards[shard]
 	return s.Salvage != 0 || slices.ContainsFunc(s.Segments, c.beyondRepair)
@@ -40,7 +40,7 @@ func (c *Config) beyondRepair(segment Segment) bool {
 	if segment.Closed {
 		return declared < CommitZones
 	}
-	return lost >= CommitZones
+	return lost >= CommitZones || segment.Spoilt
 }
 
 // BeginSalvage fences a shard: from this epoch on nobody writes its log or changes its segments. The salvage names the

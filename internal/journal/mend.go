@@ -25,6 +25,9 @@ const (
 
 // runMender replaces damaged records with the other replicas' copies. A segment has one history, so any will do.
 func (s *Service) runMender() {
+	if _, err := s.awaitEpoch(s.ctx, 1); err != nil { // opening the volume may have found damage
+		return
+	}
 	for {
 		select {
 		case <-s.volume.DamageFound():
@@ -52,12 +55,26 @@ func (s *Service) mendAll() (done bool) {
 				s.volume.Mend(stream, pos, got.records[0])
 				continue
 			}
+			if err == nil && got.floor >= pos {
+				s.trimAsOthers(id, got.floor)
+				done = false
+				break
+			}
 			if done = false; silent {
 				break
 			}
 		}
 	}
 	return s.volume.Sync() == nil && done
+}
+
+// trimAsOthers is for a replica that has lost the floor which the others have.
+func (s *Service) trimAsOthers(id config.SegmentID, floor ident.Pos) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if r := s.replicas[id]; r != nil {
+		s.volume.Trim(r.stream(), floor)
+	}
 }
 
 // damaged returns the damaged records that this volume has of a segment, but for any past its end.

@@ -132,6 +132,8 @@ type sealAnswer struct {
 	Damaged []ident.Pos
 	// Whole means that the replica has all that is or can yet be committed, and has promised for as long as any lease runs.
 	Whole bool
+	// MayHaveLost means that damage to the volume may have taken records, or a mark, that the replica had synced.
+	MayHaveLost bool
 }
 
 type fetchRequest struct {

@@ -1348,8 +1348,8 @@ func (z *room) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *sealAnswer) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendBool(o, z.Restarted)
 	o = msgp.AppendInt64(o, z.PromiseNanos)
 	o, err = z.Last.MarshalMsg(o)
@@ -1380,6 +1380,7 @@ func (z *sealAnswer) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendBool(o, z.Whole)
+	o = msgp.AppendBool(o, z.MayHaveLost)
 	return
 }
 
@@ -1476,6 +1477,14 @@ func (z *sealAnswer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.MayHaveLost, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "MayHaveLost")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1500,7 +1509,7 @@ func (z *sealAnswer) Msgsize() (s int) {
 	for za0001 := range z.Damaged {
 		s += z.Damaged[za0001].Msgsize()
 	}
-	s += msgp.BoolSize
+	s += msgp.BoolSize + msgp.BoolSize
 	return
 }
 

@@ -100,6 +100,27 @@ var schedules = []struct {
 		return w.holds(w.finish(next), "acknowledged")
 	}},
 
+	{"last record's frame is damaged on both holders", RuleTwoLossesHideTheEnd, func(w *world, first *Log) error {
+		w.reach("o0", "r1", "r2")
+		pos := w.write(first, "x")
+		cutPower(w)
+		damageFrame(w, first, pos, "r1", "r2")
+		w.restart(replicas...)
+		time.Sleep(time.Second) // in which the volumes index what is left, and so wipe out the evidence
+		w.restart(replicas...)
+		return waitsForASalvage(w, "x")
+	}},
+
+	{"last record is damaged on one holder, and the other is lost", RuleTwoLossesHideTheEnd, func(w *world, first *Log) error {
+		w.reach("o0", "r1", "r2")
+		w.write(first, "x")
+		cutPower(w)
+		w.nodes["r1"].disk.Damage([]byte("payload of x"))
+		w.change(func(c *config.Config) { c.Lost = w.volumes([]string{"r2"}) })
+		w.restart("r0", "r1")
+		return waitsForASalvage(w, "x")
+	}},
+
 	{"replica returns with an old disk", RuleRestartedNeverVouches, func(w *world, first *Log) error {
 		time.Sleep(time.Second)
 		old := w.nodes["r1"].disk.Snapshot()
@@ -229,26 +250,31 @@ func inTwo(w *world, l *Log, text string) error {
 	return nil
 }
 
+// needsRule demands that play finds a violation without the rule, and none with it.
+func needsRule(t *testing.T, needed *rule.Rule, play func() (violation error)) {
+	t.Helper()
+	if violation := play(); violation != nil {
+		t.Fatal(violation)
+	}
+	defer needed.Omit()()
+	violation := play()
+	if violation == nil {
+		t.Fatalf("nothing went wrong without the rule that %s", needed.Name())
+	}
+	t.Log("without the rule:", violation)
+}
+
 func TestSchedulesNeedTheirRules(t *testing.T) {
 	for _, schedule := range schedules {
-		play := func(t *testing.T) (violation error) {
-			apart.run(t, func(w *world) {
-				first := w.takeover("o0", replicas)
-				w.report(first)
-				violation = schedule.play(w, first)
-			})
-			return violation
-		}
 		t.Run(schedule.name, func(t *testing.T) {
-			if violation := play(t); violation != nil {
-				t.Fatal(violation)
-			}
-			defer schedule.rule.Omit()()
-			violation := play(t)
-			if violation == nil {
-				t.Fatalf("nothing went wrong without the rule that %s", schedule.rule.Name())
-			}
-			t.Log("without the rule:", violation)
+			needsRule(t, schedule.rule, func() (violation error) {
+				apart.run(t, func(w *world) {
+					first := w.takeover("o0", replicas)
+					w.report(first)
+					violation = schedule.play(w, first)
+				})
+				return violation
+			})
 		})
 	}
 }

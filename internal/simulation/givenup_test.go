@@ -12,6 +12,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/fsclient"
 	"github.com/shoal-fs/shoal/internal/fsop"
 	"github.com/shoal-fs/shoal/internal/ident"
+	"github.com/shoal-fs/shoal/internal/journal"
 	"github.com/shoal-fs/shoal/internal/rule"
 	"github.com/shoal-fs/shoal/internal/shard"
 	"github.com/shoal-fs/shoal/internal/simcluster"
@@ -101,6 +102,11 @@ func TestCallsThatAreOverNeedTheirRules(t *testing.T) {
 			}
 			if schedule.rule == nil { // either of two rules will do
 				return
+			}
+			// A stalled disk stands for any backlog that holds a commit up while the owner keeps its lease.
+			defer journal.RuleHungIsAbsent.Omit()()
+			if violation := play(); violation != nil {
+				t.Fatal(violation)
 			}
 			defer schedule.rule.Omit()()
 			if play() == nil {

@@ -53,11 +53,15 @@ func (v *Volume) markDamaged(file *logFile, e entry, cause error) error {
 	if known {
 		return asDamage(cause)
 	}
+	v.announceDamage()
+	return v.reportDamage(cause)
+}
+
+func (v *Volume) announceDamage() {
 	select {
 	case v.damageFound <- struct{}{}:
 	default:
 	}
-	return v.reportDamage(cause)
 }
 
 // reportDamage counts and logs a failed read, and returns it as ErrDamaged or ErrUnreadable.

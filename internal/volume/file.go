@@ -62,8 +62,12 @@ func (f *logFile) read(want entry, parts Parts) (Record, error) {
 			return record, nil
 		}
 	}
-	return Record{}, fmt.Errorf("%w: shard %d, epoch %d, position %d, in %s at byte %d",
-		ErrDamaged, want.stream.Shard, want.stream.Epoch, want.pos, slotName(f.number), want.offset)
+	return Record{}, f.damage(want)
+}
+
+func (f *logFile) damage(e entry) error {
+	return fmt.Errorf("%w: shard %d, epoch %d, position %d, in %s at byte %d",
+		ErrDamaged, e.stream.Shard, e.stream.Epoch, e.pos, slotName(f.number), e.offset)
 }
 
 // writeIndex stores the index after the records, which end at end, and then says where it is.
@@ -95,8 +99,10 @@ type listing struct {
 	scanned bool
 	// lastWrite, if scanned, is where the only write began that is not known to have been synced.
 	lastWrite int64
-	// damaged counts the stretches that failed their checksums although a later write shows that they were synced.
-	damaged int
+	// These failed their checksums although a later write shows that they were synced. The damaged records are in the
+	// index. Of the unreadable stretches, nobody knows what they held.
+	damaged    []entry
+	unreadable int
 }
 
 // list reads the index of a file of the given size, or failing that, the records.
@@ -116,32 +122,45 @@ func (f *logFile) list(size int64) (listing, error) {
 	return scan(f.salt, whole), err
 }
 
-// scan finds the intact records of a file. A bad stretch that no later write follows is a torn tail, which is dropped
-// with all that comes after it.
+// scan finds the records of a file. A flaw in the last write is a torn tail, which is dropped with all that comes after
+// it. Any earlier flaw had been synced, and is damage.
 func scan(salt uint32, whole []byte) listing {
+	type flaw struct {
+		offset int64
+		record *entry // nil if the frame itself is bad
+	}
+	var flaws []flaw
+	var entries []entry
 	found := listing{end: firstRecord, scanned: true}
-	var gaps []int64 // where the bad stretches begin that are not yet known to have been synced
-	var index []byte
 	for offset, inGap := int64(firstRecord), false; offset+frameSize <= int64(len(whole)); {
 		f, ok := decodeFrame(salt, whole[offset:], offset)
-		if ok {
-			_, ok = f.record(whole[offset:], Whole)
-		}
 		if !ok {
 			if !inGap {
-				gaps = append(gaps, offset)
+				flaws = append(flaws, flaw{offset, nil})
 			}
 			offset, inGap = offset+1, true
 			continue
 		}
-		for len(gaps) > 0 && gaps[0] < int64(f.batch) {
-			gaps = gaps[1:]
-			found.damaged++
+		if _, ok := f.record(whole[offset:], Whole); !ok {
+			flaws = append(flaws, flaw{offset, &f.entry})
 		}
-		index = append(index, whole[offset:offset+entrySize]...)
+		entries, found.lastWrite = append(entries, f.entry), min(offset, max(found.lastWrite, int64(f.batch)))
 		offset, inGap = offset+f.size(), false
-		if len(gaps) == 0 {
-			found.index, found.end, found.lastWrite = index, offset, int64(f.batch)
+		found.end = offset
+	}
+	for _, flaw := range flaws {
+		switch {
+		case flaw.offset >= found.lastWrite:
+			found.end = min(found.end, flaw.offset)
+		case flaw.record != nil:
+			found.damaged = append(found.damaged, *flaw.record)
+		default:
+			found.unreadable++
+		}
+	}
+	for _, e := range entries {
+		if int64(e.offset) < found.end {
+			found.index = append(found.index, whole[e.offset:][:entrySize]...)
 		}
 	}
 	return found

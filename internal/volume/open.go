@@ -77,7 +77,10 @@ func (v *Volume) load() error {
 	if err := v.loadStreams(); err != nil {
 		return explainNoSpace(err)
 	}
-	return v.requireRoom()
+	if err := v.requireRoom(); err != nil {
+		return err
+	}
+	return v.recordLoss()
 }
 
 func (v *Volume) loadIdentity(hasLog bool) (err error) {
@@ -126,7 +129,7 @@ func (v *Volume) loadLabel(number uint32) error {
 		return nil
 	}
 	if !allZero(label) {
-		_ = v.reportDamage(fmt.Errorf("%w: the label of %s fails its checksum", ErrDamaged, slotName(number)))
+		v.lose(fmt.Errorf("%w: the label of %s fails its checksum", ErrDamaged, slotName(number)))
 	}
 	v.free = append(v.free, slot{file, number, size})
 	return nil
@@ -145,7 +148,7 @@ type foundRecord struct {
 }
 
 func (v *Volume) loadStreams() error {
-	found := map[StreamID]*foundStream{}
+	found, damaged := map[StreamID]*foundStream{}, map[*logFile][]entry{}
 	bySequence := func(a, b *logFile) int { return cmp.Compare(a.sequence, b.sequence) }
 	for _, file := range slices.SortedFunc(maps.Values(v.files), bySequence) {
 		held, err := file.list(file.size)
@@ -158,8 +161,9 @@ func (v *Volume) loadStreams() error {
 				return err
 			}
 		}
-		for range held.damaged {
-			_ = v.reportDamage(fmt.Errorf("%w: a stretch of %s fails its checksum", ErrDamaged, slotName(file.number)))
+		damaged[file] = held.damaged
+		for range held.unreadable {
+			v.lose(fmt.Errorf("%w: a stretch of %s fails its checksum", ErrDamaged, slotName(file.number)))
 		}
 		v.finishFile(file)
 		for e := range held.entries {
@@ -174,29 +178,41 @@ func (v *Volume) loadStreams() error {
 		}
 	}
 	for id, f := range found {
-		if f.stateIn != nil {
-			v.restore(id, f)
+		if err := v.restore(id, f); err != nil {
+			return err
+		}
+	}
+	for file, entries := range damaged {
+		for _, e := range entries {
+			_ = v.markDamaged(file, e, file.damage(e))
 		}
 	}
 	return nil
 }
 
-// restore rebuilds a stream from its last state and the gapless run of records above its floor.
-func (v *Volume) restore(id StreamID, found *foundStream) {
+// restore rebuilds a stream from its last state and the records above its floor. One that is missing between others counts
+// as damaged, so the later ones stay. Without a state, records are what is left of a stream that was dropped.
+func (v *Volume) restore(id StreamID, found *foundStream) error {
+	if found.stateIn == nil {
+		return nil
+	}
 	state, err := found.stateIn.read(found.state, Whole)
-	if err != nil {
-		_ = v.reportDamage(err)
-		return
+	if errors.Is(err, ErrDamaged) {
+		v.lose(err) // its entry still gives the floor
+	} else if err != nil {
+		return err
 	}
 	s := &stream{id: id}
 	v.streams[id] = s
 	v.apply(queued{kind: kindState, stream: s, pos: found.state.pos, Record: state}, place{found.stateIn.number, found.state.extent})
 	slices.SortStableFunc(found.records, func(a, b foundRecord) int { return cmp.Compare(a.pos, b.pos) })
 	for _, r := range found.records {
-		if r.pos <= s.durable.Last+1 {
-			v.apply(queued{kind: kindData, stream: s, pos: r.pos, moved: r.pos <= s.durable.Last}, r.place)
+		if r.pos > s.durable.Last+1 && !v.bridge(s, r.pos) {
+			break
 		}
+		v.apply(queued{kind: kindData, stream: s, pos: r.pos, moved: r.pos <= s.durable.Last}, r.place)
 	}
 	s.queued = s.durable
 	v.stats.CopiedBytes = 0
+	return nil
 }

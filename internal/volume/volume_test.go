@@ -280,7 +280,7 @@ func TestDamageIsReportedAndATornTailIsNot(t *testing.T) {
 		atOpen, atRead int
 	}{
 		{name: "last write", records: 5, hit: 5, last: 4},
-		{name: "earlier write", records: 5, hit: 3, last: 2, atOpen: 1},
+		{name: "earlier write", records: 5, hit: 3, last: 5, atOpen: 1, atRead: 1},
 		{name: "indexed file", records: 200, hit: 3, last: 200, atRead: 1},
 	} {
 		t.Run(c.name, func(t *testing.T) {
@@ -311,7 +311,7 @@ func TestCrashKeepsWhatWasSynced(t *testing.T) {
 				for shard := range synced {
 					id, was := StreamID{Shard: ident.Shard(shard)}, &synced[shard]
 					if state, damaged := verify(t, v, id); state.Floor < was.Floor || state.Last < was.Last ||
-						bytes.Compare(state.Note, was.Note) < 0 || damaged > 0 || v.Stats().Damaged > 0 {
+						bytes.Compare(state.Note, was.Note) < 0 || damaged > 0 || v.Stats().Damaged > 0 || v.MayHaveLost(id) {
 						t.Fatalf("seed %d: %+v was synced, and came back as %+v with %d damaged", seed, *was, state, v.Stats().Damaged)
 					}
 					writers.Go(func() {

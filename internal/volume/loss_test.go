@@ -1,0 +1,54 @@
+package volume
+
+import (
+	"encoding/binary"
+	"fmt"
+	"testing"
+	"testing/synctest"
+)
+
+func TestDamageThatHidesWhatWasThereIsRemembered(t *testing.T) {
+	for name, c := range map[string]struct {
+		damage  func(t *testing.T, disk *Memory)
+		damaged string
+	}{
+		"frame": {func(_ *testing.T, disk *Memory) {
+			disk.Damage(binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, uint64(stream1.Epoch)), 3))
+		}, "[3]"},
+		"note": {func(_ *testing.T, disk *Memory) { disk.Damage([]byte("the note")) }, "[]"},
+		"label": {func(t *testing.T, disk *Memory) {
+			file, err := disk.Open(slotName(0))
+			check(t, err)
+			check(t, file.Write(0, []byte{0xFF}))
+		}, "[]"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inMemory(t, 1, func(t *testing.T, disk *Memory) {
+				v := open(t, disk)
+				write(t, v, stream1, 4)
+				check(t, v.SetNote(stream1, []byte("the note")))
+				check(t, v.Sync())
+				write(t, v, stream1, 1)
+				synctest.Wait()
+				c.damage(t, disk)
+				other := StreamID{Shard: 7, Epoch: 7}
+				for range 3 {
+					v = reopen(t, v)
+					synctest.Wait()
+					if damaged := fmt.Sprint(v.Damaged(stream1)); !v.MayHaveLost(other) || damaged != c.damaged {
+						t.Fatalf("the loss is remembered: %v, and %s are damaged", v.MayHaveLost(other), damaged)
+					}
+				}
+				if state, _ := verify(t, v, stream1); name != "label" && state.Last != 5 {
+					t.Errorf("the stream ends at %d", state.Last)
+				}
+				v.Trim(stream1, 5)
+				v.ForgetLoss()
+				check(t, v.Sync())
+				if reopen(t, v).MayHaveLost(other) {
+					t.Error("the loss is not forgotten")
+				}
+			})
+		})
+	}
+}
