@@ -1,0 +1,82 @@
+package keeper
+
+import (
+	"context"
+	"log/slog"
+	"os"
+	"os/signal"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// conductVariable tells the servers what to do once they are late.
+const conductVariable = "SHOAL_TEST_SERVER"
+
+func TestMain(m *testing.M) {
+	if !Started() {
+		m.Run()
+		return
+	}
+	ctx, stop := signal.NotifyContext(context.Background(), unix.SIGTERM)
+	defer stop()
+	link, err := Inherit()
+	if err != nil {
+		panic(err)
+	}
+	ending, err := link.TakeOver(ctx)
+	if err != nil {
+		panic(err)
+	}
+	link.Mounted(os.Stdin)
+	link.Serving()
+	if ending == None {
+		link.Renew(now())
+		if os.Getenv(conductVariable) == "stop" {
+			_ = unix.Kill(os.Getpid(), unix.SIGSTOP) // it cannot fail
+		}
+		for ctx.Err() == nil {
+			continue
+		}
+	}
+	<-ctx.Done()
+	link.End(nil)
+}
+
+// keepLateServer returns how many servers there have been, some time after the first has missed its deadline.
+func keepLateServer(t *testing.T, conduct string) (servers int) {
+	t.Setenv(conductVariable, conduct)
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	lapses := 0
+	err := Run(ctx, Options{
+		Files: map[string]*os.File{}, Output: os.Stderr, Log: slog.New(slog.DiscardHandler),
+		Serving: func(int) {
+			if servers++; servers > 1 {
+				stop()
+			}
+		},
+		Lapse: func(*os.File, bool) {
+			if lapses++; conduct != "stop" {
+				time.AfterFunc(3*stillFor, stop)
+			}
+		},
+	})
+	if err != nil || lapses == 0 {
+		t.Errorf("the keeper dropped the pages %d times, and ended with %v", lapses, err)
+	}
+	return servers
+}
+
+func TestALateServerThatStillRunsOnlyLosesItsPages(t *testing.T) {
+	if servers := keepLateServer(t, "run"); servers != 1 {
+		t.Errorf("there were %d servers", servers)
+	}
+}
+
+func TestALateServerThatStandsStillIsReplaced(t *testing.T) {
+	if servers := keepLateServer(t, "stop"); servers != 2 {
+		t.Errorf("there were %d servers", servers)
+	}
+}
