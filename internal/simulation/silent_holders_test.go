@@ -94,3 +94,14 @@ func TestAnOpenFileOutlastsARestartOfAllNodesInTheCut(t *testing.T) {
 		w.Start(simcluster.AllNodes)
 	})
 }
+
+func TestAnOpenFileOutlastsATakeoverAndThenAHandoff(t *testing.T) {
+	t.Parallel()
+	cutWithOpenFiles(t, simcluster.Options{Seed: 1, Shards: 1}, openTextures, func(w world) {
+		w.Kill(simcluster.Target(w.owner(ident.Root)))
+		time.Sleep(15 * time.Second)
+		w.Start(simcluster.AllNodes)
+		w.must(w.AwaitSettled(w.ctx))
+		w.must(w.handOff())
+	})
+}
