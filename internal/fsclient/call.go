@@ -64,7 +64,7 @@ func (c *Client) toOwner(ctx context.Context, shard ident.Shard, try func(ctx co
 	damaged := 0
 	retryingDamage := func(ctx context.Context, addr string) error {
 		err := try(ctx, addr)
-		if wire.Is(err, wire.Corrupt) {
+		if wire.Is(err, wire.Corrupt) || wire.Is(err, wire.Garbled) {
 			if damaged++; damaged < corruptTries {
 				return wire.Errorf(wire.Busy, "%v", err)
 			}

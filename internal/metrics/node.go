@@ -25,7 +25,7 @@ func (e *Endpoint) NodeCalls() func(method string) wire.Observer {
 	return func(method string) wire.Observer {
 		observe, failed := latency(method), failures.WithLabelValues(method)
 		return func(took time.Duration, code wire.Code) {
-			if observe(took); code == wire.Failed || code == wire.Invalid || code == wire.Corrupt {
+			if observe(took); code == wire.Failed || code == wire.Invalid || code == wire.Corrupt || code == wire.Garbled {
 				failed.Inc()
 			}
 		}

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/clock"
-	"github.com/shoal-fs/shoal/internal/fsop"
 	"github.com/shoal-fs/shoal/internal/wire"
 )
 
@@ -26,8 +25,8 @@ func (u *unreadable) observing(observe func(string) wire.Observer) func(string) 
 		if observe != nil {
 			next = observe(method)
 		}
-		// A journal's bad copy is mended from another, and a write that arrives damaged is sent again.
-		if strings.HasPrefix(method, "journal.") || method == fsop.ApplyWrite.Name {
+		// A journal's bad copy is mended from another.
+		if strings.HasPrefix(method, "journal.") {
 			return next
 		}
 		return func(took time.Duration, code wire.Code) {

@@ -9,20 +9,25 @@ import (
 // callCost is charged for each call beside its bytes, so that one budget also bounds the number of calls.
 const callCost = 8 << 10
 
-// class separates nodes from all other callers, so that clients cannot crowd out replication.
+// class separates callers, so that clients cannot crowd out replication, nor those who may only read crowd out writers.
 type class uint8
 
 const (
 	clientClass class = iota
 	nodeClass
+	readerClass
 	classes
 )
 
 func classOf(role creds.Role) class {
-	if role == creds.Node {
+	switch role {
+	case creds.Node:
 		return nodeClass
+	case creds.ReadOnly:
+		return readerClass
+	default:
+		return clientClass
 	}
-	return clientClass
 }
 
 // budgets bound what running calls may hold. Each method has its own, so that calls which block for long cannot
@@ -34,6 +39,7 @@ var budgets = [classes]struct {
 	server     int64
 }{
 	clientClass: {connection: 64 << 20, method: 256 << 20, server: 1 << 30},
+	readerClass: {connection: 64 << 20, method: 256 << 20, server: 512 << 20},
 	nodeClass:   {connection: 256 << 20, method: 512 << 20, server: 2 << 30},
 }
 

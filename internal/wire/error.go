@@ -33,6 +33,8 @@ const (
 	Posix
 	// BucketDenied means that the object store refuses the node's keys. Only an operator can mend that.
 	BucketDenied
+	// Garbled means that a request changed on its way, which says nothing of stored data. Send it again.
+	Garbled
 )
 
 // Error is an error as it crosses the wire.

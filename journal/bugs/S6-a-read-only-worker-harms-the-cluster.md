@@ -1,0 +1,15 @@
+# One read-only worker could use up a node's budget, or fail every health check
+
+**Found by** the review of the code, a model.
+
+**How it showed.** 386 connections with a read-only credential sent calls that wait, each padded to 1 MiB, and another client's write then waited. One write with a wrong checksum to each node made `/healthz` say 503 on all of them for a minute.
+
+**Cause.** All clients and operators shared one budget for running calls. And a node judged its health by the code of its replies, where `Corrupt` stood both for damage in store and for a request that changed on its way. Only the method `write` was excepted, so a garbled write-back from a sound mount did the same.
+
+**Fix.** Read-only credentials have a budget of their own. A request that changed on its way has its own code, `Garbled`, and the exception is gone. The third part of this bug, that such a worker could take nodes out of service, is in B9's entry.
+
+**Test.** `shard.TestAReadOnlyCredentialCannotUseUpANodesBudget` and `TestARefusedWriteLeavesTheClusterHealthy`.
+
+**Cost.** A node's running calls may hold 512 MiB more. One more code in the protocol.
+
+**Left.** A program that misuses a read-only credential can still slow other read-only clients. A share for each source address would close that, but would also cap a machine with many mounts, or a whole farm behind one gateway.
