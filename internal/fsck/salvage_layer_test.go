@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shoal-fs/shoal/internal/chunk"
 	"github.com/shoal-fs/shoal/internal/fsop"
 	"github.com/shoal-fs/shoal/internal/ident"
 	"github.com/shoal-fs/shoal/internal/salvage"
@@ -100,6 +101,52 @@ func TestASalvageNamesAFileWhoseLayerIsNotInTheBucket(t *testing.T) {
 		w.must(w.Bucket.Delete(w.ctx, []string{w.keyOf(f.sources[1])}))
 		if damaged := w.plan(salvage.Options{}).Shards[0].Damaged; len(damaged) != 1 || damaged[0].Ino != f.ino {
 			w.Errorf("the damage is %+v", damaged)
+		}
+	})
+}
+
+// A file that was given its size ahead has no chunk there, but its size and its zeros are flushed all the same.
+func TestASalvageKeepsAFlushedHole(t *testing.T) {
+	simulate(t, simcluster.Options{Seed: 40, Shards: 1}, func(w *world) {
+		const size = chunk.Size + 5000
+		flushed := append(contents("sparse", 1000), make([]byte, size-1000)...)
+		inside, across := w.put(ident.Root, "inside", 0), w.put(ident.Root, "across", 0)
+		for _, ino := range []ident.Ino{inside, across} {
+			w.write(ino, 0, flushed[:1000])
+			_, err := w.c.SetAttr(w.ctx, root, fsop.SetAttr{Ino: ino, Size: new(uint64(size))})
+			w.must(err)
+		}
+		w.must(w.Admin().Flush(w.ctx, nil))
+		w.loseWrites(func() {
+			w.write(inside, size-1000, contents("lost", 1000))
+			w.write(across, size-1000, contents("lost", 3000))
+		})
+		w.salvageThrough(w.Bucket)
+		w.expect(inside, flushed)
+		w.expect(across, flushed)
+		w.expectHarm("/across", "/inside")
+	})
+}
+
+// Nothing can list such a file. Once it is gone, the blocks that the salvage has marked are no fault of their pack.
+func TestAnOpenFileWithoutANameGivesAnErrorForALostWrite(t *testing.T) {
+	simulate(t, simcluster.Options{Seed: 41, Shards: 1}, func(w *world) {
+		scratch, log := w.put(ident.Root, "scratch", 50_000), w.put(ident.Root, "log", 500_000)
+		w.must(w.Admin().Flush(w.ctx, nil))
+		open := w.c.Open(scratch)
+		w.must(w.c.Remove(w.ctx, root, fsop.Remove{Dir: ident.Root, Name: "scratch"}))
+		w.loseWrites(func() {
+			w.write(scratch, 1000, contents("lost", 1000))
+			w.write(log, 500_000, contents("lost", 1000))
+		})
+		w.salvageThrough(w.Bucket)
+		w.expect(scratch, nil)
+		open.Close()
+		_, err := w.c.SetAttr(w.ctx, root, fsop.SetAttr{Ino: scratch, Size: new(uint64(0))})
+		w.must(err)
+		w.write(log, 0, contents("log", 1))
+		if problems := w.check().Problems; len(problems) > 0 {
+			w.Errorf("fsck finds %+v", problems)
 		}
 	})
 }

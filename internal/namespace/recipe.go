@@ -1,6 +1,7 @@
 package namespace
 
 import (
+	"cmp"
 	"slices"
 	"sort"
 
@@ -27,6 +28,9 @@ type Recipe struct {
 	zeroed []Span // by patches and layers
 	// layeredEnd is the end of the last stretch that is as the newest layer left it, be that bytes or zeros.
 	layeredEnd uint32
+	// formerEnd is how far the file reached into the chunk before the oldest write in Undone, be that with bytes or a hole.
+	formerEnd uint32
+	nameless  bool // the file is unlinked
 	// These are set in the recipe for a new layer, which replaces those after the version over. A bare one replaces the base too.
 	layer *Layer
 	over  ident.Pos
@@ -90,7 +94,13 @@ func (v View) Recipe(ino ident.Ino, index uint64, from, to uint32) (*Recipe, err
 
 // RecipeWithout describes a whole chunk as it would be if some records had not written to it.
 func (v View) RecipeWithout(ino ident.Ino, index uint64, lost LostRecords) (*Recipe, error) {
-	return v.recipe(ino, index, 0, chunk.Size, lost)
+	r, err := v.recipe(ino, index, 0, chunk.Size, lost)
+	if err != nil || len(r.Undone) == 0 {
+		return r, err
+	}
+	node, _, err := get[inode](v.Map, inodeKey(ino))
+	r.nameless = node.Nlink == 0
+	return r, err
 }
 
 func (v View) recipe(ino ident.Ino, index uint64, from, to uint32, lost LostRecords) (*Recipe, error) {
@@ -117,6 +127,12 @@ func (v View) recipe(ino ident.Ino, index uint64, from, to uint32, lost LostReco
 		if lost[pos] && !p.Zero {
 			undone := Recipe{Spans: r.Undone}
 			undone.cover(slices.Clone(gaps), pos, p)
+			if len(r.Undone) == 0 {
+				r.formerEnd = c.Length
+			}
+			if len(undone.Spans) > len(r.Undone) {
+				r.formerEnd = min(r.formerEnd, cmp.Or(p.Within, p.Offset+1)-1)
+			}
 			r.Undone = undone.Spans
 		} else {
 			gaps = r.cover(gaps, pos, p)

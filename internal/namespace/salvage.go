@@ -13,8 +13,10 @@ import (
 // A salvage may find writes described whose bytes are lost. It undoes them, so that they take no older byte with them:
 //
 //   - Where the file had other bytes or a hole before, it has those again.
-//   - A file that ended in lost bytes is cut short before them, unless that would leave nothing.
+//   - A file that they lengthened is cut short before them, unless that would leave nothing.
 //   - A chunk that is left with nothing but lost bytes reads as an error. No smaller part can, since caches check whole chunks.
+//
+// A file without a name cannot be listed, so whoever has it open gets an error from each chunk that has lost a write.
 
 // LostRecords is the set of records whose payloads are gone.
 type LostRecords map[ident.Pos]bool
@@ -67,43 +69,41 @@ func (v View) Loss(ino ident.Ino, dirty []uint64, lost LostRecords) (*Loss, erro
 		return nil, nil
 	}
 	for _, r := range slices.Backward(recipes) {
-		if start := r.Name.Index * chunk.Size; loss.Size > start && loss.Size <= start+chunk.Size {
+		if start := r.Name.Index * chunk.Size; loss.Size > start && loss.Size <= start+chunk.Size && !r.nameless {
 			loss.Size = start + uint64(r.withoutLostEnd(uint32(loss.Size-start)))
 		}
 	}
 	loss.Size = cmp.Or(loss.Size, attr.Size)
 	for _, r := range recipes {
 		if slices.ContainsFunc(r.Undone, func(span Span) bool { return r.Name.Index*chunk.Size+uint64(span.Offset) < loss.Size }) {
-			loss.Unreadable, loss.Reverted = loss.Unreadable || r.heldEnd() == 0, loss.Reverted || r.heldEnd() > 0
+			loss.Unreadable, loss.Reverted = loss.Unreadable || r.unreadable(), loss.Reverted || !r.unreadable()
 		}
 	}
 	return loss, nil
 }
 
-// heldEnd returns the end of the chunk's last byte that is not lost, or zero. A layer holds zeros without storing them.
+func (r *Recipe) unreadable() bool { return r.nameless || r.heldEnd() == 0 }
+
+// heldEnd returns the end of the chunk's last byte that is not lost, or zero. A hole and a layer hold zeros without storing them.
 func (r *Recipe) heldEnd() uint32 {
-	end := r.layeredEnd
+	end := max(r.layeredEnd, r.formerEnd)
 	for _, span := range r.Spans {
 		end = max(end, span.Offset+span.Length)
 	}
 	return end
 }
 
-// withoutLostEnd returns where the chunk ends once the lost bytes just before end are cut off.
+// withoutLostEnd returns where a chunk ends once it is cut back to what it holds, if its last byte is lost.
 func (r *Recipe) withoutLostEnd(end uint32) uint32 {
-	held := r.heldEnd()
-	byOffset := slices.SortedFunc(slices.Values(r.Undone), func(a, b Span) int { return cmp.Compare(b.Offset+b.Length, a.Offset+a.Length) })
-	for _, span := range byOffset {
-		if span.Offset < end && end <= span.Offset+span.Length {
-			end = min(end, max(span.Offset, held))
-		}
+	if slices.ContainsFunc(r.Undone, func(span Span) bool { return span.Offset < end && end <= span.Offset+span.Length }) {
+		return min(end, r.heldEnd())
 	}
 	return end
 }
 
-// UnreadableBlocks returns the blocks that the undone writes touch, if the chunk has no byte from elsewhere.
+// UnreadableBlocks returns the blocks that the undone writes touch, if the chunk is to read as an error.
 func (r *Recipe) UnreadableBlocks() (blocks []int) {
-	if r.heldEnd() > 0 {
+	if !r.unreadable() {
 		return nil
 	}
 	for _, span := range r.Undone {

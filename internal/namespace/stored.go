@@ -83,6 +83,8 @@ type patch struct {
 	Offset, Length uint32    // in the chunk
 	PayloadOffset  uint32
 	Zero           bool // the range became zeros, and there is no payload
+	// Within is how far the file reached into the chunk before a write, plus one. It is zero before format 3.
+	Within uint32
 }
 
 func (p *patch) payloadBytes() int64 {

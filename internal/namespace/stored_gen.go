@@ -1086,8 +1086,8 @@ func (z *packUse) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *patch) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o, err = z.Ino.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Ino")
@@ -1102,6 +1102,7 @@ func (z *patch) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint32(o, z.Length)
 	o = msgp.AppendUint32(o, z.PayloadOffset)
 	o = msgp.AppendBool(o, z.Zero)
+	o = msgp.AppendUint32(o, z.Within)
 	return
 }
 
@@ -1162,6 +1163,14 @@ func (z *patch) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Within, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Within")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1176,7 +1185,7 @@ func (z *patch) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *patch) Msgsize() (s int) {
-	s = 1 + z.Ino.Msgsize() + z.Previous.Msgsize() + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint32Size + msgp.BoolSize
+	s = 1 + z.Ino.Msgsize() + z.Previous.Msgsize() + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint32Size + msgp.BoolSize + msgp.Uint32Size
 	return
 }
 

@@ -49,6 +49,7 @@ func (t *Txn) write(req *Request) (fsop.Result, error) {
 			}
 		}
 		p := patch{Offset: uint32(within), Length: uint32(part), PayloadOffset: uint32(done)}
+		p.Within = 1 + uint32(min(node.Size-min(node.Size, index*chunk.Size), chunk.Size))
 		t.patchChunk(&node, index, c, p, max(c.Length, p.Offset+p.Length))
 		done += part
 	}

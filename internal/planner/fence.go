@@ -10,7 +10,8 @@ import (
 )
 
 // What an operator has stopped or drained stays so until an operator asks, since the disks may be deleted at any moment
-// from then on. A stop or a drain that comes from a signal tells nobody so, and is not fenced.
+// from then on. A stop or a drain that comes from a signal must not outlast a reboot, so such a stop keeps out only the
+// machines that took no part in it.
 
 // Fenced says what a node must wait for before it joins, if anything. A volume that the configuration has is always let in.
 func Fenced(c *config.Config, name ident.NodeName, volume ident.Volume) error {
@@ -21,6 +22,9 @@ func Fenced(c *config.Config, name ident.NodeName, volume ident.Volume) error {
 		return errors.New("an operator has stopped the cluster, so this node waits for `shoal start`")
 	case slices.Contains(c.Barred, name):
 		return fmt.Errorf("an operator has drained this node, so it waits for `shoal node drain --undo %s`", name)
+	case c.Run == config.Stopped && slices.Contains(c.Booting, name):
+		return errors.New("the cluster was stopped while this node was starting or down, so it waits for one of the nodes that were running, " +
+			"or for `shoal start`")
 	}
 	return nil
 }
@@ -53,14 +57,15 @@ func expect(draft *config.Config, names []ident.NodeName) (changed bool, err err
 	if draft.Run != config.Running {
 		return false, fmt.Errorf("the cluster is %v, so no node is to be started", draft.Run)
 	}
-	return unbar(draft, names), nil
+	changed = enlist(&draft.Booting, names...)
+	return unbar(draft, names) || changed, nil
 }
 
-// bar forgets the oldest names once there are more than a cluster can have nodes.
-func bar(draft *config.Config, names []ident.NodeName) (changed bool) {
+// enlist forgets the oldest names once there are more than a cluster can have nodes.
+func enlist(list *[]ident.NodeName, names ...ident.NodeName) (changed bool) {
 	for _, name := range names {
-		if !slices.Contains(draft.Barred, name) {
-			draft.Barred, changed = append(draft.Barred[max(0, len(draft.Barred)-MaxNodes+1):], name), true
+		if !slices.Contains(*list, name) {
+			*list, changed = append((*list)[max(0, len(*list)-MaxNodes+1):], name), true
 		}
 	}
 	return changed

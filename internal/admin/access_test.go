@@ -1,0 +1,104 @@
+package admin_test
+
+import (
+	"context"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/shoal-fs/shoal/internal/admin"
+	"github.com/shoal-fs/shoal/internal/config"
+	"github.com/shoal-fs/shoal/internal/creds"
+	"github.com/shoal-fs/shoal/internal/ident"
+	"github.com/shoal-fs/shoal/internal/simcluster"
+)
+
+// byBucket is an operator who has given only --bucket.
+func (s *site) byBucket() *admin.Cluster {
+	return &admin.Cluster{Client: s.Admin().Client, Bucket: s.Bucket}
+}
+
+// writePastTheNodes changes the configuration as a command does that can reach no node.
+func (s *site) writePastTheNodes(change func(*config.Config)) {
+	_, err := config.NewStore(s.Bucket, ident.SeededRandom(1)).Update(s.ctx, func(draft *config.Config) (bool, error) {
+		change(draft)
+		return true, nil
+	})
+	s.ok(err)
+}
+
+func TestAClusterThatIsBehindTheBucketDoesNotLookDead(t *testing.T) {
+	atSite(t, simcluster.Options{Seed: 1}, func(s *site) {
+		for range 5 {
+			s.writePastTheNodes(func(*config.Config) {})
+			status, err := s.byBucket().Status(s.ctx)
+			if s.ok(err); !status.Healthy {
+				s.Fatalf("the status says %q", status.Problems)
+			}
+		}
+	})
+}
+
+func TestUndoingAnEvictionLetsTheClientInOrFails(t *testing.T) {
+	atSite(t, simcluster.Options{Seed: 2}, func(s *site) {
+		s.writePastTheNodes(func(c *config.Config) { c.Evicted = []string{"farm1", "farm2:7"} })
+		if err := s.byBucket().Admit(s.ctx, "farm1:5"); err == nil {
+			s.Error("a client of an evicted host is said to be back")
+		}
+		s.ok(s.byBucket().Admit(s.ctx, "farm2"))
+		time.Sleep(100 * time.Millisecond)
+		if evicted := s.Joined("n0").Config().Evicted; len(evicted) != 1 {
+			s.Errorf("the nodes still refuse %v", evicted)
+		}
+	})
+}
+
+func TestRevokeCountsNodesThatItCannotReach(t *testing.T) {
+	atSite(t, simcluster.Options{Seed: 3}, func(s *site) {
+		serial := s.Credential(creds.Node).Identity().Serial
+		s.Net.Partition([]string{"operator"}, []string{"n0", "n1", "n2"})
+		if err := s.byBucket().Revoke(s.ctx, serial); err == nil || !strings.Contains(err.Error(), "seem to run") {
+			s.Errorf("revoking the credential of every running node gives %v", err)
+		}
+		s.Kill(simcluster.AllNodes)
+		time.Sleep(time.Second)
+		s.ok(s.byBucket().Revoke(s.ctx, serial))
+	})
+}
+
+func TestAMachineThatComesUpDuringAStopDoesNotEndIt(t *testing.T) {
+	atSite(t, simcluster.Options{Seed: 4}, func(s *site) {
+		s.ok(s.Admin().Expect(s.ctx, "n3"))
+		stopped := make(chan error, 1)
+		ctx, interrupt := context.WithCancel(s.ctx)
+		go func() { stopped <- s.Admin().Stop(ctx, nil) }()
+		for s.stored().Run == config.Running {
+		}
+		interrupt()
+		<-stopped
+		s.Grow(4)
+		if time.Sleep(30 * time.Second); s.stored().Run != config.Stopped {
+			s.Errorf("the cluster is %v", s.stored().Run)
+		}
+	})
+}
+
+func TestAClusterWhoseRootHangsIsNotHealthy(t *testing.T) {
+	atSite(t, simcluster.Options{Seed: 5, Shards: 1}, func(s *site) {
+		s.ok(s.saveFrame("frame"))
+		s.ok(s.Stop(s.ctx))
+		s.Start(simcluster.AllNodes)
+		s.ok(s.settles())
+		s.CutBucket(simcluster.AllNodes)
+		defer s.HealBucket(simcluster.AllNodes)
+		failure := s.Admin().TryRoot(s.ctx)
+		if failure == nil {
+			s.Fatal("the root is cached")
+		}
+		status, err := s.Admin().Status(s.ctx)
+		s.ok(err)
+		if status.NoteRootFailure(failure); status.Healthy || len(status.Problems) == 0 {
+			s.Errorf("healthy is %v, with the problems %q", status.Healthy, status.Problems)
+		}
+	})
+}
