@@ -83,6 +83,8 @@ func planFlagSet(p *night.Plan) *pflag.FlagSet {
 	flags := pflag.NewFlagSet("plan", pflag.ContinueOnError)
 	flags.SortFlags = false
 	flags.Float64Var(&p.Rate, "rate", p.Rate, "tasks to start each second")
+	// --closed-loop gains no speed, but finds the peak rate. It is off because tasks that run back to back hide a stall from the p99. Turn it on
+	// only to size a load. See journal/main-job.md.
 	flags.BoolVar(&p.ClosedLoop, "closed-loop", p.ClosedLoop, "run tasks back to back, to find the peak rate")
 	flags.StringVar((*string)(&p.Only), "part", string(p.Only), "run one `part` alone: start, textures, frames or composite")
 	flags.IntVar(&p.Workers, "workers", p.Workers, "tasks that may run at once; at least one for each mount or client")

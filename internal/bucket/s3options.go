@@ -32,7 +32,9 @@ type S3Options struct {
 
 	// AccessKey and SecretKey, if set, replace the keys in the environment and the AWS files.
 	AccessKey, SecretKey string
-	// InstanceRole lets the machine's instance-metadata service supply the keys, if nothing else does.
+	// InstanceRole lets the machine's instance-metadata service supply the keys, if nothing else does. It spares keeping keys on a node, and has no
+	// measured gain in speed. It is off so that Shoal asks no address that it was not given, and takes on no role by accident. Turn it on for cloud machines
+	// whose role may use the bucket. See "Keys" in journal/storage-classes.md.
 	InstanceRole bool
 	// Class is for files' data. The default is Intelligent at Amazon, and Standard elsewhere.
 	Class Class

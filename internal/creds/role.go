@@ -22,10 +22,12 @@ const (
 
 // Identity is what a verified certificate says of its holder.
 type Identity struct {
-	Name       string
-	Serial     uint64
-	Role       Role
-	SquashRoot bool // user and group 0 count as nobody
+	Name   string
+	Serial uint64
+	Role   Role
+	// SquashRoot makes user and group 0 count as nobody, so that root's jobs cannot change others' files by mistake. Its cost has not been measured.
+	// It is off because root must be able to copy a tree in with its owners. Turn it on for workers that run jobs as root. See journal/client-identity.md.
+	SquashRoot bool
 }
 
 // roleNames is indexed by Role. The names are stored in certificates.

@@ -31,7 +31,8 @@ const (
 type Options struct {
 	Client *wire.Client // with an admin credential
 	Router *route.Router
-	// SkipPacks leaves out the files' bytes in the bucket, which are nearly all that a check reads.
+	// SkipPacks leaves out the files' bytes in the bucket, which are nearly all that a check reads. The time saved has not been measured.
+	// It is off because damage to those bytes then goes unseen. Turn it on to check only names and inodes. See journal/damage-and-fsck.md.
 	SkipPacks bool
 	// Sample, unless it is zero, is the share of the packs that are read. They are drawn at random.
 	Sample float64

@@ -16,7 +16,8 @@ type Settings struct {
 	// up to its last slash. Each deleted key counts as a PUT, and each listing as a GET.
 	PutLimit int `json:"put_limit"`
 	GetLimit int `json:"get_limit"`
-	// SharedLimit makes all prefixes share one limit, as they do until S3 has partitioned a bucket.
+	// SharedLimit makes all prefixes share one limit, as they do until S3 has partitioned a bucket. It gains no speed, but lets a small load reach
+	// the limit. It is off because S3's documented limit is for each prefix. Turn it on to test throttling. See journal/bucket-stand-in.md.
 	SharedLimit bool `json:"shared_limit"`
 
 	// Chances, from 0 to 1.
