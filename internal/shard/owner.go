@@ -10,6 +10,7 @@ import (
 
 	"github.com/shoal-fs/shoal/internal/chunk"
 	"github.com/shoal-fs/shoal/internal/config"
+	"github.com/shoal-fs/shoal/internal/clock"
 	"github.com/shoal-fs/shoal/internal/fsop"
 	"github.com/shoal-fs/shoal/internal/ident"
 	"github.com/shoal-fs/shoal/internal/journal"
@@ -82,7 +83,7 @@ func (h *Host) newOwner(id ident.Shard, epoch ident.Epoch) *owner {
 		woken:     make(chan struct{}),
 		answering: map[slot]chan struct{}{},
 		transactions: transactions{
-			holds: namespace.Holds{}, wanted: map[fsop.Key]int{},
+			holds: namespace.Holds{}, wanted: map[fsop.Key]int{}, claims: map[fsop.Key]clock.Instant{},
 			intents: map[namespace.TxID]chan struct{}{}, running: map[namespace.TxID]chan struct{}{},
 		},
 		keeping:   newKeeping(),
