@@ -213,7 +213,7 @@ func (a *Auditor) inode(key string, node inode) {
 	if len(a.contents) > 0 && a.contents[0].ino == ino {
 		file, a.contents = a.contents[0], a.contents[1:]
 	}
-	if file.allocated != node.Allocated || file.end > node.Size {
+	if file.allocated != node.Allocated || file.end > max(node.Size, node.Leftovers.End*chunk.Size) {
 		a.wrong(ino, "its chunks hold %d bytes and end at %d, but its inode says %d and %d", file.allocated, file.end, node.Allocated, node.Size)
 	}
 	var dir children

@@ -59,6 +59,9 @@ func (t *Txn) AnswerTo(ticket fsop.Ticket) (_ Answer, answered bool, _ error) {
 // Change carries out a request, unless its slot has the answer already. A refusal is an Answer, not an error.
 func (t *Txn) Change(req *Request) (Outcome, error) {
 	if earlier, answered, err := t.AnswerTo(req.Ticket); answered || earlier.Result.Forgotten || err != nil {
+		if answered {
+			err = t.cleanUpAfter(req)
+		}
 		return Outcome{Answer: earlier}, err
 	}
 
@@ -69,7 +72,13 @@ func (t *Txn) Change(req *Request) (Outcome, error) {
 	if err != nil || plan != nil {
 		return Outcome{Plan: plan}, err
 	}
-	return Outcome{Answer: t.answer(req.Ticket, result, 0)}, nil
+	outcome := Outcome{Answer: t.answer(req.Ticket, result, 0)}
+	if mayLeaveChunks(req.Change) {
+		if left, err := t.leftovers(req.Subject()); err != nil || !left.isEmpty() {
+			return outcome, cmp.Or(err, ErrUnfinished)
+		}
+	}
+	return outcome, nil
 }
 
 func (t *Txn) carryOut(req *Request) (result fsop.Result, spanning *Plan, err error) {

@@ -11,12 +11,10 @@ import (
 	"github.com/shoal-fs/shoal/internal/ident"
 )
 
-// Readers see each record of such a truncation, and a crash may end it after any.
-func TestTruncationOfManyRecordsShowsOnlyPrefixesOfTheFile(t *testing.T) {
-	chunks := uint64(maxRecordKeys.Value() + 10)
-	tree := newTree(t)
-	ino, s := tree.create(ident.Root, "huge", aFile), tree.shards[0]
-	must(t, s.update(func(txn *Txn) error {
+// hugeFile has more chunks than one record can drop.
+func hugeFile(t *testing.T, tree *testTree) (ino ident.Ino, chunks uint64) {
+	chunks, ino = uint64(maxRecordKeys.Value()+10), tree.create(ident.Root, "huge", aFile)
+	must(t, tree.shards[0].update(func(txn *Txn) error {
 		node, err := txn.inode(fsop.AttrKey(ino))
 		node.Size, node.Allocated = chunks*chunk.Size, chunks*chunk.Size
 		for index := range chunks {
@@ -25,19 +23,91 @@ func TestTruncationOfManyRecordsShowsOnlyPrefixesOfTheFile(t *testing.T) {
 		txn.putInode(&node)
 		return err
 	}))
-	req := tree.request(fsop.Change{SetAttr: &fsop.SetAttr{Ino: ino, Size: new(uint64(5))}})
-	for records, unfinished := 1, true; unfinished; records++ {
-		must(t, s.update(func(txn *Txn) error {
-			_, err := txn.Change(req)
-			if unfinished = errors.Is(err, ErrUnfinished); unfinished {
-				return nil
-			}
-			return err
-		}))
-		attr, err := s.view().Attr(ino)
-		if must(t, err); attr.Allocated != attr.Size || unfinished != (records == 1) || !unfinished && attr.Size != 5 {
-			t.Fatalf("after record %d the file has %d bytes, of which %d are not holes", records, attr.Size, attr.Allocated)
+	return ino, chunks
+}
+
+// oneRecordOf reports whether a request needs more.
+func oneRecordOf(t *testing.T, tree *testTree, req *Request) (unfinished bool) {
+	must(t, tree.shards[0].update(func(txn *Txn) error {
+		_, err := txn.Change(req)
+		if unfinished = errors.Is(err, ErrUnfinished); unfinished {
+			return nil
 		}
+		return err
+	}))
+	return unfinished
+}
+
+// wantChunks compares the indexes and lengths of the chunks that readers find, by the map and by offset.
+func wantChunks(t *testing.T, tree *testTree, ino ident.Ino, size uint64, want string) {
+	t.Helper()
+	v := tree.shards[0].view()
+	attr, err := v.Attr(ino)
+	must(t, err)
+	refs, err := v.ChunksOnward(&attr, 0)
+	must(t, err)
+	var mapped, read string
+	for _, ref := range refs {
+		mapped += fmt.Sprint(ref.Index, ":", ref.Length, " ")
+	}
+	for index := range chunksIn(attr.Size) {
+		recipe, err := v.ShownRecipe(ino, index, 0, 0)
+		if must(t, err); recipe.Length > 0 {
+			read += fmt.Sprint(index, ":", recipe.Length, " ")
+		}
+	}
+	if attr.Size != size || mapped != want || read != want {
+		t.Fatalf("the file has %d bytes in the chunks %.80q, and reads find %.80q; want %d in %q", attr.Size, mapped, read, size, want)
+	}
+}
+
+// Readers see each record of such a change, and a crash may end it after any.
+func TestATruncationOrAPunchOfManyRecordsTakesEffectInTheFirst(t *testing.T) {
+	for _, punches := range []bool{false, true} {
+		tree := newTree(t)
+		ino, chunks := hugeFile(t, tree)
+		change, size, want := fsop.Change{SetAttr: &fsop.SetAttr{Ino: ino, Size: new(uint64(5))}}, uint64(5), "0:5 "
+		allocated := uint64(5)
+		if punches {
+			change, size = fsop.Change{Allocate: &fsop.Allocate{Ino: ino, Offset: 5, Length: (chunks - 1) * chunk.Size, Zero: true}}, chunks*chunk.Size
+			want, allocated = fmt.Sprint(want, chunks-1, ":", chunk.Size, " "), allocated+chunk.Size
+		}
+		req, records := tree.request(change), 0
+		for unfinished := true; unfinished; records++ {
+			unfinished = oneRecordOf(t, tree, req)
+			wantChunks(t, tree, ino, size, want)
+		}
+		attr, err := tree.shards[0].view().Attr(ino)
+		if must(t, err); records < 2 || attr.Allocated != allocated {
+			t.Fatalf("after %d records %d bytes are allocated, want %d", records, attr.Allocated, allocated)
+		}
+	}
+}
+
+func TestAFileThatGrowsAfterATruncationWasCutShortShowsNoOldBytes(t *testing.T) {
+	for _, grow := range []func(ino ident.Ino, size uint64) fsop.Change{
+		func(ino ident.Ino, size uint64) fsop.Change {
+			return fsop.Change{SetAttr: &fsop.SetAttr{Ino: ino, Size: &size}}
+		},
+		func(ino ident.Ino, size uint64) fsop.Change {
+			return fsop.Change{Allocate: &fsop.Allocate{Ino: ino, Length: size}}
+		},
+		func(ino ident.Ino, size uint64) fsop.Change {
+			return fsop.Change{Write: &fsop.Write{Ino: ino, Offset: size - 1}}
+		},
+	} {
+		tree := newTree(t)
+		ino, chunks := hugeFile(t, tree)
+		oneRecordOf(t, tree, tree.request(fsop.Change{SetAttr: &fsop.SetAttr{Ino: ino, Size: new(uint64(0))}}))
+		size, want := (chunks-1)*chunk.Size+1, ""
+		req := tree.request(grow(ino, size))
+		if req.Write != nil {
+			req.PayloadLength, want = 1, fmt.Sprint(chunks-1, ":1 ")
+		}
+		for oneRecordOf(t, tree, req) {
+			wantChunks(t, tree, ino, 0, "")
+		}
+		wantChunks(t, tree, ino, size, want)
 	}
 }
 

@@ -250,20 +250,3 @@ func (t *Txn) dropLayers(ino ident.Ino, index uint64, c *chunkState, after, thro
 	}
 	return err
 }
-
-// sizeWithinLayers returns how near a size one record can take a file, without dropping too many layers.
-func (t *Txn) sizeWithinLayers(node *inode, size uint64) (uint64, error) {
-	first, end := size/chunk.Size, chunksIn(node.Size)
-	if end <= first+maxRecordLayers/uint64(mostLayers.Value()) {
-		return size, nil
-	}
-	var owners []uint64 // the index of each layer's chunk
-	err := t.eachChunk(node.Ino, first, end, func(index uint64, c chunkState) bool {
-		owners = append(owners, slices.Repeat([]uint64{index}, int(c.Layers))...)
-		return true
-	})
-	if len(owners) > maxRecordLayers {
-		size = (owners[len(owners)-maxRecordLayers-1] + 1) * chunk.Size
-	}
-	return size, err
-}

@@ -1,7 +1,6 @@
 package namespace
 
 import (
-	"errors"
 	"testing"
 
 	"github.com/shoal-fs/shoal/internal/chunk"
@@ -28,7 +27,7 @@ func TestAChunkWithLostBlocksIsWrittenWhole(t *testing.T) {
 	}
 }
 
-func TestTruncationOfManyLayersTakesSeveralRecordsAndShowsOnlyPrefixes(t *testing.T) {
+func TestTruncationOfManyLayersTakesEffectInTheFirstOfSeveralRecords(t *testing.T) {
 	each := mostLayers.Value()
 	chunks := uint64(maxRecordLayers/each + 10)
 	tree := newTree(t)
@@ -48,15 +47,10 @@ func TestTruncationOfManyLayersTakesSeveralRecordsAndShowsOnlyPrefixes(t *testin
 	}))
 	req := tree.request(fsop.Change{SetAttr: &fsop.SetAttr{Ino: ino, Size: new(uint64(0))}})
 	for _, left := range []uint64{10 * chunk.Size, 0} {
-		must(t, s.update(func(txn *Txn) error {
-			if _, err := txn.Change(req); !errors.Is(err, ErrUnfinished) || left == 0 {
-				return err
-			}
-			return nil
-		}))
+		oneRecordOf(t, tree, req)
 		attr, err := s.view().Attr(ino)
-		if must(t, err); attr.Size != left || attr.Allocated != left {
-			t.Fatalf("the file has %d bytes, of which %d are not holes", attr.Size, attr.Allocated)
+		if must(t, err); attr.Size != 0 || attr.Allocated != left {
+			t.Fatalf("the file has %d bytes, and %d are allocated", attr.Size, attr.Allocated)
 		}
 	}
 	must(t, s.view().Map.Scan(key(classLayer), key(classLayer+1), func(key string, _ []byte) bool {

@@ -9,7 +9,7 @@ import (
 )
 
 //go:generate go tool msgp -io=false -tests=false -unexported
-//msgp:vartuple record write inode chunkState Layer Extent patch xattrs locks Answer packUse Summary kept listened listenedUntil
+//msgp:vartuple record write inode chunkRange chunkState Layer Extent patch xattrs locks Answer packUse Summary kept listened listenedUntil
 //msgp:limit arrays:1048576
 
 // formatVersion covers log records, and the keys and values in them and in runs.
@@ -41,7 +41,12 @@ type inode struct {
 	Named ident.Pos
 	// Purging is set once a purge has taken some of its bytes.
 	Purging bool
+	// Leftovers are chunks that a truncation or a punch has taken away, and that are yet to be dropped.
+	Leftovers chunkRange
 }
+
+// chunkRange has the chunks with First <= index < End.
+type chunkRange struct{ First, End uint64 }
 
 // chunkState describes a chunk as a base in a pack, overlaid with layers in packs, then with patches, and cut to Length.
 // Every change adds a patch, so the newest is at Version. Born <= Version and BaseVersion <= Version.

@@ -135,10 +135,18 @@ func (v View) chunksFrom(file *fsop.Attr, page, end uint64) (refs []fsop.ChunkRe
 	if file.Allocated == 0 || page > fsop.MaxFileSize/chunk.Size/fsop.ChunksPerPage {
 		return nil, nil
 	}
-	err = v.eachChunk(file.Ino, page*fsop.ChunksPerPage, min(end, chunksIn(file.Size)), func(index uint64, c chunkState) bool {
+	left, err := v.leftovers(file.Ino)
+	if err != nil {
+		return nil, err
+	}
+	first, end := page*fsop.ChunksPerPage, min(end, chunksIn(file.Size))
+	add := func(index uint64, c chunkState) bool {
 		refs = append(refs, fsop.ChunkRef{Index: index, Version: c.Version, Length: c.Length, Fresh: c.Base == chunk.Location{} && c.Layers == 0})
 		return len(refs) < fsop.ChunksPerPage
-	})
+	}
+	if err = v.eachChunk(file.Ino, first, min(end, left.First), add); err == nil && len(refs) < fsop.ChunksPerPage {
+		err = v.eachChunk(file.Ino, max(first, left.End), end, add)
+	}
 	return refs, err
 }
 

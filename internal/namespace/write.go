@@ -26,6 +26,9 @@ func (t *Txn) write(req *Request) (fsop.Result, error) {
 	if err != nil {
 		return fsop.Result{}, err
 	}
+	if err := t.dropLeftovers(&node); err != nil {
+		return fsop.Result{}, err
+	}
 	offset, length := w.Offset, uint64(req.PayloadLength)
 	if w.Append {
 		offset = node.Size
@@ -103,41 +106,11 @@ func (t *Txn) resize(node *inode, size uint64, user *fsop.User) error {
 	if size > fsop.MaxFileSize {
 		return syscall.EFBIG
 	}
-	reached, err := t.nextSize(node, size)
-	if err == nil {
-		reached, err = t.sizeWithinLayers(node, reached)
-	}
-	if err != nil {
+	if err := t.zeroAtOnce(node, size, node.Size); err != nil {
 		return err
 	}
-	if err := t.zero(node, reached, node.Size); err != nil {
-		return err
-	}
-	t.setSize(node, reached)
-	if err := t.contentsChanged(node, user); err != nil || reached == size {
-		return err
-	}
-	t.putInode(node)
-	return ErrUnfinished
-}
-
-// nextSize returns how near one record can take a file to a size. A truncation that needs several works back from the
-// end, so that readers never see zeros in place of the file's bytes.
-func (t *Txn) nextSize(node *inode, size uint64) (uint64, error) {
-	first, end := size/chunk.Size, chunksIn(node.Size)
-	most := uint64(maxRecordKeys.Value())
-	if end < first+most {
-		return size, nil
-	}
-	found := 0
-	err := t.eachChunk(node.Ino, first, end, func(uint64, chunkState) bool {
-		found++
-		return !maxRecordKeys.Reached(found)
-	})
-	if !maxRecordKeys.Reached(found) {
-		return size, err
-	}
-	return (end - most + 1) * chunk.Size, err
+	t.setSize(node, size)
+	return t.contentsChanged(node, user)
 }
 
 func (t *Txn) allocate(req *Request) (fsop.Attr, error) {
@@ -149,8 +122,10 @@ func (t *Txn) allocate(req *Request) (fsop.Attr, error) {
 		err = syscall.EINVAL
 	case a.Length > fsop.MaxFileSize || a.Offset > fsop.MaxFileSize-a.Length:
 		err = syscall.EFBIG
+	case !node.Leftovers.isEmpty():
+		err = t.dropLeftovers(&node)
 	case a.Zero:
-		err = t.zero(&node, a.Offset, min(a.Offset+a.Length, node.Size))
+		err = t.zeroAtOnce(&node, a.Offset, min(a.Offset+a.Length, node.Size))
 	}
 	if err != nil {
 		return fsop.Attr{}, err
@@ -165,10 +140,26 @@ func (t *Txn) allocate(req *Request) (fsop.Attr, error) {
 	return node.Attr, nil
 }
 
-// zero makes the bytes from one offset up to another read as zeros. A chunk that keeps no byte is dropped.
+// zero makes the bytes from one offset up to another read as zeros, in as many records as that takes. It is for a file that
+// nobody can read meanwhile.
 func (t *Txn) zero(node *inode, from, to uint64) error {
+	if err := t.dropLeftovers(node); err != nil {
+		return err
+	}
+	next, err := t.zeroSome(node, from, to)
+	if next == 0 || err != nil {
+		return err
+	}
+	t.touchData(node)
+	t.putInode(node)
+	return ErrUnfinished
+}
+
+// zeroSome does as much of that as one record can, and returns the index of the chunk to go on from, or zero if it is done.
+// A chunk that keeps no byte is dropped.
+func (t *Txn) zeroSome(node *inode, from, to uint64) (next uint64, _ error) {
 	if from >= to || node.Allocated == 0 {
-		return nil
+		return 0, nil
 	}
 	type indexed struct {
 		index uint64
@@ -184,7 +175,7 @@ func (t *Txn) zero(node *inode, from, to uint64) error {
 		return !unfinished
 	})
 	if err != nil {
-		return err
+		return 0, err
 	}
 	for _, c := range found {
 		start := c.index * chunk.Size
@@ -195,7 +186,7 @@ func (t *Txn) zero(node *inode, from, to uint64) error {
 			node.Allocated -= uint64(c.Length)
 			t.delete(chunkKey(node.Ino, c.index))
 			if err := cmp.Or(t.release(c.Base), t.dropLayers(node.Ino, c.index, &c.chunkState, 0, c.Layered)); err != nil {
-				return err
+				return 0, err
 			}
 		case high == c.Length:
 			t.patchChunk(node, c.index, c.chunkState, patch{Offset: low, Length: high - low, Zero: true}, low)
@@ -203,10 +194,8 @@ func (t *Txn) zero(node *inode, from, to uint64) error {
 			t.patchChunk(node, c.index, c.chunkState, patch{Offset: low, Length: high - low, Zero: true}, c.Length)
 		}
 	}
-	if unfinished {
-		t.touchData(node)
-		t.putInode(node)
-		return ErrUnfinished
+	if last := len(found) - 1; unfinished && found[last].index+1 < chunksIn(to) {
+		next = found[last].index + 1
 	}
-	return nil
+	return next, nil
 }

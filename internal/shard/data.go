@@ -51,7 +51,7 @@ func (o *owner) read(ctx context.Context, req *fsop.ReadRequest) (*fsop.ReadRepl
 			}
 			for at := req.Offset; at < end; at = (at/chunk.Size + 1) * chunk.Size {
 				start := at / chunk.Size * chunk.Size
-				recipe, err := v.Recipe(req.Ino, at/chunk.Size, uint32(at-start), uint32(min(end-start, chunk.Size)))
+				recipe, err := v.ShownRecipe(req.Ino, at/chunk.Size, uint32(at-start), uint32(min(end-start, chunk.Size)))
 				if err != nil {
 					return err
 				}
