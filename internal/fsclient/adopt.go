@@ -22,6 +22,8 @@ type Holding struct {
 	InDoubt bool
 	// Lost is set once they have been lost.
 	Lost bool
+	// Fenced is set if the file was open when locks that were taken through another were lost.
+	Fenced bool
 }
 
 // OpenHolding is Open for a file that may outlive this process. It needs no message. A new file has only its Ino and ID
@@ -31,6 +33,11 @@ func (c *Client) OpenHolding(h Holding, save func(Holding)) *File {
 	f := c.open(h.Ino, h.ID, save)
 	f.lostLock.Store(h.Lost)
 	f.began.Store(uint64(h.Began))
+	if h.Fenced {
+		lost := &tenure{}
+		lost.lost.Store(true)
+		f.under.Store(lost)
+	}
 	if h.Fence == 0 && !h.InDoubt {
 		return f
 	}
@@ -63,7 +70,7 @@ func (f *File) saveHolding(held *tenure) {
 		return
 	}
 	h := Holding{Ino: f.ino, ID: f.id, Began: ident.Pos(f.began.Load()), InDoubt: f.inDoubt, Lost: f.lostLock.Load()}
-	if f.locked.Load() {
+	if h.Fenced = f.Fenced(); f.locked.Load() {
 		h.Fence = held.fence()
 	}
 	f.save(h)

@@ -153,6 +153,9 @@ func (d *delivery) try(ctx context.Context, addr string, payload []byte, now clo
 		}
 		return nil, err
 	}
+	if len(payload) >= largeMessage {
+		c.writeLeases.carried.Store(int64(c.clock.Now()))
+	}
 	if d.renewal = reply.Renewal; d.renewal != nil {
 		shard := d.change.Subject().Shard()
 		d.granted = c.holder.Accept(ask, shard, addr, c.withoutInherited(shard, now, d.renewal.Grant))

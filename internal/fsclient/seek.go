@@ -10,8 +10,9 @@ import (
 )
 
 // SeekExtent finds the next hole, or the next data, as lseek does. A hole is what no chunk covers. Calling a hole data
-// is always right, and so it does that in a file that may have dirty pages, or changes meanwhile.
-func (c *Client) SeekExtent(ctx context.Context, ino ident.Ino, offset uint64, hole bool) (uint64, error) {
+// is always right, and so it does that in a file that may have dirty pages, or changes meanwhile. The caller says whether
+// it has any itself.
+func (c *Client) SeekExtent(ctx context.Context, ino ident.Ino, offset uint64, hole, hasStores bool) (uint64, error) {
 	inode, _, err := c.Contents(ctx, ino)
 	if err != nil {
 		return 0, err
@@ -21,7 +22,7 @@ func (c *Client) SeekExtent(ctx context.Context, ino ident.Ino, offset uint64, h
 	}
 	const pageBytes = fsop.ChunksPerPage * chunk.Size
 	chunks, listed := inode.Chunks, uint64(pageBytes) // no other chunk starts between offset and listed
-	for inode.Writer == 0 && inode.Allocated < inode.Size {
+	for !hasStores && !inode.LeasedAgainst(c.id) && inode.Allocated < inode.Size {
 		for _, ref := range chunks {
 			start := ref.Index * chunk.Size
 			switch end := start + uint64(ref.Length); {

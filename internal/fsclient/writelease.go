@@ -21,8 +21,11 @@ var RuleNoReadAroundWriter = rule.Declare("a client reads no chunk of a file tha
 const (
 	// trustWritesFor is how long a write lease is relied on after a renewal was sent.
 	trustWritesFor = fsop.WriteLeaseTerm - 2*clock.DriftMargin
-	// stuckAfter is how long a recalled lease is renewed with no write-back under way, so that a hung holder lapses.
+	// stuckAfter is how long a recalled lease is renewed without progress, so that a holder lapses if it hangs, or if only
+	// its small messages get through.
 	stuckAfter = 4 * time.Second
+	// largeMessage is the least that takes more than one packet of any link.
+	largeMessage = 16 << 10
 	// renewAgainAfter is the pause after a renewal that was refused.
 	renewAgainAfter = 500 * time.Millisecond
 )
@@ -45,6 +48,7 @@ type WriteLease struct {
 
 	granted chan struct{} // closed once the owner has answered
 	err     error         // its refusal
+	spoilt  bool
 	renewed chan struct{} // closed once Until has first been in the future
 	gone    chan struct{} // closed once the lease is out of the client's table
 
@@ -53,13 +57,15 @@ type WriteLease struct {
 	release  context.CancelFunc
 	released context.Context //nolint:containedctx // ends when the pages are gone
 
+	abandoned   atomic.Bool // some stores are lost
 	writingBack atomic.Int64
-	progressed  atomic.Int64 // the clock.Instant of the recall, or of the end of the last write-back
+	progressed  atomic.Int64 // the clock.Instant of the recall, or of the last sign that the holder is not at fault
 }
 
 // writeLeases has at most one lease for each inode, from when it is asked for until it is closed.
 type writeLeases struct {
 	observer WriteObserver // or nil
+	carried  atomic.Int64  // the clock.Instant at which an owner last answered a largeMessage
 	mu       sync.Mutex
 	byInode  map[ident.Ino]*WriteLease
 }
@@ -99,7 +105,7 @@ func (f *File) LeaseWrites(ctx context.Context, user fsop.User) (*WriteLease, er
 			c.spawn(func() {
 				sent := c.clock.Now()
 				result, err := f.change(c.life, &fsop.Change{User: user, LeaseWrites: &fsop.LeaseWrites{Ino: f.ino}}, nil)
-				if l.name.Grant, l.err = result.Token, err; err == nil {
+				if l.name.Grant, l.spoilt, l.err = result.Token, result.Spoilt, err; err == nil {
 					l.extend(sent)
 				}
 				l.run()
@@ -143,6 +149,12 @@ func (l *WriteLease) Ino() ident.Ino { return l.name.Ino }
 
 // Grant returns what AdoptWriteLease needs.
 func (l *WriteLease) Grant() ident.Pos { return l.name.Grant }
+
+// Spoilt reports whether stores under this lease would rest on others that may be lost, as fsop.Lock.Spoilt says.
+func (l *WriteLease) Spoilt() bool { return l.spoilt }
+
+// Abandon says that some of the lease's stores are lost. Its close then counts as if the owner had made it.
+func (l *WriteLease) Abandon() { l.abandoned.Store(true) }
 
 // Recalled reports whether the lease has been recalled, lost or released.
 func (l *WriteLease) Recalled() bool { return l.recalled.Load() }
@@ -204,7 +216,11 @@ func (l *WriteLease) run() {
 		}
 		<-l.released.Done()
 		if l.until.Store(0); !closed {
-			_, _ = call(c.life, c, fsop.ReleaseWrites, l.name.Ino.Shard(), &l.name) // or else it lapses
+			release := fsop.ReleaseWrites
+			if l.abandoned.Load() {
+				release = fsop.AbandonWrites
+			}
+			_, _ = call(c.life, c, release, l.name.Ino.Shard(), &l.name) // or else it lapses
 		}
 	}
 	l.release()
@@ -224,12 +240,16 @@ func (l *WriteLease) renew() (closed bool) {
 		}
 		var reply *fsop.RenewWritesReply
 		var sent clock.Instant
+		asked := c.clock.Now()
 		err := c.router.Do(l.released, l.name.Ino.Shard(), func(ctx context.Context, addr string) (err error) {
 			sent = c.clock.Now()
 			req := &fsop.RenewWritesRequest{Lease: l.name, Recalled: l.Recalled(), AtOnce: l.Until().Sub(sent) < trustWritesFor/2}
 			reply, _, err = fsop.RenewWrites.Call(ctx, c.wire, addr, req)
 			return err
 		})
+		if err != nil || reply.Stalled || c.clock.Now().Sub(asked) > trustWritesFor/2 { // the owner is what holds things up
+			l.noteProgress()
+		}
 		switch {
 		case err != nil:
 			_ = clock.Sleep(l.released, renewAgainAfter)
@@ -248,7 +268,11 @@ func (l *WriteLease) renew() (closed bool) {
 }
 
 func (l *WriteLease) stuck() bool {
-	return l.Recalled() && l.writingBack.Load() == 0 && l.client.clock.Now().Sub(clock.Instant(l.progressed.Load())) > stuckAfter
+	progressed := l.progressed.Load()
+	if l.writingBack.Load() > 0 { // on a thin link they wait for the client's other writes
+		progressed = max(progressed, l.client.writeLeases.carried.Load())
+	}
+	return l.Recalled() && l.client.clock.Now().Sub(clock.Instant(progressed)) > stuckAfter
 }
 
 func (l *WriteLease) recall() {

@@ -1,8 +1,7 @@
 package fsop
 
 import (
-	"time"
-
+	"github.com/shoal-fs/shoal/internal/clock"
 	"github.com/shoal-fs/shoal/internal/creds"
 	"github.com/shoal-fs/shoal/internal/ident"
 	"github.com/shoal-fs/shoal/internal/wire"
@@ -12,16 +11,18 @@ import (
 //msgp:vartuple LeaseWrites WriteLease RenewWritesRequest RenewWritesReply
 
 // WriteLeaseTerm is how long after its last renewal arrived a write lease can be closed without its holder.
-const WriteLeaseTerm = 4 * time.Second
+const WriteLeaseTerm = clock.LeaseTerm
 
 // The calls of a write lease's holder.
 var (
 	// WriteBack makes a Write that has a Grant. It has a budget of its own, since other writes wait for it.
 	WriteBack = wire.Method[Change, Reply]{ID: 230, Name: "write-back", Role: creds.Client, Lane: wire.Bulk, Prompt: true, Queues: true}
-	// RenewWrites keeps a write lease. The owner delays the reply for a second, unless it has news.
+	// RenewWrites keeps a write lease. The owner delays the reply for half a second, unless it has news.
 	RenewWrites = wire.Method[RenewWritesRequest, RenewWritesReply]{ID: 231, Name: "renew-writes", Role: creds.Client}
 	// ReleaseWrites closes a write lease, if it is still open.
 	ReleaseWrites = wire.Method[WriteLease, wire.Empty]{ID: 232, Name: "release-writes", Role: creds.Client}
+	// AbandonWrites is ReleaseWrites for a holder that has lost some of its stores.
+	AbandonWrites = wire.Method[WriteLease, wire.Empty]{ID: 239, Name: "abandon-writes", Role: creds.Client}
 )
 
 // LeaseWrites asks for the sole right to a regular file's bytes, so that the client may change them in its own memory
@@ -50,4 +51,5 @@ type RenewWritesRequest struct {
 type RenewWritesReply struct {
 	Recalled bool // another client waits for the file
 	Closed   bool // nothing was renewed
+	Stalled  bool // write-backs that have arrived are waiting at the owner's node
 }

@@ -57,10 +57,11 @@ func (z *LeaseWrites) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z RenewWritesReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendBool(o, z.Recalled)
 	o = msgp.AppendBool(o, z.Closed)
+	o = msgp.AppendBool(o, z.Stalled)
 	return
 }
 
@@ -89,6 +90,14 @@ func (z *RenewWritesReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Stalled, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Stalled")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -103,7 +112,7 @@ func (z *RenewWritesReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z RenewWritesReply) Msgsize() (s int) {
-	s = 1 + msgp.BoolSize + msgp.BoolSize
+	s = 1 + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
 	return
 }
 

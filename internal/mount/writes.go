@@ -39,6 +39,7 @@ type wholeCall struct {
 // writeCall is what is known of the call behind a write.
 type writeCall struct {
 	appends bool
+	waits   bool   // its thread is known to wait for the reply
 	split   bool   // it may have other pieces, and is to be one change with them
 	left    uint64 // its bytes from this piece on, or zero if that is not known
 }
@@ -69,7 +70,7 @@ func (fs *fileSystem) writeDirect(r *request, n *node, in *fuse.WriteIn, data []
 		}
 	}
 	h, end := fs.handle(in.Fh), in.Offset+uint64(len(data))
-	_, err = fs.changeFile(r, n, fileChange{bytes: true, reach: end}, func() (_ fsop.Attr, err error) {
+	_, err = fs.changeFile(r, n, fileChange{bytes: true, reach: end, mayNotReach: !w.waits && !w.appends}, func() (_ fsop.Attr, err error) {
 		var written fsclient.Written
 		if w.appends {
 			written, err = h.Append(r.Context(), writerOf(r, n), data)
@@ -124,7 +125,7 @@ func (fs *fileSystem) callBehind(r *request, n *node, in *fuse.WriteIn, data []b
 				continue
 			}
 		}
-		w.appends = appends
+		w.appends, w.waits = appends, !t.Async
 		w.left = t.Length()
 		w.split = w.left > length && (w.appends || w.left <= fusedev.MaxIO)
 		return w, nil

@@ -49,11 +49,12 @@ func (h *Host) serveClients() {
 	handle(h, fsop.OwnLocks, inodeShard, (*owner).ownLocks)
 	handle(h, fsop.RenewWrites, func(r *fsop.RenewWritesRequest) ident.Shard { return r.Lease.Ino.Shard() }, (*owner).renewWrites)
 	handle(h, fsop.ReleaseWrites, func(l *fsop.WriteLease) ident.Shard { return l.Ino.Shard() }, (*owner).releaseWrites)
+	handle(h, fsop.AbandonWrites, func(l *fsop.WriteLease) ident.Shard { return l.Ino.Shard() }, (*owner).abandonWrites)
 	handleData(h, fsop.Read, func(r *fsop.ReadRequest) ident.Shard { return r.Ino.Shard() }, (*owner).read)
 	handleData(h, fsop.Locate, func(n *chunk.Name) ident.Shard { return n.Ino.Shard() }, (*owner).locate)
 	handleData(h, fsop.ReadFresh, func(r *fsop.FreshRequest) ident.Shard { return r.Name.Ino.Shard() }, (*owner).readFresh)
 	handle(h, fsop.Inquire, func(r *fsop.Inquiry) ident.Shard { return r.Shard }, (*owner).inquire)
 	fsop.Apply.HandleLater(h.Server, h.change)
 	fsop.ApplyWrite.HandleLater(h.Server, h.change)
-	fsop.WriteBack.HandleLater(h.Server, h.change)
+	fsop.WriteBack.HandleLater(h.Server, h.writeBack)
 }
