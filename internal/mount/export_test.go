@@ -13,9 +13,6 @@ import (
 	"github.com/shoal-fs/shoal/internal/rule"
 )
 
-// RulePromptSizes is for staging a race. Without it, a reply that sets a size is written a while after the file has grown.
-var RulePromptSizes = rule.Declare("a chmod or a link is answered at once")
-
 // RulePromptLookup is for staging a race. Without it, the reply to LOOKUP is written a while after it got its timeouts.
 var RulePromptLookup = rule.Declare("a look-up is answered at once")
 
@@ -83,14 +80,6 @@ func init() {
 			}
 			return setTimeouts(deadline)
 		})
-	}
-
-	beforeLanding = func(r *request, n *node, size uint64) {
-		if RulePromptSizes.Kept() || r.Op() == fusedev.Write {
-			return
-		}
-		n.poll(func() bool { return n.size > size && (RuleAwaitLanding.Kept() || !n.tooSmall) })
-		time.Sleep(lateBy)
 	}
 }
 

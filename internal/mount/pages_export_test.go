@@ -1,0 +1,42 @@
+package mount
+
+import (
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/shoal-fs/shoal/internal/mount/fusedev"
+	"github.com/shoal-fs/shoal/internal/rule"
+)
+
+// RulePromptSizes is for staging races. Without it, the reply to a punch is late, and one that sets a size is written a
+// while after the file has grown.
+var RulePromptSizes = rule.Declare("a chmod, a link or a punch is answered at once")
+
+// RulePromptReads is for staging a race. Without it, a direct read of LateRead bytes is begun late.
+var RulePromptReads = rule.Declare("a read is begun at once")
+
+const (
+	LateRead    = 40_000
+	repliesLate = 400 * time.Millisecond
+)
+
+func init() {
+	beforeLanding = func(r *request, n *node, size uint64) {
+		if RulePromptSizes.Kept() || r.Op() == fusedev.Write {
+			return
+		}
+		n.poll(func() bool {
+			return r.Op() == fusedev.Fallocate || n.size > size && (RuleAwaitLanding.Kept() || !n.tooSmall)
+		})
+		time.Sleep(repliesLate)
+	}
+
+	read := operations[fusedev.Read]
+	operations[fusedev.Read] = func(fs *fileSystem, r *request, n *node) error {
+		if in, _ := fusedev.Parse[fuse.ReadIn](r); !RulePromptReads.Kept() && in.Size == LateRead {
+			time.Sleep(repliesLate)
+		}
+		return read(fs, r, n)
+	}
+}

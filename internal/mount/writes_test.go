@@ -1,0 +1,227 @@
+package mount_test
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"runtime"
+	"slices"
+	"strings"
+	"testing"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+
+	"github.com/shoal-fs/shoal/internal/fsop"
+)
+
+func anonymous(t *testing.T, size, access int) []byte {
+	memory, err := unix.Mmap(-1, 0, size, access, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
+	must(t, err)
+	t.Cleanup(func() { must(t, unix.Munmap(memory)) })
+	return memory
+}
+
+func (f folder) content(name string) []byte {
+	f.t.Helper()
+	data, err := os.ReadFile(f.path(name))
+	must(f.t, err)
+	return data
+}
+
+// The kernel follows such a write with a truncation to the size that it has.
+func TestAFailedAsynchronousWriteCutsNothingOff(t *testing.T) {
+	needAsync(t)
+	a, b := twoMounts(t)
+	log, failing := a.open("log", os.O_WRONLY|os.O_CREATE|os.O_APPEND), b.open("log", os.O_WRONLY).Fd()
+	unreadable := anonymous(t, 4096, unix.PROT_NONE)
+	fail := func(uint64) error {
+		for name, way := range asyncWays {
+			for want, call := range map[error]asyncCall{
+				unix.EFAULT: {fd: failing, buffer: unreadable, offset: 1 << 30},
+				unix.EFBIG:  {fd: failing, buffer: make([]byte, 1), offset: 2 * fsop.MaxFileSize},
+			} {
+				if _, err := way.do(call); !errors.Is(err, want) {
+					return fmt.Errorf("a write by %s gave %w, not %w", name, err, want)
+				}
+			}
+		}
+		return nil
+	}
+	var appended int64
+	must(t, race(t, func(uint64) error {
+		appended++
+		_, err := log.WriteString("x")
+		return err
+	}, fail))
+	wantEqual(t, "the size", a.stat("log").Size, appended)
+}
+
+// The mount cannot see the call of a worker of io_uring, and the size is one that the kernel has had.
+func TestATruncationByAnUnseenCallIsMade(t *testing.T) {
+	needAsync(t)
+	a, b := twoMounts(t)
+	file := b.open("file", os.O_WRONLY|os.O_CREATE)
+	for _, before := range []func() error{
+		func() error { _, err := file.WriteAt([]byte("kept"), 0); return err },
+		func() error { return unix.Fallocate(int(file.Fd()), 0, 0, 4) },
+	} {
+		must(t, before())
+		writeAt(t, a.open("file", os.O_WRONLY), 4, ", cut")
+		const truncate = 55
+		await, err := enterRing(ringEntry{opcode: truncate, fd: uint32(file.Fd()), offset: 4}, nil)
+		must(t, err)
+		if _, err = await(); errors.Is(err, unix.EINVAL) {
+			t.Skip("this kernel's io_uring cannot truncate")
+		}
+		must(t, err)
+		a.wantContent("file", "kept")
+	}
+}
+
+// wantWholeRecords has both mounts append at once, each its own record again and again.
+func wantWholeRecords(a, b folder, name string, flags, size, count int, add func(file *os.File, record []byte) (int, error)) {
+	var appenders errgroup.Group
+	var records [2][]byte
+	for i, f := range []folder{a, b} {
+		file := f.open(name, os.O_WRONLY|os.O_CREATE|flags)
+		records[i] = []byte(randomText(byte(i), size))
+		appenders.Go(func() error {
+			for range count {
+				if written, err := add(file, records[i]); written != size {
+					return fmt.Errorf("%s: %d bytes were written: %w", name, written, err)
+				}
+			}
+			return nil
+		})
+	}
+	must(a.t, appenders.Wait())
+	var found [2]int
+	for record := range slices.Chunk(a.content(name), size) {
+		for i := range records {
+			if bytes.Equal(record, records[i]) {
+				found[i]++
+			}
+		}
+	}
+	wantEqual(a.t, "the whole records of "+name, found, [2]int{count, count})
+}
+
+func TestAppendsOfEveryKindStayWhole(t *testing.T) {
+	needAsync(t)
+	a, b := twoMounts(t)
+	wantWholeRecords(a, b, "flag", 0, 10, 100, func(file *os.File, record []byte) (int, error) {
+		return unix.Pwritev2(int(file.Fd()), [][]byte{record}, 0, unix.RWF_APPEND)
+	})
+	wantWholeRecords(a, b, "parts", os.O_APPEND, 3000, 30, func(file *os.File, record []byte) (int, error) {
+		return unix.Writev(int(file.Fd()), slices.Collect(slices.Chunk(record, 10)))
+	})
+	wantWholeRecords(a, b, "flag of AIO", 0, 10, 100, func(file *os.File, record []byte) (int, error) {
+		return asyncWays["AIO"].do(asyncCall{fd: file.Fd(), buffer: record, flags: unix.RWF_APPEND})
+	})
+	for name, way := range asyncWays {
+		wantWholeRecords(a, b, name, os.O_APPEND, 4<<20+100, 3, func(file *os.File, record []byte) (int, error) {
+			return way.do(asyncCall{fd: file.Fd(), buffer: record})
+		})
+	}
+}
+
+func TestAWriteCanDeclineToAppend(t *testing.T) {
+	a, b := twoMounts(t)
+	a.write("file", "header, body")
+	const noAppend = 0x20
+	_, err := unix.Pwritev2(int(b.open("file", os.O_WRONLY|os.O_APPEND).Fd()), [][]byte{[]byte("HEADER")}, 0, noAppend)
+	if errors.Is(err, unix.EOPNOTSUPP) {
+		t.Skip("this kernel lacks RWF_NOAPPEND")
+	}
+	must(t, err)
+	a.wantContent("file", "HEADER, body")
+}
+
+// By the time that the mount looks, the thread is in its next call.
+func TestAnAsynchronousWriteTakesNoFlagFromALaterCall(t *testing.T) {
+	needAsync(t)
+	a, b := twoMounts(t)
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	const blocks = 50
+	for _, name := range []string{"log", "file"} {
+		a.write("file", strings.Repeat(".", blocks))
+		file, log := b.open("file", os.O_WRONLY), b.open(name, os.O_WRONLY|os.O_CREATE)
+		for i := range int64(blocks) {
+			await, err := submitAIO(asyncCall{fd: file.Fd(), buffer: []byte("b"), offset: i})
+			must(t, err)
+			_, logErr := unix.Pwritev2(int(log.Fd()), [][]byte{[]byte("l")}, 0, unix.RWF_APPEND)
+			_, err = await()
+			must(t, errors.Join(err, logErr))
+		}
+		wantEqual(t, "the file", strings.TrimRight(string(a.content("file")), "l"), strings.Repeat("b", blocks))
+	}
+}
+
+// The kernel makes several requests of a call with many parts, and of 1 MiB that is not aligned.
+func TestACallThatTheKernelSplitsIsOneStep(t *testing.T) {
+	for name, shape := range map[string]struct{ size, part int }{"parts": {4800, 8}, "unaligned": {1 << 20, 1 << 20}} {
+		t.Run(name, func(t *testing.T) {
+			a, b := twoMounts(t)
+			a.write("file", string(versionBytes(0, shape.size)))
+			parts := func(data []byte) [][]byte { return slices.Collect(slices.Chunk(data, shape.part)) }
+			var readers []func(uint64) error
+			for _, f := range []folder{a, b} {
+				fd, buf := int(f.open("file", os.O_RDONLY).Fd()), make([]byte, shape.size+8)[8:]
+				readers = append(readers, func(acknowledged uint64) error {
+					count, err := unix.Preadv(fd, parts(buf), 0)
+					return errors.Join(err, checkVersion(buf[:max(count, 0)], acknowledged, func(uint64) int { return shape.size }))
+				})
+			}
+			fd := int(a.open("file", os.O_WRONLY).Fd())
+			must(t, race(t, func(version uint64) error {
+				_, err := unix.Pwritev(fd, parts(versionBytes(version, shape.size+8)[8:]), 0)
+				return err
+			}, readers...))
+		})
+	}
+}
+
+// The kernel uses its own size for these, and asks nothing.
+func TestEveryOpenFileKeepsItsSize(t *testing.T) {
+	a, b := twoMounts(t)
+	logs := []*os.File{a.open("log", os.O_WRONLY|os.O_CREATE|os.O_APPEND), b.open("log", os.O_WRONLY|os.O_APPEND)}
+	appendTo := func(log *os.File, want int64) {
+		t.Helper()
+		_, err := log.WriteString("0123456789")
+		must(t, err)
+		offset, err := log.Seek(0, io.SeekCurrent)
+		must(t, err)
+		wantEqual(t, "the offset after an append", offset, want)
+	}
+	for i := range int64(6) {
+		appendTo(logs[i%2], 10*i+10)
+	}
+	lockEnd := func(log *os.File) error {
+		return unix.FcntlFlock(log.Fd(), unix.F_OFD_SETLK, &unix.Flock_t{Type: unix.F_WRLCK, Whence: io.SeekEnd, Len: 5})
+	}
+	must(t, lockEnd(logs[0]))
+	wantError(t, lockEnd(logs[1]), unix.EAGAIN)
+
+	must(t, logs[0].Truncate(3))
+	left, err := unix.IoctlGetInt(int(logs[1].Fd()), unix.TIOCINQ)
+	must(t, err)
+	wantEqual(t, "the bytes from the old offset to the end", int32(left), 3-60)
+	appendTo(logs[1], 13)
+}
+
+func TestHolesShowAtOnceAfterAPunch(t *testing.T) {
+	a, b := twoMounts(t)
+	const size = 8 << 20
+	a.write("file", strings.Repeat("x", size))
+	file := b.open("file", os.O_RDWR)
+	must(t, unix.Fallocate(int(file.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, 0, size))
+	for _, f := range []folder{b, a} {
+		_, err := f.open("file", os.O_RDONLY).Seek(0, unix.SEEK_DATA)
+		wantError(t, err, unix.ENXIO)
+		wantEqual(t, "the blocks", f.stat("file").Blocks, 0)
+	}
+}
