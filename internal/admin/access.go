@@ -100,3 +100,11 @@ func (c *Cluster) Admit(ctx context.Context, name string) error {
 	}
 	return c.ask(ctx, &planner.Request{Admit: admitted})
 }
+
+// checkUnrevoked does what a node would, for a command that goes to the bucket because no node has answered it.
+func (c *Cluster) checkUnrevoked(current *config.Config) error {
+	if slices.Contains(current.Revoked, c.Client.Serial()) {
+		return wire.Errorf(wire.Denied, "the credential has been revoked: issue another with `shoal credential issue`")
+	}
+	return nil
+}

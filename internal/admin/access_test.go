@@ -11,6 +11,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/creds"
 	"github.com/shoal-fs/shoal/internal/ident"
 	"github.com/shoal-fs/shoal/internal/simcluster"
+	"github.com/shoal-fs/shoal/internal/wire"
 )
 
 // byBucket is an operator who has given only --bucket.
@@ -99,6 +100,17 @@ func TestAClusterWhoseRootHangsIsNotHealthy(t *testing.T) {
 		s.ok(err)
 		if status.NoteRootFailure(failure); status.Healthy || len(status.Problems) == 0 {
 			s.Errorf("healthy is %v, with the problems %q", status.Healthy, status.Problems)
+		}
+	})
+}
+
+func TestARevokedAdminCommandsNothingThroughTheBucket(t *testing.T) {
+	atSite(t, simcluster.Options{Seed: 6}, func(s *site) {
+		s.ok(s.Admin().Revoke(s.ctx, s.Credential(creds.Admin).Identity().Serial))
+		time.Sleep(time.Second)
+		_, looking := s.byBucket().Status(s.ctx)
+		if asking := s.byBucket().Expect(s.ctx, "n3"); !wire.Is(looking, wire.Denied) || !wire.Is(asking, wire.Denied) {
+			s.Errorf("a status gives %v, and a change %v", looking, asking)
 		}
 	})
 }

@@ -82,6 +82,9 @@ func (c *Cluster) look(ctx context.Context) (*sight, error) {
 	if err != nil {
 		return nil, errors.Join(blind, err)
 	}
+	if err := c.checkUnrevoked(stored.Config); err != nil {
+		return nil, err
+	}
 	c.learn(stored)
 	if slices.ContainsFunc(c.addrs(), func(addr string) bool { return !slices.Contains(tried, addr) }) {
 		if found, blind = c.survey(ctx); blind == nil {
@@ -238,7 +241,12 @@ func (c *Cluster) ask(ctx context.Context, request *planner.Request) error {
 	if c.Bucket == nil || ctx.Err() != nil {
 		return err
 	}
-	stored, err := storeIn(c.Bucket).Update(ctx, request.Apply)
+	stored, err := storeIn(c.Bucket).Update(ctx, func(draft *config.Config) (bool, error) {
+		if err := c.checkUnrevoked(draft); err != nil && !slices.Contains(request.Revoke, c.Client.Serial()) {
+			return false, err
+		}
+		return request.Apply(draft)
+	})
 	if err == nil {
 		if c.learn(stored); request.ChangesAccess() {
 			return watermark.CopyAccess(ctx, c.Bucket, stored.Config)
@@ -309,6 +317,9 @@ func (c *Cluster) Router(ctx context.Context) (*route.Router, error) {
 func (c *Cluster) AnyRunning(ctx context.Context) (bool, error) {
 	stored, err := storeIn(c.Bucket).Load(ctx)
 	if err != nil {
+		return false, err
+	}
+	if err := c.checkUnrevoked(stored.Config); err != nil {
 		return false, err
 	}
 	c.learn(stored)

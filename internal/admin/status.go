@@ -39,7 +39,7 @@ type Status struct {
 	Load uint64 `json:"load"`
 	// Evicted lists the clients that the nodes refuse.
 	Evicted []string `json:"evicted"`
-	// Drained lists the names that an operator has drained, under which no new node joins.
+	// Drained lists the names that an operator has drained, under which no new node joins. It leaves out those of an autoscaler.
 	Drained []ident.NodeName `json:"drained"`
 	Nodes   []NodeStatus     `json:"nodes"`
 	Bucket  BucketCounts     `json:"bucket"`
@@ -149,7 +149,7 @@ func (s *sight) status() *Status {
 		DirtyBytes:            s.dirtyBytes(),
 		Nodes:                 []NodeStatus{},
 		Evicted:               append([]string{}, s.Evicted...),
-		Drained:               append([]ident.NodeName{}, s.Barred...),
+		Drained:               slices.DeleteFunc(append([]ident.NodeName{}, s.Barred...), func(name ident.NodeName) bool { return !s.Withheld(name) }),
 		Problems:              append([]string{}, s.problems(health)...),
 		Waiting:               append([]string{}, s.waits()...),
 	}

@@ -42,6 +42,7 @@ type Machines struct {
 
 	startDue map[int]time.Time // for each wanted number whose node is not up
 	stopDue  map[int]time.Time // for each number that has drained, until Stop has succeeded
+	withheld []ident.NodeName  // as last logged
 }
 
 func (m *Machines) name(number int) ident.NodeName {
@@ -86,15 +87,19 @@ func (m *Machines) Resize(ctx context.Context, status *admin.Status, size int) e
 		_, back := nodes[number]
 		return back || number < size
 	})
-	return errors.Join(m.startMissing(ctx, nodes, size), m.stopSurplus(ctx, m.surplus(status, size)))
+	return errors.Join(m.startMissing(ctx, nodes, status.Drained, size), m.stopSurplus(ctx, m.surplus(status, size)))
 }
 
-func (m *Machines) startMissing(ctx context.Context, nodes map[int]admin.NodeStatus, size int) error {
+func (m *Machines) startMissing(ctx context.Context, nodes map[int]admin.NodeStatus, drained []ident.NodeName, size int) error {
+	var withheld []ident.NodeName
 	maps.DeleteFunc(m.startDue, func(number int, _ time.Time) bool { return number >= size })
 	for number := range size {
 		n, known := nodes[number]
 		_, awaited := m.startDue[number]
 		switch {
+		case slices.Contains(drained, m.name(number)):
+			delete(m.startDue, number)
+			withheld = append(withheld, m.name(number))
 		case known && n.State != config.Down.String():
 			delete(m.startDue, number)
 		case known && !awaited: // it may only be restarting
@@ -103,6 +108,10 @@ func (m *Machines) startMissing(ctx context.Context, nodes map[int]admin.NodeSta
 			m.startDue[number] = time.Now()
 		}
 	}
+	if len(withheld) > 0 && !slices.Equal(withheld, m.withheld) {
+		m.Log.Warn("an operator has drained nodes that are wanted, so they are not started until `shoal node drain --undo`", "nodes", withheld)
+	}
+	m.withheld = withheld
 	if due := dueNow(m.startDue); len(due) > 0 && m.Expect != nil {
 		if err := m.Expect(ctx, m.names(due)...); err != nil {
 			return fmt.Errorf("announcing the nodes to be started: %w", err)

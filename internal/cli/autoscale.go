@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -77,8 +78,7 @@ drained. A local cluster needs neither command. Run one autoscaler for a cluster
 			}
 			defer cluster.Client.Close()
 			machines.Start, machines.Stop, machines.Log = shellHook(start), shellHook(stop), o.Log
-			machines.Drain = func(ctx context.Context, names ...ident.NodeName) error { return cluster.Drain(ctx, nil, names...) }
-			o.Status, o.Fleet, machines.Expect = cluster.Status, &machines, cluster.Expect
+			o.Status, o.Fleet, machines.Drain, machines.Expect = cluster.Status, &machines, cluster.Park, cluster.Expect
 			return autoscale.Run(cmd.Context(), o)
 		},
 	}
@@ -119,6 +119,9 @@ func shellHook(script string) autoscale.Hook {
 		shell := exec.CommandContext(ctx, "/bin/sh", "-c", script)
 		shell.Env = append(os.Environ(), "SHOAL_NODE="+string(name), "SHOAL_ZONE="+string(zone))
 		shell.Stdout, shell.Stderr = output, output
+		// Whatever a hook has started must end with it, or it could stop a machine that is in service again by then.
+		shell.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+		shell.Cancel = func() error { return syscall.Kill(-shell.Process.Pid, syscall.SIGKILL) }
 		if err := shell.Run(); err != nil {
 			said, _ := os.ReadFile(output.Name()) // the exit status says enough without it
 			return fmt.Errorf("%w: %s", err, bytes.TrimSpace(said[max(0, len(said)-1000):]))

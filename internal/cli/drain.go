@@ -25,7 +25,7 @@ func drainCommand() *cobra.Command {
 Name all that are to leave at once, and no shard moves twice. A drain that would leave one zone is refused. If this
 command is interrupted the drain goes on: repeat the command to follow it, or add --undo.
 
-A machine that comes back under a drained name waits, until --undo or the autoscaler asks for it.`,
+A machine that comes back under a drained name waits, until --undo. The autoscaler does not start it either.`,
 		Example: drainExample,
 		Args:    takes("NAME..."),
 		RunE: func(cmd *cobra.Command, args []string) error {

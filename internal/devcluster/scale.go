@@ -61,12 +61,15 @@ func (c *Cluster) Enlarge(ctx context.Context, count int) error {
 	defer cluster.Client.Close()
 	return c.whileUp(ctx, func(s *state) error {
 		added := firstOf(count, c.node)[min(s.Options.Nodes, count):]
-		var coming []ident.NodeName
-		for _, p := range added {
-			coming = append(coming, p.nodeName())
+		current, err := admin.Config(ctx, cluster.Bucket)
+		if err != nil {
+			return err
 		}
-		if len(coming) > 0 {
-			if err := cluster.Expect(ctx, coming...); err != nil {
+		drained := slices.DeleteFunc(current.Barred, func(name ident.NodeName) bool {
+			return !slices.ContainsFunc(added, func(p process) bool { return p.nodeName() == name })
+		})
+		if len(drained) > 0 {
+			if err := cluster.Undrain(ctx, drained...); err != nil {
 				return err
 			}
 		}
@@ -150,7 +153,7 @@ func (c *Cluster) askBack(ctx context.Context, cluster *admin.Cluster, status *S
 	if len(wanted) == 0 {
 		return nil
 	}
-	return cluster.Expect(ctx, wanted...)
+	return cluster.Undrain(ctx, wanted...)
 }
 
 // retireSurplus takes the nodes numbered from count on one step further: drain, exit, delete.

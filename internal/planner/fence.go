@@ -20,6 +20,8 @@ func Fenced(c *config.Config, name ident.NodeName, volume ident.Volume) error {
 		return nil
 	case c.Run == config.Stopped && c.Held:
 		return errors.New("an operator has stopped the cluster, so this node waits for `shoal start`")
+	case slices.Contains(c.Parked, name):
+		return fmt.Errorf("the autoscaler has drained this node, so it waits to be wanted again, or for `shoal node drain --undo %s`", name)
 	case slices.Contains(c.Barred, name):
 		return fmt.Errorf("an operator has drained this node, so it waits for `shoal node drain --undo %s`", name)
 	case c.Run == config.Stopped && slices.Contains(c.Booting, name):
@@ -57,8 +59,31 @@ func expect(draft *config.Config, names []ident.NodeName) (changed bool, err err
 	if draft.Run != config.Running {
 		return false, fmt.Errorf("the cluster is %v, so no node is to be started", draft.Run)
 	}
+	if i := slices.IndexFunc(names, draft.Withheld); i >= 0 {
+		return false, fmt.Errorf("an operator has drained node %s, so it stays out until `shoal node drain --undo %[1]s`", names[i])
+	}
 	changed = enlist(&draft.Booting, names...)
 	return unbar(draft, names) || changed, nil
+}
+
+// bar leaves a name to the operator once an operator has drained it.
+func bar(draft *config.Config, names []ident.NodeName, park bool) (changed bool) {
+	for _, name := range names {
+		if park && !draft.Withheld(name) {
+			enlist(&draft.Parked, name)
+		} else {
+			changed = delist(&draft.Parked, name) || changed
+		}
+	}
+	return enlist(&draft.Barred, names...) || changed
+}
+
+func delist(list *[]ident.NodeName, name ident.NodeName) (changed bool) {
+	i := slices.Index(*list, name)
+	if i >= 0 {
+		*list = slices.Delete(*list, i, i+1)
+	}
+	return i >= 0
 }
 
 // enlist forgets the oldest names once there are more than a cluster can have nodes.
@@ -74,9 +99,8 @@ func enlist(list *[]ident.NodeName, names ...ident.NodeName) (changed bool) {
 // unbar keeps in Left the names that are not back, so that a repeated command is not taken for a mistyped one.
 func unbar(draft *config.Config, names []ident.NodeName) (changed bool) {
 	for _, name := range names {
-		if i := slices.Index(draft.Barred, name); i >= 0 {
-			draft.Barred, changed = slices.Delete(draft.Barred, i, i+1), true
-			if draft.NodeByName(name) == nil && !slices.Contains(draft.Left, name) {
+		if delist(&draft.Parked, name); delist(&draft.Barred, name) {
+			if changed = true; draft.NodeByName(name) == nil && !slices.Contains(draft.Left, name) {
 				draft.Left = remember(draft.Left, name)
 			}
 		}

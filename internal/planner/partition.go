@@ -24,6 +24,9 @@ const (
 // longer than a node takes to notice that an outage is over.
 const BucketPatience = 10 * time.Second
 
+// ownerPatience is how long the same takes to cost a node its shards. A handoff that was not needed does no harm.
+const ownerPatience = 4 * time.Second
+
 // findCuts fills in each living node's cuts, by the word of either end.
 func (p *plan) findCuts() {
 	for _, n := range p.nodes {
@@ -104,7 +107,9 @@ func (p *plan) shunWithoutBucket(answered time.Duration) {
 	if slices.ContainsFunc(p.nodes, func(n *node) bool { return n.alive() && n.report.RegainedBucket }) {
 		answered = 0 // the others may be about to follow
 	}
+	othersMayOwn := slices.ContainsFunc(p.nodes, (*node).mayOwn)
 	for _, n := range p.nodes {
+		n.estranged = othersMayOwn && n.withoutBucket() && min(n.report.WithoutBucket, answered) >= ownerPatience
 		if n.withoutBucket() && (n.CutOff || min(n.report.WithoutBucket, answered) >= BucketPatience) {
 			n.shunned, n.dead = true, true
 		}

@@ -34,3 +34,5 @@ func Recode(from msgp.Marshaler, to msgp.Unmarshaler) (int, error) {
 
 // Held returns how much of a server's budget for clients is in use.
 func Held(s *Server) int64 { return s.held[clientClass].Load() }
+
+const ProtocolVersion = protocolVersion

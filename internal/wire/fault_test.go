@@ -172,7 +172,7 @@ func TestContextIsHonouredWhileTheSocketIsFull(t *testing.T) {
 
 func TestPeerThatStopsReadingIsDropped(t *testing.T) {
 	simulate(t, func(f *fixture) {
-		peer := f.rawPeer(f.Credential("raw", creds.Client), 2)
+		peer := f.rawPeer(f.Credential("raw", creds.Client), wire.ProtocolVersion)
 		request, _ := (&fsop.ReadRequest{Length: 4 << 20}).MarshalMsg(nil)
 		peer.mustSend(hang.ID, 1, zeroText, 0)
 		var err error

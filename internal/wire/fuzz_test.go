@@ -19,7 +19,7 @@ func FuzzFrames(f *testing.F) {
 	f.Add(requestFrame(echo.ID, 1, zeroText, 1<<20))
 	f.Fuzz(func(t *testing.T, frames []byte) {
 		simulate(t, func(f *fixture) {
-			p := f.rawPeer(f.Credential("raw", creds.Node), 2)
+			p := f.rawPeer(f.Credential("raw", creds.Node), wire.ProtocolVersion)
 			go func() { _, _ = io.Copy(io.Discard, p.conn) }()
 			_, _ = p.conn.Write(frames) // the server may hang up part-way
 			time.Sleep(time.Minute)

@@ -23,6 +23,9 @@ func clientID(serial uint64, token string) ident.Client {
 // ID returns the only client that this one's requests may name, unless it is a node or the method is an operator's.
 func (c *Client) ID() ident.Client { return clientID(c.identity.Serial, c.token) }
 
+// Serial returns that of the client's credential.
+func (c *Client) Serial() uint64 { return c.identity.Serial }
+
 // namesOther reports whether a value holds a client's id that is neither zero nor own.
 type namesOther func(v reflect.Value, own ident.Client) bool
 

@@ -112,9 +112,9 @@ func (f *fixture) serve(host string, options wire.ServerOptions) string {
 
 func TestServerRefusesStrangers(t *testing.T) {
 	simulate(t, func(f *fixture) {
-		f.wantCode(f.rawPeer(nil, 2).refusal, wire.Denied, "no credential")
-		f.wantCode(f.rawPeer(f.foreignCredential(7), 2).refusal, wire.Denied, "is for cluster 0000000000000007")
-		f.wantCode(f.rawPeer(f.foreignCredential(wiretest.ClusterID), 2).refusal, wire.Denied, "not issued by")
+		f.wantCode(f.rawPeer(nil, wire.ProtocolVersion).refusal, wire.Denied, "no credential")
+		f.wantCode(f.rawPeer(f.foreignCredential(7), wire.ProtocolVersion).refusal, wire.Denied, "is for cluster 0000000000000007")
+		f.wantCode(f.rawPeer(f.foreignCredential(wiretest.ClusterID), wire.ProtocolVersion).refusal, wire.Denied, "not issued by")
 		f.wantCode(f.rawPeer(f.Credential("new", creds.Node), 1).refusal, wire.Invalid, "version 1")
 		f.mustEcho()
 	})
@@ -175,7 +175,7 @@ func TestRevocation(t *testing.T) {
 
 func TestMalformedRequests(t *testing.T) {
 	simulate(t, func(f *fixture) {
-		p := f.rawPeer(f.Credential("raw", creds.Client), 2)
+		p := f.rawPeer(f.Credential("raw", creds.Client), wire.ProtocolVersion)
 		p.mustSend(echo.ID, 1, []byte{0xdd, 0xff, 0xff, 0xff, 0xff}, 0)
 		f.wantCode(p.readError(), wire.Invalid, "too few bytes")
 		p.mustSend(echo.ID, 2, append(bytes.Repeat([]byte{0x91}, 1<<15), 0), 0)
@@ -186,7 +186,7 @@ func TestMalformedRequests(t *testing.T) {
 		p.mustSend(echo.ID, 4, zeroText, wire.MaxClientRequest)
 		f.wantCode(p.readError(), wire.Invalid, "over the limit")
 
-		p = f.rawPeer(f.Credential("raw", creds.Node), 2)
+		p = f.rawPeer(f.Credential("raw", creds.Node), wire.ProtocolVersion)
 		p.mustSend(echo.ID, 1, zeroText, 1<<31)
 		f.within(time.Millisecond, func() { _, _ = io.ReadAll(p.conn) })
 		f.mustEcho()
@@ -251,7 +251,7 @@ func TestRequestIsChargedForItsDecodedSize(t *testing.T) {
 			<-ctx.Done()
 			return nil, nil, context.Cause(ctx)
 		})
-		p := f.rawPeer(f.Credential("raw", creds.ReadOnly), 2)
+		p := f.rawPeer(f.Credential("raw", creds.ReadOnly), wire.ProtocolVersion)
 		p.mustSend(wide.ID, 0, request(60000), 0)
 		f.wantCode(p.readError(), wire.Invalid, "once decoded")
 		for call := range uint64(50) {
