@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/creds"
+	"github.com/shoal-fs/shoal/internal/wire"
 )
 
 // FuzzFrames sends any bytes down an established connection. The server must release all that they started, and go on
