@@ -66,7 +66,7 @@ So a damaged file can now give older bytes or zeros without an error, which the 
 checkpoint always could. To make up for it, the inode is marked, and fsck names it until somebody writes or touches it.
 
 Layers came later, and store no zeros. A chunk that ended in flushed zeros, as after a punched hole, so looked as if it ended in the lost write,
-and the file was cut below its flushed size. All that the newest layer covers now counts as held.
+and the file was cut below its flushed size. All that the newest layer covers now counts as held, and so does [a hole that the file had before](bugs/O23-salvage-cuts-a-flushed-hole.md).
 
 ## A fence that was never stored
 One test failed now and then with "it has recovered meanwhile". The first guess was that the owner had flushed just in time. It had not: the shard was

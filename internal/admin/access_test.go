@@ -76,7 +76,9 @@ func TestAMachineThatComesUpDuringAStopDoesNotEndIt(t *testing.T) {
 		for s.stored().Run == config.Running {
 		}
 		interrupt()
-		<-stopped
+		if err := <-stopped; err == nil {
+			s.Fatal("the stop has ended too soon")
+		}
 		s.Grow(4)
 		if time.Sleep(30 * time.Second); s.stored().Run != config.Stopped {
 			s.Errorf("the cluster is %v", s.stored().Run)

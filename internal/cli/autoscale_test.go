@@ -26,7 +26,9 @@ func TestAHookThatIsGivenUpLeavesNothingRunning(t *testing.T) {
 	}
 	defer pipe.Close()
 	giveUp()
-	<-ended
+	if err := <-ended; err == nil {
+		t.Error("the hook has succeeded")
+	}
 	if err := pipe.SetReadDeadline(time.Now().Add(time.Minute)); err != nil {
 		t.Fatal(err)
 	}

@@ -96,3 +96,23 @@ func TestANewConfigurationHasEveryRevocation(t *testing.T) {
 		})
 	}
 }
+
+func TestASalvageDropsNoCheckpointInSilence(t *testing.T) {
+	simulate(t, simcluster.Options{Seed: 85, Shards: 1}, func(w *world) {
+		w.put(ident.Root, "frame", 1000)
+		w.must(w.Stop(w.ctx))
+		w.startAll()
+		w.Wipe(simcluster.AllNodes)
+		time.Sleep(time.Second)
+		objects, _, err := w.Bucket.List(w.ctx, "", "")
+		w.must(err)
+		for _, object := range objects {
+			if object.Key != config.Key {
+				w.must(w.Bucket.Delete(w.ctx, []string{object.Key}))
+			}
+		}
+		if plan := w.plan(salvage.Options{}); plan.Obstacles() == nil {
+			w.Errorf("the shard would start empty, and the plan says only %+v", plan.Shards)
+		}
+	})
+}

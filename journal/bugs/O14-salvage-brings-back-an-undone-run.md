@@ -1,0 +1,17 @@
+# A salvage after a restore brought the undone run back
+
+**Found by** the tester of the operator's tools, a model, and the tester who followed up earlier leads, a model.
+
+**How it showed.** A backup was copied over the bucket, and the cluster ran on. A later salvage listed no damage, but 40 of 40 flushed frames were gone and the 40 undone ones were back.
+
+**Cause.** The undone run's seals stay in the bucket, under the same epochs or higher ones. Neither a seal nor a watermark said which run it was from.
+
+**Fix.** A seal names its life, and a salvage passes over those outside the lineage. The configuration says from which epoch its lineage is complete, and the watermarks have a copy. Watermarks of another lineage are not merged or used.
+
+**Test.** `fsck.TestASalvageAfterARestoreBringsNothingUndoneBack`.
+
+**Cost.** Format 3, with 8 more bytes in a seal.
+
+**Wrong guesses.** The first idea was that a seal without a life counts only if the shard has no other. That reads the end of every pack of each shard that format 2 last wrote. And refusing every life that is not listed would have lost a quiet shard after 256 stops, when the list drops its oldest, or after a salvage that had no watermarks. The one epoch answers all three.
+
+**Left.** If the watermarks are lost with the configuration, nothing knows the lineage, and the highest seal counts. The restored run also reuses the undone run's names for objects. It overwrites them, and a chunk's checksums cover its name, so that gives no wrong byte; but of two backups only one that is copied back whole is sound.
