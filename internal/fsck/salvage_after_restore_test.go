@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shoal-fs/shoal/internal/admin"
 	"github.com/shoal-fs/shoal/internal/bucket"
 	"github.com/shoal-fs/shoal/internal/config"
 	"github.com/shoal-fs/shoal/internal/creds"
@@ -98,12 +99,17 @@ func TestANewConfigurationHasEveryRevocation(t *testing.T) {
 }
 
 func TestASalvageDropsNoCheckpointInSilence(t *testing.T) {
-	simulate(t, simcluster.Options{Seed: 85, Shards: 1}, func(w *world) {
+	simulate(t, simcluster.Options{Seed: 85, Shards: 1, Bucket: &bucket.MemoryOptions{}}, func(w *world) {
 		w.put(ident.Root, "frame", 1000)
 		w.must(w.Stop(w.ctx))
-		w.startAll()
+		w.Start(simcluster.AllNodes)
+		// The configuration names the stop's checkpoint until the new owner has reported.
+		for placed := false; !placed; time.Sleep(10 * time.Millisecond) {
+			c, err := admin.Config(w.ctx, w.Bucket)
+			w.must(err)
+			placed = len(c.Shards[0].Segments) > 0
+		}
 		w.Wipe(simcluster.AllNodes)
-		time.Sleep(time.Second)
 		objects, _, err := w.Bucket.List(w.ctx, "", "")
 		w.must(err)
 		for _, object := range objects {
