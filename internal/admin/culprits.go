@@ -20,12 +20,12 @@ func someOf(names []string) string {
 	return strings.Join(names, ", ")
 }
 
-// failingRequests gives the store's own reason for each kind of request that keeps failing.
-func (s *sight) failingRequests() (problems []string) {
+// failingRequests gives the store's own reason for each kind of request that keeps failing, or for those with some verbs.
+func (s *sight) failingRequests(only ...string) (problems []string) {
 	nodes, reasons := map[string][]string{}, map[string]string{}
 	for i, n := range s.Nodes {
 		for _, failing := range s.nodes[i].Reply.Report.Failing {
-			if s.nodes[i].Answered {
+			if s.nodes[i].Answered && (len(only) == 0 || slices.Contains(only, failing.Verb)) {
 				nodes[failing.Verb], reasons[failing.Verb] = append(nodes[failing.Verb], string(n.Name)), failing.Reason
 			}
 		}
@@ -37,6 +37,10 @@ func (s *sight) failingRequests() (problems []string) {
 		"list":   "so stray objects stay",
 	}
 	for _, verb := range slices.Sorted(maps.Keys(nodes)) {
+		if verb == planner.FlushVerb {
+			problems = append(problems, fmt.Sprintf("flushes keep failing at %s, %s: %s", someOf(nodes[verb]), effects["put"], reasons[verb]))
+			continue
+		}
 		problems = append(problems, fmt.Sprintf("requests to %s objects keep failing at %s, %s: %s", verb, someOf(nodes[verb]), effects[verb], reasons[verb]))
 	}
 	return problems

@@ -255,7 +255,7 @@ func (s *sight) obstacle() string {
 	if obstacle := cmp.Or(s.loss(), s.standstill()); obstacle != "" {
 		return obstacle
 	}
-	if waits := s.shardWaits(); len(waits) > 0 {
+	if waits := append(s.shardWaits(), s.failingRequests(planner.FlushVerb, "put", "get")...); len(waits) > 0 {
 		return waits[0]
 	}
 	return ""

@@ -17,7 +17,7 @@ type Status struct {
 	Epoch   ident.Epoch `json:"epoch"`
 	State   string      `json:"state"` // running, a step of a clean stop, or stopped
 	// Healthy means that every shard is served, and replicated in three zones under the current boot ids, and that
-	// no node has lately failed a call for want of stored data.
+	// no node has lately failed a call for want of stored data, or keeps failing to flush.
 	Healthy bool `json:"healthy"`
 	// Serving means that every shard has an owner that serves it.
 	Serving bool `json:"serving"`
@@ -139,7 +139,7 @@ func (s *sight) status() *Status {
 		Cluster:               s.Cluster.String(),
 		Epoch:                 s.Epoch,
 		State:                 s.Run.String(),
-		Healthy:               s.replicated(health) && len(s.failingReads()) == 0,
+		Healthy:               s.replicated(health) && len(s.failingReads()) == 0 && len(s.failingRequests(planner.FlushVerb, "put")) == 0,
 		Serving:               health.Unserved == 0,
 		Balanced:              health.Balanced,
 		Shards:                len(s.Shards),

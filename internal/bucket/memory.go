@@ -30,6 +30,10 @@ type MemoryOptions struct {
 	Denied                 bool          // every request gets ErrDenied
 	ArchivedEnding         string        // if set, a Get of an object that ends so gets ErrArchived
 
+	ThrottledEnding string        // if set, a Put of an object that ends so gets ErrThrottled
+	DeletesDenied   bool          // every Delete gets ErrDenied
+	RangeLatency    time.Duration // passes before a Get of a range sets out
+
 	// The chance, from 0 to 1, of each fault.
 	FalseNotFounds float64       // a Get of a range gives ErrNotFound for an object that exists
 	LostRequests   float64       // the request fails without effect
@@ -112,6 +116,9 @@ func (m *Memory) Put(ctx context.Context, key string, data []byte, only Conditio
 		m.mu.Unlock()
 	}
 	err := m.request(ctx, &m.stats.Puts, true, func() error {
+		if ending := m.options.ThrottledEnding; ending != "" && bytes.HasSuffix(data, []byte(ending)) {
+			return ErrThrottled
+		}
 		old, exists := m.objects.Get(key)
 		if only.Absent && exists || only.Match != "" && only.Match != old.etag {
 			return ErrCondition
@@ -130,6 +137,12 @@ func (m *Memory) Put(ctx context.Context, key string, data []byte, only Conditio
 
 // Get implements Bucket.
 func (m *Memory) Get(ctx context.Context, key string, part Range) ([]byte, ETag, error) {
+	m.mu.Lock()
+	delay := m.options.RangeLatency
+	m.mu.Unlock()
+	if part != (Range{}) {
+		_ = travel(ctx, delay) // the request meets the end of ctx again
+	}
 	var got memoryObject
 	err := m.request(ctx, &m.stats.Gets, false, func() error {
 		var exists bool
@@ -167,6 +180,9 @@ func (m *Memory) Delete(ctx context.Context, keys []string) error {
 	}
 	keys = slices.Clone(keys)
 	return m.request(ctx, &m.stats.Deletes, true, func() error {
+		if m.options.DeletesDenied {
+			return ErrDenied
+		}
 		for _, key := range keys {
 			old, _ := m.objects.Delete(key)
 			m.stats.Bytes -= int64(len(old.data))

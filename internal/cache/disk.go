@@ -65,8 +65,7 @@ func openDisk(dir string, capacity int64, log *slog.Logger) *disk {
 		dir: dir, capacity: capacity, backlog: newBacklog(diskBacklogBytes),
 		log: log, complain: rate.Sometimes{Interval: time.Minute}, segments: map[segmentNumber]*segment{},
 	}
-	d.recover()
-	stop, stopped := make(chan struct{}), make(chan struct{})
+	recovered, stop, stopped := make(chan struct{}), make(chan struct{}), make(chan struct{})
 	d.close = sync.OnceFunc(func() {
 		close(stop)
 		select {
@@ -77,12 +76,18 @@ func openDisk(dir string, capacity int64, log *slog.Logger) *disk {
 	})
 	go func() {
 		defer close(stopped)
+		d.recover()
+		close(recovered)
 		d.backlog.consume(stop, d.writeBatch)
 		d.eachNewest((*segment).seal)
 		if x := d.index.Swap(nil); x != nil {
 			d.note(x.file.Close())
 		}
 	}()
+	// A disk that hangs now is like one that hangs later: it misses, and its latency tells.
+	_, err := stall.Read(&d.reads, func() (struct{}, error) { return <-recovered, nil })
+	d.note(err)
+	d.reads.Latency() // the opening was no read
 	return d
 }
 

@@ -2,6 +2,7 @@ package cache
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"log/slog"
 	"sync"
@@ -34,6 +35,8 @@ type Options struct {
 	Server *wire.Server
 	Peers  *wire.Client
 	Log    *slog.Logger
+	// InsertBytes, unless it is zero, lowers the bound on the chunks that wait to be pushed.
+	InsertBytes int64
 }
 
 // Service is one node's part in the cooperative cache. It answers for any chunk, whether or not that is placed here.
@@ -91,7 +94,7 @@ type Stats struct {
 func NewService(options Options) *Service {
 	s := &Service{
 		self: memberNamed(options.Self), local: options.Local, tier: options.Tier, peers: options.Peers, log: orDiscard(options.Log),
-		placements: placements{router: options.Router}, inserts: newBacklog(insertBacklogBytes),
+		placements: placements{router: options.Router}, inserts: newBacklog(int(min(cmp.Or(options.InsertBytes, insertBacklogBytes), insertBacklogBytes))),
 		learned: make(chan struct{}), flights: map[fillRequest]*flight{}, takes: map[chunk.Name]struct{}{},
 		places: make(chan struct{}, mostFlights.Value()), ownersPlaces: make(chan struct{}, mostFlights.Value()),
 	}

@@ -32,11 +32,11 @@ type stretch struct {
 	records      []volume.Record
 }
 
-func (s *Service) handleFetch(_ context.Context, _ creds.Identity, req *fetchRequest, _ []byte) (*fetchAnswer, [][]byte, error) {
+func (s *Service) handleFetch(ctx context.Context, _ creds.Identity, req *fetchRequest, _ []byte) (*fetchAnswer, [][]byte, error) {
 	if err := s.receive(req.Envelope); err != nil {
 		return nil, nil, err
 	}
-	got, err := s.fetchLocal(req)
+	got, err := stall.ReadPatiently(ctx, &s.reads, func() (stretch, error) { return s.fetchLocal(req) })
 	if err != nil {
 		return nil, nil, err
 	}

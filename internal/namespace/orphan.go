@@ -113,17 +113,36 @@ func (t *Txn) Listened(sinceLastMark time.Duration) (through ident.Pos, err erro
 	return through, nil
 }
 
-func (v View) dueOrphans(through ident.Pos) (due []string, err error) {
+// Aside lists the orphans whose metadata cannot be read. They stay in the queue, and a purge passes over them.
+type Aside struct {
+	inos    map[ident.Ino]bool
+	reading ident.Ino // by the last purge
+}
+
+func (a *Aside) has(ino ident.Ino) bool { return a.inos[ino] }
+
+// AddLast adds the orphan at which the last purge stopped, and returns it. It returns zero if there was none.
+func (a *Aside) AddLast() ident.Ino {
+	if a.inos == nil {
+		a.inos = map[ident.Ino]bool{}
+	}
+	a.inos[a.reading] = true
+	return a.reading
+}
+
+func (v View) dueOrphans(through ident.Pos, aside *Aside) (due []string, err error) {
 	err = v.Map.Scan(key(classOrphan), key(classOrphan, uint64(through)+1), func(key string, _ []byte) bool {
-		due = append(due, key)
+		if !aside.has(ident.Ino(number(key, 1))) {
+			due = append(due, key)
+		}
 		return !batchSize.Reached(len(due))
 	})
 	return due, err
 }
 
 // PreviewPurge reads the inodes and first chunks that the next Purge will, and passes each failure to failed.
-func (v View) PreviewPurge(through ident.Pos, failed func(error)) {
-	due, err := v.dueOrphans(through)
+func (v View) PreviewPurge(through ident.Pos, aside *Aside, failed func(error)) {
+	due, err := v.dueOrphans(through, aside)
 	if err != nil {
 		failed(err)
 		return
@@ -138,12 +157,19 @@ func (v View) PreviewPurge(through ident.Pos, failed func(error)) {
 // Purge removes a batch of the orphans queued at or before through. Those kept since go back in the queue, as of then,
 // and so do those that stay for silent users. It reports whether there may be more.
 func (t *Txn) Purge(through ident.Pos, users Users) (more bool, err error) {
-	due, err := t.dueOrphans(through)
+	return t.PurgeExcept(through, users, &Aside{})
+}
+
+// PurgeExcept is Purge that leaves some orphans as they are.
+func (t *Txn) PurgeExcept(through ident.Pos, users Users, aside *Aside) (more bool, err error) {
+	aside.reading = 0
+	due, err := t.dueOrphans(through, aside)
 	if err != nil {
 		return false, err
 	}
 	for _, queued := range due {
 		ino := ident.Ino(number(queued, 1))
+		aside.reading = ino
 		if last, err := t.keepForSilent(ino, users); err != nil {
 			return false, err
 		} else if last.At > through {
@@ -162,10 +188,10 @@ func (t *Txn) Purge(through ident.Pos, users Users) (more bool, err error) {
 			return true, nil
 		}
 	}
-	if batchSize.Reached(len(due)) {
+	if aside.reading = 0; batchSize.Reached(len(due)) {
 		return true, nil
 	}
-	return t.forgetKept(through)
+	return t.forgetKept(through, aside)
 }
 
 // keepForSilent decides whether an orphan that is due stays for silent clients, and returns what then keeps it.
@@ -200,10 +226,10 @@ func (t *Txn) keepForSilent(ino ident.Ino, users Users) (kept, error) {
 	return next, nil
 }
 
-func (t *Txn) forgetKept(through ident.Pos) (more bool, err error) {
+func (t *Txn) forgetKept(through ident.Pos, aside *Aside) (more bool, err error) {
 	var old []string
 	err = each(t.Map, key(classKept), key(classKept+1), func(key string, last kept) bool {
-		if last.At <= through && t.draft.find(key) < 0 {
+		if last.At <= through && t.draft.find(key) < 0 && !aside.has(ident.Ino(number(key, 0))) {
 			old = append(old, key)
 		}
 		return !batchSize.Reached(len(old))

@@ -68,19 +68,14 @@ func (o auditee) withSnapshot(ctx context.Context, job func(context.Context, *ti
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(o.ctx, cancel)()
+	defer o.keepObjects()()
 	o.mu.Lock()
 	if o.gone() {
 		o.mu.Unlock()
 		return o.refusal()
 	}
 	snapshot, pending := o.store.Snapshot(), slices.Clone(o.pending.changes)
-	o.tiering.audits++
 	o.mu.Unlock()
-	defer func() {
-		o.mu.Lock()
-		defer o.mu.Unlock()
-		o.tiering.audits--
-	}()
 
 	memory := min(snapshot.RunBytes(), auditMemory)
 	err := o.memory.Acquire(ctx, memory)
@@ -132,7 +127,7 @@ func (o auditee) audit(ctx context.Context, req *audit.ShardRequest) (*audit.Sha
 				what += ", and has now been mended from the run's parity"
 			}
 			if d.Unsealed {
-				if err := o.reseal(ctx); err != nil {
+				if err := o.inTurn(ctx, o.reseal); err != nil {
 					return err
 				}
 				what += ", and a new checkpoint has now been sealed"
@@ -169,12 +164,12 @@ func (o auditee) choosePacks(packs map[chunk.Object][]namespace.Placement, req *
 	})
 }
 
-// reseal writes a checkpoint that a salvage can find.
-func (o auditee) reseal(ctx context.Context) error {
+// reseal writes a checkpoint that a salvage can find, with a new catalog if it needs one. The caller has the turn.
+func (o *owner) reseal(ctx context.Context) error {
 	if err := o.update(ctx, func(t *namespace.Txn) error { t.Restate(); return nil }); err != nil {
 		return err
 	}
-	return o.inTurn(ctx, o.checkpoint)
+	return o.checkpoint(ctx)
 }
 
 func addForEach(report *audit.ShardReport, inos []ident.Ino, what string, harmless bool) {

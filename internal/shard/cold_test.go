@@ -2,6 +2,7 @@ package shard_test
 
 import (
 	"fmt"
+	"slices"
 	"syscall"
 	"testing"
 	"time"
@@ -92,8 +93,12 @@ func TestAColdTreeIsNotReadOneGetAfterAnother(t *testing.T) {
 			}
 			return chunks
 		}
-		for i := 0; i < len(found); i += fanOut * files {
-			read(found[i])
+		// Two reads in one pack would be related, and folders fall on shards at random.
+		seen := map[ident.Shard]bool{}
+		for below := range slices.Chunk(found, fanOut*files) {
+			file := below[slices.IndexFunc(below, func(file ident.Ino) bool { return !seen[file.Shard()] })]
+			seen[file.Shard()] = true
+			read(file)
 			time.Sleep(10 * time.Second)
 		}
 		if extra := fetched(); extra > 0 {

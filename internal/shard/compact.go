@@ -1,9 +1,11 @@
 package shard
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 	"time"
@@ -28,6 +30,12 @@ const (
 // agingPause is how long compaction rests when every sparse pack is too young.
 const agingPause = time.Hour
 
+// absentPause is how long it passes over a pack that the bucket did not give. That may yet come back.
+const absentPause = 10 * time.Minute
+
+// errCompacting marks the errors that keep no flush from ending.
+var errCompacting = errors.New("compacting")
+
 // errCrowded puts a compaction off. If it queued for memory, the node's flushes would queue behind it.
 var errCrowded = errors.New("the node has too many packs under way")
 
@@ -49,11 +57,10 @@ func (o *owner) compactUnlessPressed(ctx context.Context) error {
 			}
 		}
 	}()
-	err := o.compact(ctx)
-	if err != nil && ctx.Err() != nil {
-		return context.Cause(ctx)
+	if err := o.compact(ctx); err != nil {
+		return fmt.Errorf("%w: %w", errCompacting, cmp.Or(context.Cause(ctx), err))
 	}
-	return err
+	return nil
 }
 
 // compact rewrites what is live in the emptiest packs as one new pack. The caller has the turn.
@@ -63,37 +70,54 @@ func (o *owner) compact(ctx context.Context) error {
 	if age := o.host.Tier.PackMinimumAge(); age > 0 { // a younger pack would be paid for twice
 		writtenBy = fsop.Time(o.host.Clock.Wall().Add(-age).UnixNano())
 	}
+	now, absent := o.host.Clock.Now(), o.tiering.absentPacks
+	maps.DeleteFunc(absent, func(_ chunk.Object, until clock.Instant) bool { return now >= until })
 	err := o.view(ctx, func(v namespace.View) (err error) {
-		sparse, err = v.SparsePacks(maxCompactedPacks, writtenBy)
+		sparse, err = v.SparsePacks(maxCompactedPacks+len(absent), writtenBy)
 		return err
 	})
 	if err != nil {
 		return err
 	}
 	if len(sparse) == 0 && o.host.Tier.PackMinimumAge() > 0 {
-		o.tiering.compactAfter = o.host.Clock.Now().Add(agingPause)
+		o.tiering.compactAfter = now.Add(agingPause)
+		return nil
+	}
+	sparse = slices.DeleteFunc(sparse, func(p namespace.SparsePack) bool { return absent[p.Object] != 0 })
+	if sparse = sparse[:min(len(sparse), maxCompactedPacks)]; len(sparse) == 0 {
+		o.tiering.compactAfter = now.Add(longestCollectEvery)
 		return nil
 	}
 	var count int
 	var stored, live int64
-	for ; count < len(sparse) && live < compactedLiveBytes && stored < compactedReadBytes; count++ {
+	for ; count < len(sparse) && live < compactedLiveBytes && stored < min(compactedReadBytes, o.host.PackBytes/4); count++ {
 		stored, live = stored+sparse[count].Stored, live+sparse[count].Live
 	}
-	if !o.host.packMemory.TryAcquire(stored + live) {
+	memory := min(stored+live, o.host.PackBytes)
+	if !o.host.packMemory.TryAcquire(memory) {
 		return errCrowded
 	}
-	defer o.host.packMemory.Release(stored + live)
+	defer o.host.packMemory.Release(memory)
 
-	kept := make([][]liveChunk, count)
+	kept, unread := make([][]liveChunk, count), make([]bool, count)
 	group, groupCtx := errgroup.WithContext(ctx)
 	for i := range kept {
 		group.Go(func() (err error) {
 			kept[i], err = o.liveChunks(groupCtx, sparse[i].Object)
+			if unread[i] = wire.Is(err, wire.Stale) || wire.Is(err, wire.BucketDenied); unread[i] {
+				o.logger.Error("a pack cannot be read: `shoal fsck` names the files", "key", tier.Key(o.id, sparse[i].Object), "error", err)
+				return nil
+			}
 			return err
 		})
 	}
 	if err := group.Wait(); err != nil {
-		return fmt.Errorf("compacting: %w", err)
+		return err
+	}
+	for i := range unread {
+		if unread[i] {
+			absent[sparse[i].Object] = now.Add(absentPause)
+		}
 	}
 	var moving []liveChunk
 	var moved int
@@ -112,9 +136,12 @@ func (o *owner) compact(ctx context.Context) error {
 			return err
 		}
 	}
-	// A pack that is still needed now has chunks that cannot be read. It stays, for fsck and for an operator.
+	// A pack that was read, and is still needed now, has damaged chunks. It stays, for fsck and for an operator.
 	return o.update(ctx, func(t *namespace.Txn) error {
-		for _, old := range sparse[:moved] {
+		for i, old := range sparse[:moved] {
+			if unread[i] {
+				continue
+			}
 			if err := t.WriteOffPack(old.Object); err != nil {
 				return err
 			}
@@ -132,9 +159,7 @@ type liveChunk struct {
 // liveChunks returns the bases and layers in a pack that are in use, but for those of which there is no good copy.
 func (o *owner) liveChunks(ctx context.Context, pack chunk.Object) (live []liveChunk, _ error) {
 	contents, err := o.host.Tier.ReadPack(ctx, o.id, pack)
-	if wire.Is(err, wire.Stale) {
-		contents.Fault = err
-	} else if err != nil {
+	if err != nil {
 		return nil, err
 	}
 	if contents.Fault != nil {

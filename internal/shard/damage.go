@@ -19,7 +19,7 @@ func unreadable(err error) bool { return wire.Is(err, wire.Corrupt) || wire.Is(e
 // assembleInto fills a chunk's zeroed room in a pack, or else returns the Records of the sources that it cannot read.
 // The caller has the turn.
 func (o *owner) assembleInto(ctx context.Context, recipe *namespace.Recipe, room chunk.Summed) (unread []ident.Pos, err error) {
-	if err = o.assemble(ctx, recipe, room.Data, 0); unreadable(err) || wire.Is(err, wire.BucketDenied) {
+	if err = o.assemble(ctx, recipe, nil, room.Data, 0); unreadable(err) || wire.Is(err, wire.BucketDenied) {
 		cause := err
 		unread, err = recipe.AssembleOrList(room.Data, func(record ident.Pos) ([]byte, []bool, error) { return o.remainsOf(ctx, recipe, record) })
 		if len(unread) > 0 && err == nil {

@@ -2,27 +2,13 @@ package shard
 
 import (
 	"context"
-	"maps"
-	"slices"
-	"sync"
 	"syscall"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/shoal-fs/shoal/internal/chunk"
 	"github.com/shoal-fs/shoal/internal/fsop"
 	"github.com/shoal-fs/shoal/internal/ident"
 	"github.com/shoal-fs/shoal/internal/namespace"
 	"github.com/shoal-fs/shoal/internal/wire"
-)
-
-const (
-	// sourcesAtOnce bounds the payloads that are fetched side by side for one chunk.
-	sourcesAtOnce = 8
-
-	// staleTries is how often a read starts over because a flush or a compaction has moved its bytes meanwhile.
-	// Bytes that are missing that often are not moving: they are lost.
-	staleTries = 5
 )
 
 // read answers from one version of a file.
@@ -32,7 +18,7 @@ func (o *owner) read(ctx context.Context, req *fsop.ReadRequest) (*fsop.ReadRepl
 	}
 	reply := &fsop.ReadReply{}
 	var data []byte
-	err := untilFound(func() error {
+	err := o.untilFound(func(first bool) error {
 		var recipes []*namespace.Recipe
 		var end uint64
 		err := o.viewBytes(ctx, func(v namespace.View) (err error) {
@@ -59,24 +45,13 @@ func (o *owner) read(ctx context.Context, req *fsop.ReadRequest) (*fsop.ReadRepl
 			}
 			return nil
 		})
-		data = make([]byte, end-min(end, req.Offset))
-		for i := 0; err == nil && i < len(recipes); i++ {
-			err = o.assemble(ctx, recipes[i], data, int64(req.Offset)-int64(recipes[i].Name.Index*chunk.Size))
+		if err == nil {
+			data, err = o.assembleRange(ctx, req.Offset, end-req.Offset, first, recipes...)
 		}
 		return err
 	})
 	reply.Sum = chunk.Sum(data)
 	return reply, [][]byte{data}, err
-}
-
-// untilFound runs a read again while its sources turn out to have been dropped.
-func untilFound(read func() error) (err error) {
-	for range staleTries {
-		if err = read(); !wire.Is(err, wire.Stale) {
-			return err
-		}
-	}
-	return wire.Errorf(wire.Corrupt, "data is missing from where the shard's state says it is: %v", err)
 }
 
 func (o *owner) locate(ctx context.Context, name *chunk.Name) (*fsop.LocateReply, [][]byte, error) {
@@ -86,7 +61,7 @@ func (o *owner) locate(ctx context.Context, name *chunk.Name) (*fsop.LocateReply
 	reply := &fsop.LocateReply{}
 	var parts [][]byte
 	outdated := name.Cache != o.cacheID()
-	err := untilFound(func() error {
+	err := o.untilFound(func(first bool) error {
 		recipe, err := o.wholeChunk(ctx, namespace.Address{Ino: name.Ino, Index: name.Index})
 		if err != nil {
 			return err
@@ -100,8 +75,8 @@ func (o *owner) locate(ctx context.Context, name *chunk.Name) (*fsop.LocateReply
 			}
 			return nil
 		}
-		summed, err := o.assembleWhole(ctx, recipe)
-		parts = summed.Parts()
+		data, err := o.assembleRange(ctx, name.Index*chunk.Size, uint64(recipe.Length), first, recipe)
+		parts = chunk.AddSums(recipe.Name, data).Parts()
 		return err
 	})
 	if err == nil && outdated {
@@ -118,85 +93,4 @@ func (o *owner) wholeChunk(ctx context.Context, at namespace.Address) (recipe *n
 		return err
 	})
 	return recipe, err
-}
-
-func (o *owner) assembleWhole(ctx context.Context, recipe *namespace.Recipe) (chunk.Summed, error) {
-	data := make([]byte, recipe.Length)
-	if err := o.assemble(ctx, recipe, data, 0); err != nil {
-		return chunk.Summed{}, err
-	}
-	return chunk.AddSums(recipe.Name, data), nil
-}
-
-// assemble copies a recipe's spans into zeroed data, whose first byte is at origin in the chunk. It fails with
-// wire.Stale if a source has been dropped since the recipe was made.
-func (o *owner) assemble(ctx context.Context, recipe *namespace.Recipe, data []byte, origin int64) error {
-	return o.fetchSpans(ctx, recipe, func(span namespace.Span, source []byte) {
-		copy(data[int64(span.Offset)-origin:], source[span.SourceOffset:][:span.Length])
-	})
-}
-
-// gather is assemble for bytes that are only to be sent. It returns them in parts, which nobody may change.
-func (o *owner) gather(ctx context.Context, recipe *namespace.Recipe, from, to uint32) (parts [][]byte, _ error) {
-	var mu sync.Mutex
-	found := make(map[uint32][]byte, len(recipe.Spans))
-	err := o.fetchSpans(ctx, recipe, func(span namespace.Span, source []byte) {
-		part := source[span.SourceOffset:][:span.Length]
-		if len(part) < len(source)/4 { // or many small spans would each keep a large source in memory
-			part = slices.Clone(part)
-		}
-		mu.Lock()
-		defer mu.Unlock()
-		found[span.Offset] = part
-	})
-	for _, offset := range append(slices.Sorted(maps.Keys(found)), to) {
-		parts = append(parts, make([]byte, offset-from), found[offset])
-		from = offset + uint32(len(found[offset]))
-	}
-	return parts, err
-}
-
-// fetchSpans passes each span to use with its source, several at a time.
-func (o *owner) fetchSpans(ctx context.Context, recipe *namespace.Recipe, use func(namespace.Span, []byte)) error {
-	if slices.ContainsFunc(recipe.Spans, func(span namespace.Span) bool { return span.Lost }) {
-		return wire.Errorf(wire.Corrupt, "part of %v is lost: every journal's copy of it was damaged", recipe.Name)
-	}
-	fill := func(spans []namespace.Span) error {
-		source, err := o.source(ctx, recipe, spans[0].Record)
-		if err != nil {
-			return err
-		}
-		for _, span := range spans {
-			if int(span.SourceOffset+span.Length) > len(source) {
-				return wire.Errorf(wire.Corrupt, "a source of %v is shorter than it was written", recipe.Name)
-			}
-			use(span, source)
-		}
-		return nil
-	}
-	var group errgroup.Group
-	group.SetLimit(sourcesAtOnce)
-	for rest := recipe.Spans; len(rest) > 0; { // oldest first, which is the way that the journal reads ahead
-		n := len(rest) - 1
-		for n > 0 && rest[n-1].Record == rest[n].Record {
-			n--
-		}
-		spans := rest[n:]
-		if rest = rest[:n]; len(spans) == len(recipe.Spans) {
-			return fill(spans)
-		}
-		group.Go(func() error { return fill(spans) })
-	}
-	return group.Wait()
-}
-
-// source returns what a recipe's spans with that Record come from.
-func (o *owner) source(ctx context.Context, recipe *namespace.Recipe, record ident.Pos) ([]byte, error) {
-	p, packed := recipe.Packed(record)
-	if !packed {
-		return o.host.Journal.Payload(ctx, o.id, record)
-	}
-	p.Name.Cache = o.cacheID()
-	whole, err := o.host.Cache.Chunk(ctx, p.Name, p.Location)
-	return whole.Data, err
 }

@@ -17,16 +17,29 @@ var (
 )
 
 // noteOverlay follows each change of the overlay's size. The caller holds o.mu.
-func (o *owner) noteOverlay() { o.tiering.overlayBytes.Store(int64(o.store.OverlayBytes())) }
+func (o *owner) noteOverlay() { o.setOverlayBytes(int64(o.store.OverlayBytes())) }
 
-func (o *owner) overlayTooLarge() bool {
-	size := o.tiering.overlayBytes.Load()
-	return maxOverlayBytes.Exceeded(size) || fullOverlayBytes.Exceeded(size) ||
-		leastOverlayBytes.Exceeded(size) && nodeOverlayBytes.Exceeded(size*o.host.census().shards)
+func (o *owner) setOverlayBytes(size int64) {
+	o.host.overlayBytes.Add(size - o.tiering.overlayBytes.Swap(size))
 }
 
-// overlayFull implies overlayTooLarge, so a checkpoint is on its way, and will wake those who wait.
+// weighOverlays returns what so many bytes of overlays are to this node, in the measure of the limits.
+func (h *Host) weighOverlays(bytes int64) int64 {
+	if h.OverlayBytes == 0 {
+		return bytes
+	}
+	return max(bytes, int64(float64(bytes)*float64(fullNodeOverlayBytes.Value())/float64(h.OverlayBytes)))
+}
+
+func (o *owner) overlayTooLarge() bool {
+	h, size := o.host, o.tiering.overlayBytes.Load()
+	return maxOverlayBytes.Exceeded(size) || fullOverlayBytes.Exceeded(size) ||
+		size > 0 && nodeOverlayBytes.Exceeded(h.weighOverlays(size*h.census().shards)) &&
+			(leastOverlayBytes.Exceeded(size) || fullNodeOverlayBytes.Exceeded(h.weighOverlays(2*h.overlayBytes.Load())))
+}
+
+// overlayFull implies overlayTooLarge, so a checkpoint is on its way. On a full node, a shard may still take its share.
 func (o *owner) overlayFull() bool {
-	size := o.tiering.overlayBytes.Load()
-	return fullOverlayBytes.Exceeded(size) || maxOverlayBytes.Exceeded(size) && fullNodeOverlayBytes.Exceeded(o.host.census().overlayBytes)
+	h, size := o.host, o.tiering.overlayBytes.Load()
+	return fullOverlayBytes.Exceeded(size) || fullNodeOverlayBytes.Exceeded(h.weighOverlays(h.overlayBytes.Load())) && o.overlayTooLarge()
 }

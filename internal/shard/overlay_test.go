@@ -34,7 +34,7 @@ func fillOverlay(t *testing.T, then func(w world, owner ident.NodeName)) {
 				owner = node.Name
 			}
 		}
-		w.CutBucket(simcluster.Target(owner))
+		w.CutBucket(simcluster.AllNodes) // a node that had lost it alone would lose the shard before it is full
 
 		c, value := w.client("writer"), noise(1, fsop.MaxXattrValue)
 		var made atomic.Int64
@@ -49,11 +49,16 @@ func fillOverlay(t *testing.T, then func(w world, owner ident.NodeName)) {
 			}
 			finished <- err
 		}()
-		time.Sleep(25 * time.Second) // the owner is in service for longer
+		time.Sleep(25 * time.Second)
 		if bytes := made.Load() * fsop.MaxXattrValue; bytes < 30<<20 || bytes > 33<<20 {
 			w.Errorf("the shard took %d MiB without a checkpoint", bytes>>20)
 		}
 
+		for _, node := range status.Nodes {
+			if node.Name != owner {
+				w.HealBucket(simcluster.Target(node.Name))
+			}
+		}
 		then(w, owner)
 		w.must(<-finished)
 		if sent.handoffs.Load() == 0 {

@@ -9,8 +9,8 @@ import (
 	"sync/atomic"
 
 	"github.com/shoal-fs/shoal/internal/chunk"
-	"github.com/shoal-fs/shoal/internal/config"
 	"github.com/shoal-fs/shoal/internal/clock"
+	"github.com/shoal-fs/shoal/internal/config"
 	"github.com/shoal-fs/shoal/internal/fsop"
 	"github.com/shoal-fs/shoal/internal/ident"
 	"github.com/shoal-fs/shoal/internal/journal"
@@ -199,6 +199,7 @@ func (o *owner) close() {
 	if o.store != nil {
 		o.store.Close()
 	}
+	o.setOverlayBytes(0)
 }
 
 // refusal is the error for a request that this owner cannot finish.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -30,10 +31,14 @@ type pace struct {
 	pauses    *semaphore.Weighted
 	followers *rate.Limiter
 	flushed   *rate.Limiter // bytes, to empty volumes that are leaving
+
+	flushTurn      chan struct{} // held by the one flush that waits for flushed
+	flushesWaiting atomic.Int64
 }
 
-func newPace() pace {
-	return pace{
+func newPace() *pace {
+	return &pace{
+		flushTurn: make(chan struct{}, 1),
 		pauses:    semaphore.NewWeighted(pausesAtOnce),
 		followers: rate.NewLimiter(rate.Limit(holdersPerCore*runtime.GOMAXPROCS(0)), holdersBurst),
 		flushed:   rate.NewLimiter(rate.Limit(wire.BackgroundRate()), packBytes),
@@ -41,25 +46,46 @@ func newPace() pace {
 }
 
 // holders waits until a shard with so many may move.
-func (p pace) holders(ctx context.Context, count int) error {
+func (p *pace) holders(ctx context.Context, count int) error {
 	if count <= 0 {
 		return nil
 	}
-	return clock.Sleep(ctx, min(p.followers.ReserveN(time.Now(), min(count, holdersBurst)).Delay(), longestWait))
+	turn := p.followers.ReserveN(time.Now(), min(count, holdersBurst))
+	err := clock.Sleep(ctx, min(turn.Delay(), longestWait))
+	if err != nil {
+		turn.Cancel()
+	}
+	return err
 }
 
-// flush waits until so many bytes may be flushed, or until that has become urgent.
-func (p pace) flush(ctx context.Context, bytes int64, urgent func() bool) error {
-	for turn := p.flushed.ReserveN(time.Now(), int(bytes)); turn.Delay() > 0 && !urgent(); {
-		if err := clock.Sleep(ctx, min(turn.Delay(), tierEvery)); err != nil {
-			return err
+// flush waits until so many bytes may be flushed, or until that has become urgent. Only a flush that has waited its turn
+// pays, so one that is given up, or goes ahead, leaves no debt for the others.
+func (p *pace) flush(ctx context.Context, bytes int64, urgent func() bool) error {
+	p.flushesWaiting.Add(1)
+	defer p.flushesWaiting.Add(-1)
+	for turn := p.flushTurn; !urgent(); {
+		wait := tierEvery
+		if turn == nil {
+			if p.flushed.AllowN(time.Now(), int(bytes)) {
+				break
+			}
+			lacking := (float64(bytes) - p.flushed.Tokens()) / float64(p.flushed.Limit())
+			wait = min(wait, time.Duration(lacking*float64(time.Second))+time.Millisecond)
+		}
+		select {
+		case turn <- struct{}{}:
+			turn = nil
+			defer func() { <-p.flushTurn }()
+		case <-time.After(wait):
+		case <-ctx.Done():
+			return context.Cause(ctx)
 		}
 	}
 	return nil
 }
 
 // pause waits until another shard may pause. One that then waits for a slow holder or a dead node loses its turn.
-func (p pace) pause(ctx context.Context) (resumed func(), err error) {
+func (p *pace) pause(ctx context.Context) (resumed func(), err error) {
 	if err := p.pauses.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
@@ -69,4 +95,6 @@ func (p pace) pause(ctx context.Context) (resumed func(), err error) {
 }
 
 // Pacing reports whether flushes that a drain needs are waiting, or have just waited, for their turn.
-func (h *Host) Pacing() bool { return h.pace.flushed.Tokens() < packBytes/2 }
+func (h *Host) Pacing() bool {
+	return h.pace.flushesWaiting.Load() > 0 || h.pace.flushed.Tokens() < packBytes/2
+}

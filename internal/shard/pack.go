@@ -48,6 +48,7 @@ func (o *owner) flushPack(ctx context.Context, chunks []namespace.DirtyChunk) (r
 	for _, c := range chunks {
 		memory += int64(c.Length)
 	}
+	memory = min(memory, o.host.PackBytes)
 	if err := o.host.packMemory.Acquire(ctx, memory); err != nil {
 		return nil, err
 	}

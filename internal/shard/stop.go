@@ -88,7 +88,14 @@ func (h *Host) Stop(ctx context.Context) (map[ident.Shard]config.Checkpoint, err
 
 // flushAndStop stops the owner unless a record has come after its flush. The caller has the turn.
 func (o *owner) flushAndStop(ctx context.Context) error {
-	if err := o.flushAll(ctx); err != nil {
+	lacks, err := o.store.LacksCatalog(ctx) // once this owner is gone, nobody can write it again
+	if err == nil && lacks {
+		err = o.reseal(ctx)
+	}
+	if err == nil {
+		err = o.flushAll(ctx)
+	}
+	if err != nil {
 		return err
 	}
 	o.mu.Lock()

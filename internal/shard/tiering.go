@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/shoal-fs/shoal/internal/chunk"
 	"github.com/shoal-fs/shoal/internal/clock"
 	"github.com/shoal-fs/shoal/internal/flushpolicy"
 	"github.com/shoal-fs/shoal/internal/fsop"
@@ -45,6 +46,8 @@ type tiering struct {
 	tried         sync.Once
 	// pressing is what the shard last held of a journal that was over HighPressure, or zero.
 	pressing atomic.Int64
+	// trouble is set while the work that has the turn keeps failing.
+	trouble atomic.Pointer[trouble]
 	// overlayBytes is the store's OverlayBytes. It changes only under the owner's mu.
 	overlayBytes atomic.Int64
 
@@ -53,12 +56,16 @@ type tiering struct {
 	flushAt int64
 	// compactAfter is when to look for sparse packs again. Only the tiering loop uses it.
 	compactAfter clock.Instant
+	// absentPacks says until when compaction passes over each. Only the tiering loop uses it.
+	absentPacks map[chunk.Object]clock.Instant
 
 	// The owner's mu guards the rest.
 	spared  flushpolicy.Spared
 	headers headerSizes
-	// audits counts those that are running. No object is deleted meanwhile.
-	audits int
+	// keepers counts those who keep objects from being deleted.
+	keepers int
+	// unneeded lists the objects that a committed checkpoint does without, until they are deleted.
+	unneeded []chunk.Object
 }
 
 // headerSizes averages the headers that this owner has logged since about the last trim.
@@ -77,15 +84,14 @@ func (h *headerSizes) mean(untrimmed int64) int64 {
 
 // census describes the shards that a node serves.
 type census struct {
-	shards, overlayBytes int64
-	heaviest             int64 // the most that any of them is pressing
+	shards   int64
+	heaviest int64 // the most that any of them is pressing
 }
 
 func (h *Host) census() (c census) {
 	for i := range h.config.Load().Shards {
 		if o := h.serving[i].Load(); o != nil {
 			c.shards++
-			c.overlayBytes += o.tiering.overlayBytes.Load()
 			c.heaviest = max(c.heaviest, o.tiering.pressing.Load())
 		}
 	}
@@ -118,6 +124,7 @@ func (o *owner) collectEvery() time.Duration { return min(longestCollectEvery, o
 func (o *owner) tierLoop() {
 	now, collectEvery := o.host.Clock.Now(), o.collectEvery()
 	collectAt := now.Add(o.within(collectEvery))
+	o.tiering.absentPacks = map[chunk.Object]clock.Instant{}
 	for timer := time.NewTimer(tierEvery + o.within(tierEvery)); !o.stopped.Load(); timer.Reset(tierEvery) {
 		select {
 		case <-timer.C:
@@ -177,9 +184,8 @@ func (o *owner) workDue(now clock.Instant, collect bool) flushpolicy.Work {
 	s.Ages, s.Visible, s.Last, s.OldestPatch, s.Spared = agesAt{&o.history, now}, o.visibleThrough(), o.last, o.oldestPatch, o.tiering.spared
 	s.Patches, s.DirtyBytes, s.Wasteful = o.summary.Patches, o.summary.DirtyBytes, o.summary.Wasteful() && now >= o.tiering.compactAfter
 	s.RecordBytes = max(recordOverhead, o.tiering.headers.mean(int64(s.Last-s.Trimmed)))
-	if o.tiering.stuck.Load() {
+	if o.tiering.stuck.Load() || o.tiering.trouble.Load() != nil { // it is tried until it works
 		s.FlushAfter = 0
-		o.wake() // the pressure may have fallen
 	}
 	s.Emptied, s.OverlayTooLarge = len(o.emptied) > 0, o.overlayTooLarge()
 	work := flushpolicy.Decide(&s)
@@ -189,7 +195,9 @@ func (o *owner) workDue(now clock.Instant, collect bool) flushpolicy.Work {
 
 func (o *owner) do(ctx context.Context, work flushpolicy.Work) error {
 	if work.FlushThrough > 0 {
-		if err := o.flush(ctx, work.FlushThrough, work.SpareAfter); err != nil {
+		if err := o.flush(ctx, work.FlushThrough, work.SpareAfter); unreadable(err) && o.overlayTooLarge() {
+			return cmp.Or(o.checkpoint(ctx), err)
+		} else if err != nil {
 			return err
 		}
 	}

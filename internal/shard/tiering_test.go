@@ -10,7 +10,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/shoal-fs/shoal/internal/admin"
 	"github.com/shoal-fs/shoal/internal/bucket"
 	"github.com/shoal-fs/shoal/internal/fsop"
 	"github.com/shoal-fs/shoal/internal/ident"
@@ -122,16 +121,10 @@ func TestCompactionMovesPastADamagedChunk(t *testing.T) {
 		}
 		w.Start(simcluster.AllNodes)
 		time.Sleep(fsop.KeepOpenFor + 2*time.Minute)
-		putsButWatermarks := func() int {
-			current, err := admin.Config(w.ctx, w.Bucket)
-			w.must(err)
-			stats := w.Bucket.Stats()
-			return stats.Puts - stats.ConditionalPuts + int(current.Epoch)
-		}
-		before := putsButWatermarks()
+		before, _ := newestObjectOf(w, 0)
 		time.Sleep(2 * time.Minute)
-		if packed, puts := w.packedBytes(), putsButWatermarks()-before; packed/size != 6 || puts > 0 {
-			w.Errorf("the bucket has %d bytes, not the damaged pack and one file; and %d PUTs show that it is not at rest", packed, puts)
+		if after, _ := newestObjectOf(w, 0); w.packedBytes()/size != 6 || after != before {
+			w.Errorf("the bucket has %d bytes, not the damaged pack and one file; or it is not at rest: %s has followed %s", w.packedBytes(), after, before)
 		}
 	})
 }

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"context"
+	"errors"
 
 	"github.com/shoal-fs/shoal/internal/tier"
 )
@@ -31,6 +32,9 @@ func (o *owner) inTurn(ctx context.Context, job func(context.Context) error) err
 	err := job(ctx)
 	if err != nil && (o.tiering.leaving.Load() > 0 || o.ctx.Err() != nil) {
 		return o.refusal()
+	}
+	if ctx.Err() == nil && !errors.Is(err, errCompacting) && !errors.Is(err, errStranded) {
+		o.noteOutcome(err)
 	}
 	return err
 }

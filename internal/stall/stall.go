@@ -2,6 +2,7 @@
 package stall
 
 import (
+	"context"
 	"errors"
 	"math"
 	"sync"
@@ -11,38 +12,53 @@ import (
 // Timeout is longer than a bucket or another node takes to answer instead.
 const Timeout = 500 * time.Millisecond
 
+// mostReads bounds those that are in the disk at once. Each holds a thread, and the runtime ends a process that has 10,000.
+const mostReads = 1024
+
 // ErrStalled means that the disk has not answered in time, and that another source should be asked.
 var ErrStalled = errors.New("the disk has not answered within " + Timeout.String())
 
 // Guard watches the reads of one disk. Its zero value is ready for use.
 type Guard struct {
 	mu      sync.Mutex
+	places  chan struct{} // has a value for each read in the disk
+	stalled chan struct{} // closed while any read is overdue
 	overdue int           // reads that were given up, and still run
 	took    time.Duration // by the reads that have ended since Latency was last called
 	reads   int
 }
 
-// Read runs read on another goroutine, and gives it up after Timeout. While such a read still runs, no other is begun,
-// so a hung disk costs one wait and few threads.
+// Read runs read on another goroutine, and gives it up once any read of the disk has taken Timeout. While such a read still
+// runs, no other is begun, so a hung disk costs one wait and few threads.
 func Read[T any](g *Guard, read func() (T, error)) (T, error) {
 	type result struct {
 		value T
 		err   error
 	}
-	if g.stalled() {
+	places, stalled, overdue := g.state()
+	if overdue {
 		return *new(T), ErrStalled
 	}
-	began, done := time.Now(), make(chan result, 1)
-	go func() {
-		value, err := read()
-		done <- result{value, err}
-	}()
 	timeout := time.NewTimer(Timeout)
 	defer timeout.Stop()
+	began, done := time.Now(), make(chan result, 1)
+	select {
+	case places <- struct{}{}:
+	case <-stalled:
+		return *new(T), ErrStalled
+	case <-timeout.C:
+		return *new(T), ErrStalled
+	}
+	go func() {
+		value, err := read()
+		<-places
+		done <- result{value, err}
+	}()
 	select {
 	case r := <-done:
 		g.note(began, 0)
 		return r.value, r.err
+	case <-stalled:
 	case <-timeout.C:
 	}
 	g.note(began, +1)
@@ -53,17 +69,38 @@ func Read[T any](g *Guard, read func() (T, error)) (T, error) {
 	return *new(T), ErrStalled
 }
 
-func (g *Guard) stalled() bool {
+// ReadPatiently is for a reader that has no other source. It waits for the disk however long that takes, but shares Read's
+// bound on threads. Only the wait for a place ends with ctx.
+func ReadPatiently[T any](ctx context.Context, g *Guard, read func() (T, error)) (T, error) {
+	places, _, _ := g.state()
+	select {
+	case places <- struct{}{}:
+		defer func() { <-places }()
+		return read()
+	case <-ctx.Done():
+		return *new(T), context.Cause(ctx)
+	}
+}
+
+func (g *Guard) state() (places, stalled chan struct{}, overdue bool) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	return g.overdue > 0
+	if g.places == nil {
+		g.places, g.stalled = make(chan struct{}, mostReads), make(chan struct{})
+	}
+	return g.places, g.stalled, g.overdue > 0
 }
 
 func (g *Guard) note(began time.Time, overdue int) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if g.overdue += overdue; overdue == 0 {
+	switch g.overdue += overdue; {
+	case overdue == 0:
 		g.took, g.reads = g.took+time.Since(began), g.reads+1
+	case overdue > 0 && g.overdue == 1:
+		close(g.stalled)
+	case overdue < 0 && g.overdue == 0:
+		g.stalled = make(chan struct{})
 	}
 }
 

@@ -3,6 +3,7 @@ package tier
 import (
 	"context"
 	"encoding/binary"
+	"slices"
 )
 
 // A manifest travels in the log and in the configuration, so its size must not follow its store's. Past
@@ -63,4 +64,15 @@ func (l loader) manifest(ctx context.Context, encoded []byte) (m manifest, _ err
 		}
 	}
 	return m, m.check()
+}
+
+// LacksCatalog reports whether the last Write's manifest names a catalog that the bucket does not give back. Nobody could
+// open that manifest, but the store has its levels in memory, and lists them afresh in any Write of a change.
+func (s *Store) LacksCatalog(ctx context.Context) (bool, error) {
+	snapshot := &Snapshot{store: s, manifest: s.base.Load().manifest}
+	if snapshot.Catalog == nil {
+		return false, nil
+	}
+	_, damage, err := snapshot.inspect(ctx, snapshot.Catalog)
+	return slices.ContainsFunc(damage, RunDamage.LosesKeys), err
 }

@@ -2,9 +2,12 @@ package tier
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/shoal-fs/shoal/internal/bucket"
 )
 
 const (
@@ -12,6 +15,7 @@ const (
 	failingTries = 5
 	// failingMemory outlasts the pause before a failed chore is tried again.
 	failingMemory = 2 * time.Minute
+	starvedAfter  = time.Minute
 )
 
 // Failing is a kind of request that keeps failing.
@@ -31,6 +35,8 @@ type request struct {
 type failures struct {
 	mu     sync.Mutex
 	latest map[string]failure
+	// The store has throttled every PUT from one of these times to the other.
+	throttledFrom, throttledUntil time.Time
 }
 
 type failure struct {
@@ -53,9 +59,34 @@ func (f *failures) failed(r request, cause error) {
 func (f *failures) succeeded(r request) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	if r.verb == "put" {
+		f.throttledUntil = time.Time{}
+	}
 	if last, found := f.latest[r.verb]; found && (r.verb == "get" && r.key == last.key || r.verb != "get" && r.size >= last.size) {
 		delete(f.latest, r.verb)
 	}
+}
+
+func (f *failures) throttled(r request) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if now := time.Now(); r.verb == "put" {
+		if now.Sub(f.throttledUntil) > starvedAfter {
+			f.throttledFrom = now
+		}
+		f.throttledUntil = now
+	}
+}
+
+// Starved says so if the store has long throttled every PUT, and otherwise returns "".
+func (t *Tier) Starved() string {
+	f := &t.gateway.failures
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.throttledUntil.Sub(f.throttledFrom) < starvedAfter || time.Since(f.throttledUntil) > starvedAfter {
+		return ""
+	}
+	return fmt.Sprintf("%v, and has taken no PUT for over %v", bucket.ErrThrottled, starvedAfter)
 }
 
 // Failing returns the kinds of request to the bucket that keep failing.

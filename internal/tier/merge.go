@@ -171,7 +171,7 @@ func (m *merger) mergeInto(ctx context.Context, depth int, newer *mergeCursor, s
 	}
 	t, old := m.store.tier, m.manifest.Levels[depth]
 	oldSize, _ := old.total()
-	memory := int64(min(3*(size+oldSize), (wholeLevels+2+2*putsPerMerge)*t.runBytes, mergeMemoryBytes))
+	memory := min(int64(min(3*(size+oldSize), (wholeLevels+2+2*putsPerMerge)*t.runBytes)), t.mergeBytes)
 	if err := t.merging.Acquire(ctx, memory); err != nil {
 		return context.Cause(ctx)
 	}

@@ -44,7 +44,7 @@ type RunDamage struct {
 	Cause       error
 	// Mended is set if the parity made up for it. The object has then been written afresh.
 	Mended bool
-	// Unsealed is set if it is the seal of the newest run. Only another Write gives the store one again.
+	// Unsealed is set if it is the catalog, or the seal of the newest run. Only another Write gives the store one again.
 	Unsealed bool
 }
 
@@ -60,6 +60,7 @@ func (s *Snapshot) Walk(ctx context.Context, from, to string, fn func(key string
 			return nil, err
 		}
 		for _, d := range found {
+			d.Unsealed = d.Unsealed || d.LosesKeys()
 			d.First, d.Last = "", "" // the store has its levels in memory, and its next Write lists them afresh
 			damage = append(damage, d)
 		}

@@ -48,21 +48,23 @@ type Options struct {
 	Log    *slog.Logger
 
 	MemoryBytes int64 // for the blocks, indexes and filters of all stores. Zero is 256 MiB
+	MergeBytes  int64 // unless it is zero, lowers the bound on what all merges hold at once
 	RunBytes    int   // the size at which a run is cut; blocks and levels scale with it. Zero is 4 MiB
 }
 
 // Tier is one node's way to the bucket. It has no goroutines of its own.
 type Tier struct {
-	gateway  *gateway
-	local    BlockStore
-	memory   *blockCache
-	loading  loadLocks
-	merging  *semaphore.Weighted
-	random   *rand.Rand
-	runBytes int
-	visits   packVisits
-	misses   runMisses
-	ahead    *rate.Limiter
+	gateway    *gateway
+	local      BlockStore
+	memory     *blockCache
+	loading    loadLocks
+	merging    *semaphore.Weighted
+	mergeBytes int64 // the size of merging
+	random     *rand.Rand
+	runBytes   int
+	visits     packVisits
+	misses     runMisses
+	ahead      *rate.Limiter
 
 	coldLoads, aheadBytes atomic.Uint64
 
@@ -84,17 +86,19 @@ type Stats struct {
 
 // New makes a Tier.
 func New(options Options) *Tier {
+	mergeBytes := min(cmp.Or(options.MergeBytes, mergeMemoryBytes), mergeMemoryBytes)
 	return &Tier{
-		gateway:  newGateway(options.Bucket, options.Random, cmp.Or(options.Log, slog.New(slog.DiscardHandler))),
-		local:    cmp.Or[BlockStore](options.Blocks, noBlocks{}),
-		memory:   &blockCache{capacity: cmp.Or(options.MemoryBytes, defaultMemoryBytes)},
-		loading:  loadLocks{held: map[loadID]chan struct{}{}},
-		merging:  semaphore.NewWeighted(mergeMemoryBytes),
-		ahead:    rate.NewLimiter(aheadPerSecond, aheadSavedFor*aheadPerSecond),
-		random:   options.Random,
-		runBytes: cmp.Or(options.RunBytes, defaultRunBytes),
-		stores:   map[ident.Shard]*Store{},
-		namers:   map[ident.Shard]*namer{},
+		mergeBytes: mergeBytes,
+		gateway:    newGateway(options.Bucket, options.Random, cmp.Or(options.Log, slog.New(slog.DiscardHandler))),
+		local:      cmp.Or[BlockStore](options.Blocks, noBlocks{}),
+		memory:     &blockCache{capacity: cmp.Or(options.MemoryBytes, defaultMemoryBytes)},
+		loading:    loadLocks{held: map[loadID]chan struct{}{}},
+		merging:    semaphore.NewWeighted(mergeBytes),
+		ahead:      rate.NewLimiter(aheadPerSecond, aheadSavedFor*aheadPerSecond),
+		random:     options.Random,
+		runBytes:   cmp.Or(options.RunBytes, defaultRunBytes),
+		stores:     map[ident.Shard]*Store{},
+		namers:     map[ident.Shard]*namer{},
 	}
 }
 

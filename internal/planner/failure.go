@@ -1,0 +1,4 @@
+package planner
+
+// FlushVerb is the Verb of a Failure that keeps flushes from ending, though no kind of request keeps failing outright.
+const FlushVerb = "flush"
