@@ -48,7 +48,7 @@ func limitMountMemory(cmd *cobra.Command, limit int64, o *mount.Options) error {
 	case cache > limit/3 && cmd.Flags().Changed("cache-memory"):
 		return fmt.Errorf("--cache-memory does not fit under --max-memory: give at most %s, or leave it out", formatSize(limit/3))
 	}
-	o.Client.CacheBytes, o.InodeBytes = min(o.Client.CacheBytes, limit/3), limit/8
+	o.Client.CacheBytes, o.InodeBytes, o.WriteBytes = min(o.Client.CacheBytes, limit/3), limit/8, limit/4
 	debug.SetMemoryLimit(limit - programBytes)
 	go yieldToLiveHeap(cmd.Context(), limit-programBytes)
 	return nil

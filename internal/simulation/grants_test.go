@@ -1,6 +1,7 @@
 package simulation_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"sync"
@@ -8,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shoal-fs/shoal/internal/clock"
 	"github.com/shoal-fs/shoal/internal/fsclient"
 	"github.com/shoal-fs/shoal/internal/fsop"
 	"github.com/shoal-fs/shoal/internal/ident"
@@ -331,5 +333,77 @@ func TestAHolderTruncatesDuringItsRecallAndWriteBacksGrowNothing(t *testing.T) {
 	})
 	if err != nil {
 		t.Error(err)
+	}
+}
+
+func TestASilentHolderHoldsAWriterUpForOneLease(t *testing.T) {
+	t.Parallel()
+	for _, after := range []time.Duration{0, 400 * time.Millisecond, 1100 * time.Millisecond} {
+		err := playGrants(t, "steady", "cut", func(s grantScene) error {
+			s.holder.store(s.f, 0)
+			time.Sleep(after)
+			defer s.silence()()
+			began := time.Now()
+			if s.f.overwrite(s.world, s.rival); time.Since(began) > clock.LeaseTerm+100*time.Millisecond {
+				return fmt.Errorf("a write took %v", time.Since(began))
+			}
+			return nil
+		})
+		if err != nil {
+			t.Error(err)
+		}
+	}
+}
+
+// Its renewals get through, and its write-back does not.
+func TestAHolderThatLosesLargePacketsLapses(t *testing.T) {
+	t.Parallel()
+	err := playGrants(t, "steady", "cut", func(s grantScene) error {
+		s.holder.store(s.f, 0)
+		s.holder.mu.Lock()
+		s.holder.dirty = make([]byte, 8192)
+		s.holder.mu.Unlock()
+		s.Net.SetMTU("holder", 1400, 1400)
+		defer s.Net.SetMTU("holder", 0, 0)
+		ctx, cancel := context.WithTimeout(s.ctx, 10*time.Second)
+		defer cancel()
+		return s.f.check(ctx, s.rival)
+	})
+	if err != nil {
+		t.Error(err)
+	}
+}
+
+func TestLostStoresSpoilLocksAndBreakNone(t *testing.T) {
+	t.Parallel()
+	first, second := fsop.Lock{Type: fsop.Exclusive}, fsop.Lock{Type: fsop.Exclusive, First: 1, Last: 1}
+	for name, lose := range map[string]func(s grantScene){
+		"cut off":   func(s grantScene) { defer s.silence()(); s.must(s.f.check(s.ctx, s.rival)) },
+		"abandoned": func(s grantScene) { s.holder.lease.Abandon(); s.must(s.holder.lease.Release(s.ctx)) },
+	} {
+		err := playGrants(t, "steady", "cut", func(s grantScene) error {
+			sound, third := s.rival.Open(s.f.ino), s.client("third").Open(s.f.ino)
+			spoilt := func() bool {
+				lease, err := sound.LeaseWrites(s.ctx, root)
+				s.must(err)
+				s.must(lease.Release(s.ctx))
+				return lease.Spoilt()
+			}
+			s.must(errors.Join(s.holder.open.TryLock(s.ctx, first), sound.TryLock(s.ctx, second)))
+			s.holder.store(s.f, 0)
+			if lose(s); !spoilt() {
+				return errors.New("a holder of a lock may go on mapping the file")
+			}
+			_, err := sound.Write(s.ctx, root, s.f.want[:1], 0)
+			err = errors.Join(err, refused(third.TryLock(s.ctx, first), syscall.EAGAIN), refused(third.TryLock(s.ctx, second), syscall.EAGAIN))
+			s.must(errors.Join(s.holder.open.UnlockAll(s.ctx), sound.UnlockAll(s.ctx), sound.TryLock(s.ctx, second)))
+			if spoilt() {
+				return errors.New("the file is still spoilt after all its locks were gone")
+			}
+			return err
+		})
+		if err != nil {
+			t.Errorf("%s: %v", name, err)
+		}
 	}
 }

@@ -31,11 +31,12 @@ type directWrite struct {
 // describe needs r.mu.
 func (r *Request) describe() serving {
 	s := serving{unique: r.Unique, op: r.Op(), caller: r.Thread(), node: r.Node(), since: clock.System{}.Now()}
-	if s.op == Write {
+	switch s.op {
+	case Write:
 		if in, _ := Parse[fuse.WriteIn](r); in.WriteFlags&fuse.WRITE_CACHE == 0 {
 			s.write = directWrite{in.Fh, in.Offset, in.LockOwner}
 		}
-	} else if s.op == Read {
+	case Read:
 		in, _ := Parse[fuse.ReadIn](r)
 		s.fills = in.ReadFlags&fuse.READ_LOCKOWNER == 0
 	}

@@ -1,0 +1,164 @@
+package mount_test
+
+import (
+	"errors"
+	"io"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/shoal-fs/shoal/internal/clock"
+	"github.com/shoal-fs/shoal/internal/devcluster"
+)
+
+// startJobs gives each job a file of old bytes, on the mount that is to be cut off.
+func (f farm) startJobs(names ...string) (started []*job) {
+	for _, name := range names {
+		f.a.write(name, strings.Repeat("o", jobFileSize))
+		started = append(started, f.b.startJob(name))
+	}
+	return started
+}
+
+// The kernel sends no interrupt for any of the requests that these jobs wait for.
+func TestKilledJobsEndAndTheirWritesNeverLand(t *testing.T) {
+	needAsync(t)
+	f := startFarm(t)
+	jobs := f.startJobs("AIO read", "AIO write", "io_uring write", "io_uring growth", "write behind a fault", "store and unlock")
+	f.fault(devcluster.Cut, "mount-1")
+	for _, j := range jobs[:4] {
+		j.goOn()
+	}
+	time.Sleep(clock.LeaseTerm)
+	for _, j := range jobs[4:] {
+		j.goOn()
+	}
+	time.Sleep(1500 * time.Millisecond)
+	for _, j := range jobs {
+		_ = j.process.Kill() // the read may have been answered
+	}
+	for _, j := range jobs {
+		if !j.endsWithin(30 * time.Second) {
+			t.Errorf("a job outlives SIGKILL in its %s", j.name)
+			continue
+		}
+		f.a.write(j.name, "rerun")
+	}
+	f.fault(devcluster.Heal, "mount-1")
+	f.b.write("later", "")
+	time.Sleep(2 * time.Second)
+	for _, j := range jobs {
+		f.a.wantContent(j.name, "rerun")
+	}
+}
+
+// lostWithoutError has a job finish with its stores during a cut in which another mount takes the file.
+func lostWithoutError(t *testing.T, name string) bool {
+	f := startFarm(t)
+	j := f.startJobs(name)[0]
+	f.fault(devcluster.Cut, "mount-1")
+	j.goOn()
+	time.Sleep(clock.LeaseTerm)
+	stored := readAt(t, f.a.open(name, os.O_RDONLY), 0, 4) == "new."
+	f.fault(devcluster.Heal, "mount-1")
+	return <-j.ended == nil && !stored
+}
+
+func TestCloseConfirmsNoLostStore(t *testing.T) {
+	wantEqual(t, "whether stores were lost with no error", lostWithoutError(t, "store and close"), false)
+}
+
+// No page can be written back during a truncation, so a drop stops at the dirty one.
+func TestALapseDropsThePagesBehindADirtyOne(t *testing.T) {
+	f := startFarm(t)
+	j := f.startJobs("store and truncate")[0]
+	f.fault(devcluster.Cut, "mount-1")
+	j.goOn()
+	writeAt(t, f.a.open(j.name, os.O_WRONLY), 5000, "n")
+	time.Sleep(time.Second)
+	j.goOn()
+	time.Sleep(500 * time.Millisecond)
+	f.fault(devcluster.Heal, "mount-1")
+	must(t, <-j.ended)
+}
+
+func TestALapseHidesNoAppendAndLeavesNoWrongSize(t *testing.T) {
+	f := startFarm(t)
+	for _, name := range []string{"followed", "log", "source"} {
+		f.a.write(name, "old")
+	}
+	f.b.open("followed", os.O_WRONLY|os.O_APPEND)
+	_, view := f.b.mapFile("followed", os.O_RDONLY, 1<<20)
+	log, source := f.b.open("log", os.O_WRONLY|os.O_APPEND), f.b.open("source", os.O_RDONLY)
+	f.fault(devcluster.Cut, "mount-1")
+	writeAt(t, f.a.open("followed", os.O_WRONLY), 100_000, "n")
+	time.Sleep(time.Second)
+	seen, logged := make(chan string, 1), make(chan error, 1)
+	go func() { seen <- peek(view, 100_000) }()
+	go func() { _, err := log.WriteString("new"); logged <- err }()
+	time.Sleep(300 * time.Millisecond)
+	f.fault(devcluster.Heal, "mount-1")
+
+	wantEqual(t, "the byte that was appended during the cut", <-seen, "n")
+	must(t, <-logged)
+	offset, err := log.Seek(0, io.SeekCurrent)
+	must(t, err)
+	wantEqual(t, "the offset after an append during the cut", offset, 6)
+	for left := 0; left != 3; time.Sleep(50 * time.Millisecond) { // which asks the mount nothing
+		left, err = unix.IoctlGetInt(int(source.Fd()), unix.TIOCINQ)
+		must(t, errors.Join(err, f.ctx.Err()))
+	}
+}
+
+func TestALostLockLetsNoDescriptorChangeTheFile(t *testing.T) {
+	f := startFarm(t)
+	f.a.write("file", "first")
+	other, reader := f.b.open("file", os.O_WRONLY), f.b.open("file", os.O_RDONLY)
+	_, view := f.b.mapFile("file", os.O_RDWR, 5)
+	must(t, unix.Flock(int(f.b.open("file", os.O_RDONLY).Fd()), unix.LOCK_EX))
+	f.fault(devcluster.Cut, "mount-1")
+	rival := f.a.open("file", os.O_RDWR)
+	must(t, unix.Flock(int(rival.Fd()), unix.LOCK_EX))
+	writeAt(t, rival, 0, "rival")
+	f.fault(devcluster.Heal, "mount-1")
+	for range 2 {
+		_, err := other.WriteAt([]byte("stale"), 0)
+		wantError(t, err, unix.EIO)
+		wantError(t, copyMemory(view, []byte("stale")), unix.EFAULT)
+		wantEqual(t, "what a reader without a lock gets", readAt(t, reader, 0, 5), "rival")
+		f.fault(devcluster.Crash, "mount-1")
+	}
+}
+
+// The two mounts share an index under locks, as SQLite does in WAL mode.
+func TestStoresThatAreLostUnderALockSpoilItsFile(t *testing.T) {
+	f := startFarm(t)
+	lock := func(file *os.File, kind int16, at int64) error {
+		return unix.FcntlFlock(file.Fd(), unix.F_OFD_SETLK, &unix.Flock_t{Type: kind, Start: at, Len: 1})
+	}
+	const member, writer = 0, 1
+	files, views := map[string]*os.File{}, map[string][]byte{}
+	for _, name := range []string{"idle", "busy"} {
+		f.a.write(name, "old")
+		files[name], views[name] = f.a.mapFile(name, os.O_RDWR, 3)
+		file, view := f.b.mapFile(name, os.O_RDWR, 3)
+		must(t, errors.Join(lock(files[name], unix.F_RDLCK, member), lock(file, unix.F_RDLCK, member), lock(file, unix.F_WRLCK, writer)))
+		if poke(t, view, 0, "new"); name == "idle" {
+			must(t, lock(file, unix.F_UNLCK, writer))
+			peek(view, 0)
+		}
+	}
+	f.fault(devcluster.Cut, "mount-1")
+	defer f.fault(devcluster.Heal, "mount-1")
+	wantEqual(t, "what was stored before an unlock", peek(views["idle"], 0), "n")
+	wantEqual(t, "what was being stored", peek(views["busy"], 0), busError)
+
+	writeAt(t, files["busy"], 0, "own")
+	newcomer := f.a.open("busy", os.O_RDWR)
+	wantError(t, lock(newcomer, unix.F_WRLCK, member), unix.EAGAIN)
+	must(t, errors.Join(lock(files["busy"], unix.F_UNLCK, member), lock(newcomer, unix.F_WRLCK, member)))
+	wantEqual(t, "a mapped byte once all earlier locks are gone", peek(views["busy"], 1), "w")
+}
