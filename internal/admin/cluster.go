@@ -190,7 +190,7 @@ func (c *Cluster) findAny(ctx context.Context, addrs []string) (string, error) {
 		var next <-chan time.Time
 		if asked < len(addrs) {
 			go func(addr string) {
-				who, err := control.Reach(ctx, control.Identify, c.Client, addr, &wire.Empty{})
+				who, err := control.Reach(ctx, control.Identify, c.Client, addr, &wire.Empty{}, route.Large) // as a survey is
 				answers <- answer{addr, who, err}
 			}(addrs[asked])
 			asked++

@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-func TestALogThatWouldWaitForALaggardEnds(t *testing.T) {
+func TestALogThatWaitsForALaggardIsStalled(t *testing.T) {
 	apart.run(t, func(w *world) {
 		l := w.takeover("o0", replicas)
 		w.report(l)
@@ -14,11 +14,12 @@ func TestALogThatWouldWaitForALaggardEnds(t *testing.T) {
 			w.check(l.Wait(w.within(time.Second), l.Append([]byte("burst"), make([]byte, 1<<20))))
 		}
 		time.Sleep(3 * time.Second)
-		w.write(l, "a laggard alone ends nothing")
+		if w.write(l, "y"); l.Stalled() {
+			t.Error("a laggard alone stalls the log")
+		}
 		w.kill("r1")
-		ctx := w.within(4 * time.Second)
-		if _ = l.Wait(ctx, appendText(l, "x")); ctx.Err() != nil {
-			t.Error("the record is not committed, and the log has not ended")
+		if err := l.Wait(w.within(3*time.Second), appendText(l, "x")); err == nil || !l.Stalled() || l.Err() != nil {
+			t.Errorf("the commit gave %v, and the log %v; it is stalled: %v", err, l.Err(), l.Stalled())
 		}
 	})
 }

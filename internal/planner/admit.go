@@ -33,7 +33,7 @@ func (p *plan) unreached() []*node {
 	detours, living := map[string]uint32{}, p.nodesThat((*node).alive)
 	for _, n := range living {
 		for _, d := range n.report.Clients.Detours {
-			detours[d.Addr] += d.Clients
+			detours[d.Addr] += d.Writers
 		}
 	}
 	typical := median(p.openNodes(), func(n *node) uint32 { return detours[n.Addr] })

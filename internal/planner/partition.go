@@ -85,7 +85,7 @@ func (p *plan) shunCutOff() {
 				worst != nil && cmp.Or(cmp.Compare(blame(n), blame(worst)), cmp.Compare(n.Since, worst.Since)) < 0 {
 				continue
 			}
-			if zoneCount(p.nodes, func(other *node) bool { return other != n && other.alive() }) >= config.CommitZones {
+			if zoneCount(p.nodes, func(other *node) bool { return other != n && other.lasting() }) >= config.CommitZones {
 				worst = n
 			}
 		}
@@ -101,7 +101,7 @@ func (p *plan) shunCutOff() {
 // shunWithoutBucket shuns the nodes that cannot reach the bucket, if nodes in two zones can. What they own is never
 // flushed, and would fill every journal that has a copy of it.
 func (p *plan) shunWithoutBucket(answered time.Duration) {
-	if zoneCount(p.nodes, func(n *node) bool { return n.alive() && !n.withoutBucket() }) < config.CommitZones {
+	if zoneCount(p.nodes, func(n *node) bool { return n.lasting() && !n.withoutBucket() }) < config.CommitZones {
 		return
 	}
 	if slices.ContainsFunc(p.nodes, func(n *node) bool { return n.alive() && n.report.RegainedBucket }) {

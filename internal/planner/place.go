@@ -62,7 +62,7 @@ func (p *plan) pickReplicas(shard ident.Shard, owner *node) []*node {
 	picked := []*node{owner}
 	for len(picked) < fullZones {
 		var best *node
-		for _, usable := range []func(*node) bool{(*node).stores, (*node).alive} {
+		for _, usable := range []func(*node) bool{(*node).stores, (*node).lasting} {
 			for _, n := range p.nodes {
 				if usable(n) && !slices.ContainsFunc(picked, func(o *node) bool { return o.Zone == n.Zone }) &&
 					(best == nil || cost(n) < cost(best)) {
@@ -83,7 +83,7 @@ func (p *plan) pickReplicas(shard ident.Shard, owner *node) []*node {
 
 // possibleOwners returns the nodes that may own a shard, or failing those the next best.
 func (p *plan) possibleOwners() (nodes []*node) {
-	for _, fit := range []func(*node) bool{(*node).mayOwn, (*node).open, (*node).alive} {
+	for _, fit := range []func(*node) bool{(*node).mayOwn, (*node).open, (*node).lasting} {
 		if nodes = p.nodesThat(fit); len(nodes) > 0 {
 			break
 		}

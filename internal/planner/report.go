@@ -81,6 +81,8 @@ type Detour struct {
 	Addr    string
 	Clients uint32
 	Example string // the name of one
+	// Writers counts those whose credentials may write. Only their word counts against the node.
+	Writers uint32
 }
 
 // Failure is as tier.Failing.
@@ -102,6 +104,8 @@ type ShardStatus struct {
 	Load uint32
 	// Watermarks is zero unless Serving.
 	Watermarks watermark.Report
+	// Stalled is set while commits wait for a replica that is far behind. A handoff would wait too, and a takeover does not.
+	Stalled bool
 }
 
 // Final is the state in which a clean stop left a shard.

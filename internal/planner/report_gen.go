@@ -22,11 +22,11 @@ func (z *Clients) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.Crowded)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Detours)))
 	for za0001 := range z.Detours {
-		// array header, size 3
-		o = append(o, 0x93)
-		o = msgp.AppendString(o, z.Detours[za0001].Addr)
-		o = msgp.AppendUint32(o, z.Detours[za0001].Clients)
-		o = msgp.AppendString(o, z.Detours[za0001].Example)
+		o, err = z.Detours[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Detours", za0001)
+			return
+		}
 	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Suspended)))
 	for za0002 := range z.Suspended {
@@ -84,63 +84,29 @@ func (z *Clients) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.Detours = make([]Detour, zb0002)
 		}
 		for za0001 := range z.Detours {
-			var zb0003 uint32
-			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			bts, err = z.Detours[za0001].UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Detours", za0001)
 				return
-			}
-			for zb0003 > 0 {
-				z.Detours[za0001].Addr, bts, err = msgp.ReadStringBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Detours", za0001, "Addr")
-					return
-				}
-				if zb0003--; zb0003 == 0 {
-					break
-				}
-				z.Detours[za0001].Clients, bts, err = msgp.ReadUint32Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Detours", za0001, "Clients")
-					return
-				}
-				if zb0003--; zb0003 == 0 {
-					break
-				}
-				z.Detours[za0001].Example, bts, err = msgp.ReadStringBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Detours", za0001, "Example")
-					return
-				}
-				if zb0003--; zb0003 == 0 {
-					break
-				}
-				for ; zb0003 > 0; zb0003-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0004 uint32
-		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Suspended")
 			return
 		}
-		if zb0004 > zc289d990limitArrays {
+		if zb0003 > zc289d990limitArrays {
 			err = msgp.ErrLimitExceeded
 			return
 		}
-		if cap(z.Suspended) >= int(zb0004) {
-			z.Suspended = (z.Suspended)[:zb0004]
+		if cap(z.Suspended) >= int(zb0003) {
+			z.Suspended = (z.Suspended)[:zb0003]
 		} else {
-			z.Suspended = make([]string, zb0004)
+			z.Suspended = make([]string, zb0003)
 		}
 		for za0002 := range z.Suspended {
 			z.Suspended[za0002], bts, err = msgp.ReadStringBytes(bts)
@@ -168,7 +134,7 @@ func (z *Clients) UnmarshalMsg(bts []byte) (o []byte, err error) {
 func (z *Clients) Msgsize() (s int) {
 	s = 1 + msgp.Uint32Size + msgp.Uint32Size + msgp.BoolSize + msgp.ArrayHeaderSize
 	for za0001 := range z.Detours {
-		s += 1 + msgp.StringPrefixSize + len(z.Detours[za0001].Addr) + msgp.Uint32Size + msgp.StringPrefixSize + len(z.Detours[za0001].Example)
+		s += z.Detours[za0001].Msgsize()
 	}
 	s += msgp.ArrayHeaderSize
 	for za0002 := range z.Suspended {
@@ -178,13 +144,14 @@ func (z *Clients) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z Detour) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *Detour) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendString(o, z.Addr)
 	o = msgp.AppendUint32(o, z.Clients)
 	o = msgp.AppendString(o, z.Example)
+	o = msgp.AppendUint32(o, z.Writers)
 	return
 }
 
@@ -221,6 +188,14 @@ func (z *Detour) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Writers, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Writers")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -234,8 +209,8 @@ func (z *Detour) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z Detour) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Addr) + msgp.Uint32Size + msgp.StringPrefixSize + len(z.Example)
+func (z *Detour) Msgsize() (s int) {
+	s = 1 + msgp.StringPrefixSize + len(z.Addr) + msgp.Uint32Size + msgp.StringPrefixSize + len(z.Example) + msgp.Uint32Size
 	return
 }
 
@@ -840,8 +815,8 @@ func (z *Report) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ShardStatus) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o, err = z.Shard.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Shard")
@@ -871,6 +846,7 @@ func (z *ShardStatus) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Watermarks")
 		return
 	}
+	o = msgp.AppendBool(o, z.Stalled)
 	return
 }
 
@@ -980,6 +956,14 @@ func (z *ShardStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Stalled, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Stalled")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -998,6 +982,6 @@ func (z *ShardStatus) Msgsize() (s int) {
 	for za0001 := range z.Needed {
 		s += z.Needed[za0001].Msgsize()
 	}
-	s += msgp.Int64Size + msgp.DurationSize + msgp.Uint32Size + z.Watermarks.Msgsize()
+	s += msgp.Int64Size + msgp.DurationSize + msgp.Uint32Size + z.Watermarks.Msgsize() + msgp.BoolSize
 	return
 }

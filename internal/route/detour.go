@@ -107,15 +107,21 @@ func (r *Router) reaches(addr string) bool {
 type Detour struct {
 	Addr    string
 	Clients []string // sorted
+	Writers int      // those of them whose credentials may write
 }
 
 // complaints is a node's record of when each client last said that it goes through it.
 type complaints struct {
 	mu   sync.Mutex
-	last map[[2]string]time.Time // by address and client
+	last map[complaint]time.Time
 }
 
-func (r *Router) answerVouch(ctx context.Context, _ creds.Identity, req *vouchRequest, _ []byte) (*wire.Empty, [][]byte, error) {
+type complaint struct {
+	addr, client string
+	writes       bool
+}
+
+func (r *Router) answerVouch(ctx context.Context, from creds.Identity, req *vouchRequest, _ []byte) (*wire.Empty, [][]byte, error) {
 	if !r.Has(req.Addr) {
 		return nil, nil, wire.Errorf(wire.Unreachable, "this node knows of no other at that address")
 	}
@@ -127,7 +133,7 @@ func (r *Router) answerVouch(ctx context.Context, _ creds.Identity, req *vouchRe
 	if client := wire.CallerName(ctx); req.Detoured && client != "" {
 		r.complaints.mu.Lock()
 		defer r.complaints.mu.Unlock()
-		r.complaints.last[[2]string{req.Addr, client}] = time.Now()
+		r.complaints.last[complaint{req.Addr, client, from.Role >= creds.Client}] = time.Now()
 	}
 	return &wire.Empty{}, [][]byte{Large}, nil
 }
@@ -136,14 +142,16 @@ func (r *Router) answerVouch(ctx context.Context, _ creds.Identity, req *vouchRe
 func (r *Router) Detours() (detours []Detour) {
 	r.complaints.mu.Lock()
 	defer r.complaints.mu.Unlock()
-	maps.DeleteFunc(r.complaints.last, func(_ [2]string, at time.Time) bool { return time.Since(at) > complaintLasts })
-	clients := map[string][]string{}
-	for complaint := range r.complaints.last {
-		clients[complaint[0]] = append(clients[complaint[0]], complaint[1])
+	maps.DeleteFunc(r.complaints.last, func(_ complaint, at time.Time) bool { return time.Since(at) > complaintLasts })
+	clients, writers := map[string][]string{}, map[string]int{}
+	for c := range r.complaints.last {
+		if clients[c.addr] = append(clients[c.addr], c.client); c.writes {
+			writers[c.addr]++
+		}
 	}
 	for _, addr := range slices.Sorted(maps.Keys(clients)) {
 		slices.Sort(clients[addr])
-		detours = append(detours, Detour{addr, clients[addr]})
+		detours = append(detours, Detour{addr, clients[addr], writers[addr]})
 	}
 	return detours
 }

@@ -20,6 +20,11 @@ const (
 	timingEvery   = 250 * time.Millisecond
 	timingTimeout = time.Second
 	timingsKept   = 128
+
+	// From worthComparing on, a time counts only if it is slowerBy times that of so many controls, timed just after.
+	worthComparing = 10 * time.Millisecond
+	slowerBy       = 8
+	controls       = 2
 )
 
 var timedMethod = wire.Method[timing, wire.Empty]{ID: 104, Name: "timed-echo", Role: creds.ReadOnly, Borrows: true, Prompt: true}
@@ -36,16 +41,33 @@ func (r *Router) timeEchoes() {
 			last = timing{}
 			continue
 		}
-		node, began := nodes[r.random.IntN(len(nodes))], time.Now()
-		ctx, cancel := context.WithTimeout(r.ctx, timingTimeout)
-		_, _, err := timedMethod.Call(ctx, r.client, node.Addr, &last, Large)
-		if cancel(); err != nil {
-			last = timing{Of: node.Boot, Took: timingTimeout}
-		} else {
-			last = timing{Of: node.Boot, Took: time.Since(began)}
+		at := r.random.IntN(len(nodes))
+		took := r.timeEcho(nodes[at].Addr, &last)
+		if took >= worthComparing {
+			took = r.unlessOthersAreAsSlow(took, slices.Delete(slices.Clone(nodes), at, at+1))
 		}
-		seen = tries
+		last, seen = timing{Of: nodes[at].Boot, Took: took}, tries
 	}
+}
+
+func (r *Router) timeEcho(addr string, tell *timing) time.Duration {
+	ctx, cancel := context.WithTimeout(r.ctx, timingTimeout)
+	defer cancel()
+	began := time.Now()
+	if _, _, err := timedMethod.Call(ctx, r.client, addr, tell, Large); err != nil {
+		return timingTimeout
+	}
+	return time.Since(began)
+}
+
+// unlessOthersAreAsSlow returns zero for a time that may be this client's own doing, because it is far away or busy.
+func (r *Router) unlessOthersAreAsSlow(took time.Duration, others []Node) time.Duration {
+	for _, i := range r.random.Perm(len(others))[:min(len(others), controls)] {
+		if took < slowerBy*r.timeEcho(others[i].Addr, &timing{}) {
+			return 0
+		}
+	}
+	return took
 }
 
 // Timing is a client's word on how long a node took to echo.
@@ -62,7 +84,7 @@ type timings struct {
 }
 
 func (r *Router) answerTimed(ctx context.Context, from creds.Identity, last *timing, payload []byte) (*wire.Empty, [][]byte, error) {
-	if t := &r.timings; last.Of != 0 {
+	if t := &r.timings; last.Of != 0 && from.Role >= creds.Client { // one who may only read must not cost a node its place
 		heard := Timing{last.Of, uint32(xxh3.HashString(wire.CallerName(ctx))), min(max(last.Took, 0), timingTimeout), time.Now()}
 		t.mu.Lock()
 		t.latest = append(t.latest[max(0, len(t.latest)+1-timingsKept):], heard)

@@ -18,6 +18,7 @@ type Status struct {
 	Log     config.ShardReport // if Serving
 	Waiting string             // what a takeover waits for
 	Failed  bool               // the node has given up on Epoch, so only a takeover helps
+	Stalled bool               // as in journal.Log
 
 	DirtyBytes int64
 	DirtyAge   time.Duration
@@ -52,7 +53,7 @@ func (h *Host) Report() (all []Status) {
 }
 
 func (o *owner) status() Status {
-	status := Status{Shard: o.id, Epoch: o.epoch, WrittenBytes: o.writtenBytes.Load(), Ops: o.ops.Load()}
+	status := Status{Shard: o.id, Epoch: o.epoch, WrittenBytes: o.writtenBytes.Load(), Ops: o.ops.Load(), Stalled: o.log.Stalled()}
 	if ended := o.ctx.Err() != nil; ended || o.stopped.Load() {
 		status.Failed = ended && o.successor.Load() == nil
 		return status

@@ -28,7 +28,7 @@ var (
 	Look = wire.Method[Known, Survey]{ID: 703, Name: "survey", Role: creds.Admin}
 	// Flush returns once all that the node's shards had acknowledged is in the bucket. Another boot refuses it.
 	Flush = wire.Method[Identity, wire.Empty]{ID: 704, Name: "flush", Role: creds.Admin}
-	// Identify says which process is listening.
+	// Identify says which process is listening, and sends the payload back.
 	Identify = wire.Method[wire.Empty, Identity]{ID: 705, Name: "identify", Role: creds.Admin}
 	// Join is Ask for a node that announces itself.
 	Join = wire.Method[planner.Join, Known]{ID: 706, Name: "join", Role: creds.Node}

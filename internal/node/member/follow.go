@@ -151,17 +151,10 @@ func (f *follower) follow(c *config.Config) (over bool, outcome error) {
 	}
 	f.followDrain(self)
 	f.followStop(c)
-	if self.Restarting && f.pushing.ended() && !inOpenSegment(c, f.o.Volume) {
+	if self.Restarting && f.pushing.ended() && !c.InOpenSegment(f.o.Volume) {
 		return true, ErrRestart
 	}
 	return false, nil
-}
-
-// inOpenSegment reports whether any shard's writes, or a takeover, could still wait for the volume.
-func inOpenSegment(c *config.Config, volume ident.Volume) bool {
-	return slices.ContainsFunc(c.Shards, func(shard config.Shard) bool {
-		return slices.ContainsFunc(shard.Segments, func(s config.Segment) bool { return !s.Closed && s.Replica(volume) != nil })
-	})
 }
 
 // rejoin brings back a node that was down for so long that it was forgotten.

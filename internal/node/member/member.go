@@ -294,12 +294,12 @@ func (m *Member) answerTell(_ context.Context, _ creds.Identity, delta *config.D
 	return &wire.Empty{}, nil, m.applyDelta(delta)
 }
 
-func (m *Member) answerIdentify(context.Context, creds.Identity, *wire.Empty, []byte) (*control.Identity, [][]byte, error) {
+func (m *Member) answerIdentify(_ context.Context, _ creds.Identity, _ *wire.Empty, padding []byte) (*control.Identity, [][]byte, error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	self := m.stored.NodeByBoot(m.o.Boot)
 	connected := m.connected() && (self == nil || !self.CutOff) || m.stored.Run == config.Stopped
-	return &control.Identity{Boot: m.o.Boot, Epoch: m.stored.Epoch, Connected: connected}, nil, nil
+	return &control.Identity{Boot: m.o.Boot, Epoch: m.stored.Epoch, Connected: connected}, [][]byte{padding}, nil
 }
 
 func (m *Member) answerFlush(ctx context.Context, _ creds.Identity, meant *control.Identity, _ []byte) (*wire.Empty, [][]byte, error) {
