@@ -51,9 +51,9 @@ because it was pressed into service whenever another zone went down.
 - With three bad joiners, **sound nodes were taken out**: the older rule for broken links blamed whichever end had most, and each sound node had three. A link to a node on probation now counts against that node alone.
 - Readers kept to a relieved node's cache for 40 s, as they do for one that drains. The simulator found a read of 10.7 s.
 - A planner whose large packets were lost relieved itself, and nobody heard of that epoch for 4 s. It now steps back when its own echoes fail.
-- A handoff from a node that loses large packets should be given up after 2 s. About one run in 40 takes 2.7 to 3.3 s, and this is not fixed. Guessing that the echoes' verdict came and went,
-  we tried the recorded fault in its place, and nothing changed. In the late runs the planner changed during the handoff, or the sick node had just been the planner. The next thing to try is to
-  rank a relieved watcher below all others. The test's bound went from 2.5 to 3.5 s.
+- A handoff from a node that loses large packets should be given up after 2 s, and took up to 3.3 s. Guessing that the echoes' verdict came and went,
+  we tried the recorded fault in its place, and nothing changed. The cause was [a gap between two planners](bugs/E5-nobody-plans.md).
+- Relief alone was not enough for [hung disks](bugs/J4-hung-disks-of-one-zone.md) or [lost packets](bugs/B4-node-that-carries-no-data.md), and [far workers](bugs/B9-far-workers-blame-nodes.md) were bad witnesses.
 - Early answers kept a client's connection alive while nothing that it sent arrived: 12.8 s in the simulator. Notices no longer count as signs of life.
 - Suspending a slow worker changed nothing at first (58 files published, against 971 without the fault). Every open file has a lease on its size, and every overwrite recalled it. Overwrites no longer do.
 - A probe is the first write after a restart. On a full disk it looped for ever, making a spare file and giving it up.

@@ -18,7 +18,8 @@ planning node died with its zone.
 Nobody is elected. A node watches while no senior in its zone polls it. A watcher plans while no node that it hears
 has been polled by a senior watcher within 1 s. Asking the polled nodes, and not the senior itself, matters when two
 zones cannot hear each other but both reach the third: each watcher would otherwise declare the other's zone down, for
-ever. Two planners at once only waste a PUT, and do occur in the first seconds of a cluster.
+ever. Two planners at once only waste a PUT, and do occur in the first seconds of a cluster. That was wrong of two that hear no node in common:
+[the lighter side now yields](bugs/E2-two-sides-duel.md), and [so does a half-cut watcher](bugs/E3-half-cut-planner.md).
 
 Silence is counted in the watcher's own 250 ms ticks, so time spent paused counts against nobody. A watcher that stops
 hearing other zones passes no verdict until it has heard them again for seven ticks. After four missed ticks a node is

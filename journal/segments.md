@@ -20,7 +20,7 @@ still unclosed, and is sealed too. Copies made by a takeover ask for no promise,
 
 ## Keeping the configuration small
 A takeover that finds a sealed segment without a start record reports it void, even while it waits for another segment,
-and the planner drops it. A cap on the number of segments was the alternative, and would have blocked the takeover that
+and the planner drops it [while that takeover is the newest](bugs/J2-late-void-report.md). A cap on the number of segments was the alternative, and would have blocked the takeover that
 mends things. A segment reported as started is never void: if no replica shows its start, two disks have lost data, and
 the shard waits and says so. It never falls back to an older state.
 

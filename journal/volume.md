@@ -55,7 +55,7 @@ segment. Records older than five minutes are read about every five, so that dama
 good; that read may be answered by the page cache. After 64 read errors or 4,096 damaged records the volume stops, as it
 does at the first failed write, and the node exits. Both counts are guesses.
 
-Damage found while scanning ends that segment's gapless prefix on this volume, and the rest is fetched again. A disk that
+Damage found while scanning once ended that segment's gapless prefix on this volume, which [lost writes](bugs/J9-damage-undoes-later-writes.md). It now costs only the damaged record. A disk that
 hangs without an error does not stop its node: the other two replicas commit without it.
 
 ## A failed sync, and a full disk
