@@ -3,8 +3,11 @@ package mount_test
 import (
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/shoal-fs/shoal/internal/creds"
 	"github.com/shoal-fs/shoal/internal/mount"
@@ -13,6 +16,17 @@ import (
 
 // boxed is the kind of child that has a PID namespace of its own, as in a container. It sees none of its callers.
 const boxed = "boxed"
+
+// fewUsers is the kind that has a user namespace of its own, with only the first thousand ids.
+const fewUsers = "few users"
+
+var namespacesOf = map[string]*syscall.SysProcAttr{
+	boxed: {Cloneflags: unix.CLONE_NEWPID},
+	fewUsers: {
+		Cloneflags: unix.CLONE_NEWUSER | unix.CLONE_NEWNS, GidMappingsEnableSetgroups: true,
+		UidMappings: []syscall.SysProcIDMap{{Size: 1000}}, GidMappings: []syscall.SysProcIDMap{{Size: 1000}},
+	},
+}
 
 func needRoot(t testing.TB) {
 	t.Helper()

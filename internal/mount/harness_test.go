@@ -151,9 +151,7 @@ func startChild(t testing.TB, of *devcluster.Cluster, kind, dir, credentialFile 
 		process.Args = append(process.Args, r.Name())
 	}
 	process.Env, process.Stderr = append(os.Environ(), childVariable+"="+kind, "GORACE=atexit_sleep_ms=0"), os.Stderr
-	if kind == boxed {
-		process.SysProcAttr = &syscall.SysProcAttr{Cloneflags: unix.CLONE_NEWPID}
-	}
+	process.SysProcAttr = namespacesOf[kind]
 	output, err := process.StdoutPipe()
 	must(t, err)
 	_, err = process.StdinPipe()

@@ -28,6 +28,7 @@ const LongFolderTimeout = time.Second
 const (
 	AtLookup     = "lookup"      // before a look-up of the gate's name
 	AtChange     = "change"      // before an unlink, rmdir or rename of it
+	AtFallocate  = "fallocate"   // before any, with the name "file"
 	AtTimedReply = "timed-reply" // between giving it a timeout and writing the reply, which is like a caller that wakes late
 )
 
@@ -41,8 +42,10 @@ func passGate(r *request, point string, nameAt int) {
 	if RuleNoGates.Kept() {
 		return
 	}
-	_, rest := fusedev.Parse[fuse.InHeader](r)
-	name, _ := fusedev.CutName(rest[nameAt:])
+	name := "file"
+	if _, rest := fusedev.Parse[fuse.InHeader](r); point != AtFallocate {
+		name, _ = fusedev.CutName(rest[nameAt:])
+	}
 	gate, unique := GatePath(os.Args[1], point, name), fmt.Sprint(r.Unique)
 	if point == AtChange {
 		_ = os.WriteFile(gate+".request-"+unique, nil, 0o644)
@@ -69,6 +72,7 @@ func init() {
 		nameAt int
 	}{
 		fusedev.Lookup: {AtLookup, 0}, fusedev.Unlink: {AtChange, 0}, fusedev.Rmdir: {AtChange, 0}, fusedev.Rename: {AtChange, 8},
+		fusedev.Fallocate: {AtFallocate, 0},
 	} {
 		answer := operations[op]
 		operations[op] = func(fs *fileSystem, r *request, dir *node) error {

@@ -1,16 +1,20 @@
 package mount_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
+	"github.com/shoal-fs/shoal/internal/clock"
 	"github.com/shoal-fs/shoal/internal/creds"
 	"github.com/shoal-fs/shoal/internal/fsop"
 	"github.com/shoal-fs/shoal/internal/mount"
@@ -321,4 +325,79 @@ func TestSquashedRootDoesNothingInAClosedFolder(t *testing.T) {
 	refuseAll()
 	wantEqual(t, "the job's folder", pathOf(t, job), farm.path("closed/out"))
 	wantEqual(t, "the job's script", pathOf(t, script), farm.path("closed/script"))
+}
+
+// The kernel shows an id that the mount's namespace lacks as nobody.
+func TestAMountInAUserNamespaceFollowsAChmodOfAStrangersFile(t *testing.T) {
+	a, _ := twoMounts(t)
+	needRoot(t)
+	probe := exec.Command("nsenter", "--version")
+	if probe.SysProcAttr = namespacesOf[fewUsers]; probe.Run() != nil {
+		t.Skip("this needs user namespaces, and nsenter")
+	}
+	dir, err := os.MkdirTemp(scratch, "mnt-")
+	must(t, err)
+	inside := startChild(t, cluster, fewUsers, dir, cluster.CredentialFile(creds.Client), nil)
+	a.mkdirs("dir")
+	a.write("dir/texture", "pixels")
+	for _, mode := range []os.FileMode{0o755, 0o775} {
+		for _, name := range []string{"dir", "dir/texture"} {
+			must(t, errors.Join(os.Chown(a.path(name), former, former), os.Chmod(a.path(name), mode)))
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		data, err := exec.CommandContext(ctx, "nsenter", "--user", "--mount", "--target", fmt.Sprint(inside.server),
+			"cat", filepath.Join(dir, filepath.Base(a.root), "dir/texture")).Output()
+		cancel()
+		must(t, err)
+		wantEqual(t, "the file", string(data), "pixels")
+	}
+}
+
+// A fallocate keeps the kernel from taking new owners, and waits at the cluster behind the chown that brings them.
+func TestAChownDoesNotWaitForAnotherMountsFallocate(t *testing.T) {
+	a, b := twoMounts(t, mount.RuleNoGates)
+	needRoot(t)
+	file := int(b.open("frame", os.O_RDWR|os.O_CREATE).Fd())
+	quickest := time.Hour
+	for round := 0; round < 3 && quickest > clock.LeaseTerm/2; round++ { // a slow machine may take long once
+		finish := b.heldUp(mount.AtFallocate, "file", func() error { return unix.Fallocate(file, 0, 0, int64(round+1)<<16) })
+		began := time.Now()
+		must(t, os.Chown(a.path("frame"), former+round, former))
+		quickest = min(quickest, time.Since(began))
+		must(t, finish())
+		eventually(t, "the new owner may chmod", func() bool {
+			return as(former+round, former, nil, func() error { return unix.Fchmod(file, 0o600) }) == nil
+		})
+	}
+	wantEqual(t, "whether each chown waited out a lease", quickest > clock.LeaseTerm/2, false)
+}
+
+// keepsOldMode reports whether b's kernel ever shows a mode that it has from a dead server, after that has changed.
+func keepsOldMode(t *testing.T, a, b folder, tries int) bool {
+	for try := range tries {
+		name := fmt.Sprint(try)
+		a.write(name, "")
+		held := b.open(name, unix.O_PATH)
+		coolDown()
+		_, err := held.Stat()
+		must(t, err)
+		b.crash()
+		must(t, os.Chmod(a.path(name), 0o600))
+		info, err := held.Stat()
+		if must(t, err); info.Mode() != 0o600 {
+			return true
+		}
+	}
+	return false
+}
+
+func TestASuccessorShowsNoOldMode(t *testing.T) {
+	a, b := withKeeper(t)
+	wantEqual(t, "whether the mode was stale", keepsOldMode(t, a, b, 2), false)
+}
+
+// A slow machine may let the timeout run out, so this has many tries.
+func TestWithoutAwaitingThePredecessorAModeIsStale(t *testing.T) {
+	a, b := withKeeper(t, mount.RuleAwaitPredecessor, mount.RuleDropAttr)
+	wantEqual(t, "whether the mode was stale", keepsOldMode(t, a, b, 20), true)
 }
