@@ -73,6 +73,8 @@ Wrong guesses:
 
 ## Timeouts
 
+What this section and the later ones say of names describes the first two releases. [Names without timeouts](names.md) replaced that design.
+
 An expired name costs a round trip for each component of a path. A longer timeout lengthens the one wait that cannot be
 avoided: two mounts that each change a name that the other has cached, each under its own kernel's lock on the directory.
 

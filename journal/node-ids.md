@@ -4,6 +4,8 @@
 Node ids were a counter. After a restart of the mount they began again, and a write through the kernel's NFS server went into the wrong file. A handle meant
 nothing once the kernel had forgotten its inode. And after another mount had moved a folder, `../f` inside it read the old parent's file for ever.
 
+[Names without timeouts](names.md) has since replaced the timers below, by which the mount guessed what a rename holds.
+
 ## Ids are inode numbers
 Any mount can then resolve any handle. But the kernel assumes that names move only through it, and twice the mount must show it another id for one inode.
 Both use the top byte, so they too need no table.

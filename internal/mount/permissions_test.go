@@ -139,6 +139,17 @@ func TestAChmodIsObeyedBesideOtherCalls(t *testing.T) {
 	}
 }
 
+// Nearly half of the checks are wrong, so one of some thousands is, however slow the machine.
+func TestWithoutSettlingAccessAWriteHidesAChmod(t *testing.T) {
+	a, b := twoMounts(t, mount.RuleSettleAccess)
+	for range 20 {
+		if raceChmod(t, a, b, b, "dir/log") != nil {
+			return
+		}
+	}
+	t.Error("every chmod was obeyed")
+}
+
 // The kernel takes no attributes at all during a fallocate that extends the file.
 func TestAChmodIsObeyedWhileAFileIsExtended(t *testing.T) {
 	a, b := twoMounts(t)
@@ -398,6 +409,6 @@ func TestASuccessorShowsNoOldMode(t *testing.T) {
 
 // A slow machine may let the timeout run out, so this has many tries.
 func TestWithoutAwaitingThePredecessorAModeIsStale(t *testing.T) {
-	a, b := withKeeper(t, mount.RuleAwaitPredecessor, mount.RuleDropAttr)
+	a, b := withKeeper(t, mount.RuleAwaitPredecessor)
 	wantEqual(t, "whether the mode was stale", keepsOldMode(t, a, b, 20), true)
 }

@@ -1,0 +1,18 @@
+# N6: `link` said that a file with a name did not exist
+
+Found by the review of the whole system, a model.
+
+## How it showed
+A program linked and unlinked a second name over and over, while another called `fstat` and a second mount appended. Now and then `link` gave ENOENT.
+
+## Cause
+After an unlink the kernel takes one off its own count of links. A reply that had arrived just before already had the lower count, so it reached 0, and the kernel refuses to link such a file.
+
+## Fix
+From an unlink's request until the mount has had the inode's lock, the kernel is made to discard replies with attributes. The mount's own calls give it the count from before.
+
+## Test
+`TestALinkFindsAFileThatHasJustLostAnotherName`.
+
+## Cost
+Each unlink is followed by one call of the mount's own, which nobody waits for. That was not measured.

@@ -1,0 +1,18 @@
+# N7: a mount in its own PID namespace gave errors in plain use
+
+Found by the review of the whole system, a model.
+
+## How it showed
+Eight jobs on two mounts created, linked and unlinked a few names. Those on the mount that could not see them got ESTALE 26 times in 15 s.
+
+## Cause
+All such callers have thread id 0. The mount bounced each change once with ESTALE, and could not tell whose had been. Any look-up within 200 ms of another could also get a stand-in.
+
+## Fix
+No change is bounced, since [names have no timeouts](../names.md). An unseen caller gets a stand-in only if the mount cannot get the old folder's lock within 10 ms, and a stand-in serves `link` and all else that needs no state.
+
+## Test
+`TestCallersThatCannotBeSeenGetNoErrorsFromEachOther`. Most tests of names and permissions now run on such a mount too.
+
+## Cost
+Such a mount gives no busy folder a timeout, so each step of a path is a request.

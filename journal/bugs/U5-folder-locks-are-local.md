@@ -1,0 +1,24 @@
+# U5: a lock on a folder binds only its own mount
+
+Found by the review of the whole system, a model. **Not fixed: the kernel does not allow it.**
+
+## How it shows
+Two workers call `flock` on one folder, and both get it.
+
+## Cause
+`flock` and `fcntl` call the file system only if the open file's operations have a `flock` or `lock` entry, and otherwise grant the lock locally. `fuse_dir_operations` in `fs/fuse/dir.c` has neither.
+So no request is sent, before or after, and no flag of FUSE changes that table. We read it in several kernels, up to one that has added `setlease` there.
+
+## What was considered
+| option | why not |
+| --- | --- |
+| At `opendir`, ask whether another mount's program holds the lock, and hold it here in its stead | Two jobs that both open and then lock would both win. |
+| Let one mount have the folder, while the others hold the local lock against their own programs | A free lock would be refused whenever another worker merely lists the folder, and each `opendir` would be a change. |
+| Watch `/proc/locks` or a trace point | Both tell afterwards, when two already hold it. |
+| Hold the local lock on every open folder, so that none is ever granted | `flock` would wait for ever, also for jobs on one worker, for which it works today. |
+
+## The way round
+Lock a file in the folder.
+
+## Test
+`TestALockOnAFolderBindsOtherMounts`, which is expected to fail.

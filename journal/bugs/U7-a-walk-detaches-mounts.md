@@ -1,0 +1,32 @@
+# U7: a walk through a folder's old name, during its rename, detaches the mounts below it
+
+Found by the design review, a model. **Not fixed: the kernel leaves no answer that is right for every call.**
+
+## How it shows
+Two jobs keep calling `stat` on a folder that has a tmpfs below it, and the folder is renamed. After another mount's rename the tmpfs was gone in 15 of 15 rounds.
+After the mount's own it was gone in 4 of 15, and with a timeout on busy folders in none, though only by timing.
+
+## Cause
+The kernel checks a name that it has without any lock (`fuse_dentry_revalidate` in `fs/fuse/dir.c`), and acts on the entry that it was checking, wherever that has moved meanwhile. That function has three outcomes:
+
+| the mount answers | the kernel |
+| --- | --- |
+| absent, another inode, or any error but two | calls `d_invalidate`, which detaches the mounts on the entry and below it |
+| EINTR or ENOMEM | keeps the entry, and fails the program's call with that error |
+| the same inode | keeps the entry, and walks into the folder under a name that is gone |
+
+Once another mount has seen the new name, only the first is a right answer to the program.
+
+## What was considered
+| option | why not |
+| --- | --- |
+| Move the entry first, and answer afterwards | The test stages just that. The check still drops the entry, at its new place. |
+| Give the same inode, and fail the caller's next request with ENOENT | `mkdir`, `readlink`, an open with `O_PATH` or for writing, and a step onto a mount make no next request, and would give a wrong answer. And a look-up of a name that the kernel has already lost looks the same, and would move the folder back. It could spare the mounts from `stat` alone, most of the time. |
+| Hold every walk back from before the rename until the entry has moved | Each check that is held back is one of those that drop it. |
+| Keep walkers in the parent's permission check instead | One that has passed it may stall for any time before it takes the entry. Each rename of a folder would also wait for two rounds of messages to every mount that has it. |
+
+## The way round
+Mount scratch space outside the tree, or below folders that are not renamed while jobs run. Bind mounts *of* a folder are not affected.
+
+## Test
+`TestAWalkThroughAFoldersOldNameLeavesItsMounts`, which is expected to fail.
