@@ -21,14 +21,18 @@ const (
 	mostInodes = 40
 )
 
-func TestAMountWithLittleMemoryHasTheKernelForgetIdleFiles(t *testing.T) {
-	t.Parallel()
+func needPruning(t *testing.T) {
 	var system unix.Utsname
 	var major, minor int
 	must(t, unix.Uname(&system))
 	if _, err := fmt.Sscanf(unix.ByteSliceToString(system.Release[:]), "%d.%d", &major, &minor); err != nil || major*100+minor < 618 {
 		t.Skip("it needs Linux 6.18")
 	}
+}
+
+func TestAMountWithLittleMemoryHasTheKernelForgetIdleFiles(t *testing.T) {
+	t.Parallel()
+	needPruning(t)
 	needCluster(t)
 	dir, err := os.MkdirTemp(scratch, "mnt-")
 	must(t, err)

@@ -11,3 +11,5 @@
 **Test.** `keeper.TestALateServerThatStillRunsOnlyLosesItsPages` and `TestALateServerThatStandsStillIsReplaced`. The first case then had no kill, and a longest wait of 3.6 s.
 
 **Cost.** A server that spins without renewing is replaced after 30 s, where it was 5.
+
+**Left.** While a running server is late, the kernel keeps its sizes, so `sendfile` can end at an old size for up to those 30 s. Having the keeper raise them was passed over: a short fill that the server answers just then would be padded with zeros, and no counter closes that race.
