@@ -25,6 +25,8 @@ type Request struct {
 	Facts Facts
 	// Silent says whose locks on the subject a SetLock may break.
 	Silent Silence
+	// Ahead are the locks that others have been waiting for since before a SetLock.
+	Ahead []fsop.Lock
 }
 
 // Outcome is what became of a Request: an answer, or a Plan that needs other shards.

@@ -1,0 +1,88 @@
+package fsclient_test
+
+import (
+	"context"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/shoal-fs/shoal/internal/fsclient"
+	"github.com/shoal-fs/shoal/internal/fsop"
+	"github.com/shoal-fs/shoal/internal/simcluster"
+)
+
+var (
+	exclusiveFlock = fsop.Lock{Flock: true, Type: fsop.Exclusive}
+	noFlock        = fsop.Lock{Flock: true}
+)
+
+func (p pair) slowLinksOf(client string) {
+	const delay = 5 * time.Millisecond
+	for _, node := range p.cluster.Names(simcluster.AllNodes) {
+		p.cluster.Net.SetLinkDelay(client, string(node), delay, delay)
+		p.cluster.Net.SetLinkDelay(string(node), client, delay, delay)
+	}
+}
+
+func TestAWaiterGetsALockThatItsHolderKeepsTakingAgain(t *testing.T) {
+	withPair(t, func(ctx context.Context, p pair) {
+		busy := p.create(ctx, "lock", nil)
+		waiter := p.b.Open(busy.Ino())
+		p.slowLinksOf("b")
+		p.want(busy.WaitLock(ctx, exclusiveFlock), nil)
+		limited, cancel := context.WithTimeout(ctx, 3*time.Second)
+		var holding sync.WaitGroup
+		defer holding.Wait()
+		defer cancel()
+		holding.Go(func() {
+			for time.Sleep(20 * time.Millisecond); busy.TryLock(limited, noFlock) == nil && busy.WaitLock(limited, exclusiveFlock) == nil; {
+				time.Sleep(20 * time.Millisecond)
+			}
+		})
+		p.want(waiter.WaitLock(limited, exclusiveFlock), nil)
+	})
+}
+
+// The first waiter needs two bytes, of which one is held by the client that then wants the other.
+func TestNobodyYieldsToAWaiterThatCannotGoOn(t *testing.T) {
+	withPair(t, func(ctx context.Context, p pair) {
+		holder := p.create(ctx, "db", nil)
+		p.want(holder.TryLock(ctx, fsop.Lock{Type: fsop.Exclusive}), nil)
+		waited := make(chan error)
+		go func() { waited <- p.b.Open(holder.Ino()).WaitLock(ctx, fsop.Lock{Type: fsop.Exclusive, Last: 1}) }()
+		time.Sleep(time.Second)
+		brief, cancel := context.WithTimeout(ctx, 100*time.Millisecond)
+		defer cancel()
+		p.want(holder.WaitLock(brief, fsop.Lock{Type: fsop.Exclusive, First: 1, Last: 1}), nil)
+		p.want(holder.TryLock(ctx, fsop.Lock{Last: 1}), nil)
+		p.want(<-waited, nil)
+	})
+}
+
+// The rival unlocks between the upgrades of two threads, at each moment in turn.
+func TestARefusedFlockTakesNoGrantFromAnotherThread(t *testing.T) {
+	withPair(t, func(ctx context.Context, p pair) {
+		rival := p.create(ctx, "lock", nil)
+		shared := p.b.Open(rival.Ino())
+		p.slowLinksOf("b")
+		for delay := time.Duration(0); delay < 100*time.Millisecond; delay += 5 * time.Millisecond {
+			for _, f := range []*fsclient.File{rival, shared} {
+				p.want(f.WaitLock(ctx, fsop.Lock{Flock: true, Type: fsop.Shared}), nil)
+			}
+			granted := make(chan error, 2)
+			for range 2 {
+				go func() { granted <- shared.WaitLock(ctx, exclusiveFlock) }()
+			}
+			time.Sleep(delay)
+			p.want(rival.TryLock(ctx, noFlock), nil)
+			p.want(<-granted, nil)
+			for range 50 {
+				p.want(rival.TryLock(ctx, exclusiveFlock), syscall.EAGAIN)
+				time.Sleep(2 * time.Millisecond)
+			}
+			p.want(<-granted, nil)
+			p.want(shared.TryLock(ctx, noFlock), nil)
+		}
+	})
+}

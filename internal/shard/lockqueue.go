@@ -1,0 +1,83 @@
+package shard
+
+import (
+	"slices"
+	"time"
+
+	"github.com/shoal-fs/shoal/internal/clock"
+	"github.com/shoal-fs/shoal/internal/fsop"
+	"github.com/shoal-fs/shoal/internal/ident"
+)
+
+// A waiter needs a round trip to take a lock that has come free, and its last holder none. So those who would wait take
+// turns. The queue only ever delays a lock, and a new owner starts without it.
+
+// keepPlaceFor is how long a waiter has to ask for its lock, or to wait again.
+const keepPlaceFor = time.Second
+
+type lockWaiter struct {
+	lock   fsop.Lock
+	inside int           // its requests that wait
+	until  clock.Instant // of its place, once there is none
+}
+
+func (w *lockWaiter) isOf(lock fsop.Lock) bool {
+	return w.lock.Client == lock.Client && w.lock.Owner == lock.Owner && w.lock.Flock == lock.Flock
+}
+
+// lockQueues has each inode's waiters, the earliest first. The owner's mu guards it.
+type lockQueues map[ident.Ino][]*lockWaiter
+
+// ahead returns what those before the lock's owner wait for.
+func (q lockQueues) ahead(ino ident.Ino, lock fsop.Lock, now clock.Instant) (locks []fsop.Lock) {
+	for _, w := range q[ino] {
+		if !w.waits(now) {
+			continue
+		}
+		if w.isOf(lock) {
+			break
+		}
+		locks = append(locks, w.lock)
+	}
+	return locks
+}
+
+func (w *lockWaiter) waits(now clock.Instant) bool { return w.inside > 0 || now < w.until }
+
+// giveUpPlace is for an owner that unlocks, and so has had its turn.
+func (q lockQueues) giveUpPlace(ino ident.Ino, lock fsop.Lock) {
+	q.drop(ino, func(w *lockWaiter) bool { return w.isOf(lock) && w.inside == 0 })
+}
+
+func (q lockQueues) forget(now clock.Instant) {
+	for ino := range q {
+		q.drop(ino, func(w *lockWaiter) bool { return !w.waits(now) })
+	}
+}
+
+func (q lockQueues) drop(ino ident.Ino, gone func(*lockWaiter) bool) {
+	if q[ino] = slices.DeleteFunc(q[ino], gone); len(q[ino]) == 0 {
+		delete(q, ino)
+	}
+}
+
+// queueForLock gives a waiter a place, or leaves it the one that it has. One that does not come back loses it at once.
+func (o *owner) queueForLock(ino ident.Ino, lock fsop.Lock) (leave func(comesBack bool)) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	q, now := o.keeping.queues, o.host.Clock.Now()
+	i := slices.IndexFunc(q[ino], func(w *lockWaiter) bool { return w.isOf(lock) && w.waits(now) })
+	if i < 0 {
+		i, q[ino] = len(q[ino]), append(q[ino], &lockWaiter{})
+	}
+	w := q[ino][i]
+	w.lock = lock
+	w.inside++
+	return func(comesBack bool) {
+		o.mu.Lock()
+		defer o.mu.Unlock()
+		if w.inside--; comesBack {
+			w.until = o.host.Clock.Now().Add(keepPlaceFor)
+		}
+	}
+}
