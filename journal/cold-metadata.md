@@ -42,8 +42,8 @@ A shard has 60,000 data blocks, and one GET for each would take a new owner hour
 [budget for prefetching](prefetching.md). The same rule lists a cold folder of 100,000 names in a handful of GETs, with no case of its own for scans.
 
 ## Memory
-The metadata cache was 256 MiB and the leases 4 million on any machine. Both are now shares of `--max-memory`. The overlays and the packs under way keep
-their constants, because those bound a handoff and a checkpoint.
+The metadata cache was 256 MiB and the leases 4 million on any machine. Both are now shares of `--max-memory`. So are the overlays and the packs under way,
+[below their constants](bugs/J12-memory-in-an-outage.md).
 
 A mount passed its `--max-memory` because the kernel keeps every inode that a walk has seen, and the mount a record of each. Dropping names works on any
 kernel, but it takes the folder's lock, detaches what is mounted there, and makes an open file look deleted. `FUSE_NOTIFY_PRUNE` drops only what nothing uses, so we

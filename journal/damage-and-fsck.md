@@ -9,10 +9,10 @@ A flush that cannot read a chunk cannot trim the log, and a full journal stops e
 | --- | --- |
 | Skip the chunk | The log is still pinned |
 | A "lost" flag in the chunk's state | Every reader must learn it, and the chunk's sound bytes are thrown away |
-| Store the chunk with wrong checksums on the lost blocks | Chosen. Readers, caches and fsck already handle that, and overwriting the blocks cures it |
+| Store the chunk with wrong checksums on the lost blocks | The first choice, and still a salvage's. In a flush it [destroyed sound data](bugs/T1-a-flush-destroys-what-it-cannot-read.md), and [new bytes too](bugs/T2-overwriting-a-damaged-file.md) |
+| Store only what is newer, as a layer, and keep the reference | Chosen. Only a record that is damaged in every journal is marked as lost, by its exact range |
 
-The mark is for good, so a block is given up only after the bucket has sent the same wrong bytes twice. Four failed reads
-would not do: a network that damages every body would then destroy sound data.
+[This page](what-counts-as-proof.md) lists what each deletion takes as proof.
 
 Compaction writes off the dead bytes of a pack whose live chunks it cannot read. Otherwise that pack stays the emptiest
 for ever.

@@ -105,8 +105,8 @@ the configuration's PUT.
 Only a checkpoint shrinks the overlay. Without the bucket it grew until the journal was full, and past 64 MiB it no longer
 fitted in a message, so the handoff failed and became a takeover. Sending it in pages would have cured only that, and left
 a node's memory, and a takeover's replay, as large as the journals. So changes now wait at 32 MiB for a shard, or 1 GiB for a
-node. The price is that one very busy directory stops before the journals fill. A participant whose overlay is full answers
-that it has lost a race, because waiting would hold back the other participants' readers. The choice is reasoned, not measured.
+node. The price is that one very busy directory stops before the journals fill. A participant whose overlay is full gives way
+after a second, because waiting would hold back the other participants' readers. The choice is reasoned, not measured.
 
 Its test hung for another reason. The owner that had lost the bucket was also the senior node. The operator's drain went
 to it, timed out, and was written straight to the bucket, which only that same node reads. A request now goes to a second node first.

@@ -31,7 +31,7 @@ case, one page in each flush, uploads 3.5 times its bytes in packs. Merging all 
 ## What was nearly wrong
 - A layer named as its chunk would have reached the caches as that chunk, with valid checksums, through the fetch of a small file's neighbours. It has a bit of its own in the index.
 - A flush that fails and is repeated may make other bytes for the same version, if an earlier layer has been committed meanwhile. So a layer, unlike a chunk, is not sent to the caches before its commit.
-- A chunk that was packed with lost blocks is cured by overwriting them, but caches check a base whole, so a layer on top would have cured nothing. Such a chunk is marked, and is always written whole.
+- A chunk that was packed with lost blocks is cured by overwriting them, but caches check a base whole, so a layer on top would have cured nothing. Such a chunk is marked, and is written whole whenever that can be done.
 - Dropping 65,536 chunks with 32 layers each would have made a record with more keys than can be read back. A record drops at most 16,384 layers.
 
 ## What it costs

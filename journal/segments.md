@@ -41,7 +41,7 @@ News of a volume's fill is up to a heartbeat old, and dozens of owners share it.
 track and reclaim each grant. Instead each owner may have in flight half the reserve divided by the number of owners,
 so together they overshoot by at most that half plus one change each, and the rest stays for the records that empty the
 volume. From half full, bytes cost time, more steeply as room runs out; at the capacity, changes wait. No gate looks at a
-change's size, which makes the queue first come, first served. Changes up to 16 KiB are paced apart.
+change's size, which makes the queue first come, first served. Changes up to 16 KiB are paced apart, and [share a full volume](bugs/J10-small-writes-stop-frames.md) with the large ones.
 
 Each owner at first had an equal share of the room, so two programs on one owner went half as fast as one on another, and
 the test of fairness failed 4 runs in 12. An owner's share now follows how many of its large changes wait, and 30 runs in 30
@@ -52,8 +52,8 @@ Letting a waiting change reserve its turn on all three volumes made no differenc
 The bound is weak for a volume so small that one 1 MiB change from each owner exceeds half its reserve: under about
 32 MiB with six owners, or 1 GiB with sixty. That could wedge a volume for good, as a test showed: the records of a flush
 queue behind the changes that it refused. Tightening the owners' side would not be enough, since a slow third replica can
-be sent more than its window. So a volume now takes records that are not yet committed even past its limit, by up to its
-reserve and 2 MiB for each owner. The price is that a journal too small for its owners can briefly outgrow its size.
+be sent more than its window. So a volume now takes records that are not yet committed even past its limit, by its
+reserve and 2 MiB for each owner, or [as far as its disk has room](bugs/J1-records-jam-the-journal.md). The price is that a journal too small for its owners can briefly outgrow its size.
 
 ## Evidence
 Twelve scripted schedules each pass with their rule and fail without it. The random test (kills, restarts of all nodes,

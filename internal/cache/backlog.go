@@ -1,12 +1,17 @@
 package cache
 
 import (
+	"context"
+	"errors"
 	"sync"
+	"time"
 
 	"github.com/shoal-fs/shoal/internal/chunk"
 )
 
 const backlogEntryOverhead = 128
+
+var errBacklogStuck = errors.New("its cache disk takes no writes")
 
 // named is a whole chunk with its name.
 type named struct {
@@ -24,7 +29,8 @@ type backlog struct {
 
 	mu      sync.Mutex // guards the rest
 	waiting []named
-	bytes   int // of those, and of the batch being consumed
+	bytes   int           // of those, and of the batch being consumed
+	drained chan struct{} // if anybody waits, it is closed after the next batch
 }
 
 func newBacklog(limit int) *backlog { return &backlog{limit: limit, wake: make(chan struct{}, 1)} }
@@ -43,6 +49,28 @@ func (b *backlog) add(item named) (taken bool) {
 	return true
 }
 
+// addPatiently waits for room, for as long as the consumer ends a batch within each patience.
+func (b *backlog) addPatiently(ctx context.Context, item named, patience time.Duration) error {
+	for {
+		b.mu.Lock()
+		if b.drained == nil {
+			b.drained = make(chan struct{})
+		}
+		drained := b.drained
+		b.mu.Unlock()
+		if b.add(item) {
+			return nil
+		}
+		select {
+		case <-drained:
+		case <-time.After(patience):
+			return errBacklogStuck
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
+}
+
 // consume passes on all that is added until stop is closed.
 func (b *backlog) consume(stop <-chan struct{}, fn func([]named)) {
 	for stopped := false; !stopped; {
@@ -59,7 +87,10 @@ func (b *backlog) consume(stop <-chan struct{}, fn func([]named)) {
 		fn(batch)
 
 		b.mu.Lock()
-		b.bytes -= bytes
+		if b.bytes -= bytes; b.drained != nil {
+			close(b.drained)
+			b.drained = nil
+		}
 		b.mu.Unlock()
 	}
 }

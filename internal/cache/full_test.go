@@ -36,3 +36,22 @@ func TestFullDiskCostsOnlyHits(t *testing.T) {
 		}
 	})
 }
+
+func TestWhatIsToBeKeptWaitsForADiskThatIsBehind(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const chunks, size = 100, 10_000
+		l := openLocal(t, LocalOptions{MemoryBytes: 1, Dir: t.TempDir(), DiskBytes: 16 << 20})
+		l.disk.backlog.limit = size * 3 / 2
+		for n := range chunks {
+			go func() {
+				if err := l.keep(t.Context(), testName(n), testChunk(n, size)); err != nil {
+					t.Error(err)
+				}
+			}()
+		}
+		synctest.Wait()
+		if hits := readAll(t, l, 0, chunks, size); hits != chunks {
+			t.Errorf("%d of %d chunks were kept", hits, chunks)
+		}
+	})
+}

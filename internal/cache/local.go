@@ -4,6 +4,7 @@ package cache
 
 import (
 	"cmp"
+	"context"
 	"encoding/binary"
 	"fmt"
 	"log/slog"
@@ -129,6 +130,17 @@ func (l *Local) putIn(name chunk.Name, whole chunk.Summed, inMemory, onDisk queu
 	if l.disk != nil {
 		l.disk.put(named{name, whole, onDisk})
 	}
+}
+
+// keep makes sure that a chunk is on the disk or on its way there, if there is one. Other writes are dropped when it is behind.
+func (l *Local) keep(ctx context.Context, name chunk.Name, whole chunk.Summed) error {
+	if l.disk == nil {
+		return nil
+	}
+	if _, found := l.disk.find(name); found {
+		return nil
+	}
+	return l.disk.backlog.addPatiently(ctx, named{name, whole, probation}, closeTimeout)
 }
 
 func (l *Local) has(name chunk.Name) bool {

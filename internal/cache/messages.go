@@ -44,6 +44,8 @@ type readRequest struct {
 	MayRedirect  bool
 	// Skip and Length are the bytes of those blocks that the reader needs. A Length of zero asks for them all.
 	Skip, Length uint32
+	// Keep asks for an answer only once the whole chunk is cached, and sure to reach the node's disk.
+	Keep bool
 }
 
 type readReply struct {

@@ -32,6 +32,8 @@ type ReaderOptions struct {
 	Client *wire.Client
 	Zone   ident.Zone
 	Random *rand.Rand // safe for concurrent use
+	// Keep has each read wait until its node has cached the whole chunk, however far behind its disk is.
+	Keep bool
 }
 
 // Reader is a client's way into the cache. It needs no closing: its pings end with the wire.Client.
@@ -56,7 +58,7 @@ func (r *Reader) Read(ctx context.Context, name chunk.Name, offset, length int) 
 	}
 	read := reading{skip: offset % chunk.BlockSize, length: min(length, chunk.Size-offset)}
 	blocks := (read.skip + read.length + chunk.BlockSize - 1) / chunk.BlockSize
-	read.request = readRequest{Name: name, First: uint16(offset / chunk.BlockSize), Count: uint16(blocks), MayRedirect: true}
+	read.request = readRequest{Name: name, First: uint16(offset / chunk.BlockSize), Count: uint16(blocks), MayRedirect: true, Keep: r.options.Keep}
 	if whole := blocks * chunk.BlockSize; read.length <= whole-whole/leastCut {
 		read.request.Skip, read.request.Length = uint32(read.skip), uint32(read.length)
 	}

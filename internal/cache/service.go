@@ -216,6 +216,11 @@ func (s *Service) handleRead(ctx context.Context, _ creds.Identity, request *rea
 	if request.Name.Ino == 0 || count == 0 || first+count > blocksPerChunk {
 		return nil, nil, wire.Errorf(wire.Invalid, "%v has no %d blocks from block %d", request.Name, count, first)
 	}
+	if request.Keep {
+		if err := s.keep(ctx, request.Name); err != nil {
+			return nil, nil, err
+		}
+	}
 	// A reader may ask for more than the chunk has, which must not make a small chunk look popular.
 	size := count * chunk.BlockSize
 	if whole, found := s.local.memory.peek(request.Name); found {
@@ -235,6 +240,22 @@ func (s *Service) handleRead(ctx context.Context, _ creds.Identity, request *rea
 	payload := cutReply(request, reply, blocks)
 	s.servedBytes.Add(uint64(len(payload[0])))
 	return reply, payload, nil
+}
+
+func (s *Service) keep(ctx context.Context, name chunk.Name) (err error) {
+	whole, found := s.local.memory.peek(name)
+	if !found && s.local.has(name) {
+		return nil
+	}
+	if !found {
+		if whole, err = s.await(ctx, fillRequest{Name: name}, true, probation, waitTurn); err != nil {
+			return err
+		}
+	}
+	if err = s.local.keep(ctx, name, whole); err != nil {
+		return wire.Errorf(wire.Busy, "node %s cannot keep %v: %v", s.self.name, name, err)
+	}
+	return nil
 }
 
 func (s *Service) handleLoad(ctx context.Context, _ creds.Identity, name *chunk.Name, _ []byte) (*wire.Empty, [][]byte, error) {

@@ -58,3 +58,35 @@ func TestTruncationOfManyLayersTakesEffectInTheFirstOfSeveralRecords(t *testing.
 		return false
 	}))
 }
+
+// A pack is cut where these add up to its limit, since a record that is too large cannot be logged.
+func TestTheRecordOfAPackIsNoLargerThanForeseen(t *testing.T) {
+	tree := newTree(t)
+	ino, s := tree.create(ident.Root, "f", aFile), tree.shards[0]
+	commit := func(seq int, name chunk.Name, length uint32, foreseen int64, made ...*Recipe) chunk.Location {
+		at := chunk.Location{Pack: chunk.Object{Epoch: 1 << 40, Seq: uint32(seq)}, Offset: 1 << 24, Length: length}
+		must(t, s.update(func(txn *Txn) error {
+			err := txn.Packed(at.Pack, []Placement{{name, at}}, made...)
+			if size := len(txn.Header()); int64(size) > foreseen+200 { // for the summary and the pack itself
+				t.Errorf("record %d has %d bytes, not %d", seq, size, foreseen)
+			}
+			return err
+		}))
+		return at
+	}
+	for flush := range 40 {
+		for i := range 20 {
+			req := tree.request(fsop.Change{Write: &fsop.Write{Ino: ino, Offset: chunk.Size - 1 - uint64(2*(20*flush+i))}})
+			req.PayloadLength = 1
+			_, err := tree.run(req)
+			must(t, err)
+		}
+		recipe, err := s.view().Recipe(ino, 0, 0, chunk.Size)
+		must(t, err)
+		made := recipe.ToPack()
+		at := commit(2*flush+1, made.Name, made.Length, made.RecordBytes(), made)
+		recipe, err = s.view().Recipe(ino, 0, 0, chunk.Size)
+		must(t, err)
+		commit(2*flush+2, made.Name, made.Length, recipe.MoveBytes(at))
+	}
+}

@@ -83,3 +83,24 @@ func TestFullDiskLosesNothingAndSaysSo(t *testing.T) {
 		expect(t, open(t, disk), stream1, 0, durable.Last)
 	})
 }
+
+func TestAVolumeThatIsOpenedWithALowerLimitTakesTheRecordsThatEmptyIt(t *testing.T) {
+	inMemory(t, 1, func(t *testing.T, disk *Memory) {
+		disk.SetSize(1 << 30)
+		o := options(disk)
+		o.Limit = 4 * MinLimit
+		v, err := Open(o)
+		check(t, err)
+		fill(t, v)
+		check(t, v.Close())
+		o.Limit = MinLimit
+		v, err = Open(o)
+		check(t, err)
+		defer v.Close()
+		queued, _ := v.State(stream1)
+		if err := v.Append(stream1, queued.Last+1, Record{Header: []byte("new")}); !errors.Is(err, ErrFull) {
+			t.Errorf("a record that was not admitted gives %v", err)
+		}
+		check(t, v.Overdraw(v.Space().Reserve, stream1, queued.Last+1, Record{Header: []byte("flushed")}))
+	})
+}

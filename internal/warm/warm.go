@@ -67,7 +67,7 @@ func Trees(ctx context.Context, options Options, paths ...string) (Progress, err
 	}
 	w := &warmer{
 		Options:  options,
-		reader:   cache.NewReader(cache.ReaderOptions{Router: options.Router, Client: options.Client, Random: ident.NewRandom()}),
+		reader:   cache.NewReader(cache.ReaderOptions{Router: options.Router, Client: options.Client, Random: ident.NewRandom(), Keep: true}),
 		walkers:  make(chan struct{}, entriesAtOnce),
 		fetching: semaphore.NewWeighted(bytesPerNode * int64(max(1, len(options.Router.Table().Nodes)))),
 	}
