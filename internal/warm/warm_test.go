@@ -62,11 +62,17 @@ func TestAWarmedTreeIsReadWithoutTheBucket(t *testing.T) {
 			t.Errorf("warming gives %+v", done)
 		}
 		c = must(cluster.Client(ctx, "reader", "b"))
-		before := cluster.Bucket.Stats().Gets
+		objectGets := func() (gets uint64) { // the nodes also keep reading the configuration
+			for _, name := range cluster.Names(simcluster.AllNodes) {
+				gets += cluster.Joined(name).Stats().Tier.Gets
+			}
+			return gets
+		}
+		before := objectGets()
 		for ino, offset := range offsets {
 			must(c.Open(ino).Read(ctx, make([]byte, size), offset))
 		}
-		if gets := cluster.Bucket.Stats().Gets - before; gets > 0 {
+		if gets := objectGets() - before; gets > 0 {
 			t.Errorf("reading the warmed tree took %d GETs", gets)
 		}
 	})
