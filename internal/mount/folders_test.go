@@ -10,6 +10,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/shoal-fs/shoal/internal/fsop"
+	"github.com/shoal-fs/shoal/internal/ident"
 	"github.com/shoal-fs/shoal/internal/mount"
 	"github.com/shoal-fs/shoal/internal/rule"
 )
@@ -133,25 +135,33 @@ func TestAFolderCanBeMovedIntoOneThatHasJustLeftIt(t *testing.T) {
 	})
 }
 
-// Each write voids some of a mount's other leases by chance, so that a name can be left with none.
+// A write voids the mount's other leases in the same one of 2,048 buckets, so this folder's name never keeps one.
 func TestAFolderKeepsItsMountsWhileItsNeighboursChange(t *testing.T) {
 	a, b := twoMounts(t)
 	needRoot(t)
-	a.mkdirs("shot/tmp")
-	b.mountBelow("shot/tmp")
-	inside := b.open("shot", os.O_RDONLY)
-	coolDown()
-	b.names(".")
-	b.stat("shot")
-	b.freeze(t) // it hears of the change only after its lease has run out
-	a.write("first", "")
-	b.signal(t, unix.SIGCONT)
+	a.mkdirs("show")
 	log := b.open("log", os.O_WRONLY|os.O_CREATE)
+	bucketOf := func(key fsop.Key) uint64 {
+		return (uint64(key.Ino)<<3 + uint64(key.Kind) + uint64(key.Name)) * 0x9e3779b97f4a7c15 >> (64 - 11)
+	}
+	name, show, written := "shot", ident.Ino(a.stat("show").Ino), fsop.AttrKey(ident.Ino(a.stat("log").Ino))
+	for i := 0; bucketOf(fsop.NameKey(show, name)) != bucketOf(written); i++ {
+		name = fmt.Sprint("shot", i)
+	}
+	shot := "show/" + name
+	a.mkdirs(shot + "/tmp")
+	coolDown()
+	b.names("show")
+	b.mountBelow(shot + "/tmp")
+	inside := b.open(shot, os.O_RDONLY)
 	must(t, race(t, func(version uint64) error {
-		b.names(".")
-		b.wantContent("shot/tmp/scratch", "local")
-		wantEqual(t, "the path", pathOf(t, inside), b.path("shot"))
-		return a.create(fmt.Sprint(version), 0)
+		b.names("show")
+		b.stat(shot)
+		time.Sleep(10 * time.Millisecond)
+		err := a.create(fmt.Sprint("show/", version), 0)
+		wantEqual(t, "the path", pathOf(t, inside), b.path(shot))
+		b.wantContent(shot+"/tmp/scratch", "local")
+		return err
 	}, func(uint64) error {
 		_, err := log.WriteAt([]byte("x"), 0)
 		return err

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -120,6 +121,7 @@ func TestAMountsOwnRenameOfAFolderDisturbsNothingInIt(t *testing.T) {
 		b.mountBelow("shot/tmp")
 		inside := b.open("shot", os.O_RDONLY)
 		must(t, unix.Flock(int(inside.Fd()), unix.LOCK_EX))
+		coolDown()
 		for _, move := range [][2]string{{"shot", "shot_v2"}, {"shot_v2", "done/shot"}} {
 			must(t, onOwnThread(func() error {
 				for range 50 { // it is busy, and this thread knows the old name
@@ -127,6 +129,7 @@ func TestAMountsOwnRenameOfAFolderDisturbsNothingInIt(t *testing.T) {
 				}
 				return errors.Join(b.rename(move[0], move[1]), unix.Stat(b.path(move[1]), new(unix.Stat_t)))
 			}))
+			b.stat(move[1])
 			wantEqual(t, "the path", pathOf(t, inside), b.path(move[1]))
 			wantError(t, unix.Flock(int(b.open(move[1], os.O_RDONLY).Fd()), unix.LOCK_EX|unix.LOCK_NB), unix.EWOULDBLOCK)
 			b.wantContent(move[1]+"/tmp/scratch", "local")
@@ -136,20 +139,24 @@ func TestAMountsOwnRenameOfAFolderDisturbsNothingInIt(t *testing.T) {
 
 func TestAMountsOwnRenameOfAFileLeavesTheNewNameUsable(t *testing.T) {
 	seenAndUnseen(t, func(t *testing.T, _, b folder) {
-		dir := int(b.open(".", unix.O_PATH).Fd())
-		for i, publish := range []func(from, to string) error{
+		ways := []func(from, to string) error{
 			b.rename,
 			func(from, to string) error { return onOwnThread(func() error { return b.rename(from, to) }) },
 			func(from, to string) error {
 				return errors.Join(os.Link(b.path(from), b.path(to)), unix.Unlink(b.path(from)))
 			},
-		} {
-			name := fmt.Sprint("frame", i)
-			b.write("draft", "pixels")
+		}
+		for i := range ways {
+			b.mkdirs(fmt.Sprint(i))
+			b.write(fmt.Sprint(i, "/draft"), "pixels")
+		}
+		coolDown()
+		for i, publish := range ways {
+			dir := int(b.open(fmt.Sprint(i), unix.O_PATH).Fd())
 			var held int
 			must(t, onOwnThread(func() (err error) {
-				if err = errors.Join(unix.Fstatat(dir, "draft", new(unix.Stat_t), 0), publish("draft", name)); err == nil {
-					held, err = unix.Openat(dir, name, unix.O_PATH|unix.O_CLOEXEC, 0)
+				if err = errors.Join(unix.Fstatat(dir, "draft", new(unix.Stat_t), 0), publish(fmt.Sprint(i, "/draft"), fmt.Sprint(i, "/frame"))); err == nil {
+					held, err = unix.Openat(dir, "frame", unix.O_PATH|unix.O_CLOEXEC, 0)
 				}
 				return err
 			}))
@@ -183,20 +190,25 @@ func TestAFolderThatIsExchangedBeforeItsRemovalStaysAlive(t *testing.T) {
 
 func TestARenameJustAfterACrashLeavesNoStaleName(t *testing.T) {
 	a, b := withKeeper(t)
-	for round := range 4 {
-		a.write("next", "theirs")
-		must(t, a.rename("next", "latest"))
-		mine := fmt.Sprint(round, "/mine")
-		a.mkdirs(fmt.Sprint(round))
-		a.write(mine, "ours")
-		a.write("next", "theirs")
-		if round == 0 {
-			coolDown()
+	for round := range 2 {
+		a, b := a.below(fmt.Sprint(round)), b.below(fmt.Sprint(round))
+		publish := func(data string) {
+			a.write("next", data)
+			must(t, a.rename("next", "latest"))
 		}
-		b.stat(mine)
+		b.mkdirs(".")
+		b.write("mine", "ours")
+		publish("first")
+		b.wantContent("latest", "first")
+		for range 10 { // that name then gets no lease
+			publish("theirs")
+			time.Sleep(250 * time.Millisecond)
+		}
+		b.stat("mine")
 		b.crash()
-		must(t, errors.Join(b.rename(mine, "latest"), a.rename("next", "latest")))
-		b.wantContent("latest", "theirs")
+		must(t, b.rename("mine", "latest"))
+		publish("newest")
+		b.wantContent("latest", "newest")
 	}
 }
 
@@ -205,15 +217,20 @@ func TestARenameJustAfterACrashLeavesNoStaleName(t *testing.T) {
 func TestARenameOfAFileNeedsOneRequest(t *testing.T) {
 	a, b := withKeeper(t, mount.RuleNoGates)
 	a.mkdirs("wip", "done")
-	a.write("wip/frame", "pixels")
+	a.write("wip/first", "pixels")
+	a.write("wip/second", "pixels")
 	coolDown()
-	b.stat("wip/frame")
-	b.wantAbsent("done/frame")
-	finish := b.heldUp(mount.AtChange, "frame", func() error { return b.rename("wip/frame", "done/frame") })
-	b.crash()
-	must(t, finish())
-	b.wantContent("done/frame", "pixels")
-	wantEqual(t, "the requests", b.changesOf("frame"), 1)
+	for _, name := range []string{"first", "second"} {
+		b.stat("wip/" + name)
+		b.wantAbsent("done/" + name)
+		finish := b.heldUp(mount.AtChange, name, func() error { return b.rename("wip/"+name, "done/"+name) })
+		if name == "second" {
+			b.crash()
+		}
+		must(t, finish())
+		b.wantContent("done/"+name, "pixels")
+		wantEqual(t, "the requests", b.changesOf(name), 1)
+	}
 }
 
 func TestARenameIntoTheMountsOwnFolderIsRefused(t *testing.T) {
@@ -225,14 +242,17 @@ func TestARenameIntoTheMountsOwnFolderIsRefused(t *testing.T) {
 	b.wantContent("file", "l")
 }
 
-// The kernel takes a link off its own count when an unlink returns, even if a reply has already done so.
+// The kernel takes a link off its own count when an unlink or a rename returns, even if a reply has already done so.
 func TestALinkFindsAFileThatHasJustLostAnotherName(t *testing.T) {
 	seenAndUnseen(t, func(t *testing.T, a, b folder) {
 		a.write("log", "")
 		held, log := b.open("log", os.O_RDONLY), a.open("log", os.O_WRONLY|os.O_APPEND)
 		stat := func(uint64) error { return unix.Fstat(int(held.Fd()), new(unix.Stat_t)) }
-		must(t, race(t, func(uint64) error {
-			return errors.Join(os.Link(b.path("log"), b.path("alias")), unix.Unlink(b.path("alias")))
+		must(t, race(t, func(version uint64) error {
+			if err := os.Link(b.path("log"), b.path("alias")); err != nil || version%2 == 0 {
+				return errors.Join(err, unix.Unlink(b.path("alias")))
+			}
+			return errors.Join(b.create("other", 0), b.rename("other", "alias"), unix.Unlink(b.path("alias")))
 		}, stat, stat, func(uint64) error {
 			_, err := log.WriteString("line")
 			return err

@@ -12,7 +12,7 @@ The name was cached under its parent's listing. When that was revoked, the mount
 [No name is ever dropped](../names.md).
 
 ## Test
-`TestAFolderKeepsItsMountsWhileItsNeighboursChange`.
+`TestAFolderKeepsItsMountsWhileItsNeighboursChange`. It picks a name in the bucket of the file that is written. With any other name it passed on the old code.
 
 ## Cost
 That of [the design](../names.md#what-each-design-costs).

@@ -15,4 +15,4 @@ With [no timeouts on files](../names.md), a rename of one is never bounced and w
 `TestARenameOfAFileNeedsOneRequest`.
 
 ## Cost
-That of [the design](../names.md#what-each-design-costs). The longest of those renames now takes 0.1 s.
+That of [the design](../names.md#what-each-design-costs). The longest of those renames now takes under 0.1 s.

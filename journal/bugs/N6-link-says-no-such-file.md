@@ -10,9 +10,11 @@ After an unlink the kernel takes one off its own count of links. A reply that ha
 
 ## Fix
 From an unlink's request until the mount has had the inode's lock, the kernel is made to discard replies with attributes. The mount's own calls give it the count from before.
+A rename over a file had the same mistake. The kernel's count can also reach 0 if another mount has changed the name meanwhile, so the next reply about the file waits until the kernel has been seen to have a link.
+A `linkat` through a descriptor asks nothing, and can still meet that count in such a race.
 
 ## Test
 `TestALinkFindsAFileThatHasJustLostAnotherName`.
 
 ## Cost
-Each unlink is followed by one call of the mount's own, which nobody waits for. That was not measured.
+Each unlink, and each rename over a file, is followed by one call of the mount's own, which nobody waits for. That was not measured.

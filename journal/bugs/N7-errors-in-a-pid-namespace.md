@@ -3,16 +3,22 @@
 Found by the review of the whole system, a model.
 
 ## How it showed
-Eight jobs on two mounts created, linked and unlinked a few names. Those on the mount that could not see them got ESTALE 26 times in 15 s.
+Eight jobs on two mounts created, linked and unlinked a few names. Those on the mount that could not see them got ESTALE 26 times in 15 s. A job with a timer got EIO from a write in an outage of 25 s.
 
 ## Cause
 All such callers have thread id 0. The mount bounced each change once with ESTALE, and could not tell whose had been. Any look-up within 200 ms of another could also get a stand-in.
+And a call that had had any signal was given up after 20 s, in case that was SIGKILL.
 
 ## Fix
 No change is bounced, since [names have no timeouts](../names.md). An unseen caller gets a stand-in only if the mount cannot get the old folder's lock within 10 ms, and a stand-in serves `link` and all else that needs no state.
 
+One create still failed in one run. Two hard links counted as such only under a lease, which a name that keeps changing does not get, so an open could meet two stand-ins in a row.
+They now also count if the inode's version is the same before and after both names are read.
+
+The kernel sends one INTERRUPT whatever the signal, so the mount must either fail sound jobs or keep killed ones. It now waits.
+
 ## Test
-`TestCallersThatCannotBeSeenGetNoErrorsFromEachOther`. Most tests of names and permissions now run on such a mount too.
+`TestCallersThatCannotBeSeenGetNoErrorsFromEachOther` and `TestWhichSignalsEndACall`. Most tests of names and permissions now run on such a mount too.
 
 ## Cost
-Such a mount gives no busy folder a timeout, so each step of a path is a request.
+Such a mount gives no busy folder a timeout, so each step of a path is a request. A job that is killed there stays until the cluster answers its call.

@@ -3,7 +3,7 @@
 Suspected by testers, all models, who had each seen it once.
 
 ## How it showed
-The bits stayed after `chown(-1, -1)`, after a write by root without CAP_FSETID, and on a file of mode 2666 after a write by a user outside its group. All three repeated every time.
+The bits stayed after `chown(-1, -1)`, after a write by root without CAP_FSETID, and on a file of mode 2666 after a write by a user outside its group. No race is needed.
 
 ## Cause
 The mount asks the kernel to leave the clearing to the server. The server cleared them for any user but 0, kept a set-group-id bit without group execute for everybody, and took a SETATTR of nothing for no change.

@@ -3,8 +3,7 @@
 Found by the design review, a model. **Not fixed: the kernel leaves no answer that is right for every call.**
 
 ## How it shows
-Two jobs keep calling `stat` on a folder that has a tmpfs below it, and the folder is renamed. After another mount's rename the tmpfs was gone in 15 of 15 rounds.
-After the mount's own it was gone in 4 of 15, and with a timeout on busy folders in none, though only by timing.
+Two jobs keep calling `stat` on a folder that has a tmpfs below it, and the folder is renamed. After another mount's rename the tmpfs was gone in 14 of 15 rounds, and after the mount's own in 1.
 
 ## Cause
 The kernel checks a name that it has without any lock (`fuse_dentry_revalidate` in `fs/fuse/dir.c`), and acts on the entry that it was checking, wherever that has moved meanwhile. That function has three outcomes:

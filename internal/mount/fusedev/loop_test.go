@@ -20,7 +20,7 @@ func TestWhichSignalsEndACall(t *testing.T) {
 		{Read, thread.Cancel, cancelAfter / 2, false},
 		{Read, thread.Cancel, cancelAfter, true},
 		{Rename, thread.Unknown, 10 * time.Second, false},
-		{Rename, thread.Unknown, unseenCancelAfter, true},
+		{Rename, thread.Unknown, time.Hour, false},
 	} {
 		if got := shouldGiveUp(c.op, c.signals, c.waited); got != c.want {
 			t.Errorf("%+v: got %v", c, got)
