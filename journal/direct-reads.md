@@ -13,7 +13,7 @@ ran alternately, three times each. Trust the ratios, and only the large ones.
 1. **`read` is direct**, and comes from the mount's own leased cache. Only the kernel's own open of a program uses the page cache.
 2. **A page is filled only under a lease**, and is dropped before that is given up (`pages.go`). A fill without one is held, and drops go around it.
 3. **While a descriptor could map the file for writing, that lease is the write lease** (`stores.go`).
-4. **An open file's size has a lease too.** The kernel's size grows before a change is acknowledged, and shrinks when it next matters (`sizes.go`).
+4. **An open file's size has a lease too.** The kernel's size is set before a change is acknowledged (`sizes.go`).
 5. **Owners trust the kernel's check of permissions.** It knows groups and capabilities, and FUSE passes on neither.
 
 ## What it costs
@@ -60,7 +60,7 @@ With `O_RDONLY` they touch 4 million. A lease is kept for as long as it took to 
 An open needs no message, since the lease on the attributes covers the size until that is revoked. The maker of a change is not told of it, so a writer pays nothing.
 At first every change of bytes was announced. One slow reader then held up each overwrite, so now only a change of size is, or one that may rest on a size that somebody has not heard of.
 
-Only growth is urgent. A size that is too large does no harm until a fill reaches the end, or somebody asks.
+At first only growth counted as urgent, and only for readers. But appends, `ulimit -f` and `FIONREAD` use the size without asking ([A3](bugs/A3-offset-after-an-append.md), [A7](bugs/A7-old-size-after-a-truncation.md)).
 
 ## Wrong guesses
 
@@ -76,10 +76,12 @@ Only growth is urgent. A size that is too large does no harm until a fill reache
 ## A mount that is cut off
 
 A drop stops at a dirty page until that is written back, which would leave later pages readable, and a process that exits waits for the same. So 700 ms before
-its lease ends, the mount answers write-backs and keeps their bytes. They are sent when the owner answers again, and `fsync` waits for them. Doing so always would
-make recalls simple, but a crash of the mount's process would then lose stores with no fault elsewhere.
+its lease ends, the mount answers write-backs and keeps their bytes. They are sent when the owner answers again, and `fsync` waits for them. The bytes are in memory that the keeper
+holds, so a successor sends them too.
 
 ## What is left of /proc
+
+Reads and writes depend on it again, for what FUSE leaves out of a request: [whole-calls.md](whole-calls.md).
 
 The kernel asks for a folder's attributes in the same way for a path walk as for `stat`, and a folder that several mounts are changing has no lease on its times. If `/proc` shows
 that the one caller only walks, the answer comes from the lease on its permissions. Two mounts that publish into one folder cost the servers 5.0 operations a file with that hint, and 10.7
@@ -88,7 +90,7 @@ Without it the answer is the same, and later. `/proc` also says which signal has
 
 ## What could not be closed
 
-- **`read` into a shared mapping.** Waiting for direct reads before a drop would pass a staged test, but a loop has its next pages pinned at once. Nothing says where a read's bytes go, so it cannot be failed either.
+- **`read` into a shared mapping, by a call that the mount cannot see** ([U1](bugs/U1-unseen-read-into-a-mapping.md)).
 - **Zeros in a `sendfile` that races a resize.** Three readers beside a loop of truncate and write saw them in 0 of 18,589 passes in one run, and 50 of 5,705 in another. Raising the size 30 ms late
   gave 6 of 41,763, so no delay closes it. On ext4 the first test gave 3,870 of 326,677. Beside appends alone, neither gave any.
 - **A plain `umount` in an outage.** The call works, but the program of util-linux 2.38 first asks for the root's attributes, and no answer could be told from a stale `stat`.

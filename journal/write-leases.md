@@ -18,11 +18,13 @@ Only the kept option of each was built.
 | What recalls? | Only reads and changes of the bytes | Every use of the inode, as the model of the protocol has it. That rule is for writes which are acknowledged without the owner. A store changes neither size nor mode, and its mtime is due only at `msync`. Worse, every mount that has the file open asks for its size again after each revocation, so each grant would recall itself. Cross-shard renames would also have to wait for write-backs |
 | How does a `stat` not leak old bytes, as it carries the chunks' names? | The attributes name the holder, and any other client then asks the owner before it reads | Leaving the inode out of look-ups and listings costs a message for each |
 | How is a recall delivered? | A long poll for each lease, which also renews it | The read leases' notices must be confirmed within 3 s, and writing back gigabytes takes longer. Their table is also lost in a takeover |
-| What if a holder renews but never lets go? | The client stops renewing after 4 s with no write-back under way | A limit at the owner cannot tell a hung holder from one whose write-backs wait for a full journal |
+| What if a holder renews but never lets go? | The client stops renewing after 4 s in which no write-back has ended, unless the owner says that write-backs are waiting there | A limit at the owner cannot tell a hung holder from one on a thin link |
 | Does a close revoke? | No. A cached holder too many only sends a reader to the owner | It would double the revocations of each turn |
 
-A poll for each lease costs a message a second for each file that is mapped and open for writing. Such files are few. One poll for each shard
+A poll for each lease costs two messages a second for each file that is mapped and open for writing. Such files are few. One poll for each shard
 would need restarting at each grant.
+
+What a close without the holder does to locks is in [bugs/M5-sqlite-loses-commits.md](bugs/M5-sqlite-loses-commits.md).
 
 ## Deadlocks that were designed out
 A change that waits for a close holds things that the write-backs need. So it gives its journal credit and its slot back while it waits,

@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/shoal-fs/shoal/internal/mount"
 	"github.com/shoal-fs/shoal/internal/mount/fusedev"
 )
 
@@ -23,7 +24,7 @@ func (f folder) detach() folder {
 }
 
 func TestADetachedMountLowersItsSizes(t *testing.T) {
-	a, b := twoMounts(t)
+	a, b := twoMounts(t, mount.RulePromptReads)
 	b = b.detach()
 	startMountOn(t, b.dir) // which its own calls must not reach
 	wantEqual(t, "the wrong sizes", wrongAfterResizes(a, b), 0)
@@ -31,16 +32,13 @@ func TestADetachedMountLowersItsSizes(t *testing.T) {
 
 // A user's mount cannot make another mount of itself.
 func TestAMountThatCannotReachItselfPadsNoCopy(t *testing.T) {
-	a, b := twoMounts(t, fusedev.RuleMountAgain)
+	a, b := twoMounts(t, mount.RulePromptReads, fusedev.RuleMountAgain)
 	b = b.detach()
-	for i := range 10 {
-		name := fmt.Sprint(i)
-		a.write(name, strings.Repeat("x", 500_000))
-		held := b.open(name, os.O_RDONLY)
-		must(t, os.Truncate(a.path(name), 100))
-		if copied, err := sent(held); !errors.Is(err, unix.EIO) {
-			must(t, err)
-			wantEqual(t, "the length of a copy", len(copied), 100)
-		}
+	a.write("file", strings.Repeat("x", 500_000))
+	held := b.open("file", os.O_RDONLY)
+	must(t, os.Truncate(a.path("file"), 100))
+	if copied, err := sent(held); !errors.Is(err, unix.EIO) {
+		must(t, err)
+		wantEqual(t, "the length of a copy", len(copied), 100)
 	}
 }

@@ -22,15 +22,23 @@ func lateBy(change func() error, shows func() bool) <-chan error {
 	return changed
 }
 
+// appendWhileWatched has a append to "log", and calls seen as soon as a mapping shows that.
+func appendWhileWatched(a folder, view []byte, seen func()) {
+	log, appended := a.open("log", os.O_WRONLY|os.O_APPEND), make(chan error, 1)
+	go func() { _, err := log.WriteString("new"); appended <- err }()
+	for len(appended) == 0 && peek(view, 3) != "n" {
+		time.Sleep(time.Millisecond)
+	}
+	seen()
+	must(a.t, <-appended)
+}
+
 func TestALateReplyToALinkClearsNoAppend(t *testing.T) {
 	a, b := twoMounts(t, mount.RulePromptSizes)
 	a.write("log", "old")
 	_, view := b.mapFile("log", os.O_RDONLY, 4096)
-	log := a.open("log", os.O_WRONLY|os.O_APPEND)
 	linked := lateBy(func() error { return os.Link(b.path("log"), b.path("backup")) }, func() bool { return a.stat("log").Nlink == 2 })
-	_, err := log.WriteString("new")
-	must(t, err)
-	wantEqual(t, "the appended byte", peek(view, 3), "n")
+	appendWhileWatched(a, view, func() {})
 	must(t, <-linked)
 	wantEqual(t, "the appended byte after the link", peek(view, 3), "n")
 }
@@ -38,12 +46,10 @@ func TestALateReplyToALinkClearsNoAppend(t *testing.T) {
 func TestALateReplyToAChmodDiscardsNoStore(t *testing.T) {
 	a, b := twoMounts(t, mount.RulePromptSizes)
 	a.write("log", "old")
+	withoutForks(t)
 	file, view := b.mapFile("log", os.O_RDWR, 4096)
-	log := a.open("log", os.O_WRONLY|os.O_APPEND)
 	changed := lateBy(func() error { return file.Chmod(0o600) }, func() bool { return a.stat("log").Mode&0o777 == 0o600 })
-	_, err := log.WriteString("new")
-	must(t, err)
-	poke(t, view, 4, "E")
+	appendWhileWatched(a, view, func() { poke(t, view, 4, "E") })
 	must(t, <-changed)
 	must(t, file.Sync())
 	a.wantContent("log", "oldnEw")

@@ -13,7 +13,8 @@ import (
 // while after the file has grown.
 var RulePromptSizes = rule.Declare("a chmod, a link or a punch is answered at once")
 
-// RulePromptReads is for staging a race. Without it, a direct read of LateRead bytes is begun late.
+// RulePromptReads is for staging races. Without it, a read of LateRead bytes is begun late. Any other is overtaken by a
+// drop of the attributes, so that the kernel takes no size from its answer.
 var RulePromptReads = rule.Declare("a read is begun at once")
 
 const (
@@ -36,6 +37,8 @@ func init() {
 	operations[fusedev.Read] = func(fs *fileSystem, r *request, n *node) error {
 		if in, _ := fusedev.Parse[fuse.ReadIn](r); !RulePromptReads.Kept() && in.Size == LateRead {
 			time.Sleep(repliesLate)
+		} else if !RulePromptReads.Kept() {
+			_ = fs.conn.DropAttr(n.id)
 		}
 		return read(fs, r, n)
 	}

@@ -1,0 +1,13 @@
+# An AIO write took the flags of the next call
+
+**Found by** the tester of the mount, who tried to break the fix of A1, a model.
+
+**How it showed.** A thread submitted a write at an offset, and then logged to another file with `RWF_APPEND`. All 200 blocks landed at the end. No release had this.
+
+**Cause.** The thread of an asynchronous request is in some later call by the time that the mount looks.
+
+**Fix.** A call counts only if its descriptor is of this inode, and the request fits it: by offset, or for an append by its bytes.
+
+**Test.** `mount.TestAnAsynchronousWriteTakesNoFlagFromALaterCall`.
+
+**Cost.** One more look, only for a call that has such a flag or is AIO.

@@ -1,0 +1,15 @@
+# A mapped log gave SIGBUS on a cut-off mount
+
+**Found by** the review of the code, a model.
+
+**How it showed.** A fault on bytes that another worker had appended during the cut did not wait.
+
+**Cause.** A lapse left the size of a file with an appender alone, to spare the append's offset.
+
+**Fix.** If the file is also read, the size is raised by 16 MiB. A fault further out still gets SIGBUS.
+
+**What failed first.** Raising it to 64 TiB killed jobs that had a limit on the size of files ([A10](A10-failover-kills-a-job-that-logs.md)).
+
+**Test.** `mount.TestALapseHidesNoAppendAndLeavesNoWrongSize`.
+
+**Cost.** An append to such a file that begins during the lapse reports a wrong offset.

@@ -1,0 +1,11 @@
+# `munmap` after `close` reports no loss of stores (open)
+
+**Found by** the review of the design, a model.
+
+**How it showed.** A job closed its descriptor, stored, and unmapped during a cut in which another mount took the file. It exited with 0.
+
+**Cause.** `fuse_vma_close` in `fs/fuse/file.c` returns nothing, and the RELEASE that follows is not waited for.
+
+**Why it stays.** No call is left that could fail. Holding the write-back would only delay the 0, and make the job unkillable. A signal would have to be sent before anyone knows whether the stores will be lost, and a write-back names no process. Never closing a silent mount's lease would let one dead worker block a file until it is evicted. The mount logs the loss.
+
+**Test.** `mount.TestUnmappingAfterACloseConfirmsNoLostStore`, marked as expected to fail. The way round is `msync` before `munmap`.
