@@ -144,13 +144,22 @@ func (r *run) stopAndRestore(patience time.Duration, random *rand.Rand) error {
 	ctx, cancel := context.WithTimeout(r.ctx, patience)
 	defer cancel()
 	r.note("stopping cleanly")
+	undisturbed := !r.operator.mayStillLift()
 	if err := r.Admin().Stop(ctx, nil); err != nil {
 		return err
 	}
 	time.Sleep(pick(random, 0, time.Second))
 	r.Kill(simcluster.AllNodes)
-	// A node that was starting may have undone the stop.
+	r.note("every machine comes back unasked")
+	for _, name := range r.Names(simcluster.AllNodes) {
+		r.Start(simcluster.Target(name))
+	}
+	time.Sleep(time.Second)
+	r.Kill(simcluster.AllNodes)
 	if now, err := admin.Config(r.ctx, r.Bucket); err != nil || now.Run != config.Stopped {
+		if err == nil && undisturbed && !r.operator.mayStillLift() {
+			r.load.Fail("nobody has lifted the stop, and the cluster is %v", now.Run)
+		}
 		return err
 	}
 	var wiped []ident.NodeName

@@ -30,7 +30,8 @@ type operator struct {
 	mu       sync.Mutex // guards the below, and is held while a node is started
 	wanted   int        // the nodes with numbers below this are to serve
 	keptDown map[ident.NodeName]int
-	stopping int // clean stops under way
+	stopping int       // clean stops under way
+	lifted   time.Time // when it last set out to lift one
 	retired  map[ident.NodeName]bool
 }
 
@@ -88,6 +89,13 @@ func (o *operator) standBack() (release func()) {
 	return func() { count(-1) }
 }
 
+// mayStillLift reports whether a request to lift a stop could be on its way, as in a node that is paused.
+func (o *operator) mayStillLift() bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return !o.lifted.IsZero() && time.Since(o.lifted) < patience
+}
+
 func (o *operator) operate(ctx context.Context) {
 	// A node that had exited before the configuration was read cannot have been given anything since.
 	exits := map[ident.NodeName]error{}
@@ -104,10 +112,13 @@ func (o *operator) operate(ctx context.Context) {
 	var drain, undrain []ident.NodeName
 	o.mu.Lock()
 	o.grow()
-	stopping := o.stopping > 0
+	lifting := o.stopping == 0 && c.Run != config.Running
+	if lifting {
+		o.lifted = time.Now()
+	}
 	for number, name := range o.Names(simcluster.AllNodes) {
 		n, wanted := c.NodeByName(name), number < o.wanted
-		if outcome, exited := exits[name]; exited && !stopping && o.keptDown[name] == 0 {
+		if outcome, exited := exits[name]; exited && o.stopping == 0 && o.keptDown[name] == 0 {
 			o.attend(name, outcome, wanted || n != nil)
 		}
 		if wanted && (n != nil && n.Leaving || slices.Contains(c.Barred, name)) {
@@ -121,7 +132,7 @@ func (o *operator) operate(ctx context.Context) {
 	// Whatever fails here is found undone at the next look.
 	ask, cancel := context.WithTimeout(ctx, requestPatience)
 	defer cancel()
-	if !stopping && c.Run != config.Running {
+	if lifting {
 		o.log.Info("== the operator lifts the stop", "error", o.Admin().Resume(ask))
 	}
 	if len(undrain) > 0 {

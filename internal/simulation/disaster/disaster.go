@@ -39,6 +39,8 @@ import (
 
 const (
 	disasters = 2
+	// One seed in restoreEvery has its disasters in a tree that a backup has been copied over.
+	restoreEvery = 5
 	// salvageTries allows for the one that is interrupted, and for those that give up on a bucket that keeps failing.
 	salvageTries = 8
 	// longestStall is what any call may take while owners change.
@@ -101,6 +103,11 @@ func Run(ctx context.Context, seed uint64, trace io.Writer) (_ Outcome, err erro
 	r.lastOutage = time.Now()
 	if err := r.makeFolders(); err != nil {
 		return r.outcome, fmt.Errorf("making the folders: %w", err)
+	}
+	if seed%restoreEvery == 0 {
+		if err := r.undoARun(); err != nil {
+			return r.outcome, fmt.Errorf("restoring a backup: %w", err)
+		}
 	}
 	for i := range disasters {
 		if err := r.disaster(); err != nil {
