@@ -68,7 +68,7 @@ func TestAReadThatFlushesOvertakeEndsWithoutAnError(t *testing.T) {
 		w.write(c, ino, 0, want)
 		w.flush()
 		reader, owner := w.readOnly()
-		w.Bucket.SetOptions(bucket.MemoryOptions{RangeLatency: 5 * time.Second})
+		w.Bucket.SetOptions(bucket.MemoryOptions{RangeLatency: 9 * time.Second})
 		ctx, stop := context.WithCancel(w.ctx)
 		var changing sync.WaitGroup
 		defer changing.Wait()
@@ -79,13 +79,14 @@ func TestAReadThatFlushesOvertakeEndsWithoutAnError(t *testing.T) {
 				w.write(c, ino, 0, want[:1000])
 				w.flush()
 				once()
-				time.Sleep(2 * time.Second)
+				time.Sleep(6 * time.Second)
 				w.write(c, ino, 0, want)
 				w.flush()
 			}
 		})
 		<-layered
-		for range 5 {
+		for range 12 {
+			time.Sleep(7 * time.Second)
 			brief, cancel := context.WithTimeout(w.ctx, time.Minute)
 			_, got, err := fsop.Read.Call(brief, reader, owner, &fsop.ReadRequest{Ino: ino, Length: size})
 			if cancel(); err != nil || !bytes.Equal(got, want) {

@@ -19,6 +19,7 @@ func TestARenameEndsThoughItsMetadataComesFromASlowBucket(t *testing.T) {
 		c := w.client("mover")
 		from, to := w.folderBornOn(c, ident.Root, "from", 1), w.folderBornOn(c, ident.Root, "to", 2)
 		w.folderBornOn(c, from, "cold", 3)
+		time.Sleep(fsop.KeepOpenFor + 30*time.Second) // for the purge, which would warm the shard
 		c = w.chill("later", nil)
 		w.Bucket.SetOptions(bucket.MemoryOptions{RangeLatency: 3 * time.Second})
 		ctx, cancel := context.WithTimeout(w.ctx, time.Minute)
