@@ -205,17 +205,18 @@ func (r *Recall) send(round []notice, now clock.Instant) (sent int) {
 		g.dispatch(&trips[i])
 	}
 	g.revocations.Add(uint64(keys))
-	r.expireAt(next, now)
+	r.expireAt(next, now.Add(clock.LeaseTerm), now)
 	if r.advance(); sent < len(round) {
 		t.advanceRecalls()
 	}
 	return sent
 }
 
-// expireAt sets the timer for the first lease that will run out.
-func (r *Recall) expireAt(next, now clock.Instant) {
+// expireAt sets the timer for the first lease that will run out. Those that end within a millisecond share it, but none
+// waits beyond the last.
+func (r *Recall) expireAt(next, last, now clock.Instant) {
 	if r.stopTimer(); r.unsettled.Load() > 0 {
-		r.timer = time.AfterFunc(max(next.Sub(now), time.Millisecond), r.expire)
+		r.timer = time.AfterFunc(max(next.Sub(now), min(time.Millisecond, last.Sub(now))), r.expire)
 	}
 }
 
@@ -231,10 +232,10 @@ func (r *Recall) expire() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	now := g.clock.Now()
-	next := now.Add(clock.LeaseTerm)
+	next, last := now.Add(clock.LeaseTerm), now
 	r.eachOpen(func(n *notice) {
 		if until := n.session.term(t).until; until > now {
-			next = min(next, until)
+			next, last = min(next, until), max(last, until)
 			return
 		}
 		g.log.Info("a client did not confirm a revocation in time", "client", n.session.holder, "shard", t.shard)
@@ -243,7 +244,7 @@ func (r *Recall) expire() {
 		n.settle()
 		t.lapse(n.session)
 	})
-	r.expireAt(next, now)
+	r.expireAt(next, last, now)
 	t.advanceRecalls()
 }
 
