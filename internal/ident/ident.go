@@ -12,8 +12,8 @@ type Epoch uint64
 // Shard numbers a slice of the namespace, from zero.
 type Shard uint16
 
-// Pos is the position of a record in a shard's log. The first record is at 1; positions have no gaps and carry on
-// across segments. Only committed positions are ever shown, so a Pos also serves as the version of what it changed.
+// Pos is the position of a record in a shard's log. The first record is at 1; positions only rise, and have no gaps
+// within a segment. Only committed positions are ever shown, so a Pos also serves as the version of what it changed.
 type Pos uint64
 
 // Ino is an inode number. It is never reused.

@@ -29,6 +29,8 @@ type mark struct {
 	// At is the position through which a replica must hold the segment before it takes the mark.
 	At         ident.Pos
 	Checkpoint config.Checkpoint
+	// MustSkip is as in Log. A takeover inherits it.
+	MustSkip bool
 }
 
 // envelope opens every request.

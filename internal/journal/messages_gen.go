@@ -640,8 +640,8 @@ func (z *fetchRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *mark) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendUint64(o, z.Number)
 	o, err = z.From.MarshalMsg(o)
 	if err != nil {
@@ -666,6 +666,7 @@ func (z *mark) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Checkpoint")
 		return
 	}
+	o = msgp.AppendBool(o, z.MustSkip)
 	return
 }
 
@@ -735,6 +736,14 @@ func (z *mark) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.MustSkip, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "MustSkip")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -753,7 +762,7 @@ func (z *mark) Msgsize() (s int) {
 	for za0001 := range z.Earlier {
 		s += z.Earlier[za0001].Msgsize()
 	}
-	s += z.At.Msgsize() + z.Checkpoint.Msgsize()
+	s += z.At.Msgsize() + z.Checkpoint.Msgsize() + msgp.BoolSize
 	return
 }
 

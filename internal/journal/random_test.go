@@ -81,7 +81,14 @@ func (h *history) audit(ctx context.Context, l *Log) error {
 	}); err != nil {
 		return err
 	}
-	for pos := l.LastCheckpoint().TrimThrough + 1; pos <= l.Committed(); pos++ {
+	h.mu.Lock()
+	for pos := range h.records {
+		if pastSkips(l.earlier, pos-1) >= pos && h.serving == l {
+			h.violate("position %d is committed, and has been skipped", pos)
+		}
+	}
+	h.mu.Unlock()
+	for pos := pastSkips(l.earlier, l.LastCheckpoint().TrimThrough) + 1; pos <= l.Committed(); pos = pastSkips(l.earlier, pos) + 1 {
 		payload, err := l.service.Payload(ctx, l.id.Shard, pos)
 		if err != nil {
 			return err

@@ -17,6 +17,7 @@ var (
 	RuleDamagedNeverVouches   = rule.Declare("a replica whose last records are damaged does not vouch for the end of the log")
 	RuleTwoLossesHideTheEnd   = rule.Declare("a log does not go on if two of its volumes are lost or may have lost records")
 	RuleVoidIsFinal           = rule.Declare("a takeover builds on no segment that it has called void")
+	RuleSkipUnvouched         = rule.Declare("a log for whose end no replica has vouched skips the positions that it may have lost")
 	RuleCountReports          = rule.Declare("what a restarted replica may have committed includes its reports")
 	RuleWholeHasAll           = rule.Declare("a replica vouches alone only once it has all that the other two may have committed")
 	RuleHungIsAbsent          = rule.Declare("a replica whose disk hangs answers no heartbeat")

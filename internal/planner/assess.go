@@ -32,11 +32,11 @@ func Assess(c *config.Config, view View) Health {
 			health.Stranded++
 			continue
 		}
-		if newest := p.Shards[shard].Newest(); !p.serves(shard, newest) {
+		if newest := p.Shards[shard].Newest(); !p.takesChanges(shard, newest) {
 			if newest != nil {
 				health.Moving++
 			}
-			if !p.serves(shard, p.handingOff(shard)) {
+			if !p.takesChanges(shard, p.handingOff(shard)) {
 				health.Unserved++
 			}
 		}
@@ -55,6 +55,10 @@ func Assess(c *config.Config, view View) Health {
 	unrecorded := slices.ContainsFunc(c.Shards, func(s config.Shard) bool { return s.Newest() != nil && !s.Newest().Started })
 	health.Balanced = health.Moving == 0 && !unrecorded && owned == len(c.Shards) && !joining && evenlyOwned(open)
 	return health
+}
+
+func (p *plan) takesChanges(shard ident.Shard, segment *config.Segment) bool {
+	return p.serves(shard, segment) && !p.status(shard, segment).MustSkip
 }
 
 func (p *plan) narrow(segment config.Segment) bool {

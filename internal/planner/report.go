@@ -106,6 +106,8 @@ type ShardStatus struct {
 	Watermarks watermark.Report
 	// Stalled is set while commits wait for a replica that is far behind. A handoff would wait too, and a takeover does not.
 	Stalled bool
+	// MustSkip is set if the segment takes no changes, since positions must be skipped first. Any handoff does that.
+	MustSkip bool
 }
 
 // Final is the state in which a clean stop left a shard.

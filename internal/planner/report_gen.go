@@ -815,8 +815,8 @@ func (z *Report) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ShardStatus) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
+	// array header, size 12
+	o = append(o, 0x9c)
 	o, err = z.Shard.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Shard")
@@ -847,6 +847,7 @@ func (z *ShardStatus) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendBool(o, z.Stalled)
+	o = msgp.AppendBool(o, z.MustSkip)
 	return
 }
 
@@ -964,6 +965,14 @@ func (z *ShardStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.MustSkip, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "MustSkip")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -982,6 +991,6 @@ func (z *ShardStatus) Msgsize() (s int) {
 	for za0001 := range z.Needed {
 		s += z.Needed[za0001].Msgsize()
 	}
-	s += msgp.Int64Size + msgp.DurationSize + msgp.Uint32Size + z.Watermarks.Msgsize() + msgp.BoolSize
+	s += msgp.Int64Size + msgp.DurationSize + msgp.Uint32Size + z.Watermarks.Msgsize() + msgp.BoolSize + msgp.BoolSize
 	return
 }

@@ -75,6 +75,7 @@ func (p *Plan) load(ctx context.Context, id ident.Shard, epoch ident.Epoch, dama
 	}
 	s.view, s.last = namespace.View{Map: loadingMap{ctx, s.store}}, s.start.Through
 	for {
+		s.last = s.remains.PastSkips(s.last)
 		records, err := s.remains.Read(ctx, s.last+1, math.MaxUint64, true)
 		if err != nil || len(records) == 0 {
 			return s, err

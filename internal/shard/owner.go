@@ -141,7 +141,7 @@ func (o *owner) start() error {
 	o.began = o.watermark()
 	o.keeping.since = now
 	o.noteOverlay()
-	isNew := o.id == ident.Root.Shard() && o.last == 0
+	isNew := o.lacksRoot()
 	for i := range r.intents {
 		o.hold(&r.intents[i])
 	}
@@ -157,6 +157,9 @@ func (o *owner) start() error {
 	}
 	return nil
 }
+
+// lacksRoot reports whether the tree's first record is yet to be made. The caller holds o.mu.
+func (o *owner) lacksRoot() bool { return o.id == ident.Root.Shard() && o.last == 0 }
 
 // spawn runs fn until o.ctx ends. The caller holds o.mu.
 func (o *owner) spawn(fn func()) {

@@ -12,13 +12,13 @@ import (
 
 // Status describes one segment that this node owns or is taking up.
 type Status struct {
-	Shard   ident.Shard
-	Epoch   ident.Epoch
-	Serving bool
-	Log     config.ShardReport // if Serving
-	Waiting string             // what a takeover waits for
-	Failed  bool               // the node has given up on Epoch, so only a takeover helps
-	Stalled bool               // as in journal.Log
+	Shard             ident.Shard
+	Epoch             ident.Epoch
+	Serving           bool
+	Log               config.ShardReport // if Serving
+	Waiting           string             // what a takeover waits for
+	Failed            bool               // the node has given up on Epoch, so only a takeover helps
+	Stalled, MustSkip bool               // as in journal.Log
 
 	DirtyBytes int64
 	DirtyAge   time.Duration
@@ -53,7 +53,7 @@ func (h *Host) Report() (all []Status) {
 }
 
 func (o *owner) status() Status {
-	status := Status{Shard: o.id, Epoch: o.epoch, WrittenBytes: o.writtenBytes.Load(), Ops: o.ops.Load(), Stalled: o.log.Stalled()}
+	status := Status{Shard: o.id, Epoch: o.epoch, WrittenBytes: o.writtenBytes.Load(), Ops: o.ops.Load(), Stalled: o.log.Stalled(), MustSkip: o.log.MustSkip()}
 	if ended := o.ctx.Err() != nil; ended || o.stopped.Load() {
 		status.Failed = ended && o.successor.Load() == nil
 		return status
