@@ -156,7 +156,7 @@ func (o *operator) attend(name ident.NodeName, outcome error, needed bool) {
 	}
 	if outcome != nil && !o.retired[name] {
 		o.log.Info("== a node has exited", "node", name, "error", outcome)
-		if !errors.Is(outcome, syscall.ENOSPC) && !errors.Is(outcome, config.ErrUnreachable) {
+		if !errors.Is(outcome, syscall.ENOSPC) && !errors.Is(outcome, syscall.EIO) && !errors.Is(outcome, config.ErrUnreachable) {
 			o.load.Fail("node %s exited: %v", name, outcome)
 		}
 	}
