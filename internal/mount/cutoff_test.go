@@ -2,14 +2,12 @@ package mount_test
 
 import (
 	"errors"
-	"fmt"
 	"io"
 	"os"
 	"strings"
 	"testing"
 	"time"
 
-	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
 	"github.com/shoal-fs/shoal/internal/clock"
@@ -163,35 +161,4 @@ func TestStoresThatAreLostUnderALockSpoilItsFile(t *testing.T) {
 	wantError(t, lock(newcomer, unix.F_WRLCK, member), unix.EAGAIN)
 	must(t, errors.Join(lock(files["busy"], unix.F_UNLCK, member), lock(newcomer, unix.F_WRLCK, member)))
 	wantEqual(t, "a mapped byte once all earlier locks are gone", peek(views["busy"], 1), "w")
-}
-
-// When the nodes resume, the reads race the holder's renewals, and each owner's first tick.
-func TestAPauseOfTheNodesLosesNoStore(t *testing.T) {
-	f := startFarm(t)
-	const files = 32
-	var readers []*os.File
-	for i := range files { // folders go to different shards
-		f.a.mkdirs(fmt.Sprint(i))
-		f.a.write(fmt.Sprint(i, "/file"), "old")
-		readers = append(readers, f.a.open(fmt.Sprint(i, "/file"), os.O_RDONLY))
-	}
-	for i := range files {
-		_, view := f.b.mapFile(fmt.Sprint(i, "/file"), os.O_RDWR, 3)
-		poke(t, view, 0, "new")
-	}
-	f.fault(devcluster.Pause, "nodes")
-	time.Sleep(clock.LeaseTerm + time.Second)
-	var reads errgroup.Group
-	for _, reader := range readers {
-		reads.Go(func() error {
-			got := make([]byte, 3)
-			if _, err := reader.ReadAt(got, 0); err != nil || string(got) != "new" {
-				return fmt.Errorf("%s has %q: %w", reader.Name(), got, err)
-			}
-			return nil
-		})
-	}
-	time.Sleep(time.Second)
-	f.fault(devcluster.Resume, "nodes")
-	must(t, reads.Wait())
 }

@@ -10,6 +10,6 @@
 
 **What failed first.** An owner counted as deaf until its first tick, which made a write wait half a second too long.
 
-**Test.** `simulation.TestAHolderWhoseRenewalWaitsForTheBucketKeepsItsStores`, and `mount.TestAPauseOfTheNodesLosesNoStore`, which races for the pause.
+**Test.** `simulation.TestAHolderWhoseRenewalWaitsForTheBucketKeepsItsStores`, `simulation.TestAPausedOwnerCountsNoSilence`.
 
 **Cost.** None.
