@@ -9,7 +9,7 @@ A flush that cannot read a chunk cannot trim the log, and a full journal stops e
 | --- | --- |
 | Skip the chunk | The log is still pinned |
 | A "lost" flag in the chunk's state | Every reader must learn it, and the chunk's sound bytes are thrown away |
-| Store the chunk with wrong checksums on the lost blocks | The first choice, and still a salvage's. In a flush it [destroyed sound data](bugs/T1-a-flush-destroys-what-it-cannot-read.md), and [new bytes too](bugs/T2-overwriting-a-damaged-file.md) |
+| Store the chunk with wrong checksums on the lost blocks | The first choice. It [destroyed sound data](bugs/T1-a-flush-destroys-what-it-cannot-read.md), and [new bytes too](bugs/T2-overwriting-a-damaged-file.md) |
 | Store only what is newer, as a layer, and keep the reference | Chosen. Only a record that is damaged in every journal is marked as lost, by its exact range |
 
 [This page](what-counts-as-proof.md) lists what each deletion takes as proof.

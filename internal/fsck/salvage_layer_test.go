@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shoal-fs/shoal/internal/bucket"
 	"github.com/shoal-fs/shoal/internal/chunk"
 	"github.com/shoal-fs/shoal/internal/fsop"
 	"github.com/shoal-fs/shoal/internal/ident"
@@ -179,5 +180,21 @@ func TestASalvageKeepsTheZerosOfALayer(t *testing.T) {
 			w.expect(ino, want)
 		}
 		w.expectHarm("/0", "/1043576")
+	})
+}
+
+func TestASalvageKeepsItsReferenceToAPackThatIsAway(t *testing.T) {
+	simulate(t, simcluster.Options{Seed: 39, Shards: 1}, func(w *world) {
+		f := w.putLayered("frame")
+		w.loseWrites(func() { w.write(f.ino, 98_000, contents("lost", 4000)) })
+		key := w.keyOf(f.sources[0])
+		base, _, err := w.Bucket.Get(w.ctx, key, bucket.Range{})
+		w.must(err)
+		w.must(w.Bucket.Delete(w.ctx, []string{key}))
+		w.must(w.plan(salvage.Options{}).Apply(w.ctx))
+		_, err = w.Bucket.Put(w.ctx, key, base, bucket.Condition{})
+		w.must(err)
+		w.startAll()
+		w.expect(f.ino, f.flushed)
 	})
 }

@@ -178,38 +178,22 @@ func (r *Recipe) cover(gaps []gap, record ident.Pos, p patch) []gap {
 // ReadRemains returns a record's payload, or nil if that cannot be read. For a source in a pack it also says which blocks cannot.
 type ReadRemains func(record ident.Pos) (source []byte, lost []bool, _ error)
 
-// AssembleRemains copies the spans that can be read into zeroed data, and returns the blocks that the others touch.
-func (r *Recipe) AssembleRemains(data []byte, read ReadRemains) (lost []int, err error) {
-	err = r.assembleRemains(data, read, func(_ Span, block int) { lost = append(lost, block) })
-	return lost, err
-}
-
-// AssembleOrList is AssembleRemains, but returns the Records of the others. If there are none, data is complete.
+// AssembleOrList copies the spans that can be read into zeroed data, and returns the Records of the others.
 func (r *Recipe) AssembleOrList(data []byte, read ReadRemains) (unread []ident.Pos, err error) {
-	err = r.assembleRemains(data, read, func(span Span, _ int) { unread = append(unread, span.Record) })
-	return slices.Compact(unread), err
-}
-
-func (r *Recipe) assembleRemains(data []byte, read ReadRemains, missing func(span Span, block int)) (err error) {
 	var source []byte
 	var lostInSource []bool
 	for i, span := range r.Spans {
 		if i == 0 || span.Record != r.Spans[i-1].Record {
 			if source, lostInSource, err = read(span.Record); err != nil {
-				return err
+				return nil, err
 			}
 		}
-		found := !span.Lost && int(span.SourceOffset+span.Length) <= len(source)
-		if found {
+		first, end := Span{Offset: span.SourceOffset, Length: span.Length}.blocks()
+		if span.Lost || int(span.SourceOffset+span.Length) > len(source) || lostInSource != nil && slices.Contains(lostInSource[first:end], true) {
+			unread = append(unread, span.Record)
+		} else {
 			copy(data[span.Offset:], source[span.SourceOffset:][:span.Length])
 		}
-		for block, end := span.blocks(); block < end; block++ {
-			from, to := max(uint32(block*chunk.BlockSize), span.Offset), min(uint32(block+1)*chunk.BlockSize, span.Offset+span.Length)
-			first, last := Span{Offset: from - span.Offset + span.SourceOffset, Length: to - from}.blocks()
-			if !found || lostInSource != nil && slices.Contains(lostInSource[first:last], true) {
-				missing(span, block)
-			}
-		}
 	}
-	return nil
+	return slices.Compact(unread), nil
 }

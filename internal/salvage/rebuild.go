@@ -103,20 +103,26 @@ func (s *state) pack(ctx context.Context, chunks []namespace.DirtyChunk) (err er
 		return err
 	}
 	defer s.packing.Release(1)
-	pack, recipes, placements := s.store.NewPack(), make([]*namespace.Recipe, len(chunks)), make([]namespace.Placement, len(chunks))
+	recipes, assembled := make([]*namespace.Recipe, len(chunks)), make([]chunk.Summed, len(chunks))
 	for i, c := range chunks {
 		if recipes[i], err = s.view.RecipeWithout(c.Ino, c.Index, s.lost); err != nil {
 			return err
 		}
-		placements[i] = namespace.Placement{Name: recipes[i].Name, Location: pack.Reserve(recipes[i].Name, recipes[i].Length)}
 	}
 	group, groupCtx := errgroup.WithContext(ctx)
 	group.SetLimit(chunksAtOnce)
-	for i, entry := range pack.Entries() {
-		group.Go(func() error { return s.assemble(groupCtx, recipes[i], entry.Summed) })
+	for i := range recipes {
+		group.Go(func() (err error) {
+			recipes[i], assembled[i], err = s.assemble(groupCtx, recipes[i])
+			return err
+		})
 	}
 	if err := group.Wait(); err != nil {
 		return err
+	}
+	pack, placements := s.store.NewPack(), make([]namespace.Placement, len(chunks))
+	for i, recipe := range recipes {
+		placements[i] = namespace.Placement{Name: recipe.Name, Location: pack.Add(recipe.Name, assembled[i])}
 	}
 	if err := pack.Put(ctx); err != nil {
 		return err
@@ -124,9 +130,10 @@ func (s *state) pack(ctx context.Context, chunks []namespace.DirtyChunk) (err er
 	return s.update(func(t *namespace.Txn) error { return t.Packed(pack.Object(), placements, recipes...) })
 }
 
-func (s *state) assemble(ctx context.Context, recipe *namespace.Recipe, room chunk.Summed) error {
-	lost, err := recipe.AssembleRemains(room.Data, func(record ident.Pos) ([]byte, []bool, error) {
-		if p, packed := recipe.Packed(record); packed {
+// assemble returns a whole chunk, or as a flush does, a layer over the packs that cannot be read now.
+func (s *state) assemble(ctx context.Context, whole *namespace.Recipe) (_ *namespace.Recipe, _ chunk.Summed, err error) {
+	read := func(record ident.Pos) ([]byte, []bool, error) {
+		if p, packed := whole.Packed(record); packed {
 			return s.objects.SalvageChunk(ctx, p.Name, p.Location)
 		}
 		records, err := s.remains.Read(ctx, record, record, false)
@@ -136,9 +143,20 @@ func (s *state) assemble(ctx context.Context, recipe *namespace.Recipe, room chu
 			return nil, nil, fmt.Errorf("record %d could be read a moment ago, and now cannot: repeat the salvage", record)
 		}
 		return records[0].Payload, nil, nil
-	})
-	lost = append(lost, recipe.UnreadableBlocks()...)
-	room.Seal(recipe.Name, lost)
-	recipe.Scarred = len(lost) > 0
-	return err
+	}
+	var unread []ident.Pos
+	for recipe := whole; err == nil; recipe, err = whole.Around(unread) {
+		data := make([]byte, recipe.Length)
+		more, err := recipe.AssembleOrList(data, read)
+		if err != nil {
+			return nil, chunk.Summed{}, err
+		}
+		if unread = append(unread, more...); len(more) == 0 {
+			summed, undone := chunk.AddSums(recipe.Name, data), whole.UnreadableBlocks() // none if it has a pack to read
+			summed.Seal(recipe.Name, undone)
+			recipe.Scarred = len(undone)+len(unread) > 0
+			return recipe, summed, nil
+		}
+	}
+	return nil, chunk.Summed{}, err
 }

@@ -18,7 +18,9 @@ func TestARenameEndsThoughItsMetadataComesFromASlowBucket(t *testing.T) {
 	simulate(t, simcluster.Options{Seed: 1, Shards: 4}, func(w world) {
 		c := w.client("mover")
 		from, to := w.folderBornOn(c, ident.Root, "from", 1), w.folderBornOn(c, ident.Root, "to", 2)
-		w.folderBornOn(c, from, "cold", 3)
+		cold := w.create(c, w.folderBornOn(c, ident.Root, "home", 3), "cold", syscall.S_IFREG)
+		_, err := c.Link(w.ctx, root, fsop.Link{Dir: from, Name: "cold", Ino: cold})
+		w.must(err)
 		time.Sleep(fsop.KeepOpenFor + 30*time.Second) // for the purge, which would warm the shard
 		c = w.chill("later", nil)
 		w.Bucket.SetOptions(bucket.MemoryOptions{RangeLatency: 3 * time.Second})

@@ -85,7 +85,7 @@ func (t *Tier) ReadPack(ctx context.Context, shard ident.Shard, pack chunk.Objec
 }
 
 // SalvageChunk returns a chunk's data as far as the bucket has it, and says for each block whether it is lost.
-// It gives a block up only once it has been sent the same wrong bytes again and again, since the caller may act on that for good.
+// It gives a block up only once it has been sent the same wrong bytes again and again.
 func (t *Tier) SalvageChunk(ctx context.Context, name chunk.Name, location chunk.Location) (data []byte, lost []bool, _ error) {
 	data = make([]byte, location.Length)
 	lost = slices.Repeat([]bool{true}, (len(data)+chunk.BlockSize-1)/chunk.BlockSize)

@@ -15,7 +15,7 @@ The volume called a failed read damage, as it does a wrong checksum. A stopped v
 ## Fix
 
 A flush that cannot read a base or a layer stores what is newer as a layer, and keeps the reference (`Recipe.Around`). The log is trimmed all the same, and the file is whole again when the object is back.
-That holds for chunks of any size. Layers over the unreadable source are merged with each other. If none can be read they pile up, and at 1,024 the flush fails.
+That holds for chunks of any size. A salvage made the same mistake when it packed what was dirty, and now does the same. Layers over the unreadable source are merged with each other. If none can be read they pile up, and at 1,024 the flush fails.
 
 A volume now tells `ErrUnreadable` from `ErrDamaged`, and a replica that cannot read says "busy", so the flush waits. A salvage, which asks the same replicas, waits too.
 
@@ -24,7 +24,7 @@ could then never be cured by overwriting that block. It stays, and its result is
 
 ## Tests
 
-`TestFlushesKeepWhatTheyCannotReadUntilItIsBack`, `TestASpellOfFalseNotFoundsLosesNothing`, `TestAFlushWaitsOutJournalDisksThatFailTheirReads` and `TestAPackThatWasAwayIsStillCompacted`.
+`TestFlushesKeepWhatTheyCannotReadUntilItIsBack`, `TestASpellOfFalseNotFoundsLosesNothing`, `TestASalvageKeepsItsReferenceToAPackThatIsAway`, `TestAFlushWaitsOutJournalDisksThatFailTheirReads` and `TestAPackThatWasAwayIsStillCompacted`.
 
 ## Cost
 
