@@ -70,7 +70,10 @@ type Store struct {
 func NewStore(b bucket.Bucket, random *rand.Rand) *Store { return &Store{bucket: b, random: random} }
 
 // Load reads the current configuration.
-func (s *Store) Load(ctx context.Context) (Stored, error) {
+func (s *Store) Load(ctx context.Context) (Stored, error) { return s.Reload(ctx, Stored{}) }
+
+// Reload is Load, but spares the decoding if the bucket still has the same object as the caller.
+func (s *Store) Reload(ctx context.Context, have Stored) (Stored, error) {
 	for try := 1; ; try++ {
 		object, etag, err := s.Get(ctx, Key)
 		if errors.Is(err, bucket.ErrNotFound) {
@@ -78,6 +81,9 @@ func (s *Store) Load(ctx context.Context) (Stored, error) {
 		}
 		if err != nil {
 			return Stored{}, err
+		}
+		if have.ETag != "" && etag == have.ETag {
+			return have, nil
 		}
 		c, err := decode(object)
 		if err == nil {

@@ -31,8 +31,9 @@ func TestNodesWithoutTheBucketGiveUpTheirShards(t *testing.T) {
 					for _, name := range cut {
 						w.CutBucket(simcluster.Target(name))
 					}
-					check(w.T, w.flush(time.Minute))
-					time.Sleep(5 * time.Second)
+					settled := time.Now().Add(20 * time.Second)
+					check(w.T, w.flush(15*time.Second))
+					time.Sleep(time.Until(settled))
 					before := w.config()
 					time.Sleep(time.Minute)
 					if down := w.inState(config.Down); !slices.Equal(down, cut) || !slices.Equal(w.config().Nodes, before.Nodes) {

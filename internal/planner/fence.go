@@ -41,18 +41,16 @@ func holdStop(draft *config.Config) (changed bool) {
 	return true
 }
 
-func resume(draft *config.Config, life ident.CacheID) (changed bool, _ error) {
+func resume(draft *config.Config, life ident.CacheID) error {
 	switch {
-	case draft.Run == config.Running:
-		return false, nil
 	case draft.Run != config.Stopped:
 		draft.Run, draft.Held = config.Running, false
 	case life == 0:
-		return false, errors.New("a start needs a cache id")
+		return errors.New("a start needs a cache id")
 	default:
 		draft.BeginLife(life)
 	}
-	return true, nil
+	return nil
 }
 
 func expect(draft *config.Config, names []ident.NodeName) (changed bool, err error) {

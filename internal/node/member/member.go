@@ -148,7 +148,7 @@ func New(o Options) *Member {
 	control.Tell.Handle(o.Server, m.answerTell)
 	control.Ask.Handle(o.Server, m.answerAsk)
 	control.Join.Handle(o.Server, m.answerJoin)
-	control.Look.Handle(o.Server, m.answerLook)
+	control.Look.Handle(o.Server, m.answerLookIfCurrent)
 	control.Flush.Handle(o.Server, m.answerFlush)
 	control.Reread.Handle(o.Server, m.answerReread)
 	control.Witness.Handle(o.Server, m.answerWitness)
@@ -295,10 +295,11 @@ func (m *Member) answerTell(_ context.Context, _ creds.Identity, delta *config.D
 }
 
 func (m *Member) answerIdentify(_ context.Context, _ creds.Identity, _ *wire.Empty, padding []byte) (*control.Identity, [][]byte, error) {
+	joined, _ := m.knows(m.o.Boot)
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	self := m.stored.NodeByBoot(m.o.Boot)
-	connected := m.connected() && (self == nil || !self.CutOff) || m.stored.Run == config.Stopped
+	connected := m.connected() && (self == nil || !self.CutOff) || m.stored.Run == config.Stopped && joined
 	return &control.Identity{Boot: m.o.Boot, Epoch: m.stored.Epoch, Connected: connected}, [][]byte{padding}, nil
 }
 

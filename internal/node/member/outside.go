@@ -24,3 +24,14 @@ func (m *Member) answerReread(_ context.Context, _ creds.Identity, stored *contr
 	}
 	return &wire.Empty{}, nil, nil
 }
+
+// answerLookIfCurrent has a node that has yet to join read the bucket first. No peer tells it of new epochs, and a command
+// that took its word for a stop would call journals safe to delete that are in use.
+func (m *Member) answerLookIfCurrent(ctx context.Context, from creds.Identity, has *control.Known, payload []byte) (*control.Survey, [][]byte, error) {
+	if joined, _ := m.knows(m.o.Boot); !joined {
+		if err := m.read(); err != nil {
+			return nil, nil, wire.Errorf(wire.Busy, "node %s has not joined, and cannot read the configuration: %v", m.o.Name, err)
+		}
+	}
+	return m.answerLook(ctx, from, has, payload)
+}

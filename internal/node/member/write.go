@@ -18,7 +18,9 @@ const petitionsQueued = 1024
 // petition is a request that waits for the next epoch.
 type petition struct {
 	request *planner.Request
-	verdict chan error // has room for one
+	// abandoned is closed once its maker has left, and may have asked for the opposite.
+	abandoned <-chan struct{}
+	verdict   chan error // has room for one
 }
 
 // writeLoop makes every epoch that this node writes, so that it never races with itself.
@@ -67,6 +69,12 @@ func (m *Member) grant(batch []*petition) {
 	draft := base.Draft()
 	refusals, changed := make([]error, len(batch)), false
 	for i, p := range batch {
+		select {
+		case <-p.abandoned:
+			refusals[i] = planner.ErrOutdated
+			continue
+		default:
+		}
 		var did bool
 		did, refusals[i] = p.request.Apply(draft)
 		changed = changed || did
@@ -165,7 +173,7 @@ func (m *Member) logChanges(before, after *config.Config) {
 
 // submit has this node write the request. It fails with a *wire.Error, config.ErrSuperseded or the end of ctx.
 func (m *Member) submit(ctx context.Context, request *planner.Request) error {
-	p := &petition{request: request, verdict: make(chan error, 1)}
+	p := &petition{request: request, abandoned: ctx.Done(), verdict: make(chan error, 1)}
 	select {
 	case m.petitions <- p:
 	default:
