@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/clock"
+	"github.com/shoal-fs/shoal/internal/config"
 	"github.com/shoal-fs/shoal/internal/devcluster"
 )
 
@@ -67,12 +68,26 @@ func (r *rig) alternate(action devcluster.Action, target string, faultyFor, soun
 	}
 }
 
-// pardon restarts the nodes that earlier faults keep out of service, as an operator would once those are mended.
+// awaitedStrikes covers a node's first exclusion, of 20 s. Each relapse doubles that, and would soon outlast a step.
+const awaitedStrikes = 2
+
+// pardon restarts the nodes that earlier faults keep out of service again and again, as an operator would once those are
+// mended. Any other must return by itself.
 func (r *rig) pardon(ctx context.Context) error {
-	status, err := r.cluster.Status(ctx)
-	for i := 0; err == nil && i < len(status.Nodes); i++ {
-		if n := status.Nodes[i]; n.Fault != "" {
-			r.note("restart %s, which is kept out for the fault %q", n.Name, n.Fault)
+	cluster, err := r.cluster.Admin(ctx)
+	if err != nil {
+		return err
+	}
+	defer cluster.Client.Close()
+	current, err := cluster.Config(ctx)
+	for i := 0; err == nil && i < len(current.Nodes); i++ {
+		switch n := current.Nodes[i]; {
+		case n.Fault == config.Sound:
+		case n.Strikes <= awaitedStrikes:
+			r.note("wait for %s, which is kept out for the fault %q", n.Name, n.Fault)
+			r.result.Counts["nodes that had to return by themselves"]++
+		default:
+			r.note("restart %s, which has relapsed, and is kept out for the fault %q", n.Name, n.Fault)
 			err = errors.Join(r.cluster.Fault(ctx, devcluster.Kill, string(n.Name)), r.cluster.Fault(ctx, devcluster.Start, string(n.Name)))
 		}
 	}
