@@ -12,8 +12,15 @@ import (
 // it may have any file open, until it has had time to name them all. Each client polls each node, so a new owner knows
 // who they are.
 
-// toldAllAfter is how long a holder takes to name every file that it has open, and half as much again.
-const toldAllAfter = time.Minute
+// toldAllAfter is how long a holder takes to name every file that it has open, which is two of its rounds, with some slack.
+const toldAllAfter = 45 * time.Second
+
+type untold struct {
+	since clock.Instant // when the table last lost track of the holder
+	// by is zero, or a position by which the holder had fallen silent, unless it has been heard after noted.
+	by    ident.Pos
+	noted clock.Instant
+}
 
 // holder returns the session in a slot, with or without a term, or nil.
 func (m *member) holder() *session {
@@ -26,16 +33,19 @@ func (m *member) holder() *session {
 // loseTrack needs t.mu.
 func (t *Table) loseTrack(s *session) {
 	if s != nil {
-		t.untold[s.holder] = t.grantor.clock.Now()
+		u := t.untold[s.holder]
+		u.since = t.grantor.clock.Now()
+		t.untold[s.holder] = u
 	}
 }
 
-// Untold returns the silent holders that may have any file open.
-func (t *Table) Untold() (holders []ident.Client) {
-	now := t.grantor.clock.Now()
+// Untold returns the silent holders that may have any file open, each with a position by which it had fallen silent.
+// last is the shard's newest.
+func (t *Table) Untold(last ident.Pos) map[ident.Client]ident.Pos {
+	now, holders := t.grantor.clock.Now(), map[ident.Client]ident.Pos{}
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	for holder, since := range t.untold {
+	for holder, u := range t.untold {
 		s := t.grantor.knownSession(holder)
 		if s == nil {
 			delete(t.untold, holder)
@@ -43,12 +53,13 @@ func (t *Table) Untold() (holders []ident.Client) {
 		}
 		s.mu.Lock()
 		switch {
-		case !s.awaited(now, fsop.KeepSilentFor):
+		case !s.awaited(now, fsop.KeepSilentFor), s.heard.Sub(max(u.since, s.backAt)) >= toldAllAfter:
 			delete(t.untold, holder)
 		case s.silent(now):
-			holders = append(holders, holder)
-		case s.heard.Sub(max(since, s.backAt)) >= toldAllAfter:
-			delete(t.untold, holder)
+			if u.by == 0 || s.heard > u.noted {
+				u.by, u.noted = last, now
+			}
+			t.untold[holder], holders[holder] = u, u.by
 		}
 		s.mu.Unlock()
 	}
@@ -59,8 +70,12 @@ func (t *Table) Untold() (holders []ident.Client) {
 // and must know of them if it takes another shard over. It needs t.mu.
 func (t *Table) exportMissed() (missed []missedHolder) {
 	t.grantor.eachAwaited(func(s *session, now clock.Instant) {
-		if _, untold := t.untold[s.holder]; untold || s.silent(now) {
-			missed = append(missed, missedHolder{s.holder, s.quiet(now), untold})
+		u, isUntold := t.untold[s.holder]
+		if s.heard > u.noted {
+			u.by = 0
+		}
+		if isUntold || s.silent(now) {
+			missed = append(missed, missedHolder{s.holder, s.quiet(now), isUntold, u.by})
 		}
 	})
 	return missed
@@ -72,7 +87,8 @@ func (t *Table) inheritMissed(missed []missedHolder) {
 	for _, m := range missed {
 		if s := t.grantor.lockSession(m.Holder, now); s != nil {
 			if s.inherit(m.Quiet, now); m.Untold {
-				t.loseTrack(s)
+				// This node may have heard it since that position.
+				t.untold[m.Holder] = untold{since: now, by: m.By, noted: now.Add(silentAfter - m.Quiet)}
 			}
 			s.mu.Unlock()
 		}

@@ -98,10 +98,46 @@ func TestAnOpenFileOutlastsARestartOfAllNodesInTheCut(t *testing.T) {
 func TestAnOpenFileOutlastsATakeoverAndThenAHandoff(t *testing.T) {
 	t.Parallel()
 	cutWithOpenFiles(t, simcluster.Options{Seed: 1, Shards: 1}, openTextures, func(w world) {
-		w.Kill(simcluster.Target(w.owner(ident.Root)))
-		time.Sleep(15 * time.Second)
-		w.Start(simcluster.AllNodes)
-		w.must(w.AwaitSettled(w.ctx))
+		w.failOver()
 		w.must(w.handOff())
 	})
+}
+
+// afterADeath has a worker die that has opened nothing. A file is then made between two steps, removed, and must be purged.
+func afterADeath(t *testing.T, before, after func(w world)) {
+	inWorld(t, simcluster.Options{Seed: 1, Shards: 1}, func(w world) {
+		var cancel context.CancelFunc
+		w.ctx, cancel = context.WithTimeout(w.Context(), time.Hour)
+		defer cancel()
+		other := w.client("other")
+		w.client("dead")
+		time.Sleep(90 * time.Second)
+		w.Net.Crash("dead", false)
+		time.Sleep(time.Minute)
+		before(w)
+		frame := w.newFile(other, ident.Root, "frame", 100)
+		after(w)
+		w.must(other.Remove(w.ctx, root, fsop.Remove{Dir: ident.Root, Name: "frame"}))
+		if time.Sleep(5 * time.Minute); w.exists(other, frame) {
+			w.Error("a file is kept for a worker that died before it was made")
+		}
+	})
+}
+
+func (w world) failOver() {
+	w.Kill(simcluster.Target(w.owner(ident.Root)))
+	time.Sleep(15 * time.Second)
+	w.Start(simcluster.AllNodes)
+	w.must(w.AwaitSettled(w.ctx))
+	time.Sleep(30 * time.Second)
+}
+
+func TestAHandoffKeepsNoMoreFilesForADeadWorker(t *testing.T) {
+	t.Parallel()
+	afterADeath(t, world.failOver, func(w world) { w.must(w.handOff()) })
+}
+
+func TestAFailoverKeepsNoFileForAWorkerThatDiedBeforeItWasMade(t *testing.T) {
+	knownbug.Open(t, "L14")
+	afterADeath(t, func(world) {}, world.failOver)
 }

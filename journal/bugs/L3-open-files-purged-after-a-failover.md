@@ -6,11 +6,11 @@
 
 **Cause.** What a client may have open was known only from the owner's table of leases, and a takeover loses that.
 
-**Fix.** Every client polls every node, so a new owner knows who was there. Each of them is *untold* until it has been heard for a minute, in which it names its files. An untold client that is silent counts as having every file open that was made before its silence, so what it holds back cannot grow. Such files may take half of the space for silent clients, which leaves room for those known to be open. A handoff carries the untold and the silent clients, so a node that joined during the cut knows of them too.
+**Fix.** Every client polls every node, so a new owner knows who was there. Each of them is *untold* until it has been heard for 45 s, in which it names its files. An untold client that is silent counts as having every file open that was made before its silence, so what it holds back cannot grow. Such files may take half of the space for silent clients, which leaves room for those known to be open. A handoff carries the untold and the silent clients, so a node that joined during the cut knows of them too.
 
 **Test.** `simulation.TestAnOpenFileOutlastsACutOfFiveMinutes` and `TestAnOpenFileOutlastsATakeoverByANodeThatJoinedInTheCut`. `TestARemovedFileStaysWhileASilentClientMayHaveItOpen`, which also demands that other files go, is unchanged.
 
-**Cost.** Idle clients go on polling. A worker that dies within a minute of a failover keeps up to 8 GiB of deleted files on each of those shards for a day.
+**Cost.** Idle clients go on polling. A worker that dies before a failover, or within 45 s of it, keeps up to 8 GiB of deleted files on each of those shards for a day.
 
 **Still open.** If all nodes restart during the cut, none knows that the client exists: `TestAnOpenFileOutlastsARestartOfAllNodesInTheCut` is expected to fail. Keeping every old file for a day after such a restart would close it, but a restart would then stop all purging of old files, which the test above forbids. Logging the silent clients in each shard misses one that is cut off by the same power failure. What is left to try is one list of all clients, in the bucket.
 

@@ -1,0 +1,15 @@
+# One dead worker and one failover keep others' deleted files for a day
+
+**Found by** a tester of the core, a model.
+
+**How it showed.** An idle worker died, another wrote 96 MiB, and a node crashed. Everything was deleted, and 270 s later 29 to 43 MiB were still in the bucket.
+
+**Cause.** The fix of L3 made it. A new owner does not know at which position a silent client was last heard, so it takes its own first. It did so again at each handoff, so every night's resize widened what was kept.
+
+**Fix.** In part. A handoff now carries that position, so only a failover widens it.
+
+**Test.** `simulation.TestAHandoffKeepsNoMoreFilesForADeadWorker`. `TestAFailoverKeepsNoFileForAWorkerThatDiedBeforeItWasMade` is expected to fail.
+
+**Cost.** Up to 8 GiB of deleted files for each shard that has failed over, until a day after the worker's death.
+
+**Still open.** The fix of L3 stays, since keeping too much is better than purging an open file. A file's times cannot stand in for the position, because programs set them. Logging each silence in each shard would do, at 1,024 records and as many checkpoints for each dead worker.
