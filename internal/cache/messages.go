@@ -10,7 +10,7 @@ import (
 )
 
 //go:generate go tool msgp -io=false -tests=false -unexported
-//msgp:vartuple readRequest readReply fillRequest peekRequest peekReply offerReply pushRequest historyReply pastMembers
+//msgp:vartuple readRequest readReply fillRequest peekRequest peekReply offerReply pushRequest historyReply pastMembers mayReadRequest
 //msgp:limit arrays:65536
 
 // Chunks travel as payloads, laid out as chunk.Summed.
@@ -35,7 +35,11 @@ var (
 	pushMethod = wire.Method[pushRequest, wire.Empty]{ID: 406, Name: "cache-push", Role: creds.Node, Lane: wire.Background}
 	// historyMethod tells a node that has just started who held chunks before.
 	historyMethod = wire.Method[wire.Empty, historyReply]{ID: 407, Name: "cache-history", Role: creds.Node, Lane: wire.Bulk}
+	// mayReadMethod fails if the store refuses the node's keys for an object.
+	mayReadMethod = wire.Method[mayReadRequest, wire.Empty]{ID: 430, Name: "cache-may-read", Role: creds.Node}
 )
+
+type mayReadRequest struct{ Key string }
 
 type readRequest struct {
 	Name         chunk.Name

@@ -112,6 +112,8 @@ func NewService(options Options) *Service {
 	offerMethod.Handle(options.Server, s.handleOffer)
 	pushMethod.Handle(options.Server, s.handlePush)
 	historyMethod.Handle(options.Server, s.handleHistory)
+	mayReadMethod.Handle(options.Server, s.handleMayRead)
+	s.tier.SetSecondOpinion(s.othersMayRead)
 
 	s.running.Go(func() {
 		s.inserts.consume(s.ctx.Done(), func(batch []named) { s.distribute(s.ctx, batch, s.leaving()) })

@@ -193,3 +193,34 @@ func TestAFlushThatCannotEndSaysWhy(t *testing.T) {
 		})
 	}
 }
+
+func TestRefusedKeysGiveAnErrorOnlyIfNoNodesWork(t *testing.T) {
+	for _, refused := range []simcluster.Target{"n1", simcluster.AllNodes} {
+		t.Run(string(refused), func(t *testing.T) {
+			simulate(t, simcluster.Options{Seed: 7, Shards: 12}, func(w world) {
+				const size = 600 << 10
+				c, files := w.client("writer"), map[ident.Ino][]byte{}
+				for i, folder := range w.folderPerShard(c, 12) {
+					ino := w.create(c, folder, "map", syscall.S_IFREG)
+					files[ino] = noise(uint64(i), size)
+					w.write(c, ino, 0, files[ino])
+				}
+				c = w.chill("reader", nil)
+				w.RefuseKeys(refused)
+				ctx, cancel := context.WithTimeout(w.ctx, 30*time.Second)
+				defer cancel()
+				var reading sync.WaitGroup
+				defer reading.Wait()
+				for ino, want := range files {
+					reading.Go(func() {
+						got := make([]byte, size)
+						_, err := c.Open(ino).Read(ctx, got, 0)
+						if refused == simcluster.AllNodes && !errors.Is(err, syscall.EIO) || refused != simcluster.AllNodes && !bytes.Equal(got, want) {
+							w.Errorf("inode %d gives the error %v", ino, err)
+						}
+					})
+				}
+			})
+		})
+	}
+}

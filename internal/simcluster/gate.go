@@ -17,6 +17,7 @@ const (
 	cut
 	bucketCut
 	configurationHidden // which lets all other keys through
+	keysRefused         // which fails each request at once
 	obstacles
 )
 
@@ -51,6 +52,9 @@ func (b gatedBucket) pass(ctx context.Context, key string) error {
 		blocked, changed := b.gate.blocked, b.gate.changed
 		b.gate.mu.Unlock()
 		blocked[configurationHidden] = blocked[configurationHidden] && key == config.Key
+		if blocked[keysRefused] {
+			return bucket.ErrDenied
+		}
 		if blocked == [obstacles]bool{} && b.process.Err() == nil {
 			return nil
 		}
