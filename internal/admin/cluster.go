@@ -85,8 +85,9 @@ func (c *Cluster) look(ctx context.Context) (*sight, error) {
 	if err := c.checkUnrevoked(stored.Config); err != nil {
 		return nil, err
 	}
+	restored := c.known.Config != nil && !related(c.known.Config, stored.Config)
 	c.learn(stored)
-	if slices.ContainsFunc(c.addrs(), func(addr string) bool { return !slices.Contains(tried, addr) }) {
+	if restored || slices.ContainsFunc(c.addrs(), func(addr string) bool { return !slices.Contains(tried, addr) }) {
 		if found, blind = c.survey(ctx); blind == nil {
 			return found, nil
 		}
@@ -126,6 +127,12 @@ func (c *Cluster) survey(ctx context.Context) (*sight, error) {
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%w: %s: %w", ErrNoNode, addr, err)
+	}
+	if c.known.Config != nil && !related(c.known.Config, &reply.Delta.Config) {
+		if c.Bucket == nil {
+			c.known, c.asked = config.Stored{}, 0 // so the next look goes by the seeds
+		}
+		return nil, fmt.Errorf("%w: the node at %s serves another copy of the file system than this command has seen", ErrNoNode, addr)
 	}
 	if c.known, err = reply.Delta.Apply(c.known); err != nil {
 		return nil, err

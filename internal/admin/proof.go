@@ -20,8 +20,15 @@ var (
 	errUnproven    = errors.New("the nodes cannot confirm that they use this bucket, and not a copy of it: name one with --addr")
 )
 
-// learn takes the configuration from the bucket.
-func (c *Cluster) learn(stored config.Stored) { c.known, c.unproven = stored, true }
+// learn takes the configuration from the bucket. That is behind an earlier request only if a backup has been restored.
+func (c *Cluster) learn(stored config.Stored) {
+	c.known, c.asked, c.unproven = stored, min(c.asked, stored.Epoch), true
+}
+
+// related reports whether one of two configurations may have led to the other.
+func related(a, b *config.Config) bool {
+	return a.Lineage().Includes(b.CacheID, 0) || b.Lineage().Includes(a.CacheID, 0)
+}
 
 // findNode is findAny for a node that is not known to use another bucket.
 func (c *Cluster) findNode(ctx context.Context, addrs []string) (string, error) {

@@ -54,12 +54,37 @@ func TestAWaitingNodeJoinsNoBackupThatIsPutBackUnderIt(t *testing.T) {
 		backup := s.backUp()
 		s.ok(s.saveFrame("monday"))
 		s.ok(s.Stop(s.ctx))
+		s.Wipe("n1")
 		s.Start("n0")
+		s.Start("n1")
 		time.Sleep(5 * time.Second)
-		s.mirrorBucket(backup, s.Bucket)
+		s.copyBucket(backup, s.Bucket)
 		time.Sleep(5 * time.Second)
 		if exited, why := s.Exited("n0"); !exited || why == nil {
 			s.Errorf("it goes on with the configuration of the undone run (exited: %v, with %v)", exited, why)
+		}
+		s.ok(s.Admin().Resume(s.ctx))
+		if time.Sleep(5 * time.Second); s.Joined("n1") == nil {
+			s.Error("a node with an empty journal has not joined the restored tree")
+		}
+	})
+}
+
+// The autoscaler keeps one handle on the cluster for months.
+func TestACommandThatOutlivesARestoreSeesTheRestoredCluster(t *testing.T) {
+	atSite(t, simcluster.Options{Seed: 3, Shards: 1}, func(s *site) {
+		backup, operator := s.backUp(), s.Admin()
+		for range 30 {
+			s.ok(operator.Resume(s.ctx)) // which takes an epoch
+		}
+		s.ok(s.Stop(s.ctx))
+		s.mirrorBucket(backup, s.Bucket)
+		s.Wipe(simcluster.AllNodes)
+		s.Start(simcluster.AllNodes)
+		s.ok(s.settles())
+		status, err := operator.Status(s.ctx)
+		if s.ok(err); !status.Healthy {
+			s.Errorf("it sees %q", status.Problems)
 		}
 	})
 }

@@ -41,7 +41,7 @@ type Machines struct {
 	Log          *slog.Logger
 
 	startDue map[int]time.Time // for each wanted number whose node is not up
-	stopDue  map[int]time.Time // for each number that has drained, until Stop has succeeded
+	stopDue  map[int]time.Time // for each number whose drain has begun, until Stop has succeeded
 	withheld []ident.NodeName  // as last logged
 }
 
@@ -151,22 +151,32 @@ func (m *Machines) surplus(status *admin.Status, size int) (numbers []int) {
 	return numbers
 }
 
-// stopSurplus also drains those again whose Stop has failed, since they may have come back.
+// stopSurplus first stops the machines that are left over from earlier rounds, so that one slow drain does not keep them running.
 func (m *Machines) stopSurplus(ctx context.Context, surplus []int) error {
+	err := m.drainAndStop(ctx, dueNow(m.stopDue))
 	if len(surplus) > 0 {
 		m.Log.Info("draining", "nodes", m.names(surplus))
-	} else if len(dueNow(m.stopDue)) == 0 {
+	}
+	return errors.Join(err, m.drainAndStop(ctx, surplus))
+}
+
+// drainAndStop drains even those that have left already, since an operator may have asked them back.
+func (m *Machines) drainAndStop(ctx context.Context, numbers []int) error {
+	if len(numbers) == 0 {
 		return nil
 	}
-	if err := m.Drain(ctx, m.names(slices.Concat(surplus, slices.Sorted(maps.Keys(m.stopDue))))...); err != nil {
+	due := map[int]time.Time{}
+	for _, number := range numbers {
+		due[number] = time.Now()
+	}
+	defer func() { maps.Copy(m.stopDue, due) }()
+	if err := m.Drain(ctx, m.names(numbers)...); err != nil {
 		return fmt.Errorf("drain: %w", err)
 	}
-	for _, number := range surplus {
-		m.stopDue[number] = time.Now()
-	}
 	// This goes on after ctx has ended, since no later run would know of these machines.
-	stopped, err := m.runDue(context.WithoutCancel(ctx), "stop", m.Stop, m.stopDue)
+	stopped, err := m.runDue(context.WithoutCancel(ctx), "stop", m.Stop, due)
 	for _, number := range stopped {
+		delete(due, number)
 		delete(m.stopDue, number)
 	}
 	return err

@@ -134,7 +134,9 @@ func serveNode(ctx context.Context, d *daemon, o node.Options) error {
 	for asked := false; ; {
 		select {
 		case err := <-exited:
-			if errors.Is(err, node.ErrRestart) {
+			if errors.Is(err, node.ErrRestart) && asked {
+				return fmt.Errorf("the node was already exiting for a restart, and has not drained: keep %v, and start the node on it again", o.Journal)
+			} else if errors.Is(err, node.ErrRestart) {
 				d.log.Info("exiting for a restart: start the node again on the same journal")
 				return nil
 			} else if err == nil {

@@ -6,7 +6,7 @@
 
 **Cause.** A stream on a volume is named by shard and epoch, and a restored bucket counts the same epochs again. Nothing on the volume said which run it had served.
 
-**Fix.** A run from a start to a stop is a life, named by its cache id. A volume notes the life in which it last served, in a reserved stream. A node refuses a volume whose life has not led to the present one, or that has an epoch after that life's end. It never clears it. The first join of a tree at rest always begins a life, so a copy that is taken after `format` or `start` diverges too. A node that waits to join exits if the bucket goes back under it, and any node exits on a configuration of another lineage.
+**Fix.** A run from a start to a stop is a life, named by its cache id. A volume notes the life in which it last served, in a reserved stream. A node refuses a volume whose life has not led to the present one, or that has an epoch after that life's end. It never clears it. The first join of a tree at rest always begins a life, so a copy that is taken after `format` or `start` diverges too. A node that waits to join starts afresh if the bucket goes back under it, and one that has joined exits on a configuration of another lineage. A command that runs for long, as the autoscaler does, forgets what it knew.
 
 **Test.** `admin.TestARestoredBackupTakesNoRecordFromTheRunThatItUndoes`, `TestNodesThatAreStartedOnABackupByMistakeKeepTheirJournals`, `TestAWaitingNodeJoinsNoBackupThatIsPutBackUnderIt`.
 

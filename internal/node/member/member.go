@@ -35,7 +35,8 @@ var ErrClosed = errors.New("the node was closed without draining")
 // ErrRestart is the outcome of a member that has handed off its shards, and whose volume the cluster expects back.
 var ErrRestart = errors.New("the node has handed off its shards for a restart")
 
-var errOtherLife = errors.New("another copy of the file system has been put in the bucket while this node ran: keep its journal folder")
+// ErrOtherLife is the outcome of a member under which a backup has been restored.
+var ErrOtherLife = errors.New("another copy of the file system has been put in the bucket while this node ran: keep its journal folder")
 
 // Work is the rest of the node. Configure, Report and Resume are called from one goroutine.
 type Work interface {
@@ -199,7 +200,7 @@ func (m *Member) install(next config.Stored) {
 		return
 	}
 	if m.stored.Config != nil && !next.Lineage().Includes(m.stored.CacheID, m.stored.Epoch) {
-		m.finish(errOtherLife)
+		m.finish(ErrOtherLife)
 		return
 	}
 	m.stored = next
