@@ -106,6 +106,7 @@ var schedules = []struct {
 	// owner deletes only after a checkpoint, which it could no longer commit.
 	{"sweep meets an object of a later epoch", shard.RuleSweepOldEpoch, 1, func(w world, _ *fsclient.Client, _ *file) error {
 		stray, later := w.plant(0), w.plant(w.config().Epoch+100)
+		w.must(w.handOff()) // an owner sweeps once, at a random moment, so this one may have done so already
 		time.Sleep(sweptWithin)
 		if w.inBucket(stray) {
 			w.Fatal("the stray of an earlier epoch was not swept")
