@@ -166,9 +166,7 @@ func (l *WriteLease) Until() clock.Instant { return clock.Instant(l.until.Load()
 // WriteBack returns once data is durable. It leaves out what lies past the end of the file. It needs no running lease,
 // only an open one: once another client has had the file, it fails with EIO.
 func (l *WriteLease) WriteBack(ctx context.Context, data []byte, offset uint64) error {
-	l.writingBack.Add(1)
-	defer l.writingBack.Add(-1)
-	defer l.noteProgress()
+	defer l.Working()()
 	for len(data) > 0 {
 		piece := data[:min(len(data), fsop.MaxIO)]
 		op := &fsop.Write{Ino: l.name.Ino, Offset: offset, Sum: chunk.Sum(piece), Grant: l.name.Grant}
@@ -180,6 +178,15 @@ func (l *WriteLease) WriteBack(ctx context.Context, data []byte, offset uint64) 
 		data, offset = data[len(piece):], offset+uint64(len(piece))
 	}
 	return nil
+}
+
+// Working is for a change that a recall must wait for, as it does for a write-back.
+func (l *WriteLease) Working() (done func()) {
+	l.writingBack.Add(1)
+	return func() {
+		l.noteProgress()
+		l.writingBack.Add(-1)
+	}
 }
 
 // Release closes the lease. The file's pages must be gone, and their write-backs over. After EINTR it is still closed.

@@ -51,5 +51,5 @@ type RenewWritesRequest struct {
 type RenewWritesReply struct {
 	Recalled bool // another client waits for the file
 	Closed   bool // nothing was renewed
-	Stalled  bool // write-backs that have arrived are waiting at the owner's node
+	Stalled  bool // writes that have arrived are waiting at the owner's node
 }

@@ -116,6 +116,9 @@ func TestALapseHidesNoAppendAndLeavesNoWrongSize(t *testing.T) {
 func TestALostLockLetsNoDescriptorChangeTheFile(t *testing.T) {
 	f := startFarm(t)
 	f.a.write("file", "first")
+	f.a.write("unmapped", "texture")
+	unmapped := f.b.open("unmapped", os.O_RDWR)
+	must(t, unix.Flock(int(unmapped.Fd()), unix.LOCK_EX))
 	other, reader := f.b.open("file", os.O_WRONLY), f.b.open("file", os.O_RDONLY)
 	_, view := f.b.mapFile("file", os.O_RDWR, 5)
 	must(t, unix.Flock(int(f.b.open("file", os.O_RDONLY).Fd()), unix.LOCK_EX))
@@ -123,12 +126,20 @@ func TestALostLockLetsNoDescriptorChangeTheFile(t *testing.T) {
 	rival := f.a.open("file", os.O_RDWR)
 	must(t, unix.Flock(int(rival.Fd()), unix.LOCK_EX))
 	writeAt(t, rival, 0, "rival")
+	must(t, unix.Flock(int(f.a.open("unmapped", os.O_RDONLY).Fd()), unix.LOCK_EX))
 	f.fault(devcluster.Heal, "mount-1")
+	_, err := unmapped.WriteString("stale")
+	wantError(t, err, unix.EIO)
+	_, texture := f.b.mapFile("unmapped", os.O_RDONLY, 1)
+	wantEqual(t, "another job's mapping of a file that the holder has not mapped", peek(texture, 0), "t")
 	for range 2 {
 		_, err := other.WriteAt([]byte("stale"), 0)
 		wantError(t, err, unix.EIO)
 		wantError(t, copyMemory(view, []byte("stale")), unix.EFAULT)
 		wantEqual(t, "what a reader without a lock gets", readAt(t, reader, 0, 5), "rival")
+		end, err := reader.Seek(0, io.SeekEnd)
+		must(t, err)
+		wantEqual(t, "the end", end, 5)
 		f.fault(devcluster.Crash, "mount-1")
 	}
 }

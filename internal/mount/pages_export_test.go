@@ -17,6 +17,9 @@ var RulePromptSizes = rule.Declare("a chmod, a link or a punch is answered at on
 // drop of the attributes, so that the kernel takes no size from its answer.
 var RulePromptReads = rule.Declare("a read is begun at once")
 
+// RulePromptPieces is for making a call long. Without it, each of its writes is begun late.
+var RulePromptPieces = rule.Declare("a write is begun at once")
+
 const (
 	LateRead    = 40_000
 	repliesLate = 400 * time.Millisecond
@@ -31,6 +34,14 @@ func init() {
 			return r.Op() == fusedev.Fallocate || n.size > size && (RuleAwaitLanding.Kept() || !n.tooSmall)
 		})
 		time.Sleep(repliesLate)
+	}
+
+	write := operations[fusedev.Write]
+	operations[fusedev.Write] = func(fs *fileSystem, r *request, n *node) error {
+		if !RulePromptPieces.Kept() {
+			time.Sleep(repliesLate / 2)
+		}
+		return write(fs, r, n)
 	}
 
 	read := operations[fusedev.Read]

@@ -87,7 +87,11 @@ func (fs *fileSystem) read(r *request, n *node) error {
 
 // readPiece reads the whole of a split call at its first request, if that is no more than one read may be.
 func (fs *fileSystem) readPiece(r *request, reader *reader, h *handle, buf []byte, offset uint64) ([]byte, error) {
-	asked, whole := span{offset, offset + uint64(len(buf))}, reader.split.Swap(nil)
+	asked, whole := span{offset, offset + uint64(len(buf))}, reader.split.Load()
+	if reader.newest.Load() != r.Unique {
+		return fs.view(r, h, buf, offset)
+	}
+	reader.split.Store(nil)
 	call, isSplit := span{}, false
 	if whole != nil || len(buf) >= leastPiece && len(buf) < fusedev.MaxIO {
 		call, isSplit = fs.splitBehind(r, h.node, asked)

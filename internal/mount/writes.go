@@ -24,6 +24,7 @@ const (
 // The call has the inode's lock, which keeps out this mount's changes, and the write lease keeps out other mounts.
 type wholeCalls struct {
 	call         *wholeCall // or nil
+	lastCall     *wholeCall // which may have given way, and still has the lock; or nil
 	calls        uint64     // so far
 	waitingReads int        // for the end of call; they go before the next
 }
@@ -34,6 +35,10 @@ type wholeCall struct {
 	writeCall
 	next   uint64 // the offset of its next piece
 	failed bool   // its last piece did
+
+	lease    *fsclient.WriteLease
+	written  uint64
+	wantedAt clock.Instant // when another was first seen to wait for it, or zero
 }
 
 // writeCall is what is known of the call behind a write.
@@ -68,6 +73,7 @@ func (fs *fileSystem) writeDirect(r *request, n *node, in *fuse.WriteIn, data []
 		if call, err = fs.holdThroughCall(r, n); err != nil {
 			return err
 		}
+		defer call.lease.Working()()
 	}
 	h, end := fs.handle(in.Fh), in.Offset+uint64(len(data))
 	_, err = fs.changeFile(r, n, fileChange{bytes: true, reach: end, mayNotReach: !w.waits && !w.appends}, func() (_ fsop.Attr, err error) {
@@ -83,9 +89,20 @@ func (fs *fileSystem) writeDirect(r *request, n *node, in *fuse.WriteIn, data []
 		w.left -= min(w.left, uint64(len(data)))
 		n.mu.Lock()
 		call.writeCall, call.next, call.failed = w, end, err != nil
+		if call.written += uint64(len(data)); n.call == call && call.givesWay(n) {
+			n.endCall()
+		}
 		n.mu.Unlock()
 	}
 	return err
+}
+
+// givesWay reports whether a long append has kept others waiting for long enough. It needs n.mu.
+func (c *wholeCall) givesWay(n *node) bool {
+	if c.wantedAt == 0 && (c.lease.Recalled() || n.waitingReads > 0) {
+		c.wantedAt = leaseClock.Now()
+	}
+	return c.wantedAt != 0 && leaseClock.Now().Sub(c.wantedAt) > clock.LeaseTerm && c.written >= fusedev.MaxIO
 }
 
 // callBehind finds out what a request does not say of its call. It returns once the earlier pieces of an append are over.
@@ -101,7 +118,7 @@ func (fs *fileSystem) callBehind(r *request, n *node, in *fuse.WriteIn, data []b
 	}
 	n.mu.Lock()
 	var last wholeCall
-	if c := n.call; c != nil && c.caller == r.Thread() && c.next == in.Offset {
+	if c := n.lastCall; c != nil && c.caller == r.Thread() && c.next == in.Offset {
 		last = *c
 	}
 	extends := in.Offset+length > n.size
@@ -156,9 +173,11 @@ func (fs *fileSystem) fallocate(r *request, n *node) error {
 	}
 	n.noteAllocation()
 	if op.Zero { // the kernel clears parts of pages after the reply, so no later write may be in them by then
-		if _, err := fs.holdThroughCall(r, n); err != nil {
+		call, err := fs.holdThroughCall(r, n)
+		if err != nil {
 			return err
 		}
+		defer call.lease.Working()()
 	}
 	_, err := fs.changeFile(r, n, fileChange{bytes: true, reach: reach}, func() (fsop.Attr, error) {
 		return fs.handle(in.Fh).Allocate(r.Context(), userOf(r), op)
@@ -188,17 +207,17 @@ func (fs *fileSystem) holdThroughCall(r *request, n *node) (*wholeCall, error) {
 			return nil, err
 		}
 		if fs.takeWriteLease(n, lease); n.writeLease == lease && n.ending == 0 && n.call == nil {
-			call := &wholeCall{caller: r.Thread(), unique: r.Unique}
-			n.call = call
+			call := &wholeCall{caller: r.Thread(), unique: r.Unique, lease: lease}
+			n.call, n.lastCall = call, call
 			n.calls++
-			fs.background.Go(func() { fs.afterCall(n, call, lease) })
+			fs.background.Go(func() { fs.afterCall(n, call) })
 		}
 	}
 	return n.call, nil
 }
 
 // afterCall gives the lease up once the call is over, unless mappings use it.
-func (fs *fileSystem) afterCall(n *node, call *wholeCall, lease *fsclient.WriteLease) {
+func (fs *fileSystem) afterCall(n *node, call *wholeCall) {
 	locked := fs.awaitInodeLock(n) // whose request ends the call
 	n.mu.Lock()
 	defer n.mu.Unlock()
@@ -207,8 +226,11 @@ func (fs *fileSystem) afterCall(n *node, call *wholeCall, lease *fsclient.WriteL
 	} else if n.call == call {
 		n.endCall()
 	}
-	if n.call == nil && (len(n.storing) == 0 || n.clear && len(n.fills) == 0) {
-		fs.endWriteLease(n, lease)
+	if n.lastCall == call {
+		n.lastCall = nil
+	}
+	if n.call == nil && (len(n.storing) == 0 || n.clear && len(n.fills) == 0 || n.isFenced()) {
+		fs.endWriteLease(n, call.lease)
 	}
 }
 

@@ -10,11 +10,13 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
 	"github.com/shoal-fs/shoal/internal/fsop"
+	"github.com/shoal-fs/shoal/internal/mount"
 )
 
 func anonymous(t *testing.T, size, access int) []byte {
@@ -224,4 +226,43 @@ func TestHolesShowAtOnceAfterAPunch(t *testing.T) {
 		wantError(t, err, unix.ENXIO)
 		wantEqual(t, "the blocks", f.stat("file").Blocks, 0)
 	}
+}
+
+// The append would outlast a recalled lease. It gives way by itself, so its lock is not spoilt.
+func TestALongAppendLetsAReaderIn(t *testing.T) {
+	a, b := twoMounts(t, mount.RulePromptPieces)
+	a.write("pack", "head")
+	pack, reader, record := b.open("pack", os.O_RDWR|os.O_APPEND), a.open("pack", os.O_RDONLY), randomText(1, 50<<20)
+	must(t, unix.Flock(int(pack.Fd()), unix.LOCK_EX))
+	written := make(chan error, 1)
+	go func() { _, err := pack.WriteString(record); written <- err }()
+	for a.stat("pack").Size == 4 && len(written) == 0 {
+		time.Sleep(10 * time.Millisecond)
+	}
+	readAt(t, reader, 0, 1)
+	wantEqual(t, "whether the read waited for the whole append", len(written) > 0, false)
+	must(t, <-written)
+	_, view := b.mapFile("pack", os.O_RDWR, 1)
+	wantEqual(t, "a mapped byte under the lock", peek(view, 0), "h")
+	a.wantContent("pack", "head"+record)
+}
+
+func TestAnAsynchronousReadIsNoPieceOfALaterCall(t *testing.T) {
+	needAsync(t)
+	a, b := twoMounts(t, mount.RulePromptReads)
+	const at = 2 << 20
+	data := randomText(1, at+mount.LateRead)
+	a.write("texture", data)
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	texture, tile := b.open("texture", os.O_RDONLY), make([]byte, mount.LateRead)
+	await, err := submitAIO(asyncCall{fd: texture.Fd(), read: true, buffer: tile, offset: at})
+	must(t, err)
+	time.Sleep(200 * time.Millisecond)
+	// The second piece is late too, so the tile's turn comes between the two.
+	parts := append(slices.Collect(slices.Chunk(anonymous(t, 256, unix.PROT_READ|unix.PROT_WRITE), 1)), make([]byte, mount.LateRead))
+	_, err = unix.Preadv(int(texture.Fd()), parts, 0)
+	_, tileErr := await()
+	must(t, errors.Join(err, tileErr))
+	wantEqual(t, "whether the tile is right", string(tile) == data[at:], true)
 }

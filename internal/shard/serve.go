@@ -55,6 +55,6 @@ func (h *Host) serveClients() {
 	handleData(h, fsop.ReadFresh, func(r *fsop.FreshRequest) ident.Shard { return r.Name.Ino.Shard() }, (*owner).readFresh)
 	handle(h, fsop.Inquire, func(r *fsop.Inquiry) ident.Shard { return r.Shard }, (*owner).inquire)
 	fsop.Apply.HandleLater(h.Server, h.change)
-	fsop.ApplyWrite.HandleLater(h.Server, h.change)
-	fsop.WriteBack.HandleLater(h.Server, h.writeBack)
+	fsop.ApplyWrite.HandleLater(h.Server, h.write)
+	fsop.WriteBack.HandleLater(h.Server, h.write)
 }

@@ -8,7 +8,7 @@
 
 **Fix.** A large drop starts up to 450 ms sooner, and runs on up to eight threads. During a truncation each page gets a drop of its own, so a dirty one holds up only itself. The size is raised beside an appender too. A stopping mount drops all pages before it ends the connection.
 
-The first two have bounds, past which the bug remains: some GiB for each processor, and 1,024 dirty pages.
+The first two have bounds, past which the bug remains: what eight threads can drop in about a second, and 1,024 dirty pages. A mapping of 4 GiB on four processors went in time; larger ones were not measured.
 
 **What failed first.** By reasoning: the owner could wait longer for a large file, but a new owner does not know who has pages, and would hold up every write to such a file. Bounding what a mount may have mapped would make large caches thrash.
 
