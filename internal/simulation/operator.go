@@ -118,8 +118,12 @@ func (o *operator) operate(ctx context.Context) {
 	}
 	for number, name := range o.Names(simcluster.AllNodes) {
 		n, wanted := c.NodeByName(name), number < o.wanted
-		if outcome, exited := exits[name]; exited && o.stopping == 0 && o.keptDown[name] == 0 {
+		switch outcome, exited := exits[name]; {
+		case o.stopping > 0 || o.keptDown[name] > 0:
+		case exited:
 			o.attend(name, outcome, wanted || n != nil)
+		case !wanted && n == nil && slices.Contains(c.Barred, name) && o.Joined(name) == nil: // it was started as its drain ended, and waits to be asked back
+			o.Kill(simcluster.Target(name))
 		}
 		if wanted && (n != nil && n.Leaving || slices.Contains(c.Barred, name)) {
 			undrain = append(undrain, name)
@@ -132,7 +136,9 @@ func (o *operator) operate(ctx context.Context) {
 	// Whatever fails here is found undone at the next look.
 	ask, cancel := context.WithTimeout(ctx, requestPatience)
 	defer cancel()
-	if lifting {
+	if lifting && c.Run == config.Stopped { // looking for a node would outlast the request
+		o.log.Info("== the operator starts the cluster", "error", admin.Restore(ask, o.Bucket))
+	} else if lifting {
 		o.log.Info("== the operator lifts the stop", "error", o.Admin().Resume(ask))
 	}
 	if len(undrain) > 0 {
