@@ -300,7 +300,7 @@ func (m *Member) answerIdentify(_ context.Context, _ creds.Identity, _ *wire.Emp
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	self := m.stored.NodeByBoot(m.o.Boot)
-	connected := m.connected() && (self == nil || !self.CutOff) || m.stored.Run == config.Stopped && joined
+	connected := m.connected() && (self == nil || !self.CutOff) || m.stored.Run == config.Stopped && (joined || m.bucket.answering(m.o.Clock.Now()))
 	return &control.Identity{Boot: m.o.Boot, Epoch: m.stored.Epoch, Connected: connected}, [][]byte{padding}, nil
 }
 
