@@ -130,6 +130,9 @@ func (fs *fileSystem) callBehind(r *request, n *node, in *fuse.WriteIn, data []b
 	}
 	for _, t := range seen {
 		appends := w.appends && t.Flags&rwfNoAppend == 0 || t.Flags&unix.RWF_APPEND != 0
+		if t.Async && !w.appends && !appends && (t.Length() <= length || t.Length() > fusedev.MaxIO) {
+			continue // it would make no difference
+		}
 		// The thread may have gone on to this call from one that was asynchronous. None of those extends the file.
 		if t.Async || appends != w.appends {
 			start, ok := t.In(uint64(n.ino))
@@ -154,7 +157,7 @@ func (fs *fileSystem) callBehind(r *request, n *node, in *fuse.WriteIn, data []b
 // transfersOf returns the reads and writes of the call in which a request's thread sleeps. It needs actFor.
 func transfersOf(r *request) []thread.Transfer {
 	call, err := r.Thread().Call(r.Context())
-	if err != nil {
+	if err != nil || r.Op() == fusedev.Read && call.SubmitsAIO() {
 		return nil
 	}
 	return r.Thread().Transfers(call)
