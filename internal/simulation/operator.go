@@ -125,10 +125,6 @@ func (o *operator) operate(ctx context.Context) {
 		case !wanted && n == nil && slices.Contains(c.Barred, name) && o.Joined(name) == nil: // it was started as its drain ended, and waits to be asked back
 			o.Kill(simcluster.Target(name))
 		}
-		if exited, _ := o.Exited(name); !wanted && n == nil && !exited && o.Joined(name) == nil && slices.Contains(c.Barred, name) {
-			o.log.Info("== the operator terminates a drained machine that has come back, and waits", "node", name)
-			o.Crash(simcluster.Target(name), false)
-		}
 		if wanted && (n != nil && n.Leaving || slices.Contains(c.Barred, name)) {
 			undrain = append(undrain, name)
 		} else if n != nil && !n.Leaving && !wanted {
