@@ -68,17 +68,15 @@ func (b *blow) someNode() ident.NodeName {
 
 func (b *blow) someNodeOrZone() simcluster.Target {
 	if oneIn(b.random, 4) {
-		return zoneTarget(pick(b.random, simcluster.Zones...))
+		return b.someZone()
 	}
 	return simcluster.Target(b.someNode())
 }
 
 func zoneTarget(zone ident.Zone) simcluster.Target { return simcluster.Target("zone-" + zone) }
 
-func (b *blow) hosts() (hosts []string) {
-	for _, name := range b.Names(simcluster.AllNodes) {
-		hosts = append(hosts, string(name))
-	}
+func (b *blow) hosts() []string {
+	hosts := b.nodeHosts()
 	for _, c := range b.clients {
 		hosts = append(hosts, c.Name())
 	}

@@ -100,6 +100,11 @@ func (r *run) play(random *rand.Rand) error {
 			}
 		}
 	}
+	if oneIn(r.shape.gray, 4) {
+		if err := r.groupStorm(r.shape.gray); err != nil {
+			return err
+		}
+	}
 	r.note("the faults are over")
 	time.Sleep(shortestLoad - r.load.Now())
 	ctx, cancel := context.WithTimeout(r.ctx, patience)
