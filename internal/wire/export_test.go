@@ -10,9 +10,11 @@ const smallCall = callCost + 64
 
 // ShrinkBudgets leaves clients room for so many small calls of a method, until the test ends.
 func ShrinkBudgets(t *testing.T, perConnection, perMethod int64) {
-	saved := budgets[clientClass]
-	t.Cleanup(func() { budgets[clientClass] = saved })
-	budgets[clientClass].connection, budgets[clientClass].method = perConnection*smallCall, perMethod*smallCall
+	saved := budgets
+	t.Cleanup(func() { budgets = saved })
+	for _, class := range []class{clientClass, readerClass} {
+		budgets[class].connection, budgets[class].method = perConnection*smallCall, perMethod*smallCall
+	}
 }
 
 // ShrinkServer leaves a server room for so many connections, and so many small calls of clients, until the test ends.
