@@ -17,7 +17,16 @@ The kernel had a timeout on most names, under the client's leases, and the mount
 5. **A busy folder's name gets 100 ms, and is never dropped.** A change waits until each caller is seen to have run, and then for the timeout (`busyfolders.go`).
 
 ## What each design costs
-A `stat` six folders deep took 4 µs with timeouts, 710 to 1,030 µs under rules 1 to 4, and 110 to 160 µs with rule 5, on a very busy machine.
+One Python thread on a local cluster, held to 4 cores of a machine with a load average of 85, under Linux 7.3. The three builds ran in turn, three times.
+
+| | timeouts on most names (0.2.0) | rules 1 to 4 | rules 1 to 5 |
+| --- | --- | --- | --- |
+| `stat` of a file six folders deep, µs | 3.6, 3.6, 4.3 | 666, 561, 556 | 98, 121, 114 |
+| `stat` of an absent name there, µs | 3.8, 3.4, 3.9 | 598, 516, 534 | 81, 124, 92 |
+| another mount's rename of a folder on that path just afterwards, ms | 11, 12, 11 | 10, 18, 7 | 33, 28, 25 |
+| create, write a byte and close, ms | 1.7, 1.9, 2.0 | 2.2, 1.6, 1.9 | 1.9, 2.5, 1.9 |
+
+So `stat` takes about 30 times as long as it did, which is one request to the mount. The rename waits for what is left of the timeout, 120 ms at most.
 
 An early build, on a quiet machine of 32 cores, gave this for the README's render night, in one run each:
 

@@ -167,3 +167,16 @@ func TestAFolderKeepsItsMountsWhileItsNeighboursChange(t *testing.T) {
 		return err
 	}))
 }
+
+// That is how a worker is kept to one show.
+func TestDotDotFollowsAMoveWhereAFolderCoversItsOwnMount(t *testing.T) {
+	a, b := twoMounts(t)
+	needRoot(t)
+	a.mkdirs("old/job", "new")
+	must(t, unix.Mount(b.root, b.dir, "", unix.MS_BIND, ""))
+	t.Cleanup(func() { must(t, unix.Unmount(b.dir, unix.MNT_DETACH)) })
+	b.root = b.dir
+	inside := b.open("old/job", os.O_RDONLY)
+	must(t, a.rename("old/job", "new/job"))
+	wantEqual(t, "the parent", parentOf(t, inside), a.stat("new").Ino)
+}

@@ -285,3 +285,25 @@ func TestCallersThatCannotBeSeenGetNoErrorsFromEachOther(t *testing.T) {
 	}
 	must(t, race(t, use(a), use(a), use(a), use(b), use(b), use(b), use(b)))
 }
+
+// The kernel reports the end of a file only if its own count of links is 0 as it lets go of the name.
+func TestAWatchHearsOfEachRemoval(t *testing.T) {
+	a, _ := twoMounts(t)
+	events, err := unix.InotifyInit1(unix.IN_CLOEXEC)
+	must(t, err)
+	defer func() { must(t, unix.Close(events)) }()
+	for round := range 300 {
+		a.write("marker", "")
+		_, err := unix.InotifyAddWatch(events, a.path("marker"), unix.IN_DELETE_SELF)
+		must(t, err)
+		if round%2 == 0 {
+			must(t, unix.Unlink(a.path("marker")))
+		} else {
+			must(t, errors.Join(a.create("next", 0), a.rename("next", "marker"), unix.Unlink(a.path("marker"))))
+		}
+		eventually(t, "the watch has ended", func() bool {
+			queued, err := unix.IoctlGetInt(events, unix.TIOCINQ)
+			return err == nil && queued == (round+1)*2*unix.SizeofInotifyEvent
+		})
+	}
+}

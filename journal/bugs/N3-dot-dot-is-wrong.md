@@ -9,7 +9,7 @@ After another mount had moved a folder during a failover, `../f` read the old pa
 The walk waited 1 s for the move and then went on, and the wait for the cluster counted towards that. A folder that moves often gets no lease, so nothing announced its next move. The mount reached itself only by its first path.
 
 ## Fix
-Rule 4 of [names without timeouts](../names.md). A call that holds no lock waits for the move with no limit, and any other is sent back. A recent folder with no lease is polled until it has one. The mount finds its root by device.
+Rule 4 of [names without timeouts](../names.md). A call that holds no lock waits for the move with no limit, and any other is sent back. A recent folder with no lease is polled until it has one. The mount finds its root by device, or mounts it again.
 Renames that queue give way to a move that a caller waits for.
 
 ## Tests
