@@ -26,4 +26,5 @@ a call after the last reply. So appends by flag overwrote each other, vectored c
 - **Any write proves that the inode's lock has passed.** An asynchronous one may be handled long after it was sent.
 
 ## What remains
-A mount that dies, or is cut off for a lease, between two pieces leaves the first alone. So does a call that waits a whole lease for a page of its own buffer.
+A successor keeps an adopted lease until it has had the inode's lock, so a write stays whole through a crash of the serving process. A split read does not.
+A mount that dies altogether, or is cut off for a lease, between two pieces leaves the first alone. So does a call that waits a whole lease for a page of its own buffer.

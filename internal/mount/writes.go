@@ -30,8 +30,9 @@ type wholeCalls struct {
 }
 
 type wholeCall struct {
-	caller thread.ID
-	unique uint64 // of its first request
+	caller    thread.ID
+	unique    uint64 // of its first request
+	inherited bool   // from a predecessor, so its caller is whoever writes next
 	writeCall
 	next   uint64 // the offset of its next piece
 	failed bool   // its last piece did
@@ -210,13 +211,17 @@ func (fs *fileSystem) holdThroughCall(r *request, n *node) (*wholeCall, error) {
 			return nil, err
 		}
 		if fs.takeWriteLease(n, lease); n.writeLease == lease && n.ending == 0 && n.call == nil {
-			call := &wholeCall{caller: r.Thread(), unique: r.Unique, lease: lease}
-			n.call, n.lastCall = call, call
-			n.calls++
-			fs.background.Go(func() { fs.afterCall(n, call) })
+			fs.beginCall(n, &wholeCall{caller: r.Thread(), unique: r.Unique, lease: lease})
 		}
 	}
 	return n.call, nil
+}
+
+// beginCall needs n.mu.
+func (fs *fileSystem) beginCall(n *node, call *wholeCall) {
+	n.call, n.lastCall = call, call
+	n.calls++
+	fs.background.Go(func() { fs.afterCall(n, call) })
 }
 
 // afterCall gives the lease up once the call is over, unless mappings use it.

@@ -266,3 +266,23 @@ func TestAnAsynchronousReadIsNoPieceOfALaterCall(t *testing.T) {
 	must(t, errors.Join(err, tileErr))
 	wantEqual(t, "whether the tile is right", string(tile) == data[at:], true)
 }
+
+// Each of the three pieces is late, and another mount's read is waiting when the serving process dies.
+func TestASplitWriteStaysWholeThroughACrash(t *testing.T) {
+	a, b := withKeeper(t, mount.RulePromptPieces)
+	const size = 700
+	a.write("file", strings.Repeat("o", size))
+	writer, reader, before := int(b.open("file", os.O_WRONLY).Fd()), a.open("file", os.O_RDONLY), a.stat("file").Mtim
+	done, got := make(chan error, 2), make([]byte, size)
+	go func() {
+		_, err := unix.Pwritev(writer, slices.Collect(slices.Chunk(bytes.Repeat([]byte("n"), size), 1)), 0)
+		done <- err
+	}()
+	for a.stat("file").Mtim == before && len(done) == 0 {
+		time.Sleep(time.Millisecond)
+	}
+	go func() { _, err := reader.ReadAt(got, 0); done <- err }()
+	b.crash()
+	must(t, errors.Join(<-done, <-done))
+	wantEqual(t, "the new bytes that the read saw", bytes.Count(got, []byte("n")), size)
+}
