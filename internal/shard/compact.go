@@ -31,7 +31,7 @@ const (
 const agingPause = time.Hour
 
 // absentPause is how long it passes over a pack that the bucket did not give. That may yet come back.
-const absentPause = 10 * time.Minute
+const absentPause = time.Minute
 
 // errCompacting marks the errors that keep no flush from ending.
 var errCompacting = errors.New("compacting")

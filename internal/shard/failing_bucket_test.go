@@ -143,13 +143,15 @@ func TestAPackThatWasAwayIsStillCompacted(t *testing.T) {
 		const size = 100 << 10
 		c := w.client("writer")
 		w.write(c, w.create(c, ident.Root, "kept", syscall.S_IFREG), 0, noise(1, size))
-		w.write(c, w.create(c, ident.Root, "garbage", syscall.S_IFREG), 0, noise(2, 9*size))
+		garbage := w.create(c, ident.Root, "garbage", syscall.S_IFREG)
+		w.write(c, garbage, 0, noise(2, 9*size))
 		w.flush()
 		putBack := w.takeAwayPacks()
-		w.must(c.Remove(w.ctx, root, fsop.Remove{Dir: ident.Root, Name: "garbage"}))
-		time.Sleep(fsop.KeepOpenFor + time.Minute)
+		_, err := c.Open(garbage).SetAttr(w.ctx, root, fsop.SetAttr{Size: new(uint64(0))})
+		w.must(err)
+		time.Sleep(40 * time.Second)
 		putBack()
-		if time.Sleep(11 * time.Minute); w.packedBytes() > 2*size {
+		if time.Sleep(2 * time.Minute); w.packedBytes() > 2*size {
 			w.Errorf("%d bytes are stored for %d", w.packedBytes(), size)
 		}
 	})

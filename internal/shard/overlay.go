@@ -34,8 +34,8 @@ func (h *Host) weighOverlays(bytes int64) int64 {
 func (o *owner) overlayTooLarge() bool {
 	h, size := o.host, o.tiering.overlayBytes.Load()
 	return maxOverlayBytes.Exceeded(size) || fullOverlayBytes.Exceeded(size) ||
-		size > 0 && nodeOverlayBytes.Exceeded(h.weighOverlays(size*h.census().shards)) &&
-			(leastOverlayBytes.Exceeded(size) || fullNodeOverlayBytes.Exceeded(h.weighOverlays(2*h.overlayBytes.Load())))
+		(leastOverlayBytes.Exceeded(size) || fullNodeOverlayBytes.Exceeded(h.weighOverlays(2*h.overlayBytes.Load()))) &&
+			nodeOverlayBytes.Exceeded(h.weighOverlays(size*h.census().shards))
 }
 
 // overlayFull implies overlayTooLarge, so a checkpoint is on its way. On a full node, a shard may still take its share.

@@ -12,12 +12,12 @@ Each checkpoint started a deleter of its own, which tried for ever.
 
 ## Fix
 
-A shard has one list of unneeded objects, and one deleter. It still reads the configuration after the checkpoint and before each batch.
+A shard has one list of unneeded objects, and one deleter. It still reads the configuration after the checkpoint and before each batch. A node's deleters share those reads, and make one a second at most.
 
 ## Tests
 
-`TestRefusedDeletesAreRepeatedAtASteadyRate`.
+`TestRefusedDeletesAreRepeatedAtASteadyRate` and `TestDeletersShareReadsOfTheConfigurationThatBeginAfterTheyAsk`.
 
 ## Cost
 
-None.
+A delete may wait a second longer.
