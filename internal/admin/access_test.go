@@ -10,6 +10,8 @@ import (
 	"github.com/shoal-fs/shoal/internal/config"
 	"github.com/shoal-fs/shoal/internal/creds"
 	"github.com/shoal-fs/shoal/internal/ident"
+	"github.com/shoal-fs/shoal/internal/node/control"
+	"github.com/shoal-fs/shoal/internal/planner"
 	"github.com/shoal-fs/shoal/internal/simcluster"
 	"github.com/shoal-fs/shoal/internal/wire"
 )
@@ -113,6 +115,21 @@ func TestARevokedAdminCommandsNothingThroughTheBucket(t *testing.T) {
 		_, looking := s.byBucket().Status(s.ctx)
 		if asking := s.byBucket().Expect(s.ctx, "n3"); !wire.Is(looking, wire.Denied) || !wire.Is(asking, wire.Denied) {
 			s.Errorf("a status gives %v, and a change %v", looking, asking)
+		}
+	})
+}
+
+func TestANodeThatWaitsRefusesWhatIsRevokedMeanwhile(t *testing.T) {
+	atSite(t, simcluster.Options{Seed: 7, Nodes: 4, Shards: 1}, func(s *site) {
+		s.ok(s.Admin().Drain(s.ctx, nil, "n3"))
+		time.Sleep(5 * time.Second)
+		s.Start("n3")
+		time.Sleep(5 * time.Second)
+		s.ok(s.Admin().Revoke(s.ctx, s.Credential(creds.Admin).Identity().Serial))
+		time.Sleep(5 * time.Second)
+		_, _, err := control.Ask.Call(s.ctx, s.Admin().Client, "n3:7000", &planner.Request{Stop: true})
+		if !wire.Is(err, wire.Denied) {
+			s.Errorf("a revoked admin's stop gives %v", err)
 		}
 	})
 }

@@ -123,6 +123,10 @@ func printSalvage(out io.Writer, plan *salvage.Plan, running bool) {
 		if s.Skipped != nil {
 			fmt.Fprintf(out, "shard %d does without a checkpoint: %v\n", s.ID, s.Skipped)
 		}
+		if s.PassedOver {
+			fmt.Fprintf(out, "shard %d passes over the checkpoints of a run that a restore has undone. If no backup was restored, "+
+				"put the newest version of the watermarks back first\n", s.ID)
+		}
 		ready, records, damaged = ready+1, records+s.Records, damaged+len(s.Damaged)
 	}
 	for _, s := range plan.Shards {

@@ -12,6 +12,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/ident"
 	"github.com/shoal-fs/shoal/internal/salvage"
 	"github.com/shoal-fs/shoal/internal/simcluster"
+	"github.com/shoal-fs/shoal/internal/watermark"
 	"github.com/shoal-fs/shoal/internal/wire"
 )
 
@@ -120,5 +121,31 @@ func TestASalvageDropsNoCheckpointInSilence(t *testing.T) {
 		if plan := w.plan(salvage.Options{}); plan.Obstacles() == nil {
 			w.Errorf("the shard would start empty, and the plan says only %+v", plan.Shards)
 		}
+	})
+}
+
+// Putting the earlier watermarks back just before a flush stands for a planner whose PUTs have never landed.
+func TestASalvageTakesNoRunThatHasFlushedForAnUndoneOne(t *testing.T) {
+	simulate(t, simcluster.Options{Seed: 86, Shards: 1, Bucket: &bucket.MemoryOptions{}}, func(w *world) {
+		w.must(w.Stop(w.ctx))
+		key := watermark.Key(w.Credential(creds.Admin).Cluster())
+		earlier, _, err := w.Bucket.Get(w.ctx, key, bucket.Range{})
+		w.must(err)
+		w.startAll()
+		frame := w.put(ident.Root, "frame", 1000)
+		time.Sleep(3 * time.Second)
+		for _, etag, _ := w.Bucket.Get(w.ctx, key, bucket.Range{}); ; time.Sleep(10 * time.Millisecond) {
+			if _, now, _ := w.Bucket.Get(w.ctx, key, bucket.Range{}); now != etag { // so the planner's next PUT is seconds away
+				break
+			}
+		}
+		_, err = w.Bucket.Put(w.ctx, key, earlier, bucket.Condition{})
+		w.must(err)
+		w.must(w.Admin().Flush(w.ctx, nil))
+		w.Wipe(simcluster.AllNodes)
+		w.must(w.Bucket.Delete(w.ctx, []string{config.Key}))
+		w.must(w.plan(salvage.Options{}).Apply(w.ctx))
+		w.startAll()
+		w.expect(frame, contents("frame", 1000))
 	})
 }

@@ -60,3 +60,27 @@ func TestNoVersionGoesBackInASalvage(t *testing.T) {
 		}
 	})
 }
+
+// The lease itself is flushed, so it outlives the salvage. The stores that were written back under it do not.
+func TestNoStoreIsWrittenBackUnderALeaseFromBeforeASalvage(t *testing.T) {
+	simulate(t, simcluster.Options{Seed: 87, Shards: 1}, func(w *world) {
+		frame := w.put(ident.Root, "frame", 2000)
+		mapped := w.c.Open(frame)
+		defer mapped.Close()
+		lease, err := mapped.LeaseWrites(w.ctx, root)
+		w.must(err)
+		w.must(w.Admin().Flush(w.ctx, nil))
+		w.must(lease.WriteBack(w.ctx, contents("first half", 1000), 0))
+
+		loseJournals(w)
+		if err := lease.WriteBack(w.ctx, contents("second half", 1000), 1000); !errors.Is(err, syscall.EIO) {
+			w.Errorf("the first half is lost, and writing the second back gives %v", err)
+		}
+		w.must(lease.Release(w.ctx))
+		rerun := w.c.Open(frame)
+		defer rerun.Close()
+		lease, err = rerun.LeaseWrites(w.ctx, root)
+		w.must(err)
+		w.must(lease.WriteBack(w.ctx, contents("rerun", 2000), 0))
+	})
+}

@@ -69,7 +69,7 @@ func (f *File) saveHolding(held *tenure) {
 	if f.save == nil {
 		return
 	}
-	h := Holding{Ino: f.ino, ID: f.id, Began: ident.Pos(f.began.Load()), InDoubt: f.inDoubt, Lost: f.lostLock.Load()}
+	h := Holding{Ino: f.ino, ID: f.id, Began: f.ReliesOn(), InDoubt: f.inDoubt, Lost: f.lostLock.Load()}
 	if h.Fenced = f.Fenced(); f.locked.Load() {
 		h.Fence = held.fence()
 	}

@@ -147,7 +147,11 @@ func (t *Txn) Salvaged(epoch ident.Epoch) {
 // checkUnsalvaged refuses to go on with a file that was being written at a salvage. Nobody knows which of the earlier writes
 // are lost, and later ones would make it look whole.
 func (t *Txn) checkUnsalvaged(req *Request) error {
-	if req.Began != 0 && req.Began < t.Summary.SalvagedAt {
+	began := req.Began
+	if req.Write != nil {
+		began = cmp.Or(req.Write.Grant, began)
+	}
+	if began != 0 && began < t.Summary.SalvagedAt {
 		return syscall.EIO
 	}
 	return nil

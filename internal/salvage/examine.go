@@ -44,6 +44,7 @@ type state struct {
 	// unusable is the position of the newest checkpoint that the configuration or a journal names, and that will not do.
 	unusable    ident.Pos
 	whyUnusable error
+	disowned    bool // some seal
 
 	start config.Checkpoint
 	store *tier.Store
@@ -124,7 +125,9 @@ func (s *state) pickCheckpoint(ctx context.Context) (err error) {
 // undone reports whether a seal has been left by a run that a restore has undone.
 func (s *state) undone(seal *tier.Seal) bool {
 	_, life, err := watermark.ParseNote(seal.Note)
-	return err == nil && s.config.Disowns(life, seal.Epoch)
+	disowned := err == nil && s.config.Disowns(life, seal.Epoch)
+	s.disowned = s.disowned || disowned
+	return disowned
 }
 
 func (s *state) set(key string, value []byte) {
@@ -148,7 +151,7 @@ func (p *Plan) examineShard(ctx context.Context, report *Shard, epoch ident.Epoc
 		return nil, err
 	}
 	s.store.Close()
-	*report = Shard{ID: s.id, Records: int(s.last - s.start.Through), Skipped: s.search.Skipped, lastEpoch: s.search.LastEpoch, damage: report.damage}
+	*report = Shard{ID: s.id, Records: int(s.last - s.start.Through), Skipped: s.search.Skipped, PassedOver: s.disowned, lastEpoch: s.search.LastEpoch, damage: report.damage}
 	if s.last < s.unusable {
 		report.Skipped = cmp.Or(report.Skipped, s.whyUnusable)
 	} else if s.last < s.series.Flushed {

@@ -13,3 +13,5 @@
 **Cost.** One more number in each change. A descriptor fails even if all its writes were kept.
 
 **Passed over.** Refusing only if a write lay in the lost range. With writes in flight side by side, and with a second salvage, the client needs a range and the shard a list. A job that reopens its file between the halves is not covered by either: that is a later change, as the salvage's bound says.
+
+**What went wrong on the way.** A tester found two changes that come through no descriptor: the truncation of `open`, and the write-back of a mapping. Both still left a mixed frame. A mount's descriptor now relies on the version at its opening, the write lease for a mapping is asked for in the name of every descriptor that could store, and a lease from before the salvage writes nothing back (`fsck.TestNoStoreIsWrittenBackUnderALeaseFromBeforeASalvage`). The mount's part has no Go test, and was checked on real processes.

@@ -25,6 +25,7 @@ type follower struct {
 	*Member
 	epoch   ident.Epoch   // the last that Work was given
 	cacheID ident.CacheID // of the first
+	refused ident.Epoch   // the last that Refuse was given
 	serial  uint64
 
 	pushing   *task
@@ -127,6 +128,10 @@ func (f *follower) follow(c *config.Config) (over bool, outcome error) {
 	self := c.NodeByBoot(f.o.Boot)
 	if f.epoch == 0 {
 		if self == nil {
+			if f.o.Refuse != nil && c.Epoch > f.refused {
+				f.refused = c.Epoch
+				f.o.Refuse(c)
+			}
 			return false, nil
 		}
 		f.cacheID = c.CacheID

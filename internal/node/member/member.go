@@ -67,6 +67,8 @@ type Options struct {
 	Loaded config.Stored
 	// Fenced, if set, is called when Join begins to wait for an operator.
 	Fenced func()
+	// Refuse, if set, is given the configurations from before the node has joined, since it answers commands meanwhile.
+	Refuse func(*config.Config)
 	// CopyAccess, if set, is as watermark.CopyAccess.
 	CopyAccess func(context.Context, *config.Config) error
 	Work       Work

@@ -80,8 +80,9 @@ type run struct {
 	cutOff      []ident.NodeName // at any time
 	// settled has the files of earlier disasters, which nothing changes any more.
 	settled map[*file]contents
-	listed  int      // damaged files, so far
-	strays  []string // sound objects that no state names
+	listed  int             // damaged files, so far
+	strays  []string        // sound objects that no state names
+	undone  map[string]bool // as in unreliable
 }
 
 // Run simulates one seed, and must be called inside a testing/synctest bubble. Every log line and fault goes to trace.
@@ -370,7 +371,7 @@ func inTwoZones(c *config.Config) bool {
 
 // salvage repeats the command until it has finished, as an operator would.
 func (r *run) salvage(j *judgement, o salvage.Options) (failure error) {
-	b := &unreliable{Bucket: r.Bucket, random: ident.SeededRandom(r.random.Uint64())}
+	b := &unreliable{Bucket: r.Bucket, undone: r.undone, random: ident.SeededRandom(r.random.Uint64())}
 	o.Bucket, o.Random, o.Cluster = b, ident.SeededRandom(r.random.Uint64()), r.Credential(creds.Admin).Cluster()
 	for try := range salvageTries {
 		plan, err := o.Examine(r.ctx)

@@ -37,7 +37,15 @@ func (r *run) undoARun() error {
 	}
 
 	r.note("restoring the backup")
+	left, _, err := r.Bucket.List(r.ctx, "", "")
+	if r.undone = map[string]bool{}; err != nil {
+		return err
+	}
+	for _, object := range left {
+		r.undone[object.Key] = true
+	}
 	for i, object := range objects {
+		delete(r.undone, object.Key)
 		if _, err := r.Bucket.Put(r.ctx, object.Key, backup[i], bucket.Condition{}); err != nil {
 			return err
 		}
