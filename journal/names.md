@@ -47,6 +47,8 @@ So rule 5 stays, though the first four would be simpler to trust. A mount that c
   With a few in a row, other callers' moves were refused for 6 s. A rename that has just looked the folder up is now sent back after 5 ms. If it comes again with the same two look-ups it goes on at once,
   since all that it holds was then found during the call.
 
+The test then passed 216 times in a row, six at once on four cores.
+
 Renames that queue also pass their lock straight on, so a move that only tries it may never get it. While a caller waits for a move, each renaming thread's next request now waits for up to 250 ms.
 
 **It assumed that no caller starves for a second while its mount loses the lease.** Such a caller would start its 100 ms after the rename. Dropping the name then would detach mounts, and an
@@ -60,5 +62,5 @@ neither the parent's attributes nor the folder itself. A successor finds such ti
 
 ## What is left
 One timer still decides. The mount cannot tell a permission check in a walk from one under a change's locks. So a call that may hold a lock waits 1 s for a move, is sent back, and on its repeat goes on if it has looked the folder up since.
-A twin still splits a folder if a program enters its new path, after another mount's move, while this mount renames between folders.
+A twin still splits a folder if a program enters its new path, after another mount's move, while this mount renames between folders ([N18](bugs/N18-a-twin-splits-a-moved-folder.md)).
 The kernel forces [U5](bugs/U5-folder-locks-are-local.md), [U7](bugs/U7-a-walk-detaches-mounts.md) and [U8](bugs/U8-job-behind-a-stuck-rename.md).

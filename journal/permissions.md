@@ -27,7 +27,7 @@ since nothing else can then have let it pass. Devices and attributes outside `us
 | Set the mode with a SETATTR of the mount's own | It needs the inode's lock, which the waiting caller may have. |
 | **Hold the reply, and repeat a `statx` of the mount's own until the kernel shows the new mode** | Chosen (`mount/access.go`). |
 
-That is needed once for each change of mode or owner, and once for each inode after a restart. A folder is reached by its file handle, which takes root.
+That is needed once for each change of mode or owner, and once for each inode after a restart. A folder is reached by its file handle, which takes root, and otherwise by its path.
 
 ## Cost
 Each change but a write reads one file in `/proc`, and a second or third for a caller with capabilities. That was not measured apart. A request carries up to 256 groups and 32 ranges of ids.

@@ -36,17 +36,7 @@ func (c *Client) Lookup(ctx context.Context, dir ident.Ino, name string) (Found,
 		}
 	}
 	return merged(ctx, &c.flights, question{method: fsop.Lookup.ID, ino: dir, name: name}, cached,
-		func() (Found, error) { return c.fetchName(ctx, key, name, false) })
-}
-
-// LookupUnlessChanging is Lookup for an Observer, which must not wait for a change that is waiting for it. It fails
-// with EAGAIN if a transaction is changing the name.
-func (c *Client) LookupUnlessChanging(ctx context.Context, dir ident.Ino, name string) (Found, error) {
-	key := fsop.NameKey(dir, name)
-	if found, hit := c.cachedName(ctx, key, name); hit {
-		return found, nil
-	}
-	return c.fetchName(ctx, key, name, true)
+		func() (Found, error) { return c.fetchName(ctx, key, name) })
 }
 
 func (c *Client) cachedName(ctx context.Context, key fsop.Key, wanted string) (Found, bool) {
@@ -69,9 +59,9 @@ func (m *metadata) name(holder *lease.Holder, key fsop.Key, wanted string) (Foun
 	return Found{Entry: l.find(key.Name, wanted), Lease: held}, l
 }
 
-func (c *Client) fetchName(ctx context.Context, key fsop.Key, wanted string, impatient bool) (Found, error) {
+func (c *Client) fetchName(ctx context.Context, key fsop.Key, wanted string) (Found, error) {
 	dir := key.Ino
-	reply, granted, err := callLeased(ctx, c, fsop.Lookup, dir.Shard(), &fsop.LookupRequest{Holder: c.id, Dir: dir, Name: wanted, Impatient: impatient},
+	reply, granted, err := callLeased(ctx, c, fsop.Lookup, dir.Shard(), &fsop.LookupRequest{Holder: c.id, Dir: dir, Name: wanted},
 		func(r *fsop.LookupReply) fsop.Grant { return r.Grant })
 	if err != nil {
 		return Found{}, err

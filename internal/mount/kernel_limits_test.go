@@ -2,6 +2,7 @@ package mount_test
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"os"
 	"os/exec"
@@ -10,8 +11,10 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/shoal-fs/shoal/internal/creds"
 	"github.com/shoal-fs/shoal/internal/knownbug"
 	"github.com/shoal-fs/shoal/internal/mount"
+	"github.com/shoal-fs/shoal/internal/rule"
 )
 
 func TestALockOnAFolderBindsOtherMounts(t *testing.T) {
@@ -57,5 +60,59 @@ func TestAJobBehindAStuckRenameCanBeKilled(t *testing.T) {
 	time.Sleep(7 * time.Second)
 	stays := len(gone) == 0
 	must(t, finish())
+	wantEqual(t, "whether the killed job stayed", stays, false)
+}
+
+// The kernel cannot move the folder that it has while a rename between folders runs, so the second job gets a copy.
+func TestAFolderThatIsEnteredJustAfterItsMoveKeepsItsLock(t *testing.T) {
+	t.Parallel()
+	knownbug.Open(t, "N18")
+	a, b := inNewFolder(t, startMount(t), startMount(t, mount.RuleNoGates))
+	a.mkdirs("old/job", "new", "x/other", "y")
+	must(t, unix.Flock(int(b.open("old/job", os.O_RDONLY).Fd()), unix.LOCK_EX))
+	finish := b.heldUp(mount.AtChange, "other", func() error { return b.rename("x/other", "y/other") })
+	must(t, a.rename("old/job", "new/job"))
+	finished := make(chan error, 1)
+	time.AfterFunc(5*time.Second, func() { finished <- finish() })
+	err := unix.Flock(int(b.open("new/job", os.O_RDONLY).Fd()), unix.LOCK_EX|unix.LOCK_NB)
+	must(t, <-finished)
+	wantError(t, err, unix.EWOULDBLOCK)
+}
+
+func TestTheNewOwnerOfAnOpenFolderCanChmodItAtOnce(t *testing.T) {
+	t.Parallel()
+	knownbug.Race(t, "S13")
+	needRoot(t)
+	a, b := inNewFolder(t, startMount(t), startMount(t))
+	for round := range 200 {
+		name := fmt.Sprint(round)
+		a.mkdirs(name)
+		held := int(b.open(name, os.O_RDONLY).Fd())
+		must(t, os.Chown(a.path(name), present, present))
+		must(t, as(present, present, nil, func() error { return unix.Fchmod(held, 0o700) }))
+	}
+}
+
+// The kernel sends the same INTERRUPT for a timer, whose call must go on waiting.
+func TestAStuckJobThatTheMountCannotSeeCanBeKilled(t *testing.T) {
+	t.Parallel()
+	knownbug.Open(t, "N19")
+	needRoot(t)
+	first := startMount(t)
+	dir, err := os.MkdirTemp(scratch, "mnt-")
+	must(t, err)
+	a, b := inNewFolder(t, first, startChild(t, cluster, boxed, dir, cluster.CredentialFile(creds.Client), []*rule.Rule{mount.RuleNoGates}))
+	a.write("frame", "")
+	job, started := exec.Command("rm", b.path("frame")), make(chan struct{})
+	finish := b.heldUp(mount.AtChange, "frame", func() error {
+		err := job.Start()
+		close(started)
+		return cmp.Or(err, job.Wait())
+	})
+	<-started
+	must(t, job.Process.Kill())
+	time.Sleep(7 * time.Second)
+	stays := job.Process.Signal(unix.Signal(0)) == nil
+	_ = finish() // the job has been killed
 	wantEqual(t, "whether the killed job stayed", stays, false)
 }

@@ -55,7 +55,7 @@ func passGate(r *request, point string, nameAt int) {
 	}
 	_ = os.Symlink(unique, gate+".reached")
 	if first, _ := os.Readlink(gate + ".reached"); first == unique {
-		for isShut(gate) {
+		for isShut(gate) && r.Context().Err() == nil {
 			time.Sleep(time.Millisecond)
 		}
 	}

@@ -412,3 +412,8 @@ func TestWithoutAwaitingThePredecessorAModeIsStale(t *testing.T) {
 	a, b := withKeeper(t, mount.RuleAwaitPredecessor)
 	wantEqual(t, "whether the mode was stale", keepsOldMode(t, a, b, 20), true)
 }
+
+func TestAUsersMountObeysAChmodOfABusyFolder(t *testing.T) {
+	a, b := twoMounts(t, mount.RuleHandles)
+	must(t, raceChmod(t, a, b, a, "dir"))
+}

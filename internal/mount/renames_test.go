@@ -307,3 +307,19 @@ func TestAWatchHearsOfEachRemoval(t *testing.T) {
 		})
 	}
 }
+
+// The kernel repeats a call only once, and this one can lose the race again.
+func TestRemovingAFolderThatKeepsBeingExchangedIsNeverStale(t *testing.T) {
+	a, b := twoMounts(t)
+	a.mkdirs("out/frame", "done/frame")
+	held := b.open("out", os.O_RDONLY)
+	must(t, race(t, func(uint64) error {
+		return unix.Renameat2(unix.AT_FDCWD, a.path("done"), unix.AT_FDCWD, a.path("out"), unix.RENAME_EXCHANGE)
+	}, func(uint64) error {
+		if err := unix.Rmdir(b.path("out")); !errors.Is(err, unix.ENOTEMPTY) {
+			return fmt.Errorf("rmdir gave %w", err)
+		}
+		return nil
+	}))
+	must(t, unix.Mkdirat(int(held.Fd()), "next", 0o755))
+}

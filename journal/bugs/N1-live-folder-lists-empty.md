@@ -13,8 +13,10 @@ The mount sends the folder that the kernel holds, and the owner refuses with EST
 again without the condition. A rename over a folder had the same mistake, and gets the same. For a caller with no thread id, every folder that was shown under the name since the lock was last free must be the one, or gone.
 Counting each folder that had ever been there refused the repeat too.
 
+The kernel repeats only once, and the call can lose again. So the repeat's look-up gets a stand-in, which the kernel may take for dead, and its change needs no condition.
+
 ## Test
-`TestAFolderThatIsExchangedBeforeItsRemovalStaysAlive`.
+`TestAFolderThatIsExchangedBeforeItsRemovalStaysAlive` and `TestRemovingAFolderThatKeepsBeingExchangedIsNeverStale`.
 
 ## Cost
-`Remove` and `Rename` have a new field. A call that loses this race twice fails with ESTALE, and changes nothing.
+`Remove` and `Rename` have a new field. A caller that the mount cannot see, and that loses this race twice, fails with ESTALE, and changes nothing.

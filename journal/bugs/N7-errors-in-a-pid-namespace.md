@@ -21,4 +21,4 @@ The kernel sends one INTERRUPT whatever the signal, so the mount must either fai
 `TestCallersThatCannotBeSeenGetNoErrorsFromEachOther` and `TestWhichSignalsEndACall`. Most tests of names and permissions now run on such a mount too.
 
 ## Cost
-Such a mount gives no busy folder a timeout, so each step of a path is a request. A job that is killed there stays until the cluster answers its call.
+Such a mount gives no busy folder a timeout, so each step of a path is a request. A job that is killed there stays until the cluster answers its call: [N19](N19-unseen-job-outlives-sigkill.md).

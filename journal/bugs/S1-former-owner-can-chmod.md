@@ -18,4 +18,4 @@ The first version had three faults, which a new tester found: [S9](S9-fakeroot-i
 `TestOnlyThePresentOwnerCanChmod` and `TestCapabilitiesAndSetIDBitsAgreeWithALocalDisk`.
 
 ## Cost
-See [the design](../permissions.md#cost). The new owner of an open folder can still be refused for a moment.
+See [the design](../permissions.md#cost). The new owner of an open folder can still be refused for a moment: [S13](S13-new-owner-of-an-open-folder.md).

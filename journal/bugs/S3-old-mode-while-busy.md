@@ -13,7 +13,7 @@ The kernel asks for attributes before it checks a mode, but discards the reply i
 that up: one `chmod` showed in 3 s. So after a failed try the mount also takes the inode's lock.
 
 ## Tests
-`TestAChmodIsObeyedBesideOtherCalls`, `TestAChmodIsObeyedWhileAFileIsExtended` and `TestWithoutSettlingAccessAWriteHidesAChmod`.
+`TestAChmodIsObeyedBesideOtherCalls`, `TestAChmodIsObeyedWhileAFileIsExtended`, `TestAUsersMountObeysAChmodOfABusyFolder` and `TestWithoutSettlingAccessAWriteHidesAChmod`.
 
 ## Cost
-The first use after a change of mode or owner, or after a restart, waits for a few calls of the mount's own. A mount that is not root's cannot reach a folder in that way, so there the bug remains for reads in a busy folder.
+The first use after a change of mode or owner, or after a restart, waits for a few calls of the mount's own. A mount that is not root's must walk to a folder by its path. If its user may not, or the walk waits 1 s for a lock, the reply goes out unproven.
