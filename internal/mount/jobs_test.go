@@ -34,6 +34,11 @@ var jobs = map[string]func(file *os.File, pause func()) error{
 		_, err := file.WriteAt([]byte("dead"), 0)
 		return err
 	}),
+	"fault": withMapping(func(_ *os.File, view []byte, pause func()) error {
+		pause()
+		peek(view, 0)
+		return nil
+	}),
 	"store and unlock": withMapping(func(file *os.File, view []byte, pause func()) error {
 		err := errors.Join(unix.Flock(int(file.Fd()), unix.LOCK_EX), copyMemory(view, []byte("dead")))
 		pause()
@@ -110,9 +115,11 @@ type job struct {
 }
 
 // startJob returns at the job's first pause. Its file has the job's name.
-func (f folder) startJob(name string) *job {
+func (f folder) startJob(name string) *job { return f.startJobOn(name, name) }
+
+func (f folder) startJobOn(name, file string) *job {
 	f.t.Helper()
-	command := exec.Command(os.Args[0], f.path(name))
+	command := exec.Command(os.Args[0], f.path(file))
 	command.Env = append(os.Environ(), jobVariable+"="+name, "GORACE=atexit_sleep_ms=0")
 	input, err := command.StdinPipe()
 	must(f.t, err)

@@ -1,21 +1,28 @@
 package mount_test
 
 import (
+	"bytes"
 	"errors"
+	"io"
 	"os"
 	"os/exec"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
 
+	"github.com/shoal-fs/shoal/internal/clock"
+	"github.com/shoal-fs/shoal/internal/devcluster"
+	"github.com/shoal-fs/shoal/internal/fsop"
 	"github.com/shoal-fs/shoal/internal/knownbug"
 	"github.com/shoal-fs/shoal/internal/mount"
 )
 
-// These show what the kernel keeps a mount from doing. The journal has the reasons for each.
+// These show bugs that are open, most of them because of the kernel. The journal has the reasons for each.
 
 func TestAnAsynchronousReadIntoAMappingKeepsItsBytes(t *testing.T) {
 	knownbug.Open(t, "U1")
@@ -75,4 +82,112 @@ func TestAProgramThatRunsOnAnotherMountCannotBeOverwritten(t *testing.T) {
 	must(t, running.Start())
 	defer func() { _, _ = running.Process.Kill(), running.Wait() }()
 	wantError(t, os.WriteFile(a.path("sleep"), []byte(strings.Repeat("x", len(sleep))), 0o755), unix.ETXTBSY)
+}
+
+func TestAnAppendByFlagThroughIOUringOverwritesNothing(t *testing.T) {
+	knownbug.Race(t, "A13")
+	needAsync(t)
+	a, b := twoMounts(t)
+	wantWholeRecords(a, b, "log", 0, 10, 200, func(file *os.File, record []byte) (int, error) {
+		return asyncWays["io_uring"].do(asyncCall{fd: file.Fd(), buffer: record, flags: unix.RWF_APPEND})
+	})
+}
+
+func TestAWriteThroughIOUringThatTheKernelSplitsIsOneStep(t *testing.T) {
+	knownbug.Race(t, "A14")
+	needAsync(t)
+	a, b := twoMounts(t)
+	const size = 1 << 20
+	a.write("file", string(versionBytes(0, size)))
+	writer, reader, buf := a.open("file", os.O_WRONLY), b.open("file", os.O_RDONLY), make([]byte, size)
+	must(t, race(t, func(version uint64) error {
+		_, err := asyncWays["io_uring"].do(asyncCall{fd: writer.Fd(), buffer: versionBytes(version, size+8)[8:]})
+		return err
+	}, func(acknowledged uint64) error {
+		_, err := reader.ReadAt(buf, 0)
+		return errors.Join(err, checkVersion(buf, acknowledged, func(uint64) int { return size }))
+	}))
+}
+
+// The other mount's append comes between the kernel's choice of an offset and the write.
+func TestTheOffsetAfterARacingAppendIsItsEnd(t *testing.T) {
+	knownbug.Race(t, "A15")
+	a, b := twoMounts(t, mount.RulePromptPieces)
+	a.write("log", "")
+	quick, slow, written := a.open("log", os.O_WRONLY|os.O_APPEND), b.open("log", os.O_WRONLY|os.O_APPEND), make(chan error)
+	go func() { _, err := slow.WriteString("s"); written <- err }()
+	time.Sleep(50 * time.Millisecond)
+	_, err := quick.WriteString("q")
+	must(t, errors.Join(err, <-written))
+	offset, err := slow.Seek(0, io.SeekCurrent)
+	must(t, err)
+	wantEqual(t, "the offset", int(offset), bytes.IndexByte(a.content("log"), 's')+1)
+}
+
+func TestAFailedAsynchronousWriteCutsNothingOffAfterFallocate(t *testing.T) {
+	knownbug.Race(t, "A16")
+	needAsync(t)
+	a, b := twoMounts(t)
+	failing := b.open("log", os.O_WRONLY|os.O_CREATE).Fd()
+	must(t, unix.Fallocate(int(failing), unix.FALLOC_FL_KEEP_SIZE, 0, 1))
+	wantNothingCutOff(t, a, failing)
+}
+
+func TestALapseDropsThousandsOfDirtyPagesDuringATruncation(t *testing.T) {
+	knownbug.Race(t, "M7")
+	f := startFarm(t)
+	const pages, page = 2048, 4096
+	f.a.write("file", strings.Repeat("o", pages*page))
+	file, view := f.b.mapFile("file", os.O_RDWR, pages*page)
+	for i := range pages {
+		poke(t, view, i*page, "s")
+	}
+	f.fault(devcluster.Cut, "mount-1")
+	go func() { _ = file.Truncate(2 * pages * page) }()
+	f.a.write("file", strings.Repeat("n", pages*page))
+	var stale atomic.Int32
+	var looks sync.WaitGroup
+	for i := 0; i < pages; i += pages / 32 {
+		looks.Go(func() {
+			if peek(view, i*page+1) == "o" {
+				stale.Add(1)
+			}
+		})
+	}
+	time.Sleep(time.Second)
+	f.fault(devcluster.Heal, "mount-1")
+	looks.Wait()
+	wantEqual(t, "the pages with old bytes", stale.Load(), 0)
+}
+
+func TestAFaultFarPastTheEndOfALogWaitsOutACut(t *testing.T) {
+	knownbug.Open(t, "M8")
+	f := startFarm(t)
+	const far = 32 << 20
+	f.a.write("log", "old")
+	f.b.open("log", os.O_WRONLY|os.O_APPEND)
+	_, view := f.b.mapFile("log", os.O_RDONLY, far+1)
+	f.fault(devcluster.Cut, "mount-1")
+	writeAt(t, f.a.open("log", os.O_WRONLY), far, "n")
+	seen := make(chan string, 1)
+	go func() { seen <- peek(view, far) }()
+	time.Sleep(2 * time.Second)
+	f.fault(devcluster.Heal, "mount-1")
+	wantEqual(t, "the byte that was written during the cut", <-seen, "n")
+}
+
+func TestAJobBehindAnothersFaultCanBeKilled(t *testing.T) {
+	knownbug.Race(t, "K7")
+	f := startFarm(t)
+	living := f.startJobs("fault")[0]
+	doomed := f.b.startJobOn("write behind a fault", living.name)
+	f.fault(devcluster.Cut, "mount-1")
+	defer f.fault(devcluster.Heal, "mount-1")
+	time.Sleep(clock.LeaseTerm)
+	living.goOn()
+	time.Sleep(500 * time.Millisecond)
+	doomed.goOn()
+	time.Sleep(1500 * time.Millisecond)
+	must(t, doomed.process.Kill())
+	wantEqual(t, "whether the job has ended", doomed.endsWithin(fsop.OverAfter+time.Second), true)
 }

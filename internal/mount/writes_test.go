@@ -37,7 +37,12 @@ func (f folder) content(name string) []byte {
 func TestAFailedAsynchronousWriteCutsNothingOff(t *testing.T) {
 	needAsync(t)
 	a, b := twoMounts(t)
-	log, failing := a.open("log", os.O_WRONLY|os.O_CREATE|os.O_APPEND), b.open("log", os.O_WRONLY).Fd()
+	wantNothingCutOff(t, a, b.open("log", os.O_WRONLY|os.O_CREATE).Fd())
+}
+
+// wantNothingCutOff has a append to "log", while another mount's asynchronous writes to it fail.
+func wantNothingCutOff(t *testing.T, a folder, failing uintptr) {
+	log := a.open("log", os.O_WRONLY|os.O_APPEND)
 	unreadable := anonymous(t, 4096, unix.PROT_NONE)
 	fail := func(uint64) error {
 		for name, way := range asyncWays {

@@ -5,30 +5,40 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/shoal-fs/shoal/internal/knownbug"
 )
 
-func TestLargeRequestsKeepToTheirShareWhileTheyEnd(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const share = 16
+const share = 16
+
+// buffersUsedBy returns the most that many large requests take at once, if each lasts so long.
+func buffersUsedBy(t *testing.T, lasts time.Duration) (used int64) {
+	synctest.Test(t, func(*testing.T) {
 		in := &Inbox{}
 		in.buffers.init(new(atomic.Int64), maxBuffers)
 		in.Limit(share * bufferSize)
 		p := &in.buffers
-		read := func() int64 {
-			p.awaitShare()
-			defer p.noteProgress(false)
-			return p.take()
-		}
 		for range 10 * share {
-			buffer := read()
-			time.AfterFunc(100*time.Millisecond, func() { p.put(buffer); p.noteProgress(true) })
+			p.awaitShare()
+			buffer := p.take()
+			p.noteProgress(false)
+			time.AfterFunc(lasts, func() { p.put(buffer); p.noteProgress(true) })
 		}
-		if used := p.used.Load(); used != share {
-			t.Errorf("%d buffers were used, want %d", used, share)
-		}
-		time.Sleep(time.Second)
-		for range 2 * share { // none of these ends, as in an outage, and later requests must still be read
-			read()
-		}
+		used = p.used.Load()
+		time.Sleep(lasts)
 	})
+	return used
+}
+
+func TestLargeRequestsKeepToTheirShareWhileTheyEnd(t *testing.T) {
+	if used := buffersUsedBy(t, 100*time.Millisecond); used != share {
+		t.Errorf("%d buffers were used, want %d", used, share)
+	}
+}
+
+func TestLargeRequestsKeepToTheirShareInAnOutage(t *testing.T) {
+	knownbug.Open(t, "K8")
+	if used := buffersUsedBy(t, time.Minute); used > 2*share {
+		t.Errorf("%d buffers were used, with a share of %d", used, share)
+	}
 }
