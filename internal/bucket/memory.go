@@ -30,6 +30,7 @@ type MemoryOptions struct {
 	Denied                 bool          // every request gets ErrDenied
 	ArchivedEnding         string        // if set, a Get of an object that ends so gets ErrArchived
 
+	BrokenEnding    string        // if set, a Get of an object that ends so fails, as with a 500
 	ThrottledEnding string        // if set, a Put of an object that ends so gets ErrThrottled
 	DeletesDenied   bool          // every Delete gets ErrDenied
 	RangeLatency    time.Duration // passes before a Get of a range sets out
@@ -151,6 +152,9 @@ func (m *Memory) Get(ctx context.Context, key string, part Range) ([]byte, ETag,
 		}
 		if ending := m.options.ArchivedEnding; ending != "" && bytes.HasSuffix(got.data, []byte(ending)) {
 			return ErrArchived
+		}
+		if ending := m.options.BrokenEnding; ending != "" && bytes.HasSuffix(got.data, []byte(ending)) {
+			return errMemoryFault
 		}
 		if part != (Range{}) {
 			if part.Offset < 0 || part.Length <= 0 {

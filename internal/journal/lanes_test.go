@@ -51,3 +51,29 @@ func TestASteadyLoadOfSmallChangesLeavesRoomForLargeOnes(t *testing.T) {
 		})
 	}
 }
+
+func TestRoomThatWasFreedBeforeAVolumeFilledAdmitsNoLargeChange(t *testing.T) {
+	t.Parallel()
+	setup{shards: 2, limit: 16 << 20, nodes: replicas}.run(t, func(w *world) {
+		busy, idle := w.finish(w.beginTakeover(0, "r0", replicas)), w.finish(w.beginTakeover(1, "r1", replicas))
+		payload := make([]byte, 128<<10)
+		write := func(l *Log) bool {
+			release, err := l.Admit(w.within(5*time.Second), 1, len(payload))
+			if err == nil {
+				defer release()
+				w.check(l.Wait(w.within(time.Second), l.Append(nil, payload)))
+			}
+			return err == nil
+		}
+		for round := range 3 {
+			if round > 0 {
+				w.check(busy.Checkpoint(w.within(time.Second), config.Checkpoint{Through: busy.Last(), TrimThrough: busy.Last()}))
+			}
+			for write(busy) {
+			}
+		}
+		if write(idle) {
+			t.Error("an owner that had been idle takes the room that is kept for small changes")
+		}
+	})
+}

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"math"
 	"slices"
 	"time"
@@ -29,9 +28,6 @@ const (
 
 // agingPause is how long compaction rests when every sparse pack is too young.
 const agingPause = time.Hour
-
-// absentPause is how long it passes over a pack that the bucket did not give. That may yet come back.
-const absentPause = time.Minute
 
 // errCompacting marks the errors that keep no flush from ending.
 var errCompacting = errors.New("compacting")
@@ -70,10 +66,9 @@ func (o *owner) compact(ctx context.Context) error {
 	if age := o.host.Tier.PackMinimumAge(); age > 0 { // a younger pack would be paid for twice
 		writtenBy = fsop.Time(o.host.Clock.Wall().Add(-age).UnixNano())
 	}
-	now, absent := o.host.Clock.Now(), o.tiering.absentPacks
-	maps.DeleteFunc(absent, func(_ chunk.Object, until clock.Instant) bool { return now >= until })
+	now, absent := o.host.Clock.Now(), &o.tiering.absent
 	err := o.view(ctx, func(v namespace.View) (err error) {
-		sparse, err = v.SparsePacks(maxCompactedPacks+len(absent), writtenBy)
+		sparse, err = v.SparsePacks(maxCompactedPacks+absent.most(), writtenBy)
 		return err
 	})
 	if err != nil {
@@ -83,7 +78,7 @@ func (o *owner) compact(ctx context.Context) error {
 		o.tiering.compactAfter = now.Add(agingPause)
 		return nil
 	}
-	sparse = slices.DeleteFunc(sparse, func(p namespace.SparsePack) bool { return absent[p.Object] != 0 })
+	sparse = slices.DeleteFunc(sparse, func(p namespace.SparsePack) bool { return absent.has(p.Object, now) })
 	if sparse = sparse[:min(len(sparse), maxCompactedPacks)]; len(sparse) == 0 {
 		o.tiering.compactAfter = now.Add(longestCollectEvery)
 		return nil
@@ -106,6 +101,7 @@ func (o *owner) compact(ctx context.Context) error {
 			kept[i], err = o.liveChunks(groupCtx, sparse[i].Object)
 			if unread[i] = wire.Is(err, wire.Stale) || wire.Is(err, wire.BucketDenied); unread[i] {
 				o.logger.Error("a pack cannot be read: `shoal fsck` names the files", "key", tier.Key(o.id, sparse[i].Object), "error", err)
+				absent.add(sparse[i].Object, o.host.Clock.Now())
 				return nil
 			}
 			return err
@@ -113,11 +109,6 @@ func (o *owner) compact(ctx context.Context) error {
 	}
 	if err := group.Wait(); err != nil {
 		return err
-	}
-	for i := range unread {
-		if unread[i] {
-			absent[sparse[i].Object] = now.Add(absentPause)
-		}
 	}
 	var moving []liveChunk
 	var moved int
@@ -176,9 +167,7 @@ func (o *owner) liveChunks(ctx context.Context, pack chunk.Object) (live []liveC
 			return err
 		})
 		if err == nil && used && i >= len(contents.Sound) {
-			cached := entry.Name
-			cached.Cache = o.cacheID()
-			entry.Summed, err = o.host.Cache.Chunk(ctx, cached, entry.Location)
+			entry.Summed, err = o.packed(ctx, namespace.Placement{Name: entry.Name, Location: entry.Location})
 		}
 		if err != nil && !unreadable(err) {
 			return nil, err

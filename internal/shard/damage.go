@@ -23,7 +23,7 @@ func (o *owner) assembleInto(ctx context.Context, recipe *namespace.Recipe, room
 		cause := err
 		unread, err = recipe.AssembleOrList(room.Data, func(record ident.Pos) ([]byte, []bool, error) { return o.remainsOf(ctx, recipe, record) })
 		if len(unread) > 0 && err == nil {
-			o.logger.Error("part of a file cannot be read, so only what is newer is flushed: `shoal fsck` names it", "chunk", recipe.Name, "error", cause)
+			o.logger.Warn("part of a file cannot be read now, so only what is newer is flushed: `shoal fsck` names it if that lasts", "chunk", recipe.Name, "error", cause)
 		}
 	}
 	room.Seal(recipe.Name, nil)

@@ -226,3 +226,32 @@ func TestRefusedKeysGiveAnErrorOnlyIfNoNodesWork(t *testing.T) {
 		})
 	}
 }
+
+// The flush needs the pack for the appended line, and compaction wants it too. The checkpoint would merge the run.
+func TestAnObjectWhoseReadsAllFailHoldsUpNoFlush(t *testing.T) {
+	for _, ending := range []string{"SHPK", "SHCK"} {
+		t.Run(ending, func(t *testing.T) {
+			simulate(t, simcluster.Options{Seed: 8, Shards: 1}, func(w world) {
+				c, want := w.client("before"), noise(1, 3000)
+				log, garbage := w.create(c, ident.Root, "log", syscall.S_IFREG), w.create(c, ident.Root, "garbage", syscall.S_IFREG)
+				w.write(c, log, 0, want)
+				w.write(c, garbage, 0, noise(2, 100_000))
+				c = w.chill("after", nil)
+				_, err := c.Open(garbage).SetAttr(w.ctx, root, fsop.SetAttr{Size: new(uint64(0))})
+				w.must(err)
+				w.Bucket.SetOptions(bucket.MemoryOptions{BrokenEnding: ending})
+				for range 3 {
+					w.write(c, log, len(want), want[:10])
+					want = append(want, want[:10]...)
+					brief, cancel := context.WithTimeout(w.ctx, 20*time.Second)
+					w.must(w.Admin().Flush(brief, nil))
+					cancel()
+					time.Sleep(20 * time.Second)
+				}
+				w.Bucket.SetOptions(bucket.MemoryOptions{})
+				w.expect(w.chill("reader", nil).Open(log), want)
+				w.passFsck()
+			})
+		})
+	}
+}

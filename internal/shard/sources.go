@@ -26,6 +26,8 @@ const (
 
 	// flushPatience is how long a flush waits for a record before it fails, and so says why it does not end.
 	flushPatience = 30 * time.Second
+	// packPatience is how long it waits for a source in a pack before it does without.
+	packPatience = 5 * time.Second
 )
 
 // sources has those of a recipe that have been fetched, by their Record.
@@ -167,8 +169,7 @@ func (o *owner) source(ctx context.Context, recipe *namespace.Recipe, record ide
 	p, packed := recipe.Packed(record)
 	if packed {
 		var whole chunk.Summed
-		p.Name.Cache = o.cacheID()
-		whole, err = o.host.Cache.Chunk(ctx, p.Name, p.Location)
+		whole, err = o.packed(ctx, p)
 		source = whole.Data
 	} else {
 		source, err = o.payload(ctx, record)
@@ -177,6 +178,23 @@ func (o *owner) source(ctx context.Context, recipe *namespace.Recipe, record ide
 		err = missingError{err, missingSource{p.Location, record}}
 	}
 	return source, err
+}
+
+// packed reads a base or a layer through the cache. Whoever has the turn can do without it, and so does not wait long. It
+// then passes over the whole pack for a while, since each of the others in there would cost as much.
+func (o *owner) packed(ctx context.Context, p namespace.Placement) (chunk.Summed, error) {
+	if p.Name.Cache = o.cacheID(); !hasTurn(ctx) {
+		return o.host.Cache.Chunk(ctx, p.Name, p.Location)
+	}
+	if !o.tiering.absent.has(p.Location.Pack, o.host.Clock.Now()) {
+		brief, cancel := context.WithTimeout(ctx, packPatience)
+		defer cancel()
+		if whole, err := o.host.Cache.Chunk(brief, p.Name, p.Location); err == nil || brief.Err() == nil || ctx.Err() != nil {
+			return whole, err
+		}
+		o.tiering.absent.add(p.Location.Pack, o.host.Clock.Now())
+	}
+	return chunk.Summed{}, wire.Errorf(wire.Stale, "the bucket has not given %v within %v", p.Name, packPatience)
 }
 
 func (o *owner) payload(ctx context.Context, record ident.Pos) ([]byte, error) {

@@ -48,6 +48,7 @@ type tiering struct {
 	pressing atomic.Int64
 	// trouble is set while the work that has the turn keeps failing.
 	trouble atomic.Pointer[trouble]
+	absent  absentPacks
 	// overlayBytes is the store's OverlayBytes. It changes only under the owner's mu.
 	overlayBytes atomic.Int64
 
@@ -56,8 +57,6 @@ type tiering struct {
 	flushAt int64
 	// compactAfter is when to look for sparse packs again. Only the tiering loop uses it.
 	compactAfter clock.Instant
-	// absentPacks says until when compaction passes over each. Only the tiering loop uses it.
-	absentPacks map[chunk.Object]clock.Instant
 
 	// The owner's mu guards the rest.
 	spared  flushpolicy.Spared
@@ -124,7 +123,6 @@ func (o *owner) collectEvery() time.Duration { return min(longestCollectEvery, o
 func (o *owner) tierLoop() {
 	now, collectEvery := o.host.Clock.Now(), o.collectEvery()
 	collectAt := now.Add(o.within(collectEvery))
-	o.tiering.absentPacks = map[chunk.Object]clock.Instant{}
 	for timer := time.NewTimer(tierEvery + o.within(tierEvery)); !o.stopped.Load(); timer.Reset(tierEvery) {
 		select {
 		case <-timer.C:

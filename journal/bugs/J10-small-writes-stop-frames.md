@@ -19,9 +19,11 @@ serves small changes alone. Packs are dealt by what they will store, or by their
 One queue of turns for both kinds was the first idea. It fails twice: in an outage small changes would wait behind a large one that can never pass, and turns are kept by each owner, so it does nothing when the
 frames are on another node than the small writes. Letting each small byte earn a large one fails in the second way too.
 
+The first version worked the share out when a large change came. A tester of it showed that an idle owner was then credited with room that had been freed long before, and spent the whole eighth in an outage. The share now follows each answer of the volume, and is zero while that is not full.
+
 ## Tests
 
-`TestASteadyLoadOfSmallChangesLeavesRoomForLargeOnes`, with both on one owner and on two, and `TestScatteredSmallWritesShareAPack`.
+`TestASteadyLoadOfSmallChangesLeavesRoomForLargeOnes`, with both on one owner and on two, `TestRoomThatWasFreedBeforeAVolumeFilledAdmitsNoLargeChange` and `TestScatteredSmallWritesShareAPack`.
 
 ## Cost
 
