@@ -10,6 +10,6 @@
 
 **Test.** `simulation.TestANodeThatCarriesNoDataIsRelievedHoweverManyAreOut` and `TestStatusAsksAnotherNodeIfTheFirstHalfWorks`.
 
-**Cost.** By arithmetic, up to 2 MB/s each way on each of 60 nodes, and in proportion on more.
+**Cost.** Traffic, by arithmetic and not measured. A node beats each peer that its logs use every 0.3 s, and each other one every 0.9 s. Among 60 nodes with 256 shards it sends about 1.7 MB/s, and 3.2 MB/s if every pair shares a log. That is 100 to 190 MB/s in all, three quarters or more of it between zones, where a cloud charges for it. It grows with the square of the nodes: six send 2 MB/s in all. Padding only the heartbeats that renew a lease would save two thirds, but a sound node could then have more broken links than the faulty one, and be blamed.
 
 **What failed, or was passed over.** With larger heartbeats ahead of them, polls from other zones reached a stuttering node after its own zone's, and it said that it was out of touch. A poll now counts for 1.5 s in that reply.
