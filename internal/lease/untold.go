@@ -56,7 +56,7 @@ func (t *Table) Untold(last ident.Pos) map[ident.Client]ident.Pos {
 		case !s.awaited(now, fsop.KeepSilentFor), s.heard.Sub(max(u.since, s.backAt)) >= toldAllAfter:
 			delete(t.untold, holder)
 		case s.silent(now):
-			if u.by == 0 || s.heard > u.noted {
+			if u.by == 0 || s.heardHere > u.noted {
 				u.by, u.noted = last, now
 			}
 			t.untold[holder], holders[holder] = u, u.by
@@ -71,7 +71,7 @@ func (t *Table) Untold(last ident.Pos) map[ident.Client]ident.Pos {
 func (t *Table) exportMissed() (missed []missedHolder) {
 	t.grantor.eachAwaited(func(s *session, now clock.Instant) {
 		u, isUntold := t.untold[s.holder]
-		if s.heard > u.noted {
+		if s.heardHere > u.noted {
 			u.by = 0
 		}
 		if isUntold || s.silent(now) {
@@ -87,13 +87,50 @@ func (t *Table) inheritMissed(missed []missedHolder) {
 	for _, m := range missed {
 		if s := t.grantor.lockSession(m.Holder, now); s != nil {
 			if s.inherit(m.Quiet, now); m.Untold {
-				// This node may have heard it since that position.
-				t.untold[m.Holder] = untold{since: now, by: m.By, noted: now.Add(silentAfter - m.Quiet)}
+				t.untold[m.Holder] = untold{since: now, by: m.By, noted: now}
 			}
 			s.mu.Unlock()
 		}
 	}
 }
+
+// Awaited returns the holders that have not left, and for how long each has been silent, or zero.
+func (g *Grantor) Awaited() map[ident.Client]time.Duration {
+	awaited := map[ident.Client]time.Duration{}
+	g.eachAwaited(func(s *session, now clock.Instant) {
+		if awaited[s.holder] = 0; s.silent(now) {
+			awaited[s.holder] = s.quiet(now)
+		}
+	})
+	return awaited
+}
+
+// Expect takes in what Awaited gave on some node before this one started. A holder counts as silent until it is heard.
+func (g *Grantor) Expect(awaited map[ident.Client]time.Duration) {
+	now := g.clock.Now()
+	var unheard []*session
+	for holder, quiet := range awaited {
+		if s := g.lockSession(holder, now); s != nil {
+			if !s.expected {
+				s.inherit(max(quiet, silentAfter), now)
+				s.presumed = quiet == 0
+				unheard = append(unheard, s)
+			}
+			s.mu.Unlock()
+		}
+	}
+	for _, t := range g.tables() {
+		t.mu.Lock()
+		for _, s := range unheard {
+			t.loseTrack(s)
+		}
+		t.mu.Unlock()
+	}
+	g.informed.Store(true)
+}
+
+// Informed reports whether Expect has been called. Until then Untold may leave holders out.
+func (g *Grantor) Informed() bool { return g.informed.Load() }
 
 // eachAwaited calls visit under each session's lock in turn.
 func (g *Grantor) eachAwaited(visit func(*session, clock.Instant)) {

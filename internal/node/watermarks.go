@@ -31,6 +31,7 @@ func (n *Node) keepWatermarks(o Options) {
 		running.Wait()
 	})
 	running.Go(func() { n.keepPulse(ctx, o) })
+	running.Go(func() { n.keepRoster(ctx, o) })
 	running.Go(func() {
 		writer, complain := watermark.NewWriter(o.Bucket), rate.Sometimes{Interval: time.Minute}
 		for due := time.Now(); clock.Sleep(ctx, watermarkPoll) == nil; {

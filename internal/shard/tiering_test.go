@@ -19,7 +19,13 @@ import (
 func TestSmallFilesShareTheirPutsWhileTheJournalFills(t *testing.T) {
 	simulate(t, simcluster.Options{Seed: 11, Shards: 4, JournalBytes: 24 << 20}, func(w world) {
 		const writers, each = 16, 200
-		c, before := w.client("writer"), w.Bucket.Stats().Puts
+		objectPuts := func() (puts uint64) { // the nodes also keep storing their pulses
+			for _, name := range w.Names(simcluster.AllNodes) {
+				puts += w.Joined(name).Stats().Tier.Puts
+			}
+			return puts
+		}
+		c, before := w.client("writer"), objectPuts()
 		var writing sync.WaitGroup
 		for writer := range writers {
 			dir := w.create(c, ident.Root, fmt.Sprint(writer), syscall.S_IFDIR)
@@ -32,7 +38,7 @@ func TestSmallFilesShareTheirPutsWhileTheJournalFills(t *testing.T) {
 		}
 		writing.Wait()
 		w.must(w.Admin().Flush(w.ctx, nil))
-		if puts := w.Bucket.Stats().Puts - before; puts > writers*each/100 {
+		if puts := objectPuts() - before; puts >= writers*each/100 {
 			w.Errorf("%d files took %d PUTs", writers*each, puts)
 		}
 	})

@@ -88,7 +88,7 @@ func TestAnOpenFileOutlastsATakeoverByANodeThatJoinedInTheCut(t *testing.T) {
 }
 
 func TestAnOpenFileOutlastsARestartOfAllNodesInTheCut(t *testing.T) {
-	knownbug.Open(t, "L3")
+	t.Parallel()
 	cutWithOpenFiles(t, simcluster.Options{Seed: 1, Nodes: 3, Shards: 1}, openTextures, func(w world) {
 		w.Kill(simcluster.AllNodes)
 		w.Start(simcluster.AllNodes)

@@ -12,6 +12,6 @@
 
 **Cost.** Idle clients go on polling. A worker that dies before a failover, or within 45 s of it, keeps up to 8 GiB of deleted files on each of those shards for a day.
 
-**Still open.** If all nodes restart during the cut, none knows that the client exists: `TestAnOpenFileOutlastsARestartOfAllNodesInTheCut` is expected to fail. Keeping every old file for a day after such a restart would close it, but a restart would then stop all purging of old files, which the test above forbids. Logging the silent clients in each shard misses one that is cut off by the same power failure. What is left to try is one list of all clients, in the bucket.
+**What the first design missed.** If all nodes restarted during the cut, none knew that the client existed. A tester of the core, a model, showed that on real processes. Keeping every old file for a day after such a restart would close it, but a restart would then stop all purging of old files. Logging the silent clients in each shard misses one that is cut off by the same power failure. So the node that plans stores one list of all clients in the bucket, whenever that changes. Each node reads it as it starts, and purges nothing before. `TestAnOpenFileOutlastsARestartOfAllNodesInTheCut` shows it. It costs a GET at each start, and a PUT of nine bytes a client at most every 2 s. A client that first connected within 2 s of both the cut and the restart is still unknown.
 
 **Passed over.** Dropping the bound on space. Each kept file is logged again every two minutes, so one dead worker and one `rm -r` of ten million files would cost 80,000 records a second.
