@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/ident"
+	"github.com/shoal-fs/shoal/internal/knownbug"
 	"github.com/shoal-fs/shoal/internal/volume"
 )
 
@@ -60,7 +61,7 @@ func TestRecordsAfterADamagedOneOutliveARestart(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			apart.run(t, func(w *world) {
+			small.run(t, func(w *world) {
 				first := w.takeover("o0", replicas)
 				w.report(first)
 				w.reach("o0", "r1", "r2")
@@ -83,7 +84,7 @@ func TestRecordsAfterADamagedOneOutliveARestart(t *testing.T) {
 }
 
 func TestALossStopsCountingOnceItsSegmentsAreClosed(t *testing.T) {
-	apart.run(t, func(w *world) {
+	small.run(t, func(w *world) {
 		l, texts := w.takeover("o0", replicas), []string{}
 		for _, damaged := range replicas {
 			w.report(l)
@@ -96,5 +97,34 @@ func TestALossStopsCountingOnceItsSegmentsAreClosed(t *testing.T) {
 			l = w.takeover("o0", replicas)
 			w.check(w.holds(l, texts...))
 		}
+	})
+}
+
+// Each volume takes the record for one that the crash has torn, and that was never acknowledged.
+func TestDamageToTheVeryLastWriteOfBothHoldersIsNoticed(t *testing.T) {
+	knownbug.Open(t, "J13")
+	loseOnBothHolders(t, func(disk *volume.Memory, _ volume.Snapshot) { disk.Damage([]byte("payload of x")) })
+}
+
+func TestOldCopiesOfBothHoldersDisksAreNoticed(t *testing.T) {
+	knownbug.Open(t, "J14")
+	loseOnBothHolders(t, (*volume.Memory).Rollback)
+}
+
+func loseOnBothHolders(t *testing.T, lose func(disk *volume.Memory, before volume.Snapshot)) {
+	small.run(t, func(w *world) {
+		first := w.takeover("o0", replicas)
+		w.report(first)
+		time.Sleep(time.Second)
+		before := map[string]volume.Snapshot{"r1": w.nodes["r1"].disk.Snapshot(), "r2": w.nodes["r2"].disk.Snapshot()}
+		w.reach("o0", "r1", "r2")
+		w.write(first, "x")
+		w.kill("o0")
+		for name, snapshot := range before {
+			w.kill(name)
+			lose(w.nodes[name].disk, snapshot)
+		}
+		w.restart(replicas...)
+		w.check(waitsForASalvage(w, "x"))
 	})
 }

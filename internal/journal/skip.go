@@ -20,6 +20,12 @@ func isSkip(link config.Link) bool { return link.Epoch == 0 }
 // MustSkip reports whether the log may take no change until it has been handed off.
 func (l *Log) MustSkip() bool { return l.mustSkip }
 
+// HasOnlySkipped reports whether the log ends in skipped positions that its last checkpoint does not cover.
+func (l *Log) HasOnlySkipped() bool {
+	last := l.Last()
+	return last > l.LastCheckpoint().Through && pastSkips(l.earlier, last-1) == last
+}
+
 // pastSkips returns last, or the end of the positions that the log has skipped directly after it.
 func pastSkips(links []config.Link, last ident.Pos) ident.Pos {
 	for _, link := range links {

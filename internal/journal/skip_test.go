@@ -8,7 +8,7 @@ import (
 )
 
 func TestALogSkipsOnceAfterAnUnvouchedTakeover(t *testing.T) {
-	apart.run(t, func(w *world) {
+	small.run(t, func(w *world) {
 		first := w.takeover("o0", replicas)
 		w.report(first)
 		before := w.write(first, "before")

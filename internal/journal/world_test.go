@@ -58,6 +58,7 @@ type setup struct {
 // The scripted tests keep owners (o) and replicas (r, s) apart, so that each link can be cut alone.
 var (
 	apart    = setup{nodes: []string{"o0", "o1", "o2", "r0", "r1", "r2", "s0", "s1", "s2"}}
+	small    = setup{nodes: apart.nodes, limit: volume.MinLimit} // whose restarts have less to scan
 	replicas = []string{"r0", "r1", "r2"}
 	spares   = []string{"s0", "s1", "s2"}
 )

@@ -215,3 +215,6 @@ func (v View) Summary() (Summary, error) {
 	summary, _, err := get[Summary](v.Map, key(classSummary))
 	return summary, err
 }
+
+// Entry returns the summary as the state has it.
+func (s *Summary) Entry() (string, []byte) { return key(classSummary), encode(s) }

@@ -160,16 +160,19 @@ func (m *model) reportShard(shard ident.Shard, reports map[ident.Boot]*planner.R
 	}
 }
 
+func (m *model) away(segment config.Segment) (volumes []ident.Volume) {
+	for _, r := range segment.Replicas {
+		if n := m.c.NodeByVolume(r.Volume); n == nil || !m.up(n.Boot) {
+			volumes = append(volumes, r.Volume)
+		}
+	}
+	return volumes
+}
+
 // awaited returns the volumes that are away of the first segment before the epoch that has too few to be sealed.
 func (m *model) awaited(shard ident.Shard, before ident.Epoch) []ident.Volume {
 	for _, segment := range m.c.Shards[shard].Segments {
-		var away []ident.Volume
-		for _, r := range segment.Replicas {
-			if n := m.c.NodeByVolume(r.Volume); n == nil || !m.up(n.Boot) {
-				away = append(away, r.Volume)
-			}
-		}
-		if !segment.Closed && segment.Epoch < before && len(away) > 1 {
+		if away := m.away(segment); !segment.Closed && segment.Epoch < before && len(away) > 1 {
 			return away
 		}
 	}
@@ -243,6 +246,14 @@ func (m *model) judge(before, after *config.Config) string {
 			if !m.up(segment.Owner) || segment.Replica(owner.Volume) == nil ||
 				slices.ContainsFunc(segment.Replicas, func(r config.Replica) bool { return !m.up(r.Boot) }) {
 				return fmt.Sprintf("shard %d was declared as %+v", i, segment)
+			}
+			for _, earlier := range after.Shards[i].Segments[:j] {
+				away := m.away(earlier)
+				unchanged := !slices.ContainsFunc(earlier.Replicas, func(r config.Replica) bool { return after.NodeByBoot(r.Boot) == nil })
+				stopped := slices.ContainsFunc(before.Shards[i].Segments, func(s config.Segment) bool { return s.Epoch > earlier.Epoch && s.Handoff })
+				if !earlier.Closed && (len(away) == len(earlier.Replicas) || len(away) > 1 && unchanged && !stopped) {
+					return fmt.Sprintf("shard %d was given a segment, though that of epoch %d cannot be sealed", i, earlier.Epoch)
+				}
 			}
 			if !segment.Handoff {
 				m.takeovers++

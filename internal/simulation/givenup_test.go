@@ -100,13 +100,13 @@ func TestCallsThatAreOverNeedTheirRules(t *testing.T) {
 			if violation := play(); violation != nil {
 				t.Fatal(violation)
 			}
-			if schedule.rule == nil { // either of two rules will do
-				return
-			}
 			// A stalled disk stands for any backlog that holds a commit up while the owner keeps its lease.
 			defer journal.RuleHungIsAbsent.Omit()()
 			if violation := play(); violation != nil {
 				t.Fatal(violation)
+			}
+			if schedule.rule == nil { // either of two rules will do
+				return
 			}
 			defer schedule.rule.Omit()()
 			if play() == nil {

@@ -10,7 +10,7 @@ import (
 
 // A volume's folder holds an identity file and numbered log files. A log file is laid out as:
 //
-//	sector 0   its label: a place in the log's order, and a random salt. All zeros in a file that is free
+//	sector 0   its label: a place in the log's order, and a random salt. In a file that is free, it says so
 //	sector 1   where its index is, once it has one
 //	then       records, each a frame, a header and a payload
 //	then       the index: an entry for each record

@@ -115,11 +115,11 @@ func (v *Volume) storeIndex(file *logFile) error {
 	return file.writeIndex(end, index)
 }
 
-// recycle frees a file that holds nothing needed. Wiping its label keeps a restart from reading it.
+// recycle frees a file that holds nothing needed. Its new label keeps a restart from reading it.
 func (v *Volume) recycle(file *logFile) error {
 	spare := file.slot
 	v.mu.Unlock()
-	err := spare.Write(0, make([]byte, firstRecord))
+	err := labelFree(spare)
 	if err == nil && spare.size > v.fileSize+v.fileSize/8 {
 		spare.size = v.fileSize
 		err = spare.Resize(spare.size)

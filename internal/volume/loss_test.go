@@ -3,6 +3,7 @@ package volume
 import (
 	"encoding/binary"
 	"fmt"
+	"strings"
 	"testing"
 	"testing/synctest"
 )
@@ -16,6 +17,11 @@ func TestDamageThatHidesWhatWasThereIsRemembered(t *testing.T) {
 			disk.Damage(binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, uint64(stream1.Epoch)), 3))
 		}, "[3]"},
 		"note": {func(_ *testing.T, disk *Memory) { disk.Damage([]byte("the note")) }, "[]"},
+		"label of zeros": {func(t *testing.T, disk *Memory) {
+			file, err := disk.Open(slotName(0))
+			check(t, err)
+			check(t, file.Write(0, make([]byte, firstRecord+frameSize)))
+		}, "[]"},
 		"label": {func(t *testing.T, disk *Memory) {
 			file, err := disk.Open(slotName(0))
 			check(t, err)
@@ -39,7 +45,7 @@ func TestDamageThatHidesWhatWasThereIsRemembered(t *testing.T) {
 						t.Fatalf("the loss is remembered: %v, and %s are damaged", v.MayHaveLost(other), damaged)
 					}
 				}
-				if state, _ := verify(t, v, stream1); name != "label" && state.Last != 5 {
+				if state, _ := verify(t, v, stream1); !strings.HasPrefix(name, "label") && state.Last != 5 {
 					t.Errorf("the stream ends at %d", state.Last)
 				}
 				v.Trim(stream1, 5)
@@ -51,4 +57,22 @@ func TestDamageThatHidesWhatWasThereIsRemembered(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestFilesThatAnEarlierReleaseHasFreedAreNoLoss(t *testing.T) {
+	inMemory(t, 1, func(t *testing.T, disk *Memory) {
+		v := open(t, disk)
+		write(t, v, stream1, 4)
+		synctest.Wait()
+		for name, offset := range map[string]int64{slotName(0): 0, identityFile: sector} {
+			file, err := disk.Open(name)
+			check(t, err)
+			check(t, file.Write(offset, make([]byte, sector)))
+		}
+		for range 2 {
+			if v = reopen(t, v); v.MayHaveLost(stream1) {
+				t.Error("the volume says that it may have lost something")
+			}
+		}
+	})
 }

@@ -53,7 +53,7 @@ func Open(o Options) (*Volume, error) {
 	return v, nil
 }
 
-func (v *Volume) load() error {
+func (v *Volume) load() (err error) {
 	names, err := v.disk.List()
 	if err != nil {
 		return err
@@ -66,13 +66,22 @@ func (v *Volume) load() error {
 			v.nextNumber = max(v.nextNumber, number+1)
 		}
 	}
-	if err := v.loadIdentity(len(numbers) > 0); err != nil {
+	identity, err := v.disk.Open(identityFile)
+	if err != nil {
 		return explainNoSpace(err)
 	}
-	for _, number := range numbers {
-		if err := v.loadLabel(number); err != nil {
-			return err
-		}
+	defer func() { err = errors.Join(err, identity.Close()) }()
+	if err := v.loadIdentity(identity, len(numbers) > 0); err != nil {
+		return explainNoSpace(err)
+	}
+	second, err := readSector(identity, 1)
+	if err != nil {
+		return err
+	}
+	labelled := hasMagic(second, labelledMagic)
+	unlabelled, err := v.loadLabels(numbers, labelled)
+	if err != nil {
+		return err
 	}
 	if err := v.loadStreams(); err != nil {
 		return explainNoSpace(err)
@@ -80,15 +89,13 @@ func (v *Volume) load() error {
 	if err := v.requireRoom(); err != nil {
 		return err
 	}
-	return v.recordLoss()
-}
-
-func (v *Volume) loadIdentity(hasLog bool) (err error) {
-	file, err := v.disk.Open(identityFile)
-	if err != nil {
+	if err := v.recordLoss(); err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, file.Close()) }()
+	return v.relabel(identity, labelled, unlabelled)
+}
+
+func (v *Volume) loadIdentity(file File, hasLog bool) error {
 	p, err := readSector(file, 0)
 	if err != nil {
 		return err
@@ -109,30 +116,6 @@ func (v *Volume) loadIdentity(hasLog bool) (err error) {
 	}
 	v.id = ident.Volume(id)
 	return file.Write(0, p) // as in logFile.rewrite
-}
-
-// loadLabel opens a log file and sorts it into the free ones or those in use.
-func (v *Volume) loadLabel(number uint32) error {
-	file, err := v.disk.Open(slotName(number))
-	if err != nil {
-		return err
-	}
-	size, sizeErr := file.Size()
-	label, err := readSector(file, 0)
-	if err := errors.Join(sizeErr, err); err != nil {
-		return errors.Join(err, file.Close())
-	}
-	var sequence, salt uint64
-	if decodeWords(0, label, &sequence, &salt) {
-		v.files[number] = &logFile{slot: slot{file, number, size}, sequence: sequence, salt: uint32(salt)}
-		v.nextSequence = max(v.nextSequence, sequence+1)
-		return nil
-	}
-	if !allZero(label) {
-		v.lose(fmt.Errorf("%w: the label of %s fails its checksum", ErrDamaged, slotName(number)))
-	}
-	v.free = append(v.free, slot{file, number, size})
-	return nil
 }
 
 // foundStream is what the files hold of a stream. Copying forward has left it out of order.

@@ -12,4 +12,4 @@
 
 **Cost.** A field in the configuration's segments, in a seal's answer and in a report, and one reserved stream on a volume. A damaged frame on two disks, with both nodes restarted, needs a salvage even if it held only a probe.
 
-**What failed, or was passed over.** Damage to a disk's very last write cannot be told from a write that a power cut tore. A node probes its disk four times a second, so that covers the last 250 ms before a crash, and it must strike both holders. Taking a later record of a stream as proof that its end is whole does not work, since copying forward puts old records after new ones.
+**What failed, or was passed over.** The first fix missed a label that reads as zeros, which a tester of the fixes, a model, then showed: zeros stood for a free file. A free file now has a label of its own, written before any record so that a torn write cannot imitate the damage. That costs a sync for each new file. A volume from an earlier release is relabelled once, and marked so. A file that is deleted or zeroed whole is noticed only if later records follow it, and otherwise counts as an old disk. Damage to a disk's very last write cannot be told from a write that a power cut tore. A node probes its disk four times a second, so that covers the last 250 ms before a crash, and it must strike both holders. Taking a later record of a stream as proof that its end is whole does not work, since copying forward puts old records after new ones.
