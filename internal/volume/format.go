@@ -18,7 +18,8 @@ import (
 // Frames and indexes are checksummed from the salt, so neither what an earlier use left in the file nor a payload that
 // imitates a frame can pass for one. Numbers are little-endian.
 const (
-	formatVersion = 1
+	// Version 2 has the layout of 1. It keeps the volume from the releases that would replay it into a restored backup.
+	formatVersion = 2
 	sector        = 512
 	firstRecord   = 2 * sector
 	entrySize     = 32

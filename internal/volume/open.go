@@ -105,17 +105,17 @@ func (v *Volume) loadIdentity(file File, hasLog bool) error {
 	switch {
 	case allZero(p) && !hasLog:
 		v.id = ident.Mint[ident.Volume](v.random)
-		return file.Write(0, encodeWords(0, identityMagic, formatVersion, uint64(v.cluster), uint64(v.id)))
-	case magic == identityMagic && version != formatVersion:
-		return fmt.Errorf("it has format version %d, and this release reads only version %d", version, formatVersion)
+	case magic == identityMagic && version > formatVersion:
+		return fmt.Errorf("it has format version %d, and this release reads only versions up to %d", version, formatVersion)
 	case magic != identityMagic || !intact:
 		return errors.New("its identity file is missing or damaged; declare the node lost, and give it an empty folder")
 	case ident.Cluster(cluster) != v.cluster:
 		return fmt.Errorf("it belongs to another cluster (%v, not %v); use that cluster's bucket, or an empty folder",
 			ident.Cluster(cluster), v.cluster)
+	default:
+		v.id = ident.Volume(id)
 	}
-	v.id = ident.Volume(id)
-	return file.Write(0, p) // as in logFile.rewrite
+	return file.Write(0, encodeWords(0, identityMagic, formatVersion, uint64(v.cluster), uint64(v.id))) // also as in logFile.rewrite
 }
 
 // foundStream is what the files hold of a stream. Copying forward has left it out of order.

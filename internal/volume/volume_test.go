@@ -130,7 +130,7 @@ func TestRealFolderKeepsStreamsAndIdentity(t *testing.T) {
 	refused(foreign, "another cluster")
 	identity := filepath.Join(string(dir), identityFile)
 	check(t, os.WriteFile(identity, encodeWords(0, identityMagic, formatVersion+1, 7, 1), 0o600))
-	refused(options(dir), "format version 2")
+	refused(options(dir), "format version 3")
 	check(t, os.Remove(identity))
 	refused(options(dir), "missing or damaged")
 	check(t, os.RemoveAll(string(dir)))
@@ -499,5 +499,19 @@ func TestOnlySmallWritesGetZeroedFiles(t *testing.T) {
 				t.Fatalf("writes of %d bytes left the spares %+v", size, v.free)
 			}
 		})
+	}
+}
+
+// Releases that read only version 1 cannot tell that a volume is from a run which a restore has undone.
+func TestAVolumeOfVersion1IsNoLongerOneOnceItHasBeenOpened(t *testing.T) {
+	dir := Dir(t.TempDir())
+	identity := filepath.Join(string(dir), identityFile)
+	check(t, os.WriteFile(identity, encodeWords(0, identityMagic, 1, uint64(options(dir).Cluster), 9), 0o600))
+	id := open(t, dir).ID()
+	stored, err := os.ReadFile(identity)
+	check(t, err)
+	var magic, version, cluster, storedID uint64
+	if !decodeWords(0, stored, &magic, &version, &cluster, &storedID) || version != 2 || id != 9 || storedID != 9 {
+		t.Errorf("volume %v is stored as %d, in version %d", id, storedID, version)
 	}
 }
