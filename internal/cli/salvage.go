@@ -48,7 +48,7 @@ The command gives a time before which no change is lost, and lists the files tha
 			if o.Bucket, err = target.openBucket(cmd); err != nil {
 				return err
 			}
-			o.Cluster, target.withoutConfiguration = credential.Cluster(), true
+			o.Cluster, o.Serial, target.withoutConfiguration = credential.Cluster(), credential.Identity().Serial, true
 			return target.administer(cmd, "", func(ctx context.Context, cluster *admin.Cluster, show func(string)) error {
 				o.Progress = func(done, shards int) { show(fmt.Sprintf("read %d of %d shards", done, shards)) }
 				return runSalvage(ctx, cmd.OutOrStdout(), cluster, o, accept)
@@ -143,7 +143,7 @@ func printSalvage(out io.Writer, plan *salvage.Plan, running bool) {
 		fmt.Fprintln(out, "No node answers, so every journal is given up. A salvage keeps more if the nodes whose disks are left are running.")
 	}
 	if plan.RevocationsLost {
-		fmt.Fprintln(out, "It is not known which credentials were revoked and which clients evicted: do both again.")
+		fmt.Fprintln(out, "It is not known which credentials were revoked and which clients evicted: do both again. Nodes that were drained can join again.")
 	}
 	fmt.Fprintf(out, "Files known to be damaged: %d.\n", damaged)
 	if bound := plan.KeptBefore(); !bound.IsZero() {

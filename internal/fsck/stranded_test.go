@@ -215,6 +215,26 @@ func TestATreeOutlivesItsConfiguration(t *testing.T) {
 	}
 }
 
+func TestDrainsAndRevocationsBindAfterTheConfigurationIsLost(t *testing.T) {
+	const revoked = 77
+	simulate(t, simcluster.Options{Seed: 37, Nodes: 5, Shards: 1}, func(w *world) {
+		cluster := w.config().Cluster
+		w.must(w.Admin().Revoke(w.ctx, revoked))
+		w.must(w.Admin().Drain(w.ctx, nil, "n3"))
+		w.must(w.Admin().Park(w.ctx, "n4"))
+		w.Kill(simcluster.AllNodes)
+		w.must(w.Bucket.Delete(w.ctx, []string{config.Key}))
+		_, err := salvage.Options{Bucket: w.Bucket, Random: ident.SeededRandom(1), Cluster: cluster, Serial: revoked}.Examine(w.ctx)
+		if err == nil || !strings.Contains(err.Error(), "has been revoked") {
+			w.Errorf("a revoked admin's salvage gives %v", err)
+		}
+		w.must(w.plan(salvage.Options{}).Apply(w.ctx))
+		if c := w.config(); !c.Withheld("n3") || c.Withheld("n4") || planner.Fenced(c, "n4", 1) == nil {
+			w.Errorf("%v are barred, and %v parked", c.Barred, c.Parked)
+		}
+	})
+}
+
 func TestASalvageRefusesAnotherClustersCredential(t *testing.T) {
 	simulate(t, simcluster.Options{Seed: 36, Shards: 1}, func(w *world) {
 		time.Sleep(watermark.Every)

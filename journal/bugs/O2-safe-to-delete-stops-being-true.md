@@ -15,3 +15,5 @@
 **What went wrong on the way.** Testers broke the first version in four ways. It dropped the list of booting names, as no longer needed, and so a node that had been down undid a stop by SIGTERM: the list is back for that case, and has the forgotten nodes too. The autoscaler's announcement lifted any bar, so it restarted an operator's drained nodes 1.5 s after "safe to terminate": it now lifts only its own. `dev scale` did not ask names back, and hung on its second growth. And a stop just after a start waited for a planner that was not there: a tree at rest now stops at once.
 
 The second version had a new state, the node that waits, and testers broke that too. One that had lost the bucket, or had waited through a restore, still showed the cluster as stopped, so `flush` and `stop` through it succeeded on a running cluster. Such a node now reads the bucket before it shows anything, and `stop` always asks for the change (`TestANodeThatHasMissedTheStartConfirmsNoFlushAndNoStop`).
+
+A salvage that made a new configuration lifted every drain, and the machines joined unasked. The watermarks now keep the drained names as they keep the revocations, and a drain returns only once they have them (`fsck.TestDrainsAndRevocationsBindAfterTheConfigurationIsLost`). If both objects are lost, the salvage says that drained nodes can join.

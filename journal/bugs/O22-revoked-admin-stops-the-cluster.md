@@ -13,3 +13,4 @@
 **Cost.** None. Whoever has the bucket's keys can still do anything, so this guards only against mistakes.
 
 **The same elsewhere.** A node that waited to join kept the revocations of its start, and took commands for weeks. It now follows each epoch's (`admin.TestANodeThatWaitsRefusesWhatIsRevokedMeanwhile`).
+A salvage of a tree without its configuration checked nothing, and now checks the copy in the watermarks (`fsck.TestDrainsAndRevocationsBindAfterTheConfigurationIsLost`).
