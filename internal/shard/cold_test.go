@@ -96,7 +96,7 @@ func TestAColdTreeIsNotReadOneGetAfterAnother(t *testing.T) {
 		// Two reads in one pack would be related, and folders fall on shards at random.
 		seen := map[ident.Shard]bool{}
 		for below := range slices.Chunk(found, fanOut*files) {
-			file := below[slices.IndexFunc(below, func(file ident.Ino) bool { return !seen[file.Shard()] })]
+			file := below[max(0, slices.IndexFunc(below, func(file ident.Ino) bool { return !seen[file.Shard()] }))]
 			seen[file.Shard()] = true
 			read(file)
 			time.Sleep(10 * time.Second)

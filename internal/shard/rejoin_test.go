@@ -8,7 +8,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/simcluster"
 )
 
-// A supervisor starts the node again before the operator has seen that it left.
+// A supervisor starts the node again before the operator has seen that it left. The node then waits, since its name is barred.
 func TestDrainOutlastsARejoin(t *testing.T) {
 	simulate(t, simcluster.Options{Seed: 20, Nodes: 4}, func(w world) {
 		restarted := false
@@ -24,6 +24,9 @@ func TestDrainOutlastsARejoin(t *testing.T) {
 			restarted = true
 		}, "n3"))
 		time.Sleep(time.Minute)
+		if exited, err := w.Exited("n3"); exited {
+			w.Errorf("the node has not kept trying to join, but has exited with the error %v", err)
+		}
 		current, err := admin.Config(w.ctx, w.Bucket)
 		if w.must(err); !restarted || current.NodeByName("n3") != nil {
 			w.Errorf("restarted is %v, and the drain has left %+v", restarted, current.NodeByName("n3"))

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shoal-fs/shoal/internal/admin"
 	"github.com/shoal-fs/shoal/internal/bucket"
 	"github.com/shoal-fs/shoal/internal/fsop"
 	"github.com/shoal-fs/shoal/internal/ident"
@@ -127,10 +128,19 @@ func TestCompactionMovesPastADamagedChunk(t *testing.T) {
 		}
 		w.Start(simcluster.AllNodes)
 		time.Sleep(fsop.KeepOpenFor + 2*time.Minute)
-		before, _ := newestObjectOf(w, 0)
+		putsButSignsOfLife := func() uint64 {
+			current, err := admin.Config(w.ctx, w.Bucket)
+			w.must(err)
+			puts := uint64(current.Epoch)
+			for _, name := range w.Names(simcluster.AllNodes) {
+				puts += w.Joined(name).Stats().Tier.Puts
+			}
+			return puts
+		}
+		before := putsButSignsOfLife()
 		time.Sleep(2 * time.Minute)
-		if after, _ := newestObjectOf(w, 0); w.packedBytes()/size != 6 || after != before {
-			w.Errorf("the bucket has %d bytes, not the damaged pack and one file; or it is not at rest: %s has followed %s", w.packedBytes(), after, before)
+		if packed, puts := w.packedBytes(), putsButSignsOfLife()-before; packed/size != 6 || puts > 0 {
+			w.Errorf("the bucket has %d bytes, not the damaged pack and one file; and %d PUTs show that it is not at rest", packed, puts)
 		}
 	})
 }
