@@ -8,10 +8,12 @@ import (
 	"os"
 	"os/exec"
 	"slices"
+	"strconv"
 	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/sys/unix"
 
 	"github.com/shoal-fs/shoal/internal/admin"
 	"github.com/shoal-fs/shoal/internal/autoscale"
@@ -120,14 +122,36 @@ func shellHook(script string) autoscale.Hook {
 		shell.Env = append(os.Environ(), "SHOAL_NODE="+string(name), "SHOAL_ZONE="+string(zone))
 		shell.Stdout, shell.Stderr = output, output
 		// Whatever a hook has started must end with it, or it could stop a machine that is in service again by then.
-		shell.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
-		shell.Cancel = func() error { return syscall.Kill(-shell.Process.Pid, syscall.SIGKILL) }
+		shell.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
+		shell.Cancel = func() error { return killSession(shell.Process.Pid) }
 		if err := shell.Run(); err != nil {
 			said, _ := os.ReadFile(output.Name()) // the exit status says enough without it
 			return fmt.Errorf("%w: %s", err, bytes.TrimSpace(said[max(0, len(said)-1000):]))
 		}
 		return nil
 	}
+}
+
+// killSession reaches commands that have made a process group of their own, as timeout(1) does. It looks again until
+// none has been forked meanwhile.
+func killSession(leader int) error {
+	first := syscall.Kill(-leader, syscall.SIGKILL)
+	for killed, before := map[int]bool{}, -1; len(killed) > before; {
+		before = len(killed)
+		processes, err := os.ReadDir("/proc")
+		if err != nil {
+			return err
+		}
+		for _, process := range processes {
+			if pid, err := strconv.Atoi(process.Name()); err == nil {
+				if session, err := unix.Getsid(pid); err == nil && session == leader {
+					killed[pid] = true
+					_ = syscall.Kill(pid, syscall.SIGKILL) // it may have ended, or be another user's
+				}
+			}
+		}
+	}
+	return first
 }
 
 // localFleet leaves a local cluster alone between changes of size, so that its faults last.

@@ -19,7 +19,7 @@ func TestAHookThatIsGivenUpLeavesNothingRunning(t *testing.T) {
 	ctx, giveUp := context.WithCancel(t.Context())
 	defer giveUp()
 	ended := make(chan error)
-	go func() { ended <- shellHook("(sleep 90) > "+path+" || exit 1")(ctx, "store3", "a") }()
+	go func() { ended <- shellHook("timeout 100 sh -c 'sleep 90 > "+path+"' || exit 1")(ctx, "store3", "a") }()
 	pipe, err := os.Open(path)
 	if err != nil {
 		t.Fatal(err)

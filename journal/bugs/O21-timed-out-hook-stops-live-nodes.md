@@ -6,10 +6,10 @@
 
 **Cause.** Only the shell was killed.
 
-**Fix.** A hook has a process group of its own, and all of that is killed.
+**Fix.** A hook leads a POSIX session of its own, and every process in that is killed. The first fix killed one process group, and a tester found that timeout(1) makes another.
 
 **Test.** `cli.TestAHookThatIsGivenUpLeavesNothingRunning`.
 
 **Cost.** None.
 
-**Left.** A request that the provider has already queued cannot be called back. Holding a name back until its stop hook has succeeded would cover that, but one broken hook would then stop every later night's growth.
+**Left.** A command that calls setsid(2), or runs as another user, is not ended. A request that the provider has already queued cannot be called back. Holding a name back until its stop hook has succeeded would cover that, but one broken hook would then stop every later night's growth.
