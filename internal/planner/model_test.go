@@ -85,9 +85,16 @@ func (m *model) boot(i, zones int, emptyDisk bool) {
 			join.Volume = n.Volume
 		}
 	}
-	if err := m.request(planner.Request{Join: &join}); err != nil {
+	// No join makes a fourth zone, but a tree that crashed under an earlier release can have one.
+	draft, zone := m.c.Draft(), join.Zone
+	if known := draft.Zones(); len(known) >= 3 && !slices.Contains(known, zone) && draft.NodeByVolume(join.Volume) == nil {
+		join.Zone = known[0]
+	}
+	if _, err := (&planner.Request{Join: &join}).Apply(draft); err != nil {
 		m.Fatalf("join: %v", err)
 	}
+	draft.NodeByBoot(join.Boot).Zone = zone
+	m.publish(draft)
 }
 
 func (m *model) grow(first, end int) {

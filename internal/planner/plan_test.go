@@ -29,7 +29,7 @@ func TestAnyHistorySettles(t *testing.T) {
 	}
 	rapid.Check(t, func(t *rapid.T) {
 		const most = 10
-		zones := rapid.IntRange(2, 3).Draw(t, "zones")
+		zones := rapid.IntRange(2, 4).Draw(t, "zones")
 		m := newModel(t, rapid.IntRange(1, 24).Draw(t, "shards"))
 		for i := range rapid.IntRange(0, most).Draw(t, "nodes") {
 			m.boot(i, zones, false)
