@@ -27,7 +27,10 @@ func (l Lineage) Includes(life ident.CacheID, epoch ident.Epoch) bool {
 // Disowns reports whether what a life stored in an epoch is known to be from a run that a restore has undone. The life is
 // zero for what an earlier format stored.
 func (c *Config) Disowns(life ident.CacheID, epoch ident.Epoch) bool {
-	return c.LivesSince != 0 && epoch >= c.LivesSince && !c.Lineage().Includes(life, 0)
+	if life == 0 {
+		return c.LivesSince != 0 && epoch >= c.LivesSince
+	}
+	return epoch >= c.LivesForgotten && !c.Lineage().Includes(life, 0)
 }
 
 // AtRest reports whether the bucket alone holds the file system, and no node has joined it.
@@ -42,7 +45,7 @@ func (c *Config) BeginLife(life ident.CacheID) {
 		panic("config: a life needs a new cache id, and a file system at rest")
 	}
 	for ; len(c.Lives) >= livesKept; c.Lives = c.Lives[1:] {
-		c.LivesSince = max(c.LivesSince, c.Lives[0].Ended)
+		c.LivesForgotten = max(c.LivesForgotten, c.Lives[0].Ended)
 	}
 	c.Lives = append(c.Lives, Life{CacheID: c.CacheID, Ended: c.Epoch})
 	c.Run, c.CacheID, c.Held = Running, life, false

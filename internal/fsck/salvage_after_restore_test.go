@@ -149,3 +149,30 @@ func TestASalvageTakesNoRunThatHasFlushedForAnUndoneOne(t *testing.T) {
 		w.expect(frame, contents("frame", 1000))
 	})
 }
+
+// The backup is of an earlier format, and that release has run on it for long enough to pass the undone run's epochs.
+func TestASalvageAfterASecondUpgradeBringsNothingOfTheFirstBack(t *testing.T) {
+	simulate(t, simcluster.Options{Seed: 84, Shards: 1, Bucket: &bucket.MemoryOptions{}}, func(w *world) {
+		w.put(ident.Root, "sunday", 1000)
+		w.must(w.Stop(w.ctx))
+		restore := backUp(w)
+		w.startAll()
+		w.put(ident.Root, "monday", 1000)
+		w.must(w.Stop(w.ctx))
+		undone := w.config().Epoch
+		restore()
+		for store := config.NewStore(w.Bucket, ident.SeededRandom(1)); w.config().Epoch <= undone; {
+			_, err := store.Update(w.ctx, func(draft *config.Config) (bool, error) {
+				draft.LivesSince = 0
+				return true, nil
+			})
+			w.must(err)
+		}
+		w.Wipe(simcluster.AllNodes)
+		w.startAll()
+		loseJournals(w)
+		if w.inoOf(ident.Root, "sunday") == 0 || w.inoOf(ident.Root, "monday") != 0 {
+			w.Error("the salvage has taken the undone run")
+		}
+	})
+}
