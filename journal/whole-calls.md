@@ -9,14 +9,16 @@ a call after the last reply. So appends by flag overwrote each other, vectored c
    asynchronous request has gone on, so a call counts only if the request fits it.
 2. **What `/proc` cannot tell never fails a call.** A sidecar, a container without CAP_SYS_PTRACE and io_uring all hide it. They get what FUSE alone allows, which
    [posix.md](../docs/posix.md#calls-that-a-mount-cannot-see) lists.
-3. **A call of several steps holds the write lease until its inode's lock has passed on** (`writes.go`). The mount learns that by asking for the same lock, with a
+3. **A split write of up to 1 MiB is made whole at its first request**, from the caller's memory (`ahead.go`).
+4. **A punch, or an append that cannot be made so, holds the write lease until its inode's lock has passed on** (`writes.go`). The mount learns that by asking for the same lock, with a
    `removexattr` that it then refuses. The lease keeps other mounts out, and needed no new message.
-4. **No fill and no revocation waits without end for that lock.** Its holder may be waiting for a page, the page for another mount, and that mount for this revocation.
+5. **No fill and no revocation waits without end for that lock.** Its holder may be waiting for a page, the page for another mount, and that mount for this revocation.
 
 ## Passed over
 | option | why not |
 | --- | --- |
-| Read the whole of a split write from the caller's memory, and make it one change | It needs no lease. But a successor would replay the later pieces, and an append would land twice. |
+| Hold the write lease through every split write | It was built first. A kill, a cut or a restart still came between the pieces. |
+| Keep the first pieces, and write all with the last | A call that ends early would have been told of bytes that were never written. |
 | Hold the lease for every write of an unseen caller | It would make their vectored writes whole, and every one of a sidecar's writes three commits. Only their appends pay that. |
 | Do without ASYNC_DIO | It orders the pieces and brings interrupts, but io_uring then repeats a short read from its start. An outside record had 1,792 violations. |
 
@@ -26,5 +28,4 @@ a call after the last reply. So appends by flag overwrote each other, vectored c
 - **Any write proves that the inode's lock has passed.** An asynchronous one may be handled long after it was sent.
 
 ## What remains
-A successor keeps an adopted lease until it has had the inode's lock, so a write stays whole through a crash of the serving process. A split read does not.
-A mount that dies altogether, or is cut off for a lease, between two pieces leaves the first alone. So does a call that waits a whole lease for a page of its own buffer.
+A crash of the serving process can tear a split read. A kill or a cut can come between the pieces of an append that holds the lease.

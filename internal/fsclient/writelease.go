@@ -48,9 +48,10 @@ type WriteLease struct {
 
 	granted chan struct{} // closed once the owner has answered
 	err     error         // its refusal
-	spoilt  bool
-	renewed chan struct{} // closed once Until has first been in the future
-	gone    chan struct{} // closed once the lease is out of the client's table
+
+	spoilt, mapped atomic.Bool
+	renewed        chan struct{} // closed once Until has first been in the future
+	gone           chan struct{} // closed once the lease is out of the client's table
 
 	until    atomic.Int64 // a clock.Instant
 	recalled atomic.Bool  // or released: it is on its way out
@@ -95,6 +96,15 @@ func (c *Client) writeLease(ino ident.Ino, user fsop.User) (l *WriteLease, added
 // recalled. A new lease has revoked every lease on the file's AttrKey and DataKey, this client's too. It may be recalled
 // at any moment, also before the call returns. After EINTR the client may come to hold it all the same.
 func (f *File) LeaseWrites(ctx context.Context, user fsop.User) (*WriteLease, error) {
+	return f.leaseWrites(ctx, user, false)
+}
+
+// LeaseCall is LeaseWrites only to keep other clients out. Either may return a lease that is not Mapped.
+func (f *File) LeaseCall(ctx context.Context, user fsop.User) (*WriteLease, error) {
+	return f.leaseWrites(ctx, user, true)
+}
+
+func (f *File) leaseWrites(ctx context.Context, user fsop.User, unmapped bool) (*WriteLease, error) {
 	c := f.client
 	for {
 		if err := f.checkFence(); err != nil {
@@ -104,8 +114,10 @@ func (f *File) LeaseWrites(ctx context.Context, user fsop.User) (*WriteLease, er
 		if added {
 			c.spawn(func() {
 				sent := c.clock.Now()
-				result, err := f.change(c.life, &fsop.Change{User: user, LeaseWrites: &fsop.LeaseWrites{Ino: f.ino}}, nil)
-				if l.name.Grant, l.spoilt, l.err = result.Token, result.Spoilt, err; err == nil {
+				result, err := f.change(c.life, &fsop.Change{User: user, LeaseWrites: &fsop.LeaseWrites{Ino: f.ino, Unmapped: unmapped}}, nil)
+				l.spoilt.Store(result.Spoilt)
+				l.mapped.Store(!unmapped)
+				if l.name.Grant, l.err = result.Token, err; err == nil {
 					l.extend(sent)
 				}
 				l.run()
@@ -151,7 +163,20 @@ func (l *WriteLease) Ino() ident.Ino { return l.name.Ino }
 func (l *WriteLease) Grant() ident.Pos { return l.name.Grant }
 
 // Spoilt reports whether stores under this lease would rest on others that may be lost, as fsop.Lock.Spoilt says.
-func (l *WriteLease) Spoilt() bool { return l.spoilt }
+func (l *WriteLease) Spoilt() bool { return l.spoilt.Load() }
+
+// Mapped reports whether the owner knows that stores may be made under the lease. None may be before that.
+func (l *WriteLease) Mapped() bool { return l.mapped.Load() }
+
+// Map makes the lease Mapped, unless it has been closed.
+func (l *WriteLease) Map(ctx context.Context) error {
+	result, err := l.client.change(ctx, &fsop.Change{User: l.user, LeaseWrites: &fsop.LeaseWrites{Ino: l.name.Ino, Grant: l.name.Grant}}, nil)
+	if err == nil && result.Token == l.name.Grant {
+		l.spoilt.Store(result.Spoilt)
+		l.mapped.Store(true)
+	}
+	return err
+}
 
 // Abandon says that some of the lease's stores are lost. Its close then counts as if the owner had made it.
 func (l *WriteLease) Abandon() { l.abandoned.Store(true) }

@@ -29,6 +29,10 @@ var (
 // and write them back later. Result.Token is the grant. A client that has the lease already gets the same grant.
 type LeaseWrites struct {
 	Ino ident.Ino
+	// Unmapped promises that no store is made under the lease, until it has been asked for again without this.
+	Unmapped bool
+	// Grant, unless zero, is the only lease that is wanted. If that is closed, the result has no Token.
+	Grant ident.Pos
 }
 
 // WriteLease names one grant of a write lease.

@@ -9,11 +9,17 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *LeaseWrites) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 1
-	o = append(o, 0x91)
+	// array header, size 3
+	o = append(o, 0x93)
 	o, err = z.Ino.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Ino")
+		return
+	}
+	o = msgp.AppendBool(o, z.Unmapped)
+	o, err = z.Grant.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Grant")
 		return
 	}
 	return
@@ -36,6 +42,22 @@ func (z *LeaseWrites) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Unmapped, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Unmapped")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Grant.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Grant")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -50,7 +72,7 @@ func (z *LeaseWrites) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *LeaseWrites) Msgsize() (s int) {
-	s = 1 + z.Ino.Msgsize()
+	s = 1 + z.Ino.Msgsize() + msgp.BoolSize + z.Grant.Msgsize()
 	return
 }
 

@@ -173,3 +173,31 @@ func TestStoresThatAreLostUnderALockSpoilItsFile(t *testing.T) {
 	must(t, errors.Join(lock(files["busy"], unix.F_UNLCK, member), lock(newcomer, unix.F_WRLCK, member)))
 	wantEqual(t, "a mapped byte once all earlier locks are gone", peek(views["busy"], 1), "w")
 }
+
+// The mount cannot see the flag, and the kernel takes the offset from a size that the lapse has raised.
+func TestAnUnseenAppendInACutLandsAtTheEnd(t *testing.T) {
+	needAsync(t)
+	f := startFarm(t)
+	names := []string{"alone", "beside an appender"}
+	var logs []*os.File
+	for _, name := range names {
+		f.a.write(name, "one")
+		logs = append(logs, f.b.open(name, os.O_RDWR))
+	}
+	f.b.open(names[1], os.O_WRONLY|os.O_APPEND)
+	f.fault(devcluster.Cut, "mount-1")
+	time.Sleep(clock.LeaseTerm + 500*time.Millisecond)
+	appended := make(chan error)
+	for _, log := range logs {
+		go func() {
+			_, err := asyncWays["io_uring"].do(asyncCall{fd: log.Fd(), buffer: []byte("two"), flags: unix.RWF_APPEND})
+			appended <- err
+		}()
+	}
+	time.Sleep(300 * time.Millisecond)
+	f.fault(devcluster.Heal, "mount-1")
+	must(t, errors.Join(<-appended, <-appended))
+	for _, name := range names {
+		f.a.wantContent(name, "onetwo")
+	}
+}

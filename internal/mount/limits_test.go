@@ -124,15 +124,6 @@ func TestTheOffsetAfterARacingAppendIsItsEnd(t *testing.T) {
 	wantEqual(t, "the offset", int(offset), bytes.IndexByte(a.content("log"), 's')+1)
 }
 
-func TestAFailedAsynchronousWriteCutsNothingOffAfterFallocate(t *testing.T) {
-	knownbug.Race(t, "A16")
-	needAsync(t)
-	a, b := twoMounts(t)
-	failing := b.open("log", os.O_WRONLY|os.O_CREATE).Fd()
-	must(t, unix.Fallocate(int(failing), unix.FALLOC_FL_KEEP_SIZE, 0, 1))
-	wantNothingCutOff(t, a, failing)
-}
-
 func TestALapseDropsThousandsOfDirtyPagesDuringATruncation(t *testing.T) {
 	knownbug.Race(t, "M7")
 	f := startFarm(t)

@@ -1,37 +1,59 @@
 package mount
 
 import (
+	"context"
+
 	"golang.org/x/sys/unix"
 
 	"github.com/shoal-fs/shoal/internal/fsop"
+	"github.com/shoal-fs/shoal/internal/mount/thread"
 )
 
 // After an asynchronous write past its end of a file has failed, the kernel truncates the file to the size that it has
 // (fuse_direct_IO in fs/fuse/file.c). That would cut off what other mounts have written meanwhile. The request is the same
-// as that of ftruncate, but a program's call first asks for the file's capabilities (do_truncate in fs/open.c).
+// as that of ftruncate, but a program's call first probes for the file's capabilities (do_truncate in fs/open.c).
+//
+// After fallocate the kernel remembers the answer, until it next takes the attributes. So it is made to take them before
+// another mount's change of the size is confirmed. A call that has sent no probe then began before that change ended, and
+// a truncation to the size that the file had at the time changes nothing.
 
 const capabilityXattr = "security.capability"
 
 // truncationSigns is what tells the two apart where the caller cannot be seen.
 type truncationSigns struct {
-	// sizes has the least and the greatest that the kernel may have had since this mount's last change.
-	sizes  span
-	probes int // requests for the capabilities that no truncation has followed
-	// After fallocate the kernel may remember their answer, and a predecessor may have given it.
-	unprobed    bool
-	writeFailed bool // since the last probe or change
+	sizes       span // the least and the greatest since this mount's last change
+	probes      int  // by unseen calls, that no change has followed
+	lastProber  thread.ID
+	remembers   bool   // the kernel may send no probe
+	remembered  uint64 // how often that has been set
+	inDoubt     bool   // it may not, though some of sizes are past
+	writeFailed bool   // since the last probe or change
 }
 
-func (n *node) noteProbe() {
+func (n *node) noteProbe(r *request) {
+	_, unseen := r.Thread().AwaitCall(r.Context())
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	n.probes, n.writeFailed = n.probes+1, false
+	if n.writeFailed = false; unseen != nil {
+		n.probes, n.lastProber = n.probes+1, r.Thread()
+	} else { // its call may be another of those after which the kernel remembers
+		n.remember()
+	}
 }
 
-func (n *node) noteAllocation() {
+// remember needs n.mu.
+func (n *node) remember() {
+	n.remembers, n.inDoubt = true, true
+	n.remembered++
+}
+
+func (n *node) noteAllocation(r *request) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	n.unprobed = true
+	if n.probes > 0 && n.lastProber == r.Thread() && (r.Thread() != 0 || !n.remembers) {
+		n.probes, n.lastProber = n.probes-1, 0
+	}
+	n.remember()
 }
 
 func (n *node) noteFailedWrite() {
@@ -40,20 +62,45 @@ func (n *node) noteFailedWrite() {
 	n.writeFailed = true
 }
 
+// noteOwnSize follows a change of this mount's that has the inode's lock. It needs n.mu.
+func (n *node) noteOwnSize(takesAttributes bool) {
+	n.sizes, n.writeFailed, n.inDoubt = span{n.size, n.size}, false, false
+	n.remembers = n.remembers && !takesAttributes
+}
+
+// resumeProbes has the kernel take the attributes, if it may be remembering. The reply to a truncation does that too.
+func (fs *fileSystem) resumeProbes(ctx context.Context, n *node) {
+	ctx, cancel := context.WithTimeout(ctx, fillGrace)
+	defer cancel()
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for tries := 0; n.remembers && n.truncating == 0; tries++ {
+		if tries == leastTries {
+			n.inDoubt = true
+			return
+		}
+		attr, before := n.inode.Attr, n.remembered
+		n.confirmed = access{}
+		n.mu.Unlock()
+		_, _ = fs.pushAccess(ctx, n, &attr, fs.reach)
+		kernel, err := fs.kernelStat(n)
+		if n.mu.Lock(); err == nil && fileTime(uint64(kernel.Ctime.Sec), kernel.Ctime.Nsec) >= attr.Ctime && n.remembered == before {
+			n.remembers, n.inDoubt = false, false
+		}
+	}
+}
+
 // undoesWrite is called for each truncation. It reports whether that is to be left out.
 func (n *node) undoesWrite(r *request, byHandle bool, size uint64) bool {
+	if call, err := r.Thread().AwaitCall(r.Context()); err == nil {
+		return byHandle && call.SubmitsAIO()
+	}
 	n.mu.Lock()
-	mayBeCalled := (n.probes > 0 || n.unprobed) && !n.writeFailed
+	defer n.mu.Unlock()
+	mayBeCalled := (n.probes > 0 || n.inDoubt) && !n.writeFailed
 	n.probes = max(n.probes-1, 0)
 	// One to the present size loses nothing by being left out, whoever has asked for it.
-	undoes := size == n.size && lasts(n.sizeLease.Until()) && n.inode.Mode&(unix.S_ISUID|unix.S_ISGID) == 0 ||
-		!mayBeCalled && (n.sizes.from <= size && size <= n.sizes.to || size > fsop.MaxFileSize && n.tooLarge)
-	n.mu.Unlock()
-	if !byHandle {
-		return false
-	}
-	if call, err := r.Thread().AwaitCall(r.Context()); err == nil {
-		return call.SubmitsAIO()
-	}
-	return undoes
+	isPresent := size == n.size && lasts(n.sizeLease.Until()) && n.inode.Mode&(unix.S_ISUID|unix.S_ISGID) == 0
+	wasKernels := n.sizes.from <= size && size <= n.sizes.to || size == n.raisedTo && size > 0 || size > fsop.MaxFileSize && n.tooLarge
+	return byHandle && (isPresent || wasKernels && !mayBeCalled)
 }

@@ -23,10 +23,11 @@ const (
 // wholeCalls makes one change of a call that takes several requests, or that the kernel goes on with after the reply.
 // The call has the inode's lock, which keeps out this mount's changes, and the write lease keeps out other mounts.
 type wholeCalls struct {
-	call         *wholeCall // or nil
-	lastCall     *wholeCall // which may have given way, and still has the lock; or nil
-	calls        uint64     // so far
-	waitingReads int        // for the end of call; they go before the next
+	call         *wholeCall    // or nil
+	lastCall     *wholeCall    // which may have given way, and still has the lock; or nil
+	calls        uint64        // so far
+	ahead        *writtenAhead // or nil
+	waitingReads int           // for the end of call; they go before the next
 }
 
 type wholeCall struct {
@@ -46,6 +47,7 @@ type wholeCall struct {
 type writeCall struct {
 	appends bool
 	waits   bool   // its thread is known to wait for the reply
+	whole   []byte // all its bytes, if it is made at once
 	split   bool   // it may have other pieces, and is to be one change with them
 	left    uint64 // its bytes from this piece on, or zero if that is not known
 }
@@ -55,6 +57,8 @@ func (fs *fileSystem) write(r *request, n *node) error {
 	var err error
 	if in.WriteFlags&fuse.WRITE_CACHE != 0 {
 		err = fs.writeBack(n, data, in.Offset)
+	} else if fs.answerAhead(r, n, in) {
+		return nil
 	} else if err = fs.writeDirect(r, n, in, data); err != nil {
 		n.noteFailedWrite()
 	}
@@ -69,6 +73,11 @@ func (fs *fileSystem) writeDirect(r *request, n *node, in *fuse.WriteIn, data []
 	if err != nil {
 		return err
 	}
+	var ahead *aheadRecord
+	if w.whole != nil {
+		ahead = &aheadRecord{n.id, in.Offset + uint64(len(data)), in.Offset + w.left, w.left, r.Thread()}
+		data, w.split = w.whole, false
+	}
 	var call *wholeCall
 	if w.split {
 		if call, err = fs.holdThroughCall(r, n); err != nil {
@@ -77,7 +86,7 @@ func (fs *fileSystem) writeDirect(r *request, n *node, in *fuse.WriteIn, data []
 		defer call.lease.Working()()
 	}
 	h, end := fs.handle(in.Fh), in.Offset+uint64(len(data))
-	_, err = fs.changeFile(r, n, fileChange{bytes: true, reach: end, mayNotReach: !w.waits && !w.appends}, func() (_ fsop.Attr, err error) {
+	_, err = fs.changeFile(r, n, fileChange{bytes: true, reach: end, mayNotReach: !w.waits && !w.appends || ahead != nil}, func() (_ fsop.Attr, err error) {
 		var written fsclient.Written
 		if w.appends {
 			written, err = h.Append(r.Context(), writerOf(r, n), data)
@@ -86,6 +95,11 @@ func (fs *fileSystem) writeDirect(r *request, n *node, in *fuse.WriteIn, data []
 		}
 		return written.Attr, err
 	})
+	if ahead != nil && err == nil {
+		n.mu.Lock()
+		fs.setAhead(n, ahead)
+		n.mu.Unlock()
+	}
 	if call != nil {
 		w.left -= min(w.left, uint64(len(data)))
 		n.mu.Lock()
@@ -112,7 +126,9 @@ func (fs *fileSystem) callBehind(r *request, n *node, in *fuse.WriteIn, data []b
 	defer fs.actFor(r)()
 	seen := slices.DeleteFunc(transfersOf(r), func(t thread.Transfer) bool { return !t.Writes })
 	mayAppend := w.appends || slices.ContainsFunc(seen, func(t thread.Transfer) bool { return t.Flags&unix.RWF_APPEND != 0 })
-	if mayAppend && (len(seen) == 0 || seen[0].Async) {
+	n.mu.Lock()
+	mayAppend = mayAppend || n.raisedTo > 0 && in.Offset >= n.raisedTo
+	if n.mu.Unlock(); mayAppend && (len(seen) == 0 || seen[0].Async) {
 		if err := r.AwaitEarlierPieces(); err != nil {
 			return w, err
 		}
@@ -122,7 +138,11 @@ func (fs *fileSystem) callBehind(r *request, n *node, in *fuse.WriteIn, data []b
 	if c := n.lastCall; c != nil && c.caller == r.Thread() && c.next == in.Offset {
 		last = *c
 	}
-	extends := in.Offset+length > n.size
+	extends, mayBeEnd := in.Offset+length > n.size, in.Offset >= n.leastSize || n.tooSmall
+	isRaisedEnd := in.Offset == outOfReach || in.Offset == n.raisedTo && n.raisedTo > 0
+	if isRaisedEnd {
+		n.raisedTo = in.Offset + length
+	}
 	n.mu.Unlock()
 	if last.failed && last.appends {
 		return w, unix.EIO // it would follow a gap
@@ -138,7 +158,7 @@ func (fs *fileSystem) callBehind(r *request, n *node, in *fuse.WriteIn, data []b
 		if t.Async || appends != w.appends {
 			start, ok := t.In(uint64(n.ino))
 			if appends {
-				ok = ok && (extends && !t.Async || t.StartsWith(data))
+				ok = ok && (extends && !t.Async || mayBeEnd && t.StartsWith(data) && !isAnothers(r, n, in, &t, seen))
 			} else {
 				ok = ok && start <= in.Offset && in.Offset+length <= start+t.Length()
 			}
@@ -148,11 +168,28 @@ func (fs *fileSystem) callBehind(r *request, n *node, in *fuse.WriteIn, data []b
 		}
 		w.appends, w.waits = appends, !t.Async
 		w.left = t.Length()
-		w.split = w.left > length && (w.appends || w.left <= fusedev.MaxIO)
+		if w.split = w.left > length && (w.appends || w.left <= fusedev.MaxIO); w.split && length >= leastPiece {
+			w.whole = wholeOf(r, n, &t, in, data, appends)
+		}
 		return w, nil
 	}
+	w.appends = w.appends || isRaisedEnd
 	w.split = w.appends && length >= leastPiece
 	return w, nil
+}
+
+// isAnothers reports whether a request that fits an append is that of another write of the same thread.
+func isAnothers(r *request, n *node, in *fuse.WriteIn, fitting *thread.Transfer, seen []thread.Transfer) bool {
+	if !fitting.Async {
+		return r.IsFollowed()
+	}
+	return in.Flags&unix.O_APPEND == 0 && slices.ContainsFunc(seen, func(t thread.Transfer) bool {
+		if t.Flags&unix.RWF_APPEND != 0 {
+			return false
+		}
+		start, ok := t.In(uint64(n.ino))
+		return ok && start == in.Offset
+	})
 }
 
 // transfersOf returns the reads and writes of the call in which a request's thread sleeps. It needs actFor.
@@ -175,7 +212,7 @@ func (fs *fileSystem) fallocate(r *request, n *node) error {
 	if !op.KeepSize {
 		reach = op.Offset + op.Length
 	}
-	n.noteAllocation()
+	n.noteAllocation(r)
 	if op.Zero { // the kernel clears parts of pages after the reply, so no later write may be in them by then
 		call, err := fs.holdThroughCall(r, n)
 		if err != nil {
@@ -206,7 +243,7 @@ func (fs *fileSystem) holdThroughCall(r *request, n *node) (*wholeCall, error) {
 		}
 		n.askedAt = leaseClock.Now()
 		n.mu.Unlock()
-		lease, err := fs.handle(handleID(r)).LeaseWrites(r.Context(), userOf(r))
+		lease, err := fs.handle(handleID(r)).LeaseCall(r.Context(), userOf(r))
 		if n.mu.Lock(); err != nil {
 			return nil, err
 		}

@@ -37,15 +37,14 @@ func (f folder) content(name string) []byte {
 func TestAFailedAsynchronousWriteCutsNothingOff(t *testing.T) {
 	needAsync(t)
 	a, b := twoMounts(t)
-	wantNothingCutOff(t, a, b.open("log", os.O_WRONLY|os.O_CREATE).Fd())
-}
-
-// wantNothingCutOff has a append to "log", while another mount's asynchronous writes to it fail.
-func wantNothingCutOff(t *testing.T, a folder, failing uintptr) {
+	failing := b.open("log", os.O_WRONLY|os.O_CREATE).Fd()
 	log := a.open("log", os.O_WRONLY|os.O_APPEND)
 	unreadable := anonymous(t, 4096, unix.PROT_NONE)
 	fail := func(uint64) error {
 		for name, way := range asyncWays {
+			if err := unix.Fallocate(int(failing), unix.FALLOC_FL_KEEP_SIZE, 0, 1); err != nil { // after which the kernel sends no probe
+				return err
+			}
 			for want, call := range map[error]asyncCall{
 				unix.EFAULT: {fd: failing, buffer: unreadable, offset: 1 << 30},
 				unix.EFBIG:  {fd: failing, buffer: make([]byte, 1), offset: 2 * fsop.MaxFileSize},
@@ -71,12 +70,15 @@ func TestATruncationByAnUnseenCallIsMade(t *testing.T) {
 	needAsync(t)
 	a, b := twoMounts(t)
 	file := b.open("file", os.O_WRONLY|os.O_CREATE)
-	for _, before := range []func() error{
+	allocate := func() error { return unix.Fallocate(int(file.Fd()), 0, 0, 4) }
+	for i, before := range []func() error{
 		func() error { _, err := file.WriteAt([]byte("kept"), 0); return err },
-		func() error { return unix.Fallocate(int(file.Fd()), 0, 0, 4) },
+		allocate, allocate,
 	} {
 		must(t, before())
-		writeAt(t, a.open("file", os.O_WRONLY), 4, ", cut")
+		if writeAt(t, a.open("file", os.O_WRONLY), 4, ", cut"); i == 2 {
+			must(t, before())
+		}
 		const truncate = 55
 		await, err := enterRing(ringEntry{opcode: truncate, fd: uint32(file.Fd()), offset: 4}, nil)
 		must(t, err)
@@ -160,11 +162,11 @@ func TestAnAsynchronousWriteTakesNoFlagFromALaterCall(t *testing.T) {
 		for i := range int64(blocks) {
 			await, err := submitAIO(asyncCall{fd: file.Fd(), buffer: []byte("b"), offset: i})
 			must(t, err)
-			_, logErr := unix.Pwritev2(int(log.Fd()), [][]byte{[]byte("l")}, 0, unix.RWF_APPEND)
+			_, logErr := unix.Pwritev2(int(log.Fd()), [][]byte{[]byte("b")}, 0, unix.RWF_APPEND)
 			_, err = await()
 			must(t, errors.Join(err, logErr))
 		}
-		wantEqual(t, "the file", strings.TrimRight(string(a.content("file")), "l"), strings.Repeat("b", blocks))
+		wantEqual(t, "the file", string(a.content("file")), strings.Repeat("b", map[string]int{"log": blocks, "file": 2 * blocks}[name]))
 	}
 }
 
@@ -272,22 +274,36 @@ func TestAnAsynchronousReadIsNoPieceOfALaterCall(t *testing.T) {
 	wantEqual(t, "whether the tile is right", string(tile) == data[at:], true)
 }
 
-// Each of the three pieces is late, and another mount's read is waiting when the serving process dies.
-func TestASplitWriteStaysWholeThroughACrash(t *testing.T) {
+// Each of the three requests is late, and the serving process dies after the first.
+func TestASplitAppendIsOneChangeThroughACrash(t *testing.T) {
 	a, b := withKeeper(t, mount.RulePromptPieces)
 	const size = 700
-	a.write("file", strings.Repeat("o", size))
-	writer, reader, before := int(b.open("file", os.O_WRONLY).Fd()), a.open("file", os.O_RDONLY), a.stat("file").Mtim
-	done, got := make(chan error, 2), make([]byte, size)
-	go func() {
-		_, err := unix.Pwritev(writer, slices.Collect(slices.Chunk(bytes.Repeat([]byte("n"), size), 1)), 0)
-		done <- err
-	}()
-	for a.stat("file").Mtim == before && len(done) == 0 {
+	a.write("log", "")
+	log, record, written := int(b.open("log", os.O_WRONLY|os.O_APPEND).Fd()), randomText(1, size), make(chan error, 1)
+	go func() { _, err := unix.Writev(log, slices.Collect(slices.Chunk([]byte(record), 1))); written <- err }()
+	var seen int64
+	for seen == 0 && len(written) == 0 {
+		seen = a.stat("log").Size
+	}
+	time.Sleep(100 * time.Millisecond)
+	b.crash()
+	must(t, <-written)
+	wantEqual(t, "whether the size showed a part", seen%size > 0, false)
+	a.wantContent("log", record)
+}
+
+// Another mount's append is waiting when the serving process dies.
+func TestALongAppendStaysWholeThroughACrash(t *testing.T) {
+	a, b := withKeeper(t, mount.RulePromptPieces)
+	a.write("log", "")
+	record, done := randomText(1, 2<<20+1), make(chan error, 2)
+	first, second := b.open("log", os.O_WRONLY|os.O_APPEND), a.open("log", os.O_WRONLY|os.O_APPEND)
+	go func() { _, err := first.WriteString(record); done <- err }()
+	for a.stat("log").Size == 0 && len(done) == 0 {
 		time.Sleep(time.Millisecond)
 	}
-	go func() { _, err := reader.ReadAt(got, 0); done <- err }()
+	go func() { _, err := second.WriteString("end"); done <- err }()
 	b.crash()
 	must(t, errors.Join(<-done, <-done))
-	wantEqual(t, "the new bytes that the read saw", bytes.Count(got, []byte("n")), size)
+	a.wantContent("log", record+"end")
 }

@@ -43,6 +43,8 @@ type inode struct {
 	Purging bool
 	// Leftovers are chunks that a truncation or a punch has taken away, and that are yet to be dropped.
 	Leftovers chunkRange
+	// Unmapped is that of the open write lease.
+	Unmapped bool
 }
 
 // chunkRange has the chunks with First <= index < End.

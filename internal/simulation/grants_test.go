@@ -407,3 +407,26 @@ func TestLostStoresSpoilLocksAndBreakNone(t *testing.T) {
 		}
 	}
 }
+
+func TestALeaseThatIsNotMappedSpoilsNoLock(t *testing.T) {
+	t.Parallel()
+	for _, maps := range []bool{false, true} {
+		err := playGrants(t, "steady", "cut", func(s grantScene) error {
+			sound := s.rival.Open(s.f.ino)
+			s.must(s.holder.open.TryLock(s.ctx, fsop.Lock{Type: fsop.Exclusive}))
+			s.must(sound.TryLock(s.ctx, fsop.Lock{Type: fsop.Exclusive, First: 1, Last: 1}))
+			lease, err := s.holder.open.LeaseCall(s.ctx, root)
+			if s.must(err); maps {
+				s.must(lease.Map(s.ctx))
+			}
+			defer s.silence()()
+			if lease, err = sound.LeaseWrites(s.ctx, root); err == nil && lease.Spoilt() != maps {
+				return fmt.Errorf("whether the locks are spoilt is %v", !maps)
+			}
+			return err
+		})
+		if err != nil {
+			t.Error(err)
+		}
+	}
+}

@@ -8,7 +8,9 @@
 
 **Fix.** The truncation is left out (`undo.go`). If the caller's system call can be seen, `io_submit` gives it away. Otherwise the mount uses a side effect: a program's truncation first asks for `security.capability` (`do_truncate` in `fs/open.c`), and the kernel's own does not. The size must also be one that the kernel has had since this mount's last change, so a kernel that stopped asking could not make ordinary truncations vanish. One to the present size is left out whoever asks, which changes nothing.
 
-A gap remains where all of these meet: an unseen call, a buffer that cannot be read, another mount's append in the same instant, and a file that has had `fallocate` or an unrelated request for that attribute on this mount.
+After `fallocate` the kernel remembers the answer and asks no more, until it next takes the attributes. At first that left the race open there, and 20 appends of 755 were cut off. So the mount now has it take them before it confirms another mount's change of the size.
+
+A gap remains where all of these meet: an unseen call, a buffer that cannot be read, and another mount's append in the same instant. It needs a stray request for that attribute by an unseen caller, or else that append to be the first since a visible caller's request or a lapse. It was not seen in a run.
 
 **What failed first.** Dropping ASYNC_DIO does not cure it. Keeping the size right cures only the case without a race. Going by a failed WRITE before it misses EFAULT.
 

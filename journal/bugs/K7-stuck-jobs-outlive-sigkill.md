@@ -8,6 +8,6 @@
 
 **Fix.** A waiting fill is failed once its thread or process is gone ([A6](A6-killed-jobs-asynchronous-writes.md)). Whoever else wants the page asks again. An unlock that waits for stores gives way to a fatal signal. A job that waits behind the fault of another that lives still stays.
 
-**Test.** `mount.TestKilledJobsEndAndTheirWritesNeverLand`.
+**Test.** `mount.TestKilledJobsEndAndTheirWritesNeverLand`. `mount.TestAJobBehindAnothersFaultCanBeKilled` shows what remains, and is marked as expected to fail: the kernel waits for a page's lock there in a sleep that no signal ends.
 
 **Cost.** None.

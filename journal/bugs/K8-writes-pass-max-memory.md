@@ -8,6 +8,6 @@
 
 **Fix.** Requests stay in the kernel while large ones fill a quarter of the limit. Root's mount also holds dirty pages to an eighth, through `max_bytes` of its device. If no large request ends for half a second, the mount reads on, since they may be waiting for one that it has not read. So writes that wait out an outage still pass the limit.
 
-**Test.** `fusedev.TestLargeRequestsKeepToTheirShareWhileTheyEnd`. The limit on dirty pages has no test in the project.
+**Test.** `fusedev.TestLargeRequestsKeepToTheirShareWhileTheyEnd`. `fusedev.TestLargeRequestsKeepToTheirShareInAnOutage` shows what remains, and is marked as expected to fail. The limit on dirty pages has no test in the project.
 
 **Cost.** With `--max-memory`, small requests can wait behind large ones.

@@ -15,8 +15,8 @@
 
 Unseen reads remain ([U1](U1-unseen-read-into-a-mapping.md)).
 
-**What failed first.** No order of drops can help, since the kernel drops pages itself at each `mmap`. Refusing a read whose buffer cannot be found failed 5 plain reads of 6. Before the mount's own faults could end, 17 killed jobs of 32 stayed through a cut.
+**What failed first.** No order of drops can help, since the kernel drops pages itself at each `mmap`. Refusing a read whose buffer cannot be found failed 5 plain reads of 6. A write lease that a long append had taken before the file was mapped did not count, and a tester lost bytes that way in 5 rounds of 5. Before the mount's own faults could end, 17 killed jobs of 32 stayed through a cut.
 
-**Test.** `mount.TestAReadIntoAMappingKeepsItsBytes`.
+**Test.** `mount.TestAReadIntoAMappingKeepsItsBytes`, `mount.TestAReadIntoAMappingKeepsItsBytesBesideAnAppend`.
 
 **Cost.** Beside a writable mapping a 4 KiB read took 431 µs in place of 61 while the mount read the caller's whole map. From Linux 6.11 on it asks only for the shared writable mappings; that was not measured.

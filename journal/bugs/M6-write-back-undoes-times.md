@@ -6,7 +6,7 @@
 
 **Cause.** A write-back is a write, and nothing ordered it before the change.
 
-**Fix.** A change of the modification time or the mode first writes the file's pages back.
+**Fix.** A change of the modification time or the mode first writes the file's pages back. At first only those of its own mount were, which a tester found. Now the owner also recalls another mount's write lease for a change of that time, or one that sets a set-id bit.
 
 **Test.** `mount.TestAWriteBackUndoesNoLaterTime`.
 

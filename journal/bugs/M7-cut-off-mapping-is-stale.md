@@ -12,6 +12,6 @@ The first two have bounds, past which the bug remains: what eight threads can dr
 
 **What failed first.** By reasoning: the owner could wait longer for a large file, but a new owner does not know who has pages, and would hold up every write to such a file. Bounding what a mount may have mapped would make large caches thrash.
 
-**Test.** `mount.TestALapseDropsThePagesBehindADirtyOne`, `mount.TestALapseHidesNoAppendAndLeavesNoWrongSize`, `mount.TestAMountThatIsStoppedSavesItsStoresAndLeavesNoPage`. The large mapping has no test in the project, since it needs that much memory and idle processors.
+**Test.** `mount.TestALapseDropsThePagesBehindADirtyOne`, `mount.TestALapseHidesNoAppendAndLeavesNoWrongSize`, `mount.TestAMountThatIsStoppedSavesItsStoresAndLeavesNoPage`. `mount.TestALapseDropsThousandsOfDirtyPagesDuringATruncation` shows what remains, and is marked as expected to fail. The large mapping has no test in the project, since it needs that much memory and idle processors.
 
 **Cost.** A late heartbeat drops a large mapping sooner.

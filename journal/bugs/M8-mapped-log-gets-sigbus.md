@@ -10,6 +10,6 @@
 
 **What failed first.** Raising it to 64 TiB killed jobs that had a limit on the size of files ([A10](A10-failover-kills-a-job-that-logs.md)).
 
-**Test.** `mount.TestALapseHidesNoAppendAndLeavesNoWrongSize`.
+**Test.** `mount.TestALapseHidesNoAppendAndLeavesNoWrongSize`. `mount.TestAFaultFarPastTheEndOfALogWaitsOutACut` shows what remains, and is marked as expected to fail.
 
 **Cost.** An append to such a file that begins during the lapse reports a wrong offset.

@@ -151,6 +151,16 @@ func (r *Request) AwaitEarlierPieces() error {
 	return nil
 }
 
+// IsFollowed is for a write. It reports whether its thread has sent a later one, and so has not waited for this.
+func (r *Request) IsFollowed() bool {
+	const looks = 100 // other callers may keep the queue from emptying
+	for i := 0; i < looks && r.conn.hasQueued(); i++ {
+		time.Sleep(lookAgainAfter)
+	}
+	_ = r.conn.awaitArrivals(r.ctx) // the write then fails too
+	return r.conn.find(func(s *serving) bool { return s.write.handle != 0 && s.caller == r.Thread() && s.unique > r.Unique }) != nil
+}
+
 // awaitArrivals returns once find sees each request that the kernel handed over before the call. A worker may have lost its
 // processor with one in hand, unless it is asleep in its read.
 func (c *Conn) awaitArrivals(ctx context.Context) error {

@@ -77,3 +77,11 @@ func (id ID) Fate() Fate {
 	}
 	return fate
 }
+
+// MayGrowFilesTo reports whether a size is known to be within the thread's limit.
+func (id ID) MayGrowFilesTo(size uint64) bool {
+	limits, _ := id.read("limits")
+	_, line, _ := bytes.Cut(limits, []byte("Max file size"))
+	words := bytes.Fields(line[:min(len(line), 64)])
+	return len(words) > 0 && (string(words[0]) == "unlimited" || number(words[0], 10) >= size)
+}
