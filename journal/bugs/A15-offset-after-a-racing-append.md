@@ -1,0 +1,11 @@
+# The offset after an append that races another is a guess (open)
+
+**Found by** the review of the code, a model.
+
+**How it showed.** `lseek` gave 1 after an append that had landed at bytes 1 to 2.
+
+**Cause.** `generic_write_checks` in `fs/read_write.c` takes the offset from the kernel's size before it asks, and the reply to WRITE has only a count.
+
+**Why it stays.** No reply can move the offset but by the count, and an error in its place would fail every racing append. It is also wrong for an append that begins during a lapse of a file that is being read on the same mount ([A10](A10-failover-kills-a-job-that-logs.md)).
+
+**Test.** `mount.TestTheOffsetAfterARacingAppendIsItsEnd`, marked as expected to fail. The way round is a lock, or `fstat` under it.
