@@ -119,7 +119,7 @@ func (fs *fileSystem) splitBehind(r *request, n *node, asked span) (_ span, ok b
 	if len(seen) != 1 || seen[0].Length() <= asked.to-asked.from || seen[0].Length() > fusedev.MaxIO {
 		return span{}, false
 	}
-	start, ok := fits(&seen[0], n, asked)
+	start, ok := fs.fits(&seen[0], n, asked)
 	return span{start, start + seen[0].Length()}, ok
 }
 

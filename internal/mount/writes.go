@@ -156,9 +156,9 @@ func (fs *fileSystem) callBehind(r *request, n *node, in *fuse.WriteIn, data []b
 		}
 		// The thread may have gone on to this call from one that was asynchronous. None of those extends the file.
 		if t.Async || appends != w.appends {
-			start, ok := t.In(uint64(n.ino))
+			start, ok := t.In(fs.conn.Device(), uint64(n.ino))
 			if appends {
-				ok = ok && (extends && !t.Async || mayBeEnd && t.StartsWith(data) && !isAnothers(r, n, in, &t, seen))
+				ok = ok && (extends && !t.Async || mayBeEnd && t.StartsWith(data) && !fs.isAnothers(r, n, in, &t, seen))
 			} else {
 				ok = ok && start <= in.Offset && in.Offset+length <= start+t.Length()
 			}
@@ -169,7 +169,7 @@ func (fs *fileSystem) callBehind(r *request, n *node, in *fuse.WriteIn, data []b
 		w.appends, w.waits = appends, !t.Async
 		w.left = t.Length()
 		if w.split = w.left > length && (w.appends || w.left <= fusedev.MaxIO); w.split && length >= leastPiece {
-			w.whole = wholeOf(r, n, &t, in, data, appends)
+			w.whole = fs.wholeOf(r, n, &t, in, data, appends)
 		}
 		return w, nil
 	}
@@ -179,7 +179,7 @@ func (fs *fileSystem) callBehind(r *request, n *node, in *fuse.WriteIn, data []b
 }
 
 // isAnothers reports whether a request that fits an append is that of another write of the same thread.
-func isAnothers(r *request, n *node, in *fuse.WriteIn, fitting *thread.Transfer, seen []thread.Transfer) bool {
+func (fs *fileSystem) isAnothers(r *request, n *node, in *fuse.WriteIn, fitting *thread.Transfer, seen []thread.Transfer) bool {
 	if !fitting.Async {
 		return r.IsFollowed()
 	}
@@ -187,7 +187,7 @@ func isAnothers(r *request, n *node, in *fuse.WriteIn, fitting *thread.Transfer,
 		if t.Flags&unix.RWF_APPEND != 0 {
 			return false
 		}
-		start, ok := t.In(uint64(n.ino))
+		start, ok := t.In(fs.conn.Device(), uint64(n.ino))
 		return ok && start == in.Offset
 	})
 }

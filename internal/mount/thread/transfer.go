@@ -33,13 +33,17 @@ func (t *Transfer) Length() (total uint64) {
 	return total
 }
 
-// In returns the offset that the transfer was given, and whether its descriptor is known to be of an inode.
-func (t *Transfer) In(ino uint64) (offset uint64, ok bool) {
-	info, err := t.thread.read(fmt.Sprint("fdinfo/", t.fd))
-	if offset = uint64(t.offset); t.offset == atDescriptor {
-		offset = number(field(info, "pos"), 10)
+// In returns the offset that the transfer was given, and whether its descriptor is known to be of an inode of a device.
+func (t *Transfer) In(device, ino uint64) (offset uint64, ok bool) {
+	var stat unix.Statx_t
+	err := unix.Statx(unix.AT_FDCWD, fmt.Sprint("/proc/", t.thread, "/fd/", t.fd), unix.AT_STATX_DONT_SYNC, unix.STATX_INO, &stat)
+	if err != nil || stat.Ino != ino || unix.Mkdev(stat.Dev_major, stat.Dev_minor) != device {
+		return 0, false
+	} else if t.offset != atDescriptor {
+		return uint64(t.offset), true
 	}
-	return offset, err == nil && number(field(info, "ino"), 10) == ino
+	info, err := t.thread.read(fmt.Sprint("fdinfo/", t.fd))
+	return number(field(info, "pos"), 10), err == nil
 }
 
 // wideNumber returns the 64-bit number of a call that may be a read or a write.
