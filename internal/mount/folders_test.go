@@ -180,3 +180,36 @@ func TestDotDotFollowsAMoveWhereAFolderCoversItsOwnMount(t *testing.T) {
 	must(t, a.rename("old/job", "new/job"))
 	wantEqual(t, "the parent", parentOf(t, inside), a.stat("new").Ino)
 }
+
+// The thread's last look-up found the folder under its old name, but that was in an earlier call.
+func TestARenameLongAfterAnotherMountsMoveLeavesTheFolderWhole(t *testing.T) {
+	a, b := twoMounts(t)
+	needRoot(t)
+	a.mkdirs("shot/tmp")
+	b.mountBelow("shot/tmp")
+	inside, dir := b.open("shot", os.O_RDONLY), int(b.open(".", unix.O_PATH).Fd())
+	must(t, onOwnThread(func() error {
+		if err := errors.Join(unix.Fstatat(dir, "shot", new(unix.Stat_t), 0), a.rename("shot", "v2")); err != nil {
+			return err
+		}
+		b.awaitPath(inside, "v2")
+		coolDown()
+		return unix.Renameat(dir, "v2", dir, "v3")
+	}))
+	b.wantContent("v3/tmp/scratch", "local")
+}
+
+// A rename that waits for a move is sent back once, in case it holds the locks. The kernel would show a second ESTALE.
+func TestARenameFromAMovedFolderOutlastsALongWaitForTheMove(t *testing.T) {
+	a, b := twoMounts(t, mount.RuleNoGates)
+	a.mkdirs("old/job", "new", "x/other", "y")
+	a.write("old/job/draft", "")
+	inside := int(b.open("old/job", os.O_RDONLY).Fd())
+	finish := b.heldUp(mount.AtChange, "other", func() error { return b.rename("x/other", "y/other") })
+	must(t, a.rename("old/job", "new/job"))
+	finished := make(chan error)
+	time.AfterFunc(3*time.Second, func() { finished <- finish() })
+	must(t, onOwnThread(func() error { return unix.Renameat(inside, "draft", inside, "../frame") }))
+	must(t, <-finished)
+	a.stat("new/frame")
+}

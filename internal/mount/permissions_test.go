@@ -417,3 +417,37 @@ func TestAUsersMountObeysAChmodOfABusyFolder(t *testing.T) {
 	a, b := twoMounts(t, mount.RuleHandles)
 	must(t, raceChmod(t, a, b, a, "dir"))
 }
+
+func TestSquashedRootKeepsNothingThatAClosedFolderHas(t *testing.T) {
+	a, _ := twoMounts(t)
+	needRoot(t)
+	a.mkdirs("closed/out")
+	a.write("closed/script", "private")
+	a.write("key", "private")
+	must(t, errors.Join(os.Chown(a.path("closed"), former, former), os.Chmod(a.path("closed"), 0o700), os.Chmod(a.path("closed/out"), 0o777),
+		os.Chmod(a.path("closed/script"), 0o666), os.Chmod(a.path("key"), 0o600)))
+	farm := a.mountedAs(creds.Identity{Name: "farm", Role: creds.Client, SquashRoot: true})
+	var job *os.File
+	must(t, as(former, former, nil, func() error {
+		job, _ = farm.open("closed/out", os.O_RDONLY), farm.open("closed/script", os.O_RDONLY)
+		return nil
+	}))
+	wantError(t, os.Link(farm.path("closed/script"), farm.path("copy")), unix.EACCES)
+	wantError(t, os.Link(farm.path("key"), farm.path("copy")), unix.EPERM)
+	_, err := os.OpenFile(farm.path("closed/out"), unix.O_PATH, 0)
+	wantError(t, err, unix.EACCES)
+	must(t, as(former, former, nil, func() error { return unix.Stat(farm.path("closed/out"), new(unix.Stat_t)) }))
+	farm.awaitPath(job, "closed/out")
+}
+
+func TestAnOwnerCanChangeAProgramWithCapabilitiesThroughASquashingMount(t *testing.T) {
+	a, _ := twoMounts(t)
+	needRoot(t)
+	a.write("program", "old")
+	netRaw := append([]byte{1, 0, 0, 2, 0, 1 << 5}, make([]byte, 14)...)
+	must(t, errors.Join(os.Chown(a.path("program"), former, former), unix.Setxattr(a.path("program"), "security.capability", netRaw, 0)))
+	farm := a.mountedAs(creds.Identity{Name: "farm", Role: creds.Client, SquashRoot: true})
+	must(t, as(former, former, nil, func() error { return os.WriteFile(farm.path("program"), []byte("new"), 0) }))
+	_, err := unix.Getxattr(a.path("program"), "security.capability", nil)
+	wantError(t, err, unix.ENODATA)
+}

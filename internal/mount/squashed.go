@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"strings"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -60,17 +61,46 @@ func (fs *fileSystem) checkSquashedXattr(r *request, n *node, name string) error
 
 // barsLookup checks one step of a path. An error would make the kernel drop the name for everybody, so that getcwd failed
 // in it and the mounts below it were detached. So where the kernel has the inode the look-up is answered, but barred: the
-// caller's next request about that inode is refused instead.
+// caller's next request about that inode is refused instead. That is only for a call which keeps nothing of what it finds.
 func (fs *fileSystem) barsLookup(r *request, t *trail, dir *node, found *fsclient.Found) (barred bool, err error) {
 	if fs.client.Facts().SquashRoot && t.isBarredFrom(dir.id) {
 		err = unix.EACCES
 	} else {
 		err = fs.checkSquashed(r, dir, unix.X_OK)
 	}
-	if errors.Is(err, unix.EACCES) && r.Thread() != 0 && found.Type != unix.S_IFLNK && fs.nodesOf(found.Ino) != nil {
+	known := fs.nodesOf(found.Ino)
+	if !errors.Is(err, unix.EACCES) || known == nil || found.Type == unix.S_IFLNK {
+		return false, err
+	}
+	if call, err := r.Thread().AwaitCall(r.Context()); err == nil && call.KeepsNoInode() {
 		return true, nil
 	}
+	if found.Type == unix.S_IFDIR {
+		time.AfterFunc(regainNameAfter, func() { fs.regainName(known[0]) })
+	}
 	return false, err
+}
+
+// regainNameAfter lets a refused caller drop the name first. If that is late, the next walk brings the name back.
+const regainNameAfter = 20 * time.Millisecond
+
+// regainName has the mount look a directory up again, so that getcwd works in it.
+func (fs *fileSystem) regainName(n *node) {
+	fs.mu.Lock()
+	defer fs.mu.Unlock()
+	n.unwalked = true
+	fs.followLocked(n)
+}
+
+// checkSquashedLink refuses root a link to a file that Linux would not let nobody make (may_linkat in fs/namei.c).
+func (fs *fileSystem) checkSquashedLink(r *request, n *node) error {
+	if r.Uid != 0 || n.lastAttr().UID == fsop.Nobody {
+		return nil
+	}
+	if err := fs.checkSquashed(r, n, unix.R_OK|unix.W_OK); !errors.Is(err, unix.EACCES) {
+		return err
+	}
+	return unix.EPERM
 }
 
 // isTrespassing reports whether a request follows a barred look-up of its inode.

@@ -24,7 +24,9 @@ func (t *Txn) setXattr(user *fsop.User, set *fsop.SetXattr) error {
 	if err != nil {
 		return err
 	}
-	if err := maySetXattr(user, &node.Attr, &set.Xattr); err != nil {
+	// The kernel takes a program's capabilities away in the name of whoever changes it.
+	goesWithAChange := set.Remove && set.Name == "security.capability" && user.Checked && (user.Owns(&node.Attr) || user.May(&node.Attr, unix.W_OK))
+	if err := maySetXattr(user, &node.Attr, &set.Xattr); err != nil && !goesWithAChange {
 		return err
 	}
 	if err := t.editXattrs(&node, set); err != nil {
