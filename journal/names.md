@@ -61,6 +61,6 @@ neither the parent's attributes nor the folder itself. A successor finds such ti
 - A rename by an unseen caller was taken as uncertain, so the next look-up got a twin, and [N12](bugs/N12-own-rename-splits-a-folder.md) was back in containers. It is now certain unless two folders have been shown under that name since the lock was last free.
 
 ## What is left
-One timer still decides. The mount cannot tell a permission check in a walk from one under a change's locks. So a call that may hold a lock waits 1 s for a move, is sent back, and on its repeat goes on if it has looked the folder up since.
+One timer still decides. The mount cannot tell a permission check in a walk from one under a change's locks. So a call that may hold a lock waits 1 s for a move, is sent back, and on its repeat goes on if it has looked the folder up since, or else waits on.
 A twin still splits a folder if a program enters its new path, after another mount's move, while this mount renames between folders ([N18](bugs/N18-a-twin-splits-a-moved-folder.md)).
 The kernel forces [U5](bugs/U5-folder-locks-are-local.md), [U7](bugs/U7-a-walk-detaches-mounts.md) and [U8](bugs/U8-job-behind-a-stuck-rename.md).

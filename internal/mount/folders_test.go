@@ -213,3 +213,14 @@ func TestARenameFromAMovedFolderOutlastsALongWaitForTheMove(t *testing.T) {
 	must(t, <-finished)
 	a.stat("new/frame")
 }
+
+func TestFoldersThatTwoMountsExchangeAreNeverStale(t *testing.T) {
+	a, b := twoMounts(t)
+	a.mkdirs("x/shot", "y/shot")
+	exchange := func(f folder) func(uint64) error {
+		return func(uint64) error {
+			return unix.Renameat2(unix.AT_FDCWD, f.path("x/shot"), unix.AT_FDCWD, f.path("y/shot"), unix.RENAME_EXCHANGE)
+		}
+	}
+	must(t, race(t, exchange(a), exchange(a), exchange(a), exchange(b), exchange(b), exchange(b)))
+}

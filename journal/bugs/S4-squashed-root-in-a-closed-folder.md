@@ -14,8 +14,12 @@ The kernel knows nothing of squashing. The mount checked only opens, only for us
 Failing the look-up would have been simplest. But the kernel then drops the name, so root's `updatedb` would have broken `getcwd` in users' jobs and detached their mounts. So for an inode that the kernel has,
 the look-up is answered, and the caller's next request about it is refused.
 
+A new tester broke that with `ln` and `cp`. A link makes no request about its source, and `cp` keeps an `O_PATH` descriptor of its target folder. So the look-up is now answered only for calls that keep nothing,
+and fails for any other. Root is also refused a link to a file that 65534 may not read and write.
+
 ## Test
-`TestSquashedRootDoesNothingInAClosedFolder`.
+`TestSquashedRootDoesNothingInAClosedFolder` and `TestSquashedRootKeepsNothingThatAClosedFolderHas`.
 
 ## Cost
-On a squashing mount each closed folder on a path costs a request. A refusal of a caller with no thread id still drops the name. Root can get an `O_PATH` descriptor of an inode that another user has just looked up in a closed folder.
+On a squashing mount each closed folder on a path costs a request. A look-up that does fail drops the name, and detaches the mounts below it; the mount looks it up again for `getcwd`.
+The kernel answers `access` and `chdir` itself, so they tell root yes for a closed file or folder that it can reach, though nothing can then be read.
