@@ -116,3 +116,25 @@ func TestAStuckJobThatTheMountCannotSeeCanBeKilled(t *testing.T) {
 	_ = finish() // the job has been killed
 	wantEqual(t, "whether the killed job stayed", stays, false)
 }
+
+func TestARemovalThatLosesTwoRacesIsNeverStale(t *testing.T) {
+	t.Parallel()
+	knownbug.Race(t, "N22")
+	needRoot(t)
+	first := startMount(t)
+	dir, err := os.MkdirTemp(scratch, "mnt-")
+	must(t, err)
+	a, b := inNewFolder(t, first, startChild(t, cluster, boxed, dir, cluster.CredentialFile(creds.Client), nil))
+	removeWhileExchanged(t, a, b)
+}
+
+func TestAccessTellsASquashedRootTheTruth(t *testing.T) {
+	t.Parallel()
+	knownbug.Open(t, "S15")
+	needRoot(t)
+	first := startMount(t)
+	a, _ := inNewFolder(t, first, first)
+	must(t, os.WriteFile(a.path("key"), nil, 0o600))
+	farm := a.mountedAs(creds.Identity{Name: "farm", Role: creds.Client, SquashRoot: true})
+	wantError(t, unix.Access(farm.path("key"), unix.R_OK), unix.EACCES)
+}

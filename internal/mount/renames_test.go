@@ -311,6 +311,10 @@ func TestAWatchHearsOfEachRemoval(t *testing.T) {
 // The kernel repeats a call only once, and this one can lose the race again.
 func TestRemovingAFolderThatKeepsBeingExchangedIsNeverStale(t *testing.T) {
 	a, b := twoMounts(t)
+	removeWhileExchanged(t, a, b)
+}
+
+func removeWhileExchanged(t *testing.T, a, b folder) {
 	a.mkdirs("out/frame", "done/frame")
 	held := b.open("out", os.O_RDONLY)
 	must(t, race(t, func(uint64) error {

@@ -1,0 +1,22 @@
+# N22: an `rmdir`, or a rename over a folder, that loses two races gives ESTALE
+
+Found by a load of a new tester of the fixes for names, a model. It is the price of the fix for [N1](N1-live-folder-lists-empty.md). **Not fixed.**
+
+## How it shows
+Six jobs on two mounts made, removed and renamed a dozen folder names for 40 s. One rename in 25,847 calls failed with ESTALE, and changed nothing.
+
+## Cause
+The kernel repeats a call once. That rename had been sent back to let a folder be moved. During its repeat another mount moved the folder that it was to replace, which the kernel would then have taken for dead.
+A caller that the mount cannot see meets the same if it loses the second race twice.
+
+## What was considered
+| option | why not |
+| --- | --- |
+| Make the change anyway | The living folder would list as empty for the jobs in it, which is N1. |
+| Give every repeat a stand-in for its target | That drops the real entry and the mounts below it, also when the call then fails because the folder is not empty. |
+
+## The way round
+Repeat the call.
+
+## Test
+`TestARemovalThatLosesTwoRacesIsNeverStale`, which is expected to fail.
