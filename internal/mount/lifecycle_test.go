@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -17,6 +18,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/creds"
 	"github.com/shoal-fs/shoal/internal/devcluster"
 	"github.com/shoal-fs/shoal/internal/fsclient"
+	"github.com/shoal-fs/shoal/internal/knownbug"
 	"github.com/shoal-fs/shoal/internal/mount"
 )
 
@@ -91,8 +93,17 @@ func TestAMountIsKnownByItsCredential(t *testing.T) {
 	}
 }
 
-// The nodes have the change in their sockets, and take it up when they resume.
 func TestAStoppingMountLetsNoCallerGoBeforeItsChangeIsOver(t *testing.T) {
+	endMountUnderAWrite(t, unix.SIGTERM)
+}
+
+func TestAKilledMountLetsNoCallerGoBeforeItsChangeIsOver(t *testing.T) {
+	knownbug.Open(t, "K14")
+	endMountUnderAWrite(t, unix.SIGKILL)
+}
+
+// The nodes have the change in their sockets, and take it up when they resume.
+func endMountUnderAWrite(t *testing.T, signal syscall.Signal) {
 	f := startFarm(t)
 	f.a.write("file", "old")
 	dir, err := os.MkdirTemp(scratch, "mnt-")
@@ -109,14 +120,18 @@ func TestAStoppingMountLetsNoCallerGoBeforeItsChangeIsOver(t *testing.T) {
 		written <- err
 	}()
 	time.Sleep(300 * time.Millisecond)
-	stopping.signal(t, unix.SIGTERM)
+	stopping.signal(t, signal)
 	if err, took := <-written, time.Since(began); err == nil || took < clock.LeaseTerm {
 		t.Errorf("the write gave %v after %v, while the nodes could still have made it", err, took)
 	}
 	for _, node := range []string{"n0", "n1", "n2"} {
 		f.fault(devcluster.Resume, node)
 	}
-	must(t, stopping.process.Wait())
+	if err := stopping.process.Wait(); signal == unix.SIGKILL {
+		startMountOn(t, dir) // whose end clears the folder
+	} else {
+		must(t, err)
+	}
 	f.a.wantContent("file", "old")
 }
 
