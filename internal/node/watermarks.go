@@ -57,10 +57,21 @@ func (n *Node) keepWatermarks(o Options) {
 // keepPulse gives up on a PUT that is overdue, so that one lost request does not silence the node. Other requests report
 // what is wrong with the bucket.
 func (n *Node) keepPulse(ctx context.Context, o Options) {
+	var throttles uint64
+	var restUntil time.Time // each pulse until then says that the node will rest
 	for ctx.Err() == nil {
 		beat, cancel := context.WithTimeout(ctx, watermark.Every)
 		if c := n.member.Config(); c.Run != config.Stopped {
-			_ = watermark.Beat(beat, o.Bucket, c.Cluster, o.Name, n.parts.volume.ID(), o.Random)
+			if now := n.parts.tier.Stats().Throttled; now != throttles {
+				throttles, restUntil = now, time.Now().Add(2*watermark.RestFor)
+			}
+			rest := time.Now().Before(restUntil)
+			err := watermark.Beat(beat, o.Bucket, c.Cluster, o.Name, n.parts.volume.ID(), o.Random, rest)
+			if errors.Is(err, bucket.ErrThrottled) {
+				restUntil = time.Now().Add(4 * watermark.RestFor)
+			} else if err == nil && rest {
+				_ = clock.Sleep(ctx, watermark.RestFor) // the loop notices the end
+			}
 		}
 		<-beat.Done()
 		cancel()

@@ -24,13 +24,23 @@ const (
 	// silentFor is how long a pulse must stay the same to show that its node does not run, or cannot reach the bucket.
 	silentFor    = 3 * Every
 	pulsesAtOnce = 32
+
+	// While the store throttles, pulses must not take the PUTs that flushes need. A pulse may then say that its node will
+	// rest for RestFor, and must stay the same for restingSilentFor.
+	RestFor          = 7 * Every
+	restingSilentFor = RestFor + 8*Every
+	restingMark      = " resting\n"
 )
 
 func pulsePrefix(cluster ident.Cluster) string { return Key(cluster) + "-" }
 
-// Beat overwrites a node's pulse.
-func Beat(ctx context.Context, b bucket.Bucket, cluster ident.Cluster, name ident.NodeName, volume ident.Volume, random *rand.Rand) error {
-	_, err := b.Put(ctx, pulsePrefix(cluster)+string(name), fmt.Appendf(nil, "%v %016x\n", volume, random.Uint64()), bucket.Condition{})
+// Beat overwrites a node's pulse. If it succeeds with rest set, the next is due after RestFor, and otherwise after Every.
+func Beat(ctx context.Context, b bucket.Bucket, cluster ident.Cluster, name ident.NodeName, volume ident.Volume, random *rand.Rand, rest bool) error {
+	ending := "\n"
+	if rest {
+		ending = restingMark
+	}
+	_, err := b.Put(ctx, pulsePrefix(cluster)+string(name), fmt.Appendf(nil, "%v %016x%s", volume, random.Uint64(), ending), bucket.Condition{})
 	return err
 }
 
@@ -40,6 +50,7 @@ type Pulses struct {
 	cluster ident.Cluster
 	only    []ident.NodeName
 	at      time.Time
+	wait    time.Duration // from then until a pulse that is the same is silent
 	seen    map[ident.NodeName]pulse
 }
 
@@ -50,7 +61,7 @@ type pulse struct {
 
 // ReadPulses reads those of the named nodes, or with no name those of all that have ever joined.
 func ReadPulses(ctx context.Context, store *config.Store, cluster ident.Cluster, only ...ident.NodeName) (*Pulses, error) {
-	p, names := &Pulses{store: store, cluster: cluster, only: only, seen: map[ident.NodeName]pulse{}}, only
+	p, names := &Pulses{store: store, cluster: cluster, only: only, wait: silentFor, seen: map[ident.NodeName]pulse{}}, only
 	for after, more := "", len(only) == 0; more; {
 		page, goesOn, err := store.List(ctx, pulsePrefix(cluster), after)
 		if err != nil {
@@ -75,7 +86,9 @@ func ReadPulses(ctx context.Context, store *config.Store, cluster ident.Cluster,
 			volume, _, _ := strings.Cut(string(body), " ")
 			mu.Lock()
 			defer mu.Unlock()
-			p.seen[name] = pulse{etag, volume}
+			if p.seen[name] = (pulse{etag, volume}); strings.HasSuffix(string(body), restingMark) {
+				p.wait = restingSilentFor
+			}
 			return nil
 		})
 	}
@@ -86,7 +99,7 @@ func ReadPulses(ctx context.Context, store *config.Store, cluster ident.Cluster,
 
 // Beating waits until the reading is old enough, and returns the nodes that have run since, each with its volume as text.
 func (p *Pulses) Beating(ctx context.Context) (map[ident.NodeName]string, error) {
-	if err := clock.Sleep(ctx, time.Until(p.at.Add(silentFor))); err != nil {
+	if err := clock.Sleep(ctx, time.Until(p.at.Add(p.wait))); err != nil {
 		return nil, err
 	}
 	now, err := ReadPulses(ctx, p.store, p.cluster, p.only...)
