@@ -23,8 +23,8 @@ func TestPulsesLeaveAThrottledBucketToTheFlushes(t *testing.T) {
 		}
 		w.Bucket.SetOptions(bucket.MemoryOptions{RequestsPerSecond: putsPerSecond, OnlyWritesLimited: true})
 		ctx, cancel := context.WithCancel(w.ctx)
-		flushed := make(chan error)
-		go func() { flushed <- w.Admin().Flush(ctx, nil) }()
+		flushed := make(chan struct{})
+		go func() { defer close(flushed); _ = w.Admin().Flush(ctx, nil) }()
 		defer func() { cancel(); <-flushed }()
 
 		type pulse struct {
