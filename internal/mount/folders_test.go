@@ -20,7 +20,7 @@ import (
 // after a while, or only once the rename has given up on b's lease. It reports whether b then finds the old name.
 func findsOldName(t *testing.T, outlastsLease bool, omitted ...*rule.Rule) bool {
 	a, b := twoMounts(t, append(omitted, mount.RuleNoGates, mount.RuleShortFolderTimeout, mount.RuleFollow)...)
-	for try := range 3 { // a slow machine may let the timeout run out
+	for try := range 10 { // a slow machine may let the timeout run out
 		old := fmt.Sprint("old", try)
 		a.mkdirs(old)
 		dir := int(b.open(".", unix.O_PATH).Fd())
@@ -223,4 +223,33 @@ func TestFoldersThatTwoMountsExchangeAreNeverStale(t *testing.T) {
 		}
 	}
 	must(t, race(t, exchange(a), exchange(a), exchange(a), exchange(b), exchange(b), exchange(b)))
+}
+
+// findsInheritedName reports whether b's kernel ever finds a busy folder's name that it has from a dead server, after a rename.
+func findsInheritedName(t *testing.T, tries int, omitted ...*rule.Rule) bool {
+	a, b := withKeeper(t, append(omitted, mount.RuleShortFolderTimeout, mount.RuleFollow)...)
+	for try := range tries {
+		old := fmt.Sprint("old", try)
+		a.mkdirs(old)
+		for range 50 {
+			b.stat(old)
+		}
+		b.crash()
+		must(t, a.rename(old, fmt.Sprint("new", try)))
+		err := unix.Stat(b.path(old), new(unix.Stat_t))
+		if err == nil {
+			return true
+		}
+		wantError(t, err, unix.ENOENT)
+	}
+	return false
+}
+
+func TestASuccessorWaitsOutABusyFoldersName(t *testing.T) {
+	wantEqual(t, "whether the old name was found", findsInheritedName(t, 3), false)
+}
+
+// A slow machine may let the timeout run out, so this has many tries.
+func TestWithoutAwaitingThePredecessorABusyFoldersNameIsStale(t *testing.T) {
+	wantEqual(t, "whether the old name was found", findsInheritedName(t, 20, mount.RuleAwaitPredecessor), true)
 }

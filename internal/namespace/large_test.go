@@ -78,7 +78,7 @@ func TestATruncationOrAPunchOfManyRecordsTakesEffectInTheFirst(t *testing.T) {
 			wantChunks(t, tree, ino, size, want)
 		}
 		attr, err := tree.shards[0].view().Attr(ino)
-		if must(t, err); records < 2 || attr.Allocated != allocated {
+		if must(t, err); records != 3 || attr.Allocated != allocated {
 			t.Fatalf("after %d records %d bytes are allocated, want %d", records, attr.Allocated, allocated)
 		}
 	}

@@ -53,6 +53,9 @@ func TestTruncationOfManyLayersTakesEffectInTheFirstOfSeveralRecords(t *testing.
 			t.Fatalf("the file has %d bytes, and %d are allocated", attr.Size, attr.Allocated)
 		}
 	}
+	if oneRecordOf(t, tree, req) {
+		t.Fatal("the request never ends")
+	}
 	must(t, s.view().Map.Scan(key(classLayer), key(classLayer+1), func(key string, _ []byte) bool {
 		t.Errorf("layer %x is left", key)
 		return false

@@ -12,7 +12,7 @@ The kernel carried the old name's timeout to the new name. The successor knew no
 A file's name [has no timeout](../names.md). Inherited attributes are recorded as this process's own, so its own changes drop them too, and the separate path for them is gone. A busy folder's timeout is in the ledger.
 
 ## Tests
-`TestARenameJustAfterACrashLeavesNoStaleName` and `TestASuccessorShowsNoOldMode`.
+`TestARenameJustAfterACrashLeavesNoStaleName`, `TestASuccessorShowsNoOldMode` and `TestASuccessorWaitsOutABusyFoldersName`.
 
 ## Cost
 That of [the design](../names.md#what-each-design-costs).
