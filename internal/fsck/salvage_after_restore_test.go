@@ -10,6 +10,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/config"
 	"github.com/shoal-fs/shoal/internal/creds"
 	"github.com/shoal-fs/shoal/internal/ident"
+	"github.com/shoal-fs/shoal/internal/knownbug"
 	"github.com/shoal-fs/shoal/internal/salvage"
 	"github.com/shoal-fs/shoal/internal/simcluster"
 	"github.com/shoal-fs/shoal/internal/watermark"
@@ -43,39 +44,52 @@ func TestASalvageAfterARestoreBringsNothingUndoneBack(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			simulate(t, simcluster.Options{Seed: 83, Shards: 1, Bucket: &bucket.MemoryOptions{}}, func(w *world) {
-				w.put(ident.Root, "sunday", 1000)
-				w.must(w.Stop(w.ctx))
-				restore := backUp(w)
-				w.startAll()
-				for i := range 8 {
-					w.put(ident.Root, fmt.Sprint("monday", i), 1000)
-					w.must(w.Admin().Flush(w.ctx, nil))
-				}
-				w.must(w.Stop(w.ctx))
-				restore()
-				w.Wipe(simcluster.AllNodes)
-				w.startAll()
-				w.put(ident.Root, "friday", 1000)
-				w.must(w.Admin().Flush(w.ctx, nil))
-				time.Sleep(3 * time.Second)
-
-				lose(w)
-				w.must(w.plan(salvage.Options{}).Apply(w.ctx))
-				w.startAll()
-				if w.inoOf(ident.Root, "monday0") != 0 {
-					w.Error("a file of the undone run is back")
-				}
-				for _, name := range []string{"sunday", "friday"} {
-					if ino := w.inoOf(ident.Root, name); ino == 0 {
-						w.Errorf("%s was flushed, and is gone", name)
-					} else {
-						w.expect(ino, contents(name, 1000))
-					}
-				}
-			})
+			salvageAfterARestore(t, lose)
 		})
 	}
+}
+
+func TestASalvageWithNoWatermarksAfterARestoreBringsNothingUndoneBack(t *testing.T) {
+	knownbug.Open(t, "O27")
+	salvageAfterARestore(t, func(w *world) {
+		w.must(w.Stop(w.ctx))
+		w.Wipe(simcluster.AllNodes)
+		w.must(w.Bucket.Delete(w.ctx, []string{config.Key, watermark.Key(w.config().Cluster)}))
+	})
+}
+
+func salvageAfterARestore(t *testing.T, lose func(*world)) {
+	simulate(t, simcluster.Options{Seed: 83, Shards: 1, Bucket: &bucket.MemoryOptions{}}, func(w *world) {
+		w.put(ident.Root, "sunday", 1000)
+		w.must(w.Stop(w.ctx))
+		restore := backUp(w)
+		w.startAll()
+		for i := range 8 {
+			w.put(ident.Root, fmt.Sprint("monday", i), 1000)
+			w.must(w.Admin().Flush(w.ctx, nil))
+		}
+		w.must(w.Stop(w.ctx))
+		restore()
+		w.Wipe(simcluster.AllNodes)
+		w.startAll()
+		w.put(ident.Root, "friday", 1000)
+		w.must(w.Admin().Flush(w.ctx, nil))
+		time.Sleep(3 * time.Second)
+
+		lose(w)
+		w.must(w.plan(salvage.Options{}).Apply(w.ctx))
+		w.startAll()
+		if w.inoOf(ident.Root, "monday0") != 0 {
+			w.Error("a file of the undone run is back")
+		}
+		for _, name := range []string{"sunday", "friday"} {
+			if ino := w.inoOf(ident.Root, name); ino == 0 {
+				w.Errorf("%s was flushed, and is gone", name)
+			} else {
+				w.expect(ino, contents(name, 1000))
+			}
+		}
+	})
 }
 
 func TestANewConfigurationHasEveryRevocation(t *testing.T) {
