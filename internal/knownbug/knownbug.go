@@ -37,6 +37,7 @@ func expect(t *testing.T, id string, limit time.Duration, unexpectedPass func(st
 	if chosen := os.Getenv(runVariable); chosen == t.Name() || chosen == "all" {
 		return
 	}
+	t.Parallel() // its process shares nothing with this one
 	ctx, cancel := context.WithTimeout(t.Context(), limit)
 	defer cancel()
 	child := exec.CommandContext(ctx, os.Args[0], "-test.v", "-test.run", "^"+regexp.QuoteMeta(t.Name())+"$")

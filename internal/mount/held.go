@@ -30,7 +30,7 @@ type sweptFile struct {
 
 // holdFiles runs for the life of the mount.
 func (fs *fileSystem) holdFiles() {
-	var before map[*node]sweptFile
+	before := fs.holdInherited()
 	for clock.Sleep(fs.ctx, findHeldEvery) == nil {
 		files, special := fs.filesInKernel()
 		var idle []*node
@@ -65,6 +65,23 @@ func (fs *fileSystem) holdFiles() {
 			}
 		}
 	}
+}
+
+// holdInherited holds every file that a predecessor may have held, at once: the next restart may come before a sweep has told them apart.
+func (fs *fileSystem) holdInherited() map[*node]sweptFile {
+	if !fs.state.Inherited() {
+		return nil
+	}
+	files, special := fs.filesInKernel()
+	canPrune := fs.conn.Prune(nil) == nil
+	for n, file := range files {
+		if canPrune || special[n] {
+			file.held = fs.client.Open(n.ino)
+			files[n] = file
+		}
+	}
+	fs.client.KeepAdopted()
+	return files
 }
 
 // filesInKernel leaves out folders. Special files have no bytes, so they can be held for as long as they are cached.

@@ -12,35 +12,69 @@ import (
 	"github.com/shoal-fs/shoal/internal/creds"
 	"github.com/shoal-fs/shoal/internal/fsclient"
 	"github.com/shoal-fs/shoal/internal/ident"
+	"github.com/shoal-fs/shoal/internal/knownbug"
 )
 
-// The test waits for a purge, so it takes over two minutes.
-func TestFilesThatTheKernelHoldsWithoutARequestOutliveTheirNames(t *testing.T) {
-	needPruning(t)
-	a, b := twoMounts(t)
-	must(t, unix.Mkfifo(b.path("queue"), 0o600))
-	queue := b.open("queue", os.O_RDWR)
-	a.write("config", "old")
+// outlastAPurge returns once a file that b has only cached, and that is removed from now on, has been purged. That takes over two minutes.
+func outlastAPurge(t *testing.T, a, b folder, eachSecond func(second int)) {
 	a.write("cached", "old")
-	config, cached := b.open("config", unix.O_PATH), ident.Ino(b.stat("cached").Ino)
-	must(t, errors.Join(os.Remove(b.path("queue")), os.Remove(a.path("config"))))
-	time.Sleep(15 * time.Second) // so that the others are due first
-	must(t, os.Remove(a.path("cached")))
-
+	cached := ident.Ino(b.stat("cached").Ino)
 	credential, err := creds.Load(cluster.CredentialFile(creds.Client))
 	must(t, err)
 	watcher, err := fsclient.Dial(t.Context(), fsclient.Options{Addrs: cluster.Addrs(), Credential: credential})
 	must(t, err)
 	defer watcher.Close()
-	for began := time.Now(); !errors.Is(err, unix.ESTALE); _, _, err = watcher.Stat(t.Context(), cached) {
-		if time.Sleep(time.Second); time.Since(began) > 10*time.Minute {
+	for second := 0; !errors.Is(err, unix.ESTALE); second++ {
+		time.Sleep(time.Second)
+		switch eachSecond(second); second {
+		case 15: // so that the others are due first
+			must(t, os.Remove(a.path("cached")))
+		case 600:
 			t.Fatal("a file that the kernel has only cached is never purged")
 		}
+		_, _, err = watcher.Stat(t.Context(), cached)
 	}
+}
 
-	_, err = queue.Stat()
+func holdThroughAPurge(t *testing.T, a, b folder, eachSecond func(second int)) {
+	must(t, unix.Mkfifo(b.path("queue"), 0o600))
+	queue := b.open("queue", os.O_RDWR)
+	a.write("config", "old")
+	config := b.open("config", unix.O_PATH)
+	must(t, errors.Join(os.Remove(b.path("queue")), os.Remove(a.path("config"))))
+	outlastAPurge(t, a, b, eachSecond)
+
+	_, err := queue.Stat()
 	must(t, err)
 	got, err := os.ReadFile(fmt.Sprint("/proc/self/fd/", config.Fd()))
 	must(t, err)
 	wantEqual(t, "the held file", string(got), "old")
+}
+
+func TestFilesThatTheKernelHoldsWithoutARequestOutliveTheirNames(t *testing.T) {
+	needPruning(t)
+	a, b := twoMounts(t)
+	holdThroughAPurge(t, a, b, func(int) {})
+}
+
+func TestFilesThatTheKernelHoldsOutliveRestarts(t *testing.T) {
+	needPruning(t)
+	a, b := withKeeper(t)
+	holdThroughAPurge(t, a, b, func(second int) {
+		if second%25 == 24 {
+			b.restart()
+		}
+	})
+}
+
+func TestAnOpenFolderOutlivesItsName(t *testing.T) {
+	knownbug.Open(t, "L15")
+	a, b := twoMounts(t)
+	a.mkdirs("scratch")
+	scratch := b.open("scratch", os.O_RDONLY)
+	must(t, os.Remove(a.path("scratch")))
+	outlastAPurge(t, a, b, func(int) {})
+	time.Sleep(20 * time.Second) // it may be on another shard
+	_, err := scratch.Stat()
+	must(t, err)
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/fsop"
 	"github.com/shoal-fs/shoal/internal/ident"
 	"github.com/shoal-fs/shoal/internal/simcluster"
+	"github.com/shoal-fs/shoal/internal/watermark"
 )
 
 func TestSmallFilesShareTheirPutsWhileTheJournalFills(t *testing.T) {
@@ -27,6 +28,7 @@ func TestSmallFilesShareTheirPutsWhileTheJournalFills(t *testing.T) {
 			return puts
 		}
 		c, before := w.client("writer"), objectPuts()
+		began, allBefore := time.Now(), w.Bucket.Stats().Puts
 		var writing sync.WaitGroup
 		for writer := range writers {
 			dir := w.create(c, ident.Root, fmt.Sprint(writer), syscall.S_IFDIR)
@@ -41,6 +43,11 @@ func TestSmallFilesShareTheirPutsWhileTheJournalFills(t *testing.T) {
 		w.must(w.Admin().Flush(w.ctx, nil))
 		if puts := objectPuts() - before; puts >= writers*each/100 {
 			w.Errorf("%d files took %d PUTs", writers*each, puts)
+		}
+		// Each round has a pulse for each node, the watermarks, and at most one list of the clients.
+		steady := (len(w.Names(simcluster.AllNodes)) + 2) * int(time.Since(began)/watermark.Every+1)
+		if others := int(w.Bucket.Stats().Puts-allBefore) - int(objectPuts()-before); others > steady {
+			w.Errorf("the bucket took %d other PUTs, where %d are due", others, steady)
 		}
 	})
 }
