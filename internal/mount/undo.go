@@ -68,24 +68,31 @@ func (n *node) noteOwnSize(takesAttributes bool) {
 	n.remembers = n.remembers && !takesAttributes
 }
 
-// resumeProbes has the kernel take the attributes, if it may be remembering. The reply to a truncation does that too.
+// resumeProbes has the kernel take the attributes, if it may be remembering. The reply to a truncation does that too, and
+// after any change of this mount's no past size is left to be mistaken.
 func (fs *fileSystem) resumeProbes(ctx context.Context, n *node) {
-	ctx, cancel := context.WithTimeout(ctx, fillGrace)
-	defer cancel()
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	for tries := 0; n.remembers && n.truncating == 0; tries++ {
-		if tries == leastTries {
+	limit, before := 2*settleLimit, n.remembered
+	if n.inDoubt { // a fallocate may be under way, and the kernel then takes nothing
+		limit = fillGrace / 10
+	}
+	ctx, cancel := context.WithTimeout(ctx, limit)
+	defer cancel()
+	for n.remembers && n.truncating == 0 && n.remembered == before && n.sizes.from < n.sizes.to {
+		if ctx.Err() != nil {
 			n.inDoubt = true
 			return
 		}
-		attr, before := n.inode.Attr, n.remembered
+		attr := n.inode.Attr
 		n.confirmed = access{}
 		n.mu.Unlock()
 		_, _ = fs.pushAccess(ctx, n, &attr, fs.reach)
 		kernel, err := fs.kernelStat(n)
 		if n.mu.Lock(); err == nil && fileTime(uint64(kernel.Ctime.Sec), kernel.Ctime.Nsec) >= attr.Ctime && n.remembered == before {
 			n.remembers, n.inDoubt = false, false
+		} else if err != nil {
+			cancel()
 		}
 	}
 }

@@ -12,4 +12,4 @@
 
 **Test.** `mount.TestAppendsOfEveryKindStayWhole`, `mount.TestAWriteCanDeclineToAppend`, `mount.TestEveryOpenFileKeepsItsSize`.
 
-**Cost.** One look in `/proc` for each write.
+**Cost.** One look in `/proc` for each write. Not measured.

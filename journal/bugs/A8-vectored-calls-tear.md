@@ -12,4 +12,4 @@
 
 **Test.** `mount.TestACallThatTheKernelSplitsIsOneStep`.
 
-**Cost.** A write that holds the lease takes two commits more. Each read of 256 bytes to just under 1 MiB takes a look in `/proc`.
+**Cost.** A write that holds the lease takes two commits more. Each read of 256 bytes to just under 1 MiB takes a look in `/proc`. Not measured.
