@@ -18,6 +18,10 @@ Whoever reads such a pulse waits 30 s before it calls the node silent. Resting w
 
 With the same seed that drain then took 91 s, on four cores that had other work. In the simulated cluster the pulses had taken only about a quarter of the PUTs, so they may not be the whole cause of the first run's 300 s.
 
+**It is only partly fixed.** With another seed the first drain took 189 s, against 103 s for release 0.2.0 on the same cores, and the second ran into the check's limit of 300 s. 0.2.0's second was not run.
+No shard moved meanwhile, and about 0.8 epochs were stored each second. Two nodes took turns to plan, and both stored watermarks. So the configuration, the watermarks and the pulses together may take half of
+5 PUTs a second. That is a guess from the logs: the PUTs were not counted by key.
+
 ## Tests
 
 The test above, `TestPulsesLeaveAThrottledBucketToTheFlushes` (which failed 2 runs of 3 without the rests) and `TestANodeThatRestsBetweenPulsesIsNotTakenForSilent`.
