@@ -47,7 +47,7 @@ So rule 5 stays, though the first four would be simpler to trust. A mount that c
   With a few in a row, other callers' moves were refused for 6 s. A rename that has just looked the folder up is now sent back after 5 ms. If it comes again with the same two look-ups it goes on at once,
   since all that it holds was then found during the call.
 
-The test then passed 216 times in a row, six at once on four cores.
+The test then passed 216 times in a row, and again on a later commit, six at once on four cores.
 
 Renames that queue also pass their lock straight on, so a move that only tries it may never get it. While a caller waits for a move, each renaming thread's next request now waits for up to 250 ms.
 

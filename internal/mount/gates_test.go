@@ -35,14 +35,12 @@ func needRoot(t testing.TB) {
 	}
 }
 
-// withBoxed is twoMounts, of which the second is boxed.
-func withBoxed(t *testing.T, omitted ...*rule.Rule) (a, b folder) {
+func startBoxed(t *testing.T, omitted ...*rule.Rule) *mounted {
 	needRoot(t)
-	t.Parallel()
-	first := startMount(t)
+	needCluster(t)
 	dir, err := os.MkdirTemp(scratch, "mnt-")
 	must(t, err)
-	return inNewFolder(t, first, startChild(t, cluster, boxed, dir, cluster.CredentialFile(creds.Client), omitted))
+	return startChild(t, cluster, boxed, dir, cluster.CredentialFile(creds.Client), omitted)
 }
 
 // seenAndUnseen runs a test on two mounts, and again with the second boxed.
@@ -53,7 +51,8 @@ func seenAndUnseen(t *testing.T, test func(t *testing.T, a, b folder), omitted .
 		test(t, a, b)
 	})
 	t.Run("unseen", func(t *testing.T) {
-		a, b := withBoxed(t, omitted...)
+		t.Parallel()
+		a, b := inNewFolder(t, startMount(t), startBoxed(t, omitted...))
 		test(t, a, b)
 	})
 }

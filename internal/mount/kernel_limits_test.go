@@ -14,7 +14,6 @@ import (
 	"github.com/shoal-fs/shoal/internal/creds"
 	"github.com/shoal-fs/shoal/internal/knownbug"
 	"github.com/shoal-fs/shoal/internal/mount"
-	"github.com/shoal-fs/shoal/internal/rule"
 )
 
 func TestALockOnAFolderBindsOtherMounts(t *testing.T) {
@@ -97,11 +96,7 @@ func TestTheNewOwnerOfAnOpenFolderCanChmodItAtOnce(t *testing.T) {
 func TestAStuckJobThatTheMountCannotSeeCanBeKilled(t *testing.T) {
 	t.Parallel()
 	knownbug.Open(t, "N19")
-	needRoot(t)
-	first := startMount(t)
-	dir, err := os.MkdirTemp(scratch, "mnt-")
-	must(t, err)
-	a, b := inNewFolder(t, first, startChild(t, cluster, boxed, dir, cluster.CredentialFile(creds.Client), []*rule.Rule{mount.RuleNoGates}))
+	a, b := inNewFolder(t, startMount(t), startBoxed(t, mount.RuleNoGates))
 	a.write("frame", "")
 	job, started := exec.Command("rm", b.path("frame")), make(chan struct{})
 	finish := b.heldUp(mount.AtChange, "frame", func() error {
@@ -120,11 +115,7 @@ func TestAStuckJobThatTheMountCannotSeeCanBeKilled(t *testing.T) {
 func TestARemovalThatLosesTwoRacesIsNeverStale(t *testing.T) {
 	t.Parallel()
 	knownbug.Race(t, "N22")
-	needRoot(t)
-	first := startMount(t)
-	dir, err := os.MkdirTemp(scratch, "mnt-")
-	must(t, err)
-	a, b := inNewFolder(t, first, startChild(t, cluster, boxed, dir, cluster.CredentialFile(creds.Client), nil))
+	a, b := inNewFolder(t, startMount(t), startBoxed(t))
 	removeWhileExchanged(t, a, b)
 }
 

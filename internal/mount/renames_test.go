@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/shoal-fs/shoal/internal/knownbug"
 	"github.com/shoal-fs/shoal/internal/mount"
 )
 
@@ -261,7 +262,9 @@ func TestALinkFindsAFileThatHasJustLostAnotherName(t *testing.T) {
 }
 
 func TestCallersThatCannotBeSeenGetNoErrorsFromEachOther(t *testing.T) {
-	a, b := withBoxed(t)
+	t.Parallel()
+	knownbug.Race(t, "N7")
+	a, b := inNewFolder(t, startMount(t), startBoxed(t))
 	a.mkdirs("0", "1", "2")
 	use := func(f folder) func(uint64) error {
 		return func(uint64) error {

@@ -1,6 +1,6 @@
 # N7: a mount in its own PID namespace gave errors in plain use
 
-Found by the review of the whole system, a model.
+Found by the review of the whole system, a model. **Partly fixed.**
 
 ## How it showed
 Eight jobs on two mounts created, linked and unlinked a few names. Those on the mount that could not see them got ESTALE 26 times in 15 s. A job with a timer got EIO from a write in an outage of 25 s.
@@ -17,8 +17,13 @@ They now also count if the inode's version is the same before and after both nam
 
 The kernel sends one INTERRUPT whatever the signal, so the mount must either fail sound jobs or keep killed ones. It now waits.
 
+## What is left
+An open still failed with ESTALE in one of seven later runs of that load, on a machine that was running other tests too. A log showed about six opens a run that met a stand-in and were repeated.
+So the failure is probably an open that met a second one on its repeat. Waiting longer for the lock would not close that, since the look-up may itself hold it. A stand-in that can be opened would, but it needs a second page cache for the file.
+Repeat the open, or run the mount in its jobs' PID namespace.
+
 ## Test
-`TestCallersThatCannotBeSeenGetNoErrorsFromEachOther` and `TestWhichSignalsEndACall`. Most tests of names and permissions now run on such a mount too.
+`TestWhichSignalsEndACall`, and `TestCallersThatCannotBeSeenGetNoErrorsFromEachOther`, which may still fail and is marked so. Most tests of names and permissions now run on such a mount too.
 
 ## Cost
 Such a mount gives no busy folder a timeout, so each step of a path is a request. A job that is killed there stays until the cluster answers its call: [N19](N19-unseen-job-outlives-sigkill.md).
