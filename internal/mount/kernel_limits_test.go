@@ -17,7 +17,6 @@ import (
 )
 
 func TestALockOnAFolderBindsOtherMounts(t *testing.T) {
-	t.Parallel()
 	knownbug.Open(t, "U5")
 	a, b := inNewFolder(t, startMount(t), startMount(t))
 	lock := func(f folder) error { return unix.Flock(int(f.open(".", os.O_RDONLY).Fd()), unix.LOCK_EX|unix.LOCK_NB) }
@@ -26,7 +25,6 @@ func TestALockOnAFolderBindsOtherMounts(t *testing.T) {
 }
 
 func TestAWalkThroughAFoldersOldNameLeavesItsMounts(t *testing.T) {
-	t.Parallel()
 	knownbug.Open(t, "U7")
 	a, b := inNewFolder(t, startMount(t), startMount(t, mount.RuleNoGates))
 	a.mkdirs("old/tmp")
@@ -39,7 +37,6 @@ func TestAWalkThroughAFoldersOldNameLeavesItsMounts(t *testing.T) {
 }
 
 func TestAJobBehindAStuckRenameCanBeKilled(t *testing.T) {
-	t.Parallel()
 	knownbug.Open(t, "U8")
 	a, b := inNewFolder(t, startMount(t), startMount(t, mount.RuleNoGates))
 	a.mkdirs("x/first", "y", "p/second", "q")
@@ -64,7 +61,6 @@ func TestAJobBehindAStuckRenameCanBeKilled(t *testing.T) {
 
 // The kernel cannot move the folder that it has while a rename between folders runs, so the second job gets a copy.
 func TestAFolderThatIsEnteredJustAfterItsMoveKeepsItsLock(t *testing.T) {
-	t.Parallel()
 	knownbug.Open(t, "N18")
 	a, b := inNewFolder(t, startMount(t), startMount(t, mount.RuleNoGates))
 	a.mkdirs("old/job", "new", "x/other", "y")
@@ -79,7 +75,6 @@ func TestAFolderThatIsEnteredJustAfterItsMoveKeepsItsLock(t *testing.T) {
 }
 
 func TestTheNewOwnerOfAnOpenFolderCanChmodItAtOnce(t *testing.T) {
-	t.Parallel()
 	knownbug.Race(t, "S13")
 	needRoot(t)
 	a, b := inNewFolder(t, startMount(t), startMount(t))
@@ -94,7 +89,6 @@ func TestTheNewOwnerOfAnOpenFolderCanChmodItAtOnce(t *testing.T) {
 
 // The kernel sends the same INTERRUPT for a timer, whose call must go on waiting.
 func TestAStuckJobThatTheMountCannotSeeCanBeKilled(t *testing.T) {
-	t.Parallel()
 	knownbug.Open(t, "N19")
 	a, b := inNewFolder(t, startMount(t), startBoxed(t, mount.RuleNoGates))
 	a.write("frame", "")
@@ -113,14 +107,12 @@ func TestAStuckJobThatTheMountCannotSeeCanBeKilled(t *testing.T) {
 }
 
 func TestARemovalThatLosesTwoRacesIsNeverStale(t *testing.T) {
-	t.Parallel()
 	knownbug.Race(t, "N22")
 	a, b := inNewFolder(t, startMount(t), startBoxed(t))
 	removeWhileExchanged(t, a, b)
 }
 
 func TestAccessTellsASquashedRootTheTruth(t *testing.T) {
-	t.Parallel()
 	knownbug.Open(t, "S15")
 	needRoot(t)
 	first := startMount(t)

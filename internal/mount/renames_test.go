@@ -262,7 +262,6 @@ func TestALinkFindsAFileThatHasJustLostAnotherName(t *testing.T) {
 }
 
 func TestCallersThatCannotBeSeenGetNoErrorsFromEachOther(t *testing.T) {
-	t.Parallel()
 	knownbug.Race(t, "N7")
 	a, b := inNewFolder(t, startMount(t), startBoxed(t))
 	a.mkdirs("0", "1", "2")
