@@ -6,7 +6,7 @@
 
 **Cause.** The thread of an asynchronous request is in some later call by the time that the mount looks.
 
-**Fix.** A call counts only if its descriptor is of this inode, and the request fits it: by offset, or for an append by its bytes. Another tester then had the thread append the very same bytes. So an append's offset must also be a size that the kernel may have had, and no other write of the thread may account for the request.
+**Fix.** A call counts only if its descriptor is of this inode, and the request fits it: by offset, or for an append by its bytes. Another tester then had the thread append the very same bytes. So an append's offset must also be a size that the kernel may have had, and no other write of the thread may account for the request. The search for such a write first missed one that was already over, or not yet sent, which failed the test once under load.
 
 **Test.** `mount.TestAnAsynchronousWriteTakesNoFlagFromALaterCall`.
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"runtime"
+	"sync"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -35,6 +36,7 @@ func (r *Request) describe() serving {
 	case Write:
 		if in, _ := Parse[fuse.WriteIn](r); in.WriteFlags&fuse.WRITE_CACHE == 0 {
 			s.write = directWrite{in.Fh, in.Offset, in.LockOwner}
+			r.conn.newest.note(s.caller, s.unique)
 		}
 	case Read:
 		in, _ := Parse[fuse.ReadIn](r)
@@ -151,14 +153,36 @@ func (r *Request) AwaitEarlierPieces() error {
 	return nil
 }
 
+// newestWrites has the last direct write of each recent thread, since that may be over before an earlier one is looked at.
+type newestWrites struct {
+	mu    sync.Mutex
+	slots [1024]struct {
+		caller thread.ID
+		unique uint64
+	}
+}
+
+// note returns the newest write that is known of the thread.
+func (w *newestWrites) note(caller thread.ID, unique uint64) uint64 {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	slot := &w.slots[int(caller)%len(w.slots)]
+	if slot.caller != caller || slot.unique < unique {
+		slot.caller, slot.unique = caller, unique
+	}
+	return slot.unique
+}
+
 // IsFollowed is for a write. It reports whether its thread has sent a later one, and so has not waited for this.
 func (r *Request) IsFollowed() bool {
-	const looks = 100 // other callers may keep the queue from emptying
-	for i := 0; i < looks && r.conn.hasQueued(); i++ {
+	const looks = 200 // a signal deepens the sleep of a thread that does wait, and other callers may keep the queue full
+	followed := func() bool { return r.conn.newest.note(r.Thread(), r.Unique) > r.Unique }
+	// A thread that has yet to send its write is running, or is deep asleep on the inode's lock.
+	for i := 0; i < looks && !followed() && (!r.Thread().SleepsLightly() || r.conn.hasQueued()); i++ {
 		time.Sleep(lookAgainAfter)
 	}
 	_ = r.conn.awaitArrivals(r.ctx) // the write then fails too
-	return r.conn.find(func(s *serving) bool { return s.write.handle != 0 && s.caller == r.Thread() && s.unique > r.Unique }) != nil
+	return followed()
 }
 
 // awaitArrivals returns once find sees each request that the kernel handed over before the call. A worker may have lost its

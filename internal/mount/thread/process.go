@@ -18,7 +18,10 @@ const (
 	flagKernel       = 0x200000
 )
 
-type state struct{ flags, pending uint64 }
+type state struct {
+	letter         byte
+	flags, pending uint64
+}
 
 func (id ID) state() (state, error) {
 	const flags, pending = 6, 28 // after the name
@@ -27,7 +30,13 @@ func (id ID) state() (state, error) {
 	if len(words) <= pending {
 		return state{}, fmt.Errorf("thread %d has no state: %w", id, err)
 	}
-	return state{number(words[flags], 10), number(words[pending], 10)}, nil
+	return state{words[0][0], number(words[flags], 10), number(words[pending], 10)}, nil
+}
+
+// SleepsLightly reports whether the thread is in a sleep that any signal ends, as a wait for a reply is at first.
+func (id ID) SleepsLightly() bool {
+	s, err := id.state()
+	return err == nil && s.letter == 'S'
 }
 
 // Process returns the thread's process, or zero if that cannot be seen, or the thread is the kernel's own.
