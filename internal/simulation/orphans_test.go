@@ -20,6 +20,7 @@ func (w world) exists(c *fsclient.Client, f *file) bool {
 }
 
 func TestARemovedFileStaysWhileASilentClientMayHaveItOpen(t *testing.T) {
+	t.Parallel()
 	type step func(w world, writer *fsclient.Client, held *file)
 	outlastTerms := func(world, *fsclient.Client, *file) { time.Sleep(12 * time.Minute) }
 	handOff := func(w world, _ *fsclient.Client, _ *file) { ownerChanges["handoff"](w) }

@@ -47,6 +47,7 @@ func (w world) startTileWrites() *traffic {
 
 // In each case two zones are left whose nodes carry data and reach each other and the client.
 func TestANodeThatCarriesNoDataIsRelievedHoweverManyAreOut(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		nodes  int
 		before func(w world)
