@@ -1,8 +1,12 @@
 package knownbug
 
 import (
+	"io/fs"
+	"maps"
 	"os"
 	"os/exec"
+	"regexp"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -43,5 +47,34 @@ func TestOnlyAnUnexpectedPassFailsTheRun(t *testing.T) {
 		if output, err := run.CombinedOutput(); (err != nil) != want.fails || !strings.Contains(string(output), want.says) {
 			t.Errorf("a marked test that %s gave %v:\n%s", conduct, err, output)
 		}
+	}
+}
+
+func TestEachMarkHasItsKnownIssue(t *testing.T) {
+	root := os.DirFS("../..")
+	readme, err := fs.ReadFile(root, "README.md")
+	if err != nil {
+		t.Fatal(err)
+	}
+	_, issues, _ := strings.Cut(string(readme), "## Known issues")
+	listed := map[string]bool{}
+	for _, row := range regexp.MustCompile(`(?m)^\| ([A-Z]\d[^|]*) \|`).FindAllStringSubmatch(issues, -1) {
+		for id := range strings.SplitSeq(row[1], ", ") {
+			listed[id] = true
+		}
+	}
+	marked, mark := map[string]bool{}, regexp.MustCompile(`knownbug\.\w+\(t, "(\w+)"\)`)
+	err = fs.WalkDir(root, ".", func(path string, _ fs.DirEntry, err error) error {
+		if err != nil || !strings.HasSuffix(path, "_test.go") {
+			return err
+		}
+		source, err := fs.ReadFile(root, path)
+		for _, found := range mark.FindAllSubmatch(source, -1) {
+			marked[string(found[1])] = true
+		}
+		return err
+	})
+	if err != nil || !maps.Equal(listed, marked) {
+		t.Errorf("the README lists %v, and the tests mark %v (%v)", slices.Sorted(maps.Keys(listed)), slices.Sorted(maps.Keys(marked)), err)
 	}
 }

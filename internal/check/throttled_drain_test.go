@@ -1,0 +1,23 @@
+package check
+
+import (
+	"os"
+	"os/exec"
+	"testing"
+
+	"github.com/shoal-fs/shoal/internal/devcluster/devtest"
+	"github.com/shoal-fs/shoal/internal/knownbug"
+)
+
+// The bucket takes five PUTs a second, and the drain must end within the scenario's five minutes.
+func TestTheHardCasesDrainEndsInAThrottledBucket(t *testing.T) {
+	if os.Getenv("SHOAL_KNOWN_BUG") == "" {
+		t.Skip("it takes over five minutes, so it runs only with SHOAL_KNOWN_BUG=all")
+	}
+	knownbug.Race(t, "B12")
+	devtest.NeedFUSE(t)
+	check := exec.CommandContext(t.Context(), devtest.Binary(t), "check", "hard-cases", "--seed=3602", "--trials=2", "--folder", t.TempDir())
+	if output, err := check.CombinedOutput(); err != nil {
+		t.Errorf("%v\n%s", err, output)
+	}
+}
