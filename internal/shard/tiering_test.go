@@ -46,7 +46,7 @@ func TestSmallFilesShareTheirPutsWhileTheJournalFills(t *testing.T) {
 		}
 		// Each round has a pulse for each node, the watermarks, and at most one list of the clients.
 		steady := (len(w.Names(simcluster.AllNodes)) + 2) * int(time.Since(began)/watermark.Every+1)
-		if others := int(w.Bucket.Stats().Puts-allBefore) - int(objectPuts()-before); others > steady {
+		if others := w.Bucket.Stats().Puts - allBefore - int(objectPuts()-before); others > steady {
 			w.Errorf("the bucket took %d other PUTs, where %d are due", others, steady)
 		}
 	})
