@@ -65,6 +65,7 @@ func (b *blow) failZone() {
 		if reads {
 			fail = b.Disk(name).FailReads
 		}
+		b.operator.noteFailedDisk(name)
 		fail(syscall.EIO)
 		defer fail(nil)
 	}

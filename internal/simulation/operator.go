@@ -33,6 +33,8 @@ type operator struct {
 	stopping int       // clean stops under way
 	lifted   time.Time // when it last set out to lift one
 	retired  map[ident.NodeName]bool
+	// failedDisks has the nodes that have been given a reason to exit with EIO.
+	failedDisks []ident.NodeName
 }
 
 func startOperator(r *run) *operator {
@@ -87,6 +89,12 @@ func (o *operator) standBack() (release func()) {
 	}
 	count(1)
 	return func() { count(-1) }
+}
+
+func (o *operator) noteFailedDisk(name ident.NodeName) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.failedDisks = append(o.failedDisks, name)
 }
 
 // mayStillLift reports whether a request to lift a stop could be on its way, as in a node that is paused.
@@ -162,7 +170,8 @@ func (o *operator) attend(name ident.NodeName, outcome error, needed bool) {
 	}
 	if outcome != nil && !o.retired[name] {
 		o.log.Info("== a node has exited", "node", name, "error", outcome)
-		if !errors.Is(outcome, syscall.ENOSPC) && !errors.Is(outcome, syscall.EIO) && !errors.Is(outcome, config.ErrUnreachable) {
+		diskFailed := errors.Is(outcome, syscall.EIO) && slices.Contains(o.failedDisks, name)
+		if !errors.Is(outcome, syscall.ENOSPC) && !diskFailed && !errors.Is(outcome, config.ErrUnreachable) {
 			o.load.Fail("node %s exited: %v", name, outcome)
 		}
 	}

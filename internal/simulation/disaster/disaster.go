@@ -80,9 +80,9 @@ type run struct {
 	cutOff      []ident.NodeName // at any time
 	// settled has the files of earlier disasters, which nothing changes any more.
 	settled map[*file]contents
-	listed  int             // damaged files, so far
-	strays  []string        // sound objects that no state names
-	undone  map[string]bool // as in unreliable
+	listed  int               // damaged files, so far
+	strays  []string          // sound objects that no state names
+	undone  map[string][]byte // as in unreliable
 }
 
 // Run simulates one seed, and must be called inside a testing/synctest bubble. Every log line and fault goes to trace.

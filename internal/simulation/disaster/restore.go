@@ -38,11 +38,13 @@ func (r *run) undoARun() error {
 
 	r.note("restoring the backup")
 	left, _, err := r.Bucket.List(r.ctx, "", "")
-	if r.undone = map[string]bool{}; err != nil {
+	if r.undone = map[string][]byte{}; err != nil {
 		return err
 	}
 	for _, object := range left {
-		r.undone[object.Key] = true
+		if r.undone[object.Key], _, err = r.Bucket.Get(r.ctx, object.Key, bucket.Range{}); err != nil {
+			return err
+		}
 	}
 	for i, object := range objects {
 		delete(r.undone, object.Key)
