@@ -49,7 +49,10 @@ func (s *Service) stillBehind(r *replica) bool {
 		r.wanted = r.segment.End // what lies beyond was never part of the log
 	}
 	queued, _ := s.volume.State(r.stream())
-	r.fetching = s.replicas[r.id] == r && queued.Last < r.wanted && s.volume.Err() == nil
+	// A takeover's commits need the disk now. The fetching goes on as a repair once that has closed the segment.
+	// A replica that can become whole does not yield, since the takeover may be waiting for just that.
+	yields := r.sealed && !r.segment.Closed && r.enough == nil
+	r.fetching = !yields && s.replicas[r.id] == r && queued.Last < r.wanted && s.volume.Err() == nil
 	return r.fetching
 }
 

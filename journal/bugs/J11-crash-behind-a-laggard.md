@@ -13,3 +13,7 @@
 **Cost.** Those shards wait out a lease, as after their owner's death. One field more in a report.
 
 **What failed, or was passed over.** A shorter patience for each handoff did not help, since handoffs queue. At first the owner ended its own log. The tester of the core showed that a blip of the network during an outage of the bucket then ended shards which nobody could take over. Leaving the step to the planner makes it wait for the bucket by construction.
+
+**A second cause.** The test still failed in 11 of 96 runs, at 10.9 s against its bound of 10 s. A trace of the slow disk's writes showed why. The laggard went on fetching the backlog of the sealed segment, 4 MiB at a time. In the test that fills a journal file, so each stretch cost two writes, with the next file's label. The start record and the create each queued behind one. The failed handoff's segment and a second lease were suspected, and were not the cause.
+
+A sealed replica now stops fetching until its segment is closed, and then goes on as a repair, 1 MiB at a time. One that can become whole fetches on, since a takeover may need its word. In 200 runs the create took 7.1 to 9.2 s. The cost is that the laggard's copy of the backlog is complete later, by as long as the takeover lasts.
