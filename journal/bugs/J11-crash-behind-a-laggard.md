@@ -17,3 +17,5 @@
 **A second cause.** The test still failed in 11 of 96 runs, at 10.9 s against its bound of 10 s. A trace of the slow disk's writes showed why. The laggard went on fetching the backlog of the sealed segment, 4 MiB at a time. In the test that fills a journal file, so each stretch cost two writes, with the next file's label. The start record and the create each queued behind one. The failed handoff's segment and a second lease were suspected, and were not the cause.
 
 A sealed replica now stops fetching until its segment is closed, and then goes on as a repair, 1 MiB at a time. One that can become whole fetches on, since a takeover may need its word. In 200 runs the create took 7.1 to 9.2 s. The cost is that the laggard's copy of the backlog is complete later, by as long as the takeover lasts.
+
+**Still open.** On a real cluster with 1,024 shards, 0.3 s a sync and a backlog of 800 MB, all 50 small writes after the crash waited over 10 s, the longest 19 s. That was one run with both fixes, on four cores of a busy machine. Its cause has not been found.
