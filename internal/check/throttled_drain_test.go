@@ -1,7 +1,6 @@
 package check
 
 import (
-	"os"
 	"os/exec"
 	"testing"
 
@@ -11,10 +10,7 @@ import (
 
 // The bucket takes five PUTs a second, and the drain must end within the scenario's five minutes.
 func TestTheHardCasesDrainEndsInAThrottledBucket(t *testing.T) {
-	if os.Getenv("SHOAL_KNOWN_BUG") == "" {
-		t.Skip("it takes over five minutes, so it runs only with SHOAL_KNOWN_BUG=all")
-	}
-	knownbug.Race(t, "B12")
+	knownbug.OnRequest(t, "B12")
 	devtest.NeedFUSE(t)
 	check := exec.CommandContext(t.Context(), devtest.Binary(t), "check", "hard-cases", "--seed=3602", "--trials=2", "--folder", t.TempDir())
 	if output, err := check.CombinedOutput(); err != nil {

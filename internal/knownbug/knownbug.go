@@ -32,9 +32,22 @@ func Race(t *testing.T, id string) {
 	expect(t, id, patience, t.Skipf)
 }
 
+// OnRequest is for a test that takes too much time or memory for every run. It runs only when it is asked for, unmarked.
+func OnRequest(t *testing.T, id string) {
+	t.Helper()
+	if !isChosen(t) {
+		t.Skipf("the test of known bug %s is costly, so it runs only with %s=%s", id, runVariable, t.Name())
+	}
+}
+
+func isChosen(t *testing.T) bool {
+	chosen := os.Getenv(runVariable)
+	return chosen == t.Name() || chosen == "all"
+}
+
 func expect(t *testing.T, id string, limit time.Duration, unexpectedPass func(string, ...any)) {
 	t.Helper()
-	if chosen := os.Getenv(runVariable); chosen == t.Name() || chosen == "all" {
+	if isChosen(t) {
 		return
 	}
 	t.Parallel() // its process shares nothing with this one

@@ -22,9 +22,11 @@ With the same seed that drain then took 91 s, on four cores that had other work.
 No shard moved meanwhile, and about 0.8 epochs were stored each second. Two nodes took turns to plan, and both stored watermarks. So the configuration, the watermarks and the pulses together may take half of
 5 PUTs a second. That is a guess from the logs: the PUTs were not counted by key.
 
+A further run of that seed, with 22 cores, was as slow in its second trial, so load is not the cause. After 205 s the drain still had 57 segments to flush, and was advancing. 200 epochs had been stored in that time, which alone is a fifth of the PUTs.
+
 ## Tests
 
-The test above, `TestPulsesLeaveAThrottledBucketToTheFlushes` (which failed 2 runs of 3 without the rests) and `TestANodeThatRestsBetweenPulsesIsNotTakenForSilent`.
+`check.TestTheHardCasesDrainEndsInAThrottledBucket` runs that seed on request. The test above, `TestPulsesLeaveAThrottledBucketToTheFlushes` (which failed 2 runs of 3 without the rests) and `TestANodeThatRestsBetweenPulsesIsNotTakenForSilent`.
 
 ## Cost
 

@@ -19,3 +19,4 @@
 A sealed replica now stops fetching until its segment is closed, and then goes on as a repair, 1 MiB at a time. One that can become whole fetches on, since a takeover may need its word. In 200 runs the create took 7.1 to 9.2 s. The cost is that the laggard's copy of the backlog is complete later, by as long as the takeover lasts.
 
 **Still open.** On a real cluster with 1,024 shards, 0.3 s a sync and a backlog of 800 MB, all 50 small writes after the crash waited over 10 s, the longest 19 s. That was one run with both fixes, on four cores of a busy machine. Its cause has not been found.
+`mount.TestSmallWritesGoOnSoonAfterACrashBehindALaggard` repeats it on request. The same case had passed while the owner ended its own log, so the planner's part is the first suspect.
