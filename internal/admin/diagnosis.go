@@ -79,7 +79,9 @@ func (s *sight) problems(health planner.Health) (problems []string) {
 			say("node %s in zone %s does not answer at %s, and nothing needs its volume: start it again, or check that address and the node's link and MTU, "+
 				"or drain it to forget it", n.Name, n.Zone, n.Addr)
 		case !s.nodes[i].Reply.Connected && len(zones) >= 2:
-			say("node %s answers, but is stuck or cannot reach another zone: check its log and its network", n.Name)
+			say("node %s answers, but is stuck or cannot reach another zone: check its log and its network, with the MTU", n.Name)
+		case n.State == config.Down:
+			say("node %s answers, but the other nodes count it as down: if that lasts, check its link and its MTU", n.Name)
 		}
 	}
 	problems = slices.Concat(problems, s.failingRequests(), s.crowdedNodes(), s.detours(), s.slowWorkers(), s.backlog())
