@@ -188,6 +188,8 @@ func (c *Cluster) locked(ctx context.Context, change func(*state) error) error {
 	if err != nil {
 		return fmt.Errorf("wait for another command on %s: %w", c.dir, err)
 	}
+	// A child that is forked meanwhile shares the lock until its exec is over, and that may wait for a mount which is cut off.
+	defer func() { _ = unix.Flock(int(run.Fd()), unix.LOCK_UN) }()
 	s, err := c.load()
 	if err != nil {
 		return err
