@@ -23,7 +23,7 @@ const DefaultShards = config.DefaultShards
 var ErrNotStopped = errors.New("the file system was not stopped cleanly, so the bucket alone holds an older state " +
 	"than was acknowledged: start the nodes with their journal folders")
 
-func storeIn(b bucket.Bucket) *config.Store { return config.NewStore(b, ident.NewRandom()) }
+func storeIn(b bucket.Bucket) *config.Store { return config.NewPatientStore(b, ident.NewRandom()) }
 
 // Format makes an empty file system, with DefaultShards if shards is zero. Save the cluster's authority first.
 // It fails with config.ErrFormatted if the bucket holds any other file system than the one asked for.

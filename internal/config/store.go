@@ -26,6 +26,8 @@ const (
 	requestTimeout = 5 * time.Second
 	requestTries   = 4
 	retryPause     = 50 * time.Millisecond
+	// patientTries take about a minute.
+	patientTries = 100
 )
 
 // writesKept is how many epochs may pass before a writer can no longer tell whether its PUT landed.
@@ -64,10 +66,19 @@ type Stored struct {
 type Store struct {
 	bucket bucket.Bucket
 	random *rand.Rand
+	// throttledTries takes the place of requestTries while the bucket throttles.
+	throttledTries int
 }
 
 // NewStore returns the store of the configuration in b.
-func NewStore(b bucket.Bucket, random *rand.Rand) *Store { return &Store{bucket: b, random: random} }
+func NewStore(b bucket.Bucket, random *rand.Rand) *Store {
+	return &Store{bucket: b, random: random, throttledTries: requestTries}
+}
+
+// NewPatientStore is NewStore for a command, which has no loop that would come back to a throttled request.
+func NewPatientStore(b bucket.Bucket, random *rand.Rand) *Store {
+	return &Store{bucket: b, random: random, throttledTries: patientTries}
+}
 
 // Load reads the current configuration.
 func (s *Store) Load(ctx context.Context) (Stored, error) { return s.Reload(ctx, Stored{}) }
@@ -243,11 +254,11 @@ func (s *Store) Get(ctx context.Context, key string) ([]byte, bucket.ETag, error
 
 // pause waits before another try, or gives up and names the last failure.
 func (s *Store) pause(ctx context.Context, try int, failure error) error {
-	if try == requestTries && errors.Is(failure, bucket.ErrThrottled) {
+	if throttled := errors.Is(failure, bucket.ErrThrottled); throttled && try >= s.throttledTries {
 		return fmt.Errorf("%w: %w", ErrUnreachable, failure)
-	} else if try == requestTries {
+	} else if !throttled && try >= requestTries {
 		return fmt.Errorf("%w (check its endpoint, name and keys): %s", ErrUnreachable, failure.Error())
 	}
-	longest := retryPause << try
+	longest := retryPause << min(try, requestTries)
 	return clock.Sleep(ctx, longest/2+time.Duration(s.random.Int64N(int64(longest/2))))
 }

@@ -39,9 +39,7 @@ func (s simulated) Destroy(ctx context.Context, name ident.NodeName) error {
 }
 
 func (s simulated) Throttle(_ context.Context, puts int) error {
-	s.Bucket.SetOptions(bucket.MemoryOptions{
-		MinLatency: 50 * time.Millisecond, MaxLatency: 200 * time.Millisecond, RequestsPerSecond: float64(puts), OnlyWritesLimited: true,
-	})
+	s.Bucket.SetOptions(bucket.MemoryOptions{MinLatency: 50 * time.Millisecond, MaxLatency: 200 * time.Millisecond, RequestsPerSecond: float64(puts)})
 	return nil
 }
 
