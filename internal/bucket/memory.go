@@ -62,6 +62,7 @@ type Memory struct {
 	objects btree.Map[string, memoryObject]
 	late    []lateWrite // by due time
 	writes  int
+	putsTo  map[string]int // by key
 	stats   MemoryStats
 }
 
@@ -82,7 +83,7 @@ var errMemoryFault = errors.New("the object store did not answer")
 
 // NewMemory returns an empty store.
 func NewMemory(options MemoryOptions) *Memory {
-	m := &Memory{random: rand.New(rand.NewPCG(options.Seed, 0))}
+	m := &Memory{random: rand.New(rand.NewPCG(options.Seed, 0)), putsTo: map[string]int{}}
 	m.SetOptions(options)
 	return m
 }
@@ -107,15 +108,27 @@ func (m *Memory) Stats() MemoryStats {
 	return stats
 }
 
+// PutsUnder returns how many of the Puts were for keys that begin with a prefix.
+func (m *Memory) PutsUnder(prefix string) (puts int) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for key, count := range m.putsTo {
+		if strings.HasPrefix(key, prefix) {
+			puts += count
+		}
+	}
+	return puts
+}
+
 // Put implements Bucket.
 func (m *Memory) Put(ctx context.Context, key string, data []byte, only Condition) (ETag, error) {
 	data = bytes.Clone(data)
 	etag := new(ETag)
-	if only != (Condition{}) {
-		m.mu.Lock()
+	m.mu.Lock()
+	if m.putsTo[key]++; only != (Condition{}) {
 		m.stats.ConditionalPuts++
-		m.mu.Unlock()
 	}
+	m.mu.Unlock()
 	err := m.request(ctx, &m.stats.Puts, true, func() error {
 		if ending := m.options.ThrottledEnding; ending != "" && bytes.HasSuffix(data, []byte(ending)) {
 			return ErrThrottled

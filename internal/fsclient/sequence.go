@@ -124,11 +124,16 @@ func (f *File) OpenedAs(dir ident.Ino, name string, size uint64) {
 	}
 }
 
+// LookupUnlessChanging asks a name's owner, and takes no lease. It fails with EAGAIN if a transaction is changing the name.
+func (c *Client) LookupUnlessChanging(ctx context.Context, dir ident.Ino, name string) (*fsop.LookupReply, error) {
+	return call(ctx, c, fsop.Lookup, dir.Shard(), &fsop.LookupRequest{Dir: dir, Name: name, Impatient: true})
+}
+
 // loadFrame has the nodes fetch up to so many bytes of a file. Its reader meets any error again.
 func (c *Client) loadFrame(dir ident.Ino, name string, bytes uint64) {
 	ctx, cancel := context.WithTimeout(c.life, fetchTimeout)
 	defer cancel()
-	reply, err := call(ctx, c, fsop.Lookup, dir.Shard(), &fsop.LookupRequest{Dir: dir, Name: name, Impatient: true})
+	reply, err := c.LookupUnlessChanging(ctx, dir, name)
 	if err != nil || reply.Entry.Ino == 0 {
 		return
 	}

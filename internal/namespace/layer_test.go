@@ -46,6 +46,7 @@ func TestTruncationOfManyLayersTakesEffectInTheFirstOfSeveralRecords(t *testing.
 		return err
 	}))
 	req := tree.request(fsop.Change{SetAttr: &fsop.SetAttr{Ino: ino, Size: new(uint64(0))}})
+	before := s.last
 	for _, left := range []uint64{10 * chunk.Size, 0} {
 		oneRecordOf(t, tree, req)
 		attr, err := s.view().Attr(ino)
@@ -53,8 +54,8 @@ func TestTruncationOfManyLayersTakesEffectInTheFirstOfSeveralRecords(t *testing.
 			t.Fatalf("the file has %d bytes, and %d are allocated", attr.Size, attr.Allocated)
 		}
 	}
-	if oneRecordOf(t, tree, req) {
-		t.Fatal("the request never ends")
+	if unfinished := oneRecordOf(t, tree, req); unfinished || s.last != before+2 {
+		t.Fatalf("the request has logged %d records, and wants more: %v", s.last-before, unfinished)
 	}
 	must(t, s.view().Map.Scan(key(classLayer), key(classLayer+1), func(key string, _ []byte) bool {
 		t.Errorf("layer %x is left", key)

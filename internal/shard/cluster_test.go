@@ -219,10 +219,10 @@ func TestLockOutlivesATakeoverButNotItsHolder(t *testing.T) {
 // A client that loads frames ahead has no use for an answer that comes late.
 func TestAHolderCanAskAboutANameWithoutWaitingForItsChange(t *testing.T) {
 	simulate(t, simcluster.Options{Seed: 28, Shards: 8}, func(w world) {
-		writer, silent := w.client("writer"), w.client("silent")
-		drafts, shown := ident.Root, ident.Root
-		for i := 0; shown.Shard() == drafts.Shard(); i++ {
-			drafts = w.create(writer, ident.Root, fmt.Sprint(i), syscall.S_IFDIR)
+		writer, silent, asker := w.client("writer"), w.client("silent"), w.client("asker")
+		drafts, shown := w.create(writer, ident.Root, "drafts", syscall.S_IFDIR), ident.Root
+		for i := 0; shown == ident.Root || shown.Shard() == drafts.Shard(); i++ {
+			shown = w.create(writer, ident.Root, fmt.Sprint(i), syscall.S_IFDIR)
 		}
 		w.create(writer, drafts, "new", syscall.S_IFREG)
 		other := w.create(writer, shown, "other", syscall.S_IFREG)
@@ -234,18 +234,10 @@ func TestAHolderCanAskAboutANameWithoutWaitingForItsChange(t *testing.T) {
 			renamed <- writer.Rename(w.ctx, root, fsop.Rename{Dir: drafts, Name: "new", NewDir: shown, NewName: "file"})
 		}()
 		time.Sleep(100 * time.Millisecond)
-		asker, owner := w.bare()
-		ask := func(name string) (fsop.Entry, error) {
-			reply, _, err := fsop.Lookup.Call(w.ctx, asker, owner, &fsop.LookupRequest{Dir: shown, Name: name, Impatient: true})
-			if err != nil {
-				return fsop.Entry{}, err
-			}
-			return reply.Entry, nil
-		}
-		if _, err := ask("file"); !errors.Is(err, syscall.EAGAIN) {
+		if _, err := asker.LookupUnlessChanging(w.ctx, shown, "file"); !errors.Is(err, syscall.EAGAIN) {
 			w.Errorf("the name that is changing gave %v", err)
 		}
-		if found, err := ask("other"); err != nil || found.Ino != other || len(renamed) > 0 {
+		if found, err := asker.LookupUnlessChanging(w.ctx, shown, "other"); err != nil || found.Entry.Ino != other || len(renamed) > 0 {
 			w.Errorf("another name gave %+v (%v), with the rename over: %v", found, err, len(renamed) > 0)
 		}
 		w.must(<-renamed)

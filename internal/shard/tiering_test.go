@@ -12,23 +12,22 @@ import (
 
 	"github.com/shoal-fs/shoal/internal/admin"
 	"github.com/shoal-fs/shoal/internal/bucket"
+	"github.com/shoal-fs/shoal/internal/creds"
 	"github.com/shoal-fs/shoal/internal/fsop"
 	"github.com/shoal-fs/shoal/internal/ident"
 	"github.com/shoal-fs/shoal/internal/simcluster"
 	"github.com/shoal-fs/shoal/internal/watermark"
 )
 
+// pulses returns how many the nodes have sent, which depends only on the time.
+func (w world) pulses() int {
+	return w.Bucket.PutsUnder(watermark.Key(w.Credential(creds.Admin).Cluster()) + "-")
+}
+
 func TestSmallFilesShareTheirPutsWhileTheJournalFills(t *testing.T) {
 	simulate(t, simcluster.Options{Seed: 11, Shards: 4, JournalBytes: 24 << 20}, func(w world) {
 		const writers, each = 16, 200
-		objectPuts := func() (puts uint64) { // the nodes also keep storing their pulses
-			for _, name := range w.Names(simcluster.AllNodes) {
-				puts += w.Joined(name).Stats().Tier.Puts
-			}
-			return puts
-		}
-		c, before := w.client("writer"), objectPuts()
-		began, allBefore := time.Now(), w.Bucket.Stats().Puts
+		c, before, began, pulsesBefore := w.client("writer"), w.Bucket.Stats().Puts, time.Now(), w.pulses()
 		var writing sync.WaitGroup
 		for writer := range writers {
 			dir := w.create(c, ident.Root, fmt.Sprint(writer), syscall.S_IFDIR)
@@ -41,13 +40,12 @@ func TestSmallFilesShareTheirPutsWhileTheJournalFills(t *testing.T) {
 		}
 		writing.Wait()
 		w.must(w.Admin().Flush(w.ctx, nil))
-		if puts := objectPuts() - before; puts >= writers*each/100 {
+		pulses := w.pulses() - pulsesBefore
+		if puts := w.Bucket.Stats().Puts - before - pulses; puts > writers*each/100 {
 			w.Errorf("%d files took %d PUTs", writers*each, puts)
 		}
-		// Each round has a pulse for each node, the watermarks, and at most one list of the clients.
-		steady := (len(w.Names(simcluster.AllNodes)) + 2) * int(time.Since(began)/watermark.Every+1)
-		if others := w.Bucket.Stats().Puts - allBefore - int(objectPuts()-before); others > steady {
-			w.Errorf("the bucket took %d other PUTs, where %d are due", others, steady)
+		if took := time.Since(began); pulses > len(w.Addrs())*int(took/watermark.Every+1) {
+			w.Errorf("the nodes stored %d pulses in %v", pulses, took)
 		}
 	})
 }
@@ -135,14 +133,11 @@ func TestCompactionMovesPastADamagedChunk(t *testing.T) {
 		}
 		w.Start(simcluster.AllNodes)
 		time.Sleep(fsop.KeepOpenFor + 2*time.Minute)
-		putsButSignsOfLife := func() uint64 {
+		putsButSignsOfLife := func() int {
 			current, err := admin.Config(w.ctx, w.Bucket)
 			w.must(err)
-			puts := uint64(current.Epoch)
-			for _, name := range w.Names(simcluster.AllNodes) {
-				puts += w.Joined(name).Stats().Tier.Puts
-			}
-			return puts
+			stats := w.Bucket.Stats()
+			return stats.Puts - stats.ConditionalPuts - w.pulses() + int(current.Epoch)
 		}
 		before := putsButSignsOfLife()
 		time.Sleep(2 * time.Minute)
