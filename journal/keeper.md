@@ -64,6 +64,5 @@ under the 700 ms that a lease can have left, and a busy worker stalls for that l
 ## What is left
 - The kernel fails a request if the pages of its reply are not present at the moment of a kill. They have just been written, but NUMA balancing or
   compaction could take one. It was not seen, on a machine of one NUMA node.
-- Locks and write-backs have no receipt, since repeating them is harmless. A first copy that is still on its way is refused once its deadline has passed or its
-  connection is seen to be closed, but within that time it could come after a later one.
+- Locks and write-backs have no receipt, since repeating them is harmless. That a first copy could still come after a later one is `bugs/K16`, and they now leave a trace.
 - The keeper itself is not upgraded. A release that changes the shared memory refuses to take over, and says to mount again.

@@ -84,6 +84,9 @@ func (c *Client) learnRanges(ctx context.Context, ino ident.Ino, l *inodeLocks) 
 	if len(adopted) == 0 {
 		return nil
 	}
+	if err := c.awaitWithdrawn(ctx, ino.Shard()); err != nil {
+		return err
+	}
 	reply, err := call(ctx, c, fsop.OwnLocks, ino.Shard(), &fsop.InodeRequest{Holder: c.id, Ino: ino})
 	if err != nil {
 		return err

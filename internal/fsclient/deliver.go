@@ -10,6 +10,7 @@ import (
 
 	"github.com/shoal-fs/shoal/internal/clock"
 	"github.com/shoal-fs/shoal/internal/fsop"
+	"github.com/shoal-fs/shoal/internal/ident"
 	"github.com/shoal-fs/shoal/internal/lease"
 	"github.com/shoal-fs/shoal/internal/rule"
 	"github.com/shoal-fs/shoal/internal/wire"
@@ -30,6 +31,7 @@ var errOutcomeUnknown = errors.New("a change went unanswered for so long that it
 // delivery is one change, from its ticket to its answer.
 type delivery struct {
 	client *Client
+	shard  ident.Shard
 	change *fsop.Change
 	// overAt is when no try that has ended without an answer can still take effect. It is zero if there is none.
 	overAt clock.Instant
@@ -48,13 +50,13 @@ func (c *Client) deliver(ctx context.Context, change *fsop.Change, payload []byt
 		return fsop.Result{}, syscall.ENOTCONN
 	}
 	defer c.running.Done()
-	d := &delivery{client: c, change: change, unmadeAt: began}
+	d := &delivery{client: c, shard: change.Subject().Shard(), change: change, unmadeAt: began}
 	if change.Ticket.Retry { // an earlier process has sent it
 		d.doubt()
 	} else if err := d.refreshSince(ctx); err != nil {
 		return fsop.Result{}, err
 	}
-	first := fsop.Inquiry{Shard: change.Subject().Shard(), Ticket: change.Ticket}
+	first := fsop.Inquiry{Shard: d.shard, Ticket: change.Ticket}
 	defer time.AfterFunc(inquireEvery, func() { d.keepInquiring(first) }).Stop()
 	defer d.ended.Store(true)
 
@@ -73,7 +75,7 @@ func (c *Client) deliver(ctx context.Context, change *fsop.Change, payload []byt
 
 // refreshSince asks the owner only if the client has neither read nor changed anything on the shard for minutes.
 func (d *delivery) refreshSince(ctx context.Context) error {
-	c, shard := d.client, d.change.Subject().Shard()
+	c, shard := d.client, d.shard
 	pos, recent := c.tickets.recentPos(shard, c.clock.Now())
 	if !recent {
 		reply, err := call(ctx, c, fsop.Inquire, shard, &fsop.Inquiry{Shard: shard, Ticket: d.change.Ticket})
@@ -92,7 +94,7 @@ func (d *delivery) doubt() {
 }
 
 func (d *delivery) send(ctx context.Context, payload []byte) (fsop.Result, error) {
-	c, ticket, shard := d.client, &d.change.Ticket, d.change.Subject().Shard()
+	c, ticket, shard := d.client, &d.change.Ticket, d.shard
 	for {
 		var result *fsop.Result
 		var sent clock.Instant
@@ -157,8 +159,7 @@ func (d *delivery) try(ctx context.Context, addr string, payload []byte, now clo
 		c.writeLeases.carried.Store(int64(c.clock.Now()))
 	}
 	if d.renewal = reply.Renewal; d.renewal != nil {
-		shard := d.change.Subject().Shard()
-		d.granted = c.holder.Accept(ask, shard, addr, c.withoutInherited(shard, now, d.renewal.Grant))
+		d.granted = c.holder.Accept(ask, d.shard, addr, c.withoutInherited(d.shard, now, d.renewal.Grant))
 	}
 	return &reply.Result, nil
 }
@@ -216,7 +217,7 @@ func (d *delivery) withdraw() (_ fsop.Result, made bool) {
 		ctx, cancel = context.WithTimeout(ctx, d.overAt.Sub(c.clock.Now()))
 		defer cancel()
 	}
-	result, answered := d.inquireOfOwner(ctx, fsop.Inquiry{Shard: d.change.Subject().Shard(), Ticket: d.change.Ticket, Withdraw: true})
+	result, answered := d.inquireOfOwner(ctx, fsop.Inquiry{Shard: d.shard, Ticket: d.change.Ticket, Withdraw: true})
 	if result != nil {
 		return *result, true
 	}

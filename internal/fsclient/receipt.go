@@ -60,6 +60,8 @@ func WithReceipt(ctx context.Context, r *Receipt) context.Context {
 type Predecessor struct {
 	// Receipts are those of the calls that will be repeated. Each must be passed to Discard afterwards.
 	Receipts []*Receipt
+	// Traces are those that were not erased, each with its eraser.
+	Traces map[Trace]func()
 }
 
 func encodeInto(room []byte, value msgp.Marshaler) {
@@ -82,6 +84,14 @@ func (c *Client) succeed(p *Predecessor) {
 	t := &c.tickets
 	t.inherited, c.inDoubtUntil = map[*Receipt]bool{}, map[ident.Shard]clock.Instant{}
 	var taken [fsop.MaxSlots]bool
+	take := func(shard ident.Shard, slot uint16) {
+		taken[slot], t.slots = true, max(t.slots, slot+1)
+		t.changes <- struct{}{}
+		c.inDoubtUntil[shard] = c.clock.Now().Add(fsop.OverAfter)
+	}
+	for trace := range p.Traces {
+		take(trace.Shard, trace.Slot)
+	}
 	for _, r := range p.Receipts {
 		if r.state.Load() != blank {
 			t.inherited[r] = true
@@ -89,9 +99,7 @@ func (c *Client) succeed(p *Predecessor) {
 		if r.state.Load() == issued {
 			var ticket fsop.Ticket
 			decodeFrom(r.ticket[:], &ticket)
-			taken[ticket.Slot], t.slots = true, max(t.slots, ticket.Slot+1)
-			t.changes <- struct{}{}
-			c.inDoubtUntil[r.subject.Shard()] = c.clock.Now().Add(fsop.OverAfter)
+			take(r.subject.Shard(), ticket.Slot)
 		}
 	}
 	for slot := t.slots; slot > 0; slot-- {
@@ -99,6 +107,7 @@ func (c *Client) succeed(p *Predecessor) {
 			t.free = append(t.free, slot-1)
 		}
 	}
+	c.withdrawTraces(p.Traces)
 	c.spawn(func() {
 		if c.router.Ready(c.life) == nil {
 			c.followAll()
@@ -162,7 +171,8 @@ func (c *Client) repeat(ctx context.Context, r *Receipt, change *fsop.Change, pa
 	return result, err
 }
 
-// Discard follows a repeated call. If that did not come to the predecessor's change, it frees the slot.
+// Discard follows a repeated call, and comes before its caller is told of a failure. If the call did not come to the
+// predecessor's change, Discard returns once that is over. It may be repeated.
 func (c *Client) Discard(r *Receipt) {
 	t := &c.tickets
 	t.mu.Lock()
@@ -172,7 +182,17 @@ func (c *Client) Discard(r *Receipt) {
 	if unused && r.state.Load() == issued {
 		var ticket fsop.Ticket
 		decodeFrom(r.ticket[:], &ticket)
-		r.state.Store(blank)
-		t.release(ticket)
+		c.withdrawInherited(r.subject.Shard(), ticket, func() { r.state.Store(blank) })
 	}
+}
+
+// withdrawInherited returns once a predecessor's change has either happened or never will. It frees the slot, after
+// erasing what would tell the next successor that it is taken.
+func (c *Client) withdrawInherited(shard ident.Shard, ticket fsop.Ticket, erase func()) {
+	d := &delivery{client: c, shard: shard, change: &fsop.Change{Ticket: ticket}, overAt: c.inDoubtUntil[shard]}
+	if RuleSeeOut.Kept() {
+		d.withdraw()
+	}
+	erase()
+	c.tickets.release(ticket)
 }

@@ -132,14 +132,19 @@ func (c *Client) change(ctx context.Context, change *fsop.Change, payload []byte
 	case c.facts.ReadOnly && change.SetLock == nil:
 		return fsop.Result{}, syscall.EROFS
 	}
+	if err := c.awaitWithdrawn(ctx, change.Subject().Shard()); err != nil {
+		return fsop.Result{}, err
+	}
 	if err := c.tickets.issue(ctx, change); err != nil {
 		return fsop.Result{}, err
 	}
 	change.Ticket.Client = c.id
 	now := c.clock.Now()
 	receipt.issue(change, now)
+	erase := c.leaveTrace(change, receipt)
 	result, err := c.deliver(ctx, change, payload, now)
 	receipt.settle(&result, err)
+	erase()
 	c.tickets.settle(change)
 	return result, err
 }

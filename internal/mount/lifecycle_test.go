@@ -1,6 +1,7 @@
 package mount_test
 
 import (
+	"errors"
 	"context"
 	"fmt"
 	"net"
@@ -169,4 +170,37 @@ func TestAStuckJobCanBeKilled(t *testing.T) {
 	f.b.write("later", "")
 	time.Sleep(time.Second)
 	f.a.wantContent("file", "")
+}
+
+// The nodes have the change in their sockets, on a connection that is good until its deadline.
+func TestACallThatIsGivenUpAfterThreePanicsLastsUntilItsChangeIsOver(t *testing.T) {
+	f := startFarm(t)
+	f.a.write("file", "old")
+	dir, err := os.MkdirTemp(scratch, "mnt-")
+	must(t, err)
+	b := folder{startChild(t, f.Cluster, kept, dir, f.CredentialFile(creds.Client), nil), t, dir}
+	file := b.open("file", os.O_WRONLY)
+	writeAt(t, file, 0, "old")
+	for _, node := range []string{"n0", "n1", "n2"} {
+		f.fault(devcluster.Pause, node)
+	}
+	written := make(chan error)
+	go func() {
+		_, err := file.WriteAt([]byte("new"), 0)
+		written <- err
+	}()
+	time.Sleep(time.Second)
+	var panicked time.Time
+	for range 3 {
+		panicked = time.Now()
+		must(t, unix.Kill(b.server, unix.SIGSYS)) // at which a Go program exits, as after a panic
+		b.awaitServer(t)
+	}
+	if err, took := <-written, time.Since(panicked); !errors.Is(err, unix.EIO) || took < clock.LeaseTerm {
+		t.Errorf("the write gave %v after %v, while the nodes could still have made it", err, took)
+	}
+	for _, node := range []string{"n0", "n1", "n2"} {
+		f.fault(devcluster.Resume, node)
+	}
+	f.a.wantContent("file", "old")
 }

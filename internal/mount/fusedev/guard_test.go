@@ -24,6 +24,7 @@ type slowAbsence struct {
 
 func (*slowAbsence) Forget(NodeID, uint64) {}
 
+func (*slowAbsence) Discard(*[NotesSize]byte)                 {}
 func (*slowAbsence) Context(*[NotesSize]byte) context.Context { return context.Background() }
 
 func newInbox(t *testing.T) *Inbox {

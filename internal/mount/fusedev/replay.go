@@ -140,6 +140,7 @@ func (c *Conn) replay(r *Request) {
 		r.Fail(unix.EIO)
 	} else {
 		c.dispatch(r)
+		c.handler.Discard(r.Notes())
 	}
 	r.releaseBuffer()
 }
