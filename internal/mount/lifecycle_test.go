@@ -1,8 +1,8 @@
 package mount_test
 
 import (
-	"errors"
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"os"
