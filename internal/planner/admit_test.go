@@ -10,18 +10,19 @@ import (
 
 func TestJoinerWaitsForClientsToConnect(t *testing.T) {
 	for name, test := range map[string]struct {
-		zones              int // before it joins; with two, it is alone in the third
+		nodes, zones       int // before it joins, each node has a zone; with more zones than that, so has the joiner
 		greetsFor, waitsTo time.Duration
 	}{
-		"no clients":           {3, 0, time.Second},
-		"a wave":               {3, 5 * time.Second, 5 * time.Second},
-		"a wave without end":   {3, time.Hour, 15 * time.Second},
-		"its zone has no node": {2, time.Hour, 0},
+		"no clients":           {3, 3, 0, time.Second},
+		"a wave":               {3, 3, 5 * time.Second, 5 * time.Second},
+		"a wave without end":   {3, 3, time.Hour, 15 * time.Second},
+		"its zone has no node": {2, 3, time.Hour, 0},
+		"its zone is a fourth": {3, 4, time.Hour, 0},
 	} {
 		m := newModel(t, 12)
-		m.grow(0, test.zones)
+		m.grow(0, test.nodes)
 		m.settle(10 * time.Second)
-		m.boot(test.zones, 3, false)
+		m.boot(test.nodes, test.zones, false)
 		var waited time.Duration
 		for ; waited < time.Minute; waited, m.now = waited+step, m.now+step {
 			view := m.view()
@@ -31,7 +32,7 @@ func TestJoinerWaitsForClientsToConnect(t *testing.T) {
 			if next := planner.Plan(m.c, view); next != nil {
 				m.publish(next)
 			}
-			joiner := m.c.NodeByName(nodeName(test.zones))
+			joiner := m.c.NodeByName(nodeName(test.nodes))
 			if joiner.State == config.Active {
 				break
 			}

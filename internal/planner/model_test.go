@@ -186,26 +186,27 @@ func (m *model) awaited(shard ident.Shard, before ident.Epoch) []ident.Volume {
 	return nil
 }
 
-// salvage does what an operator must for the shards that have lost two volumes for good, and for no others.
+// wakeAwaited brings back the silent nodes that a shard cannot do without.
+func (m *model) wakeAwaited() {
+	for shard := range m.c.Shards {
+		for _, volume := range m.awaited(ident.Shard(shard), m.c.Epoch+1) {
+			if n := m.c.NodeByVolume(volume); n != nil && n.Former == "" {
+				delete(m.silentSince, n.Boot)
+			}
+		}
+	}
+}
+
+// salvage empties the shards that have two volumes away, and no others. It leaves those volumes' nodes to the planner.
 func (m *model) salvage() {
 	m.Helper()
 	for i := range m.c.Shards {
-		shard := ident.Shard(i)
-		away := m.awaited(shard, m.c.Epoch+1)
-		if away == nil {
-			continue
+		if shard := ident.Shard(i); m.awaited(shard, m.c.Epoch+1) != nil {
+			draft := m.c.Draft()
+			draft.BeginSalvage(shard)
+			draft.FinishSalvage(shard, draft.Epoch, config.Checkpoint{})
+			m.publish(draft)
 		}
-		draft := m.c.Draft()
-		for _, volume := range away {
-			if n := draft.NodeByVolume(volume); n != nil {
-				if _, err := planner.DeclareLost(draft, n.VolumeName()); err != nil {
-					m.Fatalf("node lost: %v", err)
-				}
-			}
-		}
-		draft.BeginSalvage(shard)
-		draft.FinishSalvage(shard, draft.Epoch, config.Checkpoint{})
-		m.publish(draft)
 	}
 }
 

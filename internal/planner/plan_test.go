@@ -65,6 +65,9 @@ func TestAnyHistorySettles(t *testing.T) {
 		})
 		m.boot(most, zones, false) // two zones, whatever has been lost
 		m.boot(most+1, zones, false)
+		if rapid.Bool().Draw(t, "awaited nodes return") {
+			m.wakeAwaited()
+		}
 		m.salvage()
 		m.settle(45 * time.Second)
 	})
