@@ -2,13 +2,13 @@ package check
 
 import (
 	"context"
-	"errors"
 	"sync"
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/clock"
 	"github.com/shoal-fs/shoal/internal/config"
 	"github.com/shoal-fs/shoal/internal/devcluster"
+	"github.com/shoal-fs/shoal/internal/planner"
 )
 
 // judgedWithin is how long the cluster takes to judge a machine that is only slow.
@@ -68,28 +68,23 @@ func (r *rig) alternate(action devcluster.Action, target string, faultyFor, soun
 	}
 }
 
-// awaitedStrikes covers a node's first exclusion, of 20 s. Each relapse doubles that, and would soon outlast a step.
-const awaitedStrikes = 2
-
-// pardon restarts the nodes that earlier faults keep out of service again and again, as an operator would once those are
-// mended. Any other must return by itself.
-func (r *rig) pardon(ctx context.Context) error {
+// longestExclusion returns for how long a node may still be kept out of service for its earlier faults.
+func (r *rig) longestExclusion(ctx context.Context) (longest time.Duration, err error) {
 	cluster, err := r.cluster.Admin(ctx)
 	if err != nil {
-		return err
+		return 0, err
 	}
 	defer cluster.Client.Close()
 	current, err := cluster.Config(ctx)
-	for i := 0; err == nil && i < len(current.Nodes); i++ {
-		switch n := current.Nodes[i]; {
-		case n.Fault == config.Sound:
-		case n.Strikes <= awaitedStrikes:
+	if err != nil {
+		return 0, err
+	}
+	for _, n := range current.Nodes {
+		if n.Fault != config.Sound {
 			r.note("wait for %s, which is kept out for the fault %q", n.Name, n.Fault)
 			r.result.Counts["nodes that had to return by themselves"]++
-		default:
-			r.note("restart %s, which has relapsed, and is kept out for the fault %q", n.Name, n.Fault)
-			err = errors.Join(r.cluster.Fault(ctx, devcluster.Kill, string(n.Name)), r.cluster.Fault(ctx, devcluster.Start, string(n.Name)))
+			longest = max(longest, planner.Exclusion(n.Strikes))
 		}
 	}
-	return err
+	return longest, nil
 }

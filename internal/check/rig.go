@@ -72,13 +72,17 @@ type member struct {
 
 // step runs work unless the scenario has been given up, and gives it up if work fails or hangs.
 func (r *rig) step(what string, work func(context.Context) error) {
+	r.stepWithin(stepTimeout, what, work)
+}
+
+func (r *rig) stepWithin(limit time.Duration, what string, work func(context.Context) error) {
 	if r.ctx.Err() != nil {
 		return
 	}
-	ctx, cancel := context.WithTimeout(r.ctx, stepTimeout)
+	ctx, cancel := context.WithTimeout(r.ctx, limit)
 	defer cancel()
 	// Work that watches ctx gets a moment more, to say what it was waiting for.
-	patience, giveUp := context.WithTimeout(r.life, stepTimeout+time.Second)
+	patience, giveUp := context.WithTimeout(r.life, limit+time.Second)
 	defer giveUp()
 	outcome := make(chan error, 1)
 	err := workload.Within(patience, func() { outcome <- work(ctx) })
@@ -170,13 +174,17 @@ func (r *rig) settle() {
 	if r.cluster == nil {
 		return
 	}
-	r.step("wait for the cluster to settle", func(ctx context.Context) error {
-		if err := r.cluster.ScaleAroundFaults(ctx, r.settings.cluster.Nodes); err != nil {
-			return err
+	var excluded time.Duration
+	r.step("wait for the cluster to settle", func(ctx context.Context) (err error) {
+		if err = r.cluster.ScaleAroundFaults(ctx, r.settings.cluster.Nodes); err == nil {
+			excluded, err = r.longestExclusion(ctx)
 		}
-		if err := r.pardon(ctx); err != nil {
-			return err
-		}
+		return err
+	})
+	if r.ctx.Err() != nil {
+		return
+	}
+	r.stepWithin(excluded+stepTimeout, "wait for every node to return by itself", func(ctx context.Context) error {
 		return r.cluster.Scale(ctx, r.settings.cluster.Nodes)
 	})
 }

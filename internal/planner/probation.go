@@ -51,7 +51,8 @@ func (n *node) failing() bool {
 	return n.ailing() && (n.verdict.failing || !n.alive() || n.report.Probes.EchoesFail())
 }
 
-func exclusion(strikes uint8) time.Duration {
+// Exclusion is how long a node with that many strikes is kept out of service.
+func Exclusion(strikes uint8) time.Duration {
 	if strikes < 2 {
 		return 0
 	}
@@ -60,7 +61,7 @@ func exclusion(strikes uint8) time.Duration {
 
 // strike counts one more time that the node has been taken out of service.
 func (p *plan) strike(n *node, fault config.Fault) {
-	if p.age(n.Since) >= 2*exclusion(n.Strikes)+forgiveAfter {
+	if p.age(n.Since) >= 2*Exclusion(n.Strikes)+forgiveAfter {
 		n.Strikes = 0
 	}
 	if n.Strikes = min(n.Strikes+1, mostStrikes); fault != config.Sound {
@@ -135,7 +136,7 @@ func (p *plan) admit() {
 
 // activate gives a strike back to a node that is needed before its time out is over. If it then fails, that is no relapse.
 func (p *plan) activate(n *node) {
-	if n.ailing() && p.age(n.Since) < exclusion(n.Strikes) {
+	if n.ailing() && p.age(n.Since) < Exclusion(n.Strikes) {
 		n.Strikes--
 	}
 	n.State, n.Fault, p.changed = config.Active, config.Sound, true
@@ -156,7 +157,7 @@ func (p *plan) passes(n *node, spans map[time.Duration]*comparison) bool {
 	case n.unproven() != config.Sound || n.verdict.fault != config.Sound:
 		return false
 	case n.Fault != config.Sound:
-		return n.verdict.clean && (age >= exclusion(n.Strikes) || !p.relievable(0))
+		return n.verdict.clean && (age >= Exclusion(n.Strikes) || !p.relievable(0))
 	case n.Strikes > 0 && age < shortestProbation:
 		return false
 	}
