@@ -65,7 +65,7 @@ func (b *blow) failZone() {
 		if reads {
 			fail = b.Disk(name).FailReads
 		}
-		b.operator.noteFailedDisk(name)
+		defer b.operator.noteFailingDisk(name)()
 		fail(syscall.EIO)
 		defer fail(nil)
 	}

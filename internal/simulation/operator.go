@@ -33,12 +33,33 @@ type operator struct {
 	stopping int       // clean stops under way
 	lifted   time.Time // when it last set out to lift one
 	retired  map[ident.NodeName]bool
-	// failedDisks has the nodes that have been given a reason to exit with EIO.
-	failedDisks []ident.NodeName
+	// failedDisks has the nodes whose present process has been given a reason to exit with EIO, and whether that lasts.
+	failedDisks map[ident.NodeName]bool
+	stops       orders
+	drains      map[ident.NodeName]orders
+}
+
+// orders counts those of one kind. The operator undoes only its own, or it would hide a cluster that shuts a node out.
+type orders struct {
+	given, obeyed int
+	inForce       bool
+}
+
+// observe reports whether one more has come into force than were given.
+func (o *orders) observe(inForce bool) (unasked bool) {
+	if inForce && !o.inForce {
+		o.obeyed++
+		unasked = o.obeyed > o.given
+	}
+	o.inForce = inForce
+	return unasked
 }
 
 func startOperator(r *run) *operator {
-	o := &operator{run: r, keptDown: map[ident.NodeName]int{}, retired: map[ident.NodeName]bool{}}
+	o := &operator{
+		run: r, keptDown: map[ident.NodeName]int{}, retired: map[ident.NodeName]bool{},
+		failedDisks: map[ident.NodeName]bool{}, drains: map[ident.NodeName]orders{},
+	}
 	o.want(r.shape.cluster.Nodes)
 	ctx, cancel := context.WithCancel(r.ctx)
 	var working sync.WaitGroup
@@ -80,21 +101,33 @@ func (o *operator) keepDown(names []ident.NodeName) (release func()) {
 	return func() { count(-1) }
 }
 
-// standBack keeps the operator from undoing a clean stop.
+// standBack precedes a clean stop, and keeps the operator from undoing it.
 func (o *operator) standBack() (release func()) {
 	count := func(change int) {
 		o.mu.Lock()
 		defer o.mu.Unlock()
 		o.stopping += change
+		o.stops.given += max(0, change)
 	}
 	count(1)
 	return func() { count(-1) }
 }
 
-func (o *operator) noteFailedDisk(name ident.NodeName) {
+// noteFailingDisk excuses an exit with EIO, until the node is started on its mended disk or the cluster has settled.
+func (o *operator) noteFailingDisk(name ident.NodeName) (mended func()) {
+	note := func(failing bool) {
+		o.mu.Lock()
+		defer o.mu.Unlock()
+		o.failedDisks[name] = failing
+	}
+	note(true)
+	return func() { note(false) }
+}
+
+func (o *operator) noteSettled() {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	o.failedDisks = append(o.failedDisks, name)
+	clear(o.failedDisks)
 }
 
 // mayStillLift reports whether a request to lift a stop could be on its way, as in a node that is paused.
@@ -120,6 +153,9 @@ func (o *operator) operate(ctx context.Context) {
 	var drain, undrain []ident.NodeName
 	o.mu.Lock()
 	o.grow()
+	if o.stops.observe(c.Run != config.Running) {
+		o.load.Fail("the cluster is %v, and nobody has asked for that", c.Run)
+	}
 	lifting := o.stopping == 0 && c.Run != config.Running
 	if lifting {
 		o.lifted = time.Now()
@@ -133,11 +169,17 @@ func (o *operator) operate(ctx context.Context) {
 		case !wanted && n == nil && slices.Contains(c.Barred, name) && o.Joined(name) == nil: // it was started as its drain ended, and waits to be asked back
 			o.Kill(simcluster.Target(name))
 		}
-		if wanted && (n != nil && n.Leaving || slices.Contains(c.Barred, name)) {
+		drains := o.drains[name]
+		if drains.observe(n != nil && n.Leaving || slices.Contains(c.Barred, name)) {
+			o.load.Fail("node %s is drained or barred, and nobody has asked for that", name)
+		}
+		if wanted && drains.inForce {
 			undrain = append(undrain, name)
 		} else if n != nil && !n.Leaving && !wanted {
 			drain = append(drain, name)
+			drains.given++
 		}
+		o.drains[name] = drains
 	}
 	o.mu.Unlock()
 
@@ -170,10 +212,14 @@ func (o *operator) attend(name ident.NodeName, outcome error, needed bool) {
 	}
 	if outcome != nil && !o.retired[name] {
 		o.log.Info("== a node has exited", "node", name, "error", outcome)
-		diskFailed := errors.Is(outcome, syscall.EIO) && slices.Contains(o.failedDisks, name)
+		_, excused := o.failedDisks[name]
+		diskFailed := excused && errors.Is(outcome, syscall.EIO)
 		if !errors.Is(outcome, syscall.ENOSPC) && !diskFailed && !errors.Is(outcome, config.ErrUnreachable) {
 			o.load.Fail("node %s exited: %v", name, outcome)
 		}
+	}
+	if !o.failedDisks[name] {
+		delete(o.failedDisks, name)
 	}
 	if o.retired[name] = !needed; needed {
 		o.log.Info("== the operator starts", "node", name)

@@ -23,8 +23,11 @@ func TestTheOperatorEndsAStopThatEveryNodeWaitsOn(t *testing.T) {
 		r.Cluster, err = simcluster.Up(ctx, r.shape.cluster)
 		must(err)
 		defer r.Close()
+		o := startOperator(r)
+		defer o.stop()
+		release := o.standBack()
 		must(r.Stop(ctx))
-		defer startOperator(r).stop()
+		release()
 		must(r.AwaitSettled(ctx))
 	})
 }

@@ -199,6 +199,7 @@ func (r *run) settle() error {
 	if _, err := r.Await(ctx, r.operator.satisfied); err != nil {
 		return fmt.Errorf("the cluster has not recovered: %w", err)
 	}
+	r.operator.noteSettled()
 	r.note("settled")
 	return nil
 }
