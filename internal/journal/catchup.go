@@ -10,9 +10,9 @@ import (
 )
 
 const (
-	// maxCatchUps segments fetch at once, each catchUpBytes at a time.
+	// maxCatchUps segments fetch at once, and share catchUpBytes. A commit that needs this volume queues behind those.
 	maxCatchUps  = 8
-	catchUpBytes = 4 << 20
+	catchUpBytes = 8 << 20
 	// Closed segments are in no writer's way, and hundreds may want copying at once. They keep little in flight, so
 	// they use what the network and the disk have to spare without filling their queues.
 	maxRepairs  = 2
@@ -49,21 +49,22 @@ func (s *Service) stillBehind(r *replica) bool {
 		r.wanted = r.segment.End // what lies beyond was never part of the log
 	}
 	queued, _ := s.volume.State(r.stream())
-	// A takeover's commits need the disk now. The fetching goes on as a repair once that has closed the segment.
-	// A replica that can become whole does not yield, since the takeover may be waiting for just that.
-	yields := r.sealed && !r.segment.Closed && r.enough == nil
-	r.fetching = !yields && s.replicas[r.id] == r && queued.Last < r.wanted && s.volume.Err() == nil
+	r.fetching = !r.yields() && s.replicas[r.id] == r && queued.Last < r.wanted && s.volume.Err() == nil
 	return r.fetching
 }
+
+// yields reports whether a takeover's commits need the disk now. The fetching goes on as a repair once that has closed the
+// segment. A replica that can become whole does not yield, since the takeover may be waiting for just that.
+func (r *replica) yields() bool { return r.sealed && !r.segment.Closed && r.enough == nil }
 
 // fetchMissing fetches and syncs the next stretch of what the replica wants.
 func (s *Service) fetchMissing(r *replica) error {
 	s.mu.Lock()
-	wanted, closed := r.wanted, r.segment.Closed
+	closed := r.segment.Closed
 	s.mu.Unlock()
-	turn, bytes := s.catchUpTurn, int64(catchUpBytes)
+	turn := s.catchUpTurn
 	if closed {
-		turn, bytes = s.repairTurn, repairBytes
+		turn = s.repairTurn
 	}
 	select {
 	case turn <- struct{}{}:
@@ -71,12 +72,19 @@ func (s *Service) fetchMissing(r *replica) error {
 	case <-s.ctx.Done():
 		return errClosed
 	}
+	s.mu.Lock()
+	wanted, outdated := r.wanted, r.yields() || r.segment.Closed != closed // the turn may have been long in coming
+	s.mu.Unlock()
 	queued, _ := s.volume.State(r.stream())
-	if queued.Last >= wanted {
+	if outdated || queued.Last >= wanted {
 		return nil
 	}
 	if closed && s.room().fill() >= 1 {
 		return volume.ErrFull // the reserve is for the records that empty the volume
+	}
+	bytes := int64(catchUpBytes / len(turn))
+	if closed {
+		bytes = repairBytes
 	}
 
 	ctx, cancel := context.WithTimeout(s.ctx, catchUpPatience)

@@ -117,7 +117,7 @@ func (s *Service) compare(r *replica, other replicaID) {
 		if !s.stillOpen(r) {
 			return
 		}
-		ctx, cancel := context.WithTimeout(s.ctx, sealTimeout)
+		ctx, cancel := context.WithTimeout(s.ctx, sealPatience)
 		t, err = s.sealReplica(ctx, r.id.Shard, other)
 		cancel()
 	}

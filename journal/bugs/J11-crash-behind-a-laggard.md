@@ -18,5 +18,10 @@
 
 A sealed replica now stops fetching until its segment is closed, and then goes on as a repair, 1 MiB at a time. One that can become whole fetches on, since a takeover may need its word. In 200 runs the create took 7.1 to 9.2 s. The cost is that the laggard's copy of the backlog is complete later, by as long as the takeover lasts.
 
-**Still open.** On a real cluster with 1,024 shards, 0.3 s a sync and a backlog of 800 MB, all 50 small writes after the crash waited over 10 s, the longest 19 s. That was one run with both fixes, on four cores of a busy machine. Its cause has not been found.
-`mount.TestSmallWritesGoOnSoonAfterACrashBehindALaggard` repeats it on request. The same case had passed while the owner ended its own log, so the planner's part is the first suspect.
+**A third cause.** On a real cluster with 1,024 shards, 0.3 s a sync and a backlog of 800 MB, all 50 small writes still waited 19 to 29 s. The first suspect was the planner's part, wrongly: its log showed every takeover declared within 3.6 s of the crash.
+Eight segments fetch at once, and the rest wait for a turn. Whether a segment was sealed was checked before that wait, and not after. So each of the 42 that waited still fetched 4 MiB, and the disk stayed busy for 15 s. The test had one shard, which never waits.
+
+Two things made that worse. The eight turns kept 32 MiB in the disk's queue, so each sync took 2 to 4 s. And a seal was given up after 2 s and asked again, though the next request had to wait for a sync just as long. On a disk that stayed that busy, no takeover ever finished.
+
+Now the check is repeated once the turn has come, the turns share 8 MiB, and a seal is asked again after 2 s without giving up on the earlier answer. `journal.TestTakeoversDoNotWaitForALaggardsBacklogOnManyShards` went from 28 s to 4.4 s, and `TestATakeoverHearsAReplicaWhoseEverySyncIsSlow` from never finishing. The real case's longest write is now about 8 s on a busy machine.
+When many segments lag, each fetches less at a time. What that costs their catching up was not measured.
