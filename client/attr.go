@@ -6,6 +6,8 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/shoal-fs/shoal/internal/fsop"
 )
 
@@ -62,6 +64,9 @@ func (f *FS) Truncate(name string, size int64) error {
 func (f *FS) setAttr(op, name string, follow bool, change fsop.SetAttr) error {
 	return f.pathError(op, name, changeAfresh(func() error {
 		t, err := f.existing(name, follow)
+		if err == nil && change.Size != nil && t.Type == syscall.S_IFREG {
+			_, err = f.permitted(t, unix.W_OK)
+		}
 		if err == nil {
 			change.Ino = t.Ino
 			_, err = f.client.SetAttr(f.ctx, f.user, change)

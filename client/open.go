@@ -108,7 +108,7 @@ func (f *FS) openExisting(name string, flag int, t target) (*File, error) {
 	return file, nil
 }
 
-// permitted checks the user's permissions on a target, and returns the attributes that it went by.
+// permitted checks the user's permissions on a target, and that nobody runs one that is to be written. It returns the attributes that it went by.
 func (f *FS) permitted(t target, want uint32) (attr fsop.Attr, err error) {
 	if t.Type == syscall.S_IFDIR {
 		attr, _, err = f.client.Access(f.ctx, t.Ino)
@@ -119,6 +119,9 @@ func (f *FS) permitted(t target, want uint32) (attr fsop.Attr, err error) {
 	}
 	if err == nil && !f.user.May(&attr, want) {
 		err = syscall.EACCES
+	}
+	if err == nil && want&unix.W_OK != 0 {
+		err = f.client.CheckNotRun(f.ctx, &attr)
 	}
 	return attr, err
 }

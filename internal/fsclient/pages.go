@@ -2,6 +2,7 @@ package fsclient
 
 import (
 	"context"
+	"syscall"
 
 	"github.com/shoal-fs/shoal/internal/fsop"
 	"github.com/shoal-fs/shoal/internal/ident"
@@ -19,6 +20,21 @@ func (c *Client) LeasePages(ctx context.Context, file ident.Ino) (Lease, error) 
 // it from Revoke. This client's own changes do not revoke the lease.
 func (c *Client) LeaseSize(ctx context.Context, file ident.Ino) (fsop.Attr, Lease, error) {
 	return c.insist(ctx, fsop.LeaseSize, fsop.SizeKey(file))
+}
+
+// LeaseRun is LeaseSize for the file's RunKey.
+func (c *Client) LeaseRun(ctx context.Context, file ident.Ino) (Lease, error) {
+	_, held, err := c.insist(ctx, fsop.LeaseRun, fsop.RunKey(file))
+	return held, err
+}
+
+// CheckNotRun fails with ETXTBSY if another client is running a file. It needs no message for one that nobody may execute.
+func (c *Client) CheckNotRun(ctx context.Context, file *fsop.Attr) error {
+	if file.Type() != syscall.S_IFREG || file.Mode&0o111 == 0 {
+		return nil
+	}
+	_, err := call(ctx, c, fsop.CheckNotRun, file.Ino.Shard(), &fsop.InodeRequest{Holder: c.id, Ino: file.Ino})
+	return err
 }
 
 func (c *Client) insist(ctx context.Context, method wire.Method[fsop.InodeRequest, fsop.StatReply], key fsop.Key) (fsop.Attr, Lease, error) {

@@ -108,7 +108,7 @@ func (m *metadata) keepName(named fsop.Named, held Lease) {
 // withoutInherited leaves out of a grant what a predecessor's change may yet outdate with no revocation.
 func (c *Client) withoutInherited(shard ident.Shard, asked clock.Instant, grant fsop.Grant) fsop.Grant {
 	if asked < c.inDoubtUntil[shard] && RuleHeedPredecessor.Kept() {
-		grant.Keys = slices.DeleteFunc(grant.Keys, func(k fsop.Key) bool { return k.Kind != fsop.KindData && k.Kind != fsop.KindSize })
+		grant.Keys = slices.DeleteFunc(grant.Keys, func(k fsop.Key) bool { return k.Kind != fsop.KindData && !k.Retaken() })
 	}
 	return grant
 }

@@ -31,6 +31,8 @@ const (
 	// KindSize covers only a regular file's size. It alone is revoked after a change has become visible, though before
 	// that is acknowledged, so that its holder can learn the new size and keep it.
 	KindSize
+	// KindRun is held by those who may be running a file as a program. No change revokes it, only a roll call.
+	KindRun
 )
 
 // Key is one thing that can be leased. It belongs to the shard of Ino.
@@ -59,6 +61,9 @@ func DataKey(file ident.Ino) Key { return Key{Ino: file, Kind: KindData} }
 // SizeKey returns the key of a regular file's size.
 func SizeKey(file ident.Ino) Key { return Key{Ino: file, Kind: KindSize} }
 
+// RunKey returns the key of a file's use as a program.
+func RunKey(file ident.Ino) Key { return Key{Ino: file, Kind: KindRun} }
+
 // OpenKey returns the key under which a file's users are noted.
 func OpenKey(file ident.Ino) Key { return Key{Ino: file, Kind: KindOpen} }
 
@@ -83,6 +88,9 @@ type Grant struct {
 	// Pos is how far the shard has come, for Ticket.Since. It is no part of the lease.
 	Pos ident.Pos
 }
+
+// Retaken reports whether a holder that still needs the key leases it again before it confirms a revocation.
+func (k Key) Retaken() bool { return k.Kind == KindSize || k.Kind == KindRun }
 
 // LetsOpen reports whether a client with a lease on the key may open the file without a message.
 func (k Key) LetsOpen() bool { return k.Kind == KindAttr || k.Kind == KindData || k.Kind == KindSize }

@@ -14,3 +14,11 @@ var (
 	// before it confirms a revocation. Only the Size and DataVersion of its reply are sure to be current.
 	LeaseSize = wire.Method[InodeRequest, StatReply]{ID: 241, Name: "lease-size", Role: creds.ReadOnly, Prompt: true}
 )
+
+// A kernel refuses to write a program that it runs, and these let other clients do the same.
+var (
+	// LeaseRun is LeaseSize for KindRun.
+	LeaseRun = wire.Method[InodeRequest, StatReply]{ID: 242, Name: "lease-run", Role: creds.ReadOnly, Prompt: true}
+	// CheckNotRun revokes KindRun, and fails with ETXTBSY if another client leases it again.
+	CheckNotRun = wire.Method[InodeRequest, wire.Empty]{ID: 243, Name: "check-not-run", Role: creds.ReadOnly}
+)

@@ -1,12 +1,14 @@
 package lease
 
 import (
+	"context"
+
 	"github.com/shoal-fs/shoal/internal/fsop"
 	"github.com/shoal-fs/shoal/internal/ident"
 )
 
 // Insist is Grant for a holder that cannot work without the first key. That is left out only while its revocation is
-// open, and a KindSize not even then.
+// open, and one that is Retaken not even then.
 func (t *Table) Insist(holder ident.Client, keys ...fsop.Key) fsop.Grant {
 	return t.grant(holder, keys, 1)
 }
@@ -42,4 +44,29 @@ func (t *Table) Announce(file ident.Ino, maker ident.Client, resized bool) *Reca
 	}
 	t.reweigh()
 	return recall
+}
+
+// RollCall revokes a key that is Retaken, and reports whether anyone but the asker still needs it. It blocks, and fails as
+// Recall.Wait does.
+func (t *Table) RollCall(ctx context.Context, key fsop.Key, asker ident.Client) (needed bool, _ error) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	// Holders may have answered an earlier call before this one began, and a later one takes the key from them again.
+	for called := false; ; {
+		switch open := t.recalled[key]; {
+		case t.stopped:
+			return false, t.failedRecall().err
+		case open != nil:
+			t.mu.Unlock()
+			err := open.Wait(ctx)
+			if t.mu.Lock(); err != nil {
+				return false, err
+			}
+		case called:
+			return t.heldByOthers(key, asker), nil
+		default:
+			t.withdraw([]fsop.Key{key}, t.grantor.clock.Now())
+			called = true
+		}
+	}
 }

@@ -34,6 +34,10 @@ func (m *Maker) of(key fsop.Key) ident.Client {
 func (t *Table) HeldByOthers(key fsop.Key, client ident.Client) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	return t.heldByOthers(key, client)
+}
+
+func (t *Table) heldByOthers(key fsop.Key, client ident.Client) bool {
 	set := t.sets.peek(key)
 	for at := range set.all() {
 		if s := t.holderAt(at, set.granted); s != nil && s.holder != client {

@@ -73,15 +73,12 @@ func TestAFutexWakesAWaiterOnAnotherMount(t *testing.T) {
 	wantEqual(t, "the waiter's error", <-woken, 0)
 }
 
-func TestAProgramThatRunsOnAnotherMountCannotBeOverwritten(t *testing.T) {
+func TestAProgramThatIsOpenForWritingOnAnotherMountCannotBeStarted(t *testing.T) {
 	knownbug.Open(t, "U6")
 	a, b := twoMounts(t)
-	sleep, err := os.ReadFile("/bin/sleep")
-	must(t, errors.Join(err, os.WriteFile(a.path("sleep"), sleep, 0o755)))
-	running := exec.Command(b.path("sleep"), "60")
-	must(t, running.Start())
-	defer func() { _, _ = running.Process.Kill(), running.Wait() }()
-	wantError(t, os.WriteFile(a.path("sleep"), []byte(strings.Repeat("x", len(sleep))), 0o755), unix.ETXTBSY)
+	a.install("sleep")
+	a.open("sleep", os.O_WRONLY)
+	wantError(t, exec.Command(b.path("sleep"), "0").Run(), unix.ETXTBSY)
 }
 
 func TestAnAppendByFlagThroughIOUringOverwritesNothing(t *testing.T) {

@@ -40,6 +40,8 @@ func (h *Host) serveClients() {
 	handle(h, fsop.Stat, inodeShard, (*owner).stat)
 	handle(h, fsop.LeasePages, inodeShard, (*owner).leasePages)
 	handle(h, fsop.LeaseSize, inodeShard, (*owner).leaseSize)
+	handle(h, fsop.LeaseRun, inodeShard, (*owner).leaseRun)
+	handle(h, fsop.CheckNotRun, inodeShard, (*owner).checkNotRun)
 	handle(h, fsop.Xattrs, inodeShard, (*owner).xattrs)
 	handle(h, fsop.List, func(r *fsop.ListRequest) ident.Shard { return r.Dir.Shard() }, (*owner).list)
 	handle(h, fsop.Chunks, func(r *fsop.ChunksRequest) ident.Shard { return r.Ino.Shard() }, (*owner).chunks)

@@ -1,11 +1,19 @@
-# A program that runs on another worker can be overwritten (open)
+# A program that ran on another worker could be overwritten
 
 **Found by** the tester of real programs, a model.
 
-**How it showed.** The linker mold overwrites its output unless that fails with ETXTBSY. The program crashed on the worker where it ran.
+**How it showed.** The linker mold overwrites its output unless that fails with ETXTBSY, and `cp` does so in any case. The program crashed on the worker where it ran.
 
 **Cause.** The count that refuses writers is in one kernel's inode (`deny_write_access` in `fs/exec.c`).
 
-**Why it stays.** The kernel does not force this one, and no fix was built. The owner would have to know who runs a file. As a lock in the log, that is a commit at each start and each end of a program on every worker, against a limit of 4,096 locks, and a dead worker would refuse the writer for 10 s. A read lease cannot carry it, since a change is logged before holders are asked, and a takeover forgets them. Keeping the old bytes for the running program would need a second inode with the same number, and the chunks of a version that is gone.
+**Fix.** A mount that opens a file to run it takes a lease under a key of its own (`mount/programs.go`). Whoever opens an executable file for writing, or truncates one by name, first has the owner hold a roll call: the owner revokes that key, and a mount on which the program still runs leases it again before it confirms. If any has, the writer gets ETXTBSY. The Go client asks too. Nothing is logged, and the lease outlasts the program, so only a mount's first start costs a message.
 
-**Test.** `mount.TestAProgramThatRunsOnAnotherMountCannotBeOverwritten`, marked as expected to fail. The way round is to publish programs by rename.
+The kernel tells a mount of a program's end only afterwards, so the mount first waits for the releases that are queued, as it does for locks.
+
+**What failed first.** By reasoning: a lock in the log would be a commit at each start and end of a program on every worker, against a limit of 4,096 locks. The lease on the bytes cannot carry a refusal, since a change is logged before its holders are asked. The first verdict stopped there, and overlooked that the open can be refused in place of the change.
+
+**What remains.** The writer is checked only when it opens. So a program can start while another worker has it open for writing, where a local disk refuses the start. To refuse that too, every create of an executable file would need a message more, and a `chmod +x` would still slip through. A writer also gets in while the running mount is cut off for longer than its lease, or in the moment after a failover before that mount has reached the new owner. A new owner could wait one lease before it answers, but that would nearly double a failover's stall for every writer in a tree of mode 777.
+
+**Test.** `mount.TestAProgramThatRunsOnAnotherMountCannotBeOverwritten` and `mount.TestAProgramIsProtectedAfterScalingAndFailover`. `mount.TestAProgramThatIsOpenForWritingOnAnotherMountCannotBeStarted` shows what remains, and is marked as expected to fail.
+
+**Cost.** Two new methods. One message for a mount's first start of a program, and one for each open for writing of an executable file that exists, which also waits for the mounts that have run it since the last such open. Neither was timed.

@@ -1,0 +1,70 @@
+package mount
+
+import (
+	"context"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/shoal-fs/shoal/internal/clock"
+	"github.com/shoal-fs/shoal/internal/fsclient"
+	"github.com/shoal-fs/shoal/internal/fsop"
+)
+
+// program lets other mounts refuse to write a file that runs here, as this one's kernel does (deny_write_access in fs/exec.c).
+// The lease outlasts the program, so that the next start needs no message. A writer has it revoked, to see who takes it again.
+type program struct {
+	runners  int              // the handles that were opened to run it
+	runLease *fsclient.Tenure // under the file's RunKey, or nil
+}
+
+func (h *handle) runs() bool { return h.flags&openedToRun != 0 }
+
+// mustLeaseRun needs n.mu.
+func (n *node) mustLeaseRun() bool { return n.runners > 0 && n.runLease.Until() == 0 }
+
+// coverRun returns once the owner knows that the file runs here, if it does.
+func (fs *fileSystem) coverRun(ctx context.Context, n *node) error {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for pause := newBackoff(); n.mustLeaseRun(); {
+		n.mu.Unlock()
+		lease, err := fsclient.Lease{}, pause(ctx)
+		if err == nil {
+			lease, err = fs.client.LeaseRun(ctx, n.ino)
+		}
+		if n.mu.Lock(); err != nil {
+			return err
+		}
+		if tenure := lease.Standing(); tenure != nil {
+			n.runLease = tenure
+		}
+	}
+	return nil
+}
+
+// revokeRun answers a writer's roll call.
+func (fs *fileSystem) revokeRun(n *node) {
+	n.mu.Lock()
+	n.runLease = nil
+	runs := n.runners > 0
+	if n.mu.Unlock(); !runs {
+		return
+	}
+	ended, cancel := context.WithTimeout(fs.ctx, clock.LeaseTerm/3) // after that it counts as running
+	defer cancel()
+	_ = fs.conn.AwaitReleases(ended, func(id uint64) bool {
+		h := fs.handle(id)
+		return h != nil && h.node == n && h.runs()
+	})
+	ctx, cancel := context.WithTimeout(fs.ctx, clock.LeaseTerm)
+	defer cancel()
+	_ = fs.coverRun(ctx, n) // the watch tries again
+}
+
+// checkNotRun comes before an open of a file that exists.
+func (fs *fileSystem) checkNotRun(r *request, file *fsop.Attr, flags uint32) error {
+	if accessFor(flags)&unix.W_OK == 0 {
+		return nil
+	}
+	return fs.client.CheckNotRun(r.Context(), file)
+}
