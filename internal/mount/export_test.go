@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"time"
+	"unsafe"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
@@ -24,6 +25,9 @@ const (
 	LateRenames = "late renames"
 	lateBy      = 400 * time.Millisecond
 )
+
+// RuleUntimedFiles stands for what lookup does. Without it, a late look-up gives a file's name a timeout.
+var RuleUntimedFiles = rule.Declare("a file's name gets no timeout")
 
 // RulePromptRequests is for staging races. Without it, a write waits for a store, and a create for its name to be taken.
 var RulePromptRequests = rule.Declare("writes and creates are begun at once")
@@ -70,6 +74,9 @@ func init() {
 	replyToLookup = func(r *request, body []byte, setTimeouts func(clock.Instant) bool) {
 		if isLate(r, LateLookups) {
 			setTimeouts(leaseClock.Now().Add(2 * lateBy))
+			if out := (*fuse.EntryOut)(unsafe.Pointer(&body[0])); !RuleUntimedFiles.Kept() && out.IsRegular() {
+				out.SetEntryTimeout(LongFolderTimeout)
+			}
 			time.Sleep(lateBy)
 			r.Reply(body)
 			return

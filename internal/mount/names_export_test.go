@@ -24,6 +24,9 @@ var RuleShortFolderTimeout = rule.Declare("a busy folder's timeout is short")
 // LongFolderTimeout is long enough for a test on a busy machine to see a name in the kernel's cache.
 const LongFolderTimeout = time.Second
 
+// WalksToBusy is how many look-ups in a row make the next one give a folder's name a timeout.
+const WalksToBusy = busyAfter
+
 // The points at which a gate can be. A gate is a file beside the mount, and the request that waits at it makes a second.
 const (
 	AtLookup     = "lookup"      // before a look-up of the gate's name
