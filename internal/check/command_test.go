@@ -12,7 +12,6 @@ import (
 
 	"github.com/shoal-fs/shoal/internal/devcluster"
 	"github.com/shoal-fs/shoal/internal/devcluster/devtest"
-	"github.com/shoal-fs/shoal/internal/knownbug"
 )
 
 func execute(t *testing.T, cluster devcluster.Options, args ...string) (output string, err error) {
@@ -37,31 +36,22 @@ func parse(t *testing.T, output string) (parsed result) {
 // Goals of speed are left to the command's own runs: a test machine may be slow.
 func TestScenariosKeepThePromises(t *testing.T) {
 	devtest.NeedFUSE(t)
-	for _, name := range []string{"zone-cut", "disaster", "old-disk", "bad-bucket", "mount-kill"} {
-		t.Run(name, func(t *testing.T) { keepsThePromises(t, name) })
-	}
-}
-
-// The job that renames outlives SIGKILL if one of the load's renames is stuck first.
-func TestKilledJobsKeepThePromises(t *testing.T) {
-	knownbug.Race(t, "U8")
-	devtest.NeedFUSE(t)
-	keepsThePromises(t, "killed-jobs")
-}
-
-func keepsThePromises(t *testing.T, name string) {
-	output, err := execute(t, devtest.Options(t, devcluster.Options{}), name, "--trials=1", "--json")
-	if output == "" {
-		t.Fatal(err)
-	}
-	got := parse(t, output)
-	for _, failure := range got.Failures {
-		if !strings.Contains(failure, "the goal is") {
-			t.Error(failure)
-		}
-	}
-	if len(got.Timings) == 0 || got.Changes == 0 || got.Audited.Bytes == 0 {
-		t.Errorf("it did too little: %s", output)
+	for _, name := range []string{"zone-cut", "disaster", "old-disk", "bad-bucket", "mount-kill", "killed-jobs"} {
+		t.Run(name, func(t *testing.T) {
+			output, err := execute(t, devtest.Options(t, devcluster.Options{}), name, "--trials=1", "--json")
+			if output == "" {
+				t.Fatal(err)
+			}
+			got := parse(t, output)
+			for _, failure := range got.Failures {
+				if !strings.Contains(failure, "the goal is") {
+					t.Error(failure)
+				}
+			}
+			if len(got.Timings) == 0 || got.Changes == 0 || got.Audited.Bytes == 0 {
+				t.Errorf("it did too little: %s", output)
+			}
+		})
 	}
 }
 

@@ -10,6 +10,9 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
 	"sync"
 	"syscall"
 	"time"
@@ -17,6 +20,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/check/history"
 	"github.com/shoal-fs/shoal/internal/devcluster"
 	"github.com/shoal-fs/shoal/internal/fsop"
+	"github.com/shoal-fs/shoal/internal/mount/thread"
 )
 
 const jobFlag = "job"
@@ -59,6 +63,7 @@ type job struct {
 	frame  *witness
 	goOn   io.Closer
 	reaped func() error
+	queued bool // it has outlived SIGKILL in the kernel's queue of renames, which no mount can end
 }
 
 func (j *job) start(program, mount string, draft *witness) (err error) {
@@ -82,6 +87,50 @@ func (j *job) start(program, mount string, draft *witness) (err error) {
 	})
 	_, err = bufio.NewReader(ready).ReadByte()
 	return err
+}
+
+// kill returns once the job is gone, or is shown to be queued behind another rename that waits for the mount.
+func kill(ctx context.Context, j *job) error {
+	reaped := make(chan error, 1)
+	go func() { reaped <- j.reaped() }()
+	for {
+		select {
+		case err := <-reaped:
+			return err
+		case <-ctx.Done():
+			return fmt.Errorf("the job's %s has outlived SIGKILL, and sleeps in %q", j.call, sleepsOf(j.Process.Pid, anyCall))
+		case <-time.After(time.Second):
+		}
+		isLock := func(function string) bool { return slices.Contains(renameLockWaits, function) }
+		if j.queued = slices.ContainsFunc(sleepsOf(j.Process.Pid, anyCall), isLock) &&
+			slices.Contains(sleepsOf(os.Getpid(), inRename), "request_wait_answer"); j.queued {
+			return nil
+		}
+	}
+}
+
+// renameLockWaits are the functions of fs/namei.c in which a thread waits for a file system's rename lock.
+var renameLockWaits = []string{"lock_rename", "__start_renaming"}
+
+func anyCall(thread.ID) bool { return true }
+
+func inRename(id thread.ID) bool {
+	call, err := id.WaitingCall()
+	return err == nil && call.Renames()
+}
+
+// sleepsOf returns the functions of the kernel in which some of a process's threads sleep.
+func sleepsOf(pid int, counts func(thread.ID) bool) (functions []string) {
+	tasks := fmt.Sprint("/proc/", pid, "/task/")
+	threads, _ := os.ReadDir(tasks) // it may have gone
+	for _, entry := range threads {
+		id, _ := strconv.Atoi(entry.Name())
+		if function, err := os.ReadFile(tasks + entry.Name() + "/wchan"); err == nil && counts(thread.ID(id)) {
+			name, _, _ := strings.Cut(string(function), ".") // a compiler may add a suffix
+			functions = append(functions, name)
+		}
+	}
+	return functions
 }
 
 // killedJobs kills jobs that are stuck on a mount which is cut off, and runs each again elsewhere as soon as it is gone.
@@ -116,13 +165,22 @@ func killedJobs(r *rig, number int) {
 	}
 	r.sleep([]time.Duration{300 * time.Millisecond, 5 * time.Second}[number%2])
 	began := r.run.Now()
-	r.eachJob("kill and reap the jobs", jobs, func(j *job) error { return j.reaped() })
+	r.eachJob("kill and reap the jobs", jobs, kill)
 	r.measure("until killed jobs are gone", history.StallLimit, r.run.Now()-began)
-	r.eachJob("run the jobs again", jobs, func(j *job) error { return j.frame.WriteAt([]byte(newText), 0) })
+	if r.ctx.Err() != nil {
+		return
+	}
+	gone := slices.DeleteFunc(slices.Clone(jobs), func(j *job) bool { return j.queued })
+	r.eachJob("run the jobs again", gone, func(_ context.Context, j *job) error { return j.frame.WriteAt([]byte(newText), 0) })
 	undo()
+	for _, j := range jobs {
+		if j.queued {
+			r.rerunQueued(j)
+		}
+	}
 	r.deposit(1 << 10)
 	r.sleep(fsop.OverAfter)
-	r.eachJob("read the frames", jobs, func(j *job) error {
+	r.eachJob("read the frames", jobs, func(_ context.Context, j *job) error {
 		frame, err := r.own.Open(j.frame.path, os.O_RDONLY)
 		if err == nil {
 			defer frame.Close()
@@ -135,12 +193,29 @@ func killedJobs(r *rig, number int) {
 	})
 }
 
-func (r *rig) eachJob(what string, jobs []*job, work func(*job) error) {
-	r.step(what, func(context.Context) error {
+// rerunQueued is for a job that has outlived the cut. Its rename may have been made before it was gone.
+func (r *rig) rerunQueued(j *job) {
+	r.note("the killed job that renames was queued on the kernel's lock, behind a rename of the load")
+	r.result.Counts["killed jobs that the kernel kept behind another's rename"]++
+	r.step("reap the queued job, and run it again", func(context.Context) error {
+		if err := j.reaped(); err != nil {
+			return err
+		}
+		frame, err := r.own.Open(j.frame.path, os.O_WRONLY)
+		if err != nil {
+			return err
+		}
+		defer frame.Close()
+		return frame.WriteAt([]byte(newText), 0)
+	})
+}
+
+func (r *rig) eachJob(what string, jobs []*job, work func(context.Context, *job) error) {
+	r.step(what, func(ctx context.Context) error {
 		errs := make([]error, len(jobs))
 		var working sync.WaitGroup
 		for i, j := range jobs {
-			working.Go(func() { errs[i] = work(j) })
+			working.Go(func() { errs[i] = work(ctx, j) })
 		}
 		working.Wait()
 		return errors.Join(errs...)

@@ -7,13 +7,17 @@ During an outage one job's rename waits for the cluster. A second job's rename w
 
 ## Cause
 `lock_rename` in `fs/namei.c` takes the file system's one rename mutex with `mutex_lock`, and the folders' locks with `inode_lock_nested`. No signal ends either. The first rename holds them until the mount answers,
-and the second has sent the mount nothing that it could fail.
+and the second has sent the mount nothing that it could fail. The same holds for a create or a removal behind another in one folder.
+
+So the first call must return to let the second go, and a mount has three kinds of answer. Success is not known to be true. An error reaches the program. ESTALE makes `filename_renameat2` drop its locks and start again, once.
+The errors that would restart a call any number of times, such as ERESTARTSYS, are 512 and above, and `fuse_dev_do_write` in `fs/fuse/dev.c` refuses a reply with one. A signal to the first job does not help either, since `request_wait_answer` waits out a request that the mount has read.
 
 ## What was considered
 | option | why not |
 | --- | --- |
 | Fail the first rename | A sound job would get an error for an outage, which must only make it wait. |
-| Answer the first with ESTALE, so that it lets go and starts again | The kernel repeats a call once, and the second time shows the error. The first try must also be withdrawn, which takes the cluster or 6 s. |
+| Answer the first with ESTALE, so that it lets go and starts again | The kernel repeats a call once, and the second time shows the error. A rename that was sent may also have been made, which only the cluster knows. Its repeat would then fail with ENOENT, or move a newer file. |
+| Do that only for a rename that has sent nothing yet, and only once a killed job is seen behind it | It leaves the rest, and spends the repeat that a moved folder needs. ESTALE for a look-up also detaches the mounts below that name. |
 | Answer the first before it is saved | That acknowledges a change which may be lost. |
 | Hold renames back before they take the locks | A walk of cached folders sends no request, and the first rename may be under way when the outage begins. |
 
@@ -23,4 +27,9 @@ Kill the first job too. A mount's log names the oldest call that waits, and its 
 ## Test
 `TestAJobBehindAStuckRenameCanBeKilled`, which is expected to fail.
 
-**In `shoal check killed-jobs`.** In one run of CI in five, a killed job of that scenario was not gone after a minute. Its load renames between folders on the mount that is cut off, and so does one of its jobs, so this bug is the likely cause. That is not proven: the evidence was lost, and some twenty more trials did not show it again. The scenario is unchanged, and `check.TestKilledJobsKeepThePromises` is marked as a race, so CI runs it but no longer fails for it. `mount.TestKilledJobsEndAndTheirWritesNeverLand` is not marked. What is left to do is to have the scenario record a stuck job's kernel stack, and to excuse only `lock_rename`.
+## In `shoal check killed-jobs`
+In one run of CI in five, a killed job of that scenario was not gone after a minute. For a while the whole scenario was marked as a race, on a guess. Three runs at once on three cores then hung in 2 of 48 trials, and a watcher took the kernel's stacks.
+The killed job had SIGKILL pending, and was in state D at `__start_renaming+0x50`, where Linux 7.3 takes the rename mutex. A thread of the scenario's own load was further on in the same function, with that mutex, in a look-up that waited for the mount.
+
+So the scenario now reads where a job that stays is asleep. If that is the rename lock, and a rename of the load waits for a mount, it counts the job, ends the cut, and requires that the job then goes and that its rerun's frame is right.
+Any other job that stays fails the scenario, which names the function. With three more loops of renames on the mount, 3 of 4 trials took the new way and passed. The test has no mark any more.
