@@ -60,9 +60,9 @@ SIGUSR1 is for a restart: it hands off its shards, keeps its journal, and exits 
 				if o.Bucket, err = bucket.NewS3(cmd.Context(), access); err != nil {
 					return err
 				}
-				o.Journal, o.Network, o.Log = volume.Dir(journal), d.network, d.log
+				o.Journal, o.Network, o.Log = volume.GuardedDir(journal, d.log), d.network, d.log
 				if d.tether != nil {
-					o.Journal, o.Listen = volume.SimulatedDir(journal), "127.0.0.1:0"
+					o.Journal, o.Listen = volume.SimulatedDir(o.Journal), "127.0.0.1:0"
 				}
 				if o.Release = version(); d.metrics != nil {
 					o.Observe = d.metrics.NodeCalls()

@@ -49,7 +49,9 @@ type Dir string
 func (d Dir) String() string { return string(d) }
 
 // Lock implements Disk.
-func (d Dir) Lock() (io.Closer, error) {
+func (d Dir) Lock() (io.Closer, error) { return d.lock() }
+
+func (d Dir) lock() (*os.File, error) {
 	if err := os.MkdirAll(string(d), 0o700); err != nil {
 		return nil, err
 	}
@@ -81,6 +83,11 @@ func (d Dir) List() ([]string, error) {
 
 // Open implements Disk. It syncs the file, since a killed process may have left bytes that are only in the page cache.
 func (d Dir) Open(name string) (File, error) {
+	file, err := d.open(name)
+	return realFile{file}, err
+}
+
+func (d Dir) open(name string) (*os.File, error) {
 	file, err := descriptor.OpenFile(filepath.Join(string(d), name), os.O_RDWR|os.O_CREATE, 0o600)
 	if err != nil {
 		return nil, err
@@ -88,7 +95,7 @@ func (d Dir) Open(name string) (File, error) {
 	if err := errors.Join(file.Sync(), syncDir(string(d))); err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
-	return realFile{file}, nil
+	return file, nil
 }
 
 // Remove implements Disk.

@@ -23,9 +23,9 @@ type Slowness struct {
 	BytesPerSecond int64 `json:"bytes_per_second"`
 }
 
-// SimulatedDir returns the local cluster's block volume: a Dir that SetSlowness slows from outside the process. As with
+// SimulatedDir returns the local cluster's block volume: a real folder that SetSlowness slows from outside the process. As with
 // any Disk, records wait in the volume's memory until their sync, so SIGKILL loses them as a power cut would.
-func SimulatedDir(path string) Disk { return &simulatedDir{Dir: Dir(path)} }
+func SimulatedDir(folder Disk) Disk { return &simulatedDir{Disk: folder} }
 
 // SetSlowness slows the SimulatedDir at path, from about a tenth of a second on.
 func SetSlowness(path string, slowness Slowness) error {
@@ -41,7 +41,7 @@ func SetSlowness(path string, slowness Slowness) error {
 }
 
 type simulatedDir struct {
-	Dir
+	Disk
 	known atomic.Pointer[slownessReading]
 }
 
@@ -51,7 +51,7 @@ type slownessReading struct {
 }
 
 func (d *simulatedDir) Open(name string) (File, error) {
-	file, err := d.Dir.Open(name)
+	file, err := d.Disk.Open(name)
 	if err != nil {
 		return nil, err
 	}
@@ -63,12 +63,12 @@ func (d *simulatedDir) slowness() (Slowness, error) {
 		return known.Slowness, nil
 	}
 	reading := &slownessReading{at: time.Now()}
-	text, err := os.ReadFile(filepath.Join(string(d.Dir), delayFile))
+	text, err := os.ReadFile(filepath.Join(d.String(), delayFile))
 	if err == nil {
 		err = json.Unmarshal(text, &reading.Slowness)
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return Slowness{}, fmt.Errorf("read the simulated delay of %s: %w", d.Dir, err)
+		return Slowness{}, fmt.Errorf("read the simulated delay of %s: %w", d, err)
 	}
 	d.known.Store(reading)
 	return reading.Slowness, nil

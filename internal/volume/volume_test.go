@@ -142,7 +142,7 @@ func TestRealFolderKeepsStreamsAndIdentity(t *testing.T) {
 func TestSimulatedDirIsSlowedFromOutside(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		path := t.TempDir()
-		v := open(t, SimulatedDir(path))
+		v := open(t, SimulatedDir(Dir(path)))
 		write(t, v, stream1, 1)
 		for _, delay := range []time.Duration{time.Second, 0} {
 			check(t, SetSlowness(path, Slowness{Delay: delay}))

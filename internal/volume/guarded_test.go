@@ -1,0 +1,70 @@
+package volume
+
+import (
+	"errors"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func TestAJournalThatIsDeletedWhileInUseIsPutBack(t *testing.T) {
+	for name, harm := range map[string]func(t *testing.T, path string){
+		"the folder": func(t *testing.T, path string) { check(t, os.RemoveAll(filepath.Dir(path))) },
+		"one file":   func(t *testing.T, path string) { check(t, os.Remove(filepath.Join(path, slotName(0)))) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				path := filepath.Join(t.TempDir(), "n0", "journal")
+				v := open(t, GuardedDir(path, slog.New(slog.DiscardHandler)))
+				write(t, v, stream1, 50)
+				synctest.Wait()
+				harm(t, path)
+				write(t, v, stream1, 1)
+				if _, err := os.Stat(filepath.Join(path, slotName(0))); err != nil {
+					t.Errorf("a write was synced, and its file has no name: %v", err)
+				}
+				write(t, v, stream1, 99) // enough for new files
+				time.Sleep(2 * guardEvery)
+				write(t, v, stream1, 1)
+				if _, err := Open(options(Dir(path))); !errors.Is(err, ErrInUse) {
+					t.Errorf("a second opener got %v", err)
+				}
+				id := v.ID()
+				check(t, v.Close())
+				if v = open(t, Dir(path)); v.ID() != id {
+					t.Errorf("volume %v came back as %v", id, v.ID())
+				}
+				expect(t, v, stream1, 0, 151)
+			})
+		})
+	}
+}
+
+func TestWritesWaitWhileAJournalCannotBePutBack(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "journal")
+	v := open(t, GuardedDir(path, slog.New(slog.DiscardHandler)))
+	write(t, v, stream1, 1)
+	guard := v.disk.(*guardedDir)
+	guard.mu.Lock()
+	check(t, os.RemoveAll(path))
+	other := open(t, Dir(path))
+	guard.mu.Unlock()
+	for guard.writes.TryRLock() {
+		guard.writes.RUnlock()
+		time.Sleep(time.Millisecond)
+	}
+	synced := make(chan error, 1)
+	check(t, appendNext(v, stream1))
+	go func() { synced <- v.Sync() }()
+	check(t, other.Close())
+	time.Sleep(2 * guardEvery)
+	if expect(t, v, stream1, 0, 1); len(synced) > 0 {
+		t.Fatal("a sync has ended while the folder has another volume")
+	}
+	check(t, os.Rename(path, path+".other"))
+	check(t, os.RemoveAll(path+".other"))
+	check(t, <-synced)
+}
