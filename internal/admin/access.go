@@ -13,6 +13,8 @@ import (
 	"github.com/shoal-fs/shoal/internal/wire"
 )
 
+var errRevoked = wire.Errorf(wire.Denied, "the credential has been revoked: issue another with `shoal credential issue`")
+
 // Revoke makes every node refuse the credentials with these serials. It refuses to shut out so many running nodes that
 // service would stop, since nothing undoes it.
 func (c *Cluster) Revoke(ctx context.Context, serials ...uint64) error {
@@ -104,7 +106,7 @@ func (c *Cluster) Admit(ctx context.Context, name string) error {
 // checkUnrevoked does what a node would, for a command that goes to the bucket because no node has answered it.
 func (c *Cluster) checkUnrevoked(current *config.Config) error {
 	if slices.Contains(current.Revoked, c.Client.Serial()) {
-		return wire.Errorf(wire.Denied, "the credential has been revoked: issue another with `shoal credential issue`")
+		return errRevoked
 	}
 	return nil
 }

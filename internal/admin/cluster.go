@@ -230,6 +230,7 @@ func (c *Cluster) ask(ctx context.Context, request *planner.Request) error {
 		_, _ = c.look(ctx) // without it, the seeds are asked
 	}
 	addrs := c.addrs()
+	own := func() bool { return slices.Contains(request.Revoke, c.Client.Serial()) }
 	var err error
 	for range nodesAsked {
 		addr, unfound := c.findNode(ctx, addrs)
@@ -240,7 +241,8 @@ func (c *Cluster) ask(ctx context.Context, request *planner.Request) error {
 			err = cmp.Or(err, unfound)
 			break
 		}
-		if err = c.askNode(ctx, addr, request); err == nil || refused(err) {
+		// Nodes shut a credential out before its revocation has its copies, so the bucket may have to finish one's own.
+		if err = c.askNode(ctx, addr, request); err == nil || refused(err) && (!own() || !wire.Is(err, wire.Denied)) {
 			return err
 		}
 		addrs = slices.DeleteFunc(addrs, func(other string) bool { return other == addr })
@@ -249,7 +251,12 @@ func (c *Cluster) ask(ctx context.Context, request *planner.Request) error {
 		return err
 	}
 	stored, err := storeIn(c.Bucket).Update(ctx, func(draft *config.Config) (bool, error) {
-		if err := c.checkUnrevoked(draft); err != nil && !slices.Contains(request.Revoke, c.Client.Serial()) {
+		if err := request.Recall(ctx, storeIn(c.Bucket), draft); err != nil {
+			return false, err
+		}
+		if request.Resume && own() {
+			return false, errRevoked
+		} else if err := c.checkUnrevoked(draft); err != nil && !own() {
 			return false, err
 		}
 		return request.Apply(draft)

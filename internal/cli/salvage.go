@@ -142,8 +142,8 @@ func printSalvage(out io.Writer, plan *salvage.Plan, running bool) {
 	} else {
 		fmt.Fprintln(out, "No node answers, so every journal is given up. A salvage keeps more if the nodes whose disks are left are running.")
 	}
-	if plan.RevocationsLost {
-		fmt.Fprintln(out, "It is not known which credentials were revoked and which clients evicted: do both again. Nodes that were drained can join again.")
+	if plan.ListsLost {
+		fmt.Fprintln(out, "It is not known which clients were evicted, nor for sure which credentials were revoked: do both again. Nodes that were drained can join again.")
 	}
 	fmt.Fprintf(out, "Files known to be damaged: %d.\n", damaged)
 	if bound := plan.KeptBefore(); !bound.IsZero() {

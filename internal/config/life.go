@@ -9,6 +9,9 @@ import (
 // livesKept is how many earlier lives a configuration remembers. A stop and a start take two.
 const livesKept = 512
 
+// epochsOfALife is more than any life has: one every 100 ms, for 13 years.
+const epochsOfALife = 1 << 32
+
 // Lineage is the present life and those that led to it. Two copies of a bucket count the same epochs, positions and inode
 // numbers, so nothing from a life outside the lineage may be taken for this tree's.
 type Lineage struct {
@@ -48,5 +51,13 @@ func (c *Config) BeginLife(life ident.CacheID) {
 		c.LivesForgotten = max(c.LivesForgotten, c.Lives[0].Ended)
 	}
 	c.Lives = append(c.Lives, Life{CacheID: c.CacheID, Ended: c.Epoch})
-	c.Run, c.CacheID, c.Held = Running, life, false
+	c.Run, c.CacheID, c.Held, c.Begun = Running, life, false, c.Epoch
+}
+
+// BeginLifeAfter is BeginLife for a backup that has been restored over a life which began at an epoch. It skips all the
+// epochs of that one, so that no object of it shares a name with a new one, or passes for newer.
+func (c *Config) BeginLifeAfter(life ident.CacheID, undone ident.Epoch) {
+	c.BeginLife(life)
+	c.Epoch = max(c.Epoch, undone) + epochsOfALife
+	c.Begun = c.Epoch
 }

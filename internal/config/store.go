@@ -127,7 +127,7 @@ func (s *Store) Format(ctx context.Context, cluster ident.Cluster, shards int) (
 		Writes:  []WriteID{ident.Mint[WriteID](s.random)},
 		Changed: slices.Repeat([]ident.Epoch{1}, shards),
 	}
-	stored, err := s.write(ctx, first, bucket.Condition{Absent: true})
+	stored, err := s.write(ctx, 0, first, bucket.Condition{Absent: true})
 	if errors.Is(err, ErrSuperseded) {
 		return Stored{}, ErrFormatted
 	}
@@ -144,7 +144,7 @@ func (c *Config) Draft() *Config {
 // Commit stores next, a Draft of base, unless base is no longer current. It returns the latest configuration that it
 // has seen, which may be later than next, and does so with ErrSuperseded and ErrOutrun too.
 func (s *Store) Commit(ctx context.Context, base Stored, next *Config) (Stored, error) {
-	if next.Epoch != base.Epoch+1 || len(next.Shards) != len(base.Shards) {
+	if skips := next.Epoch > base.Epoch && next.Epoch == next.Begun; next.Epoch != base.Epoch+1 && !skips || len(next.Shards) != len(base.Shards) {
 		panic(fmt.Sprintf("config: epoch %d is no draft of epoch %d", next.Epoch, base.Epoch))
 	}
 	recent := base.Writes[len(base.Writes)+1-writesKept.Cap(len(base.Writes)+1):]
@@ -165,7 +165,7 @@ func (s *Store) Commit(ctx context.Context, base Stored, next *Config) (Stored, 
 	if RuleConditionalPut.Kept() {
 		only.Match = base.ETag
 	}
-	return s.write(ctx, next, only)
+	return s.write(ctx, base.Epoch, next, only)
 }
 
 // Update commits what change does to a Draft of the current configuration, starting over whenever another writer is
@@ -190,7 +190,7 @@ func (s *Store) Update(ctx context.Context, change func(draft *Config) (bool, er
 
 // write repeats one conditional PUT until it knows the outcome. No failure tells that by itself: a 412 may be caused
 // by our own earlier PUT, a 409 by one that then failed, and a PUT that timed out may land later. So it reads back.
-func (s *Store) write(ctx context.Context, next *Config, only bucket.Condition) (Stored, error) {
+func (s *Store) write(ctx context.Context, base ident.Epoch, next *Config, only bucket.Condition) (Stored, error) {
 	object, err := encode(next)
 	if err != nil {
 		return Stored{}, err
@@ -209,10 +209,10 @@ func (s *Store) write(ctx context.Context, next *Config, only bucket.Condition) 
 			return seen, nil
 		case seen.Epoch >= next.Epoch+ident.Epoch(writesKept.Value()) && (try > 1 || !errors.Is(putErr, bucket.ErrCondition)):
 			return seen, ErrOutrun
-		case seen.Epoch >= next.Epoch:
+		case seen.Epoch > base:
 			return seen, ErrSuperseded
-		case seen.Epoch < next.Epoch-1:
-			return Stored{}, fmt.Errorf("%w: it has epoch %d, after epoch %d", ErrRolledBack, seen.Epoch, next.Epoch-1)
+		case seen.Epoch < base:
+			return Stored{}, fmt.Errorf("%w: it has epoch %d, after epoch %d", ErrRolledBack, seen.Epoch, base)
 		case seen.Writes[len(seen.Writes)-1] == next.Writes[len(next.Writes)-2]:
 			only.Match = seen.ETag // a copy of the same object may have another ETag
 		}

@@ -10,7 +10,6 @@ import (
 	"github.com/shoal-fs/shoal/internal/config"
 	"github.com/shoal-fs/shoal/internal/creds"
 	"github.com/shoal-fs/shoal/internal/ident"
-	"github.com/shoal-fs/shoal/internal/knownbug"
 	"github.com/shoal-fs/shoal/internal/salvage"
 	"github.com/shoal-fs/shoal/internal/simcluster"
 	"github.com/shoal-fs/shoal/internal/watermark"
@@ -50,11 +49,49 @@ func TestASalvageAfterARestoreBringsNothingUndoneBack(t *testing.T) {
 }
 
 func TestASalvageWithNoWatermarksAfterARestoreBringsNothingUndoneBack(t *testing.T) {
-	knownbug.Open(t, "O27")
 	salvageAfterARestore(t, func(w *world) {
 		w.must(w.Stop(w.ctx))
 		w.Wipe(simcluster.AllNodes)
 		w.must(w.Bucket.Delete(w.ctx, []string{config.Key, watermark.Key(w.config().Cluster)}))
+	})
+}
+
+// The restored run leaves one shard as the backup had it, so only the lineage tells that its later checkpoints are undone.
+func TestASalvageWithNoWatermarksBringsNothingUndoneBackToAQuietShard(t *testing.T) {
+	simulate(t, simcluster.Options{Seed: 87, Shards: 1, Bucket: &bucket.MemoryOptions{}}, func(w *world) {
+		w.put(ident.Root, "sunday", 1000)
+		w.must(w.Stop(w.ctx))
+		restore, ledger := backUp(w), watermark.Key(w.config().Cluster)
+		w.startAll()
+		w.put(ident.Root, "monday", 1000)
+		w.must(w.Stop(w.ctx))
+		restore()
+		w.Wipe(simcluster.AllNodes)
+		w.must(w.Admin().Resume(w.ctx))
+		w.must(w.Bucket.Delete(w.ctx, []string{config.Key, ledger}))
+		w.must(w.plan(salvage.Options{}).Apply(w.ctx))
+		w.startAll()
+		if w.inoOf(ident.Root, "sunday") == 0 || w.inoOf(ident.Root, "monday") != 0 {
+			w.Error("the salvage has taken the undone run")
+		}
+	})
+}
+
+func TestASalvageDoesNotGoByAHistoryThatLacksTheLatestLife(t *testing.T) {
+	simulate(t, simcluster.Options{Seed: 88, Shards: 1, Bucket: &bucket.MemoryOptions{}}, func(w *world) {
+		w.put(ident.Root, "sunday", 1000)
+		w.must(w.Stop(w.ctx))
+		w.startAll()
+		frame := w.put(ident.Root, "monday", 1000)
+		w.must(w.Stop(w.ctx))
+		c := w.config()
+		latest, err := watermark.History(w.ctx, config.NewStore(w.Bucket, ident.SeededRandom(1)), c.Cluster, c.Begun)
+		w.must(err)
+		w.must(w.Bucket.Delete(w.ctx, []string{config.Key, watermark.Key(c.Cluster), latest[0].Key}))
+		w.Wipe(simcluster.AllNodes)
+		w.must(w.plan(salvage.Options{}).Apply(w.ctx))
+		w.startAll()
+		w.expect(frame, contents("monday", 1000))
 	})
 }
 

@@ -168,14 +168,15 @@ func TestATreeOutlivesItsConfiguration(t *testing.T) {
 		return func(w *world) {
 			w.must(w.Stop(w.ctx))
 			w.Wipe(simcluster.AllNodes)
-			w.must(w.Bucket.Delete(w.ctx, append(alsoDeleted(w), config.Key)))
+			also := alsoDeleted(w)
+			w.must(w.Bucket.Delete(w.ctx, append(also, config.Key)))
 			if err := admin.Format(w.ctx, w.Bucket, 1, 1); !errors.Is(err, config.ErrMissing) {
 				w.Fatalf("format gives %v", err)
 			}
 			plan := w.plan(salvage.Options{})
 			w.must(plan.Apply(w.ctx))
-			if slices.Contains(w.config().Revoked, revoked) == plan.RevocationsLost {
-				w.Errorf("the revoked are %v, and lost is %v", w.config().Revoked, plan.RevocationsLost)
+			if !slices.Contains(w.config().Revoked, revoked) || plan.ListsLost != (len(also) > 0) {
+				w.Errorf("the revoked are %v, and lost is %v", w.config().Revoked, plan.ListsLost)
 			}
 		}
 	}

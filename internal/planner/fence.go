@@ -1,12 +1,14 @@
 package planner
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
 
 	"github.com/shoal-fs/shoal/internal/config"
 	"github.com/shoal-fs/shoal/internal/ident"
+	"github.com/shoal-fs/shoal/internal/watermark"
 )
 
 // What an operator has stopped or drained stays so until an operator asks, since the disks may be deleted at any moment
@@ -41,14 +43,41 @@ func holdStop(draft *config.Config) (changed bool) {
 	return true
 }
 
-func resume(draft *config.Config, life ident.CacheID) error {
-	switch {
-	case draft.Run != config.Stopped:
-		draft.Run, draft.Held = config.Running, false
-	case life == 0:
+// Recall must come before a Resume is applied. If the configuration is a backup's, it adds what the bucket knows of the
+// time since.
+func (r *Request) Recall(ctx context.Context, store *config.Store, c *config.Config) error {
+	if !r.Resume || !c.AtRest() {
+		return nil
+	}
+	entries, err := watermark.History(ctx, store, c.Cluster, c.Begun)
+	if err != nil {
+		return err
+	}
+	r.Undone = 0
+	for _, e := range entries {
+		if e.Undone(c) {
+			r.Undone = max(e.Begun, 1)
+		}
+	}
+	r.Revoke, err = watermark.Revocations(ctx, store, entries)
+	return err
+}
+
+func (r *Request) resume(draft *config.Config) error {
+	restored := r.Undone != 0 && draft.AtRest()
+	if (restored || draft.Run == config.Stopped) && r.Life == 0 {
 		return errors.New("a start needs a cache id")
+	}
+	if _, err := revoke(draft, r.Revoke); err != nil {
+		return err
+	}
+	switch {
+	case restored:
+		draft.BeginLifeAfter(r.Life, r.Undone)
+	case draft.Run == config.Stopped:
+		draft.BeginLife(r.Life)
 	default:
-		draft.BeginLife(life)
+		draft.Run, draft.Held = config.Running, false
 	}
 	return nil
 }

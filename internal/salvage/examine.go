@@ -124,8 +124,11 @@ func (s *state) pickCheckpoint(ctx context.Context) (err error) {
 
 // undone reports whether a seal has been left by a run that a restore has undone.
 func (s *state) undone(seal *tier.Seal) bool {
-	_, life, err := watermark.ParseNote(seal.Note)
+	mark, life, err := watermark.ParseNote(seal.Note)
 	disowned := err == nil && s.config.Disowns(life, seal.Epoch)
+	if disowned && s.ledger.Recorded != 0 && mark.At > s.ledger.Recorded {
+		s.outdated.Store(true)
+	}
 	s.disowned = s.disowned || disowned
 	return disowned
 }

@@ -25,7 +25,7 @@ func NewLifeRecorder(b bucket.Bucket) *LifeRecorder {
 	return &LifeRecorder{bucket: b, turn: semaphore.NewWeighted(1)}
 }
 
-// Record returns once the ledger has had the configuration's life. No seal may be stored before.
+// Record returns once the history and the ledger have had the configuration's life. No seal may be stored before.
 func (r *LifeRecorder) Record(ctx context.Context, c *config.Config) error {
 	if r.recorded.Load() {
 		return nil
@@ -34,7 +34,13 @@ func (r *LifeRecorder) Record(ctx context.Context, c *config.Config) error {
 		return err
 	}
 	defer r.turn.Release(1)
-	if !r.recorded.Load() && !r.stored(ctx, c) { // the planner has nearly always been first
+	if r.recorded.Load() {
+		return nil
+	}
+	if err := record(ctx, r.bucket, c); err != nil {
+		return fmt.Errorf("noting this run of the cluster under %s: %w", historyPrefix(c.Cluster), err)
+	}
+	if !r.stored(ctx, c) { // the planner has nearly always been first
 		if err := copyTo(ctx, r.bucket, c); err != nil {
 			return fmt.Errorf("noting this run of the cluster in %s: %w", Key(c.Cluster), err)
 		}

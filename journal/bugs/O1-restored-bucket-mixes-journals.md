@@ -12,4 +12,4 @@
 
 **Cost.** Format 3. A restore needs the journal folders emptied by hand. A volume that has last served in format 2 names no life, and is told only by its epochs.
 
-**Passed over.** Skipping epochs at each start. A node on a backup would then take its own streams for old ones, and drop them.
+**Passed over.** Skipping epochs at each start. A node on a backup would then take its own streams for old ones, and drop them. Epochs are now skipped only [where the bucket shows an undone run](O27-salvage-with-no-lineage.md), which a backup's own bucket does not.

@@ -14,7 +14,7 @@
 
 **Wrong guesses.** The first idea was that a seal without a life counts only if the shard has no other. That reads the end of every pack of each shard that format 2 last wrote. And refusing every life that is not listed would have lost a quiet shard after 256 stops, when the list drops its oldest, or after a salvage that had no watermarks. One epoch seemed to answer all three.
 
-**Left.** If the watermarks are lost with the configuration, nothing knows the lineage, and the highest seal counts. The restored run also reuses the undone run's names for objects. It overwrites them, and a chunk's checksums cover its name, so that gives no wrong byte; but of two backups only one that is copied back whole is sound.
+**Left at first.** If the watermarks were lost with the configuration, nothing knew the lineage, and the restored run reused the undone run's names for objects. [O27](O27-salvage-with-no-lineage.md) ends both.
 
 **What went wrong on the way.** A tester kept one run's watermarks from landing, and then deleted the configuration. The salvage took that run for an undone one, and gave an empty tree, where the release before lost nothing. A node now stores no seal until it has seen its life in the watermarks, and writes it there if need be (`fsck.TestASalvageTakesNoRunThatHasFlushedForAnUndoneOne`). So a bucket that refuses that one object now stops flushes. The salvage also says when it passes checkpoints over.
 

@@ -1,13 +1,32 @@
-# A salvage with no lineage can bring an undone run back (open)
+# A salvage with no lineage brought an undone run back, and nodes joined half a backup
 
-**Found by** the fixer of the operator's tools, a model, as what the fix of [O14](O14-salvage-brings-back-an-undone-run.md) leaves.
+**Found by** the fixer of the operator's tools, a model, as what the fix of [O14](O14-salvage-brings-back-an-undone-run.md) left.
 
-**How it shows.** A backup is copied over the bucket, and the objects that it lacks stay. Before the sweep has removed those, both the configuration and the watermarks are deleted. The salvage takes the undone run's checkpoints where their epochs are higher, and flushed files of the restored run are gone.
+**How it showed.** A backup is copied over the bucket, and the objects that it lacks stay.
 
-**Cause.** A seal names its life, but only those two objects say which lives led to the tree.
+- Both the configuration and the watermarks were then deleted. The salvage took the undone run's checkpoints where their epochs were higher, and flushed files of the restored run were gone.
+- If the backup was of a stop by a signal, or of 0.2.0, waiting nodes joined as soon as its configuration had been copied. What they then acknowledged was undone when the copy was repeated.
+- The restored run gave its objects the undone run's names. A tool that copies by name and size could take one for the other.
 
-**Why it is open.** The seals' times would choose rightly for a shard that the restored run has written to, but not for a quiet one. A whole fix has each life store its lineage in an object of its own.
+**Cause.** Everything that said which lives there had been was in objects that the backup overwrites. So nothing could tell a restored bucket from one that had stood still.
 
-**Way round.** When restoring, also delete the objects that the backup lacks.
+**Fix.** Each life stores its lineage in an object of its own, under `history/`, before its first seal. The name has the epoch at which it began, and the life. One listing from the configuration's own life on then shows a restore: there is an entry of a life that the configuration does not know.
 
-**Test.** `fsck.TestASalvageWithNoWatermarksAfterARestoreBringsNothingUndoneBack`, which is marked as failing.
+- A node that finds one waits for `shoal start`.
+- `shoal start` skips 2^32 epochs beyond it, and stores its own entry. So names are not used again, and the last entry is always the present life's.
+- A salvage without watermarks takes the lineage from the last entry. If a seal of another life is later by the clock than that entry, the history is incomplete, as after a way back to 0.2.0, and it goes by the highest seal as before.
+
+**Tests.** `fsck.TestASalvageWithNoWatermarksAfterARestoreBringsNothingUndoneBack`, `TestASalvageWithNoWatermarksBringsNothingUndoneBackToAQuietShard`, `TestASalvageDoesNotGoByAHistoryThatLacksTheLatestLife`, `admin.TestNoNodeJoinsABackupBeforeTheOperatorHasStartedIt` and `TestARestoredRunGivesNoObjectANameOfTheUndoneRun`.
+
+**Cost.** A GET for each boot, a PUT for each life and each revocation, and a listing for each node that joins a tree at rest. Not measured. Fields are appended to the configuration, the request and the ledger. A second upgrade after a way back needs `shoal start`.
+
+**Passed over.**
+
+| Option | Why not |
+| --- | --- |
+| Choose by the seals' times | Wrong for a shard that the restored run has not written to |
+| Number the entries by a listing, and have `start` store its own before the configuration | A node that began another life meanwhile would be disowned by it |
+| Skip epochs at every start, by the clock | A journal of 0.2.0 names no life, and is known only by its epochs. On a backup that is started by mistake it would be dropped |
+| Have `start` check that every object is there | It lists 64 million packs at the target's size, and refuses for good a backup that lacks one. A missing object gives EIO, and nothing replaces it |
+
+**Not covered.** An empty bucket has no history. There a backup of `shoal stop` holds the nodes by itself. With one of a stop by a signal they can start early, and give EIO or wait until the objects arrive.

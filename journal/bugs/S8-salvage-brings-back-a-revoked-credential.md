@@ -12,4 +12,8 @@
 
 **Cost.** A GET and a PUT for each such command.
 
-**Left.** Restoring a backup also restores its list. The steps say to revoke again.
+**A restore did the same.** It put the backup's list back, and only a step in the manual said to revoke again. Each list now also goes into an object of the [history](O27-salvage-with-no-lineage.md), whose name no backup from before has. `shoal start` adds all that it finds there, and refuses an admin among them. So does a salvage that has no configuration. Test: `admin.TestARevocationOutlivesARestore`.
+
+That made the command slower than the nodes' refusal, and showed that an admin who revoked their own credential could be told that it had failed. The command now finishes that case through the bucket (`admin.TestARevokedAdminCommandsNothingThroughTheBucket`).
+
+**Left (open).** A backup that is restored to an empty bucket has its own list. Nothing else of the cluster exists then: journals are emptied, and a credential holds no list. A copy beside the authority's key would be on one operator's machine, and `shoal start` need not run there. So no fix is possible within the bucket. `admin.TestARevocationOutlivesARestoreThatDeletesAllElse` is marked as failing.

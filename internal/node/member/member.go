@@ -108,6 +108,7 @@ type Member struct {
 	watch      watcher
 	counters   map[ident.Boot]config.Counters // the latest heard; pruned to the Tallies of stored
 	bucket     bucketLink
+	fence      error // what Join waits for, if anything
 }
 
 // rank is a node's place by seniority, and its zone.

@@ -203,6 +203,9 @@ func (m *Member) answerJoin(ctx context.Context, _ creds.Identity, join *planner
 func (m *Member) answerRequest(ctx context.Context, request *planner.Request) (*control.Known, [][]byte, error) {
 	err := config.ErrSuperseded
 	for errors.Is(err, config.ErrSuperseded) {
+		if err := request.Recall(ctx, m.o.Store, m.Config()); err != nil {
+			return nil, nil, wire.Errorf(wire.Busy, "node %s: %v", m.o.Name, err)
+		}
 		err = m.submit(ctx, request)
 	}
 	if err == nil && request.ChangesAccess() && m.o.CopyAccess != nil {
