@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/fsop"
+	"github.com/shoal-fs/shoal/internal/namespace"
 	"github.com/shoal-fs/shoal/internal/simcluster"
 )
 
@@ -29,28 +30,38 @@ func TestAChangeIsSentAgainAfterForgotten(t *testing.T) {
 	})
 }
 
+// appendIntoALongCut returns the error of an append that is made, and whose answer is lost.
+func appendIntoALongCut(ctx context.Context, p pair) error {
+	f := p.create(ctx, "log", []byte("a"))
+	log := p.b.Open(f.Ino())
+	must(log.Append(ctx, root, []byte("b")))
+	for _, node := range p.cluster.Names("nodes") {
+		p.cluster.Net.Cut(string(node), "b")
+	}
+	appended := make(chan error)
+	go func() {
+		_, err := log.Append(ctx, root, []byte("c"))
+		appended <- err
+	}()
+	time.Sleep(forgetAfter)
+	for _, node := range p.cluster.Names("nodes") {
+		p.cluster.Net.Heal(string(node), "b")
+	}
+	err := <-appended
+	if got := string(readAll(ctx, f, 9)); got != "abc" {
+		p.Errorf("the file holds %q", got)
+	}
+	return err
+}
+
+func TestAnAnswerIsKeptForAClientThatIsCutOff(t *testing.T) {
+	withPair(t, func(ctx context.Context, p pair) { p.want(appendIntoALongCut(ctx, p), nil) })
+}
+
+// Leaving the rule out stands for a cut of over a day.
 func TestAChangeWhoseAnswerWasForgottenIsNotRepeated(t *testing.T) {
-	withPair(t, func(ctx context.Context, p pair) {
-		f := p.create(ctx, "log", []byte("a"))
-		log := p.b.Open(f.Ino())
-		must(log.Append(ctx, root, []byte("b")))
-		for _, node := range p.cluster.Names("nodes") {
-			p.cluster.Net.Cut(string(node), "b")
-		}
-		appended := make(chan error)
-		go func() {
-			_, err := log.Append(ctx, root, []byte("c"))
-			appended <- err
-		}()
-		time.Sleep(forgetAfter)
-		for _, node := range p.cluster.Names("nodes") {
-			p.cluster.Net.Heal(string(node), "b")
-		}
-		p.want(<-appended, syscall.EIO)
-		if got := string(readAll(ctx, f, 9)); got != "abc" {
-			p.Errorf("the file holds %q", got)
-		}
-	})
+	defer namespace.RuleSpareAnswers.Omit()()
+	inPair(t, func(ctx context.Context, p pair) { p.want(appendIntoALongCut(ctx, p), syscall.EIO) })
 }
 
 func TestAChangeThatCouldNotBeSentOutlastsAnyOutage(t *testing.T) {

@@ -53,6 +53,9 @@ func (t *Txn) AnswerTo(ticket fsop.Ticket) (_ Answer, answered bool, _ error) {
 	case found && earlier.Seq > ticket.Seq:
 		err = wire.Errorf(wire.Stale, "the client has since sent a later change on slot %d", ticket.Slot)
 	case !found && ticket.Since < t.Summary.Forgotten:
+		if spared, is, err := t.sparedAfter(ticket.Client); err != nil || is && ticket.Since >= spared {
+			return Answer{}, false, err
+		}
 		return Answer{Result: fsop.Result{Pos: t.Summary.Forgotten, Forgotten: true}}, false, nil
 	}
 	return Answer{}, false, err
@@ -128,22 +131,4 @@ func (t *Txn) Refuse(ticket fsop.Ticket, errno syscall.Errno) Answer {
 		return Answer{Errno: uint16(errno)}
 	}
 	return t.answer(ticket, fsop.Result{}, errno)
-}
-
-// ForgetAnswers drops answers given at or before through. It looks at a batch of them, from a cursor that is empty
-// at first, and returns the next cursor, which is empty at the end.
-func (t *Txn) ForgetAnswers(cursor string, through ident.Pos) (next string, err error) {
-	seen := 0
-	err = each(t.Map, max(cursor, key(classAnswer)), key(classAnswer+1), func(key string, answer Answer) bool {
-		if seen++; batchSize.Exceeded(seen) {
-			next = key
-			return false
-		}
-		if answer.Result.Pos <= through {
-			t.delete(key)
-			t.Summary.Forgotten = max(t.Summary.Forgotten, answer.Result.Pos)
-		}
-		return true
-	})
-	return next, err
 }

@@ -24,7 +24,7 @@ const (
 	classOrphan   = 'o' // position, inode → marker. The queue of what is to be purged
 	classKept     = 'h' // inode → kept. When a client last said that it had an orphan open
 	classListened = 'u' // → listened
-	classAnswer   = 'r' // client, slot → Answer
+	classAnswer   = 'r' // client, slot → Answer, or a mark that spares them
 	classPack     = 'k' // pack → packUse
 	classSparse   = 'q' // tenths still live, pack → marker. The queue of what is worth compacting
 	classSummary  = 's' // → Summary

@@ -183,13 +183,54 @@ func TestTickets(t *testing.T) {
 	}
 
 	root := tree.shards[0]
-	must(t, root.update(func(t *Txn) error { _, err := t.ForgetAnswers("", root.last); return err }))
+	must(t, root.update(func(t *Txn) error { _, err := t.ForgetAnswers("", root.last, nil); return err }))
 	late, err := create(fsop.Ticket{Seq: 2}, "a")
 	if err != nil || !late.Forgotten {
 		t.Fatalf("with its answer dropped, a try got %+v, %v", late, err)
 	}
 	if fresh, err := create(fsop.Ticket{Seq: 3, Since: late.Pos}, "a"); err != nil || fresh.Forgotten {
 		t.Errorf("a new change got %+v, %v", fresh, err)
+	}
+}
+
+func TestASilentClientsAnswersAreSparedUntilItIsHeard(t *testing.T) {
+	tree := newTree(t)
+	root, silent := tree.shards[0], []ident.Client{7, 8}
+	answerTo := func(ticket fsop.Ticket) (answer Answer, made bool) {
+		must(t, root.update(func(t *Txn) (err error) { answer, made, err = t.AnswerTo(ticket); return err }))
+		return answer, made
+	}
+	refuse := func(ticket fsop.Ticket) {
+		ticket.Retry = true
+		must(t, root.update(func(t *Txn) error { t.Refuse(ticket, syscall.EPERM); return nil }))
+	}
+	forget := func(silent map[ident.Client]bool) {
+		must(t, root.update(func(t *Txn) error { _, err := t.ForgetAnswers("", root.last, silent); return err }))
+	}
+	dropped := fsop.Ticket{Client: 8, Seq: 1}
+	refuse(dropped)
+	forget(nil)
+	answered, unsent := fsop.Ticket{Client: 7, Seq: 1, Since: root.last}, fsop.Ticket{Client: 7, Slot: 1, Seq: 2, Since: root.last}
+	refuse(answered)
+	refuse(fsop.Ticket{Client: 9, Seq: 1})
+	must(t, root.update(func(t *Txn) error { _, err := t.SpareAnswers(silent); return err }))
+	for range 2 {
+		forget(map[ident.Client]bool{7: true, 8: true})
+	}
+	if _, made := answerTo(answered); !made {
+		t.Error("a silent client's answer was dropped")
+	}
+	if answer, made := answerTo(unsent); made || answer.Result.Forgotten {
+		t.Errorf("a change that never came has the answer %+v", answer)
+	}
+	if answer, _ := answerTo(dropped); !answer.Result.Forgotten {
+		t.Error("an answer that was dropped before the mark passes for one that was never given")
+	}
+	for range 2 {
+		forget(nil)
+	}
+	if answer, made := answerTo(answered); made || !answer.Result.Forgotten {
+		t.Errorf("a client that is heard again keeps the answer %+v", answer)
 	}
 }
 
