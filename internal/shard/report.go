@@ -62,7 +62,10 @@ func (o *owner) status() Status {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	status.DirtyBytes, status.DirtyAge = o.summary.DirtyBytes, o.dirtyAge()
-	status.Watermarks = watermark.Report{Began: o.began, Latest: o.watermark(), Flushed: o.log.LastCheckpoint().TrimThrough}
+	status.Watermarks = watermark.Report{
+		Began: o.began, Latest: o.watermark(), Flushed: o.log.LastCheckpoint().TrimThrough,
+		Committed: watermark.Commit{Epoch: o.epoch, Owner: o.host.Self, Pos: o.log.Committed()},
+	}
 	return status
 }
 

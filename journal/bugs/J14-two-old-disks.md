@@ -2,14 +2,18 @@
 
 **Found by** the documents of 0.2.0, which admit it.
 
-**How it showed.** Both disks that have a record come back as they were before it, and the third replica never heard of it. The takeover goes on without it. A log file that is deleted, or zeroed whole, on both disks does the same.
+**How it showed.** Both disks that have a record come back as they were before it, and the third replica never heard of it, or has gone back too. The takeover goes on without it, however old the copies are. A log file that is deleted, or zeroed whole, on both disks does the same.
 
-**Cause.** Nothing that is left differs from a run in which the record was never written.
+**Cause.** Nothing on the disks differs from a run in which the record was never written.
 
-**Fix.** None for the loss, which is beyond the fault model. It is noticed if any replica knows of a later commit, and the shard then waits for a salvage. [No number is used twice](J6-positions-given-out-twice.md) either way.
+**Fix, for all but the last seconds.** The bucket does not go back with the disks. Each owner reports its committed position, with its epoch and boot, and the planner stores that in the watermarks every 2 s. A takeover for which no replica vouches reads them, and waits while it cannot. If the log ends before that position the segment is spoilt, and the shard waits for a salvage, as it does when a replica knows of a later commit. [No number is used twice](J6-positions-given-out-twice.md) either way.
 
-**Test.** `journal.TestOldCopiesOfBothHoldersDisksAreNoticed`, which is marked as expected to fail.
+The position counts only for the very segment that it names. Comparing bare positions would have had to reason about stops, salvages and restored backups, each of which moves them. The older marks could not serve, since they count records that are not committed yet.
 
-**Cost.** None.
+**What is left, and why no design closes it.** Writes go on while one zone is down, and while the bucket is down. So there are runs in which a write is acknowledged though only two disks have heard of it. End every process at that moment, and put both disks back. All that any server can read is then, bit for bit, what it would read had the power failed just before the write arrived. After that plain power cut the shard must serve again by itself. So it must in both.
+Only waiting for a third store before each acknowledgment tells the two apart, and then a dead zone with a slow bucket stops all writes. The writer knows, if it lives, but it cannot speak for one that has exited.
+With the bucket up, the unseen loss is of the last 3 s or so before the crash. With the bucket down it is of the whole outage.
 
-**What failed, or was passed over.** The watermarks in the bucket could show all but the last few seconds of such a loss. They count records that are not committed yet, so they would need a field more, and each takeover after a power cut a read. That has not been tried.
+**Tests.** `simulation.TestDisksThatGoBackBySecondsStopTheShard`, which also runs without the rule. The simulator's seeds end by putting two zones' disks back. `journal.TestOldCopiesOfBothHoldersDisksAreNoticed` shows what is left, and is marked as expected to fail.
+
+**Cost.** After a power cut each node reads the watermarks once, within the 3 s for which its takeovers wait out leases anyway. Each shard's report and series have one more field, of about 20 bytes.
