@@ -191,6 +191,52 @@ func TestExclusiveCreateAndAppendHoldAcrossClients(t *testing.T) {
 	})
 }
 
+func TestLongAppendsStayWhole(t *testing.T) {
+	withClients(t, func(t *testing.T, _ *simcluster.Cluster, a, b *client.FS) {
+		const long, short, each = 2<<20 + 1, 10, 3
+		sizes := []int{long, long, long, short, short}
+		var workers sync.WaitGroup
+		for i, fsys := range []*client.FS{a, a, b, a, b} {
+			log := must(fsys.OpenFile("log", os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o644))
+			workers.Go(func() {
+				for range each {
+					must(log.Write(bytes.Repeat([]byte{byte(i)}, sizes[i])))
+				}
+			})
+		}
+		workers.Wait()
+		records := 0
+		for log := must(a.ReadFile("log")); len(log) > 0; records++ {
+			size := sizes[log[0]]
+			if bytes.Count(log[:min(size, len(log))], log[:1]) != size {
+				t.Fatalf("record %d is mixed with another", records)
+			}
+			log = log[size:]
+		}
+		if records != each*len(sizes) {
+			t.Errorf("the log has %d records", records)
+		}
+	})
+}
+
+func TestALongAppendThatIsCancelledHoldsNobodyUp(t *testing.T) {
+	withClients(t, func(t *testing.T, _ *simcluster.Cluster, a, b *client.FS) {
+		expect(t, b.WriteFile("log", nil, 0o644), nil)
+		for limit := 100 * time.Microsecond; limit < 100*time.Millisecond; limit *= 2 {
+			ctx, cancel := context.WithTimeout(t.Context(), limit)
+			if log, err := a.WithContext(ctx).OpenFile("log", os.O_APPEND|os.O_WRONLY, 0); err == nil {
+				wrote, _ := log.Write(make([]byte, 3<<20))
+				began := time.Now()
+				if got := len(must(b.ReadFile("log"))); got != wrote || time.Since(began) > time.Second {
+					t.Errorf("after an append of %d bytes, %d were read in %v", wrote, got, time.Since(began))
+				}
+				expect(t, b.WriteFile("log", nil, 0o644), nil)
+			}
+			cancel()
+		}
+	})
+}
+
 func TestFileSeeksPatchesAndOutlivesItsName(t *testing.T) {
 	withClients(t, func(t *testing.T, _ *simcluster.Cluster, a, b *client.FS) {
 		want := bytes.Repeat([]byte("frame"), 500_000)

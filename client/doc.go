@@ -11,7 +11,7 @@
 //
 // When a change returns, it is stored in two zones, and every client and mount sees it. So there is nothing to flush,
 // and [File.Sync] and [File.Close] send no message. A read or write of up to 1 MiB is atomic; a longer one is made in
-// pieces of that size. A file that is removed or replaced stays readable through a [File] that is open on it.
+// pieces of that size, and no other append comes between those of an append. A file that is removed or replaced stays readable through a [File] that is open on it.
 //
 // Names, attributes and data are cached under leases that the cluster revokes before it changes them. A cache hit sends
 // no message, and is never out of date.

@@ -121,7 +121,7 @@ func (f *File) Write(p []byte) (int, error) {
 	var written fsclient.Written
 	var err error
 	if f.flag&os.O_APPEND != 0 {
-		written, err = f.inner.Append(f.fsys.ctx, f.fsys.user, p)
+		written, err = f.inner.AppendWhole(f.fsys.ctx, f.fsys.user, p)
 	} else {
 		written, err = f.inner.Write(f.fsys.ctx, f.fsys.user, p, uint64(f.offset))
 	}

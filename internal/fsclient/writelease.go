@@ -49,6 +49,7 @@ type WriteLease struct {
 	granted chan struct{} // closed once the owner has answered
 	err     error         // its refusal
 
+	forCall        bool // it was asked for by LeaseCall
 	spoilt, mapped atomic.Bool
 	renewed        chan struct{} // closed once Until has first been in the future
 	gone           chan struct{} // closed once the lease is out of the client's table
@@ -100,6 +101,7 @@ func (f *File) LeaseWrites(ctx context.Context, user fsop.User) (*WriteLease, er
 }
 
 // LeaseCall is LeaseWrites only to keep other clients out. Either may return a lease that is not Mapped.
+// With no WriteObserver, this one outlasts a recall until it is released.
 func (f *File) LeaseCall(ctx context.Context, user fsop.User) (*WriteLease, error) {
 	return f.leaseWrites(ctx, user, true)
 }
@@ -117,6 +119,7 @@ func (f *File) leaseWrites(ctx context.Context, user fsop.User, unmapped bool) (
 				result, err := f.change(c.life, &fsop.Change{User: user, LeaseWrites: &fsop.LeaseWrites{Ino: f.ino, Unmapped: unmapped}}, nil)
 				l.spoilt.Store(result.Spoilt)
 				l.mapped.Store(!unmapped)
+				l.forCall = unmapped
 				if l.name.Grant, l.err = result.Token, err; err == nil {
 					l.extend(sent)
 				}
@@ -216,10 +219,14 @@ func (l *WriteLease) Working() (done func()) {
 
 // Release closes the lease. The file's pages must be gone, and their write-backs over. After EINTR it is still closed.
 func (l *WriteLease) Release(ctx context.Context) error {
-	l.recalled.Store(true)
-	l.release()
+	l.end()
 	_, err := await(ctx, l.gone)
 	return err
+}
+
+func (l *WriteLease) end() {
+	l.recalled.Store(true)
+	l.release()
 }
 
 func (l *WriteLease) noteProgress() { l.progressed.Store(int64(l.client.clock.Now())) }
@@ -315,6 +322,8 @@ func (l *WriteLease) recall() {
 	l.client.spawn(func() {
 		if observer := l.client.writeLeases.observer; observer != nil {
 			observer.Recall(l)
+		} else if l.forCall {
+			return
 		}
 		l.release()
 	})

@@ -3,9 +3,11 @@ package mount_test
 import (
 	"bufio"
 	"errors"
+	"fmt"
 	"os"
 	"os/exec"
 	"runtime"
+	"strings"
 	"testing"
 	"time"
 
@@ -140,6 +142,24 @@ func TestClosingAnyDescriptorEndsAnFcntlLock(t *testing.T) {
 }
 
 // It runs alone, since another test's child would keep the file open until its exec.
+func TestCloseFreesALockThoughTheKernelStillReadsAhead(t *testing.T) {
+	a, b := twoMounts(t)
+	const size = 512 << 10
+	for round := range 10 {
+		name := fmt.Sprint(round)
+		b.write(name, strings.Repeat("x", size))
+		allowForks := withoutForks(t) // a child would keep the file open
+		rival, held := a.open(name, os.O_RDONLY), a.open(name, os.O_RDONLY)
+		must(t, unix.Flock(int(held.Fd()), unix.LOCK_SH))
+		must(t, unix.Fadvise(int(held.Fd()), 0, size, unix.FADV_WILLNEED))
+		must(t, held.Close())
+		err := unix.Flock(int(rival.Fd()), unix.LOCK_EX|unix.LOCK_NB)
+		if allowForks(); err != nil {
+			t.Fatalf("round %d: after a close, the next lock gave %v", round, err)
+		}
+	}
+}
+
 func TestCloseFreesALockBeforeTheNextCallCanSeeIt(t *testing.T) {
 	a, b := inNewFolder(t, startMount(t), startMount(t))
 	must(t, a.open("db", os.O_RDWR|os.O_CREATE).Close())

@@ -39,8 +39,9 @@ func (r *Request) describe() serving {
 			r.conn.newest.note(s.caller, s.unique)
 		}
 	case Read:
-		in, _ := Parse[fuse.ReadIn](r)
-		s.fills = in.ReadFlags&fuse.READ_LOCKOWNER == 0
+		if in, _ := Parse[fuse.ReadIn](r); in.ReadFlags&fuse.READ_LOCKOWNER == 0 {
+			s.fills = in.Fh
+		}
 	}
 	return s
 }
@@ -114,7 +115,7 @@ func (c *Conn) giveUpAbandoned() {
 				fates[s.process] = fate
 			}
 			// Whoever else wants the pages of a fill that fails asks for them again.
-			if fate == thread.Killed || fate == thread.Exits && now.Sub(s.since) >= exitPatience || s.fills && s.caller.HasEnded() {
+			if fate == thread.Killed || fate == thread.Exits && now.Sub(s.since) >= exitPatience || s.fills != 0 && s.caller.HasEnded() {
 				s.giveUp()
 			}
 		}

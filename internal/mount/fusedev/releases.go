@@ -1,6 +1,7 @@
 package fusedev
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -15,13 +16,20 @@ import (
 
 const lookAgainAfter = 100 * time.Microsecond
 
-// AwaitReleases returns once pending is false for each handle whose RELEASE the kernel queued before the call. close
-// queues that request, and does not wait for it. pending may also be asked about handles that are long gone.
+// AwaitReleases returns once pending is false for each handle that was closed before the call. close queues RELEASE, and
+// does not wait for it. If the handle has read-ahead under way, the last reply to that queues it (fuse_readpages_end in
+// fs/fuse/file.c). pending may also be asked about handles that are long gone.
 func (c *Conn) AwaitReleases(ctx context.Context, pending func(handle uint64) bool) error {
-	for c.hasQueued() {
-		if err := clock.Sleep(ctx, lookAgainAfter); err != nil {
-			return err
+	if err := cmp.Or(c.awaitEmptyQueue(ctx), c.awaitArrivals(ctx)); err != nil {
+		return err
+	}
+	for _, read := range c.find(func(s *serving) bool { return s.fills != 0 }) {
+		if pending(read.fills) && read.awaitEnd(ctx) != nil {
+			return ctx.Err()
 		}
+	}
+	if err := c.awaitEmptyQueue(ctx); err != nil {
+		return err
 	}
 	for waiting := c.inbox.releases(pending); len(waiting) > 0; {
 		if err := clock.Sleep(ctx, lookAgainAfter); err != nil {
@@ -29,6 +37,15 @@ func (c *Conn) AwaitReleases(ctx context.Context, pending func(handle uint64) bo
 		}
 		now := c.inbox.releases(pending)
 		waiting = slices.DeleteFunc(waiting, func(handle uint64) bool { return !slices.Contains(now, handle) })
+	}
+	return nil
+}
+
+func (c *Conn) awaitEmptyQueue(ctx context.Context) error {
+	for c.hasQueued() {
+		if err := clock.Sleep(ctx, lookAgainAfter); err != nil {
+			return err
+		}
 	}
 	return nil
 }
