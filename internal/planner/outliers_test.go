@@ -211,3 +211,28 @@ func TestANodeThatFlapsIsKeptOut(t *testing.T) {
 	}
 	m.settle(30 * time.Second)
 }
+func TestANodeThatIsCutOffAndSilentInTurnMakesFewEpochs(t *testing.T) {
+	m := newProbedModel(t, 6)
+	sick := m.node(4).Boot
+	m.amend = func(report *planner.Report) {
+		if m.addProbes(report); report.Boot != sick {
+			report.Unheard = []config.Silence{{Boot: sick, For: 3 * time.Second}}
+		}
+	}
+	m.run(10 * time.Second)
+	epochs := 0
+	for range 10 {
+		m.silence(sick)
+		epochs += m.run(3 * time.Second)
+		clear(m.silentSince)
+		epochs += m.run(time.Second)
+	}
+	if epochs > 8 || m.node(4).State != config.Down {
+		t.Errorf("in 40 s there were %d epochs, and it is %+v", epochs, m.node(4))
+	}
+	m.silence(sick)
+	if m.run(15 * time.Second); m.node(4).CutOff {
+		t.Error("it has died, and is still said to run")
+	}
+}
+

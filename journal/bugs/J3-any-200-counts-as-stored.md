@@ -22,7 +22,7 @@ A proxy that forges a complete, well-formed answer to a PUT still passes. Only r
 
 ## Tests
 
-`TestAProxysOwnPageIsNoProofThatAnObjectIsStored`, `TestAPutNeedsAnETagNoBodyAndNoOtherChecksum` and `TestAProxysOwnPageIsNoObjectAndNoDelete`.
+`TestAProxysOwnPageIsNoProofThatAnObjectIsStored`, `TestAPutNeedsAnETagNoBodyAndNoOtherChecksum` and `TestAProxysOwnPageIsNoObjectAndNoDelete`. All three fail with the checks of a reply taken out.
 
 ## Cost
 
