@@ -41,23 +41,23 @@ func (c *Config) AtRest() bool {
 	return len(c.Nodes) == 0 && !slices.ContainsFunc(c.Shards, func(s Shard) bool { return len(s.Segments) > 0 })
 }
 
-// BeginLife has a draft that is AtRest run again. Positions carry on from its checkpoints, and the new cache id retires
-// whatever an old cache disk holds.
-func (c *Config) BeginLife(life ident.CacheID) {
-	if !c.AtRest() || life == 0 {
+// AwaitsLife reports whether the next join begins a life. A crashed tree of an earlier format gets one too, since a copy
+// of it and its journals may be put back, and must then go on to another.
+func (c *Config) AwaitsLife() bool { return c.AtRest() || c.LivesSince == 0 }
+
+// BeginLife has a draft that AwaitsLife run again. Positions carry on from its checkpoints, and the new cache id retires
+// whatever an old cache disk holds. Unless undone is zero, a backup has been restored over a life that began at that epoch.
+// All the epochs of that life are skipped, so that no object of it shares a name with a new one, or passes for newer.
+func (c *Config) BeginLife(life ident.CacheID, undone ident.Epoch) {
+	if !c.AwaitsLife() || life == 0 {
 		panic("config: a life needs a new cache id, and a file system at rest")
 	}
 	for ; len(c.Lives) >= livesKept; c.Lives = c.Lives[1:] {
 		c.LivesForgotten = max(c.LivesForgotten, c.Lives[0].Ended)
 	}
 	c.Lives = append(c.Lives, Life{CacheID: c.CacheID, Ended: c.Epoch})
+	if undone != 0 {
+		c.Epoch = max(c.Epoch, undone) + epochsOfALife
+	}
 	c.Run, c.CacheID, c.Held, c.Begun = Running, life, false, c.Epoch
-}
-
-// BeginLifeAfter is BeginLife for a backup that has been restored over a life which began at an epoch. It skips all the
-// epochs of that one, so that no object of it shares a name with a new one, or passes for newer.
-func (c *Config) BeginLifeAfter(life ident.CacheID, undone ident.Epoch) {
-	c.BeginLife(life)
-	c.Epoch = max(c.Epoch, undone) + epochsOfALife
-	c.Begun = c.Epoch
 }

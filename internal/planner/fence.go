@@ -53,31 +53,21 @@ func (r *Request) Recall(ctx context.Context, store *config.Store, c *config.Con
 	if err != nil {
 		return err
 	}
-	r.Undone = 0
-	for _, e := range entries {
-		if e.Undone(c) {
-			r.Undone = max(e.Begun, 1)
-		}
-	}
+	r.Undone = watermark.Undone(entries, c)
 	r.Revoke, err = watermark.Revocations(ctx, store, entries)
 	return err
 }
 
 func (r *Request) resume(draft *config.Config) error {
-	restored := r.Undone != 0 && draft.AtRest()
-	if (restored || draft.Run == config.Stopped) && r.Life == 0 {
+	begins := draft.Run == config.Stopped || r.Undone != 0 && draft.AtRest()
+	if begins && r.Life == 0 {
 		return errors.New("a start needs a cache id")
 	}
 	if _, err := revoke(draft, r.Revoke); err != nil {
 		return err
 	}
-	switch {
-	case restored:
-		draft.BeginLifeAfter(r.Life, r.Undone)
-	case draft.Run == config.Stopped:
-		draft.BeginLife(r.Life)
-	default:
-		draft.Run, draft.Held = config.Running, false
+	if draft.Run, draft.Held = config.Running, false; begins {
+		draft.BeginLife(r.Life, r.Undone)
 	}
 	return nil
 }

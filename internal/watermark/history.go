@@ -88,9 +88,15 @@ func (e Entry) Read(ctx context.Context, store *config.Store) (*Ledger, error) {
 	return nil, fmt.Errorf("object %s is damaged: delete it, and afterwards revoke again the credentials that are to stay out", e.Key)
 }
 
-// Undone reports whether the entry is from after the configuration. If that was read later, a backup has been restored.
-func (e Entry) Undone(c *config.Config) bool {
-	return !c.Lineage().Includes(e.life, 0) || e.revocations > len(c.Revoked)
+// Undone returns zero unless some entry is from after the configuration. If that was read later, a backup has been restored,
+// and the result is no earlier than the beginning of any life that this has undone.
+func Undone(entries []Entry, c *config.Config) (begun ident.Epoch) {
+	for _, e := range entries {
+		if !c.Lineage().Includes(e.life, 0) || e.revocations > len(c.Revoked) {
+			begun = max(begun, e.Begun, 1)
+		}
+	}
+	return begun
 }
 
 // Revocations returns each serial that the entries name, in order.

@@ -20,6 +20,8 @@
 
 **Cost.** A GET for each boot, a PUT for each life and each revocation, and a listing for each node that joins a tree at rest. Not measured. Fields are appended to the configuration, the request and the ledger. A second upgrade after a way back needs `shoal start`.
 
+**What went wrong on the way.** At first a life was noted only before its first seal. A salvage then shut out the mounts of a life that had flushed nothing, and under a throttled bucket the extra requests starved a drain (`shard.TestDrainedNodeIsNotNeededEvenAfterAnotherLoss`). Each node now notes it as soon as it has joined.
+
 **Passed over.**
 
 | Option | Why not |
