@@ -8,7 +8,7 @@
 
 **Fix.** A stopping mount waits until no request that changes something is being handled, and only then unmounts. A keeper that gives up on its servers holds the device for as long as a change can be in doubt. A server outlives its keeper to do the same, and to save stores and drop pages. It learns of that death from its socket, and no longer by a signal that looked like an order to unmount.
 
-**Test.** `mount.TestAStoppingMountLetsNoCallerGoBeforeItsChangeIsOver` and `TestAKilledKeeperLeavesADeadMountWithNoPagesAndNoLostStore`. The keeper's own wait has no test.
+**Test.** `mount.TestAStoppingMountLetsNoCallerGoBeforeItsChangeIsOver` and `TestAKilledKeeperLeavesADeadMountWithNoPagesAndNoLostStore`. `keeper.TestAKeeperThatGivesUpHoldsTheDeviceWhileAChangeIsInDoubt` has the keeper's own wait.
 
 **Cost.** In an outage a stop takes up to 6.2 s longer. The service's `KillMode` is `control-group`, since `mixed` would kill the server the moment that the keeper dies; that has not been run under systemd.
 

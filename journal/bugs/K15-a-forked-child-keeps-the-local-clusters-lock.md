@@ -8,6 +8,6 @@
 
 **Fix.** The lock is given up by `LOCK_UN`, which ends it for every copy, and not by closing.
 
-**Test.** None of its own: the fork is not staged. The stuck children's kernel stacks showed `do_close_on_exec_flush`, and a `dev fault heal` from outside waited for the lock.
+**Test.** `devcluster.TestAForkedChildDoesNotKeepTheLockOnCommands`, with a copy of the descriptor for the child. The stuck children's kernel stacks showed `do_close_on_exec_flush`, and a `dev fault heal` from outside waited for the lock.
 
 **Cost.** None.

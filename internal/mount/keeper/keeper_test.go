@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"os"
 	"os/signal"
+	"strings"
 	"testing"
 	"time"
 
@@ -30,6 +31,9 @@ func TestMain(m *testing.M) {
 		panic(err)
 	}
 	link.Mounted(os.Stdin)
+	if os.Getenv(conductVariable) == "die" && ending != None {
+		_ = unix.Kill(os.Getpid(), unix.SIGKILL) // it cannot fail
+	}
 	link.Serving()
 	if ending == None {
 		link.Renew(now())
@@ -78,5 +82,19 @@ func TestALateServerThatStillRunsOnlyLosesItsPages(t *testing.T) {
 func TestALateServerThatStandsStillIsReplaced(t *testing.T) {
 	if servers := keepLateServer(t, "stop"); servers != 2 {
 		t.Errorf("there were %d servers", servers)
+	}
+}
+
+func TestAKeeperThatGivesUpHoldsTheDeviceWhileAChangeIsInDoubt(t *testing.T) {
+	t.Setenv(conductVariable, "die")
+	const inDoubtFor = 2 * time.Second
+	var died time.Time
+	err := Run(t.Context(), Options{
+		Files: map[string]*os.File{}, Output: os.Stderr, Log: slog.New(slog.DiscardHandler), InDoubtFor: inDoubtFor,
+		Serving: func(pid int) { _ = unix.Kill(pid, unix.SIGKILL) }, // only the first comes so far
+		Lapse:   func(*os.File, bool) { died = time.Now() },
+	})
+	if held := time.Since(died); err == nil || !strings.Contains(err.Error(), "in a row") || held < inDoubtFor {
+		t.Errorf("the keeper ended with %v, %v after its last server", err, held)
 	}
 }
