@@ -5,3 +5,12 @@
 | A salvage silently drops an unusable checkpoint that the configuration names | Fixed: [O24](bugs/O24-unusable-checkpoint-is-dropped-in-silence.md) |
 | A restored run reuses the undone run's names for packs | Fixed: [O27](bugs/O27-salvage-with-no-lineage.md). Where the undone run's objects were deleted first, names still repeat, but only between two backups, and the steps copy every object |
 | Waiting nodes join a backup that is half copied | Fixed: [O27](bugs/O27-salvage-with-no-lineage.md) |
+| An empty later page of a listing hides the newest checkpoint from a salvage | Fixed with [T3](bugs/T3-empty-listing.md): every page is vetted, and a salvage lists until two listings agree |
+| `credential revoke` accepts the nodes' only credential if it cannot reach them | Fixed: [O17](bugs/O17-undo-makes-a-cluster-look-dead.md). With no node running it is accepted on purpose, since a leaked one must not wait for a start |
+| `fsck` waits for ever on an object that gives 500 | Fixed: [O29](bugs/O29-fsck-waits-for-a-failing-object.md) |
+| `fsck` fails for 140 s after the files that a salvage listed are removed | Ruled out. Until the purge a descriptor may still read such a file and get EIO, so the finding is true. The manual says so |
+| `node lost` gives up after four throttled GETs | Fixed: commands wait for about a minute (`config.NewPatientStore`) |
+| `shoal remount` hangs on a mount that has outlived a restore | Ruled out as a hang: it ends at its `--timeout`, and the mount's calls wait by design ([O13](bugs/O13-mount-outlives-a-restore.md)). Its error now says to mount again |
+| X5: a disaster seed leaves a pack with a bad block | Fixed: [O12](bugs/O12-fsck-fails-for-good-after-a-salvage.md) |
+| X23: a salvage undoes a write whose bytes are lost, so the file has older bytes | Ruled out. It is not silent: the salvage lists the file, `fsck` names it, and writers get EIO. Giving EIO instead was built twice, and takes flushed bytes with it ([salvage](salvage.md#bytes-that-are-described-and-lost)) |
+| X32: `fsck` cannot check a shard with over a million names from other shards | The manual was out of date. Reports come in pages (`audit.TestAReportLargerThanAFrameArrivesWhole`) |

@@ -41,8 +41,10 @@ type Status struct {
 	Evicted []string `json:"evicted"`
 	// Drained lists the names that an operator has drained, under which no new node joins. It leaves out those of an autoscaler.
 	Drained []ident.NodeName `json:"drained"`
-	Nodes   []NodeStatus     `json:"nodes"`
-	Bucket  BucketCounts     `json:"bucket"`
+	// Parked lists those of an autoscaler.
+	Parked []ident.NodeName `json:"parked"`
+	Nodes  []NodeStatus     `json:"nodes"`
+	Bucket BucketCounts     `json:"bucket"`
 	// HandoffPauses also counts since the format.
 	HandoffPauses HandoffPauses `json:"handoff_pauses"`
 
@@ -150,6 +152,7 @@ func (s *sight) status() *Status {
 		Nodes:                 []NodeStatus{},
 		Evicted:               append([]string{}, s.Evicted...),
 		Drained:               slices.DeleteFunc(append([]ident.NodeName{}, s.Barred...), func(name ident.NodeName) bool { return !s.Withheld(name) }),
+		Parked:                append([]ident.NodeName{}, s.Parked...),
 		Problems:              append([]string{}, s.problems(health)...),
 		Waiting:               append([]string{}, s.waits()...),
 	}

@@ -23,6 +23,9 @@ const (
 	hookTimeout  = 5 * time.Minute
 )
 
+// ErrUnfinished is a Hook's error if what it has begun may still take effect.
+var ErrUnfinished = errors.New("it has not finished")
+
 // Hook starts or stops a node's machine. It must be safe to repeat.
 type Hook func(ctx context.Context, name ident.NodeName, zone ident.Zone) error
 
@@ -43,6 +46,8 @@ type Machines struct {
 	startDue map[int]time.Time // for each wanted number whose node is not up
 	stopDue  map[int]time.Time // for each number whose drain has begun, until Stop has succeeded
 	withheld []ident.NodeName  // as last logged
+	// doomed has the parked names whose machines a Stop that has not been seen to finish may still take. None is started.
+	doomed []ident.NodeName
 }
 
 func (m *Machines) name(number int) ident.NodeName {
@@ -80,12 +85,16 @@ func (m *Machines) Size(status *admin.Status) (size int) {
 func (m *Machines) Resize(ctx context.Context, status *admin.Status, size int) error {
 	if m.startDue == nil {
 		m.startDue, m.stopDue = map[int]time.Time{}, map[int]time.Time{}
+		m.doomed = slices.Clone(status.Parked) // by an earlier process
 	}
 	nodes := m.nodes(status)
+	m.doomed = slices.DeleteFunc(m.doomed, func(name ident.NodeName) bool {
+		return !slices.Contains(status.Parked, name) || slices.ContainsFunc(status.Nodes, func(n admin.NodeStatus) bool { return n.Name == name })
+	})
 	// A node that is back, or is wanted back, has a journal that may be needed again.
 	maps.DeleteFunc(m.stopDue, func(number int, _ time.Time) bool {
 		_, back := nodes[number]
-		return back || number < size
+		return back || number < size && !slices.Contains(m.doomed, m.name(number))
 	})
 	return errors.Join(m.startMissing(ctx, nodes, status.Drained, size), m.stopSurplus(ctx, m.surplus(status, size)))
 }
@@ -100,6 +109,11 @@ func (m *Machines) startMissing(ctx context.Context, nodes map[int]admin.NodeSta
 		case slices.Contains(drained, m.name(number)):
 			delete(m.startDue, number)
 			withheld = append(withheld, m.name(number))
+		case slices.Contains(m.doomed, m.name(number)):
+			delete(m.startDue, number)
+			if _, due := m.stopDue[number]; !due {
+				m.stopDue[number] = time.Now()
+			}
 		case known && n.State != config.Down.String():
 			delete(m.startDue, number)
 		case known && !awaited: // it may only be restarting
@@ -174,7 +188,18 @@ func (m *Machines) drainAndStop(ctx context.Context, numbers []int) error {
 		return fmt.Errorf("drain: %w", err)
 	}
 	// This goes on after ctx has ended, since no later run would know of these machines.
-	stopped, err := m.runDue(context.WithoutCancel(ctx), "stop", m.Stop, due)
+	var mu sync.Mutex
+	stopped, err := m.runDue(context.WithoutCancel(ctx), "stop", func(ctx context.Context, name ident.NodeName, zone ident.Zone) error {
+		err := m.Stop(ctx, name, zone)
+		mu.Lock()
+		defer mu.Unlock()
+		m.doomed = slices.DeleteFunc(m.doomed, func(other ident.NodeName) bool { return other == name })
+		if err != nil && (ctx.Err() != nil || errors.Is(err, ErrUnfinished)) {
+			m.doomed = append(m.doomed, name)
+			return fmt.Errorf("%w; the node is not started until a repeat has finished, or until `shoal node drain --undo %s`", err, name)
+		}
+		return err
+	}, due)
 	for _, number := range stopped {
 		delete(due, number)
 		delete(m.stopDue, number)

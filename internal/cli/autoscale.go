@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"slices"
 	"strconv"
+	"sync"
 	"syscall"
 	"time"
 
@@ -79,7 +80,7 @@ drained. A local cluster needs neither command. Run one autoscaler for a cluster
 				return err
 			}
 			defer cluster.Client.Close()
-			machines.Start, machines.Stop, machines.Log = shellHook(start), shellHook(stop), o.Log
+			machines.Start, machines.Stop, machines.Log = shellHook(start, nil), shellHook(stop, new(sync.Map)), o.Log
 			o.Status, o.Fleet, machines.Drain, machines.Expect = cluster.Status, &machines, cluster.Park, cluster.Expect
 			return autoscale.Run(cmd.Context(), o)
 		},
@@ -109,8 +110,19 @@ drained. A local cluster needs neither command. Run one autoscaler for a cluster
 	return cmd
 }
 
-func shellHook(script string) autoscale.Hook {
+// shellHook keeps in givenUp, unless that is nil, the output of each node's run that it has given up. Every process of that run
+// holds a lock on the file, also one that cannot be killed from here, and the node's next run waits for their end.
+func shellHook(script string, givenUp *sync.Map) autoscale.Hook {
 	return func(ctx context.Context, name ident.NodeName, zone ident.Zone) error {
+		if givenUp != nil {
+			if earlier, found := givenUp.Load(name); found {
+				if unix.Flock(int(earlier.(*os.File).Fd()), unix.LOCK_EX|unix.LOCK_NB) != nil {
+					return fmt.Errorf("%w: a command of its last run is still there", autoscale.ErrUnfinished)
+				}
+				givenUp.Delete(name)
+				earlier.(*os.File).Close()
+			}
+		}
 		// A file, unlike a pipe, can be left open by whatever the script starts.
 		output, err := os.CreateTemp("", "shoal-hook-")
 		if err != nil {
@@ -118,13 +130,21 @@ func shellHook(script string) autoscale.Hook {
 		}
 		defer os.Remove(output.Name())
 		defer output.Close()
+		if err := unix.Flock(int(output.Fd()), unix.LOCK_SH); err != nil {
+			return err
+		}
 		shell := exec.CommandContext(ctx, "/bin/sh", "-c", script)
 		shell.Env = append(os.Environ(), "SHOAL_NODE="+string(name), "SHOAL_ZONE="+string(zone))
-		shell.Stdout, shell.Stderr = output, output
+		shell.Stdout, shell.Stderr, shell.ExtraFiles = output, output, []*os.File{output}
 		// Whatever a hook has started must end with it, or it could stop a machine that is in service again by then.
 		shell.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
 		shell.Cancel = func() error { return killSession(shell.Process.Pid) }
 		if err := shell.Run(); err != nil {
+			if ctx.Err() != nil && givenUp != nil {
+				if again, err := os.Open(output.Name()); err == nil { // which shares no lock with output
+					givenUp.Store(name, again)
+				}
+			}
 			said, _ := os.ReadFile(output.Name()) // the exit status says enough without it
 			return fmt.Errorf("%w: %s", err, bytes.TrimSpace(said[max(0, len(said)-1000):]))
 		}

@@ -2,12 +2,17 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"io"
 	"os"
+	"os/exec"
 	"path/filepath"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/shoal-fs/shoal/internal/autoscale"
 )
 
 // The command that the hook has called holds a pipe open, so the pipe ends when that command does.
@@ -19,7 +24,9 @@ func TestAHookThatIsGivenUpLeavesNothingRunning(t *testing.T) {
 	ctx, giveUp := context.WithCancel(t.Context())
 	defer giveUp()
 	ended := make(chan error)
-	go func() { ended <- shellHook("timeout 100 sh -c 'sleep 90 > "+path+"' || exit 1")(ctx, "store3", "a") }()
+	go func() {
+		ended <- shellHook("timeout 100 sh -c 'sleep 90 > "+path+"' || exit 1", nil)(ctx, "store3", "a")
+	}()
 	pipe, err := os.Open(path)
 	if err != nil {
 		t.Fatal(err)
@@ -34,5 +41,38 @@ func TestAHookThatIsGivenUpLeavesNothingRunning(t *testing.T) {
 	}
 	if _, err := io.ReadAll(pipe); err != nil {
 		t.Errorf("the hook's command still runs: %v", err)
+	}
+}
+
+func TestAHookIsUnfinishedWhileACommandOutlivesIt(t *testing.T) {
+	if _, err := exec.LookPath("setsid"); err != nil {
+		t.Skip(err)
+	}
+	path := filepath.Join(t.TempDir(), "pipe")
+	if err := syscall.Mkfifo(path, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	hook := shellHook("[ -p "+path+" ] || exit 0; setsid cat "+path+" >/dev/null 2>&1 || exit 1", new(sync.Map))
+	ctx, giveUp := context.WithCancel(t.Context())
+	defer giveUp()
+	ended := make(chan error)
+	go func() { ended <- hook(ctx, "store3", "a") }()
+	pipe, err := os.OpenFile(path, os.O_WRONLY, 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer pipe.Close()
+	giveUp()
+	if err := <-ended; err == nil {
+		t.Error("the hook has succeeded")
+	}
+	if err := errors.Join(os.Remove(path), hook(t.Context(), "store3", "a")); !errors.Is(err, autoscale.ErrUnfinished) {
+		t.Errorf("its repeat gives %v", err)
+	}
+	pipe.Close()
+	for deadline := time.Now().Add(time.Minute); hook(t.Context(), "store3", "a") != nil; time.Sleep(10 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatal("it is never repeated")
+		}
 	}
 }

@@ -2,6 +2,7 @@ package fsck_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/shoal-fs/shoal/internal/bucket"
 	"github.com/shoal-fs/shoal/internal/ident"
@@ -20,5 +21,14 @@ func TestFilesInArchivedPacksAreNamedAndComeBack(t *testing.T) {
 		w.Bucket.SetOptions(bucket.MemoryOptions{})
 		w.expect(old, contents("old", size))
 		w.expectHarm()
+	})
+}
+
+func TestFilesInAPackThatTheStoreAlwaysFailsAreNamed(t *testing.T) {
+	simulate(t, simcluster.Options{Seed: 3, Shards: 1}, func(w *world) {
+		w.put(ident.Root, "old", 100_000)
+		w.restart(func() { w.Bucket.SetOptions(bucket.MemoryOptions{BrokenEnding: "SHPK"}) })
+		defer time.AfterFunc(time.Minute, func() { w.Bucket.SetOptions(bucket.MemoryOptions{}) }).Stop()
+		w.expectHarm("/old")
 	})
 }

@@ -35,7 +35,8 @@ func Restart(ctx context.Context, dir string) error {
 		}
 		return nil
 	case <-ctx.Done():
-		return context.Cause(ctx)
+		return fmt.Errorf("%w: the mount on %s has not answered, and its log says what its calls wait for. "+
+			"After a restore, mount again instead", context.Cause(ctx), dir)
 	}
 }
 

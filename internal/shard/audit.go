@@ -65,7 +65,7 @@ func (h *Host) serveAudits() {
 // withSnapshot runs a long job on the state as it is now, while the shard goes on. It succeeds only if that state has
 // become visible and the shard is still served here, so that no object that it needs can have been deleted.
 func (o auditee) withSnapshot(ctx context.Context, job func(context.Context, *tier.Snapshot) error) error {
-	ctx, cancel := context.WithCancel(ctx)
+	ctx, cancel := context.WithCancel(tier.AsFallible(ctx))
 	defer cancel()
 	defer context.AfterFunc(o.ctx, cancel)()
 	defer o.keepObjects()()

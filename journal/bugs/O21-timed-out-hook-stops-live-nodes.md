@@ -8,8 +8,10 @@
 
 **Fix.** A hook leads a POSIX session of its own, and every process in that is killed. The first fix killed one process group, and a tester found that timeout(1) makes another.
 
-**Test.** `cli.TestAHookThatIsGivenUpLeavesNothingRunning`.
+That left a request which the provider had queued, and a command that calls setsid(2) or runs as another user. So a name whose stop hook timed out is now not started, and stays barred, until a repeat has ended by itself. Each process of a hook inherits a lock on its output, which shows whether any is left. A new autoscaler knows nothing of the last one's hooks, so it repeats the stop of each parked name before it starts it.
 
-**Cost.** None.
+**Tests.** `cli.TestAHookThatIsGivenUpLeavesNothingRunning`, `TestAHookIsUnfinishedWhileACommandOutlivesIt`, and `autoscale.TestAMachineIsNotStartedWhileItsStopMayStillLand`.
 
-**Left.** A command that calls setsid(2), or runs as another user, is not ended. A request that the provider has already queued cannot be called back. Holding a name back until its stop hook has succeeded would cover that, but one broken hook would then stop every later night's growth.
+**Cost.** Growth waits for as long as a stop hook hangs. The first growth after the autoscaler's restart takes one stop hook longer.
+
+**Passed over.** Holding a name back until its hook has *succeeded*. One broken hook would then stop every later night's growth. A hook that exits has said that it is over, and what its provider does after that is a machine's failure like any other.
