@@ -3,6 +3,7 @@ package fsclient_test
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -41,6 +42,56 @@ func TestAWaiterGetsALockThatItsHolderKeepsTakingAgain(t *testing.T) {
 			}
 		})
 		p.want(waiter.WaitLock(limited, exclusiveFlock), nil)
+	})
+}
+
+func TestACrowdGetsALockInTurn(t *testing.T) {
+	withPair(t, func(ctx context.Context, p pair) {
+		const crowd = 700
+		holder := p.create(ctx, "lock", nil)
+		p.want(holder.WaitLock(ctx, exclusiveFlock), nil)
+		p.slowLinksOf("b")
+		var turns sync.WaitGroup
+		var last atomic.Uint64
+		for owner := uint64(1); owner <= crowd; owner++ {
+			f := p.b.Open(holder.Ino())
+			turns.Go(func() {
+				p.want(f.WaitLock(ctx, fsop.Lock{Owner: owner, Flock: true, Type: fsop.Exclusive}), nil)
+				if before := last.Swap(owner); before != owner-1 {
+					p.Errorf("waiter %d had its turn after waiter %d", owner, before)
+				}
+				p.want(f.TryLock(ctx, fsop.Lock{Owner: owner, Flock: true}), nil)
+			})
+			time.Sleep(100 * time.Millisecond)
+		}
+		began := time.Now()
+		p.want(holder.TryLock(ctx, noFlock), nil)
+		if turns.Wait(); time.Since(began) > crowd*100*time.Millisecond {
+			p.Errorf("%d turns took %v", crowd, time.Since(began))
+		}
+	})
+}
+
+// The first waiter needs the byte that the second shares, and the second wants the same lock.
+func TestAWaiterThatHoldsWhatItsLeaderNeedsGoesFirst(t *testing.T) {
+	withPair(t, func(ctx context.Context, p pair) {
+		f := p.create(ctx, "db", nil)
+		wait := func(owner uint64) <-chan error {
+			waited := make(chan error, 1)
+			go func() { waited <- p.b.Open(f.Ino()).WaitLock(ctx, fsop.Lock{Owner: owner, Type: fsop.Exclusive}) }()
+			time.Sleep(100 * time.Millisecond)
+			return waited
+		}
+		p.want(f.TryLock(ctx, fsop.Lock{Type: fsop.Shared}), nil)
+		upgrader := p.b.Open(f.Ino())
+		p.want(upgrader.TryLock(ctx, fsop.Lock{Owner: 2, Type: fsop.Shared}), nil)
+		first, second, began := wait(1), wait(2), time.Now()
+		p.want(f.TryLock(ctx, fsop.Lock{}), nil)
+		if p.want(<-second, nil); time.Since(began) > time.Second {
+			p.Errorf("the upgrade took %v", time.Since(began))
+		}
+		p.want(upgrader.TryLock(ctx, fsop.Lock{Owner: 2}), nil)
+		p.want(<-first, nil)
 	})
 }
 

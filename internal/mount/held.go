@@ -23,7 +23,7 @@ const (
 
 // sweptFile is what the last sweep saw of a node.
 type sweptFile struct {
-	lookups uint64
+	lookups uint64         // by a name
 	pruned  bool           // the kernel has been asked to forget it since its last look-up
 	held    *fsclient.File // or nil
 }
@@ -90,7 +90,7 @@ func (fs *fileSystem) filesInKernel() (files map[*node]sweptFile, special map[*n
 	fs.mu.RLock()
 	for _, n := range fs.nodes {
 		if !n.isDir {
-			files[n] = sweptFile{lookups: n.lookups}
+			files[n] = sweptFile{lookups: n.lookups - n.nameless}
 		}
 	}
 	fs.mu.RUnlock()

@@ -57,6 +57,26 @@ func TestFilesThatTheKernelHoldsWithoutARequestOutliveTheirNames(t *testing.T) {
 	holdThroughAPurge(t, a, b, func(int) {})
 }
 
+// At each unlock the mount looks the file up itself, to drop its pages.
+func TestAHeldFileThatShortJobsUseOutlivesItsName(t *testing.T) {
+	needPruning(t)
+	a, b := twoMounts(t)
+	a.write("bound", "-")
+	bound := fmt.Sprint("/proc/self/fd/", b.open("bound", unix.O_PATH).Fd())
+	must(t, os.Remove(a.path("bound")))
+	job := func(int) {
+		file, err := os.OpenFile(bound, os.O_RDWR, 0)
+		must(t, err)
+		must(t, unix.Flock(int(file.Fd()), unix.LOCK_EX))
+		view, err := unix.Mmap(int(file.Fd()), 0, 1, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+		must(t, err)
+		poke(t, view, 0, "s")
+		must(t, errors.Join(unix.Flock(int(file.Fd()), unix.LOCK_UN), unix.Munmap(view), file.Close()))
+	}
+	outlastAPurge(t, a, b, job)
+	job(0)
+}
+
 func TestFilesThatTheKernelHoldsOutliveRestarts(t *testing.T) {
 	needPruning(t)
 	a, b := withKeeper(t)

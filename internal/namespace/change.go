@@ -3,6 +3,7 @@ package namespace
 import (
 	"cmp"
 	"errors"
+	"iter"
 	"syscall"
 
 	"github.com/shoal-fs/shoal/internal/fsop"
@@ -25,8 +26,8 @@ type Request struct {
 	Facts Facts
 	// Silent says whose locks on the subject a SetLock may break.
 	Silent Silence
-	// Ahead are the locks that others have been waiting for since before a SetLock.
-	Ahead []fsop.Lock
+	// Ahead are the locks that others have been waiting for since before a SetLock, or nil.
+	Ahead iter.Seq[fsop.Lock]
 }
 
 // Outcome is what became of a Request: an answer, or a Plan that needs other shards.

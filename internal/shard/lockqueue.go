@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"iter"
 	"slices"
 	"time"
 
@@ -19,6 +20,7 @@ type lockWaiter struct {
 	lock   fsop.Lock
 	inside int           // its requests that wait
 	until  clock.Instant // of its place, once there is none
+	left   chan struct{} // closed once it is out of the queue
 }
 
 func (w *lockWaiter) isOf(lock fsop.Lock) bool {
@@ -28,18 +30,27 @@ func (w *lockWaiter) isOf(lock fsop.Lock) bool {
 // lockQueues has each inode's waiters, the earliest first. The owner's mu guards it.
 type lockQueues map[ident.Ino][]*lockWaiter
 
-// ahead returns what those before the lock's owner wait for.
-func (q lockQueues) ahead(ino ident.Ino, lock fsop.Lock, now clock.Instant) (locks []fsop.Lock) {
-	for _, w := range q[ino] {
-		if !w.waits(now) {
-			continue
+// ahead yields what those before the lock's owner wait for. It too needs the owner's mu.
+func (q lockQueues) ahead(ino ident.Ino, lock fsop.Lock, now clock.Instant) iter.Seq[fsop.Lock] {
+	return func(yield func(fsop.Lock) bool) {
+		for _, w := range q[ino] {
+			if w.waits(now) && (w.isOf(lock) || !yield(w.lock)) {
+				return
+			}
 		}
-		if w.isOf(lock) {
-			break
-		}
-		locks = append(locks, w.lock)
 	}
-	return locks
+}
+
+// leader returns the last waiter before w that wants the same exclusive lock, or nil. Unless w's owner holds a lock on the
+// file, w cannot go on before that one has left. So a crowd is woken one at a time.
+func (q lockQueues) leader(ino ident.Ino, w *lockWaiter, now clock.Instant) *lockWaiter {
+	for _, other := range slices.Backward(q[ino][:slices.Index(q[ino], w)]) {
+		a, b := other.lock, w.lock
+		if a.Type == fsop.Exclusive && b.Type == fsop.Exclusive && a.Flock == b.Flock && a.First == b.First && a.Last == b.Last && other.waits(now) {
+			return other
+		}
+	}
+	return nil
 }
 
 func (w *lockWaiter) waits(now clock.Instant) bool { return w.inside > 0 || now < w.until }
@@ -56,28 +67,37 @@ func (q lockQueues) forget(now clock.Instant) {
 }
 
 func (q lockQueues) drop(ino ident.Ino, gone func(*lockWaiter) bool) {
-	if q[ino] = slices.DeleteFunc(q[ino], gone); len(q[ino]) == 0 {
+	q[ino] = slices.DeleteFunc(q[ino], func(w *lockWaiter) bool {
+		leaves := gone(w)
+		if leaves {
+			close(w.left)
+		}
+		return leaves
+	})
+	if len(q[ino]) == 0 {
 		delete(q, ino)
 	}
 }
 
 // queueForLock gives a waiter a place, or leaves it the one that it has. One that does not come back loses it at once.
-func (o *owner) queueForLock(ino ident.Ino, lock fsop.Lock) (leave func(comesBack bool)) {
+func (o *owner) queueForLock(ino ident.Ino, lock fsop.Lock) (_ *lockWaiter, leave func(comesBack bool)) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	q, now := o.keeping.queues, o.host.Clock.Now()
 	i := slices.IndexFunc(q[ino], func(w *lockWaiter) bool { return w.isOf(lock) && w.waits(now) })
 	if i < 0 {
-		i, q[ino] = len(q[ino]), append(q[ino], &lockWaiter{})
+		i, q[ino] = len(q[ino]), append(q[ino], &lockWaiter{left: make(chan struct{})})
 	}
 	w := q[ino][i]
 	w.lock = lock
 	w.inside++
-	return func(comesBack bool) {
+	return w, func(comesBack bool) {
 		o.mu.Lock()
 		defer o.mu.Unlock()
 		if w.inside--; comesBack {
 			w.until = o.host.Clock.Now().Add(keepPlaceFor)
+		} else {
+			q.drop(ino, func(other *lockWaiter) bool { return other == w && w.inside == 0 })
 		}
 	}
 }
