@@ -69,3 +69,47 @@ func TestALateReplyToAPunchClearsNoLaterWrite(t *testing.T) {
 	must(t, <-punched)
 	wantEqual(t, "the written byte after the punch", peek(view, 150), "n")
 }
+
+// While it changes a size, Linux 7.3 puts the one that it has into stat, whatever the mount answers.
+func TestStatBesideItsOwnMountsResizeIsNeverStale(t *testing.T) {
+	a, b := twoMounts(t, mount.RulePromptResizes)
+	resizes := map[string]func(name string, size int64) error{
+		"truncate":  func(name string, size int64) error { return os.Truncate(b.path(name), size) },
+		"ftruncate": func(name string, size int64) error { return b.open(name, os.O_WRONLY).Truncate(size) },
+		"fallocate": func(name string, size int64) error {
+			return unix.Fallocate(int(b.open(name, os.O_WRONLY).Fd()), 0, 0, size)
+		},
+	}
+	for name, resize := range resizes {
+		for _, size := range []int64{7, 1} {
+			if name == "fallocate" && size == 1 {
+				continue
+			}
+			a.write(name, "old")
+			b.stat(name)
+			resized := lateBy(func() error { return resize(name, size) }, func() bool { return a.stat(name).Size == size })
+			if got := b.stat(name).Size; got != size {
+				t.Errorf("after another mount has seen %s to %d, the size is %d", name, size, got)
+			}
+			must(t, <-resized)
+		}
+	}
+
+	a.write("overtaken", "old")
+	resized := lateBy(func() error { return resizes["truncate"]("overtaken", 1) }, func() bool { return a.stat("overtaken").Size == 1 })
+	must(t, os.Truncate(a.path("overtaken"), 7))
+	wantEqual(t, "the size after another mount has overtaken the reply", b.stat("overtaken").Size, 7)
+	must(t, <-resized)
+
+	// Here the change is another mount's, and the truncation has yet to be made.
+	for _, size := range []int64{7, 1} {
+		a.write("closed", "old")
+		b.stat("closed")
+		resized := lateBy(func() error { return resizes["truncate"]("closed", 5) }, func() bool { return true })
+		must(t, os.Truncate(a.path("closed"), size))
+		if got := b.stat("closed").Size; got != size && got != 5 {
+			t.Errorf("after another mount's truncation to %d, the size is %d", size, got)
+		}
+		must(t, <-resized)
+	}
+}

@@ -20,6 +20,12 @@ var RulePromptReads = rule.Declare("a read is begun at once")
 // RulePromptPieces is for making a call long. Without it, each of its writes is begun late.
 var RulePromptPieces = rule.Declare("a write is begun at once")
 
+// RulePromptLooks is for staging a race. Without it, the mount is held up between seeing a call and judging its write.
+var RulePromptLooks = rule.Declare("a write is judged as soon as its thread's call has been seen")
+
+// RulePromptResizes is for staging races. Without it, a truncation is begun late, and the reply to it or to a fallocate is late.
+var RulePromptResizes = rule.Declare("a change of size is made and answered at once")
+
 const (
 	LateRead    = 40_000
 	repliesLate = 400 * time.Millisecond
@@ -27,6 +33,9 @@ const (
 
 func init() {
 	beforeLanding = func(r *request, n *node, size uint64) {
+		if !RulePromptResizes.Kept() && r.Op() != fusedev.Write {
+			time.Sleep(repliesLate)
+		}
 		if RulePromptSizes.Kept() || r.Op() == fusedev.Write {
 			return
 		}
@@ -42,6 +51,21 @@ func init() {
 			time.Sleep(repliesLate / 2)
 		}
 		return write(fs, r, n)
+	}
+
+	setattr := operations[fusedev.Setattr]
+	operations[fusedev.Setattr] = func(fs *fileSystem, r *request, n *node) error {
+		if !RulePromptResizes.Kept() {
+			time.Sleep(repliesLate)
+		}
+		return setattr(fs, r, n)
+	}
+
+	isFollowed = func(r *request) bool {
+		if !RulePromptLooks.Kept() {
+			time.Sleep(repliesLate)
+		}
+		return r.IsFollowed()
 	}
 
 	read := operations[fusedev.Read]

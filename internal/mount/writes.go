@@ -181,7 +181,7 @@ func (fs *fileSystem) callBehind(r *request, n *node, in *fuse.WriteIn, data []b
 // isAnothers reports whether a request that fits an append is that of another write of the same thread.
 func (fs *fileSystem) isAnothers(r *request, n *node, in *fuse.WriteIn, fitting *thread.Transfer, seen []thread.Transfer) bool {
 	if !fitting.Async {
-		return r.IsFollowed()
+		return isFollowed(r)
 	}
 	return in.Flags&unix.O_APPEND == 0 && slices.ContainsFunc(seen, func(t thread.Transfer) bool {
 		if t.Flags&unix.RWF_APPEND != 0 {
@@ -191,6 +191,9 @@ func (fs *fileSystem) isAnothers(r *request, n *node, in *fuse.WriteIn, fitting 
 		return ok && start == in.Offset
 	})
 }
+
+// isFollowed lets a test make that look late.
+var isFollowed = (*request).IsFollowed
 
 // transfersOf returns the reads and writes of the call in which a request's thread sleeps. It needs actFor.
 func transfersOf(r *request) []thread.Transfer {
@@ -220,7 +223,7 @@ func (fs *fileSystem) fallocate(r *request, n *node) error {
 		}
 		defer call.lease.Working()()
 	}
-	_, err := fs.changeFile(r, n, fileChange{bytes: true, reach: reach}, func() (fsop.Attr, error) {
+	_, err := fs.changeFile(r, n, fileChange{bytes: true, resizes: !op.KeepSize, reach: reach}, func() (fsop.Attr, error) {
 		return fs.handle(in.Fh).Allocate(r.Context(), userOf(r), op)
 	})
 	return acknowledge(r, err)

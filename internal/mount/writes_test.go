@@ -17,6 +17,7 @@ import (
 
 	"github.com/shoal-fs/shoal/internal/fsop"
 	"github.com/shoal-fs/shoal/internal/mount"
+	"github.com/shoal-fs/shoal/internal/rule"
 )
 
 func anonymous(t *testing.T, size, access int) []byte {
@@ -167,6 +168,33 @@ func TestAnAsynchronousWriteTakesNoFlagFromALaterCall(t *testing.T) {
 			must(t, errors.Join(err, logErr))
 		}
 		wantEqual(t, "the file", string(a.content("file")), strings.Repeat("b", map[string]int{"log": blocks, "file": 2 * blocks}[name]))
+	}
+}
+
+// The mount sees the thread in an append of the same bytes, whose own request is over by the time that it looks for one, or
+// has yet to be sent. The file has been empty, so the offset could be that of an append.
+func TestAnAsynchronousWriteIsNotTakenForItsTwin(t *testing.T) {
+	needAsync(t)
+	t.Parallel()
+	for twin, late := range map[string]*rule.Rule{"over": mount.RulePromptLooks, "behind a lock": mount.RulePromptSizes} {
+		t.Run(twin, func(t *testing.T) {
+			a, b := twoMounts(t, mount.RulePromptPieces, late)
+			a.write("file", "")
+			fd, allocated := b.open("file", os.O_WRONLY).Fd(), make(chan error, 2)
+			a.write("file", "..")
+			runtime.LockOSThread()
+			defer runtime.UnlockOSThread()
+			await, err := submitAIO(asyncCall{fd: fd, buffer: []byte("b")})
+			must(t, err)
+			for range cap(allocated) {
+				go func() { allocated <- unix.Fallocate(int(fd), unix.FALLOC_FL_KEEP_SIZE, 0, 1) }()
+			}
+			time.Sleep(100 * time.Millisecond)
+			_, appendErr := unix.Pwritev2(int(fd), [][]byte{[]byte("b")}, 0, unix.RWF_APPEND)
+			_, err = await()
+			must(t, errors.Join(err, appendErr, <-allocated, <-allocated))
+			a.wantContent("file", "b.b")
+		})
 	}
 }
 

@@ -174,16 +174,32 @@ func (w *newestWrites) note(caller thread.ID, unique uint64) uint64 {
 	return slot.unique
 }
 
-// IsFollowed is for a write. It reports whether its thread has sent a later one, and so has not waited for this.
+// IsFollowed is for a write whose thread has been seen in a call that writes. It reports whether that has sent a later one,
+// and so has not waited for this.
 func (r *Request) IsFollowed() bool {
-	const looks = 200 // a signal deepens the sleep of a thread that does wait, and other callers may keep the queue full
+	const mostLooks = 200 // at the queue, which other callers may keep full
 	followed := func() bool { return r.conn.newest.note(r.Thread(), r.Unique) > r.Unique }
-	// A thread that has yet to send its write is running, or is deep asleep on the inode's lock.
-	for i := 0; i < looks && !followed() && (!r.Thread().SleepsLightly() || r.conn.hasQueued()); i++ {
-		time.Sleep(lookAgainAfter)
+	for looks := 0; !followed() && r.ctx.Err() == nil; time.Sleep(lookAgainAfter) {
+		// A thread that has yet to send its write is running, or is deep asleep on the inode's lock. So is one that waits for
+		// this and has had a signal, but then the kernel says so, if perhaps to a predecessor.
+		if r.wasInterrupted() {
+			return false
+		} else if asleep := r.Thread().SleepsLightly(); asleep || r.replayed {
+			if looks++; looks > mostLooks || asleep && !r.conn.hasQueued() {
+				break
+			}
+		} else if _, err := r.Thread().Call(r.ctx); err != nil {
+			return true // it has left its call
+		}
 	}
 	_ = r.conn.awaitArrivals(r.ctx) // the write then fails too
 	return followed()
+}
+
+func (r *Request) wasInterrupted() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.serving.interrupted
 }
 
 // awaitArrivals returns once find sees each request that the kernel handed over before the call. A worker may have lost its
