@@ -22,6 +22,8 @@ type disks struct {
 	rotten bool
 	// old has a copy of each disk from some earlier time, since its last wipe.
 	old map[ident.NodeName]volume.Snapshot
+	// restoring is a turn, so that one stop wipes no disk under a node that another has started.
+	restoring chan struct{}
 }
 
 func (d *disks) choose(random *rand.Rand) {
@@ -148,6 +150,8 @@ func (r *run) stopAndRestore(patience time.Duration, random *rand.Rand) error {
 	if err := r.Admin().Stop(ctx, nil); err != nil {
 		return err
 	}
+	r.disks.restoring <- struct{}{}
+	defer func() { <-r.disks.restoring }()
 	time.Sleep(pick(random, 0, time.Second))
 	r.Kill(simcluster.AllNodes)
 	r.note("every machine comes back unasked")

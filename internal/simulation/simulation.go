@@ -77,7 +77,7 @@ func Run(ctx context.Context, seed uint64, trace io.Writer) (*history.Verdict, e
 	if err := r.startLoad(); err != nil {
 		return nil, fmt.Errorf("starting the load: %w", err)
 	}
-	r.disks.old = map[ident.NodeName]volume.Snapshot{}
+	r.disks.old, r.disks.restoring = map[ident.NodeName]volume.Snapshot{}, make(chan struct{}, 1)
 	r.copyDisks(simcluster.AllNodes)
 	r.operator = startOperator(r)
 	defer r.operator.stop()
@@ -105,6 +105,11 @@ func (r *run) play(random *rand.Rand) error {
 			return err
 		}
 	}
+	if oneIn(r.shape.gray, 8) {
+		if err := r.bulkyStorm(r.shape.gray); err != nil {
+			return err
+		}
+	}
 	r.note("the faults are over")
 	time.Sleep(shortestLoad - r.load.Now())
 	ctx, cancel := context.WithTimeout(r.ctx, patience)
@@ -120,7 +125,10 @@ func (r *run) play(random *rand.Rand) error {
 		return err
 	}
 	time.Sleep(r.shape.lull)
-	return r.audit(random)
+	if err := r.audit(random); err != nil || !oneIn(r.shape.gray, 4) {
+		return err
+	}
+	return r.spoilTwoZones(r.shape.gray)
 }
 
 // audit reads everything back as it is, and then from the bucket, through nodes that have cached nothing.
