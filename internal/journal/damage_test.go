@@ -128,3 +128,23 @@ func loseOnBothHolders(t *testing.T, lose func(disk *volume.Memory, before volum
 		w.check(waitsForASalvage(w, "x"))
 	})
 }
+
+func TestAHeaderThatIsDamagedInEveryCopyStrandsTheShard(t *testing.T) {
+	small.run(t, func(w *world) {
+		first := w.takeover("o0", replicas)
+		w.report(first)
+		for _, text := range []string{"before", "doomed", "after"} {
+			w.check(first.Wait(w.within(time.Second), first.Append([]byte(text), nil)))
+		}
+		time.Sleep(time.Second)
+		cutPower(w)
+		for _, name := range replicas {
+			w.nodes[name].disk.Damage([]byte("doomed"))
+		}
+		w.restart(replicas...)
+		err := w.takeover("o1", spares).Replay(w.within(10*time.Second), func(ident.Pos, []byte) error { return nil })
+		if w.reportVolumes(); err == nil || !w.config.Stranded(0) {
+			t.Errorf("the replay gave %v, and a salvage would take the shard: %v", err, w.config.Stranded(0))
+		}
+	})
+}

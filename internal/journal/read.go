@@ -51,7 +51,7 @@ func (l *Log) Replay(ctx context.Context, fn func(pos ident.Pos, header []byte) 
 			return err
 		}
 		req.Bytes, req.HeaderOnly = replayBytes, true
-		records, err := l.service.fetch(ctx, req)
+		records, err := l.fetchVital(ctx, req)
 		if err != nil {
 			return fmt.Errorf("replay shard %d from position %d: %w", l.id.Shard, pos, err)
 		}
