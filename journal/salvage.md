@@ -93,3 +93,7 @@ Seed 11515 failed on a shard that had lost nothing, and was still waiting out it
 and it was 5.2 s before. For a shard that has lost nothing the judge now allows that wait too, but only within 5 s of a start or of a cut's end.
 For one that has lost something it allows no more than before.
 At first a disaster within 2 s of any outage was not judged for closeness, which was 180 of 1,002. One after a cut now counts from the cut's beginning, and 32 of 600 are left, all after a start.
+
+Before a disaster the operator may stop the cluster or drain nodes and discard their disks, or restore a backup, whose objects are copied in any order. Machines reboot unasked throughout, and none may join.
+A third of the cuts are of the planner, and the watermarks may be deleted with the configuration. The first 160 seeds of that found a salvage that shut out the mounts of a life without a checkpoint ([O27](bugs/O27-salvage-with-no-lineage.md)).
+They also found that the simulator seeded a salvage as it did a node, so that both minted one id for two lives. Seeds 940,001 to 942,000 then passed.

@@ -15,8 +15,6 @@ import (
 type unreliable struct {
 	bucket.Bucket
 	random *rand.Rand
-	// undone has the objects of a run that a restore has undone. Their names are given out again.
-	undone map[string][]byte
 	// harmed is set if the salvage has tried to delete or replace a pack or a run.
 	harmed atomic.Bool
 }
@@ -44,7 +42,7 @@ func (b *unreliable) List(ctx context.Context, prefix, after string) ([]bucket.O
 }
 
 func (b *unreliable) Put(ctx context.Context, key string, data []byte, only bucket.Condition) (bucket.ETag, error) {
-	if old, _, err := b.Bucket.Get(ctx, key, bucket.Range{}); err == nil && key != config.Key && !bytes.Equal(old, b.undone[key]) && !bytes.Equal(old, data) {
+	if old, _, err := b.Bucket.Get(ctx, key, bucket.Range{}); err == nil && key != config.Key && !bytes.Equal(old, data) {
 		b.harmed.Store(true)
 	}
 	etag, err := b.Bucket.Put(ctx, key, data, only)

@@ -1,5 +1,6 @@
 // Package disaster takes the production nodes, under load and in virtual time, through the loss of disks in more than one
-// zone and through the salvage that follows, twice over. It judges what is left against what the salvage said.
+// zone and through the salvage that follows, twice over. It judges what is left against what the salvage said. In between,
+// the operator stops, drains and restores backups, while machines come back unasked.
 //
 //	go test ./internal/simulation/disaster -run Seeds -seeds 500-599
 //	PACKAGE=disaster internal/simulation/sweep.sh 1 5000
@@ -35,11 +36,12 @@ import (
 	"github.com/shoal-fs/shoal/internal/simcluster"
 	"github.com/shoal-fs/shoal/internal/tier"
 	"github.com/shoal-fs/shoal/internal/volume"
+	"github.com/shoal-fs/shoal/internal/watermark"
 )
 
 const (
 	disasters = 2
-	// One seed in restoreEvery has its disasters in a tree that a backup has been copied over.
+	// At least one seed in restoreEvery has its disasters in a tree that a backup has been copied over.
 	restoreEvery = 5
 	// salvageTries allows for the one that is interrupted, and for those that give up on a bucket that keeps failing.
 	salvageTries = 8
@@ -63,6 +65,7 @@ type run struct {
 	*simcluster.Cluster
 	ctx     context.Context
 	random  *rand.Rand
+	errands *rand.Rand // for what the operator does, and what machines do unasked
 	log     *slog.Logger
 	options simcluster.Options
 	outcome Outcome
@@ -80,9 +83,9 @@ type run struct {
 	cutOff      []ident.NodeName // at any time
 	// settled has the files of earlier disasters, which nothing changes any more.
 	settled map[*file]contents
-	listed  int               // damaged files, so far
-	strays  []string          // sound objects that no state names
-	undone  map[string][]byte // as in unreliable
+	listed  int      // damaged files, so far
+	strays  []string // sound objects that no state names
+	undone  []*file  // by restores
 }
 
 // Run simulates one seed, and must be called inside a testing/synctest bubble. Every log line and fault goes to trace.
@@ -90,7 +93,7 @@ func Run(ctx context.Context, seed uint64, trace io.Writer) (_ Outcome, err erro
 	ctx, cancel := context.WithTimeout(ctx, 20*time.Minute)
 	defer cancel()
 	random := ident.SeededRandom(seed)
-	r := &run{ctx: ctx, random: random, log: slog.New(slog.NewTextHandler(trace, nil)), settled: map[*file]contents{}}
+	r := &run{ctx: ctx, random: random, errands: ident.SeededRandom(^seed), log: slog.New(slog.NewTextHandler(trace, nil)), settled: map[*file]contents{}}
 	r.options = simcluster.Options{
 		Seed: seed, Nodes: pick(random, 3, 3, 4, 6), Shards: pick(random, 1, 3, 6), JournalBytes: volume.MinLimit, Log: r.log,
 		FlushAfter: pick(random, 3*time.Second, 10*time.Second, 0), RunBytes: pick(random, 4<<10, 0),
@@ -105,12 +108,10 @@ func Run(ctx context.Context, seed uint64, trace io.Writer) (_ Outcome, err erro
 	if err := r.makeFolders(); err != nil {
 		return r.outcome, fmt.Errorf("making the folders: %w", err)
 	}
-	if seed%restoreEvery == 0 {
-		if err := r.undoARun(); err != nil {
-			return r.outcome, fmt.Errorf("restoring a backup: %w", err)
-		}
-	}
 	for i := range disasters {
+		if err := r.runErrand(i == 0 && seed%restoreEvery == 0); err != nil {
+			return r.outcome, fmt.Errorf("before disaster %d: %w", i+1, err)
+		}
 		if err := r.disaster(); err != nil {
 			return r.outcome, fmt.Errorf("disaster %d: %w", i+1, err)
 		}
@@ -204,7 +205,7 @@ func (r *run) disaster() error {
 	if err != nil {
 		return err
 	}
-	j := &judgement{run: r, bounds: map[ident.Shard]time.Time{}, damaged: map[ident.Ino]bool{}, oldestLost: map[ident.Shard]time.Time{}}
+	j := r.newJudgement()
 	if j.journaled, err = r.journaled(victims, struck); err != nil {
 		return err
 	}
@@ -261,17 +262,19 @@ func (r *run) carryOn() {
 			r.Grow(min(len(nodes)+pick(r.random, 1, 3, 6), 9))
 			<-ctx.Done()
 		case 2:
-			// The planner is spared, since the watermarks have a gap while another takes its place.
 			if c, err := admin.Config(ctx, r.Bucket); err == nil {
-				junior := simcluster.Target(pick(r.random, c.BySeniority()[1:]...).Name)
-				r.note("cutting off %s", junior)
-				r.cutOff = append(r.cutOff, ident.NodeName(junior))
+				target := simcluster.Target(pick(r.random, c.BySeniority()[1:]...).Name)
+				if oneIn(r.errands, 3) {
+					target = simcluster.Target(c.BySeniority()[0].Name) // the planner
+				}
+				r.note("cutting off %s", target)
+				r.cutOff = append(r.cutOff, ident.NodeName(target))
 				if !r.justAfterOutage(time.Now()) {
 					r.outageBegan = time.Now()
 				}
-				r.Cut(junior)
+				r.Cut(target)
 				<-ctx.Done()
-				r.Heal(junior)
+				r.Heal(target)
 				r.lastOutage = time.Now()
 			}
 		}
@@ -299,7 +302,12 @@ func (r *run) salvageFromBucket(j *judgement) error {
 	time.Sleep(time.Second) // for the PUTs that were on their way
 	if oneIn(r.random, 3) {
 		r.note("deleting the configuration")
-		if err := r.Bucket.Delete(r.ctx, []string{config.Key}); err != nil {
+		keys := []string{config.Key}
+		if j.withoutWatermarks = oneIn(r.errands, 3); j.withoutWatermarks {
+			r.note("deleting the watermarks")
+			keys = append(keys, watermark.Key(r.Credential(creds.Admin).Cluster()))
+		}
+		if err := r.Bucket.Delete(r.ctx, keys); err != nil {
 			return err
 		}
 	}
@@ -315,6 +323,12 @@ func (r *run) salvageAmongSurvivors(j *judgement, victims []ident.NodeName) ([]*
 			if !slices.Contains(victims, name) {
 				r.Start(simcluster.Target(name))
 			}
+		}
+	}
+	for _, name := range victims {
+		if oneIn(r.errands, 5) {
+			r.note("%s comes back with an empty disk", name)
+			r.Start(simcluster.Target(name))
 		}
 	}
 	time.Sleep(between(r.random, 0, 5*time.Second))
@@ -371,8 +385,9 @@ func inTwoZones(c *config.Config) bool {
 
 // salvage repeats the command until it has finished, as an operator would.
 func (r *run) salvage(j *judgement, o salvage.Options) (failure error) {
-	b := &unreliable{Bucket: r.Bucket, undone: r.undone, random: ident.SeededRandom(r.random.Uint64())}
-	o.Bucket, o.Random, o.Cluster = b, ident.SeededRandom(r.random.Uint64()), r.Credential(creds.Admin).Cluster()
+	b := &unreliable{Bucket: r.Bucket, random: ident.SeededRandom(r.random.Uint64())}
+	// The cluster seeds its nodes from the same stream as r.random, and a salvage must not mint a node's ids.
+	o.Bucket, o.Random, o.Cluster = b, ident.SeededRandom(^r.random.Uint64()), r.Credential(creds.Admin).Cluster()
 	for try := range salvageTries {
 		plan, err := o.Examine(r.ctx)
 		if errors.Is(err, salvage.ErrNothingLost) {
@@ -427,7 +442,7 @@ func (r *run) judge(j *judgement, files []*file) error {
 	if err != nil {
 		return err
 	}
-	var failures []error
+	failures := []error{r.demandUndoneAbsent()}
 	for f, was := range r.settled {
 		if now, err := read(r.ctx, fresh, f); err != nil || !now.equal(was) {
 			failures = append(failures, fmt.Errorf("inode %d is not as the earlier salvage left it", f.ino), err)

@@ -85,6 +85,12 @@ type judgement struct {
 	journaled  map[ident.Shard]time.Time
 	damaged    map[ident.Ino]bool
 	oldestLost map[ident.Shard]time.Time
+	// withoutWatermarks leaves only the checkpoints to give bounds, which must be true but need not be close.
+	withoutWatermarks bool
+}
+
+func (r *run) newJudgement() *judgement {
+	return &judgement{run: r, bounds: map[ident.Shard]time.Time{}, damaged: map[ident.Ino]bool{}, oldestLost: map[ident.Shard]time.Time{}}
 }
 
 func (j *judgement) noteLost(shard ident.Shard, c *change) {
@@ -178,6 +184,9 @@ func (j *judgement) writes(f *file, c contents) error {
 // a watermark for a shard without an owner, so a disaster that comes before the next owner's first counts from the
 // outage's beginning. After a start that is not known.
 func (j *judgement) tightness(struck time.Time) error {
+	if j.withoutWatermarks {
+		return nil
+	}
 	if struck.Before(j.lastOutage.Add(watermark.Every)) {
 		if j.outageBegan.IsZero() {
 			j.outcome.InOutage++
