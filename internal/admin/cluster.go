@@ -74,7 +74,7 @@ func (c *Cluster) look(ctx context.Context) (*sight, error) {
 	if blind == nil {
 		return found, nil
 	}
-	if c.Bucket == nil || ctx.Err() != nil {
+	if c.Bucket == nil || ctx.Err() != nil || wire.OtherVersion(blind) {
 		return nil, blind
 	}
 	tried := c.addrs()
@@ -90,6 +90,8 @@ func (c *Cluster) look(ctx context.Context) (*sight, error) {
 	if restored || slices.ContainsFunc(c.addrs(), func(addr string) bool { return !slices.Contains(tried, addr) }) {
 		if found, blind = c.survey(ctx); blind == nil {
 			return found, nil
+		} else if wire.OtherVersion(blind) { // the nodes run, so the bucket alone would mislead
+			return nil, blind
 		}
 	}
 	silent := make([]control.Sighting, len(stored.Nodes))
@@ -208,6 +210,7 @@ func (c *Cluster) findAny(ctx context.Context, addrs []string) (string, error) {
 		case a := <-answers:
 			answered++
 			switch {
+			case a.err != nil && wire.OtherVersion(failure): // which says more than any other
 			case a.err != nil:
 				failure = fmt.Errorf("%w, of the %d tried (%s: %w)", ErrNoNode, len(addrs), a.addr, a.err)
 			case a.who.Connected && a.who.Epoch >= c.newest():

@@ -208,7 +208,7 @@ func storeTrees(t *testing.T) {
 	s.save("testdata/"+*storeAs+"-crashed.zip", listing)
 }
 
-func openTree(t *testing.T, path string) {
+func unpackTree(t *testing.T, path string) *site {
 	archive := must(zip.OpenReader(path))
 	defer archive.Close()
 	s := &site{T: t, dir: t.TempDir(), bucket: bucket.NewMemory(bucket.MemoryOptions{})}
@@ -218,11 +218,16 @@ func openTree(t *testing.T, path string) {
 			must(s.bucket.Put(t.Context(), key, must(fs.ReadFile(archive, file.Name)), bucket.Condition{}))
 		}
 	}
+	return s
+}
+
+func openTree(t *testing.T, path string) {
+	s := unpackTree(t, path)
 	s.start(3)
 	defer s.crash()
 	defer time.AfterFunc(time.Minute, s.inner.Close).Stop() // a shard that cannot be read is waited for without end
 	s.checkHeld()
-	if got, want := s.listing(), string(must(fs.ReadFile(archive, "listing"))); got != want {
+	if got, want := s.listing(), string(must(os.ReadFile(filepath.Join(s.dir, "listing")))); got != want {
 		t.Errorf("the tree is\n%s\nand was stored as\n%s", got, want)
 	}
 	s.plant("new")

@@ -53,6 +53,31 @@ func Open(o Options) (*Volume, error) {
 	return v, nil
 }
 
+// Peek reports whether a disk has any file, and whether it has the volume of an earlier release. It changes nothing.
+func Peek(disk Disk) (used, older bool, err error) {
+	lock, err := disk.Lock()
+	if err != nil {
+		return false, false, fmt.Errorf("journal folder %v: %w", disk, err)
+	}
+	defer func() { err = errors.Join(err, lock.Close()) }()
+	names, err := disk.List()
+	used = slices.ContainsFunc(names, func(name string) bool { return name != "lost+found" })
+	if err != nil || !slices.Contains(names, identityFile) {
+		return used, false, err
+	}
+	identity, err := disk.Open(identityFile)
+	if err != nil {
+		return used, false, fmt.Errorf("journal folder %v: %w", disk, err)
+	}
+	defer func() { err = errors.Join(err, identity.Close()) }()
+	p, err := readSector(identity, 0)
+	if err != nil {
+		return used, false, fmt.Errorf("journal folder %v: %w", disk, err)
+	}
+	var magic, version, cluster, id uint64
+	return used, decodeWords(0, p, &magic, &version, &cluster, &id) && version < formatVersion, nil
+}
+
 func (v *Volume) load() (err error) {
 	names, err := v.disk.List()
 	if err != nil {

@@ -1,0 +1,63 @@
+package node_test
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"io"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/shoal-fs/shoal/internal/admin"
+	"github.com/shoal-fs/shoal/internal/clock"
+	"github.com/shoal-fs/shoal/internal/creds"
+	"github.com/shoal-fs/shoal/internal/node"
+	"github.com/shoal-fs/shoal/internal/simnet"
+	"github.com/shoal-fs/shoal/internal/volume"
+	"github.com/shoal-fs/shoal/internal/wire"
+)
+
+// Node b still runs 0.2.0, of which only the greeting is played here. Node a has been given this release.
+func TestARunningClusterOfAnEarlierReleaseIsLeftAlone(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, network := unpackTree(t, "testdata/0.2.0-crashed.zip"), simnet.New(1)
+		credential := must(creds.Load(filepath.Join(s.dir, "node.pem")))
+		listener := tls.NewListener(must(network.Host("b").Listen("b:1")), &tls.Config{Certificates: []tls.Certificate{credential.Certificate()}})
+		defer listener.Close()
+		go func() {
+			for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
+				go func() {
+					defer conn.Close()
+					_, _ = io.WriteString(conn, "shoal\x02\x00\x00\x00\x00")
+					_, _ = io.Copy(io.Discard, conn)
+				}()
+			}
+		}()
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+
+		identity := filepath.Join(s.dir, "a", "identity")
+		before := must(os.ReadFile(identity))
+		started, err := node.Start(ctx, node.Options{
+			Name: "a", Zone: "a", Credential: credential, Bucket: s.bucket, Listen: "a:1", Journal: volume.Dir(filepath.Join(s.dir, "a")),
+			JournalBytes: volume.MinLimit, Network: network.Host("a"), Clock: clock.Virtual{}, Log: slog.New(slog.DiscardHandler),
+		})
+		if err == nil {
+			started.Close()
+		}
+		if !wire.OtherVersion(err) || !bytes.Equal(before, must(os.ReadFile(identity))) {
+			t.Errorf("the start gives %v, and must leave the journal to the release that runs", err)
+		}
+
+		operator := &admin.Cluster{Client: wire.NewClient(wire.ClientOptions{Network: network.Host("operator"), Credential: credential}), Bucket: s.bucket}
+		defer operator.Client.Close()
+		_, looking := operator.Status(ctx)
+		if flushing := operator.Flush(ctx, nil); !wire.OtherVersion(looking) || !wire.OtherVersion(flushing) || ctx.Err() != nil {
+			t.Errorf("a status gives %v, and a flush %v", looking, flushing)
+		}
+	})
+}
