@@ -41,6 +41,6 @@ retried for ever.
 
 `namespace.InterleavedMovesMakeNoLoop` runs four random moves and exchanges at a time, phase by phase. Without the pins it makes loops.
 
-## What is left
-A move across shards does not queue for a pinned folder; it tries again. An unbroken stream of moves into a folder can
-therefore delay a move of that very folder, as a stream of cross-shard creates in it always could.
+## Losers
+A move across shards does not queue for a pinned folder; it tries again. So that it cannot lose for ever, it keeps new holds off
+[the folder](bugs/N9-busy-folder-cannot-be-renamed.md), and younger changes off [its names](bugs/N23-contested-renames-starve.md).

@@ -24,6 +24,8 @@ type Request struct {
 	Home ident.Shard
 	// Facts is what other shards have told about this attempt.
 	Facts Facts
+	// Since is when the change began, once it has lost a race. Its names go to the oldest that wants them.
+	Since fsop.Time
 	// Silent says whose locks on the subject a SetLock may break.
 	Silent Silence
 	// Ahead are the locks that others have been waiting for since before a SetLock, or nil.

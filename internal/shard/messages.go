@@ -4,13 +4,14 @@ import (
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/chunk"
+	"github.com/shoal-fs/shoal/internal/fsop"
 	"github.com/shoal-fs/shoal/internal/ident"
 	"github.com/shoal-fs/shoal/internal/journal"
 	"github.com/shoal-fs/shoal/internal/namespace"
 )
 
 //go:generate go tool msgp -io=false -tests=false -unexported
-//msgp:vartuple prepareRequest prepareReply finishRequest outcomeRequest outcomeReply
+//msgp:vartuple prepareRequest prepareReply unreserveRequest finishRequest outcomeRequest outcomeReply
 //msgp:vartuple handoffRequest previewReply copyReply runRequest yieldReply prefetchRequest prefetchBudget coldRead
 //msgp:limit arrays:16384
 
@@ -21,6 +22,12 @@ type prepareRequest struct {
 	// Rehearse asks for no intent, only for an answer once one could be logged without a wait.
 	Rehearse bool
 	Client   ident.Client // whose change it is
+	Since    fsop.Time    // as in namespace.Request
+}
+
+type unreserveRequest struct {
+	Name  fsop.Key
+	Since fsop.Time
 }
 
 type prepareReply struct {

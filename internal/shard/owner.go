@@ -84,7 +84,8 @@ func (h *Host) newOwner(id ident.Shard, epoch ident.Epoch) *owner {
 		answering: map[slot]chan struct{}{},
 		transactions: transactions{
 			holds: namespace.Holds{}, wanted: map[fsop.Key]int{}, claims: map[fsop.Key]clock.Instant{},
-			intents: map[namespace.TxID]chan struct{}{}, running: map[namespace.TxID]chan struct{}{},
+			reserved: map[fsop.Key]reservation{},
+			intents:  map[namespace.TxID]chan struct{}{}, running: map[namespace.TxID]chan struct{}{},
 		},
 		keeping:   newKeeping(),
 		tiering:   tiering{turn: make(chan struct{}, 1), nudge: make(chan struct{}, 1)},

@@ -21,6 +21,8 @@ var (
 	runMethod     = wire.Method[runRequest, wire.Empty]{ID: 605, Name: "read-run", Role: creds.Node, Lane: wire.Background}
 	copyMethod    = wire.Method[handoffRequest, copyReply]{ID: 620, Name: "copy-state", Role: creds.Node, Lane: wire.Background}
 	yieldMethod   = wire.Method[handoffRequest, yieldReply]{ID: 606, Name: "yield", Role: creds.Node, Lane: wire.Bulk}
+
+	unreserveMethod = wire.Method[unreserveRequest, wire.Empty]{ID: 639, Name: "unreserve", Role: creds.Node}
 )
 
 func (h *Host) servePeers() {
@@ -28,6 +30,7 @@ func (h *Host) servePeers() {
 	handle(h, prepareMethod, func(r *prepareRequest) ident.Shard { return r.Shard }, (*owner).prepare)
 	handle(h, finishMethod, func(r *finishRequest) ident.Shard { return r.Shard }, (*owner).finish)
 	handle(h, outcomeMethod, func(r *outcomeRequest) ident.Shard { return r.Tx.Coordinator }, (*owner).outcome)
+	handle(h, unreserveMethod, func(r *unreserveRequest) ident.Shard { return r.Name.Ino.Shard() }, (*owner).unreserve)
 	h.servePrefetches()
 	h.serveAudits()
 	h.serveRepairs()

@@ -1,0 +1,36 @@
+# N23: renames that contest a name between two folders could wait without end
+
+Suspected by the tester of the record against every promise, a model, who once saw such renames stall on all mounts for 12 s among other faults.
+
+## How it showed
+No fault is needed. In the simulator, with 10 ms between any two machines, two clients kept exchanging `p/take` and `q/take` from opposite sides. One call took 11 s. With 64 clients one took 37 s.
+A rename from another folder onto a name that others kept changing within their folder did not get through until they stopped.
+
+## Cause
+A change across shards is optimistic. It loses if a name changes between planning and voting, or if another transaction holds one, and tries again after a random pause of up to 50 ms.
+Across zones a try lasts longer than that. So two that cross each took the name that the other needed, again and again. A loser also paused while each newcomer tried at once, so nothing favoured who had waited longest.
+
+## Fix
+From its second try on, a change reserves its names with the time at which it began (`shard/seniority.go`). Any younger change of such a name loses instead, and queues in the same way. So the oldest goes through.
+A reservation is in memory, holds back no reader, and ends with its change or after 1 s. No answer depends on it.
+
+## What was considered
+| option | why not |
+| --- | --- |
+| Longer pauses | They part two rivals, but a loser still waits behind every newcomer, and behind changes that never lose. |
+| A queue for each name, taken in a fixed order | It is fairer. But each waiter of a coordinator that is cut off would get its turn and let it run out, one after the other. |
+| Send how long a change has waited, in place of when it began | Each shard would take the far one of two near twins for the younger, so each could block the other for ever. Clocks that differ only make the order less fair. |
+
+## Test
+`simulation.TestRenamesThatContestANameTakeTurns`.
+
+| clients, in 30 s of the simulator | renames before | longest | renames after | longest |
+| --- | --- | --- | --- | --- |
+| 2 | 150 | 11.2 s | 250 | 0.44 s |
+| 6 | 147 | 5.6 s | 279 | 0.98 s |
+| 16 | 188 | 14.7 s | 292 | 2.1 s |
+| 64 | 238 | 37.4 s | 321 | 7.8 s |
+
+## Cost
+A change that wins its first try pays nothing. A rename that has lost one sends one more message, to end its reservation. The protocol between nodes has that call and one more field.
+If the coordinator dies, changes of those names wait for up to 1 s. One name still takes one change at a time, so a long enough queue waits long.
