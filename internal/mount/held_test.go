@@ -12,13 +12,19 @@ import (
 	"github.com/shoal-fs/shoal/internal/creds"
 	"github.com/shoal-fs/shoal/internal/fsclient"
 	"github.com/shoal-fs/shoal/internal/ident"
-	"github.com/shoal-fs/shoal/internal/knownbug"
 )
 
 // outlastAPurge returns once a file that b has only cached, and that is removed from now on, has been purged. That takes over two minutes.
 func outlastAPurge(t *testing.T, a, b folder, eachSecond func(second int)) {
 	a.write("cached", "old")
-	cached := ident.Ino(b.stat("cached").Ino)
+	awaitPurge(t, ident.Ino(b.stat("cached").Ino), func(second int) {
+		if eachSecond(second); second == 15 { // so that the others are due first
+			must(t, os.Remove(a.path("cached")))
+		}
+	})
+}
+
+func awaitPurge(t *testing.T, ino ident.Ino, eachSecond func(second int)) {
 	credential, err := creds.Load(cluster.CredentialFile(creds.Client))
 	must(t, err)
 	watcher, err := fsclient.Dial(t.Context(), fsclient.Options{Addrs: cluster.Addrs(), Credential: credential})
@@ -26,13 +32,10 @@ func outlastAPurge(t *testing.T, a, b folder, eachSecond func(second int)) {
 	defer watcher.Close()
 	for second := 0; !errors.Is(err, unix.ESTALE); second++ {
 		time.Sleep(time.Second)
-		switch eachSecond(second); second {
-		case 15: // so that the others are due first
-			must(t, os.Remove(a.path("cached")))
-		case 600:
-			t.Fatal("a file that the kernel has only cached is never purged")
+		if eachSecond(second); second == 600 {
+			t.Fatal("an inode that nobody holds is never purged")
 		}
-		_, _, err = watcher.Stat(t.Context(), cached)
+		_, _, err = watcher.Stat(t.Context(), ino)
 	}
 }
 
@@ -88,13 +91,25 @@ func TestFilesThatTheKernelHoldsOutliveRestarts(t *testing.T) {
 }
 
 func TestAnOpenFolderOutlivesItsName(t *testing.T) {
-	knownbug.Open(t, "L15")
-	a, b := twoMounts(t)
+	needRoot(t)
+	a, b := withKeeper(t)
 	a.mkdirs("scratch")
-	scratch := b.open("scratch", os.O_RDONLY)
+	a.write("frame", "")
+	must(t, errors.Join(os.Chown(a.path("scratch"), present, present), os.Chmod(a.path("scratch"), 0o700)))
+	scratch, want := int(b.open("scratch", os.O_RDONLY).Fd()), b.stat("scratch")
 	must(t, os.Remove(a.path("scratch")))
-	outlastAPurge(t, a, b, func(int) {})
-	time.Sleep(20 * time.Second) // it may be on another shard
-	_, err := scratch.Stat()
-	must(t, err)
+	awaitPurge(t, ident.Ino(want.Ino), func(int) {})
+	for _, meanwhile := range []func(){func() {}, b.crash} {
+		meanwhile()
+		must(t, as(present, present, nil, func() error { return unix.Fstatat(scratch, "../frame", new(unix.Stat_t), 0) }))
+		var got unix.Stat_t
+		must(t, unix.Fstat(scratch, &got))
+		want.Nlink, want.Ctim = 0, got.Ctim
+		wantEqual(t, "the attributes", got, want)
+		wantError(t, unix.Fstatat(scratch, "file", new(unix.Stat_t), 0), unix.ENOENT)
+		wantError(t, unix.Mkdirat(scratch, "folder", 0o755), unix.ENOENT)
+		wantError(t, unix.Renameat(scratch, "../frame", scratch, "frame"), unix.ENOENT)
+		_, err := unix.Getdents(scratch, make([]byte, 4096))
+		wantError(t, err, unix.ENOENT)
+	}
 }

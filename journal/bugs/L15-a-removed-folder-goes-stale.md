@@ -1,4 +1,4 @@
-# A removed folder that is open, or is a working directory, goes stale after two minutes
+# A removed folder that is open, or is a working directory, went stale after two minutes
 
 **Found by** a tester of the fixes to names and open files, a model.
 
@@ -6,10 +6,11 @@
 
 **Cause.** The mount is not told of a working directory, and keeps no state for an open folder, so the owner purges the inode.
 
-**Fix.** None yet.
+**Fix.** The mount answers for a purged folder itself (`mount/purged.go`). It has no names, takes none, and has its last attributes with no links. A successor reads those from the kernel.
 
-**Test.** `mount.TestAnOpenFolderOutlivesItsName` is expected to fail.
+**Passed over.** Holding the folders that the kernel will not forget, as L6 does for files, would hold each folder of every search path, since an absent name pins its folder. With some hundreds on each of 4,000 workers that is about 60,000 more requests a second.
 
-**Cost.** None.
+**Test.** `mount.TestAnOpenFolderOutlivesItsName`, also across a crash.
 
-**Thought through, and not built.** Holding the folders that the kernel will not forget, as L6 does for files, would hold each folder of every search path, since an absent name pins its folder. With some hundreds on each of 4,000 workers that is about 60,000 more requests a second. What is left to try is for the mount to answer for a purged folder itself: it is empty, and the mount has its last attributes.
+**Cost.** A request about a folder that fails with ESTALE asks once more whether that exists. A purged folder's mode, owner and extended attributes cannot be changed, nor the last read: those calls give ENOENT.
+A mount without root still gives ESTALE for one that it has only from a predecessor, since it cannot open a folder by its handle.
