@@ -399,6 +399,9 @@ func TestTasksThatNeverGotAWorkerAreCharged(t *testing.T) {
 		if steady := summary.Phase(Steady); steady.Unfinished < 20 || steady.Wait.Max < 7*time.Second {
 			t.Errorf("%d unfinished tasks, waits %+v", steady.Unfinished, steady.Wait)
 		}
+		if !strings.Contains(summary.Behind, "DID NOT KEEP UP") {
+			t.Errorf("it says %q of its backlog", summary.Behind)
+		}
 	})
 }
 

@@ -100,6 +100,8 @@ type Summary struct {
 	// LongestUntimed is the longest call before and after the tasks. The verdict's is the longest among them.
 	LongestUntimed referee.Call `json:"longest_untimed_call"`
 	Notes          []string     `json:"notes,omitempty"`
+	// Behind says how the run has failed to keep up with its schedule, if it has. No gate judges that.
+	Behind string `json:"behind,omitempty"`
 	// Whole covers all but the warm-up.
 	Whole    PhaseSummary   `json:"whole"`
 	Phases   []PhaseSummary `json:"phases"`
@@ -188,8 +190,23 @@ func Summarize(shares []*Share, skew time.Duration) (*Summary, error) {
 		}
 	}
 	s.Timeline = r.timeline(end)
-	s.Notes = r.notes(s, records, skew)
+	s.Notes, s.Behind = r.notes(s, records, skew), behind(s)
 	return s, nil
+}
+
+// behind is empty for a run that has kept up. In such a run only the last few tasks can be left without a worker.
+func behind(s *Summary) string {
+	const mostLate = 100 * time.Millisecond
+	late := s.Whole.Late.P50
+	if steady := s.Phase(Steady); steady != nil {
+		late = max(late, steady.Late.P50)
+	}
+	if s.Plan.ClosedLoop || late <= mostLate && s.Whole.Unfinished*100 <= s.Whole.Wait.Count {
+		return ""
+	}
+	return fmt.Sprintf("THE RUN DID NOT KEEP UP: it finished %.1f tasks a second of the %g that were due. The median task began %v late, and %d of %d were never finished. "+
+		"The waits and their ratios measure a backlog: lower the rate or add workers.",
+		s.Whole.TasksPerSecond, s.Plan.Rate, late.Round(time.Millisecond), s.Whole.Unfinished, s.Whole.Wait.Count)
 }
 
 func checkShares(shares []*Share) error {
@@ -367,7 +384,6 @@ func (r *run) notes(s *Summary, records []*Record, skew time.Duration) []string 
 		compared := phase.Phase.Changing() || phase.Phase == Steady
 		note(compared && phase.Wait.Count < 100, "The %s window has only %d tasks, so its p99 is its slowest task.", phase.Phase, phase.Wait.Count)
 		note(phase.Phase.Changing() && !phase.Warm, "The %s window closed before the caches were warm.", phase.Phase)
-		note(phase.Phase == Steady && phase.Late.P50 > 100*time.Millisecond, "Tasks ran late even on the steady cluster, so the ratios measure a backlog: lower the rate or add workers.")
 	}
 	return notes
 }

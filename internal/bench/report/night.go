@@ -233,7 +233,10 @@ func NightText(s *night.Summary) string {
 	for _, f := range headlines(s) {
 		fmt.Fprintf(&text, "%-22s %-9s %s\n", f.Label, f.Value, f.Detail)
 	}
-	return text.String() + GatesText(s.Verdict)
+	if text.WriteString(GatesText(s.Verdict)); s.Behind != "" {
+		fmt.Fprintln(&text, s.Behind)
+	}
+	return text.String()
 }
 
 // NightHTML writes the report as one page, with no scripts and nothing to fetch.

@@ -64,6 +64,21 @@ func TestReportsGiveTheRatioAndEscapeNames(t *testing.T) {
 	}
 }
 
+func TestReportsSayIfTheRunDidNotKeepUp(t *testing.T) {
+	summary := summaryWith(t, 600, 250*time.Millisecond)
+	if summary.Behind != "" {
+		t.Errorf("after one short stall it says %q", summary.Behind)
+	}
+	summary.Behind = "THE RUN DID NOT KEEP UP"
+	var page strings.Builder
+	if err := NightHTML(&page, summary); err != nil || !strings.Contains(page.String(), summary.Behind) {
+		t.Errorf("the page does not say so: %v", err)
+	}
+	if text := NightText(summary); !strings.HasSuffix(text, summary.Behind+"\n") {
+		t.Errorf("the text does not end with it:\n%s", text)
+	}
+}
+
 func TestTheTimelineIsWellFormedAtAnyScale(t *testing.T) {
 	for _, test := range []struct {
 		tasks int
