@@ -253,3 +253,21 @@ func TestASuccessorWaitsOutABusyFoldersName(t *testing.T) {
 func TestWithoutAwaitingThePredecessorABusyFoldersNameIsStale(t *testing.T) {
 	wantEqual(t, "whether the old name was found", findsInheritedName(t, 20, mount.RuleAwaitPredecessor), true)
 }
+
+func TestAMkdirThatAMoveOvertakesFindsTheFolder(t *testing.T) {
+	a, b := twoMounts(t, mount.RuleNoGates)
+	overtakeMkdir(t, a, b, func() { time.Sleep(time.Second) })
+}
+
+// overtakeMkdir has b's mkdir told that the folder is there. It wakes only after a has moved that, and while b renames between folders.
+func overtakeMkdir(t *testing.T, a, b folder, afterMove func()) {
+	a.mkdirs("old/shot", "new", "x/other", "y")
+	coolDown()
+	finishMkdir := b.heldUp(mount.AtReply, "shot", func() error { return unix.Mkdir(b.path("old/shot"), 0o755) })
+	must(t, a.rename("old/shot", "new/moved"))
+	afterMove()
+	finishRename := b.heldUp(mount.AtChange, "other", func() error { return b.rename("x/other", "y/other") })
+	err := finishMkdir()
+	must(t, finishRename())
+	wantError(t, err, unix.EEXIST)
+}

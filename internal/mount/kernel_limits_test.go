@@ -121,3 +121,40 @@ func TestAccessTellsASquashedRootTheTruth(t *testing.T) {
 	farm := a.mountedAs(creds.Identity{Name: "farm", Role: creds.Client, SquashRoot: true})
 	wantError(t, unix.Access(farm.path("key"), unix.R_OK), unix.EACCES)
 }
+
+func TestGetcwdFollowsAnotherMountsMoveAtOnce(t *testing.T) {
+	knownbug.Race(t, "N25")
+	a, b := inNewFolder(t, startMount(t), startMount(t))
+	a.mkdirs("0")
+	inside := b.open("0", os.O_RDONLY)
+	for round := range 20 {
+		must(t, a.rename(fmt.Sprint(round), fmt.Sprint(round+1)))
+		wantEqual(t, "the path", pathOf(t, inside), b.path(fmt.Sprint(round+1)))
+	}
+}
+
+func TestACallerThatOutsleepsTheLeaseKeepsNoOldAttributes(t *testing.T) {
+	knownbug.Race(t, "N26")
+	a, b := inNewFolder(t, startMount(t), startMount(t, mount.RuleNoGates))
+	wantNewModeAfterWaking(a, b, func(changed <-chan struct{}) {
+		<-changed // once b's lease has run out
+	})
+}
+
+// At each moment the rename would succeed.
+func TestARenameJudgesBothItsNamesAtOneMoment(t *testing.T) {
+	knownbug.Open(t, "N27")
+	a, b := inNewFolder(t, startMount(t), startMount(t, mount.RuleNoGates))
+	a.write("source", "")
+	a.mkdirs("folder")
+	finish := b.heldUp(mount.AtLookup, "target", func() error { return b.rename("source", "target") })
+	must(t, unix.Renameat2(unix.AT_FDCWD, a.path("folder"), unix.AT_FDCWD, a.path("source"), unix.RENAME_EXCHANGE))
+	a.mkdirs("target")
+	must(t, finish())
+}
+
+func TestAMkdirThatAWalkOvertakesFindsTheFolder(t *testing.T) {
+	knownbug.Race(t, "N24")
+	a, b := inNewFolder(t, startMount(t), startMount(t, mount.RuleNoGates))
+	overtakeMkdir(t, a, b, func() { b.stat("new/moved") })
+}

@@ -32,7 +32,8 @@ const (
 	AtLookup     = "lookup"      // before a look-up of the gate's name
 	AtChange     = "change"      // before an unlink, rmdir or rename of it
 	AtFallocate  = "fallocate"   // before any, with the name "file"
-	AtTimedReply = "timed-reply" // between giving it a timeout and writing the reply, which is like a caller that wakes late
+	AtReply      = "reply"       // between making the reply to a look-up and writing it, which is like a caller that wakes late
+	AtTimedReply = "timed-reply" // the same, for a reply that gives the name a timeout
 )
 
 // GatePath returns the file of a gate of the mount on a folder.
@@ -87,13 +88,17 @@ func init() {
 	reply := replyToLookup
 	replyToLookup = func(r *request, body []byte, setTimeouts func(clock.Instant) bool) {
 		_, name := fusedev.Parse[fuse.InHeader](r)
-		if RuleNoGates.Kept() || !isShut(GatePath(os.Args[1], AtTimedReply, strings.TrimSuffix(string(name), "\x00"))) {
+		isShutAt := func(point string) bool {
+			return !RuleNoGates.Kept() && isShut(GatePath(os.Args[1], point, strings.TrimSuffix(string(name), "\x00")))
+		}
+		if !isShutAt(AtReply) && !isShutAt(AtTimedReply) {
 			reply(r, body, setTimeouts)
 			return
 		}
 		if setTimeouts(leaseClock.Now().Add(fusedev.Lateness)); (*fuse.EntryOut)(unsafe.Pointer(&body[0])).EntryTimeout() > 0 {
 			passGate(r, AtTimedReply, 0)
 		}
+		passGate(r, AtReply, 0)
 		r.Reply(body)
 	}
 

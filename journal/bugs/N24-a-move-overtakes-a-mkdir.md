@@ -1,0 +1,22 @@
+# N24: `mkdir` gave ESTALE when another mount moved the folder that it had found
+
+Found by a load of six jobs that churned a dozen folder names on two mounts, written by a developer, a model, while looking for a stall. **Partly fixed.**
+
+## How it showed
+One of 5,077 calls of `mkdir` failed with ESTALE where EEXIST was due. It changed nothing.
+
+## Cause
+A log of all requests showed it. The look-up was answered, and before its caller woke the mount's own walk had given the kernel that folder at its next place. So the caller had to move it back, with locks
+that the kernel only tries, and a rename had them. The kernel does not repeat the look-up of a name that a call creates. The walk began with that very look-up, which had seen that the folder had moved, so the window was wide.
+
+## Fix
+Before it walks to a folder's new parent, the mount waits for the lock of the old one. A caller has that until it has acted on its reply. The move needs that lock to be free anyway.
+
+## What is left
+A program's own walk to the new place can overtake the caller in the same way. To give that program a twin would trade an error for a [split folder](N18-a-twin-splits-a-moved-folder.md), which is worse. This is listed with [N22](N22-a-removal-loses-two-races.md).
+
+## Tests
+`TestAMkdirThatAMoveOvertakesFindsTheFolder`, and `TestAMkdirThatAWalkOvertakesFindsTheFolder`, which is expected to fail.
+
+## Cost
+One more notification for each move to another parent that the mount follows. Not measured.
