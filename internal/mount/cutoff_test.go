@@ -113,6 +113,44 @@ func TestALapseHidesNoAppendAndLeavesNoWrongSize(t *testing.T) {
 	}
 }
 
+// The kernel checks an append against the program's limit before it asks, at an offset that is its own size.
+func TestALapseSparesAnAppenderThatDidNotOpenAsOne(t *testing.T) {
+	f := startFarm(t)
+	var logs []*os.File
+	for name, flags := range map[string]int{"written": os.O_WRONLY, "read too": os.O_RDWR} {
+		log := f.b.open(name, flags|os.O_CREATE)
+		f.b.open(name, os.O_RDONLY)
+		_, err := unix.FcntlInt(log.Fd(), unix.F_SETFL, unix.O_APPEND)
+		if must(t, err); flags == os.O_RDWR {
+			_, err = log.WriteString("first")
+			must(t, err)
+		}
+		logs = append(logs, log)
+	}
+	f.fault(devcluster.Cut, "mount-1")
+	defer f.fault(devcluster.Heal, "mount-1")
+	for _, log := range logs {
+		var stat unix.Statx_t
+		eventually(t, "the size is raised", func() bool {
+			must(t, unix.Statx(int(log.Fd()), "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_SIZE, &stat))
+			return stat.Size > 5
+		})
+		wantEqual(t, "whether an append would pass a limit of 1 GiB", stat.Size > 1<<30, false)
+	}
+}
+
+// Programs do not expect EINTR from msync, and would take their stores for saved or lost.
+func TestASyncOutlastsASignalThatIsHandled(t *testing.T) {
+	f := startFarm(t)
+	j := f.startJobs("store and sync")[0]
+	f.fault(devcluster.Cut, "mount-1")
+	j.goOn()
+	time.Sleep(clock.LeaseTerm + 3*time.Second)
+	f.fault(devcluster.Heal, "mount-1")
+	must(t, <-j.ended)
+	wantEqual(t, "the stored bytes", readAt(t, f.a.open(j.name, os.O_RDONLY), 0, 4), "new.")
+}
+
 func TestALostLockLetsNoDescriptorChangeTheFile(t *testing.T) {
 	f := startFarm(t)
 	f.a.write("file", "first")

@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"os/exec"
+	"os/signal"
 	"testing"
 	"time"
 
@@ -48,6 +49,14 @@ var jobs = map[string]func(file *os.File, pause func()) error{
 		err := copyMemory(view, []byte("new."))
 		pause()
 		return errors.Join(err, unix.Munmap(view), file.Close())
+	}),
+	"store and sync": withMapping(func(_ *os.File, view []byte, pause func()) error {
+		err := copyMemory(view, []byte("new."))
+		pause()
+		signal.Notify(make(chan os.Signal, 1), unix.SIGTERM)
+		thread := unix.Gettid() // to which init is locked
+		time.AfterFunc(time.Second, func() { _ = unix.Tgkill(os.Getpid(), thread, unix.SIGTERM) })
+		return errors.Join(err, unix.Msync(view, unix.MS_SYNC))
 	}),
 	"close, store and unmap": withMapping(func(file *os.File, view []byte, pause func()) error {
 		err := errors.Join(file.Close(), copyMemory(view, []byte("new.")))

@@ -73,6 +73,11 @@ func (fs *fileSystem) writeDirect(r *request, n *node, in *fuse.WriteIn, data []
 	if err != nil {
 		return err
 	}
+	if w.appends {
+		n.mu.Lock()
+		n.appended = true
+		n.mu.Unlock()
+	}
 	var ahead *aheadRecord
 	if w.whole != nil {
 		ahead = &aheadRecord{n.id, in.Offset + uint64(len(data)), in.Offset + w.left, w.left, r.Thread()}

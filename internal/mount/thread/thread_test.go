@@ -61,9 +61,9 @@ func TestBothWaysFindSharedMappings(t *testing.T) {
 	text, err := os.Open("/proc/" + strconv.Itoa(os.Getpid()) + "/maps")
 	must(t, err)
 	defer text.Close()
-	parsed, err := parseMappings(text, device)
+	parsed, err := parseMappings(text, []uint64{device})
 	must(t, err)
-	found, err := ID(os.Getpid()).SharedMappings(device)
+	found, err := ID(os.Getpid()).SharedMappings([]uint64{device})
 	must(t, err)
 	if found == nil && parsed == nil {
 		t.Skip("this file system gives its mappings another device than its files")
