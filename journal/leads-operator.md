@@ -3,7 +3,7 @@
 | Lead | Verdict |
 | --- | --- |
 | A salvage silently drops an unusable checkpoint that the configuration names | Fixed: [O24](bugs/O24-unusable-checkpoint-is-dropped-in-silence.md) |
-| A restored run reuses the undone run's names for packs | Fixed: [O27](bugs/O27-salvage-with-no-lineage.md). Where the undone run's objects were deleted first, names still repeat, but only between two backups, and the steps copy every object |
+| A restored run reuses the undone run's names for packs | Fixed: [O27](bugs/O27-salvage-with-no-lineage.md). Where the undone run's objects were deleted first: [O31](bugs/O31-a-node-outlives-a-restore.md) |
 | Waiting nodes join a backup that is half copied | Fixed: [O27](bugs/O27-salvage-with-no-lineage.md) |
 | An empty later page of a listing hides the newest checkpoint from a salvage | Fixed with [T3](bugs/T3-empty-listing.md): every page is vetted, and a salvage lists until two listings agree |
 | `credential revoke` accepts the nodes' only credential if it cannot reach them | Fixed: [O17](bugs/O17-undo-makes-a-cluster-look-dead.md). With no node running it is accepted on purpose, since a leaked one must not wait for a start |

@@ -340,7 +340,7 @@ func (c *Cluster) AnyRunning(ctx context.Context) (bool, error) {
 		return false, err
 	}
 	c.learn(stored)
-	if _, err = c.findNode(ctx, c.addrs()); errors.Is(err, ErrNoNode) {
+	if _, err = c.findNode(ctx, c.addrs()); errors.Is(err, ErrNoNode) && !wire.OtherVersion(err) {
 		return false, context.Cause(ctx)
 	}
 	return err == nil, err

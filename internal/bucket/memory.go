@@ -33,6 +33,7 @@ type MemoryOptions struct {
 	BrokenEnding    string        // if set, a Get of an object that ends so fails, as with a 500
 	ThrottledEnding string        // if set, a Put of an object that ends so gets ErrThrottled
 	DeletesDenied   bool          // every Delete gets ErrDenied
+	DeletesFail     bool          // every Delete fails, as with a 500
 	RangeLatency    time.Duration // passes before a Get of a range sets out
 
 	// The chance, from 0 to 1, of each fault.
@@ -199,6 +200,8 @@ func (m *Memory) Delete(ctx context.Context, keys []string) error {
 	return m.request(ctx, &m.stats.Deletes, true, func() error {
 		if m.options.DeletesDenied {
 			return ErrDenied
+		} else if m.options.DeletesFail {
+			return errors.New("the store has failed")
 		}
 		for _, key := range keys {
 			old, _ := m.objects.Delete(key)

@@ -46,7 +46,7 @@ func (c *Config) AtRest() bool {
 func (c *Config) AwaitsLife() bool { return c.AtRest() || c.LivesSince == 0 }
 
 // BeginLife has a draft that AwaitsLife run again. Positions carry on from its checkpoints, and the new cache id retires
-// whatever an old cache disk holds. Unless undone is zero, a backup has been restored over a life that began at that epoch.
+// whatever an old cache disk holds. Unless undone is zero, a backup may have been restored over a life that began at that epoch.
 // All the epochs of that life are skipped, so that no object of it shares a name with a new one, or passes for newer.
 func (c *Config) BeginLife(life ident.CacheID, undone ident.Epoch) {
 	if !c.AwaitsLife() || life == 0 {

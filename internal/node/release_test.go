@@ -59,5 +59,8 @@ func TestARunningClusterOfAnEarlierReleaseIsLeftAlone(t *testing.T) {
 		if flushing := operator.Flush(ctx, nil); !wire.OtherVersion(looking) || !wire.OtherVersion(flushing) || ctx.Err() != nil {
 			t.Errorf("a status gives %v, and a flush %v", looking, flushing)
 		}
+		if running, err := operator.AnyRunning(ctx); !running && err == nil {
+			t.Error("a salvage would give up every journal")
+		}
 	})
 }

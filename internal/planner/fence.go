@@ -67,7 +67,13 @@ func (r *Request) resume(draft *config.Config) error {
 		return err
 	}
 	if draft.Run, draft.Held = config.Running, false; begins {
-		draft.BeginLife(r.Life, r.Undone)
+		undone := r.Undone
+		if draft.LivesSince != 0 {
+			// A restore that has deleted the history leaves no sign. Each start goes on from an epoch of its own, so that a node
+			// which has outlived its run overwrites nothing. A journal of an earlier format is known only by its epochs.
+			undone = max(undone, draft.Epoch) + ident.Epoch(uint32(r.Life))
+		}
+		draft.BeginLife(r.Life, undone)
 	}
 	return nil
 }

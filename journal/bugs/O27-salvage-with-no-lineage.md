@@ -28,7 +28,7 @@
 | --- | --- |
 | Choose by the seals' times | Wrong for a shard that the restored run has not written to |
 | Number the entries by a listing, and have `start` store its own before the configuration | A node that began another life meanwhile would be disowned by it |
-| Skip epochs at every start, by the clock | A journal of 0.2.0 names no life, and is known only by its epochs. On a backup that is started by mistake it would be dropped |
+| Skip epochs at every start, by the clock | A journal of 0.2.0 names no life, and is known only by its epochs. On a backup that is started by mistake it would be dropped. [O31](O31-a-node-outlives-a-restore.md) later did it for trees that this release has run |
 | Have `start` check that every object is there | It lists 64 million packs at the target's size, and refuses for good a backup that lacks one. A missing object gives EIO, and nothing replaces it |
 
 **Not covered.** An empty bucket has no history. There a backup of `shoal stop` holds the nodes by itself. With one of a stop by a signal they can start early, and give EIO or wait until the objects arrive.
