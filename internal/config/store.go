@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/bucket"
@@ -62,12 +63,13 @@ type Stored struct {
 	older bool
 }
 
-// Store reads and writes the configuration. It keeps no state, and is safe for concurrent use.
+// Store reads and writes the configuration. It is safe for concurrent use.
 type Store struct {
 	bucket bucket.Bucket
 	random *rand.Rand
 	// throttledTries takes the place of requestTries while the bucket throttles.
 	throttledTries int
+	throttledPuts  atomic.Uint64
 }
 
 // NewStore returns the store of the configuration in b.
@@ -234,8 +236,15 @@ func (c *Config) follows(earlier *Config) bool {
 func (s *Store) put(ctx context.Context, key string, data []byte, only bucket.Condition) (bucket.ETag, error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	return s.bucket.Put(ctx, key, data, only)
+	etag, err := s.bucket.Put(ctx, key, data, only)
+	if errors.Is(err, bucket.ErrThrottled) {
+		s.throttledPuts.Add(1)
+	}
+	return etag, err
 }
+
+// ThrottledPuts counts those so far. Since the configuration has a prefix of its own, they show a limit on the whole bucket.
+func (s *Store) ThrottledPuts() uint64 { return s.throttledPuts.Load() }
 
 // Get reads a small object. It fails with bucket.ErrNotFound, ErrUnreachable or the end of ctx.
 func (s *Store) Get(ctx context.Context, key string) ([]byte, bucket.ETag, error) {

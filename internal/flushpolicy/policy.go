@@ -10,7 +10,7 @@ import (
 )
 
 // Each flush costs two PUTs however little it holds, so a filling journal is emptied in large pieces. Above SomePressure a
-// shard flushes if it has bigFlush. Above HighPressure the node's heaviest shards flush, if they have worthPut or have waited
+// shard flushes if it has bigFlush. Above HighPressure the node's heaviest shards flush, if they have WorthPut or have waited
 // a while. Above fullPressure they hardly wait. Below sparePressure a flush leaves out unlinked files.
 const (
 	sparePressure = 0.3
@@ -21,7 +21,8 @@ const (
 	// PackBytes is the most that is worth one PUT.
 	PackBytes = 32 << 20
 	bigFlush  = 8 << 20
-	worthPut  = 1 << 20
+	// WorthPut is the least that is.
+	WorthPut = 1 << 20
 
 	// settleFor keeps a flush away from chunks that are probably still being written, which it would write twice.
 	settleFor = 5 * time.Second
@@ -136,5 +137,5 @@ func (s *Shard) pressed(held int64, age time.Duration) bool {
 	}
 	// Waiting adds weight, since the heaviest shards may be on other volumes than this one's.
 	heavy := float64(held)*(1+age.Seconds()) >= float64(min(s.Heaviest, PackBytes))/2
-	return heavy && (held >= worthPut || age >= 2*settleFor || s.Pressure > fullPressure && age > 0)
+	return heavy && (held >= WorthPut || age >= 2*settleFor || s.Pressure > fullPressure && age > 0)
 }

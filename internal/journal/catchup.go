@@ -17,6 +17,9 @@ const (
 	// they use what the network and the disk have to spare without filling their queues.
 	maxRepairs  = 2
 	repairBytes = 1 << 20
+	// A segment of up to smallSegment is copied even to a volume that is full for large changes. Otherwise each would
+	// cost a drain two PUTs, just when the bucket is short of them.
+	smallSegment = 128 << 10
 	// catchUpPatience is how long a segment whose sources are silent keeps its turn.
 	catchUpPatience = 3 * time.Second
 	catchUpPause    = 200 * time.Millisecond
@@ -60,7 +63,7 @@ func (r *replica) yields() bool { return r.sealed && !r.segment.Closed && r.enou
 // fetchMissing fetches and syncs the next stretch of what the replica wants.
 func (s *Service) fetchMissing(r *replica) error {
 	s.mu.Lock()
-	closed := r.segment.Closed
+	closed, large := r.segment.Closed, r.large
 	s.mu.Unlock()
 	turn := s.catchUpTurn
 	if closed {
@@ -79,12 +82,17 @@ func (s *Service) fetchMissing(r *replica) error {
 	if outdated || queued.Last >= wanted {
 		return nil
 	}
-	if closed && s.room().fill() >= 1 {
-		return volume.ErrFull // the reserve is for the records that empty the volume
-	}
 	bytes := int64(catchUpBytes / len(turn))
 	if closed {
 		bytes = repairBytes
+	}
+	room := s.room()
+	onlySmall := closed && room.fill() >= 1
+	if onlySmall {
+		// Half of their room stays for small changes, and the reserve is for the records that empty the volume.
+		if bytes = smallSegment; large || room.Used >= (room.capacity(largeLane)+room.capacity(smallLane))/2 {
+			return volume.ErrFull
+		}
 	}
 
 	ctx, cancel := context.WithTimeout(s.ctx, catchUpPatience)
@@ -94,7 +102,9 @@ func (s *Service) fetchMissing(r *replica) error {
 		return err
 	}
 	s.mu.Lock()
-	if s.replicas[r.id] == r {
+	if onlySmall && got.size() >= smallSegment {
+		r.large, err = true, volume.ErrFull
+	} else if s.replicas[r.id] == r {
 		s.volume.Trim(r.stream(), got.floor)
 		err = s.volume.Append(r.stream(), got.first, got.records...)
 	}

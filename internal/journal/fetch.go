@@ -32,6 +32,13 @@ type stretch struct {
 	records      []volume.Record
 }
 
+func (s stretch) size() (bytes int64) {
+	for _, record := range s.records {
+		bytes += record.Size()
+	}
+	return bytes
+}
+
 func (s *Service) handleFetch(ctx context.Context, _ creds.Identity, req *fetchRequest, _ []byte) (*fetchAnswer, [][]byte, error) {
 	if err := s.receive(req.Envelope); err != nil {
 		return nil, nil, err

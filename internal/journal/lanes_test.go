@@ -2,6 +2,8 @@ package journal
 
 import (
 	"context"
+	"errors"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -74,6 +76,37 @@ func TestRoomThatWasFreedBeforeAVolumeFilledAdmitsNoLargeChange(t *testing.T) {
 		}
 		if write(idle) {
 			t.Error("an owner that had been idle takes the room that is kept for small changes")
+		}
+	})
+}
+
+func TestOnlySmallSegmentsAreCopiedToAFullVolume(t *testing.T) {
+	t.Parallel()
+	setup{shards: 3, limit: 16 << 20, nodes: slices.Concat(replicas, spares)}.run(t, func(w *world) {
+		payload := make([]byte, smallSegment)
+		closed := func(shard ident.Shard, size int) config.SegmentID {
+			l := w.finish(w.beginTakeover(shard, replicas[0], replicas))
+			w.check(l.Wait(w.within(time.Second), l.Append(nil, payload[:size])))
+			w.report(w.finish(w.beginTakeover(shard, replicas[1], replicas)))
+			return l.id
+		}
+		small, large := closed(0, 1000), closed(1, smallSegment)
+		for burst := w.finish(w.beginTakeover(2, spares[0], spares)); ; {
+			release, err := burst.Admit(w.within(5*time.Second), 1, len(payload))
+			if err != nil {
+				break
+			}
+			w.check(burst.Wait(w.within(time.Second), burst.Append(nil, payload)))
+			release()
+		}
+		full := w.nodes[spares[0]].volume.ID()
+		w.change(func(c *config.Config) { w.check(errors.Join(c.AddCopy(small, full), c.AddCopy(large, full))) })
+		time.Sleep(5 * time.Second)
+		w.reportVolumes()
+		for id, want := range map[config.SegmentID]bool{small: true, large: false} {
+			if got := w.config.Complete(*w.config.Segment(id).Replica(full)); got != want {
+				t.Errorf("the copy of shard %d is complete: %v", id.Shard, got)
+			}
 		}
 	})
 }

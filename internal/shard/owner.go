@@ -173,13 +173,19 @@ func (o *owner) spawn(fn func()) {
 func (o *owner) configure(cfg *config.Config) {
 	o.strand(cfg.Stranded(o.id))
 	var needed ident.Pos
+	var drainWaits bool
 	for _, segment := range cfg.Shards[o.id].Segments {
 		for _, replica := range segment.Replicas {
 			node := cfg.NodeByVolume(replica.Volume)
 			if segment.Closed && (node == nil || node.State != config.Active || node.Boot != replica.Boot) {
-				needed = segment.End
+				needed, drainWaits = segment.End, drainWaits || node != nil && node.Departing()
 			}
 		}
+	}
+	if drainWaits {
+		o.tiering.drainWaitsSince.CompareAndSwap(0, int64(o.host.Clock.Now()))
+	} else {
+		o.tiering.drainWaitsSince.Store(0)
 	}
 	o.tiering.vacate.Store(uint64(needed))
 	if needed > 0 {

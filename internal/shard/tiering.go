@@ -13,6 +13,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/flushpolicy"
 	"github.com/shoal-fs/shoal/internal/fsop"
 	"github.com/shoal-fs/shoal/internal/ident"
+	"github.com/shoal-fs/shoal/internal/tier"
 )
 
 const (
@@ -24,6 +25,9 @@ const (
 	// longestCollectEvery paces compaction, and the deleting of objects on an otherwise idle shard. A shard that flushes
 	// more often makes garbage faster, and collects as often.
 	longestCollectEvery = 30 * time.Second
+
+	// drainPatience is how long a drain may take to copy a small segment, which costs no PUT, before its flush is hurried.
+	drainPatience = 40 * time.Second
 )
 
 // tiering is the work of moving a shard's data and state to the bucket.
@@ -37,6 +41,10 @@ type tiering struct {
 	leaving atomic.Int32
 	// vacate is the position through which the log is on volumes that the cluster wants to be rid of.
 	vacate atomic.Uint64
+	// drainWaitsSince is a clock.Instant while a node that is giving up its volume has one of the shard's closed segments, or zero.
+	drainWaitsSince atomic.Int64
+	// queued counts those who wait for the turn.
+	queued atomic.Int32
 	// swept is set when the sweep finds a stray, which is forgotten if the shard moves before it collects.
 	swept atomic.Bool
 	// stranded is as config.Config.Stranded.
@@ -151,7 +159,11 @@ func (o *owner) tierLoop() {
 		if work.Compact {
 			collectAt = now
 		}
-		if err := o.inTurn(o.ctx, func(ctx context.Context) error { return o.do(ctx, work) }); errors.Is(err, errCrowded) || errors.Is(err, errPressed) {
+		ctx := o.ctx
+		if !work.Compact { // which holds the memory of a pack
+			ctx = tier.Yielding(ctx, o.mayYield)
+		}
+		if err := o.inTurn(ctx, func(ctx context.Context) error { return o.do(ctx, work) }); errors.Is(err, errCrowded) || errors.Is(err, errPressed) {
 			continue
 		} else if err != nil {
 			o.complain("write to the bucket", err)
@@ -160,6 +172,17 @@ func (o *owner) tierLoop() {
 		}
 		o.tiering.wake() // there may be more
 	}
+}
+
+// mayYield reports whether the shard's PUTs would free little room, and nobody waits for them. A crash has every shard
+// flush at once, and in a throttled bucket those would hold up both the writers and a drain.
+func (o *owner) mayYield() bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	t := &o.tiering
+	since := clock.Instant(t.drainWaitsSince.Load())
+	drainWaits := since != 0 && o.host.Clock.Now().Sub(since) > drainPatience
+	return o.summary.DirtyBytes+t.headers.bytes < flushpolicy.WorthPut && !drainWaits && t.queued.Load() == 0 && !o.overlayTooLarge()
 }
 
 func (o *owner) workDue(now clock.Instant, collect bool) flushpolicy.Work {

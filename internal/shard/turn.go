@@ -14,12 +14,8 @@ func hasTurn(ctx context.Context) bool { return ctx.Value(turnKey{}) != nil }
 
 // inTurn runs a job that needs the bucket, unless the shard leaves first.
 func (o *owner) inTurn(ctx context.Context, job func(context.Context) error) error {
-	select {
-	case o.tiering.turn <- struct{}{}:
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	case <-o.ctx.Done():
-		return o.refusal()
+	if err := o.awaitTurn(ctx); err != nil {
+		return err
 	}
 	defer func() { <-o.tiering.turn }()
 	ctx, cancel := context.WithCancel(context.WithValue(tier.AsFallible(tier.AsChore(ctx)), turnKey{}, true))
@@ -37,6 +33,19 @@ func (o *owner) inTurn(ctx context.Context, job func(context.Context) error) err
 		o.noteOutcome(err)
 	}
 	return err
+}
+
+func (o *owner) awaitTurn(ctx context.Context) error {
+	o.tiering.queued.Add(1)
+	defer o.tiering.queued.Add(-1)
+	select {
+	case o.tiering.turn <- struct{}{}:
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	case <-o.ctx.Done():
+		return o.refusal()
+	}
 }
 
 // seizeTurn interrupts the work on the bucket and keeps it from starting again, so that a handoff never waits for it.

@@ -28,14 +28,14 @@ func Key(shard ident.Shard, object chunk.Object) string {
 	return config.ShardPrefix(shard) + fmt.Sprintf(objectNameFormat, object.Epoch, object.Seq)
 }
 
-// Delete removes packs and runs. It retries until ctx ends.
+// Delete removes packs and runs. It lets flushes go first, and retries until ctx ends.
 func (t *Tier) Delete(ctx context.Context, shard ident.Shard, objects []chunk.Object) error {
 	for batch := range slices.Chunk(objects, bucket.MaxDeleteKeys) {
 		keys := make([]string, len(batch))
 		for i, object := range batch {
 			keys[i] = Key(shard, object)
 		}
-		if err := t.gateway.delete(ctx, keys); err != nil {
+		if err := t.gateway.delete(Yielding(ctx, func() bool { return true }), keys); err != nil {
 			return err
 		}
 	}

@@ -95,6 +95,7 @@ type Member struct {
 	petitions chan *petition
 	planNow   chan struct{}
 	quitting  atomic.Int32 // calls of Quit
+	thrift    thrift
 
 	mu       sync.Mutex // guards all below
 	stored   config.Stored

@@ -54,9 +54,12 @@ func (m *Member) plan() {
 	if !planning {
 		return
 	}
+	view.Sparing = m.thrift.sparing(m.o.Clock.Now(), m.o.Store.ThrottledPuts())
 	if next := planner.Plan(base.Config, view); next != nil {
 		defer m.awaitBucket()()
-		if err := m.commit(base, next); err != nil && !errors.Is(err, config.ErrSuperseded) && m.ctx.Err() == nil {
+		if err := m.commit(base, next); err == nil && !view.Sparing {
+			m.thrift.tidiedAt = m.o.Clock.Now()
+		} else if err != nil && !errors.Is(err, config.ErrSuperseded) && m.ctx.Err() == nil {
 			m.o.Log.Warn("the planned epoch was not stored", "epoch", next.Epoch, "error", err)
 		}
 	}
