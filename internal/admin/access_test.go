@@ -2,17 +2,21 @@ package admin_test
 
 import (
 	"context"
+	"log/slog"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/admin"
+	"github.com/shoal-fs/shoal/internal/clock"
 	"github.com/shoal-fs/shoal/internal/config"
 	"github.com/shoal-fs/shoal/internal/creds"
 	"github.com/shoal-fs/shoal/internal/ident"
+	"github.com/shoal-fs/shoal/internal/node"
 	"github.com/shoal-fs/shoal/internal/node/control"
 	"github.com/shoal-fs/shoal/internal/planner"
 	"github.com/shoal-fs/shoal/internal/simcluster"
+	"github.com/shoal-fs/shoal/internal/volume"
 	"github.com/shoal-fs/shoal/internal/wire"
 )
 
@@ -115,6 +119,26 @@ func TestARevokedAdminCommandsNothingThroughTheBucket(t *testing.T) {
 		_, looking := s.byBucket().Status(s.ctx)
 		if asking := s.byBucket().Expect(s.ctx, "n3"); !wire.Is(looking, wire.Denied) || !wire.Is(asking, wire.Denied) {
 			s.Errorf("a status gives %v, and a change %v", looking, asking)
+		}
+	})
+}
+
+func TestANodeWithARevokedCredentialPushesOutNoNamesake(t *testing.T) {
+	atSite(t, simcluster.Options{Seed: 8, Shards: 1}, func(s *site) {
+		old, err := s.Issue(creds.Identity{Name: "node", Role: creds.Node})
+		s.ok(err)
+		s.ok(s.Admin().Revoke(s.ctx, old.Identity().Serial))
+		time.Sleep(5 * time.Second)
+		before, random := s.stored().NodeByName("n1").Volume, ident.SeededRandom(100)
+		stray, err := node.Start(s.ctx, node.Options{
+			Name: "n1", Zone: "b", Credential: old, Bucket: s.Bucket, Listen: "old:7000", Journal: volume.NewMemory(random), JournalBytes: volume.MinLimit,
+			Network: s.Net.Host("old"), Clock: clock.Virtual{}, Random: random, Log: slog.New(slog.DiscardHandler),
+		})
+		if err == nil {
+			stray.Close()
+		}
+		if err == nil || !strings.Contains(err.Error(), "revoked") || s.stored().NodeByName("n1").Volume != before {
+			s.Errorf("its start gives %v", err)
 		}
 	})
 }

@@ -47,7 +47,7 @@ func record(ctx context.Context, b bucket.Bucket, c *config.Config) error {
 	entry.copyFrom(c)
 	return persist(ctx, func(ctx context.Context) error {
 		_, _, err := b.Get(ctx, key, bucket.Range{})
-		if errors.Is(err, bucket.ErrNotFound) || errors.Is(err, bucket.ErrChecksum) {
+		if err != nil && !errors.Is(err, bucket.ErrThrottled) { // whatever is there says the same
 			_, err = b.Put(ctx, key, entry.encode(), bucket.Condition{})
 		}
 		return err
