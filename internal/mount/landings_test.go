@@ -43,6 +43,19 @@ func TestALateReplyToALinkClearsNoAppend(t *testing.T) {
 	wantEqual(t, "the appended byte after the link", peek(view, 3), "n")
 }
 
+// Another mount gives a file that is mapped here the name that is being created.
+func TestALateReplyToACreateClearsNoAppend(t *testing.T) {
+	a, b := twoMounts(t, mount.RulePromptSizes, mount.RulePromptRequests)
+	a.write("log", "old")
+	_, view := b.mapFile("log", os.O_RDONLY, 4096)
+	created := lateBy(func() error { return b.create("link", 0) }, func() bool { return true })
+	must(t, os.Link(a.path("log"), a.path("link")))
+	time.Sleep(100 * time.Millisecond) // for b to make its reply
+	appendWhileWatched(a, view, func() {})
+	must(t, <-created)
+	wantEqual(t, "the appended byte after the create", peek(view, 3), "n")
+}
+
 func TestALateReplyToAChmodDiscardsNoStore(t *testing.T) {
 	a, b := twoMounts(t, mount.RulePromptSizes)
 	a.write("log", "old")
