@@ -188,7 +188,7 @@ func (l *link) awaitRoom(ctx context.Context) error {
 			l.room = make(chan struct{})
 		}
 		room := l.room
-		l.mu.Unlock()
+		l.writeAndUnlock(false) // what is queued may only have been posted
 		select {
 		case <-room:
 		case <-ctx.Done():

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/creds"
+	"github.com/shoal-fs/shoal/internal/limit"
 	"github.com/shoal-fs/shoal/internal/wire"
 )
 
@@ -78,6 +79,30 @@ func TestHandlerMayAnswerAfterItHasReturned(t *testing.T) {
 				reply, _, err := prompt.Call(f.Context(), f.client, f.node.Addr, &text{Name: strconv.Itoa(seconds)}, source[:seconds])
 				if err != nil || reply.Name != strconv.Itoa(seconds) || int(time.Since(began).Seconds()) != seconds {
 					f.Errorf("call %d got %v and %v after %v", seconds, reply, err, time.Since(began))
+				}
+			})
+		}
+		callers.Wait()
+	})
+}
+
+// Short replies stay queued while the reader has more to read, and then it is the reader that waits for room.
+func TestPostedRepliesThatFillTheBacklogAreSent(t *testing.T) {
+	for _, l := range limit.All() {
+		if l.String() == "bytes queued on a link" {
+			defer l.Shrink(l.Least())()
+		}
+	}
+	simulate(t, func(f *fixture) {
+		prompt.Handle(f.node.Server, func(_ context.Context, _ creds.Identity, req *text, _ []byte) (*text, [][]byte, error) {
+			return req, [][]byte{source[:10<<10]}, nil
+		})
+		began := time.Now()
+		var callers sync.WaitGroup
+		for range 100 {
+			callers.Go(func() {
+				if _, _, err := prompt.Call(f.Context(), f.client, f.node.Addr, &text{}); err != nil || time.Since(began) > 100*time.Millisecond {
+					f.Errorf("a call gave %v after %v", err, time.Since(began))
 				}
 			})
 		}
