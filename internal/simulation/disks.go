@@ -81,6 +81,7 @@ func (b *blow) wipeDisk() {
 	defer release()
 	for _, name := range names {
 		b.wipe(name)
+		b.operator.noteWiped(name)
 	}
 	b.endure("%s has crashed and lost its disks", target)
 	if oneIn(b.random, 2) {

@@ -37,6 +37,9 @@ type operator struct {
 	failedDisks map[ident.NodeName]bool
 	stops       orders
 	drains      map[ident.NodeName]orders
+	// volumes has each name's last known volume, and wiped those that a fault has emptied.
+	volumes map[ident.NodeName]ident.Volume
+	wiped   map[ident.Volume]bool
 }
 
 // orders counts those of one kind. The operator undoes only its own, or it would hide a cluster that shuts a node out.
@@ -59,6 +62,7 @@ func startOperator(r *run) *operator {
 	o := &operator{
 		run: r, keptDown: map[ident.NodeName]int{}, retired: map[ident.NodeName]bool{},
 		failedDisks: map[ident.NodeName]bool{}, drains: map[ident.NodeName]orders{},
+		volumes: map[ident.NodeName]ident.Volume{}, wiped: map[ident.Volume]bool{},
 	}
 	o.want(r.shape.cluster.Nodes)
 	ctx, cancel := context.WithCancel(r.ctx)
@@ -124,6 +128,12 @@ func (o *operator) noteFailingDisk(name ident.NodeName) (mended func()) {
 	return func() { note(false) }
 }
 
+func (o *operator) noteWiped(name ident.NodeName) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.wiped[o.volumes[name]] = true
+}
+
 func (o *operator) noteSettled() {
 	o.mu.Lock()
 	defer o.mu.Unlock()
@@ -150,7 +160,7 @@ func (o *operator) operate(ctx context.Context) {
 		return
 	}
 
-	var drain, undrain []ident.NodeName
+	var drain, undrain, lost []ident.NodeName
 	o.mu.Lock()
 	o.grow()
 	if o.stops.observe(c.Run != config.Running) {
@@ -168,6 +178,12 @@ func (o *operator) operate(ctx context.Context) {
 			o.attend(name, outcome, wanted || n != nil)
 		case !wanted && n == nil && slices.Contains(c.Barred, name) && o.Joined(name) == nil: // it was started as its drain ended, and waits to be asked back
 			o.Kill(simcluster.Target(name))
+		}
+		if n != nil {
+			// A drained name may not join with a new volume, so nothing else shows that its old one is gone.
+			if o.volumes[name] = n.Volume; n.Leaving && o.wiped[n.Volume] && o.keptDown[name] == 0 {
+				lost = append(lost, n.VolumeName())
+			}
 		}
 		drains := o.drains[name]
 		if drains.observe(n != nil && n.Leaving || slices.Contains(c.Barred, name)) {
@@ -199,9 +215,12 @@ func (o *operator) operate(ctx context.Context) {
 	}
 	for _, n := range c.Nodes {
 		if n.Former != "" {
-			_, err := admin.Lost(ctx, o.Bucket, n.Name)
-			o.log.Info("== the operator has declared lost", "node", n.Name, "error", err)
+			lost = append(lost, n.Name)
 		}
+	}
+	for _, name := range lost {
+		_, err := admin.Lost(ctx, o.Bucket, name)
+		o.log.Info("== the operator has declared lost", "node", name, "error", err)
 	}
 }
 
