@@ -12,6 +12,8 @@ import (
 	"github.com/shoal-fs/shoal/internal/creds"
 	"github.com/shoal-fs/shoal/internal/fsclient"
 	"github.com/shoal-fs/shoal/internal/ident"
+	"github.com/shoal-fs/shoal/internal/knownbug"
+	"github.com/shoal-fs/shoal/internal/mount/fusedev"
 )
 
 // outlastAPurge returns once a file that b has only cached, and that is removed from now on, has been purged. That takes over two minutes.
@@ -57,6 +59,12 @@ func holdThroughAPurge(t *testing.T, a, b folder, eachSecond func(second int)) {
 func TestFilesThatTheKernelHoldsWithoutARequestOutliveTheirNames(t *testing.T) {
 	needPruning(t)
 	a, b := twoMounts(t)
+	holdThroughAPurge(t, a, b, func(int) {})
+}
+
+func TestFilesThatAnOlderKernelHoldsOutliveTheirNames(t *testing.T) {
+	knownbug.Open(t, "L19")
+	a, b := twoMounts(t, fusedev.RulePrune)
 	holdThroughAPurge(t, a, b, func(int) {})
 }
 

@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -21,6 +22,8 @@ import (
 	"github.com/shoal-fs/shoal/internal/fsclient"
 	"github.com/shoal-fs/shoal/internal/knownbug"
 	"github.com/shoal-fs/shoal/internal/mount"
+	"github.com/shoal-fs/shoal/internal/mount/fusedev"
+	"github.com/shoal-fs/shoal/internal/rule"
 )
 
 func TestABadFolderIsNamed(t *testing.T) {
@@ -69,6 +72,33 @@ func TestADeadMountStaysUntilAnotherTakesItsPlace(t *testing.T) {
 	next.signal(t, unix.SIGTERM)
 	must(t, next.process.Wait())
 	must(t, os.Remove(a.dir)) // so no mount is left on it
+}
+
+// whileMountingAgain returns an error if a job ever finds the folder of a dead mount bare.
+func whileMountingAgain(t *testing.T, omitted ...*rule.Rule) (bare error) {
+	a, _ := twoMounts(t)
+	a.write("frame", "")
+	a.signal(t, unix.SIGKILL)
+	_ = a.process.Wait() // it was killed
+	var job sync.WaitGroup
+	job.Go(func() {
+		for bare = unix.ENOTCONN; errors.Is(bare, unix.ENOTCONN) && t.Context().Err() == nil; time.Sleep(100 * time.Microsecond) {
+			bare = unix.Statfs(a.path("frame"), new(unix.Statfs_t))
+		}
+	})
+	startChild(t, cluster, "plain", a.dir, cluster.CredentialFile(creds.Client), omitted)
+	job.Wait()
+	return bare
+}
+
+func TestRootsNextMountNeverBaresTheFolder(t *testing.T) {
+	needRoot(t)
+	must(t, whileMountingAgain(t))
+}
+
+func TestAUsersNextMountNeverBaresTheFolder(t *testing.T) {
+	knownbug.Race(t, "K19")
+	must(t, whileMountingAgain(t, fusedev.RuleCoverDead))
 }
 
 func TestEndingADetachedMountLeavesTheNextOneAlone(t *testing.T) {

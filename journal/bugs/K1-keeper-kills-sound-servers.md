@@ -12,4 +12,4 @@
 
 **Cost.** A server that spins without renewing is replaced after 30 s, where it was 5.
 
-**Left.** While a running server is late, the kernel keeps its sizes, so `sendfile` can end at an old size for up to those 30 s. Having the keeper raise them was passed over: a short fill that the server answers just then would be padded with zeros, and no counter closes that race.
+**Left.** While a running server is late, the kernel keeps its sizes: that is K18.

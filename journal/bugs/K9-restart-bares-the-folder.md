@@ -10,6 +10,6 @@
 
 **Test.** `mount.TestADeadMountStaysUntilAnotherTakesItsPlace`.
 
-**Cost.** Each death of a keeper leaves one more line in `/proc/mounts` until the next unmount. Without root the folder is still bare while `fusermount3` runs, since that refuses a folder which it cannot `stat`.
+**Cost.** Each death of a keeper leaves one more line in `/proc/mounts` until the next unmount. Mounts without root are K19.
 
 **Passed over.** `MOVE_MOUNT_BENEATH` would leave nothing stacked, but needs Linux 6.5, so it would be a second way beside this one. Mounting at once and letting calls wait would make a wrong address or credential hang jobs where it now fails the command. Making the bare folder immutable stops the writes, but not the false ENOENT.

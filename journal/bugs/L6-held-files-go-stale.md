@@ -12,6 +12,6 @@
 
 **Cost.** The kernel's pages of a closed file now go after 10 to 20 s without use, so a program that starts less often is read again from the mount's cache. Not measured.
 
-**Left.** Only Linux 6.18 and later can be asked to forget an inode. On earlier kernels an `O_PATH` descriptor of a removed regular file still goes stale. Holding every cached inode there would keep deleted frames in the bucket for as long as any worker had once looked at them.
+**Left.** Only Linux 6.18 and later can be asked to forget an inode. Earlier kernels are L19.
 
 **What a tester then found** (a model, trying to break this fix). Four remounts 25 s apart lost a held file, 5 times of 6: each successor needed three sweeps to find it again, and two rounds to tell the owner. A successor now holds every file that the kernel knows, at once, until its sweeps have told them apart. `TestFilesThatTheKernelHoldsOutliveRestarts` shows it. Folders are L15.
