@@ -106,3 +106,21 @@ func TestRareCallsEndAsInPackageOS(t *testing.T) {
 		expect(t, errOf(sparse.Seek(dataAt+4, unix.SEEK_DATA)), syscall.ENXIO)
 	})
 }
+
+func TestARemoveAllThatRunsOutOfTimeSaysSo(t *testing.T) {
+	withClients(t, func(t *testing.T, _ *simcluster.Cluster, a, b *client.FS) {
+		ranOut := 0
+		for limit := 100 * time.Microsecond; limit < 10*time.Millisecond; limit += 100 * time.Microsecond {
+			expect(t, b.MkdirAll("shot/frames/old", 0o755), nil)
+			ctx, cancel := context.WithTimeout(t.Context(), limit)
+			if err := a.WithContext(ctx).RemoveAll("shot"); err != nil {
+				ranOut++
+				expect(t, err, context.DeadlineExceeded)
+			}
+			cancel()
+		}
+		if ranOut == 0 {
+			t.Error("no call ran out of time")
+		}
+	})
+}

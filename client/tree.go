@@ -50,6 +50,8 @@ func (f *FS) MkdirAll(path string, perm fs.FileMode) error {
 	if errors.Is(err, syscall.EEXIST) {
 		if t, again := f.existing(path, true); again == nil && t.Type == syscall.S_IFDIR {
 			return nil
+		} else if isNoAnswer(again) {
+			return f.pathError("mkdir", path, again)
 		}
 	}
 	return err
@@ -107,6 +109,8 @@ func (f *FS) link(oldname, newname string) error {
 	if errors.Is(err, syscall.ENOENT) {
 		if now, again := f.existing(oldname, false); again == nil && now.Ino != old.Ino {
 			return syscall.ESTALE // the file has lost its last name to another
+		} else if isNoAnswer(again) {
+			return again
 		}
 	}
 	return err
@@ -191,6 +195,8 @@ func (f *FS) removeAll(at place, path string) error {
 	switch {
 	case lookupErr == nil && dir.Ino == 0:
 		return nil
+	case isNoAnswer(lookupErr):
+		return f.pathError("remove", path, lookupErr)
 	case lookupErr != nil || dir.Type != syscall.S_IFDIR:
 		return f.pathError("remove", path, err)
 	}
@@ -218,6 +224,11 @@ func (f *FS) empty(dir target, path string) (first error) {
 		}
 	}
 	return first
+}
+
+// isNoAnswer reports whether a look at the tree has failed, and so says nothing of it.
+func isNoAnswer(err error) bool {
+	return errors.Is(err, syscall.EINTR) || errors.Is(err, syscall.EIO) || errors.Is(err, syscall.ENOTCONN)
 }
 
 func unlessGone(err error) error {

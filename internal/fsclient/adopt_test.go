@@ -111,6 +111,22 @@ func TestASuccessorTellsALostLockFromOneGivenUp(t *testing.T) {
 	})
 }
 
+func TestACrashInAPartialUnlockHidesNoLostLock(t *testing.T) {
+	withPair(t, func(ctx context.Context, p pair) {
+		rival, l := p.create(ctx, "db", nil), newLineage(ctx, p)
+		f := l.open(fsclient.Holding{Ino: rival.Ino(), ID: 1})
+		p.want(f.TryLock(ctx, fsop.Lock{Type: fsop.Exclusive, Last: 1}), nil)
+		p.cluster.Net.Isolate(l.host)
+		go func() { _ = f.TryLock(ctx, fsop.Lock{First: 1, Last: 1}) }()
+		time.Sleep(100 * time.Millisecond)
+
+		f = l.crash(ctx, func() { p.want(rival.WaitLock(ctx, fsop.Lock{Type: fsop.Exclusive}), nil) })[1]
+		p.want(f.TryLock(ctx, fsop.Lock{First: 1, Last: 1}), nil)
+		_, err := f.Write(ctx, root, []byte("x"), 0)
+		p.want(err, syscall.EIO)
+	})
+}
+
 func TestNobodyIsRefusedForTheLockOfAClosedFile(t *testing.T) {
 	play := func(want error) {
 		inPair(t, func(ctx context.Context, p pair) {

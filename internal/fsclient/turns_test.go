@@ -2,12 +2,14 @@ package fsclient_test
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
 
+	"github.com/shoal-fs/shoal/internal/clock"
 	"github.com/shoal-fs/shoal/internal/fsclient"
 	"github.com/shoal-fs/shoal/internal/fsop"
 	"github.com/shoal-fs/shoal/internal/simcluster"
@@ -92,6 +94,47 @@ func TestAWaiterThatHoldsWhatItsLeaderNeedsGoesFirst(t *testing.T) {
 		}
 		p.want(upgrader.TryLock(ctx, fsop.Lock{Owner: 2}), nil)
 		p.want(<-first, nil)
+	})
+}
+
+func TestAThreadThatHasHadItsTurnHoldsNobodyUp(t *testing.T) {
+	withPair(t, func(ctx context.Context, p pair) {
+		holder := p.create(ctx, "db", nil)
+		job, record := p.b.Open(holder.Ino()), func(at uint64, kind fsop.LockType) fsop.Lock { return fsop.Lock{Type: kind, First: at, Last: at} }
+		p.want(holder.TryLock(ctx, fsop.Lock{Type: fsop.Exclusive, Last: 1}), nil)
+		waited := make(chan error)
+		for at := range uint64(2) {
+			go func() { waited <- job.WaitLock(ctx, record(at, fsop.Exclusive)) }()
+			time.Sleep(50 * time.Millisecond)
+		}
+		p.want(errors.Join(holder.TryLock(ctx, record(1, fsop.Unlocked)), <-waited, job.TryLock(ctx, record(1, fsop.Unlocked))), nil)
+		began := time.Now()
+		if p.want(holder.WaitLock(ctx, record(1, fsop.Exclusive)), nil); time.Since(began) > 100*time.Millisecond {
+			p.Errorf("a free lock took %v", time.Since(began))
+		}
+		p.want(errors.Join(holder.UnlockAll(ctx), <-waited), nil)
+	})
+}
+
+func TestWaitersThatAreCutOffHoldAFreeLockUpForLessThanALease(t *testing.T) {
+	withPair(t, func(ctx context.Context, p pair) {
+		holder := p.create(ctx, "lock", nil)
+		p.want(holder.TryLock(ctx, exclusiveFlock), nil)
+		wanted, giveUp := context.WithCancel(ctx)
+		var waiters sync.WaitGroup
+		for owner := range uint64(8) {
+			waiters.Go(func() {
+				_ = p.b.Open(holder.Ino()).WaitLock(wanted, fsop.Lock{Owner: owner, Flock: true, Type: fsop.Exclusive})
+			})
+		}
+		time.Sleep(100 * time.Millisecond)
+		p.cluster.Cut("b")
+		began := time.Now()
+		if p.want(errors.Join(holder.TryLock(ctx, noFlock), holder.WaitLock(ctx, exclusiveFlock)), nil); time.Since(began) >= clock.LeaseTerm {
+			p.Errorf("a free lock took %v", time.Since(began))
+		}
+		giveUp()
+		waiters.Wait()
 	})
 }
 

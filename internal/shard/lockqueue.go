@@ -27,14 +27,19 @@ func (w *lockWaiter) isOf(lock fsop.Lock) bool {
 	return w.lock.Client == lock.Client && w.lock.Owner == lock.Owner && w.lock.Flock == lock.Flock
 }
 
+// wants reports whether the waiter's lock is the same, whoever owns it. An owner's threads have a place for each lock.
+func (w *lockWaiter) wants(lock fsop.Lock) bool {
+	return w.lock.Type == lock.Type && w.lock.Flock == lock.Flock && w.lock.First == lock.First && w.lock.Last == lock.Last
+}
+
 // lockQueues has each inode's waiters, the earliest first. The owner's mu guards it.
 type lockQueues map[ident.Ino][]*lockWaiter
 
-// ahead yields what those before the lock's owner wait for. It too needs the owner's mu.
+// ahead yields what those before the lock's place wait for. It too needs the owner's mu.
 func (q lockQueues) ahead(ino ident.Ino, lock fsop.Lock, now clock.Instant) iter.Seq[fsop.Lock] {
 	return func(yield func(fsop.Lock) bool) {
 		for _, w := range q[ino] {
-			if w.waits(now) && (w.isOf(lock) || !yield(w.lock)) {
+			if w.waits(now) && (w.isOf(lock) && w.wants(lock) || !yield(w.lock)) {
 				return
 			}
 		}
@@ -45,8 +50,7 @@ func (q lockQueues) ahead(ino ident.Ino, lock fsop.Lock, now clock.Instant) iter
 // file, w cannot go on before that one has left. So a crowd is woken one at a time.
 func (q lockQueues) leader(ino ident.Ino, w *lockWaiter, now clock.Instant) *lockWaiter {
 	for _, other := range slices.Backward(q[ino][:slices.Index(q[ino], w)]) {
-		a, b := other.lock, w.lock
-		if a.Type == fsop.Exclusive && b.Type == fsop.Exclusive && a.Flock == b.Flock && a.First == b.First && a.Last == b.Last && other.waits(now) {
+		if w.lock.Type == fsop.Exclusive && other.wants(w.lock) && other.waits(now) {
 			return other
 		}
 	}
@@ -57,7 +61,9 @@ func (w *lockWaiter) waits(now clock.Instant) bool { return w.inside > 0 || now 
 
 // giveUpPlace is for an owner that unlocks, and so has had its turn.
 func (q lockQueues) giveUpPlace(ino ident.Ino, lock fsop.Lock) {
-	q.drop(ino, func(w *lockWaiter) bool { return w.isOf(lock) && w.inside == 0 })
+	q.drop(ino, func(w *lockWaiter) bool {
+		return w.isOf(lock) && w.inside == 0 && w.lock.First <= lock.Last && lock.First <= w.lock.Last
+	})
 }
 
 func (q lockQueues) forget(now clock.Instant) {
@@ -84,12 +90,11 @@ func (o *owner) queueForLock(ino ident.Ino, lock fsop.Lock) (_ *lockWaiter, leav
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	q, now := o.keeping.queues, o.host.Clock.Now()
-	i := slices.IndexFunc(q[ino], func(w *lockWaiter) bool { return w.isOf(lock) && w.waits(now) })
+	i := slices.IndexFunc(q[ino], func(w *lockWaiter) bool { return w.isOf(lock) && w.wants(lock) && w.waits(now) })
 	if i < 0 {
-		i, q[ino] = len(q[ino]), append(q[ino], &lockWaiter{left: make(chan struct{})})
+		i, q[ino] = len(q[ino]), append(q[ino], &lockWaiter{lock: lock, left: make(chan struct{})})
 	}
 	w := q[ino][i]
-	w.lock = lock
 	w.inside++
 	return w, func(comesBack bool) {
 		o.mu.Lock()

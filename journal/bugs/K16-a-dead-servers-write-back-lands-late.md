@@ -1,8 +1,8 @@
 # A dead serving process's write-back could land on a later one
 
-**Found by** the authors, models, while they wrote the keeper; it stood as a lead until it was staged.
+**Found by** the authors, models, while they wrote the keeper; it stood as a lead until it was staged. The tester of the clients, a model, showed it on real processes within the same hour.
 
-**How it showed.** In the simulated cluster, a process died while two write-backs were held up in the network. Its successor made them again, and then wrote newer bytes. The first copies arrived half a second later, and the file held `21` for `22`. A lock that arrived late was likewise granted to a client that no longer knew of it. It was not seen on real processes: it takes a crash, a lost packet and a second store within 3 s.
+**How it showed.** In the simulated cluster, a process died while two write-backs were held up in the network. Its successor made them again, and then wrote newer bytes. The first copies arrived half a second later, and the file held `21` for `22`. A lock that arrived late was likewise granted to a client that no longer knew of it. On real processes, a remount while the mount's packets were 2 s late undid a later `msync`, and freed a lock that had been taken again, 6 times of 6.
 
 **Cause.** Write-backs and locks had no receipt, because making them twice is harmless. That overlooked order. The second copy had a new ticket, so nothing told the owner that the first was outdated, and a frame is good for 3 s.
 
