@@ -112,14 +112,14 @@ func TestARemovalThatLosesTwoRacesIsNeverStale(t *testing.T) {
 	removeWhileExchanged(t, a, b)
 }
 
-func TestAccessTellsASquashedRootTheTruth(t *testing.T) {
+func TestAccessTellsASquashedRootTheTruthAboutAFolder(t *testing.T) {
 	knownbug.Open(t, "S15")
 	needRoot(t)
 	first := startMount(t)
 	a, _ := inNewFolder(t, first, first)
-	must(t, os.WriteFile(a.path("key"), nil, 0o600))
+	must(t, os.Mkdir(a.path("closed"), 0o700))
 	farm := a.mountedAs(creds.Identity{Name: "farm", Role: creds.Client, SquashRoot: true})
-	wantError(t, unix.Access(farm.path("key"), unix.R_OK), unix.EACCES)
+	wantError(t, unix.Access(farm.path("closed"), unix.R_OK), unix.EACCES)
 }
 
 func TestGetcwdFollowsAnotherMountsMoveAtOnce(t *testing.T) {

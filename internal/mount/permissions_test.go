@@ -338,6 +338,33 @@ func TestSquashedRootDoesNothingInAClosedFolder(t *testing.T) {
 	wantEqual(t, "the job's script", pathOf(t, script), farm.path("closed/script"))
 }
 
+func TestAccessTellsASquashedRootTheTruthAboutAFile(t *testing.T) {
+	a, _ := twoMounts(t)
+	needRoot(t)
+	farm := a.mountedAs(creds.Identity{Name: "farm", Role: creds.Client, SquashRoot: true})
+	for mode := range uint32(8) {
+		name := fmt.Sprint(mode)
+		a.write(name, "")
+		must(t, errors.Join(unix.Chmod(a.path(name), 0o770|mode), os.Symlink(name, a.path("to"+name))))
+	}
+	coolDown()
+	for mode := range uint32(8) {
+		name := fmt.Sprint(mode)
+		held := int(farm.open(name, unix.O_PATH).Fd())
+		for want := range uint32(8) {
+			must(t, onOwnThread(func() error {
+				for _, path := range []string{name, "to" + name} {
+					farm.stat(name)
+					if err := unix.Access(farm.path(path), want); want&^mode == 0 && err != nil || want&^mode != 0 && !errors.Is(err, unix.EACCES) {
+						t.Errorf("access for %o to %s gave %v", want, path, err)
+					}
+				}
+				return unix.Fstat(held, new(unix.Stat_t))
+			}))
+		}
+	}
+}
+
 // The kernel shows an id that the mount's namespace lacks as nobody.
 func TestAMountInAUserNamespaceFollowsAChmodOfAStrangersFile(t *testing.T) {
 	a, _ := twoMounts(t)

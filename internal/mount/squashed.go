@@ -44,6 +44,16 @@ func (fs *fileSystem) checkSquashed(r *request, n *node, want uint32) error {
 	return err
 }
 
+// barsAccess reports whether a request is part of an access call to which the kernel would wrongly say yes. It is not for
+// a directory, whose check may as well be a step of the path.
+func (fs *fileSystem) barsAccess(r *request, attr *fsop.Attr) bool {
+	if r.Uid != 0 && r.Gid != 0 || attr.IsDir() || !fs.client.Facts().SquashRoot {
+		return false
+	}
+	call, err := r.Thread().AwaitCall(r.Context())
+	return err == nil && squashingBars(r, attr, call.AsksAccess())
+}
+
 func (fs *fileSystem) statAttr(ctx context.Context, ino ident.Ino) (fsop.Attr, fsclient.Lease, error) {
 	inode, lease, err := fs.client.Stat(ctx, ino)
 	return inode.Attr, lease, err
