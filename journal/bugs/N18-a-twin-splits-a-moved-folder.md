@@ -14,6 +14,7 @@ The kernel moves a folder with a lock that it only tries (`__d_unalias` in `fs/d
 | Hold the look-up until the folder has moved | It holds the new parent's lock, for which the rename may be waiting, and the mount's own look-up waits behind it. |
 | Give the twin, and send the caller back once the folder has moved | `mkdir` and `O_PATH` make no next request, and each such call would spend the one repeat that it has. |
 | Move the folder by a rename of the mount's own, which queues for the lock | It closes the window only once that rename has had its turn. Not built. |
+| Send only `opendir` of a twin back, since a lock needs that | A job that has entered the twin, or has it by `O_PATH`, meets it again on the repeat. So it narrows the bug, and adds a way to ESTALE. Not built. |
 
 ## The way round
 Lock a file in the folder, which also binds other mounts.

@@ -5,6 +5,8 @@ Found by a load of a new tester of the fixes for names, a model. It is the price
 ## How it shows
 Six jobs on two mounts made, removed and renamed a dozen folder names for 40 s. One rename in 25,847 calls failed with ESTALE, and changed nothing.
 
+A harsher load, with exchanges at two levels, had 5 such failures in 11,000 renames. In the one that was traced, the repeat had been spent on a stand-in for a folder of the path.
+
 ## Cause
 The kernel repeats a call once. That rename had been sent back to let a folder be moved. During its repeat another mount moved the folder that it was to replace, which the kernel would then have taken for dead.
 A caller that the mount cannot see meets the same if it loses the second race twice.
@@ -14,6 +16,8 @@ A caller that the mount cannot see meets the same if it loses the second race tw
 | --- | --- |
 | Make the change anyway | The living folder would list as empty for the jobs in it, which is N1. |
 | Give every repeat a stand-in for its target | That drops the real entry and the mounts below it, also when the call then fails because the folder is not empty. |
+| Answer ENOTEMPTY if the folder that was there has names | It may have got them after it left. And it does nothing for an empty one. |
+| Make the change, and give the living folder a twin from then on | The jobs that are in it already would still see it empty. |
 
 ## The way round
 Repeat the call.

@@ -20,6 +20,14 @@ The kernel sends one INTERRUPT whatever the signal, so the mount must either fai
 ## What is left
 An open still failed with ESTALE in one of seven later runs of that load, on a machine that was running other tests too. A log showed about six opens a run that met a stand-in and were repeated.
 So the failure is probably an open that met a second one on its repeat. Waiting longer for the lock would not close that, since the look-up may itself hold it. A stand-in that can be opened would, but it needs a second page cache for the file.
+Three more designs were thought through and not built:
+
+| option | why not |
+| --- | --- |
+| Send the open back with ECHILD first, which `do_filp_open` also repeats | Only on the first pass, and the mount cannot count an unseen caller's passes. The program would get ECHILD. |
+| Prove with a shared lock, which a plain look-up does not block, that no rename has the folder | An open with `O_CREAT` takes the lock as a rename does, and that is the call which failed. |
+| Give no stand-in if both names once stood together | That takes the history of an inode's names, which nobody keeps. |
+
 Repeat the open, or run the mount in its jobs' PID namespace.
 
 ## Test

@@ -12,6 +12,9 @@ The kernel checks the owner for these calls without a request. A folder's lease 
 After each such revocation the mount asks until it has a lease again, and gives the kernel any new owner. That takes some milliseconds, which the `chown` does not wait for. It also needs the lease,
 which the mount keeps for the 64 or more folders that it used last. A whole fix needs a record of open folders in the ledger, and a second round of revocation for them.
 
+Two shorter ways were thought through. The owner could name the new user in the revocation, but the kernel would then obey a `chown` that does not show yet, and the mount needs the lease all the same.
+Or `opendir` could take the lease that an open file has, which would cost each listing of a walk a request more. Neither was built.
+
 ## The way round
 Repeat the call, or give the folder's path. A former owner is always refused.
 

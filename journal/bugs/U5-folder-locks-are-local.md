@@ -9,6 +9,9 @@ Two workers call `flock` on one folder, and both get it.
 `flock` and `fcntl` call the file system only if the open file's operations have a `flock` or `lock` entry, and otherwise grant the lock locally. `fuse_dir_operations` in `fs/fuse/dir.c` has neither.
 So no request is sent, before or after, and no flag of FUSE changes that table. We read it in several kernels, up to one that has added `setlease` there.
 
+The only other hooks on those two calls are a security module's `file_lock` and the job's own seccomp filter. A mount can install neither, and `fanotify` has no event for locks.
+An inode cannot have a file's operations and a folder's names either, since `fuse_init_inode` picks both tables by its type. So two workers' calls can each return before any code of ours has run.
+
 ## What was considered
 | option | why not |
 | --- | --- |

@@ -23,6 +23,8 @@ Once another mount has seen the new name, only the first is a right answer to th
 | Give the same inode, and fail the caller's next request with ENOENT | `mkdir`, `readlink`, an open with `O_PATH` or for writing, and a step onto a mount make no next request, and would give a wrong answer. And a look-up of a name that the kernel has already lost looks the same, and would move the folder back. It could spare the mounts from `stat` alone, most of the time. |
 | Hold every walk back from before the rename until the entry has moved | Each check that is held back is one of those that drop it. |
 | Keep walkers in the parent's permission check instead | One that has passed it may stall for any time before it takes the entry. Each rename of a folder would also wait for two rounds of messages to every mount that has it. |
+| Have the rename wait until each mount has moved the entry, and answer earlier checks with the same inode | That would be a right answer, since those calls overlap the rename. But a walker can take the entry and send its request at any later time. The request is the same as that of a fresh look-up, which needs the opposite answer. |
+| Put the mounts back afterwards | A job can look in between, and the mounts of other namespaces are out of reach. |
 
 ## The way round
 Mount scratch space outside the tree, or below folders that are not renamed while jobs run. Bind mounts *of* a folder are not affected.
