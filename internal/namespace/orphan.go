@@ -1,6 +1,7 @@
 package namespace
 
 import (
+	"encoding/binary"
 	"errors"
 	"slices"
 	"time"
@@ -28,8 +29,12 @@ type Users interface {
 	Silent(client ident.Client) bool
 }
 
-// orphan queues an inode that has no name. It stays readable until it is purged.
-func (t *Txn) orphan(ino ident.Ino) { t.queueOrphan(ino, t.pos) }
+// orphan queues an inode that has no name. It stays readable until it is purged. replacedIn is as in LinksStep.
+func (t *Txn) orphan(ino, replacedIn ident.Ino) {
+	if t.queueOrphan(ino, t.pos); replacedIn != 0 && replacedIn.Shard() != t.shard {
+		t.draft.set(key(classOrphan, uint64(t.pos), uint64(ino)), binary.BigEndian.AppendUint16(nil, uint16(replacedIn.Shard())))
+	}
+}
 
 func (t *Txn) queueOrphan(ino ident.Ino, at ident.Pos) {
 	t.draft.set(key(classOrphan, uint64(at), uint64(ino)), marker)
@@ -113,7 +118,7 @@ func (t *Txn) Listened(sinceLastMark time.Duration) (through ident.Pos, err erro
 	return through, nil
 }
 
-// Aside lists the orphans whose metadata cannot be read. They stay in the queue, and a purge passes over them.
+// Aside lists orphans that cannot be purged yet, as when their metadata cannot be read. They stay in the queue, and a purge passes over them.
 type Aside struct {
 	inos    map[ident.Ino]bool
 	reading ident.Ino // by the last purge
@@ -123,21 +128,47 @@ func (a *Aside) has(ino ident.Ino) bool { return a.inos[ino] }
 
 // AddLast adds the orphan at which the last purge stopped, and returns it. It returns zero if there was none.
 func (a *Aside) AddLast() ident.Ino {
-	if a.inos == nil {
-		a.inos = map[ident.Ino]bool{}
-	}
-	a.inos[a.reading] = true
+	a.Add(a.reading)
 	return a.reading
 }
 
-func (v View) dueOrphans(through ident.Pos, aside *Aside) (due []string, err error) {
-	err = v.Map.Scan(key(classOrphan), key(classOrphan, uint64(through)+1), func(key string, _ []byte) bool {
+// Add adds orphans.
+func (a *Aside) Add(inos ...ident.Ino) {
+	if a.inos == nil {
+		a.inos = map[ident.Ino]bool{}
+	}
+	for _, ino := range inos {
+		a.inos[ino] = true
+	}
+}
+
+// eachDue yields the batch that the next Purge will take.
+func (v View) eachDue(through ident.Pos, aside *Aside, yield func(key string, value []byte)) error {
+	count := 0
+	return v.Map.Scan(key(classOrphan), key(classOrphan, uint64(through)+1), func(key string, value []byte) bool {
 		if !aside.has(ident.Ino(number(key, 1))) {
-			due = append(due, key)
+			count++
+			yield(key, value)
 		}
-		return !batchSize.Reached(len(due))
+		return !batchSize.Reached(count)
 	})
+}
+
+func (v View) dueOrphans(through ident.Pos, aside *Aside) (due []string, err error) {
+	err = v.eachDue(through, aside, func(key string, _ []byte) { due = append(due, key) })
 	return due, err
+}
+
+// Replaced returns those of the next Purge's orphans that a rename on another shard has replaced, by that shard.
+func (v View) Replaced(through ident.Pos, aside *Aside) (map[ident.Shard][]ident.Ino, error) {
+	replaced := map[ident.Shard][]ident.Ino{}
+	aside.reading = 0
+	return replaced, v.eachDue(through, aside, func(key string, value []byte) {
+		if len(value) == 2 {
+			shard := ident.Shard(binary.BigEndian.Uint16(value))
+			replaced[shard] = append(replaced[shard], ident.Ino(number(key, 1)))
+		}
+	})
 }
 
 // PreviewPurge reads the inodes and first chunks that the next Purge will, and passes each failure to failed.

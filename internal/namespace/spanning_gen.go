@@ -663,8 +663,8 @@ func (z *Intent) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *LinksStep) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendInt8(o, z.Add)
 	o, err = z.Parent.MarshalMsg(o)
 	if err != nil {
@@ -675,6 +675,11 @@ func (z *LinksStep) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendNil(o)
 	} else {
 		o = msgp.AppendUint32(o, *z.Owner)
+	}
+	o, err = z.ReplacedIn.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "ReplacedIn")
+		return
 	}
 	return
 }
@@ -723,6 +728,14 @@ func (z *LinksStep) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.ReplacedIn.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ReplacedIn")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -743,6 +756,7 @@ func (z *LinksStep) Msgsize() (s int) {
 	} else {
 		s += msgp.Uint32Size
 	}
+	s += z.ReplacedIn.Msgsize()
 	return
 }
 

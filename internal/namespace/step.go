@@ -171,7 +171,7 @@ func (t *Txn) relink(ino ident.Ino, step *LinksStep) (fsop.Attr, error) {
 		node.Parent = step.Parent
 	}
 	if node.Nlink == 0 {
-		t.orphan(ino)
+		t.orphan(ino, step.ReplacedIn)
 	}
 	node.Named = t.pos
 	t.touch(&node)

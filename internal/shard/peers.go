@@ -31,6 +31,7 @@ func (h *Host) servePeers() {
 	handle(h, finishMethod, func(r *finishRequest) ident.Shard { return r.Shard }, (*owner).finish)
 	handle(h, outcomeMethod, func(r *outcomeRequest) ident.Shard { return r.Tx.Coordinator }, (*owner).outcome)
 	handle(h, unreserveMethod, func(r *unreserveRequest) ident.Shard { return r.Name.Ino.Shard() }, (*owner).unreserve)
+	handle(h, storeNamesMethod, func(q *namespace.Question) ident.Shard { return q.Ino.Shard() }, (*owner).storeNames)
 	h.servePrefetches()
 	h.serveAudits()
 	h.serveRepairs()

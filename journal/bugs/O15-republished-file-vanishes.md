@@ -12,4 +12,14 @@
 
 **Cost.** As for O4.
 
-**Left.** A shard whose flushes lag by more than two minutes before the disks are lost can still bring back a name whose inode was purged. The repair names it.
+**What that left.** If the folder's shard had not flushed for over two minutes, as with a long `--flush-after`, the old file was purged before any disk was lost. The salvage then brought back a name with no file.
+
+An orphan that a rename on another shard has replaced now says so in the queue. Before its purge the owner asks that shard for a checkpoint of all that it has done or promised. Such requests share one checkpoint every 10 s. Without an answer the orphan stays, and others go on, unless over 4,096 wait on that shard. A plain unlink needs none of this: if it sticks, the user has what they asked for. Tests: `fsck.TestARepublishedFileOutlivesASalvageThoughItsFolderFlushesLate` and `TestAShardThatCannotStoreItsNamesStopsNoOtherPurge`.
+
+It costs a call between owners for each such purge, up to 10 s more before it, and at most one PUT every 10 s for a folder's shard. Replaced files keep their room while the bucket is down. Not measured.
+
+| Passed over | Why |
+| --- | --- |
+| Purge nothing while any shard's checkpoint is two minutes old | One damaged shard would stop all purging, and a long `--flush-after` too |
+| Wait for the folder's next checkpoint | With many folders and a long `--flush-after`, each wait takes that long |
+| Ask only whether changes of a minute ago are stored | A rename whose coordinator was away is finished later than it is decided |
