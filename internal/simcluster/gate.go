@@ -4,8 +4,11 @@ import (
 	"cmp"
 	"context"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/shoal-fs/shoal/internal/bucket"
+	"github.com/shoal-fs/shoal/internal/clock"
 	"github.com/shoal-fs/shoal/internal/config"
 )
 
@@ -26,6 +29,7 @@ type gate struct {
 	mu      sync.Mutex
 	blocked [obstacles]bool
 	changed chan struct{} // closed when blocked does
+	delay   atomic.Int64  // added to each request
 }
 
 func newGate() *gate { return &gate{changed: make(chan struct{})} }
@@ -69,6 +73,11 @@ func (b gatedBucket) pass(ctx context.Context, key string) error {
 // request lets a request out through the gate, and its reply back in.
 func (b gatedBucket) request(ctx context.Context, key string, send func() error) error {
 	b.step(BucketRequest)
+	if delay := time.Duration(b.gate.delay.Load()); delay > 0 {
+		if err := clock.Sleep(ctx, delay); err != nil {
+			return err
+		}
+	}
 	if err := b.pass(ctx, key); err != nil {
 		return err
 	}

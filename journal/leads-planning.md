@@ -1,0 +1,24 @@
+# Leads in planning, the journal and the simulator
+
+| Lead | Verdict |
+| --- | --- |
+| X2: the limits on time need a bucket, room, spare processors, and faults within one zone | No design does without them: a commit needs two zones, and a new owner needs the bucket to be named and to read its checkpoint. Spare bandwidth is needed too, more than it should be: [J17](bugs/J17-crash-on-saturated-links.md) |
+| X3: a zone dies before a restarted node has joined | Known, and no fix is possible: [J5](bugs/J5-zone-dies-as-a-node-restarts.md) |
+| X4: seeds 601351 and 602986, and reads of 12 to 18 s with a zone cut from the bucket | Fixed: [B7](bugs/B7-large-packets-stall-ten-seconds.md) and [B5](bugs/B5-nodes-without-the-bucket-hold-calls-up.md). The reads were seen on separate machines, and have not been repeated there |
+| X4: one write of 10.24 s in hard-cases, at a load of 240 | Not explained: that run kept no history. Its full journals, laggards and crashes are the setting of [J11](bugs/J11-crash-behind-a-laggard.md), but that is a guess. The scenario fails if it recurs |
+| X6: old copies of two zones' disks | Noticed now, but for the last seconds, which cannot be: [J14](bugs/J14-two-old-disks.md). Any checksum misses some change |
+| X7: leases assume that the clock counts through a pause | No fix is possible while reads are served without a message: a machine that is frozen with its clock cannot know. Acknowledged writes do not depend on it |
+| X25: a slow route to the bucket, and a lossy link | Known: [E8](bugs/E8-mild-faults-go-unnamed.md). The cap of a third no longer holds for nodes that hang or carry no data: [B4](bugs/B4-node-that-carries-no-data.md) |
+| A crash on saturated links stalls writes for 38 s | Reproduced, and two attempts failed: [J17](bugs/J17-crash-on-saturated-links.md) |
+| Heartbeats could starve a link | Ruled out. Among 58 real nodes with 1,024 shards one sent 2.8 MB/s, a light load included. It sends at most 68 kB/s for each peer, and a third of that for one that shares no log with it. By arithmetic that is 7 to 20 MB/s among 300 nodes, or under 2% of 10 Gbit/s. The sum over all nodes does cost money between zones: [B4](bugs/B4-node-that-carries-no-data.md) |
+| A failing handoff lasts over 2.5 s | Fixed: [E5](bugs/E5-nobody-plans.md) |
+| Stalls of 1 to 1.5 s at 60 machines, and a p99 pause of 60 to 71 ms | Not explained, and within every promise. On one machine the longest of 3,529 calls at a steady 58 nodes took 0.5 s |
+| Seed 741268's cause is only probable | Still so. That stall, of a flush behind a compaction, has a test of its own |
+| An owner's thread stops between the check and the revocation | Not modelled. It needs one thread to stop for seconds while the process's others run and renew its lease, which a pause of the process does not do |
+| A live journal folder is deleted | Fixed: [J15](bugs/J15-writes-into-deleted-files.md) |
+| A node that is cut off and silent in turn | Fixed: [E7](bugs/E7-a-flapping-node-makes-epochs.md) |
+| A rename starves at a participant whose overlay stays full, and `status` asks a node that loses large packets | Ruled out: a test of each passed, since [J1](bugs/J1-records-jam-the-journal.md) and [B4](bugs/B4-node-that-carries-no-data.md) |
+
+## Six to sixty and back, on one machine
+Sixty node processes shared five busy cores, under 32 writers, their readers on a second mount, and 4 readers of textures. During the growth an old owner was paused for 20 s, and two joiners reached no other node. One node crashed in the drain.
+No call failed or gave a wrong answer, a new mount read back every kept file, and `fsck` passed. The longest call took 3.9 s while growing, and 1.3 s while shrinking.
