@@ -70,6 +70,10 @@ func runSalvage(ctx context.Context, out io.Writer, cluster *admin.Cluster, o sa
 		cluster.Seeds = append(cluster.Seeds, addrs...)
 		if err = cluster.ReplaceConfiguration(ctx); err == nil {
 			fmt.Fprintln(out, "The running nodes have put the configuration back. Nothing was lost with it.")
+		} else if accept && errors.Is(err, admin.ErrZoneSilent) {
+			if err = cluster.ReplaceConfigurationWithoutAZone(ctx); err == nil {
+				fmt.Fprintln(out, "The running nodes have put the configuration back, and no write is lost. If a command ran just as it was deleted, repeat that.")
+			}
 		}
 		if !errors.Is(err, admin.ErrNoNode) {
 			return err
@@ -109,7 +113,7 @@ func runSalvage(ctx context.Context, out io.Writer, cluster *admin.Cluster, o sa
 func printSalvage(out io.Writer, plan *salvage.Plan, running bool) {
 	// A bound is rounded down, so it stays true.
 	stamp := func(t time.Time) string { return t.UTC().Format("2006-01-02T15:04:05.0Z") }
-	ready, records, damaged := 0, 0, 0
+	ready, records, damaged, flushesKept := 0, 0, 0, true
 	for _, s := range plan.Shards {
 		switch {
 		case s.Obstacle != nil:
@@ -122,6 +126,7 @@ func printSalvage(out io.Writer, plan *salvage.Plan, running bool) {
 		}
 		if s.Skipped != nil {
 			fmt.Fprintf(out, "shard %d does without a checkpoint: %v\n", s.ID, s.Skipped)
+			flushesKept = false
 		}
 		if s.PassedOver {
 			fmt.Fprintf(out, "shard %d passes over the checkpoints of a run that a restore has undone. If no backup was restored, "+
@@ -148,6 +153,8 @@ func printSalvage(out io.Writer, plan *salvage.Plan, running bool) {
 	fmt.Fprintf(out, "Files known to be damaged: %d.\n", damaged)
 	if bound := plan.KeptBefore(); !bound.IsZero() {
 		fmt.Fprintf(out, "Those shards keep all that was acknowledged before %s. Later changes may be lost, and nothing can list them.\n", stamp(bound))
+	} else if !flushesKept {
+		fmt.Fprintln(out, "No time can be given before which all is kept. A shard that does without a checkpoint has lost even what was flushed.")
 	} else if ready > 0 {
 		fmt.Fprintln(out, "No time can be given before which all is kept. All from before a `shoal flush` that succeeded is.")
 	}

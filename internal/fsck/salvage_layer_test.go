@@ -198,3 +198,19 @@ func TestASalvageKeepsItsReferenceToAPackThatIsAway(t *testing.T) {
 		w.expect(f.ino, f.flushed)
 	})
 }
+
+func TestASalvageGivesThePathOfAFileWhoseNameIsOnAnotherShard(t *testing.T) {
+	simulate(t, simcluster.Options{Seed: 42, Shards: 2}, func(w *world) {
+		elsewhere := w.apart(1)[0]
+		frame := w.put(ident.Root, "frame", 1000)
+		w.must(w.c.Rename(w.ctx, root, fsop.Rename{Dir: ident.Root, Name: "frame", NewDir: elsewhere, NewName: "final"}))
+		time.Sleep(time.Second)
+		w.must(w.Admin().Flush(w.ctx, nil))
+		w.loseWrites(func() { w.write(frame, 1000, contents("lost", 1000)) })
+		plan := w.plan(salvage.Options{})
+		plan.FindPaths(w.ctx)
+		if damaged := plan.Shards[0].Damaged; len(damaged) != 1 || !strings.HasPrefix(damaged[0].Path, "/") || !strings.HasSuffix(damaged[0].Path, "/final") {
+			w.Errorf("the damage is %+v", damaged)
+		}
+	})
+}

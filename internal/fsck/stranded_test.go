@@ -169,6 +169,9 @@ func TestATreeOutlivesItsConfiguration(t *testing.T) {
 			w.must(w.Stop(w.ctx))
 			w.Wipe(simcluster.AllNodes)
 			also := alsoDeleted(w)
+			if len(also) > 0 { // the planner has copied the list only to the watermarks, and the command also notes it in the history
+				w.must(w.Admin().RevokeOthers(w.ctx, revoked))
+			}
 			w.must(w.Bucket.Delete(w.ctx, append(also, config.Key)))
 			if err := admin.Format(w.ctx, w.Bucket, 1, 1); !errors.Is(err, config.ErrMissing) {
 				w.Fatalf("format gives %v", err)

@@ -1,6 +1,7 @@
 package salvage
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"sync"
@@ -18,28 +19,40 @@ const (
 	deepest = 4096
 )
 
-// FindPaths gives each damaged file a path, as far as it can. One that cannot be followed to the root starts with an
-// inode's number. So does that of a file whose only names are on another shard.
+// FindPaths gives each damaged file a path, as far as it can. One that cannot be followed to the root in time starts
+// with an inode's number.
 func (p *Plan) FindPaths(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, pathsTimeout)
 	defer cancel()
 	f := &pathFinder{Plan: p, ctx: ctx, shards: make([]lazyShard, p.AllShards)}
-	var group errgroup.Group
+	var group errgroup.Group // a path that is not found is no error
 	group.SetLimit(shardsAtOnce)
+	var all []*File
 	for _, s := range p.Shards {
-		group.Go(func() error {
-			f.nameFiles(s.ID, s.Damaged)
-			return nil
-		})
+		first := len(all)
+		for i := range s.Damaged {
+			all = append(all, &s.Damaged[i])
+		}
+		own := all[first:]
+		group.Go(func() error { return f.nameFiles(s.ID, own) })
 	}
-	_ = group.Wait() // a path that is not found is no error
+	_ = group.Wait()
+	// A large file's name is mostly on another shard, and nothing says which.
+	for id := range ident.Shard(p.AllShards) {
+		group.Go(func() error { return f.nameFiles(id, all) })
+	}
+	_ = group.Wait()
+	for _, file := range all {
+		file.Path = cmp.Or(file.Path, f.path(file.Ino, namespace.Place{}, 0))
+	}
 }
 
 type pathFinder struct {
 	*Plan
 	ctx     context.Context
 	shards  []lazyShard
-	folders sync.Map // paths, by inode
+	folders sync.Map   // paths, by inode
+	mu      sync.Mutex // guards the files' paths
 }
 
 type lazyShard struct {
@@ -65,18 +78,29 @@ func (f *pathFinder) with(id ident.Shard, read func(namespace.View)) {
 	}
 }
 
-func (f *pathFinder) nameFiles(id ident.Shard, files []File) {
-	if len(files) == 0 {
-		return
-	}
+// nameFiles looks among one shard's names for the files that have no path yet.
+func (f *pathFinder) nameFiles(id ident.Shard, files []*File) (err error) {
 	places := map[ident.Ino]namespace.Place{}
+	f.mu.Lock()
 	for _, file := range files {
-		places[file.Ino] = namespace.Place{}
+		if file.Path == "" {
+			places[file.Ino] = namespace.Place{}
+		}
 	}
-	f.with(id, func(v namespace.View) { _ = v.FindPlaces(0, places) })
-	for i, file := range files {
-		files[i].Path = f.path(file.Ino, places[file.Ino], deepest)
+	f.mu.Unlock()
+	if len(places) == 0 {
+		return nil
 	}
+	f.with(id, func(v namespace.View) { err = v.FindPlaces(0, places) })
+	for _, file := range files {
+		if place := places[file.Ino]; place.Dir != 0 {
+			path := f.path(file.Ino, place, deepest)
+			f.mu.Lock()
+			file.Path = path
+			f.mu.Unlock()
+		}
+	}
+	return err
 }
 
 func (f *pathFinder) path(ino ident.Ino, place namespace.Place, depth int) string {
