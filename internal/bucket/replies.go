@@ -27,7 +27,7 @@ type exchanger struct {
 
 func newExchanger(client s3.HTTPClient) exchanger {
 	if buildable, ok := client.(*awshttp.BuildableClient); ok {
-		return exchanger{client, buildable.WithTransportOptions(func(t *http.Transport) { t.ResponseHeaderTimeout = s3HeaderTimeout })}
+		return exchanger{newPool(buildable), newPool(buildable.WithTransportOptions(func(t *http.Transport) { t.ResponseHeaderTimeout = s3HeaderTimeout }))}
 	}
 	return exchanger{client, client}
 }
