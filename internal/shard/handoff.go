@@ -69,6 +69,9 @@ func (o *owner) receive(s *seat, cfg *config.Config, previous config.Segment) er
 		return wire.Errorf(wire.Invalid, "the old owner's state is cut short")
 	}
 	o.arrival.yielded, o.arrival.bytes = yielded, len(exported)
+	for _, record := range yielded.Ages {
+		o.history.note(h.Clock.Now().Add(-record.Age), record.Pos)
+	}
 	if err := o.importState(exported[:yielded.StoreBytes], yielded.OnlyChanges); err != nil {
 		return fmt.Errorf("importing the state: %w", err)
 	}

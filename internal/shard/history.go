@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"slices"
 	"sort"
 	"time"
 
@@ -8,8 +9,8 @@ import (
 	"github.com/shoal-fs/shoal/internal/ident"
 )
 
-// history tells how old records are, without a time in each. It errs on the young side, and to a new owner every
-// earlier record is as young as the owner.
+// history tells how old records are, without a time in each. It errs on the young side. To a new owner every
+// earlier record is as young as the owner, but for those whose ages a handoff has carried.
 type history struct {
 	longest time.Duration // of the ages that are asked about
 	marks   []mark        // in order; the first is the newest that is older than that
@@ -63,4 +64,15 @@ func (o *owner) dirtyAge() time.Duration {
 		return 0
 	}
 	return o.history.age(o.host.Clock.Now(), o.oldestPatch)
+}
+
+// oldestAges is for a successor, so that a handoff puts off no flush. The caller holds o.mu.
+func (o *owner) oldestAges() (ages []recordAge) {
+	checkpoint, now := o.log.LastCheckpoint(), o.host.Clock.Now()
+	for _, pos := range slices.Sorted(slices.Values([]ident.Pos{checkpoint.TrimThrough + 1, checkpoint.Through + 1, o.oldestPatch})) {
+		if age := o.history.age(now, pos); age > 0 && pos > checkpoint.TrimThrough {
+			ages = append(ages, recordAge{pos, age})
+		}
+	}
+	return ages
 }

@@ -12,7 +12,7 @@ import (
 
 //go:generate go tool msgp -io=false -tests=false -unexported
 //msgp:vartuple prepareRequest prepareReply unreserveRequest finishRequest outcomeRequest outcomeReply
-//msgp:vartuple handoffRequest previewReply copyReply runRequest yieldReply prefetchRequest prefetchBudget coldRead
+//msgp:vartuple handoffRequest previewReply copyReply runRequest yieldReply recordAge prefetchRequest prefetchBudget coldRead
 //msgp:limit arrays:16384
 
 type prepareRequest struct {
@@ -87,6 +87,14 @@ type yieldReply struct {
 	ServedFor, AbandonedPause time.Duration
 	// OnlyChanges means that in place of the store come its changes since the request's Copy.
 	OnlyChanges bool
+	// Ages has those of the records by which a flush falls due, in order.
+	Ages []recordAge
+}
+
+// recordAge says that every record up to Pos is at least so old.
+type recordAge struct {
+	Pos ident.Pos
+	Age time.Duration
 }
 
 // prefetchRequest names entries of one folder whose inodes are on Shard.

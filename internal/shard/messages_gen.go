@@ -974,6 +974,63 @@ func (z *previewReply) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *recordAge) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.Pos.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Pos")
+		return
+	}
+	o = msgp.AppendDuration(o, z.Age)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *recordAge) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Pos.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Pos")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Age, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Age")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *recordAge) Msgsize() (s int) {
+	s = 1 + z.Pos.Msgsize() + msgp.DurationSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *runRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 4
@@ -1116,8 +1173,8 @@ func (z *unreserveRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *yieldReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o, err = z.Tail.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Tail")
@@ -1127,6 +1184,17 @@ func (z *yieldReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendDuration(o, z.ServedFor)
 	o = msgp.AppendDuration(o, z.AbandonedPause)
 	o = msgp.AppendBool(o, z.OnlyChanges)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Ages)))
+	for za0001 := range z.Ages {
+		// array header, size 2
+		o = append(o, 0x92)
+		o, err = z.Ages[za0001].Pos.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Ages", za0001, "Pos")
+			return
+		}
+		o = msgp.AppendDuration(o, z.Ages[za0001].Age)
+	}
 	return
 }
 
@@ -1179,6 +1247,57 @@ func (z *yieldReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Ages")
+			return
+		}
+		if zb0002 > z2c18a699limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Ages) >= int(zb0002) {
+			z.Ages = (z.Ages)[:zb0002]
+		} else {
+			z.Ages = make([]recordAge, zb0002)
+		}
+		for za0001 := range z.Ages {
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Ages", za0001)
+				return
+			}
+			for zb0003 > 0 {
+				bts, err = z.Ages[za0001].Pos.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Ages", za0001, "Pos")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				z.Ages[za0001].Age, bts, err = msgp.ReadDurationBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Ages", za0001, "Age")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				for ; zb0003 > 0; zb0003-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1193,6 +1312,9 @@ func (z *yieldReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *yieldReply) Msgsize() (s int) {
-	s = 1 + z.Tail.Msgsize() + msgp.IntSize + msgp.DurationSize + msgp.DurationSize + msgp.BoolSize
+	s = 1 + z.Tail.Msgsize() + msgp.IntSize + msgp.DurationSize + msgp.DurationSize + msgp.BoolSize + msgp.ArrayHeaderSize
+	for za0001 := range z.Ages {
+		s += 1 + z.Ages[za0001].Pos.Msgsize() + msgp.DurationSize
+	}
 	return
 }

@@ -97,6 +97,7 @@ func (o *owner) depart(ctx context.Context, req *handoffRequest) error {
 	}
 	store, onlyChanges := o.exportState(req.Copy)
 	leases := o.leases.Export(lease.Successor{Addr: req.Addr, Pollers: req.Pollers})
+	ages := o.oldestAges()
 	o.successor.Store(&req.Addr)
 	o.stopped.Store(true)
 	o.wake()
@@ -107,7 +108,7 @@ func (o *owner) depart(ctx context.Context, req *handoffRequest) error {
 		return wire.Errorf(wire.Stale, "the log of shard %d did not stop cleanly: %v", o.id, err)
 	}
 	d := &o.departure
-	d.to, d.reply, d.exported = req.To, &yieldReply{Tail: tail, StoreBytes: len(store), OnlyChanges: onlyChanges}, [][]byte{store, leases}
+	d.to, d.reply, d.exported = req.To, &yieldReply{Tail: tail, StoreBytes: len(store), OnlyChanges: onlyChanges, Ages: ages}, [][]byte{store, leases}
 	d.reply.ServedFor, d.reply.AbandonedPause = d.pausedAt.Sub(asked), d.abandonedPause
 	return nil
 }
