@@ -19,6 +19,7 @@ the volume that deletes, trims or replaces. [The salvage](salvage.md) gives data
 | an earlier owner's object | `sweep` | It is listed, is no run of the manifest, and a successful look-up finds no such pack. Then as the row above | A listing that is short, or a look-up that fails, only leaves strays |
 | a pack that was never committed | `storePack` | Its record got no position | If the record got one, the pack stays, whatever became of that |
 | a journal file | `Volume.recycle` | Each record in it is under a durable floor, is of a dropped stream, or has a durable copy further on | A record that cannot be copied pins its file |
+| the watermarks, and the list of clients | `watermark.Unreadable` | They were garbled, or [every GET failed for 30 s](bugs/T14-unreadable-watermarks-stop-flushes.md) while the store answered beside them. They hold no file data | An outage is waited out |
 | a cached copy | `cache` | None is needed | It is dropped |
 
 "Stored" means [the store's own answer](bugs/J3-any-200-counts-as-stored.md) to a PUT that carried a checksum.

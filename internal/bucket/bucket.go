@@ -36,6 +36,15 @@ var (
 	ErrChecksum  = errors.New("the body does not match the object's checksum")
 )
 
+// KeptError is the failure of a Delete that has removed all its keys but these.
+type KeptError struct {
+	Keys  []string
+	Cause error // for the first
+}
+
+func (e *KeptError) Error() string { return e.Cause.Error() }
+func (e *KeptError) Unwrap() error { return e.Cause }
+
 // MaxDeleteKeys is the most that one Delete takes.
 const MaxDeleteKeys = 1000
 

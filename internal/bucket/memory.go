@@ -34,10 +34,15 @@ type MemoryOptions struct {
 	ThrottledEnding string        // if set, a Put of an object that ends so gets ErrThrottled
 	DeletesDenied   bool          // every Delete gets ErrDenied
 	DeletesFail     bool          // every Delete fails, as with a 500
+	HeldKey         string        // a Delete keeps this object, and says so
+	BrokenKey       string        // a Get of this object fails, as with a 500, until it is overwritten
 	RangeLatency    time.Duration // passes before a Get of a range sets out
 
 	// The chance, from 0 to 1, of each fault.
 	FalseNotFounds float64       // a Get of a range gives ErrNotFound for an object that exists
+	WholeGetsToo   bool          // and so does one of a whole object
+	EmptyListings  float64       // a List gives no object, and no error
+	FailedReads    float64       // a Get or a List fails
 	LostRequests   float64       // the request fails without effect
 	LostReplies    float64       // the request takes effect, and fails
 	LateWrites     float64       // a Put or Delete fails, and takes effect up to LateBy afterwards
@@ -138,7 +143,9 @@ func (m *Memory) Put(ctx context.Context, key string, data []byte, only Conditio
 		if only.Absent && exists || only.Match != "" && only.Match != old.etag {
 			return ErrCondition
 		}
-		m.writes++
+		if m.writes++; key == m.options.BrokenKey {
+			m.options.BrokenKey = ""
+		}
 		*etag = ETag(strconv.Itoa(m.writes))
 		m.objects.Set(key, memoryObject{data, *etag})
 		m.stats.Bytes += int64(len(data) - len(old.data))
@@ -161,13 +168,13 @@ func (m *Memory) Get(ctx context.Context, key string, part Range) ([]byte, ETag,
 	var got memoryObject
 	err := m.request(ctx, &m.stats.Gets, false, func() error {
 		var exists bool
-		if got, exists = m.objects.Get(key); !exists || part != (Range{}) && m.happens(m.options.FalseNotFounds) {
+		if got, exists = m.objects.Get(key); !exists || (part != (Range{}) || m.options.WholeGetsToo) && m.happens(m.options.FalseNotFounds) {
 			return ErrNotFound
 		}
 		if ending := m.options.ArchivedEnding; ending != "" && bytes.HasSuffix(got.data, []byte(ending)) {
 			return ErrArchived
 		}
-		if ending := m.options.BrokenEnding; ending != "" && bytes.HasSuffix(got.data, []byte(ending)) {
+		if ending := m.options.BrokenEnding; ending != "" && bytes.HasSuffix(got.data, []byte(ending)) || key == m.options.BrokenKey {
 			return errMemoryFault
 		}
 		if part != (Range{}) {
@@ -203,17 +210,25 @@ func (m *Memory) Delete(ctx context.Context, keys []string) error {
 		} else if m.options.DeletesFail {
 			return errors.New("the store has failed")
 		}
+		var kept error
 		for _, key := range keys {
+			if key == m.options.HeldKey {
+				kept = &KeptError{[]string{key}, ErrDenied}
+				continue
+			}
 			old, _ := m.objects.Delete(key)
 			m.stats.Bytes -= int64(len(old.data))
 		}
-		return nil
+		return kept
 	})
 }
 
 // List implements Bucket.
 func (m *Memory) List(ctx context.Context, prefix, after string) (page []Object, more bool, err error) {
 	err = m.request(ctx, &m.stats.Lists, false, func() error {
+		if m.happens(m.options.EmptyListings) {
+			return nil
+		}
 		limit := m.options.PageSize
 		if limit == 0 {
 			limit = memoryPage
@@ -267,7 +282,7 @@ func (m *Memory) arrive(writes bool, apply func() error) error {
 	defer m.mu.Unlock()
 	m.landLateWrites()
 	switch {
-	case m.options.Down || m.happens(m.options.LostRequests):
+	case m.options.Down || m.happens(m.options.LostRequests) || !writes && m.happens(m.options.FailedReads):
 		return errMemoryFault
 	case m.options.Denied:
 		return ErrDenied

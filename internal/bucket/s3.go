@@ -153,11 +153,21 @@ func (b *s3Bucket) Delete(ctx context.Context, keys []string) error {
 	if err != nil {
 		return b.failed("delete", what, explainS3(err))
 	}
-	for _, kept := range out.Errors {
-		cause := explainS3(&smithy.GenericAPIError{Code: aws.ToString(kept.Code), Message: aws.ToString(kept.Message)})
-		if !errors.Is(cause, ErrNotFound) {
-			return b.failed("delete", strings.TrimPrefix(aws.ToString(kept.Key), b.prefix), cause)
+	var kept KeptError
+	for _, failure := range out.Errors {
+		key := strings.TrimPrefix(aws.ToString(failure.Key), b.prefix)
+		cause := explainS3(&smithy.GenericAPIError{Code: aws.ToString(failure.Code), Message: aws.ToString(failure.Message)})
+		if errors.Is(cause, ErrNotFound) {
+			continue
+		} else if !slices.Contains(keys, key) { // so any of them may remain
+			return b.failed("delete", key, cause)
 		}
+		if kept.Keys = append(kept.Keys, key); kept.Cause == nil {
+			kept.Cause = b.failed("delete", key, cause)
+		}
+	}
+	if kept.Cause != nil {
+		return &kept
 	}
 	return nil
 }

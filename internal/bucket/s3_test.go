@@ -255,3 +255,16 @@ func TestS3TellsASlowBodyFromAStuckOne(t *testing.T) {
 		})
 	}
 }
+
+func TestS3NamesTheKeysThatADeleteHasKept(t *testing.T) {
+	b := replying(t, `<DeleteResult><Error><Key>a</Key><Code>AccessDenied</Code></Error><Error><Key>b</Key><Code>NoSuchKey</Code></Error>`+
+		`<Error><Key>d</Key><Code>InternalError</Code></Error></DeleteResult>`)
+	err := b.Delete(t.Context(), []string{"a", "b", "c", "d"})
+	if kept, some := errors.AsType[*bucket.KeptError](err); !some || fmt.Sprint(kept.Keys) != "[a d]" {
+		t.Errorf("the delete gave %#v", err)
+	}
+	err = b.Delete(t.Context(), []string{"a", "b", "c"})
+	if _, some := errors.AsType[*bucket.KeptError](err); some || err == nil {
+		t.Errorf("a refusal of a key that was not sent gave %#v", err)
+	}
+}

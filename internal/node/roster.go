@@ -16,14 +16,19 @@ const rosterReads = 5
 // keepRoster tells the grantor of the clients that earlier nodes knew, and then stores its own for as long as the node plans.
 func (n *Node) keepRoster(ctx context.Context, o Options) {
 	cluster, grantor := o.Credential.Cluster(), n.parts.grantor
+	var unreadable watermark.Unreadable
 	for damaged := 0; ; {
 		once, cancel := context.WithTimeout(ctx, watermarkTimeout)
 		roster, err := watermark.ReadRoster(once, o.Bucket, cluster)
-		if cancel(); errors.Is(err, watermark.ErrDamaged) {
+		if errors.Is(err, watermark.ErrDamaged) {
 			damaged++
 		}
+		if unreadable.Lasts(once, o.Bucket, watermark.RosterKey(cluster), err) {
+			damaged = rosterReads
+		}
+		cancel()
 		if damaged == rosterReads {
-			o.Log.Error("the list of clients in the bucket is damaged, so removed files may be purged under a worker that is cut off", "key", watermark.RosterKey(cluster))
+			o.Log.Error("the list of clients in the bucket is damaged, so removed files may be purged under a worker that is cut off", "key", watermark.RosterKey(cluster), "error", err)
 		}
 		if err == nil || damaged == rosterReads {
 			grantor.Expect(roster)

@@ -28,16 +28,30 @@ func Key(shard ident.Shard, object chunk.Object) string {
 	return config.ShardPrefix(shard) + fmt.Sprintf(objectNameFormat, object.Epoch, object.Seq)
 }
 
-// Delete removes packs and runs. It lets flushes go first, and retries until ctx ends.
+// UndeletedError is the failure of a Delete that has removed all but these.
+type UndeletedError struct {
+	error
+	Objects []chunk.Object
+}
+
+// Delete removes packs and runs. It lets flushes go first, and retries until ctx ends or the store refuses for good.
 func (t *Tier) Delete(ctx context.Context, shard ident.Shard, objects []chunk.Object) error {
+	var undeleted UndeletedError
 	for batch := range slices.Chunk(objects, bucket.MaxDeleteKeys) {
 		keys := make([]string, len(batch))
 		for i, object := range batch {
 			keys[i] = Key(shard, object)
 		}
-		if err := t.gateway.delete(Yielding(ctx, func() bool { return true }), keys); err != nil {
+		refused, err := t.gateway.delete(Yielding(ctx, func() bool { return true }), keys)
+		if err != nil && refused == nil {
 			return err
 		}
+		for _, key := range refused {
+			undeleted = UndeletedError{err, append(undeleted.Objects, batch[slices.Index(keys, key)])}
+		}
+	}
+	if undeleted.error != nil {
+		return undeleted
 	}
 	return nil
 }

@@ -1,7 +1,9 @@
 package watermark
 
 import (
+	"errors"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/bucket"
@@ -57,4 +59,18 @@ func TestWritersKeepEachOthersMarksAndOutliveDamage(t *testing.T) {
 	if marks := write(8).Shards[0].Marks; len(marks) != 7 {
 		t.Errorf("after damage the marks are %v", marks)
 	}
+}
+
+func TestOnlyAnObjectThatFailsAloneIsUnreadable(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for _, down := range []bool{false, true} {
+			var u Unreadable
+			b, failure := bucket.NewMemory(bucket.MemoryOptions{Down: down}), errors.New("500")
+			atOnce := u.Lasts(t.Context(), b, "key", failure)
+			time.Sleep(unreadableFor)
+			if later := u.Lasts(t.Context(), b, "key", failure); atOnce || later == down {
+				t.Errorf("with the store down (%v), it is given up at once (%v), and later (%v)", down, atOnce, later)
+			}
+		}
+	})
 }

@@ -1,0 +1,74 @@
+package shard_test
+
+import (
+	"context"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/shoal-fs/shoal/internal/bucket"
+	"github.com/shoal-fs/shoal/internal/config"
+	"github.com/shoal-fs/shoal/internal/creds"
+	"github.com/shoal-fs/shoal/internal/fsop"
+	"github.com/shoal-fs/shoal/internal/ident"
+	"github.com/shoal-fs/shoal/internal/simcluster"
+	"github.com/shoal-fs/shoal/internal/watermark"
+)
+
+func TestAnObjectThatCannotBeDeletedKeepsNoOther(t *testing.T) {
+	simulate(t, simcluster.Options{Seed: 1, Nodes: 3, Shards: 1}, func(w world) {
+		const size = 100_000
+		c := w.client("writer")
+		ino := w.create(c, ident.Root, "frame", syscall.S_IFREG)
+		w.write(c, ino, 0, noise(0, size))
+		w.flush()
+		page, _, err := w.Bucket.List(w.ctx, config.ShardPrefix(0), "")
+		w.must(err)
+		for _, object := range page {
+			if object.Size >= size {
+				w.Bucket.SetOptions(bucket.MemoryOptions{HeldKey: object.Key})
+			}
+		}
+		for i := range uint64(5) {
+			w.write(c, ino, 0, noise(1+i, size))
+			w.flush()
+			time.Sleep(3 * time.Second)
+		}
+		if time.Sleep(time.Minute); w.packedBytes()/size != 2 {
+			w.Errorf("the bucket has %d bytes, not the file and the pack that it holds on to", w.packedBytes())
+		}
+		w.Bucket.SetOptions(bucket.MemoryOptions{})
+		if time.Sleep(time.Minute); w.packedBytes()/size != 1 {
+			w.Errorf("once it lets go, the bucket has %d bytes", w.packedBytes())
+		}
+	})
+}
+
+func TestWatermarksThatCannotBeReadAreReplaced(t *testing.T) {
+	simulate(t, simcluster.Options{Seed: 2, Nodes: 3, Shards: 1}, func(w world) {
+		w.flush()
+		c := w.chill("writer", func() {
+			w.Bucket.SetOptions(bucket.MemoryOptions{BrokenKey: watermark.Key(w.Credential(creds.Admin).Cluster())})
+		})
+		w.create(c, ident.Root, "frame", syscall.S_IFREG)
+		ctx, cancel := context.WithTimeout(w.ctx, time.Minute)
+		defer cancel()
+		w.must(w.Admin().Flush(ctx, nil))
+	})
+}
+
+func TestAListOfClientsThatCannotBeReadStopsNoPurging(t *testing.T) {
+	simulate(t, simcluster.Options{Seed: 3, Nodes: 3, Shards: 1}, func(w world) {
+		const size = 100_000
+		time.Sleep(2 * watermark.Every)
+		c := w.chill("writer", func() {
+			w.Bucket.SetOptions(bucket.MemoryOptions{BrokenKey: watermark.RosterKey(w.Credential(creds.Admin).Cluster())})
+		})
+		w.write(c, w.create(c, ident.Root, "frame", syscall.S_IFREG), 0, noise(0, size))
+		w.flush()
+		w.must(c.Remove(w.ctx, root, fsop.Remove{Dir: ident.Root, Name: "frame"}))
+		if time.Sleep(fsop.KeepOpenFor + 90*time.Second); w.packedBytes() >= size {
+			w.Errorf("the bucket still has %d bytes", w.packedBytes())
+		}
+	})
+}
