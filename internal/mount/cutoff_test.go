@@ -5,6 +5,8 @@ import (
 	"io"
 	"os"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -83,6 +85,38 @@ func TestALapseDropsThePagesBehindADirtyOne(t *testing.T) {
 	time.Sleep(500 * time.Millisecond)
 	f.fault(devcluster.Heal, "mount-1")
 	must(t, <-j.ended)
+}
+
+func TestALapseDropsThousandsOfDirtyPagesDuringATruncation(t *testing.T) {
+	wantNoOldPageInATruncation(t, func(*os.File) error { return nil })
+}
+
+func wantNoOldPageInATruncation(t *testing.T, beforeStores func(*os.File) error) {
+	f := startFarm(t)
+	const pages, page = 2048, 4096
+	f.a.write("file", strings.Repeat("o", pages*page))
+	file, view := f.b.mapFile("file", os.O_RDWR, pages*page)
+	peek(view, 0)
+	must(t, beforeStores(file))
+	for i := range pages {
+		poke(t, view, i*page, "s")
+	}
+	f.fault(devcluster.Cut, "mount-1")
+	go func() { _ = file.Truncate(2 * pages * page) }()
+	f.a.write("file", strings.Repeat("n", pages*page))
+	var stale atomic.Int32
+	var looks sync.WaitGroup
+	for i := 0; i < pages; i += pages / 32 {
+		looks.Go(func() {
+			if peek(view, i*page+1) == "o" {
+				stale.Add(1)
+			}
+		})
+	}
+	time.Sleep(time.Second)
+	f.fault(devcluster.Heal, "mount-1")
+	looks.Wait()
+	wantEqual(t, "the pages with old bytes", stale.Load(), 0)
 }
 
 func TestALapseHidesNoAppendAndLeavesNoWrongSize(t *testing.T) {

@@ -6,9 +6,6 @@ import (
 	"io"
 	"os"
 	"os/exec"
-	"strings"
-	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 	"unsafe"
@@ -121,31 +118,10 @@ func TestTheOffsetAfterARacingAppendIsItsEnd(t *testing.T) {
 	wantEqual(t, "the offset", int(offset), bytes.IndexByte(a.content("log"), 's')+1)
 }
 
-func TestALapseDropsThousandsOfDirtyPagesDuringATruncation(t *testing.T) {
+// After fallocate the kernel gives no notice of a truncation.
+func TestALapseDropsThousandsOfDirtyPagesDuringAnUnannouncedTruncation(t *testing.T) {
 	knownbug.Race(t, "M7")
-	f := startFarm(t)
-	const pages, page = 2048, 4096
-	f.a.write("file", strings.Repeat("o", pages*page))
-	file, view := f.b.mapFile("file", os.O_RDWR, pages*page)
-	for i := range pages {
-		poke(t, view, i*page, "s")
-	}
-	f.fault(devcluster.Cut, "mount-1")
-	go func() { _ = file.Truncate(2 * pages * page) }()
-	f.a.write("file", strings.Repeat("n", pages*page))
-	var stale atomic.Int32
-	var looks sync.WaitGroup
-	for i := 0; i < pages; i += pages / 32 {
-		looks.Go(func() {
-			if peek(view, i*page+1) == "o" {
-				stale.Add(1)
-			}
-		})
-	}
-	time.Sleep(time.Second)
-	f.fault(devcluster.Heal, "mount-1")
-	looks.Wait()
-	wantEqual(t, "the pages with old bytes", stale.Load(), 0)
+	wantNoOldPageInATruncation(t, func(file *os.File) error { return unix.Fallocate(int(file.Fd()), 0, 0, 1) })
 }
 
 func TestAFaultFarPastTheEndOfALogWaitsOutACut(t *testing.T) {

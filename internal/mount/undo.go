@@ -30,10 +30,13 @@ type truncationSigns struct {
 	writeFailed bool   // since the last probe or change
 }
 
-func (n *node) noteProbe(r *request) {
-	_, unseen := r.Thread().AwaitCall(r.Context())
+func (fs *fileSystem) noteProbe(r *request, n *node) {
+	call, unseen := r.Thread().AwaitCall(r.Context())
 	n.mu.Lock()
 	defer n.mu.Unlock()
+	if unseen != nil || call.Truncates() {
+		fs.prepareTruncation(n)
+	}
 	if n.writeFailed = false; unseen != nil {
 		n.probes, n.lastProber = n.probes+1, r.Thread()
 	} else { // its call may be another of those after which the kernel remembers

@@ -50,6 +50,8 @@ type writeCall struct {
 	whole   []byte // all its bytes, if it is made at once
 	split   bool   // it may have other pieces, and is to be one change with them
 	left    uint64 // its bytes from this piece on, or zero if that is not known
+	// unaligned is for an unseen call whose request lacks only part of a page, as the first of one unaligned buffer does.
+	unaligned bool
 }
 
 func (fs *fileSystem) write(r *request, n *node) error {
@@ -117,8 +119,12 @@ func (fs *fileSystem) writeDirect(r *request, n *node, in *fuse.WriteIn, data []
 	return err
 }
 
-// givesWay reports whether a long append has kept others waiting for long enough. It needs n.mu.
+// givesWay reports whether a long append has kept others waiting for long enough, or another write has had all the pieces
+// of one step. It needs n.mu.
 func (c *wholeCall) givesWay(n *node) bool {
+	if !c.appends && !c.unaligned && c.left == 0 {
+		return true
+	}
 	if c.wantedAt == 0 && (c.lease.Recalled() || n.waitingReads > 0) {
 		c.wantedAt = leaseClock.Now()
 	}
@@ -144,6 +150,7 @@ func (fs *fileSystem) callBehind(r *request, n *node, in *fuse.WriteIn, data []b
 		last = *c
 	}
 	extends, mayBeEnd := in.Offset+length > n.size, in.Offset >= n.leastSize || n.tooSmall
+	beforeEnd := !mayBeEnd && r.Unique > n.leastSince
 	isRaisedEnd := in.Offset == outOfReach || in.Offset == n.raisedTo && n.raisedTo > 0
 	if isRaisedEnd {
 		n.raisedTo = in.Offset + length
@@ -178,9 +185,19 @@ func (fs *fileSystem) callBehind(r *request, n *node, in *fuse.WriteIn, data []b
 		}
 		return w, nil
 	}
+	if w.appends && beforeEnd && fs.endsAfter(n, in.Offset) {
+		return w, unix.EOPNOTSUPP // as a kernel does that lacks RWF_NOAPPEND. To write there on a wrong guess would destroy records.
+	}
 	w.appends = w.appends || isRaisedEnd
-	w.split = w.appends && length >= leastPiece
+	w.unaligned = !r.Thread().IsVisible() && length > fusedev.MaxIO-pageSize && length < fusedev.MaxIO
+	w.split = w.appends && length >= leastPiece || w.unaligned || last.unaligned
 	return w, nil
+}
+
+// endsAfter reports whether the kernel's size is known to be greater than an offset.
+func (fs *fileSystem) endsAfter(n *node, offset uint64) bool {
+	kernel, err := fs.kernelStat(n)
+	return err == nil && kernel.Size > offset
 }
 
 // isAnothers reports whether a request that fits an append is that of another write of the same thread.

@@ -150,6 +150,37 @@ func TestAWriteCanDeclineToAppend(t *testing.T) {
 	a.wantContent("file", "HEADER, body")
 }
 
+func TestAnUnseenWriteThatDeclinesToAppendIsRefused(t *testing.T) {
+	needAsync(t)
+	a, b := twoMounts(t)
+	a.write("file", "header")
+	fd := b.open("file", os.O_WRONLY|os.O_APPEND).Fd()
+	_, err := asyncWays["io_uring"].do(asyncCall{fd: fd, buffer: []byte(", body")})
+	must(t, err)
+	const noAppend = 0x20
+	_, err = asyncWays["io_uring"].do(asyncCall{fd: fd, buffer: []byte("HEADER"), flags: noAppend})
+	wantError(t, err, unix.EOPNOTSUPP)
+	a.wantContent("file", "header, body")
+}
+
+// The second request of each write is late.
+func TestAnUnalignedWriteFromOutsideThePIDNamespaceIsOneStep(t *testing.T) {
+	t.Parallel()
+	a, b := inNewFolder(t, startMount(t), startBoxed(t, mount.RulePromptPieces))
+	const size = 1 << 20
+	a.write("file", string(versionBytes(0, size)))
+	writer, reader := b.open("file", os.O_WRONLY), a.open("file", os.O_RDONLY)
+	from, buf := anonymous(t, size+8, unix.PROT_READ|unix.PROT_WRITE)[8:], anonymous(t, size, unix.PROT_READ|unix.PROT_WRITE)
+	must(t, race(t, func(version uint64) error {
+		copy(from, versionBytes(version, size))
+		_, err := writer.WriteAt(from, 0)
+		return err
+	}, func(acknowledged uint64) error {
+		_, err := reader.ReadAt(buf, 0)
+		return errors.Join(err, checkVersion(buf, acknowledged, func(uint64) int { return size }))
+	}))
+}
+
 // By the time that the mount looks, the thread is in its next call.
 func TestAnAsynchronousWriteTakesNoFlagFromALaterCall(t *testing.T) {
 	needAsync(t)

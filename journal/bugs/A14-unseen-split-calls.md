@@ -8,4 +8,8 @@
 
 **Why it stays.** An asynchronous overwrite lets go of the inode's lock before its pieces are answered (`fuse_direct_IO` in `fs/fuse/file.c`), so not even that shows its end. An unseen synchronous write could hold the write lease, at three commits for every write of a sidecar; only appends do. A read holds no lock at all.
 
-**Test.** `mount.TestAWriteThroughIOUringThatTheKernelSplitsIsOneStep`, marked as expected to fail. The way round is aligned buffers, and at most 256 pages in a call.
+**What is mended.** One unaligned buffer gives itself away: its first request lacks only part of a page of 1 MiB. For a caller outside the PID namespace such a request now takes the write lease, and keeps it through the next. That costs two commits more for each unaligned write of 1 MiB or more there, and was not timed. The first try ended the hold by the bytes written, which added up over a caller's successive calls, and so let go between two pieces.
+
+**What was passed over**, by reasoning. The second piece of an asynchronous write can be handled first, so every small unseen write would have to wait until all earlier requests had been looked at. A read's second piece cannot be told from a new call: the version of the first would be stale for a new call, and an error would end the old one short, which programs take for the end of the file.
+
+**Test.** `mount.TestAnUnalignedWriteFromOutsideThePIDNamespaceIsOneStep`. `mount.TestAWriteThroughIOUringThatTheKernelSplitsIsOneStep` is marked as expected to fail. The way round is aligned buffers, and at most 256 pages in a call.

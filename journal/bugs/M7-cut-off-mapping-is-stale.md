@@ -8,10 +8,12 @@
 
 **Fix.** A large drop starts up to 450 ms sooner, and runs on up to eight threads. During a truncation each page gets a drop of its own, so a dirty one holds up only itself. The size is raised beside an appender too. A stopping mount drops all pages before it ends the connection.
 
-The first two have bounds, past which the bug remains: what eight threads can drop in about a second, and 1,024 dirty pages. A mapping of 4 GiB on four processors went in time; larger ones were not measured.
+A thread waits for each dirty page, so at most 1,024 can be passed, and with 2,048 about 20 looks of 32 were stale. Now the mount writes a file's stores back before the truncation begins, if over 1 MiB has been filled. It learns of that from the kernel's request for `security.capability`, which comes before write-back is blocked.
+
+Two bounds are left, past which the bug remains. One is what eight threads can drop in about a second. The other is 1,024 pages that are dirty all the same: the kernel sends no such request after a `fallocate`, and other threads may store while the truncation waits. To bar their faults meanwhile was not tried, since the truncation's end waits for the pages that those lock. A mapping of 4 GiB on four processors went in time; larger ones were not measured.
 
 **What failed first.** By reasoning: the owner could wait longer for a large file, but a new owner does not know who has pages, and would hold up every write to such a file. Bounding what a mount may have mapped would make large caches thrash.
 
-**Test.** `mount.TestALapseDropsThePagesBehindADirtyOne`, `mount.TestALapseHidesNoAppendAndLeavesNoWrongSize`, `mount.TestAMountThatIsStoppedSavesItsStoresAndLeavesNoPage`. `mount.TestALapseDropsThousandsOfDirtyPagesDuringATruncation` shows what remains, and is marked as expected to fail. The large mapping has no test in the project, since it needs that much memory and idle processors.
+**Test.** `mount.TestALapseDropsThePagesBehindADirtyOne`, `mount.TestALapseHidesNoAppendAndLeavesNoWrongSize`, `mount.TestAMountThatIsStoppedSavesItsStoresAndLeavesNoPage`, `mount.TestALapseDropsThousandsOfDirtyPagesDuringATruncation`. `mount.TestALapseDropsThousandsOfDirtyPagesDuringAnUnannouncedTruncation` shows what remains, and is marked as expected to fail. The large mapping has no test in the project, since it needs that much memory and idle processors.
 
-**Cost.** A late heartbeat drops a large mapping sooner.
+**Cost.** A late heartbeat drops a large mapping sooner. A truncation first writes back stores that it is about to cut off.
