@@ -14,3 +14,4 @@
 | X5: a disaster seed leaves a pack with a bad block | Fixed: [O12](bugs/O12-fsck-fails-for-good-after-a-salvage.md) |
 | X23: a salvage undoes a write whose bytes are lost, so the file has older bytes | Ruled out. It is not silent: the salvage lists the file, `fsck` names it, and writers get EIO. Giving EIO instead was built twice, and takes flushed bytes with it ([salvage](salvage.md#bytes-that-are-described-and-lost)) |
 | X32: `fsck` cannot check a shard with over a million names from other shards | The manual was out of date. Reports come in pages (`audit.TestAReportLargerThanAFrameArrivesWhole`) |
+| A client that stays through the salvage of a lost configuration does not follow the new one | Fixed with [O9](bugs/O9-the-ways-back.md), and without watermarks with [O27](bugs/O27-salvage-with-no-lineage.md) (`fsck.TestAClientStaysThroughTheLossOfTheConfigurationAndTheWatermarks`) |

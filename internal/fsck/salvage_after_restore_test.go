@@ -227,3 +227,19 @@ func TestASalvageAfterASecondUpgradeBringsNothingOfTheFirstBack(t *testing.T) {
 		}
 	})
 }
+
+// The second run has flushed nothing, so only its note of itself tells a salvage that its clients are this tree's.
+func TestAClientStaysThroughTheLossOfTheConfigurationAndTheWatermarks(t *testing.T) {
+	simulate(t, simcluster.Options{Seed: 89, Shards: 1}, func(w *world) {
+		frame := w.put(ident.Root, "frame", 1000)
+		w.restart(func() {})
+		time.Sleep(3 * time.Second)
+		w.Wipe(simcluster.AllNodes)
+		w.must(w.Bucket.Delete(w.ctx, []string{config.Key, watermark.Key(w.config().Cluster)}))
+		w.must(w.plan(salvage.Options{}).Apply(w.ctx))
+		w.Start(simcluster.AllNodes)
+		w.must(w.Scale(w.ctx, 6))
+		defer time.AfterFunc(time.Minute, w.c.Close).Stop()
+		w.expect(frame, contents("frame", 1000))
+	})
+}
