@@ -34,6 +34,7 @@ func (c *Client) OpenHolding(h Holding, save func(Holding)) *File {
 	f.lostLock.Store(h.Lost)
 	f.began.Store(uint64(h.Began))
 	if h.Fenced {
+		c.locks.everLost.Store(true)
 		lost := &tenure{}
 		lost.lost.Store(true)
 		f.under.Store(lost)

@@ -3,6 +3,7 @@ package fsclient_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sync"
 	"syscall"
 	"testing"
@@ -22,11 +23,23 @@ type lineage struct {
 	c     *fsclient.Client
 	mu    sync.Mutex
 	saved map[uint64]fsclient.Holding
+	debts map[*fsclient.Debt]bool
+}
+
+func (l *lineage) owe(d fsclient.Debt) (erase func()) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.debts[&d] = true
+	return func() {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		delete(l.debts, &d)
+	}
 }
 
 func newLineage(ctx context.Context, p pair) *lineage {
-	l := &lineage{pair: p, host: "first", saved: map[uint64]fsclient.Holding{}}
-	l.c = must(p.cluster.ClientWith(ctx, l.host, fsclient.Options{Secret: wire.Secret{1}}))
+	l := &lineage{pair: p, host: "first", saved: map[uint64]fsclient.Holding{}, debts: map[*fsclient.Debt]bool{}}
+	l.c = must(p.cluster.ClientWith(ctx, l.host, fsclient.Options{Secret: wire.Secret{1}, Debt: l.owe}))
 	return l
 }
 
@@ -44,16 +57,19 @@ func (l *lineage) open(h fsclient.Holding) *fsclient.File {
 func (l *lineage) crash(ctx context.Context, down func()) map[uint64]*fsclient.File {
 	l.cluster.Net.Crash(l.host, false)
 	l.mu.Lock()
-	left := l.saved
-	l.saved = map[uint64]fsclient.Holding{}
+	left, debts := l.saved, l.debts
+	l.saved, l.debts = map[uint64]fsclient.Holding{}, map[*fsclient.Debt]bool{}
 	l.mu.Unlock()
 	l.c.Close()
 	down()
 	l.host += "+"
-	l.c = must(l.cluster.ClientWith(ctx, l.host, fsclient.Options{Secret: wire.Secret{1}, Predecessor: &fsclient.Predecessor{}}))
+	l.c = must(l.cluster.ClientWith(ctx, l.host, fsclient.Options{Secret: wire.Secret{1}, Debt: l.owe, Predecessor: &fsclient.Predecessor{}}))
 	files := map[uint64]*fsclient.File{}
 	for id, h := range left {
 		files[id] = l.open(h)
+	}
+	for d := range debts {
+		files[d.File].Owe(*d)
 	}
 	return files
 }
@@ -207,5 +223,52 @@ func TestTwoHoldersThatUpgradeASharedFlockTakeTurns(t *testing.T) {
 			})
 		}
 		upgrades.Wait()
+	})
+}
+
+// giveUpInACut asks for a lock that is granted, and gives up since the answer is lost.
+func (l *lineage) giveUpInACut(ctx context.Context, f *fsclient.File, lock fsop.Lock) {
+	for _, node := range l.cluster.Names("nodes") {
+		l.cluster.Net.Cut(string(node), l.host)
+	}
+	brief, cancel := context.WithTimeout(ctx, 100*time.Millisecond)
+	defer cancel()
+	l.want(f.WaitLock(brief, lock), syscall.EINTR)
+}
+
+func TestALockWhoseCallFailedIsGivenBack(t *testing.T) {
+	for _, crashes := range []bool{false, true} {
+		t.Run(fmt.Sprint("crashes=", crashes), func(t *testing.T) {
+			withPair(t, func(ctx context.Context, p pair) {
+				rival, l := p.create(ctx, "db", nil), newLineage(ctx, p)
+				f := l.open(fsclient.Holding{Ino: rival.Ino(), ID: 1})
+				p.want(f.TryLock(ctx, fsop.Lock{Type: fsop.Shared, First: 1, Last: 1}), nil)
+				l.giveUpInACut(ctx, f, fsop.Lock{Type: fsop.Exclusive, Last: 2})
+				if p.cluster.Net.HealAll(); crashes {
+					f = l.crash(ctx, func() {})[1]
+				}
+				time.Sleep(2 * fsop.KeepLocksFor)
+				p.want(rival.TryLock(ctx, fsop.Lock{Type: fsop.Shared, Last: 2}), nil)
+				p.want(rival.TryLock(ctx, oneByte(0, fsop.Exclusive)), nil)
+				p.want(rival.TryLock(ctx, fsop.Lock{Type: fsop.Exclusive, First: 1, Last: 1}), syscall.EAGAIN)
+				must(f.Write(ctx, root, []byte("x"), 0))
+			})
+		})
+	}
+}
+
+func TestAnUnlockThatIsOwedOutlivesACrashAndComesFirst(t *testing.T) {
+	withPair(t, func(ctx context.Context, p pair) {
+		rival, l := p.create(ctx, "db", nil), newLineage(ctx, p)
+		f := l.open(fsclient.Holding{Ino: rival.Ino(), ID: 1})
+		p.want(f.TryLock(ctx, fsop.Lock{Owner: 7, Type: fsop.Exclusive, Last: 1}), nil)
+		p.want(f.TryLock(ctx, oneByte(2, fsop.Exclusive)), nil)
+		p.cluster.Net.Isolate(l.host)
+		f.UnlockLater(fsop.Lock{Owner: 7, Last: 9})
+		f = l.crash(ctx, func() {})[1]
+		p.want(f.TryLock(ctx, fsop.Lock{Owner: 7, Type: fsop.Exclusive}), nil)
+		time.Sleep(time.Second)
+		p.want(rival.TryLock(ctx, oneByte(1, fsop.Exclusive)), nil)
+		p.want(rival.TryLock(ctx, oneByte(0, fsop.Exclusive)), syscall.EAGAIN)
 	})
 }

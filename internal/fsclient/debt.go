@@ -1,0 +1,103 @@
+package fsclient
+
+import (
+	"context"
+	"errors"
+	"syscall"
+
+	"github.com/shoal-fs/shoal/internal/fsop"
+)
+
+// Debt is a change of a lock that no caller waits for, but that a caller who has left takes for made. It is made before
+// any later request for the file's locks, by this process or a successor. It has no pointers.
+type Debt struct {
+	File               uint64 // a Holding's ID
+	Owner, First, Last uint64
+	Flock              bool
+	Type               fsop.LockType
+}
+
+type debt struct {
+	Debt
+	via   *File
+	erase func()
+}
+
+func (r heldRange) debt(kind fsop.LockType) debt {
+	return debt{Debt: Debt{File: r.via.id, Owner: r.owner, First: r.first, Last: r.last, Flock: r.flock, Type: kind}, via: r.via}
+}
+
+// UnlockLater is an unlock that nobody waits for.
+func (f *File) UnlockLater(lock fsop.Lock) {
+	if r := f.rangeOf(lock); f.client.locks.mayHold(f.ino, r) {
+		f.Owe(r.debt(fsop.Unlocked).Debt)
+	}
+}
+
+// Owe takes a debt on, such as a predecessor's. It does not wait.
+func (f *File) Owe(d Debt) {
+	t := &f.client.locks
+	t.mu.Lock()
+	f.client.owe(t.of(f.ino), debt{Debt: d, via: f})
+	t.mu.Unlock()
+	f.paySoon()
+}
+
+// owe needs the lock table's mu.
+func (c *Client) owe(l *inodeLocks, debts ...debt) {
+	for _, d := range debts {
+		if d.erase = func() {}; c.keepDebt != nil {
+			d.erase = c.keepDebt(d.Debt)
+		}
+		l.debts = append(l.debts, d)
+	}
+}
+
+func (f *File) paySoon() {
+	c := f.client
+	c.spawn(func() {
+		if l, leave, err := c.locks.enter(c.life, f.ino); err == nil {
+			defer leave()
+			_ = c.catchUp(c.life, f.ino, l) // the next request tries again
+		}
+	})
+}
+
+// pay needs the turn.
+func (c *Client) pay(ctx context.Context, l *inodeLocks) error {
+	c.locks.mu.Lock()
+	defer c.locks.mu.Unlock()
+	for len(l.debts) > 0 {
+		d := l.debts[0]
+		c.locks.mu.Unlock()
+		err := d.via.setLock(ctx, l, fsop.SetLock{Lock: fsop.Lock{Owner: d.Owner, First: d.First, Last: d.Last, Flock: d.Flock, Type: d.Type}})
+		if c.locks.mu.Lock(); errors.Is(err, syscall.EINTR) || errors.Is(err, syscall.ENOTCONN) {
+			return err
+		}
+		if err != nil && d.Type != fsop.Unlocked { // a rival came in while the lock was weaker than its holder thinks
+			c.locks.everLost.Store(true)
+			d.via.lostLock.Store(true)
+			d.via.saveHolding(l.tenure)
+		}
+		d.erase()
+		l.debts = l.debts[1:]
+	}
+	return nil
+}
+
+// undoing returns what puts a range back as it is now, whether or not a request for it is granted meanwhile.
+func (l *inodeLocks) undoing(asked heldRange) (debts []debt) {
+	free := []heldRange{asked}
+	for _, r := range l.held {
+		if r.overlaps(asked) {
+			free = without(free, r)
+			if r.first, r.last = max(r.first, asked.first), min(r.last, asked.last); r.kind != asked.kind {
+				debts = append(debts, r.debt(r.kind))
+			}
+		}
+	}
+	for _, r := range free {
+		debts = append(debts, r.debt(fsop.Unlocked))
+	}
+	return debts
+}

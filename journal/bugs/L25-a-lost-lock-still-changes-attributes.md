@@ -1,0 +1,13 @@
+# A holder that had lost its lock still changed mode, times and extended attributes
+
+**Found by** the tester of the clients, a model.
+
+**How it showed.** After the loss `pwrite` and `ftruncate` gave EIO, but `fchmod`, `futimens` and `fsetxattr` through the same descriptor succeeded, under the rival's lock.
+
+**Cause.** The kernel sends those requests with no handle, so the mount checked no descriptor's fence.
+
+**Fix.** While any handle of a file is fenced, the mount looks at the caller's system call, and refuses those that go by a descriptor, or that it cannot see.
+
+**Test.** `mount.TestALostLockLetsNoDescriptorChangeTheFile`, seen to fail without the fix.
+
+**Cost.** Until the fenced descriptors are closed, a later job on that mount also gets EIO for these calls on that file, unless it makes them by path and the mount can see it.
