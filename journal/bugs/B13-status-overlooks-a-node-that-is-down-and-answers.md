@@ -8,6 +8,6 @@
 
 **Fix.** A node that is down is always a problem, and both messages for a node that answers name the MTU.
 
-**Test.** `simulation.TestOneNodeThatHalfWorksStopsNothing/large_packets_in_of_n6` failed in 1 of 96 runs before. The moment is not staged.
+**Test.** `simulation.TestOneNodeThatHalfWorksStopsNothing/large_packets_in_of_n6` failed in 1 of 96 runs before. `admin.TestANodeThatAnswersAndCountsAsDownIsAProblem` stages the moment, and fails without the fix.
 
 **Cost.** `status` says unhealthy for the moment between a node's return and the epoch that records it.

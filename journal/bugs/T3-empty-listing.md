@@ -18,7 +18,7 @@ The name is not compared with the bucket's, though that was the first plan: an a
 
 ## Tests
 
-`TestOnlyAWholeListingOfThePrefixCounts`.
+`TestOnlyAWholeListingOfThePrefixCounts`. With the check taken out, it fails for each false listing.
 
 ## Cost
 

@@ -16,7 +16,7 @@ A stretched GET that finds damage is repeated for the record alone. The two othe
 
 ## Tests
 
-`TestAPackThatIsCutShortStillGivesTheChunksBeforeTheCut`.
+`TestAPackThatIsCutShortStillGivesTheChunksBeforeTheCut`, which fails without the second GET.
 
 ## Cost
 

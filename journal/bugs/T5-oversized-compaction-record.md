@@ -18,7 +18,7 @@ Committing one pack in several records was passed over. Between two of them the 
 
 ## Tests
 
-`TestTheRecordOfAPackIsNoLargerThanForeseen` checks the forecast, and the simulator draws the bound as low as 1 KiB. The load itself takes two million writes, and was run only on real processes.
+`TestACompactionBeginsAnotherPackBeforeItsRecordIsTooLarge` shrinks the bound, and fails if a compaction ignores it. `TestTheRecordOfAPackIsNoLargerThanForeseen` checks the forecast, and the simulator draws the bound as low as 1 KiB. The load itself takes two million writes, and was run only on real processes.
 
 ## Cost
 

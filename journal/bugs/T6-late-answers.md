@@ -18,7 +18,7 @@ The plain rule, to double after every try whose body was sent, was passed over. 
 
 ## Tests
 
-`TestOnlyTheCallersDeadlineLimitsTheWaitForAnAnswer`, `TestAPutThatIsAnsweredLateGetsMoreTime`, and against the plain rule `TestAnOutageThatSwallowsRequestsEarnsThemNoMoreTime`.
+`TestOnlyTheCallersDeadlineLimitsTheWaitForAnAnswer`, `TestAPutThatIsAnsweredLateGetsMoreTime`, and against the plain rule `TestAnOutageThatSwallowsRequestsEarnsThemNoMoreTime`. The first two fail with their halves of the fix taken out.
 
 ## Cost
 
