@@ -37,3 +37,34 @@ func TestTheConfigurationIsPutBackThoughANodeHasCrashedSince(t *testing.T) {
 		s.ok(s.checkFrame("frame"))
 	})
 }
+
+// The planner is cut off, and only it reads the last epochs before the configuration is deleted.
+func TestANodeWithALaterConfigurationFollowsTheOneThatIsPutBack(t *testing.T) {
+	atSite(t, simcluster.Options{Seed: 2, Shards: 3}, func(s *site) {
+		s.ok(s.saveFrame("before"))
+		before := s.stored()
+		alone, others := before.BySeniority()[0], []string{"worker", "operator"}
+		for _, n := range before.BySeniority()[1:] {
+			s.HideConfiguration(simcluster.Target(n.Name))
+			others = append(others, string(n.Name))
+		}
+		s.Net.Partition([]string{string(alone.Name)}, others)
+		s.writePastTheNodes(func(draft *config.Config) { draft.Evicted = []string{"somebody"} })
+		time.Sleep(20 * time.Second)
+		if s.Joined(alone.Name).Config().Epoch <= before.Epoch {
+			s.Fatal("it has no later epoch")
+		}
+		s.ok(s.Bucket.Delete(s.ctx, []string{config.Key}))
+		s.ShowConfiguration(simcluster.AllNodes)
+		time.Sleep(10 * time.Second)
+		s.ok(s.Admin().ReplaceConfigurationWithoutAZone(s.ctx))
+		s.ok(s.saveFrame("after"))
+		s.Net.HealAll()
+		s.ok(s.settles())
+		s.remount()
+		s.ok(errors.Join(s.checkFrame("before"), s.checkFrame("after")))
+		if evicted := s.Joined(alone.Name).Config().Evicted; len(evicted) > 0 {
+			s.Errorf("it has kept its own configuration, which evicts %v", evicted)
+		}
+	})
+}

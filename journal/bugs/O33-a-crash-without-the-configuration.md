@@ -8,6 +8,6 @@
 
 **Fix.** A commit needs two zones that know its epoch. So with `--accept-loss` the nodes of one zone may be silent, counting those that are down. The configuration then skips epochs, and marks every shard as changed, so a node that had a later one takes all of this. At stake is only an operator's request that one zone alone has seen.
 
-**Test.** `admin.TestTheConfigurationIsPutBackThoughANodeHasCrashedSince`. No test stages a silent node that really has a later epoch: that half is by reasoning.
+**Tests.** `admin.TestTheConfigurationIsPutBackThoughANodeHasCrashedSince` and `TestANodeWithALaterConfigurationFollowsTheOneThatIsPutBack`.
 
 **Cost.** None.
