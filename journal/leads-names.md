@@ -5,7 +5,7 @@ Each was suspected by a tester, or admitted in the manual.
 | what | verdict |
 | --- | --- |
 | Contended renames between two folders once stalled on all mounts for 12 s | Real, with no fault, and fixed: [N23](bugs/N23-contested-renames-starve.md). The run that showed it did not stall again even before the fix, so the simulator had to stage it. |
-| Churn of folders once stalled for 5 s | Explained. A rename that has been sent back once waits 1 s for each of its folders that has just moved, under the very lock that the move needs, and other renames queue behind it ([names](names.md#what-is-left)). The longest of 44,000 calls by six such jobs took 4.3 s. The same load found [N24](bugs/N24-a-move-overtakes-a-mkdir.md). |
+| Churn of folders once stalled for 5 s | Real, and 18 s with more jobs: [N28](bugs/N28-a-rename-waits-for-the-move-that-it-blocks.md). The same load found [N24](bugs/N24-a-move-overtakes-a-mkdir.md). |
 | A hard-linked file whose rename crosses shards may have two winners | Ruled out. A rename that finds one inode under both names, with a fact from another shard, confirms both in a transaction before it says so. An intent holds readers of the old name back until the new one shows, so a mount cannot see both either. `TestRacingRenamesOfALinkedFileHaveOneWinner` and `TestOnlyOneWorkerClaimsATask` try it. |
 | Set-id bits outlived three kinds of change | Fixed: [S12](bugs/S12-set-id-bits-survive.md). |
 | A caller that stalls, or a suspended machine, can see a stale name or attribute | Fixed for names ([N2](bugs/N2-starved-caller-keeps-a-name.md)), and for attributes while the lease lasts. The rest is the known issue [N26](bugs/N26-a-late-caller-keeps-attributes.md). |

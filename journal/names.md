@@ -53,7 +53,7 @@ Renames that queue also pass their lock straight on, so a move that only tries i
 
 **It assumed that no caller starves for a second while its mount loses the lease.** Such a caller would start its 100 ms after the rename. Dropping the name then would detach mounts, and an
 expiry sent beforehand is overwritten. But a walk uses a name only after it has checked the parent's attributes, which the same rename outdates. So while a timeout has outlived its lease, the mount gives
-neither the parent's attributes nor the folder itself. A successor finds such timeouts in the ledger. What is left is the assumption that attributes have always made, and now only while the mount is cut off or frozen.
+neither the parent's attributes nor the folder itself. A successor finds such timeouts in the ledger. What is left is the assumption that attributes have always made, which is [N26](bugs/N26-a-late-caller-keeps-attributes.md).
 
 ## Other wrong turns
 - A look-up of a folder that is there must never fail. Any error but EINTR and ENOMEM makes the kernel drop the name. The first form of rule 4 answered ESTALE there, and refused 6 of 20 legal moves.
@@ -61,6 +61,6 @@ neither the parent's attributes nor the folder itself. A successor finds such ti
 - A rename by an unseen caller was taken as uncertain, so the next look-up got a twin, and [N12](bugs/N12-own-rename-splits-a-folder.md) was back in containers. It is now certain unless two folders have been shown under that name since the lock was last free.
 
 ## What is left
-One timer still decides. The mount cannot tell a permission check in a walk from one under a change's locks. So a call that may hold a lock waits 1 s for a move, is sent back, and on its repeat goes on if it has looked the folder up since, or else waits on.
+Only the caller's kernel stack tells a permission check in a walk from one under a change's locks ([N28](bugs/N28-a-rename-waits-for-the-move-that-it-blocks.md)). Where the mount cannot read that, one timer still decides: a call that may hold a lock waits 1 s for a move, is sent back, and on its repeat goes on if it has looked the folder up since, or else waits on.
 A twin still splits a folder if a program enters its new path, after another mount's move, while this mount renames between folders ([N18](bugs/N18-a-twin-splits-a-moved-folder.md)).
 The kernel forces [U5](bugs/U5-folder-locks-are-local.md), [U7](bugs/U7-a-walk-detaches-mounts.md) and [U8](bugs/U8-job-behind-a-stuck-rename.md).

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -201,7 +202,39 @@ func TestARenameLongAfterAnotherMountsMoveLeavesTheFolderWhole(t *testing.T) {
 
 // A rename that waits for a move is sent back once, in case it holds the locks. The kernel would show a second ESTALE.
 func TestARenameFromAMovedFolderOutlastsALongWaitForTheMove(t *testing.T) {
+	withAndWithoutStacks(t, renameFromAMovedFolder, mount.RuleNoGates)
+}
+
+func withAndWithoutStacks(t *testing.T, test func(t *testing.T, a, b folder), omitted ...*rule.Rule) {
+	t.Parallel()
+	for name, omitted := range map[string][]*rule.Rule{"with stacks": omitted, "without": append(slices.Clip(omitted), mount.RuleStacks)} {
+		t.Run(name, func(t *testing.T) {
+			a, b := twoMounts(t, omitted...)
+			test(t, a, b)
+		})
+	}
+}
+
+// To wait would be in vain, since its own locks keep the folder from moving, and every other rename would wait too. If it
+// were sent back, it would not find its path again.
+func TestARenameThatHasItsLocksWaitsForNoMove(t *testing.T) {
 	a, b := twoMounts(t, mount.RuleNoGates)
+	if _, err := os.ReadFile("/proc/self/stack"); err != nil {
+		t.Skip("kernel stacks cannot be read here:", err)
+	}
+	moveUnderARename(t, a, b)
+}
+
+func moveUnderARename(t *testing.T, a, b folder) {
+	a.mkdirs("old/job", "new", "done")
+	a.write("old/job/draft", "")
+	finish := b.heldUp(mount.AtLookup, "frame", func() error { return b.rename("old/job/draft", "done/frame") })
+	must(t, a.rename("old/job", "new/job"))
+	must(t, finish())
+	a.stat("done/frame")
+}
+
+func renameFromAMovedFolder(t *testing.T, a, b folder) {
 	a.mkdirs("old/job", "new", "x/other", "y")
 	a.write("old/job/draft", "")
 	inside := int(b.open("old/job", os.O_RDONLY).Fd())

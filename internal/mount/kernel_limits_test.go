@@ -158,3 +158,9 @@ func TestAMkdirThatAWalkOvertakesFindsTheFolder(t *testing.T) {
 	a, b := inNewFolder(t, startMount(t), startMount(t, mount.RuleNoGates))
 	overtakeMkdir(t, a, b, func() { b.stat("new/moved") })
 }
+
+func TestARenameWithNoStackToReadWaitsForNoMove(t *testing.T) {
+	knownbug.Race(t, "N28")
+	a, b := inNewFolder(t, startMount(t), startMount(t, mount.RuleNoGates, mount.RuleStacks))
+	moveUnderARename(t, a, b)
+}

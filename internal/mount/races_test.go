@@ -89,8 +89,9 @@ func TestStatSeesGrowthDuringALocalResize(t *testing.T) {
 }
 
 // One mount moves a folder to and fro. The other uses it meanwhile, and keeps its kernel's rename lock busy.
-func TestAMovingFolderIsNeverStale(t *testing.T) {
-	a, b := twoMounts(t)
+func TestAMovingFolderIsNeverStale(t *testing.T) { withAndWithoutStacks(t, keepAFolderMoving) }
+
+func keepAFolderMoving(t *testing.T, a, b folder) {
 	a.mkdirs("0/moving/inner", "1", "2", "x/other", "y")
 	b.open("0/moving/inner", os.O_RDONLY) // so that the kernel cannot forget the folder
 	allowAbsent := func(err error) error {
