@@ -202,6 +202,7 @@ func crashAt(t *testing.T, p procedure, victim simcluster.Target, step int) (cra
 }
 
 func TestCrashAtEveryStep(t *testing.T) {
+	t.Parallel()
 	// Each lane takes its share of a victim's steps, until the procedure ends before the crash.
 	lanes, thinning := 2, 1
 	if !*everyStep && (simcluster.RaceDetector || testing.Short()) {

@@ -172,6 +172,9 @@ var earlySchedules = []struct {
 }
 
 func TestEarlyAnswersNeedTheirRules(t *testing.T) {
+	if ranAlone(t) {
+		return
+	}
 	for _, schedule := range earlySchedules {
 		t.Run(schedule.name, func(t *testing.T) {
 			play := func() (violation error) {

@@ -57,6 +57,9 @@ func (w world) stallDisks() {
 }
 
 func TestCallsThatAreOverNeedTheirRules(t *testing.T) {
+	if ranAlone(t) {
+		return
+	}
 	for _, schedule := range []struct {
 		name string
 		rule *rule.Rule
@@ -117,6 +120,9 @@ func TestCallsThatAreOverNeedTheirRules(t *testing.T) {
 }
 
 func TestTheSimulatorCatchesAChangeAfterItsCall(t *testing.T) {
+	if ranAlone(t) {
+		return
+	}
 	defer fsclient.RuleSeeOut.Omit()()
 	for seed := uint64(1); seed <= 20; seed++ {
 		if _, err := simulate(t, seed, t.TempDir()); err != nil && strings.Contains(err.Error(), "not linearizable") {

@@ -254,6 +254,9 @@ func playGrants(t *testing.T, change, silence string, play func(grantScene) erro
 }
 
 func TestGrantsNeedTheirRules(t *testing.T) {
+	if ranAlone(t) {
+		return
+	}
 	for _, schedule := range grantSchedules {
 		for change := range ownerChanges {
 			for silence := range silences {

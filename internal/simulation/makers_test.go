@@ -240,6 +240,7 @@ func shareAFolder(t *testing.T, seed uint64) (violation error) {
 }
 
 func TestMakersThatShareAFolderSeeNothingOld(t *testing.T) {
+	t.Parallel()
 	for seed := range *makerSeeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
@@ -251,6 +252,9 @@ func TestMakersThatShareAFolderSeeNothingOld(t *testing.T) {
 }
 
 func TestMakersThatShareAFolderNeedTheirRules(t *testing.T) {
+	if ranAlone(t) {
+		return
+	}
 	if simcluster.RaceDetector {
 		t.Skip("it takes many seeds")
 	}

@@ -147,6 +147,9 @@ func (w world) inBucket(key string) bool {
 }
 
 func TestSchedulesNeedTheirRules(t *testing.T) {
+	if ranAlone(t) {
+		return
+	}
 	for _, schedule := range schedules {
 		t.Run(schedule.name, func(t *testing.T) {
 			play := func() (violation error) {
