@@ -206,18 +206,22 @@ func TestASalvageAfterASecondUpgradeBringsNothingOfTheFirstBack(t *testing.T) {
 	simulate(t, simcluster.Options{Seed: 84, Shards: 1, Bucket: &bucket.MemoryOptions{}}, func(w *world) {
 		w.put(ident.Root, "sunday", 1000)
 		w.must(w.Stop(w.ctx))
-		restore := backUp(w)
-		w.startAll()
-		w.put(ident.Root, "monday", 1000)
-		w.must(w.Stop(w.ctx))
-		undone := w.config().Epoch
-		restore()
-		for store := config.NewStore(w.Bucket, ident.SeededRandom(1)); w.config().Epoch <= undone; {
+		store := config.NewStore(w.Bucket, ident.SeededRandom(1))
+		olderEpoch := func() {
 			_, err := store.Update(w.ctx, func(draft *config.Config) (bool, error) {
 				draft.LivesSince = 0
 				return true, nil
 			})
 			w.must(err)
+		}
+		olderEpoch()
+		restore := backUp(w)
+		w.startAll()
+		w.put(ident.Root, "monday", 1000)
+		w.must(w.Stop(w.ctx))
+		undone := w.config().Epoch
+		for restore(); w.config().Epoch <= undone; {
+			olderEpoch()
 		}
 		w.Wipe(simcluster.AllNodes)
 		w.startAll()

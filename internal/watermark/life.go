@@ -17,12 +17,24 @@ import (
 type LifeRecorder struct {
 	bucket   bucket.Bucket
 	turn     *semaphore.Weighted
-	recorded atomic.Bool
+	entered  atomic.Bool // in the history
+	recorded atomic.Bool // in the ledger too
 }
 
 // NewLifeRecorder returns one that has read nothing yet.
 func NewLifeRecorder(b bucket.Bucket) *LifeRecorder {
 	return &LifeRecorder{bucket: b, turn: semaphore.NewWeighted(1)}
+}
+
+// Enter returns once the history has the configuration's life.
+func (r *LifeRecorder) Enter(ctx context.Context, c *config.Config) error {
+	if !r.entered.Load() {
+		if err := record(ctx, r.bucket, c); err != nil {
+			return fmt.Errorf("noting this run of the cluster under %s: %w", historyPrefix(c.Cluster), err)
+		}
+		r.entered.Store(true)
+	}
+	return nil
 }
 
 // Record returns once the history and the ledger have had the configuration's life. No seal may be stored before.
@@ -37,8 +49,8 @@ func (r *LifeRecorder) Record(ctx context.Context, c *config.Config) error {
 	if r.recorded.Load() {
 		return nil
 	}
-	if err := record(ctx, r.bucket, c); err != nil {
-		return fmt.Errorf("noting this run of the cluster under %s: %w", historyPrefix(c.Cluster), err)
+	if err := r.Enter(ctx, c); err != nil {
+		return err
 	}
 	if !r.stored(ctx, c) { // the planner has nearly always been first
 		if err := copyTo(ctx, r.bucket, c); err != nil {
