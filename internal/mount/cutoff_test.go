@@ -164,12 +164,8 @@ func TestALapseSparesAnAppenderThatDidNotOpenAsOne(t *testing.T) {
 	f.fault(devcluster.Cut, "mount-1")
 	defer f.fault(devcluster.Heal, "mount-1")
 	for _, log := range logs {
-		var stat unix.Statx_t
-		eventually(t, "the size is raised", func() bool {
-			must(t, unix.Statx(int(log.Fd()), "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_SIZE, &stat))
-			return stat.Size > 5
-		})
-		wantEqual(t, "whether an append would pass a limit of 1 GiB", stat.Size > 1<<30, false)
+		eventually(t, "the size is raised", func() bool { return kernelsSize(t, log) > 5 })
+		wantEqual(t, "whether an append would pass a limit of 1 GiB", kernelsSize(t, log) > 1<<30, false)
 	}
 }
 
@@ -275,4 +271,31 @@ func TestAnUnseenAppendInACutLandsAtTheEnd(t *testing.T) {
 	for _, name := range names {
 		f.a.wantContent(name, "onetwo")
 	}
+}
+
+func TestAnUnseenWriteLongAfterACutLandsAtItsOffset(t *testing.T) {
+	needAsync(t)
+	f := startFarm(t)
+	tiles := f.b.open("tiles", os.O_WRONLY|os.O_CREATE)
+	f.b.open("tiles", os.O_RDONLY)
+	f.fault(devcluster.Cut, "mount-1")
+	var raised int64
+	eventually(t, "the size is raised", func() bool { raised = kernelsSize(t, tiles); return raised > 0 })
+	f.fault(devcluster.Heal, "mount-1")
+	eventually(t, "the size is lowered", func() bool { return kernelsSize(t, tiles) == 0 })
+	// The mount forgets the raised size a moment later. Until then each such write is appended, and moves that on.
+	eventually(t, "a write lands at its offset", func() bool {
+		time.Sleep(500 * time.Millisecond)
+		_, err := asyncWays["io_uring"].do(asyncCall{fd: tiles.Fd(), buffer: []byte("t"), offset: raised})
+		must(t, err)
+		raised++
+		return f.a.stat("tiles").Size == raised
+	})
+}
+
+// kernelsSize asks the mount nothing.
+func kernelsSize(t *testing.T, file *os.File) int64 {
+	var stat unix.Statx_t
+	must(t, unix.Statx(int(file.Fd()), "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_SIZE, &stat))
+	return int64(stat.Size)
 }

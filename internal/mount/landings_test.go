@@ -1,6 +1,7 @@
 package mount_test
 
 import (
+	"errors"
 	"os"
 	"strings"
 	"testing"
@@ -57,7 +58,23 @@ func TestALateReplyToACreateClearsNoAppend(t *testing.T) {
 }
 
 func TestALateReplyToAChmodDiscardsNoStore(t *testing.T) {
+	wantStoreAfterLateChmod(twoMounts(t, mount.RulePromptSizes))
+}
+
+// Jobs write through a bind mount, and the mount's own folder has been made read-only.
+func TestALateReplyDiscardsNoStoreBehindAReadOnlyFolder(t *testing.T) {
+	needRoot(t)
 	a, b := twoMounts(t, mount.RulePromptSizes)
+	bound, err := os.MkdirTemp(scratch, "bound-")
+	must(t, errors.Join(err, unix.Mount(b.root, bound, "", unix.MS_BIND, "")))
+	t.Cleanup(func() { must(t, unix.Unmount(bound, unix.MNT_DETACH)) })
+	must(t, unix.Mount("", b.dir, "", unix.MS_BIND|unix.MS_REMOUNT|unix.MS_RDONLY, ""))
+	b.root = bound
+	wantStoreAfterLateChmod(a, b)
+}
+
+func wantStoreAfterLateChmod(a, b folder) {
+	t := a.t
 	a.write("log", "old")
 	withoutForks(t)
 	file, view := b.mapFile("log", os.O_RDWR, 4096)
@@ -66,6 +83,19 @@ func TestALateReplyToAChmodDiscardsNoStore(t *testing.T) {
 	must(t, <-changed)
 	must(t, file.Sync())
 	a.wantContent("log", "oldnEw")
+}
+
+func TestAMappingReachesWhatStatShowsBesideALateChmod(t *testing.T) {
+	a, b := twoMounts(t, mount.RulePromptSizes)
+	const far = 5000
+	a.write("log", "old")
+	file, view := b.mapFile("log", os.O_RDONLY, far+1)
+	changed := lateBy(func() error { return file.Chmod(0o600) }, func() bool { return a.stat("log").Mode&0o777 == 0o600 })
+	log, written := a.open("log", os.O_WRONLY), make(chan error, 1)
+	go func() { _, err := log.WriteAt([]byte("n"), far); written <- err }()
+	eventually(t, "stat shows the write", func() bool { return b.stat("log").Size > far })
+	wantEqual(t, "the last byte", peek(view, far), "n")
+	must(t, errors.Join(<-changed, <-written))
 }
 
 func TestALateReplyToAPunchClearsNoLaterWrite(t *testing.T) {

@@ -17,6 +17,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/fsop"
 	"github.com/shoal-fs/shoal/internal/knownbug"
 	"github.com/shoal-fs/shoal/internal/mount"
+	"github.com/shoal-fs/shoal/internal/mount/fusedev"
 )
 
 // These show bugs that are open, most of them because of the kernel. The journal has the reasons for each.
@@ -138,6 +139,33 @@ func TestAFaultFarPastTheEndOfALogWaitsOutACut(t *testing.T) {
 	time.Sleep(2 * time.Second)
 	f.fault(devcluster.Heal, "mount-1")
 	wantEqual(t, "the byte that was written during the cut", <-seen, "n")
+}
+
+func TestAFailedUnseenWriteCutsNothingOffBesideALookAtCapabilities(t *testing.T) {
+	knownbug.Race(t, "A5")
+	wantNothingCutOff(t, false)
+}
+
+// A user's mount cannot make another mount of itself, and so cannot tell when the reply has landed.
+func TestALateReplyDiscardsNoStoreOnADetachedMountWithoutRoot(t *testing.T) {
+	knownbug.Race(t, "M11")
+	a, b := twoMounts(t, mount.RulePromptSizes, fusedev.RuleMountAgain)
+	wantStoreAfterLateChmod(a, b.detach())
+}
+
+func TestAReadThroughThePageCacheSeesOneVersion(t *testing.T) {
+	knownbug.Race(t, "M19")
+	a, b := twoMounts(t, mount.RuleDirectReads)
+	const size = 1 << 20
+	a.write("file", string(versionBytes(0, size)))
+	writer, reader, buf := a.open("file", os.O_WRONLY), b.open("file", os.O_RDONLY), make([]byte, size)
+	must(t, race(t, func(version uint64) error {
+		_, err := writer.WriteAt(versionBytes(version, size), 0)
+		return err
+	}, func(acknowledged uint64) error {
+		_, err := reader.ReadAt(buf, 0)
+		return errors.Join(err, checkVersion(buf, acknowledged, func(uint64) int { return size }))
+	}))
 }
 
 func TestAJobBehindAnothersFaultCanBeKilled(t *testing.T) {

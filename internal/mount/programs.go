@@ -2,6 +2,7 @@ package mount
 
 import (
 	"context"
+	"slices"
 
 	"golang.org/x/sys/unix"
 
@@ -13,14 +14,23 @@ import (
 // program lets other mounts refuse to write a file that runs here, as this one's kernel does (deny_write_access in fs/exec.c).
 // The lease outlasts the program, so that the next start needs no message. A writer has it revoked, to see who takes it again.
 type program struct {
-	runners  int              // the handles that were opened to run it
+	runners  []*handle        // that were opened to run it, and are not being released
 	runLease *fsclient.Tenure // under the file's RunKey, or nil
 }
 
 func (h *handle) runs() bool { return h.flags&openedToRun != 0 }
 
+// stopRunning comes before a handle is taken away, since a roll call waits for no more than that.
+func (h *handle) stopRunning() {
+	if n := h.node; h.runs() {
+		n.mu.Lock()
+		defer n.mu.Unlock()
+		n.runners = slices.DeleteFunc(n.runners, func(other *handle) bool { return other == h })
+	}
+}
+
 // mustLeaseRun needs n.mu.
-func (n *node) mustLeaseRun() bool { return n.runners > 0 && n.runLease.Until() == 0 }
+func (n *node) mustLeaseRun() bool { return len(n.runners) > 0 && n.runLease.Until() == 0 }
 
 // coverRun returns once the owner knows that the file runs here, if it does.
 func (fs *fileSystem) coverRun(ctx context.Context, n *node) error {
@@ -45,17 +55,18 @@ func (fs *fileSystem) coverRun(ctx context.Context, n *node) error {
 // revokeRun answers a writer's roll call.
 func (fs *fileSystem) revokeRun(n *node) {
 	n.mu.Lock()
-	n.runLease = nil
-	runs := n.runners > 0
-	if n.mu.Unlock(); !runs {
-		return
+	runs := len(n.runners) > 0
+	if n.mu.Unlock(); runs {
+		ended, cancel := context.WithTimeout(fs.ctx, clock.LeaseTerm/3) // after that it counts as running
+		defer cancel()
+		_ = fs.conn.AwaitReleases(ended, func(id uint64) bool {
+			h := fs.handle(id)
+			return h != nil && h.node == n && h.runs()
+		})
 	}
-	ended, cancel := context.WithTimeout(fs.ctx, clock.LeaseTerm/3) // after that it counts as running
-	defer cancel()
-	_ = fs.conn.AwaitReleases(ended, func(id uint64) bool {
-		h := fs.handle(id)
-		return h != nil && h.node == n && h.runs()
-	})
+	n.mu.Lock()
+	n.runLease = nil // only now, or the watch would lease it for a program that has ended
+	n.mu.Unlock()
 	ctx, cancel := context.WithTimeout(fs.ctx, clock.LeaseTerm)
 	defer cancel()
 	_ = fs.coverRun(ctx, n) // the watch tries again

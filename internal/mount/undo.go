@@ -2,6 +2,7 @@ package mount
 
 import (
 	"context"
+	"slices"
 
 	"golang.org/x/sys/unix"
 
@@ -24,10 +25,11 @@ type truncationSigns struct {
 	sizes       span // the least and the greatest since this mount's last change
 	probes      int  // by unseen calls, that no change has followed
 	lastProber  thread.ID
-	remembers   bool   // the kernel may send no probe
-	remembered  uint64 // how often that has been set
-	inDoubt     bool   // it may not, though some of sizes are past
-	writeFailed bool   // since the last probe or change
+	sinceProbe  []uint64 // the latest sizes that the file has had since the last of those
+	remembers   bool     // the kernel may send no probe
+	remembered  uint64   // how often that has been set
+	inDoubt     bool     // it may not, though some of sizes are past
+	writeFailed bool     // since the last probe or change
 }
 
 func (fs *fileSystem) noteProbe(r *request, n *node) {
@@ -39,8 +41,20 @@ func (fs *fileSystem) noteProbe(r *request, n *node) {
 	}
 	if n.writeFailed = false; unseen != nil {
 		n.probes, n.lastProber = n.probes+1, r.Thread()
+		if n.sinceProbe = nil; lasts(n.sizeLease.Until()) {
+			n.sinceProbe = []uint64{n.size}
+		}
 	} else { // its call may be another of those after which the kernel remembers
 		n.remember()
+	}
+}
+
+// noteNewSize needs n.mu.
+func (n *node) noteNewSize() {
+	const most = 64
+	n.sizes = span{min(n.sizes.from, n.size), max(n.sizes.to, n.size)}
+	if n.probes > 0 {
+		n.sinceProbe = append(n.sinceProbe[max(len(n.sinceProbe)-most, 0):], n.size)
 	}
 }
 
@@ -67,7 +81,7 @@ func (n *node) noteFailedWrite() {
 
 // noteOwnSize follows a change of this mount's that has the inode's lock. It needs n.mu.
 func (n *node) noteOwnSize(takesAttributes bool) {
-	n.sizes, n.writeFailed, n.inDoubt = span{n.size, n.size}, false, false
+	n.sizes, n.sinceProbe, n.writeFailed, n.inDoubt = span{n.size, n.size}, nil, false, false
 	n.remembers = n.remembers && !takesAttributes
 }
 
@@ -108,9 +122,10 @@ func (n *node) undoesWrite(r *request, byHandle bool, size uint64) bool {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	mayBeCalled := (n.probes > 0 || n.inDoubt) && !n.writeFailed
+	// One to a size that the file has had during the call loses nothing by being left out, whoever has asked for it.
+	wasPresent := n.probes > 0 && !n.remembers && slices.Contains(n.sinceProbe, size)
+	isPresent := (size == n.size && lasts(n.sizeLease.Until()) || wasPresent) && n.inode.Mode&(unix.S_ISUID|unix.S_ISGID) == 0
 	n.probes = max(n.probes-1, 0)
-	// One to the present size loses nothing by being left out, whoever has asked for it.
-	isPresent := size == n.size && lasts(n.sizeLease.Until()) && n.inode.Mode&(unix.S_ISUID|unix.S_ISGID) == 0
 	wasKernels := n.sizes.from <= size && size <= n.sizes.to || size == n.raisedTo && size > 0 || size > fsop.MaxFileSize && n.tooLarge
 	return byHandle && (isPresent || wasKernels && !mayBeCalled)
 }

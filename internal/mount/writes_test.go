@@ -66,6 +66,35 @@ func TestAFailedAsynchronousWriteCutsNothingOff(t *testing.T) {
 	wantEqual(t, "the size", a.stat("log").Size, appended)
 }
 
+func TestAFailedUnseenWriteCutsNothingOffAfterALookAtCapabilities(t *testing.T) {
+	wantNothingCutOff(t, true)
+}
+
+// wantNothingCutOff has another mount append just before the kernel's truncation is made. A stray request for the file's
+// capabilities, as ls sends, comes before the failed write or after the append.
+func wantNothingCutOff(t *testing.T, looksFirst bool) {
+	needAsync(t)
+	t.Parallel()
+	a, b := inNewFolder(t, startMount(t), startBoxed(t, mount.RulePromptResizes))
+	a.write("log", "old")
+	failing, unreadable := b.open("log", os.O_WRONLY).Fd(), anonymous(t, 4096, unix.PROT_NONE)
+	look := func(now bool) {
+		if now {
+			_, err := unix.Fgetxattr(int(failing), "security.capability", nil)
+			wantError(t, err, unix.ENODATA)
+		}
+	}
+	look(looksFirst)
+	failed := lateBy(func() error {
+		_, err := asyncWays["AIO"].do(asyncCall{fd: failing, buffer: unreadable, offset: 1 << 20})
+		return err
+	}, func() bool { return true })
+	writeAt(t, a.open("log", os.O_WRONLY), 3, "new")
+	look(!looksFirst)
+	wantError(t, <-failed, unix.EFAULT)
+	a.wantContent("log", "oldnew")
+}
+
 // The mount cannot see the call of a worker of io_uring, and the size is one that the kernel has had.
 func TestATruncationByAnUnseenCallIsMade(t *testing.T) {
 	needAsync(t)

@@ -8,8 +8,6 @@
 
 **Fix.** Every descriptor that can only write counts as an appender, and so does a file that has had an append since it was opened. The keeper goes by the first alone. An `O_RDWR` descriptor whose first append begins in the lapse is still missed: counting all of those would give every mapped database only 16 MiB of headroom. That belongs to [M8](M8-mapped-log-gets-sigbus.md), which is the other side of the same choice.
 
-The raised size is now also forgotten at the last close. An unseen write at that very offset would have been taken for an append for as long as the kernel knew the file. That came from reading.
-
 **Test.** `mount.TestALapseSparesAnAppenderThatDidNotOpenAsOne`.
 
 **Cost.** M8 now also holds for a file that is open `O_WRONLY` on the mount that maps it.

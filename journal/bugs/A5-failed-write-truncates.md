@@ -10,10 +10,12 @@
 
 After `fallocate` the kernel remembers the answer and asks no more, until it next takes the attributes. At first that left the race open there, and 20 appends of 755 were cut off. So the mount now has it take them before it confirms another mount's change of the size.
 
-A gap remains where all of these meet: an unseen call, a buffer that cannot be read, and another mount's append in the same instant. It needs a stray request for that attribute by an unseen caller, or else that append to be the first since a visible caller's request or a lapse. It was not seen in a run.
+A stray request for that attribute by an unseen caller, as `ls` sends, used to pass for a program's however old it was. Staged, that cut an append off in 2 runs of 2. Now a truncation is also left out if the file has had its size at any time since the last such request: a program's call was under way by then, so it may count as made at that moment.
+
+A gap remains where all of these meet: an unseen call, a buffer that cannot be read, and another mount's append in the same instant. A stray request must come in that instant too, or else the append must be the first since a visible caller's request or a lapse. To refuse the doubtful truncations would fail a container's plain `ftruncate`. To leave out all that come before an append is confirmed would skip one whose caller had already seen that append.
 
 **What failed first.** Dropping ASYNC_DIO does not cure it. Keeping the size right cures only the case without a race. Going by a failed WRITE before it misses EFAULT.
 
-**Test.** `mount.TestAFailedAsynchronousWriteCutsNothingOff` races both kinds of failure against appends. `mount.TestATruncationByAnUnseenCallIsMade` guards the other side.
+**Test.** `mount.TestAFailedAsynchronousWriteCutsNothingOff` races both kinds of failure against appends. `mount.TestATruncationByAnUnseenCallIsMade` guards the other side, and `mount.TestAFailedUnseenWriteCutsNothingOffAfterALookAtCapabilities` has the old stray request. `mount.TestAFailedUnseenWriteCutsNothingOffBesideALookAtCapabilities` shows the gap, and is marked as expected to fail.
 
 **Cost.** One look in `/proc` for each `ftruncate`.

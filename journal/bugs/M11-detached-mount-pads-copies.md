@@ -13,3 +13,5 @@
 **Test.** `mount.TestADetachedMountLowersItsSizes`, `mount.TestAMountThatCannotReachItselfPadsNoCopy`. The second leaves the rule out; no mount without root was run.
 
 **Cost.** Three system calls more for each call of a detached mount's own.
+
+**What remains.** A mount without root that has been detached cannot take an inode's lock either, so it allows a reply 100 ms to land. If the caller of a `chmod` or `link` wakes later than that while another mount appends, a store is lost as in [M2](M2-late-reply-discards-stores.md). Keeping a descriptor of its root would give it a way in, but would make every plain `umount` fail. `mount.TestALateReplyDiscardsNoStoreOnADetachedMountWithoutRoot` shows it, and is marked as expected to fail.

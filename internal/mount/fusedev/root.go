@@ -24,8 +24,10 @@ var ErrNoWayIn = errors.New("the mount has been detached, and only root's can th
 
 // OpenRoot returns an O_PATH descriptor of the root of this very mount. It makes no request. While that is open, umount fails.
 func (c *Conn) OpenRoot() (int, error) {
-	if root, ok := c.openRootAt(c.dir); ok {
-		return root, nil
+	if !c.ShunsDir.Load() {
+		if root, ok := c.openRootAt(c.dir); ok {
+			return root, nil
+		}
 	}
 	if os.Geteuid() == 0 && RuleMountAgain.Kept() {
 		if root, err := c.mountAgain(); err == nil {
