@@ -24,6 +24,9 @@ const (
 	// WorthPut is the least that is.
 	WorthPut = 1 << 20
 
+	// maxReplayedBytes caps what a takeover reads, since a record can hold all of a file's attributes or locks.
+	maxReplayedBytes = 64 << 20
+
 	// settleFor keeps a flush away from chunks that are probably still being written, which it would write twice.
 	settleFor = 5 * time.Second
 
@@ -125,7 +128,7 @@ func Decide(s *Shard) (work Work) {
 	}
 	work.Compact = s.Collect && s.Wasteful && s.Pressure <= HighPressure
 	work.Checkpoint = work.FlushThrough > 0 || s.Collect && s.Emptied || untrimmed && overdue ||
-		s.OverlayTooLarge || maxReplayedRecords.Exceeded(s.Last-s.Checkpointed) ||
+		s.OverlayTooLarge || maxReplayedRecords.Exceeded(s.Last-s.Checkpointed) || int64(s.Last-s.Checkpointed)*s.RecordBytes > maxReplayedBytes ||
 		s.Trimmed < min(s.Vacate, s.Last) && (untrimmed || s.OldestPatch > s.Trimmed+1)
 	return work
 }

@@ -71,6 +71,7 @@ func TestDecide(t *testing.T) {
 		"names alone wait as writes do":         {dirtyFor(60, 0, nil), Work{}},
 		"and are then checkpointed":             {dirtyFor(120, 0, nil), Work{Checkpoint: true}},
 		"a large overlay is checkpointed":       {dirtyFor(1, 0, func(s *Shard) { s.OverlayTooLarge = true }), Work{Checkpoint: true}},
+		"a replay of few large records too":     {dirtyFor(1, 0, func(s *Shard) { s.Last, s.RecordBytes = s.Checkpointed+300, mib/4 }), Work{Checkpoint: true}},
 		"a long replay is checkpointed":         {dirtyFor(1, 0, func(s *Shard) { s.Last = s.Checkpointed + 20001 }), Work{Checkpoint: true}},
 		"garbage waits for its turn":            {dirtyFor(1, 0, func(s *Shard) { s.Wasteful, s.Emptied = true, true }), Work{}},
 		"garbage goes in its turn":              {dirtyFor(1, 0, func(s *Shard) { s.Collect, s.Wasteful, s.Emptied = true, true, true }), Work{Compact: true, Checkpoint: true}},
