@@ -1,6 +1,7 @@
 package watermark
 
 import (
+	"context"
 	"errors"
 	"testing"
 	"testing/synctest"
@@ -72,5 +73,30 @@ func TestOnlyAnObjectThatFailsAloneIsUnreadable(t *testing.T) {
 				t.Errorf("with the store down (%v), it is given up at once (%v), and later (%v)", down, atOnce, later)
 			}
 		}
+	})
+}
+
+// hangingLedger answers no GET of the ledger, and no request whose time is up.
+type hangingLedger struct{ bucket.Bucket }
+
+func (b hangingLedger) Get(ctx context.Context, key string, part bucket.Range) ([]byte, bucket.ETag, error) {
+	if key == Key(1) || ctx.Err() != nil {
+		<-ctx.Done()
+		return nil, "", ctx.Err()
+	}
+	return b.Bucket.Get(ctx, key, part)
+}
+
+func TestALedgerWhoseReadsHangIsReplaced(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := NewWriter(hangingLedger{bucket.NewMemory(bucket.MemoryOptions{MinLatency: time.Millisecond, MaxLatency: 2 * time.Millisecond})})
+		for began := time.Now(); time.Since(began) < 2*unreadableFor; {
+			ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+			err := w.Write(ctx, &config.Config{Cluster: 1, Shards: make([]config.Shard, 1)}, nil, time.Now())
+			if cancel(); err == nil {
+				return
+			}
+		}
+		t.Error("it was never replaced")
 	})
 }

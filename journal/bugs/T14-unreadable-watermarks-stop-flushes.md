@@ -24,3 +24,8 @@ Sealing without the watermarks was passed over. A salvage that has no configurat
 ## Cost
 
 Flushes wait 30 s. As with a garbled object, older marks are lost, so a salvage soon after gives an earlier bound, and a worker that was cut off across the restart is forgotten.
+
+## A read that hangs
+
+The tester of the servers' fixes, a model, showed that the first fix missed a GET that hangs, which after a power cut also [holds up every takeover](J14-two-old-disks.md). The probe of the key beside it ran under the spent deadline, so the store always looked down, and the PUT would have had no time either.
+The probe now has 2 s of its own, and an object that has been given up is not read again. `watermark.TestALedgerWhoseReadsHangIsReplaced` shows it.
