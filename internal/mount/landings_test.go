@@ -156,3 +156,20 @@ func TestStatBesideItsOwnMountsResizeIsNeverStale(t *testing.T) {
 		must(t, <-resized)
 	}
 }
+
+// The kernel keeps a size of 9 through a truncation, which is less than one stat has found and more than the next.
+func TestAStatThatIsOvertakenShowsNoEarlierSize(t *testing.T) {
+	a, b := twoMounts(t, mount.RulePromptResizes)
+	a.write("file", "123456789")
+	b.stat("file")
+	resized := lateBy(func() error { return os.Truncate(b.path("file"), 5) }, func() bool { return true })
+	must(t, os.Truncate(a.path("file"), mount.LateSize))
+	var late unix.Stat_t
+	looked := make(chan error, 1)
+	go func() { looked <- unix.Stat(b.path("file"), &late) }()
+	time.Sleep(40 * time.Millisecond)
+	must(t, os.Truncate(a.path("file"), 7))
+	b.stat("file")
+	must(t, errors.Join(<-looked, <-resized))
+	wantEqual(t, "whether stat gave the first size", late.Size == 9, false)
+}

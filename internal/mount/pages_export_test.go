@@ -24,9 +24,11 @@ var RulePromptPieces = rule.Declare("a write is begun at once")
 var RulePromptLooks = rule.Declare("a write is judged as soon as its thread's call has been seen")
 
 // RulePromptResizes is for staging races. Without it, a truncation is begun late, and the reply to it or to a fallocate is late.
+// So is a stat that finds LateSize.
 var RulePromptResizes = rule.Declare("a change of size is made and answered at once")
 
 const (
+	LateSize    = 12
 	LateRead    = 40_000
 	repliesLate = 400 * time.Millisecond
 )
@@ -51,6 +53,12 @@ func init() {
 			time.Sleep(repliesLate / 2)
 		}
 		return write(fs, r, n)
+	}
+
+	beforeSettling = func(size uint64) {
+		if !RulePromptResizes.Kept() && size == LateSize {
+			time.Sleep(repliesLate / 3)
+		}
 	}
 
 	setattr := operations[fusedev.Setattr]

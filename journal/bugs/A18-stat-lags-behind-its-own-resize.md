@@ -8,6 +8,8 @@
 
 **Fix.** The size counts as too small until the mount has raised it, which it does before the reply if the file is open, and otherwise before it answers a `stat`. If another mount has made the file longer still, the size must stand until the reply has landed ([M2](M2-late-reply-discards-stores.md)), so `stat` waits for that. It does so after a `chmod` or `link` too if the file is open, since a job could otherwise see a size and then get SIGBUS below it. A caller that cannot be seen, or that may itself hold the inode's lock, waits for half a second at most. So an unseen `stat` could still be behind if the truncating thread gets no processor for that long just then.
 
-**Test.** `mount.TestStatBesideItsOwnMountsResizeIsNeverStale`, `mount.TestAMappingReachesWhatStatShowsBesideALateChmod`.
+**What failed first.** A tester then had workers truncate a file by name that nobody had open, and `stat` was stale once in 2,000 truncations. A round of lowering that the kernel refused had left the size unraised. Raising it after the round only made that rarer: if the file has shrunk again since the mount read it, the kernel's old size can lie between the two, and caps the answer. The mount now answers with the newer size then. After that, 37,000 truncations gave no stale size.
+
+**Test.** `mount.TestStatBesideItsOwnMountsResizeIsNeverStale`, `mount.TestAMappingReachesWhatStatShowsBesideALateChmod`, `mount.TestAStatThatIsOvertakenShowsNoEarlierSize`.
 
 **Cost.** One notification to the kernel for each such call on an open file; not measured.
