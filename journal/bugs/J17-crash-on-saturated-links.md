@@ -12,7 +12,9 @@
 | --- | --- | --- |
 | Small offers, such as start records, go to the front of a peer's queue | 42 s | 26 s |
 | That, and only 1 MiB in flight to a peer whose last batch took over 1 s | 19 s | 36 s |
+| Batches and fetches are given up after 60 s, and not 5 s | 27 s | 26 s |
+| No copying of closed segments at all, as an experiment | 11 s | 34 s |
 
-Each is one run on a busy machine, and neither was kept. So the owner's own queue is not where the time goes. The next suspects are the copies and flushes that a crash sets off, which share each link with the commits as equals.
+Each is one run on a busy machine, and none was kept. So the time goes neither to the owner's own queue nor to work that is thrown away. With six nodes the copies that a crash sets off may be part of it, since they share each link with the commits as equals. With three there are none, and the cause is not known.
 
 **Test.** `mount.TestWritesGoOnSoonAfterACrashOnSaturatedLinks`, which runs on request.
