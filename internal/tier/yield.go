@@ -7,12 +7,8 @@ import (
 	"github.com/shoal-fs/shoal/internal/clock"
 )
 
-const (
-	// yieldPoll is how soon a write that yields notices that it no longer should.
-	yieldPoll = 500 * time.Millisecond
-	// yieldRest is how long it waits after the store has refused even the least rate, so as to yield to other nodes too.
-	yieldRest = 2 * time.Second
-)
+// yieldPoll is how soon a write that yields notices that it no longer should.
+const yieldPoll = 500 * time.Millisecond
 
 type yieldKey struct{}
 
@@ -29,7 +25,7 @@ func (l lane) yield(ctx context.Context) (leave func()) {
 		return func() {}
 	}
 	leave = func() { l.turnstile.Release(1) }
-	if l.pacer.sinceOverwhelmed() >= yieldRest && l.turnstile.TryAcquire(1) {
+	if l.turnstile.TryAcquire(1) {
 		return leave
 	}
 	waiting, hurry := context.WithCancel(ctx)
@@ -42,9 +38,6 @@ func (l lane) yield(ctx context.Context) (leave func()) {
 	}()
 	if l.turnstile.Acquire(waiting, 1) != nil {
 		return func() {}
-	}
-	if rest := yieldRest - l.pacer.sinceOverwhelmed(); rest > 0 {
-		_ = clock.Sleep(waiting, rest) // the pacer notices the end of ctx
 	}
 	return leave
 }

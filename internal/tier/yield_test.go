@@ -1,6 +1,7 @@
 package tier
 
 import (
+	"context"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -26,6 +27,27 @@ func TestWritesThatYieldDelayNoOtherAndStillEnd(t *testing.T) {
 		check(t, g.put(t.Context(), "large", nil))
 		if took := time.Since(began); took > 20*time.Second {
 			t.Errorf("two PUTs took %v", took)
+		}
+	})
+}
+
+func TestOneThrottledPrefixDoesNotSlowTheOthers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := newTier(bucket.NewMemory(bucket.MemoryOptions{ThrottledEnding: "refused"}), Options{}).gateway
+		refusing, stop := context.WithCancel(t.Context())
+		var writing, refused sync.WaitGroup
+		defer refused.Wait()
+		defer stop()
+		for range 2 {
+			refused.Go(func() { _ = g.put(refusing, "hot", []byte("refused")) })
+		}
+		time.Sleep(10 * time.Second)
+		began := time.Now()
+		for range 100 {
+			writing.Go(func() { check(t, g.put(Yielding(t.Context(), func() bool { return true }), "small", nil)) })
+		}
+		if writing.Wait(); time.Since(began) > 15*time.Second {
+			t.Errorf("the other writes took %v", time.Since(began))
 		}
 	})
 }

@@ -28,7 +28,7 @@ That was not enough: with seed 3602 the second drain still passed 300 s. We gues
 1. **Copies were refused.** A drain ends when each of the node's segments is flushed or copied. A volume that was full for large changes took no copy, however small. Since [large writes get a share of the room for small ones](J10-small-writes-stop-frames.md),
    a volume under a burst stays that full, which we take for the regression; we did not bisect it. Each of some 250 segments of a few KiB then cost one or two PUTs. Such a volume now takes copies of up to 128 KiB, into half of the small changes' room.
 2. **All flushes stood in one queue.** The crashes make nearly every shard flush, and the drain needed about a third of those. The burst's own flush stood there too, so its writers waited 176 s. A flush of under 1 MiB now yields, unless a command
-   waits for it, or a drain has failed to copy its segment for 40 s: only one such PUT at a time queues at the node's pacer, and it rests 2 s after a refusal at the least rate, for the other nodes' sake. So they still use what is left, and never stop. Deletes yield too.
+   waits for it, or a drain has failed to copy its segment for 40 s: only one such PUT at a time queues at the node's pacer. So they still use what is left, and never stop. Deletes yield too.
 3. **Each flush was followed by an epoch** that dropped its segment, and evening out three new nodes took about a hundred more. After a throttled PUT of the configuration, such epochs come once in 4 s. Takeovers, a drain's handoffs,
    and the record that a segment has started or is spoilt do not wait.
 
@@ -46,6 +46,10 @@ The two drains of that seed, one run each on four cores of a busy machine. A see
 | with all | 52 s | 73 s |
 
 In the run of 146 s the small flushes were already in the queue when their segments were copied, and the large ones, which no copy could replace, waited 80 s behind them. Hence the 40 s. They do not yield for ever, since a copy may find no room. Tests that counted a simulated cluster's PUTs by kind failed one run in 12 to 20 by chance, and gave way to tests of each rule.
+
+**The fix made two bugs.** At first a yielding write also rested 2 s after a refusal, for the other nodes' sake; the last three rows have that. It made `TestWritersWaitOutTheBucketAndThenShareItsRate` fail 6 runs of 21, and is gone. And a tester of the servers, a model,
+throttled one shard's prefix, and the node's other shards missed `--flush-after` by a minute. The refused PUT no longer stood behind them, so it was repeated often enough to hold the node's one pace at its least. A write that is
+throttled again now slows nothing while new writes get through (`TestOneThrottledPrefixDoesNotSlowTheOthers`).
 
 ## Tests
 
