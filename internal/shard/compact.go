@@ -147,8 +147,9 @@ type liveChunk struct {
 	recordBytes int64
 }
 
-// liveChunks returns the bases and layers in a pack that are in use, but for those of which there is no good copy.
-func (o *owner) liveChunks(ctx context.Context, pack chunk.Object) (live []liveChunk, _ error) {
+// liveChunks returns the bases and layers in a pack that are in use, but for those of which there is no good copy. If it
+// could not read the metadata of some, it returns the others with a wire.Stale.
+func (o *owner) liveChunks(ctx context.Context, pack chunk.Object) (live []liveChunk, unknown error) {
 	contents, err := o.host.Tier.ReadPack(ctx, o.id, pack)
 	if err != nil {
 		return nil, err
@@ -166,6 +167,9 @@ func (o *owner) liveChunks(ctx context.Context, pack chunk.Object) (live []liveC
 			}
 			return err
 		})
+		if unreadable(err) {
+			unknown = wire.Errorf(wire.Stale, "the metadata of %v cannot be read: %v", entry.Name, err)
+		}
 		if err == nil && used && i >= len(contents.Sound) {
 			entry.Summed, err = o.packed(ctx, namespace.Placement{Name: entry.Name, Location: entry.Location})
 		}
@@ -176,5 +180,5 @@ func (o *owner) liveChunks(ctx context.Context, pack chunk.Object) (live []liveC
 			live = append(live, liveChunk{entry, recordBytes})
 		}
 	}
-	return live, nil
+	return live, unknown
 }

@@ -2,6 +2,7 @@ package shard_test
 
 import (
 	"context"
+	"fmt"
 	"syscall"
 	"testing"
 	"time"
@@ -68,6 +69,28 @@ func TestAListOfClientsThatCannotBeReadStopsNoPurging(t *testing.T) {
 		w.flush()
 		w.must(c.Remove(w.ctx, root, fsop.Remove{Dir: ident.Root, Name: "frame"}))
 		if time.Sleep(fsop.KeepOpenFor + 90*time.Second); w.packedBytes() >= size {
+			w.Errorf("the bucket still has %d bytes", w.packedBytes())
+		}
+	})
+}
+
+func TestAPackIsStillCompactedAfterItsFilesMetadataWasAway(t *testing.T) {
+	simulate(t, simcluster.Options{Seed: 4, Nodes: 3, Shards: 1, RunBytes: 4 << 10, FlushAfter: 5 * time.Second}, func(w world) {
+		const files, garbageSize = 200, 2 << 20
+		c := w.client("writer")
+		for i := range uint64(files) {
+			w.write(c, w.create(c, ident.Root, fmt.Sprint(i), syscall.S_IFREG), 0, noise(i, 100))
+		}
+		garbage := w.create(c, ident.Root, "garbage", syscall.S_IFREG)
+		w.write(c, garbage, 0, noise(files, garbageSize))
+		c = w.chill("remover", nil)
+		_, err := c.SetAttr(w.ctx, root, fsop.SetAttr{Ino: garbage, Size: new(uint64(0))})
+		w.must(err)
+		w.flush()
+		w.Bucket.SetOptions(bucket.MemoryOptions{FalseNotFounds: 1}) // of ranges, so the pack itself can be read
+		time.Sleep(20 * time.Second)
+		w.Bucket.SetOptions(bucket.MemoryOptions{})
+		if time.Sleep(2 * time.Minute); w.packedBytes() >= garbageSize {
 			w.Errorf("the bucket still has %d bytes", w.packedBytes())
 		}
 	})
