@@ -45,17 +45,17 @@ func (v View) layers(ino ident.Ino, index uint64, c *chunkState) (all []Layer, e
 }
 
 // coverFrom is cover for all of a layer.
-func (r *Recipe) coverFrom(gaps []gap, l *Layer) []gap {
+func (r *Recipe) coverFrom(gaps gapParts, l *Layer) gapParts {
 	var stored uint32
 	for _, e := range l.Extents {
 		first := len(r.Spans)
-		gaps = r.cover(gaps, l.Version, patch{Offset: e.Offset, Length: e.Length, PayloadOffset: stored, Zero: e.Zero})
+		gaps = r.coverParts(gaps, l.Version, patch{Offset: e.Offset, Length: e.Length, PayloadOffset: stored, Zero: e.Zero})
 		for i := first; e.Lost && i < len(r.Spans); i++ {
 			r.Spans[i].Lost = true
 		}
 		stored += e.stored()
 	}
-	return r.cover(gaps, l.Version, patch{Offset: l.Length, Length: chunk.Size - l.Length, Zero: true})
+	return r.coverParts(gaps, l.Version, patch{Offset: l.Length, Length: chunk.Size - l.Length, Zero: true})
 }
 
 // ToPack returns what a flush stores of a whole chunk: the chunk itself, or else a recipe for the bytes of a new layer.

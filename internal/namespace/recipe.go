@@ -112,9 +112,9 @@ func (v View) recipe(ino ident.Ino, index uint64, from, to uint32, lost LostReco
 	if r.Layers, err = v.layers(ino, index, &c); err != nil {
 		return nil, err
 	}
-	var gaps []gap
+	var gaps gapParts
 	if to = min(to, c.Length); from < to {
-		gaps = append(gaps, gap{from, to})
+		gaps = gapParts{{{from, to}}}
 	}
 	for pos := c.Version; len(gaps) > 0 && c.needs(pos); {
 		p, found, err := get[patch](v.Map, patchKey(pos, index))
@@ -126,7 +126,7 @@ func (v View) recipe(ino ident.Ino, index uint64, from, to uint32, lost LostReco
 		}
 		if lost[pos] && !p.Zero {
 			undone := Recipe{Spans: r.Undone}
-			undone.cover(slices.Clone(gaps), pos, p)
+			undone.cover(slices.Concat(gaps...), pos, p)
 			if len(r.Undone) == 0 {
 				r.formerEnd = c.Length
 			}
@@ -135,17 +135,19 @@ func (v View) recipe(ino ident.Ino, index uint64, from, to uint32, lost LostReco
 			}
 			r.Undone = undone.Spans
 		} else {
-			gaps = r.cover(gaps, pos, p)
+			gaps = r.coverParts(gaps, pos, p)
 		}
 		pos = p.Previous
 	}
-	for i := 0; i < len(gaps) && len(r.Layers) > 0 && gaps[i].from < r.Layers[0].Length; i++ {
-		r.layeredEnd = min(gaps[i].to, r.Layers[0].Length)
+	for _, part := range gaps {
+		for i := 0; i < len(part) && len(r.Layers) > 0 && part[i].from < r.Layers[0].Length; i++ {
+			r.layeredEnd = min(part[i].to, r.Layers[0].Length)
+		}
 	}
 	for i := 0; i < len(r.Layers) && len(gaps) > 0; i++ {
 		gaps = r.coverFrom(gaps, &r.Layers[i])
 	}
-	r.cover(gaps, 0, patch{Length: c.Base.Length})
+	r.coverParts(gaps, 0, patch{Length: c.Base.Length})
 	return r, nil
 }
 
