@@ -40,7 +40,7 @@ wait for each other in a ring.
 
 A whole zone can lose its way to the bucket. A reader then tried its nodes one after another, for 3, 6 and 9 s, and on separate machines three cold reads took
 12 to 18 s. If a chunk's three best nodes were all in that zone, it never got past them. After a node that answers but is slow, a reader now turns to another zone. Having such a node refuse misses at once would be quicker, but it needs 30 s to
-know. A chunk that is both cold and popular can still wait 12 s for its parent in the tree of copies (reasoned).
+know. A chunk that is both cold and popular can [wait 6 s](bugs/B15-cold-popular-chunk.md) for its parent in the tree of copies.
 
 A paused holder costs two waits, the reader's and then the next node's. The reader could pass its suspicion on, but then
 one client's bad link would cause GETs. A fetch that takes over 3 s counts as stuck, so a badly throttled bucket can see

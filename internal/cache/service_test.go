@@ -415,3 +415,15 @@ func TestNoNodeSendsManyCopiesOfAPopularChunk(t *testing.T) {
 		}
 	})
 }
+
+func TestAColdPopularChunkDoesNotWaitLongForAParentThatCannotFetch(t *testing.T) {
+	withCluster(t, 4, func(t *testing.T, c *cluster, r *Reader) {
+		c.flush(0, 1, 1000)
+		c.net.Cut(nodeName(c.holder(0)), "owner")
+		began, child := time.Now(), c.services[(c.holder(0)+1)%4]
+		_, err := child.await(t.Context(), fillRequest{Name: testName(0), Spread: true}, false, probation, waitTurn)
+		if took := time.Since(began); err != nil || took > 7*time.Second {
+			t.Errorf("the fetch took %v, and gave %v", took, err)
+		}
+	})
+}
