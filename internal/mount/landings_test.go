@@ -85,6 +85,28 @@ func wantStoreAfterLateChmod(a, b folder) {
 	a.wantContent("log", "oldnEw")
 }
 
+// The kernel clears what a page has past its size whenever it writes that back. Here the page is filled while the size stands still.
+func TestAWriteBackBesideALateChmodClearsNoAppend(t *testing.T) {
+	a, b := twoMounts(t, mount.RulePromptSizes)
+	withoutForks(t)
+	for _, added := range []string{"new", strings.Repeat("n", 200_000)} { // after which the fill is short, or is not
+		a.write("log", "old")
+		file, view := b.mapFile("log", os.O_RDWR, 3)
+		mode := a.stat("log").Mode&0o777 ^ 0o040
+		changed := lateBy(func() error { return file.Chmod(os.FileMode(mode)) }, func() bool { return a.stat("log").Mode&0o777 == mode })
+		log, appended := a.open("log", os.O_WRONLY|os.O_APPEND), make(chan error, 1)
+		go func() { _, err := log.WriteString(added); appended <- err }()
+		eventually(t, "the append shows", func() bool { return a.stat("log").Size > 3 })
+		poke(t, view, 0, "O")
+		must(t, unix.SyncFileRange(int(file.Fd()), 0, 0, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT))
+		must(t, errors.Join(<-changed, <-appended))
+		poke(t, view, 1, "L")
+		must(t, file.Sync())
+		a.wantContent("log", "OLd"+added)
+		must(t, os.Remove(a.path("log")))
+	}
+}
+
 func TestAMappingReachesWhatStatShowsBesideALateChmod(t *testing.T) {
 	a, b := twoMounts(t, mount.RulePromptSizes)
 	const far = 5000
