@@ -124,7 +124,7 @@ asked too late. On `b95d965` the drains took 131 and 66 s, and the bursts' longe
 
 **Still open.**
 - Under throttling a full journal stops small writes for as long as large ones, for over a minute. In one run a node kept 99 MB dirty
-  for 80 s while the bucket took other PUTs. The cause was not looked for.
+  for 80 s while the bucket took other PUTs. [B12](bugs/B12-signs-of-life-starve-flushes.md) found and fixed the cause of that.
 - One call in hard-cases on `41de8aa` lost its lock, though no mount was faulted. The check allows that after 9 s. A run that passes keeps
   no history, so what held the call up is not known.
 - A mount's descriptors rise for a while, since it keeps up to 128 open in `/proc`. The heaps and the bucket also rise within the soak's

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"syscall"
 
+	"github.com/shoal-fs/shoal/internal/check/history"
 	"github.com/shoal-fs/shoal/internal/check/workload"
 	"github.com/shoal-fs/shoal/internal/clock"
 	"github.com/shoal-fs/shoal/internal/fsclient"
@@ -94,7 +95,7 @@ func (h *holder) pause() bool {
 func (h *holder) complain(err error) bool {
 	_, refusal := errors.AsType[syscall.Errno](err)
 	ended := h.doomed.Load() && refusal || h.ctx.Err() != nil && (errors.Is(err, syscall.EINTR) || errors.Is(err, syscall.ENOTCONN))
-	if err != nil && !ended {
+	if err != nil && !ended && !h.run.load.Allowed(err, h.run.load.Now()-history.StallLimit) {
 		h.run.load.Fail("%s, with locks and write leases: %v", h.name, err)
 	}
 	return err == nil

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 	"sync"
 	"syscall"
 	"time"
@@ -233,7 +234,9 @@ func (o *operator) attend(name ident.NodeName, outcome error, needed bool) {
 		o.log.Info("== a node has exited", "node", name, "error", outcome)
 		_, excused := o.failedDisks[name]
 		diskFailed := excused && errors.Is(outcome, syscall.EIO)
-		if !errors.Is(outcome, syscall.ENOSPC) && !diskFailed && !errors.Is(outcome, config.ErrUnreachable) {
+		misled := o.misled.Load() && (errors.Is(outcome, config.ErrMissing) || errors.Is(outcome, config.ErrUnformatted) ||
+			strings.Contains(outcome.Error(), "on another bucket"))
+		if !errors.Is(outcome, syscall.ENOSPC) && !diskFailed && !misled && !errors.Is(outcome, config.ErrUnreachable) {
 			o.load.Fail("node %s exited: %v", name, outcome)
 		}
 	}

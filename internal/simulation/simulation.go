@@ -50,6 +50,7 @@ type run struct {
 	disks    disks
 	traps    traps
 	flooded  atomic.Bool
+	misled   atomic.Bool // a node that starts may be told that the configuration or its token is missing
 	deposits sync.WaitGroup
 }
 
@@ -107,6 +108,11 @@ func (r *run) play(random *rand.Rand) error {
 	}
 	if oneIn(r.shape.gray, 8) {
 		if err := r.bulkyStorm(r.shape.gray); err != nil {
+			return err
+		}
+	}
+	if seed := r.shape.load.Seed; seed%16 == 5 { // it takes long, and has a generator of its own
+		if err := r.readStorm(ident.SeededRandom(seed << 32)); err != nil {
 			return err
 		}
 	}

@@ -12,7 +12,7 @@ import (
 // Everyone stands for all clients in Recorder.Excuse.
 const Everyone = ""
 
-// ErrGivenUp is the error of a call that its caller has cancelled on purpose.
+// ErrGivenUp is the error of a call that its caller has cancelled on purpose, or that was allowed to fail.
 var ErrGivenUp = errors.New("the call was given up")
 
 // Span is a named time. As an excuse, it is a time in which Client was owed no service.

@@ -16,10 +16,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -61,6 +63,8 @@ type Run struct {
 	ledger   ledger
 	lastID   atomic.Uint32
 	threads  atomic.Int64
+	// eioUntil is the time in the history up to which a call that fails with EIO may have begun.
+	eioUntil atomic.Int64
 
 	ctx     context.Context // ends when the clients are to stop
 	stop    context.CancelFunc
@@ -76,6 +80,18 @@ type Client struct {
 	stop   context.CancelFunc
 	doomed atomic.Bool
 	active sync.WaitGroup
+}
+
+// AllowEIO lets calls fail with EIO until end is called, and for as long after as an answer may be on its way. Such a call
+// counts as given up. Spells must not overlap.
+func (r *Run) AllowEIO() (end func()) {
+	r.eioUntil.Store(math.MaxInt64)
+	return func() { r.eioUntil.Store(int64(r.Now() + time.Second)) }
+}
+
+// Allowed reports whether AllowEIO covers the error of a call that began at a time in the history.
+func (r *Run) Allowed(err error, began time.Duration) bool {
+	return errors.Is(err, syscall.EIO) && int64(began) < r.eioUntil.Load()
 }
 
 // Start makes the workload's tree through setup. Nothing else happens until clients Join. The caller closes all views.

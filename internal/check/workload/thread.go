@@ -45,7 +45,14 @@ func (t *thread) do(on history.Object, request history.Request, call func() (his
 			return reply, err
 		}
 	}
-	op, err := t.run.Do(history.Op{Client: t.name, Thread: t.number, Object: on, Request: request}, call)
+	op, err := t.run.Do(history.Op{Client: t.name, Thread: t.number, Object: on, Request: request}, func() (history.Reply, error) {
+		began := t.run.Now()
+		reply, err := call()
+		if t.run.Allowed(err, began) {
+			err = fmt.Errorf("%w: %w", history.ErrGivenUp, err)
+		}
+		return reply, err
+	})
 	switch {
 	case err == nil:
 		return *op.Reply, nil
