@@ -239,10 +239,15 @@ func renameFromAMovedFolder(t *testing.T, a, b folder) {
 	a.write("old/job/draft", "")
 	inside := int(b.open("old/job", os.O_RDONLY).Fd())
 	finish := b.heldUp(mount.AtChange, "other", func() error { return b.rename("x/other", "y/other") })
-	must(t, a.rename("old/job", "new/job"))
 	finished := make(chan error)
-	time.AfterFunc(3*time.Second, func() { finished <- finish() })
-	must(t, onOwnThread(func() error { return unix.Renameat(inside, "draft", inside, "../frame") }))
+	must(t, onOwnThread(func() error {
+		// The thread's last look-up is in the folder, but from an earlier call.
+		if err := errors.Join(unix.Fstatat(inside, "draft", new(unix.Stat_t), 0), a.rename("old/job", "new/job")); err != nil {
+			return err
+		}
+		time.AfterFunc(3*time.Second, func() { finished <- finish() })
+		return unix.Renameat(inside, "draft", inside, "../frame")
+	}))
 	must(t, <-finished)
 	a.stat("new/frame")
 }

@@ -10,7 +10,7 @@ A log of all requests showed it. The look-up was answered, and before its caller
 that the kernel only tries, and a rename had them. The kernel does not repeat the look-up of a name that a call creates. The walk began with that very look-up, which had seen that the folder had moved, so the window was wide.
 
 ## Fix
-Before it walks to a folder's new parent, the mount waits for the lock of the old one. A caller has that until it has acted on its reply. The move needs that lock to be free anyway.
+Before it walks to a folder's new parent, the mount waits for the lock of the old one. A caller has that until it has acted on its reply. The move needs that lock to be free anyway. After 1 s the try counts as failed, since the lock's holder may be waiting for this move. The first form had no such limit, and by reasoning could have deadlocked.
 
 ## What is left
 A program's own walk to the new place can overtake the caller in the same way. To give that program a twin would trade an error for a [split folder](N18-a-twin-splits-a-moved-folder.md), which is worse. This is listed with [N22](N22-a-removal-loses-two-races.md).
