@@ -195,3 +195,33 @@ func TestAStatThatIsOvertakenShowsNoEarlierSize(t *testing.T) {
 	must(t, errors.Join(<-looked, <-resized))
 	wantEqual(t, "whether stat gave the first size", late.Size == 9, false)
 }
+
+// writeUnheard returns once a's write shows there. The result comes when the other mount, which has the file open, has heard of its size.
+func writeUnheard(a folder, name string, offset int64) <-chan error {
+	file, written := a.open(name, os.O_WRONLY), make(chan error, 1)
+	writeAt(a.t, file, 0, "o") // after which that has a lease on the size alone
+	go func() { _, err := file.WriteAt([]byte("n"), offset); written <- err }()
+	eventually(a.t, "the write shows", func() bool { return a.stat(name).Size > offset })
+	return written
+}
+
+func TestAMappingReachesWhatAReadHasFound(t *testing.T) {
+	a, b := twoMounts(t, mount.RulePromptHearing)
+	const far = 5000
+	a.write("log", "o")
+	file, view := b.mapFile("log", os.O_RDONLY, far+1)
+	written := writeUnheard(a, "log", far)
+	wantEqual(t, "the byte that is read", readAt(t, file, far, 1), "n")
+	wantEqual(t, "the byte that is mapped", peek(view, far), "n")
+	must(t, <-written)
+}
+
+func TestAnUnseenTruncationFollowsAWriteThatHasShown(t *testing.T) {
+	t.Parallel()
+	a, b := inNewFolder(t, startMount(t), startBoxed(t, mount.RulePromptHearing))
+	a.write("spool", "o")
+	file := b.open("spool", os.O_WRONLY)
+	written := writeUnheard(a, "spool", 1)
+	must(t, errors.Join(file.Truncate(1), <-written))
+	a.wantContent("spool", "o")
+}

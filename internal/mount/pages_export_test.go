@@ -27,6 +27,9 @@ var RulePromptLooks = rule.Declare("a write is judged as soon as its thread's ca
 // So is a stat that finds LateSize.
 var RulePromptResizes = rule.Declare("a change of size is made and answered at once")
 
+// RulePromptHearing is for staging races. Without it, the mount is late to act on the announcement of a size.
+var RulePromptHearing = rule.Declare("a new size is taken in at once")
+
 const (
 	LateSize    = 12
 	LateRead    = 40_000
@@ -58,6 +61,12 @@ func init() {
 	beforeSettling = func(size uint64) {
 		if !RulePromptResizes.Kept() && size == LateSize {
 			time.Sleep(repliesLate / 3)
+		}
+	}
+
+	beforeHearing = func() {
+		if !RulePromptHearing.Kept() {
+			time.Sleep(repliesLate)
 		}
 	}
 

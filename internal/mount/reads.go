@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"context"
 	"maps"
 	"sync"
 	"sync/atomic"
@@ -132,5 +133,20 @@ func (fs *fileSystem) view(r *request, h *handle, buf []byte, offset uint64) (da
 		data, err = h.View(r.Context(), buf, offset)
 		return err
 	})
+	if err == nil && len(data) > 0 {
+		err = fs.reachEnd(r.Context(), h.node, offset+uint64(len(data)))
+	}
 	return data, err
+}
+
+// reachEnd lets mappings and sendfile reach what a read has found. A change shows before its size is announced.
+func (fs *fileSystem) reachEnd(ctx context.Context, n *node, end uint64) error {
+	n.mu.Lock()
+	unheard := end > n.size
+	n.inDoubt = n.inDoubt || unheard && n.remembers // a truncation may follow that sends no probe
+	if n.mu.Unlock(); unheard {
+		return fs.leaseSize(ctx, n)
+	}
+	fs.growKernel(n)
+	return nil
 }

@@ -36,17 +36,26 @@ func (fs *fileSystem) noteProbe(r *request, n *node) {
 	call, unseen := r.Thread().AwaitCall(r.Context())
 	n.mu.Lock()
 	defer n.mu.Unlock()
+	fresh := unseen != nil && n.writable > 0 && fs.refreshSize(r, n)
 	if unseen != nil || call.Truncates() {
 		fs.prepareTruncation(n)
 	}
 	if n.writeFailed = false; unseen != nil {
 		n.probes, n.lastProber = n.probes+1, r.Thread()
-		if n.sinceProbe = nil; lasts(n.sizeLease.Until()) {
+		if n.sinceProbe = nil; fresh {
 			n.sinceProbe = []uint64{n.size}
 		}
 	} else { // its call may be another of those after which the kernel remembers
 		n.remember()
 	}
+}
+
+// refreshSize reports whether the size that is known has been the file's since a request came. A lease does not prove that:
+// the caller may have seen a change that has yet to be announced. It needs n.mu, and releases it meanwhile.
+func (fs *fileSystem) refreshSize(r *request, n *node) bool {
+	n.mu.Unlock()
+	defer n.mu.Lock()
+	return fs.leaseSize(r.Context(), n) == nil
 }
 
 // noteNewSize needs n.mu.
@@ -115,17 +124,22 @@ func (fs *fileSystem) resumeProbes(ctx context.Context, n *node) {
 }
 
 // undoesWrite is called for each truncation. It reports whether that is to be left out.
-func (n *node) undoesWrite(r *request, byHandle bool, size uint64) bool {
+func (fs *fileSystem) undoesWrite(r *request, n *node, byHandle bool, size uint64) bool {
 	if call, err := r.Thread().AwaitCall(r.Context()); err == nil {
 		return byHandle && call.SubmitsAIO()
 	}
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	mayBeCalled := (n.probes > 0 || n.inDoubt) && !n.writeFailed
-	// One to a size that the file has had during the call loses nothing by being left out, whoever has asked for it.
 	wasPresent := n.probes > 0 && !n.remembers && slices.Contains(n.sinceProbe, size)
-	isPresent := (size == n.size && lasts(n.sizeLease.Until()) || wasPresent) && n.inode.Mode&(unix.S_ISUID|unix.S_ISGID) == 0
 	n.probes = max(n.probes-1, 0)
 	wasKernels := n.sizes.from <= size && size <= n.sizes.to || size == n.raisedTo && size > 0 || size > fsop.MaxFileSize && n.tooLarge
-	return byHandle && (isPresent || wasKernels && !mayBeCalled)
+	if !byHandle || wasKernels && !mayBeCalled {
+		return byHandle
+	}
+	// One to a size that the file has had during the call loses nothing by being left out, whoever has asked for it.
+	if !wasPresent && size == n.size && fs.refreshSize(r, n) {
+		wasPresent = size == n.size
+	}
+	return wasPresent && n.inode.Mode&(unix.S_ISUID|unix.S_ISGID) == 0
 }

@@ -12,7 +12,7 @@ The kernel tells a mount of a program's end only afterwards, so the mount first 
 
 **What failed first.** By reasoning: a lock in the log would be a commit at each start and end of a program on every worker, against a limit of 4,096 locks. The lease on the bytes cannot carry a refusal, since a change is logged before its holders are asked. The first verdict stopped there, and overlooked that the open can be refused in place of the change.
 
-**What remains.** The writer is checked only when it opens. So a program can start while another worker has it open for writing, where a local disk refuses the start. To refuse that too, every create of an executable file would need a message more, and a `chmod +x` would still slip through. A writer also gets in while the running mount is cut off for longer than its lease, or in the moment after a failover before that mount has reached the new owner. A new owner could wait one lease before it answers, but that would nearly double a failover's stall for every writer in a tree of mode 777.
+**What remains.** The writer is checked only when it opens. So a program can start while another worker has it open for writing, where a local disk refuses the start. To refuse that too, every create of an executable file would need a message more, and a `chmod +x` would still slip through. So does a writer that has first taken the file's x bits away, since asking for every file would cost each open for writing a message. A writer also gets in while the running mount is cut off or frozen for longer than its lease, or in the moment after a failover before that mount has reached the new owner. A new owner could wait one lease before it answers, but that would nearly double a failover's stall for every writer in a tree of mode 777.
 
 **Test.** `mount.TestAProgramThatRunsOnAnotherMountCannotBeOverwritten` and `mount.TestAProgramIsProtectedAfterScalingAndFailover`. `mount.TestAProgramThatIsOpenForWritingOnAnotherMountCannotBeStarted` shows what remains, and is marked as expected to fail.
 
