@@ -235,4 +235,3 @@ func TestANodeThatIsCutOffAndSilentInTurnMakesFewEpochs(t *testing.T) {
 		t.Error("it has died, and is still said to run")
 	}
 }
-
