@@ -2,6 +2,7 @@ package mount_test
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"strings"
@@ -54,6 +55,30 @@ func TestKilledJobsEndAndTheirWritesNeverLand(t *testing.T) {
 	time.Sleep(2 * time.Second)
 	for _, j := range jobs {
 		f.a.wantContent(j.name, "rerun")
+	}
+}
+
+// The mount that serves the read stores into the mapping, and so waits for the one that is cut off.
+func TestAJobThatReadsIntoAnotherMountsMappingCanBeKilled(t *testing.T) {
+	f := startFarm(t)
+	f.a.write("input", strings.Repeat("i", jobFileSize))
+	must(t, os.Symlink(f.a.path("input"), f.a.path("source")))
+	var jobs []*job
+	for i := range 6 {
+		f.a.write(fmt.Sprint(i), strings.Repeat("o", jobFileSize))
+		jobs = append(jobs, f.b.startJobOn("read into a mapping", fmt.Sprint(i)))
+	}
+	for _, j := range jobs {
+		j.goOn()
+	}
+	f.fault(devcluster.Cut, "mount-1")
+	defer f.fault(devcluster.Heal, "mount-1")
+	time.Sleep(clock.LeaseTerm + time.Second)
+	for _, j := range jobs {
+		_ = j.process.Kill()
+	}
+	for _, j := range jobs {
+		wantEqual(t, "whether the job has ended", j.endsWithin(30*time.Second), true)
 	}
 }
 

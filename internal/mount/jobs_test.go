@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"os/signal"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -39,6 +40,13 @@ var jobs = map[string]func(file *os.File, pause func()) error{
 		pause()
 		peek(view, 0)
 		return nil
+	}),
+	"read into a mapping": withMapping(func(file *os.File, view []byte, pause func()) error {
+		source, err := os.Open(filepath.Join(filepath.Dir(file.Name()), "source"))
+		for pause(); err == nil; {
+			_, err = source.ReadAt(view, 0)
+		}
+		return err
 	}),
 	"store and unlock": withMapping(func(file *os.File, view []byte, pause func()) error {
 		err := errors.Join(unix.Flock(int(file.Fd()), unix.LOCK_EX), copyMemory(view, []byte("dead")))

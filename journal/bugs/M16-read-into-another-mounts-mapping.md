@@ -8,6 +8,8 @@
 
 **Fix.** It looks for those of every Shoal mount in its mount namespace (`neighbours.go`). It cannot know whether these have stores, so it looks at each read. First it asks `/proc/ID/pagemap` whether the buffer is private memory, since before Linux 6.11 finding the mappings means reading all of them. A mount in another namespace is not seen, which counts under [U1](U1-unseen-read-into-a-mapping.md).
 
-**Test.** `mount.TestAReadIntoAnotherMountsMappingKeepsItsBytes`.
+**What failed first.** The store faults on the other mount. While that was cut off, 2 to 5 jobs of 6 then outlived SIGKILL, as another tester found. A mount now gives up a fill whose thread is copying to or from a process that has been killed.
 
-**Cost.** One `poll` for each read, and on a worker with several mounts two looks in `/proc`. If the other mount is cut off just after the buffer was pinned, the job cannot be killed until that is back, since one mount cannot fail another's page fault.
+**Test.** `mount.TestAReadIntoAnotherMountsMappingKeepsItsBytes`, `mount.TestAJobThatReadsIntoAnotherMountsMappingCanBeKilled`.
+
+**Cost.** One `poll` for each read, and on a worker with several mounts two looks in `/proc`.

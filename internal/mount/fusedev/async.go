@@ -114,8 +114,9 @@ func (c *Conn) giveUpAbandoned() {
 				fate = s.process.Fate()
 				fates[s.process] = fate
 			}
-			// Whoever else wants the pages of a fill that fails asks for them again.
-			if fate == thread.Killed || fate == thread.Exits && now.Sub(s.since) >= exitPatience || s.fills != 0 && s.caller.HasEnded() {
+			// Whoever else wants the pages of a fill that fails asks for them again. Another mount may have caused it, for its caller.
+			unwanted := s.fills != 0 && (s.caller.HasEnded() || s.caller.ServesTheKilled())
+			if fate == thread.Killed || fate == thread.Exits && now.Sub(s.since) >= exitPatience || unwanted {
 				s.giveUp()
 			}
 		}

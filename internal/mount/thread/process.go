@@ -87,6 +87,13 @@ func (id ID) Fate() Fate {
 	return fate
 }
 
+// ServesTheKilled reports whether the thread is copying to or from the memory of a process that has been killed.
+func (id ID) ServesTheKilled() bool {
+	call, err := id.WaitingCall()
+	copies := call.number == unix.SYS_PROCESS_VM_WRITEV || call.number == unix.SYS_PROCESS_VM_READV
+	return err == nil && copies && !call.narrow && ID(call.args[0]).Fate() == Killed
+}
+
 // MayGrowFilesTo reports whether a size is known to be within the thread's limit.
 func (id ID) MayGrowFilesTo(size uint64) bool {
 	limits, _ := id.read("limits")
