@@ -13,6 +13,7 @@ Each was suspected or admitted, and not shown.
 | A node kept 99 MB dirty for 80 s while the bucket took other PUTs | Seen again, as 172 MiB for 179 s. Its flush stood behind a hundred small ones. Fixed with [B12](bugs/B12-signs-of-life-starve-flushes.md) |
 | A bucket that refuses only the watermarks stops all flushes | Fixed for reads as [T14](bugs/T14-unreadable-watermarks-stop-flushes.md). For writes it is meant: a salvage could disown what was sealed without them |
 | A takeover forgets what a silent client had open | Fixed as [L3](bugs/L3-open-files-purged-after-a-failover.md). Its price is the known issue [L14](bugs/L14-a-dead-worker-keeps-deleted-files.md) |
+| The day for a silent client holds only up to 16 GiB a shard | True. The known issue [L26](bugs/L26-open-files-beyond-the-bound.md) |
 | Refused keys, and archived, damaged or missing objects, give EIO | Ruled out as a bug. One node's keys give none since [B3](bugs/B3-one-nodes-keys.md). For the rest there are no right bytes to give, the error lasts only while the cause does, and nothing is destroyed meanwhile. A shard whose counts are lost holds up no other ([J7](bugs/J7-one-wait-holds-up-others.md)) |
 | Heaps and descriptors still rose after an hour of soak | Not settled. It takes a soak of several hours, which was not run |
 

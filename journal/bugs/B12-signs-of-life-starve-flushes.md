@@ -40,14 +40,15 @@ The two drains of that seed, one run each on four cores of a busy machine. A see
 | --- | --- | --- |
 | 0.2.0 | 106 s | 55 s |
 | before | 64 s | over 300 s |
-| with 2, but for the rest, and 3 | 15 s | 196 s |
+| with an early form of 2, and 3 | 15 s | 196 s |
 | with 2 and 3 | 35 s | 169 s |
 | with 1 too, while a drain's small flushes never yielded | 39 s | 146 s |
 | with all | 52 s | 73 s |
+| the same without the pause that is told of below | 80 s | 78 s |
 
-In the run of 146 s the small flushes were already in the queue when their segments were copied, and the large ones, which no copy could replace, waited 80 s behind them. Hence the 40 s. They do not yield for ever, since a copy may find no room. Tests that counted a simulated cluster's PUTs by kind failed one run in 12 to 20 by chance, and gave way to tests of each rule.
+In the run of 146 s the small flushes were already in the queue when their segments were copied, and the large ones, which no copy could replace, waited 80 s behind them. Hence the 40 s. They do not yield for ever, since a copy may find no room. Three new seeds then passed, with the pause; one had a drain of 147 s on shared cores. Tests that counted a simulated cluster's PUTs by kind failed one run in 12 to 20 by chance, and gave way to tests of each rule.
 
-**The fix made two bugs.** At first a yielding write also rested 2 s after a refusal, for the other nodes' sake; the last three rows have that. It made `TestWritersWaitOutTheBucketAndThenShareItsRate` fail 6 runs of 21, and is gone. And a tester of the servers, a model,
+**The fix made two bugs.** At first a yielding write also paused 2 s after a refusal, for the other nodes' sake; the rows of 169, 146 and 73 s have that. It made `TestWritersWaitOutTheBucketAndThenShareItsRate` fail 6 runs of 21, and is gone. And a tester of the servers, a model,
 throttled one shard's prefix, and the node's other shards missed `--flush-after` by a minute. The refused PUT no longer stood behind them, so it was repeated often enough to hold the node's one pace at its least. A write that is
 throttled again now slows nothing while new writes get through (`TestOneThrottledPrefixDoesNotSlowTheOthers`).
 
