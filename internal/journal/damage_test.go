@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shoal-fs/shoal/internal/config"
 	"github.com/shoal-fs/shoal/internal/ident"
 	"github.com/shoal-fs/shoal/internal/knownbug"
 	"github.com/shoal-fs/shoal/internal/volume"
@@ -145,6 +146,36 @@ func TestAHeaderThatIsDamagedInEveryCopyStrandsTheShard(t *testing.T) {
 		err := w.takeover("o1", spares).Replay(w.within(10*time.Second), func(ident.Pos, []byte) error { return nil })
 		if w.reportVolumes(); err == nil || !w.config.Stranded(0) {
 			t.Errorf("the replay gave %v, and a salvage would take the shard: %v", err, w.config.Stranded(0))
+		}
+	})
+}
+
+func TestAClosedSegmentThatEveryCopyLacksStrandsTheShard(t *testing.T) {
+	small.run(t, func(w *world) {
+		first := w.takeover("o0", replicas)
+		w.write(first, "x")
+		w.report(w.handoff(first, "o1", spares))
+		time.Sleep(time.Second)
+		w.reportVolumes()
+		w.kill("o1")
+		next := w.takeover("o2", spares)
+		replayStrands := func() bool {
+			err := next.Replay(w.within(time.Minute), func(ident.Pos, []byte) error { return nil })
+			if w.reportVolumes(); err == nil {
+				t.Fatal("the replay has succeeded")
+			}
+			return w.config.Stranded(0)
+		}
+		w.nodes["r0"].volume.Drop(volume.StreamID(first.id))
+		w.nodes["r1"].volume.Drop(volume.StreamID(first.id))
+		w.reach("r2")
+		if replayStrands() || next.service.Waiting(0) != "" {
+			t.Errorf("a copy is only away, and the shard is stranded or still waits for %q", next.service.Waiting(0))
+		}
+		w.kill("r2")
+		w.change(func(c *config.Config) { c.Lost = append(c.Lost, w.nodes["r2"].volume.ID()) })
+		if !replayStrands() {
+			t.Error("no copy is left, and a salvage would refuse the shard")
 		}
 	})
 }

@@ -42,6 +42,7 @@ func (s *Service) Payload(ctx context.Context, shard ident.Shard, pos ident.Pos)
 
 // Replay calls fn for each record after the last checkpoint, in order. Call it before the first Append.
 func (l *Log) Replay(ctx context.Context, fn func(pos ident.Pos, header []byte) error) error {
+	defer l.service.setWaiting(l.id, "")
 	for pos, last := l.LastCheckpoint().Through+1, l.Committed(); pos <= last; {
 		if pos = pastSkips(l.earlier, pos-1) + 1; pos > last {
 			break

@@ -10,4 +10,7 @@
 
 **Test.** `journal.TestAHeaderThatIsDamagedInEveryCopyStrandsTheShard`. With real processes, and a name changed in all three journals, the salvage kept the earlier file and `fsck` passed.
 
+**What the first fix missed.** The tester of the servers' fixes, a model, deleted the oldest journal file in two zones while the third had been down. No copy of the closed segment was then damaged: each was absent, and the replay asked for ever, with no word in `shoal status`.
+After 10 s a replay now asks every volume once more. If all say that they lack the record, the segment is spoilt. If one is away, `status` says what the shard waits for. `journal.TestAClosedSegmentThatEveryCopyLacksStrandsTheShard` has both cases.
+
 **Cost.** None.
