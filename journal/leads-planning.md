@@ -21,6 +21,11 @@
 | A node that is cut off and silent in turn | Fixed: [E7](bugs/E7-a-flapping-node-makes-epochs.md) |
 | A rename starves at a participant whose overlay stays full, and `status` asks a node that loses large packets | Ruled out: a test of each passed, since [J1](bugs/J1-records-jam-the-journal.md) and [B4](bugs/B4-node-that-carries-no-data.md) |
 
+## New seeds
+About 3,900 seeds, on three builds, failed 11 times, and none lost data or gave a wrong answer. Three failures were [J16](bugs/J16-damaged-header-leaves-no-way-out.md), two [J18](bugs/J18-posted-replies-jam-a-link.md) and one [J19](bugs/J19-cold-and-paced-write-never-ends.md).
+Seed 1200120, a write of 10.8 s with a small cache and journal, is probably that too: it passed 15 times after the fix, but its cause was not traced.
+Four were the simulator's own. Once two overlapping stops wiped a disk under a starting node. Three times its operator did not declare the wiped volume of a draining node lost, though `shoal status` asked for that. After those fixes 4,490 more seeds passed.
+
 ## Six to sixty and back, on one machine
 Sixty node processes shared five busy cores, under 32 writers, their readers on a second mount, and 4 readers of textures. During the growth an old owner was paused for 20 s, and two joiners reached no other node. One node crashed in the drain.
 No call failed or gave a wrong answer, a new mount read back every kept file, and `fsck` passed. The longest call took 3.9 s while growing, and 1.3 s while shrinking.
