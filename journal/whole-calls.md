@@ -19,7 +19,7 @@ a call after the last reply. So appends by flag overwrote each other, vectored c
 | --- | --- |
 | Hold the write lease through every split write | It was built first. A kill, a cut or a restart still came between the pieces. |
 | Keep the first pieces, and write all with the last | A call that ends early would have been told of bytes that were never written. |
-| Hold the lease for every write of an unseen caller | It would make their vectored writes whole, and every one of a sidecar's writes three commits. Only their appends pay that. |
+| Hold the lease for every write of an unseen caller | It would make their vectored writes whole, and every one of a sidecar's writes three commits. Only their appends pay that, and writes that look like one unaligned MiB. |
 | Do without ASYNC_DIO | It orders the pieces and brings interrupts, but io_uring then repeats a short read from its start. An outside record had 1,792 violations. |
 
 ## Wrong guesses

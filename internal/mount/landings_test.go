@@ -184,7 +184,7 @@ func TestAStatThatIsOvertakenShowsNoEarlierSize(t *testing.T) {
 	a, b := twoMounts(t, mount.RulePromptResizes)
 	a.write("file", "123456789")
 	b.stat("file")
-	resized := lateBy(func() error { return os.Truncate(b.path("file"), 5) }, func() bool { return true })
+	resized := lateBy(func() error { return os.Truncate(b.path("file"), 20) }, func() bool { return true })
 	must(t, os.Truncate(a.path("file"), mount.LateSize))
 	var late unix.Stat_t
 	looked := make(chan error, 1)

@@ -3,13 +3,16 @@ package mount_test
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"os/exec"
+	"slices"
 	"testing"
 	"time"
 	"unsafe"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
 	"github.com/shoal-fs/shoal/internal/clock"
@@ -166,6 +169,31 @@ func TestAReadThroughThePageCacheSeesOneVersion(t *testing.T) {
 		_, err := reader.ReadAt(buf, 0)
 		return errors.Join(err, checkVersion(buf, acknowledged, func(uint64) int { return size }))
 	}))
+}
+
+func TestAppendsGoOnWhileTheirLogIsSentAndEmptied(t *testing.T) {
+	knownbug.OnRequest(t, "A22")
+	a, b := twoMounts(t)
+	a.write("log", "")
+	var jobs errgroup.Group
+	end := time.Now().Add(25 * time.Second)
+	repeat := func(file *os.File, pause time.Duration, call func(*os.File) error) {
+		jobs.Go(func() (err error) {
+			for began := time.Now(); err == nil && began.Before(end); began = time.Now() {
+				if err = call(file); time.Since(began) > 10*time.Second {
+					return fmt.Errorf("a call took %v", time.Since(began))
+				}
+				time.Sleep(pause)
+			}
+			return err
+		})
+	}
+	for _, f := range append(slices.Repeat([]folder{a}, 64), b, b) {
+		repeat(f.open("log", os.O_WRONLY|os.O_APPEND), time.Millisecond, func(log *os.File) error { _, err := log.Write(make([]byte, 50)); return err })
+	}
+	repeat(b.open("log", os.O_WRONLY), 10*time.Millisecond, func(log *os.File) error { return log.Truncate(0) })
+	repeat(a.open("log", os.O_RDONLY), time.Millisecond, func(log *os.File) error { _, err := sent(log); return err })
+	must(t, jobs.Wait())
 }
 
 func TestAJobBehindAnothersFaultCanBeKilled(t *testing.T) {

@@ -4,7 +4,7 @@
 
 **How it showed.** One thread's truncation to 7 bytes was under way. Other clients had seen 7, and another thread on the same mount then got 3.
 
-**Cause.** During a truncation or a `fallocate` that extends, Linux 7.3 puts no more than its own size into `stat`, whatever the mount answers. That was measured: a smaller size does get through. The mount left the raising of the kernel's size to the reply, which lands only when its caller wakes.
+**Cause.** During a truncation or a `fallocate`, if it extends the file, Linux 7.3 puts no more than its own size into `stat`, whatever the mount answers. That was measured: a smaller size does get through. The mount left the raising of the kernel's size to the reply, which lands only when its caller wakes.
 
 **Fix.** The size counts as too small until the mount has raised it, which it does before the reply if the file is open, and otherwise before it answers a `stat`. If another mount has made the file longer still, the size must stand until the reply has landed ([M2](M2-late-reply-discards-stores.md)), so `stat` waits for that. It does so after a `chmod` or `link` too if the file is open, since a job could otherwise see a size and then get SIGBUS below it. A caller that cannot be seen, or that may itself hold the inode's lock, waits for half a second at most. So an unseen `stat` could still be behind if the truncating thread gets no processor for that long just then.
 

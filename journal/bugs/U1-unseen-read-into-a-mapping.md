@@ -2,10 +2,14 @@
 
 **Found by** the review of the design, a model.
 
-**How it showed.** An `O_DIRECT` read from a local disk into a mapped file of the tree lost bytes while another worker read that file. So does a read by io_uring or AIO, or by a caller that the mount cannot see.
+**How it showed.** An `O_DIRECT` read from a local disk into a mapped file of the tree lost bytes while another worker read that file. So does a read by io_uring or AIO, or by a caller that the mount cannot see. By reading, so does one through overlayfs, whose descriptor is not the mount's, or from a mount in another mount namespace.
 
 **Cause.** As in [M1](M1-read-into-a-mapping.md): the pages are pinned, and then dropped.
 
 **Why it stays.** `invalidate_complete_folio2` in `mm/truncate.c` removes a clean page whatever its pins, and the page is dirtied only when the read ends. Nothing tells a FUSE server of a pin, and a read from another file system sends it no request. Not dropping would show other mounts old bytes, and `fuse_file_mmap` drops at each `mmap` in any case. The one clean refusal is to ask for no shared mappings, which takes read-only ones away too. Failing the faults of unseen callers would end SQLite's WAL in every sidecar.
+
+**A second design, tried from outside.** Keep hold of the dropped pages, by splicing them into a pipe, and look at them afterwards. With a staged AIO read of 64 KiB the file and the mapping lacked the bytes, and the pipe had them all. So a loss can be found. It was not built, for three reasons. The mount does not know which pages are pinned, or for how long, so it would have to keep every page that was ever written back: a read from a local disk sends it nothing, and io_uring pins a registered buffer for good. The job's call has returned by the time that the mount looks, so it would still read old bytes in its own mapping. And another mount may have changed the page since, so the bytes could not be put back.
+
+**Newer kernels** add nothing here. The notifications in the newest `fs/fuse/notify.c` that could be read can drop, store and fetch pages, and none takes a page out of mappings while it stays in the cache.
 
 **Test.** `mount.TestAnAsynchronousReadIntoAMappingKeepsItsBytes`, marked as expected to fail. The way round is to read into ordinary memory, and copy.

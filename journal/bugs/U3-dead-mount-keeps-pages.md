@@ -8,4 +8,6 @@
 
 **Why it stays.** Only a holder of the device can drop pages, and none is left. Either process alone now does it for the other. A third would only move the case, since whatever kills the two kills their cgroup. The job's next call on the mount fails with ENOTCONN.
 
+**Second designs**, by reasoning. A thread that is blocked in a drop when the process dies would finish it after the abort. But the abort comes only when the last descriptor of the device is closed, which waits for that thread. The next mount cannot drop the old one's pages either: a notification goes only to its own connection, and each `mmap` that would do it needs a descriptor, while an open of the dead mount fails.
+
 **Test.** `mount.TestAKilledMountLeavesNoOldPage`, marked as expected to fail. The way round is to end a worker's jobs with its mount.

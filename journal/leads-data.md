@@ -1,0 +1,23 @@
+# Leads in the mount's reads, writes and mappings
+
+| Lead or exception | Verdict |
+| --- | --- |
+| The reply to a create that opens an existing file may leave zeros | It would, and is guarded. `mount.TestALateReplyToACreateClearsNoAppend` fails with the guards taken out |
+| `msync` gave EINTR on a handled SIGTERM | Fixed: [M17](bugs/M17-msync-gives-eintr.md) |
+| The test of an AIO write beside an append failed once | Staged, and a second order fixed: [A9](bugs/A9-aio-write-lands-at-the-end.md) |
+| A remount with 12,000 mapped files takes minutes | Faults waited 18 s. Fixed: [K20](bugs/K20-fault-waits-behind-all-drops.md) |
+| The full loads were never run under `--page-cache` | Run once. Reads that race a change tear, and no other answer was wrong. A known issue: [M19](bugs/M19-page-cache-reads-tear.md) |
+| A read-only bind over the mount's folder hides the inode's lock | Fixed: [M18](bugs/M18-read-only-folder-discards-a-store.md) |
+| A read through overlayfs into a mapping may lose bytes | True by reading, and not run. Part of [U1](bugs/U1-unseen-read-into-a-mapping.md) |
+| A call is one step only up to 1 MiB, less a page if unaligned | Fixed for calls that the mount sees: [A8](bugs/A8-vectored-calls-tear.md). The others are [A14](bugs/A14-unseen-split-calls.md). A longer overwrite comes as several requests, and was never promised as one step |
+| A truncation or a punch is one step only up to 256 GiB | Fixed: [N8](bugs/N8-truncation-in-steps.md) |
+| The offset after an append may be a guess | Fixed but for a race or a lapse: [A3](bugs/A3-offset-after-an-append.md), [A15](bugs/A15-offset-after-a-racing-append.md) |
+| A cut-off mount's stores are lost if another wants the file | Ruled out as a bug: a store sends no request, so it is not confirmed before `msync`, `fsync` or `close`, and those fail. Otherwise a dead worker would block the file. The silent case is [U2](bugs/U2-munmap-reports-no-loss.md) |
+| A read into a shared mapping loses its bytes | Fixed: [M1](bugs/M1-read-into-a-mapping.md), [M16](bugs/M16-read-into-another-mounts-mapping.md). The rest is [U1](bugs/U1-unseen-read-into-a-mapping.md) |
+| `sendfile` may give zeros past the old end while the size changes | Ruled out: `filemap_splice_read` takes the pages first and the size afterwards, on a local disk too. Zeros that stayed were [M10](bugs/M10-link-or-punch-leaves-zeros.md) and [M11](bugs/M11-detached-mount-pads-copies.md) |
+| A change of attributes beside another mount's append leaves zeros, which a store saves | Fixed: [M2](bugs/M2-late-reply-discards-stores.md), [M20](bugs/M20-write-back-clears-an-append.md) |
+| Mappings keep old bytes while both processes of a mount are frozen | A known issue, for the reason of [U3](bugs/U3-dead-mount-keeps-pages.md): nobody is left to drop them |
+| A file that is also open with `O_APPEND` gives SIGBUS in a cut | Fixed up to 16 MiB: [M8](bugs/M8-mapped-log-gets-sigbus.md) |
+| Before Linux 6.6, shared mappings fail, or tear with `--page-cache` | The kernel refuses them with an error (`fuse_file_mmap`), and the mount says so when it starts. The option is [M19](bugs/M19-page-cache-reads-tear.md) |
+| A running program can be overwritten from another mount | Fixed but for a writer that came first, or a fault: [U6](bugs/U6-running-program-can-be-overwritten.md) |
+| A slow worker keeps its leases on sizes and pages, so changes wait for it each time | Ruled out: each wait is one lease at most, as promised, and without those leases its mappings would be stale or stop |
