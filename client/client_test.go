@@ -219,6 +219,51 @@ func TestLongAppendsStayWhole(t *testing.T) {
 	})
 }
 
+func TestALongAppendIsOneStepBesideItsOwnClientsTruncations(t *testing.T) {
+	withClients(t, func(t *testing.T, _ *simcluster.Cluster, a, b *client.FS) {
+		const size = 3 << 20
+		log := must(a.OpenFile("log", os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o644))
+		for after := time.Duration(0); after < 10*time.Millisecond; after += time.Millisecond {
+			emptied := make(chan error)
+			time.AfterFunc(after, func() { emptied <- a.Truncate("log", 0) })
+			expect(t, errors.Join(errOf(log.Write(make([]byte, size))), <-emptied), nil)
+			if got := must(b.Stat("log")).Size(); got%size != 0 {
+				t.Errorf("the log has %d bytes", got)
+			}
+		}
+	})
+}
+
+func TestAClientThatClosesAfterALongAppendHoldsNobodyUp(t *testing.T) {
+	withClients(t, func(t *testing.T, cluster *simcluster.Cluster, _, b *client.FS) {
+		inner := must(cluster.Client(t.Context(), "c", "a"))
+		c := must(client.Dial(fsclient.Provide(t.Context(), inner), client.Options{})).WithUser(client.User{})
+		must(must(c.OpenFile("log", os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o644)).Write(make([]byte, 2<<20)))
+		expect(t, c.Close(), nil)
+		began := time.Now()
+		if must(b.ReadFile("log")); time.Since(began) > time.Second {
+			t.Errorf("a read took %v", time.Since(began))
+		}
+	})
+}
+
+func TestALongAppendGoesOnAfterItsLeaseCameTooLate(t *testing.T) {
+	withClients(t, func(t *testing.T, cluster *simcluster.Cluster, a, b *client.FS) {
+		log := must(a.OpenFile("log", os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o644))
+		must(log.Write([]byte("x")))
+		for _, node := range cluster.Names(simcluster.AllNodes) {
+			cluster.Net.Cut(string(node), "a")
+		}
+		var appending sync.WaitGroup
+		appending.Go(func() { expect(t, errOf(log.Write(make([]byte, 2<<20))), nil) })
+		time.Sleep(4 * time.Second) // the grant waits out this client's own leases
+		must(b.ReadFile("log"))
+		time.Sleep(5 * time.Second)
+		cluster.Net.HealAll()
+		appending.Wait()
+	})
+}
+
 func TestALongAppendThatIsCancelledHoldsNobodyUp(t *testing.T) {
 	withClients(t, func(t *testing.T, _ *simcluster.Cluster, a, b *client.FS) {
 		expect(t, b.WriteFile("log", nil, 0o644), nil)

@@ -226,14 +226,18 @@ func TestTwoHoldersThatUpgradeASharedFlockTakeTurns(t *testing.T) {
 	})
 }
 
-// giveUpInACut asks for a lock that is granted, and gives up since the answer is lost.
-func (l *lineage) giveUpInACut(ctx context.Context, f *fsclient.File, lock fsop.Lock) {
+func (l *lineage) loseAnswers() {
 	for _, node := range l.cluster.Names("nodes") {
 		l.cluster.Net.Cut(string(node), l.host)
 	}
+}
+
+// giveUpInACut asks for a lock that is granted, and gives up since the answer is lost.
+func (l *lineage) giveUpInACut(ctx context.Context, f *fsclient.File, lock fsop.Lock) error {
+	l.loseAnswers()
 	brief, cancel := context.WithTimeout(ctx, 100*time.Millisecond)
 	defer cancel()
-	l.want(f.WaitLock(brief, lock), syscall.EINTR)
+	return f.WaitLock(brief, lock)
 }
 
 func TestALockWhoseCallFailedIsGivenBack(t *testing.T) {
@@ -243,7 +247,7 @@ func TestALockWhoseCallFailedIsGivenBack(t *testing.T) {
 				rival, l := p.create(ctx, "db", nil), newLineage(ctx, p)
 				f := l.open(fsclient.Holding{Ino: rival.Ino(), ID: 1})
 				p.want(f.TryLock(ctx, fsop.Lock{Type: fsop.Shared, First: 1, Last: 1}), nil)
-				l.giveUpInACut(ctx, f, fsop.Lock{Type: fsop.Exclusive, Last: 2})
+				p.want(l.giveUpInACut(ctx, f, fsop.Lock{Type: fsop.Exclusive, Last: 2}), syscall.EINTR)
 				if p.cluster.Net.HealAll(); crashes {
 					f = l.crash(ctx, func() {})[1]
 				}
@@ -270,5 +274,33 @@ func TestAnUnlockThatIsOwedOutlivesACrashAndComesFirst(t *testing.T) {
 		time.Sleep(time.Second)
 		p.want(rival.TryLock(ctx, oneByte(1, fsop.Exclusive)), nil)
 		p.want(rival.TryLock(ctx, oneByte(0, fsop.Exclusive)), syscall.EAGAIN)
+	})
+}
+
+func TestALockWhoseCallFailsAfterACrashIsGivenBack(t *testing.T) {
+	withPair(t, func(ctx context.Context, p pair) {
+		rival, l := p.create(ctx, "db", nil), newLineage(ctx, p)
+		f := l.open(fsclient.Holding{Ino: rival.Ino(), ID: 1})
+		must(f.Write(ctx, root, []byte("x"), 0))
+		l.loseAnswers()
+		go func() { _ = f.WaitLock(ctx, exclusiveFlock) }()
+		time.Sleep(100 * time.Millisecond)
+		l.crash(ctx, func() {}) // and the call is given up before it is repeated
+		time.Sleep(2 * fsop.KeepLocksFor)
+		p.want(rival.TryLock(ctx, exclusiveFlock), nil)
+	})
+}
+
+func TestADowngradeThatIsInterruptedInACutSucceeds(t *testing.T) {
+	withPair(t, func(ctx context.Context, p pair) {
+		rival, l, sharedFlock := p.create(ctx, "db", nil), newLineage(ctx, p), fsop.Lock{Flock: true, Type: fsop.Shared}
+		f := l.open(fsclient.Holding{Ino: rival.Ino(), ID: 1})
+		p.want(f.TryLock(ctx, exclusiveFlock), nil)
+		p.want(l.giveUpInACut(ctx, f, sharedFlock), nil)
+		p.want(rival.TryLock(ctx, sharedFlock), nil)
+		p.cluster.Net.HealAll()
+		time.Sleep(2 * fsop.KeepLocksFor)
+		must(f.Write(ctx, root, []byte("x"), 0))
+		p.want(rival.TryLock(ctx, exclusiveFlock), syscall.EAGAIN)
 	})
 }

@@ -37,19 +37,21 @@ func (f *File) UnlockLater(lock fsop.Lock) {
 // Owe takes a debt on, such as a predecessor's. It does not wait.
 func (f *File) Owe(d Debt) {
 	t := &f.client.locks
+	owed := []debt{{Debt: d, via: f}}
+	f.client.record(owed)
 	t.mu.Lock()
-	f.client.owe(t.of(f.ino), debt{Debt: d, via: f})
+	l := t.of(f.ino)
+	l.debts = append(l.debts, owed...)
 	t.mu.Unlock()
 	f.paySoon()
 }
 
-// owe needs the lock table's mu.
-func (c *Client) owe(l *inodeLocks, debts ...debt) {
-	for _, d := range debts {
-		if d.erase = func() {}; c.keepDebt != nil {
-			d.erase = c.keepDebt(d.Debt)
+// record makes debts outlive this process, until they are erased.
+func (c *Client) record(debts []debt) {
+	for i := range debts {
+		if debts[i].erase = func() {}; c.keepDebt != nil {
+			debts[i].erase = c.keepDebt(debts[i].Debt)
 		}
-		l.debts = append(l.debts, d)
 	}
 }
 
@@ -85,8 +87,9 @@ func (c *Client) pay(ctx context.Context, l *inodeLocks) error {
 	return nil
 }
 
-// undoing returns what puts a range back as it is now, whether or not a request for it is granted meanwhile.
-func (l *inodeLocks) undoing(asked heldRange) (debts []debt) {
+// undoing returns what puts a range back as it is now, whether or not a request for it is granted meanwhile. weakens is
+// set if the request asks for nothing that its owner lacks.
+func (l *inodeLocks) undoing(asked heldRange) (debts []debt, weakens bool) {
 	free := []heldRange{asked}
 	for _, r := range l.held {
 		if r.overlaps(asked) {
@@ -99,5 +102,5 @@ func (l *inodeLocks) undoing(asked heldRange) (debts []debt) {
 	for _, r := range free {
 		debts = append(debts, r.debt(fsop.Unlocked))
 	}
-	return debts
+	return debts, len(free) == 0 && asked.kind == fsop.Shared
 }

@@ -180,3 +180,33 @@ func TestARefusedFlockTakesNoGrantFromAnotherThread(t *testing.T) {
 		}
 	})
 }
+
+// The kernel ends a wait for a lock at each signal, and then begins it again.
+func TestAWaiterThatIsOftenInterruptedKeepsItsPlace(t *testing.T) {
+	withPair(t, func(ctx context.Context, p pair) {
+		waiter := p.b.Open(p.create(ctx, "lock", nil).Ino())
+		busy, stop := context.WithTimeout(ctx, 5*time.Second)
+		var others sync.WaitGroup
+		for owner := range uint64(4) {
+			f, lock := p.a.Open(waiter.Ino()), fsop.Lock{Owner: owner, Flock: true, Type: fsop.Exclusive}
+			others.Go(func() {
+				for f.WaitLock(busy, lock) == nil {
+					time.Sleep(100 * time.Millisecond)
+					p.want(f.UnlockAll(ctx), nil)
+				}
+			})
+		}
+		time.Sleep(time.Second)
+		var err error = syscall.EINTR
+		for errors.Is(err, syscall.EINTR) {
+			brief, cancel := context.WithTimeout(ctx, 70*time.Millisecond)
+			err = waiter.WaitLock(brief, exclusiveFlock)
+			cancel()
+		}
+		if p.want(err, nil); busy.Err() != nil {
+			p.Error("the waiter had no turn until the others had gone")
+		}
+		stop()
+		others.Wait()
+	})
+}

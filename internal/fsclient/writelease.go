@@ -219,14 +219,10 @@ func (l *WriteLease) Working() (done func()) {
 
 // Release closes the lease. The file's pages must be gone, and their write-backs over. After EINTR it is still closed.
 func (l *WriteLease) Release(ctx context.Context) error {
-	l.end()
-	_, err := await(ctx, l.gone)
-	return err
-}
-
-func (l *WriteLease) end() {
 	l.recalled.Store(true)
 	l.release()
+	_, err := await(ctx, l.gone)
+	return err
 }
 
 func (l *WriteLease) noteProgress() { l.progressed.Store(int64(l.client.clock.Now())) }
@@ -322,7 +318,7 @@ func (l *WriteLease) recall() {
 	l.client.spawn(func() {
 		if observer := l.client.writeLeases.observer; observer != nil {
 			observer.Recall(l)
-		} else if l.forCall {
+		} else if l.forCall && l.Until() > 1 { // its caller has it, and it is not closed
 			return
 		}
 		l.release()

@@ -85,8 +85,8 @@ func (q lockQueues) drop(ino ident.Ino, gone func(*lockWaiter) bool) {
 	}
 }
 
-// queueForLock gives a waiter a place, or leaves it the one that it has. One that does not come back loses it at once.
-func (o *owner) queueForLock(ino ident.Ino, lock fsop.Lock) (_ *lockWaiter, leave func(comesBack bool)) {
+// queueForLock gives a waiter a place, or leaves it the one that it has. One that is interrupted may be about to wait again.
+func (o *owner) queueForLock(ino ident.Ino, lock fsop.Lock) (_ *lockWaiter, leave func()) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	q, now := o.keeping.queues, o.host.Clock.Now()
@@ -96,13 +96,10 @@ func (o *owner) queueForLock(ino ident.Ino, lock fsop.Lock) (_ *lockWaiter, leav
 	}
 	w := q[ino][i]
 	w.inside++
-	return w, func(comesBack bool) {
+	return w, func() {
 		o.mu.Lock()
 		defer o.mu.Unlock()
-		if w.inside--; comesBack {
-			w.until = o.host.Clock.Now().Add(keepPlaceFor)
-		} else {
-			q.drop(ino, func(other *lockWaiter) bool { return other == w && w.inside == 0 })
-		}
+		w.inside--
+		w.until = o.host.Clock.Now().Add(keepPlaceFor)
 	}
 }

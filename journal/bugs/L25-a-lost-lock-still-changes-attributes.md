@@ -11,3 +11,5 @@
 **Test.** `mount.TestALostLockLetsNoDescriptorChangeTheFile`, seen to fail without the fix.
 
 **Cost.** Until the fenced descriptors are closed, a later job on that mount also gets EIO for these calls on that file, unless it makes them by path and the mount can see it.
+
+**What a tester then found** (a model). `setxattrat`, `removexattrat` and `futimesat` can also go by a descriptor, and were missing from the list. Only the finder's case shows those.

@@ -1,6 +1,10 @@
 package thread
 
-import "golang.org/x/sys/unix"
+import (
+	"slices"
+
+	"golang.org/x/sys/unix"
+)
 
 // MayChangeByDescriptor reports whether the call may be one that changes the attributes of an open file.
 func (c Call) MayChangeByDescriptor() bool {
@@ -11,8 +15,10 @@ func (c Call) MayChangeByDescriptor() bool {
 		return c.args[1] == 0 || c.args[3]&unix.AT_EMPTY_PATH != 0
 	case unix.SYS_FCHOWNAT:
 		return c.args[4]&unix.AT_EMPTY_PATH != 0
+	case unix.SYS_SETXATTRAT, unix.SYS_REMOVEXATTRAT:
+		return c.args[2]&unix.AT_EMPTY_PATH != 0
 	case unix.SYS_FCHMODAT2:
 		return c.args[3]&unix.AT_EMPTY_PATH != 0
 	}
-	return c.narrow
+	return c.narrow || slices.Contains(oldDescriptorCalls, c.number)
 }
