@@ -304,3 +304,16 @@ func TestADowngradeThatIsInterruptedInACutSucceeds(t *testing.T) {
 		p.want(rival.TryLock(ctx, exclusiveFlock), syscall.EAGAIN)
 	})
 }
+
+func TestUndoingAnUpgradeTakesNoLockThatACloseHasGivenUp(t *testing.T) {
+	withPair(t, func(ctx context.Context, p pair) {
+		rival, l := p.create(ctx, "db", nil), newLineage(ctx, p)
+		f := l.open(fsclient.Holding{Ino: rival.Ino(), ID: 1})
+		p.want(f.TryLock(ctx, oneByte(1, fsop.Shared)), nil)
+		time.AfterFunc(time.Second, func() { f.UnlockLater(oneByte(1, fsop.Unlocked)) })
+		p.want(l.giveUpInACut(ctx, f, oneByte(1, fsop.Exclusive)), syscall.EINTR)
+		p.cluster.Net.HealAll()
+		time.Sleep(2 * fsop.KeepLocksFor)
+		p.want(rival.TryLock(ctx, oneByte(1, fsop.Exclusive)), nil)
+	})
+}
