@@ -14,4 +14,4 @@
 
 **Passed over.** Paying a debt from a goroutine alone. A program that asks again at once could win the turn, and the late unlock would then free a lock that it holds.
 
-**What a tester then read** (a model). The debt that undoes an upgrade could be queued behind another thread's close, and so take the lock again. It now goes first. `TestUndoingAnUpgradeTakesNoLockThatACloseHasGivenUp` failed before. L26 and L27 came from this fix too.
+**What a tester then read** (a model). The debt that undoes an upgrade could be queued behind another thread's close, and so take the lock again. It now goes first. `TestUndoingAnUpgradeTakesNoLockThatACloseHasGivenUp` failed before. L27 and L29 came from this fix too.
