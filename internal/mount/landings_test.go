@@ -91,18 +91,19 @@ func TestAWriteBackBesideALateChmodClearsNoAppend(t *testing.T) {
 	withoutForks(t)
 	for _, added := range []string{"new", strings.Repeat("n", 200_000)} { // after which the fill is short, or is not
 		a.write("log", "old")
-		file, view := b.mapFile("log", os.O_RDWR, 3)
+		file, view := b.mapFile("log", os.O_RDWR, 5)
 		mode := a.stat("log").Mode&0o777 ^ 0o040
 		changed := lateBy(func() error { return file.Chmod(os.FileMode(mode)) }, func() bool { return a.stat("log").Mode&0o777 == mode })
 		log, appended := a.open("log", os.O_WRONLY|os.O_APPEND), make(chan error, 1)
 		go func() { _, err := log.WriteString(added); appended <- err }()
 		eventually(t, "the append shows", func() bool { return a.stat("log").Size > 3 })
 		poke(t, view, 0, "O")
+		poke(t, view, 4, "E")
 		must(t, unix.SyncFileRange(int(file.Fd()), 0, 0, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT))
 		must(t, errors.Join(<-changed, <-appended))
 		poke(t, view, 1, "L")
 		must(t, file.Sync())
-		a.wantContent("log", "OLd"+added)
+		a.wantContent("log", "OLdnE"+added[2:])
 		must(t, os.Remove(a.path("log")))
 	}
 }

@@ -156,6 +156,11 @@ func TestALateReplyDiscardsNoStoreOnADetachedMountWithoutRoot(t *testing.T) {
 	wantStoreAfterLateChmod(a, b.detach())
 }
 
+func TestAReplyThatIsSecondsLateDiscardsNoStore(t *testing.T) {
+	knownbug.Race(t, "M20")
+	wantStoreAfterLateChmod(twoMounts(t, mount.RulePromptSizes, mount.RulePromptEnough))
+}
+
 func TestAReadThroughThePageCacheSeesOneVersion(t *testing.T) {
 	knownbug.Race(t, "M19")
 	a, b := twoMounts(t, mount.RuleDirectReads)

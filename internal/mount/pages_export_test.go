@@ -30,6 +30,9 @@ var RulePromptResizes = rule.Declare("a change of size is made and answered at o
 // RulePromptHearing is for staging races. Without it, the mount is late to act on the announcement of a size.
 var RulePromptHearing = rule.Declare("a new size is taken in at once")
 
+// RulePromptEnough is for staging a race. Without it, the replies that RulePromptSizes is about outlast a fill's patience.
+var RulePromptEnough = rule.Declare("no reply is seconds late")
+
 const (
 	LateSize    = 12
 	LateRead    = 40_000
@@ -47,7 +50,9 @@ func init() {
 		n.poll(func() bool {
 			return r.Op() == fusedev.Fallocate || n.size > size && (RuleAwaitLanding.Kept() || !n.tooSmall)
 		})
-		time.Sleep(repliesLate)
+		if time.Sleep(repliesLate); !RulePromptEnough.Kept() {
+			time.Sleep(5 * repliesLate)
+		}
 	}
 
 	write := operations[fusedev.Write]

@@ -8,10 +8,10 @@
 
 **Fix.** Pages that were filled under the write lease while the size was too small are dropped before it is raised. And such a fill now waits for as long as the kernel's ctime shows that the reply is still on its way, up to 2 s.
 
-**What failed first.** The drop alone lost a store past the kernel's size, by a job that had seen the new bytes in the page. A plain wait of 2 s took the longest call of a crowd of writers from 7 s to 9.5, since the inode's lock may pass to a write that waits for that very page.
+**What failed first.** Only short fills waited, so the store was still lost after a long append. The drop alone lost a store past the kernel's size, by a job that had seen the new bytes in the page. A plain wait of 2 s took the longest call of a crowd of writers from 7 s to 9.5, since the inode's lock may pass to a write that waits for that very page.
 
-**What remains.** Such a store past the old end is still lost if the reply takes over 2 s, or if the job makes it before `stat` or the other worker's call has shown the new size. No byte that a `write` has confirmed is.
+**What remains.** Such a store past the old end is still lost if the reply takes over 2 s, or 50 ms for that of a truncation, which may need the page to land. So it is if the reply had landed before the fill came, and the proof of that takes over 50 ms. The job must have learnt of the new bytes by other means than `stat`, which waits. No byte that a `write` has confirmed is lost.
 
-**Test.** `mount.TestAWriteBackBesideALateChmodClearsNoAppend`.
+**Test.** `mount.TestAWriteBackBesideALateChmodClearsNoAppend`. `mount.TestAReplyThatIsSecondsLateDiscardsNoStore` shows what remains, and is marked as expected to fail.
 
 **Cost.** A fault can wait for a late `chmod`, `futimens` or `link` on its mount.
