@@ -26,9 +26,9 @@ A node that starts during such a spell may exit, saying that the configuration i
 
 At first a call that got EIO counted as one with no answer, which may take effect at any time. The search for an order then gave up on one seed in 160.
 
-**Unexplained.** In one run of seed 1193, before its storm on reads, writes of over 16 KiB to one shard waited 10.5 s while smaller ones went on. One of three nodes was kept out of service, and the journals had their least size. They ended 0.2 s after that node's return and a `flush`. Eight more runs passed.
+**Unexplained.** In one run of seed 1193, before its storm on reads, writes of over 16 KiB to one shard waited 10.5 s while smaller ones went on. One of three nodes was kept out of service, and the journals had their least size. They ended 0.2 s after that node's return and a `flush`. 150 more runs passed.
 
 ## The time of `internal/shard` under the race detector
 
-All but a few short tests already run in parallel, so the package is bound by its processors. The two long tests of [J1](bugs/J1-records-jam-the-journal.md) run in CI only without the detector, and have no smaller form.
+All but a few short tests already run in parallel, so the package is bound by its processors. A profile of two that mostly wait is flat: polls, heartbeats and their encryption. Nothing was changed. The two long tests of [J1](bugs/J1-records-jam-the-journal.md) run in CI only without the detector, and have no smaller form.
 The same admission runs under it in `TestABurstOfSmallChangesWithLargeRecordsLeavesRoomToFlush` and `TestRenamesThatWaitOutTheBucketLeaveRoomToFlush`, but not with a crowd's locks or with kept files.
