@@ -164,3 +164,9 @@ func TestARenameWithNoStackToReadWaitsForNoMove(t *testing.T) {
 	a, b := inNewFolder(t, startMount(t), startMount(t, mount.RuleNoGates, mount.RuleStacks))
 	moveUnderARename(t, a, b)
 }
+
+func TestAMovingFolderWithNoStackToReadIsNeverStale(t *testing.T) {
+	knownbug.Race(t, "N28")
+	a, b := inNewFolder(t, startMount(t), startMount(t, mount.RuleStacks))
+	keepAFolderMoving(t, a, b)
+}

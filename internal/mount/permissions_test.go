@@ -18,6 +18,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/creds"
 	"github.com/shoal-fs/shoal/internal/fsop"
 	"github.com/shoal-fs/shoal/internal/mount"
+	"github.com/shoal-fs/shoal/internal/rule"
 )
 
 const former, present = 1001, 1002
@@ -477,4 +478,29 @@ func TestAnOwnerCanChangeAProgramWithCapabilitiesThroughASquashingMount(t *testi
 	must(t, as(former, former, nil, func() error { return os.WriteFile(farm.path("program"), []byte("new"), 0) }))
 	_, err := unix.Getxattr(a.path("program"), "security.capability", nil)
 	wantError(t, err, unix.ENODATA)
+}
+
+// The unlink holds the lock of the tree's root, and its look-up must first give the kernel the new mode. The mount's way
+// to its own files leads through that root too, and a new mount has not gone it yet.
+func TestAChangeInTheRootDoesNotWaitForItsOwnLock(t *testing.T) {
+	t.Parallel()
+	for name, omitted := range map[string][]*rule.Rule{"as root": nil, "without handles": {mount.RuleHandles}} {
+		t.Run(name, func(t *testing.T) {
+			a, b := twoMounts(t, omitted...)
+			file := filepath.Base(a.root) + ".file"
+			a.root, b.root = a.dir, b.dir
+			a.write(file, "")
+			b.open(file, unix.O_PATH)
+			must(t, os.Chmod(a.path(file), 0o600))
+			removed := make(chan error, 1)
+			go func() { removed <- unix.Unlink(b.path(file)) }()
+			select {
+			case err := <-removed:
+				must(t, err)
+			case <-time.After(time.Minute):
+				_ = unix.Unmount(b.dir, unix.MNT_FORCE) // so that the test can end
+				t.Fatal("the unlink hangs")
+			}
+		})
+	}
 }

@@ -89,7 +89,10 @@ func TestStatSeesGrowthDuringALocalResize(t *testing.T) {
 }
 
 // One mount moves a folder to and fro. The other uses it meanwhile, and keeps its kernel's rename lock busy.
-func TestAMovingFolderIsNeverStale(t *testing.T) { withAndWithoutStacks(t, keepAFolderMoving) }
+func TestAMovingFolderIsNeverStale(t *testing.T) {
+	a, b := twoMounts(t)
+	keepAFolderMoving(t, a, b)
+}
 
 func keepAFolderMoving(t *testing.T, a, b folder) {
 	a.mkdirs("0/moving/inner", "1", "2", "x/other", "y")
