@@ -16,7 +16,7 @@
 | Seed 741268's cause is only probable | Still so. That stall, of a flush behind a compaction, has a test of its own |
 | An owner's thread stops between the check and the revocation | Not modelled. It needs one thread to stop for seconds while the process's others run and renew its lease, which a pause of the process does not do |
 | A takeover replays up to 20,000 large records | Fixed: [J20](bugs/J20-large-records-make-a-long-replay.md) |
-| Damage to a volume's stamp of its life makes the node refuse its own journal | By reading only: a stamp that cannot be read counts as the present life. If an older one shows through, the node refuses to start and says so. That is one zone's damaged disk, whose copies the others have |
+| Damage to a volume's stamp of its life makes the node refuse its own journal | True, and it must. It now says why: [J21](bugs/J21-damaged-stamp-blames-the-bucket.md) |
 | A live journal folder is deleted | Fixed: [J15](bugs/J15-writes-into-deleted-files.md) |
 | A node that is cut off and silent in turn | Fixed: [E7](bugs/E7-a-flapping-node-makes-epochs.md) |
 | A rename starves at a participant whose overlay stays full, and `status` asks a node that loses large packets | Ruled out: a test of each passed, since [J1](bugs/J1-records-jam-the-journal.md) and [B4](bugs/B4-node-that-carries-no-data.md) |

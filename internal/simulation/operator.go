@@ -14,6 +14,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/config"
 	"github.com/shoal-fs/shoal/internal/ident"
 	"github.com/shoal-fs/shoal/internal/simcluster"
+	"github.com/shoal-fs/shoal/internal/volume"
 )
 
 const (
@@ -37,7 +38,10 @@ type operator struct {
 	// failedDisks has the nodes whose present process has been given a reason to exit with EIO, and whether that lasts.
 	failedDisks map[ident.NodeName]bool
 	stops       orders
-	drains      map[ident.NodeName]orders
+	// spoilt has the nodes whose disks are damaged beyond the fault model, and refusing is set once one will not start for that.
+	spoilt   []ident.NodeName
+	refusing bool
+	drains   map[ident.NodeName]orders
 	// volumes has each name's last known volume, and wiped those that a fault has emptied.
 	volumes map[ident.NodeName]ident.Volume
 	wiped   map[ident.Volume]bool
@@ -133,6 +137,18 @@ func (o *operator) noteWiped(name ident.NodeName) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.wiped[o.volumes[name]] = true
+}
+
+// noteSpoilt lets the nodes refuse to start on a damaged disk, and returns what tells whether one has.
+func (o *operator) noteSpoilt(names []ident.NodeName) (refusing func() bool) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.spoilt = names
+	return func() bool {
+		o.mu.Lock()
+		defer o.mu.Unlock()
+		return o.refusing
+	}
 }
 
 func (o *operator) noteSettled() {
@@ -236,7 +252,8 @@ func (o *operator) attend(name ident.NodeName, outcome error, needed bool) {
 		diskFailed := excused && errors.Is(outcome, syscall.EIO)
 		misled := o.misled.Load() && (errors.Is(outcome, config.ErrMissing) || errors.Is(outcome, config.ErrUnformatted) ||
 			strings.Contains(outcome.Error(), "on another bucket"))
-		if !errors.Is(outcome, syscall.ENOSPC) && !diskFailed && !misled && !errors.Is(outcome, config.ErrUnreachable) {
+		refuses := slices.Contains(o.spoilt, name) && errors.Is(outcome, volume.ErrDamaged)
+		if o.refusing = o.refusing || refuses; !errors.Is(outcome, syscall.ENOSPC) && !diskFailed && !refuses && !misled && !errors.Is(outcome, config.ErrUnreachable) {
 			o.load.Fail("node %s exited: %v", name, outcome)
 		}
 	}

@@ -49,20 +49,21 @@ func (r *run) spoilTwoZones(random *rand.Rand) error {
 			r.Disk(name).FlipBit()
 		}
 	}
+	refusing := r.operator.noteSpoilt(spoilt)
 	if release(); err != nil {
 		return err
 	}
 
-	stranded := false
+	needsOperator := false
 	if _, err := r.Await(ctx, func(status *admin.Status) bool {
 		c, err := admin.Config(ctx, r.Bucket)
-		stranded = err == nil && len(c.StrandedShards()) > 0
-		return stranded || status.Healthy
+		needsOperator = err == nil && len(c.StrandedShards()) > 0 || refusing()
+		return needsOperator || status.Healthy
 	}); err != nil {
 		return fmt.Errorf("with two zones' disks spoilt, the cluster neither serves nor asks for a salvage: %w", err)
 	}
-	r.note("a shard is stranded: %v", stranded)
-	return r.readWitnesses(ctx, written, stranded, alone)
+	r.note("a shard is stranded, or a node refuses its disk: %v", needsOperator)
+	return r.readWitnesses(ctx, written, needsOperator, alone)
 }
 
 func (r *run) writeWitnesses(ctx context.Context, random *rand.Rand) (written map[ident.Ino][]byte, _ error) {
@@ -91,7 +92,7 @@ func (r *run) writeWitnesses(ctx context.Context, random *rand.Rand) (written ma
 	return written, nil
 }
 
-// readWitnesses allows a wait if a shard is stranded, and EIO if the damage may be in every copy.
+// readWitnesses allows a wait if an operator is needed, and EIO if the damage may be in every copy.
 func (r *run) readWitnesses(ctx context.Context, written map[ident.Ino][]byte, mayWait, mayFail bool) error {
 	ctx, cancel := context.WithTimeout(ctx, 3*stormGrace)
 	defer cancel()

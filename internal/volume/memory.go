@@ -174,14 +174,19 @@ func (m *Memory) FlipBit() bool {
 }
 
 // Damage flips a bit in the first place in each file that holds the bytes, and returns how many files did.
-func (m *Memory) Damage(containing []byte) (files int) {
+func (m *Memory) Damage(containing []byte) (files int) { return m.damage(containing, 0) }
+
+// DamageBefore is Damage for the byte before them, which is in a record's frame if they are its header.
+func (m *Memory) DamageBefore(containing []byte) (files int) { return m.damage(containing, -1) }
+
+func (m *Memory) damage(containing []byte, offset int) (files int) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	for _, data := range m.files {
 		whole := make([]byte, data.size)
 		data.read(0, whole)
 		if at := bytes.Index(whole, containing); at >= 0 {
-			data.flip(int64(at), 0)
+			data.flip(int64(at+offset), 0)
 			files++
 		}
 	}
