@@ -18,6 +18,7 @@ Each was a suspicion or an admitted exception of release 0.2.0. Ids name files i
 | The last `munmap` can free a `flock` before stores that were kept through a cut have landed | By reading, a rival's read still recalls the write lease, and so gets them. If a second cut loses them, the job has closed its descriptor, which is U2 |
 | A paused mount's waiters delay a free lock | Real, and fixed: L22 |
 | An owner's thread could stop between the check of a deadline and the revocation | Not modelled. It needs one thread to stand still for seconds under the shard's lock while the others run |
+| After a failed write-back the kernel skips FLUSH (`fuse_flush`), so a dead child's `fcntl` lock stays while its parent has the file open | Not reproduced. By reading, a cut gives the kernel no error, since those write-backs are kept and answered at once. It gets one if the lock is lost already, if the mount stops, or if the owner refuses a write-back under a lease that still runs |
 | Mounts without root | Never run as another user. Root now runs the same code in the test of K19 |
 
 ## Restarts and crashes at size
