@@ -14,3 +14,5 @@
 
 **What failed, or was passed over.** The first suspects were a flush that had lost its turn, leaked credit and the server's budget for requests. A log line for any wait of over 4 s in admission showed nothing, since each wait was short. A dump of the goroutines showed the second wait for room.
 Keeping the blocks instead would hold up cold reads for as long as the journal is full. Letting an edit that was once admitted append without asking again would let thousands land at once after an outage, which is the jam again.
+
+**Seen once since.** Seed 1193 had two large writes of 10.5 s, with the same small cache and journal, and a bucket of up to 200 ms. Eight more runs of it passed. Loads of over 1 s, as above, would explain it, but that was not traced.
