@@ -26,6 +26,8 @@ A node that starts during such a spell may exit, saying that the configuration i
 
 At first a call that got EIO counted as one with no answer, which may take effect at any time. The search for an order then gave up on one seed in 160.
 
+About 430 seeds have had such a storm, and none lost a byte or stalled after it. Seven of the first 160 failed for the two reasons above, or for an EIO that came just after the spell, for a call that began in it. One later failed in another storm.
+
 **Unexplained.** In one run of seed 1193, before its storm on reads, writes of over 16 KiB to one shard waited 10.5 s while smaller ones went on. One of three nodes was kept out of service, and the journals had their least size. They ended 0.2 s after that node's return and a `flush`. 150 more runs passed.
 
 ## The time of `internal/shard` under the race detector
