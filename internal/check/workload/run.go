@@ -91,7 +91,7 @@ func (r *Run) AllowEIO() (end func()) {
 
 // Allowed reports whether AllowEIO covers the error of a call that began at a time in the history.
 func (r *Run) Allowed(err error, began time.Duration) bool {
-	return errors.Is(err, syscall.EIO) && int64(began) < r.eioUntil.Load()
+	return errors.Is(err, syscall.EIO) && int64(max(began, 0)) < r.eioUntil.Load()
 }
 
 // Start makes the workload's tree through setup. Nothing else happens until clients Join. The caller closes all views.
