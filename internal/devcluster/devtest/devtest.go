@@ -56,6 +56,14 @@ func NeedFUSE(t testing.TB) {
 	}
 }
 
+// Costly skips a test that needs minutes, or a machine to itself, unless it is asked for.
+func Costly(t testing.TB) {
+	t.Helper()
+	if os.Getenv("SHOAL_COSTLY_TESTS") == "" {
+		t.Skip("it needs a quiet machine and some minutes, so it runs only with SHOAL_COSTLY_TESTS=1")
+	}
+}
+
 // Options completes o for a quick cluster in a new folder: 3 nodes, 16 shards, a fast bucket and small caches.
 // When the test ends, whatever runs there is killed and unmounted, and the folder is deleted.
 func Options(t testing.TB, o devcluster.Options) devcluster.Options {
