@@ -7,9 +7,9 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"slices"
 	"strconv"
-	"sync"
 	"syscall"
 	"time"
 
@@ -80,7 +80,7 @@ drained. A local cluster needs neither command. Run one autoscaler for a cluster
 				return err
 			}
 			defer cluster.Client.Close()
-			machines.Start, machines.Stop, machines.Log = shellHook(start, nil), shellHook(stop, new(sync.Map)), o.Log
+			machines.Start, machines.Stop, machines.Log = shellHook(start, false), shellHook(stop, true), o.Log
 			o.Status, o.Fleet, machines.Drain, machines.Expect = cluster.Status, &machines, cluster.Park, cluster.Expect
 			return autoscale.Run(cmd.Context(), o)
 		},
@@ -110,18 +110,36 @@ drained. A local cluster needs neither command. Run one autoscaler for a cluster
 	return cmd
 }
 
-// shellHook keeps in givenUp, unless that is nil, the output of each node's run that it has given up. Every process of that run
-// holds a lock on the file, also one that cannot be killed from here, and the node's next run waits for their end.
-func shellHook(script string, givenUp *sync.Map) autoscale.Hook {
+// lockHook returns a file for every process of a node's hook to inherit. Its lock lasts until they have all ended, also if
+// they cannot be killed from here, or outlive this autoscaler.
+func lockHook(name ident.NodeName) (*os.File, error) {
+	path := filepath.Join(os.TempDir(), fmt.Sprintf("shoal-stop-%d-%s.lock", os.Geteuid(), name))
+	lock, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|syscall.O_NOFOLLOW, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	if err = unix.Flock(int(lock.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
+		return nil, errors.Join(fmt.Errorf("%w: a command of its last run still holds %s", autoscale.ErrUnfinished, path), lock.Close())
+	}
+	return lock, nil
+}
+
+// shellHook with inTurn refuses to run for a node while anything is left of a run that was not seen to finish.
+func shellHook(script string, inTurn bool) autoscale.Hook {
 	return func(ctx context.Context, name ident.NodeName, zone ident.Zone) error {
-		if givenUp != nil {
-			if earlier, found := givenUp.Load(name); found {
-				if unix.Flock(int(earlier.(*os.File).Fd()), unix.LOCK_EX|unix.LOCK_NB) != nil {
-					return fmt.Errorf("%w: a command of its last run is still there", autoscale.ErrUnfinished)
-				}
-				givenUp.Delete(name)
-				earlier.(*os.File).Close()
+		shell := exec.CommandContext(ctx, "/bin/sh", "-c", script)
+		if inTurn {
+			lock, err := lockHook(name)
+			if err != nil {
+				return err
 			}
+			defer lock.Close()
+			defer func() {
+				if ctx.Err() == nil { // a hook that has finished may leave an agent behind
+					_ = unix.Flock(int(lock.Fd()), unix.LOCK_UN) // which cannot fail for an open file
+				}
+			}()
+			shell.ExtraFiles = []*os.File{lock}
 		}
 		// A file, unlike a pipe, can be left open by whatever the script starts.
 		output, err := os.CreateTemp("", "shoal-hook-")
@@ -130,21 +148,12 @@ func shellHook(script string, givenUp *sync.Map) autoscale.Hook {
 		}
 		defer os.Remove(output.Name())
 		defer output.Close()
-		if err := unix.Flock(int(output.Fd()), unix.LOCK_SH); err != nil {
-			return err
-		}
-		shell := exec.CommandContext(ctx, "/bin/sh", "-c", script)
 		shell.Env = append(os.Environ(), "SHOAL_NODE="+string(name), "SHOAL_ZONE="+string(zone))
-		shell.Stdout, shell.Stderr, shell.ExtraFiles = output, output, []*os.File{output}
+		shell.Stdout, shell.Stderr = output, output
 		// Whatever a hook has started must end with it, or it could stop a machine that is in service again by then.
 		shell.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
 		shell.Cancel = func() error { return killSession(shell.Process.Pid) }
 		if err := shell.Run(); err != nil {
-			if ctx.Err() != nil && givenUp != nil {
-				if again, err := os.Open(output.Name()); err == nil { // which shares no lock with output
-					givenUp.Store(name, again)
-				}
-			}
 			said, _ := os.ReadFile(output.Name()) // the exit status says enough without it
 			return fmt.Errorf("%w: %s", err, bytes.TrimSpace(said[max(0, len(said)-1000):]))
 		}

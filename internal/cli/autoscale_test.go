@@ -7,7 +7,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -25,7 +24,7 @@ func TestAHookThatIsGivenUpLeavesNothingRunning(t *testing.T) {
 	defer giveUp()
 	ended := make(chan error)
 	go func() {
-		ended <- shellHook("timeout 100 sh -c 'sleep 90 > "+path+"' || exit 1", nil)(ctx, "store3", "a")
+		ended <- shellHook("timeout 100 sh -c 'sleep 90 > "+path+"' || exit 1", false)(ctx, "store3", "a")
 	}()
 	pipe, err := os.Open(path)
 	if err != nil {
@@ -52,11 +51,13 @@ func TestAHookIsUnfinishedWhileACommandOutlivesIt(t *testing.T) {
 	if err := syscall.Mkfifo(path, 0o600); err != nil {
 		t.Fatal(err)
 	}
-	hook := shellHook("[ -p "+path+" ] || exit 0; setsid cat "+path+" >/dev/null 2>&1 || exit 1", new(sync.Map))
+	t.Setenv("TMPDIR", t.TempDir())
+	script := "[ -p " + path + " ] || exit 0; setsid cat " + path + " >/dev/null 2>&1 || exit 1"
+	hook := shellHook(script, true) // as of the next autoscaler
 	ctx, giveUp := context.WithCancel(t.Context())
 	defer giveUp()
 	ended := make(chan error)
-	go func() { ended <- hook(ctx, "store3", "a") }()
+	go func() { ended <- shellHook(script, true)(ctx, "store3", "a") }()
 	pipe, err := os.OpenFile(path, os.O_WRONLY, 0)
 	if err != nil {
 		t.Fatal(err)
