@@ -34,6 +34,9 @@ var lastCalls = map[string]func(frame *os.File, draft string) error{
 	"truncate": func(frame *os.File, _ string) error { return frame.Truncate(0) },
 	"unlink":   func(frame *os.File, _ string) error { return syscall.Unlink(frame.Name()) },
 	"rename":   func(frame *os.File, draft string) error { return syscall.Rename(draft, frame.Name()) },
+
+	// Within a folder of its own, no other rename can be in its way.
+	"rename aside": func(frame *os.File, _ string) error { return syscall.Rename(frame.Name(), frame.Name()+".old") },
 }
 
 // serveJob takes the name of a last call, and the paths of a frame and a draft. It says when it is ready, and makes the
@@ -102,7 +105,7 @@ func kill(ctx context.Context, j *job) error {
 		case <-time.After(time.Second):
 		}
 		isLock := func(function string) bool { return slices.Contains(renameLockWaits, function) }
-		if j.queued = slices.ContainsFunc(sleepsOf(j.Process.Pid, anyCall), isLock) &&
+		if j.queued = j.call == "rename" && slices.ContainsFunc(sleepsOf(j.Process.Pid, anyCall), isLock) &&
 			slices.Contains(sleepsOf(os.Getpid(), inRename), "request_wait_answer"); j.queued {
 			return nil
 		}

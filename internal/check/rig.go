@@ -175,6 +175,7 @@ func (r *rig) settle() {
 		return
 	}
 	var excluded time.Duration
+	began := time.Now()
 	r.step("wait for the cluster to settle", func(ctx context.Context) (err error) {
 		if err = r.cluster.ScaleAroundFaults(ctx, r.settings.cluster.Nodes); err == nil {
 			excluded, err = r.longestExclusion(ctx)
@@ -184,7 +185,7 @@ func (r *rig) settle() {
 	if r.ctx.Err() != nil {
 		return
 	}
-	r.stepWithin(excluded+stepTimeout, "wait for every node to return by itself", func(ctx context.Context) error {
+	r.stepWithin(excluded+stepTimeout-time.Since(began), "wait for every node to return by itself", func(ctx context.Context) error {
 		return r.cluster.Scale(ctx, r.settings.cluster.Nodes)
 	})
 }

@@ -32,4 +32,4 @@ In one run of CI in five, a killed job of that scenario was not gone after a min
 The killed job had SIGKILL pending, and was in state D at `__start_renaming+0x50`, where Linux 7.3 takes the rename mutex. A thread of the scenario's own load was further on in the same function, with that mutex, in a look-up that waited for the mount.
 
 So the scenario now reads where a job that stays is asleep. If that is the rename lock, and a rename of the load waits for a mount, it counts the job, ends the cut, and requires that the job then goes and that its rerun's frame is right.
-Any other job that stays fails the scenario, which names the function. With three more loops of renames on the mount, 3 of 4 trials took the new way and passed. The test has no mark any more.
+A second job renames within its own folder, and is never excused, so each trial still kills a rename and reruns it during the cut. Any other job that stays fails the scenario, which names the function. With three more loops of renames on the mount, 3 of 4 trials took the new way and passed. The test has no mark any more.
