@@ -21,3 +21,5 @@
 | Before Linux 6.6, shared mappings fail, or tear with `--page-cache` | The kernel refuses them with an error (`fuse_file_mmap`), and the mount says so when it starts. The option is [M19](bugs/M19-page-cache-reads-tear.md) |
 | A running program can be overwritten from another mount | Fixed but for a writer that came first, or a fault: [U6](bugs/U6-running-program-can-be-overwritten.md) |
 | A slow worker keeps its leases on sizes and pages, so changes wait for it each time | Ruled out: each wait is one lease at most, as promised, and without those leases its mappings would be stale or stop |
+| `fsclient.TestAppendsLandOnceThroughFaults` may hang | Not seen in 20 runs under the race detector, at the lowest priority on a busy processor |
+| `TestThePiecesOfALongWriteTakeEffectInOrder` may be unsteady | The project has no such test |

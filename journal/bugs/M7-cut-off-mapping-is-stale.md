@@ -10,7 +10,7 @@
 
 A thread waits for each dirty page, so at most 1,024 can be passed, and with 2,048 about 20 looks of 32 were stale. Now the mount writes a file's stores back before the truncation begins, if over 1 MiB has been filled. It learns of that from the kernel's request for `security.capability`, which comes before write-back is blocked.
 
-Two bounds are left, past which the bug remains. One is what eight threads can drop in about a second. The other is 1,024 pages that are dirty all the same: the kernel sends no such request after a `fallocate`, and other threads may store while the truncation waits. To bar their faults meanwhile was not tried, since the truncation's end waits for the pages that those lock. A mapping of 4 GiB on four processors went in time; larger ones were not measured.
+Two bounds are left, past which the bug remains. One is what eight threads can drop in about a second. The other is 1,024 pages that are dirty all the same: the kernel sends no such request after a `fallocate`, and other threads may store while the truncation waits. To bar their faults meanwhile was not tried, since the truncation's end waits for the pages that those lock. A mapping of 4 GiB on four processors went in time, but showed old bytes for 0.2 s in two runs in which those were busy; larger ones were not measured.
 
 **What failed first.** By reasoning: the owner could wait longer for a large file, but a new owner does not know who has pages, and would hold up every write to such a file. Bounding what a mount may have mapped would make large caches thrash.
 
