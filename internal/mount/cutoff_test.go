@@ -113,16 +113,15 @@ func TestALapseDropsThePagesBehindADirtyOne(t *testing.T) {
 }
 
 func TestALapseDropsThousandsOfDirtyPagesDuringATruncation(t *testing.T) {
-	wantNoOldPageInATruncation(t, func(*os.File) error { return nil })
+	wantNoOldPageInATruncation(t, func(*os.File, []byte) error { return nil })
 }
 
-func wantNoOldPageInATruncation(t *testing.T, beforeStores func(*os.File) error) {
+func wantNoOldPageInATruncation(t *testing.T, beforeStores func(*os.File, []byte) error) {
 	f := startFarm(t)
 	const pages, page = 2048, 4096
 	f.a.write("file", strings.Repeat("o", pages*page))
 	file, view := f.b.mapFile("file", os.O_RDWR, pages*page)
-	peek(view, 0)
-	must(t, beforeStores(file))
+	must(t, beforeStores(file, view))
 	for i := range pages {
 		poke(t, view, i*page, "s")
 	}

@@ -125,7 +125,10 @@ func TestTheOffsetAfterARacingAppendIsItsEnd(t *testing.T) {
 // After fallocate the kernel gives no notice of a truncation.
 func TestALapseDropsThousandsOfDirtyPagesDuringAnUnannouncedTruncation(t *testing.T) {
 	knownbug.Race(t, "M7")
-	wantNoOldPageInATruncation(t, func(file *os.File) error { return unix.Fallocate(int(file.Fd()), 0, 0, 1) })
+	wantNoOldPageInATruncation(t, func(file *os.File, view []byte) error {
+		peek(view, 0)
+		return unix.Fallocate(int(file.Fd()), 0, 0, 1)
+	})
 }
 
 func TestAFaultFarPastTheEndOfALogWaitsOutACut(t *testing.T) {
