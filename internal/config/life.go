@@ -1,6 +1,7 @@
 package config
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/shoal-fs/shoal/internal/ident"
@@ -57,6 +58,7 @@ func (c *Config) BeginLife(life ident.CacheID, undone ident.Epoch) {
 	}
 	c.Lives = append(c.Lives, Life{CacheID: c.CacheID, Ended: c.Epoch})
 	if undone != 0 {
+		c.LivesSince = cmp.Or(c.LivesSince, c.Epoch) // what an earlier release has stored in the skipped epochs is undone too
 		c.Epoch = max(c.Epoch, undone) + epochsOfALife
 	}
 	c.Run, c.CacheID, c.Held, c.Begun = Running, life, false, c.Epoch

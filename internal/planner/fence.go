@@ -49,7 +49,7 @@ func (r *Request) Recall(ctx context.Context, store *config.Store, c *config.Con
 	if !r.Resume || !c.AtRest() {
 		return nil
 	}
-	entries, err := watermark.History(ctx, store, c.Cluster, c.Begun)
+	entries, err := watermark.History(ctx, store, c.Cluster, 0) // a credential may have been revoked while an older backup was in place
 	if err != nil {
 		return err
 	}

@@ -92,7 +92,7 @@ func (e Entry) Read(ctx context.Context, store *config.Store) (*Ledger, error) {
 // and the result is no earlier than the beginning of any life that this has undone.
 func Undone(entries []Entry, c *config.Config) (begun ident.Epoch) {
 	for _, e := range entries {
-		if !c.Lineage().Includes(e.life, 0) || e.revocations > len(c.Revoked) {
+		if e.Begun >= c.Begun && (!c.Lineage().Includes(e.life, 0) || e.revocations > len(c.Revoked)) {
 			begun = max(begun, e.Begun, 1)
 		}
 	}

@@ -22,6 +22,8 @@
 
 **What went wrong on the way.** At first a life was noted only before its first seal. A salvage then shut out the mounts of a life that had flushed nothing, and under a throttled bucket the extra requests starved a drain (`shard.TestDrainedNodeIsNotNeededEvenAfterAnotherLoss`). Each node now notes it as soon as it has joined.
 
+The skip also made a bug, which a tester, a model, found. After a backup of 0.2.0 was restored, the epoch from which seals must name their life was set beyond the gap. A salvage then took what 0.2.0 had stored after the backup, in 24 of 24 files. That epoch is now set before the skip (`config.TestALifeAfterARestoreDisownsWhatAnEarlierReleaseStoredSince`).
+
 **Passed over.**
 
 | Option | Why not |
