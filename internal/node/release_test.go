@@ -13,9 +13,13 @@ import (
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/admin"
+	"github.com/shoal-fs/shoal/internal/bucket"
 	"github.com/shoal-fs/shoal/internal/clock"
+	"github.com/shoal-fs/shoal/internal/config"
 	"github.com/shoal-fs/shoal/internal/creds"
+	"github.com/shoal-fs/shoal/internal/ident"
 	"github.com/shoal-fs/shoal/internal/node"
+	"github.com/shoal-fs/shoal/internal/salvage"
 	"github.com/shoal-fs/shoal/internal/simnet"
 	"github.com/shoal-fs/shoal/internal/volume"
 	"github.com/shoal-fs/shoal/internal/wire"
@@ -61,6 +65,38 @@ func TestARunningClusterOfAnEarlierReleaseIsLeftAlone(t *testing.T) {
 		}
 		if running, err := operator.AnyRunning(ctx); !running && err == nil {
 			t.Error("a salvage would give up every journal")
+		}
+	})
+}
+
+func TestASalvageAfterTheWayBackBringsNothingOfTheUpgradeBack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := unpackTree(t, "testdata/0.2.0-stopped.zip")
+		backup := map[string][]byte{}
+		objects, _, err := s.bucket.List(t.Context(), "", "")
+		check(t, err)
+		for _, object := range objects {
+			backup[object.Key], _, err = s.bucket.Get(t.Context(), object.Key, bucket.Range{})
+			check(t, err)
+		}
+		s.start(3)
+		s.plant("undone")
+		check(t, s.admin.Stop(t.Context(), nil))
+		s.crash()
+		for key, object := range backup {
+			must(s.bucket.Put(t.Context(), key, object, bucket.Condition{}))
+		}
+		for _, name := range []string{"a", "b", "c"} {
+			check(t, os.RemoveAll(filepath.Join(s.dir, name)))
+		}
+
+		check(t, s.bucket.Delete(t.Context(), []string{config.Key}))
+		o := salvage.Options{Bucket: s.bucket, Random: ident.SeededRandom(4), Cluster: must(creds.Load(filepath.Join(s.dir, "node.pem"))).Cluster()}
+		check(t, must(o.Examine(t.Context())).Apply(t.Context()))
+		s.start(5)
+		defer s.crash()
+		if got, want := s.listing(), string(must(os.ReadFile(filepath.Join(s.dir, "listing")))); got != want {
+			t.Errorf("the tree is\n%s\nand was stored as\n%s", got, want)
 		}
 	})
 }

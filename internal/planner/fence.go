@@ -54,7 +54,7 @@ func (r *Request) Recall(ctx context.Context, store *config.Store, c *config.Con
 		return err
 	}
 	r.Undone = watermark.Undone(entries, c)
-	r.Revoke, err = watermark.Revocations(ctx, store, entries)
+	r.Revoke, err = watermark.Revocations(ctx, store, entries, c.Revoked)
 	return err
 }
 

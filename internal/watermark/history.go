@@ -34,19 +34,26 @@ type Entry struct {
 	Begun       ident.Epoch // as in the configuration
 	life        ident.CacheID
 	revocations int
+	sum         uint64 // of those
+}
+
+func sumOf(revoked []uint64) uint64 {
+	var serials []byte
+	for _, serial := range revoked {
+		serials = binary.LittleEndian.AppendUint64(serials, serial)
+	}
+	return xxh3.Hash(serials)
 }
 
 // record returns once the history has the configuration's life and revocations.
 func record(ctx context.Context, b bucket.Bucket, c *config.Config) error {
-	var serials []byte
-	for _, serial := range c.Revoked {
-		serials = binary.LittleEndian.AppendUint64(serials, serial)
-	}
-	key := historyPrefix(c.Cluster) + fmt.Sprintf(entryFormat, uint64(c.Begun), uint64(c.CacheID), len(c.Revoked), xxh3.Hash(serials))
+	key := historyPrefix(c.Cluster) + fmt.Sprintf(entryFormat, uint64(c.Begun), uint64(c.CacheID), len(c.Revoked), sumOf(c.Revoked))
 	entry := Ledger{Shards: make([]Series, len(c.Shards)), Recorded: time.Now().UnixNano()}
 	entry.copyFrom(c)
 	return persist(ctx, func(ctx context.Context) error {
-		_, _, err := b.Get(ctx, key, bucket.Range{})
+		looking, cancel := context.WithTimeout(ctx, copyTimeout/2) // a read that hangs must leave time for the PUT
+		defer cancel()
+		_, _, err := b.Get(looking, key, bucket.Range{})
 		if err != nil && !errors.Is(err, bucket.ErrThrottled) { // whatever is there says the same
 			_, err = b.Put(ctx, key, entry.encode(), bucket.Condition{})
 		}
@@ -64,7 +71,7 @@ func History(ctx context.Context, store *config.Store, cluster ident.Cluster, si
 		}
 		for _, object := range page {
 			e := Entry{Key: object.Key}
-			if _, err := fmt.Sscanf(e.Key, prefix+entryFormat, &e.Begun, &e.life, &e.revocations, new(uint64)); err == nil {
+			if _, err := fmt.Sscanf(e.Key, prefix+entryFormat, &e.Begun, &e.life, &e.revocations, &e.sum); err == nil {
 				entries = append(entries, e)
 			}
 			after = e.Key
@@ -79,7 +86,7 @@ func (e Entry) Read(ctx context.Context, store *config.Store) (*Ledger, error) {
 	for range entryReads {
 		object, _, err := store.Get(ctx, e.Key)
 		if err != nil {
-			return nil, fmt.Errorf("reading %s: %w", e.Key, err)
+			return nil, fmt.Errorf("reading %s: %w; if only that object fails, delete it, and afterwards revoke again", e.Key, err)
 		}
 		if ledger, err := Decode(object); err == nil {
 			return ledger, nil
@@ -99,13 +106,13 @@ func Undone(entries []Entry, c *config.Config) (begun ident.Epoch) {
 	return begun
 }
 
-// Revocations returns each serial that the entries name, in order.
-func Revocations(ctx context.Context, store *config.Store, entries []Entry) ([]uint64, error) {
+// Revocations returns each serial that the entries name, in order. It does not read an entry whose list begins the known one.
+func Revocations(ctx context.Context, store *config.Store, entries []Entry, known []uint64) ([]uint64, error) {
 	lists := make([][]uint64, len(entries))
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(entriesAtOnce)
 	for i, e := range entries {
-		if e.revocations > 0 {
+		if e.revocations > len(known) || e.sum != sumOf(known[:e.revocations]) {
 			group.Go(func() error {
 				ledger, err := e.Read(ctx, store)
 				if err == nil {
