@@ -16,6 +16,6 @@
 
 That made the command slower than the nodes' refusal, and showed that an admin who revoked their own credential could be told that it had failed. The command now finishes that case through the bucket (`admin.TestARevokedAdminCommandsNothingThroughTheBucket`).
 
-At first `start` read the history only from the backup's own life on. A tester, a model, revoked while an older backup was in place, and lost that. It now reads all of it (`admin.TestARevocationOutlivesAChangeOfBackups`). The same tester found that the join which upgrades a crashed tree takes no revocation from the history. That is open until the next `shoal start`: no fix was tried, and it has no test of its own.
+At first `start` read the history only from the backup's own life on. A tester, a model, revoked while an older backup was in place, and lost that. It now reads all of it (`admin.TestARevocationOutlivesAChangeOfBackups`). The same tester found that the join which upgrades a crashed tree took no revocation from the history. It now does (`admin.TestACrashedTreeThatIsUpgradedTwiceKeepsItsRunsApart`).
 
 **Left (open).** A backup that is restored to an empty bucket has its own list. Nothing else of the cluster exists then: journals are emptied, and a credential holds no list. A copy beside the authority's key would be on one operator's machine, and `shoal start` need not run there. So no fix is possible within the bucket. `admin.TestARevocationOutlivesARestoreThatDeletesAllElse` is marked as failing.
