@@ -24,6 +24,6 @@ Each was a suspicion or an admitted exception of release 0.2.0. Ids name files i
 ## Restarts and crashes at size
 One mount had 10,000 files open, 1,000 of them locked and 500 removed, and 50 dirty mappings. Its programs appended, renamed, and counted under a lock with another mount.
 It went through 100 planned restarts and 100 crashes in random order, 20 of them within 2 s of a node's death. No program saw an error, every byte and lock was right on the other mount,
-and the counter had each of its 26,178 steps once. The six nodes, both mounts and the load shared three processors with a compiler, so the longest call, 19.5 s, says nothing of a real worker.
+and the counter had each of its 26,178 steps once. The six nodes, both mounts and the load shared three processors with a compiler, and the longest call took 19.5 s. A second run, after L17 to L29 and on seven processors, also passed, with 31,765 steps and a longest call of 5.3 s.
 
 The tests of earlier fixes (C4 to C6, K9 to K11, K13, S6) had never been seen to fail. Each was run with its fix taken out, and failed.

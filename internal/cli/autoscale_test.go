@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/autoscale"
+	"github.com/shoal-fs/shoal/internal/knownbug"
 )
 
 // The command that the hook has called holds a pipe open, so the pipe ends when that command does.
@@ -43,7 +44,15 @@ func TestAHookThatIsGivenUpLeavesNothingRunning(t *testing.T) {
 	}
 }
 
-func TestAHookIsUnfinishedWhileACommandOutlivesIt(t *testing.T) {
+func TestAHookIsUnfinishedWhileACommandOutlivesIt(t *testing.T) { repeatAHook(t, false) }
+
+// Another temporary folder stands for another machine.
+func TestAHookIsUnfinishedForAnAutoscalerOnAnotherMachine(t *testing.T) {
+	knownbug.Open(t, "O21")
+	repeatAHook(t, true)
+}
+
+func repeatAHook(t *testing.T, elsewhere bool) {
 	if _, err := exec.LookPath("setsid"); err != nil {
 		t.Skip(err)
 	}
@@ -66,6 +75,10 @@ func TestAHookIsUnfinishedWhileACommandOutlivesIt(t *testing.T) {
 	giveUp()
 	if err := <-ended; err == nil {
 		t.Error("the hook has succeeded")
+	}
+	if elsewhere {
+		t.Setenv("TMPDIR", t.TempDir())
+		hook = shellHook(script, true)
 	}
 	if err := errors.Join(os.Remove(path), hook(t.Context(), "store3", "a")); !errors.Is(err, autoscale.ErrUnfinished) {
 		t.Errorf("its repeat gives %v", err)

@@ -8,7 +8,7 @@
 
 **Fix.** A hook leads a POSIX session of its own, and every process in that is killed. The first fix killed one process group, and a tester found that timeout(1) makes another.
 
-That left a request which the provider had queued, and a command that calls setsid(2) or runs as another user. So a name whose stop hook timed out is now not started, and stays barred, until a repeat has ended by itself. Each process of a hook inherits a lock on a file that is named after the node, which shows whether any is left. At first only the autoscaler that had started them knew that file, and a tester, a model, killed one: its hooks lived on, and took the nodes that its successor had started. A successor on another machine, or with another temporary folder, still cannot see them. A new autoscaler knows nothing of the last one's hooks, so it repeats the stop of each parked name before it starts it.
+That left a request which the provider had queued, and a command that calls setsid(2) or runs as another user. So a name whose stop hook timed out is now not started, and stays barred, until a repeat has ended by itself. Each process of a hook inherits a lock on a file that is named after the node, which shows whether any is left. At first only the autoscaler that had started them knew that file, and a tester, a model, killed one: its hooks lived on, and took the nodes that its successor had started. A successor on another machine, or with another temporary folder, still cannot see them, and `cli.TestAHookIsUnfinishedForAnAutoscalerOnAnotherMachine` is expected to fail. A new autoscaler knows nothing of the last one's hooks, so it repeats the stop of each parked name before it starts it.
 
 **Tests.** `cli.TestAHookThatIsGivenUpLeavesNothingRunning`, `TestAHookIsUnfinishedWhileACommandOutlivesIt`, and `autoscale.TestAMachineIsNotStartedWhileItsStopMayStillLand`.
 

@@ -34,3 +34,4 @@ The skip also made a bug, which a tester, a model, found. After a backup of 0.2.
 | Have `start` check that every object is there | It lists 64 million packs at the target's size, and refuses for good a backup that lacks one. A missing object gives EIO, and nothing replaces it |
 
 **Not covered.** An empty bucket has no history. There a backup of `shoal stop` holds the nodes by itself. With one of a stop by a signal they can start early, and give EIO or wait until the objects arrive.
+`admin.TestNoNodeJoinsHalfABackupInAnEmptyBucket` shows that, and is expected to fail.
