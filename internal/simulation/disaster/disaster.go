@@ -300,10 +300,11 @@ func (r *run) pickVictims() []ident.NodeName {
 
 func (r *run) salvageFromBucket(j *judgement) error {
 	time.Sleep(time.Second) // for the PUTs that were on their way
-	if oneIn(r.random, 3) {
+	onlyConfiguration := oneIn(r.random, 3)
+	if j.withoutWatermarks = oneIn(r.errands, 6) && !onlyConfiguration; onlyConfiguration || j.withoutWatermarks {
 		r.note("deleting the configuration")
 		keys := []string{config.Key}
-		if j.withoutWatermarks = oneIn(r.errands, 3); j.withoutWatermarks {
+		if j.withoutWatermarks {
 			r.note("deleting the watermarks")
 			keys = append(keys, watermark.Key(r.Credential(creds.Admin).Cluster()))
 		}
