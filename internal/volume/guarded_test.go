@@ -11,9 +11,9 @@ import (
 )
 
 func TestAJournalThatIsDeletedWhileInUseIsPutBack(t *testing.T) {
-	for name, harm := range map[string]func(t *testing.T, path string){
-		"the folder": func(t *testing.T, path string) { check(t, os.RemoveAll(filepath.Dir(path))) },
-		"one file":   func(t *testing.T, path string) { check(t, os.Remove(filepath.Join(path, slotName(0)))) },
+	for name, harm := range map[string]func(active string) error{
+		"the folder": func(active string) error { return os.RemoveAll(filepath.Dir(filepath.Dir(active))) },
+		"one file":   os.Remove,
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -21,9 +21,11 @@ func TestAJournalThatIsDeletedWhileInUseIsPutBack(t *testing.T) {
 				v := open(t, GuardedDir(path, slog.New(slog.DiscardHandler)))
 				write(t, v, stream1, 50)
 				synctest.Wait()
-				harm(t, path)
+				// The first write races the janitor for the first file, so its number varies.
+				active := filepath.Join(path, slotName(v.active.number))
+				check(t, harm(active))
 				write(t, v, stream1, 1)
-				if _, err := os.Stat(filepath.Join(path, slotName(0))); err != nil {
+				if _, err := os.Stat(active); err != nil {
 					t.Errorf("a write was synced, and its file has no name: %v", err)
 				}
 				write(t, v, stream1, 99) // enough for new files

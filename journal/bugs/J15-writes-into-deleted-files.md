@@ -13,3 +13,5 @@
 **Cost.** An `fstat` for each write, which was not measured. A node whose journal cannot be put back counts as one whose disk hangs.
 
 **What was passed over.** Failing the write is a few lines. But a script that cleans a folder on every machine would then end all three copies at once, where the nodes could have flushed them. Hanging for good has the same end, since a flush needs a commit.
+
+**The test was flaky, and failed a run of CI.** It deleted file 0 and took that for the one being written. But the first write races the janitor, which makes a spare, and on crowded processors the spare was file 0 in 44 runs of 240. The write then went to a file that had a name, as it should. The test now asks which file is active, and passed 330 runs under the same load.
