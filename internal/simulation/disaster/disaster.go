@@ -1,6 +1,6 @@
 // Package disaster takes the production nodes, under load and in virtual time, through the loss of disks in more than one
-// zone and through the salvage that follows, twice over. It judges what is left against what the salvage said. In between,
-// the operator stops, drains and restores backups, while machines come back unasked.
+// zone and through the salvage that follows, twice over. It judges what is left against what the salvage said. In the
+// seeds from FirstWithErrands on, the operator also stops, drains and restores backups, while machines come back unasked.
 //
 //	go test ./internal/simulation/disaster -run Seeds -seeds 500-599
 //	PACKAGE=disaster internal/simulation/sweep.sh 1 5000
@@ -40,8 +40,11 @@ import (
 )
 
 const (
+	// FirstWithErrands is the least seed that has errands. Those below it draw nothing for them, and keep their own course.
+	FirstWithErrands = 1_000_000
+
 	disasters = 2
-	// At least one seed in restoreEvery has its disasters in a tree that a backup has been copied over.
+	// Of the seeds with errands, at least one in restoreEvery has its disasters in a tree that a backup has been copied over.
 	restoreEvery = 5
 	// salvageTries allows for the one that is interrupted, and for those that give up on a bucket that keeps failing.
 	salvageTries = 8
@@ -65,7 +68,7 @@ type run struct {
 	*simcluster.Cluster
 	ctx     context.Context
 	random  *rand.Rand
-	errands *rand.Rand // for what the operator does, and what machines do unasked
+	errands *rand.Rand // for what the operator does, and what machines do unasked; nil in a seed without errands
 	log     *slog.Logger
 	options simcluster.Options
 	outcome Outcome
@@ -93,7 +96,10 @@ func Run(ctx context.Context, seed uint64, trace io.Writer) (_ Outcome, err erro
 	ctx, cancel := context.WithTimeout(ctx, 20*time.Minute)
 	defer cancel()
 	random := ident.SeededRandom(seed)
-	r := &run{ctx: ctx, random: random, errands: ident.SeededRandom(^seed), log: slog.New(slog.NewTextHandler(trace, nil)), settled: map[*file]contents{}}
+	r := &run{ctx: ctx, random: random, log: slog.New(slog.NewTextHandler(trace, nil)), settled: map[*file]contents{}}
+	if seed >= FirstWithErrands {
+		r.errands = ident.SeededRandom(^seed)
+	}
 	r.options = simcluster.Options{
 		Seed: seed, Nodes: pick(random, 3, 3, 4, 6), Shards: pick(random, 1, 3, 6), JournalBytes: volume.MinLimit, Log: r.log,
 		FlushAfter: pick(random, 3*time.Second, 10*time.Second, 0), RunBytes: pick(random, 4<<10, 0),
@@ -264,7 +270,7 @@ func (r *run) carryOn() {
 		case 2:
 			if c, err := admin.Config(ctx, r.Bucket); err == nil {
 				target := simcluster.Target(pick(r.random, c.BySeniority()[1:]...).Name)
-				if oneIn(r.errands, 3) {
+				if r.unasked(3) {
 					target = simcluster.Target(c.BySeniority()[0].Name) // the planner
 				}
 				r.note("cutting off %s", target)
@@ -301,7 +307,7 @@ func (r *run) pickVictims() []ident.NodeName {
 func (r *run) salvageFromBucket(j *judgement) error {
 	time.Sleep(time.Second) // for the PUTs that were on their way
 	onlyConfiguration := oneIn(r.random, 3)
-	if j.withoutWatermarks = oneIn(r.errands, 6) && !onlyConfiguration; onlyConfiguration || j.withoutWatermarks {
+	if j.withoutWatermarks = r.unasked(6) && !onlyConfiguration; onlyConfiguration || j.withoutWatermarks {
 		r.note("deleting the configuration")
 		keys := []string{config.Key}
 		if j.withoutWatermarks {
@@ -327,7 +333,7 @@ func (r *run) salvageAmongSurvivors(j *judgement, victims []ident.NodeName) ([]*
 		}
 	}
 	for _, name := range victims {
-		if oneIn(r.errands, 5) {
+		if r.unasked(5) {
 			r.note("%s comes back with an empty disk", name)
 			r.Start(simcluster.Target(name))
 		}

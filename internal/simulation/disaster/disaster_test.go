@@ -30,13 +30,23 @@ func simulate(t *testing.T, seed uint64) (outcome disaster.Outcome, trace []byte
 }
 
 func TestSeeds(t *testing.T) {
-	first, last := uint64(1), uint64(24)
+	if *seeds != "" {
+		var first, last uint64
+		if _, err := fmt.Sscanf(*seeds, "%d-%d", &first, &last); err != nil || first > last {
+			t.Fatalf("-seeds takes FIRST-LAST, not %q", *seeds)
+		}
+		simulateSeeds(t, first, last)
+		return
+	}
+	plain, withErrands := uint64(24), uint64(12)
 	if simcluster.RaceDetector || testing.Short() {
-		last = 2
+		plain, withErrands = 2, 1
 	}
-	if _, err := fmt.Sscanf(*seeds, "%d-%d", &first, &last); *seeds != "" && (err != nil || first > last) {
-		t.Fatalf("-seeds takes FIRST-LAST, not %q", *seeds)
-	}
+	simulateSeeds(t, 1, plain)
+	simulateSeeds(t, disaster.FirstWithErrands, disaster.FirstWithErrands+withErrands-1)
+}
+
+func simulateSeeds(t *testing.T, first, last uint64) {
 	for seed := first; seed <= last; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

@@ -17,7 +17,13 @@ import (
 // Before a disaster the operator may run an errand that ends with the word that some disks can go. Machines come back
 // unasked meanwhile, the disks do go, and nothing may be lost.
 
+// unasked is true one time in n, in a seed with errands.
+func (r *run) unasked(n int) bool { return r.errands != nil && oneIn(r.errands, n) }
+
 func (r *run) runErrand(restore bool) error {
+	if r.errands == nil {
+		return nil
+	}
 	switch errand := r.errands.IntN(8); {
 	case restore || errand == 0:
 		return r.undoARun()
