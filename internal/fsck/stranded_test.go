@@ -164,28 +164,32 @@ func TestASalvageGivesUpNoJournalOfNodesThatItCannotReach(t *testing.T) {
 
 func TestATreeOutlivesItsConfiguration(t *testing.T) {
 	const revoked = 77
-	stopped := func(alsoDeleted func(*world) []string) func(*world) {
+	stopped := func(losesWatermarks, byCommand bool) func(*world) {
 		return func(w *world) {
 			w.must(w.Stop(w.ctx))
 			w.Wipe(simcluster.AllNodes)
-			also := alsoDeleted(w)
-			if len(also) > 0 { // the planner has copied the list only to the watermarks, and the command also notes it in the history
+			if byCommand { // the planner has copied the list only to the watermarks, and the command also notes it in the history
 				w.must(w.Admin().RevokeOthers(w.ctx, revoked))
 			}
-			w.must(w.Bucket.Delete(w.ctx, append(also, config.Key)))
+			deleted := []string{config.Key}
+			if losesWatermarks {
+				deleted = append(deleted, watermark.Key(w.config().Cluster))
+			}
+			w.must(w.Bucket.Delete(w.ctx, deleted))
 			if err := admin.Format(w.ctx, w.Bucket, 1, 1); !errors.Is(err, config.ErrMissing) {
 				w.Fatalf("format gives %v", err)
 			}
 			plan := w.plan(salvage.Options{})
 			w.must(plan.Apply(w.ctx))
-			if !slices.Contains(w.config().Revoked, revoked) || plan.ListsLost != (len(also) > 0) {
+			if slices.Contains(w.config().Revoked, revoked) != (byCommand || !losesWatermarks) || plan.ListsLost != losesWatermarks {
 				w.Errorf("the revoked are %v, and lost is %v", w.config().Revoked, plan.ListsLost)
 			}
 		}
 	}
 	for name, lose := range map[string]func(*world){
-		"while stopped":       stopped(func(*world) []string { return nil }),
-		"with the watermarks": stopped(func(w *world) []string { return []string{watermark.Key(w.config().Cluster)} }),
+		"while stopped":                        stopped(false, false),
+		"with the watermarks":                  stopped(true, false),
+		"with the watermarks, after a command": stopped(true, true),
 		"while running": func(w *world) {
 			cluster := w.config().Cluster
 			w.must(w.Bucket.Delete(w.ctx, []string{config.Key}))

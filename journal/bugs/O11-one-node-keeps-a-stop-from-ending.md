@@ -8,6 +8,6 @@
 
 **Fix.** A join changes no held stop. While a stop settles, owners that cannot flush hand their shards off. Only nodes that are down are listed. `start` lifts the stop itself, and a waiting `stop` then fails.
 
-**Test.** `admin.TestAStopFinishesThoughOneNodeKeepsCrashingAndRestarting`, `TestEveryNodeJoinsOnceAStopIsLifted`, `TestUndoingAStopSucceedsOnlyIfTheClusterThenRuns`, `simulation.TestAStopEndsThoughOneNodeMayNotWriteToTheBucket`.
+**Test.** `admin.TestAStopFinishesThoughOneNodeKeepsCrashingAndRestarting`, `TestAStopListsOnlyTheNodesThatWereAway`, `TestUndoingAStopSucceedsOnlyIfTheClusterThenRuns`, `simulation.TestAStopEndsThoughOneNodeMayNotWriteToTheBucket`.
 
 **Cost.** None known.
