@@ -6,8 +6,11 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/shoal-fs/shoal/internal/bucket"
 	"github.com/shoal-fs/shoal/internal/config"
 	"github.com/shoal-fs/shoal/internal/ident"
+	"github.com/shoal-fs/shoal/internal/planner"
+	"github.com/shoal-fs/shoal/internal/watermark"
 )
 
 // unheardEpochs is more than one zone's nodes can have made by themselves.
@@ -43,7 +46,6 @@ func (c *Cluster) replace(ctx context.Context, withoutAZone bool) error {
 			missed = n.Name
 		}
 	}
-	next := s.Config
 	if missed != "" {
 		advice := ErrZoneSilent
 		if len(silent) > 1 {
@@ -52,12 +54,42 @@ func (c *Cluster) replace(ctx context.Context, withoutAZone bool) error {
 		if !withoutAZone || len(silent) > 1 {
 			return fmt.Errorf("the nodes could put the configuration back, but node %s does not answer: repeat the command, or %w", missed, advice)
 		}
-		// A silent node must take this for later than whatever it has, and take all of it.
-		next = s.Clone()
+	}
+	next := s.Clone()
+	recalled, err := recallAccess(ctx, storeIn(c.Bucket), next)
+	if err == nil {
+		err = c.checkUnrevoked(next)
+	}
+	if err != nil {
+		return err
+	}
+	if missed != "" || recalled { // every node must take this for later than whatever it has, and take all of it
 		next.Epoch += unheardEpochs
 		next.Writes = []config.WriteID{ident.Mint[config.WriteID](ident.NewRandom())}
 		next.Changed = slices.Repeat([]ident.Epoch{next.Epoch}, len(next.Shards))
 	}
 	_, err = storeIn(c.Bucket).Replace(ctx, next)
 	return err
+}
+
+// recallAccess adds what commands have stored in epochs that no node has read, as far as the watermarks and the history have it.
+func recallAccess(ctx context.Context, store *config.Store, c *config.Config) (changed bool, _ error) {
+	entries, err := watermark.History(ctx, store, c.Cluster, 0)
+	if err != nil {
+		return false, err
+	}
+	revoked, err := watermark.Revocations(ctx, store, entries, c.Revoked)
+	if err != nil {
+		return false, err
+	}
+	ledger, err := watermark.Entry{Key: watermark.Key(c.Cluster)}.Read(ctx, store)
+	if err != nil && !errors.Is(err, bucket.ErrNotFound) {
+		return false, err
+	}
+	later := err == nil && ledger.Epoch > c.Epoch && slices.Contains(ledger.Lives, c.CacheID)
+	if later {
+		revoked, c.Evicted, c.Barred, c.Parked = append(revoked, ledger.Revoked...), ledger.Evicted, ledger.Barred, ledger.Parked
+	}
+	changed, err = (&planner.Request{Revoke: revoked}).Apply(c)
+	return changed || later, err
 }

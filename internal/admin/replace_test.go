@@ -2,12 +2,14 @@ package admin_test
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/admin"
 	"github.com/shoal-fs/shoal/internal/config"
 	"github.com/shoal-fs/shoal/internal/simcluster"
+	"github.com/shoal-fs/shoal/internal/watermark"
 )
 
 // The crashed node cannot start without the configuration, and its shards cannot be taken over or flushed.
@@ -67,4 +69,34 @@ func TestANodeWithALaterConfigurationFollowsTheOneThatIsPutBack(t *testing.T) {
 			s.Errorf("it has kept its own configuration, which evicts %v", evicted)
 		}
 	})
+}
+
+// The commands have gone to the bucket, and no node has read their epochs before the configuration is deleted.
+func TestTheConfigurationThatIsPutBackHasWhatOnlyTheBucketKnew(t *testing.T) {
+	for name, withWatermarks := range map[string]bool{"with the watermarks": true, "with only the history": false} {
+		t.Run(name, func(t *testing.T) {
+			atSite(t, simcluster.Options{Seed: 3, Shards: 1}, func(s *site) {
+				s.ok(s.saveFrame("frame"))
+				s.HideConfiguration(simcluster.AllNodes)
+				s.writePastTheNodes(func(draft *config.Config) { draft.Revoked, draft.Evicted = []uint64{77}, []string{"somebody"} })
+				s.ok(watermark.CopyAccess(s.ctx, s.Bucket, s.stored()))
+				deleted := []string{config.Key}
+				if !withWatermarks {
+					deleted = append(deleted, watermark.Key(s.stored().Cluster))
+				}
+				s.ok(s.Bucket.Delete(s.ctx, deleted))
+				s.ShowConfiguration(simcluster.AllNodes)
+				time.Sleep(10 * time.Second)
+				s.ok(s.Admin().ReplaceConfiguration(s.ctx))
+				time.Sleep(time.Minute) // for the nodes to read it
+				s.ok(s.settles())
+				s.ok(s.checkFrame("frame"))
+				for _, name := range s.Names(simcluster.AllNodes) {
+					if c := s.Joined(name).Config(); !slices.Contains(c.Revoked, 77) || withWatermarks && len(c.Evicted) == 0 {
+						s.Errorf("node %s revokes %v, and evicts %v", name, c.Revoked, c.Evicted)
+					}
+				}
+			})
+		})
+	}
 }
