@@ -32,7 +32,11 @@ import (
 // The tests share one local cluster. Each mount is this program run again, since a process that uses its own mount can
 // deadlock.
 
-const childVariable = "SHOAL_TEST_MOUNT"
+const (
+	childVariable = "SHOAL_TEST_MOUNT"
+	// programVariable spares the process of each marked test a build of its own. Dozens at once starve the other tests.
+	programVariable = "SHOAL_TEST_PROGRAM"
+)
 
 var (
 	scratch string
@@ -49,12 +53,31 @@ func TestMain(m *testing.M) {
 		}
 		return
 	}
+	if program = os.Getenv(programVariable); program == "" {
+		dir, err := buildProgram()
+		defer func() { _ = os.RemoveAll(dir) }()
+		if err != nil {
+			panic(err)
+		}
+	}
 	m.Run()
 	if cluster != nil {
 		if err := errors.Join(cluster.Abort(), os.RemoveAll(scratch)); err != nil {
 			panic(err)
 		}
 	}
+}
+
+// buildProgram returns the folder that it has made.
+func buildProgram() (dir string, err error) {
+	if dir, err = os.MkdirTemp("", "shoal-program-"); err != nil {
+		return "", err
+	}
+	program = filepath.Join(dir, "shoal")
+	if output, err := exec.Command("go", "build", "-o", program, "../../cmd/shoal").CombinedOutput(); err != nil {
+		return dir, fmt.Errorf("%w: %s", err, output)
+	}
+	return dir, os.Setenv(programVariable, program)
 }
 
 func serveChild(dir, addrs, credentialFile string, omitted []string) error {
@@ -99,10 +122,6 @@ func startCluster() (err error) {
 	}
 	if err := os.Chmod(scratch, 0o755); err != nil {
 		return err
-	}
-	program = filepath.Join(scratch, "shoal")
-	if output, err := exec.Command("go", "build", "-o", program, "../../cmd/shoal").CombinedOutput(); err != nil {
-		return fmt.Errorf("%w: %s", err, output)
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
 	defer cancel()

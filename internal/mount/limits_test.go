@@ -26,7 +26,7 @@ import (
 // These show bugs that are open, most of them because of the kernel. The journal has the reasons for each.
 
 func TestAnAsynchronousReadIntoAMappingKeepsItsBytes(t *testing.T) {
-	knownbug.Open(t, "U1")
+	knownbug.Race(t, "U1")
 	needAsync(t)
 	a, b := twoMounts(t, mount.RulePromptReads)
 	source := b.lateSource(a)
@@ -36,12 +36,12 @@ func TestAnAsynchronousReadIntoAMappingKeepsItsBytes(t *testing.T) {
 }
 
 func TestUnmappingAfterACloseConfirmsNoLostStore(t *testing.T) {
-	knownbug.Open(t, "U2")
+	knownbug.Race(t, "U2")
 	wantEqual(t, "whether stores were lost with no error", lostWithoutError(t, "close, store and unmap"), false)
 }
 
 func TestAKilledMountLeavesNoOldPage(t *testing.T) {
-	knownbug.Open(t, "U3")
+	knownbug.Race(t, "U3")
 	a, b := twoMounts(t)
 	a.write("file", "old")
 	_, view := b.mapFile("file", os.O_RDONLY, 3)
@@ -132,7 +132,7 @@ func TestALapseDropsThousandsOfDirtyPagesDuringAnUnannouncedTruncation(t *testin
 }
 
 func TestAFaultFarPastTheEndOfALogWaitsOutACut(t *testing.T) {
-	knownbug.Open(t, "M8")
+	knownbug.Race(t, "M8")
 	f := startFarm(t)
 	const far = 32 << 20
 	f.a.write("log", "old")
