@@ -38,6 +38,9 @@ func (f *FS) chown(op, name string, follow bool, uid, gid int) error {
 // Chtimes sets a file's access and modification times, to the nanosecond. A zero time is left as it is.
 // Times lie between the years 1678 and 2262.
 func (f *FS) Chtimes(name string, atime, mtime time.Time) error {
+	if atime.IsZero() && mtime.IsZero() {
+		return nil // as in utimensat, the path is not even looked at
+	}
 	inRange := true
 	stamp := func(t time.Time) *fsop.Time {
 		if t.IsZero() {

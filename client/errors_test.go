@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"os"
 	"strings"
 	"sync"
 	"syscall"
@@ -97,6 +98,13 @@ func TestRareCallsEndAsInPackageOS(t *testing.T) {
 		expect(t, a.Remove("gone"), nil)
 		expect(t, errOf(gone.ReadDir(-1)), syscall.ENOENT)
 
+		expect(t, errOf(must(a.OpenFile("empty", os.O_WRONLY|os.O_CREATE, 0o644)).Read(nil)), nil)
+		expect(t, errOf(must(a.Open("empty")).WriteAt(nil, 0)), nil)
+		expect(t, a.Chtimes("missing", time.Time{}, time.Time{}), nil)
+		expect(t, a.MkdirAll("kept/inner", 0o755), nil)
+		expect(t, a.RemoveAll("kept/."), syscall.EINVAL)
+		expect(t, errOf(b.Stat("kept/inner")), nil)
+
 		const dataAt = 64 << 20
 		sparse := must(a.Create("sparse"))
 		must(sparse.WriteAt([]byte("data"), dataAt))
@@ -118,6 +126,29 @@ func TestARemoveAllThatRunsOutOfTimeSaysSo(t *testing.T) {
 				expect(t, err, context.DeadlineExceeded)
 			}
 			cancel()
+		}
+		if ranOut == 0 {
+			t.Error("no call ran out of time")
+		}
+	})
+}
+
+// The folder is made between the call's first look and its mkdir, so that it must look again.
+func TestAMkdirAllThatRunsOutOfTimeSaysSo(t *testing.T) {
+	withClients(t, func(t *testing.T, _ *simcluster.Cluster, a, b *client.FS) {
+		ranOut := 0
+		for limit := 100 * time.Microsecond; limit < 10*time.Millisecond; limit += 100 * time.Microsecond {
+			path := limit.String()
+			var rival sync.WaitGroup
+			rival.Go(func() { expect(t, b.MkdirAll(path, 0o755), nil) })
+			time.Sleep(100 * time.Microsecond)
+			ctx, cancel := context.WithTimeout(t.Context(), limit)
+			if err := a.WithContext(ctx).MkdirAll(path, 0o755); err != nil {
+				ranOut++
+				expect(t, err, context.DeadlineExceeded)
+			}
+			cancel()
+			rival.Wait()
 		}
 		if ranOut == 0 {
 			t.Error("no call ran out of time")

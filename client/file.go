@@ -94,6 +94,7 @@ func (f *File) Read(p []byte) (int, error) {
 func (f *File) ReadAt(p []byte, offset int64) (n int, err error) {
 	switch err = f.checkOpen(); {
 	case err != nil:
+	case len(p) == 0 && offset >= 0:
 	case f.flag&os.O_WRONLY != 0:
 		err = syscall.EBADF
 	case f.isDir:
@@ -133,11 +134,14 @@ func (f *File) Write(p []byte) (int, error) {
 
 // WriteAt implements [io.WriterAt]. It fails on a file opened with O_APPEND.
 func (f *File) WriteAt(p []byte, offset int64) (int, error) {
-	if err := f.checkWritable(); err != nil {
-		return 0, f.fail("write", err)
-	}
 	if offset < 0 || f.flag&os.O_APPEND != 0 {
 		return 0, f.fail("write", syscall.EINVAL)
+	}
+	if len(p) == 0 {
+		return 0, f.fail("write", f.checkOpen())
+	}
+	if err := f.checkWritable(); err != nil {
+		return 0, f.fail("write", err)
 	}
 	written, err := f.inner.Write(f.fsys.ctx, f.fsys.user, p, uint64(offset))
 	return written.Bytes, f.fail("write", err)

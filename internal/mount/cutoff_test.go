@@ -15,6 +15,7 @@ import (
 
 	"github.com/shoal-fs/shoal/internal/clock"
 	"github.com/shoal-fs/shoal/internal/devcluster"
+	"github.com/shoal-fs/shoal/internal/knownbug"
 )
 
 // startJobs gives each job a file of old bytes, on the mount that is to be cut off.
@@ -237,6 +238,20 @@ func TestALostLockLetsNoDescriptorChangeTheFile(t *testing.T) {
 		wantEqual(t, "the end", end, 5)
 		f.fault(devcluster.Crash, "mount-1")
 	}
+}
+
+func TestALostLockBindsNoLaterJob(t *testing.T) {
+	knownbug.Open(t, "L25")
+	f := startFarm(t)
+	f.a.write("file", "first")
+	lost := f.b.open("file", os.O_RDWR)
+	must(t, unix.Flock(int(lost.Fd()), unix.LOCK_EX))
+	f.fault(devcluster.Cut, "mount-1")
+	must(t, unix.Flock(int(f.a.open("file", os.O_RDONLY).Fd()), unix.LOCK_EX))
+	f.fault(devcluster.Heal, "mount-1")
+	_, err := lost.WriteString("stale")
+	wantError(t, err, unix.EIO)
+	must(t, f.b.open("file", os.O_RDWR).Chmod(0o600))
 }
 
 // The two mounts share an index under locks, as SQLite does in WAL mode.

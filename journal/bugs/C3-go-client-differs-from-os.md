@@ -12,4 +12,4 @@
 
 **Cost.** One `stat` for each listing that ends in an empty page.
 
-**Left.** The finder's larger comparison also saw differences in which of two errors wins, in calls of no length, and in `RemoveAll` of a path that ends in a dot. Those were not reproduced or changed.
+**The finder's smaller differences.** A `Read` or `WriteAt` of no length, and `Chtimes` with two zero times, now succeed as in `os`. `RemoveAll` of a path that ends in a dot gives EINVAL in both. Where a call has two faults, either error may win, as POSIX allows.

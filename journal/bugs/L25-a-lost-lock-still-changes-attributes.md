@@ -12,4 +12,6 @@
 
 **Cost.** Until the fenced descriptors are closed, a later job on that mount also gets EIO for these calls on that file, unless it makes them by path and the mount can see it.
 
-**What a tester then found** (a model). `setxattrat`, `removexattrat` and `futimesat` can also go by a descriptor, and were missing from the list. Only the finder's case shows those.
+**What a tester then found** (a model). `setxattrat`, `removexattrat` and `futimesat` can also go by a descriptor, and were missing from the list. `thread.TestCallsThatTakeEitherAPathOrADescriptorAreToldApart` covers the first two.
+
+**Left.** The cost above is a known issue, and `mount.TestALostLockBindsNoLaterJob` is expected to fail. The call's number gives the descriptor, but `/proc` does not say which FUSE handle that is, and the kernel passes one only for a truncation (`fuse_setattr` gets `ATTR_FILE` from no other call). An error to an innocent job is the lesser harm.

@@ -12,4 +12,4 @@
 
 **Cost.** A node's running calls may hold 512 MiB more. One more code in the protocol.
 
-**Left.** A program that misuses a read-only credential can still slow other read-only clients. A share for each source address would close that, but would also cap a machine with many mounts, or a whole farm behind one gateway.
+**Left.** A program that misuses a read-only credential can still shut out other read-only clients: `shard.TestAReadOnlyCredentialCannotHoldUpAnother` is expected to fail, and its call waited for all of its 30 s. A share for each source address would close that, but would also cap a machine with many mounts, or a whole farm behind one gateway.
