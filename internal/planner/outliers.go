@@ -47,6 +47,8 @@ type tally struct {
 	late, sync, cache mean
 	to, from          map[*node]mean // echoes, by the witness at the other end
 	clients           map[uint32]mean
+	// Echoes that are older than this are from before a node in service last came back, and tell of its absence.
+	oldestEcho time.Duration
 }
 
 func addEcho[Witness comparable](echoes map[Witness]mean, witness Witness, echo probe.Millis) {
@@ -75,6 +77,17 @@ func agreed[Witness comparable](echoes map[Witness]mean, needed quorum) time.Dur
 	return means[len(means)-needed(len(means))]
 }
 
+// betweenTwo returns what the echoes take if their only witness is in service. That can blame neither end, but where just
+// two nodes serve, nothing else shows what is typical.
+func betweenTwo(echoes map[*node]mean) time.Duration {
+	for witness, m := range echoes {
+		if len(echoes) == 1 && witness.InService() {
+			return m.value()
+		}
+	}
+	return 0
+}
+
 // witness reports whether the node's echoes count against the other end.
 func (n *node) witness() bool {
 	return n.alive() && n.Fault == config.Sound && (n.InService() || n.report.Probes.Unproven == config.Sound)
@@ -92,7 +105,10 @@ type comparison struct {
 func (p *plan) compare(newest, oldest time.Duration, needed quorum) *comparison {
 	tallies := map[*node]*tally{}
 	for _, n := range p.nodesThat((*node).alive) {
-		tallies[n] = &tally{to: map[*node]mean{}, from: map[*node]mean{}, clients: map[uint32]mean{}}
+		tallies[n] = &tally{to: map[*node]mean{}, from: map[*node]mean{}, clients: map[uint32]mean{}, oldestEcho: oldest}
+		if n.State == config.Active {
+			tallies[n].oldestEcho = p.age(n.Since)
+		}
 	}
 	for n, t := range tallies {
 		for _, timing := range n.report.Probes.Timings {
@@ -101,17 +117,21 @@ func (p *plan) compare(newest, oldest time.Duration, needed quorum) *comparison 
 			}
 		}
 		for _, sample := range n.report.Probes.Samples {
-			if age := sample.Age.Duration(); age < newest || age >= oldest {
+			age := sample.Age.Duration()
+			if age < newest || age >= oldest {
 				continue
 			}
 			t.late.add(sample.Late)
 			t.sync.add(sample.Sync)
 			t.cache.add(sample.Cache)
 			peer := p.byBoot[sample.Peer]
+			if !peer.alive() || age > min(t.oldestEcho, tallies[peer].oldestEcho) {
+				continue
+			}
 			if peer.witness() {
 				addEcho(t.to, peer, sample.Echo)
 			}
-			if peer.alive() && n.witness() {
+			if n.witness() {
 				addEcho(tallies[peer].from, n, sample.Echo)
 			}
 		}
@@ -122,8 +142,13 @@ func (p *plan) compare(newest, oldest time.Duration, needed quorum) *comparison 
 		c.samples[n] = t.late.count
 	}
 	inService := p.nodesThat(func(n *node) bool { return n.alive() && n.InService() })
-	for part := range measured {
-		c.typical[part] = median(inService, func(n *node) time.Duration { return c.of[n][part] })
+	for part, fault := range measured {
+		c.typical[part] = median(inService, func(n *node) time.Duration {
+			if fault == config.SlowNetwork {
+				return max(c.of[n][part], betweenTwo(tallies[n].to), betweenTwo(tallies[n].from))
+			}
+			return c.of[n][part]
+		})
 	}
 	c.typicalWork = median(inService, func(n *node) uint32 { return n.report.Work })
 	return c

@@ -118,6 +118,9 @@ func (p *plan) admit() {
 			p.activate(n)
 			continue
 		}
+		if p.age(n.Since) < stretch { // the verdict may rest on the cut from which it has come back
+			continue
+		}
 		fault := n.verdict.fault
 		if fault == config.Sound && n.Fault == config.Sound && p.age(n.Since) >= proofTimeout {
 			fault = n.unproven()
