@@ -47,6 +47,7 @@ func (r *rig) strikeGray() (undo func()) {
 // alternate keeps making a fault and undoing it.
 func (r *rig) alternate(action devcluster.Action, target string, faultyFor, soundFor time.Duration) (stop func()) {
 	r.note("%s %s for %v of every %v", action, target, faultyFor, faultyFor+soundFor)
+	r.struck.Store(target, true)
 	ctx, cancel := context.WithCancel(r.ctx)
 	var running sync.WaitGroup
 	apply := func(action devcluster.Action, lasts time.Duration) {
@@ -68,7 +69,8 @@ func (r *rig) alternate(action devcluster.Action, target string, faultyFor, soun
 	}
 }
 
-// longestExclusion returns for how long a node may still be kept out of service for its earlier faults.
+// longestExclusion returns for how long a node may still be kept out of service for its earlier faults. One that the scenario
+// has never struck gets no such time.
 func (r *rig) longestExclusion(ctx context.Context) (longest time.Duration, err error) {
 	cluster, err := r.cluster.Admin(ctx)
 	if err != nil {
@@ -83,7 +85,11 @@ func (r *rig) longestExclusion(ctx context.Context) (longest time.Duration, err 
 		if n.Fault != config.Sound {
 			r.note("wait for %s, which is kept out for the fault %q", n.Name, n.Fault)
 			r.result.Counts["nodes that had to return by themselves"]++
-			longest = max(longest, planner.Exclusion(n.Strikes))
+			for _, target := range []string{string(n.Name), "zone-" + string(n.Zone), "nodes"} {
+				if _, struck := r.struck.Load(target); struck {
+					longest = max(longest, planner.Exclusion(n.Strikes))
+				}
+			}
 		}
 	}
 	return longest, nil

@@ -61,6 +61,7 @@ type rig struct {
 	root    string
 	own     view.FS // for the scenario's own calls
 	members map[string]*member
+	struck  sync.Map     // the targets of faults so far
 	resizes atomic.Int64 // that have finished
 }
 
@@ -134,6 +135,7 @@ func (r *rig) zoneAfter(n, offset int) string { return r.nthZone(n%r.settings.cl
 
 func (r *rig) fault(action devcluster.Action, target string) {
 	r.note("%s %s", action, target)
+	r.struck.Store(target, true)
 	r.step(fmt.Sprint(action, " ", target), func(ctx context.Context) error {
 		if action == slow {
 			return r.cluster.Slow(ctx, target, slowSync)

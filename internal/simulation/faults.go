@@ -18,6 +18,9 @@ import (
 // mostDrift keeps any two clocks' rates within the 3% that clock.DriftMargin covers.
 const mostDrift = 0.015
 
+// latestWrite is how long after it has failed a write to the bucket may land.
+const latestWrite = 8 * time.Second
+
 // A fault does its harm, waits, and undoes what can be undone.
 type fault func(*blow)
 
@@ -267,7 +270,7 @@ func (b *blow) troubleBucket() {
 		troubled.MaxLatency = 4 * time.Second
 	default:
 		troubled.LostRequests, troubled.LostReplies, troubled.CorruptBodies = chance(), chance(), chance()/4
-		troubled.LateWrites, troubled.LateBy, troubled.Stalls = chance(), 8*time.Second, chance()/4
+		troubled.LateWrites, troubled.LateBy, troubled.Stalls = chance(), latestWrite, chance()/4
 	}
 	b.Bucket.SetOptions(troubled)
 	defer b.Bucket.SetOptions(b.shape.bucket)

@@ -1,8 +1,10 @@
 package simulation
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"sync"
@@ -37,11 +39,12 @@ type operator struct {
 	retired  map[ident.NodeName]bool
 	// failedDisks has the nodes whose present process has been given a reason to exit with EIO, and whether that lasts.
 	failedDisks map[ident.NodeName]bool
-	stops       orders
-	// spoilt has the nodes whose disks are damaged beyond the fault model, and refusing is set once one will not start for that.
-	spoilt   []ident.NodeName
-	refusing bool
-	drains   map[ident.NodeName]orders
+	// misled is the same for a start at which the bucket may deny that it has the configuration, or the node's token.
+	misled map[ident.NodeName]bool
+	stops  orders
+	drains map[ident.NodeName]orders
+	// damaged has the nodes whose disks are damaged beyond the fault model, and refusing those that will not start for that.
+	damaged, refusing []ident.NodeName
 	// volumes has each name's last known volume, and wiped those that a fault has emptied.
 	volumes map[ident.NodeName]ident.Volume
 	wiped   map[ident.Volume]bool
@@ -49,24 +52,31 @@ type operator struct {
 
 // orders counts those of one kind. The operator undoes only its own, or it would hide a cluster that shuts a node out.
 type orders struct {
-	given, obeyed int
-	inForce       bool
+	open    int       // those that may yet come into force
+	lapse   time.Time // when they no longer can, if that is known
+	inForce bool
 }
 
-// observe reports whether one more has come into force than were given.
-func (o *orders) observe(inForce bool) (unasked bool) {
+func (o *orders) give() { o.open, o.lapse = o.open+1, time.Time{} }
+
+// settled says that every node answers, so that only a late write to the bucket can still carry an order out.
+func (o *orders) settled() { o.lapse = cmp.Or(o.lapse, time.Now().Add(latestWrite)) }
+
+// observe takes a configuration whose read began at that time. It reports whether an order has come into force that was not open.
+func (o *orders) observe(inForce bool, read time.Time) (unasked bool) {
 	if inForce && !o.inForce {
-		o.obeyed++
-		unasked = o.obeyed > o.given
+		unasked, o.open = o.open == 0, max(0, o.open-1)
 	}
-	o.inForce = inForce
+	if o.inForce = inForce; !o.lapse.IsZero() && read.After(o.lapse) {
+		o.open = 0
+	}
 	return unasked
 }
 
 func startOperator(r *run) *operator {
 	o := &operator{
 		run: r, keptDown: map[ident.NodeName]int{}, retired: map[ident.NodeName]bool{},
-		failedDisks: map[ident.NodeName]bool{}, drains: map[ident.NodeName]orders{},
+		failedDisks: map[ident.NodeName]bool{}, misled: map[ident.NodeName]bool{}, drains: map[ident.NodeName]orders{},
 		volumes: map[ident.NodeName]ident.Volume{}, wiped: map[ident.Volume]bool{},
 	}
 	o.want(r.shape.cluster.Nodes)
@@ -115,8 +125,9 @@ func (o *operator) standBack() (release func()) {
 	count := func(change int) {
 		o.mu.Lock()
 		defer o.mu.Unlock()
-		o.stopping += change
-		o.stops.given += max(0, change)
+		if o.stopping += change; change > 0 {
+			o.stops.give()
+		}
 	}
 	count(1)
 	return func() { count(-1) }
@@ -139,22 +150,57 @@ func (o *operator) noteWiped(name ident.NodeName) {
 	o.wiped[o.volumes[name]] = true
 }
 
-// noteSpoilt lets the nodes refuse to start on a damaged disk, and returns what tells whether one has.
-func (o *operator) noteSpoilt(names []ident.NodeName) (refusing func() bool) {
+// noteMisleadingBucket excuses the failure of a start that overlaps the spell.
+func (o *operator) noteMisleadingBucket() (over func()) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	o.spoilt = names
-	return func() bool {
+	for i := range o.shape.mostNodes {
+		o.misled[simcluster.Name(i)] = true
+	}
+	return func() {
 		o.mu.Lock()
 		defer o.mu.Unlock()
-		return o.refusing
+		clear(o.misled)
+		for _, name := range o.Names(simcluster.AllNodes) {
+			if o.Joined(name) == nil {
+				o.misled[name] = false
+			}
+		}
 	}
+}
+
+// noteDamaged lets the nodes refuse to start on their disks.
+func (o *operator) noteDamaged(names []ident.NodeName) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.damaged = names
+}
+
+// needed reports whether the shard waits for a salvage, or for a node that refuses its disk.
+func (o *operator) needed(c *config.Config, shard ident.Shard) bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return c.Stranded(shard) || slices.ContainsFunc(c.Shards[shard].Segments, func(segment config.Segment) bool {
+		return slices.ContainsFunc(o.refusing, func(name ident.NodeName) bool { return segment.Replica(o.volumes[name]) != nil })
+	})
+}
+
+func (o *operator) anyRefuses() bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return len(o.refusing) > 0
 }
 
 func (o *operator) noteSettled() {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	clear(o.failedDisks)
+	clear(o.misled)
+	o.stops.settled()
+	for name, drains := range o.drains {
+		drains.settled()
+		o.drains[name] = drains
+	}
 }
 
 // mayStillLift reports whether a request to lift a stop could be on its way, as in a node that is paused.
@@ -172,15 +218,16 @@ func (o *operator) operate(ctx context.Context) {
 			exits[name] = err
 		}
 	}
+	read := time.Now()
 	c, err := admin.Config(ctx, o.Bucket)
 	if err != nil {
 		return
 	}
 
-	var drain, undrain, lost []ident.NodeName
+	var drain, undrain, wiped []ident.NodeName
 	o.mu.Lock()
 	o.grow()
-	if o.stops.observe(c.Run != config.Running) {
+	if o.stops.observe(c.Run != config.Running, read) {
 		o.load.Fail("the cluster is %v, and nobody has asked for that", c.Run)
 	}
 	lifting := o.stopping == 0 && c.Run != config.Running
@@ -199,18 +246,18 @@ func (o *operator) operate(ctx context.Context) {
 		if n != nil {
 			// A drained name may not join with a new volume, so nothing else shows that its old one is gone.
 			if o.volumes[name] = n.Volume; n.Leaving && o.wiped[n.Volume] && o.keptDown[name] == 0 {
-				lost = append(lost, n.VolumeName())
+				wiped = append(wiped, name)
 			}
 		}
 		drains := o.drains[name]
-		if drains.observe(n != nil && n.Leaving || slices.Contains(c.Barred, name)) {
+		if drains.observe(n != nil && n.Leaving || slices.Contains(c.Barred, name), read) {
 			o.load.Fail("node %s is drained or barred, and nobody has asked for that", name)
 		}
 		if wanted && drains.inForce {
 			undrain = append(undrain, name)
 		} else if n != nil && !n.Leaving && !wanted {
 			drain = append(drain, name)
-			drains.given++
+			drains.give()
 		}
 		o.drains[name] = drains
 	}
@@ -230,6 +277,12 @@ func (o *operator) operate(ctx context.Context) {
 	if len(drain) > 0 {
 		o.log.Info("== the operator has begun to drain", "nodes", drain, "error", o.Admin().Drain(ask, nil, drain...))
 	}
+	var lost []ident.NodeName
+	for _, name := range wiped {
+		if o.toldToDeclareLost(ctx, name) {
+			lost = append(lost, c.NodeByName(name).VolumeName())
+		}
+	}
 	for _, n := range c.Nodes {
 		if n.Former != "" {
 			lost = append(lost, n.Name)
@@ -241,6 +294,16 @@ func (o *operator) operate(ctx context.Context) {
 	}
 }
 
+// toldToDeclareLost reports whether the status gives that advice for the node, in case its disk is gone.
+func (o *operator) toldToDeclareLost(ctx context.Context, name ident.NodeName) bool {
+	ctx, cancel := context.WithTimeout(ctx, stormGrace)
+	defer cancel()
+	status, err := o.Admin().Status(ctx)
+	return err == nil && slices.ContainsFunc(status.Problems, func(problem string) bool {
+		return strings.Contains(problem, fmt.Sprintf("`shoal node lost %s`", name)) || strings.Contains(problem, fmt.Sprintf("`shoal node lost %s@", name))
+	})
+}
+
 // attend deals with a node that has exited. mu is held.
 func (o *operator) attend(name ident.NodeName, outcome error, needed bool) {
 	if o.retired[name] && !needed {
@@ -248,17 +311,16 @@ func (o *operator) attend(name ident.NodeName, outcome error, needed bool) {
 	}
 	if outcome != nil && !o.retired[name] {
 		o.log.Info("== a node has exited", "node", name, "error", outcome)
-		_, excused := o.failedDisks[name]
-		diskFailed := excused && errors.Is(outcome, syscall.EIO)
-		misled := o.misled.Load() && (errors.Is(outcome, config.ErrMissing) || errors.Is(outcome, config.ErrUnformatted) ||
-			strings.Contains(outcome.Error(), "on another bucket"))
-		refuses := slices.Contains(o.spoilt, name) && errors.Is(outcome, volume.ErrDamaged)
-		if o.refusing = o.refusing || refuses; !errors.Is(outcome, syscall.ENOSPC) && !diskFailed && !refuses && !misled && !errors.Is(outcome, config.ErrUnreachable) {
+		if slices.Contains(o.damaged, name) && errors.Is(outcome, volume.ErrDamaged) {
+			o.refusing = append(o.refusing, name)
+		} else if !o.excused(name, outcome) {
 			o.load.Fail("node %s exited: %v", name, outcome)
 		}
 	}
-	if !o.failedDisks[name] {
-		delete(o.failedDisks, name)
+	for _, reasons := range []map[ident.NodeName]bool{o.failedDisks, o.misled} {
+		if !reasons[name] {
+			delete(reasons, name)
+		}
 	}
 	if o.retired[name] = !needed; needed {
 		o.log.Info("== the operator starts", "node", name)
@@ -267,6 +329,16 @@ func (o *operator) attend(name ident.NodeName, outcome error, needed bool) {
 		o.log.Info("== the operator destroys the disk of a drained node", "node", name)
 		o.wipe(name)
 	}
+}
+
+// excused reports whether a node that has exited was given a reason for that. mu is held.
+func (o *operator) excused(name ident.NodeName, outcome error) bool {
+	_, diskFailed := o.failedDisks[name]
+	_, misled := o.misled[name]
+	if errors.Is(outcome, config.ErrMissing) || errors.Is(outcome, config.ErrUnformatted) || strings.Contains(outcome.Error(), "on another bucket") {
+		return misled && o.FailedToStart(name)
+	}
+	return diskFailed && errors.Is(outcome, syscall.EIO) || errors.Is(outcome, syscall.ENOSPC) || errors.Is(outcome, config.ErrUnreachable)
 }
 
 // satisfied reports whether just the wanted nodes serve, and all is well with them.

@@ -5,6 +5,7 @@ import (
 	"io"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/shoal-fs/shoal/internal/simcluster"
 )
@@ -30,4 +31,17 @@ func TestTheOperatorEndsAStopThatEveryNodeWaitsOn(t *testing.T) {
 		release()
 		must(r.AwaitSettled(ctx))
 	})
+}
+
+func TestAnOrderThatCameToNothingExcusesNoLaterOne(t *testing.T) {
+	var o orders
+	o.give()
+	o.settled()
+	late := o
+	if late.observe(true, time.Now().Add(time.Hour)) {
+		t.Error("an order that landed before the next look counts as unasked")
+	}
+	if o.observe(false, time.Now().Add(time.Hour)) || !o.observe(true, time.Now().Add(time.Hour)) {
+		t.Error("an order that had lapsed excuses another")
+	}
 }

@@ -36,7 +36,6 @@ func (r *run) readStorm(random *rand.Rand) error {
 	time.Sleep(lasts)
 	endExcuse()
 	raging.Wait()
-	defer r.misled.Store(false)
 	return r.settle()
 }
 
@@ -45,7 +44,9 @@ func (b *blow) denyObjects() {
 	troubled := b.shape.bucket
 	troubled.FalseNotFounds, troubled.WholeGetsToo = pick(b.random, 0.2, 0.7, 1), oneIn(b.random, 2)
 	troubled.EmptyListings = pick(b.random, 0, 0.5, 1)
-	b.misled.Store(troubled.WholeGetsToo)
+	if troubled.WholeGetsToo {
+		defer b.operator.noteMisleadingBucket()()
+	}
 	defer b.load.AllowEIO()()
 	b.Bucket.SetOptions(troubled)
 	defer b.Bucket.SetOptions(b.shape.bucket)

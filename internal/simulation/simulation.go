@@ -50,7 +50,6 @@ type run struct {
 	disks    disks
 	traps    traps
 	flooded  atomic.Bool
-	misled   atomic.Bool // a node that starts may be told that the configuration or its token is missing
 	deposits sync.WaitGroup
 }
 

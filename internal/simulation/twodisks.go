@@ -49,7 +49,9 @@ func (r *run) spoilTwoZones(random *rand.Rand) error {
 			r.Disk(name).FlipBit()
 		}
 	}
-	refusing := r.operator.noteSpoilt(spoilt)
+	if !goBack {
+		r.operator.noteDamaged(spoilt)
+	}
 	if release(); err != nil {
 		return err
 	}
@@ -57,13 +59,13 @@ func (r *run) spoilTwoZones(random *rand.Rand) error {
 	needsOperator := false
 	if _, err := r.Await(ctx, func(status *admin.Status) bool {
 		c, err := admin.Config(ctx, r.Bucket)
-		needsOperator = err == nil && len(c.StrandedShards()) > 0 || refusing()
+		needsOperator = err == nil && len(c.StrandedShards()) > 0 || r.operator.anyRefuses()
 		return needsOperator || status.Healthy
 	}); err != nil {
 		return fmt.Errorf("with two zones' disks spoilt, the cluster neither serves nor asks for a salvage: %w", err)
 	}
 	r.note("a shard is stranded, or a node refuses its disk: %v", needsOperator)
-	return r.readWitnesses(ctx, written, needsOperator, alone)
+	return r.readWitnesses(ctx, written, alone && !goBack)
 }
 
 func (r *run) writeWitnesses(ctx context.Context, random *rand.Rand) (written map[ident.Ino][]byte, _ error) {
@@ -92,11 +94,11 @@ func (r *run) writeWitnesses(ctx context.Context, random *rand.Rand) (written ma
 	return written, nil
 }
 
-// readWitnesses allows a wait if an operator is needed, and EIO if the damage may be in every copy.
-func (r *run) readWitnesses(ctx context.Context, written map[ident.Ino][]byte, mayWait, mayFail bool) error {
-	ctx, cancel := context.WithTimeout(ctx, 3*stormGrace)
+// readWitnesses allows a wait if the file's own shard needs an operator, and EIO if the damage may be in every copy.
+func (r *run) readWitnesses(ctx context.Context, written map[ident.Ino][]byte, mayFail bool) error {
+	reading, cancel := context.WithTimeout(ctx, 3*stormGrace)
 	defer cancel()
-	c, err := r.Client(ctx, "last-reader", simcluster.Zones[0])
+	c, err := r.Client(reading, "last-reader", simcluster.Zones[0])
 	if err != nil {
 		return err
 	}
@@ -104,8 +106,12 @@ func (r *run) readWitnesses(ctx context.Context, written map[ident.Ino][]byte, m
 	outcomes := make(chan error, len(written))
 	for ino, want := range written {
 		go func() {
-			err := readWitness(ctx, c, ino, want)
-			if mayWait && errors.Is(err, syscall.EINTR) || mayFail && errors.Is(err, syscall.EIO) {
+			err := readWitness(reading, c, ino, want)
+			if errors.Is(err, syscall.EINTR) {
+				if now, failure := admin.Config(ctx, r.Bucket); failure == nil && r.operator.needed(now, ino.Shard()) {
+					err = nil
+				}
+			} else if mayFail && errors.Is(err, syscall.EIO) {
 				err = nil
 			}
 			outcomes <- err
