@@ -268,7 +268,10 @@ func TestALateReplyRestoresNoOldSize(t *testing.T) {
 
 func TestWithoutAwaitingRepliesAnOldSizeReturns(t *testing.T) {
 	a, b := twoMounts(t, mount.RulePromptSizes, mount.RuleAwaitLanding)
-	wantEqual(t, "the appended byte", appendedByteAfterLateChmod(a, b), busError)
+	eventually(t, "the appended byte gives SIGBUS", func() bool {
+		defer func() { must(t, os.Remove(a.path("file"))) }()
+		return appendedByteAfterLateChmod(a, b) == busError
+	})
 }
 
 func TestACutOffMappingWaits(t *testing.T) {

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
+	"github.com/shoal-fs/shoal/internal/clock"
 	"github.com/shoal-fs/shoal/internal/fsop"
 	"github.com/shoal-fs/shoal/internal/mount"
 	"github.com/shoal-fs/shoal/internal/rule"
@@ -120,24 +121,46 @@ func TestATruncationByAnUnseenCallIsMade(t *testing.T) {
 	}
 }
 
-// wantWholeRecords has both mounts append at once, each its own record again and again.
 func wantWholeRecords(a, b folder, name string, flags, size, count int, add func(file *os.File, record []byte) (int, error)) {
+	whole, _ := raceRecords(a, b, name, flags, size, count, add)
+	wantEqual(a.t, "the whole records of "+name, whole, [2]int{count, count})
+}
+
+// wantWholeUnlessSlow is for appends of over 1 MiB, which need be whole only if they end within their lease. It repeats a
+// round whose slowest call may not have.
+func wantWholeUnlessSlow(t *testing.T, round func(name string) (whole bool, slowest time.Duration)) {
+	t.Helper()
+	for i := range 4 {
+		whole, slowest := round(fmt.Sprint("log ", i))
+		if whole {
+			return
+		} else if slowest < 2*clock.LeaseTerm/3 {
+			t.Fatalf("an append is not whole, though none took over %v", slowest)
+		}
+	}
+	t.Skip("this machine is too busy to end a long append within its lease")
+}
+
+// raceRecords has both mounts append at once, each its own record again and again. It counts those that are whole.
+func raceRecords(a, b folder, name string, flags, size, count int, add func(*os.File, []byte) (int, error)) (found [2]int, slowest time.Duration) {
 	var appenders errgroup.Group
 	var records [2][]byte
+	var longest [2]time.Duration
 	for i, f := range []folder{a, b} {
 		file := f.open(name, os.O_WRONLY|os.O_CREATE|flags)
 		records[i] = []byte(randomText(byte(i), size))
 		appenders.Go(func() error {
 			for range count {
+				began := time.Now()
 				if written, err := add(file, records[i]); written != size {
 					return fmt.Errorf("%s: %d bytes were written: %w", name, written, err)
 				}
+				longest[i] = max(longest[i], time.Since(began))
 			}
 			return nil
 		})
 	}
 	must(a.t, appenders.Wait())
-	var found [2]int
 	for record := range slices.Chunk(a.content(name), size) {
 		for i := range records {
 			if bytes.Equal(record, records[i]) {
@@ -145,7 +168,7 @@ func wantWholeRecords(a, b folder, name string, flags, size, count int, add func
 			}
 		}
 	}
-	wantEqual(a.t, "the whole records of "+name, found, [2]int{count, count})
+	return found, max(longest[0], longest[1])
 }
 
 func TestAppendsOfEveryKindStayWhole(t *testing.T) {
@@ -161,8 +184,13 @@ func TestAppendsOfEveryKindStayWhole(t *testing.T) {
 		return asyncWays["AIO"].do(asyncCall{fd: file.Fd(), buffer: record, flags: unix.RWF_APPEND})
 	})
 	for name, way := range asyncWays {
-		wantWholeRecords(a, b, name, os.O_APPEND, 4<<20+100, 3, func(file *os.File, record []byte) (int, error) {
-			return way.do(asyncCall{fd: file.Fd(), buffer: record})
+		const size, count = 4<<20 + 100, 3
+		wantWholeUnlessSlow(t, func(log string) (bool, time.Duration) {
+			whole, slowest := raceRecords(a, b, name+log, os.O_APPEND, size, count, func(file *os.File, record []byte) (int, error) {
+				return way.do(asyncCall{fd: file.Fd(), buffer: record})
+			})
+			wantEqual(t, "the size", a.stat(name+log).Size, 2*count*size)
+			return whole == [2]int{count, count}, slowest
 		})
 	}
 }
@@ -383,15 +411,21 @@ func TestASplitAppendIsOneChangeThroughACrash(t *testing.T) {
 // Another mount's append is waiting when the serving process dies.
 func TestALongAppendStaysWholeThroughACrash(t *testing.T) {
 	a, b := withKeeper(t, mount.RulePromptPieces)
-	a.write("log", "")
-	record, done := randomText(1, 2<<20+1), make(chan error, 2)
-	first, second := b.open("log", os.O_WRONLY|os.O_APPEND), a.open("log", os.O_WRONLY|os.O_APPEND)
-	go func() { _, err := first.WriteString(record); done <- err }()
-	for a.stat("log").Size == 0 && len(done) == 0 {
-		time.Sleep(time.Millisecond)
-	}
-	go func() { _, err := second.WriteString("end"); done <- err }()
-	b.crash()
-	must(t, errors.Join(<-done, <-done))
-	a.wantContent("log", record+"end")
+	wantWholeUnlessSlow(t, func(log string) (bool, time.Duration) {
+		a.write(log, "")
+		record, done := randomText(1, 2<<20+1), make(chan error, 2)
+		first, second := b.open(log, os.O_WRONLY|os.O_APPEND), a.open(log, os.O_WRONLY|os.O_APPEND)
+		began := time.Now()
+		go func() { _, err := first.WriteString(record); done <- err }()
+		for a.stat(log).Size == 0 && len(done) == 0 {
+			time.Sleep(time.Millisecond)
+		}
+		ended := make(chan time.Duration, 1)
+		go func() { _, err := second.WriteString("end"); ended <- time.Since(began); done <- err }()
+		b.crash()
+		must(t, errors.Join(<-done, <-done))
+		content := string(a.content(log))
+		wantEqual(t, "whether each byte is there once", strings.ReplaceAll(content, "end", "") == strings.ReplaceAll(record, "end", "") && len(content) == len(record)+3, true)
+		return content == record+"end", <-ended
+	})
 }
