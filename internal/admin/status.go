@@ -43,8 +43,10 @@ type Status struct {
 	Drained []ident.NodeName `json:"drained"`
 	// Parked lists those of an autoscaler.
 	Parked []ident.NodeName `json:"parked"`
-	Nodes  []NodeStatus     `json:"nodes"`
-	Bucket BucketCounts     `json:"bucket"`
+	// Claimed has the place of the autoscaler that is terminating a drained name's machine, or was when it was killed.
+	Claimed map[ident.NodeName]string `json:"claimed,omitempty"`
+	Nodes   []NodeStatus              `json:"nodes"`
+	Bucket  BucketCounts              `json:"bucket"`
 	// HandoffPauses also counts since the format.
 	HandoffPauses HandoffPauses `json:"handoff_pauses"`
 
@@ -153,6 +155,7 @@ func (s *sight) status() *Status {
 		Evicted:               append([]string{}, s.Evicted...),
 		Drained:               slices.DeleteFunc(append([]ident.NodeName{}, s.Barred...), func(name ident.NodeName) bool { return !s.Withheld(name) }),
 		Parked:                append([]ident.NodeName{}, s.Parked...),
+		Claimed:               s.claimed(),
 		Problems:              append([]string{}, s.problems(health)...),
 		Waiting:               append([]string{}, s.waits()...),
 	}
@@ -199,4 +202,12 @@ func (s *sight) dirtyBytes() (bytes int64) {
 		}
 	}
 	return bytes
+}
+
+func (s *sight) claimed() map[ident.NodeName]string {
+	claimed := map[ident.NodeName]string{}
+	for _, c := range s.Claims {
+		claimed[c.Name] = c.By
+	}
+	return claimed
 }

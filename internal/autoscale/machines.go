@@ -21,6 +21,7 @@ const (
 	// failurePause spaces out the repeats of a hook that fails.
 	failurePause = 30 * time.Second
 	hookTimeout  = 5 * time.Minute
+	claimTimeout = 25 * time.Second
 )
 
 // ErrUnfinished is a Hook's error if what it has begun may still take effect.
@@ -39,13 +40,18 @@ type Machines struct {
 	Expect func(ctx context.Context, names ...ident.NodeName) error
 	// Drain returns nil only once the nodes are safe to terminate.
 	Drain func(ctx context.Context, names ...ident.NodeName) error
+	// Claim, if set, must succeed before Stop is called for the nodes, and Release follows for those whose Stop has finished.
+	Claim, Release func(ctx context.Context, place string, names ...ident.NodeName) error
+	// Place is the same for any two processes whose Stop can tell whether the other's is unfinished.
+	Place string
 	// JoinPatience is how long a node may be starting or down before Start is called for it again.
 	JoinPatience time.Duration
 	Log          *slog.Logger
 
-	startDue map[int]time.Time // for each wanted number whose node is not up
-	stopDue  map[int]time.Time // for each number whose drain has begun, until Stop has succeeded
-	withheld []ident.NodeName  // as last logged
+	startDue map[int]time.Time         // for each wanted number whose node is not up
+	stopDue  map[int]time.Time         // for each number whose drain has begun, until Stop has succeeded
+	withheld []ident.NodeName          // as last logged
+	foreign  map[ident.NodeName]string // the claims of other places
 	// doomed has the parked names whose machines a Stop that has not been seen to finish may still take. None is started.
 	doomed []ident.NodeName
 }
@@ -87,6 +93,7 @@ func (m *Machines) Resize(ctx context.Context, status *admin.Status, size int) e
 		m.startDue, m.stopDue = map[int]time.Time{}, map[int]time.Time{}
 		m.doomed = slices.Clone(status.Parked) // by an earlier process
 	}
+	m.noteClaims(status.Claimed)
 	nodes := m.nodes(status)
 	m.doomed = slices.DeleteFunc(m.doomed, func(name ident.NodeName) bool {
 		return !slices.Contains(status.Parked, name) || slices.ContainsFunc(status.Nodes, func(n admin.NodeStatus) bool { return n.Name == name })
@@ -94,9 +101,26 @@ func (m *Machines) Resize(ctx context.Context, status *admin.Status, size int) e
 	// A node that is back, or is wanted back, has a journal that may be needed again.
 	maps.DeleteFunc(m.stopDue, func(number int, _ time.Time) bool {
 		_, back := nodes[number]
-		return back || number < size && !slices.Contains(m.doomed, m.name(number))
+		return back || m.foreign[m.name(number)] != "" || number < size && !slices.Contains(m.doomed, m.name(number))
 	})
 	return errors.Join(m.startMissing(ctx, nodes, status.Drained, size), m.stopSurplus(ctx, m.surplus(status, size)))
+}
+
+// noteClaims dooms the names of this place. Those of any other are left alone, since nothing here can tell when they are safe.
+func (m *Machines) noteClaims(claimed map[ident.NodeName]string) {
+	foreign := map[ident.NodeName]string{}
+	for name, place := range claimed {
+		if place != m.Place {
+			foreign[name] = place
+		} else if !slices.Contains(m.doomed, name) {
+			m.doomed = append(m.doomed, name)
+		}
+	}
+	if len(foreign) > 0 && !maps.Equal(foreign, m.foreign) {
+		m.Log.Warn("an autoscaler elsewhere has not seen its --stop finish, so these nodes are not started: "+
+			"end its commands, and run `shoal node drain --undo` for them", "nodes", foreign)
+	}
+	m.foreign = foreign
 }
 
 func (m *Machines) startMissing(ctx context.Context, nodes map[int]admin.NodeStatus, drained []ident.NodeName, size int) error {
@@ -109,6 +133,8 @@ func (m *Machines) startMissing(ctx context.Context, nodes map[int]admin.NodeSta
 		case slices.Contains(drained, m.name(number)):
 			delete(m.startDue, number)
 			withheld = append(withheld, m.name(number))
+		case m.foreign[m.name(number)] != "":
+			delete(m.startDue, number)
 		case slices.Contains(m.doomed, m.name(number)):
 			delete(m.startDue, number)
 			if _, due := m.stopDue[number]; !due {
@@ -188,8 +214,12 @@ func (m *Machines) drainAndStop(ctx context.Context, numbers []int) error {
 		return fmt.Errorf("drain: %w", err)
 	}
 	// This goes on after ctx has ended, since no later run would know of these machines.
+	ctx = context.WithoutCancel(ctx)
+	if err := m.tell(ctx, m.Claim, m.names(numbers)); err != nil {
+		return fmt.Errorf("announcing the nodes to be stopped: %w", err)
+	}
 	var mu sync.Mutex
-	stopped, err := m.runDue(context.WithoutCancel(ctx), "stop", func(ctx context.Context, name ident.NodeName, zone ident.Zone) error {
+	stopped, err := m.runDue(ctx, "stop", func(ctx context.Context, name ident.NodeName, zone ident.Zone) error {
 		err := m.Stop(ctx, name, zone)
 		mu.Lock()
 		defer mu.Unlock()
@@ -200,11 +230,24 @@ func (m *Machines) drainAndStop(ctx context.Context, numbers []int) error {
 		}
 		return err
 	}, due)
+	finished := slices.DeleteFunc(m.names(numbers), func(name ident.NodeName) bool { return slices.Contains(m.doomed, name) })
+	if failure := m.tell(ctx, m.Release, finished); failure != nil {
+		return errors.Join(err, fmt.Errorf("announcing that --stop has finished: %w", failure))
+	}
 	for _, number := range stopped {
 		delete(due, number)
 		delete(m.stopDue, number)
 	}
 	return err
+}
+
+func (m *Machines) tell(ctx context.Context, request func(context.Context, string, ...ident.NodeName) error, names []ident.NodeName) error {
+	if request == nil || len(names) == 0 {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, claimTimeout)
+	defer cancel()
+	return request(ctx, m.Place, names...)
 }
 
 func dueNow(due map[int]time.Time) []int {

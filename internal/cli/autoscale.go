@@ -82,6 +82,10 @@ drained. A local cluster needs neither command. Run one autoscaler for a cluster
 			defer cluster.Client.Close()
 			machines.Start, machines.Stop, machines.Log = shellHook(start, false), shellHook(stop, true), o.Log
 			o.Status, o.Fleet, machines.Drain, machines.Expect = cluster.Status, &machines, cluster.Park, cluster.Expect
+			machines.Claim, machines.Release = cluster.Claim, cluster.Release
+			if machines.Place, err = hookPlace(); err != nil {
+				return err
+			}
 			return autoscale.Run(cmd.Context(), o)
 		},
 	}
@@ -108,6 +112,12 @@ drained. A local cluster needs neither command. Run one autoscaler for a cluster
 		cmd.MarkFlagsMutuallyExclusive("dir", flag)
 	}
 	return cmd
+}
+
+// hookPlace is the same for autoscalers that share lockHook's files.
+func hookPlace() (string, error) {
+	host, err := os.Hostname()
+	return fmt.Sprintf("uid %d on %s:%s", os.Geteuid(), host, os.TempDir()), err
 }
 
 // lockHook returns a file for every process of a node's hook to inherit. Its lock lasts until they have all ended, also if

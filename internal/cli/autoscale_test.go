@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/autoscale"
-	"github.com/shoal-fs/shoal/internal/knownbug"
 )
 
 // The command that the hook has called holds a pipe open, so the pipe ends when that command does.
@@ -44,15 +43,7 @@ func TestAHookThatIsGivenUpLeavesNothingRunning(t *testing.T) {
 	}
 }
 
-func TestAHookIsUnfinishedWhileACommandOutlivesIt(t *testing.T) { repeatAHook(t, false) }
-
-// Another temporary folder stands for another machine.
-func TestAHookIsUnfinishedForAnAutoscalerOnAnotherMachine(t *testing.T) {
-	knownbug.Open(t, "O21")
-	repeatAHook(t, true)
-}
-
-func repeatAHook(t *testing.T, elsewhere bool) {
+func TestAHookIsUnfinishedWhileACommandOutlivesIt(t *testing.T) {
 	if _, err := exec.LookPath("setsid"); err != nil {
 		t.Skip(err)
 	}
@@ -76,10 +67,6 @@ func repeatAHook(t *testing.T, elsewhere bool) {
 	if err := <-ended; err == nil {
 		t.Error("the hook has succeeded")
 	}
-	if elsewhere {
-		t.Setenv("TMPDIR", t.TempDir())
-		hook = shellHook(script, true)
-	}
 	if err := errors.Join(os.Remove(path), hook(t.Context(), "store3", "a")); !errors.Is(err, autoscale.ErrUnfinished) {
 		t.Errorf("its repeat gives %v", err)
 	}
@@ -88,5 +75,13 @@ func repeatAHook(t *testing.T, elsewhere bool) {
 		if time.Now().After(deadline) {
 			t.Fatal("it is never repeated")
 		}
+	}
+}
+
+func TestAutoscalersThatShareNoLocksAreInDifferentPlaces(t *testing.T) {
+	here, err := hookPlace()
+	t.Setenv("TMPDIR", t.TempDir())
+	if there, _ := hookPlace(); err != nil || here == there {
+		t.Errorf("both are at %q, or %v", here, err)
 	}
 }

@@ -85,6 +85,9 @@ func expect(draft *config.Config, names []ident.NodeName) (changed bool, err err
 	if i := slices.IndexFunc(names, draft.Withheld); i >= 0 {
 		return false, fmt.Errorf("an operator has drained node %s, so it stays out until `shoal node drain --undo %[1]s`", names[i])
 	}
+	if err := checkUnclaimed(draft, names, ""); err != nil {
+		return false, err
+	}
 	changed = enlist(&draft.Booting, names...)
 	return unbar(draft, names) || changed, nil
 }
@@ -121,6 +124,7 @@ func enlist(list *[]ident.NodeName, names ...ident.NodeName) (changed bool) {
 
 // unbar keeps in Left the names that are not back, so that a repeated command is not taken for a mistyped one.
 func unbar(draft *config.Config, names []ident.NodeName) (changed bool) {
+	draft.Claims = slices.DeleteFunc(draft.Claims, func(c config.Claim) bool { return slices.Contains(names, c.Name) })
 	for _, name := range names {
 		if delist(&draft.Parked, name); delist(&draft.Barred, name) {
 			if changed = true; draft.NodeByName(name) == nil && !slices.Contains(draft.Left, name) {
