@@ -12,6 +12,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/fsclient"
 	"github.com/shoal-fs/shoal/internal/fsop"
 	"github.com/shoal-fs/shoal/internal/ident"
+	"github.com/shoal-fs/shoal/internal/knownbug"
 	"github.com/shoal-fs/shoal/internal/shard"
 	"github.com/shoal-fs/shoal/internal/wire"
 )
@@ -315,5 +316,297 @@ func TestUndoingAnUpgradeTakesNoLockThatACloseHasGivenUp(t *testing.T) {
 		p.cluster.Net.HealAll()
 		time.Sleep(2 * fsop.KeepLocksFor)
 		p.want(rival.TryLock(ctx, oneByte(1, fsop.Exclusive)), nil)
+	})
+}
+
+func TestADowngradeThatIsInterruptedAfterACrashSucceeds(t *testing.T) {
+	t.Parallel()
+	for _, wait := range []time.Duration{0, time.Second} { // before the successor has made it, and after
+		inPair(t, func(ctx context.Context, p pair) {
+			rival, l, sharedFlock := p.create(ctx, "db", nil), newLineage(ctx, p), fsop.Lock{Flock: true, Type: fsop.Shared}
+			f := l.open(fsclient.Holding{Ino: rival.Ino(), ID: 1})
+			p.want(f.TryLock(ctx, exclusiveFlock), nil)
+			l.loseAnswers()
+			go func() { _ = f.WaitLock(ctx, sharedFlock) }()
+			time.Sleep(100 * time.Millisecond)
+			replayed := l.crash(ctx, func() {})[1]
+			time.Sleep(wait)
+			interrupted, cancel := context.WithCancel(ctx)
+			cancel()
+			p.want(replayed.WaitLock(interrupted, sharedFlock), nil)
+			p.want(replayed.WaitLock(interrupted, fsop.Lock{Owner: 1, Flock: true, Type: fsop.Shared}), syscall.EINTR)
+			p.want(rival.TryLock(ctx, sharedFlock), nil)
+		})
+	}
+}
+
+// The crash comes at each step of an upgrade that gives its shared lock up to a rival's.
+func TestACrashInAnUpgradeLosesNoLock(t *testing.T) {
+	t.Parallel()
+	for after := time.Duration(0); after < 1500*time.Microsecond; after += 250 * time.Microsecond {
+		inPair(t, func(ctx context.Context, p pair) {
+			rival, l, sharedFlock := p.create(ctx, "db", nil), newLineage(ctx, p), fsop.Lock{Flock: true, Type: fsop.Shared}
+			f := l.open(fsclient.Holding{Ino: rival.Ino(), ID: 1})
+			p.want(errors.Join(f.TryLock(ctx, sharedFlock), rival.TryLock(ctx, sharedFlock)), nil)
+			go func() { _ = f.WaitLock(ctx, exclusiveFlock) }()
+			time.Sleep(after)
+			replayed := l.crash(ctx, func() {
+				time.Sleep(100 * time.Millisecond)
+				_ = rival.TryLock(ctx, exclusiveFlock) // which it gets if the shared lock has gone
+			})[1]
+			time.Sleep(time.Second)
+			p.want(rival.UnlockAll(ctx), nil)
+			p.want(replayed.WaitLock(ctx, exclusiveFlock), nil)
+		})
+	}
+}
+
+func TestACrashInAPartialUnlockHidesNoLostLock(t *testing.T) {
+	withPair(t, func(ctx context.Context, p pair) {
+		rival, l := p.create(ctx, "db", nil), newLineage(ctx, p)
+		f := l.open(fsclient.Holding{Ino: rival.Ino(), ID: 1})
+		p.want(f.TryLock(ctx, fsop.Lock{Type: fsop.Exclusive, Last: 1}), nil)
+		p.cluster.Net.Isolate(l.host)
+		go func() { _ = f.TryLock(ctx, fsop.Lock{First: 1, Last: 1}) }()
+		time.Sleep(100 * time.Millisecond)
+
+		f = l.crash(ctx, func() { p.want(rival.WaitLock(ctx, fsop.Lock{Type: fsop.Exclusive}), nil) })[1]
+		p.want(f.TryLock(ctx, fsop.Lock{First: 1, Last: 1}), nil)
+		_, err := f.Write(ctx, root, []byte("x"), 0)
+		p.want(err, syscall.EIO)
+	})
+}
+
+func TestNobodyIsRefusedForTheLockOfAClosedFile(t *testing.T) {
+	play := func(want error) {
+		inPair(t, func(ctx context.Context, p pair) {
+			rival, closed := p.create(ctx, "db", nil), make(chan *fsclient.File, 1)
+			holder := must(p.cluster.ClientWith(ctx, "holder", fsclient.Options{AwaitCloses: func(ctx context.Context, _ ident.Shard) error {
+				if len(closed) == 0 {
+					return nil
+				}
+				return (<-closed).UnlockAll(ctx)
+			}}))
+			f := holder.Open(rival.Ino())
+			p.want(f.TryLock(ctx, oneByte(1, fsop.Exclusive)), nil)
+			time.Sleep(time.Minute)
+			began := time.Now()
+			if p.want(rival.TryLock(ctx, oneByte(1, fsop.Exclusive)), syscall.EAGAIN); time.Since(began) > 100*time.Millisecond {
+				p.Errorf("the refusal took %v", time.Since(began))
+			}
+			closed <- f
+			p.want(rival.TryLock(ctx, oneByte(1, fsop.Exclusive)), want)
+		})
+	}
+	play(nil)
+	defer shard.RuleCheckCloses.Omit()()
+	play(syscall.EAGAIN)
+}
+
+func TestASuccessorKeepsALockThatTheOwnerHasMergedWithAnotherFiles(t *testing.T) {
+	withPair(t, func(ctx context.Context, p pair) {
+		rival, l := p.create(ctx, "db", []byte("data")), newLineage(ctx, p)
+		first, second := l.open(fsclient.Holding{Ino: rival.Ino(), ID: 1}), l.open(fsclient.Holding{Ino: rival.Ino(), ID: 2})
+		kept := fsop.Lock{Owner: 1, Type: fsop.Exclusive, Last: 99}
+		p.want(first.TryLock(ctx, kept), nil)
+		p.want(second.TryLock(ctx, fsop.Lock{Owner: 1, Type: fsop.Exclusive, First: 100, Last: 199}), nil)
+		p.want(second.TryLock(ctx, fsop.Lock{Owner: 1, First: 100, Last: 199}), nil)
+
+		first = l.crash(ctx, func() {})[1]
+		p.want(first.TryLock(ctx, oneByte(500, fsop.Unlocked)), nil) // which has it ask what it holds
+		time.Sleep(3 * fsop.KeepLocksFor)
+		p.want(rival.TryLock(ctx, kept), syscall.EAGAIN)
+		p.want(first.TryLock(ctx, fsop.Lock{Owner: 1, Last: 99}), nil)
+		p.want(rival.TryLock(ctx, kept), nil)
+	})
+}
+
+func TestALockWhoseGrantWasLostInACrashGoesWithItsFile(t *testing.T) {
+	withPair(t, func(ctx context.Context, p pair) {
+		rival, l := p.create(ctx, "db", []byte("data")), newLineage(ctx, p)
+		var beforeTheGrant fsclient.Holding
+		job := l.c.OpenHolding(fsclient.Holding{Ino: rival.Ino(), ID: 1}, func(h fsclient.Holding) {
+			if h.Fence == 0 {
+				beforeTheGrant = h
+			}
+		})
+		beforeTheGrant = fsclient.Holding{Ino: rival.Ino(), ID: 1}
+		p.want(job.TryLock(ctx, oneByte(1, fsop.Exclusive)), nil)
+		l.saved[1] = beforeTheGrant
+
+		p.want(l.crash(ctx, func() {})[1].UnlockAll(ctx), nil)
+		p.want(rival.TryLock(ctx, oneByte(1, fsop.Exclusive)), nil)
+	})
+}
+
+func TestTwoHoldersThatUpgradeASharedFlockTakeTurns(t *testing.T) {
+	withPair(t, func(ctx context.Context, p pair) {
+		first := p.create(ctx, "db", nil)
+		ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
+		defer cancel()
+		files := []*fsclient.File{first, p.b.Open(first.Ino())}
+		for _, f := range files {
+			p.want(f.TryLock(ctx, fsop.Lock{Flock: true, Type: fsop.Shared}), nil)
+		}
+		var upgrades sync.WaitGroup
+		for _, f := range files {
+			upgrades.Go(func() {
+				if err := errors.Join(f.WaitLock(ctx, fsop.Lock{Flock: true, Type: fsop.Exclusive}), f.UnlockAll(ctx)); err != nil {
+					p.Error(err)
+				}
+			})
+		}
+		upgrades.Wait()
+	})
+}
+
+func (l *lineage) loseAnswers() {
+	for _, node := range l.cluster.Names("nodes") {
+		l.cluster.Net.Cut(string(node), l.host)
+	}
+}
+
+// giveUpInACut asks for a lock that is granted, and gives up since the answer is lost.
+func (l *lineage) giveUpInACut(ctx context.Context, f *fsclient.File, lock fsop.Lock) error {
+	l.loseAnswers()
+	brief, cancel := context.WithTimeout(ctx, 100*time.Millisecond)
+	defer cancel()
+	return f.WaitLock(brief, lock)
+}
+
+func TestALockWhoseCallFailedIsGivenBack(t *testing.T) {
+	for _, crashes := range []bool{false, true} {
+		t.Run(fmt.Sprint("crashes=", crashes), func(t *testing.T) {
+			withPair(t, func(ctx context.Context, p pair) {
+				rival, l := p.create(ctx, "db", nil), newLineage(ctx, p)
+				f := l.open(fsclient.Holding{Ino: rival.Ino(), ID: 1})
+				p.want(f.TryLock(ctx, fsop.Lock{Type: fsop.Shared, First: 1, Last: 1}), nil)
+				p.want(l.giveUpInACut(ctx, f, fsop.Lock{Type: fsop.Exclusive, Last: 2}), syscall.EINTR)
+				if p.cluster.Net.HealAll(); crashes {
+					f = l.crash(ctx, func() {})[1]
+				}
+				time.Sleep(2 * fsop.KeepLocksFor)
+				p.want(rival.TryLock(ctx, fsop.Lock{Type: fsop.Shared, Last: 2}), nil)
+				p.want(rival.TryLock(ctx, oneByte(0, fsop.Exclusive)), nil)
+				p.want(rival.TryLock(ctx, fsop.Lock{Type: fsop.Exclusive, First: 1, Last: 1}), syscall.EAGAIN)
+				must(f.Write(ctx, root, []byte("x"), 0))
+			})
+		})
+	}
+}
+
+func TestAnUnlockThatIsOwedOutlivesACrashAndComesFirst(t *testing.T) {
+	withPair(t, func(ctx context.Context, p pair) {
+		rival, l := p.create(ctx, "db", nil), newLineage(ctx, p)
+		f := l.open(fsclient.Holding{Ino: rival.Ino(), ID: 1})
+		p.want(f.TryLock(ctx, fsop.Lock{Owner: 7, Type: fsop.Exclusive, Last: 1}), nil)
+		p.want(f.TryLock(ctx, oneByte(2, fsop.Exclusive)), nil)
+		p.cluster.Net.Isolate(l.host)
+		f.UnlockLater(fsop.Lock{Owner: 7, Last: 9})
+		f = l.crash(ctx, func() {})[1]
+		p.want(f.TryLock(ctx, fsop.Lock{Owner: 7, Type: fsop.Exclusive}), nil)
+		time.Sleep(time.Second)
+		p.want(rival.TryLock(ctx, oneByte(1, fsop.Exclusive)), nil)
+		p.want(rival.TryLock(ctx, oneByte(0, fsop.Exclusive)), syscall.EAGAIN)
+	})
+}
+
+func TestALockWhoseCallFailsAfterACrashIsGivenBack(t *testing.T) {
+	withPair(t, func(ctx context.Context, p pair) {
+		rival, l := p.create(ctx, "db", nil), newLineage(ctx, p)
+		f := l.open(fsclient.Holding{Ino: rival.Ino(), ID: 1})
+		must(f.Write(ctx, root, []byte("x"), 0))
+		l.loseAnswers()
+		go func() { _ = f.WaitLock(ctx, exclusiveFlock) }()
+		time.Sleep(100 * time.Millisecond)
+		l.crash(ctx, func() {}) // and the call is given up before it is repeated
+		time.Sleep(2 * fsop.KeepLocksFor)
+		p.want(rival.TryLock(ctx, exclusiveFlock), nil)
+	})
+}
+
+func TestADowngradeThatIsInterruptedInACutSucceeds(t *testing.T) {
+	withPair(t, func(ctx context.Context, p pair) {
+		rival, l, sharedFlock := p.create(ctx, "db", nil), newLineage(ctx, p), fsop.Lock{Flock: true, Type: fsop.Shared}
+		f := l.open(fsclient.Holding{Ino: rival.Ino(), ID: 1})
+		p.want(f.TryLock(ctx, exclusiveFlock), nil)
+		p.want(l.giveUpInACut(ctx, f, sharedFlock), nil)
+		p.want(rival.TryLock(ctx, sharedFlock), nil)
+		p.cluster.Net.HealAll()
+		time.Sleep(2 * fsop.KeepLocksFor)
+		must(f.Write(ctx, root, []byte("x"), 0))
+		p.want(rival.TryLock(ctx, exclusiveFlock), syscall.EAGAIN)
+	})
+}
+
+func TestUndoingAnUpgradeTakesNoLockThatACloseHasGivenUp(t *testing.T) {
+	withPair(t, func(ctx context.Context, p pair) {
+		rival, l := p.create(ctx, "db", nil), newLineage(ctx, p)
+		f := l.open(fsclient.Holding{Ino: rival.Ino(), ID: 1})
+		p.want(f.TryLock(ctx, oneByte(1, fsop.Shared)), nil)
+		time.AfterFunc(time.Second, func() { f.UnlockLater(oneByte(1, fsop.Unlocked)) })
+		p.want(l.giveUpInACut(ctx, f, oneByte(1, fsop.Exclusive)), syscall.EINTR)
+		p.cluster.Net.HealAll()
+		time.Sleep(2 * fsop.KeepLocksFor)
+		p.want(rival.TryLock(ctx, oneByte(1, fsop.Exclusive)), nil)
+	})
+}
+
+func TestADowngradeThatIsInterruptedAfterACrashSucceeds(t *testing.T) {
+	t.Parallel()
+	for _, wait := range []time.Duration{0, time.Second} { // before the successor has made it, and after
+		inPair(t, func(ctx context.Context, p pair) {
+			rival, l, sharedFlock := p.create(ctx, "db", nil), newLineage(ctx, p), fsop.Lock{Flock: true, Type: fsop.Shared}
+			f := l.open(fsclient.Holding{Ino: rival.Ino(), ID: 1})
+			p.want(f.TryLock(ctx, exclusiveFlock), nil)
+			l.loseAnswers()
+			go func() { _ = f.WaitLock(ctx, sharedFlock) }()
+			time.Sleep(100 * time.Millisecond)
+			replayed := l.crash(ctx, func() {})[1]
+			time.Sleep(wait)
+			interrupted, cancel := context.WithCancel(ctx)
+			cancel()
+			p.want(replayed.WaitLock(interrupted, sharedFlock), nil)
+			p.want(replayed.WaitLock(interrupted, fsop.Lock{Owner: 1, Flock: true, Type: fsop.Shared}), syscall.EINTR)
+			p.want(rival.TryLock(ctx, sharedFlock), nil)
+		})
+	}
+}
+
+// The crash comes at each step of an upgrade that gives its shared lock up to a rival's.
+func TestACrashInAnUpgradeLosesNoLock(t *testing.T) {
+	withPair(t, func(ctx context.Context, p pair) {
+		l, sharedFlock := newLineage(ctx, p), fsop.Lock{Flock: true, Type: fsop.Shared}
+		for after := time.Duration(0); after < 10*time.Millisecond; after += 500 * time.Microsecond {
+			rival, id := p.create(ctx, after.String(), nil), uint64(after)+1
+			f := l.open(fsclient.Holding{Ino: rival.Ino(), ID: id})
+			p.want(errors.Join(f.TryLock(ctx, sharedFlock), rival.TryLock(ctx, sharedFlock)), nil)
+			go func() { _ = f.WaitLock(ctx, exclusiveFlock) }()
+			time.Sleep(after)
+			var upgraded error
+			replayed := l.crash(ctx, func() {
+				time.Sleep(100 * time.Millisecond)
+				upgraded = rival.TryLock(ctx, exclusiveFlock)
+			})[id]
+			if time.Sleep(time.Second); upgraded != nil {
+				p.want(upgraded, syscall.EAGAIN)
+			}
+			p.want(rival.UnlockAll(ctx), nil)
+			p.want(replayed.WaitLock(ctx, exclusiveFlock), nil)
+		}
+	})
+}
+
+func TestACrashInAPartialDowngradeLosesNoLock(t *testing.T) {
+	knownbug.Open(t, "L31")
+	withPair(t, func(ctx context.Context, p pair) {
+		rival, l, wider := p.create(ctx, "db", nil), newLineage(ctx, p), fsop.Lock{Owner: 1, Type: fsop.Shared, Last: 2}
+		f := l.open(fsclient.Holding{Ino: rival.Ino(), ID: 1})
+		p.want(f.TryLock(ctx, oneByte(1, fsop.Exclusive)), nil)
+		l.loseAnswers()
+		go func() { _ = f.WaitLock(ctx, wider) }()
+		time.Sleep(100 * time.Millisecond)
+		p.want(rival.TryLock(ctx, oneByte(1, fsop.Shared)), nil)
+		p.want(l.crash(ctx, func() {})[1].WaitLock(ctx, wider), nil)
 	})
 }

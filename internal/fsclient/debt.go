@@ -6,6 +6,7 @@ import (
 	"syscall"
 
 	"github.com/shoal-fs/shoal/internal/fsop"
+	"github.com/shoal-fs/shoal/internal/ident"
 )
 
 // Debt is a change of a lock that no caller waits for, but that a caller who has left takes for made. It is made before
@@ -15,6 +16,10 @@ type Debt struct {
 	Owner, First, Last uint64
 	Flock              bool
 	Type               fsop.LockType
+}
+
+func (d Debt) lock() fsop.Lock {
+	return fsop.Lock{Owner: d.Owner, First: d.First, Last: d.Last, Flock: d.Flock, Type: d.Type}
 }
 
 type debt struct {
@@ -72,7 +77,7 @@ func (c *Client) pay(ctx context.Context, l *inodeLocks) error {
 	for len(l.debts) > 0 {
 		d := l.debts[0]
 		c.locks.mu.Unlock()
-		err := d.via.setLock(ctx, l, fsop.SetLock{Lock: fsop.Lock{Owner: d.Owner, First: d.First, Last: d.Last, Flock: d.Flock, Type: d.Type}})
+		err := d.via.setLock(ctx, l, fsop.SetLock{Lock: d.lock()})
 		if c.locks.mu.Lock(); errors.Is(err, syscall.EINTR) || errors.Is(err, syscall.ENOTCONN) {
 			return err
 		}
@@ -103,4 +108,26 @@ func (l *inodeLocks) undoing(asked heldRange) (debts []debt, weakens bool) {
 		debts = append(debts, r.debt(fsop.Unlocked))
 	}
 	return debts, len(free) == 0 && asked.kind == fsop.Shared
+}
+
+// willShare reports whether a range's owner is known to hold all of it shared, once the debts are paid.
+func (t *lockTable) willShare(ino ident.Ino, asked heldRange) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	l := t.byInode[ino]
+	if l == nil {
+		return false
+	}
+	held := l.held
+	for _, d := range l.debts {
+		owed := d.via.rangeOf(d.lock())
+		held = append(without(held, owed), owed)
+	}
+	rest := []heldRange{asked}
+	for _, r := range held {
+		if !r.unknown && r.kind == fsop.Shared {
+			rest = without(rest, r)
+		}
+	}
+	return len(rest) == 0
 }

@@ -210,3 +210,32 @@ func TestAWaiterThatIsOftenInterruptedKeepsItsPlace(t *testing.T) {
 		others.Wait()
 	})
 }
+
+// Each waiter gives up less than a second after the one before it, and comes back at the end of the queue.
+func TestWaitersWithATimeLimitGetALockThatHasComeFree(t *testing.T) {
+	withPair(t, func(ctx context.Context, p pair) {
+		holder := p.create(ctx, "lock", nil)
+		p.want(holder.TryLock(ctx, exclusiveFlock), nil)
+		freed := time.Now().Add(8 * time.Second)
+		var jobs sync.WaitGroup
+		for job := range uint64(16) {
+			jobs.Go(func() {
+				time.Sleep(time.Duration(job) * 310 * time.Millisecond)
+				for try := uint64(0); time.Since(freed) < 5*time.Second; try++ {
+					f := p.b.Open(holder.Ino())
+					brief, cancel := context.WithTimeout(ctx, 3*time.Second)
+					err := f.WaitLock(brief, fsop.Lock{Owner: job<<32 | try, Flock: true, Type: fsop.Exclusive})
+					if cancel(); err == nil {
+						p.want(f.UnlockAll(ctx), nil)
+						return
+					}
+					time.Sleep(2 * time.Second)
+				}
+				p.Errorf("job %d has not had the lock", job)
+			})
+		}
+		time.Sleep(time.Until(freed))
+		p.want(holder.UnlockAll(ctx), nil)
+		jobs.Wait()
+	})
+}

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"context"
 	"iter"
 	"slices"
 	"time"
@@ -20,7 +21,9 @@ type lockWaiter struct {
 	lock   fsop.Lock
 	inside int           // its requests that wait
 	until  clock.Instant // of its place, once there is none
-	left   chan struct{} // closed once it is out of the queue
+	// interrupted is set if its last request was. It may come back to its place, but nobody waits for it meanwhile.
+	interrupted bool
+	left        chan struct{} // closed once nobody need wait for it
 }
 
 func (w *lockWaiter) isOf(lock fsop.Lock) bool {
@@ -39,7 +42,7 @@ type lockQueues map[ident.Ino][]*lockWaiter
 func (q lockQueues) ahead(ino ident.Ino, lock fsop.Lock, now clock.Instant) iter.Seq[fsop.Lock] {
 	return func(yield func(fsop.Lock) bool) {
 		for _, w := range q[ino] {
-			if w.waits(now) && (w.isOf(lock) && w.wants(lock) || !yield(w.lock)) {
+			if w.hasPlace(now) && w.isOf(lock) && w.wants(lock) || w.waits(now) && !yield(w.lock) {
 				return
 			}
 		}
@@ -57,7 +60,9 @@ func (q lockQueues) leader(ino ident.Ino, w *lockWaiter, now clock.Instant) *loc
 	return nil
 }
 
-func (w *lockWaiter) waits(now clock.Instant) bool { return w.inside > 0 || now < w.until }
+func (w *lockWaiter) hasPlace(now clock.Instant) bool { return w.inside > 0 || now < w.until }
+
+func (w *lockWaiter) waits(now clock.Instant) bool { return w.hasPlace(now) && !w.interrupted }
 
 // giveUpPlace is for an owner that unlocks, and so has had its turn.
 func (q lockQueues) giveUpPlace(ino ident.Ino, lock fsop.Lock) {
@@ -68,7 +73,7 @@ func (q lockQueues) giveUpPlace(ino ident.Ino, lock fsop.Lock) {
 
 func (q lockQueues) forget(now clock.Instant) {
 	for ino := range q {
-		q.drop(ino, func(w *lockWaiter) bool { return !w.waits(now) })
+		q.drop(ino, func(w *lockWaiter) bool { return !w.hasPlace(now) })
 	}
 }
 
@@ -85,21 +90,25 @@ func (q lockQueues) drop(ino ident.Ino, gone func(*lockWaiter) bool) {
 	}
 }
 
-// queueForLock gives a waiter a place, or leaves it the one that it has. One that is interrupted may be about to wait again.
-func (o *owner) queueForLock(ino ident.Ino, lock fsop.Lock) (_ *lockWaiter, leave func()) {
+// queueForLock gives a waiter a place, or leaves it the one that it has.
+func (o *owner) queueForLock(ctx context.Context, ino ident.Ino, lock fsop.Lock) (_ *lockWaiter, leave func()) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	q, now := o.keeping.queues, o.host.Clock.Now()
-	i := slices.IndexFunc(q[ino], func(w *lockWaiter) bool { return w.isOf(lock) && w.wants(lock) && w.waits(now) })
+	i := slices.IndexFunc(q[ino], func(w *lockWaiter) bool { return w.isOf(lock) && w.wants(lock) && w.hasPlace(now) })
 	if i < 0 {
 		i, q[ino] = len(q[ino]), append(q[ino], &lockWaiter{lock: lock, left: make(chan struct{})})
 	}
 	w := q[ino][i]
-	w.inside++
+	w.inside, w.interrupted = w.inside+1, false
 	return w, func() {
 		o.mu.Lock()
 		defer o.mu.Unlock()
 		w.inside--
 		w.until = o.host.Clock.Now().Add(keepPlaceFor)
+		if w.interrupted = w.inside == 0 && ctx.Err() != nil; w.interrupted {
+			close(w.left)
+			w.left = make(chan struct{})
+		}
 	}
 }

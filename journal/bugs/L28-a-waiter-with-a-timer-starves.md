@@ -10,4 +10,4 @@
 
 **Test.** `fsclient.TestAWaiterThatIsOftenInterruptedKeepsItsPlace`, seen to fail without the fix.
 
-**Cost.** A free lock can stand unused for up to 2 s after a waiter has given up.
+**Cost.** A free lock can stand unused for up to 2 s after a waiter has given up. That was wrong: see L30.

@@ -1,0 +1,15 @@
+# A crash of the serving process during an upgrade of a `flock` gave EIO
+
+**Found by** the tester of the clients, a model.
+
+**How it showed.** Two jobs held a shared `flock`, and both asked for the exclusive one. One's serving process crashed while it gave up the shared lock in order to wait. Its `flock` and all later reads gave EIO.
+
+**Cause.** L29's fix. The debt that puts the shared lock back stood until that unlock had ended. The successor tried to pay it, found the rival there, and took the lock for lost.
+
+**Fix.** The debt is erased before the unlock, since from then on the shared lock is rightly gone.
+
+**Test.** `fsclient.TestACrashInAnUpgradeLosesNoLock` crashes at each step, and failed before.
+
+**Cost.** None.
+
+**Left.** A shared `fcntl` lock over a range that its owner holds only in part, and exclusively, has the same end if a crash and a rival both come between its grant and the reply. The undoing of the downgraded part then fails. `TestACrashInAPartialDowngradeLosesNoLock` is expected to fail. The successor could let such a request stand, but must still fence for a caller that was told EINTR, and a debt does not say which it is. Three fixes of this code in a row have each made a bug, and the error is the safe answer, so that was not built.
