@@ -110,3 +110,41 @@ func TestOnlySmallSegmentsAreCopiedToAFullVolume(t *testing.T) {
 		}
 	})
 }
+
+// Room comes in lumps, with the volumes full for seconds in between, as it does from a throttled bucket.
+func TestWritersShareTheRoomOfEachFlushEvenlyWhereverTheirShardsAre(t *testing.T) {
+	t.Parallel()
+	setup{shards: 2, limit: 16 << 20, nodes: replicas}.run(t, func(w *world) {
+		alone, crowded := w.finish(w.beginTakeover(0, "r0", replicas)), w.finish(w.beginTakeover(1, "r1", replicas))
+		ctx, stop := context.WithCancel(context.Background())
+		defer stop()
+		var written [4]atomic.Int64
+		payload := make([]byte, 64<<10)
+		for i, l := range []*Log{alone, crowded, crowded, crowded} {
+			w.background.Go(func() {
+				for ; ; written[i].Add(1) {
+					release, err := l.Admit(ctx, 1, len(payload))
+					if err != nil {
+						return
+					}
+					pos := l.Append(nil, payload)
+					if release(); l.Wait(ctx, pos) != nil {
+						return
+					}
+				}
+			})
+		}
+		time.Sleep(10 * time.Second)
+		before := [2]int64{written[0].Load(), written[1].Load()}
+		for range 8 {
+			for _, l := range []*Log{alone, crowded} {
+				w.check(l.Checkpoint(w.within(time.Second), config.Checkpoint{Through: l.Committed(), TrimThrough: l.Committed() - 4}))
+				time.Sleep(5 * time.Second)
+			}
+		}
+		a, b := written[0].Load()-before[0], written[1].Load()-before[1]
+		if max(a, b) > 2*min(a, b) {
+			t.Errorf("the writer with an owner to itself made %d changes, and one of three on another %d", a, b)
+		}
+	})
+}

@@ -110,12 +110,14 @@ type answerBatch struct {
 // room says how full a volume is, and among how many it is shared.
 type room struct {
 	Used, Capacity, Reserve int64
-	// Owners counts the nodes that may write to the volume, and Writers those that lately have.
+	// Owners counts the nodes that may write to the volume, and Writers those that lately have, or wait to.
 	Owners, Writers int64
 	// Weight is the answered owner's share of the room for large changes, as a multiple of an equal one. Zero means one.
 	Weight float64
 	// Freed is as in volume.Space.
 	Freed int64
+	// Reopened says that the volume has just been full, so some owners may not have heard of its room yet.
+	Reopened bool
 }
 
 type sealRequest struct {

@@ -1259,8 +1259,8 @@ func (z *progress) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *room) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendInt64(o, z.Used)
 	o = msgp.AppendInt64(o, z.Capacity)
 	o = msgp.AppendInt64(o, z.Reserve)
@@ -1268,6 +1268,7 @@ func (z *room) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt64(o, z.Writers)
 	o = msgp.AppendFloat64(o, z.Weight)
 	o = msgp.AppendInt64(o, z.Freed)
+	o = msgp.AppendBool(o, z.Reopened)
 	return
 }
 
@@ -1336,6 +1337,14 @@ func (z *room) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Reopened, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Reopened")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1350,7 +1359,7 @@ func (z *room) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *room) Msgsize() (s int) {
-	s = 1 + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Float64Size + msgp.Int64Size
+	s = 1 + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Float64Size + msgp.Int64Size + msgp.BoolSize
 	return
 }
 
