@@ -40,8 +40,8 @@ func (t *Table) loseTrack(s *session) {
 }
 
 // Untold returns the silent holders that may have any file open, each with a position by which it had fallen silent.
-// last is the shard's newest.
-func (t *Table) Untold(last ident.Pos) map[ident.Client]ident.Pos {
+// inherited was the shard's newest when the table was opened, and last is now.
+func (t *Table) Untold(inherited, last ident.Pos) map[ident.Client]ident.Pos {
 	now, holders := t.grantor.clock.Now(), map[ident.Client]ident.Pos{}
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -56,7 +56,10 @@ func (t *Table) Untold(last ident.Pos) map[ident.Client]ident.Pos {
 		case !s.awaited(now, fsop.KeepSilentFor), s.heard.Sub(max(u.since, s.backAt)) >= toldAllAfter:
 			delete(t.untold, holder)
 		case s.silent(now):
-			if u.by == 0 || s.heardHere > u.noted {
+			if u.by == 0 { // it may have been silent all along, and only this node can have told it of later files
+				u.by, u.noted = max(inherited, 1), max(0, t.opened.Add(-silentAfter))
+			}
+			if s.heardHere > u.noted {
 				u.by, u.noted = last, now
 			}
 			t.untold[holder], holders[holder] = u, u.by

@@ -140,7 +140,7 @@ func (o *owner) start() error {
 	o.summary, o.oldestPatch, o.last = r.summary, r.oldestPatch, o.log.Last()
 	o.history.note(now, o.last)
 	o.began = o.watermark()
-	o.keeping.since = now
+	o.keeping.since, o.keeping.inherited = now, o.last
 	o.noteOverlay()
 	isNew := o.lacksRoot()
 	for i := range r.intents {

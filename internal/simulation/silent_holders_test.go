@@ -7,11 +7,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shoal-fs/shoal/internal/bucket"
+	"github.com/shoal-fs/shoal/internal/creds"
 	"github.com/shoal-fs/shoal/internal/fsclient"
 	"github.com/shoal-fs/shoal/internal/fsop"
 	"github.com/shoal-fs/shoal/internal/ident"
 	"github.com/shoal-fs/shoal/internal/knownbug"
 	"github.com/shoal-fs/shoal/internal/simcluster"
+	"github.com/shoal-fs/shoal/internal/watermark"
 )
 
 // cutWithOpenFiles has a worker open the files of the root folder, and be cut off before it has named them to an owner.
@@ -135,6 +138,15 @@ func (w world) failOver() {
 func TestAHandoffKeepsNoMoreFilesForADeadWorker(t *testing.T) {
 	t.Parallel()
 	afterADeath(t, world.failOver, func(w world) { w.must(w.handOff()) })
+}
+
+func TestARestartKeepsNoLaterFileForADeadWorker(t *testing.T) {
+	t.Parallel()
+	afterADeath(t, func(w world) {
+		w.Kill(simcluster.AllNodes)
+		w.Bucket.SetOptions(bucket.MemoryOptions{BrokenKey: watermark.RosterKey(w.Credential(creds.Admin).Cluster())})
+		w.Start(simcluster.AllNodes)
+	}, func(w world) { w.Bucket.SetOptions(bucket.MemoryOptions{}) }) // only now do the nodes learn of the worker
 }
 
 func TestAFailoverKeepsNoFileForAWorkerThatDiedBeforeItWasMade(t *testing.T) {
