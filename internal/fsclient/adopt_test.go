@@ -340,25 +340,26 @@ func TestADowngradeThatIsInterruptedAfterACrashSucceeds(t *testing.T) {
 	}
 }
 
-// The crash comes at each step of an upgrade that gives its shared lock up to a rival's.
+// The crash comes as the upgrade gives its shared lock up in order to wait.
 func TestACrashInAnUpgradeLosesNoLock(t *testing.T) {
-	t.Parallel()
-	for after := time.Duration(0); after < 1500*time.Microsecond; after += 250 * time.Microsecond {
-		inPair(t, func(ctx context.Context, p pair) {
-			rival, l, sharedFlock := p.create(ctx, "db", nil), newLineage(ctx, p), fsop.Lock{Flock: true, Type: fsop.Shared}
-			f := l.open(fsclient.Holding{Ino: rival.Ino(), ID: 1})
-			p.want(errors.Join(f.TryLock(ctx, sharedFlock), rival.TryLock(ctx, sharedFlock)), nil)
-			go func() { _ = f.WaitLock(ctx, exclusiveFlock) }()
-			time.Sleep(after)
-			replayed := l.crash(ctx, func() {
-				time.Sleep(100 * time.Millisecond)
-				_ = rival.TryLock(ctx, exclusiveFlock) // which it gets if the shared lock has gone
-			})[1]
-			time.Sleep(time.Second)
-			p.want(rival.UnlockAll(ctx), nil)
-			p.want(replayed.WaitLock(ctx, exclusiveFlock), nil)
-		})
-	}
+	withPair(t, func(ctx context.Context, p pair) {
+		rival, l, sharedFlock := p.create(ctx, "db", nil), newLineage(ctx, p), fsop.Lock{Flock: true, Type: fsop.Shared}
+		f := l.open(fsclient.Holding{Ino: rival.Ino(), ID: 1})
+		p.want(errors.Join(f.TryLock(ctx, sharedFlock), rival.TryLock(ctx, sharedFlock)), nil)
+		go func() { _ = f.WaitLock(ctx, exclusiveFlock) }()
+		for unlocking := false; !unlocking && ctx.Err() == nil; time.Sleep(10 * time.Microsecond) {
+			l.mu.Lock()
+			unlocking = l.saved[1].InDoubt
+			l.mu.Unlock()
+		}
+		l.loseAnswers()
+		time.Sleep(100 * time.Millisecond)
+		p.want(rival.TryLock(ctx, exclusiveFlock), nil)
+		replayed := l.crash(ctx, func() {})[1]
+		time.Sleep(time.Second)
+		p.want(rival.UnlockAll(ctx), nil)
+		p.want(replayed.WaitLock(ctx, exclusiveFlock), nil)
+	})
 }
 
 func TestACrashInAPartialDowngradeLosesNoLock(t *testing.T) {

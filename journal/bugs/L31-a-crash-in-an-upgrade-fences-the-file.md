@@ -8,7 +8,7 @@
 
 **Fix.** The debt is erased before the unlock, since from then on the shared lock is rightly gone.
 
-**Test.** `fsclient.TestACrashInAnUpgradeLosesNoLock` crashes at each step, and failed before.
+**Test.** `fsclient.TestACrashInAnUpgradeLosesNoLock`, seen to fail without the fix. Its first form swept the time of the crash, and failed for a wrong reason: each simulated successor has another machine's clock, from which tickets are numbered.
 
 **Cost.** None.
 
