@@ -14,7 +14,9 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/shoal-fs/shoal/internal/clock"
+	"github.com/shoal-fs/shoal/internal/creds"
 	"github.com/shoal-fs/shoal/internal/devcluster"
+	"github.com/shoal-fs/shoal/internal/mount"
 	"github.com/shoal-fs/shoal/internal/knownbug"
 )
 
@@ -142,6 +144,29 @@ func wantNoOldPageInATruncation(t *testing.T, beforeStores func(*os.File, []byte
 	f.fault(devcluster.Heal, "mount-1")
 	looks.Wait()
 	wantEqual(t, "the pages with old bytes", stale.Load(), 0)
+}
+
+// The mount's way to its own files leads through the root, whose lock a mkdir holds while it waits for the cluster.
+func TestALapseDoesNotWaitForTheRootsLock(t *testing.T) {
+	f := startFarm(t)
+	f.a.write("file", "old")
+	f.a.write("log", "old")
+	dir, err := os.MkdirTemp(scratch, "mnt-")
+	must(t, err)
+	b := folder{startMountWith(t, f.Cluster, dir, f.CredentialFile(creds.Client), mount.RuleHandles), t, dir}
+	_, view := b.mapFile("file", os.O_RDWR, 3)
+	b.open("log", os.O_WRONLY|os.O_APPEND)
+	log := b.open("log", os.O_RDONLY)
+	wantEqual(t, "the mapped byte", peek(view, 0), "o")
+	f.fault(devcluster.Pause, "nodes")
+	made := make(chan error, 1)
+	go func() { made <- unix.Mkdir(b.path("new"), 0o755) }()
+	time.Sleep(2 * clock.LeaseTerm)
+	resident, size := isResident(t, view), kernelsSize(t, log)
+	f.fault(devcluster.Resume, "nodes")
+	must(t, <-made)
+	wantEqual(t, "whether the page outlived its lease", resident, false)
+	wantEqual(t, "whether the log's size did", size == 3, false)
 }
 
 func TestALapseHidesNoAppendAndLeavesNoWrongSize(t *testing.T) {
