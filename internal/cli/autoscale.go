@@ -1,20 +1,12 @@
 package cli
 
 import (
-	"bytes"
 	"context"
 	"errors"
-	"fmt"
-	"os"
-	"os/exec"
-	"path/filepath"
 	"slices"
-	"strconv"
-	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/sys/unix"
 
 	"github.com/shoal-fs/shoal/internal/admin"
 	"github.com/shoal-fs/shoal/internal/autoscale"
@@ -112,85 +104,6 @@ drained. A local cluster needs neither command. Run one autoscaler for a cluster
 		cmd.MarkFlagsMutuallyExclusive("dir", flag)
 	}
 	return cmd
-}
-
-// hookPlace is the same for autoscalers that share lockHook's files.
-func hookPlace() (string, error) {
-	host, err := os.Hostname()
-	return fmt.Sprintf("uid %d on %s:%s", os.Geteuid(), host, os.TempDir()), err
-}
-
-// lockHook returns a file for every process of a node's hook to inherit. Its lock lasts until they have all ended, also if
-// they cannot be killed from here, or outlive this autoscaler.
-func lockHook(name ident.NodeName) (*os.File, error) {
-	path := filepath.Join(os.TempDir(), fmt.Sprintf("shoal-stop-%d-%s.lock", os.Geteuid(), name))
-	lock, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|syscall.O_NOFOLLOW, 0o600)
-	if err != nil {
-		return nil, err
-	}
-	if err = unix.Flock(int(lock.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
-		return nil, errors.Join(fmt.Errorf("%w: a command of its last run still holds %s", autoscale.ErrUnfinished, path), lock.Close())
-	}
-	return lock, nil
-}
-
-// shellHook with inTurn refuses to run for a node while anything is left of a run that was not seen to finish.
-func shellHook(script string, inTurn bool) autoscale.Hook {
-	return func(ctx context.Context, name ident.NodeName, zone ident.Zone) error {
-		shell := exec.CommandContext(ctx, "/bin/sh", "-c", script)
-		if inTurn {
-			lock, err := lockHook(name)
-			if err != nil {
-				return err
-			}
-			defer lock.Close()
-			defer func() {
-				if ctx.Err() == nil { // a hook that has finished may leave an agent behind
-					_ = unix.Flock(int(lock.Fd()), unix.LOCK_UN) // which cannot fail for an open file
-				}
-			}()
-			shell.ExtraFiles = []*os.File{lock}
-		}
-		// A file, unlike a pipe, can be left open by whatever the script starts.
-		output, err := os.CreateTemp("", "shoal-hook-")
-		if err != nil {
-			return err
-		}
-		defer os.Remove(output.Name())
-		defer output.Close()
-		shell.Env = append(os.Environ(), "SHOAL_NODE="+string(name), "SHOAL_ZONE="+string(zone))
-		shell.Stdout, shell.Stderr = output, output
-		// Whatever a hook has started must end with it, or it could stop a machine that is in service again by then.
-		shell.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
-		shell.Cancel = func() error { return killSession(shell.Process.Pid) }
-		if err := shell.Run(); err != nil {
-			said, _ := os.ReadFile(output.Name()) // the exit status says enough without it
-			return fmt.Errorf("%w: %s", err, bytes.TrimSpace(said[max(0, len(said)-1000):]))
-		}
-		return nil
-	}
-}
-
-// killSession reaches commands that have made a process group of their own, as timeout(1) does. It looks again until
-// none has been forked meanwhile.
-func killSession(leader int) error {
-	first := syscall.Kill(-leader, syscall.SIGKILL)
-	for killed, before := map[int]bool{}, -1; len(killed) > before; {
-		before = len(killed)
-		processes, err := os.ReadDir("/proc")
-		if err != nil {
-			return err
-		}
-		for _, process := range processes {
-			if pid, err := strconv.Atoi(process.Name()); err == nil {
-				if session, err := unix.Getsid(pid); err == nil && session == leader {
-					killed[pid] = true
-					_ = syscall.Kill(pid, syscall.SIGKILL) // it may have ended, or be another user's
-				}
-			}
-		}
-	}
-	return first
 }
 
 // localFleet leaves a local cluster alone between changes of size, so that its faults last.

@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -83,5 +84,65 @@ func TestAutoscalersThatShareNoLocksAreInDifferentPlaces(t *testing.T) {
 	t.Setenv("TMPDIR", t.TempDir())
 	if there, _ := hookPlace(); err != nil || here == there {
 		t.Errorf("both are at %q, or %v", here, err)
+	}
+}
+
+// hangingHook runs a script that gets a pipe, and returns once it has opened that. The result comes when the hook ends.
+func hangingHook(t *testing.T, script string) (pipe *os.File, ended <-chan error) {
+	t.Setenv("TMPDIR", t.TempDir())
+	t.Setenv("PIPE", filepath.Join(t.TempDir(), "pipe"))
+	if err := syscall.Mkfifo(os.Getenv("PIPE"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	result := make(chan error, 1)
+	var running sync.WaitGroup
+	t.Cleanup(running.Wait)
+	running.Go(func() { result <- shellHook(script, true)(t.Context(), "store3", "a") })
+	pipe, err := os.Open(os.Getenv("PIPE"))
+	if err == nil {
+		err = pipe.SetReadDeadline(time.Now().Add(time.Minute))
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { pipe.Close() })
+	return pipe, result
+}
+
+func TestAHookThatFailsTakesItsCommandsWithIt(t *testing.T) {
+	for name, end := range map[string]string{"by a signal": "kill $$", "by itself": "exit 1"} {
+		t.Run(name, func(t *testing.T) {
+			pipe, ended := hangingHook(t, `exec >"$PIPE"; sleep 90 & `+end)
+			if err := <-ended; !errors.Is(err, autoscale.ErrUnfinished) {
+				t.Errorf("it gives %v", err)
+			}
+			if _, err := io.ReadAll(pipe); err != nil {
+				t.Errorf("the hook's command still runs: %v", err)
+			}
+		})
+	}
+}
+
+// The next autoscaler finds a copy of the file, since no lock outlasts the death of the first.
+func TestAHookIsUnfinishedThoughItHasClosedItsLock(t *testing.T) {
+	hangingHook(t, `exec sleep 90 3>&- >"$PIPE"`)
+	old := os.DirFS(os.TempDir())
+	t.Setenv("TMPDIR", t.TempDir())
+	if err := os.CopyFS(os.TempDir(), old); err != nil {
+		t.Fatal(err)
+	}
+	if err := shellHook("true", true)(t.Context(), "store3", "a"); !errors.Is(err, autoscale.ErrUnfinished) {
+		t.Errorf("its repeat gives %v", err)
+	}
+}
+
+func TestAHookThatHasFinishedMayLeaveAnAgent(t *testing.T) {
+	t.Setenv("TMPDIR", t.TempDir())
+	hook := shellHook("sleep 2 &", true)
+	if err := errors.Join(hook(t.Context(), "store3", "a"), hook(t.Context(), "store3", "a")); err != nil {
+		t.Error(err)
+	}
+	if err := shellHook("exit 1", true)(t.Context(), "store3", "a"); err == nil || errors.Is(err, autoscale.ErrUnfinished) {
+		t.Errorf("one that fails and leaves nothing gives %v", err)
 	}
 }
