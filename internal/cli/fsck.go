@@ -115,7 +115,7 @@ func fsckVerdict(r *fsck.Report) error {
 	case r.Unlisted > 0:
 		return fmt.Errorf("%d problems are listed, and at least %d more are not", len(r.Problems), r.Unlisted)
 	case harmful > 0:
-		return fmt.Errorf("problems found: %d, of which %d can reach programs. Write a damaged file afresh, or remove it. --repair mends names", len(r.Problems), harmful)
+		return fmt.Errorf("problems found: %d, of which %d can reach programs. If its object cannot be brought back, write a damaged file afresh, or remove it. --repair mends names", len(r.Problems), harmful)
 	case len(r.Problems) > 0:
 		return fmt.Errorf("problems found: %d, and none can reach a program. `shoal flush` retires damaged journal records", len(r.Problems))
 	case len(r.Unreached) > 0:

@@ -32,3 +32,12 @@ func TestFilesInAPackThatTheStoreAlwaysFailsAreNamed(t *testing.T) {
 		w.expectHarm("/old")
 	})
 }
+
+func TestAStoreThatFailsForAWhileDamagesNoFile(t *testing.T) {
+	simulate(t, simcluster.Options{Seed: 3, Shards: 1}, func(w *world) {
+		w.put(ident.Root, "old", 100_000)
+		w.restart(func() { w.Bucket.SetOptions(bucket.MemoryOptions{BrokenEnding: "SHPK"}) })
+		defer time.AfterFunc(20*time.Second, func() { w.Bucket.SetOptions(bucket.MemoryOptions{}) }).Stop()
+		w.expectHarm()
+	})
+}

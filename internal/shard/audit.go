@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
@@ -25,6 +26,8 @@ const (
 	// auditPackMemory bounds the packs that they hold, and each reads up to packsPerAudit side by side.
 	auditPackMemory = 4 * packBytes
 	packsPerAudit   = 4
+	// auditPatience is how long every read of an object must fail before an audit names its files.
+	auditPatience = 30 * time.Second
 )
 
 // auditee is an owner that is being audited.
@@ -65,7 +68,7 @@ func (h *Host) serveAudits() {
 // withSnapshot runs a long job on the state as it is now, while the shard goes on. It succeeds only if that state has
 // become visible and the shard is still served here, so that no object that it needs can have been deleted.
 func (o auditee) withSnapshot(ctx context.Context, job func(context.Context, *tier.Snapshot) error) error {
-	ctx, cancel := context.WithCancel(tier.AsFallible(ctx))
+	ctx, cancel := context.WithCancel(tier.AsFallible(ctx, auditPatience))
 	defer cancel()
 	defer context.AfterFunc(o.ctx, cancel)()
 	defer o.keepObjects()()

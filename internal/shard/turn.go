@@ -18,7 +18,7 @@ func (o *owner) inTurn(ctx context.Context, job func(context.Context) error) err
 		return err
 	}
 	defer func() { <-o.tiering.turn }()
-	ctx, cancel := context.WithCancel(context.WithValue(tier.AsFallible(tier.AsChore(ctx)), turnKey{}, true))
+	ctx, cancel := context.WithCancel(context.WithValue(tier.AsFallible(tier.AsChore(ctx), 0), turnKey{}, true))
 	defer cancel()
 	defer context.AfterFunc(o.ctx, cancel)()
 	o.tiering.interrupt.Store(&cancel)

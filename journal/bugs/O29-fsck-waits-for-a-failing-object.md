@@ -11,3 +11,5 @@
 **Test.** `fsck.TestFilesInAPackThatTheStoreAlwaysFailsAreNamed`.
 
 **Cost.** None.
+
+**The fix made a bug,** [O38](O38-fsck-calls-sound-files-damaged.md).
