@@ -375,3 +375,20 @@ func TestACrashInAPartialDowngradeLosesNoLock(t *testing.T) {
 		p.want(l.crash(ctx, func() {})[1].WaitLock(ctx, wider), nil)
 	})
 }
+
+func TestALockWhoseCallFailsAfterACrashIsFreeAtOnce(t *testing.T) {
+	withPair(t, func(ctx context.Context, p pair) {
+		rival, l := p.create(ctx, "db", nil), newLineage(ctx, p)
+		f := l.open(fsclient.Holding{Ino: rival.Ino(), ID: 1})
+		must(f.Write(ctx, root, []byte("x"), 0))
+		l.loseAnswers()
+		go func() { _ = f.WaitLock(ctx, exclusiveFlock) }()
+		time.Sleep(100 * time.Millisecond)
+		interrupted, cancel := context.WithCancel(ctx)
+		cancel()
+		p.want(l.crash(ctx, func() {})[1].WaitLock(interrupted, exclusiveFlock), syscall.EINTR)
+		if conflict := must(rival.TestLock(ctx, exclusiveFlock)); conflict.Type != fsop.Unlocked {
+			p.Errorf("the rival still meets %+v", conflict)
+		}
+	})
+}

@@ -60,14 +60,29 @@ func (c *Client) record(debts []debt) {
 	}
 }
 
-func (f *File) paySoon() {
-	c := f.client
+// awaitDebts lets the file's debts be paid, if it has any. It reports false if its caller has given up meanwhile.
+func (f *File) awaitDebts(ctx context.Context) bool {
+	t := &f.client.locks
+	t.mu.Lock()
+	owes := t.byInode[f.ino] != nil && len(t.byInode[f.ino].debts) > 0
+	if t.mu.Unlock(); !owes {
+		return true
+	}
+	awaitOutcome(ctx, f.paySoon())
+	return ctx.Err() == nil
+}
+
+// paySoon returns a channel that is closed once it has tried.
+func (f *File) paySoon() <-chan struct{} {
+	c, tried := f.client, make(chan struct{})
 	c.spawn(func() {
+		defer close(tried)
 		if l, leave, err := c.locks.enter(c.life, f.ino); err == nil {
 			defer leave()
 			_ = c.catchUp(c.life, f.ino, l) // the next request tries again
 		}
 	})
+	return tried
 }
 
 // pay needs the turn.

@@ -10,6 +10,6 @@
 
 **Test.** `simulation.TestAWriteOutlastsACutOfHalfAnHour`, which failed before, `fsclient.TestAnAnswerIsKeptForAClientThatIsCutOff` and `namespace.TestASilentClientsAnswersAreSparedUntilItIsHeard`. `TestAChangeWhoseAnswerWasForgottenIsNotRepeated` now leaves the rule out to have an answer dropped, and demands the same as before.
 
-**Cost.** One key in each shard for each dead worker, and its answers, for a day. The mark is an answer in a slot that no ticket can name, so the format has no new kind of key. After a cut of over a day the change still fails with EIO, which `simulation.TestAWriteOutlastsACutOfOverADay` shows on request. Some bound is forced, or each dead worker would keep its keys for ever.
+**Cost.** One key in each shard for each dead worker, and its answers, for a day. The mark is an answer in a slot that no ticket can name, so the format has no new kind of key. After a cut of over a day the change still fails with EIO, which `simulation.TestAWriteOutlastsACutOfOverADay` shows on request, in about 15 minutes. Some bound is forced, or each dead worker would keep its keys for ever.
 
 **Wrong guesses.** Sparing a silent client's answers alone, as an earlier trial did, misses the case that was found, since a change that never arrived has none. We first left this open because a key in 1,024 shards for each dead worker seemed too much. It is less than the answers that each living worker has.

@@ -11,3 +11,5 @@
 **Test.** `fsclient.TestADowngradeThatIsInterruptedAfterACrashSucceeds`, which failed before.
 
 **Cost.** None.
+
+**The same elsewhere.** The fuzzer also saw a lock stay for up to a second after its replayed call had failed, 42 times in 100 s of restarts, since the successor was still undoing it. A request now waits for the file's debts before it fails, for 6.2 s at most. `TestALockWhoseCallFailsAfterACrashIsFreeAtOnce` fails without that.
