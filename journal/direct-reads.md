@@ -41,7 +41,7 @@ one of the wake-ups, at the price of a renderer's processor, so it was not built
 
 The starts are slower because every `mmap` of a direct descriptor drops the file's pages for all processes (`fuse_file_mmap`). Node.js maps its own file
 a second time, so the cached open of a program does not help it. Read-ahead of 32 KiB to 1 MiB made no difference to them. Opening ELF files
-through the page cache would give the last column, but a read of such a file could then mix versions, by a guess about its contents. That was left to the option.
+through the page cache would give the last column, but a read of such a file could then mix versions, by a guess about its contents. That was left to the option, which now acts only before Linux 6.6 ([M19](bugs/M19-page-cache-reads-tear.md)).
 
 With 100,000 descriptors and 2,000 threads on the worker, the medians of six kinds of call were 0.88 to 1.11 times those on an idle one:
 `go test ./internal/mount -run none -bench CrowdedWorker -benchtime 3x`.

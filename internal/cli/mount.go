@@ -58,10 +58,9 @@ nothing. SIGUSR1 does the same with the program that is now installed, as does "
 	target.addNodeFlags(cmd, "a client or read-only")
 	flags.StringVar((*string)(&o.Client.Zone), "zone", "", "this machine's `zone`, to read from nearby nodes")
 	flags.Var((*size)(&o.Client.CacheBytes), "cache-memory", "the most file data to cache")
-	// --page-cache takes a warm 10 KB tile from 24-30 µs to about 3, and twenty starts of Node.js from 2.3 s to 0.8-0.9. It is off because a read that
-	// races an overwrite may then mix versions. Turn it on for read-only shared mappings before Linux 6.6, or where files are only ever replaced
-	// by rename. See journal/direct-reads.md.
-	flags.BoolVar(&o.PageCache, "page-cache", false, "read files that are open read-only through the kernel's cache, so that Linux before 6.6 can map them shared; a read that races an overwrite may then mix versions")
+	// --page-cache is off because a read that races an overwrite may then mix versions. Turn it on for read-only shared mappings
+	// before Linux 6.6. See journal/direct-reads.md.
+	flags.BoolVar(&o.PageCache, "page-cache", false, "on Linux before 6.6, read files that are open read-only through the kernel's cache, so that they can be mapped shared; a read that races an overwrite may then mix versions")
 	flags.BoolVar(&o.AllowOther, "allow-other", os.Geteuid() == 0, "let all users in, subject to permissions; the default for root")
 	flags.Var(&maxMemory, "max-memory", "keep the whole process within this size, with at most a third of it for --cache-memory")
 	flags.Lookup("max-memory").DefValue = ""

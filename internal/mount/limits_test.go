@@ -166,17 +166,8 @@ func TestAReplyThatIsSecondsLateDiscardsNoStore(t *testing.T) {
 
 func TestAReadThroughThePageCacheSeesOneVersion(t *testing.T) {
 	knownbug.Race(t, "M19")
-	a, b := twoMounts(t, mount.RuleDirectReads)
-	const size = 1 << 20
-	a.write("file", string(versionBytes(0, size)))
-	writer, reader, buf := a.open("file", os.O_WRONLY), b.open("file", os.O_RDONLY), make([]byte, size)
-	must(t, race(t, func(version uint64) error {
-		_, err := writer.WriteAt(versionBytes(version, size), 0)
-		return err
-	}, func(acknowledged uint64) error {
-		_, err := reader.ReadAt(buf, 0)
-		return errors.Join(err, checkVersion(buf, acknowledged, func(uint64) int { return size }))
-	}))
+	a, b := twoMounts(t, mount.RuleDirectReads, fusedev.RuleMapDirect)
+	wantWholeReads(t, a, b)
 }
 
 func TestAppendsGoOnWhileTheirLogIsSentAndEmptied(t *testing.T) {

@@ -18,6 +18,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/creds"
 	"github.com/shoal-fs/shoal/internal/devcluster"
 	"github.com/shoal-fs/shoal/internal/mount"
+	"github.com/shoal-fs/shoal/internal/mount/fusedev"
 	"github.com/shoal-fs/shoal/internal/rule"
 )
 
@@ -325,8 +326,31 @@ func TestPagesGoBeforeTheirLeaseOnlyByTheRule(t *testing.T) {
 	}
 }
 
-func TestThePageCacheOptionStaysFresh(t *testing.T) {
+func TestThePageCacheOptionTearsNoReadWhereItIsNotNeeded(t *testing.T) {
 	a, b := twoMounts(t, mount.RuleDirectReads)
+	a.write("probe", "p")
+	a.mapFile("probe", os.O_RDWR, 1) // or else the kernel needs the option
+	wantWholeReads(t, a, b)
+	_, view := b.mapFile("probe", os.O_RDONLY, 1)
+	b.wantContent("probe", "p")
+	wantEqual(t, "whether a read went through the page cache", isResident(t, view), false)
+}
+
+func wantWholeReads(t *testing.T, a, b folder) {
+	const size = 1 << 20
+	a.write("file", string(versionBytes(0, size)))
+	writer, reader, buf := a.open("file", os.O_WRONLY), b.open("file", os.O_RDONLY), make([]byte, size)
+	must(t, race(t, func(version uint64) error {
+		_, err := writer.WriteAt(versionBytes(version, size), 0)
+		return err
+	}, func(acknowledged uint64) error {
+		_, err := reader.ReadAt(buf, 0)
+		return errors.Join(err, checkVersion(buf, acknowledged, func(uint64) int { return size }))
+	}))
+}
+
+func TestThePageCacheOptionStaysFresh(t *testing.T) {
+	a, b := twoMounts(t, mount.RuleDirectReads, fusedev.RuleMapDirect)
 	a.write("file", "old")
 	held := b.open("file", os.O_RDONLY)
 	view, err := unix.Mmap(int(held.Fd()), 0, 1, unix.PROT_READ, unix.MAP_SHARED)
