@@ -201,7 +201,7 @@ func (s *sight) standstill() string {
 		return fmt.Sprintf("nodes answer only in zone %s, and service needs two zones: start or reconnect a node in another zone", zones[0])
 	}
 	for i, n := range s.Nodes {
-		if trouble := s.nodes[i].Reply.BucketTrouble; s.nodes[i].Answered && trouble != "" && !n.CutOff {
+		if trouble := s.nodes[i].Reply.BucketTrouble; s.nodes[i].Answered && trouble != "" && !n.CutOff && n.Fault != config.NoBucket {
 			return fmt.Sprintf("failover and scaling wait for the bucket, of which node %s says: %s", n.Name, trouble)
 		}
 	}

@@ -243,6 +243,8 @@ func explainS3(err error) error {
 		return fmt.Errorf("%w (%w)", ErrArchived, err)
 	case status == http.StatusForbidden, slices.Contains(s3KeyRefusals, code):
 		return fmt.Errorf("%w (%w)", ErrDenied, err)
+	case status == http.StatusRequestEntityTooLarge:
+		return fmt.Errorf("%w (%w)", ErrTooLarge, err)
 	case status == http.StatusRequestedRangeNotSatisfiable:
 		return ErrShort
 	}

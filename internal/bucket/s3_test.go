@@ -57,6 +57,7 @@ func TestS3ExplainsRefusalsAndNeverRetries(t *testing.T) {
 		code, text string
 		is         error
 	}{
+		{413, "", "raise its limit", bucket.ErrTooLarge},
 		{503, "SlowDown", "slow down", bucket.ErrThrottled},
 		{409, "ConditionalRequestConflict", "conditional", bucket.ErrCondition},
 		{404, "NoSuchBucket", "no such bucket", nil},

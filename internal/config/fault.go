@@ -16,7 +16,7 @@ const (
 	SlowNetwork
 	// UnreachedByClients means that nodes reach it, and most clients do not, or only slowly.
 	UnreachedByClients
-	// NoBucket means that it cannot store an object and read it back.
+	// NoBucket means that it cannot store an object and read it back, or is far slower at that than others.
 	NoBucket
 	// Flapping means that it keeps going down and coming back.
 	Flapping
@@ -38,6 +38,6 @@ func (f Fault) Explain() string {
 		"its cache disk is slow or hung: replace the disk, or restart the node without --cache",
 		"large packets to or from it are slow or lost: check its link and its MTU, or replace the machine",
 		"workers reach it slowly or not at all, though nodes can: open its port to the workers, and check its links, routes and MTU",
-		"it cannot write to the bucket and read back: check its keys, and its route to the store",
+		"its writes to the bucket are slow or refused: check its keys, its proxy, and its route to the store",
 		"it keeps dropping out: check its link and its MTU, or replace the machine")
 }

@@ -69,8 +69,10 @@ func (n *Node) keepPulse(ctx context.Context, o Options) {
 			if now := n.parts.tier.Stats().Throttled; now != throttles {
 				throttles, restUntil = now, time.Now().Add(2*watermark.RestFor)
 			}
-			rest := time.Now().Before(restUntil)
+			began := time.Now()
+			rest := began.Before(restUntil)
 			err := watermark.Beat(beat, o.Bucket, c.Cluster, o.Name, n.parts.volume.ID(), o.Random, rest)
+			n.parts.prober.NotePulse(time.Since(began), err, rest)
 			if errors.Is(err, bucket.ErrThrottled) {
 				restUntil = time.Now().Add(4 * watermark.RestFor)
 			} else if err == nil && rest {

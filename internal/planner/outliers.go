@@ -22,6 +22,11 @@ const (
 	failingSpan    = 3 * time.Second
 	failingLatency = probe.Timeout * 3 / 4
 	failingSamples = int(failingSpan/probe.Interval) / 2
+
+	// A node's route to the bucket is slow if its quickest pulse takes pulseFloor, and pulseFactor times the typical node's
+	// slowest. So a store that is slow for all, or throttles most, or is just turning so, is blamed on none.
+	pulseFloor  = time.Second
+	pulseFactor = 4
 )
 
 // measured are the faults that show as latency. An earlier one also slows the later ones, and so explains them.
@@ -195,6 +200,8 @@ func (p *plan) judge() {
 	for oldest := probe.Window; oldest > 0; oldest -= stretch {
 		stretches = append(stretches, p.compare(oldest-stretch, oldest, overAThird))
 	}
+	typicalPulse := median(p.nodesThat(func(n *node) bool { return n.alive() && n.InService() }),
+		func(n *node) time.Duration { return n.report.Probes.SlowestPulse.Duration() })
 	for _, n := range p.nodesThat((*node).alive) {
 		v, slow := verdict{clean: true}, true
 		for _, c := range stretches {
@@ -208,7 +215,8 @@ func (p *plan) judge() {
 			v.fault = config.Sound
 		}
 		// The epoch that says so proves that the bucket takes another's writes. Keys that cannot even read are shunned.
-		if v.fault == config.Sound && n.report.Probes.Barred && !n.withoutBucket() && !n.report.RegainedBucket {
+		barred := n.report.Probes.Barred && !n.withoutBucket() && !n.report.RegainedBucket
+		if v.fault == config.Sound && (barred || n.report.Probes.QuickestPulse.Duration() >= max(pulseFloor, pulseFactor*typicalPulse)) {
 			v = verdict{fault: config.NoBucket}
 		}
 		n.verdict = v

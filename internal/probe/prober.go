@@ -27,6 +27,7 @@ const (
 	bucketTimeout = 10 * time.Second
 	bucketRetry   = 2 * time.Second
 	barredAfter   = 3 // failures
+	pulsesKept    = 6
 )
 
 // Options are the work that a Prober times.
@@ -62,6 +63,8 @@ type Prober struct {
 	storing, barred        bool
 	storeFailures          int // in a row
 	storeAfter             time.Time
+	pulses                 [pulsesKept]Millis // the newest first
+	throttled              bool
 }
 
 // probe has zero times for the parts that are running.
@@ -192,6 +195,17 @@ func (p *Prober) writeAndRead(ctx context.Context) error {
 	return err
 }
 
+// NotePulse takes the outcome of storing the node's pulse, and whether the store has lately throttled the node.
+func (p *Prober) NotePulse(took time.Duration, err error, throttled bool) {
+	if err != nil {
+		took = PulseTimeout
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	copy(p.pulses[1:], p.pulses[:])
+	p.pulses[0], p.throttled = ToMillis(min(took, PulseTimeout)), throttled
+}
+
 // Report returns the probes of the last Window.
 func (p *Prober) Report() (report Report) {
 	p.mu.Lock()
@@ -214,6 +228,9 @@ func (p *Prober) Report() (report Report) {
 			}
 			report.Samples = append(report.Samples, sample)
 		}
+	}
+	if report.QuickestPulse, report.SlowestPulse = slices.Min(p.pulses[:]), slices.Max(p.pulses[:]); p.throttled {
+		report.SlowestPulse = ToMillis(PulseTimeout)
 	}
 	switch report.Barred = p.barred; {
 	case !p.synced:

@@ -21,6 +21,8 @@ const (
 	Timeout = time.Second
 	// Window is how far back a Report goes.
 	Window = 15 * time.Second
+	// PulseTimeout is as Timeout, for the small object that each node keeps storing in the bucket.
+	PulseTimeout = 2 * time.Second
 )
 
 // Millis is a short time in milliseconds. Every report carries hundreds.
@@ -41,6 +43,9 @@ type Report struct {
 	Barred bool
 	// Timings are of any node, by clients.
 	Timings []Timing
+	// These are the least and the most that the node's last few pulses took to store. One that failed counts for PulseTimeout.
+	// So does the slowest while the store throttles any of the node's requests.
+	QuickestPulse, SlowestPulse Millis
 }
 
 // Timing is how long a client waited for an echo.

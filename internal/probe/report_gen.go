@@ -43,8 +43,8 @@ func (z Millis) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Samples)))
 	for za0001 := range z.Samples {
 		o, err = z.Samples[za0001].MarshalMsg(o)
@@ -63,6 +63,8 @@ func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendUint16(o, uint16(z.QuickestPulse))
+	o = msgp.AppendUint16(o, uint16(z.SlowestPulse))
 	return
 }
 
@@ -145,6 +147,30 @@ func (z *Report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0005 uint16
+			zb0005, bts, err = msgp.ReadUint16Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "QuickestPulse")
+				return
+			}
+			z.QuickestPulse = Millis(zb0005)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0006 uint16
+			zb0006, bts, err = msgp.ReadUint16Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "SlowestPulse")
+				return
+			}
+			z.SlowestPulse = Millis(zb0006)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -167,6 +193,7 @@ func (z *Report) Msgsize() (s int) {
 	for za0002 := range z.Timings {
 		s += z.Timings[za0002].Msgsize()
 	}
+	s += msgp.Uint16Size + msgp.Uint16Size
 	return
 }
 

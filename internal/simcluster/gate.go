@@ -30,6 +30,7 @@ type gate struct {
 	blocked [obstacles]bool
 	changed chan struct{} // closed when blocked does
 	delay   atomic.Int64  // added to each request
+	proxy   atomic.Pointer[func(bodyBytes int) error]
 }
 
 func newGate() *gate { return &gate{changed: make(chan struct{})} }
@@ -71,7 +72,7 @@ func (b gatedBucket) pass(ctx context.Context, key string) error {
 }
 
 // request lets a request out through the gate, and its reply back in.
-func (b gatedBucket) request(ctx context.Context, key string, send func() error) error {
+func (b gatedBucket) request(ctx context.Context, key string, bodyBytes int, send func() error) error {
 	b.step(BucketRequest)
 	if delay := time.Duration(b.gate.delay.Load()); delay > 0 {
 		if err := clock.Sleep(ctx, delay); err != nil {
@@ -81,13 +82,18 @@ func (b gatedBucket) request(ctx context.Context, key string, send func() error)
 	if err := b.pass(ctx, key); err != nil {
 		return err
 	}
+	if refuse := b.gate.proxy.Load(); refuse != nil {
+		if err := (*refuse)(bodyBytes); err != nil {
+			return err
+		}
+	}
 	outcome := send()
 	b.step(BucketReply)
 	return cmp.Or(b.pass(ctx, key), outcome)
 }
 
 func (b gatedBucket) Put(ctx context.Context, key string, data []byte, only bucket.Condition) (etag bucket.ETag, _ error) {
-	err := b.request(ctx, key, func() (err error) {
+	err := b.request(ctx, key, len(data), func() (err error) {
 		etag, err = b.Bucket.Put(ctx, key, data, only)
 		return err
 	})
@@ -95,7 +101,7 @@ func (b gatedBucket) Put(ctx context.Context, key string, data []byte, only buck
 }
 
 func (b gatedBucket) Get(ctx context.Context, key string, part bucket.Range) (data []byte, etag bucket.ETag, _ error) {
-	err := b.request(ctx, key, func() (err error) {
+	err := b.request(ctx, key, 0, func() (err error) {
 		data, etag, err = b.Bucket.Get(ctx, key, part)
 		return err
 	})
@@ -103,11 +109,11 @@ func (b gatedBucket) Get(ctx context.Context, key string, part bucket.Range) (da
 }
 
 func (b gatedBucket) Delete(ctx context.Context, keys []string) error {
-	return b.request(ctx, "", func() error { return b.Bucket.Delete(ctx, keys) })
+	return b.request(ctx, "", 0, func() error { return b.Bucket.Delete(ctx, keys) })
 }
 
 func (b gatedBucket) List(ctx context.Context, prefix, after string) (page []bucket.Object, more bool, _ error) {
-	err := b.request(ctx, prefix, func() (err error) {
+	err := b.request(ctx, prefix, 0, func() (err error) {
 		page, more, err = b.Bucket.List(ctx, prefix, after)
 		return err
 	})

@@ -1,19 +1,82 @@
 package simulation_test
 
 import (
+	"context"
+	"fmt"
+	"syscall"
 	"testing"
 	"time"
 
+	"github.com/shoal-fs/shoal/internal/bucket"
+	"github.com/shoal-fs/shoal/internal/config"
+	"github.com/shoal-fs/shoal/internal/ident"
 	"github.com/shoal-fs/shoal/internal/knownbug"
 	"github.com/shoal-fs/shoal/internal/simcluster"
 )
 
-// Its requests take over a hundred times as long as the others', and none is overdue.
-func TestANodeWithASlowRouteToTheBucketIsNamed(t *testing.T) {
+// Its requests take over 1 s, and are overdue never, or for a while each.
+func TestANodeWithASlowRouteToTheBucketIsRelievedOnce(t *testing.T) {
+	t.Parallel()
+	for _, delay := range []time.Duration{1500 * time.Millisecond, 4700 * time.Millisecond} {
+		inWorld(t, simcluster.Options{Seed: 1, Shards: 6}, func(w world) {
+			w.SlowBucket("n1", delay)
+			time.Sleep(20 * time.Second)
+			w.wantProblem("n1", "route to the store")
+			before := w.config().Epoch
+			if time.Sleep(25 * time.Second); w.config().Epoch > before {
+				w.Errorf("with a delay of %v, there were %d more epochs", delay, w.config().Epoch-before)
+			}
+		})
+	}
+}
+
+// Its requests take five times as long as the others'.
+func TestANodeWithASlightlySlowRouteToTheBucketIsNamed(t *testing.T) {
 	knownbug.Open(t, "E8")
-	inWorld(t, simcluster.Options{Seed: 1, Nodes: 6, Shards: 14}, func(w world) {
-		w.SlowBucket("n4", 1500*time.Millisecond)
+	inWorld(t, simcluster.Options{Seed: 1, Shards: 6}, func(w world) {
+		w.SlowBucket("n1", 500*time.Millisecond)
 		time.Sleep(20 * time.Second)
-		w.wantProblem("n4")
+		w.wantProblem("n1")
 	})
+}
+
+func TestANodeWhoseProxyRefusesItsPutsGivesUpItsShards(t *testing.T) {
+	t.Parallel()
+	for refusal, leastRefused := range map[error]int{bucket.ErrThrottled: 0, bucket.ErrTooLarge: 100 << 10} {
+		inWorld(t, simcluster.Options{Seed: 1, Shards: 3}, func(w world) {
+			writer := w.client("writer")
+			for i, owner := 0, ""; owner != "n0"; i++ { // which also plans
+				owner = w.owner(w.newFile(writer, w.create(writer, ident.Root, fmt.Sprint(i), syscall.S_IFDIR), "f", 200<<10).ino)
+			}
+			w.SetProxy("n0", func(bodyBytes int) error {
+				if bodyBytes < leastRefused {
+					return nil
+				}
+				return refusal
+			})
+			ctx, cancel := context.WithTimeout(w.ctx, 30*time.Second)
+			defer cancel()
+			if err := w.Admin().Flush(ctx, nil); err != nil {
+				w.Errorf("while one proxy says %q, a flush gave %v", refusal, err)
+			}
+			w.wantProblem("n0", "its proxy")
+		})
+	}
+}
+
+func TestAStoreThatIsSlowOrThrottlesForAllIsBlamedOnNoNode(t *testing.T) {
+	t.Parallel()
+	for _, trouble := range []bucket.MemoryOptions{{MinLatency: time.Second, MaxLatency: 3 * time.Second}, {RequestsPerSecond: 0.3, OnlyWritesLimited: true}} {
+		inWorld(t, simcluster.Options{Seed: 1, Shards: 3}, func(w world) {
+			w.Bucket.SetOptions(trouble)
+			time.Sleep(30 * time.Second)
+			w.Bucket.SetOptions(bucket.MemoryOptions{})
+			time.Sleep(5 * time.Second)
+			for _, n := range w.config().Nodes {
+				if n.Fault != config.Sound || n.Strikes > 0 {
+					w.Errorf("after the bucket was %+v, there is %+v", trouble, n)
+				}
+			}
+		})
+	}
 }

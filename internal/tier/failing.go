@@ -2,6 +2,7 @@ package tier
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -41,8 +42,8 @@ type failures struct {
 
 type failure struct {
 	request
-	reason string
-	at     time.Time
+	cause error
+	at    time.Time
 }
 
 func (f *failures) failed(r request, cause error) {
@@ -51,7 +52,7 @@ func (f *failures) failed(r request, cause error) {
 	if f.latest == nil {
 		f.latest = map[string]failure{}
 	}
-	f.latest[r.verb] = failure{r, cause.Error(), time.Now()}
+	f.latest[r.verb] = failure{r, cause, time.Now()}
 }
 
 // succeeded forgets a failure that the request disproves. A store may refuse to read one object and not the next,
@@ -89,6 +90,15 @@ func (t *Tier) Starved() string {
 	return fmt.Sprintf("%v, and has taken no PUT for over %v", bucket.ErrThrottled, starvedAfter)
 }
 
+// RefusedAsTooLarge reports whether PUTs keep failing for their size, which no small probe would show.
+func (t *Tier) RefusedAsTooLarge() bool {
+	f := &t.gateway.failures
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	last := f.latest["put"]
+	return errors.Is(last.cause, bucket.ErrTooLarge) && time.Since(last.at) < failingMemory
+}
+
 // Failing returns the kinds of request to the bucket that keep failing.
 func (t *Tier) Failing() (failing []Failing) {
 	f := &t.gateway.failures
@@ -96,7 +106,7 @@ func (t *Tier) Failing() (failing []Failing) {
 	defer f.mu.Unlock()
 	for verb, last := range f.latest {
 		if time.Since(last.at) < failingMemory {
-			failing = append(failing, Failing{verb, last.reason})
+			failing = append(failing, Failing{verb, last.cause.Error()})
 		}
 	}
 	slices.SortFunc(failing, func(a, b Failing) int { return cmp.Compare(a.Verb, b.Verb) })

@@ -4,8 +4,10 @@
 
 **How it showed.** A node whose requests to the bucket each take 1.5 s longer keeps its shards, and `shoal status` names nothing. With real processes, a node that lost a fifth of its incoming packets was named after about a minute, and one that lost a tenth not in 70 s. The longest calls were 2.0 s and 0.9 s, and none failed.
 
-**Cause.** The bucket is judged only by requests that fail or are [2 s overdue](B5-nodes-without-the-bucket-hold-calls-up.md). A link is judged by how long its echoes take, and TCP mends most single losses within a round trip.
+**Cause.** The bucket was judged only by requests that fail or are [2 s overdue](B5-nodes-without-the-bucket-hold-calls-up.md). A link is judged by how long its echoes take, and TCP mends most single losses within a round trip.
 
-**Fix.** None was tried. Such a node costs time, and no answer is wrong. Requests to the bucket could be compared between nodes as the disks' probes are. But a throttled store is slow for some nodes and not for others, and a wrong verdict would move shards just when the bucket has least to spare.
+**Fix, for routes of over 1 s.** The nodes' pulses are [compared](E10-one-nodes-proxy-stops-all-frames.md).
 
-**Test.** `simulation.TestANodeWithASlowRouteToTheBucketIsNamed`, which is marked as expected to fail. The simulated network has no loss short of a cut, so the lossy link has no test.
+**What is left.** A route that adds under 1 s, and the lossy link. Such a node costs time, and no answer is wrong. The floor is high on purpose: a node's own flushes fill its link and delay its pulses, and a wrong verdict would move shards just when the bucket has least to spare.
+
+**Test.** `simulation.TestANodeWithASlightlySlowRouteToTheBucketIsNamed`, which is marked as expected to fail. The simulated network has no loss short of a cut, so the lossy link has no test.

@@ -8,6 +8,6 @@
 
 **Fix.** The node still refuses, since a folder from a run that a restore has undone looks just the same with that damage. But it now says that the journal is damaged, and gives the cure: `shoal node lost`, and an empty folder. The simulator takes that refusal, from a disk that it has spoilt, as it takes a stranded shard.
 
-**Test.** `node.TestAFolderWhoseNewestStampIsDamagedIsRefusedAsDamaged`.
+**Test.** `node.TestAFolderWhoseNewestStampIsDamagedIsRefusedAsDamaged`, which fails without the fix.
 
 **Cost.** One bad frame can cost a volume, as a bad identity file does. A second copy of the stamp would make that rarer, and was not built.

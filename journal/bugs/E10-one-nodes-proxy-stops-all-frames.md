@@ -1,0 +1,16 @@
+# A node whose proxy refused its PUTs kept its shards, and stopped everyone's frames
+
+**Found by** the tester of the core, a model.
+
+**How it showed.** One node of six reaches the store through a proxy that answers 503 to everything, as a proxy does that has lost the store. Its shards never flushed, and filled their journals. Large writes to every shard with a copy there then waited without end. A proxy that refuses large bodies with 413 did the same.
+With a route of 4.7 s the node lost its shards whenever a read was 4 s overdue, and got them back at its answer, for ever.
+
+**Cause.** A 503 counts as throttling, which is blamed on no node. The probe of the bucket is too small to meet a 413. Nothing compared how long the nodes' requests took.
+
+**Fix.** Each node already stores a pulse every 2 s, and now reports the quickest and the slowest of the last six. One that fails counts as 2 s. A node is relieved if its quickest takes 1 s, and four times the typical node's slowest. A node that is being throttled at all reports its slowest as 2 s, so a store that throttles most nodes gets none relieved. PUTs that keep failing with 413 bar the node as refused keys do.
+
+**Passed over.** Telling a proxy's 503 from the store's by its body: a proxy that limits the rate sends the same page, and that is real throttling. Comparing like with like, such as medians: when the whole store turns slow, the nodes' windows fill at different moments, and the first would be blamed. Probing with a body of the size that failed: up to 32 MiB every 2 s, through a link that may be the trouble.
+
+**Tests.** `simulation.TestANodeWhoseProxyRefusesItsPutsGivesUpItsShards`, `TestANodeWithASlowRouteToTheBucketIsRelievedOnce` and `TestAStoreThatIsSlowOrThrottlesForAllIsBlamedOnNoNode`.
+
+**Cost.** Two more fields in a report, and no request. If the typical node's slowest pulse takes over 0.5 s, nobody is judged. A node that met 413 is let back after 2 minutes, since only a flush shows whether that is mended, and is relieved again if not. If every proxy refuses large bodies, a third of the nodes are relieved in vain.
