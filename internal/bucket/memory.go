@@ -35,7 +35,8 @@ type MemoryOptions struct {
 	DeletesDenied   bool          // every Delete gets ErrDenied
 	DeletesFail     bool          // every Delete fails, as with a 500
 	HeldKey         string        // a Delete keeps this object, and says so
-	BrokenKey       string        // a Get of this object fails, as with a 500, until it is overwritten
+	BrokenKey       string        // a Get of this object fails, as with a 500
+	LockedPrefix    string        // a Put under this prefix gets ErrDenied
 	RangeLatency    time.Duration // passes before a Get of a range sets out
 
 	// The chance, from 0 to 1, of each fault.
@@ -139,13 +140,14 @@ func (m *Memory) Put(ctx context.Context, key string, data []byte, only Conditio
 		if ending := m.options.ThrottledEnding; ending != "" && bytes.HasSuffix(data, []byte(ending)) {
 			return ErrThrottled
 		}
+		if prefix := m.options.LockedPrefix; prefix != "" && strings.HasPrefix(key, prefix) {
+			return ErrDenied
+		}
 		old, exists := m.objects.Get(key)
 		if only.Absent && exists || only.Match != "" && only.Match != old.etag {
 			return ErrCondition
 		}
-		if m.writes++; key == m.options.BrokenKey {
-			m.options.BrokenKey = ""
-		}
+		m.writes++
 		*etag = ETag(strconv.Itoa(m.writes))
 		m.objects.Set(key, memoryObject{data, *etag})
 		m.stats.Bytes += int64(len(data) - len(old.data))

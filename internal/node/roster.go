@@ -4,6 +4,9 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"time"
+
+	"golang.org/x/time/rate"
 
 	"github.com/shoal-fs/shoal/internal/bucket"
 	"github.com/shoal-fs/shoal/internal/clock"
@@ -16,17 +19,17 @@ const rosterReads = 5
 // keepRoster tells the grantor of the clients that earlier nodes knew, and then stores its own for as long as the node plans.
 func (n *Node) keepRoster(ctx context.Context, o Options) {
 	cluster, grantor := o.Credential.Cluster(), n.parts.grantor
-	var unreadable watermark.Unreadable
+	complain := rate.Sometimes{Interval: time.Minute}
 	for damaged := 0; ; {
 		once, cancel := context.WithTimeout(ctx, watermarkTimeout)
 		roster, err := watermark.ReadRoster(once, o.Bucket, cluster)
-		if errors.Is(err, watermark.ErrDamaged) {
+		if cancel(); errors.Is(err, watermark.ErrDamaged) {
 			damaged++
+		} else if err != nil && ctx.Err() == nil {
+			complain.Do(func() {
+				o.Log.Warn("cannot read the list of clients, so removed files that are older than their shard's owner stay for up to a day", "key", watermark.RosterKey(cluster), "error", err)
+			})
 		}
-		if unreadable.Lasts(once, o.Bucket, watermark.RosterKey(cluster), err) {
-			damaged = rosterReads
-		}
-		cancel()
 		if damaged == rosterReads {
 			o.Log.Error("the list of clients in the bucket is damaged, so removed files may be purged under a worker that is cut off", "key", watermark.RosterKey(cluster), "error", err)
 		}

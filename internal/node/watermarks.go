@@ -33,7 +33,7 @@ func (n *Node) keepWatermarks(o Options) {
 	running.Go(func() { n.keepPulse(ctx, o) })
 	running.Go(func() { n.keepRoster(ctx, o) })
 	running.Go(func() { // a salvage lets back in only the clients of lives that it knows of, also if those have flushed nothing
-		for n.parts.life.Enter(ctx, n.member.Config()) != nil && clock.Sleep(ctx, watermark.RestFor) == nil { // a checkpoint reports the failure
+		for n.parts.life.Record(ctx, n.member.Config()) != nil && clock.Sleep(ctx, watermark.RestFor) == nil { // a checkpoint reports the failure
 		}
 	})
 	running.Go(func() {
@@ -52,7 +52,7 @@ func (n *Node) keepWatermarks(o Options) {
 			once, cancel := context.WithTimeout(ctx, watermarkTimeout)
 			err := writer.Write(once, c, reports, o.Clock.Wall())
 			if cancel(); err != nil && ctx.Err() == nil && !errors.Is(err, bucket.ErrCondition) {
-				complain.Do(func() { o.Log.Warn("cannot store the watermarks", "error", err) })
+				complain.Do(func() { o.Log.Warn("cannot store the watermarks", "key", watermark.Key(c.Cluster), "error", err) })
 			}
 		}
 	})

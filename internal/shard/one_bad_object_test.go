@@ -1,7 +1,6 @@
 package shard_test
 
 import (
-	"context"
 	"fmt"
 	"syscall"
 	"testing"
@@ -45,31 +44,26 @@ func TestAnObjectThatCannotBeDeletedKeepsNoOther(t *testing.T) {
 	})
 }
 
-func TestWatermarksThatCannotBeReadAreReplaced(t *testing.T) {
-	simulate(t, simcluster.Options{Seed: 2, Nodes: 3, Shards: 1}, func(w world) {
-		w.flush()
-		c := w.chill("writer", func() {
-			w.Bucket.SetOptions(bucket.MemoryOptions{BrokenKey: watermark.Key(w.Credential(creds.Admin).Cluster())})
-		})
-		w.create(c, ident.Root, "frame", syscall.S_IFREG)
-		ctx, cancel := context.WithTimeout(w.ctx, time.Minute)
-		defer cancel()
-		w.must(w.Admin().Flush(ctx, nil))
-	})
-}
-
-func TestAListOfClientsThatCannotBeReadStopsNoPurging(t *testing.T) {
+func TestAListOfClientsThatCannotBeReadKeepsOnlyOlderFilesAndIsNotReplaced(t *testing.T) {
 	simulate(t, simcluster.Options{Seed: 3, Nodes: 3, Shards: 1}, func(w world) {
 		const size = 100_000
 		time.Sleep(2 * watermark.Every)
+		key, stored := watermark.RosterKey(w.Credential(creds.Admin).Cluster()), 0
+		w.write(w.client("early"), w.create(w.client("maker"), ident.Root, "texture", syscall.S_IFREG), 0, noise(1, 3*size))
 		c := w.chill("writer", func() {
-			w.Bucket.SetOptions(bucket.MemoryOptions{BrokenKey: watermark.RosterKey(w.Credential(creds.Admin).Cluster())})
+			stored = w.Bucket.PutsUnder(key)
+			w.Bucket.SetOptions(bucket.MemoryOptions{BrokenKey: key})
 		})
 		w.write(c, w.create(c, ident.Root, "frame", syscall.S_IFREG), 0, noise(0, size))
 		w.flush()
 		w.must(c.Remove(w.ctx, root, fsop.Remove{Dir: ident.Root, Name: "frame"}))
+		w.must(c.Remove(w.ctx, root, fsop.Remove{Dir: ident.Root, Name: "texture"}))
+		if time.Sleep(fsop.KeepOpenFor + 90*time.Second); w.packedBytes()/size != 3 || w.Bucket.PutsUnder(key) != stored {
+			w.Errorf("the bucket has %d bytes, not just the older file, or the list has been overwritten", w.packedBytes())
+		}
+		w.Bucket.SetOptions(bucket.MemoryOptions{})
 		if time.Sleep(fsop.KeepOpenFor + 90*time.Second); w.packedBytes() >= size {
-			w.Errorf("the bucket still has %d bytes", w.packedBytes())
+			w.Errorf("once the list can be read, the bucket still has %d bytes", w.packedBytes())
 		}
 	})
 }

@@ -20,13 +20,14 @@ import (
 // name, so a backup that is copied over the bucket leaves in place the history of what it undoes.
 
 const (
+	historyFolder = "history/"
 	entryFormat   = "%016x-%016x-%05d-%016x"
 	entriesAtOnce = 32
 	// entryReads is how often an entry must be read as damaged before it is given up, since replies can be damaged too.
 	entryReads = 12
 )
 
-func historyPrefix(cluster ident.Cluster) string { return "history/" + cluster.String() + "-" }
+func historyPrefix(cluster ident.Cluster) string { return historyFolder + cluster.String() + "-" }
 
 // Entry is an object of the history. It holds a Ledger without marks.
 type Entry struct {

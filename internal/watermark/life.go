@@ -3,13 +3,13 @@ package watermark
 import (
 	"context"
 	"fmt"
-	"slices"
 	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
 
 	"github.com/shoal-fs/shoal/internal/bucket"
 	"github.com/shoal-fs/shoal/internal/config"
+	"github.com/shoal-fs/shoal/internal/ident"
 )
 
 // LifeRecorder keeps the ledger's lives complete, for one boot. Without the configuration, a salvage takes the seals of any
@@ -17,8 +17,8 @@ import (
 type LifeRecorder struct {
 	bucket   bucket.Bucket
 	turn     *semaphore.Weighted
-	entered  atomic.Bool // in the history
-	recorded atomic.Bool // in the ledger too
+	entered  bool        // in the history; the turn guards it
+	recorded atomic.Bool // in the ledger or the spare too
 }
 
 // NewLifeRecorder returns one that has read nothing yet.
@@ -26,18 +26,7 @@ func NewLifeRecorder(b bucket.Bucket) *LifeRecorder {
 	return &LifeRecorder{bucket: b, turn: semaphore.NewWeighted(1)}
 }
 
-// Enter returns once the history has the configuration's life.
-func (r *LifeRecorder) Enter(ctx context.Context, c *config.Config) error {
-	if !r.entered.Load() {
-		if err := record(ctx, r.bucket, c); err != nil {
-			return fmt.Errorf("noting this run of the cluster under %s: %w", historyPrefix(c.Cluster), err)
-		}
-		r.entered.Store(true)
-	}
-	return nil
-}
-
-// Record returns once the history and the ledger have had the configuration's life. No seal may be stored before.
+// Record returns once the history, and the ledger or the spare, have had the configuration's life. No seal may be stored before.
 func (r *LifeRecorder) Record(ctx context.Context, c *config.Config) error {
 	if r.recorded.Load() {
 		return nil
@@ -49,25 +38,22 @@ func (r *LifeRecorder) Record(ctx context.Context, c *config.Config) error {
 	if r.recorded.Load() {
 		return nil
 	}
-	if err := r.Enter(ctx, c); err != nil {
-		return err
-	}
-	if !r.stored(ctx, c) { // the planner has nearly always been first
-		if err := copyTo(ctx, r.bucket, c); err != nil {
-			return fmt.Errorf("noting this run of the cluster in %s: %w", Key(c.Cluster), err)
+	if !r.entered {
+		if err := record(ctx, r.bucket, c); err != nil {
+			return fmt.Errorf("noting this run of the cluster under %s: %w", historyPrefix(c.Cluster), err)
 		}
+		r.entered = true
+	}
+	if err := viaSpare(ctx, r.bucket, c, 0, func() (ident.Epoch, error) { return r.viaLedger(ctx, c) }); err != nil {
+		return fmt.Errorf("noting this run of the cluster in %s: %w", Key(c.Cluster), err)
 	}
 	r.recorded.Store(true)
 	return nil
 }
 
-func (r *LifeRecorder) stored(ctx context.Context, c *config.Config) bool {
-	ctx, cancel := context.WithTimeout(ctx, copyTimeout)
-	defer cancel()
-	object, _, err := r.bucket.Get(ctx, Key(c.Cluster), bucket.Range{})
-	if err != nil {
-		return false
+func (r *LifeRecorder) viaLedger(ctx context.Context, c *config.Config) (ident.Epoch, error) {
+	if ledger, _, err := fetch(ctx, r.bucket, Key(c.Cluster)); err == nil && ledger.has(c, 0) {
+		return ledger.Epoch, nil
 	}
-	ledger, err := Decode(object)
-	return err == nil && slices.Contains(ledger.Lives, c.CacheID)
+	return c.Epoch, copyTo(ctx, r.bucket, c)
 }

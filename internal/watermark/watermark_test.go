@@ -62,20 +62,6 @@ func TestWritersKeepEachOthersMarksAndOutliveDamage(t *testing.T) {
 	}
 }
 
-func TestOnlyAnObjectThatFailsAloneIsUnreadable(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		for _, down := range []bool{false, true} {
-			var u Unreadable
-			b, failure := bucket.NewMemory(bucket.MemoryOptions{Down: down}), errors.New("500")
-			atOnce := u.Lasts(t.Context(), b, "key", failure)
-			time.Sleep(unreadableFor)
-			if later := u.Lasts(t.Context(), b, "key", failure); atOnce || later == down {
-				t.Errorf("with the store down (%v), it is given up at once (%v), and later (%v)", down, atOnce, later)
-			}
-		}
-	})
-}
-
 // hangingLedger answers no GET of the ledger, and no request whose time is up.
 type hangingLedger struct{ bucket.Bucket }
 
@@ -87,16 +73,29 @@ func (b hangingLedger) Get(ctx context.Context, key string, part bucket.Range) (
 	return b.Bucket.Get(ctx, key, part)
 }
 
-func TestALedgerWhoseReadsHangIsReplaced(t *testing.T) {
+func TestALedgerWhoseReadsHangIsLeftAsItIsAndStopsNoLifeOrRevocation(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		w := NewWriter(hangingLedger{bucket.NewMemory(bucket.MemoryOptions{MinLatency: time.Millisecond, MaxLatency: 2 * time.Millisecond})})
-		for began := time.Now(); time.Since(began) < 2*unreadableFor; {
-			ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
-			err := w.Write(ctx, &config.Config{Cluster: 1, Shards: make([]config.Shard, 1)}, nil, time.Now())
-			if cancel(); err == nil {
-				return
-			}
+		ctx, b := t.Context(), bucket.NewMemory(bucket.MemoryOptions{MinLatency: time.Millisecond, MaxLatency: 2 * time.Millisecond})
+		c := &config.Config{Cluster: 1, CacheID: 1, Epoch: 1, Shards: make([]config.Shard, 1)}
+		if err := NewLifeRecorder(b).Record(ctx, c); err != nil {
+			t.Fatal(err)
 		}
-		t.Error("it was never replaced")
+		_, before, _ := fetch(ctx, b, Key(1))
+		c.CacheID, c.Epoch, c.Lives = 2, 2, []config.Life{{CacheID: 1, Ended: 1}}
+		for w, began := NewWriter(hangingLedger{b}), time.Now(); time.Since(began) < time.Hour; {
+			ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
+			_ = w.Write(ctx, c, nil, time.Now())
+			cancel()
+		}
+		lifeErr := NewLifeRecorder(hangingLedger{b}).Record(ctx, c)
+		c.Epoch, c.Evicted = 3, []string{"worker"}
+		if err := errors.Join(lifeErr, CopyAccess(ctx, hangingLedger{b}, c)); err != nil {
+			t.Fatal(err)
+		}
+		ledger, after, _ := fetch(ctx, b, Key(1))
+		spare, _, _ := fetch(ctx, b, SpareKey(1))
+		if ledger.CatchUp(spare); after != before || !ledger.has(c, c.Epoch) || len(ledger.Evicted) != 1 {
+			t.Errorf("the ledger was %v and is %v, and with the spare it has %+v", before, after, ledger)
+		}
 	})
 }

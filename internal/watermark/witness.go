@@ -3,6 +3,7 @@ package watermark
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sync"
 	"time"
 
@@ -81,7 +82,7 @@ func (w *Witness) read(ctx context.Context) (*Ledger, error) {
 	if errors.Is(err, bucket.ErrNotFound) {
 		return new(Ledger), nil
 	} else if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("reading %s: %w; if that object is gone for good, delete it", Key(w.cluster), err)
 	}
 	return Decode(object)
 }

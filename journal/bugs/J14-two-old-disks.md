@@ -16,4 +16,4 @@ With the bucket up, the unseen loss is of the last 3 s or so before the crash. W
 
 **Tests.** `simulation.TestDisksThatGoBackBySecondsStopTheShard`, which also runs without the rule. The simulator's seeds end by putting two zones' disks back. `journal.TestOldCopiesOfBothHoldersDisksAreNoticed` shows what is left, and is marked as expected to fail.
 
-**Cost.** Watermarks that cannot be read hold those takeovers up until the planner gives the object up and replaces it, which took 30 s in a tester's case. What they knew is then lost. After a power cut each node reads the watermarks once, within the 3 s for which its takeovers wait out leases anyway. Each shard's report and series have one more field, of about 20 bytes.
+**Cost.** Watermarks that cannot be read hold those takeovers up until they can, or until an operator deletes the object. After a power cut each node reads the watermarks once, within the 3 s for which its takeovers wait out leases anyway. Each shard's report and series have one more field, of about 20 bytes.

@@ -10,22 +10,33 @@ After a start, every GET of `watermarks/CLUSTER` gave 500. No node could checkpo
 
 A node must find its life in the watermarks before its first seal, and must read the list before it purges. Either object was replaced if it was missing or garbled. Any other error was repeated for ever.
 
+## The first fix was wrong
+
+It overwrote either object once its GETs had failed for 30 s while the store answered for a key beside it. The tester of the servers' fixes, a model, showed that it missed a GET that hangs. The lead, a model, then saw the worse fault:
+it destroyed what it could not read. Half a minute of errors after a power cut wiped out the only [evidence of old disks](J14-two-old-disks.md), and a cut-off worker's open files were purged. Nor did it help with a store that refuses to write the watermarks.
+
 ## Fix
 
-An object counts as damaged once its GETs have failed for 30 s while the store said promptly that a key beside it does not exist (`watermark.Unreadable`). The planner then overwrites it, and the log names the list.
-An outage or throttling never counts. This is the one place where something is replaced unread: both objects are made again from the nodes' memory.
+Neither object is overwritten unless it has been read.
 
-Sealing without the watermarks was passed over. A salvage that has no configuration would take such seals for an undone run's. So a store that also refuses to *write* that object still stops flushes, as one that refuses packs does, and `status` names the object.
+**The list of clients.** A node that has not read it assumes the worst that it could say: some silent client may have open any file that is older than the shard's owner. Later files are purged as usual. The log names the object.
+
+**The watermarks.** A second small object, the spare, takes the life at each start, and that is enough for a seal. It also takes revocations that the watermarks cannot. A salvage with no configuration goes by the later of the two.
+The history could not serve. Its entries outlast a backup that is copied over the bucket, so they cannot tell a run that has been undone from one that the watermarks missed. The spare has one name, so the backup takes it back.
+A backup may be older than the spare. So the spare is made only after the watermarks have the life, notes their epoch, and counts for nothing beside earlier ones.
+
+## What is left, and why
+
+- **A first run** has no spare, so its flushes wait for the watermarks. Suppose that a run on a tree of 0.2.0 stored seals without having changed the watermarks, and the configuration were then lost. The bucket would be, bit for bit,
+  what it is if a backup was copied over that run first. A salvage must take the seals in one case and refuse them in the other. A new tree has no such backup, but is treated alike. Flushes also wait if both objects fail.
+- **After a power cut** takeovers wait for watermarks that cannot be read, since those may show that writes are lost. Only an operator can give that up, by deleting the object.
+- A planner that cannot read the list stores none. If it can be read again only after all nodes have restarted, it lacks the workers that came meanwhile.
 
 ## Tests
 
-`TestWatermarksThatCannotBeReadAreReplaced`, `TestAListOfClientsThatCannotBeReadStopsNoPurging` and `TestOnlyAnObjectThatFailsAloneIsUnreadable`.
+`fsck.TestARunFlushesPastBadWatermarksAndASalvageFindsIt`, `fsck.TestASalvageDoesNotGoByASpareThatARestoreHasLeft`, `shard.TestAListOfClientsThatCannotBeReadKeepsOnlyOlderFilesAndIsNotReplaced` and
+`watermark.TestALedgerWhoseReadsHangIsLeftAsItIsAndStopsNoLifeOrRevocation`. `fsck.TestAFirstRunFlushesPastBadWatermarks` is expected to fail.
 
 ## Cost
 
-Flushes wait 30 s. As with a garbled object, older marks are lost, so a salvage soon after gives an earlier bound, and a worker that was cut off across the restart is forgotten.
-
-## A read that hangs
-
-The tester of the servers' fixes, a model, showed that the first fix missed a GET that hangs, which after a power cut also [holds up every takeover](J14-two-old-disks.md). The probe of the key beside it ran under the spent deadline, so the store always looked down, and the PUT would have had no time either.
-The probe now has 2 s of its own, and an object that has been given up is not read again. `watermark.TestALedgerWhoseReadsHangIsReplaced` shows it.
+One PUT for each start of the tree, and one appended field. While the planner cannot read the watermarks they grow old, as in an outage of the bucket. An object that stays unreadable needs an operator.
