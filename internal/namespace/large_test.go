@@ -61,6 +61,23 @@ func wantChunks(t *testing.T, tree *testTree, ino ident.Ino, size uint64, want s
 	}
 }
 
+// wantAllocated demands that a file's count is exact: the bytes that it shows, and those of the leftovers that are still stored.
+func wantAllocated(t *testing.T, tree *testTree, ino ident.Ino, shown uint64) {
+	t.Helper()
+	v := tree.shards[0].view()
+	node, err := v.inode(fsop.AttrKey(ino))
+	must(t, err)
+	want := shown
+	for index := node.Leftovers.First; index < node.Leftovers.End; index++ {
+		left, _, err := get[chunkState](v.Map, chunkKey(ino, index))
+		must(t, err)
+		want += uint64(left.Length)
+	}
+	if node.Allocated != want {
+		t.Fatalf("%d bytes are allocated, want %d, of which the file shows %d", node.Allocated, want, shown)
+	}
+}
+
 // Readers see each record of such a change, and a crash may end it after any.
 func TestATruncationOrAPunchOfManyRecordsTakesEffectInTheFirst(t *testing.T) {
 	for _, punches := range []bool{false, true} {
@@ -76,6 +93,7 @@ func TestATruncationOrAPunchOfManyRecordsTakesEffectInTheFirst(t *testing.T) {
 		for unfinished := true; unfinished; records++ {
 			unfinished = oneRecordOf(t, tree, req)
 			wantChunks(t, tree, ino, size, want)
+			wantAllocated(t, tree, ino, allocated)
 		}
 		attr, err := tree.shards[0].view().Attr(ino)
 		if must(t, err); records != 3 || attr.Allocated != allocated {

@@ -19,15 +19,23 @@ import (
 	"github.com/shoal-fs/shoal/internal/watermark"
 )
 
-// pulses returns how many the nodes have sent, which depends only on the time.
-func (w world) pulses() int {
-	return w.Bucket.PutsUnder(watermark.Key(w.Credential(creds.Admin).Cluster()) + "-")
+// countPulses returns a count of the nodes' pulses from now on, which fails the test if they are more than the time allows.
+func (w world) countPulses() func() int {
+	prefix := watermark.Key(w.Credential(creds.Admin).Cluster()) + "-"
+	before, began := w.Bucket.PutsUnder(prefix), time.Now()
+	return func() int {
+		pulses := w.Bucket.PutsUnder(prefix) - before
+		if took := time.Since(began); pulses > len(w.Addrs())*int(took/watermark.Every+1) {
+			w.Errorf("the nodes stored %d pulses in %v", pulses, took)
+		}
+		return pulses
+	}
 }
 
 func TestSmallFilesShareTheirPutsWhileTheJournalFills(t *testing.T) {
 	simulate(t, simcluster.Options{Seed: 11, Shards: 4, JournalBytes: 24 << 20}, func(w world) {
 		const writers, each = 16, 200
-		c, before, began, pulsesBefore := w.client("writer"), w.Bucket.Stats().Puts, time.Now(), w.pulses()
+		c, before, pulses := w.client("writer"), w.Bucket.Stats().Puts, w.countPulses()
 		var writing sync.WaitGroup
 		for writer := range writers {
 			dir := w.create(c, ident.Root, fmt.Sprint(writer), syscall.S_IFDIR)
@@ -40,12 +48,8 @@ func TestSmallFilesShareTheirPutsWhileTheJournalFills(t *testing.T) {
 		}
 		writing.Wait()
 		w.must(w.Admin().Flush(w.ctx, nil))
-		pulses := w.pulses() - pulsesBefore
-		if puts := w.Bucket.Stats().Puts - before - pulses; puts > writers*each/100 {
+		if puts := w.Bucket.Stats().Puts - before - pulses(); puts > writers*each/100 {
 			w.Errorf("%d files took %d PUTs", writers*each, puts)
-		}
-		if took := time.Since(began); pulses > len(w.Addrs())*int(took/watermark.Every+1) {
-			w.Errorf("the nodes stored %d pulses in %v", pulses, took)
 		}
 	})
 }
@@ -133,11 +137,12 @@ func TestCompactionMovesPastADamagedChunk(t *testing.T) {
 		}
 		w.Start(simcluster.AllNodes)
 		time.Sleep(fsop.KeepOpenFor + 2*time.Minute)
+		pulses := w.countPulses()
 		putsButSignsOfLife := func() int {
 			current, err := admin.Config(w.ctx, w.Bucket)
 			w.must(err)
 			stats := w.Bucket.Stats()
-			return stats.Puts - stats.ConditionalPuts - w.pulses() + int(current.Epoch)
+			return stats.Puts - stats.ConditionalPuts - pulses() + int(current.Epoch)
 		}
 		before := putsButSignsOfLife()
 		time.Sleep(2 * time.Minute)
