@@ -32,6 +32,7 @@ type MemoryOptions struct {
 
 	BrokenEnding    string        // if set, a Get of an object that ends so fails, as with a 500
 	ThrottledEnding string        // if set, a Put of an object that ends so gets ErrThrottled
+	ThrottledPrefix string        // and so does one under this prefix
 	DeletesDenied   bool          // every Delete gets ErrDenied
 	DeletesFail     bool          // every Delete fails, as with a 500
 	HeldKey         string        // a Delete keeps this object, and says so
@@ -138,6 +139,9 @@ func (m *Memory) Put(ctx context.Context, key string, data []byte, only Conditio
 	m.mu.Unlock()
 	err := m.request(ctx, &m.stats.Puts, true, func() error {
 		if ending := m.options.ThrottledEnding; ending != "" && bytes.HasSuffix(data, []byte(ending)) {
+			return ErrThrottled
+		}
+		if prefix := m.options.ThrottledPrefix; prefix != "" && strings.HasPrefix(key, prefix) {
 			return ErrThrottled
 		}
 		if prefix := m.options.LockedPrefix; prefix != "" && strings.HasPrefix(key, prefix) {

@@ -17,8 +17,9 @@ import (
 const (
 	// packsPerRound are written side by side, between two checkpoints.
 	packsPerRound = 8
-	// packMemory bounds the bytes in packs under way on one node.
-	packMemory = packsPerRound * (packBytes + chunk.Size)
+	// packMemory bounds the bytes in packs under way on one node. A shard leaves the others room for one, since the store
+	// may throttle its prefix alone.
+	packMemory = (packsPerRound + 1) * (packBytes + chunk.Size)
 
 	tryFlushingFor = 3 * time.Second
 )
@@ -53,6 +54,7 @@ func (o *owner) flushRound(ctx context.Context, through, spareAfter ident.Pos) e
 		return err
 	}
 	group, groupCtx := errgroup.WithContext(ctx)
+	group.SetLimit(max(1, int(o.host.PackBytes/(packBytes+chunk.Size))-1))
 	for _, chunks := range r.packs {
 		group.Go(func() error { return o.flushChunks(groupCtx, chunks) })
 	}

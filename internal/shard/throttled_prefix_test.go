@@ -1,0 +1,42 @@
+package shard_test
+
+import (
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/shoal-fs/shoal/internal/bucket"
+	"github.com/shoal-fs/shoal/internal/config"
+	"github.com/shoal-fs/shoal/internal/knownbug"
+	"github.com/shoal-fs/shoal/internal/simcluster"
+)
+
+// The node has memory for two packs, and shard 0 has more to write.
+func TestAShardWhosePrefixIsThrottledLeavesOthersTheMemoryToFlush(t *testing.T) {
+	besideAThrottledShard(t, 72<<20, 76<<20, 100_000)
+}
+
+// The node has memory for one pack, as a larger one has while several of its shards are throttled.
+func TestThrottledShardsNeverTakeAllTheMemoryToFlush(t *testing.T) {
+	knownbug.Open(t, "T19")
+	besideAThrottledShard(t, 36<<20, 32<<20, 5<<20)
+}
+
+func besideAThrottledShard(t *testing.T, memory int64, throttledBytes, otherBytes int) {
+	const shards = 6
+	options := simcluster.Options{Seed: 1, Shards: shards, JournalBytes: 512 << 20, BacklogBytes: memory, FlushAfter: 5 * time.Second}
+	simulate(t, options, func(w world) {
+		c := w.client("writer")
+		folders := w.folderPerShard(c, shards)
+		w.Bucket.SetOptions(bucket.MemoryOptions{ThrottledPrefix: config.ShardPrefix(0)})
+		w.write(c, w.create(c, folders[0], "large", syscall.S_IFREG), 0, make([]byte, throttledBytes))
+		time.Sleep(10 * time.Second)
+		for _, folder := range folders[1:] {
+			w.write(c, w.create(c, folder, "small", syscall.S_IFREG), 0, noise(1, otherBytes))
+		}
+		time.Sleep(30 * time.Second)
+		if flushed := int(w.packedBytes()) / otherBytes; flushed != shards-1 {
+			w.Errorf("only %d other shards have flushed", flushed)
+		}
+	})
+}
