@@ -11,7 +11,7 @@ Each was a suspicion or an admitted exception of release 0.2.0. Ids name files i
 | A mount that is killed with its keeper ends its calls early | Open: K14. Resetting the dead process's connections would drop only the bytes that have not left the machine, and not those in a node's socket |
 | A change fails with EIO after a cut of ten minutes | Fixed: K6. The bound is now the day for which a silent client's open files are kept |
 | A rival can break the lock of a living mount that is silent for 10 s | It stays. No cluster can tell that from a dead one, and the holder is fenced: L1, L20, L25 |
-| A closed lock counts as held if its mount takes 1 s to catch up | It stays, as the safe answer about a holder that does not reply. One cause with no fault was real: L16 |
+| A closed lock counts as held if its mount takes 1 s to catch up | Real, and fixed: L16 and L33. It stays only for a holder that is silent |
 | A write lease ends only after 4 s of silence | Fixed: it ends after 3 s |
 | A mount whose two processes are killed may not exit until `umount -f` | It stays. The kernel's wait takes no signal, and no process is left to answer |
 | SIGTERM under a bind of one of the mount's own folders leaves a dead mount | Ruled out as a bug. A bind is not the mount's to take away, and a dead mount fails every call where a bare folder would take frames |

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shoal-fs/shoal/internal/clock"
 	"github.com/shoal-fs/shoal/internal/fsclient"
 	"github.com/shoal-fs/shoal/internal/fsop"
 	"github.com/shoal-fs/shoal/internal/ident"
@@ -145,13 +146,14 @@ func TestACrashInAPartialUnlockHidesNoLostLock(t *testing.T) {
 }
 
 func TestNobodyIsRefusedForTheLockOfAClosedFile(t *testing.T) {
-	play := func(want error) {
+	play := func(catchingUp time.Duration, want error) {
 		inPair(t, func(ctx context.Context, p pair) {
 			rival, closed := p.create(ctx, "db", nil), make(chan *fsclient.File, 1)
 			holder := must(p.cluster.ClientWith(ctx, "holder", fsclient.Options{AwaitCloses: func(ctx context.Context, _ ident.Shard) error {
 				if len(closed) == 0 {
 					return nil
 				}
+				time.Sleep(catchingUp)
 				return (<-closed).UnlockAll(ctx)
 			}}))
 			f := holder.Open(rival.Ino())
@@ -165,9 +167,23 @@ func TestNobodyIsRefusedForTheLockOfAClosedFile(t *testing.T) {
 			p.want(rival.TryLock(ctx, oneByte(1, fsop.Exclusive)), want)
 		})
 	}
-	play(nil)
+	play(0, nil)
+	play(20*time.Second, nil)
 	defer shard.RuleCheckCloses.Omit()()
-	play(syscall.EAGAIN)
+	play(0, syscall.EAGAIN)
+}
+
+func TestAHolderThatIsCutOffDelaysARefusalByALeaseAtMost(t *testing.T) {
+	withPair(t, func(ctx context.Context, p pair) {
+		rival := p.create(ctx, "db", nil)
+		holder := must(p.cluster.ClientWith(ctx, "holder", fsclient.Options{AwaitCloses: func(context.Context, ident.Shard) error { return nil }}))
+		p.want(holder.Open(rival.Ino()).TryLock(ctx, exclusiveFlock), nil)
+		p.cluster.Cut("holder")
+		began := time.Now()
+		if p.want(rival.TryLock(ctx, exclusiveFlock), syscall.EAGAIN); time.Since(began) > clock.LeaseTerm+100*time.Millisecond {
+			p.Errorf("the refusal took %v", time.Since(began))
+		}
+	})
 }
 
 func TestASuccessorKeepsALockThatTheOwnerHasMergedWithAnotherFiles(t *testing.T) {

@@ -11,7 +11,7 @@ import (
 const (
 	// watchFor is how long a WatchLocks is held when there is nothing to ask.
 	watchFor = 15 * time.Second
-	// closesWithin is how long one TestLock waits for holders to catch up. After that their locks count as held.
+	// closesWithin is how long a holder that is silent has to catch up. After that its locks count as held.
 	closesWithin = time.Second
 )
 
@@ -69,15 +69,25 @@ func (o *owner) watchLocks(ctx context.Context, req *fsop.WatchLocksRequest) (*f
 	})
 }
 
-// awaitCloses returns once a client has given up the locks of all files that were closed before the call, or is late.
-func (o *owner) awaitCloses(ctx context.Context, client ident.Client, limit time.Duration) error {
-	var mine uint64
-	return o.watching(ctx, client, limit, func(w *closeWatch) bool {
-		if mine == 0 {
-			o.keeping.checks++
-			mine, w.asked = o.keeping.checks, o.keeping.checks
-			w.signal()
+// awaitCloses returns once a holder has given up the locks of all files that were closed before the call, or is silent.
+func (o *owner) awaitCloses(ctx context.Context, h holding) error {
+	o.mu.Lock()
+	o.keeping.checks++
+	mine := o.keeping.checks
+	o.mu.Unlock()
+	for answered := false; ; {
+		err := o.watching(ctx, h.client, closesWithin, func(w *closeWatch) bool {
+			if w.asked < mine {
+				w.asked = mine
+				w.signal()
+			}
+			answered = w.answered >= mine
+			return answered
+		})
+		o.mu.Lock()
+		silent := isSilent(o.locksLeft(h))
+		if o.mu.Unlock(); err != nil || answered || silent {
+			return err
 		}
-		return w.answered >= mine
-	})
+	}
 }
