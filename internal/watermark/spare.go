@@ -32,7 +32,7 @@ func (l *Ledger) has(c *config.Config, asOf ident.Epoch) bool {
 
 // fetch returns an empty ledger for an object that is missing or damaged, with the condition on which to replace that.
 func fetch(ctx context.Context, b bucket.Bucket, key string) (*Ledger, bucket.Condition, error) {
-	ctx, cancel := context.WithTimeout(ctx, copyTimeout)
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	for damaged := bucket.ETag(""); ; {
 		object, etag, err := b.Get(ctx, key, bucket.Range{})
@@ -51,7 +51,7 @@ func fetch(ctx context.Context, b bucket.Bucket, key string) (*Ledger, bucket.Co
 }
 
 func store(ctx context.Context, b bucket.Bucket, key string, l *Ledger, only bucket.Condition) error {
-	ctx, cancel := context.WithTimeout(ctx, copyTimeout)
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	_, err := b.Put(ctx, key, l.encode(), only)
 	return err

@@ -99,3 +99,15 @@ func TestALedgerWhoseReadsHangIsLeftAsItIsAndStopsNoLifeOrRevocation(t *testing.
 		}
 	})
 }
+
+func TestAStartIsRecordedInASlowBucket(t *testing.T) {
+	for _, latency := range []time.Duration{3 * time.Second, 9 * time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			ctx, b := t.Context(), bucket.NewMemory(bucket.MemoryOptions{MinLatency: latency, MaxLatency: latency})
+			c := &config.Config{Cluster: 1, CacheID: 1, Epoch: 1, Shards: make([]config.Shard, 1)}
+			if err := errors.Join(NewLifeRecorder(b).Record(ctx, c), NewLifeRecorder(b).Record(ctx, c), CopyAccess(ctx, b, c)); err != nil {
+				t.Errorf("with requests of %v: %v", latency, err)
+			}
+		})
+	}
+}

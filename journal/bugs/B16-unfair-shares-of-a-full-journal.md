@@ -13,6 +13,7 @@ Four writers share a bucket that takes 3 requests a second. One had written its 
 | with it | 30 | 20 | 45 |
 | with 1 and 2 below, and other seeds | 32 | 30 | 36 |
 | with all three, and other seeds | 40 | 32 | 37 |
+| with all three | 300 | 30 | 46 |
 
 We first blamed the flushes that yield, and a busy loop in the outage, since the test had taken 411 s in CI. A profile showed no loop: it takes 3 s alone, and CI's cores are crowded.
 
