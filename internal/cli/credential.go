@@ -5,14 +5,17 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/spf13/cobra"
 
 	"github.com/shoal-fs/shoal/internal/admin"
 	"github.com/shoal-fs/shoal/internal/creds"
 	"github.com/shoal-fs/shoal/internal/devcluster"
+	"github.com/shoal-fs/shoal/internal/keyring"
 )
 
 const issueExample = "  shoal credential issue farm.pem --authority /etc/shoal/authority.pem --name farm --role client --squash-root"
@@ -119,11 +122,41 @@ func revokeCommand() *cobra.Command {
 					}
 				}
 				isNodes := func(c *creds.Credential) bool { return c.Identity().Role == creds.Node }
+				revoke := cluster.Revoke
 				if len(revoked) == len(serials) && !slices.ContainsFunc(revoked, isNodes) {
-					return cluster.RevokeOthers(ctx, serials...)
+					revoke = cluster.RevokeOthers
 				}
-				return cluster.Revoke(ctx, serials...)
+				if err = revoke(ctx, serials...); err != nil || target.dir != "" {
+					return err
+				}
+				if err := target.keyring().NoteRevoked(status.Cluster, serials...); err != nil {
+					fmt.Fprintf(cmd.ErrOrStderr(), "No copy of the revocation could be kept here, so repeat it after a restore to an empty bucket: %v\n", err)
+				}
+				return nil
 			})
 		},
 	})
+}
+
+func (r *reach) keyring() keyring.Dir { return keyring.Dir(filepath.Dir(r.credential)) }
+
+// checkRevocations does not revoke by itself, since the list also has what was revoked in a drill on a copy of the bucket.
+func (r *reach) checkRevocations(ctx context.Context, cmd *cobra.Command, cluster *admin.Cluster) error {
+	if r.dir != "" {
+		return nil
+	}
+	credential, err := r.adminCredential(cmd)
+	if err != nil {
+		return err
+	}
+	id := credential.Cluster().String()
+	serials, err := r.keyring().ReadRevoked(id)
+	if len(serials) > 0 {
+		serials, err = cluster.Forgotten(ctx, serials...)
+	}
+	if err != nil || len(serials) == 0 {
+		return err
+	}
+	return fmt.Errorf("this bucket would let in credentials that have been revoked: first run `shoal credential revoke %s`. "+
+		"If that was meant only for another copy of the bucket, take them out of %s", strings.Trim(fmt.Sprintf("%016x", serials), "[]"), r.keyring().Revoked(id))
 }

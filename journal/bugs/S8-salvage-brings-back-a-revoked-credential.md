@@ -18,4 +18,8 @@ That made the command slower than the nodes' refusal, and showed that an admin w
 
 At first `start` read the history only from the backup's own life on. A tester, a model, revoked while an older backup was in place, and lost that. It now reads all of it (`admin.TestARevocationOutlivesAChangeOfBackups`). The same tester found that the join which upgrades a crashed tree took no revocation from the history. It now does (`admin.TestACrashedTreeThatIsUpgradedTwiceKeepsItsRunsApart`).
 
-**Left (open).** A backup that is restored to an empty bucket has its own list. Nothing else of the cluster exists then: journals are emptied, and a credential holds no list. A copy beside the authority's key would be on one operator's machine, and `shoal start` need not run there. So no fix is possible within the bucket. `admin.TestARevocationOutlivesARestoreThatDeletesAllElse` is marked as failing.
+**A restore to an empty bucket** has only the backup's list. Journals are emptied for a restore, and caches may be lost, so no node's disk can be asked. The one thing that the manual has an operator keep is the credentials' folder. So `revoke` appends to a list beside the admin credential, and `shoal start` refuses a bucket at rest that lacks any of it. Test: `revoked.txtar` in `cli.TestScripts`.
+
+`start` does not revoke them by itself. A drill's copy is the same cluster, so a revocation that was only rehearsed would shut the farm out at the next real start, for good.
+
+**Left (open).** A `start` from another folder has no list, and a backup of a stop by a signal needs no `start`. Nothing that such a cluster can read has changed since the backup. Only refusing every earlier credential after each restore would close that, and the cluster cannot even tell that there was one. `admin.TestARevocationOutlivesARestoreThatDeletesAllElse` is marked as failing.
