@@ -63,3 +63,16 @@ func (c *Config) BeginLife(life ident.CacheID, undone ident.Epoch) {
 	}
 	c.Run, c.CacheID, c.Held, c.Begun = Running, life, false, c.Epoch
 }
+
+// SkipPositions keeps a restored tree that is at rest from giving out an undone run's inode numbers. The number is drawn
+// from the life, so that runs which have been restored from the same backup differ too.
+func (c *Config) SkipPositions() {
+	const least, spread, mostPositions = 1 << 33, 1 << 36, 1 << 43 // a mount has 44 bits for a position
+	skip := least + ident.Pos(c.CacheID%spread)
+	for i := range c.Shards {
+		s := &c.Shards[i]
+		if lacksRoot := ident.Shard(i) == ident.Root.Shard() && s.Base.Through == 0; !lacksRoot && s.Base.Through+s.Skip+skip < mostPositions {
+			s.Skip += skip
+		}
+	}
+}

@@ -1,6 +1,8 @@
 package journal
 
 import (
+	"cmp"
+
 	"github.com/shoal-fs/shoal/internal/config"
 	"github.com/shoal-fs/shoal/internal/ident"
 )
@@ -14,6 +16,15 @@ const skipped = 1 << 26
 
 // skipAfter returns the link that stands for the positions skipped after end. It belongs to no segment.
 func skipAfter(end ident.Pos) config.Link { return config.Link{End: end + skipped} }
+
+// fromBase is how a shard goes on if none of its segments has started.
+func fromBase(s *config.Shard) recovery {
+	r := recovery{from: s.Base.Through + s.Skip, last: s.Base.Through + s.Skip, checkpoint: s.Base}
+	if s.Skip != 0 {
+		r.earlier = []config.Link{{End: r.from, Span: s.Skip}}
+	}
+	return r
+}
 
 func isSkip(link config.Link) bool { return link.Epoch == 0 }
 
@@ -29,7 +40,7 @@ func (l *Log) HasOnlySkipped() bool {
 // pastSkips returns last, or the end of the positions that the log has skipped directly after it.
 func pastSkips(links []config.Link, last ident.Pos) ident.Pos {
 	for _, link := range links {
-		if isSkip(link) && last >= link.End-skipped {
+		if isSkip(link) && last >= link.End-cmp.Or(link.Span, skipped) {
 			last = max(last, link.End)
 		}
 	}

@@ -73,7 +73,9 @@ func (r *Request) resume(draft *config.Config) error {
 			// which has outlived its run overwrites nothing. A journal of an earlier format is known only by its epochs.
 			undone = max(undone, draft.Epoch) + ident.Epoch(uint32(r.Life))
 		}
-		draft.BeginLife(r.Life, undone)
+		if draft.BeginLife(r.Life, undone); r.Undone != 0 && draft.AtRest() {
+			draft.SkipPositions()
+		}
 	}
 	return nil
 }

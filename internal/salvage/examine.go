@@ -51,8 +51,9 @@ type state struct {
 	view  namespace.View
 	last  ident.Pos // the state is that after this record
 
-	lost   namespace.LostRecords
-	losses []*namespace.Loss
+	lost    namespace.LostRecords
+	losses  []*namespace.Loss
+	records int // that have been replayed
 }
 
 // load reads a shard's newest usable checkpoint, and the records that follow it without a gap. If damage is set, it
@@ -86,6 +87,7 @@ func (p *Plan) load(ctx context.Context, id ident.Shard, epoch ident.Epoch, dama
 				return nil, fmt.Errorf("replaying position %d: %w", s.last+1, err)
 			}
 			s.last++
+			s.records++
 		}
 	}
 }
@@ -154,7 +156,7 @@ func (p *Plan) examineShard(ctx context.Context, report *Shard, epoch ident.Epoc
 		return nil, err
 	}
 	s.store.Close()
-	*report = Shard{ID: s.id, Records: int(s.last - s.start.Through), Skipped: s.search.Skipped, PassedOver: s.disowned, lastEpoch: s.search.LastEpoch, damage: report.damage}
+	*report = Shard{ID: s.id, Records: s.records, Skipped: s.search.Skipped, PassedOver: s.disowned, lastEpoch: s.search.LastEpoch, damage: report.damage}
 	if s.last < s.unusable {
 		report.Skipped = cmp.Or(report.Skipped, s.whyUnusable)
 	} else if s.last < s.series.Flushed {

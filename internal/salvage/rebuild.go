@@ -28,7 +28,8 @@ const (
 
 // rebuild stores a checkpoint that needs no journal. It deletes no object that this outdates.
 func (s *state) rebuild(ctx context.Context) (base config.Checkpoint, _ error) {
-	s.last = max(s.last, s.remains.Last, s.series.Last()) + skippedPositions
+	shard := &s.config.Shards[s.id]
+	s.last = max(s.last, s.remains.Last, s.series.Last(), shard.Base.Through+shard.Skip) + skippedPositions
 	for _, loss := range s.losses {
 		for err := namespace.ErrUnfinished; err != nil; {
 			if err = s.update(func(t *namespace.Txn) error { return t.Undo(loss) }); err != nil && !errors.Is(err, namespace.ErrUnfinished) {

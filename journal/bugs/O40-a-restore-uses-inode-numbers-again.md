@@ -1,0 +1,23 @@
+# After a restore, an old file handle opened another file
+
+**Found by** a tester of the operator's tools, a model.
+
+**How it showed.** A backup was restored as the manual says. All of 20 new files got the inode numbers of undone frames, and writes through those frames' handles landed in them with no error.
+
+**Cause.** An inode's number is a position in its shard's log. A restored tree skipped epochs, and carried on from the backup's positions.
+
+**Fix.** A `shoal start` that finds an undone run in the history has each shard skip 2^33 positions, and a random number of up to 2^36 more. The first part passes the run that went on from the backup, even with a salvage in it. The second keeps apart runs that were restored from the same backup: two of a million records a shard overlap once in 34,000 times. The first takeover begins with a link for the gap, as a log does after a power cut. So a checkpoint seals the gap, and a salvage before that steps over it.
+
+A salvage also counted skipped positions among the records that it had taken. It now counts records.
+
+**Test.** `admin.TestARestoredTreeGivesOutNoInodeNumberOfAnUndoneRun`.
+
+**Cost.** One checkpoint for each shard after a restore. New inode numbers then need more than 32 bits. A field is appended to a shard and to a link. A tree that has come through about 200 restores in a row has used half of its positions, and skips no more.
+
+| Passed over | Why |
+| --- | --- |
+| Move the backup's checkpoint ahead | A salvage would find no seal there, and say that flushed data is lost |
+| A generation in each inode, for the kernel's handles | It also covers an empty bucket. But it adds to every stored and cached inode, and the numbers would still come twice |
+| Skip at every start | Each would rewrite every shard, and there are positions for only 200 |
+
+**Left (open).** An empty bucket has no history, so nothing shows that there was a restore. `admin.TestARestoreThatDeletesAllElseGivesOutNoInodeNumberAgain` is marked as failing. The way back to a crashed tree of 0.2.0 skips nothing either.
