@@ -20,8 +20,8 @@ import (
 
 const guardEvery = 250 * time.Millisecond
 
-// GuardedDir returns a Dir that puts back whatever is deleted from it while it is locked, from the files that it has open.
-// Nothing in a deleted file is durable. To fail instead would close what may be the only copies.
+// GuardedDir returns a Dir that puts back whatever is deleted or moved away while it is locked, from the files that it has open.
+// Nothing is durable in a file that the next start would not find. To fail instead would close what may be the only copies.
 func GuardedDir(path string, log *slog.Logger) Disk { return &guardedDir{Dir: Dir(path), log: log} }
 
 type guardedDir struct {
@@ -68,6 +68,9 @@ func (d *guardedDir) Lock() (io.Closer, error) {
 func (d *guardedDir) Open(name string) (File, error) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	if err := d.settle(); err != nil {
+		return nil, err
+	}
 	if d.files[name] == nil {
 		file, err := inFolder(d, func() (*os.File, error) { return d.open(name) })
 		if err != nil {
@@ -81,6 +84,9 @@ func (d *guardedDir) Open(name string) (File, error) {
 func (d *guardedDir) Remove(name string) (err error) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	if err := d.settle(); err != nil {
+		return err
+	}
 	if file := d.files[name]; file != nil {
 		err = file.Close()
 		delete(d.files, name)
@@ -107,13 +113,21 @@ func inFolder[T any](d *guardedDir, call func() (T, error)) (T, error) {
 	}
 }
 
-// repair returns once all that was deleted is back, and reports whether there was any. It outwaits every obstacle, since
+// settle succeeds once the path leads to this journal's files, so that no other folder is changed. mu is held.
+func (d *guardedDir) settle() error {
+	if d.repair(); d.locked.Err() != nil {
+		return errClosed
+	}
+	return nil
+}
+
+// repair returns once all that was displaced is back, and reports whether there was any. It outwaits every obstacle, since
 // to stop the node would close the only copy. mu is held.
 func (d *guardedDir) repair() bool {
-	if !deleted(d.folder) && len(d.missing()) == 0 {
+	if !displaced(d.folder) && len(d.missing()) == 0 {
 		return false
 	}
-	d.log.Error("the journal has been deleted while the node runs and needs it, so it is being put back", "folder", d.String())
+	d.log.Error("the journal has been deleted or moved while the node runs and needs it, so it is being put back", "folder", d.String())
 	d.writes.Lock()
 	defer d.writes.Unlock()
 	for told := false; ; told = true {
@@ -129,14 +143,19 @@ func (d *guardedDir) repair() bool {
 	}
 }
 
-func deleted(file *os.File) bool {
-	var stat unix.Stat_t
-	return unix.Fstat(int(file.Fd()), &stat) == nil && stat.Nlink == 0
+// displaced reports whether the path by which a file was opened is known to lead to it no longer.
+func displaced(file *os.File) bool {
+	there, err := os.Stat(file.Name())
+	if err != nil {
+		return errors.Is(err, fs.ErrNotExist) || errors.Is(err, unix.ENOTDIR)
+	}
+	here, err := file.Stat()
+	return err == nil && !os.SameFile(here, there)
 }
 
 func (d *guardedDir) missing() (names []string) {
 	for name, file := range d.files {
-		if deleted(file) {
+		if displaced(file) {
 			names = append(names, name)
 		}
 	}
@@ -147,7 +166,7 @@ func (d *guardedDir) missing() (names []string) {
 }
 
 func (d *guardedDir) putBack() error {
-	if deleted(d.folder) {
+	if displaced(d.folder) {
 		folder, err := d.lock()
 		if err != nil {
 			return err
@@ -163,7 +182,7 @@ func (d *guardedDir) putBack() error {
 	return syncDir(d.String())
 }
 
-// relink copies a deleted file to a free path, and turns its descriptor to the copy, so that readers go on undisturbed.
+// relink copies a displaced file to a free path, and turns its descriptor to the copy, so that readers go on undisturbed.
 func relink(file *os.File, path string) error {
 	fresh, err := descriptor.OpenFile(path, os.O_RDWR|os.O_CREATE|os.O_EXCL, 0o600)
 	if err != nil {
@@ -192,20 +211,17 @@ func (f guardedFile) Resize(size int64) error {
 	return f.change(func() error { return f.realFile.Resize(size) })
 }
 
-// change returns only once the change is in a file that has a name.
+// change returns only once the change is in a file that has its name.
 func (f guardedFile) change(apply func() error) error {
 	f.dir.writes.RLock()
 	err := apply()
 	f.dir.writes.RUnlock()
-	if err != nil || !deleted(f.File) {
+	if err != nil || !displaced(f.File) {
 		return err
 	}
 	f.dir.mu.Lock()
 	defer f.dir.mu.Unlock()
-	if f.dir.repair(); f.dir.locked.Err() != nil {
-		return errClosed
-	}
-	return nil
+	return f.dir.settle()
 }
 
 func (guardedFile) Close() error { return nil }

@@ -14,6 +14,10 @@ func TestAJournalThatIsDeletedWhileInUseIsPutBack(t *testing.T) {
 	for name, harm := range map[string]func(active string) error{
 		"the folder": func(active string) error { return os.RemoveAll(filepath.Dir(filepath.Dir(active))) },
 		"one file":   os.Remove,
+		"the folder is set aside": func(active string) error {
+			folder := filepath.Dir(active)
+			return errors.Join(os.Rename(folder, folder+".old"), os.Mkdir(folder, 0o700))
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
