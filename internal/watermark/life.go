@@ -23,7 +23,7 @@ type LifeRecorder struct {
 
 // NewLifeRecorder returns one that has read nothing yet.
 func NewLifeRecorder(b bucket.Bucket) *LifeRecorder {
-	return &LifeRecorder{bucket: b, turn: semaphore.NewWeighted(1)}
+	return &LifeRecorder{bucket: patient{b}, turn: semaphore.NewWeighted(1)}
 }
 
 // Record returns once the history, and the ledger or the spare, have had the configuration's life. No seal may be stored before.

@@ -111,3 +111,40 @@ func TestAStartIsRecordedInASlowBucket(t *testing.T) {
 		})
 	}
 }
+
+// everyThird throttles two requests of three.
+type everyThird struct {
+	bucket.Bucket
+	requests *int
+}
+
+func (b everyThird) refuses() bool {
+	*b.requests++
+	return *b.requests%3 != 0
+}
+
+func (b everyThird) Get(ctx context.Context, key string, part bucket.Range) ([]byte, bucket.ETag, error) {
+	if b.refuses() {
+		return nil, "", bucket.ErrThrottled
+	}
+	return b.Bucket.Get(ctx, key, part)
+}
+
+func (b everyThird) Put(ctx context.Context, key string, data []byte, only bucket.Condition) (bucket.ETag, error) {
+	if b.refuses() {
+		return "", bucket.ErrThrottled
+	}
+	return b.Bucket.Put(ctx, key, data, only)
+}
+
+func TestAStoreThatNeverTakesTwoRequestsInARowStopsNoLifeOrDrain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := everyThird{bucket.NewMemory(bucket.MemoryOptions{}), new(int)}
+		c := &config.Config{Cluster: 1, CacheID: 1, Epoch: 1, Shards: make([]config.Shard, 1)}
+		lifeErr := NewLifeRecorder(b).Record(t.Context(), c)
+		c.Epoch, c.Barred = 2, []ident.NodeName{"n1"}
+		if err := errors.Join(lifeErr, CopyAccess(t.Context(), b, c)); err != nil {
+			t.Error(err)
+		}
+	})
+}
