@@ -200,6 +200,8 @@ func (p *plan) judge() {
 	for oldest := probe.Window; oldest > 0; oldest -= stretch {
 		stretches = append(stretches, p.compare(oldest-stretch, oldest, overAThird))
 	}
+	// When an outage ends, each node is barred until its next probe. By the time that any is Storing, all have had one.
+	othersStore := slices.ContainsFunc(p.nodes, func(n *node) bool { return n.alive() && n.report.Probes.Storing })
 	typicalPulse := median(p.nodesThat(func(n *node) bool { return n.alive() && n.InService() }),
 		func(n *node) time.Duration { return n.report.Probes.SlowestPulse.Duration() })
 	for _, n := range p.nodesThat((*node).alive) {
@@ -214,8 +216,8 @@ func (p *plan) judge() {
 		} else if !slow {
 			v.fault = config.Sound
 		}
-		// The epoch that says so proves that the bucket takes another's writes. Keys that cannot even read are shunned.
-		barred := n.report.Probes.Barred && !n.withoutBucket() && !n.report.RegainedBucket
+		// Keys that cannot even read are shunned.
+		barred := othersStore && n.report.Probes.Barred && !n.withoutBucket() && !n.report.RegainedBucket
 		if v.fault == config.Sound && (barred || n.report.Probes.QuickestPulse.Duration() >= max(pulseFloor, pulseFactor*typicalPulse)) {
 			v = verdict{fault: config.NoBucket}
 		}

@@ -64,6 +64,7 @@ type Prober struct {
 	storeFailures          int // in a row
 	storeAfter             time.Time
 	pulses                 [pulsesKept]Millis // the newest first
+	pulsesAnswered         int                // in a row
 	throttled              bool
 }
 
@@ -202,6 +203,9 @@ func (p *Prober) NotePulse(took time.Duration, err error, throttled bool) {
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	if p.pulsesAnswered++; err != nil && !errors.Is(err, bucket.ErrThrottled) {
+		p.pulsesAnswered = 0
+	}
 	copy(p.pulses[1:], p.pulses[:])
 	p.pulses[0], p.throttled = ToMillis(min(took, PulseTimeout)), throttled
 }
@@ -232,6 +236,7 @@ func (p *Prober) Report() (report Report) {
 	if report.QuickestPulse, report.SlowestPulse = slices.Min(p.pulses[:]), slices.Max(p.pulses[:]); p.throttled {
 		report.SlowestPulse = ToMillis(PulseTimeout)
 	}
+	report.Storing = p.pulsesAnswered >= pulsesKept
 	switch report.Barred = p.barred; {
 	case !p.synced:
 		report.Unproven = config.SlowJournal

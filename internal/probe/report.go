@@ -46,6 +46,8 @@ type Report struct {
 	// These are the least and the most that the node's last few pulses took to store. One that failed counts for PulseTimeout.
 	// So does the slowest while the store throttles any of the node's requests.
 	QuickestPulse, SlowestPulse Millis
+	// Storing is set if the store has taken or throttled each of those.
+	Storing bool
 }
 
 // Timing is how long a client waited for an echo.

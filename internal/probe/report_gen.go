@@ -43,8 +43,8 @@ func (z Millis) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Samples)))
 	for za0001 := range z.Samples {
 		o, err = z.Samples[za0001].MarshalMsg(o)
@@ -65,6 +65,7 @@ func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendUint16(o, uint16(z.QuickestPulse))
 	o = msgp.AppendUint16(o, uint16(z.SlowestPulse))
+	o = msgp.AppendBool(o, z.Storing)
 	return
 }
 
@@ -171,6 +172,14 @@ func (z *Report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Storing, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Storing")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -193,7 +202,7 @@ func (z *Report) Msgsize() (s int) {
 	for za0002 := range z.Timings {
 		s += z.Timings[za0002].Msgsize()
 	}
-	s += msgp.Uint16Size + msgp.Uint16Size
+	s += msgp.Uint16Size + msgp.Uint16Size + msgp.BoolSize
 	return
 }
 

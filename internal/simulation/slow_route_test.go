@@ -2,6 +2,7 @@ package simulation_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"syscall"
 	"testing"
@@ -72,11 +73,35 @@ func TestAStoreThatIsSlowOrThrottlesForAllIsBlamedOnNoNode(t *testing.T) {
 			time.Sleep(30 * time.Second)
 			w.Bucket.SetOptions(bucket.MemoryOptions{})
 			time.Sleep(5 * time.Second)
-			for _, n := range w.config().Nodes {
-				if n.Fault != config.Sound || n.Strikes > 0 {
-					w.Errorf("after the bucket was %+v, there is %+v", trouble, n)
-				}
-			}
+			w.wantNoneBlamed()
 		})
+	}
+}
+
+func TestAnOutageOfPutsAloneIsBlamedOnNoNode(t *testing.T) {
+	t.Parallel()
+	inWorld(t, simcluster.Options{Seed: 1, Shards: 3, FlushAfter: time.Second}, func(w world) {
+		writer, mended := w.client("writer"), time.Now().Add(21*time.Second)
+		for i, name := range w.Names(simcluster.AllNodes) {
+			w.SetProxy(name, func(bodyBytes int) error {
+				if bodyBytes > 0 && time.Since(mended) < time.Duration(i)*time.Second { // as if each took a while to notice
+					return errors.New("internal error")
+				}
+				return nil
+			})
+		}
+		for i := range 12 {
+			w.newFile(writer, w.create(writer, ident.Root, fmt.Sprint(i), syscall.S_IFDIR), "f", 1000)
+		}
+		time.Sleep(time.Until(mended) + 15*time.Second)
+		w.wantNoneBlamed()
+	})
+}
+
+func (w world) wantNoneBlamed() {
+	for _, n := range w.config().Nodes {
+		if n.Fault != config.Sound || n.Strikes > 0 {
+			w.Errorf("a sound node has been blamed: %+v", n)
+		}
 	}
 }

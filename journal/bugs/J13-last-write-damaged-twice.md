@@ -8,6 +8,13 @@
 
 **Fix.** None. For any protocol there is damage that it cannot see: that which spoils, on both disks, the sectors that were written last before the acknowledgment. A crash during that write leaves the same bytes, and nothing was acknowledged then. The argument is that for [two old disks](J14-two-old-disks.md).
 
+**What was built, and failed.**
+
+| Design | Result |
+| --- | --- |
+| A last record whose frame is sound and whose body is not counts as a loss | The test below passes. But plain crashes leave such records: `volume.TestCrashKeepsWhatWasSynced` failed at its first seed. A power cut under load would often need a salvage |
+| It counts as a loss only if one flipped bit explains its checksum | The test passes, and so do the crashes. With two flipped bits the write is lost unseen again, as it would be with a bad sector. Disks correct single bits themselves, so this would have mended the test and little else |
+
 **What was passed over.**
 
 | Design | Why not |

@@ -14,6 +14,13 @@ The position counts only for the very segment that it names. Comparing bare posi
 Only waiting for a third store before each acknowledgment tells the two apart, and then a dead zone with a slow bucket stops all writes. The writer knows, if it lives, but it cannot speak for one that has exited.
 With the bucket up, the unseen loss is of the last 3 s or so before the crash. With the bucket down it is of the whole outage.
 
+**What was built, and failed.** One design for each side of that argument.
+
+| Design | Result |
+| --- | --- |
+| A segment for which no replica vouches waits for a salvage | The marked test passes. Every power cut then strands the shard, and `journal.TestEveryNodeRestarts` fails |
+| A record is committed only on all three replicas | The marked test's write is never acknowledged, so it is not lost. But one replica that lags or hangs stops its shards, and `simulation.TestWritesGoOnWhenTheFullJournalDisksOfOneZoneHang` fails. Old copies of all three disks would still go unseen |
+
 **Tests.** `simulation.TestDisksThatGoBackBySecondsStopTheShard`, which also runs without the rule. The simulator's seeds end by putting two zones' disks back. `journal.TestOldCopiesOfBothHoldersDisksAreNoticed` shows what is left, and is marked as expected to fail.
 
 **Cost.** Watermarks that cannot be read hold those takeovers up until they can, or until an operator deletes the object. After a power cut each node reads the watermarks once, within the 3 s for which its takeovers wait out leases anyway. Each shard's report and series have one more field, of about 20 bytes.

@@ -4,7 +4,8 @@
 
 **How it showed.** Every link carries 10 MB/s, and 32 jobs each keep a write of 1 MiB in flight. Writes then wait 3 to 4 s among six nodes, and 6 to 7 s among three. After a node is killed, the longest wait was 12 s and 20 s in two runs with six nodes, and 28 s with three. With links of 100 MB/s and three nodes it went from 3.4 s to 7.3 s. Nothing is lost, and no call fails.
 
-**Cause.** Only partly known. The survivors have less bandwidth for the same load. Each shard then needs a new segment, and each step of that is a commit that waits in the full queues: the handoff of an idle shard took up to 16 s. A batch is given up after 5 s and sent again, and so is a fetch, which adds to the queues.
+**Cause.** Two things. A crash has every shard that had a copy on the dead node flush at once. Each of those PUTs has a connection of its own, and all commits to a peer share one, so the commits get a small part of the link. With three nodes the writers' rate fell from 9 MB/s to 4 for 20 s, and with flushes switched off it did not fall.
+The rest is the queue itself. A write that meets the crash has waited up to 4 s, waits 3 s for the takeover, and then joins a queue of 4 to 5 s again.
 
 **What failed.**
 
@@ -15,6 +16,14 @@
 | Batches and fetches are given up after 60 s, and not 5 s | 27 s | 26 s |
 | No copying of closed segments at all, as an experiment | 11 s | 34 s |
 
-Each is one run on a busy machine, and none was kept. So the time goes neither to the owner's own queue nor to work that is thrown away. With six nodes the copies that a crash sets off may be part of it, since they share each link with the commits as equals. With three there are none, and the cause is not known.
+Each is one run on a busy machine, and none was kept. These were tried later, with three nodes, where the unchanged build gave 23 s:
+
+| Attempt | Longest wait, in each run |
+| --- | --- |
+| A window of 2 MiB for each volume, so that writes queue before they are appended | 26 s, 28 s |
+| No flush at all, as an experiment | 14 s, 12 s |
+| A node runs one of a crash's flushes at a time | 19 s, 15 s |
+
+The last keeps the writers' rate, but was not kept. It still misses 10 s, and it would slow every drain, on good links too. To close the bug, flushes must give way when commits are slow, and a write that is sent again must go ahead of newer ones.
 
 **Test.** `mount.TestWritesGoOnSoonAfterACrashOnSaturatedLinks`, which runs on request.

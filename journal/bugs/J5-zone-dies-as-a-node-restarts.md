@@ -14,6 +14,8 @@
 
 **What failed, or was passed over.** The restarting node could tell the others directly, before its join. But nodes talk only to those that have shown through the bucket that they belong, so it would save a fraction of a second, out of a window that begins at the crash. Having `shoal dev` report a start only after the join would hide the case from the tests, and change nothing.
 
+Waiting for all three zones was built as an experiment, with any one replica that has not restarted vouching alone. The marked test then passes. But `simulation.TestWritesGoOnWhenTheFullJournalDisksOfOneZoneHang` fails, as do the journal's tests in which a replica lags. That trades a stall which takes two faults for one which takes a single fault.
+
 The [watermarks](J14-two-old-disks.md) do not help either. They show how far a log had surely come, and what is needed here is how far it can have come at most.
 The other two replicas could compare as soon as a connection to the node is reset. That would shrink the window for a process that crashes, but not for a machine, which resets nothing. And each reset by a firewall would seal a sound owner's log, at the price of a takeover.
 
