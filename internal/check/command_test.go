@@ -6,12 +6,14 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/devcluster"
 	"github.com/shoal-fs/shoal/internal/devcluster/devtest"
+	"github.com/shoal-fs/shoal/internal/knownbug"
 )
 
 func execute(t *testing.T, cluster devcluster.Options, args ...string) (output string, err error) {
@@ -33,25 +35,38 @@ func parse(t *testing.T, output string) (parsed result) {
 	return parsed
 }
 
-// Goals of speed are left to the command's own runs: a test machine may be slow.
 func TestScenariosKeepThePromises(t *testing.T) {
+	for _, name := range []string{"zone-cut", "disaster", "old-disk", "bad-bucket", "mount-kill"} {
+		t.Run(name, func(t *testing.T) { keepsThePromises(t, name) })
+	}
+}
+
+func TestKilledJobsKeepThePromises(t *testing.T) {
+	knownbug.Race(t, "U8")
+	keepsThePromises(t, "killed-jobs")
+}
+
+// The mark on the test above would hide any other failure too.
+func TestKilledJobsBreakNoOtherPromise(t *testing.T) {
+	keepsThePromises(t, "killed-jobs", queuedFailure)
+}
+
+// Goals of speed are left to the command's own runs: a test machine may be slow.
+func keepsThePromises(t *testing.T, scenario string, judgedElsewhere ...string) {
 	devtest.NeedFUSE(t)
-	for _, name := range []string{"zone-cut", "disaster", "old-disk", "bad-bucket", "mount-kill", "killed-jobs"} {
-		t.Run(name, func(t *testing.T) {
-			output, err := execute(t, devtest.Options(t, devcluster.Options{}), name, "--trials=1", "--json")
-			if output == "" {
-				t.Fatal(err)
-			}
-			got := parse(t, output)
-			for _, failure := range got.Failures {
-				if !strings.Contains(failure, "the goal is") {
-					t.Error(failure)
-				}
-			}
-			if len(got.Timings) == 0 || got.Changes == 0 || got.Audited.Bytes == 0 {
-				t.Errorf("it did too little: %s", output)
-			}
-		})
+	output, err := execute(t, devtest.Options(t, devcluster.Options{}), scenario, "--trials=1", "--json")
+	if output == "" {
+		t.Fatal(err)
+	}
+	got := parse(t, output)
+	for _, failure := range got.Failures {
+		says := func(text string) bool { return strings.Contains(failure, text) }
+		if !says("the goal is") && !slices.ContainsFunc(judgedElsewhere, says) {
+			t.Error(failure)
+		}
+	}
+	if len(got.Timings) == 0 || got.Changes == 0 || got.Audited.Bytes == 0 {
+		t.Errorf("it did too little: %s", output)
 	}
 }
 

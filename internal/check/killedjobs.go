@@ -196,10 +196,12 @@ func killedJobs(r *rig, number int) {
 	})
 }
 
+// queuedFailure is the report of a job that has outlived SIGKILL in that way.
+const queuedFailure = "a job has outlived SIGKILL, since the kernel has queued its rename behind one of the load that waits for the cluster"
+
 // rerunQueued is for a job that has outlived the cut. Its rename may have been made before it was gone.
 func (r *rig) rerunQueued(j *job) {
-	r.note("the killed job that renames was queued on the kernel's lock, behind a rename of the load")
-	r.result.Counts["killed jobs that the kernel kept behind another's rename"]++
+	r.run.Fail(queuedFailure)
 	r.step("reap the queued job, and run it again", func(context.Context) error {
 		if err := j.reaped(); err != nil {
 			return err

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/fsop"
-	"github.com/shoal-fs/shoal/internal/namespace"
 	"github.com/shoal-fs/shoal/internal/simcluster"
 )
 
@@ -30,8 +29,8 @@ func TestAChangeIsSentAgainAfterForgotten(t *testing.T) {
 	})
 }
 
-// appendIntoALongCut returns the error of an append that is made, and whose answer is lost.
-func appendIntoALongCut(ctx context.Context, p pair) error {
+// appendIntoALongCut returns the error of an append that is made, and whose answer is lost. The clocks skip some of the cut.
+func appendIntoALongCut(ctx context.Context, p pair, skipped time.Duration) error {
 	f := p.create(ctx, "log", []byte("a"))
 	log := p.b.Open(f.Ino())
 	must(log.Append(ctx, root, []byte("b")))
@@ -43,6 +42,8 @@ func appendIntoALongCut(ctx context.Context, p pair) error {
 		_, err := log.Append(ctx, root, []byte("c"))
 		appended <- err
 	}()
+	time.Sleep(time.Minute)
+	p.cluster.Suspend(skipped)
 	time.Sleep(forgetAfter)
 	for _, node := range p.cluster.Names("nodes") {
 		p.cluster.Net.Heal(string(node), "b")
@@ -55,13 +56,11 @@ func appendIntoALongCut(ctx context.Context, p pair) error {
 }
 
 func TestAnAnswerIsKeptForAClientThatIsCutOff(t *testing.T) {
-	withPair(t, func(ctx context.Context, p pair) { p.want(appendIntoALongCut(ctx, p), nil) })
+	withPair(t, func(ctx context.Context, p pair) { p.want(appendIntoALongCut(ctx, p, 0), nil) })
 }
 
-// Leaving the rule out stands for a cut of over a day.
 func TestAChangeWhoseAnswerWasForgottenIsNotRepeated(t *testing.T) {
-	defer namespace.RuleSpareAnswers.Omit()()
-	inPair(t, func(ctx context.Context, p pair) { p.want(appendIntoALongCut(ctx, p), syscall.EIO) })
+	withPair(t, func(ctx context.Context, p pair) { p.want(appendIntoALongCut(ctx, p, fsop.KeepSilentFor), syscall.EIO) })
 }
 
 func TestAChangeThatCouldNotBeSentOutlastsAnyOutage(t *testing.T) {

@@ -263,33 +263,34 @@ func TestFoldersThatTwoMountsExchangeAreNeverStale(t *testing.T) {
 	must(t, race(t, exchange(a), exchange(a), exchange(a), exchange(b), exchange(b), exchange(b)))
 }
 
-// findsInheritedName reports whether b's kernel ever finds a busy folder's name that it has from a dead server, after a rename.
-func findsInheritedName(t *testing.T, tries int, omitted ...*rule.Rule) bool {
-	a, b := withKeeper(t, append(omitted, mount.RuleShortFolderTimeout, mount.RuleFollow)...)
-	for try := range tries {
-		old := fmt.Sprint("old", try)
-		a.mkdirs(old)
-		for range 50 {
-			b.stat(old)
-		}
-		b.crash()
-		must(t, a.rename(old, fmt.Sprint("new", try)))
-		err := unix.Stat(b.path(old), new(unix.Stat_t))
-		if err == nil {
-			return true
-		}
-		wantError(t, err, unix.ENOENT)
+// findsInheritedName reports whether b's kernel finds a busy folder's name that it has from a dead server, after a rename.
+func findsInheritedName(a, b folder, try int) (found bool, took time.Duration) {
+	old := fmt.Sprint("old", try)
+	a.mkdirs(old)
+	began := time.Now()
+	for range 50 {
+		b.stat(old)
 	}
-	return false
+	b.crash()
+	must(a.t, a.rename(old, fmt.Sprint("new", try)))
+	err := unix.Stat(b.path(old), new(unix.Stat_t))
+	if err != nil {
+		wantError(b.t, err, unix.ENOENT)
+	}
+	return err == nil, time.Since(began)
 }
 
 func TestASuccessorWaitsOutABusyFoldersName(t *testing.T) {
-	wantEqual(t, "whether the old name was found", findsInheritedName(t, 3), false)
+	a, b := withKeeper(t, mount.RuleShortFolderTimeout, mount.RuleFollow)
+	for try := range 3 {
+		found, _ := findsInheritedName(a, b, try)
+		wantEqual(t, "whether the old name was found", found, false)
+	}
 }
 
-// A slow machine may let the timeout run out, so this has many tries.
 func TestWithoutAwaitingThePredecessorABusyFoldersNameIsStale(t *testing.T) {
-	wantEqual(t, "whether the old name was found", findsInheritedName(t, 20, mount.RuleAwaitPredecessor), true)
+	a, b := withKeeper(t, mount.RuleShortFolderTimeout, mount.RuleFollow, mount.RuleAwaitPredecessor)
+	wantStale(t, func(try int) (bool, time.Duration) { return findsInheritedName(a, b, try) })
 }
 
 func TestAMkdirThatAMoveOvertakesFindsTheFolder(t *testing.T) {

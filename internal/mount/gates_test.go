@@ -96,3 +96,22 @@ func (f folder) changesOf(name string) int {
 	must(f.t, err)
 	return len(requests)
 }
+
+// wantStale is for a test that leaves a rule out, and must see an old answer before the kernel's timeout of a second is over.
+// Each try says how long it took from when that timeout began.
+func wantStale(t *testing.T, try func(number int) (stale bool, took time.Duration)) {
+	t.Helper()
+	const tries = 12
+	inTime := 0
+	for number := range tries {
+		if stale, took := try(number); stale {
+			return
+		} else if took < time.Second/2 {
+			inTime++
+		}
+	}
+	if inTime < tries/2 {
+		t.Skip("this machine is too busy to see an answer within its timeout")
+	}
+	t.Fatal("the kernel gave no old answer")
+}

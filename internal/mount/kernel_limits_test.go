@@ -44,11 +44,8 @@ func TestAJobBehindAStuckRenameCanBeKilled(t *testing.T) {
 	job := exec.Command("mv", b.path("p/second"), b.path("q/second"))
 	must(t, job.Start())
 	eventually(t, "the job waits for the rename's lock", func() bool {
-		call, _ := os.ReadFile(fmt.Sprint("/proc/", job.Process.Pid, "/syscall"))
-		time.Sleep(500 * time.Millisecond)
-		later, _ := os.ReadFile(fmt.Sprint("/proc/", job.Process.Pid, "/syscall"))
 		waitsIn, _ := os.ReadFile(fmt.Sprint("/proc/", job.Process.Pid, "/wchan"))
-		return len(call) > len("running\n") && bytes.Equal(call, later) && !bytes.Contains(waitsIn, []byte("request_wait"))
+		return bytes.Contains(waitsIn, []byte("renam")) // lock_rename, or __start_renaming
 	})
 	must(t, job.Process.Kill())
 	gone := make(chan error, 1)
@@ -61,7 +58,7 @@ func TestAJobBehindAStuckRenameCanBeKilled(t *testing.T) {
 
 // The kernel cannot move the folder that it has while a rename between folders runs, so the second job gets a copy.
 func TestAFolderThatIsEnteredJustAfterItsMoveKeepsItsLock(t *testing.T) {
-	knownbug.Open(t, "N18")
+	knownbug.Race(t, "N18") // a starved test opens the folder only after the rename
 	a, b := inNewFolder(t, startMount(t), startMount(t, mount.RuleNoGates))
 	a.mkdirs("old/job", "new", "x/other", "y")
 	must(t, unix.Flock(int(b.open("old/job", os.O_RDONLY).Fd()), unix.LOCK_EX))

@@ -411,34 +411,33 @@ func TestAChownDoesNotWaitForAnotherMountsFallocate(t *testing.T) {
 	wantEqual(t, "whether each chown waited out a lease", quickest > clock.LeaseTerm/2, false)
 }
 
-// keepsOldMode reports whether b's kernel ever shows a mode that it has from a dead server, after that has changed.
-func keepsOldMode(t *testing.T, a, b folder, tries int) bool {
-	for try := range tries {
-		name := fmt.Sprint(try)
-		a.write(name, "")
-		held := b.open(name, unix.O_PATH)
-		coolDown()
-		_, err := held.Stat()
-		must(t, err)
-		b.crash()
-		must(t, os.Chmod(a.path(name), 0o600))
-		info, err := held.Stat()
-		if must(t, err); info.Mode() != 0o600 {
-			return true
-		}
-	}
-	return false
+// keepsOldMode reports whether b's kernel shows a mode that it has from a dead server, after that has changed.
+func keepsOldMode(a, b folder, try int) (stale bool, took time.Duration) {
+	name := fmt.Sprint(try)
+	a.write(name, "")
+	held := b.open(name, unix.O_PATH)
+	coolDown()
+	began := time.Now()
+	_, err := held.Stat()
+	must(b.t, err)
+	b.crash()
+	must(a.t, os.Chmod(a.path(name), 0o600))
+	info, err := held.Stat()
+	must(b.t, err)
+	return info.Mode() != 0o600, time.Since(began)
 }
 
 func TestASuccessorShowsNoOldMode(t *testing.T) {
 	a, b := withKeeper(t)
-	wantEqual(t, "whether the mode was stale", keepsOldMode(t, a, b, 2), false)
+	for try := range 2 {
+		stale, _ := keepsOldMode(a, b, try)
+		wantEqual(t, "whether the mode was stale", stale, false)
+	}
 }
 
-// A slow machine may let the timeout run out, so this has many tries.
 func TestWithoutAwaitingThePredecessorAModeIsStale(t *testing.T) {
 	a, b := withKeeper(t, mount.RuleAwaitPredecessor)
-	wantEqual(t, "whether the mode was stale", keepsOldMode(t, a, b, 20), true)
+	wantStale(t, func(try int) (bool, time.Duration) { return keepsOldMode(a, b, try) })
 }
 
 func TestAUsersMountObeysAChmodOfABusyFolder(t *testing.T) {

@@ -329,3 +329,19 @@ func removeWhileExchanged(t *testing.T, a, b folder) {
 	}))
 	must(t, unix.Mkdirat(int(held.Fd()), "next", 0o755))
 }
+
+// Go's runtime handles SIGURG, as a job does its timer.
+func TestAHarmlessSignalFailsNoCallThatTheMountCannotSee(t *testing.T) {
+	t.Parallel()
+	a, b := inNewFolder(t, startMount(t), startBoxed(t, mount.RuleNoGates))
+	a.write("draft", "")
+	caller := make(chan int, 1)
+	finish := b.heldUp(mount.AtChange, "draft", func() error {
+		caller <- unix.Gettid()
+		return b.rename("draft", "frame")
+	})
+	must(t, unix.Tgkill(os.Getpid(), <-caller, unix.SIGURG))
+	time.Sleep(25 * time.Second)
+	must(t, finish())
+	a.stat("frame")
+}

@@ -5,14 +5,10 @@ import (
 
 	"github.com/shoal-fs/shoal/internal/fsop"
 	"github.com/shoal-fs/shoal/internal/ident"
-	"github.com/shoal-fs/shoal/internal/rule"
 )
 
 // A silent client may still be waiting for an answer, or to learn that it has none. It gets a mark, which is an Answer in
 // the slot past its last. While the mark stands, none of its answers after the mark's position is dropped.
-
-// RuleSpareAnswers lets a change outlast a long cut.
-var RuleSpareAnswers = rule.Declare("a silent client's answers are kept")
 
 func markKey(client ident.Client) string {
 	return answerKey(fsop.Ticket{Client: client, Slot: fsop.MaxSlots})
@@ -32,7 +28,7 @@ func (t *Txn) SpareAnswers(silent []ident.Client) (rest []ident.Client, _ error)
 		}
 		if _, marked, err := t.sparedAfter(client); err != nil {
 			return nil, err
-		} else if !marked && RuleSpareAnswers.Kept() {
+		} else if !marked {
 			t.put(markKey(client), &Answer{Result: fsop.Result{Pos: t.Summary.Forgotten}})
 		}
 	}

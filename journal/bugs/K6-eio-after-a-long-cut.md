@@ -8,7 +8,7 @@
 
 **Fix.** Before it drops answers, a shard marks each client that its node misses. The mark holds the position up to which answers had been dropped by then, and none of that client's is dropped while it stands. So for that client a missing answer shows that the change was never made. The mark goes once the client is heard, or has been silent for a day, as its open files do. Safety rests on the mark alone, and not on who is thought silent.
 
-**Test.** `simulation.TestAWriteOutlastsACutOfHalfAnHour`, which failed before, `fsclient.TestAnAnswerIsKeptForAClientThatIsCutOff` and `namespace.TestASilentClientsAnswersAreSparedUntilItIsHeard`. `TestAChangeWhoseAnswerWasForgottenIsNotRepeated` now leaves the rule out to have an answer dropped, and demands the same as before.
+**Test.** `simulation.TestAWriteOutlastsACutOfHalfAnHour`, which failed before, `fsclient.TestAnAnswerIsKeptForAClientThatIsCutOff` and `namespace.TestASilentClientsAnswersAreSparedUntilItIsHeard`. `TestAChangeWhoseAnswerWasForgottenIsNotRepeated` now has the clocks skip a day of its cut, and demands the same as before.
 
 **Cost.** One key in each shard for each dead worker, and its answers, for a day. The mark is an answer in a slot that no ticket can name, so the format has no new kind of key. After a cut of over a day the change still fails with EIO, which `simulation.TestAWriteOutlastsACutOfOverADay` shows on request, in about 15 minutes. Some bound is forced, or each dead worker would keep its keys for ever.
 

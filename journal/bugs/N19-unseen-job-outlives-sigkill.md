@@ -22,7 +22,7 @@ None of these was built.
 | Answer ESTALE, since a killed caller ends on the repeat | Only a call with a path is repeated, and the mount cannot tell its requests from those of `fstat` or `read`. A job that is killed after its timer has had its one repeat. |
 | Put the request back in the queue with FUSE_NOTIFY_RESEND | The kernel takes a killed caller's request out only if that is unread at the kill. There is one queue, so the mount would have to stop reading. |
 
-`TestWhichSignalsEndACall` used to demand that such a call ends after 20 s, and now demands that it does not. The test below keeps the old demand for a job that is really killed.
+`TestWhichSignalsEndACall` used to demand that such a call ends after 20 s. That demand is now the marked `TestASignalThatCannotBeSeenEndsACallAtLast`. `TestAHarmlessSignalFailsNoCallThatTheMountCannotSee` demands, of a real call, what was gained for it.
 
 ## The way round
 Run the mount in the PID namespace of its jobs, or above it, such as with `hostPID`.

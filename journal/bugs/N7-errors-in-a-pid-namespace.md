@@ -31,7 +31,7 @@ Three more designs were thought through and not built:
 Repeat the open, or run the mount in its jobs' PID namespace.
 
 ## Test
-`TestWhichSignalsEndACall`, and `TestCallersThatCannotBeSeenGetNoErrorsFromEachOther`, which may still fail and is marked so. Most tests of names and permissions now run on such a mount too.
+`TestAHarmlessSignalFailsNoCallThatTheMountCannotSee`, and `TestCallersThatCannotBeSeenGetNoErrorsFromEachOther`, which may still fail and is marked so. Most tests of names and permissions now run on such a mount too.
 
 ## Cost
 Such a mount gives no busy folder a timeout, so each step of a path is a request. A job that is killed there stays until the cluster answers its call: [N19](N19-unseen-job-outlives-sigkill.md).

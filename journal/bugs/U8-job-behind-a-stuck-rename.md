@@ -31,5 +31,7 @@ Kill the first job too. A mount's log names the oldest call that waits, and its 
 In one run of CI in five, a killed job of that scenario was not gone after a minute. For a while the whole scenario was marked as a race, on a guess. Three runs at once on three cores then hung in 2 of 48 trials, and a watcher took the kernel's stacks.
 The killed job had SIGKILL pending, and was in state D at `__start_renaming+0x50`, where Linux 7.3 takes the rename mutex. A thread of the scenario's own load was further on in the same function, with that mutex, in a look-up that waited for the mount.
 
-So the scenario now reads where a job that stays is asleep. If that is the rename lock, and a rename of the load waits for a mount, it counts the job, ends the cut, and requires that the job then goes and that its rerun's frame is right.
-A second job renames within its own folder, and is never excused, so each trial still kills a rename and reruns it during the cut. Any other job that stays fails the scenario, which names the function. With three more loops of renames on the mount, 3 of 4 trials took the new way and passed. The test has no mark any more.
+So the scenario reads where a job that stays is asleep. If that is the rename lock, and a rename of the load waits for a mount, it reports that as a failure of its own kind, ends the cut, and requires that the job then goes and that its rerun's frame is right.
+A second job renames within its own folder, so each trial still kills a rename and reruns it during the cut.
+
+For a while the scenario only counted such a job, and passed. A review, by a model, found that weaker than the released check. Now `TestKilledJobsKeepThePromises` demands that nothing fails, and is marked as a race. `TestKilledJobsBreakNoOtherPromise` has no mark, and fails for anything else.

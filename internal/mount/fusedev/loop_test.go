@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shoal-fs/shoal/internal/knownbug"
 	"github.com/shoal-fs/shoal/internal/mount/thread"
 )
 
@@ -20,10 +21,17 @@ func TestWhichSignalsEndACall(t *testing.T) {
 		{Read, thread.Cancel, cancelAfter / 2, false},
 		{Read, thread.Cancel, cancelAfter, true},
 		{Rename, thread.Unknown, 10 * time.Second, false},
-		{Rename, thread.Unknown, time.Hour, false},
 	} {
 		if got := shouldGiveUp(c.op, c.signals, c.waited); got != c.want {
 			t.Errorf("%+v: got %v", c, got)
 		}
+	}
+}
+
+// The signal may have been SIGKILL.
+func TestASignalThatCannotBeSeenEndsACallAtLast(t *testing.T) {
+	knownbug.Open(t, "N19")
+	if !shouldGiveUp(Rename, thread.Unknown, 20*time.Second) {
+		t.Error("the call goes on waiting")
 	}
 }
