@@ -22,6 +22,11 @@ func (c *Client) LeaseSize(ctx context.Context, file ident.Ino) (fsop.Attr, Leas
 	return c.insist(ctx, fsop.LeaseSize, fsop.SizeKey(file))
 }
 
+// LeaseOwners is LeaseSize for a directory.
+func (c *Client) LeaseOwners(ctx context.Context, dir ident.Ino) (fsop.Attr, Lease, error) {
+	return c.insist(ctx, fsop.LeaseOwners, fsop.SizeKey(dir))
+}
+
 // LeaseRun is LeaseSize for the file's RunKey.
 func (c *Client) LeaseRun(ctx context.Context, file ident.Ino) (Lease, error) {
 	_, held, err := c.insist(ctx, fsop.LeaseRun, fsop.RunKey(file))

@@ -28,8 +28,8 @@ const (
 	KindData
 	// KindOpen is never granted or revoked. Under it an owner notes who may have a file open.
 	KindOpen
-	// KindSize covers only a regular file's size. It alone is revoked after a change has become visible, though before
-	// that is acknowledged, so that its holder can learn the new size and keep it.
+	// KindSize covers only a regular file's size and owners, or a directory's owners. It alone is revoked after a change has
+	// become visible, though before that is acknowledged, so that its holder can learn the new ones and keep them.
 	KindSize
 	// KindRun is held by those who may be running a file as a program. No change revokes it, only a roll call.
 	KindRun

@@ -13,6 +13,8 @@ var (
 	// LeaseSize grants KindSize, and KindData too if that is to be had. It waits for no change, so a holder may ask for it
 	// before it confirms a revocation. Only the Size and DataVersion of its reply are sure to be current.
 	LeaseSize = wire.Method[InodeRequest, StatReply]{ID: 241, Name: "lease-size", Role: creds.ReadOnly, Prompt: true}
+	// LeaseOwners is LeaseSize for a directory, and grants nothing else.
+	LeaseOwners = wire.Method[InodeRequest, StatReply]{ID: 249, Name: "lease-owners", Role: creds.ReadOnly, Prompt: true}
 )
 
 // A kernel refuses to write a program that it runs, and these let other clients do the same.

@@ -219,10 +219,15 @@ func withAndWithoutStacks(t *testing.T, test func(t *testing.T, a, b folder), om
 // were sent back, it would not find its path again.
 func TestARenameThatHasItsLocksWaitsForNoMove(t *testing.T) {
 	a, b := twoMounts(t, mount.RuleNoGates)
+	needStacks(t)
+	moveUnderARename(t, a, b)
+}
+
+func needStacks(t *testing.T) {
+	t.Helper()
 	if _, err := os.ReadFile("/proc/self/stack"); err != nil {
 		t.Skip("kernel stacks cannot be read here:", err)
 	}
-	moveUnderARename(t, a, b)
 }
 
 func moveUnderARename(t *testing.T, a, b folder) {
@@ -294,8 +299,14 @@ func TestWithoutAwaitingThePredecessorABusyFoldersNameIsStale(t *testing.T) {
 }
 
 func TestAMkdirThatAMoveOvertakesFindsTheFolder(t *testing.T) {
-	a, b := twoMounts(t, mount.RuleNoGates)
+	a, b := twoMounts(t, mount.RuleNoGates, mount.RuleStacks)
 	overtakeMkdir(t, a, b, func() { time.Sleep(time.Second) })
+}
+
+func TestAMkdirThatAWalkOvertakesFindsTheFolder(t *testing.T) {
+	a, b := twoMounts(t, mount.RuleNoGates)
+	needStacks(t)
+	overtakeMkdir(t, a, b, func() { b.stat("new/moved") })
 }
 
 // overtakeMkdir has b's mkdir told that the folder is there. It wakes only after a has moved that, and while b renames between folders.

@@ -71,16 +71,17 @@ func TestAFolderThatIsEnteredJustAfterItsMoveKeepsItsLock(t *testing.T) {
 	wantError(t, err, unix.EWOULDBLOCK)
 }
 
-func TestTheNewOwnerOfAnOpenFolderCanChmodItAtOnce(t *testing.T) {
+// No request tells the mount of such a descriptor.
+func TestTheNewOwnerOfAFolderThatIsOnlyHeldCanChmodItAtOnce(t *testing.T) {
 	knownbug.Race(t, "S13")
 	needRoot(t)
 	a, b := inNewFolder(t, startMount(t), startMount(t))
 	for round := range 200 {
 		name := fmt.Sprint(round)
 		a.mkdirs(name)
-		held := int(b.open(name, os.O_RDONLY).Fd())
+		held := fmt.Sprint("/proc/self/fd/", b.open(name, unix.O_PATH).Fd())
 		must(t, os.Chown(a.path(name), present, present))
-		must(t, as(present, present, nil, func() error { return unix.Fchmod(held, 0o700) }))
+		must(t, as(present, present, nil, func() error { return unix.Chmod(held, 0o700) }))
 	}
 }
 
@@ -109,14 +110,18 @@ func TestARemovalThatLosesTwoRacesIsNeverStale(t *testing.T) {
 	removeWhileExchanged(t, a, b)
 }
 
-func TestAccessTellsASquashedRootTheTruthAboutAFolder(t *testing.T) {
-	knownbug.Open(t, "S15")
+// The kernel has the attributes, and asks nothing.
+func TestAccessTellsASquashedRootTheTruthAboutAnOpenFolder(t *testing.T) {
+	knownbug.Race(t, "S15")
 	needRoot(t)
 	first := startMount(t)
 	a, _ := inNewFolder(t, first, first)
-	must(t, os.Mkdir(a.path("closed"), 0o700))
+	a.mkdirs("shots")
 	farm := a.mountedAs(creds.Identity{Name: "farm", Role: creds.Client, SquashRoot: true})
-	wantError(t, unix.Access(farm.path("closed"), unix.R_OK), unix.EACCES)
+	inside := int(farm.open("shots", os.O_RDONLY).Fd())
+	coolDown()
+	farm.stat("shots")
+	wantError(t, unix.Faccessat(inside, ".", unix.W_OK, 0), unix.EACCES)
 }
 
 func TestGetcwdFollowsAnotherMountsMoveAtOnce(t *testing.T) {
@@ -130,12 +135,10 @@ func TestGetcwdFollowsAnotherMountsMoveAtOnce(t *testing.T) {
 	}
 }
 
-func TestACallerThatOutsleepsTheLeaseKeepsNoOldAttributes(t *testing.T) {
+func TestACallerThatIsFrozenWithItsMountKeepsNoOldAttributes(t *testing.T) {
 	knownbug.Race(t, "N26")
-	a, b := inNewFolder(t, startMount(t), startMount(t, mount.RuleNoGates))
-	wantNewModeAfterWaking(a, b, func(changed <-chan struct{}) {
-		<-changed // once b's lease has run out
-	})
+	a, b := inNewFolder(t, startMount(t), startMount(t, mount.RuleNoGates, mount.RuleExpireAttr, mount.RuleDropAttr)) // a frozen one drops nothing
+	wantNewModeAfterWaking(a, b, true, outsleepTheLease)
 }
 
 // At each moment the rename would succeed.
@@ -150,9 +153,9 @@ func TestARenameJudgesBothItsNamesAtOneMoment(t *testing.T) {
 	must(t, finish())
 }
 
-func TestAMkdirThatAWalkOvertakesFindsTheFolder(t *testing.T) {
+func TestAMkdirWithNoStackToReadThatAWalkOvertakesFindsTheFolder(t *testing.T) {
 	knownbug.Race(t, "N24")
-	a, b := inNewFolder(t, startMount(t), startMount(t, mount.RuleNoGates))
+	a, b := inNewFolder(t, startMount(t), startMount(t, mount.RuleNoGates, mount.RuleStacks))
 	overtakeMkdir(t, a, b, func() { b.stat("new/moved") })
 }
 

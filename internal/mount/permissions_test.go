@@ -52,12 +52,33 @@ func TestOnlyThePresentOwnerCanChmod(t *testing.T) {
 			}
 			must(t, os.Chown(a.path(name), present, present))
 			wantError(t, as(former, former, nil, chmod), unix.EPERM)
-			if name == "folder" { // the kernel hears of its owner a moment later
-				eventually(t, "the new owner may", func() bool { return as(present, present, nil, chmod) == nil })
-			}
 			must(t, as(present, present, nil, chmod))
 		}
 	})
+}
+
+func TestTheNewOwnerOfAnOpenFolderCanChmodItAtOnce(t *testing.T) {
+	a, b := withKeeper(t, mount.RuleFollow) // the follower would mostly be in time
+	needRoot(t)
+	a.mkdirs("early")
+	early := b.open("early", os.O_RDONLY)
+	giveAway := func(held *os.File, user int) (chmod func() error) {
+		must(t, os.Chown(a.path(filepath.Base(held.Name())), user, user))
+		return func() error { return as(user, user, nil, func() error { return held.Chmod(0o755) }) }
+	}
+	for round := range 10 {
+		a.mkdirs(fmt.Sprint(round))
+		began, held := time.Now(), b.open(fmt.Sprint(round), os.O_RDONLY)
+		for _, user := range []int{former, present} {
+			if err := giveAway(held, user)(); time.Since(began) < time.Second { // a starved mount may lose its lease
+				must(t, err)
+			}
+		}
+	}
+	b.crash()
+	time.Sleep(2 * clock.LeaseTerm)
+	chmod := giveAway(early, present)
+	eventually(t, "the new owner of a folder that a predecessor opened may chmod", func() bool { return chmod() == nil })
 }
 
 // losesAnothersFile has a put another user's file under a name in a sticky folder after b's kernel has checked it.
@@ -363,6 +384,67 @@ func TestAccessTellsASquashedRootTheTruthAboutAFile(t *testing.T) {
 				return unix.Fstat(held, new(unix.Stat_t))
 			}))
 		}
+	}
+}
+
+func TestAccessTellsASquashedRootTheTruthAboutAFolder(t *testing.T) {
+	a, _ := twoMounts(t)
+	needStacks(t)
+	farm := a.mountedAs(creds.Identity{Name: "farm", Role: creds.Client, SquashRoot: true})
+	for mode := range uint32(8) {
+		name := fmt.Sprint("show/", mode)
+		a.mkdirs(name + "/open")
+		must(t, errors.Join(unix.Chmod(a.path(name), 0o770|mode), unix.Chmod(a.path(name+"/open"), 0o777)))
+	}
+	coolDown()
+	check := func(call string, allowed bool, err error) {
+		if allowed && err != nil || !allowed && !errors.Is(err, unix.EACCES) {
+			t.Errorf("%s gave %v", call, err)
+		}
+	}
+	for mode := range uint32(8) {
+		name, enters := fmt.Sprint("show/", mode), mode&unix.X_OK != 0
+		held := int(farm.open(name, unix.O_PATH).Fd())
+		must(t, onOwnThread(func() error {
+			if err := unix.Unshare(unix.CLONE_FS); err != nil {
+				return err
+			}
+			for want := range uint32(8) {
+				if enters {
+					time.Sleep(250 * time.Millisecond) // so that it is not busy
+				}
+				farm.stat(name)
+				check(fmt.Sprintf("access for %o to %s", want, name), want&^mode == 0, unix.Access(farm.path(name), want))
+			}
+			for range 2 * mount.WalksToBusy {
+				check("chdir to "+name, enters, unix.Chdir(farm.path(name)))
+				check("fchdir to "+name, enters, unix.Fchdir(held))
+			}
+			if enters {
+				check("access through "+name, true, unix.Access(farm.path(name+"/open"), 7))
+			}
+			return unix.Chdir("/")
+		}))
+	}
+}
+
+// Root may write there, since overlayfs would make a copy.
+func TestAnOverlayOfASquashingMountIsWritable(t *testing.T) {
+	a, _ := twoMounts(t)
+	needStacks(t)
+	farm := a.mountedAs(creds.Identity{Name: "farm", Role: creds.Client, SquashRoot: true})
+	a.mkdirs("image/etc")
+	a.write("image/etc/hosts", "")
+	local := t.TempDir()
+	must(t, unix.Mount("none", local, "tmpfs", 0, "size=1m"))
+	defer func() { must(t, unix.Unmount(local, unix.MNT_DETACH)) }()
+	must(t, errors.Join(os.Mkdir(local+"/upper", 0o755), os.Mkdir(local+"/work", 0o755), os.Mkdir(local+"/all", 0o755)))
+	layers := fmt.Sprint("lowerdir=", farm.path("image"), ",upperdir=", local, "/upper,workdir=", local, "/work")
+	if err := unix.Mount("none", local+"/all", "overlay", 0, layers); err != nil {
+		t.Skip("overlayfs cannot be mounted here:", err)
+	}
+	for range 3 {
+		must(t, errors.Join(unix.Access(local+"/all/etc", unix.W_OK), unix.Access(local+"/all/etc/hosts", unix.W_OK)))
 	}
 }
 

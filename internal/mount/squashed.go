@@ -12,6 +12,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/fsop"
 	"github.com/shoal-fs/shoal/internal/ident"
 	"github.com/shoal-fs/shoal/internal/mount/fusedev"
+	"github.com/shoal-fs/shoal/internal/mount/thread"
 )
 
 // The kernel does not know that a credential squashes root, and lets user and group 0 do all that they could on a disk. The
@@ -44,14 +45,28 @@ func (fs *fileSystem) checkSquashed(r *request, n *node, want uint32) error {
 	return err
 }
 
-// barsAccess reports whether a request is part of an access call to which the kernel would wrongly say yes. It is not for
-// a directory, whose check may as well be a step of the path.
+// barsAccess reports whether a request is part of an access or a chdir to which the kernel would wrongly say yes. A directory's
+// check may as well be a step of the path, so that takes the caller's stack.
 func (fs *fileSystem) barsAccess(r *request, attr *fsop.Attr) bool {
-	if r.Uid != 0 && r.Gid != 0 || attr.IsDir() || !fs.client.Facts().SquashRoot {
+	if r.Uid != 0 && r.Gid != 0 || !fs.client.Facts().SquashRoot {
 		return false
 	}
-	call, err := r.Thread().AwaitCall(r.Context())
-	return err == nil && squashingBars(r, attr, call.AsksAccess())
+	if call, err := r.Thread().AwaitCall(r.Context()); err != nil || !squashingBars(r, attr, call.AsksAccess()) {
+		return false
+	}
+	switch stage := stageOf(r); {
+	case stage == thread.Stacked, stage == thread.Walking:
+		return false
+	case attr.IsDir() && r.Op() == fusedev.Getattr:
+		return stage == thread.Arrived
+	}
+	return true
+}
+
+// isClosedToRoot reports whether a node is a directory that a squashed root may not enter. The kernel must ask before each
+// check of that. It needs n.mu.
+func (fs *fileSystem) isClosedToRoot(n *node) bool {
+	return n.isDir && fs.client.Facts().SquashRoot && !openToAll(&n.inode.Attr, unix.X_OK)
 }
 
 func (fs *fileSystem) statAttr(ctx context.Context, ino ident.Ino) (fsop.Attr, fsclient.Lease, error) {

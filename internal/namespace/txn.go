@@ -27,7 +27,7 @@ type Txn struct {
 	Outdated []fsop.Key
 	// Resized says that the record changes the size of a file.
 	Resized bool
-	// GivenAway says that it changes a file's user or group, which a kernel checks an open file's chmod against unasked.
+	// GivenAway says that it changes a file's or a directory's user or group, which a kernel checks an fchmod against unasked.
 	GivenAway bool
 	// Named lists the names that the record changes.
 	Named []fsop.Named

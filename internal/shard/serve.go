@@ -40,6 +40,7 @@ func (h *Host) serveClients() {
 	handle(h, fsop.Stat, inodeShard, (*owner).stat)
 	handle(h, fsop.LeasePages, inodeShard, (*owner).leasePages)
 	handle(h, fsop.LeaseSize, inodeShard, (*owner).leaseSize)
+	handle(h, fsop.LeaseOwners, inodeShard, (*owner).leaseOwners)
 	handle(h, fsop.LeaseRun, inodeShard, (*owner).leaseRun)
 	handle(h, fsop.CheckNotRun, inodeShard, (*owner).checkNotRun)
 	handle(h, fsop.Xattrs, inodeShard, (*owner).xattrs)

@@ -1,6 +1,6 @@
 # N24: `mkdir` gave ESTALE when another mount moved the folder that it had found
 
-Found by a load of six jobs that churned a dozen folder names on two mounts, written by a developer, a model, while looking for a stall. **Partly fixed.**
+Found by a load of six jobs that churned a dozen folder names on two mounts, written by a developer, a model, while looking for a stall. **Fixed for a mount of root's that sees its callers.**
 
 ## How it showed
 One of 5,077 calls of `mkdir` failed with ESTALE where EEXIST was due. It changed nothing.
@@ -12,11 +12,14 @@ that the kernel only tries, and a rename had them. The kernel does not repeat th
 ## Fix
 Before it walks to a folder's new parent, the mount waits for the lock of the old one. A caller has that until it has acted on its reply. The move needs that lock to be free anyway. After 1 s the try counts as failed, since the lock's holder may be waiting for this move. The first form had no such limit, and by reasoning could have deadlocked.
 
+A program's own walk to the new place could overtake the caller in the same way. Such a call needs only to know that the name is taken. So where its stack shows a first look-up of the name that it creates, it gets a stand-in, which the kernel never has to move.
+That also spares the folder the twin that `mkdir -p` used to make of it.
+
 ## What is left
-A program's own walk to the new place can overtake the caller in the same way. To give that program a twin would trade an error for a [split folder](N18-a-twin-splits-a-moved-folder.md), which is worse. This is listed with [N22](N22-a-removal-loses-two-races.md).
+Without the stack the mount cannot tell that name from a step of the path, which must not get a stand-in. A walk can still overtake the caller there.
 
 ## Tests
-`TestAMkdirThatAMoveOvertakesFindsTheFolder`, and `TestAMkdirThatAWalkOvertakesFindsTheFolder`, which is expected to fail.
+`TestAMkdirThatAMoveOvertakesFindsTheFolder` and `TestAMkdirThatAWalkOvertakesFindsTheFolder`. `TestAMkdirWithNoStackToReadThatAWalkOvertakesFindsTheFolder` is expected to fail.
 
 ## Cost
-One more notification for each move to another parent that the mount follows. Not measured.
+One more notification for each move to another parent that the mount follows, and a read in `/proc` for each look-up of a folder that the kernel does not have there. Not measured.

@@ -12,18 +12,17 @@ The mount tried again until the timeout should have been over, and then went on 
 ## Fix
 The revocation now waits on until each thread that was told of the inode has been seen to run, as it does for [a busy folder's name](../names.md).
 
-## What is left
-If the lease runs out first, the change goes ahead, and the attributes stay for up to 1 s from when the caller wakes. That takes a caller that stalls for over a second, and a mount that cannot drop them in time: it is frozen,
-cut off or idle, it cannot see that caller, or the caller stalls for the whole lease. A suspended machine does the same, since the kernel's timeouts do not count that time. A path is right at once, since each look-up renews the attributes.
+That did nothing once the lease had run out, or for a caller that the mount cannot see. So the mount no longer leaves the end of a timeout to the kernel. It drops the attributes itself when that is due, 0.4 s or more before the lease ends (`mount/expiry.go`).
+The kernel then discards a reply that is still on its way. And the reply that brings it an inode has no timeout, so that a drop always has something to act on.
 
-| option | why not |
-| --- | --- |
-| Drop all attributes when a lease runs out | It does nothing for a frozen mount, a suspend, or a reply that has yet to bring its inode. |
-| Give a timeout only in a GETATTR | It doubles the requests of each `stat`, and mends only the last of those. |
-| Give attributes no timeout | That is right, and the only thing that is. But each step of a path then costs a request, even in a busy folder, and without those timeouts [render night does not keep up](../names.md). |
+## What is left
+A mount that is frozen drops nothing. If a caller stalls for over a second at the same time, the attributes stay for up to 1 s from when it wakes, or until the mount runs again. After a suspend, which the kernel's timeouts do not count, they stay until the mount's next round, within 0.2 s.
+A path is right at once, since each look-up renews the attributes.
+
+No fix is possible while there are timeouts: `fuse_update_get_attr` answers `fstat` from the inode whenever its time has not come, and runs no code of the mount's. Without them each step of a path costs a request, and [render night does not keep up](../names.md).
 
 ## Tests
-`TestACallerThatWakesLateKeepsNoOldAttributes`, and `TestACallerThatOutsleepsTheLeaseKeepsNoOldAttributes`, which is expected to fail.
+`TestACallerThatWakesLateKeepsNoOldAttributes` and `TestACallerThatOutsleepsTheLeaseKeepsNoOldAttributes`. `TestACallerThatIsFrozenWithItsMountKeepsNoOldAttributes` is expected to fail.
 
 ## Cost
-Such a caller holds a change up until it runs, for one lease at most.
+The first `stat` or `open` of a file on a mount takes one more request, and each timeout ends with a notification. Not measured.

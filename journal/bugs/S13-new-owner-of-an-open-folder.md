@@ -1,6 +1,6 @@
 # S13: the new owner of an open folder can be refused for a moment
 
-Found by a new tester of the mount, a model. It is what is left of [S1](S1-former-owner-can-chmod.md). **Partly fixed.**
+Found by a new tester of the mount, a model. It is what is left of [S1](S1-former-owner-can-chmod.md). **Fixed for an open folder.**
 
 ## How it showed
 A job had a folder open, and another mount gave that to the job's user. Its `fchmod`, `fchown` and `futimens` gave EPERM, also 2 s later.
@@ -8,15 +8,18 @@ A job had a folder open, and another mount gave that to the job's user. Its `fch
 ## Cause
 The kernel checks the owner for these calls without a request. A folder's lease is revoked before its change, when the new owner is not known yet. Only an open file has a lease that is revoked afterwards.
 
-## Fix so far
-After each such revocation the mount asks until it has a lease again, and gives the kernel any new owner. That takes some milliseconds, which the `chown` does not wait for. It also needs the lease,
-which the mount keeps for the 64 or more folders that it used last. A whole fix needs a record of open folders in the ledger, and a second round of revocation for them.
+## Fix
+An open folder now has that lease too (`mount/openfolders.go`). `opendir` takes it, the ledger has each open, and the mount gives the kernel the new owners before the `chown` returns.
+One mount gave an open folder back and forth for 30 s while both renamed it. None of 1,913 calls of `fchmod` on the other was refused, and the longest call took 0.24 s.
 
-Two shorter ways were thought through. The owner could name the new user in the revocation, but the kernel would then obey a `chown` that does not show yet, and the mount needs the lease all the same.
-Or `opendir` could take the lease that an open file has, which would cost each listing of a walk a request more. Neither was built.
+The first fix only asked after each revocation until it had a lease again, which the `chown` did not wait for. That stays, for folders that are held in other ways.
 
-## The way round
-Repeat the call, or give the folder's path. A former owner is always refused.
+## What is left
+The kernel tells a mount nothing of an `O_PATH` descriptor, so a `chmod` through one can still be refused for a moment. So can an `fchmod` while the mount has no lease, as in a cut, since the kernel sends nothing that could wait.
+The revocation also gives way after 1 s, in case a rename of the folder holds the push up and waits for this mount. Repeat the call, or give the folder's path. A former owner is always refused.
 
 ## Tests
-`TestOnlyThePresentOwnerCanChmod`, and `TestTheNewOwnerOfAnOpenFolderCanChmodItAtOnce`, which is expected to fail.
+`TestTheNewOwnerOfAnOpenFolderCanChmodItAtOnce` and `TestOnlyThePresentOwnerCanChmod`. `TestTheNewOwnerOfAFolderThatIsOnlyHeldCanChmodItAtOnce` is expected to fail.
+
+## Cost
+A mount's first `opendir` of a folder takes one more request to its owner, by a new method. A `chown` of a folder that another mount has listed waits for one more round of messages. Neither was timed.

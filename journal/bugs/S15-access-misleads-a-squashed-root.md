@@ -1,6 +1,6 @@
 # S15: `access` told a squashed root that it may use a closed file
 
-Found by a new tester of the fixes for permissions, a model. **Fixed for files, and not for folders.**
+Found by a new tester of the fixes for permissions, a model. **Partly fixed.**
 
 ## How it showed
 On a squashing mount, root's `test -r` of a file of mode 600 succeeded, and so does `cd` into a closed folder. The open, and each look-up in the folder, are then refused.
@@ -12,19 +12,19 @@ The mount has the kernel check permissions, and the kernel then answers `access`
 A file's name has no timeout, so each `access` by path looks it up. If `/proc` shows that call from user or group 0, and 65534 lacks what it asks for, the mount drops the attributes and refuses the request that follows.
 To refuse the look-up itself would take the name from other jobs.
 
+A request about a folder may as well be for a step of the path, so it is refused only if the caller's kernel stack shows the last check of `access` or `chdir`. A folder that not everybody may search gets no timeout on such a mount, so that check always asks.
+The stack also shows overlayfs, which asks in the name of root and would copy a file up. The first fix had refused its `test -w`.
+
 ## What is left
-A busy folder, or `.`, is checked with no request at all, and a request about a folder does not say whether that is the end of the path or a step of it. Nor is there a look-up for a descriptor, or a call to read for an unseen caller.
+The kernel checks any other folder with no request if it is busy, or is named by `.` or a descriptor. So `test -w` and `test -r` can say yes there. Nor is there a look-up for a file's descriptor, a stack to read on a mount without root, or a call to read for an unseen caller.
 Group 0 as a secondary group is not looked for, since that would cost every user a read of `/proc`.
 
-| option | why not |
-| --- | --- |
-| Mount without `default_permissions` | The kernel would ask. But it would then check nothing for anybody, and the mount cannot see every caller's groups. |
-| Give no timeout to a folder that 65534 may not use in every way | That is nearly every folder, so each step of each path would be a request. The mount would also have to read the path from the caller's memory. |
+To mount without `default_permissions` would make the kernel ask. But it would then check nothing for anybody, and the mount cannot see every caller's groups.
 
 Try the open, or run the job as another user.
 
 ## Tests
-`TestAccessTellsASquashedRootTheTruthAboutAFile`, and `TestAccessTellsASquashedRootTheTruthAboutAFolder`, which is expected to fail.
+`TestAccessTellsASquashedRootTheTruthAboutAFile`, `TestAccessTellsASquashedRootTheTruthAboutAFolder` and `TestAnOverlayOfASquashingMountIsWritable`. `TestAccessTellsASquashedRootTheTruthAboutAnOpenFolder` is expected to fail.
 
 ## Cost
-On a squashing mount, each of root's requests to look a file up or for its attributes reads one file in `/proc`. Not measured.
+On a squashing mount, each of root's look-ups and requests for attributes reads one file in `/proc`. A path takes one more request for each folder in it that not everybody may search.

@@ -12,6 +12,12 @@ const (
 	Walking
 	// Changing is a rename or an rmdir that has its locks, and has looked all its names up.
 	Changing
+	// Creating is at the name that the call is to make, which the kernel has no entry for.
+	Creating
+	// Arrived is an access or a chdir that has found its inode, and checks the permissions that it is about.
+	Arrived
+	// Stacked is inside overlayfs, which asks in the name of its mounter, and for other permissions than the call does.
+	Stacked
 )
 
 // Stage returns that of a thread which is asleep in its call.
@@ -25,6 +31,12 @@ func (id ID) Stage() Stage {
 		return Changing
 	case isIn("link_path_walk"):
 		return Walking
+	case isIn("filename_create") && isIn("fuse_lookup_name"):
+		return Creating
+	case isIn("ovl_permission"), isIn("ovl_lookup"), isIn("ovl_dentry_revalidate_common"):
+		return Stacked
+	case isIn("fuse_permission") && !isIn("filename_lookup") && (isIn("do_faccessat") || bytes.Contains(stack, []byte("chdir+"))):
+		return Arrived
 	}
 	return StageUnknown
 }
