@@ -35,6 +35,7 @@ type MemoryOptions struct {
 	ThrottledPrefix string        // and so does one under this prefix
 	DeletesDenied   bool          // every Delete gets ErrDenied
 	DeletesFail     bool          // every Delete fails, as with a 500
+	DeletesLateBy   time.Duration // every Delete fails, and takes effect so much later
 	HeldKey         string        // a Delete keeps this object, and says so
 	BrokenKey       string        // a Get of this object fails, as with a 500
 	LockedPrefix    string        // a Put under this prefix gets ErrDenied
@@ -210,12 +211,7 @@ func (m *Memory) Delete(ctx context.Context, keys []string) error {
 		return fmt.Errorf("one request may delete %d keys, not %d", MaxDeleteKeys, len(keys))
 	}
 	keys = slices.Clone(keys)
-	return m.request(ctx, &m.stats.Deletes, true, func() error {
-		if m.options.DeletesDenied {
-			return ErrDenied
-		} else if m.options.DeletesFail {
-			return errors.New("the store has failed")
-		}
+	remove := func() error {
 		var kept error
 		for _, key := range keys {
 			if key == m.options.HeldKey {
@@ -226,6 +222,17 @@ func (m *Memory) Delete(ctx context.Context, keys []string) error {
 			m.stats.Bytes -= int64(len(old.data))
 		}
 		return kept
+	}
+	return m.request(ctx, &m.stats.Deletes, true, func() error {
+		switch {
+		case m.options.DeletesDenied:
+			return ErrDenied
+		case m.options.DeletesFail:
+			return errors.New("the store has failed")
+		case m.options.DeletesLateBy > 0:
+			return m.landLater(m.options.DeletesLateBy, remove)
+		}
+		return remove()
 	})
 }
 
@@ -296,9 +303,7 @@ func (m *Memory) arrive(writes bool, apply func() error) error {
 		m.stats.Throttled++
 		return ErrThrottled
 	case writes && m.happens(m.options.LateWrites):
-		m.late = append(m.late, lateWrite{time.Now().Add(m.between(0, m.options.LateBy)), apply})
-		slices.SortStableFunc(m.late, func(a, b lateWrite) int { return a.due.Compare(b.due) })
-		return errMemoryFault
+		return m.landLater(m.between(0, m.options.LateBy), apply)
 	}
 	err := apply()
 	if m.happens(m.options.LostReplies) {
@@ -308,6 +313,12 @@ func (m *Memory) arrive(writes bool, apply func() error) error {
 }
 
 // landLateWrites runs before anything looks at the objects, so a late write needs no timer.
+func (m *Memory) landLater(by time.Duration, apply func() error) error {
+	m.late = append(m.late, lateWrite{time.Now().Add(by), apply})
+	slices.SortStableFunc(m.late, func(a, b lateWrite) int { return a.due.Compare(b.due) })
+	return errMemoryFault
+}
+
 func (m *Memory) landLateWrites() {
 	for len(m.late) > 0 && !m.late[0].due.After(time.Now()) {
 		_ = m.late[0].apply() // nobody is left to hear of a refused condition

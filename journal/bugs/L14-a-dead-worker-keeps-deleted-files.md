@@ -12,7 +12,11 @@
 
 **Cost.** Up to 8 GiB of deleted files for each shard that has failed over, until a day after the worker's death.
 
-**Still open.** The fix of L3 stays, since keeping too much is better than purging an open file. A file's times cannot stand in for the position, because programs set them. Logging each silence in each shard would do, at 1,024 records and as many checkpoints for each dead worker.
+**Still open.** The fix of L3 stays, since keeping too much is better than purging an open file. A file's times cannot stand in for the position, because programs set them.
+
+**A second design was built, and dropped.** Each shard already marks silent clients, to spare their answers. We had it do so every 10 s with the position, and a new owner kept no later file for that client. The marked test passed.
+But a worker that came back, opened a newer file and was cut off again with the owner lost that file, which it does not now: the mark was still in the log. It would have to be taken back, and committed, before the worker is given any lease.
+So its reads would wait for the journal, and every new owner would have to read the marks before it serves. That is too much risk of a wrong answer for some space.
 
 **It also kept files that were made after a failover or a start.** The lead, a model, saw [T9](T9-damaged-orphan-stops-purging.md)'s case fail two runs in three, and five changes to purging and deleting were suspected. `fsck` showed that two frames were still orphans: the case leaves a mount behind at the old addresses, and writes its frames in the first seconds of the new start.
 An owner took its position only when it first looked for silent clients, up to 10 s after it began. For a client that its node has not heard since well before that beginning, it now takes the position that it inherited. `simulation.TestARestartKeepsNoLaterFileForADeadWorker` shows it.
