@@ -4,7 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/exec"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -320,4 +322,27 @@ func overtakeMkdir(t *testing.T, a, b folder, afterMove func()) {
 	err := finishMkdir()
 	must(t, finishRename())
 	wantError(t, err, unix.EEXIST)
+}
+
+// The kernel lets a second look-up of a name wait for the first, in a sleep that no signal ends.
+func TestAJobBehindTheMountsOwnLookupCanBeKilled(t *testing.T) {
+	a, b := twoMounts(t, mount.RuleNoGates)
+	a.mkdirs("old/job", "new")
+	inside := b.open("old/job", os.O_RDONLY)
+	b.stat("new")
+	var parent unix.Stat_t
+	finish := b.heldUp(mount.AtLookup, "moved", func() error {
+		return errors.Join(a.rename("old/job", "new/moved"), unix.Fstatat(int(inside.Fd()), "..", &parent, 0))
+	})
+	job, gone := exec.Command("stat", b.path("new/moved")), make(chan error, 1)
+	must(t, job.Start())
+	go func() { gone <- job.Wait() }()
+	eventually(t, "the job waits for the look-up", func() bool {
+		waitsIn, _ := os.ReadFile(fmt.Sprint("/proc/", job.Process.Pid, "/wchan"))
+		return len(gone) > 0 || strings.Contains(string(waitsIn), "d_alloc_parallel") || strings.Contains(string(waitsIn), "d_wait_lookup")
+	})
+	_ = job.Process.Kill() // it may have ended
+	eventually(t, "the job is gone", func() bool { return len(gone) > 0 })
+	must(t, finish())
+	wantEqual(t, "the parent", parent.Ino, a.stat("new").Ino)
 }

@@ -138,7 +138,7 @@ func TestGetcwdFollowsAnotherMountsMoveAtOnce(t *testing.T) {
 func TestACallerThatIsFrozenWithItsMountKeepsNoOldAttributes(t *testing.T) {
 	knownbug.Race(t, "N26")
 	a, b := inNewFolder(t, startMount(t), startMount(t, mount.RuleNoGates, mount.RuleExpireAttr, mount.RuleDropAttr)) // a frozen one drops nothing
-	wantNewModeAfterWaking(a, b, true, outsleepTheLease)
+	wantEqual(t, "the mode", modeAfterWaking(a, b, true, outsleepTheLease), 0o600)
 }
 
 // At each moment the rename would succeed.

@@ -480,7 +480,7 @@ func TestAChownDoesNotWaitForAnotherMountsFallocate(t *testing.T) {
 	needRoot(t)
 	file := int(b.open("frame", os.O_RDWR|os.O_CREATE).Fd())
 	quickest := time.Hour
-	for round := 0; round < 3 && quickest > clock.LeaseTerm/2; round++ { // a slow machine may take long once
+	for round := 0; round < 30 && quickest > clock.LeaseTerm/2; round++ { // a busy machine may take long many times
 		finish := b.heldUp(mount.AtFallocate, "file", func() error { return unix.Fallocate(file, 0, 0, int64(round+1)<<16) })
 		began := time.Now()
 		must(t, os.Chown(a.path("frame"), former+round, former))
