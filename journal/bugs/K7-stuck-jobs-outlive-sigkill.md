@@ -10,7 +10,7 @@
 
 **Test.** `mount.TestKilledJobsEndAndTheirWritesNeverLand`. `mount.TestAJobBehindAnothersFaultCanBeKilled` shows what remains, and is marked as expected to fail: the kernel waits for a page's lock there in a sleep that no signal ends.
 
-**Thought through, and not built.** The mount could fail the living job's read-ahead, which frees the page for a moment. But that job then locks the page again and asks once more, and when `filemap_fault` in `mm/filemap.c` has no retry left
-an error is SIGBUS. The mount cannot tell which try it has, so this would free one waiter at most. It would also have to find a killed thread that has sent it nothing.
+**Built, and taken out again.** The mount failed each fill that had waited 3 s, which frees its page for a moment. The killed job was then gone after 7 s. But the living job's fault failed during the cut, which is SIGBUS for a program: `filemap_fault` in `mm/filemap.c`
+asks again only so often, and the mount cannot tell which try it has.
 
 **Cost.** None.

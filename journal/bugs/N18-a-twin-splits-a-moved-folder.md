@@ -16,6 +16,12 @@ The kernel moves a folder with a lock that it only tries (`__d_unalias` in `fs/d
 | Move the folder by a rename of the mount's own, which queues for the lock | It closes the window only once that rename has had its turn. Not built. |
 | Send only `opendir` of a twin back, since a lock needs that | A job that has entered the twin, or has it by `O_PATH`, meets it again on the repeat. So it narrows the bug, and adds a way to ESTALE. Not built. |
 
+## What was built, and taken out again
+The look-up left the move to the kernel although a rename was running. That failed with ESTALE, and the mount held the repeat at its first step, where it has no lock, until the folder had moved. The test passed.
+But a job that opened the folder from its new parent had no such step, and got the twin and the lock. So did one that waited for over 6 s. Each such call also spent its one repeat.
+
+No fix can be whole. The look-up holds the new parent, the running rename may need that, and the move needs the rename to end. So the mount must answer, and has only a twin or an error to give.
+
 ## The way round
 Lock a file in the folder, which also binds other mounts.
 

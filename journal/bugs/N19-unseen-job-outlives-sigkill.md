@@ -13,7 +13,7 @@ Once a signal has come, the caller sleeps in `wait_event_killable`. SIGKILL move
 So a living caller and a killed one look the same, and any answer that frees the one reaches the other.
 
 ## What was considered
-None of these was built.
+The first is what 0.2.0 did. The third was built: a killed job then went, but a living one that had had SIGURG got ESTALE from its rename, since the signal is still pending in the repeat.
 
 | option | why not |
 | --- | --- |

@@ -19,6 +19,10 @@ A caller that the mount cannot see meets the same if it loses the second race tw
 | Answer ENOTEMPTY if the folder that was there has names | It may have got them after it left. And it does nothing for an empty one. |
 | Make the change, and give the living folder a twin from then on | The jobs that are in it already would still see it empty. |
 
+## What was built, and taken out again
+Each repeat of an `rmdir` got a stand-in for its folder if that was empty, so that nothing could be lost with the entry. But the mount cannot see where a repeat ends. After one that had failed with ENOTDIR, the thread's next `rmdir`, of a mount point, got a stand-in too.
+It detached the tmpfs there and removed the folder, where it must fail with EBUSY. That loses data to spare an error which changes nothing.
+
 ## The way round
 Repeat the call.
 

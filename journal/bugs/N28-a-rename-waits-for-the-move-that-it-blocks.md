@@ -19,6 +19,7 @@ A stack is read only for a request about a misplaced folder. If it cannot be rea
 | option | why not |
 | --- | --- |
 | Wait only once for each rename | It halves the stall, and a queue of renames still adds up. |
+| Without a stack, let any rename go on that has just looked the folder up | Built. The stall went, but a rename through `..` then put its file beside the old parent ([N29](N29-a-rename-through-dot-dot-goes-to-the-old-parent.md)). |
 | Try the folder's lock, to see if it is held | That does not say by whom. |
 | Compare the caller's system call with that of its last look-up | A loop makes the same call again. |
 

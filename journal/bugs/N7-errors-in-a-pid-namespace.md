@@ -20,6 +20,7 @@ The kernel sends one INTERRUPT whatever the signal, so the mount must either fai
 ## What is left
 An open still failed with ESTALE in one of seven later runs of that load, on a machine that was running other tests too. A log showed about six opens a run that met a stand-in and were repeated.
 So the failure is probably an open that met a second one on its repeat. Waiting longer for the lock would not close that, since the look-up may itself hold it. A stand-in that can be opened would, but it needs a second page cache for the file.
+That was tried: with 1 s in place of 10 ms, 3 opens met a stand-in in 25 s where 13 had, and each held its folder up for that second.
 Three more designs were thought through and not built:
 
 | option | why not |

@@ -19,6 +19,9 @@ The stack also shows overlayfs, which asks in the name of root and would copy a 
 The kernel checks any other folder with no request if it is busy, or is named by `.` or a descriptor. So `test -w` and `test -r` can say yes there. Nor is there a look-up for a file's descriptor, a stack to read on a mount without root, or a call to read for an unseen caller.
 Group 0 as a secondary group is not looked for, since that would cost every user a read of `/proc`.
 
+We built the rest for folders too: no timeout for any that 65534 may not write, which is nearly all. The marked test passed. But every user's `stat` of a file six folders deep took 461 to 559 µs where it takes 87 to 105, on three shared cores.
+That is one request for each step of a path, with which [render night does not keep up](../names.md), and farms are told to squash root. So it was taken out again.
+
 To mount without `default_permissions` would make the kernel ask. But it would then check nothing for anybody, and the mount cannot see every caller's groups.
 
 Try the open, or run the job as another user.

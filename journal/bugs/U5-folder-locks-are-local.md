@@ -20,6 +20,12 @@ An inode cannot have a file's operations and a folder's names either, since `fus
 | Watch `/proc/locks` or a trace point | Both tell afterwards, when two already hold it. |
 | Hold the local lock on every open folder, so that none is ever granted | `flock` would wait for ever, also for jobs on one worker, for which it works today. |
 
+## What was built, and taken out again
+A mount that stands guard: at `opendir` it took the folder's lock in its own kernel, on behalf of another worker that had the folder open. Only one of two workers then won. But a job that asked alone, while nobody held the lock, got EWOULDBLOCK.
+A log of all requests showed none during three calls of `flock`.
+
+That is the proof. Let two workers have a folder open. Whether each would be granted the lock is settled before either calls. If both would, two can hold it. If one would not, it is refused a free lock.
+
 ## The way round
 Lock a file in the folder.
 

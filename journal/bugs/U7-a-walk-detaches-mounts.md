@@ -26,6 +26,10 @@ Once another mount has seen the new name, only the first is a right answer to th
 | Have the rename wait until each mount has moved the entry, and answer earlier checks with the same inode | That would be a right answer, since those calls overlap the rename. But a walker can take the entry and send its request at any later time. The request is the same as that of a fresh look-up, which needs the opposite answer. |
 | Put the mounts back afterwards | A job can look in between, and the mounts of other namespaces are out of reach. |
 
+## What was built, and taken out again
+The second of those, with the caller's kernel stack to tell a check of an entry from a first look-up. The test passed: `stat` gave ENOENT, and the tmpfs stayed.
+But just after a rename had returned, an open with `O_PATH` still found the old name in 20 rounds of 20. Where the tmpfs was on the folder itself, `stat` found a file through the old name in 7 of 20. That trades a rare loss of a mount for a common wrong answer.
+
 ## The way round
 Mount scratch space outside the tree, or below folders that are not renamed while jobs run. Bind mounts *of* a folder are not affected.
 

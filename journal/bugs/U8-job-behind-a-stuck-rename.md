@@ -21,6 +21,10 @@ The errors that would restart a call any number of times, such as ERESTARTSYS, a
 | Answer the first before it is saved | That acknowledges a change which may be lost. |
 | Hold renames back before they take the locks | A walk of cached folders sends no request, and the first rename may be under way when the outage begins. |
 
+## What was built, and taken out again
+The first rename was answered with ESTALE after 3 s. The killed job behind it went at once, and a rename that had not been sent succeeded on its repeat. But one that had been made, and whose answer was late, failed with ENOENT although its file had moved.
+A cut leaves the mount unable to tell those two apart.
+
 ## The way round
 Kill the first job too. A mount's log names the oldest call that waits, and its thread.
 
