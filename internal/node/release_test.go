@@ -18,10 +18,14 @@ import (
 	"github.com/shoal-fs/shoal/internal/config"
 	"github.com/shoal-fs/shoal/internal/creds"
 	"github.com/shoal-fs/shoal/internal/ident"
+	"github.com/shoal-fs/shoal/internal/knownbug"
+	"github.com/shoal-fs/shoal/internal/namespace"
 	"github.com/shoal-fs/shoal/internal/node"
 	"github.com/shoal-fs/shoal/internal/salvage"
 	"github.com/shoal-fs/shoal/internal/simnet"
+	"github.com/shoal-fs/shoal/internal/tier"
 	"github.com/shoal-fs/shoal/internal/volume"
+	"github.com/shoal-fs/shoal/internal/watermark"
 	"github.com/shoal-fs/shoal/internal/wire"
 )
 
@@ -70,6 +74,37 @@ func TestARunningClusterOfAnEarlierReleaseIsLeftAlone(t *testing.T) {
 }
 
 func TestASalvageAfterTheWayBackBringsNothingOfTheUpgradeBack(t *testing.T) {
+	salvageAfterTheWayBack(t, false, false)
+}
+
+func TestASalvageWithNoWatermarksFindsTheWayBackByItsSeals(t *testing.T) {
+	salvageAfterTheWayBack(t, true, true)
+}
+
+func TestASalvageWithNoWatermarksFindsTheWayBackThoughNothingWasWrittenSince(t *testing.T) {
+	knownbug.Open(t, "O42")
+	salvageAfterTheWayBack(t, false, true)
+}
+
+// sealAsAnEarlierRelease stores the first shard's checkpoint again, with a note that names no life, behind the upgrade's.
+func sealAsAnEarlierRelease(t *testing.T, b bucket.Bucket, c *config.Config) {
+	base := c.Shards[0].Base
+	store := must(tier.New(tier.Options{Bucket: b, Random: ident.SeededRandom(5)}).Open(t.Context(), 0, c.Epoch+1, base.Manifest))
+	defer store.Close()
+	check(t, tier.Warmly(t.Context(), func() error {
+		summary, err := namespace.View{Map: store}.Summary()
+		if err == nil {
+			store.Put(summary.Entry())
+		}
+		return err
+	}))
+	frozen := store.Freeze()
+	frozen.Note = append([]byte{1}, watermark.At(base.Through, time.Now().Add(time.Hour)).Note(0)[1:17]...)
+	_, _, err := frozen.Write(t.Context())
+	check(t, err)
+}
+
+func salvageAfterTheWayBack(t *testing.T, writtenSince, withoutWatermarks bool) {
 	synctest.Test(t, func(t *testing.T) {
 		s := unpackTree(t, "testdata/0.2.0-stopped.zip")
 		backup := map[string][]byte{}
@@ -90,6 +125,13 @@ func TestASalvageAfterTheWayBackBringsNothingOfTheUpgradeBack(t *testing.T) {
 			check(t, os.RemoveAll(filepath.Join(s.dir, name)))
 		}
 
+		c := must(admin.Config(t.Context(), s.bucket))
+		if writtenSince {
+			sealAsAnEarlierRelease(t, s.bucket, c)
+		}
+		if withoutWatermarks {
+			check(t, s.bucket.Delete(t.Context(), []string{watermark.Key(c.Cluster)}))
+		}
 		check(t, s.bucket.Delete(t.Context(), []string{config.Key}))
 		o := salvage.Options{Bucket: s.bucket, Random: ident.SeededRandom(4), Cluster: must(creds.Load(filepath.Join(s.dir, "node.pem"))).Cluster()}
 		check(t, must(o.Examine(t.Context())).Apply(t.Context()))

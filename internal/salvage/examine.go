@@ -100,6 +100,16 @@ func (s *state) pickCheckpoint(ctx context.Context) (err error) {
 	if s.search, err = s.objects.FindCheckpoint(ctx, s.id, newest, s.undone); err != nil {
 		return err
 	}
+	if since := s.config.LivesSince; s.ledger.Recorded != 0 { // after a way back, an earlier release's seals lie behind the upgrade's
+		err := s.search.SampleSeals(ctx, since, since+math.MaxInt32, func(seal *tier.Seal) {
+			if mark, life, err := watermark.ParseNote(seal.Note); err == nil && life == 0 && mark.At > s.ledger.Recorded {
+				s.outdatedByOlder.Store(true)
+			}
+		})
+		if err != nil {
+			return err
+		}
+	}
 	if seal := s.search.Seal; seal != nil {
 		mark, _, err := watermark.ParseNote(seal.Note)
 		if err != nil {
@@ -129,7 +139,11 @@ func (s *state) undone(seal *tier.Seal) bool {
 	mark, life, err := watermark.ParseNote(seal.Note)
 	disowned := err == nil && s.config.Disowns(life, seal.Epoch)
 	if disowned && s.ledger.Recorded != 0 && mark.At > s.ledger.Recorded {
-		s.outdated.Store(true)
+		if life == 0 {
+			s.outdatedByOlder.Store(true)
+		} else {
+			s.outdated.Store(true)
+		}
 	}
 	s.disowned = s.disowned || disowned
 	return disowned

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -201,4 +202,22 @@ func (s *Search) readSeal(ctx context.Context, object chunk.Object) (*Seal, erro
 		return seal, err
 	}
 	return nil, nil
+}
+
+// SampleSeals passes fn the seals among the last few objects of each epoch from first to last.
+func (s *Search) SampleSeals(ctx context.Context, first, last ident.Epoch, fn func(*Seal)) error {
+	const few = 4
+	read := map[ident.Epoch]int{}
+	for _, object := range slices.SortedFunc(maps.Keys(s.sizes), func(a, b chunk.Object) int { return byAge(b, a) }) {
+		if read[object.Epoch]++; object.Epoch < first || object.Epoch > last || read[object.Epoch] > few {
+			continue
+		}
+		if seal, err := s.readSeal(ctx, object); seal != nil {
+			seal.Epoch = object.Epoch
+			fn(seal)
+		} else if err != nil && !wire.Is(err, wire.Corrupt) && !errors.Is(err, bucket.ErrArchived) {
+			return err
+		}
+	}
+	return nil
 }
