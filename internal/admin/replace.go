@@ -82,14 +82,16 @@ func recallAccess(ctx context.Context, store *config.Store, c *config.Config) (c
 	if err != nil {
 		return false, err
 	}
-	ledger, err := watermark.Entry{Key: watermark.Key(c.Cluster)}.Read(ctx, store)
-	if err != nil && !errors.Is(err, bucket.ErrNotFound) {
-		return false, err
-	}
-	later := err == nil && ledger.Epoch > c.Epoch && slices.Contains(ledger.Lives, c.CacheID)
-	if later {
-		revoked, c.Evicted, c.Barred, c.Parked = append(revoked, ledger.Revoked...), ledger.Evicted, ledger.Barred, ledger.Parked
+	latest := c.Epoch
+	for _, key := range []string{watermark.Key(c.Cluster), watermark.SpareKey(c.Cluster)} {
+		ledger, err := watermark.Entry{Key: key}.Read(ctx, store)
+		if err != nil && !errors.Is(err, bucket.ErrNotFound) {
+			return false, err
+		} else if err == nil && ledger.Epoch > latest && slices.Contains(ledger.Lives, c.CacheID) {
+			revoked, latest = append(revoked, ledger.Revoked...), ledger.Epoch
+			c.Evicted, c.Barred, c.Parked = ledger.Evicted, ledger.Barred, ledger.Parked
+		}
 	}
 	changed, err = (&planner.Request{Revoke: revoked}).Apply(c)
-	return changed || later, err
+	return changed || latest > c.Epoch, err
 }

@@ -1,12 +1,18 @@
 package fsck_test
 
 import (
+	"errors"
+	"fmt"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/bucket"
+	"github.com/shoal-fs/shoal/internal/config"
 	"github.com/shoal-fs/shoal/internal/ident"
+	"github.com/shoal-fs/shoal/internal/salvage"
 	"github.com/shoal-fs/shoal/internal/simcluster"
+	"github.com/shoal-fs/shoal/internal/watermark"
 )
 
 func TestFilesInArchivedPacksAreNamedAndComeBack(t *testing.T) {
@@ -39,5 +45,53 @@ func TestAStoreThatFailsForAWhileDamagesNoFile(t *testing.T) {
 		w.restart(func() { w.Bucket.SetOptions(bucket.MemoryOptions{BrokenEnding: "SHPK"}) })
 		defer time.AfterFunc(20*time.Second, func() { w.Bucket.SetOptions(bucket.MemoryOptions{}) }).Stop()
 		w.expectHarm()
+	})
+}
+
+func TestAnArchivedRunEndsNoCheckAndNoStop(t *testing.T) {
+	simulate(t, simcluster.Options{Seed: 4, Shards: 2, RunBytes: 4 << 10}, func(w *world) {
+		for i := range 300 { // for a catalog
+			w.put(ident.Root, fmt.Sprint(i), 100)
+		}
+		w.must(w.Admin().Flush(w.ctx, nil))
+		w.Bucket.SetOptions(bucket.MemoryOptions{ArchivedEnding: "SHCK"})
+		if problems := w.check().Problems; !strings.Contains(fmt.Sprint(problems), "is archived") {
+			w.Errorf("it finds %v", problems)
+		}
+		w.restart(func() { w.Bucket.SetOptions(bucket.MemoryOptions{}) })
+		w.expectHarm()
+	})
+}
+
+// Only an entry that tells something new has to be read.
+func TestAnArchivedHistoryStopsNoStartAfterASalvage(t *testing.T) {
+	simulate(t, simcluster.Options{Seed: 5, Shards: 1}, func(w *world) {
+		w.must(errors.Join(w.Admin().RevokeOthers(w.ctx, 9), w.Admin().RevokeOthers(w.ctx, 3), w.Stop(w.ctx)))
+		entries, err := watermark.History(w.ctx, config.NewStore(w.Bucket, ident.SeededRandom(1)), w.config().Cluster, 0)
+		w.must(err)
+		for _, entry := range entries { // as unreadable as an archived one
+			_, err := w.Bucket.Put(w.ctx, entry.Key, []byte("unreadable"), bucket.Condition{})
+			w.must(err)
+		}
+		w.must(w.Bucket.Delete(w.ctx, []string{config.Key}))
+		w.must(w.plan(salvage.Options{}).Apply(w.ctx))
+		w.must(w.Admin().Resume(w.ctx))
+	})
+}
+
+func TestASalvageNamesAPulseThatCannotBeRead(t *testing.T) {
+	simulate(t, simcluster.Options{Seed: 6, Shards: 1}, func(w *world) {
+		time.Sleep(2 * watermark.Every)
+		w.Wipe(simcluster.AllNodes)
+		key := watermark.Key(w.config().Cluster) + "-gone"
+		_, err := w.Bucket.Put(w.ctx, key, []byte("an archived pulse"), bucket.Condition{})
+		w.must(err)
+		w.Bucket.SetOptions(bucket.MemoryOptions{ArchivedEnding: "an archived pulse"})
+		_, err = salvage.Options{Bucket: w.Bucket, Random: ident.SeededRandom(1)}.Examine(w.ctx)
+		if err == nil || !strings.Contains(err.Error(), key+" fails, delete it") {
+			w.Errorf("it says %v", err)
+		}
+		w.must(w.Bucket.Delete(w.ctx, []string{key}))
+		w.must(w.plan(salvage.Options{}).Apply(w.ctx))
 	})
 }

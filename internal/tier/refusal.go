@@ -28,5 +28,14 @@ func (g *gateway) refusal(ctx context.Context, r request, cause error) error {
 	if ctx.Err() != nil {
 		return context.Cause(ctx)
 	}
-	return wire.Errorf(wire.BucketDenied, "%v", cause)
+	denied := wire.Errorf(wire.BucketDenied, "%v", cause)
+	if errors.Is(cause, bucket.ErrArchived) {
+		return archivedError{denied}
+	}
+	return denied
 }
+
+// archivedError is a refusal that concerns one object, and not the keys.
+type archivedError struct{ error }
+
+func (e archivedError) Unwrap() []error { return []error{e.error, bucket.ErrArchived} }

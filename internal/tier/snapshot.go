@@ -2,6 +2,7 @@ package tier
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/shoal-fs/shoal/internal/bucket"
@@ -99,7 +100,7 @@ func (s *Snapshot) inspect(ctx context.Context, r *run) (blocks []block, damage 
 		return nil
 	})
 	switch {
-	case wire.Is(err, wire.Stale):
+	case wire.Is(err, wire.Stale) || errors.Is(err, bucket.ErrArchived):
 		blocks, damage = r.allLost(err)
 	case wire.Is(err, wire.Corrupt) && len(stored) > 0 && !slices.ContainsFunc(damage, RunDamage.LosesKeys):
 		if !slices.ContainsFunc(damage, func(d RunDamage) bool { return d.Mended }) {

@@ -81,7 +81,8 @@ func ReadPulses(ctx context.Context, store *config.Store, cluster ident.Cluster,
 			if errors.Is(err, bucket.ErrNotFound) {
 				return nil
 			} else if err != nil {
-				return fmt.Errorf("looking for signs that node %s runs: %w", name, err)
+				return fmt.Errorf("looking for signs that node %s runs: %w; if only %s fails, delete it: a node that runs writes it again",
+					name, err, pulsePrefix(cluster)+string(name))
 			}
 			volume, _, _ := strings.Cut(string(body), " ")
 			mu.Lock()

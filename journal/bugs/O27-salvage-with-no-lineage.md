@@ -35,3 +35,7 @@ The skip also made a bug, which a tester, a model, found. After a backup of 0.2.
 
 **Not covered.** An empty bucket has no history. There a backup of `shoal stop` holds the nodes by itself. With one of a stop by a signal they can start early, and give EIO or wait until the objects arrive.
 `admin.TestNoNodeJoinsHalfABackupInAnEmptyBucket` shows that, and is expected to fail.
+
+**A second design was built for that, and dropped.** A restore always comes with empty journal folders, and a reboot never does. So only a node whose folder had served could end a stop by a signal, and any other waited for it or for `shoal start`. That made the marked test pass, and the tests of stops and restores in `admin` and `fsck` too. But it cannot tell half a backup from a whole tree whose nodes have new disks. A stopped tree of 0.2.0, whose manual lets the journals be deleted, waited for ever in `node.TestASalvageAfterTheWayBackBringsNothingOfTheUpgradeBack`, and so would a cluster whose machines are all replaced at once. Leaving out 0.2.0 would cure only backups of a stop by a signal, which the manual does not count as backups. That is an outage in plain use, against errors that end when the copy does.
+
+**On real processes,** no node joined half a backup of a stop by a signal. A salvage without the configuration and the watermarks then kept the restored run, and nothing of the undone one.
