@@ -93,6 +93,7 @@ A throw-away prototype of the mount let only GETATTR give attributes a timeout, 
 that it has not installed yet. That doubles the cost of an expired path. Here LOOKUP gives one too, and a drop that misses is repeated until the kernel has the
 inode. At first that was trusted only for inodes that the kernel had already asked about, which cost every first stat a second request.
 A racing test of 9,700 rounds could not tell the repeat from none. One that holds the reply back for 40 ms does, every time.
+The reply that brings an inode has since lost its timeout after all, since a caller can outsleep any repeat ([N26](bugs/N26-a-late-caller-keeps-attributes.md)).
 
 In a directory whose names changed in the last 2 s, a file gets a timeout of half the time since that change, from 200 ms on. With none
 at all, one republish a second cost every open of every texture a look-up. The file's own age was the other candidate, as for

@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/shoal-fs/shoal/internal/clock"
 	"github.com/shoal-fs/shoal/internal/fsop"
 	"github.com/shoal-fs/shoal/internal/ident"
 	"github.com/shoal-fs/shoal/internal/mount"
@@ -88,7 +89,7 @@ func TestOnlyOneWorkerClaimsABusyFolder(t *testing.T) {
 	wantError(t, finish(), unix.ENOENT)
 }
 
-// The kernel cannot move a folder while a rename between folders runs.
+// The kernel cannot move a folder while a rename between folders runs. This one outlasts two rounds of tries.
 func TestDotDotWaitsForAMoveThatIsHeldUp(t *testing.T) {
 	a, b := twoMounts(t, mount.RuleNoGates)
 	a.mkdirs("old/job", "new", "x/other", "y")
@@ -96,7 +97,7 @@ func TestDotDotWaitsForAMoveThatIsHeldUp(t *testing.T) {
 	finish := b.heldUp(mount.AtChange, "other", func() error { return b.rename("x/other", "y/other") })
 	must(t, a.rename("old/job", "new/job"))
 	finished := make(chan error)
-	time.AfterFunc(2*time.Second, func() { finished <- finish() })
+	time.AfterFunc(5*clock.LeaseTerm, func() { finished <- finish() })
 	wantEqual(t, "the parent", parentOf(t, inside), a.stat("new").Ino)
 	must(t, <-finished)
 }

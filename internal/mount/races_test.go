@@ -91,6 +91,7 @@ func TestStatSeesGrowthDuringALocalResize(t *testing.T) {
 // One mount moves a folder to and fro. The other uses it meanwhile, and keeps its kernel's rename lock busy.
 func TestAMovingFolderIsNeverStale(t *testing.T) {
 	a, b := twoMounts(t)
+	needStacks(t) // without them this is the test of a known bug
 	keepAFolderMoving(t, a, b)
 }
 

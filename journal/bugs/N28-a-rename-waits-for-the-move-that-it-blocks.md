@@ -29,5 +29,8 @@ A stack is read only for a request about a misplaced folder. If it cannot be rea
 
 `TestAMovingFolderIsNeverStale` passed 420 times of 420 with stacks. Without them its load gave ESTALE once in 420 runs, on three crowded cores, and the cause was not traced. That form is `TestAMovingFolderWithNoStackToReadIsNeverStale`, and is marked as a race.
 
+A later log of all requests showed how near each form comes. With stacks the mount sent none of 7,167 calls back. The kernel repeated 17, all at the start of a run, before the mount knew of any rename. Without stacks it sent 126 of 6,654 back, and such a call has no repeat left.
+The one known way in which a call with stacks could still be sent back twice was [N32](N32-a-walk-gives-up-behind-a-stuck-rename.md). It remains for a rename without them, and may have been that failure. 300 more runs of each form did not show it again.
+
 ## Cost
 The mount relies on three names of the kernel's functions.
