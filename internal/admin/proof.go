@@ -59,6 +59,26 @@ func (c *Cluster) findNode(ctx context.Context, addrs []string) (string, error) 
 	return "", errOtherBucket
 }
 
+// proveBucket is for a change to a bucket that has no configuration, so that not even a seed can be taken to use it.
+func (c *Cluster) proveBucket(ctx context.Context, s *sight) error {
+	token := ident.Mint[config.Token](ident.NewRandom())
+	withdraw, err := storeIn(c.Bucket).Deposit(ctx, token)
+	if err != nil {
+		return err
+	}
+	defer withdraw(ctx)
+	for i, n := range s.Nodes {
+		if s.nodes[i].Answered {
+			if err = c.witness(ctx, n.Addr, token); err == nil {
+				return nil
+			} else if wire.Is(err, wire.Stale) {
+				return errOtherBucket
+			}
+		}
+	}
+	return errors.Join(errors.New("no node can confirm that it uses this bucket: repeat the command"), err)
+}
+
 func (c *Cluster) witness(ctx context.Context, addr string, token config.Token) error {
 	ctx, cancel := context.WithTimeout(ctx, findTimeout)
 	defer cancel()

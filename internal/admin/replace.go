@@ -20,7 +20,7 @@ const unheardEpochs = 1 << 20
 var ErrZoneSilent = errors.New("if it cannot be reached, add --accept-loss. That gives up no write, and only a change of the configuration that it alone has seen")
 
 // ReplaceConfiguration stores the running nodes' configuration in the place of one that has been deleted from the bucket.
-// It fails with ErrNoNode if none runs. Every node in service must answer, since any of them may know of a later epoch.
+// It fails with ErrNoNode if none runs on this bucket. Every node in service must answer, since any of them may know of a later epoch.
 func (c *Cluster) ReplaceConfiguration(ctx context.Context) error { return c.replace(ctx, false) }
 
 // ReplaceConfigurationWithoutAZone goes on where ReplaceConfiguration gives ErrZoneSilent. Nothing can have been committed
@@ -31,6 +31,9 @@ func (c *Cluster) ReplaceConfigurationWithoutAZone(ctx context.Context) error {
 
 func (c *Cluster) replace(ctx context.Context, withoutAZone bool) error {
 	s, err := c.survey(ctx)
+	if err == nil {
+		err = c.proveBucket(ctx, s)
+	}
 	if err != nil {
 		return err
 	}

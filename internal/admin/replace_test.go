@@ -100,3 +100,17 @@ func TestTheConfigurationThatIsPutBackHasWhatOnlyTheBucketKnew(t *testing.T) {
 		})
 	}
 }
+
+func TestNodesPutNoConfigurationIntoACopyOfTheirBucket(t *testing.T) {
+	atSite(t, simcluster.Options{Seed: 4, Shards: 1}, func(s *site) {
+		operator := s.Admin()
+		operator.Bucket, operator.Seeds = s.backUp(), []string{s.stored().Nodes[0].Addr}
+		s.ok(operator.Bucket.Delete(s.ctx, []string{config.Key}))
+		if err := operator.ReplaceConfiguration(s.ctx); !errors.Is(err, admin.ErrNoNode) {
+			s.Errorf("it gives %v", err)
+		}
+		if _, err := admin.Config(s.ctx, operator.Bucket); !errors.Is(err, config.ErrMissing) {
+			s.Errorf("the copy has a configuration, or %v", err)
+		}
+	})
+}

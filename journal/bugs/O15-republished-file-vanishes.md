@@ -23,3 +23,5 @@ It costs a call between owners for each such purge, up to 10 s more before it, a
 | Purge nothing while any shard's checkpoint is two minutes old | One damaged shard would stop all purging, and a long `--flush-after` too |
 | Wait for the folder's next checkpoint | With many folders and a long `--flush-after`, each wait takes that long |
 | Ask only whether changes of a minute ago are stored | A rename whose coordinator was away is finished later than it is decided |
+
+On real processes with `--flush-after 1h`, every journal was lost three minutes after 11 textures had been republished. None vanished in silence: 2 had their new bytes, and the salvage listed the other 9, which gave EIO. Their renames were in a checkpoint and their new bytes were not, and the old files were gone.

@@ -11,3 +11,5 @@
 **Tests.** `admin.TestTheConfigurationIsPutBackThoughANodeHasCrashedSince` and `TestANodeWithALaterConfigurationFollowsTheOneThatIsPutBack`.
 
 **Cost.** None.
+
+On real processes all 36 unflushed files now stay.
