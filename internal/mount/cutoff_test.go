@@ -16,8 +16,8 @@ import (
 	"github.com/shoal-fs/shoal/internal/clock"
 	"github.com/shoal-fs/shoal/internal/creds"
 	"github.com/shoal-fs/shoal/internal/devcluster"
-	"github.com/shoal-fs/shoal/internal/mount"
 	"github.com/shoal-fs/shoal/internal/knownbug"
+	"github.com/shoal-fs/shoal/internal/mount"
 )
 
 // startJobs gives each job a file of old bytes, on the mount that is to be cut off.

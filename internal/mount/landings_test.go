@@ -2,14 +2,19 @@ package mount_test
 
 import (
 	"errors"
+	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
+	"github.com/shoal-fs/shoal/internal/devcluster/devtest"
 	"github.com/shoal-fs/shoal/internal/mount"
+	"github.com/shoal-fs/shoal/internal/mount/fusedev"
 )
 
 // lateBy has b make a change, and returns once a shows it. The reply is then still to reach b's kernel.
@@ -73,6 +78,16 @@ func TestALateReplyDiscardsNoStoreBehindAReadOnlyFolder(t *testing.T) {
 	wantStoreAfterLateChmod(a, b)
 }
 
+// A user's mount cannot make another mount of itself, and so cannot take the inode's lock.
+func TestALateReplyDiscardsNoStoreOnADetachedMountWithoutRoot(t *testing.T) {
+	a, b := twoMounts(t, mount.RulePromptSizes, fusedev.RuleMountAgain)
+	wantStoreAfterLateChmod(a, b.detach())
+}
+
+func TestAReplyThatIsSecondsLateDiscardsNoStore(t *testing.T) {
+	wantStoreAfterLateChmod(twoMounts(t, mount.RulePromptSizes, mount.RulePromptEnough))
+}
+
 func wantStoreAfterLateChmod(a, b folder) {
 	t := a.t
 	a.write("log", "old")
@@ -106,6 +121,30 @@ func TestAWriteBackBesideALateChmodClearsNoAppend(t *testing.T) {
 		a.wantContent("log", "OLdnE"+added[2:])
 		must(t, os.Remove(a.path("log")))
 	}
+}
+
+// The reply is the first news of another mount's append.
+func TestTheFirstStoreBesideALateChmodClearsNoAppend(t *testing.T) {
+	a, b := twoMounts(t, mount.RulePromptHearing, mount.RulePromptReplies)
+	a.write("log", "old")
+	file, view := b.mapFile("log", os.O_RDWR, 3)
+	written := writeUnheard(a, "log", 3)
+	changed := lateBy(func() error { return file.Chmod(0o600) }, func() bool { return true })
+	poke(t, view, 0, "O")
+	must(t, errors.Join(<-changed, <-written, file.Sync()))
+	a.wantContent("log", "Oldn")
+}
+
+func TestTheFirstStoreBesideALateWriteClearsNoneOfIt(t *testing.T) {
+	a, b := twoMounts(t, mount.RulePromptReplies)
+	a.write("log", "old")
+	file, view := b.mapFile("log", os.O_RDWR, 3)
+	written := lateBy(func() error { _, err := file.WriteAt([]byte("new"), 3); return err }, func() bool { return a.stat("log").Size > 3 })
+	poke(t, view, 0, "O")
+	must(t, unix.SyncFileRange(int(file.Fd()), 0, 0, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT))
+	poke(t, view, 1, "L")
+	must(t, errors.Join(<-written, file.Sync()))
+	a.wantContent("log", "OLdnew")
 }
 
 func TestAMappingReachesWhatStatShowsBesideALateChmod(t *testing.T) {
@@ -225,4 +264,29 @@ func TestAnUnseenTruncationFollowsAWriteThatHasShown(t *testing.T) {
 	written := writeUnheard(a, "spool", 1)
 	must(t, errors.Join(file.Truncate(1), <-written))
 	a.wantContent("spool", "o")
+}
+
+func TestAppendsGoOnWhileTheirLogIsSentAndEmptied(t *testing.T) {
+	devtest.Costly(t)
+	a, b := twoMounts(t)
+	a.write("log", "")
+	var jobs errgroup.Group
+	end := time.Now().Add(25 * time.Second)
+	repeat := func(file *os.File, pause time.Duration, call func(*os.File) error) {
+		jobs.Go(func() (err error) {
+			for began := time.Now(); err == nil && began.Before(end); began = time.Now() {
+				if err = call(file); time.Since(began) > 10*time.Second {
+					return fmt.Errorf("a call took %v", time.Since(began))
+				}
+				time.Sleep(pause)
+			}
+			return err
+		})
+	}
+	for _, f := range append(slices.Repeat([]folder{a}, 64), b, b) {
+		repeat(f.open("log", os.O_WRONLY|os.O_APPEND), time.Millisecond, func(log *os.File) error { _, err := log.Write(make([]byte, 50)); return err })
+	}
+	repeat(b.open("log", os.O_WRONLY), 10*time.Millisecond, func(log *os.File) error { return log.Truncate(0) })
+	repeat(a.open("log", os.O_RDONLY), time.Millisecond, func(log *os.File) error { _, err := sent(log); return err })
+	must(t, jobs.Wait())
 }

@@ -3,16 +3,13 @@ package mount_test
 import (
 	"bytes"
 	"errors"
-	"fmt"
 	"io"
 	"os"
 	"os/exec"
-	"slices"
 	"testing"
 	"time"
 	"unsafe"
 
-	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
 	"github.com/shoal-fs/shoal/internal/clock"
@@ -152,47 +149,19 @@ func TestAFailedUnseenWriteCutsNothingOffBesideALookAtCapabilities(t *testing.T)
 	wantNothingCutOff(t, false)
 }
 
-// A user's mount cannot make another mount of itself, and so cannot tell when the reply has landed.
-func TestALateReplyDiscardsNoStoreOnADetachedMountWithoutRoot(t *testing.T) {
-	knownbug.Race(t, "M11")
-	a, b := twoMounts(t, mount.RulePromptSizes, fusedev.RuleMountAgain)
-	wantStoreAfterLateChmod(a, b.detach())
-}
-
-func TestAReplyThatIsSecondsLateDiscardsNoStore(t *testing.T) {
+// The mount can see neither the caller, nor whether the inode's lock has passed to a write that waits for the page.
+func TestAnUnseenReplyThatIsSecondsLateDiscardsNoStore(t *testing.T) {
 	knownbug.Race(t, "M20")
-	wantStoreAfterLateChmod(twoMounts(t, mount.RulePromptSizes, mount.RulePromptEnough))
+	a, b := inNewFolder(t, startMount(t), startBoxed(t, mount.RulePromptSizes, mount.RulePromptEnough))
+	a.write("log", "")
+	writeAt(t, b.open("log", os.O_WRONLY), 0, "old")
+	wantStoreAfterLateChmod(a, b)
 }
 
 func TestAReadThroughThePageCacheSeesOneVersion(t *testing.T) {
 	knownbug.Race(t, "M19")
 	a, b := twoMounts(t, mount.RuleDirectReads, fusedev.RuleMapDirect)
 	wantWholeReads(t, a, b)
-}
-
-func TestAppendsGoOnWhileTheirLogIsSentAndEmptied(t *testing.T) {
-	knownbug.OnRequest(t, "A22")
-	a, b := twoMounts(t)
-	a.write("log", "")
-	var jobs errgroup.Group
-	end := time.Now().Add(25 * time.Second)
-	repeat := func(file *os.File, pause time.Duration, call func(*os.File) error) {
-		jobs.Go(func() (err error) {
-			for began := time.Now(); err == nil && began.Before(end); began = time.Now() {
-				if err = call(file); time.Since(began) > 10*time.Second {
-					return fmt.Errorf("a call took %v", time.Since(began))
-				}
-				time.Sleep(pause)
-			}
-			return err
-		})
-	}
-	for _, f := range append(slices.Repeat([]folder{a}, 64), b, b) {
-		repeat(f.open("log", os.O_WRONLY|os.O_APPEND), time.Millisecond, func(log *os.File) error { _, err := log.Write(make([]byte, 50)); return err })
-	}
-	repeat(b.open("log", os.O_WRONLY), 10*time.Millisecond, func(log *os.File) error { return log.Truncate(0) })
-	repeat(a.open("log", os.O_RDONLY), time.Millisecond, func(log *os.File) error { _, err := sent(log); return err })
-	must(t, jobs.Wait())
 }
 
 func TestAJobBehindAnothersFaultCanBeKilled(t *testing.T) {

@@ -30,6 +30,9 @@ var RulePromptResizes = rule.Declare("a change of size is made and answered at o
 // RulePromptHearing is for staging races. Without it, the mount is late to act on the announcement of a size.
 var RulePromptHearing = rule.Declare("a new size is taken in at once")
 
+// RulePromptReplies is for staging races. Without it, the reply to each change of a file is late.
+var RulePromptReplies = rule.Declare("a change is answered at once")
+
 // RulePromptEnough is for staging a race. Without it, the replies that RulePromptSizes is about outlast a fill's patience.
 var RulePromptEnough = rule.Declare("no reply is seconds late")
 
@@ -41,6 +44,9 @@ const (
 
 func init() {
 	beforeLanding = func(r *request, n *node, size uint64) {
+		if !RulePromptReplies.Kept() {
+			time.Sleep(4 * repliesLate)
+		}
 		if !RulePromptResizes.Kept() && r.Op() != fusedev.Write {
 			time.Sleep(repliesLate)
 		}

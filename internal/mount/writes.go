@@ -93,7 +93,11 @@ func (fs *fileSystem) writeDirect(r *request, n *node, in *fuse.WriteIn, data []
 		defer call.lease.Working()()
 	}
 	h, end := fs.handle(in.Fh), in.Offset+uint64(len(data))
-	_, err = fs.changeFile(r, n, fileChange{bytes: true, reach: end, mayNotReach: !w.waits && !w.appends || ahead != nil}, func() (_ fsop.Attr, err error) {
+	c := fileChange{bytes: true, reach: end, mayNotReach: !w.waits && !w.appends || ahead != nil}
+	if w.waits && ahead == nil && w.left == uint64(len(data)) {
+		c.caller = r.Thread()
+	}
+	_, err = fs.changeFile(r, n, c, func() (_ fsop.Attr, err error) {
 		var written fsclient.Written
 		if w.appends {
 			written, err = h.Append(r.Context(), writerOf(r, n), data)

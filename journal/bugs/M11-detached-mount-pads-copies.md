@@ -14,4 +14,4 @@
 
 **Cost.** Three system calls more for each call of a detached mount's own.
 
-**What remains.** A mount without root that has been detached cannot take an inode's lock either, so it allows a reply 100 ms to land. If the caller of a `chmod` or `link` wakes later than that while another mount appends, a store is lost as in [M2](M2-late-reply-discards-stores.md). Keeping a descriptor of its root would give it a way in, but would make every plain `umount` fail. `mount.TestALateReplyDiscardsNoStoreOnADetachedMountWithoutRoot` shows it, and is marked as expected to fail.
+**A second fix.** A mount without root that has been detached cannot take an inode's lock either, so it allowed a reply 100 ms to land. If the caller of a `chmod` or `link` woke later than that while another mount appended, a store was lost as in [M2](M2-late-reply-discards-stores.md). Keeping a descriptor of its root would give it a way in, but would make every plain `umount` fail. It now watches the caller's thread, as [M20](M20-write-back-clears-an-append.md) describes, and what remains is part of that bug: a caller that it cannot see still gets 100 ms. The test is `mount.TestALateReplyDiscardsNoStoreOnADetachedMountWithoutRoot`.

@@ -10,8 +10,12 @@
 
 **What failed first.** Only short fills waited, so the store was still lost after a long append. The drop alone lost a store past the kernel's size, by a job that had seen the new bytes in the page. A plain wait of 2 s took the longest call of a crowd of writers from 7 s to 9.5, since the inode's lock may pass to a write that waits for that very page.
 
-**What remains.** Such a store past the old end is still lost if the reply takes over 2 s, or 50 ms for that of a truncation, which may need the page to land. So it is if the reply had landed before the fill came, and the proof of that takes over 50 ms. The job must have learnt of the new bytes by other means than `stat`, which waits. No byte that a `write` has confirmed is lost.
+**A second fix.** A store past the old end was still lost if the reply took over 2 s, or if it had landed and the proof of that took over 50 ms. The second case failed a test once on crowded processors. Now the fill waits until the caller has run, for up to 8 s (`awaitRoom`). A caller that is in a sleep which signals end has left the kernel's part, and that proves the landing without the inode's lock. The proof gets 2 s unless the mount has written to the file in the last 3 s: only a write can hold that lock while it waits for the page.
 
-**Test.** `mount.TestAWriteBackBesideALateChmodClearsNoAppend`. `mount.TestAReplyThatIsSecondsLateDiscardsNoStore` shows what remains, and is marked as expected to fail.
+The kernel's ctime cannot serve as the proof, since a racing `stat` can bring it first.
+
+**What remains.** Such a store is still lost if the caller gets no processor for 8 s, or for 2 to 4 s if the mount cannot see it. So it is beside a truncation, which may need the page to land, and beside the mount's own writes if the caller goes on running. The job must have learnt of the new bytes by other means than `stat`, which waits. [M22](M22-first-store-saves-zeros.md) was a case that the first fix missed.
+
+**Test.** `mount.TestAWriteBackBesideALateChmodClearsNoAppend`, `mount.TestAReplyThatIsSecondsLateDiscardsNoStore`. `mount.TestAnUnseenReplyThatIsSecondsLateDiscardsNoStore` shows what remains, and is marked as expected to fail.
 
 **Cost.** A fault can wait for a late `chmod`, `futimens` or `link` on its mount.

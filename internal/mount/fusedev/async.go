@@ -97,6 +97,16 @@ func (s *sighting) awaitEnd(ctx context.Context) error {
 	}
 }
 
+// AwaitAnswer returns once a request that has been handled is over.
+func (c *Conn) AwaitAnswer(ctx context.Context, unique uint64) error {
+	for _, s := range c.find(func(s *serving) bool { return s.unique == unique }) {
+		if err := s.awaitEnd(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // giveUpAbandoned gives up the waiting requests that no process is left to want. They would keep it from ending, and a
 // write would land long after it had.
 func (c *Conn) giveUpAbandoned() {
