@@ -51,3 +51,28 @@ func TestOneThrottledPrefixDoesNotSlowTheOthers(t *testing.T) {
 		}
 	})
 }
+
+type throttledDeletes struct{ bucket.Bucket }
+
+func (throttledDeletes) Delete(context.Context, []string) error { return bucket.ErrThrottled }
+
+func TestThrottledDeletesSlowNoWrite(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := newTier(throttledDeletes{bucket.NewMemory(bucket.MemoryOptions{})}, Options{}).gateway
+		ctx, stop := context.WithCancel(Yielding(t.Context(), func() bool { return true }))
+		var writing, deleting sync.WaitGroup
+		defer deleting.Wait()
+		defer stop()
+		for range 40 {
+			deleting.Go(func() { _, _ = g.delete(ctx, []string{"old"}) })
+		}
+		time.Sleep(time.Minute)
+		began := time.Now()
+		for range 100 {
+			writing.Go(func() { check(t, g.put(ctx, "small", nil)) })
+		}
+		if writing.Wait(); time.Since(began) > time.Second {
+			t.Errorf("the writes took %v", time.Since(began))
+		}
+	})
+}

@@ -50,7 +50,7 @@ In the run of 146 s the small flushes were already in the queue when their segme
 
 **The fix made two bugs.** At first a yielding write also paused 2 s after a refusal, for the other nodes' sake; the rows of 169, 146 and 73 s have that. It made `TestWritersWaitOutTheBucketAndThenShareItsRate` fail 6 runs of 21, and is gone. And a tester of the servers, a model,
 throttled one shard's prefix, and the node's other shards missed `--flush-after` by a minute. The refused PUT no longer stood behind them, so it was repeated often enough to hold the node's one pace at its least. A write that is
-throttled again now slows nothing while new writes get through (`TestOneThrottledPrefixDoesNotSlowTheOthers`).
+throttled again now slows nothing while new writes get through (`TestOneThrottledPrefixDoesNotSlowTheOthers`). The third tester of the core, a model, showed that throttled deletes still did that, for 20 s and more. They now have a pace of their own, and then keep the writes' too (`TestThrottledDeletesSlowNoWrite`).
 
 ## Tests
 
