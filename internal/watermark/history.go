@@ -51,8 +51,8 @@ func record(ctx context.Context, b bucket.Bucket, c *config.Config) error {
 	key := historyPrefix(c.Cluster) + fmt.Sprintf(entryFormat, uint64(c.Begun), uint64(c.CacheID), len(c.Revoked), sumOf(c.Revoked))
 	entry := Ledger{Shards: make([]Series, len(c.Shards)), Recorded: time.Now().UnixNano()}
 	entry.copyFrom(c)
-	return persist(ctx, func(ctx context.Context, timeout time.Duration) error {
-		looking, cancel := context.WithTimeout(ctx, timeout/2) // a read that hangs must leave time for the PUT
+	return persist(ctx, func(ctx context.Context) error {
+		looking, cancel := context.WithTimeout(ctx, requestTimeout) // a read that hangs must leave time for the PUT
 		defer cancel()
 		_, _, err := b.Get(looking, key, bucket.Range{})
 		if err != nil && !errors.Is(err, bucket.ErrThrottled) { // whatever is there says the same

@@ -44,16 +44,9 @@ func (r *LifeRecorder) Record(ctx context.Context, c *config.Config) error {
 		}
 		r.entered = true
 	}
-	if err := viaSpare(ctx, r.bucket, c, 0, func() (ident.Epoch, error) { return r.viaLedger(ctx, c) }); err != nil {
+	if err := viaSpare(ctx, r.bucket, c, 0, func() (ident.Epoch, error) { return viaLedger(ctx, r.bucket, c, 0) }); err != nil {
 		return fmt.Errorf("noting this run of the cluster in %s: %w", Key(c.Cluster), err)
 	}
 	r.recorded.Store(true)
 	return nil
-}
-
-func (r *LifeRecorder) viaLedger(ctx context.Context, c *config.Config) (ident.Epoch, error) {
-	if ledger, _, err := fetch(ctx, r.bucket, Key(c.Cluster)); err == nil && ledger.has(c, 0) {
-		return ledger.Epoch, nil
-	}
-	return c.Epoch, copyTo(ctx, r.bucket, c)
 }

@@ -57,9 +57,9 @@ func store(ctx context.Context, b bucket.Bucket, key string, l *Ledger, only buc
 	return err
 }
 
-// viaSpare returns once the spare has the configuration as of an epoch, or else once viaLedger has put that in the ledger.
-// viaLedger returns the ledger's epoch.
-func viaSpare(ctx context.Context, b bucket.Bucket, c *config.Config, asOf ident.Epoch, viaLedger func() (ident.Epoch, error)) error {
+// viaSpare returns once the spare has the configuration as of an epoch, or else once otherwise has put that in the ledger.
+// That returns the ledger's epoch.
+func viaSpare(ctx context.Context, b bucket.Bucket, c *config.Config, asOf ident.Epoch, otherwise func() (ident.Epoch, error)) error {
 	key := SpareKey(c.Cluster)
 	spare, unchanged, unread := fetch(ctx, b, key)
 	ours := unread == nil && len(spare.Lives) > 0 && spare.Of(c)
@@ -71,7 +71,7 @@ func viaSpare(ctx context.Context, b bucket.Bucket, c *config.Config, asOf ident
 			return nil
 		}
 	}
-	since, err := viaLedger()
+	since, err := otherwise()
 	if err == nil && unread == nil && !ours {
 		spare = &Ledger{Since: since}
 		spare.copyFrom(c)

@@ -3,6 +3,7 @@ package watermark
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -101,7 +102,7 @@ func TestALedgerWhoseReadsHangIsLeftAsItIsAndStopsNoLifeOrRevocation(t *testing.
 }
 
 func TestAStartIsRecordedInASlowBucket(t *testing.T) {
-	for _, latency := range []time.Duration{3 * time.Second, 9 * time.Second} {
+	for _, latency := range []time.Duration{3 * time.Second, 4900 * time.Millisecond} {
 		synctest.Test(t, func(t *testing.T) {
 			ctx, b := t.Context(), bucket.NewMemory(bucket.MemoryOptions{MinLatency: latency, MaxLatency: latency})
 			c := &config.Config{Cluster: 1, CacheID: 1, Epoch: 1, Shards: make([]config.Shard, 1)}
@@ -115,12 +116,11 @@ func TestAStartIsRecordedInASlowBucket(t *testing.T) {
 // everyThird throttles two requests of three.
 type everyThird struct {
 	bucket.Bucket
-	requests *int
+	requests *atomic.Int64
 }
 
 func (b everyThird) refuses() bool {
-	*b.requests++
-	return *b.requests%3 != 0
+	return b.requests.Add(1)%3 != 0
 }
 
 func (b everyThird) Get(ctx context.Context, key string, part bucket.Range) ([]byte, bucket.ETag, error) {
@@ -139,12 +139,27 @@ func (b everyThird) Put(ctx context.Context, key string, data []byte, only bucke
 
 func TestAStoreThatNeverTakesTwoRequestsInARowStopsNoLifeOrDrain(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		b := everyThird{bucket.NewMemory(bucket.MemoryOptions{}), new(int)}
+		b := everyThird{bucket.NewMemory(bucket.MemoryOptions{}), new(atomic.Int64)}
 		c := &config.Config{Cluster: 1, CacheID: 1, Epoch: 1, Shards: make([]config.Shard, 1)}
 		lifeErr := NewLifeRecorder(b).Record(t.Context(), c)
 		c.Epoch, c.Barred = 2, []ident.NodeName{"n1"}
 		if err := errors.Join(lifeErr, CopyAccess(t.Context(), b, c)); err != nil {
 			t.Error(err)
+		}
+	})
+}
+
+func TestAccessThatThePlannerHasCopiedCostsTheTimeOfOneRequest(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const latency = 4 * time.Second
+		ctx, b := t.Context(), bucket.NewMemory(bucket.MemoryOptions{MinLatency: latency, MaxLatency: latency})
+		c := &config.Config{Cluster: 1, CacheID: 1, Epoch: 1, Shards: make([]config.Shard, 1)}
+		lifeErr := NewLifeRecorder(b).Record(ctx, c)
+		c.Epoch, c.Barred = 2, []ident.NodeName{"n1"}
+		plannerErr := NewWriter(b).Write(ctx, c, nil, time.Now())
+		began := time.Now()
+		if err := errors.Join(lifeErr, plannerErr, CopyAccess(ctx, b, c)); err != nil || time.Since(began) > latency {
+			t.Errorf("it gave %v after %v", err, time.Since(began))
 		}
 	})
 }

@@ -12,12 +12,15 @@ A node notes its life in the history before its first seal. So that a read that 
 
 ## Fix
 
-A try that runs out of time gives the next twice as much, until each request has 10 s. That is twice what a request for the configuration has, so a node that can join can also flush.
+Each request has the 5 s that one for the configuration has, so a node that can join can also flush.
+
+The same tester found that `node drain` never returned in such a bucket. Its copy of the drained names had the same limit, lost every race with the planner's writes, and had to fit into the 10 s for which a command waits for a node.
+Timeouts that doubled, which was the first fix, did not help there. The copy now looks first whether the planner has made it, and reads the history meanwhile.
 
 ## Tests
 
-`watermark.TestAStartIsRecordedInASlowBucket`.
+`watermark.TestAStartIsRecordedInASlowBucket` and `TestAccessThatThePlannerHasCopiedCostsTheTimeOfOneRequest`.
 
 ## Cost
 
-`revoke` gives up on the second copy after three lost requests in a row, and not eight.
+`revoke` gives up on the second copy after four lost requests in a row, and not eight. It makes one more GET.
