@@ -21,3 +21,8 @@ Such a pack counts as unread, like one that is missing: what is known to be live
 ## Cost
 
 A pack with a file whose metadata is really lost is read again from time to time.
+
+## Other passing failures
+
+The third tester of the core, a model, asked whether those can write a pack off too. By reading: not errors, throttling, refused keys or a 404, which all leave the pack for later. Only four damaged bodies in a row can, if a live chunk then cannot be read by itself either, or the index was hit.
+That costs space alone. A write-off stops counting the dead bytes, and the pack is still deleted only once no chunk is in it.
