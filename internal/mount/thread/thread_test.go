@@ -6,8 +6,10 @@ import (
 	"runtime"
 	"slices"
 	"strconv"
+	"sync"
 	"syscall"
 	"testing"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -69,5 +71,46 @@ func TestBothWaysFindSharedMappings(t *testing.T) {
 		t.Skip("this file system gives its mappings another device than its files")
 	} else if !slices.Equal(found, want) || !slices.Equal(parsed, want) {
 		t.Errorf("the query finds %x and the text has %x, want %x", found, parsed, want)
+	}
+}
+
+// A splice to a full socket keeps its pipe locked, so a read of the pipe sleeps with its bytes at hand.
+func TestAReadThatIsHeldUpDoesNotWaitForSomethingToCome(t *testing.T) {
+	var pipe [2]int
+	must(t, unix.Pipe2(pipe[:], unix.O_CLOEXEC))
+	sockets, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
+	must(t, err)
+	var calls sync.WaitGroup
+	defer func() {
+		_, _ = unix.Shutdown(sockets[1], unix.SHUT_RDWR), unix.Close(pipe[1])
+		calls.Wait()
+		_, _, _ = unix.Close(pipe[0]), unix.Close(sockets[0]), unix.Close(sockets[1])
+	}()
+	sleepIn := func(number uint64, call func()) ID {
+		started := make(chan ID)
+		calls.Go(func() {
+			runtime.LockOSThread()
+			started <- ID(unix.Gettid())
+			call()
+		})
+		for id, end := <-started, time.Now().Add(time.Minute); time.Now().Before(end); time.Sleep(time.Millisecond) {
+			if seen, err := id.WaitingCall(); err == nil && seen.number == number {
+				return id
+			}
+		}
+		t.Skip("this kernel does not hold the call up")
+		return 0
+	}
+	if !sleepIn(unix.SYS_READ, func() { _, _ = unix.Read(sockets[0], make([]byte, 1)) }).SleepsInRead() {
+		t.Error("a read of an empty socket does not count as waiting")
+	}
+	for err == nil {
+		_, err = unix.SendmsgN(sockets[0], make([]byte, 4096), nil, nil, unix.MSG_DONTWAIT)
+	}
+	_, err = unix.Write(pipe[1], []byte("x"))
+	must(t, err)
+	sleepIn(unix.SYS_SPLICE, func() { _, _ = unix.Splice(pipe[0], nil, sockets[0], nil, 1, 0) })
+	if sleepIn(unix.SYS_READ, func() { _, _ = unix.Read(pipe[0], make([]byte, 1)) }).SleepsInRead() {
+		t.Error("a read whose bytes have come counts as waiting for them")
 	}
 }
