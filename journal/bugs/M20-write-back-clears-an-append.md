@@ -10,7 +10,7 @@
 
 **What failed first.** Only short fills waited, so the store was still lost after a long append. The drop alone lost a store past the kernel's size, by a job that had seen the new bytes in the page. A plain wait of 2 s took the longest call of a crowd of writers from 7 s to 9.5, since the inode's lock may pass to a write that waits for that very page.
 
-**A second fix.** A store past the old end was still lost if the reply took over 2 s, or if it had landed and the proof of that took over 50 ms. The second case failed a test once on crowded processors. Now the fill waits until the caller has run, for up to 8 s (`awaitRoom`). A caller that is in a sleep which signals end has left the kernel's part, and that proves the landing without the inode's lock. The proof gets 2 s unless the mount has written to the file in the last 3 s: only a write can hold that lock while it waits for the page.
+**A second fix.** A store past the old end was still lost if the reply took over 2 s, or if it had landed and the proof of that took over 50 ms. The second case failed a test once on crowded processors. Now the fill waits until the caller has run, for up to 8 s (`makeRoom`). At first a fill skipped that wait if the kernel had just refused a size, and the new test failed in its first crowded run. A caller that is in a sleep which signals end has left the kernel's part, and that proves the landing without the inode's lock. The proof gets 2 s unless the mount has written to the file in the last 3 s: only a write can hold that lock while it waits for the page.
 
 The kernel's ctime cannot serve as the proof, since a racing `stat` can bring it first.
 
