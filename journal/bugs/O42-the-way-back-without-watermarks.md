@@ -14,4 +14,4 @@
 
 **Cost.** A salvage without the configuration and the watermarks makes up to four more GETs for each shard and each of its owners in the first life. Not measured. It trusts the nodes' clocks to order a run of 0.2.0 and the upgrade.
 
-**Left (open).** If 0.2.0 has stored no checkpoint since the way back, the bucket shows no sign of it, and no fix is possible. One is also missed if each lies behind four undone objects of its own epoch. `node.TestASalvageWithNoWatermarksFindsTheWayBackThoughNothingWasWrittenSince` is marked as failing.
+**Left (open).** If 0.2.0 has stored no checkpoint since the way back, the bucket shows no sign of it, and no fix is possible. The same holds for any restore that loses both objects before its `shoal start`. One is also missed if each lies behind four undone objects of its own epoch. `node.TestASalvageWithNoWatermarksFindsTheWayBackThoughNothingWasWrittenSince` is marked as failing.
