@@ -19,11 +19,14 @@
 | Damage to a volume's stamp of its life makes the node refuse its own journal | True, and it must. It now says why: [J21](bugs/J21-damaged-stamp-blames-the-bucket.md) |
 | A live journal folder is deleted | Fixed: [J15](bugs/J15-writes-into-deleted-files.md) |
 | A node that is cut off and silent in turn | Fixed: [E7](bugs/E7-a-flapping-node-makes-epochs.md) |
+| With old disks in all three zones, putting the newest back stranded the shards that had carried on | Right, by reading. Those shards had begun new segments on the old disks, so for them the newest disks are the old ones. Nothing shows whether they took writes meanwhile, so they wait for a salvage |
+| A rolling restart once took over 150 s | Not reproduced, and that run kept no log. A restart waits for nodes in two other zones to be in service, and a busy cluster could keep [a sound node out for good](bugs/E9-a-sound-node-is-kept-out-after-a-cut.md). That is a guess |
+| Heaps may not level off | In 150 simulated minutes of making and removing files, with a resize every five, three nodes and their clients grew from 17.3 to 19.4 MB, and from 214 to 217 goroutines. From the 60th minute to the 120th, 85% of the growth was the record of who holds which lease. It keeps ended leases until a node has 4 million, or about 380 MB, so a busy node's heap rises for hours before it levels off. The goroutines were not traced, and no real mount took part |
 | A rename starves at a participant whose overlay stays full, and `status` asks a node that loses large packets | Ruled out: a test of each passed, since [J1](bugs/J1-records-jam-the-journal.md) and [B4](bugs/B4-node-that-carries-no-data.md) |
 
 ## New seeds
 About 3,900 seeds, on three builds, failed 11 times, and none lost data or gave a wrong answer. Three failures were [J16](bugs/J16-damaged-header-leaves-no-way-out.md), two [J18](bugs/J18-posted-replies-jam-a-link.md) and one [J19](bugs/J19-cold-and-paced-write-never-ends.md).
-Seed 1200120, a write of 10.8 s with a small cache and journal, is probably that too: it passed 15 times after the fix, but its cause was not traced.
+Seed 1200120, a write of 10.8 s with a small cache and journal, is probably that too: it passed 15 times after the fix, but its cause was not traced. In 30 later runs its longest wait was 7.3 s, as a zone's journal disks failed their reads and one node exited. Seed 1193 never passed 3 s in 30 runs, and in 40 more none of its large writes spent 1.5 s on loads and room together. So both stalls remain unexplained.
 Four were the simulator's own. Once two overlapping stops wiped a disk under a starting node. Three times its operator did not declare the wiped volume of a draining node lost, though `shoal status` asked for that. After those fixes 4,490 more seeds passed.
 
 ## Six to sixty and back, on one machine
