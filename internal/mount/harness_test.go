@@ -94,7 +94,9 @@ func serveChild(dir, addrs, credentialFile string, omitted []string) error {
 	}
 	ctx, stop := signal.NotifyContext(context.Background(), unix.SIGTERM)
 	defer stop()
-	if !keeper.Started() {
+	if keeper.Started() && !mount.RulePromptStart.Kept() {
+		time.Sleep(2 * time.Second)
+	} else if !keeper.Started() {
 		go func() {
 			_, _ = io.Copy(io.Discard, os.Stdin) // until the test has gone
 			stop()

@@ -33,6 +33,9 @@ var RulePromptHearing = rule.Declare("a new size is taken in at once")
 // RulePromptReplies is for staging races. Without it, the reply to each change of a file is late.
 var RulePromptReplies = rule.Declare("a change is answered at once")
 
+// RulePromptStart is for staging a race. Without it, each serving process of a kept mount is slow to start.
+var RulePromptStart = rule.Declare("a successor starts at once")
+
 // RulePromptEnough is for staging a race. Without it, the replies that RulePromptSizes is about outlast a fill's patience.
 var RulePromptEnough = rule.Declare("no reply is seconds late")
 
