@@ -347,3 +347,28 @@ func TestAJobBehindTheMountsOwnLookupCanBeKilled(t *testing.T) {
 	must(t, finish())
 	wantEqual(t, "the parent", parent.Ino, a.stat("new").Ino)
 }
+
+// overlay mounts overlayfs with a folder as its lower layer, and returns where.
+func (f folder) overlay(lower string) string {
+	t, local := f.t, f.t.TempDir()
+	needRoot(t)
+	must(t, unix.Mount("none", local, "tmpfs", 0, "size=1m"))
+	t.Cleanup(func() { must(t, unix.Unmount(local, unix.MNT_DETACH)) })
+	must(t, errors.Join(os.Mkdir(local+"/upper", 0o755), os.Mkdir(local+"/work", 0o755), os.Mkdir(local+"/all", 0o755)))
+	layers := fmt.Sprint("lowerdir=", f.path(lower), ",upperdir=", local, "/upper,workdir=", local, "/work")
+	if err := unix.Mount("none", local+"/all", "overlay", 0, layers); err != nil {
+		t.Skip("overlayfs cannot be mounted here:", err)
+	}
+	return local + "/all"
+}
+
+// overlayfs keeps what it has looked up, so it must not get a stand-in.
+func TestAFolderThatAMkdirFindsThroughAnOverlayStaysUsable(t *testing.T) {
+	a, b := twoMounts(t)
+	a.mkdirs("image/etc")
+	a.write("image/etc/hosts", "")
+	all := b.overlay("image")
+	wantError(t, unix.Mkdir(all+"/etc", 0o755), unix.EEXIST)
+	_, err := os.ReadDir(all + "/etc")
+	must(t, errors.Join(err, unix.Stat(all+"/etc/hosts", new(unix.Stat_t))))
+}

@@ -435,16 +435,9 @@ func TestAnOverlayOfASquashingMountIsWritable(t *testing.T) {
 	farm := a.mountedAs(creds.Identity{Name: "farm", Role: creds.Client, SquashRoot: true})
 	a.mkdirs("image/etc")
 	a.write("image/etc/hosts", "")
-	local := t.TempDir()
-	must(t, unix.Mount("none", local, "tmpfs", 0, "size=1m"))
-	defer func() { must(t, unix.Unmount(local, unix.MNT_DETACH)) }()
-	must(t, errors.Join(os.Mkdir(local+"/upper", 0o755), os.Mkdir(local+"/work", 0o755), os.Mkdir(local+"/all", 0o755)))
-	layers := fmt.Sprint("lowerdir=", farm.path("image"), ",upperdir=", local, "/upper,workdir=", local, "/work")
-	if err := unix.Mount("none", local+"/all", "overlay", 0, layers); err != nil {
-		t.Skip("overlayfs cannot be mounted here:", err)
-	}
+	all := farm.overlay("image")
 	for range 3 {
-		must(t, errors.Join(unix.Access(local+"/all/etc", unix.W_OK), unix.Access(local+"/all/etc/hosts", unix.W_OK)))
+		must(t, errors.Join(unix.Access(all+"/etc", unix.W_OK), unix.Access(all+"/etc/hosts", unix.W_OK)))
 	}
 }
 

@@ -15,6 +15,9 @@ Before it walks to a folder's new parent, the mount waits for the lock of the ol
 A program's own walk to the new place could overtake the caller in the same way. Such a call needs only to know that the name is taken. So where its stack shows a first look-up of the name that it creates, it gets a stand-in, which the kernel never has to move.
 That also spares the folder the twin that `mkdir -p` used to make of it.
 
+The first form of that also gave one to overlayfs, which keeps what it finds. With the tree as a lower layer, `mkdir` of a folder that was there left it ESTALE for good. A new tester of the fixes, a model, found that.
+A stack that goes through such a file system now gets none (`TestAFolderThatAMkdirFindsThroughAnOverlayStaysUsable`).
+
 ## What is left
 Without the stack the mount cannot tell that name from a step of the path, which must not get a stand-in. A walk can still overtake the caller there.
 

@@ -16,7 +16,7 @@ const (
 	Creating
 	// Arrived is an access or a chdir that has found its inode, and checks the permissions that it is about.
 	Arrived
-	// Stacked is inside overlayfs, which asks in the name of its mounter, and for other permissions than the call does.
+	// Stacked is inside a file system such as overlayfs, which keeps what it finds, and asks for other permissions than the call does.
 	Stacked
 )
 
@@ -31,10 +31,10 @@ func (id ID) Stage() Stage {
 		return Changing
 	case isIn("link_path_walk"):
 		return Walking
+	case bytes.Contains(stack, []byte(" ovl_")), bytes.Contains(stack, []byte(" ecryptfs_")):
+		return Stacked
 	case isIn("filename_create") && isIn("fuse_lookup_name"):
 		return Creating
-	case isIn("ovl_permission"), isIn("ovl_lookup"), isIn("ovl_dentry_revalidate_common"):
-		return Stacked
 	case isIn("fuse_permission") && !isIn("filename_lookup") && (isIn("do_faccessat") || bytes.Contains(stack, []byte("chdir+"))):
 		return Arrived
 	}
