@@ -11,6 +11,7 @@ import (
 
 	"github.com/shoal-fs/shoal/internal/clock"
 	"github.com/shoal-fs/shoal/internal/fsclient"
+	"github.com/shoal-fs/shoal/internal/fsop"
 	"github.com/shoal-fs/shoal/internal/mount/fusedev"
 	"github.com/shoal-fs/shoal/internal/mount/ledger"
 )
@@ -124,6 +125,18 @@ func (fs *fileSystem) revokeOwners(dir *node) {
 		ctx, cancel := context.WithTimeout(fs.ctx, clock.LeaseTerm)
 		defer cancel()
 		_ = fs.coverOwners(ctx, dir)
+	}
+}
+
+// tellTwins follows this mount's own change of a directory's attributes. That revokes no lease here, and its reply is for one node.
+func (fs *fileSystem) tellTwins(dir *node, attr *fsop.Attr) {
+	for _, twin := range fs.nodesOf(dir.ino) {
+		if twin != dir {
+			twin.mu.Lock()
+			twin.noteAttr(attr)
+			twin.mu.Unlock()
+			fs.revokeOwners(twin)
+		}
 	}
 }
 

@@ -81,6 +81,19 @@ func TestTheNewOwnerOfAnOpenFolderCanChmodItAtOnce(t *testing.T) {
 	eventually(t, "the new owner of a folder that a predecessor opened may chmod", func() bool { return chmod() == nil })
 }
 
+// The move is made during a rename here, so the new path leads to a twin of the folder that is open.
+func TestAChownReachesAFolderThatIsOpenUnderItsOldPath(t *testing.T) {
+	a, b := twoMounts(t, mount.RuleNoGates, mount.RuleFollow)
+	needRoot(t)
+	a.mkdirs("old/job", "new", "x/other", "y")
+	began, held := time.Now(), b.open("old/job", os.O_RDONLY)
+	finish := b.heldUp(mount.AtChange, "other", func() error { return b.rename("x/other", "y/other") })
+	must(t, errors.Join(a.rename("old/job", "new/job"), os.Chown(b.path("new/job"), present, present), finish()))
+	if err := as(present, present, nil, func() error { return held.Chmod(0o700) }); time.Since(began) < time.Second { // as above
+		must(t, err)
+	}
+}
+
 // losesAnothersFile has a put another user's file under a name in a sticky folder after b's kernel has checked it.
 func losesAnothersFile(t *testing.T, a, b folder) (lost bool) {
 	needRoot(t)
