@@ -247,3 +247,26 @@ func TestAClientStaysThroughTheLossOfTheConfigurationAndTheWatermarks(t *testing
 		w.expect(frame, contents("frame", 1000))
 	})
 }
+
+// Only the configuration knows what the restored tree was to skip.
+func TestASalvageAfterARestoreRepeatsNoInodeNumberOfAnUndoneSalvage(t *testing.T) {
+	simulate(t, simcluster.Options{Seed: 89, Shards: 1, Bucket: &bucket.MemoryOptions{}}, func(w *world) {
+		w.put(ident.Root, "sunday", 1000)
+		w.must(w.Stop(w.ctx))
+		restore := backUp(w)
+		var born [2]ident.Pos
+		for i := range born {
+			w.Wipe(simcluster.AllNodes)
+			w.must(w.Admin().Resume(w.ctx))
+			w.must(w.Bucket.Delete(w.ctx, []string{config.Key}))
+			w.must(w.plan(salvage.Options{}).Apply(w.ctx))
+			w.startAll()
+			born[i] = w.put(ident.Root, "monday", 1000).Born()
+			w.must(w.Stop(w.ctx))
+			restore()
+		}
+		if born[0] == born[1] {
+			w.Errorf("both runs go on from position %d", born[0])
+		}
+	})
+}

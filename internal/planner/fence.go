@@ -53,7 +53,7 @@ func (r *Request) Recall(ctx context.Context, store *config.Store, c *config.Con
 	if err != nil {
 		return err
 	}
-	r.Undone = watermark.Undone(entries, c)
+	r.Undone, r.Strangers = watermark.Undone(entries, c), watermark.Strangers(entries, c)
 	r.Revoke, err = watermark.Revocations(ctx, store, entries, c.Revoked)
 	return err
 }
@@ -73,9 +73,10 @@ func (r *Request) resume(draft *config.Config) error {
 			// which has outlived its run overwrites nothing. A journal of an earlier format is known only by its epochs.
 			undone = max(undone, draft.Epoch) + ident.Epoch(uint32(r.Life))
 		}
-		if draft.BeginLife(r.Life, undone); r.Undone != 0 && draft.AtRest() {
+		if draft.BeginLife(r.Life, undone); (r.Undone != 0 || r.Strangers > draft.Strangers) && draft.AtRest() {
 			draft.SkipPositions()
 		}
+		draft.Strangers = r.Strangers
 	}
 	return nil
 }

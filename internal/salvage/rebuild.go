@@ -30,6 +30,7 @@ const (
 func (s *state) rebuild(ctx context.Context) (base config.Checkpoint, _ error) {
 	shard := &s.config.Shards[s.id]
 	s.last = max(s.last, s.remains.Last, s.series.Last(), shard.Base.Through+shard.Skip) + skippedPositions
+	s.last += ident.Pos(uint32(s.epoch) * 0x9e3779b1) // far from a salvage in a run that a restore has undone, which had another epoch
 	for _, loss := range s.losses {
 		for err := namespace.ErrUnfinished; err != nil; {
 			if err = s.update(func(t *namespace.Txn) error { return t.Undo(loss) }); err != nil && !errors.Is(err, namespace.ErrUnfinished) {

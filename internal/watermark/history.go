@@ -107,6 +107,18 @@ func Undone(entries []Entry, c *config.Config) (begun ident.Epoch) {
 	return begun
 }
 
+// Strangers counts the lives that have not led to the configuration. More than at the last start show a restore, also of a
+// backup that has run elsewhere, and has later epochs than all that it undoes.
+func Strangers(entries []Entry, c *config.Config) int {
+	lives := map[ident.CacheID]bool{}
+	for _, e := range entries {
+		if e.Begun > c.LivesForgotten && !c.Lineage().Includes(e.life, 0) {
+			lives[e.life] = true
+		}
+	}
+	return len(lives)
+}
+
 // Revocations returns each serial that the entries name, in order. It does not read an entry whose list begins the known one.
 func Revocations(ctx context.Context, store *config.Store, entries []Entry, known []uint64) ([]uint64, error) {
 	lists := make([][]uint64, len(entries))

@@ -10,9 +10,14 @@
 
 A salvage also counted skipped positions among the records that it had taken. It now counts records.
 
-**Test.** `admin.TestARestoredTreeGivesOutNoInodeNumberOfAnUndoneRun`.
+Another tester, a model, found two gaps in that.
 
-**Cost.** One checkpoint for each shard after a restore. New inode numbers then need more than 32 bits. A field is appended to a shard and to a link. A tree that has come through about 200 restores in a row has used half of its positions, and skips no more.
+- A backup that had been started in a drill had later epochs than the undone run, which was then overlooked. A start now also skips if the history has more lives outside the lineage than at the last one.
+- A salvage just after the start no longer knew of the gap, and skipped exactly as far as a salvage in the undone run had. Each salvage now skips up to 2^32 more, by a hash of its epoch.
+
+**Tests.** `admin.TestARestoredTreeGivesOutNoInodeNumberOfAnUndoneRun`, `TestABackupThatADrillHasStartedGivesOutNoInodeNumberOfTheUndoneRun` and `fsck.TestASalvageAfterARestoreRepeatsNoInodeNumberOfAnUndoneSalvage`.
+
+**Cost.** One checkpoint for each shard after a restore. New inode numbers then need more than 32 bits. Fields are appended to the configuration, a shard, a link and the request. A tree that has come through about 200 restores in a row has used half of its positions, and skips no more.
 
 | Passed over | Why |
 | --- | --- |
@@ -20,4 +25,4 @@ A salvage also counted skipped positions among the records that it had taken. It
 | A generation in each inode, for the kernel's handles | It also covers an empty bucket. But it adds to every stored and cached inode, and the numbers would still come twice |
 | Skip at every start | Each would rewrite every shard, and there are positions for only 200 |
 
-**Left (open).** An empty bucket has no history, so nothing shows that there was a restore. `admin.TestARestoreThatDeletesAllElseGivesOutNoInodeNumberAgain` is marked as failing. The way back to a crashed tree of 0.2.0 skips nothing either.
+**Left (open).** An empty bucket has no history, so nothing shows that there was a restore. `admin.TestARestoreThatDeletesAllElseGivesOutNoInodeNumberAgain` is marked as failing. The way back to a crashed tree of 0.2.0 skips nothing either, and nor does a drill's bucket that was stopped by a signal, if nodes join it before `shoal start`.
