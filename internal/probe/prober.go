@@ -26,7 +26,8 @@ const (
 	bucketBytes   = 64 << 10
 	bucketTimeout = 10 * time.Second
 	bucketRetry   = 2 * time.Second
-	barredAfter   = 3 // failures
+	largeRetry    = 20 * time.Second // once there is a verdict
+	barredAfter   = 3                // failures
 	pulsesKept    = 6
 )
 
@@ -42,10 +43,10 @@ type Options struct {
 	// CacheLatency returns what reads of the cache disk have taken since it was last called.
 	CacheLatency func() time.Duration
 	Bucket       bucket.Bucket
-	// PutsFail reports whether the node's own writes to the bucket keep failing. The bucket is then probed again.
-	PutsFail func() bool
-	Random   *rand.Rand
-	Log      *slog.Logger
+	// FailingPut returns the size of a write to the bucket that keeps failing. The bucket is then probed again.
+	FailingPut func() (bytes int64, failing bool)
+	Random     *rand.Rand
+	Log        *slog.Logger
 }
 
 // Prober probes one boot of one node. Until Start it reports that nothing is proven.
@@ -61,7 +62,8 @@ type Prober struct {
 	// These are set once the work has succeeded.
 	synced, echoed, stored bool
 	storing, barred        bool
-	storeFailures          int // in a row
+	storeFailures          int   // in a row
+	refusedBytes           int64 // the size of the last large probe, unless it passed
 	storeAfter             time.Time
 	pulses                 [pulsesKept]Millis // the newest first
 	pulsesAnswered         int                // in a row
@@ -112,9 +114,11 @@ func (p *Prober) probe(ctx context.Context, due time.Time) {
 		next.peer = peer.Boot
 		p.running.Go(func() { p.echo(ctx, next, peer) })
 	}
-	if (self.State == config.Joining && !p.stored || p.barred || p.o.PutsFail()) && !p.storing && due.After(p.storeAfter) {
+	size, failing := p.o.FailingPut()
+	if (self.State == config.Joining && !p.stored || p.barred || failing) && !p.storing && due.After(p.storeAfter) {
+		size = max(size, p.refusedBytes)
 		p.storing = true
-		p.running.Go(func() { p.store(ctx) })
+		p.running.Go(func() { p.store(ctx, size) })
 	}
 	busy := p.syncing
 	p.syncing = true
@@ -166,8 +170,12 @@ func (p *Prober) syncEnded(err error) {
 }
 
 // store takes throttling for success: the store was reached, and would slow any node alike.
-func (p *Prober) store(ctx context.Context) {
+func (p *Prober) store(ctx context.Context, failingBytes int64) {
 	err := p.writeAndRead(ctx)
+	large := err == nil && failingBytes > bucketBytes
+	if large {
+		err = p.sendLarge(ctx, failingBytes)
+	}
 	passed := err == nil || errors.Is(err, bucket.ErrThrottled)
 	if !passed && ctx.Err() == nil {
 		p.complain.Do(func() { p.o.Log.Warn("this node cannot write to the bucket and read back", "error", err) })
@@ -176,9 +184,26 @@ func (p *Prober) store(ctx context.Context) {
 	defer p.mu.Unlock()
 	p.storing, p.stored, p.storeAfter = false, passed, time.Now().Add(bucketRetry)
 	if p.storeFailures++; passed {
-		p.storeFailures = 0
+		p.storeFailures, p.refusedBytes = 0, 0
+	} else if large {
+		p.refusedBytes = failingBytes
 	}
 	p.barred = errors.Is(err, bucket.ErrDenied) || p.storeFailures >= barredAfter
+	if large && (passed || p.barred) {
+		p.storeAfter = time.Now().Add(largeRetry)
+	}
+}
+
+// sendLarge finds out whether the way to the store refuses bodies of a size. Its condition cannot hold, so it stores nothing.
+// A link that is only too thin for it passes.
+func (p *Prober) sendLarge(ctx context.Context, size int64) error {
+	ctx, cancel := context.WithTimeout(ctx, bucketTimeout)
+	defer cancel()
+	_, err := p.o.Bucket.Put(ctx, BucketKey, make([]byte, size), bucket.Condition{Absent: true})
+	if errors.Is(err, bucket.ErrCondition) || ctx.Err() != nil {
+		return nil
+	}
+	return err
 }
 
 func (p *Prober) writeAndRead(ctx context.Context) error {

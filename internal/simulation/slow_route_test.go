@@ -43,26 +43,35 @@ func TestANodeWithASlightlySlowRouteToTheBucketIsNamed(t *testing.T) {
 
 func TestANodeWhoseProxyRefusesItsPutsGivesUpItsShards(t *testing.T) {
 	t.Parallel()
-	for refusal, leastRefused := range map[error]int{bucket.ErrThrottled: 0, bucket.ErrTooLarge: 100 << 10} {
-		inWorld(t, simcluster.Options{Seed: 1, Shards: 3}, func(w world) {
-			writer := w.client("writer")
-			for i, owner := 0, ""; owner != "n0"; i++ { // which also plans
-				owner = w.owner(w.newFile(writer, w.create(writer, ident.Root, fmt.Sprint(i), syscall.S_IFDIR), "f", 200<<10).ino)
-			}
-			w.SetProxy("n0", func(bodyBytes int) error {
-				if bodyBytes < leastRefused {
-					return nil
-				}
-				return refusal
-			})
-			ctx, cancel := context.WithTimeout(w.ctx, 30*time.Second)
-			defer cancel()
-			if err := w.Admin().Flush(ctx, nil); err != nil {
-				w.Errorf("while one proxy says %q, a flush gave %v", refusal, err)
-			}
-			w.wantProblem("n0", "its proxy")
-		})
+	for refusal, leastRefused := range map[error]int{bucket.ErrThrottled: 0, bucket.ErrTooLarge: 100 << 10, syscall.ECONNRESET: 100 << 10} {
+		flushPastAProxy(t, refusal, leastRefused)
 	}
+}
+
+func TestANodeWhoseProxyThrottlesOnlyLargePutsGivesUpItsShards(t *testing.T) {
+	knownbug.Open(t, "E10")
+	flushPastAProxy(t, bucket.ErrThrottled, 100<<10)
+}
+
+func flushPastAProxy(t *testing.T, refusal error, leastRefused int) {
+	inWorld(t, simcluster.Options{Seed: 1, Shards: 3}, func(w world) {
+		writer := w.client("writer")
+		for i, owner := 0, ""; owner != "n0"; i++ { // which also plans
+			owner = w.owner(w.newFile(writer, w.create(writer, ident.Root, fmt.Sprint(i), syscall.S_IFDIR), "f", 200<<10).ino)
+		}
+		w.SetProxy("n0", func(bodyBytes int) error {
+			if bodyBytes < leastRefused {
+				return nil
+			}
+			return refusal
+		})
+		ctx, cancel := context.WithTimeout(w.ctx, 30*time.Second)
+		defer cancel()
+		if err := w.Admin().Flush(ctx, nil); err != nil {
+			w.Errorf("while one proxy says %q, a flush gave %v", refusal, err)
+		}
+		w.wantProblem("n0", "its proxy")
+	})
 }
 
 func TestAStoreThatIsSlowOrThrottlesForAllIsBlamedOnNoNode(t *testing.T) {

@@ -2,7 +2,6 @@ package tier
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -90,13 +89,15 @@ func (t *Tier) Starved() string {
 	return fmt.Sprintf("%v, and has taken no PUT for over %v", bucket.ErrThrottled, starvedAfter)
 }
 
-// RefusedAsTooLarge reports whether PUTs keep failing for their size, which no small probe would show.
-func (t *Tier) RefusedAsTooLarge() bool {
+// FailingPut returns the size of a PUT that keeps failing, if one does.
+func (t *Tier) FailingPut() (bytes int64, failing bool) {
 	f := &t.gateway.failures
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	last := f.latest["put"]
-	return errors.Is(last.cause, bucket.ErrTooLarge) && time.Since(last.at) < failingMemory
+	if last, found := f.latest["put"]; found && time.Since(last.at) < failingMemory {
+		return last.size, true
+	}
+	return 0, false
 }
 
 // Failing returns the kinds of request to the bucket that keep failing.

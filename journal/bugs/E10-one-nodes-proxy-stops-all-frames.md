@@ -7,10 +7,12 @@ With a route of 4.7 s the node lost its shards whenever a read was 4 s overdue, 
 
 **Cause.** A 503 counts as throttling, which is blamed on no node. The probe of the bucket is too small to meet a 413. Nothing compared how long the nodes' requests took.
 
-**Fix.** Each node already stores a pulse every 2 s, and now reports the quickest and the slowest of the last six. One that fails counts as 2 s. A node is relieved if its quickest takes 1 s, and four times the typical node's slowest. A node that is being throttled at all reports its slowest as 2 s, so a store that throttles most nodes gets none relieved. PUTs that keep failing with 413 bar the node as refused keys do.
+**Fix.** Each node already stores a pulse every 2 s, and now reports the quickest and the slowest of the last six. One that fails counts as 2 s. A node is relieved if its quickest takes 1 s, and four times the typical node's slowest. A node that is being throttled at all reports its slowest as 2 s, so a store that throttles most nodes gets none relieved. While a large PUT keeps failing, the node's probe of the bucket also sends a body of that size, under a condition that cannot hold. If that fails too, the node is barred as for refused keys. A failure of one shard's keys alone thus relieves nobody.
 
-**Passed over.** Telling a proxy's 503 from the store's by its body: a proxy that limits the rate sends the same page, and that is real throttling. Comparing like with like, such as medians: when the whole store turns slow, the nodes' windows fill at different moments, and the first would be blamed. Probing with a body of the size that failed: up to 32 MiB every 2 s, through a link that may be the trouble.
+The first fix knew only 413. A tester of it, a model, stopped the frames again with a proxy that answers large bodies with 500, or resets them.
+
+**Passed over.** Telling a proxy's 503 from the store's by its body: a proxy that limits the rate sends the same page, and that is real throttling. Comparing like with like, such as medians: when the whole store turns slow, the nodes' windows fill at different moments, and the first would be blamed.
 
 **Tests.** `simulation.TestANodeWhoseProxyRefusesItsPutsGivesUpItsShards`, `TestANodeWithASlowRouteToTheBucketIsRelievedOnce` and `TestAStoreThatIsSlowOrThrottlesForAllIsBlamedOnNoNode`.
 
-**Cost.** Two more fields in a report, and no request. If the typical node's slowest pulse takes over 0.5 s, nobody is judged. A node that met 413 is let back after 2 minutes, since only a flush shows whether that is mended, and is relieved again if not. If every proxy refuses large bodies, a third of the nodes are relieved in vain.
+**Cost.** Two more fields in a report. While large PUTs fail, one more body of that size every 20 s. If the typical node's slowest pulse takes over 0.5 s, nobody is judged. A proxy that answers only large bodies with 503 still counts as throttling, and its node keeps its shards: `TestANodeWhoseProxyThrottlesOnlyLargePutsGivesUpItsShards` is marked as expected to fail. If every proxy refuses large bodies, a third of the nodes are relieved in vain.
