@@ -18,6 +18,7 @@ type asyncCall struct {
 	buffer []byte
 	offset int64
 	flags  uint32
+	reused bool // its entry of a ring is cleared once it has been submitted
 }
 
 // asyncWay submits a call. The function that it returns awaits the result.
@@ -95,10 +96,10 @@ func submitToRing(call asyncCall) (func() (int, error), error) {
 	if call.read {
 		entry.opcode = read
 	}
-	return enterRing(entry, call.buffer)
+	return enterRing(entry, call.buffer, call.reused)
 }
 
-func enterRing(entry ringEntry, buffer []byte) (func() (int, error), error) {
+func enterRing(entry ringEntry, buffer []byte, reused bool) (func() (int, error), error) {
 	const submitTail, completeTail, completions, entries = 11, 21, 25, 0x1000_0000 // the first three are words of io_uring_params
 	var params [30]uint32
 	ring, _, errno := unix.Syscall(unix.SYS_IO_URING_SETUP, 1, uintptr(unsafe.Pointer(&params)), 0)
@@ -123,6 +124,9 @@ func enterRing(entry ringEntry, buffer []byte) (func() (int, error), error) {
 	word(params[submitTail]).Store(1)
 	runtime.LockOSThread() // a thread that ends cancels what it has submitted
 	_, _, errno = unix.Syscall6(unix.SYS_IO_URING_ENTER, ring, 1, 0, 0, 0, 0)
+	if reused {
+		clear(first)
+	}
 	return func() (int, error) {
 		defer func() {
 			pinner.Unpin()

@@ -79,12 +79,12 @@ func TestAProgramThatIsOpenForWritingOnAnotherMountCannotBeStarted(t *testing.T)
 	wantError(t, exec.Command(b.path("sleep"), "0").Run(), unix.ETXTBSY)
 }
 
-func TestAnAppendByFlagThroughIOUringOverwritesNothing(t *testing.T) {
+func TestAnAppendByFlagWhoseEntryIsReusedOverwritesNothing(t *testing.T) {
 	knownbug.Race(t, "A13")
 	needAsync(t)
 	a, b := twoMounts(t)
 	wantWholeRecords(a, b, "log", 0, 10, 200, func(file *os.File, record []byte) (int, error) {
-		return asyncWays["io_uring"].do(asyncCall{fd: file.Fd(), buffer: record, flags: unix.RWF_APPEND})
+		return asyncWays["io_uring"].do(asyncCall{fd: file.Fd(), buffer: record, flags: unix.RWF_APPEND, reused: true})
 	})
 }
 

@@ -192,10 +192,26 @@ func (fs *fileSystem) callBehind(r *request, n *node, in *fuse.WriteIn, data []b
 	if w.appends && beforeEnd && fs.endsAfter(n, in.Offset) {
 		return w, unix.EOPNOTSUPP // as a kernel does that lacks RWF_NOAPPEND. To write there on a wrong guess would destroy records.
 	}
+	if len(seen) == 0 && !w.appends && mayBeEnd && fs.ringAppends(r, n, in, data) {
+		return writeCall{appends: true}, nil
+	}
 	w.appends = w.appends || isRaisedEnd
 	w.unaligned = !r.Thread().IsVisible() && length > fusedev.MaxIO-pageSize && length < fusedev.MaxIO
 	w.split = w.appends && length >= leastPiece || w.unaligned || last.unaligned
 	return w, nil
+}
+
+// ringAppends reports whether a request is the whole of an append that its caller's io_uring still shows, and of no other write
+// there. It needs actFor.
+func (fs *fileSystem) ringAppends(r *request, n *node, in *fuse.WriteIn, data []byte) bool {
+	seen := r.Thread().RingWrites()
+	return slices.ContainsFunc(seen, func(t thread.Transfer) bool {
+		if t.Flags&unix.RWF_APPEND == 0 || t.Length() != uint64(len(data)) {
+			return false
+		}
+		_, ok := t.In(fs.conn.Device(), uint64(n.ino))
+		return ok && t.StartsWith(data) && !fs.isAnothers(r, n, in, &t, seen)
+	})
 }
 
 // endsAfter reports whether the kernel's size is known to be greater than an offset.

@@ -111,7 +111,7 @@ func TestATruncationByAnUnseenCallIsMade(t *testing.T) {
 			must(t, before())
 		}
 		const truncate = 55
-		await, err := enterRing(ringEntry{opcode: truncate, fd: uint32(file.Fd()), offset: 4}, nil)
+		await, err := enterRing(ringEntry{opcode: truncate, fd: uint32(file.Fd()), offset: 4}, nil, false)
 		must(t, err)
 		if _, err = await(); errors.Is(err, unix.EINVAL) {
 			t.Skip("this kernel's io_uring cannot truncate")
@@ -193,6 +193,20 @@ func TestAppendsOfEveryKindStayWhole(t *testing.T) {
 			return whole == [2]int{count, count}, slowest
 		})
 	}
+}
+
+func TestAnAppendByFlagThroughIOUringOverwritesNothing(t *testing.T) {
+	needAsync(t)
+	var system unix.Utsname
+	var major, minor int
+	must(t, unix.Uname(&system))
+	if _, err := fmt.Sscanf(unix.ByteSliceToString(system.Release[:]), "%d.%d", &major, &minor); err != nil || 100*major+minor < 610 {
+		t.Skip("this kernel may let nobody else read a ring")
+	}
+	a, b := twoMounts(t)
+	wantWholeRecords(a, b, "log", 0, 10, 50, func(file *os.File, record []byte) (int, error) {
+		return asyncWays["io_uring"].do(asyncCall{fd: file.Fd(), buffer: record, flags: unix.RWF_APPEND})
+	})
 }
 
 func TestAWriteCanDeclineToAppend(t *testing.T) {

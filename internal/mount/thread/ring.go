@@ -1,0 +1,68 @@
+package thread
+
+import (
+	"bytes"
+	"encoding/binary"
+	"io"
+	"os"
+	"slices"
+)
+
+// ringEntry is io_uring_sqe of linux/io_uring.h.
+type ringEntry struct {
+	Opcode, Options uint8
+	_               uint16
+	FD              uint32
+	Offset          int64
+	Buffer          uint64
+	Count, Flags    uint32
+	_               [4]uint64
+}
+
+// RingWrites returns the writes that the rings of a worker of io_uring have. Some may be over, and some that are under way
+// may be missing, since a program can reuse an entry once it has submitted it. It reads the thread's memory.
+func (id ID) RingWrites() (found []Transfer) {
+	const writev, writeFixed, write, fixedFile = 2, 5, 23, 1
+	if s, _ := id.state(); s.flags&flagIOWorker == 0 {
+		return nil
+	}
+	for _, ring := range id.rings() {
+		raw := make([]byte, ring.To-ring.From)
+		if id.load(ring.From, raw) != nil { // as before Linux 6.10
+			continue
+		}
+		for entry := range slices.Chunk(raw, binary.Size(ringEntry{})) {
+			var e ringEntry
+			if entry[0] != writev && entry[0] != writeFixed && entry[0] != write {
+				continue
+			} else if _, err := binary.Decode(entry, binary.NativeEndian, &e); err != nil || e.Options&fixedFile != 0 {
+				continue
+			}
+			buffers := id.buffers(Call{}, e.Buffer, uint64(e.Count), e.Opcode == writev)
+			found = append(found, Transfer{Writes: true, Async: true, Flags: e.Flags, Buffers: buffers, thread: id, fd: e.FD, offset: e.Offset})
+		}
+	}
+	return found
+}
+
+// rings returns where the thread has the entries of its rings mapped.
+func (id ID) rings() (found []Range) {
+	const entriesAt = 0x1000_0000
+	fd, err := id.open("maps")
+	if err != nil {
+		return nil
+	}
+	maps := os.NewFile(uintptr(fd), "maps")
+	defer maps.Close()
+	text, _ := io.ReadAll(maps)
+	for line := range bytes.Lines(text) {
+		if !bytes.HasSuffix(line, []byte(" anon_inode:[io_uring]\n")) {
+			continue
+		}
+		if f := bytes.Fields(line); len(f) == 6 && number(f[2], 16) == entriesAt {
+			from, to, _ := bytes.Cut(f[0], []byte("-"))
+			found = append(found, Range{number(from, 16), number(to, 16)})
+		}
+	}
+	return found
+}
