@@ -10,6 +10,8 @@
 
 **What is mended.** One unaligned buffer gives itself away: its first request lacks only part of a page of 1 MiB. For a caller outside the PID namespace such a request now takes the write lease, and keeps it through the next. That costs two commits more for each unaligned write of 1 MiB or more there, and was not timed. The first try ended the hold by the bytes written, which added up over a caller's successive calls, and so let go between two pieces.
 
+**Two more designs, built.** Every unseen write took the write lease, and kept it until the inode's lock had passed on. The marked test still failed, within three changes. It did too when the mount looked the call up in the caller's io_uring ([A13](A13-unseen-flags.md)) and treated it as it does one of `io_submit`. In both, the lock is free before the pieces have been handled. To make the whole write from the ring's buffer at whichever piece comes first was not built.
+
 **What was passed over**, by reasoning. The second piece of an asynchronous write can be handled first, so every small unseen write would have to wait until all earlier requests had been looked at. A read's second piece cannot be told from a new call: the version of the first would be stale for a new call, and an error would end the old one short, which programs take for the end of the file.
 
 **Test.** `mount.TestAnUnalignedWriteFromOutsideThePIDNamespaceIsOneStep`. `mount.TestAWriteThroughIOUringThatTheKernelSplitsIsOneStep` is marked as expected to fail. The way round is aligned buffers, and at most 256 pages in a call.

@@ -8,6 +8,8 @@
 
 **Why it stays.** No reply can move the offset but by the count, and an error in its place would fail every racing append. It is also wrong for an append that begins during a lapse of a file that is being read on the same mount ([A10](A10-failover-kills-a-job-that-logs.md)).
 
-**Second designs**, by reasoning. The mount could borrow the caller's descriptor and seek, but the kernel stores the offset after the reply (`ksys_write` in `fs/read_write.c`), and the job goes on at once. A count that made up the difference would be a lie about the write, and `fuse_send_write` refuses one above the request's. An answer of zero would have most programs try again from the right size, but others take that for a full disk.
+**A second design, built.** The mount borrowed the caller's descriptor with `pidfd_getfd`, and sought to the true end just before its reply. The marked test passed, since there the seek queues for the descriptor's lock. But the kernel takes that lock only for a descriptor that was shared when the call began (`fdget_pos` in `fs/file.c`), and otherwise stores its own offset after the reply (`ksys_write` in `fs/read_write.c`). Two plain processes had 220 wrong offsets of 600, against 230 without it.
+
+**Others**, by reasoning. A count that made up the difference would be a lie about the write, and `fuse_send_write` refuses one above the request's. An answer of zero would have most programs try again from the right size, but others take that for a full disk.
 
 **Test.** `mount.TestTheOffsetAfterARacingAppendIsItsEnd`, marked as expected to fail. The way round is a lock, or `fstat` under it.

@@ -14,6 +14,8 @@ A stray request for that attribute by an unseen caller, as `ls` sends, used to p
 
 A gap remains where all of these meet: an unseen call, a buffer that cannot be read, and another mount's append in the same instant. A stray request must come in that instant too, or else the append must be the first since a visible caller's request or a lapse. To refuse the doubtful truncations would fail a container's plain `ftruncate`. To leave out all that come before an append is confirmed would skip one whose caller had already seen that append.
 
+**A second design, built.** Leave out every unseen truncation to a size that the kernel has had, probe or not. That closed the gap. But two tests then lost a program's own `ftruncate` with no error, which is a commoner wrong answer. It was not kept.
+
 **What failed first.** Dropping ASYNC_DIO does not cure it. Keeping the size right cures only the case without a race. Going by a failed WRITE before it misses EFAULT.
 
 **Test.** `mount.TestAFailedAsynchronousWriteCutsNothingOff` races both kinds of failure against appends. `mount.TestATruncationByAnUnseenCallIsMade` guards the other side, and `mount.TestAFailedUnseenWriteCutsNothingOffAfterALookAtCapabilities` has the old stray request. `mount.TestAFailedUnseenWriteCutsNothingOffBesideALookAtCapabilities` shows the gap, and is marked as expected to fail.

@@ -6,8 +6,10 @@
 
 **Cause.** The keeper drops a late server's pages, but raises the sizes only of one that it has killed.
 
-**Fix.** None. Killing every late server is K1, which was worse. A keeper that raises a size behind a living server makes the kernel pad that server's next short fill with zeros, which is worse than a short answer. It could first set a flag that bars fills, and then drop the pages to wait out those under way, but the server would have to learn every size back before it went on. That was thought through and not built.
+**Fix.** None. Killing every late server is K1, which was worse.
 
-**Test.** `mount.TestAServerThatIsLateButRunsLeavesNoMappingStale` is expected to fail.
+**A second design, built in part.** The keeper raised the sizes of a late server too. The marked test passed, and a later `sendfile` was right. But once the server had caught up, the kernel still had 64 TiB for another open file, whose lease the server believed sound. `FIONREAD`, an append by flag and a lock from the end all use that size without asking. A count of raises in shared memory would tell the server, and was not built, since by reading it is not enough: a raise that comes between a living server's reply and its caller's waking gives `SEEK_END` 64 TiB, and pads a short fill with zeros. Those are wrong answers in place of SIGBUS.
+
+**Test.** `mount.TestAServerThatIsLateButRunsLeavesNoMappingStale` is expected to fail. `shoal check every-way` once met SIGBUS in 25 runs on starved processors, which was this or [M24](M24-frozen-server-leaves-a-logs-old-end.md).
 
 **Cost.** None.

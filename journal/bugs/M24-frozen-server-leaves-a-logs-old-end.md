@@ -8,6 +8,8 @@
 
 **Fix.** A node's record has its size in units of 8 MiB, which is what fits. The keeper raises such a file by 8 to 16 MiB, and the successor works out the same offset, so that it knows an unseen append by it.
 
+**What failed first.** The size was saved only when it changed. A tester of the fixes, a model, showed SIGBUS for a large file that had not.
+
 **Test.** `mount.TestAStoppedServerLeavesNoOldEndBesideAWriter`.
 
 **Cost.** An append that begins between the kill and the takeover reports a wrong offset, as one in a cut does. Each change of size updates a record in memory, which was not timed.

@@ -12,6 +12,10 @@ A thread waits for each dirty page, so at most 1,024 can be passed, and with 2,0
 
 Two bounds are left, past which the bug remains. One is what eight threads can drop in about a second. The other is 1,024 pages that are dirty all the same: the kernel sends no such request after a `fallocate`, and other threads may store while the truncation waits. To bar their faults meanwhile was not tried, since the truncation's end waits for the pages that those lock. A mapping of 4 GiB on four processors went in time, but showed old bytes for 0.2 s in two runs in which those were busy; larger ones were not measured.
 
+The first bound also counts files. A tester of the clients, a model, mapped 3,000 files of one page through `O_RDWR` descriptors on three busy processors, and about half showed old bytes for 2 to 5 s; with 1,000 none did. A lapse now drops a small file without opening it, but on crowded processors, where the mount got a quarter of one, 1,328 were still stale. A quarter of its time went into each file's own retries for a lease, which is the next thing to try. On such processors the mapping of 4 GiB was stale for 1.9 s.
+
+**A second design, built.** Have the watch make the kernel take a mapped file's attributes after a `fallocate`, so that the next truncation is announced again. The marked test still failed in 2 runs of 2; why was not found.
+
 **What failed first.** By reasoning: the owner could wait longer for a large file, but a new owner does not know who has pages, and would hold up every write to such a file. Bounding what a mount may have mapped would make large caches thrash.
 
 **Test.** `mount.TestALapseDropsThePagesBehindADirtyOne`, `mount.TestALapseHidesNoAppendAndLeavesNoWrongSize`, `mount.TestAMountThatIsStoppedSavesItsStoresAndLeavesNoPage`, `mount.TestALapseDropsThousandsOfDirtyPagesDuringATruncation`. `mount.TestALapseDropsThousandsOfDirtyPagesDuringAnUnannouncedTruncation` shows what remains, and is marked as expected to fail. The large mapping has no test in the project, since it needs that much memory and idle processors.

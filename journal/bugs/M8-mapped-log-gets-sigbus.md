@@ -10,7 +10,9 @@
 
 **What failed first.** Raising it to 64 TiB killed jobs that had a limit on the size of files ([A10](A10-failover-kills-a-job-that-logs.md)).
 
-**Second designs**, by reasoning. Raise the size as far as the appenders' limits allow: but a shell opens the log and its child sets the limit, so the mount learns of that only from the append that it kills. Raise it as far as the mappings reach: `mmap` sends no request, so that takes a scan of every process within the lapse's margin. One size serves both the fault and the append (`filemap_fault` in `mm/filemap.c`, `generic_write_checks` in `fs/read_write.c`). [A19](A19-cut-kills-make.md) says which descriptors count as appenders.
+**A second design, built.** Raise the size out of reach if no process on the worker has a limit on the size of files. The marked test passed. But a shell that set `ulimit -f` during the cut was killed by SIGXFSZ at its next `echo`, which is the commoner case. It was not kept.
+
+**Another**, by reasoning. Raise it as far as the mappings reach: `mmap` sends no request, so that takes a scan of every process within the lapse's margin. One size serves both the fault and the append (`filemap_fault` in `mm/filemap.c`, `generic_write_checks` in `fs/read_write.c`). [A19](A19-cut-kills-make.md) says which descriptors count as appenders.
 
 **Test.** `mount.TestALapseHidesNoAppendAndLeavesNoWrongSize`. `mount.TestAFaultFarPastTheEndOfALogWaitsOutACut` shows what remains, and is marked as expected to fail.
 

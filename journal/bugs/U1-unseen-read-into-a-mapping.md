@@ -10,6 +10,8 @@
 
 **A second design, tried from outside.** Keep hold of the dropped pages, by splicing them into a pipe, and look at them afterwards. With a staged AIO read of 64 KiB the file and the mapping lacked the bytes, and the pipe had them all. So a loss can be found. It was not built, for three reasons. The mount does not know which pages are pinned, or for how long, so it would have to keep every page that was ever written back: a read from a local disk sends it nothing, and io_uring pins a registered buffer for good. The job's call has returned by the time that the mount looks, so it would still read old bytes in its own mapping. And another mount may have changed the page since, so the bytes could not be put back.
 
+**A third design, built.** Take the buffer from the caller's io_uring, as [A13](A13-unseen-flags.md) takes a flag, and store the bytes there. The staged read then kept them. With the ring's entry cleared after the submission, which programs may do, it lost them as before. It was not kept. A wrong match writes into a job's memory, and the rule that makes [M1](M1-read-into-a-mapping.md)'s store safe does not hold: the caller of an asynchronous read may unmap the buffer, or end and have its id reused, before the store.
+
 **Newer kernels** add nothing here. The notifications in the newest `fs/fuse/notify.c` that could be read can drop, store and fetch pages, and none takes a page out of mappings while it stays in the cache.
 
 **Test.** `mount.TestAnAsynchronousReadIntoAMappingKeepsItsBytes`, marked as expected to fail. The way round is to read into ordinary memory, and copy.

@@ -8,6 +8,8 @@
 
 **Why it stays.** No call is left that could fail. Holding the write-back would only delay the 0, and make the job unkillable. A signal would have to be sent before anyone knows whether the stores will be lost, and a write-back names no process. Never closing a silent mount's lease would let one dead worker block a file until it is evicted. The mount logs the loss.
 
-**A second design**, by reasoning. Lose nothing: once the cut ends, write the bytes that the job has changed, wherever no other mount has. But other workers have read the file without them by then, and the job has long exited. Its stores could land on the frame of its rerun, which is worse than their loss. A local disk does not report a failed write-back at `munmap` either.
+**A second design, built.** Hold the write-back through the cut, so that `munmap` waits, and send SIGBUS to the process that had filled the pages if the owner then refuses them. The marked test passed. But a job that was killed in its `munmap` was still there 12 s later, and would be for the whole cut. And in the test of a cut-off mount's stores the signal killed a process that was about to get its EIO from `fsync`. That breaks two promises to mend the edge of a third, so it was not kept.
+
+**A third design**, by reasoning. Lose nothing: once the cut ends, write the bytes that the job has changed, wherever no other mount has. But other workers have read the file without them by then, and the job has long exited. Its stores could land on the frame of its rerun, which is worse than their loss. A local disk does not report a failed write-back at `munmap` either.
 
 **Test.** `mount.TestUnmappingAfterACloseConfirmsNoLostStore`, marked as expected to fail. The way round is `msync` before `munmap`.

@@ -14,6 +14,8 @@ The kernel tells a mount of a program's end only afterwards, so the mount first 
 
 **What remains.** The writer is checked only when it opens. So a program can start while another worker has it open for writing, where a local disk refuses the start. To refuse that too, every create of an executable file would need a message more, and a `chmod +x` would still slip through. So does a writer that has first taken the file's x bits away, since asking for every file would cost each open for writing a message. A writer also gets in while the running mount is cut off or frozen for longer than its lease, or in the moment after a failover before that mount has reached the new owner. A new owner could wait one lease before it answers, but that would nearly double a failover's stall for every writer in a tree of mode 777.
 
+**A second design, built.** Hold the roll call at each write, whatever the mode. A writer that had opened first then got ETXTBSY. But 200 small writes took 294 ms where they took 158, in one run each, and a start can still come between the call and the write. It also refuses the wrong party: whoever starts a half-written program fails the build that is writing it. It was not kept. A lease that writers take, so that the start could be refused, was not built.
+
 **Test.** `mount.TestAProgramThatRunsOnAnotherMountCannotBeOverwritten` and `mount.TestAProgramIsProtectedAfterScalingAndFailover`. `mount.TestAProgramThatIsOpenForWritingOnAnotherMountCannotBeStarted` shows what remains, and is marked as expected to fail.
 
 **Cost.** Two new methods. One message for a mount's first start of a program, and one for each open for writing of an executable file that exists, which also waits for the mounts that have run it since the last such open. Neither was timed.
