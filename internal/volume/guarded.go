@@ -135,7 +135,7 @@ func (d *guardedDir) repair() bool {
 		if err == nil {
 			return true
 		} else if !told {
-			d.log.Error("the journal cannot be put back yet, so writes wait: do not end the node, and let it write to an empty folder there", "error", err)
+			d.log.Error("the journal cannot be put back yet, so writes wait: do not end the node, and clear the obstacle", "error", err)
 		}
 		if clock.Sleep(d.locked, guardEvery) != nil {
 			return false
@@ -167,6 +167,9 @@ func (d *guardedDir) missing() (names []string) {
 
 func (d *guardedDir) putBack() error {
 	if displaced(d.folder) {
+		if !sharesMount(d.folder, d.String()) { // a copy would be hidden when the disk returns
+			return errors.New("its disk has been detached or covered: mount it there again")
+		}
 		folder, err := d.lock()
 		if err != nil {
 			return err
@@ -180,6 +183,16 @@ func (d *guardedDir) putBack() error {
 		}
 	}
 	return syncDir(d.String())
+}
+
+// sharesMount reports whether a path, or as much of it as exists, is known to be on an open folder's mount.
+func sharesMount(folder *os.File, path string) bool {
+	var here, there unix.Statx_t
+	err := unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_MNT_ID, &there)
+	if parent := filepath.Dir(path); err != nil && parent != path {
+		return sharesMount(folder, parent)
+	}
+	return errors.Join(err, unix.Statx(int(folder.Fd()), "", unix.AT_EMPTY_PATH, unix.STATX_MNT_ID, &here)) == nil && here.Mnt_id == there.Mnt_id
 }
 
 // relink copies a displaced file to a free path, and turns its descriptor to the copy, so that readers go on undisturbed.

@@ -8,6 +8,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 func TestAJournalThatIsDeletedWhileInUseIsPutBack(t *testing.T) {
@@ -73,4 +75,27 @@ func TestWritesWaitWhileAJournalCannotBePutBack(t *testing.T) {
 	check(t, os.Rename(path, path+".other"))
 	check(t, os.RemoveAll(path+".other"))
 	check(t, <-synced)
+}
+
+func TestWritesWaitWhileAJournalsDiskIsDetached(t *testing.T) {
+	disk, point := t.TempDir(), t.TempDir()
+	attach := func() error { return unix.Mount(disk, point, "", unix.MS_BIND, "") }
+	if err := attach(); err != nil {
+		t.Skip("it needs to mount:", err)
+	}
+	defer func() { _ = unix.Unmount(point, unix.MNT_DETACH) }()
+	v := open(t, GuardedDir(filepath.Join(point, "journal"), slog.New(slog.DiscardHandler)))
+	write(t, v, stream1, 1)
+	check(t, unix.Unmount(point, unix.MNT_DETACH))
+	synced := make(chan error, 1)
+	check(t, appendNext(v, stream1))
+	go func() { synced <- v.Sync() }()
+	time.Sleep(3 * guardEvery)
+	if beneath, _ := os.ReadDir(point); len(synced) > 0 || len(beneath) > 0 {
+		t.Fatalf("%d syncs have ended, and the bare folder has %v", len(synced), beneath)
+	}
+	check(t, attach())
+	check(t, <-synced)
+	check(t, v.Close())
+	expect(t, open(t, Dir(filepath.Join(disk, "journal"))), stream1, 0, 2)
 }

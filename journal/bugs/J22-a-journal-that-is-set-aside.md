@@ -6,7 +6,7 @@
 
 **Cause.** J15's guard asked whether a file still had any name, and not whether it had its own. The node wrote on to the files that it had open, and made new ones by path.
 
-**Fix.** The guard compares each open file with the one at its path, which also covers a disk that is mounted over the folder or detached from it. It checks before it makes or removes a file, too.
+**Fix.** The guard compares each open file with the one at its path. That also notices a disk that is detached, for which a copy was the wrong cure: see J23. It checks before it makes or removes a file, too.
 
 **Test.** `volume.TestAJournalThatIsDeletedWhileInUseIsPutBack`, whose third case fails without the fix.
 
