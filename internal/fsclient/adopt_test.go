@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -149,12 +150,12 @@ func TestNobodyIsRefusedForTheLockOfAClosedFile(t *testing.T) {
 	play := func(catchingUp time.Duration, want error) {
 		inPair(t, func(ctx context.Context, p pair) {
 			rival, closed := p.create(ctx, "db", nil), make(chan *fsclient.File, 1)
-			holder := must(p.cluster.ClientWith(ctx, "holder", fsclient.Options{AwaitCloses: func(ctx context.Context, _ ident.Shard) error {
+			holder := must(p.cluster.ClientWith(ctx, "holder", fsclient.Options{AwaitCloses: func(ctx context.Context, _ ident.Shard) ([]fsop.LingeringRead, error) {
 				if len(closed) == 0 {
-					return nil
+					return nil, nil
 				}
 				time.Sleep(catchingUp)
-				return (<-closed).UnlockAll(ctx)
+				return nil, (<-closed).UnlockAll(ctx)
 			}}))
 			f := holder.Open(rival.Ino())
 			p.want(f.TryLock(ctx, oneByte(1, fsop.Exclusive)), nil)
@@ -173,10 +174,36 @@ func TestNobodyIsRefusedForTheLockOfAClosedFile(t *testing.T) {
 	play(0, syscall.EAGAIN)
 }
 
+func TestARefusalWaitsOnlyForItsOwnFilesEarlierReads(t *testing.T) {
+	withPair(t, func(ctx context.Context, p pair) {
+		closed, streamed, idle := p.create(ctx, "closed", nil), p.create(ctx, "streamed", nil), p.create(ctx, "idle", nil)
+		var held atomic.Pointer[fsclient.File]
+		readEnds := time.Now().Add(20 * time.Second)
+		holder := must(p.cluster.ClientWith(ctx, "holder", fsclient.Options{AwaitCloses: func(ctx context.Context, _ ident.Shard) ([]fsop.LingeringRead, error) {
+			time.Sleep(100 * time.Millisecond)
+			reads := []fsop.LingeringRead{{Ino: streamed.Ino(), ID: uint64(time.Now().Unix())}}
+			if time.Now().Before(readEnds) {
+				return append(reads, fsop.LingeringRead{Ino: closed.Ino()}), nil
+			}
+			return reads, held.Load().UnlockAll(ctx)
+		}}))
+		for _, f := range []*fsclient.File{streamed, idle, closed} {
+			held.Store(holder.Open(f.Ino()))
+			p.want(held.Load().TryLock(ctx, exclusiveFlock), nil)
+		}
+		began := time.Now()
+		p.want(idle.TryLock(ctx, exclusiveFlock), syscall.EAGAIN)
+		if p.want(streamed.TryLock(ctx, exclusiveFlock), syscall.EAGAIN); time.Since(began) > 2*time.Second {
+			p.Errorf("two refusals took %v", time.Since(began))
+		}
+		p.want(closed.TryLock(ctx, exclusiveFlock), nil)
+	})
+}
+
 func TestAHolderThatIsCutOffDelaysARefusalByALeaseAtMost(t *testing.T) {
 	withPair(t, func(ctx context.Context, p pair) {
 		rival := p.create(ctx, "db", nil)
-		holder := must(p.cluster.ClientWith(ctx, "holder", fsclient.Options{AwaitCloses: func(context.Context, ident.Shard) error { return nil }}))
+		holder := must(p.cluster.ClientWith(ctx, "holder", fsclient.Options{AwaitCloses: func(context.Context, ident.Shard) ([]fsop.LingeringRead, error) { return nil, nil }}))
 		p.want(holder.Open(rival.Ino()).TryLock(ctx, exclusiveFlock), nil)
 		p.cluster.Cut("holder")
 		began := time.Now()

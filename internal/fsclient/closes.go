@@ -26,7 +26,7 @@ func (c *Client) watchLocks(shard ident.Shard) {
 			})
 			switch {
 			case err == nil && check.Number != 0:
-				if t.awaitCloses(c.life, shard) == nil {
+				if check.Reads, err = t.awaitCloses(c.life, shard); err == nil {
 					req.Answered = *check
 				}
 			case t.endWatch(shard):

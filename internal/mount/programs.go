@@ -59,7 +59,7 @@ func (fs *fileSystem) revokeRun(n *node) {
 	if n.mu.Unlock(); runs {
 		ended, cancel := context.WithTimeout(fs.ctx, clock.LeaseTerm/3) // after that it counts as running
 		defer cancel()
-		_ = fs.conn.AwaitReleases(ended, func(id uint64) bool {
+		_, _ = fs.conn.AwaitReleases(ended, clock.LeaseTerm, func(id uint64) bool {
 			h := fs.handle(id)
 			return h != nil && h.node == n && h.runs()
 		})

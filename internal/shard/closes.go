@@ -2,6 +2,7 @@ package shard
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/fsop"
@@ -19,7 +20,8 @@ const (
 // request uses it. The owner's mu guards it.
 type closeWatch struct {
 	asked, answered uint64
-	changed         chan struct{} // closed and replaced when either rises
+	reads           []fsop.LingeringRead // of the last answer
+	changed         chan struct{}        // closed and replaced when either rises
 	users           int
 }
 
@@ -59,7 +61,7 @@ func (o *owner) watchLocks(ctx context.Context, req *fsop.WatchLocksRequest) (*f
 	next := &fsop.CloseCheck{Epoch: o.epoch}
 	return next, o.watching(ctx, req.Client, watchFor, func(w *closeWatch) bool {
 		if req.Answered.Epoch == o.epoch && req.Answered.Number > w.answered {
-			w.answered = req.Answered.Number
+			w.answered, w.reads = req.Answered.Number, req.Answered.Reads
 			w.signal()
 		}
 		if w.asked > w.answered {
@@ -69,24 +71,35 @@ func (o *owner) watchLocks(ctx context.Context, req *fsop.WatchLocksRequest) (*f
 	})
 }
 
-// awaitCloses returns once a holder has given up the locks of all files that were closed before the call, or is silent.
+// awaitCloses returns once a holder has given up the locks of a file that was closed before the call, or is silent. So it
+// asks until the reads of that file which the first answer names have ended.
 func (o *owner) awaitCloses(ctx context.Context, h holding) error {
-	o.mu.Lock()
-	o.keeping.checks++
-	mine := o.keeping.checks
-	o.mu.Unlock()
-	for answered := false; ; {
+	var mine uint64
+	var awaited []fsop.LingeringRead
+	for done := false; ; {
 		err := o.watching(ctx, h.client, closesWithin, func(w *closeWatch) bool {
+			if mine != 0 && w.answered >= mine {
+				first := awaited == nil
+				awaited = slices.DeleteFunc(slices.Clone(w.reads), func(r fsop.LingeringRead) bool {
+					return r.Ino != h.ino || !first && !slices.Contains(awaited, r)
+				})
+				if done, mine = len(awaited) == 0, 0; done {
+					return true
+				}
+			}
+			if mine == 0 {
+				o.keeping.checks++
+				mine = o.keeping.checks
+			}
 			if w.asked < mine {
 				w.asked = mine
 				w.signal()
 			}
-			answered = w.answered >= mine
-			return answered
+			return false
 		})
 		o.mu.Lock()
 		silent := isSilent(o.locksLeft(h))
-		if o.mu.Unlock(); err != nil || answered || silent {
+		if o.mu.Unlock(); err != nil || done || silent {
 			return err
 		}
 	}

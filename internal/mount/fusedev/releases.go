@@ -18,27 +18,31 @@ const lookAgainAfter = 100 * time.Microsecond
 
 // AwaitReleases returns once pending is false for each handle that was closed before the call. close queues RELEASE, and
 // does not wait for it. If the handle has read-ahead under way, the last reply to that queues it (fuse_readpages_end in
-// fs/fuse/file.c). pending may also be asked about handles that are long gone.
-func (c *Conn) AwaitReleases(ctx context.Context, pending func(handle uint64) bool) error {
+// fs/fuse/file.c). pending may also be asked about handles that are long gone. It waits for reads only so long, and returns
+// the handles of those that are left, by request.
+func (c *Conn) AwaitReleases(ctx context.Context, readsWithin time.Duration, pending func(handle uint64) bool) (left map[uint64]uint64, _ error) {
 	if err := cmp.Or(c.awaitEmptyQueue(ctx), c.awaitArrivals(ctx)); err != nil {
-		return err
+		return nil, err
 	}
+	reading, cancel := context.WithTimeout(ctx, readsWithin)
+	defer cancel()
+	left = map[uint64]uint64{}
 	for _, read := range c.find(func(s *serving) bool { return s.fills != 0 }) {
-		if pending(read.fills) && read.awaitEnd(ctx) != nil {
-			return ctx.Err()
+		if pending(read.fills) && read.awaitEnd(reading) != nil {
+			left[read.unique] = read.fills
 		}
 	}
 	if err := c.awaitEmptyQueue(ctx); err != nil {
-		return err
+		return nil, err
 	}
 	for waiting := c.inbox.releases(pending); len(waiting) > 0; {
 		if err := clock.Sleep(ctx, lookAgainAfter); err != nil {
-			return err
+			return nil, err
 		}
 		now := c.inbox.releases(pending)
 		waiting = slices.DeleteFunc(waiting, func(handle uint64) bool { return !slices.Contains(now, handle) })
 	}
-	return nil
+	return left, nil
 }
 
 func (c *Conn) awaitEmptyQueue(ctx context.Context) error {
