@@ -27,7 +27,7 @@ var (
 func (p *plan) balance() {
 	open := p.openNodes()
 	unheard := func(n *node) bool { return !n.alive() && !n.dead }
-	if len(open) < 2 || slices.ContainsFunc(open, (*node).withoutBucket) ||
+	if len(open) < 2 || slices.ContainsFunc(open, func(n *node) bool { return !n.mayOwn() }) ||
 		slices.ContainsFunc(p.nodes, unheard) && !p.joinsOver(joinPatience) || !p.joinsOver(joinLull) {
 		return
 	}

@@ -202,6 +202,8 @@ func (p *plan) judge() {
 	}
 	// When an outage ends, each node is barred until its next probe. By the time that any is Storing, all have had one.
 	othersStore := slices.ContainsFunc(p.nodes, func(n *node) bool { return n.alive() && n.report.Probes.Storing })
+	// In a store too slow for any pulse, a refusal still tells one node from the rest.
+	fewDenied := 2*len(p.nodesThat(func(n *node) bool { return n.alive() && n.report.Probes.Denied })) < len(p.nodesThat((*node).alive))
 	typicalPulse := median(p.nodesThat(func(n *node) bool { return n.alive() && n.InService() }),
 		func(n *node) time.Duration { return n.report.Probes.SlowestPulse.Duration() })
 	for _, n := range p.nodesThat((*node).alive) {
@@ -217,7 +219,7 @@ func (p *plan) judge() {
 			v.fault = config.Sound
 		}
 		// Keys that cannot even read are shunned.
-		barred := othersStore && n.report.Probes.Barred && !n.withoutBucket() && !n.report.RegainedBucket
+		barred := (othersStore || fewDenied && n.report.Probes.Denied) && n.report.Probes.Barred && !n.withoutBucket() && !n.report.RegainedBucket
 		if v.fault == config.Sound && (barred || n.report.Probes.QuickestPulse.Duration() >= max(pulseFloor, pulseFactor*typicalPulse)) {
 			v = verdict{fault: config.NoBucket}
 		}

@@ -66,7 +66,9 @@ type Prober struct {
 	refusedBytes           int64 // the size of the last large probe, unless it passed
 	storeAfter             time.Time
 	pulses                 [pulsesKept]Millis // the newest first
-	pulsesAnswered         int                // in a row
+	deniedFor              int                // so many more pulses
+	probeDenied            bool
+	pulsesAnswered         int // in a row
 	throttled              bool
 }
 
@@ -188,7 +190,8 @@ func (p *Prober) store(ctx context.Context, failingBytes int64) {
 	} else if large {
 		p.refusedBytes = failingBytes
 	}
-	p.barred = errors.Is(err, bucket.ErrDenied) || p.storeFailures >= barredAfter
+	p.probeDenied = errors.Is(err, bucket.ErrDenied)
+	p.barred = p.probeDenied || p.storeFailures >= barredAfter
 	if large && (passed || p.barred) {
 		p.storeAfter = time.Now().Add(largeRetry)
 	}
@@ -231,6 +234,9 @@ func (p *Prober) NotePulse(took time.Duration, err error, throttled bool) {
 	if p.pulsesAnswered++; err != nil && !errors.Is(err, bucket.ErrThrottled) {
 		p.pulsesAnswered = 0
 	}
+	if p.deniedFor = max(0, p.deniedFor-1); errors.Is(err, bucket.ErrDenied) {
+		p.deniedFor = pulsesKept
+	}
 	copy(p.pulses[1:], p.pulses[:])
 	p.pulses[0], p.throttled = ToMillis(min(took, PulseTimeout)), throttled
 }
@@ -261,7 +267,7 @@ func (p *Prober) Report() (report Report) {
 	if report.QuickestPulse, report.SlowestPulse = slices.Min(p.pulses[:]), slices.Max(p.pulses[:]); p.throttled {
 		report.SlowestPulse = ToMillis(PulseTimeout)
 	}
-	report.Storing = p.pulsesAnswered >= pulsesKept
+	report.Storing, report.Denied = p.pulsesAnswered >= pulsesKept, p.probeDenied || p.deniedFor > 0
 	switch report.Barred = p.barred; {
 	case !p.synced:
 		report.Unproven = config.SlowJournal

@@ -48,6 +48,8 @@ type Report struct {
 	QuickestPulse, SlowestPulse Millis
 	// Storing is set if the store has taken or throttled each of those.
 	Storing bool
+	// Denied is set if the store has refused the keys for any of those, or for the last probe.
+	Denied bool
 }
 
 // Timing is how long a client waited for an echo.

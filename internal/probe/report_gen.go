@@ -43,8 +43,8 @@ func (z Millis) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Samples)))
 	for za0001 := range z.Samples {
 		o, err = z.Samples[za0001].MarshalMsg(o)
@@ -66,6 +66,7 @@ func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint16(o, uint16(z.QuickestPulse))
 	o = msgp.AppendUint16(o, uint16(z.SlowestPulse))
 	o = msgp.AppendBool(o, z.Storing)
+	o = msgp.AppendBool(o, z.Denied)
 	return
 }
 
@@ -180,6 +181,14 @@ func (z *Report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Denied, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Denied")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -202,7 +211,7 @@ func (z *Report) Msgsize() (s int) {
 	for za0002 := range z.Timings {
 		s += z.Timings[za0002].Msgsize()
 	}
-	s += msgp.Uint16Size + msgp.Uint16Size + msgp.BoolSize
+	s += msgp.Uint16Size + msgp.Uint16Size + msgp.BoolSize + msgp.BoolSize
 	return
 }
 

@@ -12,6 +12,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/config"
 	"github.com/shoal-fs/shoal/internal/ident"
 	"github.com/shoal-fs/shoal/internal/knownbug"
+	"github.com/shoal-fs/shoal/internal/planner"
 	"github.com/shoal-fs/shoal/internal/simcluster"
 )
 
@@ -72,6 +73,45 @@ func flushPastAProxy(t *testing.T, refusal error, leastRefused int) {
 		}
 		w.wantProblem("n0", "its proxy")
 	})
+}
+
+func TestAZoneOfHalfTheNodesGivesUpItsShardsIfItsProxyRefusesAll(t *testing.T) {
+	t.Parallel()
+	inWorld(t, simcluster.Options{Seed: 1, Nodes: 4, Shards: 4}, func(w world) {
+		for _, name := range w.Names("zone-a") {
+			w.SetProxy(name, func(int) error { return bucket.ErrThrottled })
+		}
+		time.Sleep(25 * time.Second)
+		w.wantNoShardOn(w.Names("zone-a")...)
+	})
+}
+
+func TestRefusedKeysCostANodeItsShardsInAStoreTooSlowForPulses(t *testing.T) {
+	t.Parallel()
+	inWorld(t, simcluster.Options{Seed: 1, Shards: 3, FlushAfter: time.Second}, func(w world) {
+		writer := w.client("writer")
+		w.Bucket.SetOptions(bucket.MemoryOptions{MinLatency: 2200 * time.Millisecond, MaxLatency: 2201 * time.Millisecond})
+		time.Sleep(3 * time.Second)
+		denied := ident.NodeName(w.owner(ident.Root))
+		w.SetProxy(denied, func(bodyBytes int) error {
+			if bodyBytes > 0 {
+				return bucket.ErrDenied
+			}
+			return nil
+		})
+		w.newFile(writer, ident.Root, "f", 1000)
+		time.Sleep(time.Minute)
+		w.wantNoShardOn(denied)
+	})
+}
+
+func (w world) wantNoShardOn(names ...ident.NodeName) {
+	c := w.config()
+	for _, name := range names {
+		if holding := planner.Holdings(c)[c.NodeByName(name).Volume]; holding.Shards > 0 {
+			w.Errorf("node %s still has %+v", name, holding)
+		}
+	}
 }
 
 func TestAStoreThatIsSlowOrThrottlesForAllIsBlamedOnNoNode(t *testing.T) {

@@ -9,7 +9,7 @@ With a route of 4.7 s the node lost its shards whenever a read was 4 s overdue, 
 
 **Fix.** Each node already stores a pulse every 2 s, and now reports the quickest and the slowest of the last six. One that fails counts as 2 s. A node is relieved if its quickest takes 1 s, and four times the typical node's slowest. A node that is being throttled at all reports its slowest as 2 s, so a store that throttles most nodes gets none relieved. While a large PUT keeps failing, the node's probe of the bucket also sends a body of that size, under a condition that cannot hold. If that fails too, the node is barred as for refused keys. A failure of one shard's keys alone thus relieves nobody.
 
-The first fix knew only 413. A tester of it, a model, stopped the frames again with a proxy that answers large bodies with 500, or resets them.
+The first fix knew only 413. A tester of it, a model, stopped the frames again with a proxy that answers large bodies with 500, or resets them. It also gave the 503 to a whole zone of over a third of the nodes, of which the last could not be relieved. Such a node now gives up its shards all the same, and keeps its place and its replicas: `TestAZoneOfHalfTheNodesGivesUpItsShardsIfItsProxyRefusesAll`.
 
 **Passed over.** Telling a proxy's 503 from the store's by its body: a proxy that limits the rate sends the same page, and that is real throttling. Comparing like with like, such as medians: when the whole store turns slow, the nodes' windows fill at different moments, and the first would be blamed.
 

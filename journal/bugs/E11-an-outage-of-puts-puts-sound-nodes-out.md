@@ -8,6 +8,8 @@
 
 **Fix.** A failed probe counts only while some node's last six pulses have all been stored, or throttled.
 
+That made a new bug, which a tester of the fix found: in a store that takes over 2 s no pulse is ever seen to be stored, so a node with refused keys kept its shards. A refusal now also counts if most nodes have lately met none: `TestRefusedKeysCostANodeItsShardsInAStoreTooSlowForPulses`.
+
 **Test.** `simulation.TestAnOutageOfPutsAloneIsBlamedOnNoNode`. Without the fix it fails only if the outage ends while the planner is trying to store the epoch, and its length was chosen for that.
 
-**Cost.** In the first 12 s after a cold start or an outage, a node with wrong keys is not relieved.
+**Cost.** In the first 12 s after a cold start or an outage, and while the store takes over 2 s, a node whose PUTs fail other than for its keys is not relieved.
