@@ -146,3 +146,14 @@ func TestAHookThatHasFinishedMayLeaveAnAgent(t *testing.T) {
 		t.Errorf("one that fails and leaves nothing gives %v", err)
 	}
 }
+
+func TestAHookThatFailsIsUnfinishedWhileACommandOutsideItsSessionLives(t *testing.T) {
+	if _, err := exec.LookPath("setsid"); err != nil {
+		t.Skip(err)
+	}
+	// The command tells the shell that it has left, and lives until the test closes the pipe.
+	_, ended := hangingHook(t, `exec 4>"$PIPE"; { setsid sh -c 'echo; exec yes >&4' & } | read -r _; exit 1`)
+	if err := <-ended; !errors.Is(err, autoscale.ErrUnfinished) {
+		t.Errorf("it gives %v", err)
+	}
+}

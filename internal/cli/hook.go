@@ -71,13 +71,16 @@ func shellHook(script string, inTurn bool) autoscale.Hook {
 		defer lock.Close()
 		shell := exec.CommandContext(ctx, "/bin/sh", "-c", `echo $$ >&3 && exec /bin/sh -c "$1"`, "sh", script)
 		shell.ExtraFiles = []*os.File{lock}
-		if err = runHook(shell, name, zone); err != nil && shell.ProcessState != nil {
-			if left, unseen := inSession(shell.Process.Pid); !shell.ProcessState.Exited() || len(left) > 0 || unseen != nil || ctx.Err() != nil {
-				return errors.Join(fmt.Errorf("%w: %w", autoscale.ErrUnfinished, err), killSession(shell.Process.Pid))
+		if err = runHook(shell, name, zone); err == nil || shell.ProcessState == nil { // one that has succeeded may leave an agent behind
+			return errors.Join(err, lock.Truncate(0), unix.Flock(int(lock.Fd()), unix.LOCK_UN))
+		}
+		lock.Close()
+		if shell.ProcessState.Exited() && ctx.Err() == nil {
+			if again, left := lockHook(name); left == nil {
+				return errors.Join(err, unix.Flock(int(again.Fd()), unix.LOCK_UN), again.Close())
 			}
 		}
-		// A hook that has finished may leave an agent behind.
-		return errors.Join(err, lock.Truncate(0), unix.Flock(int(lock.Fd()), unix.LOCK_UN))
+		return errors.Join(fmt.Errorf("%w: %w", autoscale.ErrUnfinished, err), killSession(shell.Process.Pid))
 	}
 }
 

@@ -254,3 +254,17 @@ func TestASalvageRefusesAnotherClustersCredential(t *testing.T) {
 		}
 	})
 }
+
+func TestAnAutoscalersClaimOutlivesTheConfiguration(t *testing.T) {
+	simulate(t, simcluster.Options{Seed: 38, Nodes: 4, Shards: 1}, func(w *world) {
+		w.must(w.Admin().Park(w.ctx, "n3"))
+		w.must(w.Admin().Claim(w.ctx, "elsewhere", "n3"))
+		time.Sleep(5 * watermark.Every)
+		w.Kill(simcluster.AllNodes)
+		w.must(w.Bucket.Delete(w.ctx, []string{config.Key}))
+		w.must(w.plan(salvage.Options{}).Apply(w.ctx))
+		if claims := w.config().Claims; len(claims) != 1 {
+			w.Errorf("the claims are %v", claims)
+		}
+	})
+}

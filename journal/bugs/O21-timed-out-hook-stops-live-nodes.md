@@ -10,7 +10,7 @@
 
 That left a request which the provider had queued, and a command that calls setsid(2) or runs as another user. So a name whose stop hook timed out is now not started, and stays barred, until a repeat has ended by itself. Each process of a hook inherits a lock on a file that is named after the node, which shows whether any is left. At first only the autoscaler that had started them knew that file, and a tester, a model, killed one: its hooks lived on, and took the nodes that its successor had started. A new autoscaler knows nothing of the last one's hooks, so it repeats the stop of each parked name before it starts it.
 
-A successor on another machine, or with another temporary folder, cannot see that lock. So an autoscaler claims the names in the configuration before it runs the hook, and releases them once it has seen it finish. A claim names the host, the user and the folder. No autoscaler elsewhere starts or stops a claimed name, until an operator runs `shoal node drain --undo`. A claim is refused for a name that is no longer barred, which also fences an old autoscaler that wakes between its drain and its hook.
+A successor on another machine, or with another temporary folder, cannot see that lock. So an autoscaler claims the names in the configuration before it runs the hook, and releases them once it has seen it finish. A claim names the host, the user and the folder. No autoscaler elsewhere starts or stops a claimed name, until an operator runs `shoal node drain --undo`. A claim is refused for a name that is no longer barred, which also fences an old autoscaler that wakes between its drain and its hook. A tester, a model, found that a salvage without the configuration dropped the claims. The watermarks now copy them, within 2 s (`fsck.TestAnAutoscalersClaimOutlivesTheConfiguration`).
 
 **Tests.** `cli.TestAHookThatIsGivenUpLeavesNothingRunning`, `TestAHookIsUnfinishedWhileACommandOutlivesIt`, `autoscale.TestAMachineIsNotStartedWhileItsStopMayStillLand` and `TestAMachineIsNotStartedWhileAnotherAutoscalersStopMayStillLand`.
 

@@ -8,6 +8,8 @@
 
 **Fix.** The hook's shell writes its session's number into the lock's file, and a repeat waits while that session has a live process. A hook that is ended by a signal, or fails while its session has other processes, counts as one that timed out: they are killed, and the name waits for a repeat.
 
-**Tests.** `cli.TestAHookIsUnfinishedThoughItHasClosedItsLock`, `TestAHookThatFailsTakesItsCommandsWithIt` and `TestAHookThatHasFinishedMayLeaveAnAgent`.
+Another tester, a model, found that a failed hook still freed the lock that a command outside its session held. After a failure both signs are now read afresh.
+
+**Tests.** `cli.TestAHookThatFailsIsUnfinishedWhileACommandOutsideItsSessionLives`, `cli.TestAHookIsUnfinishedThoughItHasClosedItsLock`, `TestAHookThatFailsTakesItsCommandsWithIt` and `TestAHookThatHasFinishedMayLeaveAnAgent`.
 
 **Cost.** A hook that always fails and always leaves a process keeps its name from starting. So can an unrelated session that gets the same number after a crash in a hook. The log names the processes. A command that both leaves the session and closes the descriptor is a daemon, and is not seen.
