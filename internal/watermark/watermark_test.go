@@ -90,8 +90,9 @@ func TestALedgerWhoseReadsHangIsLeftAsItIsAndStopsNoLifeOrRevocation(t *testing.
 		}
 		lifeErr := NewLifeRecorder(hangingLedger{b}).Record(ctx, c)
 		c.Epoch, c.Evicted = 3, []string{"worker"}
-		if err := errors.Join(lifeErr, CopyAccess(ctx, hangingLedger{b}, c)); err != nil {
-			t.Fatal(err)
+		began := time.Now()
+		if err := errors.Join(lifeErr, CopyAccess(ctx, hangingLedger{b}, c)); err != nil || time.Since(began) > 6*time.Second {
+			t.Fatalf("it gave %v after %v, and a command waits 10 s for a node", err, time.Since(began))
 		}
 		ledger, after, _ := fetch(ctx, b, Key(1))
 		spare, _, _ := fetch(ctx, b, SpareKey(1))

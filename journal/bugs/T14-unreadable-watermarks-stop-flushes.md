@@ -21,7 +21,7 @@ Neither object is overwritten unless it has been read.
 
 **The list of clients.** A node that has not read it assumes the worst that it could say: some silent client may have open any file that is older than the shard's owner. Later files are purged as usual. The log names the object.
 
-**The watermarks.** A second small object, the spare, takes the life at each start, and that is enough for a seal. It also takes revocations that the watermarks cannot. A salvage with no configuration goes by the later of the two.
+**The watermarks.** A second small object, the spare, takes the life at each start, and that is enough for a seal. It also takes revocations that the watermarks have not within 5 s. At first that was 45 s, and a tester of the servers, a model, showed that no command waits so long for a node. A salvage with no configuration goes by the later of the two.
 The history could not serve. Its entries outlast a backup that is copied over the bucket, so they cannot tell a run that has been undone from one that the watermarks missed. The spare has one name, so the backup takes it back.
 A backup may be older than the spare. So the spare is made only after the watermarks have the life, notes their epoch, and counts for nothing beside earlier ones.
 
