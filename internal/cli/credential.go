@@ -157,6 +157,9 @@ func (r *reach) checkRevocations(ctx context.Context, cmd *cobra.Command, cluste
 	if err != nil || len(serials) == 0 {
 		return err
 	}
+	if cluster.Bucket == nil { // only its history can tell
+		return fmt.Errorf("the configuration lacks revocations that %s lists: repeat the command with --bucket", r.keyring().Revoked(id))
+	}
 	return fmt.Errorf("this bucket would let in credentials that have been revoked: first run `shoal credential revoke %s`. "+
 		"If that was meant only for another copy of the bucket, take them out of %s", strings.Trim(fmt.Sprintf("%016x", serials), "[]"), r.keyring().Revoked(id))
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/ident"
 	"github.com/shoal-fs/shoal/internal/salvage"
 	"github.com/shoal-fs/shoal/internal/simcluster"
+	"github.com/shoal-fs/shoal/internal/tier"
 	"github.com/shoal-fs/shoal/internal/watermark"
 	"github.com/shoal-fs/shoal/internal/wire"
 )
@@ -267,6 +268,20 @@ func TestASalvageAfterARestoreRepeatsNoInodeNumberOfAnUndoneSalvage(t *testing.T
 		}
 		if born[0] == born[1] {
 			w.Errorf("both runs go on from position %d", born[0])
+		}
+	})
+}
+
+// A salvage refuses a shard that has runs and no checkpoint. An undone run's must not count, or an empty shard is refused.
+func TestSamplingUndoneSealsLeavesAShardWithoutRuns(t *testing.T) {
+	simulate(t, simcluster.Options{Seed: 90, Shards: 1}, func(w *world) {
+		w.put(ident.Root, "undone", 1000)
+		w.must(w.Stop(w.ctx))
+		epoch, seals := w.config().Epoch, 0
+		search, err := tier.New(tier.Options{Bucket: w.Bucket, Random: ident.SeededRandom(1)}).FindCheckpoint(w.ctx, 0, epoch, func(*tier.Seal) bool { return true })
+		w.must(err)
+		if w.must(search.SampleSeals(w.ctx, 0, epoch, func(*tier.Seal) { seals++ })); seals == 0 || search.Runs {
+			w.Errorf("it has met %d seals, and runs is %v", seals, search.Runs)
 		}
 	})
 }

@@ -207,6 +207,7 @@ func (s *Search) readSeal(ctx context.Context, object chunk.Object) (*Seal, erro
 // SampleSeals passes fn the seals among the last few objects of each epoch from first to last.
 func (s *Search) SampleSeals(ctx context.Context, first, last ident.Epoch, fn func(*Seal)) error {
 	const few = 4
+	defer func(runs bool) { s.Runs = runs }(s.Runs) // these may be an undone run's
 	read := map[ident.Epoch]int{}
 	for _, object := range slices.SortedFunc(maps.Keys(s.sizes), func(a, b chunk.Object) int { return byAge(b, a) }) {
 		if read[object.Epoch]++; object.Epoch < first || object.Epoch > last || read[object.Epoch] > few {

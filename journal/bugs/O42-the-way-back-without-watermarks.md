@@ -10,6 +10,8 @@
 
 **Wrong guess.** The first fix looked only at the seals that the search met anyway. The search stops at the undone run's, so the tester's script still failed.
 
+The sampling then made a bug, which another tester, a model, found. It counted the undone run's runs, so a shard that was merely empty was refused (`fsck.TestSamplingUndoneSealsLeavesAShardWithoutRuns`).
+
 **Test.** `node.TestASalvageWithNoWatermarksFindsTheWayBackByItsSeals`.
 
 **Cost.** A salvage without the configuration and the watermarks makes up to four more GETs for each shard and each of its owners in the first life. Not measured. It trusts the nodes' clocks to order a run of 0.2.0 and the upgrade.
