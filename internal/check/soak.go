@@ -19,8 +19,6 @@ const (
 	soakCache = 64 << 20
 	// soakPaces is how many of the recorded load's paces a soak lasts, so that its history has one size however long it runs.
 	soakPaces = 5000
-	// setUpTimeout is for writing the textures, which takes as long as the machine needs. The recorded load sees any stall.
-	setUpTimeout = 5 * time.Minute
 )
 
 func tuneSoak(s *settings, cluster *devcluster.Options, load *workload.Options) {
@@ -53,7 +51,7 @@ func soak(r *rig, _ int) {
 func (r *rig) underRenderNight(strike func(*night.Crew)) {
 	targets, plan := r.targets(), r.soakPlan()
 	var crew *night.Crew
-	r.stepWithin(setUpTimeout, "set up render night", func(ctx context.Context) (err error) {
+	r.step("set up render night", func(ctx context.Context) (err error) {
 		if err := errors.Join(r.own.Mkdir(plan.Tree), night.SetUp(ctx, plan, targets)); err != nil {
 			return err
 		}
