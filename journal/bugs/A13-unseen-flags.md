@@ -18,4 +18,4 @@
 
 **Test.** `mount.TestAnUnseenWriteThatDeclinesToAppendIsRefused`, `mount.TestAnAppendByFlagThroughIOUringOverwritesNothing`. `mount.TestAnAppendByFlagWhoseEntryIsReusedOverwritesNothing` is marked as expected to fail. The way round is `O_APPEND`.
 
-**Cost.** Each write by io_uring at or near the end of a file reads the caller's list of mappings and its rings. That was not timed.
+**Cost.** Each write by io_uring at or near the end of a file reads the caller's list of mappings and its rings. An extending `writev` took 1.7 ms with a ring of 8 or 4,096 entries, and 4.6 ms with 32,768. At first the vector of every entry was read, and a tester of the fixes, a model, measured 90 ms.

@@ -2,10 +2,12 @@ package thread
 
 import (
 	"bytes"
-	"encoding/binary"
 	"io"
 	"os"
 	"slices"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
 )
 
 // ringEntry is io_uring_sqe of linux/io_uring.h.
@@ -19,27 +21,30 @@ type ringEntry struct {
 	_               [4]uint64
 }
 
-// RingWrites returns the writes that the rings of a worker of io_uring have. Some may be over, and some that are under way
-// may be missing, since a program can reuse an entry once it has submitted it. It reads the thread's memory.
+// RingWrites returns the writes in each ring of a worker of io_uring that has an append by flag. Only those have their buffers.
+// Some may be over, and some that are under way may be missing, since a program can reuse an entry once it has submitted it.
+// It reads the thread's memory.
 func (id ID) RingWrites() (found []Transfer) {
 	const writev, writeFixed, write, fixedFile = 2, 5, 23, 1
 	if s, _ := id.state(); s.flags&flagIOWorker == 0 {
 		return nil
 	}
+	appends := func(e ringEntry) bool { return e.Flags&unix.RWF_APPEND != 0 }
 	for _, ring := range id.rings() {
-		raw := make([]byte, ring.To-ring.From)
-		if id.load(ring.From, raw) != nil { // as before Linux 6.10
+		entries := make([]ringEntry, (ring.To-ring.From)/uint64(unsafe.Sizeof(ringEntry{})))
+		raw := unsafe.Slice((*byte)(unsafe.Pointer(&entries[0])), ring.To-ring.From)
+		if id.load(ring.From, raw) != nil || !slices.ContainsFunc(entries, appends) { // no load succeeds before Linux 6.10
 			continue
 		}
-		for entry := range slices.Chunk(raw, binary.Size(ringEntry{})) {
-			var e ringEntry
-			if entry[0] != writev && entry[0] != writeFixed && entry[0] != write {
-				continue
-			} else if _, err := binary.Decode(entry, binary.NativeEndian, &e); err != nil || e.Options&fixedFile != 0 {
+		for _, e := range entries {
+			if e.Opcode != writev && e.Opcode != writeFixed && e.Opcode != write || e.Options&fixedFile != 0 {
 				continue
 			}
-			buffers := id.buffers(Call{}, e.Buffer, uint64(e.Count), e.Opcode == writev)
-			found = append(found, Transfer{Writes: true, Async: true, Flags: e.Flags, Buffers: buffers, thread: id, fd: e.FD, offset: e.Offset})
+			t := Transfer{Writes: true, Async: true, Flags: e.Flags, thread: id, fd: e.FD, offset: e.Offset}
+			if appends(e) {
+				t.Buffers = id.buffers(Call{}, e.Buffer, uint64(e.Count), e.Opcode == writev)
+			}
+			found = append(found, t)
 		}
 	}
 	return found
