@@ -8,8 +8,10 @@
 
 **Fix.** A node's record has its size in units of 8 MiB, which is what fits. The keeper raises such a file by 8 to 16 MiB, and the successor works out the same offset, so that it knows an unseen append by it.
 
-**What failed first.** The size was saved only when it changed. A tester of the fixes, a model, showed SIGBUS for a large file that had not.
+**What failed first.** The size was saved only when it changed. A tester of the fixes, a model, showed SIGBUS for a large file that had not. The same tester showed that the raise killed every job under a `ulimit -f` of 10 MiB whose log `tail -f` had open. So only a file that has had a fill is raised.
 
-**Test.** `mount.TestAStoppedServerLeavesNoOldEndBesideAWriter`.
+**What remains**, as part of [M8](M8-mapped-log-gets-sigbus.md). A mapping that has never been touched still gets SIGBUS until the successor has started. An append to a file that is mapped is checked against its limit at the raised size, as in a cut.
+
+**Test.** `mount.TestAStoppedServerLeavesNoOldEndBesideAWriter`, `mount.TestAStoppedServerLeavesTheSizeOfALogThatIsNotMapped`.
 
 **Cost.** An append that begins between the kill and the takeover reports a wrong offset, as one in a cut does. Each change of size updates a record in memory, which was not timed.
