@@ -302,8 +302,9 @@ func TestWithoutAwaitingThePredecessorABusyFoldersNameIsStale(t *testing.T) {
 }
 
 func TestAMkdirThatAMoveOvertakesFindsTheFolder(t *testing.T) {
-	a, b := twoMounts(t, mount.RuleNoGates, mount.RuleStacks)
-	overtakeMkdir(t, a, b, func() { time.Sleep(time.Second) })
+	withAndWithoutStacks(t, func(t *testing.T, a, b folder) {
+		overtakeMkdir(t, a, b, func() { time.Sleep(time.Second) })
+	}, mount.RuleNoGates)
 }
 
 func TestAMkdirThatAWalkOvertakesFindsTheFolder(t *testing.T) {

@@ -66,12 +66,16 @@ func TestTheNewOwnerOfAnOpenFolderCanChmodItAtOnce(t *testing.T) {
 		must(t, os.Chown(a.path(filepath.Base(held.Name())), user, user))
 		return func() error { return as(user, user, nil, func() error { return held.Chmod(0o755) }) }
 	}
-	for round := range 10 {
+	for round, judged := 0, 0; judged < 20; round++ {
+		if round == 200 {
+			t.Fatalf("only %d calls came within a second", judged)
+		}
 		a.mkdirs(fmt.Sprint(round))
 		began, held := time.Now(), b.open(fmt.Sprint(round), os.O_RDONLY)
 		for _, user := range []int{former, present} {
 			if err := giveAway(held, user)(); time.Since(began) < time.Second { // a starved mount may lose its lease
 				must(t, err)
+				judged++
 			}
 		}
 	}
@@ -486,7 +490,7 @@ func TestAChownDoesNotWaitForAnotherMountsFallocate(t *testing.T) {
 	needRoot(t)
 	file := int(b.open("frame", os.O_RDWR|os.O_CREATE).Fd())
 	quickest := time.Hour
-	for round := 0; round < 30 && quickest > clock.LeaseTerm/2; round++ { // a busy machine may take long many times
+	for round := 0; round < 3 && quickest > clock.LeaseTerm/2; round++ { // a busy machine may take long once or twice
 		finish := b.heldUp(mount.AtFallocate, "file", func() error { return unix.Fallocate(file, 0, 0, int64(round+1)<<16) })
 		began := time.Now()
 		must(t, os.Chown(a.path("frame"), former+round, former))
