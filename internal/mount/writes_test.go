@@ -130,7 +130,7 @@ func wantWholeRecords(a, b folder, name string, flags, size, count int, add func
 // round whose slowest call may not have.
 func wantWholeUnlessSlow(t *testing.T, round func(name string) (whole bool, slowest time.Duration)) {
 	t.Helper()
-	for i := range 4 {
+	for i := range 10 {
 		whole, slowest := round(fmt.Sprint("log ", i))
 		if whole {
 			return
@@ -138,7 +138,7 @@ func wantWholeUnlessSlow(t *testing.T, round func(name string) (whole bool, slow
 			t.Fatalf("an append is not whole, though none took over %v", slowest)
 		}
 	}
-	t.Skip("this machine is too busy to end a long append within its lease")
+	t.Fatal("no round of long appends was whole")
 }
 
 // raceRecords has both mounts append at once, each its own record again and again. It counts those that are whole.
@@ -171,6 +171,13 @@ func raceRecords(a, b folder, name string, flags, size, count int, add func(*os.
 	return found, max(longest[0], longest[1])
 }
 
+func tally(data []byte) (counts [256]int) {
+	for _, value := range data {
+		counts[value]++
+	}
+	return counts
+}
+
 func TestAppendsOfEveryKindStayWhole(t *testing.T) {
 	needAsync(t)
 	a, b := twoMounts(t)
@@ -189,6 +196,10 @@ func TestAppendsOfEveryKindStayWhole(t *testing.T) {
 			whole, slowest := raceRecords(a, b, name+log, os.O_APPEND, size, count, func(file *os.File, record []byte) (int, error) {
 				return way.do(asyncCall{fd: file.Fd(), buffer: record})
 			})
+			if whole != [2]int{count, count} { // only their order may be wrong
+				want := bytes.Repeat([]byte(randomText(0, size)+randomText(1, size)), count)
+				wantEqual(t, "whether each byte is there once", tally(a.content(name+log)) == tally(want), true)
+			}
 			wantEqual(t, "the size", a.stat(name+log).Size, 2*count*size)
 			return whole == [2]int{count, count}, slowest
 		})
@@ -204,7 +215,7 @@ func TestAnAppendByFlagThroughIOUringOverwritesNothing(t *testing.T) {
 		t.Skip("this kernel may let nobody else read a ring")
 	}
 	a, b := twoMounts(t)
-	wantWholeRecords(a, b, "log", 0, 10, 50, func(file *os.File, record []byte) (int, error) {
+	wantWholeRecords(a, b, "log", 0, 10, 200, func(file *os.File, record []byte) (int, error) {
 		return asyncWays["io_uring"].do(asyncCall{fd: file.Fd(), buffer: record, flags: unix.RWF_APPEND})
 	})
 }
