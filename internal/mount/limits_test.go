@@ -3,9 +3,13 @@ package mount_test
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"os/exec"
+	"slices"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 	"unsafe"
@@ -126,6 +130,49 @@ func TestALapseDropsThousandsOfDirtyPagesDuringAnUnannouncedTruncation(t *testin
 		peek(view, 0)
 		return unix.Fallocate(int(file.Fd()), 0, 0, 1)
 	})
+}
+
+// How many files are too many depends on the processors that the mount gets.
+func TestALapseDropsThePagesOfThousandsOfFilesInTime(t *testing.T) {
+	knownbug.OnRequest(t, "M7")
+	wantEqual(t, "whether a page outlived its lease", cutThousandsOfMappings(t), false)
+}
+
+// It hangs in some runs, on two processors.
+func TestAllFaultsEndAfterACutOfThousandsOfMappings(t *testing.T) {
+	knownbug.OnRequest(t, "M25")
+	cutThousandsOfMappings(t)
+}
+
+// cutThousandsOfMappings reports whether a page outlived its lease. It returns once all faults have ended.
+func cutThousandsOfMappings(t *testing.T) bool {
+	f := startFarm(t)
+	views := make([][]byte, 4000)
+	for i := range views {
+		f.b.write(fmt.Sprint(i), "old")
+		_, views[i] = f.b.mapFile(fmt.Sprint(i), os.O_RDWR, 3)
+	}
+	for _, view := range views {
+		poke(t, view, 1, "s")
+	}
+	f.fault(devcluster.Cut, "mount-1")
+	var (
+		readers sync.WaitGroup
+		over    atomic.Bool
+	)
+	for _, view := range views {
+		readers.Go(func() {
+			for ; !over.Load(); time.Sleep(500 * time.Millisecond) {
+				peek(view, 0)
+			}
+		})
+	}
+	time.Sleep(clock.LeaseTerm)
+	stale := slices.ContainsFunc(views, func(view []byte) bool { return isResident(t, view) })
+	over.Store(true)
+	f.fault(devcluster.Heal, "mount-1")
+	readers.Wait()
+	return stale
 }
 
 func TestAFaultFarPastTheEndOfALogWaitsOutACut(t *testing.T) {

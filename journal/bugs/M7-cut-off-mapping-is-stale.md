@@ -18,6 +18,6 @@ The first bound also counts files. A tester of the clients, a model, mapped 3,00
 
 **What failed first.** By reasoning: the owner could wait longer for a large file, but a new owner does not know who has pages, and would hold up every write to such a file. Bounding what a mount may have mapped would make large caches thrash.
 
-**Test.** `mount.TestALapseDropsThePagesBehindADirtyOne`, `mount.TestALapseHidesNoAppendAndLeavesNoWrongSize`, `mount.TestAMountThatIsStoppedSavesItsStoresAndLeavesNoPage`, `mount.TestALapseDropsThousandsOfDirtyPagesDuringATruncation`. `mount.TestALapseDropsThousandsOfDirtyPagesDuringAnUnannouncedTruncation` shows what remains, and is marked as expected to fail. The large mapping has no test in the project, since it needs that much memory and idle processors.
+**Test.** `mount.TestALapseDropsThePagesBehindADirtyOne`, `mount.TestALapseHidesNoAppendAndLeavesNoWrongSize`, `mount.TestAMountThatIsStoppedSavesItsStoresAndLeavesNoPage`, `mount.TestALapseDropsThousandsOfDirtyPagesDuringATruncation`. `mount.TestALapseDropsThousandsOfDirtyPagesDuringAnUnannouncedTruncation` shows what remains, and is marked as expected to fail. `mount.TestALapseDropsThePagesOfThousandsOfFilesInTime` shows the many files, and runs only on request. The large mapping has no test in the project, since it needs that much memory and idle processors.
 
 **Cost.** A late heartbeat drops a large mapping sooner. A truncation first writes back stores that it is about to cut off.
