@@ -33,6 +33,7 @@ type guardedDir struct {
 	mu     sync.Mutex // guards the rest
 	locked context.Context
 	folder *os.File
+	mount  uint64 // on which the folder was last seen
 	files  map[string]*os.File // stay open until they are removed, or the folder is unlocked
 }
 
@@ -46,7 +47,7 @@ func (d *guardedDir) Lock() (io.Closer, error) {
 		return nil, err
 	}
 	locked, unlock := context.WithCancel(context.Background())
-	d.locked, d.folder, d.files = locked, folder, map[string]*os.File{}
+	d.locked, d.folder, d.mount, d.files = locked, folder, mountOf(d.String()), map[string]*os.File{}
 	var guard sync.WaitGroup
 	guard.Go(func() {
 		for clock.Sleep(locked, guardEvery) == nil {
@@ -124,7 +125,7 @@ func (d *guardedDir) settle() error {
 // repair returns once all that was displaced is back, and reports whether there was any. It outwaits every obstacle, since
 // to stop the node would close the only copy. mu is held.
 func (d *guardedDir) repair() bool {
-	if !displaced(d.folder) && len(d.missing()) == 0 {
+	if d.isInPlace() && len(d.missing()) == 0 {
 		return false
 	}
 	d.log.Error("the journal has been deleted or moved while the node runs and needs it, so it is being put back", "folder", d.String())
@@ -153,6 +154,16 @@ func displaced(file *os.File) bool {
 	return err == nil && !os.SameFile(here, there)
 }
 
+// isInPlace reports whether the path leads to the folder, and if so notes by which mount. mu is held.
+func (d *guardedDir) isInPlace() bool {
+	mount := mountOf(d.String())
+	if displaced(d.folder) {
+		return false
+	}
+	d.mount = mount
+	return true
+}
+
 func (d *guardedDir) missing() (names []string) {
 	for name, file := range d.files {
 		if displaced(file) {
@@ -166,8 +177,8 @@ func (d *guardedDir) missing() (names []string) {
 }
 
 func (d *guardedDir) putBack() error {
-	if displaced(d.folder) {
-		if !sharesMount(d.folder, d.String()) { // a copy would be hidden when the disk returns
+	if !d.isInPlace() {
+		if mountOf(d.String()) != d.mount { // a copy would be hidden when the disk returns
 			return errors.New("its disk has been detached or covered: mount it there again")
 		}
 		folder, err := d.lock()
@@ -185,14 +196,13 @@ func (d *guardedDir) putBack() error {
 	return syncDir(d.String())
 }
 
-// sharesMount reports whether a path, or as much of it as exists, is known to be on an open folder's mount.
-func sharesMount(folder *os.File, path string) bool {
-	var here, there unix.Statx_t
-	err := unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_MNT_ID, &there)
-	if parent := filepath.Dir(path); err != nil && parent != path {
-		return sharesMount(folder, parent)
+// mountOf returns the mount of a path, or of as much of it as exists.
+func mountOf(path string) uint64 {
+	var stat unix.Statx_t
+	if err := unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_MNT_ID, &stat); err != nil && filepath.Dir(path) != path {
+		return mountOf(filepath.Dir(path))
 	}
-	return errors.Join(err, unix.Statx(int(folder.Fd()), "", unix.AT_EMPTY_PATH, unix.STATX_MNT_ID, &here)) == nil && here.Mnt_id == there.Mnt_id
+	return stat.Mnt_id
 }
 
 // relink copies a displaced file to a free path, and turns its descriptor to the copy, so that readers go on undisturbed.

@@ -96,6 +96,8 @@ func TestWritesWaitWhileAJournalsDiskIsDetached(t *testing.T) {
 	}
 	check(t, attach())
 	check(t, <-synced)
+	check(t, os.Rename(filepath.Join(disk, "journal"), filepath.Join(disk, "old"))) // it is still guarded
+	write(t, v, stream1, 1)
 	check(t, v.Close())
-	expect(t, open(t, Dir(filepath.Join(disk, "journal"))), stream1, 0, 2)
+	expect(t, open(t, Dir(filepath.Join(disk, "journal"))), stream1, 0, 3)
 }

@@ -11,3 +11,5 @@
 **Test.** `volume.TestWritesWaitWhileAJournalsDiskIsDetached`, seen to fail without the fix.
 
 **Cost.** A node whose journal folder is covered by another disk counts as one whose disk hangs, until that is undone or it is restarted.
+
+**What a tester then found** (a model). The first fix compared with the mount of the open folder. After a remount that is a dead one for ever, so a later deletion was never put back. The guard now notes the mount of the path whenever the folder is in place.
