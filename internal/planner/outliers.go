@@ -225,6 +225,12 @@ func (p *plan) judge() {
 		}
 		n.verdict = v
 	}
+	// A fault that most nodes share would herd all shards onto the last few to meet it.
+	if cannotStore := p.nodesThat(func(n *node) bool { return n.verdict.fault == config.NoBucket }); 2*len(cannotStore) <= len(p.nodesThat((*node).alive)) {
+		for _, n := range cannotStore {
+			n.unflushing = true
+		}
+	}
 	for _, n := range p.unreached() {
 		n.verdict.fault, n.verdict.clean = cmp.Or(n.verdict.fault, config.UnreachedByClients), false
 	}

@@ -86,6 +86,47 @@ func TestAZoneOfHalfTheNodesGivesUpItsShardsIfItsProxyRefusesAll(t *testing.T) {
 	})
 }
 
+func TestAFaultOfEveryProxyHerdsNoShards(t *testing.T) {
+	t.Parallel()
+	failEveryProxy(t, 6)
+}
+
+func TestAFaultOfEveryProxyMovesNoShard(t *testing.T) {
+	knownbug.Open(t, "E12")
+	failEveryProxy(t, 2)
+}
+
+// failEveryProxy fails large PUTs for a while, and bounds the shards of a node, which has two at first.
+func failEveryProxy(t *testing.T, most int) {
+	const shards = 18
+	inWorld(t, simcluster.Options{Seed: 1, Nodes: 9, Shards: shards, FlushAfter: time.Second}, func(w world) {
+		writer, heals := w.client("writer"), time.Now().Add(30*time.Second)
+		for _, name := range w.Names(simcluster.AllNodes) {
+			w.SetProxy(name, func(bodyBytes int) error {
+				if bodyBytes > 100<<10 && time.Now().Before(heals) {
+					return syscall.ECONNRESET
+				}
+				return nil
+			})
+		}
+		files := map[ident.Shard]ident.Ino{}
+		for i := 0; len(files) < shards; i++ {
+			if dir := w.create(writer, ident.Root, fmt.Sprint(i), syscall.S_IFDIR); files[dir.Shard()] == 0 {
+				files[dir.Shard()] = dir
+				w.newFile(writer, dir, "f", 200<<10)
+			}
+		}
+		for ; time.Since(heals) < 30*time.Second; time.Sleep(time.Second) {
+			owned := map[string]int{}
+			for _, ino := range files {
+				if owned[w.owner(ino)]++; owned[w.owner(ino)] > most {
+					w.Fatalf("the shards' owners are %v", owned)
+				}
+			}
+		}
+	})
+}
+
 func TestRefusedKeysCostANodeItsShardsInAStoreTooSlowForPulses(t *testing.T) {
 	t.Parallel()
 	inWorld(t, simcluster.Options{Seed: 1, Shards: 3, FlushAfter: time.Second}, func(w world) {
