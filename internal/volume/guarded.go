@@ -33,7 +33,7 @@ type guardedDir struct {
 	mu     sync.Mutex // guards the rest
 	locked context.Context
 	folder *os.File
-	mount  uint64 // on which the folder was last seen
+	mount  uint64              // on which the folder was last seen
 	files  map[string]*os.File // stay open until they are removed, or the folder is unlocked
 }
 
