@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"os/exec"
@@ -13,6 +14,8 @@ import (
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/autoscale"
+	"github.com/shoal-fs/shoal/internal/ident"
+	"github.com/shoal-fs/shoal/internal/knownbug"
 )
 
 // The command that the hook has called holds a pipe open, so the pipe ends when that command does.
@@ -121,6 +124,20 @@ func TestAHookThatFailsTakesItsCommandsWithIt(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestHooksThatFailSideBySideAreFinished(t *testing.T) {
+	knownbug.Race(t, "O46")
+	t.Setenv("TMPDIR", t.TempDir())
+	var hooks sync.WaitGroup
+	for i := range 48 {
+		hooks.Go(func() {
+			if err := shellHook("exit 1", true)(t.Context(), ident.NodeName(fmt.Sprint("n", i)), "a"); errors.Is(err, autoscale.ErrUnfinished) {
+				t.Errorf("a hook that has left nothing gives %v", err)
+			}
+		})
+	}
+	hooks.Wait()
 }
 
 // The next autoscaler finds a copy of the file, since no lock outlasts the death of the first.
