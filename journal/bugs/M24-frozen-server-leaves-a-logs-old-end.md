@@ -15,3 +15,5 @@
 **Test.** `mount.TestAStoppedServerLeavesNoOldEndBesideAWriter`, `mount.TestAStoppedServerLeavesTheSizeOfALogThatIsNotMapped`.
 
 **Cost.** An append that begins between the kill and the takeover reports a wrong offset, as one in a cut does. Each change of size updates a record in memory, which was not timed.
+
+**A third fault of the fix,** found by a tester of the latest fixes, a model. A successor did not know that a file had been mapped, so the record kept the size from before a restart. It now takes that from the record. `TestAStoppedSuccessorLeavesNoOldEndBesideAWriter` fails without it.
