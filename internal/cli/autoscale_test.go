@@ -15,7 +15,6 @@ import (
 
 	"github.com/shoal-fs/shoal/internal/autoscale"
 	"github.com/shoal-fs/shoal/internal/ident"
-	"github.com/shoal-fs/shoal/internal/knownbug"
 )
 
 // The command that the hook has called holds a pipe open, so the pipe ends when that command does.
@@ -127,7 +126,6 @@ func TestAHookThatFailsTakesItsCommandsWithIt(t *testing.T) {
 }
 
 func TestHooksThatFailSideBySideAreFinished(t *testing.T) {
-	knownbug.Race(t, "O46")
 	t.Setenv("TMPDIR", t.TempDir())
 	var hooks sync.WaitGroup
 	for i := range 48 {

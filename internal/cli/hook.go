@@ -10,6 +10,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strconv"
+	"sync"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -21,6 +22,9 @@ import (
 // Whatever a stop hook has started could take a machine that is in service again by then. Two things show that some of it is
 // left, also to a later autoscaler. Each process inherits the lock on a file, though ssh closes it. And the file names the
 // hook's session, though setsid leaves it.
+
+// forking is held while a new shell has copies of this process's descriptors, and so of other hooks' locks.
+var forking sync.Mutex
 
 // hookPlace is the same for autoscalers that share lockHook's files.
 func hookPlace() (string, error) {
@@ -62,19 +66,21 @@ func takeTurn(lock *os.File) error {
 func shellHook(script string, inTurn bool) autoscale.Hook {
 	return func(ctx context.Context, name ident.NodeName, zone ident.Zone) error {
 		if !inTurn {
-			return runHook(exec.CommandContext(ctx, "/bin/sh", "-c", script), name, zone)
+			return runHook(exec.CommandContext(ctx, "/bin/sh", "-c", runScript, "sh", script), name, zone)
 		}
 		lock, err := lockHook(name)
 		if err != nil {
 			return err
 		}
 		defer lock.Close()
-		shell := exec.CommandContext(ctx, "/bin/sh", "-c", `echo $$ >&3 && exec /bin/sh -c "$1"`, "sh", script)
+		shell := exec.CommandContext(ctx, "/bin/sh", "-c", "echo $$ >&3 && "+runScript, "sh", script)
 		shell.ExtraFiles = []*os.File{lock}
 		if err = runHook(shell, name, zone); err == nil || shell.ProcessState == nil { // one that has succeeded may leave an agent behind
 			return errors.Join(err, lock.Truncate(0), unix.Flock(int(lock.Fd()), unix.LOCK_UN))
 		}
+		forking.Lock()
 		lock.Close()
+		forking.Unlock()
 		if shell.ProcessState.Exited() && ctx.Err() == nil {
 			if again, left := lockHook(name); left == nil {
 				return errors.Join(err, unix.Flock(int(again.Fd()), unix.LOCK_UN), again.Close())
@@ -96,11 +102,34 @@ func runHook(shell *exec.Cmd, name ident.NodeName, zone ident.Zone) error {
 	shell.Stdout, shell.Stderr = output, output
 	shell.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
 	shell.Cancel = func() error { return killSession(shell.Process.Pid) }
-	if err := shell.Run(); err != nil {
+	if err := startShell(shell); err != nil {
+		return err
+	}
+	if err := shell.Wait(); err != nil {
 		said, _ := os.ReadFile(output.Name()) // the exit status says enough without it
 		return fmt.Errorf("%w: %s", err, bytes.TrimSpace(said[max(0, len(said)-1000):]))
 	}
 	return nil
+}
+
+// runScript ends the command of every shell that startShell is given.
+const runScript = `exec /bin/sh -c "$1" </dev/null`
+
+// startShell returns once the shell has closed its standard input, by which time it has dropped the descriptors that it was
+// forked with. Start alone can return while the kernel is still closing them.
+func startShell(shell *exec.Cmd) error {
+	forking.Lock()
+	defer forking.Unlock()
+	closed, input, err := os.Pipe()
+	if err != nil {
+		return err
+	}
+	defer closed.Close()
+	shell.Stdin = input
+	err = shell.Start()
+	input.Close()
+	_, _ = io.Copy(io.Discard, closed) // if it fails, a hook may only be taken for unfinished
+	return err
 }
 
 // inSession leaves out processes that have exited, since nothing may be there to reap them.
