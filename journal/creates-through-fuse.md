@@ -20,7 +20,7 @@ Only the third of these is kept: see [Taken out again](#taken-out-again).
   permission on the new inode: `may_open` calls `fuse_permission`, which sends GETATTR for attributes that have no timeout. The
   caller waits there, and an error in that reply fails the open. A name that another mount took first gives ESTALE, so the kernel
   looks it up and opens it. Only `open` and `openat` are known to do all this, so any other caller waits in CREATE.
-- **The three look-ups are presumed** (`mount/presume.go`): the owner decides the change by name anyway. The hard part is to know that a
+- **The three look-ups are presumed** (in `mount/presume.go`, which is gone): the owner decides the change by name anyway. The hard part is to know that a
   look-up is of a path's last component, which FUSE does not say. Comparing names is not enough, since `link/new` may pass through
   `new`. So the mount reads the path from the caller's memory and follows it through the directories that the kernel has. A path
   through a link, `..` or another mount point gets a true answer. This assumes that the mount point is no symbolic link to a place inside

@@ -22,5 +22,4 @@
 | A running program can be overwritten from another mount | Fixed but for a writer that came first, or a fault: [U6](bugs/U6-running-program-can-be-overwritten.md) |
 | A slow worker keeps its leases on sizes and pages, so changes wait for it each time | Ruled out: each wait is one lease at most, as promised, and without those leases its mappings would be stale or stop |
 | `fsclient.TestAppendsLandOnceThroughFaults` may hang | Not seen in 20 runs under the race detector, at the lowest priority on a busy processor |
-| `TestThePiecesOfALongWriteTakeEffectInOrder` may be unsteady | The project has no such test |
 | A crowd that appends, maps, punches and truncates one log on two mounts waits longer than it did | True in some runs: the slowest call took 4.2 to 7.1 s in three, under the 10 s that are promised. The waits are multiples of the 3 s after which a silent call gives its write lease up. A trace fits this circle: the punch, or the next write, waits for a page whose fill needs that lease to be mapped, which waits at the owner behind the other mount's request for it. That was not proven or changed |

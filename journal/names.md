@@ -29,23 +29,7 @@ One Python thread on a local cluster, held to 4 cores of a machine with a load a
 So `stat` takes about 30 times as long as it did, which is one request to the mount. The rename waits for what is left of the timeout, 120 ms at most.
 
 ## What all the fixes cost together
-Release 0.2.0 and commit `5375fcd` ran in turn, three times, on a virtual machine of 32 cores that ran nothing else. Its host made the first run of 0.2.0 wait for 667 processor-seconds, and the others for 32 to 226.
-
-    shoal bench render-night --seed 1
-    go test ./internal/mount -run '^$' -bench Mount/shoal
-
-| | 0.2.0 | 5375fcd |
-| --- | --- | --- |
-| a task's steady wait, median, s | 0.89, 1.10, 0.94 | 1.70, 2.01, 2.42 |
-| its p99, s | 1.42, 1.72, 1.47 | 2.25, 2.84, 3.43 |
-| p99 while growing, against steady | 1.00, 1.01, 0.94 | 1.05, 1.56, 2.41 |
-| p99 while shrinking | 6.88, 1.04, 1.15 | 1.09, 0.96, 1.29 |
-| `stat` six folders deep, µs | 3, 3, 3 | 42, 40, 42 |
-| a warm read of 10 KB, µs | 38, 32, 33 | 60, 62, 59 |
-| open, read and close, µs | 148, 116, 126 | 244, 226, 228 |
-| a write of 7.5 KB, µs | 1,421, 1,063, 1,099 | 1,215, 1,340, 1,285 |
-
-Every run held its gates at 16 tasks a second. The added wait is nearly all in starting a program, whose failed look-ups now each ask the mount.
+A task of render night waits about twice as long as in 0.2.0, nearly all of it in starting its program. [The manual](../docs/performance.md#release-030-beside-020) has the runs.
 
 ## Render night under each design
 An early build, on a quiet machine of 32 cores, gave this for the README's render night, in one run each:

@@ -1,6 +1,6 @@
 # B12: the nodes' signs of life took a throttled bucket from the flushes
 
-Found by the fixer of the tier, a model.
+Found by a developer of the tier, a model.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # B17: a drain could wait for ever in a throttled bucket
 
-Found by the fixer of the tier, a model, in a loop over the tests. An earlier fix made it, and no release had it.
+Found by a developer of the tier, a model, in a loop over the tests. An earlier fix made it, and no release had it.
 
 ## How it showed
 

@@ -18,5 +18,5 @@
 But a worker that came back, opened a newer file and was cut off again with the owner lost that file, which it does not now: the mark was still in the log. It would have to be taken back, and committed, before the worker is given any lease.
 So its reads would wait for the journal, and every new owner would have to read the marks before it serves. That is too much risk of a wrong answer for some space.
 
-**It also kept files that were made after a failover or a start.** The lead, a model, saw [T9](T9-damaged-orphan-stops-purging.md)'s case fail two runs in three, and five changes to purging and deleting were suspected. `fsck` showed that two frames were still orphans: the case leaves a mount behind at the old addresses, and writes its frames in the first seconds of the new start.
+**It also kept files that were made after a failover or a start.** A developer, a model, saw [T9](T9-damaged-orphan-stops-purging.md)'s case fail two runs in three, and five changes to purging and deleting were suspected. `fsck` showed that two frames were still orphans: the case leaves a mount behind at the old addresses, and writes its frames in the first seconds of the new start.
 An owner took its position only when it first looked for silent clients, up to 10 s after it began. For a client that its node has not heard since well before that beginning, it now takes the position that it inherited. `simulation.TestARestartKeepsNoLaterFileForADeadWorker` shows it.

@@ -1,6 +1,6 @@
 # L26: a cut-off worker's open file is purged if its shard keeps too much for silent clients
 
-Admitted in the manual, and left by the fix of [L3](L3-open-files-purged-after-a-failover.md). Shown in a simulated cluster by the fixer of the tier, a model. **It is open.**
+Admitted in the manual, and left by the fix of [L3](L3-open-files-purged-after-a-failover.md). Shown in a simulated cluster by a developer of the tier, a model. **It is open.**
 
 ## How it shows
 

@@ -1,6 +1,6 @@
 # A closed file's lock counted as held if its mount took a second to catch up
 
-**Found by** the fixer of the mount's data, a model, as a flaky test on crowded processors.
+**Found by** a developer of the mount's data, a model, as a flaky test on crowded processors.
 
 **How it showed.** `mount.TestCloseFreesALockThoughTheKernelStillReadsAhead` got EAGAIN after a `close`, in one run of four on overloaded cores. Read-ahead from a slow bucket would do the same on a quiet machine, and HDF5 fails a job for that.
 

@@ -1,6 +1,6 @@
 # A salvage with no lineage brought an undone run back, and nodes joined half a backup
 
-**Found by** the fixer of the operator's tools, a model, as what the fix of [O14](O14-salvage-brings-back-an-undone-run.md) left.
+**Found by** a developer of the operator's tools, a model, as what the fix of [O14](O14-salvage-brings-back-an-undone-run.md) left.
 
 **How it showed.** A backup is copied over the bucket, and the objects that it lacks stay.
 

@@ -1,6 +1,6 @@
 # A node that was upgraded too early could not go back to the running cluster
 
-**Found by** the fixer of the operator's tools, a model, with the real programs of 0.1.0 and 0.2.0.
+**Found by** a developer of the operator's tools, a model, with the real programs of 0.1.0 and 0.2.0.
 
 **How it showed.** One node of a running 0.2.0 cluster was started with the new program, as in an ordinary rolling upgrade. It was refused, as it should be. But 0.2.0 then refused its journal folder. With the new program as the command, `status` called every node down and advised `node lost`, and `flush` waited for ever.
 

@@ -1,6 +1,6 @@
 # A configuration that the nodes put back lacked a revocation
 
-**Found by** a tester of the operator's tools, a model, as a lead. The fixer of those tools reproduced it in the simulator.
+**Found by** a tester of the operator's tools, a model, as a lead. A developer of those tools reproduced it in the simulator.
 
 **How it showed.** `shoal credential revoke` went to the bucket, and `config/current` was deleted before a node had read it. `shoal salvage` had the running nodes put theirs back, and said that nothing was lost. The credential went on working. An eviction was lost in the same way.
 

@@ -12,7 +12,7 @@ A node must find its life in the watermarks before its first seal, and must read
 
 ## The first fix was wrong
 
-It overwrote either object once its GETs had failed for 30 s while the store answered for a key beside it. The tester of the servers' fixes, a model, showed that it missed a GET that hangs. The lead, a model, then saw the worse fault:
+It overwrote either object once its GETs had failed for 30 s while the store answered for a key beside it. The tester of the servers' fixes, a model, showed that it missed a GET that hangs. A developer, a model, then saw the worse fault:
 it destroyed what it could not read. Half a minute of errors after a power cut wiped out the only [evidence of old disks](J14-two-old-disks.md), and a cut-off worker's open files were purged. Nor did it help with a store that refuses to write the watermarks.
 
 ## Fix
