@@ -12,7 +12,7 @@ import (
 const (
 	// watchFor is how long a WatchLocks is held when there is nothing to ask.
 	watchFor = 15 * time.Second
-	// closesWithin is how long a holder that is silent has to catch up. After that its locks count as held.
+	// closesWithin is how often a wait for a holder to catch up checks whether that has fallen silent.
 	closesWithin = time.Second
 )
 
