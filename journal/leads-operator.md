@@ -15,3 +15,6 @@
 | X23: a salvage undoes a write whose bytes are lost, so the file has older bytes | Ruled out. It is not silent: the salvage lists the file, `fsck` names it, and writers get EIO. Giving EIO instead was built twice, and takes flushed bytes with it ([salvage](salvage.md#bytes-that-are-described-and-lost)) |
 | X32: `fsck` cannot check a shard with over a million names from other shards | The manual was out of date. Reports come in pages (`audit.TestAReportLargerThanAFrameArrivesWhole`) |
 | A client that stays through the salvage of a lost configuration does not follow the new one | Fixed with [O9](bugs/O9-the-ways-back.md), and without watermarks with [O27](bugs/O27-salvage-with-no-lineage.md) (`fsck.TestAClientStaysThroughTheLossOfTheConfigurationAndTheWatermarks`) |
+| `shoal start --addr` after a restore asks for `--bucket` | Reproduced on real processes, and no bug. It asks only if the backup lacks a revocation that is noted beside the credential, since only the bucket's history can tell whether that still holds. It changes nothing, and with `--bucket` the start works and the credential stays out. After a plain stop `--addr` is enough |
+| A salvage that is killed after its last step cannot print its report again | Fixed: [O47](bugs/O47-a-killed-salvage-loses-its-report.md) |
+| A republished file can still lose both versions in a salvage ([O15](bugs/O15-republished-file-vanishes.md)) | Reproduced, and within the promise: the new bytes are from after the salvage's time, and the file is listed and gives EIO (`fsck.TestASalvageListsARepublishedFileWhoseNewBytesAreLost`). Any checkpoint can have a rename without the new bytes, so a flush before the purge would narrow this and not end it. To end it a salvage would have to undo the rename, and no stored record ties the old file to the new |

@@ -43,6 +43,12 @@ nowhere, corrects link counts, and puts what has no name in a new folder /lost+f
 				return misuse(cmd, fmt.Errorf("--sample takes a percentage above 0 and up to 100, not %v", percent))
 			}
 			options.Paths, options.Sample = paths, percent/100
+			changes := cmd.OutOrStdout()
+			if asJSON {
+				changes = cmd.ErrOrStderr()
+			}
+			// The check that follows may take hours, and nothing else tells which names were removed.
+			options.Repaired = func(p fsck.Problem) { fmt.Fprintf(changes, "%s: %s\n", asText(p.Path), asText(p.What)) }
 			var report fsckReport
 			err := target.administer(cmd, "", func(ctx context.Context, cluster *admin.Cluster, show func(string)) (err error) {
 				if options.Router, err = cluster.Router(ctx); err != nil {
@@ -60,9 +66,6 @@ nowhere, corrects link counts, and puts what has no name in a new folder /lost+f
 				report.Report, err = fsck.Check(ctx, options)
 				return err
 			})
-			for i := 0; i < len(report.Repairs) && (!asJSON || err != nil); i++ {
-				fmt.Fprintf(cmd.OutOrStdout(), "%s: %s\n", asText(report.Repairs[i].Path), asText(report.Repairs[i].What))
-			}
 			if err != nil {
 				return err
 			}

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"bufio"
 	"context"
 	"errors"
 	"fmt"
@@ -15,6 +16,8 @@ import (
 	"github.com/shoal-fs/shoal/internal/ident"
 	"github.com/shoal-fs/shoal/internal/salvage"
 )
+
+const listsLost = "It is not known which clients were evicted, nor for sure which credentials were revoked: do both again. Nodes that were drained can join again."
 
 func salvageCommand() *cobra.Command {
 	var target reach
@@ -83,6 +86,12 @@ func runSalvage(ctx context.Context, out io.Writer, cluster *admin.Cluster, o sa
 	} else if running {
 		o.Client = cluster.Client
 	}
+	o.Report = func(plan *salvage.Plan) error {
+		plan.FindPaths(ctx)
+		buffered := bufio.NewWriter(out)
+		printSalvage(buffered, plan, running)
+		return buffered.Flush()
+	}
 	plan, err := o.Examine(ctx)
 	if errors.Is(err, salvage.ErrNothingLost) {
 		fmt.Fprintln(out, "No shard needs a salvage. If shards wait for disks that are gone, run `shoal node lost` for those first.")
@@ -90,18 +99,15 @@ func runSalvage(ctx context.Context, out io.Writer, cluster *admin.Cluster, o sa
 	} else if err != nil {
 		return err
 	}
-	if accept {
-		if err := plan.Apply(ctx); err != nil && !errors.Is(err, salvage.ErrShardsLeft) {
-			return err
-		}
+	if !accept {
+		return errors.Join(o.Report(plan), plan.Obstacles(), errors.New("nothing was changed. If the journals cannot come back, repeat the command with --accept-loss"))
 	}
-	plan.FindPaths(ctx)
-	printSalvage(out, plan, running)
-	switch {
-	case !accept:
-		return errors.Join(plan.Obstacles(), errors.New("nothing was changed. If the journals cannot come back, repeat the command with --accept-loss"))
-	case plan.Obstacles() != nil:
-		return plan.Obstacles()
+	if plan.ListsLost { // a repeat finds the new configuration, and does not know
+		fmt.Fprintln(out, listsLost)
+	}
+	switch err := plan.Apply(ctx); {
+	case err != nil:
+		return err
 	case running:
 		fmt.Fprintln(out, "Salvaged. Once `shoal status` shows every shard served, run `shoal fsck --repair`.")
 	default:
@@ -148,7 +154,7 @@ func printSalvage(out io.Writer, plan *salvage.Plan, running bool) {
 		fmt.Fprintln(out, "No node answers, so every journal is given up. A salvage keeps more if the nodes whose disks are left are running.")
 	}
 	if plan.ListsLost {
-		fmt.Fprintln(out, "It is not known which clients were evicted, nor for sure which credentials were revoked: do both again. Nodes that were drained can join again.")
+		fmt.Fprintln(out, listsLost)
 	}
 	fmt.Fprintf(out, "Files known to be damaged: %d.\n", damaged)
 	if bound := plan.KeptBefore(); !bound.IsZero() {

@@ -42,6 +42,8 @@ type Options struct {
 	Resume string
 	// Progress, if set, is called as the check advances, one call at a time.
 	Progress func(Progress)
+	// Repaired, if set, is told of each change as soon as Repair has made it.
+	Repaired func(Problem)
 }
 
 // Progress is how far a check has come.

@@ -159,7 +159,10 @@ func (r *repairer) send(ctx context.Context, req *audit.RepairRequest, path, wha
 		return fmt.Errorf("repairing %q: %w", path, err)
 	}
 	if !reply.Outdated {
-		r.done = append(r.done, Problem{Path: path, What: what})
+		change := Problem{Path: path, What: what}
+		if r.done = append(r.done, change); r.Repaired != nil {
+			r.Repaired(change)
+		}
 	}
 	return nil
 }
