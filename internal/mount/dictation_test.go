@@ -1,8 +1,14 @@
 package mount
 
 import (
+	"context"
+	"reflect"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
+	"github.com/shoal-fs/shoal/internal/fsclient"
 	"github.com/shoal-fs/shoal/internal/mount/fusedev"
 )
 
@@ -18,5 +24,44 @@ func TestNoDictationRaisesTheSize(t *testing.T) {
 	}
 	if n.tooSmall = false; !n.dictates(thread) {
 		t.Error("a reply may not set a size that has been raised")
+	}
+}
+
+// endlessLease stands for one that has been renewed.
+func endlessLease() *fsclient.Tenure {
+	tenure := new(fsclient.Tenure)
+	(*atomic.Int64)(reflect.ValueOf(tenure).Elem().FieldByName("until").Addr().UnsafePointer()).Store(int64(never))
+	return tenure
+}
+
+// The kernel's clearing waits for the page of a fill that was held in a lapse. The lease is back, and nobody has been woken.
+func TestADropAClearingAndAFillDoNotWaitForEachOther(t *testing.T) {
+	for name, outlasted := range map[string]bool{"the first drop": false, "a later drop": true} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+				defer cancel()
+				fs, n, f := &fileSystem{ctx: ctx}, new(node), &fill{to: pageSize}
+				n.used, n.barred, n.dictation = true, 1, &dictation{clears: true, leased: true, blocked: true, outlasted: outlasted}
+				go func() {
+					if fs.underLease(ctx, n, f, func() error { return nil }, func() {}) == nil {
+						n.mu.Lock()
+						defer n.mu.Unlock()
+						n.dictation = nil
+						n.wake()
+					}
+				}()
+				synctest.Wait()
+				n.mu.Lock()
+				defer n.mu.Unlock()
+				n.readLease, n.sizeLease = endlessLease(), endlessLease()
+				if fs.awaitFills(n); ctx.Err() != nil {
+					t.Fatal("the drop waits for good")
+				}
+				if n.clearing() != outlasted {
+					t.Errorf("whether the drop has passed the clearing is %v", n.clearing())
+				}
+			})
+		})
 	}
 }

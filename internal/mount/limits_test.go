@@ -138,12 +138,6 @@ func TestALapseDropsThePagesOfThousandsOfFilesInTime(t *testing.T) {
 	wantEqual(t, "whether a page outlived its lease", cutThousandsOfMappings(t), false)
 }
 
-// It hangs in some runs, on two processors.
-func TestAllFaultsEndAfterACutOfThousandsOfMappings(t *testing.T) {
-	knownbug.OnRequest(t, "M25")
-	cutThousandsOfMappings(t)
-}
-
 // cutThousandsOfMappings reports whether a page outlived its lease. It returns once all faults have ended.
 func cutThousandsOfMappings(t *testing.T) bool {
 	f := startFarm(t)
