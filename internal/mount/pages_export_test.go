@@ -40,9 +40,10 @@ var RulePromptStart = rule.Declare("a successor starts at once")
 var RulePromptEnough = rule.Declare("no reply is seconds late")
 
 const (
-	LateSize    = 12
-	LateRead    = 40_000
-	repliesLate = 400 * time.Millisecond
+	LandingLimit = landingLimit
+	LateSize     = 12
+	LateRead     = 40_000
+	repliesLate  = 400 * time.Millisecond
 )
 
 func init() {

@@ -454,3 +454,20 @@ func TestALongAppendStaysWholeThroughACrash(t *testing.T) {
 		return content == record+"end", <-ended
 	})
 }
+
+// The mount has never looked whether the reply to the write has landed, since the file was closed.
+func TestAnOpenAfterAnotherMountsTruncationHasTheNewSize(t *testing.T) {
+	a, b := twoMounts(t)
+	for round, judged := 0, 0; judged < 5; round++ {
+		name := fmt.Sprint(round)
+		a.write(name, "a long log")
+		must(t, os.Truncate(b.path(name), 2))
+		began := time.Now()
+		size, err := unix.IoctlGetUint32(int(a.open(name, os.O_RDONLY).Fd()), unix.TIOCINQ)
+		if must(t, err); size == 2 {
+			judged++
+		} else if time.Since(began) < mount.LandingLimit || round > 50 {
+			t.Fatalf("the kernel's size is %d, want 2", size)
+		}
+	}
+}
