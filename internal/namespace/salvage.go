@@ -144,6 +144,24 @@ func (t *Txn) Salvaged(epoch ident.Epoch) {
 	t.Summary.Salvaged, t.Summary.SalvagedAt, t.Summary.LastChange = epoch, t.pos, t.pos
 }
 
+// DropLocks ends every lock of the shard. A salvage may have an older set than the holders, who can be told only that all
+// their locks on an inode are lost.
+func (t *Txn) DropLocks() error {
+	if t.Summary.LockedInodes == 0 {
+		return nil
+	}
+	var locked []string
+	err := t.Map.Scan(key(classLocks), key(classLocks+1), func(key string, _ []byte) bool {
+		locked = append(locked, key)
+		return true
+	})
+	for _, key := range locked {
+		t.delete(key)
+	}
+	t.Summary.LockedInodes = 0
+	return err
+}
+
 // checkUnsalvaged refuses to go on with a file that was being written at a salvage. Nobody knows which of the earlier writes
 // are lost, and later ones would make it look whole.
 func (t *Txn) checkUnsalvaged(req *Request) error {

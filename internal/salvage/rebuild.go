@@ -41,6 +41,9 @@ func (s *state) rebuild(ctx context.Context) (base config.Checkpoint, _ error) {
 	if err := s.flush(ctx); err != nil {
 		return base, err
 	}
+	if err := s.update((*namespace.Txn).DropLocks); err != nil {
+		return base, err
+	}
 	err := s.update(func(t *namespace.Txn) error {
 		t.Salvaged(s.epoch)
 		if s.id != ident.Root.Shard() {
