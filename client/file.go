@@ -203,8 +203,18 @@ func (f *File) Truncate(size int64) error {
 	return f.fail("truncate", err)
 }
 
-// Sync has nothing to do, since every write is durable when it returns.
-func (f *File) Sync() error { return f.fail("sync", f.checkOpen()) }
+// Sync has nothing to store, since every write is durable when it returns. It fails with EIO if a salvage may have given up
+// changes that were made through f.
+func (f *File) Sync() error {
+	if err := f.checkOpen(); err != nil || f.inner.ReliesOn() == 0 {
+		return f.fail("sync", err)
+	}
+	inode, _, err := f.fsys.client.Stat(f.fsys.ctx, f.inner.Ino())
+	if err == nil {
+		err = f.inner.CheckKept(f.fsys.ctx, f.fsys.user, inode.Version)
+	}
+	return f.fail("sync", err)
+}
 
 // Close lets the cluster purge the file once it has been removed. It fails only if the file is closed already.
 func (f *File) Close() error {

@@ -1,0 +1,26 @@
+package client_test
+
+import (
+	"syscall"
+	"testing"
+
+	"github.com/shoal-fs/shoal/client"
+	"github.com/shoal-fs/shoal/internal/ident"
+	"github.com/shoal-fs/shoal/internal/salvage"
+	"github.com/shoal-fs/shoal/internal/simcluster"
+)
+
+func TestSyncTellsOfASalvage(t *testing.T) {
+	withClients(t, func(t *testing.T, cluster *simcluster.Cluster, a, _ *client.FS) {
+		frame := must(a.Create("frame"))
+		defer frame.Close()
+		expect(t, cluster.Admin().Flush(t.Context(), nil), nil)
+		must(frame.Write([]byte("lost")))
+		expect(t, frame.Sync(), nil)
+
+		cluster.Wipe(simcluster.AllNodes)
+		expect(t, must(salvage.Examine(t.Context(), cluster.Bucket, ident.SeededRandom(1), nil)).Apply(t.Context()), nil)
+		cluster.Start(simcluster.AllNodes)
+		expect(t, frame.Sync(), syscall.EIO)
+	})
+}
