@@ -1,6 +1,7 @@
 package mount_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -14,6 +15,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/shoal-fs/shoal/internal/clock"
+	"github.com/shoal-fs/shoal/internal/fsck/audit"
 	"github.com/shoal-fs/shoal/internal/fsop"
 	"github.com/shoal-fs/shoal/internal/ident"
 	"github.com/shoal-fs/shoal/internal/mount"
@@ -372,4 +374,28 @@ func TestAFolderThatAMkdirFindsThroughAnOverlayStaysUsable(t *testing.T) {
 	wantError(t, unix.Mkdir(all+"/etc", 0o755), unix.EEXIST)
 	_, err := os.ReadDir(all + "/etc")
 	must(t, errors.Join(err, unix.Stat(all+"/etc/hosts", new(unix.Stat_t))))
+}
+
+// A salvage can keep half of a move: the folder names a parent that has no entry for it.
+func TestAHalfMovedFolderIsReachedByItsName(t *testing.T) {
+	f := startFarm(t)
+	f.a.mkdirs("wip/shot/old", "wip/shot/new", "done")
+	f.a.write("wip/shot/old/frame", "pixels")
+	shot, done := ident.Ino(f.a.stat("wip/shot").Ino), ident.Ino(f.a.stat("done").Ino)
+	operator, err := f.Admin(f.ctx)
+	must(t, err)
+	defer operator.Client.Close()
+	router, err := operator.Router(f.ctx)
+	must(t, err)
+	defer router.Close()
+	must(t, router.Do(f.ctx, shot.Shard(), func(ctx context.Context, addr string) error {
+		seen, _, err := audit.Sight.Call(ctx, operator.Client, addr, &fsop.InodeRequest{Ino: shot})
+		if err == nil {
+			_, _, err = audit.Repair.Call(ctx, operator.Client, addr, &audit.RepairRequest{Inode: &audit.InodeRepair{Ino: shot, Seen: seen.Named, Parent: done}})
+		}
+		return err
+	}))
+	f.b.wantContent("wip/shot/old/frame", "pixels")
+	must(t, f.b.rename("wip/shot/old/frame", "wip/shot/new/frame"))
+	f.a.wantContent("wip/shot/new/frame", "pixels")
 }
