@@ -220,3 +220,13 @@ func TestAJobBehindAnothersFaultCanBeKilled(t *testing.T) {
 	must(t, doomed.process.Kill())
 	wantEqual(t, "whether the job has ended", doomed.endsWithin(fsop.OverAfter+time.Second), true)
 }
+
+// Lowering the size takes a lease on the pages, which the other mount cannot give up during its truncation.
+func TestAFileThatIsReadShrinksWithAMappedFilesTruncation(t *testing.T) {
+	knownbug.Race(t, "A25")
+	a, b := twoMounts(t)
+	for round := range 20 {
+		keeps, _ := keepsSizeOfStoredFile(a, b, fmt.Sprint(round), true)
+		wantEqual(t, "whether the kernel has the old size", keeps, false)
+	}
+}

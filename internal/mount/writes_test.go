@@ -471,3 +471,35 @@ func TestAnOpenAfterAnotherMountsTruncationHasTheNewSize(t *testing.T) {
 		}
 	}
 }
+
+// keepsSizeOfStoredFile reports whether a's kernel has the old size of a log that it has once had a page of, after b has truncated that
+// under a write lease.
+func keepsSizeOfStoredFile(a, b folder, name string, stillReads bool) (keeps bool, took time.Duration) {
+	b.write(name, "a long log")
+	reader, log := a.open(name, os.O_RDONLY), a.open(name, os.O_WRONLY|os.O_APPEND)
+	_, err := sent(reader)
+	if must(a.t, err); !stillReads {
+		must(a.t, reader.Close())
+		time.Sleep(100 * time.Millisecond) // its release is asynchronous
+	}
+	file, view := b.mapFile(name, os.O_RDWR, 1)
+	poke(b.t, view, 0, "A")
+	began := time.Now()
+	must(b.t, file.Truncate(2))
+	size, err := unix.IoctlGetUint32(int(log.Fd()), unix.TIOCINQ)
+	must(a.t, err)
+	return size != 2, time.Since(began)
+}
+
+// A starved mount may give up on the size, or be late with the release.
+func TestALogThatIsNoLongerReadShrinksWithAMappedFilesTruncation(t *testing.T) {
+	a, b := twoMounts(t)
+	const enough = 10
+	for round, inARow := 0, 0; inARow < enough; round++ {
+		if keeps, took := keepsSizeOfStoredFile(a, b, fmt.Sprint(round), false); !keeps {
+			inARow++
+		} else if inARow = 0; round > 10*enough {
+			t.Fatalf("the kernel keeps the old size, last after %v", took)
+		}
+	}
+}
