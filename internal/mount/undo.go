@@ -126,7 +126,7 @@ func (fs *fileSystem) resumeProbes(ctx context.Context, n *node) {
 // undoesWrite is called for each truncation. It reports whether that is to be left out.
 func (fs *fileSystem) undoesWrite(r *request, n *node, byHandle bool, size uint64) bool {
 	if call, err := r.Thread().AwaitCall(r.Context()); err == nil {
-		return byHandle && call.SubmitsAIO()
+		return byHandle && call.CannotTruncateTo(size)
 	}
 	n.mu.Lock()
 	defer n.mu.Unlock()

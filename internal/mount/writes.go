@@ -204,7 +204,7 @@ func (fs *fileSystem) callBehind(r *request, n *node, in *fuse.WriteIn, data []b
 // ringAppends reports whether a request is the whole of an append that its caller's io_uring still shows, and of no other write
 // there. It needs actFor.
 func (fs *fileSystem) ringAppends(r *request, n *node, in *fuse.WriteIn, data []byte) bool {
-	seen := r.Thread().RingWrites()
+	seen := r.Thread().RingWrites(in.Flags&unix.O_DIRECT != 0)
 	return slices.ContainsFunc(seen, func(t thread.Transfer) bool {
 		if t.Flags&unix.RWF_APPEND == 0 || t.Length() != uint64(len(data)) {
 			return false

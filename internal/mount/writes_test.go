@@ -36,10 +36,15 @@ func (f folder) content(name string) []byte {
 }
 
 // The kernel follows such a write with a truncation to the size that it has.
-func TestAFailedAsynchronousWriteCutsNothingOff(t *testing.T) {
+func TestAFailedAsynchronousWriteCutsNothingOff(t *testing.T) { failBesideAppends(t, 0) }
+
+// With O_DIRECT, io_uring writes on the program's own thread.
+func TestAFailedDirectWriteCutsNothingOff(t *testing.T) { failBesideAppends(t, unix.O_DIRECT) }
+
+func failBesideAppends(t *testing.T, flags int) {
 	needAsync(t)
 	a, b := twoMounts(t)
-	failing := b.open("log", os.O_WRONLY|os.O_CREATE).Fd()
+	failing := b.open("log", os.O_WRONLY|os.O_CREATE|flags).Fd()
 	log := a.open("log", os.O_WRONLY|os.O_APPEND)
 	unreadable := anonymous(t, 4096, unix.PROT_NONE)
 	fail := func(uint64) error {
@@ -215,9 +220,11 @@ func TestAnAppendByFlagThroughIOUringOverwritesNothing(t *testing.T) {
 		t.Skip("this kernel may let nobody else read a ring")
 	}
 	a, b := twoMounts(t)
-	wantWholeRecords(a, b, "log", 0, 10, 200, func(file *os.File, record []byte) (int, error) {
-		return asyncWays["io_uring"].do(asyncCall{fd: file.Fd(), buffer: record, flags: unix.RWF_APPEND})
-	})
+	for name, flags := range map[string]int{"by a worker": 0, "by the program's thread": unix.O_DIRECT} {
+		wantWholeRecords(a, b, name, flags, 10, 200, func(file *os.File, record []byte) (int, error) {
+			return asyncWays["io_uring"].do(asyncCall{fd: file.Fd(), buffer: record, flags: unix.RWF_APPEND})
+		})
+	}
 }
 
 func TestAWriteCanDeclineToAppend(t *testing.T) {

@@ -21,12 +21,12 @@ type ringEntry struct {
 	_               [4]uint64
 }
 
-// RingWrites returns the writes in each ring of a worker of io_uring that has an append by flag. Only those have their buffers.
+// RingWrites returns the writes in each ring of the thread that has an append by flag. Only those have their buffers.
 // Some may be over, and some that are under way may be missing, since a program can reuse an entry once it has submitted it.
-// It reads the thread's memory.
-func (id ID) RingWrites() (found []Transfer) {
+// It reads the thread's memory. A thread that is no worker of io_uring makes a ring's write only if its file has O_DIRECT.
+func (id ID) RingWrites(direct bool) (found []Transfer) {
 	const writev, writeFixed, write, fixedFile = 2, 5, 23, 1
-	if s, _ := id.state(); s.flags&flagIOWorker == 0 {
+	if s, _ := id.state(); s.flags&flagIOWorker == 0 && !direct {
 		return nil
 	}
 	appends := func(e ringEntry) bool { return e.Flags&unix.RWF_APPEND != 0 }

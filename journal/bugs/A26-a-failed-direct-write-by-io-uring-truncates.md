@@ -1,0 +1,15 @@
+# A failed `O_DIRECT` write by io_uring cut off another worker's appends
+
+**Found by** the tester of the clients, a model.
+
+**How it showed.** One worker appended while another's 100 writes by io_uring failed with EFAULT or EFBIG. Over 80 acknowledged records were gone, with no fault.
+
+**Cause.** [A5](A5-failed-write-truncates.md)'s fix took every write by io_uring for a worker's, whose call cannot be seen. With `O_DIRECT` the kernel makes it on the program's own thread. That was seen in `io_uring_enter`, which is not `io_submit`, so the kernel's truncation passed for the program's.
+
+**Fix.** A truncation through a handle is left out if the caller is in `io_uring_enter`, since io_uring leaves real ones to its workers. A linked write can also be made as the thread leaves any other call. So one to a size above zero is left out too if a 64-bit caller is in no call that truncates (`CannotTruncateTo` in `mount/thread/call.go`). That second rule comes from reading, and has no test.
+
+**What remains,** as part of A5: such a linked write by a 32-bit program, or to a file that the kernel has as empty, where the call could be an `open`.
+
+**Test.** `mount.TestAFailedDirectWriteCutsNothingOff` lost 64 of 371 appends without the fix. The finder's script passes.
+
+**Cost.** None.
