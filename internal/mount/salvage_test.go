@@ -36,6 +36,8 @@ func TestAMountGoesBackWithASalvage(t *testing.T) {
 	a.mkdirs("removed", "replaced", "other")
 	a.write("removed/old", "")
 	frame := a.open("frame", os.O_WRONLY|os.O_CREATE)
+	a.write("texture", "flushed")
+	a.open("texture", os.O_RDWR)
 	a.open("removed", os.O_RDONLY)
 	a.open("replaced", os.O_RDONLY)
 	shoal("flush")
@@ -51,6 +53,11 @@ func TestAMountGoesBackWithASalvage(t *testing.T) {
 	shoal("salvage", "--accept-loss")
 	must(t, c.Scale(t.Context(), 3))
 
+	// A descriptor that could store is idle, and must not keep other jobs from the file's pages.
+	copied := a.open("copy", os.O_WRONLY|os.O_CREATE)
+	if n, err := unix.Sendfile(int(copied.Fd()), int(a.open("texture", os.O_RDONLY).Fd()), nil, 100); err != nil || n != len("flushed") {
+		t.Errorf("sendfile gives %d bytes and %v", n, err)
+	}
 	for _, meanwhile := range []func(){func() {}, a.crash} {
 		meanwhile()
 		wantEqual(t, "the frame's size", a.stat("frame").Size, 0)
