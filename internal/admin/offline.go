@@ -116,6 +116,24 @@ func RefuseIfRunning(ctx context.Context, b bucket.Bucket, network wire.Network,
 	return nil
 }
 
+// Runs reports whether a node listens or writes to the bucket, which takes some seconds to rule out. The configuration
+// cannot tell, once too few nodes are left to change it.
+func Runs(ctx context.Context, b bucket.Bucket, network wire.Network, n *config.Node) (bool, error) {
+	if listens(ctx, network, n.Addr) {
+		return true, nil
+	}
+	current, err := Config(ctx, b)
+	if err != nil {
+		return false, err
+	}
+	pulses, err := watermark.ReadPulses(ctx, storeIn(b), current.Cluster, n.Name)
+	if err != nil {
+		return false, err
+	}
+	beating, err := pulses.Beating(ctx)
+	return beating[n.Name] == n.Volume.String(), err
+}
+
 func listens(ctx context.Context, network wire.Network, addr string) bool {
 	if addr == "" {
 		return false

@@ -82,6 +82,8 @@ node's volume too, write NAME@VOLUME, as the status does.`,
 					"is gone too, run `shoal node lost %s`", args[0], spared.VolumeName())
 				if spared.State == config.Down {
 					return errors.New(advice)
+				} else if runs, err := admin.Runs(cmd.Context(), store, wire.TCP{}, spared); !runs {
+					return errors.Join(err, errors.New(advice))
 				}
 				fmt.Fprintln(cmd.OutOrStdout(), advice+".")
 			} else if len(volumes) == 0 {
