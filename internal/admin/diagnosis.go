@@ -11,7 +11,9 @@ import (
 
 	"github.com/shoal-fs/shoal/internal/config"
 	"github.com/shoal-fs/shoal/internal/ident"
+	"github.com/shoal-fs/shoal/internal/node/control"
 	"github.com/shoal-fs/shoal/internal/planner"
+	"github.com/shoal-fs/shoal/internal/probe"
 )
 
 const (
@@ -82,6 +84,8 @@ func (s *sight) problems(health planner.Health) (problems []string) {
 			say("node %s answers, but is stuck or cannot reach another zone: check its log and its network, with the MTU", n.Name)
 		case n.State == config.Down:
 			say("node %s answers, but the other nodes count it as down: if that lasts, check its link and its MTU", n.Name)
+		case s.aloneCannotStore(i):
+			say("node %s is still in service, but %s", n.Name, config.NoBucket.Explain())
 		}
 	}
 	problems = slices.Concat(problems, s.failingRequests(), s.crowdedNodes(), s.detours(), s.slowWorkers(), s.backlog())
@@ -201,11 +205,20 @@ func (s *sight) standstill() string {
 		return fmt.Sprintf("nodes answer only in zone %s, and service needs two zones: start or reconnect a node in another zone", zones[0])
 	}
 	for i, n := range s.Nodes {
-		if trouble := s.nodes[i].Reply.BucketTrouble; s.nodes[i].Answered && trouble != "" && !n.CutOff && n.Fault != config.NoBucket {
+		if trouble := s.nodes[i].Reply.BucketTrouble; s.nodes[i].Answered && trouble != "" && !n.CutOff && n.Fault != config.NoBucket && !s.aloneCannotStore(i) {
 			return fmt.Sprintf("failover and scaling wait for the bucket, of which node %s says: %s", n.Name, trouble)
 		}
 	}
 	return ""
+}
+
+// aloneCannotStore reports whether all of a node's last pulses have failed, while the bucket has taken all of another's.
+func (s *sight) aloneCannotStore(i int) bool {
+	return s.nodes[i].Answered && s.nodes[i].Reply.Report.Probes.QuickestPulse.Duration() >= probe.PulseTimeout &&
+		slices.ContainsFunc(s.nodes, func(other control.Sighting) bool {
+			probes := &other.Reply.Report.Probes
+			return other.Answered && other.Reply.BucketTrouble == "" && probes.Storing && probes.SlowestPulse.Duration() < probe.PulseTimeout
+		})
 }
 
 // shardWaits groups the shards that wait by what they wait for.
