@@ -34,3 +34,10 @@ About 430 seeds have had such a storm, and none lost a byte or stalled after it.
 
 All but a few short tests already run in parallel, so the package is bound by its processors. A profile of two that mostly wait is flat: polls, heartbeats and their encryption. Nothing was changed. The two long tests of [J1](bugs/J1-records-jam-the-journal.md) run in CI only without the detector, and have no smaller form.
 The same admission runs under it in `TestABurstOfSmallChangesWithLargeRecordsLeavesRoomToFlush` and `TestRenamesThatWaitOutTheBucketLeaveRoomToFlush`, but not with a crowd's locks or with kept files.
+
+## Proxies
+
+| The lead | The verdict |
+| --- | --- |
+| An early 412 may hide a proxy that fails large bodies | True, and fixed with [E10](bugs/E10-one-nodes-proxy-stops-all-frames.md) |
+| `status` says that failover waits for the bucket, for a node with a bad proxy that cannot be relieved | True, and fixed as [B18](bugs/B18-status-blames-the-bucket-for-one-proxy.md) |

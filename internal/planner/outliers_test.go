@@ -98,6 +98,19 @@ func TestAnOutlierIsRelievedByHandoff(t *testing.T) {
 	}
 }
 
+func TestShardsAreNotHerdedOntoTheFewNodesThatCanStore(t *testing.T) {
+	m := newProbedModel(t, 9)
+	m.run(probe.Window)
+	m.amend = func(report *planner.Report) {
+		m.addProbes(report)
+		report.Probes.Storing = report.Boot == m.node(0).Boot || report.Boot == m.node(1).Boot
+		report.Probes.Barred = !report.Probes.Storing
+	}
+	if m.run(time.Minute); len(m.faulty()) != 3 || m.holding(0).Shards > 4 {
+		t.Errorf("%v are faulty, and a sound node has %+v", m.faulty(), m.holding(0))
+	}
+}
+
 func TestWithoutReliefAnOutlierKeepsItsShards(t *testing.T) {
 	defer planner.RuleRelief.Omit()()
 	m := newProbedModel(t, 6)

@@ -26,8 +26,7 @@ const (
 	bucketBytes   = 64 << 10
 	bucketTimeout = 10 * time.Second
 	bucketRetry   = 2 * time.Second
-	largeRetry    = 20 * time.Second // once there is a verdict
-	barredAfter   = 3                // failures
+	barredAfter   = 3 // failures
 	pulsesKept    = 6
 )
 
@@ -43,10 +42,15 @@ type Options struct {
 	// CacheLatency returns what reads of the cache disk have taken since it was last called.
 	CacheLatency func() time.Duration
 	Bucket       bucket.Bucket
+	// Name is the node's, and Ask has another node answer a Trial.
+	Name ident.NodeName
+	Ask  func(ctx context.Context, addr string, trial *Trial) error
 	// FailingPut returns the size of a write to the bucket that keeps failing. The bucket is then probed again.
 	FailingPut func() (bytes int64, failing bool)
-	Random     *rand.Rand
-	Log        *slog.Logger
+	// ThrottledPut returns the size of one that keeps being throttled, or zero.
+	ThrottledPut func() int64
+	Random       *rand.Rand
+	Log          *slog.Logger
 }
 
 // Prober probes one boot of one node. Until Start it reports that nothing is proven.
@@ -55,6 +59,7 @@ type Prober struct {
 	stop     context.CancelFunc
 	running  sync.WaitGroup
 	complain rate.Sometimes
+	sending  chan struct{} // is held for each use of the node's own key
 
 	mu      sync.Mutex // guards the rest, and the probes
 	probes  []*probe   // the oldest first
@@ -63,7 +68,7 @@ type Prober struct {
 	synced, echoed, stored bool
 	storing, barred        bool
 	storeFailures          int   // in a row
-	refusedBytes           int64 // the size of the last large probe, unless it passed
+	refusedBytes           int64 // the size of a PUT that fails on this node alone, or zero
 	storeAfter             time.Time
 	pulses                 [pulsesKept]Millis // the newest first
 	deniedFor              int                // so many more pulses
@@ -82,7 +87,7 @@ type probe struct {
 // Start starts probing.
 func (p *Prober) Start(o Options) {
 	ctx, stop := context.WithCancel(context.Background())
-	p.o, p.stop, p.complain.Interval = o, stop, time.Minute
+	p.o, p.stop, p.complain.Interval, p.sending = o, stop, time.Minute, make(chan struct{}, 1)
 	p.running.Go(func() {
 		ticker := time.NewTicker(Interval)
 		defer ticker.Stop()
@@ -116,11 +121,8 @@ func (p *Prober) probe(ctx context.Context, due time.Time) {
 		next.peer = peer.Boot
 		p.running.Go(func() { p.echo(ctx, next, peer) })
 	}
-	size, failing := p.o.FailingPut()
-	if (self.State == config.Joining && !p.stored || p.barred || failing) && !p.storing && due.After(p.storeAfter) {
-		size = max(size, p.refusedBytes)
-		p.storing = true
-		p.running.Go(func() { p.store(ctx, size) })
+	if !p.storing && due.After(p.storeAfter) {
+		p.probeBucket(ctx, c, self)
 	}
 	busy := p.syncing
 	p.syncing = true
@@ -128,6 +130,27 @@ func (p *Prober) probe(ctx context.Context, due time.Time) {
 	if !busy {
 		p.o.Sync(p.syncEnded)
 	}
+}
+
+// probeBucket starts the probe that is due, if any. mu is held.
+func (p *Prober) probeBucket(ctx context.Context, c *config.Config, self *config.Node) {
+	size, failing := p.o.FailingPut()
+	if p.pulsesPass() {
+		size = max(size, p.o.ThrottledPut())
+	}
+	switch {
+	case p.refusedBytes > 0:
+		size = p.refusedBytes
+		p.running.Go(func() { p.noteSized(ctx, size, p.send(ctx, size)) })
+	case self.State == config.Joining && !p.stored || p.barred || failing && p.pulsesAnswered == 0:
+		p.running.Go(func() { p.store(ctx) })
+	case size > 0:
+		witness := p.pickWitness(c, self)
+		p.running.Go(func() { p.noteSized(ctx, size, p.failsAlone(ctx, size, witness)) })
+	default:
+		return
+	}
+	p.storing = true
 }
 
 // pickPeer keeps to the nodes in service until one has answered: a wave of joiners may share a fault. mu is held.
@@ -172,12 +195,8 @@ func (p *Prober) syncEnded(err error) {
 }
 
 // store takes throttling for success: the store was reached, and would slow any node alike.
-func (p *Prober) store(ctx context.Context, failingBytes int64) {
+func (p *Prober) store(ctx context.Context) {
 	err := p.writeAndRead(ctx)
-	large := err == nil && failingBytes > bucketBytes
-	if large {
-		err = p.sendLarge(ctx, failingBytes)
-	}
 	passed := err == nil || errors.Is(err, bucket.ErrThrottled)
 	if !passed && ctx.Err() == nil {
 		p.complain.Do(func() { p.o.Log.Warn("this node cannot write to the bucket and read back", "error", err) })
@@ -186,27 +205,10 @@ func (p *Prober) store(ctx context.Context, failingBytes int64) {
 	defer p.mu.Unlock()
 	p.storing, p.stored, p.storeAfter = false, passed, time.Now().Add(bucketRetry)
 	if p.storeFailures++; passed {
-		p.storeFailures, p.refusedBytes = 0, 0
-	} else if large {
-		p.refusedBytes = failingBytes
+		p.storeFailures = 0
 	}
 	p.probeDenied = errors.Is(err, bucket.ErrDenied)
 	p.barred = p.probeDenied || p.storeFailures >= barredAfter
-	if large && (passed || p.barred) {
-		p.storeAfter = time.Now().Add(largeRetry)
-	}
-}
-
-// sendLarge finds out whether the way to the store refuses bodies of a size. Its condition cannot hold, so it stores nothing.
-// A link that is only too thin for it passes.
-func (p *Prober) sendLarge(ctx context.Context, size int64) error {
-	ctx, cancel := context.WithTimeout(ctx, bucketTimeout)
-	defer cancel()
-	_, err := p.o.Bucket.Put(ctx, BucketKey, make([]byte, size), bucket.Condition{Absent: true})
-	if errors.Is(err, bucket.ErrCondition) || ctx.Err() != nil {
-		return nil
-	}
-	return err
 }
 
 func (p *Prober) writeAndRead(ctx context.Context) error {
@@ -241,6 +243,11 @@ func (p *Prober) NotePulse(took time.Duration, err error, throttled bool) {
 	p.pulses[0], p.throttled = ToMillis(min(took, PulseTimeout)), throttled
 }
 
+// pulsesPass reports whether the store has taken each of the last pulses. mu is held.
+func (p *Prober) pulsesPass() bool {
+	return p.pulsesAnswered > 0 && slices.Max(p.pulses[:]).Duration() < PulseTimeout
+}
+
 // Report returns the probes of the last Window.
 func (p *Prober) Report() (report Report) {
 	p.mu.Lock()
@@ -268,12 +275,12 @@ func (p *Prober) Report() (report Report) {
 		report.SlowestPulse = ToMillis(PulseTimeout)
 	}
 	report.Storing, report.Denied = p.pulsesAnswered >= pulsesKept, p.probeDenied || p.deniedFor > 0
-	switch report.Barred = p.barred; {
+	switch report.Barred = p.barred || p.refusedBytes > 0; {
 	case !p.synced:
 		report.Unproven = config.SlowJournal
 	case !p.echoed:
 		report.Unproven = config.SlowNetwork
-	case !p.stored:
+	case !p.stored || p.refusedBytes > 0:
 		report.Unproven = config.NoBucket
 	case len(p.probes) < probationSamples:
 		report.Unproven = config.SlowProcess

@@ -10,7 +10,7 @@ import (
 )
 
 //go:generate go tool msgp -io=false -tests=false
-//msgp:vartuple Report Sample Timing
+//msgp:vartuple Report Sample Timing Trial
 //msgp:limit arrays:65536
 //msgp:replace config.Fault with:uint8
 
@@ -50,6 +50,13 @@ type Report struct {
 	Storing bool
 	// Denied is set if the store has refused the keys for any of those, or for the last probe.
 	Denied bool
+}
+
+// Trial asks a node whether it can store an object of a size that the asker cannot.
+type Trial struct {
+	Bytes int64
+	// Throttled is set if the asker was throttled. A node that is being throttled itself then proves nothing.
+	Throttled bool
 }
 
 // Timing is how long a client waited for an echo.

@@ -410,3 +410,56 @@ func (z *Timing) Msgsize() (s int) {
 	s = 1 + msgp.Uint16Size + msgp.Uint16Size + z.Of.Msgsize() + msgp.Uint32Size
 	return
 }
+
+// MarshalMsg implements msgp.Marshaler
+func (z Trial) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendInt64(o, z.Bytes)
+	o = msgp.AppendBool(o, z.Throttled)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Trial) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Bytes, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Bytes")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Throttled, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Throttled")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Trial) Msgsize() (s int) {
+	s = 1 + msgp.Int64Size + msgp.BoolSize
+	return
+}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -50,7 +51,7 @@ func TestANodeWhoseProxyRefusesItsPutsGivesUpItsShards(t *testing.T) {
 }
 
 func TestANodeWhoseProxyThrottlesOnlyLargePutsGivesUpItsShards(t *testing.T) {
-	knownbug.Open(t, "E10")
+	t.Parallel()
 	flushPastAProxy(t, bucket.ErrThrottled, 100<<10)
 }
 
@@ -83,22 +84,18 @@ func TestAZoneOfHalfTheNodesGivesUpItsShardsIfItsProxyRefusesAll(t *testing.T) {
 		}
 		time.Sleep(25 * time.Second)
 		w.wantNoShardOn(w.Names("zone-a")...)
+		for _, name := range w.Names("zone-a") {
+			w.wantProblem("node "+string(name), "its proxy")
+		}
+		if problems := w.status().Problems; strings.Contains(fmt.Sprint(problems), "wait for the bucket") {
+			w.Errorf("though the other zones reach the bucket, status says %q", problems)
+		}
 	})
 }
 
-func TestAFaultOfEveryProxyHerdsNoShards(t *testing.T) {
-	t.Parallel()
-	failEveryProxy(t, 6)
-}
-
 func TestAFaultOfEveryProxyMovesNoShard(t *testing.T) {
-	knownbug.Open(t, "E12")
-	failEveryProxy(t, 2)
-}
-
-// failEveryProxy fails large PUTs for a while, and bounds the shards of a node, which has two at first.
-func failEveryProxy(t *testing.T, most int) {
-	const shards = 18
+	t.Parallel()
+	const shards, most = 18, 2
 	inWorld(t, simcluster.Options{Seed: 1, Nodes: 9, Shards: shards, FlushAfter: time.Second}, func(w world) {
 		writer, heals := w.client("writer"), time.Now().Add(30*time.Second)
 		for _, name := range w.Names(simcluster.AllNodes) {
@@ -124,6 +121,7 @@ func failEveryProxy(t *testing.T, most int) {
 				}
 			}
 		}
+		w.wantNoneBlamed()
 	})
 }
 

@@ -37,6 +37,8 @@ type failures struct {
 	latest map[string]failure
 	// The store has throttled every PUT from one of these times to the other.
 	throttledFrom, throttledUntil time.Time
+	// heldBack is the latest PUT that has kept being throttled, unless one as large has been stored since.
+	heldBack failure
 }
 
 type failure struct {
@@ -61,13 +63,16 @@ func (f *failures) succeeded(r request) {
 	defer f.mu.Unlock()
 	if r.verb == "put" {
 		f.throttledUntil = time.Time{}
+		if r.size >= f.heldBack.size {
+			f.heldBack = failure{}
+		}
 	}
 	if last, found := f.latest[r.verb]; found && (r.verb == "get" && r.key == last.key || r.verb != "get" && r.size >= last.size) {
 		delete(f.latest, r.verb)
 	}
 }
 
-func (f *failures) throttled(r request) {
+func (f *failures) throttled(r request, times int) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if now := time.Now(); r.verb == "put" {
@@ -75,6 +80,9 @@ func (f *failures) throttled(r request) {
 			f.throttledFrom = now
 		}
 		f.throttledUntil = now
+		if times >= failingTries {
+			f.heldBack = failure{request: r, at: now}
+		}
 	}
 }
 
@@ -98,6 +106,17 @@ func (t *Tier) FailingPut() (bytes int64, failing bool) {
 		return last.size, true
 	}
 	return 0, false
+}
+
+// ThrottledPut returns the size of a PUT that keeps being throttled, or zero.
+func (t *Tier) ThrottledPut() int64 {
+	f := &t.gateway.failures
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if time.Since(f.heldBack.at) >= failingMemory {
+		return 0
+	}
+	return f.heldBack.size
 }
 
 // Failing returns the kinds of request to the bucket that keep failing.

@@ -15,4 +15,7 @@ The first fix knew only 413. A tester of it, a model, stopped the frames again w
 
 **Tests.** `simulation.TestANodeWhoseProxyRefusesItsPutsGivesUpItsShards`, `TestANodeWithASlowRouteToTheBucketIsRelievedOnce` and `TestAStoreThatIsSlowOrThrottlesForAllIsBlamedOnNoNode`.
 
-**Cost.** Two more fields in a report. While large PUTs fail, one more body of that size every 20 s. If the typical node's slowest pulse takes over 0.5 s, nobody is judged. A proxy that answers only large bodies with 503 still counts as throttling, and its node keeps its shards: `TestANodeWhoseProxyThrottlesOnlyLargePutsGivesUpItsShards` is marked as expected to fail. If every proxy refuses large bodies, a third of the nodes are relieved in vain.
+**Cost.** Two more fields in a report. While large PUTs fail, one more body of that size every 20 s. If the typical node's slowest pulse takes over 0.5 s, nobody is judged.
+
+**Later.** Two holes were left in the large probe. A 503 to large bodies alone still counted as throttling. And a store may refuse the probe's condition before it reads the body, which hid a proxy that fails a body on its way. With real nodes, `shoal flush` had not returned after 50 s in either case. The probe now stores a real object, and [another node repeats it](E12-a-shared-proxy-herds-all-shards.md). Those flushes ended 18 s and 12 s after the fault began.
+Tests: `simulation.TestANodeWhoseProxyThrottlesOnlyLargePutsGivesUpItsShards` and `probe.TestANodeIsBarredWhileItAloneCannotStoreASize`.

@@ -6,10 +6,15 @@
 
 **Cause.** E10's last two fixes together. Small pulses still passed, so each node that failed a large probe was blamed in its turn, and gave its shards to any node that had not yet been.
 
-**Fix.** Beyond the third that can be relieved, a node gives up its shards only while at least half of the nodes can store.
+**First fix.** Beyond the third that can be relieved, a node gives up its shards only while at least half of the nodes can store.
 
-**Test.** `simulation.TestAFaultOfEveryProxyHerdsNoShards`, seen to fail without the fix.
+That was not enough. In the finder's case three sound nodes were still put out of service, and one frame waited 17 s.
 
-**Cost.** Such a fault still moves up to half of the shards in vain. If over half of the nodes have a broken proxy, those beyond the third keep theirs.
+**Fix.** A node whose pulses pass, and whose PUT keeps failing, is barred only on proof that the fault is its own. It fails to store an object of that size four times, 2 s apart, and in between a node of another zone stores one three times. A fault that all share cannot do that. The same proof tells one proxy's 503 from the store's throttling, if the other node has not been throttled lately. A node whose own pulses are throttled sends no such probe.
+With six real nodes and 40 s of a shared fault, 29 epochs and two relieved nodes became none.
 
-**Left.** In the finder's case no node now had over 6 of the 48 shards, but three sound nodes were put out of service, and one frame waited 17 s. Before the large probe nothing moved and no frame waited. We kept the probe, since without it one node's proxy stops all frames for good. `TestAFaultOfEveryProxyMovesNoShard` is expected to fail.
+**Tests.** `simulation.TestAFaultOfEveryProxyMovesNoShard`, which failed before, `probe.TestAFaultThatTheWitnessSharesBarsNobodyWheneverItEnds` and `TestAStoreThatThrottlesOthersTooBarsNobody`. The first fix stays, with `planner.TestShardsAreNotHerdedOntoTheFewNodesThatCanStore`.
+
+**Cost.** One more call between nodes. Relief comes 2 s later, and 20 s later each time that the node which is asked has the fault too. While a PUT keeps failing, its node stores and deletes an object of that size every 20 s, and a bucket with versioning keeps those. If over half of the nodes have a broken proxy, those beyond the third keep their shards.
+
+**Passed over.** Having the planner collect the proofs: it would have to order events on different nodes, which a call and its reply do by themselves. Sending the probe to the one key that all nodes share: some stores throttle writes to one key.

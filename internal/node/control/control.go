@@ -9,6 +9,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/creds"
 	"github.com/shoal-fs/shoal/internal/ident"
 	"github.com/shoal-fs/shoal/internal/planner"
+	"github.com/shoal-fs/shoal/internal/probe"
 	"github.com/shoal-fs/shoal/internal/wire"
 )
 
@@ -36,6 +37,8 @@ var (
 	Reread = wire.Method[Known, wire.Empty]{ID: 730, Name: "reread-config", Role: creds.Admin}
 	// Witness has the node look for a config.Token in its bucket. It fails with wire.Stale if that is not there.
 	Witness = wire.Method[Token, wire.Empty]{ID: 708, Name: "witness", Role: creds.Admin}
+	// Try succeeds if the node passes the trial.
+	Try = wire.Method[probe.Trial, wire.Empty]{ID: 709, Name: "try-bucket", Role: creds.Node}
 	// Tell is how the writer of an epoch passes it on. A node that misses it fetches the epoch when next polled.
 	Tell = wire.Method[config.Delta, wire.Empty]{ID: 707, Name: "tell-config", Role: creds.Node}
 )
