@@ -33,12 +33,21 @@ func (w world) countPulses() func() int {
 }
 
 func TestSmallFilesShareTheirPutsWhileTheJournalFills(t *testing.T) {
-	simulate(t, simcluster.Options{Seed: 11, Shards: 4, JournalBytes: 24 << 20}, func(w world) {
-		const writers, each = 16, 200
-		c, before, pulses := w.client("writer"), w.Bucket.Stats().Puts, w.countPulses()
+	// The journals fill about every 1,100 files, and each shard then makes two PUTs. So that chance adds no round, the shards
+	// fill and flush at one pace, and the writers end between two rounds.
+	const shards, writers, each = 4, 16, 240
+	simulate(t, simcluster.Options{Seed: 11, Shards: shards, JournalBytes: 24 << 20}, func(w world) {
+		w.Bucket.SetOptions(bucket.MemoryOptions{MinLatency: 100 * time.Millisecond, MaxLatency: 101 * time.Millisecond})
+		c := w.client("writer")
+		var dirs []ident.Ino
+		for i := 0; len(dirs) < writers; i++ {
+			if dir := w.create(c, ident.Root, fmt.Sprint(i), syscall.S_IFDIR); int(dir.Shard()) == len(dirs)%shards {
+				dirs = append(dirs, dir)
+			}
+		}
+		before, pulses := w.Bucket.Stats().Puts, w.countPulses()
 		var writing sync.WaitGroup
-		for writer := range writers {
-			dir := w.create(c, ident.Root, fmt.Sprint(writer), syscall.S_IFDIR)
+		for _, dir := range dirs {
 			writing.Go(func() {
 				for i := range each {
 					w.write(c, w.create(c, dir, fmt.Sprint(i), syscall.S_IFREG), 0, noise(uint64(i), 8<<10))
