@@ -2,6 +2,7 @@ package volume
 
 import (
 	"errors"
+	"sync"
 	"time"
 )
 
@@ -52,11 +53,12 @@ func (v *Volume) runJanitor() {
 // nextChore picks the most useful work, or nil. It and the chores run with mu held, which they release around I/O.
 func (v *Volume) nextChore() func() error {
 	var unindexed, sparsest *logFile
+	var spent []*logFile
 	for _, file := range v.files {
 		switch {
 		case file == v.active:
 		case file.live == 0:
-			return func() error { return v.recycle(file) }
+			spent = append(spent, file)
 		case file.index != nil:
 			unindexed = file
 		case !file.stuck && (sparsest == nil || file.density() < sparsest.density()):
@@ -65,6 +67,8 @@ func (v *Volume) nextChore() func() error {
 	}
 	footprint := v.fullBytes + v.fileSize + v.spareBytes()
 	switch {
+	case len(spent) > 0:
+		return func() error { return v.recycleAll(spent[:min(len(spent), recycledAtOnce)]) }
 	case unindexed != nil:
 		return func() error { return v.storeIndex(unindexed) }
 	case len(v.free) > 0 && footprint > v.allowed: // room given up on a crowded disk might never come back
@@ -113,6 +117,26 @@ func (v *Volume) storeIndex(file *logFile) error {
 	v.mu.Unlock()
 	defer v.mu.Lock()
 	return file.writeIndex(end, index)
+}
+
+const recycledAtOnce = 32
+
+// recycleAll works side by side. A disk that is slow to sync fills a file with each, and would outrun one at a time.
+func (v *Volume) recycleAll(files []*logFile) (failure error) {
+	var recycling sync.WaitGroup
+	for _, file := range files {
+		recycling.Go(func() {
+			v.mu.Lock()
+			defer v.mu.Unlock()
+			if err := v.recycle(file); err != nil && (failure == nil || noSpace(failure)) {
+				failure = err
+			}
+		})
+	}
+	v.mu.Unlock()
+	defer v.mu.Lock()
+	recycling.Wait()
+	return failure
 }
 
 // recycle frees a file that holds nothing needed. Its new label keeps a restart from reading it.

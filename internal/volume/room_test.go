@@ -6,6 +6,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/shoal-fs/shoal/internal/ident"
 )
 
 func openLarge(t *testing.T, disk Disk) (*Volume, error) {
@@ -102,5 +104,24 @@ func TestAVolumeThatIsOpenedWithALowerLimitTakesTheRecordsThatEmptyIt(t *testing
 			t.Errorf("a record that was not admitted gives %v", err)
 		}
 		check(t, v.Overdraw(v.Space().Reserve, stream1, queued.Last+1, Record{Header: []byte("flushed")}))
+	})
+}
+
+// A replica that lags fills a file with every write, and by then most of its records are no longer needed.
+func TestASlowDiskFreesFilesAsFastAsItFillsThem(t *testing.T) {
+	inMemory(t, 1, func(t *testing.T, disk *Memory) {
+		v := open(t, disk)
+		v.Trim(stream1, 0)
+		disk.SetLatency(500 * time.Millisecond)
+		record := Record{Payload: make([]byte, sizesFor(MinLimit).fileSize)}
+		for pos := ident.Pos(1); pos <= 100; pos++ {
+			v.Trim(stream1, pos-1)
+			check(t, v.Append(stream1, pos, record))
+			check(t, v.Sync())
+			if stats := v.Stats(); stats.UsedBytes > stats.Limit/4 {
+				t.Fatalf("after %d writes it has %+v", pos, stats)
+			}
+		}
+		disk.SetLatency(0)
 	})
 }
