@@ -87,6 +87,42 @@ func TestAnOwnerThatOutlivesPartOfItsLogLosesOnlyThoseBytes(t *testing.T) {
 	})
 }
 
+// The old owner alone is left, and has forgotten what was committed. The takeover may have started without a trace.
+func TestTheBoundIsCloseThoughATakeoverHadJustBeenDeclared(t *testing.T) {
+	simulate(t, simcluster.Options{Seed: 30, Nodes: 4, Shards: 1}, func(w *world) {
+		c := w.config()
+		before := c.Shards[0].Newest()
+		owner := c.NodeByBoot(before.Owner).Name
+		kept := w.put(ident.Root, "kept", 1000)
+		time.Sleep(20 * time.Second)
+		cut := time.Now()
+		for w.Cut(simcluster.Target(owner)); w.config().Shards[0].Newest().Epoch == before.Epoch; {
+			time.Sleep(10 * time.Millisecond)
+		}
+		w.Kill(simcluster.AllNodes)
+		w.Heal(simcluster.Target(owner))
+		others := slices.DeleteFunc(w.Names(simcluster.AllNodes), func(name ident.NodeName) bool { return name == owner })
+		for _, name := range others {
+			w.Wipe(simcluster.Target(name))
+		}
+		w.Start(simcluster.Target(owner))
+		for _, name := range others {
+			w.must(w.Destroy(w.ctx, simcluster.Target(name)))
+		}
+		time.Sleep(5 * time.Second) // for the node to read the configuration
+
+		plan := w.plan(salvage.Options{Client: w.Admin().Client})
+		if early := cut.Sub(plan.KeptBefore()); early < 0 || early > 5*time.Second {
+			w.Errorf("the bound is %v before the cut", early)
+		}
+		w.must(plan.Apply(w.ctx))
+		w.Start(simcluster.Target(others[0]))
+		w.Start(simcluster.Target(others[1]))
+		w.reconnect()
+		w.expect(kept, contents("kept", 1000))
+	})
+}
+
 // withoutSeal cuts a run short, into its parity.
 func withoutSeal(object []byte, _ int) []byte {
 	return object[:bytes.Index(object, []byte("manifest"))-40]

@@ -97,6 +97,16 @@ func FindRemains(ctx context.Context, client *wire.Client, c *config.Config, sha
 	return r, nil
 }
 
+// CertainGiven is Certain, given that an owner is known to have committed its segment through a position. No takeover
+// replaces those records, but a volume that has restarted has forgotten which they are.
+func (r *Remains) CertainGiven(epoch ident.Epoch, owner ident.Boot, committed ident.Pos) ident.Pos {
+	if len(r.links) > 0 && r.links[len(r.links)-1].Epoch == epoch && slices.ContainsFunc(r.config.Shards[r.shard].Segments,
+		func(s config.Segment) bool { return s.Epoch == epoch && s.Owner == owner }) {
+		return max(r.Certain, committed)
+	}
+	return r.Certain
+}
+
 // Follow leaves out the records that may be at odds with a checkpoint that the owner of an epoch has written.
 func (r *Remains) Follow(epoch ident.Epoch) {
 	if r.untraced != 0 && epoch >= r.untraced {

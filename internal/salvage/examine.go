@@ -274,7 +274,8 @@ func (s *state) dirtyChunks() (all []namespace.DirtyChunk, _ error) {
 
 // wholeThrough returns the position up to which every change is kept.
 func (s *state) wholeThrough() (ident.Pos, error) {
-	whole := min(s.last, max(s.start.Through, s.remains.Certain))
+	known := s.series.Committed
+	whole := min(s.last, max(s.start.Through, s.remains.CertainGiven(known.Epoch, known.Owner, known.Pos)))
 	if !RuleBoundByLoss.Kept() {
 		return whole, nil
 	}

@@ -1,0 +1,13 @@
+# A salvage's time was far too early if a takeover had just been declared
+
+**Found by** the simulator of disasters, in seed 2100174, about once in ten runs of it.
+
+**How it showed.** An owner was cut off, and the other nodes were destroyed just after they had declared its takeover. The salvage kept every change, but vouched only for those before the shard's last checkpoint. The time was true, and 5.1 s early. In a staged case it was 20 s early.
+
+**Cause.** Such a takeover may have started without a trace, and replaced the records that were not committed. A replica knows only in memory which are, and the survivor had restarted.
+
+**Fix.** The watermarks also say how far a segment is committed, and the salvage now takes their word for the survivor's segment.
+
+**Test.** `fsck.TestTheBoundIsCloseThoughATakeoverHadJustBeenDeclared`, seen to fail without the fix.
+
+**Cost.** None. The watermarks name only the latest segment. So, by reading, the time is as early as before if the disaster falls between the new owner's first watermark and the epoch that closes the old segment. Both follow from the same report.
