@@ -1,15 +1,18 @@
 package node_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/bucket"
 	"github.com/shoal-fs/shoal/internal/config"
+	"github.com/shoal-fs/shoal/internal/fsop"
 	"github.com/shoal-fs/shoal/internal/node"
 	"github.com/shoal-fs/shoal/internal/node/member"
 	"github.com/shoal-fs/shoal/internal/simcluster"
@@ -40,6 +43,32 @@ func TestAllNodesToldToStopStopTheClusterCleanly(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestADrainThatIsCutShortOutlastsARebootOnlyIfAnOperatorAskedForIt(t *testing.T) {
+	simulate(t, 6, func(w *world) {
+		w.Bucket.SetOptions(bucket.MemoryOptions{MinLatency: 300 * time.Millisecond, MaxLatency: 301 * time.Millisecond})
+		for _, dir := range w.dirs { // so that no drain ends before a flush
+			must(w.client.Create(w.ctx, fsop.User{}, fsop.Create{Dir: dir, Name: "f", Mode: syscall.S_IFREG}))
+		}
+		ctx, cancel := context.WithCancel(w.ctx)
+		var leaving sync.WaitGroup
+		signalled := must(w.Node("n3"))
+		leaving.Go(func() { _ = signalled.Quit(ctx) })
+		leaving.Go(func() { _ = w.Admin().Drain(ctx, nil, "n4") })
+		for c := w.config(); !c.NodeByName("n3").Leaving || !c.NodeByName("n4").Leaving; {
+			c = w.config()
+		}
+		cancel()
+		w.Kill(simcluster.AllNodes)
+		leaving.Wait()
+
+		w.Start(simcluster.AllNodes)
+		time.Sleep(time.Minute)
+		if c := w.config(); c.NodeByName("n3") == nil || !c.NodeByName("n3").InService() || c.NodeByName("n4") != nil {
+			w.Errorf("n3 had only got a signal, and n4 was drained, but the nodes are %+v", c.Nodes)
+		}
+	})
 }
 
 func TestAllNodesToldToRestartTakeTurns(t *testing.T) {
