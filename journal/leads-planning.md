@@ -4,7 +4,7 @@
 | --- | --- |
 | X2: the limits on time need a bucket, room, spare processors, and faults within one zone | No design does without them: a commit needs two zones, and a new owner needs the bucket to be named and to read its checkpoint. Spare bandwidth is needed too, more than it should be: [J17](bugs/J17-crash-on-saturated-links.md) |
 | X3: a zone dies before a restarted node has joined | Known, and no fix is possible: [J5](bugs/J5-zone-dies-as-a-node-restarts.md) |
-| X4: seeds 601351 and 602986, and reads of 12 to 18 s with a zone cut from the bucket | Fixed: [B7](bugs/B7-large-packets-stall-ten-seconds.md) and [B5](bugs/B5-nodes-without-the-bucket-hold-calls-up.md). The reads were seen on separate machines, and have not been repeated there |
+| X4: seeds 601351 and 602986, and reads of 12 to 18 s with a zone cut from the bucket | Fixed: [B7](bugs/B7-large-packets-stall-ten-seconds.md) and [B5](bugs/B5-nodes-without-the-bucket-hold-calls-up.md). Reads of layered chunks still took 13 s until [B19](bugs/B19-cold-layers-wait-for-each-holder.md). The reads were seen on separate machines, and have not been repeated there |
 | X4: one write of 10.24 s in hard-cases, at a load of 240 | Not explained: that run kept no history. Its full journals, laggards and crashes are the setting of [J11](bugs/J11-crash-behind-a-laggard.md), but that is a guess. The scenario fails if it recurs |
 | X6: old copies of two zones' disks | Noticed now, but for the last seconds, which cannot be: [J14](bugs/J14-two-old-disks.md). Any checksum misses some change |
 | X7: leases assume that the clock counts through a pause | No fix is possible while reads are served without a message: a machine that is frozen with its clock cannot know. Acknowledged writes do not depend on it |

@@ -35,6 +35,8 @@ type Options struct {
 	Server *wire.Server
 	Peers  *wire.Client
 	Log    *slog.Logger
+	// WithoutBucket, if set, reports whether this node's requests to the bucket are failing or overdue.
+	WithoutBucket func() bool
 	// InsertBytes, unless it is zero, lowers the bound on the chunks that wait to be pushed.
 	InsertBytes int64
 }
@@ -52,6 +54,8 @@ type Service struct {
 	tiles      tiles
 	inserts    *backlog
 	inherit    inheritance
+
+	withoutBucket func() bool // or nil
 
 	history    history
 	askHistory sync.Once
@@ -95,7 +99,7 @@ func NewService(options Options) *Service {
 	s := &Service{
 		self: memberNamed(options.Self), local: options.Local, tier: options.Tier, peers: options.Peers, log: orDiscard(options.Log),
 		placements: placements{router: options.Router}, inserts: newBacklog(int(min(cmp.Or(options.InsertBytes, insertBacklogBytes), insertBacklogBytes))),
-		learned: make(chan struct{}), flights: map[fillRequest]*flight{}, takes: map[chunk.Name]struct{}{},
+		withoutBucket: options.WithoutBucket, learned: make(chan struct{}), flights: map[fillRequest]*flight{}, takes: map[chunk.Name]struct{}{},
 		places: make(chan struct{}, mostFlights.Value()), ownersPlaces: make(chan struct{}, mostFlights.Value()),
 	}
 	s.inherit.sending, s.inherit.receiving = newPace(), newPace()
@@ -272,6 +276,10 @@ func (s *Service) handleLoad(ctx context.Context, _ creds.Identity, name *chunk.
 }
 
 func (s *Service) handleFill(ctx context.Context, _ creds.Identity, request *fillRequest, _ []byte) (*wire.Empty, [][]byte, error) {
+	// An owner that is refused reads the pack itself. It may need many, and would wait for each.
+	if request.Location != (chunk.Location{}) && s.withoutBucket != nil && s.withoutBucket() && !s.local.has(request.Name) {
+		return nil, nil, wire.Errorf(wire.Busy, "node %s does not reach the bucket", s.self.name)
+	}
 	whole, err := s.blocks(ctx, *request, 0, blocksPerChunk, refuse)
 	return &wire.Empty{}, whole.Parts(), err
 }
