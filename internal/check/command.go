@@ -63,7 +63,7 @@ Scenarios:
 	flags := cmd.Flags()
 	flags.Uint64Var(&s.seed, "seed", 0, "decides the load and the faults (default: a new one)")
 	flags.IntVar(&s.trials, "trials", 0, "how often a scenario repeats its fault (default: its own number)")
-	flags.DurationVar(&s.duration, "duration", time.Minute, "how long chaos, every-way, remounts, soak and watch run")
+	flags.DurationVar(&s.duration, "duration", time.Minute, "how long chaos, gray, every-way, remounts, soak and watch run")
 	flags.DurationVar(&s.excused, "excuse", 0, "let calls wait for this long at the start of watch, for faults that rule service out")
 	flags.IntVar(&s.clients, "clients", 3, "how many Go clients make load")
 	flags.StringVar(&s.folder, "folder", os.TempDir(), "the `folder` for the clusters, and for the evidence of a failure")
