@@ -23,3 +23,4 @@
 | A slow worker keeps its leases on sizes and pages, so changes wait for it each time | Ruled out: each wait is one lease at most, as promised, and without those leases its mappings would be stale or stop |
 | `fsclient.TestAppendsLandOnceThroughFaults` may hang | Not seen in 20 runs under the race detector, at the lowest priority on a busy processor |
 | A crowd that appends, maps, punches and truncates one log on two mounts waits longer than it did | True in some runs: the slowest call took 4.2 to 7.1 s in three, under the 10 s that are promised. The waits are multiples of the 3 s after which a silent call gives its write lease up. A trace fits this circle: the punch, or the next write, waits for a page whose fill needs that lease to be mapped, which waits at the owner behind the other mount's request for it. That was not proven or changed |
+| An AIO write at exactly the raised size may be appended after a restart | True. Fixed for calls that the mount sees: [A28](bugs/A28-an-aio-write-at-the-raised-size.md) |

@@ -40,6 +40,7 @@ var RulePromptStart = rule.Declare("a successor starts at once")
 var RulePromptEnough = rule.Declare("no reply is seconds late")
 
 const (
+	Headroom     = headroom
 	LandingLimit = landingLimit
 	LateSize     = 12
 	LateRead     = 40_000

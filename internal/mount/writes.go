@@ -195,7 +195,7 @@ func (fs *fileSystem) callBehind(r *request, n *node, in *fuse.WriteIn, data []b
 	if len(seen) == 0 && !w.appends && mayBeEnd && fs.ringAppends(r, n, in, data) {
 		return writeCall{appends: true}, nil
 	}
-	w.appends = w.appends || isRaisedEnd
+	w.appends = w.appends || isRaisedEnd && !fs.namesOffset(n, in, seen)
 	w.unaligned = !r.Thread().IsVisible() && length > fusedev.MaxIO-pageSize && length < fusedev.MaxIO
 	w.split = w.appends && length >= leastPiece || w.unaligned || last.unaligned
 	return w, nil
@@ -225,6 +225,11 @@ func (fs *fileSystem) isAnothers(r *request, n *node, in *fuse.WriteIn, fitting 
 	if !fitting.Async {
 		return isFollowed(r)
 	}
+	return fs.namesOffset(n, in, seen)
+}
+
+// namesOffset reports whether one of the writes that does not append was given a request's offset.
+func (fs *fileSystem) namesOffset(n *node, in *fuse.WriteIn, seen []thread.Transfer) bool {
 	return in.Flags&unix.O_APPEND == 0 && slices.ContainsFunc(seen, func(t thread.Transfer) bool {
 		if t.Flags&unix.RWF_APPEND != 0 {
 			return false

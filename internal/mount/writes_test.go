@@ -510,3 +510,17 @@ func TestALogThatIsNoLongerReadShrinksWithAMappedFilesTruncation(t *testing.T) {
 		}
 	}
 }
+
+// A successor cannot know whether the keeper has raised the size to this offset, at which an append would then be sent.
+func TestAnAIOWriteAtTheRaisedSizeLandsThere(t *testing.T) {
+	needAsync(t)
+	a, b := withKeeper(t)
+	a.write("file", "old")
+	writer := b.open("file", os.O_WRONLY)
+	_, view := b.mapFile("file", os.O_RDONLY, 3)
+	peek(view, 0)
+	b.crash()
+	_, err := asyncWays["AIO"].do(asyncCall{fd: writer.Fd(), buffer: []byte("new"), offset: mount.Headroom})
+	must(t, err)
+	wantEqual(t, "the size", a.stat("file").Size, mount.Headroom+3)
+}
