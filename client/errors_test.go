@@ -155,3 +155,30 @@ func TestAMkdirAllThatRunsOutOfTimeSaysSo(t *testing.T) {
 		}
 	})
 }
+
+// The file is replaced between the call's look and its link, so that it must look again.
+func TestALinkThatRunsOutOfTimeSaysSo(t *testing.T) {
+	withClients(t, func(t *testing.T, _ *simcluster.Cluster, a, b *client.FS) {
+		ranOut := 0
+		expect(t, b.WriteFile("frame", nil, 0o644), nil)
+		for round := range 400 {
+			lead, limit := time.Duration(round/40)*500*time.Microsecond, time.Duration(1+round%40)*250*time.Microsecond
+			expect(t, b.WriteFile("draft", nil, 0o644), nil)
+			var rival sync.WaitGroup
+			rival.Go(func() { expect(t, b.Rename("draft", "frame"), nil) })
+			time.Sleep(lead)
+			ctx, cancel := context.WithTimeout(t.Context(), limit)
+			if err := a.WithContext(ctx).Link("frame", fmt.Sprint(round)); err != nil {
+				ranOut++
+				expect(t, err, context.DeadlineExceeded)
+			} else {
+				expect(t, a.Remove(fmt.Sprint(round)), nil)
+			}
+			cancel()
+			rival.Wait()
+		}
+		if ranOut == 0 {
+			t.Error("no call ran out of time")
+		}
+	})
+}

@@ -8,6 +8,6 @@
 
 **Fix.** A second look that has no answer gives its own error.
 
-**Test.** `client.TestARemoveAllThatRunsOutOfTimeSaysSo`, seen to fail without the fix. So was `TestAMkdirAllThatRunsOutOfTimeSaysSo`. `Link` has no test.
+**Test.** `client.TestARemoveAllThatRunsOutOfTimeSaysSo`, seen to fail without the fix. So were `TestAMkdirAllThatRunsOutOfTimeSaysSo` and `TestALinkThatRunsOutOfTimeSaysSo`.
 
 **Cost.** None.
