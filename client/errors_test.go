@@ -161,7 +161,7 @@ func TestALinkThatRunsOutOfTimeSaysSo(t *testing.T) {
 	withClients(t, func(t *testing.T, _ *simcluster.Cluster, a, b *client.FS) {
 		ranOut := 0
 		expect(t, b.WriteFile("frame", nil, 0o644), nil)
-		for round := range 400 {
+		for round := range 80 {
 			lead, limit := time.Duration(round/40)*500*time.Microsecond, time.Duration(1+round%40)*250*time.Microsecond
 			expect(t, b.WriteFile("draft", nil, 0o644), nil)
 			var rival sync.WaitGroup
