@@ -86,9 +86,10 @@ func TestAJobThatReadsIntoAnotherMountsMappingCanBeKilled(t *testing.T) {
 }
 
 // lostWithoutError has a job finish with its stores during a cut in which another mount takes the file.
-func lostWithoutError(t *testing.T, name string) bool {
-	f := startFarm(t)
-	j := f.startJobs(name)[0]
+func lostWithoutError(t *testing.T, name string) bool { return startFarm(t).losesWithoutError(name) }
+
+func (f farm) losesWithoutError(name string) bool {
+	t, j := f.t, f.startJobs(name)[0]
 	f.fault(devcluster.Cut, "mount-1")
 	j.goOn()
 	time.Sleep(clock.LeaseTerm)

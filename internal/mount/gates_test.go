@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/shoal-fs/shoal/internal/creds"
+	"github.com/shoal-fs/shoal/internal/devcluster/devtest"
 	"github.com/shoal-fs/shoal/internal/mount"
 	"github.com/shoal-fs/shoal/internal/rule"
 )
@@ -101,17 +102,24 @@ func (f folder) changesOf(name string) int {
 // Each try says how long it took from when that timeout began.
 func wantStale(t *testing.T, try func(number int) (stale bool, took time.Duration)) {
 	t.Helper()
-	const tries = 12
-	inTime := 0
-	for number := range tries {
+	wantStaleWithin(t, 6, try)
+}
+
+// wantStaleWithin fails after so many tries that were in time and fresh. It waits minutes for a machine that is too busy for
+// them, and fails then too if that is said to be quiet.
+func wantStaleWithin(t *testing.T, timely int, try func(number int) (stale bool, took time.Duration)) {
+	t.Helper()
+	for number, end := 0, time.Now().Add(3*time.Minute); timely > 0; number++ {
+		if time.Now().After(end) {
+			t.Log("this machine is too busy to see an answer within its timeout")
+			devtest.Costly(t)
+			t.Fatal("too few tries ended within the kernel's timeout")
+		}
 		if stale, took := try(number); stale {
 			return
 		} else if took < time.Second/2 {
-			inTime++
+			timely--
 		}
-	}
-	if inTime < tries/2 {
-		t.Skip("this machine is too busy to see an answer within its timeout")
 	}
 	t.Fatal("the kernel gave no old answer")
 }

@@ -58,17 +58,20 @@ func TestAJobBehindAStuckRenameCanBeKilled(t *testing.T) {
 
 // The kernel cannot move the folder that it has while a rename between folders runs, so the second job gets a copy.
 func TestAFolderThatIsEnteredJustAfterItsMoveKeepsItsLock(t *testing.T) {
-	knownbug.Race(t, "N18") // a starved test opens the folder only after the rename
+	knownbug.Open(t, "N18")
 	a, b := inNewFolder(t, startMount(t), startMount(t, mount.RuleNoGates))
-	a.mkdirs("old/job", "new", "x/other", "y")
-	must(t, unix.Flock(int(b.open("old/job", os.O_RDONLY).Fd()), unix.LOCK_EX))
-	finish := b.heldUp(mount.AtChange, "other", func() error { return b.rename("x/other", "y/other") })
-	must(t, a.rename("old/job", "new/job"))
-	finished := make(chan error, 1)
-	time.AfterFunc(5*time.Second, func() { finished <- finish() })
-	err := unix.Flock(int(b.open("new/job", os.O_RDONLY).Fd()), unix.LOCK_EX|unix.LOCK_NB)
-	must(t, <-finished)
-	wantError(t, err, unix.EWOULDBLOCK)
+	for round := range untilItShows / 10 { // a starved test opens the folder only after the rename
+		a, b := a.below(fmt.Sprint(round)), b.below(fmt.Sprint(round))
+		a.mkdirs("old/job", "new", "x/other", "y")
+		must(t, unix.Flock(int(b.open("old/job", os.O_RDONLY).Fd()), unix.LOCK_EX))
+		finish := b.heldUp(mount.AtChange, "other", func() error { return b.rename("x/other", "y/other") })
+		must(t, a.rename("old/job", "new/job"))
+		finished := make(chan error, 1)
+		time.AfterFunc(5*time.Second, func() { finished <- finish() })
+		err := unix.Flock(int(b.open("new/job", os.O_RDONLY).Fd()), unix.LOCK_EX|unix.LOCK_NB)
+		must(t, <-finished)
+		wantError(t, err, unix.EWOULDBLOCK)
+	}
 }
 
 // No request tells the mount of such a descriptor.
@@ -112,16 +115,18 @@ func TestARemovalThatLosesTwoRacesIsNeverStale(t *testing.T) {
 
 // The kernel has the attributes, and asks nothing.
 func TestAccessTellsASquashedRootTheTruthAboutAnOpenFolder(t *testing.T) {
-	knownbug.Race(t, "S15")
+	knownbug.Open(t, "S15")
 	needRoot(t)
 	first := startMount(t)
 	a, _ := inNewFolder(t, first, first)
 	a.mkdirs("shots")
 	farm := a.mountedAs(creds.Identity{Name: "farm", Role: creds.Client, SquashRoot: true})
 	inside := int(farm.open("shots", os.O_RDONLY).Fd())
-	coolDown()
-	farm.stat("shots")
-	wantError(t, unix.Faccessat(inside, ".", unix.W_OK, 0), unix.EACCES)
+	for range untilItShows / 2 {
+		coolDown()
+		farm.stat("shots")
+		wantError(t, unix.Faccessat(inside, ".", unix.W_OK, 0), unix.EACCES)
+	}
 }
 
 func TestGetcwdFollowsAnotherMountsMoveAtOnce(t *testing.T) {

@@ -26,27 +26,40 @@ import (
 
 // These show bugs that are open, most of them because of the kernel. The journal has the reasons for each.
 
+// untilItShows is how many rounds a test has whose staging a starved machine can spoil. The first that shows the bug ends it.
+const untilItShows = 100
+
 func TestAnAsynchronousReadIntoAMappingKeepsItsBytes(t *testing.T) {
-	knownbug.Race(t, "U1")
+	knownbug.Open(t, "U1")
 	needAsync(t)
 	a, b := twoMounts(t, mount.RulePromptReads)
 	source := b.lateSource(a)
-	wantReadIntoMapping(a, b, "io_uring", func(view []byte) (int, error) {
-		return asyncWays["io_uring"].do(asyncCall{fd: uintptr(source), read: true, buffer: view})
-	})
+	for round := range untilItShows {
+		wantReadIntoMapping(a, b, fmt.Sprint(round), func(view []byte) (int, error) {
+			return asyncWays["io_uring"].do(asyncCall{fd: uintptr(source), read: true, buffer: view})
+		})
+	}
 }
 
 func TestUnmappingAfterACloseConfirmsNoLostStore(t *testing.T) {
-	knownbug.Race(t, "U2")
-	wantEqual(t, "whether stores were lost with no error", lostWithoutError(t, "close, store and unmap"), false)
+	knownbug.Open(t, "U2")
+	f := startFarm(t)
+	for range untilItShows / 10 {
+		wantEqual(t, "whether stores were lost with no error", f.losesWithoutError("close, store and unmap"), false)
+	}
 }
 
 func TestAKilledMountLeavesNoOldPage(t *testing.T) {
-	knownbug.Race(t, "U3")
+	knownbug.Open(t, "U3")
 	a, b := twoMounts(t)
 	a.write("file", "old")
 	_, view := b.mapFile("file", os.O_RDONLY, 3)
-	peek(view, 0)
+	eventually(t, "the mount is frozen and the page is there", func() bool { // a starved mount drops it by itself
+		b.signal(t, unix.SIGCONT)
+		peek(view, 0)
+		b.freeze(t)
+		return isResident(t, view)
+	})
 	b.signal(t, unix.SIGKILL)
 	_ = b.process.Wait() // it was killed
 	defer startMountOn(t, b.dir)
@@ -170,19 +183,22 @@ func cutThousandsOfMappings(t *testing.T) bool {
 }
 
 func TestAFaultFarPastTheEndOfALogWaitsOutACut(t *testing.T) {
-	knownbug.Race(t, "M8")
+	knownbug.Open(t, "M8")
 	f := startFarm(t)
 	const far = 32 << 20
-	f.a.write("log", "old")
-	f.b.open("log", os.O_WRONLY|os.O_APPEND)
-	_, view := f.b.mapFile("log", os.O_RDONLY, far+1)
-	f.fault(devcluster.Cut, "mount-1")
-	writeAt(t, f.a.open("log", os.O_WRONLY), far, "n")
-	seen := make(chan string, 1)
-	go func() { seen <- peek(view, far) }()
-	time.Sleep(2 * time.Second)
-	f.fault(devcluster.Heal, "mount-1")
-	wantEqual(t, "the byte that was written during the cut", <-seen, "n")
+	for round := range untilItShows / 10 {
+		log := fmt.Sprint(round)
+		f.a.write(log, "old")
+		f.b.open(log, os.O_WRONLY|os.O_APPEND)
+		_, view := f.b.mapFile(log, os.O_RDONLY, far+1)
+		f.fault(devcluster.Cut, "mount-1")
+		writeAt(t, f.a.open(log, os.O_WRONLY), far, "n")
+		seen := make(chan string, 1)
+		go func() { seen <- peek(view, far) }()
+		time.Sleep(2 * time.Second)
+		f.fault(devcluster.Heal, "mount-1")
+		wantEqual(t, "the byte that was written during the cut", <-seen, "n")
+	}
 }
 
 func TestAFailedUnseenWriteCutsNothingOffBesideALookAtCapabilities(t *testing.T) {
