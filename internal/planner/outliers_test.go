@@ -181,6 +181,27 @@ func TestReliefLeavesThreeZonesAndTwoThirdsOfTheNodes(t *testing.T) {
 	}
 }
 
+func TestARelievedZoneGetsItsCopyOfWhatItMissedDuringACut(t *testing.T) {
+	m := newProbedModel(t, 6)
+	m.slow["n1"], m.slow["n4"] = probe.Sample{Sync: 100}, probe.Sample{Sync: 100} // all of zone b
+	m.run(30 * time.Second)
+	m.flushing = false
+	m.silence(m.node(1).Boot)
+	m.silence(m.node(4).Boot)
+	m.run(10 * time.Second)
+	clear(m.silentSince)
+	m.run(time.Minute)
+	if faulty := m.faulty(); !slices.Equal(faulty, []ident.NodeName{"n1", "n4"}) {
+		t.Fatalf("%v are relieved", faulty)
+	}
+	if health := m.health(); health.UnderReplicated > 0 {
+		t.Errorf("%+v", health)
+	}
+	if epochs := m.run(time.Minute); epochs > 0 {
+		t.Errorf("the planner made %d more epochs", epochs)
+	}
+}
+
 func TestFaultyJoinersAreGivenNothing(t *testing.T) {
 	given := func() (count int) {
 		m := newProbedModel(t, 6)

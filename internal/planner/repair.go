@@ -19,7 +19,7 @@ const (
 
 // repair keeps each closed segment complete in as many zones as it can be, on nodes that are staying.
 func (p *plan) repair() {
-	wanted := p.wantedZones()
+	wanted, storing := p.wantedZones(), p.storingZones()
 	for shard := range p.eachShard {
 		for _, segment := range p.Shards[shard].Segments {
 			for _, replica := range segment.Replicas {
@@ -35,7 +35,7 @@ func (p *plan) repair() {
 			if segments[i].Closed {
 				id := config.SegmentID{Shard: shard, Epoch: segments[i].Epoch}
 				p.dropReplicas(id, wanted)
-				p.addCopies(id, wanted, segments[i+1].Epoch)
+				p.addCopies(id, storing, segments[i+1].Epoch)
 			}
 		}
 	}
@@ -98,7 +98,7 @@ func (p *plan) addCopies(id config.SegmentID, wanted int, closedBy ident.Epoch) 
 		return
 	}
 	for len(covered) < wanted {
-		candidates := slices.DeleteFunc(p.openNodes(), func(n *node) bool { return slices.Contains(covered, n.Zone) })
+		candidates := slices.DeleteFunc(p.nodesThat((*node).stores), func(n *node) bool { return slices.Contains(covered, n.Zone) })
 		to := slices.MinFunc(candidates, func(a, b *node) int {
 			return cmp.Or(cmp.Compare(a.copies, b.copies), cmp.Compare(a.replicas, b.replicas))
 		})
