@@ -83,7 +83,11 @@ func issueOnce(authorityPath string, holder creds.Identity, path string) (*creds
 	if err == nil {
 		holder.Serial = credential.Identity().Serial
 		if credential.Identity() == holder && credential.Cluster() == authority.Cluster() {
-			return credential, nil
+			revoked, err := keyring.Dir(filepath.Dir(authorityPath)).ReadRevoked(credential.Cluster().String())
+			if slices.Contains(revoked, holder.Serial) {
+				err = fmt.Errorf("%s exists and has been revoked: name another file, or delete it", path)
+			}
+			return credential, err
 		}
 	}
 	return nil, fmt.Errorf("%s exists and holds something else: name another file, or delete it", path)
