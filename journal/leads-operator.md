@@ -17,5 +17,8 @@
 | A client that stays through the salvage of a lost configuration does not follow the new one | Fixed with [O9](bugs/O9-the-ways-back.md), and without watermarks with [O27](bugs/O27-salvage-with-no-lineage.md) (`fsck.TestAClientStaysThroughTheLossOfTheConfigurationAndTheWatermarks`) |
 | `shoal start --addr` after a restore asks for `--bucket` | Reproduced on real processes, and no bug. It asks only if the backup lacks a revocation that is noted beside the credential, since only the bucket's history can tell whether that still holds. It changes nothing, and with `--bucket` the start works and the credential stays out. After a plain stop `--addr` is enough |
 | A salvage that is killed after its last step cannot print its report again | Fixed: [O47](bugs/O47-a-killed-salvage-loses-its-report.md) |
-| A republished file can still lose both versions in a salvage ([O15](bugs/O15-republished-file-vanishes.md)) | Reproduced, and within the promise: the new bytes are from after the salvage's time, and the file is listed and gives EIO (`fsck.TestASalvageListsARepublishedFileWhoseNewBytesAreLost`). Any checkpoint can have a rename without the new bytes, so a flush before the purge would narrow this and not end it. To end it a salvage would have to undo the rename, and no stored record ties the old file to the new |
+| A republished file can still lose both versions in a salvage ([O15](bugs/O15-republished-file-vanishes.md)) | Reproduced, and open. The salvage lists the file only if its own shard describes the lost write |
 | "Mount again" after a restore does not work as written (the tester of the operator's tools, a model) | The manual was wrong. The fstab helper leaves a live mount alone, and plain `umount` waits in its `stat` of the folder. It now says to use `umount -c` first |
+| `credential issue` on a file that has been revoked reports success | Fixed: [O53](bugs/O53-a-revoked-file-is-issued-again.md) |
+| `--start-empty 0` gives a root that is open to all | By reading, true: it is made as a new tree's is. The old folders go to a `lost+found` that only root may enter, so nothing is exposed. The manual now says so |
+| `fsck --resume` uses results of any age | By reading, true, and what the flag is for. They are dropped once a check is complete, and belong to one life of the tree. The manual now says that damage since then is not seen |
