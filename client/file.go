@@ -204,9 +204,9 @@ func (f *File) Truncate(size int64) error {
 }
 
 // Sync has nothing to store, since every write is durable when it returns. It fails with EIO if a salvage may have given up
-// changes that were made through f.
+// changes that were made through f, and with ESTALE if the file itself is lost.
 func (f *File) Sync() error {
-	if err := f.checkOpen(); err != nil || f.inner.ReliesOn() == 0 {
+	if err := f.checkOpen(); err != nil || f.checkWritable() != nil {
 		return f.fail("sync", err)
 	}
 	inode, _, err := f.fsys.client.Stat(f.fsys.ctx, f.inner.Ino())

@@ -16,11 +16,14 @@ func TestSyncTellsOfASalvage(t *testing.T) {
 		defer frame.Close()
 		expect(t, cluster.Admin().Flush(t.Context(), nil), nil)
 		must(frame.Write([]byte("lost")))
+		unborn := must(a.Create("unborn"))
+		defer unborn.Close()
 		expect(t, frame.Sync(), nil)
 
 		cluster.Wipe(simcluster.AllNodes)
 		expect(t, must(salvage.Examine(t.Context(), cluster.Bucket, ident.SeededRandom(1), nil)).Apply(t.Context()), nil)
 		cluster.Start(simcluster.AllNodes)
 		expect(t, frame.Sync(), syscall.EIO)
+		expect(t, unborn.Sync(), syscall.ESTALE)
 	})
 }

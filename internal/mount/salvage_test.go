@@ -5,6 +5,7 @@ import (
 	"os"
 	"os/exec"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -42,6 +43,7 @@ func TestAMountGoesBackWithASalvage(t *testing.T) {
 	a.open("replaced", os.O_RDONLY)
 	shoal("flush")
 	must(t, c.Fault(t.Context(), devcluster.Kill, "bucket")) // so that nothing more is flushed
+	unborn := a.open("unborn", os.O_WRONLY|os.O_CREATE)
 	_, err = frame.WriteString("lost")
 	must(t, errors.Join(err, frame.Sync(), os.RemoveAll(a.path("removed")), unix.Rename(a.path("other"), a.path("replaced"))))
 
@@ -57,6 +59,11 @@ func TestAMountGoesBackWithASalvage(t *testing.T) {
 	copied := a.open("copy", os.O_WRONLY|os.O_CREATE)
 	if n, err := unix.Sendfile(int(copied.Fd()), int(a.open("texture", os.O_RDONLY).Fd()), nil, 100); err != nil || n != len("flushed") {
 		t.Errorf("sendfile gives %d bytes and %v", n, err)
+	}
+	for deadline := time.Now().Add(time.Minute); !errors.Is(unborn.Sync(), unix.EIO); time.Sleep(10 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatal("fsync of a file that is lost whole never gives EIO")
+		}
 	}
 	for _, meanwhile := range []func(){func() {}, a.crash} {
 		meanwhile()
