@@ -26,8 +26,9 @@
 
 ## New seeds
 About 3,900 seeds, on three builds, failed 11 times, and none lost data or gave a wrong answer. Three failures were [J16](bugs/J16-damaged-header-leaves-no-way-out.md), two [J18](bugs/J18-posted-replies-jam-a-link.md) and one [J19](bugs/J19-cold-and-paced-write-never-ends.md).
-Seed 1200120, a write of 10.8 s with a small cache and journal, is probably that too: it passed 15 times after the fix, but its cause was not traced. In 30 later runs its longest wait was 7.3 s, as a zone's journal disks failed their reads and one node exited. Seed 1193 never passed 3 s in 30 runs, and in 40 more none of its large writes spent 1.5 s on loads and room together. So both stalls remain unexplained.
+Seed 1200120, a write of 10.8 s with a small cache and journal, is probably that too: it passed 15 times after the fix, but its cause was not traced. In 30 later runs its longest wait was 7.3 s, as a zone's journal disks failed their reads and one node exited. Seed 1193 never passed 3 s in 30 runs, and in 40 more none of its large writes spent 1.5 s on loads and room together. Ten more runs of each, after [J24](bugs/J24-a-slow-disk-fills-with-nothing.md), waited 3.1 s at most. So both stalls remain unexplained.
 Four were the simulator's own. Once two overlapping stops wiped a disk under a starting node. Three times its operator did not declare the wiped volume of a draining node lost, though `shoal status` asked for that. After those fixes 4,490 more seeds passed.
+So did 1,050 from 2,000,001 on commit `8733d7a`, and 580 from 2,200,001 on `3d9fbc1`. Of the disasters, 2,100,001 to 2,101,000 on the first found [J25](bugs/J25-a-salvages-time-is-far-too-early.md), and 270 from 2,300,001 passed on the second.
 
 ## Six to sixty and back, on one machine
 Sixty node processes shared five busy cores, under 32 writers, their readers on a second mount, and 4 readers of textures. During the growth an old owner was paused for 20 s, and two joiners reached no other node. One node crashed in the drain.

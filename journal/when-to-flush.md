@@ -45,3 +45,4 @@ beyond both the memory reserved and the 32 bits of an offset. A pack now takes m
 `TestSmallFilesShareTheirPutsWhileTheJournalFills` took 24 to 32 PUTs in 160 runs, against a bound of 32, and met the bound 7 times. Its writers ended just where the journals fill for
 the third time, so the last flush was sometimes a fourth round, which with the watermarks can make 36. Ending later was not enough: 39 PUTs for 3,760 files. Folders fell unevenly on the shards, and while one
 slow flush kept the journal full, the busiest shard flushed again. With even folders and a bucket of steady latency, 3,840 files took 33 to 36 PUTs in 500 runs, against 38.
+The uneven workload stays as `TestSmallFilesShareTheirPutsThoughTheShardsFillUnevenly`, with a bound of 40.

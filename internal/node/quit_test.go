@@ -13,6 +13,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/bucket"
 	"github.com/shoal-fs/shoal/internal/config"
 	"github.com/shoal-fs/shoal/internal/fsop"
+	"github.com/shoal-fs/shoal/internal/ident"
 	"github.com/shoal-fs/shoal/internal/node"
 	"github.com/shoal-fs/shoal/internal/node/member"
 	"github.com/shoal-fs/shoal/internal/simcluster"
@@ -56,8 +57,10 @@ func TestADrainThatIsCutShortOutlastsARebootOnlyIfAnOperatorAskedForIt(t *testin
 		signalled := must(w.Node("n3"))
 		leaving.Go(func() { _ = signalled.Quit(ctx) })
 		leaving.Go(func() { _ = w.Admin().Drain(ctx, nil, "n4") })
-		for c := w.config(); !c.NodeByName("n3").Leaving || !c.NodeByName("n4").Leaving; {
-			c = w.config()
+		for _, name := range []ident.NodeName{"n3", "n4"} {
+			for n := w.config().NodeByName(name); n != nil && !n.Leaving; {
+				n = w.config().NodeByName(name)
+			}
 		}
 		cancel()
 		w.Kill(simcluster.AllNodes)

@@ -63,6 +63,29 @@ func TestSmallFilesShareTheirPutsWhileTheJournalFills(t *testing.T) {
 	})
 }
 
+// Here chance deals the folders to the shards, and sets each PUT's time. That can add rounds, so the bound is wider.
+func TestSmallFilesShareTheirPutsThoughTheShardsFillUnevenly(t *testing.T) {
+	simulate(t, simcluster.Options{Seed: 11, Shards: 4, JournalBytes: 24 << 20}, func(w world) {
+		const writers, each = 16, 200
+		c, before, pulses := w.client("writer"), w.Bucket.Stats().Puts, w.countPulses()
+		var writing sync.WaitGroup
+		for writer := range writers {
+			dir := w.create(c, ident.Root, fmt.Sprint(writer), syscall.S_IFDIR)
+			writing.Go(func() {
+				for i := range each {
+					w.write(c, w.create(c, dir, fmt.Sprint(i), syscall.S_IFREG), 0, noise(uint64(i), 8<<10))
+					time.Sleep(10 * time.Millisecond)
+				}
+			})
+		}
+		writing.Wait()
+		w.must(w.Admin().Flush(w.ctx, nil))
+		if puts := w.Bucket.Stats().Puts - before - pulses(); puts > writers*each/80 {
+			w.Errorf("%d files took %d PUTs", writers*each, puts)
+		}
+	})
+}
+
 func TestUnlinkedFilesReachTheBucketOnlyIfTheyStayOpen(t *testing.T) {
 	simulate(t, simcluster.Options{Seed: 12, Shards: 1}, func(w world) {
 		const size = 1 << 20
