@@ -266,6 +266,23 @@ func TestALostLockLetsNoDescriptorChangeTheFile(t *testing.T) {
 	}
 }
 
+// The mount would not see a store to a page that is there already, and would have no lease to write it back under.
+func TestALaterJobGetsNoPageWhoseStoresWouldBeLost(t *testing.T) {
+	f := startFarm(t)
+	f.a.write("file", "first")
+	lost := f.b.open("file", os.O_RDWR)
+	must(t, unix.Flock(int(lost.Fd()), unix.LOCK_EX))
+	f.fault(devcluster.Cut, "mount-1")
+	must(t, unix.Flock(int(f.a.open("file", os.O_RDONLY).Fd()), unix.LOCK_EX))
+	f.fault(devcluster.Heal, "mount-1")
+	_, err := lost.WriteString("stale")
+	wantError(t, err, unix.EIO)
+	_, read := f.b.mapFile("file", os.O_RDONLY, 5)
+	wantEqual(t, "a reader's byte while only the old holder could store", peek(read, 0), "f")
+	f.b.mapFile("file", os.O_RDWR, 5)
+	wantEqual(t, "that byte once a later job could", peek(read, 0), busError)
+}
+
 func TestALostLockBindsNoLaterJob(t *testing.T) {
 	knownbug.Open(t, "L25")
 	f := startFarm(t)

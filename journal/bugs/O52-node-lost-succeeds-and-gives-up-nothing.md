@@ -8,6 +8,6 @@
 
 **Fix.** It also fails if the node neither listens nor writes to the bucket. The error gives the `NAME@VOLUME` to use.
 
-**Test.** The script `operate` of `cli.TestScripts`.
+**Test.** `admin.TestANodeThatNobodyIsLeftToMarkDownDoesNotRun`. The command's exit code was checked on real processes, before and after. That check is not kept, since another process can take a dead node's port.
 
 **Cost.** 6 s more in that case.
