@@ -83,7 +83,7 @@ func (p *Prober) Try(ctx context.Context, trial *Trial) error {
 }
 
 // send stores an object of a size, and deletes it. A PUT whose condition fails would not do, since a store may answer that
-// before the body has passed. A link that is only too thin for a large one passes.
+// before the body has passed. A link that is too thin for a large one passes if it carries a small one.
 func (p *Prober) send(ctx context.Context, size int64) error {
 	select {
 	case p.sending <- struct{}{}:
@@ -92,10 +92,17 @@ func (p *Prober) send(ctx context.Context, size int64) error {
 		return ctx.Err()
 	}
 	key := BucketKey + "-" + string(p.o.Name)
-	putting, cancel := context.WithTimeout(ctx, bucketTimeout)
-	defer cancel()
-	_, err := p.o.Bucket.Put(putting, key, make([]byte, min(size, mostSizedBytes)), bucket.Condition{})
-	if thin := size > bucketBytes && putting.Err() != nil && ctx.Err() == nil; err != nil && !thin {
+	put := func(size int64) (late bool, _ error) {
+		ctx, cancel := context.WithTimeout(ctx, bucketTimeout)
+		defer cancel()
+		_, err := p.o.Bucket.Put(ctx, key, make([]byte, size), bucket.Condition{})
+		return err != nil && ctx.Err() != nil, err
+	}
+	late, err := put(min(size, mostSizedBytes))
+	if late && size > bucketBytes {
+		_, err = put(bucketBytes)
+	}
+	if err != nil {
 		return err
 	}
 	deleting, cancel := context.WithTimeout(ctx, PulseTimeout)

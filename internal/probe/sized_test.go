@@ -2,6 +2,7 @@ package probe_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"sync/atomic"
@@ -21,7 +22,13 @@ type proxied struct {
 	bucket.Bucket
 	refuse func() error // bodies of over 1 KiB
 	large  atomic.Int32
+	passes atomic.Int32 // the most bytes that are not swallowed
 }
+
+// errSwallowed has a PUT wait until it is given up.
+var errSwallowed = errors.New("swallowed")
+
+func swallowing() error { return errSwallowed }
 
 func (b *proxied) Put(ctx context.Context, key string, data []byte, only bucket.Condition) (bucket.ETag, error) {
 	if _, _, err := b.Get(ctx, key, bucket.Range{}); err == nil && only.Absent {
@@ -29,7 +36,12 @@ func (b *proxied) Put(ctx context.Context, key string, data []byte, only bucket.
 	}
 	if len(data) > 1<<10 {
 		b.large.Add(1)
-		if err := b.refuse(); err != nil {
+		if err := b.refuse(); errors.Is(err, errSwallowed) {
+			if len(data) > int(b.passes.Load()) {
+				<-ctx.Done()
+				return "", ctx.Err()
+			}
+		} else if err != nil {
 			return "", err
 		}
 	}
@@ -131,6 +143,19 @@ func TestAFaultThatTheWitnessSharesBarsNobodyWheneverItEnds(t *testing.T) {
 					t.Errorf("%q for %v bars it", refusal, ends)
 				}
 			})
+		}
+	})
+}
+
+func TestANodeIsBarredIfItAloneLosesLargePackets(t *testing.T) {
+	withPair(t, 200<<10, false, swallowing, passing, func(t *testing.T, p *pair) {
+		if !p.barredWithin(100 * time.Second) {
+			t.Error("it is not barred")
+		}
+	})
+	withPair(t, 200<<10, false, swallowing, swallowing, func(t *testing.T, p *pair) {
+		if p.barredWithin(3 * time.Minute) {
+			t.Error("it is barred, though the witness loses them too")
 		}
 	})
 }
