@@ -16,7 +16,7 @@ import (
 )
 
 // salvageable returns a mount of a cluster of its own. salvage loses all that has changed since flush, with every journal.
-func salvageable(t *testing.T) (a folder, flush, salvage func()) {
+func salvageable(t *testing.T) (a folder, flush func(), salvage func(beforeNodes func())) {
 	t.Parallel()
 	needCluster(t)
 	dir, err := os.MkdirTemp(scratch, "farm-")
@@ -36,13 +36,14 @@ func salvageable(t *testing.T) (a folder, flush, salvage func()) {
 		shoal("flush")
 		must(t, c.Fault(ctx, devcluster.Kill, "bucket")) // so that nothing more is flushed
 	}
-	salvage = func() {
+	salvage = func(beforeNodes func()) {
 		must(t, c.Fault(ctx, devcluster.Kill, "nodes"))
 		must(t, c.Fault(ctx, devcluster.Start, "bucket"))
 		for _, zone := range []string{"zone-a", "zone-b", "zone-c"} {
 			must(t, c.Fault(ctx, devcluster.Destroy, zone))
 		}
 		shoal("salvage", "--accept-loss")
+		beforeNodes()
 		must(t, c.Scale(ctx, 3))
 	}
 	point, err := os.MkdirTemp(scratch, "mnt-")
@@ -58,11 +59,24 @@ func TestAnIdleDescriptorFromBeforeASalvageBindsNoLaterJob(t *testing.T) {
 	a.write("texture", "flushed")
 	a.open("texture", os.O_RDWR)
 	flush()
-	salvage()
+	salvage(func() {})
 	copied := a.open("copy", os.O_WRONLY|os.O_CREATE)
 	if n, err := unix.Sendfile(int(copied.Fd()), int(a.open("texture", os.O_RDONLY).Fd()), nil, 100); err != nil || n != len("flushed") {
 		t.Errorf("sendfile gives %d bytes and %v", n, err)
 	}
+}
+
+func TestASyncBeforeTheNodesAreBackTellsOfASalvage(t *testing.T) {
+	knownbug.OnRequest(t, "O49")
+	a, flush, salvage := salvageable(t)
+	frame, synced := a.open("frame", os.O_WRONLY|os.O_CREATE), make(chan error, 1)
+	flush()
+	writeAt(t, frame, 0, "lost")
+	salvage(func() {
+		go func() { synced <- frame.Sync() }()
+		time.Sleep(time.Second) // it may wait for the nodes
+	})
+	wantError(t, <-synced, unix.EIO)
 }
 
 // The mount stays while a write, a new file, an rmdir and a rename over a folder are lost.
@@ -77,7 +91,7 @@ func TestAMountGoesBackWithASalvage(t *testing.T) {
 	unborn := a.open("unborn", os.O_WRONLY|os.O_CREATE)
 	_, err := frame.WriteString("lost")
 	must(t, errors.Join(err, frame.Sync(), os.RemoveAll(a.path("removed")), unix.Rename(a.path("other"), a.path("replaced"))))
-	salvage()
+	salvage(func() {})
 
 	for deadline := time.Now().Add(time.Minute); !errors.Is(unborn.Sync(), unix.EIO); time.Sleep(10 * time.Millisecond) {
 		if time.Now().After(deadline) {

@@ -15,3 +15,5 @@ A second tester, a model, found that this missed the usual case: a new file that
 **Cost.** The Go client's `Sync` takes a round trip unless the inode is cached, and waits in an outage. After a power cut, an older descriptor's `fsync` takes one.
 
 **Passed over.** Having the mount ask at each `fsync` or `close`. Both would then wait in every outage, the first with the inode locked. So an `fsync` before the mount has heard from the salvaged shard still succeeds, like one just before the loss, and `close` never tells.
+
+**What is open.** That remainder. The second tester showed it for 20 jobs of 20, between the salvage and the nodes' return. `mount.TestASyncBeforeTheNodesAreBackTellsOfASalvage` fails, and runs on request.
