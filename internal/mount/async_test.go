@@ -82,7 +82,8 @@ func submitAIO(call asyncCall) (func() (int, error), error) {
 // ringEntry is io_uring_sqe of linux/io_uring.h.
 type ringEntry struct {
 	opcode       uint8
-	_            [3]uint8
+	options      uint8
+	_            uint16
 	fd           uint32
 	offset       int64
 	buffer       uintptr
@@ -99,12 +100,22 @@ func submitToRing(call asyncCall) (func() (int, error), error) {
 	return enterRing(entry, call.buffer, call.reused)
 }
 
+// registeredFile has enterRing register the entry's descriptor.
+const registeredFile = 1
+
 func enterRing(entry ringEntry, buffer []byte, reused bool) (func() (int, error), error) {
 	const submitTail, completeTail, completions, entries = 11, 21, 25, 0x1000_0000 // the first three are words of io_uring_params
 	var params [30]uint32
 	ring, _, errno := unix.Syscall(unix.SYS_IO_URING_SETUP, 1, uintptr(unsafe.Pointer(&params)), 0)
 	if errno != 0 {
 		return nil, errno
+	}
+	if entry.options == registeredFile {
+		const registerFiles = 2
+		if _, _, errno := unix.Syscall6(unix.SYS_IO_URING_REGISTER, ring, registerFiles, uintptr(unsafe.Pointer(&entry.fd)), 1, 0, 0); errno != 0 {
+			return nil, errno
+		}
+		entry.fd = 0
 	}
 	queues, err := unix.Mmap(int(ring), 0, 4096, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
 	if err != nil {

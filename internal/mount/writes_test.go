@@ -524,3 +524,22 @@ func TestAnAIOWriteAtTheRaisedSizeLandsThere(t *testing.T) {
 	must(t, err)
 	wantEqual(t, "the size", a.stat("file").Size, mount.Headroom+3)
 }
+
+// The append's entry is still in its ring, and its buffer has the write's bytes.
+func TestAWriteThroughIOUringIsNotTakenForAFinishedAppend(t *testing.T) {
+	needAsync(t)
+	a, b := twoMounts(t)
+	const write, far = 23, 1 << 20
+	for name, options := range map[string]uint8{"plain": 0, "registered": registeredFile} {
+		fd, record := b.open(name, os.O_WRONLY|os.O_CREATE).Fd(), []byte("record")
+		endAppend, err := submitToRing(asyncCall{fd: fd, buffer: record, flags: unix.RWF_APPEND})
+		must(t, err)
+		eventually(t, "the append is made", func() bool { return a.stat(name).Size > 0 })
+		endWrite, err := enterRing(ringEntry{opcode: write, options: options, fd: uint32(fd), offset: far, count: uint32(len(record))}, record, false)
+		must(t, err)
+		_, err = endWrite()
+		_, appendErr := endAppend()
+		must(t, errors.Join(err, appendErr))
+		wantEqual(t, "the size of "+name, a.stat(name).Size, int64(far+len(record)))
+	}
+}

@@ -21,7 +21,7 @@ type ringEntry struct {
 	_               [4]uint64
 }
 
-// RingWrites returns the writes in each ring of the thread that has an append by flag. Only those have their buffers.
+// RingWrites returns the writes in the thread's rings, if one is an append by flag. Only those have their buffers.
 // Some may be over, and some that are under way may be missing, since a program can reuse an entry once it has submitted it.
 // It reads the thread's memory. A thread that is no worker of io_uring makes a ring's write only if its file has O_DIRECT.
 func (id ID) RingWrites(direct bool) (found []Transfer) {
@@ -30,22 +30,27 @@ func (id ID) RingWrites(direct bool) (found []Transfer) {
 		return nil
 	}
 	appends := func(e ringEntry) bool { return e.Flags&unix.RWF_APPEND != 0 }
+	var all []ringEntry
 	for _, ring := range id.rings() {
 		entries := make([]ringEntry, (ring.To-ring.From)/uint64(unsafe.Sizeof(ringEntry{})))
 		raw := unsafe.Slice((*byte)(unsafe.Pointer(&entries[0])), ring.To-ring.From)
-		if id.load(ring.From, raw) != nil || !slices.ContainsFunc(entries, appends) { // no load succeeds before Linux 6.10
+		if id.load(ring.From, raw) == nil { // no load succeeds before Linux 6.10
+			all = append(all, entries...)
+		}
+	}
+	if !slices.ContainsFunc(all, appends) {
+		return nil
+	}
+	for _, e := range all {
+		registered := e.Options&fixedFile != 0
+		if e.Opcode != writev && e.Opcode != writeFixed && e.Opcode != write || registered && appends(e) {
 			continue
 		}
-		for _, e := range entries {
-			if e.Opcode != writev && e.Opcode != writeFixed && e.Opcode != write || e.Options&fixedFile != 0 {
-				continue
-			}
-			t := Transfer{Writes: true, Async: true, Flags: e.Flags, thread: id, fd: e.FD, offset: e.Offset}
-			if appends(e) {
-				t.Buffers = id.buffers(Call{}, e.Buffer, uint64(e.Count), e.Opcode == writev)
-			}
-			found = append(found, t)
+		t := Transfer{Writes: true, Async: true, Flags: e.Flags, thread: id, fd: e.FD, offset: e.Offset, registered: registered}
+		if appends(e) {
+			t.Buffers = id.buffers(Call{}, e.Buffer, uint64(e.Count), e.Opcode == writev)
 		}
+		found = append(found, t)
 	}
 	return found
 }

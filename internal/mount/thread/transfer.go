@@ -23,6 +23,8 @@ type Transfer struct {
 	thread ID
 	fd     uint32
 	offset int64
+	// registered is set if fd is an index into the files of a ring, which cannot be seen.
+	registered bool
 }
 
 // Length returns the number of bytes.
@@ -34,7 +36,11 @@ func (t *Transfer) Length() (total uint64) {
 }
 
 // In returns the offset that the transfer was given, and whether its descriptor is known to be of an inode of a device.
+// A registered file counts as any inode.
 func (t *Transfer) In(device, ino uint64) (offset uint64, ok bool) {
+	if t.registered {
+		return uint64(t.offset), t.offset != atDescriptor
+	}
 	var stat unix.Statx_t
 	err := unix.Statx(unix.AT_FDCWD, fmt.Sprint("/proc/", t.thread, "/fd/", t.fd), unix.AT_STATX_DONT_SYNC, unix.STATX_INO, &stat)
 	if err != nil || stat.Ino != ino || unix.Mkdev(stat.Dev_major, stat.Dev_minor) != device {
