@@ -24,3 +24,6 @@
 | `fsclient.TestAppendsLandOnceThroughFaults` may hang | Not seen in 20 runs under the race detector, at the lowest priority on a busy processor |
 | A crowd that appends, maps, punches and truncates one log on two mounts waits longer than it did | True in some runs: the slowest call took 4.2 to 7.1 s in three, under the 10 s that are promised. The waits are multiples of the 3 s after which a silent call gives its write lease up. A trace fits this circle: the punch, or the next write, waits for a page whose fill needs that lease to be mapped, which waits at the owner behind the other mount's request for it. That was not proven or changed |
 | An AIO write at exactly the raised size may be appended after a restart | True. Fixed for calls that the mount sees: [A28](bugs/A28-an-aio-write-at-the-raised-size.md) |
+| The entry of a finished append may match a later plain write | True. Fixed in part: [A29](bugs/A29-a-write-matches-a-finished-append.md) |
+| A mount was silent for 15 s after 600 stops and starts of the cluster | Not reproduced, and not ruled out. In 360 such cycles under two mounts, a write and a read on the other took 4.4 s at most from the nodes' start |
+| `mount.TestAChangeWaitsForALateCallerThatBringsItsFile` accepts one fresh round of ten | Left so. A form that allowed one quick stale round failed 1 run in 20 on crowded processors. By reading, the mount repeats its drop once the caller has been seen to run, and that may lose its processor again before the kernel has the inode. The test leaves a rule out to get there |

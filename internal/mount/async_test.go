@@ -19,6 +19,8 @@ type asyncCall struct {
 	offset int64
 	flags  uint32
 	reused bool // its entry of a ring is cleared once it has been submitted
+	// meanwhile, unless nil, is what its thread keeps doing. A ring's call is then linked behind a pause.
+	meanwhile func()
 }
 
 // asyncWay submits a call. The function that it returns awaits the result.
@@ -97,16 +99,17 @@ func submitToRing(call asyncCall) (func() (int, error), error) {
 	if call.read {
 		entry.opcode = read
 	}
-	return enterRing(entry, call.buffer, call.reused)
+	return enterRing(entry, call)
 }
 
 // registeredFile has enterRing register the entry's descriptor.
 const registeredFile = 1
 
-func enterRing(entry ringEntry, buffer []byte, reused bool) (func() (int, error), error) {
-	const submitTail, completeTail, completions, entries = 11, 21, 25, 0x1000_0000 // the first three are words of io_uring_params
+// enterRing takes all but the operation from a call.
+func enterRing(entry ringEntry, call asyncCall) (func() (int, error), error) {
+	const submitTail, order, completeTail, completions, entries = 11, 16, 21, 25, 0x1000_0000 // the first four are words of io_uring_params
 	var params [30]uint32
-	ring, _, errno := unix.Syscall(unix.SYS_IO_URING_SETUP, 1, uintptr(unsafe.Pointer(&params)), 0)
+	ring, _, errno := unix.Syscall(unix.SYS_IO_URING_SETUP, 2, uintptr(unsafe.Pointer(&params)), 0)
 	if errno != 0 {
 		return nil, errno
 	}
@@ -121,21 +124,29 @@ func enterRing(entry ringEntry, buffer []byte, reused bool) (func() (int, error)
 	if err != nil {
 		return nil, err
 	}
-	first, err := unix.Mmap(int(ring), entries, 64, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	first, err := unix.Mmap(int(ring), entries, 128, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
 	if err != nil {
 		return nil, err
 	}
 	word := func(at uint32) *atomic.Int32 { return (*atomic.Int32)(unsafe.Pointer(&queues[at])) }
 	var pinner runtime.Pinner
-	if buffer != nil {
-		pinner.Pin(&buffer[0])
-		entry.buffer = uintptr(unsafe.Pointer(&buffer[0]))
+	if call.buffer != nil {
+		pinner.Pin(&call.buffer[0])
+		entry.buffer = uintptr(unsafe.Pointer(&call.buffer[0]))
 	}
-	*(*ringEntry)(unsafe.Pointer(&first[0])) = entry
-	word(params[submitTail]).Store(1)
+	chain := []ringEntry{entry}
+	if call.meanwhile != nil {
+		const timeout, link, endIsSuccess = 11, 4, 32
+		pause := &unix.Timespec{Nsec: 1e6}
+		pinner.Pin(pause)
+		chain = []ringEntry{{opcode: timeout, options: link, buffer: uintptr(unsafe.Pointer(pause)), count: 1, flags: endIsSuccess}, entry}
+	}
+	count := uint32(copy((*[2]ringEntry)(unsafe.Pointer(&first[0]))[:], chain))
+	word(params[order] + 4).Store(1)
+	word(params[submitTail]).Store(int32(count))
 	runtime.LockOSThread() // a thread that ends cancels what it has submitted
-	_, _, errno = unix.Syscall6(unix.SYS_IO_URING_ENTER, ring, 1, 0, 0, 0, 0)
-	if reused {
+	_, _, errno = unix.Syscall6(unix.SYS_IO_URING_ENTER, ring, uintptr(count), 0, 0, 0, 0)
+	if call.reused {
 		clear(first)
 	}
 	return func() (int, error) {
@@ -147,10 +158,14 @@ func enterRing(entry ringEntry, buffer []byte, reused bool) (func() (int, error)
 		if errno != 0 {
 			return 0, errno
 		}
-		for word(params[completeTail]).Load() == 0 {
-			_, _, _ = unix.Syscall6(unix.SYS_IO_URING_ENTER, ring, 0, 1, 1, 0, 0)
+		for word(params[completeTail]).Load() < int32(count) {
+			if call.meanwhile != nil {
+				call.meanwhile()
+			} else {
+				_, _, _ = unix.Syscall6(unix.SYS_IO_URING_ENTER, ring, 0, 1, 1, 0, 0)
+			}
 		}
-		return resultOf(int64(word(params[completions] + 8).Load()))
+		return resultOf(int64(word(params[completions] + 16*count - 8).Load()))
 	}, nil
 }
 

@@ -140,6 +140,9 @@ func (fs *fileSystem) callBehind(r *request, n *node, in *fuse.WriteIn, data []b
 	w, length := writeCall{appends: in.Flags&unix.O_APPEND != 0}, uint64(len(data))
 	defer fs.actFor(r)()
 	seen := slices.DeleteFunc(transfersOf(r), func(t thread.Transfer) bool { return !t.Writes })
+	if in.Flags&unix.O_DIRECT != 0 && !fs.mayExplain(n, seen, data) {
+		seen = nil // io_uring makes a linked write as its thread leaves any call
+	}
 	mayAppend := w.appends || slices.ContainsFunc(seen, func(t thread.Transfer) bool { return t.Flags&unix.RWF_APPEND != 0 })
 	n.mu.Lock()
 	mayAppend = mayAppend || n.raisedTo > 0 && in.Offset >= n.raisedTo
@@ -211,6 +214,14 @@ func (fs *fileSystem) ringAppends(r *request, n *node, in *fuse.WriteIn, data []
 		}
 		_, ok := t.In(fs.conn.Device(), uint64(n.ino))
 		return ok && t.StartsWith(data) && !fs.isAnothers(r, n, in, &t, seen)
+	})
+}
+
+// mayExplain reports whether one of some transfers is of a file, or has a request's bytes, as one through overlayfs does. It needs actFor.
+func (fs *fileSystem) mayExplain(n *node, seen []thread.Transfer, data []byte) bool {
+	return slices.ContainsFunc(seen, func(t thread.Transfer) bool {
+		_, ok := t.In(fs.conn.Device(), uint64(n.ino))
+		return ok || t.StartsWith(data)
 	})
 }
 

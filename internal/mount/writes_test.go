@@ -116,7 +116,7 @@ func TestATruncationByAnUnseenCallIsMade(t *testing.T) {
 			must(t, before())
 		}
 		const truncate = 55
-		await, err := enterRing(ringEntry{opcode: truncate, fd: uint32(file.Fd()), offset: 4}, nil, false)
+		await, err := enterRing(ringEntry{opcode: truncate, fd: uint32(file.Fd()), offset: 4}, asyncCall{})
 		must(t, err)
 		if _, err = await(); errors.Is(err, unix.EINVAL) {
 			t.Skip("this kernel's io_uring cannot truncate")
@@ -225,6 +225,13 @@ func TestAnAppendByFlagThroughIOUringOverwritesNothing(t *testing.T) {
 			return asyncWays["io_uring"].do(asyncCall{fd: file.Fd(), buffer: record, flags: unix.RWF_APPEND})
 		})
 	}
+	other, err := os.Create(t.TempDir() + "/other")
+	must(t, err)
+	defer other.Close()
+	frame := make([]byte, 64<<10)
+	wantWholeRecords(a, b, "as the thread leaves another write", unix.O_DIRECT, 10, 100, func(file *os.File, record []byte) (int, error) {
+		return asyncWays["io_uring"].do(asyncCall{fd: file.Fd(), buffer: record, flags: unix.RWF_APPEND, meanwhile: func() { _, _ = other.WriteAt(frame, 0) }})
+	})
 }
 
 func TestAWriteCanDeclineToAppend(t *testing.T) {
@@ -535,7 +542,7 @@ func TestAWriteThroughIOUringIsNotTakenForAFinishedAppend(t *testing.T) {
 		endAppend, err := submitToRing(asyncCall{fd: fd, buffer: record, flags: unix.RWF_APPEND})
 		must(t, err)
 		eventually(t, "the append is made", func() bool { return a.stat(name).Size > 0 })
-		endWrite, err := enterRing(ringEntry{opcode: write, options: options, fd: uint32(fd), offset: far, count: uint32(len(record))}, record, false)
+		endWrite, err := enterRing(ringEntry{opcode: write, options: options, fd: uint32(fd), offset: far, count: uint32(len(record))}, asyncCall{buffer: record})
 		must(t, err)
 		_, err = endWrite()
 		_, appendErr := endAppend()

@@ -8,7 +8,7 @@
 
 **Fix.** It counts both. A registered file cannot be seen, so it may be this one.
 
-**What remains,** as part of A13. A plain write is still appended in this way if its own entry is gone, or names a registered file and no offset. An append counts as a write at the kernel's end if some entry for a registered file has that very offset.
+**What remains,** as part of A13. A plain write is still appended in this way if its own entry is gone, or names a registered file and no offset, or if it is an `O_DIRECT` write by AIO whose thread runs on. An append counts as a write at the kernel's end if some entry for a registered file has that very offset.
 
 **Test.** `mount.TestAWriteThroughIOUringIsNotTakenForAFinishedAppend`, seen to fail without the fix.
 

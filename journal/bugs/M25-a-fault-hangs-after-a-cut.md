@@ -14,4 +14,6 @@ Admitting that fill was passed over: the earlier drop may still be giving the le
 
 **Test.** `mount.TestADropAClearingAndAFillDoNotWaitForEachOther` stages both states, and both hang without the fix. The load stays as `TestALapseDropsThePagesOfThousandsOfFilesInTime`, which runs on request, and returns only once all faults have ended.
 
+With the fix, 14 such cuts ended and none stood still. Others were ended by the harness on overloaded processors, while their faults were still being served.
+
 **Cost.** None.

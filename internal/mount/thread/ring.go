@@ -23,10 +23,11 @@ type ringEntry struct {
 
 // RingWrites returns the writes in the thread's rings, if one is an append by flag. Only those have their buffers.
 // Some may be over, and some that are under way may be missing, since a program can reuse an entry once it has submitted it.
-// It reads the thread's memory. A thread that is no worker of io_uring makes a ring's write only if its file has O_DIRECT.
+// It reads the thread's memory. A thread that is no worker of io_uring makes a ring's write only if its file has O_DIRECT, and no
+// signal ends its wait for an append.
 func (id ID) RingWrites(direct bool) (found []Transfer) {
 	const writev, writeFixed, write, fixedFile = 2, 5, 23, 1
-	if s, _ := id.state(); s.flags&flagIOWorker == 0 && !direct {
+	if s, _ := id.state(); s.flags&flagIOWorker == 0 && (!direct || s.letter == 'S') {
 		return nil
 	}
 	appends := func(e ringEntry) bool { return e.Flags&unix.RWF_APPEND != 0 }
