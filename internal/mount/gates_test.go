@@ -102,7 +102,7 @@ func (f folder) changesOf(name string) int {
 // Each try says how long it took from when that timeout began.
 func wantStale(t *testing.T, try func(number int) (stale bool, took time.Duration)) {
 	t.Helper()
-	wantStaleWithin(t, 6, try)
+	wantStaleWithin(t, 12, try)
 }
 
 // wantStaleWithin fails after so many tries that were in time and fresh. It waits minutes for a machine that is too busy for

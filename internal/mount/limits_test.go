@@ -18,6 +18,7 @@ import (
 
 	"github.com/shoal-fs/shoal/internal/clock"
 	"github.com/shoal-fs/shoal/internal/devcluster"
+	"github.com/shoal-fs/shoal/internal/devcluster/devtest"
 	"github.com/shoal-fs/shoal/internal/fsop"
 	"github.com/shoal-fs/shoal/internal/knownbug"
 	"github.com/shoal-fs/shoal/internal/mount"
@@ -149,6 +150,12 @@ func TestALapseDropsThousandsOfDirtyPagesDuringAnUnannouncedTruncation(t *testin
 func TestALapseDropsThePagesOfThousandsOfFilesInTime(t *testing.T) {
 	knownbug.OnRequest(t, "M7")
 	wantEqual(t, "whether a page outlived its lease", cutThousandsOfMappings(t), false)
+}
+
+// It is meant for two busy processors.
+func TestAllFaultsEndAfterACutOfThousandsOfMappings(t *testing.T) {
+	devtest.Costly(t)
+	cutThousandsOfMappings(t)
 }
 
 // cutThousandsOfMappings reports whether a page outlived its lease. It returns once all faults have ended.

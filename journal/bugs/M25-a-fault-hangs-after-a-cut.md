@@ -12,7 +12,7 @@ A fill is let past a drop to end such a call, but not once an earlier drop has g
 
 Admitting that fill was passed over: the earlier drop may still be giving the lease up.
 
-**Test.** `mount.TestADropAClearingAndAFillDoNotWaitForEachOther` stages both states, and both hang without the fix. The load stays as `TestALapseDropsThePagesOfThousandsOfFilesInTime`, which runs on request, and returns only once all faults have ended.
+**Test.** `mount.TestADropAClearingAndAFillDoNotWaitForEachOther` stages both states, and both hang without the fix. The load is `TestAllFaultsEndAfterACutOfThousandsOfMappings`, one of the costly tests.
 
 With the fix, 14 such cuts ended and none stood still. Others were ended by the harness on overloaded processors, while their faults were still being served.
 
