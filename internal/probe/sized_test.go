@@ -14,6 +14,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/bucket"
 	"github.com/shoal-fs/shoal/internal/config"
 	"github.com/shoal-fs/shoal/internal/ident"
+	"github.com/shoal-fs/shoal/internal/knownbug"
 	"github.com/shoal-fs/shoal/internal/probe"
 )
 
@@ -156,6 +157,15 @@ func TestANodeIsBarredIfItAloneLosesLargePackets(t *testing.T) {
 	withPair(t, 200<<10, false, swallowing, swallowing, func(t *testing.T, p *pair) {
 		if p.barredWithin(3 * time.Minute) {
 			t.Error("it is barred, though the witness loses them too")
+		}
+	})
+}
+
+func TestANodeIsBarredIfItsProxyNeverAnswersLargePuts(t *testing.T) {
+	knownbug.Open(t, "E16")
+	withPair(t, 200<<10, false, swallowing, passing, func(t *testing.T, p *pair) {
+		if p.way.passes.Store(100 << 10); !p.barredWithin(3 * time.Minute) {
+			t.Error("it is not barred")
 		}
 	})
 }
