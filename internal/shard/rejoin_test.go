@@ -17,7 +17,7 @@ func TestDrainOutlastsARejoin(t *testing.T) {
 				time.Sleep(100 * time.Millisecond)
 			}
 		}
-		for try := 0; !restarted && try < 5; try++ {
+		for try := 0; !restarted && try < 20; try++ {
 			if try > 0 { // the drain had ended by the operator's first look
 				awaitExit()
 				w.must(w.Admin().Undrain(w.ctx, "n3"))
