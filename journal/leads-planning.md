@@ -30,8 +30,9 @@ Seed 1200120, a write of 10.8 s with a small cache and journal, is probably that
 Four were the simulator's own. Once two overlapping stops wiped a disk under a starting node. Three times its operator did not declare the wiped volume of a draining node lost, though `shoal status` asked for that. After those fixes 4,490 more seeds passed.
 So did 1,050 from 2,000,001 on commit `8733d7a`, and 580 from 2,200,001 on `3d9fbc1`. Of the disasters, 2,100,001 to 2,101,000 on the first found [J25](bugs/J25-a-salvages-time-is-far-too-early.md), and 270 from 2,300,001 passed on the second.
 
-**Unexplained.** Of 380 seeds on commit `db1b519`, 2400181 failed once: a write-back got EIO while its write lease had 2.3 s left by the holder's clock. That was 6 s after a spell of false 404s, in which two zones' disks had also failed their reads and two nodes had exited.
-The run's other checks passed, with its audits. It was not traced, so the fault may be the owner's or the judge's. The repeats that there was time for passed, at least three on that commit and two on `8733d7a`.
+Of 380 seeds on commit `db1b519`, 2400181 failed once: a write-back got EIO while its write lease had 2.3 s left by the holder's clock. Nine repeats passed, on two commits.
+The judge took every EIO for a closed lease. This one came 6.2 s after a moment in a spell of false 404s at which the trace has that client told of a missing run. A change that gets that answer, and the same for its withdrawal, waits 6.2 s until it can no longer land, and then gives EIO.
+Any call may fail so in such a spell, and the judge now allows it for a write-back that began in one. The cause is from the trace and the code, and was not staged.
 
 ## Six to sixty and back, on one machine
 Sixty node processes shared five busy cores, under 32 writers, their readers on a second mount, and 4 readers of textures. During the growth an old owner was paused for 20 s, and two joiners reached no other node. One node crashed in the drain.

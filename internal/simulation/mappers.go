@@ -82,13 +82,15 @@ func (h *holder) Recall(l *fsclient.WriteLease) {
 	}
 }
 
-// writeBack is msync. It may be refused only once the lease has run out by the holder's own clock.
+// writeBack is msync. It may be refused only once the lease has run out by the holder's own clock, or like any call
+// that begins while the bucket denies its objects.
 func (h *holder) writeBack() error {
 	m := &h.mapping
 	if !m.dirty {
 		return nil
 	}
 	m.dirty = false
+	began := h.run.load.Now()
 	err := m.lease.WriteBack(h.run.ctx, m.page, 0)
 	if err == nil {
 		h.run.holdings.page.acknowledged(h.number, m.value)
@@ -96,7 +98,9 @@ func (h *holder) writeBack() error {
 	if !errors.Is(err, syscall.EIO) {
 		return err
 	}
-	m.page = nil
+	if m.page = nil; h.run.load.Allowed(err, began) {
+		return nil
+	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if left := m.trusted[m.lease].Sub(h.clock.Now()); left > 0 {
