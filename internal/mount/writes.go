@@ -208,12 +208,15 @@ func (fs *fileSystem) callBehind(r *request, n *node, in *fuse.WriteIn, data []b
 // there. It needs actFor.
 func (fs *fileSystem) ringAppends(r *request, n *node, in *fuse.WriteIn, data []byte) bool {
 	seen := r.Thread().RingWrites(in.Flags&unix.O_DIRECT != 0)
+	mayBeIt := func(t thread.Transfer) bool { // a write that is over may have had the same offset in another file
+		return fs.namesOffset(n, in, []thread.Transfer{t}) && (t.Buffers == nil || t.StartsWith(data))
+	}
 	return slices.ContainsFunc(seen, func(t thread.Transfer) bool {
 		if t.Flags&unix.RWF_APPEND == 0 || t.Length() != uint64(len(data)) {
 			return false
 		}
 		_, ok := t.In(fs.conn.Device(), uint64(n.ino))
-		return ok && t.StartsWith(data) && !fs.isAnothers(r, n, in, &t, seen)
+		return ok && t.StartsWith(data) && !slices.ContainsFunc(seen, mayBeIt)
 	})
 }
 

@@ -233,6 +233,21 @@ func TestAnAppendByFlagThroughIOUringOverwritesNothing(t *testing.T) {
 	wantWholeRecords(a, b, "as the thread leaves another write", unix.O_DIRECT, 10, 100, func(file *os.File, record []byte) (int, error) {
 		return asyncWays["io_uring"].do(asyncCall{fd: file.Fd(), buffer: record, flags: unix.RWF_APPEND, meanwhile: func() { _, _ = other.WriteAt(frame, 0) }})
 	})
+	wantWholeRecords(a, b, "beside a write to a registered file", 0, 10, 100, func(file *os.File, record []byte) (int, error) {
+		const write = 23
+		end, err := file.Seek(0, io.SeekEnd)
+		if err != nil {
+			return 0, err
+		}
+		entry := ringEntry{opcode: write, options: registeredFile, fd: uint32(other.Fd()), offset: end, count: uint32(len(record))}
+		closeRing, err := enterRing(entry, asyncCall{buffer: frame})
+		if err != nil {
+			return 0, err
+		}
+		length, err := asyncWays["io_uring"].do(asyncCall{fd: file.Fd(), buffer: record, flags: unix.RWF_APPEND})
+		_, otherErr := closeRing()
+		return length, errors.Join(err, otherErr)
+	})
 }
 
 func TestAWriteCanDeclineToAppend(t *testing.T) {

@@ -9,8 +9,9 @@
 **Fix.** A truncation through a handle is left out if the caller is in `io_uring_enter`, since io_uring leaves real ones to its workers. A linked write can also be made as the thread leaves any other call. So one to a size above zero is left out too if a 64-bit caller is in no call that truncates (`CannotTruncateTo` in `mount/thread/call.go`).
 
 **What failed first.** That rule spared every truncation to zero, and every one beside an `ftruncate`. A tester of the fixes, a model, lost a new log's appends that way. Zero is now spared only in a call that takes a path, and an `ftruncate` must have the same length. `thread.TestOnlyATruncationOrAnOpenSetsASize` has the rule.
+Another tester, a model, found that a 64-bit program's `ftruncate` through `int 0x80` then did nothing, since its number read as `fchown`. Truncations under the numbers of 32-bit truncations and opens are now carried out.
 
-**What remains,** as part of A5: such a linked write by a 32-bit program, or as the thread leaves an `ftruncate` of another file to the same length, or a call with a path while the file is empty. One case of that tester's script shows it. To go by the call's descriptor was passed over: another thread may have closed it, and a real truncation would then vanish.
+**What remains,** as part of A5: such a linked write by a 32-bit program, or as the thread leaves an `ftruncate` of another file to the same length, or `fchown` or `listxattr`, or while the file is empty a call with a path, `fstat`, `lseek` or `preadv`. One case of that tester's script shows it. To go by the call's descriptor was passed over: another thread may have closed it, and a real truncation would then vanish.
 
 **Test.** `mount.TestAFailedDirectWriteCutsNothingOff` lost 64 of 371 appends without the fix. The finder's script passes.
 

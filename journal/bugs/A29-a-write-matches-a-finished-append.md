@@ -8,7 +8,9 @@
 
 **Fix.** It counts both. A registered file cannot be seen, so it may be this one.
 
-**What remains,** as part of A13. A plain write is still appended in this way if its own entry is gone, or names a registered file and no offset, or if it is an `O_DIRECT` write by AIO whose thread runs on. An append counts as a write at the kernel's end if some entry for a registered file has that very offset.
+**That made a bug.** A tester of the fix, a model, lost 78 of 160 appends: a finished write to another file had the same offset, and spoke against a real append. A plain entry now speaks only if its buffer has the request's bytes. A vectored one always does, since its vector may be gone. The last case of `mount.TestAnAppendByFlagThroughIOUringOverwritesNothing` fails without that.
+
+**What remains,** as part of A13. A plain write is still appended in this way if its own entry is gone, or names a registered file and no offset, or if it is an `O_DIRECT` write by AIO whose thread runs on. An append counts as a write at the kernel's end if some entry has that very offset, and is vectored or has the same bytes.
 
 **Test.** `mount.TestAWriteThroughIOUringIsNotTakenForAFinishedAppend`, seen to fail without the fix.
 

@@ -10,4 +10,4 @@
 
 **Test.** `mount.TestALaterJobGetsNoPageWhoseStoresWouldBeLost`.
 
-**Cost.** While both descriptors are open, every mapping of the file on that worker gets SIGBUS. That is within L25.
+**Cost.** While both descriptors are open, every mapping of the file on that worker gets SIGBUS, and `sendfile` gives EIO, as a tester of the fix, a model, showed. That is listed as L25.

@@ -1,6 +1,7 @@
 package thread
 
 import (
+	"runtime"
 	"testing"
 
 	"golang.org/x/sys/unix"
@@ -21,7 +22,8 @@ func TestOnlyATruncationOrAnOpenSetsASize(t *testing.T) {
 		{Call{number: unix.SYS_OPENAT}, 7, false},
 		{Call{number: unix.SYS_CLOCK_NANOSLEEP}, 0, false},
 		{Call{number: unix.SYS_IO_URING_ENTER, narrow: true}, 0, false},
-		{Call{number: 194, narrow: true}, 7, true}, // ftruncate64
+		{Call{number: 194, narrow: true}, 7, true},       // ftruncate64
+		{Call{number: 93}, 7, runtime.GOARCH == "amd64"}, // ftruncate through int 0x80
 	} {
 		if c.call.CannotTruncateTo(c.size) == c.can {
 			t.Errorf("whether %+v can truncate to %d is %v", c.call, c.size, !c.can)

@@ -21,7 +21,7 @@ type ringEntry struct {
 	_               [4]uint64
 }
 
-// RingWrites returns the writes in the thread's rings, if one is an append by flag. Only those have their buffers.
+// RingWrites returns the writes in the thread's rings, if one is an append by flag. A vectored plain write comes without its buffers.
 // Some may be over, and some that are under way may be missing, since a program can reuse an entry once it has submitted it.
 // It reads the thread's memory. A thread that is no worker of io_uring makes a ring's write only if its file has O_DIRECT, and no
 // signal ends its wait for an append.
@@ -48,7 +48,7 @@ func (id ID) RingWrites(direct bool) (found []Transfer) {
 			continue
 		}
 		t := Transfer{Writes: true, Async: true, Flags: e.Flags, thread: id, fd: e.FD, offset: e.Offset, registered: registered}
-		if appends(e) {
+		if appends(e) || e.Opcode != writev {
 			t.Buffers = id.buffers(Call{}, e.Buffer, uint64(e.Count), e.Opcode == writev)
 		}
 		found = append(found, t)
