@@ -32,8 +32,9 @@ So did 1,050 from 2,000,001 on commit `8733d7a`, and 580 from 2,200,001 on `3d9f
 
 Of 380 seeds on commit `db1b519`, 2400181 failed once: a write-back got EIO while its write lease had 2.3 s left by the holder's clock. Nine repeats passed, on two commits.
 The judge took every EIO for a closed lease. This one came 6.2 s after a moment in a spell of false 404s at which the trace has that client told of a missing run. A change that gets that answer, and the same for its withdrawal, waits 6.2 s until it can no longer land, and then gives EIO.
-Any call may fail so in such a spell, and the judge now allows it for a write-back that began in one. The cause is from the trace and the code, and was not staged.
+Any call may fail so in such a spell, and the judge now allows it for a write-back that began before the end of one. So it would miss a lease that is closed early just then. The cause is from the trace and the code, and was not staged.
 
 ## Six to sixty and back, on one machine
 Sixty node processes shared five busy cores, under 32 writers, their readers on a second mount, and 4 readers of textures. During the growth an old owner was paused for 20 s, and two joiners reached no other node. One node crashed in the drain.
 No call failed or gave a wrong answer, a new mount read back every kept file, and `fsck` passed. The longest call took 3.9 s while growing, and 1.3 s while shrinking.
+The same run on commit `010726b`, on 20 shared cores, passed too, with 3.0 s and 2.8 s.

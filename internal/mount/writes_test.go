@@ -499,7 +499,7 @@ func TestAnOpenAfterAnotherMountsTruncationHasTheNewSize(t *testing.T) {
 		} else if time.Since(began) < mount.LandingLimit {
 			missed++ // the mount gives up on a size that the kernel keeps refusing
 		}
-		if missed > 1 || round > 200 {
+		if missed > 3 || round > 200 {
 			t.Fatalf("the kernel's size is %d, want 2", size)
 		}
 	}

@@ -55,13 +55,15 @@ func TestADrainThatIsCutShortOutlastsARebootOnlyIfAnOperatorAskedForIt(t *testin
 		ctx, cancel := context.WithCancel(w.ctx)
 		var leaving sync.WaitGroup
 		signalled := must(w.Node("n3"))
-		leaving.Go(func() { _ = signalled.Quit(ctx) })
-		leaving.Go(func() { _ = w.Admin().Drain(ctx, nil, "n4") })
-		for _, name := range []ident.NodeName{"n3", "n4"} {
+		awaitLeaving := func(name ident.NodeName) {
 			for n := w.config().NodeByName(name); n != nil && !n.Leaving; {
 				n = w.config().NodeByName(name)
 			}
 		}
+		leaving.Go(func() { _ = w.Admin().Drain(ctx, nil, "n4") })
+		awaitLeaving("n4")
+		leaving.Go(func() { _ = signalled.Quit(ctx) })
+		awaitLeaving("n3") // last, since its drain must not end before the kill
 		cancel()
 		w.Kill(simcluster.AllNodes)
 		leaving.Wait()

@@ -83,7 +83,7 @@ func (h *holder) Recall(l *fsclient.WriteLease) {
 }
 
 // writeBack is msync. It may be refused only once the lease has run out by the holder's own clock, or like any call
-// that begins while the bucket denies its objects.
+// that began before the bucket stopped denying its objects.
 func (h *holder) writeBack() error {
 	m := &h.mapping
 	if !m.dirty {
