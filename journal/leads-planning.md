@@ -34,6 +34,20 @@ Of 380 seeds on commit `db1b519`, 2400181 failed once: a write-back got EIO whil
 The judge took every EIO for a closed lease. This one came 6.2 s after a moment in a spell of false 404s at which the trace has that client told of a missing run. A change that gets that answer, and the same for its withdrawal, waits 6.2 s until it can no longer land, and then gives EIO.
 Any call may fail so in such a spell, and the judge now allows it for a write-back that began before the end of one. So it would miss a lease that is closed early just then. The cause is from the trace and the code, and was not staged.
 
+## The soak of an hour
+The first run ended after 35 minutes, on [E14](bugs/E14-a-relieved-zone-gets-no-repair-copy.md). The same seed then ran its hour on commit `e42a741`, beside other load: 32 million calls of render night and 565,576 recorded ones, all right. It failed the rule on growth for `n0`.
+
+| Median in each sixth | 1 | 2 | 3 | 4 | 5 | 6 |
+| --- | --- | --- | --- | --- | --- | --- |
+| time out of service, % | 20 | 58 | 64 | 40 | 39 | 43 |
+| goroutines | 839 | 552 | 354 | 913 | 1,019 | 974 |
+| resident MiB | 255 | 237 | 220 | 300 | 321 | 331 |
+| live heap, MiB | 110 | 112 | 113 | 118 | 123 | 127 |
+
+Zone `a` is never killed, so its nodes' strikes are never wiped, and they are often kept out. The second and third sixths set the limit, and there the median is that of a node with no shards. The early profile shows no shard's goroutines among its largest groups, and the late one has 147 of each shard's loop.
+That explains the goroutines. It does not wholly explain the memory, which is also 27% over the first sixth's. The live heap kept within its limit, and rose as it did on an [earlier release](earlier-results.md#one-hour). The other node and the mounts passed.
+The rule should compare only samples of a node that owns shards. We did not change it, since no time was left to run it again.
+
 ## Six to sixty and back, on one machine
 Sixty node processes shared five busy cores, under 32 writers, their readers on a second mount, and 4 readers of textures. During the growth an old owner was paused for 20 s, and two joiners reached no other node. One node crashed in the drain.
 No call failed or gave a wrong answer, a new mount read back every kept file, and `fsck` passed. The longest call took 3.9 s while growing, and 1.3 s while shrinking.
