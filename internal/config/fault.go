@@ -38,6 +38,6 @@ func (f Fault) Explain() string {
 		"its cache disk is slow or hung: replace the disk, or restart the node without --cache",
 		"large packets to or from it are slow or lost: check its link and its MTU, or replace the machine",
 		"workers reach it slowly or not at all, though nodes can: open its port to the workers, and check its links, routes and MTU",
-		"its writes to the bucket are slow or refused: check its keys, its proxy, and its route to the store",
+		"its requests to the bucket are slow, refused or lost: check its keys, its proxy, and its route to the store",
 		"it keeps dropping out: check its link and its MTU, or replace the machine")
 }

@@ -49,8 +49,10 @@ type Options struct {
 	FailingPut func() (bytes int64, failing bool)
 	// ThrottledPut returns the size of one that keeps being throttled, or zero.
 	ThrottledPut func() int64
-	Random       *rand.Rand
-	Log          *slog.Logger
+	// Overdue returns the size of a PUT or a GET that goes unanswered, or zero.
+	Overdue func() int64
+	Random  *rand.Rand
+	Log     *slog.Logger
 }
 
 // Prober probes one boot of one node. Until Start it reports that nothing is proven.
@@ -67,8 +69,9 @@ type Prober struct {
 	// These are set once the work has succeeded.
 	synced, echoed, stored bool
 	storing, barred        bool
-	storeFailures          int   // in a row
-	refusedBytes           int64 // the size of a PUT that fails on this node alone, or zero
+	storeFailures          int          // in a row
+	refused                Trial        // what fails on this node alone, or zero
+	asked                  []ident.Boot // the witnesses that have had their turn at the present trouble
 	storeAfter             time.Time
 	pulses                 [pulsesKept]Millis // the newest first
 	deniedFor              int                // so many more pulses
@@ -135,19 +138,21 @@ func (p *Prober) probe(ctx context.Context, due time.Time) {
 // probeBucket starts the probe that is due, if any. mu is held.
 func (p *Prober) probeBucket(ctx context.Context, c *config.Config, self *config.Node) {
 	size, failing := p.o.FailingPut()
+	var overdue int64
 	if p.pulsesPass() {
-		size = max(size, p.o.ThrottledPut())
+		size, overdue = max(size, p.o.ThrottledPut()), p.o.Overdue()
 	}
 	switch {
-	case p.refusedBytes > 0:
-		size = p.refusedBytes
-		p.running.Go(func() { p.noteSized(ctx, size, p.send(ctx, size)) })
+	case p.refused.Bytes > 0:
+		refused := p.refused // is kept as it is, though an outage may narrow a trial to one byte
+		p.running.Go(func() { p.noteSized(ctx, &refused, p.attempt(ctx, new(refused))) })
 	case self.State == config.Joining && !p.stored || p.barred || failing && p.pulsesAnswered == 0:
 		p.running.Go(func() { p.store(ctx) })
-	case size > 0:
+	case size > 0 || overdue > 0:
 		witness := p.pickWitness(c, self)
-		p.running.Go(func() { p.noteSized(ctx, size, p.failsAlone(ctx, size, witness)) })
+		p.running.Go(func() { p.investigate(ctx, size, overdue, witness) })
 	default:
+		p.asked = nil
 		return
 	}
 	p.storing = true
@@ -275,12 +280,12 @@ func (p *Prober) Report() (report Report) {
 		report.SlowestPulse = ToMillis(PulseTimeout)
 	}
 	report.Storing, report.Denied = p.pulsesAnswered >= pulsesKept, p.probeDenied || p.deniedFor > 0
-	switch report.Barred = p.barred || p.refusedBytes > 0; {
+	switch report.Barred = p.barred || p.refused.Bytes > 0; {
 	case !p.synced:
 		report.Unproven = config.SlowJournal
 	case !p.echoed:
 		report.Unproven = config.SlowNetwork
-	case !p.stored || p.refusedBytes > 0:
+	case !p.stored || p.refused.Bytes > 0:
 		report.Unproven = config.NoBucket
 	case len(p.probes) < probationSamples:
 		report.Unproven = config.SlowProcess

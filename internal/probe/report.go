@@ -57,6 +57,8 @@ type Trial struct {
 	Bytes int64
 	// Throttled is set if the asker was throttled. A node that is being throttled itself then proves nothing.
 	Throttled bool
+	// Within is set if the asker's request stalled. The object must then be read back too, and neither request take longer.
+	Within Millis
 }
 
 // Timing is how long a client waited for an echo.

@@ -414,10 +414,11 @@ func (z *Timing) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z Trial) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendInt64(o, z.Bytes)
 	o = msgp.AppendBool(o, z.Throttled)
+	o = msgp.AppendUint16(o, uint16(z.Within))
 	return
 }
 
@@ -446,6 +447,18 @@ func (z *Trial) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0002 uint16
+			zb0002, bts, err = msgp.ReadUint16Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Within")
+				return
+			}
+			z.Within = Millis(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -460,6 +473,6 @@ func (z *Trial) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Trial) Msgsize() (s int) {
-	s = 1 + msgp.Int64Size + msgp.BoolSize
+	s = 1 + msgp.Int64Size + msgp.BoolSize + msgp.Uint16Size
 	return
 }

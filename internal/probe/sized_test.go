@@ -14,7 +14,6 @@ import (
 	"github.com/shoal-fs/shoal/internal/bucket"
 	"github.com/shoal-fs/shoal/internal/config"
 	"github.com/shoal-fs/shoal/internal/ident"
-	"github.com/shoal-fs/shoal/internal/knownbug"
 	"github.com/shoal-fs/shoal/internal/probe"
 )
 
@@ -56,31 +55,42 @@ type pair struct {
 	suspect, witness probe.Prober
 }
 
+// trouble has the sizes of the suspect's requests that do not get through.
+type trouble struct{ failing, throttled, overdue int64 }
+
 func withPair(t *testing.T, size int64, throttled bool, suspects, witnesses func() error, test func(*testing.T, *pair)) {
+	puts := trouble{failing: size}
+	if throttled {
+		puts = trouble{throttled: size}
+	}
+	withProbers(t, puts, func(p *pair) (bucket.Bucket, bucket.Bucket) {
+		p.way = &proxied{Bucket: p.store, refuse: suspects}
+		return p.way, &proxied{Bucket: p.store, refuse: witnesses}
+	}, test)
+}
+
+func withProbers(t *testing.T, suspects trouble, ways func(*pair) (suspects, witnesses bucket.Bucket), test func(*testing.T, *pair)) {
 	synctest.Test(t, func(t *testing.T) {
 		c := &config.Config{Nodes: []config.Node{
 			{Name: "suspect", Zone: "a", Addr: "suspect:1", Boot: 1, State: config.Active},
 			{Name: "witness", Zone: "b", Addr: "witness:1", Boot: 2, State: config.Active},
 		}}
 		p := &pair{store: bucket.NewMemory(bucket.MemoryOptions{})}
-		p.way = &proxied{Bucket: p.store, refuse: suspects}
-		start := func(prober *probe.Prober, self config.Node, way bucket.Bucket, size int64) {
+		start := func(prober *probe.Prober, self config.Node, way bucket.Bucket, own trouble) {
 			prober.NotePulse(time.Millisecond, nil, false)
-			o := probe.Options{
+			prober.Start(probe.Options{
 				Self: self.Boot, Name: self.Name, Config: func() *config.Config { return c }, Bucket: way,
 				Sync: func(done func(error)) { done(nil) }, Echo: func(context.Context, string) error { return nil },
 				CacheLatency: func() time.Duration { return 0 }, Random: ident.SeededRandom(1), Log: slog.New(slog.DiscardHandler),
-				Ask:        func(ctx context.Context, _ string, trial *probe.Trial) error { return p.witness.Try(ctx, trial) },
-				FailingPut: func() (int64, bool) { return size, size > 0 }, ThrottledPut: func() int64 { return 0 },
-			}
-			if throttled {
-				o.FailingPut, o.ThrottledPut = func() (int64, bool) { return 0, false }, func() int64 { return size }
-			}
-			prober.Start(o)
+				Ask:          func(ctx context.Context, _ string, trial *probe.Trial) error { return p.witness.Try(ctx, trial) },
+				FailingPut:   func() (int64, bool) { return own.failing, own.failing > 0 },
+				ThrottledPut: func() int64 { return own.throttled }, Overdue: func() int64 { return own.overdue },
+			})
 			t.Cleanup(prober.Close)
 		}
-		start(&p.witness, c.Nodes[1], &proxied{Bucket: p.store, refuse: witnesses}, 0)
-		start(&p.suspect, c.Nodes[0], p.way, size)
+		suspectsWay, witnessesWay := ways(p)
+		start(&p.witness, c.Nodes[1], witnessesWay, trouble{})
+		start(&p.suspect, c.Nodes[0], suspectsWay, suspects)
 		test(t, p)
 	})
 }
@@ -162,7 +172,6 @@ func TestANodeIsBarredIfItAloneLosesLargePackets(t *testing.T) {
 }
 
 func TestANodeIsBarredIfItsProxyNeverAnswersLargePuts(t *testing.T) {
-	knownbug.Open(t, "E16")
 	withPair(t, 200<<10, false, swallowing, passing, func(t *testing.T, p *pair) {
 		if p.way.passes.Store(100 << 10); !p.barredWithin(3 * time.Minute) {
 			t.Error("it is not barred")

@@ -3,6 +3,7 @@ package simcluster
 import (
 	"cmp"
 	"context"
+	"errors"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -23,6 +24,9 @@ const (
 	keysRefused         // which fails each request at once
 	obstacles
 )
+
+// ErrSwallowed, from a proxy, leaves the request without an answer.
+var ErrSwallowed = errors.New("swallowed")
 
 // gate stands between a machine and the bucket.
 type gate struct {
@@ -83,7 +87,10 @@ func (b gatedBucket) request(ctx context.Context, key string, bodyBytes int, sen
 		return err
 	}
 	if refuse := b.gate.proxy.Load(); refuse != nil {
-		if err := (*refuse)(bodyBytes); err != nil {
+		if err := (*refuse)(bodyBytes); errors.Is(err, ErrSwallowed) {
+			<-ctx.Done()
+			return context.Cause(ctx)
+		} else if err != nil {
 			return err
 		}
 	}

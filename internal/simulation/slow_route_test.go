@@ -55,6 +55,11 @@ func TestANodeWhoseProxyThrottlesOnlyLargePutsGivesUpItsShards(t *testing.T) {
 	flushPastAProxy(t, bucket.ErrThrottled, 100<<10)
 }
 
+func TestANodeWhoseProxyNeverAnswersLargePutsGivesUpItsShards(t *testing.T) {
+	t.Parallel()
+	flushPastAProxy(t, simcluster.ErrSwallowed, 100<<10)
+}
+
 func flushPastAProxy(t *testing.T, refusal error, leastRefused int) {
 	inWorld(t, simcluster.Options{Seed: 1, Shards: 3}, func(w world) {
 		writer := w.client("writer")

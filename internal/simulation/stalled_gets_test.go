@@ -13,7 +13,6 @@ import (
 	"github.com/shoal-fs/shoal/internal/cache"
 	"github.com/shoal-fs/shoal/internal/creds"
 	"github.com/shoal-fs/shoal/internal/ident"
-	"github.com/shoal-fs/shoal/internal/knownbug"
 	"github.com/shoal-fs/shoal/internal/node"
 	"github.com/shoal-fs/shoal/internal/simcluster"
 	"github.com/shoal-fs/shoal/internal/volume"
@@ -35,7 +34,7 @@ func (b routeThatLosesLargeReplies) Get(ctx context.Context, key string, part bu
 }
 
 func TestColdReadsGoOnThoughOneNodesLargeGetsStall(t *testing.T) {
-	knownbug.Race(t, "B20")
+	t.Parallel()
 	inWorld(t, simcluster.Options{Seed: 1, Shards: 4}, func(w world) {
 		writer := w.client("writer")
 		var files []*file
