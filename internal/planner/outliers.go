@@ -82,15 +82,19 @@ func agreed[Witness comparable](echoes map[Witness]mean, needed quorum) time.Dur
 	return means[len(means)-needed(len(means))]
 }
 
-// betweenTwo returns what the echoes take if their only witness is in service. That can blame neither end, but where just
-// two nodes serve, nothing else shows what is typical.
-func betweenTwo(echoes map[*node]mean) time.Duration {
+// distance returns the quickest of a node's echoes with those in service in other zones. That much is typical, though most of
+// its witnesses may be in its own zone, or it may have only one.
+func (n *node) distance(echoes map[*node]mean) time.Duration {
+	var far []time.Duration
 	for witness, m := range echoes {
-		if len(echoes) == 1 && witness.InService() {
-			return m.value()
+		if witness.InService() && witness.Zone != n.Zone {
+			far = append(far, m.value())
 		}
 	}
-	return 0
+	if len(far) == 0 {
+		return 0
+	}
+	return slices.Min(far)
 }
 
 // witness reports whether the node's echoes count against the other end.
@@ -150,7 +154,7 @@ func (p *plan) compare(newest, oldest time.Duration, needed quorum) *comparison 
 	for part, fault := range measured {
 		c.typical[part] = median(inService, func(n *node) time.Duration {
 			if fault == config.SlowNetwork {
-				return max(c.of[n][part], betweenTwo(tallies[n].to), betweenTwo(tallies[n].from))
+				return max(c.of[n][part], n.distance(tallies[n].to), n.distance(tallies[n].from))
 			}
 			return c.of[n][part]
 		})

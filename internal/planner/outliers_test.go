@@ -20,6 +20,8 @@ type probedModel struct {
 	slow    map[ident.NodeName]probe.Sample
 	work    map[ident.NodeName]uint32
 	samples map[ident.Boot][]probe.Sample
+	// distance is added to each echo between zones.
+	distance probe.Millis
 }
 
 func newProbedModel(t *testing.T, nodes int) *probedModel {
@@ -36,6 +38,9 @@ func (m *probedModel) addProbes(report *planner.Report) {
 	sample := m.slow[self.Name]
 	if sample.Sync++; peer.Boot != self.Boot {
 		sample.Peer, sample.Echo = peer.Boot, 1+max(sample.Echo, m.slow[peer.Name].Echo)
+		if peer.Zone != self.Zone {
+			sample.Echo += m.distance
+		}
 	}
 	samples := slices.Insert(m.samples[self.Boot], 0, sample)
 	samples = samples[:min(len(samples), int(probe.Window/step))]
@@ -143,6 +148,23 @@ func TestNoSoundNodeIsRelieved(t *testing.T) {
 		if m.run(time.Minute); m.c.Epoch != before {
 			t.Errorf("%s: there were %d epochs, and %v are faulty", name, m.c.Epoch-before, m.faulty())
 		}
+	}
+}
+
+// Most nodes then have most of their peers in their own zone.
+func TestNoNodeIsBlamedForTheDistanceToTheLargerOfTwoZones(t *testing.T) {
+	m := newProbedModel(t, 12)
+	m.distance = 20
+	m.run(probe.Window)
+	for _, i := range []int{1, 4, 7, 10, 6, 9} { // all of zone b, and half of a
+		m.silence(m.node(i).Boot)
+	}
+	if m.run(time.Minute); len(m.faulty()) > 0 {
+		t.Fatalf("%v are faulty", m.faulty())
+	}
+	m.slow["n3"] = probe.Sample{Echo: 400}
+	if m.run(20 * time.Second); !slices.Equal(m.faulty(), []ident.NodeName{"n3"}) {
+		t.Errorf("the link of n3 is slow, and %v are faulty", m.faulty())
 	}
 }
 
