@@ -229,8 +229,9 @@ func (p *plan) judge() {
 		}
 		n.verdict = v
 	}
-	// A fault that most nodes share would herd all shards onto the last few to meet it.
-	if cannotStore := p.nodesThat(func(n *node) bool { return n.verdict.fault == config.NoBucket }); 2*len(cannotStore) <= len(p.nodesThat((*node).alive)) {
+	// A fault that most nodes share would herd all shards onto the last few to meet it. A stop has no other way to end.
+	cannotStore := p.nodesThat(func(n *node) bool { return n.verdict.fault == config.NoBucket })
+	if p.Run != config.Running || 2*len(cannotStore) <= len(p.nodesThat((*node).alive)) {
 		for _, n := range cannotStore {
 			n.unflushing = true
 		}
