@@ -8,11 +8,10 @@ import (
 
 	"github.com/shoal-fs/shoal/internal/devcluster"
 	"github.com/shoal-fs/shoal/internal/devcluster/devtest"
-	"github.com/shoal-fs/shoal/internal/knownbug"
 )
 
 func TestNoSoundNodeIsBlamedWhenAZoneDiesJustAfterACrash(t *testing.T) {
-	knownbug.OnRequest(t, "E18")
+	devtest.Costly(t)
 	for try := range 8 {
 		t.Run(fmt.Sprint(try), func(t *testing.T) {
 			t.Parallel()

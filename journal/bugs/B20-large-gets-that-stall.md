@@ -4,10 +4,12 @@
 
 **How it showed.** One node of six loses the large packets that come from the bucket. Its pulses and its reads of the configuration pass. Cold reads of its files that had flushed overwrites waited for the 60 s that the fault lasted. Other cold reads that met it took up to 6 s. No read failed or was wrong.
 
-**Cause,** by reading. Only failing PUTs make a node probe its way to the bucket, so it keeps its shards. An owner that puts a layered chunk together repeats its own GETs without end.
+**Cause.** Only failing PUTs made a node probe its way to the bucket, so it kept its shards. An owner that puts a layered chunk together repeats its own GETs without end.
 
-**Fix.** None, and none was built: it was found too late to try one.
+**Fix.** [E16](E16-large-puts-that-stall.md)'s: an overdue GET starts the same probe, which reads back each size that it stores.
 
-**Passed over.** Letting a GET that times out start the probe of 64 KiB. Pulses pass on every node, so a fault of large GETs that all share would put sound nodes out, as in [E12](E12-a-shared-proxy-herds-all-shards.md). It needs that fix's witness, for reads, and must tell a stall from a thin link, as [E16](E16-large-puts-that-stall.md) must.
+**Test.** `simulation.TestColdReadsGoOnThoughOneNodesLargeGetsStall`, seen to fail without the fix.
 
-**Test.** `simulation.TestColdReadsGoOnThoughOneNodesLargeGetsStall`, which is expected to fail.
+**Cost.** As for E16. A read that only the owner can answer waits until the node is relieved, about 20 s.
+
+**Passed over.** Probing with the object whose GET is overdue. It may be deleted, and a relieved node could then not find out whether its route is mended.

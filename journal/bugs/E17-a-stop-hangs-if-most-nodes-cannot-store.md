@@ -1,11 +1,14 @@
-# A stop hangs if most nodes cannot store (open)
+# A stop hangs if most nodes cannot store
 
 **Found by** a tester of [E15](E15-a-stop-hangs-on-one-proxy.md)'s fix, a model.
 
 **How it showed.** The PUTs of two nodes of three, or five of six, failed. `shoal stop` stayed at "flushing" for the two minutes that it was watched, with over 50 of 64 shards unserved. With three of six it ended. Nothing was lost.
 
-**Cause.** By reading, the limit from [E12](E12-a-shared-proxy-herds-all-shards.md): a node beyond the third that can be relieved gives up its shards only while half of the nodes can store.
+**Cause.** The limit from [E12](E12-a-shared-proxy-herds-all-shards.md): a node beyond the third that can be relieved gave up its shards only while half of the nodes could store.
+And a node asked a random witness of another zone, so the neighbour of the only sound node could never prove its own fault.
 
-**Fix.** None was tried. The limit keeps all shards from being herded onto a few nodes. A stop could be excused from it, since it takes no more writes.
+**Fix.** The limit does not hold in a stop, which takes no more writes. Witnesses take turns, and those of the node's own zone come last. With five proxies of six failing, a stop of real nodes ended after 52 s.
 
-**Test.** `simulation.TestAStopEndsThoughMostNodesProxiesFailTheirFlushes` is expected to fail.
+**Tests.** `simulation.TestAStopEndsThoughMostNodesProxiesFailTheirFlushes`, seen to fail without the fix, and `TestAStopEndsThoughOnlyOneNodeOfSixCanFlush`.
+
+**Cost.** One node may end up flushing every shard. Each witness that has the fault too costs 20 s, and calls wait meanwhile.
