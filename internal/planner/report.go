@@ -93,7 +93,7 @@ type ShardStatus struct {
 	Shard   ident.Shard
 	Epoch   ident.Epoch
 	Serving bool
-	Failed  bool   // the node has given up on the segment
+	Failed  bool   // the node has given up on the segment, or cannot read what it needs
 	Waiting string // in plain words, if not Serving
 	// Needed is as in config.ShardReport, if Serving.
 	Needed []config.Link

@@ -35,6 +35,32 @@ func TestAStopWritesAMissingCatalogAgain(t *testing.T) {
 	})
 }
 
+// The planner waits ever longer before it tries another takeover.
+func TestAShardServesSoonAfterItsCatalogIsBack(t *testing.T) {
+	simulate(t, simcluster.Options{Seed: 1, Nodes: 4, Shards: 1, RunBytes: 1 << 10}, func(w world) {
+		c := w.client("writer")
+		for i := range 600 {
+			w.create(c, ident.Root, fmt.Sprint(i), syscall.S_IFREG)
+		}
+		w.must(w.Stop(w.ctx))
+		key, _ := newestObjectOf(w, 0)
+		catalog, _, err := w.Bucket.Get(w.ctx, key, bucket.Range{})
+		w.must(err)
+		w.must(w.Bucket.Delete(w.ctx, []string{key}))
+		w.Start(simcluster.AllNodes)
+		time.Sleep(100 * time.Second)
+		status, err := w.Admin().Status(w.ctx)
+		if w.must(err); status.Serving || !strings.Contains(fmt.Sprint(status.Waiting), key) {
+			w.Fatalf("without its catalog the shard waits for %q", status.Waiting)
+		}
+
+		_, err = w.Bucket.Put(w.ctx, key, catalog, bucket.Condition{})
+		w.must(err)
+		w.within(10*time.Second, "a create", func() { w.create(w.client("later"), ident.Root, "new", syscall.S_IFREG) })
+		w.passFsck()
+	})
+}
+
 func TestRefusedDeletesAreRepeatedAtASteadyRate(t *testing.T) {
 	simulate(t, simcluster.Options{Seed: 2, Shards: 1}, func(w world) {
 		c := w.client("writer")

@@ -97,12 +97,16 @@ func (h *Host) newOwner(id ident.Shard, epoch ident.Epoch) *owner {
 }
 
 // takeOver rebuilds the state from the last checkpoint and the log, once no earlier owner can serve.
-func (o *owner) takeOver() (err error) {
+func (o *owner) takeOver(s *seat) (err error) {
 	if o.log, err = o.host.Journal.Takeover(o.ctx, o.id, o.epoch); err != nil {
 		return fmt.Errorf("taking over the log: %w", err)
 	}
-	if o.store, err = o.host.Tier.Open(o.ctx, o.id, o.epoch, o.log.LastCheckpoint().Manifest); err != nil {
-		return fmt.Errorf("opening the checkpoint: %w", err)
+	err = o.readToStart(s, "opening the checkpoint", func() (err error) {
+		o.store, err = o.host.Tier.Open(o.ctx, o.id, o.epoch, o.log.LastCheckpoint().Manifest)
+		return err
+	})
+	if err != nil {
+		return err
 	}
 	err = o.log.Replay(o.ctx, func(pos ident.Pos, header []byte) error {
 		if err := namespace.Replay(header, o.set); err != nil {
@@ -115,6 +119,24 @@ func (o *owner) takeOver() (err error) {
 	}
 	o.leases, err = o.host.Grantor.Open(o.id, o.log.LeaseUntil, nil)
 	return err
+}
+
+// readToStart repeats a read of the bucket until it succeeds. Meanwhile the seat counts as failed, so that other nodes get
+// a try, but the planner waits ever longer between those.
+func (o *owner) readToStart(s *seat, what string, read func() error) error {
+	for {
+		err := read()
+		if err == nil {
+			s.balked.Store(nil)
+			return nil
+		}
+		if err = fmt.Errorf("%s: %w", what, err); s.balked.Swap(&err) == nil && o.ctx.Err() == nil {
+			o.logger.Warn("cannot take up the shard yet", "error", err)
+		}
+		if clock.Sleep(o.ctx, troublePause) != nil {
+			return err
+		}
+	}
 }
 
 func (o *owner) set(key string, value []byte) {
@@ -130,10 +152,14 @@ func (o *owner) set(key string, value []byte) {
 }
 
 // start sets the owner going, once it has its log, state and leases.
-func (o *owner) start() error {
-	r, err := resume(o.ctx, o.store)
+func (o *owner) start(s *seat) error {
+	var r resumption
+	err := o.readToStart(s, "reading the state", func() (err error) {
+		r, err = resume(o.ctx, o.store)
+		return err
+	})
 	if err != nil {
-		return fmt.Errorf("reading the state: %w", err)
+		return err
 	}
 	now := o.host.Clock.Now()
 	o.mu.Lock()

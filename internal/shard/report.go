@@ -17,7 +17,7 @@ type Status struct {
 	Serving           bool
 	Log               config.ShardReport // if Serving
 	Waiting           string             // what a takeover waits for
-	Failed            bool               // the node has given up on Epoch, so only a takeover helps
+	Failed            bool               // the node has given up on Epoch, or cannot read what it needs, so a takeover should follow
 	Stalled, MustSkip bool               // as in journal.Log
 
 	DirtyBytes int64
@@ -45,7 +45,11 @@ func (h *Host) Report() (all []Status) {
 				all = append(all, Status{Shard: id, Epoch: s.epoch, Failed: true, Waiting: s.err.Error()})
 			}
 		default:
-			all = append(all, Status{Shard: id, Epoch: s.epoch, Waiting: h.Journal.Waiting(id)})
+			status := Status{Shard: id, Epoch: s.epoch, Waiting: h.Journal.Waiting(id)}
+			if err := s.balked.Load(); err != nil {
+				status.Failed, status.Waiting = true, (*err).Error()
+			}
+			all = append(all, status)
 		}
 	}
 	slices.SortFunc(all, func(a, b Status) int { return cmp.Or(cmp.Compare(a.Shard, b.Shard), cmp.Compare(a.Epoch, b.Epoch)) })
