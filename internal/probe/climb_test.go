@@ -60,6 +60,7 @@ func TestAnOverdueRequestBarsANodeOnlyIfItsSizeStallsThereAlone(t *testing.T) {
 		"large packets are lost on the way back":  {quick, losing(1400), quick, true},
 		"only the largest bodies are lost":        {losing(size - 1), quick, quick, true},
 		"the witness loses them too":              {losing(100 << 10), quick, losing(100 << 10), false},
+		"it has lost the bucket altogether":       {losing(0), losing(0), quick, false},
 		"only the one key hangs":                  {quick, quick, quick, false},
 		"its link is thin":                        {thin(0, 100<<10), thin(0, 100<<10), quick, false},
 		"its link is very thin":                   {thin(0, 1<<10), quick, quick, false},
@@ -72,7 +73,7 @@ func TestAnOverdueRequestBarsANodeOnlyIfItsSizeStallsThereAlone(t *testing.T) {
 				if barred := p.barredWithin(25 * time.Second); barred != test.barred {
 					t.Errorf("within 25 s, barred is %v", barred)
 				}
-				if time.Sleep(40 * time.Second); p.barredWithin(time.Second) != test.barred {
+				if time.Sleep(time.Minute); p.barredWithin(time.Second) != test.barred {
 					t.Error("that has not lasted")
 				}
 			})

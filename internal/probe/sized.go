@@ -70,7 +70,9 @@ func (p *Prober) failsAlone(ctx context.Context, trial *Trial, witness string) e
 	}
 	for proofs := 0; ; proofs++ {
 		failure := p.attempt(ctx, trial)
-		if failure == nil || proofs == barredAfter {
+		if trial.Bytes == 1 { // so the size is not the trouble, and the pulses will tell what is
+			return nil
+		} else if failure == nil || proofs == barredAfter {
 			return failure
 		}
 		trial.Throttled = errors.Is(failure, bucket.ErrThrottled)

@@ -15,5 +15,6 @@ With six real nodes, a flush that waited for such a proxy ended after 16 s. A no
 **Cost.** While a request is overdue, its node sends and fetches up to 4/3 of its size every 20 s. One appended field in a call between nodes. Relief takes 15 to 40 s, and does not come on a route where the size before the stall takes over 1.25 s.
 
 **What failed.** The first fix let a large probe that timed out pass if one of 64 KiB was then stored. Relief took 7 minutes, and never came if 64 KiB passed.
+The rising sizes at first barred a node that failed even one byte. That is an outage, and the bar outlasted it, as `node.TestAnOutageOfTheBucketIsBlamedOnNoNode` showed.
 
 **Passed over.** Blaming a node if the witness stores that size in a quarter of the time. A sound node whose link is full of flushes, as after an outage, would meet that, and its relief would add to the flushes.
