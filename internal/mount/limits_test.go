@@ -244,32 +244,15 @@ func TestAJobBehindAnothersFaultCanBeKilled(t *testing.T) {
 	wantEqual(t, "whether the job has ended", doomed.endsWithin(fsop.OverAfter+time.Second), true)
 }
 
-// Lowering the size takes a lease on the pages, which the other mount cannot give up during its truncation.
-func TestAFileThatIsReadShrinksWithAMappedFilesTruncation(t *testing.T) {
-	knownbug.Race(t, "A25")
-	a, b := twoMounts(t)
-	for round := range 20 {
-		keeps, _ := keepsSizeOfStoredFile(a, b, fmt.Sprint(round), true)
-		wantEqual(t, "whether the kernel has the old size", keeps, false)
-	}
+// The kernel takes no size while it truncates the file itself.
+func TestAFaultPastTheEndBesideALateTruncationGivesNoZeros(t *testing.T) {
+	knownbug.Race(t, "M26")
+	a, b := twoMounts(t, mount.RulePromptReplies)
+	wantNoZerosPastTheEnd(a, b, func(file *os.File) error { return file.Truncate(1<<20 - 1) })
 }
 
-// The keeper raises the size, and the reply to a chmod that is late keeps it from being lowered.
-func TestAFaultPastTheEndAfterAFreezeGivesNoZeros(t *testing.T) {
-	knownbug.Race(t, "M26")
-	a, b := withKeeper(t, mount.RulePromptSizes, mount.RulePromptEnough)
-	const far = 1 << 20
-	a.write("file", "a long text")
-	file, view := b.mapFile("file", os.O_RDONLY, far+1)
-	peek(view, 0)
-	changed := make(chan error, 1)
-	go func() { changed <- file.Chmod(0o600) }()
-	eventually(t, "the chmod is made", func() bool { return a.stat("file").Mode&0o777 == 0o600 })
-	must(t, unix.Kill(b.server, unix.SIGSTOP))
-	b.awaitServer(t)
-	must(t, os.Truncate(a.path("file"), 3))
-	seen := peek(view, far)
-	must(t, os.Truncate(a.path("file"), 100))
-	must(t, <-changed)
-	wantEqual(t, "whether a byte past the end was read", seen == "\x00", false)
+// After fallocate the kernel gives no notice of a truncation. The other mount then keeps the lease on the pages that lowering the size takes.
+func TestAFileThatIsReadShrinksWithAnUnannouncedTruncation(t *testing.T) {
+	knownbug.Race(t, "A25")
+	wantSizeOfStoredFile(t, true, false)
 }

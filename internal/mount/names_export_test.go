@@ -36,6 +36,9 @@ const (
 	AtTimedReply = "timed-reply" // the same, for a reply that gives the name a timeout
 )
 
+// AfterRelease is no gate. Its file, with the name "file", is made whenever a release is over.
+const AfterRelease = "released"
+
 // GatePath returns the file of a gate of the mount on a folder.
 func GatePath(mountDir, point, name string) string {
 	return fmt.Sprint(mountDir, ".", point, ".", name)
@@ -83,6 +86,15 @@ func init() {
 			passGate(r, at.point, at.nameAt)
 			return answer(fs, r, dir)
 		}
+	}
+
+	release := operations[fusedev.Release]
+	operations[fusedev.Release] = func(fs *fileSystem, r *request, n *node) error {
+		err := release(fs, r, n)
+		if !RuleNoGates.Kept() {
+			_ = os.WriteFile(GatePath(os.Args[1], AfterRelease, "file"), nil, 0o644)
+		}
+		return err
 	}
 
 	reply := replyToLookup

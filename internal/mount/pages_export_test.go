@@ -1,6 +1,8 @@
 package mount
 
 import (
+	"os"
+	"slices"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -39,15 +41,21 @@ var RulePromptStart = rule.Declare("a successor starts at once")
 // RulePromptEnough is for staging a race. Without it, the replies that RulePromptSizes is about outlast a fill's patience.
 var RulePromptEnough = rule.Declare("no reply is seconds late")
 
+// RuleShortSettling is for starved machines. Without it, the mount goes on setting a size for as long as its leases allow.
+var RuleShortSettling = rule.Declare("the tries to set a size end soon")
+
 const (
-	Headroom     = headroom
-	LandingLimit = landingLimit
-	LateSize     = 12
-	LateRead     = 40_000
-	repliesLate  = 400 * time.Millisecond
+	Headroom    = headroom
+	LateSize    = 12
+	LateRead    = 40_000
+	repliesLate = 400 * time.Millisecond
 )
 
 func init() {
+	if slices.Contains(os.Args, RuleShortSettling.Name()) {
+		settleLimit, landingLimit = 10*time.Second, 10*time.Second
+	}
+
 	beforeLanding = func(r *request, n *node, size uint64) {
 		if !RulePromptReplies.Kept() {
 			time.Sleep(4 * repliesLate)

@@ -39,6 +39,7 @@ func (fs *fileSystem) noteProbe(r *request, n *node) {
 	fresh := unseen != nil && n.writable > 0 && fs.refreshSize(r, n)
 	if unseen != nil || call.Truncates() {
 		fs.prepareTruncation(n)
+		fs.yieldPages(r.Context(), n)
 	}
 	if n.writeFailed = false; unseen != nil {
 		n.probes, n.lastProber = n.probes+1, r.Thread()

@@ -16,7 +16,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/shoal-fs/shoal/internal/clock"
-	"github.com/shoal-fs/shoal/internal/devcluster/devtest"
 	"github.com/shoal-fs/shoal/internal/fsop"
 	"github.com/shoal-fs/shoal/internal/mount"
 	"github.com/shoal-fs/shoal/internal/rule"
@@ -487,56 +486,72 @@ func TestALongAppendStaysWholeThroughACrash(t *testing.T) {
 
 // The mount has never looked whether the reply to the write has landed, since the file was closed.
 func TestAnOpenAfterAnotherMountsTruncationHasTheNewSize(t *testing.T) {
-	a, b := twoMounts(t)
-	for round, judged, missed := 0, 0, 0; judged < 5; round++ {
+	b, a := twoMounts(t, mount.RuleShortSettling)
+	for round := range 5 {
 		name := fmt.Sprint(round)
 		a.write(name, "a long log")
 		must(t, os.Truncate(b.path(name), 2))
-		began := time.Now()
-		size, err := unix.IoctlGetUint32(int(a.open(name, os.O_RDONLY).Fd()), unix.TIOCINQ)
-		if must(t, err); size == 2 {
-			judged++
-		} else if time.Since(began) < mount.LandingLimit {
-			missed++ // the mount gives up on a size that the kernel keeps refusing
-		}
-		if missed > 3 || round > 200 {
-			t.Fatalf("the kernel's size is %d, want 2", size)
-		}
+		wantEqual(t, "the kernel's size", kernelSize(t, a.open(name, os.O_RDONLY)), 2)
 	}
 }
 
-// keepsSizeOfStoredFile reports whether a's kernel has the old size of a log that it has once had a page of, after b has truncated that
-// under a write lease.
-func keepsSizeOfStoredFile(a, b folder, name string, stillReads bool) (keeps bool, took time.Duration) {
-	b.write(name, "a long log")
-	reader, log := a.open(name, os.O_RDONLY), a.open(name, os.O_WRONLY|os.O_APPEND)
-	_, err := sent(reader)
-	if must(a.t, err); !stillReads {
-		must(a.t, reader.Close())
-		time.Sleep(100 * time.Millisecond) // its release is asynchronous
+// Each look-up has the kernel discard the replies that are on their way, among them the one that is to lower the size.
+func TestLookupsKeepNoOldSize(t *testing.T) {
+	b, a := twoMounts(t, mount.RuleShortSettling)
+	a.write("log", "")
+	log := a.open("log", os.O_RDONLY)
+	lookUp := func(uint64) error {
+		fd, err := unix.Open(a.path("log"), unix.O_PATH|unix.O_CLOEXEC, 0)
+		if err != nil {
+			return err
+		}
+		return unix.Close(fd)
 	}
-	file, view := b.mapFile(name, os.O_RDWR, 1)
-	poke(b.t, view, 0, "A")
-	began := time.Now()
-	must(b.t, file.Truncate(2))
-	size, err := unix.IoctlGetUint32(int(log.Fd()), unix.TIOCINQ)
-	must(a.t, err)
-	return size != 2, time.Since(began)
+	must(t, race(t, func(uint64) error {
+		err := errors.Join(os.Truncate(b.path("log"), 10), os.Truncate(b.path("log"), 2))
+		if size := kernelSize(t, log); err == nil && size != 2 {
+			return fmt.Errorf("the kernel's size is %d, want 2", size)
+		}
+		return err
+	}, slices.Repeat([]func(uint64) error{lookUp}, 8)...))
 }
 
-// A starved mount may give up on the size, or be late with the release.
+// kernelSize asks the mount nothing. The file's offset must be zero.
+func kernelSize(t testing.TB, file *os.File) uint32 {
+	size, err := unix.IoctlGetUint32(int(file.Fd()), unix.TIOCINQ)
+	must(t, err)
+	return size
+}
+
+// wantSizeOfStoredFile has b truncate a log under a write lease. The kernel of a has had a page of it, and must have the new size.
+func wantSizeOfStoredFile(t *testing.T, stillReads, announced bool) {
+	b, a := twoMounts(t, mount.RuleShortSettling, mount.RuleNoGates)
+	for round := range 5 {
+		name := fmt.Sprint(round)
+		b.write(name, "a long log")
+		reader, log := a.open(name, os.O_RDONLY), a.open(name, os.O_WRONLY|os.O_APPEND)
+		_, err := sent(reader)
+		if must(t, err); !stillReads {
+			must(t, reader.Close())
+			eventually(t, "the reader is released", func() bool { return os.Remove(mount.GatePath(a.dir, mount.AfterRelease, "file")) == nil })
+		}
+		file, view := b.mapFile(name, os.O_RDWR, 1)
+		if !announced {
+			must(t, unix.Fallocate(int(file.Fd()), 0, 0, 1)) // after which the kernel sends no probe
+		}
+		poke(t, view, 0, "A")
+		must(t, file.Truncate(2))
+		wantEqual(t, "the kernel's size", kernelSize(t, log), 2)
+		wantEqual(t, "the bytes", readAt(t, file, 0, 10), "A ")
+	}
+}
+
 func TestALogThatIsNoLongerReadShrinksWithAMappedFilesTruncation(t *testing.T) {
-	a, b := twoMounts(t)
-	const enough = 10
-	for round, inARow, end := 0, 0, time.Now().Add(3*time.Minute); inARow < enough; round++ {
-		if keeps, took := keepsSizeOfStoredFile(a, b, fmt.Sprint(round), false); !keeps {
-			inARow++
-		} else if inARow = 0; time.Now().After(end) {
-			t.Log("the kernel kept the old size, or this machine is too busy")
-			devtest.Costly(t)
-			t.Fatalf("the kernel keeps the old size, last after %v", took)
-		}
-	}
+	wantSizeOfStoredFile(t, false, false)
+}
+
+func TestAFileThatIsReadShrinksWithAMappedFilesTruncation(t *testing.T) {
+	wantSizeOfStoredFile(t, true, true)
 }
 
 // A successor cannot know whether the keeper has raised the size to this offset, at which an append would then be sent.

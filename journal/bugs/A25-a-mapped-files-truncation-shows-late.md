@@ -8,8 +8,10 @@
 
 **Fix, in part.** With no descriptor that can read there is no mapping and no fill, and an open waits for the clearing. Such a file is now lowered with no lease. The truncation waits up to 250 ms for each size that needs none, where it waited 10 ms beside a writer.
 
-**What remains.** A file that is still open for reading, as in the finder's script. The mount is told of no `mmap`, so a fill can come at any time. Lowering with no lease all the same was passed over: the fill cannot be refused without SIGBUS, and once it is answered a store can save the cleared bytes. That would trade a wrong size for lost data.
+**A second part.** The kernel asks for a file's capabilities before it truncates, and pages can still be written back then. The truncating mount now gives its write lease up at that request (`yieldPages` in `mount/stores.go`), so the other gets a lease and the truncation waits for it. That is the finder's case.
 
-**Test.** `mount.TestALogThatIsNoLongerReadShrinksWithAMappedFilesTruncation`, seen to fail without the fix. `TestAFileThatIsReadShrinksWithAMappedFilesTruncation` is expected to fail.
+**What remains.** A file that is still open for reading, if the write lease is held all the same: after `fallocate` the kernel does not ask, and a fault can take the lease again before the truncation. And by reading, a mount that has the file open `O_RDWR` is waited for only 10 ms, which was enough in 40 tries on one machine. The mount is told of no `mmap`, so a fill can come at any time. Lowering with no lease all the same was passed over: the fill cannot be refused without SIGBUS, and once it is answered a store can save the cleared bytes. That would trade a wrong size for lost data.
 
-**Cost.** Such a truncation waits for one call of each other mount's own.
+**Test.** `mount.TestALogThatIsNoLongerReadShrinksWithAMappedFilesTruncation` and `TestAFileThatIsReadShrinksWithAMappedFilesTruncation`, each seen to fail without its part. `TestAFileThatIsReadShrinksWithAnUnannouncedTruncation` is expected to fail.
+
+**Cost.** Such a truncation waits for one call of each other mount's own. One of a file that is mapped for writing takes two more commits, to end the lease and to get the next.
