@@ -376,26 +376,43 @@ func TestAFolderThatAMkdirFindsThroughAnOverlayStaysUsable(t *testing.T) {
 	must(t, errors.Join(err, unix.Stat(all+"/etc/hosts", new(unix.Stat_t))))
 }
 
-// A salvage can keep half of a move: the folder names a parent that has no entry for it.
-func TestAHalfMovedFolderIsReachedByItsName(t *testing.T) {
-	f := startFarm(t)
-	f.a.mkdirs("wip/shot/old", "wip/shot/new", "done")
-	f.a.write("wip/shot/old/frame", "pixels")
-	shot, done := ident.Ino(f.a.stat("wip/shot").Ino), ident.Ino(f.a.stat("done").Ino)
+// halfMove does what a salvage can: the folder then names a parent that has no entry for it.
+func (f farm) halfMove(t *testing.T, name, parentName string) {
+	moved, parent := ident.Ino(f.a.stat(name).Ino), ident.Ino(f.a.stat(parentName).Ino)
 	operator, err := f.Admin(f.ctx)
 	must(t, err)
 	defer operator.Client.Close()
 	router, err := operator.Router(f.ctx)
 	must(t, err)
 	defer router.Close()
-	must(t, router.Do(f.ctx, shot.Shard(), func(ctx context.Context, addr string) error {
-		seen, _, err := audit.Sight.Call(ctx, operator.Client, addr, &fsop.InodeRequest{Ino: shot})
+	must(t, router.Do(f.ctx, moved.Shard(), func(ctx context.Context, addr string) error {
+		seen, _, err := audit.Sight.Call(ctx, operator.Client, addr, &fsop.InodeRequest{Ino: moved})
 		if err == nil {
-			_, _, err = audit.Repair.Call(ctx, operator.Client, addr, &audit.RepairRequest{Inode: &audit.InodeRepair{Ino: shot, Seen: seen.Named, Parent: done}})
+			_, _, err = audit.Repair.Call(ctx, operator.Client, addr, &audit.RepairRequest{Inode: &audit.InodeRepair{Ino: moved, Seen: seen.Named, Parent: parent}})
 		}
 		return err
 	}))
+}
+
+func TestAHalfMovedFolderIsReachedByItsName(t *testing.T) {
+	f := startFarm(t)
+	f.a.mkdirs("wip/shot/old", "wip/shot/new", "done")
+	f.a.write("wip/shot/old/frame", "pixels")
+	f.halfMove(t, "wip/shot", "done")
 	f.b.wantContent("wip/shot/old/frame", "pixels")
 	must(t, f.b.rename("wip/shot/old/frame", "wip/shot/new/frame"))
 	f.a.wantContent("wip/shot/new/frame", "pixels")
+}
+
+func TestARenameIntoAHalfMovedFolderWaitsForThoseAbove(t *testing.T) {
+	f := startFarm(t)
+	for round := range 10 {
+		a, b := f.a.below(fmt.Sprint(round)), f.b.below(fmt.Sprint(round))
+		a.mkdirs("top/middle/bottom", "other")
+		f.halfMove(t, fmt.Sprint(round, "/top/middle/bottom"), fmt.Sprint(round, "/other"))
+		bottom := b.open("top/middle/bottom", os.O_RDONLY)
+		must(t, a.rename("top/middle", "middle"))
+		must(t, unix.Renameat(unix.AT_FDCWD, b.path("top"), int(bottom.Fd()), "top"))
+		a.stat("middle/bottom/top")
+	}
 }
