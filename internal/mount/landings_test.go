@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
+	"github.com/shoal-fs/shoal/internal/clock"
 	"github.com/shoal-fs/shoal/internal/devcluster/devtest"
 	"github.com/shoal-fs/shoal/internal/mount"
 	"github.com/shoal-fs/shoal/internal/mount/fusedev"
@@ -173,6 +174,49 @@ func TestALateReplyToAPunchClearsNoLaterWrite(t *testing.T) {
 	wantEqual(t, "the written byte", peek(view, 150), "n")
 	must(t, <-punched)
 	wantEqual(t, "the written byte after the punch", peek(view, 150), "n")
+}
+
+// overwritePunch punches the second and third bytes through a file of another mount, and has a write "n" to the second.
+func overwritePunch(a folder, name string, there *os.File) <-chan error {
+	here, before := a.open(name, os.O_WRONLY), a.stat(name).Mtim
+	punched := lateBy(func() error {
+		return unix.Fallocate(int(there.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, 1, 2)
+	}, func() bool { return a.stat(name).Mtim != before })
+	writeAt(a.t, here, 1, "n")
+	return punched
+}
+
+// The punch waits for the fault's page, and the write for the punch. Only in a starved round does the punch give way.
+func TestAFaultGoesOnUnderAPunchsRecalledLease(t *testing.T) {
+	a, b := twoMounts(t, mount.RulePromptSizes, mount.RulePromptLeases)
+	round := 0
+	eventually(t, "a fault comes between a punch and a write", func() bool {
+		round++
+		name, seen := fmt.Sprint(round), make(chan string, 1)
+		a.write(name, "oooo")
+		file, view := b.mapFile(name, os.O_RDWR, 4)
+		go func() { seen <- peek(view, 1) }()
+		time.Sleep(100 * time.Millisecond) // for its fill to begin
+		began := time.Now()
+		must(t, <-overwritePunch(a, name, file))
+		return <-seen == "\x00" && time.Since(began) < clock.LeaseTerm
+	})
+}
+
+// The reply is so late that the punch gives its lease up. The fault may then be refused.
+func TestAPunchThatHasGivenWayClearsNoLaterWrite(t *testing.T) {
+	a, b := twoMounts(t, mount.RulePromptSizes, mount.RulePromptEnough, mount.RulePromptReplies)
+	a.write("file", "oooo")
+	withoutForks(t)
+	file, view := b.mapFile("file", os.O_RDWR, 4)
+	punched := overwritePunch(a, "file", file)
+	if seen := peek(view, 1); seen != busError {
+		wantEqual(t, "the written byte", seen, "n")
+	}
+	must(t, <-punched)
+	poke(t, view, 3, "S")
+	must(t, file.Sync())
+	a.wantContent("file", "on\x00S")
 }
 
 // While it changes a size, Linux 7.3 puts the one that it has into stat, whatever the mount answers.

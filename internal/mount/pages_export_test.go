@@ -41,6 +41,9 @@ var RulePromptStart = rule.Declare("a successor starts at once")
 // RulePromptEnough is for staging a race. Without it, the replies that RulePromptSizes is about outlast a fill's patience.
 var RulePromptEnough = rule.Declare("no reply is seconds late")
 
+// RulePromptLeases is for staging a race. Without it, a fill asks for the write lease only once a call has it, and it is recalled.
+var RulePromptLeases = rule.Declare("a fill asks for its lease at once")
+
 // RuleShortSettling is for starved machines. Without it, the mount goes on setting a size for as long as its leases allow.
 var RuleShortSettling = rule.Declare("the tries to set a size end soon")
 
@@ -85,6 +88,12 @@ func init() {
 	beforeSettling = func(size uint64) {
 		if !RulePromptResizes.Kept() && size == LateSize {
 			time.Sleep(repliesLate / 3)
+		}
+	}
+
+	beforeLeasing = func(n *node) {
+		if !RulePromptLeases.Kept() {
+			n.poll(func() bool { return n.ended != nil || n.writeLease != nil && n.writeLease.Recalled() })
 		}
 	}
 

@@ -1,6 +1,8 @@
 package mount
 
 import (
+	"bytes"
+	"context"
 	"slices"
 	"time"
 
@@ -27,6 +29,7 @@ type wholeCalls struct {
 	lastCall     *wholeCall    // which may have given way, and still has the lock; or nil
 	calls        uint64        // so far
 	ahead        *writtenAhead // or nil
+	punch        *punch        // or nil
 	waitingReads int           // for the end of call; they go before the next
 }
 
@@ -41,6 +44,13 @@ type wholeCall struct {
 	lease    *fsclient.WriteLease
 	written  uint64
 	wantedAt clock.Instant // when another was first seen to wait for it, or zero
+}
+
+// punch is a hole that has been made, and that the kernel may yet clear in its pages (fuse_file_fallocate in fs/fuse/file.c).
+type punch struct {
+	span
+	unique uint64
+	call   *wholeCall
 }
 
 // writeCall is what is known of the call behind a write.
@@ -277,17 +287,48 @@ func (fs *fileSystem) fallocate(r *request, n *node) error {
 		reach = op.Offset + op.Length
 	}
 	n.noteAllocation(r)
+	var (
+		call *wholeCall
+		err  error
+	)
 	if op.Zero { // the kernel clears parts of pages after the reply, so no later write may be in them by then
-		call, err := fs.holdThroughCall(r, n)
-		if err != nil {
+		if call, err = fs.holdThroughCall(r, n); err != nil {
 			return err
 		}
 		defer call.lease.Working()()
 	}
-	_, err := fs.changeFile(r, n, fileChange{bytes: true, resizes: !op.KeepSize, reach: reach}, func() (fsop.Attr, error) {
-		return fs.handle(in.Fh).Allocate(r.Context(), userOf(r), op)
+	_, err = fs.changeFile(r, n, fileChange{bytes: true, resizes: !op.KeepSize, reach: reach}, func() (fsop.Attr, error) {
+		attr, err := fs.handle(in.Fh).Allocate(r.Context(), userOf(r), op)
+		if err == nil && op.Zero {
+			fs.notePunch(n, &punch{span{op.Offset, op.Offset + op.Length}, r.Unique, call})
+		}
+		return attr, err
 	})
 	return acknowledge(r, err)
+}
+
+func (fs *fileSystem) notePunch(n *node, p *punch) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.lastCall == p.call { // or else nothing would say when it is over
+		n.punch = p
+	}
+	if n.writeLease != p.call.lease { // they may have a later write already
+		fs.dropPages(n)
+	}
+}
+
+// awaitPunch is for a fill after a punch has lost its lease. It reports false if the kernel may yet clear some of the fill's bytes,
+// which are then another mount's. The punch may be waiting for that very page.
+func (n *node) awaitPunch(ctx context.Context, data []byte, offset uint64) bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	p, end := n.punch, offset+uint64(len(data))
+	if p == nil || p.call.lease == n.writeLease || p.to <= offset || end <= p.from {
+		return true
+	}
+	inHole := data[max(p.from, offset)-offset : min(p.to, end)-offset]
+	return bytes.Count(inHole, []byte{0}) == len(inHole) || n.awaitFor(ctx, landingLimit, func() bool { return n.punch != p })
 }
 
 // holdThroughCall keeps the write lease until the caller lets go of the inode's lock.
@@ -337,6 +378,10 @@ func (fs *fileSystem) afterCall(n *node, call *wholeCall) {
 	}
 	if n.lastCall == call {
 		n.lastCall = nil
+	}
+	if n.punch != nil && n.punch.call == call {
+		n.punch = nil
+		n.wake()
 	}
 	if n.call == nil && (len(n.storing) == 0 || n.clear && len(n.fills) == 0 || n.isFenced()) {
 		fs.endWriteLease(n, call.lease)
