@@ -270,6 +270,17 @@ func TestTwoHoldersThatUpgradeASharedFlockTakeTurns(t *testing.T) {
 	})
 }
 
+func TestARefusedUpgradeGivesASharedFlockUp(t *testing.T) {
+	withPair(t, func(ctx context.Context, p pair) {
+		first := p.create(ctx, "db", nil)
+		second := p.b.Open(first.Ino())
+		shared, exclusive := fsop.Lock{Flock: true, Type: fsop.Shared}, fsop.Lock{Flock: true, Type: fsop.Exclusive}
+		p.want(errors.Join(first.TryLock(ctx, shared), second.TryLock(ctx, shared)), nil)
+		p.want(first.TryLock(ctx, exclusive), syscall.EAGAIN)
+		p.want(second.TryLock(ctx, exclusive), nil)
+	})
+}
+
 func (l *lineage) loseAnswers() {
 	for _, node := range l.cluster.Names("nodes") {
 		l.cluster.Net.Cut(string(node), l.host)
