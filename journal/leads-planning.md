@@ -32,7 +32,8 @@ So did 1,050 from 2,000,001 on commit `8733d7a`, and 580 from 2,200,001 on `3d9f
 
 Of 380 seeds on commit `db1b519`, 2400181 failed once: a write-back got EIO while its write lease had 2.3 s left by the holder's clock. Nine repeats passed, on two commits.
 The judge took every EIO for a closed lease. This one came 6.2 s after a moment in a spell of false 404s at which the trace has that client told of a missing run. A change that gets that answer, and the same for its withdrawal, waits 6.2 s until it can no longer land, and then gives EIO.
-Any call may fail so in such a spell, and the judge now allows it for a write-back that began before the end of one. So it would miss a lease that is closed early just then. The cause is from the trace and the code, and was not staged.
+Any call may fail so in such a spell, and the judge now allows it for a write-back that began before the end of one. The cause is from the trace and the code, and was not staged.
+That also let through a lease that was closed early in a spell, or a lock that was broken early: owners that were patched to do either passed 4 seeds of 4. So the judge now waits to hear whether the lease is closed, and asks whether the lock's file is fenced. Those owners then failed 3 and 4 of the seeds.
 
 ## The soak of an hour
 The first run ended after 35 minutes, on [E14](bugs/E14-a-relieved-zone-gets-no-repair-copy.md). The same seed then ran its hour on commit `e42a741`, beside other load: 32 million calls of render night and 565,576 recorded ones, all right. It failed the rule on growth for `n0`.

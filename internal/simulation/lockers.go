@@ -115,6 +115,9 @@ func (h *holder) useLock() error {
 		h.run.note("%s has lost its lock", h.name)
 		return nil
 	}
+	if errors.Is(err, syscall.EIO) && f.Fenced() && !h.doomed.Load() { // no fault of the bucket excuses that
+		return fmt.Errorf("a lock was lost %v after it was asked for", h.clock.Now().Sub(asked))
+	}
 	if lock.Type = fsop.Unlocked; err == nil && oneIn(h.random, 2) { // or else Close does it
 		err = f.TryLock(ctx, lock)
 	}

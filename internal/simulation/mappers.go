@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"sync"
 	"syscall"
+	"time"
 
 	"github.com/shoal-fs/shoal/internal/clock"
 	"github.com/shoal-fs/shoal/internal/fsclient"
@@ -82,8 +83,8 @@ func (h *holder) Recall(l *fsclient.WriteLease) {
 	}
 }
 
-// writeBack is msync. It may be refused only once the lease has run out by the holder's own clock, or like any call
-// that began before the bucket stopped denying its objects.
+// writeBack is msync. Its lease may be closed only once it has run out by the holder's own clock. Under a lease that is
+// open, it may fail like any call that began before the bucket stopped denying its objects.
 func (h *holder) writeBack() error {
 	m := &h.mapping
 	if !m.dirty {
@@ -98,7 +99,7 @@ func (h *holder) writeBack() error {
 	if !errors.Is(err, syscall.EIO) {
 		return err
 	}
-	if m.page = nil; h.run.load.Allowed(err, began) {
+	if m.page = nil; h.run.load.Allowed(err, began) && !h.hearsOfClose(m.lease) {
 		return nil
 	}
 	m.mu.Lock()
@@ -108,6 +109,14 @@ func (h *holder) writeBack() error {
 	}
 	h.run.note("%s has lost its write lease", h.name)
 	return nil
+}
+
+// hearsOfClose reports whether the owner answers a renewal with a close, within the time that the lease has left.
+func (h *holder) hearsOfClose(l *fsclient.WriteLease) bool {
+	for until := l.Until(); l.Until() != 0 && h.clock.Now() < until; {
+		time.Sleep(10 * time.Millisecond)
+	}
+	return l.Until() == 0 && !h.doomed.Load()
 }
 
 func (h *holder) dropPage() error {
