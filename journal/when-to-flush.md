@@ -45,4 +45,5 @@ beyond both the memory reserved and the 32 bits of an offset. A pack now takes m
 `TestSmallFilesShareTheirPutsWhileTheJournalFills` took 24 to 32 PUTs in 160 runs, against a bound of 32, and met the bound 7 times. Its writers ended just where the journals fill for
 the third time, so the last flush was sometimes a fourth round, which with the watermarks can make 36. Ending later was not enough: 39 PUTs for 3,760 files. Folders fell unevenly on the shards, and while one
 slow flush kept the journal full, the busiest shard flushed again. With even folders and a bucket of steady latency, 3,840 files took 33 to 36 PUTs in 500 runs, against 38.
-The uneven workload stays as `TestSmallFilesShareTheirPutsThoughTheShardsFillUnevenly`, with a bound of 40.
+The uneven workload stays as `TestSmallFilesShareTheirPutsThoughTheShardsFillUnevenly`. It runs three times: two must meet the bound of 32, and all one of 40.
+On one processor it took 24 to 28 PUTs in 300 runs, where 0.2.0 took 25 in each of 200. Neither test counts the nodes' pulses, which 0.2.0 lacks. They were 5 here, and have a bound of their own.

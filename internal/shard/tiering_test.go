@@ -3,6 +3,7 @@ package shard_test
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -63,27 +64,40 @@ func TestSmallFilesShareTheirPutsWhileTheJournalFills(t *testing.T) {
 	})
 }
 
-// Here chance deals the folders to the shards, and sets each PUT's time. That can add rounds, so the bound is wider.
+// Here chance deals the folders to the shards, and sets each PUT's time. That can add a round, but not to most runs.
 func TestSmallFilesShareTheirPutsThoughTheShardsFillUnevenly(t *testing.T) {
-	simulate(t, simcluster.Options{Seed: 11, Shards: 4, JournalBytes: 24 << 20}, func(w world) {
-		const writers, each = 16, 200
-		c, before, pulses := w.client("writer"), w.Bucket.Stats().Puts, w.countPulses()
-		var writing sync.WaitGroup
-		for writer := range writers {
-			dir := w.create(c, ident.Root, fmt.Sprint(writer), syscall.S_IFDIR)
-			writing.Go(func() {
-				for i := range each {
-					w.write(c, w.create(c, dir, fmt.Sprint(i), syscall.S_IFREG), 0, noise(uint64(i), 8<<10))
-					time.Sleep(10 * time.Millisecond)
-				}
+	t.Parallel()
+	const writers, each = 16, 200
+	var puts [3]int
+	t.Run("runs", func(t *testing.T) {
+		for run := range puts {
+			t.Run(fmt.Sprint(run), func(t *testing.T) {
+				simulate(t, simcluster.Options{Seed: 11, Shards: 4, JournalBytes: 24 << 20}, func(w world) {
+					puts[run] = w.putsForSmallFiles(writers, each)
+				})
 			})
 		}
-		writing.Wait()
-		w.must(w.Admin().Flush(w.ctx, nil))
-		if puts := w.Bucket.Stats().Puts - before - pulses(); puts > writers*each/80 {
-			w.Errorf("%d files took %d PUTs", writers*each, puts)
-		}
 	})
+	if slices.Sort(puts[:]); puts[1] > writers*each/100 || puts[2] > writers*each/80 {
+		t.Errorf("%d files took %v PUTs", writers*each, puts)
+	}
+}
+
+func (w world) putsForSmallFiles(writers, each int) int {
+	c, before, pulses := w.client("writer"), w.Bucket.Stats().Puts, w.countPulses()
+	var writing sync.WaitGroup
+	for writer := range writers {
+		dir := w.create(c, ident.Root, fmt.Sprint(writer), syscall.S_IFDIR)
+		writing.Go(func() {
+			for i := range each {
+				w.write(c, w.create(c, dir, fmt.Sprint(i), syscall.S_IFREG), 0, noise(uint64(i), 8<<10))
+				time.Sleep(10 * time.Millisecond)
+			}
+		})
+	}
+	writing.Wait()
+	w.must(w.Admin().Flush(w.ctx, nil))
+	return w.Bucket.Stats().Puts - before - pulses()
 }
 
 func TestUnlinkedFilesReachTheBucketOnlyIfTheyStayOpen(t *testing.T) {
