@@ -187,6 +187,24 @@ func TestExclusionGrowsAndIsForgiven(t *testing.T) {
 	}
 }
 
+func TestARestartEndsAnExclusion(t *testing.T) {
+	m := newProbedModel(t, 6)
+	for range 5 {
+		m.until(time.Hour, func() bool { return m.node(4).State == config.Active })
+		m.slow["n4"] = probe.Sample{Sync: 999}
+		m.until(time.Minute, func() bool { return m.node(4).State == config.Joining })
+		clear(m.slow)
+	}
+	if out := planner.Exclusion(m.node(4).Strikes); out < 5*time.Minute {
+		t.Fatalf("five faults keep it out for only %v", out)
+	}
+	m.boot(4, 3, false)
+	if m.run(10 * time.Second); !m.node(4).InService() || m.node(4).Strikes > 0 {
+		t.Fatalf("after a restart it is %+v", m.node(4))
+	}
+	m.settle(20 * time.Second)
+}
+
 func TestReliefLeavesThreeZonesAndTwoThirdsOfTheNodes(t *testing.T) {
 	m := newProbedModel(t, 9)
 	for _, i := range []int{1, 4, 7} { // all of zone b
