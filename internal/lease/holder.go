@@ -49,6 +49,8 @@ type HolderOptions struct {
 	// under a lock that Drop also takes.
 	Drop     func(keys []fsop.Key)
 	Observer Observer // or nil
+	// Behind, if set, reports whether the client is overdue in naming its open files to their owners.
+	Behind func() bool
 }
 
 // Holder keeps one client's leases alive, and answers their revocation.

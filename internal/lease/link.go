@@ -98,6 +98,7 @@ func (l *link) poll() {
 	req := pollRequest{Holder: h.ID, TakesRepeats: true}
 	defer l.rest()
 	for retry := minRetry; l.wantsPoll(); {
+		req.Behind = h.Behind != nil && h.Behind()
 		ctx, cancel := context.WithTimeout(h.life, pollWait+clock.LeaseTerm)
 		reply, _, err := pollMethod.Call(ctx, h.Client, l.addr, new(req))
 		cancel()

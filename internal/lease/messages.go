@@ -56,6 +56,8 @@ type pollRequest struct {
 	Confirmed []confirmation
 	// TakesRepeats says that the holder may be sent one revocation by two nodes.
 	TakesRepeats bool
+	// Behind is as in HolderOptions.
+	Behind bool
 }
 
 type pollReply struct {

@@ -572,8 +572,8 @@ func (z *pollReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *pollRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o, err = z.Holder.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Holder")
@@ -588,6 +588,7 @@ func (z *pollRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendUint64(o, uint64(z.Confirmed[za0001].ID))
 	}
 	o = msgp.AppendBool(o, z.TakesRepeats)
+	o = msgp.AppendBool(o, z.Behind)
 	return
 }
 
@@ -687,6 +688,14 @@ func (z *pollRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Behind, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Behind")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -701,7 +710,7 @@ func (z *pollRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *pollRequest) Msgsize() (s int) {
-	s = 1 + z.Holder.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Confirmed) * (4 + msgp.Uint64Size)) + msgp.BoolSize
+	s = 1 + z.Holder.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Confirmed) * (4 + msgp.Uint64Size)) + msgp.BoolSize + msgp.BoolSize
 	return
 }
 

@@ -23,7 +23,7 @@ func (g *Grantor) servePoll(ctx context.Context, _ creds.Identity, req *pollRequ
 	if g.closed.Err() != nil {
 		return nil, nil, errNoMoreHolders
 	}
-	s.hear(s.seen)
+	s.hearPoll(s.seen, req.Behind)
 	s.takesRepeats, s.name = req.TakesRepeats, wire.CallerName(ctx)
 	reply := &pollReply{Grantor: g.id}
 	if !g.news(s, after, reply) {

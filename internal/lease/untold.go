@@ -114,7 +114,7 @@ func (g *Grantor) Expect(awaited map[ident.Client]time.Duration) {
 	var unheard []*session
 	for holder, quiet := range awaited {
 		if s := g.lockSession(holder, now); s != nil {
-			if !s.expected {
+			if !s.expected || s.guessed {
 				s.inherit(max(quiet, silentAfter), now)
 				s.presumed = quiet == 0
 				unheard = append(unheard, s)
@@ -150,5 +150,5 @@ func (g *Grantor) eachAwaited(visit func(*session, clock.Instant)) {
 
 // awaited reports whether the holder is there, or has been missed for no longer than longest.
 func (s *session) awaited(now clock.Instant, longest time.Duration) bool {
-	return s.expected && !s.left && s.quiet(now) <= longest
+	return s.expected && !s.guessed && !s.left && s.quiet(now) <= longest
 }

@@ -2,7 +2,10 @@ package simulation_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"net"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -15,6 +18,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/knownbug"
 	"github.com/shoal-fs/shoal/internal/simcluster"
 	"github.com/shoal-fs/shoal/internal/watermark"
+	"github.com/shoal-fs/shoal/internal/wire"
 )
 
 // cutWithOpenFiles has a worker open the files of the root folder, and be cut off before it has named them to an owner.
@@ -152,4 +156,130 @@ func TestARestartKeepsNoLaterFileForADeadWorker(t *testing.T) {
 func TestAFailoverKeepsNoFileForAWorkerThatDiedBeforeItWasMade(t *testing.T) {
 	knownbug.Open(t, "L14")
 	afterADeath(t, func(world) {}, world.failOver)
+}
+
+// narrowWay breaks a connection at each large write, while it is set. So small requests get through in between.
+type narrowWay struct {
+	wire.Network
+	set *atomic.Bool
+}
+
+type narrowConn struct {
+	net.Conn
+	set *atomic.Bool
+}
+
+func (n narrowWay) Dial(ctx context.Context, addr string) (net.Conn, error) {
+	conn, err := n.Network.Dial(ctx, addr)
+	return narrowConn{conn, n.set}, err
+}
+
+func (c narrowConn) Write(p []byte) (int, error) {
+	if len(p) > 1400 && c.set.Load() {
+		return 0, errors.Join(syscall.EMSGSIZE, c.Close())
+	}
+	return c.Conn.Write(p)
+}
+
+func TestOpenFilesOutlastALinkThatCarriesPollsButNotTheirList(t *testing.T) {
+	t.Parallel()
+	loseTheListOfOpenFiles(t, func(_ world, _ *fsclient.Client, narrow *atomic.Bool) {
+		narrow.Store(true)
+		time.Sleep(150 * time.Second)
+		narrow.Store(false)
+	})
+}
+
+// On each new connection the list holds up the poll, and only what goes ahead of it arrives.
+func TestOpenFilesOutlastALinkThatCarriesReadsButNotTheirList(t *testing.T) {
+	t.Parallel()
+	loseTheListOfOpenFiles(t, func(w world, worker *fsclient.Client, _ *atomic.Bool) {
+		defer w.LoseLargePackets("worker", simcluster.Outbound)()
+		for range 150 {
+			brief, cancel := context.WithTimeout(w.ctx, time.Second)
+			_, _, _ = worker.Stat(brief, ident.Root) // most are held up too
+			<-brief.Done()
+			cancel()
+		}
+	})
+}
+
+func loseTheListOfOpenFiles(t *testing.T, fault func(w world, worker *fsclient.Client, narrow *atomic.Bool)) {
+	inWorld(t, simcluster.Options{Seed: 1, Shards: 1}, func(w world) {
+		var cancel context.CancelFunc
+		w.ctx, cancel = context.WithTimeout(w.Context(), time.Hour)
+		defer cancel()
+		var narrow atomic.Bool
+		worker, err := fsclient.Dial(w.ctx, fsclient.Options{
+			Addrs: w.Addrs(), Credential: w.Credential(creds.Client), Network: narrowWay{w.Net.Host("worker"), &narrow},
+			Clock: w.Clock("worker"), Random: ident.SeededRandom(2),
+		})
+		w.must(err)
+		defer worker.Close()
+		other := w.client("other")
+		time.Sleep(90 * time.Second) // until the first owner knows all that the worker has open
+		var open []*fsclient.File
+		for i := range 400 {
+			ino := w.create(other, ident.Root, fmt.Sprint(i), syscall.S_IFREG)
+			open = append(open, worker.Open(ino))
+			w.exists(worker, &file{ino: ino})
+		}
+		for i := range open {
+			w.must(other.Remove(w.ctx, root, fsop.Remove{Dir: ident.Root, Name: fmt.Sprint(i)}))
+		}
+		fault(w, worker, &narrow)
+		time.Sleep(time.Minute)
+		for _, f := range open {
+			if !w.exists(other, &file{ino: f.Ino()}) {
+				w.Fatalf("inode %d has been purged", f.Ino())
+			}
+			f.Close()
+		}
+		if time.Sleep(3 * time.Minute); w.exists(other, &file{ino: open[0].Ino()}) {
+			w.Error("a file is kept though it has been closed")
+		}
+	})
+}
+
+// afterAGoodbye has a worker close a removed file and leave. All nodes then restart, and the file falls due.
+func afterAGoodbye(t *testing.T, test func(w world, other *fsclient.Client, scratch *file)) {
+	inWorld(t, simcluster.Options{Seed: 1, Shards: 1}, func(w world) {
+		var cancel context.CancelFunc
+		w.ctx, cancel = context.WithTimeout(w.Context(), time.Hour)
+		defer cancel()
+		worker, other := w.client("worker"), w.client("other")
+		scratch := w.newFile(worker, ident.Root, "scratch", 100)
+		open := worker.Open(scratch.ino)
+		w.must(worker.Remove(w.ctx, root, fsop.Remove{Dir: ident.Root, Name: "scratch"}))
+		time.Sleep(45 * time.Second)
+		open.Close()
+		worker.Close()
+		time.Sleep(10 * time.Second)
+		w.Kill(simcluster.AllNodes)
+		w.Start(simcluster.AllNodes)
+		time.Sleep(3 * time.Minute)
+		test(w, other, scratch)
+	})
+}
+
+func TestAWorkerThatHasLeftKeepsNoFileOfOthers(t *testing.T) {
+	t.Parallel()
+	afterAGoodbye(t, func(w world, other *fsclient.Client, _ *file) {
+		frame := w.newFile(other, ident.Root, "frame", 100)
+		w.must(w.handOff())
+		w.failOver()
+		w.must(other.Remove(w.ctx, root, fsop.Remove{Dir: ident.Root, Name: "frame"}))
+		if time.Sleep(3 * time.Minute); w.exists(other, frame) {
+			w.Error("a file is kept for a worker that had left before it was made")
+		}
+	})
+}
+
+func TestAFileThatAWorkerClosedBeforeItLeftIsPurged(t *testing.T) {
+	knownbug.Open(t, "L37")
+	afterAGoodbye(t, func(w world, other *fsclient.Client, scratch *file) {
+		if time.Sleep(2 * time.Minute); w.exists(other, scratch) {
+			w.Error("it is kept")
+		}
+	})
 }
