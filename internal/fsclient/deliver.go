@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"sync"
-	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -35,22 +34,25 @@ type delivery struct {
 	change *fsop.Change
 	// overAt is when no try that has ended without an answer can still take effect. It is zero if there is none.
 	overAt clock.Instant
-	ended  atomic.Bool
 	// renewal came with the answer, if anything did, and granted is the part of it that the holder took.
 	renewal *fsop.Renewal
 	granted lease.Granted
 
 	mu       sync.Mutex
 	unmadeAt clock.Instant // when the change was last known not to have been made
+	// since is the latest position at which an inquiry has shown that, or zero. The receipt, if any, has it too.
+	since   ident.Pos
+	receipt *Receipt // which is another call's once this has ended
+	ended   bool
 }
 
 // deliver sends a change until it has an answer, or has been given up and is over.
-func (c *Client) deliver(ctx context.Context, change *fsop.Change, payload []byte, began clock.Instant) (fsop.Result, error) {
+func (c *Client) deliver(ctx context.Context, change *fsop.Change, payload []byte, began clock.Instant, receipt *Receipt) (fsop.Result, error) {
 	if !c.begin() {
 		return fsop.Result{}, syscall.ENOTCONN
 	}
 	defer c.running.Done()
-	d := &delivery{client: c, shard: change.Subject().Shard(), change: change, unmadeAt: began}
+	d := &delivery{client: c, shard: change.Subject().Shard(), change: change, unmadeAt: began, receipt: receipt}
 	if change.Ticket.Retry { // an earlier process has sent it
 		d.doubt()
 	} else if err := d.refreshSince(ctx); err != nil {
@@ -58,7 +60,7 @@ func (c *Client) deliver(ctx context.Context, change *fsop.Change, payload []byt
 	}
 	first := fsop.Inquiry{Shard: d.shard, Ticket: change.Ticket}
 	defer time.AfterFunc(inquireEvery, func() { d.keepInquiring(first) }).Stop()
-	defer d.ended.Store(true)
+	defer d.end()
 
 	surrendered := c.surrender(change)
 	defer func() { c.renew(surrendered, d.renewal, d.granted) }()
@@ -71,6 +73,18 @@ func (c *Client) deliver(ctx context.Context, change *fsop.Change, payload []byt
 		return result, nil
 	}
 	return fsop.Result{}, err
+}
+
+func (d *delivery) end() {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.ended, d.receipt = true, nil
+}
+
+func (d *delivery) hasEnded() bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.ended
 }
 
 // refreshSince asks the owner only if the client has neither read nor changed anything on the shard for minutes.
@@ -119,6 +133,8 @@ func (d *delivery) send(ctx context.Context, payload []byte) (fsop.Result, error
 			c.tickets.notePos(shard, result.Pos, sent)
 			c.noteOwnChange(d.change.Subject(), result.Pos)
 			return *result, nil
+		case d.catchUp(ticket):
+			continue
 		case !d.learnUnmade(sent, ticket.Retry):
 			return fsop.Result{}, c.errno(ctx, errOutcomeUnknown)
 		}
@@ -175,9 +191,29 @@ func (d *delivery) learnUnmade(asked clock.Instant, forgotten bool) (known bool)
 	return known
 }
 
+// advance takes in a position at which the change had not been made. However long it waits, a shard must then serve for
+// minutes more before it can forget a later answer.
+func (d *delivery) advance(since ident.Pos) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.since = max(d.since, since); d.receipt != nil {
+		d.receipt.since.Store(uint64(d.since))
+	}
+}
+
+// catchUp gives a ticket the latest such position, and reports whether it had an earlier one.
+func (d *delivery) catchUp(ticket *fsop.Ticket) bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	earlier := ticket.Since < d.since
+	ticket.Since = max(ticket.Since, d.since)
+	return earlier
+}
+
 // inquire returns the change's result, or nil if it has none.
 func (d *delivery) inquire(ctx context.Context, addr string, inquiry *fsop.Inquiry) (*fsop.Result, error) {
 	asked := d.client.clock.Now()
+	d.catchUp(&inquiry.Ticket)
 	reply, _, err := fsop.Inquire.Call(ctx, d.client.wire, addr, inquiry)
 	switch {
 	case err != nil:
@@ -185,7 +221,9 @@ func (d *delivery) inquire(ctx context.Context, addr string, inquiry *fsop.Inqui
 	case reply.Made:
 		return &reply.Result, nil
 	}
-	d.learnUnmade(asked, reply.Result.Forgotten)
+	if d.learnUnmade(asked, reply.Result.Forgotten) {
+		d.advance(reply.Result.Pos)
+	}
 	return nil, nil
 }
 
@@ -199,7 +237,7 @@ func (d *delivery) inquireOfOwner(ctx context.Context, inquiry fsop.Inquiry) (re
 }
 
 func (d *delivery) keepInquiring(inquiry fsop.Inquiry) {
-	for life := d.client.life; !d.ended.Load() && life.Err() == nil; {
+	for life := d.client.life; !d.hasEnded() && life.Err() == nil; {
 		ctx, cancel := context.WithTimeout(life, inquireEvery)
 		d.inquireOfOwner(ctx, inquiry)
 		<-ctx.Done()

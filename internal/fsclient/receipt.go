@@ -26,6 +26,8 @@ type Receipt struct {
 	// These are encoded, so that a later version can read them.
 	ticket [96]byte
 	result [384]byte
+	// since is a later Since than the ticket's, or zero.
+	since atomic.Uint64
 }
 
 const (
@@ -140,6 +142,7 @@ func (r *Receipt) issue(change *fsop.Change, now clock.Instant) {
 		return
 	}
 	r.state.Store(blank)
+	r.since.Store(0)
 	r.kind, r.subject, r.sent = kindOf(change), change.Subject(), now
 	encodeInto(r.ticket[:], &change.Ticket)
 	r.state.Store(issued)
@@ -164,8 +167,8 @@ func (c *Client) repeat(ctx context.Context, r *Receipt, change *fsop.Change, pa
 		return result, nil
 	}
 	decodeFrom(r.ticket[:], &change.Ticket)
-	change.Ticket.Retry = true
-	result, err = c.deliver(ctx, change, payload, r.sent)
+	change.Ticket.Retry, change.Ticket.Since = true, max(change.Ticket.Since, ident.Pos(r.since.Load()))
+	result, err = c.deliver(ctx, change, payload, r.sent, r)
 	r.settle(&result, err)
 	c.tickets.release(change.Ticket)
 	return result, err

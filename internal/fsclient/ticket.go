@@ -142,7 +142,7 @@ func (c *Client) change(ctx context.Context, change *fsop.Change, payload []byte
 	now := c.clock.Now()
 	receipt.issue(change, now)
 	erase := c.leaveTrace(change, receipt)
-	result, err := c.deliver(ctx, change, payload, now)
+	result, err := c.deliver(ctx, change, payload, now, receipt)
 	receipt.settle(&result, err)
 	erase()
 	c.tickets.settle(change)
