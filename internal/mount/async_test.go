@@ -93,11 +93,12 @@ type ringEntry struct {
 	_            [4]uint64
 }
 
+const ringRead, ringWrite = 22, 23
+
 func submitToRing(call asyncCall) (func() (int, error), error) {
-	const read, write = 22, 23
-	entry := ringEntry{opcode: write, fd: uint32(call.fd), offset: call.offset, count: uint32(len(call.buffer)), flags: call.flags}
+	entry := ringEntry{opcode: ringWrite, fd: uint32(call.fd), offset: call.offset, count: uint32(len(call.buffer)), flags: call.flags}
 	if call.read {
-		entry.opcode = read
+		entry.opcode = ringRead
 	}
 	return enterRing(entry, call)
 }

@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -255,4 +256,17 @@ func TestAFaultPastTheEndBesideALateTruncationGivesNoZeros(t *testing.T) {
 func TestAFileThatIsReadShrinksWithAnUnannouncedTruncation(t *testing.T) {
 	knownbug.Race(t, "A25")
 	wantSizeOfStoredFile(t, true, false)
+}
+
+// Each piece takes the write lease, and the fault for the next one waits until the mount has taken the call for over.
+func TestALongAppendFromAnotherMountsMappingOfItsFileIsPrompt(t *testing.T) {
+	knownbug.Race(t, "A31")
+	a, b := twoMounts(t)
+	const size = 5 << 20
+	a.write("file", strings.Repeat("x", size))
+	_, view := a.mapFile("file", os.O_RDONLY, size)
+	began := time.Now()
+	_, _, errno := unix.Syscall(unix.SYS_WRITE, b.open("file", os.O_WRONLY|os.O_APPEND).Fd(), uintptr(unsafe.Pointer(&view[0])), size)
+	wantEqual(t, "the error", errno, 0)
+	wantEqual(t, "whether it took over 10 s", time.Since(began) > 10*time.Second, false)
 }

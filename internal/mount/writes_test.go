@@ -233,20 +233,24 @@ func TestAnAppendByFlagThroughIOUringOverwritesNothing(t *testing.T) {
 		return asyncWays["io_uring"].do(asyncCall{fd: file.Fd(), buffer: record, flags: unix.RWF_APPEND, meanwhile: func() { _, _ = other.WriteAt(frame, 0) }})
 	})
 	wantWholeRecords(a, b, "beside a write to a registered file", 0, 10, 100, func(file *os.File, record []byte) (int, error) {
-		const write = 23
-		end, err := file.Seek(0, io.SeekEnd)
-		if err != nil {
-			return 0, err
-		}
-		entry := ringEntry{opcode: write, options: registeredFile, fd: uint32(other.Fd()), offset: end, count: uint32(len(record))}
-		closeRing, err := enterRing(entry, asyncCall{buffer: frame})
-		if err != nil {
-			return 0, err
-		}
-		length, err := asyncWays["io_uring"].do(asyncCall{fd: file.Fd(), buffer: record, flags: unix.RWF_APPEND})
-		_, otherErr := closeRing()
-		return length, errors.Join(err, otherErr)
+		return appendBesideEntry(file, record, other, frame)
 	})
+}
+
+// appendBesideEntry appends by flag while another ring shows a write to a registered file, at the offset of the first one's end.
+func appendBesideEntry(file *os.File, record []byte, other *os.File, otherBytes []byte) (int, error) {
+	end, err := file.Seek(0, io.SeekEnd)
+	if err != nil {
+		return 0, err
+	}
+	entry := ringEntry{opcode: ringWrite, options: registeredFile, fd: uint32(other.Fd()), offset: end, count: uint32(len(record))}
+	closeRing, err := enterRing(entry, asyncCall{buffer: otherBytes})
+	if err != nil {
+		return 0, err
+	}
+	length, err := asyncWays["io_uring"].do(asyncCall{fd: file.Fd(), buffer: record, flags: unix.RWF_APPEND})
+	_, otherErr := closeRing()
+	return length, errors.Join(err, otherErr)
 }
 
 func TestAWriteCanDeclineToAppend(t *testing.T) {
@@ -556,6 +560,10 @@ func TestAFileThatIsReadShrinksWithAMappedFilesTruncation(t *testing.T) {
 
 // A successor cannot know whether the keeper has raised the size to this offset, at which an append would then be sent.
 func TestAnAIOWriteAtTheRaisedSizeLandsThere(t *testing.T) {
+	wantWriteAtRaisedSize(t, asyncWays["AIO"])
+}
+
+func wantWriteAtRaisedSize(t *testing.T, way asyncWay) {
 	needAsync(t)
 	a, b := withKeeper(t)
 	a.write("file", "old")
@@ -563,7 +571,7 @@ func TestAnAIOWriteAtTheRaisedSizeLandsThere(t *testing.T) {
 	_, view := b.mapFile("file", os.O_RDONLY, 3)
 	peek(view, 0)
 	b.crash()
-	_, err := asyncWays["AIO"].do(asyncCall{fd: writer.Fd(), buffer: []byte("new"), offset: mount.Headroom})
+	_, err := way.do(asyncCall{fd: writer.Fd(), buffer: []byte("new"), offset: mount.Headroom})
 	must(t, err)
 	wantEqual(t, "the size", a.stat("file").Size, mount.Headroom+3)
 }
@@ -572,17 +580,25 @@ func TestAnAIOWriteAtTheRaisedSizeLandsThere(t *testing.T) {
 func TestAWriteThroughIOUringIsNotTakenForAFinishedAppend(t *testing.T) {
 	needAsync(t)
 	a, b := twoMounts(t)
-	const write, far = 23, 1 << 20
+	const far = 1 << 20
 	for name, options := range map[string]uint8{"plain": 0, "registered": registeredFile} {
-		fd, record := b.open(name, os.O_WRONLY|os.O_CREATE).Fd(), []byte("record")
-		endAppend, err := submitToRing(asyncCall{fd: fd, buffer: record, flags: unix.RWF_APPEND})
-		must(t, err)
-		eventually(t, "the append is made", func() bool { return a.stat(name).Size > 0 })
-		endWrite, err := enterRing(ringEntry{opcode: write, options: options, fd: uint32(fd), offset: far, count: uint32(len(record))}, asyncCall{buffer: record})
-		must(t, err)
-		_, err = endWrite()
-		_, appendErr := endAppend()
-		must(t, errors.Join(err, appendErr))
+		file, record := b.open(name, os.O_WRONLY|os.O_CREATE), []byte("record")
+		must(t, afterAppendInRing(a, name, file, record, func() (func() (int, error), error) {
+			entry := ringEntry{opcode: ringWrite, options: options, fd: uint32(file.Fd()), offset: far, count: uint32(len(record))}
+			return enterRing(entry, asyncCall{buffer: record})
+		}))
 		wantEqual(t, "the size of "+name, a.stat(name).Size, int64(far+len(record)))
 	}
+}
+
+// afterAppendInRing appends to an empty file by flag, and makes a write while the append's entry is still in its ring.
+func afterAppendInRing(a folder, name string, file *os.File, record []byte, submit func() (await func() (int, error), _ error)) error {
+	endAppend, err := submitToRing(asyncCall{fd: file.Fd(), buffer: record, flags: unix.RWF_APPEND})
+	must(a.t, err)
+	eventually(a.t, "the append is made", func() bool { return a.stat(name).Size > 0 })
+	endWrite, err := submit()
+	must(a.t, err)
+	_, err = endWrite()
+	_, appendErr := endAppend()
+	return errors.Join(err, appendErr)
 }
