@@ -93,7 +93,7 @@ type ringEntry struct {
 	_            [4]uint64
 }
 
-const ringRead, ringWrite = 22, 23
+const ringRead, ringWrite, ringWritevFixed = 22, 23, 61
 
 func submitToRing(call asyncCall) (func() (int, error), error) {
 	entry := ringEntry{opcode: ringWrite, fd: uint32(call.fd), offset: call.offset, count: uint32(len(call.buffer)), flags: call.flags}
@@ -134,6 +134,13 @@ func enterRing(entry ringEntry, call asyncCall) (func() (int, error), error) {
 	if call.buffer != nil {
 		pinner.Pin(&call.buffer[0])
 		entry.buffer = uintptr(unsafe.Pointer(&call.buffer[0]))
+	}
+	if entry.opcode == ringWritevFixed {
+		vector := &unix.Iovec{Base: &call.buffer[0], Len: uint64(len(call.buffer))}
+		pinner.Pin(vector)
+		entry.buffer, entry.count = uintptr(unsafe.Pointer(vector)), 1
+		const registerBuffers = 0
+		_, _, _ = unix.Syscall6(unix.SYS_IO_URING_REGISTER, ring, registerBuffers, entry.buffer, 1, 0, 0) // or else the write fails
 	}
 	chain := []ringEntry{entry}
 	if call.meanwhile != nil {

@@ -29,6 +29,7 @@ const WalksToBusy = busyAfter
 
 // The points at which a gate can be. A gate is a file beside the mount, and the request that waits at it makes a second.
 const (
+	AtStart      = "start"       // before a serving process takes over, with the name "server"
 	AtLookup     = "lookup"      // before a look-up of the gate's name
 	AtChange     = "change"      // before an unlink, rmdir or rename of it
 	AtFallocate  = "fallocate"   // before any, with the name "file"
@@ -65,6 +66,13 @@ func passGate(r *request, point string, nameAt int) {
 		for isShut(gate) && r.Context().Err() == nil {
 			time.Sleep(time.Millisecond)
 		}
+	}
+}
+
+// PassStart is the gate AtStart.
+func PassStart(mountDir string) {
+	for !RuleNoGates.Kept() && isShut(GatePath(mountDir, AtStart, "server")) {
+		time.Sleep(time.Millisecond)
 	}
 }
 

@@ -237,6 +237,22 @@ func TestAnAppendByFlagThroughIOUringOverwritesNothing(t *testing.T) {
 	})
 }
 
+func TestAnAppendByFlagFromAVectorOfRegisteredBuffersOverwritesNothing(t *testing.T) {
+	needAsync(t)
+	a, b := twoMounts(t)
+	add := func(file *os.File, record []byte) (int, error) {
+		await, err := enterRing(ringEntry{opcode: ringWritevFixed, fd: uint32(file.Fd()), flags: unix.RWF_APPEND}, asyncCall{buffer: record})
+		if err != nil {
+			return 0, err
+		}
+		return await()
+	}
+	if _, err := add(a.open("probe", os.O_WRONLY|os.O_CREATE), []byte("p")); errors.Is(err, unix.EINVAL) {
+		t.Skip("it needs Linux 6.15")
+	}
+	wantWholeRecords(a, b, "log", 0, 10, 100, add)
+}
+
 // appendBesideEntry appends by flag while another ring shows a write to a registered file, at the offset of the first one's end.
 func appendBesideEntry(file *os.File, record []byte, other *os.File, otherBytes []byte) (int, error) {
 	end, err := file.Seek(0, io.SeekEnd)
@@ -495,7 +511,7 @@ func TestAnOpenAfterAnotherMountsTruncationHasTheNewSize(t *testing.T) {
 		name := fmt.Sprint(round)
 		a.write(name, "a long log")
 		must(t, os.Truncate(b.path(name), 2))
-		wantEqual(t, "the kernel's size", kernelSize(t, a.open(name, os.O_RDONLY)), 2)
+		wantEqual(t, "the kernel's size", kernelsSize(t, a.open(name, os.O_RDONLY)), 2)
 	}
 }
 
@@ -513,18 +529,11 @@ func TestLookupsKeepNoOldSize(t *testing.T) {
 	}
 	must(t, race(t, func(uint64) error {
 		err := errors.Join(os.Truncate(b.path("log"), 10), os.Truncate(b.path("log"), 2))
-		if size := kernelSize(t, log); err == nil && size != 2 {
+		if size := kernelsSize(t, log); err == nil && size != 2 {
 			return fmt.Errorf("the kernel's size is %d, want 2", size)
 		}
 		return err
 	}, slices.Repeat([]func(uint64) error{lookUp}, 8)...))
-}
-
-// kernelSize asks the mount nothing. The file's offset must be zero.
-func kernelSize(t testing.TB, file *os.File) uint32 {
-	size, err := unix.IoctlGetUint32(int(file.Fd()), unix.TIOCINQ)
-	must(t, err)
-	return size
 }
 
 // wantSizeOfStoredFile has b truncate a log under a write lease. The kernel of a has had a page of it, and must have the new size.
@@ -545,7 +554,7 @@ func wantSizeOfStoredFile(t *testing.T, stillReads, announced bool) {
 		}
 		poke(t, view, 0, "A")
 		must(t, file.Truncate(2))
-		wantEqual(t, "the kernel's size", kernelSize(t, log), 2)
+		wantEqual(t, "the kernel's size", kernelsSize(t, log), 2)
 		wantEqual(t, "the bytes", readAt(t, file, 0, 10), "A ")
 	}
 }

@@ -1,6 +1,8 @@
 package thread
 
 import (
+	"bytes"
+	"fmt"
 	"runtime"
 	"testing"
 
@@ -28,5 +30,12 @@ func TestOnlyATruncationOrAnOpenSetsASize(t *testing.T) {
 		if c.call.CannotTruncateTo(c.size) == c.can {
 			t.Errorf("whether %+v can truncate to %d is %v", c.call, c.size, !c.can)
 		}
+	}
+}
+
+func TestAnAppendByFlagIsSeenOnALowStack(t *testing.T) {
+	call, err := parseCall(bytes.Fields(fmt.Append(nil, unix.SYS_PWRITEV2, " 0x3 0x4c7300 0x1 0x0 0x0 0x10 0x4d7280 0x41a2b7")))
+	if wide, known := call.wideNumber(); err != nil || !known || wide != unix.SYS_PWRITEV2 || call.narrow {
+		t.Errorf("the call is %+v: %v", call, err)
 	}
 }

@@ -26,7 +26,7 @@ type ringEntry struct {
 // It reads the thread's memory. A thread that is no worker of io_uring makes a ring's write only if its file has O_DIRECT, and no
 // signal ends its wait for an append.
 func (id ID) RingWrites(direct bool) (found []Transfer) {
-	const writev, writeFixed, write, fixedFile = 2, 5, 23, 1
+	const writev, writeFixed, write, writevFixed, fixedFile = 2, 5, 23, 61, 1
 	if s, _ := id.state(); s.flags&flagIOWorker == 0 && (!direct || s.letter == 'S') {
 		return nil
 	}
@@ -43,13 +43,13 @@ func (id ID) RingWrites(direct bool) (found []Transfer) {
 		return nil
 	}
 	for _, e := range all {
-		registered := e.Options&fixedFile != 0
-		if e.Opcode != writev && e.Opcode != writeFixed && e.Opcode != write || registered && appends(e) {
+		registered, vectored := e.Options&fixedFile != 0, e.Opcode == writev || e.Opcode == writevFixed
+		if !vectored && e.Opcode != writeFixed && e.Opcode != write || registered && appends(e) {
 			continue
 		}
 		t := Transfer{Writes: true, Async: true, Flags: e.Flags, thread: id, fd: e.FD, offset: e.Offset, registered: registered}
-		if appends(e) || e.Opcode != writev {
-			t.Buffers = id.buffers(Call{}, e.Buffer, uint64(e.Count), e.Opcode == writev)
+		if appends(e) || !vectored {
+			t.Buffers = id.buffers(Call{}, e.Buffer, uint64(e.Count), vectored)
 		}
 		found = append(found, t)
 	}
