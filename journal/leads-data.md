@@ -22,8 +22,12 @@
 | A running program can be overwritten from another mount | Fixed but for a writer that came first, or a fault: [U6](bugs/U6-running-program-can-be-overwritten.md) |
 | A slow worker keeps its leases on sizes and pages, so changes wait for it each time | Ruled out: each wait is one lease at most, as promised, and without those leases its mappings would be stale or stop |
 | `fsclient.TestAppendsLandOnceThroughFaults` may hang | Not seen in 20 runs under the race detector, at the lowest priority on a busy processor |
-| A crowd that appends, maps, punches and truncates one log on two mounts waits longer than it did | True in some runs: the slowest call took 4.2 to 7.1 s in three, under the 10 s that are promised. The waits are multiples of the 3 s after which a silent call gives its write lease up. A trace fits this circle: the punch, or the next write, waits for a page whose fill needs that lease to be mapped, which waits at the owner behind the other mount's request for it. That was not proven or changed |
+| A crowd that appends, maps, punches and truncates one log on two mounts waits longer than it did | True in some runs: the slowest call took 4.2 to 7.1 s in three, under the 10 s that are promised. The waits are multiples of the 3 s after which a silent call gives its write lease up. Fixed: [M28](bugs/M28-a-fault-waits-out-its-own-mounts-lease.md). The slowest call went from 3.6 s to 0.7 s, with five times as many calls |
 | An AIO write at exactly the raised size may be appended after a restart | True. Fixed for calls that the mount sees: [A28](bugs/A28-an-aio-write-at-the-raised-size.md) |
 | The entry of a finished append may match a later plain write | True. Fixed in part: [A29](bugs/A29-a-write-matches-a-finished-append.md) |
 | A mount was silent for 15 s after 600 stops and starts of the cluster | Not reproduced, and not ruled out. In 360 such cycles under two mounts, a write and a read on the other took 4.4 s at most from the nodes' start |
 | `mount.TestAChangeWaitsForALateCallerThatBringsItsFile` accepts one fresh round of ten | Left so. A form that allowed one quick stale round failed 1 run in 20 on crowded processors. By reading, the mount repeats its drop once the caller has been seen to run, and that may lose its processor again before the kernel has the inode. The test leaves a rule out to get there |
+| Appends stall for 4 to 6 s beside a `chmod` | The same circle, M28. With only appends and `chmod` no call took 0.1 s, and with mappings and `sendfile` too none took over 0.6 s |
+| `FIONREAD` was once wrong just after an open | Look-ups beside the open have that end, and are fixed: [A30](bugs/A30-look-ups-keep-an-old-size.md). Whether that run met them is not known |
+| A write of 1 MiB with `RWF_NOAPPEND` through io_uring once failed | Such a write is refused. If it is split, its last part can be appended all the same, which is part of [A13](bugs/A13-unseen-flags.md) |
+| A `pwrite` from one mount's mapping into another mount took 15 s | True of a long append to the same file. A known issue: [A31](bugs/A31-an-append-from-another-mounts-mapping-crawls.md) |

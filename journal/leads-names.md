@@ -11,6 +11,7 @@ Each was suspected by a tester, or admitted in the manual.
 | A caller that stalls, or a suspended machine, can see a stale name or attribute | Fixed for names ([N2](bugs/N2-starved-caller-keeps-a-name.md)), and for attributes while the lease lasts. The rest is the known issue [N26](bugs/N26-a-late-caller-keeps-attributes.md). |
 | After another mount's move, `..` and `getcwd` can be old, and mounts below the folder can be detached | `..` is fixed ([N3](bugs/N3-dot-dot-is-wrong.md)). The others are the known issues [N25](bugs/N25-getcwd-lags.md) and [U7](bugs/U7-a-walk-detaches-mounts.md). |
 | Two mounts can both win the rename of a special file; a handle or an `O_PATH` descriptor can be stale | The first is fixed ([N5](bugs/N5-two-winners-for-a-fifo.md)). The second is left only for a caller whose system call the mount cannot read, and belongs to [N7](bugs/N7-errors-in-a-pid-namespace.md). |
+| A folder that is still named may end a rename's wait for those above it | Real, and fixed: [N34](bugs/N34-a-move-below-an-unsettled-folder-is-refused.md). |
 | A rename that must fail may give another error than ENOENT | No bug, since POSIX allows any error that applies. A legal rename can be refused too, which is the known issue [N27](bugs/N27-a-rename-judges-two-moments.md). |
 | Servers no longer checked changes against the user | Fixed: they do again ([permissions](permissions.md)). |
 | A change to a name may wait 650 ms or 1.65 s for another mount's kernel | Gone with the timeouts on names. Only a busy folder's name waits, for 120 ms. |

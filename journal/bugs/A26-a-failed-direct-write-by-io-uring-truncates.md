@@ -13,6 +13,6 @@ Another tester, a model, found that a 64-bit program's `ftruncate` through `int 
 
 **What remains,** as part of A5: such a linked write by a 32-bit program, or as the thread leaves an `ftruncate` of another file to the same length, or `fchown` or `listxattr`, or while the file is empty a call with a path, `fstat`, `lseek` or `preadv`. One case of that tester's script shows it. To go by the call's descriptor was passed over: another thread may have closed it, and a real truncation would then vanish.
 
-**Test.** `mount.TestAFailedDirectWriteCutsNothingOff` lost 64 of 371 appends without the fix. The finder's script passes.
+**Test.** `mount.TestAFailedDirectWriteCutsNothingOff` lost 64 of 371 appends without the fix. The finder's script passes. `TestAFailedLinkedWriteCutsNothingOffAsItsThreadLeavesAnyCall` shows what remains, and is expected to fail.
 
 **Cost.** None.

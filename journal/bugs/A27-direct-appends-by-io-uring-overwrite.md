@@ -12,6 +12,6 @@
 
 Reading any thread's rings also let a finished append's entry match an AIO write from the same buffer ([A29](A29-a-write-matches-a-finished-append.md)). No signal ends the wait for a real append, so the rings of a thread that sleeps lightly are left alone. Only that tester's script checks this.
 
-**Test.** `mount.TestAnAppendByFlagThroughIOUringOverwritesNothing` now has both kinds of descriptor and a linked append, and kept 270 of 400 records without the fix. The finder's script passes.
+**Test.** `mount.TestAnAppendByFlagThroughIOUringOverwritesNothing` now has both kinds of descriptor and a linked append, and kept 270 of 400 records without the fix. The finder's script passes. `TestALinkedAppendOverwritesNothingWhileItsThreadWritesThatFile` shows what remains, and is expected to fail.
 
 **Cost.** Such a write at or near the end of a file reads the caller's list of mappings, as a worker's does.

@@ -10,6 +10,6 @@
 
 **What remains,** as part of [A13](A13-unseen-flags.md) and as [A20](A20-write-after-a-cut-is-appended.md) says: the same coincidence for a call that cannot be seen.
 
-**Test.** `mount.TestAnAIOWriteAtTheRaisedSizeLandsThere`, seen to fail without the fix.
+**Test.** `mount.TestAnAIOWriteAtTheRaisedSizeLandsThere`, seen to fail without the fix. `TestAnUnseenWriteAtTheRaisedSizeLandsThere` is expected to fail.
 
 **Cost.** None.

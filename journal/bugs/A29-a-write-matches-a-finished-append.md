@@ -12,6 +12,6 @@
 
 **What remains,** as part of A13. A plain write is still appended in this way if its own entry is gone, or names a registered file and no offset, or if it is an `O_DIRECT` write by AIO whose thread runs on. An append counts as a write at the kernel's end if some entry has that very offset, and is vectored or has the same bytes.
 
-**Test.** `mount.TestAWriteThroughIOUringIsNotTakenForAFinishedAppend`, seen to fail without the fix.
+**Test.** `mount.TestAWriteThroughIOUringIsNotTakenForAFinishedAppend`, seen to fail without the fix. `TestAWriteWithNoEntryOfItsOwnIsNotTakenForAFinishedAppend`, `TestADirectAIOWriteIsNotTakenForAFinishedAppend` and `TestAnAppendByFlagIsNotTakenForAFinishedWrite` are expected to fail.
 
 **Cost.** None.

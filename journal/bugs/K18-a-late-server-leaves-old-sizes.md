@@ -10,6 +10,6 @@
 
 **A second design, built in part.** The keeper raised the sizes of a late server too. The marked test passed, and a later `sendfile` was right. But once the server had caught up, the kernel still had 64 TiB for another open file, whose lease the server believed sound. `FIONREAD`, an append by flag and a lock from the end all use that size without asking. A count of raises in shared memory would tell the server, and was not built, since by reading it is not enough: a raise that comes between a living server's reply and its caller's waking gives `SEEK_END` 64 TiB, and pads a short fill with zeros. Those are wrong answers in place of SIGBUS.
 
-**Test.** `mount.TestAServerThatIsLateButRunsLeavesNoMappingStale` is expected to fail. `shoal check every-way` once met SIGBUS in 25 runs on starved processors, which was this or [M24](M24-frozen-server-leaves-a-logs-old-end.md). Over 35 later runs under the race detector, three at a time on two processors and some beside eight busy loops, did not meet it. By reading, a successor that takes over 2 s to start after a crash has the same end, since the keeper raises sizes only after a stall.
+**Test.** `mount.TestAServerThatIsLateButRunsLeavesNoMappingStale` is expected to fail. `shoal check every-way` once met SIGBUS in 25 runs on starved processors, which was this or [M24](M24-frozen-server-leaves-a-logs-old-end.md). Over 35 later runs under the race detector, three at a time on two processors and some beside eight busy loops, did not meet it. A successor that was slow to start after a crash had the same end: [K22](K22-a-late-successor-leaves-old-sizes.md).
 
 **Cost.** None.
