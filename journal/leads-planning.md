@@ -17,6 +17,8 @@
 | An owner's thread stops between the check and the revocation | Not modelled. It needs one thread to stop for seconds while the process's others run and renew its lease, which a pause of the process does not do |
 | A takeover replays up to 20,000 large records | Fixed: [J20](bugs/J20-large-records-make-a-long-replay.md) |
 | Damage to a volume's stamp of its life makes the node refuse its own journal | True, and it must. It now says why: [J21](bugs/J21-damaged-stamp-blames-the-bucket.md) |
+| A takeover's back-off can reach 512 s | True, and fixed: [E19](bugs/E19-a-takeover-backs-off-past-the-faults-end.md) |
+| One nearly full journal disk paces all writers | True for the shards with a copy there, and meant: promise 4 slows writers before a replica is full, and a replica that is left out would be full just when it is needed ([J24](bugs/J24-a-slow-disk-fills-with-nothing.md)). In the simulator a load of 20 MiB/s kept its rate with 200 MiB of disk, got 17 with 60 MiB, and 6 with 24 MiB. No write waited much over 1 s. The node's log names the disk, but `shoal status` does only while the journal is over 80% full |
 | A live journal folder is deleted | Fixed: [J15](bugs/J15-writes-into-deleted-files.md) |
 | A node that is cut off and silent in turn | Fixed: [E7](bugs/E7-a-flapping-node-makes-epochs.md) |
 | With old disks in all three zones, putting the newest back stranded the shards that had carried on | Right, by reading. Those shards had begun new segments on the old disks, so for them the newest disks are the old ones. Nothing shows whether they took writes meanwhile, so they wait for a salvage |

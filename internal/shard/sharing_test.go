@@ -12,6 +12,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/bucket"
 	"github.com/shoal-fs/shoal/internal/fsop"
 	"github.com/shoal-fs/shoal/internal/ident"
+	"github.com/shoal-fs/shoal/internal/knownbug"
 	"github.com/shoal-fs/shoal/internal/simcluster"
 )
 
@@ -34,8 +35,15 @@ func (w world) flood(name string, writes, size int) (done *atomic.Int64, stop fu
 	return done, func() { cancel(); writers.Wait() }
 }
 
-func TestSmallChangesPassAFullJournal(t *testing.T) {
-	simulate(t, simcluster.Options{Seed: 51, Shards: 1, JournalBytes: 64 << 20}, func(w world) {
+func TestSmallChangesPassAFullJournal(t *testing.T) { passAFullJournal(t, 64<<20) }
+
+func TestSmallChangesPassASmallJournalThatIsFull(t *testing.T) {
+	knownbug.Race(t, "J26")
+	passAFullJournal(t, 8<<20)
+}
+
+func passAFullJournal(t *testing.T, journalBytes int64) {
+	simulate(t, simcluster.Options{Seed: 51, Shards: 1, JournalBytes: journalBytes}, func(w world) {
 		artist := w.client("artist")
 		w.CutBucket(simcluster.AllNodes)
 		_, stop := w.flood("farm", 8, fsop.MaxIO)

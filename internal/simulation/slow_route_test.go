@@ -130,6 +130,26 @@ func TestAFaultOfEveryProxyMovesNoShard(t *testing.T) {
 	})
 }
 
+func TestAFlushEndsSoonAfterEveryProxyAnswersLargePutsAgain(t *testing.T) {
+	knownbug.Race(t, "B21")
+	inWorld(t, simcluster.Options{Seed: 1, Shards: 1, FlushAfter: time.Second}, func(w world) {
+		mended := time.Now().Add(240 * time.Second)
+		for _, name := range w.Names(simcluster.AllNodes) {
+			w.SetProxy(name, func(bodyBytes int) error {
+				if bodyBytes > 100<<10 && time.Now().Before(mended) {
+					return simcluster.ErrSwallowed
+				}
+				return nil
+			})
+		}
+		w.newFile(w.client("writer"), ident.Root, "f", 200<<10)
+		time.Sleep(time.Until(mended))
+		if w.must(w.Admin().Flush(w.ctx, nil)); time.Since(mended) > 10*time.Second {
+			w.Errorf("it took %v", time.Since(mended))
+		}
+	})
+}
+
 func TestRefusedKeysCostANodeItsShardsInAStoreTooSlowForPulses(t *testing.T) {
 	t.Parallel()
 	inWorld(t, simcluster.Options{Seed: 1, Shards: 3, FlushAfter: time.Second}, func(w world) {
