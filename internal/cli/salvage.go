@@ -134,6 +134,10 @@ func printSalvage(out io.Writer, plan *salvage.Plan, running bool) {
 			fmt.Fprintf(out, "shard %d does without a checkpoint: %v\n", s.ID, s.Skipped)
 			flushesKept = false
 		}
+		if s.Repeated {
+			fmt.Fprintf(out, "shard %d is as an earlier salvage left it, which may have done without a checkpoint\n", s.ID)
+			flushesKept = false
+		}
 		if s.PassedOver {
 			fmt.Fprintf(out, "shard %d passes over the checkpoints of a run that a restore has undone. If no backup was restored, "+
 				"put the newest version of the watermarks back first\n", s.ID)

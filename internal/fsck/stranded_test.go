@@ -2,6 +2,7 @@ package fsck_test
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"slices"
 	"strings"
@@ -21,7 +22,7 @@ import (
 
 func (w *world) plan(o salvage.Options) *salvage.Plan {
 	w.Helper()
-	o.Bucket, o.Random, o.Cluster = w.Bucket, ident.SeededRandom(1), w.Credential(creds.Admin).Cluster()
+	o.Bucket, o.Random, o.Cluster = w.Bucket, cmp.Or(o.Random, ident.SeededRandom(1)), w.Credential(creds.Admin).Cluster()
 	plan, err := o.Examine(w.ctx)
 	w.must(err)
 	return plan

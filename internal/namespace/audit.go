@@ -205,7 +205,7 @@ func (a *Auditor) inode(key string, node inode) {
 	}
 	if node.Nlink == 0 {
 		a.unlinked[ino] = true
-	} else if node.Undone != 0 && node.Undone == node.Mtime {
+	} else if node.isUndone() {
 		a.report.Add(audit.Finding{Ino: ino, What: "a salvage found some of its writes lost: write it again, or accept it as it is with `touch`"})
 	}
 

@@ -178,6 +178,20 @@ func (t *Txn) checkUnsalvaged(req *Request) error {
 // Restate writes a key afresh, so that the next checkpoint has a run to carry a seal.
 func (t *Txn) Restate() { t.put(key(classSummary), &t.Summary) }
 
+// isUndone reports whether a salvage has undone writes to the file, and nobody has written or touched it since.
+func (n *inode) isUndone() bool { return n.Undone != 0 && n.Undone == n.Mtime }
+
+// UndoneFiles returns those that have a name. It reads every inode.
+func (v View) UndoneFiles() (inos []ident.Ino, _ error) {
+	err := each(v.Map, key(classInode), key(classInode+1), func(_ string, node inode) bool {
+		if node.Nlink > 0 && node.isUndone() {
+			inos = append(inos, node.Ino)
+		}
+		return true
+	})
+	return inos, err
+}
+
 // FilesInPacks returns, in order, the files that have a chunk in one of the packs that are picked.
 func (v View) FilesInPacks(picked func(chunk.Object) bool) (inos []ident.Ino, _ error) {
 	some := false

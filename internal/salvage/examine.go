@@ -45,6 +45,8 @@ type state struct {
 	unusable    ident.Pos
 	whyUnusable error
 	disowned    bool // some seal
+	// unserved is the mark of the seal, if neither the configuration nor the watermarks show that it has been in service.
+	unserved *watermark.Mark
 
 	start config.Checkpoint
 	store *tier.Store
@@ -114,6 +116,9 @@ func (s *state) pickCheckpoint(ctx context.Context) (err error) {
 		mark, _, err := watermark.ParseNote(seal.Note)
 		if err != nil {
 			return err
+		}
+		if max(shard.Base.Through, s.series.Last()) < mark.Pos {
+			s.unserved = &mark
 		}
 		s.series.Add(mark)
 		s.remains.Follow(seal.Epoch)
@@ -188,8 +193,29 @@ func (p *Plan) examineShard(ctx context.Context, report *Shard, epoch ident.Epoc
 		return nil, err
 	}
 	whole, err := s.wholeThrough()
+	if err != nil {
+		return nil, err
+	}
 	report.KeptBefore = s.series.Before(whole)
-	return s, err
+	return s, s.repeatReport(report)
+}
+
+// repeatReport tells what an earlier salvage has lost, if the state is that one's and it may not have finished. Only the
+// configuration could say, and that has been lost. The watermarks are no help, since its position is above all of theirs.
+func (s *state) repeatReport(report *Shard) error {
+	if s.unserved == nil {
+		return nil
+	}
+	summary, err := s.view.Summary()
+	if err != nil || summary.Salvaged != s.search.Seal.Epoch {
+		return err
+	}
+	report.Repeated, report.KeptBefore = true, s.unserved.Time()
+	inos, err := s.view.UndoneFiles()
+	for _, ino := range inos {
+		report.Damaged = append(report.Damaged, File{Ino: ino, What: "has lost writes in an earlier salvage"})
+	}
+	return err
 }
 
 func withCure(id ident.Shard, damage error) error {

@@ -27,7 +27,7 @@ const (
 )
 
 // rebuild stores a checkpoint that needs no journal. It deletes no object that this outdates.
-func (s *state) rebuild(ctx context.Context) (base config.Checkpoint, _ error) {
+func (s *state) rebuild(ctx context.Context, report *Shard) (base config.Checkpoint, _ error) {
 	shard := &s.config.Shards[s.id]
 	s.last = max(s.last, s.remains.Last, s.series.Last(), shard.Base.Through+shard.Skip) + skippedPositions
 	s.last += ident.Pos(uint32(s.epoch) * 0x9e3779b1) // far from a salvage in a run that a restore has undone, which had another epoch
@@ -60,7 +60,8 @@ func (s *state) rebuild(ctx context.Context) (base config.Checkpoint, _ error) {
 		return base, err
 	}
 	frozen := s.store.Freeze()
-	frozen.Note = watermark.At(s.last, time.Now()).Note(s.config.CacheID)
+	// The note has the bound, and not the present time, since what was acknowledged in between may be lost.
+	frozen.Note = watermark.At(s.last, report.KeptBefore).Note(s.config.CacheID)
 	base.Through, base.TrimThrough = s.last, s.last
 	base.Manifest, _, err = frozen.Write(ctx)
 	return base, err
