@@ -10,7 +10,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/simcluster"
 )
 
-func TestSyncTellsOfASalvage(t *testing.T) {
+func TestSyncAndCloseTellOfASalvage(t *testing.T) {
 	withClients(t, func(t *testing.T, cluster *simcluster.Cluster, a, _ *client.FS) {
 		frame := must(a.Create("frame"))
 		defer frame.Close()
@@ -25,5 +25,6 @@ func TestSyncTellsOfASalvage(t *testing.T) {
 		cluster.Start(simcluster.AllNodes)
 		expect(t, frame.Sync(), syscall.EIO)
 		expect(t, unborn.Sync(), syscall.ESTALE)
+		expect(t, frame.Close(), syscall.EIO)
 	})
 }

@@ -66,17 +66,29 @@ func TestAnIdleDescriptorFromBeforeASalvageBindsNoLaterJob(t *testing.T) {
 	}
 }
 
-func TestASyncBeforeTheNodesAreBackTellsOfASalvage(t *testing.T) {
-	knownbug.OnRequest(t, "O49")
+// The salvage itself is a child that closes these descriptors, and must not wait.
+func TestASyncOrACloseBeforeTheNodesAreBackTellsOfASalvage(t *testing.T) {
 	a, flush, salvage := salvageable(t)
-	frame, synced := a.open("frame", os.O_WRONLY|os.O_CREATE), make(chan error, 1)
+	create := func(name string) *os.File { return a.open(name, os.O_WRONLY|os.O_CREATE) }
+	synced, closed := create("synced"), create("closed")
 	flush()
-	writeAt(t, frame, 0, "lost")
+	unborn := create("unborn")
+	for _, frame := range []*os.File{synced, closed, unborn} {
+		writeAt(t, frame, 0, "lost")
+	}
+	calls := []func() error{synced.Sync, closed.Close, unborn.Close}
+	outcomes := make(chan error, len(calls))
 	salvage(func() {
-		go func() { synced <- frame.Sync() }()
-		time.Sleep(time.Second) // it may wait for the nodes
+		for _, call := range calls {
+			go func() { outcomes <- call() }()
+		}
+		time.Sleep(time.Second) // they wait for the nodes
 	})
-	wantError(t, <-synced, unix.EIO)
+	for range calls {
+		wantError(t, <-outcomes, unix.EIO)
+	}
+	wantError(t, synced.Close(), unix.EIO)
+	a.write("closed", "again")
 }
 
 // The mount stays while a write, a new file, an rmdir and a rename over a folder are lost.

@@ -10,10 +10,14 @@
 
 A second tester, a model, found that this missed the usual case: a new file that is lost whole has no version at all. The mount now notes that its request for the size was answered so, and `fsync` fails. `Sync` asks for any file that is open for writing.
 
-**Tests.** `mount.TestAMountGoesBackWithASalvage`, `client.TestSyncTellsOfASalvage` and `fsck.TestCheckingForASalvageChangesNothing`.
+That still asked nobody while the shard was silent, and `close` never told. The second tester showed it for 20 jobs of 20, between the salvage and the nodes' return.
 
-**Cost.** The Go client's `Sync` takes a round trip unless the inode is cached, and waits in an outage. After a power cut, an older descriptor's `fsync` takes one.
+A mount holds a lease on the size of each open file, and a salvage outlasts every lease. So `fsync` now waits for that lease if it has run out, and then goes by the version that came with it. `close` makes the same check. It waits only in the process that made the descriptor's last write. The Go client's `Close` does what `Sync` does, if a change has been made through the file.
 
-**Passed over.** Having the mount ask at each `fsync` or `close`. Both would then wait in every outage, the first with the inode locked. So an `fsync` before the mount has heard from the salvaged shard still succeeds, like one just before the loss, and `close` never tells.
+**Tests.** `mount.TestAMountGoesBackWithASalvage`, `TestASyncOrACloseBeforeTheNodesAreBackTellsOfASalvage`, `client.TestSyncAndCloseTellOfASalvage` and `fsck.TestCheckingForASalvageChangesNothing`.
 
-**What is open.** That remainder. The second tester showed it for 20 jobs of 20, between the salvage and the nodes' return. `mount.TestASyncBeforeTheNodesAreBackTellsOfASalvage` fails, and runs on request.
+**Cost.** In an outage, `fsync` of a descriptor that is open for writing waits, and so does the writer's `close`. A process that exits with such a descriptor takes 5 s longer for each. While the lease lasts neither sends a message, except for a descriptor from before a power cut. The Go client's `Sync`, and `Close` after a change, take a round trip unless the inode is cached, and wait in an outage. Not measured.
+
+**Passed over.** Having every `close` wait. Each child closes what it has inherited, so a program with a log in the tree could start no command in an outage, not even the salvage.
+
+**Not covered.** A call that returns before the salvage has begun, while the lease lasts, is like one just before the loss. While the shard is silent, `close` does not wait in a process that has only stored through a mapping, or that has not written since another did or since the serving process was replaced.
