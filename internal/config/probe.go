@@ -20,9 +20,7 @@ const probeRacers = 8
 func (s *Store) Probe(ctx context.Context) (err error) {
 	key := fmt.Sprintf("config/probe-%016x", s.random.Uint64())
 	defer func() {
-		ctx, cancel := context.WithTimeout(ctx, requestTimeout)
-		defer cancel()
-		if failure := s.bucket.Delete(ctx, []string{key}); failure != nil && err == nil {
+		if failure := s.remove(ctx, key); failure != nil && err == nil {
 			err = fmt.Errorf("the bucket does not let Shoal delete objects: %w", failure)
 		}
 	}()
@@ -37,6 +35,20 @@ func (s *Store) Probe(ctx context.Context) (err error) {
 		return err
 	}
 	return s.refused(ctx, key, "If-Match with an outdated ETag", bucket.Condition{Match: created})
+}
+
+func (s *Store) remove(ctx context.Context, key string) error {
+	for try := 1; ; try++ {
+		once, cancel := context.WithTimeout(ctx, requestTimeout)
+		err := s.bucket.Delete(once, []string{key})
+		cancel()
+		if err == nil || errors.Is(err, bucket.ErrDenied) {
+			return err
+		}
+		if err := s.pause(ctx, try, err); err != nil {
+			return err
+		}
+	}
 }
 
 // race sends several PUTs under one true condition, and returns the ETag of the one that landed.

@@ -102,6 +102,34 @@ func (b laxBucket) Put(ctx context.Context, key string, data []byte, only bucket
 	return b.Memory.Put(ctx, key, data, only)
 }
 
+// shakyBucket fails its first DELETEs.
+type shakyBucket struct {
+	*bucket.Memory
+	failures []error
+}
+
+func (b *shakyBucket) Delete(ctx context.Context, keys []string) (err error) {
+	if len(b.failures) == 0 {
+		return b.Memory.Delete(ctx, keys)
+	}
+	err, b.failures = b.failures[0], b.failures[1:]
+	return err
+}
+
+func TestFormatRepeatsADeleteThatFails(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		shaky := &shakyBucket{bucket.NewMemory(bucket.MemoryOptions{}), []error{bucket.ErrThrottled, context.DeadlineExceeded}}
+		if _, err := config.NewStore(shaky, ident.SeededRandom(1)).Format(t.Context(), 7, 4); err != nil || shaky.Stats().Objects != 1 {
+			t.Errorf("got %v, and %d objects", err, shaky.Stats().Objects)
+		}
+		for _, options := range []bucket.MemoryOptions{{DeletesDenied: true}, {DeletesFail: true}} {
+			if _, err := config.NewStore(bucket.NewMemory(options), ident.SeededRandom(1)).Format(t.Context(), 7, 4); err == nil {
+				t.Error("a bucket that deletes nothing is formatted")
+			}
+		}
+	})
+}
+
 func TestFormatRefusesAStoreThatBendsConditions(t *testing.T) {
 	type condition = bucket.Condition
 	var memory *bucket.Memory
