@@ -134,6 +134,9 @@ func printSalvage(out io.Writer, plan *salvage.Plan, running bool) {
 			fmt.Fprintf(out, "shard %d does without a checkpoint: %v\n", s.ID, s.Skipped)
 			flushesKept = false
 		}
+		if s.Empty && s.ID == ident.Root.Shard() {
+			fmt.Fprintln(out, "the root folder is made anew, and only root may enter it: give it its owner and mode again, on a mount that does not squash root")
+		}
 		if s.Repeated {
 			fmt.Fprintf(out, "shard %d is as an earlier salvage left it, which may have done without a checkpoint\n", s.ID)
 			flushesKept = false

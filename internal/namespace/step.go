@@ -88,9 +88,13 @@ func (t *Txn) confirmEntry(dir ident.Ino, step *EntryStep) (fsop.Attr, error) {
 }
 
 // CreateRoot is the first record of shard 0. Like /tmp, the root is open to all until its owner says otherwise.
-func (t *Txn) CreateRoot() {
-	const mode = syscall.S_IFDIR | syscall.S_ISVTX | 0o777
-	t.giveBirth(ident.Root, &fsop.Inode{Attr: fsop.Attr{Mode: mode, Nlink: 2, Parent: ident.Root}})
+func (t *Txn) CreateRoot() { t.createRoot(syscall.S_ISVTX | 0o777) }
+
+// ReplaceRoot stands in for a root that is lost. Nobody knows whom that kept out, so only root may enter this one.
+func (t *Txn) ReplaceRoot() { t.createRoot(0o700) }
+
+func (t *Txn) createRoot(mode uint32) {
+	t.giveBirth(ident.Root, &fsop.Inode{Attr: fsop.Attr{Mode: syscall.S_IFDIR | mode, Nlink: 2, Parent: ident.Root}})
 }
 
 func (t *Txn) giveBirth(ino ident.Ino, born *fsop.Inode) fsop.Attr {

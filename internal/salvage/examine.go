@@ -183,7 +183,7 @@ func (p *Plan) examineShard(ctx context.Context, report *Shard, epoch ident.Epoc
 	} else if s.last == 0 && s.search.Runs && len(s.series.Marks) == 0 {
 		report.Skipped = cmp.Or(report.Skipped, errors.New("none of its runs has a seal"))
 	}
-	if s.last == 0 && report.Skipped != nil && !slices.Contains(p.o.StartEmpty, s.id) {
+	if report.Empty = s.last == 0 && report.Skipped != nil; report.Empty && !slices.Contains(p.o.StartEmpty, s.id) {
 		return nil, withCure(s.id, report.Skipped)
 	}
 	if err := s.findLosses(ctx); err != nil {

@@ -50,11 +50,15 @@ func (s *state) rebuild(ctx context.Context, report *Shard) (base config.Checkpo
 			return nil
 		}
 		_, err := t.Attr(ident.Root)
-		if errors.Is(err, syscall.ESTALE) {
+		switch {
+		case !errors.Is(err, syscall.ESTALE):
+			return err
+		case report.Empty:
+			t.ReplaceRoot()
+		default: // it had never reached the bucket
 			t.CreateRoot()
-			return nil
 		}
-		return err
+		return nil
 	})
 	if err != nil {
 		return base, err
