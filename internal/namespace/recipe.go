@@ -92,15 +92,15 @@ func (v View) Recipe(ino ident.Ino, index uint64, from, to uint32) (*Recipe, err
 	return v.recipe(ino, index, from, to, nil)
 }
 
-// RecipeWithout describes a whole chunk as it would be if some records had not written to it.
-func (v View) RecipeWithout(ino ident.Ino, index uint64, lost LostRecords) (*Recipe, error) {
+// RecipeWithout describes a whole chunk as it would be if some records had not written to it. nameless says that
+// no shard has a name for the file, which its link count cannot tell.
+func (v View) RecipeWithout(ino ident.Ino, index uint64, lost LostRecords, nameless bool) (*Recipe, error) {
 	r, err := v.recipe(ino, index, 0, chunk.Size, lost)
 	if err != nil || len(r.Undone) == 0 {
 		return r, err
 	}
-	node, _, err := get[inode](v.Map, inodeKey(ino))
-	r.nameless = node.Nlink == 0
-	return r, err
+	r.nameless = nameless
+	return r, nil
 }
 
 func (v View) recipe(ino ident.Ino, index uint64, from, to uint32, lost LostRecords) (*Recipe, error) {

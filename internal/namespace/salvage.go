@@ -16,7 +16,7 @@ import (
 //   - A file that they lengthened is cut short before them, unless that would leave nothing.
 //   - A chunk that is left with nothing but lost bytes reads as an error. No smaller part can, since caches check whole chunks.
 //
-// A file without a name cannot be listed, so whoever has it open gets an error from each chunk that has lost a write.
+// A file without a name is not listed, so whoever has it open gets an error from each chunk that has lost a write.
 
 // LostRecords is the set of records whose payloads are gone.
 type LostRecords map[ident.Pos]bool
@@ -45,8 +45,8 @@ type Loss struct {
 	chunks []uint64 // that lose a write, in order
 }
 
-// Loss returns what a file loses, or nil. dirty has the indexes of its dirty chunks, in order.
-func (v View) Loss(ino ident.Ino, dirty []uint64, lost LostRecords) (*Loss, error) {
+// Loss returns what a file loses, or nil. dirty has the indexes of its dirty chunks, in order. nameless is as in RecipeWithout.
+func (v View) Loss(ino ident.Ino, dirty []uint64, lost LostRecords, nameless bool) (*Loss, error) {
 	attr, err := v.Attr(ino)
 	if err != nil {
 		return nil, err
@@ -54,7 +54,7 @@ func (v View) Loss(ino ident.Ino, dirty []uint64, lost LostRecords) (*Loss, erro
 	loss := &Loss{Attr: attr, Size: attr.Size}
 	var recipes []*Recipe
 	for _, index := range dirty {
-		r, err := v.RecipeWithout(ino, index, lost)
+		r, err := v.RecipeWithout(ino, index, lost, nameless)
 		if err != nil {
 			return nil, err
 		}
@@ -181,15 +181,15 @@ func (t *Txn) Restate() { t.put(key(classSummary), &t.Summary) }
 // isUndone reports whether a salvage has undone writes to the file, and nobody has written or touched it since.
 func (n *inode) isUndone() bool { return n.Undone != 0 && n.Undone == n.Mtime }
 
-// UndoneFiles returns those that have a name. It reads every inode.
-func (v View) UndoneFiles() (inos []ident.Ino, _ error) {
+// UndoneFiles reads every inode.
+func (v View) UndoneFiles() (files []fsop.Attr, _ error) {
 	err := each(v.Map, key(classInode), key(classInode+1), func(_ string, node inode) bool {
-		if node.Nlink > 0 && node.isUndone() {
-			inos = append(inos, node.Ino)
+		if node.isUndone() {
+			files = append(files, node.Attr)
 		}
 		return true
 	})
-	return inos, err
+	return files, err
 }
 
 // FilesInPacks returns, in order, the files that have a chunk in one of the packs that are picked.

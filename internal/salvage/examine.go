@@ -189,14 +189,14 @@ func (p *Plan) examineShard(ctx context.Context, report *Shard, epoch ident.Epoc
 	if err := s.findLosses(ctx); err != nil {
 		return nil, err
 	}
-	if report.Damaged, err = s.damagedFiles(); err != nil {
-		return nil, err
-	}
 	whole, err := s.wholeThrough()
 	if err != nil {
 		return nil, err
 	}
 	report.KeptBefore = s.series.Before(whole)
+	if err := s.listDamaged(report); err != nil {
+		return nil, err
+	}
 	return s, s.repeatReport(report)
 }
 
@@ -211,9 +211,9 @@ func (s *state) repeatReport(report *Shard) error {
 		return err
 	}
 	report.Repeated, report.KeptBefore = true, s.unserved.Time()
-	inos, err := s.view.UndoneFiles()
-	for _, ino := range inos {
-		report.Damaged = append(report.Damaged, File{Ino: ino, What: "has lost writes in an earlier salvage"})
+	files, err := s.view.UndoneFiles()
+	for _, attr := range files {
+		s.addDamaged(report, &attr, "has lost writes in an earlier salvage")
 	}
 	return err
 }
@@ -273,7 +273,7 @@ func (s *state) findLosses(ctx context.Context) error {
 	}
 	for _, ino := range slices.Sorted(maps.Keys(byFile)) {
 		slices.Sort(byFile[ino])
-		if loss, err := s.view.Loss(ino, byFile[ino], s.lost); err != nil {
+		if loss, err := s.view.Loss(ino, byFile[ino], s.lost, s.unnamed[ino]); err != nil {
 			return err
 		} else if loss != nil {
 			s.losses = append(s.losses, loss)
@@ -306,7 +306,7 @@ func (s *state) wholeThrough() (ident.Pos, error) {
 		return whole, nil
 	}
 	for _, loss := range s.losses {
-		if loss.Attr.Nlink > 0 {
+		if !s.unnamed[loss.Attr.Ino] {
 			whole = min(whole, loss.First-1)
 		}
 	}
@@ -320,7 +320,7 @@ func (s *state) wholeThrough() (ident.Pos, error) {
 	return whole, err
 }
 
-func (s *state) damagedFiles() (files []File, _ error) {
+func (s *state) listDamaged(report *Shard) error {
 	for _, loss := range s.losses {
 		var what []string
 		if loss.Size < loss.Attr.Size {
@@ -332,15 +332,13 @@ func (s *state) damagedFiles() (files []File, _ error) {
 		if loss.Unreadable {
 			what = append(what, "has parts that give an I/O error")
 		}
-		if loss.Attr.Nlink > 0 {
-			files = append(files, File{Ino: loss.Attr.Ino, What: strings.Join(what, ", and ")})
-		}
+		s.addDamaged(report, &loss.Attr, strings.Join(what, ", and "))
 	}
 	inos, err := s.view.FilesInPacks(func(pack chunk.Object) bool { return !s.search.Has(pack) })
 	for _, ino := range inos {
-		files = append(files, File{Ino: ino, What: "has bytes in a pack that is not in the bucket, however old they are"})
+		report.Damaged = append(report.Damaged, File{Ino: ino, What: "has bytes in a pack that is not in the bucket, however old they are"})
 	}
-	return files, err
+	return err
 }
 
 // loadingMap is a store whose reads wait for the bucket.

@@ -115,7 +115,7 @@ func (s *state) pack(ctx context.Context, chunks []namespace.DirtyChunk) (err er
 	defer s.packing.Release(1)
 	recipes, assembled := make([]*namespace.Recipe, len(chunks)), make([]chunk.Summed, len(chunks))
 	for i, c := range chunks {
-		if recipes[i], err = s.view.RecipeWithout(c.Ino, c.Index, s.lost); err != nil {
+		if recipes[i], err = s.view.RecipeWithout(c.Ino, c.Index, s.lost, s.unnamed[c.Ino]); err != nil {
 			return err
 		}
 	}

@@ -1,0 +1,89 @@
+package fsck_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/shoal-fs/shoal/internal/config"
+	"github.com/shoal-fs/shoal/internal/fsop"
+	"github.com/shoal-fs/shoal/internal/ident"
+	"github.com/shoal-fs/shoal/internal/salvage"
+	"github.com/shoal-fs/shoal/internal/simcluster"
+)
+
+// awaitCheckpoint returns once an inode's shard has stored or deleted an object, and has had time for the rest.
+func (w *world) awaitCheckpoint(ino ident.Ino) {
+	list := func() (keys []string) {
+		page, _, err := w.Bucket.List(w.ctx, config.ShardPrefix(ino.Shard()), "")
+		w.must(err)
+		for _, object := range page {
+			keys = append(keys, object.Key)
+		}
+		return keys
+	}
+	for before := list(); slices.Equal(before, list()); {
+		time.Sleep(time.Second)
+	}
+	time.Sleep(2 * time.Second)
+}
+
+// publishedTexture returns a flushed file whose name is on another shard than its inode, which is on tmp's.
+func publishedTexture(w *world) (tmp, pub, texture ident.Ino) {
+	dirs := w.apart(2)
+	texture = w.put(dirs[0], "texture", 1000)
+	w.rename(dirs[0], "texture", dirs[1])
+	w.must(w.Admin().Flush(w.ctx, nil))
+	time.Sleep(10 * time.Second) // for the deletions
+	return dirs[0], dirs[1], texture
+}
+
+// The file's shard has a checkpoint with its removal, and without its last write. The folder's still has the name.
+func TestASalvageCountsTheLostWriteOfAFileWhoseRemovalItUndoes(t *testing.T) {
+	const flushAfter = 80 * time.Second
+	simulate(t, simcluster.Options{Seed: 94, Shards: 4, FlushAfter: flushAfter}, func(w *world) {
+		tmp, pub, texture := publishedTexture(w)
+		w.put(tmp, "scratch", 1000)
+		w.must(w.c.Remove(w.ctx, root, fsop.Remove{Dir: tmp, Name: "scratch"}))
+		time.Sleep(10 * time.Second)
+		w.write(texture, 1000, []byte("lost"))
+		written := time.Now()
+		time.Sleep(flushAfter / 4)
+		w.must(w.c.Remove(w.ctx, root, fsop.Remove{Dir: pub, Name: "texture"}))
+		w.awaitCheckpoint(texture)
+		w.Wipe(simcluster.AllNodes)
+
+		judge := func(plan *salvage.Plan) error {
+			if files := plan.Shards[texture.Shard()].Damaged; len(files) != 1 || files[0].Ino != texture {
+				w.Errorf("the damaged files are %+v", files)
+			}
+			// The scratch file stays removed, so its older bytes do not count.
+			if early := written.Sub(plan.KeptBefore()); early < 0 || early > 5*time.Second {
+				w.Errorf("the time is %v before the lost write", early)
+			}
+			return nil
+		}
+		plan := w.plan(salvage.Options{Report: judge})
+		w.must(judge(plan))
+		w.must(plan.Apply(w.ctx))
+		w.Start(simcluster.AllNodes)
+		w.must(w.AwaitSettled(w.ctx))
+		w.reconnect()
+		w.expect(texture, contents("texture", 1000))
+	})
+}
+
+// A repair that has looked at the second folder before the move, and looks at the first after it, sees no name.
+func TestAMoveGivesAHalfRemovedFileItsLinkBack(t *testing.T) {
+	simulate(t, simcluster.Options{Seed: 95, Shards: 4}, func(w *world) {
+		_, pub, texture := publishedTexture(w)
+		w.salvageWithout([]ident.Ino{pub}, func() { w.must(w.c.Remove(w.ctx, root, fsop.Remove{Dir: pub, Name: "texture"})) })
+		w.expectHarm("/dir1/texture")
+		w.rename(pub, "texture", ident.Root)
+		if done, err := w.repair(); err != nil || len(done) > 0 {
+			w.Errorf("the file depends on the repairs %+v, or %v", done, err)
+		}
+		time.Sleep(fsop.KeepOpenFor + time.Minute)
+		w.expect(texture, contents("texture", 1000))
+	})
+}
