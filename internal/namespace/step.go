@@ -150,6 +150,10 @@ func (t *Txn) relink(ino ident.Ino, step *LinksStep) (fsop.Attr, error) {
 	if err == nil && step.Parent != 0 {
 		err = t.unheld(pinKey(ino))
 	}
+	if err == nil && step.Add == 0 && node.Nlink == 0 && !node.Purging && !node.IsDir() {
+		// Only a name that a salvage has brought back can be moved now, and a repair that is under way may miss it.
+		err = t.revive(&node)
+	}
 	switch {
 	case step.Add <= 0 && (errors.Is(err, syscall.ESTALE) || err == nil && node.Nlink == 0):
 		// The inode is gone for good. So the entry's step finds its name gone too, unless a salvage left that behind.
