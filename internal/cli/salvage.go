@@ -15,6 +15,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/config"
 	"github.com/shoal-fs/shoal/internal/ident"
 	"github.com/shoal-fs/shoal/internal/salvage"
+	"github.com/shoal-fs/shoal/internal/wire"
 )
 
 const listsLost = "It is not known which clients were evicted, nor for sure which credentials were revoked: do both again. Nodes that were drained can join again."
@@ -78,7 +79,7 @@ func runSalvage(ctx context.Context, out io.Writer, cluster *admin.Cluster, o sa
 				fmt.Fprintln(out, "The running nodes have put the configuration back, and no write is lost. If a command ran just as it was deleted, repeat that.")
 			}
 		}
-		if !errors.Is(err, admin.ErrNoNode) {
+		if !errors.Is(err, admin.ErrNoNode) || wire.OtherVersion(err) {
 			return err
 		}
 	} else if err != nil {
