@@ -43,6 +43,9 @@ type Status struct {
 	Drained []ident.NodeName `json:"drained"`
 	// Parked lists those of an autoscaler.
 	Parked []ident.NodeName `json:"parked"`
+	// Awaited lists the names that are neither among the nodes nor drained, and whose machines may run: they have been
+	// started, or were down for so long that they are forgotten.
+	Awaited []ident.NodeName `json:"awaited,omitempty"`
 	// Claimed has the place of the autoscaler that is terminating a drained name's machine, or was when it was killed.
 	Claimed map[ident.NodeName]string `json:"claimed,omitempty"`
 	Nodes   []NodeStatus              `json:"nodes"`
@@ -155,6 +158,7 @@ func (s *sight) status() *Status {
 		Evicted:               append([]string{}, s.Evicted...),
 		Drained:               slices.DeleteFunc(append([]ident.NodeName{}, s.Barred...), func(name ident.NodeName) bool { return !s.Withheld(name) }),
 		Parked:                append([]ident.NodeName{}, s.Parked...),
+		Awaited:               s.awaited(),
 		Claimed:               s.claimed(),
 		Problems:              append([]string{}, s.problems(health)...),
 		Waiting:               append([]string{}, s.waits()...),
@@ -202,6 +206,12 @@ func (s *sight) dirtyBytes() (bytes int64) {
 		}
 	}
 	return bytes
+}
+
+func (s *sight) awaited() []ident.NodeName {
+	return slices.DeleteFunc(slices.Clone(s.Booting), func(name ident.NodeName) bool {
+		return s.NodeByName(name) != nil || slices.Contains(s.Barred, name)
+	})
 }
 
 func (s *sight) claimed() map[ident.NodeName]string {

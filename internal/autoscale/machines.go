@@ -48,16 +48,23 @@ type Machines struct {
 	JoinPatience time.Duration
 	Log          *slog.Logger
 
-	startDue map[int]time.Time         // for each wanted number whose node is not up
-	stopDue  map[int]time.Time         // for each number whose drain has begun, until Stop has succeeded
-	withheld []ident.NodeName          // as last logged
-	foreign  map[ident.NodeName]string // the claims of other places
+	startDue map[int]time.Time // for each wanted number whose node is not up
+	stopDue  map[int]time.Time // for each number whose drain has begun, until Stop has succeeded
+	// unstopped has the numbers that were wanted back before a Stop had succeeded. Their machines may be up without a node.
+	unstopped map[int]bool
+	withheld  []ident.NodeName          // as last logged
+	foreign   map[ident.NodeName]string // the claims of other places
 	// doomed has the parked names whose machines a Stop that has not been seen to finish may still take. None is started.
 	doomed []ident.NodeName
 }
 
 func (m *Machines) name(number int) ident.NodeName {
 	return ident.NodeName(m.Prefix + strconv.Itoa(number))
+}
+
+func (m *Machines) number(name ident.NodeName) (_ int, ours bool) {
+	number, err := strconv.Atoi(strings.TrimPrefix(string(name), m.Prefix))
+	return number, err == nil && number >= 0 && m.name(number) == name
 }
 
 func (m *Machines) names(numbers []int) (names []ident.NodeName) {
@@ -70,7 +77,7 @@ func (m *Machines) names(numbers []int) (names []ident.NodeName) {
 func (m *Machines) nodes(status *admin.Status) map[int]admin.NodeStatus {
 	nodes := map[int]admin.NodeStatus{}
 	for _, n := range status.Nodes {
-		if number, err := strconv.Atoi(strings.TrimPrefix(string(n.Name), m.Prefix)); err == nil && number >= 0 && m.name(number) == n.Name {
+		if number, ours := m.number(n.Name); ours {
 			nodes[number] = n
 		}
 	}
@@ -90,7 +97,7 @@ func (m *Machines) Size(status *admin.Status) (size int) {
 // Resize implements Fleet. It calls Stop only for a name that it has just seen drained.
 func (m *Machines) Resize(ctx context.Context, status *admin.Status, size int) error {
 	if m.startDue == nil {
-		m.startDue, m.stopDue = map[int]time.Time{}, map[int]time.Time{}
+		m.startDue, m.stopDue, m.unstopped = map[int]time.Time{}, map[int]time.Time{}, map[int]bool{}
 		m.doomed = slices.Clone(status.Parked) // by an earlier process
 	}
 	m.noteClaims(status.Claimed)
@@ -101,7 +108,12 @@ func (m *Machines) Resize(ctx context.Context, status *admin.Status, size int) e
 	// A node that is back, or is wanted back, has a journal that may be needed again.
 	maps.DeleteFunc(m.stopDue, func(number int, _ time.Time) bool {
 		_, back := nodes[number]
-		return back || m.foreign[m.name(number)] != "" || number < size && !slices.Contains(m.doomed, m.name(number))
+		if back || m.foreign[m.name(number)] != "" {
+			return true
+		}
+		wanted := number < size && !slices.Contains(m.doomed, m.name(number))
+		m.unstopped[number] = wanted
+		return wanted
 	})
 	return errors.Join(m.startMissing(ctx, nodes, status.Drained, size), m.stopSurplus(ctx, m.surplus(status, size)))
 }
@@ -142,6 +154,11 @@ func (m *Machines) startMissing(ctx context.Context, nodes map[int]admin.NodeSta
 			}
 		case known && n.State != config.Down.String():
 			delete(m.startDue, number)
+			delete(m.unstopped, number)
+		case !known && awaited && m.unstopped[number] && !time.Now().Before(m.startDue[number]): // Start may have found it up
+			delete(m.startDue, number)
+			delete(m.unstopped, number)
+			m.stopDue[number] = time.Now()
 		case known && !awaited: // it may only be restarting
 			m.startDue[number] = time.Now().Add(m.JoinPatience)
 		case !awaited:
@@ -186,6 +203,11 @@ func (m *Machines) surplus(status *admin.Status, size int) (numbers []int) {
 			continue
 		}
 		numbers = append(numbers, number)
+	}
+	for _, name := range status.Awaited { // its machine may run, though the node has never joined or has been forgotten
+		if number, ours := m.number(name); ours && number >= size && status.Healthy {
+			numbers = append(numbers, number)
+		}
 	}
 	slices.Sort(numbers)
 	return numbers
@@ -237,6 +259,7 @@ func (m *Machines) drainAndStop(ctx context.Context, numbers []int) error {
 	for _, number := range stopped {
 		delete(due, number)
 		delete(m.stopDue, number)
+		delete(m.unstopped, number)
 	}
 	return err
 }
