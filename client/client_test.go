@@ -282,6 +282,22 @@ func TestALongAppendThatIsCancelledHoldsNobodyUp(t *testing.T) {
 	})
 }
 
+func TestALongAppendThatIsCancelledLandsWholeOrNotAtAll(t *testing.T) {
+	withClients(t, func(t *testing.T, _ *simcluster.Cluster, a, b *client.FS) {
+		const size = 3 << 20
+		for limit := 100 * time.Microsecond; limit < 100*time.Millisecond; limit += limit / 2 {
+			expect(t, b.WriteFile("log", nil, 0o644), nil)
+			ctx, cancel := context.WithCancel(t.Context())
+			log := must(a.WithContext(ctx).OpenFile("log", os.O_APPEND|os.O_WRONLY, 0))
+			time.AfterFunc(limit, cancel)
+			wrote, err := log.Write(make([]byte, size))
+			if got := must(b.Stat("log")).Size(); got != int64(wrote) || err == nil && wrote != size || err != nil && wrote != 0 {
+				t.Errorf("an append gave %d and %v, and left %d bytes", wrote, err, got)
+			}
+		}
+	})
+}
+
 func TestFileSeeksPatchesAndOutlivesItsName(t *testing.T) {
 	withClients(t, func(t *testing.T, _ *simcluster.Cluster, a, b *client.FS) {
 		want := bytes.Repeat([]byte("frame"), 500_000)

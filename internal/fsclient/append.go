@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/shoal-fs/shoal/internal/clock"
 	"github.com/shoal-fs/shoal/internal/fsop"
 	"github.com/shoal-fs/shoal/internal/ident"
 )
@@ -76,7 +77,9 @@ func (f *File) AppendWhole(ctx context.Context, user fsop.User, data []byte) (wr
 	lease, err := f.LeaseCall(ctx, user)
 	for err == nil && written.Bytes < len(data) {
 		done, before := lease.Working(), written
-		written, err = f.Append(ctx, user, data[before.Bytes:min(before.Bytes+fsop.MaxIO, len(data))])
+		piece, cancel := pieceContext(ctx, before.Bytes > 0)
+		written, err = f.Append(piece, user, data[before.Bytes:min(before.Bytes+fsop.MaxIO, len(data))])
+		cancel()
 		if done(); err != nil {
 			return before, err
 		}
@@ -86,6 +89,19 @@ func (f *File) AppendWhole(ctx context.Context, user fsop.User, data []byte) (wr
 		written.Bytes += before.Bytes
 	}
 	return written, err
+}
+
+// pieceContext lets an append that has begun outlast its context, for as long as the cluster takes each piece within a lease's term.
+func pieceContext(ctx context.Context, begun bool) (context.Context, func()) {
+	if !begun {
+		return ctx, func() {}
+	}
+	piece, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	stop := context.AfterFunc(ctx, func() {
+		_ = clock.Sleep(piece, clock.LeaseTerm) // or until the piece is over
+		cancel()
+	})
+	return piece, func() { stop(); cancel() }
 }
 
 // releaseWrites is Release for whichever lease the inode has.
