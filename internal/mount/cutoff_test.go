@@ -232,6 +232,17 @@ func TestASyncOutlastsASignalThatIsHandled(t *testing.T) {
 	wantEqual(t, "the stored bytes", readAt(t, f.a.open(j.name, os.O_RDONLY), 0, 4), "new.")
 }
 
+// The kernel makes EFAULT of any error for a fault within a call.
+func TestAFaultOutlastsASignalThatIsHandled(t *testing.T) {
+	f := startFarm(t)
+	j := f.startJobs("copy at random")[0]
+	f.fault(devcluster.Cut, "mount-1")
+	j.goOn()
+	time.Sleep(8 * time.Second) // the kernel asks several times
+	f.fault(devcluster.Heal, "mount-1")
+	must(t, <-j.ended)
+}
+
 func TestALostLockLetsNoDescriptorChangeTheFile(t *testing.T) {
 	f := startFarm(t)
 	f.a.write("file", "first")

@@ -61,10 +61,14 @@ var jobs = map[string]func(file *os.File, pause func()) error{
 	"store and sync": withMapping(func(_ *os.File, view []byte, pause func()) error {
 		err := copyMemory(view, []byte("new."))
 		pause()
-		signal.Notify(make(chan os.Signal, 1), unix.SIGTERM)
-		thread := unix.Gettid() // to which init is locked
-		time.AfterFunc(time.Second, func() { _ = unix.Tgkill(os.Getpid(), thread, unix.SIGTERM) })
+		handleSignalSoon()
 		return errors.Join(err, unix.Msync(view, unix.MS_SYNC))
+	}),
+	"copy at random": withMapping(func(_ *os.File, view []byte, pause func()) error {
+		err := unix.Madvise(view, unix.MADV_RANDOM) // so that the thread itself waits for each fill
+		pause()
+		handleSignalSoon()
+		return errors.Join(err, copyMemory(make([]byte, 1), view[:1]))
 	}),
 	"close, store and unmap": withMapping(func(file *os.File, view []byte, pause func()) error {
 		err := errors.Join(file.Close(), copyMemory(view, []byte("new.")))
@@ -85,6 +89,12 @@ var jobs = map[string]func(file *os.File, pause func()) error{
 }
 
 const jobFileSize = 8192
+
+func handleSignalSoon() {
+	signal.Notify(make(chan os.Signal, 1), unix.SIGTERM)
+	thread := unix.Gettid() // to which init is locked
+	time.AfterFunc(time.Second, func() { _ = unix.Tgkill(os.Getpid(), thread, unix.SIGTERM) })
+}
 
 func writeLate(way string, offset int64) func(*os.File, func()) error {
 	return func(file *os.File, pause func()) error {

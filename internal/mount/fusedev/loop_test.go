@@ -22,7 +22,7 @@ func TestWhichSignalsEndACall(t *testing.T) {
 		{Read, thread.Cancel, cancelAfter, true},
 		{Rename, thread.Unknown, 10 * time.Second, false},
 	} {
-		if got := shouldGiveUp(c.op, c.signals, c.waited); got != c.want {
+		if got := shouldGiveUp(serving{op: c.op}, c.signals, c.waited); got != c.want {
 			t.Errorf("%+v: got %v", c, got)
 		}
 	}
@@ -31,7 +31,7 @@ func TestWhichSignalsEndACall(t *testing.T) {
 // The signal may have been SIGKILL.
 func TestASignalThatCannotBeSeenEndsACallAtLast(t *testing.T) {
 	knownbug.Open(t, "N19")
-	if !shouldGiveUp(Rename, thread.Unknown, 20*time.Second) {
+	if !shouldGiveUp(serving{op: Rename}, thread.Unknown, 20*time.Second) {
 		t.Error("the call goes on waiting")
 	}
 }
