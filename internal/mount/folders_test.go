@@ -20,6 +20,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/ident"
 	"github.com/shoal-fs/shoal/internal/mount"
 	"github.com/shoal-fs/shoal/internal/rule"
+	"github.com/shoal-fs/shoal/internal/wire"
 )
 
 // findsOldName has a rename a busy folder while a caller on b has yet to start a timeout for its name. The caller starts it
@@ -376,22 +377,44 @@ func TestAFolderThatAMkdirFindsThroughAnOverlayStaysUsable(t *testing.T) {
 	must(t, errors.Join(err, unix.Stat(all+"/etc/hosts", new(unix.Stat_t))))
 }
 
-// halfMove does what a salvage can: the folder then names a parent that has no entry for it.
-func (f farm) halfMove(t *testing.T, name, parentName string) {
-	moved, parent := ident.Ino(f.a.stat(name).Ino), ident.Ino(f.a.stat(parentName).Ino)
+// asOperator makes calls to the owner of an inode's shard.
+func (f farm) asOperator(t *testing.T, ino ident.Ino, calls func(ctx context.Context, client *wire.Client, addr string) error) {
 	operator, err := f.Admin(f.ctx)
 	must(t, err)
 	defer operator.Client.Close()
 	router, err := operator.Router(f.ctx)
 	must(t, err)
 	defer router.Close()
-	must(t, router.Do(f.ctx, moved.Shard(), func(ctx context.Context, addr string) error {
-		seen, _, err := audit.Sight.Call(ctx, operator.Client, addr, &fsop.InodeRequest{Ino: moved})
+	must(t, router.Do(f.ctx, ino.Shard(), func(ctx context.Context, addr string) error { return calls(ctx, operator.Client, addr) }))
+}
+
+// halfMove does what a salvage can: the folder then names a parent that has no entry for it.
+func (f farm) halfMove(t *testing.T, name, parentName string) {
+	moved, parent := ident.Ino(f.a.stat(name).Ino), ident.Ino(f.a.stat(parentName).Ino)
+	f.asOperator(t, moved, func(ctx context.Context, client *wire.Client, addr string) error {
+		seen, _, err := audit.Sight.Call(ctx, client, addr, &fsop.InodeRequest{Ino: moved})
 		if err == nil {
-			_, _, err = audit.Repair.Call(ctx, operator.Client, addr, &audit.RepairRequest{Inode: &audit.InodeRepair{Ino: moved, Seen: seen.Named, Parent: parent}})
+			_, _, err = audit.Repair.Call(ctx, client, addr, &audit.RepairRequest{Inode: &audit.InodeRepair{Ino: moved, Seen: seen.Named, Parent: parent}})
 		}
 		return err
-	}))
+	})
+}
+
+func TestAJobGoesOnInAFolderThatHasLostItsName(t *testing.T) {
+	f := startFarm(t)
+	f.a.mkdirs("wip/shot", "done")
+	wip, shot, held := ident.Ino(f.a.stat("wip").Ino), ident.Ino(f.a.stat("wip/shot").Ino), f.b.open("wip/shot", os.O_RDONLY)
+	f.halfMove(t, "wip/shot", "done")
+	f.asOperator(t, wip, func(ctx context.Context, client *wire.Client, addr string) error {
+		name := &audit.Name{Dir: wip, Name: "shot", Entry: fsop.Entry{Ino: shot, Type: unix.S_IFDIR}}
+		_, _, err := audit.Repair.Call(ctx, client, addr, &audit.RepairRequest{Drop: name})
+		return err
+	})
+	f.a.wantAbsent("wip/shot")
+	made := make(chan error, 1)
+	go func() { made <- unix.Mkdirat(int(held.Fd()), "frames", 0o755) }()
+	eventually(t, "the call has ended", func() bool { return len(made) > 0 })
+	must(t, errors.Join(<-made, unix.Fstatat(int(held.Fd()), "frames", new(unix.Stat_t), 0)))
 }
 
 func TestAHalfMovedFolderIsReachedByItsName(t *testing.T) {
