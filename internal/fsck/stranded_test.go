@@ -10,10 +10,12 @@ import (
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/admin"
+	"github.com/shoal-fs/shoal/internal/bucket"
 	"github.com/shoal-fs/shoal/internal/config"
 	"github.com/shoal-fs/shoal/internal/creds"
 	"github.com/shoal-fs/shoal/internal/fsop"
 	"github.com/shoal-fs/shoal/internal/ident"
+	"github.com/shoal-fs/shoal/internal/knownbug"
 	"github.com/shoal-fs/shoal/internal/planner"
 	"github.com/shoal-fs/shoal/internal/salvage"
 	"github.com/shoal-fs/shoal/internal/simcluster"
@@ -90,6 +92,21 @@ func TestAnOwnerThatOutlivesPartOfItsLogLosesOnlyThoseBytes(t *testing.T) {
 
 // The old owner alone is left, and has forgotten what was committed. The takeover may have started without a trace.
 func TestTheBoundIsCloseThoughATakeoverHadJustBeenDeclared(t *testing.T) {
+	loseATakeover(t, func(*world) {})
+}
+
+// The watermarks name the new segment, and the configuration has not closed the old one.
+func TestTheBoundIsCloseThoughATakeoverHadJustBegunToServe(t *testing.T) {
+	knownbug.Race(t, "J25")
+	loseATakeover(t, func(w *world) {
+		w.Bucket.SetOptions(bucket.MemoryOptions{LockedPrefix: config.Key})
+		time.Sleep(10 * time.Second)
+		w.Kill(simcluster.AllNodes)
+		w.Bucket.SetOptions(bucket.MemoryOptions{})
+	})
+}
+
+func loseATakeover(t *testing.T, onceDeclared func(*world)) {
 	simulate(t, simcluster.Options{Seed: 30, Nodes: 4, Shards: 1}, func(w *world) {
 		c := w.config()
 		before := c.Shards[0].Newest()
@@ -100,6 +117,7 @@ func TestTheBoundIsCloseThoughATakeoverHadJustBeenDeclared(t *testing.T) {
 		for w.Cut(simcluster.Target(owner)); w.config().Shards[0].Newest().Epoch == before.Epoch; {
 			time.Sleep(10 * time.Millisecond)
 		}
+		onceDeclared(w)
 		w.Kill(simcluster.AllNodes)
 		w.Heal(simcluster.Target(owner))
 		others := slices.DeleteFunc(w.Names(simcluster.AllNodes), func(name ident.NodeName) bool { return name == owner })

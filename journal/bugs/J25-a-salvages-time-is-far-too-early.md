@@ -10,4 +10,7 @@
 
 **Test.** `fsck.TestTheBoundIsCloseThoughATakeoverHadJustBeenDeclared`, seen to fail without the fix.
 
-**Cost.** None. The watermarks name only the latest segment. So, by reading, the time is as early as before if the disaster falls between the new owner's first watermark and the epoch that closes the old segment. Both follow from the same report.
+**Cost.** None.
+
+**Still open.** The watermarks name only the latest segment. So the time is as early as before if the disaster falls between the new owner's first watermark and the epoch that closes the old segment. Both follow from the same report, so that is a moment, unless the bucket refuses the epoch.
+The time is still true. A fix would keep the segment before in the watermarks too, which changes a stored format, and was not built. `fsck.TestTheBoundIsCloseThoughATakeoverHadJustBegunToServe` is expected to fail, and gives a time that is 20 s early.
