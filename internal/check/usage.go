@@ -4,9 +4,11 @@ import (
 	"context"
 	"os"
 	"runtime"
+	"slices"
 	"sync"
 	"time"
 
+	"github.com/shoal-fs/shoal/internal/admin"
 	"github.com/shoal-fs/shoal/internal/bench/night"
 	"github.com/shoal-fs/shoal/internal/check/growth"
 	"github.com/shoal-fs/shoal/internal/clock"
@@ -32,13 +34,16 @@ var (
 // meterUsage samples what the spared nodes, the mounts and this process's Go clients hold, until judge is called.
 func (r *rig) meterUsage(crew *night.Crew) (judge func()) {
 	log, began := &growth.Log{Length: r.duration}, time.Now()
-	add := func(figure growth.Figure, of string, value float64) { log.Add(time.Since(began), figure, of, value) }
+	add := func(figure growth.Figure, of string, value float64) {
+		log.Add(time.Since(began), figure, of, value, false)
+	}
 	metering, stop := context.WithCancel(r.ctx)
 	var meters sync.WaitGroup
-	// Each meter has its own goroutine, since a paused process keeps one waiting.
+	// The first sample comes before any fault. Then each meter has its own goroutine, since a paused process keeps one waiting.
 	every := func(period time.Duration, sample func()) {
+		sample()
 		meters.Go(func() {
-			for sample(); clock.Sleep(metering, period) == nil; {
+			for clock.Sleep(metering, period) == nil {
 				sample()
 			}
 		})
@@ -48,12 +53,15 @@ func (r *rig) meterUsage(crew *night.Crew) (judge func()) {
 			log.Expect(figure, name)
 		}
 		every(meterEvery, func() {
-			if used, err := r.cluster.Usage(metering, name); err == nil {
-				add(resident, name, float64(used.Resident)/mebibyte)
-				add(heap, name, float64(used.Heap)/mebibyte)
-				add(goroutines, name, float64(used.Goroutines))
-				add(descriptors, name, float64(used.Descriptors))
+			used, err := r.cluster.Usage(metering, name)
+			if err != nil {
+				return
 			}
+			at, idle := time.Since(began), !r.isAtWork(metering, name)
+			log.Add(at, resident, name, float64(used.Resident)/mebibyte, idle)
+			log.Add(at, heap, name, float64(used.Heap)/mebibyte, idle)
+			log.Add(at, goroutines, name, float64(used.Goroutines), idle)
+			log.Add(at, descriptors, name, float64(used.Descriptors), idle)
 		})
 	}
 	log.Expect(journalFill, "fullest")
@@ -100,12 +108,26 @@ func (r *rig) meterUsage(crew *night.Crew) (judge func()) {
 	}
 }
 
-func (r *rig) longLived() (names []string) {
+// isAtWork is true for a mount, and for a node that is seen to serve a shard.
+func (r *rig) isAtWork(ctx context.Context, name string) bool {
+	if !slices.Contains(r.sparedNodes(), name) {
+		return true
+	}
+	status, err := r.cluster.Status(ctx)
+	return err == nil && slices.ContainsFunc(status.Nodes, func(n admin.NodeStatus) bool { return string(n.Name) == name && n.ServedShards > 0 })
+}
+
+func (r *rig) sparedNodes() (names []string) {
 	for n := range r.settings.cluster.Nodes {
 		if spared(n) {
 			names = append(names, r.nthNode(n))
 		}
 	}
+	return names
+}
+
+func (r *rig) longLived() []string {
+	names := r.sparedNodes()
 	for n := range r.access.mounts {
 		names = append(names, mountName(n))
 	}

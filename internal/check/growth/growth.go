@@ -2,6 +2,8 @@
 //
 // The run is cut into six periods. The first is left out, since caches fill in it. A figure has grown if its median over
 // the last two periods is above its median over the second and third by more than a fifth, plus its unit's slack.
+// The medians are of a process at work. An idle one holds far less, so its samples would make a level run look like
+// growth if they came early, and hide a leak if they came late.
 package growth
 
 import (
@@ -19,7 +21,7 @@ const (
 	Periods = 6
 	// tolerance covers how a median moves with the cluster's size and the faults.
 	tolerance = 0.2
-	// leastSamples is what each period needs for a verdict.
+	// leastSamples is what each period needs for a verdict. Each pair that is compared needs twice as many at work.
 	leastSamples = 5
 )
 
@@ -34,7 +36,7 @@ type Log struct {
 	Length time.Duration
 
 	mu      sync.Mutex // guards samples
-	samples map[series]*[Periods][]float64
+	samples map[series]*[Periods][]sample
 }
 
 type series struct {
@@ -42,15 +44,20 @@ type series struct {
 	of string
 }
 
+type sample struct {
+	value float64
+	idle  bool
+}
+
 // Add records a process's figure at a time in the run. It ignores a time after the run's end.
-func (l *Log) Add(at time.Duration, figure Figure, of string, value float64) {
+func (l *Log) Add(at time.Duration, figure Figure, of string, value float64, idle bool) {
 	if at >= l.Length {
 		return
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	period := &l.periodsOf(series{figure, of})[at*Periods/l.Length]
-	*period = append(*period, value)
+	*period = append(*period, sample{value, idle})
 }
 
 // Expect makes a figure count even if it is never sampled.
@@ -60,12 +67,12 @@ func (l *Log) Expect(figure Figure, of string) {
 	l.periodsOf(series{figure, of})
 }
 
-func (l *Log) periodsOf(key series) *[Periods][]float64 {
+func (l *Log) periodsOf(key series) *[Periods][]sample {
 	if l.samples == nil {
-		l.samples = map[series]*[Periods][]float64{}
+		l.samples = map[series]*[Periods][]sample{}
 	}
 	if l.samples[key] == nil {
-		l.samples[key] = new([Periods][]float64)
+		l.samples[key] = new([Periods][]sample)
 	}
 	return l.samples[key]
 }
@@ -81,6 +88,8 @@ type Trend struct {
 	Limit float64 `json:"limit"`
 	// Samples counts those of the period that has fewest.
 	Samples int `json:"samples"`
+	// Compared counts the samples at work behind Late or Limit, whichever has fewer.
+	Compared int `json:"compared"`
 }
 
 // Err is nil if the figure was shown to be flat.
@@ -88,6 +97,8 @@ func (t Trend) Err() error {
 	switch {
 	case t.Samples < leastSamples:
 		return fmt.Errorf("%s of %s: a period has only %d samples", t.Figure, t.Of, t.Samples)
+	case t.Compared < 2*leastSamples:
+		return fmt.Errorf("%s of %s: only %d samples at work to compare", t.Figure, t.Of, t.Compared)
 	case t.Late > t.Limit:
 		return fmt.Errorf("%s of %s grew to %.0f, over the limit of %.0f: %.0f", t.Figure, t.Of, t.Late, t.Limit, t.Medians)
 	}
@@ -99,12 +110,16 @@ func (l *Log) Trends() (trends []Trend) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for key, periods := range l.samples {
+		early, late := atWork(periods[1:3]...), atWork(periods[4:]...)
 		t := Trend{
-			Figure: key.Name, Of: key.of, Highest: slices.Max(append(slices.Concat(periods[:]...), 0)), Samples: len(periods[0]),
-			Late: median(periods[4:]...), Limit: median(periods[1:3]...)*(1+tolerance) + key.Slack,
+			Figure: key.Name, Of: key.of, Samples: len(periods[0]), Compared: min(len(early), len(late)),
+			Late: median(late), Limit: median(early)*(1+tolerance) + key.Slack,
 		}
 		for i, period := range periods {
-			t.Medians[i], t.Samples = median(period), min(t.Samples, len(period))
+			t.Medians[i], t.Samples = median(atWork(period)), min(t.Samples, len(period))
+			for _, s := range period {
+				t.Highest = max(t.Highest, s.value)
+			}
 		}
 		trends = append(trends, t)
 	}
@@ -112,13 +127,21 @@ func (l *Log) Trends() (trends []Trend) {
 	return trends
 }
 
-func median(periods ...[]float64) float64 {
-	all := slices.Concat(periods...)
-	if len(all) == 0 {
+func atWork(periods ...[]sample) (values []float64) {
+	for _, s := range slices.Concat(periods...) {
+		if !s.idle {
+			values = append(values, s.value)
+		}
+	}
+	return values
+}
+
+func median(values []float64) float64 {
+	if len(values) == 0 {
 		return 0
 	}
-	slices.Sort(all)
-	return all[len(all)/2]
+	slices.Sort(values)
+	return values[len(values)/2]
 }
 
 // Print writes the trends as a table.
