@@ -49,7 +49,18 @@ The first run ended after 35 minutes, on [E14](bugs/E14-a-relieved-zone-gets-no-
 
 Zone `a` is never killed, so its nodes' strikes are never wiped, and they are often kept out. The second and third sixths set the limit, and there the median is that of a node with no shards. The early profile shows no shard's goroutines among its largest groups, and the late one has 147 of each shard's loop.
 That explains the goroutines. It does not wholly explain the memory, which is also 27% over the first sixth's. The live heap kept within its limit, and rose as it did on an [earlier release](earlier-results.md#one-hour). The other node and the mounts passed.
-The rule should compare only samples of a node that owns shards. We did not change it, since no time was left to run it again.
+
+So the rule was wrong, and not only strict: a node that is idle late would also hide a leak. Our first repair dropped each sample of a node that served no shard. The same seed ran its hour again on commit `3997d76` with that rule, at a load of 50 to 130. All 33 million calls were right, and no figure passed its limit. It still failed: `n3` was kept out for nearly all of the fourth sixth, which left 3 samples where 5 are needed. That sixth is not compared with anything, and the count is there to notice a process that has stopped answering. The rule now counts every sample for that, takes its medians from those at work, and needs 10 of these on each side.
+
+Profiles that were taken every ten minutes of that run rule out the leak.
+
+| Minute | 20 | 30 | 40 | 50 | 58 |
+| --- | --- | --- | --- | --- | --- |
+| goroutines of `n3`, which had no shard at any of these times | 323 | 374 | 310 | 317 | 289 |
+| its metadata blocks from `blockBuilder.finish`, MB | 3.0 | 5.1 | 5.1 | 8.1 | 10.1 |
+| those of `n0` | 4.5 | 5.6 | 7.6 | 9.6 | 12.7 |
+
+The heap's slow rise, on this release and the earlier one, is the cache of metadata blocks. It is bounded, but the soak does not make it small as it does the cache of data, so it is still filling after an hour. The other large differences between the profiles are buffers of the data cache, and go both ways.
 
 ## Six to sixty and back, on one machine
 Sixty node processes shared five busy cores, under 32 writers, their readers on a second mount, and 4 readers of textures. During the growth an old owner was paused for 20 s, and two joiners reached no other node. One node crashed in the drain.
