@@ -83,3 +83,18 @@ func TestAMachineWhoseStopFailedComesBack(t *testing.T) {
 		}
 	})
 }
+
+func TestAMachineThatAnEarlierAutoscalerHasDrainedIsStopped(t *testing.T) {
+	stops := 0
+	fleet := &autoscale.Machines{
+		Prefix: "n", Zones: []ident.Zone{"a"}, Log: slog.New(slog.DiscardHandler),
+		Drain: func(context.Context, ...ident.NodeName) error { return nil },
+		Stop:  func(context.Context, ident.NodeName, ident.Zone) error { stops++; return nil },
+	}
+	status := &admin.Status{Healthy: true, Nodes: []admin.NodeStatus{{Name: "n0", State: "active"}}, Parked: []ident.NodeName{"n1", "other2"}}
+	for range 2 {
+		if err := fleet.Resize(t.Context(), status, 1); err != nil || stops != 1 {
+			t.Errorf("it has run %d stops, and gives %v", stops, err)
+		}
+	}
+}

@@ -98,7 +98,12 @@ func (m *Machines) Size(status *admin.Status) (size int) {
 func (m *Machines) Resize(ctx context.Context, status *admin.Status, size int) error {
 	if m.startDue == nil {
 		m.startDue, m.stopDue, m.unstopped = map[int]time.Time{}, map[int]time.Time{}, map[int]bool{}
-		m.doomed = slices.Clone(status.Parked) // by an earlier process
+		m.doomed = slices.Clone(status.Parked) // by an earlier process, which may not have stopped them
+		for _, name := range status.Parked {
+			if number, ours := m.number(name); ours {
+				m.stopDue[number] = time.Now()
+			}
+		}
 	}
 	m.noteClaims(status.Claimed)
 	nodes := m.nodes(status)
