@@ -87,3 +87,34 @@ func TestAMoveGivesAHalfRemovedFileItsLinkBack(t *testing.T) {
 		w.expect(texture, contents("texture", 1000))
 	})
 }
+
+// An editor saves by moving the file aside, writing a new one, and removing the old.
+func TestASavedFileKeepsAVersionOrIsListedThoughItsFolderFlushesLate(t *testing.T) {
+	simulate(t, simcluster.Options{Seed: 96, Shards: 4, FlushAfter: time.Hour}, func(w *world) {
+		tmp, pub, _ := publishedTexture(w)
+		w.must(w.c.Rename(w.ctx, root, fsop.Rename{Dir: pub, Name: "texture", NewDir: pub, NewName: "texture~"}))
+		w.put(pub, "texture", 2000)
+		w.must(w.c.Remove(w.ctx, root, fsop.Remove{Dir: pub, Name: "texture~"}))
+		time.Sleep(fsop.KeepOpenFor + time.Minute) // for the purge
+		w.put(tmp, "frame", 48<<20)                // enough for a checkpoint of this shard alone
+		time.Sleep(30 * time.Second)
+		w.Wipe(simcluster.AllNodes)
+
+		plan := w.plan(salvage.Options{})
+		w.must(plan.Apply(w.ctx))
+		w.Start(simcluster.AllNodes)
+		w.must(w.AwaitSettled(w.ctx))
+		w.reconnect()
+		_, err := w.repair()
+		w.must(err)
+		found, err := w.c.Lookup(w.ctx, pub, "texture")
+		if w.must(err); found.Ino == 0 {
+			w.Fatal("the file is gone")
+		}
+		if !slices.ContainsFunc(plan.Shards[found.Ino.Shard()].Damaged, func(f salvage.File) bool { return f.Ino == found.Ino }) {
+			inode, _, err := w.c.Stat(w.ctx, found.Ino)
+			w.must(err)
+			w.expect(found.Ino, contents("texture", max(1000, int(inode.Size))))
+		}
+	})
+}

@@ -29,10 +29,10 @@ type Users interface {
 	Silent(client ident.Client) bool
 }
 
-// orphan queues an inode that has no name. It stays readable until it is purged. replacedIn is as in LinksStep.
-func (t *Txn) orphan(ino, replacedIn ident.Ino) {
-	if t.queueOrphan(ino, t.pos); replacedIn != 0 && replacedIn.Shard() != t.shard {
-		t.draft.set(key(classOrphan, uint64(t.pos), uint64(ino)), binary.BigEndian.AppendUint16(nil, uint16(replacedIn.Shard())))
+// orphan queues an inode that has no name. It stays readable until it is purged. removedIn is as in LinksStep.
+func (t *Txn) orphan(ino, removedIn ident.Ino) {
+	if t.queueOrphan(ino, t.pos); removedIn != 0 && removedIn.Shard() != t.shard {
+		t.draft.set(key(classOrphan, uint64(t.pos), uint64(ino)), binary.BigEndian.AppendUint16(nil, uint16(removedIn.Shard())))
 	}
 }
 
@@ -159,7 +159,7 @@ func (v View) dueOrphans(through ident.Pos, aside *Aside) (due []string, err err
 	return due, err
 }
 
-// Replaced returns those of the next Purge's orphans that a rename on another shard has replaced, by that shard.
+// Replaced returns those of the next Purge's orphans whose last name was on another shard, by that shard.
 func (v View) Replaced(through ident.Pos, aside *Aside) (map[ident.Shard][]ident.Ino, error) {
 	replaced := map[ident.Shard][]ident.Ino{}
 	aside.reading = 0

@@ -46,8 +46,8 @@ type LinksStep struct {
 	Add    int8
 	Parent ident.Ino // a directory's new parent, or zero
 	Owner  *uint32   // who must still own the inode, if a sticky directory's check rests on that
-	// ReplacedIn is the directory in which a rename gives its name to another inode, or zero.
-	ReplacedIn ident.Ino
+	// RemovedIn is the directory in which it loses a name, or zero.
+	RemovedIn ident.Ino
 }
 
 // PinStep succeeds only if the directory has this parent, and keeps it there until the plan is over.

@@ -676,9 +676,9 @@ func (z *LinksStep) MarshalMsg(b []byte) (o []byte, err error) {
 	} else {
 		o = msgp.AppendUint32(o, *z.Owner)
 	}
-	o, err = z.ReplacedIn.MarshalMsg(o)
+	o, err = z.RemovedIn.MarshalMsg(o)
 	if err != nil {
-		err = msgp.WrapError(err, "ReplacedIn")
+		err = msgp.WrapError(err, "RemovedIn")
 		return
 	}
 	return
@@ -728,9 +728,9 @@ func (z *LinksStep) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		bts, err = z.ReplacedIn.UnmarshalMsg(bts)
+		bts, err = z.RemovedIn.UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "ReplacedIn")
+			err = msgp.WrapError(err, "RemovedIn")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -756,7 +756,7 @@ func (z *LinksStep) Msgsize() (s int) {
 	} else {
 		s += msgp.Uint32Size
 	}
-	s += z.ReplacedIn.Msgsize()
+	s += z.RemovedIn.Msgsize()
 	return
 }
 

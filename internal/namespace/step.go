@@ -179,7 +179,7 @@ func (t *Txn) relink(ino ident.Ino, step *LinksStep) (fsop.Attr, error) {
 		node.Parent = step.Parent
 	}
 	if node.Nlink == 0 {
-		t.orphan(ino, step.ReplacedIn)
+		t.orphan(ino, step.RemovedIn)
 	}
 	node.Named = t.pos
 	t.touch(&node)

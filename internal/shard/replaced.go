@@ -14,8 +14,8 @@ import (
 	"github.com/shoal-fs/shoal/internal/wire"
 )
 
-// A salvage can take a folder's shard back to before a rename, and the name then leads to the file that was replaced. If that
-// is on another shard, it is purged only once the folder's has a checkpoint with the rename.
+// A salvage can take a folder's shard back to before a rename or an unlink, and the name then leads to the file that was replaced
+// or removed. If that is on another shard, it is purged only once the folder's has a checkpoint with the change.
 
 const (
 	// A checkpoint that is asked for waits so long for others who want one, or for a flush that makes one anyway.
@@ -59,7 +59,7 @@ func (o *owner) storeNames(ctx context.Context, _ *namespace.Question) (*wire.Em
 	return &wire.Empty{}, err
 }
 
-var errNamesUnstored = errors.New("other shards may yet lose the renames that made these orphans")
+var errNamesUnstored = errors.New("other shards may yet lose the changes that made these orphans")
 
 // storedNames is what one purge has learnt of other shards. It holds for all the orphans that were queued before it began.
 type storedNames struct {
