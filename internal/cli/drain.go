@@ -4,11 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"strings"
 
 	"github.com/spf13/cobra"
 
 	"github.com/shoal-fs/shoal/internal/admin"
+	"github.com/shoal-fs/shoal/internal/bucket"
 	"github.com/shoal-fs/shoal/internal/config"
 	"github.com/shoal-fs/shoal/internal/ident"
 	"github.com/shoal-fs/shoal/internal/wire"
@@ -70,33 +72,37 @@ node's volume too, write NAME@VOLUME, as the status does.`,
 			if err != nil {
 				return err
 			}
-			if err := admin.RefuseIfRunning(cmd.Context(), store, wire.TCP{}, ident.NodeName(args[0])); err != nil {
-				return err
-			}
-			volumes, spared, err := admin.LostOnce(cmd.Context(), store, ident.NodeName(args[0]))
-			if err != nil {
-				return err
-			}
-			if spared != nil {
-				advice := fmt.Sprintf("%s has been replaced, and its earlier volume is gone from the cluster. If the disk of the new %[1]s "+
-					"is gone too, run `shoal node lost %s`", args[0], spared.VolumeName())
-				if spared.State == config.Down {
-					return errors.New(advice)
-				} else if runs, err := admin.Runs(cmd.Context(), store, wire.TCP{}, spared); !runs {
-					return errors.Join(err, errors.New(advice))
-				}
-				fmt.Fprintln(cmd.OutOrStdout(), advice+".")
-			} else if len(volumes) == 0 {
-				fmt.Fprintf(cmd.OutOrStdout(), "%s has already left the cluster.\n", args[0])
-			}
-			for _, volume := range volumes {
-				fmt.Fprintf(cmd.OutOrStdout(), "Volume %v of %s is declared lost.\n", volume, args[0])
-			}
-			return nil
+			return runLost(cmd.Context(), cmd.OutOrStdout(), store, wire.TCP{}, ident.NodeName(args[0]))
 		},
 	}
 	cmd.Flags().StringVar(&target.dir, "dir", "", dirUsage)
 	addBucketFlags(cmd, &target.bucket)
 	cmd.MarkFlagsMutuallyExclusive("dir", "bucket")
 	return cmd
+}
+
+func runLost(ctx context.Context, out io.Writer, store bucket.Bucket, network wire.Network, name ident.NodeName) error {
+	if err := admin.RefuseIfRunning(ctx, store, network, name); err != nil {
+		return err
+	}
+	volumes, spared, err := admin.LostOnce(ctx, store, name)
+	if err != nil {
+		return err
+	}
+	if spared != nil {
+		advice := fmt.Sprintf("%s has been replaced, and its earlier volume is gone from the cluster. If the disk of the new %[1]s "+
+			"is gone too, run `shoal node lost %s`", name, spared.VolumeName())
+		if spared.State == config.Down {
+			return errors.New(advice)
+		} else if runs, err := admin.Runs(ctx, store, network, spared); !runs {
+			return errors.Join(err, errors.New(advice))
+		}
+		fmt.Fprintln(out, advice+".")
+	} else if len(volumes) == 0 {
+		fmt.Fprintf(out, "%s has already left the cluster.\n", name)
+	}
+	for _, volume := range volumes {
+		fmt.Fprintf(out, "Volume %v of %s is declared lost.\n", volume, name)
+	}
+	return nil
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/shoal-fs/shoal/internal/fsck"
 	"github.com/shoal-fs/shoal/internal/ident"
+	"github.com/shoal-fs/shoal/internal/knownbug"
 	"github.com/shoal-fs/shoal/internal/simcluster"
 )
 
@@ -60,6 +61,32 @@ func TestPartialAndResumedChecks(t *testing.T) {
 		}
 		if left, _ := os.ReadDir(saved); len(left) > 0 {
 			t.Errorf("%d results are left for the next check", len(left))
+		}
+	})
+}
+
+func TestAResumedCheckSeesDamageFromAfterItsInterruption(t *testing.T) {
+	knownbug.Open(t, "O59")
+	simulateAlone(t, simcluster.Options{Seed: 97, Shards: 1}, func(w *world) {
+		w.put(ident.Root, "frame", 1000)
+		w.must(w.Admin().Flush(w.ctx, nil))
+		saved, interrupted := t.TempDir(), t.TempDir()
+		_, err := asOperator(w, func(ctx context.Context, o fsck.Options) (*fsck.Report, error) {
+			o.Resume, o.Progress = saved, func(now fsck.Progress) {
+				if now.Step == "shards" && now.Done == 1 { // a kill at this moment would leave the folder so
+					w.must(os.CopyFS(interrupted, os.DirFS(saved)))
+				}
+			}
+			return fsck.Check(ctx, o)
+		})
+		w.must(err)
+		w.damage(contents("frame", 1000), flip)
+		report, err := asOperator(w, func(ctx context.Context, o fsck.Options) (*fsck.Report, error) {
+			o.Resume = interrupted
+			return fsck.Check(ctx, o)
+		})
+		if w.must(err); len(report.Problems) == 0 {
+			w.Error("nothing is wrong")
 		}
 	})
 }

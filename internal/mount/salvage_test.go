@@ -15,23 +15,33 @@ import (
 	"github.com/shoal-fs/shoal/internal/knownbug"
 )
 
-// salvageable returns a mount of a cluster of its own. salvage loses all that has changed since flush, with every journal.
-func salvageable(t *testing.T) (a folder, flush func(), salvage func(beforeNodes func())) {
+// ownCluster returns a mount of a cluster that no other test uses. shoal runs a command on that.
+func ownCluster(t *testing.T) (_ context.Context, c *devcluster.Cluster, a folder, shoal func(args ...string)) {
 	t.Parallel()
 	needCluster(t)
 	dir, err := os.MkdirTemp(scratch, "farm-")
 	must(t, err)
 	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
 	t.Cleanup(cancel)
-	c, err := devcluster.Up(ctx, devcluster.Options{Dir: dir, Binary: program, Nodes: 3, Shards: 1, DieWithCaller: true})
+	c, err = devcluster.Up(ctx, devcluster.Options{Dir: dir, Binary: program, Nodes: 3, Shards: 1, DieWithCaller: true})
 	must(t, err)
 	t.Cleanup(func() { must(t, errors.Join(c.Abort(), os.RemoveAll(dir))) })
-	shoal := func(args ...string) {
+	shoal = func(args ...string) {
 		t.Helper()
 		if said, err := exec.CommandContext(ctx, program, append(args, "--dir", dir)...).CombinedOutput(); err != nil {
 			t.Fatalf("shoal %v: %v: %s", args, err, said)
 		}
 	}
+	point, err := os.MkdirTemp(scratch, "mnt-")
+	must(t, err)
+	self, err := os.Executable()
+	must(t, errors.Join(err, os.Symlink(self, installedFor(point))))
+	return ctx, c, folder{mounted: startChild(t, c, kept, point, c.CredentialFile(creds.Client), nil), t: t, root: point}, shoal
+}
+
+// salvageable returns a mount of a cluster of its own. salvage loses all that has changed since flush, with every journal.
+func salvageable(t *testing.T) (a folder, flush func(), salvage func(beforeNodes func())) {
+	ctx, c, a, shoal := ownCluster(t)
 	flush = func() {
 		shoal("flush")
 		must(t, c.Fault(ctx, devcluster.Kill, "bucket")) // so that nothing more is flushed
@@ -46,11 +56,7 @@ func salvageable(t *testing.T) (a folder, flush func(), salvage func(beforeNodes
 		beforeNodes()
 		must(t, c.Scale(ctx, 3))
 	}
-	point, err := os.MkdirTemp(scratch, "mnt-")
-	must(t, err)
-	self, err := os.Executable()
-	must(t, errors.Join(err, os.Symlink(self, installedFor(point))))
-	return folder{mounted: startChild(t, c, kept, point, c.CredentialFile(creds.Client), nil), t: t, root: point}, flush, salvage
+	return a, flush, salvage
 }
 
 func TestAnIdleDescriptorFromBeforeASalvageBindsNoLaterJob(t *testing.T) {
