@@ -18,7 +18,7 @@
 | `shoal start --addr` after a restore asks for `--bucket` | Reproduced on real processes, and no bug. It asks only if the backup lacks a revocation that is noted beside the credential, since only the bucket's history can tell whether that still holds. It changes nothing, and with `--bucket` the start works and the credential stays out. After a plain stop `--addr` is enough |
 | A salvage that is killed after its last step cannot print its report again | Fixed: [O47](bugs/O47-a-killed-salvage-loses-its-report.md) |
 | A republished file can still lose both versions in a salvage ([O15](bugs/O15-republished-file-vanishes.md)) | Reproduced, and open. The salvage lists the file only if its own shard describes the lost write |
-| "Mount again" after a restore does not work as written (the tester of the operator's tools, a model) | The manual was wrong. The fstab helper leaves a live mount alone, and plain `umount` waits in its `stat` of the folder. It now says to use `umount -c` first |
+| "Mount again" after a restore does not work as written (the tester of the operator's tools, a model) | The manual was wrong. The fstab helper leaves a live mount alone, and plain `umount` waits in its `stat` of the folder. It now says to use `umount -c` first. The wait is open as [O61](bugs/O61-umount-waits-after-a-restore.md) |
 | `credential issue` on a file that has been revoked reports success | Fixed: [O53](bugs/O53-a-revoked-file-is-issued-again.md) |
-| `--start-empty 0` gives a root that is open to all | By reading, true: it is made as a new tree's is. The old folders go to a `lost+found` that only root may enter, so nothing is exposed. The manual now says so |
-| `fsck --resume` uses results of any age | By reading, true, and what the flag is for. They are dropped once a check is complete, and belong to one life of the tree. The manual now says that damage since then is not seen |
+| `--start-empty 0` gives a root that is open to all | Fixed: [O56](bugs/O56-start-empty-opens-the-root.md) |
+| `fsck --resume` uses results of any age | Open: [O59](bugs/O59-a-resumed-check-uses-old-results.md) |

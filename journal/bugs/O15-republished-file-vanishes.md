@@ -14,7 +14,7 @@
 
 **What that left.** If the folder's shard had not flushed for over two minutes, as with a long `--flush-after`, the old file was purged before any disk was lost. The salvage then brought back a name with no file.
 
-An orphan that a rename on another shard has replaced now says so in the queue. Before its purge the owner asks that shard for a checkpoint of all that it has done or promised. Such requests share one checkpoint every 10 s. Without an answer the orphan stays, and others go on, unless over 4,096 wait on that shard. A plain unlink needs none of this: if it sticks, the user has what they asked for. Tests: `fsck.TestARepublishedFileOutlivesASalvageThoughItsFolderFlushesLate` and `TestAShardThatCannotStoreItsNamesStopsNoOtherPurge`.
+An orphan that a rename on another shard has replaced now says so in the queue. Before its purge the owner asks that shard for a checkpoint of all that it has done or promised. Such requests share one checkpoint every 10 s. Without an answer the orphan stays, and others go on, unless over 4,096 wait on that shard. A plain unlink was left out at first, which was [wrong](O63-a-saved-file-loses-both-versions.md). Tests: `fsck.TestARepublishedFileOutlivesASalvageThoughItsFolderFlushesLate` and `TestAShardThatCannotStoreItsNamesStopsNoOtherPurge`.
 
 It costs a call between owners for each such purge, up to 10 s more before it, and at most one PUT every 10 s for a folder's shard. Replaced files keep their room while the bucket is down. Not measured.
 

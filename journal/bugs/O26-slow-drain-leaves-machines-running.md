@@ -10,4 +10,4 @@
 
 **Test.** `autoscale.TestASlowDrainKeepsNoDrainedMachineRunning`.
 
-**Cost.** None. An autoscaler that is killed meanwhile still forgets them.
+**Cost.** None. An autoscaler that was killed meanwhile still forgot them, until [O58](O58-autoscaler-leaves-machines-running.md).

@@ -8,6 +8,6 @@
 
 **Fix.** It also fails if the node neither listens nor writes to the bucket. The error gives the `NAME@VOLUME` to use.
 
-**Test.** `admin.TestANodeThatNobodyIsLeftToMarkDownDoesNotRun`. The command's exit code was checked on real processes, before and after. That check is not kept, since another process can take a dead node's port.
+**Test.** `admin.TestANodeThatNobodyIsLeftToMarkDownDoesNotRun`. `cli.TestLostFailsIfItGivesUpNothingOfANodeThatIsGone` checks the command's outcome on a simulated network, since another process can take a real dead node's port.
 
 **Cost.** 6 s more in that case.
