@@ -209,26 +209,18 @@ func (f *File) Sync() error {
 	if err := f.checkOpen(); err != nil || f.checkWritable() != nil {
 		return f.fail("sync", err)
 	}
-	return f.fail("sync", f.checkKept())
-}
-
-func (f *File) checkKept() error {
 	inode, _, err := f.fsys.client.Stat(f.fsys.ctx, f.inner.Ino())
-	if err != nil {
-		return err
+	if err == nil {
+		err = f.inner.CheckKept(f.fsys.ctx, f.fsys.user, inode.Version)
 	}
-	return f.inner.CheckKept(f.fsys.ctx, f.fsys.user, inode.Version)
+	return f.fail("sync", err)
 }
 
-// Close lets the cluster purge the file once it has been removed. If a change has been made through f, it fails as Sync
-// would. The file is closed in any case.
+// Close lets the cluster purge the file once it has been removed. It fails only if the file is closed already.
 func (f *File) Close() error {
 	if f.closed.Swap(true) {
 		return f.fail("close", fs.ErrClosed)
 	}
-	defer f.inner.Close()
-	if f.inner.ReliesOn() == 0 {
-		return nil
-	}
-	return f.fail("close", f.checkKept())
+	f.inner.Close()
+	return nil
 }

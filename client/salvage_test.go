@@ -6,11 +6,12 @@ import (
 
 	"github.com/shoal-fs/shoal/client"
 	"github.com/shoal-fs/shoal/internal/ident"
+	"github.com/shoal-fs/shoal/internal/knownbug"
 	"github.com/shoal-fs/shoal/internal/salvage"
 	"github.com/shoal-fs/shoal/internal/simcluster"
 )
 
-func TestSyncAndCloseTellOfASalvage(t *testing.T) {
+func TestSyncTellsOfASalvage(t *testing.T) {
 	withClients(t, func(t *testing.T, cluster *simcluster.Cluster, a, _ *client.FS) {
 		frame := must(a.Create("frame"))
 		defer frame.Close()
@@ -25,6 +26,19 @@ func TestSyncAndCloseTellOfASalvage(t *testing.T) {
 		cluster.Start(simcluster.AllNodes)
 		expect(t, frame.Sync(), syscall.EIO)
 		expect(t, unborn.Sync(), syscall.ESTALE)
+	})
+}
+
+func TestCloseTellsOfASalvage(t *testing.T) {
+	knownbug.Open(t, "O49")
+	withClients(t, func(t *testing.T, cluster *simcluster.Cluster, a, _ *client.FS) {
+		frame := must(a.Create("frame"))
+		expect(t, cluster.Admin().Flush(t.Context(), nil), nil)
+		must(frame.Write([]byte("lost")))
+
+		cluster.Wipe(simcluster.AllNodes)
+		expect(t, must(salvage.Examine(t.Context(), cluster.Bucket, ident.SeededRandom(1), nil)).Apply(t.Context()), nil)
+		cluster.Start(simcluster.AllNodes)
 		expect(t, frame.Close(), syscall.EIO)
 	})
 }

@@ -12,12 +12,14 @@ A second tester, a model, found that this missed the usual case: a new file that
 
 That still asked nobody while the shard was silent, and `close` never told. The second tester showed it for 20 jobs of 20, between the salvage and the nodes' return.
 
-A mount holds a lease on the size of each open file, and a salvage outlasts every lease. So `fsync` now waits for that lease if it has run out, and then goes by the version that came with it. `close` makes the same check. It waits only in the process that made the descriptor's last write. The Go client's `Close` does what `Sync` does, if a change has been made through the file.
+A mount holds a lease on the size of each open file, and a salvage outlasts every lease. So `fsync` now waits for that lease if it has run out, and then goes by the version that came with it. `close` makes the same check. It waits only in the process that made the descriptor's last write.
 
-**Tests.** `mount.TestAMountGoesBackWithASalvage`, `TestASyncOrACloseBeforeTheNodesAreBackTellsOfASalvage`, `client.TestSyncAndCloseTellOfASalvage` and `fsck.TestCheckingForASalvageChangesNothing`.
+**Tests.** `mount.TestAMountGoesBackWithASalvage`, `TestASyncOrACloseBeforeTheNodesAreBackTellsOfASalvage`, `client.TestSyncTellsOfASalvage` and `fsck.TestCheckingForASalvageChangesNothing`.
 
-**Cost.** In an outage, `fsync` of a descriptor that is open for writing waits, and so does the writer's `close`. A process that exits with such a descriptor takes 5 s longer for each. While the lease lasts neither sends a message, except for a descriptor from before a power cut. The Go client's `Sync`, and `Close` after a change, take a round trip unless the inode is cached, and wait in an outage. Not measured.
+**Cost.** In an outage, `fsync` of a descriptor that is open for writing waits, and so does the writer's `close`. A process that exits with such a descriptor takes 5 s longer for each. While the lease lasts neither sends a message, except for a descriptor from before a power cut. The Go client's `Sync` takes a round trip unless the inode is cached, and waits in an outage. Not measured.
 
 **Passed over.** Having every `close` wait. Each child closes what it has inherited, so a program with a log in the tree could start no command in an outage, not even the salvage.
 
-**Not covered.** A call that returns before the salvage has begun, while the lease lasts, is like one just before the loss. While the shard is silent, `close` does not wait in a process that has only stored through a mapping, or that has not written since another did or since the serving process was replaced.
+**Undone.** The Go client's `Close` was made to do what `Sync` does, after a change. The simulator then failed at once: a program that has cancelled its context still closes its files, and got an error from each. Hiding that error would be a success that nobody had checked.
+
+**Left (open).** That `Close`: `client.TestCloseTellsOfASalvage` is expected to fail. A call that returns before the salvage has begun, while the lease lasts, is like one just before the loss. While the shard is silent, `close` does not wait in a process that has only stored through a mapping, or that has not written since another did or since the serving process was replaced.
