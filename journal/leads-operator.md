@@ -22,3 +22,6 @@
 | `credential issue` on a file that has been revoked reports success | Fixed: [O53](bugs/O53-a-revoked-file-is-issued-again.md) |
 | `--start-empty 0` gives a root that is open to all | Fixed: [O56](bugs/O56-start-empty-opens-the-root.md) |
 | `fsck --resume` uses results of any age | Open: [O59](bugs/O59-a-resumed-check-uses-old-results.md) |
+| After a salvage `status` said that programs get EIO, while none did (a tester, a model) | Not followed up, for lack of time |
+| `fsck` twice named damaged files that read without an error (the same tester) | Not reproduced. That is expected of a file whose lost writes a salvage has undone, and of one whose sound bytes are still in a cache. Which it was is not known |
+| A flushed file with two names was lost once after a salvage, with a half-done link and rename and then a removal (the same tester) | Not reproduced. [O62](bugs/O62-a-repair-misses-a-moving-name.md) and [O63](bugs/O63-a-saved-file-loses-both-versions.md) are near it, and were fixed afterwards. Whether either was its cause is not known |

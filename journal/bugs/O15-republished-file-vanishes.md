@@ -29,3 +29,5 @@ On real processes with `--flush-after 1h`, every journal was lost three minutes 
 **What is open.** Any checkpoint can have a rename without the new file's bytes. If that file's shard describes the write, the salvage lists it (`fsck.TestASalvageListsARepublishedFileWhoseNewBytesAreLost`). If it is another shard, with a checkpoint from before the write, the file is short and nothing lists it: `fsck.TestARepublishedFileKeepsOneVersionOrIsListed` is expected to fail. Both changes are from after the salvage's time.
 
 Nothing was built for that. A flush before the purge would not help, since the old file has lost its name long before. A salvage would have to undo the rename, and no stored record ties the old file to the new, so it needs a new format.
+
+A later tester, a model, met it three minutes after the rename, with `--flush-after 4m`. The checkpoint that a purge asks for stores names and flushes no bytes, so the window lasts until the next flush. Having that checkpoint flush too would shorten it only where the new file is on its folder's shard, and would upload frames that are about to be deleted. It was not built.
