@@ -2,6 +2,8 @@ package tier
 
 import (
 	"cmp"
+	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -69,6 +71,16 @@ func (f *failures) succeeded(r request) {
 	}
 	if last, found := f.latest[r.verb]; found && (r.verb == "get" && r.key == last.key || r.verb != "get" && r.size >= last.size) {
 		delete(f.latest, r.verb)
+	}
+}
+
+// ended lets a success of any size disprove a PUT that had only timed out when it was given up. None as large may follow it.
+func (f *failures) ended(r request) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if last := f.latest[r.verb]; last.request == r && errors.Is(last.cause, context.DeadlineExceeded) {
+		last.size = 0
+		f.latest[r.verb] = last
 	}
 }
 

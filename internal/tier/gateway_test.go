@@ -116,3 +116,20 @@ func TestAnOutageThatSwallowsRequestsEarnsThemNoMoreTime(t *testing.T) {
 		}
 	})
 }
+
+// Its shard has been handed off just as the outage ends, so no PUT of that size may follow.
+func TestAPutThatTimedOutAndIsGivenUpIsForgottenAtTheNextSuccess(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := bucket.NewMemory(bucket.MemoryOptions{Stalls: 1})
+		tier := newTier(b, Options{})
+		ctx, cancel := context.WithTimeout(t.Context(), 90*time.Second)
+		defer cancel()
+		if tier.gateway.put(ctx, "pack", make([]byte, 1<<20)) == nil || len(tier.Failing()) == 0 {
+			t.Fatal("the outage is not reported")
+		}
+		b.SetOptions(slowBucket)
+		if check(t, tier.gateway.put(t.Context(), "run", []byte{1})); len(tier.Failing()) > 0 {
+			t.Errorf("it still reports %v", tier.Failing())
+		}
+	})
+}
