@@ -8,6 +8,6 @@
 
 **Fix.** Each no also moves the ticket's position on, in the receipt too. The shard must then serve for minutes more before it can drop anything later.
 
-**Test.** `simulation.TestWritesThatHaveLongWaitedOutlastASecondFault`, both of whose writes were seen to fail without the fix.
+**Test.** `simulation.TestWritesThatHaveLongWaitedOutlastASecondFault`, both of whose writes were seen to fail without the fix. In the finder's case with a crash, all twelve writers now finish.
 
 **Cost.** Eight more bytes of a receipt, which now fills its room.
