@@ -270,7 +270,36 @@ func TestTwoHoldersThatUpgradeASharedFlockTakeTurns(t *testing.T) {
 	})
 }
 
+func TestAGrantedUpgradeHasLetNoRivalIn(t *testing.T) {
+	withPair(t, func(ctx context.Context, p pair) {
+		ino := p.create(ctx, "db", nil).Ino()
+		var (
+			upgrades atomic.Int32
+			jobs     sync.WaitGroup
+		)
+		for job, c := range []*fsclient.Client{p.a, p.b, p.a, p.b} {
+			f := c.Open(ino)
+			flock := func(kind fsop.LockType) fsop.Lock { return fsop.Lock{Flock: true, Owner: uint64(job), Type: kind} }
+			jobs.Go(func() {
+				for round := range 100 {
+					if f.TryLock(ctx, flock(fsop.Shared)) == nil {
+						if seen := upgrades.Load(); f.TryLock(ctx, flock(fsop.Exclusive)) == nil && upgrades.Add(1) != seen+1 {
+							p.Error("a rival had the lock between a shared one and its upgrade")
+						}
+						p.want(f.TryLock(ctx, flock(fsop.Unlocked)), nil)
+					}
+					time.Sleep(time.Duration(round*(job+1)%17) * time.Millisecond)
+				}
+			})
+		}
+		if jobs.Wait(); upgrades.Load() == 0 {
+			p.Error("no upgrade was granted")
+		}
+	})
+}
+
 func TestARefusedUpgradeGivesASharedFlockUp(t *testing.T) {
+	knownbug.Open(t, "L38")
 	withPair(t, func(ctx context.Context, p pair) {
 		first := p.create(ctx, "db", nil)
 		second := p.b.Open(first.Ino())

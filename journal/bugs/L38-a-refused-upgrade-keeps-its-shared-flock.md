@@ -1,4 +1,4 @@
-# Two jobs that polled to upgrade a shared `flock` never got it
+# Two jobs that poll to upgrade a shared `flock` never get it (open)
 
 **Found by** the tester of the mount, a model.
 
@@ -6,8 +6,8 @@
 
 **Cause.** Linux gives the old `flock` up before it looks for conflicts (`flock_lock_inode` in `fs/locks.c`). The fix of [L4](L4-flock-upgrade-hangs.md) did so only for a call that waits.
 
-**Fix.** Any `flock` that is refused gives up what its file holds.
+**Fix.** None. One was built and undone: any refused `flock` gave up what its file held. That [lost updates](L39-a-granted-upgrade-had-let-a-writer-in.md).
 
-**Test.** `fsclient.TestARefusedUpgradeGivesASharedFlockUp`, seen to fail without the fix.
+**Passed over.** Giving it up only after the last refusal. If the serving process crashes just then, the replayed call can be granted, with the same loss. And it could drop what another thread has just been granted ([L13](L13-a-waiting-flock-drops-another-threads-lock.md)).
 
-**Cost.** One more change for a refused upgrade. A program that went on under its shared lock after that now has none, as on a local disk.
+**Test.** `fsclient.TestARefusedUpgradeGivesASharedFlockUp` is expected to fail.
