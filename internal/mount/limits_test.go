@@ -255,7 +255,7 @@ func TestAFaultPastTheEndBesideALateTruncationGivesNoZeros(t *testing.T) {
 // After fallocate the kernel gives no notice of a truncation. The other mount then keeps the lease on the pages that lowering the size takes.
 func TestAFileThatIsReadShrinksWithAnUnannouncedTruncation(t *testing.T) {
 	knownbug.Race(t, "A25")
-	wantSizeOfStoredFile(t, true, false)
+	wantSizeOfStoredFile(t, true, false, false)
 }
 
 // Each piece takes the write lease, and the fault for the next one waits until the mount has taken the call for over.

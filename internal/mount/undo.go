@@ -37,7 +37,7 @@ func (fs *fileSystem) noteProbe(r *request, n *node) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	fresh := unseen != nil && n.writable > 0 && fs.refreshSize(r, n)
-	if unseen != nil || call.Truncates() {
+	if unseen != nil || call.Truncates() || call.OnlyWalks() { // as an open with O_TRUNC does
 		fs.prepareTruncation(n)
 		fs.yieldPages(r.Context(), n)
 	}

@@ -537,7 +537,7 @@ func TestLookupsKeepNoOldSize(t *testing.T) {
 }
 
 // wantSizeOfStoredFile has b truncate a log under a write lease. The kernel of a has had a page of it, and must have the new size.
-func wantSizeOfStoredFile(t *testing.T, stillReads, announced bool) {
+func wantSizeOfStoredFile(t *testing.T, stillReads, announced, byOpen bool) {
 	b, a := twoMounts(t, mount.RuleShortSettling, mount.RuleNoGates)
 	for round := range 5 {
 		name := fmt.Sprint(round)
@@ -552,19 +552,28 @@ func wantSizeOfStoredFile(t *testing.T, stillReads, announced bool) {
 		if !announced {
 			must(t, unix.Fallocate(int(file.Fd()), 0, 0, 1)) // after which the kernel sends no probe
 		}
-		poke(t, view, 0, "A")
-		must(t, file.Truncate(2))
-		wantEqual(t, "the kernel's size", kernelsSize(t, log), 2)
-		wantEqual(t, "the bytes", readAt(t, file, 0, 10), "A ")
+		left := ""
+		if poke(t, view, 0, "A"); byOpen {
+			b.open(name, os.O_WRONLY|os.O_TRUNC)
+		} else {
+			left = "A "
+			must(t, file.Truncate(2))
+		}
+		wantEqual(t, "the kernel's size", kernelsSize(t, log), int64(len(left)))
+		wantEqual(t, "the bytes", readAt(t, file, 0, 10), left)
 	}
 }
 
 func TestALogThatIsNoLongerReadShrinksWithAMappedFilesTruncation(t *testing.T) {
-	wantSizeOfStoredFile(t, false, false)
+	wantSizeOfStoredFile(t, false, false, false)
 }
 
 func TestAFileThatIsReadShrinksWithAMappedFilesTruncation(t *testing.T) {
-	wantSizeOfStoredFile(t, true, true)
+	wantSizeOfStoredFile(t, true, true, false)
+}
+
+func TestAFileThatIsReadShrinksWhenAnOpenEmptiesAMappedFile(t *testing.T) {
+	wantSizeOfStoredFile(t, true, true, true)
 }
 
 // A successor cannot know whether the keeper has raised the size to this offset, at which an append would then be sent.
