@@ -84,6 +84,29 @@ func TestAMachineWhoseStopFailedComesBack(t *testing.T) {
 	})
 }
 
+func TestAMachineThatIsWantedBackDuringItsDrainComesBack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		up, joined := true, false
+		fleet := &autoscale.Machines{
+			Prefix: "n", Zones: []ident.Zone{"a"}, JoinPatience: 5 * time.Minute, Log: slog.New(slog.DiscardHandler),
+			Drain: func(context.Context, ...ident.NodeName) error { return nil },
+			Stop:  func(context.Context, ident.NodeName, ident.Zone) error { up = false; return nil },
+			Start: func(context.Context, ident.NodeName, ident.Zone) error {
+				up, joined = true, joined || !up
+				return nil
+			},
+		}
+		nodes := []admin.NodeStatus{{Name: "n0", State: "active"}, {Name: "n1", State: "draining", Leaving: true}}
+		for minutes := 0; !joined; minutes, nodes = minutes+1, nodes[:1] {
+			if minutes == 20 {
+				t.Fatal("the node never comes back")
+			}
+			_ = fleet.Resize(t.Context(), &admin.Status{Healthy: true, Nodes: nodes, Parked: []ident.NodeName{"n1"}}, 2)
+			time.Sleep(time.Minute)
+		}
+	})
+}
+
 func TestAMachineThatAnEarlierAutoscalerHasDrainedIsStopped(t *testing.T) {
 	stops := 0
 	fleet := &autoscale.Machines{

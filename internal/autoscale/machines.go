@@ -50,7 +50,7 @@ type Machines struct {
 
 	startDue map[int]time.Time // for each wanted number whose node is not up
 	stopDue  map[int]time.Time // for each number whose drain has begun, until Stop has succeeded
-	// unstopped has the numbers that were wanted back before a Stop had succeeded. Their machines may be up without a node.
+	// unstopped has the numbers whose drain no Stop has followed with success. Their machines may be up without a node.
 	unstopped map[int]bool
 	withheld  []ident.NodeName          // as last logged
 	foreign   map[ident.NodeName]string // the claims of other places
@@ -110,6 +110,9 @@ func (m *Machines) Resize(ctx context.Context, status *admin.Status, size int) e
 	m.doomed = slices.DeleteFunc(m.doomed, func(name ident.NodeName) bool {
 		return !slices.Contains(status.Parked, name) || slices.ContainsFunc(status.Nodes, func(n admin.NodeStatus) bool { return n.Name == name })
 	})
+	for number, n := range nodes {
+		m.unstopped[number] = slices.Contains(status.Parked, n.Name) // it exits once it has drained
+	}
 	// A node that is back, or is wanted back, has a journal that may be needed again.
 	maps.DeleteFunc(m.stopDue, func(number int, _ time.Time) bool {
 		_, back := nodes[number]
@@ -159,7 +162,6 @@ func (m *Machines) startMissing(ctx context.Context, nodes map[int]admin.NodeSta
 			}
 		case known && n.State != config.Down.String():
 			delete(m.startDue, number)
-			delete(m.unstopped, number)
 		case !known && awaited && m.unstopped[number] && !time.Now().Before(m.startDue[number]): // Start may have found it up
 			delete(m.startDue, number)
 			delete(m.unstopped, number)
