@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/shoal-fs/shoal/internal/clock"
 	"github.com/shoal-fs/shoal/internal/devcluster"
 )
 
@@ -129,6 +130,31 @@ func TestCloseDoesNotWaitForAnUnansweredLock(t *testing.T) {
 	f.fault(devcluster.Heal, "mount-1")
 	must(t, <-got)
 	wantError(t, unix.Flock(int(f.a.open("db", os.O_RDWR).Fd()), unix.LOCK_SH|unix.LOCK_NB), unix.EAGAIN)
+}
+
+// Nobody hears how the closes of an exit end. One that waited would take 5 s.
+func TestAJobThatHasWrittenFilesExitsDuringACut(t *testing.T) {
+	f := startFarm(t)
+	job := exec.Command("bash", "-c", `for i in {1..40}; do exec {fd}>"$1/$i"; echo x >&$fd; done; echo; read -r`, "-", f.b.root)
+	stdin, err := job.StdinPipe()
+	must(t, err)
+	stdout, err := job.StdoutPipe()
+	must(t, errors.Join(err, job.Start()))
+	_, err = stdout.Read(make([]byte, 1))
+	must(t, err)
+	f.fault(devcluster.Cut, "mount-1")
+	time.Sleep(clock.LeaseTerm + time.Second)
+	exited := make(chan error, 1)
+	go func() { exited <- job.Wait() }()
+	_, err = stdin.Write([]byte("\n"))
+	must(t, err)
+	select {
+	case err := <-exited:
+		must(t, err)
+	case <-time.After(30 * time.Second):
+		t.Error("the job has not gone")
+	}
+	f.fault(devcluster.Heal, "mount-1")
 }
 
 func TestClosingAnyDescriptorEndsAnFcntlLock(t *testing.T) {

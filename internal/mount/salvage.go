@@ -26,11 +26,11 @@ func (fs *fileSystem) checkKept(r *request, h *handle) error {
 	return h.CheckKept(r.Context(), userOf(r), newest)
 }
 
-// checkKeptAtClose lets only the process that has made the last write wait. Others, such as a child that closes what it
-// has inherited, learn of a salvage once the mount has heard from the shard.
+// checkKeptAtClose lets only the process that has made the last write wait, and not as it exits. Others, such as a child
+// that closes what it has inherited, learn of a salvage once the mount has heard from the shard.
 func (fs *fileSystem) checkKeptAtClose(r *request, h *handle, closer uint64) error {
 	switch {
-	case h.writer.Load() == closer || h.node.isSizeLeased():
+	case h.node.isSizeLeased() || h.writer.Load() == closer && r.Thread().GoesOn():
 		return fs.checkKept(r, h)
 	case h.writes() && h.node.gone.Load():
 		return unix.EIO

@@ -87,6 +87,15 @@ func (id ID) Fate() Fate {
 	return fate
 }
 
+// GoesOn reports whether the thread is known to return from its call, and not to be exiting.
+func (id ID) GoesOn() bool {
+	if !id.IsVisible() {
+		return false
+	}
+	s, err := id.state()
+	return err == nil && s.flags&flagExiting == 0
+}
+
 // ServesTheKilled reports whether the thread is copying to or from the memory of a process that has been killed.
 func (id ID) ServesTheKilled() bool {
 	call, err := id.WaitingCall()
