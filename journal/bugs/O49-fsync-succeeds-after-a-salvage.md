@@ -16,10 +16,10 @@ A mount holds a lease on the size of each open file, and a salvage outlasts ever
 
 **Tests.** `mount.TestAMountGoesBackWithASalvage`, `TestASyncOrACloseBeforeTheNodesAreBackTellsOfASalvage`, `client.TestSyncTellsOfASalvage` and `fsck.TestCheckingForASalvageChangesNothing`.
 
-**Cost.** In an outage, `fsync` of a descriptor that is open for writing waits, and so does the writer's `close`. A process that exits with such a descriptor takes 5 s longer for each. While the lease lasts neither sends a message, except for a descriptor from before a power cut. The Go client's `Sync` takes a round trip unless the inode is cached, and waits in an outage. Not measured.
+**Cost.** In an outage, `fsync` of a descriptor that is open for writing waits, and so does the writer's `close`. At first an exit waited too: [O66](O66-an-exit-waits-for-each-written-file.md). While the lease lasts neither sends a message, except for a descriptor from before a power cut. The Go client's `Sync` takes a round trip unless the inode is cached, and waits in an outage. Not measured.
 
 **Passed over.** Having every `close` wait. Each child closes what it has inherited, so a program with a log in the tree could start no command in an outage, not even the salvage.
 
 **Undone.** The Go client's `Close` was made to do what `Sync` does, after a change. The simulator then failed at once: a program that has cancelled its context still closes its files, and got an error from each. Hiding that error would be a success that nobody had checked.
 
-**Left (open).** That `Close`: `client.TestCloseTellsOfASalvage` is expected to fail. A call that returns before the salvage has begun, while the lease lasts, is like one just before the loss. While the shard is silent, `close` does not wait in a process that has only stored through a mapping, or that has not written since another did or since the serving process was replaced.
+**Left (open).** That `Close`: `client.TestCloseTellsOfASalvage` is expected to fail. A call that returns before the salvage has begun, while the lease lasts, is like one just before the loss. While the shard is silent, `close` does not wait in a process that has only stored through a mapping, truncated or allocated, that the mount cannot see, or that has not written since another did or since the serving process was replaced. A third tester, a model, showed most of those.

@@ -8,7 +8,9 @@
 
 **Fix.** If such a node has not joined `--join-timeout` after its `--start`, it is drained, stopped and started again.
 
-**Test.** `autoscale.TestAMachineWhoseStopFailedComesBack`. The tester's case passes on real processes.
+Another tester, a model, found the same for a node that is wanted back while it still drains, after a slow drain or the autoscaler's restart. It is treated alike.
+
+**Tests.** `autoscale.TestAMachineWhoseStopFailedComesBack` and `TestAMachineThatIsWantedBackDuringItsDrainComesBack`. The first tester's case passes on real processes.
 
 **Cost.** None for other nodes.
 

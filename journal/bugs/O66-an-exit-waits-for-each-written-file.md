@@ -1,0 +1,13 @@
+# In an outage, a job's exit took 5 s for each file that it had written
+
+**Found by** a tester of the fix of [O49](O49-fsync-succeeds-after-a-salvage.md), a model.
+
+**How it showed.** With the cluster silent, a job with eight written files handled SIGTERM by exiting, and outlived SIGKILL by 39 s.
+
+**Cause.** That fix has a writer's `close` wait. An exit closes its descriptors one at a time, and takes no signal.
+
+**Fix.** A `close` does not wait if its thread is exiting, since nobody hears the result. Nor does it if the mount cannot see the caller, since it could not tell.
+
+**Test.** `mount.TestAJobThatHasWrittenFilesExitsDuringACut`.
+
+**Cost.** A writer outside the mount's PID namespace is not told of a salvage by a `close` before the shard is served again.
