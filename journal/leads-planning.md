@@ -50,7 +50,7 @@ The first run ended after 35 minutes, on [E14](bugs/E14-a-relieved-zone-gets-no-
 Zone `a` is never killed, so its nodes' strikes are never wiped, and they are often kept out. The second and third sixths set the limit, and there the median is that of a node with no shards. The early profile shows no shard's goroutines among its largest groups, and the late one has 147 of each shard's loop.
 That explains the goroutines. It does not wholly explain the memory, which is also 27% over the first sixth's. The live heap kept within its limit, and rose as it did on an [earlier release](earlier-results.md#one-hour). The other node and the mounts passed.
 
-So the rule was wrong, and not only strict: a node that is idle late would also hide a leak. Our first repair dropped each sample of a node that served no shard. The same seed ran its hour again on commit `3997d76` with that rule, at a load of 50 to 130. All 33 million calls were right, and no figure passed its limit. It still failed: `n3` was kept out for nearly all of the fourth sixth, which left 3 samples where 5 are needed. That sixth is not compared with anything, and the count is there to notice a process that has stopped answering. The rule now counts every sample for that, takes its medians from those at work, and needs 10 of these on each side.
+So the rule was wrong, and not only strict: a node that is idle late would also hide a leak. Our first repair dropped each sample of a node that served no shard. The same seed ran its hour again on commit `3997d76` with that rule, at a load of 50 to 130. All 33 million calls were right, and no figure passed its limit. It still failed: `n3` was kept out for nearly all of the fourth sixth, which left 3 samples where 5 are needed. That sixth is not compared with anything, and the count is there to notice a process that has stopped answering. The rule now counts every sample for that, takes its medians from those at work, and needs 10 of these on each side. An independent reader, a model, showed that this would miss a node that leaks while it is idle, so the late median is the higher of those with and without idle samples.
 
 Profiles that were taken every ten minutes of that run rule out the leak.
 

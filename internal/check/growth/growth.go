@@ -3,7 +3,7 @@
 // The run is cut into six periods. The first is left out, since caches fill in it. A figure has grown if its median over
 // the last two periods is above its median over the second and third by more than a fifth, plus its unit's slack.
 // The medians are of a process at work. An idle one holds far less, so its samples would make a level run look like
-// growth if they came early, and hide a leak if they came late.
+// growth if they came early, and hide a leak if they came late. They count only if they raise the late median.
 package growth
 
 import (
@@ -111,9 +111,13 @@ func (l *Log) Trends() (trends []Trend) {
 	defer l.mu.Unlock()
 	for key, periods := range l.samples {
 		early, late := atWork(periods[1:3]...), atWork(periods[4:]...)
+		var allLate []float64
+		for _, s := range slices.Concat(periods[4:]...) {
+			allLate = append(allLate, s.value)
+		}
 		t := Trend{
 			Figure: key.Name, Of: key.of, Samples: len(periods[0]), Compared: min(len(early), len(late)),
-			Late: median(late), Limit: median(early)*(1+tolerance) + key.Slack,
+			Late: max(median(late), median(allLate)), Limit: median(early)*(1+tolerance) + key.Slack,
 		}
 		for i, period := range periods {
 			t.Medians[i], t.Samples = median(atWork(period)), min(t.Samples, len(period))

@@ -48,3 +48,14 @@ func TestLeaksFailAndLevelFiguresPass(t *testing.T) {
 		}
 	}
 }
+
+func TestALeakOfAnIdleProcessFails(t *testing.T) {
+	log, figure := growth.Log{Length: time.Hour}, growth.Figure{Name: "goroutines", Slack: 10}
+	const idleFrom = 45 * time.Minute
+	for at := time.Duration(0); at < log.Length; at += 5 * time.Second {
+		log.Add(at, figure, "n0", 500+300*max(at-idleFrom, 0).Minutes(), at >= idleFrom)
+	}
+	if err := log.Trends()[0].Err(); err == nil || !strings.Contains(err.Error(), "grew") {
+		t.Errorf("the verdict is %v", err)
+	}
+}
