@@ -73,6 +73,31 @@ func TestASalvageCountsTheLostWriteOfAFileWhoseRemovalItUndoes(t *testing.T) {
 	})
 }
 
+// The damaged shard may have a name for the file, so its flushed bytes must stay.
+func TestASalvageThatCannotSearchEveryShardListsAFileWithoutALink(t *testing.T) {
+	simulate(t, simcluster.Options{Seed: 99, Shards: 4, FlushAfter: 20 * time.Second}, func(w *world) {
+		dir := w.apart(1)[0]
+		w.put(dir, "in the damaged run", 0)
+		for i := range 300 {
+			w.put(dir, time.Duration(i).String(), 0)
+		}
+		scratch := w.put(ident.Root, "scratch", 1000)
+		w.must(w.Admin().Flush(w.ctx, nil))
+		time.Sleep(20 * time.Second) // for the deletions
+		w.must(w.c.Remove(w.ctx, root, fsop.Remove{Dir: ident.Root, Name: "scratch"}))
+		w.write(scratch, 0, []byte("lost"))
+		w.awaitCheckpoint(scratch)
+		w.Wipe(simcluster.AllNodes)
+		w.damage([]byte("in the damaged run"), func(object []byte, _ int) []byte {
+			clear(object[:len(object)-2048])
+			return object
+		})
+		if files := w.plan(salvage.Options{}).Shards[scratch.Shard()].Damaged; len(files) != 1 || files[0].Ino != scratch {
+			w.Errorf("the damaged files are %+v", files)
+		}
+	})
+}
+
 // A repair that has looked at the second folder before the move, and looks at the first after it, sees no name.
 func TestAMoveGivesAHalfRemovedFileItsLinkBack(t *testing.T) {
 	simulate(t, simcluster.Options{Seed: 95, Shards: 4}, func(w *world) {

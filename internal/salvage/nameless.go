@@ -24,7 +24,7 @@ func (p *Plan) settleNameless(ctx context.Context) error {
 		return nil
 	}
 	named, err := p.findNamed(ctx, inos)
-	p.revived, p.unnamed = named, map[ident.Ino]bool{}
+	p.unnamed = map[ident.Ino]bool{}
 	for _, ino := range inos {
 		p.unnamed[ino] = err == nil && !named[ino]
 	}
@@ -36,16 +36,16 @@ func (p *Plan) settleNameless(ctx context.Context) error {
 	})
 }
 
-// addDamaged lists a file, if it is known to have a name.
+// addDamaged lists a file, unless it is known to have no name.
 func (s *state) addDamaged(report *Shard, attr *fsop.Attr, what string) {
-	if attr.Nlink > 0 || s.revived[attr.Ino] {
+	if !s.unnamed[attr.Ino] {
 		report.Damaged = append(report.Damaged, File{Ino: attr.Ino, What: what})
-	} else {
+	}
+	if attr.Nlink == 0 {
 		report.nameless = append(report.nameless, attr.Ino)
 	}
 }
 
-// findNamed returns what it has found, with an error too.
 func (p *Plan) findNamed(ctx context.Context, inos []ident.Ino) (map[ident.Ino]bool, error) {
 	ctx, cancel := context.WithTimeout(ctx, pathsTimeout)
 	defer cancel()

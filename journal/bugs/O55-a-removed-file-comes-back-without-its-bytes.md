@@ -10,7 +10,9 @@
 
 **Test.** `fsck.TestASalvageCountsTheLostWriteOfAFileWhoseRemovalItUndoes`. Both of the tester's cases pass on real processes.
 
-**Cost.** Such a salvage reads every name, for up to two minutes, and examines those shards once more. If it cannot search every shard, each such file counts for the time and keeps its older bytes. One whose name was not found is then named only by `fsck`, and a job that has it open reads those bytes without an error.
+**Cost.** Such a salvage reads every name, for up to two minutes, and examines those shards once more. If it cannot search every shard, each such file is treated as one that has a name: it counts for the time, is listed, and has its older bytes again. A job that has it open then reads those, where it would have got EIO. Making it unreadable could destroy flushed bytes that a name leads to.
+
+At first such a file was not listed, which a tester of the fix, a model, found (`fsck.TestASalvageThatCannotSearchEveryShardListsAFileWithoutALink`).
 
 | Passed over | Why |
 | --- | --- |
