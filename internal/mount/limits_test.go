@@ -270,3 +270,43 @@ func TestALongAppendFromAnotherMountsMappingOfItsFileIsPrompt(t *testing.T) {
 	wantEqual(t, "the error", errno, 0)
 	wantEqual(t, "whether it took over 10 s", time.Since(began) > 10*time.Second, false)
 }
+
+// The keeper raises the size, and the reply to a chmod that is late keeps it from being lowered.
+func TestAFaultPastTheEndAfterAFreezeGivesNoZeros(t *testing.T) {
+	knownbug.Race(t, "M26")
+	a, b := withKeeper(t, mount.RulePromptSizes, mount.RulePromptEnough)
+	const far = 1 << 20
+	a.write("file", "a long text")
+	file, view := b.mapFile("file", os.O_RDONLY, far+1)
+	peek(view, 0)
+	changed := make(chan error, 1)
+	go func() { changed <- file.Chmod(0o600) }()
+	eventually(t, "the chmod is made", func() bool { return a.stat("file").Mode&0o777 == 0o600 })
+	must(t, unix.Kill(b.server, unix.SIGSTOP))
+	b.awaitServer(t)
+	must(t, os.Truncate(a.path("file"), 3))
+	seen := peek(view, far)
+	must(t, os.Truncate(a.path("file"), 100))
+	must(t, <-changed)
+	wantEqual(t, "a byte past the end", seen, busError)
+}
+
+func TestAFaultPastTheEndBesideALateChmodGivesNoZeros(t *testing.T) {
+	knownbug.Race(t, "M26")
+	a, b := twoMounts(t, mount.RulePromptReplies)
+	wantNoZerosPastTheEnd(a, b, func(file *os.File) error { return file.Chmod(0o600) })
+}
+
+// wantNoZerosPastTheEnd has a shrink a file while the reply to b's change of it is on its way.
+func wantNoZerosPastTheEnd(a, b folder, change func(*os.File) error) {
+	const far = 1 << 19
+	a.write("file", strings.Repeat("x", 2*far))
+	_, view := b.mapFile("file", os.O_RDONLY, far+1)
+	file, before := b.open("file", os.O_WRONLY), a.stat("file").Ctim
+	changed := lateBy(func() error { return change(file) }, func() bool { return a.stat("file").Ctim != before })
+	cut := lateBy(func() error { return os.Truncate(a.path("file"), 3) }, func() bool { return a.stat("file").Size == 3 })
+	past, within := peek(view, far), peek(view, 2)
+	must(a.t, errors.Join(<-changed, <-cut))
+	wantEqual(a.t, "a byte past the end", past, busError)
+	wantEqual(a.t, "the last byte", within, "x")
+}
