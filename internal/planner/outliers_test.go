@@ -8,6 +8,7 @@ import (
 
 	"github.com/shoal-fs/shoal/internal/config"
 	"github.com/shoal-fs/shoal/internal/ident"
+	"github.com/shoal-fs/shoal/internal/knownbug"
 	"github.com/shoal-fs/shoal/internal/planner"
 	"github.com/shoal-fs/shoal/internal/probe"
 )
@@ -165,6 +166,29 @@ func TestNoNodeIsBlamedForTheDistanceToTheLargerOfTwoZones(t *testing.T) {
 	m.slow["n3"] = probe.Sample{Echo: 400}
 	if m.run(20 * time.Second); !slices.Equal(m.faulty(), []ident.NodeName{"n3"}) {
 		t.Errorf("the link of n3 is slow, and %v are faulty", m.faulty())
+	}
+}
+
+// A worker compares a node with two others, which may both be in its own zone.
+func TestNoNodeIsBlamedForItsDistanceFromTheWorkers(t *testing.T) {
+	knownbug.Open(t, "E21")
+	m := newProbedModel(t, 7)
+	m.distance = 60
+	m.run(probe.Window)
+	m.silence(m.node(2).Boot) // all of zone c
+	m.silence(m.node(5).Boot)
+	m.amend = func(report *planner.Report) {
+		m.addProbes(report)
+		for i := range 18 { // of three workers in zone a
+			timing := probe.Timing{Age: probe.Millis(i * 800), Of: report.Boot, Client: uint32(i % 3)}
+			if m.c.NodeByBoot(report.Boot).Zone == "b" && i/3%2 == 0 {
+				timing.Echo = m.distance
+			}
+			report.Probes.Timings = append(report.Probes.Timings, timing)
+		}
+	}
+	if m.run(time.Minute); len(m.faulty()) > 0 {
+		t.Errorf("%v are faulty", m.faulty())
 	}
 }
 

@@ -52,6 +52,7 @@ func TestAWriteOutlastsALongOutageOfTwoZones(t *testing.T) {
 // The shard drops answers while two writes wait for room. Their workers then hear nothing for over ten minutes, which the
 // clocks skip, and one is replaced by a successor.
 func TestWritesThatHaveLongWaitedOutlastASecondFault(t *testing.T) {
+	skipUnderRace(t)
 	t.Parallel()
 	withRoomyJournals(t, simcluster.Options{Seed: 1, Shards: 1, JournalBytes: 32 << 20}, func(w world) {
 		var cancel context.CancelFunc
@@ -100,4 +101,11 @@ func TestWritesThatHaveLongWaitedOutlastASecondFault(t *testing.T) {
 			w.Errorf("the successor's append gave %v, and the log has %d bytes", err, w.attr(other, log).Size)
 		}
 	})
+}
+
+func skipUnderRace(t *testing.T) {
+	t.Helper()
+	if simcluster.RaceDetector {
+		t.Skip("it takes minutes under the race detector, so it runs only without")
+	}
 }

@@ -182,6 +182,7 @@ func (c narrowConn) Write(p []byte) (int, error) {
 }
 
 func TestOpenFilesOutlastALinkThatCarriesPollsButNotTheirList(t *testing.T) {
+	skipUnderRace(t)
 	t.Parallel()
 	loseTheListOfOpenFiles(t, func(_ world, _ *fsclient.Client, narrow *atomic.Bool) {
 		narrow.Store(true)
