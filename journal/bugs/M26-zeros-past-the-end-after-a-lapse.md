@@ -12,7 +12,7 @@ The mount's own truncation has the same effect. So has its append: a round that 
 
 1. Refuse every fill whose whole pages past the end the kernel's size covers. The kernel then asks for each page alone, and SIGBUS is the right answer for those past the end. But beside appends and another worker's truncations, 8 of 1,847 copies by `sendfile` failed with EIO, with no fault, and 4 still had zeros.
 2. Wait for the mount's own truncation first. That took the zeros from 12 in 8,800 copies to none, but one run in five stalled for 3 s at a time, and the cause was not found.
-3. Wait up to 2 s for the reply to a `chmod` or `link` alone, and then refuse. The first two tests passed, and that load gave no zeros and no error in 9,600 copies. It was undone for two reasons. A tester of the fix, a model, mixed in writes and stores, and 11 of 291 rounds then had a call of up to 9.8 s, against none of 347 before: the inode's lock passes to a call that waits for the page. And on a starved processor the second test still saw zeros once in about seven runs. With it undone, the slowest call in 684 rounds took 1.6 s.
+3. Wait up to 2 s for the reply to a `chmod` or `link` alone, and then refuse. The first two tests passed, and that load gave no zeros and no error in 9,600 copies. It was undone for two reasons. A tester of the fix, a model, mixed in writes and stores, and 11 of 291 rounds then had a call of up to 9.8 s, against none of 347 before: the inode's lock passes to a call that waits for the page. And on a starved processor the second test still saw zeros in 2 of about 90 runs, where the reply had landed and the size had yet to be lowered. With it undone, the slowest call in 684 rounds took 1.6 s.
 
 Refusing, with no wait, only while the size is still the one that a lapse has put out of reach was part of the third. It was not tried by itself.
 
