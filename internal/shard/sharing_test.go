@@ -47,6 +47,7 @@ func passAFullJournal(t *testing.T, journalBytes int64) {
 		artist := w.client("artist")
 		w.CutBucket(simcluster.AllNodes)
 		_, stop := w.flood("farm", 8, fsop.MaxIO)
+		defer stop() // or after a failure the writers spin on a closed client, and no time passes
 		time.Sleep(time.Minute)
 		if fill := w.Joined("n0").Stats().Volume; fill.UsedBytes < fill.Limit/2 {
 			w.Fatalf("the journal holds only %d bytes", fill.UsedBytes)
