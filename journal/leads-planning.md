@@ -37,6 +37,8 @@ The judge took every EIO for a closed lease. This one came 6.2 s after a moment 
 Any call may fail so in such a spell, and the judge now allows it for a write-back that began before the end of one. The cause is from the trace and the code, and was not staged.
 That also let through a lease that was closed early in a spell, or a lock that was broken early: owners that were patched to do either passed 4 seeds of 4. So the judge now waits to hear whether the lease is closed, and asks whether the lock's file is fenced. Those owners then failed 3 and 4 of the seeds.
 
+On commit `3997d76`, 3,000 seeds from 3,000,001 found [T21](bugs/T21-a-full-overlay-waits-for-a-flush.md) and [B22](bugs/B22-status-stays-unhealthy-after-an-outage.md). Of the disasters, 190 from 2,500,001 passed on `db1b519`, and 1,000 from 3,100,001 on `3997d76`.
+
 ## The soak of an hour
 The first run ended after 35 minutes, on [E14](bugs/E14-a-relieved-zone-gets-no-repair-copy.md). The same seed then ran its hour on commit `e42a741`, beside other load: 32 million calls of render night and 565,576 recorded ones, all right. It failed the rule on growth for `n0`.
 
