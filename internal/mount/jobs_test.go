@@ -48,6 +48,16 @@ var jobs = map[string]func(file *os.File, pause func()) error{
 		}
 		return err
 	}),
+	"eight locks": func(file *os.File, pause func()) error {
+		for i := range 8 {
+			fd, err := unix.Open(fmt.Sprint(file.Name(), i), unix.O_RDWR|unix.O_CREAT, 0o644)
+			if err = errors.Join(err, unix.FcntlFlock(uintptr(fd), unix.F_SETLK, &unix.Flock_t{Type: unix.F_WRLCK})); err != nil {
+				return err
+			}
+		}
+		pause()
+		return nil
+	},
 	"store and unlock": withMapping(func(file *os.File, view []byte, pause func()) error {
 		err := errors.Join(unix.Flock(int(file.Fd()), unix.LOCK_EX), copyMemory(view, []byte("dead")))
 		pause()

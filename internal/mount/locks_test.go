@@ -15,6 +15,7 @@ import (
 
 	"github.com/shoal-fs/shoal/internal/clock"
 	"github.com/shoal-fs/shoal/internal/devcluster"
+	"github.com/shoal-fs/shoal/internal/knownbug"
 )
 
 // pester signals the calling goroutine's thread over and over, until the returned function is called.
@@ -155,6 +156,19 @@ func TestAJobThatHasWrittenFilesExitsDuringACut(t *testing.T) {
 		t.Error("the job has not gone")
 	}
 	f.fault(devcluster.Heal, "mount-1")
+}
+
+// Each close of the exit waits 6.2 s for its unlock.
+func TestAJobThatHoldsLocksCanBeKilledDuringACut(t *testing.T) {
+	knownbug.Race(t, "K24")
+	f := startFarm(t)
+	f.b.write("eight locks", "")
+	job := f.b.startJob("eight locks")
+	f.fault(devcluster.Cut, "mount-1")
+	must(t, job.process.Kill())
+	ended := job.endsWithin(15 * time.Second)
+	f.fault(devcluster.Heal, "mount-1")
+	wantEqual(t, "whether the killed job has gone", ended, true)
 }
 
 func TestClosingAnyDescriptorEndsAnFcntlLock(t *testing.T) {
