@@ -5,9 +5,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shoal-fs/shoal/internal/bucket"
 	"github.com/shoal-fs/shoal/internal/config"
 	"github.com/shoal-fs/shoal/internal/fsop"
 	"github.com/shoal-fs/shoal/internal/ident"
+	"github.com/shoal-fs/shoal/internal/knownbug"
 	"github.com/shoal-fs/shoal/internal/salvage"
 	"github.com/shoal-fs/shoal/internal/simcluster"
 )
@@ -75,6 +77,29 @@ func TestASalvageCountsTheLostWriteOfAFileWhoseRemovalItUndoes(t *testing.T) {
 
 // The damaged shard may have a name for the file, so its flushed bytes must stay.
 func TestASalvageThatCannotSearchEveryShardListsAFileWithoutALink(t *testing.T) {
+	loseAScratchWriteBesideADamagedShard(t, func(w *world, scratch ident.Ino, _ func()) {
+		if files := w.plan(salvage.Options{}).Shards[scratch.Shard()].Damaged; len(files) != 1 || files[0].Ino != scratch {
+			w.Errorf("the damaged files are %+v", files)
+		}
+	})
+}
+
+func TestASalvageThatCannotSearchEveryShardGivesNoOldBytesOfAnOpenFile(t *testing.T) {
+	knownbug.Race(t, "O67")
+	loseAScratchWriteBesideADamagedShard(t, func(w *world, scratch ident.Ino, mend func()) {
+		if w.plan(salvage.Options{}).Apply(w.ctx) == nil {
+			w.Fatal("the damaged shard has been salvaged")
+		}
+		mend()
+		w.must(w.plan(salvage.Options{}).Apply(w.ctx))
+		w.Start(simcluster.AllNodes)
+		w.must(w.AwaitSettled(w.ctx))
+		w.reconnect()
+		w.expect(scratch, nil)
+	})
+}
+
+func loseAScratchWriteBesideADamagedShard(t *testing.T, then func(w *world, scratch ident.Ino, mend func())) {
 	simulate(t, simcluster.Options{Seed: 99, Shards: 4, FlushAfter: 20 * time.Second}, func(w *world) {
 		dir := w.apart(1)[0]
 		w.put(dir, "in the damaged run", 0)
@@ -88,13 +113,18 @@ func TestASalvageThatCannotSearchEveryShardListsAFileWithoutALink(t *testing.T) 
 		w.write(scratch, 0, []byte("lost"))
 		w.awaitCheckpoint(scratch)
 		w.Wipe(simcluster.AllNodes)
+		key := w.keyOf([]byte("in the damaged run"))
+		sound, _, err := w.Bucket.Get(w.ctx, key, bucket.Range{})
+		w.must(err)
+		sound = slices.Clone(sound)
 		w.damage([]byte("in the damaged run"), func(object []byte, _ int) []byte {
 			clear(object[:len(object)-2048])
 			return object
 		})
-		if files := w.plan(salvage.Options{}).Shards[scratch.Shard()].Damaged; len(files) != 1 || files[0].Ino != scratch {
-			w.Errorf("the damaged files are %+v", files)
-		}
+		then(w, scratch, func() {
+			_, err := w.Bucket.Put(w.ctx, key, sound, bucket.Condition{})
+			w.must(err)
+		})
 	})
 }
 

@@ -1,12 +1,14 @@
 package shard_test
 
 import (
+	"fmt"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/bucket"
 	"github.com/shoal-fs/shoal/internal/config"
+	"github.com/shoal-fs/shoal/internal/fsop"
 	"github.com/shoal-fs/shoal/internal/knownbug"
 	"github.com/shoal-fs/shoal/internal/simcluster"
 )
@@ -20,6 +22,34 @@ func TestAShardWhosePrefixIsThrottledLeavesOthersTheMemoryToFlush(t *testing.T) 
 func TestThrottledShardsNeverTakeAllTheMemoryToFlush(t *testing.T) {
 	knownbug.Open(t, "T19")
 	besideAThrottledShard(t, 36<<20, 32<<20, 5<<20)
+}
+
+func TestFilesThatWaitForAThrottledShardKeepNoOtherFromBeingPurged(t *testing.T) {
+	knownbug.OnRequest(t, "T22")
+	simulate(t, simcluster.Options{Seed: 1, Shards: 2, JournalBytes: 512 << 20}, func(w world) {
+		const waiting, size = 5300, 1 << 20
+		c := w.client("writer")
+		folders := w.folderPerShard(c, 2)
+		var names []string
+		for i := 0; len(names) < waiting; i++ {
+			if name := fmt.Sprint(i); w.create(c, folders[1], name, syscall.S_IFREG).Shard() == 1 {
+				w.must(c.Rename(w.ctx, root, fsop.Rename{Dir: folders[1], Name: name, NewDir: folders[0], NewName: name}))
+				names = append(names, name)
+			}
+		}
+		time.Sleep(time.Minute) // so that the burst is over, and the frame stays on its folder's shard
+		w.write(c, w.create(c, folders[1], "frame", syscall.S_IFREG), 0, noise(1, size))
+		w.flush()
+		w.Bucket.SetOptions(bucket.MemoryOptions{ThrottledPrefix: config.ShardPrefix(0)})
+		for _, name := range names {
+			w.must(c.Remove(w.ctx, root, fsop.Remove{Dir: folders[0], Name: name}))
+		}
+		w.must(c.Remove(w.ctx, root, fsop.Remove{Dir: folders[1], Name: "frame"}))
+		time.Sleep(fsop.KeepOpenFor + 5*time.Minute)
+		if w.packedBytes() >= size {
+			w.Errorf("the bucket still has %d bytes", w.packedBytes())
+		}
+	})
 }
 
 func besideAThrottledShard(t *testing.T, memory int64, throttledBytes, otherBytes int) {
