@@ -25,3 +25,5 @@
 | After a salvage `status` said that programs get EIO, while none did (a tester, a model) | Not followed up, for lack of time |
 | `fsck` twice named damaged files that read without an error (the same tester) | Not reproduced. That is expected of a file whose lost writes a salvage has undone, and of one whose sound bytes are still in a cache. Which it was is not known |
 | A flushed file with two names was lost once after a salvage, with a half-done link and rename and then a removal (the same tester) | Not reproduced. [O62](bugs/O62-a-repair-misses-a-moving-name.md) and [O63](bugs/O63-a-saved-file-loses-both-versions.md) are near it, and were fixed afterwards. Whether either was its cause is not known |
+| If shard 0's objects and the watermarks are both gone, a salvage gives a root of mode 1777 and says that flushed data is kept (a tester of the fixes, a model) | Seen twice, and not followed up. Nothing then shows that the shard ever had a checkpoint |
+| A stop by SIGTERM took 102 s when one node of six could store (the tester of the last fixes, a model) | It tries the faulty nodes in turn. Not followed up |

@@ -64,6 +64,8 @@ Profiles that were taken every ten minutes of that run rule out the leak.
 
 The heap's slow rise, on this release and the earlier one, is the cache of metadata blocks. It is bounded, but the soak does not make it small as it does the cache of data, so it is still filling after an hour. The other large differences between the profiles are buffers of the data cache, and go both ways.
 
+Under the final rule the same seed passed its hour on commit `4f45fb6`. In its last third `n0` had 1,196 goroutines against a limit of 1,460, and 363 MiB resident against 399. A run between those two was ended after 15 minutes, to take in the reader's correction.
+
 ## Six to sixty and back, on one machine
 Sixty node processes shared five busy cores, under 32 writers, their readers on a second mount, and 4 readers of textures. During the growth an old owner was paused for 20 s, and two joiners reached no other node. One node crashed in the drain.
 No call failed or gave a wrong answer, a new mount read back every kept file, and `fsck` passed. The longest call took 3.9 s while growing, and 1.3 s while shrinking.
