@@ -8,7 +8,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/shoal-fs/shoal/internal/fsop"
+	"github.com/shoal-fs/shoal/internal/proto/fsop"
 )
 
 // Chmod sets a file's permissions, and its setuid, setgid and sticky bits.

@@ -4,9 +4,9 @@ import (
 	"testing"
 
 	"github.com/shoal-fs/shoal/client"
-	"github.com/shoal-fs/shoal/internal/creds"
-	"github.com/shoal-fs/shoal/internal/fsclient"
-	"github.com/shoal-fs/shoal/internal/simcluster"
+	"github.com/shoal-fs/shoal/internal/base/creds"
+	"github.com/shoal-fs/shoal/internal/frontend/fsclient"
+	"github.com/shoal-fs/shoal/internal/testkit/simcluster"
 )
 
 // BenchmarkWarm times calls that the cache answers. Run it with -cpu to see how they scale.

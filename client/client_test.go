@@ -19,9 +19,9 @@ import (
 	"time"
 
 	"github.com/shoal-fs/shoal/client"
-	"github.com/shoal-fs/shoal/internal/fsclient"
-	"github.com/shoal-fs/shoal/internal/ident"
-	"github.com/shoal-fs/shoal/internal/simcluster"
+	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/frontend/fsclient"
+	"github.com/shoal-fs/shoal/internal/testkit/simcluster"
 )
 
 func must[T any](value T, err error) T {

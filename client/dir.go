@@ -10,8 +10,8 @@ import (
 	"strings"
 	"syscall"
 
-	"github.com/shoal-fs/shoal/internal/fsop"
-	"github.com/shoal-fs/shoal/internal/ident"
+	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/proto/fsop"
 )
 
 // ReadDir lists a directory, sorted by name.

@@ -16,7 +16,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/shoal-fs/shoal/client"
-	"github.com/shoal-fs/shoal/internal/simcluster"
+	"github.com/shoal-fs/shoal/internal/testkit/simcluster"
 )
 
 func TestTheCauseOfACancellationPassesForNoAnswer(t *testing.T) {

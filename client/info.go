@@ -6,7 +6,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/shoal-fs/shoal/internal/fsop"
+	"github.com/shoal-fs/shoal/internal/proto/fsop"
 )
 
 // Attr is what [fs.FileInfo.Sys] points to.

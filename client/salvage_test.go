@@ -5,10 +5,10 @@ import (
 	"testing"
 
 	"github.com/shoal-fs/shoal/client"
-	"github.com/shoal-fs/shoal/internal/ident"
-	"github.com/shoal-fs/shoal/internal/knownbug"
-	"github.com/shoal-fs/shoal/internal/salvage"
-	"github.com/shoal-fs/shoal/internal/simcluster"
+	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/ops/salvage"
+	"github.com/shoal-fs/shoal/internal/testkit/knownbug"
+	"github.com/shoal-fs/shoal/internal/testkit/simcluster"
 )
 
 func TestSyncTellsOfASalvage(t *testing.T) {

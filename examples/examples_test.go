@@ -6,9 +6,9 @@ import (
 	"path/filepath"
 	"testing"
 
-	"github.com/shoal-fs/shoal/internal/creds"
-	"github.com/shoal-fs/shoal/internal/devcluster"
-	"github.com/shoal-fs/shoal/internal/devcluster/devtest"
+	"github.com/shoal-fs/shoal/internal/base/creds"
+	"github.com/shoal-fs/shoal/internal/lab/devcluster"
+	"github.com/shoal-fs/shoal/internal/testkit/devtest"
 )
 
 func TestExamplesRun(t *testing.T) {

@@ -19,7 +19,7 @@ A request takes effect at a random moment of its latency, even if its client has
 timeout need no setting of their own. The stand-in never answers 409; the client's handling of it is tested against a mock.
 
 ## Measured
-`go test ./internal/standin -bench Pack`, one run on a busy, shared 32-core machine, one request at a time: 0.9 GB/s for
+`go test ./internal/lab/fakes3 -bench Pack`, one run on a busy, shared 32-core machine, one request at a time: 0.9 GB/s for
 synced PUTs of 32 MiB, and 1.06 GB/s for GETs of 4 MiB. Client and store together used 1.35 cores, 55% of it in system calls.
 
 ## The client against the SDK's source and Amazon's reference

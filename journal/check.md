@@ -68,7 +68,7 @@ The first release passed every scenario while mappings, `sendfile` and AIO were 
   holes and touch the file, since the reply to any change of attributes carries a size.
 - **Proof both ways.** On a local folder every way passes, but for torn reads, which Linux allows itself. On the first release's mount a run of 30 s failed 134 times,
   in every way of reading: 66 with stale bytes, 39 with a wrong size, 24 with SIGBUS and 5 with zeros. It saw no torn read there, since the first failure ends a round.
-  `ways.ReadsAreJudged` has a case for each verdict.
+  `readpaths.ReadsAreJudged` has a case for each verdict.
 
 What it found in the new mount, within its first ten runs:
 

@@ -20,7 +20,7 @@ would have missed the write leases and the watches on locks, which were added in
 The first six digits of the id end the client's name, which tells two clones of one image apart in `top`.
 
 ## What else was taken on trust
-`wire/methods_test.go` states it for each method, and fails for one that it does not list. Going through them found two more faults.
+`base/wire/methods_test.go` states it for each method, and fails for one that it does not list. Going through them found two more faults.
 
 - A write through an open file skips the check of permissions, since the mode may have changed. A squashed credential was checked only if it named
   root, so it could name user 1000 and write root's files. To check every squashed write would break a file that is made read-only while it is open, and would need the caller's

@@ -5,7 +5,7 @@ Going from 6 nodes to 60 gives nine chunks in ten a new holder, and going back r
 readers to the bucket, where a GET takes 50 to 200 ms. A crowd on one cold chunk must cost about one GET, and a dead node
 only a short wait.
 
-Counts and waits are from the package's tests under virtual time. Speeds are from `go test -bench . ./internal/cache` on
+Counts and waits are from the package's tests under virtual time. Speeds are from `go test -bench . ./internal/proto/cache` on
 a shared 32-core AMD EPYC virtual machine. Only the chosen designs were built: every comparison is reasoning.
 [Resizing](resizing.md) has what 4,000 clients then changed: borrowing blocks, turning to new nodes gradually, and pacing.
 

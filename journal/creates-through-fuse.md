@@ -16,7 +16,7 @@ There was no FSYNC, no bounce and no revocation. A frame's `write` is one reques
 ## Built (`c85bd02`)
 Only the third of these is kept: see [Taken out again](#taken-out-again).
 
-- **CREATE is answered before its commit** (`mount/create.go`). The kernel then lets go of the directory, and still checks
+- **CREATE is answered before its commit** (`frontend/mount/create.go`). The kernel then lets go of the directory, and still checks
   permission on the new inode: `may_open` calls `fuse_permission`, which sends GETATTR for attributes that have no timeout. The
   caller waits there, and an error in that reply fails the open. A name that another mount took first gives ESTALE, so the kernel
   looks it up and opens it. Only `open` and `openat` are known to do all this, so any other caller waits in CREATE.

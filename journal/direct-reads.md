@@ -44,7 +44,7 @@ a second time, so the cached open of a program does not help it. Read-ahead of 3
 through the page cache would give the last column, but a read of such a file could then mix versions, by a guess about its contents. That was left to the option, which now acts only before Linux 6.6 ([M19](bugs/M19-page-cache-reads-tear.md)).
 
 With 100,000 descriptors and 2,000 threads on the worker, the medians of six kinds of call were 0.88 to 1.11 times those on an idle one:
-`go test ./internal/mount -run none -bench CrowdedWorker -benchtime 3x`.
+`go test ./internal/frontend/mount -run none -bench CrowdedWorker -benchtime 3x`.
 
 Two mounts that only read one file through mappings of `O_RDWR` descriptors pass the write lease to and fro, and touch 290 random pages a second each.
 With `O_RDONLY` they touch 4 million. A lease is kept for as long as it took to get. A longer hold would help them, and delay every commit of SQLite.

@@ -44,9 +44,9 @@ How the chosen way works (`pages.go`, `gate.go`, `readers.go`):
 | whole tasks, 5 a second: median texture wait | 123 ms | 125 ms | |
 | in-place changes of a held 1 MiB file in 40 s | 942 | 2,991 | |
 
-The first four rows are `go test -bench . ./internal/mount`. At a low task rate the two are level, probably because few tiles
+The first four rows are `go test -bench . ./internal/frontend/mount`. At a low task rate the two are level, probably because few tiles
 are read twice between republishes. About 17 million calls, a mix of reads and fstats, raced 9,000 in-place changes without a
-bad read: `go test -run Held ./internal/mount -race-for 45s` is one such run.
+bad read: `go test -run Held ./internal/frontend/mount -race-for 45s` is one such run.
 
 At first a revocation did not say whether the bytes would change, so publishing by rename paid for a drain too. Pages are now
 under a lease on the bytes alone. It costs a message, so a file under 64 KiB gets it only if it stays open for a second. The gate
@@ -102,7 +102,7 @@ subdirectories, but two mounts that remove old files from one directory would th
 ## A frozen mount process
 
 A process frozen between choosing a timeout and writing the reply would start that timeout after its lease. A timer and an
-AIO poll make the kernel itself refuse such a write (`mount/fusedev/guard.go`). The prototype tied the timer to the end of its one
+AIO poll make the kernel itself refuse such a write (`frontend/mount/fusedev/guard.go`). The prototype tied the timer to the end of its one
 lease. With a lease for each shard, the timer is instead a deadline up to 100 ms ahead, and each timeout is cut to end within
 its own lease when counted from that deadline. So the latest expiry is known before the reply is written. Without AIO, nothing
 gets a timeout. go-fuse's server cannot write such a reply, so the loop is ours and only its message layouts are used.

@@ -30,7 +30,7 @@ About 430 seeds have had such a storm, and none lost a byte or stalled after it.
 
 **Unexplained.** In one run of seed 1193, before its storm on reads, writes of over 16 KiB to one shard waited 10.5 s while smaller ones went on. One of three nodes was kept out of service, and the journals had their least size. They ended 0.2 s after that node's return and a `flush`. 150 more runs passed.
 
-## The time of `internal/shard` under the race detector
+## The time of `internal/server/shard` under the race detector
 
 All but a few short tests already run in parallel, so the package is bound by its processors. A profile of two that mostly wait is flat: polls, heartbeats and their encryption. Nothing was changed. The two long tests of [J1](bugs/J1-records-jam-the-journal.md) run in CI only without the detector, and have no smaller form.
 The same admission runs under it in `TestABurstOfSmallChangesWithLargeRecordsLeavesRoomToFlush` and `TestRenamesThatWaitOutTheBucketLeaveRoomToFlush`, but not with a crowd's locks or with kept files.

@@ -46,7 +46,7 @@ were four workers and a window of 10 s.
 
 Back to back, the freeze touches four tasks of 803 and the ratio is perfect. On a schedule, every task that was due
 during it is charged for being late. To repeat this, run
-`go test ./internal/bench/night -run TestAStallShowsOnAScheduleAndHidesBackToBack -v`.
+`go test ./internal/lab/bench/night -run TestAStallShowsOnAScheduleAndHidesBackToBack -v`.
 
 Two smaller leaks follow from the same reasoning. A task that is due in the steady phase and runs on into a change is
 charged to the change, or the stall would raise the ratio's denominator. Tasks that never got a worker are charged their

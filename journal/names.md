@@ -9,7 +9,7 @@ The kernel had a timeout on most names, under the client's leases, and the mount
 - A name that comes from the kernel's cache leaves no trace. So the mount had to guess, by timers, whether a look-up was the second of a rename. It guessed wrong both ways.
 
 ## The rules
-1. **No name gets a timeout, present or absent.** Nothing is dropped, no change is bounced, and a successor inherits no name (`mount/names.go`).
+1. **No name gets a timeout, present or absent.** Nothing is dropped, no change is bounced, and a successor inherits no name (`frontend/mount/names.go`).
 2. **A thread's last two look-ups are what the kernel holds for its rename.** They are in the ledger (`trails.go`). A look-up gets a stand-in only if the one before gave the same inode
    under another name, nobody has had that folder's lock since, and `/proc` does not show another call. For callers with no thread id the look-up stays with the inode until the mount has had the lock itself.
 3. **`rmdir`, and a rename over a folder, name the folder that the kernel will take for dead.** The owner refuses if the name stands for another.

@@ -8,7 +8,7 @@ FUSE gives a request's user and group, but not its other groups or its capabilit
 - It asks before it checks a mode, but may discard the reply and use what it had ([S3](bugs/S3-old-mode-while-busy.md)).
 
 ## The owner checks changes
-The mount reads the caller's groups and capabilities from `/proc`, and the inode's owner checks the change in the same record that makes it (`mount/users.go`, `fsop/access.go`).
+The mount reads the caller's groups and capabilities from `/proc`, and the inode's owner checks the change in the same record that makes it (`frontend/mount/users.go`, `proto/fsop/access.go`).
 
 | what is sent | outcome |
 | --- | --- |
@@ -25,7 +25,7 @@ since nothing else can then have let it pass. Devices and attributes outside `us
 | Check again at OPEN | A wrong refusal never reaches the mount, and nor does `access`. |
 | Keep anything from touching the inode while a GETATTR is out | A write's reply does so when its caller wakes, which the mount cannot see. |
 | Set the mode with a SETATTR of the mount's own | It needs the inode's lock, which the waiting caller may have. |
-| **Hold the reply, and repeat a `statx` of the mount's own until the kernel shows the new mode** | Chosen (`mount/access.go`). |
+| **Hold the reply, and repeat a `statx` of the mount's own until the kernel shows the new mode** | Chosen (`frontend/mount/access.go`). |
 
 That is needed once for each change of mode or owner, and once for each inode after a restart. A folder is reached by its file handle, which takes root, and otherwise by its path.
 

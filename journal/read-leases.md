@@ -31,7 +31,7 @@ otherwise give the kernel that answer after the revocation had passed.
 
 ## Measurements
 A shared 32-core AMD EPYC virtual machine, at a load of 12 to 24, so times are on the high side. The benchmarks are in
-`internal/lease` and `client`. Ranges span two or three runs; other figures are from one.
+`internal/proto/lease` and `client`. Ranges span two or three runs; other figures are from one.
 
 | what | result |
 | --- | --- |

@@ -40,7 +40,7 @@ Unless marked busy, figures are from otherwise idle 32-core virtual machines wit
 0.4 GB/s the first time and 2.2 GB/s the second. The trials had run on used memory. Each byte took new memory twice, in the page cache and in the
 client's, for a file that nobody would read again.
 
-- **Streams pass by both caches** (`mount/streams.go`). A descriptor cannot become direct once it is open, so the mount must guess. It does
+- **Streams pass by both caches** (`frontend/mount/streams.go`). A descriptor cannot become direct once it is open, so the mount must guess. It does
   so only for a process whose last large file in that directory was read once, in order, in pieces of about 256 KiB or more. The first
   4 MiB are fetched at the open. A file that is read again after all is fetched twice.
 - **Their read-ahead stays at 16 MiB** until a read has waited 30 ms, as for the bucket. With the full read-ahead the mount still grew to 290 MB, and

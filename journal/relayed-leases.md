@@ -25,7 +25,7 @@ the same time, asks whom the courier cannot reach, so the owner tells those afte
 a courier that is silent for 100 ms, and any holder that has not confirmed to its courier in 300 ms.
 
 ## Measurements
-`go test ./internal/lease/crowd -bench . -benchtime 5x -holders N`, on a 32-core AMD EPYC virtual machine. Six node
+`go test ./internal/testkit/fanoutbench -bench . -benchtime 5x -holders N`, on a 32-core AMD EPYC virtual machine. Six node
 processes have two cores each, and the Go clients share the other twenty, each with its own connections and with leases on
 nearly every node. A round renames a file over the one that all hold. Then all look it up at once, and check the answer.
 The three designs are builds of one commit with different thresholds: never, or 16.

@@ -5,7 +5,7 @@ A shard may have five million files, a node has up to 1,024 shards, and most of 
 shard's lock, so they must never wait. Checkpoints of small shards must cost one PUT, and no checkpoint may take long,
 because a handoff and the journal's trimming both wait for it.
 
-Figures are from `go test -bench . ./internal/tier` on a shared 32-core AMD EPYC virtual machine, with the bucket in
+Figures are from `go test -bench . ./internal/server/tier` on a shared 32-core AMD EPYC virtual machine, with the bucket in
 memory. Only the chosen designs were built: every comparison below is reasoning.
 
 ## Format: our own blocks, not Pebble's sstable

@@ -58,10 +58,10 @@ reserve and 2 MiB for each owner, or [as far as its disk has room](bugs/J1-recor
 ## Evidence
 Twelve scripted schedules each pass with their rule and fail without it. The random test (kills, restarts of all nodes,
 cuts, slow disks, one rolled-back disk, late configurations and reports) passed 1,200 seeds:
-`go test ./internal/journal -run RandomFaults -seeds 1200`. A seed fixes the faults, but not the order of goroutines.
+`go test ./internal/server/journal -run RandomFaults -seeds 1200`. A seed fixes the faults, but not the order of goroutines.
 In virtual time, 200 shards are taken over and replayed within 3.3 s of their owner being cut off.
 
-`go test -bench Commit ./internal/journal`: three journals in one process, loopback TLS and one real disk, on a 32-core
+`go test -bench Commit ./internal/server/journal`: three journals in one process, loopback TLS and one real disk, on a 32-core
 AMD EPYC virtual machine shared with other work. The first run was at a load of 17, the other three at 31 to 39.
 
 | payload, writers | median commit, first run | the other runs | MB/s, all runs |

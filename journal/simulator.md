@@ -2,14 +2,14 @@
 
 ## The problem
 The [model](options-passed-over.md) that gave the safety rules covers one shard's log and one caching client. It leaves out transactions, flushing,
-collection, repair, the planner, clock drift and progress, and it is not the code. `internal/simulation` runs the
-production nodes and clients in one `testing/synctest` bubble, under the workload and checker of `internal/check`.
+collection, repair, the planner, clock drift and progress, and it is not the code. `internal/testkit/simulation` runs the
+production nodes and clients in one `testing/synctest` bubble, under the workload and checker of `internal/lab/check`.
 
-    go test ./internal/simulation                                  # a sample of everything
-    go test ./internal/simulation -run Seeds -seeds 500-599        # some seeds
-    go test ./internal/simulation -run Seeds -omit "NAME OF RULE"  # how many seeds notice a missing rule
-    go test ./internal/simulation -run CrashAt -every-step         # about 1,800 crashes
-    internal/simulation/sweep.sh 1 10000                           # about 0.7 s of CPU a seed
+    go test ./internal/testkit/simulation                                  # a sample of everything
+    go test ./internal/testkit/simulation -run Seeds -seeds 500-599        # some seeds
+    go test ./internal/testkit/simulation -run Seeds -omit "NAME OF RULE"  # how many seeds notice a missing rule
+    go test ./internal/testkit/simulation -run CrashAt -every-step         # about 1,800 crashes
+    internal/testkit/simulation/sweep.sh 1 10000                           # about 0.7 s of CPU a seed
 
 ## Decisions
 - **Real goroutines, not a deterministic scheduler.** One would mean rewriting the product as state machines; that was
@@ -34,7 +34,7 @@ Coverage of 40 seeds showed that no batch, window or table was ever full. A list
 lease's holders never became a bitmap, a chunk was never spread, and no truncation took two records. A shard of the target's size then failed outside the
 simulator, on just such a path.
 
-- **Limits are declared, as rules are** (`internal/limit`). Options for each would have had to pass through `simcluster`, `node` and every part, about 40 times.
+- **Limits are declared, as rules are** (`internal/base/limit`). Options for each would have had to pass through `simcluster`, `node` and every part, about 40 times.
   The price is that limits belong to the process, so a seed that shrinks them runs alone. Two seeds in five do, each with a third, two thirds or all of them.
 - **The comparison is the proof.** Code asks `Reached(n)`, which notes a yes, and `SeedsReachEveryLimit` fails for a limit that no seed reaches. A report of coverage would
   have shown the same once, and then gone out of date.

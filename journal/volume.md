@@ -29,7 +29,7 @@ Memory is 16 bytes a record. A restart reads 32 bytes a record from indexes, and
 Writing the whole limit at start was ruled out by its cost on 60 nodes that share a disk. The janitor keeps one zeroed
 8 MiB file ahead; a writer that outruns it takes a file that grows. Freed files are kept, up to the limit.
 
-`go test -bench Sync ./internal/volume`, on a 32-core AMD EPYC virtual machine shared with other work (load 10 to 39).
+`go test -bench Sync ./internal/server/volume`, on a 32-core AMD EPYC virtual machine shared with other work (load 10 to 39).
 Microseconds for each record, as the least and greatest of three or four runs:
 
 | payload, writers | new volume, no pre-writing | new, one file ahead (chosen) | new, zeroed 4 MiB at a time | recycling |

@@ -3,7 +3,7 @@
 A small write is two nested calls (client to owner, owner to replicas), and a node holds thousands of mostly idle
 connections. So the transport is judged by goroutine wake-ups for each call, and by memory for each connection.
 
-Numbers are from `go test ./internal/wire -bench . -cpu 8` on a shared 32-core AMD EPYC virtual machine, with both ends
+Numbers are from `go test ./internal/base/wire -bench . -cpu 8` on a shared 32-core AMD EPYC virtual machine, with both ends
 in one process over loopback TCP and TLS. The machine was noisy: trust only differences that hold across all three runs.
 
 ## Messages are msgp structs, not protobuf

@@ -45,7 +45,7 @@ each receipt once or twice after it; `crypto/tls` and batching its records accou
   against 1,195, and 1,214 with `fallocate`). For a stream it only adds to the disk's load: at 64 KiB and 16 writers,
   bytes dirtied for each byte written fell from 6.5 to 4.8. The threshold is reasoned from the next table, not searched for.
 - **Writes end on a page boundary.** Otherwise each write to a file that has left the page cache first reads a page from
-  the disk: `go test -bench ColdFile ./internal/volume` read 1.6 MB in 1,500 writes before, and next to nothing
+  the disk: `go test -bench ColdFile ./internal/server/volume` read 1.6 MB in 1,500 writes before, and next to nothing
   after. Its time did not change measurably on this disk.
 
 ## The disk
@@ -165,7 +165,7 @@ cost nothing while the disk has time. Now it stops there only if three writes in
 | Writing the whole journal in idle time | It would give a first burst the rate of later ones. Sixty nodes on one disk would write 120 GB as they join. Not built. |
 
 ## What limits it now
-The disk. `go test ./internal/volume -bench TwoOfThree -benchtime 4800x` writes to six volumes as a local cluster does,
+The disk. `go test ./internal/server/volume -bench TwoOfThree -benchtime 4800x` writes to six volumes as a local cluster does,
 with no network, owner or mount. The range of three runs on a busy machine, beside `shoal bench` a minute later:
 
 | | volumes alone | through a mount | the goal needs |

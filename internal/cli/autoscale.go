@@ -8,11 +8,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/shoal-fs/shoal/internal/admin"
-	"github.com/shoal-fs/shoal/internal/autoscale"
-	"github.com/shoal-fs/shoal/internal/devcluster"
-	"github.com/shoal-fs/shoal/internal/ident"
-	"github.com/shoal-fs/shoal/internal/planner"
+	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/lab/devcluster"
+	"github.com/shoal-fs/shoal/internal/ops/admin"
+	"github.com/shoal-fs/shoal/internal/ops/autoscale"
+	"github.com/shoal-fs/shoal/internal/server/planner"
 )
 
 func autoscaleCommand() *cobra.Command {

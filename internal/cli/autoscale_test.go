@@ -13,8 +13,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/shoal-fs/shoal/internal/autoscale"
-	"github.com/shoal-fs/shoal/internal/ident"
+	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/ops/autoscale"
 )
 
 // The command that the hook has called holds a pipe open, so the pipe ends when that command does.

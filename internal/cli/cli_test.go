@@ -14,9 +14,9 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"github.com/shoal-fs/shoal/internal/devcluster/devtest"
-	"github.com/shoal-fs/shoal/internal/ident"
-	"github.com/shoal-fs/shoal/internal/standin"
+	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/lab/fakes3"
+	"github.com/shoal-fs/shoal/internal/testkit/devtest"
 )
 
 // TestScripts runs the real program. Each script has an S3 server at $S3 with the bucket "studio", and may start local
@@ -32,7 +32,7 @@ func TestScripts(t *testing.T) {
 		Dir:      "testdata",
 		Deadline: time.Now().Add(8 * time.Minute),
 		Setup: func(env *testscript.Env) error {
-			store, err := standin.Open(standin.Options{
+			store, err := fakes3.Open(fakes3.Options{
 				Dir: filepath.Join(env.WorkDir, "s3"), Bucket: "studio", Random: ident.SeededRandom(1), Log: slog.New(slog.DiscardHandler),
 			})
 			if err != nil {

@@ -15,11 +15,11 @@ import (
 	systemd "github.com/coreos/go-systemd/v22/daemon"
 	"github.com/spf13/cobra"
 
-	"github.com/shoal-fs/shoal/internal/devcluster/tether"
-	"github.com/shoal-fs/shoal/internal/ident"
-	"github.com/shoal-fs/shoal/internal/metrics"
-	"github.com/shoal-fs/shoal/internal/mount/keeper"
-	"github.com/shoal-fs/shoal/internal/wire"
+	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/base/wire"
+	"github.com/shoal-fs/shoal/internal/frontend/mount/keeper"
+	"github.com/shoal-fs/shoal/internal/lab/devcluster/tether"
+	"github.com/shoal-fs/shoal/internal/ops/metrics"
 )
 
 // logging holds the flags of a command that keeps a log.

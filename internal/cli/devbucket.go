@@ -5,11 +5,11 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"github.com/shoal-fs/shoal/internal/devcluster"
-	"github.com/shoal-fs/shoal/internal/standin"
+	"github.com/shoal-fs/shoal/internal/lab/devcluster"
+	"github.com/shoal-fs/shoal/internal/lab/fakes3"
 )
 
-func addStoreFlags(flags *pflag.FlagSet, s *standin.Settings) {
+func addStoreFlags(flags *pflag.FlagSet, s *fakes3.Settings) {
 	flags.Var(latency{&s.MinLatency, &s.MaxLatency}, "latency", "the bucket's delay on each request")
 	flags.IntVar(&s.PutLimit, "put-limit", s.PutLimit, "PUTs a second that the bucket allows each prefix; 0 is no limit")
 	flags.IntVar(&s.GetLimit, "get-limit", s.GetLimit, "GETs a second that the bucket allows each prefix; 0 is no limit")
@@ -30,7 +30,7 @@ A flag that is left out keeps its value.`,
 		Example: "  shoal dev bucket --put-limit 20 --shared-limit --lose-reply 0.01 --dir /tmp/demo",
 		Args:    takes("", "dir"),
 	}, func(cmd *cobra.Command, local *devcluster.Cluster, _ []string) error {
-		settings, err := local.ChangeStore(cmd.Context(), func(settings *standin.Settings) {
+		settings, err := local.ChangeStore(cmd.Context(), func(settings *fakes3.Settings) {
 			reapply(cmd, func(flags *pflag.FlagSet) { addStoreFlags(flags, settings) })
 		})
 		if err != nil {
@@ -43,7 +43,7 @@ A flag that is left out keeps its value.`,
 		now.VisitAll(func(flag *pflag.Flag) { rows = append(rows, []any{flag.Name, flag.Value}) })
 		return printTable(cmd.OutOrStdout(), rows)
 	})
-	addStoreFlags(cmd.Flags(), new(standin.DefaultSettings()))
+	addStoreFlags(cmd.Flags(), new(fakes3.DefaultSettings()))
 	return cmd
 }
 

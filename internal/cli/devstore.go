@@ -8,12 +8,12 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/shoal-fs/shoal/internal/ident"
-	"github.com/shoal-fs/shoal/internal/standin"
+	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/lab/fakes3"
 )
 
 func storeCommand() *cobra.Command {
-	options := standin.Options{Settings: standin.DefaultSettings(), Random: ident.NewRandom()}
+	options := fakes3.Options{Settings: fakes3.DefaultSettings(), Random: ident.NewRandom()}
 	var listen string
 	cmd := &cobra.Command{
 		Use:   "store --data FOLDER",
@@ -25,7 +25,7 @@ It accepts any keys, from anyone who can reach it.`,
 		Args:    takes("", "data"),
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			options.Log = slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
-			store, err := standin.Open(options)
+			store, err := fakes3.Open(options)
 			if err != nil {
 				return err
 			}
@@ -53,7 +53,7 @@ same order, for as long as the bucket is in use.`,
 		Example: "  shoal dev spread --stores store0:9000,store1:9000 --listen 127.0.0.1:9000",
 		Args:    takes("", "stores"),
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			spread, err := standin.NewSpread(stores, slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil)))
+			spread, err := fakes3.NewSpread(stores, slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil)))
 			if err != nil {
 				return misuse(cmd, err)
 			}

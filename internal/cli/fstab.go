@@ -14,9 +14,9 @@ import (
 	"github.com/spf13/pflag"
 	"golang.org/x/sys/unix"
 
-	"github.com/shoal-fs/shoal/internal/creds"
-	"github.com/shoal-fs/shoal/internal/mount"
-	"github.com/shoal-fs/shoal/internal/mount/keeper"
+	"github.com/shoal-fs/shoal/internal/base/creds"
+	"github.com/shoal-fs/shoal/internal/frontend/mount"
+	"github.com/shoal-fs/shoal/internal/frontend/mount/keeper"
 )
 
 const (

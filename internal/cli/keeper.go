@@ -16,9 +16,9 @@ import (
 	"golang.org/x/sys/unix"
 	"golang.org/x/term"
 
-	"github.com/shoal-fs/shoal/internal/devcluster/tether"
-	"github.com/shoal-fs/shoal/internal/mount"
-	"github.com/shoal-fs/shoal/internal/mount/keeper"
+	"github.com/shoal-fs/shoal/internal/frontend/mount"
+	"github.com/shoal-fs/shoal/internal/frontend/mount/keeper"
+	"github.com/shoal-fs/shoal/internal/lab/devcluster/tether"
 )
 
 // keepMount is the process that `shoal mount` starts as. It holds what must outlast a serving process: the ports, the log,

@@ -9,8 +9,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/shoal-fs/shoal/internal/mount"
-	"github.com/shoal-fs/shoal/internal/mount/keeper"
+	"github.com/shoal-fs/shoal/internal/frontend/mount"
+	"github.com/shoal-fs/shoal/internal/frontend/mount/keeper"
 )
 
 func mountCommand() *cobra.Command {

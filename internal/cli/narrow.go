@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/shoal-fs/shoal/internal/acl"
+	"github.com/shoal-fs/shoal/internal/ops/narrow"
 )
 
 func narrowCommand() *cobra.Command {
@@ -24,7 +24,7 @@ the copy where only root can reach it until this has succeeded, and repeat it af
 		RunE: func(cmd *cobra.Command, args []string) error {
 			return withProgress(cmd.Context(), cmd, func(ctx context.Context, show func(string)) error {
 				show("reading the ACLs in " + args[0])
-				return acl.Narrow(ctx, args[0], args[1], func(path string, was, now fs.FileMode) {
+				return narrow.Narrow(ctx, args[0], args[1], func(path string, was, now fs.FileMode) {
 					fmt.Fprintf(cmd.OutOrStdout(), "%03o to %03o %q\n", was.Perm(), now.Perm(), path)
 				})
 			})

@@ -9,7 +9,7 @@ import (
 	"github.com/moby/sys/mountinfo"
 	"github.com/spf13/cobra"
 
-	"github.com/shoal-fs/shoal/internal/mount"
+	"github.com/shoal-fs/shoal/internal/frontend/mount"
 )
 
 func remountCommand() *cobra.Command {

@@ -16,8 +16,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/shoal-fs/shoal/internal/bench"
-	"github.com/shoal-fs/shoal/internal/check"
+	"github.com/shoal-fs/shoal/internal/lab/bench"
+	"github.com/shoal-fs/shoal/internal/lab/check"
 )
 
 // Main runs the command line in os.Args, and returns the exit code. SIGINT and SIGTERM end the command's context.

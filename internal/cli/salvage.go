@@ -11,11 +11,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/shoal-fs/shoal/internal/admin"
-	"github.com/shoal-fs/shoal/internal/config"
-	"github.com/shoal-fs/shoal/internal/ident"
-	"github.com/shoal-fs/shoal/internal/salvage"
-	"github.com/shoal-fs/shoal/internal/wire"
+	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/base/wire"
+	"github.com/shoal-fs/shoal/internal/ops/admin"
+	"github.com/shoal-fs/shoal/internal/ops/salvage"
+	"github.com/shoal-fs/shoal/internal/proto/config"
 )
 
 const listsLost = "It is not known which clients were evicted, nor for sure which credentials were revoked: do both again. Nodes that were drained can join again."

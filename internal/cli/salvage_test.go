@@ -5,7 +5,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/shoal-fs/shoal/internal/salvage"
+	"github.com/shoal-fs/shoal/internal/ops/salvage"
 )
 
 func TestASalvageDoesNotPromiseWhatItHasGivenUp(t *testing.T) {

@@ -12,9 +12,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/shoal-fs/shoal/internal/admin"
-	"github.com/shoal-fs/shoal/internal/devcluster"
-	"github.com/shoal-fs/shoal/internal/slow"
+	"github.com/shoal-fs/shoal/internal/base/calltrace"
+	"github.com/shoal-fs/shoal/internal/lab/devcluster"
+	"github.com/shoal-fs/shoal/internal/ops/admin"
 )
 
 func statusCommand() *cobra.Command {
@@ -71,7 +71,7 @@ const slowCallsInJSON, slowCallsInText = 100, 5
 func slowCalls(cmd *cobra.Command, target *reach, nodes []admin.NodeStatus) []admin.SlowCall {
 	var gathered admin.SlowCalls
 	_ = target.administer(cmd, "", func(ctx context.Context, cluster *admin.Cluster, _ func(string)) error {
-		cluster.GatherSlowCalls(ctx, nodes, slow.KeptFor, &gathered)
+		cluster.GatherSlowCalls(ctx, nodes, calltrace.KeptFor, &gathered)
 		return nil
 	})
 	calls := gathered.List()

@@ -4,7 +4,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/shoal-fs/shoal/internal/fsck"
+	"github.com/shoal-fs/shoal/internal/ops/fsck"
 )
 
 func TestFsckPrintsANameAsText(t *testing.T) {

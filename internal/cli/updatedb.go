@@ -9,7 +9,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/shoal-fs/shoal/internal/mount"
+	"github.com/shoal-fs/shoal/internal/frontend/mount"
 )
 
 const updatedbConfig = "/etc/updatedb.conf"

@@ -8,7 +8,7 @@ import (
 
 	"github.com/dustin/go-humanize"
 
-	"github.com/shoal-fs/shoal/internal/bytesize"
+	"github.com/shoal-fs/shoal/internal/base/bytesize"
 )
 
 // size is a flag that counts bytes.

@@ -12,10 +12,10 @@ import (
 	"github.com/moby/sys/mountinfo"
 	"github.com/spf13/cobra"
 
-	"github.com/shoal-fs/shoal/internal/ident"
-	"github.com/shoal-fs/shoal/internal/route"
-	"github.com/shoal-fs/shoal/internal/warm"
-	"github.com/shoal-fs/shoal/internal/wire"
+	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/base/wire"
+	"github.com/shoal-fs/shoal/internal/ops/warm"
+	"github.com/shoal-fs/shoal/internal/proto/route"
 )
 
 func warmCommand() *cobra.Command {

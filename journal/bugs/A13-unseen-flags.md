@@ -10,7 +10,7 @@
 
 **What is refused now.** An append's offset is the kernel's size. So a request through an `O_APPEND` descriptor whose offset lies below every size that the kernel can have had must come from `RWF_NOAPPEND`. It fails with EOPNOTSUPP, as on a kernel that lacks the flag. The mount could write it in place, but if its record of sizes were ever wrong that would destroy other workers' records, where an error costs little. An offset within what other mounts have added since this one's last change, or past the end, still appends. Each request of a long write is judged alone, so its first can be refused and its last appended. To refuse a request that follows a refused one was passed over: a real append after a refused write that ends at the file's end looks the same.
 
-**A fix for most of io_uring.** The flag stays in the program's ring until it reuses the entry. So for a write by a worker of io_uring that may be at the end, the mount reads the rings (`RingWrites` in `mount/thread/ring.go`). It appends if an entry has the flag, names this file and has these very bytes, and no plain entry has this offset. All 400 records then stay. With each entry cleared just after it was submitted, 272 did. A plain write could be taken for an append only if its own entry is gone and another has the same bytes and the flag.
+**A fix for most of io_uring.** The flag stays in the program's ring until it reuses the entry. So for a write by a worker of io_uring that may be at the end, the mount reads the rings (`RingWrites` in `frontend/mount/thread/ring.go`). It appends if an entry has the flag, names this file and has these very bytes, and no plain entry has this offset. All 400 records then stay. With each entry cleared just after it was submitted, 272 did. A plain write could be taken for an append only if its own entry is gone and another has the same bytes and the flag.
 
 **What remains.** Reused entries, registered descriptors, calls of several requests, Linux before 6.10, whose rings another process cannot read, and callers outside the PID namespace.
 

@@ -6,7 +6,7 @@
 
 **Cause.** A circle of waits, which only a limit of 500 ms broke, once for each appender. A short fill keeps its page locked until the kernel's size has been lowered. That waited for proof that the last append's reply had landed, since a late one would raise the size again. The proof was to get the inode's lock. But that had passed to the next append, which was waiting for the page.
 
-**Fix.** The mount also watches the thread that its reply has woken (`followCaller` in `mount/changes.go`). Once that has run and slept again, the size may be lowered. In 25 s the load made 11,405 calls, the slowest in 1.2 s; before, it failed in 2 runs of 2.
+**Fix.** The mount also watches the thread that its reply has woken (`followCaller` in `frontend/mount/changes.go`). Once that has run and slept again, the size may be lowered. In 25 s the load made 11,405 calls, the slowest in 1.2 s; before, it failed in 2 runs of 2.
 
 **What failed first.** Letting the revocation give way to the fill only moved the wait into the lowering: 985 calls, the slowest in 15 s. To answer the fill sooner would pad copies with zeros.
 

@@ -6,7 +6,7 @@
 
 **Cause.** Nothing looks whether the reply to a closed file's last write has landed. Until that is known no reply may lower the size, so the look-up's and the permission check's were voided. The open waited for the landing, and then only raised the size. The next watch lowered it. By reading, a truncation between the permission check and the open had the same end.
 
-**Fix.** An open waits until a size that may be too large has been lowered, as `fstat` does (`lowerKernel` in `mount/sizes.go`).
+**Fix.** An open waits until a size that may be too large has been lowered, as `fstat` does (`lowerKernel` in `frontend/mount/sizes.go`).
 
 **Test.** `mount.TestAnOpenAfterAnotherMountsTruncationHasTheNewSize`, seen to fail without the fix. The finder's script passes.
 

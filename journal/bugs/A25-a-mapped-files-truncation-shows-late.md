@@ -8,7 +8,7 @@
 
 **Fix, in part.** With no descriptor that can read there is no mapping and no fill, and an open waits for the clearing. Such a file is now lowered with no lease. The truncation waits up to 250 ms for each size that needs none, where it waited 10 ms beside a writer.
 
-**A second part.** The kernel asks for a file's capabilities before it truncates, and pages can still be written back then. The truncating mount now gives its write lease up at that request (`yieldPages` in `mount/stores.go`), so the other gets a lease and the truncation waits for it. That is the finder's case. At first it left out an open with `O_TRUNC`, as a tester of the fix, a model, showed (`TestAFileThatIsReadShrinksWhenAnOpenEmptiesAMappedFile`).
+**A second part.** The kernel asks for a file's capabilities before it truncates, and pages can still be written back then. The truncating mount now gives its write lease up at that request (`yieldPages` in `frontend/mount/stores.go`), so the other gets a lease and the truncation waits for it. That is the finder's case. At first it left out an open with `O_TRUNC`, as a tester of the fix, a model, showed (`TestAFileThatIsReadShrinksWhenAnOpenEmptiesAMappedFile`).
 
 **What remains.** A file that is still open for reading, if the write lease is held all the same: after `fallocate` the kernel does not ask, and a fault can take the lease again before the truncation. And by reading, a mount that has the file open `O_RDWR` is waited for only 10 ms, which was enough in 40 tries on one machine. The mount is told of no `mmap`, so a fill can come at any time. Lowering with no lease all the same was passed over: the fill cannot be refused without SIGBUS, and once it is answered a store can save the cleared bytes. That would trade a wrong size for lost data.
 

@@ -6,7 +6,7 @@
 
 **Cause.** While the size is too large, each look-up has the kernel discard the replies that are on their way, and so also the one that is to lower it. The mount gave up after four tries, taking the refusals for those of its own truncation.
 
-**Fix.** It gives up that early only while a change of its own is under way (`hopeless` in `mount/sizes.go`). Otherwise it goes on for 500 ms. Beside sixteen such jobs no round took more than 15 tries, of the 45 that fit into a truncation's wait.
+**Fix.** It gives up that early only while a change of its own is under way (`hopeless` in `frontend/mount/sizes.go`). Otherwise it goes on for 500 ms. Beside sixteen such jobs no round took more than 15 tries, of the 45 that fit into a truncation's wait.
 
 **Passed over.** Having look-ups wait for that reply. No try was then lost, but they would wait with a folder's lock.
 

@@ -6,7 +6,7 @@
 
 **Cause.** The append stopped between two pieces when its context ended.
 
-**Fix.** Once its first piece has landed it goes on, for as long as the cluster takes each piece within 3 s (`pieceContext` in `fsclient/append.go`).
+**Fix.** Once its first piece has landed it goes on, for as long as the cluster takes each piece within 3 s (`pieceContext` in `frontend/fsclient/append.go`).
 
 **Passed over.** Going on through any outage, since a cancelled call must return. So a client that is cut off in the middle can still leave a part, as it can without cancelling. Cutting the part off again needs the cluster too.
 

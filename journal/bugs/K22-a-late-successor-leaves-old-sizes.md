@@ -6,7 +6,7 @@
 
 **Cause.** The keeper raised the sizes only after a stall. After a crash it counted on a successor within the lease.
 
-**Fix.** If none has taken over by the dead server's deadline, the keeper does what it does for a stall (`leasedUntil` in `mount/keeper/keeper.go`). No server is answering then, so K18's objection does not apply.
+**Fix.** If none has taken over by the dead server's deadline, the keeper does what it does for a stall (`leasedUntil` in `frontend/mount/keeper/keeper.go`). No server is answering then, so K18's objection does not apply.
 
 **Test.** `mount.TestALateSuccessorLeavesNoOldEnd`, seen to fail without the fix. The other tests of crashes, but for the controls, also passed with every successor 2.8 s late.
 

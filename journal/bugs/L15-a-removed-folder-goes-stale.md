@@ -6,7 +6,7 @@
 
 **Cause.** The mount is not told of a working directory, and keeps no state for an open folder, so the owner purges the inode.
 
-**Fix.** The mount answers for a purged folder itself (`mount/purged.go`). It has no names, takes none, and has its last attributes with no links. A successor reads those from the kernel.
+**Fix.** The mount answers for a purged folder itself (`frontend/mount/purged.go`). It has no names, takes none, and has its last attributes with no links. A successor reads those from the kernel.
 
 **Passed over.** Holding the folders that the kernel will not forget, as L6 does for files, would hold each folder of every search path, since an absent name pins its folder. With some hundreds on each of 4,000 workers that is about 60,000 more requests a second.
 

@@ -8,7 +8,7 @@
 
 The same mistake was in writes, which nobody had seen: a first store and a write-back before the reply to an extending write had landed saved zeros over that very write.
 
-**Fix.** A reply that sets the size is always preceded by the raise, even if the file is not open, since it may be by the time that the reply lands. A write keeps the shortcut, but the first fill then counts the size as too small, and settles it (`noteUse` in `mount/changes.go`). The tester's load gave 0 of 714.
+**Fix.** A reply that sets the size is always preceded by the raise, even if the file is not open, since it may be by the time that the reply lands. A write keeps the shortcut, but the first fill then counts the size as too small, and settles it (`noteUse` in `frontend/mount/changes.go`). The tester's load gave 0 of 714.
 
 **What failed first.** The first test wrote the page back before the `chmod` had landed, and passed without the fix: the landing drops a page that is clean.
 

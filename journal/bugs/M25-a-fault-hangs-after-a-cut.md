@@ -8,7 +8,7 @@
 
 A fill is let past a drop to end such a call, but not once an earlier drop has gone ahead without it. So it took a lease that came and went twice. By reading, once was enough if the lease came back by a renewal, which wakes no fill.
 
-**Fix.** The drop itself admits the fills that may go on. If one with pages is still held, the drop goes ahead as the earlier one did, and the file is dropped again when the call returns (`awaitFills` in `mount/pages.go`).
+**Fix.** The drop itself admits the fills that may go on. If one with pages is still held, the drop goes ahead as the earlier one did, and the file is dropped again when the call returns (`awaitFills` in `frontend/mount/pages.go`).
 
 Admitting that fill was passed over: the earlier drop may still be giving the lease up.
 

@@ -6,7 +6,7 @@
 
 **Cause.** A circle. The fill asked for the write lease, found the call's own, which was already recalled, and waited for that to end. The recall waited for the call, and the call for the fill's page. An earlier guess, in [the leads](../leads-data.md), had the fill waiting at the owner.
 
-**Fix.** A fill stops asking once the mount has a write lease, and goes on under that (`stopAsking` in `mount/stores.go`).
+**Fix.** A fill stops asking once the mount has a write lease, and goes on under that (`stopAsking` in `frontend/mount/stores.go`).
 
 **Test.** `mount.TestAFaultGoesOnUnderAPunchsRecalledLease`, seen to fail without the fix. The finder's script had no stall in 20 s of either kind.
 

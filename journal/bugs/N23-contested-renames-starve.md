@@ -11,7 +11,7 @@ A change across shards is optimistic. It loses if a name changes between plannin
 Across zones a try lasts longer than that. So two that cross each took the name that the other needed, again and again. A loser also paused while each newcomer tried at once, so nothing favoured who had waited longest.
 
 ## Fix
-From its second try on, a change reserves its names with the time at which it began (`shard/seniority.go`). Any younger change of such a name loses instead, and queues in the same way. So the oldest goes through.
+From its second try on, a change reserves its names with the time at which it began (`server/shard/seniority.go`). Any younger change of such a name loses instead, and queues in the same way. So the oldest goes through.
 A reservation is in memory, holds back no reader, and ends with its change or after 1 s. No answer depends on it.
 
 ## What was considered

@@ -12,7 +12,7 @@ The mount tried again until the timeout should have been over, and then went on 
 ## Fix
 The revocation now waits on until each thread that was told of the inode has been seen to run, as it does for [a busy folder's name](../names.md).
 
-That did nothing once the lease had run out, or for a caller that the mount cannot see. So the mount no longer leaves the end of a timeout to the kernel. It drops the attributes itself when that is due, 0.4 s or more before the lease ends (`mount/expiry.go`).
+That did nothing once the lease had run out, or for a caller that the mount cannot see. So the mount no longer leaves the end of a timeout to the kernel. It drops the attributes itself when that is due, 0.4 s or more before the lease ends (`frontend/mount/expiry.go`).
 The kernel then discards a reply that is still on its way. And the reply that brings it an inode has no timeout, so that a drop always has something to act on.
 
 ## What is left

@@ -10,7 +10,7 @@ The stacks of the mount showed it. The look-up of the file waited for a call of 
 The kernel keeps that name for ever, but has to look it up once, and again after it has reclaimed memory. That takes the root's lock, which the `unlink` held.
 
 ## Fix
-The open by that name now has 1 s. Then the mount opens the file by its handle, which takes no lock (`openOwn` in `mount/own.go`). Without root it waits 6 s more, and the open then fails, as it does for a mount that has no way in.
+The open by that name now has 1 s. Then the mount opens the file by its handle, which takes no lock (`openOwn` in `frontend/mount/own.go`). Without root it waits 6 s more, and the open then fails, as it does for a mount that has no way in.
 
 | option | why not |
 | --- | --- |

@@ -6,7 +6,7 @@
 
 **Cause.** A caller waits while the kernel has a folder under another parent than its inode gives. The mount looked for the name in that parent, took its absence for a further move, and tried again. Each new caller put the end of those tries off.
 
-**Fix.** Before it waits, a caller looks the name up where the kernel has it. If the folder is there, that place was true during the call, so it goes on, with no timeout for the attributes (`isStillNamed` in `mount/follow.go`). This needs no timer and no knowledge of a salvage.
+**Fix.** Before it waits, a caller looks the name up where the kernel has it. If the folder is there, that place was true during the call, so it goes on, with no timeout for the attributes (`isStillNamed` in `frontend/mount/follow.go`). This needs no timer and no knowledge of a salvage.
 
 **Test.** `mount.TestAHalfMovedFolderIsReachedByItsName` gives a folder a wrong parent through the repair's own request. It gets ESTALE without the fix. The finder's script passes.
 

@@ -6,7 +6,7 @@
 
 **Cause.** A rename waits until every folder above its own is in place. A folder whose name is still where the kernel has it, or which was in place earlier in the call, lets the caller go on. That answer also ended the walk upwards. By reading, a folder that has just moved away and back had the same effect, with no salvage.
 
-**Fix.** The walk goes on above such a folder (`standing` in `mount/follow.go`). Its attributes still get no timeout.
+**Fix.** The walk goes on above such a folder (`standing` in `frontend/mount/follow.go`). Its attributes still get no timeout.
 
 **Test.** `mount.TestARenameIntoAHalfMovedFolderWaitsForThoseAbove` failed in 3 runs of 3 without the fix.
 

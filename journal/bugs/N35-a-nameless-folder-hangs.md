@@ -6,7 +6,7 @@
 
 **Cause.** As in [N33](N33-a-half-moved-folder-hangs.md), the inode gave another parent than the kernel had, but here neither had the name. The mount took its absence for a further move, and tried again. By reading, the watch on recent folders put the end of those tries off every 5 s.
 
-**Fix.** If the parent has not changed while it was listed, and the inode still gave that parent meanwhile, the folder has no name and no move is to come (`errNameless` in `mount/follow.go`). Callers then go on, with no timeout for the attributes. The tests of racing moves never came to that verdict.
+**Fix.** If the parent has not changed while it was listed, and the inode still gave that parent meanwhile, the folder has no name and no move is to come (`errNameless` in `frontend/mount/follow.go`). Callers then go on, with no timeout for the attributes. The tests of racing moves never came to that verdict.
 
 **What remains.** While others keep changing that parent, a listing proves nothing, and the callers wait for one that does.
 

@@ -11,7 +11,7 @@ One record drops at most 65,536 chunks or 16,384 layers. A larger truncation wor
 A punch went forward in the same way. A job that was killed in between left a file of a size that nobody had asked for.
 
 ## Fix
-The first record sets the size, cuts the chunks at the edges, stores the answer, and marks the chunks that it could not drop as the inode's leftovers (`namespace/leftovers.go`).
+The first record sets the size, cuts the chunks at the edges, stores the answer, and marks the chunks that it could not drop as the inode's leftovers (`server/namespace/leftovers.go`).
 Readers take those for holes. The same request then drops them, record by record, with no change of size or times. Any other change of the bytes first finishes that, and so does a purge.
 Punches work the same way, so the manual's exception is gone too.
 

@@ -10,7 +10,7 @@ Each of those renames holds the folder's attributes for a few milliseconds, and 
 counts in `wanted`, which keeps new intents out. A transaction must not wait while it has holds of its own, so it gave up and tried again later, and was never counted.
 
 ## Fix
-A transaction that loses to a shared hold leaves a claim on the key (`shard/participant.go`). New intents that would share the key lose their race while the claim lasts.
+A transaction that loses to a shared hold leaves a claim on the key (`server/shard/participant.go`). New intents that would share the key lose their race while the claim lasts.
 The next try ends it, whatever the outcome, and otherwise it runs out after 250 ms. Pins are shared too, and get the same.
 
 The first draft ended a claim only when the claimant got its hold. A cleaner that keeps calling `rmdir` on a full folder never gets one, and would have stopped all moves into it.

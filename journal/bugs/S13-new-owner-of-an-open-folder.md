@@ -9,7 +9,7 @@ A job had a folder open, and another mount gave that to the job's user. Its `fch
 The kernel checks the owner for these calls without a request. A folder's lease is revoked before its change, when the new owner is not known yet. Only an open file has a lease that is revoked afterwards.
 
 ## Fix
-An open folder now has that lease too (`mount/openfolders.go`). `opendir` takes it, the ledger has each open, and the mount gives the kernel the new owners before the `chown` returns.
+An open folder now has that lease too (`frontend/mount/openfolders.go`). `opendir` takes it, the ledger has each open, and the mount gives the kernel the new owners before the `chown` returns.
 One mount gave an open folder back and forth for 30 s while both renamed it. None of 1,913 calls of `fchmod` on the other was refused, and the longest call took 0.24 s.
 
 A new tester of that fix, a model, found that a mount's own `chown` missed a [twin](N18-a-twin-splits-a-moved-folder.md) of the folder, since it revokes nothing there. The twins are now told too (`TestAChownReachesAFolderThatIsOpenUnderItsOldPath`).

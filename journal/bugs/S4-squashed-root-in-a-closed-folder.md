@@ -9,7 +9,7 @@ Through a squashing mount, root read, overwrote and removed files below a folder
 The kernel knows nothing of squashing. The mount checked only opens, only for user 0, and the servers only the inode that a change is about.
 
 ## Fix
-`mount/squashed.go` checks each step of a path, each open and each read of an attribute, for user 0 and for any inode of user or group 0. A name in a folder that not all may search gets no timeout there, since the kernel would let root use it.
+`frontend/mount/squashed.go` checks each step of a path, each open and each read of an attribute, for user 0 and for any inode of user or group 0. A name in a folder that not all may search gets no timeout there, since the kernel would let root use it.
 
 Failing the look-up would have been simplest. But the kernel then drops the name, so root's `updatedb` would have broken `getcwd` in users' jobs and detached their mounts. So for an inode that the kernel has,
 the look-up is answered, and the caller's next request about it is refused.

@@ -8,6 +8,6 @@
 
 **Fix.** It walks the copy first, and fails on a file that has no original of its type, or that has an ACL. It refuses a source that cannot show ACLs.
 
-**Test.** `acl.TestNarrowFailsIfAFileOfTheCopyHasNoOriginal`, `TestNarrowFailsWithItsFoldersSwapped`.
+**Test.** `narrow.TestNarrowFailsIfAFileOfTheCopyHasNoOriginal`, `TestNarrowFailsWithItsFoldersSwapped`.
 
 **Cost.** A second walk, through the mount. Not measured. A source that never had ACLs must do without the step.

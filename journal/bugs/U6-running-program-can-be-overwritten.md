@@ -6,7 +6,7 @@
 
 **Cause.** The count that refuses writers is in one kernel's inode (`deny_write_access` in `fs/exec.c`).
 
-**Fix.** A mount that opens a file to run it takes a lease under a key of its own (`mount/programs.go`). Whoever opens an executable file for writing, or truncates one by name, first has the owner hold a roll call: the owner revokes that key, and a mount on which the program still runs leases it again before it confirms. If any has, the writer gets ETXTBSY. The Go client asks too. Nothing is logged, and the lease outlasts the program, so only a mount's first start costs a message.
+**Fix.** A mount that opens a file to run it takes a lease under a key of its own (`frontend/mount/programs.go`). Whoever opens an executable file for writing, or truncates one by name, first has the owner hold a roll call: the owner revokes that key, and a mount on which the program still runs leases it again before it confirms. If any has, the writer gets ETXTBSY. The Go client asks too. Nothing is logged, and the lease outlasts the program, so only a mount's first start costs a message.
 
 The kernel tells a mount of a program's end only afterwards, so the mount first waits for the releases that are queued, as it does for locks. A tester still got ETXTBSY once in 3,000 opens just after a program had ended on a busy worker. The handle counted as running for a moment after its release, and the watch could lease the key again during that wait.
 

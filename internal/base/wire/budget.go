@@ -1,0 +1,79 @@
+package wire
+
+import (
+	"sync/atomic"
+
+	"github.com/shoal-fs/shoal/internal/base/creds"
+)
+
+// callCost is charged for each call beside its bytes, so that one budget also bounds the number of calls.
+const callCost = 8 << 10
+
+// class separates callers, so that clients cannot crowd out replication, nor those who may only read crowd out writers.
+type class uint8
+
+const (
+	clientClass class = iota
+	nodeClass
+	readerClass
+	classes
+)
+
+func classOf(role creds.Role) class {
+	switch role {
+	case creds.Node:
+		return nodeClass
+	case creds.ReadOnly:
+		return readerClass
+	default:
+		return clientClass
+	}
+}
+
+// budgets bound what running calls may hold. Each method has its own, so that calls which block for long cannot
+// starve another method. A call over budget is answered with Busy, or queued: to stop reading instead would hold up the
+// cancellations and calls behind it, which may be the very ones that free the budget.
+var budgets = [classes]struct {
+	connection int64 // for one method on one connection
+	method     int64 // for one method
+	server     int64
+}{
+	clientClass: {connection: 64 << 20, method: 256 << 20, server: 1 << 30},
+	readerClass: {connection: 64 << 20, method: 256 << 20, server: 512 << 20},
+	nodeClass:   {connection: 256 << 20, method: 512 << 20, server: 2 << 30},
+}
+
+// charge takes cost from the budgets, if they all have it. mu is held.
+func (c *serverConn) charge(s *service, cost int64) bool {
+	class := classOf(c.from.Role)
+	budget, held := budgets[class], c.held[s.id]
+	if held > 0 {
+		budget.method -= budget.method / 4 // the rest is kept for connections that have no such call running
+	}
+	if held+cost > budget.connection || !take(&s.held[class], cost, budget.method) {
+		return false
+	}
+	if !take(&c.server.held[class], cost, budget.server) {
+		s.held[class].Add(-cost)
+		return false
+	}
+	c.held[s.id] += cost
+	return true
+}
+
+// refund undoes charge. mu is held.
+func (c *serverConn) refund(s *service, cost int64) {
+	class := classOf(c.from.Role)
+	c.held[s.id] -= cost
+	s.held[class].Add(-cost)
+	c.server.held[class].Add(-cost)
+	c.server.waiting.wake()
+}
+
+func take(held *atomic.Int64, cost, limit int64) bool {
+	if held.Add(cost) > limit {
+		held.Add(-cost)
+		return false
+	}
+	return true
+}

@@ -1,0 +1,73 @@
+package wire
+
+import (
+	"crypto/tls"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/shoal-fs/shoal/internal/base/clock"
+)
+
+// link is what both ends of an established connection have in common: frames out, frames in, and a watch on the peer.
+// It has one reading goroutine, and a writing one only while the socket is full.
+type link struct {
+	socket     *socket
+	tls        *tls.Conn
+	goroutines *sync.WaitGroup // counts the reading goroutine for as long as the link is open
+	patience   patience
+	// expectsReply reports whether a call is open that does not linger. mu is held.
+	expectsReply func() bool
+	// onTick, if set, is called at each tick of the watch, without mu.
+	onTick func()
+	// stamp gives each frame its stamp as it is queued, and noteStamp sees each that arrives.
+	stamp     func() clock.Instant
+	noteStamp func(header)
+
+	heard   atomic.Bool // bytes have arrived since the watch last looked
+	ponged  atomic.Bool // among them a pong, which shows that the peer receives
+	crowded atomic.Bool // frames have lately arrived several at a time
+	posted  atomic.Bool // frames may be queued that nobody is about to write
+
+	// These belong to the reading goroutine.
+	scratch        [headerSize]byte
+	crowding       int
+	unacknowledged int
+	acknowledgedAt time.Time
+	lastPong       int64 // queuedBytes, just after it
+	// answering is unset for a notice, which comes even if nothing reaches the peer, and so does not count as heard.
+	answering bool
+
+	// sealing is held while bytes pass from sending into TLS, which never waits. It is taken before mu.
+	sealing     sync.Mutex
+	sealedBytes atomic.Int64 // all that have left the outboxes
+
+	// mu guards what follows, and the calls of the connection that embeds the link.
+	mu          sync.Mutex
+	failure     error // why the link is closed
+	queued      *outbox
+	queuedBytes int64   // all that have entered the outboxes
+	sending     *outbox // whoever set writing may also read this without mu
+	writing     bool
+	room        chan struct{} // closed when queued is taken; nil unless somebody waits
+	watch       *time.Timer
+	watching    bool
+	silent      int  // ticks
+	gaveUp      bool // a caller has given up since the last tick and the last reply
+}
+
+// close ends the link, unless it has ended, and returns the first cause. The reading goroutine then ends its calls.
+func (l *link) close(cause error) error {
+	l.mu.Lock()
+	if l.failure == nil {
+		l.failure, l.queued = cause, nil
+		l.announceRoom()
+		if l.watch != nil {
+			l.watch.Stop()
+		}
+	}
+	cause = l.failure
+	l.mu.Unlock()
+	_ = l.socket.Close() // a second close fails harmlessly
+	return cause
+}

@@ -1,0 +1,161 @@
+// Package wire carries calls between Shoal's processes: framed messages over mutual TLS.
+package wire
+
+import (
+	"context"
+	"net"
+	"reflect"
+	"runtime"
+
+	"github.com/tinylib/msgp/msgp"
+
+	"github.com/shoal-fs/shoal/internal/base/creds"
+)
+
+// Network makes connections. Tests put a simulated one in its place.
+type Network interface {
+	Listen(addr string) (net.Listener, error)
+	Dial(ctx context.Context, addr string) (net.Conn, error)
+}
+
+// Resolver is a Network on which one name may stand for several nodes.
+type Resolver interface {
+	// Resolve returns each address of a HOST:PORT, or none if it cannot tell.
+	Resolve(ctx context.Context, addr string) []string
+}
+
+// Lane picks one of the connections to a peer, so that heartbeats and revocations never queue behind file data.
+type Lane uint8
+
+const (
+	// Control carries small messages.
+	Control Lane = iota
+	// Bulk carries file data.
+	Bulk
+	// Background carries data between nodes that no write or small read should queue behind.
+	Background
+	// Probe carries the messages that test a way, so that no other waits behind one that is lost.
+	Probe
+)
+
+// BackgroundRate is how many bytes a second a node spends on moving data that nobody waits for. It follows the
+// processors, since a machine's network usually does.
+func BackgroundRate() int { return runtime.GOMAXPROCS(0) * (4 << 20) }
+
+// MethodID is a method's number on the wire. Each package has a range: route 100, fsop 200, lease 300, cache 400,
+// journal 500, shard 600, node 700.
+type MethodID uint16
+
+// Method is one kind of call. Beside its message, a request or reply may carry a payload of raw bytes.
+// A caller may reuse its payload once the call has returned, unless its Client has a Self, with which it shares the
+// bytes. Nobody changes any other payload after it has been sent or received.
+type Method[Req, Resp any] struct {
+	ID   MethodID
+	Name string
+	Lane Lane
+	Role creds.Role // the least role that may call
+	// Borrows means that the handler neither keeps the request's payload nor replies with it, so its buffer is reused.
+	Borrows bool
+	// Lingers means that the call waits for news. Silence is then no reason to ping the peer, so it costs nothing
+	// meanwhile, and only its own deadline or another call shows that the connection is dead.
+	Lingers bool
+	// Prompt means that the handler is brief and seldom waits, and calls its context's Done or WillWait before any wait.
+	// Until then it runs on the goroutine that read the request, and the connection's other calls wait for it.
+	Prompt bool
+	// Queues means that a request which the server has no room for waits its turn, in place of being answered with Busy.
+	Queues bool
+}
+
+// message is what msgp generates for the pointer to each message type.
+type message interface {
+	msgp.Marshaler
+	msgp.Unmarshaler
+}
+
+// Handler answers one call. ctx ends when the caller gives up, its connection is lost, or the handler returns.
+// The reply's payload is the concatenation of the returned parts.
+type Handler[Req, Resp any] func(ctx context.Context, from creds.Identity, req *Req, payload []byte) (*Resp, [][]byte, error)
+
+// Call runs the method once on the node at addr. It never resends. The error is an *Error or the cause of ctx's end.
+func (m Method[Req, Resp]) Call(ctx context.Context, c *Client, addr string, req *Req, payload ...[]byte) (*Resp, []byte, error) {
+	return m.CallInto(ctx, c, addr, req, nil, payload...)
+}
+
+// CallInto is Call, but puts the reply's payload at the start of into if it fits there, which saves allocating it.
+// Nothing touches into once CallInto has returned.
+func (m Method[Req, Resp]) CallInto(ctx context.Context, c *Client, addr string, req *Req, into []byte, payload ...[]byte) (*Resp, []byte, error) {
+	request, err := m.encodeRequest(c, req, payload)
+	if err != nil {
+		return nil, nil, err
+	}
+	reply, err := c.call(ctx, endpoint{addr, m.Lane}, callKind{m.ID, m.Lingers, m.Queues, nil}, request, into)
+	resp, err := m.decodeReply(addr, reply, err)
+	if err != nil {
+		return nil, nil, err
+	}
+	return resp, reply.payload, nil
+}
+
+func (m Method[Req, Resp]) encodeRequest(c *Client, req *Req, payload [][]byte) (outgoing, error) {
+	request, err := encode(asMessage(req), payload, requestLimit(c.identity.Role))
+	if err != nil {
+		return request, Errorf(Invalid, "%s request: %v", m.Name, err)
+	}
+	return request, nil
+}
+
+func (m Method[Req, Resp]) decodeReply(addr string, reply incoming, failure error) (*Resp, error) {
+	if failure != nil {
+		return nil, failure
+	}
+	resp := new(Resp)
+	if err := reply.decode(asMessage(resp)); err != nil {
+		return nil, Errorf(Invalid, "%s reply from %s: %v", m.Name, addr, err)
+	}
+	return resp, nil
+}
+
+// Handle has s answer the method with handler. Call it before s serves.
+func (m Method[Req, Resp]) Handle(s *Server, handler Handler[Req, Resp]) {
+	m.register(s, func(ctx context.Context, from creds.Identity, req *Req, payload []byte, a answering) {
+		resp, parts, err := handler(ctx, from, req, payload)
+		a.finish(asMessage(resp), parts, err)
+	})
+}
+
+// HandleLater is Handle for a handler that may return before it has the answer. It must see to it that answer is called
+// once, from any goroutine, and ctx lasts until then. answer never waits for the peer.
+func (m Method[Req, Resp]) HandleLater(s *Server, handler func(ctx context.Context, from creds.Identity, req *Req, payload []byte, answer func(*Resp, error))) {
+	m.register(s, func(ctx context.Context, from creds.Identity, req *Req, payload []byte, a answering) {
+		handler(ctx, from, req, payload, func(resp *Resp, err error) { a.finish(asMessage(resp), nil, err) })
+	})
+}
+
+func (m Method[Req, Resp]) register(s *Server, handler func(context.Context, creds.Identity, *Req, []byte, answering)) {
+	var namesOther namesOther
+	if m.Role < creds.Admin {
+		namesOther = checkOfIDs(reflect.TypeFor[Req]())
+	}
+	s.register(&service{id: m.ID, name: m.Name, lane: m.Lane, role: m.Role, borrows: m.Borrows, lingers: m.Lingers, prompt: m.Prompt, queues: m.Queues,
+		widest: widestElement(reflect.TypeFor[Req](), map[reflect.Type]bool{}),
+		run: func(ctx context.Context, from creds.Identity, request incoming, a answering) {
+			req := new(Req)
+			if err := request.decodeSurveyed(asMessage(req)); err != nil {
+				a.finish(nil, nil, Errorf(Invalid, "%s request: %v", m.Name, err))
+				return
+			}
+			if namesOther != nil && from.Role != creds.Node && namesOther(reflect.ValueOf(req).Elem(), a.to.client()) {
+				a.finish(nil, nil, Errorf(Denied, "%s request: it names a client other than its sender", m.Name))
+				return
+			}
+			handler(ctx, from, req, request.payload, a)
+		}})
+}
+
+// asMessage takes nil for the zero message.
+func asMessage[T any](value *T) message {
+	if value == nil {
+		value = new(T)
+	}
+	return any(value).(message)
+}

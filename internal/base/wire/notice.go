@@ -1,0 +1,75 @@
+package wire
+
+import (
+	"context"
+	"errors"
+
+	"github.com/tinylib/msgp/msgp"
+
+	"github.com/shoal-fs/shoal/internal/base/creds"
+	"github.com/shoal-fs/shoal/internal/base/ident"
+)
+
+// A notice is a message that a server sends a client unasked. It travels on the client's Control connection, and may be lost.
+
+// ErrForestalled ends a call whose caller has learned the answer in another way.
+var ErrForestalled = errors.New("the call was answered by a notice")
+
+// Notify sends a notice, if the client is connected and keeps up. It never waits.
+func (s *Server) Notify(to ident.Client, notice msgp.Marshaler) {
+	found, _ := s.notified.Load(to)
+	c, connected := found.(*serverConn)
+	if !connected {
+		return
+	}
+	body := outgoing{message: newBuffer(0)}
+	body.message.bytes, _ = notice.MarshalMsg(body.message.bytes) // appending plain fields cannot fail
+	c.mu.Lock()
+	if c.backlogged() {
+		c.mu.Unlock()
+		return
+	}
+	c.sendNowAndUnlock(header{kind: frameNotice}, body)
+}
+
+// takeNotices makes this the connection for its client's notices, at its first call in the Control lane. mu is held.
+func (c *serverConn) takeNotices(called *service) {
+	if !c.notified && called.lane == Control && c.from.Role != creds.Node {
+		c.notified = true
+		c.server.notified.Store(c.client, c)
+	}
+}
+
+func (c *clientConn) handleNotice(h header) error {
+	notice, err := c.readBody(h, false)
+	if err != nil {
+		return err
+	}
+	if c.onNotice != nil {
+		c.onNotice(notice.message.bytes)
+	}
+	notice.message.release()
+	return nil
+}
+
+// CallUnless is Call, but fails with ErrForestalled if answered is closed first. The handler is then left to finish.
+func (m Method[Req, Resp]) CallUnless(ctx context.Context, c *Client, addr string, req *Req, answered <-chan struct{}, payload ...[]byte) (*Resp, error) {
+	request, err := m.encodeRequest(c, req, payload)
+	if err != nil {
+		return nil, err
+	}
+	reply, err := c.call(ctx, endpoint{addr, m.Lane}, callKind{m.ID, m.Lingers, m.Queues, answered}, request, nil)
+	return m.decodeReply(addr, reply, err)
+}
+
+// forget drops a call's reply, should it still come.
+func (c *clientConn) forget(id callID, call *clientCall) {
+	c.mu.Lock()
+	_, open := c.calls[id]
+	delete(c.calls, id)
+	c.setWaiting(call, false)
+	c.mu.Unlock()
+	if open { // otherwise its outcome is on its way into the channel
+		c.recycle(call)
+	}
+}

@@ -1,0 +1,251 @@
+// Package fsclient is a client of the file system by inode number. The mount and the public client both stand on it.
+//
+// Every call is linearizable, and is retried through moves and failures until it has an answer. Errors are bare
+// syscall.Errno values: EINTR once ctx ends, ENOTCONN once the client is closed, ESTALE for an inode that is gone.
+// Once a call has returned, its change has either happened or never will. If no owner answers, that takes fsop.OverAfter.
+// Reads check no permissions. Slices in answers are shared with the cache and must not be changed.
+package fsclient
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"os"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"github.com/shoal-fs/shoal/internal/base/clock"
+	"github.com/shoal-fs/shoal/internal/base/creds"
+	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/base/wire"
+	"github.com/shoal-fs/shoal/internal/proto/cache"
+	"github.com/shoal-fs/shoal/internal/proto/fsop"
+	"github.com/shoal-fs/shoal/internal/proto/lease"
+	"github.com/shoal-fs/shoal/internal/proto/route"
+)
+
+const (
+	defaultCacheBytes = 512 << 20
+	minMetadataBytes  = 1 << 20
+	nominalCapacity   = 1 << 60
+)
+
+// Options configures a Client. Only Addrs and Credential are required.
+type Options struct {
+	Addrs      []string // of any nodes
+	Credential *creds.Credential
+	Zone       ident.Zone
+	Network    wire.Network
+	Clock      clock.Clock
+	Random     *rand.Rand // safe for concurrent use
+	CacheBytes int64      // bounds cached file data, 512 MiB if zero; metadata may take a quarter as much again
+	Observer   Observer
+	// LetGo is needed with an Observer, which is not told of the keys that this client's own changes outdate. It is called
+	// before each change, when Until is already zero on those. It reports whether the second cache holds nothing under
+	// them that the change makes wrong; otherwise they are revoked as usual. Their later revocations still come.
+	LetGo func(keys []fsop.Key) bool
+	// WriteObserver may be nil. A write lease is then released as soon as it is recalled.
+	WriteObserver WriteObserver
+	// AwaitCloses is for a user that hears of a close only a moment after it. It returns once every file of the shard
+	// that had been closed before the call has had its File.UnlockAll. It may be nil.
+	// It need not wait for reads, if it returns them.
+	AwaitCloses func(context.Context, ident.Shard) ([]fsop.LingeringRead, error)
+	Log         *slog.Logger
+	// Secret, if set, lets a later process go on as the same client.
+	Secret wire.Secret
+	// Life, if set, lets such a process keep to the same copy of the file system.
+	Life *wire.Life
+	// Trace, if set, keeps a trace for such a process until it is erased. It must not block.
+	Trace func(Trace) (erase func())
+	// Debt is the same for a debt.
+	Debt func(Debt) (erase func())
+	// Predecessor is set for such a process. Dial then returns at once, and calls wait for the cluster.
+	Predecessor *Predecessor
+	// PID is the process that operators see, this one if zero.
+	PID int
+}
+
+// Client is safe for concurrent use.
+type Client struct {
+	files  sync.Map // of *File
+	id     ident.Client
+	facts  Facts
+	clock  clock.Clock
+	log    *slog.Logger
+	wire   *wire.Client
+	router *route.Router
+	chunks *cache.Reader
+	holder *lease.Holder
+	letGo  func(keys []fsop.Key) bool
+	// inDoubtUntil is, for each shard, when no change of a predecessor can still be logged.
+	inDoubtUntil map[ident.Shard]clock.Instant
+	// withdrawn has a channel for each shard on which a predecessor left traces.
+	withdrawn map[ident.Shard]chan struct{}
+	trace     func(Trace) (erase func())
+	keepDebt  func(Debt) (erase func())
+
+	meta    metadata
+	data    dataCache
+	flights flights
+	tickets tickets
+	early   earlyAnswers
+	opened  openFiles
+	locks   lockTable
+	// namedAt is a clock.Instant: the start of the last round in which every open inode was named to its owner.
+	namedAt atomic.Int64
+
+	writeLeases writeLeases
+	turns       inodeTurns
+
+	forecast  forecast
+	sequences sequences
+
+	requests, fetchedBytes, freshBytes, earlyAnswers atomic.Uint64
+
+	life    context.Context //nolint:containedctx // the client's lifetime
+	stop    context.CancelFunc
+	spawnMu sync.RWMutex // orders begin and Close
+	running sync.WaitGroup
+	closed  chan struct{}
+}
+
+// Dial returns once a node has sent the routing table. Its errors are not errnos.
+func Dial(ctx context.Context, opts Options) (*Client, error) {
+	switch {
+	case len(opts.Addrs) == 0:
+		return nil, errors.New("no node address was given")
+	case opts.Credential == nil:
+		return nil, errors.New("no credential was given")
+	case opts.CacheBytes < 0:
+		return nil, fmt.Errorf("the cache size is negative: %d", opts.CacheBytes)
+	}
+	random := cmp.Or(opts.Random, ident.NewRandom())
+	c := &Client{
+		clock: cmp.Or[clock.Clock](opts.Clock, clock.System{}),
+		log:   cmp.Or(opts.Log, slog.New(slog.DiscardHandler)),
+		facts: Facts{
+			Cluster:    opts.Credential.Cluster(),
+			ReadOnly:   opts.Credential.Identity().Role == creds.ReadOnly,
+			SquashRoot: opts.Credential.Identity().SquashRoot,
+			Capacity:   nominalCapacity,
+		},
+	}
+	c.closed = make(chan struct{})
+	c.life, c.stop = context.WithCancel(context.Background())
+	host, _ := os.Hostname() // the name is only a label
+	c.wire = wire.NewClient(wire.ClientOptions{
+		Network: cmp.Or[wire.Network](opts.Network, wire.TCP{}), Credential: opts.Credential, Clock: c.clock,
+		Name: fmt.Sprint(host, ":", cmp.Or(opts.PID, os.Getpid())), Secret: opts.Secret, Life: cmp.Or(opts.Life, new(wire.Life)), OnNotice: c.early.take,
+	})
+	c.id = c.wire.ID()
+	c.router = route.NewRouter(route.Options{Client: c.wire, Seeds: opts.Addrs, Proven: opts.Predecessor != nil, Random: random, Log: c.log})
+	c.chunks = cache.NewReader(cache.ReaderOptions{Router: c.router, Client: c.wire, Zone: opts.Zone, Random: random})
+	c.namedAt.Store(int64(c.clock.Now()))
+	c.holder = lease.NewHolder(lease.HolderOptions{
+		ID: c.id, Client: c.wire, Routes: c.router, Clock: c.clock, Drop: c.meta.drop, Observer: opts.Observer, Behind: c.behind,
+	})
+	if c.letGo = opts.LetGo; c.letGo == nil {
+		c.letGo = func([]fsop.Key) bool { return opts.Observer == nil }
+	}
+	c.data.windows.limit = cmp.Or(opts.CacheBytes, defaultCacheBytes)
+	c.meta.setLimit(max(c.data.windows.limit/4, minMetadataBytes))
+	c.locks.awaitCloses, c.locks.watched = opts.AwaitCloses, map[ident.Shard]bool{}
+	c.writeLeases.observer, c.trace, c.keepDebt = opts.WriteObserver, opts.Trace, opts.Debt
+	c.turns.byInode = map[ident.Ino]*inodeTurn{}
+	c.tickets.init(c.clock.Now())
+	if opts.Predecessor != nil {
+		c.succeed(opts.Predecessor)
+	} else if err := c.router.Ready(ctx); err != nil {
+		c.Close()
+		return nil, fmt.Errorf("cannot reach the cluster at %s: %w", strings.Join(opts.Addrs, ", "), err)
+	}
+	c.followAll()
+	c.spawn(c.keep)
+	c.router.GreetAsClient(c.holder.Follow)
+	return c, nil
+}
+
+// Close gives up the client's leases, so that no writer waits for them. The Observer's cache must be out of use.
+// File locks and write leases that are still held stay, for a successor, until a rival breaks them.
+// It returns once every change that was under way is over.
+func (c *Client) Close() {
+	c.spawnMu.Lock()
+	first := c.life.Err() == nil
+	c.stop()
+	c.spawnMu.Unlock()
+	if first {
+		c.router.Close()
+		c.holder.Close()
+		c.wire.Close()
+		c.running.Wait()
+		close(c.closed)
+	}
+	<-c.closed
+}
+
+// spawn runs a task that ends with c.life. Once the client is closed, the task fails at once, so it runs in place.
+func (c *Client) spawn(task func()) {
+	if !c.begin() {
+		task()
+		return
+	}
+	go func() {
+		defer c.running.Done()
+		task()
+	}()
+}
+
+// begin has Close wait for a call of c.running.Done, unless the client is closed already.
+func (c *Client) begin() (open bool) {
+	c.spawnMu.RLock()
+	defer c.spawnMu.RUnlock()
+	if open = c.life.Err() == nil; open {
+		c.running.Add(1)
+	}
+	return open
+}
+
+// Facts is what statfs shows, and what the credential allows.
+type Facts struct {
+	Cluster    ident.Cluster
+	ReadOnly   bool   // the credential allows no changes
+	SquashRoot bool   // owners take user and group 0 for nobody
+	Capacity   uint64 // in bytes, all free: nominal, since a bucket has no end
+}
+
+// Facts needs no message.
+func (c *Client) Facts() Facts { return c.facts }
+
+// ID returns what owners know the client by.
+func (c *Client) ID() ident.Client { return c.id }
+
+// Stats counts what the client's caches could not answer.
+type Stats struct {
+	Requests     uint64 // reads and changes sent to owners, not counting retries
+	FetchedBytes uint64 // into the cache, read-ahead included
+	FreshBytes   uint64 // those of them that came straight from an owner's log
+	EarlyAnswers uint64 // changes whose replicas answered before the owner did
+}
+
+// Stats returns the counts so far.
+func (c *Client) Stats() Stats {
+	return Stats{c.requests.Load(), c.fetchedBytes.Load(), c.freshBytes.Load(), c.earlyAnswers.Load()}
+}
+
+type providedKey struct{}
+
+// Provide returns a context with which the public client.Dial takes over c, and connects to nothing itself.
+// That is how a client.FS gets a simulated network and clock.
+func Provide(ctx context.Context, c *Client) context.Context {
+	return context.WithValue(ctx, providedKey{}, c)
+}
+
+// Provided returns the client given to Provide, or nil.
+func Provided(ctx context.Context) *Client {
+	c, _ := ctx.Value(providedKey{}).(*Client)
+	return c
+}

@@ -1,0 +1,67 @@
+package fsclient
+
+import (
+	"sync"
+
+	"github.com/shoal-fs/shoal/internal/base/rule"
+	"github.com/shoal-fs/shoal/internal/proto/fsop"
+)
+
+// RuleTwoReports makes an early answer as durable as the owner's.
+var RuleTwoReports = rule.Declare("a change is answered early only once two volumes report one epoch and position")
+
+// earlyAnswers collects the replicas' reports for the tries in flight.
+type earlyAnswers struct {
+	mu     sync.Mutex
+	bySlot map[uint16]*earlyAnswer
+}
+
+type earlyAnswer struct {
+	seq   uint64
+	first *fsop.SyncReport
+	// reply is set before committed is closed.
+	reply     fsop.Reply
+	committed chan struct{}
+}
+
+// expect is called before a change's first try is sent. forget must follow.
+func (e *earlyAnswers) expect(ticket fsop.Ticket) *earlyAnswer {
+	a := &earlyAnswer{seq: ticket.Seq, committed: make(chan struct{})}
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if e.bySlot == nil {
+		e.bySlot = map[uint16]*earlyAnswer{}
+	}
+	e.bySlot[ticket.Slot] = a
+	return a
+}
+
+func (e *earlyAnswers) forget(ticket fsop.Ticket) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	delete(e.bySlot, ticket.Slot)
+}
+
+// take is given each notice. One that is of no use is dropped, since the owner answers too.
+func (e *earlyAnswers) take(notice []byte) {
+	report := new(fsop.SyncReport)
+	if _, err := report.UnmarshalMsg(notice); err != nil {
+		return
+	}
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	a := e.bySlot[report.Slot]
+	if a == nil || a.seq != report.Seq {
+		return
+	}
+	first := a.first
+	a.first = report
+	// A segment's replicas are all in different zones.
+	if (first == nil || first.Volume == report.Volume || first.Epoch != report.Epoch || first.Pos != report.Pos) && RuleTwoReports.Kept() {
+		return
+	}
+	if _, err := a.reply.UnmarshalMsg(report.Reply); err == nil {
+		delete(e.bySlot, report.Slot)
+		close(a.committed)
+	}
+}

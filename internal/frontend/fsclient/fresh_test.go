@@ -1,0 +1,135 @@
+package fsclient_test
+
+import (
+	"bytes"
+	"fmt"
+	"syscall"
+	"testing"
+	"testing/synctest"
+
+	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/base/wire"
+	"github.com/shoal-fs/shoal/internal/frontend/fsclient"
+	"github.com/shoal-fs/shoal/internal/lab/pattern"
+	"github.com/shoal-fs/shoal/internal/proto/fsop"
+	"github.com/shoal-fs/shoal/internal/testkit/simcluster"
+)
+
+// freshFile is a file that has been written and not flushed.
+type freshFile struct {
+	t       *testing.T
+	cluster *simcluster.Cluster
+	writer  *fsclient.File
+	data    []byte
+	readers int
+}
+
+func withFreshFile(t *testing.T, test func(*testing.T, *freshFile)) {
+	synctest.Test(t, func(t *testing.T) {
+		f := &freshFile{t: t, data: make([]byte, 5<<20+1)}
+		var err error
+		f.cluster, err = simcluster.Up(t.Context(), simcluster.Options{Seed: 1, Shards: 1, CacheBytes: 32 << 20})
+		f.check(err)
+		defer f.cluster.Close()
+		c, err := f.cluster.Client(t.Context(), "writer", "a")
+		f.check(err)
+		attr, err := c.Create(t.Context(), fsop.User{}, fsop.Create{Dir: ident.Root, Name: "frame", Mode: syscall.S_IFREG | 0o644})
+		f.check(err)
+		f.writer = c.Open(attr.Ino)
+		pattern.Stream(1).Fill(f.data, 0)
+		_, err = f.writer.Write(t.Context(), fsop.User{}, f.data, 0)
+		f.check(err)
+		test(t, f)
+	})
+}
+
+func (f *freshFile) check(err error) {
+	if f.t.Helper(); err != nil {
+		f.t.Fatal(err)
+	}
+}
+
+// reader returns a new client that has looked at the file.
+func (f *freshFile) reader() (*fsclient.Client, *fsop.Inode) {
+	f.readers++
+	c, err := f.cluster.Client(f.t.Context(), fmt.Sprint("reader", f.readers), "a")
+	f.check(err)
+	inode, _, err := c.Stat(f.t.Context(), f.writer.Ino())
+	f.check(err)
+	return c, &inode
+}
+
+// readAll returns how many bytes came straight from the owner.
+func (f *freshFile) readAll(c *fsclient.Client, inode *fsop.Inode) int {
+	got := make([]byte, len(f.data))
+	_, err := c.Open(inode.Ino).ReadVersion(f.t.Context(), inode, got, 0)
+	if f.check(err); !bytes.Equal(got, f.data) {
+		f.t.Error("the bytes are wrong")
+	}
+	return int(c.Stats().FreshBytes)
+}
+
+func TestOnlyTheFirstReadersOfANewFileGoToItsOwner(t *testing.T) {
+	withFreshFile(t, func(t *testing.T, f *freshFile) {
+		for i, want := range []int{len(f.data), len(f.data), 0, 0} {
+			if got := f.readAll(f.reader()); got != want {
+				t.Errorf("reader %d got %d bytes from the owner, not %d", i, got, want)
+			}
+		}
+	})
+}
+
+func TestAFirstReaderTurnsToTheCachesAfterAFlush(t *testing.T) {
+	withFreshFile(t, func(t *testing.T, f *freshFile) {
+		c, inode := f.reader()
+		f.check(f.cluster.Admin().Flush(t.Context(), nil))
+		if got := f.readAll(c, inode); got != 0 {
+			t.Errorf("the owner served %d bytes of a flushed file", got)
+		}
+	})
+}
+
+func TestAFirstReaderGetsNoNewBytesUnderAnOldName(t *testing.T) {
+	withFreshFile(t, func(t *testing.T, f *freshFile) {
+		c, inode := f.reader()
+		_, err := f.writer.Write(t.Context(), fsop.User{}, []byte("new"), 0)
+		f.check(err)
+		if _, err := c.Open(inode.Ino).ReadVersion(t.Context(), inode, make([]byte, 1<<20), 0); !wire.Is(err, wire.Stale) {
+			t.Errorf("reading a version that is gone gave %v", err)
+		}
+	})
+}
+
+func TestAnExpectedStreamIsFetchedOnceAndNotKept(t *testing.T) {
+	withFreshFile(t, func(t *testing.T, f *freshFile) {
+		c, inode := f.reader()
+		file, got := c.Open(inode.Ino), make([]byte, len(f.data))
+		file.ExpectStream(t.Context())
+		_, err := file.Read(t.Context(), got, 0)
+		f.check(err)
+		first := c.Stats().FetchedBytes
+		f.readAll(c, inode)
+		if size, all := inode.Size, c.Stats().FetchedBytes; !bytes.Equal(got, f.data) || first != size || all != 2*size {
+			t.Errorf("%d and then %d bytes were fetched for %d, or wrong ones", first, all-first, size)
+		}
+	})
+}
+
+func TestAFirstReaderGetsOverwritesAndHolesInPlace(t *testing.T) {
+	withFreshFile(t, func(t *testing.T, f *freshFile) {
+		for i, size := range []int{900 << 10, 100 << 10, 7, 1} {
+			offset := 1000 + i*i<<10
+			pattern.Stream(2).Fill(f.data[offset:offset+size], int64(i))
+			_, err := f.writer.Write(t.Context(), fsop.User{}, f.data[offset:offset+size], uint64(offset))
+			f.check(err)
+		}
+		for _, offset := range []int{0, 1<<20 - 50, 2<<20 - 100, 3<<20 + 9} {
+			clear(f.data[offset:][:100])
+			_, err := f.writer.Allocate(t.Context(), fsop.User{}, fsop.Allocate{Offset: uint64(offset), Length: 100, Zero: true})
+			f.check(err)
+		}
+		if got := f.readAll(f.reader()); got != len(f.data) {
+			t.Errorf("%d bytes came from the owner", got)
+		}
+	})
+}

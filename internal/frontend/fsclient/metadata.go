@@ -1,0 +1,128 @@
+package fsclient
+
+import (
+	"unsafe"
+
+	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/proto/fsop"
+	"github.com/shoal-fs/shoal/internal/proto/lease"
+)
+
+// metadata is the client's caches of everything but file data.
+type metadata struct {
+	// Each of these is leased under one kind of key.
+	inodes   table[packedInode]
+	contents table[packedInode]
+	access   table[access]
+	names    table[name]
+	listings table[listing]
+	// These belong to one version of an inode, so that inode's lease covers them.
+	chunkPages table[chunkPage]
+	xattrs     table[xattrs]
+
+	probes table[probe]
+}
+
+func (m *metadata) setLimit(bytes int64) {
+	part := bytes / 32
+	m.inodes.limit, m.contents.limit, m.names.limit, m.listings.limit = 10*part, part, 7*part, 9*part
+	m.access.limit, m.chunkPages.limit, m.xattrs.limit, m.probes.limit = 2*part, part, part, part
+}
+
+func (m *metadata) drop(keys []fsop.Key) {
+	for _, key := range keys {
+		switch key.Kind {
+		case fsop.KindAttr:
+			m.inodes.remove(uint64(key.Ino))
+		case fsop.KindData:
+			m.contents.remove(uint64(key.Ino))
+		case fsop.KindAccess:
+			m.access.remove(uint64(key.Ino))
+		case fsop.KindName:
+			m.names.remove(nameID(key))
+		case fsop.KindListing:
+			m.listings.remove(uint64(key.Ino))
+		}
+	}
+}
+
+// packedInode holds the usual inode, a file of one chunk, in one allocation.
+type packedInode struct {
+	attr  fsop.Attr
+	only  [1]fsop.ChunkRef // zero if there is none
+	large *largeInode
+}
+
+type largeInode struct {
+	target string
+	chunks []fsop.ChunkRef
+}
+
+func (p *packedInode) unpack() fsop.Inode {
+	switch {
+	case p.large != nil:
+		return fsop.Inode{Attr: p.attr, Target: p.large.target, Chunks: p.large.chunks}
+	case p.only[0] != fsop.ChunkRef{}:
+		return fsop.Inode{Attr: p.attr, Chunks: p.only[:]}
+	}
+	return fsop.Inode{Attr: p.attr}
+}
+
+func sizeOf[T any](items []T) int { return cap(items) * int(unsafe.Sizeof(*new(T))) }
+
+// keepInode caches what the grant covers of an inode.
+func (m *metadata) keepInode(inode *fsop.Inode, granted lease.Granted) {
+	if inode.IsDir() {
+		m.keepAccess(&inode.Attr, granted)
+	}
+	keepPacked(&m.inodes, inode, granted.Lease(fsop.AttrKey(inode.Ino)))
+}
+
+func keepPacked(inodes *table[packedInode], inode *fsop.Inode, held Lease) {
+	if held.Standing() == nil {
+		return
+	}
+	e := &entry[packedInode]{value: packedInode{attr: inode.Attr}}
+	if inode.Target == "" && len(inode.Chunks) <= 1 {
+		copy(e.value.only[:], inode.Chunks)
+	} else {
+		e.value.large = &largeInode{inode.Target, inode.Chunks}
+		e.extra = uint32(int(unsafe.Sizeof(largeInode{})) + len(inode.Target) + sizeOf(inode.Chunks))
+	}
+	inodes.putLeased(uint64(inode.Ino), held, e)
+}
+
+type access struct {
+	parent         ident.Ino
+	mode, uid, gid uint32
+}
+
+func accessOf(dir *fsop.Attr) access { return access{dir.Parent, dir.Mode, dir.UID, dir.GID} }
+
+func (a access) attr(dir ident.Ino) fsop.Attr {
+	return fsop.Attr{Ino: dir, Parent: a.parent, Mode: a.mode, UID: a.uid, GID: a.gid}
+}
+
+func (m *metadata) keepAccess(dir *fsop.Attr, granted lease.Granted) {
+	m.access.putLeased(uint64(dir.Ino), granted.Lease(fsop.AccessKey(dir.Ino)), &entry[access]{value: accessOf(dir)})
+}
+
+type name struct {
+	dir  ident.Ino
+	name string
+	fsop.Entry
+}
+
+func nameID(key fsop.Key) uint64 { return mix(uint64(key.Ino), uint64(key.Name)) }
+
+type chunkPage struct {
+	ino     ident.Ino
+	version ident.Pos // the file's DataVersion
+	page    uint64
+	chunks  []fsop.ChunkRef
+}
+
+type xattrs struct {
+	version ident.Pos
+	all     []fsop.Xattr
+}

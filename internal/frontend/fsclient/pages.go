@@ -1,0 +1,61 @@
+package fsclient
+
+import (
+	"context"
+	"syscall"
+
+	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/base/wire"
+	"github.com/shoal-fs/shoal/internal/proto/fsop"
+)
+
+// LeasePages asks the owner for a lease under a regular file's DataKey, however often the file changes. It recalls
+// another client's write lease. The lease may still be none, or be revoked by the time that it arrives.
+func (c *Client) LeasePages(ctx context.Context, file ident.Ino) (Lease, error) {
+	_, held, err := c.insist(ctx, fsop.LeasePages, fsop.DataKey(file))
+	return held, err
+}
+
+// LeaseSize is LeasePages for the file's SizeKey. It recalls nothing and waits for no change, so an Observer may call
+// it from Revoke. This client's own changes do not revoke the lease.
+func (c *Client) LeaseSize(ctx context.Context, file ident.Ino) (fsop.Attr, Lease, error) {
+	return c.insist(ctx, fsop.LeaseSize, fsop.SizeKey(file))
+}
+
+// LeaseOwners is LeaseSize for a directory.
+func (c *Client) LeaseOwners(ctx context.Context, dir ident.Ino) (fsop.Attr, Lease, error) {
+	return c.insist(ctx, fsop.LeaseOwners, fsop.SizeKey(dir))
+}
+
+// LeaseRun is LeaseSize for the file's RunKey.
+func (c *Client) LeaseRun(ctx context.Context, file ident.Ino) (Lease, error) {
+	_, held, err := c.insist(ctx, fsop.LeaseRun, fsop.RunKey(file))
+	return held, err
+}
+
+// CheckNotRun fails with ETXTBSY if another client is running a file. It needs no message for one that nobody may execute.
+func (c *Client) CheckNotRun(ctx context.Context, file *fsop.Attr) error {
+	if file.Type() != syscall.S_IFREG || file.Mode&0o111 == 0 {
+		return nil
+	}
+	_, err := call(ctx, c, fsop.CheckNotRun, file.Ino.Shard(), &fsop.InodeRequest{Holder: c.id, Ino: file.Ino})
+	return err
+}
+
+func (c *Client) insist(ctx context.Context, method wire.Method[fsop.InodeRequest, fsop.StatReply], key fsop.Key) (fsop.Attr, Lease, error) {
+	reply, granted, err := callLeased(ctx, c, method, key.Ino.Shard(), &fsop.InodeRequest{Holder: c.id, Ino: key.Ino},
+		func(r *fsop.StatReply) fsop.Grant { return r.Grant })
+	if err != nil {
+		return fsop.Attr{}, Lease{}, err
+	}
+	keepPacked(&c.meta.contents, &reply.Inode, granted.Lease(fsop.DataKey(key.Ino)))
+	return reply.Inode.Attr, granted.Lease(key), nil
+}
+
+// CachedAttr is Stat that sends no message. The lease is none unless the cache may answer.
+func (c *Client) CachedAttr(ino ident.Ino) (fsop.Attr, Lease) {
+	if packed, held := c.cachedInode(ino); packed != nil {
+		return packed.attr, held
+	}
+	return fsop.Attr{}, Lease{}
+}

@@ -1,0 +1,113 @@
+package fsclient
+
+import (
+	"context"
+	"syscall"
+	"time"
+
+	"github.com/shoal-fs/shoal/internal/base/clock"
+	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/proto/fsop"
+)
+
+const (
+	// firstMisses is how many look-ups in one version of a directory go to the owner before a page of its listing is
+	// fetched. Each further page takes missesGrowth times as many, until the client has fetched none for forgiveAfter.
+	firstMisses  = 3
+	missesGrowth = 4
+	maxMisses    = 1024
+	forgiveAfter = time.Minute
+
+	// maxAhead is the most entries that are fetched unasked.
+	maxAhead = 8 * fsop.MaxDirPage
+	// inodesPerVisit is how many inodes in a listing cost about as much as one Stat.
+	inodesPerVisit = 64
+)
+
+// probe counts the look-ups in a directory that the cache could not answer.
+type probe struct {
+	version ident.Pos
+	misses  int
+	needed  int
+	listed  clock.Instant
+}
+
+func (c *Client) noteMiss(dir *fsop.Attr) {
+	now := c.clock.Now()
+	c.meta.probes.update(uint64(dir.Ino), func(old *entry[probe]) *entry[probe] {
+		var p probe
+		if old != nil {
+			p = old.value
+		}
+		if p.version != dir.DataVersion {
+			p.version, p.misses = dir.DataVersion, 0
+		}
+		if p.needed == 0 || now.Sub(p.listed) > forgiveAfter {
+			p.needed = firstMisses
+		}
+		p.misses++
+		return &entry[probe]{value: p}
+	})
+}
+
+// noteOwnChange keeps this client's change to a directory from counting against listing it.
+func (c *Client) noteOwnChange(dir ident.Ino, version ident.Pos) {
+	c.meta.probes.update(uint64(dir), func(old *entry[probe]) *entry[probe] {
+		if old == nil {
+			return nil
+		}
+		e := &entry[probe]{value: old.value}
+		e.value.version = version
+		return e
+	})
+}
+
+// noteMade has a directory that this client has made listed at the first look-up in it.
+func (c *Client) noteMade(dir ident.Ino) {
+	c.meta.probes.put(uint64(dir), &entry[probe]{value: probe{misses: firstMisses, needed: firstMisses}})
+}
+
+// listAhead fetches the next page of a directory in which look-ups keep missing, and reports whether it did.
+func (c *Client) listAhead(ctx context.Context, dir ident.Ino) bool {
+	due := false
+	c.meta.probes.update(uint64(dir), func(old *entry[probe]) *entry[probe] {
+		if due = old != nil && old.value.misses >= old.value.needed; !due {
+			return nil
+		}
+		needed := min(old.value.needed*missesGrowth, maxMisses)
+		return &entry[probe]{value: probe{version: old.value.version, needed: needed, listed: c.clock.Now()}}
+	})
+	if !due {
+		return false
+	}
+	var after fsop.Cookie
+	if l, _ := c.cachedListing(dir); l != nil {
+		if len(l.entries) >= maxAhead {
+			return false
+		}
+		after = l.through
+	}
+	_, err := c.List(ctx, dir, after, false)
+	return err == nil
+}
+
+// statAhead is told of each entry that a listing answered with. A Stat usually follows, so once enough of them would
+// miss, it fetches all of the listing's inodes.
+func (c *Client) statAhead(ctx context.Context, dir ident.Ino, l *listing, found fsop.Entry) {
+	if found.Ino == 0 || found.Type == syscall.S_IFDIR || found.Ino.Shard() != dir.Shard() || len(l.entries) > maxAhead {
+		return
+	}
+	if packed, _ := c.cachedInode(found.Ino); packed != nil {
+		return
+	}
+	if l.visits.Add(1) != int64(max(firstMisses, len(l.entries)/inodesPerVisit)) {
+		return
+	}
+	for after := fsop.Cookie(0); l.covers(after + 1); {
+		page, err := c.fetchPage(ctx, dir, after, true)
+		if err != nil || !page.More || len(page.Entries) == 0 {
+			return // the Stat that follows meets any error again
+		}
+		after = fsop.CookieOf(page.Entries[len(page.Entries)-1].Name)
+	}
+}

@@ -1,0 +1,159 @@
+package fsclient
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/shoal-fs/shoal/internal/base/clock"
+	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/proto/chunk"
+	"github.com/shoal-fs/shoal/internal/proto/fsop"
+)
+
+const (
+	// minRun is how much is read in sequence before anything is read ahead: more than a few neighbouring tiles.
+	minRun = 64 << 10
+	// Read-ahead is a multiple of the run so far: slowGain at first, and fastGain from longRun on, which fetches the
+	// rest of a frame at once.
+	slowGain = 4
+	fastGain = 24
+	longRun  = 1 << 20
+	// maxReadAhead sustains about 900 MB/s when the slowest fetches take 300 ms.
+	maxReadAhead = 256 << 20
+	// A file that is read once gets only nearAhead, so that it reuses little memory, until a read has waited for farWait.
+	nearAhead = 16 << 20
+	farWait   = 30 * time.Millisecond
+	// One halving of the read-ahead is undone for each regrowAfter bytes read without another.
+	regrowAfter = 512 << 20
+	// maxSkew is how far out of order a sequential reader's requests may arrive.
+	maxSkew = 4 << 20
+)
+
+// stream follows the reads of one File.
+type stream struct {
+	mu      sync.Mutex
+	version ident.Pos
+	next    uint64 // where a sequential reader goes on
+	run     uint64 // bytes read in sequence
+	// Read-ahead has asked for the range from aheadFrom to aheadTo.
+	aheadFrom, aheadTo uint64
+	// halvings shrinks the read-ahead each time that some of it is evicted unread.
+	halvings uint
+	halvedAt uint64 // where halvings last changed
+}
+
+// advance notes a read, and returns the range to read ahead. limit is the most that the cache can spare.
+func (s *stream) advance(file *fsop.Attr, offset, end, limit uint64, missed bool) (from, to uint64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.version != file.DataVersion {
+		s.version, s.aheadFrom, s.aheadTo = file.DataVersion, 0, 0
+	}
+	if skew := min(s.run, maxSkew); offset > s.next+skew || offset+skew < s.next {
+		s.next, s.run, s.aheadFrom, s.aheadTo, s.halvings = end, 0, 0, 0, 0
+		return 0, 0
+	}
+	if end > s.next {
+		s.run += end - max(offset, s.next)
+		s.next = end
+	}
+	if missed && offset >= s.aheadFrom && end <= s.aheadTo {
+		s.halvings = min(s.halvings+1, 4)
+		s.aheadTo, s.halvedAt = 0, s.next
+	} else if s.halvings > 0 && s.next > s.halvedAt+regrowAfter {
+		s.halvings, s.halvedAt = s.halvings-1, s.next
+	}
+	if s.run < minRun {
+		return 0, 0
+	}
+	gain := uint64(slowGain)
+	if s.run >= longRun {
+		gain = fastGain
+	}
+	size := min(s.run*gain, min(limit, maxReadAhead)>>s.halvings)
+	from, to = max(s.aheadTo, s.next), min(s.next+size, file.Size)
+	if size >= 2*windowSize && to < file.Size {
+		to -= to % windowSize
+	}
+	// Requests are worth sending only once they are large.
+	if from >= to || to < file.Size && to-from < min(size/2, windowSize) {
+		return 0, 0
+	}
+	if s.aheadTo < s.next {
+		s.aheadFrom = from
+	}
+	s.aheadTo = to
+	return from, to
+}
+
+func (s *stream) ran(bytes uint64) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.run >= bytes
+}
+
+// dropWindow evicts the window that has an offset of a file.
+func (c *Client) dropWindow(ctx context.Context, inode *fsop.Inode, offset uint64) {
+	if ref, err := c.chunkAt(ctx, inode, offset/chunk.Size); err == nil {
+		c.data.windows.remove(windowID(chunk.Name{Ino: inode.Ino, Index: ref.Index, Version: ref.Version}, int(offset%chunk.Size)))
+	}
+}
+
+// stoppedAt notes that the read-ahead got no further than offset.
+func (s *stream) stoppedAt(offset uint64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.aheadTo = min(s.aheadTo, offset)
+}
+
+// ReadInSequence reports whether the latest reads were a sequence of at least so many bytes.
+func (f *File) ReadInSequence(bytes uint64) bool { return f.stream.ran(bytes) }
+
+// ExpectStream says that the file will be read once, from end to end. Its start is fetched now, and nothing is kept.
+func (f *File) ExpectStream(ctx context.Context) {
+	f.readOnce.Store(true)
+	if packed, _ := f.client.cachedInode(f.ino); packed != nil {
+		inode := packed.unpack()
+		for from := uint64(0); from < min(inode.Size, chunk.Size); from += windowSize {
+			_, _ = f.client.want(ctx, &inode, from, min(from+windowSize, inode.Size)) // the read meets any error again
+		}
+	}
+}
+
+func (f *File) noteWait(since clock.Instant) {
+	if f.client.clock.Now().Sub(since) > farWait {
+		f.sourceIsFar.Store(true)
+	}
+}
+
+func (f *File) readAhead(ctx context.Context, inode *fsop.Inode, offset, end uint64, missed bool) {
+	c := f.client
+	room := c.data.windows.limit
+	ahead, fetching := room/3, room/2
+	// A stream through a file that does not fit keeps nothing behind it, and so may have most of the cache ahead.
+	passing := inode.Size > uint64(room)
+	if passing {
+		ahead, fetching = room/4*3, room/4*3
+	}
+	once := f.readOnce.Load()
+	if once && !f.sourceIsFar.Load() {
+		ahead = min(ahead, nearAhead)
+	}
+	from, to := f.stream.advance(&inode.Attr, offset, end, uint64(ahead), missed)
+	if once && min(windowEnd(offset), inode.Size) <= end && f.stream.ran(end) {
+		c.dropWindow(ctx, inode, offset)
+	} else if passing && windowEnd(offset) <= end && f.stream.ran(2*maxSkew) {
+		c.dropWindow(ctx, inode, offset-min(offset, maxSkew))
+	}
+	for ; from < to; from = windowEnd(from) {
+		if c.data.fetching.Load() > fetching {
+			f.stream.stoppedAt(from)
+			return
+		}
+		if _, err := c.want(ctx, inode, from, min(windowEnd(from), to)); err != nil {
+			f.stream.stoppedAt(from)
+			return
+		}
+	}
+}

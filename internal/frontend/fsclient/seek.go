@@ -1,0 +1,58 @@
+package fsclient
+
+import (
+	"context"
+	"syscall"
+
+	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/proto/chunk"
+	"github.com/shoal-fs/shoal/internal/proto/fsop"
+)
+
+// SeekExtent finds the next hole, or the next data, as lseek does. A hole is what no chunk covers. Calling a hole data
+// is always right, and so it does that in a file that may have dirty pages, or changes meanwhile. The caller says whether
+// it has any itself.
+func (c *Client) SeekExtent(ctx context.Context, ino ident.Ino, offset uint64, hole, hasStores bool) (uint64, error) {
+	inode, _, err := c.Contents(ctx, ino)
+	if err != nil {
+		return 0, err
+	}
+	if offset >= inode.Size {
+		return 0, syscall.ENXIO
+	}
+	const pageBytes = fsop.ChunksPerPage * chunk.Size
+	chunks, listed := inode.Chunks, uint64(pageBytes) // no other chunk starts between offset and listed
+	for !hasStores && !inode.LeasedAgainst(c.id) && inode.Allocated < inode.Size {
+		for _, ref := range chunks {
+			start := ref.Index * chunk.Size
+			switch end := start + uint64(ref.Length); {
+			case end <= offset:
+			case !hole:
+				return max(offset, start), nil
+			case start <= offset:
+				offset = end
+			}
+		}
+		switch {
+		case hole && (offset < listed || offset >= inode.Size):
+			return min(offset, inode.Size), nil
+		case listed >= inode.Size:
+			return 0, syscall.ENXIO
+		}
+		offset = max(offset, listed)
+		reply, err := call(ctx, c, fsop.Chunks, ino.Shard(), &fsop.ChunksRequest{Ino: ino, Page: offset / pageBytes, Onward: true})
+		if err != nil {
+			return 0, err
+		}
+		if reply.Attr.DataVersion != inode.DataVersion {
+			break
+		}
+		if chunks, listed = reply.Chunks, inode.Size; len(chunks) == fsop.ChunksPerPage {
+			listed = (chunks[len(chunks)-1].Index + 1) * chunk.Size
+		}
+	}
+	if hole {
+		return inode.Size, nil
+	}
+	return offset, nil
+}

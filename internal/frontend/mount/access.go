@@ -1,0 +1,230 @@
+package mount
+
+import (
+	"context"
+	"errors"
+	"runtime"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"github.com/shoal-fs/shoal/internal/base/rule"
+	"github.com/shoal-fs/shoal/internal/frontend/mount/fusedev"
+	"github.com/shoal-fs/shoal/internal/frontend/mount/thread"
+	"github.com/shoal-fs/shoal/internal/proto/fsop"
+)
+
+// RuleSettleAccess is what makes an open on one mount obey another's chmod while the inode is busy.
+var RuleSettleAccess = rule.Declare("the kernel has an inode's new mode and owners before a reply shows them")
+
+// The kernel checks permissions against its own copy of the mode and the owners, and may discard any reply that would
+// renew that. So no reply shows others than those that the kernel has been seen to have.
+
+type access struct{ mode, uid, gid uint32 }
+
+func accessOf(a *fsop.Attr) access { return access{a.Mode, a.UID, a.GID} }
+
+type accessCache struct {
+	confirmed    access
+	mayLackLinks bool     // the kernel has counted a link off, and may be left with none
+	pusher       *pusher  // or nil
+	owners       ownerSet // since the last SETATTR
+	foundOwners  ownerSet // of what look-ups have found in a directory since its last change here
+}
+
+type pusher struct {
+	thread, own int
+	access      access
+	links       uint32
+	wantsLock   bool // it has asked for the inode's, since the kernel takes no reply while a call changes the size
+}
+
+// settleAccess returns once the kernel has had the access of attr, which is current, or a later one.
+func (fs *fileSystem) settleAccess(r *request, n *node, attr *fsop.Attr) error {
+	_, err := fs.pushAccess(r.Context(), n, attr, fs.reachFor(r, fs.reach))
+	return err
+}
+
+// reacher opens a node with O_PATH.
+type reacher func(*node) (int, error)
+
+// reachFor returns nil for a request of the mount's own walk, which a push may be waiting for.
+func (fs *fileSystem) reachFor(r *request, reach reacher) reacher {
+	if fs.isMover(r) {
+		return nil
+	}
+	return reach
+}
+
+// pushAccess is settleAccess that reports false if the node cannot be reached, as when the kernel does not have it.
+func (fs *fileSystem) pushAccess(ctx context.Context, n *node, attr *fsop.Attr, reach reacher) (settled bool, _ error) {
+	want := accessOf(attr)
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	isSettled := func() bool { return n.confirmed == want && (!n.mayLackLinks || attr.Nlink == 0) }
+	for !isSettled() && n.pusher != nil && reach != nil {
+		if err := n.await(ctx); err != nil {
+			return false, err
+		}
+	}
+	if isSettled() || !RuleSettleAccess.Kept() {
+		return true, nil
+	}
+	if n.confirmed = (access{}); reach == nil {
+		return false, nil
+	}
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	p := &pusher{thread: unix.Gettid(), own: -1}
+	n.pusher = p
+	defer func() { n.pusher = nil; n.wake() }()
+	n.mu.Unlock()
+	own, err := reach(n)
+	if n.mu.Lock(); err != nil {
+		return false, nil //nolint:nilerr // the kernel takes the reply as it comes
+	}
+	defer func() { _ = unix.Close(own) }()
+	p.own = own
+	for pause := time.Duration(0); ctx.Err() == nil; pause = min(2*pause+pollEvery/4, fillGrace/10) {
+		if pause > 0 && !n.isDir && !p.wantsLock {
+			p.wantsLock = true
+			fs.background.Go(func() { fs.awaitInodeLock(n) })
+		}
+		n.mu.Unlock()
+		time.Sleep(pause)
+		now := *attr
+		if n.isDir {
+			now, err = fs.withFreshAccess(ctx, now)
+		} else if last := n.lastAttr(); last.Version > now.Version {
+			now = last
+		}
+		if n.mu.Lock(); err != nil {
+			return false, err
+		}
+		p.access, p.links = accessOf(&now), now.Nlink
+		n.owners.add(now.UID)
+		n.mu.Unlock()
+		_, _ = fs.sizeOf(own, unix.AT_STATX_FORCE_SYNC)
+		var stat unix.Statx_t
+		err = unix.Statx(own, "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_BASIC_STATS, &stat)
+		if n.mu.Lock(); err != nil {
+			return false, err
+		}
+		if uint32(stat.Mode) == now.Mode && thread.ShowsUID(stat.Uid, now.UID) && thread.ShowsGID(stat.Gid, now.GID) &&
+			(stat.Nlink > 0 || now.Nlink == 0 || n.unlinking.Load() > 0) {
+			n.confirmed, n.mayLackLinks = p.access, false
+			return true, nil
+		}
+	}
+	return false, unix.EINTR
+}
+
+// pushOwners gives the kernel an open file's new owners, for a revocation: it checks an fchmod against those that it has.
+// This gives way to a call that changes the size, during which the kernel takes no reply, and which may be waiting for the
+// revocation. An fchmod waits behind that call.
+func (fs *fileSystem) pushOwners(ctx context.Context, n *node) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	attr, pushed := n.inode.Attr, false
+	if attr.UID == n.confirmed.uid && attr.GID == n.confirmed.gid {
+		return
+	}
+	fs.background.Go(func() {
+		_, _ = fs.pushAccess(fs.ctx, n, &attr, fs.reach) // the next request about it tries again
+		n.mu.Lock()
+		defer n.mu.Unlock()
+		pushed = true
+		n.wake()
+	})
+	isRefused := func() bool { return n.pusher != nil && n.pusher.wantsLock }
+	for !n.awaitFor(ctx, fillGrace, func() bool { return pushed }) && !isRefused() && ctx.Err() == nil {
+		continue
+	}
+}
+
+// holdForPush runs while the mount's own thread has the inode's lock, and keeps that for a while if a push needs it.
+func (fs *fileSystem) holdForPush(n *node) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if p := n.pusher; p != nil && p.wantsLock {
+		n.awaitFor(fs.ctx, fillGrace, func() bool { return n.pusher != p })
+		p.wantsLock = false
+	}
+}
+
+// RuleHandles stands for being root.
+var RuleHandles = rule.Declare("the mount can open an inode by its handle")
+
+// reach falls back on a directory's path. That walk may need a lock which the waiting caller has, so the wait is bounded.
+func (fs *fileSystem) reach(n *node) (int, error) {
+	own, err := fs.reachByID(n)
+	if !n.isDir || !errors.Is(err, unix.EPERM) {
+		return own, err
+	}
+	path, err := fs.pathOf(n)
+	if err != nil {
+		return 0, err
+	}
+	byPath, abandon := openAside(func() (int, error) {
+		own, err := fs.walkTo(n, path)
+		if err == nil && kernelID(own) != n.id {
+			_ = unix.Close(own)
+			err = unix.ESTALE
+		}
+		return own, err
+	})
+	defer abandon()
+	select {
+	case own := <-byPath:
+		if own.err == nil {
+			return own.fd, nil
+		}
+	case <-time.After(followWait):
+	}
+	return 0, unix.ESTALE
+}
+
+// reachByID needs no lock. For a directory it fails with EPERM unless the mount is root's.
+func (fs *fileSystem) reachByID(n *node) (int, error) {
+	if !n.isDir {
+		return fs.openOwn(n, unix.O_PATH)
+	}
+	if n.id == fusedev.RootID {
+		return fs.conn.OpenRoot()
+	}
+	return fs.openByHandle(n, unix.O_PATH|unix.O_DIRECTORY)
+}
+
+// answerPush gives back the size and the links that the kernel has now. If they change, it discards the reply.
+func (fs *fileSystem) answerPush(r *request, n *node) bool {
+	n.mu.Lock()
+	p, attr := n.pusher, n.inode.Attr
+	if p == nil || p.thread != int(r.Pid) || p.own < 0 {
+		n.mu.Unlock()
+		return false
+	}
+	attr.Mode, attr.UID, attr.GID, attr.Nlink = p.access.mode, p.access.uid, p.access.gid, p.links
+	n.mu.Unlock()
+	var stat unix.Statx_t
+	if unix.Statx(p.own, "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_SIZE|unix.STATX_NLINK, &stat) != nil {
+		r.Fail(unix.EIO) // the pusher meets the same error
+		return true
+	}
+	if attr.Size = stat.Size; stat.Nlink > 0 || n.unlinking.Load() > 0 {
+		attr.Nlink = stat.Nlink
+	}
+	r.Reply(fusedev.Bytes(&fuse.AttrOut{Attr: kernelAttr(&attr)}))
+	return true
+}
+
+// refreshOwners gives the kernel a directory's new owners unasked, since it checks an fchmod against those that it has.
+func (fs *fileSystem) refreshOwners(n *node) {
+	attr, err := fs.withFreshAccess(fs.ctx, n.lastAttr())
+	n.mu.Lock()
+	changed := err == nil && (attr.UID != n.confirmed.uid || attr.GID != n.confirmed.gid)
+	n.mu.Unlock()
+	if changed && fs.node(n.id) == n {
+		_, _ = fs.pushAccess(fs.ctx, n, &attr, fs.reach) // the next request about it tries again
+	}
+}

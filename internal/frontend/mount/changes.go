@@ -1,0 +1,348 @@
+package mount
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/shoal-fs/shoal/internal/base/clock"
+	"github.com/shoal-fs/shoal/internal/base/rule"
+	"github.com/shoal-fs/shoal/internal/frontend/mount/fusedev"
+	"github.com/shoal-fs/shoal/internal/frontend/mount/thread"
+	"github.com/shoal-fs/shoal/internal/proto/fsop"
+)
+
+// RuleAwaitLanding keeps a late reply to a chmod from undoing the size that another mount's append has set.
+var RuleAwaitLanding = rule.Declare("a size is set again once the kernel has acted on the reply to a change")
+
+// landingLimit bounds the wait for a folder's lock, which may have passed to a call that is itself waiting for this mount. Only a
+// test changes it.
+var landingLimit = 500 * time.Millisecond
+
+// callerPatience bounds the wait for a caller to get a processor.
+const callerPatience = 8 * time.Second
+
+// landings follows the replies to this mount's changes of a file. Each sets the kernel's size whenever its caller
+// wakes, whatever has happened since. The caller holds a lock until then.
+type landings struct {
+	changing   int           // changes of bytes that are under way
+	truncating int           // truncations that are
+	landing    *fileChange   // whose reply may not have landed, or nil
+	replies    uint64        // how often landing has changed
+	wroteAt    clock.Instant // when a write or a fallocate was last made
+	// spoilt is set if the kernel may have cleared bytes past its size in a page, and kept that. The next drop resets it.
+	spoilt bool
+}
+
+// fileChange says what the kernel does about a change.
+type fileChange struct {
+	bytes    bool   // it changes bytes, and pages can be written back meanwhile
+	setsSize bool   // to the reply's; otherwise it raises the size to reach
+	resizes  bool   // until it lands, the kernel takes no attributes, and stat shows no more than the size that it has
+	reach    uint64 // once answered, also the reply's size
+	under    *node  // the directory whose lock the caller holds, or nil for the inode's own
+	// mayNotReach is for a write that may be asynchronous. The kernel raises no size for one that it took for an overwrite.
+	mayNotReach bool
+	// caller is the thread that the reply wakes, if that can be seen and then ends its call; or zero.
+	caller thread.ID
+
+	unique  uint64 // of its request
+	op      fusedev.Opcode
+	ctime   fsop.Time // of its reply
+	awaited bool      // the mount has asked for the lock
+	ran     bool      // the caller has run since the reply, and so has set the size, though it may yet wait for a page
+	raises  bool      // nothing else gives the kernel its size
+}
+
+// changeFile makes a change to an inode. The attributes that it returns have the newest size.
+func (fs *fileSystem) changeFile(r *request, n *node, c fileChange, change func() (fsop.Attr, error)) (fsop.Attr, error) {
+	if c.unique, c.op = r.Unique, r.Op(); c.under == nil {
+		n.lockPassed(r)
+	}
+	if c.op != fusedev.Write && c.under == nil && r.Thread().IsVisible() {
+		c.caller = r.Thread()
+	}
+	n.mu.Lock()
+	if !c.setsSize {
+		n.wroteAt = leaseClock.Now()
+	}
+	if c.bytes {
+		if n.changing++; n.writeLease != nil && RuleDropBeforeWrite.Kept() {
+			fs.dropPages(n) // the owner recalls nothing from the holder
+		}
+	}
+	n.mu.Unlock()
+	attr, err := fsop.Attr{}, n.awaitWriteBacks(r.Context())
+	if err == nil {
+		attr, err = change()
+	}
+
+	n.mu.Lock()
+	if err == nil {
+		n.expectLanding(&c, &attr)
+	} else if errors.Is(err, unix.EINTR) || errors.Is(err, unix.EIO) {
+		n.sizeLease = nil // the change may have been made, and its maker is not told
+	}
+	if c.bytes {
+		n.changing--
+		n.admit()
+	}
+	mayBeMapped := n.handles > 0 || c.setsSize && err == nil // by the time that the reply has landed
+	mustGrow, size, version := n.tooSmall && mayBeMapped && !n.awaitsLanding(), n.size, n.sizeVersion
+	n.mu.Unlock()
+	if mustGrow { // to the reply's own size, so that the kernel finds nothing to clear
+		fs.raiseKernel(n, size, version)
+	}
+	if err == nil {
+		beforeLanding(r, n, attr.Size)
+	}
+	return attr, err
+}
+
+// beforeLanding lets a test make a reply late.
+var beforeLanding = func(*request, *node, uint64) {}
+
+// expectLanding takes in the result of a change. It needs n.mu.
+func (n *node) expectLanding(c *fileChange, attr *fsop.Attr) {
+	if last := n.landing; last != nil && c.op == fusedev.Write && last.unique > c.unique {
+		n.noteAttr(attr) // it is asynchronous, and has been overtaken
+		n.replies++
+		return
+	} else if last != nil {
+		n.landed()
+	}
+	before, tooSmall, tooLarge := n.size, n.tooSmall, n.tooLarge
+	n.noteAttr(attr)
+	if attr.Size = n.size; c.setsSize {
+		c.reach, n.tooLarge = n.size, false
+	} else {
+		n.tooLarge = tooLarge || max(before, c.reach) > n.size
+	}
+	// A page that is filled before the size is raised may be cleared past the old end. So only the reply to a write is left to
+	// raise it, and only until the first fill.
+	grows := tooSmall || before < n.size
+	c.raises = grows && c.op == fusedev.Write && c.reach >= n.size && !n.used && !c.mayNotReach
+	n.tooSmall = grows && !c.raises
+	if !c.mayNotReach || c.reach > before {
+		n.noteOwnSize(c.setsSize)
+	}
+	if !c.mayNotReach {
+		n.leastSize, n.leastSince = min(max(n.leastSize, c.reach), n.size), max(n.leastSince, c.unique)
+	}
+	n.landing, c.ctime = c, attr.Ctime
+	n.replies++
+}
+
+// noteUse is for each fill. It needs n.mu.
+func (n *node) noteUse() {
+	if !n.used {
+		n.used, n.tooSmall = true, n.tooSmall || n.landing != nil && n.landing.raises
+		n.saveSize()
+	}
+}
+
+// awaitsLanding reports whether the kernel's size must stand still. If it were raised, the reply that is on its way would
+// lower it again, and the kernel would clear the pages in between. It needs n.mu.
+func (n *node) awaitsLanding() bool {
+	return n.mayLandOldSize() && n.landing.setsSize && n.landing.under == nil && RuleAwaitLanding.Kept()
+}
+
+// mayLandOldSize needs n.mu.
+func (n *node) mayLandOldSize() bool {
+	return n.landing != nil && (n.landing.reach > n.size || n.landing.setsSize && n.landing.reach < n.size)
+}
+
+// mayLandLater is mayLandOldSize for a size that is about to be set. After a write the kernel clears nothing. It needs n.mu.
+func (n *node) mayLandLater() bool {
+	return n.mayLandOldSize() && (!n.landing.ran || n.landing.op != fusedev.Write)
+}
+
+// landed needs n.mu.
+func (n *node) landed() {
+	n.tooLarge = n.tooLarge || n.landing.reach > n.size
+	n.tooSmall = n.tooSmall || n.landing.setsSize && n.landing.reach < n.size
+	// After SETATTR the kernel drops the pages that it has cleared.
+	n.spoilt = n.spoilt || n.landing.setsSize && n.landing.op != fusedev.Setattr && n.landing.reach < n.size && !n.clear
+	n.landing = nil
+	n.replies++
+	n.wake()
+}
+
+// awaitLanding returns once the kernel has acted on the reply to the last change, by taking the same lock. It waits without
+// a limit only for a reply that sets the size under the inode's lock.
+func (fs *fileSystem) awaitLanding(ctx context.Context, n *node) error {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	c := n.landing
+	if c == nil || !RuleAwaitLanding.Kept() {
+		return nil
+	}
+	fs.askForLock(n)
+	if !c.setsSize || c.under != nil {
+		n.awaitFor(ctx, landingLimit, func() bool { return n.landing != c || c.ran && c.op == fusedev.Write })
+		return nil
+	}
+	for n.landing == c {
+		if err := n.await(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// awaitGrowth is for a GETATTR. It returns the newest attributes, once the kernel's size is no smaller than theirs. A mapping
+// would end at the old size, and so would stat during a truncation.
+func (fs *fileSystem) awaitGrowth(r *request, n *node) (fsop.Attr, error) {
+	for {
+		n.mu.Lock()
+		newest, version, tooSmall, stands := n.inode.Attr, n.sizeVersion, n.tooSmall, n.awaitsLanding()
+		newest.Size = n.size
+		waits := tooSmall && stands && (n.landing.resizes || n.handles > 0)
+		if n.mu.Unlock(); tooSmall && !stands { // a round that the kernel has refused leaves it so
+			fs.raiseKernel(n, newest.Size, version)
+		}
+		if !waits {
+			return newest, nil
+		}
+		if call, err := r.Thread().AwaitCall(r.Context()); err == nil && !call.MayLock() {
+			if err := fs.awaitLanding(r.Context(), n); err != nil {
+				return newest, err
+			}
+			continue
+		}
+		ctx, cancel := context.WithTimeout(r.Context(), landingLimit) // the inode's lock may have passed to this very caller
+		err := fs.awaitLanding(ctx, n)
+		if cancel(); err != nil {
+			return newest, nil
+		}
+	}
+}
+
+// askForLock has the mount take the lock of the change that has yet to land, in the background. It needs n.mu.
+func (fs *fileSystem) askForLock(n *node) {
+	c := n.landing
+	if c.awaited || !RuleAwaitLanding.Kept() {
+		return
+	}
+	if c.awaited = true; c.caller != 0 {
+		fs.background.Go(func() { fs.followCaller(n, c) })
+	}
+	fs.background.Go(func() {
+		if c.under != nil {
+			fs.awaitDirLock(c.under)
+		} else if !fs.awaitInodeLock(n) {
+			n.mu.Lock()
+			n.awaitFor(fs.ctx, callerPatience, func() bool { return n.landing != c || c.caller == 0 || c.ran })
+			n.mu.Unlock()
+			_ = clock.Sleep(fs.ctx, fillGrace) // there is no proof to be had
+		}
+		fs.noteLanding(n, c)
+	})
+}
+
+func (fs *fileSystem) noteLanding(n *node, c *fileChange) {
+	n.mu.Lock()
+	if n.landing == c {
+		n.landed()
+	}
+	open := n.handles > 0
+	if n.mu.Unlock(); open {
+		fs.growKernel(n)
+	}
+}
+
+// followCaller is for a lock that has passed to a write which waits for a page. The kernel acts on a reply without a sleep
+// that a signal could end, so a caller that is in one is done.
+func (fs *fileSystem) followCaller(n *node, c *fileChange) {
+	hasRun := c.caller.Watch()
+	for pause := fillGrace / 20; fs.ctx.Err() == nil; pause = min(pause+pause/4, watchEvery) {
+		n.mu.Lock()
+		landed := n.awaitFor(fs.ctx, pause, func() bool { return n.landing != c })
+		if n.mu.Unlock(); landed || fs.conn.AwaitAnswer(fs.ctx, c.unique) != nil {
+			return
+		}
+		if c.caller.SleepsLightly() || c.caller.HasEnded() {
+			fs.noteLanding(n, c)
+		} else if hasRun() {
+			n.mu.Lock()
+			c.ran = true
+			n.wake()
+			n.mu.Unlock()
+		}
+	}
+}
+
+// makeRoom is for a fill whose bytes reach an end. A store past the kernel's size would be lost, so it lets a reply land that
+// keeps the size from growing. The caller needs no page to get that far. The proof may, if the lock has passed to a write.
+func (fs *fileSystem) makeRoom(ctx context.Context, n *node, end uint64) error {
+	n.mu.Lock()
+	mayStore, unheard := n.writeLease != nil, end > n.size
+	if n.mu.Unlock(); !mayStore {
+		return nil
+	} else if unheard {
+		if err := fs.leaseSize(ctx, n); err != nil {
+			return err
+		}
+	}
+	n.mu.Lock()
+	if c := n.landing; n.tooSmall && n.awaitsLanding() {
+		fs.askForLock(n)
+		over := func() bool { return n.landing != c || n.dictation != nil && n.dictation.blocked }
+		n.awaitFor(ctx, callerPatience, func() bool { return over() || c.caller == 0 || c.ran })
+		if !c.resizes && leaseClock.Now().Sub(n.wroteAt) > clock.LeaseTerm {
+			n.awaitFor(ctx, callerPatience/4, over)
+		}
+	}
+	n.mu.Unlock()
+	fs.growKernel(n)
+	return nil
+}
+
+// lockPassed is called for each request that is sent under the inode's lock. An asynchronous one may be handled after
+// later ones, and says nothing of those.
+func (n *node) lockPassed(r *request) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if c := n.landing; c != nil && c.under == nil && c.unique < r.Unique {
+		n.landed()
+	}
+	if n.punch != nil && n.punch.unique < r.Unique {
+		n.punch = nil
+		n.wake()
+	}
+	continues := r.Op() == fusedev.Write || r.Op() == fusedev.Fallocate
+	if c := n.lastCall; c != nil && c.inherited && continues {
+		c.caller, c.inherited = r.Thread(), false
+	} else if c != nil && c.unique < r.Unique && (c.caller != r.Thread() || !continues) {
+		n.lastCall = nil
+		n.endCall()
+	}
+}
+
+// awaitLandingOrFill is awaitLanding for a revocation. It gives way to a fill that stays held: whoever has the inode's lock
+// may be waiting for that page, and the page for the change that this revocation holds up. The size then stays as it is until
+// the landing, which loses nothing.
+func (fs *fileSystem) awaitLandingOrFill(ctx context.Context, n *node) error {
+	n.mu.Lock()
+	c := n.landing
+	n.mu.Unlock()
+	if c == nil || !c.setsSize || c.under != nil {
+		return fs.awaitLanding(ctx, n)
+	}
+	for wasHeld := false; ; {
+		brief, cancel := context.WithTimeout(ctx, fillGrace)
+		err := fs.awaitLanding(brief, n)
+		cancel()
+		n.mu.Lock()
+		isHeld, landed := n.hasFill(held), n.landing != c
+		n.mu.Unlock()
+		if err == nil || landed || wasHeld && isHeld {
+			return nil
+		} else if ctx.Err() != nil {
+			return err
+		}
+		wasHeld = isHeld
+	}
+}

@@ -1,0 +1,67 @@
+package mount
+
+import (
+	"context"
+	"reflect"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/shoal-fs/shoal/internal/frontend/fsclient"
+	"github.com/shoal-fs/shoal/internal/frontend/mount/fusedev"
+)
+
+// The reply to a chmod lands between the start of a dictation and its GETATTR, before anything has raised the size.
+func TestNoDictationRaisesTheSize(t *testing.T) {
+	const thread, old, appended = 7, 24, 48
+	n := new(node)
+	n.size, n.tooSmall, n.clear = appended, true, true
+	n.landing = &fileChange{op: fusedev.Setattr, setsSize: true, reach: old}
+	n.dictation = &dictation{thread: thread, size: appended}
+	if n.landed(); n.dictates(thread) {
+		t.Error("a reply may raise the size")
+	}
+	if n.tooSmall = false; !n.dictates(thread) {
+		t.Error("a reply may not set a size that has been raised")
+	}
+}
+
+// endlessLease stands for one that has been renewed.
+func endlessLease() *fsclient.Tenure {
+	tenure := new(fsclient.Tenure)
+	(*atomic.Int64)(reflect.ValueOf(tenure).Elem().FieldByName("until").Addr().UnsafePointer()).Store(int64(never))
+	return tenure
+}
+
+// The kernel's clearing waits for the page of a fill that was held in a lapse. The lease is back, and nobody has been woken.
+func TestADropAClearingAndAFillDoNotWaitForEachOther(t *testing.T) {
+	for name, outlasted := range map[string]bool{"the first drop": false, "a later drop": true} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+				defer cancel()
+				fs, n, f := &fileSystem{ctx: ctx}, new(node), &fill{to: pageSize}
+				n.used, n.barred, n.dictation = true, 1, &dictation{clears: true, leased: true, blocked: true, outlasted: outlasted}
+				go func() {
+					if fs.underLease(ctx, n, f, func() error { return nil }, func() {}) == nil {
+						n.mu.Lock()
+						defer n.mu.Unlock()
+						n.dictation = nil
+						n.wake()
+					}
+				}()
+				synctest.Wait()
+				n.mu.Lock()
+				defer n.mu.Unlock()
+				n.readLease, n.sizeLease = endlessLease(), endlessLease()
+				if fs.awaitFills(n); ctx.Err() != nil {
+					t.Fatal("the drop waits for good")
+				}
+				if n.clearing() != outlasted {
+					t.Errorf("whether the drop has passed the clearing is %v", n.clearing())
+				}
+			})
+		})
+	}
+}

@@ -1,0 +1,251 @@
+package mount
+
+import (
+	"encoding/binary"
+	"errors"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/frontend/mount/fusedev"
+	"github.com/shoal-fs/shoal/internal/proto/fsop"
+)
+
+// newInode makes an inode under a new name.
+func (fs *fileSystem) newInode(r *request, dir *node, op fsop.Create) (fsop.Attr, error) {
+	op.Dir = dir.ino
+	return fs.client.Create(r.Context(), userOf(r), op)
+}
+
+// A change is answered without timeouts, since its result is not leased.
+func entryOut(n *node, attr *fsop.Attr) fuse.EntryOut {
+	return fuse.EntryOut{NodeId: uint64(n.id), Attr: kernelAttr(attr)}
+}
+
+func (fs *fileSystem) makeEntry(r *request, dir *node, op fsop.Create) error {
+	return fs.changeNames(r, func() error {
+		attr, err := fs.newInode(r, dir, op)
+		if err != nil {
+			return err
+		}
+		n, _ := fs.reference(r.Thread(), &attr, place{dir, op.Name})
+		r.Reply(fusedev.Bytes(new(entryOut(n, &attr))))
+		return nil
+	}, place{dir, op.Name})
+}
+
+func (fs *fileSystem) mknod(r *request, dir *node) error {
+	in, rest := fusedev.Parse[fuse.MknodIn](r)
+	name, _ := fusedev.CutName(rest)
+	return fs.makeEntry(r, dir, fsop.Create{Name: name, Mode: in.Mode, Rdev: in.Rdev})
+}
+
+func (fs *fileSystem) mkdir(r *request, dir *node) error {
+	in, rest := fusedev.Parse[fuse.MkdirIn](r)
+	name, _ := fusedev.CutName(rest)
+	return fs.makeEntry(r, dir, fsop.Create{Name: name, Mode: unix.S_IFDIR | in.Mode&0o7777})
+}
+
+func (fs *fileSystem) symlink(r *request, dir *node) error {
+	_, rest := fusedev.Parse[fuse.InHeader](r)
+	name, rest := fusedev.CutName(rest)
+	target, _ := fusedev.CutName(rest)
+	return fs.makeEntry(r, dir, fsop.Create{Name: name, Mode: unix.S_IFLNK | 0o777, Target: target})
+}
+
+func (fs *fileSystem) link(r *request, dir *node) error {
+	in, rest := fusedev.Parse[fuse.LinkIn](r)
+	name, _ := fusedev.CutName(rest)
+	ino := inoOf(fusedev.NodeID(in.Oldnodeid)) // it may be a stand-in
+	n := fs.referenceAgain(idOf(ino))
+	if n == nil {
+		return fs.refuseStandIn(r, ino)
+	}
+	defer fs.Forget(n.id, 1)
+	if err := fs.checkSquashedLink(r, n); err != nil {
+		return err
+	}
+	op := fsop.Link{Dir: dir.ino, Name: name, Ino: n.ino}
+	return fs.changeNames(r, func() error {
+		attr, err := fs.changeFile(r, n, fileChange{setsSize: true}, func() (fsop.Attr, error) {
+			return fs.client.Link(r.Context(), userOf(r), op)
+		})
+		if err != nil {
+			return err
+		}
+		fs.referenceAgain(n.id)
+		r.Reply(fusedev.Bytes(new(entryOut(n, &attr))))
+		return nil
+	}, place{dir, name})
+}
+
+func (fs *fileSystem) remove(r *request, dir *node) error {
+	_, rest := fusedev.Parse[fuse.InHeader](r)
+	name, _ := fusedev.CutName(rest)
+	op := fsop.Remove{Dir: dir.ino, Name: name, IsDir: r.Op() == fusedev.Rmdir}
+	if !op.IsDir {
+		defer fs.beginUnlink(r, place{dir, name})()
+	}
+	var victim heldName
+	if op.IsDir {
+		victim = fs.heldAt(r.Thread(), place{dir, name})
+	}
+	return acknowledge(r, fs.changeNames(r, func() error {
+		user := removerOf(r, dir)
+		dir.forgetFoundOwners()
+		return fs.sparing(r, victim, func(only ident.Ino) error {
+			op.Only = only
+			return fs.client.Remove(r.Context(), user, op)
+		})
+	}, place{dir, name}))
+}
+
+// beginUnlink comes before a change that takes a name from a file, if the kernel has one there. The kernel takes a link off
+// its own count when the caller wakes, and refuses to link a file that then has none. So no reply may take it off first, and
+// the next one waits until the kernel has been seen to have a link.
+func (fs *fileSystem) beginUnlink(r *request, at place) (answered func()) {
+	victim := fs.fileAt(r.Thread(), at)
+	if victim == nil {
+		return func() {}
+	}
+	victim.unlinking.Add(1)
+	return func() {
+		fs.background.Go(func() {
+			fs.awaitDirLock(at.dir)
+			victim.mu.Lock()
+			defer victim.mu.Unlock()
+			victim.mayLackLinks = true
+			victim.unlinking.Add(-1)
+		})
+	}
+}
+
+func (fs *fileSystem) rename(r *request, dir *node) error {
+	in, rest := fusedev.Parse[struct {
+		fuse.InHeader
+		newDir fusedev.NodeID
+	}](r)
+	var flags uint32
+	if r.Op() == fusedev.Rename2 {
+		var long *fuse.RenameIn
+		long, rest = fusedev.Parse[fuse.RenameIn](r)
+		flags = long.Flags
+	}
+	if flags&^(unix.RENAME_NOREPLACE|unix.RENAME_EXCHANGE) != 0 {
+		return unix.EINVAL
+	}
+	newDir := fs.node(in.newDir)
+	if newDir == nil {
+		if in.newDir == ownFolder {
+			return unix.ENAMETOOLONG
+		}
+		return unix.ESTALE
+	}
+	op := fsop.Rename{
+		Dir: dir.ino, NewDir: newDir.ino,
+		NoReplace: flags&unix.RENAME_NOREPLACE != 0, Exchange: flags&unix.RENAME_EXCHANGE != 0,
+	}
+	op.Name, rest = fusedev.CutName(rest)
+	op.NewName, _ = fusedev.CutName(rest)
+	from, to := place{dir, op.Name}, place{newDir, op.NewName}
+	if !op.Exchange {
+		defer fs.beginUnlink(r, to)()
+	}
+	source, target := fs.heldAt(r.Thread(), from), fs.heldAt(r.Thread(), to)
+	err := fs.changeNames(r, func() error {
+		victim := target
+		if op.Exchange || op.NoReplace {
+			victim = heldName{}
+		}
+		user := removerOf(r, dir, newDir)
+		dir.forgetFoundOwners()
+		newDir.forgetFoundOwners()
+		err := fs.sparing(r, victim, func(only ident.Ino) error {
+			op.Replaces = only
+			return fs.client.Rename(r.Context(), user, op)
+		})
+		if err == nil {
+			fs.renamed(source, target, from, to, op.Exchange)
+		}
+		return err
+	}, from, to)
+	fs.trailOf(r.Thread()).swapRenamed(dir != newDir)
+	if errors.Is(err, unix.ESTALE) && fs.isPurged(r, newDir) {
+		return unix.ENOENT
+	}
+	return acknowledge(r, err)
+}
+
+// acknowledge answers a request whose reply has no body, unless it failed.
+func acknowledge(r *request, err error) error {
+	if err == nil {
+		r.Reply(nil)
+	}
+	return err
+}
+
+// The offsets after "." and "..". Every other offset is the cookie of the name before it.
+const (
+	afterDot    fsop.Cookie = 1
+	afterDotDot fsop.Cookie = 2
+)
+
+func (fs *fileSystem) readdir(r *request, dir *node) error {
+	in, _ := fusedev.Parse[fuse.ReadIn](r)
+	space := r.Space(in.Size)
+	out := dirents(space[:0:len(space)])
+	err := fs.list(r, dir.ino, fsop.Cookie(in.Offset), &out)
+	if err == nil {
+		r.Reply(out)
+	}
+	return err
+}
+
+func (fs *fileSystem) list(r *request, dir ident.Ino, after fsop.Cookie, out *dirents) error {
+	if after < afterDotDot {
+		access, _, err := fs.client.Access(r.Context(), dir)
+		if err != nil {
+			return err
+		}
+		if after < afterDot {
+			out.add(".", fsop.Entry{Ino: dir, Type: unix.S_IFDIR}, afterDot)
+		}
+		out.add("..", fsop.Entry{Ino: access.Parent, Type: unix.S_IFDIR}, afterDotDot)
+	}
+	if after <= afterDotDot {
+		after = 0
+	}
+	for {
+		page, err := fs.client.List(r.Context(), dir, after, false)
+		if err != nil {
+			return err
+		}
+		for _, entry := range page.Entries {
+			after = fsop.CookieOf(entry.Name)
+			if !out.add(entry.Name, entry.Entry, after) {
+				return nil
+			}
+		}
+		if !page.More {
+			return nil
+		}
+	}
+}
+
+// dirents is a run of struct fuse_dirent that stays within its capacity.
+type dirents []byte
+
+func (d *dirents) add(name string, entry fsop.Entry, offset fsop.Cookie) (fits bool) {
+	const header = 24
+	padding := -len(name) & 7
+	if len(*d)+header+len(name)+padding > cap(*d) {
+		return false
+	}
+	out := binary.NativeEndian.AppendUint64(*d, uint64(entry.Ino))
+	out = binary.NativeEndian.AppendUint64(out, uint64(offset))
+	out = binary.NativeEndian.AppendUint32(out, uint32(len(name)))
+	out = binary.NativeEndian.AppendUint32(out, entry.Type>>12)
+	*d = append(append(out, name...), make([]byte, padding)...)
+	return true
+}

@@ -1,0 +1,59 @@
+package mount
+
+import (
+	"sync"
+
+	"github.com/shoal-fs/shoal/internal/base/clock"
+	"github.com/shoal-fs/shoal/internal/base/rule"
+)
+
+// The kernel starts a timeout when the caller wakes, which may be any time later. So the mount ends each timeout itself when it
+// is due. The kernel then discards the reply too, if it has the inode, and so the reply that brings an inode has no timeout.
+
+// RuleExpireAttr is what keeps a starved caller from attributes whose lease has run out.
+var RuleExpireAttr = rule.Declare("attributes are dropped when their timeout is due")
+
+// RuleUntimedFirst lets a drop always find the inode.
+var RuleUntimedFirst = rule.Declare("the reply that brings an inode gives it no timeout")
+
+// expiryMargin is how long before its lease a timeout is due, which leaves time to drop it.
+const expiryMargin = 2 * watchEvery
+
+// expiries has the nodes whose attributes have had a timeout since they were last expired.
+type expiries struct {
+	mu    sync.Mutex // may be taken under a node's lock
+	nodes []*node
+}
+
+// add needs n.mu.
+func (e *expiries) add(n *node) {
+	if !n.expiring {
+		n.expiring = true
+		e.mu.Lock()
+		defer e.mu.Unlock()
+		e.nodes = append(e.nodes, n)
+	}
+}
+
+func (e *expiries) take() (nodes []*node) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	nodes, e.nodes = e.nodes, nil
+	return nodes
+}
+
+func (fs *fileSystem) expireAttrs() {
+	for clock.Sleep(fs.ctx, watchEvery) == nil {
+		for _, n := range fs.expiries.take() {
+			n.mu.Lock()
+			expiry := n.attrExpiry
+			due := expiry <= leaseClock.Now()
+			if n.expiring = false; !due {
+				fs.expiries.add(n)
+			}
+			if n.mu.Unlock(); due && expiry != 0 && RuleExpireAttr.Kept() {
+				_ = fs.conn.DropAttr(n.id) // the kernel may have let it go
+			}
+		}
+	}
+}

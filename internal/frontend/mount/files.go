@@ -1,0 +1,249 @@
+package mount
+
+import (
+	"context"
+	"slices"
+	"sync/atomic"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"github.com/shoal-fs/shoal/internal/frontend/fsclient"
+	"github.com/shoal-fs/shoal/internal/frontend/mount/fusedev"
+	"github.com/shoal-fs/shoal/internal/frontend/mount/ledger"
+	"github.com/shoal-fs/shoal/internal/proto/fsop"
+)
+
+// openedToRun is the flag with which the kernel opens a program.
+const openedToRun = 0x20
+
+// handle is an open file.
+type handle struct {
+	*fsclient.File
+	node  *node
+	flags uint32
+	lost  uint64 // how many of the node's lost write-backs it has reported, or came after
+	trial *trial // or nil
+	// writer stands for the table of descriptors from which the last write came, as a lock's owner does.
+	writer atomic.Uint64
+	record *ledger.Record[handleRecord]
+}
+
+func (h *handle) reads() bool  { return h.flags&unix.O_ACCMODE != unix.O_WRONLY }
+func (h *handle) writes() bool { return h.flags&unix.O_ACCMODE != unix.O_RDONLY }
+
+// mayAppend counts a handle that only writes, since F_SETFL sends no request: make does that to its output.
+func (h *handle) mayAppend() bool { return h.writes() && (h.flags&unix.O_APPEND != 0 || !h.reads()) }
+
+func (fs *fileSystem) handle(id uint64) *handle {
+	fs.mu.RLock()
+	defer fs.mu.RUnlock()
+	return fs.handles[id]
+}
+
+// handleID returns the handle of a request that starts with one.
+func handleID(r *request) uint64 {
+	in, _ := fusedev.Parse[struct {
+		fuse.InHeader
+		id uint64
+	}](r)
+	return in.id
+}
+
+// choosePageCache lets reads go through the page cache only where that is the price of shared mappings.
+func (fs *fileSystem) choosePageCache(allowed bool) {
+	switch fs.pageCache = allowed && !fs.conn.MapsDirect(); {
+	case allowed && !fs.pageCache:
+		fs.log.Info("--page-cache has no effect, since this kernel allows shared mappings without it")
+	case !allowed && !fs.conn.MapsDirect():
+		fs.log.Warn("this kernel refuses shared mappings of the tree's files with ENODEV, and private ones work: " +
+			"use Linux 6.6 or later, or mount with --page-cache to allow those of files that are open read-only")
+	}
+}
+
+// opened makes a handle of a file that the kernel is about to get.
+func (fs *fileSystem) opened(r *request, n *node, flags uint32) (fuse.OpenOut, error) {
+	saved := handleRecord{Holding: fsclient.Holding{Ino: n.ino, ID: r.Unique}, Flags: flags, UID: r.Uid, GID: r.Gid}
+	h := fs.newHandle(n, handleRecords.Add(fs.state.ledger, saved), saved)
+	out := fuse.OpenOut{Fh: r.Unique, OpenFlags: fuse.FOPEN_KEEP_CACHE}
+	err := fs.prepareForReads(r.Context(), h)
+	if err == nil && r.Op() == fusedev.Open { // the reply to a create sets the size
+		err = fs.lowerKernel(r.Context(), n)
+	}
+	if err != nil {
+		fs.takeHandle(out.Fh)
+		fs.closeHandle(h)
+		return out, err
+	}
+	if h.writes() { // the truncation of an open, and stores, do not come through the handle
+		n.mu.Lock()
+		version := max(n.inode.Version, n.inode.DataVersion)
+		n.mu.Unlock()
+		h.RelyOn(version)
+	}
+	// A read through the page cache takes no lock, so it could mix two versions. The kernel reads only a program's headers,
+	// and each mmap of a direct handle would drop the pages of all who run it.
+	if cached := !h.writes() && flags&unix.O_DIRECT == 0 && (fs.pageCache || h.runs()); !cached {
+		out.OpenFlags |= fuse.FOPEN_DIRECT_IO
+	}
+	if !h.writes() && fs.tryStream(n, h) {
+		h.ExpectStream(r.Context())
+	}
+	return out, nil
+}
+
+// addHandle needs no message.
+func (fs *fileSystem) addHandle(id uint64, h *handle, user fsop.User) {
+	n := h.node
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if h.lost = n.lost; fs.mayStore(h) {
+		n.storer = user
+	}
+	if h.saveLost(); h.runs() {
+		n.runners = append(n.runners, h)
+	}
+	fs.countHandle(h, 1)
+	fs.mu.Lock()
+	defer fs.mu.Unlock()
+	fs.handles[id] = h
+}
+
+// countHandle needs the node's lock.
+func (fs *fileSystem) countHandle(h *handle, change int) {
+	n := h.node
+	if h.reads() {
+		n.readable += change
+	}
+	if h.writes() {
+		n.writable += change
+	}
+	if h.mayAppend() {
+		n.appenders += change
+	} else if h.reads() {
+		n.readers += change
+	}
+	if fs.mayStore(h) {
+		if n.storing = slices.DeleteFunc(n.storing, func(other *handle) bool { return other == h }); change > 0 {
+			n.storing = append(n.storing, h)
+		}
+		n.faulted = n.faulted && len(n.storing) > 0
+		fs.noteStored(n, (n.stored || n.writeLease != nil) && len(n.storing) > 0)
+	}
+	n.handles += change
+	n.wake()
+	fs.mu.Lock()
+	defer fs.mu.Unlock()
+	if fs.watched[n] = struct{}{}; n.handles == 0 {
+		delete(fs.watched, n)
+		n.watches, n.appended, n.raisedTo, n.exclusions = 0, false, 0, exclusions{}
+		fs.setAhead(n, nil)
+	}
+}
+
+// prepareForReads returns once the kernel has no size and no page of the file that a new handle must not use.
+func (fs *fileSystem) prepareForReads(ctx context.Context, h *handle) error {
+	n := h.node
+	if err := fs.coverSize(ctx, n); err != nil {
+		return err
+	}
+	if err := fs.coverRun(ctx, n); err != nil {
+		return err
+	}
+	n.mu.Lock()
+	for n.clearing() && n.await(ctx) == nil { // it may have begun with no reader, and so with no lease
+		continue
+	}
+	if !n.mayFill() {
+		fs.dropPages(n)
+	}
+	fs.watchdog.rely(n.reliedOnUntil())
+	late := n.mayLandOldSize()
+	n.mu.Unlock()
+	if late {
+		if err := fs.awaitLanding(ctx, n); err != nil {
+			return err
+		}
+		fs.growKernel(n)
+	}
+	return nil
+}
+
+// takeHandle returns nil if there is none.
+func (fs *fileSystem) takeHandle(id uint64) *handle {
+	if h := fs.handle(id); h != nil {
+		h.stopRunning()
+	}
+	fs.mu.Lock()
+	defer fs.mu.Unlock()
+	h := fs.handles[id]
+	delete(fs.handles, id)
+	return h
+}
+
+func (fs *fileSystem) closeHandle(h *handle) {
+	n := h.node
+	n.mu.Lock()
+	if fs.countHandle(h, -1); len(n.storing) == 0 && n.writeLease != nil {
+		fs.endWriteLease(n, n.writeLease)
+	}
+	n.admit()
+	n.mu.Unlock()
+	h.record.Delete()
+	h.trial.end(h)
+	h.Close()
+}
+
+func (n *node) isOpen() bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.handles > 0
+}
+
+func (fs *fileSystem) open(r *request, n *node) error {
+	in, _ := fusedev.Parse[fuse.OpenIn](r)
+	if err := fs.checkSquashed(r, n, accessFor(in.Flags)); err != nil {
+		return err
+	}
+	if err := fs.checkNotRun(r, new(n.lastAttr()), in.Flags); err != nil {
+		return err
+	}
+	out, err := fs.opened(r, n, in.Flags)
+	if err == nil {
+		r.Reply(fusedev.Bytes(&out))
+	}
+	return err
+}
+
+// accessFor returns the permissions that opening with flags takes.
+func accessFor(flags uint32) (want uint32) {
+	if flags&openedToRun != 0 {
+		return unix.X_OK
+	}
+	if flags&unix.O_ACCMODE != unix.O_WRONLY {
+		want |= unix.R_OK
+	}
+	if flags&unix.O_ACCMODE != unix.O_RDONLY || flags&unix.O_TRUNC != 0 {
+		want |= unix.W_OK
+	}
+	return want
+}
+
+func (fs *fileSystem) release(r *request, _ *node) (err error) {
+	in, _ := fusedev.Parse[fuse.ReleaseIn](r)
+	if h := fs.handle(in.Fh); h != nil {
+		err = h.UnlockAll(r.Context()) // while awaitCloses can still find the handle
+		defer fs.closeHandle(fs.takeHandle(in.Fh))
+		h.record.Delete() // nothing is replayed after the reply
+	}
+	return acknowledge(r, err)
+}
+
+func (fs *fileSystem) lseek(r *request, n *node) error {
+	in, _ := fusedev.Parse[fuse.LseekIn](r)
+	offset, err := fs.client.SeekExtent(r.Context(), n.ino, in.Offset, in.Whence == unix.SEEK_HOLE, n.mayHaveStores())
+	if err == nil {
+		r.Reply(fusedev.Bytes(&fuse.LseekOut{Offset: offset}))
+	}
+	return err
+}

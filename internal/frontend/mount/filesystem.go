@@ -1,0 +1,242 @@
+package mount
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"math"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"github.com/shoal-fs/shoal/internal/base/clock"
+	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/frontend/fsclient"
+	"github.com/shoal-fs/shoal/internal/frontend/mount/fusedev"
+	"github.com/shoal-fs/shoal/internal/frontend/mount/thread"
+	"github.com/shoal-fs/shoal/internal/proto/fsop"
+)
+
+var leaseClock clock.System
+
+const (
+	sweepEvery = time.Second
+	never      = clock.Instant(math.MaxInt64)
+)
+
+type request = fusedev.Request
+
+// fileSystem answers the kernel's requests, and the client's revocations.
+type fileSystem struct {
+	client     *fsclient.Client
+	conn       *fusedev.Conn
+	log        *slog.Logger
+	ctx        context.Context // ends when the mount stops
+	background sync.WaitGroup
+	pageCache  bool
+	actingFor  sync.Map // for each own thread that uses a caller's memory, the context of that one's request
+	readers    readers
+	neighbours neighbours
+	expiries   expiries
+	turns      atomic.Int32 // tasks of inTurn
+	stopping   atomic.Bool
+	ownCalls   atomic.Int32  // that are under way on its own files
+	storedTo   atomic.Int32  // files that are open for storing and have had a write lease
+	sightings  atomic.Uint64 // numbers the answers to look-ups
+	trails     sync.Map      // a *trail for each thread.ID
+
+	starving      atomic.Int32 // callers that wait for a move which the kernel has refused
+	renamingUntil atomic.Int64 // a clock.Instant: up to which this mount is likely to be renaming between directories
+
+	state          *State
+	identity       identity // belongs to the sweep, but for its Dir
+	watchdog       watchdog
+	restored       chan struct{} // closed once the client, the nodes and the handles are in place
+	inheritedUntil clock.Instant // when the last timeout that a predecessor gave has ended
+	inheritedNames clock.Instant // the same for names, if their callers had started them
+
+	mu      sync.RWMutex // guards what follows; may be taken under a node's lock
+	nodes   map[fusedev.NodeID]*node
+	inodes  map[ident.Ino][]*node
+	placed  map[slot]*node             // directories
+	timed   map[slot]*node             // the directory that last had a timeout there
+	running map[*node]*fsclient.Tenure // the directories whose names may have a timeout, and under what
+	handles map[uint64]*handle
+	watched map[*node]struct{}  // open
+	recent  map[*node]struct{}  // the directories that were used last
+	movers  map[thread.ID]*node // what each is to move
+
+	openFolders map[*node]struct{}
+}
+
+func newFileSystem(state *State, log *slog.Logger) *fileSystem {
+	fs := &fileSystem{
+		log:      log,
+		state:    state,
+		watchdog: watchdog{link: state.link},
+		restored: make(chan struct{}),
+		readers:  readers{byThread: map[thread.ID]*reader{}},
+		nodes:    map[fusedev.NodeID]*node{},
+		inodes:   map[ident.Ino][]*node{},
+		placed:   map[slot]*node{},
+		timed:    map[slot]*node{},
+		running:  map[*node]*fsclient.Tenure{},
+		handles:  map[uint64]*handle{},
+		watched:  map[*node]struct{}{},
+		recent:   map[*node]struct{}{},
+		movers:   map[thread.ID]*node{},
+
+		openFolders: map[*node]struct{}{},
+	}
+	fs.addNode(&node{id: fusedev.RootID, ino: ident.Root, isDir: true, lookups: 1})
+	return fs
+}
+
+// operations answer their request, or return the error to answer it with. Any other request gets ENOSYS, after which
+// the kernel stops sending it.
+var operations = [...]func(*fileSystem, *request, *node) error{
+	fusedev.Lookup:      (*fileSystem).lookup,
+	fusedev.Getattr:     (*fileSystem).getattr,
+	fusedev.Setattr:     unlessFenced((*fileSystem).setattr),
+	fusedev.Readlink:    (*fileSystem).readlink,
+	fusedev.Statfs:      (*fileSystem).statfs,
+	fusedev.Symlink:     (*fileSystem).symlink,
+	fusedev.Mknod:       (*fileSystem).mknod,
+	fusedev.Mkdir:       (*fileSystem).mkdir,
+	fusedev.Link:        (*fileSystem).link,
+	fusedev.Unlink:      (*fileSystem).remove,
+	fusedev.Rmdir:       (*fileSystem).remove,
+	fusedev.Rename:      (*fileSystem).rename,
+	fusedev.Rename2:     (*fileSystem).rename,
+	fusedev.Opendir:     (*fileSystem).opendir,
+	fusedev.Readdir:     (*fileSystem).readdir,
+	fusedev.Releasedir:  (*fileSystem).releasedir,
+	fusedev.Create:      (*fileSystem).create,
+	fusedev.Tmpfile:     (*fileSystem).tmpfile,
+	fusedev.Open:        (*fileSystem).open,
+	fusedev.Read:        (*fileSystem).read,
+	fusedev.Write:       (*fileSystem).write,
+	fusedev.Fallocate:   (*fileSystem).fallocate,
+	fusedev.Lseek:       (*fileSystem).lseek,
+	fusedev.Ioctl:       (*fileSystem).ioctl,
+	fusedev.Fsync:       (*fileSystem).fsync,
+	fusedev.Flush:       (*fileSystem).flush,
+	fusedev.Release:     (*fileSystem).release,
+	fusedev.Getlk:       (*fileSystem).getlk,
+	fusedev.Setlk:       (*fileSystem).setlk,
+	fusedev.Setlkw:      (*fileSystem).setlk,
+	fusedev.Setxattr:    unlessFenced((*fileSystem).setxattr),
+	fusedev.Getxattr:    (*fileSystem).getxattr,
+	fusedev.Listxattr:   (*fileSystem).listxattr,
+	fusedev.Removexattr: unlessFenced((*fileSystem).removexattr),
+}
+
+// Handle implements fusedev.Handler.
+func (fs *fileSystem) Handle(r *request) {
+	if fs.answerOwn(r) {
+		return
+	}
+	if r.Replayed() {
+		if h := fs.takeHandle(r.Unique); h != nil { // from an open that was not answered
+			fs.closeHandle(h)
+		}
+	}
+	err := fs.answer(r)
+	if err == nil {
+		return
+	}
+	errno, ok := errors.AsType[syscall.Errno](err)
+	switch {
+	case errno == unix.EINTR:
+		errno = r.GaveUp()
+	case !ok:
+		fs.log.Error("a request failed", "opcode", r.Op(), "inode", inoOf(r.Node()), "error", err)
+		errno = unix.EIO
+	}
+	r.Fail(errno)
+}
+
+func (fs *fileSystem) answer(r *request) error {
+	if int(r.Op()) >= len(operations) || operations[r.Op()] == nil {
+		return unix.ENOSYS
+	}
+	if r.Op() == fusedev.Lookup {
+		if _, name := fusedev.Parse[fuse.InHeader](r); string(name) == ".\x00" || string(name) == "..\x00" {
+			return fs.lookupByHandle(r, string(name[:len(name)-1]))
+		}
+	}
+	if fs.isTrespassing(r) {
+		return unix.EACCES
+	}
+	if isStandIn(r.Node()) {
+		return fs.answerStandIn(r)
+	}
+	n := fs.node(r.Node())
+	if n == nil {
+		return unix.ESTALE
+	}
+	if r.Op() == fusedev.Lookup || r.Op() == fusedev.Getattr {
+		fs.giveWayToMoves(r)
+	}
+	if r.Op() == fusedev.Lookup && fs.isMover(r) {
+		defer r.GiveUpAfter(moverPatience)()
+	}
+	err := operations[r.Op()](fs, r, n)
+	if errors.Is(err, unix.ESTALE) {
+		return fs.answerIfPurged(r, n, err)
+	}
+	return err
+}
+
+// Revoke implements fsclient.Observer.
+func (fs *fileSystem) Revoke(keys []fsop.Key) {
+	fs.awaitPredecessor(keys)
+	var waits sync.WaitGroup
+	for _, key := range keys {
+		for _, n := range fs.nodesOf(key.Ino) {
+			switch key.Kind {
+			case fsop.KindAttr, fsop.KindAccess:
+				if fs.dropAttr(n); !n.isDir {
+					waits.Go(func() { fs.revokeSize(n, key) })
+				} else if key.Kind == fsop.KindAccess {
+					fs.dropAttrBelow(n)
+					waits.Go(func() { fs.awaitNamesUnder(n); fs.mayHaveMoved(n) })
+				}
+			case fsop.KindSize:
+				if n.isDir {
+					waits.Go(func() { fs.revokeOwners(n) })
+				} else {
+					waits.Go(func() { fs.revokeSize(n, key) })
+				}
+			case fsop.KindRun:
+				waits.Go(func() { fs.revokeRun(n) })
+			case fsop.KindData:
+				waits.Go(func() { fs.revokePages(n) })
+			case fsop.KindName, fsop.KindListing:
+				fs.nameMayChange(n, key)
+			}
+		}
+	}
+	waits.Wait()
+}
+
+// Extended implements fsclient.Observer. Each reply looks at its own lease.
+func (*fileSystem) Extended(ident.Shard, clock.Instant) {}
+
+// Ended implements fsclient.Observer. Timeouts end before their lease does, and pages are dropped before then.
+func (*fileSystem) Ended(ident.Shard) {}
+
+// sweep forgets what has expired.
+func (fs *fileSystem) sweep() {
+	for clock.Sleep(fs.ctx, sweepEvery) == nil {
+		fs.forgetEndedThreads()
+		fs.forgetEndedNames()
+		fs.keepOwnersLeased()
+		fs.readers.sweep()
+		fs.rememberNodes()
+	}
+}

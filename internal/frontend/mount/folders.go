@@ -1,0 +1,293 @@
+package mount
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/shoal-fs/shoal/internal/base/clock"
+	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/frontend/fsclient"
+	"github.com/shoal-fs/shoal/internal/frontend/mount/fusedev"
+	"github.com/shoal-fs/shoal/internal/frontend/mount/thread"
+	"github.com/shoal-fs/shoal/internal/proto/fsop"
+)
+
+// The kernel has each directory at one place. Told of it under another parent, it moves it with locks that it only tries
+// (__d_unalias in fs/dcache.c). If a rename between directories is running, the call fails with ESTALE, and is repeated
+// once at most. So the mount records where the kernel has each directory, and where that may happen it gives the caller a
+// twin: a second node for the same directory.
+
+// renamingFor is how long after this mount's last rename between directories it expects another.
+const renamingFor = time.Second
+
+// placement is where the kernel has a directory. It is guarded by fileSystem.mu.
+type placement struct {
+	parent    *node  // nil for the root, and for a directory that came by a file handle
+	name      string // empty if only a predecessor knew it
+	cookie    fsop.Cookie
+	below     map[*node]struct{} // the directories whose parent this is
+	seenAt    sighting           // where the mount's own walk last found it
+	unwalked  bool               // it has been put elsewhere since
+	carriedAt uint64             // the serial of its last move by a rename on this mount
+	ousted    []sighting         // of the names in it: see heldAt
+	scattered bool               // the kernel may not have managed to put it there
+	unnamed   bool               // the kernel has since dropped the name
+	dead      bool               // this mount has removed it, so the kernel lets nobody in again (S_DEAD)
+
+	movedHere bool           // a change of this mount to its name is under way
+	pathLease fsclient.Lease // under which the place was last found right
+	following *following
+}
+
+// place is a name in a directory.
+type place struct {
+	dir  *node
+	name string
+}
+
+// slot is a place as a successor knows it too.
+type slot struct {
+	dir    *node
+	cookie fsop.Cookie
+}
+
+func (p place) slot() slot { return slot{p.dir, fsop.CookieOf(p.name)} }
+
+func (n *node) slot() slot { return slot{n.parent, n.cookie} }
+
+type move struct {
+	dir *node
+	to  slot
+}
+
+// folderAt returns the node for a reply that puts a directory at a place. It needs fs.mu, and may release it meanwhile.
+func (fs *fileSystem) folderAt(caller thread.ID, attr *fsop.Attr, at place) (n *node, lasting bool) {
+	if n, lasting = fs.placeFolder(caller, attr, at, nil); n != nil {
+		return n, lasting
+	}
+	fs.mu.Unlock()
+	repeats := caller.RepeatsIfStale() // if that cannot be told, the caller gets a twin
+	fs.mu.Lock()
+	return fs.placeFolder(caller, attr, at, &repeats)
+}
+
+// placeFolder returns nil if repeats is nil, and it must know whether the kernel would repeat the call. It needs fs.mu.
+func (fs *fileSystem) placeFolder(caller thread.ID, attr *fsop.Attr, at place, repeats *bool) (n *node, lasting bool) {
+	known, placed := fs.inodes[attr.Ino], fs.placed[at.slot()]
+	if placed != nil && placed.ino != attr.Ino {
+		placed = nil
+	}
+	defer func() {
+		if n != nil && n.unwalked && fs.movers[caller] == nil {
+			fs.followLocked(n)
+		}
+	}()
+	if wanted := fs.movers[caller]; wanted != nil && known != nil {
+		if n = cmp.Or(placed, known[0]); slices.Contains(known, wanted) {
+			n = wanted
+		}
+		fs.put(n, at, n.scattered || n.parent != at.dir)
+		return n, false
+	}
+	if isDead := func(n *node) bool { return n.dead }; slices.ContainsFunc(known, isDead) && len(known) <= maxTwins { // a salvage has brought it back
+		if known = slices.DeleteFunc(slices.Clone(known), isDead); len(known) == 0 {
+			known = nil
+		}
+		if placed != nil && placed.dead {
+			placed = nil
+		}
+	}
+	if placed != nil && !placed.scattered {
+		placed.name, placed.unnamed = at.name, false
+		return placed, true
+	}
+	for _, n := range known {
+		if n.parent == nil || n.parent == at.dir && !n.scattered { // these moves cannot fail
+			fs.put(n, at, false)
+			return n, true
+		}
+	}
+	if known != nil {
+		n = cmp.Or(placed, known[0])
+		mayMove := !fs.trailOf(caller).mayRepeat() && fs.mayMove(n, at)
+		if mayMove && repeats == nil {
+			return nil, false
+		}
+		if !mayMove || !*repeats {
+			if twin := fs.newTwin(attr, at); twin != nil {
+				return twin, true
+			}
+		}
+		fs.put(n, at, true)
+		fs.trailOf(caller).leaveMove(move{n, at.slot()})
+		return n, false
+	}
+	return fs.newTwin(attr, at), true
+}
+
+// newTwin gives a directory another node, or its first. It returns nil if all its ids are taken. It needs fs.mu.
+func (fs *fileSystem) newTwin(attr *fsop.Attr, at place) *node {
+	for twin := range fusedev.NodeID(maxTwins + 1) {
+		if id := idOf(attr.Ino) | twin<<twinShift; fs.nodes[id] == nil {
+			n := fs.newNode(id, attr)
+			fs.put(n, at, false)
+			return n
+		}
+	}
+	return nil
+}
+
+// referenceTwin is reference for a caller who must not get a node that the kernel has. It may return nil.
+func (fs *fileSystem) referenceTwin(attr *fsop.Attr, at place) *node {
+	fs.mu.Lock()
+	defer fs.mu.Unlock()
+	n := fs.newTwin(attr, at)
+	if n != nil {
+		n.count()
+	}
+	return n
+}
+
+// mayMove reports whether the kernel can be left to move a directory: its locks seem free, it has no other move to make,
+// and it would not put the directory inside itself. It needs fs.mu.
+func (fs *fileSystem) mayMove(n *node, to place) bool {
+	const maxDepth = unix.PathMax / 2
+	above := to.dir
+	for depth := 0; above != nil && above != n && depth < maxDepth; depth++ {
+		above = above.parent
+	}
+	now := leaseClock.Now()
+	return above == nil && (!n.scattered || n.slot() == to.slot()) &&
+		now >= clock.Instant(fs.renamingUntil.Load()) && now >= clock.Instant(n.parent.lockedUntil.Load())
+}
+
+// put records a directory at a place. It needs fs.mu.
+func (fs *fileSystem) put(n *node, at place, scattered bool) {
+	fs.displace(n)
+	n.unwalked = n.unwalked || n.parent != nil && n.slot() != at.slot()
+	n.parent, n.name, n.cookie = at.dir, at.name, fsop.CookieOf(at.name)
+	n.scattered, n.unnamed = scattered, false
+	if old := fs.placed[n.slot()]; old != nil {
+		for _, s := range old.unseen {
+			if s.slot == n.slot() {
+				oust(s)
+			}
+		}
+	}
+	fs.placed[n.slot()] = n
+	n.parent.adopt(n)
+	n.save()
+}
+
+// adopt needs fileSystem.mu.
+func (n *node) adopt(child *node) {
+	if n.below == nil {
+		n.below = map[*node]struct{}{}
+	}
+	n.below[child] = struct{}{}
+}
+
+// displace needs fs.mu.
+func (fs *fileSystem) displace(n *node) {
+	if n.parent != nil {
+		delete(n.parent.below, n)
+	}
+	if fs.placed[n.slot()] == n {
+		delete(fs.placed, n.slot())
+	}
+}
+
+// changingHere says that this mount has begun to change the names at some places. It needs fs.mu, and its result does not.
+func (fs *fileSystem) changingHere(places []place) (ended func()) {
+	var folders []*node
+	for _, p := range places {
+		if n := fs.placed[p.slot()]; n != nil {
+			n.movedHere, folders = true, append(folders, n)
+		}
+	}
+	lockUntil := func(until clock.Instant) {
+		for _, p := range places {
+			p.dir.lockedUntil.Store(int64(until))
+		}
+		if places[0].dir != places[len(places)-1].dir {
+			fs.renamingUntil.Store(int64(until)) // the kernel runs one such rename at a time
+		}
+	}
+	lockUntil(never)
+	return func() {
+		if lockUntil(leaseClock.Now().Add(renamingFor)); folders == nil {
+			return
+		}
+		fs.mu.Lock()
+		defer fs.mu.Unlock()
+		for _, n := range folders {
+			n.movedHere = false
+		}
+	}
+}
+
+// renamed records that the kernel moves the nodes that it had at a rename's names, whatever the cluster has moved.
+func (fs *fileSystem) renamed(source, target heldName, from, to place, exchanged bool) {
+	fs.mu.Lock()
+	defer fs.mu.Unlock()
+	delete(fs.placed, to.slot())
+	if fs.carry(source.node, to, source.sure); exchanged {
+		fs.carry(target.node, from, target.sure)
+	}
+}
+
+// carry needs fs.mu. For an unseen caller the kernel may have moved another directory, or any twin.
+func (fs *fileSystem) carry(n *node, to place, sure bool) {
+	if n == nil || !n.isDir || fs.nodes[n.id] != n {
+		return
+	}
+	for _, twin := range fs.inodes[n.ino] {
+		if twin != n && !sure {
+			twin.scattered = true
+			twin.save()
+		}
+	}
+	fs.untime(n)
+	fs.put(n, to, !sure)
+	n.unwalked, n.carriedAt = false, fs.sightings.Add(1)
+}
+
+// bury follows a change that has removed the directory that the kernel held.
+func (fs *fileSystem) bury(n *node) {
+	fs.mu.Lock()
+	defer fs.mu.Unlock()
+	if n.record != nil && fs.nodes[n.id] == n {
+		n.dead = true
+		n.record.Update(func(r *nodeRecord) { r.Lost = 1 })
+	}
+}
+
+// noteFound follows a look-up. If the kernel has another directory at that name, it is about to drop the name.
+func (fs *fileSystem) noteFound(at place, ino ident.Ino) {
+	fs.mu.RLock()
+	n := fs.placed[at.slot()]
+	lost := n != nil && n.ino != ino && !n.unnamed
+	fs.mu.RUnlock()
+	if lost {
+		fs.mu.Lock()
+		defer fs.mu.Unlock()
+		n.unnamed = true
+		fs.followLocked(n)
+	}
+}
+
+// confirmMove follows a GETATTR. If that is about the directory which the thread's last look-up left the kernel to move,
+// the move worked: otherwise the thread's next request is another look-up.
+func (fs *fileSystem) confirmMove(caller thread.ID, n *node) {
+	t := fs.trailOf(caller)
+	if moving := t.takeMove(); moving.dir == n {
+		t.setRepeats(false)
+		fs.mu.Lock()
+		defer fs.mu.Unlock()
+		n.scattered = n.slot() != moving.to
+		n.save()
+	}
+}

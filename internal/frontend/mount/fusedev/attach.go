@@ -1,0 +1,173 @@
+package fusedev
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"os/exec"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/shoal-fs/shoal/internal/base/rule"
+	"github.com/shoal-fs/shoal/internal/frontend/mount/thread"
+)
+
+const (
+	device     = "/dev/fuse"
+	fusermount = "fusermount3"
+)
+
+// RuleCoverDead is what keeps a folder from being bare between two mounts. Without it root mounts as a user does.
+var RuleCoverDead = rule.Declare("root mounts on top of a dead mount")
+
+// Options says how to mount.
+type Options struct {
+	Dir        string // from Prepare
+	Subtype    string // the type after "fuse."
+	Source     string
+	AllowOther bool
+	ReadOnly   bool
+	DirtyBytes int64 // unless zero, the most that mappings may have changed
+	Inbox      *Inbox
+	Log        *slog.Logger
+}
+
+// Mount mounts a file system, whose callers wait until Serve runs.
+func Mount(opts Options) (*Conn, error) {
+	options := fmt.Sprintf("default_permissions,max_read=%d", MaxIO)
+	if opts.AllowOther {
+		options += ",allow_other"
+	}
+	if opts.ReadOnly {
+		options += ",ro"
+	}
+	// Another mount may have come since the caller prepared.
+	if _, err := Prepare(opts.Dir); err != nil {
+		return nil, err
+	}
+	if top := TopMount(opts.Dir); top != nil && IsDead(opts.Dir) {
+		opts.Inbox.shared.covered.Store(deviceOf(top))
+	}
+	attach := mountAsUser
+	if os.Geteuid() == 0 && RuleCoverDead.Kept() {
+		attach = mountAsRoot
+	}
+	fd, err := attach(opts, options)
+	if err != nil {
+		return nil, fmt.Errorf("mount on %s: %w", opts.Dir, err)
+	}
+	c := newConn(os.NewFile(uintptr(fd), device), opts)
+	if err = c.handshake(); err == nil {
+		var number uint64
+		number, err = thread.DeviceOf(opts.Dir)
+		c.inbox.shared.device.Store(number)
+	}
+	if err != nil {
+		c.Close()
+		return nil, errors.Join(err, unmount(opts.Dir, true))
+	}
+	if err := c.tune("read_ahead_kb", MaxIO>>10); err != nil { // INIT can only lower it
+		opts.Log.Debug("the kernel keeps its default read-ahead", "error", err)
+	}
+	if opts.DirtyBytes > 0 { // the kernel writes them all back at once, and each takes a buffer here
+		if err := c.tune("max_bytes", opts.DirtyBytes); err != nil {
+			opts.Log.Warn("stores through mappings may take the mount past --max-memory: that needs root and Linux 6.2", "error", err)
+		}
+	}
+	c.startGuard()
+	return c, nil
+}
+
+func (c *Conn) startGuard() {
+	var err error
+	if c.guard, err = newGuard(&c.inbox.shared.lastDeadline); err != nil {
+		c.log.Warn("the kernel will cache no names or attributes, which is slow: allow AIO, or raise fs.aio-max-nr", "error", err)
+	}
+}
+
+// Notifier returns a connection that is good only for notifications, which any process with the device may send.
+func Notifier(device *os.File) *Conn { return newConn(device, Options{}) }
+
+// File returns the device, which keeps the connection alive for as long as any process has it open.
+func (c *Conn) File() *os.File { return c.file }
+
+// tune changes a setting of the mount's page cache, as only root may.
+func (c *Conn) tune(setting string, value int64) error {
+	path := fmt.Sprintf("/sys/class/bdi/%d:%d/%s", unix.Major(c.Device()), unix.Minor(c.Device()), setting)
+	return os.WriteFile(path, fmt.Append(nil, value), 0)
+}
+
+// Device returns the device number of the mount's files.
+func (c *Conn) Device() uint64 { return c.inbox.shared.device.Load() }
+
+func mountAsRoot(opts Options, options string) (int, error) {
+	fd, err := unix.Open(device, unix.O_RDWR|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return 0, fmt.Errorf("open %s: %w", device, err)
+	}
+	options += fmt.Sprintf(",fd=%d,rootmode=%o,user_id=0,group_id=%d", fd, unix.S_IFDIR, os.Getegid())
+	if err := unix.Mount(opts.Source, opts.Dir, "fuse."+opts.Subtype, unix.MS_NOSUID|unix.MS_NODEV, options); err != nil {
+		_ = unix.Close(fd)
+		if errors.Is(err, unix.EPERM) {
+			err = fmt.Errorf("%w (a container needs CAP_SYS_ADMIN)", err)
+		}
+		return 0, err
+	}
+	return fd, nil
+}
+
+// mountAsUser has the setuid helper mount, and receives the device from it over a socket. The helper refuses a folder
+// that has a dead mount, so that one goes first.
+func mountAsUser(opts Options, options string) (int, error) {
+	if err := clearDeadMounts(opts.Dir); err != nil {
+		return 0, err
+	}
+	pair, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_SEQPACKET|unix.SOCK_CLOEXEC, 0)
+	if err != nil {
+		return 0, err
+	}
+	defer func() { _ = unix.Close(pair[0]) }()
+	theirs := os.NewFile(uintptr(pair[1]), "socket")
+	helper := exec.Command(fusermount, "-o", options+",fsname="+opts.Source+",subtype="+opts.Subtype, "--", opts.Dir)
+	helper.Env, helper.ExtraFiles = []string{"_FUSE_COMMFD=3"}, []*os.File{theirs}
+	if err := errors.Join(run(helper), theirs.Close()); err != nil {
+		return 0, err
+	}
+	control := make([]byte, unix.CmsgSpace(4))
+	_, n, _, _, err := unix.Recvmsg(pair[0], make([]byte, 1), control, unix.MSG_CMSG_CLOEXEC)
+	if err != nil {
+		return 0, err
+	}
+	if messages, _ := unix.ParseSocketControlMessage(control[:n]); len(messages) == 1 {
+		if fds, _ := unix.ParseUnixRights(&messages[0]); len(fds) == 1 {
+			return fds[0], nil
+		}
+	}
+	return 0, errors.New(fusermount + " sent no device")
+}
+
+func run(helper *exec.Cmd) error {
+	output, err := helper.CombinedOutput()
+	switch {
+	case errors.Is(err, exec.ErrNotFound):
+		return errors.New("only root can mount without " + fusermount + ": install the fuse3 package")
+	case err != nil:
+		return fmt.Errorf("%s: %w", bytes.TrimSpace(output), err)
+	}
+	return nil
+}
+
+// Close frees the connection, once Serve has returned and no notification is under way.
+func (c *Conn) Close() {
+	if c.guard != nil {
+		c.guard.close()
+	}
+	c.file.Close()
+}
+
+func (c *Conn) isAt(path string) bool {
+	number, err := thread.DeviceOf(path)
+	return err == nil && number == c.Device()
+}

@@ -1,0 +1,103 @@
+package mount
+
+import (
+	"slices"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/shoal-fs/shoal/internal/base/clock"
+	"github.com/shoal-fs/shoal/internal/frontend/fsclient"
+	"github.com/shoal-fs/shoal/internal/frontend/mount/fusedev"
+)
+
+// The kernel opens a FIFO, a device or an O_PATH descriptor, and binds a file to a mount point, without a request. All that
+// shows is that it keeps the inode. So the mount asks it to forget each file that has not been looked up lately, and holds
+// open those that it does not forget. A removed file is looked up no more, so it is held long before it is purged.
+
+const (
+	findHeldEvery = 10 * time.Second
+	// prunedAtOnce keeps each notification short.
+	prunedAtOnce = 4096
+)
+
+// sweptFile is what the last sweep saw of a node.
+type sweptFile struct {
+	lookups uint64         // by a name
+	pruned  bool           // the kernel has been asked to forget it since its last look-up
+	held    *fsclient.File // or nil
+}
+
+// holdFiles runs for the life of the mount.
+func (fs *fileSystem) holdFiles() {
+	before := fs.holdInherited()
+	for clock.Sleep(fs.ctx, findHeldEvery) == nil {
+		files, special := fs.filesInKernel()
+		var idle []*node
+		for n, now := range files {
+			last, known := before[n]
+			unused := known && last.lookups == now.lookups
+			if now.held = last.held; now.held == nil && (special[n] || unused && last.pruned) {
+				now.held = fs.client.Open(n.ino)
+			}
+			if files[n] = now; unused {
+				idle = append(idle, n)
+			}
+			delete(before, n)
+		}
+		for _, forgotten := range before {
+			if forgotten.held != nil {
+				forgotten.held.Close()
+			}
+		}
+		before = files
+		for batch := range slices.Chunk(idle, prunedAtOnce) {
+			ids := make([]fusedev.NodeID, len(batch))
+			for i, n := range batch {
+				ids[i] = n.id
+			}
+			// Before Linux 6.18 this fails, and a file that is held cannot be told from one that is only cached.
+			if fs.conn.Prune(ids) != nil {
+				break
+			}
+			for _, n := range batch {
+				files[n] = sweptFile{lookups: files[n].lookups, pruned: true, held: files[n].held}
+			}
+		}
+	}
+}
+
+// holdInherited holds every file that a predecessor may have held, at once: the next restart may come before a sweep has told them apart.
+func (fs *fileSystem) holdInherited() map[*node]sweptFile {
+	if !fs.state.Inherited() {
+		return nil
+	}
+	files, special := fs.filesInKernel()
+	canPrune := fs.conn.Prune(nil) == nil
+	for n, file := range files {
+		if canPrune || special[n] {
+			file.held = fs.client.Open(n.ino)
+			files[n] = file
+		}
+	}
+	fs.client.KeepAdopted()
+	return files
+}
+
+// filesInKernel leaves out folders. Special files have no bytes, so they can be held for as long as they are cached.
+func (fs *fileSystem) filesInKernel() (files map[*node]sweptFile, special map[*node]bool) {
+	files, special = map[*node]sweptFile{}, map[*node]bool{}
+	fs.mu.RLock()
+	for _, n := range fs.nodes {
+		if !n.isDir {
+			files[n] = sweptFile{lookups: n.lookups - n.nameless}
+		}
+	}
+	fs.mu.RUnlock()
+	for n := range files {
+		if kind := n.lastAttr().Mode & unix.S_IFMT; kind != unix.S_IFREG && kind != unix.S_IFLNK {
+			special[n] = true
+		}
+	}
+	return files, special
+}

@@ -1,0 +1,92 @@
+package mount
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/shoal-fs/shoal/internal/frontend/mount/fusedev"
+	"github.com/shoal-fs/shoal/internal/frontend/mount/ledger"
+)
+
+// A mount that is cut off answers write-backs before they are durable. It keeps their bytes in memory that the keeper holds,
+// so whichever process next reaches the owner sends them.
+
+// keptRecord is a write-back that the kernel takes for done. It counts as one of the kernel's references to its node.
+type keptRecord struct {
+	Node     fusedev.NodeID
+	Serial   uint64 // gives their order, and the place of the bytes in State.kept
+	Offset   uint64
+	Length   uint32
+	UID, GID uint32
+}
+
+type keptWriteBack struct {
+	keptRecord
+	record *ledger.Record[keptRecord]
+}
+
+func (r keptRecord) place() int64 { return int64(r.Serial) * fusedev.MaxIO }
+
+// keep makes a write-back outlast this process. It needs n.mu.
+func (fs *fileSystem) keep(n *node, w *writeBack, data []byte) error {
+	saved := keptRecord{n.id, fs.state.keptSoFar.Add(1), w.from, uint32(len(data)), n.storer.UID, n.storer.GID}
+	if _, err := fs.state.kept.WriteAt(data, saved.place()); err != nil {
+		return err
+	}
+	fs.referenceAgain(n.id)
+	w.kept = &keptWriteBack{saved, keptRecords.Add(fs.state.ledger, saved)}
+	n.kept.Add(1)
+	return nil
+}
+
+// discardKept needs n.mu.
+func (fs *fileSystem) discardKept(n *node, k *keptWriteBack) {
+	k.record.Delete() // first, or a successor could send it after a later change
+	_ = unix.Fallocate(int(fs.state.kept.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, k.place(), fusedev.MaxIO)
+	n.kept.Add(-1)
+	fs.Forget(n.id, 1)
+}
+
+// inheritKept returns what predecessors have kept of each file, oldest first.
+func (fs *fileSystem) inheritKept() map[fusedev.NodeID][]*keptWriteBack {
+	var all []*keptWriteBack
+	for record, saved := range keptRecords.All(fs.state.ledger) {
+		all = append(all, &keptWriteBack{saved, record})
+	}
+	slices.SortFunc(all, func(a, b *keptWriteBack) int { return cmp.Compare(a.Serial, b.Serial) })
+	byNode := map[fusedev.NodeID][]*keptWriteBack{}
+	for _, k := range all {
+		fs.state.keptSoFar.Store(k.Serial)
+		byNode[k.Node] = append(byNode[k.Node], k)
+	}
+	return byNode
+}
+
+// sendKept needs n.mu, and the write lease that the predecessor had.
+func (fs *fileSystem) sendKept(n *node, k *keptWriteBack) {
+	data := make([]byte, k.Length)
+	if _, err := fs.state.kept.ReadAt(data, k.place()); err != nil {
+		panic(fmt.Sprintf("mount: stores that were kept in memory cannot be read: %v", err))
+	}
+	fs.beginWriteBack(n, data, k.Offset).kept = k
+	n.kept.Add(1)
+}
+
+// awaitWriteBacks returns once the owner has all that the kernel takes for written.
+func (n *node) awaitWriteBacks(ctx context.Context) error {
+	if n.kept.Load() == 0 {
+		return nil
+	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for n.kept.Load() > 0 {
+		if err := n.await(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,177 @@
+package mount_test
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"os"
+	"os/exec"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/shoal-fs/shoal/internal/base/creds"
+	"github.com/shoal-fs/shoal/internal/frontend/mount"
+	"github.com/shoal-fs/shoal/internal/testkit/knownbug"
+)
+
+func TestALockOnAFolderBindsOtherMounts(t *testing.T) {
+	knownbug.Open(t, "U5")
+	a, b := inNewFolder(t, startMount(t), startMount(t))
+	lock := func(f folder) error { return unix.Flock(int(f.open(".", os.O_RDONLY).Fd()), unix.LOCK_EX|unix.LOCK_NB) }
+	must(t, lock(a))
+	wantError(t, lock(b), unix.EWOULDBLOCK)
+}
+
+func TestAWalkThroughAFoldersOldNameLeavesItsMounts(t *testing.T) {
+	knownbug.Open(t, "U7")
+	a, b := inNewFolder(t, startMount(t), startMount(t, mount.RuleNoGates))
+	a.mkdirs("old/tmp")
+	b.mountBelow("old/tmp")
+	finish := b.heldUp(mount.AtLookup, "old", func() error { return unix.Stat(b.path("old"), new(unix.Stat_t)) })
+	must(t, a.rename("old", "new"))
+	b.stat("new")
+	wantError(t, finish(), unix.ENOENT)
+	b.wantContent("new/tmp/scratch", "local")
+}
+
+func TestAJobBehindAStuckRenameCanBeKilled(t *testing.T) {
+	knownbug.Open(t, "U8")
+	a, b := inNewFolder(t, startMount(t), startMount(t, mount.RuleNoGates))
+	a.mkdirs("x/first", "y", "p/second", "q")
+	finish := b.heldUp(mount.AtChange, "first", func() error { return b.rename("x/first", "y/first") })
+	job := exec.Command("mv", b.path("p/second"), b.path("q/second"))
+	must(t, job.Start())
+	eventually(t, "the job waits for the rename's lock", func() bool {
+		waitsIn, _ := os.ReadFile(fmt.Sprint("/proc/", job.Process.Pid, "/wchan"))
+		return bytes.Contains(waitsIn, []byte("renam")) // lock_rename, or __start_renaming
+	})
+	must(t, job.Process.Kill())
+	gone := make(chan error, 1)
+	go func() { gone <- job.Wait() }()
+	time.Sleep(7 * time.Second)
+	stays := len(gone) == 0
+	must(t, finish())
+	wantEqual(t, "whether the killed job stayed", stays, false)
+}
+
+// The kernel cannot move the folder that it has while a rename between folders runs, so the second job gets a copy.
+func TestAFolderThatIsEnteredJustAfterItsMoveKeepsItsLock(t *testing.T) {
+	knownbug.Open(t, "N18")
+	a, b := inNewFolder(t, startMount(t), startMount(t, mount.RuleNoGates))
+	for round := range untilItShows / 10 { // a starved test opens the folder only after the rename
+		a, b := a.below(fmt.Sprint(round)), b.below(fmt.Sprint(round))
+		a.mkdirs("old/job", "new", "x/other", "y")
+		must(t, unix.Flock(int(b.open("old/job", os.O_RDONLY).Fd()), unix.LOCK_EX))
+		finish := b.heldUp(mount.AtChange, "other", func() error { return b.rename("x/other", "y/other") })
+		must(t, a.rename("old/job", "new/job"))
+		finished := make(chan error, 1)
+		time.AfterFunc(5*time.Second, func() { finished <- finish() })
+		err := unix.Flock(int(b.open("new/job", os.O_RDONLY).Fd()), unix.LOCK_EX|unix.LOCK_NB)
+		must(t, <-finished)
+		wantError(t, err, unix.EWOULDBLOCK)
+	}
+}
+
+// No request tells the mount of such a descriptor.
+func TestTheNewOwnerOfAFolderThatIsOnlyHeldCanChmodItAtOnce(t *testing.T) {
+	knownbug.Race(t, "S13")
+	needRoot(t)
+	a, b := inNewFolder(t, startMount(t), startMount(t))
+	for round := range 200 {
+		name := fmt.Sprint(round)
+		a.mkdirs(name)
+		held := fmt.Sprint("/proc/self/fd/", b.open(name, unix.O_PATH).Fd())
+		must(t, os.Chown(a.path(name), present, present))
+		must(t, as(present, present, nil, func() error { return unix.Chmod(held, 0o700) }))
+	}
+}
+
+// The kernel sends the same INTERRUPT for a timer, whose call must go on waiting.
+func TestAStuckJobThatTheMountCannotSeeCanBeKilled(t *testing.T) {
+	knownbug.Open(t, "N19")
+	a, b := inNewFolder(t, startMount(t), startBoxed(t, mount.RuleNoGates))
+	a.write("frame", "")
+	job, started := exec.Command("rm", b.path("frame")), make(chan struct{})
+	finish := b.heldUp(mount.AtChange, "frame", func() error {
+		err := job.Start()
+		close(started)
+		return cmp.Or(err, job.Wait())
+	})
+	<-started
+	must(t, job.Process.Kill())
+	time.Sleep(7 * time.Second)
+	stays := job.Process.Signal(unix.Signal(0)) == nil
+	_ = finish() // the job has been killed
+	wantEqual(t, "whether the killed job stayed", stays, false)
+}
+
+func TestARemovalThatLosesTwoRacesIsNeverStale(t *testing.T) {
+	knownbug.Race(t, "N22")
+	a, b := inNewFolder(t, startMount(t), startBoxed(t))
+	removeWhileExchanged(t, a, b)
+}
+
+// The kernel has the attributes, and asks nothing.
+func TestAccessTellsASquashedRootTheTruthAboutAnOpenFolder(t *testing.T) {
+	knownbug.Open(t, "S15")
+	needRoot(t)
+	first := startMount(t)
+	a, _ := inNewFolder(t, first, first)
+	a.mkdirs("shots")
+	farm := a.mountedAs(creds.Identity{Name: "farm", Role: creds.Client, SquashRoot: true})
+	inside := int(farm.open("shots", os.O_RDONLY).Fd())
+	for range untilItShows / 2 {
+		coolDown()
+		farm.stat("shots")
+		wantError(t, unix.Faccessat(inside, ".", unix.W_OK, 0), unix.EACCES)
+	}
+}
+
+func TestGetcwdFollowsAnotherMountsMoveAtOnce(t *testing.T) {
+	knownbug.Race(t, "N25")
+	a, b := inNewFolder(t, startMount(t), startMount(t))
+	a.mkdirs("0")
+	inside := b.open("0", os.O_RDONLY)
+	for round := range 20 {
+		must(t, a.rename(fmt.Sprint(round), fmt.Sprint(round+1)))
+		wantEqual(t, "the path", pathOf(t, inside), b.path(fmt.Sprint(round+1)))
+	}
+}
+
+func TestACallerThatIsFrozenWithItsMountKeepsNoOldAttributes(t *testing.T) {
+	knownbug.Race(t, "N26")
+	a, b := inNewFolder(t, startMount(t), startMount(t, mount.RuleNoGates, mount.RuleExpireAttr, mount.RuleDropAttr)) // a frozen one drops nothing
+	wantEqual(t, "the mode", modeAfterWaking(a, b, true, outsleepTheLease), 0o600)
+}
+
+// At each moment the rename would succeed.
+func TestARenameJudgesBothItsNamesAtOneMoment(t *testing.T) {
+	knownbug.Open(t, "N27")
+	a, b := inNewFolder(t, startMount(t), startMount(t, mount.RuleNoGates))
+	a.write("source", "")
+	a.mkdirs("folder")
+	finish := b.heldUp(mount.AtLookup, "target", func() error { return b.rename("source", "target") })
+	must(t, unix.Renameat2(unix.AT_FDCWD, a.path("folder"), unix.AT_FDCWD, a.path("source"), unix.RENAME_EXCHANGE))
+	a.mkdirs("target")
+	must(t, finish())
+}
+
+func TestAMkdirWithNoStackToReadThatAWalkOvertakesFindsTheFolder(t *testing.T) {
+	knownbug.Race(t, "N24")
+	a, b := inNewFolder(t, startMount(t), startMount(t, mount.RuleNoGates, mount.RuleStacks))
+	overtakeMkdir(t, a, b, func() { b.stat("new/moved") })
+}
+
+func TestARenameWithNoStackToReadWaitsForNoMove(t *testing.T) {
+	knownbug.Race(t, "N28")
+	a, b := inNewFolder(t, startMount(t), startMount(t, mount.RuleNoGates, mount.RuleStacks))
+	moveUnderARename(t, a, b)
+}
+
+func TestAMovingFolderWithNoStackToReadIsNeverStale(t *testing.T) {
+	knownbug.Race(t, "N28")
+	a, b := inNewFolder(t, startMount(t), startMount(t, mount.RuleStacks))
+	keepAFolderMoving(t, a, b)
+}

@@ -1,0 +1,241 @@
+package mount
+
+import (
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/shoal-fs/shoal/internal/base/clock"
+	"github.com/shoal-fs/shoal/internal/base/rule"
+	"github.com/shoal-fs/shoal/internal/frontend/fsclient"
+	"github.com/shoal-fs/shoal/internal/proto/fsop"
+)
+
+// RuleDropAtLapse is what keeps the mappings of a mount that is cut off from showing old bytes.
+var RuleDropAtLapse = rule.Declare("pages are dropped before their lease runs out")
+
+const (
+	watchEvery = 200 * time.Millisecond
+	// lapseMargin is how long a lease must still run to be relied on. It leaves a watch and a drop time enough.
+	lapseMargin = 700 * time.Millisecond
+	// mostHeadStart is how much sooner many pages are dropped. A sound lease always has more than the two left.
+	mostHeadStart = 450 * time.Millisecond
+	// raiseAfter is how long callers get to use the size that they were last told, before it is raised out of reach.
+	raiseAfter = 250 * time.Millisecond
+	// headroom makes an offset that no program would choose, so that it gives an append away.
+	headroom = 16<<20 + 4093
+	// settledWatches is how many watches a file stays open for before its size gets a lease of its own.
+	settledWatches = 5
+)
+
+var outOfReach = fsop.MaxFileSize + pageSize
+
+// watched is the state of a file that is open. Only such a file's pages and size can be used.
+type watched struct {
+	watches int // since it was opened
+	// These count the handles that can read, those that can write, those that may append, and those that can read and do not append.
+	readable, writable, appenders, readers int
+	appended                               bool // some other handle may have
+
+	lapsed       bool
+	passingDirty bool // dropPastDirty is running
+	disarmed     bool // lapse has done all that it does
+	renewing     bool
+	forgetting   bool // forgetRaised is running
+}
+
+func lasts(until clock.Instant) bool { return until > leaseClock.Now().Add(lapseMargin) }
+
+// watch keeps the leases of open files running, and acts on those that are about to run out all the same.
+func (fs *fileSystem) watch() {
+	defer fs.watchdog.stop()
+	for clock.Sleep(fs.ctx, watchEvery) == nil {
+		fs.watchdog.begin()
+		tenures, leasedUntil := map[*fsclient.Tenure]struct{}{}, never
+		for _, n := range fs.openFiles() {
+			n.mu.Lock()
+			if n.handles > 0 {
+				tenures[n.sizeLease] = struct{}{}
+				fs.watchFile(n)
+				leasedUntil = min(leasedUntil, n.reliedOnUntil())
+			}
+			n.mu.Unlock()
+		}
+		fs.watchdog.renew(leasedUntil)
+		delete(tenures, nil)
+		for tenure := range tenures {
+			tenure.Keep()
+		}
+	}
+}
+
+func (fs *fileSystem) openFiles() []*node {
+	fs.mu.RLock()
+	defer fs.mu.RUnlock()
+	return slices.Collect(maps.Keys(fs.watched))
+}
+
+// reliedOnUntil returns the earliest end of a lease under which the kernel has something of an open file. It needs n.mu.
+func (n *node) reliedOnUntil() clock.Instant {
+	switch {
+	case !n.clear:
+		return min(n.sizeLease.Until(), n.pagesLeasedUntil())
+	case n.disarmed:
+		return never
+	}
+	return n.sizeLease.Until()
+}
+
+// watchFile needs n.mu.
+func (fs *fileSystem) watchFile(n *node) {
+	covered := lasts(n.sizeLease.Until())
+	inTime := n.mayFill() && lasts(n.reliedOnUntil().Add(-min(n.dropTime(), mostHeadStart)))
+	if (!covered || !n.clear && !inTime && n.dropping == 0) && !n.lapsed && RuleDropAtLapse.Kept() {
+		n.lapsed = true
+		fs.background.Go(func() { fs.lapse(n) })
+	}
+	if !n.clear && !n.mayFill() && n.truncating > 0 && n.writeLease != nil && !n.passingDirty {
+		n.passingDirty = true
+		fs.background.Go(func() { fs.dropPastDirty(n) })
+	}
+	if covered && n.tooLarge && !n.lapsed && !n.settling {
+		fs.inTurn(func() { _ = fs.settleSize(fs.ctx, n) })
+	}
+	if n.raisedTo > 0 && !n.tooLarge && !n.lapsed {
+		if n.writable == 0 {
+			n.raisedTo = 0
+		} else {
+			fs.inTurn(func() { fs.forgetRaised(n) })
+		}
+	}
+	if n.mayLandOldSize() {
+		fs.askForLock(n)
+	} else if covered && n.tooSmall && !n.lapsed && !n.settling {
+		fs.inTurn(func() { fs.growKernel(n) })
+	}
+	// A rename or a chmod then need not wait for this mount to ask for one.
+	if n.watches++; (!covered || n.mustLeaseRun() || n.watches >= settledWatches && n.sizeKey.Kind != fsop.KindSize) && !n.renewing {
+		n.renewing = true
+		fs.background.Go(func() {
+			if fs.leaseSize(fs.ctx, n) != nil || fs.coverRun(fs.ctx, n) != nil {
+				_ = clock.Sleep(fs.ctx, clock.LeaseTerm) // the file is gone
+			}
+			n.mu.Lock()
+			defer n.mu.Unlock()
+			n.renewing = false
+		})
+	}
+}
+
+// lapse leaves the kernel nothing of a file that it could use without asking. The file may grow meanwhile, so the size
+// is raised out of reach: a fault past the old end then waits, where it would get SIGBUS.
+func (fs *fileSystem) lapse(n *node) {
+	covered := func() bool { return lasts(n.sizeLease.Until()) || n.handles == 0 }
+	raiseAt := leaseClock.Now().Add(raiseAfter)
+	fs.dropAttr(n)
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	fs.dropPages(n)
+	if !n.awaitFor(fs.ctx, raiseAt.Sub(leaseClock.Now()), covered) {
+		fs.raiseOutOfReach(n)
+		n.disarmed = true
+	}
+	for !covered() && n.await(fs.ctx) == nil {
+		continue
+	}
+	n.lapsed, n.disarmed = false, false
+}
+
+// raiseOutOfReach is for a lapse. The kernel also takes an append's offset from the size, and checks that against the
+// program's limit. So a file that is only appended to keeps its size, and one that is also read gets just some headroom.
+// It needs n.mu.
+func (fs *fileSystem) raiseOutOfReach(n *node) {
+	size := outOfReach
+	if n.readers == 0 && (!n.used || n.readable == 0) {
+		return
+	} else if n.appenders > 0 || n.appended {
+		if size = n.size + headroom; n.tooLarge || n.mayLandOldSize() { // only then, since the way to the file may be blocked
+			n.mu.Unlock()
+			kernel, err := fs.kernelStat(n)
+			if n.mu.Lock(); err != nil || lasts(n.sizeLease.Until()) {
+				return
+			}
+			size = max(kernel.Size, n.size) + headroom
+		}
+	}
+	n.tooLarge, n.raisedTo = true, size
+	_ = fs.conn.RaiseSize(n.id, size) // no fill reaches that page, so this does not block
+}
+
+// forgetRaised is for a size that has been lowered again. An append that took its offset from the raised one has the inode's
+// lock until it is over. After that, a write at that offset is meant to go there.
+func (fs *fileSystem) forgetRaised(n *node) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.forgetting || n.tooLarge {
+		return
+	}
+	raisedTo := n.raisedTo
+	n.forgetting = true
+	n.mu.Unlock()
+	locked := fs.awaitInodeLock(n)
+	n.mu.Lock()
+	if n.forgetting = false; locked && n.raisedTo == raisedTo && !n.tooLarge && !n.lapsed {
+		n.raisedTo = 0
+	}
+}
+
+// dropPastDirty is for a lapse during a truncation, which lets no page be written back. A drop stops at the first dirty
+// page, and leaves that locked and out of all mappings. So each page gets a drop of its own, with a bound on those that wait.
+func (fs *fileSystem) dropPastDirty(n *node) {
+	n.mu.Lock()
+	units := slices.Collect(maps.Keys(n.filled))
+	n.mu.Unlock()
+	var drops sync.WaitGroup
+	for _, unit := range units {
+		for _, page := range cutInto([]span{{unit * probeSize, (unit + 1) * probeSize}}, pageSize, fsop.MaxFileSize) {
+			dirtyDropTurns <- struct{}{}
+			drops.Go(func() {
+				defer func() { <-dirtyDropTurns }()
+				fs.dropSpan(n, page)
+			})
+		}
+	}
+	drops.Wait()
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.passingDirty = false
+}
+
+const mostDirtyDrops = 1024
+
+var dirtyDropTurns = make(chan struct{}, mostDirtyDrops)
+
+// prepareTruncation writes stores back while that is still possible, if they may be spoilt, or too many for dropPastDirty.
+// The kernel would do so after the truncation anyway. It needs n.mu.
+func (fs *fileSystem) prepareTruncation(n *node) {
+	if n.writeLease != nil && n.truncating == 0 && (n.spoilt || n.filledBytes > mostDirtyDrops*pageSize/4) { // other files need turns too
+		fs.dropPages(n)
+	}
+}
+
+// dropAllPages is for a mount that is ending, and fails every fill. An abort leaves the pages where they are.
+func (fs *fileSystem) dropAllPages() {
+	for _, n := range fs.openFiles() {
+		_ = fs.conn.DropPages(n.id, 0, fsop.MaxFileSize+pageSize)
+	}
+}
+
+// inTurn runs a task in the background, unless many are running. The next watch tries again.
+func (fs *fileSystem) inTurn(task func()) {
+	const atOnce = 32
+	if fs.turns.Add(1) > atOnce {
+		fs.turns.Add(-1)
+		return
+	}
+	fs.background.Go(func() {
+		defer fs.turns.Add(-1)
+		task()
+	})
+}

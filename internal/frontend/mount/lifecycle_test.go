@@ -1,0 +1,236 @@
+package mount_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/shoal-fs/shoal/internal/base/clock"
+	"github.com/shoal-fs/shoal/internal/base/creds"
+	"github.com/shoal-fs/shoal/internal/base/rule"
+	"github.com/shoal-fs/shoal/internal/frontend/fsclient"
+	"github.com/shoal-fs/shoal/internal/frontend/mount"
+	"github.com/shoal-fs/shoal/internal/frontend/mount/fusedev"
+	"github.com/shoal-fs/shoal/internal/lab/devcluster"
+	"github.com/shoal-fs/shoal/internal/testkit/knownbug"
+)
+
+func TestABadFolderIsNamed(t *testing.T) {
+	a, _ := twoMounts(t)
+	for dir, want := range map[string]string{
+		filepath.Join(t.TempDir(), "missing"): "does not exist",
+		os.Args[0]:                            "is not a folder",
+		a.dir:                                 "is already mounted",
+	} {
+		err := mount.Serve(context.Background(), mount.Options{Dir: dir})
+		if err == nil || !strings.Contains(err.Error(), want) || !strings.Contains(err.Error(), filepath.Base(dir)) {
+			t.Errorf("mounting on %s gave %v, want it to say that it %s", dir, err, want)
+		}
+	}
+}
+
+func TestADeadMountIsCleared(t *testing.T) {
+	a, _ := twoMounts(t)
+	a.write("kept", "data")
+	a.signal(t, unix.SIGKILL)
+	_ = a.process.Wait() // it was killed
+	wantError(t, unix.Statfs(a.dir, new(unix.Statfs_t)), unix.ENOTCONN)
+	startMountOn(t, a.dir)
+	a.wantContent("kept", "data")
+}
+
+// The new mount cannot reach its cluster, as in an outage.
+func TestADeadMountStaysUntilAnotherTakesItsPlace(t *testing.T) {
+	a, _ := twoMounts(t)
+	a.signal(t, unix.SIGKILL)
+	_ = a.process.Wait() // it was killed
+	credential, err := creds.Load(cluster.CredentialFile(creds.Client))
+	must(t, err)
+	silent, err := net.Listen("tcp", "127.0.0.1:0")
+	must(t, err)
+	defer silent.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	err = mount.Serve(ctx, mount.Options{Dir: a.dir, Client: fsclient.Options{Addrs: []string{silent.Addr().String()}, Credential: credential}})
+	if err == nil || !strings.Contains(err.Error(), "reach the cluster") {
+		t.Errorf("mounting gave %v", err)
+	}
+	wantError(t, os.WriteFile(filepath.Join(a.dir, "frame"), nil, 0o644), unix.ENOTCONN)
+
+	next := startMountOn(t, a.dir)
+	next.signal(t, unix.SIGTERM)
+	must(t, next.process.Wait())
+	must(t, os.Remove(a.dir)) // so no mount is left on it
+}
+
+// whileMountingAgain returns an error if a job ever finds the folder of a dead mount bare.
+func whileMountingAgain(t *testing.T, omitted ...*rule.Rule) (bare error) {
+	a, _ := twoMounts(t)
+	a.write("frame", "")
+	a.signal(t, unix.SIGKILL)
+	_ = a.process.Wait() // it was killed
+	var job sync.WaitGroup
+	job.Go(func() {
+		for bare = unix.ENOTCONN; errors.Is(bare, unix.ENOTCONN) && t.Context().Err() == nil; time.Sleep(100 * time.Microsecond) {
+			bare = unix.Statfs(a.path("frame"), new(unix.Statfs_t))
+		}
+	})
+	startChild(t, cluster, "plain", a.dir, cluster.CredentialFile(creds.Client), omitted)
+	job.Wait()
+	return bare
+}
+
+func TestRootsNextMountNeverBaresTheFolder(t *testing.T) {
+	needRoot(t)
+	must(t, whileMountingAgain(t))
+}
+
+func TestAUsersNextMountNeverBaresTheFolder(t *testing.T) {
+	knownbug.Race(t, "K19")
+	must(t, whileMountingAgain(t, fusedev.RuleCoverDead))
+}
+
+func TestEndingADetachedMountLeavesTheNextOneAlone(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("the test detaches as root")
+	}
+	a, _ := twoMounts(t)
+	a.write("kept", "data")
+	a.open("kept", os.O_RDONLY)
+	must(t, unix.Unmount(a.dir, unix.MNT_DETACH))
+	startMountOn(t, a.dir)
+	a.signal(t, unix.SIGTERM)
+	must(t, a.process.Wait())
+	a.wantContent("kept", "data")
+}
+
+func TestAMountIsKnownByItsCredential(t *testing.T) {
+	a, _ := twoMounts(t)
+	for role, want := range map[creds.Role]bool{creds.Client: true, creds.ReadOnly: false} {
+		credential, err := creds.Load(cluster.CredentialFile(role))
+		must(t, err)
+		wantEqual(t, fmt.Sprint("whether it is served as ", role), mount.IsServed(a.dir, credential), want)
+	}
+}
+
+func TestAStoppingMountLetsNoCallerGoBeforeItsChangeIsOver(t *testing.T) {
+	endMountUnderAWrite(t, unix.SIGTERM)
+}
+
+func TestAKilledMountLetsNoCallerGoBeforeItsChangeIsOver(t *testing.T) {
+	knownbug.Open(t, "K14")
+	endMountUnderAWrite(t, unix.SIGKILL)
+}
+
+// The nodes have the change in their sockets, and take it up when they resume.
+func endMountUnderAWrite(t *testing.T, signal syscall.Signal) {
+	f := startFarm(t)
+	f.a.write("file", "old")
+	dir, err := os.MkdirTemp(scratch, "mnt-")
+	must(t, err)
+	stopping := startMountWith(t, f.Cluster, dir, f.CredentialFile(creds.Client))
+	file := folder{stopping, t, dir}.open("file", os.O_WRONLY)
+	writeAt(t, file, 0, "old")
+	for _, node := range []string{"n0", "n1", "n2"} {
+		f.fault(devcluster.Pause, node)
+	}
+	began, written := time.Now(), make(chan error)
+	go func() {
+		_, err := file.WriteAt([]byte("new"), 0)
+		written <- err
+	}()
+	time.Sleep(300 * time.Millisecond)
+	stopping.signal(t, signal)
+	if err, took := <-written, time.Since(began); err == nil || took < clock.LeaseTerm {
+		t.Errorf("the write gave %v after %v, while the nodes could still have made it", err, took)
+	}
+	for _, node := range []string{"n0", "n1", "n2"} {
+		f.fault(devcluster.Resume, node)
+	}
+	if err := stopping.process.Wait(); signal == unix.SIGKILL {
+		startMountOn(t, dir) // whose end clears the folder
+	} else {
+		must(t, err)
+	}
+	f.a.wantContent("file", "old")
+}
+
+func TestAMountInUseStops(t *testing.T) {
+	a, b := twoMounts(t)
+	a.write("held", "old")
+	coolDown()
+	held := b.open("held", os.O_RDONLY)
+	readAt(t, held, 0, 3)
+	b.signal(t, unix.SIGTERM)
+	must(t, b.process.Wait())
+	b.wantAbsent("held")
+	a.write("held", "new")
+	_, err := held.ReadAt(make([]byte, 3), 0)
+	wantError(t, err, unix.ENOTCONN)
+}
+
+// The job ends while its mount is still cut off, and its change does not follow once the mount is back.
+func TestAStuckJobCanBeKilled(t *testing.T) {
+	f := startFarm(t)
+	f.a.write("file", "")
+	job := exec.Command("sh", "-c", "read go; echo dead")
+	job.Stdout = f.b.open("file", os.O_WRONLY)
+	goOn, err := job.StdinPipe()
+	must(t, err)
+	must(t, job.Start())
+	f.fault(devcluster.Cut, "mount-1")
+	must(t, goOn.Close())
+	time.Sleep(300 * time.Millisecond)
+	must(t, job.Process.Signal(unix.SIGTERM))
+	if err := job.Wait(); err == nil {
+		t.Fatal("the job was not stuck")
+	}
+	f.fault(devcluster.Heal, "mount-1")
+	f.b.write("later", "")
+	time.Sleep(time.Second)
+	f.a.wantContent("file", "")
+}
+
+// The nodes have the change in their sockets, on a connection that is good until its deadline.
+func TestACallThatIsGivenUpAfterThreePanicsLastsUntilItsChangeIsOver(t *testing.T) {
+	f := startFarm(t)
+	f.a.write("file", "old")
+	dir, err := os.MkdirTemp(scratch, "mnt-")
+	must(t, err)
+	b := folder{startChild(t, f.Cluster, kept, dir, f.CredentialFile(creds.Client), nil), t, dir}
+	file := b.open("file", os.O_WRONLY)
+	writeAt(t, file, 0, "old")
+	for _, node := range []string{"n0", "n1", "n2"} {
+		f.fault(devcluster.Pause, node)
+	}
+	written := make(chan error)
+	go func() {
+		_, err := file.WriteAt([]byte("new"), 0)
+		written <- err
+	}()
+	time.Sleep(time.Second)
+	var panicked time.Time
+	for range 3 {
+		panicked = time.Now()
+		must(t, unix.Kill(b.server, unix.SIGSYS)) // at which a Go program exits, as after a panic
+		b.awaitServer(t)
+	}
+	if err, took := <-written, time.Since(panicked); !errors.Is(err, unix.EIO) || took < clock.LeaseTerm {
+		t.Errorf("the write gave %v after %v, while the nodes could still have made it", err, took)
+	}
+	for _, node := range []string{"n0", "n1", "n2"} {
+		f.fault(devcluster.Resume, node)
+	}
+	f.a.wantContent("file", "old")
+}

@@ -1,0 +1,192 @@
+// Package mount shows the file system to the kernel through FUSE, with the kernel's caches on and under the client's
+// leases. attrs.go, sizes.go and pages.go each keep one of those caches, and stores.go the pages that are dirty.
+// succession.go carries a mount from one process to the next. The rest translates requests.
+package mount
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/shoal-fs/shoal/internal/base/creds"
+	"github.com/shoal-fs/shoal/internal/frontend/fsclient"
+	"github.com/shoal-fs/shoal/internal/frontend/mount/fusedev"
+)
+
+const (
+	subtype = "shoal"
+	// Type is what the kernel calls a mount's file system.
+	Type = "fuse." + subtype
+
+	// longestTimeout is how long after a reply's deadline the kernel may still use it.
+	longestTimeout = attrTimeout + timeoutSlack
+)
+
+// Options configures a mount.
+type Options struct {
+	Dir        string
+	Client     fsclient.Options // Observer and Clock are set by the mount
+	AllowOther bool             // open the mount to all users
+	PageCache  bool             // read-only opens use the page cache, if the kernel could not map them otherwise
+	InodeBytes int64            // for the inodes that the kernel knows; zero leaves their number to the kernel
+	WriteBytes int64            // for the writes that are under way, and half as much for dirty pages; zero sets no limit
+	State      *State           // from TakeOver; if it is nil, the mount ends with this process
+	Ready      func()           // called once the tree is usable
+	Log        *slog.Logger
+	// Observe, if set, is asked for the observer of each kind of request, which is told how long each took.
+	Observe func(op string) func(time.Duration)
+	// Dialed, if set, is given the mount's client, to watch it.
+	Dialed func(*fsclient.Client)
+}
+
+// sourceFor names a mount by its cluster and its credential.
+func sourceFor(credential *creds.Credential) string {
+	return fmt.Sprintf("%s-%v-%d", subtype, credential.Cluster(), credential.Identity().Serial)
+}
+
+// IsServed reports whether a real path shows a living mount that was made with the credential.
+func IsServed(dir string, credential *creds.Credential) bool {
+	top := fusedev.TopMount(dir)
+	return top != nil && top.FSType == Type && top.Source == sourceFor(credential) && !fusedev.IsDead(dir)
+}
+
+// Serve mounts the file system or takes its mount over, and serves it until ctx ends or it is unmounted.
+func Serve(ctx context.Context, opts Options) (err error) {
+	if opts.Log == nil {
+		opts.Log = slog.New(slog.DiscardHandler)
+	}
+	if opts.State == nil {
+		if opts.State, err = unkeptState(); err != nil {
+			return err
+		}
+	}
+	fs := newFileSystem(opts.State, opts.Log)
+	fs.state.inbox.Limit(opts.WriteBytes)
+	if link := fs.state.link; link != nil {
+		ctx = link.WhileKept(ctx)
+	}
+	life, end := context.WithCancelCause(context.WithoutCancel(ctx))
+	stop := func() { end(context.Cause(ctx)) }
+	defer stop()
+	fs.ctx = life
+	published := make(chan error, 1)
+	defer context.AfterFunc(ctx, func() { published <- fs.publishStores(); stop() })()
+	defer func() {
+		if len(published) > 0 {
+			err = errors.Join(err, <-published)
+		}
+	}()
+	opts.Client.AwaitCloses = fs.awaitCloses
+	opts.Client.Observer, opts.Client.WriteObserver, opts.Client.Clock = fs, fs, leaseClock
+	opts.Client.LetGo, opts.Client.Life = fs.letGo, fs.state.life()
+	opts.Client.Trace, opts.Client.Debt = fs.state.trace, fs.state.owe
+	attach := fs.mount
+	if fs.state.Inherited() {
+		attach = fs.resume
+	}
+	if err := attach(opts); err != nil {
+		return err
+	}
+	fs.choosePageCache(opts.PageCache)
+	if opts.Dialed != nil {
+		opts.Dialed(fs.client)
+	}
+	return fs.serve(stop, opts)
+}
+
+func (fs *fileSystem) mount(opts Options) (err error) {
+	dir, err := fusedev.Prepare(opts.Dir)
+	if err != nil {
+		return err
+	}
+	close(fs.restored)
+	_, _ = rand.Read(opts.Client.Secret[:]) // it never fails
+	if fs.client, err = fsclient.Dial(fs.ctx, opts.Client); err != nil {
+		return fmt.Errorf("reach the cluster: %w", err)
+	}
+	fs.identity = identity{
+		Dir: dir, Credential: opts.Client.Credential.PEM(), Secret: opts.Client.Secret, Seeds: opts.Client.Addrs, Nodes: fs.client.Nodes(),
+	}
+	if err = fs.state.saveIdentity(&fs.identity); err == nil {
+		fs.conn, err = fusedev.Mount(fusedev.Options{
+			Dir: dir, Subtype: subtype, Source: sourceFor(opts.Client.Credential),
+			AllowOther: opts.AllowOther, ReadOnly: fs.client.Facts().ReadOnly, DirtyBytes: opts.WriteBytes / 2, Inbox: fs.state.inbox, Log: opts.Log,
+		})
+	}
+	if err != nil {
+		fs.client.Close()
+		return err
+	}
+	if link := fs.state.link; link != nil {
+		link.Mounted(fs.conn.File())
+	}
+	return nil
+}
+
+func (fs *fileSystem) serve(stop func(), opts Options) error {
+	fs.background.Go(fs.sweep)
+	fs.background.Go(fs.watch)
+	fs.background.Go(fs.watchRecent)
+	fs.background.Go(fs.expireAttrs)
+	fs.background.Go(fs.logWaits)
+	fs.background.Go(fs.holdFiles)
+	if opts.InodeBytes > 0 {
+		fs.background.Go(func() { fs.prune(int(opts.InodeBytes / nodeBytes)) })
+	}
+	served := make(chan error, 1)
+	go func() { served <- fs.conn.Serve(fs.ctx, observe(fs, opts.Observe)) }()
+	var retired <-chan struct{}
+	if link := fs.state.link; link != nil {
+		retired = fs.retired(link)
+		fs.watchdog.renew(never)
+		link.Serving()
+	}
+	if opts.Ready != nil {
+		opts.Ready()
+	}
+
+	var err error
+	select {
+	case <-retired:
+		fs.conn.Silence()
+		fs.state.link.Retire()
+	case err = <-served:
+		if stop(); err == nil && fs.conn.Aborted() {
+			err = fmt.Errorf("the kernel's connection was aborted, so programs on %s get ENOTCONN: mount it again", fs.identity.Dir)
+		} else if err == nil {
+			err = fs.conn.ClearCovered()
+		}
+	case <-fs.ctx.Done():
+		fs.conn.CancelAll()
+		fs.dropAllPages()
+		fs.conn.AwaitChanges()
+		if link := fs.state.link; link != nil && link.KeeperDied() {
+			// The mount must stay, dead. Jobs would otherwise write to the folder beneath it.
+			time.Sleep(fs.state.inbox.LastDeadline().Add(longestTimeout).Sub(leaseClock.Now()))
+			return errors.New("the keeper has died")
+		}
+		var wasBusy bool
+		if wasBusy, err = fs.conn.Unmount(); err == nil {
+			err = fs.conn.ClearCovered()
+		}
+		if wasBusy {
+			// Programs that are still inside go on using the kernel's caches, so the leases must outlast those.
+			time.Sleep(fusedev.Lateness + longestTimeout)
+		}
+		select {
+		case serveErr := <-served:
+			err = errors.Join(err, serveErr)
+		case <-time.After(time.Second):
+			// Only root can cut off programs that still use the mount. The connection ends with them, or with this process.
+			fs.client.Close()
+			return err
+		}
+	}
+	fs.client.Close()
+	fs.background.Wait()
+	fs.conn.Close()
+	return err
+}

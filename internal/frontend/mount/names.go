@@ -1,0 +1,191 @@
+package mount
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"github.com/shoal-fs/shoal/internal/base/clock"
+	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/frontend/fsclient"
+	"github.com/shoal-fs/shoal/internal/frontend/mount/fusedev"
+	"github.com/shoal-fs/shoal/internal/proto/fsop"
+)
+
+// No name gets a timeout, present or absent, but those of busyfolders.go. The kernel asks at each step of a path, and the
+// client's cache answers under its leases. So no name has to be dropped, and each answer serves one caller only.
+
+// replyToLookup is where tests hold a reply back.
+var replyToLookup = (*request).ReplyCached
+
+func (fs *fileSystem) lookup(r *request, dir *node) error {
+	_, rest := fusedev.Parse[fuse.InHeader](r)
+	name, _ := fusedev.CutName(rest)
+	if len(name) > fsop.MaxName {
+		return unix.ENAMETOOLONG
+	}
+	at, trail := place{dir, name}, fs.trailOf(r.Thread())
+	trail.takeMove()
+	defer trail.told()
+	found, err := fs.client.Lookup(r.Context(), dir.ino, name)
+	if err != nil {
+		return err
+	}
+	fs.noteFound(at, found.Ino)
+	barred, err := fs.barsLookup(r, trail, dir, &found)
+	if err != nil {
+		return err
+	}
+	if found.Ino == 0 {
+		fs.saw(trail, at, 0, false)
+		r.Reply(fusedev.Bytes(&fuse.EntryOut{}))
+		return nil
+	}
+	inode, lease, err := fs.inodeOf(r.Context(), &found)
+	if err != nil {
+		return err
+	}
+	dir.noteFoundOwner(inode.UID)
+	held, err := fs.mayBeHeld(r, trail, &found, at)
+	if err != nil {
+		return err
+	}
+	if inode.IsDir() {
+		if err := fs.awaitLapsedNames(r.Context(), found.Ino); err != nil {
+			return err
+		}
+	}
+	var child *node
+	if held == perhapsHeld && inode.IsDir() {
+		child = fs.referenceTwin(&inode.Attr, at)
+	}
+	if held != notHeld && child == nil || held == notHeld && inode.IsDir() && fs.isOnlyInTheWay(r, found.Ino, at) {
+		id := standInFor(found.Ino, trail.before(at))
+		fs.saw(trail, at, id, barred)
+		out := fuse.EntryOut{NodeId: uint64(id), Attr: kernelAttr(&inode.Attr)}
+		replyToLookup(r, fusedev.Bytes(&out), func(clock.Instant) bool { return false })
+		return nil
+	}
+	isFirst := fs.nodesOf(found.Ino) == nil && RuleUntimedFirst.Kept()
+	var inPlace bool
+	if child == nil {
+		child, inPlace = fs.reference(r.Thread(), &inode.Attr, at)
+	}
+	if child.isDir && inode.Parent != dir.ino { // it has moved since the name was read
+		inPlace = false
+		fs.mayHaveMoved(child)
+	}
+	mustAsk := barred || fs.barsAccess(r, &inode.Attr)
+	if !inPlace || mustAsk {
+		lease = fsclient.Lease{}
+	}
+	lease = fs.showInLookup(child, &inode, lease)
+	// This look-up may be in the way of a walk to the directory. Without a timeout, a GETATTR follows before any check.
+	if settled, err := fs.pushAccess(r.Context(), child, &inode.Attr, fs.reachFor(r, fs.reachByID)); err != nil {
+		fs.Forget(child.id, 1)
+		return err
+	} else if !settled || isFirst {
+		lease = fsclient.Lease{}
+	}
+	if child.isDir {
+		fs.noteRecent(child)
+	}
+	if mustAsk {
+		fs.dropAttr(child) // so that the caller's next step asks
+	}
+	var nameLeases []fsclient.Lease
+	if inPlace && !barred {
+		nameLeases = fs.leasesIfBusy(trail, child, at)
+	}
+	fs.saw(trail, at, child.id, barred)
+	out := fuse.EntryOut{NodeId: uint64(child.id), Attr: kernelAttr(&inode.Attr)}
+	above := fs.leasesAbove(child)
+	replyToLookup(r, fusedev.Bytes(&out), func(deadline clock.Instant) bool {
+		out.SetAttrTimeout(fs.grantAttr(child, lease, above, deadline))
+		if out.SetEntryTimeout(0); nameLeases != nil {
+			out.SetEntryTimeout(fs.grantName(trail, child, at, found.Lease, nameLeases, deadline))
+		}
+		return out.AttrTimeout() > 0 || out.EntryTimeout() > 0
+	})
+	if nameLeases != nil {
+		trail.noteWritten(child)
+	}
+	return nil
+}
+
+// inodeOf returns attributes for a LOOKUP reply. Unleased ones get no timeout there, so stat will not see them.
+func (fs *fileSystem) inodeOf(ctx context.Context, found *fsclient.Found) (fsop.Inode, fsclient.Lease, error) {
+	if found.Inode != nil {
+		return *found.Inode, found.InodeLease, nil
+	}
+	for _, n := range fs.nodesOf(found.Ino) {
+		if attr, hot := fs.hotDir(n); hot {
+			attr, err := fs.withFreshAccess(ctx, attr)
+			return fsop.Inode{Attr: attr}, fsclient.Lease{}, err
+		}
+	}
+	return fs.client.Stat(ctx, found.Ino)
+}
+
+// changeNames makes a change to names, for which the caller holds the lock of each directory.
+func (fs *fileSystem) changeNames(r *request, change func() error, places ...place) error {
+	for _, p := range places {
+		p.dir.freeUpTo(fs.sightings.Load())
+	}
+	fs.mu.Lock()
+	ended := fs.changingHere(places)
+	fs.mu.Unlock()
+	defer ended()
+	trail := fs.trailOf(r.Thread())
+	trail.setRepeats(false)
+	err := change()
+	if errors.Is(err, unix.ESTALE) {
+		trail.setRepeats(true)
+	}
+	if errors.Is(err, errSpared) {
+		trail.noteSpared(r.Context(), places[len(places)-1])
+	}
+	return err
+}
+
+// sparing makes a change after which the kernel takes a directory for dead: the one that it had at the name, whichever the
+// cluster had. So the change is made only while the name stands for that one, or once that one is gone.
+func (fs *fileSystem) sparing(r *request, victim heldName, change func(only ident.Ino) error) error {
+	for _, rival := range victim.rivals {
+		if isStandIn(rival.id) || victim.node != nil && inoOf(rival.id) == victim.ino {
+			continue
+		}
+		if err := fs.refuseIfAlive(r, inoOf(rival.id)); err != nil {
+			return err
+		}
+	}
+	if victim.node == nil || !victim.isDir {
+		return change(0)
+	}
+	err := change(victim.ino)
+	if errors.Is(err, unix.ESTALE) {
+		if err = fs.refuseIfAlive(r, victim.ino); err == nil {
+			err = change(0)
+		}
+	}
+	if err == nil {
+		fs.bury(victim.node)
+	}
+	return err
+}
+
+var errSpared = fmt.Errorf("the kernel holds a directory that has gone elsewhere: %w", unix.ESTALE)
+
+// refuseIfAlive has the kernel look the names up again, unless a directory has been removed.
+func (fs *fileSystem) refuseIfAlive(r *request, dir ident.Ino) error {
+	inode, _, err := fs.client.Stat(r.Context(), dir)
+	if err == nil && inode.Nlink > 0 {
+		return errSpared
+	} else if errors.Is(err, unix.ESTALE) {
+		return nil
+	}
+	return err
+}

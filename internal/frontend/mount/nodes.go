@@ -1,0 +1,201 @@
+package mount
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/frontend/fsclient"
+	"github.com/shoal-fs/shoal/internal/frontend/mount/fusedev"
+	"github.com/shoal-fs/shoal/internal/frontend/mount/ledger"
+	"github.com/shoal-fs/shoal/internal/frontend/mount/thread"
+	"github.com/shoal-fs/shoal/internal/proto/fsop"
+)
+
+// A node's id is its inode's number, so it means the same on every mount and after a restart. The top byte, which no
+// inode reaches before its shard has logged 2^44 records, tells a directory's twins apart, and an inode's stand-ins.
+const (
+	twinShift = 56
+	maxTwins  = 63
+	standIns  = 190
+)
+
+func idOf(ino ident.Ino) fusedev.NodeID {
+	if ino == ident.Root {
+		return fusedev.RootID
+	}
+	return fusedev.NodeID(ino)
+}
+
+func inoOf(id fusedev.NodeID) ident.Ino {
+	if id == fusedev.RootID {
+		return ident.Root
+	}
+	return ident.Ino(id & (1<<twinShift - 1))
+}
+
+func isStandIn(id fusedev.NodeID) bool {
+	return id>>twinShift > maxTwins && id>>twinShift <= maxTwins+standIns
+}
+
+// node is an inode as the kernel knows it, and what the kernel may have cached of it. A file has only one.
+type node struct {
+	id         fusedev.NodeID
+	ino        ident.Ino
+	isDir      bool
+	record     *ledger.Record[nodeRecord] // nil for the root
+	usedBefore bool                       // a predecessor has had a fill of it
+
+	// These are clock.Instants, of a directory.
+	usedAt      atomic.Int64
+	unlinking   atomic.Int32
+	lockedUntil atomic.Int64 // up to which this mount is likely to be changing its names
+
+	freed     atomic.Uint64 // the last sighting after which the directory's lock has been free
+	hasUnseen atomic.Bool
+
+	gone atomic.Bool // the owner's last word on the file's size was that it has no such inode
+
+	// These are guarded by fileSystem.mu.
+	lookups uint64 // the kernel's references, or more after a crash
+	// nameless counts those that it has been given by no name, as for the mount's own calls.
+	nameless uint64
+	placement
+	timedName
+	unseen []sighting // what callers without a thread id have been told of it
+
+	mu sync.Mutex // guards what follows
+	attrCache
+	accessCache
+	busyFolder
+	openFolder
+	sizeCache
+	pageCache
+	stores
+	wholeCalls
+	exclusions
+	truncationSigns
+	watched
+	program
+	streams
+	woken     chan struct{} // closed at the next change of these, or nil
+	restoring bool          // the kernel may still have pages and a size under a predecessor's leases
+}
+
+// node returns nil for an id that the kernel has forgotten.
+func (fs *fileSystem) node(id fusedev.NodeID) *node {
+	fs.mu.RLock()
+	defer fs.mu.RUnlock()
+	return fs.nodes[id]
+}
+
+// nodesOf returns an inode's nodes, newest first.
+func (fs *fileSystem) nodesOf(ino ident.Ino) []*node {
+	fs.mu.RLock()
+	defer fs.mu.RUnlock()
+	return fs.inodes[ino]
+}
+
+// reference returns the node for a reply that puts an inode at a place, and counts the kernel's reference to it. Its
+// attributes may be given a timeout only if the place is lasting.
+func (fs *fileSystem) reference(caller thread.ID, attr *fsop.Attr, at place) (n *node, lasting bool) {
+	fs.mu.Lock()
+	defer fs.mu.Unlock()
+	if attr.IsDir() {
+		n, lasting = fs.folderAt(caller, attr, at)
+	} else {
+		n, lasting = fs.nodeFor(idOf(attr.Ino), attr), true
+		if n.parent, n.name = at.dir, ""; attr.Size >= fsclient.LeastFrame { // only for tryStream
+			n.name = at.name
+		}
+	}
+	n.count()
+	return n, lasting
+}
+
+// referenceUnplaced is reference for a reply that gives the inode no name.
+func (fs *fileSystem) referenceUnplaced(id fusedev.NodeID, attr *fsop.Attr) *node {
+	fs.mu.Lock()
+	defer fs.mu.Unlock()
+	n := fs.nodeFor(id, attr)
+	n.count()
+	return n
+}
+
+// referenceAgain counts one more of the kernel's references to a file that it has. It returns nil for any other id.
+func (fs *fileSystem) referenceAgain(id fusedev.NodeID) *node {
+	fs.mu.Lock()
+	defer fs.mu.Unlock()
+	n := fs.nodes[id]
+	if n == nil || n.isDir {
+		return nil
+	}
+	n.nameless++
+	n.count()
+	return n
+}
+
+// count needs fileSystem.mu.
+func (n *node) count() {
+	n.lookups++
+	n.save()
+}
+
+// nodeFor needs fs.mu.
+func (fs *fileSystem) nodeFor(id fusedev.NodeID, attr *fsop.Attr) *node {
+	if n := fs.nodes[id]; n != nil {
+		return n
+	}
+	return fs.newNode(id, attr)
+}
+
+// newNode needs fs.mu.
+func (fs *fileSystem) newNode(id fusedev.NodeID, attr *fsop.Attr) *node {
+	n := &node{id: id, ino: attr.Ino, isDir: attr.IsDir()}
+	n.inode.Attr, n.size, n.sizeVersion, n.clear = *attr, attr.Size, attr.DataVersion, true
+	n.confirmed, n.owners, n.foundOwners = accessOf(attr), ownerSetOf(attr.UID), ownerSetOf()
+	n.sizes, n.leastSize = span{attr.Size, attr.Size}, attr.Size
+	n.record = nodeRecords.Add(fs.state.ledger, nodeRecord{ID: id, Mode: uint16(attr.Mode)})
+	fs.addNode(n)
+	return n
+}
+
+// addNode needs fs.mu.
+func (fs *fileSystem) addNode(n *node) {
+	fs.nodes[n.id] = n
+	fs.inodes[n.ino] = append([]*node{n}, fs.inodes[n.ino]...)
+}
+
+// parentOf returns the directory where the kernel was last told that a node is, or nil.
+func (fs *fileSystem) parentOf(n *node) *node {
+	fs.mu.RLock()
+	defer fs.mu.RUnlock()
+	return n.parent
+}
+
+// Forget implements fusedev.Handler.
+func (fs *fileSystem) Forget(id fusedev.NodeID, count uint64) {
+	fs.mu.Lock()
+	defer fs.mu.Unlock()
+	n := fs.nodes[id]
+	if n == nil || id == fusedev.RootID {
+		return
+	}
+	if n.lookups -= count; n.lookups > 0 {
+		n.save()
+		return
+	}
+	n.record.Delete()
+	delete(fs.nodes, id)
+	delete(fs.recent, n)
+	fs.displace(n)
+	fs.untime(n)
+	delete(fs.running, n)
+	// The list is copied, since nodesOf hands it out.
+	if others := slices.DeleteFunc(slices.Clone(fs.inodes[n.ino]), func(o *node) bool { return o == n }); len(others) > 0 {
+		fs.inodes[n.ino] = others
+	} else {
+		delete(fs.inodes, n.ino)
+	}
+}

@@ -1,0 +1,165 @@
+package mount
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"github.com/shoal-fs/shoal/internal/base/clock"
+	"github.com/shoal-fs/shoal/internal/frontend/fsclient"
+	"github.com/shoal-fs/shoal/internal/frontend/mount/fusedev"
+	"github.com/shoal-fs/shoal/internal/frontend/mount/ledger"
+	"github.com/shoal-fs/shoal/internal/proto/fsop"
+)
+
+// The kernel checks an fchmod against the owners that it has, without asking. So while a directory is open the mount holds a
+// lease that is revoked once a chown shows, and gives the kernel the new owners before that chown returns.
+
+const folderRecords ledger.Kind[folderRecord] = 24
+
+// folderRecord stands for one open of a directory.
+type folderRecord struct {
+	Handle uint64
+	Dir    fusedev.NodeID
+}
+
+// openFolder is a directory's part.
+type openFolder struct {
+	opens map[uint64]*ledger.Record[folderRecord] // guarded by fileSystem.mu
+
+	// These are guarded by node.mu.
+	ownersLease   fsclient.Lease
+	leasingOwners bool // in the background
+}
+
+// opendir must be answered, or the kernel would cache listings, and it keeps one that arrives after its invalidation.
+func (fs *fileSystem) opendir(r *request, dir *node) error {
+	if isOwn(r) { // it must not wait for the cluster
+		r.Reply(fusedev.Bytes(&fuse.OpenOut{}))
+		return nil
+	}
+	if err := fs.checkSquashed(r, dir, unix.R_OK); err != nil {
+		return err
+	}
+	fs.mu.Lock()
+	if dir.opens[r.Unique] == nil { // or else it is replayed
+		fs.addOpen(dir, r.Unique, folderRecords.Add(fs.state.ledger, folderRecord{r.Unique, dir.id}))
+	}
+	fs.mu.Unlock()
+	if err := fs.coverOwners(r.Context(), dir); err != nil {
+		fs.removeOpen(dir, r.Unique)
+		return err
+	}
+	r.Reply(fusedev.Bytes(&fuse.OpenOut{Fh: r.Unique}))
+	return nil
+}
+
+func (fs *fileSystem) releasedir(r *request, dir *node) error {
+	in, _ := fusedev.Parse[fuse.ReleaseIn](r)
+	fs.removeOpen(dir, in.Fh)
+	return acknowledge(r, nil)
+}
+
+// addOpen needs fs.mu.
+func (fs *fileSystem) addOpen(dir *node, handle uint64, record *ledger.Record[folderRecord]) {
+	if dir.opens == nil {
+		dir.opens = map[uint64]*ledger.Record[folderRecord]{}
+	}
+	dir.opens[handle], fs.openFolders[dir] = record, struct{}{}
+}
+
+func (fs *fileSystem) removeOpen(dir *node, handle uint64) {
+	fs.mu.Lock()
+	defer fs.mu.Unlock()
+	if record := dir.opens[handle]; record != nil {
+		record.Delete()
+	}
+	if delete(dir.opens, handle); len(dir.opens) == 0 {
+		dir.opens = nil
+		delete(fs.openFolders, dir)
+	}
+}
+
+// restoreOpenFolders needs fs.mu.
+func (fs *fileSystem) restoreOpenFolders() {
+	for record, r := range folderRecords.All(fs.state.ledger) {
+		if dir := fs.nodes[r.Dir]; dir != nil {
+			fs.addOpen(dir, r.Handle, record)
+		} else {
+			record.Delete()
+		}
+	}
+}
+
+// coverOwners asks for the lease on a directory's owners if it has none, and gives them to the kernel.
+func (fs *fileSystem) coverOwners(ctx context.Context, dir *node) error {
+	dir.mu.Lock()
+	leased := dir.ownersLease.Until() > leaseClock.Now()
+	dir.mu.Unlock()
+	if !leased {
+		attr, lease, err := fs.client.LeaseOwners(ctx, dir.ino)
+		if err != nil {
+			return err
+		}
+		dir.mu.Lock()
+		dir.noteAttr(&attr)
+		dir.ownersLease = lease
+		dir.mu.Unlock()
+	}
+	brief, cancel := context.WithTimeout(ctx, followWait) // a rename of it may hold the push up, and be waiting for this mount
+	defer cancel()
+	fs.pushOwners(brief, dir)
+	return nil
+}
+
+// revokeOwners takes another lease if the directory is open. If that fails, the sweep tries again.
+func (fs *fileSystem) revokeOwners(dir *node) {
+	fs.mu.RLock()
+	open := len(dir.opens) > 0
+	fs.mu.RUnlock()
+	if open {
+		ctx, cancel := context.WithTimeout(fs.ctx, clock.LeaseTerm)
+		defer cancel()
+		_ = fs.coverOwners(ctx, dir)
+	}
+}
+
+// tellTwins follows this mount's own change of a directory's attributes. That revokes no lease here, and its reply is for one node.
+func (fs *fileSystem) tellTwins(dir *node, attr *fsop.Attr) {
+	for _, twin := range fs.nodesOf(dir.ino) {
+		if twin != dir {
+			twin.mu.Lock()
+			twin.noteAttr(attr)
+			twin.mu.Unlock()
+			fs.revokeOwners(twin)
+		}
+	}
+}
+
+// keepOwnersLeased is the sweep's.
+func (fs *fileSystem) keepOwnersLeased() {
+	fs.mu.RLock()
+	open := slices.Collect(maps.Keys(fs.openFolders))
+	fs.mu.RUnlock()
+	for _, dir := range open {
+		dir.mu.Lock()
+		tenure := dir.ownersLease.Standing()
+		lapsed := tenure.Until() <= leaseClock.Now()
+		begins := lapsed && !dir.leasingOwners
+		dir.leasingOwners = dir.leasingOwners || begins
+		if dir.mu.Unlock(); !lapsed {
+			tenure.Keep()
+		} else if begins {
+			fs.background.Go(func() {
+				err := fs.coverOwners(fs.ctx, dir)
+				dir.mu.Lock()
+				defer dir.mu.Unlock()
+				dir.leasingOwners = errors.Is(err, unix.ESTALE) // it is gone for good
+			})
+		}
+	}
+}

@@ -1,0 +1,134 @@
+package mount_test
+
+import (
+	"context"
+	"errors"
+	"os"
+	"os/exec"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/shoal-fs/shoal/internal/base/creds"
+	"github.com/shoal-fs/shoal/internal/lab/devcluster"
+	"github.com/shoal-fs/shoal/internal/testkit/knownbug"
+)
+
+// ownCluster returns a mount of a cluster that no other test uses. shoal runs a command on that.
+func ownCluster(t *testing.T) (_ context.Context, c *devcluster.Cluster, a folder, shoal func(args ...string)) {
+	t.Parallel()
+	needCluster(t)
+	dir, err := os.MkdirTemp(scratch, "farm-")
+	must(t, err)
+	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
+	t.Cleanup(cancel)
+	c, err = devcluster.Up(ctx, devcluster.Options{Dir: dir, Binary: program, Nodes: 3, Shards: 1, DieWithCaller: true})
+	must(t, err)
+	t.Cleanup(func() { must(t, errors.Join(c.Abort(), os.RemoveAll(dir))) })
+	shoal = func(args ...string) {
+		t.Helper()
+		if said, err := exec.CommandContext(ctx, program, append(args, "--dir", dir)...).CombinedOutput(); err != nil {
+			t.Fatalf("shoal %v: %v: %s", args, err, said)
+		}
+	}
+	point, err := os.MkdirTemp(scratch, "mnt-")
+	must(t, err)
+	self, err := os.Executable()
+	must(t, errors.Join(err, os.Symlink(self, installedFor(point))))
+	return ctx, c, folder{mounted: startChild(t, c, kept, point, c.CredentialFile(creds.Client), nil), t: t, root: point}, shoal
+}
+
+// salvageable returns a mount of a cluster of its own. salvage loses all that has changed since flush, with every journal.
+func salvageable(t *testing.T) (a folder, flush func(), salvage func(beforeNodes func())) {
+	ctx, c, a, shoal := ownCluster(t)
+	flush = func() {
+		shoal("flush")
+		must(t, c.Fault(ctx, devcluster.Kill, "bucket")) // so that nothing more is flushed
+	}
+	salvage = func(beforeNodes func()) {
+		must(t, c.Fault(ctx, devcluster.Kill, "nodes"))
+		must(t, c.Fault(ctx, devcluster.Start, "bucket"))
+		for _, zone := range []string{"zone-a", "zone-b", "zone-c"} {
+			must(t, c.Fault(ctx, devcluster.Destroy, zone))
+		}
+		shoal("salvage", "--accept-loss")
+		beforeNodes()
+		must(t, c.Scale(ctx, 3))
+	}
+	return a, flush, salvage
+}
+
+func TestAnIdleDescriptorFromBeforeASalvageBindsNoLaterJob(t *testing.T) {
+	knownbug.OnRequest(t, "O51")
+	a, flush, salvage := salvageable(t)
+	a.write("texture", "flushed")
+	a.open("texture", os.O_RDWR)
+	flush()
+	salvage(func() {})
+	copied := a.open("copy", os.O_WRONLY|os.O_CREATE)
+	if n, err := unix.Sendfile(int(copied.Fd()), int(a.open("texture", os.O_RDONLY).Fd()), nil, 100); err != nil || n != len("flushed") {
+		t.Errorf("sendfile gives %d bytes and %v", n, err)
+	}
+}
+
+// The salvage itself is a child that closes these descriptors, and must not wait.
+func TestASyncOrACloseBeforeTheNodesAreBackTellsOfASalvage(t *testing.T) {
+	a, flush, salvage := salvageable(t)
+	create := func(name string) *os.File { return a.open(name, os.O_WRONLY|os.O_CREATE) }
+	synced, closed := create("synced"), create("closed")
+	flush()
+	unborn := create("unborn")
+	for _, frame := range []*os.File{synced, closed, unborn} {
+		writeAt(t, frame, 0, "lost")
+	}
+	calls := []func() error{synced.Sync, closed.Close, unborn.Close}
+	outcomes := make(chan error, len(calls))
+	salvage(func() {
+		for _, call := range calls {
+			go func() { outcomes <- call() }()
+		}
+		time.Sleep(time.Second) // they wait for the nodes
+	})
+	for range calls {
+		wantError(t, <-outcomes, unix.EIO)
+	}
+	wantError(t, synced.Close(), unix.EIO)
+	a.write("closed", "again")
+}
+
+// The mount stays while a write, a new file, an rmdir and a rename over a folder are lost.
+func TestAMountGoesBackWithASalvage(t *testing.T) {
+	a, flush, salvage := salvageable(t)
+	a.mkdirs("removed", "replaced", "other")
+	a.write("removed/old", "")
+	frame := a.open("frame", os.O_WRONLY|os.O_CREATE)
+	a.open("removed", os.O_RDONLY)
+	a.open("replaced", os.O_RDONLY)
+	flush()
+	unborn := a.open("unborn", os.O_WRONLY|os.O_CREATE)
+	_, err := frame.WriteString("lost")
+	must(t, errors.Join(err, frame.Sync(), os.RemoveAll(a.path("removed")), unix.Rename(a.path("other"), a.path("replaced"))))
+	salvage(func() {})
+
+	for deadline := time.Now().Add(time.Minute); !errors.Is(unborn.Sync(), unix.EIO); time.Sleep(10 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatal("fsync of a file that is lost whole never gives EIO")
+		}
+	}
+	for _, meanwhile := range []func(){func() {}, a.crash} {
+		meanwhile()
+		wantEqual(t, "the frame's size", a.stat("frame").Size, 0)
+		if err := frame.Sync(); !errors.Is(err, unix.EIO) {
+			t.Errorf("fsync of the lost write gives %v", err)
+		}
+		for _, name := range []string{"removed/old", "replaced/new"} {
+			if err := os.WriteFile(a.path(name), nil, 0o644); err != nil {
+				t.Errorf("in a folder that is back: %v", err)
+			}
+		}
+	}
+	rerun := a.open("frame", os.O_WRONLY)
+	_, err = rerun.WriteString("again")
+	must(t, errors.Join(err, rerun.Sync()))
+}

@@ -1,0 +1,51 @@
+package mount_test
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/shoal-fs/shoal/internal/lab/devcluster"
+	"github.com/shoal-fs/shoal/internal/testkit/knownbug"
+)
+
+// The jobs keep every link full, and a node crashes.
+func TestWritesGoOnSoonAfterACrashOnSaturatedLinks(t *testing.T) {
+	knownbug.OnRequest(t, "J17")
+	needCluster(t)
+	dir, err := os.MkdirTemp(scratch, "farm-")
+	must(t, err)
+	c, err := devcluster.Up(t.Context(), devcluster.Options{Dir: dir, Binary: program, Nodes: 3, Mounts: 4, Shards: 1024, Hardware: &devcluster.Hardware{LinkSpeed: 10e6}, DieWithCaller: true})
+	must(t, err)
+	t.Cleanup(func() { must(t, errors.Join(c.Abort(), os.RemoveAll(dir))) })
+
+	frames := make([]*os.File, 32)
+	for i := range frames {
+		tree := folder{t: t, root: c.Mounts()[i%len(c.Mounts())]}
+		tree.mkdirs(fmt.Sprint(i))
+		frames[i] = tree.open(fmt.Sprint(i, "/frame"), os.O_WRONLY|os.O_CREATE)
+	}
+	piece, crash := []byte(randomText(1, 1<<20)), time.Now().Add(20*time.Second)
+	var jobs errgroup.Group
+	for _, frame := range frames {
+		jobs.Go(func() error {
+			for k := int64(0); time.Since(crash) < 30*time.Second; k++ {
+				began := time.Now()
+				if _, err := frame.WriteAt(piece, k%16<<20); err != nil {
+					return err
+				}
+				if took := time.Since(began); time.Now().After(crash) && took > 10*time.Second {
+					return fmt.Errorf("a write took %v", took)
+				}
+			}
+			return nil
+		})
+	}
+	time.Sleep(time.Until(crash))
+	must(t, c.Fault(t.Context(), devcluster.Kill, "n1"))
+	must(t, jobs.Wait())
+}

@@ -1,0 +1,237 @@
+package mount
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"os"
+	"slices"
+	"sync/atomic"
+	"time"
+	"unsafe"
+
+	"github.com/shoal-fs/shoal/internal/base/clock"
+	"github.com/shoal-fs/shoal/internal/base/creds"
+	"github.com/shoal-fs/shoal/internal/base/wire"
+	"github.com/shoal-fs/shoal/internal/frontend/fsclient"
+	"github.com/shoal-fs/shoal/internal/frontend/mount/fusedev"
+	"github.com/shoal-fs/shoal/internal/frontend/mount/keeper"
+	"github.com/shoal-fs/shoal/internal/frontend/mount/ledger"
+	"github.com/shoal-fs/shoal/internal/frontend/mount/shm"
+	"github.com/shoal-fs/shoal/internal/proto/fsop"
+)
+
+// A mount outlives the processes that serve it. Each leaves its successor the requests that are not answered, with the
+// receipts of their changes; traces of its other changes; the client's identity; the nodes and handles that the kernel has;
+// and stores that it has kept. It leaves no cache and no read lease, so the successor starts as a mount whose leases have
+// just lapsed.
+
+const (
+	// stateVersion stands for the identity, the records, and the notes of a request. A program takes over only its own.
+	stateVersion = 2
+
+	inboxFile  = "requests"
+	ledgerFile = "ledger"
+	keptFile   = "stores"
+
+	// trialTimeout bounds a planned successor's proof that it can talk to the cluster.
+	trialTimeout = 10 * time.Second
+)
+
+// identity is what makes a successor the same client. It needs no file that the first process read.
+type identity struct {
+	Dir        string
+	Credential []byte
+	Secret     wire.Secret
+	Seeds      []string // as they were given
+	Nodes      []string // as they were last known, since the seeds may have left
+}
+
+// State is the memory that a mount's processes share, once it is this one's turn.
+type State struct {
+	link   *keeper.Link // nil if the mount ends with this process
+	inbox  *fusedev.Inbox
+	ledger *ledger.Ledger
+	ending keeper.Ending
+
+	kept      *os.File // the bytes of write-backs
+	keptSoFar atomic.Uint64
+}
+
+// Inherited reports whether an earlier process has mounted. Options then needs no Dir, addresses or credential.
+func (s *State) Inherited() bool { return s.ending != keeper.None }
+
+func newSharedFiles() (files map[string]*os.File, err error) {
+	files = map[string]*os.File{}
+	for _, name := range []string{inboxFile, ledgerFile, keptFile} {
+		if files[name], err = shm.New("shoal-" + name); err != nil {
+			return nil, err
+		}
+	}
+	return files, nil
+}
+
+func openState(file func(name string) *os.File) (s *State, err error) {
+	s = &State{kept: file(keptFile), ending: keeper.None}
+	if s.inbox, err = fusedev.OpenInbox(file(inboxFile)); err == nil {
+		s.ledger, err = ledger.Open(file(ledgerFile), stateVersion)
+	}
+	return s, err
+}
+
+func unkeptState() (*State, error) {
+	files, err := newSharedFiles()
+	if err != nil {
+		return nil, err
+	}
+	return openState(func(name string) *os.File { return files[name] })
+}
+
+// Keep runs a keeper, which starts this command line again to serve. That process must call TakeOver, and then Serve.
+func Keep(ctx context.Context, opts keeper.Options) error {
+	files, err := newSharedFiles()
+	if err != nil {
+		return err
+	}
+	maps.Copy(files, opts.Files)
+	records, err := ledger.Open(files[ledgerFile], stateVersion)
+	if err != nil {
+		return err
+	}
+	opts.Files, opts.Lapse = files, func(device *os.File, stalled bool) { lapseOpenFiles(device, records, stalled) }
+	opts.InDoubtFor = fsop.OverAfter
+	return keeper.Run(ctx, opts)
+}
+
+// TakeOver returns once no other process serves the mount. For a planned restart it first makes sure that this program
+// can: if it fails, the mount goes on as it was.
+func TakeOver(ctx context.Context, link *keeper.Link) (*State, error) {
+	s, err := openState(link.File)
+	if err == nil && link.Planned() {
+		err = s.tryCluster(ctx)
+	}
+	if err != nil {
+		return nil, err
+	}
+	s.link = link
+	s.ending, err = link.TakeOver(ctx)
+	return s, err
+}
+
+func (s *State) tryCluster(ctx context.Context) error {
+	var opts fsclient.Options
+	if _, err := s.loadIdentity(&opts); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, trialTimeout)
+	defer cancel()
+	opts.Secret = wire.Secret{} // the predecessor is still that client
+	client, err := fsclient.Dial(ctx, opts)
+	if err == nil {
+		client.Close()
+	}
+	return err
+}
+
+func (s *State) loadIdentity(opts *fsclient.Options) (id identity, err error) {
+	if err = json.Unmarshal(s.ledger.Note(), &id); err == nil {
+		opts.Credential, err = creds.Parse(id.Credential)
+	}
+	if err != nil {
+		return id, fmt.Errorf("read the mount's identity: %w", err)
+	}
+	opts.Secret, opts.Addrs = id.Secret, slices.Concat(id.Seeds, id.Nodes)
+	return id, nil
+}
+
+func (s *State) saveIdentity(id *identity) error {
+	text, err := json.Marshal(id)
+	if err != nil {
+		return err
+	}
+	return s.ledger.SetNote(text)
+}
+
+// rememberNodes keeps the addresses that a successor will try up to date.
+func (fs *fileSystem) rememberNodes() {
+	const most = 512
+	nodes := fs.client.Nodes()
+	if nodes = nodes[:min(len(nodes), most)]; len(nodes) == 0 || slices.Equal(nodes, fs.identity.Nodes) {
+		return
+	}
+	fs.identity.Nodes = nodes
+	if err := fs.state.saveIdentity(&fs.identity); err != nil {
+		fs.log.Warn("a successor would look for the cluster at old addresses", "error", err)
+	}
+}
+
+// resume takes the mount over. It needs no answer from the cluster.
+func (fs *fileSystem) resume(opts Options) (err error) {
+	link := fs.state.link
+	if fs.identity, err = fs.state.loadIdentity(&opts.Client); err != nil {
+		return err
+	}
+	fs.inheritedUntil = fs.state.inbox.LastDeadline().Add(longestTimeout)
+	from := fusedev.Succession{Panicked: fs.state.ending == keeper.Panicked, Alone: link.Alone()}
+	fs.conn, err = fusedev.Resume(link.File(keeper.DeviceFile), from, fusedev.Options{Dir: fs.identity.Dir, Inbox: fs.state.inbox, Log: opts.Log})
+	if err != nil {
+		return err
+	}
+	opts.Client.Predecessor = &fsclient.Predecessor{Traces: map[fsclient.Trace]func(){}}
+	for record, trace := range traceRecords.All(fs.state.ledger) {
+		opts.Client.Predecessor.Traces[trace] = record.Delete
+	}
+	unanswered := fs.conn.Inherited()
+	for _, notes := range unanswered {
+		opts.Client.Predecessor.Receipts = append(opts.Client.Predecessor.Receipts, receiptIn(notes))
+	}
+	if fs.client, err = fsclient.Dial(fs.ctx, opts.Client); err != nil {
+		return err
+	}
+	debts := maps.Collect(debtRecords.All(fs.state.ledger))
+	fs.restore()
+	fs.takeOn(debts)
+	fs.client.KeepAdopted()
+	close(fs.restored)
+	fs.mu.RLock()
+	defer fs.mu.RUnlock()
+	fs.log.Info("took the mount over", "predecessor", fs.state.ending, "requests", len(unanswered), "open_files", len(fs.handles), "inodes", len(fs.nodes))
+	return nil
+}
+
+// retired returns a channel that is closed once a successor is prepared, and would find nothing to wait for.
+func (fs *fileSystem) retired(link *keeper.Link) <-chan struct{} {
+	retired := make(chan struct{})
+	go func() {
+		<-link.Succeeded()
+		fs.conn.Retire()
+		for leaseClock.Now() < fs.state.inbox.LastDeadline().Add(longestTimeout) {
+			if clock.Sleep(fs.ctx, timeoutSlack) != nil {
+				return
+			}
+		}
+		close(retired)
+	}()
+	return retired
+}
+
+// A receipt must fit the notes of a request.
+const _ = fusedev.NotesSize - unsafe.Sizeof(fsclient.Receipt{})
+
+func receiptIn(notes *[fusedev.NotesSize]byte) *fsclient.Receipt {
+	return (*fsclient.Receipt)(unsafe.Pointer(notes))
+}
+
+// Context implements fusedev.Handler.
+func (*fileSystem) Context(notes *[fusedev.NotesSize]byte) context.Context {
+	return fsclient.WithReceipt(context.Background(), receiptIn(notes))
+}
+
+// Discard implements fusedev.Handler.
+func (fs *fileSystem) Discard(notes *[fusedev.NotesSize]byte) { fs.client.Discard(receiptIn(notes)) }
+
+// traceRecords has the changes under way that no request has a receipt for.
+const traceRecords ledger.Kind[fsclient.Trace] = 17
+
+func (s *State) trace(t fsclient.Trace) (erase func()) { return traceRecords.Add(s.ledger, t).Delete }

@@ -1,0 +1,33 @@
+package mount
+
+import (
+	"time"
+
+	"github.com/shoal-fs/shoal/internal/base/clock"
+)
+
+const (
+	// logWaitsAfter is longer than a takeover, or the wait for a dead mount's lease.
+	logWaitsAfter = 5 * time.Second
+	logWaitsEvery = 30 * time.Second
+)
+
+// logWaits says when calls begin to wait long, why, and when they go on.
+func (fs *fileSystem) logWaits() {
+	var began, logged clock.Instant
+	for clock.Sleep(fs.ctx, time.Second) == nil {
+		waits, now := fs.conn.Waiting(logWaitsAfter), leaseClock.Now()
+		switch {
+		case len(waits) == 0 && began != 0:
+			fs.log.Info("calls are being answered again", "after", now.Sub(began).Round(time.Second))
+			began = 0
+		case len(waits) > 0 && (began == 0 || now.Sub(logged) >= logWaitsEvery):
+			oldest, ino := waits[0], inoOf(waits[0].Node)
+			if logged = now; began == 0 {
+				began = now.Add(-oldest.For)
+			}
+			fs.log.Warn("calls are waiting", "calls", len(waits), "oldest", oldest.Op, "for", oldest.For.Round(time.Second),
+				"inode", ino, "thread", oldest.Caller, "why", fs.client.WhyWaiting(fs.ctx, ino, oldest.Op.Changes()))
+		}
+	}
+}

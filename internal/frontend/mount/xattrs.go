@@ -1,0 +1,108 @@
+package mount
+
+import (
+	"bytes"
+	"strings"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"github.com/shoal-fs/shoal/internal/frontend/mount/fusedev"
+	"github.com/shoal-fs/shoal/internal/proto/fsop"
+)
+
+// cutXattrName refuses the namespaces that no local disk stores plainly. That includes POSIX ACLs, which nothing here
+// would enforce.
+func cutXattrName(data []byte) (name string, rest []byte, err error) {
+	name, rest = fusedev.CutName(data)
+	switch space, _, found := strings.Cut(name, "."); {
+	case found && (space == "user" || space == "trusted" || space == "security"):
+		return name, rest, nil
+	default:
+		return "", nil, unix.EOPNOTSUPP
+	}
+}
+
+func (fs *fileSystem) changeXattr(r *request, op fsop.SetXattr) error {
+	return acknowledge(r, fs.client.SetXattr(r.Context(), userOf(r), op))
+}
+
+func (fs *fileSystem) setxattr(r *request, n *node) error {
+	n.lockPassed(r)
+	in, rest := fusedev.Parse[struct {
+		fuse.InHeader
+		_, flags uint32
+	}](r)
+	name, value, err := cutXattrName(rest)
+	if err != nil {
+		return err
+	}
+	return fs.changeXattr(r, fsop.SetXattr{
+		Ino: n.ino, Xattr: fsop.Xattr{Name: name, Value: bytes.Clone(value)},
+		OnlyCreate: in.flags&unix.XATTR_CREATE != 0, OnlyReplace: in.flags&unix.XATTR_REPLACE != 0,
+	})
+}
+
+func (fs *fileSystem) removexattr(r *request, n *node) error {
+	if n.lockPassed(r); isOwn(r) {
+		fs.holdForPush(n)
+	}
+	_, rest := fusedev.Parse[fuse.InHeader](r)
+	name, _, err := cutXattrName(rest)
+	if err != nil {
+		return err
+	}
+	return fs.changeXattr(r, fsop.SetXattr{Ino: n.ino, Xattr: fsop.Xattr{Name: name}, Remove: true})
+}
+
+func (fs *fileSystem) getxattr(r *request, n *node) error {
+	in, rest := fusedev.Parse[fuse.GetXAttrIn](r)
+	name, _, err := cutXattrName(rest)
+	if err != nil {
+		return err
+	}
+	if err := fs.checkSquashedXattr(r, n, name); err != nil {
+		return err
+	}
+	if name == capabilityXattr {
+		fs.noteProbe(r, n)
+	}
+	xattrs, err := fs.client.Xattrs(r.Context(), n.ino)
+	if err != nil {
+		return err
+	}
+	for _, xattr := range xattrs {
+		if xattr.Name == name {
+			return replySized(r, in.Size, xattr.Value)
+		}
+	}
+	return unix.ENODATA
+}
+
+func (fs *fileSystem) listxattr(r *request, n *node) error {
+	in, _ := fusedev.Parse[fuse.GetXAttrIn](r)
+	xattrs, err := fs.client.Xattrs(r.Context(), n.ino)
+	if err != nil {
+		return err
+	}
+	var names []byte
+	for _, xattr := range xattrs {
+		if r.Uid == 0 && !fs.client.Facts().SquashRoot || !strings.HasPrefix(xattr.Name, "trusted.") {
+			names = append(append(names, xattr.Name...), 0)
+		}
+	}
+	return replySized(r, in.Size, names)
+}
+
+// replySized answers with the value, or with its size if the caller gave no room.
+func replySized(r *request, room uint32, value []byte) error {
+	switch {
+	case room == 0:
+		r.Reply(fusedev.Bytes(&fuse.GetXAttrOut{Size: uint32(len(value))}))
+	case len(value) > int(room):
+		return unix.ERANGE
+	default:
+		r.Reply(value)
+	}
+	return nil
+}

@@ -1,0 +1,62 @@
+package autoscale
+
+import (
+	"context"
+	"log/slog"
+	"time"
+
+	"github.com/shoal-fs/shoal/internal/base/clock"
+	"github.com/shoal-fs/shoal/internal/ops/admin"
+	"github.com/shoal-fs/shoal/internal/proto/config"
+)
+
+// resizePatience ends one attempt, so that a drain which cannot finish does not keep the cluster from growing.
+const resizePatience = 5 * time.Minute
+
+// Fleet is the machines that run the nodes.
+type Fleet interface {
+	// Size counts the fleet's nodes in a status.
+	Size(*admin.Status) int
+	// Resize works towards that many nodes. It is called at every round, also with the size that it has reached.
+	Resize(ctx context.Context, status *admin.Status, size int) error
+}
+
+// Options configures Run.
+type Options struct {
+	Policy Policy
+	Fleet  Fleet
+	Status func(context.Context) (*admin.Status, error)
+	Every  time.Duration // between readings
+	Log    *slog.Logger
+}
+
+// Run sizes the fleet until ctx ends. It fails only if its first reading does, since its settings are then the likely cause.
+func Run(ctx context.Context, o Options) error {
+	status, err := o.Status(ctx)
+	if err != nil {
+		return err
+	}
+	size := o.Fleet.Size(status)
+	decider := NewDecider(o.Policy, size)
+	o.Log.Info("following the cluster", "cluster", status.Cluster, "nodes", size)
+	for {
+		if err != nil || status.State != config.Running.String() { // a cluster that is being stopped needs no machines
+			decider.Forget()
+		} else {
+			if next := decider.Decide(time.Now(), float64(status.Load), status.Healthy); next != size {
+				o.Log.Info("resizing", "from", size, "to", next, "load", status.Load)
+				size = next
+			}
+			attempt, cancel := context.WithTimeout(ctx, resizePatience)
+			err = o.Fleet.Resize(attempt, status, size)
+			cancel()
+		}
+		if err != nil && ctx.Err() == nil {
+			o.Log.Warn("will try again", "error", err)
+		}
+		if clock.Sleep(ctx, o.Every) != nil {
+			return nil
+		}
+		status, err = o.Status(ctx)
+	}
+}

@@ -1,0 +1,92 @@
+package fsck_test
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/ops/fsck"
+	"github.com/shoal-fs/shoal/internal/testkit/knownbug"
+	"github.com/shoal-fs/shoal/internal/testkit/simcluster"
+)
+
+func TestPartialAndResumedChecks(t *testing.T) {
+	simulate(t, simcluster.Options{Seed: 80, Shards: 64}, func(w *world) {
+		const folders, size = 100, 1000
+		for i := range folders {
+			w.put(w.mkdir(w.mkdir(ident.Root, fmt.Sprint(i)), "below"), fmt.Sprint("f", i), size)
+		}
+		w.restart(func() { w.damage(contents("f7", size), flip) })
+		check := func(change func(*fsck.Options, context.CancelFunc)) (*fsck.Report, error) {
+			return asOperator(w, func(ctx context.Context, o fsck.Options) (*fsck.Report, error) {
+				ctx, cancel := context.WithCancel(ctx)
+				defer cancel()
+				change(&o, cancel)
+				return fsck.Check(ctx, o)
+			})
+		}
+		found := func(r *fsck.Report) bool { return len(r.Problems) == 1 && r.Problems[0].Path == "/7/below/f7" }
+		before := w.Bucket.Stats().Gets
+		whole := w.check()
+		wholeGets := w.Bucket.Stats().Gets - before
+
+		if r, err := check(func(o *fsck.Options, _ context.CancelFunc) { o.Paths = []string{"/7"} }); err != nil || !found(r) || r.Packs != 1 {
+			t.Errorf("a subtree gives %+v and %v", r, err)
+		}
+		if _, err := check(func(o *fsck.Options, _ context.CancelFunc) { o.Paths = []string{"/7/gone"} }); err == nil || !strings.Contains(err.Error(), "/7/gone") {
+			t.Errorf("a missing path gives %v", err)
+		}
+		if r, err := check(func(o *fsck.Options, _ context.CancelFunc) { o.Sample = 0.4 }); err != nil || r.Packs == 0 || r.Packs > whole.Packs*3/4 || r.Files != folders {
+			t.Errorf("a sample of %d packs gives %+v and %v", whole.Packs, r, err)
+		}
+
+		saved := t.TempDir()
+		_, err := check(func(o *fsck.Options, interrupt context.CancelFunc) {
+			o.Resume, o.Progress = saved, func(now fsck.Progress) {
+				if now.Step == "shards" && now.Done == 60 {
+					interrupt()
+				}
+			}
+		})
+		if err == nil {
+			t.Fatal("the check was not interrupted")
+		}
+		before = w.Bucket.Stats().Gets
+		r, err := check(func(o *fsck.Options, _ context.CancelFunc) { o.Resume = saved })
+		if gets := w.Bucket.Stats().Gets - before; err != nil || !found(r) || r.Packs != whole.Packs || gets > wholeGets*3/4 {
+			t.Errorf("in %d GETs, of %d for a whole one, the resumed check gives %+v and %v", gets, wholeGets, r, err)
+		}
+		if left, _ := os.ReadDir(saved); len(left) > 0 {
+			t.Errorf("%d results are left for the next check", len(left))
+		}
+	})
+}
+
+func TestAResumedCheckSeesDamageFromAfterItsInterruption(t *testing.T) {
+	knownbug.Open(t, "O59")
+	simulateAlone(t, simcluster.Options{Seed: 97, Shards: 1}, func(w *world) {
+		w.put(ident.Root, "frame", 1000)
+		w.must(w.Admin().Flush(w.ctx, nil))
+		saved, interrupted := t.TempDir(), t.TempDir()
+		_, err := asOperator(w, func(ctx context.Context, o fsck.Options) (*fsck.Report, error) {
+			o.Resume, o.Progress = saved, func(now fsck.Progress) {
+				if now.Step == "shards" && now.Done == 1 { // a kill at this moment would leave the folder so
+					w.must(os.CopyFS(interrupted, os.DirFS(saved)))
+				}
+			}
+			return fsck.Check(ctx, o)
+		})
+		w.must(err)
+		w.damage(contents("frame", 1000), flip)
+		report, err := asOperator(w, func(ctx context.Context, o fsck.Options) (*fsck.Report, error) {
+			o.Resume = interrupted
+			return fsck.Check(ctx, o)
+		})
+		if w.must(err); len(report.Problems) == 0 {
+			w.Error("nothing is wrong")
+		}
+	})
+}

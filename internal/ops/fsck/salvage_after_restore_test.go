@@ -1,0 +1,287 @@
+package fsck_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/shoal-fs/shoal/internal/base/bucket"
+	"github.com/shoal-fs/shoal/internal/base/creds"
+	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/base/wire"
+	"github.com/shoal-fs/shoal/internal/ops/admin"
+	"github.com/shoal-fs/shoal/internal/ops/salvage"
+	"github.com/shoal-fs/shoal/internal/proto/config"
+	"github.com/shoal-fs/shoal/internal/server/tier"
+	"github.com/shoal-fs/shoal/internal/server/watermark"
+	"github.com/shoal-fs/shoal/internal/testkit/simcluster"
+)
+
+// backUp returns a function that copies the bucket's present objects over it, and deletes none.
+func backUp(w *world) (restore func()) {
+	objects, _, err := w.Bucket.List(w.ctx, "", "")
+	w.must(err)
+	saved := map[string][]byte{}
+	for _, object := range objects {
+		saved[object.Key], _, err = w.Bucket.Get(w.ctx, object.Key, bucket.Range{})
+		w.must(err)
+	}
+	return func() {
+		for _, object := range objects {
+			_, err := w.Bucket.Put(w.ctx, object.Key, saved[object.Key], bucket.Condition{})
+			w.must(err)
+		}
+	}
+}
+
+// The undone run's seals stay in the bucket, under epochs and numbers that are as high as the real ones, or higher.
+func TestASalvageAfterARestoreBringsNothingUndoneBack(t *testing.T) {
+	for name, lose := range map[string]func(*world){
+		"the journals are lost": func(w *world) { w.Wipe(simcluster.AllNodes) },
+		"the configuration is lost": func(w *world) {
+			w.must(w.Stop(w.ctx))
+			w.must(w.Bucket.Delete(w.ctx, []string{config.Key}))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			salvageAfterARestore(t, lose)
+		})
+	}
+}
+
+func TestASalvageWithNoWatermarksAfterARestoreBringsNothingUndoneBack(t *testing.T) {
+	salvageAfterARestore(t, func(w *world) {
+		w.must(w.Stop(w.ctx))
+		w.Wipe(simcluster.AllNodes)
+		w.must(w.Bucket.Delete(w.ctx, []string{config.Key, watermark.Key(w.config().Cluster)}))
+	})
+}
+
+// The restored run leaves one shard as the backup had it, so only the lineage tells that its later checkpoints are undone.
+func TestASalvageWithNoWatermarksBringsNothingUndoneBackToAQuietShard(t *testing.T) {
+	simulate(t, simcluster.Options{Seed: 87, Shards: 1, Bucket: &bucket.MemoryOptions{}}, func(w *world) {
+		w.put(ident.Root, "sunday", 1000)
+		w.must(w.Stop(w.ctx))
+		restore, ledger := backUp(w), watermark.Key(w.config().Cluster)
+		w.startAll()
+		w.put(ident.Root, "monday", 1000)
+		w.must(w.Stop(w.ctx))
+		restore()
+		w.Wipe(simcluster.AllNodes)
+		w.must(w.Admin().Resume(w.ctx))
+		w.must(w.Bucket.Delete(w.ctx, []string{config.Key, ledger}))
+		w.must(w.plan(salvage.Options{}).Apply(w.ctx))
+		w.startAll()
+		if w.inoOf(ident.Root, "sunday") == 0 || w.inoOf(ident.Root, "monday") != 0 {
+			w.Error("the salvage has taken the undone run")
+		}
+	})
+}
+
+func TestASalvageDoesNotGoByAHistoryThatLacksTheLatestLife(t *testing.T) {
+	simulate(t, simcluster.Options{Seed: 88, Shards: 1, Bucket: &bucket.MemoryOptions{}}, func(w *world) {
+		w.put(ident.Root, "sunday", 1000)
+		w.must(w.Stop(w.ctx))
+		w.startAll()
+		frame := w.put(ident.Root, "monday", 1000)
+		w.must(w.Stop(w.ctx))
+		c := w.config()
+		latest, err := watermark.History(w.ctx, config.NewStore(w.Bucket, ident.SeededRandom(1)), c.Cluster, c.Begun)
+		w.must(err)
+		w.must(w.Bucket.Delete(w.ctx, []string{config.Key, watermark.Key(c.Cluster), latest[0].Key}))
+		w.Wipe(simcluster.AllNodes)
+		w.must(w.plan(salvage.Options{}).Apply(w.ctx))
+		w.startAll()
+		w.expect(frame, contents("monday", 1000))
+	})
+}
+
+func salvageAfterARestore(t *testing.T, lose func(*world)) {
+	simulate(t, simcluster.Options{Seed: 83, Shards: 1, Bucket: &bucket.MemoryOptions{}}, func(w *world) {
+		w.put(ident.Root, "sunday", 1000)
+		w.must(w.Stop(w.ctx))
+		restore := backUp(w)
+		w.startAll()
+		for i := range 8 {
+			w.put(ident.Root, fmt.Sprint("monday", i), 1000)
+			w.must(w.Admin().Flush(w.ctx, nil))
+		}
+		w.must(w.Stop(w.ctx))
+		restore()
+		w.Wipe(simcluster.AllNodes)
+		w.startAll()
+		w.put(ident.Root, "friday", 1000)
+		w.must(w.Admin().Flush(w.ctx, nil))
+		time.Sleep(3 * time.Second)
+
+		lose(w)
+		w.must(w.plan(salvage.Options{}).Apply(w.ctx))
+		w.startAll()
+		if w.inoOf(ident.Root, "monday0") != 0 {
+			w.Error("a file of the undone run is back")
+		}
+		for _, name := range []string{"sunday", "friday"} {
+			if ino := w.inoOf(ident.Root, name); ino == 0 {
+				w.Errorf("%s was flushed, and is gone", name)
+			} else {
+				w.expect(ino, contents(name, 1000))
+			}
+		}
+	})
+}
+
+func TestANewConfigurationHasEveryRevocation(t *testing.T) {
+	for name, stopped := range map[string]bool{"while the cluster is stopped": true, "just before a crash": false} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, simcluster.Options{Seed: 84, Shards: 1}, func(w *world) {
+				if w.must(w.Admin().Flush(w.ctx, nil)); stopped {
+					w.must(w.Stop(w.ctx))
+				}
+				w.must(w.Admin().Revoke(w.ctx, w.Credential(creds.Client).Identity().Serial))
+				w.Wipe(simcluster.AllNodes)
+				w.must(w.Bucket.Delete(w.ctx, []string{config.Key}))
+				w.must(w.plan(salvage.Options{}).Apply(w.ctx))
+				w.Start(simcluster.AllNodes)
+				w.must(w.AwaitSettled(w.ctx))
+				if _, err := w.Client(w.ctx, "thief", "a"); !wire.Is(err, wire.Denied) {
+					w.Errorf("the revoked credential gives %v", err)
+				}
+			})
+		})
+	}
+}
+
+func TestASalvageDropsNoCheckpointInSilence(t *testing.T) {
+	simulate(t, simcluster.Options{Seed: 85, Shards: 1, Bucket: &bucket.MemoryOptions{}}, func(w *world) {
+		w.put(ident.Root, "frame", 1000)
+		w.must(w.Stop(w.ctx))
+		w.Start(simcluster.AllNodes)
+		// The configuration names the stop's checkpoint until the new owner has reported.
+		for placed := false; !placed; time.Sleep(10 * time.Millisecond) {
+			c, err := admin.Config(w.ctx, w.Bucket)
+			w.must(err)
+			placed = len(c.Shards[0].Segments) > 0
+		}
+		w.Wipe(simcluster.AllNodes)
+		objects, _, err := w.Bucket.List(w.ctx, "", "")
+		w.must(err)
+		for _, object := range objects {
+			if object.Key != config.Key {
+				w.must(w.Bucket.Delete(w.ctx, []string{object.Key}))
+			}
+		}
+		if plan := w.plan(salvage.Options{}); plan.Obstacles() == nil {
+			w.Errorf("the shard would start empty, and the plan says only %+v", plan.Shards)
+		}
+	})
+}
+
+// Putting the earlier watermarks back just before a flush stands for a planner whose PUTs have never landed.
+func TestASalvageTakesNoRunThatHasFlushedForAnUndoneOne(t *testing.T) {
+	simulate(t, simcluster.Options{Seed: 86, Shards: 1, Bucket: &bucket.MemoryOptions{}}, func(w *world) {
+		w.must(w.Stop(w.ctx))
+		key := watermark.Key(w.Credential(creds.Admin).Cluster())
+		earlier, _, err := w.Bucket.Get(w.ctx, key, bucket.Range{})
+		w.must(err)
+		w.startAll()
+		frame := w.put(ident.Root, "frame", 1000)
+		time.Sleep(3 * time.Second)
+		for _, etag, _ := w.Bucket.Get(w.ctx, key, bucket.Range{}); ; time.Sleep(10 * time.Millisecond) {
+			if _, now, _ := w.Bucket.Get(w.ctx, key, bucket.Range{}); now != etag { // so the planner's next PUT is seconds away
+				break
+			}
+		}
+		_, err = w.Bucket.Put(w.ctx, key, earlier, bucket.Condition{})
+		w.must(err)
+		w.must(w.Admin().Flush(w.ctx, nil))
+		w.Wipe(simcluster.AllNodes)
+		w.must(w.Bucket.Delete(w.ctx, []string{config.Key}))
+		w.must(w.plan(salvage.Options{}).Apply(w.ctx))
+		w.startAll()
+		w.expect(frame, contents("frame", 1000))
+	})
+}
+
+// The backup is of an earlier format, and that release has run on it for long enough to pass the undone run's epochs.
+func TestASalvageAfterASecondUpgradeBringsNothingOfTheFirstBack(t *testing.T) {
+	simulate(t, simcluster.Options{Seed: 84, Shards: 1, Bucket: &bucket.MemoryOptions{}}, func(w *world) {
+		w.put(ident.Root, "sunday", 1000)
+		w.must(w.Stop(w.ctx))
+		store := config.NewStore(w.Bucket, ident.SeededRandom(1))
+		olderEpoch := func() {
+			_, err := store.Update(w.ctx, func(draft *config.Config) (bool, error) {
+				draft.LivesSince = 0
+				return true, nil
+			})
+			w.must(err)
+		}
+		olderEpoch()
+		restore := backUp(w)
+		w.startAll()
+		w.put(ident.Root, "monday", 1000)
+		w.must(w.Stop(w.ctx))
+		undone := w.config().Epoch
+		for restore(); w.config().Epoch <= undone; {
+			olderEpoch()
+		}
+		w.Wipe(simcluster.AllNodes)
+		w.startAll()
+		loseJournals(w)
+		if w.inoOf(ident.Root, "sunday") == 0 || w.inoOf(ident.Root, "monday") != 0 {
+			w.Error("the salvage has taken the undone run")
+		}
+	})
+}
+
+// The second run has flushed nothing, so only its note of itself tells a salvage that its clients are this tree's.
+func TestAClientStaysThroughTheLossOfTheConfigurationAndTheWatermarks(t *testing.T) {
+	simulate(t, simcluster.Options{Seed: 89, Shards: 1}, func(w *world) {
+		frame := w.put(ident.Root, "frame", 1000)
+		w.restart(func() {})
+		time.Sleep(3 * time.Second)
+		w.Wipe(simcluster.AllNodes)
+		w.must(w.Bucket.Delete(w.ctx, []string{config.Key, watermark.Key(w.config().Cluster)}))
+		w.must(w.plan(salvage.Options{}).Apply(w.ctx))
+		w.Start(simcluster.AllNodes)
+		w.must(w.Scale(w.ctx, 6))
+		defer time.AfterFunc(time.Minute, w.c.Close).Stop()
+		w.expect(frame, contents("frame", 1000))
+	})
+}
+
+// Only the configuration knows what the restored tree was to skip.
+func TestASalvageAfterARestoreRepeatsNoInodeNumberOfAnUndoneSalvage(t *testing.T) {
+	simulate(t, simcluster.Options{Seed: 89, Shards: 1, Bucket: &bucket.MemoryOptions{}}, func(w *world) {
+		w.put(ident.Root, "sunday", 1000)
+		w.must(w.Stop(w.ctx))
+		restore := backUp(w)
+		var born [2]ident.Pos
+		for i := range born {
+			w.Wipe(simcluster.AllNodes)
+			w.must(w.Admin().Resume(w.ctx))
+			w.must(w.Bucket.Delete(w.ctx, []string{config.Key}))
+			w.must(w.plan(salvage.Options{}).Apply(w.ctx))
+			w.startAll()
+			born[i] = w.put(ident.Root, "monday", 1000).Born()
+			w.must(w.Stop(w.ctx))
+			restore()
+		}
+		if born[0] == born[1] {
+			w.Errorf("both runs go on from position %d", born[0])
+		}
+	})
+}
+
+// A salvage refuses a shard that has runs and no checkpoint. An undone run's must not count, or an empty shard is refused.
+func TestSamplingUndoneSealsLeavesAShardWithoutRuns(t *testing.T) {
+	simulate(t, simcluster.Options{Seed: 90, Shards: 1}, func(w *world) {
+		w.put(ident.Root, "undone", 1000)
+		w.must(w.Stop(w.ctx))
+		epoch, seals := w.config().Epoch, 0
+		search, err := tier.New(tier.Options{Bucket: w.Bucket, Random: ident.SeededRandom(1)}).FindCheckpoint(w.ctx, 0, epoch, func(*tier.Seal) bool { return true })
+		w.must(err)
+		if w.must(search.SampleSeals(w.ctx, 0, epoch, func(*tier.Seal) { seals++ })); seals == 0 || search.Runs {
+			w.Errorf("it has met %d seals, and runs is %v", seals, search.Runs)
+		}
+	})
+}

@@ -1,0 +1,49 @@
+package metrics
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/frontend/fsclient"
+)
+
+// checkPatience is how long a mount's health check may take.
+const checkPatience = 2 * time.Second
+
+// MountCalls returns a mount.Options.Observe. Call it once.
+func (e *Endpoint) MountCalls() func(op string) func(time.Duration) {
+	return e.latencies("shoal_mount_call_seconds", "Time to answer a request that the kernel's caches could not.", "op")
+}
+
+// WatchMount adds a mount's figures and health.
+func (e *Endpoint) WatchMount(client *fsclient.Client) {
+	check := func(ctx context.Context) error {
+		ctx, cancel := context.WithTimeout(ctx, checkPatience)
+		defer cancel()
+		// A cached answer counts, since its lease was renewed by the cluster within the last seconds.
+		if _, _, err := client.Access(ctx, ident.Root); ctx.Err() != nil {
+			return fmt.Errorf("the cluster has not answered in %v", checkPatience)
+		} else if err != nil {
+			return fmt.Errorf("the cluster refuses this mount, which may be evicted or have a revoked credential: %w", err)
+		}
+		return nil
+	}
+	e.check.Store(&check)
+	e.collect(func(s scrape) {
+		stats := client.Stats()
+		s.flag("shoal_mount_healthy", "1 if /healthz would succeed.", check(context.Background()) == nil)
+		s.counter("shoal_mount_requests_total", "Reads and changes that the mount's cache could not answer.", stats.Requests)
+		s.counter("shoal_mount_fetched_bytes_total", "File data fetched from the nodes.", stats.FetchedBytes)
+	})
+}
+
+// WatchKeeper adds how often a mount's serving process has been replaced.
+func (e *Endpoint) WatchKeeper(replaced func() (restarts, crashes uint64)) {
+	e.collect(func(s scrape) {
+		restarts, crashes := replaced()
+		s.counter("shoal_mount_restarts_total", "Planned restarts of the serving process.", restarts)
+		s.counter("shoal_mount_crashes_total", "Serving processes that were replaced because they died or stalled.", crashes)
+	})
+}

@@ -1,0 +1,78 @@
+package salvage
+
+import (
+	"context"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/proto/fsop"
+	"github.com/shoal-fs/shoal/internal/server/namespace"
+)
+
+// A flush leaves out the bytes of files that have been removed. But another shard may have lost its half of the removal,
+// and the name then leads to the file again. So only a search of every shard shows that a file's loss does not count.
+
+// settleNameless finds out which of the damaged files without a link have a name, and examines their shards again.
+func (p *Plan) settleNameless(ctx context.Context) error {
+	var inos []ident.Ino
+	for _, s := range p.Shards {
+		inos = append(inos, s.nameless...)
+	}
+	if len(inos) == 0 {
+		return nil
+	}
+	named, err := p.findNamed(ctx, inos)
+	p.unnamed = map[ident.Ino]bool{}
+	for _, ino := range inos {
+		p.unnamed[ino] = err == nil && !named[ino]
+	}
+	return p.eachShard(ctx, func(s *Shard) (err error) {
+		if len(s.nameless) > 0 {
+			_, err = p.examineShard(ctx, s, 0)
+		}
+		return err
+	})
+}
+
+// addDamaged lists a file, unless it is known to have no name.
+func (s *state) addDamaged(report *Shard, attr *fsop.Attr, what string) {
+	if !s.unnamed[attr.Ino] {
+		report.Damaged = append(report.Damaged, File{Ino: attr.Ino, What: what})
+	}
+	if attr.Nlink == 0 {
+		report.nameless = append(report.nameless, attr.Ino)
+	}
+}
+
+func (p *Plan) findNamed(ctx context.Context, inos []ident.Ino) (map[ident.Ino]bool, error) {
+	ctx, cancel := context.WithTimeout(ctx, pathsTimeout)
+	defer cancel()
+	var mu sync.Mutex
+	named := map[ident.Ino]bool{}
+	var group errgroup.Group
+	group.SetLimit(shardsAtOnce)
+	for id := range ident.Shard(p.AllShards) {
+		group.Go(func() error {
+			s, err := p.load(ctx, id, 0, nil)
+			if err != nil {
+				return err
+			}
+			defer s.store.Close()
+			places := make(map[ident.Ino]namespace.Place, len(inos))
+			for _, ino := range inos {
+				places[ino] = namespace.Place{}
+			}
+			err = s.view.FindPlaces(0, places)
+			mu.Lock()
+			defer mu.Unlock()
+			for ino, place := range places {
+				named[ino] = named[ino] || place.Dir != 0
+			}
+			return err
+		})
+	}
+	err := group.Wait()
+	return named, err
+}

@@ -1,0 +1,251 @@
+// Package warm loads a tree into the cluster's caches.
+package warm
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"path"
+	"slices"
+	"sync"
+	"syscall"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/base/wire"
+	"github.com/shoal-fs/shoal/internal/proto/cache"
+	"github.com/shoal-fs/shoal/internal/proto/chunk"
+	"github.com/shoal-fs/shoal/internal/proto/fsop"
+	"github.com/shoal-fs/shoal/internal/proto/route"
+)
+
+const (
+	entriesAtOnce = 256
+	// bytesPerNode are being fetched at once. A chunk counts as at least leastBytes.
+	bytesPerNode = 128 << 20
+	leastBytes   = 512 << 10
+	maxDamaged   = 100
+	maxNamed     = 10 // of the paths that lead nowhere
+)
+
+// Options configures a warming.
+type Options struct {
+	Client *wire.Client
+	Router *route.Router
+	// Progress, if set, is called as the work advances, one call at a time.
+	Progress func(Progress)
+}
+
+// Progress is how far a warming has come.
+type Progress struct {
+	Files                   int64 // found so far
+	FoundBytes, LoadedBytes int64
+	// Damaged has the paths of the first files that could not be read.
+	Damaged []string
+}
+
+type warmer struct {
+	Options
+	reader   *cache.Reader
+	walkers  chan struct{}
+	fetching *semaphore.Weighted
+	group    *errgroup.Group
+	folders  sync.Map // from a path to its *folder
+
+	mu       sync.Mutex // guards progress
+	progress Progress
+}
+
+// Trees has the cache nodes fetch every file under the paths, which start at the root. It follows no symbolic link, and
+// passes over what is removed or rewritten meanwhile. Only the first block of each chunk travels to the caller.
+func Trees(ctx context.Context, options Options, paths ...string) (Progress, error) {
+	if err := options.Router.Ready(ctx); err != nil {
+		return Progress{}, err
+	}
+	w := &warmer{
+		Options:  options,
+		reader:   cache.NewReader(cache.ReaderOptions{Router: options.Router, Client: options.Client, Random: ident.NewRandom(), Keep: true}),
+		walkers:  make(chan struct{}, entriesAtOnce),
+		fetching: semaphore.NewWeighted(bytesPerNode * int64(max(1, len(options.Router.Table().Nodes)))),
+	}
+	// The paths that lead nowhere are reported at the end, so that one outdated line does not cost a job its whole list.
+	var resolving errgroup.Group
+	resolving.SetLimit(entriesAtOnce)
+	tops, failures := make([]fsop.DirEntry, len(paths)), make([]error, len(paths))
+	for i, name := range paths {
+		resolving.Go(func() error {
+			tops[i].Name = path.Join("/", name)
+			if tops[i].Entry, failures[i] = w.resolve(ctx, tops[i].Name); failures[i] != nil {
+				failures[i] = fmt.Errorf("%q: %w", tops[i].Name, failures[i])
+			}
+			return ctx.Err()
+		})
+	}
+	if err := resolving.Wait(); err != nil {
+		return Progress{}, context.Cause(ctx)
+	}
+	if failures = slices.DeleteFunc(failures, func(err error) bool { return err == nil }); len(failures) > maxNamed {
+		failures = append(failures[:maxNamed], fmt.Errorf("and %d more paths", len(failures)-maxNamed))
+	}
+	slices.SortFunc(tops, func(a, b fsop.DirEntry) int { return cmp.Compare(a.Ino, b.Ino) })
+	tops = slices.CompactFunc(tops, func(a, b fsop.DirEntry) bool { return a.Ino == b.Ino })
+	w.group, ctx = errgroup.WithContext(ctx)
+	w.group.Go(func() error { return w.visitAll(ctx, "/", tops) })
+	err := cmp.Or(w.group.Wait(), errors.Join(failures...))
+	return w.progress, err
+}
+
+func ask[Req, Resp any](ctx context.Context, w *warmer, method wire.Method[Req, Resp], ino ident.Ino, req *Req) (*Resp, error) {
+	return route.Call(ctx, w.Router, w.Client, method, ino.Shard(), req)
+}
+
+// resolve takes a clean path from the root.
+func (w *warmer) resolve(ctx context.Context, name string) (fsop.Entry, error) {
+	if name == "/" {
+		return fsop.Entry{Ino: ident.Root, Type: syscall.S_IFDIR}, nil
+	}
+	dir, err := w.resolveFolder(ctx, path.Dir(name))
+	if err != nil {
+		return fsop.Entry{}, err
+	}
+	reply, err := ask(ctx, w, fsop.Lookup, dir.Ino, &fsop.LookupRequest{Dir: dir.Ino, Name: path.Base(name)})
+	switch {
+	case err != nil:
+		return fsop.Entry{}, err
+	case reply.Entry.Ino == 0:
+		return fsop.Entry{}, fmt.Errorf("%w: give a path from the file system's root, or one inside a mount", syscall.ENOENT)
+	case reply.Entry.Type == syscall.S_IFLNK:
+		return fsop.Entry{}, fmt.Errorf("%s is a symbolic link: give the path that it leads to", path.Base(name))
+	}
+	return reply.Entry, nil
+}
+
+// folder is the result of resolving a path, once done is closed.
+type folder struct {
+	done  chan struct{}
+	entry fsop.Entry
+	err   error
+}
+
+// resolveFolder looks each path up once.
+func (w *warmer) resolveFolder(ctx context.Context, name string) (fsop.Entry, error) {
+	found, known := w.folders.LoadOrStore(name, &folder{done: make(chan struct{})})
+	f := found.(*folder)
+	if !known {
+		f.entry, f.err = w.resolve(ctx, name)
+		close(f.done)
+	}
+	<-f.done
+	return f.entry, f.err
+}
+
+func (w *warmer) update(change func(*Progress)) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if change(&w.progress); w.Progress != nil {
+		w.Progress(w.progress)
+	}
+}
+
+// tolerate lets the work go on past a file that has changed, or is damaged.
+func (w *warmer) tolerate(name string, err error) error {
+	if wire.Is(err, wire.Corrupt) {
+		w.update(func(p *Progress) {
+			if len(p.Damaged) < maxDamaged && !slices.Contains(p.Damaged, name) {
+				p.Damaged = append(p.Damaged, name)
+			}
+		})
+	} else if err != nil && !errors.Is(err, syscall.ESTALE) && !wire.Is(err, wire.Stale) {
+		return fmt.Errorf("%q: %w", name, err)
+	}
+	return nil
+}
+
+// visitAll takes entries in the order in which they were made, which is about that of their packs. Each gets a
+// goroutine while there is room for one.
+func (w *warmer) visitAll(ctx context.Context, dir string, entries []fsop.DirEntry) error {
+	slices.SortFunc(entries, func(a, b fsop.DirEntry) int { return cmp.Compare(a.Ino, b.Ino) })
+	for _, entry := range entries {
+		name := path.Join(dir, entry.Name)
+		visit := func() error { return w.tolerate(name, w.visit(ctx, name, entry)) }
+		select {
+		case w.walkers <- struct{}{}:
+			w.group.Go(func() error {
+				defer func() { <-w.walkers }()
+				return visit()
+			})
+		default:
+			if err := visit(); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (w *warmer) visit(ctx context.Context, name string, entry fsop.DirEntry) error {
+	if entry.Type == syscall.S_IFREG {
+		return w.load(ctx, name, entry)
+	}
+	for req, more := (fsop.ListRequest{Dir: entry.Ino, Inodes: true}), entry.Type == syscall.S_IFDIR; more; {
+		page, err := ask(ctx, w, fsop.List, entry.Ino, &req)
+		if err != nil {
+			return err
+		}
+		if more = page.More; more {
+			req.After = fsop.CookieOf(page.Entries[len(page.Entries)-1].Name)
+		}
+		if err := w.visitAll(ctx, name, page.Entries); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (w *warmer) load(ctx context.Context, name string, entry fsop.DirEntry) error {
+	file := entry.Inode
+	if file == nil {
+		reply, err := ask(ctx, w, fsop.Stat, entry.Ino, &fsop.InodeRequest{Ino: entry.Ino})
+		if err != nil {
+			return err
+		}
+		file = &reply.Inode
+	}
+	w.update(func(p *Progress) { p.Files, p.FoundBytes = p.Files+1, p.FoundBytes+int64(file.Allocated) })
+	for page, chunks, left := uint64(1), file.Chunks, int64(file.Allocated); ; page++ {
+		for _, ref := range chunks {
+			if err := w.fetch(ctx, name, file.Ino, ref); err != nil {
+				return err
+			}
+			left -= int64(ref.Length)
+		}
+		if left <= 0 || page*fsop.ChunksPerPage*chunk.Size >= file.Size {
+			return nil
+		}
+		reply, err := ask(ctx, w, fsop.Chunks, file.Ino, &fsop.ChunksRequest{Ino: file.Ino, Page: page})
+		if err != nil {
+			return err
+		}
+		chunks = reply.Chunks
+	}
+}
+
+// fetch returns once the chunk's turn has come.
+func (w *warmer) fetch(ctx context.Context, name string, ino ident.Ino, ref fsop.ChunkRef) error {
+	weight := max(int64(ref.Length), leastBytes)
+	if err := w.fetching.Acquire(ctx, weight); err != nil {
+		return err
+	}
+	w.group.Go(func() error {
+		defer w.fetching.Release(weight)
+		_, err := w.reader.Read(ctx, chunk.Name{Cache: w.Router.Table().CacheID, Ino: ino, Index: ref.Index, Version: ref.Version}, 0, 1)
+		if err == nil {
+			w.update(func(p *Progress) { p.LoadedBytes += int64(ref.Length) })
+		}
+		return w.tolerate(name, err)
+	})
+	return nil
+}

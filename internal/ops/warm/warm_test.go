@@ -1,0 +1,79 @@
+package warm_test
+
+import (
+	"errors"
+	"fmt"
+	"syscall"
+	"testing"
+	"testing/synctest"
+
+	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/ops/warm"
+	"github.com/shoal-fs/shoal/internal/proto/fsop"
+	"github.com/shoal-fs/shoal/internal/testkit/simcluster"
+)
+
+func must[T any](value T, err error) T {
+	check(err)
+	return value
+}
+
+func check(err error) {
+	if err != nil {
+		panic(err)
+	}
+}
+
+func TestAWarmedTreeIsReadWithoutTheBucket(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx := t.Context()
+		cluster := must(simcluster.Up(ctx, simcluster.Options{Seed: 1}))
+		defer cluster.Close()
+		c := must(cluster.Client(ctx, "writer", "a"))
+		create := func(dir ident.Ino, name string, mode uint32) ident.Ino {
+			return must(c.Create(ctx, fsop.User{}, fsop.Create{Dir: dir, Name: name, Mode: mode | 0o755})).Ino
+		}
+		const files, size, farAway = fsop.MaxDirPage + 10, 1000, 3 << 30
+		dir := create(create(ident.Root, "show", syscall.S_IFDIR), "textures", syscall.S_IFDIR)
+		offsets := map[ident.Ino]uint64{create(dir, "sparse", syscall.S_IFREG): farAway}
+		for len(offsets) < files {
+			offsets[create(dir, fmt.Sprint(len(offsets)), syscall.S_IFREG)] = 0
+		}
+		other := create(create(ident.Root, "other", syscall.S_IFDIR), "file", syscall.S_IFREG)
+		must(c.Open(other).Write(ctx, fsop.User{}, make([]byte, size), 0))
+		for ino, offset := range offsets {
+			must(c.Open(ino).Write(ctx, fsop.User{}, make([]byte, size), offset))
+		}
+		check(cluster.Stop(ctx))
+		cluster.Start(simcluster.AllNodes)
+		check(cluster.AwaitSettled(ctx))
+
+		operator := cluster.Admin()
+		options := warm.Options{Client: operator.Client, Router: must(operator.Router(ctx))}
+		defer options.Router.Close()
+		if _, err := warm.Trees(ctx, options, "/show/missing"); !errors.Is(err, syscall.ENOENT) {
+			t.Errorf("a missing path gives %v", err)
+		}
+		list := []string{"/show/textures/1", "show/gone/1", "/show/textures/2", "/show/textures/../textures/1"}
+		if done, err := warm.Trees(ctx, options, list...); done.LoadedBytes != 2*size || !errors.Is(err, syscall.ENOENT) {
+			t.Errorf("a list of two files, one twice, and a missing one gives %+v and %v", done, err)
+		}
+		if done := must(warm.Trees(ctx, options, "show")); done.Files != files || done.LoadedBytes != files*size {
+			t.Errorf("warming gives %+v", done)
+		}
+		c = must(cluster.Client(ctx, "reader", "b"))
+		objectGets := func() (gets uint64) { // the nodes also keep reading the configuration
+			for _, name := range cluster.Names(simcluster.AllNodes) {
+				gets += cluster.Joined(name).Stats().Tier.Gets
+			}
+			return gets
+		}
+		before := objectGets()
+		for ino, offset := range offsets {
+			must(c.Open(ino).Read(ctx, make([]byte, size), offset))
+		}
+		if gets := objectGets() - before; gets > 0 {
+			t.Errorf("reading the warmed tree took %d GETs", gets)
+		}
+	})
+}

@@ -1,0 +1,275 @@
+package cache
+
+import (
+	"cmp"
+	"errors"
+	"io"
+	"log/slog"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/shoal-fs/shoal/internal/base/stall"
+	"github.com/shoal-fs/shoal/internal/proto/chunk"
+)
+
+const (
+	diskBacklogBytes = 64 << 20
+	segmentsPerDisk  = 64
+	mostSegmentBytes = 256 << 20
+	writeTries       = 3
+	countedRecords   = 1 << 14
+	// closeTimeout lets a node exit although its cache disk hangs.
+	closeTimeout = 10 * time.Second
+)
+
+// disk is queues of segments, which it evicts whole and oldest first. The records that have been used by the time their
+// segment goes are copied forward.
+type disk struct {
+	dir      string
+	capacity int64
+	backlog  *backlog
+	close    func()
+	reads    stall.Guard
+	index    atomic.Pointer[index] // nil while it cannot be opened
+
+	log      *slog.Logger
+	complain rate.Sometimes
+	errors   atomic.Uint64
+
+	// Only the writer uses these.
+	queues [queues]struct {
+		segments []*segment // oldest first; only the last may be unsealed
+		bytes    int64
+	}
+	lastNumber segmentNumber
+	buffer     []byte
+
+	mu       sync.Mutex // guards the rest
+	segments map[segmentNumber]*segment
+	// uses counts those of some records. One may push another out.
+	uses [countedRecords]struct {
+		at    place
+		count int
+	}
+}
+
+func openDisk(dir string, capacity int64, log *slog.Logger) *disk {
+	d := &disk{
+		dir: dir, capacity: capacity, backlog: newBacklog(diskBacklogBytes),
+		log: log, complain: rate.Sometimes{Interval: time.Minute}, segments: map[segmentNumber]*segment{},
+	}
+	recovered, stop, stopped := make(chan struct{}), make(chan struct{}), make(chan struct{})
+	d.close = sync.OnceFunc(func() {
+		close(stop)
+		select {
+		case <-stopped:
+		case <-time.After(closeTimeout):
+			d.note(stall.ErrStalled)
+		}
+	})
+	go func() {
+		defer close(stopped)
+		d.recover()
+		close(recovered)
+		d.backlog.consume(stop, d.writeBatch)
+		d.eachNewest((*segment).seal)
+		if x := d.index.Swap(nil); x != nil {
+			d.note(x.file.Close())
+		}
+	}()
+	// A disk that hangs now is like one that hangs later: it misses, and its latency tells.
+	_, err := stall.Read(&d.reads, func() (struct{}, error) { return <-recovered, nil })
+	d.note(err)
+	d.reads.Latency() // the opening was no read
+	return d
+}
+
+// recover takes up the segments in the folder, and removes those that it cannot use. It touches no other file.
+func (d *disk) recover() {
+	x, indexed, err := openIndex(d.dir, d.capacity)
+	if d.note(err); err != nil {
+		return
+	}
+	files, err := os.ReadDir(d.dir)
+	d.note(err)
+	var found []*segment
+	for _, file := range files {
+		q, number, ours := parseSegmentFile(file.Name())
+		s, path := newSegment(d.dir, q, number), filepath.Join(d.dir, file.Name())
+		if indexed && s.path == path && q >= 0 && q < queues && s.measure() == nil {
+			found = append(found, s)
+		} else if ours {
+			d.note(os.Remove(path))
+		}
+	}
+	if len(found) == 0 { // numbers start again
+		d.note(x.clear())
+	}
+	slices.SortFunc(found, func(a, b *segment) int { return cmp.Compare(a.number, b.number) })
+	for _, s := range found {
+		d.adopt(s)
+	}
+	d.index.Store(x)
+	d.makeRoom(0)
+}
+
+func (d *disk) note(err error) {
+	if err != nil {
+		d.errors.Add(1)
+		d.complain.Do(func() {
+			d.log.Warn("trouble with the cache's disk, so reads may be slower", "dir", d.dir, "error", err)
+		})
+	}
+}
+
+// size counts replaced records too.
+func (d *disk) size() (bytes int64, records int) {
+	if x := d.index.Load(); x != nil {
+		bytes = x.size()
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for _, s := range d.segments {
+		bytes, records = bytes+s.size, records+int(s.records)
+	}
+	return bytes, records
+}
+
+// put queues a write. A run block replaces any record of its name, and a chunk does not.
+func (d *disk) put(item named) { d.backlog.add(item) }
+
+// noteUse counts a use of a record that was served from memory. It never blocks.
+func (d *disk) noteUse(name chunk.Name) { d.backlog.add(named{name: name}) }
+
+// diskRecord is a record as it was found. Its segment may be evicted at any time, and then reads of it fail.
+type diskRecord struct {
+	disk    *disk
+	segment *segment // nil if there is no such record
+	at      place
+	slots   *slots
+	slot    int
+}
+
+func (r diskRecord) length() int { return int(r.at.length) }
+
+func (d *disk) find(name chunk.Name) (diskRecord, bool) {
+	record, err := stall.Read(&d.reads, func() (diskRecord, error) { return d.lookUp(name) })
+	if !errors.Is(err, os.ErrClosed) {
+		d.note(err)
+	}
+	return record, record.segment != nil
+}
+
+// lookUp is find without a deadline.
+func (d *disk) lookUp(name chunk.Name) (r diskRecord, err error) {
+	x := d.index.Load()
+	if x == nil {
+		return r, os.ErrClosed
+	}
+	if r.slots, err = x.slotsOf(hashName(name)); err != nil {
+		return r, err
+	}
+	if r.disk, r.slot = d, r.slots.own(); r.slot >= 0 {
+		r.at = r.slots.place(r.slot)
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		if s := d.segments[r.at.segment]; s != nil && int64(r.at.offset)+int64(r.at.length) <= s.size {
+			r.segment = s
+		}
+	}
+	return r, nil
+}
+
+// use counts a use, and returns about how many there have been.
+func (r diskRecord) use() int {
+	r.disk.mu.Lock()
+	defer r.disk.mu.Unlock()
+	word, bit := useBit(r.at)
+	r.segment.used[word] |= bit
+	uses := &r.disk.uses[r.slots.hash%countedRecords]
+	if uses.at != r.at {
+		uses.at, uses.count = r.at, 0
+	}
+	uses.count++
+	return uses.count
+}
+
+// read returns the bytes of spans of the content together, or nil.
+func (r diskRecord) read(spans ...span) []byte {
+	content, err := stall.Read(&r.disk.reads, func() ([]byte, error) { return r.segment.read(r.at.offset, spans...) })
+	if errors.Is(err, stall.ErrStalled) {
+		r.disk.note(err)
+	} else if err != nil {
+		r.discard(err)
+	}
+	return content
+}
+
+func (r diskRecord) discard(cause error) {
+	if r.disk.live(r.at.segment) {
+		_, err := stall.Read(&r.disk.reads, func() (struct{}, error) { return struct{}{}, r.slots.set(r.slot, place{}) })
+		r.disk.note(errors.Join(cause, err))
+	}
+}
+
+func (d *disk) live(number segmentNumber) bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.segments[number] != nil
+}
+
+// reused yields the chunks that have been used since they were written, the newest segments first.
+func (d *disk) reused(yield func(chunk.Name, diskRecord) bool) {
+	d.mu.Lock()
+	segments := slices.SortedFunc(maps.Values(d.segments), func(a, b *segment) int { return cmp.Compare(b.number, a.number) })
+	d.mu.Unlock()
+	for _, s := range segments {
+		if s.queue == metadata {
+			continue
+		}
+		for name, record := range d.usedIn(s) {
+			if !yield(name, record) {
+				return
+			}
+		}
+	}
+}
+
+// usedIn walks a segment, and yields the records that have been used and not replaced.
+func (d *disk) usedIn(s *segment) func(yield func(chunk.Name, diskRecord) bool) {
+	d.mu.Lock()
+	used, size := maps.Clone(s.used), s.size
+	d.mu.Unlock()
+	return func(yield func(chunk.Name, diskRecord) bool) {
+		if len(used) == 0 {
+			return
+		}
+		file, err := stall.Read(&d.reads, func() (*os.File, error) { return os.Open(s.path) })
+		if err != nil {
+			return
+		}
+		defer file.Close()
+		for next := int64(countSize); next < size; {
+			from := io.NewSectionReader(file, next, recordHeadSize)
+			head, err := stall.Read(&d.reads, func() ([]byte, error) { return io.ReadAll(from) })
+			if err != nil || len(head) < recordHeadSize {
+				return
+			}
+			name, at := decodeName(head), place{s.number, uint32(next + recordHeadSize), le.Uint32(head[nameSize:])}
+			next += recordHeadSize + int64(at.length)
+			if word, bit := useBit(at); used[word]&bit == 0 {
+				continue
+			}
+			if record, found := d.find(name); found && record.at == at && !yield(name, record) {
+				return
+			}
+		}
+	}
+}

@@ -1,0 +1,110 @@
+package cache
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/shoal-fs/shoal/internal/base/ident"
+)
+
+const (
+	rememberedSets = 6
+	rememberFor    = 6 * time.Hour
+)
+
+// history remembers the sets of nodes over which chunks were placed before. It keeps those that lasted longest for
+// their age, so a burst of small changes does not push out the set that filled the caches.
+type history struct {
+	mu      sync.Mutex // guards the rest
+	epoch   ident.Epoch
+	present members
+	since   time.Time
+	past    []pastSet
+}
+
+type pastSet struct {
+	members members // sorted by name
+	lasted  time.Duration
+	ended   time.Time
+}
+
+func (s pastSet) worth() float64 {
+	return float64(s.lasted+1) / float64(s.lasted+1+time.Since(s.ended))
+}
+
+func sameMembers(a, b members) bool {
+	return slices.EqualFunc(a, b, func(a, b member) bool { return a.name == b.name })
+}
+
+func (h *history) observe(p *placement) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if p.table.Epoch <= h.epoch {
+		return
+	}
+	h.epoch = p.table.Epoch
+	if !sameMembers(h.present, p.caching) {
+		ended := pastSet{h.present, time.Since(h.since), time.Now()}
+		h.present, h.since = p.caching, time.Now()
+		h.remember(ended)
+	}
+}
+
+// remember needs mu.
+func (h *history) remember(set pastSet) {
+	if len(set.members) == 0 {
+		return
+	}
+	h.past = append(h.past, set)
+	slices.SortStableFunc(h.past, func(a, b pastSet) int { return cmp.Compare(b.worth(), a.worth()) })
+	var kept []pastSet
+	for _, s := range h.past {
+		known := slices.ContainsFunc(kept, func(k pastSet) bool { return sameMembers(k.members, s.members) })
+		if !known && len(kept) < rememberedSets {
+			kept = append(kept, s)
+		}
+	}
+	h.past = kept
+}
+
+// holders returns the nodes that a chunk was placed on, the likeliest to have it first.
+func (h *history) holders(hash nameHash) (names []ident.NodeName) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for _, set := range h.past {
+		if name := set.members.best(hash, anyMember).name; time.Since(set.ended) < rememberFor && !slices.Contains(names, name) {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
+// export includes the present set, which the asker may already know to have ended.
+func (h *history) export() (exported []pastMembers) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for _, set := range append([]pastSet{{h.present, time.Since(h.since), time.Now()}}, h.past...) {
+		past := pastMembers{Lasted: set.lasted, EndedAgo: time.Since(set.ended)}
+		for _, m := range set.members {
+			past.Names = append(past.Names, m.name)
+		}
+		exported = append(exported, past)
+	}
+	return exported
+}
+
+func (h *history) learn(exported []pastMembers) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for _, past := range exported {
+		set := pastSet{lasted: past.Lasted, ended: time.Now().Add(-past.EndedAgo)}
+		for _, name := range past.Names {
+			set.members = append(set.members, memberNamed(name))
+		}
+		if !sameMembers(set.members, h.present) {
+			h.remember(set)
+		}
+	}
+}

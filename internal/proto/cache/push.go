@@ -1,0 +1,148 @@
+package cache
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"github.com/shoal-fs/shoal/internal/base/limit"
+	"github.com/shoal-fs/shoal/internal/base/wire"
+	"github.com/shoal-fs/shoal/internal/proto/chunk"
+)
+
+const (
+	insertBacklogBytes = 256 << 20
+
+	// One push ends once it has pushBytes or pushChunks.
+	pushChunks = 1024
+	// Nobody waits for a push, so it is more patient than a read.
+	pushStretch = 8
+
+	// A leaving node pushes at most leaveMemories times its memory.
+	leaveMemories = 4
+)
+
+var (
+	pushBytes = limit.Declare("bytes in a push", 2<<20, 4<<10)
+	// leaveStepBytes is what a leaving node pushes at a time.
+	leaveStepBytes = limit.Declare("bytes in a step of a leaving cache", 32<<20, 16<<10)
+)
+
+// Insert sends a whole chunk that has just been written to its holder, in the background. It never blocks, and drops
+// the chunk if too many are waiting. Nobody may change the chunk afterwards.
+func (s *Service) Insert(name chunk.Name, whole chunk.Summed) {
+	s.enqueue(named{name, whole, expected})
+}
+
+func (s *Service) enqueue(item named) {
+	if !s.inserts.add(item) {
+		s.droppedInserts.Add(1)
+	}
+}
+
+// Leave pushes this node's chunks to their next holders, the hottest first, until it is done or ctx ends. The service
+// keeps answering, so nothing needs undoing if the node stays after all.
+func (s *Service) Leave(ctx context.Context) {
+	var step []named
+	stepBytes, left := 0, leaveMemories*s.local.memory.capacity
+	for name, whole := range s.local.hottest {
+		item := named{name: name, whole: whole}
+		step, stepBytes, left = append(step, item), stepBytes+item.size()+backlogEntryOverhead, left-int64(item.size())
+		if left <= 0 || ctx.Err() != nil {
+			break
+		}
+		if leaveStepBytes.Reached(stepBytes) {
+			s.distribute(ctx, step, true)
+			step, stepBytes = nil, 0
+		}
+	}
+	s.distribute(ctx, step, true)
+}
+
+// leaving reports whether this node is in the cluster, and no longer among those that chunks are placed on.
+func (s *Service) leaving() bool {
+	p := s.placement()
+	return p.addrs[s.self.name] != "" && !slices.ContainsFunc(p.caching, func(m member) bool { return m.name == s.self.name })
+}
+
+// distribute sends chunks to their holders, all holders at once. A holder that fails loses its share.
+func (s *Service) distribute(ctx context.Context, items []named, leaving bool) {
+	p, shares := s.placement(), map[*member][]named{}
+	for _, item := range items {
+		holder := p.caching.best(placeHash(item.name), func(m *member) bool {
+			return (!leaving || m.name != s.self.name) && s.watchdog.trusts(m.addr)
+		})
+		shares[holder] = append(shares[holder], item)
+	}
+	var sending sync.WaitGroup
+	for i := range p.caching {
+		if holder := &p.caching[i]; len(shares[holder]) > 0 {
+			sending.Go(func() {
+				if err := s.send(ctx, holder.addr, shares[holder], leaving); err != nil && ctx.Err() == nil {
+					s.log.Debug("chunks did not reach their cache node", "node", holder.name, "error", err)
+				}
+			})
+		}
+	}
+	sending.Wait()
+}
+
+func (s *Service) send(ctx context.Context, addr string, items []named, leaving bool) error {
+	for len(items) > 0 {
+		count, size := 0, 0
+		for ; count < min(len(items), pushChunks) && !pushBytes.Reached(size); count++ {
+			size += items[count].size()
+		}
+		err := s.watchdog.call(ctx, addr, pushStretch, func(ctx context.Context) (err error) {
+			batch := items[:count]
+			if leaving { // after a cluster has grown and shrunk, the holder may still have most of them
+				if batch, err = s.offer(ctx, addr, batch); err != nil || len(batch) == 0 {
+					return err
+				}
+			}
+			return s.push(ctx, addr, batch)
+		})
+		if err != nil {
+			return err
+		}
+		items = items[count:]
+	}
+	return nil
+}
+
+func describe(items []named) *pushRequest {
+	request := &pushRequest{}
+	for _, item := range items {
+		request.Names, request.Sizes = append(request.Names, item.name), append(request.Sizes, uint32(item.size()))
+		request.Written = append(request.Written, item.queue == expected)
+	}
+	return request
+}
+
+func (s *Service) offer(ctx context.Context, addr string, items []named) (wanted []named, err error) {
+	reply, _, err := offerMethod.Call(ctx, s.peers, addr, describe(items))
+	if err != nil {
+		return nil, err
+	}
+	if len(reply.Wanted) != len(items) {
+		return nil, wire.Errorf(wire.Invalid, "%s gave %d answers to an offer of %d chunks", addr, len(reply.Wanted), len(items))
+	}
+	for i, item := range items {
+		if reply.Wanted[i] {
+			wanted = append(wanted, item)
+		}
+	}
+	return wanted, nil
+}
+
+func (s *Service) push(ctx context.Context, addr string, items []named) error {
+	var payload [][]byte
+	for _, item := range items {
+		payload = append(payload, item.whole.Parts()...)
+	}
+	_, _, err := pushMethod.Call(ctx, s.peers, addr, describe(items), payload...)
+	if err == nil {
+		s.pushed.Add(uint64(len(items)))
+	}
+	return err
+}

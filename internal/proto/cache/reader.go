@@ -1,0 +1,169 @@
+package cache
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/shoal-fs/shoal/internal/base/clock"
+	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/base/wire"
+	"github.com/shoal-fs/shoal/internal/proto/chunk"
+	"github.com/shoal-fs/shoal/internal/proto/route"
+)
+
+const (
+	// A round tries up to nodesPerRound nodes. Each round waits longer to start, and each try is more patient.
+	nodesPerRound  = 3
+	firstBackoff   = 10 * time.Millisecond
+	longestBackoff = time.Second
+	mostStretch    = 16
+	mostBadCopies  = 4
+	// Blocks are cut only if that saves one part in leastCut, since the node must then check them.
+	leastCut = 8
+)
+
+// ReaderOptions configures a Reader.
+type ReaderOptions struct {
+	Router *route.Router
+	Client *wire.Client
+	Zone   ident.Zone
+	Random *rand.Rand // safe for concurrent use
+	// Keep has each read wait until its node has cached the whole chunk, however far behind its disk is.
+	Keep bool
+}
+
+// Reader is a client's way into the cache. It needs no closing: its pings end with the wire.Client.
+type Reader struct {
+	options    ReaderOptions
+	placements placements
+	watchdog   *watchdog
+	spreads    spreads
+	adoption   adoption
+}
+
+// NewReader makes a Reader.
+func NewReader(options ReaderOptions) *Reader {
+	return &Reader{options: options, placements: placements{router: options.Router}, watchdog: newWatchdog(context.Background(), options.Client)}
+}
+
+// Read returns bytes of a chunk, verified, and fewer only at its end. Nobody may change them. It fails with wire.Stale if
+// the name is outdated and no cache has it, and with wire.Corrupt if there is no good copy. Otherwise it tries until ctx ends.
+func (r *Reader) Read(ctx context.Context, name chunk.Name, offset, length int) ([]byte, error) {
+	if offset < 0 || offset >= chunk.Size || length <= 0 || name.Ino == 0 {
+		return nil, wire.Errorf(wire.Invalid, "%v has no %d bytes at %d", name, length, offset)
+	}
+	read := reading{skip: offset % chunk.BlockSize, length: min(length, chunk.Size-offset)}
+	blocks := (read.skip + read.length + chunk.BlockSize - 1) / chunk.BlockSize
+	read.request = readRequest{Name: name, First: uint16(offset / chunk.BlockSize), Count: uint16(blocks), MayRedirect: true, Keep: r.options.Keep}
+	if whole := blocks * chunk.BlockSize; read.length <= whole-whole/leastCut {
+		read.request.Skip, read.request.Length = uint32(read.skip), uint32(read.length)
+	}
+	for backoff := firstBackoff; ; backoff = min(2*backoff, longestBackoff) {
+		data, err := r.round(ctx, &read)
+		if err == nil || final(err) {
+			return data, err
+		}
+		r.options.Router.Refresh()
+		if ended := clock.Sleep(ctx, backoff/2+time.Duration(r.options.Random.Int64N(int64(backoff/2)))); ended != nil {
+			return nil, fmt.Errorf("%w while reading %v (last: %s)", ended, name, err.Error())
+		}
+	}
+}
+
+// Load has a chunk's holder fetch it, since it is about to be read. It tries once, and no bytes come here.
+func (r *Reader) Load(ctx context.Context, name chunk.Name) error {
+	node, _ := r.choose(placeHash(name), nil, nil)
+	if node == nil {
+		return errNoCacheNode
+	}
+	_, _, err := loadMethod.Call(ctx, r.options.Client, node.addr, &name)
+	return err
+}
+
+var errNoCacheNode = errors.New("no node is caching")
+
+// reading is one Read so far.
+type reading struct {
+	request             readRequest
+	skip, length        int
+	failures, badCopies int
+}
+
+func (r *Reader) round(ctx context.Context, read *reading) (data []byte, err error) {
+	request, hash := &read.request, placeHash(read.request.Name)
+	err = errNoCacheNode
+	var slow []ident.Zone
+	for tried := make([]string, 0, nodesPerRound); len(tried) < nodesPerRound && ctx.Err() == nil; {
+		var node *member
+		if node, request.Spread = r.choose(hash, tried, slow); node == nil {
+			break
+		}
+		addr := node.addr
+		var reply *readReply
+		err = r.watchdog.call(ctx, addr, min(1+read.failures, mostStretch), func(ctx context.Context) (err error) {
+			var payload []byte
+			if reply, payload, err = readMethod.Call(ctx, r.options.Client, addr, request); err != nil || reply.Redirect {
+				return err
+			}
+			if reply.Cut {
+				data = payload
+				return verifyCut(addr, request, reply, payload)
+			}
+			blocks, err := verifyReply(ctx, r.options.Client, addr, request.Name, int(request.First), int(request.Count), payload)
+			data = cut(blocks.Data, read.skip, read.length)
+			return err
+		})
+		request.MayRedirect = false
+		switch {
+		case err == nil:
+			if r.spreads.set(hash, reply.Spread); !reply.Redirect {
+				return data, nil
+			}
+			err = errNoCacheNode
+			continue
+		case final(err):
+			return nil, err
+		case wire.Is(err, wire.Busy): // if its way to the bucket is at fault, its zone probably shares that
+			slow = append(slow, node.zone)
+		case errors.Is(err, errBadCopy):
+			if read.badCopies++; read.badCopies == mostBadCopies {
+				return nil, wire.Errorf(wire.Corrupt, "%v", err)
+			}
+		}
+		tried = append(tried, addr)
+		read.failures++
+	}
+	return nil, err
+}
+
+// choose returns the node to ask next, or nil, and how many it was drawn from. Slow zones come later, and suspects last.
+// When the nodes in use are exhausted any other will do, since there may be times when all are joining or leaving.
+func (r *Reader) choose(hash nameHash, tried []string, slow []ident.Zone) (node *member, spread uint8) {
+	newest := r.placements.current()
+	p := r.adoption.of(newest, r.options.Random)
+	untried := func(m *member) bool { return !slices.Contains(tried, m.addr) }
+	trusted := func(m *member) bool { return untried(m) && r.watchdog.trusts(m.addr) }
+	promising := func(m *member) bool { return !slices.Contains(slow, m.zone) && trusted(m) }
+	if spread = r.spreads.get(hash); spread > 0 {
+		copies := p.caching.top(hash, int(spread), func(m *member) bool { return m.zone == r.options.Zone && promising(m) })
+		drawn := len(copies)
+		if drawn == 0 { // the reader's zone is slow, or does not cache
+			copies, drawn = p.caching.top(hash, int(spread)*p.zones, promising), int(spread)
+		}
+		if len(copies) > 0 {
+			return copies[r.options.Random.IntN(len(copies))], uint8(min(drawn, len(copies)))
+		}
+	}
+	for _, eligible := range []func(*member) bool{promising, trusted, untried} {
+		for _, among := range []members{p.caching, newest.caching, newest.all} {
+			if node = among.best(hash, eligible); node != nil {
+				return node, 0
+			}
+		}
+	}
+	return nil, 0
+}

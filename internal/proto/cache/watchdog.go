@@ -1,0 +1,148 @@
+package cache
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/shoal-fs/shoal/internal/base/clock"
+	"github.com/shoal-fs/shoal/internal/base/wire"
+)
+
+const (
+	// A call that has taken pingAfter gets its node pinged, and again each pingEvery.
+	pingAfter = 40 * time.Millisecond
+	pingEvery = 200 * time.Millisecond
+	// A call is given up when a ping has taken pingPatience, or itself callPatience.
+	pingPatience = 150 * time.Millisecond
+	callPatience = 3 * time.Second
+
+	pingTimeout  = 5 * time.Second
+	watchedNodes = 4096
+)
+
+// watchdog gives up calls to nodes that have gone silent, and remembers them until they answer again. A cold fetch is
+// slow too, but its node still answers pings, so it is left to finish.
+type watchdog struct {
+	ctx      context.Context // of its pings, which also end when the client is closed
+	client   *wire.Client
+	suspects atomic.Int32
+
+	mu    sync.Mutex // guards nodes and their fields
+	nodes map[string]*watched
+}
+
+type watched struct {
+	suspect  bool
+	ping     chan struct{} // closed when the running ping ends; nil if there is none
+	pingedAt time.Time     // when the last one ended
+}
+
+func newWatchdog(ctx context.Context, client *wire.Client) *watchdog {
+	return &watchdog{ctx: ctx, client: client, nodes: map[string]*watched{}}
+}
+
+// call runs a call to addr. Both patiences are multiplied by stretch, so that a caller who is slow itself gets through.
+func (w *watchdog) call(ctx context.Context, addr string, stretch int, call func(context.Context) error) error {
+	ctx, giveUp := context.WithCancelCause(ctx)
+	defer giveUp(nil)
+	watching := time.AfterFunc(pingAfter, func() {
+		ctx, cancel := context.WithTimeout(ctx, callPatience*time.Duration(stretch))
+		defer cancel()
+		for ctx.Err() == nil {
+			if w.silent(ctx, addr, pingPatience*time.Duration(stretch)) {
+				giveUp(wire.Errorf(wire.Unreachable, "cache node %s does not answer", addr))
+			}
+			_ = clock.Sleep(ctx, pingEvery) // the loop sees ctx end
+		}
+		giveUp(wire.Errorf(wire.Busy, "cache node %s is taking too long", addr))
+	})
+	defer watching.Stop()
+	err := call(ctx)
+	if wire.Is(err, wire.Unreachable) {
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		w.mark(w.node(addr), true)
+	}
+	return err
+}
+
+func (w *watchdog) silent(ctx context.Context, addr string, patience time.Duration) bool {
+	w.mu.Lock()
+	node := w.node(addr)
+	ping := w.startPing(addr, node)
+	w.mu.Unlock()
+	if ping == nil {
+		return false
+	}
+	select {
+	case <-ping:
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		return node.suspect
+	case <-time.After(patience):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+// trusts reports whether addr answered when last tried. If it did not, it is pinged in the background.
+func (w *watchdog) trusts(addr string) bool {
+	if w.suspects.Load() == 0 {
+		return true
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	node := w.nodes[addr]
+	if node == nil || !node.suspect {
+		return true
+	}
+	w.startPing(addr, node)
+	return false
+}
+
+// startPing returns the channel of the running ping, or nil if one has just ended. It and what follows need mu.
+func (w *watchdog) startPing(addr string, node *watched) <-chan struct{} {
+	if node.ping == nil && time.Since(node.pingedAt) >= pingEvery/2 {
+		node.ping = make(chan struct{})
+		go func() {
+			ctx, cancel := context.WithTimeout(w.ctx, pingTimeout)
+			defer cancel()
+			_, _, err := pingMethod.Call(ctx, w.client, addr, &wire.Empty{})
+			w.mu.Lock()
+			defer w.mu.Unlock()
+			w.mark(node, err != nil && !wire.Is(err, wire.Busy))
+			close(node.ping)
+			node.ping, node.pingedAt = nil, time.Now()
+		}()
+	}
+	return node.ping
+}
+
+func (w *watchdog) node(addr string) *watched {
+	if w.nodes[addr] == nil {
+		for old, node := range w.nodes {
+			if len(w.nodes) < watchedNodes {
+				break
+			}
+			if node.ping == nil {
+				w.mark(node, false)
+				delete(w.nodes, old)
+			}
+		}
+		w.nodes[addr] = &watched{}
+	}
+	return w.nodes[addr]
+}
+
+func (w *watchdog) mark(node *watched, suspect bool) {
+	switch {
+	case suspect && !node.suspect:
+		w.suspects.Add(1)
+	case !suspect && node.suspect:
+		w.suspects.Add(-1)
+	}
+	node.suspect = suspect
+}

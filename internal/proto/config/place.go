@@ -1,0 +1,94 @@
+package config
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/shoal-fs/shoal/internal/base/bucket"
+	"github.com/shoal-fs/shoal/internal/base/ident"
+)
+
+// WatermarksPrefix begins the key of the object that package watermark keeps.
+const WatermarksPrefix = "watermarks/"
+
+// ErrMissing means that the bucket holds a file system's objects, but not its configuration.
+var ErrMissing = errors.New("the bucket holds a Shoal file system whose configuration is missing: put the newest version of object " +
+	Key + " back, or run `shoal salvage`")
+
+// ShardPrefix begins the keys of a shard's packs and runs. It leads with a hash, because an object store limits and
+// splits its keys by their first characters.
+func ShardPrefix(shard ident.Shard) string {
+	return fmt.Sprintf("%04x-%04d/", xxh3.Hash(binary.BigEndian.AppendUint16(nil, uint16(shard)))>>48, shard)
+}
+
+// treePrefixes has, in order, each prefix under which only a file system that has run keeps objects.
+var treePrefixes = sync.OnceValue(func() []string {
+	prefixes := []string{WatermarksPrefix}
+	for shard := range ident.Shard(ident.MaxShards) {
+		prefixes = append(prefixes, ShardPrefix(shard))
+	}
+	slices.Sort(prefixes)
+	return prefixes
+})
+
+// UsedPrefixes yields, in order, the ShardPrefix of each shard that has an object, and WatermarksPrefix if that has one.
+// It skips all other keys, so an empty place costs one request, and none costs more than one for each prefix.
+func (s *Store) UsedPrefixes(ctx context.Context, yield func(prefix string) bool) error {
+	for rest := treePrefixes(); len(rest) > 0; {
+		page, more, err := s.List(ctx, "", rest[0])
+		if err != nil {
+			return err
+		}
+		for _, object := range page {
+			for len(rest) > 0 && rest[0] < object.Key {
+				if strings.HasPrefix(object.Key, rest[0]) && !yield(rest[0]) {
+					return nil
+				}
+				rest = rest[1:]
+			}
+		}
+		if !more {
+			break
+		}
+	}
+	return nil
+}
+
+// List returns one page of a listing. It fails with ErrUnreachable or the end of ctx.
+func (s *Store) List(ctx context.Context, prefix, after string) (page []bucket.Object, more bool, err error) {
+	for try := 1; ; try++ {
+		once, cancel := context.WithTimeout(ctx, requestTimeout)
+		page, more, err = s.bucket.List(once, prefix, after)
+		if cancel(); err == nil {
+			return page, more, nil
+		}
+		if err := s.pause(ctx, try, err); err != nil {
+			return nil, false, err
+		}
+	}
+}
+
+// whyAbsent tells an empty place from one whose configuration has been deleted.
+func (s *Store) whyAbsent(ctx context.Context) error {
+	why := ErrUnformatted
+	err := s.UsedPrefixes(ctx, func(string) bool {
+		why = ErrMissing
+		return false
+	})
+	if err != nil {
+		return err
+	}
+	return why
+}
+
+// Replace stores c in the place of a configuration that is missing. It fails with ErrSuperseded if one is there.
+func (s *Store) Replace(ctx context.Context, c *Config) (Stored, error) {
+	return s.write(ctx, 0, c, bucket.Condition{Absent: true})
+}

@@ -1,0 +1,240 @@
+package fsop
+
+import (
+	"syscall"
+	"time"
+
+	"github.com/shoal-fs/shoal/internal/base/ident"
+)
+
+//go:generate go tool msgp -io=false -tests=false
+//msgp:vartuple Ticket Change Result Create Link Remove Rename SetAttr Write Allocate SetXattr Lock SetLock
+//msgp:vartuple TestLockRequest TestLockReply OwnLocksReply WatchLocksRequest CloseCheck LingeringRead
+//msgp:limit arrays:65536
+
+// KeepRepliesFor is the least time for which a shard keeps a reply, by any clock.
+const KeepRepliesFor = 10 * time.Minute
+
+// Fenced refuses a change whose Fence has ended, and a write-back whose lease is closed. Programs get EIO.
+const Fenced = syscall.EIDRM
+
+// Ticket makes a change take effect exactly once, however often it is sent. A shard keeps the latest reply of each
+// slot, so a client has one change in flight on a slot, and raises Seq for the next.
+type Ticket struct {
+	Client ident.Client
+	Slot   uint16 // below MaxSlots
+	Seq    uint64
+	// Since is any position of the shard at which the client knows that the change had not been made, or zero. A shard
+	// that has dropped replies newer than Since, and has none for the slot, answers with Result.Forgotten.
+	Since ident.Pos
+	// Retry is set once a try has ended without an answer. The shard then records even a refusal, so that the lost
+	// try cannot take effect later.
+	Retry bool
+}
+
+// Change is one change to the tree. Exactly one operation is set.
+type Change struct {
+	Ticket Ticket
+	User   User
+
+	Write    *Write
+	Create   *Create
+	Link     *Link
+	Remove   *Remove
+	Rename   *Rename
+	SetAttr  *SetAttr
+	Allocate *Allocate
+	SetXattr *SetXattr
+	SetLock  *SetLock
+
+	LeaseWrites *LeaseWrites
+
+	// Fence, unless zero, is the Since of the locks that the client believes it has on the subject.
+	Fence ident.Pos
+
+	// Surrendered are keys that the client does not use until the change is over, so that the owner need not revoke them from it.
+	Surrendered []Key
+
+	// Began, unless zero, is a Version of the subject from when the descriptor began to be used for changes.
+	Began ident.Pos
+}
+
+// Result is the reply to a Change.
+type Result struct {
+	// Pos is a committed position of the shard, for Ticket.Since.
+	Pos ident.Pos
+	// Forgotten means that nothing was done because Ticket.Since was too old. The client sends the change again with
+	// Pos if it has never set Retry, or first sent the change less than KeepRepliesFor ago. Otherwise it cannot know
+	// the outcome.
+	Forgotten bool
+	// Attr is the inode after Write, Create, Link, SetAttr or Allocate. It is not leased.
+	Attr Attr
+	// Offset is where a Write put its bytes.
+	Offset uint64
+	// Token is the Since of the client's locks after a SetLock, or the grant after LeaseWrites.
+	Token ident.Pos
+	// Spoilt is set after LeaseWrites if the client has a lock on the file that is.
+	Spoilt bool
+}
+
+// Create makes an inode of any type under a new name, or fails with EEXIST.
+type Create struct {
+	Dir    ident.Ino
+	Name   string
+	Mode   uint32 // type and permissions, with the umask applied
+	Rdev   uint32
+	Target string // of a symbolic link
+	// Small is the client's guess that a regular file will stay small, and so belongs on its directory's shard.
+	Small bool
+	// InTurn says that the client has closed the last file that it made.
+	InTurn bool
+	// Unnamed makes a regular file with no Name, as O_TMPFILE does. It lasts while it is open, or once a Link has named it.
+	Unnamed bool
+}
+
+// Link gives an inode another name.
+type Link struct {
+	Dir  ident.Ino
+	Name string
+	Ino  ident.Ino
+}
+
+// Remove is unlink, or rmdir.
+type Remove struct {
+	Dir   ident.Ino
+	Name  string
+	IsDir bool
+	// Only, unless zero, is the inode that the name must stand for. Otherwise the change fails with ESTALE.
+	Only ident.Ino
+}
+
+// Rename is renameat2.
+type Rename struct {
+	Dir       ident.Ino
+	Name      string
+	NewDir    ident.Ino
+	NewName   string
+	NoReplace bool
+	Exchange  bool
+	// Replaces, unless zero, is the inode that NewName must stand for. Otherwise the change fails with ESTALE.
+	Replaces ident.Ino
+}
+
+// SetAttr changes the attributes that are not nil.
+type SetAttr struct {
+	Ino                ident.Ino
+	Mode               *uint32
+	UID, GID           *uint32
+	Size               *uint64
+	Atime, Mtime       *Time
+	AtimeNow, MtimeNow bool
+	// Opened is set if Size comes through a descriptor open for writing, which later changes of mode do not affect.
+	Opened bool
+}
+
+// Write writes the request's payload, of at most MaxIO bytes, through a descriptor open for writing.
+type Write struct {
+	Ino    ident.Ino
+	Offset uint64
+	Append bool   // the owner picks the offset
+	Sum    uint32 // chunk.Sum of the payload
+	// Grant, unless zero, makes this a write-back under that write lease. It does not grow the file.
+	Grant ident.Pos
+}
+
+// Allocate is fallocate. Nothing is reserved, since the bucket has no end.
+type Allocate struct {
+	Ino            ident.Ino
+	Offset, Length uint64
+	Zero           bool // the range reads as zeros afterwards
+	KeepSize       bool
+}
+
+// SetXattr sets or removes an extended attribute.
+type SetXattr struct {
+	Ino ident.Ino
+	Xattr
+	Remove      bool
+	OnlyCreate  bool
+	OnlyReplace bool
+}
+
+// LockType is the strength of a file lock.
+type LockType uint8
+
+const (
+	// Unlocked is no lock.
+	Unlocked LockType = iota
+	// Shared locks may overlap each other.
+	Shared
+	// Exclusive locks overlap no other owner's.
+	Exclusive
+)
+
+// Lock is a fcntl lock on a range, or a flock on a whole file. The two kinds ignore each other.
+type Lock struct {
+	Client      ident.Client
+	Owner       uint64 // within the client
+	Flock       bool
+	Type        LockType
+	First, Last uint64 // inclusive
+	PID         uint32
+	Via         uint64 // the client's open file through which it was taken
+	// Since is the position from which the client has had some lock on the inode without a break. The owner sets it.
+	Since ident.Pos
+	// Lingers is set if the client hears of a close only a moment after it, and answers checks.
+	Lingers bool
+	// Spoilt is set by the owner on all of a file's locks, from when stores that were made under one may have been lost
+	// until none is left. The locks hold as before, but the file must not be mapped for writing under them.
+	Spoilt bool
+}
+
+// SetLock takes, changes or gives up a lock, or fails with EAGAIN. Lock.Client is taken from the ticket.
+// Where only silent clients are in the way, they lose all their locks on the inode.
+type SetLock struct {
+	Ino  ident.Ino
+	Lock Lock
+	// Waits is set if the caller would wait for the lock. It then also fails while an earlier waiter could have it.
+	Waits bool
+}
+
+// TestLockRequest asks for a lock that conflicts with Lock. The owner waits up to Wait for there to be none.
+// It breaks silent clients' locks as SetLock does, since programs rely on the answer. Without a Wait,
+// it reports a lock that Lingers only after a check.
+type TestLockRequest struct {
+	Ino  ident.Ino
+	Lock Lock
+	Wait time.Duration
+}
+
+// TestLockReply has a conflicting lock, or one of type Unlocked.
+type TestLockReply struct {
+	Conflict Lock
+}
+
+// OwnLocksReply has the locks that the client which asked holds on an inode.
+type OwnLocksReply struct {
+	Locks []Lock
+}
+
+// CloseCheck asks a client to give up the locks of all files that its programs have closed by now. One with no Number
+// asks nothing.
+type CloseCheck struct {
+	Epoch  ident.Epoch // of the owner
+	Number uint64
+	// Reads is set in an answer. They were still under way, and each may be keeping a closed file's locks.
+	Reads []LingeringRead
+}
+
+// LingeringRead is a read that the kernel makes by itself, through a file that may have locks.
+type LingeringRead struct {
+	Ino ident.Ino
+	ID  uint64
+}
+
+// WatchLocksRequest waits for the shard's next CloseCheck.
+type WatchLocksRequest struct {
+	Client   ident.Client
+	Shard    ident.Shard
+	Answered CloseCheck
+}

@@ -1,0 +1,73 @@
+package fsop
+
+import (
+	"github.com/shoal-fs/shoal/internal/base/creds"
+	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/base/wire"
+	"github.com/shoal-fs/shoal/internal/proto/chunk"
+)
+
+// The calls that an owner answers. Each goes to the shard of the first inode that it names.
+var (
+	Lookup   = wire.Method[LookupRequest, LookupReply]{ID: 200, Name: "lookup", Role: creds.ReadOnly, Prompt: true}
+	Stat     = wire.Method[InodeRequest, StatReply]{ID: 201, Name: "stat", Role: creds.ReadOnly, Prompt: true}
+	List     = wire.Method[ListRequest, ListReply]{ID: 202, Name: "list", Role: creds.ReadOnly, Lane: wire.Bulk}
+	Chunks   = wire.Method[ChunksRequest, ChunksReply]{ID: 203, Name: "chunks", Role: creds.ReadOnly, Prompt: true}
+	Xattrs   = wire.Method[InodeRequest, XattrsReply]{ID: 204, Name: "xattrs", Role: creds.ReadOnly, Lane: wire.Bulk}
+	Read     = wire.Method[ReadRequest, ReadReply]{ID: 205, Name: "read", Role: creds.ReadOnly, Lane: wire.Bulk}
+	Keep     = wire.Method[KeepRequest, KeepReply]{ID: 206, Name: "keep", Role: creds.ReadOnly}
+	TestLock = wire.Method[TestLockRequest, TestLockReply]{ID: 207, Name: "test-lock", Role: creds.ReadOnly}
+	OwnLocks = wire.Method[InodeRequest, OwnLocksReply]{ID: 233, Name: "own-locks", Role: creds.ReadOnly}
+
+	// WatchLocks is a long poll of a client whose locks linger.
+	WatchLocks = wire.Method[WatchLocksRequest, CloseCheck]{ID: 235, Name: "watch-locks", Role: creds.ReadOnly, Lingers: true}
+
+	// Locate is how a cache finds a chunk. It fails with wire.Stale if the chunk has another version now.
+	Locate = wire.Method[chunk.Name, LocateReply]{ID: 208, Name: "locate", Role: creds.ReadOnly, Lane: wire.Bulk}
+	// ReadFresh spares a file's first readers the way through a cache node.
+	ReadFresh = wire.Method[FreshRequest, FreshReply]{ID: 211, Name: "read-fresh", Role: creds.ReadOnly, Lane: wire.Bulk}
+
+	// Apply makes any change but a Write. The owner lets a read-only client set only shared locks.
+	Apply = wire.Method[Change, Reply]{ID: 209, Name: "change", Role: creds.ReadOnly, Prompt: true}
+	// ApplyWrite makes a Write. It waits while the journal is too full.
+	ApplyWrite = wire.Method[Change, Reply]{ID: 210, Name: "write", Role: creds.Client, Lane: wire.Bulk, Prompt: true, Queues: true}
+)
+
+// Subject returns the inode whose shard takes the change, or zero unless exactly one operation is set.
+func (c *Change) Subject() (subject ident.Ino) {
+	operations := 0
+	if c.Write != nil {
+		subject, operations = c.Write.Ino, operations+1
+	}
+	if c.Create != nil {
+		subject, operations = c.Create.Dir, operations+1
+	}
+	if c.Link != nil {
+		subject, operations = c.Link.Dir, operations+1
+	}
+	if c.Remove != nil {
+		subject, operations = c.Remove.Dir, operations+1
+	}
+	if c.Rename != nil {
+		subject, operations = c.Rename.Dir, operations+1
+	}
+	if c.SetAttr != nil {
+		subject, operations = c.SetAttr.Ino, operations+1
+	}
+	if c.Allocate != nil {
+		subject, operations = c.Allocate.Ino, operations+1
+	}
+	if c.SetXattr != nil {
+		subject, operations = c.SetXattr.Ino, operations+1
+	}
+	if c.SetLock != nil {
+		subject, operations = c.SetLock.Ino, operations+1
+	}
+	if c.LeaseWrites != nil {
+		subject, operations = c.LeaseWrites.Ino, operations+1
+	}
+	if operations != 1 {
+		return 0
+	}
+	return subject
+}

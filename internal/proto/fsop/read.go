@@ -1,0 +1,142 @@
+package fsop
+
+import (
+	"time"
+
+	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/proto/chunk"
+)
+
+//go:generate go tool msgp -io=false -tests=false
+//msgp:vartuple LookupRequest LookupReply InodeRequest StatReply ListRequest ListReply ChunksRequest ChunksReply
+//msgp:vartuple XattrsReply ReadRequest ReadReply FreshRequest FreshReply LocateReply KeepRequest KeepReply
+//msgp:limit arrays:65536
+
+// In every request here, Holder is the client that wants leases, or zero for none. An inode that has been purged, or
+// a directory that has been removed and purged, gives ESTALE.
+
+// LookupRequest asks what a name stands for.
+type LookupRequest struct {
+	Holder ident.Client
+	Dir    ident.Ino
+	Name   string
+	// Impatient asks for EAGAIN in place of a wait for a transaction that is changing the name.
+	Impatient bool
+}
+
+// LookupReply may grant the name, the directory's KindAccess and the inode's KindAttr.
+type LookupReply struct {
+	Entry Entry
+	Inode *Inode // if the entry's inode is on the directory's shard
+	Dir   Attr
+	Grant Grant
+}
+
+// InodeRequest asks about one inode.
+type InodeRequest struct {
+	Holder ident.Client
+	Ino    ident.Ino
+	Data   bool // the holder is reading the file, which recalls another client's write lease
+}
+
+// StatReply may grant KindAttr, KindAccess of a directory, and KindData if that was asked for.
+type StatReply struct {
+	Inode Inode
+	Grant Grant
+}
+
+// ListRequest asks for the entries with a cookie above After.
+type ListRequest struct {
+	Holder ident.Client
+	Dir    ident.Ino
+	After  Cookie
+	Limit  uint32 // at most MaxDirPage
+	Inodes bool   // also send the inodes that are on this shard
+}
+
+// ListReply may grant KindListing, the directory's KindAttr and KindAccess, and KindAttr of the inodes sent.
+// Pages with the same Dir.DataVersion are parts of one listing.
+type ListReply struct {
+	Entries []DirEntry
+	More    bool
+	Dir     Attr
+	Grant   Grant
+}
+
+// ChunksRequest asks for the chunks whose index divided by ChunksPerPage is Page.
+type ChunksRequest struct {
+	Holder ident.Client
+	Ino    ident.Ino
+	Page   uint64
+	// Onward asks for the next ChunksPerPage chunks from the start of that page, however far they lie.
+	Onward bool
+}
+
+// ChunksReply may grant KindAttr.
+type ChunksReply struct {
+	Attr   Attr
+	Chunks []ChunkRef
+	Grant  Grant
+}
+
+// XattrsReply has all of an inode's extended attributes, and may grant KindAttr.
+type XattrsReply struct {
+	Attr   Attr
+	Xattrs []Xattr
+	Grant  Grant
+}
+
+// ReadRequest asks the owner itself for bytes of the current version. It is for files that are changing, whose chunk
+// names would be outdated before a cache had fetched them.
+type ReadRequest struct {
+	Ino    ident.Ino
+	Offset uint64
+	Length uint32       // at most MaxIO
+	Reader ident.Client // whose own write lease is not recalled
+}
+
+// ReadReply comes with the bytes as its payload, fewer only at the end of the file.
+type ReadReply struct {
+	Attr Attr
+	Sum  uint32 // chunk.Sum of the payload
+}
+
+// FreshRequest asks the owner for bytes of a chunk that only its log has. The owner answers wire.Stale if the chunk has
+// been flushed or replaced.
+type FreshRequest struct {
+	Name           chunk.Name
+	Offset, Length uint32 // within the chunk's length, and at most MaxIO
+}
+
+// FreshReply comes with the bytes as its payload.
+type FreshReply struct {
+	Sum uint32 // chunk.Sum of the payload
+}
+
+// LocateReply says where a pack holds a chunk. If the chunk is not yet in a pack, Location is zero and the payload is
+// the whole chunk as a chunk.Summed.
+type LocateReply struct {
+	Location chunk.Location
+}
+
+const (
+	// KeepOpenFor is how long an unlinked inode outlasts its unlinking and the last Keep that named it.
+	KeepOpenFor = 2 * time.Minute
+	// KeepSilentFor is the least time for which it stays, as space allows, while a client that may have it open is silent.
+	KeepSilentFor = 24 * time.Hour
+	// KeepLocksFor is how long after a client's last Keep or lock request for an inode a rival can break its locks.
+	KeepLocksFor = 10 * time.Second
+)
+
+// KeepRequest tells a shard which of its inodes a client still uses. It also keeps the client's locks there.
+type KeepRequest struct {
+	Client ident.Client
+	Shard  ident.Shard
+	Open   []ident.Ino
+	Locked []ident.Ino
+}
+
+// KeepReply lists those of Locked on which the client has no lock.
+type KeepReply struct {
+	Unlocked []ident.Ino
+}

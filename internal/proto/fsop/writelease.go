@@ -1,0 +1,59 @@
+package fsop
+
+import (
+	"github.com/shoal-fs/shoal/internal/base/clock"
+	"github.com/shoal-fs/shoal/internal/base/creds"
+	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/base/wire"
+)
+
+//go:generate go tool msgp -io=false -tests=false
+//msgp:vartuple LeaseWrites WriteLease RenewWritesRequest RenewWritesReply
+
+// WriteLeaseTerm is how long after its last renewal arrived a write lease can be closed without its holder.
+const WriteLeaseTerm = clock.LeaseTerm
+
+// The calls of a write lease's holder.
+var (
+	// WriteBack makes a Write that has a Grant. It has a budget of its own, since other writes wait for it.
+	WriteBack = wire.Method[Change, Reply]{ID: 230, Name: "write-back", Role: creds.Client, Lane: wire.Bulk, Prompt: true, Queues: true}
+	// RenewWrites keeps a write lease. The owner delays the reply for half a second, unless it has news.
+	RenewWrites = wire.Method[RenewWritesRequest, RenewWritesReply]{ID: 231, Name: "renew-writes", Role: creds.Client}
+	// ReleaseWrites closes a write lease, if it is still open.
+	ReleaseWrites = wire.Method[WriteLease, wire.Empty]{ID: 232, Name: "release-writes", Role: creds.Client}
+	// AbandonWrites is ReleaseWrites for a holder that has lost some of its stores.
+	AbandonWrites = wire.Method[WriteLease, wire.Empty]{ID: 239, Name: "abandon-writes", Role: creds.Client}
+)
+
+// LeaseWrites asks for the sole right to a regular file's bytes, so that the client may change them in its own memory
+// and write them back later. Result.Token is the grant. A client that has the lease already gets the same grant.
+type LeaseWrites struct {
+	Ino ident.Ino
+	// Unmapped promises that no store is made under the lease, until it has been asked for again without this.
+	Unmapped bool
+	// Grant, unless zero, is the only lease that is wanted. If that is closed, the result has no Token.
+	Grant ident.Pos
+}
+
+// WriteLease names one grant of a write lease.
+type WriteLease struct {
+	Client ident.Client
+	Ino    ident.Ino
+	Grant  ident.Pos
+}
+
+// RenewWritesRequest renews a write lease for WriteLeaseTerm from when it was sent.
+type RenewWritesRequest struct {
+	Lease WriteLease
+	// Recalled is set once the holder knows of a recall, which is then no news.
+	Recalled bool
+	// AtOnce asks for a reply without delay.
+	AtOnce bool
+}
+
+// RenewWritesReply says what has become of a write lease.
+type RenewWritesReply struct {
+	Recalled bool // another client waits for the file
+	Closed   bool // nothing was renewed
+	Stalled  bool // writes that have arrived are waiting at the owner's node
+}

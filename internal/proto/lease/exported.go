@@ -1,0 +1,44 @@
+package lease
+
+import (
+	"time"
+
+	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/proto/fsop"
+)
+
+//go:generate go tool msgp -io=false -tests=false -unexported
+//msgp:vartuple exported exportedTerm exportedKey missedHolder
+//msgp:limit arrays:1048576
+
+// exportVersion is the first byte of an exported table.
+const exportVersion = 1
+
+// slot numbers a holder within one table. Slots are dense, which keeps holder sets small.
+type slot uint16
+
+type exported struct {
+	Terms  []exportedTerm // by slot; Holder is zero for a free one
+	Keys   []exportedKey
+	Missed []missedHolder
+}
+
+type exportedTerm struct {
+	Holder ident.Client
+	Term   fsop.Term     // zero for a holder that only keeps its slot
+	For    time.Duration // negative once the lease has run out
+	Quiet  time.Duration // for how long the holder has been missed, or zero if it is not expected
+}
+
+type missedHolder struct {
+	Holder ident.Client
+	Quiet  time.Duration
+	Untold bool
+	By     ident.Pos
+}
+
+type exportedKey struct {
+	Key  fsop.Key
+	Few  []slot
+	Bits []uint64
+}

@@ -1,0 +1,186 @@
+package lease
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/shoal-fs/shoal/internal/base/clock"
+	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/base/wire"
+	"github.com/shoal-fs/shoal/internal/proto/fsop"
+)
+
+// Open starts to give leases on a shard, and closes any earlier table of it. ownerLease must not block or take locks.
+// inherited comes from the previous owner's Export. Without it, every earlier lease must run out before a change is made.
+func (g *Grantor) Open(shard ident.Shard, ownerLease func() clock.Instant, inherited []byte) (*Table, error) {
+	state, err := decodeExported(inherited)
+	if err != nil {
+		return nil, fmt.Errorf("leases of shard %d: %w", shard, err)
+	}
+	t := &Table{
+		grantor: g, shard: shard, ownerLease: ownerLease, opened: g.clock.Now(),
+		members:  make([]member, len(state.Terms)),
+		sets:     newHolderSets(state.Keys),
+		absent:   map[*session]slot{},
+		recalls:  map[*Recall]struct{}{},
+		recalled: map[fsop.Key]*Recall{},
+		untold:   map[ident.Client]untold{},
+	}
+	t.inheritMissed(state.Missed)
+	earlier, err := t.inherit(state.Terms)
+	if err != nil {
+		t.Close()
+		return nil, err
+	}
+	if len(inherited) == 0 { // once it has its seat, so that each holder shows either here or to Expect
+		t.mu.Lock()
+		g.eachAwaited(func(s *session, _ clock.Instant) { t.loseTrack(s) })
+		t.mu.Unlock()
+	}
+	if earlier != nil {
+		earlier.Close()
+	}
+	return t, nil
+}
+
+// inherit seats the table and begins its terms. Only then does it take the earlier table's place before heartbeats.
+func (t *Table) inherit(terms []exportedTerm) (earlier *Table, _ error) {
+	g := t.grantor
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	g.mu.Lock()
+	if t.seat = slices.Index(g.seats, nil); t.seat < 0 {
+		t.seat, g.seats = len(g.seats), append(g.seats, nil)
+	}
+	g.seats[t.seat] = t
+	g.mu.Unlock()
+	if g.closed.Err() != nil {
+		return nil, wire.Errorf(wire.NotOwner, "this node is closing")
+	}
+	now := g.clock.Now()
+	for at, carried := range terms {
+		if carried.Holder != 0 {
+			if err := t.carryOn(carried, slot(at), now); err != nil {
+				return nil, err
+			}
+		}
+		if t.members[at].session == nil && t.members[at].absent == nil {
+			t.free = append(t.free, slot(at))
+		}
+	}
+	t.reweigh()
+	g.places[t.shard].forward.Store(nil)
+	return g.places[t.shard].table.Swap(t), nil
+}
+
+func (t *Table) carryOn(carried exportedTerm, at slot, now clock.Instant) error {
+	s := t.grantor.lockSession(carried.Holder, now)
+	if s == nil {
+		return wire.Errorf(wire.Busy, "shard %d would bring this node over %d lease holders", t.shard, maxHolders)
+	}
+	defer s.mu.Unlock()
+	if _, kept := t.absent[s]; kept || s.term(t) != nil {
+		return fmt.Errorf("leases of shard %d: damaged in the handoff: holder %v has two slots", t.shard, carried.Holder)
+	}
+	if !RuleCarryExpiries.Kept() {
+		carried.For = 0
+	}
+	switch s.inherit(carried.Quiet, now); {
+	case s.left:
+	case carried.Term == 0:
+		t.keepSlot(s, at)
+	default:
+		t.begin(s, term{id: carried.Term, until: now.Add(carried.For), slot: at})
+	}
+	return nil
+}
+
+func decodeExported(data []byte) (state exported, err error) {
+	if len(data) == 0 {
+		return state, nil
+	}
+	if data[0] != exportVersion {
+		return state, fmt.Errorf("handed over in format %d, and this node reads only format %d", data[0], exportVersion)
+	}
+	if _, err := state.UnmarshalMsg(data[1:]); err != nil {
+		return state, fmt.Errorf("damaged in the handoff: %w", err)
+	}
+	if len(state.Terms) > maxHolders {
+		return state, fmt.Errorf("%d holders handed over, and there are at most %d", len(state.Terms), maxHolders)
+	}
+	return state, nil
+}
+
+// Successor is the node that a table is handed to.
+type Successor struct {
+	Addr string
+	// Pollers need not be told of it. They come from its Grantor.
+	Pollers []ident.Client
+}
+
+// Pollers returns, in order, the holders that have a poll waiting here. They go on polling while they have any lease.
+func (g *Grantor) Pollers() []ident.Client {
+	g.mu.RLock()
+	defer g.mu.RUnlock()
+	pollers := make([]ident.Client, 0, len(g.sessions))
+	for holder, s := range g.sessions {
+		s.mu.Lock()
+		if s.wake != nil {
+			pollers = append(pollers, holder)
+		}
+		s.mu.Unlock()
+	}
+	slices.Sort(pollers)
+	return pollers
+}
+
+// Export ends grants and renewals for good, tells holders to poll the successor, and returns what its Open needs.
+// The table must be Quiet. If it has already stopped, the result is one that Open refuses.
+func (t *Table) Export(successor Successor) []byte {
+	state, sets, ok := t.handOver(successor)
+	if !ok {
+		return []byte{exportVersion}
+	}
+	state.Keys = sets.export()
+	data, err := state.MarshalMsg([]byte{exportVersion})
+	if err != nil {
+		panic(err) // plain fields always encode
+	}
+	return data
+}
+
+func (t *Table) handOver(successor Successor) (state exported, sets holderSets, ok bool) {
+	g := t.grantor
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.stopped {
+		return state, sets, false
+	}
+	sets = t.sets
+	for r := range t.recalls {
+		if r.evicts > 0 {
+			r.eachOpen(func(n *notice) {
+				for _, key := range n.Keys {
+					sets.add(key, n.slot, t.tick)
+				}
+			})
+		}
+	}
+	t.stop()
+
+	to := &forward{successor.Addr, g.clock.Now()}
+	g.places[t.shard].forward.Store(to)
+	terms := make([]exportedTerm, len(t.members))
+	carry := func(s *session, held term) {
+		terms[held.slot] = exportedTerm{Holder: s.holder, Term: held.id, For: held.until.Sub(to.at), Quiet: s.quiet(to.at)}
+		if _, polls := slices.BinarySearch(successor.Pollers, s.holder); !polls && held.id != 0 && held.until > to.at {
+			g.tellToFollow(s, to)
+		}
+	}
+	if RuleExportEndsRenewals.Kept() {
+		t.vacate(carry)
+	} else {
+		t.eachTerm(func(s *session, held *term) { carry(s, *held) })
+	}
+	return exported{Terms: terms, Missed: t.exportMissed()}, sets, true
+}

@@ -1,0 +1,314 @@
+package lease
+
+import (
+	"context"
+	"time"
+
+	"github.com/shoal-fs/shoal/internal/base/clock"
+	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/base/wire"
+)
+
+const (
+	// idleAfter is how long a node's leases are renewed after the last use of any.
+	idleAfter = 20 * time.Second
+	// pollFor is how long a node is polled after the last sign that it counts this holder's lease as running.
+	pollFor = 2 * clock.LeaseTerm
+
+	// observerGrace is how long the next poll waits for the Observer, to take its confirmations along.
+	observerGrace = time.Millisecond
+
+	minRenewGap = 100 * time.Millisecond
+	minRetry    = 10 * time.Millisecond
+	maxRetry    = 500 * time.Millisecond
+)
+
+// link is a holder's tie to one node. It has a goroutine for polls and one for heartbeats, each only while needed.
+type link struct {
+	holder  *Holder
+	addr    string
+	tenures map[*Tenure]struct{}
+	arrived chan struct{} // a tenure has moved here
+
+	polling, renewing bool
+	pollUntil         clock.Instant
+	lastUse           clock.Instant
+}
+
+func (h *Holder) link(addr string) *link {
+	l := h.links[addr]
+	if l == nil {
+		l = &link{holder: h, addr: addr, tenures: map[*Tenure]struct{}{}, arrived: make(chan struct{}, 1)}
+		h.links[addr] = l
+	}
+	return l
+}
+
+func (l *link) keepPolling(now clock.Instant) {
+	l.pollUntil = max(l.pollUntil, now.Add(pollFor))
+	l.start(&l.polling, l.poll)
+}
+
+func (l *link) keepRenewing(lastUse clock.Instant) {
+	l.lastUse = max(l.lastUse, lastUse)
+	l.start(&l.renewing, l.renew)
+}
+
+func (l *link) start(running *bool, loop func()) {
+	if !*running && l.holder.life.Err() == nil {
+		*running = true
+		l.holder.running.Go(loop)
+	}
+}
+
+func (l *link) stopped(running *bool) {
+	*running = false
+	if !l.polling && !l.renewing && len(l.tenures) == 0 {
+		delete(l.holder.links, l.addr)
+	}
+}
+
+func (l *link) wantsPoll() bool {
+	h := l.holder
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if now := h.Clock.Now(); h.life.Err() == nil && (now < l.pollUntil || now < h.busyUntil && h.Routes.Has(l.addr)) {
+		return true
+	}
+	l.stopped(&l.polling)
+	return false
+}
+
+// afterFailedPoll returns how long to wait for the next. A node that has none of the holder's leases has probably
+// drained. Once it is out of the table too, thousands of holders need not dial it again.
+func (l *link) afterFailedPoll(usual time.Duration) time.Duration {
+	l.holder.mu.Lock()
+	defer l.holder.mu.Unlock()
+	switch {
+	case len(l.tenures) > 0 || l.lastUse == 0:
+		return usual
+	case !l.holder.Routes.Has(l.addr):
+		l.pollUntil = 0
+	}
+	return clock.LeaseTerm / 2
+}
+
+func (l *link) poll() {
+	h := l.holder
+	req := pollRequest{Holder: h.ID, TakesRepeats: true}
+	defer l.rest()
+	for retry := minRetry; l.wantsPoll(); {
+		req.Behind = h.Behind != nil && h.Behind()
+		ctx, cancel := context.WithTimeout(h.life, pollWait+clock.LeaseTerm)
+		reply, _, err := pollMethod.Call(ctx, h.Client, l.addr, new(req))
+		cancel()
+		if err != nil {
+			_ = clock.Sleep(h.life, l.afterFailedPoll(retry)) // wantsPoll sees the close
+			retry = min(2*retry, maxRetry)
+			continue
+		}
+		retry = minRetry
+		req = pollRequest{Holder: h.ID, Grantor: reply.Grantor, After: reply.Through, TakesRepeats: true}
+		for _, addr := range reply.Follow {
+			h.follow(addr, retellAfter)
+		}
+		for _, r := range reply.Revocations {
+			h.revoke(r.Keys)
+		}
+		req.Confirmed = l.observe(reply)
+	}
+}
+
+// observe passes revocations to the Observer, and returns the confirmations that are ready for the next poll.
+// The others go by themselves, which costs the node two more messages each.
+func (l *link) observe(reply *pollReply) (ready []confirmation) {
+	h := l.holder
+	if h.Observer == nil || len(reply.Revocations) == 0 {
+		for _, r := range reply.Revocations {
+			ready = append(ready, confirmation{ID: r.ID})
+		}
+		return ready
+	}
+	prompt := make(chan confirmation)
+	waiting, stop := context.WithTimeout(h.life, observerGrace)
+	defer stop()
+	for _, r := range reply.Revocations {
+		h.running.Go(func() {
+			h.tellObserver(r)
+			done := confirmation{ID: r.ID}
+			select {
+			case prompt <- done:
+			case <-waiting.Done():
+				l.confirm(reply.Grantor, done)
+			}
+		})
+	}
+	for len(ready) < len(reply.Revocations) && waiting.Err() == nil {
+		select {
+		case done := <-prompt:
+			ready = append(ready, done)
+		case <-waiting.Done():
+		}
+	}
+	return ready
+}
+
+func (l *link) confirm(grantor grantorID, done confirmation) {
+	h := l.holder
+	ctx, cancel := context.WithTimeout(h.life, clock.LeaseTerm)
+	defer cancel()
+	req := &pollRequest{Holder: h.ID, Grantor: grantor, Confirmed: []confirmation{done}}
+	for retry := minRetry; ; retry = min(2*retry, maxRetry) {
+		_, _, err := confirmMethod.Call(ctx, h.Client, l.addr, req)
+		if err == nil || clock.Sleep(ctx, retry) != nil {
+			return
+		}
+	}
+}
+
+func (l *link) renew() {
+	h := l.holder
+	for gap, relayed := l.nextGap(true); ; gap, relayed = l.nextGap(false) {
+		select {
+		case <-time.After(gap):
+		case <-l.arrived:
+			relayed = h.hasManyLinks()
+			_ = clock.Sleep(h.life, minRetry) // lets a batch gather, and slows a shard that two nodes pass back and forth
+		case <-h.life.Done():
+		}
+		tenures, req := l.heartbeat()
+		if req == nil {
+			return
+		}
+		reply, sent, err := l.send(req, relayed)
+		if err == nil && (len(reply.For) != len(tenures) || len(reply.Terms) != 0 && len(reply.Terms) != len(tenures)) {
+			err = wire.Errorf(wire.Invalid, "the reply to a heartbeat has the wrong length")
+		}
+		if err != nil {
+			l.seek(tenures)
+			continue
+		}
+		for _, m := range reply.Moved {
+			h.Routes.Hint(m.Shard, m.Addr)
+		}
+		l.seek(l.renewed(tenures, reply, sent))
+	}
+}
+
+func (h *Holder) hasManyLinks() bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return len(h.links) >= relayFrom
+}
+
+// send returns the reply to a heartbeat, and a moment before the node got it.
+func (l *link) send(req *renewRequest, relayed bool) (*renewReply, clock.Instant, error) {
+	h := l.holder
+	if sent := h.Clock.Now(); relayed {
+		if reply := h.post(l.addr, req); reply != nil {
+			return reply, sent, nil
+		}
+	}
+	sent := h.Clock.Now()
+	ctx, cancel := context.WithTimeout(h.life, clock.LeaseTerm)
+	defer cancel()
+	reply, _, err := renewMethod.Call(ctx, h.Client, l.addr, req)
+	return reply, sent, err
+}
+
+// nextGap returns the time to the next heartbeat: a third of the shortest lease that runs, or until the next parcel
+// if the holder has many nodes and the leases can wait. On waking from idleness, leases that have run out are resumed
+// at once.
+func (l *link) nextGap(waking bool) (gap time.Duration, relayed bool) {
+	h := l.holder
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	now, shortest := h.Clock.Now(), clock.LeaseTerm
+	for t := range l.tenures {
+		if left := clock.Instant(t.until.Load()).Sub(now); left > 0 {
+			shortest = min(shortest, left)
+		} else if waking {
+			return time.Nanosecond, false // not zero, for the reason in clock.Sleep
+		}
+	}
+	if len(h.links) >= relayFrom && shortest >= leastRelayedLease {
+		return parcelEvery - time.Duration((uint64(now)+uint64(h.ID)>>1)%uint64(parcelEvery)), true
+	}
+	return max(shortest/3, minRenewGap), false
+}
+
+// heartbeat returns the next request, or nil if the link has gone idle.
+func (l *link) heartbeat() ([]*Tenure, *renewRequest) {
+	h := l.holder
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	now := h.Clock.Now()
+	tenures := make([]*Tenure, 0, len(l.tenures))
+	req := &renewRequest{Holder: h.ID, Shards: make([]ident.Shard, 0, len(l.tenures))}
+	for t := range l.tenures {
+		if t.used.Swap(false) {
+			l.lastUse = now
+		}
+		tenures = append(tenures, t)
+		req.Shards = append(req.Shards, t.shard)
+		req.Digest = digestWith(req.Digest, t.term)
+	}
+	if len(tenures) == 0 || now.Sub(l.lastUse) > idleAfter {
+		l.stopped(&l.renewing)
+		return nil, nil
+	}
+	l.keepPolling(now)
+	h.busyUntil = now.Add(pollFor)
+	return tenures, req
+}
+
+// renewed applies a heartbeat's reply, and returns the tenures whose shards are not on the node.
+func (l *link) renewed(tenures []*Tenure, reply *renewReply, sent clock.Instant) (elsewhere []*Tenure) {
+	h := l.holder
+	var ended []ident.Shard
+	var extended []*Tenure
+	h.mu.Lock()
+	now := h.Clock.Now()
+	l.keepPolling(now)
+	for i, t := range tenures {
+		switch {
+		case t.Ended():
+		case reply.For[i] == notHere:
+			elsewhere = append(elsewhere, t)
+		case len(reply.Terms) == 0 || reply.Terms[i] == t.term:
+			if t.extend(sent.Add(time.Duration(reply.For[i])*renewUnit-clock.DriftMargin)) && h.Observer != nil {
+				extended = append(extended, t)
+			}
+		case clock.Instant(t.until.Load()) <= now:
+			t.end()
+			ended = append(ended, t.shard)
+		}
+	}
+	h.mu.Unlock()
+	h.report(ended, extended)
+	return elsewhere
+}
+
+// seek moves tenures that the node did not renew to wherever their shards are now thought to be. One that has run out
+// and is nowhere else is set aside, until a grant shows where its term goes on.
+func (l *link) seek(tenures []*Tenure) {
+	h := l.holder
+	for _, t := range tenures {
+		addr := h.Routes.Addr(t.shard)
+		h.mu.Lock()
+		switch now := h.Clock.Now(); {
+		case t.link != l:
+		case addr != l.addr && addr != "":
+			next := h.link(addr)
+			t.attach(next)
+			next.keepRenewing(l.lastUse)
+			select {
+			case next.arrived <- struct{}{}:
+			default:
+			}
+		case clock.Instant(t.until.Load()) <= now:
+			t.attach(nil)
+		}
+		h.mu.Unlock()
+	}
+}

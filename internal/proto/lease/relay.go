@@ -1,0 +1,189 @@
+package lease
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/shoal-fs/shoal/internal/base/calltrace"
+	"github.com/shoal-fs/shoal/internal/base/clock"
+	"github.com/shoal-fs/shoal/internal/base/creds"
+	"github.com/shoal-fs/shoal/internal/base/wire"
+	"github.com/shoal-fs/shoal/internal/proto/fsop"
+)
+
+// One heartbeat from each holder to each node would grow as their product. So a holder with many nodes sends all its
+// heartbeats to one of them in a parcel, and that relay sends each node those of all its holders together.
+//
+// A relay keeps no lease and decides nothing. The grantor answers as it would the holder, who counts from before the
+// parcel was sent, so a slow or dead relay costs only time. The holder then asks directly.
+const (
+	relayFrom   = 4 // nodes
+	parcelEvery = 750 * time.Millisecond
+	// leastRelayedLease leaves time for the next parcel to go astray, and for a direct heartbeat after that.
+	leastRelayedLease = 2 * time.Second
+
+	leastRelays, nodesPerRelay = 8, 4
+	// relayFor is how long a holder stays with one relay. Its first choice is among the few nodes that it used first.
+	relayFor = 5 * time.Second
+
+	parcelGathers  = 10 * time.Millisecond
+	batchGathers   = 100 * time.Millisecond
+	relayPatience  = 300 * time.Millisecond
+	parcelPatience = 450 * time.Millisecond
+)
+
+// parcel is heartbeats that travel together. Replies is set, or left nil, before done is closed.
+type parcel struct {
+	renewals
+	renewed
+	done chan struct{}
+}
+
+func (p *parcel) add(req *renewRequest) (index int) {
+	p.Requests = append(p.Requests, *req)
+	return len(p.Requests) - 1
+}
+
+func (p *parcel) deliver(ctx context.Context, method wire.Method[renewals, renewed], client *wire.Client, addr string) (ok bool) {
+	defer close(p.done)
+	ctx, cancel := context.WithTimeout(ctx, parcelPatience)
+	defer cancel()
+	answer, _, err := method.Call(ctx, client, addr, &p.renewals)
+	if ok = err == nil && len(answer.Replies) == len(p.Requests); ok {
+		p.renewed = *answer
+	}
+	return ok
+}
+
+// reply returns the reply to one request, or nil if there is none yet.
+func (p *parcel) reply(index int) *renewReply {
+	select {
+	case <-p.done:
+		if p.Replies != nil {
+			return p.Replies[index]
+		}
+	default:
+	}
+	return nil
+}
+
+// post sends a heartbeat through the holder's relay. The first of a parcel waits for the others, and sends it.
+func (h *Holder) post(addr string, req *renewRequest) *renewReply {
+	h.mu.Lock()
+	if h.parcel == nil {
+		h.parcel = &parcel{done: make(chan struct{})}
+	}
+	p := h.parcel
+	index := p.add(req)
+	p.Addrs = append(p.Addrs, addr)
+	h.mu.Unlock()
+	if index == 0 {
+		_ = clock.Sleep(h.life, parcelGathers) // the call sees the close
+		h.mu.Lock()
+		if now := h.Clock.Now(); h.links[h.relay] == nil || now > h.relayUntil {
+			h.relay, h.relayUntil = h.drawRelay(addr, now), now.Add(relayFor)
+		}
+		h.parcel = nil
+		relay := h.relay
+		h.mu.Unlock()
+		if !p.deliver(h.life, relayMethod, h.Client, relay) {
+			h.mu.Lock()
+			h.relay = ""
+			h.mu.Unlock()
+		}
+	}
+	<-p.done
+	return p.reply(index)
+}
+
+// drawRelay picks one of a few nodes that all holders agree on. Fewer would be too busy, and more would send small
+// batches. The caller holds mu.
+func (h *Holder) drawRelay(known string, now clock.Instant) string {
+	addrs := []string{known}
+	for addr, l := range h.links {
+		if addr != known && len(l.tenures) > 0 {
+			addrs = append(addrs, addr)
+		}
+	}
+	slices.SortFunc(addrs, func(a, b string) int { return cmp.Compare(xxh3.HashString(a), xxh3.HashString(b)) })
+	relays := min(len(addrs), max(leastRelays, len(addrs)/nodesPerRelay))
+	return addrs[digestWith(uint64(h.ID), fsop.Term(now))%uint64(relays)]
+}
+
+// Relay passes holders' heartbeats on to other nodes.
+type Relay struct {
+	peers   *wire.Client
+	isNode  func(addr string) bool
+	life    context.Context //nolint:containedctx // the relay's lifetime
+	stop    context.CancelFunc
+	running sync.WaitGroup
+
+	mu      sync.Mutex         // guards batches, and orders running.Go against Close
+	batches map[string]*parcel // being gathered, by node
+}
+
+// NewRelay registers the handler that holders call. It relays only to addresses for which isNode is true.
+func NewRelay(server *wire.Server, peers *wire.Client, isNode func(addr string) bool) *Relay {
+	r := &Relay{peers: peers, isNode: isNode, batches: map[string]*parcel{}}
+	r.life, r.stop = context.WithCancel(context.Background())
+	relayMethod.Handle(server, r.serve)
+	return r
+}
+
+// Close drops the heartbeats that are on their way.
+func (r *Relay) Close() {
+	r.mu.Lock()
+	r.stop()
+	r.mu.Unlock()
+	r.running.Wait()
+}
+
+func (r *Relay) serve(ctx context.Context, _ creds.Identity, many *renewals, _ []byte) (*renewed, [][]byte, error) {
+	if len(many.Addrs) != len(many.Requests) {
+		return nil, nil, wire.Errorf(wire.Invalid, "a parcel has %d heartbeats and %d addresses", len(many.Requests), len(many.Addrs))
+	}
+	batches, indexes := make([]*parcel, len(many.Addrs)), make([]int, len(many.Addrs))
+	r.mu.Lock()
+	for i, addr := range many.Addrs {
+		if batches[i] = r.batchFor(addr); batches[i] != nil {
+			indexes[i] = batches[i].add(&many.Requests[i])
+		}
+	}
+	r.mu.Unlock()
+
+	calltrace.From(ctx).Excuse() // a batch gathers on purpose
+	ctx, cancel := context.WithTimeout(ctx, relayPatience)
+	defer cancel()
+	answer := &renewed{Replies: make([]*renewReply, len(batches))}
+	for i, batch := range batches {
+		if batch != nil {
+			select {
+			case <-batch.done:
+			case <-ctx.Done():
+			}
+			answer.Replies[i] = batch.reply(indexes[i])
+		}
+	}
+	return answer, nil, nil
+}
+
+// batchFor returns the batch that is being gathered for a node, or nil if there can be none. The caller holds mu.
+func (r *Relay) batchFor(addr string) *parcel {
+	if r.batches[addr] == nil && r.life.Err() == nil && r.isNode(addr) {
+		batch := &parcel{done: make(chan struct{})}
+		r.batches[addr] = batch
+		r.running.Go(func() {
+			_ = clock.Sleep(r.life, batchGathers) // the call sees the close
+			r.mu.Lock()
+			delete(r.batches, addr)
+			r.mu.Unlock()
+			batch.deliver(r.life, renewManyMethod, r.peers, addr)
+		})
+	}
+	return r.batches[addr]
+}

@@ -1,0 +1,157 @@
+package route
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/shoal-fs/shoal/internal/base/clock"
+	"github.com/shoal-fs/shoal/internal/base/creds"
+	"github.com/shoal-fs/shoal/internal/base/wire"
+)
+
+// When a client's connection to a node fails, it asks another node whether that one is up. If it is, and an echo still
+// does not get through, the fault is in the way between them. The client then goes through the other node, and keeps
+// telling it so, until an echo works again.
+const (
+	echoTimeout  = 1500 * time.Millisecond
+	vouchTimeout = time.Second
+	// lookAgain is the pause after a node could not vouch for the other, and detourRound the pause while one does.
+	lookAgain   = 500 * time.Millisecond
+	detourRound = 2 * time.Second
+	// complaintLasts spans two rounds.
+	complaintLasts = 2 * (detourRound + echoTimeout)
+)
+
+// vouchMethod succeeds if the node can reach another. Both its messages are large, since it also tests the first leg.
+var vouchMethod = wire.Method[vouchRequest, wire.Empty]{ID: 103, Name: "vouch", Role: creds.ReadOnly, Lane: wire.Bulk, Borrows: true}
+
+// detours is a client's record of the nodes that it is looking for a way to.
+type detours struct {
+	mu       sync.Mutex // also orders the goroutines and Close
+	troubled map[string]bool
+}
+
+func (r *Router) noteFailure(addr string) {
+	d := &r.detours
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.troubled[addr] || !r.Has(addr) || r.ctx.Err() != nil {
+		return
+	}
+	d.troubled[addr] = true
+	r.goroutines.Go(func() {
+		r.findWay(addr)
+		r.client.SetDetour(addr, "")
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		delete(d.troubled, addr)
+	})
+}
+
+// findWay returns once the node can be reached directly, or has left the table.
+func (r *Router) findWay(addr string) {
+	var via string
+	for detoured := false; r.Has(addr); {
+		if !detoured {
+			via = r.drawGoBetween()
+		}
+		pause, vouched := lookAgain, via != "" && r.vouches(via, addr, detoured)
+		if (vouched || via == "") && r.reaches(addr) {
+			return
+		}
+		if vouched {
+			if pause = detourRound; !detoured {
+				r.log.Warn("cannot reach a node that is up, so going through another: check the firewall, the routes and the MTU", "addr", addr, "via", via)
+			}
+			r.client.SetDetour(addr, via)
+		} else {
+			r.client.SetDetour(addr, "")
+		}
+		if detoured = vouched; clock.Sleep(r.ctx, r.jitter(pause)) != nil {
+			return
+		}
+	}
+}
+
+func (r *Router) drawGoBetween() string {
+	r.detours.mu.Lock()
+	defer r.detours.mu.Unlock()
+	addrs := slices.DeleteFunc(r.Table().ActiveBut(""), func(addr string) bool { return r.detours.troubled[addr] })
+	if len(addrs) == 0 {
+		return ""
+	}
+	return addrs[r.random.IntN(len(addrs))]
+}
+
+func (r *Router) vouches(via, addr string, detoured bool) bool {
+	ctx, cancel := context.WithTimeout(r.ctx, echoTimeout)
+	defer cancel()
+	_, _, err := vouchMethod.Call(ctx, r.client, via, &vouchRequest{Addr: addr, Detoured: detoured}, Large)
+	if ctx.Err() != nil {
+		r.noteFailure(via)
+	}
+	return err == nil
+}
+
+func (r *Router) reaches(addr string) bool {
+	ctx, cancel := context.WithTimeout(r.ctx, echoTimeout)
+	defer cancel()
+	defer r.client.Disconnect(addr, wire.Probe)
+	return r.Echo(ctx, addr) == nil
+}
+
+// Detour says which clients go through this node to reach another.
+type Detour struct {
+	Addr    string
+	Clients []string // sorted
+	Writers int      // those of them whose credentials may write
+}
+
+// complaints is a node's record of when each client last said that it goes through it.
+type complaints struct {
+	mu   sync.Mutex
+	last map[complaint]time.Time
+}
+
+type complaint struct {
+	addr, client string
+	writes       bool
+}
+
+func (r *Router) answerVouch(ctx context.Context, from creds.Identity, req *vouchRequest, _ []byte) (*wire.Empty, [][]byte, error) {
+	if !r.Has(req.Addr) {
+		return nil, nil, wire.Errorf(wire.Unreachable, "this node knows of no other at that address")
+	}
+	asking, cancel := context.WithTimeout(ctx, vouchTimeout)
+	defer cancel()
+	if _, _, err := echoMethod.Call(asking, r.client, req.Addr, &wire.Empty{}); err != nil {
+		return nil, nil, wire.Errorf(wire.Unreachable, "this node cannot reach it either: %v", err)
+	}
+	if client := wire.CallerName(ctx); req.Detoured && client != "" {
+		r.complaints.mu.Lock()
+		defer r.complaints.mu.Unlock()
+		r.complaints.last[complaint{req.Addr, client, from.Role >= creds.Client}] = time.Now()
+	}
+	return &wire.Empty{}, [][]byte{Large}, nil
+}
+
+// Detours returns the detours that lead through this node.
+func (r *Router) Detours() (detours []Detour) {
+	r.complaints.mu.Lock()
+	defer r.complaints.mu.Unlock()
+	maps.DeleteFunc(r.complaints.last, func(_ complaint, at time.Time) bool { return time.Since(at) > complaintLasts })
+	clients, writers := map[string][]string{}, map[string]int{}
+	for c := range r.complaints.last {
+		if clients[c.addr] = append(clients[c.addr], c.client); c.writes {
+			writers[c.addr]++
+		}
+	}
+	for _, addr := range slices.Sorted(maps.Keys(clients)) {
+		slices.Sort(clients[addr])
+		detours = append(detours, Detour{addr, clients[addr], writers[addr]})
+	}
+	return detours
+}

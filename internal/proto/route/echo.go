@@ -1,0 +1,41 @@
+package route
+
+import (
+	"context"
+
+	"github.com/shoal-fs/shoal/internal/base/creds"
+	"github.com/shoal-fs/shoal/internal/base/wire"
+)
+
+var (
+	echoMethod = wire.Method[wire.Empty, wire.Empty]{ID: 101, Name: "echo", Role: creds.ReadOnly, Lane: wire.Probe, Borrows: true, Prompt: true}
+	// helloMethod is a client's first echo from a node, over the connection that its reads and writes will use.
+	helloMethod = wire.Method[wire.Empty, wire.Empty]{ID: 102, Name: "hello", Role: creds.ReadOnly, Lane: wire.Bulk, Borrows: true, Prompt: true}
+
+	// Large fills more than one packet of any Ethernet, even with jumbo frames. A wrong MTU lets only small ones through.
+	Large = make([]byte, 10<<10)
+)
+
+// Echo sends a large message straight to a node, and waits for one back.
+func (r *Router) Echo(ctx context.Context, addr string) error {
+	_, _, err := echoMethod.Call(ctx, r.client, addr, &wire.Empty{}, Large)
+	return err
+}
+
+// Ping makes an empty call to a node.
+func Ping(ctx context.Context, client *wire.Client, addr string) error {
+	_, _, err := echoMethod.Call(ctx, client, addr, &wire.Empty{})
+	return err
+}
+
+func answerEcho(_ context.Context, _ creds.Identity, _ *wire.Empty, payload []byte) (*wire.Empty, [][]byte, error) {
+	return &wire.Empty{}, [][]byte{Large[:min(len(Large), len(payload))]}, nil
+}
+
+func (r *Router) answerHello(ctx context.Context, from creds.Identity, req *wire.Empty, payload []byte) (*wire.Empty, [][]byte, error) {
+	r.hellos.Add(1)
+	return answerEcho(ctx, from, req, payload)
+}
+
+// Hellos counts the clients' greetings that have reached this node.
+func (r *Router) Hellos() uint32 { return r.hellos.Load() }

@@ -1,0 +1,177 @@
+package route
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/shoal-fs/shoal/internal/base/clock"
+	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/base/wire"
+)
+
+const (
+	// hedgeAfter is how long one node may take to give its table before the next is asked too.
+	hedgeAfter = 50 * time.Millisecond
+	// agreeingNodes is how many nodes with nothing newer end a refresh. One alone may be cut off from the rest.
+	agreeingNodes = 2
+	// refreshGap and pollGap bound the load that a client puts on the nodes.
+	refreshGap = 100 * time.Millisecond
+	pollGap    = 500 * time.Millisecond
+)
+
+// Refresh has the router look for a newer table soon. It never blocks, and wishes are merged.
+func (r *Router) Refresh() {
+	select {
+	case r.refreshWanted <- struct{}{}:
+	default:
+	}
+}
+
+func (r *Router) refreshWhenWanted() {
+	for {
+		select {
+		case <-r.refreshWanted:
+		case <-r.ctx.Done():
+			return
+		}
+		r.noteRefresh(r.refresh())
+		if r.Table().Epoch == 0 {
+			r.Refresh()
+		}
+		if clock.Sleep(r.ctx, r.jitter(refreshGap)) != nil {
+			return
+		}
+	}
+}
+
+// refresh asks one source after another, without waiting long for any, until it has a newer table or enough nodes
+// have nothing newer. Failing that, it returns the most telling error, if there was any.
+func (r *Router) refresh() (failure error) {
+	ctx, cancel := context.WithCancel(r.ctx)
+	defer cancel()
+	done := make(chan struct{})
+	defer close(done)
+	have := r.Table()
+	sources := r.sources(have)
+	type answer struct {
+		epoch ident.Epoch
+		err   error
+		addrs []string // of a seed that is a name for several nodes, none of which has been asked
+	}
+	answers := make(chan answer)
+	for asking, agreeing := 0, 0; len(sources)+asking > 0; {
+		if len(sources) > 0 {
+			addr := sources[0]
+			sources, asking = sources[1:], asking+1
+			r.goroutines.Go(func() {
+				var a answer
+				if slices.Contains(r.seeds, addr) && !have.Has(addr) {
+					a.addrs = r.client.Resolve(ctx, addr)
+				}
+				if a.addrs == nil {
+					a.epoch, a.err = r.fetch(ctx, addr, have, 0)
+				}
+				select {
+				case answers <- a:
+				case <-done:
+				}
+			})
+		}
+		select {
+		case a := <-answers:
+			asking--
+			if a.addrs != nil {
+				sources = append(r.shuffled(a.addrs), sources...)
+				continue
+			}
+			if fault, stranger := wire.Stranger(a.err); stranger && !r.proven {
+				a.err = fault
+			}
+			if a.err != nil && !isRefusal(failure) {
+				failure = a.err
+			}
+			if a.err == nil && a.epoch == have.Epoch {
+				agreeing++
+			}
+			if a.epoch > have.Epoch || agreeing == agreeingNodes {
+				return nil
+			}
+		case <-time.After(hedgeAfter):
+			if len(sources) == 0 && agreeing > 0 {
+				return nil
+			}
+		}
+	}
+	return failure
+}
+
+func isRefusal(err error) bool { return wire.Is(err, wire.Denied) || wire.Is(err, wire.Invalid) }
+
+// noteRefresh keeps for Ready the reason why there is no table yet.
+func (r *Router) noteRefresh(failure error) {
+	if failure == nil {
+		return
+	}
+	r.log.Debug("cannot refresh the routing table", "error", failure)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.Table().Epoch > 0 || isRefusal(r.fetchFailure) {
+		return
+	}
+	if r.fetchFailure = failure; isRefusal(failure) {
+		close(r.refused)
+	}
+}
+
+// sources lists the table's nodes and then the other seeds, each in random order.
+func (r *Router) sources(table *Table) []string {
+	var addrs []string
+	for _, i := range r.random.Perm(len(table.Nodes)) {
+		addrs = append(addrs, table.Nodes[i].Addr)
+	}
+	for _, seed := range r.shuffled(r.seeds) {
+		if !slices.Contains(addrs, seed) {
+			addrs = append(addrs, seed)
+		}
+	}
+	return addrs
+}
+
+func (r *Router) shuffled(addrs []string) (mixed []string) {
+	for _, i := range r.random.Perm(len(addrs)) {
+		mixed = append(mixed, addrs[i])
+	}
+	return mixed
+}
+
+// follow keeps one long poll open to some node, so that a client which meets no errors still learns of changes.
+func (r *Router) follow() {
+	have, err := r.Next(r.ctx, 0)
+	for ; err == nil; have = r.Table() {
+		if _, failure := r.fetch(r.ctx, r.sources(have)[0], have, longestPoll); failure != nil {
+			r.Refresh()
+		}
+		err = clock.Sleep(r.ctx, r.jitter(pollGap))
+	}
+}
+
+// fetch installs a node's table if that is newer than have, and returns its epoch.
+func (r *Router) fetch(ctx context.Context, addr string, have *Table, wait time.Duration) (ident.Epoch, error) {
+	d, _, err := getTable.Call(ctx, r.client, addr, &tableRequest{Have: have.Epoch, Wait: wait, CacheID: have.CacheID})
+	if err != nil {
+		return 0, err
+	}
+	if d.Epoch == 0 {
+		return 0, wire.Errorf(wire.Busy, "%s has not yet read the configuration", addr)
+	}
+	if d.Epoch > have.Epoch {
+		table, err := d.apply(have)
+		if err != nil {
+			return 0, err
+		}
+		r.crowd.Store(d.Crowd)
+		r.Update(table)
+	}
+	return d.Epoch, nil
+}

@@ -1,0 +1,67 @@
+package route
+
+import (
+	"time"
+
+	"github.com/shoal-fs/shoal/internal/base/calltrace"
+	"github.com/shoal-fs/shoal/internal/base/ident"
+)
+
+//go:generate go tool msgp -io=false -tests=false -unexported
+//msgp:vartuple Node tableRequest delta move vouchRequest timing
+//msgp:limit arrays:65535
+
+// Node is a server as clients see it.
+type Node struct {
+	Name    ident.NodeName
+	Zone    ident.Zone
+	Addr    string
+	Caching bool // chunks are placed on it
+	Boot    ident.Boot
+	// Slow is set if the bucket is a better source than whatever the node has cached.
+	Slow bool
+}
+
+// tableRequest asks for a table newer than Have. The node waits up to Wait for there to be one.
+type tableRequest struct {
+	Have    ident.Epoch
+	Wait    time.Duration
+	CacheID ident.CacheID // of the table that the asker has
+}
+
+// delta leads from the table of epoch Base, or from nothing if that is zero, to the answering node's table.
+// If that is no newer than the asker's, only Epoch is set.
+type delta struct {
+	Epoch     ident.Epoch
+	Base      ident.Epoch
+	CacheID   ident.CacheID
+	Shards    uint16
+	SameNodes bool
+	Nodes     []Node // unless SameNodes
+	Moves     []move // other shards keep their owners' addresses
+	// Revoked follows the first KeptRevoked serials of the base.
+	KeptRevoked uint32
+	Revoked     []uint64
+	// Crowd is how many clients the answering node has.
+	Crowd uint32
+}
+
+// vouchRequest asks whether the node at Addr is up. Detoured says that the asker already goes through this one.
+type vouchRequest struct {
+	Addr     string
+	Detoured bool
+}
+
+// timing is how long the asker's last echo took, unless Of is zero.
+type timing struct {
+	Of   ident.Boot
+	Took time.Duration
+	// Slow has the asker's slowest calls since then.
+	Slow []calltrace.Call
+}
+
+// move gives a shard's owners as nodeRefs of the new table.
+type move struct {
+	Shard           ident.Shard
+	Serving, Coming uint16
+}

@@ -1,0 +1,144 @@
+// Package flushpolicy decides what a shard owes the bucket. It takes no lock and reads no clock.
+package flushpolicy
+
+import (
+	"math"
+	"time"
+
+	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/base/limit"
+)
+
+// Each flush costs two PUTs however little it holds, so a filling journal is emptied in large pieces. Above SomePressure a
+// shard flushes if it has bigFlush. Above HighPressure the node's heaviest shards flush, if they have WorthPut or have waited
+// a while. Above fullPressure they hardly wait. Below sparePressure a flush leaves out unlinked files.
+const (
+	sparePressure = 0.3
+	SomePressure  = 0.4
+	HighPressure  = 0.65
+	fullPressure  = 0.9
+
+	// PackBytes is the most that is worth one PUT.
+	PackBytes = 32 << 20
+	bigFlush  = 8 << 20
+	// WorthPut is the least that is.
+	WorthPut = 1 << 20
+
+	// maxReplayedBytes caps what a takeover reads, since a record can hold all of a file's attributes or locks.
+	maxReplayedBytes = 64 << 20
+
+	// settleFor keeps a flush away from chunks that are probably still being written, which it would write twice.
+	settleFor = 5 * time.Second
+
+	// SpareNothing is the Work.SpareAfter of a flush that takes unlinked files too.
+	SpareNothing = ident.Pos(math.MaxUint64)
+)
+
+var (
+	// manyPatches are flushed however small they are, since a read walks all those of its chunk.
+	manyPatches = limit.Declare[int64]("patches of a shard", 8192, 8)
+	// maxReplayedRecords caps what a takeover replays.
+	maxReplayedRecords = limit.Declare[ident.Pos]("records between checkpoints", 20000, 32)
+)
+
+// Ages tells how old a log's records are, erring on the young side.
+type Ages interface {
+	Of(ident.Pos) time.Duration
+	// OlderThan returns the position up to which all records are at least so old.
+	OlderThan(time.Duration) ident.Pos
+}
+
+// Shard is all that the decision rests on.
+type Shard struct {
+	Ages Ages
+	// Trimmed <= Checkpointed <= Last, and Visible <= Last.
+	Trimmed, Checkpointed, Visible, Last ident.Pos
+	// OldestPatch is at or before the first record that is still to be flushed, if there are Patches.
+	OldestPatch         ident.Pos
+	Patches, DirtyBytes int64
+	RecordBytes         int64 // about what each untrimmed record holds beside its payload
+	Spared              Spared
+	// Vacate is the position through which the log is on volumes that the cluster wants to be rid of.
+	Vacate ident.Pos
+
+	// Pressure is how full the fullest of the log's volumes is. Above HighPressure, Heaviest is the most that any of
+	// the node's shards last had as its Work.Pressing.
+	Pressure float64
+	Heaviest int64
+
+	// FlushAt is how many bytes make a flush worth while. FlushAfter is how long they may wait for that, and SpareFor
+	// how much longer those of unlinked files may.
+	FlushAt              int64
+	FlushAfter, SpareFor time.Duration
+
+	// Collect says that garbage is due to be looked at: Wasteful packs, and objects that are Emptied.
+	Collect, Wasteful, Emptied bool
+	OverlayTooLarge            bool
+}
+
+// Spared describes the patches that the last flush left to unlinked files. It is zero if there were none.
+type Spared struct {
+	Through ident.Pos // no other patch is left up to here
+	Bytes   int64
+}
+
+// Work is what a shard is to do now.
+type Work struct {
+	FlushThrough ident.Pos // zero for no flush
+	SpareAfter   ident.Pos // unlinked files that have been dirty only since may be left out
+	Checkpoint   bool      // set with a flush
+	Compact      bool
+	// Unhurried is the size of a flush that only a drain waits for. A whole cluster's may be due at once.
+	Unhurried int64
+	// Pressing is what the shard holds of a journal that is over HighPressure, or zero.
+	Pressing int64
+}
+
+// Decide returns the work that is due.
+func Decide(s *Shard) (work Work) {
+	hasPatches := s.Patches > 0
+	oldest, dirty, spareAfter := s.Checkpointed+1, s.DirtyBytes, SpareNothing
+	if hasPatches {
+		oldest = min(oldest, s.OldestPatch)
+	}
+	vacating := hasPatches && s.OldestPatch <= s.Vacate
+	if s.Pressure < sparePressure && !vacating {
+		oldest, dirty = max(oldest, s.Spared.Through+1), dirty-s.Spared.Bytes
+		spareAfter = s.Ages.OlderThan(s.FlushAfter + s.SpareFor)
+	}
+	untrimmed := !hasPatches && s.Trimmed < s.Last
+	if untrimmed {
+		oldest = s.Trimmed + 1
+	}
+	age, held := s.Ages.Of(oldest), dirty+int64(s.Last-s.Trimmed)*s.RecordBytes
+	overdue := s.pressed(held, age) || age >= s.FlushAfter
+	if s.Pressure > HighPressure {
+		work.Pressing = held
+	}
+
+	if hasPatches && s.OldestPatch <= s.Visible {
+		switch work.SpareAfter = spareAfter; {
+		case vacating && s.Pressure <= HighPressure:
+			work.FlushThrough, work.Unhurried = s.Visible, min(dirty, PackBytes)
+		case overdue || vacating:
+			work.FlushThrough = s.Visible
+		case (dirty >= s.FlushAt || manyPatches.Exceeded(s.Patches)) && age >= 2*settleFor:
+			work.FlushThrough = s.Ages.OlderThan(settleFor)
+		}
+	}
+	work.Compact = s.Collect && s.Wasteful && s.Pressure <= HighPressure
+	work.Checkpoint = work.FlushThrough > 0 || s.Collect && s.Emptied || untrimmed && overdue ||
+		s.OverlayTooLarge || maxReplayedRecords.Exceeded(s.Last-s.Checkpointed) || int64(s.Last-s.Checkpointed)*s.RecordBytes > maxReplayedBytes ||
+		s.Trimmed < min(s.Vacate, s.Last) && (untrimmed || s.OldestPatch > s.Trimmed+1)
+	return work
+}
+
+// pressed reports whether it is the turn of a shard that has held so much of a filling journal for so long.
+func (s *Shard) pressed(held int64, age time.Duration) bool {
+	if s.Pressure <= HighPressure {
+		return s.Pressure > SomePressure && (held >= PackBytes || held >= bigFlush && age > 0)
+	}
+	// Waiting adds weight, since the heaviest shards may be on other volumes than this one's.
+	heavy := float64(held)*(1+age.Seconds()) >= float64(min(s.Heaviest, PackBytes))/2
+	return heavy && (held >= WorthPut || age >= 2*settleFor || s.Pressure > fullPressure && age > 0)
+}

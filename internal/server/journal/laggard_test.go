@@ -1,0 +1,79 @@
+package journal
+
+import (
+	"testing"
+	"time"
+
+	"github.com/shoal-fs/shoal/internal/base/clock"
+	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/server/volume"
+)
+
+func TestALogThatWaitsForALaggardIsStalled(t *testing.T) {
+	apart.run(t, func(w *world) {
+		l := w.takeover("o0", replicas)
+		w.report(l)
+		w.nodes["r2"].disk.SetLatency(2 * time.Second)
+		for range 60 {
+			w.check(l.Wait(w.within(time.Second), l.Append([]byte("burst"), make([]byte, 1<<20))))
+		}
+		time.Sleep(3 * time.Second)
+		if w.write(l, "y"); l.Stalled() {
+			t.Error("a laggard alone stalls the log")
+		}
+		w.kill("r1")
+		if err := l.Wait(w.within(3*time.Second), appendText(l, "x")); err == nil || !l.Stalled() || l.Err() != nil {
+			t.Errorf("the commit gave %v, and the log %v; it is stalled: %v", err, l.Err(), l.Stalled())
+		}
+	})
+}
+
+// Most of the shards wait for a turn to fetch their backlog when they are sealed.
+func TestTakeoversDoNotWaitForALaggardsBacklogOnManyShards(t *testing.T) {
+	defer maxKept.Shrink(maxKept.Least())()
+	const shards = 64
+	setup{nodes: append([]string{"o0", "o1"}, replicas...), shards: shards, limit: 96 << 20}.run(t, func(w *world) {
+		takeOverAll := func(owner string, on ...string) (logs []*Log) {
+			var attempts []*attempt
+			for shard := range ident.Shard(shards) {
+				attempts = append(attempts, w.beginTakeover(shard, owner, on))
+			}
+			for _, a := range attempts {
+				logs = append(logs, w.finish(a))
+			}
+			return logs
+		}
+		logs := takeOverAll("o0", replicas...)
+		w.nodes["r2"].disk.SetLatency(300 * time.Millisecond)
+		for _, l := range logs {
+			for range 9 {
+				w.check(l.Wait(w.within(time.Second), l.Append([]byte("burst"), make([]byte, 128<<10))))
+			}
+		}
+		time.Sleep(time.Second)
+		w.kill("r1")
+		began := time.Now()
+		takeOverAll("o1", "r0", "r2")
+		if took := time.Since(began); took > 10*time.Second {
+			t.Errorf("the shards took writes again after %v", took)
+		}
+	})
+}
+
+func TestATakeoverHearsAReplicaWhoseEverySyncIsSlow(t *testing.T) {
+	small.run(t, func(w *world) {
+		w.write(w.takeover("o0", replicas), "x")
+		busy, ctx := w.nodes["r2"], w.within(time.Minute)
+		busy.disk.SetLatency(sealTimeout + 100*time.Millisecond)
+		w.background.Go(func() {
+			for pos := ident.Pos(1); clock.Sleep(ctx, 100*time.Millisecond) == nil; pos++ {
+				busy.volume.Trim(volume.StreamID{Shard: 1, Epoch: 1 << 20}, pos) // other work, which keeps the disk busy
+				busy.volume.SyncThen(func(error) {})
+			}
+		})
+		time.Sleep(time.Second)
+		w.kill("o0")
+		w.kill("r1")
+		w.check(w.holds(w.takeover("o1", spares), "x"))
+	})
+}

@@ -1,0 +1,268 @@
+package journal
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/shoal-fs/shoal/internal/base/clock"
+	"github.com/shoal-fs/shoal/internal/base/creds"
+	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/base/limit"
+	"github.com/shoal-fs/shoal/internal/base/wire"
+)
+
+const (
+	// pipelineDepth batches may be in flight to a peer, or lightDepth while they hold under lightBytes in all. Beyond
+	// that, offers gather into larger ones, and may wait for up to a round trip.
+	pipelineDepth = 4
+	lightDepth    = 8
+	lightBytes    = 1 << 20
+	// From busyDepth batches in flight, a peer counts as busy.
+	busyDepth = 3
+
+	// A batch up to smallBatch is sent by whoever built it. For a larger one, waking a goroutine is the lesser delay.
+	smallBatch = 128 << 10
+
+	callTimeout = 5 * time.Second
+)
+
+var (
+	// maxBatchBytes is where a batch stops taking offers.
+	maxBatchBytes = limit.Declare[int64]("bytes in a batch for a replica", 2<<20, 8<<10)
+	// maxOfferBytes is where an offer stops taking records.
+	maxOfferBytes = limit.Declare[int64]("bytes in an offer to a replica", 1<<20, 4<<10)
+)
+
+// peer carries all of this node's logs to one volume, which may be its own.
+type peer struct {
+	service *Service
+	volume  ident.Volume
+	ctx     context.Context
+	stop    context.CancelFunc
+	woken   atomic.Bool // a goroutine is about to take batches
+
+	// owed is the bytes admitted or appended for this volume that it has not acknowledged.
+	owed atomic.Int64
+	room atomic.Pointer[room] // as last heard, or nil
+	// unansweredSince is when the oldest heartbeat since the last answer was sent, or zero.
+	unansweredSince atomic.Int64
+	silent          atomic.Bool
+	// missedBeats counts the heartbeats sent since the last answer to boot, which Service.mu guards.
+	missedBeats atomic.Int64
+	boot        ident.Boot
+	// shunnedUntil puts the volume last among the sources of a fetch, after another has answered sooner.
+	shunnedUntil atomic.Int64
+	lastPaced    [lanes]charge // guarded by admission.mu
+	largeShare   largeShare
+
+	storing                 sync.Mutex // keeps batches in order on their way to this node's own volume
+	building                sync.Mutex // makes the order of serials that of the records, and guards lastSerial
+	lastSerial              uint64
+	inFlight, bytesInFlight atomic.Int64
+
+	mu    sync.Mutex // guards queue
+	queue []*follower
+}
+
+// peer returns the peer for a volume. The caller holds mu.
+func (s *Service) peer(id ident.Volume) *peer {
+	p := s.peers[id]
+	if p == nil {
+		p = &peer{service: s, volume: id}
+		p.ctx, p.stop = context.WithCancel(s.ctx)
+		s.peers[id] = p
+	}
+	return p
+}
+
+func (p *peer) local() bool { return p.volume == p.service.volume.ID() }
+
+// fill is how full the volume is. A silent one counts as empty, since it must hold nothing back.
+func (p *peer) fill() float64 {
+	if r := p.room.Load(); r != nil && !p.silent.Load() {
+		return r.fill()
+	}
+	return 0
+}
+
+// enqueue is followed by send or wake.
+func (p *peer) enqueue(f *follower) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.queue = append(p.queue, f)
+}
+
+// wake is send for the holder of a lock.
+func (p *peer) wake() {
+	if !p.woken.Swap(true) {
+		p.service.spawn(func() {
+			p.woken.Store(false)
+			p.send()
+		})
+	}
+}
+
+// dequeue returns the follower whose turn it is, or nil.
+func (p *peer) dequeue() *follower {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if len(p.queue) == 0 {
+		return nil
+	}
+	f := p.queue[0]
+	p.queue[0] = nil
+	p.queue = p.queue[1:]
+	return f
+}
+
+// sendOrWake leaves a busy peer to another goroutine, so that the caller's next records can join the same batch.
+func (p *peer) sendOrWake() {
+	if p.local() || p.inFlight.Load() < busyDepth {
+		p.send()
+	} else {
+		p.wake()
+	}
+}
+
+// send starts as many batches as there are offers and room for. It never blocks.
+func (p *peer) send() {
+	if p.local() {
+		for p.storeNext() {
+		}
+		return
+	}
+	for b := p.nextBatch(); b != nil; b = p.nextBatch() {
+		if b.bytes > smallBatch {
+			p.service.spawn(func() { p.start(b) })
+		} else {
+			p.start(b)
+		}
+	}
+}
+
+func (p *peer) hasRoom() bool {
+	batches := p.inFlight.Load()
+	return batches < pipelineDepth || batches < lightDepth && p.bytesInFlight.Load() < lightBytes
+}
+
+// nextBatch takes offers from the followers in turn. It returns a batch that counts as in flight, or nil.
+func (p *peer) nextBatch() *batch {
+	p.building.Lock()
+	defer p.building.Unlock()
+	if !p.hasRoom() || p.ctx.Err() != nil {
+		return nil
+	}
+	var b *batch
+	for f := p.dequeue(); f != nil; f = p.dequeue() {
+		if b == nil {
+			b = new(batch)
+		}
+		if f.fill(b); b.full() {
+			break
+		}
+	}
+	if b == nil || len(b.Offers) == 0 {
+		return nil
+	}
+	b.Serial = p.service.serial.Add(1)
+	p.bytesInFlight.Add(b.bytes)
+	if p.inFlight.Add(1) > 1 {
+		b.After = p.lastSerial
+	}
+	p.lastSerial = b.Serial
+	return b
+}
+
+// start sends a batch to another node.
+func (p *peer) start(b *batch) {
+	if err := p.address(b); err != nil {
+		p.landing(b)(nil, err)
+		return
+	}
+	var parts [][]byte
+	b.Sizes, parts = joinRecords(b.records)
+	appendMethod.Start(p.service.options.Peers, b.addr, &b.offerBatch, callTimeout, p.landing(b), parts...)
+}
+
+// storeNext gives this node's own volume a batch, and reports whether there was one.
+func (p *peer) storeNext() bool {
+	p.storing.Lock()
+	b := p.nextBatch()
+	if b == nil {
+		p.storing.Unlock()
+		return false
+	}
+	var answers []answer
+	err := p.address(b)
+	if err == nil {
+		answers, err = p.service.takeOffers(&b.offerBatch, b.records)
+	}
+	p.storing.Unlock()
+	p.service.answerOnceSynced(&b.offerBatch, answers, err, p.landing(b))
+	return true
+}
+
+// landing returns what ends a batch's flight.
+func (p *peer) landing(b *batch) func(*answerBatch, error) {
+	return func(answers *answerBatch, err error) {
+		if !p.answered(b, answers, err) {
+			for _, f := range b.followers {
+				f.unanswered()
+			}
+		}
+		p.bytesInFlight.Add(-b.bytes)
+		p.inFlight.Add(-1)
+		p.send()
+	}
+}
+
+// beat sends a heartbeat, and waits for its answers.
+func (p *peer) beat(b *batch) {
+	var answers *answerBatch
+	err := p.address(b)
+	switch {
+	case err != nil:
+	case p.local():
+		answers, _, err = p.service.handleHeartbeat(p.ctx, creds.Identity{}, &b.offerBatch, nil)
+	default:
+		ctx, cancel := context.WithTimeout(p.ctx, clock.LeaseTerm)
+		defer cancel()
+		answers, _, err = heartbeatMethod.Call(ctx, p.service.options.Peers, b.addr, &b.offerBatch, large)
+	}
+	p.answered(b, answers, err)
+}
+
+// address readies a batch that is about to leave.
+func (p *peer) address(b *batch) (err error) {
+	b.sentAt = p.service.clock.Now()
+	b.Envelope, b.addr, err = p.service.address(p.volume)
+	return err
+}
+
+// answered passes a batch's answers to its followers. It reports whether there were any.
+func (p *peer) answered(b *batch, answers *answerBatch, err error) bool {
+	s := p.service
+	if err == nil && len(answers.Answers) != len(b.Offers) {
+		err = wire.Errorf(wire.Invalid, "%d offers got %d answers", len(b.Offers), len(answers.Answers))
+	}
+	if wire.Is(err, wire.Invalid) || wire.Is(err, wire.Denied) {
+		s.options.Log.Error("a journal replica rejects this node's messages", "addr", b.addr, "error", err)
+	}
+	if err != nil || p.ctx.Err() != nil {
+		return false
+	}
+	p.largeShare.follow(p.room.Swap(&answers.Room), &answers.Room)
+	p.unansweredSince.Store(0)
+	p.silent.Store(false)
+	p.missedBeats.Store(0)
+	var reached []*waiter
+	for i, f := range b.followers {
+		reached = append(reached, f.answered(&b.Offers[i], answers.Answers[i], b.sentAt)...)
+	}
+	s.admission.reconsider()
+	s.sawEpoch(answers.Epoch, b.addr)
+	wakeAll(reached)
+	return true
+}

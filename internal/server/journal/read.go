@@ -1,0 +1,88 @@
+package journal
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/base/stall"
+	"github.com/shoal-fs/shoal/internal/base/wire"
+	"github.com/shoal-fs/shoal/internal/proto/config"
+	"github.com/shoal-fs/shoal/internal/server/volume"
+)
+
+const replayBytes = 1 << 20
+
+// Payload returns the verified payload of a committed record, which the caller must not change. It knows the log as far
+// as this node has owned it, and works on after that Log has ended. The error is wire.Stale if the record is trimmed,
+// and wire.Corrupt if every copy is damaged. While the replicas that have it are away, it waits.
+func (s *Service) Payload(ctx context.Context, shard ident.Shard, pos ident.Pos) ([]byte, error) {
+	l := s.newest[shard].Load()
+	if l == nil || pos > l.Committed() {
+		return nil, wire.Errorf(wire.NotOwner, "this node has not owned shard %d as far as position %d", shard, pos)
+	}
+	if record, ok := l.inMemory(pos); ok {
+		return record.Payload, nil
+	}
+	req, err := l.locate(pos)
+	if err != nil {
+		return nil, err
+	}
+	stored := func() (volume.Record, error) { return s.volume.Read(volume.StreamID(req.Segment), pos, volume.Whole) }
+	if record, err := stall.Read(&s.reads, stored); err == nil {
+		return record.Payload, nil
+	}
+	req.Bytes = readAheadBytes
+	record, err := s.readAhead.read(ctx, shard, pos, func(before ident.Pos) ([]volume.Record, error) {
+		req.Last = min(req.Last, before-1)
+		return s.fetch(ctx, req)
+	})
+	return record.Payload, err
+}
+
+// Replay calls fn for each record after the last checkpoint, in order. Call it before the first Append.
+func (l *Log) Replay(ctx context.Context, fn func(pos ident.Pos, header []byte) error) error {
+	defer l.service.setWaiting(l.id, "")
+	for pos, last := l.LastCheckpoint().Through+1, l.Committed(); pos <= last; {
+		if pos = pastSkips(l.earlier, pos-1) + 1; pos > last {
+			break
+		}
+		req, err := l.locate(pos)
+		if err != nil {
+			return err
+		}
+		req.Bytes, req.HeaderOnly = replayBytes, true
+		records, err := l.fetchVital(ctx, req)
+		if err != nil {
+			return fmt.Errorf("replay shard %d from position %d: %w", l.id.Shard, pos, err)
+		}
+		for _, record := range records {
+			if err := fn(pos, record.Header); err != nil {
+				return err
+			}
+			pos++
+		}
+	}
+	return nil
+}
+
+func (l *Log) inMemory(pos ident.Pos) (volume.Record, bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.tail.at(pos)
+}
+
+// locate returns a request for the committed records from pos to the end of the segment that has it.
+func (l *Log) locate(pos ident.Pos) (fetchRequest, error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if pos <= l.checkpoint.TrimThrough {
+		return fetchRequest{}, errTrimmed(l.id.Shard, pos)
+	}
+	for _, link := range l.earlier {
+		if pos <= link.End {
+			return fetchRequest{Segment: config.SegmentID{Shard: l.id.Shard, Epoch: link.Epoch}, First: pos, Last: link.End}, nil
+		}
+	}
+	return fetchRequest{Segment: l.id, First: pos, Last: l.Committed()}, nil
+}

@@ -1,0 +1,45 @@
+package journal
+
+import (
+	"slices"
+
+	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/proto/fsop"
+)
+
+// A replica that has synced a record may tell the client whose change it is. A report is a replica's acknowledgment to
+// somebody else, so it is given on the same terms, and the owner must reckon with reports that it never hears of.
+
+// ReportTo has the replicas give a client reports for the next record. Stage must follow, under the same lock of the caller's.
+func (l *Log) ReportTo(to ident.Client, report fsop.SyncReport) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	report.Epoch, report.Pos = l.id.Epoch, l.assigned+1
+	l.reports = append(l.reports, dueReport{to, report})
+}
+
+// addReports completes an offer. The caller holds the log's mu.
+func (f *follower) addReports(o *offer) {
+	for _, due := range f.log.reports {
+		if pos := due.Report.Pos; pos >= o.First && pos < o.First+ident.Pos(o.Count) {
+			o.Reports, f.reported = append(o.Reports, due), max(f.reported, pos)
+		}
+	}
+}
+
+// forgetReports drops those that would come after the owner's own reply. The caller holds mu.
+func (l *Log) forgetReports() {
+	l.reports = slices.DeleteFunc(l.reports, func(due dueReport) bool { return due.Report.Pos <= l.Committed() })
+}
+
+// giveReports follows a batch's sync.
+func (s *Service) giveReports(batch *offerBatch, answers []answer) {
+	for i, a := range answers {
+		for _, due := range batch.Offers[i].Reports {
+			if a.Verdict == taken && a.Synced.Pos >= due.Report.Pos {
+				due.Report.Volume = s.volume.ID()
+				s.options.Server.Notify(due.To, &due.Report)
+			}
+		}
+	}
+}

@@ -1,0 +1,308 @@
+package namespace
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"syscall"
+
+	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/proto/audit"
+	"github.com/shoal-fs/shoal/internal/proto/chunk"
+	"github.com/shoal-fs/shoal/internal/proto/fsop"
+)
+
+// Auditor checks that the keys of one shard at one moment agree with each other. It takes them all in order, and keeps
+// about 100 bytes for each file.
+type Auditor struct {
+	// Bases lists the chunks in each pack.
+	Bases map[chunk.Object][]Placement
+
+	shard    ident.Shard
+	report   *audit.ShardReport
+	findings []audit.Finding // disagreements, which mean nothing if keys are missing
+	watched  map[ident.Pos][]ident.Ino
+
+	// These wait for their inodes, in order.
+	contents []contents
+	children []children
+	local    []fsop.Entry // the entries that are not among the report's names; sorted at the first inode
+
+	inodes   []ident.Ino
+	unlinked map[ident.Ino]bool   // until their place in the queue is seen
+	dirty    map[string]ident.Ino // by the key of the newest patch, until that is seen
+	sparse   map[string]bool      // until seen
+	packs    map[chunk.Object]packUse
+	counted  Summary
+	summary  Summary
+	layers   map[Address]int // that are counted, and have not been seen
+}
+
+type contents struct {
+	ino            ident.Ino
+	allocated, end uint64
+}
+
+type children struct {
+	dir     ident.Ino
+	subdirs uint32
+}
+
+// NewAuditor starts an audit that fills in report. Touched will answer for the records at watched.
+func NewAuditor(shard ident.Shard, report *audit.ShardReport, watched []ident.Pos) *Auditor {
+	a := &Auditor{
+		Bases: map[chunk.Object][]Placement{}, shard: shard, report: report, watched: map[ident.Pos][]ident.Ino{},
+		unlinked: map[ident.Ino]bool{}, dirty: map[string]ident.Ino{}, sparse: map[string]bool{}, packs: map[chunk.Object]packUse{},
+		layers: map[Address]int{},
+	}
+	for _, pos := range watched {
+		a.watched[pos] = nil
+	}
+	return a
+}
+
+func (a *Auditor) wrong(ino ident.Ino, format string, args ...any) {
+	if len(a.findings) <= audit.MaxFindings {
+		a.findings = append(a.findings, audit.Finding{Ino: ino, What: fmt.Sprintf(format, args...)})
+	}
+}
+
+func (a *Auditor) touch(pos ident.Pos, ino ident.Ino) {
+	if inos, ok := a.watched[pos]; ok && !slices.Contains(inos, ino) {
+		a.watched[pos] = append(inos, ino)
+	}
+}
+
+// Touched returns the inodes that a record is known to have written, made or last changed.
+func (a *Auditor) Touched(pos ident.Pos) []ident.Ino { return a.watched[pos] }
+
+func withValue[T any, P stored[T]](a *Auditor, key string, raw []byte, take func(key string, value T)) {
+	if value, err := decode[T, P](key, raw); err != nil {
+		a.wrong(0, "%v", err)
+	} else {
+		take(key, value)
+	}
+}
+
+// Take takes the next key.
+func (a *Auditor) Take(key string, raw []byte) {
+	switch key[0] {
+	case classChunk:
+		withValue(a, key, raw, a.chunk)
+	case classLayer:
+		withValue(a, key, raw, a.layer)
+	case classEntry:
+		withValue(a, key, raw, a.entry)
+	case classInode:
+		withValue(a, key, raw, a.inode)
+	case classPack:
+		withValue(a, key, raw, a.pack)
+	case classKept:
+		withValue(a, key, raw, func(_ string, last kept) { a.counted.SilentBytes += last.Bytes })
+	case classLocks:
+		a.counted.LockedInodes++
+	case classOrphan:
+		ino := ident.Ino(number(key, 1))
+		if a.counted.Orphans++; !a.unlinked[ino] {
+			a.wrong(ino, "it is queued to be purged, but is missing or has a link")
+		}
+		delete(a.unlinked, ino)
+	case classPatch:
+		withValue(a, key, raw, func(key string, p patch) {
+			a.counted.Patches++
+			a.counted.DirtyBytes += p.payloadBytes()
+			a.touch(ident.Pos(number(key, 0)), p.Ino)
+			delete(a.dirty, key)
+		})
+	case classSparse:
+		if !a.sparse[key] {
+			a.wrong(0, "a pack is wrongly queued for compaction")
+		}
+		delete(a.sparse, key)
+	case classSummary:
+		withValue(a, key, raw, func(_ string, s Summary) { a.summary = s })
+	case classXattrs:
+		if _, found := slices.BinarySearch(a.inodes, ident.Ino(number(key, 0))); !found {
+			a.wrong(ident.Ino(number(key, 0)), "it has extended attributes but no inode")
+		}
+	}
+}
+
+func (a *Auditor) chunk(key string, c chunkState) {
+	ino, index := ident.Ino(number(key, 0)), number(key, 1)
+	if len(a.contents) == 0 || a.contents[len(a.contents)-1].ino != ino {
+		a.contents = append(a.contents, contents{ino: ino})
+	}
+	file := &a.contents[len(a.contents)-1]
+	file.allocated, file.end = file.allocated+uint64(c.Length), index*chunk.Size+uint64(c.Length)
+	if c.Base != (chunk.Location{}) {
+		a.Bases[c.Base.Pack] = append(a.Bases[c.Base.Pack], Placement{chunk.Name{Ino: ino, Index: index, Version: c.BaseVersion}, c.Base})
+	}
+	if c.Layers > 0 {
+		a.layers[Address{ino, index}] = int(c.Layers)
+	}
+	if c.needs(c.Version) {
+		a.dirty[patchKey(c.Version, index)] = ino
+	}
+}
+
+func (a *Auditor) layer(key string, l Layer) {
+	name := chunk.Name{Ino: ident.Ino(number(key, 0)), Index: number(key, 1), Version: l.Version}
+	a.Bases[l.Location.Pack] = append(a.Bases[l.Location.Pack], Placement{name.Layer(), l.Location})
+	if i := slices.IndexFunc(l.Extents, func(e Extent) bool { return e.Lost }); i >= 0 {
+		start := name.Index*chunk.Size + uint64(l.Extents[i].Offset)
+		a.report.Add(audit.Finding{Ino: name.Ino, What: fmt.Sprintf("some of its bytes from %d on are lost: every journal's copy of them was damaged", start)})
+	}
+	at := Address{name.Ino, name.Index}
+	if a.layers[at]--; a.layers[at] == 0 {
+		delete(a.layers, at)
+	}
+}
+
+func (a *Auditor) entry(key string, entry fsop.Entry) {
+	dir := ident.Ino(number(key, 0))
+	if len(a.children) == 0 || a.children[len(a.children)-1].dir != dir {
+		a.children = append(a.children, children{dir: dir})
+	}
+	if key != entryKey(dir, entryName(key)) {
+		a.wrong(dir, "its entry %q is filed where no look-up finds it", entryName(key))
+	}
+	if entry.Type == syscall.S_IFDIR {
+		a.children[len(a.children)-1].subdirs++
+	}
+	if entry.Type == syscall.S_IFDIR || entry.Ino.Shard() != a.shard {
+		a.report.Names = append(a.report.Names, nameOf(key, entry))
+	} else {
+		a.local = append(a.local, entry)
+	}
+}
+
+// passMissing deals with all that waits for an inode before ino, which does not exist.
+func (a *Auditor) passMissing(ino ident.Ino) {
+	for ; len(a.contents) > 0 && a.contents[0].ino < ino; a.contents = a.contents[1:] {
+		a.wrong(a.contents[0].ino, "it has data but no inode")
+	}
+	for ; len(a.children) > 0 && a.children[0].dir < ino; a.children = a.children[1:] {
+		a.wrong(a.children[0].dir, "it has entries but no inode")
+	}
+	for ; len(a.local) > 0 && a.local[0].Ino < ino; a.local = a.local[1:] {
+		a.report.Claims = append(a.report.Claims, audit.Claim{Entry: a.local[0], Names: -1})
+	}
+}
+
+func (a *Auditor) inode(key string, node inode) {
+	ino := ident.Ino(number(key, 0))
+	if len(a.inodes) == 0 {
+		slices.SortFunc(a.local, func(x, y fsop.Entry) int { return cmp.Compare(x.Ino, y.Ino) })
+	}
+	a.inodes = append(a.inodes, ino)
+	a.passMissing(ino)
+	a.touch(node.Version, ino)
+	a.touch(ident.Pos(ino/ident.MaxShards-1), ino)
+	if node.Ino != ino || ino.Shard() != a.shard {
+		a.wrong(ino, "shard %d holds inode %d in its place", a.shard, node.Ino)
+	}
+	if node.Nlink == 0 {
+		a.unlinked[ino] = true
+	} else if node.isUndone() {
+		a.report.Add(audit.Finding{Ino: ino, What: "a salvage found some of its writes lost: write it again, or accept it as it is with `touch`"})
+	}
+
+	var file contents
+	if len(a.contents) > 0 && a.contents[0].ino == ino {
+		file, a.contents = a.contents[0], a.contents[1:]
+	}
+	if file.allocated != node.Allocated || file.end > max(node.Size, node.Leftovers.End*chunk.Size) {
+		a.wrong(ino, "its chunks hold %d bytes and end at %d, but its inode says %d and %d", file.allocated, file.end, node.Allocated, node.Size)
+	}
+	var dir children
+	if len(a.children) > 0 && a.children[0].dir == ino {
+		if dir, a.children = a.children[0], a.children[1:]; !node.IsDir() || node.Nlink == 0 {
+			a.wrong(ino, "it has entries, but has been removed or is no directory")
+		}
+	}
+	claim := audit.Claim{Entry: fsop.Entry{Ino: ino, Type: node.Type()}, Names: NamesDue(&node.Attr), Parent: node.Parent}
+	if !node.IsDir() {
+		a.report.Files++
+	} else if a.report.Directories++; node.Nlink != 0 && node.Nlink != 2+dir.subdirs {
+		a.wrong(ino, "its link count is %d, but it has %d subdirectories", node.Nlink, dir.subdirs)
+	}
+	for ; len(a.local) > 0 && a.local[0].Ino == ino; a.local = a.local[1:] {
+		if claim.Names--; a.local[0].Type != node.Type() {
+			a.wrong(ino, "an entry gives it the type %o, but its inode has %o", a.local[0].Type, node.Type())
+		}
+	}
+	if claim.Names != 0 {
+		a.report.Claims = append(a.report.Claims, claim)
+	}
+}
+
+func (a *Auditor) pack(key string, use packUse) {
+	pack := chunk.Object{Epoch: ident.Epoch(number(key, 0)), Seq: uint32(number(key, 1))}
+	a.packs[pack] = use
+	a.counted.PackedBytes += use.Stored
+	a.counted.LiveBytes += use.Live
+	if queued := use.sparseKey(pack); queued != "" {
+		a.sparse[queued] = true
+	}
+}
+
+// Finish completes the report. Unless the auditor has had every key, it leaves out the disagreements.
+func (a *Auditor) Finish(hadEveryKey bool) {
+	a.passMissing(^ident.Ino(0))
+	for _, ino := range slices.Sorted(maps.Keys(a.unlinked)) {
+		a.wrong(ino, "it has no link, but is not queued to be purged")
+	}
+	for _, ino := range slices.Sorted(maps.Values(a.dirty)) {
+		a.wrong(ino, "the description of a write to it is missing")
+	}
+	for at := range a.layers {
+		a.wrong(at.Ino, "its chunk %d does not have the layers that it counts", at.Index)
+	}
+	if len(a.sparse) > 0 {
+		a.wrong(0, "%d sparse packs are not queued for compaction", len(a.sparse))
+	}
+	for pack, bases := range a.Bases {
+		live := int64(0)
+		for _, base := range bases {
+			live += int64(base.Location.Length)
+		}
+		if use := a.packs[pack]; use.Live != live || use.Stored < live {
+			a.wrong(bases[0].Name.Ino, "its pack %+v has %d live bytes, but counts %d of %d", pack, live, use.Live, use.Stored)
+		}
+		delete(a.packs, pack)
+	}
+	if len(a.packs) > 0 {
+		a.wrong(0, "%d packs are kept that no chunk is in", len(a.packs))
+	}
+	c, s := a.counted, a.summary
+	if c.Patches != s.Patches || c.DirtyBytes != s.DirtyBytes || c.Orphans != s.Orphans || c.LockedInodes != s.LockedInodes ||
+		c.PackedBytes != s.PackedBytes || c.LiveBytes != s.LiveBytes || c.SilentBytes != s.SilentBytes {
+		a.wrong(0, "its summary is %+v, but its keys add up to %+v", s, c)
+	}
+	a.report.LiveBytes = c.LiveBytes
+	for i := 0; hadEveryKey && i < len(a.findings); i++ {
+		a.report.Add(a.findings[i])
+	}
+}
+
+// Described returns the inodes that may have a key from first to last, as far as the auditor knows them. Call it after
+// Finish.
+func (a *Auditor) Described(first, last string) (inos []ident.Ino) {
+	within := func(class byte, ino ident.Ino) bool {
+		return key(class, uint64(ino)) <= last && first < key(class, uint64(ino)+1)
+	}
+	dirs := map[ident.Ino]bool{ident.Root: true}
+	known := slices.Clone(a.inodes)
+	for _, claim := range a.report.Claims {
+		known, dirs[claim.Ino] = append(known, claim.Ino), claim.Type == syscall.S_IFDIR
+	}
+	slices.Sort(known)
+	for _, ino := range slices.Compact(known) {
+		if within(classInode, ino) || dirs[ino] && within(classEntry, ino) || !dirs[ino] && (within(classChunk, ino) || within(classLayer, ino)) {
+			inos = append(inos, ino)
+		}
+	}
+	return inos
+}

@@ -1,0 +1,137 @@
+package namespace
+
+import (
+	"cmp"
+	"errors"
+	"iter"
+	"syscall"
+
+	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/base/rule"
+	"github.com/shoal-fs/shoal/internal/base/wire"
+	"github.com/shoal-fs/shoal/internal/proto/fsop"
+)
+
+// RuleOnce is the rule that makes a retry take effect exactly once.
+var RuleOnce = rule.Declare("a repeated change gets its first answer")
+
+// Request is a client's change, with what the owner knows beside it.
+type Request struct {
+	*fsop.Change
+	// PayloadLength is the size of a Write.
+	PayloadLength int
+	// Home is the shard on which a Create puts its inode.
+	Home ident.Shard
+	// Facts is what other shards have told about this attempt.
+	Facts Facts
+	// Since is when the change began, once it has lost a race. Its names go to the oldest that wants them.
+	Since fsop.Time
+	// Silent says whose locks on the subject a SetLock may break.
+	Silent Silence
+	// Ahead are the locks that others have been waiting for since before a SetLock, or nil.
+	Ahead iter.Seq[fsop.Lock]
+}
+
+// Outcome is what became of a Request: an answer, or a Plan that needs other shards.
+type Outcome struct {
+	Answer
+	Plan *Plan
+}
+
+// Err returns the refusal in the answer, if any.
+func (a *Answer) Err() error {
+	if a.Errno == 0 {
+		return nil
+	}
+	return syscall.Errno(a.Errno)
+}
+
+// AnswerTo returns a change's answer, if it has one. Otherwise the result may say that answers have been forgotten.
+func (t *Txn) AnswerTo(ticket fsop.Ticket) (_ Answer, answered bool, _ error) {
+	earlier, found, err := get[Answer](t.Map, answerKey(ticket))
+	switch {
+	case err != nil, !RuleOnce.Kept():
+	case found && earlier.Seq == ticket.Seq:
+		return earlier, true, nil
+	case found && earlier.Seq > ticket.Seq:
+		err = wire.Errorf(wire.Stale, "the client has since sent a later change on slot %d", ticket.Slot)
+	case !found && ticket.Since < t.Summary.Forgotten:
+		if spared, is, err := t.sparedAfter(ticket.Client); err != nil || is && ticket.Since >= spared {
+			return Answer{}, false, err
+		}
+		return Answer{Result: fsop.Result{Pos: t.Summary.Forgotten, Forgotten: true}}, false, nil
+	}
+	return Answer{}, false, err
+}
+
+// Change carries out a request, unless its slot has the answer already. A refusal is an Answer, not an error.
+func (t *Txn) Change(req *Request) (Outcome, error) {
+	if earlier, answered, err := t.AnswerTo(req.Ticket); answered || earlier.Result.Forgotten || err != nil {
+		if answered {
+			err = t.cleanUpAfter(req)
+		}
+		return Outcome{Answer: earlier}, err
+	}
+
+	result, plan, err := t.carryOut(req)
+	if errno, refused := errors.AsType[syscall.Errno](err); refused {
+		return Outcome{Answer: t.Refuse(req.Ticket, errno)}, nil
+	}
+	if err != nil || plan != nil {
+		return Outcome{Plan: plan}, err
+	}
+	outcome := Outcome{Answer: t.answer(req.Ticket, result, 0)}
+	if mayLeaveChunks(req.Change) {
+		if left, err := t.leftovers(req.Subject()); err != nil || !left.isEmpty() {
+			return outcome, cmp.Or(err, ErrUnfinished)
+		}
+	}
+	return outcome, nil
+}
+
+func (t *Txn) carryOut(req *Request) (result fsop.Result, spanning *Plan, err error) {
+	if err := t.checkFence(req); err != nil {
+		return result, nil, err
+	}
+	if err := t.checkUnsalvaged(req); err != nil {
+		return result, nil, err
+	}
+	switch {
+	case req.Write != nil:
+		result, err = t.write(req)
+	case req.SetAttr != nil:
+		result.Attr, err = t.setAttr(req)
+	case req.Allocate != nil:
+		result.Attr, err = t.allocate(req)
+	case req.SetXattr != nil:
+		err = t.setXattr(&req.User, req.SetXattr)
+	case req.SetLock != nil:
+		result.Token, err = t.setLock(req)
+	case req.LeaseWrites != nil:
+		result, err = t.leaseWrites(req)
+	default:
+		var plan *Plan
+		if plan, err = t.plan(req); err != nil || len(plan.Others(t.shard)) > 0 {
+			return result, plan, err
+		}
+		result.Attr, err = t.run(plan.Steps)
+		err = cmp.Or(err, plan.Refusal)
+	}
+	return result, nil, err
+}
+
+func (t *Txn) answer(ticket fsop.Ticket, result fsop.Result, errno syscall.Errno) Answer {
+	result.Pos = t.pos
+	answer := Answer{Seq: ticket.Seq, Errno: uint16(errno), Result: result}
+	t.put(answerKey(ticket), &answer)
+	return answer
+}
+
+// Refuse answers a change with an errno and nothing else. That needs a record only if another try may be under way.
+func (t *Txn) Refuse(ticket fsop.Ticket, errno syscall.Errno) Answer {
+	t.undo()
+	if !ticket.Retry {
+		return Answer{Errno: uint16(errno)}
+	}
+	return t.answer(ticket, fsop.Result{}, errno)
+}

@@ -1,0 +1,66 @@
+package namespace
+
+import (
+	"cmp"
+
+	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/proto/fsop"
+)
+
+// A silent client may still be waiting for an answer, or to learn that it has none. It gets a mark, which is an Answer in
+// the slot past its last. While the mark stands, none of its answers after the mark's position is dropped.
+
+func markKey(client ident.Client) string {
+	return answerKey(fsop.Ticket{Client: client, Slot: fsop.MaxSlots})
+}
+
+// sparedAfter returns the position in a client's mark.
+func (t *Txn) sparedAfter(client ident.Client) (_ ident.Pos, marked bool, _ error) {
+	mark, marked, err := get[Answer](t.Map, markKey(client))
+	return mark.Result.Pos, marked, err
+}
+
+// SpareAnswers marks a batch of silent clients, and returns the others.
+func (t *Txn) SpareAnswers(silent []ident.Client) (rest []ident.Client, _ error) {
+	for i, client := range silent {
+		if batchSize.Exceeded(i + 1) {
+			return silent[i:], nil
+		}
+		if _, marked, err := t.sparedAfter(client); err != nil {
+			return nil, err
+		} else if !marked {
+			t.put(markKey(client), &Answer{Result: fsop.Result{Pos: t.Summary.Forgotten}})
+		}
+	}
+	return nil, nil
+}
+
+// ForgetAnswers drops the answers given at or before through that no mark spares, and the marks of clients that are not
+// silent. It looks at a batch of them, from a cursor that is empty at first, and returns the next cursor, which is empty
+// at the end.
+func (t *Txn) ForgetAnswers(cursor string, through ident.Pos, silent map[ident.Client]bool) (next string, err error) {
+	var (
+		seen    int
+		marked  bool
+		readErr error
+	)
+	err = each(t.Map, max(cursor, key(classAnswer)), key(classAnswer+1), func(key string, answer Answer) bool {
+		if seen++; batchSize.Exceeded(seen) {
+			next = key
+			return false
+		}
+		switch client := ident.Client(number(key, 0)); {
+		case key == markKey(client):
+			if !silent[client] {
+				t.delete(key)
+			}
+		case answer.Result.Pos <= through:
+			if _, marked, readErr = t.sparedAfter(client); readErr == nil && !marked {
+				t.delete(key)
+				t.Summary.Forgotten = max(t.Summary.Forgotten, answer.Result.Pos)
+			}
+		}
+		return readErr == nil
+	})
+	return next, cmp.Or(err, readErr)
+}

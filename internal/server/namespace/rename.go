@@ -1,0 +1,89 @@
+package namespace
+
+import (
+	"errors"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/shoal-fs/shoal/internal/proto/fsop"
+)
+
+func (p *planner) rename(r *fsop.Rename) (*Plan, error) {
+	from, err := p.find(r.Dir, r.Name)
+	if err != nil {
+		return nil, err
+	}
+	to, err := p.find(r.NewDir, r.NewName)
+	if err != nil {
+		return nil, err
+	}
+	switch {
+	case r.Exchange && r.NoReplace:
+		return nil, syscall.EINVAL
+	case from.entry.Ino == 0, r.Exchange && to.entry.Ino == 0:
+		return nil, syscall.ENOENT
+	}
+	steps, err := p.renameSteps(r, from, to)
+	_, refused := errors.AsType[syscall.Errno](err)
+	if len(p.req.Facts) == 0 || !refused && (err != nil || len(steps) > 0) {
+		return &Plan{Steps: append(p.pinSteps(), steps...)}, err
+	}
+	// To do nothing is an answer too, and the facts behind it may never have been true together.
+	steps = append(p.pinSteps(), from.becomes(from.entry), to.becomes(to.entry))
+	return &Plan{Steps: steps, Refusal: err}, nil
+}
+
+func (p *planner) renameSteps(r *fsop.Rename, from, to *place) ([]Step, error) {
+	replaces := to.entry.Ino != 0
+	switch {
+	case r.NoReplace && replaces:
+		return nil, syscall.EEXIST
+	case r.Replaces != 0 && r.Replaces != to.entry.Ino:
+		return nil, syscall.ESTALE
+	case from.entry.Ino == to.entry.Ino:
+		return nil, nil
+	}
+
+	moved, err := p.move(from, to)
+	if err != nil {
+		return nil, err
+	}
+	steps := []Step{moved, to.becomes(from.entry)}
+	switch {
+	case r.Exchange:
+		back, err := p.move(to, from)
+		return append(steps, back, from.becomes(to.entry)), err
+	case replaces:
+		if err := to.fits(from.isDir()); err != nil {
+			return nil, err
+		}
+		// Emptiness is checked before any other step can change the directory that is replaced.
+		steps = append([]Step{to.unlinks()}, steps...)
+	}
+	return append(steps, from.becomes(fsop.Entry{})), nil
+}
+
+// move checks that the inode at one place may go to another, and returns the step for the inode itself.
+func (p *planner) move(from, to *place) (Step, error) {
+	step := Step{Ino: from.entry.Ino, Links: &LinksStep{}}
+	reparents := from.isDir() && from.dir.Ino != to.dir.Ino
+	if reparents {
+		step.Links.Parent = to.dir.Ino
+		if err := p.outside(to, from); err != nil {
+			return step, err
+		}
+	}
+	if err := p.mayChange(from); err != nil {
+		return step, err
+	}
+	step.Links.Owner = from.owner
+	if err := p.mayChange(to); err != nil || !reparents || p.user.Privileged() {
+		return step, err
+	}
+	moved, err := p.learn(Question{Ino: from.entry.Ino})
+	if err == nil && !p.user.May(&moved.Attr, unix.W_OK) { // its ".." changes
+		return step, syscall.EACCES
+	}
+	return step, err
+}

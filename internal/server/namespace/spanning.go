@@ -1,0 +1,90 @@
+package namespace
+
+import (
+	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/proto/fsop"
+)
+
+//go:generate go tool msgp -io=false -tests=false -unexported
+//msgp:vartuple Question Fact Step Access EntryStep LinksStep PinStep countStep TxID Intent Vote Decision
+//msgp:limit arrays:16384
+
+// Question is what planning asks of a shard: an inode, or a name in it.
+type Question struct {
+	Ino  ident.Ino
+	Name string
+}
+
+// Fact answers a Question.
+type Fact struct {
+	Attr  fsop.Attr
+	Entry fsop.Entry
+}
+
+// Step is what a plan does to one inode. Exactly one of its parts is set.
+type Step struct {
+	Ino   ident.Ino
+	Birth *fsop.Inode
+	Entry *EntryStep
+	Links *LinksStep
+	Count *countStep
+	Pin   *PinStep
+}
+
+// Access is the part of a directory on which a permission check rests.
+type Access struct{ Mode, UID, GID uint32 }
+
+// EntryStep changes what a name in the directory stands for.
+type EntryStep struct {
+	Name         string
+	Was, Becomes fsop.Entry
+	Access       Access
+}
+
+// LinksStep tells an inode that it has gained, lost or changed a name. A directory loses its name only when empty.
+type LinksStep struct {
+	Add    int8
+	Parent ident.Ino // a directory's new parent, or zero
+	Owner  *uint32   // who must still own the inode, if a sticky directory's check rests on that
+	// RemovedIn is the directory in which it loses a name, or zero.
+	RemovedIn ident.Ino
+}
+
+// PinStep succeeds only if the directory has this parent, and keeps it there until the plan is over.
+type PinStep struct{ Parent ident.Ino }
+
+// countStep does nothing. An intent of format 1 may have one.
+type countStep struct{ Seen uint64 }
+
+// TxID names one attempt at a plan that spans shards.
+type TxID struct {
+	Coordinator ident.Shard
+	Epoch       ident.Epoch
+	Seq         uint64
+}
+
+// Intent is a participant's promise that it can take its steps. It holds back Keys until the outcome is known.
+type Intent struct {
+	Tx    TxID
+	Vote  Vote
+	Steps []Step
+	Keys  []fsop.Key
+	// At is when it was prepared, or zero. The shard had acknowledged nothing from Vote.Prepared on before then.
+	At fsop.Time
+}
+
+// Vote is a participant's yes.
+type Vote struct {
+	Shard ident.Shard
+	// Prepared is the position of the intent. A late copy of a request may prepare again after the transaction has
+	// finished; only the intent that the decision names is ever committed.
+	Prepared ident.Pos
+	Named    fsop.Attr // the inode that the steps make or give a new link, if any
+}
+
+// Decision is the coordinator's record that a transaction has committed. It lasts until every participant has
+// finished. A transaction that is not running and has no decision has aborted.
+type Decision struct {
+	Tx    TxID
+	Votes []Vote
+}

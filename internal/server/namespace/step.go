@@ -1,0 +1,199 @@
+package namespace
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"syscall"
+
+	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/proto/fsop"
+)
+
+// ErrRaced means that something changed between planning and doing. Plan again, with no old facts.
+var ErrRaced = errors.New("the tree changed while the request was being planned")
+
+const permissionBits = 0o7777
+
+// Plan is a change of names, as steps that each touch one shard and take effect together.
+type Plan struct {
+	Steps []Step
+	// Refusal, if set, is the answer once the steps have confirmed what planning saw. They are then not taken.
+	Refusal error
+}
+
+// Others returns the shards of the plan but one.
+func (p *Plan) Others(self ident.Shard) (shards []ident.Shard) {
+	for _, step := range p.Steps {
+		if s := step.Ino.Shard(); s != self && !slices.Contains(shards, s) {
+			shards = append(shards, s)
+		}
+	}
+	return shards
+}
+
+// On returns a shard's steps.
+func (p *Plan) On(shard ident.Shard) []Step {
+	return slices.DeleteFunc(slices.Clone(p.Steps), func(s Step) bool { return s.Ino.Shard() != shard })
+}
+
+func accessOf(dir *fsop.Attr) Access { return Access{Mode: dir.Mode, UID: dir.UID, GID: dir.GID} }
+
+// run checks and takes steps. It returns the inode that they made or gave a new link, if any.
+func (t *Txn) run(steps []Step) (named fsop.Attr, err error) {
+	for i, step := range steps {
+		switch {
+		case step.Birth != nil:
+			named = t.giveBirth(step.Ino, step.Birth)
+		case step.Entry != nil:
+			err = t.setEntry(step.Ino, step.Entry)
+		case step.Links != nil:
+			var attr fsop.Attr
+			if attr, err = t.relink(step.Ino, step.Links); step.Links.Add > 0 {
+				named = attr
+			}
+		case step.Pin != nil:
+			err = t.confirmParent(step.Ino, step.Pin)
+			t.outdate(pinKey(step.Ino))
+		}
+		if _, refused := errors.AsType[syscall.Errno](err); refused {
+			err = cmp.Or(t.Confirm(steps[i+1:]), err)
+		}
+		if err != nil {
+			return fsop.Attr{}, err
+		}
+	}
+	return named, nil
+}
+
+// Confirm fails with ErrRaced if a name that the steps would change is no longer as planning saw it. A refusal
+// that is about the inode behind a name counts only if the name still leads there.
+func (t *Txn) Confirm(steps []Step) error {
+	for _, step := range steps {
+		if step.Entry != nil {
+			if _, err := t.confirmEntry(step.Ino, step.Entry); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (t *Txn) confirmEntry(dir ident.Ino, step *EntryStep) (fsop.Attr, error) {
+	attr, entry, err := t.Lookup(dir, step.Name)
+	if err == nil && (entry != step.Was || accessOf(&attr) != step.Access || attr.Nlink == 0) {
+		err = ErrRaced
+	}
+	return attr, err
+}
+
+// CreateRoot is the first record of shard 0. Like /tmp, the root is open to all until its owner says otherwise.
+func (t *Txn) CreateRoot() { t.createRoot(syscall.S_ISVTX | 0o777) }
+
+// ReplaceRoot stands in for a root that is lost. Nobody knows whom that kept out, so only root may enter this one.
+func (t *Txn) ReplaceRoot() { t.createRoot(0o700) }
+
+func (t *Txn) createRoot(mode uint32) {
+	t.giveBirth(ident.Root, &fsop.Inode{Attr: fsop.Attr{Mode: syscall.S_IFDIR | mode, Nlink: 2, Parent: ident.Root}})
+}
+
+func (t *Txn) giveBirth(ino ident.Ino, born *fsop.Inode) fsop.Attr {
+	node := inode{Attr: born.Attr, Target: born.Target}
+	node.Ino, node.Atime = ino, t.now
+	if !node.IsDir() {
+		node.Folder, node.Parent = node.Parent, 0
+	}
+	if node.Nlink == 0 {
+		node.Queued = t.pos
+		t.queueOrphan(ino, t.pos)
+	}
+	t.touchData(&node)
+	t.putInode(&node)
+	t.outdate(fsop.AccessKey(ino))
+	return node.Attr
+}
+
+func (step *EntryStep) onlyConfirms() bool { return step.Becomes == step.Was }
+
+// setEntry needs only its own name and the directory's permissions, so intents on different names can share a
+// directory: what they do to its times and link count commutes.
+func (t *Txn) setEntry(ino ident.Ino, step *EntryStep) error {
+	attr, err := t.confirmEntry(ino, step)
+	if err != nil {
+		return err
+	}
+	t.outdate(fsop.NameKey(ino, step.Name))
+	if step.onlyConfirms() { // it still holds the name
+		return nil
+	}
+	dir := inode{Attr: attr}
+	if step.Was.Type == syscall.S_IFDIR {
+		dir.Nlink--
+	}
+	if step.Becomes.Type == syscall.S_IFDIR {
+		dir.Nlink++
+	}
+	t.touchData(&dir)
+	t.putInode(&dir)
+	if step.Becomes.Ino == 0 {
+		t.delete(entryKey(ino, step.Name))
+	} else {
+		t.put(entryKey(ino, step.Name), &step.Becomes)
+	}
+	t.Named = append(t.Named, fsop.Named{Dir: ino, Name: step.Name, Entry: step.Becomes})
+	t.outdate(fsop.ListingKey(ino))
+	return nil
+}
+
+func (t *Txn) relink(ino ident.Ino, step *LinksStep) (fsop.Attr, error) {
+	node, err := t.inode(fsop.AttrKey(ino))
+	if err == nil && step.Parent != 0 {
+		err = t.unheld(pinKey(ino))
+	}
+	if err == nil && step.Add == 0 && node.Nlink == 0 && !node.Purging && !node.IsDir() {
+		// Only a name that a salvage has brought back can be moved now, and a repair that is under way may miss it.
+		err = t.revive(&node)
+	}
+	switch {
+	case step.Add <= 0 && (errors.Is(err, syscall.ESTALE) || err == nil && node.Nlink == 0):
+		// The inode is gone for good. So the entry's step finds its name gone too, unless a salvage left that behind.
+		return fsop.Attr{}, nil
+	case err != nil:
+	case step.Owner != nil && *step.Owner != node.UID:
+		err = ErrRaced
+	case node.Queued != 0:
+		err = t.nameOrphan(&node)
+	case node.Nlink == 0:
+		err = syscall.ENOENT
+	case node.Nlink >= fsop.MaxLinks && step.Add > 0:
+		err = syscall.EMLINK
+	case node.IsDir() && step.Add < 0:
+		node.Nlink, err = 0, t.checkEmpty(ino)
+	default:
+		node.Nlink = uint32(int(node.Nlink) + int(step.Add))
+	}
+	if err != nil {
+		return fsop.Attr{}, err
+	}
+	if step.Parent != 0 {
+		node.Parent = step.Parent
+	}
+	if node.Nlink == 0 {
+		t.orphan(ino, step.RemovedIn)
+	}
+	node.Named = t.pos
+	t.touch(&node)
+	t.putInode(&node)
+	if node.IsDir() {
+		t.outdate(fsop.AccessKey(ino))
+	}
+	return node.Attr, nil
+}
+
+func (t *Txn) checkEmpty(dir ident.Ino) error {
+	page, err := t.List(dir, 0, 1)
+	if err == nil && len(page.Entries) > 0 {
+		return syscall.ENOTEMPTY
+	}
+	return err
+}

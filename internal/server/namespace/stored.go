@@ -1,0 +1,157 @@
+package namespace
+
+import (
+	"time"
+
+	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/proto/chunk"
+	"github.com/shoal-fs/shoal/internal/proto/fsop"
+)
+
+//go:generate go tool msgp -io=false -tests=false -unexported
+//msgp:vartuple record write inode chunkRange chunkState Layer Extent patch xattrs locks Answer packUse Summary kept listened listenedUntil
+//msgp:limit arrays:1048576
+
+// formatVersion covers log records, and the keys and values in them and in runs.
+const formatVersion = 3
+
+// record is the header of one log record. Its payload, if any, is the bytes of a write.
+type record struct {
+	Format uint8
+	Writes []write
+}
+
+// write is an after-image. An empty Value deletes the key.
+type write struct {
+	Key   string
+	Value []byte
+}
+
+type inode struct {
+	fsop.Attr
+	Target string
+	Grant  ident.Pos // of the open write lease, whose holder is the Writer, or zero
+	// Undone is the Mtime with which a salvage left the file, if it undid writes. fsck names the file until that changes.
+	Undone fsop.Time
+	// Queued is the place among the orphans of a file that has never had a name and can still get one, or zero.
+	Queued ident.Pos
+	// Folder is where a regular file was made, or zero. It only says which files are likely to be read together.
+	Folder ident.Ino
+	// Named is the last record that added, moved or removed one of its names. It is zero before the first, and before format 3.
+	Named ident.Pos
+	// Purging is set once a purge has taken some of its bytes.
+	Purging bool
+	// Leftovers are chunks that a truncation or a punch has taken away, and that are yet to be dropped.
+	Leftovers chunkRange
+	// Unmapped is that of the open write lease.
+	Unmapped bool
+}
+
+// chunkRange has the chunks with First <= index < End.
+type chunkRange struct{ First, End uint64 }
+
+// chunkState describes a chunk as a base in a pack, overlaid with layers in packs, then with patches, and cut to Length.
+// Every change adds a patch, so the newest is at Version. Born <= Version and BaseVersion <= Version.
+type chunkState struct {
+	Born        ident.Pos
+	Version     ident.Pos
+	Length      uint32
+	Base        chunk.Location
+	BaseVersion ident.Pos
+	Layers      uint16
+	Layered     ident.Pos // the version of the last layer that was added
+	Scarred     bool      // some of it could not be read when it was last packed, so each flush tries to write it whole
+}
+
+// Layer has what changed in a chunk up to a version, since the layer or the base below.
+type Layer struct {
+	Version  ident.Pos
+	Location chunk.Location // of the extents' bytes, one after the other
+	Length   uint32         // of the chunk. Nothing below shows beyond it
+	Extents  []Extent       // in order
+}
+
+// Extent is a range of a chunk that a layer has.
+type Extent struct {
+	Offset, Length uint32
+	Zero           bool // it has become zeros, and takes no room
+	Lost           bool // every copy of its record failed its checksum, so it reads as an error, and takes no room
+}
+
+// needs reports whether the chunk's bytes may depend on the patch at pos.
+func (c *chunkState) needs(pos ident.Pos) bool {
+	return pos >= c.Born && pos > max(c.BaseVersion, c.Layered)
+}
+
+// patch is what one record did to one chunk.
+type patch struct {
+	Ino            ident.Ino
+	Previous       ident.Pos // the chunk's version before, or zero
+	Offset, Length uint32    // in the chunk
+	PayloadOffset  uint32
+	Zero           bool // the range became zeros, and there is no payload
+	// Within is how far the file reached into the chunk before a write, plus one. It is zero before format 3.
+	Within uint32
+}
+
+func (p *patch) payloadBytes() int64 {
+	if p.Zero {
+		return 0
+	}
+	return int64(p.Length)
+}
+
+type xattrs struct{ All []fsop.Xattr }
+
+type locks struct{ All []fsop.Lock }
+
+// Answer is the reply that a shard keeps for a client's slot.
+type Answer struct {
+	Seq    uint64
+	Errno  uint16
+	Result fsop.Result
+}
+
+// packUse counts the data in a pack, and how much of it is still some chunk's base. 0 < Live <= Stored.
+type packUse struct {
+	Stored, Live int64
+	Written      fsop.Time // zero in format 1
+}
+
+// kept says why an orphan stays.
+type kept struct {
+	At ident.Pos    // when it was last said to be open, or found to have a silent user
+	By ident.Client // who last said so
+	// Silent has some of the silent clients that may have it open. While there are any, Bytes counts in the Summary.
+	Silent []ident.Client
+	Bytes  int64
+	Rounds int // how often in a row it was due to be purged, and stayed for them
+}
+
+// listened is the clock by which orphans age. It is in the log, so it goes on from owner to owner.
+type listened struct{ Marks []listenedUntil } // in order; only the first is as old as fsop.KeepOpenFor
+
+// listenedUntil says that clients could reach the shard for at least so long between the mark before and this one.
+type listenedUntil struct {
+	Pos ident.Pos
+	For time.Duration
+}
+
+// Summary counts what a shard holds, so that an idle shard need scan nothing.
+type Summary struct {
+	Patches      int64
+	DirtyBytes   int64 // payload of those patches
+	Orphans      int64
+	LockedInodes int64
+	PackedBytes  int64
+	LiveBytes    int64     // of PackedBytes
+	Forgotten    ident.Pos // the newest answer that has been dropped
+	Unused       uint64    // format 1 counted moves here
+	SilentBytes  int64     // of the orphans that stay for silent clients
+	// LastChange is the last record that changed an inode, or promised to. It is zero in a state of format 1.
+	LastChange ident.Pos
+	// Salvaged is the epoch of the last salvage. No object from before it is ever taken for a stray.
+	Salvaged ident.Epoch
+	// SalvagedAt is the last position of that salvage, which is above that of every record that it lost.
+	SalvagedAt ident.Pos
+}

@@ -1,0 +1,201 @@
+package namespace
+
+import (
+	"cmp"
+	"errors"
+	"syscall"
+
+	"github.com/shoal-fs/shoal/internal/base/limit"
+	"github.com/shoal-fs/shoal/internal/proto/chunk"
+	"github.com/shoal-fs/shoal/internal/proto/fsop"
+)
+
+var (
+	// batchSize bounds the work that background jobs do under a shard's lock at one time.
+	batchSize = limit.Declare("keys in a batch of background work", 1024, 2)
+	// maxRecordKeys bounds the chunks that one record drops: 256 GiB of a file.
+	maxRecordKeys = limit.Declare("chunks that a record drops", 1<<16, 3)
+)
+
+// ErrUnfinished means that the Txn has dropped as many chunks as one record can. Commit it, and try again.
+var ErrUnfinished = errors.New("the change needs another record")
+
+func (t *Txn) write(req *Request) (fsop.Result, error) {
+	w := req.Write
+	node, err := t.openedForWrite(req)
+	if err != nil {
+		return fsop.Result{}, err
+	}
+	if err := t.dropLeftovers(&node); err != nil {
+		return fsop.Result{}, err
+	}
+	offset, length := w.Offset, uint64(req.PayloadLength)
+	if w.Append {
+		offset = node.Size
+	}
+	if w.Grant != 0 {
+		length = min(length, node.Size-min(offset, node.Size))
+	}
+	if offset > fsop.MaxFileSize-length {
+		return fsop.Result{}, syscall.EFBIG
+	}
+	if length == 0 {
+		return fsop.Result{Attr: node.Attr, Offset: offset}, nil
+	}
+	for done := uint64(0); done < length; {
+		index, within := (offset+done)/chunk.Size, (offset+done)%chunk.Size
+		part := min(length-done, chunk.Size-within)
+		var c chunkState
+		if index < chunksIn(node.Size) {
+			if c, _, err = get[chunkState](t.Map, chunkKey(node.Ino, index)); err != nil {
+				return fsop.Result{}, err
+			}
+		}
+		p := patch{Offset: uint32(within), Length: uint32(part), PayloadOffset: uint32(done)}
+		p.Within = 1 + uint32(min(node.Size-min(node.Size, index*chunk.Size), chunk.Size))
+		t.patchChunk(&node, index, c, p, max(c.Length, p.Offset+p.Length))
+		done += part
+	}
+	t.setSize(&node, max(node.Size, offset+length))
+	if err := t.contentsChanged(&node, &req.User); err != nil {
+		return fsop.Result{}, err
+	}
+	t.putInode(&node)
+	return fsop.Result{Attr: node.Attr, Offset: offset}, nil
+}
+
+func (t *Txn) openedForWrite(req *Request) (inode, error) {
+	if req.Write != nil && req.Write.Grant != 0 {
+		return t.writtenBack(req)
+	}
+	node, err := t.inode(fsop.AttrKey(req.Subject()))
+	if err != nil {
+		return node, err
+	}
+	return node, cmp.Or(mayWriteOpened(req, &node.Attr), node.openTo(req.Ticket.Client, RuleChangesRecall))
+}
+
+func (t *Txn) setSize(node *inode, size uint64) {
+	node.Size, t.Resized = size, t.Resized || size != node.Size
+}
+
+func (t *Txn) contentsChanged(node *inode, user *fsop.User) error {
+	t.touchData(node)
+	if !user.KeepsSetID() {
+		dropSetID(node, user)
+	}
+	return t.dropCapabilities(node)
+}
+
+// patchChunk gives a chunk, which is new if c is zero, its next version.
+func (t *Txn) patchChunk(node *inode, index uint64, c chunkState, p patch, length uint32) {
+	p.Ino, p.Previous = node.Ino, c.Version
+	t.put(patchKey(t.pos, index), &p)
+	t.Summary.Patches++
+	t.Summary.DirtyBytes += p.payloadBytes()
+
+	if c.Born == 0 {
+		c.Born = t.pos
+	}
+	node.Allocated = node.Allocated - uint64(c.Length) + uint64(length)
+	c.Version, c.Length = t.pos, length
+	t.put(chunkKey(node.Ino, index), &c)
+}
+
+func (t *Txn) resize(node *inode, size uint64, user *fsop.User) error {
+	if size > fsop.MaxFileSize {
+		return syscall.EFBIG
+	}
+	if err := t.zeroAtOnce(node, size, node.Size); err != nil {
+		return err
+	}
+	t.setSize(node, size)
+	return t.contentsChanged(node, user)
+}
+
+func (t *Txn) allocate(req *Request) (fsop.Attr, error) {
+	a := req.Allocate
+	node, err := t.openedForWrite(req)
+	switch {
+	case err != nil:
+	case a.Length == 0:
+		err = syscall.EINVAL
+	case a.Length > fsop.MaxFileSize || a.Offset > fsop.MaxFileSize-a.Length:
+		err = syscall.EFBIG
+	case !node.Leftovers.isEmpty():
+		err = t.dropLeftovers(&node)
+	case a.Zero:
+		err = t.zeroAtOnce(&node, a.Offset, min(a.Offset+a.Length, node.Size))
+	}
+	if err != nil {
+		return fsop.Attr{}, err
+	}
+	if !a.KeepSize {
+		t.setSize(&node, max(node.Size, a.Offset+a.Length))
+	}
+	if err := t.contentsChanged(&node, &req.User); err != nil {
+		return fsop.Attr{}, err
+	}
+	t.putInode(&node)
+	return node.Attr, nil
+}
+
+// zero makes the bytes from one offset up to another read as zeros, in as many records as that takes. It is for a file that
+// nobody can read meanwhile.
+func (t *Txn) zero(node *inode, from, to uint64) error {
+	if err := t.dropLeftovers(node); err != nil {
+		return err
+	}
+	next, err := t.zeroSome(node, from, to)
+	if next == 0 || err != nil {
+		return err
+	}
+	t.touchData(node)
+	t.putInode(node)
+	return ErrUnfinished
+}
+
+// zeroSome does as much of that as one record can, and returns the index of the chunk to go on from, or zero if it is done.
+// A chunk that keeps no byte is dropped.
+func (t *Txn) zeroSome(node *inode, from, to uint64) (next uint64, _ error) {
+	if from >= to || node.Allocated == 0 {
+		return 0, nil
+	}
+	type indexed struct {
+		index uint64
+		chunkState
+	}
+	var found []indexed
+	layers, unfinished := 0, false
+	err := t.eachChunk(node.Ino, from/chunk.Size, chunksIn(to), func(index uint64, c chunkState) bool {
+		if layers += int(c.Layers); layers <= maxRecordLayers {
+			found = append(found, indexed{index, c})
+		}
+		unfinished = layers > maxRecordLayers || maxRecordKeys.Reached(len(found))
+		return !unfinished
+	})
+	if err != nil {
+		return 0, err
+	}
+	for _, c := range found {
+		start := c.index * chunk.Size
+		low, high := uint32(max(from, start)-start), uint32(min(to-start, uint64(c.Length)))
+		switch {
+		case low >= high:
+		case low == 0 && high == c.Length:
+			node.Allocated -= uint64(c.Length)
+			t.delete(chunkKey(node.Ino, c.index))
+			if err := cmp.Or(t.release(c.Base), t.dropLayers(node.Ino, c.index, &c.chunkState, 0, c.Layered)); err != nil {
+				return 0, err
+			}
+		case high == c.Length:
+			t.patchChunk(node, c.index, c.chunkState, patch{Offset: low, Length: high - low, Zero: true}, low)
+		default:
+			t.patchChunk(node, c.index, c.chunkState, patch{Offset: low, Length: high - low, Zero: true}, c.Length)
+		}
+	}
+	if last := len(found) - 1; unfinished && found[last].index+1 < chunksIn(to) {
+		next = found[last].index + 1
+	}
+	return next, nil
+}

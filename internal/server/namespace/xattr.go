@@ -1,0 +1,93 @@
+package namespace
+
+import (
+	"slices"
+	"strings"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/shoal-fs/shoal/internal/proto/fsop"
+)
+
+// Xattrs returns an inode's extended attributes.
+func (v View) Xattrs(a *fsop.Attr) ([]fsop.Xattr, error) {
+	if !a.HasXattrs {
+		return nil, nil
+	}
+	list, _, err := get[xattrs](v.Map, xattrsKey(a.Ino))
+	return list.All, err
+}
+
+func (t *Txn) setXattr(user *fsop.User, set *fsop.SetXattr) error {
+	node, err := t.inode(fsop.AttrKey(set.Ino))
+	if err != nil {
+		return err
+	}
+	// The kernel takes a program's capabilities away in the name of whoever changes it.
+	goesWithAChange := set.Remove && set.Name == "security.capability" && user.Checked && (user.Owns(&node.Attr) || user.May(&node.Attr, unix.W_OK))
+	if err := maySetXattr(user, &node.Attr, &set.Xattr); err != nil && !goesWithAChange {
+		return err
+	}
+	if err := t.editXattrs(&node, set); err != nil {
+		return err
+	}
+	t.touch(&node)
+	t.putInode(&node)
+	return nil
+}
+
+func maySetXattr(user *fsop.User, a *fsop.Attr, x *fsop.Xattr) error {
+	space, rest, _ := strings.Cut(x.Name, ".")
+	switch {
+	case x.Name == "" || len(x.Name) > fsop.MaxName:
+		return syscall.ERANGE
+	case len(x.Value) > fsop.MaxXattrValue:
+		return syscall.E2BIG
+	case space != "user" && space != "trusted" && space != "security":
+		return syscall.EOPNOTSUPP
+	case rest == "" || strings.ContainsRune(rest, 0):
+		return syscall.EINVAL
+	case space != "user" && !user.Privileged(),
+		space == "user" && !a.IsDir() && a.Type() != syscall.S_IFREG,
+		space == "user" && a.IsDir() && a.Mode&syscall.S_ISVTX != 0 && !user.Owns(a):
+		return syscall.EPERM
+	case !user.May(a, unix.W_OK):
+		return syscall.EACCES
+	}
+	return nil
+}
+
+func (t *Txn) editXattrs(node *inode, set *fsop.SetXattr) error {
+	all, err := t.Xattrs(&node.Attr)
+	if err != nil {
+		return err
+	}
+	i := slices.IndexFunc(all, func(x fsop.Xattr) bool { return x.Name == set.Name })
+	switch {
+	case i < 0 && (set.Remove || set.OnlyReplace):
+		return syscall.ENODATA
+	case i < 0:
+		all = append(all, set.Xattr)
+	case set.Remove:
+		all = slices.Delete(all, i, i+1)
+	case set.OnlyCreate:
+		return syscall.EEXIST
+	default:
+		all[i] = set.Xattr
+	}
+	size, names := 0, 0
+	for _, x := range all {
+		size += len(x.Name) + len(x.Value)
+		names += len(x.Name) + 1
+	}
+	if size > fsop.MaxXattrBytes || names > fsop.MaxXattrValue { // listxattr(2) returns no more than one value's size
+		return syscall.ENOSPC
+	}
+	if node.HasXattrs = len(all) > 0; node.HasXattrs {
+		t.put(xattrsKey(node.Ino), &xattrs{All: all})
+	} else {
+		t.delete(xattrsKey(node.Ino))
+	}
+	return nil
+}

@@ -1,0 +1,36 @@
+package node
+
+import (
+	"context"
+	"time"
+
+	"github.com/shoal-fs/shoal/internal/base/clock"
+	"github.com/shoal-fs/shoal/internal/base/creds"
+	"github.com/shoal-fs/shoal/internal/server/control"
+)
+
+const (
+	longestWindow = time.Minute
+	// A client's traffic is spread over all nodes, so each must list most clients. A folder is on one node.
+	mostClientsListed = 1 << 15
+	mostFoldersListed = 1 << 10
+)
+
+func (p *parts) observe(ctx context.Context, _ creds.Identity, window *control.Window, _ []byte) (*control.Activity, [][]byte, error) {
+	before, stopCounting := p.server.Callers(), p.host.CountFolders()
+	err := clock.Sleep(ctx, min(window.Length, longestWindow))
+	activity := new(control.Activity)
+	for dir, ops := range stopCounting() {
+		activity.Folders = append(activity.Folders, control.FolderActivity{Dir: dir, Ops: ops})
+	}
+	gain := func(now, then uint64) uint64 { return now - min(now, then) } // a connection may have ended
+	for caller, now := range p.server.Callers() {
+		then := before[caller]
+		activity.Clients = append(activity.Clients, control.ClientActivity{
+			Name: caller.Name, Credential: caller.Credential,
+			Calls: gain(now.Calls, then.Calls), BytesIn: gain(now.BytesIn, then.BytesIn), BytesOut: gain(now.BytesOut, then.BytesOut),
+		})
+	}
+	activity.Keep(mostClientsListed, mostFoldersListed)
+	return activity, nil, err
+}

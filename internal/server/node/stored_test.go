@@ -1,0 +1,250 @@
+package node_test
+
+import (
+	"archive/zip"
+	"bytes"
+	"crypto/sha256"
+	"errors"
+	"flag"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/shoal-fs/shoal/client"
+	"github.com/shoal-fs/shoal/internal/base/bucket"
+	"github.com/shoal-fs/shoal/internal/base/clock"
+	"github.com/shoal-fs/shoal/internal/base/creds"
+	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/base/wire"
+	"github.com/shoal-fs/shoal/internal/frontend/fsclient"
+	"github.com/shoal-fs/shoal/internal/ops/admin"
+	"github.com/shoal-fs/shoal/internal/proto/fsop"
+	"github.com/shoal-fs/shoal/internal/server/node"
+	"github.com/shoal-fs/shoal/internal/server/volume"
+	"github.com/shoal-fs/shoal/internal/testkit/simnet"
+)
+
+var storeAs = flag.String("store", "", "first store the trees of this `release` in testdata")
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+// site is a cluster whose whole state can be put in a folder: node.pem, bucket/, the nodes' journals, and a listing.
+type site struct {
+	*testing.T
+	dir    string
+	bucket *bucket.Memory
+
+	nodes []*node.Node
+	inner *fsclient.Client
+	tree  *client.FS
+	admin *admin.Cluster
+}
+
+func (s *site) start(seed uint64) {
+	credential, network := must(creds.Load(filepath.Join(s.dir, "node.pem"))), simnet.New(seed)
+	random := ident.SeededRandom(seed)
+	if must(admin.Config(s.Context(), s.bucket)).Held {
+		check(s.T, admin.Restore(s.Context(), s.bucket))
+	}
+	var addrs []string
+	for _, name := range []string{"a", "b", "c"} {
+		addrs = append(addrs, name+":1")
+		s.nodes = append(s.nodes, must(node.Start(s.Context(), node.Options{
+			Name: ident.NodeName(name), Zone: ident.Zone(name), Credential: credential, Bucket: s.bucket, Listen: name + ":1",
+			Journal: volume.Dir(filepath.Join(s.dir, name)), JournalBytes: volume.MinLimit,
+			Network: network.Host(name), Clock: clock.Virtual{}, Random: random, Log: slog.New(slog.NewTextHandler(s.Output(), nil)),
+		})))
+	}
+	s.admin = &admin.Cluster{Client: wire.NewClient(wire.ClientOptions{Network: network.Host("operator"), Credential: credential}), Bucket: s.bucket}
+	s.inner = must(fsclient.Dial(s.Context(), fsclient.Options{
+		Addrs: addrs, Credential: credential, Network: network.Host("client"), Clock: clock.Virtual{}, Random: random,
+	}))
+	s.tree = must(client.Dial(fsclient.Provide(s.Context(), s.inner), client.Options{})).WithUser(client.User{})
+}
+
+func (s *site) crash() {
+	check(s.T, s.tree.Close())
+	s.admin.Client.Close()
+	for _, n := range s.nodes {
+		n.Close()
+	}
+	s.nodes = nil
+}
+
+// plant makes a folder with one of each thing that the formats can hold.
+func (s *site) plant(dir string) {
+	check(s.T, s.tree.MkdirAll(dir+"/empty", 0o750))
+	for i := range 20 {
+		check(s.T, s.tree.WriteFile(fmt.Sprint(dir, "/small", i), bytes.Repeat([]byte(dir), 100*i), 0o644))
+	}
+	sparse := must(s.tree.Create(dir + "/sparse"))
+	defer sparse.Close()
+	must(sparse.WriteAt(bytes.Repeat([]byte("across two chunks "), 3000), 4<<20-20000))
+	must(sparse.WriteAt([]byte("header"), 0))
+	check(s.T, sparse.Truncate(13<<20))
+	check(s.T, s.tree.Symlink("small1", dir+"/symlink"))
+	check(s.T, s.tree.Link(dir+"/small2", dir+"/empty/link"))
+	check(s.T, s.tree.Rename(dir+"/empty/link", dir+"/hard"))
+	check(s.T, s.tree.Remove(dir+"/small3"))
+	check(s.T, s.tree.Chown(dir+"/small4", 1000, 2000))
+	check(s.T, s.tree.Chtimes(dir+"/small5", time.Time{}, time.Unix(1e9, 123456789)))
+	ino := ident.Ino(must(sparse.Stat()).Sys().(*client.Attr).Ino)
+	check(s.T, s.inner.SetXattr(s.Context(), fsop.User{}, fsop.SetXattr{Ino: ino, Xattr: fsop.Xattr{Name: "user.shot", Value: []byte(dir)}}))
+}
+
+// hold adds a file with a layer, one that is locked, and one that is removed but open. It notes the inodes of the last two in the file "held".
+func (s *site) hold(dir string) {
+	check(s.T, s.tree.WriteFile(dir+"/layered", bytes.Repeat([]byte("a base in a pack "), 16<<10), 0o644))
+	check(s.T, s.admin.Flush(s.Context(), nil))
+	layered := must(s.tree.OpenFile(dir+"/layered", os.O_WRONLY, 0))
+	defer layered.Close()
+	must(layered.WriteAt([]byte("a layer"), 100<<10))
+	check(s.T, s.admin.Flush(s.Context(), nil))
+
+	open := func(path string) *fsclient.File {
+		check(s.T, s.tree.WriteFile(path, []byte(heldBytes), 0o644))
+		return s.inner.Open(ident.Ino(must(s.tree.Stat(path)).Sys().(*client.Attr).Ino))
+	}
+	locked, removed := open(dir+"/locked"), open(dir+"/removed")
+	check(s.T, locked.TryLock(s.Context(), heldLock))
+	check(s.T, s.tree.Remove(dir+"/removed"))
+	check(s.T, os.WriteFile(filepath.Join(s.dir, "held"), fmt.Appendln(nil, uint64(locked.Ino()), uint64(removed.Ino())), 0o644))
+}
+
+const heldBytes = "held by a client"
+
+var heldLock = fsop.Lock{Owner: 1, Type: fsop.Exclusive, First: 3, Last: 9}
+
+// checkHeld finds what hold has left. The trees of 0.1.0 have none of it.
+func (s *site) checkHeld() {
+	note, err := os.ReadFile(filepath.Join(s.dir, "held"))
+	if errors.Is(err, fs.ErrNotExist) {
+		return
+	}
+	var locked, removed ident.Ino
+	must(fmt.Sscan(string(note), &locked, &removed))
+	if got := must(s.inner.Open(locked).TestLock(s.Context(), heldLock)); got.Type != heldLock.Type || got.First != heldLock.First || got.Last != heldLock.Last {
+		s.Errorf("the stored lock is %+v", got)
+	}
+	got := make([]byte, 100)
+	if got = got[:must(s.inner.Open(removed).Read(s.Context(), got, 0))]; string(got) != heldBytes {
+		s.Errorf("the removed file holds %q", got)
+	}
+}
+
+// listing is stored with each tree, so what it says of a file must never change.
+func (s *site) listing() string {
+	var lines strings.Builder
+	check(s.T, fs.WalkDir(s.tree.FS(), ".", func(path string, entry fs.DirEntry, err error) error {
+		check(s.T, err)
+		info := must(entry.Info())
+		attr := info.Sys().(*client.Attr)
+		fmt.Fprintf(&lines, "%s %v inode=%d links=%d owner=%d:%d mtime=%d", path, info.Mode(), attr.Ino, attr.Nlink, attr.UID, attr.GID, info.ModTime().UnixNano())
+		if entry.Type().IsRegular() {
+			fmt.Fprintf(&lines, " size=%d sha256=%x", info.Size(), sha256.Sum256(must(s.tree.ReadFile(path))))
+		} else if !entry.IsDir() {
+			fmt.Fprint(&lines, " target=", must(s.tree.Readlink(path)))
+		}
+		for _, xattr := range must(s.inner.Xattrs(s.Context(), ident.Ino(attr.Ino))) {
+			fmt.Fprintf(&lines, " %s=%s", xattr.Name, xattr.Value)
+		}
+		return lines.WriteByte('\n')
+	}))
+	return lines.String()
+}
+
+func (s *site) save(path, listing string) {
+	var packed bytes.Buffer
+	archive := zip.NewWriter(&packed)
+	check(s.T, archive.AddFS(os.DirFS(s.dir)))
+	must(must(archive.Create("listing")).Write([]byte(listing)))
+	objects, more, err := s.bucket.List(s.Context(), "", "")
+	if check(s.T, err); more {
+		s.Fatal("the tree has outgrown one page of keys")
+	}
+	for _, object := range objects {
+		data, _, err := s.bucket.Get(s.Context(), object.Key, bucket.Range{})
+		check(s.T, err)
+		must(must(archive.Create("bucket/" + object.Key)).Write(data))
+	}
+	check(s.T, archive.Close())
+	check(s.T, os.WriteFile(path, packed.Bytes(), 0o644))
+}
+
+func storeTrees(t *testing.T) {
+	s := &site{T: t, dir: t.TempDir(), bucket: bucket.NewMemory(bucket.MemoryOptions{})}
+	check(t, admin.Format(t.Context(), s.bucket, 7, 4))
+	check(t, credential(t, 7, creds.Node).Save(filepath.Join(s.dir, "node.pem")))
+	s.start(1)
+	s.plant("flushed")
+	s.hold("flushed")
+	listing := s.listing()
+	check(t, s.admin.Stop(t.Context(), nil))
+	s.crash()
+	for _, name := range []string{"a", "b", "c"} {
+		check(t, os.RemoveAll(filepath.Join(s.dir, name)))
+	}
+	s.save("testdata/"+*storeAs+"-stopped.zip", listing)
+
+	s.start(2)
+	check(t, s.tree.Mkdir("journaled", 0o750))
+	s.hold("journaled")
+	s.plant("journaled")
+	patched := must(s.tree.OpenFile("flushed/small9", os.O_WRONLY, 0))
+	must(patched.WriteAt([]byte("a patch on a base in a pack"), 100))
+	listing = s.listing()
+	s.crash()
+	s.save("testdata/"+*storeAs+"-crashed.zip", listing)
+}
+
+func unpackTree(t *testing.T, path string) *site {
+	archive := must(zip.OpenReader(path))
+	defer archive.Close()
+	s := &site{T: t, dir: t.TempDir(), bucket: bucket.NewMemory(bucket.MemoryOptions{})}
+	check(t, os.CopyFS(s.dir, archive))
+	for _, file := range archive.File {
+		if key, isObject := strings.CutPrefix(file.Name, "bucket/"); isObject {
+			must(s.bucket.Put(t.Context(), key, must(fs.ReadFile(archive, file.Name)), bucket.Condition{}))
+		}
+	}
+	return s
+}
+
+func openTree(t *testing.T, path string) {
+	s := unpackTree(t, path)
+	s.start(3)
+	defer s.crash()
+	defer time.AfterFunc(time.Minute, s.inner.Close).Stop() // a shard that cannot be read is waited for without end
+	s.checkHeld()
+	if got, want := s.listing(), string(must(os.ReadFile(filepath.Join(s.dir, "listing")))); got != want {
+		t.Errorf("the tree is\n%s\nand was stored as\n%s", got, want)
+	}
+	s.plant("new")
+	check(t, s.admin.Flush(t.Context(), nil))
+}
+
+func TestStoredTrees(t *testing.T) {
+	if *storeAs != "" {
+		synctest.Test(t, storeTrees)
+	}
+	paths := must(filepath.Glob("testdata/*.zip"))
+	if len(paths) == 0 {
+		t.Fatal("there is no stored tree")
+	}
+	for _, path := range paths {
+		t.Run(filepath.Base(path), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) { openTree(t, path) })
+		})
+	}
+}

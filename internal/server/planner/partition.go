@@ -1,0 +1,160 @@
+package planner
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/proto/config"
+)
+
+// Two nodes may both answer the planner and not each other. Any owner may need any other, for a replica, a transaction
+// or a chunk, so one end of each such link is shunned: it counts as Down until it is heard again. A node that has died
+// has no links here, so nobody is blamed for not hearing it.
+
+const (
+	// cutAfter is how long a link must be silent to cost a node its place. By then a node that is silent to all is dead.
+	cutAfter = 1800 * time.Millisecond
+	// shunnedPatience takes the place of handoffPatience when the old owner is shunned.
+	shunnedPatience = 2 * time.Second
+)
+
+// BucketPatience is how long the bucket must fail a node while it answers the planner, to cost the node its place. That is
+// longer than a node takes to notice that an outage is over.
+const BucketPatience = 10 * time.Second
+
+// ownerPatience is how long the same takes to cost a node its shards. A handoff that was not needed does no harm.
+const ownerPatience = 4 * time.Second
+
+// findCuts fills in each living node's cuts, by the word of either end.
+func (p *plan) findCuts() {
+	for _, n := range p.nodes {
+		if !n.alive() {
+			continue
+		}
+		for _, silence := range n.report.Unheard {
+			if other := p.byBoot[silence.Boot]; other.alive() && other != n {
+				n.noteCut(other, silence.For)
+				other.noteCut(n, silence.For)
+			}
+		}
+	}
+}
+
+func (n *node) noteCut(other *node, silence time.Duration) {
+	if n.cuts == nil {
+		n.cuts = map[*node]time.Duration{}
+	}
+	n.cuts[other] = max(n.cuts[other], silence)
+}
+
+func (n *node) reaches(other *node) bool {
+	_, cut := n.cuts[other]
+	return !cut
+}
+
+// cutsToLiving counts the node's silent links to nodes that are not shunned, and gives the longest silence. A link to a
+// node on probation is held against that node alone, which nobody needs.
+func (n *node) cutsToLiving() (count int, longest time.Duration) {
+	for other, silence := range n.cuts {
+		if other.alive() && !other.onProbation() {
+			count, longest = count+1, max(longest, silence)
+		}
+	}
+	return count, longest
+}
+
+// shunCutOff shuns nodes until the rest reach each other, but leaves two zones. Those that are Down already go first,
+// so a node that comes back displaces nobody. Then goes the node with the most silent links, and of equals the newest.
+func (p *plan) shunCutOff() {
+	p.findCuts()
+	blame := func(n *node) int {
+		count, _ := n.cutsToLiving()
+		if n.State == config.Down {
+			count += len(p.nodes)
+		}
+		return count
+	}
+	// Links that fail together are found a little apart, so once one has cost a node its place, the rest count too.
+	for patience := cutAfter; ; {
+		var worst *node
+		for _, n := range p.nodes {
+			count, longest := n.cutsToLiving()
+			if !n.alive() || n.onProbation() || count == 0 || longest < patience && n.State != config.Down ||
+				worst != nil && cmp.Or(cmp.Compare(blame(n), blame(worst)), cmp.Compare(n.Since, worst.Since)) < 0 {
+				continue
+			}
+			if zoneCount(p.nodes, func(other *node) bool { return other != n && other.lasting() }) >= config.CommitZones {
+				worst = n
+			}
+		}
+		if worst == nil {
+			return
+		}
+		if worst.shunned, worst.dead = true, true; worst.State != config.Down {
+			patience = 0
+		}
+	}
+}
+
+// shunWithoutBucket shuns the nodes that cannot reach the bucket, if nodes in two zones can. What they own is never
+// flushed, and would fill every journal that has a copy of it.
+func (p *plan) shunWithoutBucket(answered time.Duration) {
+	if zoneCount(p.nodes, func(n *node) bool { return n.lasting() && !n.withoutBucket() }) < config.CommitZones {
+		return
+	}
+	if slices.ContainsFunc(p.nodes, func(n *node) bool { return n.alive() && n.report.RegainedBucket }) {
+		answered = 0 // the others may be about to follow
+	}
+	othersMayOwn := slices.ContainsFunc(p.nodes, (*node).mayOwn)
+	for _, n := range p.nodes {
+		n.estranged = othersMayOwn && n.withoutBucket() && min(n.report.WithoutBucket, answered) >= ownerPatience
+		if n.withoutBucket() && (n.CutOff || min(n.report.WithoutBucket, answered) >= BucketPatience) {
+			n.shunned, n.dead = true, true
+		}
+	}
+}
+
+// canSeal reports whether the node is cut off from at most one replica of each segment that a takeover must seal.
+func (p *plan) canSeal(n *node, shard ident.Shard) bool {
+	return len(n.cuts) < 2 || !slices.ContainsFunc(p.Shards[shard].Segments, func(segment config.Segment) bool {
+		return !segment.Closed && p.outOfReach(n, &segment) > 1
+	})
+}
+
+func (p *plan) outOfReach(n *node, segment *config.Segment) (replicas int) {
+	for _, replica := range segment.Replicas {
+		if !n.reaches(p.byVolume[replica.Volume]) {
+			replicas++
+		}
+	}
+	return replicas
+}
+
+// sealableElsewhere reports whether the owner could not finish a takeover of the shard, and another node could.
+func (p *plan) sealableElsewhere(owner *node, shard ident.Shard) bool {
+	return !p.canSeal(owner, shard) && slices.ContainsFunc(p.possibleOwners(), func(n *node) bool { return n.open() && p.canSeal(n, shard) })
+}
+
+// rescue hands off a shard that a shunned owner still serves, which spares its clients a takeover's wait.
+func (p *plan) rescue(shard ident.Shard) bool {
+	newest := p.Shards[shard].Newest()
+	if newest == nil {
+		return false
+	}
+	owner := p.byBoot[newest.Owner]
+	if owner == nil || !owner.shunned || !p.settled(shard) {
+		return false
+	}
+	commits := slices.ContainsFunc(newest.Replicas, func(r config.Replica) bool {
+		n := p.holder(r)
+		return n != owner && n != nil && n.report != nil && owner.reaches(n)
+	})
+	to := p.pickOwner(owner.reaches, func(n *node) bool { return p.holds(n, shard) })
+	if !commits || !owner.reaches(to) {
+		return false
+	}
+	p.handOff(shard, to)
+	return true
+}

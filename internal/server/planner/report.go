@@ -1,0 +1,117 @@
+package planner
+
+import (
+	"time"
+
+	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/proto/config"
+	"github.com/shoal-fs/shoal/internal/server/probe"
+	"github.com/shoal-fs/shoal/internal/server/watermark"
+)
+
+//go:generate go tool msgp -io=false -tests=false
+//msgp:vartuple Report Clients Detour Failure ShardStatus Final
+//msgp:limit arrays:65536
+
+// Report is what one boot of a node says of itself.
+type Report struct {
+	Boot ident.Boot
+	// Serial rises with each report of the boot.
+	Serial uint64
+	// Epoch is that of a configuration which the node had acted on before it looked at its shards.
+	Epoch    ident.Epoch
+	Counters config.Counters
+	Shards   []ShardStatus
+	Volume   config.VolumeReport
+	// Greeting is set while clients are connecting in a wave.
+	Greeting bool
+	// Pacing is set while flushes that a drain needs wait for the node's own pace, and not for the bucket.
+	Pacing bool
+	// CachePushed is set once a Draining node has passed on its hottest chunks.
+	CachePushed bool
+
+	// Quiesced and Flushed name the last config.StopAttempt for which the node has done each step.
+	Quiesced ident.Epoch
+	Flushed  ident.Epoch
+	Final    []Final // with Flushed
+	// GaveUp names the last attempt in which a step failed.
+	GaveUp ident.Epoch
+
+	Unheard []config.Silence
+	// Load is as in ShardStatus, for the node's shards and its cache together.
+	Load uint32
+	// JournalFill and Release are for the operator alone.
+	JournalFill float64
+	Release     string
+	// Credential is the serial of the node's own, so that no operator revokes it by mistake.
+	Credential uint64
+	// BucketFailures counts failed requests for data. A rise has the node try the configuration too, and WithoutBucket
+	// is for how long every such try has failed.
+	BucketFailures uint64
+	WithoutBucket  time.Duration
+	// RegainedBucket is set for BucketPatience after that has ended.
+	RegainedBucket bool
+
+	Probes probe.Report
+	// Work is as Load, but counts all that the node is asked for, by other nodes too.
+	Work uint32
+	// Failing has, for each verb, why requests to the bucket keep failing.
+	Failing []Failure
+	Clients Clients
+	// Quitting is set once the node's process has been told to end.
+	Quitting bool
+	// Unreadable is set for a while after the node has failed a call for want of stored data.
+	Unreadable bool
+}
+
+// Clients is what a node knows of its clients.
+type Clients struct {
+	Connected uint32
+	// Hellos counts the clients that have exchanged large messages with this boot.
+	Hellos uint32
+	// Crowded is set while the node turns clients away for want of file descriptors.
+	Crowded bool
+	Detours []Detour
+	// Suspended names some of the clients that get no leases, because they are slow to confirm revocations.
+	Suspended []string
+}
+
+// Detour counts the clients that go through the node, because they cannot reach the one at Addr.
+type Detour struct {
+	Addr    string
+	Clients uint32
+	Example string // the name of one
+	// Writers counts those whose credentials may write. Only their word counts against the node.
+	Writers uint32
+}
+
+// Failure is as tier.Failing.
+type Failure struct{ Verb, Reason string }
+
+// ShardStatus is a node's word on a segment that it writes, or is getting ready to write.
+type ShardStatus struct {
+	Shard   ident.Shard
+	Epoch   ident.Epoch
+	Serving bool
+	Failed  bool   // the node has given up on the segment, or cannot read what it needs
+	Waiting string // in plain words, if not Serving
+	// Needed is as in config.ShardReport, if Serving.
+	Needed []config.Link
+
+	DirtyBytes int64
+	DirtyAge   time.Duration
+	// Load is the recent work of each second, in units of a small operation.
+	Load uint32
+	// Watermarks is zero unless Serving.
+	Watermarks watermark.Report
+	// Stalled is set while commits wait for a replica that is far behind. A handoff would wait too, and a takeover does not.
+	Stalled bool
+	// MustSkip is set if the segment takes no changes, since positions must be skipped first. Any handoff does that.
+	MustSkip bool
+}
+
+// Final is the state in which a clean stop left a shard.
+type Final struct {
+	Shard      ident.Shard
+	Checkpoint config.Checkpoint
+}

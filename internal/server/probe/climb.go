@@ -1,0 +1,77 @@
+package probe
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/shoal-fs/shoal/internal/base/bucket"
+)
+
+// A large request that goes unanswered looks the same on a link that is thin or busy, which is no fault. But there the time
+// grows with the size. So objects of rising sizes are sent, and each gets several times what the one before would explain.
+
+const (
+	// Each size is sizeStep times the one before, and gets patienceStep times as long as that took.
+	sizeStep     = 4
+	patienceStep = 4 * sizeStep
+	// The first size is one byte, and the second at least leastSizedBytes.
+	leastSizedBytes = 1 << 10
+	leastPatience   = 3 * time.Second
+	// A link is too thin to be judged at a size that would need over mostPatience.
+	mostPatience = 2 * bucketTimeout
+)
+
+var errStalled = errors.New("no answer came")
+
+// climb stores and reads back sizes up to the trial's. It narrows the trial to the first that fails, which a witness must
+// pass in half of the time. A thin link passes.
+func (p *Prober) climb(ctx context.Context, key string, trial *Trial) error {
+	patience := bucketTimeout
+	for _, size := range sizesUpTo(min(trial.Bytes, mostSizedBytes)) {
+		took, err := p.putAndGet(ctx, key, size, patience)
+		if errors.Is(err, bucket.ErrSlow) {
+			return nil
+		} else if err != nil {
+			trial.Bytes, trial.Within = size, ToMillis(patience/2)
+			return err
+		}
+		if patience = max(leastPatience, patienceStep*took); patience > mostPatience {
+			return nil
+		}
+	}
+	return nil
+}
+
+func sizesUpTo(most int64) []int64 {
+	if most/sizeStep < leastSizedBytes {
+		return []int64{1, most}
+	}
+	return append(sizesUpTo(most/sizeStep), most)
+}
+
+// putAndGet returns how long the slower of the two took.
+func (p *Prober) putAndGet(ctx context.Context, key string, size int64, patience time.Duration) (time.Duration, error) {
+	began := time.Now()
+	if err := p.put(ctx, key, size, patience); err != nil {
+		return 0, err
+	}
+	stored := time.Now()
+	err := within(ctx, patience, func(ctx context.Context) error {
+		_, _, err := p.o.Bucket.Get(ctx, key, bucket.Range{})
+		return err
+	})
+	return max(stored.Sub(began), time.Since(stored)), err
+}
+
+// within adds errStalled to the failure of a request that has run out of time.
+func within(ctx context.Context, patience time.Duration, request func(context.Context) error) error {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	err := request(ctx)
+	if err != nil && ctx.Err() != nil {
+		return fmt.Errorf("%w in %v: %w", errStalled, patience, err)
+	}
+	return err
+}

@@ -1,0 +1,249 @@
+package shard
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/shoal-fs/shoal/internal/base/creds"
+	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/base/wire"
+	"github.com/shoal-fs/shoal/internal/proto/audit"
+	"github.com/shoal-fs/shoal/internal/proto/chunk"
+	"github.com/shoal-fs/shoal/internal/server/namespace"
+	"github.com/shoal-fs/shoal/internal/server/tier"
+)
+
+const (
+	// auditMemory bounds the metadata that a node audits at once. A larger shard is audited alone.
+	auditMemory = 128 << 20
+	// auditPackMemory bounds the packs that they hold, and each reads up to packsPerAudit side by side.
+	auditPackMemory = 4 * packBytes
+	packsPerAudit   = 4
+	// auditPatience is how long every read of an object must fail before an audit names its files.
+	auditPatience = 30 * time.Second
+)
+
+// auditee is an owner that is being audited.
+type auditee struct {
+	*owner
+	memory, packMemory *semaphore.Weighted // the node's auditMemory and auditPackMemory
+}
+
+func (h *Host) serveAudits() {
+	memory, packMemory := semaphore.NewWeighted(auditMemory), semaphore.NewWeighted(auditPackMemory)
+	pager := audit.NewPager(h.Server, uint64(h.Self))
+	handle(h, audit.Shard, func(r *audit.ShardRequest) ident.Shard { return r.Shard },
+		func(o *owner, ctx context.Context, r *audit.ShardRequest) (*audit.ShardReport, error) {
+			report, err := auditee{o, memory, packMemory}.audit(ctx, r)
+			if err != nil {
+				return nil, err
+			}
+			return pager.FirstPage(report), nil
+		})
+	handle(h, audit.Names, func(r *audit.NamesRequest) ident.Shard { return r.Shard },
+		func(o *owner, ctx context.Context, r *audit.NamesRequest) (*audit.NamesReply, error) {
+			return auditee{o, memory, packMemory}.auditNames(ctx, r)
+		})
+	audit.Journal.Handle(h.Server, func(ctx context.Context, _ creds.Identity, _ *wire.Empty, _ []byte) (*audit.JournalReport, [][]byte, error) {
+		report := &audit.JournalReport{}
+		return report, nil, h.Journal.Scrub(ctx, func(shard ident.Shard, pos ident.Pos, size int64, damaged bool) {
+			report.Records++
+			report.Bytes += size
+			if damaged && len(report.Damaged) == audit.MaxFindings {
+				report.Unlisted++
+			} else if damaged {
+				report.Damaged = append(report.Damaged, audit.Record{Shard: shard, Pos: pos})
+			}
+		})
+	})
+}
+
+// withSnapshot runs a long job on the state as it is now, while the shard goes on. It succeeds only if that state has
+// become visible and the shard is still served here, so that no object that it needs can have been deleted.
+func (o auditee) withSnapshot(ctx context.Context, job func(context.Context, *tier.Snapshot) error) error {
+	ctx, cancel := context.WithCancel(tier.AsFallible(ctx, auditPatience))
+	defer cancel()
+	defer context.AfterFunc(o.ctx, cancel)()
+	defer o.keepObjects()()
+	o.mu.Lock()
+	if o.gone() {
+		o.mu.Unlock()
+		return o.refusal()
+	}
+	snapshot, pending := o.store.Snapshot(), slices.Clone(o.pending.changes)
+	o.mu.Unlock()
+
+	memory := min(snapshot.RunBytes(), auditMemory)
+	err := o.memory.Acquire(ctx, memory)
+	if err == nil {
+		defer o.memory.Release(memory)
+		if err = o.awaitVisible(ctx, pending); err == nil {
+			err = job(ctx, snapshot)
+		}
+	}
+	if o.ctx.Err() != nil {
+		return o.refusal()
+	}
+	return o.view(ctx, func(namespace.View) error { return err })
+}
+
+func (o auditee) auditNames(ctx context.Context, req *audit.NamesRequest) (reply *audit.NamesReply, _ error) {
+	err := o.withSnapshot(ctx, func(ctx context.Context, snapshot *tier.Snapshot) (err error) {
+		hidden := false
+		reply, err = namespace.FindNames(req.Inos, func(from, to string, fn func(string, []byte)) error {
+			damage, err := snapshot.Walk(ctx, from, to, fn)
+			hidden = hidden || slices.ContainsFunc(damage, tier.RunDamage.LosesKeys)
+			return err
+		})
+		if err == nil {
+			reply.Hidden = hidden
+		}
+		return err
+	})
+	return reply, err
+}
+
+func (o auditee) audit(ctx context.Context, req *audit.ShardRequest) (*audit.ShardReport, error) {
+	report := &audit.ShardReport{}
+	var watched []ident.Pos
+	for _, record := range req.Damaged {
+		watched = append(watched, record.Pos)
+	}
+	return report, o.withSnapshot(ctx, func(ctx context.Context, snapshot *tier.Snapshot) error {
+		auditor := namespace.NewAuditor(o.id, report, watched)
+		damage, err := snapshot.Walk(ctx, "", "", auditor.Take)
+		if err != nil {
+			return err
+		}
+		report.Runs, report.Bytes = int64(snapshot.RunCount()), snapshot.RunBytes()
+		auditor.Finish(!slices.ContainsFunc(damage, tier.RunDamage.LosesKeys))
+		for _, d := range damage {
+			what := fmt.Sprintf("its metadata in run %s is damaged (%v)", d.Key, d.Cause)
+			if d.Mended {
+				what += ", and has now been mended from the run's parity"
+			}
+			if d.Unsealed {
+				if err := o.inTurn(ctx, o.reseal); err != nil {
+					return err
+				}
+				what += ", and a new checkpoint has now been sealed"
+			}
+			addForEach(report, auditor.Described(d.First, d.Last), what, !d.LosesKeys())
+		}
+		for _, record := range req.Damaged {
+			what := fmt.Sprintf("record %d of shard %d is damaged in the journal of node %s", record.Pos, o.id, record.Node)
+			if record.Pos <= o.log.Committed() { // otherwise it is the leftover of an earlier owner
+				if _, err = o.host.Journal.Payload(ctx, o.id, record.Pos); err != nil && !unreadable(err) {
+					return err
+				}
+			}
+			addForEach(report, auditor.Touched(record.Pos), what, !wire.Is(err, wire.Corrupt))
+			err = nil
+		}
+		if req.SkipPacks {
+			return nil
+		}
+		o.choosePacks(auditor.Bases, req)
+		return o.auditPacks(ctx, auditor.Bases, report)
+	})
+}
+
+// choosePacks removes the packs that a request does not ask for.
+func (o auditee) choosePacks(packs map[chunk.Object][]namespace.Placement, req *audit.ShardRequest) {
+	slices.Sort(req.Only)
+	chosen := func(p namespace.Placement) bool {
+		_, found := slices.BinarySearch(req.Only, p.Name.Ino)
+		return found || len(req.Only) == 0
+	}
+	maps.DeleteFunc(packs, func(_ chunk.Object, used []namespace.Placement) bool {
+		return !slices.ContainsFunc(used, chosen) || req.Sample > 0 && o.host.Random.Float64() >= req.Sample
+	})
+}
+
+// reseal writes a checkpoint that a salvage can find, with a new catalog if it needs one. The caller has the turn.
+func (o *owner) reseal(ctx context.Context) error {
+	if err := o.update(ctx, func(t *namespace.Txn) error { t.Restate(); return nil }); err != nil {
+		return err
+	}
+	return o.checkpoint(ctx)
+}
+
+func addForEach(report *audit.ShardReport, inos []ident.Ino, what string, harmless bool) {
+	if len(inos) == 0 {
+		inos = []ident.Ino{0}
+	}
+	for _, ino := range inos {
+		report.Add(audit.Finding{Ino: ino, What: what, Harmless: harmless})
+	}
+}
+
+func (o auditee) auditPacks(ctx context.Context, packs map[chunk.Object][]namespace.Placement, report *audit.ShardReport) error {
+	var mu sync.Mutex // guards report
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(packsPerAudit)
+	for pack, bases := range packs {
+		group.Go(func() error {
+			findings, bytes, err := o.auditPack(ctx, pack, bases)
+			mu.Lock()
+			defer mu.Unlock()
+			report.Packs++
+			report.Bytes += bytes
+			for _, f := range findings {
+				report.Add(f)
+			}
+			return err
+		})
+	}
+	return group.Wait()
+}
+
+func (o auditee) auditPack(ctx context.Context, pack chunk.Object, bases []namespace.Placement) (findings []audit.Finding, bytes int64, _ error) {
+	memory := int64(0) // about the pack's size
+	for _, base := range bases {
+		memory = max(memory, int64(base.Location.Offset+base.Location.Length))
+	}
+	memory = min(memory, packBytes)
+	if err := o.packMemory.Acquire(ctx, memory); err != nil {
+		return nil, 0, err
+	}
+	defer o.packMemory.Release(memory)
+	contents, err := o.host.Tier.ReadPack(ctx, o.id, pack)
+	gone := wire.Is(err, wire.Stale) || wire.Is(err, wire.BucketDenied) // as when it is archived
+	if err != nil && !gone {
+		return nil, 0, err
+	}
+	sound := map[namespace.Placement]bool{}
+	for _, entry := range contents.Sound {
+		sound[namespace.Placement{Name: entry.Name, Location: entry.Location}] = true
+		bytes += int64(entry.Location.Length)
+	}
+	for _, base := range bases {
+		if sound[base] {
+			continue
+		}
+		if !gone { // it may be only its label that is damaged
+			if _, err = o.host.Tier.ReadChunk(ctx, base.Name, base.Location); err != nil && !unreadable(err) {
+				return nil, 0, err
+			}
+		}
+		if start := base.Name.Chunk().Index * chunk.Size; err != nil {
+			what := fmt.Sprintf("its bytes from %d to %d cannot be read: %v", start, start+uint64(base.Location.Length), err)
+			if base.Name.IsLayer() {
+				what = fmt.Sprintf("some of its bytes from %d to %d cannot be read: %v", start, start+chunk.Size, err)
+			}
+			findings = append(findings, audit.Finding{Ino: base.Name.Ino, What: what})
+		}
+	}
+	if contents.Fault != nil && len(findings) == 0 {
+		what := fmt.Sprintf("pack %s is damaged where no file has its bytes: %v", tier.Key(o.id, pack), contents.Fault)
+		findings = append(findings, audit.Finding{What: what, Harmless: true})
+	}
+	return findings, bytes, nil
+}

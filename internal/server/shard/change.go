@@ -1,0 +1,274 @@
+package shard
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"syscall"
+	"time"
+
+	"github.com/shoal-fs/shoal/internal/base/calltrace"
+	"github.com/shoal-fs/shoal/internal/base/clock"
+	"github.com/shoal-fs/shoal/internal/base/creds"
+	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/base/wire"
+	"github.com/shoal-fs/shoal/internal/proto/chunk"
+	"github.com/shoal-fs/shoal/internal/proto/fsop"
+	"github.com/shoal-fs/shoal/internal/server/namespace"
+)
+
+const (
+	// recordOverhead is about what a change adds to the log beside its payload.
+	recordOverhead = 512
+
+	// maxRacePause bounds the random pause before a change that lost a race is planned again.
+	maxRacePause = 50 * time.Millisecond
+)
+
+var errBadTicket = wire.Errorf(wire.Invalid, "a ticket needs a client and a slot below %d", fsop.MaxSlots)
+
+// slot is one of a client's places for a change in flight.
+type slot struct {
+	client ident.Client
+	number uint16
+}
+
+func (h *Host) change(ctx context.Context, from creds.Identity, c *fsop.Change, payload []byte, reply func(*fsop.Reply, error)) {
+	req := &namespace.Request{Change: c, PayloadLength: len(payload)}
+	if err := vet(req, from, payload); err != nil {
+		reply(nil, err)
+		return
+	}
+	o, err := h.owner(ctx, c.Subject().Shard())
+	if err != nil {
+		reply(nil, err)
+		return
+	}
+	o.countOp()
+	h.folders.noteChange(c)
+	o.change(ctx, req, payload, reply)
+}
+
+// vet checks a request against its credential and its own claims, and squashes root.
+func vet(req *namespace.Request, from creds.Identity, payload []byte) error {
+	switch {
+	case req.Subject() == 0:
+		return wire.Errorf(wire.Invalid, "a change needs exactly one operation")
+	case !req.Ticket.Valid():
+		return errBadTicket
+	case len(req.Surrendered) > fsop.MaxSurrendered:
+		return wire.Errorf(wire.Invalid, "a change surrenders at most %d keys", fsop.MaxSurrendered)
+	case len(payload) > fsop.MaxIO || req.Write == nil && len(payload) > 0:
+		return wire.Errorf(wire.Invalid, "only a write has a payload, of at most %d bytes", fsop.MaxIO)
+	case req.Write != nil && req.Write.Sum != chunk.Sum(payload):
+		return wire.Errorf(wire.Garbled, "the bytes of a write changed on their way to the owner")
+	case from.Role < creds.Client && (req.SetLock == nil || req.SetLock.Lock.Type == fsop.Exclusive):
+		return syscall.EROFS
+	}
+	if from.SquashRoot {
+		req.User = req.User.Squashed()
+	}
+	return nil
+}
+
+// change may return before it has replied. While it waits for a client, it holds neither credit nor the slot.
+func (o *owner) change(ctx context.Context, req *namespace.Request, payload []byte, reply func(*fsop.Reply, error)) {
+	for {
+		err := o.try(ctx, req, payload, reply)
+		if err == nil {
+			return
+		}
+		if leased, is := errors.AsType[*namespace.WriteLeasedError](err); is {
+			err = o.recall(ctx, leased.Lease)
+			calltrace.From(ctx).Mark(calltrace.Revoke)
+		} else if errors.Is(err, errPastDeadline) {
+			err = wire.AwaitWanted(ctx)
+		}
+		if err != nil {
+			reply(nil, err)
+			return
+		}
+		req.Facts = nil
+	}
+}
+
+// try either sees to the reply, or returns an error.
+func (o *owner) try(ctx context.Context, req *namespace.Request, payload []byte, reply func(*fsop.Reply, error)) error {
+	if err := o.awaitGap(ctx, req.Subject()); err != nil {
+		return err
+	}
+	// Most changes wait for room only here, where they do not have the slot yet.
+	room := &credit{from: req.Ticket.Client}
+	if err := o.awaitRoom(ctx, room, len(payload)+recordOverhead, len(payload) > 0); err != nil {
+		return err
+	}
+	defer room.giveBack()
+	mine := slot{req.Ticket.Client, req.Ticket.Slot}
+	if err := o.enter(ctx, mine, room); err != nil {
+		return err
+	}
+	m := makerOf(req)
+	answer, unsettled, err := o.carryOut(ctx, req, m, payload, room)
+	if err != nil {
+		o.leave(mine)
+		return err
+	}
+	// No lease shows that a maker or a writer has the file open.
+	if made := answer.Result.Attr.Ino; made != 0 && made.Shard() == o.id && (req.Create != nil || req.Write != nil) {
+		o.leases.NoteOpen(req.Ticket.Client, []ident.Ino{made})
+	}
+	finish := func(err error) {
+		o.leave(mine)
+		reply(&fsop.Reply{Result: answer.Result, Renewal: m.renewal}, cmp.Or(err, answer.Err()))
+	}
+	if unsettled != nil {
+		o.settleLater(unsettled, finish)
+	} else {
+		finish(nil)
+	}
+	return nil
+}
+
+// inquire waits for a try that is at work on the slot, so what it tells is settled.
+func (o *owner) inquire(ctx context.Context, req *fsop.Inquiry) (*fsop.InquiryReply, error) {
+	if !req.Ticket.Valid() {
+		return nil, errBadTicket
+	}
+	e := &edit{credit: &credit{from: req.Ticket.Client}}
+	if req.Withdraw {
+		if err := o.awaitRoom(ctx, e.credit, recordOverhead, false); err != nil {
+			return nil, err
+		}
+		defer e.credit.giveBack()
+		req.Ticket.Retry = true
+	}
+	mine := slot{req.Ticket.Client, req.Ticket.Slot}
+	if err := o.enter(ctx, mine, e.credit); err != nil {
+		return nil, err
+	}
+	defer o.leave(mine)
+	var answer namespace.Answer
+	var answered bool
+	e.build = func(t *namespace.Txn) (err error) {
+		if answer, answered, err = t.AnswerTo(req.Ticket); err == nil && !answered && req.Withdraw {
+			answer = t.Refuse(req.Ticket, syscall.EINTR)
+		} else if !answered {
+			answer.Result.Pos = o.visibleThrough()
+		}
+		return err
+	}
+	err := o.apply(ctx, e)
+	return &fsop.InquiryReply{Made: answered, Result: answer.Result}, cmp.Or(err, answer.Err())
+}
+
+// carryOut attempts a change until it loses no race. The answer may be told only once unsettled, if any, has settled.
+func (o *owner) carryOut(ctx context.Context, req *namespace.Request, m *maker, payload []byte, room *credit) (_ namespace.Answer, unsettled *change, _ error) {
+	req.Home, req.Since = o.homeFor(req.Change), 0
+	began := fsop.Time(o.host.Clock.Wall().UnixNano())
+	for pause := time.Millisecond; ; pause = min(2*pause, maxRacePause) {
+		answer, unsettled, err := o.attempt(ctx, req, m, payload, room)
+		if !errors.Is(err, namespace.ErrRaced) {
+			return answer, unsettled, err
+		}
+		if req.Facts = nil; req.Since == 0 {
+			req.Since = began
+			defer o.unreserveNames(req)
+		}
+		if err := clock.Sleep(ctx, time.Duration(o.host.Random.Int64N(int64(pause)))); err != nil {
+			return answer, nil, err
+		}
+	}
+}
+
+// attempt plans a change, asking other shards for what it needs, and carries it out.
+func (o *owner) attempt(ctx context.Context, req *namespace.Request, m *maker, payload []byte, room *credit) (namespace.Answer, *change, error) {
+	for {
+		var outcome namespace.Outcome
+		unfinished := false
+		e := &edit{payload: payload, maker: m, credit: room, forCaller: true}
+		if mayResize(req.Change) {
+			e.resizes = holding{req.Ticket.Client, req.Subject()}
+		}
+		e.build = func(t *namespace.Txn) (err error) {
+			o.hear(req)
+			if outcome, err = t.Change(req); err == nil && outcome.Errno == 0 && (req.Since != 0 || len(o.transactions.reserved) > 0) {
+				err = o.reserveNames(namesOf(req.Change), req.Since)
+			}
+			if m.answer = nil; err == nil && outcome.Plan == nil && outcome.Errno == 0 {
+				m.answer, m.alone = &outcome.Answer, req.SetLock == nil && req.LeaseWrites == nil
+			}
+			e.detach = err == nil && outcome.Plan == nil
+			if unfinished = errors.Is(err, namespace.ErrUnfinished); unfinished {
+				return nil
+			}
+			return err
+		}
+		err := o.apply(ctx, e)
+		if unknown, ok := errors.AsType[*namespace.UnknownError](err); ok {
+			err = o.learn(ctx, req, unknown.Question)
+			if wire.Is(err, wire.Posix) {
+				answer, err := o.refuse(ctx, req, err)
+				return answer, nil, err
+			}
+			unfinished = true
+		}
+		switch {
+		case err != nil:
+			return namespace.Answer{}, nil, err
+		case unfinished:
+			continue
+		case outcome.Plan != nil:
+			answer, err := o.coordinate(ctx, req, m, outcome.Plan)
+			return answer, nil, err
+		case len(payload) > 0:
+			o.wrote(len(payload))
+		}
+		return outcome.Answer, e.unsettled, nil
+	}
+}
+
+// refuse answers a change with the errno that another shard gave.
+func (o *owner) refuse(ctx context.Context, req *namespace.Request, cause error) (answer namespace.Answer, _ error) {
+	err := o.apply(ctx, &edit{credit: &credit{from: req.Ticket.Client}, build: func(t *namespace.Txn) error {
+		answer = t.Refuse(req.Ticket, syscall.Errno(wire.AsError(cause).Errno))
+		return nil
+	}})
+	return answer, err
+}
+
+// enter waits until no other try is at work on the slot, so that a retry finds the first try's answer settled.
+func (o *owner) enter(ctx context.Context, s slot, room *credit) error {
+	for {
+		o.mu.Lock()
+		if o.host.quiesced.Load() {
+			o.mu.Unlock()
+			return wire.Errorf(wire.Busy, "the cluster is stopping")
+		}
+		left, busy := o.answering[s]
+		if busy && left == nil {
+			left = make(chan struct{})
+		}
+		o.answering[s] = left
+		o.mu.Unlock()
+		if !busy {
+			return nil
+		}
+		room.giveBack()
+		if err := o.await(ctx, left); err != nil {
+			return err
+		}
+	}
+}
+
+// leave frees the slot, unless the owner has ended: the try may then have left a record that is not committed.
+func (o *owner) leave(s slot) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.ctx.Err() != nil {
+		return
+	}
+	if left := o.answering[s]; left != nil {
+		close(left)
+	}
+	delete(o.answering, s)
+}

@@ -1,0 +1,154 @@
+package shard
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/shoal-fs/shoal/internal/base/clock"
+	"github.com/shoal-fs/shoal/internal/proto/chunk"
+	"github.com/shoal-fs/shoal/internal/proto/config"
+	"github.com/shoal-fs/shoal/internal/server/namespace"
+	"github.com/shoal-fs/shoal/internal/server/tier"
+)
+
+// checkpoint writes the state to the bucket and commits that, which lets the log be trimmed. Only then does it delete
+// the objects that the checkpoint before needed. The caller has the turn.
+func (o *owner) checkpoint(ctx context.Context) error {
+	if err := o.host.RecordLife(ctx, o.host.config.Load()); err != nil {
+		return err
+	}
+	var (
+		next    config.Checkpoint
+		trimmed = o.log.LastCheckpoint().TrimThrough
+		frozen  *tier.Frozen
+		loaded  tier.Hold
+		pending []*change
+		emptied int // objects that no record after next.Through needs
+	)
+	for frozen == nil {
+		o.mu.Lock()
+		if o.gone() {
+			o.mu.Unlock()
+			loaded.Release()
+			return o.refusal()
+		}
+		oldest, err := namespace.View{Map: o.store}.OldestPatch()
+		if err == nil {
+			next.Through, next.TrimThrough = o.last, o.last
+			if oldest != 0 && RuleTrimFlushed.Kept() {
+				next.TrimThrough, o.oldestPatch = max(oldest-1, trimmed), oldest
+			}
+			if o.log.HasOnlySkipped() { // only a run has a seal, and a salvage expects one wherever the log has been trimmed
+				o.set(o.summary.Entry())
+			}
+			o.copied.changes = nil
+			digest := digestOf(o.store, oldest)
+			frozen, pending, emptied = o.store.Freeze(), slices.Clone(o.pending.changes), len(o.emptied)
+			frozen.Digest, frozen.Note = digest, o.markAt(o.last).Note(o.cacheID())
+		}
+		if again, err := o.unlockAndClear(ctx, &loaded, err); !again && err != nil {
+			return err
+		}
+	}
+	// A salvage replays the log on top of whatever seal it finds, so none may describe a record that another owner replaces.
+	if err := o.log.Wait(ctx, next.Through); err != nil {
+		return err
+	}
+	manifest, obsolete, err := frozen.Write(ctx)
+	if err != nil {
+		return fmt.Errorf("writing a run: %w", err)
+	}
+	next.Manifest = manifest
+	o.mu.Lock()
+	o.emptied = slices.Insert(o.emptied, 0, obsolete...)
+	emptied += len(obsolete)
+	o.noteOverlay()
+	o.wake()
+	o.mu.Unlock()
+
+	if err := o.awaitVisible(ctx, pending); err != nil {
+		return err
+	}
+	if err := o.log.Checkpoint(ctx, next); err != nil {
+		return fmt.Errorf("committing a checkpoint: %w", err)
+	}
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if emptied > 0 && o.tiering.keepers == 0 {
+		o.tiering.unneeded = append(o.tiering.unneeded, o.emptied[:emptied]...)
+		if o.emptied = slices.Delete(o.emptied, 0, emptied); len(o.tiering.unneeded) == emptied {
+			o.spawn(o.deleteUnneeded)
+		}
+	}
+	return nil
+}
+
+// keepObjects puts off the deleting of all that the state needs now, until it is released.
+func (o *owner) keepObjects() (release func()) {
+	count := func(by int) {
+		o.mu.Lock()
+		defer o.mu.Unlock()
+		o.tiering.keepers += by
+	}
+	count(+1)
+	return func() { count(-1) }
+}
+
+// deleteUnneeded runs while there are unneeded objects, once for each shard. What an owner leaves undone, the next one sweeps.
+func (o *owner) deleteUnneeded() {
+	for more := true; more; {
+		var batch []chunk.Object
+		o.persist("delete objects", func() error { // each try takes the newest too, in case the store holds on to an old one
+			o.mu.Lock()
+			batch = slices.Clone(o.tiering.unneeded)
+			o.mu.Unlock()
+			err := o.deleteUnlessFenced(batch)
+			if left, some := errors.AsType[tier.UndeletedError](err); some {
+				o.mu.Lock()
+				defer o.mu.Unlock()
+				o.tiering.unneeded, batch = slices.Replace(o.tiering.unneeded, 0, len(batch), left.Objects...), left.Objects
+			}
+			return err
+		})
+		o.mu.Lock()
+		o.tiering.unneeded = slices.Delete(o.tiering.unneeded, 0, len(batch))
+		more = len(o.tiering.unneeded) > 0
+		o.mu.Unlock()
+	}
+}
+
+// sweepOnce runs beside the flushes, since listing a large shard takes minutes.
+func (o *owner) sweepOnce() {
+	every := o.collectEvery()
+	for pause := o.within(4 * every); clock.Sleep(o.ctx, pause) == nil && !o.stopped.Load(); pause = every + o.within(every) {
+		err := o.sweep(tier.AsChore(o.ctx))
+		if o.complain("look for stray objects", err); err == nil {
+			return
+		}
+	}
+}
+
+// sweep finds objects that earlier owners wrote and never committed, or never got to delete. No later owner can
+// commit them, and those of later owners are never touched, so a woken old owner can do no harm.
+// What it finds waits for a checkpoint that has yet to freeze the state.
+func (o *owner) sweep(ctx context.Context) error {
+	o.mu.Lock()
+	runs, salvaged := o.store.Runs(), o.summary.Salvaged
+	o.mu.Unlock()
+	return o.host.Tier.List(ctx, o.id, func(object chunk.Object) error {
+		if object.Epoch >= o.epoch && RuleSweepOldEpoch.Kept() || object.Epoch < salvaged && RuleSweepSparesSalvaged.Kept() ||
+			slices.Contains(runs, object) {
+			return nil
+		}
+		return o.view(ctx, func(v namespace.View) error {
+			needed, err := v.NeedsPack(object)
+			if err == nil && !needed {
+				o.emptied = append(o.emptied, object)
+				o.tiering.swept.Store(true)
+			}
+			return err
+		})
+	})
+}

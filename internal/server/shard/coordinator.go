@@ -1,0 +1,203 @@
+package shard
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/shoal-fs/shoal/internal/base/clock"
+	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/base/wire"
+	"github.com/shoal-fs/shoal/internal/proto/fsop"
+	"github.com/shoal-fs/shoal/internal/server/namespace"
+)
+
+// troublePause is the wait before background work that has failed is tried again.
+const troublePause = time.Second
+
+// transactions is an owner's part in changes that span shards. The owner's mu guards it.
+//
+// A change is committed by two phases. Each participant logs an intent, finishes its revocations and votes. The
+// coordinator then logs its own steps, the client's answer and the decision in one record, and may acknowledge as soon
+// as that is visible: the intents hold back every reader until the participants have caught up.
+type transactions struct {
+	// As coordinator.
+	lastSeq    uint64
+	running    map[namespace.TxID]chan struct{} // closed once the transaction has aborted or its decision is visible
+	announcing int
+
+	// As participant.
+	intents map[namespace.TxID]chan struct{} // closed once the intent is resolved
+	holds   namespace.Holds
+	wanted  map[fsop.Key]int           // requests that wait for a hold to end; no new intent may prolong that
+	claims  map[fsop.Key]clock.Instant // until when a transaction that has lost to a hold is likely to try again
+
+	reserved map[fsop.Key]reservation // names, in either part
+}
+
+func (o *owner) learn(ctx context.Context, req *namespace.Request, q namespace.Question) error {
+	fact, err := ask(ctx, o.host, tellMethod, q.Ino.Shard(), &q)
+	if err != nil {
+		return err
+	}
+	if req.Facts == nil {
+		req.Facts = namespace.Facts{}
+	}
+	req.Facts[q] = *fact
+	return nil
+}
+
+func (o *owner) coordinate(ctx context.Context, req *namespace.Request, m *maker, plan *namespace.Plan) (answer namespace.Answer, _ error) {
+	others := plan.Others(o.id)
+	over := make(chan struct{})
+	o.mu.Lock()
+	o.transactions.lastSeq++
+	tx := namespace.TxID{Coordinator: o.id, Epoch: o.epoch, Seq: o.transactions.lastSeq}
+	o.transactions.running[tx] = over
+	o.mu.Unlock()
+
+	decision := &namespace.Decision{Tx: tx, Votes: make([]namespace.Vote, len(others))}
+	decided := false
+	var own *edit // the last step, if it came to that
+	gaveWay, err := o.collectVotes(ctx, req, plan, others, decision)
+	if err == nil {
+		m.answer, m.alone = &answer, false
+		own = &edit{
+			maker:     m,
+			impatient: true,
+			forCaller: true,
+			build: func(t *namespace.Txn) (err error) {
+				o.unclaim(plan.Steps)
+				answer, err = t.Decide(req, plan, decision)
+				return err
+			},
+			appended: func() { decided = true },
+			shown:    func() { o.announce(decision) },
+		}
+		err = o.apply(ctx, own)
+	} else if wire.Is(err, wire.Posix) {
+		own = &edit{impatient: true, build: func(t *namespace.Txn) error { return t.Confirm(plan.On(o.id)) }}
+		err = cmp.Or(o.apply(ctx, own), err)
+	}
+
+	o.mu.Lock()
+	delete(o.transactions.running, tx)
+	close(over)
+	for i := 0; !decided && i < len(others); i++ {
+		o.spawn(func() { // a participant that misses this asks
+			_, _ = ask(o.ctx, o.host, finishMethod, others[i], &finishRequest{Shard: others[i], Tx: tx})
+		})
+	}
+	o.mu.Unlock()
+	if err != nil && wire.AsError(err).Code == wire.Posix {
+		return o.refuse(ctx, req, err)
+	}
+	// What gave way is now waited for with nothing held. The next try meets whatever else a rehearsal finds.
+	if errors.Is(err, errGaveWay) {
+		own.rehearsal = true
+		_ = o.apply(ctx, own)
+	}
+	for _, shard := range gaveWay {
+		_, _ = ask(ctx, o.host, prepareMethod, shard, &prepareRequest{Shard: shard, Tx: tx, Steps: plan.On(shard), Rehearse: true})
+	}
+	return answer, err
+}
+
+// collectVotes also returns the participants that have given way. A new inode needs no shard in particular, so if the one
+// that was drawn for it does not vote promptly, the next try keeps it here.
+func (o *owner) collectVotes(ctx context.Context, req *namespace.Request, plan *namespace.Plan, shards []ident.Shard, decision *namespace.Decision) (gaveWay []ident.Shard, _ error) {
+	wire.WillWait(ctx)
+	voting, isBirth := ctx, req.Create != nil && slices.Equal(shards, []ident.Shard{req.Home})
+	if isBirth { // a prepare that the abort overtakes asks for its outcome
+		var cancel context.CancelFunc
+		voting, cancel = context.WithTimeout(ctx, impatience)
+		defer cancel()
+	}
+	var group errgroup.Group
+	replies := make([]prepareReply, len(shards))
+	for i, shard := range shards {
+		group.Go(func() error {
+			reply, err := ask(voting, o.host, prepareMethod, shard, &prepareRequest{Shard: shard, Tx: decision.Tx, Steps: plan.On(shard), Client: req.Ticket.Client, Since: req.Since})
+			if err == nil {
+				replies[i], decision.Votes[i] = *reply, reply.Vote
+			}
+			return err
+		})
+	}
+	err := group.Wait() // for every vote, so that no abort overtakes its prepare
+	if isBirth && ctx.Err() == nil && (err != nil && voting.Err() != nil || replies[0].GaveWay) {
+		req.Home = o.id
+		return nil, namespace.ErrRaced
+	}
+	for i, reply := range replies {
+		if reply.Raced {
+			err = namespace.ErrRaced // whatever another participant has refused was planned on an outdated name
+		}
+		if reply.GaveWay {
+			gaveWay = append(gaveWay, shards[i])
+		}
+	}
+	return gaveWay, err
+}
+
+// announce has the participants finish a decision that is visible, and then forgets it. The caller holds o.mu.
+func (o *owner) announce(decision *namespace.Decision) {
+	o.transactions.announcing++
+	o.spawn(func() {
+		o.persist("announce a transaction", func() error {
+			var group errgroup.Group
+			for _, vote := range decision.Votes {
+				group.Go(func() error {
+					_, err := ask(o.ctx, o.host, finishMethod, vote.Shard, &finishRequest{Shard: vote.Shard, Tx: decision.Tx, Prepared: vote.Prepared})
+					return err
+				})
+			}
+			if err := group.Wait(); err != nil {
+				return err
+			}
+			return o.apply(o.ctx, &edit{settles: true, build: func(t *namespace.Txn) error { t.ForgetDecision(decision.Tx); return nil }})
+		})
+		o.mu.Lock()
+		o.transactions.announcing--
+		o.mu.Unlock()
+	})
+}
+
+// persist repeats a job until it succeeds or the owner is done.
+func (o *owner) persist(what string, job func() error) {
+	for err := job(); err != nil && !o.stopped.Load(); err = job() {
+		o.complain(what, err)
+		if clock.Sleep(o.ctx, troublePause) != nil {
+			return
+		}
+	}
+}
+
+// complain logs a failure of background work, unless the shard is merely leaving.
+func (o *owner) complain(what string, err error) {
+	if err != nil && o.ctx.Err() == nil && !wire.Is(err, wire.NotOwner) && !errors.Is(err, context.Canceled) {
+		o.logger.Warn("cannot "+what, "error", err)
+	}
+}
+
+// outcome tells a participant what to do with an intent. A transaction that is not running here can never be decided
+// later: an earlier owner's decision is either in this state or was never committed.
+func (o *owner) outcome(ctx context.Context, req *outcomeRequest) (*outcomeReply, error) {
+	o.mu.Lock()
+	over := o.transactions.running[req.Tx]
+	o.mu.Unlock()
+	if over != nil {
+		if err := o.await(ctx, over); err != nil {
+			return nil, err
+		}
+	}
+	reply := &outcomeReply{}
+	return reply, o.update(ctx, func(t *namespace.Txn) (err error) {
+		reply.Prepared, err = t.Committed(req.Tx, req.Participant)
+		return err
+	})
+}

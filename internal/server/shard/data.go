@@ -1,0 +1,96 @@
+package shard
+
+import (
+	"context"
+	"syscall"
+
+	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/base/wire"
+	"github.com/shoal-fs/shoal/internal/proto/chunk"
+	"github.com/shoal-fs/shoal/internal/proto/fsop"
+	"github.com/shoal-fs/shoal/internal/server/namespace"
+)
+
+// read answers from one version of a file.
+func (o *owner) read(ctx context.Context, req *fsop.ReadRequest) (*fsop.ReadReply, [][]byte, error) {
+	if req.Length > fsop.MaxIO {
+		return nil, nil, wire.Errorf(wire.Invalid, "a read of %d bytes is over the limit of %d", req.Length, fsop.MaxIO)
+	}
+	reply := &fsop.ReadReply{}
+	var data []byte
+	err := o.untilFound(func(first bool) error {
+		var recipes []*namespace.Recipe
+		var end uint64
+		err := o.viewBytes(ctx, func(v namespace.View) (err error) {
+			if reply.Attr, err = v.Attr(req.Ino); err != nil {
+				return err
+			}
+			if reply.Attr.IsDir() {
+				return syscall.EISDIR
+			}
+			if err := v.Readable(&reply.Attr, req.Reader); err != nil {
+				return err
+			}
+			recipes, end = nil, req.Offset
+			if req.Offset < reply.Attr.Size {
+				end = min(req.Offset+uint64(req.Length), reply.Attr.Size)
+			}
+			for at := req.Offset; at < end; at = (at/chunk.Size + 1) * chunk.Size {
+				start := at / chunk.Size * chunk.Size
+				recipe, err := v.ShownRecipe(req.Ino, at/chunk.Size, uint32(at-start), uint32(min(end-start, chunk.Size)))
+				if err != nil {
+					return err
+				}
+				recipes = append(recipes, recipe)
+			}
+			return nil
+		})
+		if err == nil {
+			data, err = o.assembleRange(ctx, req.Offset, end-req.Offset, first, recipes...)
+		}
+		return err
+	})
+	reply.Sum = chunk.Sum(data)
+	return reply, [][]byte{data}, err
+}
+
+func (o *owner) locate(ctx context.Context, name *chunk.Name) (*fsop.LocateReply, [][]byte, error) {
+	if err := o.awaitVersion(ctx, name.Version); err != nil {
+		return nil, nil, err
+	}
+	reply := &fsop.LocateReply{}
+	var parts [][]byte
+	outdated := name.Cache != o.cacheID()
+	err := o.untilFound(func(first bool) error {
+		recipe, err := o.wholeChunk(ctx, namespace.Address{Ino: name.Ino, Index: name.Index})
+		if err != nil {
+			return err
+		}
+		if outdated = outdated || recipe.Name.Version != name.Version || name.Version == 0; outdated {
+			return nil
+		}
+		if recipe.Clean() {
+			if reply.Location = recipe.Base; name.Index == 0 && recipe.Length <= namespace.SmallFileBytes {
+				o.noteColdFile(name.Ino)
+			}
+			return nil
+		}
+		data, err := o.assembleRange(ctx, name.Index*chunk.Size, uint64(recipe.Length), first, recipe)
+		parts = chunk.AddSums(recipe.Name, data).Parts()
+		return err
+	})
+	if err == nil && outdated {
+		err = wire.Errorf(wire.Stale, "%v has been replaced", *name)
+	}
+	return reply, parts, err
+}
+
+func (o *owner) cacheID() ident.CacheID { return o.host.config.Load().CacheID }
+
+func (o *owner) wholeChunk(ctx context.Context, at namespace.Address) (recipe *namespace.Recipe, _ error) {
+	err := o.view(ctx, func(v namespace.View) (err error) {
+		recipe, err = v.Recipe(at.Ino, at.Index, 0, chunk.Size)
+		return err
+	})
+	return recipe, err
+}

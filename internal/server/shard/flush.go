@@ -1,0 +1,200 @@
+package shard
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/proto/chunk"
+	"github.com/shoal-fs/shoal/internal/server/flushpolicy"
+	"github.com/shoal-fs/shoal/internal/server/namespace"
+)
+
+const (
+	// packsPerRound are written side by side, between two checkpoints.
+	packsPerRound = 8
+	// packMemory bounds the bytes in packs under way on one node. A shard leaves the others room for one, since the store
+	// may throttle its prefix alone.
+	packMemory = (packsPerRound + 1) * (packBytes + chunk.Size)
+
+	tryFlushingFor = 3 * time.Second
+)
+
+// round is the work of one flush.
+type round struct {
+	packs   [][]namespace.DirtyChunk
+	spared  map[namespace.Address]bool
+	reached ident.Pos // every dirty chunk with a patch up to here is in one of those
+}
+
+// flush moves one round of dirty chunks to the bucket, oldest first, and lets go of the patches that only they needed.
+// It leaves out unlinked files that were clean at spareAfter. Every record up to through is visible. The caller has the turn.
+func (o *owner) flush(ctx context.Context, through, spareAfter ident.Pos) error {
+	err := o.flushRound(ctx, through, spareAfter)
+	if unreadable(err) {
+		o.tiering.stuck.Store(true)
+	} else if err == nil && o.tiering.stuck.Swap(false) {
+		o.mu.Lock()
+		defer o.mu.Unlock()
+		o.wake()
+	}
+	return err
+}
+
+func (o *owner) flushRound(ctx context.Context, through, spareAfter ident.Pos) error {
+	if o.tiering.stranded.Load() {
+		return errStranded
+	}
+	r, err := o.pickRound(ctx, through, spareAfter)
+	if err != nil {
+		return err
+	}
+	group, groupCtx := errgroup.WithContext(ctx)
+	group.SetLimit(max(1, int(o.host.PackBytes/(packBytes+chunk.Size))-1))
+	for _, chunks := range r.packs {
+		group.Go(func() error { return o.flushChunks(groupCtx, chunks) })
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	var left flushpolicy.Spared
+	for left.Through < r.reached {
+		var batch flushpolicy.Spared
+		err := o.update(ctx, func(t *namespace.Txn) (err error) {
+			batch.Through, batch.Bytes, err = t.RetirePatches(left.Through, r.reached, r.spared)
+			return err
+		})
+		if err != nil {
+			return err
+		}
+		left = flushpolicy.Spared{Through: batch.Through, Bytes: left.Bytes + batch.Bytes}
+	}
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.tiering.spared = left; len(r.spared) == 0 {
+		o.tiering.spared, o.oldestPatch = flushpolicy.Spared{}, max(o.oldestPatch, r.reached+1)
+	}
+	return nil
+}
+
+// pickRound deals dirty chunks into packs. It takes the lock for one batch of patches at a time.
+func (o *owner) pickRound(ctx context.Context, through, spareAfter ident.Pos) (r round, _ error) {
+	r.spared = map[namespace.Address]bool{}
+	taken := map[namespace.Address]bool{}
+	room, mostChunks, packed := packsPerRound*fullPack.Value(), packsPerRound*maxPackChunks.Value(), int64(0)
+	for r.reached < through && room > 0 && len(taken)-len(r.spared) < mostChunks {
+		var dirty []namespace.DirtyChunk
+		after, maySpare := r.reached, len(r.spared) < mostChunks
+		err := o.view(ctx, func(v namespace.View) (err error) {
+			dirty, r.reached, err = v.Dirty(after, through, room, taken)
+			for i := 0; err == nil && i < len(dirty); i++ {
+				dirty[i].Length, err = packedWeight(v, dirty[i])
+			}
+			for i := 0; err == nil && maySpare && o.summary.Orphans > 0 && i < len(dirty); i++ {
+				var unlinked bool
+				if c := dirty[i]; c.Since > spareAfter {
+					if unlinked, err = v.Unlinked(c.Ino); unlinked && err == nil {
+						r.spared[c.Address] = true
+					}
+				}
+			}
+			return err
+		})
+		if err != nil {
+			return round{}, err
+		}
+		for _, c := range dirty {
+			if taken[c.Address] = true; r.spared[c.Address] {
+				continue
+			}
+			if len(r.packs) == 0 || fullPack.Reached(packed) || maxPackChunks.Reached(len(r.packs[len(r.packs)-1])) {
+				r.packs, packed = append(r.packs, nil), 0
+			}
+			r.packs[len(r.packs)-1] = append(r.packs[len(r.packs)-1], c)
+			room -= int64(c.Length)
+			packed += int64(c.Length)
+		}
+	}
+	return r, nil
+}
+
+// packedWeight returns how much of a pack a chunk is dealt: what it will store, or the share of the pack's record that it
+// will take if that is more. A small write to a large chunk stores little.
+func packedWeight(v namespace.View, c namespace.DirtyChunk) (uint32, error) {
+	if !c.MayBeLayered() {
+		return c.Length, nil
+	}
+	recipe, err := v.Recipe(c.Ino, c.Index, 0, chunk.Size)
+	if err != nil {
+		return 0, err
+	}
+	recipe = recipe.ToPack()
+	return max(recipe.Length, uint32(min(int64(c.Length), recipe.RecordBytes()*2*packBytes/maxPackRecord.Value()))), nil
+}
+
+// tryFlushing begins to read what every flush needs. An owner serves before it has read that, and a burst could fill the
+// journals before its first flush. A bucket that does not answer says nothing about this shard.
+func (o *owner) tryFlushing() {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.tiering.trying.Store(true)
+	o.spawn(func() {
+		ctx, cancel := context.WithTimeout(o.ctx, tryFlushingFor)
+		defer cancel()
+		err := o.view(ctx, func(v namespace.View) error {
+			_, _, err := v.Dirty(0, o.last, 0, nil)
+			return err
+		})
+		o.mu.Lock()
+		defer o.mu.Unlock()
+		if unreadable(err) {
+			o.tiering.stuck.Store(true)
+		}
+		o.tiering.trying.Store(false)
+		o.wake()
+	})
+}
+
+// flushAcknowledged is flushAll for an operator. A transaction may have been acknowledged while this shard has only its
+// intent, and the coordinator does not keep its decision for a salvage to find.
+func (o *owner) flushAcknowledged(ctx context.Context) error {
+	o.mu.Lock()
+	unresolved := slices.Collect(maps.Values(o.transactions.intents))
+	o.mu.Unlock()
+	for i := 0; i < len(unresolved) && RuleFlushResolves.Kept(); i++ {
+		if err := o.await(ctx, unresolved[i]); err != nil {
+			return err
+		}
+	}
+	return o.inTurn(ctx, o.flushAll)
+}
+
+// flushAll returns once all that is visible now is in the bucket, under a checkpoint. The caller has the turn.
+func (o *owner) flushAll(ctx context.Context) error {
+	o.mu.Lock()
+	through, pending := o.last, append([]*change(nil), o.pending.changes...)
+	o.mu.Unlock()
+	if err := o.awaitVisible(ctx, pending); err != nil {
+		return err
+	}
+	for o.log.LastCheckpoint().TrimThrough < through || o.hasPatchThrough(through) {
+		if err := o.flush(ctx, through, flushpolicy.SpareNothing); err != nil {
+			return err
+		}
+		if err := o.checkpoint(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// hasPatchThrough can be true of a trimmed position only after a salvage by release 0.1.
+func (o *owner) hasPatchThrough(pos ident.Pos) bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.summary.Patches > 0 && o.oldestPatch <= pos
+}

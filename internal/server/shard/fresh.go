@@ -1,0 +1,86 @@
+package shard
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/base/wire"
+	"github.com/shoal-fs/shoal/internal/proto/chunk"
+	"github.com/shoal-fs/shoal/internal/proto/fsop"
+	"github.com/shoal-fs/shoal/internal/server/namespace"
+)
+
+const (
+	// firstReaders is how many clients may read one version of a file from its owner. Its writer is often one of them.
+	firstReaders = 2
+	// invitationBits sizes the table of files. A file that another pushes out invites first readers again.
+	invitationBits = 12
+)
+
+// invitations keeps a crowd from reading a new file at its owner. Most new files have one reader, for whom a cache node
+// would only be a detour. The rest go through the caches, which spread them.
+type invitations struct {
+	mu    sync.Mutex
+	files [1 << invitationBits]invitation
+}
+
+type invitation struct {
+	ino     ident.Ino
+	version ident.Pos
+	readers [firstReaders]ident.Client
+}
+
+// limit clears the chunks' Fresh unless the reader, which may be zero, is among the file's first.
+func (in *invitations) limit(file *fsop.Attr, chunks []fsop.ChunkRef, reader ident.Client) {
+	if !slices.ContainsFunc(chunks, func(c fsop.ChunkRef) bool { return c.Fresh }) || reader != 0 && in.admit(file, reader) {
+		return
+	}
+	for i := range chunks {
+		chunks[i].Fresh = false
+	}
+}
+
+func (in *invitations) admit(file *fsop.Attr, reader ident.Client) bool {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	f := &in.files[uint64(file.Ino)*0x9e3779b97f4a7c15>>(64-invitationBits)]
+	if f.ino != file.Ino || f.version != file.DataVersion {
+		*f = invitation{ino: file.Ino, version: file.DataVersion}
+	}
+	for i, known := range f.readers {
+		if known == 0 || known == reader {
+			f.readers[i] = reader
+			return true
+		}
+	}
+	return false
+}
+
+// readFresh, like locate, reads no attributes, so no intent holds it back.
+func (o *owner) readFresh(ctx context.Context, req *fsop.FreshRequest) (*fsop.FreshReply, [][]byte, error) {
+	name := req.Name
+	if req.Length > fsop.MaxIO || req.Offset > chunk.Size-req.Length {
+		return nil, nil, wire.Errorf(wire.Invalid, "%d bytes at %d are too many, or outside a chunk", req.Length, req.Offset)
+	}
+	if err := o.awaitVersion(ctx, name.Version); err != nil {
+		return nil, nil, err
+	}
+	var recipe *namespace.Recipe
+	err := o.view(ctx, func(v namespace.View) (err error) {
+		recipe, err = v.Recipe(name.Ino, name.Index, req.Offset, req.Offset+req.Length)
+		return err
+	})
+	if err != nil {
+		return nil, nil, err
+	}
+	if name.Cache != o.cacheID() || name.Version == 0 || recipe.Name.Version != name.Version || recipe.Base != (chunk.Location{}) {
+		return nil, nil, wire.Errorf(wire.Stale, "%v has been flushed or replaced", name)
+	}
+	parts, err := o.gather(ctx, recipe, req.Offset, req.Offset+req.Length)
+	if err != nil {
+		return nil, nil, err
+	}
+	return &fsop.FreshReply{Sum: chunk.Sum(parts...)}, parts, nil
+}

@@ -1,0 +1,121 @@
+package shard
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/shoal-fs/shoal/internal/base/bucket"
+	"github.com/shoal-fs/shoal/internal/base/clock"
+	"github.com/shoal-fs/shoal/internal/base/wire"
+	"github.com/shoal-fs/shoal/internal/proto/chunk"
+	"github.com/shoal-fs/shoal/internal/proto/config"
+	"github.com/shoal-fs/shoal/internal/server/tier"
+)
+
+const (
+	// silencePatience is how long a handoff waits for an old owner that does not answer, before a takeover is asked for.
+	silencePatience = time.Second
+
+	// warmPatience bounds the warming, which only saves time later.
+	warmPatience = 10 * time.Second
+)
+
+// receive takes the shard from the owner of the segment before. That one serves while this one warms up, and then
+// pauses for the yield and one commit.
+func (o *owner) receive(s *seat, cfg *config.Config, previous config.Segment) error {
+	h := o.host
+	from, self := cfg.NodeByBoot(previous.Owner), cfg.NodeByBoot(h.Self)
+	if from == nil || self == nil {
+		return fmt.Errorf("the owner of epoch %d has restarted or left", previous.Epoch)
+	}
+	req := &handoffRequest{Shard: o.id, From: previous.Epoch, To: o.epoch, Addr: self.Addr}
+	o.arrival.began = h.Clock.Now()
+	s.previous.Store(&from.Addr)
+	defer s.previous.Store(nil)
+	preview, _, err := insist(o, previewMethod, from.Addr, req)
+	if err == nil && preview.Holders > 0 {
+		if err = h.pace.holders(o.ctx, preview.Holders); err == nil { // the shard may have new runs by now
+			req.Paced = true
+			preview, _, err = insist(o, previewMethod, from.Addr, req)
+		}
+	}
+	if err == nil && from != self {
+		// A run is missing if the old owner has merged it away meanwhile.
+		if err := o.warm(from.Addr, preview.Manifest); !wire.Is(err, wire.Corrupt) {
+			o.complain("warm up", err)
+		}
+	}
+	if err == nil && preview.Large {
+		o.complain("copy the state ahead", o.fetchCopy(from.Addr, req))
+	}
+	if err != nil {
+		return err
+	}
+	req.Pollers = h.Grantor.Pollers()
+	resumed, err := h.pace.pause(o.ctx)
+	if err != nil {
+		return err
+	}
+	defer resumed()
+	s.previous.Store(nil)
+
+	o.arrival.asked = h.Clock.Now()
+	yielded, exported, err := insist(o, yieldMethod, from.Addr, req)
+	if err != nil {
+		return err
+	}
+	if yielded.StoreBytes < 0 || yielded.StoreBytes > len(exported) {
+		return wire.Errorf(wire.Invalid, "the old owner's state is cut short")
+	}
+	o.arrival.yielded, o.arrival.bytes = yielded, len(exported)
+	for _, record := range yielded.Ages {
+		o.history.note(h.Clock.Now().Add(-record.Age), record.Pos)
+	}
+	if err := o.importState(exported[:yielded.StoreBytes], yielded.OnlyChanges); err != nil {
+		return fmt.Errorf("importing the state: %w", err)
+	}
+	if o.log, err = h.Journal.Continue(o.ctx, o.id, o.epoch, yielded.Tail); err != nil {
+		return fmt.Errorf("continuing the log: %w", err)
+	}
+	o.leases, err = h.Grantor.Open(o.id, o.log.LeaseUntil, exported[yielded.StoreBytes:])
+	return err
+}
+
+// insist calls the old owner until it answers, refuses, or has been out of reach for too long.
+func insist[Resp any](o *owner, method wire.Method[handoffRequest, Resp], addr string, req *handoffRequest) (*Resp, []byte, error) {
+	var giveUp clock.Instant
+	for {
+		reply, payload, err := method.Call(o.ctx, o.host.Peers, addr, req)
+		if err == nil {
+			return reply, payload, nil
+		}
+		now := o.host.Clock.Now()
+		if giveUp == 0 {
+			giveUp = now.Add(silencePatience)
+		}
+		if !wire.Is(err, wire.Unreachable) && !wire.Is(err, wire.Busy) || now > giveUp || clock.Sleep(o.ctx, 20*time.Millisecond) != nil {
+			return nil, nil, fmt.Errorf("asking %s to hand off: %w", addr, err)
+		}
+	}
+}
+
+// warm loads the shard's runs from the old owner, and with them all that starting will read.
+func (o *owner) warm(addr string, manifest []byte) error {
+	ctx, cancel := context.WithTimeout(tier.AsChore(o.ctx), warmPatience)
+	defer cancel()
+	err := o.host.Tier.Warm(ctx, o.id, manifest, func(ctx context.Context, run chunk.Object, part bucket.Range) ([]byte, error) {
+		_, data, err := runMethod.Call(ctx, o.host.Peers, addr, &runRequest{Shard: o.id, Run: run, Offset: part.Offset, Length: part.Length})
+		return data, err
+	})
+	if err != nil {
+		return err
+	}
+	store, err := o.host.Tier.Open(ctx, o.id, o.epoch, manifest)
+	if err != nil {
+		return err
+	}
+	defer store.Close()
+	_, err = resume(ctx, store)
+	return err
+}

@@ -1,0 +1,69 @@
+package shard
+
+import (
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/shoal-fs/shoal/internal/base/clock"
+	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/proto/fsop"
+)
+
+const (
+	// A directory's shard keeps up to keptAtOnce files that may grow large, and then one every keptEvery. That is
+	// about 35 MB/s of frames.
+	keptAtOnce = 8
+	keptEvery  = 500 * time.Millisecond
+
+	// watchedDirs is prime, because inode numbers have structure.
+	watchedDirs = 4093
+)
+
+// homeFor picks the shard of a new inode. Directories spread. Files stay with their directory, where their names
+// change in one commit, unless it is getting more that may grow large than one shard should take. An inode never
+// moves, and a burst creates its files before it writes them, so this cannot wait to see the data.
+func (o *owner) homeFor(c *fsop.Change) ident.Shard {
+	if c.Create == nil {
+		return o.id
+	}
+	h, kind := o.host, c.Create.Mode&syscall.S_IFMT
+	if kind == syscall.S_IFDIR || kind == syscall.S_IFREG && !c.Create.Small && h.births.crowded(c, h.Clock.Now()) {
+		return ident.Shard(h.Random.IntN(len(h.config.Load().Shards)))
+	}
+	return o.id
+}
+
+// births meters the files that may grow large, in the directories of one node. A directory that loses its place to
+// another starts afresh.
+type births struct {
+	mu   sync.Mutex
+	dirs [watchedDirs]struct {
+		ino         ident.Ino
+		maker       ident.Client  // of the last
+		sharedUntil clock.Instant // an allowance after the maker last changed
+		calmAt      clock.Instant // when its recent files will have been paid for, at keptEvery each
+	}
+}
+
+// crowded counts a new file, and reports whether it is over its directory's allowance. Those that are count too, so a
+// lasting burst leaves its directory's shard no more than any other. One client that writes one file after another is no
+// burst: it would gain nothing from more shards.
+func (b *births) crowded(c *fsop.Change, now clock.Instant) bool {
+	const allowance = keptAtOnce * keptEvery
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	dir := c.Create.Dir
+	d := &b.dirs[dir%watchedDirs]
+	if d.ino != dir {
+		d.ino, d.calmAt, d.maker, d.sharedUntil = dir, now, c.Ticket.Client, 0
+	}
+	if d.maker != c.Ticket.Client {
+		d.maker, d.sharedUntil = c.Ticket.Client, now.Add(allowance)
+	}
+	if c.Create.InTurn && now >= d.sharedUntil {
+		return false
+	}
+	d.calmAt = min(max(d.calmAt, now).Add(keptEvery), now.Add(2*allowance))
+	return d.calmAt.Sub(now) > allowance
+}

@@ -1,0 +1,291 @@
+// Package shard is the owner's side of the file system. An owner runs the namespace of one shard on top of its log:
+// it serves reads under leases, commits changes, flushes to the bucket, and hands the shard on.
+package shard
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/shoal-fs/shoal/internal/base/calltrace"
+	"github.com/shoal-fs/shoal/internal/base/clock"
+	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/base/wire"
+	"github.com/shoal-fs/shoal/internal/proto/cache"
+	"github.com/shoal-fs/shoal/internal/proto/chunk"
+	"github.com/shoal-fs/shoal/internal/proto/config"
+	"github.com/shoal-fs/shoal/internal/proto/lease"
+	"github.com/shoal-fs/shoal/internal/proto/route"
+	"github.com/shoal-fs/shoal/internal/server/journal"
+	"github.com/shoal-fs/shoal/internal/server/tier"
+)
+
+// arrivalPatience is how long a request waits for a shard that is about to be served here.
+const arrivalPatience = time.Second
+
+// errSuperseded ends an owner whose segment is no longer the one that may serve.
+var errSuperseded = errors.New("a later segment has been declared")
+
+// Options connects a Host to the rest of its node.
+type Options struct {
+	Self    ident.Boot
+	Journal *journal.Service
+	Grantor *lease.Grantor
+	Tier    *tier.Tier
+	Cache   *cache.Service
+	Router  *route.Router
+	Server  *wire.Server
+	Peers   *wire.Client
+	Clock   clock.Clock
+	Random  *rand.Rand
+	Log     *slog.Logger
+	// FlushAfter is how long written data may stay out of the bucket when nothing presses. Zero means two minutes.
+	FlushAfter time.Duration
+	// OverlayBytes and PackBytes lower the memory for metadata that awaits a checkpoint, and for packs under way. Zero does not.
+	OverlayBytes, PackBytes int64
+	// RecordLife is watermark.LifeRecorder.Record.
+	RecordLife func(context.Context, *config.Config) error
+	// ReadConfig reads the configuration from the bucket.
+	ReadConfig func(context.Context) (*config.Config, error)
+}
+
+// Host runs the owners of one node.
+type Host struct {
+	Options
+	ctx        context.Context
+	cancel     context.CancelFunc
+	goroutines sync.WaitGroup
+	packMemory *semaphore.Weighted // bytes of packs being built or sent
+	copying    *semaphore.Weighted // states being copied ahead to this node
+	pace       *pace
+	config     atomic.Pointer[config.Config]
+	quiesced   atomic.Bool
+	// namesInDoubt is as in config.Config. Nothing is purged meanwhile.
+	namesInDoubt atomic.Bool
+	folders      folderCounts
+	overlayBytes atomic.Int64 // of all its owners
+	fenceReads   fenceReads
+	totalOps     atomic.Uint64
+	births       births
+	prefetches   prefetches
+	invited      invitations
+	serving      [ident.MaxShards]atomic.Pointer[owner]
+
+	stalledWrites atomic.Int64
+
+	mu sync.Mutex
+	// seats has, for each shard, the newest segment that this node has been given, while that one may serve.
+	seats map[ident.Shard]*seat
+	// claimedIn keeps a segment from being taken up twice.
+	claimedIn [ident.MaxShards]ident.Epoch
+	pauses    config.Pauses
+}
+
+// seat is this node's claim to one segment of a shard, from its declaration until it is superseded.
+type seat struct {
+	epoch  ident.Epoch
+	cancel context.CancelCauseFunc
+	// settled is closed once the owner serves or has given up; owner and err are set before.
+	settled chan struct{}
+	owner   *owner
+	err     error
+	// balked is set while the owner, which has the log, repeats a read of the bucket that has failed so.
+	balked atomic.Pointer[error]
+	// previous is the address of the node that still serves while a handoff warms up.
+	previous atomic.Pointer[string]
+}
+
+// NewHost registers the owner's handlers. Shards arrive with Configure.
+func NewHost(options Options) *Host {
+	options.PackBytes = min(max(cmp.Or(options.PackBytes, packMemory), packBytes+chunk.Size), packMemory)
+	h := &Host{Options: options, packMemory: semaphore.NewWeighted(options.PackBytes), seats: map[ident.Shard]*seat{}}
+	h.copying = semaphore.NewWeighted(copiesAtOnce)
+	h.pace = newPace()
+	if h.FlushAfter == 0 {
+		h.FlushAfter = 2 * time.Minute
+	}
+	h.ctx, h.cancel = context.WithCancel(context.Background())
+	// A handler stays with a change that it has appended for as long as the owner lives.
+	h.goroutines.Go(func() {
+		select {
+		case <-h.Server.Closing():
+			h.cancel()
+		case <-h.ctx.Done():
+		}
+	})
+	h.serveClients()
+	h.servePeers()
+	return h
+}
+
+// Configure starts the segments that a configuration gives this node, and ends those that it takes away.
+// Configurations come in order of epoch, and not concurrently.
+func (h *Host) Configure(cfg *config.Config) {
+	h.config.Store(cfg)
+	h.namesInDoubt.Store(cfg.NamesInDoubt())
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.ctx.Err() != nil {
+		return
+	}
+	for i := range cfg.Shards {
+		id, segments := ident.Shard(i), cfg.Shards[i].Segments
+		if o := h.serving[id].Load(); o != nil {
+			if mayServe(segments, o.epoch) {
+				o.configure(cfg)
+			} else {
+				o.cancel(errSuperseded)
+			}
+		}
+		if s := h.seats[id]; s != nil && !mayServe(segments, s.epoch) {
+			s.cancel(errSuperseded)
+			delete(h.seats, id)
+		}
+		last := len(segments) - 1
+		if last >= 0 && segments[last].Owner == h.Self && !segments[last].Closed &&
+			(h.seats[id] == nil || h.seats[id].epoch < segments[last].Epoch) {
+			h.seats[id] = h.claim(cfg, id)
+		}
+	}
+}
+
+// mayServe reports whether the segment of an epoch is the newest, or is followed only by its handoff.
+func mayServe(segments []config.Segment, epoch ident.Epoch) bool {
+	i := slices.IndexFunc(segments, func(s config.Segment) bool { return s.Epoch == epoch })
+	if i < 0 || segments[i].Closed {
+		return false
+	}
+	return i == len(segments)-1 || i == len(segments)-2 && segments[i+1].Handoff
+}
+
+// claim starts to take up the shard's newest segment.
+func (h *Host) claim(cfg *config.Config, id ident.Shard) *seat {
+	segments := cfg.Shards[id].Segments
+	segment := segments[len(segments)-1]
+	o := h.newOwner(id, segment.Epoch)
+	s := &seat{epoch: segment.Epoch, cancel: o.cancel, settled: make(chan struct{})}
+	again := segment.Epoch <= h.claimedIn[id]
+	h.claimedIn[id] = max(h.claimedIn[id], segment.Epoch)
+	h.goroutines.Go(func() {
+		switch {
+		case again:
+			s.err = errSuperseded
+		case segment.Handoff && len(segments) > 1:
+			s.err = o.receive(s, cfg, segments[len(segments)-2])
+		default:
+			s.err = o.takeOver(s)
+		}
+		if s.err == nil {
+			s.err = o.start(s)
+		}
+		if s.err == nil {
+			s.owner = o
+			if former := h.serving[id].Swap(o); former != nil { // the node has handed the shard to itself
+				former.cancel(errSuperseded)
+			}
+			o.configure(h.config.Load())
+			if o.arrival.yielded != nil {
+				o.notePause()
+			}
+		} else {
+			if o.ctx.Err() == nil {
+				o.logger.Warn("cannot take up the shard", "error", s.err)
+			}
+			o.cancel(s.err)
+		}
+		close(s.settled)
+		<-o.ctx.Done()
+		h.serving[id].CompareAndSwap(o, nil)
+		o.close()
+	})
+	return s
+}
+
+// owner returns the shard's owner on this node, waiting briefly for one that is about to serve.
+func (h *Host) owner(ctx context.Context, id ident.Shard) (*owner, error) {
+	if int(id) >= len(h.serving) {
+		return nil, wire.Errorf(wire.Invalid, "there is no shard %d", id)
+	}
+	o := h.serving[id].Load()
+	if o != nil && !o.stopped.Load() {
+		return o, nil
+	}
+	h.mu.Lock()
+	s := h.seats[id]
+	h.mu.Unlock()
+	if s == nil || o != nil && o.epoch == s.epoch {
+		return nil, h.elsewhere(id, o)
+	}
+	if previous := s.previous.Load(); previous != nil {
+		return nil, notOwner(id, *previous)
+	}
+	defer calltrace.From(ctx).Mark(calltrace.Shard)
+	select {
+	case <-s.settled:
+		if s.owner != nil {
+			return s.owner, nil
+		}
+	case <-time.After(arrivalPatience):
+	case <-ctx.Done():
+	}
+	return nil, notOwner(id, "")
+}
+
+// elsewhere is the refusal of a shard that has left, with the best guess at where it is.
+func (h *Host) elsewhere(id ident.Shard, former *owner) error {
+	if former != nil {
+		return former.refusal()
+	}
+	cfg := h.config.Load()
+	if cfg == nil {
+		return notOwner(id, "")
+	}
+	if int(id) >= len(cfg.Shards) {
+		return wire.Errorf(wire.Invalid, "there is no shard %d", id)
+	}
+	if segments := cfg.Shards[id].Segments; len(segments) > 0 {
+		if node := cfg.NodeByBoot(segments[len(segments)-1].Owner); node != nil && node.Boot != h.Self {
+			return notOwner(id, node.Addr)
+		}
+	}
+	return notOwner(id, "")
+}
+
+func notOwner(id ident.Shard, addr string) error {
+	err := wire.Errorf(wire.NotOwner, "shard %d is not served here now", id)
+	err.Addr = addr
+	return err
+}
+
+// owners returns those that serve now.
+func (h *Host) owners() (owners []*owner) {
+	for i := range h.serving {
+		if o := h.serving[i].Load(); o != nil {
+			owners = append(owners, o)
+		}
+	}
+	return owners
+}
+
+func (h *Host) claimed() map[ident.Shard]*seat {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return maps.Clone(h.seats)
+}
+
+// Close stops every owner at once, as a crash would.
+func (h *Host) Close() {
+	h.mu.Lock()
+	h.cancel()
+	h.mu.Unlock()
+	h.goroutines.Wait()
+}

@@ -1,0 +1,216 @@
+package shard
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/shoal-fs/shoal/internal/base/clock"
+	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/base/wire"
+	"github.com/shoal-fs/shoal/internal/proto/fsop"
+	"github.com/shoal-fs/shoal/internal/server/namespace"
+)
+
+// maxLockWait bounds how long one request waits for a file lock to be free.
+const maxLockWait = time.Minute
+
+// holding is a client that has locks or the write lease on an inode.
+type holding struct {
+	client ident.Client
+	ino    ident.Ino
+}
+
+// keeping is when clients last said that they still hold what they do. It is not in the log: a new owner gives every
+// client the full time to say so again. The owner's mu guards it.
+type keeping struct {
+	// since is when the owner began to listen without a break. Silence before that counts for nothing.
+	since clock.Instant
+	// marked is when it last told the orphans' clock how long it had listened, or a later time from which it next will.
+	marked           clock.Instant
+	lockers, writers map[holding]clock.Instant
+	// ticked is when the owner was last known to run. inside counts each client's renewals that it has yet to answer.
+	ticked clock.Instant
+	inside map[ident.Client]int
+	// untold has, for each silent client that may have any file open, a position by which it had fallen silent.
+	untold map[ident.Client]ident.Pos
+	// inherited is the last position of earlier owners.
+	inherited ident.Pos
+	// recalled counts the requests that wait for each write lease to close.
+	recalled map[fsop.WriteLease]int
+	watches  map[ident.Client]*closeWatch
+	queues   lockQueues
+	checks   uint64 // made so far
+}
+
+func newKeeping() keeping {
+	return keeping{
+		lockers: map[holding]clock.Instant{}, writers: map[holding]clock.Instant{},
+		inside: map[ident.Client]int{}, recalled: map[fsop.WriteLease]int{}, watches: map[ident.Client]*closeWatch{}, queues: lockQueues{},
+	}
+}
+
+// forget drops what is too old to matter.
+func (k *keeping) forget(now clock.Instant) {
+	k.queues.forget(now)
+	maps.DeleteFunc(k.lockers, func(_ holding, at clock.Instant) bool { return now.Sub(at) > fsop.KeepLocksFor })
+	maps.DeleteFunc(k.writers, func(_ holding, at clock.Instant) bool { return now.Sub(at) > fsop.WriteLeaseTerm })
+}
+
+// left returns how much of a term remains that began when a client was last heard. The caller holds o.mu.
+func (o *owner) left(term time.Duration, heard clock.Instant) time.Duration {
+	if o.noteDeafness(); RuleSilenceAfresh.Kept() {
+		heard = max(heard, o.keeping.since)
+	} else if heard == 0 {
+		return 0
+	}
+	return heard.Add(term).Sub(o.host.Clock.Now())
+}
+
+// noteDeafness starts all silences afresh if the owner may not have been listening. The caller holds o.mu.
+func (o *owner) noteDeafness() {
+	if now := o.host.Clock.Now(); now.Sub(o.keeping.ticked) > tidyEvery*3/2 || now >= o.log.LeaseUntil() {
+		o.keeping.since = now
+	}
+}
+
+// listen counts a client as heard from the arrival of its renewal until the answer, whatever that waits for.
+func (o *owner) listen(client ident.Client, heard map[holding]clock.Instant, inodes ...ident.Ino) (answered func()) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.keeping.inside[client]++
+	return func() {
+		o.mu.Lock()
+		defer o.mu.Unlock()
+		decrement(o.keeping.inside, client)
+		for _, ino := range inodes {
+			heard[holding{client, ino}] = o.host.Clock.Now()
+		}
+	}
+}
+
+func (o *owner) writeLeaseLeft(h holding) time.Duration {
+	if o.keeping.inside[h.client] > 0 {
+		return fsop.WriteLeaseTerm
+	}
+	return o.left(fsop.WriteLeaseTerm, o.keeping.writers[h])
+}
+
+// locksLeft returns how long it is until a rival can break a client's locks, and with them its write lease.
+func (o *owner) locksLeft(h holding) time.Duration {
+	return max(o.left(fsop.KeepLocksFor, o.keeping.lockers[h]), o.writeLeaseLeft(h))
+}
+
+// isSilent reports whether a holder whose locks have so long left has missed a renewal.
+func isSilent(left time.Duration) bool { return left < fsop.KeepLocksFor-clock.LeaseTerm }
+
+func (o *owner) silence(ino ident.Ino) namespace.Silence {
+	return func(client ident.Client) bool {
+		return o.locksLeft(holding{client, ino}) <= 0 || !RuleBreakOnlySilent.Kept()
+	}
+}
+
+// hear takes a request for a lock or a write lease as its first renewal. The caller holds o.mu.
+func (o *owner) hear(req *namespace.Request) {
+	switch from := (holding{req.Ticket.Client, req.Subject()}); {
+	case req.SetLock != nil:
+		o.keeping.lockers[from], req.Silent = o.host.Clock.Now(), o.silence(from.ino)
+		lock := req.SetLock.Lock
+		if lock.Client = from.client; lock.Type == fsop.Unlocked {
+			o.keeping.queues.giveUpPlace(from.ino, lock)
+		} else if req.SetLock.Waits {
+			req.Ahead = o.keeping.queues.ahead(from.ino, lock, o.host.Clock.Now())
+		}
+	case req.LeaseWrites != nil:
+		o.keeping.writers[from] = o.host.Clock.Now()
+	}
+}
+
+func (o *owner) keep(ctx context.Context, req *fsop.KeepRequest) (*fsop.KeepReply, error) {
+	if len(req.Locked) > 0 {
+		defer o.listen(req.Client, o.keeping.lockers, req.Locked...)()
+	}
+	if err := o.keepOpen(ctx, req.Client, req.Open); err != nil {
+		return nil, err
+	}
+	reply := &fsop.KeepReply{}
+	// The visible state would confirm a lock whose breaking is already in the log.
+	return reply, o.update(ctx, func(t *namespace.Txn) error {
+		reply.Unlocked = nil
+		for _, ino := range req.Locked {
+			held, err := t.LocksOf(ino, req.Client)
+			switch {
+			case err != nil:
+				return err
+			case len(held) == 0:
+				reply.Unlocked = append(reply.Unlocked, ino)
+			default:
+				o.keeping.lockers[holding{req.Client, ino}] = o.host.Clock.Now()
+			}
+		}
+		return nil
+	})
+}
+
+func (o *owner) ownLocks(ctx context.Context, req *fsop.InodeRequest) (*fsop.OwnLocksReply, error) {
+	reply := &fsop.OwnLocksReply{}
+	return reply, o.update(ctx, func(t *namespace.Txn) (err error) {
+		reply.Locks, err = t.LocksOf(req.Ino, req.Holder)
+		return err
+	})
+}
+
+func (o *owner) testLock(ctx context.Context, req *fsop.TestLockRequest) (*fsop.TestLockReply, error) {
+	reply := &fsop.TestLockReply{}
+	var waiter *lockWaiter
+	if req.Wait > 0 {
+		var leave func()
+		waiter, leave = o.queueForLock(ctx, req.Ino, req.Lock)
+		defer leave()
+	}
+	deadline := o.host.Clock.Now().Add(min(req.Wait, maxLockWait))
+	for asked := map[ident.Client]bool{}; ; {
+		var woken <-chan struct{}
+		var untilSilent time.Duration
+		// This needs no admission: it only takes away locks that were admitted.
+		err := o.apply(ctx, &edit{settles: true, build: func(t *namespace.Txn) (err error) {
+			reply.Conflict, err = t.TestLock(req.Ino, req.Lock, o.silence(req.Ino))
+			woken, untilSilent = o.woken, o.locksLeft(holding{reply.Conflict.Client, req.Ino})
+			if err == nil && req.Wait > 0 && reply.Conflict.Type == fsop.Unlocked {
+				reply.Conflict, err = t.Yields(req.Ino, req.Lock, o.keeping.queues.ahead(req.Ino, req.Lock, o.host.Clock.Now()))
+				untilSilent = keepPlaceFor
+			}
+			if err != nil || waiter == nil || reply.Conflict.Type == fsop.Unlocked {
+				return err
+			}
+			held, err := t.LocksOf(req.Ino, req.Lock.Client)
+			if leader := o.keeping.queues.leader(req.Ino, waiter, o.host.Clock.Now()); leader != nil && !slices.ContainsFunc(held, waiter.isOf) {
+				woken, untilSilent = leader.left, 0
+			}
+			return err
+		}})
+		wait, holder := deadline.Sub(o.host.Clock.Now()), reply.Conflict.Client
+		switch {
+		case err != nil || reply.Conflict.Type == fsop.Unlocked:
+			return reply, err
+		case req.Wait == 0 && reply.Conflict.Spoilt && holder != req.Lock.Client && isSilent(untilSilent):
+			// A program that finds no lock recovers the file. So it must not be told of one that is about to be broken.
+			wire.WillWait(ctx)
+			_, err = o.awaitEither(ctx, woken, time.After(renewalDelay/2))
+		case req.Wait > 0 && wait > 0:
+			if untilSilent > 0 {
+				wait = min(wait, untilSilent)
+			}
+			_, err = o.awaitEither(ctx, woken, time.After(wait))
+		case req.Wait == 0 && reply.Conflict.Lingers && !asked[holder] && RuleCheckCloses.Kept():
+			asked[holder] = true
+			err = o.awaitCloses(ctx, holding{holder, req.Ino})
+		default:
+			return reply, nil
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+}

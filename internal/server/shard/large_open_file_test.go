@@ -1,0 +1,35 @@
+package shard_test
+
+import (
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/proto/chunk"
+	"github.com/shoal-fs/shoal/internal/proto/fsop"
+	"github.com/shoal-fs/shoal/internal/testkit/knownbug"
+	"github.com/shoal-fs/shoal/internal/testkit/simcluster"
+)
+
+// One byte at the end of each chunk makes the file count as 17 GiB, which is more than a shard keeps for silent clients.
+func TestALargeOpenFileOutlastsACutOfFiveMinutes(t *testing.T) {
+	knownbug.Open(t, "L26")
+	simulateAlone(t, simcluster.Options{Seed: 1, Nodes: 3, Shards: 1}, func(w world) {
+		c, worker := w.client("writer"), w.client("worker")
+		ino := w.create(c, ident.Root, "cache", syscall.S_IFREG)
+		for end := chunk.Size; end <= 17<<30; end += chunk.Size {
+			w.write(c, ino, end-1, []byte{1})
+		}
+		open := worker.Open(ino)
+		defer open.Close()
+		time.Sleep(time.Minute) // in which the worker names it
+		w.Cut("worker")
+		w.must(c.Remove(w.ctx, root, fsop.Remove{Dir: ident.Root, Name: "cache"}))
+		time.Sleep(5 * time.Minute)
+		w.Heal("worker")
+		if _, err := open.Read(w.ctx, make([]byte, 1), chunk.Size-1); err != nil {
+			w.Errorf("the open file gives %v", err)
+		}
+	})
+}

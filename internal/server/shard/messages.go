@@ -1,0 +1,117 @@
+package shard
+
+import (
+	"time"
+
+	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/proto/chunk"
+	"github.com/shoal-fs/shoal/internal/proto/fsop"
+	"github.com/shoal-fs/shoal/internal/server/journal"
+	"github.com/shoal-fs/shoal/internal/server/namespace"
+)
+
+//go:generate go tool msgp -io=false -tests=false -unexported
+//msgp:vartuple prepareRequest prepareReply unreserveRequest finishRequest outcomeRequest outcomeReply
+//msgp:vartuple handoffRequest previewReply copyReply runRequest yieldReply recordAge prefetchRequest prefetchBudget coldRead
+//msgp:limit arrays:16384
+
+type prepareRequest struct {
+	Shard ident.Shard
+	Tx    namespace.TxID
+	Steps []namespace.Step
+	// Rehearse asks for no intent, only for an answer once one could be logged without a wait.
+	Rehearse bool
+	Client   ident.Client // whose change it is
+	Since    fsop.Time    // as in namespace.Request
+}
+
+type unreserveRequest struct {
+	Name  fsop.Key
+	Since fsop.Time
+}
+
+type prepareReply struct {
+	Vote    namespace.Vote
+	Raced   bool // a no that a new plan may overcome
+	GaveWay bool // and the cause is a long wait for room or for the bucket
+}
+
+type finishRequest struct {
+	Shard    ident.Shard
+	Tx       namespace.TxID
+	Prepared ident.Pos // of the intent to commit, or zero to abort
+}
+
+type outcomeRequest struct {
+	Tx          namespace.TxID
+	Participant ident.Shard
+}
+
+type outcomeReply struct {
+	Prepared ident.Pos // as in finishRequest
+}
+
+// handoffRequest comes from the owner of the segment that has been declared directly after From.
+type handoffRequest struct {
+	Shard    ident.Shard
+	From, To ident.Epoch
+	Addr     string
+	Copy     copySerial     // of the state that it has already, or zero
+	Paced    bool           // in a preview: it has waited for its turn
+	Pollers  []ident.Client `msg:",limit=65536"` // in a yield: as in lease.Successor
+}
+
+type previewReply struct {
+	Manifest []byte `msg:",limit=16777216"` // one of format 1 has all its levels
+	Large    bool   // the state is worth copying ahead
+	Holders  int    // who will have to follow the shard
+}
+
+// copySerial numbers an owner's copies of its state from 1.
+type copySerial uint64
+
+// copyReply has as its payload the exported store.
+type copyReply struct{ Serial copySerial }
+
+type runRequest struct {
+	Shard          ident.Shard
+	Run            chunk.Object
+	Offset, Length int64
+}
+
+// yieldReply has as its payload the exported store, of StoreBytes, and then the exported leases.
+type yieldReply struct {
+	Tail       journal.Tail
+	StoreBytes int
+	// ServedFor is how long after the request the last pause began. AbandonedPause is the longest of any before it.
+	ServedFor, AbandonedPause time.Duration
+	// OnlyChanges means that in place of the store come its changes since the request's Copy.
+	OnlyChanges bool
+	// Ages has those of the records by which a flush falls due, in order.
+	Ages []recordAge
+}
+
+// recordAge says that every record up to Pos is at least so old.
+type recordAge struct {
+	Pos ident.Pos
+	Age time.Duration
+}
+
+// prefetchRequest names entries of one folder whose inodes are on Shard.
+type prefetchRequest struct {
+	Shard          ident.Shard
+	Files, Folders []ident.Ino
+	Budget         prefetchBudget // for each folder. The files' bytes are wanted if it has any
+}
+
+// prefetchBudget bounds a prefetch of all that is in and below a folder.
+type prefetchBudget struct {
+	Inodes int   // folders, and files that are not on their folder's shard
+	Bytes  int64 // of small files; zero for metadata alone
+}
+
+// coldRead tells a folder that a small file has been read from the bucket. Via is its entry that leads there.
+type coldRead struct {
+	Folder, Via ident.Ino
+	Above       int // how many of the folder's ancestors are to be told too
+}

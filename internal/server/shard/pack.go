@@ -1,0 +1,177 @@
+package shard
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/base/limit"
+	"github.com/shoal-fs/shoal/internal/proto/chunk"
+	"github.com/shoal-fs/shoal/internal/server/flushpolicy"
+	"github.com/shoal-fs/shoal/internal/server/namespace"
+	"github.com/shoal-fs/shoal/internal/server/tier"
+)
+
+const (
+	packBytes = flushpolicy.PackBytes
+	// maxPackBytes bounds a pack whose chunks have grown while it waited. Offsets in a pack have 32 bits.
+	maxPackBytes = 2 * packBytes
+	// chunksAtOnce are assembled side by side for one pack. Each may wait for its base to come from the bucket.
+	chunksAtOnce = 32
+)
+
+// These bound the record that commits a pack.
+var (
+	maxPackChunks = limit.Declare("chunks in a pack", 8192, 2)
+	maxPackRecord = limit.Declare[int64]("bytes of a pack's record", 4<<20, 1<<10)
+)
+
+// fullPack is where a flush begins another pack.
+var fullPack = limit.Declare[int64]("bytes in a pack", packBytes, 16<<10)
+
+// flushChunks writes the chunks that were dealt into one pack. It takes several if they have grown much since.
+func (o *owner) flushChunks(ctx context.Context, chunks []namespace.DirtyChunk) (err error) {
+	for len(chunks) > 0 && err == nil {
+		chunks, err = o.flushPack(ctx, chunks)
+	}
+	return err
+}
+
+// flushPack returns the chunks for which it had no room.
+func (o *owner) flushPack(ctx context.Context, chunks []namespace.DirtyChunk) (rest []namespace.DirtyChunk, _ error) {
+	var memory int64
+	for _, c := range chunks {
+		memory += int64(c.Length)
+	}
+	memory = min(memory, o.host.PackBytes)
+	if err := o.host.packMemory.Acquire(ctx, memory); err != nil {
+		return nil, err
+	}
+	defer func() { o.host.packMemory.Release(memory) }()
+
+	var size, record int64
+	var recipes []packRecipe
+	for ; len(chunks) > 0 && !maxPackRecord.Reached(record); chunks = chunks[1:] {
+		recipe, err := o.recipeToPack(ctx, chunks[0].Address)
+		if err != nil {
+			return nil, err
+		}
+		if recipe.whole.Flushed() { // or gone
+			continue
+		}
+		recipe.Recipe = recipe.whole.ToPack()
+		if size += int64(recipe.Length); size > memory && len(recipes) > 0 {
+			if size > maxPackBytes || !o.host.packMemory.TryAcquire(size-memory) {
+				break
+			}
+			memory = size
+		}
+		recipes, record = append(recipes, recipe), record+recipe.RecordBytes()
+	}
+	slices.SortStableFunc(recipes, func(a, b packRecipe) int { return cmp.Compare(a.folder, b.folder) })
+	var pack *tier.Pack
+	for pack == nil {
+		var err error
+		if pack, err = o.fillPack(ctx, recipes); err != nil {
+			return nil, err
+		}
+	}
+	o.offerToCache(pack, recipes)
+	made := make([]*namespace.Recipe, len(recipes))
+	for i, recipe := range recipes {
+		made[i], recipe.Scarred = recipe.Recipe, len(recipe.unread) > 0
+	}
+	return chunks, o.storePack(ctx, pack, made...)
+}
+
+// packRecipe is a chunk or a layer on its way into a pack.
+type packRecipe struct {
+	*namespace.Recipe
+	whole    *namespace.Recipe
+	unread   []ident.Pos // the sources of whole that it does without
+	unlinked bool        // so it will hardly be read again
+	folder   ident.Ino   // of a small file, which is kept with the others from there
+}
+
+func (o *owner) recipeToPack(ctx context.Context, at namespace.Address) (r packRecipe, _ error) {
+	err := o.view(ctx, func(v namespace.View) (err error) {
+		if r.whole, err = v.Recipe(at.Ino, at.Index, 0, chunk.Size); err == nil {
+			r.unlinked, err = v.Unlinked(at.Ino)
+		}
+		if err == nil {
+			r.folder, err = v.Folder(at.Ino)
+		}
+		return err
+	})
+	return r, err
+}
+
+// fillPack assembles the recipes in a new pack. If a source cannot be read, it changes the recipe to do without, and returns nil.
+func (o *owner) fillPack(ctx context.Context, recipes []packRecipe) (*tier.Pack, error) {
+	pack := o.store.NewPack()
+	for _, recipe := range recipes {
+		pack.Reserve(recipe.Name, recipe.Length)
+	}
+	var changed atomic.Bool
+	group, groupCtx := errgroup.WithContext(ctx)
+	group.SetLimit(chunksAtOnce)
+	for i, entry := range pack.Entries() {
+		group.Go(func() error {
+			r := &recipes[i]
+			unread, err := o.assembleInto(groupCtx, r.Recipe, entry.Summed)
+			if err == nil && len(unread) > 0 {
+				changed.Store(true)
+				r.unread = append(r.unread, unread...)
+				r.Recipe, err = r.whole.Around(r.unread)
+			}
+			if err != nil {
+				return fmt.Errorf("reading %v back: %w", entry.Name, err)
+			}
+			return nil
+		})
+	}
+	if err := group.Wait(); err != nil || changed.Load() {
+		return nil, err
+	}
+	return pack, nil
+}
+
+// offerToCache lets the chunks travel while the pack does. Otherwise a reader who came just after the commit would go to
+// the bucket. A layer does not, since its name stands for these bytes only once they are committed.
+func (o *owner) offerToCache(pack *tier.Pack, recipes []packRecipe) {
+	for i, entry := range pack.Entries() {
+		if entry.Name.Cache = o.cacheID(); !recipes[i].unlinked && !entry.Name.IsLayer() {
+			o.host.Cache.Insert(entry.Name, entry.Summed)
+		}
+	}
+}
+
+// storePack puts a pack in the bucket, and then commits the record that says so.
+func (o *owner) storePack(ctx context.Context, pack *tier.Pack, made ...*namespace.Recipe) error {
+	var placements []namespace.Placement
+	for _, entry := range pack.Entries() {
+		placements = append(placements, namespace.Placement{Name: entry.Name, Location: entry.Location})
+	}
+	if len(placements) == 0 {
+		return nil
+	}
+	appended := false
+	err := pack.Put(ctx)
+	if err == nil {
+		err = o.apply(ctx, &edit{
+			build:    func(t *namespace.Txn) error { return t.Packed(pack.Object(), placements, made...) },
+			appended: func() { appended = true },
+		})
+	}
+	if !appended {
+		o.mu.Lock()
+		o.emptied = append(o.emptied, pack.Object())
+		o.mu.Unlock()
+	}
+	return err
+}

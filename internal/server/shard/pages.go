@@ -1,0 +1,184 @@
+package shard
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/shoal-fs/shoal/internal/base/clock"
+	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/base/rule"
+	"github.com/shoal-fs/shoal/internal/base/wire"
+	"github.com/shoal-fs/shoal/internal/proto/fsop"
+	"github.com/shoal-fs/shoal/internal/proto/lease"
+	"github.com/shoal-fs/shoal/internal/server/namespace"
+)
+
+// RuleAnnounceSizes is what lets a mount keep its kernel's size of an open file right.
+var RuleAnnounceSizes = rule.Declare("a change is acknowledged only once the holders of the file's size have heard of it")
+
+// RuleAnnounceUnheard keeps an overwrite of bytes that have just been appended from being acknowledged first.
+var RuleAnnounceUnheard = rule.Declare("an overwrite announces a size that some holder may not have heard of")
+
+// gapLength is how long a file's changes are held back for those who wait to lease its pages. That lets a grant reach
+// its holder before the next revocation does.
+const gapLength = 2 * time.Millisecond
+
+// gaps has, for each file whose changes are held back, a channel that is closed at the end.
+type gaps struct{ open sync.Map }
+
+// leasePages returns no grant to a request that has waited long, since its client may have died.
+func (o *owner) leasePages(ctx context.Context, req *fsop.InodeRequest) (*fsop.StatReply, error) {
+	key, reply := fsop.DataKey(req.Ino), &fsop.StatReply{}
+	for arrived := o.host.Clock.Now(); ; {
+		var hidden []*change
+		err := o.viewBytes(ctx, func(v namespace.View) error {
+			inode, err := o.regularFile(v, req)
+			if err == nil {
+				err = v.Readable(&inode.Attr, req.Holder)
+			}
+			switch {
+			case err != nil:
+				return err
+			case o.pending.outdated[key] > 0 && RuleNoGrant.Kept():
+				hidden = slices.DeleteFunc(slices.Clone(o.pending.changes), func(c *change) bool { return !slices.Contains(c.outdated, key) })
+				o.openGap(req.Ino, hidden)
+			case o.host.Clock.Now().Sub(arrived) <= lateAfter:
+				reply.Grant = o.leases.Insist(req.Holder, key)
+			}
+			reply.Inode = *inode
+			return nil
+		})
+		if err != nil || hidden == nil {
+			return reply, err
+		}
+		wire.WillWait(ctx)
+		if err := o.awaitVisible(ctx, hidden); err != nil {
+			return nil, err
+		}
+	}
+}
+
+func (o *owner) regularFile(v namespace.View, req *fsop.InodeRequest) (*fsop.Inode, error) {
+	inode, err := v.Inode(req.Ino)
+	if err != nil {
+		return nil, err
+	}
+	if inode.Type() != syscall.S_IFREG {
+		return nil, syscall.EINVAL
+	}
+	o.host.invited.limit(&inode.Attr, inode.Chunks, req.Holder)
+	return inode, nil
+}
+
+// openGap holds new changes to a file back until some time after those that are hidden. The caller holds o.mu.
+func (o *owner) openGap(file ident.Ino, hidden []*change) {
+	closed := make(chan struct{})
+	if _, open := o.gaps.open.LoadOrStore(file, closed); open {
+		return
+	}
+	o.spawn(func() {
+		if o.awaitVisible(o.ctx, hidden) == nil {
+			_ = clock.Sleep(o.ctx, gapLength)
+		}
+		o.gaps.open.Delete(file)
+		close(closed)
+	})
+}
+
+// awaitGap waits for one gap at most, so that readers cannot starve a writer either.
+func (o *owner) awaitGap(ctx context.Context, file ident.Ino) error {
+	gap, _ := o.gaps.open.Load(file)
+	closed, open := gap.(chan struct{})
+	if !open {
+		return nil
+	}
+	return o.await(ctx, closed)
+}
+
+// leaseSize passes over holds and pauses, which may be waiting for the caller to confirm. No intent changes a size, and
+// a handoff carries every lease that is granted before its end.
+func (o *owner) leaseSize(ctx context.Context, req *fsop.InodeRequest) (*fsop.StatReply, error) {
+	return o.leaseRetaken(ctx, req, fsop.SizeKey(req.Ino))
+}
+
+func (o *owner) leaseRun(ctx context.Context, req *fsop.InodeRequest) (*fsop.StatReply, error) {
+	return o.leaseRetaken(ctx, req, fsop.RunKey(req.Ino))
+}
+
+func (o *owner) leaseRetaken(ctx context.Context, req *fsop.InodeRequest, key fsop.Key) (*fsop.StatReply, error) {
+	reply := &fsop.StatReply{}
+	return reply, o.view(ctx, func(v namespace.View) error {
+		inode, err := o.regularFile(namespace.View{Map: v.Map, Settled: v.Settled, SalvagedAt: v.SalvagedAt}, req)
+		if errors.Is(err, syscall.ESTALE) { // an intent may be about to make it, and nobody holds its size yet
+			inode, err = o.regularFile(v, req)
+		}
+		if err != nil || o.lateRead {
+			return err
+		}
+		keys := []fsop.Key{key}
+		if data := fsop.DataKey(req.Ino); o.pending.outdated[data] == 0 && v.Holds[fsop.AttrKey(req.Ino)] == 0 && inode.Writer == 0 {
+			keys = append(keys, data)
+		}
+		reply.Inode, reply.Grant = *inode, o.leases.Insist(req.Holder, keys...)
+		return nil
+	})
+}
+
+// leaseOwners passes over holds as leaseSize does. No intent changes an owner.
+func (o *owner) leaseOwners(ctx context.Context, req *fsop.InodeRequest) (*fsop.StatReply, error) {
+	reply := &fsop.StatReply{}
+	return reply, o.view(ctx, func(v namespace.View) error {
+		inode, err := namespace.View{Map: v.Map, Settled: v.Settled, SalvagedAt: v.SalvagedAt}.Inode(req.Ino)
+		if errors.Is(err, syscall.ESTALE) {
+			inode, err = v.Inode(req.Ino)
+		}
+		if err != nil || o.lateRead {
+			return err
+		} else if !inode.IsDir() {
+			return syscall.ENOTDIR
+		}
+		reply.Inode, reply.Grant = *inode, o.leases.Insist(req.Holder, fsop.SizeKey(req.Ino))
+		return nil
+	})
+}
+
+func (o *owner) checkNotRun(ctx context.Context, req *fsop.InodeRequest) (*wire.Empty, error) {
+	switch runs, err := o.leases.RollCall(ctx, fsop.RunKey(req.Ino), req.Holder); {
+	case err != nil || !o.mayReply():
+		return nil, o.refusal()
+	case runs:
+		return nil, syscall.ETXTBSY
+	}
+	return &wire.Empty{}, nil
+}
+
+// mayResize reports whether a request can change a file's size or owners, or make bytes that rest on an earlier such change.
+func mayResize(c *fsop.Change) bool {
+	return c.Write != nil && c.Write.Grant == 0 || c.Allocate != nil || c.SetAttr != nil
+}
+
+// restsOnUnheardSize reports whether a change that keeps a file's size may lie past the end that some holder knows.
+// The caller holds o.mu.
+func (o *owner) restsOnUnheardSize(c *change, of holding) bool {
+	hidden := slices.ContainsFunc(c.after, func(beneath *change) bool { return !beneath.shown && beneath.resizes.ino == of.ino })
+	return (hidden || o.leases.SizeUnheard(of.ino, of.client)) && RuleAnnounceUnheard.Kept()
+}
+
+// announceSize tells the holders of a file's size of a change that has just become visible. The caller holds o.mu.
+func (o *owner) announceSize(c *change) *lease.Recall {
+	if c.resizes.ino == 0 || !RuleAnnounceSizes.Kept() {
+		return nil
+	}
+	return o.leases.Announce(c.resizes.ino, c.resizes.client, c.resized)
+}
+
+func (o *owner) awaitAnnounced(announced *lease.Recall) error {
+	if errors.Join(announced.Wait(o.ctx), announced.Close()) != nil {
+		return o.refusal()
+	}
+	return nil
+}

@@ -1,0 +1,178 @@
+package shard
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/base/limit"
+	"github.com/shoal-fs/shoal/internal/proto/fsop"
+	"github.com/shoal-fs/shoal/internal/server/namespace"
+	"github.com/shoal-fs/shoal/internal/server/tier"
+)
+
+// A read that has waited for lateAfter gets no lease. Its client may have died meanwhile, and would hold up writers for
+// a second term.
+const lateAfter = 250 * time.Millisecond
+
+// grant leases those of the keys that are not about to change. The caller holds o.mu, and has read them under it.
+func (o *owner) grant(holder ident.Client, keys ...fsop.Key) fsop.Grant {
+	var files []ident.Ino
+	for _, key := range keys {
+		if key.LetsOpen() {
+			files = append(files, key.Ino)
+		}
+	}
+	grant := o.grantUnchanging(holder, keys)
+	if len(grant.Keys) < len(keys) { // no lease will show that the holder may have them open
+		o.leases.NoteOpen(holder, files)
+	}
+	return grant
+}
+
+func (o *owner) grantUnchanging(holder ident.Client, keys []fsop.Key) fsop.Grant {
+	if holder == 0 || o.paused || o.lateRead {
+		return fsop.Grant{}
+	}
+	if len(o.pending.outdated) > 0 && RuleNoGrant.Kept() {
+		keys = slices.DeleteFunc(keys, func(k fsop.Key) bool { return o.pending.outdated[k] > 0 })
+	}
+	grant := o.leases.Grant(holder, keys...)
+	grant.Pos = o.visibleThrough()
+	return grant
+}
+
+// appendInodeKeys adds the keys that cover an inode that is sent whole.
+func appendInodeKeys(keys []fsop.Key, a *fsop.Attr) []fsop.Key {
+	if a.IsDir() {
+		keys = append(keys, fsop.AccessKey(a.Ino))
+	}
+	return append(keys, fsop.AttrKey(a.Ino))
+}
+
+// localInode returns an entry's inode if it can be sent along: it is on this shard, and no intent holds it.
+func (o *owner) localInode(v namespace.View, entry fsop.Entry, reader ident.Client) (*fsop.Inode, error) {
+	if entry.Ino == 0 || entry.Ino.Shard() != o.id {
+		return nil, nil
+	}
+	inode, err := v.Inode(entry.Ino)
+	_, early := errors.AsType[*earlyError](err) // a listing would wait for each file that is being written in turn
+	if _, held := errors.AsType[*namespace.HeldError](err); held || early && reader == 0 {
+		return nil, nil
+	}
+	if err == nil {
+		o.host.invited.limit(&inode.Attr, inode.Chunks, reader)
+	}
+	return inode, err
+}
+
+func (o *owner) lookup(ctx context.Context, req *fsop.LookupRequest) (*fsop.LookupReply, error) {
+	o.host.folders.note(req.Dir)
+	reply := &fsop.LookupReply{}
+	return reply, o.view(ctx, func(v namespace.View) (err error) {
+		if reply.Dir, reply.Entry, err = v.Lookup(req.Dir, req.Name); err != nil {
+			if held, is := errors.AsType[*namespace.HeldError](err); is && req.Impatient && held.Key.Kind == fsop.KindName {
+				return syscall.EAGAIN
+			}
+			return err
+		}
+		if reply.Inode, err = o.localInode(v, reply.Entry, req.Holder); err != nil {
+			return err
+		}
+		keys := append(make([]fsop.Key, 0, 4), fsop.NameKey(req.Dir, req.Name), fsop.AccessKey(req.Dir))
+		if reply.Inode != nil {
+			keys = appendInodeKeys(keys, &reply.Inode.Attr)
+		}
+		reply.Grant = o.grant(req.Holder, keys...)
+		return nil
+	})
+}
+
+func (o *owner) stat(ctx context.Context, req *fsop.InodeRequest) (*fsop.StatReply, error) {
+	reply := &fsop.StatReply{}
+	return reply, o.viewBytes(ctx, func(v namespace.View) error {
+		inode, err := v.Inode(req.Ino)
+		if err == nil && req.Data {
+			err = v.Readable(&inode.Attr, req.Holder)
+		}
+		if err != nil {
+			return err
+		}
+		o.host.invited.limit(&inode.Attr, inode.Chunks, req.Holder)
+		keys := appendInodeKeys(make([]fsop.Key, 0, 2), &inode.Attr)
+		if req.Data && inode.Type() == syscall.S_IFREG {
+			keys = append(keys, fsop.DataKey(req.Ino))
+		}
+		reply.Inode, reply.Grant = *inode, o.grant(req.Holder, keys...)
+		return nil
+	})
+}
+
+var dirPage = limit.Declare("entries in a page of a listing", fsop.MaxDirPage, 10)
+
+func (o *owner) list(ctx context.Context, req *fsop.ListRequest) (reply *fsop.ListReply, _ error) {
+	o.host.folders.note(req.Dir)
+	most := dirPage.Cap(cmp.Or(int(req.Limit), fsop.MaxDirPage))
+	err := o.view(ctx, func(v namespace.View) (err error) {
+		if reply, err = v.List(req.Dir, req.After, most); err != nil {
+			return err
+		}
+		keys := appendInodeKeys([]fsop.Key{fsop.ListingKey(req.Dir)}, &reply.Dir)
+		var missing *tier.Cold // loaded together: one by one, the first would be evicted before the last had come
+		for i := 0; req.Inodes && i < len(reply.Entries); i++ {
+			entry := &reply.Entries[i]
+			entry.Inode, err = o.localInode(v, entry.Entry, 0)
+			if cold, isCold := errors.AsType[*tier.Cold](err); isCold {
+				missing = missing.Join(cold)
+			} else if err != nil {
+				return err
+			} else if entry.Inode != nil {
+				keys = appendInodeKeys(keys, &entry.Inode.Attr)
+			}
+		}
+		if missing != nil {
+			return missing
+		}
+		reply.Grant = o.grant(req.Holder, keys...)
+		return nil
+	})
+	if err == nil {
+		o.noteListing(req, reply.Entries)
+	}
+	return reply, err
+}
+
+func (o *owner) chunks(ctx context.Context, req *fsop.ChunksRequest) (*fsop.ChunksReply, error) {
+	reply := &fsop.ChunksReply{}
+	return reply, o.view(ctx, func(v namespace.View) (err error) {
+		if reply.Attr, err = v.Attr(req.Ino); err != nil {
+			return err
+		}
+		list := v.Chunks
+		if req.Onward {
+			list = v.ChunksOnward
+		}
+		if reply.Chunks, err = list(&reply.Attr, req.Page); err == nil {
+			o.host.invited.limit(&reply.Attr, reply.Chunks, req.Holder)
+			reply.Grant = o.grant(req.Holder, fsop.AttrKey(req.Ino))
+		}
+		return err
+	})
+}
+
+func (o *owner) xattrs(ctx context.Context, req *fsop.InodeRequest) (*fsop.XattrsReply, error) {
+	reply := &fsop.XattrsReply{}
+	return reply, o.view(ctx, func(v namespace.View) (err error) {
+		if reply.Attr, err = v.Attr(req.Ino); err != nil {
+			return err
+		}
+		if reply.Xattrs, err = v.Xattrs(&reply.Attr); err == nil {
+			reply.Grant = o.grant(req.Holder, fsop.AttrKey(req.Ino))
+		}
+		return err
+	})
+}

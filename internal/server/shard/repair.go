@@ -1,0 +1,43 @@
+package shard
+
+import (
+	"context"
+	"errors"
+	"syscall"
+
+	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/base/wire"
+	"github.com/shoal-fs/shoal/internal/proto/audit"
+	"github.com/shoal-fs/shoal/internal/proto/fsop"
+	"github.com/shoal-fs/shoal/internal/server/namespace"
+)
+
+func (h *Host) serveRepairs() {
+	handle(h, audit.Repair, (*audit.RepairRequest).Shard, (*owner).repair)
+	handle(h, audit.Sight, func(r *fsop.InodeRequest) ident.Shard { return r.Ino.Shard() }, (*owner).sight)
+	handle(h, audit.LostAndFound, func(*wire.Empty) ident.Shard { return ident.Root.Shard() }, (*owner).makeLostAndFound)
+}
+
+func (o *owner) sight(ctx context.Context, req *fsop.InodeRequest) (*audit.Sighting, error) {
+	seen := new(audit.Sighting)
+	return seen, o.view(ctx, func(v namespace.View) (err error) {
+		*seen, err = v.Sight(req.Ino)
+		return err
+	})
+}
+
+func (o *owner) repair(ctx context.Context, req *audit.RepairRequest) (*audit.RepairReply, error) {
+	err := o.update(ctx, func(t *namespace.Txn) error { return t.Repair(req) })
+	if errors.Is(err, namespace.ErrRaced) || errors.Is(err, syscall.ESTALE) {
+		return &audit.RepairReply{Outdated: true}, nil
+	}
+	return &audit.RepairReply{}, err
+}
+
+func (o *owner) makeLostAndFound(ctx context.Context, _ *wire.Empty) (*audit.Name, error) {
+	made := &audit.Name{}
+	return made, o.update(ctx, func(t *namespace.Txn) (err error) {
+		*made, err = t.MakeLostAndFound()
+		return err
+	})
+}

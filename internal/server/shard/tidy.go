@@ -1,0 +1,116 @@
+package shard
+
+import (
+	"maps"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/shoal-fs/shoal/internal/base/clock"
+	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/proto/fsop"
+	"github.com/shoal-fs/shoal/internal/server/namespace"
+)
+
+const (
+	tidyEvery = time.Second
+
+	// purgeEvery gathers orphans into batches.
+	purgeEvery = 10 * time.Second
+
+	// keepAnswersFor leaves room for a client's clock to run slow.
+	keepAnswersFor = fsop.KeepRepliesFor + fsop.KeepRepliesFor/10
+	// Answers are dropped only after so long in which clients could fetch them, but for mostDeafness.
+	mostDeafness = time.Minute
+)
+
+// tidyLoop drops what clients have stopped using: unlinked inodes and answers. That may wait for the bucket, so it is
+// done aside, and a long purge does not hold up the keeping of time.
+func (o *owner) tidyLoop() {
+	ticker := time.NewTicker(tidyEvery)
+	defer ticker.Stop()
+	previous := o.host.Clock.Now()
+	purged, forgot := previous.Add(-purgeEvery), previous
+	o.mu.Lock()
+	o.keeping.ticked = previous
+	o.mu.Unlock()
+	var purging, forgetting atomic.Bool
+	var deaf time.Duration // since forgot
+	for {
+		select {
+		case <-ticker.C:
+		case <-o.ctx.Done():
+			return
+		case <-o.log.Done():
+			o.afterLogEnds()
+			return
+		}
+		now := o.host.Clock.Now()
+		o.mu.Lock()
+		if o.noteDeafness(); o.keeping.since > o.keeping.ticked {
+			deaf += o.keeping.since.Sub(o.keeping.ticked)
+		}
+		if deaf > mostDeafness {
+			forgot, deaf = now, 0
+		}
+		o.keeping.ticked = now
+		o.history.note(now, o.visibleThrough())
+		o.keeping.forget(now)
+		if now.Sub(purged) >= purgeEvery {
+			purged = now
+			if o.keeping.untold = o.untold(); o.summary.Orphans > 0 {
+				o.aside(&purging, "purge unlinked files", o.purge)
+			}
+		}
+		if now.Sub(forgot) > keepAnswersFor && o.host.Grantor.Informed() {
+			forgot, deaf = now, 0
+			o.aside(&forgetting, "drop old answers", func() error { return o.forgetAnswers(now) })
+		}
+		o.mu.Unlock()
+	}
+}
+
+// aside starts a job, unless the last of its kind is still running. The caller holds o.mu.
+func (o *owner) aside(running *atomic.Bool, what string, job func() error) {
+	if !running.Swap(true) {
+		o.spawn(func() {
+			defer running.Store(false)
+			o.complain(what, job())
+		})
+	}
+}
+
+// afterLogEnds ends an owner that has been fenced. One that stopped its log itself stays, to repeat its last reply.
+func (o *owner) afterLogEnds() {
+	if !o.stopped.Load() {
+		o.cancel(errFenced)
+	}
+}
+
+func (o *owner) forgetAnswers(now clock.Instant) error {
+	silent := map[ident.Client]bool{}
+	for client, quiet := range o.host.Grantor.Awaited() {
+		if quiet > 0 {
+			silent[client] = true
+		}
+	}
+	var rest []ident.Client
+	for unmarked := slices.Sorted(maps.Keys(silent)); len(unmarked) > 0; unmarked = rest {
+		err := o.update(o.ctx, func(t *namespace.Txn) (err error) {
+			rest, err = t.SpareAnswers(unmarked)
+			return err
+		})
+		if err != nil {
+			return err
+		}
+	}
+	for cursor, next := "", ""; ; cursor = next {
+		err := o.update(o.ctx, func(t *namespace.Txn) (err error) {
+			next, err = t.ForgetAnswers(cursor, o.history.olderThan(now, keepAnswersFor), silent)
+			return err
+		})
+		if err != nil || next == "" {
+			return err
+		}
+	}
+}

@@ -1,0 +1,233 @@
+package shard
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/shoal-fs/shoal/internal/base/clock"
+	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/proto/chunk"
+	"github.com/shoal-fs/shoal/internal/proto/fsop"
+	"github.com/shoal-fs/shoal/internal/server/flushpolicy"
+	"github.com/shoal-fs/shoal/internal/server/tier"
+)
+
+const (
+	tierEvery = time.Second
+
+	// A flush may leave out unlinked files for up to spareFor beyond FlushAfter. Most are purged by then.
+	spareFor = fsop.KeepOpenFor + 3*purgeEvery
+
+	// longestCollectEvery paces compaction, and the deleting of objects on an otherwise idle shard. A shard that flushes
+	// more often makes garbage faster, and collects as often.
+	longestCollectEvery = 30 * time.Second
+
+	// drainPatience is how long a drain may take to copy a small segment, which costs no PUT, before its flush is hurried.
+	drainPatience = 40 * time.Second
+)
+
+// tiering is the work of moving a shard's data and state to the bucket.
+type tiering struct {
+	// turn is held by whoever flushes, checkpoints or compacts, or must be sure that nobody does.
+	turn  chan struct{}
+	nudge chan struct{}
+	// interrupt cuts short whatever holds the turn.
+	interrupt atomic.Pointer[context.CancelFunc]
+	// leaving counts those who wait for the turn in order to give up the shard. Other work stands back.
+	leaving atomic.Int32
+	// vacate is the position through which the log is on volumes that the cluster wants to be rid of.
+	vacate atomic.Uint64
+	// drainWaitsSince is a clock.Instant while a node that is giving up its volume has one of the shard's closed segments, or zero.
+	drainWaitsSince atomic.Int64
+	// queued counts those who wait for the turn.
+	queued atomic.Int32
+	// swept is set when the sweep finds a stray, which is forgotten if the shard moves before it collects.
+	swept atomic.Bool
+	// stranded is as config.Config.Stranded.
+	stranded atomic.Bool
+	// stuck is set while flushes fail because the shard's metadata cannot be read. trying is set during tryFlushing.
+	stuck, trying atomic.Bool
+	tried         sync.Once
+	// pressing is what the shard last held of a journal that was over HighPressure, or zero.
+	pressing atomic.Int64
+	// trouble is set while the work that has the turn keeps failing.
+	trouble atomic.Pointer[trouble]
+	absent  absentPacks
+	// overlayBytes is the store's OverlayBytes. It changes only under the owner's mu.
+	overlayBytes atomic.Int64
+
+	// flushAt is how much makes the next flush worth while. It is drawn at random, or shards that are written at the
+	// same rate would all flush at once. Only the tiering loop uses it.
+	flushAt int64
+	// compactAfter is when to look for sparse packs again. Only the tiering loop uses it.
+	compactAfter clock.Instant
+
+	// The owner's mu guards the rest.
+	spared  flushpolicy.Spared
+	headers headerSizes
+	// keepers counts those who keep objects from being deleted.
+	keepers int
+	// unneeded lists the objects that a committed checkpoint does without, until they are deleted.
+	unneeded []chunk.Object
+}
+
+// headerSizes averages the headers that this owner has logged since about the last trim.
+type headerSizes struct{ records, bytes int64 }
+
+func (h *headerSizes) add(bytes int) { h.records, h.bytes = h.records+1, h.bytes+int64(bytes) }
+
+// mean forgets all but so many records.
+func (h *headerSizes) mean(untrimmed int64) int64 {
+	mean := h.bytes / max(1, h.records)
+	if h.records > untrimmed {
+		h.records, h.bytes = untrimmed, mean*untrimmed
+	}
+	return mean
+}
+
+// census describes the shards that a node serves.
+type census struct {
+	shards   int64
+	heaviest int64 // the most that any of them is pressing
+}
+
+func (h *Host) census() (c census) {
+	for i := range h.config.Load().Shards {
+		if o := h.serving[i].Load(); o != nil {
+			c.shards++
+			c.heaviest = max(c.heaviest, o.tiering.pressing.Load())
+		}
+	}
+	return c
+}
+
+func (t *tiering) wake() {
+	select {
+	case t.nudge <- struct{}{}:
+	default:
+	}
+}
+
+func (o *owner) wrote(bytes int) {
+	o.writtenBytes.Add(uint64(bytes))
+	o.tiering.tried.Do(o.tryFlushing)
+	if o.log.Pressure() > flushpolicy.SomePressure {
+		o.tiering.wake()
+	}
+}
+
+// within spreads out the work of shards that arrived together. It may fall due at once, or one that keeps moving would
+// never collect.
+func (o *owner) within(d time.Duration) time.Duration {
+	return time.Duration(o.host.Random.Int64N(int64(d)))
+}
+
+func (o *owner) collectEvery() time.Duration { return min(longestCollectEvery, o.host.FlushAfter) }
+
+func (o *owner) tierLoop() {
+	now, collectEvery := o.host.Clock.Now(), o.collectEvery()
+	collectAt := now.Add(o.within(collectEvery))
+	for timer := time.NewTimer(tierEvery + o.within(tierEvery)); !o.stopped.Load(); timer.Reset(tierEvery) {
+		select {
+		case <-timer.C:
+		case <-o.tiering.nudge:
+		case <-o.ctx.Done():
+			return
+		}
+		now = o.host.Clock.Now()
+		collect := o.tiering.swept.Swap(false) || now > collectAt
+		if collect {
+			collectAt = now.Add(collectEvery)
+		}
+		if o.tiering.flushAt == 0 {
+			o.tiering.flushAt = fullPack.Value()/4 + o.host.Random.Int64N(fullPack.Value())
+		}
+		work := o.workDue(now, collect)
+		if work.FlushThrough > 0 {
+			o.tiering.flushAt = 0
+		}
+		if !work.Checkpoint && !work.Compact {
+			continue
+		}
+		if work.Unhurried > 0 && o.host.pace.flush(o.ctx, work.Unhurried, func() bool { return o.log.Pressure() > flushpolicy.HighPressure }) != nil {
+			return
+		}
+		if work.Compact {
+			collectAt = now
+		}
+		ctx := o.ctx
+		if !work.Compact { // which holds the memory of a pack
+			ctx = tier.Yielding(ctx, o.mayYield)
+		}
+		if err := o.inTurn(ctx, func(ctx context.Context) error { return o.do(ctx, work) }); errors.Is(err, errCrowded) || errors.Is(err, errPressed) {
+			continue
+		} else if err != nil {
+			o.complain("write to the bucket", err)
+			_ = clock.Sleep(o.ctx, troublePause) // the loop notices the owner's end
+			continue
+		}
+		o.tiering.wake() // there may be more
+	}
+}
+
+// mayYield reports whether the shard's PUTs would free little room, and nobody waits for them. A crash has every shard
+// flush at once, and in a throttled bucket those would hold up both the writers and a drain.
+func (o *owner) mayYield() bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	t := &o.tiering
+	since := clock.Instant(t.drainWaitsSince.Load())
+	drainWaits := since != 0 && o.host.Clock.Now().Sub(since) > drainPatience
+	return o.summary.DirtyBytes+t.headers.bytes < flushpolicy.WorthPut && !drainWaits && t.queued.Load() == 0 && !o.overlayTooLarge()
+}
+
+func (o *owner) workDue(now clock.Instant, collect bool) flushpolicy.Work {
+	checkpoint := o.log.LastCheckpoint()
+	s := flushpolicy.Shard{
+		Trimmed: checkpoint.TrimThrough, Checkpointed: checkpoint.Through, Vacate: ident.Pos(o.tiering.vacate.Load()),
+		Pressure: o.log.Pressure(), FlushAt: o.tiering.flushAt, FlushAfter: o.host.FlushAfter, SpareFor: spareFor, Collect: collect,
+	}
+	if s.Pressure > flushpolicy.HighPressure {
+		s.Heaviest = o.host.census().heaviest
+	}
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.gone() {
+		return flushpolicy.Work{}
+	}
+	if o.tiering.stranded.Load() {
+		return flushpolicy.Work{Checkpoint: checkpoint.Through < o.last}
+	}
+	s.Ages, s.Visible, s.Last, s.OldestPatch, s.Spared = agesAt{&o.history, now}, o.visibleThrough(), o.last, o.oldestPatch, o.tiering.spared
+	s.Patches, s.DirtyBytes, s.Wasteful = o.summary.Patches, o.summary.DirtyBytes, o.summary.Wasteful() && now >= o.tiering.compactAfter
+	s.RecordBytes = max(recordOverhead, o.tiering.headers.mean(int64(s.Last-s.Trimmed)))
+	if o.tiering.stuck.Load() || o.tiering.trouble.Load() != nil { // it is tried until it works
+		s.FlushAfter = 0
+	}
+	s.Emptied, s.OverlayTooLarge = len(o.emptied) > 0, o.overlayTooLarge()
+	work := flushpolicy.Decide(&s)
+	o.tiering.pressing.Store(work.Pressing)
+	return work
+}
+
+func (o *owner) do(ctx context.Context, work flushpolicy.Work) error {
+	if work.FlushThrough > 0 {
+		if err := o.flush(ctx, work.FlushThrough, work.SpareAfter); unreadable(err) && o.overlayTooLarge() {
+			return cmp.Or(o.checkpoint(ctx), err)
+		} else if err != nil {
+			return err
+		}
+	}
+	var err error
+	if work.Compact {
+		err = o.compactUnlessPressed(ctx)
+	}
+	if err == nil || work.Checkpoint {
+		err = cmp.Or(o.checkpoint(ctx), err)
+	}
+	return err
+}

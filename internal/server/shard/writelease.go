@@ -1,0 +1,123 @@
+package shard
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/shoal-fs/shoal/internal/base/creds"
+	"github.com/shoal-fs/shoal/internal/base/wire"
+	"github.com/shoal-fs/shoal/internal/proto/fsop"
+	"github.com/shoal-fs/shoal/internal/server/namespace"
+)
+
+// renewalDelay is how long a renewal waits for a recall that it can carry back.
+const renewalDelay = 500 * time.Millisecond
+
+// renewWrites reads the latest state, since a close that is in the log will come. It waits for no hidden change: those
+// are mostly the holder's own write-backs.
+func (o *owner) renewWrites(ctx context.Context, req *fsop.RenewWritesRequest) (*fsop.RenewWritesReply, error) {
+	reply := &fsop.RenewWritesReply{}
+	mine := holding{req.Lease.Client, req.Lease.Ino}
+	for delay, first := time.After(renewalDelay), true; ; first = false {
+		var woken <-chan struct{}
+		answered := func() {}
+		if first {
+			answered = o.listen(mine.client, o.keeping.writers, mine.ino)
+		}
+		err := o.view(ctx, func(namespace.View) error {
+			open, err := namespace.View{Map: o.store}.IsOpen(req.Lease)
+			woken, reply.Closed, reply.Recalled = o.woken, !open, o.keeping.recalled[req.Lease] > 0
+			return err
+		})
+		reply.Stalled = o.host.stalledWrites.Load() > 0
+		if answered(); err != nil || req.AtOnce || reply.Closed || reply.Recalled && !req.Recalled {
+			return reply, err
+		}
+		if req.AtOnce, err = o.awaitEither(ctx, woken, delay); err != nil {
+			return nil, err
+		}
+	}
+}
+
+func (o *owner) releaseWrites(ctx context.Context, lease *fsop.WriteLease) (*wire.Empty, error) {
+	return &wire.Empty{}, o.apply(ctx, &edit{settles: true, shown: o.wake, build: func(t *namespace.Txn) error { return t.CloseWrites(*lease) }})
+}
+
+func (o *owner) abandonWrites(ctx context.Context, lease *fsop.WriteLease) (*wire.Empty, error) {
+	return &wire.Empty{}, o.apply(ctx, &edit{settles: true, shown: o.wake, build: func(t *namespace.Txn) error { return t.BreakWrites(*lease) }})
+}
+
+// write is change for bytes. It counts the writes that wait, since the holder of a lease must tell that from a broken link.
+func (h *Host) write(ctx context.Context, from creds.Identity, c *fsop.Change, payload []byte, reply func(*fsop.Reply, error)) {
+	stalls := time.AfterFunc(renewalDelay, func() { h.stalledWrites.Add(1) })
+	h.change(ctx, from, c, payload, func(answer *fsop.Reply, err error) {
+		if !stalls.Stop() {
+			h.stalledWrites.Add(-1)
+		}
+		reply(answer, err)
+	})
+}
+
+// recall returns once the close of a write lease is visible. Its holder closes it, or else has lapsed. A close needs no
+// admission: there is at most one for each grant, and reads must not wait for a full journal.
+func (o *owner) recall(ctx context.Context, lease fsop.WriteLease) error {
+	wire.WillWait(ctx)
+	o.mu.Lock()
+	if o.keeping.recalled[lease]++; o.keeping.recalled[lease] == 1 {
+		o.wake()
+	}
+	o.mu.Unlock()
+	defer func() {
+		o.mu.Lock()
+		defer o.mu.Unlock()
+		decrement(o.keeping.recalled, lease)
+	}()
+	for {
+		var open bool
+		var left time.Duration
+		var woken <-chan struct{}
+		err := o.apply(ctx, &edit{settles: true, shown: o.wake, build: func(t *namespace.Txn) (err error) {
+			if woken, left = o.woken, o.writeLeaseLeft(holding{lease.Client, lease.Ino}); left <= 0 || !RuleCloseWaits.Kept() {
+				open = false
+				return t.BreakWrites(lease)
+			}
+			open, err = t.IsOpen(lease)
+			return err
+		}})
+		if err != nil || !open {
+			return err
+		}
+		if _, err := o.awaitEither(ctx, woken, time.After(left)); err != nil {
+			return err
+		}
+	}
+}
+
+// viewBytes is view for a read that tells a client of a file's bytes. It first recalls another client's write lease.
+func (o *owner) viewBytes(ctx context.Context, read func(namespace.View) error) error {
+	for {
+		err := o.view(ctx, read)
+		leased, is := errors.AsType[*namespace.WriteLeasedError](err)
+		if !is {
+			return err
+		}
+		if err := o.recall(ctx, leased.Lease); err != nil {
+			return err
+		}
+	}
+}
+
+// awaitEither is await that also ends when a timer fires.
+func (o *owner) awaitEither(ctx context.Context, event <-chan struct{}, timer <-chan time.Time) (fired bool, _ error) {
+	select {
+	case <-event:
+		return false, nil
+	case <-timer:
+		return true, nil
+	case <-ctx.Done():
+		return false, context.Cause(ctx)
+	case <-o.ctx.Done():
+		return false, o.refusal()
+	}
+}

@@ -1,0 +1,184 @@
+package tier
+
+import (
+	"container/list"
+	"context"
+	"sync"
+	"sync/atomic"
+
+	"github.com/shoal-fs/shoal/internal/base/limit"
+)
+
+const cachedOverhead = 256
+
+// heldSlackBytes is how far held blocks may take the cache past its capacity before further readers wait.
+var heldSlackBytes = limit.Declare[int64]("bytes of held blocks past the capacity", 64<<20, 16<<10)
+
+// blockCache keeps the blocks of all of a node's stores in memory. Looking one up takes no lock. Blocks leave in the
+// order they came, but one that has been read goes round again. Parts of indexes have first claim on half of it, since
+// each serves many times the keys that a data block does.
+type blockCache struct {
+	capacity int64
+	blocks   sync.Map // BlockID to *cached; changed under mu
+
+	mu            sync.Mutex // guards what follows, every hold, and each block's holds and place
+	used          int64
+	data, indexes blockQueue
+	roomy         chan struct{} // if anyone waits for room; closed once there is some
+}
+
+// blockQueue has blocks that nobody holds, next to leave first.
+type blockQueue struct {
+	list.List // of *cached
+	bytes     int64
+}
+
+type cached struct {
+	block
+	id    BlockID
+	read  atomic.Bool
+	holds int
+	queue *blockQueue
+	place *list.Element // nil while held
+}
+
+// hold keeps blocks in the cache, from when they are added to it until its release.
+type hold struct {
+	cache   *blockCache
+	blocks  []*cached
+	fetched atomic.Bool // some came from the bucket
+}
+
+func (c *blockCache) find(id BlockID) *cached {
+	found, _ := c.blocks.Load(id)
+	b, _ := found.(*cached)
+	return b
+}
+
+// get returns a block, and counts that as a use of it.
+func (c *blockCache) get(id BlockID) (block, error) {
+	b := c.find(id)
+	if b == nil {
+		return block{}, errNotInMemory
+	}
+	if !b.read.Load() {
+		b.read.Store(true)
+	}
+	return b.block, nil
+}
+
+// add puts one of a run's blocks in the cache unless it is there, and in h unless that is nil.
+func (c *blockCache) add(r *run, id BlockID, content block, h *hold) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	b := c.find(id)
+	if b == nil {
+		b = &cached{block: content, id: id, queue: &c.data}
+		if id.Offset >= r.IndexOffset {
+			b.queue = &c.indexes
+		}
+		b.enqueue()
+		c.blocks.Store(id, b)
+		c.used += b.cost()
+	}
+	if h != nil {
+		if b.holds++; b.holds == 1 {
+			b.dequeue()
+		}
+		h.blocks = append(h.blocks, b)
+	}
+	c.shrink()
+}
+
+func (b *cached) cost() int64 { return int64(len(b.stored)) + cachedOverhead }
+
+func (b *cached) enqueue() { b.place, b.queue.bytes = b.queue.PushBack(b), b.queue.bytes+b.cost() }
+
+func (b *cached) dequeue() {
+	b.queue.Remove(b.place)
+	b.place, b.queue.bytes = nil, b.queue.bytes-b.cost()
+}
+
+// newHold waits until earlier holds leave room. Whoever has a hold never waits here, so each of them comes to an end.
+func (c *blockCache) newHold(ctx context.Context) (*hold, error) {
+	for {
+		c.mu.Lock()
+		if !heldSlackBytes.Exceeded(c.used - c.capacity) {
+			c.mu.Unlock()
+			return &hold{cache: c}, nil
+		}
+		if c.roomy == nil {
+			c.roomy = make(chan struct{})
+		}
+		roomy := c.roomy
+		c.mu.Unlock()
+		select {
+		case <-roomy:
+		case <-ctx.Done():
+			return nil, context.Cause(ctx)
+		}
+	}
+}
+
+func (h *hold) release() {
+	c := h.cache
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, b := range h.blocks {
+		if b.holds--; b.holds == 0 {
+			b.enqueue()
+		}
+	}
+	if c.shrink(); c.roomy != nil && !heldSlackBytes.Exceeded(c.used-c.capacity) {
+		close(c.roomy)
+		c.roomy = nil
+	}
+}
+
+func (c *blockCache) size() int64 {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.used
+}
+
+// forget drops the blocks of a run that has been merged away. Those that it cannot find or take leave in their turn.
+func (c *blockCache) forget(r *run) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	drop := func(id BlockID) {
+		if b := c.find(id); b != nil && b.holds == 0 {
+			c.evict(b)
+		}
+	}
+	if found := c.find(r.partID(fencesPart)); found != nil {
+		x := index{found.block}
+		for i := range x.blocks() {
+			drop(r.blockID(x.offset(i)))
+		}
+	}
+	for part := range r.parts() {
+		drop(r.partID(part))
+	}
+}
+
+// shrink needs mu.
+func (c *blockCache) shrink() {
+	for chances := c.data.Len() + c.indexes.Len(); c.used > c.capacity && c.data.Len()+c.indexes.Len() > 0; chances-- {
+		queue := &c.data
+		if c.indexes.bytes > c.capacity/2 || queue.Len() == 0 {
+			queue = &c.indexes
+		}
+		if b := queue.Front().Value.(*cached); b.read.Swap(false) && chances > 0 {
+			queue.MoveToBack(b.place)
+		} else {
+			c.evict(b)
+		}
+	}
+}
+
+// evict needs mu.
+func (c *blockCache) evict(b *cached) {
+	b.dequeue()
+	c.blocks.Delete(b.id)
+	c.used -= b.cost()
+}

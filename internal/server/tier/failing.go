@@ -1,0 +1,146 @@
+package tier
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/shoal-fs/shoal/internal/base/bucket"
+)
+
+const (
+	// failingTries is how often one request must fail, other than by throttling, before the operator is told.
+	failingTries = 5
+	// failingMemory outlasts the pause before a failed chore is tried again.
+	failingMemory = 2 * time.Minute
+	starvedAfter  = time.Minute
+)
+
+// Failing is a kind of request that keeps failing.
+type Failing struct {
+	Verb   string // put, get, delete or list
+	Reason string // names an object, and has the store's own words
+}
+
+// request is what failures are remembered by.
+type request struct {
+	verb string
+	key  string // of a get or a put
+	size int64
+}
+
+// failures has the latest request of each verb that has kept failing.
+type failures struct {
+	mu     sync.Mutex
+	latest map[string]failure
+	// The store has throttled every PUT from one of these times to the other.
+	throttledFrom, throttledUntil time.Time
+	// heldBack is the latest PUT that has kept being throttled, unless one as large has been stored since.
+	heldBack failure
+}
+
+type failure struct {
+	request
+	cause error
+	at    time.Time
+}
+
+func (f *failures) failed(r request, cause error) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.latest == nil {
+		f.latest = map[string]failure{}
+	}
+	f.latest[r.verb] = failure{r, cause, time.Now()}
+}
+
+// succeeded forgets a failure that the request disproves. A store may refuse to read one object and not the next,
+// or take small bodies and refuse large ones.
+func (f *failures) succeeded(r request) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if r.verb == "put" {
+		f.throttledUntil = time.Time{}
+		if r.size >= f.heldBack.size {
+			f.heldBack = failure{}
+		}
+	}
+	if last, found := f.latest[r.verb]; found && (r.verb == "get" && r.key == last.key || r.verb != "get" && r.size >= last.size) {
+		delete(f.latest, r.verb)
+	}
+}
+
+// ended lets a success of any size disprove a PUT that had only timed out when it was given up. None as large may follow it.
+func (f *failures) ended(r request) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if last := f.latest[r.verb]; last.request == r && errors.Is(last.cause, context.DeadlineExceeded) {
+		last.size = 0
+		f.latest[r.verb] = last
+	}
+}
+
+func (f *failures) throttled(r request, times int) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if now := time.Now(); r.verb == "put" {
+		if now.Sub(f.throttledUntil) > starvedAfter {
+			f.throttledFrom = now
+		}
+		f.throttledUntil = now
+		if times >= failingTries {
+			f.heldBack = failure{request: r, at: now}
+		}
+	}
+}
+
+// Starved says so if the store has long throttled every PUT, and otherwise returns "".
+func (t *Tier) Starved() string {
+	f := &t.gateway.failures
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.throttledUntil.Sub(f.throttledFrom) < starvedAfter || time.Since(f.throttledUntil) > starvedAfter {
+		return ""
+	}
+	return fmt.Sprintf("%v, and has taken no PUT for over %v", bucket.ErrThrottled, starvedAfter)
+}
+
+// FailingPut returns the size of a PUT that keeps failing, if one does.
+func (t *Tier) FailingPut() (bytes int64, failing bool) {
+	f := &t.gateway.failures
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if last, found := f.latest["put"]; found && time.Since(last.at) < failingMemory {
+		return last.size, true
+	}
+	return 0, false
+}
+
+// ThrottledPut returns the size of a PUT that keeps being throttled, or zero.
+func (t *Tier) ThrottledPut() int64 {
+	f := &t.gateway.failures
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if time.Since(f.heldBack.at) >= failingMemory {
+		return 0
+	}
+	return f.heldBack.size
+}
+
+// Failing returns the kinds of request to the bucket that keep failing.
+func (t *Tier) Failing() (failing []Failing) {
+	f := &t.gateway.failures
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for verb, last := range f.latest {
+		if time.Since(last.at) < failingMemory {
+			failing = append(failing, Failing{verb, last.cause.Error()})
+		}
+	}
+	slices.SortFunc(failing, func(a, b Failing) int { return cmp.Compare(a.Verb, b.Verb) })
+	return failing
+}

@@ -1,0 +1,90 @@
+package tier
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/shoal-fs/shoal/internal/base/bucket"
+	"github.com/shoal-fs/shoal/internal/base/clock"
+)
+
+const (
+	assumedLatency  = 150 * time.Millisecond
+	leastHedgeDelay = 100 * time.Millisecond
+	hedgePerMiB     = 40 * time.Millisecond
+
+	// A PUT is slow if it takes longer than these allow. Writers may be waiting for the journal's room that it frees.
+	promptPut       = time.Second
+	promptPutPerMiB = 50 * time.Millisecond
+)
+
+// hedged sends a request again if it has taken delay, and again at doubling intervals, since a hedge may fail too. It
+// sends none while the store is short of capacity. It returns the first success, or else the first request's failure.
+func (g *gateway) hedged(ctx context.Context, l lane, size int64, delay time.Duration, send func(context.Context) ([]byte, error)) ([]byte, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	won := make(chan []byte, 1)
+	var hedging sync.WaitGroup
+	hedging.Go(func() {
+		for ; clock.Sleep(ctx, delay) == nil; delay *= 2 {
+			if !l.pacer.calm() || !l.inFlight.TryAcquire(weight(size)) {
+				continue
+			}
+			g.hedges.Add(1)
+			hedging.Go(func() {
+				defer l.inFlight.Release(weight(size))
+				if body, err := send(ctx); err == nil {
+					select {
+					case won <- body:
+					default:
+					}
+					cancel()
+				}
+			})
+		}
+	})
+	body, err := send(ctx)
+	cancel()
+	if hedging.Wait(); len(won) > 0 {
+		return <-won, nil
+	}
+	return body, err
+}
+
+func (g *gateway) hedgedGet(ctx context.Context, key string, part bucket.Range, size int64) ([]byte, error) {
+	start := time.Now()
+	delay := max(3*time.Duration(g.getLatency.Load()), leastHedgeDelay) + perMiB(hedgePerMiB, size)
+	body, err := g.hedged(ctx, g.readLane(ctx), size, delay, func(ctx context.Context) ([]byte, error) {
+		g.gets.Add(1)
+		body, _, err := g.bucket.Get(ctx, key, part)
+		g.getBytes.Add(uint64(len(body)))
+		if errors.Is(err, bucket.ErrChecksum) { // our own checksums tell which parts are sound
+			err = nil
+		}
+		return body, err
+	})
+	if err == nil && size <= leastWeight {
+		g.getLatency.Add(int64(time.Since(start)-time.Duration(g.getLatency.Load())) / 16)
+	}
+	return body, err
+}
+
+// hedgedPut hedges later the slower that recent PUTs were, since on a thin link a hedge only takes its share.
+func (g *gateway) hedgedPut(ctx context.Context, key string, data []byte) error {
+	size := int64(len(data))
+	prompt := promptPut + perMiB(promptPutPerMiB, size)
+	delay := 2 * prompt * time.Duration(max(1, g.putSlowness.Load()))
+	_, err := g.hedged(ctx, g.writes, size, delay, func(ctx context.Context) ([]byte, error) {
+		g.puts.Add(1)
+		g.putBytes.Add(uint64(size))
+		start := time.Now()
+		_, err := g.bucket.Put(ctx, key, data, bucket.Condition{})
+		if err == nil || errors.Is(err, bucket.ErrSlow) {
+			g.putSlowness.Store(max(int64(time.Since(start)/prompt), g.putSlowness.Load()*3/4))
+		}
+		return nil, err
+	})
+	return err
+}

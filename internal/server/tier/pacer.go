@@ -1,0 +1,135 @@
+package tier
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/shoal-fs/shoal/internal/base/clock"
+)
+
+// Rates are in requests a second. At the store's limit the gain and the loss balance with one request in twenty
+// refused, so a stray 503 does not wear the rate down.
+const (
+	fullRate      = 20_000
+	leastRate     = 1
+	lossPer503    = 2
+	gainPerAnswer = 0.1
+
+	// leastReadRate is for clients' reads. Where all requests share one limit, it is every node's flushes that give way.
+	leastReadRate = 10
+
+	// After calmAfter without a 503, a rate that is being used rises sevenfold each second.
+	calmAfter         = 3 * time.Second
+	calmGainPerAnswer = 2
+
+	// longestNap lets the caller at the head of the queue follow a rate that has risen.
+	longestNap = 50 * time.Millisecond
+)
+
+// pacer spaces requests out to the rate that the store accepts. Callers go in turn.
+type pacer struct {
+	turn    chan struct{} // held by the one caller who waits for the limiter, so the queue follows changes of rate
+	limiter *rate.Limiter
+	least   float64
+
+	mu            sync.Mutex // guards the rest, and changes to the limiter
+	lastThrottled time.Time
+	// freshAnswered is when a write that had never been throttled was answered, unless such a one has been throttled since.
+	freshAnswered time.Time
+	sent, served  recentCount
+}
+
+func newPacer(least float64) *pacer {
+	return &pacer{turn: make(chan struct{}, 1), limiter: rate.NewLimiter(fullRate, burstFor(fullRate)), least: least}
+}
+
+func burstFor(perSecond float64) int { return 1 + int(perSecond/10) }
+
+func (p *pacer) wait(ctx context.Context) error {
+	select {
+	case p.turn <- struct{}{}:
+		defer func() { <-p.turn }()
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+	// A token is taken only by a request that is then sent, so one that is given up leaves no debt.
+	for !p.limiter.Allow() {
+		short := time.Duration((1 - p.limiter.Tokens()) / float64(p.limiter.Limit()) * float64(time.Second))
+		if err := clock.Sleep(ctx, min(max(short, time.Microsecond), longestNap)); err != nil {
+			return err
+		}
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.sent.add(1)
+	return nil
+}
+
+func (p *pacer) answered() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.served.add(1)
+	gain := gainPerAnswer
+	if time.Since(p.lastThrottled) > calmAfter {
+		gain = calmGainPerAnswer
+	}
+	p.setRate(float64(p.limiter.Limit()) + gain)
+}
+
+func (p *pacer) throttled() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.lastThrottled = time.Now()
+	current := float64(p.limiter.Limit())
+	inUse := min(current, 2*p.sent.add(0))
+	p.setRate(min(current, max(inUse-lossPer503, p.served.add(0)/2)))
+}
+
+// noteFresh takes the outcome of a write that had never been throttled.
+func (p *pacer) noteFresh(answered bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.freshAnswered = (time.Time{}); answered {
+		p.freshAnswered = time.Now()
+	}
+}
+
+// takesFresh reports whether new writes get through. One that is throttled again then shows only a limit on its own prefix.
+func (p *pacer) takesFresh() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return time.Since(p.freshAnswered) < calmAfter
+}
+
+func (p *pacer) calm() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return time.Since(p.lastThrottled) > calmAfter
+}
+
+func (p *pacer) setRate(perSecond float64) {
+	perSecond = min(max(perSecond, p.least), fullRate)
+	p.limiter.SetLimit(rate.Limit(perSecond))
+	p.limiter.SetBurst(burstFor(perSecond))
+}
+
+// recentCount estimates events a second, as the greater of this second's count and the last one's.
+type recentCount struct {
+	second            int64
+	current, previous float64
+}
+
+func (c *recentCount) add(events float64) (perSecond float64) {
+	switch second := time.Now().Unix(); second {
+	case c.second:
+	case c.second + 1:
+		*c = recentCount{second: second, previous: c.current}
+	default:
+		*c = recentCount{second: second}
+	}
+	c.current += events
+	return max(c.current, c.previous)
+}

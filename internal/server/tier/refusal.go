@@ -1,0 +1,41 @@
+package tier
+
+import (
+	"context"
+	"errors"
+
+	"github.com/shoal-fs/shoal/internal/base/bucket"
+	"github.com/shoal-fs/shoal/internal/base/wire"
+)
+
+// One node may have missed a rotation of the keys. That is no answer for a program, since the planner will relieve the node.
+
+// SetSecondOpinion gives the tier a way to ask whether the store lets some other node read an object.
+func (t *Tier) SetSecondOpinion(othersMayRead func(ctx context.Context, key string) bool) {
+	t.gateway.othersMayRead.Store(&othersMayRead)
+}
+
+// Refuses asks the store once whether this node may read an object. Only a refusal of the keys counts as a no.
+func (t *Tier) Refuses(ctx context.Context, key string) bool {
+	return errors.Is(t.gateway.probe(ctx, key), bucket.ErrDenied)
+}
+
+// refusal is the error of a request that the store keeps denying.
+func (g *gateway) refusal(ctx context.Context, r request, cause error) error {
+	if ask := g.othersMayRead.Load(); ask != nil && r.verb == "get" && errors.Is(cause, bucket.ErrDenied) && (*ask)(ctx, r.key) {
+		return wire.Errorf(wire.Busy, "on this node alone, %v", cause)
+	}
+	if ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
+	denied := wire.Errorf(wire.BucketDenied, "%v", cause)
+	if errors.Is(cause, bucket.ErrArchived) {
+		return archivedError{denied}
+	}
+	return denied
+}
+
+// archivedError is a refusal that concerns one object, and not the keys.
+type archivedError struct{ error }
+
+func (e archivedError) Unwrap() []error { return []error{e.error, bucket.ErrArchived} }

@@ -1,0 +1,181 @@
+package tier
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/shoal-fs/shoal/internal/base/bucket"
+	"github.com/shoal-fs/shoal/internal/base/wire"
+)
+
+// Snapshot is a store's content at one moment. Its holder must keep its runs from being deleted.
+type Snapshot struct {
+	store   *Store
+	changes overlays
+	*manifest
+}
+
+// Snapshot needs the shard's lock, and takes constant time.
+func (s *Store) Snapshot() *Snapshot {
+	base := s.base.Load()
+	return &Snapshot{s, append(overlays{{entries: *s.active.entries.Copy()}}, base.frozen...), base.manifest}
+}
+
+// RunBytes returns the size of the snapshot's runs.
+func (s *Snapshot) RunBytes() (total int64) {
+	for r := range s.runs {
+		total += int64(r.Size)
+	}
+	return total
+}
+
+// RunCount returns the number of the snapshot's runs.
+func (s *Snapshot) RunCount() (count int) {
+	for range s.runs {
+		count++
+	}
+	return count
+}
+
+// RunDamage is a part of a run that is not as it was written.
+type RunDamage struct {
+	Key         string // of the object
+	First, Last string // the keys that the part may hold; empty if it holds none
+	Cause       error
+	// Mended is set if the parity made up for it. The object has then been written afresh.
+	Mended bool
+	// Unsealed is set if it is the catalog, or the seal of the newest run. Only another Write gives the store one again.
+	Unsealed bool
+}
+
+// LosesKeys reports whether a reader can be refused because of the damage.
+func (d RunDamage) LosesKeys() bool { return !d.Mended && d.Last != "" }
+
+// Walk calls fn in order for each key with from <= key < to. It reads each run from the bucket, past all caches, checks
+// all of it, and holds one run of each level at a time. Within damage that is not mended, keys may be missing or outdated.
+func (s *Snapshot) Walk(ctx context.Context, from, to string, fn func(key string, value []byte)) (damage []RunDamage, _ error) {
+	if s.Catalog != nil && from == "" {
+		_, found, err := s.inspect(ctx, s.Catalog)
+		if err != nil {
+			return nil, err
+		}
+		for _, d := range found {
+			d.Unsealed = d.Unsealed || d.LosesKeys()
+			d.First, d.Last = "", "" // the store has its levels in memory, and its next Write lists them afresh
+			damage = append(damage, d)
+		}
+	}
+	entries := s.changes.cursor(from)
+	for _, runs := range &s.Levels {
+		var blocks []block
+		entries.add(&levelCursor{runs: runs.within(from, to), from: from, read: func(r *run, _ index, i int) (_ block, err error) {
+			if i == indexBlock {
+				var found []RunDamage
+				blocks, found, err = s.inspect(ctx, r)
+				if damage, i = append(damage, found...), len(blocks)-1; err != nil {
+					return block{}, err
+				}
+			}
+			return blocks[i], nil
+		}})
+	}
+	err := entries.each(to, func(e entry) bool {
+		if len(e.value) > 0 {
+			fn(e.key, e.value)
+		}
+		return true
+	})
+	return damage, err
+}
+
+// inspect returns a run's blocks, the index last. Those that are lost are empty.
+func (s *Snapshot) inspect(ctx context.Context, r *run) (blocks []block, damage []RunDamage, _ error) {
+	g, key := s.store.tier.gateway, Key(s.store.shard, r.Object)
+	var stored []byte
+	err := g.get(ctx, key, bucket.Range{}, func(body []byte) error {
+		if stored, blocks, damage = s.parseWhole(r, body); len(damage) > 0 {
+			return damage[0].Cause
+		}
+		return nil
+	})
+	switch {
+	case wire.Is(err, wire.Stale) || errors.Is(err, bucket.ErrArchived):
+		blocks, damage = r.allLost(err)
+	case wire.Is(err, wire.Corrupt) && len(stored) > 0 && !slices.ContainsFunc(damage, RunDamage.LosesKeys):
+		if !slices.ContainsFunc(damage, func(d RunDamage) bool { return d.Mended }) {
+			break
+		}
+		if err := g.put(ctx, key, stored); err != nil {
+			return nil, nil, err
+		}
+	case err != nil && !wire.Is(err, wire.Corrupt):
+		return nil, nil, err
+	}
+	for i := range damage {
+		damage[i].Key = key
+	}
+	return blocks, damage, nil
+}
+
+// newest reports whether r is the run with which the last Write ended. No other run's seal is of any use.
+func (s *Snapshot) newest(r *run) bool {
+	for other := range s.runs {
+		if byAge(other.Object, r.Object) > 0 {
+			return false
+		}
+	}
+	return true
+}
+
+// allLost stands in for a run that cannot be read at all.
+func (r *run) allLost(cause error) ([]block, []RunDamage) {
+	var x blockBuilder
+	x.add("", nil)
+	x.add(r.Last, nil)
+	return []block{{}, x.finish(r.indexID())}, []RunDamage{{First: r.First, Last: r.Last, Cause: cause}}
+}
+
+// parseWhole checks a whole object, and mends what it can of it.
+func (s *Snapshot) parseWhole(r *run, stored []byte) (mended []byte, blocks []block, damage []RunDamage) {
+	if len(stored) < int(r.Size) {
+		blocks, damage = r.allLost(errCutShort)
+		return nil, blocks, damage
+	}
+	if len(stored) < r.sizeWithParity() {
+		stored, damage = withParity(stored[:r.Size]), []RunDamage{{Cause: errCutShort, Mended: true}}
+	}
+	check := func(start, end uint32, first, last string, parse func() error) bool {
+		cause := parse()
+		if cause == nil {
+			return true
+		}
+		mended := r.undoDamage(stored, start, end, parse) == nil
+		damage = append(damage, RunDamage{First: first, Last: last, Cause: cause, Mended: mended})
+		return mended
+	}
+	var x index
+	if !check(r.IndexOffset, r.Size, r.First, r.Last, func() (err error) {
+		x, err = r.parseIndex(stored[r.IndexOffset:r.Size])
+		return err
+	}) {
+		blocks, damage = r.allLost(damage[len(damage)-1].Cause)
+		return nil, blocks, damage
+	}
+	blocks = make([]block, x.blocks(), x.blocks()+1)
+	for i, first := 0, r.First; i < len(blocks); i, first = i+1, successor(x.lastKey(i)) {
+		start, end := x.offset(i), x.offset(i+1)
+		check(start, end, first, x.lastKey(i), func() (err error) {
+			blocks[i], err = parseBlock(r.blockID(start), stored[start:end])
+			return err
+		})
+	}
+	if len(damage) == 0 && slices.Max(r.syndrome(stored)) != 0 {
+		copy(stored[r.Size:], parityOf(stored[:r.Size]))
+		damage = append(damage, RunDamage{Cause: damaged("its parity is wrong"), Mended: true})
+	}
+	if err := checkSeal(s.store.shard, stored[r.sizeWithParity():]); err != nil && s.newest(r) {
+		damage = append(damage, RunDamage{Cause: err, Unsealed: true})
+	}
+	return stored, append(blocks, x.block), damage
+}

@@ -1,0 +1,81 @@
+package watermark
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/shoal-fs/shoal/internal/base/bucket"
+	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/proto/config"
+)
+
+// The spare is a ledger without marks, which takes a new life or list while the ledger itself cannot be read or written.
+// Like the ledger and unlike the history it has one name, so a backup that is copied over the bucket takes it back.
+
+// SpareKey returns the object of a cluster's spare.
+func SpareKey(cluster ident.Cluster) string { return historyFolder + cluster.String() }
+
+// CatchUp takes from a spare what is later. One that was made after the ledger's time has been left by a restore.
+func (l *Ledger) CatchUp(spare *Ledger) {
+	if len(l.Lives) > 0 && spare.Since <= l.Epoch && l.Epoch < spare.Epoch {
+		marks := l.Shards
+		*l = *spare
+		l.Shards = marks
+	}
+}
+
+// has reports whether the ledger has the configuration's life, and its lists as of an epoch.
+func (l *Ledger) has(c *config.Config, asOf ident.Epoch) bool {
+	return slices.Contains(l.Lives, c.CacheID) && l.Epoch >= asOf
+}
+
+// fetch returns an empty ledger for an object that is missing or damaged, with the condition on which to replace that.
+func fetch(ctx context.Context, b bucket.Bucket, key string) (*Ledger, bucket.Condition, error) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	for damaged := bucket.ETag(""); ; {
+		object, etag, err := b.Get(ctx, key, bucket.Range{})
+		if errors.Is(err, bucket.ErrNotFound) {
+			return new(Ledger), bucket.Condition{Absent: true}, nil
+		} else if err != nil && !errors.Is(err, bucket.ErrChecksum) {
+			return nil, bucket.Condition{}, err
+		}
+		if ledger, err := Decode(object); err == nil {
+			return ledger, bucket.Condition{Match: etag}, nil
+		} else if etag == damaged {
+			return new(Ledger), bucket.Condition{Match: etag}, nil
+		}
+		damaged = etag
+	}
+}
+
+func store(ctx context.Context, b bucket.Bucket, key string, l *Ledger, only bucket.Condition) error {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	_, err := b.Put(ctx, key, l.encode(), only)
+	return err
+}
+
+// viaSpare returns once the spare has the configuration as of an epoch, or else once otherwise has put that in the ledger.
+// That returns the ledger's epoch.
+func viaSpare(ctx context.Context, b bucket.Bucket, c *config.Config, asOf ident.Epoch, otherwise func() (ident.Epoch, error)) error {
+	key := SpareKey(c.Cluster)
+	spare, unchanged, unread := fetch(ctx, b, key)
+	ours := unread == nil && len(spare.Lives) > 0 && spare.Of(c)
+	if ours {
+		if spare.has(c, asOf) {
+			return nil
+		}
+		if spare.copyFrom(c); spare.has(c, asOf) && store(ctx, b, key, spare, unchanged) == nil {
+			return nil
+		}
+	}
+	since, err := otherwise()
+	if err == nil && unread == nil && !ours {
+		spare = &Ledger{Since: since}
+		spare.copyFrom(c)
+		_ = store(ctx, b, key, spare, unchanged) // or another node has been first, or the next start will
+	}
+	return err
+}

@@ -1,0 +1,189 @@
+// Package watermark ties positions in the shards' logs to times of day, and keeps that in the bucket. When journals are
+// lost, it is how a salvage knows up to when it has everything.
+package watermark
+
+import (
+	"cmp"
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/proto/config"
+)
+
+//go:generate go tool msgp -io=false -tests=false
+//msgp:vartuple Mark Commit Report Series Ledger
+//msgp:limit arrays:65536
+
+const (
+	// marksKept covers a quarter of an hour without a flush. Beyond that, a series is thinned.
+	marksKept = 300
+
+	noteVersion = 2
+	noteSize    = 1 + 8 + 8 + 8
+	// Version 1 names no life.
+	firstNoteSize = 1 + 8 + 8
+)
+
+// Mark says that every change which a shard acknowledged before a time is at or before a position. The zero Mark says nothing.
+type Mark struct {
+	Pos ident.Pos
+	At  int64 // in Unix nanoseconds, by the owner's clock
+}
+
+// At returns the mark of a position and a time, which is zero if none is known.
+func At(pos ident.Pos, t time.Time) Mark {
+	if t.IsZero() {
+		return Mark{Pos: pos}
+	}
+	return Mark{Pos: pos, At: t.UnixNano()}
+}
+
+// Time undoes At.
+func (m Mark) Time() time.Time {
+	if m.At <= 0 {
+		return time.Time{}
+	}
+	return time.Unix(0, m.At)
+}
+
+// Note returns the form in which a checkpoint's seal holds the checkpoint's own mark, and the life that stored it.
+func (m Mark) Note(life ident.CacheID) []byte {
+	note := []byte{noteVersion}
+	for _, word := range []uint64{uint64(m.Pos), uint64(m.At), uint64(life)} {
+		note = binary.LittleEndian.AppendUint64(note, word)
+	}
+	return note
+}
+
+// ParseNote undoes Mark.Note. The life is zero before format 3.
+func ParseNote(note []byte) (_ Mark, life ident.CacheID, _ error) {
+	switch {
+	case len(note) == noteSize && note[0] == noteVersion:
+		life = ident.CacheID(binary.LittleEndian.Uint64(note[firstNoteSize:]))
+	case len(note) != firstNoteSize || note[0] != 1:
+		return Mark{}, 0, fmt.Errorf("its checkpoint has a note that is of no format version up to %d", noteVersion)
+	}
+	return Mark{ident.Pos(binary.LittleEndian.Uint64(note[1:])), int64(binary.LittleEndian.Uint64(note[9:]))}, life, nil
+}
+
+// Commit says that a segment's records through Pos are committed. Its owner's boot tells the segment from one of the same
+// epoch in a run that a restore has undone.
+type Commit struct {
+	Epoch ident.Epoch
+	Owner ident.Boot
+	Pos   ident.Pos
+}
+
+// Report is what a serving owner says of its shard.
+type Report struct {
+	// Began is from just before the owner's first change, since nobody could say anything while the shard had no owner.
+	Began, Latest Mark
+	// Flushed is the last position that needs no journal.
+	Flushed   ident.Pos
+	Committed Commit
+}
+
+// Series holds those marks of a shard that a salvage may need.
+type Series struct {
+	Flushed   ident.Pos // as in Report
+	Marks     []Mark    // in order of position; only the first may be at or before Flushed
+	Committed Commit    // the latest
+}
+
+func (s *Series) noteCommit(c Commit) {
+	if cmp.Or(cmp.Compare(c.Epoch, s.Committed.Epoch), cmp.Compare(c.Pos, s.Committed.Pos)) > 0 {
+		s.Committed = c
+	}
+}
+
+// Take adds an owner's report. No time in it counts as later than now, so one wrong clock cannot overstate what is safe.
+func (s *Series) Take(r Report, now time.Time) {
+	for _, m := range []Mark{r.Began, r.Latest} {
+		s.Add(Mark{m.Pos, min(m.At, now.UnixNano())})
+	}
+	s.trim(r.Flushed)
+	s.noteCommit(r.Committed)
+}
+
+// Add adds one mark.
+func (s *Series) Add(m Mark) {
+	i, found := slices.BinarySearchFunc(s.Marks, m, func(a, b Mark) int { return cmp.Compare(a.Pos, b.Pos) })
+	if found {
+		s.Marks[i].At = max(s.Marks[i].At, m.At)
+	} else if m.At > 0 {
+		s.Marks = slices.Insert(s.Marks, i, m)
+	}
+}
+
+func (s *Series) trim(flushed ident.Pos) {
+	s.Flushed = max(s.Flushed, flushed)
+	for len(s.Marks) > 1 && s.Marks[1].Pos <= s.Flushed {
+		s.Marks[1].At = max(s.Marks[1].At, s.Marks[0].At)
+		s.Marks = s.Marks[1:]
+	}
+	for len(s.Marks) > marksKept {
+		closest := 1
+		gap := func(i int) int64 { return s.Marks[i+1].At - s.Marks[i-1].At }
+		for i := 2; i < len(s.Marks)-1; i++ {
+			if gap(i) < gap(closest) {
+				closest = i
+			}
+		}
+		s.Marks = slices.Delete(s.Marks, closest, closest+1)
+	}
+}
+
+// Before returns the latest time before which the shard acknowledged no change after a position. It is zero if no mark tells.
+func (s *Series) Before(through ident.Pos) (bound time.Time) {
+	for _, m := range s.Marks {
+		if at := m.Time(); m.Pos <= through && at.After(bound) {
+			bound = at
+		}
+	}
+	return bound
+}
+
+// Last returns the highest position that the series knows of.
+func (s *Series) Last() ident.Pos {
+	if len(s.Marks) == 0 {
+		return s.Flushed
+	}
+	return max(s.Flushed, s.Marks[len(s.Marks)-1].Pos)
+}
+
+// Ledger is the object that holds every shard's series.
+type Ledger struct {
+	Shards []Series // indexed by ident.Shard
+
+	// The rest is copied from the configuration, in case that is lost.
+	Epoch   ident.Epoch
+	Revoked []uint64
+	Evicted []string
+	Addrs   []string // of the nodes
+	// Lives has those that led to the present life, and then that one. It is empty before format 3.
+	Lives      []ident.CacheID
+	LivesSince ident.Epoch
+
+	Barred, Parked []ident.NodeName
+	LivesForgotten ident.Epoch
+
+	// Recorded is when an entry of the history was stored, in Unix nanoseconds.
+	Recorded int64
+	// Since, in the spare, is the epoch that the ledger had when the spare was made.
+	Since ident.Epoch
+
+	Claims []config.Claim // from the configuration too
+}
+
+// Series returns a shard's series, which is empty if the ledger has none.
+func (l *Ledger) Series(shard ident.Shard) Series {
+	if int(shard) >= len(l.Shards) {
+		return Series{}
+	}
+	series := l.Shards[shard]
+	series.Marks = slices.Clone(series.Marks)
+	return series
+}

@@ -1,0 +1,80 @@
+package knownbug
+
+import (
+	"io/fs"
+	"maps"
+	"os"
+	"os/exec"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+)
+
+// conductVariable has TestMarked stand for the test of a bug.
+const conductVariable = "SHOAL_TEST_CONDUCT"
+
+func TestMarked(t *testing.T) {
+	switch os.Getenv(conductVariable) {
+	case "fails":
+		Open(t, "X1")
+		t.Error("the bug shows")
+	case "passes":
+		Open(t, "X1")
+	case "passes by luck":
+		Race(t, "X1")
+	case "hangs":
+		expect(t, "X1", time.Second, t.Fatalf)
+		time.Sleep(time.Hour)
+	default:
+		t.Skip("TestOnlyAnUnexpectedPassFailsTheRun runs it")
+	}
+}
+
+func TestOnlyAnUnexpectedPassFailsTheRun(t *testing.T) {
+	for conduct, want := range map[string]struct {
+		fails bool
+		says  string
+	}{
+		"fails":          {false, "the bug shows"},
+		"hangs":          {false, "X1: the test hangs"},
+		"passes":         {true, "X1 has passed"},
+		"passes by luck": {false, "X1 has passed"},
+	} {
+		run := exec.Command(os.Args[0], "-test.v", "-test.run", "^TestMarked$")
+		run.Env = append(os.Environ(), conductVariable+"="+conduct, runVariable+"=")
+		if output, err := run.CombinedOutput(); (err != nil) != want.fails || !strings.Contains(string(output), want.says) {
+			t.Errorf("a marked test that %s gave %v:\n%s", conduct, err, output)
+		}
+	}
+}
+
+func TestEachMarkHasItsKnownIssue(t *testing.T) {
+	root := os.DirFS("../../..")
+	readme, err := fs.ReadFile(root, "README.md")
+	if err != nil {
+		t.Fatal(err)
+	}
+	_, issues, _ := strings.Cut(string(readme), "## Known issues")
+	listed := map[string]bool{}
+	for _, row := range regexp.MustCompile(`(?m)^\| ([A-Z]\d[^|]*) \|`).FindAllStringSubmatch(issues, -1) {
+		for id := range strings.SplitSeq(row[1], ", ") {
+			listed[id] = true
+		}
+	}
+	marked, mark := map[string]bool{}, regexp.MustCompile(`knownbug\.\w+\(t, "(\w+)"\)`)
+	err = fs.WalkDir(root, ".", func(path string, _ fs.DirEntry, err error) error {
+		if err != nil || !strings.HasSuffix(path, "_test.go") {
+			return err
+		}
+		source, err := fs.ReadFile(root, path)
+		for _, found := range mark.FindAllSubmatch(source, -1) {
+			marked[string(found[1])] = true
+		}
+		return err
+	})
+	if err != nil || !maps.Equal(listed, marked) {
+		t.Errorf("the README lists %v, and the tests mark %v (%v)", slices.Sorted(maps.Keys(listed)), slices.Sorted(maps.Keys(marked)), err)
+	}
+}

@@ -1,0 +1,87 @@
+package disaster_test
+
+import (
+	"bytes"
+	"errors"
+	"flag"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"testing/synctest"
+
+	"github.com/shoal-fs/shoal/internal/base/rule"
+	"github.com/shoal-fs/shoal/internal/ops/salvage"
+	"github.com/shoal-fs/shoal/internal/server/shard"
+	"github.com/shoal-fs/shoal/internal/testkit/simcluster"
+	"github.com/shoal-fs/shoal/internal/testkit/simulation/disaster"
+)
+
+var (
+	seeds  = flag.String("seeds", "", "the seeds to simulate, as FIRST-LAST, if not a small sample")
+	traces = flag.String("traces", filepath.Join(os.TempDir(), "shoal-traces"), "the folder in which failing seeds leave their traces")
+)
+
+func simulate(t *testing.T, seed uint64) (outcome disaster.Outcome, trace []byte, err error) {
+	var log bytes.Buffer
+	synctest.Test(t, func(t *testing.T) { outcome, err = disaster.Run(t.Context(), seed, &log) })
+	return outcome, log.Bytes(), err
+}
+
+func TestSeeds(t *testing.T) {
+	if *seeds != "" {
+		var first, last uint64
+		if _, err := fmt.Sscanf(*seeds, "%d-%d", &first, &last); err != nil || first > last {
+			t.Fatalf("-seeds takes FIRST-LAST, not %q", *seeds)
+		}
+		simulateSeeds(t, first, last)
+		return
+	}
+	plain, withErrands := uint64(24), uint64(12)
+	if simcluster.RaceDetector || testing.Short() {
+		plain, withErrands = 2, 1
+	}
+	simulateSeeds(t, 1, plain)
+	simulateSeeds(t, disaster.FirstWithErrands, disaster.FirstWithErrands+withErrands-1)
+}
+
+func simulateSeeds(t *testing.T, first, last uint64) {
+	for seed := first; seed <= last; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			outcome, trace, err := simulate(t, seed)
+			if err != nil {
+				path := filepath.Join(*traces, fmt.Sprintf("disaster-%d.log", seed))
+				t.Fatalf("seed %d failed, and its trace is %s:\n%v", seed, path, errors.Join(err, os.MkdirAll(*traces, 0o755), os.WriteFile(path, trace, 0o644)))
+			}
+			t.Logf("%+v", outcome)
+		})
+	}
+}
+
+func TestSomeSeedFailsWithoutEachRule(t *testing.T) {
+	if simcluster.RaceDetector || testing.Short() {
+		t.Skip("it takes many seeds")
+	}
+	const mostSeeds = 60
+	for _, c := range []struct {
+		rule    *rule.Rule
+		failure string
+	}{
+		{salvage.RuleReadJournals, "has lost its"},
+		{salvage.RuleBoundByLoss, "has lost its"},
+		{shard.RuleSweepSparesSalvaged, "from before a salvage"},
+	} {
+		t.Run(c.rule.Name(), func(t *testing.T) {
+			defer c.rule.Omit()()
+			for seed := range uint64(mostSeeds) {
+				if _, _, err := simulate(t, seed); err != nil && strings.Contains(err.Error(), c.failure) {
+					t.Logf("seed %d: %v", seed, err)
+					return
+				}
+			}
+			t.Errorf("%d seeds pass", mostSeeds)
+		})
+	}
+}

@@ -1,0 +1,247 @@
+// Package simulation runs the production nodes and clients under load, in virtual time, through storms of seeded
+// faults. It judges what the clients saw, and demands that the cluster recovers once a storm is over.
+//
+// A seed fixes the cluster's shape and the faults, but not the order of goroutines, so a run also writes a trace.
+//
+//	go test ./internal/testkit/simulation -run Seeds -seeds 500-599
+//	internal/testkit/simulation/sweep.sh 1 10000
+package simulation
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/frontend/fsclient"
+	"github.com/shoal-fs/shoal/internal/lab/check/history"
+	"github.com/shoal-fs/shoal/internal/lab/check/view"
+	"github.com/shoal-fs/shoal/internal/lab/check/workload"
+	"github.com/shoal-fs/shoal/internal/ops/fsck"
+	"github.com/shoal-fs/shoal/internal/server/volume"
+	"github.com/shoal-fs/shoal/internal/testkit/simcluster"
+)
+
+const (
+	// patience bounds each thing that must happen while there is no fault: settling, a flush, a stop, an audit.
+	patience = 2 * time.Minute
+	// shortestLoad leaves the load time to change something, however brief the storms.
+	shortestLoad = 10 * time.Second
+	// stormGrace is how long after a storm's last fault clients are still owed nothing.
+	stormGrace = 10 * time.Second
+)
+
+// run is the simulation of one seed.
+type run struct {
+	*simcluster.Cluster
+	ctx      context.Context
+	shape    shape
+	log      *slog.Logger
+	load     *workload.Run
+	clients  []*client
+	holdings holdings
+	operator *operator
+	disks    disks
+	traps    traps
+	flooded  atomic.Bool
+	deposits sync.WaitGroup
+}
+
+// Run simulates one seed, and must be called inside a testing/synctest bubble. Every log line and fault goes to trace.
+// The error says that the load could not begin. Anything that goes wrong later is in the verdict.
+func Run(ctx context.Context, seed uint64, trace io.Writer) (*history.Verdict, error) {
+	random := ident.SeededRandom(seed)
+	r := &run{ctx: ctx, shape: drawShape(seed, random), log: newTrace(trace)}
+	r.shape.cluster.Log = r.log
+	r.log.Info("shape", "is", fmt.Sprintf("%+v", r.shape))
+	if ShrinksLimits(seed) {
+		defer r.shrinkLimits(seed)()
+	}
+	starting, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	var err error
+	if r.Cluster, err = simcluster.Up(starting, r.shape.cluster); err != nil {
+		return nil, fmt.Errorf("starting the cluster: %w", err)
+	}
+	defer r.Close()
+	defer r.Watch(nil)
+	r.Watch(r.traps.step)
+	r.holdings.init(ctx)
+	defer r.holdings.stop()
+	if err := r.startLoad(); err != nil {
+		return nil, fmt.Errorf("starting the load: %w", err)
+	}
+	r.disks.old, r.disks.restoring = map[ident.NodeName]volume.Snapshot{}, make(chan struct{}, 1)
+	r.copyDisks(simcluster.AllNodes)
+	r.operator = startOperator(r)
+	defer r.operator.stop()
+	if err := r.play(random); err != nil {
+		r.load.Fail("%v", err)
+		r.load.Stop()
+	}
+	return r.load.History().Check(), nil
+}
+
+func (r *run) play(random *rand.Rand) error {
+	for range r.shape.storms {
+		time.Sleep(between(random, 0, 3*time.Second))
+		if err := r.storm(random); err != nil {
+			return err
+		}
+		if oneIn(random, 4) {
+			if err := r.renewDisks(); err != nil {
+				return err
+			}
+		}
+	}
+	if oneIn(r.shape.gray, 4) {
+		if err := r.groupStorm(r.shape.gray); err != nil {
+			return err
+		}
+	}
+	if oneIn(r.shape.gray, 8) {
+		if err := r.bulkyStorm(r.shape.gray); err != nil {
+			return err
+		}
+	}
+	if seed := r.shape.load.Seed; seed%16 == 5 { // it takes long, and has a generator of its own
+		if err := r.readStorm(ident.SeededRandom(seed << 32)); err != nil {
+			return err
+		}
+	}
+	r.note("the faults are over")
+	time.Sleep(shortestLoad - r.load.Now())
+	ctx, cancel := context.WithTimeout(r.ctx, patience)
+	defer cancel()
+	r.deposits.Go(func() { r.clients[0].Deposit(100) })
+	if workload.Within(ctx, r.deposits.Wait) != nil {
+		return errors.New("the ledger takes no writes")
+	}
+	if !r.load.Stop() {
+		return errors.New("the load did not end")
+	}
+	if err := r.holdings.end(ctx); err != nil {
+		return err
+	}
+	time.Sleep(r.shape.lull)
+	if err := r.audit(random); err != nil || !oneIn(r.shape.gray, 4) {
+		return err
+	}
+	return r.spoilTwoZones(r.shape.gray)
+}
+
+// audit reads everything back as it is, and then from the bucket, through nodes that have cached nothing.
+func (r *run) audit(random *rand.Rand) error {
+	if oneIn(random, 2) {
+		if err := r.auditFrom("auditor"); err != nil {
+			return err
+		}
+	}
+	if err := r.flush(); err != nil {
+		return err
+	}
+	if oneIn(random, 2) {
+		r.note("cutting all power, which empties every cache")
+		r.Kill(simcluster.AllNodes)
+	} else if err := r.stopAndRestore(patience, random); err != nil {
+		return fmt.Errorf("stopping cleanly: %w", err)
+	}
+	if err := r.settle(); err != nil {
+		return err
+	}
+	if err := r.auditFrom("cold-auditor"); err != nil {
+		return err
+	}
+	return r.fsck()
+}
+
+// fsck sees what no client does, such as wrong counts of links or of a pack's live bytes.
+func (r *run) fsck() error {
+	ctx, cancel := context.WithTimeout(r.ctx, patience)
+	defer cancel()
+	operator := r.Admin()
+	router, err := operator.Router(ctx)
+	if err != nil {
+		return fmt.Errorf("fsck: %w", err)
+	}
+	defer router.Close()
+	report, err := fsck.Check(ctx, fsck.Options{Client: operator.Client, Router: router})
+	if err != nil {
+		return fmt.Errorf("fsck: %w", err)
+	}
+	for _, problem := range report.Problems {
+		if !problem.Harmless || !r.disks.rotten {
+			r.load.Fail("fsck has found %+v", problem)
+		}
+	}
+	return nil
+}
+
+func (r *run) auditFrom(host string) error {
+	ctx, cancel := context.WithTimeout(r.ctx, patience)
+	defer cancel()
+	fresh, connected, err := r.dial(ctx, host, fsclient.Options{Zone: simcluster.Zones[0]})
+	if err != nil {
+		return err
+	}
+	defer fresh.Close()
+	r.note("%s has read %+v", host, r.load.Audit(ctx, fresh))
+	return r.holdings.audit(ctx, connected)
+}
+
+func (r *run) flush() error {
+	ctx, cancel := context.WithTimeout(r.ctx, patience)
+	defer cancel()
+	r.note("flushing")
+	if err := r.Admin().Flush(ctx, nil); err != nil {
+		return fmt.Errorf("flushing: %w", err)
+	}
+	return nil
+}
+
+// settle waits until just the wanted nodes run, and the cluster is healthy and balanced.
+func (r *run) settle() error {
+	ctx, cancel := context.WithTimeout(r.ctx, patience)
+	defer cancel()
+	if _, err := r.Await(ctx, r.operator.satisfied); err != nil {
+		return fmt.Errorf("the cluster has not recovered: %w", err)
+	}
+	r.operator.noteSettled()
+	r.note("settled")
+	return nil
+}
+
+// dial returns a view whose calls end with ctx, and the client under it.
+func (r *run) dial(ctx context.Context, host string, options fsclient.Options) (view.FS, *fsclient.Client, error) {
+	connected, err := r.ClientWith(ctx, host, options)
+	if err != nil {
+		return nil, nil, err
+	}
+	fs, err := view.Of(ctx, connected)
+	return fs, connected, err
+}
+
+// note puts an event into both the trace and the history.
+func (r *run) note(format string, args ...any) {
+	r.log.Info("== " + fmt.Sprintf(format, args...))
+	r.load.Note(format, args...)
+}
+
+// newTrace gives each line the virtual time of day alone.
+func newTrace(to io.Writer) *slog.Logger {
+	return slog.New(slog.NewTextHandler(to, &slog.HandlerOptions{
+		Level: slog.LevelDebug,
+		ReplaceAttr: func(_ []string, a slog.Attr) slog.Attr {
+			if a.Key == slog.TimeKey {
+				return slog.String(a.Key, a.Value.Time().UTC().Format("04:05.000000"))
+			}
+			return a
+		},
+	}))
+}
