@@ -97,7 +97,7 @@ drained. A local cluster needs neither command. Run one autoscaler for a cluster
 	flags.StringVar(&stop, "stop", "", "the shell `command` that terminates a drained node's machine")
 	flags.StringSliceVar(&zones, "zones", []string{"a", "b", "c"}, "the `zones`")
 	flags.StringVar(&machines.Prefix, "prefix", "store", "how the nodes' names begin; other nodes are left alone")
-	flags.DurationVar(&machines.JoinPatience, "join-timeout", 5*time.Minute, "run --start again for a node that is missing or down this long")
+	flags.DurationVar(&machines.JoinTimeout, "join-timeout", 5*time.Minute, "run --start again for a node that is missing or down this long")
 	logs.addFlags(cmd)
 	target.forAdmin(cmd)
 	for _, flag := range []string{"start", "stop", "zones", "prefix"} {

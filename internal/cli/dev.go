@@ -15,7 +15,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/ops/admin"
 )
 
-const downPatience = 10 * time.Minute
+const downTimeout = 10 * time.Minute
 
 func devCommand() *cobra.Command {
 	return group("dev", "Run a whole cluster on this machine, and break it",
@@ -122,7 +122,7 @@ faults and starts whatever is missing. After a clean stop, FOLDER/bucket and FOL
 			// A second Ctrl-C gives up the clean stop, and still leaves nothing running.
 			ctx, stop := signal.NotifyContext(context.WithoutCancel(cmd.Context()), os.Interrupt)
 			defer stop()
-			ctx, cancel := context.WithTimeout(ctx, downPatience)
+			ctx, cancel := context.WithTimeout(ctx, downTimeout)
 			defer cancel()
 			return stopLocal(ctx, cmd, local)
 		},
@@ -145,7 +145,7 @@ it leaves nothing running or mounted.`,
 		Args:    takes("", "dir"),
 	}, func(cmd *cobra.Command, local *devcluster.Cluster, _ []string) error {
 		return stopLocal(cmd.Context(), cmd, local)
-	}), downPatience)
+	}), downTimeout)
 }
 
 func stopLocal(ctx context.Context, cmd *cobra.Command, local *devcluster.Cluster) error {

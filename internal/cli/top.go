@@ -21,8 +21,8 @@ import (
 
 const (
 	clearScreen = "\x1b[H\x1b[2J"
-	// namingPatience bounds the search for the folders' paths in each round.
-	namingPatience = time.Second
+	// namingTimeout bounds the search for the folders' paths in each round.
+	namingTimeout = time.Second
 )
 
 func topCommand() *cobra.Command {
@@ -111,7 +111,7 @@ type folderNames struct {
 
 // find gives the inode number of a folder whose path it cannot find in time.
 func (f *folderNames) find(cmd *cobra.Command, top *admin.Top) (paths []string) {
-	ctx, cancel := context.WithTimeout(cmd.Context(), namingPatience)
+	ctx, cancel := context.WithTimeout(cmd.Context(), namingTimeout)
 	defer cancel()
 	if f.client == nil && len(top.Folders) > 0 {
 		options := fsclient.Options{CacheBytes: 64 << 20}

@@ -133,11 +133,11 @@ func exerciseEcho(t *testing.T, client *wire.Client, addr string) {
 			for range 60 {
 				draw := func(bits int) []byte { return source[random.IntN(1000):][:random.IntN(1<<random.IntN(bits))] }
 				req, first, second := &text{Value: draw(17)}, draw(21), draw(15)
-				patience := time.Hour
+				timeout := time.Hour
 				if random.IntN(4) == 0 {
-					patience = time.Duration(random.IntN(500)) * time.Microsecond
+					timeout = time.Duration(random.IntN(500)) * time.Microsecond
 				}
-				ctx, cancel := context.WithTimeout(t.Context(), patience)
+				ctx, cancel := context.WithTimeout(t.Context(), timeout)
 				resp, payload, err := echo.CallInto(ctx, client, addr, req, into, first, nil, second)
 				cancel()
 				switch {

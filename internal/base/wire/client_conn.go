@@ -73,7 +73,7 @@ type outcome struct {
 
 func newClientConn(addr string, clock clock.Clock, goroutines *sync.WaitGroup) *clientConn {
 	c := &clientConn{addr: addr, clock: clock, dialed: make(chan struct{}), calls: make(map[callID]*clientCall)}
-	c.goroutines, c.patience, c.onTick = goroutines, callerPatience, c.endOverdue
+	c.goroutines, c.timeout, c.onTick = goroutines, callerTimeout, c.endOverdue
 	c.stamp, c.noteStamp = c.deadline, c.noteReading
 	c.expectsReply = func() bool {
 		for _, call := range c.calls {

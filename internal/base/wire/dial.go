@@ -166,8 +166,8 @@ func (c *Client) connect(ctx context.Context, addr string) (net.Conn, error) {
 
 // connectionError keeps the code of a refusal by a node of this cluster. Any other cause is Unreachable.
 func connectionError(addr string, cause error) error {
-	if stranger, ok := errors.AsType[strangerError](cause); ok {
-		return strangerError{Errorf(stranger.fault.Code, "cannot use %s: %v", addr, cause)}
+	if stranger, ok := errors.AsType[foreignPeerError](cause); ok {
+		return foreignPeerError{Errorf(stranger.fault.Code, "cannot use %s: %v", addr, cause)}
 	}
 	if refusal, ok := errors.AsType[*Error](cause); ok {
 		return Errorf(refusal.Code, "cannot use %s: %v", addr, cause)

@@ -91,15 +91,15 @@ func Unsent(err error) bool {
 	return unsent
 }
 
-// strangerError is the failure to use an address at which something answers that is no node of this cluster. It is
+// foreignPeerError is the failure to use an address at which something answers that is no node of this cluster. It is
 // Unreachable, since anything may take the address of a node that has gone.
-type strangerError struct{ fault *Error }
+type foreignPeerError struct{ fault *Error }
 
-func (e strangerError) Error() string { return e.fault.Message }
-func (e strangerError) Unwrap() error { return Errorf(Unreachable, "%v", e.fault) }
+func (e foreignPeerError) Error() string { return e.fault.Message }
+func (e foreignPeerError) Unwrap() error { return Errorf(Unreachable, "%v", e.fault) }
 
 // Stranger returns what is wrong with the server, if a call failed because that is no node of this cluster.
 func Stranger(err error) (fault *Error, is bool) {
-	stranger, is := errors.AsType[strangerError](err)
+	stranger, is := errors.AsType[foreignPeerError](err)
 	return stranger.fault, is
 }

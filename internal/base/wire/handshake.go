@@ -81,16 +81,16 @@ func (c *Client) greetServer(l *clientConn, conn net.Conn, preamble string) erro
 	l.tls = tls.Client(l.socket, c.tls)
 	if err := l.tls.Handshake(); err != nil {
 		if _, ok := errors.AsType[tls.RecordHeaderError](err); ok {
-			return strangerError{Errorf(Invalid, "it is not a Shoal node: %v", err)}
+			return foreignPeerError{Errorf(Invalid, "it is not a Shoal node: %v", err)}
 		}
 		return err
 	}
 	server, err := c.credential.Verify(l.tls.ConnectionState().PeerCertificates)
 	if err != nil {
-		return strangerError{Errorf(Denied, "%v", err)}
+		return foreignPeerError{Errorf(Denied, "%v", err)}
 	}
 	if server.Role != creds.Node {
-		return strangerError{Errorf(Denied, "it has the credential of a %v, not of a node", server.Role)}
+		return foreignPeerError{Errorf(Denied, "it has the credential of a %v, not of a node", server.Role)}
 	}
 	if err := c.trust(l, server); err != nil {
 		return err

@@ -15,8 +15,8 @@ import (
 
 const (
 	lifeMark = "~"
-	// joinPatience is how long a greeting waits for a node that the client has heard of before the node itself has.
-	joinPatience = time.Second
+	// joinTimeout is how long a greeting waits for a node that the client has heard of before the node itself has.
+	joinTimeout = time.Second
 )
 
 var (
@@ -91,7 +91,7 @@ func (s *Server) lifeFor(client ident.CacheID) (ident.CacheID, *Error) {
 	case <-s.served.known:
 	case <-s.closed:
 		return 0, errServerClosed
-	case <-time.After(joinPatience):
+	case <-time.After(joinTimeout):
 		return 0, errNotJoined
 	}
 	if client != 0 && !s.served.includes(client) {

@@ -15,7 +15,7 @@ type link struct {
 	socket     *socket
 	tls        *tls.Conn
 	goroutines *sync.WaitGroup // counts the reading goroutine for as long as the link is open
-	patience   patience
+	timeout    timeout
 	// expectsReply reports whether a call is open that does not linger. mu is held.
 	expectsReply func() bool
 	// onTick, if set, is called at each tick of the watch, without mu.

@@ -9,8 +9,8 @@ import (
 // itself paused does not blame its peers.
 const watchTick = 500 * time.Millisecond
 
-// patience says after how many silent ticks a peer is pinged, and after how many it is given up.
-type patience struct {
+// timeout says after how many silent ticks a peer is pinged, and after how many it is given up.
+type timeout struct {
 	ping, giveUp int
 	// pausesReading is set where the reading goroutine is the one that waits for room. Silence then means nothing,
 	// and writeStall judges the peer.
@@ -21,9 +21,9 @@ type patience struct {
 }
 
 var (
-	callerPatience = patience{ping: 2, giveUp: 6, needsPong: true}
+	callerTimeout = timeout{ping: 2, giveUp: 6, needsPong: true}
 	// A waiting caller pings first, so a server hardly ever has to.
-	serverPatience = patience{ping: 10, giveUp: 20, pausesReading: true}
+	serverTimeout = timeout{ping: 10, giveUp: 20, pausesReading: true}
 )
 
 // startWatch is called, with mu held, when a call opens or is given up. The watch runs until no reply is due and the peer has been
@@ -46,7 +46,7 @@ func (l *link) tick() {
 	l.mu.Lock()
 	heard, ponged := l.heard.Swap(false), l.ponged.Swap(false)
 	switch {
-	case ponged, heard && !l.patience.needsPong, l.patience.pausesReading && l.room != nil:
+	case ponged, heard && !l.timeout.needsPong, l.timeout.pausesReading && l.room != nil:
 		l.silent = 0
 	case !heard:
 		l.silent++
@@ -62,9 +62,9 @@ func (l *link) tick() {
 		l.onTick()
 	}
 	switch {
-	case silent == l.patience.giveUp:
+	case silent == l.timeout.giveUp:
 		_ = l.close(fmt.Errorf("no answer for %v", time.Duration(silent)*watchTick))
-	case silent == l.patience.ping, silent > 0 && heard:
+	case silent == l.timeout.ping, silent > 0 && heard:
 		l.send(header{kind: framePing}, outgoing{})
 	}
 }

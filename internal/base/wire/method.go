@@ -59,9 +59,9 @@ type Method[Req, Resp any] struct {
 	// Lingers means that the call waits for news. Silence is then no reason to ping the peer, so it costs nothing
 	// meanwhile, and only its own deadline or another call shows that the connection is dead.
 	Lingers bool
-	// Prompt means that the handler is brief and seldom waits, and calls its context's Done or WillWait before any wait.
+	// Inline means that the handler is brief and seldom waits, and calls its context's Done or WillWait before any wait.
 	// Until then it runs on the goroutine that read the request, and the connection's other calls wait for it.
-	Prompt bool
+	Inline bool
 	// Queues means that a request which the server has no room for waits its turn, in place of being answered with Busy.
 	Queues bool
 }
@@ -136,7 +136,7 @@ func (m Method[Req, Resp]) register(s *Server, handler func(context.Context, cre
 	if m.Role < creds.Admin {
 		namesOther = checkOfIDs(reflect.TypeFor[Req]())
 	}
-	s.register(&service{id: m.ID, name: m.Name, lane: m.Lane, role: m.Role, borrows: m.Borrows, lingers: m.Lingers, prompt: m.Prompt, queues: m.Queues,
+	s.register(&service{id: m.ID, name: m.Name, lane: m.Lane, role: m.Role, borrows: m.Borrows, lingers: m.Lingers, prompt: m.Inline, queues: m.Queues,
 		widest: widestElement(reflect.TypeFor[Req](), map[reflect.Type]bool{}),
 		run: func(ctx context.Context, from creds.Identity, request incoming, a answering) {
 			req := new(Req)

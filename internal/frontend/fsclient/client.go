@@ -158,14 +158,14 @@ func Dial(ctx context.Context, opts Options) (*Client, error) {
 	c.turns.byInode = map[ident.Ino]*inodeTurn{}
 	c.tickets.init(c.clock.Now())
 	if opts.Predecessor != nil {
-		c.succeed(opts.Predecessor)
+		c.resumeFromPredecessor(opts.Predecessor)
 	} else if err := c.router.Ready(ctx); err != nil {
 		c.Close()
 		return nil, fmt.Errorf("cannot reach the cluster at %s: %w", strings.Join(opts.Addrs, ", "), err)
 	}
 	c.followAll()
 	c.spawn(c.keep)
-	c.router.GreetAsClient(c.holder.Follow)
+	c.router.PreconnectAsClient(c.holder.Follow)
 	return c, nil
 }
 

@@ -11,8 +11,8 @@ import (
 const (
 	// minFreshRead keeps tiles away from the owner, which reads whole records of its log for any part of one.
 	minFreshRead = 64 << 10
-	// freshPatience is how long the owner gets. A cache node may have the bytes even if the owner is gone.
-	freshPatience = 500 * time.Millisecond
+	// freshTimeout is how long the owner gets. A cache node may have the bytes even if the owner is gone.
+	freshTimeout = 500 * time.Millisecond
 )
 
 // readFresh tries once to get an extent from the owner's log, and returns nil if the caches must be asked.
@@ -22,7 +22,7 @@ func (c *Client) readFresh(ctx context.Context, name chunk.Name, e *extent) []by
 	if flushed.Load() == id {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, freshPatience)
+	ctx, cancel := context.WithTimeout(ctx, freshTimeout)
 	defer cancel()
 	req := &fsop.FreshRequest{Name: name, Offset: uint32(e.from), Length: uint32(e.to - e.from)}
 	reply, data, err := fsop.ReadFresh.Call(ctx, c.wire, c.router.Addr(name.Ino.Shard()), req)

@@ -80,9 +80,9 @@ func decodeFrom(room []byte, value msgp.Unmarshaler) {
 	}
 }
 
-// succeed keeps the slots of the changes that are in doubt. It also polls every node at once, since each may be about to
+// resumeFromPredecessor keeps the slots of the changes that are in doubt. It also polls every node at once, since each may be about to
 // revoke something that the predecessor held.
-func (c *Client) succeed(p *Predecessor) {
+func (c *Client) resumeFromPredecessor(p *Predecessor) {
 	t := &c.tickets
 	t.inherited, c.inDoubtUntil = map[*Receipt]bool{}, map[ident.Shard]clock.Instant{}
 	var taken [fsop.MaxSlots]bool

@@ -88,8 +88,8 @@ func (fs *fileSystem) leasesIfBusy(t *trail, n *node, at place) []fsclient.Lease
 	return nil
 }
 
-// untime needs fs.mu.
-func (fs *fileSystem) untime(n *node) {
+// clearNameTimeout needs fs.mu.
+func (fs *fileSystem) clearNameTimeout(n *node) {
 	if fs.timed[n.timedAt] == n {
 		delete(fs.timed, n.timedAt)
 	}
@@ -112,7 +112,7 @@ func (fs *fileSystem) grantName(t *trail, n *node, at place, name fsclient.Lease
 	if timeout < folderTimeout || name.Until() <= deadline || leaseClock.Now() < n.restsUntil {
 		return 0
 	}
-	fs.untime(n)
+	fs.clearNameTimeout(n)
 	n.timedAt, n.timedSerial = at.slot(), fs.sightings.Add(1)
 	fs.timed[n.timedAt], fs.running[n] = n, tenure
 	n.unstarted++

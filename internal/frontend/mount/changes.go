@@ -21,8 +21,8 @@ var RuleAwaitLanding = rule.Declare("a size is set again once the kernel has act
 // test changes it.
 var landingLimit = 500 * time.Millisecond
 
-// callerPatience bounds the wait for a caller to get a processor.
-const callerPatience = 8 * time.Second
+// callerTimeout bounds the wait for a caller to get a processor.
+const callerTimeout = 8 * time.Second
 
 // landings follows the replies to this mount's changes of a file. Each sets the kernel's size whenever its caller
 // wakes, whatever has happened since. The caller holds a lock until then.
@@ -234,7 +234,7 @@ func (fs *fileSystem) askForLock(n *node) {
 			fs.awaitDirLock(c.under)
 		} else if !fs.awaitInodeLock(n) {
 			n.mu.Lock()
-			n.awaitFor(fs.ctx, callerPatience, func() bool { return n.landing != c || c.caller == 0 || c.ran })
+			n.awaitFor(fs.ctx, callerTimeout, func() bool { return n.landing != c || c.caller == 0 || c.ran })
 			n.mu.Unlock()
 			_ = clock.Sleep(fs.ctx, fillGrace) // there is no proof to be had
 		}
@@ -289,10 +289,10 @@ func (fs *fileSystem) makeRoom(ctx context.Context, n *node, end uint64) error {
 	n.mu.Lock()
 	if c := n.landing; n.tooSmall && n.awaitsLanding() {
 		fs.askForLock(n)
-		over := func() bool { return n.landing != c || n.dictation != nil && n.dictation.blocked }
-		n.awaitFor(ctx, callerPatience, func() bool { return over() || c.caller == 0 || c.ran })
+		over := func() bool { return n.landing != c || n.sizePush != nil && n.sizePush.blocked }
+		n.awaitFor(ctx, callerTimeout, func() bool { return over() || c.caller == 0 || c.ran })
 		if !c.resizes && leaseClock.Now().Sub(n.wroteAt) > clock.LeaseTerm {
-			n.awaitFor(ctx, callerPatience/4, over)
+			n.awaitFor(ctx, callerTimeout/4, over)
 		}
 	}
 	n.mu.Unlock()

@@ -12,13 +12,13 @@ import (
 	"github.com/shoal-fs/shoal/internal/frontend/mount/fusedev"
 )
 
-// The reply to a chmod lands between the start of a dictation and its GETATTR, before anything has raised the size.
+// The reply to a chmod lands between the start of a size push and its GETATTR, before anything has raised the size.
 func TestNoDictationRaisesTheSize(t *testing.T) {
 	const thread, old, appended = 7, 24, 48
 	n := new(node)
 	n.size, n.tooSmall, n.clear = appended, true, true
 	n.landing = &fileChange{op: fusedev.Setattr, setsSize: true, reach: old}
-	n.dictation = &dictation{thread: thread, size: appended}
+	n.sizePush = &sizePush{thread: thread, size: appended}
 	if n.landed(); n.dictates(thread) {
 		t.Error("a reply may raise the size")
 	}
@@ -42,12 +42,12 @@ func TestADropAClearingAndAFillDoNotWaitForEachOther(t *testing.T) {
 				ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 				defer cancel()
 				fs, n, f := &fileSystem{ctx: ctx}, new(node), &fill{to: pageSize}
-				n.used, n.barred, n.dictation = true, 1, &dictation{clears: true, leased: true, blocked: true, outlasted: outlasted}
+				n.used, n.barred, n.sizePush = true, 1, &sizePush{clears: true, leased: true, blocked: true, outlasted: outlasted}
 				go func() {
 					if fs.underLease(ctx, n, f, func() error { return nil }, func() {}) == nil {
 						n.mu.Lock()
 						defer n.mu.Unlock()
-						n.dictation = nil
+						n.sizePush = nil
 						n.wake()
 					}
 				}()

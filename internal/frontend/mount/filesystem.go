@@ -42,7 +42,7 @@ type fileSystem struct {
 	readers    readers
 	neighbours neighbours
 	expiries   expiries
-	turns      atomic.Int32 // tasks of inTurn
+	turns      atomic.Int32 // tasks of spawnUnlessBusy
 	stopping   atomic.Bool
 	ownCalls   atomic.Int32  // that are under way on its own files
 	storedTo   atomic.Int32  // files that are open for storing and have had a write lease
@@ -169,7 +169,7 @@ func (fs *fileSystem) answer(r *request) error {
 			return fs.lookupByHandle(r, string(name[:len(name)-1]))
 		}
 	}
-	if fs.isTrespassing(r) {
+	if fs.followsDeniedLookup(r) {
 		return unix.EACCES
 	}
 	if isStandIn(r.Node()) {
@@ -183,7 +183,7 @@ func (fs *fileSystem) answer(r *request) error {
 		fs.giveWayToMoves(r)
 	}
 	if r.Op() == fusedev.Lookup && fs.isMover(r) {
-		defer r.GiveUpAfter(moverPatience)()
+		defer r.GiveUpAfter(moverTimeout)()
 	}
 	err := operations[r.Op()](fs, r, n)
 	if errors.Is(err, unix.ESTALE) {

@@ -234,13 +234,13 @@ func (fs *fileSystem) renamed(source, target heldName, from, to place, exchanged
 	fs.mu.Lock()
 	defer fs.mu.Unlock()
 	delete(fs.placed, to.slot())
-	if fs.carry(source.node, to, source.sure); exchanged {
-		fs.carry(target.node, from, target.sure)
+	if fs.noteDirMoved(source.node, to, source.sure); exchanged {
+		fs.noteDirMoved(target.node, from, target.sure)
 	}
 }
 
-// carry needs fs.mu. For an unseen caller the kernel may have moved another directory, or any twin.
-func (fs *fileSystem) carry(n *node, to place, sure bool) {
+// noteDirMoved needs fs.mu. For an unseen caller the kernel may have moved another directory, or any twin.
+func (fs *fileSystem) noteDirMoved(n *node, to place, sure bool) {
 	if n == nil || !n.isDir || fs.nodes[n.id] != n {
 		return
 	}
@@ -250,13 +250,13 @@ func (fs *fileSystem) carry(n *node, to place, sure bool) {
 			twin.save()
 		}
 	}
-	fs.untime(n)
+	fs.clearNameTimeout(n)
 	fs.put(n, to, !sure)
 	n.unwalked, n.carriedAt = false, fs.sightings.Add(1)
 }
 
-// bury follows a change that has removed the directory that the kernel held.
-func (fs *fileSystem) bury(n *node) {
+// noteDirRemoved follows a change that has removed the directory that the kernel held.
+func (fs *fileSystem) noteDirRemoved(n *node) {
 	fs.mu.Lock()
 	defer fs.mu.Unlock()
 	if n.record != nil && fs.nodes[n.id] == n {

@@ -49,8 +49,8 @@ const (
 	// followFor bounds the wait for a change to show, and the tries to move.
 	followFor      = 2 * clock.LeaseTerm
 	maxFollowPause = 500 * time.Millisecond
-	// moverPatience bounds a look-up of the mount's own. It holds locks in the kernel, behind which no job can be killed.
-	moverPatience = clock.LeaseTerm
+	// moverTimeout bounds a look-up of the mount's own. It holds locks in the kernel, behind which no job can be killed.
+	moverTimeout = clock.LeaseTerm
 
 	// An idle mount keeps its leases on the directories that it used last, since a program may be sitting in one.
 	recentFolders    = 64

@@ -100,19 +100,19 @@ func (fs *fileSystem) watchFile(n *node) {
 		fs.background.Go(func() { fs.dropPastDirty(n) })
 	}
 	if covered && n.tooLarge && !n.lapsed && !n.settling {
-		fs.inTurn(func() { _ = fs.settleSize(fs.ctx, n) })
+		fs.spawnUnlessBusy(func() { _ = fs.settleSize(fs.ctx, n) })
 	}
 	if n.raisedTo > 0 && !n.tooLarge && !n.lapsed {
 		if n.writable == 0 {
 			n.raisedTo = 0
 		} else {
-			fs.inTurn(func() { fs.forgetRaised(n) })
+			fs.spawnUnlessBusy(func() { fs.forgetRaised(n) })
 		}
 	}
 	if n.mayLandOldSize() {
 		fs.askForLock(n)
 	} else if covered && n.tooSmall && !n.lapsed && !n.settling {
-		fs.inTurn(func() { fs.growKernel(n) })
+		fs.spawnUnlessBusy(func() { fs.growKernel(n) })
 	}
 	// A rename or a chmod then need not wait for this mount to ask for one.
 	if n.watches++; (!covered || n.mustLeaseRun() || n.watches >= settledWatches && n.sizeKey.Kind != fsop.KindSize) && !n.renewing {
@@ -227,8 +227,8 @@ func (fs *fileSystem) dropAllPages() {
 	}
 }
 
-// inTurn runs a task in the background, unless many are running. The next watch tries again.
-func (fs *fileSystem) inTurn(task func()) {
+// spawnUnlessBusy runs a task in the background, unless many are running. The next watch tries again.
+func (fs *fileSystem) spawnUnlessBusy(task func()) {
 	const atOnce = 32
 	if fs.turns.Add(1) > atOnce {
 		fs.turns.Add(-1)

@@ -172,7 +172,7 @@ func (fs *fileSystem) sparing(r *request, victim heldName, change func(only iden
 		}
 	}
 	if err == nil {
-		fs.bury(victim.node)
+		fs.noteDirRemoved(victim.node)
 	}
 	return err
 }

@@ -190,7 +190,7 @@ func (fs *fileSystem) Forget(id fusedev.NodeID, count uint64) {
 	delete(fs.nodes, id)
 	delete(fs.recent, n)
 	fs.displace(n)
-	fs.untime(n)
+	fs.clearNameTimeout(n)
 	delete(fs.running, n)
 	// The list is copied, since nodesOf hands it out.
 	if others := slices.DeleteFunc(slices.Clone(fs.inodes[n.ino]), func(o *node) bool { return o == n }); len(others) > 0 {

@@ -45,9 +45,9 @@ func TestTheFolderOfAMountThatOutlivesARestoreCanBeLookedAt(t *testing.T) {
 	start()
 	time.Sleep(5 * time.Second) // for the leases
 
-	patience, cancel := context.WithTimeout(ctx, 20*time.Second)
+	timeout, cancel := context.WithTimeout(ctx, 20*time.Second)
 	defer cancel()
-	if _ = exec.CommandContext(patience, "stat", a.root).Run(); patience.Err() != nil {
+	if _ = exec.CommandContext(timeout, "stat", a.root).Run(); timeout.Err() != nil {
 		t.Error("stat of the folder neither succeeds nor fails")
 	}
 }

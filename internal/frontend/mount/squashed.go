@@ -128,8 +128,8 @@ func (fs *fileSystem) checkSquashedLink(r *request, n *node) error {
 	return unix.EPERM
 }
 
-// isTrespassing reports whether a request follows a barred look-up of its inode.
-func (fs *fileSystem) isTrespassing(r *request) bool {
+// followsDeniedLookup reports whether a request follows a barred look-up of its inode.
+func (fs *fileSystem) followsDeniedLookup(r *request) bool {
 	switch r.Op() {
 	case fusedev.Getattr, fusedev.Setattr, fusedev.Open, fusedev.Opendir, fusedev.Getxattr, fusedev.Listxattr, fusedev.Setxattr, fusedev.Removexattr:
 		return fs.client.Facts().SquashRoot && fs.trailOf(r.Thread()).isBarredFrom(r.Node())

@@ -26,8 +26,8 @@ import (
 // RuleStandIn is what gives two renames of one file to one name a single winner.
 var RuleStandIn = rule.Declare("a rename is never shown one file under its old name and its new")
 
-// unseenPatience is how long an unseen caller waits for proof that it is in no rename. No rename's result depends on it.
-const unseenPatience = 10 * time.Millisecond
+// unseenTimeout is how long an unseen caller waits for proof that it is in no rename. No rename's result depends on it.
+const unseenTimeout = 10 * time.Millisecond
 
 type holding int
 
@@ -107,7 +107,7 @@ func (fs *fileSystem) isOnlyInTheWay(r *request, dir ident.Ino, at place) bool {
 
 // mayBeHeldUnseen takes any unseen caller's sighting for this one's, until that directory's lock has been seen free.
 func (fs *fileSystem) mayBeHeldUnseen(r *request, found *fsclient.Found, at place) (holding, error) {
-	var patience <-chan time.Time
+	var timeout <-chan time.Time
 	for _, s := range fs.unseenSightings(found.Ino) {
 		if s.slot == at.slot() || !s.mayBeInUse() {
 			continue
@@ -117,10 +117,10 @@ func (fs *fileSystem) mayBeHeldUnseen(r *request, found *fsclient.Found, at plac
 		} else if linked {
 			continue
 		}
-		if patience == nil {
-			patience = time.After(unseenPatience)
+		if timeout == nil {
+			timeout = time.After(unseenTimeout)
 		}
-		if !fs.awaitDirLockUntil(s.dir, patience) {
+		if !fs.awaitDirLockUntil(s.dir, timeout) {
 			return perhapsHeld, nil
 		}
 	}

@@ -92,7 +92,7 @@ func (f *burstFlags) plan() (start time.Time, err error) {
 	if err != nil {
 		return start, err
 	}
-	b.Tree, b.Seed, b.Judge = cmp.Or(b.Tree, newTreeName("burst")), cmp.Or(b.Seed, newSeed()), &referee.Referee{Patience: burst.Patience}
+	b.Tree, b.Seed, b.Judge = cmp.Or(b.Tree, newTreeName("burst")), cmp.Or(b.Seed, newSeed()), &referee.Referee{Timeout: burst.Timeout}
 	b.Frames = max(1, int(2*int64(f.bytes)/(b.MinFrame+b.MaxFrame))/shares)
 	return start, cmp.Or(checkTreeName(b.Tree), checkOutputs(f.json))
 }

@@ -99,7 +99,7 @@ func (r *rig) require(reached bool, otherwise string) {
 // startBurst writes full-size frames into one directory, through the mounts and new Go clients.
 func (r *rig) startBurst(number int) (frames *burst.Burst, written <-chan error) {
 	frames = &burst.Burst{
-		Targets: r.targets(), Judge: &referee.Referee{Patience: burst.Patience}, Tree: fmt.Sprint(r.root, "/burst-", number), Seed: r.seed,
+		Targets: r.targets(), Judge: &referee.Referee{Timeout: burst.Timeout}, Tree: fmt.Sprint(r.root, "/burst-", number), Seed: r.seed,
 		Folders: 1, Writers: 32, MinFrame: night.MinFrame, MaxFrame: night.MaxFrame,
 	}
 	done := make(chan error, 1)

@@ -83,10 +83,10 @@ func (r *rig) stepWithin(limit time.Duration, what string, work func(context.Con
 	ctx, cancel := context.WithTimeout(r.ctx, limit)
 	defer cancel()
 	// Work that watches ctx gets a moment more, to say what it was waiting for.
-	patience, giveUp := context.WithTimeout(r.life, limit+time.Second)
+	timeout, giveUp := context.WithTimeout(r.life, limit+time.Second)
 	defer giveUp()
 	outcome := make(chan error, 1)
-	err := workload.Within(patience, func() { outcome <- work(ctx) })
+	err := workload.Within(timeout, func() { outcome <- work(ctx) })
 	if err == nil {
 		err = <-outcome
 	}

@@ -18,8 +18,8 @@ import (
 )
 
 const (
-	upPatience = 3 * time.Minute
-	exitGrace  = 5 * time.Second
+	upTimeout = 3 * time.Minute
+	exitGrace = 5 * time.Second
 )
 
 // Up makes or reopens the cluster in a folder, and returns once it is healthy and balanced and its mounts work. On a
@@ -42,7 +42,7 @@ func Up(ctx context.Context, options Options) (*Cluster, error) {
 	}
 	c.Progress = options.Progress
 
-	ctx, cancel := context.WithTimeoutCause(ctx, upPatience, fmt.Errorf("the cluster was not up after %v", upPatience))
+	ctx, cancel := context.WithTimeoutCause(ctx, upTimeout, fmt.Errorf("the cluster was not up after %v", upTimeout))
 	defer cancel()
 	wasIdle := false
 	err = c.locked(ctx, func(s *state) error {

@@ -56,8 +56,8 @@ func (p process) killMount() error {
 		_ = unix.PidfdSendSignal(pidfd, unix.SIGSTOP, nil, 0) // it may have exited
 		err := p.killAttached()
 		_ = unix.PidfdSendSignal(pidfd, unix.SIGKILL, nil, 0)
-		if err == nil && !exitsWithin(pidfd, killPatience) {
-			err = fmt.Errorf("its serving process is still there %v after SIGKILL", killPatience)
+		if err == nil && !exitsWithin(pidfd, killTimeout) {
+			err = fmt.Errorf("its serving process is still there %v after SIGKILL", killTimeout)
 		}
 		return err
 	})

@@ -15,8 +15,8 @@ import (
 	"github.com/shoal-fs/shoal/internal/ops/admin"
 )
 
-// controlPatience is how long a process has to answer on its debug port before it is taken to be paused.
-const controlPatience = 3 * time.Second
+// controlTimeout is how long a process has to answer on its debug port before it is taken to be paused.
+const controlTimeout = 3 * time.Second
 
 // Mounts returns the mount points.
 func (c *Cluster) Mounts() []string {

@@ -29,7 +29,7 @@ const (
 
 const (
 	tetherSuffix = ".tether"
-	killPatience = 30 * time.Second
+	killTimeout  = 30 * time.Second
 )
 
 // process is one place in the cluster, whether or not anything runs there.
@@ -205,8 +205,8 @@ func (p process) killAttached() error {
 		if err := unix.PidfdSendSignal(pidfd, unix.SIGKILL, nil, 0); err != nil {
 			return err
 		}
-		if !exitsWithin(pidfd, killPatience) {
-			return fmt.Errorf("it is still there %v after SIGKILL, probably waiting for a disk", killPatience)
+		if !exitsWithin(pidfd, killTimeout) {
+			return fmt.Errorf("it is still there %v after SIGKILL, probably waiting for a disk", killTimeout)
 		}
 		return nil
 	})
@@ -221,8 +221,8 @@ func (p process) killAfter(grace time.Duration) error {
 	return errors.Join(err, p.kill())
 }
 
-func exitsWithin(pidfd int, patience time.Duration) bool {
-	for deadline := time.Now().Add(patience); ; {
+func exitsWithin(pidfd int, timeout time.Duration) bool {
+	for deadline := time.Now().Add(timeout); ; {
 		left := max(time.Until(deadline), 0)
 		ready, err := unix.Poll([]unix.PollFd{{Fd: int32(pidfd), Events: unix.POLLIN}}, int(left.Milliseconds()))
 		if !errors.Is(err, unix.EINTR) {

@@ -32,7 +32,7 @@ func (c *Cluster) Usage(ctx context.Context, name string) (u Usage, err error) {
 	if !ok {
 		return u, notAProcess(name)
 	}
-	ctx, cancel := context.WithTimeout(ctx, controlPatience)
+	ctx, cancel := context.WithTimeout(ctx, controlTimeout)
 	defer cancel()
 	if u.Goroutines, err = p.figure(ctx, "goroutine?debug=1", goroutineLine); err != nil {
 		return u, err

@@ -13,8 +13,8 @@ import (
 	"github.com/shoal-fs/shoal/internal/server/planner"
 )
 
-// flushPatience is how long a flush runs between looks at the cluster, which find a node that has died meanwhile.
-const flushPatience = 2 * time.Second
+// flushTimeout is how long a flush runs between looks at the cluster, which find a node that has died meanwhile.
+const flushTimeout = 2 * time.Second
 
 // Progress is how far a flush or a stop has come.
 type Progress struct {
@@ -102,7 +102,7 @@ func (r *flushRound) collect(s *sight, served []bool, done map[ident.Shard]bool)
 		case <-r.ended:
 			r.checked = true
 			return false
-		case <-time.After(flushPatience):
+		case <-time.After(flushTimeout):
 		}
 		for boot := range r.owners {
 			if n := s.NodeByBoot(boot); n == nil || n.State == config.Down {

@@ -80,7 +80,7 @@ func TestTheAutoscalerLeavesEachZoneALivingNode(t *testing.T) {
 		time.Sleep(time.Minute)
 		operator := s.Admin()
 		fleet := &autoscale.Machines{
-			Prefix: "n", Zones: simcluster.Zones, JoinPatience: 5 * time.Minute, Log: slog.New(slog.DiscardHandler), Expect: operator.Expect,
+			Prefix: "n", Zones: simcluster.Zones, JoinTimeout: 5 * time.Minute, Log: slog.New(slog.DiscardHandler), Expect: operator.Expect,
 			Start: func(context.Context, ident.NodeName, ident.Zone) error { return nil }, // its machine stays broken
 			Stop: func(_ context.Context, name ident.NodeName, _ ident.Zone) error {
 				s.Kill(simcluster.Target(name))
@@ -105,7 +105,7 @@ func TestTheAutoscalerLeavesEachZoneALivingNode(t *testing.T) {
 func TestTheAutoscalerLeavesAStandInAlone(t *testing.T) {
 	for name, healthy := range map[string]bool{"until the cluster is healthy": false, "and then as its zone's last node": true} {
 		fleet := &autoscale.Machines{
-			Prefix: "n", Zones: simcluster.Zones, JoinPatience: time.Hour, Log: slog.New(slog.DiscardHandler),
+			Prefix: "n", Zones: simcluster.Zones, JoinTimeout: time.Hour, Log: slog.New(slog.DiscardHandler),
 			Stop: func(context.Context, ident.NodeName, ident.Zone) error { return nil },
 			Drain: func(_ context.Context, names ...ident.NodeName) error {
 				t.Errorf("%s: it drains %v", name, names)
@@ -127,7 +127,7 @@ func TestTheAutoscalerStartsOnlyTheNamesThatItHasDrainedItself(t *testing.T) {
 	atSite(t, simcluster.Options{Seed: 9, Nodes: 6, Shards: 6}, func(s *site) {
 		operator, started := s.Admin(), make(chan ident.NodeName, 6)
 		fleet := &autoscale.Machines{
-			Prefix: "n", Zones: simcluster.Zones, JoinPatience: time.Hour, Log: slog.New(slog.DiscardHandler), Expect: operator.Expect, Drain: operator.Park,
+			Prefix: "n", Zones: simcluster.Zones, JoinTimeout: time.Hour, Log: slog.New(slog.DiscardHandler), Expect: operator.Expect, Drain: operator.Park,
 			Stop: func(context.Context, ident.NodeName, ident.Zone) error { return nil },
 			Start: func(_ context.Context, name ident.NodeName, _ ident.Zone) error {
 				started <- name

@@ -150,7 +150,7 @@ func TestNight(t *testing.T) {
 		}
 		log := slog.New(slog.DiscardHandler)
 		o := autoscale.Options{Policy: policy, Status: f.look, Every: 5 * time.Second, Log: log, Fleet: &autoscale.Machines{
-			Prefix: "store", Zones: []ident.Zone{"a", "b", "c"}, Start: f.start, Stop: f.stop, Drain: f.drain, JoinPatience: 5 * time.Minute, Log: log,
+			Prefix: "store", Zones: []ident.Zone{"a", "b", "c"}, Start: f.start, Stop: f.stop, Drain: f.drain, JoinTimeout: 5 * time.Minute, Log: log,
 		}}
 		o.Policy.Schedule = []autoscale.Period{period}
 		go func() {

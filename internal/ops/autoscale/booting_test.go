@@ -33,7 +33,7 @@ func TestAMachineThatIsStillBootingDoesNotUndoAStop(t *testing.T) {
 				defer cluster.Close()
 				starts := make(chan ident.NodeName, 9)
 				fleet := &autoscale.Machines{
-					Prefix: "n", Zones: simcluster.Zones, JoinPatience: time.Hour, Log: slog.New(slog.DiscardHandler), Expect: cluster.Admin().Expect,
+					Prefix: "n", Zones: simcluster.Zones, JoinTimeout: time.Hour, Log: slog.New(slog.DiscardHandler), Expect: cluster.Admin().Expect,
 					Start: func(_ context.Context, name ident.NodeName, _ ident.Zone) error { starts <- name; return nil },
 				}
 				status, err := cluster.Admin().Status(ctx)

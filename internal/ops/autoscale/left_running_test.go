@@ -34,7 +34,7 @@ func TestASurplusMachineIsStoppedThoughItsNodeIsNotInTheCluster(t *testing.T) {
 		}
 		operator := cluster.Admin()
 		fleet := &autoscale.Machines{
-			Prefix: "n", Zones: simcluster.Zones, JoinPatience: time.Hour, Log: slog.New(slog.DiscardHandler), Place: "here",
+			Prefix: "n", Zones: simcluster.Zones, JoinTimeout: time.Hour, Log: slog.New(slog.DiscardHandler), Place: "here",
 			Expect: operator.Expect, Drain: operator.Park, Claim: operator.Claim, Release: operator.Release, Start: note("start"), Stop: note("stop"),
 		}
 		for _, size := range []int{4, 4, 3, 3, 3, 4, 4} {
@@ -58,7 +58,7 @@ func TestAMachineWhoseStopFailedComesBack(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		failures, up, joined := 2, true, false
 		fleet := &autoscale.Machines{
-			Prefix: "n", Zones: []ident.Zone{"a"}, JoinPatience: 5 * time.Minute, Log: slog.New(slog.DiscardHandler),
+			Prefix: "n", Zones: []ident.Zone{"a"}, JoinTimeout: 5 * time.Minute, Log: slog.New(slog.DiscardHandler),
 			Drain: func(context.Context, ...ident.NodeName) error { return nil },
 			Start: func(context.Context, ident.NodeName, ident.Zone) error {
 				up, joined = true, joined || !up
@@ -88,7 +88,7 @@ func TestAMachineThatIsWantedBackDuringItsDrainComesBack(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		up, joined := true, false
 		fleet := &autoscale.Machines{
-			Prefix: "n", Zones: []ident.Zone{"a"}, JoinPatience: 5 * time.Minute, Log: slog.New(slog.DiscardHandler),
+			Prefix: "n", Zones: []ident.Zone{"a"}, JoinTimeout: 5 * time.Minute, Log: slog.New(slog.DiscardHandler),
 			Drain: func(context.Context, ...ident.NodeName) error { return nil },
 			Stop:  func(context.Context, ident.NodeName, ident.Zone) error { up = false; return nil },
 			Start: func(context.Context, ident.NodeName, ident.Zone) error {

@@ -44,9 +44,9 @@ type Machines struct {
 	Claim, Release func(ctx context.Context, place string, names ...ident.NodeName) error
 	// Place is the same for any two processes whose Stop can tell whether the other's is unfinished.
 	Place string
-	// JoinPatience is how long a node may be starting or down before Start is called for it again.
-	JoinPatience time.Duration
-	Log          *slog.Logger
+	// JoinTimeout is how long a node may be starting or down before Start is called for it again.
+	JoinTimeout time.Duration
+	Log         *slog.Logger
 
 	startDue map[int]time.Time // for each wanted number whose node is not up
 	stopDue  map[int]time.Time // for each number whose drain has begun, until Stop has succeeded
@@ -167,7 +167,7 @@ func (m *Machines) startMissing(ctx context.Context, nodes map[int]admin.NodeSta
 			delete(m.unstopped, number)
 			m.stopDue[number] = time.Now()
 		case known && !awaited: // it may only be restarting
-			m.startDue[number] = time.Now().Add(m.JoinPatience)
+			m.startDue[number] = time.Now().Add(m.JoinTimeout)
 		case !awaited:
 			m.startDue[number] = time.Now()
 		}
@@ -183,7 +183,7 @@ func (m *Machines) startMissing(ctx context.Context, nodes map[int]admin.NodeSta
 	}
 	started, err := m.runDue(ctx, "start", m.Start, m.startDue)
 	for _, number := range started {
-		m.startDue[number] = time.Now().Add(m.JoinPatience)
+		m.startDue[number] = time.Now().Add(m.JoinTimeout)
 	}
 	return err
 }

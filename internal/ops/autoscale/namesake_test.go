@@ -45,7 +45,7 @@ func TestANodeThatCameBackEmptyIsNotStoppedUndrained(t *testing.T) {
 		}
 		cluster.Bucket.SetOptions(bucket.MemoryOptions{MinLatency: 50 * time.Millisecond, MaxLatency: 200 * time.Millisecond, RequestsPerSecond: 4})
 		fleet := &autoscale.Machines{
-			Prefix: "n", Zones: simcluster.Zones, JoinPatience: time.Minute, Log: slog.New(slog.DiscardHandler),
+			Prefix: "n", Zones: simcluster.Zones, JoinTimeout: time.Minute, Log: slog.New(slog.DiscardHandler),
 			Drain: func(ctx context.Context, names ...ident.NodeName) error {
 				return cluster.Admin().Drain(ctx, nil, names...)
 			},

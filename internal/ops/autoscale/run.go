@@ -10,8 +10,8 @@ import (
 	"github.com/shoal-fs/shoal/internal/proto/config"
 )
 
-// resizePatience ends one attempt, so that a drain which cannot finish does not keep the cluster from growing.
-const resizePatience = 5 * time.Minute
+// resizeTimeout ends one attempt, so that a drain which cannot finish does not keep the cluster from growing.
+const resizeTimeout = 5 * time.Minute
 
 // Fleet is the machines that run the nodes.
 type Fleet interface {
@@ -47,7 +47,7 @@ func Run(ctx context.Context, o Options) error {
 				o.Log.Info("resizing", "from", size, "to", next, "load", status.Load)
 				size = next
 			}
-			attempt, cancel := context.WithTimeout(ctx, resizePatience)
+			attempt, cancel := context.WithTimeout(ctx, resizeTimeout)
 			err = o.Fleet.Resize(attempt, status, size)
 			cancel()
 		}

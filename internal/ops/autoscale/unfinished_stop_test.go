@@ -80,7 +80,7 @@ func TestAMachineIsNotStartedWhileAnotherAutoscalersStopMayStillLand(t *testing.
 				operator, started := cluster.Admin(), false
 				newFleet := func(place string) *autoscale.Machines {
 					return &autoscale.Machines{
-						Prefix: "n", Zones: simcluster.Zones, JoinPatience: time.Hour, Log: slog.New(slog.DiscardHandler), Place: place,
+						Prefix: "n", Zones: simcluster.Zones, JoinTimeout: time.Hour, Log: slog.New(slog.DiscardHandler), Place: place,
 						Expect: operator.Expect, Drain: operator.Park, Claim: operator.Claim, Release: operator.Release,
 						Start: func(context.Context, ident.NodeName, ident.Zone) error { started = true; return nil },
 						Stop:  func(context.Context, ident.NodeName, ident.Zone) error { return nil },

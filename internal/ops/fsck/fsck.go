@@ -23,8 +23,8 @@ import (
 
 const (
 	shardsPerNode = 16
-	// ownerPatience is how long a shard may be without an owner before it is reported as unchecked.
-	ownerPatience = 30 * time.Second
+	// ownerTimeout is how long a shard may be without an owner before it is reported as unchecked.
+	ownerTimeout = 30 * time.Second
 )
 
 // Options configures a check.
@@ -174,7 +174,7 @@ func ask[Req, Resp any](ctx context.Context, c *checker, method wire.Method[Req,
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	left, resumed := ownerPatience, time.Now()
+	left, resumed := ownerTimeout, time.Now()
 	impatience := time.AfterFunc(left, func() { cancel(errUnserved) })
 	defer impatience.Stop()
 	err := c.Router.Do(ctx, shard, func(ctx context.Context, addr string) (err error) {
@@ -184,8 +184,8 @@ func ask[Req, Resp any](ctx context.Context, c *checker, method wire.Method[Req,
 		if report, paged := any(reply).(*audit.ShardReport); paged && err == nil {
 			err = report.Complete(ctx, c.Client, addr)
 		}
-		if left, resumed = left-time.Since(resumed), time.Now(); time.Since(began) > ownerPatience/3 { // it had an owner
-			left = ownerPatience
+		if left, resumed = left-time.Since(resumed), time.Now(); time.Since(began) > ownerTimeout/3 { // it had an owner
+			left = ownerTimeout
 		}
 		impatience.Reset(left)
 		return err

@@ -92,7 +92,7 @@ func TestListModel(t *testing.T) {
 		random := rand.New(rand.NewPCG(seed, 1))
 		options := simcluster.Options{
 			Seed: seed, Nodes: 3, Shards: 2, FlushAfter: 3 * time.Second, RunBytes: 32 << 10 << random.IntN(4),
-			MetadataBytes: 64 << 10 << random.IntN(6), MaxLeases: 256 << random.IntN(7), CacheBytes: 1 << 20 << random.IntN(6), CourierShare: 1,
+			MetadataBytes: 64 << 10 << random.IntN(6), MaxLeases: 256 << random.IntN(7), CacheBytes: 1 << 20 << random.IntN(6), ForwarderShare: 1,
 		}
 		simulate(t, options, func(w *world) {
 			d := &largeFolder{world: w, dir: w.mkdir(ident.Root, "large"), readers: w.clients(2)}

@@ -314,7 +314,7 @@ func TestModel(t *testing.T) {
 		options := simcluster.Options{
 			Seed: seed, Nodes: 3 + random.IntN(2), Shards: 1 + random.IntN(4), FlushAfter: time.Duration(1+random.IntN(4)) * time.Second,
 			RunBytes: 8 << 10 << random.IntN(4), MetadataBytes: 8 << 10 << random.IntN(6), MaxLeases: 32 << random.IntN(5),
-			CacheBytes: 1 << 20 << random.IntN(5), CourierShare: 1, Bucket: &sound,
+			CacheBytes: 1 << 20 << random.IntN(5), ForwarderShare: 1, Bucket: &sound,
 		}
 		simulate(t, options, func(w *world) {
 			clients, steps := w.clients(3), []func() error{func() error { return w.disturb(random, sound) }}

@@ -37,9 +37,9 @@ func TestLostJournalsAreNeverPassedOverSilently(t *testing.T) {
 
 		w.Wipe(simcluster.AllNodes)
 		w.Start(simcluster.AllNodes)
-		patience, cancel := context.WithTimeout(w.ctx, time.Minute)
+		timeout, cancel := context.WithTimeout(w.ctx, time.Minute)
 		defer cancel()
-		if w.AwaitSettled(patience) == nil {
+		if w.AwaitSettled(timeout) == nil {
 			w.Fatal("the cluster serves without its journals")
 		}
 

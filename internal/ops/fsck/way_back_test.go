@@ -32,9 +32,9 @@ func TestTheClusterServesOnceDisksThatWereNotMountedAreBack(t *testing.T) {
 			w.Disk(name).Rollback(disk)
 		}
 		w.Start(simcluster.AllNodes)
-		patience, cancel := context.WithTimeout(w.ctx, 5*time.Minute)
+		timeout, cancel := context.WithTimeout(w.ctx, 5*time.Minute)
 		defer cancel()
-		if w.AwaitSettled(patience) != nil {
+		if w.AwaitSettled(timeout) != nil {
 			status, err := w.Admin().Status(w.ctx)
 			w.must(err)
 			w.Fatalf("every disk is back, and %d of %d shards are unserved: %q", status.UnservedShards, status.Shards, status.Waiting)
@@ -101,8 +101,8 @@ func TestAMountFollowsTheClusterAfterASalvageHasMadeANewConfiguration(t *testing
 
 		stuck := 0
 		for _, frame := range frames {
-			patience, cancel := context.WithTimeout(w.ctx, time.Minute)
-			if _, err := w.c.SetAttr(patience, root, fsop.SetAttr{Ino: frame, MtimeNow: true}); err != nil {
+			timeout, cancel := context.WithTimeout(w.ctx, time.Minute)
+			if _, err := w.c.SetAttr(timeout, root, fsop.SetAttr{Ino: frame, MtimeNow: true}); err != nil {
 				stuck++
 			}
 			cancel()

@@ -9,8 +9,8 @@ import (
 	"github.com/shoal-fs/shoal/internal/frontend/fsclient"
 )
 
-// checkPatience is how long a mount's health check may take.
-const checkPatience = 2 * time.Second
+// checkTimeout is how long a mount's health check may take.
+const checkTimeout = 2 * time.Second
 
 // MountCalls returns a mount.Options.Observe. Call it once.
 func (e *Endpoint) MountCalls() func(op string) func(time.Duration) {
@@ -20,11 +20,11 @@ func (e *Endpoint) MountCalls() func(op string) func(time.Duration) {
 // WatchMount adds a mount's figures and health.
 func (e *Endpoint) WatchMount(client *fsclient.Client) {
 	check := func(ctx context.Context) error {
-		ctx, cancel := context.WithTimeout(ctx, checkPatience)
+		ctx, cancel := context.WithTimeout(ctx, checkTimeout)
 		defer cancel()
 		// A cached answer counts, since its lease was renewed by the cluster within the last seconds.
 		if _, _, err := client.Access(ctx, ident.Root); ctx.Err() != nil {
-			return fmt.Errorf("the cluster has not answered in %v", checkPatience)
+			return fmt.Errorf("the cluster has not answered in %v", checkTimeout)
 		} else if err != nil {
 			return fmt.Errorf("the cluster refuses this mount, which may be evicted or have a revoked credential: %w", err)
 		}

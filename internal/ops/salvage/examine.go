@@ -348,7 +348,7 @@ type loadingMap struct {
 }
 
 func (m loadingMap) Get(key string) (value []byte, _ error) {
-	err := tier.Warmly(m.ctx, func() (err error) {
+	err := tier.RetryWhileCold(m.ctx, func() (err error) {
 		value, err = m.store.Get(key)
 		return err
 	})
@@ -356,7 +356,7 @@ func (m loadingMap) Get(key string) (value []byte, _ error) {
 }
 
 func (m loadingMap) Scan(from, to string, fn func(key string, value []byte) bool) error {
-	return tier.Warmly(m.ctx, func() error {
+	return tier.RetryWhileCold(m.ctx, func() error {
 		return m.store.Scan(from, to, func(key string, value []byte) bool {
 			from = key + "\x00"
 			return fn(key, value)

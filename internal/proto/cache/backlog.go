@@ -50,7 +50,7 @@ func (b *backlog) add(item named) (taken bool) {
 }
 
 // addPatiently waits for room, for as long as the consumer ends a batch within each patience.
-func (b *backlog) addPatiently(ctx context.Context, item named, patience time.Duration) error {
+func (b *backlog) addPatiently(ctx context.Context, item named, timeout time.Duration) error {
 	for {
 		b.mu.Lock()
 		if b.drained == nil {
@@ -63,7 +63,7 @@ func (b *backlog) addPatiently(ctx context.Context, item named, patience time.Du
 		}
 		select {
 		case <-drained:
-		case <-time.After(patience):
+		case <-time.After(timeout):
 			return errBacklogStuck
 		case <-ctx.Done():
 			return context.Cause(ctx)

@@ -73,7 +73,7 @@ func BenchmarkLookUpsInALargeShard(b *testing.B) {
 	check(err)
 	lookUp := func() {
 		keys := keysOf(rand.Uint64N(files))
-		check(tier.Warmly(b.Context(), func() error {
+		check(tier.RetryWhileCold(b.Context(), func() error {
 			for _, key := range keys {
 				if value, err := store.Get(key); err != nil {
 					return err

@@ -14,9 +14,9 @@ const (
 	// A call that has taken pingAfter gets its node pinged, and again each pingEvery.
 	pingAfter = 40 * time.Millisecond
 	pingEvery = 200 * time.Millisecond
-	// A call is given up when a ping has taken pingPatience, or itself callPatience.
-	pingPatience = 150 * time.Millisecond
-	callPatience = 3 * time.Second
+	// A call is given up when a ping has taken slowPingThreshold, or itself callTimeout.
+	slowPingThreshold = 150 * time.Millisecond
+	callTimeout       = 3 * time.Second
 
 	pingTimeout  = 5 * time.Second
 	watchedNodes = 4096
@@ -48,10 +48,10 @@ func (w *watchdog) call(ctx context.Context, addr string, stretch int, call func
 	ctx, giveUp := context.WithCancelCause(ctx)
 	defer giveUp(nil)
 	watching := time.AfterFunc(pingAfter, func() {
-		ctx, cancel := context.WithTimeout(ctx, callPatience*time.Duration(stretch))
+		ctx, cancel := context.WithTimeout(ctx, callTimeout*time.Duration(stretch))
 		defer cancel()
 		for ctx.Err() == nil {
-			if w.silent(ctx, addr, pingPatience*time.Duration(stretch)) {
+			if w.silent(ctx, addr, slowPingThreshold*time.Duration(stretch)) {
 				giveUp(wire.Errorf(wire.Unreachable, "cache node %s does not answer", addr))
 			}
 			_ = clock.Sleep(ctx, pingEvery) // the loop sees ctx end
@@ -68,7 +68,7 @@ func (w *watchdog) call(ctx context.Context, addr string, stretch int, call func
 	return err
 }
 
-func (w *watchdog) silent(ctx context.Context, addr string, patience time.Duration) bool {
+func (w *watchdog) silent(ctx context.Context, addr string, timeout time.Duration) bool {
 	w.mu.Lock()
 	node := w.node(addr)
 	ping := w.startPing(addr, node)
@@ -81,7 +81,7 @@ func (w *watchdog) silent(ctx context.Context, addr string, patience time.Durati
 		w.mu.Lock()
 		defer w.mu.Unlock()
 		return node.suspect
-	case <-time.After(patience):
+	case <-time.After(timeout):
 		return true
 	case <-ctx.Done():
 		return false

@@ -9,10 +9,10 @@ import (
 
 // The calls that an owner answers. Each goes to the shard of the first inode that it names.
 var (
-	Lookup   = wire.Method[LookupRequest, LookupReply]{ID: 200, Name: "lookup", Role: creds.ReadOnly, Prompt: true}
-	Stat     = wire.Method[InodeRequest, StatReply]{ID: 201, Name: "stat", Role: creds.ReadOnly, Prompt: true}
+	Lookup   = wire.Method[LookupRequest, LookupReply]{ID: 200, Name: "lookup", Role: creds.ReadOnly, Inline: true}
+	Stat     = wire.Method[InodeRequest, StatReply]{ID: 201, Name: "stat", Role: creds.ReadOnly, Inline: true}
 	List     = wire.Method[ListRequest, ListReply]{ID: 202, Name: "list", Role: creds.ReadOnly, Lane: wire.Bulk}
-	Chunks   = wire.Method[ChunksRequest, ChunksReply]{ID: 203, Name: "chunks", Role: creds.ReadOnly, Prompt: true}
+	Chunks   = wire.Method[ChunksRequest, ChunksReply]{ID: 203, Name: "chunks", Role: creds.ReadOnly, Inline: true}
 	Xattrs   = wire.Method[InodeRequest, XattrsReply]{ID: 204, Name: "xattrs", Role: creds.ReadOnly, Lane: wire.Bulk}
 	Read     = wire.Method[ReadRequest, ReadReply]{ID: 205, Name: "read", Role: creds.ReadOnly, Lane: wire.Bulk}
 	Keep     = wire.Method[KeepRequest, KeepReply]{ID: 206, Name: "keep", Role: creds.ReadOnly}
@@ -28,9 +28,9 @@ var (
 	ReadFresh = wire.Method[FreshRequest, FreshReply]{ID: 211, Name: "read-fresh", Role: creds.ReadOnly, Lane: wire.Bulk}
 
 	// Apply makes any change but a Write. The owner lets a read-only client set only shared locks.
-	Apply = wire.Method[Change, Reply]{ID: 209, Name: "change", Role: creds.ReadOnly, Prompt: true}
+	Apply = wire.Method[Change, Reply]{ID: 209, Name: "change", Role: creds.ReadOnly, Inline: true}
 	// ApplyWrite makes a Write. It waits while the journal is too full.
-	ApplyWrite = wire.Method[Change, Reply]{ID: 210, Name: "write", Role: creds.Client, Lane: wire.Bulk, Prompt: true, Queues: true}
+	ApplyWrite = wire.Method[Change, Reply]{ID: 210, Name: "write", Role: creds.Client, Lane: wire.Bulk, Inline: true, Queues: true}
 )
 
 // Subject returns the inode whose shard takes the change, or zero unless exactly one operation is set.

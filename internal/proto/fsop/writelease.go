@@ -16,7 +16,7 @@ const WriteLeaseTerm = clock.LeaseTerm
 // The calls of a write lease's holder.
 var (
 	// WriteBack makes a Write that has a Grant. It has a budget of its own, since other writes wait for it.
-	WriteBack = wire.Method[Change, Reply]{ID: 230, Name: "write-back", Role: creds.Client, Lane: wire.Bulk, Prompt: true, Queues: true}
+	WriteBack = wire.Method[Change, Reply]{ID: 230, Name: "write-back", Role: creds.Client, Lane: wire.Bulk, Inline: true, Queues: true}
 	// RenewWrites keeps a write lease. The owner delays the reply for half a second, unless it has news.
 	RenewWrites = wire.Method[RenewWritesRequest, RenewWritesReply]{ID: 231, Name: "renew-writes", Role: creds.Client}
 	// ReleaseWrites closes a write lease, if it is still open.

@@ -41,12 +41,12 @@ type GrantorOptions struct {
 	// MaxLeases bounds the leased keys, at about 90 bytes each. A key with several holders counts for as much as its
 	// holder set takes. Zero means about four million.
 	MaxLeases int
-	// Couriers, if set, returns a new list of the other nodes that may carry revocations. Peers calls them.
-	Couriers func() []string
-	Peers    *wire.Client
-	// CourierShare is the fewest holders for which a courier is called. Zero means the measured default.
-	CourierShare int
-	Log          *slog.Logger
+	// Forwarders, if set, returns a new list of the other nodes that may carry revocations. Peers calls them.
+	Forwarders func() []string
+	Peers      *wire.Client
+	// ForwarderShare is the fewest holders for which a forwarder is called. Zero means the measured default.
+	ForwarderShare int
+	Log            *slog.Logger
 }
 
 // Stats describes a Grantor.
@@ -54,7 +54,7 @@ type Stats struct {
 	Revocations uint64 // keys revoked, once for each holder, for changes and evictions alike
 	Evictions   uint64 // keys revoked to make room
 	Lapses      uint64 // terms ended by a missed revocation
-	Carried     uint64 // confirmations that came by way of a courier
+	Carried     uint64 // confirmations that came by way of a forwarder
 	Leases      int    // as MaxLeases counts them
 	Holders     int
 }
@@ -71,9 +71,9 @@ type Grantor struct {
 	close     context.CancelFunc
 	running   sync.WaitGroup
 
-	peers        *wire.Client
-	couriers     func() []string
-	courierShare int
+	peers          *wire.Client
+	forwarders     func() []string
+	forwarderShare int
 
 	places     [ident.MaxShards]place
 	lastNotice atomic.Uint64 // raised under the lock of the session that the notice is for
@@ -112,7 +112,7 @@ func NewGrantor(opts GrantorOptions) *Grantor {
 		maxLeases: int64(cmp.Or(opts.MaxLeases, defaultMaxLeases)),
 		sessions:  map[ident.Client]*session{},
 
-		peers: opts.Peers, couriers: opts.Couriers, courierShare: cmp.Or(opts.CourierShare, defaultCourierShare),
+		peers: opts.Peers, forwarders: opts.Forwarders, forwarderShare: cmp.Or(opts.ForwarderShare, defaultForwarderShare),
 	}
 	g.closed, g.close = context.WithCancel(context.Background())
 	pollMethod.Handle(opts.Server, g.servePoll)

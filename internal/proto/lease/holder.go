@@ -73,10 +73,10 @@ type Holder struct {
 	observing   map[fsop.Key]chan struct{} // closed when the latest call for it returns
 	// busyUntil is when all leases have run out, unless they are renewed. Until then no node's poll is given up, so
 	// that a shard can come to it without the holder being told.
-	busyUntil  clock.Instant
-	parcel     *parcel // being gathered, or nil
-	relay      string  // the node that takes this holder's parcels
-	relayUntil clock.Instant
+	busyUntil      clock.Instant
+	heartbeatBatch *heartbeatBatch // being gathered, or nil
+	relay          string          // the node that takes this holder's heartbeat batches
+	relayUntil     clock.Instant
 }
 
 // NewHolder starts nothing until the first grant.
@@ -219,7 +219,7 @@ func (h *Holder) revoke(keys []fsop.Key) {
 	h.void(keys)
 }
 
-// tellObserver passes a revocation on, after earlier ones of its keys. One that came by a courier may come again from
+// tellObserver passes a revocation on, after earlier ones of its keys. One that came by a forwarder may come again from
 // the owner, and the second call could find nothing left to do while the first is still doing it.
 func (h *Holder) tellObserver(r revocation) {
 	done := make(chan struct{})

@@ -17,6 +17,6 @@ var (
 	RuleQuietHandoff         = rule.Declare("a handoff waits for unconfirmed revocations")
 	RuleExportEndsRenewals   = rule.Declare("an owner that has handed off renews no client")
 	RuleCarryExpiries        = rule.Declare("a handoff carries lease expiries")
-	RuleCourierVouches       = rule.Declare("a courier vouches only for holders that have confirmed")
+	RuleForwarderVouches     = rule.Declare("a courier vouches only for holders that have confirmed")
 	RuleRepeatWaits          = rule.Declare("a repeated revocation waits for the first to end")
 )

@@ -216,7 +216,7 @@ func (l *link) send(req *renewRequest, relayed bool) (*renewReply, clock.Instant
 	return reply, sent, err
 }
 
-// nextGap returns the time to the next heartbeat: a third of the shortest lease that runs, or until the next parcel
+// nextGap returns the time to the next heartbeat: a third of the shortest lease that runs, or until the next heartbeat batch
 // if the holder has many nodes and the leases can wait. On waking from idleness, leases that have run out are resumed
 // at once.
 func (l *link) nextGap(waking bool) (gap time.Duration, relayed bool) {
@@ -232,7 +232,7 @@ func (l *link) nextGap(waking bool) (gap time.Duration, relayed bool) {
 		}
 	}
 	if len(h.links) >= relayFrom && shortest >= leastRelayedLease {
-		return parcelEvery - time.Duration((uint64(now)+uint64(h.ID)>>1)%uint64(parcelEvery)), true
+		return heartbeatBatchEvery - time.Duration((uint64(now)+uint64(h.ID)>>1)%uint64(heartbeatBatchEvery)), true
 	}
 	return max(shortest/3, minRenewGap), false
 }

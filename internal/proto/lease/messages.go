@@ -12,23 +12,23 @@ import (
 )
 
 //go:generate go tool msgp -io=false -tests=false -unexported
-//msgp:vartuple pollRequest pollReply revocation confirmation renewRequest renewReply move leaveRequest renewals renewed errand outcomes
+//msgp:vartuple pollRequest pollReply revocation confirmation renewRequest renewReply move leaveRequest renewals renewed revocationBatch outcomes
 //msgp:limit arrays:65536
 
 var (
 	pollMethod = wire.Method[pollRequest, pollReply]{ID: 300, Name: "lease-poll", Role: creds.ReadOnly, Lingers: true}
 	// confirmMethod takes a poll's confirmations, and returns at once.
-	confirmMethod = wire.Method[pollRequest, wire.Empty]{ID: 301, Name: "lease-confirm", Role: creds.ReadOnly, Prompt: true}
-	renewMethod   = wire.Method[renewRequest, renewReply]{ID: 302, Name: "lease-renew", Role: creds.ReadOnly, Prompt: true}
+	confirmMethod = wire.Method[pollRequest, wire.Empty]{ID: 301, Name: "lease-confirm", Role: creds.ReadOnly, Inline: true}
+	renewMethod   = wire.Method[renewRequest, renewReply]{ID: 302, Name: "lease-renew", Role: creds.ReadOnly, Inline: true}
 	leaveMethod   = wire.Method[leaveRequest, wire.Empty]{ID: 303, Name: "lease-leave", Role: creds.ReadOnly}
 	// restMethod says that a holder stops polling.
 	restMethod = wire.Method[leaveRequest, wire.Empty]{ID: 234, Name: "lease-rest", Role: creds.ReadOnly}
 	// relayMethod takes one holder's heartbeats for many nodes, and renewManyMethod many holders' for one.
 	relayMethod     = wire.Method[renewals, renewed]{ID: 304, Name: "lease-relay", Role: creds.ReadOnly}
 	renewManyMethod = wire.Method[renewals, renewed]{ID: 305, Name: "lease-renew-many", Role: creds.Node}
-	// carryMethod has a courier revoke keys, and reachMethod asks only which of the holders it can reach.
-	carryMethod = wire.Method[errand, outcomes]{ID: 306, Name: "lease-carry", Role: creds.Node}
-	reachMethod = wire.Method[errand, outcomes]{ID: 307, Name: "lease-reach", Role: creds.Node}
+	// carryMethod has a forwarder revoke keys, and reachMethod asks only which of the holders it can reach.
+	carryMethod = wire.Method[revocationBatch, outcomes]{ID: 306, Name: "lease-carry", Role: creds.Node}
+	reachMethod = wire.Method[revocationBatch, outcomes]{ID: 307, Name: "lease-reach", Role: creds.Node}
 )
 
 const (
@@ -99,8 +99,8 @@ type renewed struct {
 	Replies []*renewReply
 }
 
-// errand is a part of a recall.
-type errand struct {
+// revocationBatch is a part of a recall.
+type revocationBatch struct {
 	Holders []ident.Client
 	Lists   [][]fsop.Key
 	ListOf  []byte // for each holder, an index into Lists

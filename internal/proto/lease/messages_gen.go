@@ -62,163 +62,6 @@ func (z confirmation) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *errand) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Holders)))
-	for za0001 := range z.Holders {
-		o, err = z.Holders[za0001].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Holders", za0001)
-			return
-		}
-	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Lists)))
-	for za0002 := range z.Lists {
-		o = msgp.AppendArrayHeader(o, uint32(len(z.Lists[za0002])))
-		for za0003 := range z.Lists[za0002] {
-			o, err = z.Lists[za0002][za0003].MarshalMsg(o)
-			if err != nil {
-				err = msgp.WrapError(err, "Lists", za0002, za0003)
-				return
-			}
-		}
-	}
-	o = msgp.AppendBytes(o, z.ListOf)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *errand) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Holders")
-			return
-		}
-		if zb0002 > z2c18a699limitArrays {
-			err = msgp.ErrLimitExceeded
-			return
-		}
-		if cap(z.Holders) >= int(zb0002) {
-			z.Holders = (z.Holders)[:zb0002]
-		} else {
-			z.Holders = make([]ident.Client, zb0002)
-		}
-		for za0001 := range z.Holders {
-			bts, err = z.Holders[za0001].UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Holders", za0001)
-				return
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		var zb0003 uint32
-		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Lists")
-			return
-		}
-		if zb0003 > z2c18a699limitArrays {
-			err = msgp.ErrLimitExceeded
-			return
-		}
-		if cap(z.Lists) >= int(zb0003) {
-			z.Lists = (z.Lists)[:zb0003]
-		} else {
-			z.Lists = make([][]fsop.Key, zb0003)
-		}
-		for za0002 := range z.Lists {
-			var zb0004 uint32
-			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Lists", za0002)
-				return
-			}
-			if zb0004 > z2c18a699limitArrays {
-				err = msgp.ErrLimitExceeded
-				return
-			}
-			if cap(z.Lists[za0002]) >= int(zb0004) {
-				z.Lists[za0002] = (z.Lists[za0002])[:zb0004]
-			} else {
-				z.Lists[za0002] = make([]fsop.Key, zb0004)
-			}
-			for za0003 := range z.Lists[za0002] {
-				bts, err = z.Lists[za0002][za0003].UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Lists", za0002, za0003)
-					return
-				}
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		var zb0005 uint32
-		zb0005, bts, err = msgp.ReadBytesHeader(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "ListOf")
-			return
-		}
-		if zb0005 > z2c18a699limitArrays {
-			err = msgp.ErrLimitExceeded
-			return
-		}
-		if z.ListOf == nil || uint32(cap(z.ListOf)) < zb0005 {
-			z.ListOf = make([]byte, zb0005)
-		} else {
-			z.ListOf = z.ListOf[:zb0005]
-		}
-		if uint32(len(bts)) < zb0005 {
-			err = msgp.ErrShortBytes
-			return
-		}
-		copy(z.ListOf, bts[:zb0005])
-		bts = bts[zb0005:]
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *errand) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize
-	for za0001 := range z.Holders {
-		s += z.Holders[za0001].Msgsize()
-	}
-	s += msgp.ArrayHeaderSize
-	for za0002 := range z.Lists {
-		s += msgp.ArrayHeaderSize
-		for za0003 := range z.Lists[za0002] {
-			s += z.Lists[za0002][za0003].Msgsize()
-		}
-	}
-	s += msgp.BytesPrefixSize + len(z.ListOf)
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
 func (z grantorID) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	o = msgp.AppendUint64(o, uint64(z))
@@ -1245,5 +1088,162 @@ func (z *revocation) Msgsize() (s int) {
 	for za0001 := range z.Keys {
 		s += z.Keys[za0001].Msgsize()
 	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *revocationBatch) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Holders)))
+	for za0001 := range z.Holders {
+		o, err = z.Holders[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Holders", za0001)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Lists)))
+	for za0002 := range z.Lists {
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Lists[za0002])))
+		for za0003 := range z.Lists[za0002] {
+			o, err = z.Lists[za0002][za0003].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Lists", za0002, za0003)
+				return
+			}
+		}
+	}
+	o = msgp.AppendBytes(o, z.ListOf)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *revocationBatch) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Holders")
+			return
+		}
+		if zb0002 > z2c18a699limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Holders) >= int(zb0002) {
+			z.Holders = (z.Holders)[:zb0002]
+		} else {
+			z.Holders = make([]ident.Client, zb0002)
+		}
+		for za0001 := range z.Holders {
+			bts, err = z.Holders[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Holders", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Lists")
+			return
+		}
+		if zb0003 > z2c18a699limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Lists) >= int(zb0003) {
+			z.Lists = (z.Lists)[:zb0003]
+		} else {
+			z.Lists = make([][]fsop.Key, zb0003)
+		}
+		for za0002 := range z.Lists {
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Lists", za0002)
+				return
+			}
+			if zb0004 > z2c18a699limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Lists[za0002]) >= int(zb0004) {
+				z.Lists[za0002] = (z.Lists[za0002])[:zb0004]
+			} else {
+				z.Lists[za0002] = make([]fsop.Key, zb0004)
+			}
+			for za0003 := range z.Lists[za0002] {
+				bts, err = z.Lists[za0002][za0003].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Lists", za0002, za0003)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadBytesHeader(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ListOf")
+			return
+		}
+		if zb0005 > z2c18a699limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if z.ListOf == nil || uint32(cap(z.ListOf)) < zb0005 {
+			z.ListOf = make([]byte, zb0005)
+		} else {
+			z.ListOf = z.ListOf[:zb0005]
+		}
+		if uint32(len(bts)) < zb0005 {
+			err = msgp.ErrShortBytes
+			return
+		}
+		copy(z.ListOf, bts[:zb0005])
+		bts = bts[zb0005:]
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *revocationBatch) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize
+	for za0001 := range z.Holders {
+		s += z.Holders[za0001].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0002 := range z.Lists {
+		s += msgp.ArrayHeaderSize
+		for za0003 := range z.Lists[za0002] {
+			s += z.Lists[za0002][za0003].Msgsize()
+		}
+	}
+	s += msgp.BytesPrefixSize + len(z.ListOf)
 	return
 }

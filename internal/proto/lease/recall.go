@@ -52,7 +52,7 @@ type notice struct {
 	slot       slot
 	sent       clock.Instant
 	// The session's lock guards these. An open notice is among the session's, and its term has not ended.
-	// Polls pass over one that is away with a courier.
+	// Polls pass over one that is away with a forwarder.
 	open, away bool
 }
 
@@ -241,7 +241,7 @@ func (r *Recall) expire() {
 		g.log.Info("a client did not confirm a revocation in time", "client", n.session.holder, "shard", t.shard)
 		t.missed(n.slot, n.Keys...)
 		n.charge()
-		n.settle()
+		n.acknowledge()
 		t.lapse(n.session)
 	})
 	r.expireAt(next, last, now)
@@ -260,9 +260,9 @@ func (r *Recall) eachOpen(visit func(*notice)) {
 	}
 }
 
-// settle records that the holder has confirmed an open notice, or that its term has ended. The caller holds the
+// acknowledge records that the holder has confirmed an open notice, or that its term has ended. The caller holds the
 // session's lock.
-func (n *notice) settle() (last bool) {
+func (n *notice) acknowledge() (last bool) {
 	n.session.unlist(n)
 	n.open = false
 	return n.tally.unsettled.Add(-1) == 0
@@ -285,7 +285,7 @@ func (r *Recall) advance() {
 
 func (r *Recall) fail() {
 	r.err = wire.Errorf(wire.NotOwner, "shard %d has stopped giving leases here", r.table.shard)
-	r.eachOpen(func(n *notice) { n.settle() })
+	r.eachOpen(func(n *notice) { n.acknowledge() })
 	if r.stage == revoking {
 		close(r.revoked)
 	}

@@ -17,41 +17,41 @@ import (
 )
 
 // One heartbeat from each holder to each node would grow as their product. So a holder with many nodes sends all its
-// heartbeats to one of them in a parcel, and that relay sends each node those of all its holders together.
+// heartbeats to one of them in a heartbeat batch, and that relay sends each node those of all its holders together.
 //
 // A relay keeps no lease and decides nothing. The grantor answers as it would the holder, who counts from before the
-// parcel was sent, so a slow or dead relay costs only time. The holder then asks directly.
+// heartbeat batch was sent, so a slow or dead relay costs only time. The holder then asks directly.
 const (
-	relayFrom   = 4 // nodes
-	parcelEvery = 750 * time.Millisecond
-	// leastRelayedLease leaves time for the next parcel to go astray, and for a direct heartbeat after that.
+	relayFrom           = 4 // nodes
+	heartbeatBatchEvery = 750 * time.Millisecond
+	// leastRelayedLease leaves time for the next heartbeat batch to go astray, and for a direct heartbeat after that.
 	leastRelayedLease = 2 * time.Second
 
 	leastRelays, nodesPerRelay = 8, 4
 	// relayFor is how long a holder stays with one relay. Its first choice is among the few nodes that it used first.
 	relayFor = 5 * time.Second
 
-	parcelGathers  = 10 * time.Millisecond
-	batchGathers   = 100 * time.Millisecond
-	relayPatience  = 300 * time.Millisecond
-	parcelPatience = 450 * time.Millisecond
+	heartbeatBatchGathers = 10 * time.Millisecond
+	batchGathers          = 100 * time.Millisecond
+	relayTimeout          = 300 * time.Millisecond
+	heartbeatBatchTimeout = 450 * time.Millisecond
 )
 
-// parcel is heartbeats that travel together. Replies is set, or left nil, before done is closed.
-type parcel struct {
+// heartbeatBatch is heartbeats that travel together. Replies is set, or left nil, before done is closed.
+type heartbeatBatch struct {
 	renewals
 	renewed
 	done chan struct{}
 }
 
-func (p *parcel) add(req *renewRequest) (index int) {
+func (p *heartbeatBatch) add(req *renewRequest) (index int) {
 	p.Requests = append(p.Requests, *req)
 	return len(p.Requests) - 1
 }
 
-func (p *parcel) deliver(ctx context.Context, method wire.Method[renewals, renewed], client *wire.Client, addr string) (ok bool) {
+func (p *heartbeatBatch) deliver(ctx context.Context, method wire.Method[renewals, renewed], client *wire.Client, addr string) (ok bool) {
 	defer close(p.done)
-	ctx, cancel := context.WithTimeout(ctx, parcelPatience)
+	ctx, cancel := context.WithTimeout(ctx, heartbeatBatchTimeout)
 	defer cancel()
 	answer, _, err := method.Call(ctx, client, addr, &p.renewals)
 	if ok = err == nil && len(answer.Replies) == len(p.Requests); ok {
@@ -61,7 +61,7 @@ func (p *parcel) deliver(ctx context.Context, method wire.Method[renewals, renew
 }
 
 // reply returns the reply to one request, or nil if there is none yet.
-func (p *parcel) reply(index int) *renewReply {
+func (p *heartbeatBatch) reply(index int) *renewReply {
 	select {
 	case <-p.done:
 		if p.Replies != nil {
@@ -72,23 +72,23 @@ func (p *parcel) reply(index int) *renewReply {
 	return nil
 }
 
-// post sends a heartbeat through the holder's relay. The first of a parcel waits for the others, and sends it.
+// post sends a heartbeat through the holder's relay. The first of a heartbeat batch waits for the others, and sends it.
 func (h *Holder) post(addr string, req *renewRequest) *renewReply {
 	h.mu.Lock()
-	if h.parcel == nil {
-		h.parcel = &parcel{done: make(chan struct{})}
+	if h.heartbeatBatch == nil {
+		h.heartbeatBatch = &heartbeatBatch{done: make(chan struct{})}
 	}
-	p := h.parcel
+	p := h.heartbeatBatch
 	index := p.add(req)
 	p.Addrs = append(p.Addrs, addr)
 	h.mu.Unlock()
 	if index == 0 {
-		_ = clock.Sleep(h.life, parcelGathers) // the call sees the close
+		_ = clock.Sleep(h.life, heartbeatBatchGathers) // the call sees the close
 		h.mu.Lock()
 		if now := h.Clock.Now(); h.links[h.relay] == nil || now > h.relayUntil {
 			h.relay, h.relayUntil = h.drawRelay(addr, now), now.Add(relayFor)
 		}
-		h.parcel = nil
+		h.heartbeatBatch = nil
 		relay := h.relay
 		h.mu.Unlock()
 		if !p.deliver(h.life, relayMethod, h.Client, relay) {
@@ -123,13 +123,13 @@ type Relay struct {
 	stop    context.CancelFunc
 	running sync.WaitGroup
 
-	mu      sync.Mutex         // guards batches, and orders running.Go against Close
-	batches map[string]*parcel // being gathered, by node
+	mu      sync.Mutex                 // guards batches, and orders running.Go against Close
+	batches map[string]*heartbeatBatch // being gathered, by node
 }
 
 // NewRelay registers the handler that holders call. It relays only to addresses for which isNode is true.
 func NewRelay(server *wire.Server, peers *wire.Client, isNode func(addr string) bool) *Relay {
-	r := &Relay{peers: peers, isNode: isNode, batches: map[string]*parcel{}}
+	r := &Relay{peers: peers, isNode: isNode, batches: map[string]*heartbeatBatch{}}
 	r.life, r.stop = context.WithCancel(context.Background())
 	relayMethod.Handle(server, r.serve)
 	return r
@@ -147,7 +147,7 @@ func (r *Relay) serve(ctx context.Context, _ creds.Identity, many *renewals, _ [
 	if len(many.Addrs) != len(many.Requests) {
 		return nil, nil, wire.Errorf(wire.Invalid, "a parcel has %d heartbeats and %d addresses", len(many.Requests), len(many.Addrs))
 	}
-	batches, indexes := make([]*parcel, len(many.Addrs)), make([]int, len(many.Addrs))
+	batches, indexes := make([]*heartbeatBatch, len(many.Addrs)), make([]int, len(many.Addrs))
 	r.mu.Lock()
 	for i, addr := range many.Addrs {
 		if batches[i] = r.batchFor(addr); batches[i] != nil {
@@ -157,7 +157,7 @@ func (r *Relay) serve(ctx context.Context, _ creds.Identity, many *renewals, _ [
 	r.mu.Unlock()
 
 	calltrace.From(ctx).Excuse() // a batch gathers on purpose
-	ctx, cancel := context.WithTimeout(ctx, relayPatience)
+	ctx, cancel := context.WithTimeout(ctx, relayTimeout)
 	defer cancel()
 	answer := &renewed{Replies: make([]*renewReply, len(batches))}
 	for i, batch := range batches {
@@ -173,9 +173,9 @@ func (r *Relay) serve(ctx context.Context, _ creds.Identity, many *renewals, _ [
 }
 
 // batchFor returns the batch that is being gathered for a node, or nil if there can be none. The caller holds mu.
-func (r *Relay) batchFor(addr string) *parcel {
+func (r *Relay) batchFor(addr string) *heartbeatBatch {
 	if r.batches[addr] == nil && r.life.Err() == nil && r.isNode(addr) {
-		batch := &parcel{done: make(chan struct{})}
+		batch := &heartbeatBatch{done: make(chan struct{})}
 		r.batches[addr] = batch
 		r.running.Go(func() {
 			_ = clock.Sleep(r.life, batchGathers) // the call sees the close

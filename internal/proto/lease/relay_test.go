@@ -86,8 +86,8 @@ func TestRelayCallsOnlyNodes(t *testing.T) {
 	inWorld(t, func(w *world) {
 		w.widely(1)
 		outsider, client := w.node("elsewhere"), w.Client("c1", creds.ReadOnly)
-		parcel := &renewals{Requests: make([]renewRequest, 2), Addrs: []string{outsider.Addr, "n0:7000"}}
-		answer, _, err := relayMethod.Call(context.Background(), client, "n0:7000", parcel)
+		heartbeatBatch := &renewals{Requests: make([]renewRequest, 2), Addrs: []string{outsider.Addr, "n0:7000"}}
+		answer, _, err := relayMethod.Call(context.Background(), client, "n0:7000", heartbeatBatch)
 		if err != nil || answer.Replies[0] != nil || answer.Replies[1] == nil {
 			w.Errorf("got %+v, %v", answer, err)
 		}

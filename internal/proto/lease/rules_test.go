@@ -66,8 +66,8 @@ var schedules = map[*rule.Rule]func(w *world, o *owner, r *reader) (stale bool){
 		o.handOff(next).change(testKey(1))
 		return r.stale(testKey(1))
 	},
-	RuleCourierVouches: staleAfterCourierIsCutOff,
-	RuleRepeatWaits:    staleAfterRepeat,
+	RuleForwarderVouches: staleAfterForwarderIsCutOff,
+	RuleRepeatWaits:      staleAfterRepeat,
 	RuleCarryExpiries: func(w *world, o *owner, r *reader) bool {
 		r.fetch(o, testKey(1))
 		o.handOff(w.node("n1")).change(testKey(1))

@@ -195,7 +195,7 @@ func (s *session) confirm(n *notice) {
 	if n.open {
 		n.charge()
 	}
-	last := n.open && n.settle()
+	last := n.open && n.acknowledge()
 	s.mu.Unlock()
 	if last {
 		n.tally.over()

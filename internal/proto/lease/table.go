@@ -303,7 +303,7 @@ func (t *Table) end(s *session) {
 	for i := len(s.notices) - 1; i >= 0; i-- {
 		if n := s.notices[i]; n.table == t {
 			t.missed(n.slot, n.Keys...)
-			n.settle()
+			n.acknowledge()
 		}
 	}
 }

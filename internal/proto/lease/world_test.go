@@ -28,9 +28,9 @@ func testKey(n int) fsop.Key { return fsop.AttrKey(ident.NewIno(testShard, ident
 type world struct {
 	*testing.T
 	*wiretest.Cluster
-	maxLeases int
-	seeds     atomic.Uint64
-	couriers  []string
+	maxLeases  int
+	seeds      atomic.Uint64
+	forwarders []string
 
 	mu       sync.Mutex // plays the shard's lock
 	versions map[fsop.Key]int
@@ -52,7 +52,7 @@ func (w *world) node(name string) node {
 	n := w.Node(name)
 	g := NewGrantor(GrantorOptions{
 		Server: n.Server, Clock: clock.Virtual{}, Random: ident.SeededRandom(w.seeds.Add(1)), MaxLeases: w.maxLeases,
-		Peers: n.Peers, CourierShare: 1, Couriers: func() []string { return slices.Clone(w.couriers) },
+		Peers: n.Peers, ForwarderShare: 1, Forwarders: func() []string { return slices.Clone(w.forwarders) },
 	})
 	w.Cleanup(g.Close)
 	return node{n, g}

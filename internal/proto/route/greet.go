@@ -17,16 +17,16 @@ const (
 	helloTimeout    = 3 * time.Second
 )
 
-// GreetAsNode connects to each node that joins from now on, within a second, so that no handoff pauses for a handshake.
-func (r *Router) GreetAsNode() {
+// PreconnectAsNode connects to each node that joins from now on, within a second, so that no handoff pauses for a handshake.
+func (r *Router) PreconnectAsNode() {
 	r.greet(func() time.Duration { return time.Second }, func(addr string) {
 		r.client.Connect(r.ctx, addr, wire.Control, wire.Bulk, wire.Background)
 	})
 }
 
-// GreetAsClient connects to each node ahead of the first call to it, proves that large messages pass both ways, and then
+// PreconnectAsClient connects to each node ahead of the first call to it, proves that large messages pass both ways, and then
 // calls greeted. From now on the client also times the nodes, and goes through another node to any that it cannot reach.
-func (r *Router) GreetAsClient(greeted func(addr string)) {
+func (r *Router) PreconnectAsClient(greeted func(addr string)) {
 	r.client.OnFailure(r.noteFailure)
 	r.goroutines.Go(r.timeEchoes)
 	spread := func() time.Duration { return min(time.Duration(1+r.crowd.Load())*greetingGap, longestGreeting) }

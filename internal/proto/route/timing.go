@@ -27,7 +27,7 @@ const (
 	controls       = 2
 )
 
-var timedMethod = wire.Method[timing, wire.Empty]{ID: 104, Name: "timed-echo", Role: creds.ReadOnly, Borrows: true, Prompt: true}
+var timedMethod = wire.Method[timing, wire.Empty]{ID: 104, Name: "timed-echo", Role: creds.ReadOnly, Borrows: true, Inline: true}
 
 func (r *Router) timeEchoes() {
 	var last timing

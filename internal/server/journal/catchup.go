@@ -20,9 +20,9 @@ const (
 	// A segment of up to smallSegment is copied even to a volume that is full for large changes. Otherwise each would
 	// cost a drain two PUTs, just when the bucket is short of them.
 	smallSegment = 128 << 10
-	// catchUpPatience is how long a segment whose sources are silent keeps its turn.
-	catchUpPatience = 3 * time.Second
-	catchUpPause    = 200 * time.Millisecond
+	// catchUpTimeout is how long a segment whose sources are silent keeps its turn.
+	catchUpTimeout = 3 * time.Second
+	catchUpPause   = 200 * time.Millisecond
 )
 
 // catchUp has a replica fetch the records through a committed position from the others. This one mechanism serves a
@@ -95,7 +95,7 @@ func (s *Service) fetchMissing(r *replica) error {
 		}
 	}
 
-	ctx, cancel := context.WithTimeout(s.ctx, catchUpPatience)
+	ctx, cancel := context.WithTimeout(s.ctx, catchUpTimeout)
 	defer cancel()
 	got, err := s.fetchRemote(ctx, fetchRequest{Segment: r.id, First: queued.Last + 1, Last: wanted, Bytes: bytes}, nil)
 	if err != nil {

@@ -47,7 +47,7 @@ func (s *Service) mendAll() (done bool) {
 	for _, stream := range s.volume.Streams() {
 		id := config.SegmentID(stream)
 		for _, pos := range s.damaged(id) {
-			ctx, cancel := context.WithTimeout(s.ctx, catchUpPatience)
+			ctx, cancel := context.WithTimeout(s.ctx, catchUpTimeout)
 			got, err := s.fetchRemote(ctx, fetchRequest{Segment: id, First: pos, Last: pos, Bytes: 1}, errNotHere)
 			silent := ctx.Err() != nil
 			cancel()

@@ -11,8 +11,8 @@ import (
 )
 
 var (
-	appendMethod    = wire.Method[offerBatch, answerBatch]{ID: 500, Name: "journal.Append", Lane: wire.Bulk, Role: creds.Node, Borrows: true, Prompt: true}
-	heartbeatMethod = wire.Method[offerBatch, answerBatch]{ID: 501, Name: "journal.Heartbeat", Lane: wire.Control, Role: creds.Node, Prompt: true}
+	appendMethod    = wire.Method[offerBatch, answerBatch]{ID: 500, Name: "journal.Append", Lane: wire.Bulk, Role: creds.Node, Borrows: true, Inline: true}
+	heartbeatMethod = wire.Method[offerBatch, answerBatch]{ID: 501, Name: "journal.Heartbeat", Lane: wire.Control, Role: creds.Node, Inline: true}
 	sealMethod      = wire.Method[sealRequest, sealAnswer]{ID: 502, Name: "journal.Seal", Lane: wire.Control, Role: creds.Node}
 	fetchMethod     = wire.Method[fetchRequest, fetchAnswer]{ID: 503, Name: "journal.Fetch", Lane: wire.Background, Role: creds.Node}
 )

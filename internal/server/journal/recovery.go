@@ -12,8 +12,8 @@ import (
 
 // This file decides, without any I/O, where a log ends after its owner has gone.
 
-// testimony is one replica's answer to a seal.
-type testimony struct {
+// sealReport is one replica's answer to a seal.
+type sealReport struct {
 	sealAnswer
 	promiseEnds clock.Instant // on this node's clock
 }
@@ -73,7 +73,7 @@ func mustSeal(c *config.Config, id config.SegmentID) (segments []*config.Segment
 }
 
 // decide weighs the answers to the seals of the takeover that is to write segment id, and what the witness has said.
-func decide(c *config.Config, id config.SegmentID, answers map[replicaID]testimony, witnessed map[ident.Epoch]ident.Pos) finding {
+func decide(c *config.Config, id config.SegmentID, answers map[replicaID]sealReport, witnessed map[ident.Epoch]ident.Pos) finding {
 	f := finding{recovery: fromBase(&c.Shards[id.Shard])}
 	var notBefore clock.Instant
 	var waits []string
@@ -110,7 +110,7 @@ func decide(c *config.Config, id config.SegmentID, answers map[replicaID]testimo
 }
 
 // weighSeal returns a segment's answers and when its owner's lease is surely over, or says whose answer is missing.
-func weighSeal(c *config.Config, segment *config.Segment, answers map[replicaID]testimony) (heard []testimony, promiseEnds clock.Instant, missing string, sure assurance) {
+func weighSeal(c *config.Config, segment *config.Segment, answers map[replicaID]sealReport) (heard []sealReport, promiseEnds clock.Instant, missing string, sure assurance) {
 	var vouching, lost, short int
 	var whole bool
 	var vouchedPromise clock.Instant
@@ -156,7 +156,7 @@ func weighSeal(c *config.Config, segment *config.Segment, answers map[replicaID]
 
 // firstUnreadable returns the first record that is damaged on a volume, is not known to be committed, and is on no other
 // that has answered, or zero. That volume then counts as one that has come back without the rest of its records.
-func firstUnreadable(segment *config.Segment, on ident.Volume, answers map[replicaID]testimony) ident.Pos {
+func firstUnreadable(segment *config.Segment, on ident.Volume, answers map[replicaID]sealReport) ident.Pos {
 	var settled ident.Pos
 	for _, r := range segment.Replicas {
 		t := answers[replicaID{segment.Epoch, r.Volume}]
@@ -183,7 +183,7 @@ func holderName(c *config.Config, r config.Replica) string {
 
 // continuation says how to go on from a sealed segment, if it started. It is not intact if the answers prove that
 // something committed is on none of their volumes.
-func continuation(segment *config.Segment, heard []testimony) (next recovery, started, intact bool) {
+func continuation(segment *config.Segment, heard []sealReport) (next recovery, started, intact bool) {
 	var last, committed ident.Pos
 	for _, t := range heard {
 		last, committed = max(last, t.Last), max(committed, t.Committed)
@@ -206,14 +206,14 @@ func continuation(segment *config.Segment, heard []testimony) (next recovery, st
 		}
 	}
 	if latest == nil {
-		checkpointed := slices.ContainsFunc(heard, func(t testimony) bool { return t.Mark != nil && t.Mark.Number > 1 })
+		checkpointed := slices.ContainsFunc(heard, func(t sealReport) bool { return t.Mark != nil && t.Mark.Number > 1 })
 		return next, false, !segment.Started && !checkpointed
 	}
 
 	// An owner appends and checkpoints only after its start record has committed.
 	from := latest.From
 	if segment.Started || starts >= config.CommitZones || latest.Number > 1 || last > latest.At || !RuleCopyUncertainStart.Kept() {
-		from = max(latest.At, committed, inTwoZones(heard, func(t testimony) ident.Pos { return t.Last }))
+		from = max(latest.At, committed, inTwoZones(heard, func(t sealReport) ident.Pos { return t.Last }))
 	}
 	if !RuleCopyUncertainTail.Kept() {
 		from = last

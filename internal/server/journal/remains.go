@@ -114,7 +114,7 @@ func (r *Remains) Follow(epoch ident.Epoch) {
 	}
 }
 
-func (r *Remains) inspect(ctx context.Context, segment *config.Segment) (heard []testimony, _ error) {
+func (r *Remains) inspect(ctx context.Context, segment *config.Segment) (heard []sealReport, _ error) {
 	for _, replica := range segment.Replicas {
 		node := r.config.NodeByVolume(replica.Volume)
 		if node == nil {
@@ -125,7 +125,7 @@ func (r *Remains) inspect(ctx context.Context, segment *config.Segment) (heard [
 		if err != nil {
 			return nil, err
 		}
-		heard, r.holders[segment.Epoch] = append(heard, testimony{sealAnswer: *answer}), append(r.holders[segment.Epoch], node)
+		heard, r.holders[segment.Epoch] = append(heard, sealReport{sealAnswer: *answer}), append(r.holders[segment.Epoch], node)
 		r.Last = max(r.Last, answer.Last)
 	}
 	return heard, nil

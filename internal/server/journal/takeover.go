@@ -13,18 +13,18 @@ import (
 
 const (
 	// A seal is asked again after sealPause if it fails, and after sealTimeout if it is not answered. An answer waits for the
-	// replica's disk, as would that to the next request, so it is still taken until sealPatience.
-	sealPause    = 50 * time.Millisecond
-	sealTimeout  = 2 * time.Second
-	sealPatience = 15 * time.Second
+	// replica's disk, as would that to the next request, so it is still taken until sealReplyTimeout.
+	sealPause        = 50 * time.Millisecond
+	sealTimeout      = 2 * time.Second
+	sealReplyTimeout = 15 * time.Second
 	// ownersHandicap lets a segment's other replicas answer before its owner's. An owner that is cut off from them goes
 	// on renewing with its own, and a promise that has been heard must be waited out.
 	ownersHandicap = 100 * time.Millisecond
-	// copyPatience is how long a takeover waits for uncertain records whose only holder has gone since it was sealed.
+	// copyTimeout is how long a takeover waits for uncertain records whose only holder has gone since it was sealed.
 	// The next takeover will do without them.
-	copyPatience = 3 * time.Second
-	copyBytes    = 1 << 20
-	leasePoll    = 10 * time.Millisecond
+	copyTimeout = 3 * time.Second
+	copyBytes   = 1 << 20
+	leasePoll   = 10 * time.Millisecond
 )
 
 // Takeover begins the segment that the configuration declares for this node at epoch, without help from the last owner.
@@ -115,11 +115,11 @@ func (s *Service) awaitOwn(ctx context.Context, id config.SegmentID) (*view, err
 func (s *Service) sealEarlier(ctx context.Context, id config.SegmentID) (recovery, error) {
 	type sealed struct {
 		replicaID
-		testimony
+		sealReport
 	}
 	// Sealing goes on until ctx ends, so that the old owner hears of it from as many replicas as can be.
 	arrived := make(chan sealed)
-	asked, answers, void := map[replicaID]bool{}, map[replicaID]testimony{}, map[ident.Epoch]bool{}
+	asked, answers, void := map[replicaID]bool{}, map[replicaID]sealReport{}, map[ident.Epoch]bool{}
 	witnessed := map[ident.Epoch]ident.Pos{}
 	for {
 		v, err := s.awaitOwn(ctx, id)
@@ -168,7 +168,7 @@ func (s *Service) sealEarlier(ctx context.Context, id config.SegmentID) (recover
 		select {
 		case a := <-arrived:
 			if !void[a.epoch] || !RuleVoidIsFinal.Kept() { // the planner may drop it at any moment
-				answers[a.replicaID] = a.testimony
+				answers[a.replicaID] = a.sealReport
 			}
 		case <-v.replaced:
 		case <-ctx.Done():
@@ -189,10 +189,10 @@ func (s *Service) askWitness(ctx context.Context, id config.SegmentID, about *co
 }
 
 // sealReplica asks one replica until it answers or ctx ends.
-func (s *Service) sealReplica(ctx context.Context, shard ident.Shard, replica replicaID) (testimony, error) {
+func (s *Service) sealReplica(ctx context.Context, shard ident.Shard, replica replicaID) (sealReport, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	answered := make(chan testimony)
+	answered := make(chan sealReport)
 	for pause := sealPause; ; pause = min(2*pause, longPause) {
 		again := make(chan struct{})
 		s.spawn(func() {
@@ -211,24 +211,24 @@ func (s *Service) sealReplica(ctx context.Context, shard ident.Shard, replica re
 		case <-again:
 		case <-time.After(sealTimeout):
 		case <-ctx.Done():
-			return testimony{}, context.Cause(ctx)
+			return sealReport{}, context.Cause(ctx)
 		}
 	}
 }
 
-func (s *Service) askToSeal(ctx context.Context, shard ident.Shard, replica replicaID) (testimony, error) {
+func (s *Service) askToSeal(ctx context.Context, shard ident.Shard, replica replicaID) (sealReport, error) {
 	envelope, addr, err := s.address(replica.volume)
 	if err != nil {
-		return testimony{}, err
+		return sealReport{}, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, sealPatience)
+	ctx, cancel := context.WithTimeout(ctx, sealReplyTimeout)
 	defer cancel()
 	req := &sealRequest{Envelope: envelope, Segment: config.SegmentID{Shard: shard, Epoch: replica.epoch}}
 	answer, _, err := sealMethod.Call(ctx, s.options.Peers, addr, req)
 	if err != nil {
-		return testimony{}, err
+		return sealReport{}, err
 	}
-	return testimony{*answer, s.clock.Now().Add(time.Duration(answer.PromiseNanos))}, nil
+	return sealReport{*answer, s.clock.Now().Add(time.Duration(answer.PromiseNanos))}, nil
 }
 
 // recover carries out the part of a takeover that follows the seals.
@@ -255,7 +255,7 @@ func (l *Log) recover(ctx context.Context, plan recovery) error {
 func (l *Log) copyTail(ctx context.Context, plan recovery) error {
 	req := fetchRequest{Segment: config.SegmentID{Shard: l.id.Shard, Epoch: plan.source}, Last: plan.last, Bytes: copyBytes}
 	for req.First = plan.from + 1; req.First <= plan.last; req.First = l.Last() + 1 {
-		attempt, cancel := context.WithTimeout(ctx, copyPatience)
+		attempt, cancel := context.WithTimeout(ctx, copyTimeout)
 		records, err := l.fetchVital(attempt, req)
 		cancel()
 		if err != nil {

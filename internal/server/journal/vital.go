@@ -9,16 +9,16 @@ import (
 	"github.com/shoal-fs/shoal/internal/server/volume"
 )
 
-// missingPatience is how long a record must have been sought before it counts as gone. A copy may be on its way to a volume
+// missingTimeout is how long a record must have been sought before it counts as gone. A copy may be on its way to a volume
 // that this node's configuration does not name yet.
-const missingPatience = 10 * time.Second
+const missingTimeout = 10 * time.Second
 
 // fetchVital fetches records without which a takeover cannot serve. If no volume has a sound copy the next would fail too, so
 // it reports its own segment as spoilt, which lets a salvage in.
 func (l *Log) fetchVital(ctx context.Context, req fetchRequest) ([]volume.Record, error) {
 	s := l.service
 	for {
-		attempt, cancel := context.WithTimeout(ctx, missingPatience)
+		attempt, cancel := context.WithTimeout(ctx, missingTimeout)
 		records, err := s.fetch(attempt, req)
 		overdue := err != nil && attempt.Err() != nil && ctx.Err() == nil
 		cancel()

@@ -112,12 +112,12 @@ func (s *Service) becomeWhole(r *replica) {
 // compare seals another replica, and takes on all that it has. Any two that committed a record or gave a lease include
 // one of these two.
 func (s *Service) compare(r *replica, other replicaID) {
-	var t testimony
+	var t sealReport
 	for err := error(errNotHere); err != nil; {
 		if !s.stillOpen(r) {
 			return
 		}
-		ctx, cancel := context.WithTimeout(s.ctx, sealPatience)
+		ctx, cancel := context.WithTimeout(s.ctx, sealReplyTimeout)
 		t, err = s.sealReplica(ctx, r.id.Shard, other)
 		cancel()
 	}
@@ -142,8 +142,8 @@ func (s *Service) stillOpen(r *replica) bool {
 	return s.ctx.Err() == nil && s.replicas[r.id] == r && !r.segment.Closed
 }
 
-// takeOn reports whether the replica has queued the records and the mark of a testimony, and otherwise fetches them.
-func (s *Service) takeOn(r *replica, t testimony) bool {
+// takeOn reports whether the replica has queued the records and the mark of a seal report, and otherwise fetches them.
+func (s *Service) takeOn(r *replica, t sealReport) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.replicas[r.id] != r {

@@ -68,7 +68,7 @@ func (l *bucketLink) describe(report *planner.Report, now clock.Instant) {
 	} else {
 		report.WithoutBucket = l.overdue(now)
 	}
-	report.RegainedBucket = l.regainedAt != 0 && now.Sub(l.regainedAt) < planner.BucketPatience
+	report.RegainedBucket = l.regainedAt != 0 && now.Sub(l.regainedAt) < planner.BucketTimeout
 }
 
 // overdue returns for how long a read has gone unanswered, if that is too long. It takes many more seconds to fail.

@@ -90,12 +90,12 @@ type Member struct {
 	finish   func(outcome error)
 	outcome  error
 
-	behind    chan string        // the address of a peer that has a later epoch
-	refresh   chan chan struct{} // asks for a new report, and is closed once there is one
-	petitions chan *petition
-	planNow   chan struct{}
-	quitting  atomic.Int32 // calls of Quit
-	thrift    thrift
+	behind     chan string        // the address of a peer that has a later epoch
+	refresh    chan chan struct{} // asks for a new report, and is closed once there is one
+	proposals  chan *proposal
+	planNow    chan struct{}
+	quitting   atomic.Int32 // calls of Quit
+	epochPacer epochPacer
 
 	mu       sync.Mutex // guards all below
 	stored   config.Stored
@@ -130,7 +130,7 @@ func New(o Options) *Member {
 		finished:  make(chan struct{}),
 		behind:    make(chan string, 1),
 		refresh:   make(chan chan struct{}),
-		petitions: make(chan *petition, petitionsQueued),
+		proposals: make(chan *proposal, proposalsQueued),
 		planNow:   make(chan struct{}, 1),
 		replaced:  make(chan struct{}),
 		report:    planner.Report{Boot: o.Boot},

@@ -13,10 +13,10 @@ import (
 	"github.com/shoal-fs/shoal/internal/server/planner"
 )
 
-const petitionsQueued = 1024
+const proposalsQueued = 1024
 
-// petition is a request that waits for the next epoch.
-type petition struct {
+// proposal is a request that waits for the next epoch.
+type proposal struct {
 	request *planner.Request
 	// abandoned is closed once its maker has left, and may have asked for the opposite.
 	abandoned <-chan struct{}
@@ -27,11 +27,11 @@ type petition struct {
 func (m *Member) writeLoop() {
 	for {
 		select {
-		case first := <-m.petitions:
+		case first := <-m.proposals:
 			m.grant(m.batchWith(first))
 		case <-m.planNow:
-			if len(m.petitions) > 0 { // they go first, since one may call off what would be planned
-				m.grant(m.batchWith(<-m.petitions))
+			if len(m.proposals) > 0 { // they go first, since one may call off what would be planned
+				m.grant(m.batchWith(<-m.proposals))
 			}
 			m.plan()
 		case <-m.ctx.Done():
@@ -40,11 +40,11 @@ func (m *Member) writeLoop() {
 	}
 }
 
-// batchWith takes the petitions that wait behind the first. Only writeLoop calls it.
-func (m *Member) batchWith(first *petition) []*petition {
-	batch := []*petition{first}
-	for len(m.petitions) > 0 && len(batch) < petitionsQueued {
-		batch = append(batch, <-m.petitions)
+// batchWith takes the proposals that wait behind the first. Only writeLoop calls it.
+func (m *Member) batchWith(first *proposal) []*proposal {
+	batch := []*proposal{first}
+	for len(m.proposals) > 0 && len(batch) < proposalsQueued {
+		batch = append(batch, <-m.proposals)
 	}
 	return batch
 }
@@ -54,11 +54,11 @@ func (m *Member) plan() {
 	if !planning {
 		return
 	}
-	view.Sparing = m.thrift.sparing(m.o.Clock.Now(), m.o.Store.ThrottledPuts())
+	view.Sparing = m.epochPacer.sparing(m.o.Clock.Now(), m.o.Store.ThrottledPuts())
 	if next := planner.Plan(base.Config, view); next != nil {
 		defer m.awaitBucket()()
 		if err := m.commit(base, next); err == nil && !view.Sparing {
-			m.thrift.tidiedAt = m.o.Clock.Now()
+			m.epochPacer.tidiedAt = m.o.Clock.Now()
 		} else if err != nil && !errors.Is(err, config.ErrSuperseded) && m.ctx.Err() == nil {
 			m.o.Log.Warn("the planned epoch was not stored", "epoch", next.Epoch, "error", err)
 		}
@@ -66,7 +66,7 @@ func (m *Member) plan() {
 }
 
 // grant puts a batch of requests into one epoch.
-func (m *Member) grant(batch []*petition) {
+func (m *Member) grant(batch []*proposal) {
 	defer m.awaitBucket()()
 	base, _ := m.current()
 	draft := base.Draft()
@@ -176,9 +176,9 @@ func (m *Member) logChanges(before, after *config.Config) {
 
 // submit has this node write the request. It fails with a *wire.Error, config.ErrSuperseded or the end of ctx.
 func (m *Member) submit(ctx context.Context, request *planner.Request) error {
-	p := &petition{request: request, abandoned: ctx.Done(), verdict: make(chan error, 1)}
+	p := &proposal{request: request, abandoned: ctx.Done(), verdict: make(chan error, 1)}
 	select {
-	case m.petitions <- p:
+	case m.proposals <- p:
 	default:
 		return wire.Errorf(wire.Busy, "node %s has too many requests waiting for the bucket", m.o.Name)
 	}

@@ -34,8 +34,8 @@ import (
 	"github.com/shoal-fs/shoal/internal/server/watermark"
 )
 
-// glancePatience is how long a restart waits for the bucket before it says that it listens.
-const glancePatience = 2 * time.Second
+// glanceTimeout is how long a restart waits for the bucket before it says that it listens.
+const glanceTimeout = 2 * time.Second
 
 // HeapBallast is what a node's process allocates and never touches. It has the collector wait for at least as much
 // garbage, where a small heap would be collected after every few megabytes of payloads.
@@ -61,13 +61,13 @@ type Options struct {
 	Journal      volume.Disk // volume.Dir for a real folder
 	JournalBytes int64       // zero is volume.DefaultLimit
 	Cache        cache.LocalOptions
-	// MetadataBytes, RunBytes, MaxLeases, CourierShare and FlushAfter are as in tier.Options, lease.GrantorOptions
+	// MetadataBytes, RunBytes, MaxLeases, ForwarderShare and FlushAfter are as in tier.Options, lease.GrantorOptions
 	// and shard.Options.
-	MetadataBytes int64
-	RunBytes      int
-	MaxLeases     int
-	CourierShare  int
-	FlushAfter    time.Duration
+	MetadataBytes  int64
+	RunBytes       int
+	MaxLeases      int
+	ForwarderShare int
+	FlushAfter     time.Duration
 	// BacklogBytes, unless it is zero, bounds each of the things that pile up while the bucket or a peer is slow: metadata
 	// that awaits a checkpoint, packs, merges of runs, and chunks on their way to the caches.
 	BacklogBytes int64
@@ -179,7 +179,7 @@ func (n *Node) start(ctx context.Context, o Options) error {
 	}
 	if loaded.Config == nil {
 		// If the bucket answers, whoever waits for Listening hears of a refusal first.
-		glance, cancel := context.WithTimeout(ctx, glancePatience)
+		glance, cancel := context.WithTimeout(ctx, glanceTimeout)
 		loaded, err = load(glance, store, o, false)
 		if cancel(); err != nil && !errors.Is(err, config.ErrUnreachable) && !errors.Is(err, context.DeadlineExceeded) {
 			return err
@@ -305,12 +305,12 @@ func (n *Node) connectParts(o Options, boot ident.Boot) (peers *wire.Client, err
 	n.onClose(p.journal.Close)
 	p.router = route.NewRouter(route.Options{Client: peers, Random: o.Random, Log: o.Log})
 	p.router.Serve(p.server)
-	p.router.GreetAsNode()
+	p.router.PreconnectAsNode()
 	p.server.AllowTunnels(o.Network, p.router.Has)
 	n.onClose(p.router.Close)
 	p.grantor = lease.NewGrantor(lease.GrantorOptions{
 		Server: p.server, Clock: o.Clock, Random: o.Random, MaxLeases: o.MaxLeases, Log: o.Log,
-		Peers: peers, CourierShare: o.CourierShare, Couriers: func() []string { return p.router.Table().ActiveBut(n.addr) },
+		Peers: peers, ForwarderShare: o.ForwarderShare, Forwarders: func() []string { return p.router.Table().ActiveBut(n.addr) },
 	})
 	n.onClose(p.grantor.Close)
 	n.onClose(lease.NewRelay(p.server, peers, p.router.Has).Close)

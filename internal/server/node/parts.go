@@ -56,7 +56,7 @@ type parts struct {
 	served   meter // from the cache
 	worked   meter
 	measured clock.Instant
-	greeting wave
+	greeting burstDetector
 }
 
 // meter turns a count into a moving average of its rate.

@@ -19,7 +19,7 @@ func (n *Node) refuseOlderNodes(ctx context.Context, o Options, c *config.Config
 	}
 	client := wire.NewClient(wire.ClientOptions{Network: o.Network, Credential: o.Credential, Clock: o.Clock})
 	defer client.Close()
-	ctx, cancel := context.WithTimeout(ctx, glancePatience)
+	ctx, cancel := context.WithTimeout(ctx, glanceTimeout)
 	defer cancel()
 	calls, ctx := errgroup.WithContext(ctx)
 	for _, other := range c.Nodes {

@@ -91,7 +91,7 @@ func sealAsAnEarlierRelease(t *testing.T, b bucket.Bucket, c *config.Config) {
 	base := c.Shards[0].Base
 	store := must(tier.New(tier.Options{Bucket: b, Random: ident.SeededRandom(5)}).Open(t.Context(), 0, c.Epoch+1, base.Manifest))
 	defer store.Close()
-	check(t, tier.Warmly(t.Context(), func() error {
+	check(t, tier.RetryWhileCold(t.Context(), func() error {
 		summary, err := namespace.View{Map: store}.Summary()
 		if err == nil {
 			store.Put(summary.Entry())

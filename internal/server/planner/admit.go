@@ -9,14 +9,14 @@ import (
 // Joining, without shards or chunks, until they have died down, and half the clients have got through.
 const (
 	// clientsNotice is how long clients may take to hear of a node, and its reports to show that.
-	clientsNotice   = time.Second
-	clientsPatience = 15 * time.Second
+	clientsNotice  = time.Second
+	clientsTimeout = 15 * time.Second
 )
 
 // awaitsClients reports whether a node that is alive should stay Joining. One that a zone needs does not wait.
 func (p *plan) awaitsClients(n *node) bool {
 	age := p.age(n.Since)
-	return age < clientsPatience && p.zoneHas(n, (*node).open) &&
+	return age < clientsTimeout && p.zoneHas(n, (*node).open) &&
 		(n.report.Greeting || age < clientsNotice || 2*n.report.Clients.Hellos < p.clients())
 }
 

@@ -28,7 +28,7 @@ func (p *plan) balance() {
 	open := p.openNodes()
 	unheard := func(n *node) bool { return !n.alive() && !n.dead }
 	if len(open) < 2 || slices.ContainsFunc(open, func(n *node) bool { return !n.mayOwn() }) ||
-		slices.ContainsFunc(p.nodes, unheard) && !p.joinsOver(joinPatience) || !p.joinsOver(joinLull) {
+		slices.ContainsFunc(p.nodes, unheard) && !p.joinsOver(joinTimeout) || !p.joinsOver(joinLull) {
 		return
 	}
 	if !evenlyOwned(open) {

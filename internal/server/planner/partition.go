@@ -16,16 +16,16 @@ import (
 const (
 	// cutAfter is how long a link must be silent to cost a node its place. By then a node that is silent to all is dead.
 	cutAfter = 1800 * time.Millisecond
-	// shunnedPatience takes the place of handoffPatience when the old owner is shunned.
-	shunnedPatience = 2 * time.Second
+	// shunnedTimeout takes the place of handoffTimeout when the old owner is shunned.
+	shunnedTimeout = 2 * time.Second
 )
 
-// BucketPatience is how long the bucket must fail a node while it answers the planner, to cost the node its place. That is
+// BucketTimeout is how long the bucket must fail a node while it answers the planner, to cost the node its place. That is
 // longer than a node takes to notice that an outage is over.
-const BucketPatience = 10 * time.Second
+const BucketTimeout = 10 * time.Second
 
-// ownerPatience is how long the same takes to cost a node its shards. A handoff that was not needed does no harm.
-const ownerPatience = 4 * time.Second
+// ownerTimeout is how long the same takes to cost a node its shards. A handoff that was not needed does no harm.
+const ownerTimeout = 4 * time.Second
 
 // findCuts fills in each living node's cuts, by the word of either end.
 func (p *plan) findCuts() {
@@ -77,11 +77,11 @@ func (p *plan) shunCutOff() {
 		return count
 	}
 	// Links that fail together are found a little apart, so once one has cost a node its place, the rest count too.
-	for patience := cutAfter; ; {
+	for timeout := cutAfter; ; {
 		var worst *node
 		for _, n := range p.nodes {
 			count, longest := n.cutsToLiving()
-			if !n.alive() || n.onProbation() || count == 0 || longest < patience && n.State != config.Down ||
+			if !n.alive() || n.onProbation() || count == 0 || longest < timeout && n.State != config.Down ||
 				worst != nil && cmp.Or(cmp.Compare(blame(n), blame(worst)), cmp.Compare(n.Since, worst.Since)) < 0 {
 				continue
 			}
@@ -93,7 +93,7 @@ func (p *plan) shunCutOff() {
 			return
 		}
 		if worst.shunned, worst.dead = true, true; worst.State != config.Down {
-			patience = 0
+			timeout = 0
 		}
 	}
 }
@@ -109,8 +109,8 @@ func (p *plan) shunWithoutBucket(answered time.Duration) {
 	}
 	othersMayOwn := slices.ContainsFunc(p.nodes, (*node).mayOwn)
 	for _, n := range p.nodes {
-		n.estranged = othersMayOwn && n.withoutBucket() && min(n.report.WithoutBucket, answered) >= ownerPatience
-		if n.withoutBucket() && (n.CutOff || min(n.report.WithoutBucket, answered) >= BucketPatience) {
+		n.estranged = othersMayOwn && n.withoutBucket() && min(n.report.WithoutBucket, answered) >= ownerTimeout
+		if n.withoutBucket() && (n.CutOff || min(n.report.WithoutBucket, answered) >= BucketTimeout) {
 			n.shunned, n.dead = true, true
 		}
 	}

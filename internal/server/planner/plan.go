@@ -17,14 +17,14 @@ const (
 	// fullZones is how many zones a segment should be in.
 	fullZones = 3
 
-	// joinLull is how long after the last join the planner takes a wave of joiners to be over, and joinPatience is
+	// joinLull is how long after the last join the planner takes a wave of joiners to be over, and joinTimeout is
 	// the longest that it waits for one to be.
-	joinLull     = 1500 * time.Millisecond
-	joinPatience = 8 * time.Second
+	joinLull    = 1500 * time.Millisecond
+	joinTimeout = 8 * time.Second
 	// firstLull takes the place of joinLull before any shard is placed, when nobody is being served meanwhile.
 	firstLull = 750 * time.Millisecond
-	// thirdZonePatience is how long a first start waits for a third zone.
-	thirdZonePatience = 5 * time.Second
+	// thirdZoneTimeout is how long a first start waits for a third zone.
+	thirdZoneTimeout = 5 * time.Second
 	// cutOffLasts is how long the configuration must have stood for a node that was cut off to be called silent instead.
 	// One that is each in turn would make an epoch at every change.
 	cutOffLasts = 10 * time.Second
@@ -298,7 +298,7 @@ func zoneCount(nodes []*node, counts func(*node) bool) int {
 // joinsOver reports whether the wave of joiners, if any, seems to be over. Placing shards on the first of a wave
 // would only have them moved again for the rest.
 func (p *plan) joinsOver(lull time.Duration) bool {
-	newest, longestEmpty := joinPatience, time.Duration(0)
+	newest, longestEmpty := joinTimeout, time.Duration(0)
 	for _, n := range p.nodes {
 		if n.dead || n.Leaving || n.ailing() {
 			continue
@@ -309,7 +309,7 @@ func (p *plan) joinsOver(lull time.Duration) bool {
 			longestEmpty = max(longestEmpty, age)
 		}
 	}
-	return newest >= lull || longestEmpty >= joinPatience
+	return newest >= lull || longestEmpty >= joinTimeout
 }
 
 // removeNodes forgets the nodes that have drained, or have long been down, once no segment needs them.

@@ -11,14 +11,14 @@ import (
 
 const (
 
-	// handoffPatience ends a handoff that neither finishes nor fails.
-	handoffPatience = 30 * time.Second
-	// takeoverPatience gives another node a takeover that waits although all that it needs is alive.
-	takeoverPatience = 15 * time.Second
-	// retryPatience spaces out takeovers that keep failing, each of which leaves a segment behind.
-	retryPatience = 125 * time.Millisecond
-	// silencePatience is how long an owner may leave a segment out of its reports.
-	silencePatience = 5 * time.Second
+	// handoffTimeout ends a handoff that neither finishes nor fails.
+	handoffTimeout = 30 * time.Second
+	// takeoverTimeout gives another node a takeover that waits although all that it needs is alive.
+	takeoverTimeout = 15 * time.Second
+	// retryTimeout spaces out takeovers that keep failing, each of which leaves a segment behind.
+	retryTimeout = 125 * time.Millisecond
+	// silenceTimeout is how long an owner may leave a segment out of its reports.
+	silenceTimeout = 5 * time.Second
 )
 
 // urgentMoves is the most handoffs that a node takes part in at once for a drain, or to replace a replica.
@@ -59,7 +59,7 @@ func (p *plan) readyForFirstStart() bool {
 	if !p.joinsOver(firstLull) {
 		return false
 	}
-	return zoneCount(p.nodes, (*node).open) >= fullZones || p.joinsOver(thirdZonePatience)
+	return zoneCount(p.nodes, (*node).open) >= fullZones || p.joinsOver(thirdZoneTimeout)
 }
 
 // broken reports whether the newest segment, though its owner lives, cannot be served or handed on.
@@ -69,19 +69,19 @@ func (p *plan) broken(shard ident.Shard) bool {
 		return true
 	}
 	if p.abandoned(shard, newest) {
-		return p.age(newest.Epoch) >= p.backedOff(shard, retryPatience) || p.unstarted(shard) < 2
+		return p.age(newest.Epoch) >= p.backedOff(shard, retryTimeout) || p.unstarted(shard) < 2
 	}
 	previous := p.handingOff(shard)
 	if previous == nil {
 		return false
 	}
-	from, status, patience := p.byBoot[previous.Owner], p.status(shard, previous), handoffPatience
+	from, status, timeout := p.byBoot[previous.Owner], p.status(shard, previous), handoffTimeout
 	if to := p.byBoot[newest.Owner]; from != nil && from.shunned && from.reaches(to) || from.failing() || to.failing() {
-		patience = shunnedPatience
+		timeout = shunnedTimeout
 	} else if from.gone() {
 		return true
 	}
-	return status != nil && (status.Failed || status.Stalled) || !p.canCommit(previous) || p.age(newest.Epoch) >= patience
+	return status != nil && (status.Failed || status.Stalled) || !p.canCommit(previous) || p.age(newest.Epoch) >= timeout
 }
 
 // canCommit reports whether the segment's owner, which is not gone, has enough replicas.
@@ -101,7 +101,7 @@ func (p *plan) abandoned(shard ident.Shard, segment *config.Segment) bool {
 		return status.Failed
 	}
 	owner := p.byBoot[segment.Owner]
-	return owner.alive() && owner.report.Epoch >= segment.Epoch && p.age(segment.Epoch) >= silencePatience &&
+	return owner.alive() && owner.report.Epoch >= segment.Epoch && p.age(segment.Epoch) >= silenceTimeout &&
 		!slices.ContainsFunc(owner.report.Shards, func(s ShardStatus) bool { return s.Shard == shard && !s.Failed })
 }
 
@@ -128,12 +128,12 @@ func (p *plan) stuck(shard ident.Shard) bool {
 			latest = max(latest, n.Since)
 		}
 	}
-	return p.age(latest) >= p.backedOff(shard, takeoverPatience)
+	return p.age(latest) >= p.backedOff(shard, takeoverTimeout)
 }
 
 // backedOff doubles a patience for each attempt on the shard that has not started.
-func (p *plan) backedOff(shard ident.Shard, patience time.Duration) time.Duration {
-	return patience << min(p.unstarted(shard), 12)
+func (p *plan) backedOff(shard ident.Shard, timeout time.Duration) time.Duration {
+	return timeout << min(p.unstarted(shard), 12)
 }
 
 func (p *plan) unstarted(shard ident.Shard) (segments int) {

@@ -49,7 +49,7 @@ type Report struct {
 	// is for how long every such try has failed.
 	BucketFailures uint64
 	WithoutBucket  time.Duration
-	// RegainedBucket is set for BucketPatience after that has ended.
+	// RegainedBucket is set for BucketTimeout after that has ended.
 	RegainedBucket bool
 
 	Probes probe.Report

@@ -13,14 +13,14 @@ import (
 // grows with the size. So objects of rising sizes are sent, and each gets several times what the one before would explain.
 
 const (
-	// Each size is sizeStep times the one before, and gets patienceStep times as long as that took.
-	sizeStep     = 4
-	patienceStep = 4 * sizeStep
+	// Each size is sizeStep times the one before, and gets timeoutStep times as long as that took.
+	sizeStep    = 4
+	timeoutStep = 4 * sizeStep
 	// The first size is one byte, and the second at least leastSizedBytes.
 	leastSizedBytes = 1 << 10
-	leastPatience   = 3 * time.Second
-	// A link is too thin to be judged at a size that would need over mostPatience.
-	mostPatience = 2 * bucketTimeout
+	leastTimeout    = 3 * time.Second
+	// A link is too thin to be judged at a size that would need over mostTimeout.
+	mostTimeout = 2 * bucketTimeout
 )
 
 var errStalled = errors.New("no answer came")
@@ -28,16 +28,16 @@ var errStalled = errors.New("no answer came")
 // climb stores and reads back sizes up to the trial's. It narrows the trial to the first that fails, which a witness must
 // pass in half of the time. A thin link passes.
 func (p *Prober) climb(ctx context.Context, key string, trial *Trial) error {
-	patience := bucketTimeout
+	timeout := bucketTimeout
 	for _, size := range sizesUpTo(min(trial.Bytes, mostSizedBytes)) {
-		took, err := p.putAndGet(ctx, key, size, patience)
+		took, err := p.putAndGet(ctx, key, size, timeout)
 		if errors.Is(err, bucket.ErrSlow) {
 			return nil
 		} else if err != nil {
-			trial.Bytes, trial.Within = size, ToMillis(patience/2)
+			trial.Bytes, trial.Within = size, ToMillis(timeout/2)
 			return err
 		}
-		if patience = max(leastPatience, patienceStep*took); patience > mostPatience {
+		if timeout = max(leastTimeout, timeoutStep*took); timeout > mostTimeout {
 			return nil
 		}
 	}
@@ -52,13 +52,13 @@ func sizesUpTo(most int64) []int64 {
 }
 
 // putAndGet returns how long the slower of the two took.
-func (p *Prober) putAndGet(ctx context.Context, key string, size int64, patience time.Duration) (time.Duration, error) {
+func (p *Prober) putAndGet(ctx context.Context, key string, size int64, timeout time.Duration) (time.Duration, error) {
 	began := time.Now()
-	if err := p.put(ctx, key, size, patience); err != nil {
+	if err := p.put(ctx, key, size, timeout); err != nil {
 		return 0, err
 	}
 	stored := time.Now()
-	err := within(ctx, patience, func(ctx context.Context) error {
+	err := within(ctx, timeout, func(ctx context.Context) error {
 		_, _, err := p.o.Bucket.Get(ctx, key, bucket.Range{})
 		return err
 	})
@@ -66,12 +66,12 @@ func (p *Prober) putAndGet(ctx context.Context, key string, size int64, patience
 }
 
 // within adds errStalled to the failure of a request that has run out of time.
-func within(ctx context.Context, patience time.Duration, request func(context.Context) error) error {
-	ctx, cancel := context.WithTimeout(ctx, patience)
+func within(ctx context.Context, timeout time.Duration, request func(context.Context) error) error {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	err := request(ctx)
 	if err != nil && ctx.Err() != nil {
-		return fmt.Errorf("%w in %v: %w", errStalled, patience, err)
+		return fmt.Errorf("%w in %v: %w", errStalled, timeout, err)
 	}
 	return err
 }

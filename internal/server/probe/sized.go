@@ -56,7 +56,7 @@ func (p *Prober) investigate(ctx context.Context, refused, overdue int64, witnes
 	trial := &Trial{Bytes: refused}
 	err := p.failsAlone(ctx, trial, witness)
 	if err == nil {
-		trial = &Trial{Bytes: overdue, Within: ToMillis(leastPatience)}
+		trial = &Trial{Bytes: overdue, Within: ToMillis(leastTimeout)}
 		err = p.failsAlone(ctx, trial, witness)
 	}
 	p.noteSized(ctx, trial, err)
@@ -146,8 +146,8 @@ func (p *Prober) withOwnKey(ctx context.Context, use func(key string) error) err
 }
 
 // put stores an object of a size. A PUT whose condition fails would not do, since a store may answer that before the body has passed.
-func (p *Prober) put(ctx context.Context, key string, size int64, patience time.Duration) error {
-	return within(ctx, patience, func(ctx context.Context) error {
+func (p *Prober) put(ctx context.Context, key string, size int64, timeout time.Duration) error {
+	return within(ctx, timeout, func(ctx context.Context) error {
 		_, err := p.o.Bucket.Put(ctx, key, make([]byte, min(size, mostSizedBytes)), bucket.Condition{})
 		return err
 	})

@@ -26,8 +26,8 @@ const (
 	// auditPackMemory bounds the packs that they hold, and each reads up to packsPerAudit side by side.
 	auditPackMemory = 4 * packBytes
 	packsPerAudit   = 4
-	// auditPatience is how long every read of an object must fail before an audit names its files.
-	auditPatience = 30 * time.Second
+	// auditTimeout is how long every read of an object must fail before an audit names its files.
+	auditTimeout = 30 * time.Second
 )
 
 // auditee is an owner that is being audited.
@@ -68,14 +68,14 @@ func (h *Host) serveAudits() {
 // withSnapshot runs a long job on the state as it is now, while the shard goes on. It succeeds only if that state has
 // become visible and the shard is still served here, so that no object that it needs can have been deleted.
 func (o auditee) withSnapshot(ctx context.Context, job func(context.Context, *tier.Snapshot) error) error {
-	ctx, cancel := context.WithCancel(tier.AsFallible(ctx, auditPatience))
+	ctx, cancel := context.WithCancel(tier.AsFallible(ctx, auditTimeout))
 	defer cancel()
 	defer context.AfterFunc(o.ctx, cancel)()
 	defer o.keepObjects()()
 	o.mu.Lock()
 	if o.gone() {
 		o.mu.Unlock()
-		return o.refusal()
+		return o.notOwnerError()
 	}
 	snapshot, pending := o.store.Snapshot(), slices.Clone(o.pending.changes)
 	o.mu.Unlock()
@@ -89,7 +89,7 @@ func (o auditee) withSnapshot(ctx context.Context, job func(context.Context, *ti
 		}
 	}
 	if o.ctx.Err() != nil {
-		return o.refusal()
+		return o.notOwnerError()
 	}
 	return o.view(ctx, func(namespace.View) error { return err })
 }
@@ -130,7 +130,7 @@ func (o auditee) audit(ctx context.Context, req *audit.ShardRequest) (*audit.Sha
 				what += ", and has now been mended from the run's parity"
 			}
 			if d.Unsealed {
-				if err := o.inTurn(ctx, o.reseal); err != nil {
+				if err := o.withFlushLock(ctx, o.reseal); err != nil {
 					return err
 				}
 				what += ", and a new checkpoint has now been sealed"

@@ -35,7 +35,7 @@ type slot struct {
 
 func (h *Host) change(ctx context.Context, from creds.Identity, c *fsop.Change, payload []byte, reply func(*fsop.Reply, error)) {
 	req := &namespace.Request{Change: c, PayloadLength: len(payload)}
-	if err := vet(req, from, payload); err != nil {
+	if err := validateRequest(req, from, payload); err != nil {
 		reply(nil, err)
 		return
 	}
@@ -49,8 +49,8 @@ func (h *Host) change(ctx context.Context, from creds.Identity, c *fsop.Change, 
 	o.change(ctx, req, payload, reply)
 }
 
-// vet checks a request against its credential and its own claims, and squashes root.
-func vet(req *namespace.Request, from creds.Identity, payload []byte) error {
+// validateRequest checks a request against its credential and its own claims, and squashes root.
+func validateRequest(req *namespace.Request, from creds.Identity, payload []byte) error {
 	switch {
 	case req.Subject() == 0:
 		return wire.Errorf(wire.Invalid, "a change needs exactly one operation")
@@ -104,13 +104,13 @@ func (o *owner) try(ctx context.Context, req *namespace.Request, payload []byte,
 	}
 	defer room.giveBack()
 	mine := slot{req.Ticket.Client, req.Ticket.Slot}
-	if err := o.enter(ctx, mine, room); err != nil {
+	if err := o.acquireSlot(ctx, mine, room); err != nil {
 		return err
 	}
 	m := makerOf(req)
 	answer, unsettled, err := o.carryOut(ctx, req, m, payload, room)
 	if err != nil {
-		o.leave(mine)
+		o.releaseSlot(mine)
 		return err
 	}
 	// No lease shows that a maker or a writer has the file open.
@@ -118,7 +118,7 @@ func (o *owner) try(ctx context.Context, req *namespace.Request, payload []byte,
 		o.leases.NoteOpen(req.Ticket.Client, []ident.Ino{made})
 	}
 	finish := func(err error) {
-		o.leave(mine)
+		o.releaseSlot(mine)
 		reply(&fsop.Reply{Result: answer.Result, Renewal: m.renewal}, cmp.Or(err, answer.Err()))
 	}
 	if unsettled != nil {
@@ -143,10 +143,10 @@ func (o *owner) inquire(ctx context.Context, req *fsop.Inquiry) (*fsop.InquiryRe
 		req.Ticket.Retry = true
 	}
 	mine := slot{req.Ticket.Client, req.Ticket.Slot}
-	if err := o.enter(ctx, mine, e.credit); err != nil {
+	if err := o.acquireSlot(ctx, mine, e.credit); err != nil {
 		return nil, err
 	}
-	defer o.leave(mine)
+	defer o.releaseSlot(mine)
 	var answer namespace.Answer
 	var answered bool
 	e.build = func(t *namespace.Txn) (err error) {
@@ -190,7 +190,7 @@ func (o *owner) attempt(ctx context.Context, req *namespace.Request, m *maker, p
 			e.resizes = holding{req.Ticket.Client, req.Subject()}
 		}
 		e.build = func(t *namespace.Txn) (err error) {
-			o.hear(req)
+			o.noteFirstRenewal(req)
 			if outcome, err = t.Change(req); err == nil && outcome.Errno == 0 && (req.Since != 0 || len(o.transactions.reserved) > 0) {
 				err = o.reserveNames(namesOf(req.Change), req.Since)
 			}
@@ -205,7 +205,7 @@ func (o *owner) attempt(ctx context.Context, req *namespace.Request, m *maker, p
 		}
 		err := o.apply(ctx, e)
 		if unknown, ok := errors.AsType[*namespace.UnknownError](err); ok {
-			err = o.learn(ctx, req, unknown.Question)
+			err = o.queryShard(ctx, req, unknown.Question)
 			if wire.Is(err, wire.Posix) {
 				answer, err := o.refuse(ctx, req, err)
 				return answer, nil, err
@@ -236,8 +236,8 @@ func (o *owner) refuse(ctx context.Context, req *namespace.Request, cause error)
 	return answer, err
 }
 
-// enter waits until no other try is at work on the slot, so that a retry finds the first try's answer settled.
-func (o *owner) enter(ctx context.Context, s slot, room *credit) error {
+// acquireSlot waits until no other try is at work on the slot, so that a retry finds the first try's answer settled.
+func (o *owner) acquireSlot(ctx context.Context, s slot, room *credit) error {
 	for {
 		o.mu.Lock()
 		if o.host.quiesced.Load() {
@@ -260,8 +260,8 @@ func (o *owner) enter(ctx context.Context, s slot, room *credit) error {
 	}
 }
 
-// leave frees the slot, unless the owner has ended: the try may then have left a record that is not committed.
-func (o *owner) leave(s slot) {
+// releaseSlot frees the slot, unless the owner has ended: the try may then have left a record that is not committed.
+func (o *owner) releaseSlot(s slot) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if o.ctx.Err() != nil {

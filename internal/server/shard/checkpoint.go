@@ -32,7 +32,7 @@ func (o *owner) checkpoint(ctx context.Context) error {
 		if o.gone() {
 			o.mu.Unlock()
 			loaded.Release()
-			return o.refusal()
+			return o.notOwnerError()
 		}
 		oldest, err := namespace.View{Map: o.store}.OldestPatch()
 		if err == nil {
@@ -48,7 +48,7 @@ func (o *owner) checkpoint(ctx context.Context) error {
 			frozen, pending, emptied = o.store.Freeze(), slices.Clone(o.pending.changes), len(o.emptied)
 			frozen.Digest, frozen.Note = digest, o.markAt(o.last).Note(o.cacheID())
 		}
-		if again, err := o.unlockAndClear(ctx, &loaded, err); !again && err != nil {
+		if again, err := o.unlockAndWait(ctx, &loaded, err); !again && err != nil {
 			return err
 		}
 	}
@@ -100,7 +100,7 @@ func (o *owner) keepObjects() (release func()) {
 func (o *owner) deleteUnneeded() {
 	for more := true; more; {
 		var batch []chunk.Object
-		o.persist("delete objects", func() error { // each try takes the newest too, in case the store holds on to an old one
+		o.retryUntilDone("delete objects", func() error { // each try takes the newest too, in case the store holds on to an old one
 			o.mu.Lock()
 			batch = slices.Clone(o.tiering.unneeded)
 			o.mu.Unlock()
@@ -123,8 +123,8 @@ func (o *owner) deleteUnneeded() {
 func (o *owner) sweepOnce() {
 	every := o.collectEvery()
 	for pause := o.within(4 * every); clock.Sleep(o.ctx, pause) == nil && !o.stopped.Load(); pause = every + o.within(every) {
-		err := o.sweep(tier.AsChore(o.ctx))
-		if o.complain("look for stray objects", err); err == nil {
+		err := o.sweep(tier.WithBackgroundPriority(o.ctx))
+		if o.logFailure("look for stray objects", err); err == nil {
 			return
 		}
 	}

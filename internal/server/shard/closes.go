@@ -35,15 +35,15 @@ func (w *closeWatch) signal() {
 func (o *owner) watching(ctx context.Context, client ident.Client, limit time.Duration, step func(*closeWatch) (done bool)) error {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	w := o.keeping.watches[client]
+	w := o.liveness.watches[client]
 	if w == nil {
 		w = &closeWatch{changed: make(chan struct{})}
-		o.keeping.watches[client] = w
+		o.liveness.watches[client] = w
 	}
 	w.users++
 	defer func() {
 		if w.users--; w.users == 0 {
-			delete(o.keeping.watches, client)
+			delete(o.liveness.watches, client)
 		}
 	}()
 	for timeout := time.After(limit); !step(w); {
@@ -88,8 +88,8 @@ func (o *owner) awaitCloses(ctx context.Context, h holding) error {
 				}
 			}
 			if mine == 0 {
-				o.keeping.checks++
-				mine = o.keeping.checks
+				o.liveness.checks++
+				mine = o.liveness.checks
 			}
 			if w.asked < mine {
 				w.asked = mine

@@ -39,7 +39,7 @@ type transactions struct {
 	reserved map[fsop.Key]reservation // names, in either part
 }
 
-func (o *owner) learn(ctx context.Context, req *namespace.Request, q namespace.Question) error {
+func (o *owner) queryShard(ctx context.Context, req *namespace.Request, q namespace.Question) error {
 	fact, err := ask(ctx, o.host, tellMethod, q.Ino.Shard(), &q)
 	if err != nil {
 		return err
@@ -98,7 +98,7 @@ func (o *owner) coordinate(ctx context.Context, req *namespace.Request, m *maker
 	}
 	// What gave way is now waited for with nothing held. The next try meets whatever else a rehearsal finds.
 	if errors.Is(err, errGaveWay) {
-		own.rehearsal = true
+		own.dryRun = true
 		_ = o.apply(ctx, own)
 	}
 	for _, shard := range gaveWay {
@@ -148,7 +148,7 @@ func (o *owner) collectVotes(ctx context.Context, req *namespace.Request, plan *
 func (o *owner) announce(decision *namespace.Decision) {
 	o.transactions.announcing++
 	o.spawn(func() {
-		o.persist("announce a transaction", func() error {
+		o.retryUntilDone("announce a transaction", func() error {
 			var group errgroup.Group
 			for _, vote := range decision.Votes {
 				group.Go(func() error {
@@ -167,18 +167,18 @@ func (o *owner) announce(decision *namespace.Decision) {
 	})
 }
 
-// persist repeats a job until it succeeds or the owner is done.
-func (o *owner) persist(what string, job func() error) {
+// retryUntilDone repeats a job until it succeeds or the owner is done.
+func (o *owner) retryUntilDone(what string, job func() error) {
 	for err := job(); err != nil && !o.stopped.Load(); err = job() {
-		o.complain(what, err)
+		o.logFailure(what, err)
 		if clock.Sleep(o.ctx, troublePause) != nil {
 			return
 		}
 	}
 }
 
-// complain logs a failure of background work, unless the shard is merely leaving.
-func (o *owner) complain(what string, err error) {
+// logFailure logs a failure of background work, unless the shard is merely leaving.
+func (o *owner) logFailure(what string, err error) {
 	if err != nil && o.ctx.Err() == nil && !wire.Is(err, wire.NotOwner) && !errors.Is(err, context.Canceled) {
 		o.logger.Warn("cannot "+what, "error", err)
 	}

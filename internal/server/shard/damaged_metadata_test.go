@@ -90,8 +90,8 @@ func TestALostBlockOfOneShardsMetadataStopsNoOtherShard(t *testing.T) {
 					_, err := w.Bucket.Put(w.ctx, key, run, bucket.Condition{})
 					w.must(err)
 				})
-				write := func(shot ident.Ino, i int, patience time.Duration) error {
-					ctx, cancel := context.WithTimeout(w.ctx, patience)
+				write := func(shot ident.Ino, i int, timeout time.Duration) error {
+					ctx, cancel := context.WithTimeout(w.ctx, timeout)
 					defer cancel()
 					return writeFrameWithin(ctx, c, shot, fmt.Sprint(i))
 				}

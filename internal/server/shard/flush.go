@@ -170,7 +170,7 @@ func (o *owner) flushAcknowledged(ctx context.Context) error {
 			return err
 		}
 	}
-	return o.inTurn(ctx, o.flushAll)
+	return o.withFlushLock(ctx, o.flushAll)
 }
 
 // flushAll returns once all that is visible now is in the bucket, under a checkpoint. The caller has the turn.

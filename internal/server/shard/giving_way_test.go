@@ -61,8 +61,8 @@ func TestASmallNodesOverlaysKeepWithinItsMemoryWithoutTheBucket(t *testing.T) {
 		folders := w.folderPerShard(c, shards)
 		w.CutBucket(simcluster.AllNodes)
 		made := 0
-		tag := func(patience time.Duration) error {
-			ctx, cancel := context.WithTimeout(w.ctx, patience)
+		tag := func(timeout time.Duration) error {
+			ctx, cancel := context.WithTimeout(w.ctx, timeout)
 			defer cancel()
 			made++
 			file, err := c.Create(ctx, root, fsop.Create{Dir: folders[made%shards], Name: fmt.Sprint(made), Mode: syscall.S_IFREG | 0o644, Small: true})

@@ -28,15 +28,15 @@ func (o *owner) homeFor(c *fsop.Change) ident.Shard {
 		return o.id
 	}
 	h, kind := o.host, c.Create.Mode&syscall.S_IFMT
-	if kind == syscall.S_IFDIR || kind == syscall.S_IFREG && !c.Create.Small && h.births.crowded(c, h.Clock.Now()) {
+	if kind == syscall.S_IFDIR || kind == syscall.S_IFREG && !c.Create.Small && h.createLimiter.crowded(c, h.Clock.Now()) {
 		return ident.Shard(h.Random.IntN(len(h.config.Load().Shards)))
 	}
 	return o.id
 }
 
-// births meters the files that may grow large, in the directories of one node. A directory that loses its place to
+// createLimiter meters the files that may grow large, in the directories of one node. A directory that loses its place to
 // another starts afresh.
-type births struct {
+type createLimiter struct {
 	mu   sync.Mutex
 	dirs [watchedDirs]struct {
 		ino         ident.Ino
@@ -49,7 +49,7 @@ type births struct {
 // crowded counts a new file, and reports whether it is over its directory's allowance. Those that are count too, so a
 // lasting burst leaves its directory's shard no more than any other. One client that writes one file after another is no
 // burst: it would gain nothing from more shards.
-func (b *births) crowded(c *fsop.Change, now clock.Instant) bool {
+func (b *createLimiter) crowded(c *fsop.Change, now clock.Instant) bool {
 	const allowance = keptAtOnce * keptEvery
 	b.mu.Lock()
 	defer b.mu.Unlock()

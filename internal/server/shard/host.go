@@ -29,8 +29,8 @@ import (
 	"github.com/shoal-fs/shoal/internal/server/tier"
 )
 
-// arrivalPatience is how long a request waits for a shard that is about to be served here.
-const arrivalPatience = time.Second
+// arrivalTimeout is how long a request waits for a shard that is about to be served here.
+const arrivalTimeout = time.Second
 
 // errSuperseded ends an owner whose segment is no longer the one that may serve.
 var errSuperseded = errors.New("a later segment has been declared")
@@ -70,28 +70,28 @@ type Host struct {
 	config     atomic.Pointer[config.Config]
 	quiesced   atomic.Bool
 	// namesInDoubt is as in config.Config. Nothing is purged meanwhile.
-	namesInDoubt atomic.Bool
-	folders      folderCounts
-	overlayBytes atomic.Int64 // of all its owners
-	fenceReads   fenceReads
-	totalOps     atomic.Uint64
-	births       births
-	prefetches   prefetches
-	invited      invitations
-	serving      [ident.MaxShards]atomic.Pointer[owner]
+	namesInDoubt  atomic.Bool
+	folders       folderCounts
+	overlayBytes  atomic.Int64 // of all its owners
+	fenceReads    fenceReads
+	totalOps      atomic.Uint64
+	createLimiter createLimiter
+	prefetches    prefetches
+	invited       invitations
+	serving       [ident.MaxShards]atomic.Pointer[owner]
 
 	stalledWrites atomic.Int64
 
 	mu sync.Mutex
-	// seats has, for each shard, the newest segment that this node has been given, while that one may serve.
-	seats map[ident.Shard]*seat
+	// assignments has, for each shard, the newest segment that this node has been given, while that one may serve.
+	assignments map[ident.Shard]*assignment
 	// claimedIn keeps a segment from being taken up twice.
 	claimedIn [ident.MaxShards]ident.Epoch
 	pauses    config.Pauses
 }
 
-// seat is this node's claim to one segment of a shard, from its declaration until it is superseded.
-type seat struct {
+// assignment is this node's claim to one segment of a shard, from its declaration until it is superseded.
+type assignment struct {
 	epoch  ident.Epoch
 	cancel context.CancelCauseFunc
 	// settled is closed once the owner serves or has given up; owner and err are set before.
@@ -107,7 +107,7 @@ type seat struct {
 // NewHost registers the owner's handlers. Shards arrive with Configure.
 func NewHost(options Options) *Host {
 	options.PackBytes = min(max(cmp.Or(options.PackBytes, packMemory), packBytes+chunk.Size), packMemory)
-	h := &Host{Options: options, packMemory: semaphore.NewWeighted(options.PackBytes), seats: map[ident.Shard]*seat{}}
+	h := &Host{Options: options, packMemory: semaphore.NewWeighted(options.PackBytes), assignments: map[ident.Shard]*assignment{}}
 	h.copying = semaphore.NewWeighted(copiesAtOnce)
 	h.pace = newPace()
 	if h.FlushAfter == 0 {
@@ -146,14 +146,14 @@ func (h *Host) Configure(cfg *config.Config) {
 				o.cancel(errSuperseded)
 			}
 		}
-		if s := h.seats[id]; s != nil && !mayServe(segments, s.epoch) {
+		if s := h.assignments[id]; s != nil && !mayServe(segments, s.epoch) {
 			s.cancel(errSuperseded)
-			delete(h.seats, id)
+			delete(h.assignments, id)
 		}
 		last := len(segments) - 1
 		if last >= 0 && segments[last].Owner == h.Self && !segments[last].Closed &&
-			(h.seats[id] == nil || h.seats[id].epoch < segments[last].Epoch) {
-			h.seats[id] = h.claim(cfg, id)
+			(h.assignments[id] == nil || h.assignments[id].epoch < segments[last].Epoch) {
+			h.assignments[id] = h.claim(cfg, id)
 		}
 	}
 }
@@ -168,11 +168,11 @@ func mayServe(segments []config.Segment, epoch ident.Epoch) bool {
 }
 
 // claim starts to take up the shard's newest segment.
-func (h *Host) claim(cfg *config.Config, id ident.Shard) *seat {
+func (h *Host) claim(cfg *config.Config, id ident.Shard) *assignment {
 	segments := cfg.Shards[id].Segments
 	segment := segments[len(segments)-1]
 	o := h.newOwner(id, segment.Epoch)
-	s := &seat{epoch: segment.Epoch, cancel: o.cancel, settled: make(chan struct{})}
+	s := &assignment{epoch: segment.Epoch, cancel: o.cancel, settled: make(chan struct{})}
 	again := segment.Epoch <= h.claimedIn[id]
 	h.claimedIn[id] = max(h.claimedIn[id], segment.Epoch)
 	h.goroutines.Go(func() {
@@ -180,7 +180,7 @@ func (h *Host) claim(cfg *config.Config, id ident.Shard) *seat {
 		case again:
 			s.err = errSuperseded
 		case segment.Handoff && len(segments) > 1:
-			s.err = o.receive(s, cfg, segments[len(segments)-2])
+			s.err = o.transferIn(s, cfg, segments[len(segments)-2])
 		default:
 			s.err = o.takeOver(s)
 		}
@@ -193,7 +193,7 @@ func (h *Host) claim(cfg *config.Config, id ident.Shard) *seat {
 				former.cancel(errSuperseded)
 			}
 			o.configure(h.config.Load())
-			if o.arrival.yielded != nil {
+			if o.incoming.yielded != nil {
 				o.notePause()
 			}
 		} else {
@@ -220,7 +220,7 @@ func (h *Host) owner(ctx context.Context, id ident.Shard) (*owner, error) {
 		return o, nil
 	}
 	h.mu.Lock()
-	s := h.seats[id]
+	s := h.assignments[id]
 	h.mu.Unlock()
 	if s == nil || o != nil && o.epoch == s.epoch {
 		return nil, h.elsewhere(id, o)
@@ -234,7 +234,7 @@ func (h *Host) owner(ctx context.Context, id ident.Shard) (*owner, error) {
 		if s.owner != nil {
 			return s.owner, nil
 		}
-	case <-time.After(arrivalPatience):
+	case <-time.After(arrivalTimeout):
 	case <-ctx.Done():
 	}
 	return nil, notOwner(id, "")
@@ -243,7 +243,7 @@ func (h *Host) owner(ctx context.Context, id ident.Shard) (*owner, error) {
 // elsewhere is the refusal of a shard that has left, with the best guess at where it is.
 func (h *Host) elsewhere(id ident.Shard, former *owner) error {
 	if former != nil {
-		return former.refusal()
+		return former.notOwnerError()
 	}
 	cfg := h.config.Load()
 	if cfg == nil {
@@ -276,10 +276,10 @@ func (h *Host) owners() (owners []*owner) {
 	return owners
 }
 
-func (h *Host) claimed() map[ident.Shard]*seat {
+func (h *Host) claimed() map[ident.Shard]*assignment {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	return maps.Clone(h.seats)
+	return maps.Clone(h.assignments)
 }
 
 // Close stops every owner at once, as a crash would.

@@ -94,7 +94,7 @@ func (q lockQueues) drop(ino ident.Ino, gone func(*lockWaiter) bool) {
 func (o *owner) queueForLock(ctx context.Context, ino ident.Ino, lock fsop.Lock) (_ *lockWaiter, leave func()) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	q, now := o.keeping.queues, o.host.Clock.Now()
+	q, now := o.liveness.queues, o.host.Clock.Now()
 	i := slices.IndexFunc(q[ino], func(w *lockWaiter) bool { return w.isOf(lock) && w.wants(lock) && w.hasPlace(now) })
 	if i < 0 {
 		i, q[ino] = len(q[ino]), append(q[ino], &lockWaiter{lock: lock, left: make(chan struct{})})

@@ -12,7 +12,7 @@ import (
 
 //go:generate go tool msgp -io=false -tests=false -unexported
 //msgp:vartuple prepareRequest prepareReply unreserveRequest finishRequest outcomeRequest outcomeReply
-//msgp:vartuple handoffRequest previewReply copyReply runRequest yieldReply recordAge prefetchRequest prefetchBudget coldRead
+//msgp:vartuple handoffRequest previewReply copyReply runRequest transferReply recordAge prefetchRequest prefetchBudget coldRead
 //msgp:limit arrays:16384
 
 type prepareRequest struct {
@@ -79,8 +79,8 @@ type runRequest struct {
 	Offset, Length int64
 }
 
-// yieldReply has as its payload the exported store, of StoreBytes, and then the exported leases.
-type yieldReply struct {
+// transferReply has as its payload the exported store, of StoreBytes, and then the exported leases.
+type transferReply struct {
 	Tail       journal.Tail
 	StoreBytes int
 	// ServedFor is how long after the request the last pause began. AbandonedPause is the longest of any before it.

@@ -1110,68 +1110,7 @@ func (z *runRequest) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *unreserveRequest) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
-	o, err = z.Name.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Name")
-		return
-	}
-	o, err = z.Since.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Since")
-		return
-	}
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *unreserveRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		bts, err = z.Name.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Name")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		bts, err = z.Since.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Since")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *unreserveRequest) Msgsize() (s int) {
-	s = 1 + z.Name.Msgsize() + z.Since.Msgsize()
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *yieldReply) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *transferReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 6
 	o = append(o, 0x96)
@@ -1199,7 +1138,7 @@ func (z *yieldReply) MarshalMsg(b []byte) (o []byte, err error) {
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
-func (z *yieldReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
+func (z *transferReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	var zb0001 uint32
 	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
@@ -1311,10 +1250,71 @@ func (z *yieldReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *yieldReply) Msgsize() (s int) {
+func (z *transferReply) Msgsize() (s int) {
 	s = 1 + z.Tail.Msgsize() + msgp.IntSize + msgp.DurationSize + msgp.DurationSize + msgp.BoolSize + msgp.ArrayHeaderSize
 	for za0001 := range z.Ages {
 		s += 1 + z.Ages[za0001].Pos.Msgsize() + msgp.DurationSize
 	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *unreserveRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.Name.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Name")
+		return
+	}
+	o, err = z.Since.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Since")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *unreserveRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Name.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Name")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Since.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Since")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *unreserveRequest) Msgsize() (s int) {
+	s = 1 + z.Name.Msgsize() + z.Since.Msgsize()
 	return
 }

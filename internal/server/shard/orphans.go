@@ -36,7 +36,7 @@ func (o *owner) keepOpen(ctx context.Context, client ident.Client, open []ident.
 		if err != nil && brief.Err() != nil && ctx.Err() == nil {
 			o.mu.Lock()
 			defer o.mu.Unlock()
-			o.keeping.marked = o.host.Clock.Now().Add(fsop.KeepOpenFor / 2) // by when the client has asked again
+			o.liveness.marked = o.host.Clock.Now().Add(fsop.KeepOpenFor / 2) // by when the client has asked again
 			return wire.Errorf(wire.Busy, "shard %d cannot record open files yet", o.id)
 		} else if err != nil {
 			return err
@@ -55,9 +55,9 @@ const anyClient = ident.Client(math.MaxUint64)
 // untold returns the next keeping.untold. The caller holds o.mu.
 func (o *owner) untold() map[ident.Client]ident.Pos {
 	informed := o.host.Grantor.Informed()
-	untold := o.leases.Untold(o.keeping.inherited, o.last)
+	untold := o.leases.Untold(o.liveness.inherited, o.last)
 	if !informed {
-		untold[anyClient] = o.keeping.inherited
+		untold[anyClient] = o.liveness.inherited
 	}
 	return untold
 }
@@ -86,12 +86,12 @@ func (u users) Silent(client ident.Client) bool {
 func (o *owner) purge() error {
 	var through ident.Pos
 	var now clock.Instant
-	err := o.apply(o.ctx, &edit{appended: func() { o.keeping.marked = now }, build: func(t *namespace.Txn) (err error) {
-		if now = o.host.Clock.Now(); now < o.keeping.marked {
+	err := o.apply(o.ctx, &edit{appended: func() { o.liveness.marked = now }, build: func(t *namespace.Txn) (err error) {
+		if now = o.host.Clock.Now(); now < o.liveness.marked {
 			return nil
 		}
-		// The bound is for a pause of this process that tidyLoop has yet to notice.
-		through, err = t.Listened(min(now.Sub(max(o.keeping.since, o.keeping.marked)), 2*purgeEvery))
+		// The bound is for a pause of this process that expiryLoop has yet to notice.
+		through, err = t.Listened(min(now.Sub(max(o.liveness.since, o.liveness.marked)), 2*purgeEvery))
 		return err
 	}})
 	if err != nil || through == 0 {
@@ -118,7 +118,7 @@ func (o *owner) purgeThrough(through ident.Pos) (damage error) {
 			} else if err := names.vet(t.View, through, &aside); err != nil {
 				return err
 			}
-			more, err = t.PurgeExcept(through, users{o.leases, o.host.Grantor, o.keeping.untold}, &aside)
+			more, err = t.PurgeExcept(through, users{o.leases, o.host.Grantor, o.liveness.untold}, &aside)
 			return err
 		})
 		if errors.Is(err, errNamesUnstored) {

@@ -35,9 +35,9 @@ type owner struct {
 	goroutines sync.WaitGroup
 
 	// Set before the owner serves.
-	log     *journal.Log
-	leases  *lease.Table
-	arrival arrival
+	log      *journal.Log
+	leases   *lease.Table
+	incoming incomingHandoff
 
 	tiering tiering
 	gaps    gaps
@@ -65,14 +65,14 @@ type owner struct {
 	answering map[slot]chan struct{}
 
 	transactions transactions
-	keeping      keeping
+	liveness     clientLiveness
 	history      history
 	began        watermark.Mark // before this owner's first change
 	// emptied lists objects that the state no longer needs, but the last checkpoint may.
 	emptied []chunk.Object
 	// oldestPatch is at or before the first record that is still to be flushed, while there is one.
 	oldestPatch ident.Pos
-	departure   departure
+	outgoing    outgoingHandoff
 	copied      copiedAhead
 }
 
@@ -87,17 +87,17 @@ func (h *Host) newOwner(id ident.Shard, epoch ident.Epoch) *owner {
 			reserved: map[fsop.Key]reservation{},
 			intents:  map[namespace.TxID]chan struct{}{}, running: map[namespace.TxID]chan struct{}{},
 		},
-		keeping:   newKeeping(),
-		tiering:   tiering{turn: make(chan struct{}, 1), nudge: make(chan struct{}, 1)},
-		history:   history{longest: max(keepAnswersFor, h.FlushAfter+spareFor)},
-		departure: departure{turn: make(chan struct{}, 1)},
+		liveness: newClientLiveness(),
+		tiering:  tiering{flushLock: make(chan struct{}, 1), nudge: make(chan struct{}, 1)},
+		history:  history{longest: max(keepAnswersFor, h.FlushAfter+spareFor)},
+		outgoing: outgoingHandoff{handoffLock: make(chan struct{}, 1)},
 	}
 	o.ctx, o.cancel = context.WithCancelCause(h.ctx)
 	return o
 }
 
 // takeOver rebuilds the state from the last checkpoint and the log, once no earlier owner can serve.
-func (o *owner) takeOver(s *seat) (err error) {
+func (o *owner) takeOver(s *assignment) (err error) {
 	if o.log, err = o.host.Journal.Takeover(o.ctx, o.id, o.epoch); err != nil {
 		return fmt.Errorf("taking over the log: %w", err)
 	}
@@ -121,9 +121,9 @@ func (o *owner) takeOver(s *seat) (err error) {
 	return err
 }
 
-// readToStart repeats a read of the bucket until it succeeds. Meanwhile the seat counts as failed, so that other nodes get
+// readToStart repeats a read of the bucket until it succeeds. Meanwhile the assignment counts as failed, so that other nodes get
 // a try, but the planner waits ever longer between those.
-func (o *owner) readToStart(s *seat, what string, read func() error) error {
+func (o *owner) readToStart(s *assignment, what string, read func() error) error {
 	for {
 		err := read()
 		if err == nil {
@@ -152,7 +152,7 @@ func (o *owner) set(key string, value []byte) {
 }
 
 // start sets the owner going, once it has its log, state and leases.
-func (o *owner) start(s *seat) error {
+func (o *owner) start(s *assignment) error {
 	var r resumption
 	err := o.readToStart(s, "reading the state", func() (err error) {
 		r, err = resume(o.ctx, o.store)
@@ -166,7 +166,7 @@ func (o *owner) start(s *seat) error {
 	o.summary, o.oldestPatch, o.last = r.summary, r.oldestPatch, o.log.Last()
 	o.history.note(now, o.last)
 	o.began = o.watermark()
-	o.keeping.since, o.keeping.inherited = now, o.last
+	o.liveness.since, o.liveness.inherited = now, o.last
 	o.noteOverlay()
 	isNew := o.lacksRoot()
 	for i := range r.intents {
@@ -175,7 +175,7 @@ func (o *owner) start(s *seat) error {
 	for i := range r.decisions {
 		o.announce(&r.decisions[i])
 	}
-	o.spawn(o.tidyLoop)
+	o.spawn(o.expiryLoop)
 	o.spawn(o.tierLoop)
 	o.spawn(o.sweepOnce)
 	o.mu.Unlock()
@@ -231,15 +231,15 @@ func (o *owner) close() {
 		o.log.Close()
 	}
 	o.goroutines.Wait()
-	o.tiering.turn <- struct{}{} // for good
+	o.tiering.flushLock <- struct{}{} // for good
 	if o.store != nil {
 		o.store.Close()
 	}
 	o.setOverlayBytes(0)
 }
 
-// refusal is the error for a request that this owner cannot finish.
-func (o *owner) refusal() error {
+// notOwnerError is the error for a request that this owner cannot finish.
+func (o *owner) notOwnerError() error {
 	if addr := o.successor.Load(); addr != nil {
 		return notOwner(o.id, *addr)
 	}
@@ -263,6 +263,6 @@ func (o *owner) await(ctx context.Context, event <-chan struct{}) error {
 	case <-ctx.Done():
 		return context.Cause(ctx)
 	case <-o.ctx.Done():
-		return o.refusal()
+		return o.notOwnerError()
 	}
 }

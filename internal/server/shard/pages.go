@@ -149,7 +149,7 @@ func (o *owner) leaseOwners(ctx context.Context, req *fsop.InodeRequest) (*fsop.
 func (o *owner) checkNotRun(ctx context.Context, req *fsop.InodeRequest) (*wire.Empty, error) {
 	switch runs, err := o.leases.RollCall(ctx, fsop.RunKey(req.Ino), req.Holder); {
 	case err != nil || !o.mayReply():
-		return nil, o.refusal()
+		return nil, o.notOwnerError()
 	case runs:
 		return nil, syscall.ETXTBSY
 	}
@@ -178,7 +178,7 @@ func (o *owner) announceSize(c *change) *lease.Recall {
 
 func (o *owner) awaitAnnounced(announced *lease.Recall) error {
 	if errors.Join(announced.Wait(o.ctx), announced.Close()) != nil {
-		return o.refusal()
+		return o.notOwnerError()
 	}
 	return nil
 }

@@ -13,8 +13,8 @@ import (
 	"github.com/shoal-fs/shoal/internal/server/namespace"
 )
 
-// intentPatience is how long a participant waits to be told an outcome before it asks.
-const intentPatience = 100 * time.Millisecond
+// intentTimeout is how long a participant waits to be told an outcome before it asks.
+const intentTimeout = 100 * time.Millisecond
 
 // claimFor covers the pause before a transaction's next try, and its messages between zones.
 const claimFor = maxRacePause + 200*time.Millisecond
@@ -26,7 +26,7 @@ func (o *owner) holds() namespace.Holds {
 	return o.transactions.holds
 }
 
-func (o *owner) tell(ctx context.Context, q *namespace.Question) (*namespace.Fact, error) {
+func (o *owner) handleQuery(ctx context.Context, q *namespace.Question) (*namespace.Fact, error) {
 	fact := &namespace.Fact{}
 	return fact, o.update(ctx, func(t *namespace.Txn) (err error) {
 		*fact, err = t.Tell(*q)
@@ -38,7 +38,7 @@ func (o *owner) prepare(ctx context.Context, req *prepareRequest) (*prepareReply
 	var intent namespace.Intent
 	err := o.apply(ctx, &edit{
 		impatient: true,
-		rehearsal: req.Rehearse,
+		dryRun:    req.Rehearse,
 		build: func(t *namespace.Txn) (err error) {
 			var fresh bool
 			o.unclaim(req.Steps)
@@ -93,8 +93,8 @@ func (o *owner) hold(intent *namespace.Intent) {
 		select {
 		case <-resolved:
 		case <-o.ctx.Done():
-		case <-time.After(intentPatience):
-			o.persist("resolve a transaction", func() error {
+		case <-time.After(intentTimeout):
+			o.retryUntilDone("resolve a transaction", func() error {
 				outcome, err := ask(o.ctx, o.host, outcomeMethod, tx.Coordinator, &outcomeRequest{Tx: tx, Participant: o.id})
 				if err == nil {
 					_, err = o.finish(o.ctx, &finishRequest{Tx: tx, Prepared: outcome.Prepared})

@@ -7,17 +7,17 @@ import (
 	"github.com/shoal-fs/shoal/internal/proto/config"
 )
 
-// arrival times a handoff at the new owner. The two machines' clocks cannot be compared, so the pause is counted from
+// incomingHandoff times a handoff at the new owner. The two machines' clocks cannot be compared, so the pause is counted from
 // the request to yield, less the time that the old owner says it went on serving. It is too long by one message's trip.
-type arrival struct {
+type incomingHandoff struct {
 	began, asked clock.Instant
-	yielded      *yieldReply
+	yielded      *transferReply
 	bytes        int
 }
 
 // notePause counts and logs the handoff that has just brought the shard here.
 func (o *owner) notePause() {
-	h, a := o.host, o.arrival
+	h, a := o.host, o.incoming
 	now := h.Clock.Now()
 	pause := max(now.Sub(a.asked)-a.yielded.ServedFor, a.yielded.AbandonedPause)
 	h.mu.Lock()

@@ -15,7 +15,7 @@ import (
 const (
 	// copiesAtOnce keeps the copies to one node from queueing in front of the shards that are paused.
 	copiesAtOnce = 4
-	copyPatience = 2 * time.Second
+	copyTimeout  = 2 * time.Second
 )
 
 // smallExport is the most state that is worth sending inside the pause. More is copied ahead.
@@ -35,9 +35,9 @@ func (h *Host) sendCopy(ctx context.Context, _ creds.Identity, req *handoffReque
 	if err != nil {
 		return nil, nil, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, copyPatience)
+	ctx, cancel := context.WithTimeout(ctx, copyTimeout)
 	defer cancel()
-	release, err := o.seizeTurn(ctx)
+	release, err := o.preemptFlush(ctx)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -45,7 +45,7 @@ func (h *Host) sendCopy(ctx context.Context, _ creds.Identity, req *handoffReque
 	o.mu.Lock()
 	if o.gone() {
 		o.mu.Unlock()
-		return nil, nil, o.refusal()
+		return nil, nil, o.notOwnerError()
 	}
 	o.copied = copiedAhead{serial: o.copied.serial + 1, changes: map[string][]byte{}}
 	reply, snapshot := &copyReply{Serial: o.copied.serial}, o.store.Snapshot()
@@ -56,7 +56,7 @@ func (h *Host) sendCopy(ctx context.Context, _ creds.Identity, req *handoffReque
 // fetchCopy gets the state while the old owner still serves, and notes that in req.
 func (o *owner) fetchCopy(addr string, req *handoffRequest) error {
 	h := o.host
-	ctx, cancel := context.WithTimeout(o.ctx, copyPatience)
+	ctx, cancel := context.WithTimeout(o.ctx, copyTimeout)
 	defer cancel()
 	if err := h.copying.Acquire(ctx, 1); err != nil {
 		return err

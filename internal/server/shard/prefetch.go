@@ -81,8 +81,8 @@ func (h *Host) servePrefetches() {
 	handle(h, coldReadMethod, func(r *coldRead) ident.Shard { return r.Folder.Shard() }, (*owner).noteColdRead)
 }
 
-// ahead runs a job in the background, unless the node has too many. Its error is of no consequence.
-func (o *owner) ahead(job func(context.Context) error) {
+// spawnPrefetch runs a job in the background, unless the node has too many. Its error is of no consequence.
+func (o *owner) spawnPrefetch(job func(context.Context) error) {
 	running := &o.host.prefetches.running
 	o.mu.Lock()
 	defer o.mu.Unlock()
@@ -121,7 +121,7 @@ func (o *owner) noteListing(req *fsop.ListRequest, page []fsop.DirEntry) {
 			scattered = append(scattered, e.Entry)
 		}
 	}
-	o.ahead(func(ctx context.Context) error {
+	o.spawnPrefetch(func(ctx context.Context) error {
 		var sharing sync.WaitGroup
 		o.share(ctx, &sharing, scattered, prefetchBudget{Inodes: len(scattered)})
 		sharing.Wait()
@@ -131,7 +131,7 @@ func (o *owner) noteListing(req *fsop.ListRequest, page []fsop.DirEntry) {
 
 // noteColdFile is told of a small file that no cache has.
 func (o *owner) noteColdFile(file ident.Ino) {
-	o.ahead(func(ctx context.Context) error {
+	o.spawnPrefetch(func(ctx context.Context) error {
 		report := &coldRead{Via: file, Above: toldAbove}
 		err := o.view(ctx, func(v namespace.View) (err error) {
 			report.Folder, err = v.Folder(file)
@@ -155,7 +155,7 @@ func (o *owner) noteColdRead(_ context.Context, r *coldRead) (*wire.Empty, error
 		o.prefetchFolder(r.Folder, prefetchBudget{Inodes: prefetchInodes, Bytes: prefetchBytes})
 	}
 	if r.Above > 0 && r.Folder != ident.Root {
-		o.ahead(func(ctx context.Context) error {
+		o.spawnPrefetch(func(ctx context.Context) error {
 			var folder fsop.Attr
 			err := o.view(ctx, func(v namespace.View) (err error) {
 				folder, err = v.Attr(r.Folder)
@@ -175,7 +175,7 @@ func (o *owner) prefetch(_ context.Context, r *prefetchRequest) (*wire.Empty, er
 		o.prefetchFolder(folder, r.Budget)
 	}
 	if len(r.Files) > 0 {
-		o.ahead(func(ctx context.Context) error {
+		o.spawnPrefetch(func(ctx context.Context) error {
 			small, err := o.loadFiles(ctx, r.Files)
 			if r.Budget.Bytes > 0 {
 				o.host.Cache.Prefetch(ctx, o.id, small)
@@ -188,7 +188,7 @@ func (o *owner) prefetch(_ context.Context, r *prefetchRequest) (*wire.Empty, er
 
 // prefetchFolder spends a budget on a folder's own entries, and shares what is left among its subfolders.
 func (o *owner) prefetchFolder(folder ident.Ino, budget prefetchBudget) {
-	o.ahead(func(ctx context.Context) error {
+	o.spawnPrefetch(func(ctx context.Context) error {
 		local, others, err := o.entriesAhead(ctx, folder, budget)
 		if err != nil {
 			return err

@@ -19,8 +19,8 @@ import (
 
 const (
 	// A checkpoint that is asked for waits so long for others who want one, or for a flush that makes one anyway.
-	storeNamesAfter    = purgeEvery
-	storeNamesPatience = 3 * storeNamesAfter
+	storeNamesAfter   = purgeEvery
+	storeNamesTimeout = 3 * storeNamesAfter
 	// mostPassedOver bounds the orphans of shards that cannot answer, over which each batch of a purge has to scan.
 	mostPassedOver = 4096
 )
@@ -49,7 +49,7 @@ func (o *owner) storeNames(ctx context.Context, _ *namespace.Question) (*wire.Em
 		err = clock.Sleep(ctx, storeNamesAfter)
 	}
 	if err == nil && !stored() {
-		err = o.inTurn(ctx, func(ctx context.Context) error {
+		err = o.withFlushLock(ctx, func(ctx context.Context) error {
 			if stored() {
 				return nil
 			}
@@ -89,7 +89,7 @@ func (s *storedNames) vet(v namespace.View, through ident.Pos, aside *namespace.
 
 // learn asks the shards of which the last vet knew nothing.
 func (s *storedNames) learn(ctx context.Context, h *Host) {
-	ctx, cancel := context.WithTimeout(ctx, storeNamesPatience)
+	ctx, cancel := context.WithTimeout(ctx, storeNamesTimeout)
 	defer cancel()
 	failures := make([]error, len(s.unasked))
 	var calls sync.WaitGroup

@@ -30,13 +30,13 @@ type Status struct {
 // Report returns the status of each segment, in order of shard and epoch. A shard appears twice while the node hands
 // it to itself.
 func (h *Host) Report() (all []Status) {
-	seats := h.claimed()
+	assignments := h.claimed()
 	for _, o := range h.owners() {
-		if s := seats[o.id]; s == nil || s.epoch != o.epoch {
+		if s := assignments[o.id]; s == nil || s.epoch != o.epoch {
 			all = append(all, o.status())
 		}
 	}
-	for id, s := range seats {
+	for id, s := range assignments {
 		select {
 		case <-s.settled:
 			if s.owner != nil {

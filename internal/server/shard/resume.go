@@ -23,7 +23,7 @@ type resumption struct {
 
 // resume reads a store that nobody else uses yet. It needs the bucket only if the runs have no digest.
 func resume(ctx context.Context, store *tier.Store) (r resumption, _ error) {
-	err := tier.Warmly(ctx, func() (err error) {
+	err := tier.RetryWhileCold(ctx, func() (err error) {
 		r, err = readResumption(store)
 		return err
 	})

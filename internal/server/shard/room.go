@@ -36,8 +36,8 @@ type noRoomError struct {
 
 func (*noRoomError) Error() string { return "the record has not been admitted" }
 
-// cover makes an edit's credit enough for its record, if that needs no wait. The caller holds o.mu.
-func (o *owner) cover(e *edit, bytes int) error {
+// ensureCredit makes an edit's credit enough for its record, if that needs no wait. The caller holds o.mu.
+func (o *owner) ensureCredit(e *edit, bytes int) error {
 	c, isData := e.credit, len(e.payload) > 0
 	if !o.backlogged(isData) {
 		if bytes <= c.bytes {
@@ -62,7 +62,7 @@ func (o *owner) awaitRoom(ctx context.Context, c *credit, bytes int, isData bool
 		woken, gone, backlogged := o.woken, o.gone(), o.backlogged(isData)
 		o.mu.Unlock()
 		if gone {
-			return o.refusal()
+			return o.notOwnerError()
 		} else if !backlogged {
 			break
 		}
@@ -72,7 +72,7 @@ func (o *owner) awaitRoom(ctx context.Context, c *credit, bytes int, isData bool
 		}
 	}
 	if c.release, err = o.log.Admit(ctx, c.from, bytes); err != nil {
-		return o.refusal()
+		return o.notOwnerError()
 	}
 	c.bytes = bytes
 	return nil

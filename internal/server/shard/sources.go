@@ -24,10 +24,10 @@ const (
 	// staleTries is how often a read must miss the same source, which each fresh recipe has named, before that is damage.
 	staleTries = 5
 
-	// flushPatience is how long a flush waits for a record before it fails, and so says why it does not end.
-	flushPatience = 30 * time.Second
-	// packPatience is how long it waits for a source in a pack before it does without.
-	packPatience = 5 * time.Second
+	// flushTimeout is how long a flush waits for a record before it fails, and so says why it does not end.
+	flushTimeout = 30 * time.Second
+	// packTimeout is how long it waits for a source in a pack before it does without.
+	packTimeout = 5 * time.Second
 )
 
 // sources has those of a recipe that have been fetched, by their Record.
@@ -183,29 +183,29 @@ func (o *owner) source(ctx context.Context, recipe *namespace.Recipe, record ide
 // packed reads a base or a layer through the cache. Whoever has the turn can do without it, and so does not wait long. It
 // then passes over the whole pack for a while, since each of the others in there would cost as much.
 func (o *owner) packed(ctx context.Context, p namespace.Placement) (chunk.Summed, error) {
-	if p.Name.Cache = o.cacheID(); !hasTurn(ctx) {
+	if p.Name.Cache = o.cacheID(); !holdsFlushLock(ctx) {
 		return o.host.Cache.Chunk(ctx, p.Name, p.Location)
 	}
 	if !o.tiering.absent.has(p.Location.Pack, o.host.Clock.Now()) {
-		brief, cancel := context.WithTimeout(ctx, packPatience)
+		brief, cancel := context.WithTimeout(ctx, packTimeout)
 		defer cancel()
 		if whole, err := o.host.Cache.Chunk(brief, p.Name, p.Location); err == nil || brief.Err() == nil || ctx.Err() != nil {
 			return whole, err
 		}
 		o.tiering.absent.add(p.Location.Pack, o.host.Clock.Now())
 	}
-	return chunk.Summed{}, wire.Errorf(wire.Stale, "the bucket has not given %v within %v", p.Name, packPatience)
+	return chunk.Summed{}, wire.Errorf(wire.Stale, "the bucket has not given %v within %v", p.Name, packTimeout)
 }
 
 func (o *owner) payload(ctx context.Context, record ident.Pos) ([]byte, error) {
-	if !hasTurn(ctx) {
+	if !holdsFlushLock(ctx) {
 		return o.host.Journal.Payload(ctx, o.id, record)
 	}
-	brief, cancel := context.WithTimeout(ctx, flushPatience)
+	brief, cancel := context.WithTimeout(ctx, flushTimeout)
 	defer cancel()
 	payload, err := o.host.Journal.Payload(brief, o.id, record)
 	if err != nil && brief.Err() != nil && ctx.Err() == nil {
-		err = fmt.Errorf("no journal has given record %d for %v: the nodes that have it are away, or their disks fail reads", record, flushPatience)
+		err = fmt.Errorf("no journal has given record %d for %v: the nodes that have it are away, or their disks fail reads", record, flushTimeout)
 	}
 	return payload, err
 }

@@ -70,7 +70,7 @@ func (h *Host) Stop(ctx context.Context) (map[ident.Shard]config.Checkpoint, err
 	final := map[ident.Shard]config.Checkpoint{}
 	err := h.eachOwner(func(o *owner) error {
 		for !o.stopped.Load() {
-			if err := o.inTurn(ctx, o.flushAndStop); err != nil {
+			if err := o.withFlushLock(ctx, o.flushAndStop); err != nil {
 				return err
 			}
 		}

@@ -26,15 +26,15 @@ const (
 	// more often makes garbage faster, and collects as often.
 	longestCollectEvery = 30 * time.Second
 
-	// drainPatience is how long a drain may take to copy a small segment, which costs no PUT, before its flush is hurried.
-	drainPatience = 40 * time.Second
+	// drainTimeout is how long a drain may take to copy a small segment, which costs no PUT, before its flush is hurried.
+	drainTimeout = 40 * time.Second
 )
 
 // tiering is the work of moving a shard's data and state to the bucket.
 type tiering struct {
-	// turn is held by whoever flushes, checkpoints or compacts, or must be sure that nobody does.
-	turn  chan struct{}
-	nudge chan struct{}
+	// flushLock is held by whoever flushes, checkpoints or compacts, or must be sure that nobody does.
+	flushLock chan struct{}
+	nudge     chan struct{}
 	// interrupt cuts short whatever holds the turn.
 	interrupt atomic.Pointer[context.CancelFunc]
 	// leaving counts those who wait for the turn in order to give up the shard. Other work stands back.
@@ -163,10 +163,10 @@ func (o *owner) tierLoop() {
 		if !work.Compact { // which holds the memory of a pack
 			ctx = tier.Yielding(ctx, o.mayYield)
 		}
-		if err := o.inTurn(ctx, func(ctx context.Context) error { return o.do(ctx, work) }); errors.Is(err, errCrowded) || errors.Is(err, errPressed) {
+		if err := o.withFlushLock(ctx, func(ctx context.Context) error { return o.do(ctx, work) }); errors.Is(err, errCrowded) || errors.Is(err, errPressed) {
 			continue
 		} else if err != nil {
-			o.complain("write to the bucket", err)
+			o.logFailure("write to the bucket", err)
 			_ = clock.Sleep(o.ctx, troublePause) // the loop notices the owner's end
 			continue
 		}
@@ -181,7 +181,7 @@ func (o *owner) mayYield() bool {
 	defer o.mu.Unlock()
 	t := &o.tiering
 	since := clock.Instant(t.drainWaitsSince.Load())
-	drainWaits := since != 0 && o.host.Clock.Now().Sub(since) > drainPatience
+	drainWaits := since != 0 && o.host.Clock.Now().Sub(since) > drainTimeout
 	return o.summary.DirtyBytes+t.headers.bytes < flushpolicy.WorthPut && !drainWaits && t.queued.Load() == 0 && !o.overlayTooLarge()
 }
 

@@ -10,8 +10,8 @@ import (
 // troubleAfter is how long flushes must keep failing before the operator is told.
 const troubleAfter = 5 * time.Second
 
-// troubleMemory outlasts a try that waits flushPatience.
-const troubleMemory = 2 * flushPatience
+// troubleMemory outlasts a try that waits flushTimeout.
+const troubleMemory = 2 * flushTimeout
 
 type trouble struct {
 	since, last clock.Instant

@@ -32,8 +32,8 @@ type edit struct {
 	// impatient is for a transaction that has holds of its own. It loses a race to another's hold, and gives way if it has
 	// to wait long for room or for the bucket.
 	impatient bool
-	// rehearsal waits for those as long as it takes, and then appends nothing.
-	rehearsal bool
+	// dryRun waits for those as long as it takes, and then appends nothing.
+	dryRun bool
 	// forCaller means that the record is a client's change, which is logged only while its call is wanted.
 	forCaller bool
 	// detach, which build may set, has apply return as soon as the record is on its way, unless it revokes leases.
@@ -59,7 +59,7 @@ func (o *owner) apply(ctx context.Context, e *edit) error {
 	for waiting := ctx; ; {
 		c := &change{trace: calltrace.From(ctx)}
 		o.mu.Lock()
-		err := o.build(ctx, e, c)
+		err := o.buildAndStage(ctx, e, c)
 		if c.pos != 0 {
 			o.mu.Unlock()
 			e.credit.giveBack()
@@ -76,7 +76,7 @@ func (o *owner) apply(ctx context.Context, e *edit) error {
 		// What was loaded is let go during a wait for room. If the credit were always let go during a load, neither need end.
 		if _, cold := err.(*tier.Cold); cold && time.Now().Before(keepCreditUntil) { //nolint:errorlint // obstacles are returned bare
 			brief, cancel := context.WithDeadline(waiting, keepCreditUntil)
-			again, _ := o.unlockAndClear(brief, &loaded, err)
+			again, _ := o.unlockAndWait(brief, &loaded, err)
 			if cancel(); !again { // the next load has all the time it needs, and its failure counts
 				keepCreditUntil = time.Time{}
 			}
@@ -90,13 +90,13 @@ func (o *owner) apply(ctx context.Context, e *edit) error {
 				err = namespace.ErrRaced
 			}
 		case *tier.Cold, *noRoomError:
-			if e.impatient && !e.rehearsal && waiting == ctx {
+			if e.impatient && !e.dryRun && waiting == ctx {
 				var cancel context.CancelFunc
 				waiting, cancel = context.WithTimeout(ctx, impatience)
 				defer cancel()
 			}
 		}
-		again, err := o.unlockAndClear(waiting, &loaded, err)
+		again, err := o.unlockAndWait(waiting, &loaded, err)
 		if keepCreditUntil = (time.Time{}); e.credit.bytes > 0 { // it has just waited for room
 			keepCreditUntil = time.Now().Add(impatience)
 		}
@@ -107,7 +107,7 @@ func (o *owner) apply(ctx context.Context, e *edit) error {
 			err = errGaveWay
 		}
 		if !o.mayReply() {
-			return o.refusal()
+			return o.notOwnerError()
 		}
 		return cmp.Or(o.awaitVisible(ctx, c.after), err)
 	}
@@ -122,11 +122,11 @@ var (
 	errPastDeadline = errors.New("the caller may have given the change up")
 )
 
-// build runs an edit, and appends its record if it has one. The caller holds o.mu.
-func (o *owner) build(ctx context.Context, e *edit, c *change) error {
+// buildAndStage runs an edit, and appends its record if it has one. The caller holds o.mu.
+func (o *owner) buildAndStage(ctx context.Context, e *edit, c *change) error {
 	switch {
 	case o.gone():
-		return o.refusal()
+		return o.notOwnerError()
 	case o.paused || o.tiering.stranded.Load() || o.log.MustSkip() && !o.lacksRoot():
 		return errPaused
 	}
@@ -153,8 +153,8 @@ func (o *owner) build(ctx context.Context, e *edit, c *change) error {
 	if len(header) > volume.MaxHeader {
 		return wire.Errorf(wire.Invalid, "a change would take %d bytes of the journal, and a record holds %d", len(header), volume.MaxHeader)
 	}
-	if !e.settles && !hasTurn(ctx) {
-		if err := o.cover(e, len(header)+len(e.payload)); err != nil || e.rehearsal {
+	if !e.settles && !holdsFlushLock(ctx) {
+		if err := o.ensureCredit(e, len(header)+len(e.payload)); err != nil || e.dryRun {
 			return err
 		}
 	}
@@ -199,7 +199,7 @@ func (o *owner) build(ctx context.Context, e *edit, c *change) error {
 
 // settle sees an appended change through. It fails only if the owner ends, and the outcome is then unknown.
 func (o *owner) settle(c *change, shown func()) error {
-	announced, err := o.reveal(c, shown)
+	announced, err := o.commitAndPublish(c, shown)
 	if err != nil {
 		return err
 	}
@@ -207,17 +207,17 @@ func (o *owner) settle(c *change, shown func()) error {
 	return o.awaitAnnounced(announced)
 }
 
-// reveal returns once a change is visible. It may be acknowledged after awaitAnnounced.
-func (o *owner) reveal(c *change, shown func()) (announced *lease.Recall, _ error) {
+// commitAndPublish returns once a change is visible. It may be acknowledged after awaitAnnounced.
+func (o *owner) commitAndPublish(c *change, shown func()) (announced *lease.Recall, _ error) {
 	if RuleCommitFirst.Kept() {
 		if err := o.log.Wait(o.ctx, c.pos); err != nil {
 			o.cancel(errFenced)
-			return nil, o.refusal()
+			return nil, o.notOwnerError()
 		}
 	}
 	if c.trace.Mark(calltrace.Commit); c.recall != nil {
 		if c.recall.Wait(o.ctx) != nil {
-			return nil, o.refusal()
+			return nil, o.notOwnerError()
 		}
 		c.trace.Mark(calltrace.Revoke)
 	}
@@ -225,7 +225,7 @@ func (o *owner) reveal(c *change, shown func()) (announced *lease.Recall, _ erro
 	for event := firstHidden(c.after); event != nil; event = firstHidden(c.after) {
 		o.mu.Unlock()
 		if o.await(o.ctx, event) != nil {
-			return nil, o.refusal()
+			return nil, o.notOwnerError()
 		}
 		c.trace.Mark(calltrace.Others)
 		o.mu.Lock()
@@ -243,7 +243,7 @@ func (o *owner) reveal(c *change, shown func()) (announced *lease.Recall, _ erro
 	}
 	o.mu.Unlock()
 	if c.recall.Close() != nil {
-		return nil, o.refusal()
+		return nil, o.notOwnerError()
 	}
 	return announced, nil
 }
@@ -256,7 +256,7 @@ func (o *owner) settleLater(c *change, done func(error)) {
 		o.mu.Unlock()
 		if mustWait {
 			go func() { done(o.settle(c, nil)) }()
-		} else if announced, err := o.reveal(c, nil); announced != nil {
+		} else if announced, err := o.commitAndPublish(c, nil); announced != nil {
 			go func() {
 				err := o.awaitAnnounced(announced)
 				c.trace.Mark(calltrace.Revoke)
@@ -284,9 +284,9 @@ func (o *owner) awaitVisible(ctx context.Context, changes []*change) error {
 	return nil
 }
 
-// unlockAndClear releases o.mu. If err is an obstacle that passes, it waits for that and asks for another try.
+// unlockAndWait releases o.mu. If err is an obstacle that passes, it waits for that and asks for another try.
 // Otherwise it returns err. loaded keeps what cold tries in a row have needed, and is empty after any other outcome.
-func (o *owner) unlockAndClear(ctx context.Context, loaded *tier.Hold, err error) (again bool, _ error) {
+func (o *owner) unlockAndWait(ctx context.Context, loaded *tier.Hold, err error) (again bool, _ error) {
 	if cold, isCold := err.(*tier.Cold); isCold { //nolint:errorlint // obstacles are returned bare
 		o.mu.Unlock()
 		wire.WillWait(ctx)
@@ -354,19 +354,19 @@ func (o *owner) view(ctx context.Context, read func(namespace.View) error) error
 		if o.gone() {
 			o.mu.Unlock()
 			loaded.Release()
-			return o.refusal()
+			return o.notOwnerError()
 		}
 		err := read(namespace.View{Map: (*visibleMap)(o), Holds: o.holds(), Settled: o.pending.settled, SalvagedAt: o.summary.SalvagedAt})
 		if early, is := errors.AsType[*earlyError](err); is {
 			awaited = append(awaited, early.key)
 			o.pending.awaited[early.key]++
 		}
-		again, err := o.unlockAndClear(ctx, &loaded, err)
+		again, err := o.unlockAndWait(ctx, &loaded, err)
 		if again {
 			continue
 		}
 		if !o.mayReply() {
-			return o.refusal()
+			return o.notOwnerError()
 		}
 		return err
 	}

@@ -23,11 +23,11 @@ func (o *owner) renewWrites(ctx context.Context, req *fsop.RenewWritesRequest) (
 		var woken <-chan struct{}
 		answered := func() {}
 		if first {
-			answered = o.listen(mine.client, o.keeping.writers, mine.ino)
+			answered = o.beginRenewal(mine.client, o.liveness.writers, mine.ino)
 		}
 		err := o.view(ctx, func(namespace.View) error {
 			open, err := namespace.View{Map: o.store}.IsOpen(req.Lease)
-			woken, reply.Closed, reply.Recalled = o.woken, !open, o.keeping.recalled[req.Lease] > 0
+			woken, reply.Closed, reply.Recalled = o.woken, !open, o.liveness.recalled[req.Lease] > 0
 			return err
 		})
 		reply.Stalled = o.host.stalledWrites.Load() > 0
@@ -64,14 +64,14 @@ func (h *Host) write(ctx context.Context, from creds.Identity, c *fsop.Change, p
 func (o *owner) recall(ctx context.Context, lease fsop.WriteLease) error {
 	wire.WillWait(ctx)
 	o.mu.Lock()
-	if o.keeping.recalled[lease]++; o.keeping.recalled[lease] == 1 {
+	if o.liveness.recalled[lease]++; o.liveness.recalled[lease] == 1 {
 		o.wake()
 	}
 	o.mu.Unlock()
 	defer func() {
 		o.mu.Lock()
 		defer o.mu.Unlock()
-		decrement(o.keeping.recalled, lease)
+		decrement(o.liveness.recalled, lease)
 	}()
 	for {
 		var open bool
@@ -118,6 +118,6 @@ func (o *owner) awaitEither(ctx context.Context, event <-chan struct{}, timer <-
 	case <-ctx.Done():
 		return false, context.Cause(ctx)
 	case <-o.ctx.Done():
-		return false, o.refusal()
+		return false, o.notOwnerError()
 	}
 }

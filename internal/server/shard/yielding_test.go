@@ -21,7 +21,7 @@ func TestASmallFlushYieldsUnlessADrainHasLongWaitedForIt(t *testing.T) {
 			cfg := &config.Config{Nodes: []config.Node{holder}, Shards: []config.Shard{{Segments: []config.Segment{closed}}}}
 			o.configure(cfg)
 			atFirst := o.mayYield()
-			time.Sleep(drainPatience + time.Second)
+			time.Sleep(drainTimeout + time.Second)
 			if o.configure(cfg); !atFirst || o.mayYield() == holder.Leaving {
 				t.Errorf("with a segment on %+v, the flush yields at first (%v), and later (%v)", holder, atFirst, o.mayYield())
 			}

@@ -66,8 +66,8 @@ func (h *Hold) Release() {
 // Fetched reports whether any Load has had to ask the bucket.
 func (h *Hold) Fetched() bool { return h.fetched }
 
-// Warmly repeats read until it is no longer Cold. It is for a store that needs no lock.
-func Warmly(ctx context.Context, read func() error) error {
+// RetryWhileCold repeats read until it is no longer Cold. It is for a store that needs no lock.
+func RetryWhileCold(ctx context.Context, read func() error) error {
 	var hold Hold
 	defer hold.Release()
 	for {

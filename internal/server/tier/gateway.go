@@ -75,15 +75,17 @@ func newGateway(b bucket.Bucket, random *rand.Rand, log *slog.Logger) *gateway {
 	return g
 }
 
-type choreKey struct{}
+type backgroundKey struct{}
 
-// AsChore returns a context for work that no client waits for. Its reads of the bucket keep out of clients' way.
-func AsChore(ctx context.Context) context.Context { return context.WithValue(ctx, choreKey{}, true) }
+// WithBackgroundPriority returns a context for work that no client waits for. Its reads of the bucket keep out of clients' way.
+func WithBackgroundPriority(ctx context.Context) context.Context {
+	return context.WithValue(ctx, backgroundKey{}, true)
+}
 
-func isChore(ctx context.Context) bool { return ctx.Value(choreKey{}) != nil }
+func isBackground(ctx context.Context) bool { return ctx.Value(backgroundKey{}) != nil }
 
 func (g *gateway) readLane(ctx context.Context) lane {
-	if isChore(ctx) {
+	if isBackground(ctx) {
 		return g.chores
 	}
 	return g.reads

@@ -133,7 +133,7 @@ func (t *Tier) ReadRun(ctx context.Context, shard ident.Shard, object chunk.Obje
 	if part.Offset < 0 || part.Length <= 0 || part.Length > int64(r.Size)-part.Offset {
 		return nil, wire.Errorf(wire.Invalid, "run %s has no %d bytes at %d", Key(shard, object), part.Length, part.Offset)
 	}
-	ctx, l := AsChore(ctx), t.newLoader(shard)
+	ctx, l := WithBackgroundPriority(ctx), t.newLoader(shard)
 	parts, err := l.allParts(ctx, r)
 	if err != nil {
 		return nil, err

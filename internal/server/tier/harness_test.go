@@ -50,7 +50,7 @@ func check(t testing.TB, err error) {
 // warmly repeats read, as a shard would, until it is no longer cold.
 func warmly(ctx context.Context, read func() error) (loads int, err error) {
 	loads = -1
-	err = Warmly(ctx, func() error {
+	err = RetryWhileCold(ctx, func() error {
 		if loads++; loads == 100 {
 			return errors.New("loading makes no progress")
 		}

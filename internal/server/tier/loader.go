@@ -218,7 +218,7 @@ type loadID struct {
 }
 
 func (l *loadLocks) lock(ctx context.Context, block BlockID) (unlock func(), err error) {
-	id := loadID{block, isChore(ctx)}
+	id := loadID{block, isBackground(ctx)}
 	for {
 		l.mu.Lock()
 		released, taken := l.held[id]

@@ -75,10 +75,10 @@ func (v *Volume) SyncThen(done func(error)) {
 }
 
 // Hung reports whether one write has waited for the disk for longer than patience.
-func (v *Volume) Hung(patience time.Duration) bool {
+func (v *Volume) Hung(timeout time.Duration) bool {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	return !v.writeBegan.IsZero() && time.Since(v.writeBegan) > patience
+	return !v.writeBegan.IsZero() && time.Since(v.writeBegan) > timeout
 }
 
 // commit makes one write, and tells those who waited for it. The next write does not wait for the telling.

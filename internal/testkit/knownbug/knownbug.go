@@ -15,21 +15,21 @@ import (
 const (
 	// runVariable names the test that runs unmarked. Set it to "all" to see every open bug fail.
 	runVariable = "SHOAL_KNOWN_BUG"
-	// patience is how long a marked test may run. One that takes longer has hung, which is a failure too.
-	patience = 5 * time.Minute
+	// timeout is how long a marked test may run. One that takes longer has hung, which is a failure too.
+	timeout = 5 * time.Minute
 )
 
 // Open must be the first call of a top-level test that the bug makes fail. It runs the test in a process of its own, and skips it here if it failed there.
 // If it passed, the bug is fixed or the test is blunt, and that fails the run.
 func Open(t *testing.T, id string) {
 	t.Helper()
-	expect(t, id, patience, t.Fatalf)
+	expect(t, id, timeout, t.Fatalf)
 }
 
 // Race is Open for a bug that the test shows only in some runs, so a pass is only reported.
 func Race(t *testing.T, id string) {
 	t.Helper()
-	expect(t, id, patience, t.Skipf)
+	expect(t, id, timeout, t.Skipf)
 }
 
 // OnRequest is for a test that takes too much time or memory for every run. It runs only when it is asked for, unmarked.

@@ -43,8 +43,8 @@ type Options struct {
 	FlushAfter   time.Duration
 	DiskLatency  time.Duration // of each write
 	// These are as in node.Options. MetadataBytes defaults to CacheBytes.
-	MetadataBytes, BacklogBytes       int64
-	RunBytes, MaxLeases, CourierShare int
+	MetadataBytes, BacklogBytes         int64
+	RunBytes, MaxLeases, ForwarderShare int
 	// Bucket has 50 to 200 ms of latency if it is nil.
 	Bucket *bucket.MemoryOptions
 	// Generated makes room for any amount of what Generate makes. Disk and Bucket then show no bytes of large files
@@ -251,7 +251,7 @@ func (c *Cluster) start(m *machine) {
 		Bucket:  gatedBucket{Bucket: c.objects, gate: m.gate, process: ctx, step: step},
 		Journal: steppedDisk{m.journal, step}, JournalBytes: c.o.JournalBytes, FlushAfter: c.o.FlushAfter,
 		Cache: cache.LocalOptions{MemoryBytes: c.o.CacheBytes}, MetadataBytes: cmp.Or(c.o.MetadataBytes, c.o.CacheBytes),
-		RunBytes: c.o.RunBytes, BacklogBytes: c.o.BacklogBytes, MaxLeases: c.o.MaxLeases, CourierShare: c.o.CourierShare,
+		RunBytes: c.o.RunBytes, BacklogBytes: c.o.BacklogBytes, MaxLeases: c.o.MaxLeases, ForwarderShare: c.o.ForwarderShare,
 		Network: steppedNetwork{c.Net.Host(string(m.name)), step}, Clock: c.clock(string(m.name)), Random: c.newRandom(), Log: c.o.Log,
 	}
 	go func() {

@@ -25,7 +25,7 @@ import (
 const (
 	lanes     = 6
 	filesKept = 5
-	patience  = 5 * time.Minute
+	timeout   = 5 * time.Minute
 )
 
 var root fsop.User
@@ -44,7 +44,7 @@ type world struct {
 func simulate(t *testing.T, nodes int, test func(w *world)) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		ctx, cancel := context.WithTimeout(t.Context(), patience)
+		ctx, cancel := context.WithTimeout(t.Context(), timeout)
 		defer cancel()
 		log := slog.New(slog.NewTextHandler(t.Output(), nil))
 		cluster, err := simcluster.Up(ctx, simcluster.Options{Seed: 1, Nodes: nodes, Shards: 12, Log: log})

@@ -30,7 +30,7 @@ func (r *run) bulkyStorm(random *rand.Rand) error {
 	r.note("a storm of bulky records begins")
 	endExcuse := r.load.Excuse(history.Everyone, "the journals are full")
 	defer endExcuse()
-	ctx, cancel := context.WithTimeout(r.ctx, 2*patience)
+	ctx, cancel := context.WithTimeout(r.ctx, 2*timeout)
 	defer cancel()
 	c, err := r.Client(ctx, "crowd", simcluster.Zones[0])
 	if err != nil {

@@ -142,9 +142,9 @@ func (b *blow) slowDisk() {
 }
 
 // stopAndRestore stops the cluster cleanly, and lets it start again without some or all of its disks.
-func (r *run) stopAndRestore(patience time.Duration, random *rand.Rand) error {
+func (r *run) stopAndRestore(timeout time.Duration, random *rand.Rand) error {
 	defer r.operator.standBack()()
-	ctx, cancel := context.WithTimeout(r.ctx, patience)
+	ctx, cancel := context.WithTimeout(r.ctx, timeout)
 	defer cancel()
 	r.note("stopping cleanly")
 	undisturbed := !r.operator.mayStillLift()

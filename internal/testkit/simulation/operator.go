@@ -21,8 +21,8 @@ import (
 
 const (
 	operateEvery = 400 * time.Millisecond
-	// requestPatience is how long the operator stays with one request before it looks again.
-	requestPatience = time.Second
+	// requestTimeout is how long the operator stays with one request before it looks again.
+	requestTimeout = time.Second
 )
 
 // operator does what an autoscaler and a person with `shoal status` would. It restarts nodes, drains and undrains
@@ -207,7 +207,7 @@ func (o *operator) noteSettled() {
 func (o *operator) mayStillLift() bool {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	return !o.lifted.IsZero() && time.Since(o.lifted) < patience
+	return !o.lifted.IsZero() && time.Since(o.lifted) < timeout
 }
 
 func (o *operator) operate(ctx context.Context) {
@@ -264,7 +264,7 @@ func (o *operator) operate(ctx context.Context) {
 	o.mu.Unlock()
 
 	// Whatever fails here is found undone at the next look.
-	ask, cancel := context.WithTimeout(ctx, requestPatience)
+	ask, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	if lifting && c.Run == config.Stopped { // looking for a node would outlast the request
 		o.log.Info("== the operator starts the cluster", "error", admin.Restore(ask, o.Bucket))

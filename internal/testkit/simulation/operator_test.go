@@ -17,7 +17,7 @@ func TestTheOperatorEndsAStopThatEveryNodeWaitsOn(t *testing.T) {
 				t.Fatal(err)
 			}
 		}
-		ctx, cancel := context.WithTimeout(t.Context(), patience)
+		ctx, cancel := context.WithTimeout(t.Context(), timeout)
 		defer cancel()
 		r := &run{ctx: ctx, log: newTrace(io.Discard), shape: shape{cluster: simcluster.Options{Seed: 1, Nodes: 3, Shards: 1}}}
 		var err error

@@ -54,14 +54,14 @@ func drawShape(seed uint64, random *rand.Rand) shape {
 	}
 	s.cluster = simcluster.Options{
 		Seed: seed, Nodes: pick(random, 3, 3, 4, 5, 6), Shards: pick(random, 1, 2, 3, 5, 8), Bucket: &s.bucket,
-		JournalBytes:  pick[int64](random, volume.MinLimit, 2*volume.MinLimit),
-		CacheBytes:    pick[int64](random, 1<<20, 8<<20, 32<<20),
-		MetadataBytes: pick[int64](random, 16<<10, 1<<20),
-		DiskLatency:   pick(random, 0, 200*time.Microsecond, 3*time.Millisecond),
-		RunBytes:      pick(random, 4<<10, 32<<10, 0),
-		MaxLeases:     pick(random, 32, 0, 0),
-		CourierShare:  int(seed % 2), // so that even two holders are worth a courier
-		FlushAfter:    pick(random, 2*time.Second, 5*time.Second, 15*time.Second, 0),
+		JournalBytes:   pick[int64](random, volume.MinLimit, 2*volume.MinLimit),
+		CacheBytes:     pick[int64](random, 1<<20, 8<<20, 32<<20),
+		MetadataBytes:  pick[int64](random, 16<<10, 1<<20),
+		DiskLatency:    pick(random, 0, 200*time.Microsecond, 3*time.Millisecond),
+		RunBytes:       pick(random, 4<<10, 32<<10, 0),
+		MaxLeases:      pick(random, 32, 0, 0),
+		ForwarderShare: int(seed % 2), // so that even two holders are worth a forwarder
+		FlushAfter:     pick(random, 2*time.Second, 5*time.Second, 15*time.Second, 0),
 	}
 	s.load.Bulk = ShrinksLimits(seed)
 	if seed%7 == 0 {

@@ -29,8 +29,8 @@ import (
 )
 
 const (
-	// patience bounds each thing that must happen while there is no fault: settling, a flush, a stop, an audit.
-	patience = 2 * time.Minute
+	// timeout bounds each thing that must happen while there is no fault: settling, a flush, a stop, an audit.
+	timeout = 2 * time.Minute
 	// shortestLoad leaves the load time to change something, however brief the storms.
 	shortestLoad = 10 * time.Second
 	// stormGrace is how long after a storm's last fault clients are still owed nothing.
@@ -63,7 +63,7 @@ func Run(ctx context.Context, seed uint64, trace io.Writer) (*history.Verdict, e
 	if ShrinksLimits(seed) {
 		defer r.shrinkLimits(seed)()
 	}
-	starting, cancel := context.WithTimeout(ctx, patience)
+	starting, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	var err error
 	if r.Cluster, err = simcluster.Up(starting, r.shape.cluster); err != nil {
@@ -117,7 +117,7 @@ func (r *run) play(random *rand.Rand) error {
 	}
 	r.note("the faults are over")
 	time.Sleep(shortestLoad - r.load.Now())
-	ctx, cancel := context.WithTimeout(r.ctx, patience)
+	ctx, cancel := context.WithTimeout(r.ctx, timeout)
 	defer cancel()
 	r.deposits.Go(func() { r.clients[0].Deposit(100) })
 	if workload.Within(ctx, r.deposits.Wait) != nil {
@@ -149,7 +149,7 @@ func (r *run) audit(random *rand.Rand) error {
 	if oneIn(random, 2) {
 		r.note("cutting all power, which empties every cache")
 		r.Kill(simcluster.AllNodes)
-	} else if err := r.stopAndRestore(patience, random); err != nil {
+	} else if err := r.stopAndRestore(timeout, random); err != nil {
 		return fmt.Errorf("stopping cleanly: %w", err)
 	}
 	if err := r.settle(); err != nil {
@@ -163,7 +163,7 @@ func (r *run) audit(random *rand.Rand) error {
 
 // fsck sees what no client does, such as wrong counts of links or of a pack's live bytes.
 func (r *run) fsck() error {
-	ctx, cancel := context.WithTimeout(r.ctx, patience)
+	ctx, cancel := context.WithTimeout(r.ctx, timeout)
 	defer cancel()
 	operator := r.Admin()
 	router, err := operator.Router(ctx)
@@ -184,7 +184,7 @@ func (r *run) fsck() error {
 }
 
 func (r *run) auditFrom(host string) error {
-	ctx, cancel := context.WithTimeout(r.ctx, patience)
+	ctx, cancel := context.WithTimeout(r.ctx, timeout)
 	defer cancel()
 	fresh, connected, err := r.dial(ctx, host, fsclient.Options{Zone: simcluster.Zones[0]})
 	if err != nil {
@@ -196,7 +196,7 @@ func (r *run) auditFrom(host string) error {
 }
 
 func (r *run) flush() error {
-	ctx, cancel := context.WithTimeout(r.ctx, patience)
+	ctx, cancel := context.WithTimeout(r.ctx, timeout)
 	defer cancel()
 	r.note("flushing")
 	if err := r.Admin().Flush(ctx, nil); err != nil {
@@ -207,7 +207,7 @@ func (r *run) flush() error {
 
 // settle waits until just the wanted nodes run, and the cluster is healthy and balanced.
 func (r *run) settle() error {
-	ctx, cancel := context.WithTimeout(r.ctx, patience)
+	ctx, cancel := context.WithTimeout(r.ctx, timeout)
 	defer cancel()
 	if _, err := r.Await(ctx, r.operator.satisfied); err != nil {
 		return fmt.Errorf("the cluster has not recovered: %w", err)

@@ -11,8 +11,8 @@ import (
 	"github.com/shoal-fs/shoal/internal/testkit/simcluster"
 )
 
-// trapPatience is how long a fault waits for the step that is to set it off.
-const trapPatience = 2 * time.Second
+// trapTimeout is how long a fault waits for the step that is to set it off.
+const trapTimeout = 2 * time.Second
 
 // storm makes faults, and then waits for the cluster to recover. A mild storm has one fault, which the cluster must
 // ride out within the stall limit. A wild one has any faults at once, and excuses stalls. Either may come with scaling.
@@ -111,7 +111,7 @@ func (b *blow) atSomeStep(target simcluster.Target, strike func()) {
 	b.traps.mu.Unlock()
 	select {
 	case <-sprung:
-	case <-time.After(trapPatience):
+	case <-time.After(trapTimeout):
 		once()
 	}
 }

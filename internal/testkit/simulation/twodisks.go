@@ -23,7 +23,7 @@ import (
 // node crashes. An acknowledged file may then be refused, but is never missing or wrong. It leaves the faults a moment in
 // which to show: no volume can tell of a write that is the last on both, or of which the watermarks do not know.
 func (r *run) spoilTwoZones(random *rand.Rand) error {
-	ctx, cancel := context.WithTimeout(r.ctx, 2*patience)
+	ctx, cancel := context.WithTimeout(r.ctx, 2*timeout)
 	defer cancel()
 	third, goBack, alone := zoneTarget(pick(random, simcluster.Zones...)), oneIn(random, 4), oneIn(random, 2)
 	spoilt := slices.DeleteFunc(r.Names(simcluster.AllNodes), func(name ident.NodeName) bool { return slices.Contains(r.Names(third), name) })

@@ -20,7 +20,7 @@ import (
 const (
 	abandonedEvery = 200 * time.Millisecond
 	// A process that exits by itself takes no signal any more. Its requests get the time that a failover takes.
-	exitPatience = 5 * time.Second
+	exitTimeout = 5 * time.Second
 )
 
 // directWrite is a write that a program has asked for.
@@ -126,7 +126,7 @@ func (c *Conn) giveUpAbandoned() {
 			}
 			// Whoever else wants the pages of a fill that fails asks for them again. Another mount may have caused it, for its caller.
 			unwanted := s.fills != 0 && (s.caller.HasEnded() || s.caller.ServesTheKilled())
-			if fate == thread.Killed || fate == thread.Exits && now.Sub(s.since) >= exitPatience || unwanted {
+			if fate == thread.Killed || fate == thread.Exits && now.Sub(s.since) >= exitTimeout || unwanted {
 				s.giveUp()
 			}
 		}

@@ -63,14 +63,14 @@ func (id ID) Call(ctx context.Context) (Call, error) {
 		return call, err
 	}
 	// Interrupts, and a virtual machine's pauses, count as a thread's own time.
-	known, patience := &runOn[int(id)%len(runOn)], 20*time.Millisecond
+	known, timeout := &runOn[int(id)%len(runOn)], 20*time.Millisecond
 	if known.Load() == uint32(id) {
-		patience = 200 * time.Microsecond
+		timeout = 200 * time.Microsecond
 	} else if state, _ := id.state(); state.flags&flagIOWorker != 0 {
 		return call, errNoCall
 	}
 	for before := id.timeRun(); errors.Is(err, errRunning) && ctx.Err() == nil; call, err = id.WaitingCall() {
-		if now := id.timeRun(); now == 0 || now-before > patience {
+		if now := id.timeRun(); now == 0 || now-before > timeout {
 			known.Store(uint32(id))
 			break
 		}

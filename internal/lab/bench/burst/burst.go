@@ -15,8 +15,8 @@ import (
 	"github.com/shoal-fs/shoal/internal/lab/pattern"
 )
 
-// Patience suits a burst's Judge. All writers may wait for full journals, and frames that they left unwritten would seem lost.
-const Patience = 10 * time.Minute
+// Timeout suits a burst's Judge. All writers may wait for full journals, and frames that they left unwritten would seem lost.
+const Timeout = 10 * time.Minute
 
 // Burst is one machine's share of the frames. Its methods tell Judge of whatever goes wrong.
 type Burst struct {

@@ -87,7 +87,7 @@ type planter struct {
 }
 
 func (p *planter) create(ctx context.Context, dir ident.Ino, name string) error {
-	err := tier.Warmly(ctx, func() error {
+	err := tier.RetryWhileCold(ctx, func() error {
 		return p.apply(p.base.Through+1, &fsop.Create{Dir: dir, Name: name, Mode: syscall.S_IFREG | 0o644})
 	})
 	if err != nil {

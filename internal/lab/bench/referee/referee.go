@@ -20,8 +20,8 @@ const (
 
 // Referee judges one run. The zero Referee is ready for use, by any number of goroutines.
 type Referee struct {
-	// Patience, if longer than usual, is how long a call may take before its caller is left behind.
-	Patience time.Duration
+	// Timeout, if longer than usual, is how long a call may take before its caller is left behind.
+	Timeout time.Duration
 
 	mu      sync.Mutex
 	verdict Verdict
@@ -69,7 +69,7 @@ func (r *Referee) Run(ctx context.Context, n int, work func(i int, caller *Calle
 		case <-ticker.C:
 			hung := 0
 			for _, caller := range callers {
-				if caller != nil && caller.inspect() > max(abandonAfter, r.Patience) {
+				if caller != nil && caller.inspect() > max(abandonAfter, r.Timeout) {
 					hung++
 				}
 			}

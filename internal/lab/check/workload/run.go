@@ -170,11 +170,11 @@ func (c *Client) Leave() {
 // threads end once the views are closed.
 func (r *Run) Stop() (ended bool) {
 	r.stop()
-	const patience = 2 * history.StallLimit
-	ctx, cancel := context.WithTimeout(context.Background(), patience)
+	const timeout = 2 * history.StallLimit
+	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
 	if Within(ctx, r.working.Wait) != nil {
-		r.Fail("calls were still running %v after the load had ended", patience)
+		r.Fail("calls were still running %v after the load had ended", timeout)
 		return false
 	}
 	return true

@@ -8,14 +8,14 @@ import (
 // errReadingMoved ends a goroutine's turn at reading a connection, which stays open.
 var errReadingMoved = errors.New("another goroutine reads the connection")
 
-// promptContext is the context of a handler that runs on its connection's reading goroutine. Whoever is about to wait
+// inlineContext is the context of a handler that runs on its connection's reading goroutine. Whoever is about to wait
 // asks for Done, so that is when another goroutine takes over the reading.
-type promptContext struct {
+type inlineContext struct {
 	context.Context
 	call *serverCall
 }
 
-func (p promptContext) Done() <-chan struct{} {
+func (p inlineContext) Done() <-chan struct{} {
 	c := p.call.conn
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -32,7 +32,7 @@ func WillWait(ctx context.Context) { ctx.Done() }
 // runPromptly runs a handler on the reading goroutine.
 func (call *serverCall) runPromptly() error {
 	call.onReader = true
-	call.service.serve(promptContext{call.ctx, call}, call.conn.from, call.request, call)
+	call.service.serve(inlineContext{call.ctx, call}, call.conn.from, call.request, call)
 	call.conn.mu.Lock()
 	defer call.conn.mu.Unlock()
 	if !call.onReader {

@@ -14,40 +14,40 @@ import (
 )
 
 const (
-	// silencePatience is how long a handoff waits for an old owner that does not answer, before a takeover is asked for.
-	silencePatience = time.Second
+	// silenceTimeout is how long a handoff waits for an old owner that does not answer, before a takeover is asked for.
+	silenceTimeout = time.Second
 
-	// warmPatience bounds the warming, which only saves time later.
-	warmPatience = 10 * time.Second
+	// warmTimeout bounds the warming, which only saves time later.
+	warmTimeout = 10 * time.Second
 )
 
-// receive takes the shard from the owner of the segment before. That one serves while this one warms up, and then
+// transferIn takes the shard from the owner of the segment before. That one serves while this one warms up, and then
 // pauses for the yield and one commit.
-func (o *owner) receive(s *seat, cfg *config.Config, previous config.Segment) error {
+func (o *owner) transferIn(s *assignment, cfg *config.Config, previous config.Segment) error {
 	h := o.host
 	from, self := cfg.NodeByBoot(previous.Owner), cfg.NodeByBoot(h.Self)
 	if from == nil || self == nil {
 		return fmt.Errorf("the owner of epoch %d has restarted or left", previous.Epoch)
 	}
 	req := &handoffRequest{Shard: o.id, From: previous.Epoch, To: o.epoch, Addr: self.Addr}
-	o.arrival.began = h.Clock.Now()
+	o.incoming.began = h.Clock.Now()
 	s.previous.Store(&from.Addr)
 	defer s.previous.Store(nil)
-	preview, _, err := insist(o, previewMethod, from.Addr, req)
+	preview, _, err := callWithRetry(o, previewMethod, from.Addr, req)
 	if err == nil && preview.Holders > 0 {
 		if err = h.pace.holders(o.ctx, preview.Holders); err == nil { // the shard may have new runs by now
 			req.Paced = true
-			preview, _, err = insist(o, previewMethod, from.Addr, req)
+			preview, _, err = callWithRetry(o, previewMethod, from.Addr, req)
 		}
 	}
 	if err == nil && from != self {
 		// A run is missing if the old owner has merged it away meanwhile.
 		if err := o.warm(from.Addr, preview.Manifest); !wire.Is(err, wire.Corrupt) {
-			o.complain("warm up", err)
+			o.logFailure("warm up", err)
 		}
 	}
 	if err == nil && preview.Large {
-		o.complain("copy the state ahead", o.fetchCopy(from.Addr, req))
+		o.logFailure("copy the state ahead", o.fetchCopy(from.Addr, req))
 	}
 	if err != nil {
 		return err
@@ -60,15 +60,15 @@ func (o *owner) receive(s *seat, cfg *config.Config, previous config.Segment) er
 	defer resumed()
 	s.previous.Store(nil)
 
-	o.arrival.asked = h.Clock.Now()
-	yielded, exported, err := insist(o, yieldMethod, from.Addr, req)
+	o.incoming.asked = h.Clock.Now()
+	yielded, exported, err := callWithRetry(o, transferMethod, from.Addr, req)
 	if err != nil {
 		return err
 	}
 	if yielded.StoreBytes < 0 || yielded.StoreBytes > len(exported) {
 		return wire.Errorf(wire.Invalid, "the old owner's state is cut short")
 	}
-	o.arrival.yielded, o.arrival.bytes = yielded, len(exported)
+	o.incoming.yielded, o.incoming.bytes = yielded, len(exported)
 	for _, record := range yielded.Ages {
 		o.history.note(h.Clock.Now().Add(-record.Age), record.Pos)
 	}
@@ -82,8 +82,8 @@ func (o *owner) receive(s *seat, cfg *config.Config, previous config.Segment) er
 	return err
 }
 
-// insist calls the old owner until it answers, refuses, or has been out of reach for too long.
-func insist[Resp any](o *owner, method wire.Method[handoffRequest, Resp], addr string, req *handoffRequest) (*Resp, []byte, error) {
+// callWithRetry calls the old owner until it answers, refuses, or has been out of reach for too long.
+func callWithRetry[Resp any](o *owner, method wire.Method[handoffRequest, Resp], addr string, req *handoffRequest) (*Resp, []byte, error) {
 	var giveUp clock.Instant
 	for {
 		reply, payload, err := method.Call(o.ctx, o.host.Peers, addr, req)
@@ -92,7 +92,7 @@ func insist[Resp any](o *owner, method wire.Method[handoffRequest, Resp], addr s
 		}
 		now := o.host.Clock.Now()
 		if giveUp == 0 {
-			giveUp = now.Add(silencePatience)
+			giveUp = now.Add(silenceTimeout)
 		}
 		if !wire.Is(err, wire.Unreachable) && !wire.Is(err, wire.Busy) || now > giveUp || clock.Sleep(o.ctx, 20*time.Millisecond) != nil {
 			return nil, nil, fmt.Errorf("asking %s to hand off: %w", addr, err)
@@ -102,7 +102,7 @@ func insist[Resp any](o *owner, method wire.Method[handoffRequest, Resp], addr s
 
 // warm loads the shard's runs from the old owner, and with them all that starting will read.
 func (o *owner) warm(addr string, manifest []byte) error {
-	ctx, cancel := context.WithTimeout(tier.AsChore(o.ctx), warmPatience)
+	ctx, cancel := context.WithTimeout(tier.WithBackgroundPriority(o.ctx), warmTimeout)
 	defer cancel()
 	err := o.host.Tier.Warm(ctx, o.id, manifest, func(ctx context.Context, run chunk.Object, part bucket.Range) ([]byte, error) {
 		_, data, err := runMethod.Call(ctx, o.host.Peers, addr, &runRequest{Shard: o.id, Run: run, Offset: part.Offset, Length: part.Length})

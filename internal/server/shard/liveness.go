@@ -22,9 +22,9 @@ type holding struct {
 	ino    ident.Ino
 }
 
-// keeping is when clients last said that they still hold what they do. It is not in the log: a new owner gives every
+// clientLiveness is when clients last said that they still hold what they do. It is not in the log: a new owner gives every
 // client the full time to say so again. The owner's mu guards it.
-type keeping struct {
+type clientLiveness struct {
 	// since is when the owner began to listen without a break. Silence before that counts for nothing.
 	since clock.Instant
 	// marked is when it last told the orphans' clock how long it had listened, or a later time from which it next will.
@@ -44,46 +44,46 @@ type keeping struct {
 	checks   uint64 // made so far
 }
 
-func newKeeping() keeping {
-	return keeping{
+func newClientLiveness() clientLiveness {
+	return clientLiveness{
 		lockers: map[holding]clock.Instant{}, writers: map[holding]clock.Instant{},
 		inside: map[ident.Client]int{}, recalled: map[fsop.WriteLease]int{}, watches: map[ident.Client]*closeWatch{}, queues: lockQueues{},
 	}
 }
 
 // forget drops what is too old to matter.
-func (k *keeping) forget(now clock.Instant) {
+func (k *clientLiveness) forget(now clock.Instant) {
 	k.queues.forget(now)
 	maps.DeleteFunc(k.lockers, func(_ holding, at clock.Instant) bool { return now.Sub(at) > fsop.KeepLocksFor })
 	maps.DeleteFunc(k.writers, func(_ holding, at clock.Instant) bool { return now.Sub(at) > fsop.WriteLeaseTerm })
 }
 
-// left returns how much of a term remains that began when a client was last heard. The caller holds o.mu.
-func (o *owner) left(term time.Duration, heard clock.Instant) time.Duration {
-	if o.noteDeafness(); RuleSilenceAfresh.Kept() {
-		heard = max(heard, o.keeping.since)
+// termRemaining returns how much of a term remains that began when a client was last heard. The caller holds o.mu.
+func (o *owner) termRemaining(term time.Duration, heard clock.Instant) time.Duration {
+	if o.resetLivenessAfterStall(); RuleSilenceAfresh.Kept() {
+		heard = max(heard, o.liveness.since)
 	} else if heard == 0 {
 		return 0
 	}
 	return heard.Add(term).Sub(o.host.Clock.Now())
 }
 
-// noteDeafness starts all silences afresh if the owner may not have been listening. The caller holds o.mu.
-func (o *owner) noteDeafness() {
-	if now := o.host.Clock.Now(); now.Sub(o.keeping.ticked) > tidyEvery*3/2 || now >= o.log.LeaseUntil() {
-		o.keeping.since = now
+// resetLivenessAfterStall starts all silences afresh if the owner may not have been listening. The caller holds o.mu.
+func (o *owner) resetLivenessAfterStall() {
+	if now := o.host.Clock.Now(); now.Sub(o.liveness.ticked) > tidyEvery*3/2 || now >= o.log.LeaseUntil() {
+		o.liveness.since = now
 	}
 }
 
-// listen counts a client as heard from the arrival of its renewal until the answer, whatever that waits for.
-func (o *owner) listen(client ident.Client, heard map[holding]clock.Instant, inodes ...ident.Ino) (answered func()) {
+// beginRenewal counts a client as heard from the arrival of its renewal until the answer, whatever that waits for.
+func (o *owner) beginRenewal(client ident.Client, heard map[holding]clock.Instant, inodes ...ident.Ino) (answered func()) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	o.keeping.inside[client]++
+	o.liveness.inside[client]++
 	return func() {
 		o.mu.Lock()
 		defer o.mu.Unlock()
-		decrement(o.keeping.inside, client)
+		decrement(o.liveness.inside, client)
 		for _, ino := range inodes {
 			heard[holding{client, ino}] = o.host.Clock.Now()
 		}
@@ -91,15 +91,15 @@ func (o *owner) listen(client ident.Client, heard map[holding]clock.Instant, ino
 }
 
 func (o *owner) writeLeaseLeft(h holding) time.Duration {
-	if o.keeping.inside[h.client] > 0 {
+	if o.liveness.inside[h.client] > 0 {
 		return fsop.WriteLeaseTerm
 	}
-	return o.left(fsop.WriteLeaseTerm, o.keeping.writers[h])
+	return o.termRemaining(fsop.WriteLeaseTerm, o.liveness.writers[h])
 }
 
 // locksLeft returns how long it is until a rival can break a client's locks, and with them its write lease.
 func (o *owner) locksLeft(h holding) time.Duration {
-	return max(o.left(fsop.KeepLocksFor, o.keeping.lockers[h]), o.writeLeaseLeft(h))
+	return max(o.termRemaining(fsop.KeepLocksFor, o.liveness.lockers[h]), o.writeLeaseLeft(h))
 }
 
 // isSilent reports whether a holder whose locks have so long left has missed a renewal.
@@ -111,25 +111,25 @@ func (o *owner) silence(ino ident.Ino) namespace.Silence {
 	}
 }
 
-// hear takes a request for a lock or a write lease as its first renewal. The caller holds o.mu.
-func (o *owner) hear(req *namespace.Request) {
+// noteFirstRenewal takes a request for a lock or a write lease as its first renewal. The caller holds o.mu.
+func (o *owner) noteFirstRenewal(req *namespace.Request) {
 	switch from := (holding{req.Ticket.Client, req.Subject()}); {
 	case req.SetLock != nil:
-		o.keeping.lockers[from], req.Silent = o.host.Clock.Now(), o.silence(from.ino)
+		o.liveness.lockers[from], req.Silent = o.host.Clock.Now(), o.silence(from.ino)
 		lock := req.SetLock.Lock
 		if lock.Client = from.client; lock.Type == fsop.Unlocked {
-			o.keeping.queues.giveUpPlace(from.ino, lock)
+			o.liveness.queues.giveUpPlace(from.ino, lock)
 		} else if req.SetLock.Waits {
-			req.Ahead = o.keeping.queues.ahead(from.ino, lock, o.host.Clock.Now())
+			req.Ahead = o.liveness.queues.ahead(from.ino, lock, o.host.Clock.Now())
 		}
 	case req.LeaseWrites != nil:
-		o.keeping.writers[from] = o.host.Clock.Now()
+		o.liveness.writers[from] = o.host.Clock.Now()
 	}
 }
 
 func (o *owner) keep(ctx context.Context, req *fsop.KeepRequest) (*fsop.KeepReply, error) {
 	if len(req.Locked) > 0 {
-		defer o.listen(req.Client, o.keeping.lockers, req.Locked...)()
+		defer o.beginRenewal(req.Client, o.liveness.lockers, req.Locked...)()
 	}
 	if err := o.keepOpen(ctx, req.Client, req.Open); err != nil {
 		return nil, err
@@ -146,7 +146,7 @@ func (o *owner) keep(ctx context.Context, req *fsop.KeepRequest) (*fsop.KeepRepl
 			case len(held) == 0:
 				reply.Unlocked = append(reply.Unlocked, ino)
 			default:
-				o.keeping.lockers[holding{req.Client, ino}] = o.host.Clock.Now()
+				o.liveness.lockers[holding{req.Client, ino}] = o.host.Clock.Now()
 			}
 		}
 		return nil
@@ -178,14 +178,14 @@ func (o *owner) testLock(ctx context.Context, req *fsop.TestLockRequest) (*fsop.
 			reply.Conflict, err = t.TestLock(req.Ino, req.Lock, o.silence(req.Ino))
 			woken, untilSilent = o.woken, o.locksLeft(holding{reply.Conflict.Client, req.Ino})
 			if err == nil && req.Wait > 0 && reply.Conflict.Type == fsop.Unlocked {
-				reply.Conflict, err = t.Yields(req.Ino, req.Lock, o.keeping.queues.ahead(req.Ino, req.Lock, o.host.Clock.Now()))
+				reply.Conflict, err = t.Yields(req.Ino, req.Lock, o.liveness.queues.ahead(req.Ino, req.Lock, o.host.Clock.Now()))
 				untilSilent = keepPlaceFor
 			}
 			if err != nil || waiter == nil || reply.Conflict.Type == fsop.Unlocked {
 				return err
 			}
 			held, err := t.LocksOf(req.Ino, req.Lock.Client)
-			if leader := o.keeping.queues.leader(req.Ino, waiter, o.host.Clock.Now()); leader != nil && !slices.ContainsFunc(held, waiter.isOf) {
+			if leader := o.liveness.queues.leader(req.Ino, waiter, o.host.Clock.Now()); leader != nil && !slices.ContainsFunc(held, waiter.isOf) {
 				woken, untilSilent = leader.left, 0
 			}
 			return err

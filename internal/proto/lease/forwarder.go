@@ -13,36 +13,36 @@ import (
 )
 
 // A recall costs a message to each holder and one back. With many holders, the owner shares that out among
-// other nodes, its couriers. Holders poll those anyway, and act on a revocation whichever node it comes from.
+// other nodes, its forwarders. Holders poll those anyway, and act on a revocation whichever node it comes from.
 //
-// A courier keeps no lease. The notices stay open at the owner, who alone renews and lapses, and who tells every holder
-// that a courier does not vouch for. So a slow or dead courier costs only time.
+// A forwarder keeps no lease. The notices stay open at the owner, who alone renews and lapses, and who tells every holder
+// that a forwarder does not vouch for. So a slow or dead forwarder costs only time.
 const (
-	defaultCourierShare = 128
+	defaultForwarderShare = 128
 
-	// reachPatience is how long the owner waits to hear which holders a courier can reach.
-	reachPatience = 100 * time.Millisecond
-	// carryPatience is how long a courier waits for confirmations.
-	carryPatience = 300 * time.Millisecond
+	// reachTimeout is how long the owner waits to hear which holders a forwarder can reach.
+	reachTimeout = 100 * time.Millisecond
+	// carryTimeout is how long a forwarder waits for confirmations.
+	carryTimeout = 300 * time.Millisecond
 )
 
-// maxErrandLists bounds the different lists of keys in one errand. A change has few.
-var maxErrandLists = limit.Declare("lists of keys in an errand", 16, 1)
+// maxRevocationBatchLists bounds the different lists of keys in one revocation batch. A change has few.
+var maxRevocationBatchLists = limit.Declare("lists of keys in an errand", 16, 1)
 
-// trip is one courier's share of a round.
+// trip is one forwarder's share of a round.
 type trip struct {
-	addr    string
-	errand  errand
-	notices []*notice // as errand.Holders
+	addr            string
+	revocationBatch revocationBatch
+	notices         []*notice // as revocationBatch.Holders
 }
 
-// planTrips returns a trip for each courier that a round of this size is worth.
+// planTrips returns a trip for each forwarder that a round of this size is worth.
 func (g *Grantor) planTrips(holders int) []trip {
-	worth := holders/g.courierShare - 1
-	if worth < 1 || g.couriers == nil {
+	worth := holders/g.forwarderShare - 1
+	if worth < 1 || g.forwarders == nil {
 		return nil
 	}
-	addrs := g.couriers()
+	addrs := g.forwarders()
 	g.random.Shuffle(len(addrs), func(i, j int) { addrs[i], addrs[j] = addrs[j], addrs[i] })
 	trips := make([]trip, min(worth, len(addrs)))
 	for i := range trips {
@@ -53,10 +53,10 @@ func (g *Grantor) planTrips(holders int) []trip {
 
 // take reports whether the trip has room for the notice.
 func (t *trip) take(n *notice) bool {
-	e := &t.errand
+	e := &t.revocationBatch
 	list := slices.IndexFunc(e.Lists, func(keys []fsop.Key) bool { return slices.Equal(keys, n.Keys) })
 	if list < 0 {
-		if list = len(e.Lists); maxErrandLists.Reached(list) {
+		if list = len(e.Lists); maxRevocationBatchLists.Reached(list) {
 			return false
 		}
 		e.Lists = append(e.Lists, n.Keys)
@@ -65,10 +65,10 @@ func (t *trip) take(n *notice) bool {
 	return true
 }
 
-// dispatch makes two calls at once, so that holders out of the courier's reach need not wait for the others.
+// dispatch makes two calls at once, so that holders out of the forwarder's reach need not wait for the others.
 func (g *Grantor) dispatch(t *trip) {
-	ask := func(method wire.Method[errand, outcomes], patience time.Duration, e *errand) []byte {
-		ctx, cancel := context.WithTimeout(g.closed, patience)
+	ask := func(method wire.Method[revocationBatch, outcomes], timeout time.Duration, e *revocationBatch) []byte {
+		ctx, cancel := context.WithTimeout(g.closed, timeout)
 		defer cancel()
 		if reply, _, err := method.Call(ctx, g.peers, t.addr, e); err == nil && len(reply.Of) == len(t.notices) {
 			return reply.Of
@@ -76,14 +76,14 @@ func (g *Grantor) dispatch(t *trip) {
 		return make([]byte, len(t.notices))
 	}
 	g.running.Go(func() {
-		for i, outcome := range ask(reachMethod, reachPatience, &errand{Holders: t.errand.Holders}) {
+		for i, outcome := range ask(reachMethod, reachTimeout, &revocationBatch{Holders: t.revocationBatch.Holders}) {
 			if outcome == unreached {
 				g.tellDirectly(t.notices[i])
 			}
 		}
 	})
 	g.running.Go(func() {
-		for i, outcome := range ask(carryMethod, carryPatience+reachPatience, &t.errand) {
+		for i, outcome := range ask(carryMethod, carryTimeout+reachTimeout, &t.revocationBatch) {
 			if n := t.notices[i]; outcome == confirmed {
 				g.carried.Add(1)
 				n.session.confirm(n)
@@ -94,7 +94,7 @@ func (g *Grantor) dispatch(t *trip) {
 	})
 }
 
-// tellDirectly takes a notice back from its courier. It gets a new number, since polls have passed over the old one.
+// tellDirectly takes a notice back from its forwarder. It gets a new number, since polls have passed over the old one.
 func (g *Grantor) tellDirectly(n *notice) {
 	s := n.session
 	s.mu.Lock()
@@ -107,7 +107,7 @@ func (g *Grantor) tellDirectly(n *notice) {
 }
 
 // lockReachable returns the holder's session, locked, if the holder can be expected to answer a revocation from here.
-func (g *Grantor) lockReachable(e *errand, i int, now clock.Instant) *session {
+func (g *Grantor) lockReachable(e *revocationBatch, i int, now clock.Instant) *session {
 	s := g.knownSession(e.Holders[i])
 	if s == nil {
 		return nil
@@ -120,7 +120,7 @@ func (g *Grantor) lockReachable(e *errand, i int, now clock.Instant) *session {
 	return nil
 }
 
-func (g *Grantor) serveReach(_ context.Context, _ creds.Identity, e *errand, _ []byte) (*outcomes, [][]byte, error) {
+func (g *Grantor) serveReach(_ context.Context, _ creds.Identity, e *revocationBatch, _ []byte) (*outcomes, [][]byte, error) {
 	reply, now := &outcomes{Of: make([]byte, len(e.Holders))}, g.clock.Now()
 	for i := range e.Holders {
 		if s := g.lockReachable(e, i, now); s != nil {
@@ -131,11 +131,11 @@ func (g *Grantor) serveReach(_ context.Context, _ creds.Identity, e *errand, _ [
 	return reply, nil, nil
 }
 
-func (g *Grantor) serveCarry(ctx context.Context, _ creds.Identity, e *errand, _ []byte) (*outcomes, [][]byte, error) {
+func (g *Grantor) serveCarry(ctx context.Context, _ creds.Identity, e *revocationBatch, _ []byte) (*outcomes, [][]byte, error) {
 	if len(e.ListOf) != len(e.Holders) || len(e.ListOf) > 0 && int(slices.Max(e.ListOf)) >= len(e.Lists) {
 		return nil, nil, wire.Errorf(wire.Invalid, "an errand does not give each of its %d holders a list of keys", len(e.Holders))
 	}
-	ctx, over := context.WithTimeout(ctx, carryPatience)
+	ctx, over := context.WithTimeout(ctx, carryTimeout)
 	defer over()
 	round, now := &tally{over: over}, g.clock.Now()
 	notices := make([]notice, len(e.Holders))
@@ -165,7 +165,7 @@ func (n *notice) withdraw() byte {
 	n.session.mu.Lock()
 	defer n.session.mu.Unlock()
 	if n.open {
-		if n.settle(); RuleCourierVouches.Kept() {
+		if n.acknowledge(); RuleForwarderVouches.Kept() {
 			return unreached
 		}
 	}

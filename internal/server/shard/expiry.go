@@ -24,15 +24,15 @@ const (
 	mostDeafness = time.Minute
 )
 
-// tidyLoop drops what clients have stopped using: unlinked inodes and answers. That may wait for the bucket, so it is
+// expiryLoop drops what clients have stopped using: unlinked inodes and answers. That may wait for the bucket, so it is
 // done aside, and a long purge does not hold up the keeping of time.
-func (o *owner) tidyLoop() {
+func (o *owner) expiryLoop() {
 	ticker := time.NewTicker(tidyEvery)
 	defer ticker.Stop()
 	previous := o.host.Clock.Now()
 	purged, forgot := previous.Add(-purgeEvery), previous
 	o.mu.Lock()
-	o.keeping.ticked = previous
+	o.liveness.ticked = previous
 	o.mu.Unlock()
 	var purging, forgetting atomic.Bool
 	var deaf time.Duration // since forgot
@@ -47,35 +47,35 @@ func (o *owner) tidyLoop() {
 		}
 		now := o.host.Clock.Now()
 		o.mu.Lock()
-		if o.noteDeafness(); o.keeping.since > o.keeping.ticked {
-			deaf += o.keeping.since.Sub(o.keeping.ticked)
+		if o.resetLivenessAfterStall(); o.liveness.since > o.liveness.ticked {
+			deaf += o.liveness.since.Sub(o.liveness.ticked)
 		}
 		if deaf > mostDeafness {
 			forgot, deaf = now, 0
 		}
-		o.keeping.ticked = now
+		o.liveness.ticked = now
 		o.history.note(now, o.visibleThrough())
-		o.keeping.forget(now)
+		o.liveness.forget(now)
 		if now.Sub(purged) >= purgeEvery {
 			purged = now
-			if o.keeping.untold = o.untold(); o.summary.Orphans > 0 {
-				o.aside(&purging, "purge unlinked files", o.purge)
+			if o.liveness.untold = o.untold(); o.summary.Orphans > 0 {
+				o.spawnUnlessRunning(&purging, "purge unlinked files", o.purge)
 			}
 		}
 		if now.Sub(forgot) > keepAnswersFor && o.host.Grantor.Informed() {
 			forgot, deaf = now, 0
-			o.aside(&forgetting, "drop old answers", func() error { return o.forgetAnswers(now) })
+			o.spawnUnlessRunning(&forgetting, "drop old answers", func() error { return o.forgetAnswers(now) })
 		}
 		o.mu.Unlock()
 	}
 }
 
-// aside starts a job, unless the last of its kind is still running. The caller holds o.mu.
-func (o *owner) aside(running *atomic.Bool, what string, job func() error) {
+// spawnUnlessRunning starts a job, unless the last of its kind is still running. The caller holds o.mu.
+func (o *owner) spawnUnlessRunning(running *atomic.Bool, what string, job func() error) {
 	if !running.Swap(true) {
 		o.spawn(func() {
 			defer running.Store(false)
-			o.complain(what, job())
+			o.logFailure(what, job())
 		})
 	}
 }

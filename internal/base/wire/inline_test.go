@@ -12,7 +12,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/base/wire"
 )
 
-var prompt = wire.Method[text, text]{ID: 5, Name: "prompt", Role: creds.ReadOnly, Prompt: true}
+var prompt = wire.Method[text, text]{ID: 5, Name: "prompt", Role: creds.ReadOnly, Inline: true}
 
 // handlePrompt echoes, after a minute if the request has a value.
 func (f *fixture) handlePrompt() {

@@ -12,14 +12,14 @@ const (
 	waveGap  = 750 * time.Millisecond
 )
 
-// wave tells from a count whether events are coming thick and fast.
-type wave struct {
+// burstDetector tells from a count whether events are coming thick and fast.
+type burstDetector struct {
 	count uint64
 	since clock.Instant // when count was taken
 	until clock.Instant
 }
 
-func (w *wave) rolling(now clock.Instant, count uint64) bool {
+func (w *burstDetector) rolling(now clock.Instant, count uint64) bool {
 	if count-w.count >= waveSize {
 		w.count, w.since, w.until = count, now, now.Add(waveGap)
 	} else if now.Sub(w.since) > waveGap {

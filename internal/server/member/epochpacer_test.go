@@ -8,7 +8,7 @@ import (
 )
 
 func TestThriftSpacesEpochsOnlyAfterAThrottledOne(t *testing.T) {
-	var subject thrift
+	var subject epochPacer
 	now := clock.Instant(time.Hour)
 	tidyEpochs := func(d time.Duration, throttledPuts uint64) (epochs time.Duration) {
 		for end := now.Add(d); now < end; now = now.Add(tick) {
@@ -21,7 +21,7 @@ func TestThriftSpacesEpochsOnlyAfterAThrottledOne(t *testing.T) {
 	if got := tidyEpochs(time.Minute, 0); got != time.Minute/tick {
 		t.Errorf("%d epochs with no throttling", got)
 	}
-	if got := tidyEpochs(thriftFor, 1); got != thriftFor/thriftyEvery {
+	if got := tidyEpochs(paceEpochsFor, 1); got != paceEpochsFor/pacedEpochEvery {
 		t.Errorf("%d epochs after a throttled one", got)
 	}
 	if got := tidyEpochs(time.Minute, 1); got != time.Minute/tick {

@@ -13,11 +13,11 @@ import (
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 )
 
-// courier adds a node that carries revocations for the others, and that the readers poll for a lease of its own.
-func (w *world) courier(name string, readers ...*reader) node {
+// forwarder adds a node that carries revocations for the others, and that the readers poll for a lease of its own.
+func (w *world) forwarder(name string, readers ...*reader) node {
 	n := w.node(name)
-	w.couriers = append(w.couriers, n.Addr)
-	shard := testShard + ident.Shard(len(w.couriers))
+	w.forwarders = append(w.forwarders, n.Addr)
+	shard := testShard + ident.Shard(len(w.forwarders))
 	table, key := must(n.Open(shard, func() clock.Instant { return 1 << 62 }, nil)), fsop.AttrKey(ident.NewIno(shard, 1))
 	for _, r := range readers {
 		r.Accept(r.Ask(), shard, n.Addr, table.Grant(r.ID, key))
@@ -46,8 +46,8 @@ func TestCouriersCarryBothRounds(t *testing.T) {
 	inWorld(t, func(w *world) {
 		o, k := w.open(w.node("n0"), nil), &kernel{}
 		readers := w.crowd(o, 12, k)
-		w.courier("n1", readers...)
-		w.courier("n2", readers...)
+		w.forwarder("n1", readers...)
+		w.forwarder("n2", readers...)
 		began := time.Now()
 		o.finish(testKey(1), o.Revoke(testKey(1), testKey(2)))
 		if took := time.Since(began); took > 2*prompt {
@@ -68,20 +68,20 @@ func TestCouriersCarryBothRounds(t *testing.T) {
 
 func TestOwnerTellsWhomACourierMisses(t *testing.T) {
 	for name, c := range map[string]struct {
-		polled int // how many of the readers poll the courier
+		polled int // how many of the readers poll the forwarder
 		fault  func(w *world)
 		within time.Duration
 	}{
 		"holders that do not poll it": {3, func(*world) {}, 2 * prompt},
 		"holders that have gone idle": {6, func(*world) { time.Sleep(idleAfter + pollFor + time.Second) }, 2 * prompt},
-		"a frozen courier":            {6, func(w *world) { w.Net.Pause("n1"); w.Cleanup(func() { w.Net.Resume("n1") }) }, reachPatience + prompt},
-		"holders cut off from it":     {6, func(w *world) { w.Net.Partition([]string{"n1"}, []string{"r0", "r1"}) }, carryPatience + 2*prompt},
+		"a frozen courier":            {6, func(w *world) { w.Net.Pause("n1"); w.Cleanup(func() { w.Net.Resume("n1") }) }, reachTimeout + prompt},
+		"holders cut off from it":     {6, func(w *world) { w.Net.Partition([]string{"n1"}, []string{"r0", "r1"}) }, carryTimeout + 2*prompt},
 	} {
 		t.Run(name, func(t *testing.T) {
 			inWorld(t, func(w *world) {
 				o := w.open(w.node("n0"), nil)
 				readers := w.crowd(o, 6, nil)
-				w.courier("n1", readers[:c.polled]...)
+				w.forwarder("n1", readers[:c.polled]...)
 				c.fault(w)
 				for _, r := range readers {
 					r.fetch(o, testKey(1))
@@ -97,7 +97,7 @@ func TestOwnerTellsWhomACourierMisses(t *testing.T) {
 func TestAnErrandMustGiveEachHolderKeys(t *testing.T) {
 	inWorld(t, func(w *world) {
 		n := w.node("n0")
-		for _, bad := range []*errand{{Holders: []ident.Client{1}}, {Holders: []ident.Client{1}, ListOf: []byte{0}}} {
+		for _, bad := range []*revocationBatch{{Holders: []ident.Client{1}}, {Holders: []ident.Client{1}, ListOf: []byte{0}}} {
 			if _, _, err := carryMethod.Call(w.Context(), w.node(fmt.Sprint("m", len(bad.ListOf))).Peers, n.Addr, bad); !wire.Is(err, wire.Invalid) {
 				w.Errorf("%+v gave %v", bad, err)
 			}
@@ -105,10 +105,10 @@ func TestAnErrandMustGiveEachHolderKeys(t *testing.T) {
 	})
 }
 
-func staleAfterCourierIsCutOff(w *world, o *owner, r *reader) bool {
+func staleAfterForwarderIsCutOff(w *world, o *owner, r *reader) bool {
 	r.fetch(o, testKey(1))
 	readers := append(w.crowd(o, 1, nil), r)
-	w.courier("n1", readers...)
+	w.forwarder("n1", readers...)
 	w.Net.Partition([]string{"n1"}, []string{r.name})
 	o.change(testKey(1))
 	return anyStale(readers)
@@ -118,11 +118,11 @@ func staleAfterCourierIsCutOff(w *world, o *owner, r *reader) bool {
 func staleAfterRepeat(w *world, o *owner, _ *reader) bool {
 	var calls atomic.Int64
 	k := &kernel{delay: func(fsop.Key) time.Duration {
-		return map[int64]time.Duration{1: 2 * carryPatience}[calls.Add(1)]
+		return map[int64]time.Duration{1: 2 * carryTimeout}[calls.Add(1)]
 	}}
 	slow, other := w.reader("slow", k), w.reader("other", nil)
 	slow.fetch(o, testKey(1))
 	other.fetch(o, testKey(1))
-	w.courier("n1", slow)
-	return o.change(testKey(1)) < 2*carryPatience
+	w.forwarder("n1", slow)
+	return o.change(testKey(1)) < 2*carryTimeout
 }

@@ -9,7 +9,7 @@ import (
 
 func TestWaveRollsOnlyWhileEventsComeThickAndFast(t *testing.T) {
 	const tick = 250 * time.Millisecond
-	var w wave
+	var w burstDetector
 	now, count := clock.Instant(time.Hour), uint64(0)
 	for _, phase := range []struct {
 		name        string

@@ -13,18 +13,18 @@ import (
 )
 
 const (
-	drainPoll        = 500 * time.Microsecond
-	lapsePoll        = 100 * time.Millisecond
-	recallPatience   = 20 * time.Millisecond
-	politeDrainTries = 20
+	handoffQuiescePoll    = 500 * time.Microsecond
+	lapsePoll             = 100 * time.Millisecond
+	recallTimeout         = 20 * time.Millisecond
+	abortableQuiesceTries = 20
 )
 
-// departure is an owner's handoff. Whoever holds turn may use the rest.
-type departure struct {
-	turn chan struct{}
+// outgoingHandoff is an owner's handoff. Whoever holds handoffLock may use the rest.
+type outgoingHandoff struct {
+	handoffLock chan struct{}
 	// to is the epoch that the shard went to. The reply is kept in case it is lost.
 	to       ident.Epoch
-	reply    *yieldReply
+	reply    *transferReply
 	exported [][]byte
 	// pausedAt is when the last pause began.
 	pausedAt       clock.Instant
@@ -60,21 +60,21 @@ func (h *Host) preview(ctx context.Context, _ creds.Identity, req *handoffReques
 	return &previewReply{Manifest: o.log.LastCheckpoint().Manifest, Large: large, Holders: holders}, nil, nil
 }
 
-// yield stops the owner for good, and returns all that its successor needs.
-func (h *Host) yield(ctx context.Context, _ creds.Identity, req *handoffRequest, _ []byte) (*yieldReply, [][]byte, error) {
+// handleTransfer stops the owner for good, and returns all that its successor needs.
+func (h *Host) handleTransfer(ctx context.Context, _ creds.Identity, req *handoffRequest, _ []byte) (*transferReply, [][]byte, error) {
 	o, err := h.predecessor(req)
 	if err != nil {
 		return nil, nil, err
 	}
-	d := &o.departure
+	d := &o.outgoing
 	select {
-	case d.turn <- struct{}{}:
-		defer func() { <-d.turn }()
+	case d.handoffLock <- struct{}{}:
+		defer func() { <-d.handoffLock }()
 	case <-ctx.Done():
 		return nil, nil, context.Cause(ctx)
 	}
 	if !o.stopped.Load() {
-		if err := o.depart(ctx, req); err != nil {
+		if err := o.transferOut(ctx, req); err != nil {
 			return nil, nil, err
 		}
 	}
@@ -84,15 +84,15 @@ func (h *Host) yield(ctx context.Context, _ creds.Identity, req *handoffRequest,
 	return d.reply, d.exported, nil
 }
 
-func (o *owner) depart(ctx context.Context, req *handoffRequest) error {
+func (o *owner) transferOut(ctx context.Context, req *handoffRequest) error {
 	asked := o.host.Clock.Now()
 	defer o.endAtLapse()()
-	release, err := o.seizeTurn(ctx)
+	release, err := o.preemptFlush(ctx)
 	if err != nil {
 		return err
 	}
 	defer release()
-	if err := o.drain(ctx); err != nil {
+	if err := o.quiesceAndLock(ctx); err != nil {
 		return err
 	}
 	store, onlyChanges := o.exportState(req.Copy)
@@ -107,8 +107,8 @@ func (o *owner) depart(ctx context.Context, req *handoffRequest) error {
 	if err != nil {
 		return wire.Errorf(wire.Stale, "the log of shard %d did not stop cleanly: %v", o.id, err)
 	}
-	d := &o.departure
-	d.to, d.reply, d.exported = req.To, &yieldReply{Tail: tail, StoreBytes: len(store), OnlyChanges: onlyChanges, Ages: ages}, [][]byte{store, leases}
+	d := &o.outgoing
+	d.to, d.reply, d.exported = req.To, &transferReply{Tail: tail, StoreBytes: len(store), OnlyChanges: onlyChanges, Ages: ages}, [][]byte{store, leases}
 	d.reply.ServedFor, d.reply.AbandonedPause = d.pausedAt.Sub(asked), d.abandonedPause
 	return nil
 }
@@ -129,9 +129,9 @@ func (o *owner) endAtLapse() (stop func()) {
 	return stop
 }
 
-// drain pauses changes until none is pending and no revocation is open, and returns with o.mu held. Reads go on
+// quiesceAndLock pauses changes until none is pending and no revocation is open, and returns with o.mu held. Reads go on
 // meanwhile. If a holder is slow to confirm, it lets changes go on too, and tries again.
-func (o *owner) drain(ctx context.Context) error {
+func (o *owner) quiesceAndLock(ctx context.Context) error {
 	for try := 0; ; try++ {
 		o.setPaused(true)
 		var impatientAt clock.Instant
@@ -139,7 +139,7 @@ func (o *owner) drain(ctx context.Context) error {
 			o.mu.Lock()
 			if o.gone() {
 				o.mu.Unlock()
-				return o.refusal()
+				return o.notOwnerError()
 			}
 			committed := o.log.Committed() >= o.last
 			if len(o.pending.changes) == 0 && o.leases.Quiet() || committed && !lease.RuleQuietHandoff.Kept() {
@@ -148,14 +148,14 @@ func (o *owner) drain(ctx context.Context) error {
 			o.mu.Unlock()
 			now := o.host.Clock.Now()
 			if committed && impatientAt == 0 {
-				impatientAt = now.Add(recallPatience)
+				impatientAt = now.Add(recallTimeout)
 			}
-			if committed && now > impatientAt && try < politeDrainTries || clock.Sleep(ctx, drainPoll) != nil {
+			if committed && now > impatientAt && try < abortableQuiesceTries || clock.Sleep(ctx, handoffQuiescePoll) != nil {
 				break
 			}
 		}
 		o.setPaused(false)
-		if err := clock.Sleep(ctx, 10*recallPatience); err != nil {
+		if err := clock.Sleep(ctx, 10*recallTimeout); err != nil {
 			return err
 		}
 	}
@@ -164,7 +164,7 @@ func (o *owner) drain(ctx context.Context) error {
 func (o *owner) setPaused(paused bool) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	d, now := &o.departure, o.host.Clock.Now()
+	d, now := &o.outgoing, o.host.Clock.Now()
 	if o.paused = paused; paused {
 		d.pausedAt = now
 	} else {
