@@ -1,4 +1,4 @@
-# Starter alerts for Prometheus. They take each job to be one cluster. docs/failures.md says what to do.
+# Starter alerts for Prometheus. They take each job to be one cluster. docs/manual/troubleshoot.md says what to do.
 groups:
   - name: shoal
     rules:

@@ -20,7 +20,7 @@ contents:
   - { src: dist/stage/completion.zsh, dst: /usr/share/zsh/vendor-completions/_shoal, packager: deb }
   - { src: dist/stage/completion.zsh, dst: /usr/share/zsh/site-functions/_shoal, packager: rpm }
   - { src: packaging/alerts.yml, dst: /usr/share/shoal/alerts.yml }
-  - { src: docs/*.md, dst: /usr/share/doc/shoal/docs/ }
+  - { src: docs, dst: /usr/share/doc/shoal/docs, type: tree }
   - { src: README.md, dst: /usr/share/doc/shoal/README.md }
   - { src: CHANGELOG.md, dst: /usr/share/doc/shoal/CHANGELOG.md }
   - { src: LICENSE, dst: /usr/share/doc/shoal/copyright }

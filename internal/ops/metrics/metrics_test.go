@@ -63,7 +63,7 @@ func TestFiguresAndHealthFollowTheCluster(t *testing.T) {
 			`shoal_node_call_failures_total{method="read"} 1`, `shoal_node_call_seconds_bucket{method="read",le="1"} 0`)
 
 		names := regexp.MustCompile(`shoal_[a-z_]+`)
-		for _, path := range []string{"../../../packaging/alerts.yml", "../../../docs/monitoring.md"} {
+		for _, path := range []string{"../../../packaging/alerts.yml", "../../../docs/reference/monitoring.md"} {
 			for _, name := range names.FindAllString(string(must(os.ReadFile(path))), -1) {
 				if !strings.Contains(pages, "\n"+name) {
 					t.Errorf("%s names %s, which nothing exports", path, name)

@@ -1,4 +1,4 @@
-// Package knownbug marks the tests of open bugs as expected to fail. Each id has a line in the README's known issues.
+// Package knownbug marks the tests of open bugs as expected to fail. Each id has an entry in docs/reference/known-issues.md.
 package knownbug
 
 import (

@@ -52,13 +52,12 @@ func TestOnlyAnUnexpectedPassFailsTheRun(t *testing.T) {
 
 func TestEachMarkHasItsKnownIssue(t *testing.T) {
 	root := os.DirFS("../../..")
-	readme, err := fs.ReadFile(root, "README.md")
+	issues, err := fs.ReadFile(root, "docs/reference/known-issues.md")
 	if err != nil {
 		t.Fatal(err)
 	}
-	_, issues, _ := strings.Cut(string(readme), "## Known issues")
 	listed := map[string]bool{}
-	for _, row := range regexp.MustCompile(`(?m)^\| ([A-Z]\d[^|]*) \|`).FindAllStringSubmatch(issues, -1) {
+	for _, row := range regexp.MustCompile(`(?m)^### ([^:]*):`).FindAllStringSubmatch(string(issues), -1) {
 		for id := range strings.SplitSeq(row[1], ", ") {
 			listed[id] = true
 		}
@@ -75,6 +74,6 @@ func TestEachMarkHasItsKnownIssue(t *testing.T) {
 		return err
 	})
 	if err != nil || !maps.Equal(listed, marked) {
-		t.Errorf("the README lists %v, and the tests mark %v (%v)", slices.Sorted(maps.Keys(listed)), slices.Sorted(maps.Keys(marked)), err)
+		t.Errorf("the known issues list %v, and the tests mark %v (%v)", slices.Sorted(maps.Keys(listed)), slices.Sorted(maps.Keys(marked)), err)
 	}
 }

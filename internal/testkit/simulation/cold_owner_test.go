@@ -11,7 +11,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/testkit/simcluster"
 )
 
-// The bucket is well, and five nodes reach it. docs/failures.md says that cold reads then take about 6 s.
+// The bucket is well, and five nodes reach it. docs/manual/troubleshoot.md says that cold reads then take about 6 s.
 func TestAColdStatDoesNotWaitLongForAnOwnerThatHasLostTheBucket(t *testing.T) {
 	t.Parallel()
 	inWorld(t, simcluster.Options{Seed: 1, Nodes: 6, Shards: 12}, func(w world) {
