@@ -19,7 +19,7 @@ Once another mount has seen the new name, only the first is a right answer to th
 ## What was considered
 | option | why not |
 | --- | --- |
-| Move the entry first, and answer afterwards | The test stages just that. The check still drops the entry, at its new place. |
+| Move the entry first, and answer afterwards | Under Linux 6.18 the check still drops the entry, at its new place. Under 7.3 the mounts survived this order in 22 runs of 22. |
 | Give the same inode, and fail the caller's next request with ENOENT | `mkdir`, `readlink`, an open with `O_PATH` or for writing, and a step onto a mount make no next request, and would give a wrong answer. And a look-up of a name that the kernel has already lost looks the same, and would move the folder back. It could spare the mounts from `stat` alone, most of the time. |
 | Hold every walk back from before the rename until the entry has moved | Each check that is held back is one of those that drop it. |
 | Keep walkers in the parent's permission check instead | One that has passed it may stall for any time before it takes the entry. Each rename of a folder would also wait for two rounds of messages to every mount that has it. |
@@ -34,4 +34,6 @@ But just after a rename had returned, an open with `O_PATH` still found the old 
 Mount scratch space outside the tree, or below folders that are not renamed while jobs run. Bind mounts *of* a folder are not affected.
 
 ## Test
-`TestAWalkThroughAFoldersOldNameLeavesItsMounts`, which is expected to fail.
+`TestAWalkThroughAFoldersOldNameLeavesItsMounts`, which is expected to fail. It stages both orders of the walk's answer and the entry's move.
+At first it staged only the one in which the entry has moved, and so passed under Linux 7.3, where the unstaged race still lost 12 mounts of 15.
+The other order needs only `d_invalidate`, which NFS meets in the same way.

@@ -3,6 +3,7 @@ package mount_test
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -24,16 +25,32 @@ func TestALockOnAFolderBindsOtherMounts(t *testing.T) {
 	wantError(t, lock(b), unix.EWOULDBLOCK)
 }
 
+// The walk gets its answer either before the kernel has moved the folder's entry, or after. The first order detaches the
+// mounts on every kernel, since d_invalidate does so for any name that is found to be gone. Linux 7.3 survives the second.
 func TestAWalkThroughAFoldersOldNameLeavesItsMounts(t *testing.T) {
 	knownbug.Open(t, "U7")
-	a, b := inNewFolder(t, startMount(t), startMount(t, mount.RuleNoGates))
-	a.mkdirs("old/tmp")
-	b.mountBelow("old/tmp")
-	finish := b.heldUp(mount.AtLookup, "old", func() error { return unix.Stat(b.path("old"), new(unix.Stat_t)) })
-	must(t, a.rename("old", "new"))
-	b.stat("new")
-	wantError(t, finish(), unix.ENOENT)
-	b.wantContent("new/tmp/scratch", "local")
+	needRoot(t)
+	renamer, walker := startMount(t), startMount(t, mount.RuleNoGates)
+	walk := func(f folder, name string) error { return unix.Stat(f.path(name), new(unix.Stat_t)) }
+	t.Run("before the move", func(t *testing.T) {
+		a, b := inNewFolder(t, renamer, walker)
+		a.mkdirs("old/tmp")
+		b.mountBelow("old/tmp")
+		finishMove := b.heldUp(mount.AtLookup, "new", func() error { return cmp.Or(a.rename("old", "new"), walk(b, "new")) })
+		eventually(t, "the old name is gone", func() bool { return errors.Is(walk(b, "old"), unix.ENOENT) })
+		must(t, finishMove())
+		b.wantContent("new/tmp/scratch", "local")
+	})
+	t.Run("after the move", func(t *testing.T) {
+		a, b := inNewFolder(t, renamer, walker)
+		a.mkdirs("old/tmp")
+		b.mountBelow("old/tmp")
+		finishWalk := b.heldUp(mount.AtLookup, "old", func() error { return walk(b, "old") })
+		must(t, a.rename("old", "new"))
+		must(t, walk(b, "new"))
+		wantError(t, finishWalk(), unix.ENOENT)
+		b.wantContent("new/tmp/scratch", "local")
+	})
 }
 
 func TestAJobBehindAStuckRenameCanBeKilled(t *testing.T) {
