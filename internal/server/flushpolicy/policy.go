@@ -88,7 +88,7 @@ type Work struct {
 	SpareAfter   ident.Pos // unlinked files that have been dirty only since may be left out
 	Checkpoint   bool      // set with a flush
 	Compact      bool
-	// Unhurried is the size of a flush that only a drain waits for. A whole cluster's may be due at once.
+	// Unhurried is how many bytes are to be flushed, if only a drain waits for that. A whole cluster's may be due at once.
 	Unhurried int64
 	// Pressing is what the shard holds of a journal that is over HighPressure, or zero.
 	Pressing int64
@@ -119,7 +119,7 @@ func Decide(s *Shard) (work Work) {
 	if hasPatches && s.OldestPatch <= s.Visible {
 		switch work.SpareAfter = spareAfter; {
 		case vacating && s.Pressure <= HighPressure:
-			work.FlushThrough, work.Unhurried = s.Visible, min(dirty, PackBytes)
+			work.FlushThrough, work.Unhurried = s.Visible, dirty
 		case overdue || vacating:
 			work.FlushThrough = s.Visible
 		case (dirty >= s.FlushAt || manyPatches.Exceeded(s.Patches)) && age >= 2*settleFor:

@@ -65,7 +65,7 @@ func TestDecide(t *testing.T) {
 		"waiting makes a light shard heavy":     {dirtyFor(7, 2*mib, at(0.7, 64*mib)), pressing(2*mib, flush(last, SpareNothing))},
 		"high pressure leaves a new trifle":     {dirtyFor(1, 100, at(0.7, 0)), pressing(100, Work{SpareAfter: SpareNothing})},
 		"a full journal takes it":               {dirtyFor(1, 100, at(0.95, 0)), pressing(100, flush(last, SpareNothing))},
-		"a drain is paced":                      {dirtyFor(1, 64*mib, func(s *Shard) { s.Vacate = last }), Work{FlushThrough: last, SpareAfter: SpareNothing, Checkpoint: true, Unhurried: PackBytes}},
+		"a drain is paced":                      {dirtyFor(1, 64*mib, func(s *Shard) { s.Vacate = last }), Work{FlushThrough: last, SpareAfter: SpareNothing, Checkpoint: true, Unhurried: 64 * mib}},
 		"a drain under pressure is not":         {dirtyFor(0, 100, func(s *Shard) { s.Vacate, s.Pressure = last, 0.7 }), pressing(100, flush(last, SpareNothing))},
 		"a drain trims a log with no patches":   {dirtyFor(1, 0, func(s *Shard) { s.Vacate = last }), Work{Checkpoint: true}},
 		"names alone wait as writes do":         {dirtyFor(60, 0, nil), Work{}},

@@ -1,6 +1,8 @@
 package journal
 
 import (
+	"time"
+
 	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/proto/config"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
@@ -105,6 +107,8 @@ type answerBatch struct {
 	Epoch   ident.Epoch
 	Room    room
 	Answers []answer
+	// DueIn, unless it is zero, is how soon the volume should be empty, because its machine is about to go.
+	DueIn time.Duration
 }
 
 // room says how full a volume is, and among how many it is shared.

@@ -54,6 +54,7 @@ type peer struct {
 	boot        ident.Boot
 	// shunnedUntil puts the volume last among the sources of a fetch, after another has answered sooner.
 	shunnedUntil atomic.Int64
+	due          atomic.Int64  // the clock.Instant by which the volume should be empty, or zero
 	lastPaced    [lanes]charge // guarded by admission.mu
 	largeShare   largeShare
 
@@ -254,6 +255,7 @@ func (p *peer) answered(b *batch, answers *answerBatch, err error) bool {
 		return false
 	}
 	p.largeShare.follow(p.room.Swap(&answers.Room), &answers.Room)
+	p.noteDue(b.sentAt, answers.DueIn)
 	p.unansweredSince.Store(0)
 	p.silent.Store(false)
 	p.missedBeats.Store(0)

@@ -62,6 +62,7 @@ type Service struct {
 	serial                  atomic.Uint64                        // of the last batch sent
 	keptBytes               atomic.Int64                         // of the records that all logs have in memory
 	writers                 atomic.Int64                         // as in room
+	due                     atomic.Int64                         // the clock.Instant of SetDue
 	admission               admission
 	readAhead               readAhead
 	reads                   stall.Guard   // of the volume, by those who can ask another replica

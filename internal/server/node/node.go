@@ -12,6 +12,7 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/base/bucket"
@@ -71,6 +72,8 @@ type Options struct {
 	// BacklogBytes, unless it is zero, bounds each of the things that pile up while the bucket or a peer is slow: metadata
 	// that awaits a checkpoint, packs, merges of runs, and chunks on their way to the caches.
 	BacklogBytes int64
+	// Notice is how long the machine lasts after Quit. Zero is DefaultNotice.
+	Notice time.Duration
 
 	// Listening, if set, is told the advertised address once the node listens and has its folders, before it joins.
 	Listening func(addr string)
@@ -91,6 +94,9 @@ type Node struct {
 	addr   string
 	member *member.Member
 	parts  parts
+	log    *slog.Logger
+	notice time.Duration
+	quits  atomic.Int32 // calls of Quit that are under way
 
 	closers []func() // run last first
 	closing sync.Once
@@ -109,7 +115,7 @@ func Start(ctx context.Context, o Options) (*Node, error) {
 }
 
 func start(ctx context.Context, o Options) (*Node, error) {
-	n := &Node{broken: make(chan error, 1), ended: make(chan struct{})}
+	n := &Node{log: o.Log, notice: cmp.Or(o.Notice, DefaultNotice), broken: make(chan error, 1), ended: make(chan struct{})}
 	if err := n.start(ctx, o); err != nil {
 		if n.closeParts(); errors.Is(err, member.ErrOtherLife) {
 			o.Log.Warn("a backup has been restored while the node waited to join, so it starts afresh")
@@ -371,10 +377,6 @@ func (n *Node) Drain(ctx context.Context) error { return n.afterLeaving(n.member
 
 // Restart is like Drain, but keeps the volume in the cluster, and gives ErrRestart once nothing waits for this process.
 func (n *Node) Restart(ctx context.Context) error { return n.afterLeaving(n.member.Restart(ctx)) }
-
-// Quit is Drain for a process that has been told to end. It waits for a step that would leave one zone to become
-// possible, and stops the cluster cleanly once every living node quits.
-func (n *Node) Quit(ctx context.Context) error { return n.afterLeaving(n.member.Quit(ctx)) }
 
 // RestartInTurn is Restart, but waits for a step that would leave one zone to become possible.
 func (n *Node) RestartInTurn(ctx context.Context) error {

@@ -93,6 +93,7 @@ func (p *parts) Report() planner.Report {
 		Greeting:   p.greeting.rolling(p.clock.Now(), p.server.ClientsGreeted()),
 		Unreadable: p.unreadable.lately(),
 		Pacing:     p.host.Pacing(),
+		Overdue:    p.journal.Overdue(),
 		Counters: config.Counters{
 			Ops: p.host.TotalOps(), Revocations: p.grantor.Stats().Revocations,
 			Puts: requests.Puts, Gets: requests.Gets, Throttled: requests.Throttled, Pauses: p.host.Pauses(),

@@ -64,7 +64,7 @@ func Plan(current *config.Config, view View) *config.Config {
 	p.relieve()
 	p.admit()
 	p.findStandIns()
-	sparing := view.Sparing && p.Run == config.Running
+	sparing := view.Sparing && p.Run == config.Running && !slices.ContainsFunc(p.nodes, (*node).overdue)
 	p.applyReports(sparing)
 	p.count()
 	p.stopIfAllQuit()
@@ -145,6 +145,9 @@ func (n *node) gone() bool  { return n == nil || n.dead }
 func (n *node) lasting() bool { return n.alive() && !n.exiting }
 
 func (n *node) withoutBucket() bool { return n.alive() && n.report.WithoutBucket > 0 }
+
+// overdue reports whether the node drains, and may soon be gone with its disk. Nothing that it waits for is put off.
+func (n *node) overdue() bool { return n.alive() && n.Departing() && n.report.Overdue }
 
 // open reports whether the node may be given more.
 func (n *node) open() bool { return n.alive() && n.State == config.Active }
@@ -316,7 +319,7 @@ func (p *plan) joinsOver(lull time.Duration) bool {
 func (p *plan) removeNodes() {
 	var spent []ident.Volume
 	for _, n := range p.nodes {
-		drained := n.Departing() && (n.dead || n.ailing() || n.alive() && (n.report.CachePushed || n.report.Probes.Unproven == config.SlowNetwork))
+		drained := n.Departing() && (n.dead || n.ailing() || n.overdue() || n.alive() && (n.report.CachePushed || n.report.Probes.Unproven == config.SlowNetwork))
 		// A shunned node that was forgotten would only join again.
 		if drained || n.dead && !n.CutOff && (n.Former != "" || p.age(n.Since) >= forgetAfter) {
 			spent = append(spent, n.Volume)

@@ -10,7 +10,7 @@ import (
 )
 
 // An owner has flushGrace to flush a closed segment away before it is copied instead. While every copy is still there,
-// as in a drain, it has drainGrace, and pacedGrace if it is the owner that takes its time.
+// as in a drain, it has drainGrace, and pacedGrace if it is the owner that takes its time. It has none once a drain is overdue.
 const (
 	flushGrace = 3 * time.Second
 	drainGrace = 10 * time.Second
@@ -74,12 +74,13 @@ func (p *plan) dropReplicas(id config.SegmentID, wanted int) {
 func (p *plan) addCopies(id config.SegmentID, wanted int, closedBy ident.Epoch) {
 	segment := p.Segment(id)
 	var covered []ident.Zone
-	troubledSince, living := closedBy, 0
+	troubledSince, living, overdue := closedBy, 0, false
 	for _, replica := range segment.Replicas {
 		n := p.byVolume[replica.Volume]
 		if !n.gone() {
 			living++
 		}
+		overdue = overdue || n.overdue()
 		switch {
 		case n == nil:
 		case n.dead || n.Departing() || n.relieved():
@@ -94,7 +95,7 @@ func (p *plan) addCopies(id config.SegmentID, wanted int, closedBy ident.Epoch) 
 	} else if living >= wanted {
 		grace = drainGrace
 	}
-	if len(covered) >= wanted || p.age(troubledSince) < grace {
+	if len(covered) >= wanted || p.age(troubledSince) < grace && !overdue {
 		return
 	}
 	for len(covered) < wanted {

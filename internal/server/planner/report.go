@@ -62,6 +62,8 @@ type Report struct {
 	Quitting bool
 	// Unreadable is set for a while after the node has failed a call for want of stored data.
 	Unreadable bool
+	// Overdue is set once a node that is Quitting has used up the time for which its drain may be paced.
+	Overdue bool
 }
 
 // Clients is what a node knows of its clients.

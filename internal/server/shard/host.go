@@ -109,7 +109,7 @@ func NewHost(options Options) *Host {
 	options.PackBytes = min(max(cmp.Or(options.PackBytes, packMemory), packBytes+chunk.Size), packMemory)
 	h := &Host{Options: options, packMemory: semaphore.NewWeighted(options.PackBytes), assignments: map[ident.Shard]*assignment{}}
 	h.copying = semaphore.NewWeighted(copiesAtOnce)
-	h.pace = newPace()
+	h.pace = newPace(h.Journal.TimeLeft)
 	if h.FlushAfter == 0 {
 		h.FlushAfter = 2 * time.Minute
 	}

@@ -24,53 +24,75 @@ const (
 	holdersPerCore = 2500
 	holdersBurst   = 8192
 	longestWait    = 20 * time.Second
+
+	// noticePoll is how often a handoff that waits for its turn looks whether a drain has run short of time.
+	noticePoll = 250 * time.Millisecond
 )
 
-// pace keeps the work of a resize from crowding out clients' requests.
+// pace keeps the work of a resize from crowding out clients' requests, unless that would make a drain miss its notice.
 type pace struct {
+	timeLeft  func() (time.Duration, bool) // as journal.Service.TimeLeft
 	pauses    *semaphore.Weighted
 	followers *rate.Limiter
 	flushed   *rate.Limiter // bytes, to empty volumes that are leaving
 
-	flushTurn      chan struct{} // held by the one flush that waits for flushed
-	flushesWaiting atomic.Int64
+	flushTurn    chan struct{} // held by the one flush that waits for flushed
+	bytesWaiting atomic.Int64  // that the shards which wait to flush have to flush
 }
 
-func newPace() *pace {
+// newFlushLimiter is a variable so that a test can outrun the pace with little data.
+var newFlushLimiter = func() *rate.Limiter { return rate.NewLimiter(rate.Limit(wire.BackgroundRate()), packBytes) }
+
+func newPace(timeLeft func() (time.Duration, bool)) *pace {
 	return &pace{
+		timeLeft:  timeLeft,
 		flushTurn: make(chan struct{}, 1),
 		pauses:    semaphore.NewWeighted(pausesAtOnce),
 		followers: rate.NewLimiter(rate.Limit(holdersPerCore*runtime.GOMAXPROCS(0)), holdersBurst),
-		flushed:   rate.NewLimiter(rate.Limit(wire.BackgroundRate()), packBytes),
+		flushed:   newFlushLimiter(),
 	}
 }
 
-// holders waits until a shard with so many may move.
+// tooLateFor reports whether a drain is due before work that takes so long would end.
+func (p *pace) tooLateFor(work time.Duration) bool {
+	left, limited := p.timeLeft()
+	return limited && left <= work
+}
+
+// holders waits until a shard with so many may move. It leaves a drain as much time for flushing as it takes itself.
 func (p *pace) holders(ctx context.Context, count int) error {
 	if count <= 0 {
 		return nil
 	}
 	turn := p.followers.ReserveN(time.Now(), min(count, holdersBurst))
-	err := clock.Sleep(ctx, min(turn.Delay(), longestWait))
-	if err != nil {
-		turn.Cancel()
+	began, wait := time.Now(), min(turn.Delay(), longestWait)
+	for rest := wait; rest > 0; rest = wait - time.Since(began) {
+		if p.tooLateFor(rest + wait) {
+			turn.Cancel()
+			break
+		}
+		if err := clock.Sleep(ctx, min(rest, noticePoll)); err != nil {
+			turn.Cancel()
+			return err
+		}
 	}
-	return err
+	return nil
 }
 
-// flush waits until so many bytes may be flushed, or until that has become urgent. Only a flush that has waited its turn
-// pays, so one that is given up, or goes ahead, leaves no debt for the others.
-func (p *pace) flush(ctx context.Context, bytes int64, urgent func() bool) error {
-	p.flushesWaiting.Add(1)
-	defer p.flushesWaiting.Add(-1)
-	for turn := p.flushTurn; !urgent(); {
+// flush waits until a shard with so many dirty bytes may flush. It goes ahead once that is urgent, or once all that waits
+// could not be flushed at this pace before a drain is due. Only a flush that has waited its turn pays, so one that is given
+// up, or goes ahead, leaves no debt for the others.
+func (p *pace) flush(ctx context.Context, dirty int64, urgent func() bool) error {
+	p.bytesWaiting.Add(dirty)
+	defer p.bytesWaiting.Add(-dirty)
+	bytes := min(dirty, packBytes)
+	for turn := p.flushTurn; !urgent() && !p.tooLateFor(p.timeToFlush(float64(p.bytesWaiting.Load()))); {
 		wait := tierEvery
 		if turn == nil {
 			if p.flushed.AllowN(time.Now(), int(bytes)) {
 				break
 			}
-			lacking := (float64(bytes) - p.flushed.Tokens()) / float64(p.flushed.Limit())
-			wait = min(wait, time.Duration(lacking*float64(time.Second))+time.Millisecond)
+			wait = min(wait, p.timeToFlush(float64(bytes))+time.Millisecond)
 		}
 		select {
 		case turn <- struct{}{}:
@@ -82,6 +104,11 @@ func (p *pace) flush(ctx context.Context, bytes int64, urgent func() bool) error
 		}
 	}
 	return nil
+}
+
+// timeToFlush returns how long it is until so many bytes have been let through.
+func (p *pace) timeToFlush(bytes float64) time.Duration {
+	return time.Duration(max(0, bytes-p.flushed.Tokens()) / float64(p.flushed.Limit()) * float64(time.Second))
 }
 
 // pause waits until another shard may pause. One that then waits for a slow holder or a dead node loses its turn.
@@ -96,5 +123,5 @@ func (p *pace) pause(ctx context.Context) (resumed func(), err error) {
 
 // Pacing reports whether flushes that a drain needs are waiting, or have just waited, for their turn.
 func (h *Host) Pacing() bool {
-	return h.pace.flushesWaiting.Load() > 0 || h.pace.flushed.Tokens() < packBytes/2
+	return h.pace.bytesWaiting.Load() > 0 || h.pace.flushed.Tokens() < packBytes/2
 }

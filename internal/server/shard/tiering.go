@@ -181,7 +181,7 @@ func (o *owner) mayYield() bool {
 	defer o.mu.Unlock()
 	t := &o.tiering
 	since := clock.Instant(t.drainWaitsSince.Load())
-	drainWaits := since != 0 && o.host.Clock.Now().Sub(since) > drainTimeout
+	drainWaits := since != 0 && (o.host.Clock.Now().Sub(since) > drainTimeout || o.host.pace.tooLateFor(0))
 	return o.summary.DirtyBytes+t.headers.bytes < flushpolicy.WorthPut && !drainWaits && t.queued.Load() == 0 && !o.overlayTooLarge()
 }
 

@@ -41,6 +41,7 @@ type Options struct {
 	JournalBytes int64
 	CacheBytes   int64 // of each node, and of each client
 	FlushAfter   time.Duration
+	Notice       time.Duration
 	DiskLatency  time.Duration // of each write
 	// These are as in node.Options. MetadataBytes defaults to CacheBytes.
 	MetadataBytes, BacklogBytes         int64
@@ -249,7 +250,7 @@ func (c *Cluster) start(m *machine) {
 	options := node.Options{
 		Name: m.name, Zone: m.zone, Credential: c.credentials[creds.Node], Listen: m.addr(),
 		Bucket:  gatedBucket{Bucket: c.objects, gate: m.gate, process: ctx, step: step},
-		Journal: steppedDisk{m.journal, step}, JournalBytes: c.o.JournalBytes, FlushAfter: c.o.FlushAfter,
+		Journal: steppedDisk{m.journal, step}, JournalBytes: c.o.JournalBytes, FlushAfter: c.o.FlushAfter, Notice: c.o.Notice,
 		Cache: cache.LocalOptions{MemoryBytes: c.o.CacheBytes}, MetadataBytes: cmp.Or(c.o.MetadataBytes, c.o.CacheBytes),
 		RunBytes: c.o.RunBytes, BacklogBytes: c.o.BacklogBytes, MaxLeases: c.o.MaxLeases, ForwarderShare: c.o.ForwarderShare,
 		Network: steppedNetwork{c.Net.Host(string(m.name)), step}, Clock: c.clock(string(m.name)), Random: c.newRandom(), Log: c.o.Log,
