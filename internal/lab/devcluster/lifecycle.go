@@ -1,6 +1,7 @@
 package devcluster
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/shoal-fs/shoal/internal/base/clock"
+	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/lab/devcluster/tether"
 	"github.com/shoal-fs/shoal/internal/ops/admin"
 	"github.com/shoal-fs/shoal/internal/proto/config"
@@ -88,7 +90,7 @@ func (c *Cluster) launch(ctx context.Context, s *state) error {
 		return err
 	}
 	c.report("opening the file system")
-	if _, err := c.Keyring().Format(ctx, store, s.Options.Shards); err != nil {
+	if _, err := c.Keyring().FormatAt(ctx, store, s.Options.Shards, cmp.Or(s.Options.Level, level.Current)); err != nil {
 		return err
 	}
 	if !slices.ContainsFunc(c.nodes(), func(p process) bool { return exists(p.journal()) }) {
@@ -213,6 +215,16 @@ func (c *Cluster) stopCleanly(ctx context.Context, s *state) error {
 		return fmt.Errorf("%w (%s)", err, step)
 	}
 	return each(c.nodes(), func(p process) error { return p.killAfter(exitGrace) })
+}
+
+// Finalize is admin.Cluster.Finalize.
+func (c *Cluster) Finalize(ctx context.Context) error {
+	cluster, err := c.dialAdmin(ctx)
+	if err != nil {
+		return err
+	}
+	defer cluster.Client.Close()
+	return cluster.Finalize(ctx, nil)
 }
 
 // Abort kills every process and unmounts, as a power cut would. The folder can then be deleted, or brought up again.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/lab/devcluster/tether"
 	"github.com/shoal-fs/shoal/internal/lab/fakes3"
 	"github.com/shoal-fs/shoal/internal/server/volume"
@@ -28,6 +29,7 @@ type Options struct {
 	Nodes       int              `json:"nodes"`
 	Mounts      int              `json:"mounts"`
 	Shards      int              `json:"-"` // of a new file system
+	Level       level.Level      `json:"-"` // of a new file system; by default, this release's
 	Store       *fakes3.Settings `json:"store"`
 	JournalSize int64            `json:"journal_size"` // of each node, in bytes, as are the next two
 	CacheMemory int64            `json:"cache_memory"` // also of each mount

@@ -274,10 +274,15 @@ func (c *Cluster) ask(ctx context.Context, request *planner.Request) error {
 	return err
 }
 
-func (c *Cluster) askNode(ctx context.Context, addr string, request *planner.Request) error {
+func (c *Cluster) askNode(ctx context.Context, addr string, request *planner.Request) (err error) {
 	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
-	granted, _, err := control.Ask.Call(ctx, c.Client, addr, request)
+	var granted *control.Known
+	if request.Finalize {
+		granted, _, err = control.Finalize.Call(ctx, c.Client, addr, &wire.Empty{})
+	} else {
+		granted, _, err = control.Ask.Call(ctx, c.Client, addr, request)
+	}
 	if err == nil {
 		c.asked = granted.Epoch
 	}

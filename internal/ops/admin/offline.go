@@ -10,6 +10,7 @@ import (
 
 	"github.com/shoal-fs/shoal/internal/base/bucket"
 	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/base/wire"
 	"github.com/shoal-fs/shoal/internal/proto/config"
 	"github.com/shoal-fs/shoal/internal/server/planner"
@@ -28,11 +29,16 @@ func storeIn(b bucket.Bucket) *config.Store { return config.NewPatientStore(b, i
 // Format makes an empty file system, with DefaultShards if shards is zero. Save the cluster's authority first.
 // It fails with config.ErrFormatted if the bucket holds any other file system than the one asked for.
 func Format(ctx context.Context, b bucket.Bucket, cluster ident.Cluster, shards int) error {
+	return FormatAt(ctx, b, cluster, shards, level.Current)
+}
+
+// FormatAt is Format at a level, as in config.Store.FormatAt.
+func FormatAt(ctx context.Context, b bucket.Bucket, cluster ident.Cluster, shards int, at level.Level) error {
 	if shards == 0 {
 		shards = DefaultShards
 	}
 	store := storeIn(b)
-	_, err := store.Format(ctx, cluster, shards)
+	_, err := store.FormatAt(ctx, cluster, shards, at)
 	if !errors.Is(err, config.ErrFormatted) {
 		return err
 	}

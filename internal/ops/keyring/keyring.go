@@ -12,6 +12,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/base/bucket"
 	"github.com/shoal-fs/shoal/internal/base/creds"
 	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/ops/admin"
 	"github.com/shoal-fs/shoal/internal/proto/config"
 )
@@ -34,6 +35,11 @@ func (d Dir) Credential(role creds.Role) string {
 // an authority, and a keyring with credentials has had its file system: it never gets a second one, which the journals
 // of the first could not be told from.
 func (d Dir) Format(ctx context.Context, b bucket.Bucket, shards int) (ident.Cluster, error) {
+	return d.FormatAt(ctx, b, shards, level.Current)
+}
+
+// FormatAt is Format at a level, as in config.Store.FormatAt.
+func (d Dir) FormatAt(ctx context.Context, b bucket.Bucket, shards int, at level.Level) (ident.Cluster, error) {
 	existing, err := admin.Config(ctx, b)
 	formatted := err == nil
 	if !formatted && !errors.Is(err, config.ErrUnformatted) {
@@ -58,7 +64,7 @@ func (d Dir) Format(ctx context.Context, b bucket.Bucket, shards int) (ident.Clu
 			d, authority.Cluster())
 	}
 	if !formatted || shards != 0 {
-		if err := admin.Format(ctx, b, authority.Cluster(), shards); err != nil {
+		if err := admin.FormatAt(ctx, b, authority.Cluster(), shards, at); err != nil {
 			return 0, err
 		}
 	}

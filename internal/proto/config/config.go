@@ -8,12 +8,14 @@ import (
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/base/level"
 )
 
 //go:generate go tool msgp -io=false -tests=false
 //msgp:vartuple Config Node Silence Life Claim
 //msgp:limit arrays:65536
 //msgp:replace Fault with:uint8
+//msgp:replace level.Level with:uint8
 
 // Config is the cluster at one epoch. Once published it is never changed: make a Clone.
 type Config struct {
@@ -72,6 +74,11 @@ type Config struct {
 	Claims []Claim
 	// Strangers counts the lives outside the lineage that the history had at the last start.
 	Strangers int
+
+	// Level is that of the formats which nodes may store. It is zero until the upgrade is finalized, and never falls.
+	Level level.Level
+	// Offered is the level that clients and commands may rely on, since every shard has entered it. Offered <= Level.
+	Offered level.Level
 }
 
 // Claim keeps other autoscalers from a name, since they cannot see the commands that one has started.
@@ -163,6 +170,8 @@ type Node struct {
 	// taken out, for a Fault or as Down.
 	Fault   Fault
 	Strikes uint8
+	// Knows is the highest level that this boot is known to understand. A writer of the previous release resets it to zero.
+	Knows level.Level
 }
 
 // InService reports whether the node has been admitted, and has not been taken out since.

@@ -4,6 +4,7 @@ package config
 
 import (
 	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/tinylib/msgp/msgp"
 )
 
@@ -72,8 +73,8 @@ func (z *Claim) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Config) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 27
-	o = append(o, 0xdc, 0x0, 0x1b)
+	// array header, size 29
+	o = append(o, 0xdc, 0x0, 0x1d)
 	o, err = z.Cluster.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Cluster")
@@ -240,6 +241,8 @@ func (z *Config) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendString(o, z.Claims[za0015].By)
 	}
 	o = msgp.AppendInt(o, z.Strangers)
+	o = msgp.AppendUint8(o, uint8(z.Level))
+	o = msgp.AppendUint8(o, uint8(z.Offered))
 	return
 }
 
@@ -783,6 +786,30 @@ func (z *Config) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0021 uint8
+			zb0021, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Level")
+				return
+			}
+			z.Level = level.Level(zb0021)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0022 uint8
+			zb0022, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Offered")
+				return
+			}
+			z.Offered = level.Level(zb0022)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -849,7 +876,7 @@ func (z *Config) Msgsize() (s int) {
 	for za0015 := range z.Claims {
 		s += 1 + z.Claims[za0015].Name.Msgsize() + msgp.StringPrefixSize + len(z.Claims[za0015].By)
 	}
-	s += msgp.IntSize
+	s += msgp.IntSize + msgp.Uint8Size + msgp.Uint8Size
 	return
 }
 
@@ -917,8 +944,8 @@ func (z *Life) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Node) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 14
-	o = append(o, 0x9e)
+	// array header, size 15
+	o = append(o, 0x9f)
 	o, err = z.Name.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Name")
@@ -957,6 +984,7 @@ func (z *Node) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.CutOff)
 	o = msgp.AppendUint8(o, uint8(z.Fault))
 	o = msgp.AppendUint8(o, z.Strikes)
+	o = msgp.AppendUint8(o, uint8(z.Knows))
 	return
 }
 
@@ -1089,6 +1117,18 @@ func (z *Node) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0004 uint8
+			zb0004, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Knows")
+				return
+			}
+			z.Knows = level.Level(zb0004)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1103,7 +1143,7 @@ func (z *Node) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Node) Msgsize() (s int) {
-	s = 1 + z.Name.Msgsize() + z.Zone.Msgsize() + msgp.StringPrefixSize + len(z.Addr) + msgp.Uint8Size + z.Volume.Msgsize() + z.Boot.Msgsize() + msgp.BoolSize + z.Since.Msgsize() + z.Former.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.Uint8Size + msgp.Uint8Size
+	s = 1 + z.Name.Msgsize() + z.Zone.Msgsize() + msgp.StringPrefixSize + len(z.Addr) + msgp.Uint8Size + z.Volume.Msgsize() + z.Boot.Msgsize() + msgp.BoolSize + z.Since.Msgsize() + z.Former.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.Uint8Size + msgp.Uint8Size + msgp.Uint8Size
 	return
 }
 

@@ -8,15 +8,16 @@ import (
 	"io"
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/base/level"
 )
 
 // The stored object is the magic, one byte of version, and a gzip stream of the Config. Gzip supplies the checksum,
 // and squeezes out the volume and boot ids that every segment repeats.
 const (
 	magic = "shoal-config\n"
-	// formatVersion stands for all that a tree stores. A node commits an epoch before it stores anything else, so a
-	// release that is too old for any part of a tree refuses its configuration.
-	formatVersion = 3
+	// formatVersion is the highest that this release reads. The version that it writes is the cluster's level, which
+	// stands for all that a tree stores, so a release that is too old for any part of a tree refuses its configuration.
+	formatVersion = byte(level.Current)
 	// maxStoredBytes leaves room in a frame for the nodes' reports beside a configuration. Format 1 had no such bound,
 	// so up to maxPlainBytes are read.
 	maxStoredBytes = 48 << 20
@@ -43,7 +44,7 @@ func encode(c *Config) ([]byte, error) {
 	if _, err = new(Config).UnmarshalMsg(plain); err != nil || len(plain) >= maxPlainBytes {
 		return nil, errors.Join(fmt.Errorf("%w to read back, at epoch %d", ErrTooLarge, c.Epoch), err)
 	}
-	object := bytes.NewBuffer(append([]byte(magic), formatVersion))
+	object := bytes.NewBuffer(append([]byte(magic), c.Level.Number()))
 	packer, err := gzip.NewWriterLevel(object, gzip.BestSpeed)
 	if err != nil {
 		return nil, err
@@ -104,6 +105,9 @@ func (c *Config) Validate() error {
 	}
 	if c.Epoch == 0 || len(c.Writes) == 0 {
 		return errors.New("it has no epoch or no write id")
+	}
+	if c.Offered > c.Level || c.Level > level.Current {
+		return fmt.Errorf("it has level %v and offers level %v, and this release knows levels up to %v", c.Level, c.Offered, level.Current)
 	}
 	if c.Run > Stopped {
 		return fmt.Errorf("its run state is %v", c.Run)

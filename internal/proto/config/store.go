@@ -13,6 +13,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/base/bucket"
 	"github.com/shoal-fs/shoal/internal/base/clock"
 	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/base/limit"
 	"github.com/shoal-fs/shoal/internal/base/rule"
 )
@@ -59,7 +60,7 @@ var (
 type Stored struct {
 	*Config
 	ETag bucket.ETag
-	// older is set if it was read in the format of an earlier release.
+	// older is set if it was read in a format from before the previous level.
 	older bool
 }
 
@@ -100,7 +101,7 @@ func (s *Store) Reload(ctx context.Context, have Stored) (Stored, error) {
 		}
 		c, err := decode(object)
 		if err == nil {
-			return Stored{Config: c, ETag: etag, older: object[len(magic)] < formatVersion}, nil
+			return Stored{Config: c, ETag: etag, older: object[len(magic)] < level.Previous.Number()}, nil
 		}
 		if try == requestTries { // so the damage was not done in transit
 			return Stored{}, err
@@ -110,6 +111,11 @@ func (s *Store) Reload(ctx context.Context, have Stored) (Stored, error) {
 
 // Format makes an empty file system, once the bucket has passed the Probe. It refuses a place that has objects of another.
 func (s *Store) Format(ctx context.Context, cluster ident.Cluster, shards int) (Stored, error) {
+	return s.FormatAt(ctx, cluster, shards, level.Current)
+}
+
+// FormatAt is Format at a chosen level, so that tests can begin with a tree as the previous release would have made it.
+func (s *Store) FormatAt(ctx context.Context, cluster ident.Cluster, shards int, at level.Level) (Stored, error) {
 	if shards < 1 || shards > ident.MaxShards {
 		return Stored{}, fmt.Errorf("a file system has 1 to %d shards, not %d", ident.MaxShards, shards)
 	}
@@ -128,6 +134,9 @@ func (s *Store) Format(ctx context.Context, cluster ident.Cluster, shards int) (
 		Shards:  make([]Shard, shards),
 		Writes:  []WriteID{ident.Mint[WriteID](s.random)},
 		Changed: slices.Repeat([]ident.Epoch{1}, shards),
+	}
+	if at > level.Previous {
+		first.Level, first.Offered = at, at
 	}
 	stored, err := s.write(ctx, 0, first, bucket.Condition{Absent: true})
 	if errors.Is(err, ErrSuperseded) {
@@ -148,6 +157,9 @@ func (c *Config) Draft() *Config {
 func (s *Store) Commit(ctx context.Context, base Stored, next *Config) (Stored, error) {
 	if skips := next.Epoch > base.Epoch && next.Epoch == next.Begun; next.Epoch != base.Epoch+1 && !skips || len(next.Shards) != len(base.Shards) {
 		panic(fmt.Sprintf("config: epoch %d is no draft of epoch %d", next.Epoch, base.Epoch))
+	}
+	if next.Level < base.Level || next.Offered < base.Offered {
+		panic(fmt.Sprintf("config: epoch %d would lower the level from %v", next.Epoch, base.Level))
 	}
 	recent := base.Writes[len(base.Writes)+1-writesKept.Cap(len(base.Writes)+1):]
 	next.Writes = append(slices.Clone(recent), ident.Mint[WriteID](s.random))

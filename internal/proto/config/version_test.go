@@ -27,7 +27,7 @@ func TestOlderVersionsAreReadAndNewerOnesRefused(t *testing.T) {
 func TestACommandLeavesTheConfigurationOfOlderNodesAlone(t *testing.T) {
 	for _, nodes := range [][]Node{nil, {{Name: "n0", Volume: 1, Boot: 1}}} {
 		object, err := encode(&Config{Epoch: 1, Nodes: nodes, Shards: make([]Shard, 1), Changed: []ident.Epoch{1}, Writes: []WriteID{1}})
-		object[len(magic)] = formatVersion - 1
+		object[len(magic)] = 2
 		b := bucket.NewMemory(bucket.MemoryOptions{})
 		if _, putErr := b.Put(t.Context(), Key, object, bucket.Condition{}); err != nil || putErr != nil {
 			t.Fatal(err, putErr)

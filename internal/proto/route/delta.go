@@ -9,7 +9,7 @@ import (
 
 // diff returns what turns base into t.
 func diff(base, t *Table) *delta {
-	d := &delta{Epoch: t.Epoch, Base: base.Epoch, CacheID: t.CacheID, Shards: uint16(len(t.shards))}
+	d := &delta{Epoch: t.Epoch, Base: base.Epoch, CacheID: t.CacheID, Level: t.Level, Shards: uint16(len(t.shards))}
 	if d.SameNodes = slices.Equal(base.Nodes, t.Nodes); !d.SameNodes {
 		d.Nodes = t.Nodes
 	}
@@ -34,7 +34,7 @@ func (d *delta) apply(have *Table) (*Table, error) {
 	if d.Base != base.Epoch || d.Shards > ident.MaxShards || int(d.KeptRevoked) > len(base.Revoked) {
 		return nil, wire.Errorf(wire.Invalid, "a routing table of %d shards after epoch %d does not follow epoch %d", d.Shards, d.Base, have.Epoch)
 	}
-	t := &Table{Epoch: d.Epoch, CacheID: d.CacheID, Nodes: d.Nodes, shards: make([]owners, d.Shards)}
+	t := &Table{Epoch: d.Epoch, CacheID: d.CacheID, Level: d.Level, Nodes: d.Nodes, shards: make([]owners, d.Shards)}
 	t.Revoked = append(slices.Clip(base.Revoked[:d.KeptRevoked]), d.Revoked...)
 	if d.SameNodes {
 		t.Nodes = base.Nodes

@@ -5,11 +5,13 @@ import (
 
 	"github.com/shoal-fs/shoal/internal/base/calltrace"
 	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/base/level"
 )
 
 //go:generate go tool msgp -io=false -tests=false -unexported
 //msgp:vartuple Node tableRequest delta move vouchRequest timing
 //msgp:limit arrays:65535
+//msgp:replace level.Level with:uint8
 
 // Node is a server as clients see it.
 type Node struct {
@@ -44,6 +46,7 @@ type delta struct {
 	Revoked     []uint64
 	// Crowd is how many clients the answering node has.
 	Crowd uint32
+	Level level.Level
 }
 
 // vouchRequest asks whether the node at Addr is up. Detoured says that the asker already goes through this one.

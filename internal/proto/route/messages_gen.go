@@ -4,6 +4,7 @@ package route
 
 import (
 	"github.com/shoal-fs/shoal/internal/base/calltrace"
+	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/tinylib/msgp/msgp"
 )
 
@@ -116,8 +117,8 @@ func (z *Node) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *delta) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o, err = z.Epoch.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Epoch")
@@ -161,6 +162,7 @@ func (z *delta) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendUint64(o, z.Revoked[za0003])
 	}
 	o = msgp.AppendUint32(o, z.Crowd)
+	o = msgp.AppendUint8(o, uint8(z.Level))
 	return
 }
 
@@ -338,6 +340,18 @@ func (z *delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0006 uint8
+			zb0006, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Level")
+				return
+			}
+			z.Level = level.Level(zb0006)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -360,7 +374,7 @@ func (z *delta) Msgsize() (s int) {
 	for za0002 := range z.Moves {
 		s += 1 + z.Moves[za0002].Shard.Msgsize() + msgp.Uint16Size + msgp.Uint16Size
 	}
-	s += msgp.Uint32Size + msgp.ArrayHeaderSize + (len(z.Revoked) * (msgp.Uint64Size)) + msgp.Uint32Size
+	s += msgp.Uint32Size + msgp.ArrayHeaderSize + (len(z.Revoked) * (msgp.Uint64Size)) + msgp.Uint32Size + msgp.Uint8Size
 	return
 }
 

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/proto/config"
 )
 
@@ -16,8 +17,10 @@ type Table struct {
 	Nodes []Node
 	// Revoked holds the serials of credentials that may not serve.
 	Revoked []uint64
-	shards  []owners
-	lives   []config.Life // only on a node
+	// Level is the one that the cluster offers.
+	Level  level.Level
+	shards []owners
+	lives  []config.Life // only on a node
 }
 
 // owners are the nodes that may be serving a shard.
@@ -38,7 +41,7 @@ func FromConfig(c *config.Config) *Table {
 		boots[i] = [2]ident.Boot{serving, coming}
 		owning[serving], owning[coming] = true, true
 	}
-	t := &Table{Epoch: c.Epoch, CacheID: c.CacheID, Revoked: c.Revoked, lives: c.Lives, shards: make([]owners, len(c.Shards))}
+	t := &Table{Epoch: c.Epoch, CacheID: c.CacheID, Revoked: c.Revoked, Level: c.Offered, lives: c.Lives, shards: make([]owners, len(c.Shards))}
 	refs := make(map[ident.Boot]nodeRef)
 	for _, node := range c.Nodes {
 		if node.State != config.Down || owning[node.Boot] {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/shoal-fs/shoal/internal/base/clock"
 	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/proto/config"
 	"github.com/shoal-fs/shoal/internal/server/planner"
 )
@@ -227,7 +228,7 @@ func (f *follower) publishReport() {
 	report := f.o.Work.Report()
 	f.serial++
 	report.Boot, report.Serial, report.Epoch, report.CachePushed = f.o.Boot, f.serial, f.epoch, f.pushing.ended()
-	report.Quitting = f.quitting.Load() > 0
+	report.Quitting, report.Knows = f.quitting.Load() > 0, level.Current
 	if attempt := f.stop; attempt != nil {
 		if attempt.quiesce.succeeded() {
 			report.Quiesced = attempt.epoch

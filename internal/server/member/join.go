@@ -10,6 +10,7 @@ import (
 
 	"github.com/shoal-fs/shoal/internal/base/clock"
 	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/base/wire"
 	"github.com/shoal-fs/shoal/internal/proto/config"
 	"github.com/shoal-fs/shoal/internal/server/control"
@@ -85,7 +86,7 @@ func (m *Member) Join(ctx context.Context) error {
 		}
 		join := &planner.Join{
 			Name: m.o.Name, Zone: m.o.Zone, Addr: m.o.Addr, Volume: m.o.Volume, Boot: m.o.Boot,
-			Seen: c.Epoch, CacheID: ident.Mint[ident.CacheID](m.o.Random), Undone: undone, Revoke: revoked,
+			Seen: c.Epoch, CacheID: ident.Mint[ident.CacheID](m.o.Random), Undone: undone, Revoke: revoked, Knows: level.Current,
 		}
 		if err := join.Check(c); err != nil {
 			return err

@@ -42,7 +42,7 @@ var ErrOtherLife = errors.New("another copy of the file system has been put in t
 type Work interface {
 	// Configure is given ever later configurations that name this boot. It does not block.
 	Configure(*config.Config)
-	// Report fills in all but Boot, Serial, Epoch, WithoutBucket, RegainedBucket and the steps of a drain or a stop.
+	// Report fills in all but Boot, Serial, Epoch, Knows, WithoutBucket, RegainedBucket and the steps of a drain or a stop.
 	Report() planner.Report
 	// PushCache passes the hottest chunks on to the nodes that stay.
 	PushCache(ctx context.Context)
@@ -153,6 +153,7 @@ func New(o Options) *Member {
 	control.Tell.Handle(o.Server, m.answerTell)
 	control.Ask.Handle(o.Server, m.answerAsk)
 	control.Join.Handle(o.Server, m.answerJoin)
+	control.Finalize.Handle(o.Server, m.answerFinalize)
 	control.Look.Handle(o.Server, m.answerLookIfCurrent)
 	control.Flush.Handle(o.Server, m.answerFlush)
 	control.Reread.Handle(o.Server, m.answerReread)

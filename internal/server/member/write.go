@@ -159,6 +159,12 @@ func (m *Member) logChanges(before, after *config.Config) {
 	if before.Run != after.Run {
 		log.Info(fmt.Sprintf("the cluster is %v", after.Run))
 	}
+	if before.Level != after.Level {
+		log.Info("the upgrade is finalized", "level", after.Level.Number())
+	}
+	if before.Offered != after.Offered {
+		log.Info("every shard has entered the new level", "level", after.Offered.Number())
+	}
 	var handoffs, takeovers int
 	for i := range after.Shards {
 		if newest := after.Shards[i].Newest(); newest != nil && newest.Epoch == after.Epoch {
@@ -201,6 +207,10 @@ func (m *Member) answerAsk(ctx context.Context, _ creds.Identity, request *plann
 
 func (m *Member) answerJoin(ctx context.Context, _ creds.Identity, join *planner.Join, _ []byte) (*control.Known, [][]byte, error) {
 	return m.answerRequest(ctx, &planner.Request{Join: join})
+}
+
+func (m *Member) answerFinalize(ctx context.Context, _ creds.Identity, _ *wire.Empty, _ []byte) (*control.Known, [][]byte, error) {
+	return m.answerRequest(ctx, &planner.Request{Finalize: true})
 }
 
 func (m *Member) answerRequest(ctx context.Context, request *planner.Request) (*control.Known, [][]byte, error) {

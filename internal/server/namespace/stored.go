@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/proto/chunk"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 )
@@ -11,9 +12,11 @@ import (
 //go:generate go tool msgp -io=false -tests=false -unexported
 //msgp:vartuple record write inode chunkRange chunkState Layer Extent patch xattrs locks Answer packUse Summary kept listened listenedUntil
 //msgp:limit arrays:1048576
+//msgp:replace level.Level with:uint8
 
-// formatVersion covers log records, and the keys and values in them and in runs.
-const formatVersion = 3
+// formatVersion is the highest that this release reads. It covers log records, and the keys and values in them and in runs.
+// A record is written in the format of its shard's level.
+const formatVersion = uint8(level.Current)
 
 // record is the header of one log record. Its payload, if any, is the bytes of a write.
 type record struct {
@@ -154,4 +157,6 @@ type Summary struct {
 	Salvaged ident.Epoch
 	// SalvagedAt is the last position of that salvage, which is above that of every record that it lost.
 	SalvagedAt ident.Pos
+	// Level is the one that the shard has entered.
+	Level level.Level
 }

@@ -4,6 +4,7 @@ package namespace
 
 import (
 	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 	"github.com/tinylib/msgp/msgp"
 )
@@ -259,8 +260,8 @@ func (z *Layer) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Summary) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 12
-	o = append(o, 0x9c)
+	// array header, size 13
+	o = append(o, 0x9d)
 	o = msgp.AppendInt64(o, z.Patches)
 	o = msgp.AppendInt64(o, z.DirtyBytes)
 	o = msgp.AppendInt64(o, z.Orphans)
@@ -289,6 +290,7 @@ func (z *Summary) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "SalvagedAt")
 		return
 	}
+	o = msgp.AppendUint8(o, uint8(z.Level))
 	return
 }
 
@@ -397,6 +399,18 @@ func (z *Summary) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0002 uint8
+			zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Level")
+				return
+			}
+			z.Level = level.Level(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -411,7 +425,7 @@ func (z *Summary) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Summary) Msgsize() (s int) {
-	s = 1 + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + z.Forgotten.Msgsize() + msgp.Uint64Size + msgp.Int64Size + z.LastChange.Msgsize() + z.Salvaged.Msgsize() + z.SalvagedAt.Msgsize()
+	s = 1 + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + z.Forgotten.Msgsize() + msgp.Uint64Size + msgp.Int64Size + z.LastChange.Msgsize() + z.Salvaged.Msgsize() + z.SalvagedAt.Msgsize() + msgp.Uint8Size
 	return
 }
 

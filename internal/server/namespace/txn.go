@@ -9,6 +9,7 @@ import (
 	"github.com/tinylib/msgp/msgp"
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/base/rule"
 	"github.com/shoal-fs/shoal/internal/proto/chunk"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
@@ -37,6 +38,7 @@ type Txn struct {
 	shard  ident.Shard
 	pos    ident.Pos
 	now    fsop.Time
+	raised level.Level
 	before Summary
 	draft  draft
 }
@@ -142,13 +144,13 @@ func (t *Txn) putInode(node *inode) {
 
 // Header finishes the Txn and returns its record, or nil if it changes nothing.
 func (t *Txn) Header() []byte {
-	if t.Summary != t.before {
-		t.put(key(classSummary), &t.Summary)
-	}
-	if len(t.draft.writes) == 0 {
+	if t.Summary == t.before && len(t.draft.writes) == 0 {
 		return nil
 	}
-	header, err := (&record{Format: formatVersion, Writes: t.draft.writes}).MarshalMsg(nil)
+	if t.Summary.Level = t.Level(); t.Summary != t.before {
+		t.put(key(classSummary), &t.Summary)
+	}
+	header, err := (&record{Format: t.Level().Number(), Writes: t.draft.writes}).MarshalMsg(nil)
 	if err != nil {
 		panic(fmt.Sprintf("namespace: cannot encode record %d: %v", t.pos, err))
 	}

@@ -66,6 +66,7 @@ func Plan(current *config.Config, view View) *config.Config {
 	p.findStandIns()
 	sparing := view.Sparing && p.Run == config.Running && !slices.ContainsFunc(p.nodes, (*node).overdue)
 	p.applyReports(sparing)
+	p.followUpgrade()
 	p.count()
 	p.stopIfAllQuit()
 	p.recallForStop()

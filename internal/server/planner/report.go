@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/proto/config"
 	"github.com/shoal-fs/shoal/internal/server/probe"
 	"github.com/shoal-fs/shoal/internal/server/watermark"
@@ -12,6 +13,7 @@ import (
 //go:generate go tool msgp -io=false -tests=false
 //msgp:vartuple Report Clients Detour Failure ShardStatus Final
 //msgp:limit arrays:65536
+//msgp:replace level.Level with:uint8
 
 // Report is what one boot of a node says of itself.
 type Report struct {
@@ -64,6 +66,8 @@ type Report struct {
 	Unreadable bool
 	// Overdue is set once a node that is Quitting has used up the time for which its drain may be paced.
 	Overdue bool
+	// Knows is the highest level that the node understands.
+	Knows level.Level
 }
 
 // Clients is what a node knows of its clients.
@@ -110,6 +114,8 @@ type ShardStatus struct {
 	Stalled bool
 	// MustSkip is set if the segment takes no changes, since positions must be skipped first. Any handoff does that.
 	MustSkip bool
+	// Entered is the level of an upgrade once the owner has committed the record by which the shard enters it.
+	Entered level.Level
 }
 
 // Final is the state in which a clean stop left a shard.

@@ -3,6 +3,7 @@
 package planner
 
 import (
+	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/proto/config"
 	"github.com/tinylib/msgp/msgp"
 )
@@ -331,8 +332,8 @@ func (z *Final) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 28
-	o = append(o, 0xdc, 0x0, 0x1c)
+	// array header, size 29
+	o = append(o, 0xdc, 0x0, 0x1d)
 	o, err = z.Boot.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Boot")
@@ -431,6 +432,7 @@ func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.Quitting)
 	o = msgp.AppendBool(o, z.Unreadable)
 	o = msgp.AppendBool(o, z.Overdue)
+	o = msgp.AppendUint8(o, uint8(z.Knows))
 	return
 }
 
@@ -787,6 +789,18 @@ func (z *Report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0008 uint8
+			zb0008, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Knows")
+				return
+			}
+			z.Knows = level.Level(zb0008)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -817,15 +831,15 @@ func (z *Report) Msgsize() (s int) {
 	for za0004 := range z.Failing {
 		s += 1 + msgp.StringPrefixSize + len(z.Failing[za0004].Verb) + msgp.StringPrefixSize + len(z.Failing[za0004].Reason)
 	}
-	s += z.Clients.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
+	s += z.Clients.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.Uint8Size
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *ShardStatus) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 12
-	o = append(o, 0x9c)
+	// array header, size 13
+	o = append(o, 0x9d)
 	o, err = z.Shard.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Shard")
@@ -857,6 +871,7 @@ func (z *ShardStatus) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendBool(o, z.Stalled)
 	o = msgp.AppendBool(o, z.MustSkip)
+	o = msgp.AppendUint8(o, uint8(z.Entered))
 	return
 }
 
@@ -982,6 +997,18 @@ func (z *ShardStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0003 uint8
+			zb0003, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Entered")
+				return
+			}
+			z.Entered = level.Level(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1000,6 +1027,6 @@ func (z *ShardStatus) Msgsize() (s int) {
 	for za0001 := range z.Needed {
 		s += z.Needed[za0001].Msgsize()
 	}
-	s += msgp.Int64Size + msgp.DurationSize + msgp.Uint32Size + z.Watermarks.Msgsize() + msgp.BoolSize + msgp.BoolSize
+	s += msgp.Int64Size + msgp.DurationSize + msgp.Uint32Size + z.Watermarks.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.Uint8Size
 	return
 }

@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/base/rule"
 	"github.com/shoal-fs/shoal/internal/proto/config"
 )
@@ -16,6 +17,7 @@ import (
 //go:generate go tool msgp -io=false -tests=false
 //msgp:vartuple Request Join
 //msgp:limit arrays:65536
+//msgp:replace level.Level with:uint8
 
 const (
 	// MaxNodes counts those that are down too.
@@ -68,6 +70,12 @@ type Request struct {
 	Claimant       string
 	// Strangers is set by Recall, and is as in watermark.Strangers.
 	Strangers int
+
+	// A node of release 0.3.0 takes a request that it does not know for an empty revocation, and reports success. So the
+	// fields below are never sent in a Request: each has a method of its own.
+
+	// Finalize raises the cluster to this release's level.
+	Finalize bool `msg:"-"`
 }
 
 // Join announces a boot.
@@ -84,6 +92,8 @@ type Join struct {
 	Undone  ident.Epoch
 	// Revoke has the credentials that the undone run has revoked.
 	Revoke []uint64
+	// Knows is the highest level that the joiner understands.
+	Knows level.Level
 }
 
 // Apply makes the change in a draft, or refuses it and leaves the draft alone. A repeat changes nothing. An undo takes
@@ -92,6 +102,8 @@ func (r *Request) Apply(draft *config.Config) (changed bool, err error) {
 	switch {
 	case r.Join != nil:
 		return r.Join.apply(draft)
+	case r.Finalize:
+		return draft.Finalize()
 	case len(r.Drain) > 0:
 		changed, err = drain(draft, r.Drain, false)
 		return err == nil && r.ForGood && bar(draft, r.Drain, r.Park) || changed, err
@@ -199,6 +211,10 @@ func (j *Join) Check(c *config.Config) error {
 	if len(j.Addr) > longestText {
 		return fmt.Errorf("the advertised address has %d bytes, and may have %d", len(j.Addr), longestText)
 	}
+	if j.Knows < c.Level {
+		return fmt.Errorf("the cluster has been upgraded to level %v, and node %s knows only level %v: "+
+			"install the release that the other nodes run, and start it again", c.Level, j.Name, j.Knows)
+	}
 	if err := CheckVolume(c, j.Name, j.Zone, j.Volume); err != nil {
 		return err
 	}
@@ -229,7 +245,7 @@ func (j *Join) apply(draft *config.Config) (bool, error) {
 		draft.Run = config.Running
 	}
 	draft.LivesSince = cmp.Or(draft.LivesSince, draft.Epoch)
-	joined := config.Node{Name: j.Name, Zone: j.Zone, Addr: j.Addr, State: config.Joining, Volume: j.Volume, Boot: j.Boot, Since: draft.Epoch}
+	joined := config.Node{Name: j.Name, Zone: j.Zone, Addr: j.Addr, State: config.Joining, Volume: j.Volume, Boot: j.Boot, Since: draft.Epoch, Knows: j.Knows}
 	joined.Replacement = slices.Contains(draft.Bereft, j.Name)
 	if namesake := draft.NodeByName(j.Name); namesake != nil && namesake.Volume != j.Volume {
 		joined.Replacement = true

@@ -4,6 +4,7 @@ package planner
 
 import (
 	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/tinylib/msgp/msgp"
 )
 
@@ -15,8 +16,8 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *Join) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o, err = z.Name.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Name")
@@ -57,6 +58,7 @@ func (z *Join) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0001 := range z.Revoke {
 		o = msgp.AppendUint64(o, z.Revoke[za0001])
 	}
+	o = msgp.AppendUint8(o, uint8(z.Knows))
 	return
 }
 
@@ -158,6 +160,18 @@ func (z *Join) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0003 uint8
+			zb0003, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Knows")
+				return
+			}
+			z.Knows = level.Level(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -172,7 +186,7 @@ func (z *Join) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Join) Msgsize() (s int) {
-	s = 1 + z.Name.Msgsize() + z.Zone.Msgsize() + msgp.StringPrefixSize + len(z.Addr) + z.Volume.Msgsize() + z.Boot.Msgsize() + z.Seen.Msgsize() + z.CacheID.Msgsize() + z.Undone.Msgsize() + msgp.ArrayHeaderSize + (len(z.Revoke) * (msgp.Uint64Size))
+	s = 1 + z.Name.Msgsize() + z.Zone.Msgsize() + msgp.StringPrefixSize + len(z.Addr) + z.Volume.Msgsize() + z.Boot.Msgsize() + z.Seen.Msgsize() + z.CacheID.Msgsize() + z.Undone.Msgsize() + msgp.ArrayHeaderSize + (len(z.Revoke) * (msgp.Uint64Size)) + msgp.Uint8Size
 	return
 }
 

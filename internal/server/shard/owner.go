@@ -41,6 +41,7 @@ type owner struct {
 
 	tiering tiering
 	gaps    gaps
+	entry   levelEntry
 	// coldUntil is a clock.Instant: coldFor after the shard last needed metadata from the bucket.
 	coldUntil atomic.Int64
 	// stopped is set once the owner has given the shard up in good order, by a handoff or a clean stop.
@@ -198,6 +199,7 @@ func (o *owner) spawn(fn func()) {
 // configure notes whether the configuration wants the old segments emptied.
 func (o *owner) configure(cfg *config.Config) {
 	o.strand(cfg.Stranded(o.id))
+	o.enterLevel(cfg)
 	var needed ident.Pos
 	var drainWaits bool
 	for _, segment := range cfg.Shards[o.id].Segments {

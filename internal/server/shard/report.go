@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/proto/config"
 	"github.com/shoal-fs/shoal/internal/server/watermark"
 )
@@ -19,6 +20,7 @@ type Status struct {
 	Waiting           string             // what a takeover waits for
 	Failed            bool               // the node has given up on Epoch, or cannot read what it needs, so a takeover should follow
 	Stalled, MustSkip bool               // as in journal.Log
+	Entered           level.Level        // as in planner.ShardStatus
 
 	DirtyBytes int64
 	DirtyAge   time.Duration
@@ -62,7 +64,7 @@ func (o *owner) status() Status {
 		status.Failed = ended && o.successor.Load() == nil
 		return status
 	}
-	status.Serving, status.Log = true, o.log.Report()
+	status.Serving, status.Log, status.Entered = true, o.log.Report(), o.entry.committed()
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	status.DirtyBytes, status.DirtyAge = o.summary.DirtyBytes, o.dirtyAge()

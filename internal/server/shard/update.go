@@ -132,6 +132,7 @@ func (o *owner) buildAndStage(ctx context.Context, e *edit, c *change) error {
 	}
 	view := namespace.View{Map: &latestMap{owner: o, change: c}, Holds: o.holds()}
 	t := namespace.Begin(view, o.summary, o.id, o.last+1, o.host.Clock.Wall())
+	t.Raise(o.host.config.Load().Level)
 	if err := e.build(t); err != nil {
 		return err
 	}

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -18,6 +19,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/base/clock"
 	"github.com/shoal-fs/shoal/internal/base/creds"
 	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/base/wire"
 	"github.com/shoal-fs/shoal/internal/frontend/fsclient"
 	"github.com/shoal-fs/shoal/internal/ops/admin"
@@ -38,6 +40,7 @@ type Options struct {
 	Seed         uint64
 	Nodes        int
 	Shards       int
+	Level        level.Level // of the new tree; by default, this release's
 	JournalBytes int64
 	CacheBytes   int64 // of each node, and of each client
 	FlushAfter   time.Duration
@@ -136,7 +139,7 @@ func Up(ctx context.Context, o Options) (*Cluster, error) {
 			return nil, err
 		}
 	}
-	if _, err := config.NewStore(c.Bucket, c.random).Format(ctx, authority.Cluster(), o.Shards); err != nil {
+	if _, err := config.NewStore(c.Bucket, c.random).FormatAt(ctx, authority.Cluster(), o.Shards, cmp.Or(o.Level, level.Current)); err != nil {
 		return nil, err
 	}
 	c.operator = wire.NewClient(wire.ClientOptions{Network: c.Net.Host("operator"), Credential: c.credentials[creds.Admin]})
@@ -414,6 +417,24 @@ func (c *Cluster) AwaitSettled(ctx context.Context) error {
 		return status.Serving && status.Balanced && (status.Healthy || len(zones) < len(Zones))
 	})
 	return err
+}
+
+// Finalize raises a cluster that began at level.Previous, and returns once every running client has heard of that.
+func (c *Cluster) Finalize(ctx context.Context) error {
+	if err := c.Admin().Finalize(ctx, nil); err != nil {
+		return err
+	}
+	c.mu.Lock()
+	clients := slices.Collect(maps.Values(c.clients))
+	c.mu.Unlock()
+	for _, client := range clients {
+		for client.Level() < level.Current {
+			if err := clock.Sleep(ctx, statusEvery); err != nil {
+				return fmt.Errorf("a client has not heard of the new level: %w", err)
+			}
+		}
+	}
+	return nil
 }
 
 // Stop stops the cluster cleanly, and waits for the nodes to exit. Start(AllNodes) brings it back.

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/frontend/fsclient"
 	"github.com/shoal-fs/shoal/internal/ops/admin"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
@@ -42,12 +43,16 @@ type world struct {
 }
 
 func simulate(t *testing.T, nodes int, test func(w *world)) {
+	simulateAt(t, level.Current, nodes, test)
+}
+
+func simulateAt(t *testing.T, at level.Level, nodes int, test func(w *world)) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), timeout)
 		defer cancel()
 		log := slog.New(slog.NewTextHandler(t.Output(), nil))
-		cluster, err := simcluster.Up(ctx, simcluster.Options{Seed: 1, Nodes: nodes, Shards: 12, Log: log})
+		cluster, err := simcluster.Up(ctx, simcluster.Options{Seed: 1, Nodes: nodes, Shards: 12, Level: at, Log: log})
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -1,0 +1,26 @@
+package level
+
+// These are all the gates of the Current level. The next release deletes them, together with the code that runs while
+// they are closed. Code that reads stored data stays.
+const (
+	// OnlyNewPeers has nodes refuse the nodes and the operators' commands of the previous release.
+	OnlyNewPeers Gate = "shutting out the previous release"
+
+	// ConditionalWrites lets clients call the method for a write that depends on the state of its file.
+	ConditionalWrites Gate = "conditional writes"
+
+	// JournalProof lets a journal folder have version 3, with its proof file.
+	JournalProof Gate = "proof files in journal folders"
+
+	// PublicationNotes lets a shard store notes of the files that renames have published.
+	PublicationNotes Gate = "publication notes"
+
+	// SalvagePositions lets an inode hold the position of a salvage that undid a write.
+	SalvagePositions Gate = "salvage positions in inodes"
+
+	// RenameReliance lets a rename or a link name the writes that its caller relies on.
+	RenameReliance Gate = "renames that name what they rely on"
+
+	// HandleGenerations lets file handles carry the tree's generation.
+	HandleGenerations Gate = "generations in file handles"
+)

@@ -1,0 +1,6 @@
+package fsclient
+
+import "github.com/shoal-fs/shoal/internal/base/level"
+
+// Level returns the level that the cluster offers, which every shard has entered. It never falls, and it costs no message.
+func (c *Client) Level() level.Level { return c.router.Table().Level }

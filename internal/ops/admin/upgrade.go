@@ -1,0 +1,70 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/shoal-fs/shoal/internal/base/level"
+	"github.com/shoal-fs/shoal/internal/proto/config"
+	"github.com/shoal-fs/shoal/internal/server/planner"
+)
+
+// Level returns the level that the cluster offers, which every shard has entered.
+func (c *Cluster) Level(ctx context.Context) (level.Level, error) {
+	s, err := c.look(ctx)
+	if err != nil {
+		return 0, err
+	}
+	return s.Offered, nil
+}
+
+// Finalize raises the cluster to this release's level, for good, and returns once every shard has entered it. If no node
+// runs, the shards do so when they are next served. It names the nodes that are in its way. progress may be nil.
+func (c *Cluster) Finalize(ctx context.Context, progress func(Progress)) error {
+	now, show := reporter(progress)
+	return c.watch(ctx, show, func(s *sight) (bool, error) {
+		switch {
+		case s.Level < level.Current && s.awaitsRecordOfLevel():
+			now.Step = "checking the nodes"
+			show("the planner has yet to record each node's release")
+			return false, nil
+		case s.Level < level.Current:
+			if _, err := s.withReportedLevels().Finalize(); err != nil { // an old node would not know the method
+				return true, err
+			}
+			return false, c.ask(ctx, &planner.Request{Finalize: true})
+		case !s.EnteringLevel() || s.blind != nil || s.Run == config.Stopped:
+			return true, nil
+		}
+		now.Step = fmt.Sprintf("%d of %d shards have entered level %v", s.shardsEntered(), len(s.Shards), s.Level)
+		show(s.obstacle())
+		return false, nil
+	})
+}
+
+// withReportedLevels returns a draft in which each node that answers is recorded as it describes itself. A planner of
+// the previous release records none, and a refusal should name only the nodes that are really in the way.
+func (s *sight) withReportedLevels() *config.Config {
+	draft := s.Draft()
+	for i := range draft.Nodes {
+		if s.nodes[i].Answered {
+			draft.Nodes[i].Knows = max(draft.Nodes[i].Knows, s.nodes[i].Reply.Report.Knows)
+		}
+	}
+	return draft
+}
+
+// awaitsRecordOfLevel reports whether every node is new, and the configuration does not say so yet.
+func (s *sight) awaitsRecordOfLevel() bool {
+	return len(s.OldNodes()) > 0 && len(s.withReportedLevels().OldNodes()) == 0
+}
+
+func (s *sight) shardsEntered() (count int) {
+	for i := range s.nodes {
+		count += len(slices.DeleteFunc(slices.Clone(s.nodes[i].Reply.Report.Shards), func(status planner.ShardStatus) bool {
+			return !status.Serving || status.Entered < s.Level
+		}))
+	}
+	return count
+}

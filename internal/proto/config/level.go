@@ -1,0 +1,69 @@
+package config
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/base/level"
+	"github.com/shoal-fs/shoal/internal/base/rule"
+)
+
+// mostNamed bounds the nodes that a refusal to finalize lists.
+const mostNamed = 20
+
+// RuleFinalizeAllNew keeps a node that cannot read the new formats from being needed once they are in use.
+var RuleFinalizeAllNew = rule.Declare("an upgrade is finalized only if every node is recorded as knowing the new level")
+
+// ErrOldNodes means that an upgrade was not finalized because some nodes may run the previous release.
+var ErrOldNodes = errors.New("the upgrade cannot be finalized yet")
+
+// EnteringLevel reports whether the upgrade has been finalized, and some shard has yet to record that in its log.
+func (c *Config) EnteringLevel() bool { return c.Offered < c.Level }
+
+// OldNodes returns the nodes, down or not, whose latest boots are not recorded as knowing the current level.
+func (c *Config) OldNodes() (old []Node) {
+	for _, n := range c.Nodes {
+		if n.Knows < level.Current {
+			old = append(old, n)
+		}
+	}
+	return old
+}
+
+// Finalize raises a draft to the current level. It fails with ErrOldNodes, and names them, if there are any. A join
+// changes the same object, so no old node can slip in between the check and the change.
+func (c *Config) Finalize() (changed bool, _ error) {
+	if c.Level >= level.Current {
+		return false, nil
+	}
+	var running, down []ident.NodeName
+	for _, n := range c.OldNodes() {
+		if n.State == Down {
+			down = append(down, n.Name)
+		} else {
+			running = append(running, n.Name)
+		}
+	}
+	var cures []string
+	if len(running) > 0 {
+		cures = append(cures, "Restart these nodes with the new release, or drain them: "+listNames(running))
+	}
+	if len(down) > 0 {
+		cures = append(cures, "Start these nodes, which are down, with the new release, or run `shoal node lost` for any whose disk is gone: "+listNames(down))
+	}
+	if len(cures) > 0 && RuleFinalizeAllNew.Kept() {
+		return false, fmt.Errorf("%w, since not every node is known to run the new release. %s", ErrOldNodes, strings.Join(cures, ". "))
+	}
+	c.Level = level.Current
+	return true, nil
+}
+
+func listNames(names []ident.NodeName) string {
+	list := strings.ReplaceAll(strings.Trim(fmt.Sprint(names[:min(len(names), mostNamed)]), "[]"), " ", ", ")
+	if more := len(names) - mostNamed; more > 0 {
+		list += fmt.Sprintf(" and %d more, which `shoal status` shows", more)
+	}
+	return list
+}

@@ -1,0 +1,26 @@
+package planner
+
+import "github.com/shoal-fs/shoal/internal/base/rule"
+
+// RuleOfferAfterShards keeps clients from relying on a level that some shard's next owner might not have heard of.
+var RuleOfferAfterShards = rule.Declare("a level is offered only once every shard has it in its log")
+
+// followUpgrade records which level each boot knows, and offers the cluster's level once every shard has entered it. A
+// join records the former too, but a node of the previous release drops the field whenever it writes the configuration.
+func (p *plan) followUpgrade() {
+	for _, n := range p.nodes {
+		if n.report != nil && n.report.Knows > n.Knows {
+			n.Knows, p.changed = n.report.Knows, true
+		}
+	}
+	if !p.EnteringLevel() {
+		return
+	}
+	for shard := range p.eachShard {
+		newest := p.Shards[shard].Newest()
+		if entered := p.serves(shard, newest) && p.status(shard, newest).Entered >= p.Level; !entered && RuleOfferAfterShards.Kept() {
+			return
+		}
+	}
+	p.Offered, p.changed = p.Level, true
+}
