@@ -38,7 +38,7 @@ var trust = []struct{ role, methods, rule string }{
 	{"Client", "renew-writes release-writes abandon-writes", "The lease is the sender's own."},
 	{"Admin", "identify witness fetch-config reread-config survey observe slow-calls flush audit-shard audit-page audit-names audit-inode audit-journal journal.Inspect journal.Extract",
 		"An operator may read everything, and have the nodes do their usual work sooner."},
-	{"Admin", "ask repair lost-and-found", "An operator may drain, stop, evict, revoke and repair. The planner and the owners check each against their own state."},
+	{"Admin", "ask finalize repair lost-and-found", "An operator may drain, stop, evict, revoke, finalize and repair. The planner and the owners check each against their own state."},
 }
 
 // declaredMethods returns the role of each method, by name. It reads the source, since most methods are not exported.
