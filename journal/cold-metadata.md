@@ -34,7 +34,7 @@ A run of 4 MiB has about 100 KB of filter and 9 KB of fences in one block, under
 Parts of indexes have first claim on half of the memory. By arithmetic, data blocks at 20,000 look-ups a second would otherwise turn the cache
 over faster than a page of a filter is used again.
 
-[Tiering](../docs/tiering.md#figures) has what a look-up now costs. Most of the bytes are three data blocks of 16 KiB: the entry, the inode and the chunk.
+[Tiering](figures-of-earlier-releases.md#tiering) has what a look-up now costs. Most of the bytes are three data blocks of 16 KiB: the entry, the inode and the chunk.
 Smaller blocks would make the fences four times as large, and were not tried.
 
 ## Filling the disk

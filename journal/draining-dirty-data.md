@@ -71,7 +71,7 @@ At first 128 shards were handed off at once, and a drain's flushes were not pace
 | 4.9 to 5.0 GB | 2.2, 2.4, 3.6 | 50, 50, 18 | 256, 336, 75 | 1.15, 1.16, 1.13 |
 
 With three at a time the shards moved no later. On a machine at a load of 70 to 180, the p99 was then 4 to 21 ms in eleven runs of 1 GB, and
-283 ms in a twelfth, whose logs were not kept. [Scaling](../docs/scaling.md#draining-a-node-full-of-unflushed-data) has the figures from an idle one.
+283 ms in a twelfth, whose logs were not kept. [Scaling](figures-of-earlier-releases.md#draining-a-node-full-of-unflushed-data) has the figures from an idle one.
 
 ## The spread in the simulator
 

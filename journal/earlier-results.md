@@ -43,13 +43,13 @@ With fewer than 100 trials, p99 is the worst. Service has resumed when every cli
 A mount's goal is one lease, and 0.5 s for the change itself. Where a scenario has several such times, the table has the highest.
 A takeover waits out a lease of 3 s, so one further second of delay, as from a busy disk, misses the 4 s goal.
 
-In [hard-cases](../docs/commands.md#the-hard-cases) no service is owed while the journals are full, and a call of the burst waited for up to
+In [hard-cases](../docs/internals/testing.md#the-hard-cases) no service is owed while the journals are full, and a call of the burst waited for up to
 92 s. The woken owners there and in stale-owner refused all 99 requests that lay in their sockets.
 
 Nine scenarios ran again on commit `fa4900d`, at a load of up to 240. Eight passed. In hard-cases every answer was right, but one write
 stalled for 10.24 s after service was owed again. The cause is not known.
 
-[Every-way](../docs/commands.md#every-way-of-reading) judged 69,309 reads and 11,328 changes. It has reached no verdict on an older kernel.
+[Every-way](../docs/internals/testing.md#every-way-of-reading) judged 69,309 reads and 11,328 changes. It has reached no verdict on an older kernel.
 
 On commit `897c079`, git, `rsync -aHX`, tar, SQLite with two writers, Python imports and fio with verify each wrote on one
 mount and checked on another, once, while the cluster went between 6 and 9 nodes and a node was killed. All passed, and so did `shoal fsck`.
@@ -58,7 +58,7 @@ mount and checked on another, once, while the cluster went between 6 and 9 nodes
 
     shoal check soak --duration 1h --seed 1
 
-[The soak](../docs/commands.md#the-soak) passed on commit `41de8aa`, on a like machine at a median load of 15, through 359 faults, 293 resizes and 7,216 throttled requests.
+[The soak](../docs/internals/testing.md#the-soak) passed on commit `41de8aa`, on a like machine at a median load of 15, through 359 faults, 293 resizes and 7,216 throttled requests.
 Render night ran 10,976 tasks, made 27.9 million calls and wrote 38 GB. Every gate held, and the longest call took 3.44 s. Of the 548,595
 recorded calls beside it, none failed.
 
@@ -83,7 +83,7 @@ These runs are of commit `be4bc26`. The only later change of behaviour is the fi
 2 cores, or 1 if it joined, and a journal of 256 MiB. One more machine had the stand-in store, and one 2 mounts and 3 Go clients.
 A crash is a power loss that drops unsynced writes. After each run `shoal fsck` found nothing.
 
-**The hard cases together** follow the steps of [hard-cases](../docs/commands.md#the-hard-cases). `--excuse` covers the first 300 s, so these runs
+**The hard cases together** follow the steps of [hard-cases](../docs/internals/testing.md#the-hard-cases). `--excuse` covers the first 300 s, so these runs
 check answers, and not the 10 s limit. The bursts' own gate on slow calls failed, and their other gates held.
 
     shoal check watch $mounts $cluster --duration 360s --excuse 300s --seed N

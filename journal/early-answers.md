@@ -64,7 +64,7 @@ A change is now bounced while any absent name is cached, and the repeated call w
 | a revocation stops waiting for a name that another call has dropped | 0; the longest took 42 and 87 ms in two runs |
 
 ## What it gave
-[The figures](../docs/performance.md#across-zones) are from separate machines. A write fell from 20.1 to 12.0 ms, a create from 39.5 to 12.0 and a rename from 49.3 to 12.8, against a
+[The figures](figures-of-earlier-releases.md#across-zones) are from separate machines. A write fell from 20.1 to 12.0 ms, a create from 39.5 to 12.0 and a rename from 49.3 to 12.8, against a
 floor of 9.17. Of the 2.8 ms left, about 0.8 is the half round trip inside the client's zone and 0.1 the FUSE call. The rest has not been profiled.
 Direct streams could save only the first of those, so they were not built.
 

@@ -26,7 +26,7 @@ With 4,000 clients on separate machines this version did not hold the 10 s gate.
 
 ## Measured against it
 
-These are the runs behind [the comparison](../docs/performance.md#against-the-first-version), in their order. "Host" is how long the
+These are the runs behind [the comparison](figures-of-earlier-releases.md#against-the-first-version), in their order. "Host" is how long the
 cores waited for the host, as a share of the time that they ran.
 
 | commit | host | steady p99, ms | growing | at 12 nodes | shrinking | longest call, ms | tasks per CPU-second | back to back, tasks/s |

@@ -152,7 +152,7 @@ the same thread as failure, so a wrong guess costs only a new node.
 
 ## What the kernel does not allow
 
-[docs/posix.md](../docs/posix.md#what-the-kernel-makes-impossible) has the list. The worst in the first release was a cached read that has copied part
+[docs/posix.md](../docs/reference/posix.md#what-the-kernel-makes-impossible) has the list. The worst in the first release was a cached read that has copied part
 of a version when the lease is lost. `filemap_read` returns what it has copied on any error, so the read cannot be started again,
 and the owner keeps no old version to finish it from. Only direct I/O for every open closes that, at half the task rate.
 

@@ -16,4 +16,4 @@ Each was suspected by a tester, or admitted in the manual.
 | Servers no longer checked changes against the user | Fixed: they do again ([permissions](permissions.md)). |
 | A change to a name may wait 650 ms or 1.65 s for another mount's kernel | Gone with the timeouts on names. Only a busy folder's name waits, for 120 ms. |
 | `close` waits out an outage if its process has an `fcntl` lock | No bug. The lock must be free when `close` returns, and calls wait in an outage. |
-| Deadlocks of locks are not detected, `fallocate` reserves nothing, a FIFO connects one mount, and there are no ACLs, quotas or access times | Features that are absent, and that [the manual](../docs/posix.md) does not promise. No answer about data or names is wrong for them, and an ACL is refused, never half kept. |
+| Deadlocks of locks are not detected, `fallocate` reserves nothing, a FIFO connects one mount, and there are no ACLs, quotas or access times | Features that are absent, and that [the manual](../docs/reference/posix.md) does not promise. No answer about data or names is wrong for them, and an ACL is refused, never half kept. |

@@ -33,6 +33,6 @@ the inodes of such a folder to the misses, which bring whole runs.
 We first followed only a listing's first page. `stat` through a real folder of 100,000 then took 97 GETs, because the first files of a burst are born on other shards. With each page followed it takes 10.
 
 ## What it costs, and what it misses
-[Tiering](../docs/tiering.md#figures) has the times and the extra bytes. A job that reads a tenth of a library fetches all of it, up to 64 MiB, sources and bytecode alike.
+[Tiering](figures-of-earlier-releases.md#tiering) has the times and the extra bytes. A job that reads a tenth of a library fetches all of it, up to 64 MiB, sources and bytecode alike.
 Unrelated jobs that read cold files under one ancestor look related, and only the node's allowance bounds that. A folder with over 64 MiB of small files, or over 8,192 entries,
 is fetched only that far. Small packs are not merged, so a folder that was written over many flushes takes a GET for each.

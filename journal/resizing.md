@@ -97,7 +97,7 @@ is what gives out first. Each row is one run, and has the changes above it.
 | 15 | 800 | a flush fetches each record once | 398 ms | 1.42× | 2.05× | 2.19 s | 30, 35 |
 
 Run 13's ratios are from one load machine, since two others' records were not collected. Its steady phase also read from the bucket.
-[Scaling](../docs/scaling.md) has the runs that followed, with night nodes of 4 cores as in runs 4 to 9.
+[Scaling](figures-of-earlier-releases.md) has the runs that followed, with night nodes of 4 cores as in runs 4 to 9.
 
 **Telling holders to follow.** Each of six old owners told each of 4,000 holders about each of 54 new ones: 11,000 polls a second
 at a node that otherwise had 400. Clients now poll a node from when they greet it, and for as long as they have any lease. The new owner

@@ -8,7 +8,7 @@ a call after the last reply. So appends by flag overwrote each other, vectored c
 1. **The mount reads the call from `/proc`** (`thread/transfer.go`). A thread that waits for a reply sleeps in its call, so that is stable. One that sent an
    asynchronous request has gone on, so a call counts only if the request fits it.
 2. **What `/proc` cannot tell never fails a call.** A sidecar, a container without CAP_SYS_PTRACE and io_uring all hide it. They get what FUSE alone allows, which
-   [posix.md](../docs/posix.md#calls-that-a-mount-cannot-see) lists.
+   [posix.md](../docs/reference/posix.md#calls-that-a-mount-cannot-see) lists.
 3. **A split write of up to 1 MiB is made whole at its first request**, from the caller's memory (`ahead.go`).
 4. **A punch, or an append that cannot be made so, holds the write lease until its inode's lock has passed on** (`writes.go`). The mount learns that by asking for the same lock, with a
    `removexattr` that it then refuses. The lease keeps other mounts out, and needed no new message.

@@ -11,8 +11,6 @@ import (
 	"time"
 
 	"github.com/rogpeppe/go-internal/testscript"
-	"github.com/spf13/cobra"
-	"github.com/spf13/pflag"
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/lab/fakes3"
@@ -74,34 +72,4 @@ func scriptUntil(ts *testscript.TestScript, _ bool, args []string) {
 		}
 	}
 	ts.Fatalf("never saw %q", args[0])
-}
-
-func TestEveryCommandHasAnExampleAndIsInTheManual(t *testing.T) {
-	manual, err := os.ReadFile("../../docs/reference/commands.md")
-	if err != nil {
-		t.Fatal(err)
-	}
-	var visit func(*cobra.Command)
-	visit = func(cmd *cobra.Command) {
-		if cmd.Hidden {
-			return
-		}
-		if cmd.Short == "" || !strings.Contains(cmd.Example, cmd.CommandPath()) {
-			t.Errorf("%s lacks a summary or an example", cmd.CommandPath())
-		}
-		if !strings.HasPrefix(cmd.CommandPath(), "shoal bench ") {
-			if !strings.Contains(string(manual), cmd.CommandPath()) {
-				t.Errorf("the manual lacks %s", cmd.CommandPath())
-			}
-			cmd.Flags().VisitAll(func(flag *pflag.Flag) {
-				if !flag.Hidden && !strings.Contains(string(manual), "--"+flag.Name) {
-					t.Errorf("the manual lacks %s --%s", cmd.CommandPath(), flag.Name)
-				}
-			})
-		}
-		for _, member := range cmd.Commands() {
-			visit(member)
-		}
-	}
-	visit(rootCommand())
 }

@@ -1,6 +1,6 @@
 # A sound node is blamed for its link when half of the nodes go at once
 
-**Found by** the tester of the record, a model, while it examined [J5](../../README.md#known-issues)'s stalls.
+**Found by** the tester of the record, a model, while it examined [J5](../../docs/reference/known-issues.md)'s stalls.
 
 **How it showed.** Among six nodes, `n0` was killed and started, and zone `b` was killed at once. In 4 runs of 8, `n3` was then kept out of service for losing large packets, under load for 32 s. Either fault alone did nothing. No answer was wrong.
 

@@ -1,0 +1,97 @@
+# The journal
+
+Each file records one design decision: the problem, every option that was tried with its numbers, what failed, and why the winner was chosen.
+A file describes the code as it was then, and may use names that have since changed. [`bugs/`](bugs/) has a file for each bug, by its id.
+
+## The whole
+
+- [The first whole version](first-version.md)
+- [The main job and its number](main-job.md)
+- [What the first benchmark hid](true-benchmark.md)
+- [Options passed over on paper](options-passed-over.md)
+
+## Ownership and the configuration
+
+- [The configuration: storing it, spreading it, and stopping cleanly](configuration.md)
+- [The planner: who is alive, who plans, and how fast shards move](planner.md)
+- [Routing](routing.md)
+- [Making a tenfold resize cheap](resizing.md)
+- [How an owner hides changes, and what it does not keep](owner.md)
+- [Proving that nodes share one bucket](one-bucket.md)
+- [When a machine may be thrown away](stops-and-drains.md)
+- [Draining a node that is full of dirty data](draining-dirty-data.md)
+- [Machines that half work](half-working-machines.md)
+
+## The journal and writes
+
+- [Segments: commit, takeover and admission](segments.md)
+- [The journal volume](volume.md)
+- [Vouching after a restart](restarted-replicas.md)
+- [The write path](write-path.md)
+- [A change in one round trip](early-answers.md)
+- [Waiting writers](waiting-writers.md)
+- [Ending a call](ending-a-call.md)
+- [Frame bursts into one directory](frame-bursts.md)
+- [The wire](wire.md)
+- [Who a client is](client-identity.md)
+
+## Leases, caches and reads
+
+- [Read leases](read-leases.md)
+- [Recalling a key from thousands](relayed-leases.md)
+- [Write leases](write-leases.md)
+- [The cooperative cache](cooperative-cache.md)
+- [A cache disk that fills, and who gets its room](cache-disk.md)
+- [The read path](read-path.md)
+- [How much a tile fetches](tile-reads.md)
+- [Following a reader from frame to frame](sequences.md)
+- [Prefetching folders and small files](prefetching.md)
+- [Look-ups in shards that do not fit in memory](cold-metadata.md)
+
+## The bucket
+
+- [Runs, packs and the way to the bucket](runs.md)
+- [Layers: flushing a small change to a chunk](layers.md)
+- [When a shard flushes](when-to-flush.md)
+- [Storage classes](storage-classes.md)
+- [When an unlinked file goes](purging.md)
+- [The S3 client and its stand-in](bucket-stand-in.md)
+- [What counts as proof, before anything is destroyed](what-counts-as-proof.md)
+- [Damage, fsck and salvage](damage-and-fsck.md)
+- [Salvage](salvage.md)
+
+## The mount
+
+- [The kernel's caches under leases](kernel-caches.md)
+- [Direct reads, and pages only under leases](direct-reads.md)
+- [Names without timeouts](names.md)
+- [Node ids, and folders that move](node-ids.md)
+- [Moving folders without making a loop](folder-moves.md)
+- [Creates through FUSE](creates-through-fuse.md)
+- [Whole calls](whole-calls.md)
+- [Who checks permissions](permissions.md)
+- [File locks: fencing, breaking and closing](locks.md)
+- [A mount that outlives its process](keeper.md)
+- [Copying a tree whose ACLs cannot be kept](acls-in-a-migration.md)
+
+## Tests and tools
+
+- [The simulator](simulator.md)
+- [How `shoal check` judges a history](check.md)
+- [Controlling a local cluster's processes](local-cluster.md)
+- [The record of slow calls](slow-calls.md)
+
+## Measurements of earlier releases
+
+- [What the checks gave on release 0.3.0](results-of-0.3.0.md)
+- [What the checks gave on earlier releases](earlier-results.md)
+- [Figures of releases 0.1.0 and 0.2.0](figures-of-earlier-releases.md)
+
+## Leads that nobody has followed
+
+- [Leads on flushing, the bucket and the cache](leads-bucket.md)
+- [Leads in the mount's reads, writes and mappings](leads-data.md)
+- [Leads on locks, the keeper and the Go client](leads-locks.md)
+- [Leads and exceptions of names and permissions](leads-names.md)
+- [Leads in the operator's tools](leads-operator.md)
+- [Leads in planning, the journal and the simulator](leads-planning.md)
