@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -133,6 +134,46 @@ func TestAKilledMountLetsNoCallerGoBeforeItsChangeIsOver(t *testing.T) {
 	endMountUnderAWrite(t, unix.SIGKILL)
 }
 
+// These texts are long enough for a write of one to stand out in a socket, among pings and renewals.
+var oldText, newText = strings.Repeat("old", 4<<10), strings.Repeat("new", 4<<10)
+
+// writeToPausedNodes fills a file with oldText, pauses the nodes, and begins to write newText. It returns once that write
+// lies in a node's socket.
+func (f farm) writeToPausedNodes(file *os.File) (began time.Time, written <-chan error) {
+	writeAt(f.t, file, 0, oldText)
+	f.fault(devcluster.Pause, "nodes")
+	before := f.unreadByNodes()
+	began, result := time.Now(), make(chan error, 1)
+	go func() {
+		_, err := file.WriteAt([]byte(newText), 0)
+		result <- err
+	}()
+	eventually(f.t, "a node's socket has the write", func() bool {
+		for socket, unread := range f.unreadByNodes() {
+			if unread >= before[socket]+uint64(len(newText)) {
+				return true
+			}
+		}
+		return false
+	})
+	return began, result
+}
+
+// unreadByNodes returns how many bytes wait in each of the sockets that the nodes have accepted.
+func (f farm) unreadByNodes() map[string]uint64 {
+	table, err := os.ReadFile("/proc/net/tcp")
+	must(f.t, err)
+	unread, nodes := map[string]uint64{}, f.Addrs()
+	for line := range strings.Lines(string(table)) {
+		var port, peer, queued, other uint64
+		_, err := fmt.Sscanf(line, "%d: %x:%x %x:%x %x %x:%x", &other, &other, &port, &other, &peer, &other, &other, &queued)
+		if err == nil && slices.ContainsFunc(nodes, func(addr string) bool { return strings.HasSuffix(addr, fmt.Sprint(":", port)) }) {
+			unread[fmt.Sprint(port, " ", peer)] = queued
+		}
+	}
+	return unread
+}
+
 // The nodes have the change in their sockets, and take it up when they resume.
 func endMountUnderAWrite(t *testing.T, signal syscall.Signal) {
 	f := startFarm(t)
@@ -141,16 +182,7 @@ func endMountUnderAWrite(t *testing.T, signal syscall.Signal) {
 	must(t, err)
 	stopping := startMountWith(t, f.Cluster, dir, f.CredentialFile(creds.Client))
 	file := folder{stopping, t, dir}.open("file", os.O_WRONLY)
-	writeAt(t, file, 0, "old")
-	for _, node := range []string{"n0", "n1", "n2"} {
-		f.fault(devcluster.Pause, node)
-	}
-	began, written := time.Now(), make(chan error)
-	go func() {
-		_, err := file.WriteAt([]byte("new"), 0)
-		written <- err
-	}()
-	time.Sleep(300 * time.Millisecond)
+	began, written := f.writeToPausedNodes(file)
 	stopping.signal(t, signal)
 	if err, took := <-written, time.Since(began); err == nil || took < clock.LeaseTerm {
 		t.Errorf("the write gave %v after %v, while the nodes could still have made it", err, took)
@@ -163,7 +195,7 @@ func endMountUnderAWrite(t *testing.T, signal syscall.Signal) {
 	} else {
 		must(t, err)
 	}
-	f.a.wantContent("file", "old")
+	f.a.wantContent("file", oldText)
 }
 
 func TestAMountInUseStops(t *testing.T) {
@@ -210,16 +242,7 @@ func TestACallThatIsGivenUpAfterThreePanicsLastsUntilItsChangeIsOver(t *testing.
 	must(t, err)
 	b := folder{startChild(t, f.Cluster, kept, dir, f.CredentialFile(creds.Client), nil), t, dir}
 	file := b.open("file", os.O_WRONLY)
-	writeAt(t, file, 0, "old")
-	for _, node := range []string{"n0", "n1", "n2"} {
-		f.fault(devcluster.Pause, node)
-	}
-	written := make(chan error)
-	go func() {
-		_, err := file.WriteAt([]byte("new"), 0)
-		written <- err
-	}()
-	time.Sleep(time.Second)
+	_, written := f.writeToPausedNodes(file)
 	var panicked time.Time
 	for range 3 {
 		panicked = time.Now()
@@ -232,5 +255,5 @@ func TestACallThatIsGivenUpAfterThreePanicsLastsUntilItsChangeIsOver(t *testing.
 	for _, node := range []string{"n0", "n1", "n2"} {
 		f.fault(devcluster.Resume, node)
 	}
-	f.a.wantContent("file", "old")
+	f.a.wantContent("file", oldText)
 }

@@ -231,7 +231,7 @@ func TestWithoutAwaitingThePredecessorARemovedFileIsStale(t *testing.T) {
 }
 
 func TestAStoppedServerLeavesNoMappingStale(t *testing.T) {
-	b, view := growWhileHeldUp(t, func(b folder) { must(t, unix.Kill(b.server, unix.SIGSTOP)) })
+	b, view := growWhileHeldUp(t, func(b folder) { must(t, devcluster.Freeze(b.server)) })
 	wantEqual(t, "the mapped byte", peek(view, 5000), "n")
 	wantEqual(t, "the byte past the old end", peek(view, len(view)-1), "n")
 	wantEqual(t, "the size", b.stat("file").Size, int64(len(view)))
@@ -282,7 +282,7 @@ func stopBesideAWriter(t *testing.T, size int64, onceMapped func(a, b folder)) {
 	peek(view, 0)
 	b.open("file", os.O_WRONLY)
 	onceMapped(a, b)
-	must(t, unix.Kill(b.server, unix.SIGSTOP))
+	must(t, devcluster.Freeze(b.server))
 	writeAt(t, a.open("file", os.O_WRONLY), grown-1, "n")
 	wantEqual(t, "the byte past the old end", peek(view, grown-1), "n")
 	wantEqual(t, "the size", b.stat("file").Size, grown)
@@ -293,7 +293,7 @@ func TestAStoppedServerLeavesTheSizeOfALogThatIsNotMapped(t *testing.T) {
 	_, b := withKeeper(t, mount.RulePromptStart)
 	log := b.open("log", os.O_WRONLY|os.O_APPEND|os.O_CREATE)
 	b.open("log", os.O_RDONLY)
-	must(t, unix.Kill(b.server, unix.SIGSTOP))
+	must(t, devcluster.Freeze(b.server))
 	eventually(t, "the keeper has killed the server", func() bool { return unix.Kill(b.server, 0) != nil })
 	time.Sleep(200 * time.Millisecond)
 	wantEqual(t, "the kernel's size", kernelsSize(t, log), 0)

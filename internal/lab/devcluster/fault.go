@@ -114,11 +114,18 @@ func (c *Cluster) affect(ctx context.Context, target string, act func(process) e
 	})
 }
 
+// pause returns once the process has stopped. Of a mount it stops only the serving process.
 func (p process) pause() error {
 	if p.kind == mountKind {
-		return p.signalServer(unix.SIGSTOP)
+		return p.withServer(func(pid, _ int) error { return Freeze(pid) })
 	}
-	return p.signal(unix.SIGSTOP)
+	return p.withPidfd(func(t *tether.Tether, _ int) error {
+		pid, err := t.PID()
+		if pid == 0 {
+			return err
+		}
+		return Freeze(pid)
+	})
 }
 
 func (p process) resume() error {

@@ -23,7 +23,7 @@ const (
 )
 
 // withServer is withPidfd for a mount's serving process.
-func (p process) withServer(use func(pidfd int) error) error {
+func (p process) withServer(use func(pid, pidfd int) error) error {
 	return p.withPidfd(func(t *tether.Tether, _ int) error {
 		keeper, err := t.PID()
 		server := t.Server()
@@ -39,12 +39,12 @@ func (p process) withServer(use func(pidfd int) error) error {
 		if !strings.Contains(string(status), fmt.Sprintf("\nPPid:\t%d\n", keeper)) {
 			return nil // and the id may have been reused
 		}
-		return use(pidfd)
+		return use(server, pidfd)
 	})
 }
 
 func (p process) signalServer(signal unix.Signal) error {
-	return p.withServer(func(pidfd int) error { return unix.PidfdSendSignal(pidfd, signal, nil, 0) })
+	return p.withServer(func(_, pidfd int) error { return unix.PidfdSendSignal(pidfd, signal, nil, 0) })
 }
 
 // killMount kills both processes, and leaves neither time to act on the other's death. A thread of either that waits for its own mount outlasts
@@ -52,7 +52,7 @@ func (p process) signalServer(signal unix.Signal) error {
 func (p process) killMount() error {
 	abort := time.AfterFunc(abortAfter, func() { _ = p.unmount() }) // the waits below report a failure
 	defer abort.Stop()
-	err := p.withServer(func(pidfd int) error {
+	err := p.withServer(func(_, pidfd int) error {
 		_ = unix.PidfdSendSignal(pidfd, unix.SIGSTOP, nil, 0) // it may have exited
 		err := p.killAttached()
 		_ = unix.PidfdSendSignal(pidfd, unix.SIGKILL, nil, 0)
