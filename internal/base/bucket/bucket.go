@@ -9,12 +9,6 @@ import (
 // ETag names one state of an object.
 type ETag string
 
-// Condition guards a Put. The zero Condition always holds.
-type Condition struct {
-	Absent bool // only if the key does not exist
-	Match  ETag // only if the key has this ETag
-}
-
 // Range picks bytes of an object. The zero Range is the whole object.
 type Range struct{ Offset, Length int64 }
 
@@ -51,9 +45,9 @@ const MaxDeleteKeys = 1000
 
 // Bucket makes one request for each call, and never retries. Only the call's context limits how long a body may take.
 type Bucket interface {
-	// Put stores data with a checksum that the store verifies.
+	// Put stores data with a checksum that the store verifies. It refuses an empty Condition.
 	Put(ctx context.Context, key string, data []byte, only Condition) (ETag, error)
-	// Get returns exactly the bytes of the range, or an error. With ErrChecksum it also returns the bytes that came.
+	// Get returns exactly the bytes of the range, or an error. With ErrChecksum it also returns the bytes that came, and their ETag.
 	Get(ctx context.Context, key string, part Range) ([]byte, ETag, error)
 	// Delete removes up to MaxDeleteKeys keys. It fails if any may remain; a missing key is no failure.
 	Delete(ctx context.Context, keys []string) error

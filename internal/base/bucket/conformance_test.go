@@ -44,7 +44,7 @@ func TestConformance(t *testing.T) {
 
 func mustPut(t *testing.T, b bucket.Bucket, key string, data []byte) bucket.ETag {
 	t.Helper()
-	etag, err := b.Put(t.Context(), key, data, bucket.Condition{})
+	etag, err := b.Put(t.Context(), key, data, bucket.Always)
 	if err != nil || etag == "" {
 		t.Errorf("put %q: ETag %q, %v", key, etag, err)
 	}
@@ -97,18 +97,20 @@ func conformConditions(t *testing.T, b bucket.Bucket) {
 		}
 		return etag
 	}
-	try("no object", bucket.Condition{Match: `"1"`}, bucket.ErrCondition)
-	first := try("first", bucket.Condition{Absent: true}, nil)
-	try("exists", bucket.Condition{Absent: true}, bucket.ErrCondition)
-	second := try("second", bucket.Condition{Match: first}, nil)
-	try("outdated", bucket.Condition{Match: first}, bucket.ErrCondition)
+	try("no object", bucket.IfMatch(`"1"`), bucket.ErrCondition)
+	first := try("first", bucket.IfAbsent, nil)
+	try("no condition", "", bucket.ErrEmptyCondition)
+	try("no ETag", bucket.IfMatch(""), bucket.ErrEmptyCondition)
+	try("exists", bucket.IfAbsent, bucket.ErrCondition)
+	second := try("second", bucket.IfMatch(first), nil)
+	try("outdated", bucket.IfMatch(first), bucket.ErrCondition)
 	if got, etag, err := b.Get(t.Context(), "k", bucket.Range{}); string(got) != "second" || etag != second {
 		t.Errorf("the object is %q with ETag %s, %v", got, etag, err)
 	}
 }
 
 func conformRaces(t *testing.T, b bucket.Bucket) {
-	only := bucket.Condition{Absent: true}
+	only := bucket.IfAbsent
 	for round := range 10 {
 		var group sync.WaitGroup
 		var winners atomic.Int32
@@ -129,7 +131,7 @@ func conformRaces(t *testing.T, b bucket.Bucket) {
 		if err != nil || winners.Load() != 1 || string(got) != winner.Load() {
 			t.Fatalf("round %d: %d winners, among them %v; the object is %q, %v", round, winners.Load(), winner.Load(), got, err)
 		}
-		only = bucket.Condition{Match: etag}
+		only = bucket.IfMatch(etag)
 	}
 }
 
@@ -173,7 +175,7 @@ func conformListAndDelete(t *testing.T, b bucket.Bucket) {
 func conformCancelled(t *testing.T, b bucket.Bucket) {
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
-	if _, err := b.Put(ctx, "k", []byte("v"), bucket.Condition{}); !errors.Is(err, context.Canceled) {
+	if _, err := b.Put(ctx, "k", []byte("v"), bucket.Always); !errors.Is(err, context.Canceled) {
 		t.Errorf("put: %v", err)
 	}
 }

@@ -131,10 +131,13 @@ func (m *Memory) PutsUnder(prefix string) (puts int) {
 
 // Put implements Bucket.
 func (m *Memory) Put(ctx context.Context, key string, data []byte, only Condition) (ETag, error) {
+	if err := only.Validate(); err != nil {
+		return "", fmt.Errorf("put %s: %w", key, err)
+	}
 	data = bytes.Clone(data)
 	etag := new(ETag)
 	m.mu.Lock()
-	if m.putsTo[key]++; only != (Condition{}) {
+	if m.putsTo[key]++; only != Always {
 		m.stats.ConditionalPuts++
 	}
 	m.mu.Unlock()
@@ -149,7 +152,7 @@ func (m *Memory) Put(ctx context.Context, key string, data []byte, only Conditio
 			return ErrDenied
 		}
 		old, exists := m.objects.Get(key)
-		if only.Absent && exists || only.Match != "" && only.Match != old.etag {
+		if only == IfAbsent && exists || only.Match() != "" && only.Match() != old.etag {
 			return ErrCondition
 		}
 		m.writes++

@@ -15,11 +15,11 @@ func TestMemoryConditionsRangesAndPages(t *testing.T) {
 	var etag bucket.ETag
 	for _, key := range []string{"b", "a/3", "a/2", "a/1"} {
 		var err error
-		if etag, err = m.Put(ctx, key, []byte("hello"), bucket.Condition{Absent: true}); err != nil {
+		if etag, err = m.Put(ctx, key, []byte("hello"), bucket.IfAbsent); err != nil {
 			t.Fatal(err)
 		}
 	}
-	for key, only := range map[string]bucket.Condition{"a/1": {Absent: true}, "a/2": {Match: etag}, "c": {Match: etag}} {
+	for key, only := range map[string]bucket.Condition{"a/1": bucket.IfAbsent, "a/2": bucket.IfMatch(etag), "c": bucket.IfMatch(etag)} {
 		if _, err := m.Put(ctx, key, nil, only); !errors.Is(err, bucket.ErrCondition) {
 			t.Errorf("put %s if %+v: %v", key, only, err)
 		}
@@ -63,7 +63,7 @@ func TestMemoryFaults(t *testing.T) {
 			m := bucket.NewMemory(fault.options)
 			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 			defer cancel()
-			_, err := m.Put(ctx, "key", []byte("data"), bucket.Condition{})
+			_, err := m.Put(ctx, "key", []byte("data"), bucket.Always)
 			atOnce := m.Stats().Objects
 			time.Sleep(time.Minute)
 			if later := m.Stats().Objects; err == nil || atOnce != fault.atOnce || later != fault.later {
@@ -76,7 +76,7 @@ func TestMemoryFaults(t *testing.T) {
 func TestMemoryThrottlesAndCorrupts(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		m := bucket.NewMemory(bucket.MemoryOptions{RequestsPerSecond: 1, CorruptBodies: 1})
-		if _, err := m.Put(t.Context(), "key", []byte("data"), bucket.Condition{}); err != nil {
+		if _, err := m.Put(t.Context(), "key", []byte("data"), bucket.Always); err != nil {
 			t.Fatal(err)
 		}
 		if data, _, err := m.Get(t.Context(), "key", bucket.Range{}); err != nil || string(data) == "data" {

@@ -35,7 +35,7 @@ func TestTheFolderOfAMountThatOutlivesARestoreCanBeLookedAt(t *testing.T) {
 	a.write("undone", "")
 	shoal("stop")
 	for key, object := range backup {
-		_, err = store.Put(ctx, key, object, bucket.Condition{})
+		_, err = store.Put(ctx, key, object, bucket.Always)
 		must(t, err)
 	}
 	journals, _ := filepath.Glob(filepath.Join(c.Dir(), "nodes", "*"))

@@ -32,7 +32,7 @@ func TestASpreadShowsItsStoresAsOneBucket(t *testing.T) {
 	var keys []string
 	for i := range maxBatchKeys + 50 {
 		keys = append(keys, fmt.Sprintf("%02d/%04d", i%20, i))
-		if _, err := one.Put(ctx, keys[i], []byte(keys[i]), bucket.Condition{Absent: true}); err != nil {
+		if _, err := one.Put(ctx, keys[i], []byte(keys[i]), bucket.IfAbsent); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -41,7 +41,7 @@ func TestASpreadShowsItsStoresAsOneBucket(t *testing.T) {
 			t.Errorf("store %d took only %d PUTs", i, puts)
 		}
 	}
-	if _, err := other.Put(ctx, keys[7], nil, bucket.Condition{Absent: true}); !errors.Is(err, bucket.ErrCondition) {
+	if _, err := other.Put(ctx, keys[7], nil, bucket.IfAbsent); !errors.Is(err, bucket.ErrCondition) {
 		t.Errorf("a second conditional PUT gave %v", err)
 	}
 	if data, _, err := other.Get(ctx, keys[7], bucket.Range{Offset: 3, Length: 4}); err != nil || string(data) != "0007" {

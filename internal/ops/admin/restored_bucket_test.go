@@ -112,7 +112,7 @@ func copyHalfABackup(t *testing.T, emptied bool) {
 
 		object, _, err := backup.Get(s.ctx, config.Key, bucket.Range{})
 		s.ok(err)
-		_, err = s.Bucket.Put(s.ctx, config.Key, object, bucket.Condition{})
+		_, err = s.Bucket.Put(s.ctx, config.Key, object, bucket.Always)
 		s.ok(err)
 		s.Start("n1")
 		s.Start("n2")

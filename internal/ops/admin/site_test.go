@@ -132,7 +132,7 @@ func (s *site) copyBucket(from, to bucket.Bucket) {
 	for _, object := range objects {
 		data, _, err := from.Get(s.ctx, object.Key, bucket.Range{})
 		s.ok(err)
-		_, err = to.Put(s.ctx, object.Key, data, bucket.Condition{})
+		_, err = to.Put(s.ctx, object.Key, data, bucket.Always)
 		s.ok(err)
 	}
 }

@@ -70,7 +70,7 @@ func TestAnArchivedHistoryStopsNoStartAfterASalvage(t *testing.T) {
 		entries, err := watermark.History(w.ctx, config.NewStore(w.Bucket, ident.SeededRandom(1)), w.config().Cluster, 0)
 		w.must(err)
 		for _, entry := range entries { // as unreadable as an archived one
-			_, err := w.Bucket.Put(w.ctx, entry.Key, []byte("unreadable"), bucket.Condition{})
+			_, err := w.Bucket.Put(w.ctx, entry.Key, []byte("unreadable"), bucket.Always)
 			w.must(err)
 		}
 		w.must(w.Bucket.Delete(w.ctx, []string{config.Key}))
@@ -84,7 +84,7 @@ func TestASalvageNamesAPulseThatCannotBeRead(t *testing.T) {
 		time.Sleep(2 * watermark.Every)
 		w.Wipe(simcluster.AllNodes)
 		key := watermark.Key(w.config().Cluster) + "-gone"
-		_, err := w.Bucket.Put(w.ctx, key, []byte("an archived pulse"), bucket.Condition{})
+		_, err := w.Bucket.Put(w.ctx, key, []byte("an archived pulse"), bucket.Always)
 		w.must(err)
 		w.Bucket.SetOptions(bucket.MemoryOptions{ArchivedEnding: "an archived pulse"})
 		_, err = salvage.Options{Bucket: w.Bucket, Random: ident.SeededRandom(1)}.Examine(w.ctx)

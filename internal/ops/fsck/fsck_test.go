@@ -124,7 +124,7 @@ func (w *world) damage(having []byte, change func(object []byte, at int) []byte)
 	for _, listed := range page {
 		object, _, err := w.Bucket.Get(w.ctx, listed.Key, bucket.Range{})
 		if at := bytes.Index(object, having); err == nil && at >= 0 {
-			_, err = w.Bucket.Put(w.ctx, listed.Key, change(object, at), bucket.Condition{})
+			_, err = w.Bucket.Put(w.ctx, listed.Key, change(object, at), bucket.Always)
 			w.must(err)
 			changed++
 		}

@@ -122,7 +122,7 @@ func loseAScratchWriteBesideADamagedShard(t *testing.T, then func(w *world, scra
 			return object
 		})
 		then(w, scratch, func() {
-			_, err := w.Bucket.Put(w.ctx, key, sound, bucket.Condition{})
+			_, err := w.Bucket.Put(w.ctx, key, sound, bucket.Always)
 			w.must(err)
 		})
 	})

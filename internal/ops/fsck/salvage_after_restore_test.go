@@ -28,7 +28,7 @@ func backUp(w *world) (restore func()) {
 	}
 	return func() {
 		for _, object := range objects {
-			_, err := w.Bucket.Put(w.ctx, object.Key, saved[object.Key], bucket.Condition{})
+			_, err := w.Bucket.Put(w.ctx, object.Key, saved[object.Key], bucket.Always)
 			w.must(err)
 		}
 	}
@@ -191,7 +191,7 @@ func TestASalvageTakesNoRunThatHasFlushedForAnUndoneOne(t *testing.T) {
 				break
 			}
 		}
-		_, err = w.Bucket.Put(w.ctx, key, earlier, bucket.Condition{})
+		_, err = w.Bucket.Put(w.ctx, key, earlier, bucket.Always)
 		w.must(err)
 		w.must(w.Admin().Flush(w.ctx, nil))
 		w.Wipe(simcluster.AllNodes)

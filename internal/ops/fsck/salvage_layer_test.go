@@ -192,7 +192,7 @@ func TestASalvageKeepsItsReferenceToAPackThatIsAway(t *testing.T) {
 		w.must(err)
 		w.must(w.Bucket.Delete(w.ctx, []string{key}))
 		w.must(w.plan(salvage.Options{}).Apply(w.ctx))
-		_, err = w.Bucket.Put(w.ctx, key, base, bucket.Condition{})
+		_, err = w.Bucket.Put(w.ctx, key, base, bucket.Always)
 		w.must(err)
 		w.startAll()
 		w.expect(f.ino, f.flushed)

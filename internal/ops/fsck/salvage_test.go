@@ -187,7 +187,7 @@ func (w *world) salvageWithout(behind []ident.Ino, changes func()) {
 		w.must(w.Bucket.Delete(w.ctx, objects(ino)))
 	}
 	for key, data := range old {
-		_, err := w.Bucket.Put(w.ctx, key, data, bucket.Condition{})
+		_, err := w.Bucket.Put(w.ctx, key, data, bucket.Always)
 		w.must(err)
 	}
 	plan, err := w.examine()

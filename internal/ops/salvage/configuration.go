@@ -14,7 +14,6 @@ import (
 	"github.com/shoal-fs/shoal/internal/base/clock"
 	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/proto/config"
-	"github.com/shoal-fs/shoal/internal/server/tier"
 	"github.com/shoal-fs/shoal/internal/server/watermark"
 )
 
@@ -33,29 +32,18 @@ var errRevoked = errors.New("the credential has been revoked: issue another with
 // storedLedger is empty if the object is missing or damaged.
 type storedLedger struct {
 	*watermark.Ledger
-	etag bucket.ETag
+	unchanged bucket.Condition
 }
 
 func loadLedger(ctx context.Context, b bucket.Bucket, key string) (storedLedger, error) {
-	seen := tier.Repeats{}
-	for failures := 0; ; {
-		once, cancel := context.WithTimeout(ctx, ledgerTimeout)
-		object, etag, err := b.Get(once, key, bucket.Range{})
-		cancel()
-		if err == nil || errors.Is(err, bucket.ErrChecksum) {
-			if ledger, err := watermark.Decode(object); err == nil {
-				return storedLedger{ledger, etag}, nil
-			}
-			if !seen.Settled(object) {
-				continue
-			}
-		} else if !errors.Is(err, bucket.ErrNotFound) {
-			if failures++; failures == ledgerTries || clock.Sleep(ctx, ledgerPause<<failures) != nil {
-				return storedLedger{}, fmt.Errorf("reading the watermarks in %s: %w; if only that object fails, and for good, delete it", key, err)
-			}
-			continue
+	for try := 1; ; try++ {
+		ledger, unchanged, err := bucket.Read(ctx, bucket.WithReadTimeout(b, ledgerTimeout), key, watermark.Decode)
+		if err == nil || bucket.IsUnusable(err) {
+			return storedLedger{cmp.Or(ledger, &watermark.Ledger{}), unchanged}, nil
 		}
-		return storedLedger{&watermark.Ledger{}, etag}, nil
+		if try == ledgerTries || clock.Sleep(ctx, ledgerPause<<try) != nil {
+			return storedLedger{}, fmt.Errorf("reading the watermarks in %s: %w; if only that object fails, and for good, delete it", key, err)
+		}
 	}
 }
 

@@ -328,7 +328,7 @@ func (p *Plan) confirmSilence(ctx context.Context) error {
 		return fmt.Errorf("%w (%s)", ErrRunning, slices.Min(slices.Collect(maps.Keys(beating))))
 	}
 	again, err := loadLedger(ctx, p.o.Bucket, watermark.Key(p.config.Cluster))
-	if err == nil && again.etag != p.ledger.etag {
+	if err == nil && again.unchanged != p.ledger.unchanged {
 		err = ErrRunning
 	}
 	return err

@@ -276,7 +276,7 @@ func TestCompactedLostAndDamagedPacks(t *testing.T) {
 		key := tier.Key(0, c.flush(2, 3, 1000))
 		stored, _, _ := c.bucket.Get(ctx, key, bucket.Range{})
 		stored[500] ^= 1
-		must(c.bucket.Put(ctx, key, stored, bucket.Condition{}))
+		must(c.bucket.Put(ctx, key, stored, bucket.Always))
 		if err := c.read(r, 2, 0, 1); !wire.Is(err, wire.Corrupt) || !strings.Contains(err.Error(), key) {
 			t.Errorf("a damaged pack gives %v", err)
 		}

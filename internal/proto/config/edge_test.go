@@ -67,7 +67,7 @@ func TestAnOversizedConfigurationOfTheFirstReleaseOpens(t *testing.T) {
 	b := bucket.NewMemory(bucket.MemoryOptions{})
 	if err == nil {
 		object[len(magic)] = 1
-		_, err = b.Put(t.Context(), Key, object, bucket.Condition{})
+		_, err = b.Put(t.Context(), Key, object, bucket.Always)
 	}
 	if err == nil {
 		_, err = NewStore(b, ident.SeededRandom(1)).Update(t.Context(), func(draft *Config) (bool, error) {

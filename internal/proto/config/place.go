@@ -90,5 +90,5 @@ func (s *Store) whyAbsent(ctx context.Context) error {
 
 // Replace stores c in the place of a configuration that is missing. It fails with ErrSuperseded if one is there.
 func (s *Store) Replace(ctx context.Context, c *Config) (Stored, error) {
-	return s.write(ctx, 0, c, bucket.Condition{Absent: true})
+	return s.write(ctx, 0, c, bucket.IfAbsent)
 }

@@ -23,7 +23,7 @@ func TestFormatFindsOneObjectOfATreeAmongOtherKeys(t *testing.T) {
 	} {
 		b := bucket.NewMemory(bucket.MemoryOptions{PageSize: 10})
 		put := func(key string) {
-			if _, err := b.Put(t.Context(), key, []byte("bytes"), bucket.Condition{}); err != nil {
+			if _, err := b.Put(t.Context(), key, []byte("bytes"), bucket.Always); err != nil {
 				t.Fatal(err)
 			}
 		}

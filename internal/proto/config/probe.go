@@ -24,17 +24,17 @@ func (s *Store) Probe(ctx context.Context) (err error) {
 			err = fmt.Errorf("the bucket does not let Shoal delete objects: %w", failure)
 		}
 	}()
-	created, err := s.race(ctx, key, "If-None-Match", bucket.Condition{Absent: true})
+	created, err := s.race(ctx, key, "If-None-Match", bucket.IfAbsent)
 	if err != nil {
 		return err
 	}
-	if err := s.refused(ctx, key, "If-None-Match on an existing object", bucket.Condition{Absent: true}); err != nil {
+	if err := s.refused(ctx, key, "If-None-Match on an existing object", bucket.IfAbsent); err != nil {
 		return err
 	}
-	if _, err := s.race(ctx, key, "If-Match", bucket.Condition{Match: created}); err != nil {
+	if _, err := s.race(ctx, key, "If-Match", bucket.IfMatch(created)); err != nil {
 		return err
 	}
-	return s.refused(ctx, key, "If-Match with an outdated ETag", bucket.Condition{Match: created})
+	return s.refused(ctx, key, "If-Match with an outdated ETag", bucket.IfMatch(created))
 }
 
 func (s *Store) remove(ctx context.Context, key string) error {

@@ -138,7 +138,7 @@ func (s *Store) FormatAt(ctx context.Context, cluster ident.Cluster, shards int,
 	if at > level.Previous {
 		first.Level, first.Offered = at, at
 	}
-	stored, err := s.write(ctx, 0, first, bucket.Condition{Absent: true})
+	stored, err := s.write(ctx, 0, first, bucket.IfAbsent)
 	if errors.Is(err, ErrSuperseded) {
 		return Stored{}, ErrFormatted
 	}
@@ -175,9 +175,9 @@ func (s *Store) Commit(ctx context.Context, base Stored, next *Config) (Stored, 
 	if next.oversized() && !base.oversized() {
 		return Stored{}, fmt.Errorf("%w: the limit is %d MiB", ErrTooLarge, maxStoredBytes>>20)
 	}
-	var only bucket.Condition
+	only := bucket.Always
 	if RuleConditionalPut.Kept() {
-		only.Match = base.ETag
+		only = bucket.IfMatch(base.ETag)
 	}
 	return s.write(ctx, base.Epoch, next, only)
 }
@@ -216,7 +216,7 @@ func (s *Store) write(ctx context.Context, base ident.Epoch, next *Config, only 
 		}
 		seen, err := s.Load(ctx)
 		switch {
-		case only.Absent && (errors.Is(err, ErrUnformatted) || errors.Is(err, ErrMissing)):
+		case only == bucket.IfAbsent && (errors.Is(err, ErrUnformatted) || errors.Is(err, ErrMissing)):
 		case err != nil:
 			return Stored{}, err
 		case seen.follows(next):
@@ -228,7 +228,7 @@ func (s *Store) write(ctx context.Context, base ident.Epoch, next *Config, only 
 		case seen.Epoch < base:
 			return Stored{}, fmt.Errorf("%w: it has epoch %d, after epoch %d", ErrRolledBack, seen.Epoch, base)
 		case seen.Writes[len(seen.Writes)-1] == next.Writes[len(next.Writes)-2]:
-			only.Match = seen.ETag // a copy of the same object may have another ETag
+			only = bucket.IfMatch(seen.ETag) // a copy of the same object may have another ETag
 		}
 		if err := s.pause(ctx, try, putErr); err != nil {
 			return Stored{}, err
@@ -258,12 +258,10 @@ func (s *Store) put(ctx context.Context, key string, data []byte, only bucket.Co
 // ThrottledPuts counts those so far. Since the configuration has a prefix of its own, they show a limit on the whole bucket.
 func (s *Store) ThrottledPuts() uint64 { return s.throttledPuts.Load() }
 
-// Get reads a small object. It fails with bucket.ErrNotFound, ErrUnreachable or the end of ctx.
+// Get reads a small object by bucket.Fetch. It fails with bucket.ErrNotFound, ErrUnreachable or the end of ctx.
 func (s *Store) Get(ctx context.Context, key string) ([]byte, bucket.ETag, error) {
 	for try := 1; ; try++ {
-		once, cancel := context.WithTimeout(ctx, requestTimeout)
-		data, etag, err := s.bucket.Get(once, key, bucket.Range{})
-		cancel()
+		data, etag, err := bucket.Fetch(ctx, bucket.WithReadTimeout(s.bucket, requestTimeout), key)
 		if err == nil || errors.Is(err, bucket.ErrNotFound) {
 			return data, etag, err
 		}

@@ -53,7 +53,7 @@ func TestStoreNamesWhatIsWrong(t *testing.T) {
 
 		good, _, _ := b.Get(ctx, config.Key, bucket.Range{})
 		put := func(object []byte) {
-			if _, err := b.Put(ctx, config.Key, object, bucket.Condition{}); err != nil {
+			if _, err := b.Put(ctx, config.Key, object, bucket.Always); err != nil {
 				t.Fatal(err)
 			}
 		}
@@ -135,19 +135,25 @@ func TestFormatRefusesAStoreThatBendsConditions(t *testing.T) {
 	var memory *bucket.Memory
 	for name, bend := range map[string]func(context.Context, string, condition) (condition, error){
 		"ignores If-Match": func(_ context.Context, _ string, c condition) (condition, error) {
-			return condition{Absent: c.Absent}, nil
+			if c.Match() != "" {
+				return bucket.Always, nil
+			}
+			return c, nil
 		},
 		"ignores If-None-Match": func(_ context.Context, _ string, c condition) (condition, error) {
-			return condition{Match: c.Match}, nil
+			if c == bucket.IfAbsent {
+				return bucket.Always, nil
+			}
+			return c, nil
 		},
-		"refuses everything": func(context.Context, string, condition) (condition, error) { return condition{}, bucket.ErrCondition },
+		"refuses everything": func(context.Context, string, condition) (condition, error) { return bucket.Always, bucket.ErrCondition },
 		"checks, then writes": func(ctx context.Context, key string, c condition) (condition, error) {
 			_, etag, err := memory.Get(ctx, key, bucket.Range{})
-			if c.Absent && err == nil || c.Match != "" && c.Match != etag {
+			if c == bucket.IfAbsent && err == nil || c.Match() != "" && c.Match() != etag {
 				return c, bucket.ErrCondition
 			}
 			time.Sleep(time.Millisecond)
-			return condition{}, nil
+			return bucket.Always, nil
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -29,7 +29,7 @@ func TestACommandLeavesTheConfigurationOfOlderNodesAlone(t *testing.T) {
 		object, err := encode(&Config{Epoch: 1, Nodes: nodes, Shards: make([]Shard, 1), Changed: []ident.Epoch{1}, Writes: []WriteID{1}})
 		object[len(magic)] = 2
 		b := bucket.NewMemory(bucket.MemoryOptions{})
-		if _, putErr := b.Put(t.Context(), Key, object, bucket.Condition{}); err != nil || putErr != nil {
+		if _, putErr := b.Put(t.Context(), Key, object, bucket.Always); err != nil || putErr != nil {
 			t.Fatal(err, putErr)
 		}
 		_, err = NewStore(b, ident.SeededRandom(1)).Update(t.Context(), func(*Config) (bool, error) { return true, nil })

@@ -147,7 +147,7 @@ func (b *processBucket) Put(ctx context.Context, key string, data []byte, only b
 	etag, err := b.Memory.Put(ctx, key, data, only)
 	if err == nil && key == config.Key {
 		copied := bucket.NewMemory(bucket.MemoryOptions{})
-		_, _ = copied.Put(context.Background(), key, data, bucket.Condition{})
+		_, _ = copied.Put(context.Background(), key, data, bucket.Always)
 		stored, _ := admin.Config(context.Background(), copied)
 		b.rig.mu.Lock()
 		b.rig.history = append(b.rig.history, epochAt{stored, time.Now()})

@@ -32,7 +32,7 @@ func (w *world) copyBucket() *bucket.Memory {
 	check(w.T, err)
 	for _, object := range objects {
 		if data, _, err := w.Bucket.Get(w.ctx, object.Key, bucket.Range{}); !errors.Is(err, bucket.ErrNotFound) {
-			must(copied.Put(w.ctx, object.Key, data, bucket.Condition{}))
+			must(copied.Put(w.ctx, object.Key, data, bucket.Always))
 		}
 	}
 	return copied

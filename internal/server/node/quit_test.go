@@ -137,7 +137,7 @@ func TestATreeThatGivesErrorsIsNotHealthy(t *testing.T) {
 		for _, key := range keys {
 			data, _, err := whole.Get(w.ctx, key, bucket.Range{})
 			check(w.T, err)
-			must(w.Bucket.Put(w.ctx, key, data, bucket.Condition{}))
+			must(w.Bucket.Put(w.ctx, key, data, bucket.Always))
 		}
 		time.Sleep(time.Minute)
 		if check(w.T, w.Admin().TryRoot(w.ctx)); !w.status().Healthy {

@@ -119,7 +119,7 @@ func salvageAfterTheWayBack(t *testing.T, writtenSince, withoutWatermarks bool) 
 		check(t, s.admin.Stop(t.Context(), nil))
 		s.crash()
 		for key, object := range backup {
-			must(s.bucket.Put(t.Context(), key, object, bucket.Condition{}))
+			must(s.bucket.Put(t.Context(), key, object, bucket.Always))
 		}
 		for _, name := range []string{"a", "b", "c"} {
 			check(t, os.RemoveAll(filepath.Join(s.dir, name)))

@@ -215,7 +215,7 @@ func unpackTree(t *testing.T, path string) *site {
 	check(t, os.CopyFS(s.dir, archive))
 	for _, file := range archive.File {
 		if key, isObject := strings.CutPrefix(file.Name, "bucket/"); isObject {
-			must(s.bucket.Put(t.Context(), key, must(fs.ReadFile(archive, file.Name)), bucket.Condition{}))
+			must(s.bucket.Put(t.Context(), key, must(fs.ReadFile(archive, file.Name)), bucket.Always))
 		}
 	}
 	return s

@@ -148,7 +148,7 @@ func (p *Prober) withOwnKey(ctx context.Context, use func(key string) error) err
 // put stores an object of a size. A PUT whose condition fails would not do, since a store may answer that before the body has passed.
 func (p *Prober) put(ctx context.Context, key string, size int64, timeout time.Duration) error {
 	return within(ctx, timeout, func(ctx context.Context) error {
-		_, err := p.o.Bucket.Put(ctx, key, make([]byte, min(size, mostSizedBytes)), bucket.Condition{})
+		_, err := p.o.Bucket.Put(ctx, key, make([]byte, min(size, mostSizedBytes)), bucket.Always)
 		return err
 	})
 }

@@ -31,7 +31,7 @@ var errSwallowed = errors.New("swallowed")
 func swallowing() error { return errSwallowed }
 
 func (b *proxied) Put(ctx context.Context, key string, data []byte, only bucket.Condition) (bucket.ETag, error) {
-	if _, _, err := b.Get(ctx, key, bucket.Range{}); err == nil && only.Absent {
+	if _, _, err := b.Get(ctx, key, bucket.Range{}); err == nil && only == bucket.IfAbsent {
 		return "", bucket.ErrCondition
 	}
 	if len(data) > 1<<10 {

@@ -135,7 +135,7 @@ func TestFlushesGoOnWhileANewOwnerListsItsShard(t *testing.T) {
 	simulate(t, simcluster.Options{Seed: 72, Shards: 1, FlushAfter: 2 * time.Second, Bucket: &slow}, func(w world) {
 		c := w.chill("writer", func() {
 			for i := range 300 {
-				_, err := w.Bucket.Put(w.ctx, fmt.Sprint(config.ShardPrefix(0), "foreign-", i), []byte("x"), bucket.Condition{})
+				_, err := w.Bucket.Put(w.ctx, fmt.Sprint(config.ShardPrefix(0), "foreign-", i), []byte("x"), bucket.Always)
 				w.must(err)
 			}
 		})

@@ -87,7 +87,7 @@ func TestALostBlockOfOneShardsMetadataStopsNoOtherShard(t *testing.T) {
 					if at := pack + bytes.Index(run[pack:], []byte{17, 'r'}); damaged {
 						run[at], run[len(run)-2048] = run[at]^1, run[len(run)-2048]^1 // the second is in the parity
 					}
-					_, err := w.Bucket.Put(w.ctx, key, run, bucket.Condition{})
+					_, err := w.Bucket.Put(w.ctx, key, run, bucket.Always)
 					w.must(err)
 				})
 				write := func(shot ident.Ino, i int, timeout time.Duration) error {

@@ -54,7 +54,7 @@ func TestAShardServesSoonAfterItsCatalogIsBack(t *testing.T) {
 			w.Fatalf("without its catalog the shard waits for %q", status.Waiting)
 		}
 
-		_, err = w.Bucket.Put(w.ctx, key, catalog, bucket.Condition{})
+		_, err = w.Bucket.Put(w.ctx, key, catalog, bucket.Always)
 		w.must(err)
 		w.within(10*time.Second, "a create", func() { w.create(w.client("later"), ident.Root, "new", syscall.S_IFREG) })
 		w.passFsck()
@@ -154,7 +154,7 @@ func TestAFileWithLostMetadataKeepsNoOtherFromBeingPurged(t *testing.T) {
 		if _, _, err := c.Stat(w.ctx, large); !errors.Is(err, syscall.EIO) || w.packedBytes() > size {
 			w.Errorf("the bucket still has %d bytes, or the damaged file is gone: %v", w.packedBytes(), err)
 		}
-		_, err := w.Bucket.Put(w.ctx, key, run, bucket.Condition{})
+		_, err := w.Bucket.Put(w.ctx, key, run, bucket.Always)
 		w.must(err)
 		time.Sleep(time.Minute)
 		if _, _, err := c.Stat(w.ctx, large); !errors.Is(err, syscall.ESTALE) {

@@ -177,7 +177,7 @@ func TestCompactionMovesPastADamagedChunk(t *testing.T) {
 			object, _, err := w.Bucket.Get(w.ctx, listed.Key, bucket.Range{})
 			if at := bytes.Index(object, noise(0, 32)); err == nil && at >= 0 {
 				object[at] ^= 1
-				_, err = w.Bucket.Put(w.ctx, listed.Key, object, bucket.Condition{})
+				_, err = w.Bucket.Put(w.ctx, listed.Key, object, bucket.Always)
 			}
 			w.must(err)
 		}

@@ -34,7 +34,7 @@ func (w world) takeAwayPacks() (putBack func()) {
 	}
 	return func() {
 		for key, object := range packs {
-			_, err := w.Bucket.Put(w.ctx, key, object, bucket.Condition{})
+			_, err := w.Bucket.Put(w.ctx, key, object, bucket.Always)
 			w.must(err)
 		}
 	}

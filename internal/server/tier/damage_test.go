@@ -18,7 +18,7 @@ func stored(t *testing.T, b bucket.Bucket, object chunk.Object) []byte {
 }
 
 func overwrite(t *testing.T, b bucket.Bucket, object chunk.Object, body []byte) {
-	must(b.Put(t.Context(), Key(testShard, object), body, bucket.Condition{}))
+	must(b.Put(t.Context(), Key(testShard, object), body, bucket.Always))
 }
 
 func TestShortObjectsAndRefusedKeysEndTheRetries(t *testing.T) {

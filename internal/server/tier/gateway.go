@@ -29,8 +29,6 @@ const (
 	firstBackoff   = 50 * time.Millisecond
 	longestBackoff = 2 * time.Second
 
-	// readsOfDamage is how often a body must fail its check before the object, not the network, is blamed.
-	readsOfDamage = 4
 	// deniedTries rides out the few seconds in which new keys or a new policy have reached only some of a store.
 	deniedTries = 8
 )
@@ -150,7 +148,7 @@ func (g *gateway) get(ctx context.Context, key string, part bucket.Range, accept
 		case errors.Is(err, bucket.ErrNotFound):
 			return wire.Errorf(wire.Stale, "object %s is not in the bucket", key)
 		case errors.Is(err, bucket.ErrShort):
-			err, reads = errCutShort, readsOfDamage
+			err, reads = errCutShort, bucket.ReadsOfDamage
 		case err != nil:
 			return err
 		default:
@@ -160,7 +158,7 @@ func (g *gateway) get(ctx context.Context, key string, part bucket.Range, accept
 		}
 		if wire.Is(err, wire.Corrupt) {
 			g.corruptBodies.Add(1)
-			if reads < readsOfDamage {
+			if reads < bucket.ReadsOfDamage {
 				continue
 			}
 		}

@@ -116,5 +116,5 @@ func flipBit(t testing.TB, b bucket.Bucket, object chunk.Object, offset int) {
 	stored, _, err := b.Get(t.Context(), Key(testShard, object), bucket.Range{})
 	check(t, err)
 	stored[offset] ^= 4
-	must(b.Put(t.Context(), Key(testShard, object), stored, bucket.Condition{}))
+	must(b.Put(t.Context(), Key(testShard, object), stored, bucket.Always))
 }

@@ -80,7 +80,7 @@ func (g *gateway) hedgedPut(ctx context.Context, key string, data []byte) error 
 		g.puts.Add(1)
 		g.putBytes.Add(uint64(size))
 		start := time.Now()
-		_, err := g.bucket.Put(ctx, key, data, bucket.Condition{})
+		_, err := g.bucket.Put(ctx, key, data, bucket.Always)
 		if err == nil || errors.Is(err, bucket.ErrSlow) {
 			g.putSlowness.Store(max(int64(time.Since(start)/prompt), g.putSlowness.Load()*3/4))
 		}

@@ -145,7 +145,7 @@ func byAge(a, b chunk.Object) int {
 
 // list gives up on two listings that agree only if an owner keeps changing them.
 func (s *Search) list(ctx context.Context) error {
-	for range readsOfDamage {
+	for range bucket.ReadsOfDamage {
 		sizes := map[chunk.Object]int64{}
 		err := s.tier.listSized(ctx, s.shard, func(object chunk.Object, size int64) error {
 			sizes[object] = size
@@ -178,7 +178,7 @@ func (s *Search) Usable(ctx context.Context, manifest []byte) error {
 
 // readSeal returns nil if the object is a pack, or a run that shows no sign of a seal.
 func (s *Search) readSeal(ctx context.Context, object chunk.Object) (*Seal, error) {
-	size, seen := s.sizes[object], Repeats{}
+	size, seen := s.sizes[object], bucket.Repeats{}
 	for last := min(size, usualSealBytes); last > 0; {
 		var tail []byte
 		err := s.tier.gateway.get(ctx, Key(s.shard, object), bucket.Range{Offset: size - last, Length: last}, func(body []byte) error {

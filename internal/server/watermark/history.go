@@ -56,7 +56,7 @@ func record(ctx context.Context, b bucket.Bucket, c *config.Config) error {
 		defer cancel()
 		_, _, err := b.Get(looking, key, bucket.Range{})
 		if err != nil && !errors.Is(err, bucket.ErrThrottled) { // whatever is there says the same
-			_, err = b.Put(ctx, key, entry.encode(), bucket.Condition{})
+			_, err = b.Put(ctx, key, entry.encode(), bucket.Always)
 		}
 		return err
 	})

@@ -31,6 +31,14 @@ func (b patient) Get(ctx context.Context, key string, part bucket.Range) (data [
 	return data, etag, err
 }
 
+func (b patient) List(ctx context.Context, prefix, after string) (page []bucket.Object, more bool, _ error) {
+	err := untilTaken(ctx, func() (err error) {
+		page, more, err = b.Bucket.List(ctx, prefix, after)
+		return err
+	})
+	return page, more, err
+}
+
 func (b patient) Put(ctx context.Context, key string, data []byte, only bucket.Condition) (etag bucket.ETag, _ error) {
 	err := untilTaken(ctx, func() (err error) {
 		etag, err = b.Bucket.Put(ctx, key, data, only)

@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -40,7 +42,7 @@ func Beat(ctx context.Context, b bucket.Bucket, cluster ident.Cluster, name iden
 	if rest {
 		ending = restingMark
 	}
-	_, err := b.Put(ctx, pulsePrefix(cluster)+string(name), fmt.Appendf(nil, "%v %016x%s", volume, random.Uint64(), ending), bucket.Condition{})
+	_, err := b.Put(ctx, pulsePrefix(cluster)+string(name), fmt.Appendf(nil, "%v %016x%s", volume, random.Uint64(), ending), bucket.Always)
 	return err
 }
 
@@ -61,7 +63,12 @@ type pulse struct {
 
 // ReadPulses reads those of the named nodes, or with no name those of all that have ever joined.
 func ReadPulses(ctx context.Context, store *config.Store, cluster ident.Cluster, only ...ident.NodeName) (*Pulses, error) {
-	p, names := &Pulses{store: store, cluster: cluster, only: only, wait: silentFor, seen: map[ident.NodeName]pulse{}}, only
+	return readPulses(ctx, store, cluster, only, nil)
+}
+
+// readPulses also reads the pulses that are known, so that a listing which lacks them does not silence their nodes.
+func readPulses(ctx context.Context, store *config.Store, cluster ident.Cluster, only, known []ident.NodeName) (*Pulses, error) {
+	p, names := &Pulses{store: store, cluster: cluster, only: only, wait: silentFor, seen: map[ident.NodeName]pulse{}}, slices.Concat(only, known)
 	for after, more := "", len(only) == 0; more; {
 		page, goesOn, err := store.List(ctx, pulsePrefix(cluster), after)
 		if err != nil {
@@ -75,7 +82,7 @@ func ReadPulses(ctx context.Context, store *config.Store, cluster ident.Cluster,
 	var mu sync.Mutex
 	group, reading := errgroup.WithContext(ctx)
 	group.SetLimit(pulsesAtOnce)
-	for _, name := range names {
+	for _, name := range slices.Compact(slices.Sorted(slices.Values(names))) {
 		group.Go(func() error {
 			body, etag, err := store.Get(reading, pulsePrefix(cluster)+string(name))
 			if errors.Is(err, bucket.ErrNotFound) {
@@ -103,7 +110,7 @@ func (p *Pulses) Beating(ctx context.Context) (map[ident.NodeName]string, error)
 	if err := clock.Sleep(ctx, time.Until(p.at.Add(p.wait))); err != nil {
 		return nil, err
 	}
-	now, err := ReadPulses(ctx, p.store, p.cluster, p.only...)
+	now, err := readPulses(ctx, p.store, p.cluster, p.only, slices.Collect(maps.Keys(p.seen)))
 	if err != nil {
 		return nil, err
 	}

@@ -34,16 +34,18 @@ func (r Roster) Encode() []byte {
 	return binary.LittleEndian.AppendUint32(object, crc32.Checksum(object, castagnoli))
 }
 
-// ReadRoster returns an empty roster if none is stored, and ErrDamaged for one that it cannot read.
+// ReadRoster returns an empty roster if none is stored, and ErrDamaged if the stored one is not sound.
 func ReadRoster(ctx context.Context, b bucket.Bucket, cluster ident.Cluster) (Roster, error) {
-	object, _, err := b.Get(ctx, RosterKey(cluster), bucket.Range{})
-	end := len(object) - crc32.Size
-	switch {
-	case errors.Is(err, bucket.ErrNotFound):
+	roster, _, err := bucket.Read(ctx, b, RosterKey(cluster), decodeRoster)
+	if errors.Is(err, bucket.ErrNotFound) {
 		return nil, nil
-	case err != nil && !errors.Is(err, bucket.ErrChecksum):
-		return nil, err
-	case end%rosterEntry != 1 || object[0] != rosterVersion || binary.LittleEndian.Uint32(object[end:]) != crc32.Checksum(object[:end], castagnoli):
+	}
+	return roster, err
+}
+
+func decodeRoster(object []byte) (Roster, error) {
+	end := len(object) - crc32.Size
+	if end%rosterEntry != 1 || object[0] != rosterVersion || binary.LittleEndian.Uint32(object[end:]) != crc32.Checksum(object[:end], castagnoli) {
 		return nil, ErrDamaged
 	}
 	roster := Roster{}

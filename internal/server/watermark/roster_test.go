@@ -12,7 +12,7 @@ import (
 func TestARosterReadsBackWholeOrNotAtAll(t *testing.T) {
 	b := bucket.NewMemory(bucket.MemoryOptions{})
 	read := func(object []byte) (Roster, error) {
-		if _, err := b.Put(t.Context(), RosterKey(1), object, bucket.Condition{}); err != nil {
+		if _, err := b.Put(t.Context(), RosterKey(1), object, bucket.Always); err != nil {
 			t.Fatal(err)
 		}
 		return ReadRoster(t.Context(), b, 1)

@@ -2,7 +2,6 @@ package watermark
 
 import (
 	"context"
-	"errors"
 	"slices"
 
 	"github.com/shoal-fs/shoal/internal/base/bucket"
@@ -32,22 +31,11 @@ func (l *Ledger) has(c *config.Config, asOf ident.Epoch) bool {
 
 // fetch returns an empty ledger for an object that is missing or damaged, with the condition on which to replace that.
 func fetch(ctx context.Context, b bucket.Bucket, key string) (*Ledger, bucket.Condition, error) {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
-	defer cancel()
-	for damaged := bucket.ETag(""); ; {
-		object, etag, err := b.Get(ctx, key, bucket.Range{})
-		if errors.Is(err, bucket.ErrNotFound) {
-			return new(Ledger), bucket.Condition{Absent: true}, nil
-		} else if err != nil && !errors.Is(err, bucket.ErrChecksum) {
-			return nil, bucket.Condition{}, err
-		}
-		if ledger, err := Decode(object); err == nil {
-			return ledger, bucket.Condition{Match: etag}, nil
-		} else if etag == damaged {
-			return new(Ledger), bucket.Condition{Match: etag}, nil
-		}
-		damaged = etag
+	ledger, unchanged, err := bucket.Read(ctx, bucket.WithReadTimeout(b, requestTimeout), key, Decode)
+	if bucket.IsUnusable(err) {
+		return new(Ledger), unchanged, nil
 	}
+	return ledger, unchanged, err
 }
 
 func store(ctx context.Context, b bucket.Bucket, key string, l *Ledger, only bucket.Condition) error {

@@ -23,7 +23,7 @@ const Every = 2 * time.Second
 // A planner may be first to the ledger several times in a row.
 const copyTries = 8
 
-// requestTimeout is what one for the configuration has. A try has up to two, and only so many tries may run out of time.
+// requestTimeout is what one for the configuration has. A try has up to three, and only so many tries may run out of time.
 const requestTimeout, slowTries = 5 * time.Second, 4
 
 // The stored object is the magic, one byte of version, and a gzip stream of the Ledger.
@@ -75,9 +75,8 @@ type Writer struct {
 	bucket bucket.Bucket
 	ledger Ledger
 	taken  map[ident.Shard]Report // by the last Write
-	// next is the condition of the next PUT. It is zero while the stored ledger may have marks that this one lacks.
-	next    bucket.Condition
-	damaged bucket.ETag // of an object that has once been read as damaged
+	// next is the condition of the next PUT. It is empty while the stored ledger may have marks that this one lacks.
+	next bucket.Condition
 }
 
 // NewWriter returns a Writer that has read nothing yet.
@@ -92,14 +91,14 @@ func (w *Writer) Write(ctx context.Context, c *config.Config, reports map[ident.
 		w.ledger.Shards[shard].Take(reports[ident.Shard(shard)], now)
 	}
 	w.ledger.copyFrom(c)
-	if w.next == (bucket.Condition{}) {
+	if w.next == "" {
 		if err := w.read(ctx, c); err != nil {
 			return err
 		}
 	}
 	etag, err := w.bucket.Put(ctx, Key(c.Cluster), w.ledger.encode(), w.next)
-	if w.next = (bucket.Condition{}); err == nil {
-		w.next.Match = etag
+	if w.next = ""; err == nil {
+		w.next = bucket.IfMatch(etag)
 	}
 	return err
 }
@@ -160,7 +159,7 @@ func viaLedger(ctx context.Context, b bucket.Bucket, c *config.Config, asOf iden
 
 func persist(ctx context.Context, try func(context.Context) error) (err error) {
 	for tries, slow := 0, 0; tries < copyTries && slow < slowTries; tries++ {
-		once, cancel := context.WithTimeout(ctx, 2*requestTimeout)
+		once, cancel := context.WithTimeout(ctx, 3*requestTimeout)
 		if err = try(once); once.Err() != nil {
 			slow++
 		}
@@ -181,21 +180,13 @@ func (w *Writer) Behind(reports map[ident.Shard]Report) bool {
 	return false
 }
 
-// read takes in the stored marks. It gives up an object only after it has been read as damaged twice.
+// read takes in the stored marks, unless the object has proved to be missing or damaged.
 func (w *Writer) read(ctx context.Context, c *config.Config) error {
-	object, etag, err := w.bucket.Get(ctx, Key(c.Cluster), bucket.Range{})
-	if errors.Is(err, bucket.ErrNotFound) {
-		w.next.Absent = true
-		return nil
-	} else if err != nil && !errors.Is(err, bucket.ErrChecksum) {
+	stored, unchanged, err := bucket.Read(ctx, w.bucket, Key(c.Cluster), Decode)
+	if err != nil && !bucket.IsUnusable(err) {
 		return err
 	}
-	stored, err := Decode(object)
-	if err != nil && w.damaged != etag {
-		w.damaged = etag
-		return err
-	}
-	if w.next.Match = etag; err != nil || !stored.Of(c) {
+	if w.next = unchanged; err != nil || !stored.Of(c) {
 		return nil
 	}
 	if stored.Epoch > w.ledger.Epoch {
@@ -215,4 +206,4 @@ func (w *Writer) read(ctx context.Context, c *config.Config) error {
 }
 
 // Pause says that another Writer may write next.
-func (w *Writer) Pause() { w.next = bucket.Condition{} }
+func (w *Writer) Pause() { w.next = "" }

@@ -55,7 +55,7 @@ func TestWritersKeepEachOthersMarksAndOutliveDamage(t *testing.T) {
 			t.Fatalf("after %d writes the marks are %v", n, marks)
 		}
 	}
-	if _, err := b.Put(ctx, Key(1), []byte("damaged"), bucket.Condition{}); err != nil {
+	if _, err := b.Put(ctx, Key(1), []byte("damaged"), bucket.Always); err != nil {
 		t.Fatal(err)
 	}
 	if marks := write(8).Shards[0].Marks; len(marks) != 7 {

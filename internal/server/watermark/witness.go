@@ -76,13 +76,11 @@ func (w *Witness) join() (_ *reading, ours bool) {
 }
 
 func (w *Witness) read(ctx context.Context) (*Ledger, error) {
-	ctx, cancel := context.WithTimeout(ctx, witnessTimeout)
-	defer cancel()
-	object, _, err := w.bucket.Get(ctx, Key(w.cluster), bucket.Range{})
+	ledger, _, err := bucket.Read(ctx, bucket.WithReadTimeout(w.bucket, witnessTimeout), Key(w.cluster), Decode)
 	if errors.Is(err, bucket.ErrNotFound) {
 		return new(Ledger), nil
 	} else if err != nil {
 		return nil, fmt.Errorf("reading %s: %w; if that object is gone for good, delete it", Key(w.cluster), err)
 	}
-	return Decode(object)
+	return ledger, nil
 }

@@ -212,7 +212,7 @@ func (b *condensedBucket) large(key string) (x extents, size int64) {
 }
 
 func (b *condensedBucket) Put(ctx context.Context, key string, data []byte, only bucket.Condition) (bucket.ETag, error) {
-	if len(data) >= leastObject && only == (bucket.Condition{}) {
+	if len(data) >= leastObject && only == bucket.Always {
 		if _, repeated := b.objects.Load(key); !repeated {
 			b.objects.Store(key, condense(0, data))
 		}

@@ -136,7 +136,7 @@ var schedules = []struct {
 // plant puts an object into the root's shard that no state names.
 func (w world) plant(epoch ident.Epoch) (key string) {
 	key = tier.Key(0, chunk.Object{Epoch: epoch, Seq: 1 << 20})
-	_, err := w.Bucket.Put(w.ctx, key, []byte("stray"), bucket.Condition{})
+	_, err := w.Bucket.Put(w.ctx, key, []byte("stray"), bucket.Always)
 	w.must(err)
 	return key
 }

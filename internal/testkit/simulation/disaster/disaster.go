@@ -437,7 +437,7 @@ func (r *run) apply(plan *salvage.Plan, interrupted bool, j *judgement) error {
 		}
 		if err == nil {
 			r.strays = append(r.strays, tier.Key(s.ID, chunk.Object{Epoch: 1, Seq: uint32(len(r.strays))}))
-			_, err = r.Bucket.Put(r.ctx, r.strays[len(r.strays)-1], []byte("put after the last checkpoint SHPK"), bucket.Condition{})
+			_, err = r.Bucket.Put(r.ctx, r.strays[len(r.strays)-1], []byte("put after the last checkpoint SHPK"), bucket.Always)
 		}
 	}
 	return err

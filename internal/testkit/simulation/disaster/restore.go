@@ -101,14 +101,14 @@ func (r *run) restore(backup map[string][]byte, held bool) (err error) {
 	} else {
 		r.Kill(simcluster.AllNodes)
 		time.Sleep(time.Second) // for the PUTs that were on their way
-		_, err = r.Bucket.Put(r.ctx, config.Key, backup[config.Key], bucket.Condition{})
+		_, err = r.Bucket.Put(r.ctx, config.Key, backup[config.Key], bucket.Always)
 	}
 	if emptiesFirst {
 		r.Wipe(simcluster.AllNodes)
 	}
 	calm := r.rebootAtRandom(r.Names(simcluster.AllNodes))
 	for i := 0; err == nil && i < len(keys); i++ {
-		_, err = r.Bucket.Put(r.ctx, keys[i], backup[keys[i]], bucket.Condition{})
+		_, err = r.Bucket.Put(r.ctx, keys[i], backup[keys[i]], bucket.Always)
 		err = errors.Join(err, r.demandOut(r.Names(simcluster.AllNodes)...))
 	}
 	if err == nil && deletes {
