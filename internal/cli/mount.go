@@ -79,7 +79,7 @@ func takeOverMount(cmd *cobra.Command, d *daemon, target *reach, o mount.Options
 	return d.run(cmd, func() (err error) {
 		o.Client.Network, o.Client.Log, o.Client.PID, o.Log = d.network, d.log, os.Getppid(), d.log
 		if d.metrics != nil {
-			o.Observe, o.Dialed = d.metrics.MountCalls(), d.metrics.WatchMount
+			o.Observe, o.Dialed, o.Stuck = d.metrics.MountCalls(), d.metrics.WatchMount, d.metrics.NoteStuckCalls
 			d.metrics.WatchKeeper(d.keeper.Replaced)
 		}
 		if o.State.Inherited() {

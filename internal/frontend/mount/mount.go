@@ -40,6 +40,8 @@ type Options struct {
 	Observe func(op string) func(time.Duration)
 	// Dialed, if set, is given the mount's client, to watch it.
 	Dialed func(*fsclient.Client)
+	// Stuck, if set, is told each second how many calls have been waiting for over 10 s, other than for a lock.
+	Stuck func(calls int)
 }
 
 // sourceFor names a mount by its cluster and its credential.
@@ -131,7 +133,7 @@ func (fs *fileSystem) serve(stop func(), opts Options) error {
 	fs.background.Go(fs.watch)
 	fs.background.Go(fs.watchRecent)
 	fs.background.Go(fs.expireAttrs)
-	fs.background.Go(fs.logWaits)
+	fs.background.Go(func() { fs.logWaits(opts.Stuck) })
 	fs.background.Go(fs.holdFiles)
 	if opts.InodeBytes > 0 {
 		fs.background.Go(func() { fs.prune(int(opts.InodeBytes / nodeBytes)) })

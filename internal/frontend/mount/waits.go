@@ -10,13 +10,18 @@ const (
 	// logWaitsAfter is longer than a takeover, or the wait for a dead mount's lease.
 	logWaitsAfter = 5 * time.Second
 	logWaitsEvery = 30 * time.Second
+	// stuckAfter is the longest that a call should take through any one fault.
+	stuckAfter = 10 * time.Second
 )
 
-// logWaits says when calls begin to wait long, why, and when they go on.
-func (fs *fileSystem) logWaits() {
+// logWaits says when calls begin to wait long, why, and when they go on. stuck is as in Options.
+func (fs *fileSystem) logWaits(stuck func(calls int)) {
 	var began, logged clock.Instant
 	for clock.Sleep(fs.ctx, time.Second) == nil {
 		waits, now := fs.conn.Waiting(logWaitsAfter), leaseClock.Now()
+		if stuck != nil {
+			stuck(len(fs.conn.Waiting(stuckAfter)))
+		}
 		switch {
 		case len(waits) == 0 && began != 0:
 			fs.log.Info("calls are being answered again", "after", now.Sub(began).Round(time.Second))

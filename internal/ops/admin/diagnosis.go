@@ -52,6 +52,13 @@ func (s *sight) problems(health planner.Health) (problems []string) {
 	if health.Unserved > 0 {
 		say("%d of %d shards are not being served", health.Unserved, len(s.Shards))
 	}
+	if health.CannotCommit > 0 {
+		say("%d of those have an owner that runs but cannot commit, so their calls wait", health.CannotCommit)
+	}
+	if health.CannotRead > 0 {
+		say("%d of those have unflushed data that is only on nodes which do not answer, so reads of it wait: bring those nodes' "+
+			"disks back if you can, since the data is lost with them", health.CannotRead)
+	}
 	holdings := planner.Holdings(s.Config)
 	for i, n := range s.Nodes {
 		needed := holdings[n.Volume].Segments

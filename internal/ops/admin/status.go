@@ -19,13 +19,17 @@ type Status struct {
 	// Healthy means that every shard is served, and replicated in three zones under the current boot ids, and that
 	// no node has lately failed a call for want of stored data, or keeps failing to flush.
 	Healthy bool `json:"healthy"`
-	// Serving means that every shard has an owner that serves it.
+	// Serving means that every shard has an owner that serves it, can commit changes, and can read all that is unflushed.
 	Serving bool `json:"serving"`
 	// Balanced means that no shard is moving, and that the active nodes own them all, in equal shares.
 	Balanced bool `json:"balanced"`
 
-	Shards                int `json:"shards"`
-	UnservedShards        int `json:"unserved_shards"`
+	Shards         int `json:"shards"`
+	UnservedShards int `json:"unserved_shards"`
+	// UncommittingShards and UnreadableShards count those of the unserved whose owners run. The first cannot commit. The
+	// others have unflushed data that is only on nodes which do not answer.
+	UncommittingShards    int `json:"uncommitting_shards"`
+	UnreadableShards      int `json:"unreadable_shards"`
 	MovingShards          int `json:"moving_shards"`
 	UnderReplicatedShards int `json:"under_replicated_shards"`
 
@@ -151,6 +155,8 @@ func (s *sight) status() *Status {
 		Balanced:              health.Balanced,
 		Shards:                len(s.Shards),
 		UnservedShards:        health.Unserved,
+		UncommittingShards:    health.CannotCommit,
+		UnreadableShards:      health.CannotRead,
 		MovingShards:          health.Moving,
 		UnderReplicatedShards: health.UnderReplicated,
 		DirtyBytes:            s.dirtyBytes(),
@@ -163,7 +169,7 @@ func (s *sight) status() *Status {
 		Problems:              append([]string{}, s.problems(health)...),
 		Waiting:               append([]string{}, s.waits()...),
 	}
-	holdings := planner.Holdings(s.Config)
+	holdings, blocks := planner.Holdings(s.Config), planner.Blocks(s.Config, s.view())
 	var oldest time.Duration
 	for i, n := range s.Nodes {
 		report := &s.nodes[i].Reply.Report
@@ -180,7 +186,7 @@ func (s *sight) status() *Status {
 			status.Load += node.Load
 		}
 		for _, shard := range report.Shards {
-			if shard.Serving && s.nodes[i].Answered {
+			if shard.Serving && s.nodes[i].Answered && s.nodes[i].Reply.Connected && blocks[shard.Shard] == planner.Unblocked {
 				node.ServedShards++
 			}
 			node.DirtyBytes += shard.DirtyBytes

@@ -18,8 +18,9 @@ var latencyBuckets = []float64{.0001, .00025, .0005, .001, .0025, .005, .01, .02
 
 // Endpoint answers at /metrics and /healthz. It is unhealthy until it has been given a node or a mount.
 type Endpoint struct {
-	registry *prometheus.Registry
-	check    atomic.Pointer[func(context.Context) error]
+	registry   *prometheus.Registry
+	check      atomic.Pointer[func(context.Context) error]
+	stuckCalls atomic.Int64 // of a mount
 }
 
 // New makes an endpoint for a process of the given release.

@@ -71,6 +71,10 @@ func TestFiguresAndHealthFollowTheCluster(t *testing.T) {
 			}
 		}
 
+		mount.NoteStuckCalls(3)
+		want(mount, http.StatusServiceUnavailable, "shoal_mount_healthy 0", "shoal_mount_calls_stuck 3")
+		mount.NoteStuckCalls(0)
+
 		cluster.Kill("n1")
 		want(node, http.StatusOK, "shoal_cluster_nodes_down 1", "shoal_cluster_shards_under_replicated 6", "shoal_node_shards_serving 3")
 		cluster.Kill("n2")

@@ -17,6 +17,9 @@ func (e *Endpoint) MountCalls() func(op string) func(time.Duration) {
 	return e.latencies("shoal_mount_call_seconds", "Time to answer a request that the kernel's caches could not.", "op")
 }
 
+// NoteStuckCalls is a mount.Options.Stuck.
+func (e *Endpoint) NoteStuckCalls(calls int) { e.stuckCalls.Store(int64(calls)) }
+
 // WatchMount adds a mount's figures and health.
 func (e *Endpoint) WatchMount(client *fsclient.Client) {
 	check := func(ctx context.Context) error {
@@ -28,12 +31,16 @@ func (e *Endpoint) WatchMount(client *fsclient.Client) {
 		} else if err != nil {
 			return fmt.Errorf("the cluster refuses this mount, which may be evicted or have a revoked credential: %w", err)
 		}
+		if calls := e.stuckCalls.Load(); calls > 0 {
+			return fmt.Errorf("%d calls have been waiting for over 10 s: the mount's log and `shoal status` say why", calls)
+		}
 		return nil
 	}
 	e.check.Store(&check)
 	e.collect(func(s scrape) {
 		stats := client.Stats()
 		s.flag("shoal_mount_healthy", "1 if /healthz would succeed.", check(context.Background()) == nil)
+		s.gauge("shoal_mount_calls_stuck", "Calls that have been waiting for over 10 s, other than for a lock.", float64(e.stuckCalls.Load()))
 		s.counter("shoal_mount_requests_total", "Reads and changes that the mount's cache could not answer.", stats.Requests)
 		s.counter("shoal_mount_fetched_bytes_total", "File data fetched from the nodes.", stats.FetchedBytes)
 	})

@@ -9,6 +9,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/base/wire"
 	"github.com/shoal-fs/shoal/internal/proto/config"
 	"github.com/shoal-fs/shoal/internal/server/node"
@@ -34,18 +35,24 @@ func (e *Endpoint) NodeCalls() func(method string) wire.Observer {
 
 // WatchNode adds a running node's figures and health.
 func (e *Endpoint) WatchNode(n *node.Node) {
-	e.check.Store(new(func(context.Context) error { return nodeHealth(n.Stats()) }))
+	e.check.Store(new(func(context.Context) error { return nodeHealth(observe(n)) }))
 	e.collect(func(s scrape) {
-		stats := n.Stats()
-		s.flag("shoal_node_healthy", "1 if /healthz would succeed.", nodeHealth(stats) == nil)
+		stats, blocks := observe(n)
+		s.flag("shoal_node_healthy", "1 if /healthz would succeed.", nodeHealth(stats, blocks) == nil)
 		s.membership(stats, n.Config())
-		s.shards(stats.Member.Report.Shards)
+		s.shards(stats.Member.Report.Shards, blocks)
 		s.storage(stats)
 		s.caching(stats)
 	})
 }
 
-func nodeHealth(stats node.Stats) error {
+// observe returns a node's figures, and those of its shards on which calls wait.
+func observe(n *node.Node) (node.Stats, map[ident.Shard]planner.Block) {
+	stats := n.Stats()
+	return stats, planner.OwnBlocks(n.Config(), &stats.Member.Report)
+}
+
+func nodeHealth(stats node.Stats, blocks map[ident.Shard]planner.Block) error {
 	switch state := stats.Member.State; {
 	case !stats.Member.Connected:
 		return errors.New("the node hears from no other zone")
@@ -53,6 +60,8 @@ func nodeHealth(stats node.Stats) error {
 		return fmt.Errorf("the node is kept out of service, because %s", stats.Member.Fault.Explain())
 	case state != config.Active:
 		return fmt.Errorf("the node is %v", state)
+	case len(blocks) > 0:
+		return fmt.Errorf("calls wait on %d of the node's shards, for want of other nodes: keep it running, and see `shoal status`", len(blocks))
 	case stats.Member.Report.Unreadable:
 		return errors.New("the node has lately failed calls, because stored data cannot be read: see `shoal status`")
 	}
@@ -110,16 +119,19 @@ func (s scrape) suspended(clients []string) {
 	}
 }
 
-func (s scrape) shards(shards []planner.ShardStatus) {
-	var serving, dirtyBytes float64
+func (s scrape) shards(shards []planner.ShardStatus, blocks map[ident.Shard]planner.Block) {
+	var dirtyBytes float64
+	counts := map[planner.Block]float64{}
 	var oldest time.Duration
 	for _, shard := range shards {
 		if shard.Serving {
-			serving++
+			counts[blocks[shard.Shard]]++
 		}
 		dirtyBytes, oldest = dirtyBytes+float64(shard.DirtyBytes), max(oldest, shard.DirtyAge)
 	}
-	s.gauge("shoal_node_shards_serving", "Shards that this node serves.", serving)
+	s.gauge("shoal_node_shards_serving", "Shards that this node serves, with no call kept waiting for another node.", counts[planner.Unblocked])
+	s.gauge("shoal_node_shards_uncommitting", "Shards that it owns, and cannot commit to.", counts[planner.CannotCommit])
+	s.gauge("shoal_node_shards_unreadable", "Shards that it owns, whose unflushed data is only on nodes that do not answer.", counts[planner.CannotRead])
 	s.gauge("shoal_node_dirty_bytes", "Bytes of its shards that are not yet in the bucket.", dirtyBytes)
 	s.gauge("shoal_node_dirty_age_seconds", "The age of the oldest of those.", oldest.Seconds())
 }

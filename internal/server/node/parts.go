@@ -131,7 +131,7 @@ func (p *parts) Report() planner.Report {
 		loads[id] = p.loads[id].after(now.Sub(p.measured), s.Ops+s.WrittenBytes/control.BytesPerOp)
 		load += loads[id].perSecond
 		report.Shards = append(report.Shards, planner.ShardStatus{
-			Shard: s.Shard, Epoch: s.Epoch, Serving: s.Serving, Failed: s.Failed, Waiting: s.Waiting, Needed: s.Log.Needed, Stalled: s.Stalled, MustSkip: s.MustSkip, Entered: s.Entered,
+			Shard: s.Shard, Epoch: s.Epoch, Serving: s.Serving, Failed: s.Failed, Waiting: s.Waiting, Needed: s.Log.Needed, Stalled: s.Stalled, MustSkip: s.MustSkip, Entered: s.Entered, Lapsed: s.Lapsed,
 			DirtyBytes: s.DirtyBytes, DirtyAge: s.DirtyAge, Load: uint32(loads[id].perSecond), Watermarks: s.Watermarks,
 		})
 	}

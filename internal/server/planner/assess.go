@@ -9,7 +9,10 @@ import (
 
 // Health counts the shards that are not as they should be.
 type Health struct {
+	// Unserved shards have no owner that serves them, or are blocked.
 	Unserved int
+	// CannotCommit and CannotRead count those of the unserved that have that Block.
+	CannotCommit, CannotRead int
 	// Stranded counts those of the unserved that need a salvage. They are in no other count.
 	Stranded int
 	// Moving shards have a newest segment that is not served yet.
@@ -32,13 +35,17 @@ func Assess(c *config.Config, view View) Health {
 			health.Stranded++
 			continue
 		}
-		if newest := p.Shards[shard].Newest(); !p.takesChanges(shard, newest) {
-			if newest != nil {
-				health.Moving++
-			}
-			if !p.takesChanges(shard, p.handingOff(shard)) {
-				health.Unserved++
-			}
+		if newest := p.Shards[shard].Newest(); newest != nil && (!p.serves(shard, newest) || p.status(shard, newest).MustSkip) {
+			health.Moving++
+		}
+		if served := p.serving(shard); served == nil {
+			health.Unserved++
+		} else if block, _ := p.block(shard, served); block == CannotCommit {
+			health.Unserved++
+			health.CannotCommit++
+		} else if block == CannotRead {
+			health.Unserved++
+			health.CannotRead++
 		}
 		if segments := p.Shards[shard].Segments; len(segments) == 0 || slices.ContainsFunc(segments, p.narrow) {
 			health.UnderReplicated++
@@ -55,10 +62,6 @@ func Assess(c *config.Config, view View) Health {
 	unrecorded := slices.ContainsFunc(c.Shards, func(s config.Shard) bool { return s.Newest() != nil && !s.Newest().Started })
 	health.Balanced = health.Moving == 0 && !unrecorded && owned == len(c.Shards) && !joining && evenlyOwned(open)
 	return health
-}
-
-func (p *plan) takesChanges(shard ident.Shard, segment *config.Segment) bool {
-	return p.serves(shard, segment) && !p.status(shard, segment).MustSkip
 }
 
 func (p *plan) narrow(segment config.Segment) bool {

@@ -116,6 +116,8 @@ type ShardStatus struct {
 	MustSkip bool
 	// Entered is the level of an upgrade once the owner has committed the record by which the shard enters it.
 	Entered level.Level
+	// Lapsed is set while the owner has no lease, because no second zone answers it. It then answers no call.
+	Lapsed bool
 }
 
 // Final is the state in which a clean stop left a shard.

@@ -89,20 +89,3 @@ func (p *plan) beyondReach(shard ident.Shard) *config.Segment {
 		return p.holder(r) == nil || at+1 < len(segments) && segments[at+1].Handoff
 	})
 }
-
-// Awaited returns, for each shard that is not served and cannot be taken over, the nodes of which one must answer first.
-func Awaited(c *config.Config, view View) map[ident.Shard][]*config.Node {
-	p, awaited := newPlan(c, view), map[ident.Shard][]*config.Node{}
-	for shard := range p.eachShard {
-		segment := p.beyondReach(shard)
-		if segment == nil || c.Stranded(shard) || p.serves(shard, p.Shards[shard].Newest()) {
-			continue
-		}
-		for _, r := range segment.Replicas {
-			if n := p.byVolume[r.Volume]; n != nil && n.report == nil {
-				awaited[shard] = append(awaited[shard], n.Node)
-			}
-		}
-	}
-	return awaited
-}
