@@ -21,6 +21,12 @@ import (
 
 const logTailLines = 30
 
+// underRace reports whether this test program has the race detector.
+func underRace() bool {
+	info, ok := debug.ReadBuildInfo()
+	return ok && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
+}
+
 // program is open and unlinked, so it needs no cleaning up.
 var program = sync.OnceValues(func() (*os.File, error) {
 	dir, err := os.MkdirTemp("", "shoal-build-")
@@ -28,19 +34,24 @@ var program = sync.OnceValues(func() (*os.File, error) {
 		return nil, err
 	}
 	defer os.RemoveAll(dir)
-	args := []string{"build", "-buildvcs=false", "-o", dir}
-	if info, ok := debug.ReadBuildInfo(); ok && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
-		args = append(args, "-race")
-	}
-	if output, err := exec.Command("go", append(args, "github.com/shoal-fs/shoal/cmd/shoal")...).CombinedOutput(); err != nil {
+	build := exec.Command("go", "build", "-buildvcs=false", fmt.Sprint("-race=", underRace()), "-o", dir, "github.com/shoal-fs/shoal/cmd/shoal")
+	if output, err := build.CombinedOutput(); err != nil {
 		return nil, fmt.Errorf("build shoal: %w\n%s", err, output)
 	}
 	return os.Open(filepath.Join(dir, "shoal"))
 })
 
-// Binary returns a path of the shoal program. It is built once, and with the race detector if the test was.
+// Binary returns a path of the shoal program, which has the race detector if the test has. It is the one that runtests
+// has built for all the tests, or else one that is built once for this process.
 func Binary(t testing.TB) string {
 	t.Helper()
+	variable := "SHOAL_TEST_PROGRAM"
+	if underRace() {
+		variable = "SHOAL_TEST_RACE_PROGRAM"
+	}
+	if built := os.Getenv(variable); built != "" {
+		return built
+	}
 	file, err := program()
 	if err != nil {
 		t.Fatal(err)
