@@ -3,8 +3,14 @@ package mount
 import (
 	"golang.org/x/sys/unix"
 
+	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/base/rule"
+	"github.com/shoal-fs/shoal/internal/frontend/fsclient"
 	"github.com/shoal-fs/shoal/internal/frontend/mount/fusedev"
 )
+
+// RuleStaleHandles keeps a gateway from serving a file that another mount has replaced.
+var RuleStaleHandles = rule.Declare("a removed inode cannot be opened by its file handle")
 
 // A file handle holds a node id, which any mount can resolve at any time. For a node that it does not have, the kernel
 // looks up "." in it, and then ".." until it reaches a directory that it has (fuse_get_dentry in fs/fuse/inode.c).
@@ -38,4 +44,21 @@ func (fs *fileSystem) lookupByHandle(r *request, name string) error {
 	fs.showInLookup(n, &inode, lease)
 	r.Reply(fusedev.Bytes(new(entryOut(n, &inode.Attr))))
 	return nil
+}
+
+// checkHandle fails with ESTALE if a request opens a removed inode by its file handle. The kernel sends no look-up for a node
+// that it still has, and it keeps one whose name another mount has removed. Any other open of such an inode must succeed:
+// it has found the name just before the removal, or it comes through /proc or a bind mount.
+func checkHandle(r *request, client *fsclient.Client, ino ident.Ino) error {
+	if attr, lease := client.CachedAttr(ino); attr.Nlink > 0 && lease.Until() != 0 || !RuleStaleHandles.Kept() {
+		return nil
+	}
+	if isOwn(r) || !r.Thread().OpensByHandle(r.Context()) {
+		return nil
+	}
+	inode, _, err := client.Stat(r.Context(), ino)
+	if err == nil && inode.Nlink == 0 {
+		return unix.ESTALE
+	}
+	return err
 }

@@ -185,6 +185,11 @@ func (fs *fileSystem) answer(r *request) error {
 	if r.Op() == fusedev.Lookup && fs.isMover(r) {
 		defer r.GiveUpAfter(moverTimeout)()
 	}
+	if r.Op() == fusedev.Open || r.Op() == fusedev.Opendir {
+		if err := checkHandle(r, fs.client, n.ino); err != nil {
+			return err
+		}
+	}
 	err := operations[r.Op()](fs, r, n)
 	if errors.Is(err, unix.ESTALE) {
 		return fs.answerIfPurged(r, n, err)

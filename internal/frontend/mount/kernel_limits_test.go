@@ -53,6 +53,28 @@ func TestAWalkThroughAFoldersOldNameLeavesItsMounts(t *testing.T) {
 	})
 }
 
+// FUSE has no request for F_SETLEASE, so the kernel grants the lease by what it knows of its own mount.
+func TestAKernelLeaseIsBrokenByAnotherMountsWrite(t *testing.T) {
+	knownbug.Open(t, "U12")
+	a, b := inNewFolder(t, startMount(t), startMount(t))
+	a.write("texture", "old")
+	fd := b.open("texture", os.O_RDONLY).Fd()
+	if _, err := unix.FcntlInt(fd, unix.F_SETLEASE, unix.F_RDLCK); err != nil {
+		t.Skip("this kernel refuses the lease, which is right:", err)
+	}
+	a.write("texture", "new")
+	held, err := unix.FcntlInt(fd, unix.F_GETLEASE, 0)
+	must(t, err)
+	wantEqual(t, "the lease", held, unix.F_UNLCK)
+}
+
+// The request is the same as that of an open through /proc or a bind mount, which must succeed.
+func TestAReplacedFilesHandleIsStaleForAnUnseenCaller(t *testing.T) {
+	knownbug.Open(t, "N40")
+	a, b := inNewFolder(t, startMount(t), startBoxed(t))
+	wantError(t, openReplacedByHandle(a, b), unix.ESTALE)
+}
+
 func TestAJobBehindAStuckRenameCanBeKilled(t *testing.T) {
 	knownbug.Open(t, "U8")
 	a, b := inNewFolder(t, startMount(t), startMount(t, mount.RuleNoGates))

@@ -118,6 +118,16 @@ func (c Call) CannotTruncateTo(size uint64) bool {
 	return size > 0 || !c.OnlyWalks() && c.number != unix.SYS_OPEN_BY_HANDLE_AT
 }
 
+// OpensByHandle reports whether a thread that waits for an open is known to have come by a file handle. The kernel's own
+// threads count as that, since its NFS server is made of them.
+func (id ID) OpensByHandle(ctx context.Context) bool {
+	call, err := id.AwaitCall(ctx)
+	if err != nil {
+		return id.IsKernels()
+	}
+	return call.number == unix.SYS_OPEN_BY_HANDLE_AT || call.narrow && call.number == narrowOpenByHandle
+}
+
 // MayLock is false for a call that is known to hold no directory's lock while it checks permissions.
 func (c Call) MayLock() bool {
 	switch c.number {

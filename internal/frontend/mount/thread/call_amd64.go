@@ -22,6 +22,9 @@ var narrowTransferCalls = map[uint64]uint64{
 	248: unix.SYS_IO_SUBMIT,
 }
 
+// narrowOpenByHandle is the open_by_handle_at of a 32-bit program.
+const narrowOpenByHandle = 342
+
 // narrowPreadOffset is the argument at which the two halves of the offset of a 32-bit pread or pwrite begin.
 const narrowPreadOffset = 3
 

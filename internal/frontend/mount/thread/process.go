@@ -39,6 +39,12 @@ func (id ID) SleepsLightly() bool {
 	return err == nil && s.letter == 'S'
 }
 
+// IsKernels reports whether the thread is known to be the kernel's own. A worker of io_uring is not.
+func (id ID) IsKernels() bool {
+	s, err := id.state()
+	return err == nil && s.flags&flagKernel != 0
+}
+
 // Process returns the thread's process, or zero if that cannot be seen, or the thread is the kernel's own.
 func (id ID) Process() ID {
 	if s, err := id.state(); err != nil || s.flags&flagKernel != 0 {
