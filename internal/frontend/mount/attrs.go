@@ -149,7 +149,7 @@ func (fs *fileSystem) keepSize(n *node, attr *fsop.Attr, lease fsclient.Lease) f
 // more than that, while this mount resizes the file.
 func (fs *fileSystem) stat(ctx context.Context, n *node) (fsop.Inode, fsclient.Lease, error) {
 	if n.isOpen() {
-		if err := fs.coverSize(ctx, n); err != nil {
+		if err := fs.sizes.cover(ctx, n); err != nil {
 			return fsop.Inode{}, fsclient.Lease{}, err
 		}
 	}
@@ -162,7 +162,7 @@ func (fs *fileSystem) stat(ctx context.Context, n *node) (fsop.Inode, fsclient.L
 	}
 	n.show(&inode, lease)
 	beforeSettling(inode.Size)
-	err = fs.settleSize(ctx, n)
+	err = fs.sizes.settle(ctx, n)
 	if lease = fs.keepSize(n, &inode.Attr, lease); err == nil && mayHideStores(&inode.Attr) {
 		err = fs.countStores(ctx, n, &inode.Attr)
 	}
@@ -183,7 +183,7 @@ func (fs *fileSystem) statFor(r *request, n *node, seeks bool) (fsop.Inode, fscl
 		} else if seeks && n.refusalsSoFar() != refusals {
 			continue
 		}
-		newest, err := fs.awaitGrowth(r, n)
+		newest, err := fs.sizes.awaitGrowth(r, n)
 		if newest.Version > inode.Version && newest.Size < inode.Size { // the kernel's may lie between the two
 			inode.Attr, lease = newest, fsclient.Lease{}
 		}

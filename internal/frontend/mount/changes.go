@@ -93,7 +93,7 @@ func (fs *fileSystem) changeFile(r *request, n *node, c fileChange, change func(
 	mustGrow, size, version := n.tooSmall && mayBeMapped && !n.awaitsLanding(), n.size, n.sizeVersion
 	n.mu.Unlock()
 	if mustGrow { // to the reply's own size, so that the kernel finds nothing to clear
-		fs.raiseKernel(n, size, version)
+		fs.sizes.raiseKernel(n, size, version)
 	}
 	if err == nil {
 		beforeLanding(r, n, attr.Size)
@@ -172,14 +172,14 @@ func (n *node) landed() {
 
 // awaitLanding returns once the kernel has acted on the reply to the last change, by taking the same lock. It waits without
 // a limit only for a reply that sets the size under the inode's lock.
-func (fs *fileSystem) awaitLanding(ctx context.Context, n *node) error {
+func (s *sizes) awaitLanding(ctx context.Context, n *node) error {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	c := n.landing
 	if c == nil || !RuleAwaitLanding.Kept() {
 		return nil
 	}
-	fs.askForLock(n)
+	s.askForLock(n)
 	if !c.setsSize || c.under != nil {
 		n.awaitFor(ctx, landingLimit, func() bool { return n.landing != c || c.ran && c.op == fusedev.Write })
 		return nil
@@ -194,26 +194,26 @@ func (fs *fileSystem) awaitLanding(ctx context.Context, n *node) error {
 
 // awaitGrowth is for a GETATTR. It returns the newest attributes, once the kernel's size is no smaller than theirs. A mapping
 // would end at the old size, and so would stat during a truncation.
-func (fs *fileSystem) awaitGrowth(r *request, n *node) (fsop.Attr, error) {
+func (s *sizes) awaitGrowth(r *request, n *node) (fsop.Attr, error) {
 	for {
 		n.mu.Lock()
 		newest, version, tooSmall, stands := n.inode.Attr, n.sizeVersion, n.tooSmall, n.awaitsLanding()
 		newest.Size = n.size
 		waits := tooSmall && stands && (n.landing.resizes || n.handles > 0)
 		if n.mu.Unlock(); tooSmall && !stands { // a round that the kernel has refused leaves it so
-			fs.raiseKernel(n, newest.Size, version)
+			s.raiseKernel(n, newest.Size, version)
 		}
 		if !waits {
 			return newest, nil
 		}
 		if call, err := r.Thread().AwaitCall(r.Context()); err == nil && !call.MayLock() {
-			if err := fs.awaitLanding(r.Context(), n); err != nil {
+			if err := s.awaitLanding(r.Context(), n); err != nil {
 				return newest, err
 			}
 			continue
 		}
 		ctx, cancel := context.WithTimeout(r.Context(), landingLimit) // the inode's lock may have passed to this very caller
-		err := fs.awaitLanding(ctx, n)
+		err := s.awaitLanding(ctx, n)
 		if cancel(); err != nil {
 			return newest, nil
 		}
@@ -221,50 +221,50 @@ func (fs *fileSystem) awaitGrowth(r *request, n *node) (fsop.Attr, error) {
 }
 
 // askForLock has the mount take the lock of the change that has yet to land, in the background. It needs n.mu.
-func (fs *fileSystem) askForLock(n *node) {
+func (s *sizes) askForLock(n *node) {
 	c := n.landing
 	if c.awaited || !RuleAwaitLanding.Kept() {
 		return
 	}
 	if c.awaited = true; c.caller != 0 {
-		fs.background.Go(func() { fs.followCaller(n, c) })
+		s.background.Go(func() { s.followCaller(n, c) })
 	}
-	fs.background.Go(func() {
+	s.background.Go(func() {
 		if c.under != nil {
-			fs.awaitDirLock(c.under)
-		} else if !fs.awaitInodeLock(n) {
+			s.own.awaitDirLock(c.under)
+		} else if !s.own.awaitInodeLock(n) {
 			n.mu.Lock()
-			n.awaitFor(fs.ctx, callerTimeout, func() bool { return n.landing != c || c.caller == 0 || c.ran })
+			n.awaitFor(s.ctx, callerTimeout, func() bool { return n.landing != c || c.caller == 0 || c.ran })
 			n.mu.Unlock()
-			_ = clock.Sleep(fs.ctx, fillGrace) // there is no proof to be had
+			_ = clock.Sleep(s.ctx, fillGrace) // there is no proof to be had
 		}
-		fs.noteLanding(n, c)
+		s.noteLanding(n, c)
 	})
 }
 
-func (fs *fileSystem) noteLanding(n *node, c *fileChange) {
+func (s *sizes) noteLanding(n *node, c *fileChange) {
 	n.mu.Lock()
 	if n.landing == c {
 		n.landed()
 	}
 	open := n.handles > 0
 	if n.mu.Unlock(); open {
-		fs.growKernel(n)
+		s.growKernel(n)
 	}
 }
 
 // followCaller is for a lock that has passed to a write which waits for a page. The kernel acts on a reply without a sleep
 // that a signal could end, so a caller that is in one is done.
-func (fs *fileSystem) followCaller(n *node, c *fileChange) {
+func (s *sizes) followCaller(n *node, c *fileChange) {
 	hasRun := c.caller.Watch()
-	for pause := fillGrace / 20; fs.ctx.Err() == nil; pause = min(pause+pause/4, watchEvery) {
+	for pause := fillGrace / 20; s.ctx.Err() == nil; pause = min(pause+pause/4, watchEvery) {
 		n.mu.Lock()
-		landed := n.awaitFor(fs.ctx, pause, func() bool { return n.landing != c })
-		if n.mu.Unlock(); landed || fs.conn.AwaitAnswer(fs.ctx, c.unique) != nil {
+		landed := n.awaitFor(s.ctx, pause, func() bool { return n.landing != c })
+		if n.mu.Unlock(); landed || s.conn.AwaitAnswer(s.ctx, c.unique) != nil {
 			return
 		}
 		if c.caller.SleepsLightly() || c.caller.HasEnded() {
-			fs.noteLanding(n, c)
+			s.noteLanding(n, c)
 		} else if hasRun() {
 			n.mu.Lock()
 			c.ran = true
@@ -276,19 +276,19 @@ func (fs *fileSystem) followCaller(n *node, c *fileChange) {
 
 // makeRoom is for a fill whose bytes reach an end. A store past the kernel's size would be lost, so it lets a reply land that
 // keeps the size from growing. The caller needs no page to get that far. The proof may, if the lock has passed to a write.
-func (fs *fileSystem) makeRoom(ctx context.Context, n *node, end uint64) error {
+func (s *sizes) makeRoom(ctx context.Context, n *node, end uint64) error {
 	n.mu.Lock()
 	mayStore, unheard := n.writeLease != nil, end > n.size
 	if n.mu.Unlock(); !mayStore {
 		return nil
 	} else if unheard {
-		if err := fs.leaseSize(ctx, n); err != nil {
+		if err := s.lease(ctx, n); err != nil {
 			return err
 		}
 	}
 	n.mu.Lock()
 	if c := n.landing; n.tooSmall && n.awaitsLanding() {
-		fs.askForLock(n)
+		s.askForLock(n)
 		over := func() bool { return n.landing != c || n.sizePush != nil && n.sizePush.blocked }
 		n.awaitFor(ctx, callerTimeout, func() bool { return over() || c.caller == 0 || c.ran })
 		if !c.resizes && leaseClock.Now().Sub(n.wroteAt) > clock.LeaseTerm {
@@ -296,7 +296,7 @@ func (fs *fileSystem) makeRoom(ctx context.Context, n *node, end uint64) error {
 		}
 	}
 	n.mu.Unlock()
-	fs.growKernel(n)
+	s.growKernel(n)
 	return nil
 }
 
@@ -324,16 +324,16 @@ func (n *node) lockPassed(r *request) {
 // awaitLandingOrFill is awaitLanding for a revocation. It gives way to a fill that stays held: whoever has the inode's lock
 // may be waiting for that page, and the page for the change that this revocation holds up. The size then stays as it is until
 // the landing, which loses nothing.
-func (fs *fileSystem) awaitLandingOrFill(ctx context.Context, n *node) error {
+func (s *sizes) awaitLandingOrFill(ctx context.Context, n *node) error {
 	n.mu.Lock()
 	c := n.landing
 	n.mu.Unlock()
 	if c == nil || !c.setsSize || c.under != nil {
-		return fs.awaitLanding(ctx, n)
+		return s.awaitLanding(ctx, n)
 	}
 	for wasHeld := false; ; {
 		brief, cancel := context.WithTimeout(ctx, fillGrace)
-		err := fs.awaitLanding(brief, n)
+		err := s.awaitLanding(brief, n)
 		cancel()
 		n.mu.Lock()
 		isHeld, landed := n.hasFill(held), n.landing != c

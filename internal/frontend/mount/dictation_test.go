@@ -41,7 +41,7 @@ func TestADropAClearingAndAFillDoNotWaitForEachOther(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 				defer cancel()
-				fs, n, f := &fileSystem{ctx: ctx}, new(node), &fill{to: pageSize}
+				fs, n, f := &fileSystem{services: services{ctx: ctx}}, new(node), &fill{to: pageSize}
 				n.used, n.barred, n.sizePush = true, 1, &sizePush{clears: true, leased: true, blocked: true, outlasted: outlasted}
 				go func() {
 					if fs.underLease(ctx, n, f, func() error { return nil }, func() {}) == nil {

@@ -68,7 +68,7 @@ func (fs *fileSystem) opened(r *request, n *node, flags uint32) (fuse.OpenOut, e
 	out := fuse.OpenOut{Fh: r.Unique, OpenFlags: fuse.FOPEN_KEEP_CACHE}
 	err := fs.prepareForReads(r.Context(), h)
 	if err == nil && r.Op() == fusedev.Open { // the reply to a create sets the size
-		err = fs.lowerKernel(r.Context(), n)
+		err = fs.sizes.lowerKernel(r.Context(), n)
 	}
 	if err != nil {
 		fs.takeHandle(out.Fh)
@@ -144,7 +144,7 @@ func (fs *fileSystem) countHandle(h *handle, change int) {
 // prepareForReads returns once the kernel has no size and no page of the file that a new handle must not use.
 func (fs *fileSystem) prepareForReads(ctx context.Context, h *handle) error {
 	n := h.node
-	if err := fs.coverSize(ctx, n); err != nil {
+	if err := fs.sizes.cover(ctx, n); err != nil {
 		return err
 	}
 	if err := fs.coverRun(ctx, n); err != nil {
@@ -161,10 +161,10 @@ func (fs *fileSystem) prepareForReads(ctx context.Context, h *handle) error {
 	late := n.mayLandOldSize()
 	n.mu.Unlock()
 	if late {
-		if err := fs.awaitLanding(ctx, n); err != nil {
+		if err := fs.sizes.awaitLanding(ctx, n); err != nil {
 			return err
 		}
-		fs.growKernel(n)
+		fs.sizes.growKernel(n)
 	}
 	return nil
 }

@@ -30,13 +30,19 @@ const (
 
 type request = fusedev.Request
 
-// fileSystem answers the kernel's requests, and the client's revocations.
-type fileSystem struct {
+// services is what all the parts of a mount share. The client and the connection are set before the first request is served.
+type services struct {
 	client     *fsclient.Client
 	conn       *fusedev.Conn
 	log        *slog.Logger
 	ctx        context.Context // ends when the mount stops
 	background sync.WaitGroup
+}
+
+// fileSystem answers the kernel's requests, and the client's revocations.
+type fileSystem struct {
+	services
+	sizes      sizes
 	pageCache  bool
 	actingFor  sync.Map // for each own thread that uses a caller's memory, the context of that one's request
 	readers    readers
@@ -75,7 +81,7 @@ type fileSystem struct {
 
 func newFileSystem(state *State, log *slog.Logger) *fileSystem {
 	fs := &fileSystem{
-		log:      log,
+		services: services{log: log},
 		state:    state,
 		watchdog: watchdog{link: state.link},
 		restored: make(chan struct{}),
@@ -92,6 +98,7 @@ func newFileSystem(state *State, log *slog.Logger) *fileSystem {
 
 		openFolders: map[*node]struct{}{},
 	}
+	fs.sizes = sizes{services: &fs.services, own: fs, pages: fs}
 	fs.addNode(&node{id: fusedev.RootID, ino: ident.Root, isDir: true, lookups: 1})
 	return fs
 }
@@ -206,7 +213,7 @@ func (fs *fileSystem) Revoke(keys []fsop.Key) {
 			switch key.Kind {
 			case fsop.KindAttr, fsop.KindAccess:
 				if fs.dropAttr(n); !n.isDir {
-					waits.Go(func() { fs.revokeSize(n, key) })
+					waits.Go(func() { fs.sizes.revoke(n, key) })
 				} else if key.Kind == fsop.KindAccess {
 					fs.dropAttrBelow(n)
 					waits.Go(func() { fs.awaitNamesUnder(n); fs.mayHaveMoved(n) })
@@ -215,7 +222,7 @@ func (fs *fileSystem) Revoke(keys []fsop.Key) {
 				if n.isDir {
 					waits.Go(func() { fs.revokeOwners(n) })
 				} else {
-					waits.Go(func() { fs.revokeSize(n, key) })
+					waits.Go(func() { fs.sizes.revoke(n, key) })
 				}
 			case fsop.KindRun:
 				waits.Go(func() { fs.revokeRun(n) })

@@ -100,7 +100,7 @@ func (fs *fileSystem) watchFile(n *node) {
 		fs.background.Go(func() { fs.dropPastDirty(n) })
 	}
 	if covered && n.tooLarge && !n.lapsed && !n.settling {
-		fs.spawnUnlessBusy(func() { _ = fs.settleSize(fs.ctx, n) })
+		fs.spawnUnlessBusy(func() { _ = fs.sizes.settle(fs.ctx, n) })
 	}
 	if n.raisedTo > 0 && !n.tooLarge && !n.lapsed {
 		if n.writable == 0 {
@@ -110,15 +110,15 @@ func (fs *fileSystem) watchFile(n *node) {
 		}
 	}
 	if n.mayLandOldSize() {
-		fs.askForLock(n)
+		fs.sizes.askForLock(n)
 	} else if covered && n.tooSmall && !n.lapsed && !n.settling {
-		fs.spawnUnlessBusy(func() { fs.growKernel(n) })
+		fs.spawnUnlessBusy(func() { fs.sizes.growKernel(n) })
 	}
 	// A rename or a chmod then need not wait for this mount to ask for one.
 	if n.watches++; (!covered || n.mustLeaseRun() || n.watches >= settledWatches && n.sizeKey.Kind != fsop.KindSize) && !n.renewing {
 		n.renewing = true
 		fs.background.Go(func() {
-			if fs.leaseSize(fs.ctx, n) != nil || fs.coverRun(fs.ctx, n) != nil {
+			if fs.sizes.lease(fs.ctx, n) != nil || fs.coverRun(fs.ctx, n) != nil {
 				_ = clock.Sleep(fs.ctx, clock.LeaseTerm) // the file is gone
 			}
 			n.mu.Lock()

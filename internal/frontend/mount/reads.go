@@ -145,8 +145,8 @@ func (fs *fileSystem) reachEnd(ctx context.Context, n *node, end uint64) error {
 	unheard := end > n.size
 	n.inDoubt = n.inDoubt || unheard && n.remembers // a truncation may follow that sends no probe
 	if n.mu.Unlock(); unheard {
-		return fs.leaseSize(ctx, n)
+		return fs.sizes.lease(ctx, n)
 	}
-	fs.growKernel(n)
+	fs.sizes.growKernel(n)
 	return nil
 }

@@ -216,7 +216,7 @@ func (fs *fileSystem) restorePages(n *node) {
 	} else {
 		drop()
 	}
-	_ = fs.coverSize(fs.ctx, n) // the watch tries again
+	_ = fs.sizes.cover(fs.ctx, n) // the watch tries again
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.restoring = false

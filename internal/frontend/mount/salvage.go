@@ -14,7 +14,7 @@ func (fs *fileSystem) checkKept(r *request, h *handle) error {
 	}
 	n := h.node
 	if !n.isSizeLeased() {
-		if err := fs.leaseSize(r.Context(), n); errors.Is(err, unix.ESTALE) {
+		if err := fs.sizes.lease(r.Context(), n); errors.Is(err, unix.ESTALE) {
 			return unix.EIO
 		} else if err != nil {
 			return err

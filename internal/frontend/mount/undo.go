@@ -56,7 +56,7 @@ func (fs *fileSystem) noteProbe(r *request, n *node) {
 func (fs *fileSystem) refreshSize(r *request, n *node) bool {
 	n.mu.Unlock()
 	defer n.mu.Lock()
-	return fs.leaseSize(r.Context(), n) == nil
+	return fs.sizes.lease(r.Context(), n) == nil
 }
 
 // noteNewSize needs n.mu.
