@@ -2,6 +2,7 @@ package cli
 
 import (
 	"crypto/tls"
+	"errors"
 	"io"
 	"strings"
 	"testing"
@@ -14,7 +15,6 @@ import (
 	"github.com/shoal-fs/shoal/internal/base/wire"
 	"github.com/shoal-fs/shoal/internal/ops/salvage"
 	"github.com/shoal-fs/shoal/internal/proto/config"
-	"github.com/shoal-fs/shoal/internal/testkit/knownbug"
 	"github.com/shoal-fs/shoal/internal/testkit/simcluster"
 )
 
@@ -85,23 +85,42 @@ func TestASalvageWithNoConfigurationLeavesNodesOfAnEarlierReleaseAlone(t *testin
 	})
 }
 
-// Like those of 0.1.0, these nodes have stored neither their addresses nor a sign of life.
-func TestASalvageWithNoConfigurationFindsNodesThatStoreNoWatermarks(t *testing.T) {
-	knownbug.Open(t, "O64")
+// hideNodes leaves nodes running that, like those of 0.1.0, have stored neither their addresses nor a sign of life. It also
+// deletes the configuration, and returns the command of an operator who knows no node.
+func hideNodes(t *testing.T, cluster *simcluster.Cluster, must func(error)) (salvageWith func(nodesEnded bool) error) {
+	cluster.Bucket.SetOptions(bucket.MemoryOptions{LockedPrefix: config.WatermarksPrefix})
+	time.Sleep(time.Second)
+	objects, _, err := cluster.Bucket.List(t.Context(), config.WatermarksPrefix, "")
+	must(err)
+	keys := []string{config.Key}
+	for _, object := range objects {
+		keys = append(keys, object.Key)
+	}
+	must(cluster.Bucket.Delete(t.Context(), keys))
+	return func(nodesEnded bool) error {
+		operator, o := cluster.Admin(), salvageOptions(cluster)
+		operator.Seeds, o.NodesEnded = nil, nodesEnded
+		return runSalvage(t.Context(), io.Discard, operator, o, true)
+	}
+}
+
+func TestASalvageThatCannotLookForNodesNeedsTheOperatorsWord(t *testing.T) {
 	withFlushedCluster(t, func(t *testing.T, cluster *simcluster.Cluster, must func(error)) {
-		cluster.Bucket.SetOptions(bucket.MemoryOptions{LockedPrefix: config.WatermarksPrefix})
-		time.Sleep(time.Second)
-		objects, _, err := cluster.Bucket.List(t.Context(), config.WatermarksPrefix, "")
-		must(err)
-		keys := []string{config.Key}
-		for _, object := range objects {
-			keys = append(keys, object.Key)
+		salvageWith := hideNodes(t, cluster, must)
+		if err := salvageWith(false); !errors.Is(err, salvage.ErrMayBeRunning) {
+			t.Errorf("beside running nodes, the salvage ends with %v", err)
 		}
-		must(cluster.Bucket.Delete(t.Context(), keys))
-		operator := cluster.Admin()
-		operator.Seeds = nil
-		if runSalvage(t.Context(), io.Discard, operator, salvageOptions(cluster), true) == nil {
-			t.Error("the journals of running nodes are given up")
+		if _, _, err := cluster.Bucket.Get(t.Context(), config.Key, bucket.Range{}); !errors.Is(err, bucket.ErrNotFound) {
+			t.Errorf("after the refusal, reading the configuration gives %v", err)
 		}
+		cluster.Wipe(simcluster.AllNodes)
+		must(salvageWith(true))
+	})
+}
+
+func TestWithoutTheOperatorsWordTheJournalsOfRunningNodesAreGivenUp(t *testing.T) {
+	defer salvage.RuleOperatorVouches.Omit()()
+	withFlushedCluster(t, func(t *testing.T, cluster *simcluster.Cluster, must func(error)) {
+		must(hideNodes(t, cluster, must)(false))
 	})
 }

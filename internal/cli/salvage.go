@@ -22,7 +22,7 @@ const listsLost = "It is not known which clients were evicted, nor for sure whic
 
 func salvageCommand() *cobra.Command {
 	var target reach
-	var accept bool
+	var accept, nodesEnded bool
 	var startEmpty []uint
 	cmd := &cobra.Command{
 		Use:   "salvage",
@@ -38,7 +38,7 @@ The command gives a time before which no change is lost, and lists the files tha
 		Example: "  shoal salvage --bucket s3://studio/shoal --credential /etc/shoal/admin.pem --accept-loss",
 		Args:    takes(""),
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			o := salvage.Options{Random: ident.NewRandom()}
+			o := salvage.Options{Random: ident.NewRandom(), NodesEnded: nodesEnded}
 			for _, shard := range startEmpty {
 				if shard >= ident.MaxShards {
 					return misuse(cmd, fmt.Errorf("there is no shard %d", shard))
@@ -60,6 +60,7 @@ The command gives a time before which no change is lost, and lists the files tha
 		},
 	}
 	cmd.Flags().BoolVar(&accept, "accept-loss", false, "give up what is lost for good, and put the shards back in service")
+	cmd.Flags().BoolVar(&nodesEnded, "all-nodes-ended", false, "state that no node runs, which is needed if the configuration and the watermarks are both missing")
 	cmd.Flags().UintSliceVar(&startEmpty, "start-empty", nil, "`shards` that are to start empty if none of their checkpoints can be read")
 	return addTimeout(target.forAdmin(cmd), 0)
 }
@@ -101,7 +102,11 @@ func runSalvage(ctx context.Context, out io.Writer, cluster *admin.Cluster, o sa
 		return err
 	}
 	if !accept {
-		return errors.Join(o.Report(plan), plan.Obstacles(), errors.New("nothing was changed. If the journals cannot come back, repeat the command with --accept-loss"))
+		advice := "nothing was changed. If the journals cannot come back, repeat the command with --accept-loss"
+		if plan.NeedsNodesEnded() {
+			advice += ". Nothing in the bucket shows whether nodes still run, so end them all first, and add --all-nodes-ended"
+		}
+		return errors.Join(o.Report(plan), plan.Obstacles(), errors.New(advice))
 	}
 	if plan.ListsLost { // a repeat finds the new configuration, and does not know
 		fmt.Fprintln(out, listsLost)

@@ -12,4 +12,6 @@
 
 **Cost.** None.
 
-**Left (open).** Nodes of 0.1.0 cannot be found from the bucket, which looks the same whether they are idle or gone. Refusing every bucket without watermarks would leave a crashed tree with no way back. `cli.TestASalvageWithNoConfigurationFindsNodesThatStoreNoWatermarks` is expected to fail.
+**What that left.** Nodes of 0.1.0 cannot be found from the bucket, which looks the same whether they are idle or gone. Refusing every bucket without watermarks would leave a crashed tree with no way back, so at first nothing was done.
+
+**Second fix.** Without the configuration and the watermarks, a salvage now refuses unless the operator states with `--all-nodes-ended` that no node runs. The dry run says so too. A false statement cannot be caught. Test: `cli.TestASalvageThatCannotLookForNodesNeedsTheOperatorsWord`.

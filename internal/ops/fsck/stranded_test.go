@@ -25,6 +25,7 @@ import (
 func (w *world) plan(o salvage.Options) *salvage.Plan {
 	w.Helper()
 	o.Bucket, o.Random, o.Cluster = w.Bucket, cmp.Or(o.Random, ident.SeededRandom(1)), w.Credential(creds.Admin).Cluster()
+	o.NodesEnded = o.Client == nil
 	plan, err := o.Examine(w.ctx)
 	w.must(err)
 	return plan

@@ -28,8 +28,9 @@ const ownerTries = 20
 
 // The rules of a salvage.
 var (
-	RuleReadJournals = rule.Declare("a salvage keeps the records on the volumes that are left")
-	RuleBoundByLoss  = rule.Declare("a salvage's bound comes before each write whose bytes are lost, and each unfinished transaction")
+	RuleReadJournals    = rule.Declare("a salvage keeps the records on the volumes that are left")
+	RuleBoundByLoss     = rule.Declare("a salvage's bound comes before each write whose bytes are lost, and each unfinished transaction")
+	RuleOperatorVouches = rule.Declare("a salvage that cannot look for running nodes needs the operator's word that they have ended")
 )
 
 // state is a shard as far as the bucket and the journals have it. It is for one goroutine at a time.

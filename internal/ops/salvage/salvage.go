@@ -41,6 +41,9 @@ var (
 	ErrShardsLeft = errors.New("not every shard can be salvaged yet")
 	// ErrRunning means that the salvage was told that no node runs, and one does.
 	ErrRunning = errors.New("a node is writing to the bucket, but cannot be reached from here: run the salvage where it can, or end every node")
+	// ErrMayBeRunning means that nothing in the bucket could show a node that runs, and that Options.NodesEnded is not set.
+	ErrMayBeRunning = errors.New("without the configuration and the watermarks, nothing shows whether nodes still run and acknowledge writes: " +
+		"end every node, and repeat the command with --all-nodes-ended")
 )
 
 // Options says what a salvage has to work with.
@@ -52,6 +55,8 @@ type Options struct {
 	// Cluster and Serial, of the operator's credential, are needed only if the configuration is missing.
 	Cluster ident.Cluster
 	Serial  uint64
+	// NodesEnded is the operator's word that no node runs. It is needed only if the watermarks are missing too.
+	NodesEnded bool
 	// StartEmpty lists shards that are to start empty if their checkpoints cannot be read.
 	StartEmpty []ident.Shard
 	Random     *rand.Rand
@@ -230,6 +235,9 @@ func (p *Plan) KeptBefore() (bound time.Time) {
 	return slices.MinFunc(bounds, time.Time.Compare)
 }
 
+// NeedsNodesEnded reports whether Apply will fail for want of Options.NodesEnded.
+func (p *Plan) NeedsNodesEnded() bool { return p.ListsLost && !p.o.NodesEnded }
+
 // Obstacles returns an error that names the first shard that is left as it is, or nil.
 func (p *Plan) Obstacles() error {
 	left := slices.DeleteFunc(slices.Clone(p.Shards), func(s Shard) bool { return s.Obstacle == nil })
@@ -320,7 +328,7 @@ func (p *Plan) fence(ctx context.Context) (epoch ident.Epoch, _ error) {
 }
 
 // confirmSilence finds nodes that run where the operator cannot reach them, by their pulses. Those of earlier releases
-// have none, and show only in the watermarks.
+// have none, and show only in the watermarks. Those of 0.1.0 show nowhere, so the operator must vouch for them.
 func (p *Plan) confirmSilence(ctx context.Context) error {
 	if beating, err := p.pulses.Beating(ctx); err != nil {
 		return err
@@ -330,6 +338,9 @@ func (p *Plan) confirmSilence(ctx context.Context) error {
 	again, err := loadLedger(ctx, p.o.Bucket, watermark.Key(p.config.Cluster))
 	if err == nil && again.unchanged != p.ledger.unchanged {
 		err = ErrRunning
+	}
+	if err == nil && p.NeedsNodesEnded() && RuleOperatorVouches.Kept() {
+		err = ErrMayBeRunning
 	}
 	return err
 }

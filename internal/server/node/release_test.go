@@ -134,6 +134,7 @@ func salvageAfterTheWayBack(t *testing.T, writtenSince, withoutWatermarks bool) 
 		}
 		check(t, s.bucket.Delete(t.Context(), []string{config.Key}))
 		o := salvage.Options{Bucket: s.bucket, Random: ident.SeededRandom(4), Cluster: must(creds.Load(filepath.Join(s.dir, "node.pem"))).Cluster()}
+		o.NodesEnded = withoutWatermarks
 		check(t, must(o.Examine(t.Context())).Apply(t.Context()))
 		s.start(5)
 		defer s.crash()

@@ -318,7 +318,7 @@ func (r *run) salvageFromBucket(j *judgement) error {
 			return err
 		}
 	}
-	return r.salvage(j, salvage.Options{})
+	return r.salvage(j, salvage.Options{NodesEnded: j.withoutWatermarks})
 }
 
 // salvageAmongSurvivors returns the files that were written meanwhile, on the shards that need no salvage.
