@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
+	"time"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
@@ -32,6 +34,9 @@ func fsckCommand() *cobra.Command {
 The nodes read their journals, and all that their shards have in the bucket. Damaged files are named by path. The exit
 status is 0 only if all was checked and nothing was wrong.
 
+A result holds as of when each part was read. So a check that finds nothing wrong, but has used results that --resume had
+kept, ends with status 3 unless --max-age accepts their age. Results older than --max-age are checked again.
+
 Nearly all that it reads is the files' bytes. With paths, which start at the file system's root, it reads only the bytes
 of files under them. It checks all metadata in any case.
 
@@ -41,6 +46,9 @@ nowhere, corrects link counts, and puts what has no name in a new folder /lost+f
 		RunE: func(cmd *cobra.Command, paths []string) error {
 			if !(percent > 0 && percent <= 100) { // NaN fails too
 				return misuse(cmd, fmt.Errorf("--sample takes a percentage above 0 and up to 100, not %v", percent))
+			}
+			if cmd.Flags().Changed("max-age") && (options.MaxAge <= 0 || options.Resume == "") {
+				return misuse(cmd, errors.New("--max-age goes with --resume, and takes a time above zero, such as 168h"))
 			}
 			options.Paths, options.Sample = paths, percent/100
 			changes := cmd.OutOrStdout()
@@ -70,15 +78,17 @@ nowhere, corrects link counts, and puts what has no name in a new folder /lost+f
 				return err
 			}
 			if asJSON {
-				return cmp.Or(json.NewEncoder(cmd.OutOrStdout()).Encode(report), fsckVerdict(report.Report))
+				err = json.NewEncoder(cmd.OutOrStdout()).Encode(report)
+			} else {
+				printFsck(cmd.OutOrStdout(), report.Report)
 			}
-			printFsck(cmd.OutOrStdout(), report.Report)
-			return fsckVerdict(report.Report)
+			return cmp.Or(err, fsckVerdict(report.Report), checkAgeAccepted(report.Report, options.MaxAge))
 		},
 	}
 	cmd.Flags().BoolVar(&options.SkipPacks, "skip-data", false, "do not read the files' bytes from the bucket")
 	cmd.Flags().Float64Var(&percent, "sample", 100, "read only this `percentage` of the packs, drawn at random")
 	cmd.Flags().StringVar(&options.Resume, "resume", "", "a `folder` that keeps each shard's result, so that the same command goes on after an interruption")
+	cmd.Flags().DurationVar(&options.MaxAge, "max-age", 0, "accept the results that --resume has kept if they are at most so old, and check the other shards again")
 	cmd.Flags().BoolVar(&repair, "repair", false, "first make names and inodes agree, after a salvage")
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print the report as JSON")
 	cmd.MarkFlagsMutuallyExclusive("repair", "resume")
@@ -102,9 +112,29 @@ func printFsck(out io.Writer, r *fsck.Report) {
 	if r.Changing > 0 {
 		fmt.Fprintf(out, "The names of %d inodes kept changing, and were left unchecked.\n", r.Changing)
 	}
-	if fsckVerdict(r) == nil {
+	switch sound := fsckVerdict(r) == nil; {
+	case r.Resumed > 0 && sound:
+		fmt.Fprintf(out, "Nothing was wrong as of %s. The results of %d shards come from an earlier run.\n", asOf(r), r.Resumed)
+	case r.Resumed > 0:
+		fmt.Fprintf(out, "This holds as of %s. The results of %d shards come from an earlier run.\n", asOf(r), r.Resumed)
+	case sound:
 		fmt.Fprintln(out, "Nothing is wrong.")
 	}
+}
+
+func asOf(r *fsck.Report) string { return r.AsOf.UTC().Format(time.RFC3339) }
+
+// errOldResults ends a check that has found nothing wrong, but rests on kept results whose age the operator has not accepted.
+var errOldResults = errors.New("the check has used kept results")
+
+// statusOldResults is the exit status for errOldResults. Status 2 is that of a Go program that has crashed.
+const statusOldResults = 3
+
+func checkAgeAccepted(r *fsck.Report, maxAge time.Duration) error {
+	if r.Resumed == 0 || maxAge > 0 {
+		return nil
+	}
+	return fmt.Errorf("%w, so damage since %s may have been missed: pass --max-age with --resume to say how old they may be", errOldResults, asOf(r))
 }
 
 func fsckVerdict(r *fsck.Report) error {

@@ -31,6 +31,9 @@ func Main() int {
 	if !errors.Is(err, errReported) {
 		fmt.Fprintln(os.Stderr, "shoal:", asLines(err.Error()))
 	}
+	if errors.Is(err, errOldResults) {
+		return statusOldResults
+	}
 	return 1
 }
 

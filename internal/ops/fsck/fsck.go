@@ -40,6 +40,8 @@ type Options struct {
 	Paths []string
 	// Resume, if set, is a folder that keeps each shard's result until the check is complete.
 	Resume string
+	// MaxAge, unless it is zero, has the shards whose kept results are older checked again.
+	MaxAge time.Duration
 	// Progress, if set, is called as the check advances, one call at a time.
 	Progress func(Progress)
 	// Repaired, if set, is told of each change as soon as Repair has made it.
@@ -57,6 +59,10 @@ type Progress struct {
 type Report struct {
 	audit.Counts
 	Problems []Problem `json:"problems"`
+	// AsOf is when the oldest part of the check began. Damage that has come since may have been missed.
+	AsOf time.Time `json:"as_of"`
+	// Resumed counts the shards for which the results of an interrupted check stand.
+	Resumed int `json:"resumed_shards"`
 	// Changing counts the inodes whose names could not be checked, because they kept changing.
 	Changing int `json:"changing"`
 	// Unreached lists the nodes that did not answer, so that their journals were not read.
@@ -97,7 +103,7 @@ func inspect(ctx context.Context, options Options) (*checker, error) {
 	c := &checker{
 		Options: options, shards: options.Router.Table().Shards(),
 		damaged: map[ident.Shard][]audit.Record{}, unserved: map[ident.Shard]bool{}, tree: newTree(),
-		kind: kindOf(&options), chosen: map[ident.Shard][]ident.Ino{},
+		kind: kindOf(&options), chosen: map[ident.Shard][]ident.Ino{}, report: Report{AsOf: time.Now()},
 	}
 	if options.Resume != "" {
 		if err := os.MkdirAll(options.Resume, 0o700); err != nil {
@@ -251,21 +257,18 @@ func fromEachShard[Resp any](ctx context.Context, c *checker, step string,
 }
 
 func (c *checker) auditShard(ctx context.Context, shard ident.Shard) (*audit.ShardReport, error) {
-	if report := c.saved(shard); report != nil {
-		return report, nil
-	}
-	report, err := ask(ctx, c, audit.Shard, shard, &audit.ShardRequest{
+	return ask(ctx, c, audit.Shard, shard, &audit.ShardRequest{
 		Shard: shard, SkipPacks: c.SkipPacks || len(c.Paths) > 0 && len(c.chosen[shard]) == 0,
 		Damaged: c.damaged[shard], Sample: c.Sample, Only: c.chosen[shard],
 	})
-	if err != nil {
-		return nil, err
-	}
-	return report, c.save(shard, report)
 }
 
 func (c *checker) checkShards(ctx context.Context) error {
-	return fromEachShard(ctx, c, "shards", c.auditShard, func(shard ident.Shard, report *audit.ShardReport) {
+	check := c.auditShard
+	if c.Resume != "" {
+		check = c.resumeShard
+	}
+	return fromEachShard(ctx, c, "shards", check, func(shard ident.Shard, report *audit.ShardReport) {
 		c.report.Add(report.Counts)
 		c.tree.add(report)
 		for _, f := range report.Findings {

@@ -6,10 +6,11 @@ import (
 	"os"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/ops/fsck"
-	"github.com/shoal-fs/shoal/internal/testkit/knownbug"
+	"github.com/shoal-fs/shoal/internal/ops/salvage"
 	"github.com/shoal-fs/shoal/internal/testkit/simcluster"
 )
 
@@ -65,28 +66,65 @@ func TestPartialAndResumedChecks(t *testing.T) {
 	})
 }
 
-func TestAResumedCheckSeesDamageFromAfterItsInterruption(t *testing.T) {
-	knownbug.Open(t, "O59")
-	simulateAlone(t, simcluster.Options{Seed: 97, Shards: 1}, func(w *world) {
+// interruptCheck returns a folder as a check of a tree with one shard leaves it, if it is killed once it has read that.
+func interruptCheck(w *world) (folder string) {
+	saved, interrupted := w.TempDir(), w.TempDir()
+	_, err := asOperator(w, func(ctx context.Context, o fsck.Options) (*fsck.Report, error) {
+		o.Resume, o.Progress = saved, func(now fsck.Progress) {
+			if now.Step == "shards" && now.Done == 1 {
+				w.must(os.CopyFS(interrupted, os.DirFS(saved)))
+			}
+		}
+		return fsck.Check(ctx, o)
+	})
+	w.must(err)
+	return interrupted
+}
+
+func resumeCheck(w *world, folder string, maxAge time.Duration) *fsck.Report {
+	report, err := asOperator(w, func(ctx context.Context, o fsck.Options) (*fsck.Report, error) {
+		o.Resume, o.MaxAge = folder, maxAge
+		return fsck.Check(ctx, o)
+	})
+	w.must(err)
+	return report
+}
+
+func TestAResumedCheckFindsLaterDamageOrSaysThatItIsFromBefore(t *testing.T) {
+	simulate(t, simcluster.Options{Seed: 97, Shards: 1}, func(w *world) {
 		w.put(ident.Root, "frame", 1000)
 		w.must(w.Admin().Flush(w.ctx, nil))
-		saved, interrupted := t.TempDir(), t.TempDir()
-		_, err := asOperator(w, func(ctx context.Context, o fsck.Options) (*fsck.Report, error) {
-			o.Resume, o.Progress = saved, func(now fsck.Progress) {
-				if now.Step == "shards" && now.Done == 1 { // a kill at this moment would leave the folder so
-					w.must(os.CopyFS(interrupted, os.DirFS(saved)))
-				}
-			}
-			return fsck.Check(ctx, o)
-		})
-		w.must(err)
+		folders := map[time.Duration]string{0: interruptCheck(w), time.Hour: interruptCheck(w), time.Second: interruptCheck(w)}
+		time.Sleep(time.Second)
+		damaged := time.Now()
 		w.damage(contents("frame", 1000), flip)
-		report, err := asOperator(w, func(ctx context.Context, o fsck.Options) (*fsck.Report, error) {
-			o.Resume = interrupted
-			return fsck.Check(ctx, o)
-		})
-		if w.must(err); len(report.Problems) == 0 {
-			w.Error("nothing is wrong")
+		time.Sleep(2 * time.Second)
+		for maxAge, folder := range folders {
+			r := resumeCheck(w, folder, maxAge)
+			found, dated := len(r.Problems) == 1 && r.Resumed == 0, r.Resumed == 1 && r.AsOf.Before(damaged)
+			if tooOld := maxAge == time.Second; found != tooOld || dated == tooOld {
+				w.Errorf("with an age of at most %v, and damage at %v, the check gives %+v", maxAge, damaged, r)
+			}
 		}
 	})
+}
+
+// A salvage among running nodes leaves the tree in the same life, so only the shard can tell of it.
+func TestAResumedCheckUsesNoResultFromBeforeASalvage(t *testing.T) {
+	for _, kept := range []bool{true, false} {
+		if !kept {
+			defer fsck.RuleResumeAfterSalvage.Omit()()
+		}
+		simulateAlone(t, simcluster.Options{Seed: 98, Shards: 1}, func(w *world) {
+			w.put(ident.Root, "frame", 1000)
+			folder := interruptCheck(w)
+			w.must(w.Destroy(w.ctx, "zone-a"))
+			w.must(w.Destroy(w.ctx, "zone-b"))
+			w.must(w.plan(salvage.Options{Client: w.Admin().Client}).Apply(w.ctx))
+			w.startAll()
+			if r := resumeCheck(w, folder, time.Hour); kept != (r.Resumed == 0) {
+				w.Errorf("the rule is kept (%v), and the check gives %+v", kept, r)
+			}
+		})
+	}
 }

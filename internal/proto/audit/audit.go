@@ -12,7 +12,7 @@ import (
 
 //go:generate go tool msgp -io=false -tests=false
 //msgp:vartuple ShardRequest ShardReport Counts Name Claim Finding NamesRequest NamesReply JournalReport Record
-//msgp:vartuple Page RepairRequest InodeRepair RepairReply Sighting
+//msgp:vartuple Page RepairRequest InodeRepair RepairReply Sighting Salvage
 //msgp:limit arrays:4194304
 
 var (
@@ -26,6 +26,8 @@ var (
 	Repair = wire.Method[RepairRequest, RepairReply]{ID: 653, Name: "repair", Role: creds.Admin, Lane: wire.Bulk}
 	// Sight returns what one inode says of its names, or fails with ESTALE.
 	Sight = wire.Method[fsop.InodeRequest, Sighting]{ID: 659, Name: "audit-inode", Role: creds.Admin, Lane: wire.Bulk}
+	// LastSalvage tells whether a result from an earlier check still describes a shard. Only the request's Shard counts.
+	LastSalvage = wire.Method[ShardRequest, Salvage]{ID: 660, Name: "last-salvage", Role: creds.Admin, Lane: wire.Bulk}
 	// LostAndFound makes a new directory in the root.
 	LostAndFound = wire.Method[wire.Empty, Name]{ID: 654, Name: "lost-and-found", Role: creds.Admin, Lane: wire.Bulk}
 )
@@ -44,6 +46,9 @@ type ShardRequest struct {
 	// Only, unless it is empty, lists the files whose packs are to be read.
 	Only []ident.Ino
 }
+
+// Salvage names a shard's last salvage by its epoch, which is zero if there has been none.
+type Salvage struct{ Epoch ident.Epoch }
 
 // Record is one copy of a log record.
 type Record struct {

@@ -16,6 +16,15 @@ func (h *Host) serveRepairs() {
 	handle(h, audit.Repair, (*audit.RepairRequest).Shard, (*owner).repair)
 	handle(h, audit.Sight, func(r *fsop.InodeRequest) ident.Shard { return r.Ino.Shard() }, (*owner).sight)
 	handle(h, audit.LostAndFound, func(*wire.Empty) ident.Shard { return ident.Root.Shard() }, (*owner).makeLostAndFound)
+	handle(h, audit.LastSalvage, func(r *audit.ShardRequest) ident.Shard { return r.Shard }, (*owner).lastSalvage)
+}
+
+func (o *owner) lastSalvage(ctx context.Context, _ *audit.ShardRequest) (*audit.Salvage, error) {
+	last := new(audit.Salvage)
+	return last, o.view(ctx, func(namespace.View) error {
+		last.Epoch = o.summary.Salvaged
+		return nil
+	})
 }
 
 func (o *owner) sight(ctx context.Context, req *fsop.InodeRequest) (*audit.Sighting, error) {
