@@ -299,7 +299,7 @@ func TestAGrantedUpgradeHasLetNoRivalIn(t *testing.T) {
 }
 
 func TestARefusedUpgradeGivesASharedFlockUp(t *testing.T) {
-	knownbug.Open(t, "L38")
+	knownbug.Open(t, "L38", "resource temporarily unavailable, want <nil>")
 	withPair(t, func(ctx context.Context, p pair) {
 		first := p.create(ctx, "db", nil)
 		second := p.b.Open(first.Ino())
@@ -446,7 +446,7 @@ func TestACrashInAnUpgradeLosesNoLock(t *testing.T) {
 }
 
 func TestACrashInAPartialDowngradeLosesNoLock(t *testing.T) {
-	knownbug.Open(t, "L31")
+	knownbug.Open(t, "L31", "input/output error")
 	withPair(t, func(ctx context.Context, p pair) {
 		rival, l, wider := p.create(ctx, "db", nil), newLineage(ctx, p), fsop.Lock{Owner: 1, Type: fsop.Shared, Last: 2}
 		f := l.open(fsclient.Holding{Ino: rival.Ino(), ID: 1})

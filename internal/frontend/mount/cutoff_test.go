@@ -295,7 +295,7 @@ func TestALaterJobGetsNoPageWhoseStoresWouldBeLost(t *testing.T) {
 }
 
 func TestALostLockBindsNoLaterJob(t *testing.T) {
-	knownbug.Open(t, "L25")
+	knownbug.Open(t, "L25", "file: input/output error")
 	f := startFarm(t)
 	f.a.write("file", "first")
 	lost := f.b.open("file", os.O_RDWR)

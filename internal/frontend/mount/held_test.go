@@ -63,7 +63,7 @@ func TestFilesThatTheKernelHoldsWithoutARequestOutliveTheirNames(t *testing.T) {
 }
 
 func TestFilesThatAnOlderKernelHoldsOutliveTheirNames(t *testing.T) {
-	knownbug.Open(t, "L19")
+	knownbug.Open(t, "L19", "stale file handle")
 	a, b := twoMounts(t, fusedev.RulePrune)
 	holdThroughAPurge(t, a, b, func(int) {})
 }

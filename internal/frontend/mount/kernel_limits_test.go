@@ -18,7 +18,7 @@ import (
 )
 
 func TestALockOnAFolderBindsOtherMounts(t *testing.T) {
-	knownbug.Open(t, "U5")
+	knownbug.Open(t, "U5", "<nil>, want resource temporarily unavailable")
 	a, b := inNewFolder(t, startMount(t), startMount(t))
 	lock := func(f folder) error { return unix.Flock(int(f.open(".", os.O_RDONLY).Fd()), unix.LOCK_EX|unix.LOCK_NB) }
 	must(t, lock(a))
@@ -28,7 +28,7 @@ func TestALockOnAFolderBindsOtherMounts(t *testing.T) {
 // The walk gets its answer either before the kernel has moved the folder's entry, or after. The first order detaches the
 // mounts on every kernel, since d_invalidate does so for any name that is found to be gone. Linux 7.3 survives the second.
 func TestAWalkThroughAFoldersOldNameLeavesItsMounts(t *testing.T) {
-	knownbug.Open(t, "U7")
+	knownbug.Open(t, "U7", "scratch: no such file or directory")
 	needRoot(t)
 	renamer, walker := startMount(t), startMount(t, mount.RuleNoGates)
 	walk := func(f folder, name string) error { return unix.Stat(f.path(name), new(unix.Stat_t)) }
@@ -76,7 +76,7 @@ func TestAReplacedFilesHandleIsStaleForAnUnseenCaller(t *testing.T) {
 }
 
 func TestAJobBehindAStuckRenameCanBeKilled(t *testing.T) {
-	knownbug.Open(t, "U8")
+	knownbug.Open(t, "U8", "the killed job stayed is true")
 	a, b := inNewFolder(t, startMount(t), startMount(t, mount.RuleNoGates))
 	a.mkdirs("x/first", "y", "p/second", "q")
 	finish := b.heldUp(mount.AtChange, "first", func() error { return b.rename("x/first", "y/first") })
@@ -97,7 +97,7 @@ func TestAJobBehindAStuckRenameCanBeKilled(t *testing.T) {
 
 // The kernel cannot move the folder that it has while a rename between folders runs, so the second job gets a copy.
 func TestAFolderThatIsEnteredJustAfterItsMoveKeepsItsLock(t *testing.T) {
-	knownbug.Open(t, "N18")
+	knownbug.Open(t, "N18", "<nil>, want resource temporarily unavailable")
 	a, b := inNewFolder(t, startMount(t), startMount(t, mount.RuleNoGates))
 	for round := range untilItShows / 10 { // a starved test opens the folder only after the rename
 		a, b := a.below(fmt.Sprint(round)), b.below(fmt.Sprint(round))
@@ -115,7 +115,7 @@ func TestAFolderThatIsEnteredJustAfterItsMoveKeepsItsLock(t *testing.T) {
 
 // No request tells the mount of such a descriptor.
 func TestTheNewOwnerOfAFolderThatIsOnlyHeldCanChmodItAtOnce(t *testing.T) {
-	knownbug.Race(t, "S13")
+	knownbug.Open(t, "S13", "operation not permitted")
 	needRoot(t)
 	a, b := inNewFolder(t, startMount(t), startMount(t))
 	for round := range 200 {
@@ -129,7 +129,7 @@ func TestTheNewOwnerOfAFolderThatIsOnlyHeldCanChmodItAtOnce(t *testing.T) {
 
 // The kernel sends the same INTERRUPT for a timer, whose call must go on waiting.
 func TestAStuckJobThatTheMountCannotSeeCanBeKilled(t *testing.T) {
-	knownbug.Open(t, "N19")
+	knownbug.Open(t, "N19", "the killed job stayed is true")
 	a, b := inNewFolder(t, startMount(t), startBoxed(t, mount.RuleNoGates))
 	a.write("frame", "")
 	job, started := exec.Command("rm", b.path("frame")), make(chan struct{})
@@ -147,14 +147,14 @@ func TestAStuckJobThatTheMountCannotSeeCanBeKilled(t *testing.T) {
 }
 
 func TestARemovalThatLosesTwoRacesIsNeverStale(t *testing.T) {
-	knownbug.Race(t, "N22")
+	knownbug.Open(t, "N22", "rmdir gave stale file handle")
 	a, b := inNewFolder(t, startMount(t), startBoxed(t))
 	removeWhileExchanged(t, a, b)
 }
 
 // The kernel has the attributes, and asks nothing.
 func TestAccessTellsASquashedRootTheTruthAboutAnOpenFolder(t *testing.T) {
-	knownbug.Open(t, "S15")
+	knownbug.Open(t, "S15", "<nil>, want permission denied")
 	needRoot(t)
 	first := startMount(t)
 	a, _ := inNewFolder(t, first, first)
@@ -169,7 +169,7 @@ func TestAccessTellsASquashedRootTheTruthAboutAnOpenFolder(t *testing.T) {
 }
 
 func TestGetcwdFollowsAnotherMountsMoveAtOnce(t *testing.T) {
-	knownbug.Race(t, "N25")
+	knownbug.OnRequest(t, "N25")
 	a, b := inNewFolder(t, startMount(t), startMount(t))
 	a.mkdirs("0")
 	inside := b.open("0", os.O_RDONLY)
@@ -180,14 +180,14 @@ func TestGetcwdFollowsAnotherMountsMoveAtOnce(t *testing.T) {
 }
 
 func TestACallerThatIsFrozenWithItsMountKeepsNoOldAttributes(t *testing.T) {
-	knownbug.Race(t, "N26")
+	knownbug.OnRequest(t, "N26")
 	a, b := inNewFolder(t, startMount(t), startMount(t, mount.RuleNoGates, mount.RuleExpireAttr, mount.RuleDropAttr)) // a frozen one drops nothing
 	wantEqual(t, "the mode", modeAfterWaking(a, b, true, outsleepTheLease), 0o600)
 }
 
 // At each moment the rename would succeed.
 func TestARenameJudgesBothItsNamesAtOneMoment(t *testing.T) {
-	knownbug.Open(t, "N27")
+	knownbug.Open(t, "N27", "is a directory")
 	a, b := inNewFolder(t, startMount(t), startMount(t, mount.RuleNoGates))
 	a.write("source", "")
 	a.mkdirs("folder")
@@ -198,19 +198,19 @@ func TestARenameJudgesBothItsNamesAtOneMoment(t *testing.T) {
 }
 
 func TestAMkdirWithNoStackToReadThatAWalkOvertakesFindsTheFolder(t *testing.T) {
-	knownbug.Race(t, "N24")
+	knownbug.OnRequest(t, "N24")
 	a, b := inNewFolder(t, startMount(t), startMount(t, mount.RuleNoGates, mount.RuleStacks))
 	overtakeMkdir(t, a, b, func() { b.stat("new/moved") })
 }
 
 func TestARenameWithNoStackToReadWaitsForNoMove(t *testing.T) {
-	knownbug.Race(t, "N28")
+	knownbug.OnRequest(t, "N28")
 	a, b := inNewFolder(t, startMount(t), startMount(t, mount.RuleNoGates, mount.RuleStacks))
 	moveUnderARename(t, a, b)
 }
 
 func TestAMovingFolderWithNoStackToReadIsNeverStale(t *testing.T) {
-	knownbug.Race(t, "N28")
+	knownbug.OnRequest(t, "N28")
 	a, b := inNewFolder(t, startMount(t), startMount(t, mount.RuleStacks))
 	keepAFolderMoving(t, a, b)
 }

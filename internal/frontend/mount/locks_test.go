@@ -160,7 +160,7 @@ func TestAJobThatHasWrittenFilesExitsDuringACut(t *testing.T) {
 
 // Each close of the exit waits 6.2 s for its unlock.
 func TestAJobThatHoldsLocksCanBeKilledDuringACut(t *testing.T) {
-	knownbug.Race(t, "K24")
+	knownbug.Open(t, "K24", "the killed job has gone is false")
 	f := startFarm(t)
 	f.b.write("eight locks", "")
 	job := f.b.startJob("eight locks")

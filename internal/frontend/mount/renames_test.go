@@ -262,7 +262,7 @@ func TestALinkFindsAFileThatHasJustLostAnotherName(t *testing.T) {
 }
 
 func TestCallersThatCannotBeSeenGetNoErrorsFromEachOther(t *testing.T) {
-	knownbug.Race(t, "N7")
+	knownbug.OnRequest(t, "N7")
 	a, b := inNewFolder(t, startMount(t), startBoxed(t))
 	a.mkdirs("0", "1", "2")
 	use := func(f folder) func(uint64) error {

@@ -301,7 +301,7 @@ func TestAStoppedServerLeavesTheSizeOfALogThatIsNotMapped(t *testing.T) {
 }
 
 func TestAServerThatIsLateButRunsLeavesNoMappingStale(t *testing.T) {
-	knownbug.Race(t, "K18")
+	knownbug.OnRequest(t, "K18")
 	b, view := growWhileHeldUp(t, func(b folder) {
 		_, err := unix.Getxattr(b.path("file"), mount.Spin, make([]byte, 1))
 		must(t, err)

@@ -42,7 +42,7 @@ func TestScenariosKeepThePromises(t *testing.T) {
 }
 
 func TestKilledJobsKeepThePromises(t *testing.T) {
-	knownbug.Race(t, "U8")
+	knownbug.OnRequest(t, "U8")
 	keepsThePromises(t, "killed-jobs")
 }
 

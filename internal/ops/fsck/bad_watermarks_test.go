@@ -76,7 +76,7 @@ func TestASalvageDoesNotGoByASpareThatARestoreHasLeft(t *testing.T) {
 
 // A tree of an earlier release has no spare.
 func TestAFirstRunFlushesPastBadWatermarks(t *testing.T) {
-	knownbug.Open(t, "T14")
+	knownbug.Open(t, "T14", "context deadline exceeded")
 	simulate(t, simcluster.Options{Seed: 92, Shards: 1, Bucket: &bucket.MemoryOptions{}}, func(w *world) {
 		w.must(w.Stop(w.ctx))
 		cluster := w.config().Cluster

@@ -14,7 +14,7 @@ import (
 
 // The texture has two names and a link count of one.
 func TestARepairMendsAFileWhoseNamesNeverRest(t *testing.T) {
-	knownbug.Race(t, "O60")
+	knownbug.Open(t, "O60", "the repair has not finished")
 	simulateAlone(t, simcluster.Options{Seed: 98, Shards: 4}, func(w *world) {
 		_, pub, texture := publishedTexture(w)
 		w.salvageWithout([]ident.Ino{texture}, func() {

@@ -98,7 +98,7 @@ func TestTheBoundIsCloseThoughATakeoverHadJustBeenDeclared(t *testing.T) {
 
 // The watermarks name the new segment, and the configuration has not closed the old one.
 func TestTheBoundIsCloseThoughATakeoverHadJustBegunToServe(t *testing.T) {
-	knownbug.Race(t, "J25")
+	knownbug.Open(t, "J25", "before the cut")
 	loseATakeover(t, func(w *world) {
 		w.Bucket.SetOptions(bucket.MemoryOptions{LockedPrefix: config.Key})
 		time.Sleep(10 * time.Second)

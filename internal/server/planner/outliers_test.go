@@ -171,7 +171,7 @@ func TestNoNodeIsBlamedForTheDistanceToTheLargerOfTwoZones(t *testing.T) {
 
 // A worker compares a node with two others, which may both be in its own zone.
 func TestNoNodeIsBlamedForItsDistanceFromTheWorkers(t *testing.T) {
-	knownbug.Open(t, "E21")
+	knownbug.Open(t, "E21", "are faulty")
 	m := newProbedModel(t, 7)
 	m.distance = 60
 	m.run(probe.Window)

@@ -14,7 +14,7 @@ import (
 
 // One byte at the end of each chunk makes the file count as 17 GiB, which is more than a shard keeps for silent clients.
 func TestALargeOpenFileOutlastsACutOfFiveMinutes(t *testing.T) {
-	knownbug.Open(t, "L26")
+	knownbug.Open(t, "L26", "the open file gives stale file handle")
 	simulateAlone(t, simcluster.Options{Seed: 1, Nodes: 3, Shards: 1}, func(w world) {
 		c, worker := w.client("writer"), w.client("worker")
 		ino := w.create(c, ident.Root, "cache", syscall.S_IFREG)

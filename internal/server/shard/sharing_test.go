@@ -38,7 +38,7 @@ func (w world) flood(name string, writes, size int) (done *atomic.Int64, stop fu
 func TestSmallChangesPassAFullJournal(t *testing.T) { passAFullJournal(t, 64<<20) }
 
 func TestSmallChangesPassASmallJournalThatIsFull(t *testing.T) {
-	knownbug.Race(t, "J26")
+	knownbug.Open(t, "J26", "interrupted system call")
 	passAFullJournal(t, 8<<20)
 }
 

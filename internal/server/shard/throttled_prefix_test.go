@@ -20,7 +20,7 @@ func TestAShardWhosePrefixIsThrottledLeavesOthersTheMemoryToFlush(t *testing.T) 
 
 // The node has memory for one pack, as a larger one has while several of its shards are throttled.
 func TestThrottledShardsNeverTakeAllTheMemoryToFlush(t *testing.T) {
-	knownbug.Open(t, "T19")
+	knownbug.Open(t, "T19", "other shards have flushed")
 	besideAThrottledShard(t, 36<<20, 32<<20, 5<<20)
 }
 

@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"regexp"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -15,28 +16,30 @@ import (
 const (
 	// runVariable names the test that runs unmarked. Set it to "all" to see every open bug fail.
 	runVariable = "SHOAL_KNOWN_BUG"
-	// timeout is how long a marked test may run. One that takes longer has hung, which is a failure too.
+	// timeout is how long a marked test may run. One that takes longer has hung.
 	timeout = 5 * time.Minute
 )
 
-// Open must be the first call of a top-level test that the bug makes fail. It runs the test in a process of its own, and skips it here if it failed there.
-// If it passed, the bug is fixed or the test is blunt, and that fails the run.
-func Open(t *testing.T, id string) {
+// Open must be the first call of a top-level test that the bug makes fail in every run. It runs the test in a process of
+// its own, and skips it here if it failed there with a message that contains the symptom. Any other result fails the
+// run: the bug is fixed, or the test is blunt, or something else is broken.
+func Open(t *testing.T, id string, symptom ...string) {
 	t.Helper()
-	expect(t, id, timeout, t.Fatalf)
+	expect(t, id, strings.Join(symptom, ""), timeout)
 }
 
-// Race is Open for a bug that the test shows only in some runs, so a pass is only reported.
+// Race is OnRequest.
 func Race(t *testing.T, id string) {
 	t.Helper()
-	expect(t, id, timeout, t.Skipf)
+	OnRequest(t, id)
 }
 
-// OnRequest is for a test that takes too much time or memory for every run. It runs only when it is asked for, unmarked.
+// OnRequest is for a test that shows its bug only in some runs, or that costs too much for every run. Such a test
+// runs only when it is asked for, and then unmarked.
 func OnRequest(t *testing.T, id string) {
 	t.Helper()
 	if !isChosen(t) {
-		t.Skipf("the test of known bug %s is costly, so it runs only with %s=%s", id, runVariable, t.Name())
+		t.Skipf("the test of known bug %s is costly or depends on luck, so it runs only with %s=%s", id, runVariable, t.Name())
 	}
 }
 
@@ -45,7 +48,7 @@ func isChosen(t *testing.T) bool {
 	return chosen == t.Name() || chosen == "all"
 }
 
-func expect(t *testing.T, id string, limit time.Duration, unexpectedPass func(string, ...any)) {
+func expect(t *testing.T, id, symptom string, limit time.Duration) {
 	t.Helper()
 	if isChosen(t) {
 		return
@@ -61,16 +64,17 @@ func expect(t *testing.T, id string, limit time.Duration, unexpectedPass func(st
 	child.WaitDelay = 10 * time.Second
 	output, err := child.CombinedOutput()
 
+	says := func(text string) bool { return bytes.Contains(output, []byte(text)) }
 	switch {
 	case ctx.Err() != nil:
-		t.Skipf("known bug %s: the test hangs", id)
-	case !bytes.Contains(output, []byte("=== RUN   "+t.Name()+"\n")):
-		t.Fatalf("the test of known bug %s did not start: %v\n%s", id, err, output)
-	case err != nil:
+		t.Fatalf("the test of known bug %s hangs\n%s", id, output)
+	case says("--- FAIL: "+t.Name()+" ") && says(symptom):
 		t.Skipf("known bug %s: the test fails, as expected\n%s", id, output)
-	case bytes.Contains(output, []byte("--- SKIP: "+t.Name()+" ")):
+	case err != nil:
+		t.Fatalf("the test of known bug %s has failed without saying %q: %v\n%s", id, symptom, err, output)
+	case says("--- SKIP: " + t.Name() + " "):
 		t.Skipf("the test of known bug %s cannot run here\n%s", id, output)
 	default:
-		unexpectedPass("the test of known bug %s has passed: if the bug is fixed, take out its mark and its known issue", id)
+		t.Fatalf("the test of known bug %s has passed: if the bug is fixed, take out its mark and its known issue", id)
 	}
 }

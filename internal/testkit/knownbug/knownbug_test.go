@@ -18,29 +18,35 @@ const conductVariable = "SHOAL_TEST_CONDUCT"
 func TestMarked(t *testing.T) {
 	switch os.Getenv(conductVariable) {
 	case "fails":
-		Open(t, "X1")
+		Open(t, "X1", "bug shows")
 		t.Error("the bug shows")
+	case "fails otherwise":
+		Open(t, "X1", "bug shows")
+		t.Error("the cluster did not start")
+	case "crashes":
+		Open(t, "X1", "bug shows")
+		t.Log("the bug shows")
+		os.Exit(2)
 	case "passes":
-		Open(t, "X1")
-	case "passes by luck":
-		Race(t, "X1")
+		Open(t, "X1", "bug shows")
 	case "hangs":
-		expect(t, "X1", time.Second, t.Fatalf)
+		expect(t, "X1", "bug shows", time.Second)
 		time.Sleep(time.Hour)
 	default:
-		t.Skip("TestOnlyAnUnexpectedPassFailsTheRun runs it")
+		t.Skip("TestOnlyTheNamedFailureIsAccepted runs it")
 	}
 }
 
-func TestOnlyAnUnexpectedPassFailsTheRun(t *testing.T) {
+func TestOnlyTheNamedFailureIsAccepted(t *testing.T) {
 	for conduct, want := range map[string]struct {
 		fails bool
 		says  string
 	}{
-		"fails":          {false, "the bug shows"},
-		"hangs":          {false, "X1: the test hangs"},
-		"passes":         {true, "X1 has passed"},
-		"passes by luck": {false, "X1 has passed"},
+		"fails":           {false, "the bug shows"},
+		"fails otherwise": {true, "X1 has failed without saying"},
+		"crashes":         {true, "X1 has failed without saying"},
+		"hangs":           {true, "X1 hangs"},
+		"passes":          {true, "X1 has passed"},
 	} {
 		run := exec.Command(os.Args[0], "-test.v", "-test.run", "^TestMarked$")
 		run.Env = append(os.Environ(), conductVariable+"="+conduct, runVariable+"=")
@@ -62,7 +68,7 @@ func TestEachMarkHasItsKnownIssue(t *testing.T) {
 			listed[id] = true
 		}
 	}
-	marked, mark := map[string]bool{}, regexp.MustCompile(`knownbug\.\w+\(t, "(\w+)"\)`)
+	marked, mark := map[string]bool{}, regexp.MustCompile(`knownbug\.\w+\(t, "(\w+)"[,)]`)
 	err = fs.WalkDir(root, ".", func(path string, _ fs.DirEntry, err error) error {
 		if err != nil || !strings.HasSuffix(path, "_test.go") {
 			return err

@@ -98,7 +98,8 @@ func (q queue) execute(ctx context.Context, t test, share int) result {
 	cmd := exec.CommandContext(ctx, "nice", "-n", fmt.Sprint(niceness), t.path, "-test.v", "-test.paniconexit0", "-test.run=^"+t.name+"$",
 		fmt.Sprint("-test.timeout=", timeout), fmt.Sprint("-test.parallel=", parallel), fmt.Sprint("-test.short=", q.short))
 	cmd.Dir, cmd.Env = t.dir, slices.Concat(os.Environ(), t.env, []string{fmt.Sprint("GOMAXPROCS=", threads)})
-	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	// Linux shares the processors out among sessions first, so niceness counts only within one.
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: t.realTime, Setpgid: !t.realTime}
 	cmd.Cancel = func() error { return syscall.Kill(-cmd.Process.Pid, syscall.SIGKILL) }
 	cmd.WaitDelay = 30 * time.Second
 

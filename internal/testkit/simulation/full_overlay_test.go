@@ -14,7 +14,7 @@ import (
 
 // The limits are shrunk, so that a few writes take a flush many commits, and a few creates fill the overlay.
 func TestAFullOverlayDoesNotWaitForAFlushOnASlowOwner(t *testing.T) {
-	knownbug.Race(t, "T21")
+	knownbug.Open(t, "T21", "a create took")
 	small := map[string]int64{"keys in a batch of background work": 2, "bytes of a full overlay": 12 << 10}
 	for _, l := range limit.All() {
 		if to := small[l.String()]; to != 0 {

@@ -146,7 +146,7 @@ func TestOneNodeThatHalfWorksStopsNothing(t *testing.T) {
 }
 
 func TestAJoinerWhoseLinkFlapsIsKeptOutWithinHalfAMinute(t *testing.T) {
-	knownbug.Race(t, "E22")
+	knownbug.OnRequest(t, "E22")
 	besideAHalfWorkingNode(t, func(name string) bool { return name == flappingJoiner })
 }
 

@@ -14,7 +14,7 @@ import (
 
 // The replica that is left cannot tell this from a run in which the owner came back with an old disk.
 func TestAZoneThatDiesBeforeARestartedNodeHasJoinedStallsNoShard(t *testing.T) {
-	knownbug.Open(t, "J5")
+	knownbug.Open(t, "J5", "two zones run, and a create gave")
 	inWorld(t, simcluster.Options{Seed: 1, Shards: 1}, func(w world) {
 		writer, owner := w.client("writer"), w.owner(ident.Root)
 		w.Kill(simcluster.Target(owner))

@@ -154,7 +154,7 @@ func TestARestartKeepsNoLaterFileForADeadWorker(t *testing.T) {
 }
 
 func TestAFailoverKeepsNoFileForAWorkerThatDiedBeforeItWasMade(t *testing.T) {
-	knownbug.Open(t, "L14")
+	knownbug.Open(t, "L14", "a file is kept for a worker that died")
 	afterADeath(t, func(world) {}, world.failOver)
 }
 
@@ -277,7 +277,7 @@ func TestAWorkerThatHasLeftKeepsNoFileOfOthers(t *testing.T) {
 }
 
 func TestAFileThatAWorkerClosedBeforeItLeftIsPurged(t *testing.T) {
-	knownbug.Open(t, "L37")
+	knownbug.Open(t, "L37", "it is kept")
 	afterAGoodbye(t, func(w world, other *fsclient.Client, scratch *file) {
 		if time.Sleep(2 * time.Minute); w.exists(other, scratch) {
 			w.Error("it is kept")

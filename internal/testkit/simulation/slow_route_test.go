@@ -35,7 +35,7 @@ func TestANodeWithASlowRouteToTheBucketIsRelievedOnce(t *testing.T) {
 
 // Its requests take five times as long as the others'.
 func TestANodeWithASlightlySlowRouteToTheBucketIsNamed(t *testing.T) {
-	knownbug.Open(t, "E8")
+	knownbug.Open(t, "E8", "no problem says")
 	inWorld(t, simcluster.Options{Seed: 1, Shards: 6}, func(w world) {
 		w.SlowBucket("n1", 500*time.Millisecond)
 		time.Sleep(20 * time.Second)
@@ -131,7 +131,7 @@ func TestAFaultOfEveryProxyMovesNoShard(t *testing.T) {
 }
 
 func TestAFlushEndsSoonAfterEveryProxyAnswersLargePutsAgain(t *testing.T) {
-	knownbug.Race(t, "B21")
+	knownbug.Open(t, "B21", "it took")
 	inWorld(t, simcluster.Options{Seed: 1, Shards: 1, FlushAfter: time.Second}, func(w world) {
 		mended := time.Now().Add(240 * time.Second)
 		for _, name := range w.Names(simcluster.AllNodes) {

@@ -37,7 +37,7 @@ func TestLargeRequestsKeepToTheirShareWhileTheyEnd(t *testing.T) {
 }
 
 func TestLargeRequestsKeepToTheirShareInAnOutage(t *testing.T) {
-	knownbug.Open(t, "K8")
+	knownbug.Open(t, "K8", "buffers were used")
 	if used := buffersUsedBy(t, time.Minute); used > 2*share {
 		t.Errorf("%d buffers were used, with a share of %d", used, share)
 	}

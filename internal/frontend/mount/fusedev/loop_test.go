@@ -30,7 +30,7 @@ func TestWhichSignalsEndACall(t *testing.T) {
 
 // The signal may have been SIGKILL.
 func TestASignalThatCannotBeSeenEndsACallAtLast(t *testing.T) {
-	knownbug.Open(t, "N19")
+	knownbug.Open(t, "N19", "the call goes on waiting")
 	if !shouldGiveUp(serving{op: Rename}, thread.Unknown, 20*time.Second) {
 		t.Error("the call goes on waiting")
 	}
