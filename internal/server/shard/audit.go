@@ -17,6 +17,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/proto/audit"
 	"github.com/shoal-fs/shoal/internal/proto/chunk"
 	"github.com/shoal-fs/shoal/internal/server/namespace"
+	"github.com/shoal-fs/shoal/internal/server/shard/commit"
 	"github.com/shoal-fs/shoal/internal/server/tier"
 )
 
@@ -73,25 +74,25 @@ func (o auditee) withSnapshot(ctx context.Context, job func(context.Context, *ti
 	defer context.AfterFunc(o.ctx, cancel)()
 	defer o.keepObjects()()
 	o.mu.Lock()
-	if o.gone() {
+	if o.life.gone() {
 		o.mu.Unlock()
 		return o.notOwnerError()
 	}
-	snapshot, pending := o.store.Snapshot(), slices.Clone(o.pending.changes)
+	snapshot, pending := o.commits.Store().Snapshot(), o.commits.Pending()
 	o.mu.Unlock()
 
 	memory := min(snapshot.RunBytes(), auditMemory)
 	err := o.memory.Acquire(ctx, memory)
 	if err == nil {
 		defer o.memory.Release(memory)
-		if err = o.awaitVisible(ctx, pending); err == nil {
+		if err = o.commits.AwaitVisible(ctx, pending); err == nil {
 			err = job(ctx, snapshot)
 		}
 	}
 	if o.ctx.Err() != nil {
 		return o.notOwnerError()
 	}
-	return o.view(ctx, func(namespace.View) error { return err })
+	return o.commits.View(ctx, func(commit.View) error { return err })
 }
 
 func (o auditee) auditNames(ctx context.Context, req *audit.NamesRequest) (reply *audit.NamesReply, _ error) {
@@ -130,7 +131,7 @@ func (o auditee) audit(ctx context.Context, req *audit.ShardRequest) (*audit.Sha
 				what += ", and has now been mended from the run's parity"
 			}
 			if d.Unsealed {
-				if err := o.withFlushLock(ctx, o.reseal); err != nil {
+				if err := o.withFlushLock(ctx, flusher.reseal); err != nil {
 					return err
 				}
 				what += ", and a new checkpoint has now been sealed"
@@ -167,9 +168,9 @@ func (o auditee) choosePacks(packs map[chunk.Object][]namespace.Placement, req *
 	})
 }
 
-// reseal writes a checkpoint that a salvage can find, with a new catalog if it needs one. The caller has the turn.
-func (o *owner) reseal(ctx context.Context) error {
-	if err := o.update(ctx, func(t *namespace.Txn) error { t.Restate(); return nil }); err != nil {
+// reseal writes a checkpoint that a salvage can find, with a new catalog if it needs one.
+func (o flusher) reseal(ctx context.Context) error {
+	if err := o.record(ctx, func(t *namespace.Txn) error { t.Restate(); return nil }, nil); err != nil {
 		return err
 	}
 	return o.checkpoint(ctx)

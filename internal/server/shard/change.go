@@ -15,6 +15,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/proto/chunk"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 	"github.com/shoal-fs/shoal/internal/server/namespace"
+	"github.com/shoal-fs/shoal/internal/server/shard/commit"
 )
 
 const (
@@ -81,7 +82,7 @@ func (o *owner) change(ctx context.Context, req *namespace.Request, payload []by
 		if leased, is := errors.AsType[*namespace.WriteLeasedError](err); is {
 			err = o.recall(ctx, leased.Lease)
 			calltrace.From(ctx).Mark(calltrace.Revoke)
-		} else if errors.Is(err, errPastDeadline) {
+		} else if errors.Is(err, commit.ErrPastDeadline) {
 			err = wire.AwaitWanted(ctx)
 		}
 		if err != nil {
@@ -98,16 +99,16 @@ func (o *owner) try(ctx context.Context, req *namespace.Request, payload []byte,
 		return err
 	}
 	// Most changes wait for room only here, where they do not have the slot yet.
-	room := &credit{from: req.Ticket.Client}
-	if err := o.awaitRoom(ctx, room, len(payload)+recordOverhead, len(payload) > 0); err != nil {
+	room := &commit.Credit{From: req.Ticket.Client}
+	if err := o.commits.AwaitRoom(ctx, room, len(payload)+recordOverhead, len(payload) > 0); err != nil {
 		return err
 	}
-	defer room.giveBack()
+	defer room.GiveBack()
 	mine := slot{req.Ticket.Client, req.Ticket.Slot}
 	if err := o.acquireSlot(ctx, mine, room); err != nil {
 		return err
 	}
-	m := makerOf(req)
+	m := newMaker(o, req)
 	answer, unsettled, err := o.carryOut(ctx, req, m, payload, room)
 	if err != nil {
 		o.releaseSlot(mine)
@@ -122,7 +123,7 @@ func (o *owner) try(ctx context.Context, req *namespace.Request, payload []byte,
 		reply(&fsop.Reply{Result: answer.Result, Renewal: m.renewal}, cmp.Or(err, answer.Err()))
 	}
 	if unsettled != nil {
-		o.settleLater(unsettled, finish)
+		o.commits.SettleLater(unsettled, finish)
 	} else {
 		finish(nil)
 	}
@@ -134,35 +135,35 @@ func (o *owner) inquire(ctx context.Context, req *fsop.Inquiry) (*fsop.InquiryRe
 	if !req.Ticket.Valid() {
 		return nil, errBadTicket
 	}
-	e := &edit{credit: &credit{from: req.Ticket.Client}}
+	proposal := &commit.Proposal{Credit: &commit.Credit{From: req.Ticket.Client}}
 	if req.Withdraw {
-		if err := o.awaitRoom(ctx, e.credit, recordOverhead, false); err != nil {
+		if err := o.commits.AwaitRoom(ctx, proposal.Credit, recordOverhead, false); err != nil {
 			return nil, err
 		}
-		defer e.credit.giveBack()
+		defer proposal.Credit.GiveBack()
 		req.Ticket.Retry = true
 	}
 	mine := slot{req.Ticket.Client, req.Ticket.Slot}
-	if err := o.acquireSlot(ctx, mine, e.credit); err != nil {
+	if err := o.acquireSlot(ctx, mine, proposal.Credit); err != nil {
 		return nil, err
 	}
 	defer o.releaseSlot(mine)
 	var answer namespace.Answer
 	var answered bool
-	e.build = func(t *namespace.Txn) (err error) {
+	proposal.Build = func(t *namespace.Txn) (err error) {
 		if answer, answered, err = t.AnswerTo(req.Ticket); err == nil && !answered && req.Withdraw {
 			answer = t.Refuse(req.Ticket, syscall.EINTR)
 		} else if !answered {
-			answer.Result.Pos = o.visibleThrough()
+			answer.Result.Pos = o.commits.VisibleThrough()
 		}
 		return err
 	}
-	err := o.apply(ctx, e)
+	err := o.commits.Propose(ctx, proposal)
 	return &fsop.InquiryReply{Made: answered, Result: answer.Result}, cmp.Or(err, answer.Err())
 }
 
 // carryOut attempts a change until it loses no race. The answer may be told only once unsettled, if any, has settled.
-func (o *owner) carryOut(ctx context.Context, req *namespace.Request, m *maker, payload []byte, room *credit) (_ namespace.Answer, unsettled *change, _ error) {
+func (o *owner) carryOut(ctx context.Context, req *namespace.Request, m *maker, payload []byte, room *commit.Credit) (_ namespace.Answer, unsettled *commit.Record, _ error) {
 	req.Home, req.Since = o.homeFor(req.Change), 0
 	began := fsop.Time(o.host.Clock.Wall().UnixNano())
 	for pause := time.Millisecond; ; pause = min(2*pause, maxRacePause) {
@@ -181,15 +182,15 @@ func (o *owner) carryOut(ctx context.Context, req *namespace.Request, m *maker, 
 }
 
 // attempt plans a change, asking other shards for what it needs, and carries it out.
-func (o *owner) attempt(ctx context.Context, req *namespace.Request, m *maker, payload []byte, room *credit) (namespace.Answer, *change, error) {
+func (o *owner) attempt(ctx context.Context, req *namespace.Request, m *maker, payload []byte, room *commit.Credit) (namespace.Answer, *commit.Record, error) {
 	for {
 		var outcome namespace.Outcome
 		unfinished := false
-		e := &edit{payload: payload, maker: m, credit: room, forCaller: true}
+		proposal := &commit.Proposal{Payload: payload, Maker: &m.Maker, Answer: m.prepareAnswer, Credit: room, ForCaller: true}
 		if mayResize(req.Change) {
-			e.resizes = holding{req.Ticket.Client, req.Subject()}
+			proposal.Resizes = commit.Resize{Client: req.Ticket.Client, Ino: req.Subject()}
 		}
-		e.build = func(t *namespace.Txn) (err error) {
+		proposal.Build = func(t *namespace.Txn) (err error) {
 			o.noteFirstRenewal(req)
 			if outcome, err = t.Change(req); err == nil && outcome.Errno == 0 && (req.Since != 0 || len(o.transactions.reserved) > 0) {
 				err = o.reserveNames(namesOf(req.Change), req.Since)
@@ -197,13 +198,15 @@ func (o *owner) attempt(ctx context.Context, req *namespace.Request, m *maker, p
 			if m.answer = nil; err == nil && outcome.Plan == nil && outcome.Errno == 0 {
 				m.answer, m.alone = &outcome.Answer, req.SetLock == nil && req.LeaseWrites == nil
 			}
-			e.detach = err == nil && outcome.Plan == nil
 			if unfinished = errors.Is(err, namespace.ErrUnfinished); unfinished {
 				return nil
 			}
 			return err
 		}
-		err := o.apply(ctx, e)
+		unsettled, err := o.commits.Submit(ctx, proposal)
+		if unsettled != nil && (unfinished || outcome.Plan != nil || !unsettled.MaySettleLater()) {
+			unsettled, err = nil, o.commits.Settle(ctx, unsettled)
+		}
 		if unknown, ok := errors.AsType[*namespace.UnknownError](err); ok {
 			err = o.queryShard(ctx, req, unknown.Question)
 			if wire.Is(err, wire.Posix) {
@@ -223,13 +226,13 @@ func (o *owner) attempt(ctx context.Context, req *namespace.Request, m *maker, p
 		case len(payload) > 0:
 			o.wrote(len(payload))
 		}
-		return outcome.Answer, e.unsettled, nil
+		return outcome.Answer, unsettled, nil
 	}
 }
 
 // refuse answers a change with the errno that another shard gave.
 func (o *owner) refuse(ctx context.Context, req *namespace.Request, cause error) (answer namespace.Answer, _ error) {
-	err := o.apply(ctx, &edit{credit: &credit{from: req.Ticket.Client}, build: func(t *namespace.Txn) error {
+	err := o.commits.Propose(ctx, &commit.Proposal{Credit: &commit.Credit{From: req.Ticket.Client}, Build: func(t *namespace.Txn) error {
 		answer = t.Refuse(req.Ticket, syscall.Errno(wire.AsError(cause).Errno))
 		return nil
 	}})
@@ -237,7 +240,7 @@ func (o *owner) refuse(ctx context.Context, req *namespace.Request, cause error)
 }
 
 // acquireSlot waits until no other try is at work on the slot, so that a retry finds the first try's answer settled.
-func (o *owner) acquireSlot(ctx context.Context, s slot, room *credit) error {
+func (o *owner) acquireSlot(ctx context.Context, s slot, room *commit.Credit) error {
 	for {
 		o.mu.Lock()
 		if o.host.quiesced.Load() {
@@ -253,8 +256,8 @@ func (o *owner) acquireSlot(ctx context.Context, s slot, room *credit) error {
 		if !busy {
 			return nil
 		}
-		room.giveBack()
-		if err := o.await(ctx, left); err != nil {
+		room.GiveBack()
+		if err := o.commits.Await(ctx, left); err != nil {
 			return err
 		}
 	}

@@ -10,12 +10,13 @@ import (
 	"github.com/shoal-fs/shoal/internal/proto/chunk"
 	"github.com/shoal-fs/shoal/internal/proto/config"
 	"github.com/shoal-fs/shoal/internal/server/namespace"
+	"github.com/shoal-fs/shoal/internal/server/shard/commit"
 	"github.com/shoal-fs/shoal/internal/server/tier"
 )
 
 // checkpoint writes the state to the bucket and commits that, which lets the log be trimmed. Only then does it delete
-// the objects that the checkpoint before needed. The caller has the turn.
-func (o *owner) checkpoint(ctx context.Context) error {
+// the objects that the checkpoint before needed.
+func (o flusher) checkpoint(ctx context.Context) error {
 	if err := o.host.RecordLife(ctx, o.host.config.Load()); err != nil {
 		return err
 	}
@@ -23,34 +24,29 @@ func (o *owner) checkpoint(ctx context.Context) error {
 		next    config.Checkpoint
 		trimmed = o.log.LastCheckpoint().TrimThrough
 		frozen  *tier.Frozen
-		loaded  tier.Hold
-		pending []*change
-		emptied int // objects that no record after next.Through needs
+		pending []*commit.Record
+		emptied int // It counts the objects that no record after next.Through needs.
 	)
-	for frozen == nil {
-		o.mu.Lock()
-		if o.gone() {
-			o.mu.Unlock()
-			loaded.Release()
-			return o.notOwnerError()
-		}
-		oldest, err := namespace.View{Map: o.store}.OldestPatch()
-		if err == nil {
-			next.Through, next.TrimThrough = o.last, o.last
-			if oldest != 0 && RuleTrimFlushed.Kept() {
-				next.TrimThrough, o.oldestPatch = max(oldest-1, trimmed), oldest
-			}
-			if o.log.HasOnlySkipped() { // only a run has a seal, and a salvage expects one wherever the log has been trimmed
-				o.set(o.summary.Entry())
-			}
-			o.copied.changes = nil
-			digest := digestOf(o.store, oldest)
-			frozen, pending, emptied = o.store.Freeze(), slices.Clone(o.pending.changes), len(o.emptied)
-			frozen.Digest, frozen.Note = digest, o.markAt(o.last).Note(o.cacheID())
-		}
-		if again, err := o.unlockAndWait(ctx, &loaded, err); !again && err != nil {
+	err := o.commits.Inspect(ctx, func() error {
+		oldest, err := namespace.View{Map: o.commits.Store()}.OldestPatch()
+		if err != nil {
 			return err
 		}
+		next.Through, next.TrimThrough = o.commits.Last(), o.commits.Last()
+		if oldest != 0 && RuleTrimFlushed.Kept() {
+			next.TrimThrough, o.oldestPatch = max(oldest-1, trimmed), oldest
+		}
+		if o.log.HasOnlySkipped() { // Only a run has a seal, and a salvage expects one wherever the log has been trimmed.
+			o.commits.RestateSummary()
+			o.noteOverlay()
+		}
+		digest := digestOf(o.commits.Store(), oldest)
+		frozen, pending, emptied = o.commits.Freeze(), o.commits.Pending(), len(o.emptied)
+		frozen.Digest, frozen.Note = digest, o.markAt(next.Through).Note(o.cacheID())
+		return nil
+	})
+	if err != nil {
+		return err
 	}
 	// A salvage replays the log on top of whatever seal it finds, so none may describe a record that another owner replaces.
 	if err := o.log.Wait(ctx, next.Through); err != nil {
@@ -65,10 +61,10 @@ func (o *owner) checkpoint(ctx context.Context) error {
 	o.emptied = slices.Insert(o.emptied, 0, obsolete...)
 	emptied += len(obsolete)
 	o.noteOverlay()
-	o.wake()
+	o.commits.Wake()
 	o.mu.Unlock()
 
-	if err := o.awaitVisible(ctx, pending); err != nil {
+	if err := o.commits.AwaitVisible(ctx, pending); err != nil {
 		return err
 	}
 	if err := o.log.Checkpoint(ctx, next); err != nil {
@@ -122,7 +118,7 @@ func (o *owner) deleteUnneeded() {
 // sweepOnce runs beside the flushes, since listing a large shard takes minutes.
 func (o *owner) sweepOnce() {
 	every := o.collectEvery()
-	for pause := o.within(4 * every); clock.Sleep(o.ctx, pause) == nil && !o.stopped.Load(); pause = every + o.within(every) {
+	for pause := o.within(4 * every); clock.Sleep(o.ctx, pause) == nil && !o.life.hasStopped(); pause = every + o.within(every) {
 		err := o.sweep(tier.WithBackgroundPriority(o.ctx))
 		if o.logFailure("look for stray objects", err); err == nil {
 			return
@@ -135,14 +131,14 @@ func (o *owner) sweepOnce() {
 // What it finds waits for a checkpoint that has yet to freeze the state.
 func (o *owner) sweep(ctx context.Context) error {
 	o.mu.Lock()
-	runs, salvaged := o.store.Runs(), o.summary.Salvaged
+	runs, salvaged := o.commits.Store().Runs(), o.commits.Summary().Salvaged
 	o.mu.Unlock()
 	return o.host.Tier.List(ctx, o.id, func(object chunk.Object) error {
 		if object.Epoch >= o.epoch && RuleSweepOldEpoch.Kept() || object.Epoch < salvaged && RuleSweepSparesSalvaged.Kept() ||
 			slices.Contains(runs, object) {
 			return nil
 		}
-		return o.view(ctx, func(v namespace.View) error {
+		return o.commits.View(ctx, func(v commit.View) error {
 			needed, err := v.NeedsPack(object)
 			if err == nil && !needed {
 				o.emptied = append(o.emptied, object)

@@ -49,7 +49,7 @@ func (o *owner) watching(ctx context.Context, client ident.Client, limit time.Du
 	for timeout := time.After(limit); !step(w); {
 		changed := w.changed
 		o.mu.Unlock()
-		late, err := o.awaitEither(ctx, changed, timeout)
+		late, err := o.commits.AwaitEither(ctx, changed, timeout)
 		if o.mu.Lock(); late || err != nil {
 			return err
 		}

@@ -16,6 +16,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/proto/chunk"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 	"github.com/shoal-fs/shoal/internal/server/namespace"
+	"github.com/shoal-fs/shoal/internal/server/shard/commit"
 	"github.com/shoal-fs/shoal/internal/server/tier"
 )
 
@@ -42,7 +43,7 @@ var errPressed = errors.New("the journal is full")
 const lookForWritersEvery = 100 * time.Millisecond
 
 // compactUnlessPressed is compact, which may take long over cold metadata, for as long as the journal has room.
-func (o *owner) compactUnlessPressed(ctx context.Context) error {
+func (o flusher) compactUnlessPressed(ctx context.Context) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	go func() {
@@ -59,15 +60,15 @@ func (o *owner) compactUnlessPressed(ctx context.Context) error {
 	return nil
 }
 
-// compact rewrites what is live in the emptiest packs as one new pack. The caller has the turn.
-func (o *owner) compact(ctx context.Context) error {
+// compact rewrites what is live in the emptiest packs as one new pack.
+func (o flusher) compact(ctx context.Context) error {
 	var sparse []namespace.SparsePack
 	writtenBy := fsop.Time(math.MaxInt64)
 	if age := o.host.Tier.PackMinimumAge(); age > 0 { // a younger pack would be paid for twice
 		writtenBy = fsop.Time(o.host.Clock.Wall().Add(-age).UnixNano())
 	}
 	now, absent := o.host.Clock.Now(), &o.tiering.absent
-	err := o.view(ctx, func(v namespace.View) (err error) {
+	err := o.commits.View(ctx, func(v commit.View) (err error) {
 		sparse, err = v.SparsePacks(maxCompactedPacks+absent.most(), writtenBy)
 		return err
 	})
@@ -118,7 +119,7 @@ func (o *owner) compact(ctx context.Context) error {
 		}
 	}
 	for len(moving) > 0 {
-		pack := o.store.NewPack()
+		pack := o.commits.Store().NewPack()
 		for record := int64(0); len(moving) > 0 && !maxPackRecord.Reached(record); moving = moving[1:] {
 			pack.Add(moving[0].Name, moving[0].Summed)
 			record += moving[0].recordBytes
@@ -128,7 +129,7 @@ func (o *owner) compact(ctx context.Context) error {
 		}
 	}
 	// A pack that was read, and is still needed now, has damaged chunks. It stays, for fsck and for an operator.
-	return o.update(ctx, func(t *namespace.Txn) error {
+	return o.record(ctx, func(t *namespace.Txn) error {
 		for i, old := range sparse[:moved] {
 			if unread[i] {
 				continue
@@ -138,7 +139,7 @@ func (o *owner) compact(ctx context.Context) error {
 			}
 		}
 		return nil
-	})
+	}, nil)
 }
 
 // liveChunk is a base or a layer that is to be moved, with what that adds to a record.
@@ -149,7 +150,7 @@ type liveChunk struct {
 
 // liveChunks returns the bases and layers in a pack that are in use, but for those of which there is no good copy. If it
 // could not read the metadata of some, it returns the others with a wire.Stale.
-func (o *owner) liveChunks(ctx context.Context, pack chunk.Object) (live []liveChunk, unknown error) {
+func (o flusher) liveChunks(ctx context.Context, pack chunk.Object) (live []liveChunk, unknown error) {
 	contents, err := o.host.Tier.ReadPack(ctx, o.id, pack)
 	if err != nil {
 		return nil, err
@@ -160,7 +161,7 @@ func (o *owner) liveChunks(ctx context.Context, pack chunk.Object) (live []liveC
 	for i, entry := range slices.Concat(contents.Sound, contents.Damaged) {
 		var used bool
 		var recordBytes int64
-		err := o.view(ctx, func(v namespace.View) error {
+		err := o.commits.View(ctx, func(v commit.View) error {
 			recipe, err := v.Recipe(entry.Name.Ino, entry.Name.Chunk().Index, 0, 0)
 			if used = err == nil && recipe.Uses(entry.Location); used {
 				recordBytes = recipe.MoveBytes(entry.Location)
@@ -171,7 +172,7 @@ func (o *owner) liveChunks(ctx context.Context, pack chunk.Object) (live []liveC
 			unknown = wire.Errorf(wire.Stale, "the metadata of %v cannot be read: %v", entry.Name, err)
 		}
 		if err == nil && used && i >= len(contents.Sound) {
-			entry.Summed, err = o.packed(ctx, namespace.Placement{Name: entry.Name, Location: entry.Location})
+			entry.Summed, err = o.forFlush().packed(ctx, namespace.Placement{Name: entry.Name, Location: entry.Location})
 		}
 		if err != nil && !unreadable(err) {
 			return nil, err

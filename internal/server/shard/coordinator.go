@@ -14,6 +14,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/base/wire"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 	"github.com/shoal-fs/shoal/internal/server/namespace"
+	"github.com/shoal-fs/shoal/internal/server/shard/commit"
 )
 
 // troublePause is the wait before background work that has failed is tried again.
@@ -32,9 +33,7 @@ type transactions struct {
 
 	// As participant.
 	intents map[namespace.TxID]chan struct{} // closed once the intent is resolved
-	holds   namespace.Holds
-	wanted  map[fsop.Key]int           // requests that wait for a hold to end; no new intent may prolong that
-	claims  map[fsop.Key]clock.Instant // until when a transaction that has lost to a hold is likely to try again
+	claims  map[fsop.Key]clock.Instant       // until when a transaction that has lost to a hold is likely to try again
 
 	reserved map[fsop.Key]reservation // names, in either part
 }
@@ -62,26 +61,27 @@ func (o *owner) coordinate(ctx context.Context, req *namespace.Request, m *maker
 
 	decision := &namespace.Decision{Tx: tx, Votes: make([]namespace.Vote, len(others))}
 	decided := false
-	var own *edit // the last step, if it came to that
+	var own *commit.Proposal // the last step, if it came to that
 	gaveWay, err := o.collectVotes(ctx, req, plan, others, decision)
 	if err == nil {
 		m.answer, m.alone = &answer, false
-		own = &edit{
-			maker:     m,
-			impatient: true,
-			forCaller: true,
-			build: func(t *namespace.Txn) (err error) {
+		own = &commit.Proposal{
+			Maker:     &m.Maker,
+			Answer:    m.prepareAnswer,
+			Impatient: true,
+			ForCaller: true,
+			Build: o.losingToHolds(func(t *namespace.Txn) (err error) {
 				o.unclaim(plan.Steps)
 				answer, err = t.Decide(req, plan, decision)
 				return err
-			},
-			appended: func() { decided = true },
-			shown:    func() { o.announce(decision) },
+			}),
+			Staged:    func() { decided = true },
+			Published: func() { o.announce(decision) },
 		}
-		err = o.apply(ctx, own)
+		err = o.commits.Propose(ctx, own)
 	} else if wire.Is(err, wire.Posix) {
-		own = &edit{impatient: true, build: func(t *namespace.Txn) error { return t.Confirm(plan.On(o.id)) }}
-		err = cmp.Or(o.apply(ctx, own), err)
+		own = &commit.Proposal{Impatient: true, Build: o.losingToHolds(func(t *namespace.Txn) error { return t.Confirm(plan.On(o.id)) })}
+		err = cmp.Or(o.commits.Propose(ctx, own), err)
 	}
 
 	o.mu.Lock()
@@ -97,9 +97,9 @@ func (o *owner) coordinate(ctx context.Context, req *namespace.Request, m *maker
 		return o.refuse(ctx, req, err)
 	}
 	// What gave way is now waited for with nothing held. The next try meets whatever else a rehearsal finds.
-	if errors.Is(err, errGaveWay) {
-		own.dryRun = true
-		_ = o.apply(ctx, own)
+	if errors.Is(err, commit.ErrGaveWay) {
+		own.DryRun = true
+		_ = o.commits.Propose(ctx, own)
 	}
 	for _, shard := range gaveWay {
 		_, _ = ask(ctx, o.host, prepareMethod, shard, &prepareRequest{Shard: shard, Tx: tx, Steps: plan.On(shard), Rehearse: true})
@@ -114,7 +114,7 @@ func (o *owner) collectVotes(ctx context.Context, req *namespace.Request, plan *
 	voting, isBirth := ctx, req.Create != nil && slices.Equal(shards, []ident.Shard{req.Home})
 	if isBirth { // a prepare that the abort overtakes asks for its outcome
 		var cancel context.CancelFunc
-		voting, cancel = context.WithTimeout(ctx, impatience)
+		voting, cancel = context.WithTimeout(ctx, commit.Impatience)
 		defer cancel()
 	}
 	var group errgroup.Group
@@ -159,7 +159,7 @@ func (o *owner) announce(decision *namespace.Decision) {
 			if err := group.Wait(); err != nil {
 				return err
 			}
-			return o.apply(o.ctx, &edit{settles: true, build: func(t *namespace.Txn) error { t.ForgetDecision(decision.Tx); return nil }})
+			return o.commits.Propose(o.ctx, &commit.Proposal{Exempt: true, Build: func(t *namespace.Txn) error { t.ForgetDecision(decision.Tx); return nil }})
 		})
 		o.mu.Lock()
 		o.transactions.announcing--
@@ -169,7 +169,7 @@ func (o *owner) announce(decision *namespace.Decision) {
 
 // retryUntilDone repeats a job until it succeeds or the owner is done.
 func (o *owner) retryUntilDone(what string, job func() error) {
-	for err := job(); err != nil && !o.stopped.Load(); err = job() {
+	for err := job(); err != nil && !o.life.hasStopped(); err = job() {
 		o.logFailure(what, err)
 		if clock.Sleep(o.ctx, troublePause) != nil {
 			return
@@ -191,12 +191,12 @@ func (o *owner) outcome(ctx context.Context, req *outcomeRequest) (*outcomeReply
 	over := o.transactions.running[req.Tx]
 	o.mu.Unlock()
 	if over != nil {
-		if err := o.await(ctx, over); err != nil {
+		if err := o.commits.Await(ctx, over); err != nil {
 			return nil, err
 		}
 	}
 	reply := &outcomeReply{}
-	return reply, o.update(ctx, func(t *namespace.Txn) (err error) {
+	return reply, o.commits.Update(ctx, func(t *namespace.Txn) (err error) {
 		reply.Prepared, err = t.Committed(req.Tx, req.Participant)
 		return err
 	})

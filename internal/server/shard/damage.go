@@ -17,9 +17,8 @@ import (
 func unreadable(err error) bool { return wire.Is(err, wire.Corrupt) || wire.Is(err, wire.Stale) }
 
 // assembleInto fills a chunk's zeroed room in a pack, or else returns the Records of the sources that it cannot read.
-// The caller has the turn.
-func (o *owner) assembleInto(ctx context.Context, recipe *namespace.Recipe, room chunk.Summed) (unread []ident.Pos, err error) {
-	if err = o.assemble(ctx, recipe, nil, room.Data, 0); unreadable(err) || wire.Is(err, wire.BucketDenied) {
+func (o flusher) assembleInto(ctx context.Context, recipe *namespace.Recipe, room chunk.Summed) (unread []ident.Pos, err error) {
+	if err = o.forFlush().assemble(ctx, recipe, nil, room.Data, 0); unreadable(err) || wire.Is(err, wire.BucketDenied) {
 		cause := err
 		unread, err = recipe.AssembleOrList(room.Data, func(record ident.Pos) ([]byte, []bool, error) { return o.remainsOf(ctx, recipe, record) })
 		if len(unread) > 0 && err == nil {
@@ -31,8 +30,8 @@ func (o *owner) assembleInto(ctx context.Context, recipe *namespace.Recipe, room
 }
 
 // remainsOf is a namespace.ReadRemains.
-func (o *owner) remainsOf(ctx context.Context, recipe *namespace.Recipe, record ident.Pos) (source []byte, lost []bool, err error) {
-	source, err = o.source(ctx, recipe, record)
+func (o flusher) remainsOf(ctx context.Context, recipe *namespace.Recipe, record ident.Pos) (source []byte, lost []bool, err error) {
+	source, err = o.forFlush().source(ctx, recipe, record)
 	p, packed := recipe.Packed(record)
 	if packed && wire.Is(err, wire.Corrupt) { // the damaged blocks may have been overwritten
 		source, lost, err = o.host.Tier.SalvageChunk(ctx, p.Name, p.Location)

@@ -9,6 +9,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/proto/chunk"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 	"github.com/shoal-fs/shoal/internal/server/namespace"
+	"github.com/shoal-fs/shoal/internal/server/shard/commit"
 )
 
 // read answers from one version of a file.
@@ -21,7 +22,7 @@ func (o *owner) read(ctx context.Context, req *fsop.ReadRequest) (*fsop.ReadRepl
 	err := o.untilFound(func(first bool) error {
 		var recipes []*namespace.Recipe
 		var end uint64
-		err := o.viewBytes(ctx, func(v namespace.View) (err error) {
+		err := o.viewBytes(ctx, func(v commit.View) (err error) {
 			if reply.Attr, err = v.Attr(req.Ino); err != nil {
 				return err
 			}
@@ -46,7 +47,7 @@ func (o *owner) read(ctx context.Context, req *fsop.ReadRequest) (*fsop.ReadRepl
 			return nil
 		})
 		if err == nil {
-			data, err = o.assembleRange(ctx, req.Offset, end-req.Offset, first, recipes...)
+			data, err = o.forClient().assembleRange(ctx, req.Offset, end-req.Offset, first, recipes...)
 		}
 		return err
 	})
@@ -55,7 +56,7 @@ func (o *owner) read(ctx context.Context, req *fsop.ReadRequest) (*fsop.ReadRepl
 }
 
 func (o *owner) locate(ctx context.Context, name *chunk.Name) (*fsop.LocateReply, [][]byte, error) {
-	if err := o.awaitVersion(ctx, name.Version); err != nil {
+	if err := o.commits.AwaitPosition(ctx, name.Version); err != nil {
 		return nil, nil, err
 	}
 	reply := &fsop.LocateReply{}
@@ -75,7 +76,7 @@ func (o *owner) locate(ctx context.Context, name *chunk.Name) (*fsop.LocateReply
 			}
 			return nil
 		}
-		data, err := o.assembleRange(ctx, name.Index*chunk.Size, uint64(recipe.Length), first, recipe)
+		data, err := o.forClient().assembleRange(ctx, name.Index*chunk.Size, uint64(recipe.Length), first, recipe)
 		parts = chunk.AddSums(recipe.Name, data).Parts()
 		return err
 	})
@@ -88,7 +89,7 @@ func (o *owner) locate(ctx context.Context, name *chunk.Name) (*fsop.LocateReply
 func (o *owner) cacheID() ident.CacheID { return o.host.config.Load().CacheID }
 
 func (o *owner) wholeChunk(ctx context.Context, at namespace.Address) (recipe *namespace.Recipe, _ error) {
-	err := o.view(ctx, func(v namespace.View) (err error) {
+	err := o.commits.View(ctx, func(v commit.View) (err error) {
 		recipe, err = v.Recipe(at.Ino, at.Index, 0, chunk.Size)
 		return err
 	})

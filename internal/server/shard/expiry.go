@@ -54,11 +54,11 @@ func (o *owner) expiryLoop() {
 			forgot, deaf = now, 0
 		}
 		o.liveness.ticked = now
-		o.history.note(now, o.visibleThrough())
+		o.history.note(now, o.commits.VisibleThrough())
 		o.liveness.forget(now)
 		if now.Sub(purged) >= purgeEvery {
 			purged = now
-			if o.liveness.untold = o.untold(); o.summary.Orphans > 0 {
+			if o.liveness.untold = o.untold(); o.commits.Summary().Orphans > 0 {
 				o.spawnUnlessRunning(&purging, "purge unlinked files", o.purge)
 			}
 		}
@@ -82,7 +82,7 @@ func (o *owner) spawnUnlessRunning(running *atomic.Bool, what string, job func()
 
 // afterLogEnds ends an owner that has been fenced. One that stopped its log itself stays, to repeat its last reply.
 func (o *owner) afterLogEnds() {
-	if !o.stopped.Load() {
+	if !o.life.hasStopped() {
 		o.cancel(errFenced)
 	}
 }
@@ -96,7 +96,7 @@ func (o *owner) forgetAnswers(now clock.Instant) error {
 	}
 	var rest []ident.Client
 	for unmarked := slices.Sorted(maps.Keys(silent)); len(unmarked) > 0; unmarked = rest {
-		err := o.update(o.ctx, func(t *namespace.Txn) (err error) {
+		err := o.commits.Update(o.ctx, func(t *namespace.Txn) (err error) {
 			rest, err = t.SpareAnswers(unmarked)
 			return err
 		})
@@ -105,7 +105,7 @@ func (o *owner) forgetAnswers(now clock.Instant) error {
 		}
 	}
 	for cursor, next := "", ""; ; cursor = next {
-		err := o.update(o.ctx, func(t *namespace.Txn) (err error) {
+		err := o.commits.Update(o.ctx, func(t *namespace.Txn) (err error) {
 			next, err = t.ForgetAnswers(cursor, o.history.olderThan(now, keepAnswersFor), silent)
 			return err
 		})

@@ -12,6 +12,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/proto/chunk"
 	"github.com/shoal-fs/shoal/internal/server/flushpolicy"
 	"github.com/shoal-fs/shoal/internal/server/namespace"
+	"github.com/shoal-fs/shoal/internal/server/shard/commit"
 )
 
 const (
@@ -32,20 +33,20 @@ type round struct {
 }
 
 // flush moves one round of dirty chunks to the bucket, oldest first, and lets go of the patches that only they needed.
-// It leaves out unlinked files that were clean at spareAfter. Every record up to through is visible. The caller has the turn.
-func (o *owner) flush(ctx context.Context, through, spareAfter ident.Pos) error {
+// It leaves out unlinked files that were clean at spareAfter. Every record up to through is visible.
+func (o flusher) flush(ctx context.Context, through, spareAfter ident.Pos) error {
 	err := o.flushRound(ctx, through, spareAfter)
 	if unreadable(err) {
 		o.tiering.stuck.Store(true)
 	} else if err == nil && o.tiering.stuck.Swap(false) {
 		o.mu.Lock()
 		defer o.mu.Unlock()
-		o.wake()
+		o.commits.Wake()
 	}
 	return err
 }
 
-func (o *owner) flushRound(ctx context.Context, through, spareAfter ident.Pos) error {
+func (o flusher) flushRound(ctx context.Context, through, spareAfter ident.Pos) error {
 	if o.tiering.stranded.Load() {
 		return errStranded
 	}
@@ -64,10 +65,10 @@ func (o *owner) flushRound(ctx context.Context, through, spareAfter ident.Pos) e
 	var left flushpolicy.Spared
 	for left.Through < r.reached {
 		var batch flushpolicy.Spared
-		err := o.update(ctx, func(t *namespace.Txn) (err error) {
+		err := o.record(ctx, func(t *namespace.Txn) (err error) {
 			batch.Through, batch.Bytes, err = t.RetirePatches(left.Through, r.reached, r.spared)
 			return err
-		})
+		}, nil)
 		if err != nil {
 			return err
 		}
@@ -82,19 +83,19 @@ func (o *owner) flushRound(ctx context.Context, through, spareAfter ident.Pos) e
 }
 
 // pickRound deals dirty chunks into packs. It takes the lock for one batch of patches at a time.
-func (o *owner) pickRound(ctx context.Context, through, spareAfter ident.Pos) (r round, _ error) {
+func (o flusher) pickRound(ctx context.Context, through, spareAfter ident.Pos) (r round, _ error) {
 	r.spared = map[namespace.Address]bool{}
 	taken := map[namespace.Address]bool{}
 	room, mostChunks, packed := packsPerRound*fullPack.Value(), packsPerRound*maxPackChunks.Value(), int64(0)
 	for r.reached < through && room > 0 && len(taken)-len(r.spared) < mostChunks {
 		var dirty []namespace.DirtyChunk
 		after, maySpare := r.reached, len(r.spared) < mostChunks
-		err := o.view(ctx, func(v namespace.View) (err error) {
+		err := o.commits.View(ctx, func(v commit.View) (err error) {
 			dirty, r.reached, err = v.Dirty(after, through, room, taken)
 			for i := 0; err == nil && i < len(dirty); i++ {
-				dirty[i].Length, err = packedWeight(v, dirty[i])
+				dirty[i].Length, err = packedWeight(v.View, dirty[i])
 			}
-			for i := 0; err == nil && maySpare && o.summary.Orphans > 0 && i < len(dirty); i++ {
+			for i := 0; err == nil && maySpare && o.commits.Summary().Orphans > 0 && i < len(dirty); i++ {
 				var unlinked bool
 				if c := dirty[i]; c.Since > spareAfter {
 					if unlinked, err = v.Unlinked(c.Ino); unlinked && err == nil {
@@ -145,8 +146,8 @@ func (o *owner) tryFlushing() {
 	o.spawn(func() {
 		ctx, cancel := context.WithTimeout(o.ctx, tryFlushingFor)
 		defer cancel()
-		err := o.view(ctx, func(v namespace.View) error {
-			_, _, err := v.Dirty(0, o.last, 0, nil)
+		err := o.commits.View(ctx, func(v commit.View) error {
+			_, _, err := v.Dirty(0, o.commits.Last(), 0, nil)
 			return err
 		})
 		o.mu.Lock()
@@ -155,7 +156,7 @@ func (o *owner) tryFlushing() {
 			o.tiering.stuck.Store(true)
 		}
 		o.tiering.trying.Store(false)
-		o.wake()
+		o.commits.Wake()
 	})
 }
 
@@ -166,19 +167,19 @@ func (o *owner) flushAcknowledged(ctx context.Context) error {
 	unresolved := slices.Collect(maps.Values(o.transactions.intents))
 	o.mu.Unlock()
 	for i := 0; i < len(unresolved) && RuleFlushResolves.Kept(); i++ {
-		if err := o.await(ctx, unresolved[i]); err != nil {
+		if err := o.commits.Await(ctx, unresolved[i]); err != nil {
 			return err
 		}
 	}
-	return o.withFlushLock(ctx, o.flushAll)
+	return o.withFlushLock(ctx, flusher.flushAll)
 }
 
-// flushAll returns once all that is visible now is in the bucket, under a checkpoint. The caller has the turn.
-func (o *owner) flushAll(ctx context.Context) error {
+// flushAll returns once all that is visible now is in the bucket, under a checkpoint.
+func (o flusher) flushAll(ctx context.Context) error {
 	o.mu.Lock()
-	through, pending := o.last, append([]*change(nil), o.pending.changes...)
+	through, pending := o.commits.Last(), o.commits.Pending()
 	o.mu.Unlock()
-	if err := o.awaitVisible(ctx, pending); err != nil {
+	if err := o.commits.AwaitVisible(ctx, pending); err != nil {
 		return err
 	}
 	for o.log.LastCheckpoint().TrimThrough < through || o.hasPatchThrough(through) {
@@ -193,8 +194,8 @@ func (o *owner) flushAll(ctx context.Context) error {
 }
 
 // hasPatchThrough can be true of a trimmed position only after a salvage by release 0.1.
-func (o *owner) hasPatchThrough(pos ident.Pos) bool {
+func (o flusher) hasPatchThrough(pos ident.Pos) bool {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	return o.summary.Patches > 0 && o.oldestPatch <= pos
+	return o.commits.Summary().Patches > 0 && o.oldestPatch <= pos
 }

@@ -4,29 +4,35 @@ import (
 	"context"
 	"errors"
 
+	"github.com/shoal-fs/shoal/internal/server/namespace"
+	"github.com/shoal-fs/shoal/internal/server/shard/commit"
 	"github.com/shoal-fs/shoal/internal/server/tier"
 )
 
-type flushLockKey struct{}
+// flusher is an owner whose flush lock is held. Only withFlushLock makes one, so its methods need not check.
+type flusher struct{ *owner }
 
-// holdsFlushLock reports whether a context is that of a job that withFlushLock runs.
-func holdsFlushLock(ctx context.Context) bool { return ctx.Value(flushLockKey{}) != nil }
+// record logs a record of the flusher's own. It needs no admission, because whoever has the flush lock is emptying the
+// journal, or keeps others from doing so. staged may be nil.
+func (o flusher) record(ctx context.Context, build func(*namespace.Txn) error, staged func()) error {
+	return o.commits.Propose(ctx, &commit.Proposal{Build: build, Staged: staged, Exempt: true})
+}
 
 // withFlushLock runs a job that needs the bucket, unless the shard leaves first.
-func (o *owner) withFlushLock(ctx context.Context, job func(context.Context) error) error {
+func (o *owner) withFlushLock(ctx context.Context, job func(flusher, context.Context) error) error {
 	if err := o.acquireFlushLock(ctx); err != nil {
 		return err
 	}
 	defer func() { <-o.tiering.flushLock }()
-	ctx, cancel := context.WithCancel(context.WithValue(tier.AsFallible(tier.WithBackgroundPriority(ctx), 0), flushLockKey{}, true))
+	ctx, cancel := context.WithCancel(tier.AsFallible(tier.WithBackgroundPriority(ctx), 0))
 	defer cancel()
 	defer context.AfterFunc(o.ctx, cancel)()
 	o.tiering.interrupt.Store(&cancel)
-	if o.tiering.leaving.Load() > 0 || o.stopped.Load() {
+	if o.life.phase() != serving {
 		return o.notOwnerError()
 	}
-	err := job(ctx)
-	if err != nil && (o.tiering.leaving.Load() > 0 || o.ctx.Err() != nil) {
+	err := job(flusher{o}, ctx)
+	if err != nil && (o.life.phase() == leaving || o.ctx.Err() != nil) {
 		return o.notOwnerError()
 	}
 	if ctx.Err() == nil && !errors.Is(err, errCompacting) && !errors.Is(err, errStranded) {
@@ -48,17 +54,18 @@ func (o *owner) acquireFlushLock(ctx context.Context) error {
 	}
 }
 
-// preemptFlush interrupts the work on the bucket and keeps it from starting again, so that a handoff never waits for it.
+// preemptFlush interrupts the work on the bucket, and keeps it from starting again until release is called. A handoff
+// therefore never waits for the bucket.
 func (o *owner) preemptFlush(ctx context.Context) (release func(), err error) {
-	o.tiering.leaving.Add(1)
+	stay := o.life.leave()
 	if interrupt := o.tiering.interrupt.Load(); interrupt != nil {
 		(*interrupt)()
 	}
 	select {
 	case o.tiering.flushLock <- struct{}{}:
-		return func() { o.tiering.leaving.Add(-1); <-o.tiering.flushLock }, nil
+		return func() { stay(); <-o.tiering.flushLock }, nil
 	case <-ctx.Done():
-		o.tiering.leaving.Add(-1)
+		stay()
 		return nil, context.Cause(ctx)
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/proto/chunk"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 	"github.com/shoal-fs/shoal/internal/server/namespace"
+	"github.com/shoal-fs/shoal/internal/server/shard/commit"
 )
 
 const (
@@ -64,11 +65,11 @@ func (o *owner) readFresh(ctx context.Context, req *fsop.FreshRequest) (*fsop.Fr
 	if req.Length > fsop.MaxIO || req.Offset > chunk.Size-req.Length {
 		return nil, nil, wire.Errorf(wire.Invalid, "%d bytes at %d are too many, or outside a chunk", req.Length, req.Offset)
 	}
-	if err := o.awaitVersion(ctx, name.Version); err != nil {
+	if err := o.commits.AwaitPosition(ctx, name.Version); err != nil {
 		return nil, nil, err
 	}
 	var recipe *namespace.Recipe
-	err := o.view(ctx, func(v namespace.View) (err error) {
+	err := o.commits.View(ctx, func(v commit.View) (err error) {
 		recipe, err = v.Recipe(name.Ino, name.Index, req.Offset, req.Offset+req.Length)
 		return err
 	})
@@ -78,7 +79,7 @@ func (o *owner) readFresh(ctx context.Context, req *fsop.FreshRequest) (*fsop.Fr
 	if name.Cache != o.cacheID() || name.Version == 0 || recipe.Name.Version != name.Version || recipe.Base != (chunk.Location{}) {
 		return nil, nil, wire.Errorf(wire.Stale, "%v has been flushed or replaced", name)
 	}
-	parts, err := o.gather(ctx, recipe, req.Offset, req.Offset+req.Length)
+	parts, err := o.forClient().gather(ctx, recipe, req.Offset, req.Offset+req.Length)
 	if err != nil {
 		return nil, nil, err
 	}

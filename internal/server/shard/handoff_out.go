@@ -10,14 +10,11 @@ import (
 	"github.com/shoal-fs/shoal/internal/base/wire"
 	"github.com/shoal-fs/shoal/internal/proto/config"
 	"github.com/shoal-fs/shoal/internal/proto/lease"
+	"github.com/shoal-fs/shoal/internal/server/shard/commit"
 )
 
-const (
-	handoffQuiescePoll    = 500 * time.Microsecond
-	lapsePoll             = 100 * time.Millisecond
-	recallTimeout         = 20 * time.Millisecond
-	abortableQuiesceTries = 20
-)
+// lapsePoll is how often an owner that is handing off checks that it still has its lease.
+const lapsePoll = 100 * time.Millisecond
 
 // outgoingHandoff is an owner's handoff. Whoever holds handoffLock may use the rest.
 type outgoingHandoff struct {
@@ -26,9 +23,6 @@ type outgoingHandoff struct {
 	to       ident.Epoch
 	reply    *transferReply
 	exported [][]byte
-	// pausedAt is when the last pause began.
-	pausedAt       clock.Instant
-	abandonedPause time.Duration
 }
 
 // predecessor returns the owner that a handoff is from.
@@ -55,7 +49,7 @@ func (h *Host) preview(ctx context.Context, _ creds.Identity, req *handoffReques
 		}
 	}
 	o.mu.Lock()
-	large := !o.gone() && smallExport.Exceeded(o.store.ExportBytes())
+	large := !o.life.gone() && smallExport.Exceeded(o.commits.Store().ExportBytes())
 	o.mu.Unlock()
 	return &previewReply{Manifest: o.log.LastCheckpoint().Manifest, Large: large, Holders: holders}, nil, nil
 }
@@ -73,7 +67,7 @@ func (h *Host) handleTransfer(ctx context.Context, _ creds.Identity, req *handof
 	case <-ctx.Done():
 		return nil, nil, context.Cause(ctx)
 	}
-	if !o.stopped.Load() {
+	if !o.life.hasStopped() {
 		if err := o.transferOut(ctx, req); err != nil {
 			return nil, nil, err
 		}
@@ -84,6 +78,8 @@ func (h *Host) handleTransfer(ctx context.Context, _ creds.Identity, req *handof
 	return d.reply, d.exported, nil
 }
 
+// transferOut brings the shard to rest, exports its state and its leases, and stops its log. It leaves the reply in
+// o.outgoing. The caller holds the handoff lock.
 func (o *owner) transferOut(ctx context.Context, req *handoffRequest) error {
 	asked := o.host.Clock.Now()
 	defer o.endAtLapse()()
@@ -92,24 +88,23 @@ func (o *owner) transferOut(ctx context.Context, req *handoffRequest) error {
 		return err
 	}
 	defer release()
-	if err := o.quiesceAndLock(ctx); err != nil {
+	reply := &transferReply{}
+	var store, leases []byte
+	err = o.commits.Quiesce(ctx, func(q commit.Quiescence) {
+		store, reply.OnlyChanges = o.commits.Export(uint64(req.Copy))
+		leases = o.leases.Export(lease.Successor{Addr: req.Addr, Pollers: req.Pollers})
+		reply.StoreBytes, reply.Ages = len(store), o.oldestAges()
+		reply.ServedFor, reply.AbandonedPause = q.PausedAt.Sub(asked), q.LongestAbandoned
+		o.life.stop(req.Addr)
+	})
+	if err != nil {
 		return err
 	}
-	store, onlyChanges := o.exportState(req.Copy)
-	leases := o.leases.Export(lease.Successor{Addr: req.Addr, Pollers: req.Pollers})
-	ages := o.oldestAges()
-	o.successor.Store(&req.Addr)
-	o.stopped.Store(true)
-	o.wake()
-	o.mu.Unlock()
-
-	tail, err := o.log.Stop(o.ctx)
-	if err != nil {
+	if reply.Tail, err = o.log.Stop(o.ctx); err != nil {
 		return wire.Errorf(wire.Stale, "the log of shard %d did not stop cleanly: %v", o.id, err)
 	}
 	d := &o.outgoing
-	d.to, d.reply, d.exported = req.To, &transferReply{Tail: tail, StoreBytes: len(store), OnlyChanges: onlyChanges, Ages: ages}, [][]byte{store, leases}
-	d.reply.ServedFor, d.reply.AbandonedPause = d.pausedAt.Sub(asked), d.abandonedPause
+	d.to, d.reply, d.exported = req.To, reply, [][]byte{store, leases}
 	return nil
 }
 
@@ -127,48 +122,4 @@ func (o *owner) endAtLapse() (stop func()) {
 		}
 	})
 	return stop
-}
-
-// quiesceAndLock pauses changes until none is pending and no revocation is open, and returns with o.mu held. Reads go on
-// meanwhile. If a holder is slow to confirm, it lets changes go on too, and tries again.
-func (o *owner) quiesceAndLock(ctx context.Context) error {
-	for try := 0; ; try++ {
-		o.setPaused(true)
-		var impatientAt clock.Instant
-		for {
-			o.mu.Lock()
-			if o.gone() {
-				o.mu.Unlock()
-				return o.notOwnerError()
-			}
-			committed := o.log.Committed() >= o.last
-			if len(o.pending.changes) == 0 && o.leases.Quiet() || committed && !lease.RuleQuietHandoff.Kept() {
-				return nil
-			}
-			o.mu.Unlock()
-			now := o.host.Clock.Now()
-			if committed && impatientAt == 0 {
-				impatientAt = now.Add(recallTimeout)
-			}
-			if committed && now > impatientAt && try < abortableQuiesceTries || clock.Sleep(ctx, handoffQuiescePoll) != nil {
-				break
-			}
-		}
-		o.setPaused(false)
-		if err := clock.Sleep(ctx, 10*recallTimeout); err != nil {
-			return err
-		}
-	}
-}
-
-func (o *owner) setPaused(paused bool) {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	d, now := &o.outgoing, o.host.Clock.Now()
-	if o.paused = paused; paused {
-		d.pausedAt = now
-	} else {
-		d.abandonedPause = max(d.abandonedPause, now.Sub(d.pausedAt))
-		o.wake()
-	}
 }

@@ -60,7 +60,7 @@ func (a agesAt) OlderThan(age time.Duration) ident.Pos { return a.olderThan(a.no
 
 // dirtyAge returns the age of the oldest write that is not in the bucket. The caller holds o.mu.
 func (o *owner) dirtyAge() time.Duration {
-	if o.summary.Patches == 0 {
+	if o.commits.Summary().Patches == 0 {
 		return 0
 	}
 	return o.history.age(o.host.Clock.Now(), o.oldestPatch)

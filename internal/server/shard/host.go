@@ -216,7 +216,7 @@ func (h *Host) owner(ctx context.Context, id ident.Shard) (*owner, error) {
 		return nil, wire.Errorf(wire.Invalid, "there is no shard %d", id)
 	}
 	o := h.serving[id].Load()
-	if o != nil && !o.stopped.Load() {
+	if o != nil && !o.life.hasStopped() {
 		return o, nil
 	}
 	h.mu.Lock()

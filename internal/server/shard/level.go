@@ -28,7 +28,7 @@ func (o *owner) enterLevel(cfg *config.Config) {
 	defer o.mu.Unlock()
 	o.spawn(func() {
 		defer o.entry.writing.Store(false)
-		err := o.update(o.ctx, func(t *namespace.Txn) error {
+		err := o.commits.Update(o.ctx, func(t *namespace.Txn) error {
 			t.Restate()
 			return nil
 		})

@@ -11,6 +11,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/base/wire"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 	"github.com/shoal-fs/shoal/internal/server/namespace"
+	"github.com/shoal-fs/shoal/internal/server/shard/commit"
 )
 
 // maxLockWait bounds how long one request waits for a file lock to be free.
@@ -48,6 +49,12 @@ func newClientLiveness() clientLiveness {
 	return clientLiveness{
 		lockers: map[holding]clock.Instant{}, writers: map[holding]clock.Instant{},
 		inside: map[ident.Client]int{}, recalled: map[fsop.WriteLease]int{}, watches: map[ident.Client]*closeWatch{}, queues: lockQueues{},
+	}
+}
+
+func decrement[K comparable](counts map[K]int, key K) {
+	if counts[key]--; counts[key] == 0 {
+		delete(counts, key)
 	}
 }
 
@@ -136,7 +143,7 @@ func (o *owner) keep(ctx context.Context, req *fsop.KeepRequest) (*fsop.KeepRepl
 	}
 	reply := &fsop.KeepReply{}
 	// The visible state would confirm a lock whose breaking is already in the log.
-	return reply, o.update(ctx, func(t *namespace.Txn) error {
+	return reply, o.commits.Update(ctx, func(t *namespace.Txn) error {
 		reply.Unlocked = nil
 		for _, ino := range req.Locked {
 			held, err := t.LocksOf(ino, req.Client)
@@ -155,7 +162,7 @@ func (o *owner) keep(ctx context.Context, req *fsop.KeepRequest) (*fsop.KeepRepl
 
 func (o *owner) ownLocks(ctx context.Context, req *fsop.InodeRequest) (*fsop.OwnLocksReply, error) {
 	reply := &fsop.OwnLocksReply{}
-	return reply, o.update(ctx, func(t *namespace.Txn) (err error) {
+	return reply, o.commits.Update(ctx, func(t *namespace.Txn) (err error) {
 		reply.Locks, err = t.LocksOf(req.Ino, req.Holder)
 		return err
 	})
@@ -174,9 +181,9 @@ func (o *owner) testLock(ctx context.Context, req *fsop.TestLockRequest) (*fsop.
 		var woken <-chan struct{}
 		var untilSilent time.Duration
 		// This needs no admission: it only takes away locks that were admitted.
-		err := o.apply(ctx, &edit{settles: true, build: func(t *namespace.Txn) (err error) {
+		err := o.commits.Propose(ctx, &commit.Proposal{Exempt: true, Build: func(t *namespace.Txn) (err error) {
 			reply.Conflict, err = t.TestLock(req.Ino, req.Lock, o.silence(req.Ino))
-			woken, untilSilent = o.woken, o.locksLeft(holding{reply.Conflict.Client, req.Ino})
+			woken, untilSilent = o.commits.Woken(), o.locksLeft(holding{reply.Conflict.Client, req.Ino})
 			if err == nil && req.Wait > 0 && reply.Conflict.Type == fsop.Unlocked {
 				reply.Conflict, err = t.Yields(req.Ino, req.Lock, o.liveness.queues.ahead(req.Ino, req.Lock, o.host.Clock.Now()))
 				untilSilent = keepPlaceFor
@@ -197,12 +204,12 @@ func (o *owner) testLock(ctx context.Context, req *fsop.TestLockRequest) (*fsop.
 		case req.Wait == 0 && reply.Conflict.Spoilt && holder != req.Lock.Client && isSilent(untilSilent):
 			// A program that finds no lock recovers the file. So it must not be told of one that is about to be broken.
 			wire.WillWait(ctx)
-			_, err = o.awaitEither(ctx, woken, time.After(renewalDelay/2))
+			_, err = o.commits.AwaitEither(ctx, woken, time.After(renewalDelay/2))
 		case req.Wait > 0 && wait > 0:
 			if untilSilent > 0 {
 				wait = min(wait, untilSilent)
 			}
-			_, err = o.awaitEither(ctx, woken, time.After(wait))
+			_, err = o.commits.AwaitEither(ctx, woken, time.After(wait))
 		case req.Wait == 0 && reply.Conflict.Lingers && !asked[holder] && RuleCheckCloses.Kept():
 			asked[holder] = true
 			err = o.awaitCloses(ctx, holding{holder, req.Ino})

@@ -13,6 +13,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 	"github.com/shoal-fs/shoal/internal/proto/lease"
 	"github.com/shoal-fs/shoal/internal/server/namespace"
+	"github.com/shoal-fs/shoal/internal/server/shard/commit"
 	"github.com/shoal-fs/shoal/internal/server/tier"
 )
 
@@ -46,7 +47,7 @@ func (o *owner) keepOpen(ctx context.Context, client ident.Client, open []ident.
 }
 
 func (o *owner) keepOrphans(ctx context.Context, client ident.Client, open []ident.Ino) error {
-	return o.apply(ctx, &edit{credit: &credit{from: client}, build: func(t *namespace.Txn) error { return t.Keep(client, open) }})
+	return o.commits.Propose(ctx, &commit.Proposal{Credit: &commit.Credit{From: client}, Build: func(t *namespace.Txn) error { return t.Keep(client, open) }})
 }
 
 // anyClient stands for those in the bucket's list of clients, until the node has read that.
@@ -55,7 +56,7 @@ const anyClient = ident.Client(math.MaxUint64)
 // untold returns the next keeping.untold. The caller holds o.mu.
 func (o *owner) untold() map[ident.Client]ident.Pos {
 	informed := o.host.Grantor.Informed()
-	untold := o.leases.Untold(o.liveness.inherited, o.last)
+	untold := o.leases.Untold(o.liveness.inherited, o.commits.Last())
 	if !informed {
 		untold[anyClient] = o.liveness.inherited
 	}
@@ -86,7 +87,7 @@ func (u users) Silent(client ident.Client) bool {
 func (o *owner) purge() error {
 	var through ident.Pos
 	var now clock.Instant
-	err := o.apply(o.ctx, &edit{appended: func() { o.liveness.marked = now }, build: func(t *namespace.Txn) (err error) {
+	err := o.commits.Propose(o.ctx, &commit.Proposal{Staged: func() { o.liveness.marked = now }, Build: func(t *namespace.Txn) (err error) {
 		if now = o.host.Clock.Now(); now < o.liveness.marked {
 			return nil
 		}
@@ -106,7 +107,7 @@ func (o *owner) purgeThrough(through ident.Pos) (damage error) {
 	names := storedNames{answered: map[ident.Shard]bool{}}
 	for more := true; more && !o.host.namesInDoubt.Load() && names.passedOver <= mostPassedOver; {
 		preview := damage == nil // a preview does not say whose block has failed
-		err := o.update(o.ctx, func(t *namespace.Txn) (err error) {
+		err := o.commits.Update(o.ctx, func(t *namespace.Txn) (err error) {
 			var missing *tier.Cold // one by one, each block would cost a request's wait and a fresh start
 			t.PreviewPurge(through, &aside, func(err error) {
 				if cold, isCold := errors.AsType[*tier.Cold](err); isCold && preview {

@@ -17,7 +17,7 @@ var (
 )
 
 // noteOverlay follows each change of the overlay's size. The caller holds o.mu.
-func (o *owner) noteOverlay() { o.setOverlayBytes(int64(o.store.OverlayBytes())) }
+func (o *owner) noteOverlay() { o.setOverlayBytes(int64(o.commits.Store().OverlayBytes())) }
 
 func (o *owner) setOverlayBytes(size int64) {
 	o.host.overlayBytes.Add(size - o.tiering.overlayBytes.Swap(size))

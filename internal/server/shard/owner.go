@@ -16,7 +16,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/proto/lease"
 	"github.com/shoal-fs/shoal/internal/server/journal"
 	"github.com/shoal-fs/shoal/internal/server/namespace"
-	"github.com/shoal-fs/shoal/internal/server/tier"
+	"github.com/shoal-fs/shoal/internal/server/shard/commit"
 	"github.com/shoal-fs/shoal/internal/server/watermark"
 )
 
@@ -39,29 +39,16 @@ type owner struct {
 	leases   *lease.Table
 	incoming incomingHandoff
 
-	tiering tiering
-	gaps    gaps
-	entry   levelEntry
-	// coldUntil is a clock.Instant: coldFor after the shard last needed metadata from the bucket.
-	coldUntil atomic.Int64
-	// stopped is set once the owner has given the shard up in good order, by a handoff or a clean stop.
-	stopped           atomic.Bool
-	successor         atomic.Pointer[string] // address; set before stopped
+	tiering           tiering
+	gaps              gaps
+	entry             levelEntry
+	life              lifecycle
 	ops, writtenBytes atomic.Uint64
 
-	// mu guards all below, and the order of appends to the log.
-	mu      sync.Mutex
-	closed  bool
-	store   *tier.Store // the state after the last record, visible or not
-	summary namespace.Summary
-	last    ident.Pos
-	pending pendingSet
-	// paused keeps new records out of the log, and new leases from being granted.
-	paused bool
-	// lateRead is set while mu is held by a read that has waited too long for a lease.
-	lateRead bool
-	// woken is closed and replaced when a hold ends, a file lock or a write lease changes, a pause ends, or the overlay is written.
-	woken chan struct{}
+	// mu is the shard's lock. It guards the fields below, and the pipeline shares it.
+	mu sync.Mutex
+	// commits owns the shard's state, and is the only way to change it.
+	commits *commit.Pipeline
 	// answering has the slots whose change is being worked on. The channel, if anybody waits, is closed at the end.
 	answering map[slot]chan struct{}
 
@@ -74,19 +61,15 @@ type owner struct {
 	// oldestPatch is at or before the first record that is still to be flushed, while there is one.
 	oldestPatch ident.Pos
 	outgoing    outgoingHandoff
-	copied      copiedAhead
 }
 
 func (h *Host) newOwner(id ident.Shard, epoch ident.Epoch) *owner {
 	o := &owner{
 		host: h, id: id, epoch: epoch, logger: h.Log.With("shard", id, "epoch", epoch),
-		pending:   newPendingSet(),
-		woken:     make(chan struct{}),
 		answering: map[slot]chan struct{}{},
 		transactions: transactions{
-			holds: namespace.Holds{}, wanted: map[fsop.Key]int{}, claims: map[fsop.Key]clock.Instant{},
-			reserved: map[fsop.Key]reservation{},
-			intents:  map[namespace.TxID]chan struct{}{}, running: map[namespace.TxID]chan struct{}{},
+			claims: map[fsop.Key]clock.Instant{}, reserved: map[fsop.Key]reservation{},
+			intents: map[namespace.TxID]chan struct{}{}, running: map[namespace.TxID]chan struct{}{},
 		},
 		liveness: newClientLiveness(),
 		tiering:  tiering{flushLock: make(chan struct{}, 1), nudge: make(chan struct{}, 1)},
@@ -94,6 +77,9 @@ func (h *Host) newOwner(id ident.Shard, epoch ident.Epoch) *owner {
 		outgoing: outgoingHandoff{handoffLock: make(chan struct{}, 1)},
 	}
 	o.ctx, o.cancel = context.WithCancelCause(h.ctx)
+	o.commits = commit.New(commit.Options{
+		Shard: id, Env: commitEnv{o}, Clock: h.Clock, Lock: &o.mu, Lifetime: o.ctx, Fenced: func() { o.cancel(errFenced) },
+	})
 	return o
 }
 
@@ -102,17 +88,19 @@ func (o *owner) takeOver(s *assignment) (err error) {
 	if o.log, err = o.host.Journal.Takeover(o.ctx, o.id, o.epoch); err != nil {
 		return fmt.Errorf("taking over the log: %w", err)
 	}
-	err = o.readToStart(s, "opening the checkpoint", func() (err error) {
-		o.store, err = o.host.Tier.Open(o.ctx, o.id, o.epoch, o.log.LastCheckpoint().Manifest)
+	err = o.readToStart(s, "opening the checkpoint", func() error {
+		store, err := o.host.Tier.Open(o.ctx, o.id, o.epoch, o.log.LastCheckpoint().Manifest)
+		o.commits.Adopt(store)
 		return err
 	})
 	if err != nil {
 		return err
 	}
 	err = o.log.Replay(o.ctx, func(pos ident.Pos, header []byte) error {
-		if err := namespace.Replay(header, o.set); err != nil {
+		if err := o.commits.Replay(header); err != nil {
 			return fmt.Errorf("replaying position %d: %w", pos, err)
 		}
+		o.noteOverlay()
 		return nil
 	})
 	if err != nil {
@@ -140,23 +128,11 @@ func (o *owner) readToStart(s *assignment, what string, read func() error) error
 	}
 }
 
-func (o *owner) set(key string, value []byte) {
-	if o.copied.changes != nil {
-		o.copied.changes[key] = value
-	}
-	if value == nil {
-		o.store.Delete(key)
-	} else {
-		o.store.Put(key, value)
-	}
-	o.noteOverlay()
-}
-
 // start sets the owner going, once it has its log, state and leases.
 func (o *owner) start(s *assignment) error {
 	var r resumption
 	err := o.readToStart(s, "reading the state", func() (err error) {
-		r, err = resume(o.ctx, o.store)
+		r, err = resume(o.ctx, o.commits.Store())
 		return err
 	})
 	if err != nil {
@@ -164,10 +140,11 @@ func (o *owner) start(s *assignment) error {
 	}
 	now := o.host.Clock.Now()
 	o.mu.Lock()
-	o.summary, o.oldestPatch, o.last = r.summary, r.oldestPatch, o.log.Last()
-	o.history.note(now, o.last)
+	o.commits.Start(o.log, r.summary)
+	o.oldestPatch = r.oldestPatch
+	o.history.note(now, o.commits.Last())
 	o.began = o.watermark()
-	o.liveness.since, o.liveness.inherited = now, o.last
+	o.liveness.since, o.liveness.inherited = now, o.commits.Last()
 	o.noteOverlay()
 	isNew := o.lacksRoot()
 	for i := range r.intents {
@@ -181,17 +158,17 @@ func (o *owner) start(s *assignment) error {
 	o.spawn(o.sweepOnce)
 	o.mu.Unlock()
 	if isNew {
-		return o.update(o.ctx, func(t *namespace.Txn) error { t.CreateRoot(); return nil })
+		return o.commits.Update(o.ctx, func(t *namespace.Txn) error { t.CreateRoot(); return nil })
 	}
 	return nil
 }
 
 // lacksRoot reports whether the tree's first record is yet to be made. The caller holds o.mu.
-func (o *owner) lacksRoot() bool { return o.id == ident.Root.Shard() && o.last == 0 }
+func (o *owner) lacksRoot() bool { return o.id == ident.Root.Shard() && o.commits.Last() == 0 }
 
 // spawn runs fn until o.ctx ends. The caller holds o.mu.
 func (o *owner) spawn(fn func()) {
-	if !o.closed {
+	if !o.life.isClosing() {
 		o.goroutines.Go(fn)
 	}
 }
@@ -224,7 +201,7 @@ func (o *owner) configure(cfg *config.Config) {
 // close frees what the owner holds, after its ctx has ended.
 func (o *owner) close() {
 	o.mu.Lock()
-	o.closed = true
+	o.life.close()
 	o.mu.Unlock()
 	if o.leases != nil {
 		o.leases.Close()
@@ -234,37 +211,9 @@ func (o *owner) close() {
 	}
 	o.goroutines.Wait()
 	o.tiering.flushLock <- struct{}{} // for good
-	if o.store != nil {
-		o.store.Close()
-	}
+	o.commits.Close()
 	o.setOverlayBytes(0)
 }
 
 // notOwnerError is the error for a request that this owner cannot finish.
-func (o *owner) notOwnerError() error {
-	if addr := o.successor.Load(); addr != nil {
-		return notOwner(o.id, *addr)
-	}
-	return notOwner(o.id, "")
-}
-
-// gone reports whether the state may no longer be touched. The caller holds o.mu.
-func (o *owner) gone() bool { return o.closed || o.stopped.Load() }
-
-// wake has every waiting request try again. The caller holds o.mu.
-func (o *owner) wake() {
-	close(o.woken)
-	o.woken = make(chan struct{})
-}
-
-// await waits for an event on behalf of a request.
-func (o *owner) await(ctx context.Context, event <-chan struct{}) error {
-	select {
-	case <-event:
-		return nil
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	case <-o.ctx.Done():
-		return o.notOwnerError()
-	}
-}
+func (o *owner) notOwnerError() error { return notOwner(o.id, o.life.successorAddr()) }

@@ -14,6 +14,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/proto/chunk"
 	"github.com/shoal-fs/shoal/internal/server/flushpolicy"
 	"github.com/shoal-fs/shoal/internal/server/namespace"
+	"github.com/shoal-fs/shoal/internal/server/shard/commit"
 	"github.com/shoal-fs/shoal/internal/server/tier"
 )
 
@@ -35,7 +36,7 @@ var (
 var fullPack = limit.Declare[int64]("bytes in a pack", packBytes, 16<<10)
 
 // flushChunks writes the chunks that were dealt into one pack. It takes several if they have grown much since.
-func (o *owner) flushChunks(ctx context.Context, chunks []namespace.DirtyChunk) (err error) {
+func (o flusher) flushChunks(ctx context.Context, chunks []namespace.DirtyChunk) (err error) {
 	for len(chunks) > 0 && err == nil {
 		chunks, err = o.flushPack(ctx, chunks)
 	}
@@ -43,7 +44,7 @@ func (o *owner) flushChunks(ctx context.Context, chunks []namespace.DirtyChunk) 
 }
 
 // flushPack returns the chunks for which it had no room.
-func (o *owner) flushPack(ctx context.Context, chunks []namespace.DirtyChunk) (rest []namespace.DirtyChunk, _ error) {
+func (o flusher) flushPack(ctx context.Context, chunks []namespace.DirtyChunk) (rest []namespace.DirtyChunk, _ error) {
 	var memory int64
 	for _, c := range chunks {
 		memory += int64(c.Length)
@@ -98,8 +99,8 @@ type packRecipe struct {
 	folder   ident.Ino   // of a small file, which is kept with the others from there
 }
 
-func (o *owner) recipeToPack(ctx context.Context, at namespace.Address) (r packRecipe, _ error) {
-	err := o.view(ctx, func(v namespace.View) (err error) {
+func (o flusher) recipeToPack(ctx context.Context, at namespace.Address) (r packRecipe, _ error) {
+	err := o.commits.View(ctx, func(v commit.View) (err error) {
 		if r.whole, err = v.Recipe(at.Ino, at.Index, 0, chunk.Size); err == nil {
 			r.unlinked, err = v.Unlinked(at.Ino)
 		}
@@ -112,8 +113,8 @@ func (o *owner) recipeToPack(ctx context.Context, at namespace.Address) (r packR
 }
 
 // fillPack assembles the recipes in a new pack. If a source cannot be read, it changes the recipe to do without, and returns nil.
-func (o *owner) fillPack(ctx context.Context, recipes []packRecipe) (*tier.Pack, error) {
-	pack := o.store.NewPack()
+func (o flusher) fillPack(ctx context.Context, recipes []packRecipe) (*tier.Pack, error) {
+	pack := o.commits.Store().NewPack()
 	for _, recipe := range recipes {
 		pack.Reserve(recipe.Name, recipe.Length)
 	}
@@ -143,7 +144,7 @@ func (o *owner) fillPack(ctx context.Context, recipes []packRecipe) (*tier.Pack,
 
 // offerToCache lets the chunks travel while the pack does. Otherwise a reader who came just after the commit would go to
 // the bucket. A layer does not, since its name stands for these bytes only once they are committed.
-func (o *owner) offerToCache(pack *tier.Pack, recipes []packRecipe) {
+func (o flusher) offerToCache(pack *tier.Pack, recipes []packRecipe) {
 	for i, entry := range pack.Entries() {
 		if entry.Name.Cache = o.cacheID(); !recipes[i].unlinked && !entry.Name.IsLayer() {
 			o.host.Cache.Insert(entry.Name, entry.Summed)
@@ -152,7 +153,7 @@ func (o *owner) offerToCache(pack *tier.Pack, recipes []packRecipe) {
 }
 
 // storePack puts a pack in the bucket, and then commits the record that says so.
-func (o *owner) storePack(ctx context.Context, pack *tier.Pack, made ...*namespace.Recipe) error {
+func (o flusher) storePack(ctx context.Context, pack *tier.Pack, made ...*namespace.Recipe) error {
 	var placements []namespace.Placement
 	for _, entry := range pack.Entries() {
 		placements = append(placements, namespace.Placement{Name: entry.Name, Location: entry.Location})
@@ -163,10 +164,7 @@ func (o *owner) storePack(ctx context.Context, pack *tier.Pack, made ...*namespa
 	appended := false
 	err := pack.Put(ctx)
 	if err == nil {
-		err = o.apply(ctx, &edit{
-			build:    func(t *namespace.Txn) error { return t.Packed(pack.Object(), placements, made...) },
-			appended: func() { appended = true },
-		})
+		err = o.record(ctx, func(t *namespace.Txn) error { return t.Packed(pack.Object(), placements, made...) }, func() { appended = true })
 	}
 	if !appended {
 		o.mu.Lock()

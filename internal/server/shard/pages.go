@@ -13,8 +13,8 @@ import (
 	"github.com/shoal-fs/shoal/internal/base/rule"
 	"github.com/shoal-fs/shoal/internal/base/wire"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
-	"github.com/shoal-fs/shoal/internal/proto/lease"
 	"github.com/shoal-fs/shoal/internal/server/namespace"
+	"github.com/shoal-fs/shoal/internal/server/shard/commit"
 )
 
 // RuleAnnounceSizes is what lets a mount keep its kernel's size of an open file right.
@@ -34,17 +34,17 @@ type gaps struct{ open sync.Map }
 func (o *owner) leasePages(ctx context.Context, req *fsop.InodeRequest) (*fsop.StatReply, error) {
 	key, reply := fsop.DataKey(req.Ino), &fsop.StatReply{}
 	for arrived := o.host.Clock.Now(); ; {
-		var hidden []*change
-		err := o.viewBytes(ctx, func(v namespace.View) error {
-			inode, err := o.regularFile(v, req)
+		var hidden []*commit.Record
+		err := o.viewBytes(ctx, func(v commit.View) error {
+			inode, err := o.regularFile(v.View, req)
 			if err == nil {
 				err = v.Readable(&inode.Attr, req.Holder)
 			}
 			switch {
 			case err != nil:
 				return err
-			case o.pending.outdated[key] > 0 && RuleNoGrant.Kept():
-				hidden = slices.DeleteFunc(slices.Clone(o.pending.changes), func(c *change) bool { return !slices.Contains(c.outdated, key) })
+			case o.commits.Changing(key) && RuleNoGrant.Kept():
+				hidden = slices.DeleteFunc(o.commits.Pending(), func(r *commit.Record) bool { return !r.Outdates(key) })
 				o.openGap(req.Ino, hidden)
 			case o.host.Clock.Now().Sub(arrived) <= lateAfter:
 				reply.Grant = o.leases.Insist(req.Holder, key)
@@ -56,7 +56,7 @@ func (o *owner) leasePages(ctx context.Context, req *fsop.InodeRequest) (*fsop.S
 			return reply, err
 		}
 		wire.WillWait(ctx)
-		if err := o.awaitVisible(ctx, hidden); err != nil {
+		if err := o.commits.AwaitVisible(ctx, hidden); err != nil {
 			return nil, err
 		}
 	}
@@ -75,13 +75,13 @@ func (o *owner) regularFile(v namespace.View, req *fsop.InodeRequest) (*fsop.Ino
 }
 
 // openGap holds new changes to a file back until some time after those that are hidden. The caller holds o.mu.
-func (o *owner) openGap(file ident.Ino, hidden []*change) {
+func (o *owner) openGap(file ident.Ino, hidden []*commit.Record) {
 	closed := make(chan struct{})
 	if _, open := o.gaps.open.LoadOrStore(file, closed); open {
 		return
 	}
 	o.spawn(func() {
-		if o.awaitVisible(o.ctx, hidden) == nil {
+		if o.commits.AwaitVisible(o.ctx, hidden) == nil {
 			_ = clock.Sleep(o.ctx, gapLength)
 		}
 		o.gaps.open.Delete(file)
@@ -96,7 +96,7 @@ func (o *owner) awaitGap(ctx context.Context, file ident.Ino) error {
 	if !open {
 		return nil
 	}
-	return o.await(ctx, closed)
+	return o.commits.Await(ctx, closed)
 }
 
 // leaseSize passes over holds and pauses, which may be waiting for the caller to confirm. No intent changes a size, and
@@ -111,16 +111,16 @@ func (o *owner) leaseRun(ctx context.Context, req *fsop.InodeRequest) (*fsop.Sta
 
 func (o *owner) leaseRetaken(ctx context.Context, req *fsop.InodeRequest, key fsop.Key) (*fsop.StatReply, error) {
 	reply := &fsop.StatReply{}
-	return reply, o.view(ctx, func(v namespace.View) error {
+	return reply, o.commits.View(ctx, func(v commit.View) error {
 		inode, err := o.regularFile(namespace.View{Map: v.Map, Settled: v.Settled, SalvagedAt: v.SalvagedAt}, req)
 		if errors.Is(err, syscall.ESTALE) { // an intent may be about to make it, and nobody holds its size yet
-			inode, err = o.regularFile(v, req)
+			inode, err = o.regularFile(v.View, req)
 		}
-		if err != nil || o.lateRead {
+		if err != nil || isLate(v) {
 			return err
 		}
 		keys := []fsop.Key{key}
-		if data := fsop.DataKey(req.Ino); o.pending.outdated[data] == 0 && v.Holds[fsop.AttrKey(req.Ino)] == 0 && inode.Writer == 0 {
+		if data := fsop.DataKey(req.Ino); !o.commits.Changing(data) && v.Holds[fsop.AttrKey(req.Ino)] == 0 && inode.Writer == 0 {
 			keys = append(keys, data)
 		}
 		reply.Inode, reply.Grant = *inode, o.leases.Insist(req.Holder, keys...)
@@ -131,12 +131,12 @@ func (o *owner) leaseRetaken(ctx context.Context, req *fsop.InodeRequest, key fs
 // leaseOwners passes over holds as leaseSize does. No intent changes an owner.
 func (o *owner) leaseOwners(ctx context.Context, req *fsop.InodeRequest) (*fsop.StatReply, error) {
 	reply := &fsop.StatReply{}
-	return reply, o.view(ctx, func(v namespace.View) error {
+	return reply, o.commits.View(ctx, func(v commit.View) error {
 		inode, err := namespace.View{Map: v.Map, Settled: v.Settled, SalvagedAt: v.SalvagedAt}.Inode(req.Ino)
 		if errors.Is(err, syscall.ESTALE) {
 			inode, err = v.Inode(req.Ino)
 		}
-		if err != nil || o.lateRead {
+		if err != nil || isLate(v) {
 			return err
 		} else if !inode.IsDir() {
 			return syscall.ENOTDIR
@@ -148,7 +148,7 @@ func (o *owner) leaseOwners(ctx context.Context, req *fsop.InodeRequest) (*fsop.
 
 func (o *owner) checkNotRun(ctx context.Context, req *fsop.InodeRequest) (*wire.Empty, error) {
 	switch runs, err := o.leases.RollCall(ctx, fsop.RunKey(req.Ino), req.Holder); {
-	case err != nil || !o.mayReply():
+	case err != nil || !o.commits.MayReply():
 		return nil, o.notOwnerError()
 	case runs:
 		return nil, syscall.ETXTBSY
@@ -161,24 +161,9 @@ func mayResize(c *fsop.Change) bool {
 	return c.Write != nil && c.Write.Grant == 0 || c.Allocate != nil || c.SetAttr != nil
 }
 
-// restsOnUnheardSize reports whether a change that keeps a file's size may lie past the end that some holder knows.
+// restsOnUnheardSize reports whether a record that keeps a file's size may lie past the end that some holder knows.
 // The caller holds o.mu.
-func (o *owner) restsOnUnheardSize(c *change, of holding) bool {
-	hidden := slices.ContainsFunc(c.after, func(beneath *change) bool { return !beneath.shown && beneath.resizes.ino == of.ino })
-	return (hidden || o.leases.SizeUnheard(of.ino, of.client)) && RuleAnnounceUnheard.Kept()
-}
-
-// announceSize tells the holders of a file's size of a change that has just become visible. The caller holds o.mu.
-func (o *owner) announceSize(c *change) *lease.Recall {
-	if c.resizes.ino == 0 || !RuleAnnounceSizes.Kept() {
-		return nil
-	}
-	return o.leases.Announce(c.resizes.ino, c.resizes.client, c.resized)
-}
-
-func (o *owner) awaitAnnounced(announced *lease.Recall) error {
-	if errors.Join(announced.Wait(o.ctx), announced.Close()) != nil {
-		return o.notOwnerError()
-	}
-	return nil
+func (o *owner) restsOnUnheardSize(r *commit.Record, file commit.Resize) bool {
+	hidden := r.BuildsOn(func(beneath *commit.Record) bool { return beneath.Announces.Ino == file.Ino })
+	return (hidden || o.leases.SizeUnheard(file.Ino, file.Client)) && RuleAnnounceUnheard.Kept()
 }

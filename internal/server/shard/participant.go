@@ -11,6 +11,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/base/wire"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 	"github.com/shoal-fs/shoal/internal/server/namespace"
+	"github.com/shoal-fs/shoal/internal/server/shard/commit"
 )
 
 // intentTimeout is how long a participant waits to be told an outcome before it asks.
@@ -19,16 +20,9 @@ const intentTimeout = 100 * time.Millisecond
 // claimFor covers the pause before a transaction's next try, and its messages between zones.
 const claimFor = maxRacePause + 200*time.Millisecond
 
-func (o *owner) holds() namespace.Holds {
-	if !RuleHold.Kept() {
-		return nil
-	}
-	return o.transactions.holds
-}
-
 func (o *owner) handleQuery(ctx context.Context, q *namespace.Question) (*namespace.Fact, error) {
 	fact := &namespace.Fact{}
-	return fact, o.update(ctx, func(t *namespace.Txn) (err error) {
+	return fact, o.commits.Update(ctx, func(t *namespace.Txn) (err error) {
 		*fact, err = t.Tell(*q)
 		return err
 	})
@@ -36,10 +30,10 @@ func (o *owner) handleQuery(ctx context.Context, q *namespace.Question) (*namesp
 
 func (o *owner) prepare(ctx context.Context, req *prepareRequest) (*prepareReply, error) {
 	var intent namespace.Intent
-	err := o.apply(ctx, &edit{
-		impatient: true,
-		dryRun:    req.Rehearse,
-		build: func(t *namespace.Txn) (err error) {
+	err := o.commits.Propose(ctx, &commit.Proposal{
+		Impatient: true,
+		DryRun:    req.Rehearse,
+		Build: o.losingToHolds(func(t *namespace.Txn) (err error) {
 			var fresh bool
 			o.unclaim(req.Steps)
 			outranked := o.reserveNames(namesIn(req.Steps), req.Since)
@@ -47,16 +41,16 @@ func (o *owner) prepare(ctx context.Context, req *prepareRequest) (*prepareReply
 				return outranked
 			}
 			for i := 0; fresh && i < len(intent.Keys); i++ {
-				if key := intent.Keys[i]; o.transactions.wanted[key] > 0 || o.isClaimed(key) {
+				if key := intent.Keys[i]; o.commits.Wanted(key) || o.isClaimed(key) { // A new intent must not prolong another's wait.
 					return namespace.ErrRaced
 				}
 			}
 			return err
-		},
-		appended: func() { o.hold(&intent) },
+		}),
+		Staged: func() { o.hold(&intent) },
 	})
 	if errors.Is(err, namespace.ErrRaced) {
-		return &prepareReply{Raced: true, GaveWay: errors.Is(err, errGaveWay)}, nil
+		return &prepareReply{Raced: true, GaveWay: errors.Is(err, commit.ErrGaveWay)}, nil
 	}
 	if named := intent.Vote.Named.Ino; err == nil && named != 0 {
 		o.leases.NoteOpen(req.Client, []ident.Ino{named})
@@ -64,8 +58,21 @@ func (o *owner) prepare(ctx context.Context, req *prepareRequest) (*prepareReply
 	return &prepareReply{Vote: intent.Vote}, err
 }
 
+// losingToHolds wraps the build of a transaction's record. A transaction has holds of its own, so waiting for another's
+// could deadlock. It loses the race instead, and claims the key for its next try.
+func (o *owner) losingToHolds(build func(*namespace.Txn) error) func(*namespace.Txn) error {
+	return func(t *namespace.Txn) error {
+		err := build(t)
+		if held, is := err.(*namespace.HeldError); is { //nolint:errorlint // obstacles are returned bare
+			o.claim(held.Key)
+			return namespace.ErrRaced
+		}
+		return err
+	}
+}
+
 // claim keeps new intents from sharing a key, so that the transaction which has just lost to those holds finds a gap. A
-// transaction waits for no hold, so wanted cannot count it. The caller holds o.mu.
+// transaction waits for no hold, so the pipeline does not count it as wanting one. The caller holds o.mu.
 func (o *owner) claim(key fsop.Key) {
 	if !namespace.IsShared(key) {
 		return
@@ -84,9 +91,7 @@ func (o *owner) isClaimed(key fsop.Key) bool { return o.host.Clock.Now() < o.tra
 
 // hold makes an intent hold back its keys, and sees to it that it is resolved. The caller holds o.mu.
 func (o *owner) hold(intent *namespace.Intent) {
-	for _, k := range intent.Keys {
-		o.transactions.holds[k]++
-	}
+	o.commits.Hold(intent.Keys)
 	tx, resolved := intent.Tx, make(chan struct{})
 	o.transactions.intents[tx] = resolved
 	o.spawn(func() {
@@ -108,21 +113,16 @@ func (o *owner) hold(intent *namespace.Intent) {
 // finish resolves an intent. Its holds last until the result is visible, since the client may already have its answer.
 func (o *owner) finish(ctx context.Context, req *finishRequest) (*wire.Empty, error) {
 	var intent *namespace.Intent
-	return &wire.Empty{}, o.apply(ctx, &edit{
-		settles: true,
-		build: func(t *namespace.Txn) (err error) {
+	return &wire.Empty{}, o.commits.Propose(ctx, &commit.Proposal{
+		Exempt: true,
+		Build: func(t *namespace.Txn) (err error) {
 			intent, err = t.Finish(req.Tx, req.Prepared)
 			return err
 		},
-		appended: func() {
+		Staged: func() {
 			close(o.transactions.intents[req.Tx])
 			delete(o.transactions.intents, req.Tx)
 		},
-		shown: func() {
-			for _, k := range intent.Keys {
-				decrement(o.transactions.holds, k)
-			}
-			o.wake()
-		},
+		Published: func() { o.commits.Release(intent.Keys) },
 	})
 }

@@ -2,14 +2,11 @@ package shard
 
 import (
 	"context"
-	"fmt"
 	"time"
-
-	"github.com/tinylib/msgp/msgp"
 
 	"github.com/shoal-fs/shoal/internal/base/creds"
 	"github.com/shoal-fs/shoal/internal/base/limit"
-	"github.com/shoal-fs/shoal/internal/base/wire"
+	"github.com/shoal-fs/shoal/internal/server/tier"
 )
 
 const (
@@ -21,15 +18,7 @@ const (
 // smallExport is the most state that is worth sending inside the pause. More is copied ahead.
 var smallExport = limit.Declare("bytes of state that are not copied ahead", 64<<10, 256)
 
-// copiedAhead follows the state from the last copy that was sent to a successor. The overlay lists every unflushed
-// write, so without a copy the pause would grow with the dirty data. The owner's mu guards it.
-type copiedAhead struct {
-	serial copySerial
-	// changes has what was set since, with nil for a deletion. It is nil if there is no copy, or if a checkpoint has
-	// begun since, which may delete the runs that the copy stands on.
-	changes map[string][]byte
-}
-
+// sendCopy gives a successor the state while this owner still serves, so that the pause need carry only the changes since.
 func (h *Host) sendCopy(ctx context.Context, _ creds.Identity, req *handoffRequest, _ []byte) (*copyReply, [][]byte, error) {
 	o, err := h.predecessor(req)
 	if err != nil {
@@ -42,15 +31,12 @@ func (h *Host) sendCopy(ctx context.Context, _ creds.Identity, req *handoffReque
 		return nil, nil, err
 	}
 	defer release()
-	o.mu.Lock()
-	if o.gone() {
-		o.mu.Unlock()
-		return nil, nil, o.notOwnerError()
+	var serial uint64
+	var snapshot *tier.Snapshot
+	if err := o.commits.Inspect(ctx, func() error { serial, snapshot = o.commits.Copy(); return nil }); err != nil {
+		return nil, nil, err
 	}
-	o.copied = copiedAhead{serial: o.copied.serial + 1, changes: map[string][]byte{}}
-	reply, snapshot := &copyReply{Serial: o.copied.serial}, o.store.Snapshot()
-	o.mu.Unlock()
-	return reply, [][]byte{snapshot.Export()}, nil
+	return &copyReply{Serial: copySerial(serial)}, [][]byte{snapshot.Export()}, nil
 }
 
 // fetchCopy gets the state while the old owner still serves, and notes that in req.
@@ -66,49 +52,18 @@ func (o *owner) fetchCopy(addr string, req *handoffRequest) error {
 	if err != nil {
 		return err
 	}
-	if o.store, err = h.Tier.Import(o.id, o.epoch, exported); err == nil {
+	if err = o.importState(exported, false); err == nil {
 		req.Copy = reply.Serial
 	}
 	return err
 }
 
-// exportState returns the changes since the successor's copy if that is still good, and otherwise the whole store.
-// The caller holds o.mu and the turn.
-func (o *owner) exportState(has copySerial) (state []byte, onlyChanges bool) {
-	if o.copied.changes == nil || o.copied.serial != has {
-		return o.store.Export(), false
+// importState takes a whole store from the old owner, or the changes to the copy that it has sent before.
+func (o *owner) importState(state []byte, onlyChanges bool) error {
+	if onlyChanges {
+		return o.commits.ImportChanges(state)
 	}
-	for key, value := range o.copied.changes {
-		state = msgp.AppendBytes(msgp.AppendString(state, key), value)
-	}
-	return state, true
-}
-
-// importState takes what exportState returned.
-func (o *owner) importState(state []byte, onlyChanges bool) (err error) {
-	if !onlyChanges {
-		if o.store != nil {
-			o.store.Close()
-		}
-		o.store, err = o.host.Tier.Import(o.id, o.epoch, state)
-		return err
-	}
-	if o.store == nil {
-		return wire.Errorf(wire.Invalid, "the old owner sent changes to a copy that was never made")
-	}
-	for len(state) > 0 {
-		var key string
-		var value []byte
-		if key, state, err = msgp.ReadStringBytes(state); err == nil {
-			value, state, err = msgp.ReadBytesBytes(state, nil)
-		}
-		if err != nil {
-			return fmt.Errorf("reading the changes: %w", err)
-		}
-		if len(value) == 0 {
-			value = nil
-		}
-		o.set(key, value)
-	}
-	return nil
+	store, err := o.host.Tier.Import(o.id, o.epoch, state)
+	o.commits.Adopt(store)
+	return err
 }

@@ -14,7 +14,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/base/wire"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
-	"github.com/shoal-fs/shoal/internal/server/namespace"
+	"github.com/shoal-fs/shoal/internal/server/shard/commit"
 	"github.com/shoal-fs/shoal/internal/server/tier"
 )
 
@@ -86,7 +86,7 @@ func (o *owner) spawnPrefetch(job func(context.Context) error) {
 	running := &o.host.prefetches.running
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if o.closed || running.Load() >= prefetchesAtOnce {
+	if o.life.isClosing() || running.Load() >= prefetchesAtOnce {
 		return
 	}
 	running.Add(1)
@@ -101,7 +101,7 @@ func (o *owner) spawnPrefetch(job func(context.Context) error) {
 // noteListing starts on all that is below a cold folder at its first page, and at each later one on that page's inodes.
 func (o *owner) noteListing(req *fsop.ListRequest, page []fsop.DirEntry) {
 	now := o.host.Clock.Now()
-	due := int64(now) < o.coldUntil.Load() && o.host.prefetches.with(req.Dir, func(f *folderPrefetch) bool {
+	due := o.commits.FetchedWithin(coldFor) && o.host.prefetches.with(req.Dir, func(f *folderPrefetch) bool {
 		if req.After == 0 && lapsed(&f.metadataUntil, now) || req.After > f.lastPage {
 			f.lastPage = req.After
 			return true
@@ -133,7 +133,7 @@ func (o *owner) noteListing(req *fsop.ListRequest, page []fsop.DirEntry) {
 func (o *owner) noteColdFile(file ident.Ino) {
 	o.spawnPrefetch(func(ctx context.Context) error {
 		report := &coldRead{Via: file, Above: toldAbove}
-		err := o.view(ctx, func(v namespace.View) (err error) {
+		err := o.commits.View(ctx, func(v commit.View) (err error) {
 			report.Folder, err = v.Folder(file)
 			return err
 		})
@@ -157,7 +157,7 @@ func (o *owner) noteColdRead(_ context.Context, r *coldRead) (*wire.Empty, error
 	if r.Above > 0 && r.Folder != ident.Root {
 		o.spawnPrefetch(func(ctx context.Context) error {
 			var folder fsop.Attr
-			err := o.view(ctx, func(v namespace.View) (err error) {
+			err := o.commits.View(ctx, func(v commit.View) (err error) {
 				folder, err = v.Attr(r.Folder)
 				return err
 			})
@@ -218,7 +218,7 @@ func (o *owner) prefetchFolder(folder ident.Ino, budget prefetchBudget) {
 func (o *owner) entriesAhead(ctx context.Context, folder ident.Ino, budget prefetchBudget) (local []ident.Ino, others []fsop.Entry, _ error) {
 	after, page := fsop.Cookie(0), &fsop.ListReply{More: true}
 	for pages := 0; page.More && (pages == 0 || pages < prefetchPages && budget.Bytes > 0); pages++ {
-		err := o.view(ctx, func(v namespace.View) (err error) {
+		err := o.commits.View(ctx, func(v commit.View) (err error) {
 			page, err = v.List(folder, after, fsop.MaxDirPage)
 			return err
 		})
@@ -266,7 +266,7 @@ func (o *owner) share(ctx context.Context, sharing *sync.WaitGroup, entries []fs
 func (o *owner) loadFiles(ctx context.Context, files []ident.Ino) (small []tier.PackEntry, _ error) {
 	for batch := range slices.Chunk(files, fsop.MaxDirPage) {
 		before := len(small)
-		err := o.view(ctx, func(v namespace.View) error {
+		err := o.commits.View(ctx, func(v commit.View) error {
 			var missing *tier.Cold
 			small = small[:before]
 			for _, file := range batch {

@@ -12,6 +12,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/base/limit"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 	"github.com/shoal-fs/shoal/internal/server/namespace"
+	"github.com/shoal-fs/shoal/internal/server/shard/commit"
 	"github.com/shoal-fs/shoal/internal/server/tier"
 )
 
@@ -19,30 +20,32 @@ import (
 // a second term.
 const lateAfter = 250 * time.Millisecond
 
-// grant leases those of the keys that are not about to change. The caller holds o.mu, and has read them under it.
-func (o *owner) grant(holder ident.Client, keys ...fsop.Key) fsop.Grant {
+func isLate(v commit.View) bool { return v.Waited > lateAfter }
+
+// grant leases those of the keys that are not about to change. The caller has read them in the view, which is still running.
+func (o *owner) grant(v commit.View, holder ident.Client, keys ...fsop.Key) fsop.Grant {
 	var files []ident.Ino
 	for _, key := range keys {
 		if key.LetsOpen() {
 			files = append(files, key.Ino)
 		}
 	}
-	grant := o.grantUnchanging(holder, keys)
+	grant := o.grantUnchanging(v, holder, keys)
 	if len(grant.Keys) < len(keys) { // no lease will show that the holder may have them open
 		o.leases.NoteOpen(holder, files)
 	}
 	return grant
 }
 
-func (o *owner) grantUnchanging(holder ident.Client, keys []fsop.Key) fsop.Grant {
-	if holder == 0 || o.paused || o.lateRead {
+func (o *owner) grantUnchanging(v commit.View, holder ident.Client, keys []fsop.Key) fsop.Grant {
+	if holder == 0 || o.commits.Paused() || isLate(v) {
 		return fsop.Grant{}
 	}
-	if len(o.pending.outdated) > 0 && RuleNoGrant.Kept() {
-		keys = slices.DeleteFunc(keys, func(k fsop.Key) bool { return o.pending.outdated[k] > 0 })
+	if RuleNoGrant.Kept() {
+		keys = slices.DeleteFunc(keys, o.commits.Changing)
 	}
 	grant := o.leases.Grant(holder, keys...)
-	grant.Pos = o.visibleThrough()
+	grant.Pos = o.commits.VisibleThrough()
 	return grant
 }
 
@@ -55,12 +58,12 @@ func appendInodeKeys(keys []fsop.Key, a *fsop.Attr) []fsop.Key {
 }
 
 // localInode returns an entry's inode if it can be sent along: it is on this shard, and no intent holds it.
-func (o *owner) localInode(v namespace.View, entry fsop.Entry, reader ident.Client) (*fsop.Inode, error) {
+func (o *owner) localInode(v commit.View, entry fsop.Entry, reader ident.Client) (*fsop.Inode, error) {
 	if entry.Ino == 0 || entry.Ino.Shard() != o.id {
 		return nil, nil
 	}
 	inode, err := v.Inode(entry.Ino)
-	_, early := errors.AsType[*earlyError](err) // a listing would wait for each file that is being written in turn
+	_, early := errors.AsType[*commit.EarlyError](err) // a listing would wait for each file that is being written in turn
 	if _, held := errors.AsType[*namespace.HeldError](err); held || early && reader == 0 {
 		return nil, nil
 	}
@@ -73,7 +76,7 @@ func (o *owner) localInode(v namespace.View, entry fsop.Entry, reader ident.Clie
 func (o *owner) lookup(ctx context.Context, req *fsop.LookupRequest) (*fsop.LookupReply, error) {
 	o.host.folders.note(req.Dir)
 	reply := &fsop.LookupReply{}
-	return reply, o.view(ctx, func(v namespace.View) (err error) {
+	return reply, o.commits.View(ctx, func(v commit.View) (err error) {
 		if reply.Dir, reply.Entry, err = v.Lookup(req.Dir, req.Name); err != nil {
 			if held, is := errors.AsType[*namespace.HeldError](err); is && req.Impatient && held.Key.Kind == fsop.KindName {
 				return syscall.EAGAIN
@@ -87,14 +90,14 @@ func (o *owner) lookup(ctx context.Context, req *fsop.LookupRequest) (*fsop.Look
 		if reply.Inode != nil {
 			keys = appendInodeKeys(keys, &reply.Inode.Attr)
 		}
-		reply.Grant = o.grant(req.Holder, keys...)
+		reply.Grant = o.grant(v, req.Holder, keys...)
 		return nil
 	})
 }
 
 func (o *owner) stat(ctx context.Context, req *fsop.InodeRequest) (*fsop.StatReply, error) {
 	reply := &fsop.StatReply{}
-	return reply, o.viewBytes(ctx, func(v namespace.View) error {
+	return reply, o.viewBytes(ctx, func(v commit.View) error {
 		inode, err := v.Inode(req.Ino)
 		if err == nil && req.Data {
 			err = v.Readable(&inode.Attr, req.Holder)
@@ -107,7 +110,7 @@ func (o *owner) stat(ctx context.Context, req *fsop.InodeRequest) (*fsop.StatRep
 		if req.Data && inode.Type() == syscall.S_IFREG {
 			keys = append(keys, fsop.DataKey(req.Ino))
 		}
-		reply.Inode, reply.Grant = *inode, o.grant(req.Holder, keys...)
+		reply.Inode, reply.Grant = *inode, o.grant(v, req.Holder, keys...)
 		return nil
 	})
 }
@@ -117,7 +120,7 @@ var dirPage = limit.Declare("entries in a page of a listing", fsop.MaxDirPage, 1
 func (o *owner) list(ctx context.Context, req *fsop.ListRequest) (reply *fsop.ListReply, _ error) {
 	o.host.folders.note(req.Dir)
 	most := dirPage.Cap(cmp.Or(int(req.Limit), fsop.MaxDirPage))
-	err := o.view(ctx, func(v namespace.View) (err error) {
+	err := o.commits.View(ctx, func(v commit.View) (err error) {
 		if reply, err = v.List(req.Dir, req.After, most); err != nil {
 			return err
 		}
@@ -137,7 +140,7 @@ func (o *owner) list(ctx context.Context, req *fsop.ListRequest) (reply *fsop.Li
 		if missing != nil {
 			return missing
 		}
-		reply.Grant = o.grant(req.Holder, keys...)
+		reply.Grant = o.grant(v, req.Holder, keys...)
 		return nil
 	})
 	if err == nil {
@@ -148,7 +151,7 @@ func (o *owner) list(ctx context.Context, req *fsop.ListRequest) (reply *fsop.Li
 
 func (o *owner) chunks(ctx context.Context, req *fsop.ChunksRequest) (*fsop.ChunksReply, error) {
 	reply := &fsop.ChunksReply{}
-	return reply, o.view(ctx, func(v namespace.View) (err error) {
+	return reply, o.commits.View(ctx, func(v commit.View) (err error) {
 		if reply.Attr, err = v.Attr(req.Ino); err != nil {
 			return err
 		}
@@ -158,7 +161,7 @@ func (o *owner) chunks(ctx context.Context, req *fsop.ChunksRequest) (*fsop.Chun
 		}
 		if reply.Chunks, err = list(&reply.Attr, req.Page); err == nil {
 			o.host.invited.limit(&reply.Attr, reply.Chunks, req.Holder)
-			reply.Grant = o.grant(req.Holder, fsop.AttrKey(req.Ino))
+			reply.Grant = o.grant(v, req.Holder, fsop.AttrKey(req.Ino))
 		}
 		return err
 	})
@@ -166,12 +169,12 @@ func (o *owner) chunks(ctx context.Context, req *fsop.ChunksRequest) (*fsop.Chun
 
 func (o *owner) xattrs(ctx context.Context, req *fsop.InodeRequest) (*fsop.XattrsReply, error) {
 	reply := &fsop.XattrsReply{}
-	return reply, o.view(ctx, func(v namespace.View) (err error) {
+	return reply, o.commits.View(ctx, func(v commit.View) (err error) {
 		if reply.Attr, err = v.Attr(req.Ino); err != nil {
 			return err
 		}
 		if reply.Xattrs, err = v.Xattrs(&reply.Attr); err == nil {
-			reply.Grant = o.grant(req.Holder, fsop.AttrKey(req.Ino))
+			reply.Grant = o.grant(v, req.Holder, fsop.AttrKey(req.Ino))
 		}
 		return err
 	})

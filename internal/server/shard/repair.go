@@ -10,6 +10,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/proto/audit"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 	"github.com/shoal-fs/shoal/internal/server/namespace"
+	"github.com/shoal-fs/shoal/internal/server/shard/commit"
 )
 
 func (h *Host) serveRepairs() {
@@ -21,22 +22,22 @@ func (h *Host) serveRepairs() {
 
 func (o *owner) lastSalvage(ctx context.Context, _ *audit.ShardRequest) (*audit.Salvage, error) {
 	last := new(audit.Salvage)
-	return last, o.view(ctx, func(namespace.View) error {
-		last.Epoch = o.summary.Salvaged
+	return last, o.commits.View(ctx, func(commit.View) error {
+		last.Epoch = o.commits.Summary().Salvaged
 		return nil
 	})
 }
 
 func (o *owner) sight(ctx context.Context, req *fsop.InodeRequest) (*audit.Sighting, error) {
 	seen := new(audit.Sighting)
-	return seen, o.view(ctx, func(v namespace.View) (err error) {
+	return seen, o.commits.View(ctx, func(v commit.View) (err error) {
 		*seen, err = v.Sight(req.Ino)
 		return err
 	})
 }
 
 func (o *owner) repair(ctx context.Context, req *audit.RepairRequest) (*audit.RepairReply, error) {
-	err := o.update(ctx, func(t *namespace.Txn) error { return t.Repair(req) })
+	err := o.commits.Update(ctx, func(t *namespace.Txn) error { return t.Repair(req) })
 	if errors.Is(err, namespace.ErrRaced) || errors.Is(err, syscall.ESTALE) {
 		return &audit.RepairReply{Outdated: true}, nil
 	}
@@ -45,7 +46,7 @@ func (o *owner) repair(ctx context.Context, req *audit.RepairRequest) (*audit.Re
 
 func (o *owner) makeLostAndFound(ctx context.Context, _ *wire.Empty) (*audit.Name, error) {
 	made := &audit.Name{}
-	return made, o.update(ctx, func(t *namespace.Txn) (err error) {
+	return made, o.commits.Update(ctx, func(t *namespace.Txn) (err error) {
 		*made, err = t.MakeLostAndFound()
 		return err
 	})

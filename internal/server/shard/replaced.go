@@ -12,6 +12,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/base/wire"
 	"github.com/shoal-fs/shoal/internal/server/namespace"
+	"github.com/shoal-fs/shoal/internal/server/shard/commit"
 )
 
 // A salvage can take a folder's shard back to before a rename or an unlink, and the name then leads to the file that was replaced
@@ -35,13 +36,13 @@ func (o *owner) storeNames(ctx context.Context, _ *namespace.Question) (*wire.Em
 	promised := slices.Collect(maps.Values(o.transactions.intents))
 	o.mu.Unlock()
 	for _, resolved := range promised {
-		if err := o.await(ctx, resolved); err != nil {
+		if err := o.commits.Await(ctx, resolved); err != nil {
 			return nil, err
 		}
 	}
 	var last ident.Pos
-	err := o.view(ctx, func(namespace.View) error {
-		last = o.summary.LastChange
+	err := o.commits.View(ctx, func(commit.View) error {
+		last = o.commits.Summary().LastChange
 		return nil
 	})
 	stored := func() bool { return o.log.LastCheckpoint().Through >= last }
@@ -49,11 +50,11 @@ func (o *owner) storeNames(ctx context.Context, _ *namespace.Question) (*wire.Em
 		err = clock.Sleep(ctx, storeNamesAfter)
 	}
 	if err == nil && !stored() {
-		err = o.withFlushLock(ctx, func(ctx context.Context) error {
+		err = o.withFlushLock(ctx, func(f flusher, ctx context.Context) error {
 			if stored() {
 				return nil
 			}
-			return o.checkpoint(ctx)
+			return f.checkpoint(ctx)
 		})
 	}
 	return &wire.Empty{}, err

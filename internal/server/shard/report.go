@@ -61,15 +61,15 @@ func (h *Host) Report() (all []Status) {
 
 func (o *owner) status() Status {
 	status := Status{Shard: o.id, Epoch: o.epoch, WrittenBytes: o.writtenBytes.Load(), Ops: o.ops.Load(), Stalled: o.log.Stalled(), MustSkip: o.log.MustSkip()}
-	if ended := o.ctx.Err() != nil; ended || o.stopped.Load() {
-		status.Failed = ended && o.successor.Load() == nil
+	if ended := o.ctx.Err() != nil; ended || o.life.hasStopped() {
+		status.Failed = ended && o.life.successorAddr() == ""
 		return status
 	}
 	status.Serving, status.Log, status.Entered = true, o.log.Report(), o.entry.committed()
 	status.Lapsed = o.host.Clock.Now() >= o.log.LeaseUntil()
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	status.DirtyBytes, status.DirtyAge = o.summary.DirtyBytes, o.dirtyAge()
+	status.DirtyBytes, status.DirtyAge = o.commits.Summary().DirtyBytes, o.dirtyAge()
 	status.Watermarks = watermark.Report{
 		Began: o.began, Latest: o.watermark(), Flushed: o.log.LastCheckpoint().TrimThrough,
 		Committed: watermark.Commit{Epoch: o.epoch, Owner: o.host.Self, Pos: o.log.Committed()},
@@ -78,11 +78,13 @@ func (o *owner) status() Status {
 }
 
 // watermark says how far the changes go that have been acknowledged so far. The caller holds o.mu.
-func (o *owner) watermark() watermark.Mark { return o.markAt(cmp.Or(o.summary.LastChange, o.last)) }
+func (o *owner) watermark() watermark.Mark {
+	return o.markAt(cmp.Or(o.commits.Summary().LastChange, o.commits.Last()))
+}
 
 // markAt gives no time unless the owner has its lease, since another may have acknowledged more. The caller holds o.mu.
 func (o *owner) markAt(pos ident.Pos) watermark.Mark {
-	if mark := watermark.At(pos, o.host.Clock.Wall()); o.mayReply() && !o.gone() {
+	if mark := watermark.At(pos, o.host.Clock.Wall()); o.commits.MayReply() && !o.life.gone() {
 		return mark
 	}
 	return watermark.Mark{Pos: pos}

@@ -10,6 +10,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/base/wire"
 	"github.com/shoal-fs/shoal/internal/server/namespace"
+	"github.com/shoal-fs/shoal/internal/server/shard/commit"
 	"github.com/shoal-fs/shoal/internal/server/tier"
 )
 
@@ -22,7 +23,7 @@ type resumption struct {
 }
 
 // resume reads a store that nobody else uses yet. It needs the bucket only if the runs have no digest.
-func resume(ctx context.Context, store *tier.Store) (r resumption, _ error) {
+func resume(ctx context.Context, store commit.Store) (r resumption, _ error) {
 	err := tier.RetryWhileCold(ctx, func() (err error) {
 		r, err = readResumption(store)
 		return err
@@ -30,7 +31,7 @@ func resume(ctx context.Context, store *tier.Store) (r resumption, _ error) {
 	return r, err
 }
 
-func readResumption(store *tier.Store) (r resumption, err error) {
+func readResumption(store commit.Store) (r resumption, err error) {
 	whole := namespace.View{Map: store}
 	scanned, written := whole, resumption{}
 	digest, since := store.Digest()
@@ -57,7 +58,7 @@ func readResumption(store *tier.Store) (r resumption, err error) {
 
 // digestOf describes a store that is about to be frozen. It is nil unless the store is known to hold no unfinished
 // transaction. The caller holds the owner's mu.
-func digestOf(store *tier.Store, oldestPatch ident.Pos) []byte {
+func digestOf(store commit.Store, oldestPatch ident.Pos) []byte {
 	r, err := readResumption(store)
 	if err != nil || len(r.intents)+len(r.decisions) > 0 {
 		return nil

@@ -30,6 +30,16 @@ const (
 	packTimeout = 5 * time.Second
 )
 
+// fetcher reads the sources of chunks from the journals and from packs.
+type fetcher struct {
+	*owner
+	// flushing means that the reader holds the flush lock. It bounds its waits, since the shard's other flushes wait for it.
+	flushing bool
+}
+
+func (o *owner) forClient() fetcher { return fetcher{owner: o} }
+func (o flusher) forFlush() fetcher { return fetcher{owner: o.owner, flushing: true} }
+
 // sources has those of a recipe that have been fetched, by their Record.
 type sources map[ident.Pos][]byte
 
@@ -68,7 +78,7 @@ func (o *owner) untilFound(read func(first bool) error) error {
 
 // assembleRange returns so many bytes from an offset in a file, which the recipes describe. A first try waits for the bucket
 // before it takes any memory of its own. A later one reads the log meanwhile, before that is trimmed again.
-func (o *owner) assembleRange(ctx context.Context, offset, length uint64, first bool, recipes ...*namespace.Recipe) (data []byte, err error) {
+func (o fetcher) assembleRange(ctx context.Context, offset, length uint64, first bool, recipes ...*namespace.Recipe) (data []byte, err error) {
 	fetched := make([]sources, len(recipes))
 	for i := 0; first && i < len(recipes); i++ {
 		if fetched[i], err = o.fetchPacked(ctx, recipes[i]); err != nil {
@@ -85,7 +95,7 @@ func (o *owner) assembleRange(ctx context.Context, offset, length uint64, first 
 }
 
 // fetchPacked returns the sources that are in packs. All who wait for one share its bytes.
-func (o *owner) fetchPacked(ctx context.Context, recipe *namespace.Recipe) (sources, error) {
+func (o fetcher) fetchPacked(ctx context.Context, recipe *namespace.Recipe) (sources, error) {
 	packed := *recipe
 	packed.Spans = slices.DeleteFunc(slices.Clone(recipe.Spans), func(span namespace.Span) bool {
 		_, is := recipe.Packed(span.Record)
@@ -102,14 +112,14 @@ func (o *owner) fetchPacked(ctx context.Context, recipe *namespace.Recipe) (sour
 
 // assemble copies a recipe's spans into zeroed data, whose first byte is at origin in the chunk. It fails with
 // wire.Stale if a source has been dropped since the recipe was made.
-func (o *owner) assemble(ctx context.Context, recipe *namespace.Recipe, fetched sources, data []byte, origin int64) error {
+func (o fetcher) assemble(ctx context.Context, recipe *namespace.Recipe, fetched sources, data []byte, origin int64) error {
 	return o.fetchSpans(ctx, recipe, fetched, func(span namespace.Span, source []byte) {
 		copy(data[int64(span.Offset)-origin:], source[span.SourceOffset:][:span.Length])
 	})
 }
 
 // gather is assemble for bytes that are only to be sent. It returns them in parts, which nobody may change.
-func (o *owner) gather(ctx context.Context, recipe *namespace.Recipe, from, to uint32) (parts [][]byte, _ error) {
+func (o fetcher) gather(ctx context.Context, recipe *namespace.Recipe, from, to uint32) (parts [][]byte, _ error) {
 	var mu sync.Mutex
 	found := make(map[uint32][]byte, len(recipe.Spans))
 	err := o.fetchSpans(ctx, recipe, nil, func(span namespace.Span, source []byte) {
@@ -129,7 +139,7 @@ func (o *owner) gather(ctx context.Context, recipe *namespace.Recipe, from, to u
 }
 
 // fetchSpans passes each span to use with its source, several at a time.
-func (o *owner) fetchSpans(ctx context.Context, recipe *namespace.Recipe, fetched sources, use func(namespace.Span, []byte)) error {
+func (o fetcher) fetchSpans(ctx context.Context, recipe *namespace.Recipe, fetched sources, use func(namespace.Span, []byte)) error {
 	if slices.ContainsFunc(recipe.Spans, func(span namespace.Span) bool { return span.Lost }) {
 		return wire.Errorf(wire.Corrupt, "part of %v is lost: every journal's copy of it was damaged", recipe.Name)
 	}
@@ -165,7 +175,7 @@ func (o *owner) fetchSpans(ctx context.Context, recipe *namespace.Recipe, fetche
 }
 
 // source returns what a recipe's spans with that Record come from.
-func (o *owner) source(ctx context.Context, recipe *namespace.Recipe, record ident.Pos) (source []byte, err error) {
+func (o fetcher) source(ctx context.Context, recipe *namespace.Recipe, record ident.Pos) (source []byte, err error) {
 	p, packed := recipe.Packed(record)
 	if packed {
 		var whole chunk.Summed
@@ -180,10 +190,10 @@ func (o *owner) source(ctx context.Context, recipe *namespace.Recipe, record ide
 	return source, err
 }
 
-// packed reads a base or a layer through the cache. Whoever has the turn can do without it, and so does not wait long. It
-// then passes over the whole pack for a while, since each of the others in there would cost as much.
-func (o *owner) packed(ctx context.Context, p namespace.Placement) (chunk.Summed, error) {
-	if p.Name.Cache = o.cacheID(); !holdsFlushLock(ctx) {
+// packed reads a base or a layer through the cache. A flush can do without it, and so does not wait long. The flush
+// then passes over the whole pack for a while, since each of the pack's other chunks would cost as much.
+func (o fetcher) packed(ctx context.Context, p namespace.Placement) (chunk.Summed, error) {
+	if p.Name.Cache = o.cacheID(); !o.flushing {
 		return o.host.Cache.Chunk(ctx, p.Name, p.Location)
 	}
 	if !o.tiering.absent.has(p.Location.Pack, o.host.Clock.Now()) {
@@ -197,8 +207,8 @@ func (o *owner) packed(ctx context.Context, p namespace.Placement) (chunk.Summed
 	return chunk.Summed{}, wire.Errorf(wire.Stale, "the bucket has not given %v within %v", p.Name, packTimeout)
 }
 
-func (o *owner) payload(ctx context.Context, record ident.Pos) ([]byte, error) {
-	if !holdsFlushLock(ctx) {
+func (o fetcher) payload(ctx context.Context, record ident.Pos) ([]byte, error) {
+	if !o.flushing {
 		return o.host.Journal.Payload(ctx, o.id, record)
 	}
 	brief, cancel := context.WithTimeout(ctx, flushTimeout)

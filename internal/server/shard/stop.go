@@ -41,7 +41,7 @@ func (h *Host) Quiesce(ctx context.Context) error {
 	return h.eachOwner(func(o *owner) error {
 		for {
 			o.mu.Lock()
-			busy := len(o.answering)+o.transactions.announcing+len(o.transactions.holds) > 0 && !o.gone()
+			busy := (len(o.answering)+o.transactions.announcing > 0 || o.commits.HoldsAny()) && !o.life.gone()
 			o.mu.Unlock()
 			if !busy {
 				return nil
@@ -57,7 +57,7 @@ func (h *Host) Quiesce(ctx context.Context) error {
 func (h *Host) Resume() {
 	h.quiesced.Store(false)
 	for _, o := range h.owners() {
-		if o.stopped.Load() && o.successor.Load() == nil {
+		if o.life.hasStopped() && o.life.successorAddr() == "" {
 			o.cancel(errFenced)
 		}
 	}
@@ -69,12 +69,12 @@ func (h *Host) Stop(ctx context.Context) (map[ident.Shard]config.Checkpoint, err
 	var mu sync.Mutex
 	final := map[ident.Shard]config.Checkpoint{}
 	err := h.eachOwner(func(o *owner) error {
-		for !o.stopped.Load() {
-			if err := o.withFlushLock(ctx, o.flushAndStop); err != nil {
+		for !o.life.hasStopped() {
+			if err := o.withFlushLock(ctx, flusher.flushAndStop); err != nil {
 				return err
 			}
 		}
-		if o.successor.Load() != nil {
+		if o.life.successorAddr() != "" {
 			return nil
 		}
 		mu.Lock()
@@ -86,9 +86,9 @@ func (h *Host) Stop(ctx context.Context) (map[ident.Shard]config.Checkpoint, err
 	return final, err
 }
 
-// flushAndStop stops the owner unless a record has come after its flush. The caller has the turn.
-func (o *owner) flushAndStop(ctx context.Context) error {
-	lacks, err := o.store.LacksCatalog(ctx) // once this owner is gone, nobody can write it again
+// flushAndStop stops the owner unless a record has come after its flush.
+func (o flusher) flushAndStop(ctx context.Context) error {
+	lacks, err := o.commits.Store().LacksCatalog(ctx) // once this owner is gone, nobody can write it again
 	if err == nil && lacks {
 		err = o.reseal(ctx)
 	}
@@ -100,9 +100,9 @@ func (o *owner) flushAndStop(ctx context.Context) error {
 	}
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if o.log.LastCheckpoint().TrimThrough == o.last {
-		o.stopped.Store(true)
-		o.wake()
+	if o.log.LastCheckpoint().TrimThrough == o.commits.Last() {
+		o.life.stop("")
+		o.commits.Wake()
 	}
 	return nil
 }

@@ -18,5 +18,5 @@ func (o *owner) strand(stranded bool) {
 	o.tiering.wake()
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	o.wake()
+	o.commits.Wake()
 }

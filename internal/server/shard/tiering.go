@@ -37,8 +37,6 @@ type tiering struct {
 	nudge     chan struct{}
 	// interrupt cuts short whatever holds the turn.
 	interrupt atomic.Pointer[context.CancelFunc]
-	// leaving counts those who wait for the turn in order to give up the shard. Other work stands back.
-	leaving atomic.Int32
 	// vacate is the position through which the log is on volumes that the cluster wants to be rid of.
 	vacate atomic.Uint64
 	// drainWaitsSince is a clock.Instant while a node that is giving up its volume has one of the shard's closed segments, or zero.
@@ -131,7 +129,7 @@ func (o *owner) collectEvery() time.Duration { return min(longestCollectEvery, o
 func (o *owner) tierLoop() {
 	now, collectEvery := o.host.Clock.Now(), o.collectEvery()
 	collectAt := now.Add(o.within(collectEvery))
-	for timer := time.NewTimer(tierEvery + o.within(tierEvery)); !o.stopped.Load(); timer.Reset(tierEvery) {
+	for timer := time.NewTimer(tierEvery + o.within(tierEvery)); !o.life.hasStopped(); timer.Reset(tierEvery) {
 		select {
 		case <-timer.C:
 		case <-o.tiering.nudge:
@@ -163,7 +161,7 @@ func (o *owner) tierLoop() {
 		if !work.Compact { // which holds the memory of a pack
 			ctx = tier.Yielding(ctx, o.mayYield)
 		}
-		if err := o.withFlushLock(ctx, func(ctx context.Context) error { return o.do(ctx, work) }); errors.Is(err, errCrowded) || errors.Is(err, errPressed) {
+		if err := o.withFlushLock(ctx, func(f flusher, ctx context.Context) error { return f.do(ctx, work) }); errors.Is(err, errCrowded) || errors.Is(err, errPressed) {
 			continue
 		} else if err != nil {
 			o.logFailure("write to the bucket", err)
@@ -182,7 +180,7 @@ func (o *owner) mayYield() bool {
 	t := &o.tiering
 	since := clock.Instant(t.drainWaitsSince.Load())
 	drainWaits := since != 0 && (o.host.Clock.Now().Sub(since) > drainTimeout || o.host.pace.tooLateFor(0))
-	return o.summary.DirtyBytes+t.headers.bytes < flushpolicy.WorthPut && !drainWaits && t.queued.Load() == 0 && !o.overlayTooLarge()
+	return o.commits.Summary().DirtyBytes+t.headers.bytes < flushpolicy.WorthPut && !drainWaits && t.queued.Load() == 0 && !o.overlayTooLarge()
 }
 
 func (o *owner) workDue(now clock.Instant, collect bool) flushpolicy.Work {
@@ -196,14 +194,15 @@ func (o *owner) workDue(now clock.Instant, collect bool) flushpolicy.Work {
 	}
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if o.gone() {
+	if o.life.gone() {
 		return flushpolicy.Work{}
 	}
 	if o.tiering.stranded.Load() {
-		return flushpolicy.Work{Checkpoint: checkpoint.Through < o.last}
+		return flushpolicy.Work{Checkpoint: checkpoint.Through < o.commits.Last()}
 	}
-	s.Ages, s.Visible, s.Last, s.OldestPatch, s.Spared = agesAt{&o.history, now}, o.visibleThrough(), o.last, o.oldestPatch, o.tiering.spared
-	s.Patches, s.DirtyBytes, s.Wasteful = o.summary.Patches, o.summary.DirtyBytes, o.summary.Wasteful() && now >= o.tiering.compactAfter
+	s.Ages, s.Visible, s.Last, s.OldestPatch, s.Spared = agesAt{&o.history, now}, o.commits.VisibleThrough(), o.commits.Last(), o.oldestPatch, o.tiering.spared
+	summary := o.commits.Summary()
+	s.Patches, s.DirtyBytes, s.Wasteful = summary.Patches, summary.DirtyBytes, summary.Wasteful() && now >= o.tiering.compactAfter
 	s.RecordBytes = max(recordOverhead, o.tiering.headers.mean(int64(s.Last-s.Trimmed)))
 	if o.tiering.stuck.Load() || o.tiering.trouble.Load() != nil { // it is tried until it works
 		s.FlushAfter = 0
@@ -214,7 +213,7 @@ func (o *owner) workDue(now clock.Instant, collect bool) flushpolicy.Work {
 	return work
 }
 
-func (o *owner) do(ctx context.Context, work flushpolicy.Work) error {
+func (o flusher) do(ctx context.Context, work flushpolicy.Work) error {
 	if work.FlushThrough > 0 {
 		if err := o.flush(ctx, work.FlushThrough, work.SpareAfter); unreadable(err) && o.overlayTooLarge() {
 			return cmp.Or(o.checkpoint(ctx), err)

@@ -35,7 +35,7 @@ func (o *owner) noteOutcome(err error) {
 // FlushTrouble says why one of this node's shards keeps failing to flush, or returns "".
 func (h *Host) FlushTrouble() string {
 	for _, o := range h.owners() {
-		if t := o.tiering.trouble.Load(); t != nil && t.last.Sub(t.since) >= troubleAfter && h.Clock.Now().Sub(t.last) < troubleMemory && !o.stopped.Load() {
+		if t := o.tiering.trouble.Load(); t != nil && t.last.Sub(t.since) >= troubleAfter && h.Clock.Now().Sub(t.last) < troubleMemory && !o.life.hasStopped() {
 			return fmt.Sprintf("shard %d: %v", o.id, t.cause)
 		}
 	}

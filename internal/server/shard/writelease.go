@@ -9,6 +9,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/base/wire"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 	"github.com/shoal-fs/shoal/internal/server/namespace"
+	"github.com/shoal-fs/shoal/internal/server/shard/commit"
 )
 
 // renewalDelay is how long a renewal waits for a recall that it can carry back.
@@ -25,27 +26,27 @@ func (o *owner) renewWrites(ctx context.Context, req *fsop.RenewWritesRequest) (
 		if first {
 			answered = o.beginRenewal(mine.client, o.liveness.writers, mine.ino)
 		}
-		err := o.view(ctx, func(namespace.View) error {
-			open, err := namespace.View{Map: o.store}.IsOpen(req.Lease)
-			woken, reply.Closed, reply.Recalled = o.woken, !open, o.liveness.recalled[req.Lease] > 0
+		err := o.commits.View(ctx, func(commit.View) error {
+			open, err := namespace.View{Map: o.commits.Store()}.IsOpen(req.Lease)
+			woken, reply.Closed, reply.Recalled = o.commits.Woken(), !open, o.liveness.recalled[req.Lease] > 0
 			return err
 		})
 		reply.Stalled = o.host.stalledWrites.Load() > 0
 		if answered(); err != nil || req.AtOnce || reply.Closed || reply.Recalled && !req.Recalled {
 			return reply, err
 		}
-		if req.AtOnce, err = o.awaitEither(ctx, woken, delay); err != nil {
+		if req.AtOnce, err = o.commits.AwaitEither(ctx, woken, delay); err != nil {
 			return nil, err
 		}
 	}
 }
 
 func (o *owner) releaseWrites(ctx context.Context, lease *fsop.WriteLease) (*wire.Empty, error) {
-	return &wire.Empty{}, o.apply(ctx, &edit{settles: true, shown: o.wake, build: func(t *namespace.Txn) error { return t.CloseWrites(*lease) }})
+	return &wire.Empty{}, o.commits.Propose(ctx, &commit.Proposal{Exempt: true, Published: o.commits.Wake, Build: func(t *namespace.Txn) error { return t.CloseWrites(*lease) }})
 }
 
 func (o *owner) abandonWrites(ctx context.Context, lease *fsop.WriteLease) (*wire.Empty, error) {
-	return &wire.Empty{}, o.apply(ctx, &edit{settles: true, shown: o.wake, build: func(t *namespace.Txn) error { return t.BreakWrites(*lease) }})
+	return &wire.Empty{}, o.commits.Propose(ctx, &commit.Proposal{Exempt: true, Published: o.commits.Wake, Build: func(t *namespace.Txn) error { return t.BreakWrites(*lease) }})
 }
 
 // write is change for bytes. It counts the writes that wait, since the holder of a lease must tell that from a broken link.
@@ -65,7 +66,7 @@ func (o *owner) recall(ctx context.Context, lease fsop.WriteLease) error {
 	wire.WillWait(ctx)
 	o.mu.Lock()
 	if o.liveness.recalled[lease]++; o.liveness.recalled[lease] == 1 {
-		o.wake()
+		o.commits.Wake()
 	}
 	o.mu.Unlock()
 	defer func() {
@@ -77,8 +78,8 @@ func (o *owner) recall(ctx context.Context, lease fsop.WriteLease) error {
 		var open bool
 		var left time.Duration
 		var woken <-chan struct{}
-		err := o.apply(ctx, &edit{settles: true, shown: o.wake, build: func(t *namespace.Txn) (err error) {
-			if woken, left = o.woken, o.writeLeaseLeft(holding{lease.Client, lease.Ino}); left <= 0 || !RuleCloseWaits.Kept() {
+		err := o.commits.Propose(ctx, &commit.Proposal{Exempt: true, Published: o.commits.Wake, Build: func(t *namespace.Txn) (err error) {
+			if woken, left = o.commits.Woken(), o.writeLeaseLeft(holding{lease.Client, lease.Ino}); left <= 0 || !RuleCloseWaits.Kept() {
 				open = false
 				return t.BreakWrites(lease)
 			}
@@ -88,16 +89,16 @@ func (o *owner) recall(ctx context.Context, lease fsop.WriteLease) error {
 		if err != nil || !open {
 			return err
 		}
-		if _, err := o.awaitEither(ctx, woken, time.After(left)); err != nil {
+		if _, err := o.commits.AwaitEither(ctx, woken, time.After(left)); err != nil {
 			return err
 		}
 	}
 }
 
 // viewBytes is view for a read that tells a client of a file's bytes. It first recalls another client's write lease.
-func (o *owner) viewBytes(ctx context.Context, read func(namespace.View) error) error {
+func (o *owner) viewBytes(ctx context.Context, read func(commit.View) error) error {
 	for {
-		err := o.view(ctx, read)
+		err := o.commits.View(ctx, read)
 		leased, is := errors.AsType[*namespace.WriteLeasedError](err)
 		if !is {
 			return err
@@ -105,19 +106,5 @@ func (o *owner) viewBytes(ctx context.Context, read func(namespace.View) error) 
 		if err := o.recall(ctx, leased.Lease); err != nil {
 			return err
 		}
-	}
-}
-
-// awaitEither is await that also ends when a timer fires.
-func (o *owner) awaitEither(ctx context.Context, event <-chan struct{}, timer <-chan time.Time) (fired bool, _ error) {
-	select {
-	case <-event:
-		return false, nil
-	case <-timer:
-		return true, nil
-	case <-ctx.Done():
-		return false, context.Cause(ctx)
-	case <-o.ctx.Done():
-		return false, o.notOwnerError()
 	}
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 	"github.com/shoal-fs/shoal/internal/proto/lease"
 	"github.com/shoal-fs/shoal/internal/server/shard"
+	"github.com/shoal-fs/shoal/internal/server/shard/commit"
 	"github.com/shoal-fs/shoal/internal/testkit/simcluster"
 )
 
@@ -41,7 +42,7 @@ var earlySchedules = []struct {
 	rule *rule.Rule
 	play func(w world, writer *fsclient.Client, f *file) error
 }{
-	{"reader comes before the owner has heard", shard.RuleAwaitEarly, func(w world, writer *fsclient.Client, f *file) error {
+	{"reader comes before the owner has heard", commit.RuleAwaitEarly, func(w world, writer *fsclient.Client, f *file) error {
 		reader := w.client("reader")
 		w.deafen(w.owner(f.ino), 200*time.Millisecond)
 		w.early(writer, func() error { return f.append(w.ctx, writer, 100) })
@@ -73,7 +74,7 @@ var earlySchedules = []struct {
 		return f.check(w.ctx, w.client("reader"))
 	}},
 
-	{"holder does not hear its revocation", shard.RuleEarlyRevokesNothing, func(w world, writer *fsclient.Client, f *file) error {
+	{"holder does not hear its revocation", commit.RuleEarlyRevokesNothing, func(w world, writer *fsclient.Client, f *file) error {
 		holder := w.client("holder")
 		w.deafen(w.owner(f.ino), 200*time.Millisecond)
 		w.attr(holder, f.ino)
@@ -85,7 +86,7 @@ var earlySchedules = []struct {
 		return nil
 	}},
 
-	{"create rests on a chmod that is still hidden", shard.RuleEarlyOnEarly, func(w world, writer *fsclient.Client, _ *file) error {
+	{"create rests on a chmod that is still hidden", commit.RuleEarlyOnEarly, func(w world, writer *fsclient.Client, _ *file) error {
 		holder, artist := w.client("holder"), w.client("artist")
 		dir := w.create(writer, ident.Root, "dir", syscall.S_IFDIR)
 		writer.Close() // so that nobody holds the directory's times

@@ -14,7 +14,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/frontend/fsclient"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 	"github.com/shoal-fs/shoal/internal/server/journal"
-	"github.com/shoal-fs/shoal/internal/server/shard"
+	"github.com/shoal-fs/shoal/internal/server/shard/commit"
 	"github.com/shoal-fs/shoal/internal/testkit/simcluster"
 )
 
@@ -66,9 +66,9 @@ func TestCallsThatAreOverNeedTheirRules(t *testing.T) {
 		play func(w world, writer *fsclient.Client, f *file) error
 	}{
 		{"write arrives before its deadline", fsclient.RuleSeeOut, lateAppend(time.Second)},
-		{"write arrives after its deadline", shard.RuleWanted, lateAppend(8 * time.Second)},
+		{"write arrives after its deadline", commit.RuleWanted, lateAppend(8 * time.Second)},
 
-		{"votes arrive after the deadline", shard.RuleWanted, func(w world, writer *fsclient.Client, _ *file) error {
+		{"votes arrive after the deadline", commit.RuleWanted, func(w world, writer *fsclient.Client, _ *file) error {
 			dir, reader := w.dirApart(writer, ident.Root, "dir", ident.Root), w.client("reader")
 			w.stallDisks()
 			time.AfterFunc(50*time.Millisecond, func() { w.Cut("writer") })
@@ -77,7 +77,7 @@ func TestCallsThatAreOverNeedTheirRules(t *testing.T) {
 			}, func() ident.Ino { return w.lookup(reader, ident.Root, "f") })
 		}},
 
-		{"write is logged in time and committed late", shard.RuleOverdue, func(w world, writer *fsclient.Client, f *file) error {
+		{"write is logged in time and committed late", commit.RuleOverdue, func(w world, writer *fsclient.Client, f *file) error {
 			reader := w.client("reader")
 			w.attr(reader, f.ino) // so that the write revokes something, and is not an early one, for which reads wait anyway
 			w.stallDisks()

@@ -19,7 +19,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/frontend/fsclient"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 	"github.com/shoal-fs/shoal/internal/proto/lease"
-	"github.com/shoal-fs/shoal/internal/server/shard"
+	"github.com/shoal-fs/shoal/internal/server/shard/commit"
 	"github.com/shoal-fs/shoal/internal/testkit/simcluster"
 )
 
@@ -258,7 +258,7 @@ func TestMakersThatShareAFolderNeedTheirRules(t *testing.T) {
 	if simcluster.RaceDetector {
 		t.Skip("it takes many seeds")
 	}
-	for _, r := range []*rule.Rule{lease.RuleSurrender, shard.RuleAwaitEarly} {
+	for _, r := range []*rule.Rule{lease.RuleSurrender, commit.RuleAwaitEarly} {
 		t.Run(r.Name(), func(t *testing.T) {
 			defer r.Omit()()
 			for seed := range uint64(40) {

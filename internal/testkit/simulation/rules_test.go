@@ -14,6 +14,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 	"github.com/shoal-fs/shoal/internal/server/namespace"
 	"github.com/shoal-fs/shoal/internal/server/shard"
+	"github.com/shoal-fs/shoal/internal/server/shard/commit"
 	"github.com/shoal-fs/shoal/internal/server/tier"
 	"github.com/shoal-fs/shoal/internal/testkit/simcluster"
 )
@@ -30,7 +31,7 @@ var schedules = []struct {
 	shards int
 	play   func(w world, writer *fsclient.Client, f *file) error
 }{
-	{"owner dies with a record that only it has", shard.RuleCommitFirst, 1, func(w world, writer *fsclient.Client, f *file) error {
+	{"owner dies with a record that only it has", commit.RuleCommitFirst, 1, func(w world, writer *fsclient.Client, f *file) error {
 		owner := w.owner(f.ino)
 		w.Net.Partition([]string{owner}, w.nodesBut(owner))
 		wrote := background(func() error { return f.append(w.ctx, writer, 100) })
@@ -40,7 +41,7 @@ var schedules = []struct {
 		return f.check(w.ctx, w.client("reader"))
 	}},
 
-	{"one reader holds a lease while another asks", shard.RuleHidden, 1, func(w world, writer *fsclient.Client, f *file) error {
+	{"one reader holds a lease while another asks", commit.RuleHidden, 1, func(w world, writer *fsclient.Client, f *file) error {
 		early, holder := w.client("early"), w.client("holder")
 		w.attr(holder, f.ino)
 		w.Cut("holder")
@@ -73,7 +74,7 @@ var schedules = []struct {
 		return nil
 	}},
 
-	{"replaced owner is still reached by a reader", shard.RuleCheckLease, 1, func(w world, writer *fsclient.Client, f *file) error {
+	{"replaced owner is still reached by a reader", commit.RuleCheckLease, 1, func(w world, writer *fsclient.Client, f *file) error {
 		owner, reader := w.owner(f.ino), w.client("reader")
 		w.lookup(reader, ident.Root, "absent")
 		w.CutBucket(simcluster.Target(owner))
@@ -83,7 +84,7 @@ var schedules = []struct {
 		return f.check(w.ctx, reader)
 	}},
 
-	{"participant hears the decision late", shard.RuleHold, 3, func(w world, writer *fsclient.Client, f *file) error {
+	{"participant hears the decision late", commit.RuleHold, 3, func(w world, writer *fsclient.Client, f *file) error {
 		dir, reader := w.dirApart(writer, ident.Root, "dir", ident.Root), w.client("reader")
 		w.Net.SetLinkDelay(w.owner(ident.Root), w.owner(dir), 200*time.Millisecond, 200*time.Millisecond)
 		w.must(writer.Rename(w.ctx, root, fsop.Rename{Dir: ident.Root, Name: "f", NewDir: dir, NewName: "f"}))

@@ -1,0 +1,48 @@
+package commit
+
+import (
+	"slices"
+
+	"github.com/shoal-fs/shoal/internal/base/rule"
+	"github.com/shoal-fs/shoal/internal/proto/fsop"
+)
+
+// An early record is one whose maker may hear of its commit from the replicas, before the owner does. It must therefore
+// need nothing but that commit, and no read may pass it from the moment that it is logged.
+
+// The rules of early records.
+var (
+	RuleEarlyRevokesNothing = rule.Declare("a change is answered early only if it revokes nothing")
+	RuleEarlyOnEarly        = rule.Declare("a change is answered early only if every hidden change beneath it is")
+	RuleAwaitEarly          = rule.Declare("a read waits for the changes that may have been answered early")
+)
+
+// MarkEarly makes a record early if it needs only its commit, and reports whether it has. It also refuses while a read
+// waits for one of the record's keys, or a steady writer would keep that read waiting. Only a Proposal's Answer calls it.
+func (p *Pipeline) MarkEarly(r *Record) bool {
+	switch {
+	case r.recall != nil && RuleEarlyRevokesNothing.Kept():
+	case r.BuildsOn(func(beneath *Record) bool { return !beneath.early }) && RuleEarlyOnEarly.Kept():
+	case slices.ContainsFunc(r.outdated, func(key fsop.Key) bool { return p.pending.awaited[key] > 0 }):
+	default:
+		r.early = true
+	}
+	return r.early
+}
+
+// EarlyError means that a read needs a key whose change may already have been acknowledged. A read that returns it is
+// run again once that change is visible.
+type EarlyError struct {
+	key     fsop.Key
+	visible <-chan struct{}
+}
+
+func (*EarlyError) Error() string { return "a change may have been answered early" }
+
+// settled is a reader's namespace.View.Settled.
+func (s *pendingSet) settled(key fsop.Key) error {
+	if r := s.early[key]; r != nil && RuleAwaitEarly.Kept() {
+		return &EarlyError{key, firstHidden([]*Record{r})}
+	}
+	return nil
+}

@@ -1,0 +1,140 @@
+package commit
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/shoal-fs/shoal/internal/base/clock"
+	"github.com/shoal-fs/shoal/internal/proto/fsop"
+	"github.com/shoal-fs/shoal/internal/server/namespace"
+	"github.com/shoal-fs/shoal/internal/server/tier"
+)
+
+// View is the state that readers may see, for one try of a read.
+type View struct {
+	namespace.View
+	// Waited is how long ago the read arrived.
+	Waited time.Duration
+}
+
+// View runs read under the lock, and runs it again whenever it has had to wait: for the bucket, for a hold to end, or for
+// a record to become visible. A pause does not hold it back. What read has seen may be told unless View fails.
+func (p *Pipeline) View(ctx context.Context, read func(View) error) error {
+	var awaited []fsop.Key
+	defer func() {
+		if awaited != nil {
+			p.mu.Lock()
+			defer p.mu.Unlock()
+			for _, key := range awaited {
+				decrement(p.pending.awaited, key)
+			}
+		}
+	}()
+	arrived := p.clock.Now()
+	visible := &visibleMap{pipeline: p, dueBy: arrived.Add(-clock.LeaseTerm)}
+	err := p.Inspect(ctx, func() error {
+		state := namespace.View{Map: visible, Holds: p.enforcedHolds(), Settled: p.pending.settled, SalvagedAt: p.summary.SalvagedAt}
+		err := read(View{View: state, Waited: p.clock.Now().Sub(arrived)})
+		if early, is := errors.AsType[*EarlyError](err); is {
+			awaited = append(awaited, early.key)
+			p.pending.awaited[early.key]++
+		}
+		return err
+	})
+	if !p.MayReply() {
+		return p.env.NotOwner()
+	}
+	return err
+}
+
+// Inspect runs try under the lock until it meets no obstacle, such as metadata that is not in memory. It fails if the
+// owner has gone. It is for the owner's own work, so it does not check the owner's lease.
+func (p *Pipeline) Inspect(ctx context.Context, try func() error) error {
+	var loaded tier.Hold
+	for {
+		var result outcome
+		p.mu.Lock()
+		if p.env.Gone() {
+			result.err = p.env.NotOwner()
+		} else {
+			result = p.outcomeOf(try())
+		}
+		p.mu.Unlock()
+		if again, err := p.waitOut(ctx, &loaded, result); !again {
+			return err
+		}
+	}
+}
+
+// visibleMap is the state without the pending records' writes of observable keys.
+type visibleMap struct {
+	pipeline *Pipeline
+	// dueBy is a lease term before the read arrived. A record that was logged by then may have outlasted its call.
+	dueBy clock.Instant
+}
+
+// overdueError means that a read may have begun after a pending record's call was given up, so the old value will not do.
+type overdueError struct{ visible <-chan struct{} }
+
+func (*overdueError) Error() string { return "a change has been hidden for a lease term" }
+
+// overdue fails if the read must wait for a record that has written the key.
+func (m *visibleMap) overdue(key string) error {
+	records := m.pipeline.pending.records
+	for i, r := range records {
+		if r.logged > m.dueBy || !RuleOverdue.Kept() {
+			break
+		}
+		if slices.ContainsFunc(r.images, func(written image) bool { return written.key == key }) {
+			return &overdueError{firstHidden(records[i : i+1])}
+		}
+	}
+	return nil
+}
+
+func (m *visibleMap) Get(key string) ([]byte, error) {
+	if h, ok := m.pipeline.pending.keys[key]; ok && RuleHidden.Kept() {
+		return h.value, m.overdue(key)
+	}
+	return m.pipeline.store.Get(key)
+}
+
+func (m *visibleMap) Scan(from, to string, fn func(key string, value []byte) bool) error {
+	store, hidden := m.pipeline.store, m.pipeline.pending.keys
+	var overrides []string
+	for key := range hidden {
+		if from <= key && key < to {
+			if err := m.overdue(key); err != nil {
+				return err
+			}
+			overrides = append(overrides, key)
+		}
+	}
+	if len(overrides) == 0 {
+		return store.Scan(from, to, fn)
+	}
+	slices.Sort(overrides)
+	more := true
+	// visitThrough visits the overrides up to and including key, and reports whether key is one of them.
+	visitThrough := func(key string) (overridden bool) {
+		for ; more && len(overrides) > 0 && overrides[0] <= key; overrides = overrides[1:] {
+			overridden = overrides[0] == key
+			if value := hidden[overrides[0]].value; value != nil {
+				more = fn(overrides[0], value)
+			}
+		}
+		return overridden
+	}
+	err := store.Scan(from, to, func(key string, value []byte) bool {
+		if !visitThrough(key) && more {
+			more = fn(key, value)
+		}
+		return more
+	})
+	if err == nil {
+		visitThrough(to)
+	}
+	return err
+}
