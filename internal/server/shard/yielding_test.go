@@ -7,11 +7,13 @@ import (
 
 	"github.com/shoal-fs/shoal/internal/base/clock"
 	"github.com/shoal-fs/shoal/internal/proto/config"
+	"github.com/shoal-fs/shoal/internal/server/shard/commit"
 )
 
 func TestASmallFlushYieldsUnlessADrainHasLongWaitedForIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		o := &owner{host: &Host{Options: Options{Clock: clock.Virtual{}, OverlayBytes: 1 << 30}}}
+		o.commits = commit.New(commit.Options{Lock: &o.mu})
 		closed := config.Segment{Epoch: 1, Closed: true, End: 10, Replicas: []config.Replica{{Volume: 1, Boot: 1, CompleteIn: 1}}}
 		for _, holder := range []config.Node{
 			{Volume: 1, Boot: 2, State: config.Active},
