@@ -13,6 +13,7 @@ import (
 func TestASmallFlushYieldsUnlessADrainHasLongWaitedForIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		o := &owner{host: &Host{Options: Options{Clock: clock.Virtual{}, OverlayBytes: 1 << 30}}}
+		o.host.pace = newPace(func() (time.Duration, bool) { return 0, false })
 		o.commits = commit.New(commit.Options{Lock: &o.mu})
 		closed := config.Segment{Epoch: 1, Closed: true, End: 10, Replicas: []config.Replica{{Volume: 1, Boot: 1, CompleteIn: 1}}}
 		for _, holder := range []config.Node{
