@@ -50,7 +50,7 @@ func TestScripts(t *testing.T) {
 				"GORACE=atexit_sleep_ms=0")
 			return nil
 		},
-		Cmds: map[string]func(*testscript.TestScript, bool, []string){"up": scriptUp, "until": scriptUntil},
+		Cmds: map[string]func(*testscript.TestScript, bool, []string){"up": scriptUp, "until": scriptUntil, "mapshared": scriptMapShared},
 	})
 }
 

@@ -57,6 +57,7 @@ func addUpFlags(flags *pflag.FlagSet, o *devcluster.Options) {
 	flags.DurationVar(&o.Hardware.LocalRoundTrip, "local-round-trip", o.Hardware.LocalRoundTrip, "delay added between processes in one zone")
 	flags.Var((*size)(&o.Hardware.LinkSpeed), "link-speed", "what each node and mount can send, and receive, in a second (default: no limit)")
 	flags.Var((*size)(&o.Hardware.DiskSpeed), "disk-speed", "what each journal can write in a second (default: no limit)")
+	flags.BoolVar(&o.WritableMappings, writableMappingsFlag, o.WritableMappings, "give this flag of shoal mount to each mount that starts")
 	addStoreFlags(flags, o.Store)
 }
 
@@ -91,6 +92,9 @@ faults and starts whatever is missing. After a clean stop, FOLDER/bucket and FOL
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			options, err := devcluster.Remembered(dir)
 			if err != nil {
+				return err
+			}
+			if err := defaultWritableMappings(cmd); err != nil {
 				return err
 			}
 			reapply(cmd, func(flags *pflag.FlagSet) { addUpFlags(flags, &options) })

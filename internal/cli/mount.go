@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"fmt"
 	"os"
 	"os/signal"
 	"syscall"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/shoal-fs/shoal/internal/frontend/mount"
 	"github.com/shoal-fs/shoal/internal/frontend/mount/keeper"
+	"github.com/shoal-fs/shoal/internal/lab/devcluster"
 )
 
 func mountCommand() *cobra.Command {
@@ -38,6 +40,9 @@ nothing. SIGUSR1 does the same with the program that is now installed, as does "
 			if err := limitMountMemory(cmd, int64(maxMemory), &o); err != nil {
 				return err
 			}
+			if err := defaultWritableMappings(cmd); err != nil {
+				return err
+			}
 			link, err := keeper.Inherit()
 			switch {
 			case err != nil:
@@ -58,9 +63,12 @@ nothing. SIGUSR1 does the same with the program that is now installed, as does "
 	target.addNodeFlags(cmd, "a client or read-only")
 	flags.StringVar((*string)(&o.Client.Zone), "zone", "", "this machine's `zone`, to read from nearby nodes")
 	flags.Var((*size)(&o.Client.CacheBytes), "cache-memory", "the most file data to cache")
-	// --page-cache is off because a read that races an overwrite may then mix versions. Turn it on for read-only shared mappings
-	// before Linux 6.6. See journal/direct-reads.md.
-	flags.BoolVar(&o.PageCache, "page-cache", false, "on Linux before 6.6, read files that are open read-only through the kernel's cache, so that they can be mapped shared; a read that races an overwrite may then mix versions")
+	// --writable-mappings lets programs store through shared mappings. It is off because the kernel can then lose bytes with no
+	// error. Turn it on for programs that cannot do without, such as LMDB, or SQLite with a WAL. See journal/mappings.md.
+	flags.BoolVar(&o.Mappings.Writable, writableMappingsFlag, false, "allow writable shared mappings, which can lose bytes with no error; needs Linux 6.6; "+devcluster.WritableMappingsVariable+"=1 does the same")
+	// --page-cache gives read-only shared mappings. It is off because a read that races an overwrite may then mix versions. Turn
+	// it on if a program needs them, and the mount says at its start that it refuses them. See journal/direct-reads.md.
+	flags.BoolVar(&o.Mappings.PageCache, "page-cache", false, "if files that are open read-only cannot be mapped shared otherwise, read them through the kernel's cache; a read that races an overwrite may then mix versions")
 	flags.BoolVar(&o.AllowOther, "allow-other", os.Geteuid() == 0, "let all users in, subject to permissions; the default for root")
 	flags.Var(&maxMemory, "max-memory", "keep the whole process within this size, with at most a third of it for --cache-memory")
 	flags.Lookup("max-memory").DefValue = ""
@@ -68,6 +76,20 @@ nothing. SIGUSR1 does the same with the program that is now installed, as does "
 	flags.StringVar(&logPath, "log-file", "/var/log/shoal-mount.log", "with --detach: the `file` that the log is added to")
 	d.addFlags(cmd)
 	return addTimeout(cmd, 30*time.Second)
+}
+
+const writableMappingsFlag = "writable-mappings"
+
+// defaultWritableMappings takes the flag from the environment, unless it was given.
+func defaultWritableMappings(cmd *cobra.Command) error {
+	value := os.Getenv(devcluster.WritableMappingsVariable)
+	if value == "" || cmd.Flags().Changed(writableMappingsFlag) {
+		return nil
+	}
+	if cmd.Flags().Set(writableMappingsFlag, value) != nil {
+		return fmt.Errorf("%s is %q: set it to 1 or 0", devcluster.WritableMappingsVariable, value)
+	}
+	return nil
 }
 
 // takeOverMount is the process that a keeper starts.

@@ -229,7 +229,7 @@ func (fs *fileSystem) withFreshAccess(ctx context.Context, attr fsop.Attr) (fsop
 
 func (fs *fileSystem) getattr(r *request, n *node) error {
 	seeks := false
-	if in, _ := fusedev.Parse[fuse.GetAttrIn](r); in.Flags()&fuse.FUSE_GETATTR_FH != 0 && !fs.pageCache {
+	if in, _ := fusedev.Parse[fuse.GetAttrIn](r); in.Flags()&fuse.FUSE_GETATTR_FH != 0 && fs.sharing != sharesCached {
 		if h := fs.handle(in.Fh()); h != nil && !h.runs() {
 			n.lockPassed(r) // a seek from the end
 			seeks = true

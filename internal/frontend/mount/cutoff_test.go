@@ -31,6 +31,7 @@ func (f farm) startJobs(names ...string) (started []*job) {
 
 // The kernel sends no interrupt for any of the requests that these jobs wait for.
 func TestKilledJobsEndAndTheirWritesNeverLand(t *testing.T) {
+	needStores(t)
 	needAsync(t)
 	f := startFarm(t)
 	jobs := f.startJobs("AIO read", "AIO write", "io_uring write", "io_uring growth", "write behind a fault", "store and unlock")
@@ -63,6 +64,7 @@ func TestKilledJobsEndAndTheirWritesNeverLand(t *testing.T) {
 
 // The mount that serves the read stores into the mapping, and so waits for the one that is cut off.
 func TestAJobThatReadsIntoAnotherMountsMappingCanBeKilled(t *testing.T) {
+	needStores(t)
 	f := startFarm(t)
 	f.a.write("input", strings.Repeat("i", jobFileSize))
 	must(t, os.Symlink(f.a.path("input"), f.a.path("source")))
@@ -99,11 +101,13 @@ func (f farm) losesWithoutError(name string) bool {
 }
 
 func TestCloseConfirmsNoLostStore(t *testing.T) {
+	needStores(t)
 	wantEqual(t, "whether stores were lost with no error", lostWithoutError(t, "store and close"), false)
 }
 
 // No page can be written back during a truncation, so a drop stops at the dirty one.
 func TestALapseDropsThePagesBehindADirtyOne(t *testing.T) {
+	needStores(t)
 	f := startFarm(t)
 	j := f.startJobs("store and truncate")[0]
 	f.fault(devcluster.Cut, "mount-1")
@@ -117,6 +121,7 @@ func TestALapseDropsThePagesBehindADirtyOne(t *testing.T) {
 }
 
 func TestALapseDropsThousandsOfDirtyPagesDuringATruncation(t *testing.T) {
+	needStores(t)
 	wantNoOldPageInATruncation(t, func(*os.File, []byte) error { return nil })
 }
 
@@ -149,6 +154,7 @@ func wantNoOldPageInATruncation(t *testing.T, beforeStores func(*os.File, []byte
 
 // The mount's way to its own files leads through the root, whose lock a mkdir holds while it waits for the cluster.
 func TestALapseDoesNotWaitForTheRootsLock(t *testing.T) {
+	needStores(t)
 	f := startFarm(t)
 	f.a.write("file", "old")
 	f.a.write("log", "old")
@@ -222,6 +228,7 @@ func TestALapseSparesAnAppenderThatDidNotOpenAsOne(t *testing.T) {
 
 // Programs do not expect EINTR from msync, and would take their stores for saved or lost.
 func TestASyncOutlastsASignalThatIsHandled(t *testing.T) {
+	needStores(t)
 	f := startFarm(t)
 	j := f.startJobs("store and sync")[0]
 	f.fault(devcluster.Cut, "mount-1")
@@ -234,6 +241,7 @@ func TestASyncOutlastsASignalThatIsHandled(t *testing.T) {
 
 // The kernel makes EFAULT of any error for a fault within a call.
 func TestAFaultOutlastsASignalThatIsHandled(t *testing.T) {
+	needStores(t)
 	f := startFarm(t)
 	j := f.startJobs("copy at random")[0]
 	f.fault(devcluster.Cut, "mount-1")
@@ -244,6 +252,7 @@ func TestAFaultOutlastsASignalThatIsHandled(t *testing.T) {
 }
 
 func TestALostLockLetsNoDescriptorChangeTheFile(t *testing.T) {
+	needStores(t)
 	f := startFarm(t)
 	f.a.write("file", "first")
 	f.a.write("unmapped", "texture")
@@ -279,6 +288,7 @@ func TestALostLockLetsNoDescriptorChangeTheFile(t *testing.T) {
 
 // The mount would not see a store to a page that is there already, and would have no lease to write it back under.
 func TestALaterJobGetsNoPageWhoseStoresWouldBeLost(t *testing.T) {
+	needStores(t)
 	f := startFarm(t)
 	f.a.write("file", "first")
 	lost := f.b.open("file", os.O_RDWR)
@@ -310,6 +320,7 @@ func TestALostLockBindsNoLaterJob(t *testing.T) {
 
 // The two mounts share an index under locks, as SQLite does in WAL mode.
 func TestStoresThatAreLostUnderALockSpoilItsFile(t *testing.T) {
+	needStores(t)
 	f := startFarm(t)
 	lock := func(file *os.File, kind int16, at int64) error {
 		return unix.FcntlFlock(file.Fd(), unix.F_OFD_SETLK, &unix.Flock_t{Type: kind, Start: at, Len: 1})

@@ -32,6 +32,9 @@ var RuleUntimedFiles = rule.Declare("a file's name gets no timeout")
 // RulePromptRequests is for staging races. Without it, a write waits for a store, and a create for its name to be taken.
 var RulePromptRequests = rule.Declare("writes and creates are begun at once")
 
+// RuleRefuseStores stands for leaving out --writable-mappings.
+var RuleRefuseStores = rule.Declare("writable shared mappings are refused")
+
 // RuleDirectReads stands for leaving out --page-cache.
 var RuleDirectReads = rule.Declare("reads are direct")
 

@@ -37,7 +37,7 @@ func startFarm(t *testing.T) farm {
 	t.Cleanup(cancel)
 	c, err := devcluster.Up(ctx, devcluster.Options{
 		Dir: dir, Binary: program, Nodes: 3, Mounts: 2, Shards: 8, DieWithCaller: true,
-		JournalSize: farmJournal, CacheMemory: 16 << 20, CacheDisk: 64 << 20,
+		JournalSize: farmJournal, CacheMemory: 16 << 20, CacheDisk: 64 << 20, WritableMappings: allowsStores(t),
 	})
 	must(t, err)
 	t.Cleanup(func() { must(t, errors.Join(c.Abort(), os.RemoveAll(dir))) })

@@ -50,17 +50,6 @@ func handleID(r *request) uint64 {
 	return in.id
 }
 
-// choosePageCache lets reads go through the page cache only where that is the price of shared mappings.
-func (fs *fileSystem) choosePageCache(allowed bool) {
-	switch fs.pageCache = allowed && !fs.conn.MapsDirect(); {
-	case allowed && !fs.pageCache:
-		fs.log.Info("--page-cache has no effect, since this kernel allows shared mappings without it")
-	case !allowed && !fs.conn.MapsDirect():
-		fs.log.Warn("this kernel refuses shared mappings of the tree's files with ENODEV, and private ones work: " +
-			"use Linux 6.6 or later, or mount with --page-cache to allow those of files that are open read-only")
-	}
-}
-
 // opened makes a handle of a file that the kernel is about to get.
 func (fs *fileSystem) opened(r *request, n *node, flags uint32) (fuse.OpenOut, error) {
 	saved := handleRecord{Holding: fsclient.Holding{Ino: n.ino, ID: r.Unique}, Flags: flags, UID: r.Uid, GID: r.Gid}
@@ -83,7 +72,7 @@ func (fs *fileSystem) opened(r *request, n *node, flags uint32) (fuse.OpenOut, e
 	}
 	// A read through the page cache takes no lock, so it could mix two versions. The kernel reads only a program's headers,
 	// and each mmap of a direct handle would drop the pages of all who run it.
-	if cached := !h.writes() && flags&unix.O_DIRECT == 0 && (fs.pageCache || h.runs()); !cached {
+	if cached := !h.writes() && flags&unix.O_DIRECT == 0 && (fs.sharing == sharesCached || h.runs()); !cached {
 		out.OpenFlags |= fuse.FOPEN_DIRECT_IO
 	}
 	if !h.writes() && fs.tryStream(n, h) {

@@ -43,7 +43,7 @@ type services struct {
 type fileSystem struct {
 	services
 	sizes      sizes
-	pageCache  bool
+	sharing    sharing
 	actingFor  sync.Map // for each own thread that uses a caller's memory, the context of that one's request
 	readers    readers
 	neighbours neighbours

@@ -12,6 +12,7 @@ import (
 	"os/signal"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -113,8 +114,9 @@ func serveChild(dir, addrs, credentialFile string, omitted []string) error {
 	}
 	return serve(ctx, mount.Options{
 		InodeBytes: inodeBytes,
-		Dir:        dir, AllowOther: os.Geteuid() == 0, Ready: func() { fmt.Println(os.Getpid()) }, Log: log, PageCache: !mount.RuleDirectReads.Kept(),
-		Client: fsclient.Options{Addrs: strings.Split(addrs, ","), Credential: credential, Log: log},
+		Dir:        dir, AllowOther: os.Geteuid() == 0, Ready: func() { fmt.Println(os.Getpid()) }, Log: log,
+		Mappings: mount.MappingOptions{Writable: !mount.RuleRefuseStores.Kept(), PageCache: !mount.RuleDirectReads.Kept()},
+		Client:   fsclient.Options{Addrs: strings.Split(addrs, ","), Credential: credential, Log: log},
 	})
 }
 
@@ -147,6 +149,23 @@ func needCluster(t testing.TB) {
 	must(t, startUp())
 }
 
+// storingTests has the names of the tests that have called needStores.
+var storingTests sync.Map
+
+// needStores gives --writable-mappings to each mount that a test or its subtests start afterwards.
+func needStores(t testing.TB) {
+	t.Helper()
+	devtest.NeedLinux(t, 6, 6)
+	storingTests.Store(t.Name(), true)
+}
+
+// allowsStores is true of every test if the package is tested with SHOAL_WRITABLE_MAPPINGS=1.
+func allowsStores(t testing.TB) bool {
+	top, _, _ := strings.Cut(t.Name(), "/")
+	_, asked := storingTests.Load(top)
+	return asked || os.Getenv(devcluster.WritableMappingsVariable) == "1"
+}
+
 func startMount(t testing.TB, omitted ...*rule.Rule) *mounted {
 	t.Helper()
 	needCluster(t)
@@ -168,6 +187,9 @@ func startMountWith(t testing.TB, of *devcluster.Cluster, dir, credentialFile st
 func startChild(t testing.TB, of *devcluster.Cluster, kind, dir, credentialFile string, omitted []*rule.Rule) *mounted {
 	t.Helper()
 	process := exec.Command(os.Args[0], dir, strings.Join(of.Addrs(), ","), credentialFile)
+	if allowsStores(t) {
+		omitted = append(slices.Clip(omitted), mount.RuleRefuseStores)
+	}
 	for _, r := range omitted {
 		process.Args = append(process.Args, r.Name())
 	}

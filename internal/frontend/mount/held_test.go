@@ -70,6 +70,7 @@ func TestFilesThatAnOlderKernelHoldsOutliveTheirNames(t *testing.T) {
 
 // At each unlock the mount looks the file up itself, to drop its pages.
 func TestAHeldFileThatShortJobsUseOutlivesItsName(t *testing.T) {
+	needStores(t)
 	needPruning(t)
 	a, b := twoMounts(t)
 	a.write("bound", "-")

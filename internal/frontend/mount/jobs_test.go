@@ -165,9 +165,6 @@ func (f folder) startJobOn(name, file string) *job {
 	said := bufio.NewReader(output)
 	if line, _ := said.ReadString('\n'); line != "\n" {
 		_ = command.Wait()
-		if line == unix.ENODEV.Error()+"\n" {
-			f.t.Skip("this kernel refuses shared mappings")
-		}
 		f.t.Fatalf("%s: %s", name, line)
 	}
 	j := &job{t: f.t, name: name, process: command.Process, input: input, ended: make(chan error, 1)}

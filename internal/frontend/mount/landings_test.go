@@ -64,11 +64,13 @@ func TestALateReplyToACreateClearsNoAppend(t *testing.T) {
 }
 
 func TestALateReplyToAChmodDiscardsNoStore(t *testing.T) {
+	needStores(t)
 	wantStoreAfterLateChmod(twoMounts(t, mount.RulePromptSizes))
 }
 
 // Jobs write through a bind mount, and the mount's own folder has been made read-only.
 func TestALateReplyDiscardsNoStoreBehindAReadOnlyFolder(t *testing.T) {
+	needStores(t)
 	needRoot(t)
 	a, b := twoMounts(t, mount.RulePromptSizes)
 	bound, err := os.MkdirTemp(scratch, "bound-")
@@ -81,11 +83,13 @@ func TestALateReplyDiscardsNoStoreBehindAReadOnlyFolder(t *testing.T) {
 
 // A user's mount cannot make another mount of itself, and so cannot take the inode's lock.
 func TestALateReplyDiscardsNoStoreOnADetachedMountWithoutRoot(t *testing.T) {
+	needStores(t)
 	a, b := twoMounts(t, mount.RulePromptSizes, fusedev.RuleMountAgain)
 	wantStoreAfterLateChmod(a, b.detach())
 }
 
 func TestAReplyThatIsSecondsLateDiscardsNoStore(t *testing.T) {
+	needStores(t)
 	wantStoreAfterLateChmod(twoMounts(t, mount.RulePromptSizes, mount.RulePromptEnough))
 }
 
@@ -103,6 +107,7 @@ func wantStoreAfterLateChmod(a, b folder) {
 
 // The kernel clears what a page has past its size whenever it writes that back. Here the page is filled while the size stands still.
 func TestAWriteBackBesideALateChmodClearsNoAppend(t *testing.T) {
+	needStores(t)
 	a, b := twoMounts(t, mount.RulePromptSizes)
 	withoutForks(t)
 	for _, added := range []string{"new", strings.Repeat("n", 200_000)} { // after which the fill is short, or is not
@@ -126,6 +131,7 @@ func TestAWriteBackBesideALateChmodClearsNoAppend(t *testing.T) {
 
 // The reply is the first news of another mount's append.
 func TestTheFirstStoreBesideALateChmodClearsNoAppend(t *testing.T) {
+	needStores(t)
 	a, b := twoMounts(t, mount.RulePromptHearing, mount.RulePromptReplies)
 	a.write("log", "old")
 	file, view := b.mapFile("log", os.O_RDWR, 3)
@@ -137,6 +143,7 @@ func TestTheFirstStoreBesideALateChmodClearsNoAppend(t *testing.T) {
 }
 
 func TestTheFirstStoreBesideALateWriteClearsNoneOfIt(t *testing.T) {
+	needStores(t)
 	a, b := twoMounts(t, mount.RulePromptReplies)
 	a.write("log", "old")
 	file, view := b.mapFile("log", os.O_RDWR, 3)
@@ -188,6 +195,7 @@ func overwritePunch(a folder, name string, there *os.File) <-chan error {
 
 // The punch waits for the fault's page, and the write for the punch. Only in a starved round does the punch give way.
 func TestAFaultGoesOnUnderAPunchsRecalledLease(t *testing.T) {
+	needStores(t)
 	a, b := twoMounts(t, mount.RulePromptSizes, mount.RulePromptLeases)
 	round := 0
 	eventually(t, "a fault comes between a punch and a write", func() bool {
@@ -205,6 +213,7 @@ func TestAFaultGoesOnUnderAPunchsRecalledLease(t *testing.T) {
 
 // The reply is so late that the punch gives its lease up. The fault may then be refused.
 func TestAPunchThatHasGivenWayClearsNoLaterWrite(t *testing.T) {
+	needStores(t)
 	a, b := twoMounts(t, mount.RulePromptSizes, mount.RulePromptEnough, mount.RulePromptReplies)
 	a.write("file", "oooo")
 	withoutForks(t)

@@ -11,6 +11,7 @@ import (
 
 // Go ends a process that has 10,000 threads, and never lets one go, so their number at the end is their peak.
 func TestASuccessorTakesNoThreadForEachMappedFile(t *testing.T) {
+	needStores(t)
 	const files, mostThreads = 600, 700
 	a, b := withKeeper(t)
 	views := make([][]byte, files)

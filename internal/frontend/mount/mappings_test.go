@@ -18,14 +18,13 @@ import (
 	"github.com/shoal-fs/shoal/internal/base/creds"
 	"github.com/shoal-fs/shoal/internal/base/rule"
 	"github.com/shoal-fs/shoal/internal/frontend/mount"
-	"github.com/shoal-fs/shoal/internal/frontend/mount/fusedev"
 	"github.com/shoal-fs/shoal/internal/lab/devcluster"
 )
 
 // busError is what peek gives where a program would get SIGBUS.
 var busError = unix.EFAULT.Error()
 
-// mapFile maps a file with the access of its descriptor. Only a mapping for writing is shared, which old kernels refuse.
+// mapFile maps a file with the access of its descriptor. Only a mapping for writing is shared, and needs needStores.
 func (f folder) mapFile(name string, flags, size int) (*os.File, []byte) {
 	f.t.Helper()
 	file, access, kind := f.open(name, flags), unix.PROT_READ, unix.MAP_PRIVATE
@@ -33,9 +32,6 @@ func (f folder) mapFile(name string, flags, size int) (*os.File, []byte) {
 		access, kind = unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED
 	}
 	view, err := unix.Mmap(int(file.Fd()), 0, size, access, kind)
-	if errors.Is(err, unix.ENODEV) {
-		f.t.Skip("this kernel refuses shared mappings")
-	}
 	must(f.t, err)
 	f.t.Cleanup(func() { must(f.t, unix.Munmap(view)) })
 	return file, view
@@ -327,9 +323,9 @@ func TestPagesGoBeforeTheirLeaseOnlyByTheRule(t *testing.T) {
 }
 
 func TestThePageCacheOptionTearsNoReadWhereItIsNotNeeded(t *testing.T) {
+	needStores(t)
 	a, b := twoMounts(t, mount.RuleDirectReads)
 	a.write("probe", "p")
-	a.mapFile("probe", os.O_RDWR, 1) // or else the kernel needs the option
 	wantWholeReads(t, a, b)
 	_, view := b.mapFile("probe", os.O_RDONLY, 1)
 	b.wantContent("probe", "p")
@@ -350,7 +346,7 @@ func wantWholeReads(t *testing.T, a, b folder) {
 }
 
 func TestThePageCacheOptionStaysFresh(t *testing.T) {
-	a, b := twoMounts(t, mount.RuleDirectReads, fusedev.RuleMapDirect)
+	a, b := twoMounts(t, mount.RuleDirectReads)
 	a.write("file", "old")
 	held := b.open("file", os.O_RDONLY)
 	view, err := unix.Mmap(int(held.Fd()), 0, 1, unix.PROT_READ, unix.MAP_SHARED)

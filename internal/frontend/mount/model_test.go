@@ -86,7 +86,14 @@ func throughMapping(file *os.File, offset int64, data []byte) (string, error) {
 	return content, errors.Join(unix.Msync(view, unix.MS_SYNC), unix.Munmap(view))
 }
 
-func TestRandomOperationsMatchALocalDisk(t *testing.T) {
+func TestRandomOperationsMatchALocalDisk(t *testing.T) { matchALocalDisk(t) }
+
+func TestRandomOperationsAndStoresMatchALocalDisk(t *testing.T) {
+	needStores(t)
+	matchALocalDisk(t)
+}
+
+func matchALocalDisk(t *testing.T) {
 	a, b := twoMounts(t)
 	local := folder{t: t, root: t.TempDir()}
 	local.write("held", "start")
@@ -101,8 +108,8 @@ func TestRandomOperationsMatchALocalDisk(t *testing.T) {
 	for step := range *modelSteps {
 		what, operation := randomOperation(random)
 		got, err := operation(sides[random.IntN(2)])
-		if errors.Is(err, unix.ENODEV) {
-			continue // a writable shared mapping, before Linux 6.6
+		if errors.Is(err, unix.ENODEV) && !allowsStores(t) {
+			continue // the mount has refused a shared mapping
 		}
 		want, wantErr := operation(sides[2])
 		errno, _ := errors.AsType[unix.Errno](err)

@@ -30,11 +30,11 @@ type Options struct {
 	Dir        string
 	Client     fsclient.Options // Observer and Clock are set by the mount
 	AllowOther bool             // open the mount to all users
-	PageCache  bool             // read-only opens use the page cache, if the kernel could not map them otherwise
-	InodeBytes int64            // for the inodes that the kernel knows; zero leaves their number to the kernel
-	WriteBytes int64            // for the writes that are under way, and half as much for dirty pages; zero sets no limit
-	State      *State           // from TakeOver; if it is nil, the mount ends with this process
-	Ready      func()           // called once the tree is usable
+	Mappings   MappingOptions
+	InodeBytes int64  // for the inodes that the kernel knows; zero leaves their number to the kernel
+	WriteBytes int64  // for the writes that are under way, and half as much for dirty pages; zero sets no limit
+	State      *State // from TakeOver; if it is nil, the mount ends with this process
+	Ready      func() // called once the tree is usable
 	Log        *slog.Logger
 	// Observe, if set, is asked for the observer of each kind of request, which is told how long each took.
 	Observe func(op string) func(time.Duration)
@@ -92,7 +92,8 @@ func Serve(ctx context.Context, opts Options) (err error) {
 	if err := attach(opts); err != nil {
 		return err
 	}
-	fs.choosePageCache(opts.PageCache)
+	fs.sharing = opts.Mappings.sharingOn(fs.conn)
+	fs.sharing.announce(opts.Mappings, fs.log)
 	if opts.Dialed != nil {
 		opts.Dialed(fs.client)
 	}
@@ -115,7 +116,8 @@ func (fs *fileSystem) mount(opts Options) (err error) {
 	if err = fs.state.saveIdentity(&fs.identity); err == nil {
 		fs.conn, err = fusedev.Mount(fusedev.Options{
 			Dir: dir, Subtype: subtype, Source: sourceFor(opts.Client.Credential),
-			AllowOther: opts.AllowOther, ReadOnly: fs.client.Facts().ReadOnly, DirtyBytes: opts.WriteBytes / 2, Inbox: fs.state.inbox, Log: opts.Log,
+			AllowOther: opts.AllowOther, ReadOnly: fs.client.Facts().ReadOnly, Inbox: fs.state.inbox, Log: opts.Log,
+			MapDirect: opts.Mappings.Writable, DirtyBytes: opts.WriteBytes / 2,
 		})
 	}
 	if err != nil {

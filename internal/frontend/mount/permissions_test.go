@@ -200,6 +200,7 @@ func TestAChmodIsObeyedWhileAFileIsExtended(t *testing.T) {
 
 // A successor's first calls on its own files pass the root, whose mode it has not been told.
 func TestASuccessorLetsUsersThroughTheRoot(t *testing.T) {
+	needStores(t)
 	a, b := withKeeper(t)
 	needRoot(t)
 	a.write("texture", "pixels")

@@ -311,7 +311,14 @@ func TestAListingSurvivesChanges(t *testing.T) {
 	}
 }
 
-func TestMappingsAndPrograms(t *testing.T) {
+func TestMappingsAndPrograms(t *testing.T) { tryMappingsAndPrograms(t) }
+
+func TestMappingsAndProgramsBesideStores(t *testing.T) {
+	needStores(t)
+	tryMappingsAndPrograms(t)
+}
+
+func tryMappingsAndPrograms(t *testing.T) {
 	a, b := twoMounts(t)
 	a.write("mapped", strings.Repeat("o", 8192))
 	coolDown()
@@ -328,11 +335,13 @@ func TestMappingsAndPrograms(t *testing.T) {
 	private[0] = 'p'
 	must(t, unix.Munmap(private))
 	shared, err := unix.Mmap(int(file.Fd()), 0, 8192, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
-	if !errors.Is(err, unix.ENODEV) { // before Linux 6.6
+	if allowsStores(t) {
 		must(t, err)
 		copy(shared[1:], "shared")
 		must(t, errors.Join(unix.Msync(shared, unix.MS_SYNC), unix.Munmap(shared)))
 		wantEqual(t, "the synced bytes", readAt(t, b.open("mapped", os.O_RDONLY), 0, 8), "osharedo")
+	} else {
+		wantError(t, err, unix.ENODEV)
 	}
 
 	program, err := os.ReadFile("/bin/echo")

@@ -61,6 +61,7 @@ func salvageable(t *testing.T) (a folder, flush func(), salvage func(beforeNodes
 
 func TestAnIdleDescriptorFromBeforeASalvageBindsNoLaterJob(t *testing.T) {
 	knownbug.OnRequest(t, "O51")
+	needStores(t)
 	a, flush, salvage := salvageable(t)
 	a.write("texture", "flushed")
 	a.open("texture", os.O_RDWR)

@@ -19,6 +19,7 @@ import (
 )
 
 func TestAStoreUndoesNoWrite(t *testing.T) {
+	needStores(t)
 	a, b := twoMounts(t)
 	for name, writer := range map[string]folder{"there": a, "here": b} {
 		a.write(name, "....")
@@ -48,11 +49,13 @@ func afterStoreDuringWrite(a, b folder) string {
 }
 
 func TestAStoreDuringAWriteKeepsBoth(t *testing.T) {
+	needStores(t)
 	wantEqual(t, "the file", afterStoreDuringWrite(twoMounts(t, mount.RulePromptRequests)), "sw")
 }
 
 // Another test's child may close the file at the wrong moment, and so write the page back.
 func TestWithoutDroppingItsOwnPagesAMountUndoesAWrite(t *testing.T) {
+	needStores(t)
 	a, b := twoMounts(t, mount.RulePromptRequests, mount.RuleDropBeforeWrite)
 	eventually(t, "a write is undone", func() bool { return afterStoreDuringWrite(a, b) == "s." })
 }
@@ -60,6 +63,7 @@ func TestWithoutDroppingItsOwnPagesAMountUndoesAWrite(t *testing.T) {
 // Two mounts count in one page of each of two files, which they take in opposite orders. Beside them, one writes to
 // those pages, and both truncate and sync.
 func TestRacingStoresAreAllKept(t *testing.T) {
+	needStores(t)
 	a, b := twoMounts(t)
 	const size, written = 8192, 2048
 	names := []string{"x", "y"}
@@ -107,6 +111,7 @@ func TestRacingStoresAreAllKept(t *testing.T) {
 }
 
 func TestARecallWritesBackManyPages(t *testing.T) {
+	needStores(t)
 	a, b := twoMounts(t)
 	const size, piece = 16 << 20, 32 << 10
 	data := randomText(1, size)
@@ -121,6 +126,7 @@ func TestARecallWritesBackManyPages(t *testing.T) {
 
 // A cut costs the stores to a file only if another mount has wanted it meanwhile, and then says so.
 func TestStoresOfACutOffMount(t *testing.T) {
+	needStores(t)
 	f := startFarm(t)
 	f.a.write("quiet", strings.Repeat(".", 8192))
 	f.a.write("wanted", strings.Repeat(".", 8192))
@@ -171,6 +177,7 @@ func wantReadIntoMapping(a, b folder, name string, read func(view []byte) (int, 
 }
 
 func TestAReadIntoAMappingKeepsItsBytes(t *testing.T) {
+	needStores(t)
 	a, b := twoMounts(t, mount.RulePromptReads)
 	source := b.lateSource(a)
 	wantReadIntoMapping(a, b, "pread", func(view []byte) (int, error) { return unix.Pread(source, view, 0) })
@@ -180,6 +187,7 @@ func TestAReadIntoAMappingKeepsItsBytes(t *testing.T) {
 
 // The mount that serves the read has served one before the other was there.
 func TestAReadIntoAnotherMountsMappingKeepsItsBytes(t *testing.T) {
+	needStores(t)
 	a, b := twoMounts(t, mount.RulePromptReads)
 	source := b.lateSource(a)
 	_, err := unix.Pread(source, make([]byte, 1), 0)
@@ -190,6 +198,7 @@ func TestAReadIntoAnotherMountsMappingKeepsItsBytes(t *testing.T) {
 
 // The append has taken the write lease before the file could be mapped, and each of its pieces drops the pages.
 func TestAReadIntoAMappingKeepsItsBytesBesideAnAppend(t *testing.T) {
+	needStores(t)
 	a, b := twoMounts(t, mount.RulePromptReads, mount.RulePromptPieces)
 	source := b.lateSource(a)
 	a.write("pack", strings.Repeat(".", mount.LateRead))
@@ -213,6 +222,7 @@ func withoutForks(t testing.TB) (allow func()) {
 }
 
 func TestAWriteBackUndoesNoLaterTime(t *testing.T) {
+	needStores(t)
 	a, b := twoMounts(t)
 	a.write("file", "old")
 	withoutForks(t)
@@ -226,6 +236,7 @@ func TestAWriteBackUndoesNoLaterTime(t *testing.T) {
 }
 
 func TestAFileWithStoresIsNoHole(t *testing.T) {
+	needStores(t)
 	a, b := twoMounts(t)
 	a.write("file", "")
 	must(t, os.Truncate(a.path("file"), 1<<20))
@@ -238,6 +249,7 @@ func TestAFileWithStoresIsNoHole(t *testing.T) {
 }
 
 func TestAMountThatIsStoppedSavesItsStoresAndLeavesNoPage(t *testing.T) {
+	needStores(t)
 	a, b := twoMounts(t)
 	a.write("file", "old")
 	a.write("texture", "old")

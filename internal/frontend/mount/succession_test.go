@@ -78,6 +78,7 @@ func (f folder) restart() {
 }
 
 func TestAProgramKeepsAllThatItHas(t *testing.T) {
+	needStores(t)
 	a, b := withKeeper(t)
 	a.mkdirs("job/inner", "elsewhere")
 	a.write("job/texture", "old")
@@ -346,6 +347,7 @@ func TestAProgramThatCannotTakeOverChangesNothing(t *testing.T) {
 }
 
 func TestAKilledKeeperLeavesADeadMountWithNoPagesAndNoLostStore(t *testing.T) {
+	needStores(t)
 	a, b := withKeeper(t)
 	a.write("mapped", "----")
 	_, view := b.mapFile("mapped", os.O_RDWR, 4)
@@ -414,6 +416,7 @@ func TestACutOffMountSaysWhyAndOutlivesACrash(t *testing.T) {
 }
 
 func TestAStoreOutlivesTwoCrashesInARow(t *testing.T) {
+	needStores(t)
 	t.Parallel()
 	t.Run("while its page is dirty", func(t *testing.T) { storeAndCrashTwice(t, 0) })
 	t.Run("after an early answer to its write-back", func(t *testing.T) { storeAndCrashTwice(t, clock.LeaseTerm) })

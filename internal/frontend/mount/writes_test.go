@@ -427,6 +427,7 @@ func TestHolesShowAtOnceAfterAPunch(t *testing.T) {
 
 // The append would outlast a recalled lease. It gives way by itself, so its lock is not spoilt.
 func TestALongAppendLetsAReaderIn(t *testing.T) {
+	needStores(t)
 	a, b := twoMounts(t, mount.RulePromptPieces)
 	a.write("pack", "head")
 	pack, reader, record := b.open("pack", os.O_RDWR|os.O_APPEND), a.open("pack", os.O_RDONLY), randomText(1, 50<<20)
@@ -565,14 +566,17 @@ func wantSizeOfStoredFile(t *testing.T, stillReads, announced, byOpen bool) {
 }
 
 func TestALogThatIsNoLongerReadShrinksWithAMappedFilesTruncation(t *testing.T) {
+	needStores(t)
 	wantSizeOfStoredFile(t, false, false, false)
 }
 
 func TestAFileThatIsReadShrinksWithAMappedFilesTruncation(t *testing.T) {
+	needStores(t)
 	wantSizeOfStoredFile(t, true, true, false)
 }
 
 func TestAFileThatIsReadShrinksWhenAnOpenEmptiesAMappedFile(t *testing.T) {
+	needStores(t)
 	wantSizeOfStoredFile(t, true, true, true)
 }
 

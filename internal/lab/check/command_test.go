@@ -93,6 +93,23 @@ func TestAShortSoakRendersAndMeasures(t *testing.T) {
 }
 
 func TestEveryWayOfReadingIsFresh(t *testing.T) {
+	t.Setenv(devcluster.WritableMappingsVariable, "0")
+	if counts := tryEveryWay(t); counts["changes by store"] > 0 {
+		t.Errorf("there were stores: %v", counts)
+	}
+}
+
+func TestEveryWayOfReadingIsFreshBesideStores(t *testing.T) {
+	devtest.NeedLinux(t, 6, 6)
+	t.Setenv(devcluster.WritableMappingsVariable, "1")
+	for kind := range tryEveryWay(t) {
+		if strings.Contains(kind, "left out") {
+			t.Error(kind)
+		}
+	}
+}
+
+func tryEveryWay(t *testing.T) (counts map[string]int64) {
 	devtest.NeedFUSE(t)
 	if os.Geteuid() != 0 {
 		t.Skip("only root can start every kind of caller")
@@ -108,6 +125,7 @@ func TestEveryWayOfReadingIsFresh(t *testing.T) {
 	if got.Counts["faults"] == 0 || got.Counts["calls on "+boxedName] == 0 {
 		t.Errorf("it did too little: %s", output)
 	}
+	return got.Counts
 }
 
 func TestWatchingTwoTreesThatDivergeFails(t *testing.T) {

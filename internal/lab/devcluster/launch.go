@@ -119,6 +119,9 @@ func environment(o Options) []string {
 		fmt.Sprint("GOMEMLIMIT=", o.CacheMemory+heapBesideCache),
 	}
 	inherited := slices.DeleteFunc(os.Environ(), func(setting string) bool { return strings.HasPrefix(setting, "AWS_") })
+	if o.WritableMappings {
+		inherited = append(inherited, WritableMappingsVariable+"=1")
+	}
 	// Of two settings of one name, the later counts.
 	return slices.Concat(sizing, inherited, []string{
 		"AWS_ACCESS_KEY_ID=" + storeKey, "AWS_SECRET_ACCESS_KEY=" + storeKey, "AWS_EC2_METADATA_DISABLED=true",

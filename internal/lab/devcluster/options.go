@@ -36,11 +36,16 @@ type Options struct {
 	CacheDisk   int64            `json:"cache_disk"`
 	Hardware    *Hardware        `json:"hardware"`
 
+	// WritableMappings sets WritableMappingsVariable for the mounts, which otherwise inherit it.
+	WritableMappings bool `json:"writable_mappings"`
 	// DieWithCaller has the kernel kill each process when the process that started it exits.
 	DieWithCaller bool `json:"die_with_caller"`
 	// Progress becomes Cluster.Progress.
 	Progress func(step string) `json:"-"`
 }
+
+// WritableMappingsVariable stands for `shoal mount --writable-mappings`. A release that lacks the flag ignores it.
+const WritableMappingsVariable = "SHOAL_WRITABLE_MAPPINGS"
 
 // Hardware is what a local cluster pretends to run on. A zero field leaves the machine as fast as it is.
 type Hardware struct {

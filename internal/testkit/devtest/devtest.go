@@ -14,6 +14,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/shoal-fs/shoal/internal/frontend/mount/fusedev"
 	"github.com/shoal-fs/shoal/internal/lab/devcluster"
 	"github.com/shoal-fs/shoal/internal/lab/fakes3"
@@ -64,6 +66,24 @@ func NeedFUSE(t testing.TB) {
 	t.Helper()
 	if err := fusedev.Available(); err != nil {
 		t.Skipf("FUSE is not available: %v", err)
+	}
+}
+
+// NeedLinux skips the test on a kernel before a release.
+func NeedLinux(t testing.TB, major, minor int) {
+	t.Helper()
+	var (
+		system unix.Utsname
+		have   [2]int
+	)
+	if err := unix.Uname(&system); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := fmt.Sscanf(unix.ByteSliceToString(system.Release[:]), "%d.%d", &have[0], &have[1]); err != nil {
+		t.Fatal(err)
+	}
+	if slices.Compare(have[:], []int{major, minor}) < 0 {
+		t.Skipf("it needs Linux %d.%d", major, minor)
 	}
 }
 

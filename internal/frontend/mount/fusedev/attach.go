@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 
+	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
 	"github.com/shoal-fs/shoal/internal/base/rule"
@@ -29,6 +30,7 @@ type Options struct {
 	Source     string
 	AllowOther bool
 	ReadOnly   bool
+	MapDirect  bool  // ask for what MapsDirect reports, which Linux has from 6.6 on
 	DirtyBytes int64 // unless zero, the most that mappings may have changed
 	Inbox      *Inbox
 	Log        *slog.Logger
@@ -59,7 +61,11 @@ func Mount(opts Options) (*Conn, error) {
 		return nil, fmt.Errorf("mount on %s: %w", opts.Dir, err)
 	}
 	c := newConn(os.NewFile(uintptr(fd), device), opts)
-	if err = c.handshake(); err == nil {
+	wanted := uint64(capabilities)
+	if opts.MapDirect {
+		wanted |= fuse.CAP_DIRECT_IO_ALLOW_MMAP
+	}
+	if err = c.handshake(wanted); err == nil {
 		var number uint64
 		number, err = thread.DeviceOf(opts.Dir)
 		c.inbox.shared.device.Store(number)
@@ -71,7 +77,7 @@ func Mount(opts Options) (*Conn, error) {
 	if err := c.tune("read_ahead_kb", MaxIO>>10); err != nil { // INIT can only lower it
 		opts.Log.Debug("the kernel keeps its default read-ahead", "error", err)
 	}
-	if opts.DirtyBytes > 0 { // the kernel writes them all back at once, and each takes a buffer here
+	if opts.DirtyBytes > 0 && c.MapsDirect() { // the kernel writes them all back at once, and each takes a buffer here
 		if err := c.tune("max_bytes", opts.DirtyBytes); err != nil {
 			opts.Log.Warn("stores through mappings may take the mount past --max-memory: that needs root and Linux 6.2", "error", err)
 		}

@@ -7,8 +7,6 @@ import (
 	"unsafe"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
-
-	"github.com/shoal-fs/shoal/internal/base/rule"
 )
 
 // Opcode is the kind of a request.
@@ -88,7 +86,7 @@ const (
 	capabilities = fuse.CAP_ASYNC_READ | fuse.CAP_POSIX_LOCKS | fuse.CAP_FLOCK_LOCKS |
 		fuse.CAP_BIG_WRITES | fuse.CAP_EXPLICIT_INVAL_DATA | fuse.CAP_ASYNC_DIO | fuse.CAP_PARALLEL_DIROPS |
 		fuse.CAP_MAX_PAGES | fuse.CAP_CACHE_SYMLINKS | fuse.CAP_HANDLE_KILLPRIV_V2 | fuse.CAP_INIT_EXT |
-		fuse.CAP_DIRECT_IO_ALLOW_MMAP | fuse.CAP_EXPORT_SUPPORT
+		fuse.CAP_EXPORT_SUPPORT
 )
 
 // Bytes returns the memory of a message.
@@ -96,11 +94,8 @@ func Bytes[T any](message *T) []byte {
 	return unsafe.Slice((*byte)(unsafe.Pointer(message)), unsafe.Sizeof(*message))
 }
 
-// RuleMapDirect is for tests. Leaving it out stands for Linux before 6.6.
-var RuleMapDirect = rule.Declare("the kernel is asked to map direct descriptors shared")
-
-// handshake answers INIT, the first request.
-func (c *Conn) handshake() error {
+// handshake answers INIT, the first request, with those of the wanted capabilities that the kernel has.
+func (c *Conn) handshake(wanted uint64) error {
 	r := c.newRequest(c.inbox.cells.take())
 	defer c.enlist(r)()
 	if err := r.receive(); err != nil {
@@ -110,10 +105,7 @@ func (c *Conn) handshake() error {
 	if in.Major != 7 || in.Minor < oldestMinor {
 		return fmt.Errorf("the kernel speaks FUSE %d.%d: Linux 5.14 or later is needed", in.Major, in.Minor)
 	}
-	flags := in.Flags64() & capabilities
-	if !RuleMapDirect.Kept() {
-		flags &^= fuse.CAP_DIRECT_IO_ALLOW_MMAP
-	}
+	flags := in.Flags64() & wanted
 	c.inbox.shared.flags.Store(flags)
 	c.inbox.shared.minor.Store(uint64(in.Minor))
 	r.Reply(Bytes(&fuse.InitOut{
@@ -124,7 +116,8 @@ func (c *Conn) handshake() error {
 	return nil
 }
 
-// MapsDirect reports whether the kernel allows shared mappings of files opened for direct I/O, as it does from 6.6 on.
+// MapsDirect reports whether the connection allows shared mappings of files that are opened for direct I/O. That was agreed
+// with the kernel at the mount, so it holds for every process that serves the connection, whatever its options.
 func (c *Conn) MapsDirect() bool {
 	return c.inbox.shared.flags.Load()&fuse.CAP_DIRECT_IO_ALLOW_MMAP != 0
 }

@@ -92,7 +92,7 @@ func (r *round) play(t *team) {
 	writers := make([]*actor, 1+t.random.IntN(2))
 	for i := range writers {
 		w := r.cast(t, t.members[i])
-		if writers[i], w.flag = w, unix.O_RDWR; t.random.IntN(2) == 0 && (i > 0 || !r.resizing) && r.sharing {
+		if writers[i], w.flag = w, unix.O_RDWR; t.random.IntN(2) == 0 && (i > 0 || !r.resizing) && r.storing {
 			w.mapping, r.stores[w.mount] = unix.MAP_SHARED, true
 		} else {
 			w.flag = pick(t.random, unix.O_RDWR, unix.O_WRONLY)
@@ -218,6 +218,9 @@ func (a *actor) around(mean time.Duration) time.Duration {
 func (a *actor) keepReading(w *way, hints <-chan struct{}) {
 	defer a.letGo()
 	a.flag, a.mapping = w.flag|pick(a.random, unix.O_RDONLY, unix.O_RDONLY, unix.O_RDWR), w.mapping
+	if w.mapping == unix.MAP_SHARED && !a.storing {
+		a.flag &^= unix.O_ACCMODE
+	}
 	seeks := w.mapping == 0 && a.random.IntN(3) == 0
 	for more := true; more && !a.failed.Load(); {
 		select {

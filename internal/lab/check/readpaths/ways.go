@@ -47,9 +47,9 @@ type Load struct {
 	record  *history.Recorder
 	folders []*os.File // by mount
 	callers []*caller
-	// ways are those that the kernel offers, and sharing is whether shared mappings are among them.
+	// ways are those that the mounts offer, and storing is whether a descriptor that can write can be mapped shared.
 	ways    []way
-	sharing bool
+	storing bool
 	lastID  atomic.Uint32
 	// faults counts the beginnings and ends of each mount's faults, so it is odd during one.
 	faults []atomic.Int64
@@ -90,12 +90,19 @@ func Start(o Options, record *history.Recorder) (_ *Load, err error) {
 		}
 		l.folders = append(l.folders, folder)
 	}
-	if l.sharing, err = mapsShared(first + "/probe"); err != nil {
+	var sharing bool
+	if l.storing, err = l.mapShared(unix.O_RDWR); err == nil {
+		sharing, err = l.mapShared(unix.O_RDONLY)
+	}
+	if err != nil {
 		return nil, err
 	}
-	l.ways = slices.DeleteFunc(slices.Clone(ways), func(w way) bool { return w.mapping == unix.MAP_SHARED && !l.sharing })
-	if !l.sharing {
-		l.count("ways left out, since this kernel refuses shared mappings")
+	l.ways = slices.DeleteFunc(slices.Clone(ways), func(w way) bool { return w.mapping == unix.MAP_SHARED && !sharing })
+	if !sharing {
+		l.count("ways left out, since a mount refuses shared mappings")
+	}
+	if !l.storing {
+		l.count("stores left out, since a mount refuses writable mappings")
 	}
 	teams := make([]*team, o.Teams)
 	for i := range teams {
@@ -117,9 +124,18 @@ func Start(o Options, record *history.Recorder) (_ *Load, err error) {
 	return l, nil
 }
 
-// mapsShared reports whether a new file can be mapped shared, as on a mount it cannot before Linux 6.6.
-func mapsShared(path string) (bool, error) {
-	file, err := os.Create(path)
+// mapShared reports whether every mount lets a file that is opened with the flag be mapped shared.
+func (l *Load) mapShared(flag int) (bool, error) {
+	for _, m := range l.o.Mounts {
+		if works, err := mapsShared(m.Path+"/"+l.o.Folder+"/probe", flag); !works {
+			return false, err
+		}
+	}
+	return true, nil
+}
+
+func mapsShared(path string, flag int) (bool, error) {
+	file, err := os.OpenFile(path, flag|os.O_CREATE, 0o600)
 	if err != nil {
 		return false, err
 	}
