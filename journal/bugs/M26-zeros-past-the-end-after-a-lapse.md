@@ -1,4 +1,4 @@
-# A mapping gave zeros past the end of the file (open)
+# A mapping gave zeros past the end of the file
 
 **Found by** a tester of the fixes, a model.
 
@@ -8,7 +8,11 @@
 
 The mount's own truncation has the same effect. So has its append: a round that lowers the size can be undone by one that took its offset before, and the next round cannot begin until the fill has been answered.
 
-**Fix.** None. Three were built.
+**Fix.** The mount refuses every fill that has a whole page past the end, whatever it believes of the kernel's size (`padsPages` in `frontend/mount/pages.go`). The kernel then asks for each page alone, and SIGBUS is the right answer for those past the end. In a model's trial, copies with whole pages of zeros fell from 53 in 9.5 million to none in 9.2 million. Two gentler forms still leaked.
+
+**Cost.** `sendfile`, `splice` and `copy_file_range` can fail with EIO while the file shrinks, where they gave zeros. The check `every-way` allows that only while such a truncation is under way. Such a copy can still have zeros in the rest of its last page. On ext4, 2,010 of 1.1 million copies beside truncations had zeros of either kind.
+
+**What failed first.** Three fixes were built before. The first differs from the final one in trusting the mount's idea of the kernel's size.
 
 1. Refuse every fill whose whole pages past the end the kernel's size covers. The kernel then asks for each page alone, and SIGBUS is the right answer for those past the end. But beside appends and another worker's truncations, 8 of 1,847 copies by `sendfile` failed with EIO, with no fault, and 4 still had zeros.
 2. Wait for the mount's own truncation first. That took the zeros from 12 in 8,800 copies to none, but one run in five stalled for 3 s at a time, and the cause was not found.
@@ -16,4 +20,4 @@ The mount's own truncation has the same effect. So has its append: a round that 
 
 Refusing, with no wait, only while the size is still the one that a lapse has put out of reach was part of the third. It was not tried by itself.
 
-**Test.** `mount.TestAFaultPastTheEndAfterAFreezeGivesNoZeros`, `TestAFaultPastTheEndBesideALateChmodGivesNoZeros` and `TestAFaultPastTheEndBesideALateTruncationGivesNoZeros` are expected to fail.
+**Test.** `mount.TestAFaultPastTheEndAfterAFreezeGivesNoZeros`, `TestAFaultPastTheEndBesideALateChmodGivesNoZeros` and `TestAFaultPastTheEndBesideALateTruncationGivesNoZeros`.

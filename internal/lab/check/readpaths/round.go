@@ -263,6 +263,11 @@ func (a *actor) read(w *way, from int) {
 		if r.data, r.faulted = f.memory[:end], w.mapping != 0 && errors.Is(err, unix.EFAULT); r.faulted {
 			return nil
 		}
+		if w.copies && errors.Is(err, unix.EIO) && a.shrankDuring(r) {
+			a.count("copies that were refused beside a shrink")
+			r.to = r.from
+			return nil
+		}
 		return err
 	})
 	if err != nil || r.from == r.to {

@@ -172,6 +172,18 @@ func (s *sheet) possible(cell int, r *sight) []version {
 	return all[first:]
 }
 
+// shrankDuring reports whether a truncation that cut cells off was under way at some moment of a read.
+func (s *sheet) shrankDuring(r *sight) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for cell := range cells {
+		if slices.ContainsFunc(s.possible(cell, r)[1:], isAbsent) {
+			return true
+		}
+	}
+	return false
+}
+
 // judge returns what is wrong with a read.
 func (s *sheet) judge(r *sight) error {
 	s.mu.Lock()
