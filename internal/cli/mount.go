@@ -22,7 +22,7 @@ func mountCommand() *cobra.Command {
 	var background bool
 	var logPath string
 	var maxMemory size
-	o.Client.CacheBytes = 512 << 20
+	o.Client.CacheBytes, o.Client.Release = 512<<20, version()
 	cmd := &cobra.Command{
 		Use:   "mount FOLDER",
 		Short: "Mount the tree on a folder",

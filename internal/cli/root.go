@@ -9,13 +9,13 @@ import (
 	"os/signal"
 	"path/filepath"
 	"runtime"
-	"runtime/debug"
 	"slices"
 	"strings"
 	"syscall"
 
 	"github.com/spf13/cobra"
 
+	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/lab/bench"
 	"github.com/shoal-fs/shoal/internal/lab/check"
 )
@@ -55,7 +55,7 @@ func rootCommand() *cobra.Command {
   shoal status --dir /tmp/demo
   shoal dev down --dir /tmp/demo`,
 		formatCommand(), nodeCommand(), mountCommand(), remountCommand(), statusCommand(), flushCommand(), fsckCommand(), warmCommand(), salvageCommand(), narrowCommand(),
-		stopCommand(), startCommand(), topCommand(), evictCommand(), autoscaleCommand(),
+		stopCommand(), startCommand(), upgradeCommand(), topCommand(), evictCommand(), autoscaleCommand(),
 		credentialCommand(), devCommand(), bench.Command(), check.Command(), versionCommand())
 	root.SilenceErrors, root.SilenceUsage = true, true
 	refuseOctal(root)
@@ -125,15 +125,7 @@ func versionCommand() *cobra.Command {
 	}
 }
 
-// release is set by the linker when a package is built.
-var release string
+// release is replaced by the linker when a package is built.
+var release = level.Release
 
-func version() string {
-	if release != "" {
-		return release
-	}
-	if info, ok := debug.ReadBuildInfo(); ok && info.Main.Version != "" {
-		return info.Main.Version
-	}
-	return "(devel)"
-}
+func version() string { return release }

@@ -108,6 +108,7 @@ func printStatus(out io.Writer, s *admin.Status) error {
 		s.Shards, s.UnservedShards, s.MovingShards, s.UnderReplicatedShards)
 	fmt.Fprintf(out, "Not yet in the bucket: %s, the oldest for %.0fs.\n", formatSize(s.DirtyBytes), s.DirtySeconds)
 	fmt.Fprintf(out, "Bucket: %d PUTs, %d GETs, %d throttled. Leases revoked: %d.\n", s.Bucket.Puts, s.Bucket.Gets, s.Bucket.Throttled, s.Revocations)
+	printUpgrade(out, &s.Upgrade)
 	if len(s.Drained) > 0 {
 		fmt.Fprintf(out, "Drained, and kept out until `shoal node drain --undo`: %s.\n", strings.Trim(fmt.Sprint(s.Drained), "[]"))
 	}
@@ -123,9 +124,9 @@ func printStatus(out io.Writer, s *admin.Status) error {
 	if len(s.Nodes) == 0 {
 		return nil
 	}
-	rows := [][]any{{"NODE", "ZONE", "STATE", "SHARDS", "SEGMENTS", "DIRTY", "JOURNAL", "LOAD", "ADDRESS"}}
+	rows := [][]any{{"NODE", "ZONE", "STATE", "SHARDS", "SEGMENTS", "DIRTY", "JOURNAL", "LOAD", "RELEASE", "ADDRESS"}}
 	for _, n := range s.Nodes {
-		rows = append(rows, []any{n.Name, n.Zone, n.State, n.Shards, n.Segments, formatSize(n.DirtyBytes), percent(n.JournalFill), n.Load, n.Addr})
+		rows = append(rows, []any{n.Name, n.Zone, n.State, n.Shards, n.Segments, formatSize(n.DirtyBytes), percent(n.JournalFill), n.Load, n.Release, n.Addr})
 	}
 	fmt.Fprintln(out)
 	return printTable(out, rows)

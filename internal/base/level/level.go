@@ -20,6 +20,12 @@ const (
 	Current Level = 4
 )
 
+// These name the releases of the two levels. A package's build replaces Release with its own version.
+const (
+	PreviousRelease = "0.3.0"
+	Release         = "0.4.0-dev"
+)
+
 // Number returns the level as operators and version bytes have it.
 func (l Level) Number() uint8 { return uint8(max(l, Previous)) }
 

@@ -21,6 +21,8 @@ type ClientOptions struct {
 	Credential *creds.Credential
 	// Name, as host:process, lets an operator see and evict the client. Nodes and operators' commands have none.
 	Name string
+	// Build describes a client that has a Name.
+	Build Build
 	// Secret decides the client's ID. A zero one is drawn afresh.
 	Secret Secret
 	Clock  clock.Clock // for deadlines; package time's if nil
@@ -37,6 +39,7 @@ type ClientOptions struct {
 // Client keeps connections to any number of nodes, one for each lane in use.
 type Client struct {
 	name       string
+	build      Build
 	token      string
 	clock      clock.Clock
 	network    Network
@@ -56,6 +59,7 @@ type Client struct {
 	mu      sync.RWMutex
 	conns   map[endpoint]*clientConn // being dialled, or established
 	revoked []uint64
+	onlyNew bool              // see SetLevel
 	detours map[string]string // by address: the node to go through
 
 	onFailure atomic.Pointer[func(addr string)]
@@ -81,6 +85,7 @@ func NewClient(options ClientOptions) *Client {
 		token:      options.Secret.token(),
 		clock:      cmp.Or[clock.Clock](options.Clock, clock.Virtual{}),
 		name:       options.Name,
+		build:      options.Build,
 		network:    options.Network,
 		credential: options.Credential,
 		identity:   options.Credential.Identity(),

@@ -18,6 +18,7 @@ type clientConn struct {
 	link
 	addr     string
 	serial   uint64 // of the server's credential, once shown; guarded by Client.mu
+	oldNode  bool   // the server speaks the previous version; guarded by Client.mu
 	clock    clock.Clock
 	onNotice func(message []byte) // may be nil
 	// offset is the server's clock, less the slowest of this one, when it was last heard.

@@ -43,15 +43,23 @@ func (s *Server) enrol(c *serverConn, name string) *Error {
 		s.crowdedAt = time.Now()
 		return errCrowded
 	}
+	if s.builds[c.build] == nil {
+		s.builds[c.build] = connCounts{}
+	}
 	s.clients[name]++
+	s.builds[c.build][name]++
 	c.name, c.enrolled = name, time.Now()
 	return nil
 }
 
 // unenrol undoes enrol, if that was done. mu is held.
 func (s *Server) unenrol(c *serverConn) {
-	if s.clients[c.name]--; s.clients[c.name] <= 0 {
-		delete(s.clients, c.name)
+	if c.name == "" {
+		return
+	}
+	s.clients.remove(c.name)
+	if s.builds[c.build].remove(c.name); len(s.builds[c.build]) == 0 {
+		delete(s.builds, c.build)
 	}
 }
 

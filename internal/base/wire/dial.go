@@ -6,6 +6,8 @@ import (
 	"errors"
 	"net"
 	"time"
+
+	"github.com/shoal-fs/shoal/internal/base/level"
 )
 
 const (
@@ -109,27 +111,34 @@ func (c *Client) forget(to endpoint, conn *clientConn, cause error) {
 	delete(c.conns, to)
 }
 
+// dial settles the version of each of a tunnel's two greetings apart, since its two nodes may run different releases.
 func (c *Client) dial(conn *clientConn, via string) error {
 	ctx, cancel := context.WithTimeoutCause(conn.life, dialTimeout, errDialTimeout)
 	defer cancel()
-	raw, err := c.connect(ctx, cmp.Or(via, conn.addr))
-	if err != nil {
-		return err
+	viaVersion, version := level.Current, level.Current
+	for {
+		raw, err := c.connect(ctx, cmp.Or(via, conn.addr))
+		if err != nil {
+			return err
+		}
+		stop := context.AfterFunc(ctx, func() { _ = raw.Close() })
+		greeted := &viaVersion
+		if via != "" {
+			err = c.greetServer(newClientConn(via, c.clock, nil), raw, viaVersion, tunnelTo+conn.addr+" ")
+		}
+		if err == nil {
+			greeted, err = &version, c.greetServer(conn, raw, version, "")
+		}
+		if !stop() {
+			return context.Cause(ctx)
+		}
+		if err == nil {
+			return nil
+		}
+		if _ = raw.Close(); !fallBack(greeted, err) {
+			return err
+		}
 	}
-	stop := context.AfterFunc(ctx, func() { _ = raw.Close() })
-	if via != "" {
-		err = c.greetServer(newClientConn(via, c.clock, nil), raw, tunnelTo+conn.addr+" ")
-	}
-	if err == nil {
-		err = c.greetServer(conn, raw, "")
-	}
-	if !stop() {
-		return context.Cause(ctx)
-	}
-	if err != nil {
-		_ = raw.Close()
-	}
-	return err
 }
 
 // connect returns the outcome of whichever attempt ends first.

@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"github.com/tinylib/msgp/msgp"
+
+	"github.com/shoal-fs/shoal/internal/base/level"
 )
 
 const smallCall = callCost + 64
@@ -37,4 +39,11 @@ func Recode(from msgp.Marshaler, to msgp.Unmarshaler) (int, error) {
 // Held returns how much of a server's budget for clients is in use.
 func Held(s *Server) int64 { return s.held[clientClass].Load() }
 
-const ProtocolVersion = protocolVersion
+const ProtocolVersion = byte(level.Current)
+
+// SpeakPreviousVersion has a server that no client has called yet greet as the previous release does.
+func SpeakPreviousVersion(s *Server) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.version = level.Previous
+}

@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"cmp"
 	"crypto/tls"
 	"encoding/binary"
 	"errors"
@@ -12,22 +13,16 @@ import (
 	"github.com/shoal-fs/shoal/internal/base/clock"
 	"github.com/shoal-fs/shoal/internal/base/creds"
 	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/base/level"
 )
 
 // After the TLS handshake the client greets, and the server greets back. A greeting is the magic, the version, a Code
-// that is zero unless the server refuses, and a counted text: the reason, the client's token and name, or the
-// server's clock. No version may change this layout.
+// that is zero unless the server refuses, and a counted text: the reason, the client's token, build and name,
+// or the server's clock. No version may change this layout.
 const (
-	magic           = "shoal"
-	protocolVersion = 3
-	otherVersion    = "it speaks protocol version"
-	greetingSize    = len(magic) + 2 + 1 + 2
+	magic        = "shoal"
+	greetingSize = len(magic) + 2 + 1 + 2
 )
-
-// OtherVersion reports whether a call failed because the peer is of this cluster, and of an incompatible release.
-func OtherVersion(err error) bool {
-	return Is(err, Invalid) && strings.Contains(err.Error(), otherVersion)
-}
 
 func tlsConfig(credential *creds.Credential) *tls.Config {
 	return &tls.Config{
@@ -44,39 +39,41 @@ func tlsConfig(credential *creds.Credential) *tls.Config {
 	}
 }
 
-func writeGreeting(w io.Writer, code Code, text string) error {
+func writeGreeting(w io.Writer, version level.Level, code Code, text string) error {
 	text = text[:min(len(text), longestErrorText)]
-	b := binary.LittleEndian.AppendUint16([]byte(magic), protocolVersion)
+	b := binary.LittleEndian.AppendUint16([]byte(magic), uint16(version))
 	b = binary.LittleEndian.AppendUint16(append(b, byte(code)), uint16(len(text)))
 	_, err := w.Write(append(b, text...))
 	return err
 }
 
-// readGreeting gives an *Error if the peer refuses or must be refused, and another error if the connection failed.
-func readGreeting(r io.Reader) (string, error) {
+// readGreeting takes the versions from lowest to highest. It gives an *Error if the peer refuses or must be refused, and
+// another error if the connection failed.
+func readGreeting(r io.Reader, lowest, highest level.Level) (level.Level, string, error) {
 	var b [greetingSize]byte
 	if _, err := io.ReadFull(r, b[:]); err != nil {
-		return "", err
+		return 0, "", err
 	}
 	if string(b[:len(magic)]) != magic {
-		return "", Errorf(Invalid, "it does not speak Shoal's protocol")
+		return 0, "", Errorf(Invalid, "it does not speak Shoal's protocol")
 	}
 	fields := b[len(magic):]
 	text := make([]byte, binary.LittleEndian.Uint16(fields[3:]))
 	if _, err := io.ReadFull(r, text); err != nil {
-		return "", err
+		return 0, "", err
 	}
-	if version := binary.LittleEndian.Uint16(fields); version != protocolVersion {
-		return "", Errorf(Invalid, otherVersion+" %d, not %d: run matching releases of Shoal", version, protocolVersion)
+	version := binary.LittleEndian.Uint16(fields)
+	if version < uint16(lowest) || version > uint16(highest) {
+		return 0, "", versionError{theirs: version, ours: uint16(highest)}
 	}
 	if code := Code(fields[2]); code != 0 {
-		return "", &Error{Code: code, Message: string(text)}
+		return 0, "", &Error{Code: code, Message: string(text)}
 	}
-	return string(text), nil
+	return level.Level(version), string(text), nil
 }
 
 // greetServer establishes l over conn. It gives an *Error if trying again would not help.
-func (c *Client) greetServer(l *clientConn, conn net.Conn, preamble string) error {
+func (c *Client) greetServer(l *clientConn, conn net.Conn, version level.Level, preamble string) error {
 	l.socket = newSocket(conn)
 	l.tls = tls.Client(l.socket, c.tls)
 	if err := l.tls.Handshake(); err != nil {
@@ -100,10 +97,13 @@ func (c *Client) greetServer(l *clientConn, conn net.Conn, preamble string) erro
 		named = c.life.current()
 		token = withLife(token, named)
 	}
-	if err := writeGreeting(l.tls, 0, preamble+token+" "+c.name); err != nil {
+	if version >= level.Current {
+		token += " " + c.build.word()
+	}
+	if err := writeGreeting(l.tls, version, 0, preamble+token+" "+c.name); err != nil {
 		return err
 	}
-	text, err := readGreeting(l.tls)
+	_, text, err := readGreeting(l.tls, version, version)
 	if err != nil {
 		return err
 	}
@@ -123,16 +123,17 @@ func (c *Client) greetServer(l *clientConn, conn net.Conn, preamble string) erro
 	}
 	l.noteReading(header{stamp: clock.Instant(reading)})
 	l.socket.established = true
-	return nil
+	return c.admitVersion(l, version)
 }
 
 // greetClient establishes c, or tells the client why not.
 func (s *Server) greetClient(c *serverConn) error {
-	text, err := readGreeting(c.tls)
+	version, text, err := readGreeting(c.tls, level.Previous, s.version)
 	refusal, refused := errors.AsType[*Error](err)
 	if err != nil && !refused {
 		return err
 	}
+	c.version = cmp.Or(version, s.version)
 	var life ident.CacheID
 	if !refused {
 		var onward string
@@ -140,10 +141,17 @@ func (s *Server) greetClient(c *serverConn) error {
 			onward, text, _ = strings.Cut(rest, " ")
 		}
 		token, name, _ := strings.Cut(text, " ")
+		if c.build = previousBuild; version >= level.Current {
+			var word string
+			word, name, _ = strings.Cut(name, " ")
+			c.build = parseBuild(word)
+		}
 		token, named, hasLife := cutLife(token)
 		token, boot := unsign(token)
 		if refusal = s.identify(c, token, printable(name)); refusal == nil && c.from.Role == creds.Node {
-			refusal = s.judge(boot)
+			if refusal = s.admitVersion(c, boot != 0); refusal == nil {
+				refusal = s.judge(boot)
+			}
 		}
 		if refusal == nil && hasLife {
 			life, refusal = s.lifeFor(named)
@@ -154,9 +162,9 @@ func (s *Server) greetClient(c *serverConn) error {
 	}
 	if refusal != nil {
 		refusal = Errorf(refusal.Code, "the node refuses this client: %v", refusal)
-		return errors.Join(refusal, writeGreeting(c.tls, refusal.Code, refusal.Message))
+		return errors.Join(refusal, writeGreeting(c.tls, c.version, refusal.Code, refusal.Message))
 	}
-	err = writeGreeting(c.tls, 0, withLife(s.kin.sign(strconv.FormatInt(int64(s.clock.Now()), 10)), life))
+	err = writeGreeting(c.tls, c.version, 0, withLife(s.kin.sign(strconv.FormatInt(int64(s.clock.Now()), 10)), life))
 	c.socket.established = true
 	return err
 }

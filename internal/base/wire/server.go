@@ -19,6 +19,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/base/clock"
 	"github.com/shoal-fs/shoal/internal/base/creds"
 	"github.com/shoal-fs/shoal/internal/base/fdreserve"
+	"github.com/shoal-fs/shoal/internal/base/level"
 )
 
 const (
@@ -54,6 +55,7 @@ type Server struct {
 	observe    func(method string) Observer
 	kin        Kin
 	served     served
+	version    level.Level // the highest that it speaks, which only a test lowers
 
 	services       atomic.Pointer[map[MethodID]*service] // replaced under mu
 	held           [classes]atomic.Int64
@@ -62,6 +64,7 @@ type Server struct {
 	workers        workers
 	slow           calltrace.Log
 	greeted, bytes atomic.Uint64
+	onlyNew        atomic.Bool // see SetLevel
 	complain       rate.Sometimes
 	tunnels        Network // nil unless they are allowed
 	isNode         func(addr string) bool
@@ -73,7 +76,8 @@ type Server struct {
 	conns     map[*serverConn]uint64 // to the peer's serial, which is zero during the handshake
 	revoked   map[uint64]bool
 	evicted   []string
-	clients   map[string]int // how many connections each named one has
+	clients   connCounts
+	builds    map[Build]connCounts
 	crowdedAt time.Time
 }
 
@@ -87,11 +91,13 @@ func NewServer(options ServerOptions) *Server {
 		log:        options.Log,
 		observe:    options.Observe,
 		kin:        options.Kin,
+		version:    level.Current,
 		served:     served{known: make(chan struct{})},
 		workers:    workers{jobs: make(chan job)},
 		closed:     make(chan struct{}),
 		conns:      make(map[*serverConn]uint64),
-		clients:    make(map[string]int),
+		clients:    connCounts{},
+		builds:     map[Build]connCounts{},
 		complain:   rate.Sometimes{First: 5, Interval: 10 * time.Second},
 	}
 	if s.log == nil {

@@ -10,6 +10,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/base/calltrace"
 	"github.com/shoal-fs/shoal/internal/base/creds"
 	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/base/level"
 )
 
 // serverConn is the answering end of a connection.
@@ -18,6 +19,9 @@ type serverConn struct {
 	server   *Server
 	from     creds.Identity
 	name     string // set with from, under the server's mu
+	version  level.Level
+	build    Build
+	oldNode  bool // the caller is a node of the previous version; set under the server's mu
 	client   ident.Client
 	enrolled time.Time       // with name
 	onward   net.Conn        // if the connection is a tunnel
@@ -126,6 +130,8 @@ func (c *serverConn) admit(h header) (*serverCall, *Error) {
 	switch limit := requestLimit(c.from.Role); {
 	case refusal != nil:
 		return nil, refusal
+	case c.shutOut(service):
+		return nil, errOldCaller
 	case c.failure != nil:
 		return nil, errCallerLeft
 	case h.announced() > limit:
@@ -173,6 +179,9 @@ func (call *serverCall) reply(body outgoing, failure *Error) {
 	call.request.loan.repay()
 	call.noteIfSlow()
 	c.server.bytes.Add(uint64(call.cost) + uint64(body.payloadSize))
+	if c.shutOut(call.service) { // the upgrade was finalized while the handler ran
+		failure = errOldCaller
+	}
 	if failure != nil {
 		h.kind, body = frameError, encodeError(*failure)
 	}

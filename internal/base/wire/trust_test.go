@@ -30,6 +30,10 @@ type rawPeer struct {
 }
 
 func (f *fixture) rawPeer(credential *creds.Credential, version byte) *rawPeer {
+	return f.greetAs(credential, version, "")
+}
+
+func (f *fixture) greetAs(credential *creds.Credential, version byte, text string) *rawPeer {
 	conn, err := f.Net.Host("raw").Dial(f.Context(), f.node.Addr)
 	if err != nil {
 		f.Fatal(err)
@@ -40,7 +44,7 @@ func (f *fixture) rawPeer(credential *creds.Credential, version byte) *rawPeer {
 		config.Certificates = []tls.Certificate{credential.Certificate()}
 	}
 	p := &rawPeer{fixture: f, conn: tls.Client(conn, config)}
-	if _, err := p.conn.Write([]byte{'s', 'h', 'o', 'a', 'l', version, 0, 0, 0, 0}); err != nil {
+	if _, err := p.conn.Write(append([]byte{'s', 'h', 'o', 'a', 'l', version, 0, 0, byte(len(text)), 0}, text...)); err != nil {
 		f.Fatal(err)
 	}
 	greeting := p.read(10)

@@ -21,6 +21,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/base/clock"
 	"github.com/shoal-fs/shoal/internal/base/creds"
 	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/base/wire"
 	"github.com/shoal-fs/shoal/internal/proto/cache"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
@@ -67,6 +68,9 @@ type Options struct {
 	Predecessor *Predecessor
 	// PID is the process that operators see, this one if zero.
 	PID int
+	// Release and WritableMappings are as in wire.Build. The former is level.Release by default.
+	Release          string
+	WritableMappings bool
 }
 
 // Client is safe for concurrent use.
@@ -140,6 +144,7 @@ func Dial(ctx context.Context, opts Options) (*Client, error) {
 	c.wire = wire.NewClient(wire.ClientOptions{
 		Network: cmp.Or[wire.Network](opts.Network, wire.TCP{}), Credential: opts.Credential, Clock: c.clock,
 		Name: fmt.Sprint(host, ":", cmp.Or(opts.PID, os.Getpid())), Secret: opts.Secret, Life: cmp.Or(opts.Life, new(wire.Life)), OnNotice: c.early.take,
+		Build: wire.Build{Release: cmp.Or(opts.Release, level.Release), WritableMappings: opts.WritableMappings},
 	})
 	c.id = c.wire.ID()
 	c.router = route.NewRouter(route.Options{Client: c.wire, Seeds: opts.Addrs, Proven: opts.Predecessor != nil, Random: random, Log: c.log})

@@ -178,6 +178,7 @@ func (fs *fileSystem) resume(opts Options) (err error) {
 	if err != nil {
 		return err
 	}
+	opts.Client.WritableMappings = fs.conn.MapsDirect()
 	opts.Client.Predecessor = &fsclient.Predecessor{Traces: map[fsclient.Trace]func(){}}
 	for record, trace := range traceRecords.All(fs.state.ledger) {
 		opts.Client.Predecessor.Traces[trace] = record.Delete

@@ -24,6 +24,8 @@ type Status struct {
 	// Balanced means that no shard is moving, and that the active nodes own them all, in equal shares.
 	Balanced bool `json:"balanced"`
 
+	Upgrade
+
 	Shards         int `json:"shards"`
 	UnservedShards int `json:"unserved_shards"`
 	// UncommittingShards and UnreadableShards count those of the unserved whose owners run. The first cannot commit. The
@@ -153,6 +155,7 @@ func (s *sight) status() *Status {
 		Healthy:               s.replicated(health) && len(s.failingReads()) == 0 && len(s.failingRequests(planner.FlushVerb, "put")) == 0,
 		Serving:               health.Unserved == 0,
 		Balanced:              health.Balanced,
+		Upgrade:               s.upgrade(),
 		Shards:                len(s.Shards),
 		UnservedShards:        health.Unserved,
 		UncommittingShards:    health.CannotCommit,
@@ -175,7 +178,7 @@ func (s *sight) status() *Status {
 		report := &s.nodes[i].Reply.Report
 		node := NodeStatus{
 			Name: n.Name, Zone: n.Zone, Addr: n.Addr, State: n.State.String(), Fault: n.Fault.String(), Leaving: n.Departing(),
-			JournalFill: report.JournalFill, Release: report.Release,
+			JournalFill: report.JournalFill, Release: s.releaseOf(i),
 			Volume: n.Volume.String(), Boot: n.Boot.String(),
 			Shards: holdings[n.Volume].Shards, Segments: holdings[n.Volume].Segments,
 		}

@@ -114,6 +114,7 @@ func (r *Router) Update(table *Table) {
 	if table.Epoch <= old.table.Epoch {
 		return
 	}
+	r.client.SetLevel(table.Level) // an old node that wakes would refuse the new level's methods for good
 	v := newView(table)
 	for i := range min(len(old.hints), len(v.hints)) {
 		// A hint may be ahead of the table, so it stands until the table says something new and different.

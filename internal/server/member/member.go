@@ -199,6 +199,9 @@ func (m *Member) current() (config.Stored, <-chan struct{}) {
 
 // install adopts a configuration if it is later than the one in use.
 func (m *Member) install(next config.Stored) {
+	// These come first, so that a finalized configuration is never passed to the previous release.
+	m.o.Server.SetLevel(next.Level)
+	m.o.Peers.SetLevel(next.Level)
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if m.stored.Config != nil && (next.Epoch <= m.stored.Epoch || next.Cluster != m.stored.Cluster) {

@@ -19,6 +19,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/base/clock"
 	"github.com/shoal-fs/shoal/internal/base/creds"
 	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/base/wire"
 	"github.com/shoal-fs/shoal/internal/proto/cache"
 	"github.com/shoal-fs/shoal/internal/proto/config"
@@ -57,7 +58,7 @@ type Options struct {
 	Listen     string // port 0 picks a free one
 	// Advertise is where others reach the node. By default it is the address that it listens on.
 	Advertise string
-	Release   string // of the program, for the status
+	Release   string // of the program, for the status; level.Release by default
 
 	Journal      volume.Disk // volume.Dir for a real folder
 	JournalBytes int64       // zero is volume.DefaultLimit
@@ -143,6 +144,7 @@ func (o *Options) complete() error {
 	if o.Clock == nil {
 		o.Clock = clock.System{}
 	}
+	o.Release = cmp.Or(o.Release, level.Release)
 	o.Random = cmp.Or(o.Random, ident.NewRandom())
 	o.Log = cmp.Or(o.Log, slog.Default()).With("node", o.Name)
 	return nil

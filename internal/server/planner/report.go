@@ -11,7 +11,7 @@ import (
 )
 
 //go:generate go tool msgp -io=false -tests=false
-//msgp:vartuple Report Clients Detour Failure ShardStatus Final
+//msgp:vartuple Report Clients Build Detour Failure ShardStatus Final
 //msgp:limit arrays:65536
 //msgp:replace level.Level with:uint8
 
@@ -80,6 +80,14 @@ type Clients struct {
 	Detours []Detour
 	// Suspended names some of the clients that get no leases, because they are slow to confirm revocations.
 	Suspended []string
+	Builds    []Build
+}
+
+// Build counts the connected clients that have one wire.Build.
+type Build struct {
+	Release          string
+	WritableMappings bool
+	Clients          uint32
 }
 
 // Detour counts the clients that go through the node, because they cannot reach the one at Addr.

@@ -14,10 +14,72 @@ const (
 )
 
 // MarshalMsg implements msgp.Marshaler
+func (z Build) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendString(o, z.Release)
+	o = msgp.AppendBool(o, z.WritableMappings)
+	o = msgp.AppendUint32(o, z.Clients)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Build) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Release, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Release")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.WritableMappings, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "WritableMappings")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Clients, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Clients")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Build) Msgsize() (s int) {
+	s = 1 + msgp.StringPrefixSize + len(z.Release) + msgp.BoolSize + msgp.Uint32Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Clients) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendUint32(o, z.Connected)
 	o = msgp.AppendUint32(o, z.Hellos)
 	o = msgp.AppendBool(o, z.Crowded)
@@ -32,6 +94,14 @@ func (z *Clients) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Suspended)))
 	for za0002 := range z.Suspended {
 		o = msgp.AppendString(o, z.Suspended[za0002])
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Builds)))
+	for za0003 := range z.Builds {
+		// array header, size 3
+		o = append(o, 0x93)
+		o = msgp.AppendString(o, z.Builds[za0003].Release)
+		o = msgp.AppendBool(o, z.Builds[za0003].WritableMappings)
+		o = msgp.AppendUint32(o, z.Builds[za0003].Clients)
 	}
 	return
 }
@@ -119,6 +189,65 @@ func (z *Clients) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Builds")
+			return
+		}
+		if zb0004 > zc289d990limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Builds) >= int(zb0004) {
+			z.Builds = (z.Builds)[:zb0004]
+		} else {
+			z.Builds = make([]Build, zb0004)
+		}
+		for za0003 := range z.Builds {
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Builds", za0003)
+				return
+			}
+			for zb0005 > 0 {
+				z.Builds[za0003].Release, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Builds", za0003, "Release")
+					return
+				}
+				if zb0005--; zb0005 == 0 {
+					break
+				}
+				z.Builds[za0003].WritableMappings, bts, err = msgp.ReadBoolBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Builds", za0003, "WritableMappings")
+					return
+				}
+				if zb0005--; zb0005 == 0 {
+					break
+				}
+				z.Builds[za0003].Clients, bts, err = msgp.ReadUint32Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Builds", za0003, "Clients")
+					return
+				}
+				if zb0005--; zb0005 == 0 {
+					break
+				}
+				for ; zb0005 > 0; zb0005-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -140,6 +269,10 @@ func (z *Clients) Msgsize() (s int) {
 	s += msgp.ArrayHeaderSize
 	for za0002 := range z.Suspended {
 		s += msgp.StringPrefixSize + len(z.Suspended[za0002])
+	}
+	s += msgp.ArrayHeaderSize
+	for za0003 := range z.Builds {
+		s += 1 + msgp.StringPrefixSize + len(z.Builds[za0003].Release) + msgp.BoolSize + msgp.Uint32Size
 	}
 	return
 }

@@ -1,0 +1,107 @@
+package wire_test
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"testing"
+	"testing/synctest"
+
+	"github.com/shoal-fs/shoal/internal/base/creds"
+	"github.com/shoal-fs/shoal/internal/base/level"
+	"github.com/shoal-fs/shoal/internal/base/wire"
+)
+
+const previousVersion = byte(level.Previous)
+
+func TestEachNodeOfATunnelHasItsOwnVersion(t *testing.T) {
+	for _, old := range [][]string{{}, {"n"}, {"via"}, {"n", "via"}} {
+		t.Run(fmt.Sprint(old), func(t *testing.T) {
+			simulate(t, func(f *fixture) {
+				client := wire.NewClient(wire.ClientOptions{
+					Network: f.Net.Host("worker"), Credential: f.Credential("worker", creds.Client), Name: "a worker:1", Build: wire.Build{Release: "9 & 9"},
+				})
+				defer client.Close()
+				via, want := f.detour(client, "worker", anyAddr), "9 & 9"
+				if slices.Contains(old, "via") {
+					wire.SpeakPreviousVersion(via.Server)
+				}
+				if slices.Contains(old, "n") {
+					wire.SpeakPreviousVersion(f.node.Server)
+					want = level.PreviousRelease
+				}
+				if err := f.echo(client); err != nil {
+					f.Fatal(err)
+				}
+				if got := f.node.Server.Builds(); len(got) != 1 || got[0].Release != want || got[0].Clients != 1 {
+					f.Errorf("the far end counts %+v, want one client of %q", got, want)
+				}
+				client.Close()
+				f.wantHanging(0)
+				if got := f.node.Server.Builds(); len(got) > 0 {
+					f.Errorf("the node still counts %+v", got)
+				}
+			})
+		})
+	}
+}
+
+func TestAFinalizedClientLeavesAnOldNode(t *testing.T) {
+	simulate(t, func(f *fixture) {
+		wire.SpeakPreviousVersion(f.node.Server)
+		f.mustEcho()
+		f.client.SetLevel(level.Previous)
+		f.mustEcho()
+		f.client.SetLevel(level.Current)
+		for range 2 { // on the connection that it had, and on a new one
+			f.wantCode(f.echo(f.client), wire.Unreachable, "previous release")
+			synctest.Wait()
+		}
+	})
+}
+
+// answered reports whether the next frame is a reply, and not an error.
+func (p *rawPeer) answered() bool {
+	header := p.read(27)
+	p.read(int(binary.LittleEndian.Uint32(header[11:])))
+	return header[0] == 2
+}
+
+func TestAFinalizedNodeAnswersOnlyTheMountsOfThePreviousRelease(t *testing.T) {
+	simulate(t, func(f *fixture) {
+		survey, proceed := wire.Method[text, text]{ID: 9, Name: "survey", Role: creds.Admin}, make(chan struct{})
+		survey.Handle(f.node.Server, func(context.Context, creds.Identity, *text, []byte) (*text, [][]byte, error) {
+			<-proceed
+			return nil, nil, nil
+		})
+		operator := f.rawPeer(f.Credential("operator", creds.Admin), previousVersion)
+		node := f.greetAs(f.Credential("old", creds.Node), previousVersion, "token@1f ")
+		if node.mustSend(echo.ID, 1, zeroText, 0); !node.answered() {
+			f.Fatal("an old node is refused before the upgrade is finalized")
+		}
+		operator.mustSend(survey.ID, 1, zeroText, 0)
+		f.wantHanging(0)
+
+		f.node.Server.SetLevel(level.Current)
+		close(proceed)
+		const cure = "install the release"
+		f.wantCode(operator.readError(), wire.Invalid, cure) // though its call had begun
+		operator.mustSend(fail.ID, 2, zeroText, 0)
+		if err := operator.readError(); !wire.OtherVersion(err) {
+			f.Errorf("an old command is told %v", err)
+		}
+		if _, err := node.conn.Read(make([]byte, 1)); err == nil {
+			f.Error("an old node keeps its connection")
+		}
+		f.wantCode(f.greetAs(f.Credential("late", creds.Node), previousVersion, "token@2f ").refusal, wire.Invalid, cure)
+
+		for _, role := range []creds.Role{creds.ReadOnly, creds.Client, creds.Admin, creds.Node} {
+			mount := f.rawPeer(f.Credential("mount", role), previousVersion)
+			if mount.mustSend(echo.ID, 1, zeroText, 0); !mount.answered() {
+				f.Errorf("an old mount with the role %v is refused", role)
+			}
+		}
+		f.wantCode(f.rawPeer(f.Credential("older", creds.Client), previousVersion-1).refusal, wire.Invalid, "version 2")
+	})
+}

@@ -1,0 +1,23 @@
+package node
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/shoal-fs/shoal/internal/base/wire"
+	"github.com/shoal-fs/shoal/internal/server/planner"
+)
+
+// mostBuildsListed bounds a report, since each client names its own release.
+const mostBuildsListed = 32
+
+// reportBuilds lists the builds of the server's clients, the commonest first.
+func reportBuilds(server *wire.Server) (builds []planner.Build) {
+	for _, b := range server.Builds() {
+		builds = append(builds, planner.Build{Release: b.Release, WritableMappings: b.WritableMappings, Clients: uint32(b.Clients)})
+	}
+	slices.SortFunc(builds, func(a, b planner.Build) int {
+		return cmp.Or(cmp.Compare(b.Clients, a.Clients), cmp.Compare(a.Release, b.Release))
+	})
+	return builds[:min(len(builds), mostBuildsListed)]
+}
