@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"os"
@@ -185,6 +186,7 @@ The highest numbers leave first. Destroyed nodes are replaced. For a killed, pau
 
 func faultCommand() *cobra.Command {
 	var delay time.Duration
+	var program string
 	cmd := onLocal(&cobra.Command{
 		Use:   "fault ACTION TARGET --dir FOLDER",
 		Short: "Break part of a local cluster, or mend it",
@@ -202,7 +204,9 @@ TARGET is a node (n3), a zone (zone-b), all nodes (nodes), a mount (mount-1) or 
   slow      add --delay to each sync of a node's journal
   mtu       lose the large packets that it sends
   heal      undo cut, slow and mtu
-  destroy   kill a node or a zone, delete its folders, and declare it lost`,
+  destroy   kill a node or a zone, delete its folders, and declare it lost
+
+start and restart use the program that they are run from, so a newer one upgrades its target.`,
 		Example: `  shoal dev fault pause n3 --dir /tmp/demo
   shoal dev fault slow zone-b --delay 20ms --dir /tmp/demo`,
 		Args: takes("ACTION TARGET", "dir"),
@@ -211,10 +215,12 @@ TARGET is a node (n3), a zone (zone-b), all nodes (nodes), a mount (mount-1) or 
 			if args[0] == "slow" {
 				return local.Slow(ctx, args[1], delay)
 			}
+			local.Program = cmp.Or(program, "/proc/self/exe")
 			return local.Fault(ctx, devcluster.Action(args[0]), args[1])
 		})
 	})
 	cmd.Flags().DurationVar(&delay, "delay", 100*time.Millisecond, "for slow: how much longer each sync takes")
+	cmd.Flags().StringVar(&program, "program", "", "for start and restart: the `file` of another release to use, as in going back")
 	return addTimeout(cmd, 0)
 }
 

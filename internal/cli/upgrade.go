@@ -2,9 +2,12 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
+	"time"
 
 	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
@@ -20,6 +23,8 @@ func upgradeCommand() *cobra.Command {
 
 func finalizeCommand() *cobra.Command {
 	var target reach
+	var after time.Duration
+	var undo bool
 	cmd := &cobra.Command{
 		Use:   "finalize",
 		Short: "Turn on the new release's formats, once every node runs it",
@@ -29,17 +34,47 @@ Until then the cluster stores nothing that the previous release cannot read, so 
 none can, and a node or a command of the previous release is refused. Its mounts go on working. So first update the
 autoscaler, and the image from which it starts machines.
 
-If a node still runs the previous release, or is down and may do so, the command names it and changes nothing.`,
+If a node still runs the previous release, or is down and may do so, the command names it and changes nothing.
+
+With --after the command returns at once, and the cluster finalizes the upgrade later. If a node of the previous release
+joins meanwhile, that is called off: "shoal status" shows whether it still stands.`,
 		Example: `  shoal upgrade finalize --addr store1:7460 --credential /etc/shoal/admin.pem
-  shoal upgrade finalize --dir /tmp/demo`,
+  shoal upgrade finalize --after 24h --dir /tmp/demo`,
 		Args: takes(""),
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			done := fmt.Sprintf("The cluster is at level %v. Run `shoal remount` on each worker before the next upgrade.", level.Current)
-			return target.administer(cmd, done, func(ctx context.Context, cluster *admin.Cluster, show func(string)) error {
-				return cluster.Finalize(ctx, func(now admin.Progress) { show(because(now.Step, now.Waiting)) })
+			later := cmd.Flags().Changed("after")
+			if later && after <= 0 {
+				return misuse(cmd, errors.New("--after must be above zero"))
+			}
+			var status *admin.Status
+			err := target.administer(cmd, "", func(ctx context.Context, cluster *admin.Cluster, show func(string)) (err error) {
+				progress := func(now admin.Progress) { show(because(now.Step, now.Waiting)) }
+				switch {
+				case undo:
+					err = cluster.FinalizeAt(ctx, time.Time{}, progress)
+				case later:
+					err = cluster.FinalizeAt(ctx, time.Now().Add(after), progress)
+				default:
+					err = cluster.Finalize(ctx, progress)
+				}
+				if err == nil {
+					status, err = cluster.Status(ctx)
+				}
+				return err
 			})
+			if err != nil {
+				return err
+			}
+			if undo && status.Finalized {
+				return errors.New("the upgrade has been finalized, which cannot be undone")
+			}
+			printUpgrade(cmd.OutOrStdout(), &status.Upgrade)
+			return nil
 		},
 	}
+	cmd.Flags().DurationVar(&after, "after", 0, "finalize once every node has run the new release for this much longer")
+	cmd.Flags().BoolVar(&undo, "undo", false, "call off an --after whose time has not come")
+	cmd.MarkFlagsMutuallyExclusive("after", "undo")
 	return addTimeout(target.forAdmin(cmd), 0)
 }
 
@@ -49,6 +84,8 @@ func printUpgrade(out io.Writer, u *admin.Upgrade) {
 	switch {
 	case u.OfferedLevel < u.Level:
 		fmt.Fprint(out, ", which some shards have yet to enter")
+	case !u.FinalizeAt.IsZero():
+		fmt.Fprintf(out, ", until the upgrade is finalized at %s", u.FinalizeAt.Format("2006-01-02 15:04:05 MST"))
 	case !u.Finalized && u.OldNodes > 0:
 		fmt.Fprintf(out, ", until every node runs the new release (%d to go) and `shoal upgrade finalize` is run", u.OldNodes)
 	case !u.Finalized:
@@ -57,10 +94,15 @@ func printUpgrade(out io.Writer, u *admin.Upgrade) {
 	fmt.Fprintln(out, ".")
 	var releases []string
 	for _, r := range u.Releases {
-		releases = append(releases, fmt.Sprintf("%s on %s and %s", r.Release, english.Plural(r.Nodes, "node", ""), english.Plural(r.Mounts, "mount", "")))
+		counts := []string{english.Plural(r.Nodes, "node", ""), english.Plural(r.Mounts, "mount", "")}
+		counts = slices.DeleteFunc(counts, func(count string) bool { return strings.HasPrefix(count, "0 ") })
+		releases = append(releases, r.Release+" on "+strings.Join(counts, " and "))
 	}
 	if len(releases) > 0 {
 		fmt.Fprintf(out, "Releases: %s.\n", strings.Join(releases, "; "))
+	}
+	if u.Finalized && slices.ContainsFunc(u.Releases, func(r admin.ReleaseCount) bool { return r.Release == level.PreviousRelease }) {
+		fmt.Fprintf(out, "Run `shoal remount` on the workers that have %s, at any time before the next upgrade.\n", level.PreviousRelease)
 	}
 	if u.WritableMappings > 0 {
 		fmt.Fprintf(out, "Writable mappings are allowed on %s. One that was remounted from %s keeps them until it is unmounted and mounted again.\n",

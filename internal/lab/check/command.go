@@ -29,6 +29,7 @@ type settings struct {
 	excused  time.Duration
 	clients  int
 	folder   string
+	previous string // the program of the previous release
 	json     bool
 	// These make the process a helper of a parent check.
 	starter, caller, box, job bool
@@ -56,6 +57,7 @@ Scenarios:
 ` + catalogue(),
 		Example: `  shoal check chaos --duration 5m
   shoal check node-kill zone-cut --trials 20 --json
+  shoal check upgrade-night --from /opt/shoal-0.3.0/shoal
   shoal check watch --dir /tmp/demo
   shoal check watch --mount /mnt/a,/mnt/b --addr store1:7460 --credential client.pem`,
 		RunE: s.run,
@@ -67,6 +69,7 @@ Scenarios:
 	flags.DurationVar(&s.excused, "excuse", 0, "let calls wait for this long at the start of watch, for faults that rule service out")
 	flags.IntVar(&s.clients, "clients", 3, "how many Go clients make load")
 	flags.StringVar(&s.folder, "folder", os.TempDir(), "the `folder` for the clusters, and for the evidence of a failure")
+	flags.StringVar(&s.previous, "from", "", "the `program` of the previous release, for the upgrades")
 	flags.BoolVar(&s.json, "json", false, "print one line of JSON for each scenario")
 	flags.IntVar(&s.cluster.Nodes, "nodes", 6, "the nodes of each cluster")
 	flags.IntVar(&s.cluster.Mounts, "mounts", 2, "the mounts of each cluster")
@@ -138,7 +141,8 @@ func (s *settings) choose(names []string) (chosen []scenario, _ error) {
 	for _, name := range names {
 		before := len(chosen)
 		for _, scenario := range scenarios {
-			if name == scenario.name || name == all && scenario.name != watch && (!scenario.needsRoot || os.Geteuid() == 0) {
+			canRun := (!scenario.needsRoot || os.Geteuid() == 0) && (!scenario.needsPrevious || s.previous != "")
+			if name == scenario.name || name == all && scenario.name != watch && canRun {
 				chosen = append(chosen, scenario)
 			}
 		}
@@ -162,6 +166,8 @@ func (s *settings) choose(names []string) (chosen []scenario, _ error) {
 		return nil, errors.New(hardCasesName + " needs --nodes of at least 6")
 	case s.cluster.Mounts < 1 && slices.ContainsFunc(chosen, func(c scenario) bool { return c.needsMount }):
 		return nil, errors.New("the scenarios that fail a mount need --mounts of at least 1")
+	case s.previous == "" && slices.ContainsFunc(chosen, func(c scenario) bool { return c.needsPrevious }):
+		return nil, errors.New("an upgrade needs --from, with the program of the previous release")
 	case os.Geteuid() != 0 && slices.ContainsFunc(chosen, func(c scenario) bool { return c.needsRoot }):
 		return nil, errors.New(everyWayName + " needs root, to act as other users and to make namespaces")
 	}

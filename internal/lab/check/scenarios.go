@@ -17,12 +17,13 @@ const (
 
 // scenario is one way to make faults. Its trial runs under load, and starts on a settled cluster.
 type scenario struct {
-	name, about string
-	trials      int // zero for one that runs for a time
-	trial       func(r *rig, number int)
-	needsMount  bool
-	needsRoot   bool
-	tune        func(*settings, *devcluster.Options, *workload.Options) // may be nil
+	name, about   string
+	trials        int // zero for one that runs for a time
+	trial         func(r *rig, number int)
+	needsMount    bool
+	needsRoot     bool
+	needsPrevious bool                                                    // the program of the previous release
+	tune          func(*settings, *devcluster.Options, *workload.Options) // may be nil
 }
 
 var scenarios = []scenario{
@@ -52,6 +53,9 @@ var scenarios = []scenario{
 		trial: everyWay, tune: tuneEveryWay, needsMount: true, needsRoot: true,
 	},
 	{name: "killed-jobs", about: "jobs are killed on a mount that is cut off, and their changes never land on their reruns' frames", trials: 4, trial: killedJobs, needsMount: true},
+	upgradeScenario("upgrade", "an upgrade, a way back and a second upgrade, with kills, a resize, and an old node that wakes after finalizing", (*upgrade).faultsAlone),
+	upgradeScenario("upgrade-night", "the same under render night", (*upgrade).faultyNight),
+	upgradeScenario("upgrade-calm", "the same under render night with no faults, and no call takes over 1 s", (*upgrade).calmNight),
 	{name: watch, about: "load on a given cluster, whose faults somebody else makes", trial: watchGiven},
 }
 
@@ -67,12 +71,12 @@ func watchGiven(r *rig, _ int) {
 func catalogue() string {
 	var text strings.Builder
 	for _, s := range scenarios {
-		fmt.Fprintf(&text, "  %-12s %s", s.name, s.about)
+		fmt.Fprintf(&text, "  %-13s %s", s.name, s.about)
 		if s.trials > 0 {
 			fmt.Fprintf(&text, " (%d trials)", s.trials)
 		}
 		text.WriteByte('\n')
 	}
-	fmt.Fprintf(&text, "  %-12s each of them but %s", all, watch)
+	fmt.Fprintf(&text, "  %-13s each of them but %s", all, watch)
 	return text.String()
 }

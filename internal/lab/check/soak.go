@@ -49,7 +49,12 @@ func soak(r *rig, _ int) {
 
 // underRenderNight makes faults while render night runs, and judges that.
 func (r *rig) underRenderNight(strike func(*night.Crew)) {
-	targets, plan := r.targets(), r.soakPlan()
+	r.underRenderNightOf(r.soakPlan(), referee.CallLimit, strike)
+}
+
+// underRenderNightOf is underRenderNight with a plan, and a goal for the longest call.
+func (r *rig) underRenderNightOf(plan night.Plan, goal time.Duration, strike func(*night.Crew)) {
+	targets := r.targets()
 	var crew *night.Crew
 	r.step("set up render night", func(ctx context.Context) (err error) {
 		if err := errors.Join(r.own.Mkdir(plan.Tree), night.SetUp(ctx, plan, targets)); err != nil {
@@ -74,7 +79,7 @@ func (r *rig) underRenderNight(strike func(*night.Crew)) {
 	}
 	verdict := record.Judge()
 	r.failAt("render night", verdict, referee.Gates()...)
-	r.measure("longest call of render night", referee.CallLimit, max(verdict.Longest.Took, record.LongestUntimed.Took))
+	r.measure("longest call of render night", goal, max(verdict.Longest.Took, record.LongestUntimed.Took))
 	r.result.Counts["render night's audited files"] = record.AuditedFiles
 	for _, task := range record.Tasks {
 		if !task.Unfinished {

@@ -37,6 +37,9 @@ const pollEvery = 10 * time.Millisecond
 type Cluster struct {
 	// Progress, if set, is told what a long call is doing.
 	Progress func(step string)
+	// Program, if set, is the shoal program that Start and Restart install first. It upgrades their targets, or takes them
+	// back, and is also what the cluster starts from then on.
+	Program string
 
 	dir     string      // absolute, and without symbolic links
 	starter *rpc.Client // nil unless StartThrough was called

@@ -35,6 +35,11 @@ const (
 
 // Fault applies the action to the target: n3, zone-b, nodes, mount-1 or bucket.
 func (c *Cluster) Fault(ctx context.Context, action Action, target string) error {
+	if c.Program != "" && (action == Start || action == Restart) {
+		if err := c.whileUp(ctx, func(*state) error { return c.installProgram(c.Program) }); err != nil {
+			return err
+		}
+	}
 	switch action {
 	case Kill:
 		return c.affect(ctx, target, process.kill)

@@ -1,6 +1,7 @@
 package devcluster
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -34,6 +35,9 @@ func (c *Cluster) installProgram(from string) error {
 	program, err := os.ReadFile(from)
 	if err != nil {
 		return fmt.Errorf("read the shoal program: %w", err)
+	}
+	if installed, err := os.ReadFile(c.programPath()); err == nil && bytes.Equal(installed, program) {
+		return nil
 	}
 	// A child forked now would hold the copy open for writing, and nobody could run it until that child's exec.
 	syscall.ForkLock.RLock()

@@ -130,6 +130,7 @@ func (c *Cluster) survey(ctx context.Context) (*sight, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%w: %s: %w", ErrNoNode, addr, err)
 	}
+	reply = c.lookAgainThroughNewNode(ctx, reply)
 	if c.known.Config != nil && !related(c.known.Config, &reply.Delta.Config) {
 		if c.Bucket == nil {
 			c.known, c.asked = config.Stored{}, 0 // so the next look goes by the seeds
@@ -278,8 +279,8 @@ func (c *Cluster) askNode(ctx context.Context, addr string, request *planner.Req
 	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
 	var granted *control.Known
-	if request.Finalize {
-		granted, _, err = control.Finalize.Call(ctx, c.Client, addr, &wire.Empty{})
+	if request.Finalize != nil {
+		granted, _, err = control.Finalize.Call(ctx, c.Client, addr, request.Finalize)
 	} else {
 		granted, _, err = control.Ask.Call(ctx, c.Client, addr, request)
 	}

@@ -182,7 +182,7 @@ func (s *sight) backlog() (problems []string) {
 func (s *sight) releases() []string {
 	releases := map[string]bool{}
 	for i := range s.nodes {
-		if release := s.nodes[i].Reply.Report.Release; s.nodes[i].Answered && release != "" {
+		if release := s.releaseOf(i); s.nodes[i].Answered && release != unknownRelease {
 			releases[release] = true
 		}
 	}

@@ -2,10 +2,13 @@ package admin
 
 import (
 	"cmp"
+	"context"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/shoal-fs/shoal/internal/base/level"
+	"github.com/shoal-fs/shoal/internal/server/control"
 	"github.com/shoal-fs/shoal/internal/server/planner"
 )
 
@@ -19,6 +22,8 @@ type Upgrade struct {
 	OfferedLevel uint8 `json:"offered_level"`
 	// Finalized means that the cluster is at this release's level, and that no node can go back.
 	Finalized bool `json:"finalized"`
+	// FinalizeAt is when the planner will finalize the upgrade, if it has been asked to.
+	FinalizeAt time.Time `json:"finalize_at,omitzero"`
 	// OldNodes counts those that keep the upgrade from being finalized.
 	OldNodes int            `json:"old_nodes"`
 	Releases []ReleaseCount `json:"releases"`
@@ -49,6 +54,9 @@ func (s *sight) upgrade() Upgrade {
 	slices.Sort(releases)
 	for _, release := range slices.Compact(releases) {
 		u.Releases = append(u.Releases, ReleaseCount{release, nodes[release], mounts[release]})
+	}
+	if s.FinalizeAt != 0 {
+		u.FinalizeAt = time.Unix(s.FinalizeAt, 0)
 	}
 	u.OldNodes = len(s.withReportedLevels().OldNodes())
 	return u
@@ -85,4 +93,31 @@ func (s *sight) clientBuilds() map[planner.Build]int {
 		counts[planner.Build{Release: unknownRelease}] += connected
 	}
 	return counts
+}
+
+// lookAgainThroughNewNode replaces a survey that an old node has made of a mixed cluster, if it can. An old node drops the
+// fields that it does not know from each report that it passes on, so all its peers seem old too.
+func (c *Cluster) lookAgainThroughNewNode(ctx context.Context, survey *control.Survey) *control.Survey {
+	hasNew := func(s *control.Survey) bool {
+		return slices.ContainsFunc(s.Nodes, func(n control.Sighting) bool { return n.Reply.Report.Knows >= level.Current })
+	}
+	nodes := survey.Delta.Config.Nodes
+	if hasNew(survey) || len(nodes) != len(survey.Nodes) {
+		return survey
+	}
+	addrs := map[string]string{} // of a node with each release
+	for i, n := range survey.Nodes {
+		if n.Answered && n.Reply.Report.Serial != 0 {
+			addrs[n.Reply.Report.Release] = nodes[i].Addr
+		}
+	}
+	if len(addrs) < 2 {
+		return survey
+	}
+	for _, addr := range addrs {
+		if again, _, err := control.Look.Call(ctx, c.Client, addr, c.epoch()); err == nil && hasNew(again) && again.Delta.Config.Epoch >= c.newest() {
+			return again
+		}
+	}
+	return survey
 }

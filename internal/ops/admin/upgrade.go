@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/proto/config"
@@ -22,18 +23,39 @@ func (c *Cluster) Level(ctx context.Context) (level.Level, error) {
 // Finalize raises the cluster to this release's level, for good, and returns once every shard has entered it. If no node
 // runs, the shards do so when they are next served. It names the nodes that are in its way. progress may be nil.
 func (c *Cluster) Finalize(ctx context.Context, progress func(Progress)) error {
+	return c.finalize(ctx, &planner.Finalizing{}, progress)
+}
+
+// FinalizeAt has the planner finalize at a time, unless an old node joins before then. The zero time calls that off.
+func (c *Cluster) FinalizeAt(ctx context.Context, at time.Time, progress func(Progress)) error {
+	request := &planner.Finalizing{Later: true}
+	if !at.IsZero() {
+		request.At = at.Unix()
+	}
+	return c.finalize(ctx, request, progress)
+}
+
+func (c *Cluster) finalize(ctx context.Context, request *planner.Finalizing, progress func(Progress)) error {
 	now, show := reporter(progress)
+	isLatest := false
 	return c.watch(ctx, show, func(s *sight) (bool, error) {
 		switch {
+		case request.Later && (s.Level >= level.Current || s.FinalizeAt == request.At):
+			return true, nil
 		case s.Level < level.Current && s.awaitsRecordOfLevel():
 			now.Step = "checking the nodes"
 			show("the planner has yet to record each node's release")
 			return false, nil
 		case s.Level < level.Current:
-			if _, err := s.withReportedLevels().Finalize(); err != nil { // an old node would not know the method
-				return true, err
+			// An old node would not know the method, so the refusal is made here. It needs the latest epoch, which a
+			// request for nothing brings: `node lost` may just have written the bucket past the nodes.
+			if _, refusal := request.Apply(s.withReportedLevels()); refusal != nil && !isLatest {
+				isLatest = true
+				return false, c.ask(ctx, &planner.Request{})
+			} else if refusal != nil {
+				return true, refusal
 			}
-			return false, c.ask(ctx, &planner.Request{Finalize: true})
+			return false, c.ask(ctx, &planner.Request{Finalize: request})
 		case !s.EnteringLevel() || s.blind != nil || s.Run == config.Stopped:
 			return true, nil
 		}

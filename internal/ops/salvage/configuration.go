@@ -156,7 +156,11 @@ func (p *Plan) replaceConfiguration(ctx context.Context) error {
 	for _, s := range p.Shards {
 		last = max(last, s.lastEpoch)
 	}
-	stored, err := p.store.Replace(ctx, p.newConfiguration(last+skippedEpochs, p.AllShards))
+	next := p.newConfiguration(last+skippedEpochs, p.AllShards)
+	for _, s := range p.Shards { // a level that any shard has entered must keep the previous release out
+		next.Level = max(next.Level, s.level)
+	}
+	stored, err := p.store.Replace(ctx, next)
 	if err != nil {
 		return fmt.Errorf("storing a new configuration: %w", err)
 	}

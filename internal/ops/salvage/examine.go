@@ -187,6 +187,13 @@ func (p *Plan) examineShard(ctx context.Context, report *Shard, epoch ident.Epoc
 	if report.Empty = s.last == 0 && report.Skipped != nil; report.Empty && !slices.Contains(p.o.StartEmpty, s.id) {
 		return nil, withCure(s.id, report.Skipped)
 	}
+	if p.NewConfiguration {
+		summary, err := s.view.Summary()
+		if err != nil {
+			return nil, err
+		}
+		report.level = summary.Level
+	}
 	if err := s.findLosses(ctx); err != nil {
 		return nil, err
 	}

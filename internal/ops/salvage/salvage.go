@@ -20,6 +20,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/base/bucket"
 	"github.com/shoal-fs/shoal/internal/base/clock"
 	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/base/wire"
 	"github.com/shoal-fs/shoal/internal/proto/config"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
@@ -117,6 +118,7 @@ type Shard struct {
 	Repeated bool
 
 	lastEpoch ident.Epoch // of its objects
+	level     level.Level // that it has entered, if the configuration is missing
 	base      config.Checkpoint
 	nameless  []ident.Ino // the files that have lost bytes, and have no link
 	damage    error       // for which its checkpoints are given up

@@ -79,6 +79,8 @@ type Config struct {
 	Level level.Level
 	// Offered is the level that clients and commands may rely on, since every shard has entered it. Offered <= Level.
 	Offered level.Level
+	// FinalizeAt is when the planner is to finalize the upgrade, in Unix seconds, or zero.
+	FinalizeAt int64
 }
 
 // Claim keeps other autoscalers from a name, since they cannot see the commands that one has started.

@@ -73,8 +73,8 @@ func (z *Claim) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Config) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 29
-	o = append(o, 0xdc, 0x0, 0x1d)
+	// array header, size 30
+	o = append(o, 0xdc, 0x0, 0x1e)
 	o, err = z.Cluster.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Cluster")
@@ -243,6 +243,7 @@ func (z *Config) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt(o, z.Strangers)
 	o = msgp.AppendUint8(o, uint8(z.Level))
 	o = msgp.AppendUint8(o, uint8(z.Offered))
+	o = msgp.AppendInt64(o, z.FinalizeAt)
 	return
 }
 
@@ -810,6 +811,14 @@ func (z *Config) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.FinalizeAt, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "FinalizeAt")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -876,7 +885,7 @@ func (z *Config) Msgsize() (s int) {
 	for za0015 := range z.Claims {
 		s += 1 + z.Claims[za0015].Name.Msgsize() + msgp.StringPrefixSize + len(z.Claims[za0015].By)
 	}
-	s += msgp.IntSize + msgp.Uint8Size + msgp.Uint8Size
+	s += msgp.IntSize + msgp.Uint8Size + msgp.Uint8Size + msgp.Int64Size
 	return
 }
 

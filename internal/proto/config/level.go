@@ -1,9 +1,12 @@
 package config
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
+	"time"
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/base/level"
@@ -38,6 +41,32 @@ func (c *Config) Finalize() (changed bool, _ error) {
 	if c.Level >= level.Current {
 		return false, nil
 	}
+	if err := c.checkAllNew(); err != nil {
+		return false, err
+	}
+	c.Level, c.FinalizeAt = level.Current, 0
+	return true, nil
+}
+
+// ScheduleFinalizing has the planner Finalize at a time in Unix seconds, or with zero not at all. Every node must be new
+// already, since the schedule lasts only until an old node joins: that one would drop the field from what it writes.
+func (c *Config) ScheduleFinalizing(at int64) (changed bool, _ error) {
+	if c.Level >= level.Current || c.FinalizeAt == at {
+		return false, nil
+	}
+	if err := c.checkAllNew(); err != nil && at != 0 {
+		return false, err
+	}
+	c.FinalizeAt = at
+	return true, nil
+}
+
+// FinalizingIsDue reports whether the time of a schedule has come.
+func (c *Config) FinalizingIsDue(now time.Time) bool {
+	return c.FinalizeAt != 0 && now.Unix() >= c.FinalizeAt
+}
+
+func (c *Config) checkAllNew() error {
 	var running, down []ident.NodeName
 	for _, n := range c.OldNodes() {
 		if n.State == Down {
@@ -54,13 +83,13 @@ func (c *Config) Finalize() (changed bool, _ error) {
 		cures = append(cures, "Start these nodes, which are down, with the new release, or run `shoal node lost` for any whose disk is gone: "+listNames(down))
 	}
 	if len(cures) > 0 && RuleFinalizeAllNew.Kept() {
-		return false, fmt.Errorf("%w, since not every node is known to run the new release. %s", ErrOldNodes, strings.Join(cures, ". "))
+		return fmt.Errorf("%w, since not every node is known to run the new release. %s", ErrOldNodes, strings.Join(cures, ". "))
 	}
-	c.Level = level.Current
-	return true, nil
+	return nil
 }
 
 func listNames(names []ident.NodeName) string {
+	slices.SortFunc(names, func(a, b ident.NodeName) int { return cmp.Or(cmp.Compare(len(a), len(b)), cmp.Compare(a, b)) })
 	list := strings.ReplaceAll(strings.Trim(fmt.Sprint(names[:min(len(names), mostNamed)]), "[]"), " ", ", ")
 	if more := len(names) - mostNamed; more > 0 {
 		list += fmt.Sprintf(" and %d more, which `shoal status` shows", more)

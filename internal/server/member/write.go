@@ -209,8 +209,8 @@ func (m *Member) answerJoin(ctx context.Context, _ creds.Identity, join *planner
 	return m.answerRequest(ctx, &planner.Request{Join: join})
 }
 
-func (m *Member) answerFinalize(ctx context.Context, _ creds.Identity, _ *wire.Empty, _ []byte) (*control.Known, [][]byte, error) {
-	return m.answerRequest(ctx, &planner.Request{Finalize: true})
+func (m *Member) answerFinalize(ctx context.Context, _ creds.Identity, finalizing *planner.Finalizing, _ []byte) (*control.Known, [][]byte, error) {
+	return m.answerRequest(ctx, &planner.Request{Finalize: finalizing})
 }
 
 func (m *Member) answerRequest(ctx context.Context, request *planner.Request) (*control.Known, [][]byte, error) {

@@ -1,17 +1,25 @@
 package planner
 
-import "github.com/shoal-fs/shoal/internal/base/rule"
+import (
+	"time"
+
+	"github.com/shoal-fs/shoal/internal/base/rule"
+)
 
 // RuleOfferAfterShards keeps clients from relying on a level that some shard's next owner might not have heard of.
 var RuleOfferAfterShards = rule.Declare("a level is offered only once every shard has it in its log")
 
-// followUpgrade records which level each boot knows, and offers the cluster's level once every shard has entered it. A
-// join records the former too, but a node of the previous release drops the field whenever it writes the configuration.
-func (p *plan) followUpgrade() {
+// followUpgrade records which level each boot knows, finalizes when that is due, and offers the level once every shard
+// has entered it. A join records the first too, but an old node drops the field whenever it writes the configuration.
+func (p *plan) followUpgrade(now time.Time) {
 	for _, n := range p.nodes {
 		if n.report != nil && n.report.Knows > n.Knows {
 			n.Knows, p.changed = n.report.Knows, true
 		}
+	}
+	if p.FinalizingIsDue(now) {
+		finalized, _ := p.Finalize() // a refusal changes nothing, and the next plan tries again
+		p.changed = p.changed || finalized
 	}
 	if !p.EnteringLevel() {
 		return

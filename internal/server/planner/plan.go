@@ -46,6 +46,8 @@ type View struct {
 	WithBucket time.Duration
 	// Sparing says that epochs take PUTs from flushes. What only tidies, copies or evens out is then left for a later one.
 	Sparing bool
+	// Now is the time of day, which only an operator's schedule goes by.
+	Now time.Time
 }
 
 // Plan returns the next configuration, or nil if there is nothing to change.
@@ -66,7 +68,7 @@ func Plan(current *config.Config, view View) *config.Config {
 	p.findStandIns()
 	sparing := view.Sparing && p.Run == config.Running && !slices.ContainsFunc(p.nodes, (*node).overdue)
 	p.applyReports(sparing)
-	p.followUpgrade()
+	p.followUpgrade(view.Now)
 	p.count()
 	p.stopIfAllQuit()
 	p.recallForStop()

@@ -15,7 +15,7 @@ import (
 )
 
 //go:generate go tool msgp -io=false -tests=false
-//msgp:vartuple Request Join
+//msgp:vartuple Request Finalizing Join
 //msgp:limit arrays:65536
 //msgp:replace level.Level with:uint8
 
@@ -74,8 +74,22 @@ type Request struct {
 	// A node of release 0.3.0 takes a request that it does not know for an empty revocation, and reports success. So the
 	// fields below are never sent in a Request: each has a method of its own.
 
-	// Finalize raises the cluster to this release's level.
-	Finalize bool `msg:"-"`
+	Finalize *Finalizing `msg:"-"`
+}
+
+// Finalizing raises the cluster to this release's level.
+type Finalizing struct {
+	// Later leaves that to the planner, and At is then as in config.Config.ScheduleFinalizing.
+	Later bool
+	At    int64
+}
+
+// Apply is as Request.Apply.
+func (f *Finalizing) Apply(draft *config.Config) (changed bool, _ error) {
+	if f.Later {
+		return draft.ScheduleFinalizing(f.At)
+	}
+	return draft.Finalize()
 }
 
 // Join announces a boot.
@@ -102,8 +116,8 @@ func (r *Request) Apply(draft *config.Config) (changed bool, err error) {
 	switch {
 	case r.Join != nil:
 		return r.Join.apply(draft)
-	case r.Finalize:
-		return draft.Finalize()
+	case r.Finalize != nil:
+		return r.Finalize.Apply(draft)
 	case len(r.Drain) > 0:
 		changed, err = drain(draft, r.Drain, false)
 		return err == nil && r.ForGood && bar(draft, r.Drain, r.Park) || changed, err
@@ -259,6 +273,9 @@ func (j *Join) apply(draft *config.Config) (bool, error) {
 		*earlier = joined
 	} else {
 		draft.Nodes = append(draft.Nodes, joined)
+	}
+	if j.Knows < level.Current { // so some machine still has the previous release
+		draft.FinalizeAt = 0
 	}
 	delist(&draft.Booting, j.Name)
 	own := func(name ident.NodeName) bool { return name == j.Name }
