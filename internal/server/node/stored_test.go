@@ -21,6 +21,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/base/clock"
 	"github.com/shoal-fs/shoal/internal/base/creds"
 	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/base/wire"
 	"github.com/shoal-fs/shoal/internal/frontend/fsclient"
 	"github.com/shoal-fs/shoal/internal/ops/admin"
@@ -45,6 +46,7 @@ type site struct {
 	dir    string
 	bucket *bucket.Memory
 
+	net   *simnet.Net
 	nodes []*node.Node
 	inner *fsclient.Client
 	tree  *client.FS
@@ -54,6 +56,7 @@ type site struct {
 func (s *site) start(seed uint64) {
 	credential, network := must(creds.Load(filepath.Join(s.dir, "node.pem"))), simnet.New(seed)
 	random := ident.SeededRandom(seed)
+	s.net = network
 	if must(admin.Config(s.Context(), s.bucket)).Held {
 		check(s.T, admin.Restore(s.Context(), s.bucket))
 	}
@@ -206,6 +209,17 @@ func storeTrees(t *testing.T) {
 	listing = s.listing()
 	s.crash()
 	s.save("testdata/"+*storeAs+"-crashed.zip", listing)
+
+	s = unpackTree(t, "testdata/"+level.PreviousRelease+"-crashed.zip")
+	s.start(3)
+	s.plant("upgraded")
+	listing = s.listing()
+	check(t, s.admin.AwaitSettled(t.Context(), func(string) {}))
+	s.crashWhileFinalizing()
+	for _, unpacked := range []string{"bucket", "listing"} {
+		check(t, os.RemoveAll(filepath.Join(s.dir, unpacked)))
+	}
+	s.save("testdata/"+*storeAs+"-finalizing.zip", listing)
 }
 
 func unpackTree(t *testing.T, path string) *site {
@@ -225,13 +239,28 @@ func openTree(t *testing.T, path string) {
 	s := unpackTree(t, path)
 	s.start(3)
 	defer s.crash()
-	defer time.AfterFunc(time.Minute, s.inner.Close).Stop() // a shard that cannot be read is waited for without end
+	defer time.AfterFunc(time.Minute, func() { s.inner.Close() }).Stop() // a shard that cannot be read is waited for without end
 	s.checkHeld()
-	if got, want := s.listing(), string(must(os.ReadFile(filepath.Join(s.dir, "listing")))); got != want {
-		t.Errorf("the tree is\n%s\nand was stored as\n%s", got, want)
-	}
+	s.expectListing(string(must(os.ReadFile(filepath.Join(s.dir, "listing")))))
 	s.plant("new")
 	check(t, s.admin.Flush(t.Context(), nil))
+
+	s.finalize()
+	s.plant("finalized")
+	listing := s.listing()
+	s.crash()
+	s.start(4)
+	s.expectListing(listing)
+	if offered := s.config().Offered; offered != level.Current {
+		t.Errorf("the finalized tree offers level %v", offered)
+	}
+}
+
+func (s *site) expectListing(want string) {
+	s.Helper()
+	if got := s.listing(); got != want {
+		s.Errorf("the tree is\n%s\nand was stored as\n%s", got, want)
+	}
 }
 
 func TestStoredTrees(t *testing.T) {

@@ -1,0 +1,119 @@
+package planner_test
+
+import (
+	"errors"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/base/level"
+	"github.com/shoal-fs/shoal/internal/proto/config"
+	"github.com/shoal-fs/shoal/internal/server/planner"
+)
+
+var finalize = planner.Request{Finalize: &planner.Finalizing{}}
+
+// upgradedBut has all nodes report this release's level, except those with the numbers.
+func (m *model) upgradedBut(old ...int) {
+	m.amend = func(r *planner.Report) {
+		if !slices.ContainsFunc(old, func(i int) bool { return m.c.NodeByName(nodeName(i)).Boot == r.Boot }) {
+			r.Knows = level.Current
+		}
+	}
+	m.run(time.Second)
+}
+
+func (m *model) joinOfOldNode() planner.Request {
+	return planner.Request{Join: &planner.Join{Name: "late", Zone: "a", Addr: "elsewhere", Volume: 99, Boot: 99, CacheID: 99, Seen: m.c.Epoch}}
+}
+
+func TestFinalizingNamesEachNodeThatMayBeOld(t *testing.T) {
+	m := settledModel(t, 6, 8)
+	m.upgradedBut(1, 4)
+	m.silence(m.c.NodeByName("n4").Boot)
+	m.silence(m.c.NodeByName("n5").Boot) // which is new, and may stay down
+	m.run(5 * time.Second)
+	err := m.request(finalize)
+	if !errors.Is(err, config.ErrOldNodes) || m.c.Level != 0 {
+		t.Fatalf("finalizing gives %v, and level %v", err, m.c.Level)
+	}
+	if text := err.Error(); !strings.Contains(text, "drain them: n1. ") || !strings.HasSuffix(text, "disk is gone: n4") {
+		t.Errorf("the refusal is %q", text)
+	}
+}
+
+func TestANodeThatGoesBackIsOldAgain(t *testing.T) {
+	m := settledModel(t, 3, 8)
+	m.upgradedBut()
+	m.boot(2, 3, false)
+	if err := m.request(finalize); !errors.Is(err, config.ErrOldNodes) {
+		t.Errorf("finalizing gives %v", err)
+	}
+}
+
+func TestWhatAnOldWriterDropsIsRecordedAgain(t *testing.T) {
+	m := settledModel(t, 3, 8)
+	m.upgradedBut()
+	dropped := m.c.Draft()
+	for i := range dropped.Nodes {
+		dropped.Nodes[i].Knows = 0
+	}
+	m.publish(dropped)
+	m.run(time.Second)
+	if err := m.request(finalize); err != nil || m.c.Level != level.Current {
+		t.Errorf("finalizing gives %v, and level %v", err, m.c.Level)
+	}
+}
+
+func TestOfFinalizingAndAnOldJoinOnlyTheFirstSucceeds(t *testing.T) {
+	for _, joinsFirst := range []bool{true, false} {
+		m := settledModel(t, 3, 8)
+		m.upgradedBut()
+		requests := []planner.Request{finalize, m.joinOfOldNode()}
+		if joinsFirst {
+			slices.Reverse(requests)
+		}
+		first, second := m.request(requests[0]), m.request(requests[1])
+		joined, finalized := m.c.NodeByName("late") != nil, m.c.Level == level.Current
+		if first != nil || second == nil || joined != joinsFirst || finalized == joinsFirst {
+			t.Errorf("with the join first (%v) they give %v and %v; joined %v, finalized %v", joinsFirst, first, second, joined, finalized)
+		}
+	}
+}
+
+func TestALevelIsOfferedOnceEveryShardHasEnteredIt(t *testing.T) {
+	m := settledModel(t, 3, 8)
+	m.upgradedBut()
+	if err := m.request(finalize); err != nil {
+		t.Fatal(err)
+	}
+	for entered := range ident.Shard(9) {
+		m.amend = func(r *planner.Report) {
+			for i := range r.Shards {
+				if r.Shards[i].Shard < entered {
+					r.Shards[i].Entered = level.Current
+				}
+			}
+		}
+		if m.run(time.Second); (m.c.Offered == level.Current) != (entered == 8) {
+			t.Fatalf("with %d of 8 shards entered, level %v is offered", entered, m.c.Offered)
+		}
+	}
+}
+
+func TestAnOldJoinCallsOffAScheduledFinalizing(t *testing.T) {
+	m := settledModel(t, 3, 8)
+	m.upgradedBut()
+	schedule := planner.Request{Finalize: &planner.Finalizing{Later: true, At: 1}}
+	if err := m.request(schedule); err != nil || m.c.FinalizeAt != 1 {
+		t.Fatalf("scheduling gives %v, and the time %d", err, m.c.FinalizeAt)
+	}
+	if err := m.request(m.joinOfOldNode()); err != nil || m.c.FinalizeAt != 0 {
+		t.Fatalf("the join gives %v, and leaves the time %d", err, m.c.FinalizeAt)
+	}
+	if err := m.request(schedule); !errors.Is(err, config.ErrOldNodes) {
+		t.Errorf("scheduling beside an old node gives %v", err)
+	}
+}
