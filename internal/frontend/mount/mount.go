@@ -107,6 +107,7 @@ func (fs *fileSystem) mount(opts Options) (err error) {
 	}
 	close(fs.restored)
 	_, _ = rand.Read(opts.Client.Secret[:]) // it never fails
+	opts.Client.WritableMappings = opts.Mappings.Writable
 	if fs.client, err = fsclient.Dial(fs.ctx, opts.Client); err != nil {
 		return fmt.Errorf("reach the cluster: %w", err)
 	}

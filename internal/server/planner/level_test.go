@@ -51,6 +51,10 @@ func TestANodeThatGoesBackIsOldAgain(t *testing.T) {
 	if err := m.request(finalize); !errors.Is(err, config.ErrOldNodes) {
 		t.Errorf("finalizing gives %v", err)
 	}
+	defer config.RuleFinalizeAllNew.Omit()()
+	if err := m.request(finalize); err != nil {
+		t.Errorf("without its rule, finalizing gives %v", err)
+	}
 }
 
 func TestWhatAnOldWriterDropsIsRecordedAgain(t *testing.T) {
@@ -84,6 +88,16 @@ func TestOfFinalizingAndAnOldJoinOnlyTheFirstSucceeds(t *testing.T) {
 }
 
 func TestALevelIsOfferedOnceEveryShardHasEnteredIt(t *testing.T) {
+	if entered := shardsEnteredWhenOffered(t); entered != 8 {
+		t.Errorf("the level is offered with %d of 8 shards entered", entered)
+	}
+	defer planner.RuleOfferAfterShards.Omit()()
+	if shardsEnteredWhenOffered(t) == 8 {
+		t.Error("the check passes without its rule")
+	}
+}
+
+func shardsEnteredWhenOffered(t *testing.T) ident.Shard {
 	m := settledModel(t, 3, 8)
 	m.upgradedBut()
 	if err := m.request(finalize); err != nil {
@@ -97,10 +111,12 @@ func TestALevelIsOfferedOnceEveryShardHasEnteredIt(t *testing.T) {
 				}
 			}
 		}
-		if m.run(time.Second); (m.c.Offered == level.Current) != (entered == 8) {
-			t.Fatalf("with %d of 8 shards entered, level %v is offered", entered, m.c.Offered)
+		if m.run(time.Second); m.c.Offered == level.Current {
+			return entered
 		}
 	}
+	t.Fatal("the level is never offered")
+	return 0
 }
 
 func TestAnOldJoinCallsOffAScheduledFinalizing(t *testing.T) {

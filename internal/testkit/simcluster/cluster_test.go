@@ -43,11 +43,11 @@ type world struct {
 }
 
 func simulate(t *testing.T, nodes int, test func(w *world)) {
+	t.Parallel()
 	simulateAt(t, level.Current, nodes, test)
 }
 
 func simulateAt(t *testing.T, at level.Level, nodes int, test func(w *world)) {
-	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), timeout)
 		defer cancel()

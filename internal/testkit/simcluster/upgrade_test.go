@@ -12,6 +12,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/base/bucket"
 	"github.com/shoal-fs/shoal/internal/base/creds"
 	"github.com/shoal-fs/shoal/internal/base/level"
+	"github.com/shoal-fs/shoal/internal/base/wire"
 	"github.com/shoal-fs/shoal/internal/ops/admin"
 	"github.com/shoal-fs/shoal/internal/proto/config"
 	"github.com/shoal-fs/shoal/internal/server/control"
@@ -64,6 +65,16 @@ func TestFinalizingLater(t *testing.T) {
 
 // A node or a command of the previous release would store such a configuration again without its new fields.
 func TestNoNodeGivesThePreviousReleaseAFinalizedConfiguration(t *testing.T) {
+	if oldCommandFetches(t) {
+		t.Error("a node gives the configuration on a connection that has outlived the upgrade")
+	}
+	defer wire.RuleShutOutOld.Omit()()
+	if !oldCommandFetches(t) {
+		t.Error("the check passes without its rule")
+	}
+}
+
+func oldCommandFetches(t *testing.T) (fetched bool) {
 	simulateAt(t, level.Previous, 3, func(w *world) {
 		var conns []*tls.Conn
 		for _, addr := range w.Addrs() {
@@ -80,10 +91,9 @@ func TestNoNodeGivesThePreviousReleaseAFinalizedConfiguration(t *testing.T) {
 			}
 		}
 		w.check(w.Admin().Finalize(w.ctx, nil))
-		if slices.ContainsFunc(conns, w.fetches) {
-			w.Error("a node gives the configuration on a connection that has outlived the upgrade")
-		}
+		fetched = slices.ContainsFunc(conns, w.fetches)
 	})
+	return fetched
 }
 
 func (w *world) read(from io.Reader, size int) []byte {
