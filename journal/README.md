@@ -21,6 +21,7 @@ A file describes the code as it was then, and may use names that have since chan
 - [When a machine may be thrown away](stops-and-drains.md)
 - [Draining a node that is full of dirty data](draining-dirty-data.md)
 - [Machines that half work](half-working-machines.md)
+- [Upgrading without a stop](upgrades.md)
 
 ## The journal and writes
 

@@ -1,0 +1,76 @@
+# Upgrading without a stop
+
+## The problem
+The cluster resizes under load, but each of the first two upgrades meant unmounting every worker and stopping every node.
+Release 0.3.0 insists on version 3 in the greeting, and refuses stored formats above 3. It was not written with a successor
+in mind, so the question was whether the unchanged 0.3.0 could be one side of a rolling upgrade.
+
+It can, because it is tolerant in two ways: its decoders skip appended fields, and it refuses an unknown method cleanly. A
+trial build that greeted with version 4 and fell back to 3 went through three real nodes and back with no error in 2,322 rounds.
+The same trial showed the danger. **An old node that writes the configuration drops every field that it does not know.**
+
+## The design
+A cluster has one level, for its protocol and its formats together. The new release runs at level 3 until an operator
+finalizes, and stores nothing meanwhile whose loss would matter. Reading never depends on the level. Each thing that waits
+is a named gate in `internal/base/level`, so the next release can find and delete the old branches.
+
+Finalizing is one conditional PUT, allowed only if every node in the configuration is recorded as new in its present boot.
+A join changes the same object, so none can slip in between. The dropping of fields works in our favour here: a record
+that an old writer drops makes the node count as old until its next report, which only delays.
+
+## Options
+**Who finalizes.** CockroachDB does it by itself once all nodes are new. Most of our nodes do not exist by day, so "all nodes"
+says nothing of the machine image, and an old image would stop the night's growth. So it is a command.
+
+`--after` was first meant to wait until all nodes had been new for that long, starting over at each old join. But the wish
+has to be stored, and an old node erases it from the configuration. A second object in the bucket would have kept it, at
+the price of one more thing for every planner to read. The planner also times everything from epochs, of which it
+remembers 4,096, and a day can have more. So the configuration has a time of day, and any old join calls it off. That
+is the safe side, and a failed image is something that the operator should look at anyway.
+
+**How a shard enters the level.** Going by the owner's configuration is not enough: a handoff that was declared just before
+the PUT can bring the shard to a node that has not heard of it. So the level is in the shard's summary, and clients are
+offered it only once every shard has reported a record that has it.
+
+The obvious way is for each owner to write that record before it serves. That would give a new tree 1,024 records and as
+many runs in the bucket, for shards that are otherwise empty. It would also block in a shard that may take no changes yet,
+and it would leave a gap after a salvage, which can take a shard back to before its record. So **every** record enters
+the level that its owner knows of, and an extra record is written only while an upgrade waits for it. A new tree offers
+level 4 from its first epoch, since no node can own a shard of it without having read that.
+
+**Remembering a peer's version.** The plan was to remember it for the peer's boot. But a connection is made to an address,
+and the boot is known only after the greeting. A wrong memory would also keep two new nodes on version 3, which finalizing
+then cuts. So nothing is remembered. A new caller pays a second handshake for each connection to an old node, and a tunnel
+through two old nodes takes three dials. Workers are upgraded last, so it is the nodes that pay, a few times each.
+The old nodes log each first attempt as a refusal, and nothing can be done about that.
+
+**Shutting out the old release.** A delta of the configuration has no version, and it carries the ETag. An old node that wakes
+could take a finalized one from a peer, and store it again as version 3. So a node that knows of level 4 closes its
+connections with old nodes and takes no more, before it installs the configuration. Three details were not in the plan:
+
+- Refusing by the caller's role would break an old mount that was given an operator's credential. So commands are refused
+  by the method's role, and nodes by the boot that only a node names in its greeting.
+- The check is made again as the reply leaves. A survey takes up to a second, and reads the configuration at its end.
+- Clients at level 4 refuse old nodes too, as if those were down. A woken old node would otherwise answer a new method with
+  "no such method", which no client retries.
+
+## What the real old release showed
+Tests under virtual time cannot run the old code, and both of these passed them.
+
+- **An old node launders reports.** `shoal status` asks one node to survey the rest. If that one is old, it decodes each
+  report and encodes it again without the new fields, so every node seemed old, and finalizing named a node that had just
+  been upgraded. The command now surveys again through a node with another release name. Asking every node for its level
+  first was passed over, since a paused node would then cost each look 3 s.
+- **A refusal from a stale configuration.** `shoal node lost` writes the bucket past the nodes, and they read it within 2 s.
+  Finalizing right after it still named the lost node. A refusal now waits for the latest epoch.
+
+Reading the code found a third. A salvage that has lost the configuration made one of level 3, which would have let an old
+node join a tree with records of format 4. It now takes the highest level of any shard.
+
+## What is left
+- An old node that wakes after finalizing can never learn that it has been declared lost. It serves nothing, since its leases have
+  ended, and deletes nothing, since that needs a fresh read of the configuration. But it runs until somebody ends it, and it
+  overwrites the pulse of its name.
+- Runs and manifests have no new version. So the salvage of 0.3.0, run on a finalized bucket whose configuration has been deleted,
+  is not refused.
+- A node of 0.3.0 cannot tell a mount from a program that uses the Go client, so `status` counts both as mounts.
