@@ -9,6 +9,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
+	"github.com/shoal-fs/shoal/internal/base/retry"
 	"github.com/shoal-fs/shoal/internal/base/rule"
 	"github.com/shoal-fs/shoal/internal/frontend/mount/fusedev"
 	"github.com/shoal-fs/shoal/internal/frontend/mount/thread"
@@ -86,7 +87,9 @@ func (fs *fileSystem) pushAccess(ctx context.Context, n *node, attr *fsop.Attr, 
 	}
 	defer func() { _ = unix.Close(own) }()
 	p.own = own
-	for pause := time.Duration(0); ctx.Err() == nil; pause = min(2*pause+pollEvery/4, fillGrace/10) {
+	backoff := retry.Backoff{First: pollEvery / 4, Longest: fillGrace / 10, Eager: true}
+	for ctx.Err() == nil {
+		pause := backoff.Next()
 		if pause > 0 && !n.isDir && !p.wantsLock {
 			p.wantsLock = true
 			fs.background.Go(func() { fs.awaitInodeLock(n) })

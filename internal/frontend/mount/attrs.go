@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/shoal-fs/shoal/internal/base/clock"
+	"github.com/shoal-fs/shoal/internal/base/retry"
 	"github.com/shoal-fs/shoal/internal/base/rule"
 	"github.com/shoal-fs/shoal/internal/frontend/fsclient"
 	"github.com/shoal-fs/shoal/internal/frontend/mount/fusedev"
@@ -199,7 +200,7 @@ func (n *node) noteLease(lease fsclient.Lease) {
 		n.unleased = 0
 		return
 	}
-	n.unleased = min(max(2*n.unleased, leastUnleased), mostUnleased)
+	n.unleased = retry.Double(n.unleased, leastUnleased, mostUnleased)
 	n.attrHot = max(n.attrHot, leaseClock.Now().Add(n.unleased))
 }
 

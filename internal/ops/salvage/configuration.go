@@ -11,8 +11,8 @@ import (
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/base/bucket"
-	"github.com/shoal-fs/shoal/internal/base/clock"
 	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/base/retry"
 	"github.com/shoal-fs/shoal/internal/proto/config"
 	"github.com/shoal-fs/shoal/internal/server/watermark"
 )
@@ -24,7 +24,7 @@ const (
 
 	ledgerTries   = 8
 	ledgerTimeout = 10 * time.Second
-	ledgerPause   = 100 * time.Millisecond
+	ledgerPause   = 200 * time.Millisecond
 )
 
 var errRevoked = errors.New("the credential has been revoked: issue another with `shoal credential issue`")
@@ -36,12 +36,13 @@ type storedLedger struct {
 }
 
 func loadLedger(ctx context.Context, b bucket.Bucket, key string) (storedLedger, error) {
+	backoff := retry.Backoff{First: ledgerPause, Longest: time.Minute}
 	for try := 1; ; try++ {
 		ledger, unchanged, err := bucket.Read(ctx, bucket.WithReadTimeout(b, ledgerTimeout), key, watermark.Decode)
 		if err == nil || bucket.IsUnusable(err) {
 			return storedLedger{cmp.Or(ledger, &watermark.Ledger{}), unchanged}, nil
 		}
-		if try == ledgerTries || clock.Sleep(ctx, ledgerPause<<try) != nil {
+		if try == ledgerTries || backoff.Wait(ctx) != nil {
 			return storedLedger{}, fmt.Errorf("reading the watermarks in %s: %w; if only that object fails, and for good, delete it", key, err)
 		}
 	}

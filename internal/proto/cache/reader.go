@@ -8,8 +8,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/shoal-fs/shoal/internal/base/clock"
 	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/base/retry"
 	"github.com/shoal-fs/shoal/internal/base/wire"
 	"github.com/shoal-fs/shoal/internal/proto/chunk"
 	"github.com/shoal-fs/shoal/internal/proto/route"
@@ -62,13 +62,14 @@ func (r *Reader) Read(ctx context.Context, name chunk.Name, offset, length int) 
 	if whole := blocks * chunk.BlockSize; read.length <= whole-whole/leastCut {
 		read.request.Skip, read.request.Length = uint32(read.skip), uint32(read.length)
 	}
-	for backoff := firstBackoff; ; backoff = min(2*backoff, longestBackoff) {
+	backoff := retry.Backoff{First: firstBackoff, Longest: longestBackoff, Random: r.options.Random}
+	for {
 		data, err := r.round(ctx, &read)
 		if err == nil || final(err) {
 			return data, err
 		}
 		r.options.Router.Refresh()
-		if ended := clock.Sleep(ctx, backoff/2+time.Duration(r.options.Random.Int64N(int64(backoff/2)))); ended != nil {
+		if ended := backoff.Wait(ctx); ended != nil {
 			return nil, fmt.Errorf("%w while reading %v (last: %s)", ended, name, err.Error())
 		}
 	}

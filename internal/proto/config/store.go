@@ -11,10 +11,10 @@ import (
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/base/bucket"
-	"github.com/shoal-fs/shoal/internal/base/clock"
 	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/base/limit"
+	"github.com/shoal-fs/shoal/internal/base/retry"
 	"github.com/shoal-fs/shoal/internal/base/rule"
 )
 
@@ -278,6 +278,7 @@ func (s *Store) pause(ctx context.Context, try int, failure error) error {
 	} else if !throttled && try >= requestTries {
 		return fmt.Errorf("%w (check its endpoint, name and keys): %s", ErrUnreachable, failure.Error())
 	}
-	longest := retryPause << min(try, requestTries)
-	return clock.Sleep(ctx, longest/2+time.Duration(s.random.Int64N(int64(longest/2))))
+	backoff := retry.Backoff{First: retryPause, Longest: retryPause << requestTries, Random: s.random}
+	backoff.Skip(try)
+	return backoff.Wait(ctx)
 }

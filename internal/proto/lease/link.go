@@ -6,6 +6,7 @@ import (
 
 	"github.com/shoal-fs/shoal/internal/base/clock"
 	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/base/retry"
 	"github.com/shoal-fs/shoal/internal/base/wire"
 )
 
@@ -97,17 +98,17 @@ func (l *link) poll() {
 	h := l.holder
 	req := pollRequest{Holder: h.ID, TakesRepeats: true}
 	defer l.rest()
-	for retry := minRetry; l.wantsPoll(); {
+	backoff := retry.Backoff{First: minRetry, Longest: maxRetry}
+	for l.wantsPoll() {
 		req.Behind = h.Behind != nil && h.Behind()
 		ctx, cancel := context.WithTimeout(h.life, pollWait+clock.LeaseTerm)
 		reply, _, err := pollMethod.Call(ctx, h.Client, l.addr, new(req))
 		cancel()
 		if err != nil {
-			_ = clock.Sleep(h.life, l.afterFailedPoll(retry)) // wantsPoll sees the close
-			retry = min(2*retry, maxRetry)
+			_ = clock.Sleep(h.life, l.afterFailedPoll(backoff.Next())) // wantsPoll sees the close
 			continue
 		}
-		retry = minRetry
+		backoff.Reset()
 		req = pollRequest{Holder: h.ID, Grantor: reply.Grantor, After: reply.Through, TakesRepeats: true}
 		for _, addr := range reply.Follow {
 			h.follow(addr, retellAfter)
@@ -158,9 +159,10 @@ func (l *link) confirm(grantor grantorID, done confirmation) {
 	ctx, cancel := context.WithTimeout(h.life, clock.LeaseTerm)
 	defer cancel()
 	req := &pollRequest{Holder: h.ID, Grantor: grantor, Confirmed: []confirmation{done}}
-	for retry := minRetry; ; retry = min(2*retry, maxRetry) {
+	backoff := retry.Backoff{First: minRetry, Longest: maxRetry}
+	for {
 		_, _, err := confirmMethod.Call(ctx, h.Client, l.addr, req)
-		if err == nil || clock.Sleep(ctx, retry) != nil {
+		if err == nil || backoff.Wait(ctx) != nil {
 			return
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/base/clock"
+	"github.com/shoal-fs/shoal/internal/base/retry"
 	"github.com/shoal-fs/shoal/internal/base/rule"
 )
 
@@ -75,7 +76,7 @@ func (n *notice) charge() {
 	if now.Sub(s.until) > forgiveAfter {
 		s.suspension = 0
 	}
-	s.suspension = min(max(2*s.suspension, firstSuspension), longestSuspension)
+	s.suspension = retry.Double(s.suspension, firstSuspension, longestSuspension)
 	s.debt, s.until = 0, now.Add(s.suspension)
 	for _, block := range s.terms {
 		for i := 0; block != nil && i < len(block); i++ {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/shoal-fs/shoal/internal/base/clock"
 	"github.com/shoal-fs/shoal/internal/base/creds"
+	"github.com/shoal-fs/shoal/internal/base/retry"
 	"github.com/shoal-fs/shoal/internal/base/wire"
 )
 
@@ -70,7 +71,7 @@ func (r *Router) findWay(addr string) {
 		} else {
 			r.client.SetDetour(addr, "")
 		}
-		if detoured = vouched; clock.Sleep(r.ctx, r.jitter(pause)) != nil {
+		if detoured = vouched; clock.Sleep(r.ctx, retry.Jitter(r.random, pause)) != nil {
 			return
 		}
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/shoal-fs/shoal/internal/base/calltrace"
 	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/base/retry"
 	"github.com/shoal-fs/shoal/internal/base/wire"
 )
 
@@ -30,7 +31,8 @@ func (r *Router) Do(ctx context.Context, shard ident.Shard, try func(ctx context
 	if int(shard) >= v.table.Shards() {
 		return wire.Errorf(wire.Invalid, "there is no shard %d: the file system has %d", shard, v.table.Shards())
 	}
-	addr, backoff, hintsFollowed, grace := v.addr(shard), shortestBackoff, 0, hungAge
+	addr, hintsFollowed, grace := v.addr(shard), 0, hungAge
+	backoff := retry.Backoff{First: shortestBackoff, Longest: longestBackoff, Random: r.random}
 	for retried := false; ; retried = true {
 		var err error = errNoOwner
 		if addr != "" {
@@ -56,11 +58,11 @@ func (r *Router) Do(ctx context.Context, shard ident.Shard, try func(ctx context
 			hintsFollowed++
 			continue
 		}
-		err = r.pause(ctx, v, backoff)
+		err = r.pause(ctx, v, backoff.Next())
 		if calltrace.From(ctx).Mark(calltrace.Owner); err != nil {
 			return err
 		}
-		v, backoff, hintsFollowed = r.view.Load(), min(2*backoff, longestBackoff), 0
+		v, hintsFollowed = r.view.Load(), 0
 		addr = v.addrAfter(shard, addr, failure.Code)
 	}
 }
@@ -95,18 +97,14 @@ func (v *view) addrAfter(shard ident.Shard, failed string, code wire.Code) strin
 	return next
 }
 
-// pause waits for half of backoff to all of it, or until a table newer than v has come.
-func (r *Router) pause(ctx context.Context, v *view, backoff time.Duration) error {
+// pause waits for d, or until a table newer than v has come.
+func (r *Router) pause(ctx context.Context, v *view, d time.Duration) error {
 	select {
-	case <-time.After(r.jitter(backoff)):
+	case <-time.After(d):
 	case <-v.replaced:
 	case <-ctx.Done():
 	case <-r.ctx.Done():
 		return errClosed
 	}
 	return context.Cause(ctx)
-}
-
-func (r *Router) jitter(d time.Duration) time.Duration {
-	return d - time.Duration(r.random.Int64N(int64(d/2)))
 }

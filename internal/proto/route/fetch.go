@@ -7,6 +7,7 @@ import (
 
 	"github.com/shoal-fs/shoal/internal/base/clock"
 	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/base/retry"
 	"github.com/shoal-fs/shoal/internal/base/wire"
 )
 
@@ -39,7 +40,7 @@ func (r *Router) refreshWhenWanted() {
 		if r.Table().Epoch == 0 {
 			r.Refresh()
 		}
-		if clock.Sleep(r.ctx, r.jitter(refreshGap)) != nil {
+		if clock.Sleep(r.ctx, retry.Jitter(r.random, refreshGap)) != nil {
 			return
 		}
 	}
@@ -152,7 +153,7 @@ func (r *Router) follow() {
 		if _, failure := r.fetch(r.ctx, r.sources(have)[0], have, longestPoll); failure != nil {
 			r.Refresh()
 		}
-		err = clock.Sleep(r.ctx, r.jitter(pollGap))
+		err = clock.Sleep(r.ctx, retry.Jitter(r.random, pollGap))
 	}
 }
 

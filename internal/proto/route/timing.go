@@ -11,6 +11,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/base/clock"
 	"github.com/shoal-fs/shoal/internal/base/creds"
 	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/base/retry"
 	"github.com/shoal-fs/shoal/internal/base/wire"
 )
 
@@ -33,7 +34,7 @@ func (r *Router) timeEchoes() {
 	var last timing
 	for seen := uint64(0); ; {
 		period := timingEvery * time.Duration(max(1, int(r.crowd.Load())/max(1, len(r.Table().Nodes))))
-		if clock.Sleep(r.ctx, r.jitter(period)+period/4) != nil {
+		if clock.Sleep(r.ctx, retry.Jitter(r.random, period)+period/4) != nil {
 			return
 		}
 		nodes, tries := r.Table().Nodes, r.tries.count()

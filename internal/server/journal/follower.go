@@ -9,6 +9,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/base/clock"
 	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/base/limit"
+	"github.com/shoal-fs/shoal/internal/base/retry"
 	"github.com/shoal-fs/shoal/internal/base/wire"
 	"github.com/shoal-fs/shoal/internal/proto/config"
 	"github.com/shoal-fs/shoal/internal/server/volume"
@@ -124,7 +125,7 @@ func (f *follower) retryAfterPause(longest time.Duration) {
 	if f.paused {
 		return
 	}
-	f.paused, f.pause = true, min(max(2*f.pause, firstPause), longest)
+	f.paused, f.pause = true, retry.Double(f.pause, firstPause, longest)
 	time.AfterFunc(f.pause, func() {
 		f.log.mu.Lock()
 		defer f.log.mu.Unlock()

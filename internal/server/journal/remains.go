@@ -6,10 +6,11 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"time"
 
-	"github.com/shoal-fs/shoal/internal/base/clock"
 	"github.com/shoal-fs/shoal/internal/base/creds"
 	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/base/retry"
 	"github.com/shoal-fs/shoal/internal/base/wire"
 	"github.com/shoal-fs/shoal/internal/proto/config"
 	"github.com/shoal-fs/shoal/internal/server/volume"
@@ -138,7 +139,8 @@ func (r *Remains) envelope(to *config.Node) envelope {
 // askHolder returns only the errors by which a volume says that it lacks a record as they are.
 func askHolder[Req, Resp any](ctx context.Context, client *wire.Client, node *config.Node, method wire.Method[Req, Resp], req *Req) (*Resp, []byte, error) {
 	var failure error = wire.Errorf(wire.Unreachable, "another volume has taken its name")
-	for try := 0; try < remainsTries && node.Addr != "" && clock.Sleep(ctx, sealPause<<try-sealPause) == nil; try++ {
+	backoff := retry.Backoff{First: sealPause, Longest: time.Second, Eager: true}
+	for try := 0; try < remainsTries && node.Addr != "" && backoff.Wait(ctx) == nil; try++ {
 		attempt, cancel := context.WithTimeout(ctx, callTimeout)
 		reply, payload, err := method.Call(attempt, client, node.Addr, req)
 		if cancel(); err == nil || lacking(err) {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/shoal-fs/shoal/internal/base/clock"
 	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/base/retry"
 	"github.com/shoal-fs/shoal/internal/base/wire"
 	"github.com/shoal-fs/shoal/internal/proto/config"
 )
@@ -193,8 +194,9 @@ func (s *Service) sealReplica(ctx context.Context, shard ident.Shard, replica re
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	answered := make(chan sealReport)
-	for pause := sealPause; ; pause = min(2*pause, longPause) {
-		again := make(chan struct{})
+	backoff := retry.Backoff{First: sealPause, Longest: longPause}
+	for {
+		pause, again := backoff.Next(), make(chan struct{})
 		s.spawn(func() {
 			if t, err := s.askToSeal(ctx, shard, replica); err == nil {
 				select {

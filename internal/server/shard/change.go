@@ -11,6 +11,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/base/clock"
 	"github.com/shoal-fs/shoal/internal/base/creds"
 	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/base/retry"
 	"github.com/shoal-fs/shoal/internal/base/wire"
 	"github.com/shoal-fs/shoal/internal/proto/chunk"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
@@ -166,7 +167,8 @@ func (o *owner) inquire(ctx context.Context, req *fsop.Inquiry) (*fsop.InquiryRe
 func (o *owner) carryOut(ctx context.Context, req *namespace.Request, m *maker, payload []byte, room *commit.Credit) (_ namespace.Answer, unsettled *commit.Record, _ error) {
 	req.Home, req.Since = o.homeFor(req.Change), 0
 	began := fsop.Time(o.host.Clock.Wall().UnixNano())
-	for pause := time.Millisecond; ; pause = min(2*pause, maxRacePause) {
+	backoff := retry.Backoff{First: time.Millisecond, Longest: maxRacePause}
+	for {
 		answer, unsettled, err := o.attempt(ctx, req, m, payload, room)
 		if !errors.Is(err, namespace.ErrRaced) {
 			return answer, unsettled, err
@@ -175,7 +177,7 @@ func (o *owner) carryOut(ctx context.Context, req *namespace.Request, m *maker, 
 			req.Since = began
 			defer o.unreserveNames(req)
 		}
-		if err := clock.Sleep(ctx, time.Duration(o.host.Random.Int64N(int64(pause)))); err != nil {
+		if err := clock.Sleep(ctx, o.within(backoff.Next())); err != nil {
 			return answer, nil, err
 		}
 	}

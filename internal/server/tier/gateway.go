@@ -14,7 +14,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/shoal-fs/shoal/internal/base/bucket"
-	"github.com/shoal-fs/shoal/internal/base/clock"
+	"github.com/shoal-fs/shoal/internal/base/retry"
 	"github.com/shoal-fs/shoal/internal/base/wire"
 )
 
@@ -176,7 +176,8 @@ func (g *gateway) repeat(ctx context.Context, l lane, r request, send func(conte
 	timeout := requestTimeout + perMiB(timeoutPerMiB, r.size)
 	fresh := true
 	var firstFailure time.Time
-	for backoff, denied, failed, throttled := firstBackoff, 0, 0, 0; ; backoff = min(2*backoff, longestBackoff) {
+	backoff := retry.Backoff{First: firstBackoff, Longest: longestBackoff, Random: g.random}
+	for denied, failed, throttled := 0, 0, 0; ; {
 		err := l.send(ctx, r.size, timeout, send)
 		if errors.Is(err, bucket.ErrDenied) {
 			denied++
@@ -216,7 +217,7 @@ func (g *gateway) repeat(ctx context.Context, l lane, r request, send func(conte
 			}
 			g.complain.Do(func() { g.log.Warn("a request to the bucket failed, and will be repeated", "error", err) })
 		}
-		if ended := clock.Sleep(ctx, backoff/2+time.Duration(g.random.Int64N(int64(backoff/2)))); ended != nil {
+		if ended := backoff.Wait(ctx); ended != nil {
 			return fmt.Errorf("%w, after the bucket failed with: %w", ended, err)
 		}
 	}

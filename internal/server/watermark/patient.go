@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/base/bucket"
-	"github.com/shoal-fs/shoal/internal/base/clock"
+	"github.com/shoal-fs/shoal/internal/base/retry"
 )
 
 const firstPause, longestPause = 50 * time.Millisecond, 400 * time.Millisecond
@@ -16,8 +16,9 @@ const firstPause, longestPause = 50 * time.Millisecond, 400 * time.Millisecond
 type patient struct{ bucket.Bucket }
 
 func untilTaken(ctx context.Context, request func() error) error {
-	for pause := firstPause; ; pause = min(2*pause, longestPause) {
-		if err := request(); !errors.Is(err, bucket.ErrThrottled) || clock.Sleep(ctx, pause) != nil {
+	backoff := retry.Backoff{First: firstPause, Longest: longestPause}
+	for {
+		if err := request(); !errors.Is(err, bucket.ErrThrottled) || backoff.Wait(ctx) != nil {
 			return err
 		}
 	}
