@@ -165,7 +165,7 @@ func (a *Auditor) entry(key string, entry fsop.Entry) {
 	if len(a.children) == 0 || a.children[len(a.children)-1].dir != dir {
 		a.children = append(a.children, children{dir: dir})
 	}
-	if key != entryKey(dir, entryName(key)) {
+	if rowKey(key) != entryKey(dir, entryName(key)) {
 		a.wrong(dir, "its entry %q is filed where no look-up finds it", entryName(key))
 	}
 	if entry.Type == syscall.S_IFDIR {

@@ -166,7 +166,7 @@ func (t *Txn) Packed(pack chunk.Object, placements []Placement, made ...*Recipe)
 			return err
 		}
 		if used {
-			t.put(key, &c)
+			t.putRow(key, &c)
 			use.Live += int64(p.Location.Length)
 		}
 	}

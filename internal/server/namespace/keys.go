@@ -58,22 +58,22 @@ func key(class byte, numbers ...uint64) string {
 // number returns the nth number of a key.
 func number(key string, n int) uint64 { return binary.BigEndian.Uint64([]byte(key[1+8*n : 9+8*n])) }
 
-func inodeKey(ino ident.Ino) string  { return key(classInode, uint64(ino)) }
-func xattrsKey(ino ident.Ino) string { return key(classXattrs, uint64(ino)) }
+func inodeKey(ino ident.Ino) rowKey  { return rowKey(key(classInode, uint64(ino))) }
+func xattrsKey(ino ident.Ino) rowKey { return rowKey(key(classXattrs, uint64(ino))) }
 func keptKey(ino ident.Ino) string   { return key(classKept, uint64(ino)) }
 func locksKey(ino ident.Ino) string  { return key(classLocks, uint64(ino)) }
 
-func entryKey(dir ident.Ino, name string) string {
-	return key(classEntry, uint64(dir), uint64(fsop.CookieOf(name))) + name
+func entryKey(dir ident.Ino, name string) rowKey {
+	return rowKey(key(classEntry, uint64(dir), uint64(fsop.CookieOf(name))) + name)
 }
 
 func entryName(key string) string { return key[1+2*8:] }
 
-func chunkKey(ino ident.Ino, index uint64) string { return key(classChunk, uint64(ino), index) }
+func chunkKey(ino ident.Ino, index uint64) rowKey { return rowKey(key(classChunk, uint64(ino), index)) }
 func patchKey(pos ident.Pos, index uint64) string { return key(classPatch, uint64(pos), index) }
 
-func layerKey(ino ident.Ino, index uint64, version ident.Pos) string {
-	return key(classLayer, uint64(ino), index, uint64(version))
+func layerKey(ino ident.Ino, index uint64, version ident.Pos) rowKey {
+	return rowKey(key(classLayer, uint64(ino), index, uint64(version)))
 }
 
 func answerKey(ticket fsop.Ticket) string {

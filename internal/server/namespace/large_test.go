@@ -18,7 +18,7 @@ func hugeFile(t *testing.T, tree *testTree) (ino ident.Ino, chunks uint64) {
 		node, err := txn.inode(fsop.AttrKey(ino))
 		node.Size, node.Allocated = chunks*chunk.Size, chunks*chunk.Size
 		for index := range chunks {
-			txn.put(chunkKey(ino, index), &chunkState{Born: 1, Version: 1, BaseVersion: 1, Length: chunk.Size})
+			txn.putRow(chunkKey(ino, index), &chunkState{Born: 1, Version: 1, BaseVersion: 1, Length: chunk.Size})
 		}
 		txn.putInode(&node)
 		return err

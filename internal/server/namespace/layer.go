@@ -216,7 +216,7 @@ func (t *Txn) placeLayer(c *chunkState, p Placement, made *Recipe) (bool, error)
 		}
 		was := l.Location
 		l.Location = p.Location
-		t.put(key, &l)
+		t.putRow(key, &l)
 		return true, t.release(was)
 	}
 	if max(c.BaseVersion, c.Layered) != made.flushedVersion() {
@@ -233,7 +233,7 @@ func (t *Txn) placeLayer(c *chunkState, p Placement, made *Recipe) (bool, error)
 	}
 	l := *made.layer
 	l.Location = p.Location
-	t.put(key, &l)
+	t.putRow(key, &l)
 	c.Layered, c.Layers, c.Scarred = name.Version, c.Layers+1, made.Scarred
 	return true, nil
 }
@@ -243,7 +243,7 @@ func (t *Txn) dropLayers(ino ident.Ino, index uint64, c *chunkState, after, thro
 	all, err := t.layers(ino, index, c)
 	for i := 0; err == nil && i < len(all); i++ {
 		if l := all[i]; l.Version > after && l.Version <= through {
-			t.delete(layerKey(ino, index, l.Version))
+			t.deleteRow(layerKey(ino, index, l.Version))
 			c.Layers--
 			err = t.release(l.Location)
 		}

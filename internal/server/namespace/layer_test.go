@@ -37,9 +37,9 @@ func TestTruncationOfManyLayersTakesEffectInTheFirstOfSeveralRecords(t *testing.
 		node.Size, node.Allocated = chunks*chunk.Size, chunks*chunk.Size
 		for index := range chunks {
 			last := ident.Pos(each)
-			txn.put(chunkKey(ino, index), &chunkState{Born: 1, Version: last, Layered: last, Layers: uint16(each), Length: chunk.Size})
+			txn.putRow(chunkKey(ino, index), &chunkState{Born: 1, Version: last, Layered: last, Layers: uint16(each), Length: chunk.Size})
 			for version := ident.Pos(1); version <= last; version++ {
-				txn.put(layerKey(ino, index, version), &Layer{Version: version})
+				txn.putRow(layerKey(ino, index, version), &Layer{Version: version})
 			}
 		}
 		txn.putInode(&node)

@@ -289,9 +289,9 @@ func (t *Txn) purge(ino ident.Ino) error {
 	}
 	t.putLocks(ino, len(held), nil)
 	if node.HasXattrs {
-		t.delete(xattrsKey(ino))
+		t.deleteRow(xattrsKey(ino))
 	}
-	t.delete(inodeKey(ino))
+	t.deleteRow(inodeKey(ino))
 	t.outdate(fsop.AttrKey(ino))
 	t.outdate(fsop.OpenKey(ino))
 	if node.IsDir() {

@@ -136,9 +136,9 @@ func (t *Txn) setEntry(ino ident.Ino, step *EntryStep) error {
 	t.touchData(&dir)
 	t.putInode(&dir)
 	if step.Becomes.Ino == 0 {
-		t.delete(entryKey(ino, step.Name))
+		t.deleteRow(entryKey(ino, step.Name))
 	} else {
-		t.put(entryKey(ino, step.Name), &step.Becomes)
+		t.putRow(entryKey(ino, step.Name), &step.Becomes)
 	}
 	t.Named = append(t.Named, fsop.Named{Dir: ino, Name: step.Name, Entry: step.Becomes})
 	t.outdate(fsop.ListingKey(ino))

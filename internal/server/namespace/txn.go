@@ -138,7 +138,7 @@ func (t *Txn) touchData(node *inode) {
 }
 
 func (t *Txn) putInode(node *inode) {
-	t.put(inodeKey(node.Ino), node)
+	t.putRow(inodeKey(node.Ino), node)
 	t.outdate(fsop.AttrKey(node.Ino))
 }
 

@@ -69,19 +69,19 @@ func decode[T any, P stored[T]](key string, raw []byte) (T, error) {
 }
 
 // get returns the zero value if the key is absent.
-func get[T any, P stored[T]](m Map, key string) (value T, found bool, err error) {
-	raw, err := m.Get(key)
+func get[T any, P stored[T], K ~string](m Map, key K) (value T, found bool, err error) {
+	raw, err := m.Get(string(key))
 	if raw == nil || err != nil {
 		return value, false, err
 	}
-	value, err = decode[T, P](key, raw)
+	value, err = decode[T, P](string(key), raw)
 	return value, true, err
 }
 
 // each visits the values with from <= key < to, until fn returns false.
-func each[T any, P stored[T]](m Map, from, to string, fn func(key string, value T) bool) error {
+func each[T any, P stored[T], K ~string](m Map, from, to K, fn func(key string, value T) bool) error {
 	var damage error
-	err := m.Scan(from, to, func(key string, raw []byte) bool {
+	err := m.Scan(string(from), string(to), func(key string, raw []byte) bool {
 		var value T
 		value, damage = decode[T, P](key, raw)
 		return damage == nil && fn(key, value)

@@ -99,7 +99,7 @@ func (t *Txn) patchChunk(node *inode, index uint64, c chunkState, p patch, lengt
 	}
 	node.Allocated = node.Allocated - uint64(c.Length) + uint64(length)
 	c.Version, c.Length = t.pos, length
-	t.put(chunkKey(node.Ino, index), &c)
+	t.putRow(chunkKey(node.Ino, index), &c)
 }
 
 func (t *Txn) resize(node *inode, size uint64, user *fsop.User) error {
@@ -184,7 +184,7 @@ func (t *Txn) zeroSome(node *inode, from, to uint64) (next uint64, _ error) {
 		case low >= high:
 		case low == 0 && high == c.Length:
 			node.Allocated -= uint64(c.Length)
-			t.delete(chunkKey(node.Ino, c.index))
+			t.deleteRow(chunkKey(node.Ino, c.index))
 			if err := cmp.Or(t.release(c.Base), t.dropLayers(node.Ino, c.index, &c.chunkState, 0, c.Layered)); err != nil {
 				return 0, err
 			}

@@ -72,10 +72,10 @@ func (t *Txn) leaseWrites(req *Request) (fsop.Result, error) {
 		return fsop.Result{}, nil
 	case holds && node.Unmapped && !asked.Unmapped:
 		node.Unmapped = false
-		t.put(inodeKey(node.Ino), &node)
+		t.putRow(inodeKey(node.Ino), &node)
 	case !holds:
 		node.Writer, node.Grant, node.Unmapped = req.Ticket.Client, t.pos, asked.Unmapped
-		t.put(inodeKey(node.Ino), &node)
+		t.putRow(inodeKey(node.Ino), &node)
 		if RuleGrantRevokes.Kept() {
 			t.outdate(fsop.AttrKey(node.Ino))
 			t.outdate(fsop.DataKey(node.Ino))
@@ -91,7 +91,7 @@ func (t *Txn) CloseWrites(lease fsop.WriteLease) error {
 	node, open, err := t.leased(lease)
 	if open {
 		node.Writer, node.Grant, node.Unmapped = 0, 0, false
-		t.put(inodeKey(node.Ino), &node)
+		t.putRow(inodeKey(node.Ino), &node)
 	}
 	return err
 }

@@ -85,9 +85,9 @@ func (t *Txn) editXattrs(node *inode, set *fsop.SetXattr) error {
 		return syscall.ENOSPC
 	}
 	if node.HasXattrs = len(all) > 0; node.HasXattrs {
-		t.put(xattrsKey(node.Ino), &xattrs{All: all})
+		t.putRow(xattrsKey(node.Ino), &xattrs{All: all})
 	} else {
-		t.delete(xattrsKey(node.Ino))
+		t.deleteRow(xattrsKey(node.Ino))
 	}
 	return nil
 }

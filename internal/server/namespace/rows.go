@@ -1,0 +1,21 @@
+package namespace
+
+import "github.com/tinylib/msgp/msgp"
+
+// rowKey is the key of one of the tree's rows: an inode, an entry, a chunk, a layer or a set of extended attributes.
+// The rows are what the tree looks like, and the other keys are the shard's bookkeeping. The key has a type of its own so
+// that Txn.put and Txn.delete do not accept it.
+type rowKey string
+
+// writeRow stores a row of the tree, or deletes it if row is nil. Every write of a row goes through it, so this is the
+// place for whatever must see them all, such as keeping overwritten rows for a snapshot. It outdates no lease.
+func (t *Txn) writeRow(key rowKey, row msgp.Marshaler) {
+	if row == nil {
+		t.delete(string(key))
+	} else {
+		t.put(string(key), row)
+	}
+}
+
+func (t *Txn) putRow(key rowKey, row msgp.Marshaler) { t.writeRow(key, row) }
+func (t *Txn) deleteRow(key rowKey)                  { t.writeRow(key, nil) }
