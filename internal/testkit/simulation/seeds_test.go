@@ -1,15 +1,16 @@
 package simulation_test
 
 import (
+	"crypto/sha256"
 	"errors"
 	"flag"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
-	"testing/cryptotest"
 	"testing/synctest"
 
 	"github.com/shoal-fs/shoal/internal/base/limit"
@@ -24,8 +25,7 @@ var (
 	seeds  = flag.String("seeds", "", "the seeds to simulate, as FIRST-LAST, if not a small sample")
 	omit   = flag.String("omit", "", "the name of a rule to leave out, to see how many seeds notice")
 	traces = flag.String("traces", filepath.Join(os.TempDir(), "shoal-traces"), "the folder in which failing seeds leave their traces")
-
-	replayed = flag.Uint64("schedule", 0, "for replay.sh: which order of goroutines to take")
+	keep   = flag.Bool("keep", false, "keep the traces of seeds that pass too")
 )
 
 // simulate runs a seed. Its trace is written as it goes, so that it outlives a panic or a hang.
@@ -38,8 +38,10 @@ func simulate(t *testing.T, seed uint64, folder string) (verdict *history.Verdic
 		t.Fatal(err)
 	}
 	defer trace.Close()
+	digest := sha256.New()
+	defer func() { t.Logf("trace digest %x", digest.Sum(nil)[:8]) }() // replay.sh compares it.
 	synctest.Test(t, func(t *testing.T) {
-		if verdict, err = simulation.Run(t.Context(), seed, trace); err == nil && verdict.Err() != nil {
+		if verdict, err = simulation.Run(t.Context(), seed, io.MultiWriter(trace, digest)); err == nil && verdict.Err() != nil {
 			err = errors.Join(verdict.Err(), verdict.Save(folder))
 		}
 	})
@@ -66,9 +68,7 @@ func TestSeeds(t *testing.T) {
 	}
 	for seed := first; seed <= last; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			if *replayed != 0 {
-				cryptotest.SetGlobalRandom(t, *replayed)
-			} else if !simulation.ShrinksLimits(seed) { // those that do all end before the others begin
+			if !simulation.ShrinksLimits(seed) { // those that do all end before the others begin
 				t.Parallel()
 			}
 			folder := filepath.Join(*traces, fmt.Sprintf("seed-%d-process-%d", seed, os.Getpid()))
@@ -80,7 +80,9 @@ func TestSeeds(t *testing.T) {
 				t.Errorf("seed %d changed nothing", seed)
 			}
 			t.Logf("%d operations, %d changes, %d given up, longest stall %v", verdict.Ops, verdict.Changes, verdict.GivenUp, verdict.LongestStall)
-			if err := os.RemoveAll(folder); err != nil {
+			if *keep {
+				t.Logf("its trace is in %s", folder)
+			} else if err := os.RemoveAll(folder); err != nil {
 				t.Error(err)
 			}
 		})
