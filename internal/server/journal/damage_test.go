@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/base/wire"
 	"github.com/shoal-fs/shoal/internal/proto/config"
 	"github.com/shoal-fs/shoal/internal/server/volume"
 	"github.com/shoal-fs/shoal/internal/testkit/knownbug"
@@ -101,33 +102,65 @@ func TestALossStopsCountingOnceItsSegmentsAreClosed(t *testing.T) {
 	})
 }
 
-// Each volume takes the record for one that the crash has torn, and that was never acknowledged.
+// The volumes have written nothing since, and only their proofs show that the record was not torn.
+func TestDamageToTheLastWriteOfBothHoldersIsNoticedMillisecondsLater(t *testing.T) {
+	for name, damage := range map[string]func(*volume.Memory, volume.Snapshot){
+		"payload": func(disk *volume.Memory, _ volume.Snapshot) { disk.Damage([]byte("payload of x")) },
+		"frame":   func(disk *volume.Memory, _ volume.Snapshot) { disk.DamageBefore([]byte("xpayload of x")) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			if err := loseOnBothHolders(t, 3*time.Millisecond, damage); err != nil {
+				t.Error(err)
+			}
+			defer volume.RuleProveSyncs.Omit()()
+			if loseOnBothHolders(t, 3*time.Millisecond, damage) == nil {
+				t.Error("nothing went wrong without the rule")
+			}
+		})
+	}
+}
+
+// The power fails while the proofs are being written. So each volume takes the record for one that the crash has torn, and
+// that was never acknowledged.
 func TestDamageToTheVeryLastWriteOfBothHoldersIsNoticed(t *testing.T) {
 	knownbug.Open(t, "J13")
-	loseOnBothHolders(t, func(disk *volume.Memory, _ volume.Snapshot) { disk.Damage([]byte("payload of x")) })
+	if err := loseOnBothHolders(t, 0, func(disk *volume.Memory, _ volume.Snapshot) { disk.Damage([]byte("payload of x")) }); err != nil {
+		t.Error(err)
+	}
 }
 
 func TestOldCopiesOfBothHoldersDisksAreNoticed(t *testing.T) {
 	knownbug.Open(t, "J14")
-	loseOnBothHolders(t, (*volume.Memory).Rollback)
+	if err := loseOnBothHolders(t, 0, (*volume.Memory).Rollback); err != nil {
+		t.Error(err)
+	}
 }
 
-func loseOnBothHolders(t *testing.T, lose func(disk *volume.Memory, before volume.Snapshot)) {
+// loseOnBothHolders cuts the power some time after a record has been acknowledged, and harms the two disks that have it.
+func loseOnBothHolders(t *testing.T, after time.Duration, lose func(disk *volume.Memory, before volume.Snapshot)) (violation error) {
 	small.run(t, func(w *world) {
 		first := w.takeover("o0", replicas)
 		w.report(first)
 		time.Sleep(time.Second)
 		before := map[string]volume.Snapshot{"r1": w.nodes["r1"].disk.Snapshot(), "r2": w.nodes["r2"].disk.Snapshot()}
+		for name := range before {
+			w.nodes[name].disk.SetLatency(2 * time.Millisecond) // so that an acknowledgment always outruns its proof
+		}
 		w.reach("o0", "r1", "r2")
 		w.write(first, "x")
+		time.Sleep(after)
 		w.kill("o0")
 		for name, snapshot := range before {
 			w.kill(name)
 			lose(w.nodes[name].disk, snapshot)
 		}
 		w.restart(replicas...)
-		w.check(waitsForASalvage(w, "x"))
+		// A record whose header is sound keeps its place, and only the reads of its payload fail.
+		if err := waitsForASalvage(w, "x"); !wire.Is(err, wire.Corrupt) {
+			violation = err
+		}
 	})
+	return violation
 }
 
 func TestAHeaderThatIsDamagedInEveryCopyStrandsTheShard(t *testing.T) {

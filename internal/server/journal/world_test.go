@@ -15,6 +15,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/base/clock"
 	"github.com/shoal-fs/shoal/internal/base/creds"
 	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/base/wire"
 	"github.com/shoal-fs/shoal/internal/proto/config"
 	"github.com/shoal-fs/shoal/internal/server/volume"
@@ -79,7 +80,7 @@ func (s setup) run(t *testing.T, test func(w *world)) {
 	synctest.Test(t, func(t *testing.T) {
 		w := &world{
 			t: t, net: simnet.New(s.seed), random: ident.SeededRandom(s.seed), credential: nodeCredential(), limit: s.limit,
-			config: &config.Config{Cluster: 1, Shards: make([]config.Shard, max(1, s.shards))},
+			config: &config.Config{Cluster: 1, Level: level.Current, Shards: make([]config.Shard, max(1, s.shards))},
 			nodes:  map[string]*node{}, names: s.nodes, scrubEvery: s.scrubEvery,
 		}
 		defer w.background.Wait()

@@ -132,11 +132,15 @@ func (v *Volume) writeBatch() error {
 		return err
 	}
 
+	needsProof := slices.ContainsFunc(batch, func(q queued) bool { return !q.stream.dropped }) // a probe needs none
 	for i, e := range v.buffer.entries {
 		file.index = slices.Grow(file.index, entrySize)[:len(file.index)+entrySize]
 		e.put(file.index[len(file.index)-entrySize:])
 		file.end += e.size()
 		v.apply(batch[i], place{file.number, e.extent})
+	}
+	if needsProof {
+		v.noteSynced(file)
 	}
 	v.queue = slices.Delete(v.queue, 0, count)
 	v.queuedBytes -= bytes

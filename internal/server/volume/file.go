@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 )
 
 // logFile is one use of a file, from its label being written until it is freed.
@@ -11,6 +12,7 @@ type logFile struct {
 	slot
 	sequence uint64
 	salt     uint32
+	proven   int64 // how far it had been synced, by the proof that Open found
 
 	// Volume.mu guards the rest. Until the file is full, only the goroutine that is writing changes end and index.
 	end   int64  // of the records
@@ -97,9 +99,9 @@ type listing struct {
 	end   int64
 	// scanned means that the file had no intact index.
 	scanned bool
-	// lastWrite, if scanned, is where the only write began that is not known to have been synced.
+	// lastWrite, if scanned, is where the records begin that are not known to have been synced.
 	lastWrite int64
-	// These failed their checksums although a later write shows that they were synced. The damaged records are in the
+	// These failed their checksums although a later write or the proof shows that they were synced. The damaged records are in the
 	// index. Of the unreadable stretches, nobody knows what they held.
 	damaged    []entry
 	unreadable int
@@ -119,12 +121,12 @@ func (f *logFile) list(size int64) (listing, error) {
 		}
 	}
 	whole, err := readAt(f, 0, size)
-	return scan(f.salt, whole), err
+	return scan(f.salt, whole, f.proven), err
 }
 
 // scan finds the records of a file. A flaw in the last write is a torn tail, which is dropped with all that comes after
-// it. Any earlier flaw had been synced, and is damage.
-func scan(salt uint32, whole []byte) listing {
+// it. Any earlier flaw had been synced, and is damage. So is one before proven.
+func scan(salt uint32, whole []byte, proven int64) listing {
 	type flaw struct {
 		offset int64
 		record *entry // nil if the frame itself is bad
@@ -148,6 +150,10 @@ func scan(salt uint32, whole []byte) listing {
 		offset, inGap = offset+f.size(), false
 		found.end = offset
 	}
+	if found.end < proven && !slices.ContainsFunc(flaws, func(f flaw) bool { return f.offset == found.end }) { // the file is cut short
+		flaws = append(flaws, flaw{found.end, nil})
+	}
+	found.lastWrite = max(found.lastWrite, proven)
 	for _, flaw := range flaws {
 		switch {
 		case flaw.offset >= found.lastWrite:
@@ -158,6 +164,7 @@ func scan(salt uint32, whole []byte) listing {
 			found.unreadable++
 		}
 	}
+	found.lastWrite = min(found.lastWrite, found.end)
 	for _, e := range entries {
 		if int64(e.offset) < found.end {
 			found.index = append(found.index, whole[e.offset:][:entrySize]...)

@@ -8,7 +8,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/base/ident"
 )
 
-// A volume's folder holds an identity file and numbered log files. A log file is laid out as:
+// A volume's folder holds an identity file, a proof file and numbered log files. A log file is laid out as:
 //
 //	sector 0   its label: a place in the log's order, and a random salt. In a file that is free, it says so
 //	sector 1   where its index is, once it has one
@@ -19,11 +19,15 @@ import (
 // imitates a frame can pass for one. Numbers are little-endian.
 const (
 	// Version 2 has the layout of 1. It keeps the volume from the releases that would replay it into a restored backup.
-	formatVersion = 2
-	sector        = 512
-	firstRecord   = 2 * sector
-	entrySize     = 32
-	frameSize     = entrySize + 16
+	lifeVersion = 2
+	// Version 3 adds the proof file. A folder gets it only from KeepProof.
+	proofVersion  = 3
+	formatVersion = proofVersion
+
+	sector      = 512
+	firstRecord = 2 * sector
+	entrySize   = 32
+	frameSize   = entrySize + 16
 
 	// MaxHeader and MaxPayload bound the two parts of a record. A note is bounded as a header is.
 	MaxHeader  = 16 << 20

@@ -154,7 +154,7 @@ func cloneFiles(files map[string]*memoryData) map[string]*memoryData {
 	return clone
 }
 
-// FlipBit damages one bit, drawn from the written pages of the log files. It reports whether there was any.
+// FlipBit damages one bit, drawn from the written pages of the log files and the proof. It reports whether there was any.
 func (m *Memory) FlipBit() bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()

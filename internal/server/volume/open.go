@@ -44,12 +44,13 @@ func Open(o Options) (*Volume, error) {
 		chores: make(chan struct{}, 1), failed: make(chan struct{}), damageFound: make(chan struct{}, 1),
 		streams: map[StreamID]*stream{}, files: map[uint32]*logFile{},
 	}
-	v.written.L = &v.mu
+	v.written.L, v.prover.outdated = &v.mu, make(chan struct{}, 1)
 	if err := v.load(); err != nil {
 		return nil, errors.Join(fmt.Errorf("journal folder %s: %w", o.Disk, err), v.Close())
 	}
 	v.wakeJanitor()
-	v.janitor.Go(v.runJanitor)
+	v.background.Go(v.runJanitor)
+	v.background.Go(v.runProver)
 	return v, nil
 }
 
@@ -75,7 +76,7 @@ func Peek(disk Disk) (used, older bool, err error) {
 		return used, false, fmt.Errorf("journal folder %v: %w", disk, err)
 	}
 	var magic, version, cluster, id uint64
-	return used, decodeWords(0, p, &magic, &version, &cluster, &id) && version < formatVersion, nil
+	return used, decodeWords(0, p, &magic, &version, &cluster, &id) && version < lifeVersion, nil
 }
 
 func (v *Volume) load() (err error) {
@@ -106,6 +107,9 @@ func (v *Volume) load() (err error) {
 	labelled := hasMagic(second, labelledMagic)
 	unlabelled, err := v.loadLabels(numbers, labelled)
 	if err != nil {
+		return err
+	}
+	if err := v.loadProof(); err != nil {
 		return err
 	}
 	if err := v.loadStreams(); err != nil {
@@ -140,7 +144,15 @@ func (v *Volume) loadIdentity(file File, hasLog bool) error {
 	default:
 		v.id = ident.Volume(id)
 	}
-	return file.Write(0, encodeWords(0, identityMagic, formatVersion, uint64(v.cluster), uint64(v.id))) // also as in logFile.rewrite
+	return v.storeIdentity(file, max(version, lifeVersion)) // also as in logFile.rewrite
+}
+
+func (v *Volume) storeIdentity(file File, version uint64) error {
+	err := file.Write(0, encodeWords(0, identityMagic, version, uint64(v.cluster), uint64(v.id)))
+	if err == nil {
+		v.version = version
+	}
+	return err
 }
 
 // foundStream is what the files hold of a stream. Copying forward has left it out of order.
@@ -168,6 +180,7 @@ func (v *Volume) loadStreams() error {
 			if err := file.rewrite(held.lastWrite, held.end); err != nil {
 				return err
 			}
+			v.noteSynced(file)
 		}
 		damaged[file] = held.damaged
 		for range held.unreadable {

@@ -81,7 +81,9 @@ type Volume struct {
 	chores      chan struct{} // wakes the janitor
 	failed      chan struct{} // closed once err is set
 	damageFound chan struct{}
-	janitor     sync.WaitGroup
+	background  sync.WaitGroup // the janitor and the prover
+	prover      prover
+	version     uint64 // of the folder; after Open it belongs to the prover
 	closing     sync.Once
 	buffer      batchBuffer // belongs to the goroutine that is writing
 
@@ -371,7 +373,10 @@ func (v *Volume) Close() (err error) {
 			v.written.Wait()
 		}
 		v.mu.Unlock()
-		v.janitor.Wait()
+		v.background.Wait()
+		if v.prover.file != nil {
+			err = v.prover.file.Close()
+		}
 		for _, file := range v.files {
 			err = errors.Join(err, file.Close())
 		}

@@ -130,7 +130,7 @@ func TestRealFolderKeepsStreamsAndIdentity(t *testing.T) {
 	refused(foreign, "another cluster")
 	identity := filepath.Join(string(dir), identityFile)
 	check(t, os.WriteFile(identity, encodeWords(0, identityMagic, formatVersion+1, 7, 1), 0o600))
-	refused(options(dir), "format version 3")
+	refused(options(dir), "format version 4")
 	check(t, os.Remove(identity))
 	refused(options(dir), "missing or damaged")
 	check(t, os.RemoveAll(string(dir)))
@@ -299,7 +299,11 @@ func TestDamageIsReportedAndATornTailIsNot(t *testing.T) {
 	}
 }
 
-func TestCrashKeepsWhatWasSynced(t *testing.T) {
+func TestCrashKeepsWhatWasSynced(t *testing.T) { crashAgainAndAgain(t, func(*Volume) {}) }
+
+func TestNoCrashMakesTheProofClaimALoss(t *testing.T) { crashAgainAndAgain(t, (*Volume).KeepProof) }
+
+func crashAgainAndAgain(t *testing.T, opened func(*Volume)) {
 	for seed := range uint64(4) {
 		inMemory(t, seed, func(t *testing.T, disk *Memory) {
 			random := ident.SeededRandom(seed)
@@ -307,6 +311,7 @@ func TestCrashKeepsWhatWasSynced(t *testing.T) {
 			var synced [4]State
 			for range 40 {
 				v := open(t, disk)
+				opened(v)
 				var writers sync.WaitGroup
 				for shard := range synced {
 					id, was := StreamID{Shard: ident.Shard(shard)}, &synced[shard]

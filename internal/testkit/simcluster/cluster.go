@@ -71,6 +71,7 @@ type Cluster struct {
 	operator    *wire.Client
 	watcher     atomic.Pointer[func(Step)]
 	suspended   atomic.Int64 // nanoseconds, in all
+	damageFound atomic.Int64
 
 	mu       sync.Mutex // guards the below, and each machine's fields
 	machines []*machine // indexed by the number in the name
@@ -241,6 +242,9 @@ func (c *Cluster) Joined(name ident.NodeName) *node.Node {
 // Disk returns the named node's journal disk.
 func (c *Cluster) Disk(name ident.NodeName) *volume.Memory { return c.one(name).disk }
 
+// DamageFound counts the flaws that nodes have found in their journals as they started. No crash may leave any.
+func (c *Cluster) DamageFound() int64 { return c.damageFound.Load() }
+
 // start runs a node on the machine, unless one is running. mu is held.
 func (c *Cluster) start(m *machine) {
 	if m.process.running() {
@@ -263,6 +267,7 @@ func (c *Cluster) start(m *machine) {
 		defer kill()
 		p.node, p.err = node.Start(ctx, options)
 		if close(p.started); p.err == nil {
+			c.damageFound.Add(p.node.Stats().Volume.Damaged)
 			defer context.AfterFunc(ctx, p.node.Close)()
 			p.err = p.node.Wait()
 		}

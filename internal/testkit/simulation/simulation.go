@@ -130,8 +130,14 @@ func (r *run) play(random *rand.Rand) error {
 		return err
 	}
 	time.Sleep(r.shape.lull)
-	if err := r.audit(random); err != nil || !oneIn(r.shape.gray, 4) {
+	if err := r.audit(random); err != nil {
 		return err
+	}
+	if flaws := r.DamageFound(); flaws > 0 && !r.disks.rotten {
+		return fmt.Errorf("no disk was damaged, and nodes have found %d flaws in their journals", flaws)
+	}
+	if !oneIn(r.shape.gray, 4) {
+		return nil
 	}
 	return r.spoilTwoZones(r.shape.gray)
 }

@@ -127,6 +127,9 @@ func Run(ctx context.Context, seed uint64, trace io.Writer) (_ Outcome, err erro
 			}
 		}
 	}
+	if flaws := r.DamageFound(); flaws > 0 {
+		return r.outcome, fmt.Errorf("no disk was damaged, and nodes have found %d flaws in their journals", flaws)
+	}
 	return r.outcome, r.checkStrays()
 }
 
