@@ -12,6 +12,9 @@ const (
 	// JournalProof lets a journal folder have version 3, with its proof file.
 	JournalProof Gate = "proof files in journal folders"
 
+	// ClientWitnesses lets a log remember the positions that it has skipped, and clients tell it of those that they saw.
+	ClientWitnesses Gate = "clients as witnesses of old journal disks"
+
 	// PublicationNotes lets a shard store notes of the files that renames have published.
 	PublicationNotes Gate = "publication notes"
 

@@ -63,6 +63,9 @@ func (c *Client) toOwner(ctx context.Context, shard ident.Shard, try func(ctx co
 	c.requests.Add(1)
 	damaged := 0
 	retryingDamage := func(ctx context.Context, addr string) error {
+		if err := c.testify(ctx, shard, addr); err != nil {
+			return err
+		}
 		err := try(ctx, addr)
 		if wire.Is(err, wire.Corrupt) || wire.Is(err, wire.Garbled) {
 			if damaged++; damaged < corruptTries {
@@ -92,9 +95,9 @@ func callLeased[Req, Resp any](ctx context.Context, c *Client, method wire.Metho
 		reply, _, err = method.Call(ctx, c.wire, addr, req)
 		if err == nil {
 			grant := c.withoutInherited(shard, asked, grantOf(reply))
-			if granted = c.holder.Accept(ask, shard, addr, grant); grant.Pos != 0 {
-				c.tickets.notePos(shard, grant.Pos, c.clock.Now())
-			}
+			granted = c.holder.Accept(ask, shard, addr, grant)
+			c.tickets.noteGrant(shard, grant, c.clock.Now())
+			err = c.testify(ctx, shard, addr) // before the reply is used, since it may lack what this client has written
 		} else if ctx.Err() != nil || wire.Is(err, wire.Unreachable) {
 			c.holder.Follow(addr)
 		}

@@ -29,6 +29,8 @@ type tickets struct {
 	since map[ident.Shard]heardPos
 	// inherited has a predecessor's receipts, until their calls have been repeated.
 	inherited map[*Receipt]bool
+
+	evidence evidence
 }
 
 // heardPos is the latest position of a shard that the client has been told, and when.
@@ -37,10 +39,27 @@ type heardPos struct {
 	at  clock.Instant
 }
 
+// notePos takes in a committed position. If the log seems to have skipped, the one before is kept as evidence.
 func (t *tickets) notePos(shard ident.Shard, pos ident.Pos, now clock.Instant) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.since[shard] = heardPos{max(t.since[shard].pos, pos), now}
+	before := t.since[shard].pos
+	if before != 0 && pos >= before+fsop.SkippedPositions/2 {
+		t.evidence.keep(shard, before)
+	}
+	t.since[shard] = heardPos{max(before, pos), now}
+}
+
+// noteGrant is notePos for a grant. One that is unvouched, and behind what the client has seen, makes that evidence too.
+func (t *tickets) noteGrant(shard ident.Shard, grant fsop.Grant, now clock.Instant) {
+	if grant.Unvouched {
+		if seen, _ := t.recentPos(shard, now); seen > grant.Pos {
+			t.evidence.keep(shard, seen)
+		}
+	}
+	if grant.Pos != 0 {
+		t.notePos(shard, grant.Pos, now)
+	}
 }
 
 // recentPos returns a position to send as Ticket.Since. The shard must serve for minutes more before it can forget an

@@ -201,7 +201,9 @@ func (p *Plan) examineShard(ctx context.Context, report *Shard, epoch ident.Epoc
 	if err != nil {
 		return nil, err
 	}
-	report.KeptBefore = s.series.Before(whole)
+	if !s.remains.Disproved { // or the watermarks were taken from a log that had already lost records
+		report.KeptBefore = s.series.Before(whole)
+	}
 	if err := s.listDamaged(report); err != nil {
 		return nil, err
 	}

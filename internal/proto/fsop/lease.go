@@ -87,6 +87,8 @@ type Grant struct {
 	Keys []Key
 	// Pos is how far the shard has come, for Ticket.Since. It is no part of the lease.
 	Pos ident.Pos
+	// Unvouched is set while the shard has yet to skip positions. A client that has seen it further than Pos should Testify.
+	Unvouched bool
 }
 
 // Retaken reports whether a holder that still needs the key leases it again before it confirms a revocation.

@@ -42,8 +42,8 @@ func (z Cookie) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Grant) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendUint64(o, uint64(z.Term))
 	o = msgp.AppendDuration(o, z.For)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Keys)))
@@ -59,6 +59,7 @@ func (z *Grant) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Pos")
 		return
 	}
+	o = msgp.AppendBool(o, z.Unvouched)
 	return
 }
 
@@ -124,6 +125,14 @@ func (z *Grant) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Unvouched, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Unvouched")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -142,7 +151,7 @@ func (z *Grant) Msgsize() (s int) {
 	for za0001 := range z.Keys {
 		s += z.Keys[za0001].Msgsize()
 	}
-	s += z.Pos.Msgsize()
+	s += z.Pos.Msgsize() + msgp.BoolSize
 	return
 }
 

@@ -24,6 +24,7 @@ type Log struct {
 	from      ident.Pos     // as in mark
 	earlier   []config.Link // as in mark
 	mustSkip  bool          // set before the start record
+	skips     []ident.Pos   // as in mark; set before the start record
 	followers []*follower
 	done      chan struct{}
 	blockedIn [lanes]uint64 // the last scan to hold one of its changes back; guarded by admission.mu
@@ -44,6 +45,7 @@ type Log struct {
 	waiters       []*waiter
 	reports       []dueReport // of records that are not committed
 	stalledBeats  int         // as counted by countStall
+	lost          ident.Pos   // as in mark
 	stopping      bool
 	stopAt        ident.Pos
 	err           error // why it has ended
@@ -203,7 +205,7 @@ func (l *Log) issueMark(at ident.Pos, c config.Checkpoint) (number uint64, err e
 	if l.stopping {
 		return 0, errStopped
 	}
-	next := &mark{Number: 1, From: l.from, Earlier: untrimmed(l.earlier, c), At: at, Checkpoint: c, MustSkip: l.mustSkip}
+	next := &mark{Number: 1, From: l.from, Earlier: untrimmed(l.earlier, c), At: at, Checkpoint: c, MustSkip: l.mustSkip, Skips: l.skips, Lost: l.lost}
 	if last := l.latest; last != nil {
 		if c.Through < last.Checkpoint.Through || c.TrimThrough < last.Checkpoint.TrimThrough {
 			return 0, fmt.Errorf("shard %d cannot checkpoint through %d and trim through %d: it has reached %d and %d",
@@ -211,11 +213,16 @@ func (l *Log) issueMark(at ident.Pos, c config.Checkpoint) (number uint64, err e
 		}
 		next.Number, next.At = last.Number+1, max(at, last.At)
 	}
+	l.replicate(next)
+	return next.Number, nil
+}
+
+// replicate makes a mark the latest. The caller holds mu.
+func (l *Log) replicate(next *mark) {
 	l.latest = next
 	for _, f := range l.followers {
 		f.schedule()
 	}
-	return next.Number, nil
 }
 
 // untrimmed returns the links whose segments the checkpoint still needs.
@@ -247,12 +254,15 @@ func (l *Log) Stop(ctx context.Context) (Tail, error) {
 	if l.err == nil {
 		l.announceEnd(all)
 	}
-	l.end(errStopped)
+	if l.end(errStopped); l.lost != 0 { // only a takeover finds the mark that says so
+		return Tail{}, l.err
+	}
+	skips := l.allSkips(all.Pos)
 	links := extended(l.earlier, l.from, config.Link{Epoch: l.id.Epoch, End: all.Pos})
 	if l.mustSkip && RuleSkipUnvouched.Kept() {
 		links, all.Pos = append(slices.Clone(links), skipAfter(all.Pos)), skipAfter(all.Pos).End
 	}
-	return Tail{Segment: l.id, End: all.Pos, Needed: untrimmed(links, l.checkpoint), Checkpoint: l.checkpoint}, nil
+	return Tail{Segment: l.id, End: all.Pos, Needed: untrimmed(links, l.checkpoint), Checkpoint: l.checkpoint, Skips: skips}, nil
 }
 
 // Close ends the log. Records in flight may or may not be found by a takeover.

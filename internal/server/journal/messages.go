@@ -19,6 +19,7 @@ type Tail struct {
 	End        ident.Pos
 	Needed     []config.Link // the segments that hold untrimmed records, the stopped one included
 	Checkpoint config.Checkpoint
+	Skips      []ident.Pos // as in mark
 }
 
 // mark is a segment's start record (number 1) or one of its checkpoints. Each repeats all that the start record says,
@@ -33,6 +34,10 @@ type mark struct {
 	Checkpoint config.Checkpoint
 	// MustSkip is as in Log. A takeover inherits it.
 	MustSkip bool
+	// Skips has the last positions after which the log has skipped, oldest first. Later segments inherit them.
+	Skips []ident.Pos
+	// Lost, unless it is zero, is a position that a client saw committed, and that the log has skipped.
+	Lost ident.Pos
 }
 
 // envelope opens every request.

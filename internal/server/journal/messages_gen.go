@@ -16,8 +16,8 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *Tail) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o, err = z.Segment.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Segment")
@@ -40,6 +40,14 @@ func (z *Tail) MarshalMsg(b []byte) (o []byte, err error) {
 	if err != nil {
 		err = msgp.WrapError(err, "Checkpoint")
 		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Skips)))
+	for za0002 := range z.Skips {
+		o, err = z.Skips[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Skips", za0002)
+			return
+		}
 	}
 	return
 }
@@ -102,6 +110,31 @@ func (z *Tail) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Skips")
+			return
+		}
+		if zb0003 > z2c18a699limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Skips) >= int(zb0003) {
+			z.Skips = (z.Skips)[:zb0003]
+		} else {
+			z.Skips = make([]ident.Pos, zb0003)
+		}
+		for za0002 := range z.Skips {
+			bts, err = z.Skips[za0002].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Skips", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -120,7 +153,10 @@ func (z *Tail) Msgsize() (s int) {
 	for za0001 := range z.Needed {
 		s += z.Needed[za0001].Msgsize()
 	}
-	s += z.Checkpoint.Msgsize()
+	s += z.Checkpoint.Msgsize() + msgp.ArrayHeaderSize
+	for za0002 := range z.Skips {
+		s += z.Skips[za0002].Msgsize()
+	}
 	return
 }
 
@@ -650,8 +686,8 @@ func (z *fetchRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *mark) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendUint64(o, z.Number)
 	o, err = z.From.MarshalMsg(o)
 	if err != nil {
@@ -677,6 +713,19 @@ func (z *mark) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendBool(o, z.MustSkip)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Skips)))
+	for za0002 := range z.Skips {
+		o, err = z.Skips[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Skips", za0002)
+			return
+		}
+	}
+	o, err = z.Lost.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Lost")
+		return
+	}
 	return
 }
 
@@ -754,6 +803,39 @@ func (z *mark) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Skips")
+			return
+		}
+		if zb0003 > z2c18a699limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Skips) >= int(zb0003) {
+			z.Skips = (z.Skips)[:zb0003]
+		} else {
+			z.Skips = make([]ident.Pos, zb0003)
+		}
+		for za0002 := range z.Skips {
+			bts, err = z.Skips[za0002].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Skips", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Lost.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Lost")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -772,7 +854,11 @@ func (z *mark) Msgsize() (s int) {
 	for za0001 := range z.Earlier {
 		s += z.Earlier[za0001].Msgsize()
 	}
-	s += z.At.Msgsize() + z.Checkpoint.Msgsize() + msgp.BoolSize
+	s += z.At.Msgsize() + z.Checkpoint.Msgsize() + msgp.BoolSize + msgp.ArrayHeaderSize
+	for za0002 := range z.Skips {
+		s += z.Skips[za0002].Msgsize()
+	}
+	s += z.Lost.Msgsize()
 	return
 }
 

@@ -35,6 +35,9 @@ type recovery struct {
 	// notBefore is when the last promise to an earlier owner has run out.
 	notBefore clock.Instant
 	mustSkip  bool // as in Log
+	// These are as in mark.
+	skips []ident.Pos
+	lost  ident.Pos
 }
 
 // assurance says how sure a segment's answers are to have all that it committed.
@@ -95,6 +98,9 @@ func decide(c *config.Config, id config.SegmentID, answers map[replicaID]sealRep
 			f.spoilt = append(f.spoilt, segment.Epoch)
 			waits = append(waits, fmt.Sprintf("the segment of epoch %d has lost committed records on two volumes; "+
 				"bring back their newest disks, or run shoal salvage", segment.Epoch))
+		case next.lost != 0:
+			f.spoilt = append(f.spoilt, segment.Epoch)
+			waits = append(waits, "a client has seen changes that the journals no longer have, because two disks have gone back; run shoal salvage")
 		case sure == doubtful:
 			f.spoilt = append(f.spoilt, segment.Epoch)
 			waits = append(waits, fmt.Sprintf("two volumes of the segment of epoch %d are damaged or lost, and may have had "+
@@ -220,6 +226,6 @@ func continuation(segment *config.Segment, heard []sealReport) (next recovery, s
 	}
 	return recovery{
 		from: from, earlier: extended(latest.Earlier, latest.From, config.Link{Epoch: segment.Epoch, End: from}),
-		source: segment.Epoch, last: last, checkpoint: latest.Checkpoint, mustSkip: latest.MustSkip,
+		source: segment.Epoch, last: last, checkpoint: latest.Checkpoint, mustSkip: latest.MustSkip, skips: latest.Skips, lost: latest.Lost,
 	}, true, committed <= last
 }

@@ -57,6 +57,8 @@ type Remains struct {
 	Last ident.Pos
 	// Certain is the position up to which the records that can be read are surely those that clients were told of.
 	Certain ident.Pos
+	// Disproved is set if a client has shown that the log lacks committed records in its middle, at a time that is not known.
+	Disproved bool
 
 	client   *wire.Client
 	config   *config.Config
@@ -91,6 +93,7 @@ func FindRemains(ctx context.Context, client *wire.Client, c *config.Config, sha
 			r.Certain, r.untraced = committed, cmp.Or(r.untraced, segment.Epoch)
 		}
 		if started {
+			r.Disproved = r.Disproved || next.lost != 0
 			r.Checkpoints = append(r.Checkpoints, next.checkpoint)
 		}
 	}

@@ -17,6 +17,7 @@ var (
 	RuleDamagedNeverVouches   = rule.Declare("a replica whose last records are damaged does not vouch for the end of the log")
 	RuleTwoLossesHideTheEnd   = rule.Declare("a log does not go on if two of its volumes are lost or may have lost records")
 	RuleAskTheWitness         = rule.Declare("a log for whose end no replica has vouched must reach what the watermarks show as committed")
+	RuleHearClients           = rule.Declare("a log that has skipped a position which a client saw committed waits for a salvage")
 	RuleVoidIsFinal           = rule.Declare("a takeover builds on no segment that it has called void")
 	RuleSkipUnvouched         = rule.Declare("a log for whose end no replica has vouched skips the positions that it may have lost")
 	RuleCountReports          = rule.Declare("what a restarted replica may have committed includes its reports")

@@ -5,14 +5,14 @@ import (
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/proto/config"
+	"github.com/shoal-fs/shoal/internal/proto/fsop"
 )
 
 // If no replica has vouched for the end of a log, two old disks may have taken it back unseen. Positions are inode numbers
 // and the names of chunks, so those that were lost must not be given out again. A segment has no gaps, so the takeover's
 // own takes no changes, and the handoff that follows it skips ahead.
 
-// skipped is how many positions a log skips. It is part of the stored format, and far less than a salvage skips.
-const skipped = 1 << 26
+const skipped = fsop.SkippedPositions
 
 // skipAfter returns the link that stands for the positions skipped after end. It belongs to no segment.
 func skipAfter(end ident.Pos) config.Link { return config.Link{End: end + skipped} }

@@ -44,7 +44,7 @@ func (s *Service) Takeover(ctx context.Context, shard ident.Shard, epoch ident.E
 	if err != nil {
 		return nil, err
 	}
-	l.mustSkip = plan.mustSkip
+	l.mustSkip, l.skips = plan.mustSkip, plan.skips
 	if err := l.recover(ctx, plan); err != nil {
 		l.fail(err)
 		return nil, err
@@ -73,6 +73,7 @@ func (s *Service) Continue(ctx context.Context, shard ident.Shard, epoch ident.E
 	if err != nil {
 		return nil, err
 	}
+	l.skips = from.Skips
 	if err := l.start(ctx, from.Checkpoint); err != nil {
 		l.fail(err)
 		return nil, err

@@ -42,6 +42,9 @@ func (h *Host) change(ctx context.Context, from creds.Identity, c *fsop.Change, 
 		return
 	}
 	o, err := h.owner(ctx, c.Subject().Shard())
+	if err == nil && from.Role >= creds.Client {
+		err = o.log.Hear(c.Ticket.Since)
+	}
 	if err != nil {
 		reply(nil, err)
 		return

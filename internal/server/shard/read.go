@@ -46,6 +46,7 @@ func (o *owner) grantUnchanging(v commit.View, holder ident.Client, keys []fsop.
 	}
 	grant := o.leases.Grant(holder, keys...)
 	grant.Pos = o.commits.VisibleThrough()
+	grant.Unvouched = o.log.MustSkip()
 	return grant
 }
 

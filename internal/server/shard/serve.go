@@ -57,6 +57,7 @@ func (h *Host) serveClients() {
 	handleData(h, fsop.Locate, func(n *chunk.Name) ident.Shard { return n.Ino.Shard() }, (*owner).locate)
 	handleData(h, fsop.ReadFresh, func(r *fsop.FreshRequest) ident.Shard { return r.Name.Ino.Shard() }, (*owner).readFresh)
 	handle(h, fsop.Inquire, func(r *fsop.Inquiry) ident.Shard { return r.Shard }, (*owner).inquire)
+	handle(h, fsop.Testify, func(r *fsop.Testimony) ident.Shard { return r.Shard }, (*owner).witness)
 	fsop.Apply.HandleLater(h.Server, h.change)
 	fsop.ApplyWrite.HandleLater(h.Server, h.write)
 	fsop.WriteBack.HandleLater(h.Server, h.write)

@@ -23,6 +23,7 @@ func TestAFileMadeAfterTwoDisksWentBackHasItsOwnBytes(t *testing.T) {
 	if ranAlone(t) {
 		return
 	}
+	defer journal.RuleHearClients.Omit()() // as if the writer had exited, and the reader might only read
 	if err := fileMadeAfterTwoDisksWentBack(t); err != nil {
 		t.Error(err)
 	}

@@ -1,0 +1,68 @@
+package fsclient
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+
+	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/base/level"
+	"github.com/shoal-fs/shoal/internal/proto/fsop"
+)
+
+// evidence holds, for each shard whose log may have gone back, the last position that the client saw committed before that.
+// Only the shard's owner can tell whether it is lost.
+type evidence struct {
+	held      atomic.Int32 // the length of positions, for a check without the lock
+	mu        sync.Mutex
+	positions map[ident.Shard]ident.Pos
+}
+
+// keep holds a position, unless one that is older has yet to be told.
+func (e *evidence) keep(shard ident.Shard, pos ident.Pos) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if e.positions == nil {
+		e.positions = map[ident.Shard]ident.Pos{}
+	}
+	if _, held := e.positions[shard]; !held {
+		e.positions[shard] = pos
+		e.held.Add(1)
+	}
+}
+
+func (e *evidence) of(shard ident.Shard) (pos ident.Pos, held bool) {
+	if e.held.Load() == 0 {
+		return 0, false
+	}
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	pos, held = e.positions[shard]
+	return pos, held
+}
+
+// drop forgets a position that has been told.
+func (e *evidence) drop(shard ident.Shard, told ident.Pos) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if pos, held := e.positions[shard]; held && pos == told {
+		delete(e.positions, shard)
+		e.held.Add(-1)
+	}
+}
+
+// testify gives a shard's owner any evidence about it. If that shows a loss it fails, as all calls on the shard then do until
+// a salvage. The owners take no word from a client that may only read.
+func (c *Client) testify(ctx context.Context, shard ident.Shard, addr string) error {
+	pos, held := c.tickets.evidence.of(shard)
+	if !held {
+		return nil
+	}
+	if !c.facts.ReadOnly && level.ClientWitnesses.Open(c.Level()) {
+		if _, _, err := fsop.Testify.Call(ctx, c.wire, addr, &fsop.Testimony{Shard: shard, Committed: pos}); err != nil {
+			return err
+		}
+	}
+	c.tickets.evidence.drop(shard, pos)
+	return nil
+}
