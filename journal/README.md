@@ -20,6 +20,8 @@ A file describes the code as it was then, and may use names that have since chan
 - [Proving that nodes share one bucket](one-bucket.md)
 - [When a machine may be thrown away](stops-and-drains.md)
 - [Draining a node that is full of dirty data](draining-dirty-data.md)
+- [A drain that has a deadline](drain-deadline.md)
+- [When a shard counts as served](served-shards.md)
 - [Machines that half work](half-working-machines.md)
 - [Upgrading without a stop](upgrades.md)
 

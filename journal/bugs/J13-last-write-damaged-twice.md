@@ -4,9 +4,13 @@
 
 **How it showed.** In a staged run a record is acknowledged by two replicas, both crash before they write anything else, and the record is damaged on both. The takeover goes on without it.
 
-**Cause.** Only a later write proves that an earlier one was synced. A bad last write looks just like one that the crash has torn, which is the normal result of a power cut and must not strand a shard. A node probes its disk four times a second, so only writes of the last 250 ms before the crash are exposed, and only if no third replica has them.
+**Cause.** Only a later write proves that an earlier one was synced. A bad last write looks just like one that the crash has torn, which is the normal result of a power cut and must not strand a shard. A node probes its disk four times a second, so the writes of the last 250 ms before the crash were exposed. So were older ones, if the damage took the writes after them too.
 
-**Fix.** None. For any protocol there is damage that it cannot see: that which spoils, on both disks, the sectors that were written last before the acknowledgment. A crash during that write leaves the same bytes, and nothing was acknowledged then. The argument is that for [two old disks](J14-two-old-disks.md).
+**Fix, for all but the last milliseconds.** Just after a sync, the volume writes one sector in a file of its own, which says how far the latest log files are synced. A flaw before that point is damage. A proof that is itself damaged counts as a possible loss.
+A crash cannot make the proof claim too much, since it follows the sync. No answer waits for it, and a busy volume writes at most one in 10 ms. It names 24 files, since the one before the newest may not have its index yet.
+
+**What is left, and why.** The write is lost unseen if it is damaged on both disks, and either of the two crashes before its proof is stored: within 10 ms and one sync. Whatever was synced last before an answer, damage to it equals a crash during that sync, when nothing had been acknowledged.
+An answer that waited for the proof would close the gap, since a proof is one sector and cannot be torn. That would add a sync to every change, to report a loss that takes damaged disks in two zones, and it would not prevent the loss. A client that saw the write [can still report it](J14-two-old-disks.md).
 
 **What was built, and failed.**
 
@@ -20,10 +24,11 @@
 | Design | Why not |
 | --- | --- |
 | Refuse when two replicas have a bad last write | A power cut under load tears both, as a rule. Every such cut would then need a salvage |
-| A second sync before each acknowledgment | It would see a single bad bit, at twice the latency of every change. But it only moves the last write. The proof begins in the page where the record ends, so one bad page takes both |
+| A second sync in the log itself | The proof begins in the page where the record ends, so one bad page takes both. We first concluded from this that no proof could help, which holds only while the two are neighbours |
 | Tell a torn sector from a damaged one | That needs the sector's old bytes, and files are recycled. Zeroing them first doubles what the disk writes, and a sector that reads as zeros is the commonest damage |
 | The watermarks | They are seconds behind, and the probes have long since given the proof by then |
 
-**Test.** `journal.TestDamageToTheVeryLastWriteOfBothHoldersIsNoticed`, which is marked as expected to fail.
+**Tests.** `volume.TestNoPairOfBadSectorsLosesARecordUnseen` and `journal.TestDamageToTheLastWriteOfBothHoldersIsNoticedMillisecondsLater` run with and without the rule. `volume.TestNoCrashMakesTheProofClaimALoss` cuts the power under load, and every seed of both simulators fails if a node
+finds a flaw on a disk that nobody has damaged. `journal.TestDamageToTheVeryLastWriteOfBothHoldersIsNoticed` shows what is left, and is marked as expected to fail.
 
-**Cost.** None.
+**Cost.** Up to 100 more syncs a second on each busy node, and none on an idle one. The folder's version becomes 3. One trap: a displaced folder was put back in reverse order of names so that the identity came first, and `proof` sorts after it.
