@@ -170,9 +170,10 @@ func (d *guardedDir) missing() (names []string) {
 			names = append(names, name)
 		}
 	}
-	// The identity, whose name sorts last, goes first, so that the files are never put among those of another volume.
-	slices.Sort(names)
-	slices.Reverse(names)
+	// The identity goes first, so that the files are never put among those of another volume.
+	if at := slices.Index(names, identityFile); at > 0 {
+		names[0], names[at] = names[at], names[0]
+	}
 	return names
 }
 

@@ -101,3 +101,26 @@ func TestWritesWaitWhileAJournalsDiskIsDetached(t *testing.T) {
 	check(t, v.Close())
 	expect(t, open(t, Dir(filepath.Join(disk, "journal"))), stream1, 0, 3)
 }
+
+func TestNoProofIsPutBackAmongAnotherVolumesFiles(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "journal")
+	guard := GuardedDir(path, slog.New(slog.DiscardHandler)).(*guardedDir)
+	lock, err := guard.Lock()
+	check(t, err)
+	defer lock.Close()
+	for _, name := range []string{slotName(0), identityFile, proofFile} {
+		_, err := guard.Open(name)
+		check(t, err)
+	}
+	guard.mu.Lock()
+	defer guard.mu.Unlock()
+	check(t, os.RemoveAll(path))
+	check(t, os.Mkdir(path, 0o700))
+	check(t, os.WriteFile(filepath.Join(path, identityFile), nil, 0o600))
+	if err := guard.putBack(); err == nil {
+		t.Error("the files were put back")
+	}
+	if files, _ := os.ReadDir(path); len(files) != 1 {
+		t.Errorf("the other volume's folder has %v", files)
+	}
+}
