@@ -121,3 +121,25 @@ func TestASalvageWithNoConfigurationKeepsTheLevel(t *testing.T) {
 		}
 	})
 }
+
+// A node that has yet to hear of the level is staged by taking the level out of the configuration of a stopped tree.
+func TestAShardKeepsItsLevelOnNodesThatHaveNotHeardOfIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := unpackTree(t, "testdata/0.3.0-stopped.zip")
+		s.start(3)
+		s.finalize()
+		s.stop()
+		behind := s.config()
+		behind.Level, behind.Offered = 0, 0
+		check(t, s.bucket.Delete(t.Context(), []string{config.Key}))
+		must(config.NewStore(s.bucket, ident.SeededRandom(5)).Replace(t.Context(), behind))
+
+		s.start(4)
+		s.plant("taken over")
+		check(t, s.admin.AwaitSettled(t.Context(), func(string) {}))
+		check(t, s.nodes[0].Drain(t.Context()))
+		s.plant("handed off")
+		s.stop()
+		s.expectShardsAt(level.Current)
+	})
+}
