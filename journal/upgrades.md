@@ -55,7 +55,7 @@ connections with old nodes and takes no more, before it installs the configurati
   "no such method", which no client retries.
 
 ## What the real old release showed
-Tests under virtual time cannot run the old code, and both of these passed them.
+Tests under virtual time cannot run the old code. The first runs with its real program found these two.
 
 - **An old node launders reports.** `shoal status` asks one node to survey the rest. If that one is old, it decodes each
   report and encodes it again without the new fields, so every node seemed old, and finalizing named a node that had just

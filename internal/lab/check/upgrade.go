@@ -56,8 +56,11 @@ type upgrade struct {
 }
 
 func (u *upgrade) calmNight() {
-	u.underRenderNightOf(u.nightPlan(), upgradeGoal, func(*night.Crew) { u.play(false) })
-	u.measure("longest stall of the recorded load", upgradeGoal, u.longestStallSince(0))
+	u.underRenderNightOf(u.nightPlan(), upgradeGoal, func(*night.Crew) {
+		began := u.run.Now()
+		u.play(false)
+		u.measure("longest stall of the recorded load", upgradeGoal, u.longestStallSince(began))
+	})
 }
 
 func (u *upgrade) faultyNight() {
