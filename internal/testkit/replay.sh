@@ -66,6 +66,14 @@ patch crypto/internal/sysrand/rand.go \
 	's|^import (|& "math/rand/v2"|' \
 	's|^func Read(b \[\]byte) {|& for i := range b { b[i] = byte(rand.Uint32()) }; return|'
 
+# A context cancels its children in the order of their births. Go keeps them in a map, whose order follows their addresses.
+patch context/context.go \
+	's|^import (|& "maps"; "slices"|' \
+	's|^type cancelCtx struct {|& born int|' \
+	's|map\[canceler\]struct{}|map[canceler]int|' \
+	's|p.children\[child\] = struct{}{}|p.born++; p.children[child] = p.born|' \
+	's|for child := range c.children {|for _, child := range slices.SortedFunc(maps.Keys(c.children), func(a, b canceler) int { return c.children[a] - c.children[b] }) {|'
+
 # Real time decides nothing: no goroutine is pre-empted, no mutex starves, and the runtime's own goroutines take no turn
 # from the global queue. Each switch to a goroutine of the bubble enters a fingerprint, which is printed at the bubble's end.
 patch runtime/proc.go \

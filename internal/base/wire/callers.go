@@ -67,8 +67,9 @@ func (s *Server) SetEvicted(names []string) {
 	if same {
 		return
 	}
-	for c, caller := range s.namedConns() {
-		if Evicts(names, caller.Name) {
+	named := s.namedConns()
+	for _, c := range oldestFirst(named) {
+		if Evicts(names, named[c].Name) {
 			_ = c.close(errEvicted)
 		}
 	}

@@ -66,7 +66,7 @@ func (s *Server) unenrol(c *serverConn) {
 // shed closes the newest connection of a client, to free its descriptor.
 func (s *Server) shed() {
 	var newest *serverConn
-	for c := range s.namedConns() {
+	for _, c := range oldestFirst(s.namedConns()) {
 		if newest == nil || c.enrolled.After(newest.enrolled) {
 			newest = c
 		}

@@ -74,6 +74,7 @@ type Server struct {
 	mu        sync.Mutex
 	listeners []net.Listener
 	conns     map[*serverConn]uint64 // to the peer's serial, which is zero during the handshake
+	accepted  uint64                 // It counts the connections so far.
 	revoked   map[uint64]bool
 	evicted   []string
 	clients   connCounts
@@ -148,7 +149,8 @@ func (s *Server) accept(conn net.Conn) {
 	s.mu.Lock()
 	admitted := !s.isClosed() && len(s.conns) < connectionsLimit
 	if admitted {
-		s.conns[c] = 0
+		s.accepted++
+		c.number, s.conns[c] = s.accepted, 0
 		s.goroutines.Go(func() { s.establish(c) })
 	}
 	s.mu.Unlock()
@@ -229,6 +231,12 @@ func (s *Server) drop(c *serverConn, cause error) {
 	delete(s.conns, c)
 }
 
+// oldestFirst returns a map's connections in the order in which they were accepted. The map's own order follows their
+// addresses, which no simulation can repeat.
+func oldestFirst[V any](conns map[*serverConn]V) []*serverConn {
+	return slices.SortedFunc(maps.Keys(conns), func(a, b *serverConn) int { return cmp.Compare(a.number, b.number) })
+}
+
 // SetRevoked replaces the set of credentials that are refused, and closes their connections.
 func (s *Server) SetRevoked(serials []uint64) {
 	revoked := make(map[uint64]bool, len(serials))
@@ -239,8 +247,8 @@ func (s *Server) SetRevoked(serials []uint64) {
 	s.revoked = revoked
 	conns := maps.Clone(s.conns)
 	s.mu.Unlock()
-	for c, serial := range conns {
-		if revoked[serial] {
+	for _, c := range oldestFirst(conns) {
+		if revoked[conns[c]] {
 			_ = c.close(errRevoked)
 		}
 	}
@@ -252,7 +260,7 @@ func (s *Server) Close() {
 	if !s.isClosed() {
 		close(s.closed)
 	}
-	listeners, conns := s.listeners, slices.Collect(maps.Keys(s.conns))
+	listeners, conns := s.listeners, oldestFirst(s.conns)
 	s.mu.Unlock()
 	for _, listener := range listeners {
 		_ = listener.Close()

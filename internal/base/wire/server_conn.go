@@ -17,6 +17,7 @@ import (
 type serverConn struct {
 	link
 	server   *Server
+	number   uint64 // It rises in the order in which connections are accepted.
 	from     creds.Identity
 	name     string // set with from, under the server's mu
 	version  level.Level

@@ -22,7 +22,7 @@ func (g *Grantor) Open(shard ident.Shard, ownerLease func() clock.Instant, inher
 		members:  make([]member, len(state.Terms)),
 		sets:     newHolderSets(state.Keys),
 		absent:   map[*session]slot{},
-		recalls:  map[*Recall]struct{}{},
+		recalls:  map[uint64]*Recall{},
 		recalled: map[fsop.Key]*Recall{},
 		untold:   map[ident.Client]untold{},
 	}
@@ -157,7 +157,7 @@ func (t *Table) handOver(successor Successor) (state exported, sets holderSets, 
 		return state, sets, false
 	}
 	sets = t.sets
-	for r := range t.recalls {
+	for _, r := range t.recalls {
 		if r.evicts > 0 {
 			r.eachOpen(func(n *notice) {
 				for _, key := range n.Keys {

@@ -28,7 +28,7 @@ const (
 type link struct {
 	holder  *Holder
 	addr    string
-	tenures map[*Tenure]struct{}
+	tenures map[ident.Shard]*Tenure
 	arrived chan struct{} // a tenure has moved here
 
 	polling, renewing bool
@@ -39,7 +39,7 @@ type link struct {
 func (h *Holder) link(addr string) *link {
 	l := h.links[addr]
 	if l == nil {
-		l = &link{holder: h, addr: addr, tenures: map[*Tenure]struct{}{}, arrived: make(chan struct{}, 1)}
+		l = &link{holder: h, addr: addr, tenures: map[ident.Shard]*Tenure{}, arrived: make(chan struct{}, 1)}
 		h.links[addr] = l
 	}
 	return l
@@ -226,7 +226,7 @@ func (l *link) nextGap(waking bool) (gap time.Duration, relayed bool) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	now, shortest := h.Clock.Now(), clock.LeaseTerm
-	for t := range l.tenures {
+	for _, t := range l.tenures {
 		if left := clock.Instant(t.until.Load()).Sub(now); left > 0 {
 			shortest = min(shortest, left)
 		} else if waking {
@@ -247,7 +247,7 @@ func (l *link) heartbeat() ([]*Tenure, *renewRequest) {
 	now := h.Clock.Now()
 	tenures := make([]*Tenure, 0, len(l.tenures))
 	req := &renewRequest{Holder: h.ID, Shards: make([]ident.Shard, 0, len(l.tenures))}
-	for t := range l.tenures {
+	for _, t := range l.tenures {
 		if t.used.Swap(false) {
 			l.lastUse = now
 		}

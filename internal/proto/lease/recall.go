@@ -24,6 +24,7 @@ const (
 // The methods of a nil Recall return at once.
 type Recall struct {
 	table   *Table
+	number  uint64        // It is the key in the table's recalls.
 	earlier []*Recall     // open recalls of the same keys, whose holders may still be using them
 	revoked chan struct{} // closed on reaching that stage
 	err     error
@@ -94,13 +95,14 @@ func (r *Recall) await(ctx context.Context) error {
 }
 
 func (t *Table) newRecall() *Recall {
-	r := &Recall{table: t, revoked: make(chan struct{})}
+	t.lastRecall++
+	r := &Recall{table: t, number: t.lastRecall, revoked: make(chan struct{})}
 	r.over = func() {
 		t.mu.Lock()
 		defer t.mu.Unlock()
 		r.advance()
 	}
-	t.recalls[r] = struct{}{}
+	t.recalls[r.number] = r
 	return r
 }
 
@@ -307,6 +309,6 @@ func (r *Recall) finish() {
 			}
 		}
 	}
-	delete(t.recalls, r)
+	delete(t.recalls, r.number)
 	t.grantor.evicting.Add(-r.evicts)
 }

@@ -21,18 +21,19 @@ type Table struct {
 	seat       int          // its index in each session's terms; no two tables that may have terms share one
 	weight     atomic.Int64 // of sets
 
-	mu       sync.Mutex // guards all below, and the table's recalls
-	members  []member   // by slot
-	free     []slot
-	absent   map[*session]slot // holders that have a slot but no term
-	untold   map[ident.Client]untold
-	sets     holderSets
-	tick     tick
-	heat     heat
-	recalls  map[*Recall]struct{}
-	recalled map[fsop.Key]*Recall // the latest open recall that found holders of the key
-	stopped  bool
-	vacated  bool // it has given up its terms and its seat
+	mu         sync.Mutex // guards all below, and the table's recalls
+	members    []member   // by slot
+	free       []slot
+	absent     map[*session]slot // holders that have a slot but no term
+	untold     map[ident.Client]untold
+	sets       holderSets
+	tick       tick
+	heat       heat
+	recalls    map[uint64]*Recall // They are the open ones by number, since a simulation cannot repeat an order of addresses.
+	lastRecall uint64
+	recalled   map[fsop.Key]*Recall // the latest open recall that found holders of the key
+	stopped    bool
+	vacated    bool // it has given up its terms and its seat
 }
 
 // member is a table's side of one term. No two terms in a slot began at the same tick.
@@ -132,7 +133,7 @@ func (t *Table) RevokeFor(maker *Maker, keys []fsop.Key) *Recall {
 func (t *Table) Quiet() bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	for r := range t.recalls {
+	for _, r := range t.recalls {
 		if r.evicts == 0 && RuleQuietHandoff.Kept() {
 			return false
 		}
@@ -158,7 +159,7 @@ func (t *Table) Close() {
 // stop ends all but renewals.
 func (t *Table) stop() {
 	t.stopped = true
-	for r := range t.recalls {
+	for _, r := range t.recalls {
 		r.fail()
 	}
 	t.sets, t.heat = holderSets{}, heat{}
@@ -176,10 +177,12 @@ func (t *Table) vacate(last func(*session, term)) {
 		last(s, *held)
 		s.drop(held)
 	})
-	for s := range t.absent {
-		s.mu.Lock()
-		last(s, term{slot: t.giveUpSlot(s)})
-		s.mu.Unlock()
+	for _, m := range t.members {
+		if s := m.absent; s != nil {
+			s.mu.Lock()
+			last(s, term{slot: t.giveUpSlot(s)})
+			s.mu.Unlock()
+		}
 	}
 	t.members, t.free, t.vacated = nil, nil, true
 	g.mu.Lock()
@@ -317,7 +320,7 @@ func (t *Table) lapse(s *session) {
 }
 
 func (t *Table) advanceRecalls() {
-	for r := range t.recalls {
+	for _, r := range t.recalls {
 		r.advance()
 	}
 }

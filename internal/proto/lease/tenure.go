@@ -76,10 +76,10 @@ func (t *Tenure) attach(to *link) {
 		return
 	}
 	if t.link != nil {
-		delete(t.link.tenures, t)
+		delete(t.link.tenures, t.shard)
 	}
 	if t.link = to; to != nil {
-		to.tenures[t] = struct{}{}
+		to.tenures[t.shard] = t
 	}
 }
 

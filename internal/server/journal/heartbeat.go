@@ -44,9 +44,10 @@ func (s *Service) beat() {
 	now := s.clock.Now()
 	s.countWriters(now)
 	batches := map[*peer]*batch{}
+	var peers []*peer // They are the keys of batches, in an order that does not depend on addresses.
 	batchFor := func(p *peer) *batch {
 		if batches[p] == nil {
-			batches[p] = new(batch)
+			batches[p], peers = new(batch), append(peers, p)
 		}
 		return batches[p]
 	}
@@ -70,7 +71,8 @@ func (s *Service) beat() {
 		batchFor(p)
 	}
 	waiting := s.admission.waiting()
-	for p, b := range batches {
+	for _, p := range peers {
+		b := batches[p]
 		b.Waiting = waiting[p]
 		p.missedBeats.Add(1)
 		p.unansweredSince.CompareAndSwap(0, int64(now))

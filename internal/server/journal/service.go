@@ -5,6 +5,7 @@
 package journal
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -231,7 +232,14 @@ func (s *Service) receive(e envelope) error {
 func (s *Service) openLogs() []*Log {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return slices.Collect(maps.Keys(s.logs))
+	return s.sortedLogs()
+}
+
+// sortedLogs returns the open logs in an order that does not depend on their addresses. The caller holds mu.
+func (s *Service) sortedLogs() []*Log {
+	return slices.SortedFunc(maps.Keys(s.logs), func(a, b *Log) int {
+		return cmp.Or(cmp.Compare(a.id.Shard, b.id.Shard), cmp.Compare(a.id.Epoch, b.id.Epoch))
+	})
 }
 
 // Report returns what the planner should pass to Config.ApplyVolumeReport. It is empty when there is nothing new.

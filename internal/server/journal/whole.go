@@ -59,7 +59,7 @@ func (s *Service) noteRestarts(c *config.Config) {
 			s.becomeWhole(r)
 		}
 	}
-	for l := range s.logs {
+	for _, l := range s.sortedLogs() {
 		segment := c.Segment(l.id)
 		if segment == nil || len(l.followers) <= config.CommitZones || !RuleRestartSeals.Kept() {
 			continue

@@ -7,11 +7,13 @@
 package disaster
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"log/slog"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -453,8 +455,8 @@ func (r *run) judge(j *judgement, files []*file) error {
 		return err
 	}
 	failures := []error{r.demandUndoneAbsent()}
-	for f, was := range r.settled {
-		if now, err := read(r.ctx, fresh, f); err != nil || !now.equal(was) {
+	for _, f := range slices.SortedFunc(maps.Keys(r.settled), func(a, b *file) int { return cmp.Compare(a.ino, b.ino) }) {
+		if now, err := read(r.ctx, fresh, f); err != nil || !now.equal(r.settled[f]) {
 			failures = append(failures, fmt.Errorf("inode %d is not as the earlier salvage left it", f.ino), err)
 		}
 	}
