@@ -24,7 +24,7 @@ import (
 const (
 	// auditMemory bounds the metadata that a node audits at once. A larger shard is audited alone.
 	auditMemory = 128 << 20
-	// auditPackMemory bounds the packs that they hold, and each reads up to packsPerAudit side by side.
+	// auditPackMemory bounds the packs that a node's audits hold. Each audit reads up to packsPerAudit side by side.
 	auditPackMemory = 4 * packBytes
 	packsPerAudit   = 4
 	// auditTimeout is how long every read of an object must fail before an audit names its files.
@@ -34,7 +34,7 @@ const (
 // auditee is an owner that is being audited.
 type auditee struct {
 	*owner
-	memory, packMemory *semaphore.Weighted // the node's auditMemory and auditPackMemory
+	memory, packMemory *semaphore.Weighted // They are the node's auditMemory and auditPackMemory.
 }
 
 func (h *Host) serveAudits() {
@@ -95,6 +95,7 @@ func (o auditee) withSnapshot(ctx context.Context, job func(context.Context, *ti
 	return o.commits.View(ctx, func(commit.View) error { return err })
 }
 
+// auditNames finds the names that lead to the requested inodes.
 func (o auditee) auditNames(ctx context.Context, req *audit.NamesRequest) (reply *audit.NamesReply, _ error) {
 	err := o.withSnapshot(ctx, func(ctx context.Context, snapshot *tier.Snapshot) (err error) {
 		hidden := false
@@ -111,6 +112,7 @@ func (o auditee) auditNames(ctx context.Context, req *audit.NamesRequest) (reply
 	return reply, err
 }
 
+// audit checks the shard's metadata, its damaged records and its packs, and reports the files that are affected.
 func (o auditee) audit(ctx context.Context, req *audit.ShardRequest) (*audit.ShardReport, error) {
 	report := &audit.ShardReport{}
 	var watched []ident.Pos
@@ -140,7 +142,7 @@ func (o auditee) audit(ctx context.Context, req *audit.ShardRequest) (*audit.Sha
 		}
 		for _, record := range req.Damaged {
 			what := fmt.Sprintf("record %d of shard %d is damaged in the journal of node %s", record.Pos, o.id, record.Node)
-			if record.Pos <= o.log.Committed() { // otherwise it is the leftover of an earlier owner
+			if record.Pos <= o.log.Committed() { // A later record is the leftover of an earlier owner.
 				if _, err = o.host.Journal.Payload(ctx, o.id, record.Pos); err != nil && !unreadable(err) {
 					return err
 				}
@@ -185,8 +187,9 @@ func addForEach(report *audit.ShardReport, inos []ident.Ino, what string, harmle
 	}
 }
 
+// auditPacks checks several packs side by side, and adds what it finds to the report.
 func (o auditee) auditPacks(ctx context.Context, packs map[chunk.Object][]namespace.Placement, report *audit.ShardReport) error {
-	var mu sync.Mutex // guards report
+	var mu sync.Mutex // It guards report.
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(packsPerAudit)
 	for pack, bases := range packs {
@@ -205,8 +208,9 @@ func (o auditee) auditPacks(ctx context.Context, packs map[chunk.Object][]namesp
 	return group.Wait()
 }
 
+// auditPack reads one pack, and returns a finding for each of its bases that cannot be read.
 func (o auditee) auditPack(ctx context.Context, pack chunk.Object, bases []namespace.Placement) (findings []audit.Finding, bytes int64, _ error) {
-	memory := int64(0) // about the pack's size
+	memory := int64(0) // It becomes about the pack's size.
 	for _, base := range bases {
 		memory = max(memory, int64(base.Location.Offset+base.Location.Length))
 	}
@@ -216,7 +220,7 @@ func (o auditee) auditPack(ctx context.Context, pack chunk.Object, bases []names
 	}
 	defer o.packMemory.Release(memory)
 	contents, err := o.host.Tier.ReadPack(ctx, o.id, pack)
-	gone := wire.Is(err, wire.Stale) || wire.Is(err, wire.BucketDenied) // as when it is archived
+	gone := wire.Is(err, wire.Stale) || wire.Is(err, wire.BucketDenied) // An archived pack is denied.
 	if err != nil && !gone {
 		return nil, 0, err
 	}
@@ -229,7 +233,7 @@ func (o auditee) auditPack(ctx context.Context, pack chunk.Object, bases []names
 		if sound[base] {
 			continue
 		}
-		if !gone { // it may be only its label that is damaged
+		if !gone { // Only the chunk's label may be damaged.
 			if _, err = o.host.Tier.ReadChunk(ctx, base.Name, base.Location); err != nil && !unreadable(err) {
 				return nil, 0, err
 			}

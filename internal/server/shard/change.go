@@ -35,6 +35,7 @@ type slot struct {
 	number uint16
 }
 
+// change checks a client's change, and passes it to the owner of its subject.
 func (h *Host) change(ctx context.Context, from creds.Identity, c *fsop.Change, payload []byte, reply func(*fsop.Reply, error)) {
 	req := &namespace.Request{Change: c, PayloadLength: len(payload)}
 	if err := validateRequest(req, from, payload); err != nil {
@@ -76,7 +77,9 @@ func validateRequest(req *namespace.Request, from creds.Identity, payload []byte
 	return nil
 }
 
-// change may return before it has replied. While it waits for a client, it holds neither credit nor the slot.
+// change sees a client's change through, and may return before it has replied. It tries again after it has recalled another
+// client's write lease, or has got a new deadline from the caller. While it waits for either, it holds neither credit nor
+// the slot.
 func (o *owner) change(ctx context.Context, req *namespace.Request, payload []byte, reply func(*fsop.Reply, error)) {
 	for {
 		err := o.try(ctx, req, payload, reply)
@@ -97,7 +100,8 @@ func (o *owner) change(ctx context.Context, req *namespace.Request, payload []by
 	}
 }
 
-// try either sees to the reply, or returns an error.
+// try gets room in the journal and the client's slot, and then carries the change out. It either sees to the reply, or
+// returns an error.
 func (o *owner) try(ctx context.Context, req *namespace.Request, payload []byte, reply func(*fsop.Reply, error)) error {
 	if err := o.awaitGap(ctx, req.Subject()); err != nil {
 		return err
@@ -134,7 +138,8 @@ func (o *owner) try(ctx context.Context, req *namespace.Request, payload []byte,
 	return nil
 }
 
-// inquire waits for a try that is at work on the slot, so what it tells is settled.
+// inquire tells a client whether its change was made, and refuses the change for good if the client withdraws it. It first
+// waits for any try that is at work on the slot, so what it tells is settled.
 func (o *owner) inquire(ctx context.Context, req *fsop.Inquiry) (*fsop.InquiryReply, error) {
 	if !req.Ticket.Valid() {
 		return nil, errBadTicket
@@ -166,7 +171,8 @@ func (o *owner) inquire(ctx context.Context, req *fsop.Inquiry) (*fsop.InquiryRe
 	return &fsop.InquiryReply{Made: answered, Result: answer.Result}, cmp.Or(err, answer.Err())
 }
 
-// carryOut attempts a change until it loses no race. The answer may be told only once unsettled, if any, has settled.
+// carryOut attempts a change until it loses no race to another transaction. If it returns an unsettled record, the answer
+// may be told only once that record has settled.
 func (o *owner) carryOut(ctx context.Context, req *namespace.Request, m *maker, payload []byte, room *commit.Credit) (_ namespace.Answer, unsettled *commit.Record, _ error) {
 	req.Home, req.Since = o.homeFor(req.Change), 0
 	began := fsop.Time(o.host.Clock.Wall().UnixNano())
@@ -186,7 +192,8 @@ func (o *owner) carryOut(ctx context.Context, req *namespace.Request, m *maker, 
 	}
 }
 
-// attempt plans a change, asking other shards for what it needs, and carries it out.
+// attempt plans a change, asks other shards for the facts that it lacks, and makes it in one record or coordinates it. It
+// returns the record unsettled if that needs only SettleLater.
 func (o *owner) attempt(ctx context.Context, req *namespace.Request, m *maker, payload []byte, room *commit.Credit) (namespace.Answer, *commit.Record, error) {
 	for {
 		var outcome namespace.Outcome

@@ -14,8 +14,8 @@ import (
 	"github.com/shoal-fs/shoal/internal/server/tier"
 )
 
-// checkpoint writes the state to the bucket and commits that, which lets the log be trimmed. Only then does it delete
-// the objects that the checkpoint before needed.
+// checkpoint writes the state to the bucket and commits that checkpoint, which lets the log be trimmed. Only then does it delete
+// the objects that only the previous checkpoint needed.
 func (o flusher) checkpoint(ctx context.Context) error {
 	if err := o.host.RecordLife(ctx, o.host.config.Load()); err != nil {
 		return err
@@ -81,7 +81,7 @@ func (o flusher) checkpoint(ctx context.Context) error {
 	return nil
 }
 
-// keepObjects puts off the deleting of all that the state needs now, until it is released.
+// keepObjects keeps every object that the state needs now from being deleted, until release is called.
 func (o *owner) keepObjects() (release func()) {
 	count := func(by int) {
 		o.mu.Lock()
@@ -92,11 +92,12 @@ func (o *owner) keepObjects() (release func()) {
 	return func() { count(-1) }
 }
 
-// deleteUnneeded runs while there are unneeded objects, once for each shard. What an owner leaves undone, the next one sweeps.
+// deleteUnneeded deletes unneeded objects until there are none. At most one runs for each shard, and the next owner sweeps
+// up what it leaves.
 func (o *owner) deleteUnneeded() {
 	for more := true; more; {
 		var batch []chunk.Object
-		o.retryUntilDone("delete objects", func() error { // each try takes the newest too, in case the store holds on to an old one
+		o.retryUntilDone("delete objects", func() error { // Each try takes the newest objects too, in case the store holds on to an old one.
 			o.mu.Lock()
 			batch = slices.Clone(o.tiering.unneeded)
 			o.mu.Unlock()
@@ -115,7 +116,7 @@ func (o *owner) deleteUnneeded() {
 	}
 }
 
-// sweepOnce runs beside the flushes, since listing a large shard takes minutes.
+// sweepOnce tries the sweep until one succeeds. It runs beside the flushes, since listing a large shard takes minutes.
 func (o *owner) sweepOnce() {
 	every := o.collectEvery()
 	for pause := o.within(4 * every); clock.Sleep(o.ctx, pause) == nil && !o.life.hasStopped(); pause = every + o.within(every) {

@@ -20,8 +20,8 @@ const (
 // request uses it. The owner's mu guards it.
 type closeWatch struct {
 	asked, answered uint64
-	reads           []fsop.LingeringRead // of the last answer
-	changed         chan struct{}        // closed and replaced when either rises
+	reads           []fsop.LingeringRead // They come from the last answer.
+	changed         chan struct{}        // It is closed and replaced when asked or answered rises.
 	users           int
 }
 
@@ -57,6 +57,7 @@ func (o *owner) watching(ctx context.Context, client ident.Client, limit time.Du
 	return nil
 }
 
+// watchLocks takes a client's answer to the last check of its closes, and waits until there is another check to send it.
 func (o *owner) watchLocks(ctx context.Context, req *fsop.WatchLocksRequest) (*fsop.CloseCheck, error) {
 	next := &fsop.CloseCheck{Epoch: o.epoch}
 	return next, o.watching(ctx, req.Client, watchFor, func(w *closeWatch) bool {
@@ -71,8 +72,8 @@ func (o *owner) watchLocks(ctx context.Context, req *fsop.WatchLocksRequest) (*f
 	})
 }
 
-// awaitCloses returns once a holder has given up the locks of a file that was closed before the call, or is silent. So it
-// asks until the reads of that file which the first answer names have ended.
+// awaitCloses returns once a holder has given up the locks of a file that was closed before the call, or has fallen silent.
+// It keeps asking until the reads of the file that the first answer names have ended.
 func (o *owner) awaitCloses(ctx context.Context, h holding) error {
 	var mine uint64
 	var awaited []fsop.LingeringRead

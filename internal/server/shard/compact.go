@@ -36,13 +36,13 @@ var errCompacting = errors.New("compacting")
 // errCrowded puts a compaction off. If it queued for memory, the node's flushes would queue behind it.
 var errCrowded = errors.New("the node has too many packs under way")
 
-// errPressed ends a compaction that has the turn while writers wait for a flush.
+// errPressed ends a compaction that holds the flush lock while writers wait for a flush.
 var errPressed = errors.New("the journal is full")
 
-// lookForWritersEvery is how often a compaction checks for that.
+// lookForWritersEvery is how often a compaction checks whether the journal is full.
 const lookForWritersEvery = 100 * time.Millisecond
 
-// compactUnlessPressed is compact, which may take long over cold metadata, for as long as the journal has room.
+// compactUnlessPressed runs compact, which may take long over cold metadata, and cuts it short if the journal fills.
 func (o flusher) compactUnlessPressed(ctx context.Context) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
@@ -64,7 +64,7 @@ func (o flusher) compactUnlessPressed(ctx context.Context) error {
 func (o flusher) compact(ctx context.Context) error {
 	var sparse []namespace.SparsePack
 	writtenBy := fsop.Time(math.MaxInt64)
-	if age := o.host.Tier.PackMinimumAge(); age > 0 { // a younger pack would be paid for twice
+	if age := o.host.Tier.PackMinimumAge(); age > 0 { // A younger pack would be paid for twice.
 		writtenBy = fsop.Time(o.host.Clock.Wall().Add(-age).UnixNano())
 	}
 	now, absent := o.host.Clock.Now(), &o.tiering.absent

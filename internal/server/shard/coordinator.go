@@ -26,18 +26,19 @@ const troublePause = time.Second
 // coordinator then logs its own steps, the client's answer and the decision in one record, and may acknowledge as soon
 // as that is visible: the intents hold back every reader until the participants have caught up.
 type transactions struct {
-	// As coordinator.
+	// These fields serve the owner as a coordinator.
 	lastSeq    uint64
-	running    map[namespace.TxID]chan struct{} // closed once the transaction has aborted or its decision is visible
+	running    map[namespace.TxID]chan struct{} // Each is closed once its transaction has aborted or its decision is visible.
 	announcing int
 
-	// As participant.
-	intents map[namespace.TxID]chan struct{} // closed once the intent is resolved
-	claims  map[fsop.Key]clock.Instant       // until when a transaction that has lost to a hold is likely to try again
+	// These fields serve it as a participant.
+	intents map[namespace.TxID]chan struct{} // Each is closed once its intent is resolved.
+	claims  map[fsop.Key]clock.Instant       // Each says until when the loser to a hold is likely to try again.
 
-	reserved map[fsop.Key]reservation // names, in either part
+	reserved map[fsop.Key]reservation // It has the names that are reserved, in either role.
 }
 
+// queryShard asks another shard for a fact that a change needs, and adds the answer to the request.
 func (o *owner) queryShard(ctx context.Context, req *namespace.Request, q namespace.Question) error {
 	fact, err := ask(ctx, o.host, tellMethod, q.Ino.Shard(), &q)
 	if err != nil {
@@ -50,6 +51,8 @@ func (o *owner) queryShard(ctx context.Context, req *namespace.Request, q namesp
 	return nil
 }
 
+// coordinate makes a change that spans shards, by the two phases that transactions describes. If it does not decide, it
+// tells the participants to abort.
 func (o *owner) coordinate(ctx context.Context, req *namespace.Request, m *maker, plan *namespace.Plan) (answer namespace.Answer, _ error) {
 	others := plan.Others(o.id)
 	over := make(chan struct{})
@@ -61,7 +64,7 @@ func (o *owner) coordinate(ctx context.Context, req *namespace.Request, m *maker
 
 	decision := &namespace.Decision{Tx: tx, Votes: make([]namespace.Vote, len(others))}
 	decided := false
-	var own *commit.Proposal // the last step, if it came to that
+	var own *commit.Proposal // It is this shard's own step, if the votes have come that far.
 	gaveWay, err := o.collectVotes(ctx, req, plan, others, decision)
 	if err == nil {
 		m.answer, m.alone = &answer, false
@@ -88,7 +91,7 @@ func (o *owner) coordinate(ctx context.Context, req *namespace.Request, m *maker
 	delete(o.transactions.running, tx)
 	close(over)
 	for i := 0; !decided && i < len(others); i++ {
-		o.spawn(func() { // a participant that misses this asks
+		o.spawn(func() { // A participant that misses this message asks for the outcome.
 			_, _ = ask(o.ctx, o.host, finishMethod, others[i], &finishRequest{Shard: others[i], Tx: tx})
 		})
 	}
@@ -107,12 +110,13 @@ func (o *owner) coordinate(ctx context.Context, req *namespace.Request, m *maker
 	return answer, err
 }
 
-// collectVotes also returns the participants that have given way. A new inode needs no shard in particular, so if the one
-// that was drawn for it does not vote promptly, the next try keeps it here.
+// collectVotes asks each participant to prepare, puts the votes in the decision, and returns the participants that have
+// given way. A new inode needs no shard in particular, so if the shard that was drawn for it does not vote promptly, the
+// next try keeps the inode here.
 func (o *owner) collectVotes(ctx context.Context, req *namespace.Request, plan *namespace.Plan, shards []ident.Shard, decision *namespace.Decision) (gaveWay []ident.Shard, _ error) {
 	wire.WillWait(ctx)
 	voting, isBirth := ctx, req.Create != nil && slices.Equal(shards, []ident.Shard{req.Home})
-	if isBirth { // a prepare that the abort overtakes asks for its outcome
+	if isBirth { // A prepare that the abort overtakes asks for its outcome.
 		var cancel context.CancelFunc
 		voting, cancel = context.WithTimeout(ctx, commit.Impatience)
 		defer cancel()
@@ -128,14 +132,14 @@ func (o *owner) collectVotes(ctx context.Context, req *namespace.Request, plan *
 			return err
 		})
 	}
-	err := group.Wait() // for every vote, so that no abort overtakes its prepare
+	err := group.Wait() // It waits for every vote, so that no abort overtakes its prepare.
 	if isBirth && ctx.Err() == nil && (err != nil && voting.Err() != nil || replies[0].GaveWay) {
 		req.Home = o.id
 		return nil, namespace.ErrRaced
 	}
 	for i, reply := range replies {
 		if reply.Raced {
-			err = namespace.ErrRaced // whatever another participant has refused was planned on an outdated name
+			err = namespace.ErrRaced // Whatever another participant has refused was planned on an outdated name.
 		}
 		if reply.GaveWay {
 			gaveWay = append(gaveWay, shards[i])

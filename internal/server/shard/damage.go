@@ -29,11 +29,11 @@ func (o flusher) assembleInto(ctx context.Context, recipe *namespace.Recipe, roo
 	return unread, err
 }
 
-// remainsOf is a namespace.ReadRemains.
+// remainsOf returns what can still be read of one source of a recipe. It is a namespace.ReadRemains.
 func (o flusher) remainsOf(ctx context.Context, recipe *namespace.Recipe, record ident.Pos) (source []byte, lost []bool, err error) {
 	source, err = o.forFlush().source(ctx, recipe, record)
 	p, packed := recipe.Packed(record)
-	if packed && wire.Is(err, wire.Corrupt) { // the damaged blocks may have been overwritten
+	if packed && wire.Is(err, wire.Corrupt) { // The damaged blocks may have been overwritten.
 		source, lost, err = o.host.Tier.SalvageChunk(ctx, p.Name, p.Location)
 	}
 	switch {
@@ -41,7 +41,7 @@ func (o flusher) remainsOf(ctx context.Context, recipe *namespace.Recipe, record
 		return nil, nil, nil
 	case !packed && wire.Is(err, wire.Corrupt):
 		return nil, nil, nil
-	case !packed && record <= o.log.LastCheckpoint().TrimThrough: // after a salvage by release 0.1
+	case !packed && record <= o.log.LastCheckpoint().TrimThrough: // A salvage by release 0.1 could leave this.
 		return nil, nil, nil
 	}
 	return source, lost, err

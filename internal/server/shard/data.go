@@ -55,6 +55,8 @@ func (o *owner) read(ctx context.Context, req *fsop.ReadRequest) (*fsop.ReadRepl
 	return reply, [][]byte{data}, err
 }
 
+// locate tells a cache node where a clean chunk is in its pack, or sends the bytes of a dirty one. It fails with wire.Stale
+// if the name is outdated.
 func (o *owner) locate(ctx context.Context, name *chunk.Name) (*fsop.LocateReply, [][]byte, error) {
 	if err := o.commits.AwaitPosition(ctx, name.Version); err != nil {
 		return nil, nil, err
@@ -88,6 +90,7 @@ func (o *owner) locate(ctx context.Context, name *chunk.Name) (*fsop.LocateReply
 
 func (o *owner) cacheID() ident.CacheID { return o.host.config.Load().CacheID }
 
+// wholeChunk returns the recipe of all of a chunk's visible bytes.
 func (o *owner) wholeChunk(ctx context.Context, at namespace.Address) (recipe *namespace.Recipe, _ error) {
 	err := o.commits.View(ctx, func(v commit.View) (err error) {
 		recipe, err = v.Recipe(at.Ino, at.Index, 0, chunk.Size)

@@ -15,7 +15,8 @@ import (
 // RuleEarlySoleSize is the owner's part of the rules of early records, which package commit explains.
 var RuleEarlySoleSize = rule.Declare("a change is answered early only if nobody else holds the file's size")
 
-// largestRenewed bounds the work of renewing a lease on a file at each write, since that covers the list of its chunks.
+// largestRenewed bounds the size of a file whose lease is renewed at each write, since a renewal carries the list of its
+// chunks.
 const largestRenewed = 16 * chunk.Size
 
 // maker is the client of a change, and what it is to be told.

@@ -20,7 +20,8 @@ const (
 
 	// keepAnswersFor leaves room for a client's clock to run slow.
 	keepAnswersFor = fsop.KeepRepliesFor + fsop.KeepRepliesFor/10
-	// Answers are dropped only after so long in which clients could fetch them, but for mostDeafness.
+	// Answers are dropped only after so long in which clients could fetch them. The owner may have been deaf
+	// for mostDeafness of that time.
 	mostDeafness = time.Minute
 )
 
@@ -35,7 +36,7 @@ func (o *owner) expiryLoop() {
 	o.liveness.ticked = previous
 	o.mu.Unlock()
 	var purging, forgetting atomic.Bool
-	var deaf time.Duration // since forgot
+	var deaf time.Duration // It is how long the owner has not listened since forgot.
 	for {
 		select {
 		case <-ticker.C:
@@ -87,6 +88,7 @@ func (o *owner) afterLogEnds() {
 	}
 }
 
+// forgetAnswers drops the answers that are older than keepAnswersFor, except those of silent clients.
 func (o *owner) forgetAnswers(now clock.Instant) error {
 	silent := map[ident.Client]bool{}
 	for client, quiet := range o.host.Grantor.Awaited() {

@@ -29,7 +29,7 @@ const (
 type round struct {
 	packs   [][]namespace.DirtyChunk
 	spared  map[namespace.Address]bool
-	reached ident.Pos // every dirty chunk with a patch up to here is in one of those
+	reached ident.Pos // Every dirty chunk with a patch up to here is in packs or in spared.
 }
 
 // flush moves one round of dirty chunks to the bucket, oldest first, and lets go of the patches that only they needed.
@@ -46,6 +46,7 @@ func (o flusher) flush(ctx context.Context, through, spareAfter ident.Pos) error
 	return err
 }
 
+// flushRound writes the packs of one round, and then retires their patches.
 func (o flusher) flushRound(ctx context.Context, through, spareAfter ident.Pos) error {
 	if o.tiering.stranded.Load() {
 		return errStranded
@@ -82,7 +83,7 @@ func (o flusher) flushRound(ctx context.Context, through, spareAfter ident.Pos) 
 	return nil
 }
 
-// pickRound deals dirty chunks into packs. It takes the lock for one batch of patches at a time.
+// pickRound deals dirty chunks into packs. It takes the shard's lock for one batch of patches at a time.
 func (o flusher) pickRound(ctx context.Context, through, spareAfter ident.Pos) (r round, _ error) {
 	r.spared = map[namespace.Address]bool{}
 	taken := map[namespace.Address]bool{}
@@ -137,8 +138,9 @@ func packedWeight(v namespace.View, c namespace.DirtyChunk) (uint32, error) {
 	return max(recipe.Length, uint32(min(int64(c.Length), recipe.RecordBytes()*2*packBytes/maxPackRecord.Value()))), nil
 }
 
-// tryFlushing begins to read what every flush needs. An owner serves before it has read that, and a burst could fill the
-// journals before its first flush. A bucket that does not answer says nothing about this shard.
+// tryFlushing starts to read the metadata that every flush needs, to learn whether the shard can flush at all. An owner
+// serves before it has read that metadata, and a burst could fill the journals before its first flush. A bucket that does
+// not answer says nothing about this shard.
 func (o *owner) tryFlushing() {
 	o.mu.Lock()
 	defer o.mu.Unlock()
@@ -160,8 +162,9 @@ func (o *owner) tryFlushing() {
 	})
 }
 
-// flushAcknowledged is flushAll for an operator. A transaction may have been acknowledged while this shard has only its
-// intent, and the coordinator does not keep its decision for a salvage to find.
+// flushAcknowledged is flushAll for an operator. It first waits for the shard's intents to be resolved, because a
+// transaction may have been acknowledged while this shard has only its intent, and the coordinator does not keep its
+// decision for a salvage to find.
 func (o *owner) flushAcknowledged(ctx context.Context) error {
 	o.mu.Lock()
 	unresolved := slices.Collect(maps.Values(o.transactions.intents))
@@ -193,7 +196,8 @@ func (o flusher) flushAll(ctx context.Context) error {
 	return nil
 }
 
-// hasPatchThrough can be true of a trimmed position only after a salvage by release 0.1.
+// hasPatchThrough reports whether a patch at or before pos may be unflushed. That can be true of a trimmed position only
+// after a salvage by release 0.1.
 func (o flusher) hasPatchThrough(pos ident.Pos) bool {
 	o.mu.Lock()
 	defer o.mu.Unlock()

@@ -41,6 +41,7 @@ func (o *owner) withFlushLock(ctx context.Context, job func(flusher, context.Con
 	return err
 }
 
+// acquireFlushLock waits for the flush lock, and counts the caller as queued meanwhile.
 func (o *owner) acquireFlushLock(ctx context.Context) error {
 	o.tiering.queued.Add(1)
 	defer o.tiering.queued.Add(-1)

@@ -59,7 +59,8 @@ func (in *invitations) admit(file *fsop.Attr, reader ident.Client) bool {
 	return false
 }
 
-// readFresh, like locate, reads no attributes, so no intent holds it back.
+// readFresh sends unflushed bytes of a chunk to one of its first readers. Like locate, it reads no attributes, so no intent
+// holds it back.
 func (o *owner) readFresh(ctx context.Context, req *fsop.FreshRequest) (*fsop.FreshReply, [][]byte, error) {
 	name := req.Name
 	if req.Length > fsop.MaxIO || req.Offset > chunk.Size-req.Length {

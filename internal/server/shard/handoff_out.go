@@ -16,7 +16,7 @@ import (
 // lapsePoll is how often an owner that is handing off checks that it still has its lease.
 const lapsePoll = 100 * time.Millisecond
 
-// outgoingHandoff is an owner's handoff. Whoever holds handoffLock may use the rest.
+// outgoingHandoff is the state of an owner's handoff to a successor. Whoever holds handoffLock may use the other fields.
 type outgoingHandoff struct {
 	handoffLock chan struct{}
 	// to is the epoch that the shard went to. The reply is kept in case it is lost.
@@ -35,6 +35,8 @@ func (h *Host) predecessor(req *handoffRequest) (*owner, error) {
 	return nil, wire.Errorf(wire.Stale, "shard %d is not served here in epoch %d", req.Shard, req.From)
 }
 
+// preview tells a successor what it can load ahead, and how many holders will have to follow the shard. It may first wait
+// for this node's pace.
 func (h *Host) preview(ctx context.Context, _ creds.Identity, req *handoffRequest, _ []byte) (*previewReply, [][]byte, error) {
 	o, err := h.predecessor(req)
 	if err != nil {
@@ -42,8 +44,8 @@ func (h *Host) preview(ctx context.Context, _ creds.Identity, req *handoffReques
 	}
 	holders := o.leases.Holders()
 	if self := h.config.Load().NodeByBoot(h.Self); req.Paced || self != nil && self.Addr == req.Addr {
-		holders = 0 // nobody has to follow, or they are accounted for
-	} else if self != nil && self.State == config.Active { // a node that is leaving lets the receivers set the pace
+		holders = 0 // No holder has to follow, or the successor has already waited for them.
+	} else if self != nil && self.State == config.Active { // A node that is leaving lets the receivers set the pace.
 		if err := h.pace.holders(ctx, holders); err != nil {
 			return nil, nil, err
 		}

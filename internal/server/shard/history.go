@@ -12,8 +12,8 @@ import (
 // history tells how old records are, without a time in each. It errs on the young side. To a new owner every
 // earlier record is as young as the owner, but for those whose ages a handoff has carried.
 type history struct {
-	longest time.Duration // of the ages that are asked about
-	marks   []mark        // in order; the first is the newest that is older than that
+	longest time.Duration // It is the greatest age that is asked about.
+	marks   []mark        // They are in order, and the first is the newest that is older than longest.
 }
 
 // mark says that every record up to pos existed at a time.
@@ -66,7 +66,8 @@ func (o *owner) dirtyAge() time.Duration {
 	return o.history.age(o.host.Clock.Now(), o.oldestPatch)
 }
 
-// oldestAges is for a successor, so that a handoff puts off no flush. The caller holds o.mu.
+// oldestAges returns the ages of the oldest records that are still to be flushed or checkpointed. A successor takes them
+// over, so that a handoff puts off no flush. The caller holds o.mu.
 func (o *owner) oldestAges() (ages []recordAge) {
 	checkpoint, now := o.log.LastCheckpoint(), o.host.Clock.Now()
 	for _, pos := range slices.Sorted(slices.Values([]ident.Pos{checkpoint.TrimThrough + 1, checkpoint.Through + 1, o.oldestPatch})) {

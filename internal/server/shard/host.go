@@ -64,15 +64,15 @@ type Host struct {
 	ctx        context.Context
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
-	packMemory *semaphore.Weighted // bytes of packs being built or sent
-	copying    *semaphore.Weighted // states being copied ahead to this node
+	packMemory *semaphore.Weighted // It counts the bytes of packs that are being built or sent.
+	copying    *semaphore.Weighted // It counts the states that are being copied ahead to this node.
 	pace       *pace
 	config     atomic.Pointer[config.Config]
 	quiesced   atomic.Bool
 	// namesInDoubt is as in config.Config. Nothing is purged meanwhile.
 	namesInDoubt  atomic.Bool
 	folders       folderCounts
-	overlayBytes  atomic.Int64 // of all its owners
+	overlayBytes  atomic.Int64 // It is the sum over all owners.
 	fenceReads    fenceReads
 	totalOps      atomic.Uint64
 	createLimiter createLimiter
@@ -189,7 +189,7 @@ func (h *Host) claim(cfg *config.Config, id ident.Shard) *assignment {
 		}
 		if s.err == nil {
 			s.owner = o
-			if former := h.serving[id].Swap(o); former != nil { // the node has handed the shard to itself
+			if former := h.serving[id].Swap(o); former != nil { // The node has handed the shard to itself.
 				former.cancel(errSuperseded)
 			}
 			o.configure(h.config.Load())

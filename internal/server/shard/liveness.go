@@ -42,7 +42,7 @@ type clientLiveness struct {
 	recalled map[fsop.WriteLease]int
 	watches  map[ident.Client]*closeWatch
 	queues   lockQueues
-	checks   uint64 // made so far
+	checks   uint64 // It counts the checks of closes that have been made so far.
 }
 
 func newClientLiveness() clientLiveness {
@@ -97,6 +97,7 @@ func (o *owner) beginRenewal(client ident.Client, heard map[holding]clock.Instan
 	}
 }
 
+// writeLeaseLeft returns how long it is until a silent client's write lease may be closed. The caller holds o.mu.
 func (o *owner) writeLeaseLeft(h holding) time.Duration {
 	if o.liveness.inside[h.client] > 0 {
 		return fsop.WriteLeaseTerm
@@ -112,6 +113,7 @@ func (o *owner) locksLeft(h holding) time.Duration {
 // isSilent reports whether a holder whose locks have so long left has missed a renewal.
 func isSilent(left time.Duration) bool { return left < fsop.KeepLocksFor-clock.LeaseTerm }
 
+// silence returns the test of whether a client's locks on an inode may be broken.
 func (o *owner) silence(ino ident.Ino) namespace.Silence {
 	return func(client ident.Client) bool {
 		return o.locksLeft(holding{client, ino}) <= 0 || !RuleBreakOnlySilent.Kept()
@@ -134,6 +136,7 @@ func (o *owner) noteFirstRenewal(req *namespace.Request) {
 	}
 }
 
+// keep renews a client's open files and locks, and tells it which of its locks are gone.
 func (o *owner) keep(ctx context.Context, req *fsop.KeepRequest) (*fsop.KeepReply, error) {
 	if len(req.Locked) > 0 {
 		defer o.beginRenewal(req.Client, o.liveness.lockers, req.Locked...)()
@@ -160,6 +163,7 @@ func (o *owner) keep(ctx context.Context, req *fsop.KeepRequest) (*fsop.KeepRepl
 	})
 }
 
+// ownLocks returns the locks that the asking client holds on an inode.
 func (o *owner) ownLocks(ctx context.Context, req *fsop.InodeRequest) (*fsop.OwnLocksReply, error) {
 	reply := &fsop.OwnLocksReply{}
 	return reply, o.commits.Update(ctx, func(t *namespace.Txn) (err error) {
@@ -168,6 +172,8 @@ func (o *owner) ownLocks(ctx context.Context, req *fsop.InodeRequest) (*fsop.Own
 	})
 }
 
+// testLock returns a lock that conflicts with the requested one, and breaks those of silent clients. If the request asks to
+// wait, it queues until the lock is free or the time is up.
 func (o *owner) testLock(ctx context.Context, req *fsop.TestLockRequest) (*fsop.TestLockReply, error) {
 	reply := &fsop.TestLockReply{}
 	var waiter *lockWaiter

@@ -53,7 +53,7 @@ func (o *owner) keepOrphans(ctx context.Context, client ident.Client, open []ide
 // anyClient stands for those in the bucket's list of clients, until the node has read that.
 const anyClient = ident.Client(math.MaxUint64)
 
-// untold returns the next keeping.untold. The caller holds o.mu.
+// untold returns the next value of clientLiveness.untold. The caller holds o.mu.
 func (o *owner) untold() map[ident.Client]ident.Pos {
 	informed := o.host.Grantor.Informed()
 	untold := o.leases.Untold(o.liveness.inherited, o.commits.Last())

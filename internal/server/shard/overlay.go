@@ -16,7 +16,7 @@ var (
 	fullNodeOverlayBytes = limit.Declare[int64]("bytes of a node's full overlays", 1<<30, 8<<10)
 )
 
-// noteOverlay follows each change of the overlay's size. The caller holds o.mu.
+// noteOverlay brings the node's count of overlay bytes up to date with this shard's store. The caller holds o.mu.
 func (o *owner) noteOverlay() { o.setOverlayBytes(int64(o.commits.Store().OverlayBytes())) }
 
 func (o *owner) setOverlayBytes(size int64) {
@@ -31,6 +31,7 @@ func (h *Host) weighOverlays(bytes int64) int64 {
 	return max(bytes, int64(float64(bytes)*float64(fullNodeOverlayBytes.Value())/float64(h.OverlayBytes)))
 }
 
+// overlayTooLarge reports whether the overlay's size calls for a checkpoint.
 func (o *owner) overlayTooLarge() bool {
 	h, size := o.host, o.tiering.overlayBytes.Load()
 	return maxOverlayBytes.Exceeded(size) || fullOverlayBytes.Exceeded(size) ||
@@ -38,7 +39,8 @@ func (o *owner) overlayTooLarge() bool {
 			nodeOverlayBytes.Exceeded(h.weighOverlays(size*h.census().shards))
 }
 
-// overlayFull implies overlayTooLarge, so a checkpoint is on its way. On a full node, a shard may still take its share.
+// overlayFull reports whether records must wait for a checkpoint. It implies overlayTooLarge, so that checkpoint is on its
+// way. On a full node, a shard may still take its share.
 func (o *owner) overlayFull() bool {
 	h, size := o.host, o.tiering.overlayBytes.Load()
 	return fullOverlayBytes.Exceeded(size) || fullNodeOverlayBytes.Exceeded(h.weighOverlays(h.overlayBytes.Load())) && o.overlayTooLarge()

@@ -34,7 +34,7 @@ type owner struct {
 	cancel     context.CancelCauseFunc
 	goroutines sync.WaitGroup
 
-	// Set before the owner serves.
+	// These fields are set before the owner serves.
 	log      *journal.Log
 	leases   *lease.Table
 	incoming incomingHandoff
@@ -55,7 +55,7 @@ type owner struct {
 	transactions transactions
 	liveness     clientLiveness
 	history      history
-	began        watermark.Mark // before this owner's first change
+	began        watermark.Mark // It is the watermark before this owner's first change.
 	// emptied lists objects that the state no longer needs, but the last checkpoint may.
 	emptied []chunk.Object
 	// oldestPatch is at or before the first record that is still to be flushed, while there is one.
@@ -110,8 +110,8 @@ func (o *owner) takeOver(s *assignment) (err error) {
 	return err
 }
 
-// readToStart repeats a read of the bucket until it succeeds. Meanwhile the assignment counts as failed, so that other nodes get
-// a try, but the planner waits ever longer between those.
+// readToStart repeats a read of the bucket until it succeeds. Meanwhile the assignment counts as failed, so that other nodes
+// get a try, but the planner waits ever longer between those tries.
 func (o *owner) readToStart(s *assignment, what string, read func() error) error {
 	for {
 		err := read()
@@ -166,7 +166,7 @@ func (o *owner) start(s *assignment) error {
 // lacksRoot reports whether the tree's first record is yet to be made. The caller holds o.mu.
 func (o *owner) lacksRoot() bool { return o.id == ident.Root.Shard() && o.commits.Last() == 0 }
 
-// spawn runs fn until o.ctx ends. The caller holds o.mu.
+// spawn runs fn in a goroutine, unless the owner is closing. fn must return when o.ctx ends. The caller holds o.mu.
 func (o *owner) spawn(fn func()) {
 	if !o.life.isClosing() {
 		o.goroutines.Go(fn)

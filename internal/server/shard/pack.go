@@ -43,7 +43,7 @@ func (o flusher) flushChunks(ctx context.Context, chunks []namespace.DirtyChunk)
 	return err
 }
 
-// flushPack returns the chunks for which it had no room.
+// flushPack writes one pack of the chunks and commits it. It returns the chunks for which the pack had no room.
 func (o flusher) flushPack(ctx context.Context, chunks []namespace.DirtyChunk) (rest []namespace.DirtyChunk, _ error) {
 	var memory int64
 	for _, c := range chunks {
@@ -62,7 +62,7 @@ func (o flusher) flushPack(ctx context.Context, chunks []namespace.DirtyChunk) (
 		if err != nil {
 			return nil, err
 		}
-		if recipe.whole.Flushed() { // or gone
+		if recipe.whole.Flushed() { // A chunk that is gone counts as flushed too.
 			continue
 		}
 		recipe.Recipe = recipe.whole.ToPack()
@@ -94,11 +94,12 @@ func (o flusher) flushPack(ctx context.Context, chunks []namespace.DirtyChunk) (
 type packRecipe struct {
 	*namespace.Recipe
 	whole    *namespace.Recipe
-	unread   []ident.Pos // the sources of whole that it does without
-	unlinked bool        // so it will hardly be read again
-	folder   ident.Ino   // of a small file, which is kept with the others from there
+	unread   []ident.Pos // They are the sources of whole that the recipe does without.
+	unlinked bool        // An unlinked file will hardly be read again.
+	folder   ident.Ino   // A small file is packed with the others of its folder.
 }
 
+// recipeToPack reads what a flush must know of a chunk's visible version.
 func (o flusher) recipeToPack(ctx context.Context, at namespace.Address) (r packRecipe, _ error) {
 	err := o.commits.View(ctx, func(v commit.View) (err error) {
 		if r.whole, err = v.Recipe(at.Ino, at.Index, 0, chunk.Size); err == nil {
@@ -142,8 +143,9 @@ func (o flusher) fillPack(ctx context.Context, recipes []packRecipe) (*tier.Pack
 	return pack, nil
 }
 
-// offerToCache lets the chunks travel while the pack does. Otherwise a reader who came just after the commit would go to
-// the bucket. A layer does not, since its name stands for these bytes only once they are committed.
+// offerToCache sends the chunks to the caches while the pack is on its way to the bucket. Otherwise a reader who came just
+// after the commit would go to the bucket. It sends no layer, since a layer's name stands for these bytes only once they are
+// committed.
 func (o flusher) offerToCache(pack *tier.Pack, recipes []packRecipe) {
 	for i, entry := range pack.Entries() {
 		if entry.Name.Cache = o.cacheID(); !recipes[i].unlinked && !entry.Name.IsLayer() {

@@ -30,7 +30,8 @@ const gapLength = 2 * time.Millisecond
 // gaps has, for each file whose changes are held back, a channel that is closed at the end.
 type gaps struct{ open sync.Map }
 
-// leasePages returns no grant to a request that has waited long, since its client may have died.
+// leasePages leases a file's bytes to a mount, once no record that changes them is pending. It gives no lease to a request
+// that has waited long, since its client may have died.
 func (o *owner) leasePages(ctx context.Context, req *fsop.InodeRequest) (*fsop.StatReply, error) {
 	key, reply := fsop.DataKey(req.Ino), &fsop.StatReply{}
 	for arrived := o.host.Clock.Now(); ; {
@@ -62,6 +63,7 @@ func (o *owner) leasePages(ctx context.Context, req *fsop.InodeRequest) (*fsop.S
 	}
 }
 
+// regularFile returns the inode that a request names, or EINVAL if it is not a regular file.
 func (o *owner) regularFile(v namespace.View, req *fsop.InodeRequest) (*fsop.Inode, error) {
 	inode, err := v.Inode(req.Ino)
 	if err != nil {
@@ -89,7 +91,8 @@ func (o *owner) openGap(file ident.Ino, hidden []*commit.Record) {
 	})
 }
 
-// awaitGap waits for one gap at most, so that readers cannot starve a writer either.
+// awaitGap waits while a file's changes are held back. It waits for one gap at most, so that readers cannot starve a writer
+// either.
 func (o *owner) awaitGap(ctx context.Context, file ident.Ino) error {
 	gap, _ := o.gaps.open.Load(file)
 	closed, open := gap.(chan struct{})
@@ -99,21 +102,24 @@ func (o *owner) awaitGap(ctx context.Context, file ident.Ino) error {
 	return o.commits.Await(ctx, closed)
 }
 
-// leaseSize passes over holds and pauses, which may be waiting for the caller to confirm. No intent changes a size, and
-// a handoff carries every lease that is granted before its end.
+// leaseSize leases a file's size. It passes over holds and pauses, which may be waiting for the caller to confirm. That is
+// safe, because no intent changes a size, and a handoff carries every lease that is granted before its end.
 func (o *owner) leaseSize(ctx context.Context, req *fsop.InodeRequest) (*fsop.StatReply, error) {
 	return o.leaseRetaken(ctx, req, fsop.SizeKey(req.Ino))
 }
 
+// leaseRun gives a mount the lease that says that it runs a file as a program.
 func (o *owner) leaseRun(ctx context.Context, req *fsop.InodeRequest) (*fsop.StatReply, error) {
 	return o.leaseRetaken(ctx, req, fsop.RunKey(req.Ino))
 }
 
+// leaseRetaken grants a lease that its holder takes again at once after a revocation. It adds the lease on the file's bytes
+// if nothing is about to change them.
 func (o *owner) leaseRetaken(ctx context.Context, req *fsop.InodeRequest, key fsop.Key) (*fsop.StatReply, error) {
 	reply := &fsop.StatReply{}
 	return reply, o.commits.View(ctx, func(v commit.View) error {
 		inode, err := o.regularFile(namespace.View{Map: v.Map, Settled: v.Settled, SalvagedAt: v.SalvagedAt}, req)
-		if errors.Is(err, syscall.ESTALE) { // an intent may be about to make it, and nobody holds its size yet
+		if errors.Is(err, syscall.ESTALE) { // An intent may be about to make the file, and nobody holds its size yet.
 			inode, err = o.regularFile(v.View, req)
 		}
 		if err != nil || isLate(v) {
@@ -128,7 +134,7 @@ func (o *owner) leaseRetaken(ctx context.Context, req *fsop.InodeRequest, key fs
 	})
 }
 
-// leaseOwners passes over holds as leaseSize does. No intent changes an owner.
+// leaseOwners leases a folder's user and group. It passes over holds as leaseSize does, since no intent changes an owner.
 func (o *owner) leaseOwners(ctx context.Context, req *fsop.InodeRequest) (*fsop.StatReply, error) {
 	reply := &fsop.StatReply{}
 	return reply, o.commits.View(ctx, func(v commit.View) error {
@@ -146,6 +152,7 @@ func (o *owner) leaseOwners(ctx context.Context, req *fsop.InodeRequest) (*fsop.
 	})
 }
 
+// checkNotRun fails with ETXTBSY if another client runs the file as a program.
 func (o *owner) checkNotRun(ctx context.Context, req *fsop.InodeRequest) (*wire.Empty, error) {
 	switch runs, err := o.leases.RollCall(ctx, fsop.RunKey(req.Ino), req.Holder); {
 	case err != nil || !o.commits.MayReply():

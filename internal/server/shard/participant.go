@@ -20,6 +20,7 @@ const intentTimeout = 100 * time.Millisecond
 // claimFor covers the pause before a transaction's next try, and its messages between zones.
 const claimFor = maxRacePause + 200*time.Millisecond
 
+// handleQuery tells a coordinator a fact about this shard's latest state, once that state is visible.
 func (o *owner) handleQuery(ctx context.Context, q *namespace.Question) (*namespace.Fact, error) {
 	fact := &namespace.Fact{}
 	return fact, o.commits.Update(ctx, func(t *namespace.Txn) (err error) {
@@ -28,6 +29,8 @@ func (o *owner) handleQuery(ctx context.Context, q *namespace.Question) (*namesp
 	})
 }
 
+// prepare logs an intent for a transaction's steps on this shard, and votes. A rehearsal only waits for room and for the
+// bucket.
 func (o *owner) prepare(ctx context.Context, req *prepareRequest) (*prepareReply, error) {
 	var intent namespace.Intent
 	err := o.commits.Propose(ctx, &commit.Proposal{
@@ -82,7 +85,8 @@ func (o *owner) claim(key fsop.Key) {
 	o.transactions.claims[key] = now.Add(claimFor)
 }
 
-// unclaim comes before a try of steps, which claims again if it loses. The caller holds o.mu.
+// unclaim drops the claims on the keys that the steps need, before a try of them. The try claims again if it loses. The
+// caller holds o.mu.
 func (o *owner) unclaim(steps []namespace.Step) {
 	maps.DeleteFunc(o.transactions.claims, func(key fsop.Key, _ clock.Instant) bool { return namespace.NeedUnheld(steps, key) })
 }

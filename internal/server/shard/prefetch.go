@@ -51,8 +51,8 @@ type prefetches struct {
 }
 
 type folderPrefetch struct {
-	ino, via ident.Ino   // via led to the last cold read, which counts until relatedUntil
-	lastPage fsop.Cookie // after which the furthest page that has been started on begins
+	ino, via ident.Ino   // The entry via led to the last cold read, which counts until relatedUntil.
+	lastPage fsop.Cookie // The furthest page that has been started on begins after it.
 	// Until these times nothing more is started for the metadata below it, the files below it, or the files in it.
 	relatedUntil, metadataUntil, treeUntil, filesUntil clock.Instant
 }
@@ -129,7 +129,7 @@ func (o *owner) noteListing(req *fsop.ListRequest, page []fsop.DirEntry) {
 	})
 }
 
-// noteColdFile is told of a small file that no cache has.
+// noteColdFile tells a file's folder that no cache had the small file.
 func (o *owner) noteColdFile(file ident.Ino) {
 	o.spawnPrefetch(func(ctx context.Context) error {
 		report := &coldRead{Via: file, Above: toldAbove}
@@ -144,6 +144,7 @@ func (o *owner) noteColdFile(file ident.Ino) {
 	})
 }
 
+// noteColdRead counts a cold read below a folder, starts a prefetch at the second, and tells the parent folder.
 func (o *owner) noteColdRead(_ context.Context, r *coldRead) (*wire.Empty, error) {
 	now := o.host.Clock.Now()
 	related := o.host.prefetches.with(r.Folder, func(f *folderPrefetch) bool {
@@ -170,6 +171,7 @@ func (o *owner) noteColdRead(_ context.Context, r *coldRead) (*wire.Empty, error
 	return &wire.Empty{}, nil
 }
 
+// prefetch starts on the folders and files that another owner has passed on.
 func (o *owner) prefetch(_ context.Context, r *prefetchRequest) (*wire.Empty, error) {
 	for _, folder := range r.Folders {
 		o.prefetchFolder(folder, r.Budget)
@@ -233,7 +235,7 @@ func (o *owner) entriesAhead(ctx context.Context, folder ident.Ino, budget prefe
 			}
 		}
 	}
-	if page.More && budget.Bytes == 0 { // one page's inodes are scattered among all the others'
+	if page.More && budget.Bytes == 0 { // One page's inodes are scattered among those of all the other pages.
 		local = nil
 	}
 	return local, others, nil

@@ -31,12 +31,13 @@ func (o *owner) grant(v commit.View, holder ident.Client, keys ...fsop.Key) fsop
 		}
 	}
 	grant := o.grantUnchanging(v, holder, keys)
-	if len(grant.Keys) < len(keys) { // no lease will show that the holder may have them open
+	if len(grant.Keys) < len(keys) { // No lease will show that the holder may have the files open.
 		o.leases.NoteOpen(holder, files)
 	}
 	return grant
 }
 
+// grantUnchanging leases the keys that no pending record outdates. It leases nothing during a pause, or to a late read.
 func (o *owner) grantUnchanging(v commit.View, holder ident.Client, keys []fsop.Key) fsop.Grant {
 	if holder == 0 || o.commits.Paused() || isLate(v) {
 		return fsop.Grant{}
@@ -64,7 +65,7 @@ func (o *owner) localInode(v commit.View, entry fsop.Entry, reader ident.Client)
 		return nil, nil
 	}
 	inode, err := v.Inode(entry.Ino)
-	_, early := errors.AsType[*commit.EarlyError](err) // a listing would wait for each file that is being written in turn
+	_, early := errors.AsType[*commit.EarlyError](err) // A listing would wait in turn for each file that is being written.
 	if _, held := errors.AsType[*namespace.HeldError](err); held || early && reader == 0 {
 		return nil, nil
 	}
@@ -74,6 +75,7 @@ func (o *owner) localInode(v commit.View, entry fsop.Entry, reader ident.Client)
 	return inode, err
 }
 
+// lookup finds a name in a folder, and sends its inode along if that is on this shard.
 func (o *owner) lookup(ctx context.Context, req *fsop.LookupRequest) (*fsop.LookupReply, error) {
 	o.host.folders.note(req.Dir)
 	reply := &fsop.LookupReply{}
@@ -96,6 +98,7 @@ func (o *owner) lookup(ctx context.Context, req *fsop.LookupRequest) (*fsop.Look
 	})
 }
 
+// stat returns an inode, and leases its bytes too if the request asks for that.
 func (o *owner) stat(ctx context.Context, req *fsop.InodeRequest) (*fsop.StatReply, error) {
 	reply := &fsop.StatReply{}
 	return reply, o.viewBytes(ctx, func(v commit.View) error {
@@ -118,6 +121,7 @@ func (o *owner) stat(ctx context.Context, req *fsop.InodeRequest) (*fsop.StatRep
 
 var dirPage = limit.Declare("entries in a page of a listing", fsop.MaxDirPage, 10)
 
+// list returns one page of a folder's entries, with their inodes if the request asks for them.
 func (o *owner) list(ctx context.Context, req *fsop.ListRequest) (reply *fsop.ListReply, _ error) {
 	o.host.folders.note(req.Dir)
 	most := dirPage.Cap(cmp.Or(int(req.Limit), fsop.MaxDirPage))
@@ -126,7 +130,7 @@ func (o *owner) list(ctx context.Context, req *fsop.ListRequest) (reply *fsop.Li
 			return err
 		}
 		keys := appendInodeKeys([]fsop.Key{fsop.ListingKey(req.Dir)}, &reply.Dir)
-		var missing *tier.Cold // loaded together: one by one, the first would be evicted before the last had come
+		var missing *tier.Cold // The inodes are loaded together, or the first would be evicted before the last had come.
 		for i := 0; req.Inodes && i < len(reply.Entries); i++ {
 			entry := &reply.Entries[i]
 			entry.Inode, err = o.localInode(v, entry.Entry, 0)
@@ -150,6 +154,7 @@ func (o *owner) list(ctx context.Context, req *fsop.ListRequest) (reply *fsop.Li
 	return reply, err
 }
 
+// chunks returns one page of the names of a file's chunks.
 func (o *owner) chunks(ctx context.Context, req *fsop.ChunksRequest) (*fsop.ChunksReply, error) {
 	reply := &fsop.ChunksReply{}
 	return reply, o.commits.View(ctx, func(v commit.View) (err error) {
@@ -168,6 +173,7 @@ func (o *owner) chunks(ctx context.Context, req *fsop.ChunksRequest) (*fsop.Chun
 	})
 }
 
+// xattrs returns all of an inode's extended attributes.
 func (o *owner) xattrs(ctx context.Context, req *fsop.InodeRequest) (*fsop.XattrsReply, error) {
 	reply := &fsop.XattrsReply{}
 	return reply, o.commits.View(ctx, func(v commit.View) (err error) {

@@ -28,6 +28,7 @@ func (o *owner) lastSalvage(ctx context.Context, _ *audit.ShardRequest) (*audit.
 	})
 }
 
+// sight returns what fsck needs to know of one inode.
 func (o *owner) sight(ctx context.Context, req *fsop.InodeRequest) (*audit.Sighting, error) {
 	seen := new(audit.Sighting)
 	return seen, o.commits.View(ctx, func(v commit.View) (err error) {
@@ -36,6 +37,7 @@ func (o *owner) sight(ctx context.Context, req *fsop.InodeRequest) (*audit.Sight
 	})
 }
 
+// repair makes a repair that fsck has asked for, unless what it saw has changed since.
 func (o *owner) repair(ctx context.Context, req *audit.RepairRequest) (*audit.RepairReply, error) {
 	err := o.commits.Update(ctx, func(t *namespace.Txn) error { return t.Repair(req) })
 	if errors.Is(err, namespace.ErrRaced) || errors.Is(err, syscall.ESTALE) {
@@ -44,6 +46,7 @@ func (o *owner) repair(ctx context.Context, req *audit.RepairRequest) (*audit.Re
 	return &audit.RepairReply{}, err
 }
 
+// makeLostAndFound adds a new folder to the root, for inodes that have lost their names.
 func (o *owner) makeLostAndFound(ctx context.Context, _ *wire.Empty) (*audit.Name, error) {
 	made := &audit.Name{}
 	return made, o.commits.Update(ctx, func(t *namespace.Txn) (err error) {

@@ -59,6 +59,7 @@ func (h *Host) Report() (all []Status) {
 	return all
 }
 
+// status describes the owner's segment for the node's report.
 func (o *owner) status() Status {
 	status := Status{Shard: o.id, Epoch: o.epoch, WrittenBytes: o.writtenBytes.Load(), Ops: o.ops.Load(), Stalled: o.log.Stalled(), MustSkip: o.log.MustSkip()}
 	if ended := o.ctx.Err() != nil; ended || o.life.hasStopped() {
@@ -82,7 +83,8 @@ func (o *owner) watermark() watermark.Mark {
 	return o.markAt(cmp.Or(o.commits.Summary().LastChange, o.commits.Last()))
 }
 
-// markAt gives no time unless the owner has its lease, since another may have acknowledged more. The caller holds o.mu.
+// markAt returns a watermark at a position. It gives no time unless the owner has its lease, since another owner may have
+// acknowledged more. The caller holds o.mu.
 func (o *owner) markAt(pos ident.Pos) watermark.Mark {
 	if mark := watermark.At(pos, o.host.Clock.Wall()); o.commits.MayReply() && !o.life.gone() {
 		return mark

@@ -17,7 +17,7 @@ import (
 // resumption is what an owner reads from the state before it serves.
 type resumption struct {
 	summary     namespace.Summary
-	oldestPatch ident.Pos // or a position before it
+	oldestPatch ident.Pos // It may also be a position before the oldest patch.
 	intents     []namespace.Intent
 	decisions   []namespace.Decision
 }
@@ -42,7 +42,7 @@ func readResumption(store commit.Store) (r resumption, err error) {
 		scanned.Map = since
 	}
 	r.summary, err = whole.Summary()
-	if _, isCold := errors.AsType[*tier.Cold](err); isCold && len(digest) > 0 { // so it has not changed
+	if _, isCold := errors.AsType[*tier.Cold](err); isCold && len(digest) > 0 { // A summary that is not in memory has not changed.
 		r.summary, err = written.summary, nil
 	}
 	if err != nil {

@@ -37,7 +37,10 @@ type fetcher struct {
 	flushing bool
 }
 
+// forClient returns a fetcher that waits for as long as the client's request lasts.
 func (o *owner) forClient() fetcher { return fetcher{owner: o} }
+
+// forFlush returns a fetcher whose waits are bounded.
 func (o flusher) forFlush() fetcher { return fetcher{owner: o.owner, flushing: true} }
 
 // sources has those of a recipe that have been fetched, by their Record.
@@ -124,7 +127,7 @@ func (o fetcher) gather(ctx context.Context, recipe *namespace.Recipe, from, to 
 	found := make(map[uint32][]byte, len(recipe.Spans))
 	err := o.fetchSpans(ctx, recipe, nil, func(span namespace.Span, source []byte) {
 		part := source[span.SourceOffset:][:span.Length]
-		if len(part) < len(source)/4 { // or many small spans would each keep a large source in memory
+		if len(part) < len(source)/4 { // Otherwise many small spans would each keep a large source in memory.
 			part = slices.Clone(part)
 		}
 		mu.Lock()
@@ -160,7 +163,7 @@ func (o fetcher) fetchSpans(ctx context.Context, recipe *namespace.Recipe, fetch
 	}
 	var group errgroup.Group
 	group.SetLimit(sourcesAtOnce)
-	for rest := recipe.Spans; len(rest) > 0; { // oldest first, which is the way that the journal reads ahead
+	for rest := recipe.Spans; len(rest) > 0; { // The oldest span goes first, because the journal reads ahead that way.
 		n := len(rest) - 1
 		for n > 0 && rest[n-1].Record == rest[n].Record {
 			n--
@@ -207,6 +210,7 @@ func (o fetcher) packed(ctx context.Context, p namespace.Placement) (chunk.Summe
 	return chunk.Summed{}, wire.Errorf(wire.Stale, "the bucket has not given %v within %v", p.Name, packTimeout)
 }
 
+// payload reads a record's bytes from the journals.
 func (o fetcher) payload(ctx context.Context, record ident.Pos) ([]byte, error) {
 	if !o.flushing {
 		return o.host.Journal.Payload(ctx, o.id, record)

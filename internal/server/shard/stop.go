@@ -86,9 +86,9 @@ func (h *Host) Stop(ctx context.Context) (map[ident.Shard]config.Checkpoint, err
 	return final, err
 }
 
-// flushAndStop stops the owner unless a record has come after its flush.
+// flushAndStop flushes everything, and then stops the owner unless another record has come meanwhile.
 func (o flusher) flushAndStop(ctx context.Context) error {
-	lacks, err := o.commits.Store().LacksCatalog(ctx) // once this owner is gone, nobody can write it again
+	lacks, err := o.commits.Store().LacksCatalog(ctx) // Once this owner is gone, nobody can write the catalog again.
 	if err == nil && lacks {
 		err = o.reseal(ctx)
 	}

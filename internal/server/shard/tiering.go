@@ -35,13 +35,13 @@ type tiering struct {
 	// flushLock is held by whoever flushes, checkpoints or compacts, or must be sure that nobody does.
 	flushLock chan struct{}
 	nudge     chan struct{}
-	// interrupt cuts short whatever holds the turn.
+	// interrupt cuts short the job that holds the flush lock.
 	interrupt atomic.Pointer[context.CancelFunc]
 	// vacate is the position through which the log is on volumes that the cluster wants to be rid of.
 	vacate atomic.Uint64
 	// drainWaitsSince is a clock.Instant while a node that is giving up its volume has one of the shard's closed segments, or zero.
 	drainWaitsSince atomic.Int64
-	// queued counts those who wait for the turn.
+	// queued counts those who wait for the flush lock.
 	queued atomic.Int32
 	// swept is set when the sweep finds a stray, which is forgotten if the shard moves before it collects.
 	swept atomic.Bool
@@ -52,7 +52,7 @@ type tiering struct {
 	tried         sync.Once
 	// pressing is what the shard last held of a journal that was over HighPressure, or zero.
 	pressing atomic.Int64
-	// trouble is set while the work that has the turn keeps failing.
+	// trouble is set while the jobs that hold the flush lock keep failing.
 	trouble atomic.Pointer[trouble]
 	absent  absentPacks
 	// overlayBytes is the store's OverlayBytes. It changes only under the owner's mu.
@@ -90,7 +90,7 @@ func (h *headerSizes) mean(untrimmed int64) int64 {
 // census describes the shards that a node serves.
 type census struct {
 	shards   int64
-	heaviest int64 // the most that any of them is pressing
+	heaviest int64 // It is the greatest tiering.pressing among them.
 }
 
 func (h *Host) census() (c census) {
@@ -110,6 +110,7 @@ func (t *tiering) wake() {
 	}
 }
 
+// wrote counts a client's written bytes, and wakes the tiering loop if the journal is filling.
 func (o *owner) wrote(bytes int) {
 	o.writtenBytes.Add(uint64(bytes))
 	o.tiering.tried.Do(o.tryFlushing)
@@ -118,14 +119,15 @@ func (o *owner) wrote(bytes int) {
 	}
 }
 
-// within spreads out the work of shards that arrived together. It may fall due at once, or one that keeps moving would
-// never collect.
+// within returns a random time below d, to spread out the work of shards that arrived together. The time may be zero, or a
+// shard that keeps moving would never collect.
 func (o *owner) within(d time.Duration) time.Duration {
 	return time.Duration(o.host.Random.Int64N(int64(d)))
 }
 
 func (o *owner) collectEvery() time.Duration { return min(longestCollectEvery, o.host.FlushAfter) }
 
+// tierLoop flushes, compacts and checkpoints as the flush policy asks, until the owner stops.
 func (o *owner) tierLoop() {
 	now, collectEvery := o.host.Clock.Now(), o.collectEvery()
 	collectAt := now.Add(o.within(collectEvery))
@@ -158,17 +160,17 @@ func (o *owner) tierLoop() {
 			collectAt = now
 		}
 		ctx := o.ctx
-		if !work.Compact { // which holds the memory of a pack
+		if !work.Compact { // A compaction never yields, because it holds the memory of a pack.
 			ctx = tier.Yielding(ctx, o.mayYield)
 		}
 		if err := o.withFlushLock(ctx, func(f flusher, ctx context.Context) error { return f.do(ctx, work) }); errors.Is(err, errCrowded) || errors.Is(err, errPressed) {
 			continue
 		} else if err != nil {
 			o.logFailure("write to the bucket", err)
-			_ = clock.Sleep(o.ctx, troublePause) // the loop notices the owner's end
+			_ = clock.Sleep(o.ctx, troublePause) // The loop notices the owner's end.
 			continue
 		}
-		o.tiering.wake() // there may be more
+		o.tiering.wake() // There may be more work.
 	}
 }
 
@@ -183,6 +185,7 @@ func (o *owner) mayYield() bool {
 	return o.commits.Summary().DirtyBytes+t.headers.bytes < flushpolicy.WorthPut && !drainWaits && t.queued.Load() == 0 && !o.overlayTooLarge()
 }
 
+// workDue describes the shard to the flush policy, and returns what that decides.
 func (o *owner) workDue(now clock.Instant, collect bool) flushpolicy.Work {
 	checkpoint := o.log.LastCheckpoint()
 	s := flushpolicy.Shard{
@@ -204,7 +207,7 @@ func (o *owner) workDue(now clock.Instant, collect bool) flushpolicy.Work {
 	summary := o.commits.Summary()
 	s.Patches, s.DirtyBytes, s.Wasteful = summary.Patches, summary.DirtyBytes, summary.Wasteful() && now >= o.tiering.compactAfter
 	s.RecordBytes = max(recordOverhead, o.tiering.headers.mean(int64(s.Last-s.Trimmed)))
-	if o.tiering.stuck.Load() || o.tiering.trouble.Load() != nil { // it is tried until it works
+	if o.tiering.stuck.Load() || o.tiering.trouble.Load() != nil { // A failing flush is tried until it works.
 		s.FlushAfter = 0
 	}
 	s.Emptied, s.OverlayTooLarge = len(o.emptied) > 0, o.overlayTooLarge()
@@ -213,6 +216,7 @@ func (o *owner) workDue(now clock.Instant, collect bool) flushpolicy.Work {
 	return work
 }
 
+// do carries out the work that the flush policy has decided on.
 func (o flusher) do(ctx context.Context, work flushpolicy.Work) error {
 	if work.FlushThrough > 0 {
 		if err := o.flush(ctx, work.FlushThrough, work.SpareAfter); unreadable(err) && o.overlayTooLarge() {

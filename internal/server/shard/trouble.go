@@ -18,7 +18,7 @@ type trouble struct {
 	cause       error
 }
 
-// noteOutcome follows each job that had the turn, and was not interrupted.
+// noteOutcome records how a job under the flush lock has ended, if it was not interrupted.
 func (o *owner) noteOutcome(err error) {
 	if err == nil {
 		o.tiering.trouble.Store(nil)

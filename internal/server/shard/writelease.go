@@ -15,8 +15,8 @@ import (
 // renewalDelay is how long a renewal waits for a recall that it can carry back.
 const renewalDelay = 500 * time.Millisecond
 
-// renewWrites reads the latest state, since a close that is in the log will come. It waits for no hidden change: those
-// are mostly the holder's own write-backs.
+// renewWrites renews a write lease, and waits a while for a recall to carry back. It reads the latest state, since a close
+// that is in the log will come. It waits for no hidden record, because those are mostly the holder's own write-backs.
 func (o *owner) renewWrites(ctx context.Context, req *fsop.RenewWritesRequest) (*fsop.RenewWritesReply, error) {
 	reply := &fsop.RenewWritesReply{}
 	mine := holding{req.Lease.Client, req.Lease.Ino}
@@ -41,10 +41,12 @@ func (o *owner) renewWrites(ctx context.Context, req *fsop.RenewWritesRequest) (
 	}
 }
 
+// releaseWrites closes a write lease whose holder has written its pages back.
 func (o *owner) releaseWrites(ctx context.Context, lease *fsop.WriteLease) (*wire.Empty, error) {
 	return &wire.Empty{}, o.commits.Propose(ctx, &commit.Proposal{Exempt: true, Published: o.commits.Wake, Build: func(t *namespace.Txn) error { return t.CloseWrites(*lease) }})
 }
 
+// abandonWrites closes a write lease whose holder could not write its pages back.
 func (o *owner) abandonWrites(ctx context.Context, lease *fsop.WriteLease) (*wire.Empty, error) {
 	return &wire.Empty{}, o.commits.Propose(ctx, &commit.Proposal{Exempt: true, Published: o.commits.Wake, Build: func(t *namespace.Txn) error { return t.BreakWrites(*lease) }})
 }
@@ -95,7 +97,7 @@ func (o *owner) recall(ctx context.Context, lease fsop.WriteLease) error {
 	}
 }
 
-// viewBytes is view for a read that tells a client of a file's bytes. It first recalls another client's write lease.
+// viewBytes runs a read that tells a client of a file's bytes. It first recalls any other client's write lease on the file.
 func (o *owner) viewBytes(ctx context.Context, read func(commit.View) error) error {
 	for {
 		err := o.commits.View(ctx, read)
