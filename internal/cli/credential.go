@@ -8,7 +8,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
-	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -134,7 +133,7 @@ func revokeCommand() *cobra.Command {
 					return err
 				}
 				if err := target.keyring().NoteRevoked(status.Cluster, serials...); err != nil {
-					fmt.Fprintf(cmd.ErrOrStderr(), "No copy of the revocation could be kept here, so repeat it after a restore to an empty bucket: %v\n", err)
+					fmt.Fprintf(cmd.ErrOrStderr(), "The revocation is in force, but could not be noted here for `shoal credential issue`: %v\n", err)
 				}
 				return nil
 			})
@@ -143,27 +142,3 @@ func revokeCommand() *cobra.Command {
 }
 
 func (r *reach) keyring() keyring.Dir { return keyring.Dir(filepath.Dir(r.credential)) }
-
-// checkRevocations does not revoke by itself, since the list also has what was revoked in a drill on a copy of the bucket.
-func (r *reach) checkRevocations(ctx context.Context, cmd *cobra.Command, cluster *admin.Cluster) error {
-	if r.dir != "" {
-		return nil
-	}
-	credential, err := r.adminCredential(cmd)
-	if err != nil {
-		return err
-	}
-	id := credential.Cluster().String()
-	serials, err := r.keyring().ReadRevoked(id)
-	if len(serials) > 0 {
-		serials, err = cluster.Forgotten(ctx, serials...)
-	}
-	if err != nil || len(serials) == 0 {
-		return err
-	}
-	if cluster.Bucket == nil { // only its history can tell
-		return fmt.Errorf("the configuration lacks revocations that %s lists: repeat the command with --bucket", r.keyring().Revoked(id))
-	}
-	return fmt.Errorf("this bucket would let in credentials that have been revoked: first run `shoal credential revoke %s`. "+
-		"If that was meant only for another copy of the bucket, take them out of %s", strings.Trim(fmt.Sprintf("%016x", serials), "[]"), r.keyring().Revoked(id))
-}

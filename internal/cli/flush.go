@@ -67,9 +67,6 @@ system, a power cut, a reboot and a salvage need no such step.`,
 func (r *reach) resume(cmd *cobra.Command) error {
 	const done = "The stop is lifted. Nodes that wait join now: start any that have exited."
 	return r.administer(cmd, done, func(ctx context.Context, cluster *admin.Cluster, _ func(string)) error {
-		if err := r.checkRevocations(ctx, cmd, cluster); err != nil {
-			return err
-		}
 		return cluster.Resume(ctx)
 	})
 }

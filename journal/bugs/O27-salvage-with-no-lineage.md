@@ -33,9 +33,11 @@ The skip also made a bug, which a tester, a model, found. After a backup of 0.2.
 | Skip epochs at every start, by the clock | A journal of 0.2.0 names no life, and is known only by its epochs. On a backup that is started by mistake it would be dropped. [O31](O31-a-node-outlives-a-restore.md) later did it for trees that this release has run |
 | Have `start` check that every object is there | It lists 64 million packs at the target's size, and refuses for good a backup that lacks one. A missing object gives EIO, and nothing replaces it |
 
-**Not covered.** An empty bucket has no history. There a backup of `shoal stop` holds the nodes by itself. With one of a stop by a signal they can start early, and give EIO or wait until the objects arrive.
-`admin.TestNoNodeJoinsHalfABackupInAnEmptyBucket` shows that, and is expected to fail.
+**Left at the time.** An empty bucket has no history. There a backup of `shoal stop` holds the nodes by itself. With one of a stop by a signal they can start early, and give EIO or wait until the objects arrive.
+`admin.TestNoNodeJoinsHalfABackupInAnEmptyBucket` shows that, and was expected to fail.
 
 **A second design was built for that, and dropped.** A restore always comes with empty journal folders, and a reboot never does. So only a node whose folder had served could end a stop by a signal, and any other waited for it or for `shoal start`. That made the marked test pass, and the tests of stops and restores in `admin` and `fsck` too. But it cannot tell half a backup from a whole tree whose nodes have new disks. A stopped tree of 0.2.0, whose manual lets the journals be deleted, waited for ever in `node.TestASalvageAfterTheWayBackBringsNothingOfTheUpgradeBack`, and so would a cluster whose machines are all replaced at once. Leaving out 0.2.0 would cure only backups of a stop by a signal, which the manual does not count as backups. That is an outage in plain use, against errors that end when the copy does.
 
 **On real processes,** no node joined half a backup of a stop by a signal. A salvage without the configuration and the watermarks then kept the restored run, and nothing of the undone one.
+
+**Closed** by [restoring to a new prefix](../restore.md), which replaced the procedure above and its tests. A restore writes the configuration last, and until then its claim keeps nodes and salvages out. The history now serves to refuse a bucket that was copied over. Tests: `restore.TestARestoreThatIsKilledAtAnyWriteStartsNoNodeAndIsResumed` and `admin.TestABackupThatIsCopiedOverTheBucketIsRefused`.

@@ -14,6 +14,8 @@
 
 **Passed over.** A conditional PUT for every object. The stray node's object might come first, and the restored run would then have to tell that from a repeat of its own.
 
-**Not covered.** A DELETE that has been sent may still arrive until its connection times out, and no store lets it be called back. Making it conditional would not help: the restored object has the same name and bytes, and so the same ETag, and the store cannot tell it from the one that was meant.
-The backup still has the object, and nothing replaces it meanwhile. `admin.TestADeleteThatArrivesAfterARestoreHarmsNoObject` is expected to fail.
+**Left at the time.** A DELETE that has been sent may still arrive until its connection times out, and no store lets it be called back. Making it conditional would not help: the restored object has the same name and bytes, and so the same ETag, and the store cannot tell it from the one that was meant.
+The backup still has the object, and nothing replaces it meanwhile. `admin.TestADeleteThatArrivesAfterARestoreHarmsNoObject` was expected to fail.
 A start of a tree that only 0.2.0 has run skips nothing unless the history shows a reason, since that release's journals are known only by their epochs.
+
+**Closed** by [restoring to a new prefix](../restore.md), which replaced the procedure above and its tests. A late request names the old prefix, so it cannot reach the new tree, and `shoal start` no longer skips epochs. Test: `restore.TestADeleteThatArrivesAfterARestoreHarmsNoObject`.

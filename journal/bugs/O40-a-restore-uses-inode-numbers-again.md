@@ -25,4 +25,6 @@ Another tester, a model, found two gaps in that.
 | A generation in each inode, for the kernel's handles | It also covers an empty bucket. But it adds to every stored and cached inode, and the numbers would still come twice |
 | Skip at every start | Each would rewrite every shard, and there are positions for only 200 |
 
-**Left (open).** An empty bucket has no history, so nothing shows that there was a restore. `admin.TestARestoreThatDeletesAllElseGivesOutNoInodeNumberAgain` is marked as failing. The way back to a crashed tree of 0.2.0 skips nothing either, and nor does a drill's bucket that was stopped by a signal, if nodes join it before `shoal start`.
+**Left at the time.** An empty bucket has no history, so nothing shows that there was a restore. `admin.TestARestoreThatDeletesAllElseGivesOutNoInodeNumberAgain` was marked as failing. The way back to a crashed tree of 0.2.0 skips nothing either, and nor does a drill's bucket that was stopped by a signal, if nodes join it before `shoal start`.
+
+**Closed** by [restoring to a new prefix](../restore.md), which replaced the procedure above and its tests. A restored tree has a generation of its own, which the kernel puts in each file handle, and no positions are skipped any more. Test: `mount.TestAHandleFromBeforeARestoreIsStale`.

@@ -16,4 +16,6 @@ The sampling then made a bug, which another tester, a model, found. It counted t
 
 **Cost.** A salvage without the configuration and the watermarks makes up to four more GETs for each shard and each of its owners in the first life. Not measured. It trusts the nodes' clocks to order a run of 0.2.0 and the upgrade.
 
-**Left (open).** If 0.2.0 has stored no checkpoint since the way back, the bucket shows no sign of it, and no fix is possible. The same holds for any restore that loses both objects before its `shoal start`. One is also missed if each lies behind four undone objects of its own epoch. `node.TestASalvageWithNoWatermarksFindsTheWayBackThoughNothingWasWrittenSince` is marked as failing.
+**Left at the time.** If 0.2.0 has stored no checkpoint since the way back, the bucket shows no sign of it, and no fix is possible. The same holds for any restore that loses both objects before its `shoal start`. One is also missed if each lies behind four undone objects of its own epoch. `node.TestASalvageWithNoWatermarksFindsTheWayBackThoughNothingWasWrittenSince` was marked as failing.
+
+**Closed** by [restoring to a new prefix](../restore.md), which replaced the procedure above and its tests. The way back now uses a new prefix, which holds no undone run. A salvage still passes over the undone seals that existing trees hold. Test: `node.TestTheWayBackByARestoreLeavesNothingOfTheUpgrade`.

@@ -22,4 +22,6 @@ At first `start` read the history only from the backup's own life on. A tester, 
 
 `start` does not revoke them by itself. A drill's copy is the same cluster, so a revocation that was only rehearsed would shut the farm out at the next real start, for good.
 
-**Left (open).** A `start` from another folder has no list, and a backup of a stop by a signal needs no `start`. Nothing that such a cluster can read has changed since the backup. Only refusing every earlier credential after each restore would close that, and the cluster cannot even tell that there was one. `admin.TestARevocationOutlivesARestoreThatDeletesAllElse` is marked as failing.
+**Left at the time.** A `start` from another folder has no list, and a backup of a stop by a signal needs no `start`. Nothing that such a cluster can read has changed since the backup. Only refusing every earlier credential after each restore would close that, and the cluster cannot even tell that there was one. `admin.TestARevocationOutlivesARestoreThatDeletesAllElse` was marked as failing.
+
+**Closed** by [restoring to a new prefix](../restore.md), which replaced the procedure above and its tests. A restore now makes a new authority, so no earlier credential works. `shoal start` no longer reads the list beside the credential, which only `issue` still uses. Test: `restore.TestNoOldCredentialOrClientReachesARestoredTree`.

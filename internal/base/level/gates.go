@@ -23,7 +23,4 @@ const (
 
 	// RenameReliance lets a rename or a link name the writes that its caller relies on.
 	RenameReliance Gate = "renames that name what they rely on"
-
-	// HandleGenerations lets file handles carry the tree's generation.
-	HandleGenerations Gate = "generations in file handles"
 )

@@ -144,6 +144,6 @@ func (fs *fileSystem) answerCreate(r *request, dir, n *node, flags uint32, last 
 		fs.Forget(n.id, 1)
 		return err
 	}
-	r.Reply(fusedev.Bytes(&fuse.CreateOut{EntryOut: entryOut(n, &attr), OpenOut: opened}))
+	r.Reply(fusedev.Bytes(&fuse.CreateOut{EntryOut: fs.identity.Generation.entry(n.id, &attr), OpenOut: opened}))
 	return nil
 }

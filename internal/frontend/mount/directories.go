@@ -18,11 +18,6 @@ func (fs *fileSystem) newInode(r *request, dir *node, op fsop.Create) (fsop.Attr
 	return fs.client.Create(r.Context(), userOf(r), op)
 }
 
-// A change is answered without timeouts, since its result is not leased.
-func entryOut(n *node, attr *fsop.Attr) fuse.EntryOut {
-	return fuse.EntryOut{NodeId: uint64(n.id), Attr: kernelAttr(attr)}
-}
-
 func (fs *fileSystem) makeEntry(r *request, dir *node, op fsop.Create) error {
 	return fs.changeNames(r, func() error {
 		attr, err := fs.newInode(r, dir, op)
@@ -30,7 +25,7 @@ func (fs *fileSystem) makeEntry(r *request, dir *node, op fsop.Create) error {
 			return err
 		}
 		n, _ := fs.reference(r.Thread(), &attr, place{dir, op.Name})
-		r.Reply(fusedev.Bytes(new(entryOut(n, &attr))))
+		r.Reply(fusedev.Bytes(new(fs.identity.Generation.entry(n.id, &attr))))
 		return nil
 	}, place{dir, op.Name})
 }
@@ -75,7 +70,7 @@ func (fs *fileSystem) link(r *request, dir *node) error {
 			return err
 		}
 		fs.referenceAgain(n.id)
-		r.Reply(fusedev.Bytes(new(entryOut(n, &attr))))
+		r.Reply(fusedev.Bytes(new(fs.identity.Generation.entry(n.id, &attr))))
 		return nil
 	}, place{dir, name})
 }

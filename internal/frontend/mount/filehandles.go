@@ -42,7 +42,7 @@ func (fs *fileSystem) lookupByHandle(r *request, name string) error {
 	}
 	n := fs.referenceUnplaced(id, &inode.Attr)
 	fs.showInLookup(n, &inode, lease)
-	r.Reply(fusedev.Bytes(new(entryOut(n, &inode.Attr))))
+	r.Reply(fusedev.Bytes(new(fs.identity.Generation.entry(n.id, &inode.Attr))))
 	return nil
 }
 

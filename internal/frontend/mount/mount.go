@@ -113,6 +113,7 @@ func (fs *fileSystem) mount(opts Options) (err error) {
 	}
 	fs.identity = identity{
 		Dir: dir, Credential: opts.Client.Credential.PEM(), Secret: opts.Client.Secret, Seeds: opts.Client.Addrs, Nodes: fs.client.Nodes(),
+		Generation: generation(opts.Client.Credential.Cluster().Generation()),
 	}
 	if err = fs.state.saveIdentity(&fs.identity); err == nil {
 		fs.conn, err = fusedev.Mount(fusedev.Options{

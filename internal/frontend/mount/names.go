@@ -65,7 +65,7 @@ func (fs *fileSystem) lookup(r *request, dir *node) error {
 	if held != notHeld && child == nil || held == notHeld && inode.IsDir() && fs.isOnlyInTheWay(r, found.Ino, at) {
 		id := standInFor(found.Ino, trail.before(at))
 		fs.saw(trail, at, id, barred)
-		out := fuse.EntryOut{NodeId: uint64(id), Attr: kernelAttr(&inode.Attr)}
+		out := fs.identity.Generation.entry(id, &inode.Attr)
 		replyToLookup(r, fusedev.Bytes(&out), func(clock.Instant) bool { return false })
 		return nil
 	}
@@ -101,7 +101,7 @@ func (fs *fileSystem) lookup(r *request, dir *node) error {
 		nameLeases = fs.leasesIfBusy(trail, child, at)
 	}
 	fs.saw(trail, at, child.id, barred)
-	out := fuse.EntryOut{NodeId: uint64(child.id), Attr: kernelAttr(&inode.Attr)}
+	out := fs.identity.Generation.entry(child.id, &inode.Attr)
 	above := fs.leasesAbove(child)
 	replyToLookup(r, fusedev.Bytes(&out), func(deadline clock.Instant) bool {
 		out.SetAttrTimeout(fs.grantAttr(child, lease, above, deadline))

@@ -218,7 +218,7 @@ func (fs *fileSystem) answerOwnCall(r *request) {
 			return
 		}
 		_ = fs.conn.DropAttr(n.id) // a reply that set the size could block
-		r.Reply(fusedev.Bytes(new(entryOut(n, new(n.lastAttr())))))
+		r.Reply(fusedev.Bytes(new(fs.identity.Generation.entry(n.id, new(n.lastAttr())))))
 	case r.Node() == ownFolder:
 		r.Reply(fusedev.Bytes(&fuse.AttrOut{Attr: folder}))
 	default:

@@ -10,7 +10,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/shoal-fs/shoal/internal/base/creds"
 	"github.com/shoal-fs/shoal/internal/lab/devcluster"
 	"github.com/shoal-fs/shoal/internal/testkit/knownbug"
 )
@@ -32,11 +31,7 @@ func ownCluster(t *testing.T) (_ context.Context, c *devcluster.Cluster, a folde
 			t.Fatalf("shoal %v: %v: %s", args, err, said)
 		}
 	}
-	point, err := os.MkdirTemp(scratch, "mnt-")
-	must(t, err)
-	self, err := os.Executable()
-	must(t, errors.Join(err, os.Symlink(self, installedFor(point))))
-	return ctx, c, folder{mounted: startChild(t, c, kept, point, c.CredentialFile(creds.Client), nil), t: t, root: point}, shoal
+	return ctx, c, mountOf(t, c), shoal
 }
 
 // salvageable returns a mount of a cluster of its own. salvage loses all that has changed since flush, with every journal.

@@ -46,6 +46,7 @@ type identity struct {
 	Secret     wire.Secret
 	Seeds      []string // as they were given
 	Nodes      []string // as they were last known, since the seeds may have left
+	Generation generation
 }
 
 // State is the memory that a mount's processes share, once it is this one's turn.

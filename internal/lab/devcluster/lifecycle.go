@@ -94,7 +94,7 @@ func (c *Cluster) launch(ctx context.Context, s *state) error {
 		return err
 	}
 	if !slices.ContainsFunc(c.nodes(), func(p process) bool { return exists(p.journal()) }) {
-		if err := admin.Restore(ctx, store); err != nil {
+		if err := admin.ResumeFromBucket(ctx, store); err != nil {
 			return err
 		}
 	}

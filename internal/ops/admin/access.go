@@ -72,20 +72,6 @@ func (c *Cluster) RevokeOthers(ctx context.Context, serials ...uint64) error {
 	return c.ask(ctx, &planner.Request{Revoke: serials})
 }
 
-// Forgotten returns those of the serials that Resume would let in. That is none unless the file system is at rest.
-func (c *Cluster) Forgotten(ctx context.Context, serials ...uint64) ([]uint64, error) {
-	s, err := c.look(ctx)
-	if err != nil || !s.AtRest() {
-		return nil, err
-	}
-	request := resumption()
-	if c.Bucket != nil {
-		err = request.Recall(ctx, storeIn(c.Bucket), s.Config)
-	}
-	known := slices.Concat(s.Revoked, request.Revoke)
-	return slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(serials))), func(serial uint64) bool { return slices.Contains(known, serial) }), err
-}
-
 // Evict has every node refuse a client, as Top names it, or all the clients of a host. Their leases and locks then run
 // out, as if they had died. It refuses a name that is neither connected nor evicted already.
 func (c *Cluster) Evict(ctx context.Context, name string) error {

@@ -255,12 +255,10 @@ func (c *Cluster) ask(ctx context.Context, request *planner.Request) error {
 		return err
 	}
 	stored, err := storeIn(c.Bucket).Update(ctx, func(draft *config.Config) (bool, error) {
-		if err := request.Recall(ctx, storeIn(c.Bucket), draft); err != nil {
+		if err := request.CheckBucket(ctx, storeIn(c.Bucket), draft); err != nil {
 			return false, err
 		}
-		if request.Resume && own() {
-			return false, errRevoked
-		} else if err := c.checkUnrevoked(draft); err != nil && !own() {
+		if err := c.checkUnrevoked(draft); err != nil && !own() {
 			return false, err
 		}
 		return request.Apply(draft)

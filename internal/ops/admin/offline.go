@@ -153,21 +153,18 @@ func listens(ctx context.Context, network wire.Network, addr string) bool {
 	return err == nil
 }
 
-// Restore is Cluster.Resume for nodes that are to start without their journals. It fails with ErrNotStopped unless the
+// ResumeFromBucket is Cluster.Resume for nodes that are to start without their journals. It fails with ErrNotStopped unless the
 // bucket alone holds the file system.
-func Restore(ctx context.Context, b bucket.Bucket) error {
+func ResumeFromBucket(ctx context.Context, b bucket.Bucket) error {
 	request := resumption()
-	stored, err := storeIn(b).Update(ctx, func(draft *config.Config) (bool, error) {
+	_, err := storeIn(b).Update(ctx, func(draft *config.Config) (bool, error) {
 		if slices.ContainsFunc(draft.Shards, func(s config.Shard) bool { return len(s.Segments) > 0 }) {
 			return false, ErrNotStopped
 		}
-		if err := request.Recall(ctx, storeIn(b), draft); err != nil {
+		if err := request.CheckBucket(ctx, storeIn(b), draft); err != nil {
 			return false, err
 		}
 		return request.Apply(draft)
 	})
-	if err == nil && request.ChangesAccess() {
-		err = watermark.CopyAccess(ctx, b, stored.Config)
-	}
 	return err
 }

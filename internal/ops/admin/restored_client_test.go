@@ -63,10 +63,8 @@ func TestAWaitingNodeJoinsNoBackupThatIsPutBackUnderIt(t *testing.T) {
 		if exited, why := s.Exited("n0"); !exited || why == nil {
 			s.Errorf("it goes on with the configuration of the undone run (exited: %v, with %v)", exited, why)
 		}
-		s.ok(s.Admin().Resume(s.ctx))
-		if time.Sleep(5 * time.Second); s.Joined("n1") == nil {
-			s.Error("a node with an empty journal has not joined the restored tree")
-		}
+		s.Wipe("n0")
+		s.wantRefusal()
 	})
 }
 

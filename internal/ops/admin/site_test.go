@@ -127,12 +127,5 @@ func (s *site) mirrorBucket(from, to bucket.Bucket) {
 // copyBucket deletes nothing.
 func (s *site) copyBucket(from, to bucket.Bucket) {
 	s.Helper()
-	objects, _, err := from.List(s.ctx, "", "")
-	s.ok(err)
-	for _, object := range objects {
-		data, _, err := from.Get(s.ctx, object.Key, bucket.Range{})
-		s.ok(err)
-		_, err = to.Put(s.ctx, object.Key, data, bucket.Always)
-		s.ok(err)
-	}
+	s.ok(simcluster.CopyBucket(s.ctx, from, to))
 }

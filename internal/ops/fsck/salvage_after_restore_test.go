@@ -1,6 +1,8 @@
 package fsck_test
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -17,20 +19,23 @@ import (
 	"github.com/shoal-fs/shoal/internal/testkit/simcluster"
 )
 
-// backUp returns a function that copies the bucket's present objects over it, and deletes none.
+// Releases up to 0.3.0 restored a backup by copying it over the bucket, so existing trees hold the seals of undone runs.
+
+// backUp returns a function that copies the bucket's present objects over it, deletes none, and starts the tree as 0.3.0 did.
 func backUp(w *world) (restore func()) {
-	objects, _, err := w.Bucket.List(w.ctx, "", "")
-	w.must(err)
-	saved := map[string][]byte{}
-	for _, object := range objects {
-		saved[object.Key], _, err = w.Bucket.Get(w.ctx, object.Key, bucket.Range{})
-		w.must(err)
-	}
+	backup := w.NewBucket()
+	w.must(simcluster.CopyBucket(w.ctx, w.Bucket, backup))
 	return func() {
-		for _, object := range objects {
-			_, err := w.Bucket.Put(w.ctx, object.Key, saved[object.Key], bucket.Always)
-			w.must(err)
-		}
+		undone, random := w.config(), ident.SeededRandom(uint64(time.Now().UnixNano()))
+		w.must(simcluster.CopyBucket(w.ctx, backup, w.Bucket))
+		c := w.config().Draft()
+		c.BeginLife(ident.Mint[ident.CacheID](random))
+		c.LivesSince = cmp.Or(c.LivesSince, c.Epoch)
+		c.Epoch = max(c.Epoch, undone.Epoch) + 1<<32 + ident.Epoch(uint32(c.CacheID))
+		c.Begun, c.Writes = c.Epoch, []config.WriteID{ident.Mint[config.WriteID](random)}
+		w.must(w.Bucket.Delete(w.ctx, []string{config.Key}))
+		_, err := config.NewStore(w.Bucket, random).Replace(w.ctx, c)
+		w.must(errors.Join(err, watermark.CopyAccess(w.ctx, w.Bucket, c)))
 	}
 }
 
@@ -202,28 +207,22 @@ func TestASalvageTakesNoRunThatHasFlushedForAnUndoneOne(t *testing.T) {
 	})
 }
 
-// The backup is of an earlier format, and that release has run on it for long enough to pass the undone run's epochs.
+// The backup is of an earlier format.
 func TestASalvageAfterASecondUpgradeBringsNothingOfTheFirstBack(t *testing.T) {
 	simulate(t, simcluster.Options{Seed: 84, Shards: 1, Bucket: &bucket.MemoryOptions{}}, func(w *world) {
 		w.put(ident.Root, "sunday", 1000)
 		w.must(w.Stop(w.ctx))
 		store := config.NewStore(w.Bucket, ident.SeededRandom(1))
-		olderEpoch := func() {
-			_, err := store.Update(w.ctx, func(draft *config.Config) (bool, error) {
-				draft.LivesSince = 0
-				return true, nil
-			})
-			w.must(err)
-		}
-		olderEpoch()
+		_, err := store.Update(w.ctx, func(draft *config.Config) (bool, error) {
+			draft.LivesSince = 0
+			return true, nil
+		})
+		w.must(err)
 		restore := backUp(w)
 		w.startAll()
 		w.put(ident.Root, "monday", 1000)
 		w.must(w.Stop(w.ctx))
-		undone := w.config().Epoch
-		for restore(); w.config().Epoch <= undone; {
-			olderEpoch()
-		}
+		restore()
 		w.Wipe(simcluster.AllNodes)
 		w.startAll()
 		loseJournals(w)

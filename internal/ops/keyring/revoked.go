@@ -10,7 +10,8 @@ import (
 	"strings"
 )
 
-// A restore to an empty bucket takes every revocation back to the backup's. The keyring outlives that, so it has a copy.
+// Issuing a credential asks no node. So the keyring notes what has been revoked, and a repeat of that command does not pass
+// a revoked file off as new.
 
 // Revoked returns the path of the list of what has been revoked in a cluster with this keyring's credentials.
 func (d Dir) Revoked(cluster string) string { return filepath.Join(string(d), "revoked-"+cluster) }

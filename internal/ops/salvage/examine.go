@@ -78,7 +78,7 @@ func (p *Plan) load(ctx context.Context, id ident.Shard, epoch ident.Epoch, dama
 	if s.store, err = p.objects.Open(ctx, id, epoch, s.start.Manifest); err != nil {
 		return nil, err
 	}
-	s.view, s.last = namespace.View{Map: loadingMap{ctx, s.store}}, s.start.Through
+	s.view, s.last = namespace.View{Map: s.store.Waiting(ctx)}, s.start.Through
 	for {
 		s.last = s.remains.PastSkips(s.last)
 		records, err := s.remains.Read(ctx, s.last+1, math.MaxUint64, true)
@@ -86,7 +86,7 @@ func (p *Plan) load(ctx context.Context, id ident.Shard, epoch ident.Epoch, dama
 			return s, err
 		}
 		for _, record := range records {
-			if err := namespace.Replay(record.Header, s.set); err != nil {
+			if err := namespace.Replay(record.Header, s.store.Set); err != nil {
 				return nil, fmt.Errorf("replaying position %d: %w", s.last+1, err)
 			}
 			s.last++
@@ -153,14 +153,6 @@ func (s *state) undone(seal *tier.Seal) bool {
 	}
 	s.disowned = s.disowned || disowned
 	return disowned
-}
-
-func (s *state) set(key string, value []byte) {
-	if value == nil {
-		s.store.Delete(key)
-	} else {
-		s.store.Put(key, value)
-	}
 }
 
 // examineShard fills in what is kept of a shard, and what is not.
@@ -349,27 +341,4 @@ func (s *state) listDamaged(report *Shard) error {
 		report.Damaged = append(report.Damaged, File{Ino: ino, What: "has bytes in a pack that is not in the bucket, however old they are"})
 	}
 	return err
-}
-
-// loadingMap is a store whose reads wait for the bucket.
-type loadingMap struct {
-	ctx   context.Context
-	store *tier.Store
-}
-
-func (m loadingMap) Get(key string) (value []byte, _ error) {
-	err := tier.RetryWhileCold(m.ctx, func() (err error) {
-		value, err = m.store.Get(key)
-		return err
-	})
-	return value, err
-}
-
-func (m loadingMap) Scan(from, to string, fn func(key string, value []byte) bool) error {
-	return tier.RetryWhileCold(m.ctx, func() error {
-		return m.store.Scan(from, to, func(key string, value []byte) bool {
-			from = key + "\x00"
-			return fn(key, value)
-		})
-	})
 }

@@ -83,7 +83,7 @@ func (s *state) update(build func(*namespace.Txn) error) error {
 	}
 	t.Header()
 	for key, value := range t.Writes {
-		s.set(key, value)
+		s.store.Set(key, value)
 	}
 	s.last++
 	return err

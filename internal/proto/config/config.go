@@ -72,8 +72,8 @@ type Config struct {
 	Begun ident.Epoch
 	// Claims are on those of Barred whose machines an autoscaler has begun to terminate, until it has seen that finish.
 	Claims []Claim
-	// Strangers counts the lives outside the lineage that the history had at the last start.
-	Strangers int
+	// Unused keeps the place of a count that release 0.3.0 stores.
+	Unused int
 
 	// Level is that of the formats which nodes may store. It is zero until the upgrade is finalized, and never falls.
 	Level level.Level

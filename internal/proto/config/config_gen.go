@@ -240,7 +240,7 @@ func (z *Config) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 		o = msgp.AppendString(o, z.Claims[za0015].By)
 	}
-	o = msgp.AppendInt(o, z.Strangers)
+	o = msgp.AppendInt(o, z.Unused)
 	o = msgp.AppendUint8(o, uint8(z.Level))
 	o = msgp.AppendUint8(o, uint8(z.Offered))
 	o = msgp.AppendInt64(o, z.FinalizeAt)
@@ -779,9 +779,9 @@ func (z *Config) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.Strangers, bts, err = msgp.ReadIntBytes(bts)
+		z.Unused, bts, err = msgp.ReadIntBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Strangers")
+			err = msgp.WrapError(err, "Unused")
 			return
 		}
 		if zb0001--; zb0001 == 0 {

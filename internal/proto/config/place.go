@@ -75,8 +75,11 @@ func (s *Store) List(ctx context.Context, prefix, after string) (page []bucket.O
 	}
 }
 
-// whyAbsent tells an empty place from one whose configuration has been deleted.
+// whyAbsent tells an empty place from one whose configuration has been deleted, or has yet to be written by a restore.
 func (s *Store) whyAbsent(ctx context.Context) error {
+	if err := s.checkNotRestoring(ctx); err != nil {
+		return err
+	}
 	why := ErrUnformatted
 	err := s.UsedPrefixes(ctx, func(string) bool {
 		why = ErrMissing

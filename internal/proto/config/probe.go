@@ -18,9 +18,9 @@ const probeRacers = 8
 // Probe proves, on an object of its own, that the bucket accepts a true condition, refuses a false one, and lets only
 // one of several simultaneous writers win. It judges by what it reads back, so a lost reply does not mislead it.
 func (s *Store) Probe(ctx context.Context) (err error) {
-	key := fmt.Sprintf("config/probe-%016x", s.random.Uint64())
+	key := fmt.Sprintf("%s%016x", ProbePrefix, s.random.Uint64())
 	defer func() {
-		if failure := s.remove(ctx, key); failure != nil && err == nil {
+		if failure := s.Remove(ctx, key); failure != nil && err == nil {
 			err = fmt.Errorf("the bucket does not let Shoal delete objects: %w", failure)
 		}
 	}()
@@ -37,7 +37,8 @@ func (s *Store) Probe(ctx context.Context) (err error) {
 	return s.refused(ctx, key, "If-Match with an outdated ETag", bucket.IfMatch(created))
 }
 
-func (s *Store) remove(ctx context.Context, key string) error {
+// Remove deletes a small object.
+func (s *Store) Remove(ctx context.Context, key string) error {
 	for try := 1; ; try++ {
 		once, cancel := context.WithTimeout(ctx, requestTimeout)
 		err := s.bucket.Delete(once, []string{key})

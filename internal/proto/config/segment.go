@@ -19,7 +19,7 @@ type Shard struct {
 	Segments []Segment
 	// Salvage is the epoch at which a salvage has fenced the shard, until it has finished.
 	Salvage ident.Epoch
-	// Skip is how many positions the log leaves out after Base, since a run that a restore has undone may have used them.
+	// Skip is how many positions the log leaves out after Base, which release 0.3.0 set after a backup was copied over the bucket.
 	Skip ident.Pos
 }
 

@@ -155,7 +155,7 @@ func (c *Config) Draft() *Config {
 // Commit stores next, a Draft of base, unless base is no longer current. It returns the latest configuration that it
 // has seen, which may be later than next, and does so with ErrSuperseded and ErrOutrun too.
 func (s *Store) Commit(ctx context.Context, base Stored, next *Config) (Stored, error) {
-	if skips := next.Epoch > base.Epoch && next.Epoch == next.Begun; next.Epoch != base.Epoch+1 && !skips || len(next.Shards) != len(base.Shards) {
+	if next.Epoch != base.Epoch+1 || len(next.Shards) != len(base.Shards) {
 		panic(fmt.Sprintf("config: epoch %d is no draft of epoch %d", next.Epoch, base.Epoch))
 	}
 	if next.Level < base.Level || next.Offered < base.Offered {
@@ -216,7 +216,7 @@ func (s *Store) write(ctx context.Context, base ident.Epoch, next *Config, only 
 		}
 		seen, err := s.Load(ctx)
 		switch {
-		case only == bucket.IfAbsent && (errors.Is(err, ErrUnformatted) || errors.Is(err, ErrMissing)):
+		case only == bucket.IfAbsent && (errors.Is(err, ErrUnformatted) || errors.Is(err, ErrMissing) || errors.Is(err, ErrRestoring)):
 		case err != nil:
 			return Stored{}, err
 		case seen.follows(next):

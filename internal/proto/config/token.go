@@ -18,14 +18,8 @@ func (t Token) key() string { return fmt.Sprintf("config/token-%016x", uint64(t)
 
 // Deposit stores a token until withdraw is called. One that is left behind does no harm.
 func (s *Store) Deposit(ctx context.Context, token Token) (withdraw func(context.Context), _ error) {
-	for try := 1; ; try++ {
-		_, err := s.put(ctx, token.key(), []byte("Shoal needs this object for a few seconds.\n"), bucket.Always)
-		if err == nil {
-			break
-		}
-		if err := s.pause(ctx, try, err); err != nil {
-			return nil, err
-		}
+	if err := s.Put(ctx, token.key(), []byte("Shoal needs this object for a few seconds.\n"), bucket.Always); err != nil {
+		return nil, err
 	}
 	return func(ctx context.Context) {
 		ctx, cancel := context.WithTimeout(ctx, requestTimeout)

@@ -28,8 +28,6 @@ const (
 // ErrUndrained means that a drain was undone before it had finished.
 var ErrUndrained = errors.New("the drain was undone, so the node stays in service")
 
-var errRestored = errors.New("a backup is being restored, so this node waits for `shoal start`: run that once every object has been copied")
-
 // Join returns once the configuration names this boot. It waits out a bucket or peers that do not answer, and an
 // operator's stop or drain.
 func (m *Member) Join(ctx context.Context) error {
@@ -48,11 +46,12 @@ func (m *Member) Join(ctx context.Context) error {
 			return nil
 		}
 		fence := planner.Fenced(c, m.o.Name, m.o.Volume)
-		undone, revoked, err := m.findUndone(ctx, c)
-		if slices.Contains(slices.Concat(c.Revoked, revoked), m.o.Peers.Serial()) { // no other node would answer, so it would take them all for dead
+		if slices.Contains(c.Revoked, m.o.Peers.Serial()) { // no other node would answer, so it would take them all for dead
 			return errors.New("its credential has been revoked: issue another with `shoal credential issue`")
 		}
-		if err != nil {
+		if err := m.checkNotCopiedOver(ctx, c); errors.Is(err, watermark.ErrCopiedOver) {
+			return err
+		} else if err != nil {
 			m.o.Log.Warn("waiting for the bucket", "error", err)
 			select {
 			case <-time.After(askPause):
@@ -62,10 +61,6 @@ func (m *Member) Join(ctx context.Context) error {
 			case <-ctx.Done():
 				return errors.Join(context.Cause(ctx), err)
 			}
-		} else if undone != 0 && m.Config() != c {
-			continue
-		} else if undone != 0 && c.AtRest() { // only an operator can know that the rest of the backup is there too
-			fence = errRestored
 		}
 		if m.noteFence(fence); fence != nil {
 			if fence.Error() != awaited {
@@ -86,7 +81,7 @@ func (m *Member) Join(ctx context.Context) error {
 		}
 		join := &planner.Join{
 			Name: m.o.Name, Zone: m.o.Zone, Addr: m.o.Addr, Volume: m.o.Volume, Boot: m.o.Boot,
-			Seen: c.Epoch, CacheID: ident.Mint[ident.CacheID](m.o.Random), Undone: undone, Revoke: revoked, Knows: level.Current,
+			Seen: c.Epoch, CacheID: ident.Mint[ident.CacheID](m.o.Random), Knows: level.Current,
 		}
 		if err := join.Check(c); err != nil {
 			return err
@@ -100,20 +95,12 @@ func (m *Member) Join(ctx context.Context) error {
 	}
 }
 
-// findUndone is watermark.Undone, if a join would begin a life. A result that is not zero counts only if c is still the member's configuration.
-// A crashed tree gets no start from an operator, so for one it also returns what the undone run has revoked.
-func (m *Member) findUndone(ctx context.Context, c *config.Config) (undone ident.Epoch, revoked []uint64, _ error) {
+// checkNotCopiedOver looks at the history if a join would begin a life. An operator's start has done that for a stop that is held.
+func (m *Member) checkNotCopiedOver(ctx context.Context, c *config.Config) error {
 	if c.Held || !c.AwaitsLife() {
-		return 0, nil, nil
+		return nil
 	}
-	entries, err := watermark.History(ctx, m.o.Store, c.Cluster, c.Begun)
-	if undone = watermark.Undone(entries, c); undone == 0 {
-		return 0, nil, err
-	}
-	if !c.AtRest() {
-		revoked, err = watermark.Revocations(ctx, m.o.Store, entries, c.Revoked)
-	}
-	return undone, revoked, cmp.Or(err, m.read())
+	return watermark.CheckNotCopiedOver(ctx, m.o.Store, c)
 }
 
 func (m *Member) noteFence(fence error) {

@@ -35,7 +35,7 @@ var ErrClosed = errors.New("the node was closed without draining")
 // ErrRestart is the outcome of a member that has handed off its shards, and whose volume the cluster expects back.
 var ErrRestart = errors.New("the node has handed off its shards for a restart")
 
-// ErrOtherLife is the outcome of a member under which a backup has been restored.
+// ErrOtherLife is the outcome of a member whose bucket has been replaced by another copy.
 var ErrOtherLife = errors.New("another copy of the file system has been put in the bucket while this node ran: keep its journal folder")
 
 // Work is the rest of the node. Configure, Report and Resume are called from one goroutine.

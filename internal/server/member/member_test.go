@@ -343,7 +343,7 @@ func TestFlushReachesEveryOwnerDespiteADeath(t *testing.T) {
 
 func TestStopOutlivesItsPlannerAndIsRestored(t *testing.T) {
 	simulate(t, 6, 12, func(r *rig) {
-		if err := admin.Restore(r.Context(), r.bucket); !errors.Is(err, admin.ErrNotStopped) {
+		if err := admin.ResumeFromBucket(r.Context(), r.bucket); !errors.Is(err, admin.ErrNotStopped) {
 			r.Fatalf("restoring a running cluster: %v", err)
 		}
 		planner := r.planner()

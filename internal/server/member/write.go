@@ -11,6 +11,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/proto/config"
 	"github.com/shoal-fs/shoal/internal/server/control"
 	"github.com/shoal-fs/shoal/internal/server/planner"
+	"github.com/shoal-fs/shoal/internal/server/watermark"
 )
 
 const proposalsQueued = 1024
@@ -216,7 +217,9 @@ func (m *Member) answerFinalize(ctx context.Context, _ creds.Identity, finalizin
 func (m *Member) answerRequest(ctx context.Context, request *planner.Request) (*control.Known, [][]byte, error) {
 	err := config.ErrSuperseded
 	for errors.Is(err, config.ErrSuperseded) {
-		if err := request.Recall(ctx, m.o.Store, m.Config()); err != nil {
+		if err := request.CheckBucket(ctx, m.o.Store, m.Config()); errors.Is(err, watermark.ErrCopiedOver) {
+			return nil, nil, wire.Errorf(wire.Failed, "%v", err)
+		} else if err != nil {
 			return nil, nil, wire.Errorf(wire.Busy, "node %s: %v", m.o.Name, err)
 		}
 		err = m.submit(ctx, request)

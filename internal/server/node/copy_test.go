@@ -153,7 +153,7 @@ func TestClientKeepsToItsOwnCopyOfAStoppedBucket(t *testing.T) {
 	simulate(t, 3, func(w *world) {
 		check(w.T, w.Stop(w.ctx))
 		copied := w.copyBucket()
-		check(w.T, admin.Restore(w.ctx, copied))
+		check(w.T, admin.ResumeFromBucket(w.ctx, copied))
 		w.Start(simcluster.AllNodes)
 		check(w.T, w.AwaitSettled(w.ctx))
 		must(w.client.Create(w.ctx, fsop.User{}, fsop.Create{Dir: ident.Root, Name: "after the stop", Mode: syscall.S_IFREG}))

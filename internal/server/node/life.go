@@ -16,7 +16,7 @@ import (
 var lifeStream = volume.StreamID{Epoch: math.MaxUint64}
 
 var errOtherLife = errors.New("this journal folder has served on another copy of the bucket, and may have the only copies of writes: " +
-	"check --bucket. If the bucket has been restored on purpose, empty the folder")
+	"check --bucket. If you mean to give that copy up, empty the folder")
 
 // checkLife refuses a volume whose records come from a run that has not led to this configuration. One from before
 // format 3 names no life, and can be told only by its epochs.

@@ -119,7 +119,7 @@ func start(ctx context.Context, o Options) (*Node, error) {
 	n := &Node{log: o.Log, notice: cmp.Or(o.Notice, DefaultNotice), broken: make(chan error, 1), ended: make(chan struct{})}
 	if err := n.start(ctx, o); err != nil {
 		if n.closeParts(); errors.Is(err, member.ErrOtherLife) {
-			o.Log.Warn("a backup has been restored while the node waited to join, so it starts afresh")
+			o.Log.Warn("the bucket has been replaced by another copy while the node waited to join, so it starts afresh")
 			return start(ctx, o)
 		}
 		return nil, fmt.Errorf("node %s cannot start: %w", o.Name, err)

@@ -58,7 +58,7 @@ func (s *site) start(seed uint64) {
 	random := ident.SeededRandom(seed)
 	s.net = network
 	if must(admin.Config(s.Context(), s.bucket)).Held {
-		check(s.T, admin.Restore(s.Context(), s.bucket))
+		check(s.T, admin.ResumeFromBucket(s.Context(), s.bucket))
 	}
 	var addrs []string
 	for _, name := range []string{"a", "b", "c"} {
@@ -167,6 +167,12 @@ func (s *site) listing() string {
 	return lines.String()
 }
 
+// checkListing compares the tree with the listing that was stored beside it.
+func (s *site) checkListing() {
+	s.Helper()
+	s.expectListing(string(must(os.ReadFile(filepath.Join(s.dir, "listing")))))
+}
+
 func (s *site) save(path, listing string) {
 	var packed bytes.Buffer
 	archive := zip.NewWriter(&packed)
@@ -241,7 +247,7 @@ func openTree(t *testing.T, path string) {
 	defer s.crash()
 	defer time.AfterFunc(time.Minute, func() { s.inner.Close() }).Stop() // a shard that cannot be read is waited for without end
 	s.checkHeld()
-	s.expectListing(string(must(os.ReadFile(filepath.Join(s.dir, "listing")))))
+	s.checkListing()
 	s.plant("new")
 	check(t, s.admin.Flush(t.Context(), nil))
 

@@ -43,41 +43,22 @@ func holdStop(draft *config.Config) (changed bool) {
 	return true
 }
 
-// Recall must come before a Resume is applied. If the configuration is a backup's, it adds what the bucket knows of the
-// time since.
-func (r *Request) Recall(ctx context.Context, store *config.Store, c *config.Config) error {
+// CheckBucket must pass before a Resume is applied. It refuses to start a bucket that a backup has been copied over.
+func (r *Request) CheckBucket(ctx context.Context, store *config.Store, c *config.Config) error {
 	if !r.Resume || !c.AtRest() {
 		return nil
 	}
-	entries, err := watermark.History(ctx, store, c.Cluster, 0) // a credential may have been revoked while an older backup was in place
-	if err != nil {
-		return err
-	}
-	r.Undone, r.Strangers = watermark.Undone(entries, c), watermark.Strangers(entries, c)
-	r.Revoke, err = watermark.Revocations(ctx, store, entries, c.Revoked)
-	return err
+	return watermark.CheckNotCopiedOver(ctx, store, c)
 }
 
 func (r *Request) resume(draft *config.Config) error {
-	begins := draft.Run == config.Stopped || r.Undone != 0 && draft.AtRest()
-	if begins && r.Life == 0 {
-		return errors.New("a start needs a cache id")
-	}
-	if _, err := revoke(draft, r.Revoke); err != nil {
-		return err
-	}
-	if draft.Run, draft.Held = config.Running, false; begins {
-		undone := r.Undone
-		if draft.LivesSince != 0 {
-			// A restore that has deleted the history leaves no sign. Each start goes on from an epoch of its own, so that a node
-			// which has outlived its run overwrites nothing. A journal of an earlier format is known only by its epochs.
-			undone = max(undone, draft.Epoch) + ident.Epoch(uint32(r.Life))
+	if draft.Run == config.Stopped {
+		if r.Life == 0 {
+			return errors.New("a start needs a cache id")
 		}
-		if draft.BeginLife(r.Life, undone); (r.Undone != 0 || r.Strangers > draft.Strangers) && draft.AtRest() {
-			draft.SkipPositions()
-		}
-		draft.Strangers = r.Strangers
+		draft.BeginLife(r.Life)
 	}
+	draft.Run, draft.Held = config.Running, false
 	return nil
 }
 

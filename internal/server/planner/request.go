@@ -63,13 +63,13 @@ type Request struct {
 	Life ident.CacheID
 	// Repaired says that the names agreed with the inodes, in a check that began after this epoch.
 	Repaired ident.Epoch
-	// Undone is set by Recall, and is as in watermark.Undone.
-	Undone ident.Epoch
+	// Unused keeps the place of a field that release 0.3.0 sends.
+	Unused ident.Epoch
 	// Claim names barred nodes whose machines Claimant is about to terminate. Release says that it has seen that finish.
 	Claim, Release []ident.NodeName
 	Claimant       string
-	// Strangers is set by Recall, and is as in watermark.Strangers.
-	Strangers int
+	// UnusedToo keeps the place of another.
+	UnusedToo int
 
 	// A node of release 0.3.0 takes a request that it does not know for an empty revocation, and reports success. So the
 	// fields below are never sent in a Request: each has a method of its own.
@@ -101,11 +101,11 @@ type Join struct {
 	Boot   ident.Boot
 	// Seen is the epoch in which the joiner found no live process with its name or volume.
 	Seen ident.Epoch
-	// CacheID is new, and is used with Undone if the file system awaits a life.
+	// CacheID is new, and is used if the file system awaits a life.
 	CacheID ident.CacheID
-	Undone  ident.Epoch
-	// Revoke has the credentials that the undone run has revoked.
-	Revoke []uint64
+	// Unused and UnusedToo keep the places of fields that release 0.3.0 sends.
+	Unused    ident.Epoch
+	UnusedToo []uint64
 	// Knows is the highest level that the joiner understands.
 	Knows level.Level
 }
@@ -145,9 +145,9 @@ func (r *Request) Apply(draft *config.Config) (changed bool, err error) {
 	return revoke(draft, r.Revoke)
 }
 
-// ChangesAccess reports whether the request concerns the revoked credentials or the evicted clients, bars nodes, or ends a restore.
+// ChangesAccess reports whether the request concerns the revoked credentials or the evicted clients, or bars nodes.
 func (r *Request) ChangesAccess() bool {
-	return len(r.Revoke)+len(r.Evict)+len(r.Admit) > 0 || r.ForGood || r.Undone != 0
+	return len(r.Revoke)+len(r.Evict)+len(r.Admit) > 0 || r.ForGood
 }
 
 func revoke(draft *config.Config, serials []uint64) (changed bool, err error) {
@@ -250,11 +250,8 @@ func (j *Join) apply(draft *config.Config) (bool, error) {
 	if draft.Run == config.Stopped && draft.Epoch-1 > j.Seen || Fenced(draft, j.Name, j.Volume) != nil {
 		return false, ErrOutdated // only a process that has seen the stop may undo it
 	}
-	if _, err := revoke(draft, j.Revoke); err != nil {
-		return false, err
-	}
 	if draft.AwaitsLife() { // so any copy of the bucket that was made until now goes on to another life
-		draft.BeginLife(j.CacheID, j.Undone)
+		draft.BeginLife(j.CacheID)
 	} else if !draft.Held { // the nodes were only shut down together, and nobody was told that their disks may go
 		draft.Run = config.Running
 	}

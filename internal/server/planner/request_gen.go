@@ -102,14 +102,14 @@ func (z *Join) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "CacheID")
 		return
 	}
-	o, err = z.Undone.MarshalMsg(o)
+	o, err = z.Unused.MarshalMsg(o)
 	if err != nil {
-		err = msgp.WrapError(err, "Undone")
+		err = msgp.WrapError(err, "Unused")
 		return
 	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Revoke)))
-	for za0001 := range z.Revoke {
-		o = msgp.AppendUint64(o, z.Revoke[za0001])
+	o = msgp.AppendArrayHeader(o, uint32(len(z.UnusedToo)))
+	for za0001 := range z.UnusedToo {
+		o = msgp.AppendUint64(o, z.UnusedToo[za0001])
 	}
 	o = msgp.AppendUint8(o, uint8(z.Knows))
 	return
@@ -180,9 +180,9 @@ func (z *Join) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		bts, err = z.Undone.UnmarshalMsg(bts)
+		bts, err = z.Unused.UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Undone")
+			err = msgp.WrapError(err, "Unused")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -191,22 +191,22 @@ func (z *Join) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		var zb0002 uint32
 		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Revoke")
+			err = msgp.WrapError(err, "UnusedToo")
 			return
 		}
 		if zb0002 > za023cff4limitArrays {
 			err = msgp.ErrLimitExceeded
 			return
 		}
-		if cap(z.Revoke) >= int(zb0002) {
-			z.Revoke = (z.Revoke)[:zb0002]
+		if cap(z.UnusedToo) >= int(zb0002) {
+			z.UnusedToo = (z.UnusedToo)[:zb0002]
 		} else {
-			z.Revoke = make([]uint64, zb0002)
+			z.UnusedToo = make([]uint64, zb0002)
 		}
-		for za0001 := range z.Revoke {
-			z.Revoke[za0001], bts, err = msgp.ReadUint64Bytes(bts)
+		for za0001 := range z.UnusedToo {
+			z.UnusedToo[za0001], bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Revoke", za0001)
+				err = msgp.WrapError(err, "UnusedToo", za0001)
 				return
 			}
 		}
@@ -239,7 +239,7 @@ func (z *Join) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Join) Msgsize() (s int) {
-	s = 1 + z.Name.Msgsize() + z.Zone.Msgsize() + msgp.StringPrefixSize + len(z.Addr) + z.Volume.Msgsize() + z.Boot.Msgsize() + z.Seen.Msgsize() + z.CacheID.Msgsize() + z.Undone.Msgsize() + msgp.ArrayHeaderSize + (len(z.Revoke) * (msgp.Uint64Size)) + msgp.Uint8Size
+	s = 1 + z.Name.Msgsize() + z.Zone.Msgsize() + msgp.StringPrefixSize + len(z.Addr) + z.Volume.Msgsize() + z.Boot.Msgsize() + z.Seen.Msgsize() + z.CacheID.Msgsize() + z.Unused.Msgsize() + msgp.ArrayHeaderSize + (len(z.UnusedToo) * (msgp.Uint64Size)) + msgp.Uint8Size
 	return
 }
 
@@ -312,9 +312,9 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Repaired")
 		return
 	}
-	o, err = z.Undone.MarshalMsg(o)
+	o, err = z.Unused.MarshalMsg(o)
 	if err != nil {
-		err = msgp.WrapError(err, "Undone")
+		err = msgp.WrapError(err, "Unused")
 		return
 	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Claim)))
@@ -334,7 +334,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendString(o, z.Claimant)
-	o = msgp.AppendInt(o, z.Strangers)
+	o = msgp.AppendInt(o, z.UnusedToo)
 	return
 }
 
@@ -572,9 +572,9 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		bts, err = z.Undone.UnmarshalMsg(bts)
+		bts, err = z.Unused.UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Undone")
+			err = msgp.WrapError(err, "Unused")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -638,9 +638,9 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.Strangers, bts, err = msgp.ReadIntBytes(bts)
+		z.UnusedToo, bts, err = msgp.ReadIntBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Strangers")
+			err = msgp.WrapError(err, "UnusedToo")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -686,7 +686,7 @@ func (z *Request) Msgsize() (s int) {
 	for za0006 := range z.Expect {
 		s += z.Expect[za0006].Msgsize()
 	}
-	s += msgp.BoolSize + msgp.BoolSize + z.Life.Msgsize() + z.Repaired.Msgsize() + z.Undone.Msgsize() + msgp.ArrayHeaderSize
+	s += msgp.BoolSize + msgp.BoolSize + z.Life.Msgsize() + z.Repaired.Msgsize() + z.Unused.Msgsize() + msgp.ArrayHeaderSize
 	for za0007 := range z.Claim {
 		s += z.Claim[za0007].Msgsize()
 	}

@@ -89,33 +89,34 @@ func (s *Snapshot) Walk(ctx context.Context, from, to string, fn func(key string
 	return damage, err
 }
 
-// inspect returns a run's blocks, the index last. Those that are lost are empty.
-func (s *Snapshot) inspect(ctx context.Context, r *run) (blocks []block, damage []RunDamage, _ error) {
-	g, key := s.store.tier.gateway, Key(s.store.shard, r.Object)
-	var stored []byte
-	err := g.get(ctx, key, bucket.Range{}, func(body []byte) error {
+// inspect returns a run's blocks, the index last. Those that are lost are empty. It stores the run again if it could mend all of it.
+func (s *Snapshot) inspect(ctx context.Context, r *run) ([]block, []RunDamage, error) {
+	stored, blocks, damage, err := s.readWhole(ctx, r)
+	mended := slices.ContainsFunc(damage, func(d RunDamage) bool { return d.Mended }) && !slices.ContainsFunc(damage, RunDamage.LosesKeys)
+	if t := s.store.tier; err == nil && mended && !t.readOnly {
+		err = t.gateway.put(ctx, Key(s.store.shard, r.Object), stored)
+	}
+	return blocks, damage, err
+}
+
+// readWhole returns a run's object and blocks, both mended as far as they can be.
+func (s *Snapshot) readWhole(ctx context.Context, r *run) (stored []byte, blocks []block, damage []RunDamage, _ error) {
+	key := Key(s.store.shard, r.Object)
+	err := s.store.tier.gateway.get(ctx, key, bucket.Range{}, func(body []byte) error {
 		if stored, blocks, damage = s.parseWhole(r, body); len(damage) > 0 {
 			return damage[0].Cause
 		}
 		return nil
 	})
-	switch {
-	case wire.Is(err, wire.Stale) || errors.Is(err, bucket.ErrArchived):
+	if wire.Is(err, wire.Stale) || errors.Is(err, bucket.ErrArchived) {
 		blocks, damage = r.allLost(err)
-	case wire.Is(err, wire.Corrupt) && len(stored) > 0 && !slices.ContainsFunc(damage, RunDamage.LosesKeys):
-		if !slices.ContainsFunc(damage, func(d RunDamage) bool { return d.Mended }) {
-			break
-		}
-		if err := g.put(ctx, key, stored); err != nil {
-			return nil, nil, err
-		}
-	case err != nil && !wire.Is(err, wire.Corrupt):
-		return nil, nil, err
+	} else if err != nil && !wire.Is(err, wire.Corrupt) {
+		return nil, nil, nil, err
 	}
 	for i := range damage {
 		damage[i].Key = key
 	}
-	return blocks, damage, nil
+	return stored, blocks, damage, nil
 }
 
 // newest reports whether r is the run with which the last Write ended. No other run's seal is of any use.

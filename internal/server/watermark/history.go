@@ -17,7 +17,7 @@ import (
 )
 
 // The history has an object for each life, and for each list of revoked credentials that the life has had. No two share a
-// name, so a backup that is copied over the bucket leaves in place the history of what it undoes.
+// name, so a backup that is copied over the bucket leaves them in place, and is found out by them.
 
 const (
 	historyFolder = "history/"
@@ -96,27 +96,27 @@ func (e Entry) Read(ctx context.Context, store *config.Store) (*Ledger, error) {
 	return nil, fmt.Errorf("object %s is damaged: delete it, and afterwards revoke again the credentials that are to stay out", e.Key)
 }
 
-// Undone returns zero unless some entry is from after the configuration. If that was read later, a backup has been restored,
-// and the result is no earlier than the beginning of any life that this has undone.
-func Undone(entries []Entry, c *config.Config) (begun ident.Epoch) {
-	for _, e := range entries {
-		if e.Begun >= c.Begun && (!c.Lineage().Includes(e.life, 0) || e.revocations > len(c.Revoked)) {
-			begun = max(begun, e.Begun, 1)
-		}
+// ErrCopiedOver means that the history has a later life, or more revocations, than the configuration knows of.
+var ErrCopiedOver = errors.New("a backup has been copied over this bucket, which now mixes two runs of the cluster, so it was not started: " +
+	"make a new file system with `shoal restore --from BACKUP`")
+
+// CheckNotCopiedOver fails with ErrCopiedOver if the history is ahead of the bucket's configuration. c is a recent one.
+func CheckNotCopiedOver(ctx context.Context, store *config.Store, c *config.Config) error {
+	entries, err := History(ctx, store, c.Cluster, c.Begun)
+	if err != nil || !isAhead(entries, c) {
+		return err
 	}
-	return begun
+	current, err := store.Load(ctx) // c may merely be older than the listing
+	if err == nil && isAhead(entries, current.Config) {
+		return ErrCopiedOver
+	}
+	return err
 }
 
-// Strangers counts the lives that have not led to the configuration. More than at the last start show a restore, also of a
-// backup that has run elsewhere, and has later epochs than all that it undoes.
-func Strangers(entries []Entry, c *config.Config) int {
-	lives := map[ident.CacheID]bool{}
-	for _, e := range entries {
-		if e.Begun > c.LivesForgotten && !c.Lineage().Includes(e.life, 0) {
-			lives[e.life] = true
-		}
-	}
-	return len(lives)
+func isAhead(entries []Entry, c *config.Config) bool {
+	return slices.ContainsFunc(entries, func(e Entry) bool {
+		return e.Begun >= c.Begun && (!c.Lineage().Includes(e.life, 0) || e.revocations > len(c.Revoked))
+	})
 }
 
 // Revocations returns each serial that the entries name, in order. It does not read an entry whose list begins the known one.

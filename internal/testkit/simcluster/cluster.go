@@ -125,30 +125,38 @@ func Up(ctx context.Context, o Options) (*Cluster, error) {
 	o.Log = cmp.Or(o.Log, slog.New(slog.DiscardHandler))
 	c := &Cluster{
 		Net: simnet.New(o.Seed), Bucket: bucket.NewMemory(*o.Bucket), o: o, random: ident.SeededRandom(o.Seed),
-		credentials: map[creds.Role]*creds.Credential{}, clients: map[string]*fsclient.Client{}, clocks: map[string]*Clock{},
+		clients: map[string]*fsclient.Client{}, clocks: map[string]*Clock{},
 	}
-	if c.objects = c.Bucket; o.Generated {
-		c.objects = &condensedBucket{Bucket: c.Bucket}
-	}
-	authority, err := creds.NewAuthority(ident.Mint[ident.Cluster](c.random))
-	if err != nil {
+	if err := c.adopt(c.Bucket, ident.Mint[ident.Cluster](c.random)); err != nil {
 		return nil, err
 	}
-	c.authority = authority
-	for _, role := range []creds.Role{creds.ReadOnly, creds.Client, creds.Admin, creds.Node} {
-		if c.credentials[role], err = authority.Issue(creds.Identity{Name: role.String(), Role: role}); err != nil {
-			return nil, err
-		}
-	}
-	if _, err := config.NewStore(c.Bucket, c.random).FormatAt(ctx, authority.Cluster(), o.Shards, cmp.Or(o.Level, level.Current)); err != nil {
+	if _, err := config.NewStore(c.Bucket, c.random).FormatAt(ctx, c.authority.Cluster(), o.Shards, cmp.Or(o.Level, level.Current)); err != nil {
+		c.Close()
 		return nil, err
 	}
-	c.operator = wire.NewClient(wire.ClientOptions{Network: c.Net.Host("operator"), Credential: c.credentials[creds.Admin]})
 	if err := c.Scale(ctx, o.Nodes); err != nil {
 		c.Close()
 		return nil, err
 	}
 	return c, nil
+}
+
+// adopt gives a bucket and a new authority to the nodes, clients and operators that start from now on.
+func (c *Cluster) adopt(b *bucket.Memory, cluster ident.Cluster) (err error) {
+	if c.Bucket, c.objects = b, b; c.o.Generated {
+		c.objects = &condensedBucket{Bucket: b}
+	}
+	if c.authority, err = creds.NewAuthority(cluster); err != nil {
+		return err
+	}
+	c.credentials = map[creds.Role]*creds.Credential{}
+	for _, role := range []creds.Role{creds.ReadOnly, creds.Client, creds.Admin, creds.Node} {
+		if c.credentials[role], err = c.authority.Issue(creds.Identity{Name: role.String(), Role: role}); err != nil {
+			return err
+		}
+	}
+	c.operator = wire.NewClient(wire.ClientOptions{Network: c.Net.Host("operator"), Credential: c.credentials[creds.Admin]})
+	return nil
 }
 
 // Close ends every client and node.

@@ -221,7 +221,7 @@ func TestWholeClusterInVirtualTime(t *testing.T) {
 		w.during("writing more", func() {})
 		w.check(w.Stop(w.ctx))
 		w.Wipe("zone-a") // the other zones keep their old volumes
-		w.check(admin.Restore(w.ctx, w.Bucket))
+		w.check(admin.ResumeFromBucket(w.ctx, w.Bucket))
 		w.Start(simcluster.AllNodes)
 		w.check(w.AwaitSettled(w.ctx))
 		w.audit()
@@ -283,7 +283,7 @@ func TestPowerCutWithAZoneLost(t *testing.T) {
 		w.during("losing power", func() {
 			w.Kill(simcluster.AllNodes)
 			w.Wipe("zone-b")
-			if err := admin.Restore(w.ctx, w.Bucket); !errors.Is(err, admin.ErrNotStopped) {
+			if err := admin.ResumeFromBucket(w.ctx, w.Bucket); !errors.Is(err, admin.ErrNotStopped) {
 				t.Errorf("restoring without a stop: %v", err)
 			}
 			w.Start(simcluster.AllNodes)

@@ -64,7 +64,7 @@ func (c *Cluster) Crash(target Target, resets bool) (wait func()) {
 func (c *Cluster) Start(target Target) {
 	if target == AllNodes {
 		if stored, err := admin.Config(context.Background(), c.Bucket); err == nil && stored.Run == config.Stopped && stored.Held {
-			_ = admin.Restore(context.Background(), c.Bucket) // if it fails, the nodes wait, and the test sees that
+			_ = admin.ResumeFromBucket(context.Background(), c.Bucket) // if it fails, the nodes wait, and the test sees that
 		}
 	}
 	machines := c.find(target)

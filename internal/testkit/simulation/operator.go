@@ -267,7 +267,7 @@ func (o *operator) operate(ctx context.Context) {
 	ask, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	if lifting && c.Run == config.Stopped { // looking for a node would outlast the request
-		o.log.Info("== the operator starts the cluster", "error", admin.Restore(ask, o.Bucket))
+		o.log.Info("== the operator starts the cluster", "error", admin.ResumeFromBucket(ask, o.Bucket))
 	} else if lifting {
 		o.log.Info("== the operator lifts the stop", "error", o.Admin().Resume(ask))
 	}

@@ -46,7 +46,7 @@ const (
 	FirstWithErrands = 1_000_000
 
 	disasters = 2
-	// Of the seeds with errands, at least one in restoreEvery has its disasters in a tree that a backup has been copied over.
+	// Of the seeds with errands, at least one in restoreEvery has its disasters in a tree that a restore has made.
 	restoreEvery = 5
 	// salvageTries allows for the one that is interrupted, and for those that give up on a bucket that keeps failing.
 	salvageTries = 8

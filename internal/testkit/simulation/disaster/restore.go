@@ -1,21 +1,20 @@
 package disaster
 
 import (
+	"context"
 	"errors"
 	"fmt"
-	"maps"
-	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/shoal-fs/shoal/internal/base/bucket"
+	"github.com/shoal-fs/shoal/internal/ops/admin"
 	"github.com/shoal-fs/shoal/internal/proto/config"
 	"github.com/shoal-fs/shoal/internal/testkit/simcluster"
 )
 
-// undoARun takes a backup, works on, and puts the backup back while machines come up unasked. That mostly leaves the
-// undone run's checkpoints among the real ones, for the salvages to pass over.
+// undoARun takes a backup, works on, and then restores the backup as a new tree, in which the run goes on.
 func (r *run) undoARun() error {
 	kept, err := r.work(nil)
 	if err != nil {
@@ -31,8 +30,8 @@ func (r *run) undoARun() error {
 	if err != nil {
 		return err
 	}
-	backup, err := r.objects()
-	if err != nil {
+	backup := r.NewBucket()
+	if err := simcluster.CopyBucket(r.ctx, r.Bucket, backup); err != nil {
 		return err
 	}
 	r.Start(simcluster.AllNodes)
@@ -44,7 +43,7 @@ func (r *run) undoARun() error {
 		return err
 	})
 	if err == nil {
-		err = r.restore(backup, held)
+		err = r.restore(backup)
 	}
 	if err != nil {
 		return err
@@ -68,63 +67,44 @@ func (r *run) shutDown() error {
 	return quitting.Wait()
 }
 
-func (r *run) objects() (map[string][]byte, error) {
-	objects := map[string][]byte{}
-	for after, more := "", true; more; {
-		page, goesOn, err := r.Bucket.List(r.ctx, "", after)
-		for i := 0; err == nil && i < len(page); i++ {
-			after = page[i].Key
-			if objects[after], _, err = r.Bucket.Get(r.ctx, after, bucket.Range{}); errors.Is(err, bucket.ErrNotFound) {
-				delete(objects, after)
-				err = nil
-			}
-		}
-		if more = goesOn; err != nil {
-			return nil, err
-		}
-	}
-	return objects, nil
-}
-
-// restore follows the manual. The copy goes in any order, and may be interrupted and repeated.
-func (r *run) restore(backup map[string][]byte, held bool) (err error) {
-	keys := slices.Sorted(maps.Keys(backup))
-	r.errands.Shuffle(len(keys), func(i, j int) { keys[i], keys[j] = keys[j], keys[i] })
-	if oneIn(r.errands, 2) {
-		keys = append(slices.Clone(keys[:r.errands.IntN(len(keys))]), keys...)
-	}
+// restore follows the manual, but may be interrupted and repeated, and the nodes may first be started with their old disks.
+func (r *run) restore(backup bucket.Bucket) error {
 	stops, emptiesFirst := !oneIn(r.errands, 3), oneIn(r.errands, 2)
-	deletes := held && oneIn(r.errands, 4)
-	r.note("restoring the backup: stops %v, empties the journals first %v, deletes the rest %v", stops, emptiesFirst, deletes)
+	r.note("restoring the backup: stops %v, empties the journals first %v", stops, emptiesFirst)
 	if stops {
-		err = r.Stop(r.ctx)
-	} else {
-		r.Kill(simcluster.AllNodes)
-		time.Sleep(time.Second) // for the PUTs that were on their way
-		_, err = r.Bucket.Put(r.ctx, config.Key, backup[config.Key], bucket.Always)
-	}
-	if emptiesFirst {
-		r.Wipe(simcluster.AllNodes)
-	}
-	calm := r.rebootAtRandom(r.Names(simcluster.AllNodes))
-	for i := 0; err == nil && i < len(keys); i++ {
-		_, err = r.Bucket.Put(r.ctx, keys[i], backup[keys[i]], bucket.Always)
-		err = errors.Join(err, r.demandOut(r.Names(simcluster.AllNodes)...))
-	}
-	if err == nil && deletes {
-		var all map[string][]byte
-		if all, err = r.objects(); err == nil {
-			err = r.Bucket.Delete(r.ctx, slices.DeleteFunc(slices.Sorted(maps.Keys(all)), func(key string) bool { return backup[key] != nil }))
+		if err := r.Stop(r.ctx); err != nil {
+			return err
 		}
 	}
-	time.Sleep(between(r.errands, 0, 5*time.Second))
-	if calm(); err != nil {
+	r.Kill(simcluster.AllNodes)
+	if err := r.restoreWithInterruptions(backup); err != nil {
 		return err
 	}
-	if !emptiesFirst {
-		r.Wipe(simcluster.AllNodes)
+	r.strays = nil // no state names them, so they are not copied
+	if all := r.Names(simcluster.AllNodes); !emptiesFirst {
+		calm := r.rebootAtRandom(all)
+		time.Sleep(between(r.errands, 0, 5*time.Second))
+		calm()
+		if err := r.demandOut(all...); err != nil {
+			return err
+		}
 	}
+	r.Wipe(simcluster.AllNodes)
 	return r.startAfterStop()
+}
+
+func (r *run) restoreWithInterruptions(backup bucket.Bucket) error {
+	target := r.NewBucket()
+	for patience := between(r.errands, time.Millisecond, 3*time.Second); ; patience *= 2 {
+		ctx, cancel := context.WithTimeout(r.ctx, patience)
+		err := r.Restore(ctx, backup, target)
+		if cancel(); err == nil || !errors.Is(ctx.Err(), context.DeadlineExceeded) || r.ctx.Err() != nil {
+			return err
+		}
+		if made, err := admin.Config(r.ctx, target); err == nil { // only the last step was cut short
+			return errors.Join(target.Delete(r.ctx, []string{config.RestoringKey}), r.Adopt(target, made.Cluster))
+		}
+	}
 }
 
 func (r *run) demandUndoneAbsent() error {

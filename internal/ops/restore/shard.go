@@ -1,0 +1,219 @@
+package restore
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/base/wire"
+	"github.com/shoal-fs/shoal/internal/proto/audit"
+	"github.com/shoal-fs/shoal/internal/proto/chunk"
+	"github.com/shoal-fs/shoal/internal/proto/config"
+	"github.com/shoal-fs/shoal/internal/server/namespace"
+	"github.com/shoal-fs/shoal/internal/server/tier"
+	"github.com/shoal-fs/shoal/internal/server/watermark"
+)
+
+const (
+	blockCacheBytes = 16 << 20
+	// unreadableAfter is how long the source may fail every read of one object, while it answers others.
+	unreadableAfter = time.Minute
+)
+
+// shard is the restore of one shard. It has ways of its own to both buckets, since stores throttle each prefix apart.
+type shard struct {
+	plan       *Plan
+	id         ident.Shard
+	checkpoint config.Checkpoint
+	from, to   *tier.Tier
+}
+
+// inventory is what a shard's checkpoint needs of the source.
+type inventory struct {
+	snapshot *tier.Snapshot
+	runs     []chunk.Object
+	// packs has those that the source holds, each with the chunks that files need.
+	packs map[chunk.Object][]namespace.Placement
+	sizes map[chunk.Object]int64
+}
+
+func (p *Plan) newShard(id ident.Shard) *shard {
+	from := tier.Options{Bucket: p.o.Source.bucket, ReadOnly: true, Random: p.o.Random, Log: p.o.Log, MemoryBytes: blockCacheBytes}
+	to := tier.Options{Bucket: p.o.Target, Random: p.o.Random, Log: p.o.Log, MemoryBytes: blockCacheBytes}
+	return &shard{plan: p, id: id, checkpoint: p.o.Source.shards[id], from: tier.New(from), to: tier.New(to)}
+}
+
+// withInventory reads all of the shard's metadata, and notes the flaws that this shows. It calls use unless the shard is
+// empty or its metadata is not whole.
+func (s *shard) withInventory(ctx context.Context, use func(*inventory) error) (err error) {
+	if len(s.checkpoint.Manifest) == 0 {
+		return nil
+	}
+	needs := new(inventory)
+	if needs.sizes, err = s.from.Sizes(ctx, s.id); err != nil {
+		return err
+	}
+	ctx = tier.AsFallible(ctx, unreadableAfter)
+	store, err := s.from.Open(ctx, s.id, 0, s.checkpoint.Manifest)
+	if wire.Is(err, wire.Corrupt) {
+		s.plan.addFlaw(Flaw{Key: config.ShardPrefix(s.id), What: fmt.Sprint("lacks a sound list of its runs: ", err), Metadata: true})
+		return nil
+	} else if err != nil {
+		return err
+	}
+	needs.snapshot, needs.runs = store.Snapshot(), store.Runs()
+	weight := min(needs.snapshot.RunBytes(), metadataAtOnce)
+	if err := s.plan.metadata.Acquire(ctx, weight); err != nil {
+		return err
+	}
+	defer s.plan.metadata.Release(weight)
+
+	auditor := namespace.NewAuditor(s.id, new(audit.ShardReport), nil)
+	damage, err := needs.snapshot.Walk(ctx, "", "", auditor.Take)
+	if err != nil {
+		return err
+	}
+	damage = slices.DeleteFunc(damage, func(d tier.RunDamage) bool { return !d.LosesKeys() })
+	for _, d := range damage {
+		s.plan.addFlaw(Flaw{Key: d.Key, What: describe(d.Cause), Metadata: true})
+	}
+	if len(damage) > 0 { // outdated keys may show, and name packs that are rightly gone
+		return nil
+	}
+	needs.packs = auditor.Bases
+	for pack := range needs.packs {
+		if needs.sizes[pack] == 0 {
+			s.plan.addFlaw(Flaw{Key: tier.Key(s.id, pack), What: "is missing"})
+			delete(needs.packs, pack)
+		}
+	}
+	return use(needs)
+}
+
+func describe(damage error) string {
+	if wire.Is(damage, wire.Stale) {
+		return "is missing"
+	}
+	return fmt.Sprint("cannot be read: ", damage)
+}
+
+func (i *inventory) objects() []chunk.Object {
+	return slices.AppendSeq(slices.Clone(i.runs), maps.Keys(i.packs))
+}
+
+// examine counts what there is to copy.
+func (s *shard) examine(ctx context.Context) error {
+	defer s.plan.advance(func(p *Progress) { p.Examined++ })
+	return s.withInventory(ctx, func(needs *inventory) error {
+		s.plan.advance(func(p *Progress) {
+			for _, object := range needs.objects() {
+				p.Objects, p.Bytes = p.Objects+1, p.Bytes+needs.sizes[object]
+			}
+		})
+		return nil
+	})
+}
+
+// restore returns the shard's checkpoint in the new tree, which counts only if no flaw stands against it.
+func (s *shard) restore(ctx context.Context, epoch ident.Epoch, life ident.CacheID) (restored config.Checkpoint, _ error) {
+	restored = s.checkpoint
+	err := s.withInventory(ctx, func(needs *inventory) error {
+		runsWhole, err := s.copyObjects(ctx, needs)
+		if runsWhole && err == nil {
+			restored, err = s.seal(ctx, epoch, life)
+		}
+		return err
+	})
+	return restored, err
+}
+
+// copyObjects passes over what the target has in full size. An object is checked before it is stored, and a PUT is atomic.
+func (s *shard) copyObjects(ctx context.Context, needs *inventory) (runsWhole bool, _ error) {
+	copied, err := s.to.Sizes(ctx, s.id)
+	if err != nil {
+		return false, err
+	}
+	var runLost atomic.Bool
+	group, ctx := errgroup.WithContext(tier.AsFallible(ctx, unreadableAfter))
+	for _, object := range needs.objects() {
+		size := needs.sizes[object]
+		weight := min(max(size, leastObjectBytes), bytesAtOnce)
+		if err = s.plan.copying.Acquire(ctx, weight); err != nil {
+			break
+		}
+		group.Go(func() (err error) {
+			defer s.plan.copying.Release(weight)
+			switch chunks, isPack := needs.packs[object]; {
+			case size > 0 && copied[object] == size:
+			case isPack:
+				err = s.copyPack(ctx, object, size, chunks)
+			default:
+				if err = needs.snapshot.CopyRun(ctx, object, s.to); wire.Is(err, wire.Corrupt) {
+					s.plan.addFlaw(Flaw{Key: tier.Key(s.id, object), What: describe(err), Metadata: true})
+					runLost.Store(true)
+					return nil
+				}
+			}
+			if err == nil {
+				s.plan.advance(func(p *Progress) { p.Copied += size })
+			}
+			return err
+		})
+	}
+	err = cmp.Or(group.Wait(), err)
+	return !runLost.Load(), err
+}
+
+// copyPack fails if a pack that was listed cannot be fetched, since that proves no loss.
+func (s *shard) copyPack(ctx context.Context, pack chunk.Object, size int64, chunks []namespace.Placement) error {
+	needed := make([]tier.PackEntry, len(chunks))
+	for i, c := range chunks {
+		needed[i] = tier.PackEntry{Name: c.Name, Location: c.Location}
+	}
+	fetched, err := s.from.FetchPack(ctx, s.id, pack, size, needed)
+	if err != nil {
+		return fmt.Errorf("the source lists %s, but does not give it: %w", tier.Key(s.id, pack), err)
+	}
+	if fetched.Damage != nil {
+		s.plan.addFlaw(Flaw{Key: tier.Key(s.id, pack), What: describe(fetched.Damage)})
+		if !s.plan.o.AcceptLoss {
+			return nil
+		}
+	}
+	return fetched.Put(ctx, s.to)
+}
+
+// seal adds a run to the copied ones. It drops the locks, whose holders can never reach the new tree, and lets a salvage
+// find the checkpoint. The new owners purge removed files and forget old answers in the ordinary way.
+func (s *shard) seal(ctx context.Context, epoch ident.Epoch, life ident.CacheID) (sealed config.Checkpoint, _ error) {
+	store, err := s.to.Open(ctx, s.id, epoch, s.checkpoint.Manifest)
+	if err != nil {
+		return sealed, err
+	}
+	view := namespace.View{Map: store.Waiting(ctx)}
+	summary, err := view.Summary()
+	if err != nil {
+		return sealed, err
+	}
+	last, now := s.checkpoint.Through+1, time.Now()
+	t := namespace.Begin(view, summary, s.id, last, now)
+	if err := t.DropLocks(); err != nil {
+		return sealed, err
+	}
+	t.Restate()
+	t.Header()
+	for key, value := range t.Writes {
+		store.Set(key, value)
+	}
+	frozen := store.Freeze()
+	frozen.Note = watermark.At(last, now).Note(life)
+	manifest, _, err := frozen.Write(ctx)
+	return config.Checkpoint{Through: last, TrimThrough: last, Manifest: manifest}, err
+}

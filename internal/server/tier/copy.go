@@ -1,0 +1,74 @@
+package tier
+
+import (
+	"context"
+	"slices"
+
+	"github.com/shoal-fs/shoal/internal/base/bucket"
+	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/base/wire"
+	"github.com/shoal-fs/shoal/internal/proto/chunk"
+)
+
+// No pack or run names its cluster, so another tree can hold it under the same key.
+
+// Sizes lists a shard's packs and runs, and believes the listing only once the bucket has repeated it.
+func (t *Tier) Sizes(ctx context.Context, shard ident.Shard) (map[chunk.Object]int64, error) {
+	s := &Search{tier: t, shard: shard}
+	err := s.list(ctx)
+	return s.sizes, err
+}
+
+// CopyRun checks one of the snapshot's runs, mends what its parity allows, and stores it in another tier's bucket.
+// It fails with wire.Corrupt, and stores nothing, if any of the run's keys is lost.
+func (s *Snapshot) CopyRun(ctx context.Context, object chunk.Object, to *Tier) error {
+	stored, _, damage, err := s.readWhole(ctx, s.find(object))
+	if err != nil {
+		return err
+	}
+	if i := slices.IndexFunc(damage, RunDamage.LosesKeys); i >= 0 {
+		return damaged("%v", damage[i].Cause)
+	}
+	return to.gateway.put(ctx, Key(s.store.shard, object), stored)
+}
+
+// PackCopy is a whole pack on its way to another bucket.
+type PackCopy struct {
+	// Damage is nil if each chunk that is needed reads as it was stored.
+	Damage error
+
+	key    string
+	stored []byte
+}
+
+// FetchPack reads a pack of a known size, and checks that it has the needed chunks in their places.
+func (t *Tier) FetchPack(ctx context.Context, shard ident.Shard, pack chunk.Object, size int64, needed []PackEntry) (*PackCopy, error) {
+	p := &PackCopy{key: Key(shard, pack)}
+	err := t.gateway.get(ctx, p.key, bucket.Range{Length: size}, func(body []byte) error {
+		fault := parsePack(pack, body).Fault
+		if p.stored, p.Damage = body, firstDamage(body, needed); p.Damage != nil {
+			return p.Damage
+		}
+		return fault // no file needs these bytes, but the damage may have been done on the way
+	})
+	if err != nil && (p.stored == nil || !wire.Is(err, wire.Corrupt)) {
+		return nil, err
+	}
+	return p, nil
+}
+
+// firstDamage passes over the blocks that a salvage has stored as lost.
+func firstDamage(stored []byte, needed []PackEntry) error {
+	for _, e := range needed {
+		record := stored[min(len(stored), int(e.Location.Offset)):]
+		if err := verifyEntry(&e, record); err != nil && !isAsSealed(e, record) {
+			return err
+		}
+	}
+	return nil
+}
+
+// Put stores the pack in a tier's bucket, as it was read.
+func (p *PackCopy) Put(ctx context.Context, to *Tier) error {
+	return to.gateway.put(bucket.AsFileData(ctx), p.key, p.stored)
+}
