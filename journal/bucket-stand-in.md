@@ -46,3 +46,11 @@ fails one request, which the caller repeats.
 The conformance test was then run once against SeaweedFS 4.18, with signed requests. Five of its six parts passed, batch
 deletes among them, and so did `shoal format`. The ten rounds of 16 racing PUTs did not finish: that server made the
 losers wait for a lock of its own, some for over 30 s.
+
+## Quotes in `If-Match`, and the encryption header
+
+A tester, a model, found that `format` failed on Ceph RGW 16.2.15, which compares `If-Match` with an ETag that has no quotes. The client now leaves the quotes out for every store.
+The standard wants them, but other S3 servers' authors report that Amazon takes both forms. That was not tried here. Trying one form and then the other was passed over, since a 412 is also the ordinary answer to a lost race.
+A store that insists on quotes fails the test in `format`. RGW 16.2.15, MinIO 2025-01-20 with versions and SeaweedFS 4.18 then each kept 150 of 150 files through a kill, a stop and a start.
+
+Many firms' policies refuse a PUT that does not ask for encryption. `--sse` and `--sse-key` send that header with every PUT, and a refusal names them. They were tried only against a front that demands the header, and not against a key service.
