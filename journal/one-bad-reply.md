@@ -40,6 +40,6 @@ Every write and delete in the bucket was then traced back to the reads that it r
 
 **Passed over.** The SDK has a second mode that keeps old keys, but after one failure it does not ask again for 60 to 90 s, even once they have expired. A timeout alone would have stalled every request for its length, which is longer than a pulse may take.
 
-The other requests to the bucket that several callers share are a takeover's reading of the watermarks, the reading of the configuration before deletes, the recording of a life, and the loading of a run's block. Each has a timeout for every try.
+The other requests to the bucket that several callers share are a takeover's reading of the watermarks, the reading of the configuration before deletes, the recording of a life, and the loading of a run's block. Each has a timeout for every try. Between processes, a dial and a relayed heartbeat have timeouts too. Merged look-ups, merged reads and a cache node's fetches rest on the transport's own detection of silence; they were read, and not tested again.
 
 **Tests.** `s3bucket.TestALostRequestForKeysIsRepeatedBeforeTheyEnd` and `TestKeysStayInUseUntilTheyEndOrOthersAreFound`.

@@ -18,8 +18,10 @@ import (
 	"github.com/shoal-fs/shoal/internal/ops/admin"
 	"github.com/shoal-fs/shoal/internal/ops/restore"
 	"github.com/shoal-fs/shoal/internal/ops/salvage"
+	"github.com/shoal-fs/shoal/internal/proto/chunk"
 	"github.com/shoal-fs/shoal/internal/proto/config"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
+	"github.com/shoal-fs/shoal/internal/server/tier"
 	"github.com/shoal-fs/shoal/internal/testkit/simcluster"
 )
 
@@ -226,6 +228,12 @@ func TestRefusalsChangeNothing(t *testing.T) {
 				_, _ = s.run(ctx, sunday, restore.Options{Target: &fuse{Bucket: s.target, kill: kill, writes: 2}})
 				return monday
 			},
+			"an earlier attempt had --accept-loss": func() bucket.Bucket {
+				ctx, kill := context.WithCancel(s.ctx)
+				defer kill()
+				_, _ = s.run(ctx, monday, restore.Options{Target: &fuse{Bucket: s.target, kill: kill, writes: 2}, AcceptLoss: true})
+				return monday
+			},
 			"needs an authority of its own": func() bucket.Bucket {
 				must(s.ring.Format(s.ctx, s.NewBucket(), 1))
 				return monday
@@ -247,18 +255,23 @@ func TestRefusalsChangeNothing(t *testing.T) {
 func (s *site) credentials() string { return fmt.Sprint(os.ReadDir(string(s.ring))) }
 
 func TestADamagedPackIsNamedAndThenMendedOrGivenUp(t *testing.T) {
-	for _, how := range []string{"a flipped bit", "another pack's bytes", "cut short"} {
+	for _, how := range []string{"a flipped bit", "another run's pack", "cut short", "missing"} {
 		t.Run(how, func(t *testing.T) {
 			atSite(t, simcluster.Options{Seed: 5, Shards: 1}, func(s *site) {
 				s.saveFrame("sunday")
 				s.saveFrame("monday")
 				sound := s.backUp()
 				backup, pack := s.copyOf(sound), s.packOf(sound, "monday")
-				s.alter(backup, pack, map[string]func([]byte) []byte{
-					"a flipped bit":        flipAt(1000),
-					"another pack's bytes": func([]byte) []byte { return []byte(s.objects(sound)[s.packOf(sound, "sunday")]) },
-					"cut short":            func(object []byte) []byte { return object[:1000] },
-				}[how])
+				switch how {
+				case "a flipped bit":
+					s.alter(backup, pack, flipAt(1000))
+				case "another run's pack":
+					s.storeNamesake(backup, pack)
+				case "cut short":
+					s.alter(backup, pack, func(object []byte) []byte { return object[:1000] })
+				case "missing":
+					s.ok(backup.Delete(s.ctx, []string{pack}))
+				}
 				_, err := s.run(s.ctx, backup, restore.Options{})
 				if damage, _ := errors.AsType[restore.DamagedError](err); len(damage.Flaws) != 1 || damage.Flaws[0].Key != pack {
 					s.Fatalf("got %v", err)
@@ -275,6 +288,20 @@ func TestADamagedPackIsNamedAndThenMendedOrGivenUp(t *testing.T) {
 			})
 		})
 	}
+}
+
+// storeNamesake replaces a pack of the first shard by a sound one that has another file's chunk.
+func (s *site) storeNamesake(b bucket.Bucket, key string) {
+	var name chunk.Object
+	must(fmt.Sscanf(key, config.ShardPrefix(0)+"%x-%x", &name.Epoch, &name.Seq))
+	store := must(tier.New(tier.Options{Bucket: b, Random: ident.SeededRandom(1)}).Open(s.ctx, 0, name.Epoch, nil))
+	pack := store.NewPack()
+	for pack.Object() != name {
+		pack = store.NewPack()
+	}
+	other := chunk.Name{Ino: ident.NewIno(0, 999), Version: 999}
+	pack.Add(other, chunk.AddSums(other, frameBytes("friday")))
+	s.ok(pack.Put(s.ctx))
 }
 
 func TestARunIsMendedInTheTargetAndNotInTheSource(t *testing.T) {
