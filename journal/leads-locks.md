@@ -8,7 +8,7 @@ Each was a suspicion or an admitted exception of release 0.2.0. Ids name files i
 | A change that is replayed after three panics is not withdrawn | Real, and fixed: K17 |
 | Locks and write-backs have no receipt | Real, and fixed: K16 |
 | A fenced replay meets a nil tenure | Real by reading, and fixed with L12 |
-| A mount that is killed with its keeper ends its calls early | Open: K14. Resetting the dead process's connections would drop only the bytes that have not left the machine, and not those in a node's socket |
+| A mount that is killed with its keeper ends its calls early | Fixed [under systemd](systemd-store.md), and otherwise open: K14. Resetting the dead process's connections would drop only the bytes that have not left the machine, and not those in a node's socket |
 | A change fails with EIO after a cut of ten minutes | Fixed: K6. The bound is now the day for which a silent client's open files are kept |
 | A rival can break the lock of a living mount that is silent for 10 s | It stays. No cluster can tell that from a dead one, and the holder is fenced: L1, L20, L25 |
 | A closed lock counts as held if its mount takes 1 s to catch up | Real, and fixed: L16 and L33. It stays only for a holder that is silent |

@@ -6,8 +6,11 @@
 
 **Cause.** When the last descriptor of the device closes, `fuse_dev_release` aborts the connection and ends every call. No process is left to hold them.
 
-**Fix.** None is possible in the mount. If either process survives, it holds the device until the changes are over (K13). A third process would only move the problem to a kill of all three.
+**Fix.** If either process survives, it holds the device until the changes are over (K13). Under systemd, [systemd holds it too](../systemd-store.md), and the next keeper replays the calls.
+We first held that a third process would only move the problem, which is true of any process in the mount's control group.
 
-**Test.** `mount.TestAKilledMountLetsNoCallerGoBeforeItsChangeIsOver` is expected to fail.
+**Left.** A mount in the foreground, without root or without systemd has no such holder.
+
+**Test.** `mount.TestAKilledServiceLetsNoCallerGoBeforeItsChangeIsOver` passes. `TestAKilledMountLetsNoCallerGoBeforeItsChangeIsOver` has no manager, and is expected to fail.
 
 **Cost.** None.

@@ -6,8 +6,9 @@
 
 **Cause.** `fusermount3` refuses a folder that it cannot `stat`, so the dead mount must go first. That happens only once the cluster has answered, and lasts as long as two runs of the helper.
 
-**Fix.** None is in a user's power. Closing the folder beneath by its mode makes the helper refuse it too. Refusing to mount would leave the user to make the same gap by hand, and a longer one.
+**Fix.** A user's mount over a dead one is refused, and the dead one stays. The error says to end the jobs and then to unmount. We first held that a refusal only leaves the user to make
+the same gap by hand. But a user chooses the moment, and a script that restarts the mount does not. Closing the folder beneath by its mode makes the helper refuse it too.
 
-**Test.** `mount.TestAUsersNextMountNeverBaresTheFolder` is expected to fail. `TestRootsNextMountNeverBaresTheFolder` passes.
+**Test.** `mount.TestAUsersNextMountIsRefusedAndLeavesTheDeadOne`, and `TestRootsNextMountNeverBaresTheFolder`.
 
-**Cost.** None.
+**Cost.** One more command after a kill, for people who try Shoal without root.

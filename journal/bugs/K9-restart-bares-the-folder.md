@@ -10,6 +10,6 @@
 
 **Test.** `mount.TestADeadMountStaysUntilAnotherTakesItsPlace`.
 
-**Cost.** Each death of a keeper leaves one more line in `/proc/mounts` until the next unmount. Mounts without root are K19.
+**Cost.** Each death of a keeper leaves one more line in `/proc/mounts` until the next unmount. Mounts without root are refused (K19). [The bare folder](../bare-folder.md) says why two of the options below were later taken for mounts in fstab.
 
 **Passed over.** `MOVE_MOUNT_BENEATH` would leave nothing stacked, but needs Linux 6.5, so it would be a second way beside this one. Mounting at once and letting calls wait would make a wrong address or credential hang jobs where it now fails the command. Making the bare folder immutable stops the writes, but not the false ENOENT.

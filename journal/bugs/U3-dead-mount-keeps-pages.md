@@ -6,10 +6,10 @@
 
 **Cause.** `fuse_abort_conn` in `fs/fuse/dev.c` ends requests and drops no page, and a page that is mapped is read with no fault.
 
-**Why it stays.** Only a holder of the device can drop pages, and none is left. Either process alone now does it for the other. A third would only move the case, since whatever kills the two kills their cgroup. The job's next call on the mount fails with ENOTCONN.
+**Why it stays.** Only a holder of the device can drop pages, and none is left. Either process alone now does it for the other. Under systemd [the next keeper does it](../systemd-store.md), if it starts within the lease. Without systemd the job's next call on the mount fails with ENOTCONN. Frozen processes are replaced only after 10 s, since a watchdog that beat the lease would kill keepers on busy workers.
 
 **A second design, tried from outside.** After both processes had been killed, a third borrowed the job's descriptor with `pidfd_getfd` and mapped it, which drops the pages with no request (`fuse_file_mmap`). The job's next access then failed, as it should. A file whose descriptor the job had closed could not be opened through `map_files`, and took `process_madvise` with `MADV_PAGEOUT`. That passes over a page which two processes have mapped (`madvise_cold_or_pageout_pte_range` in `mm/madvise.c`). So the next mount could clear some of the old one's pages, by a scan of every process. It was not built in: other workers may write 3 s after the death, whether or not a next mount has come, and nothing runs at all while both processes are frozen.
 
 By reasoning, a thread that is blocked in a drop when the process dies would finish it after the abort. But the abort comes only when the last descriptor of the device is closed, which waits for that thread.
 
-**Test.** `mount.TestAKilledMountLeavesNoOldPage`, marked as expected to fail. The way round is to end a worker's jobs with its mount.
+**Test.** `mount.TestAKilledServiceLeavesNoOldPage` passes. `TestAKilledMountLeavesNoOldPage` has no manager, and is marked as expected to fail. The way round is to end a worker's jobs with its mount.

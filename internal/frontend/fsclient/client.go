@@ -17,6 +17,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/shoal-fs/shoal/internal/base/clock"
 	"github.com/shoal-fs/shoal/internal/base/creds"
@@ -32,7 +33,9 @@ import (
 const (
 	defaultCacheBytes = 512 << 20
 	minMetadataBytes  = 1 << 20
-	nominalCapacity   = 1 << 60
+	// nominalCapacity is 1 EiB and a little. Older programs count free space in 32 bits, where a power of two would be zero.
+	// This leaves them a large positive count of bytes, blocks, KiB or MiB.
+	nominalCapacity = 1<<60 + 1<<39 + 1<<30
 )
 
 // Options configures a Client. Only Addrs and Credential are required.
@@ -66,6 +69,8 @@ type Options struct {
 	Debt func(Debt) (erase func())
 	// Predecessor is set for such a process. Dial then returns at once, and calls wait for the cluster.
 	Predecessor *Predecessor
+	// GoOnAfter, if set, has Dial return a client after this long even if no node has answered. Calls then wait for the cluster.
+	GoOnAfter time.Duration
 	// PID is the process that operators see, this one if zero.
 	PID int
 	// Release and WritableMappings are as in wire.Build. The former is level.Release by default.
@@ -164,7 +169,7 @@ func Dial(ctx context.Context, opts Options) (*Client, error) {
 	c.tickets.init(c.clock.Now())
 	if opts.Predecessor != nil {
 		c.resumeFromPredecessor(opts.Predecessor)
-	} else if err := c.router.Ready(ctx); err != nil {
+	} else if err := c.awaitTable(ctx, opts.GoOnAfter); err != nil {
 		c.Close()
 		return nil, fmt.Errorf("cannot reach the cluster at %s: %w", strings.Join(opts.Addrs, ", "), err)
 	}
@@ -172,6 +177,22 @@ func Dial(ctx context.Context, opts Options) (*Client, error) {
 	c.spawn(c.keep)
 	c.router.PreconnectAsClient(c.holder.Follow)
 	return c, nil
+}
+
+// awaitTable waits for the first routing table. With a limit, only a refusal or the end of ctx is an error.
+func (c *Client) awaitTable(ctx context.Context, limit time.Duration) error {
+	if limit <= 0 {
+		return c.router.Ready(ctx)
+	}
+	silence := fmt.Errorf("no node has answered in %v", limit)
+	ctx, cancel := context.WithTimeoutCause(ctx, limit, silence)
+	defer cancel()
+	err := c.router.Ready(ctx)
+	if errors.Is(err, silence) {
+		c.log.Warn("the cluster has not been reached yet, so calls will wait for it", "cause", err)
+		return nil
+	}
+	return err
 }
 
 // Close gives up the client's leases, so that no writer waits for them. The Observer's cache must be out of use.

@@ -95,6 +95,9 @@ func serveChild(dir, addrs, credentialFile string, omitted []string) error {
 	}
 	ctx, stop := signal.NotifyContext(context.Background(), unix.SIGTERM)
 	defer stop()
+	if os.Getenv(childVariable) == managing {
+		return manage(ctx)
+	}
 	if keeper.Started() && !mount.RulePromptStart.Kept() {
 		time.Sleep(2 * time.Second)
 	} else if !keeper.Started() {
@@ -186,6 +189,12 @@ func startMountWith(t testing.TB, of *devcluster.Cluster, dir, credentialFile st
 
 func startChild(t testing.TB, of *devcluster.Cluster, kind, dir, credentialFile string, omitted []*rule.Rule) *mounted {
 	t.Helper()
+	m := launch(t, dir, childCommand(t, of, kind, dir, credentialFile, omitted))
+	m.awaitServer(t)
+	return m
+}
+
+func childCommand(t testing.TB, of *devcluster.Cluster, kind, dir, credentialFile string, omitted []*rule.Rule) *exec.Cmd {
 	process := exec.Command(os.Args[0], dir, strings.Join(of.Addrs(), ","), credentialFile)
 	if allowsStores(t) {
 		omitted = append(slices.Clip(omitted), mount.RuleRefuseStores)
@@ -195,6 +204,12 @@ func startChild(t testing.TB, of *devcluster.Cluster, kind, dir, credentialFile 
 	}
 	process.Env, process.Stderr = append(os.Environ(), childVariable+"="+kind, "GORACE=atexit_sleep_ms=0"), os.Stderr
 	process.SysProcAttr = namespacesOf[kind]
+	return process
+}
+
+// launch starts a mount's process, and stops it when the test ends.
+func launch(t testing.TB, dir string, process *exec.Cmd) *mounted {
+	t.Helper()
 	output, err := process.StdoutPipe()
 	must(t, err)
 	_, err = process.StdinPipe()
@@ -208,7 +223,6 @@ func startChild(t testing.TB, of *devcluster.Cluster, kind, dir, credentialFile 
 			must(t, process.Wait())
 		}
 	})
-	m.awaitServer(t)
 	return m
 }
 

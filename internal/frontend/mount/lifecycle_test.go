@@ -47,12 +47,13 @@ func TestADeadMountIsCleared(t *testing.T) {
 	a.signal(t, unix.SIGKILL)
 	_ = a.process.Wait() // it was killed
 	wantError(t, unix.Statfs(a.dir, new(unix.Statfs_t)), unix.ENOTCONN)
-	startMountOn(t, a.dir)
+	a.replaceDeadMount()
 	a.wantContent("kept", "data")
 }
 
 // The new mount cannot reach its cluster, as in an outage.
 func TestADeadMountStaysUntilAnotherTakesItsPlace(t *testing.T) {
+	needRoot(t)
 	a, _ := twoMounts(t)
 	a.signal(t, unix.SIGKILL)
 	_ = a.process.Wait() // it was killed
@@ -75,31 +76,54 @@ func TestADeadMountStaysUntilAnotherTakesItsPlace(t *testing.T) {
 	must(t, os.Remove(a.dir)) // so no mount is left on it
 }
 
-// whileMountingAgain returns an error if a job ever finds the folder of a dead mount bare.
-func whileMountingAgain(t *testing.T, omitted ...*rule.Rule) (bare error) {
+func TestRootsNextMountNeverBaresTheFolder(t *testing.T) {
+	needRoot(t)
 	a, _ := twoMounts(t)
 	a.write("frame", "")
 	a.signal(t, unix.SIGKILL)
 	_ = a.process.Wait() // it was killed
 	var job sync.WaitGroup
+	var bare error
 	job.Go(func() {
 		for bare = unix.ENOTCONN; errors.Is(bare, unix.ENOTCONN) && t.Context().Err() == nil; time.Sleep(100 * time.Microsecond) {
 			bare = unix.Statfs(a.path("frame"), new(unix.Statfs_t))
 		}
 	})
-	startChild(t, cluster, "plain", a.dir, cluster.CredentialFile(creds.Client), omitted)
+	startMountOn(t, a.dir)
 	job.Wait()
-	return bare
+	must(t, bare)
 }
 
-func TestRootsNextMountNeverBaresTheFolder(t *testing.T) {
-	needRoot(t)
-	must(t, whileMountingAgain(t))
+func TestAUsersNextMountIsRefusedAndLeavesTheDeadOne(t *testing.T) {
+	a, _ := twoMounts(t)
+	a.signal(t, unix.SIGKILL)
+	_ = a.process.Wait() // it was killed
+	next := childCommand(t, cluster, "plain", a.dir, cluster.CredentialFile(creds.Client), []*rule.Rule{fusedev.RuleCoverDead})
+	next.Stderr = nil
+	if said, err := next.CombinedOutput(); err == nil || !strings.Contains(string(said), "fusermount3 -u -z") {
+		t.Errorf("mounting gave %v: %s", err, said)
+	}
+	wantError(t, os.WriteFile(filepath.Join(a.dir, "frame"), nil, 0o644), unix.ENOTCONN)
+	a.replaceDeadMount()
 }
 
-func TestAUsersNextMountNeverBaresTheFolder(t *testing.T) {
-	knownbug.Race(t, "K19")
-	must(t, whileMountingAgain(t, fusedev.RuleCoverDead))
+// replaceDeadMount mounts again after a kill, in the way that this user may.
+func (f folder) replaceDeadMount() *mounted {
+	if os.Geteuid() != 0 {
+		must(f.t, exec.Command("fusermount3", "-u", "-z", f.dir).Run())
+	}
+	return startMountOn(f.t, f.dir)
+}
+
+func TestFreeSpaceIsLargeInThirtyTwoBits(t *testing.T) {
+	t.Parallel()
+	var stat unix.Statfs_t
+	must(t, unix.Statfs(startMount(t).dir, &stat))
+	for _, unit := range []int64{1, 512, 1 << 10, stat.Frsize, 1 << 20} {
+		if free := int64(int32(int64(stat.Bavail)*stat.Frsize/unit)) * unit; free < 1<<30 {
+			t.Errorf("a program that counts in units of %d sees %d bytes free", unit, free)
+		}
+	}
 }
 
 func TestEndingADetachedMountLeavesTheNextOneAlone(t *testing.T) {
@@ -129,6 +153,7 @@ func TestAStoppingMountLetsNoCallerGoBeforeItsChangeIsOver(t *testing.T) {
 	endMountUnderAWrite(t, unix.SIGTERM)
 }
 
+// This mount has no service manager. manager_test.go has the same with one.
 func TestAKilledMountLetsNoCallerGoBeforeItsChangeIsOver(t *testing.T) {
 	knownbug.Open(t, "K14")
 	endMountUnderAWrite(t, unix.SIGKILL)
@@ -191,7 +216,7 @@ func endMountUnderAWrite(t *testing.T, signal syscall.Signal) {
 		f.fault(devcluster.Resume, node)
 	}
 	if err := stopping.process.Wait(); signal == unix.SIGKILL {
-		startMountOn(t, dir) // whose end clears the folder
+		folder{stopping, t, dir}.replaceDeadMount() // whose end clears the folder
 	} else {
 		must(t, err)
 	}

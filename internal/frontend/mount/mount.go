@@ -4,6 +4,7 @@
 package mount
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -11,7 +12,6 @@ import (
 	"log/slog"
 	"time"
 
-	"github.com/shoal-fs/shoal/internal/base/creds"
 	"github.com/shoal-fs/shoal/internal/frontend/fsclient"
 	"github.com/shoal-fs/shoal/internal/frontend/mount/fusedev"
 )
@@ -28,6 +28,9 @@ const (
 // Options configures a mount.
 type Options struct {
 	Dir        string
+	Via        string           // if set, another path to Dir, for as long as an automount keeps this process from walking there
+	Source     string           // what the table of mounts shows; if it is empty, the cluster and the credential's serial
+	NoExec     bool             // refuse to run programs
 	Client     fsclient.Options // Observer and Clock are set by the mount
 	AllowOther bool             // open the mount to all users
 	Mappings   MappingOptions
@@ -42,17 +45,6 @@ type Options struct {
 	Dialed func(*fsclient.Client)
 	// Stuck, if set, is told each second how many calls have been waiting for over 10 s, other than for a lock.
 	Stuck func(calls int)
-}
-
-// sourceFor names a mount by its cluster and its credential.
-func sourceFor(credential *creds.Credential) string {
-	return fmt.Sprintf("%s-%v-%d", subtype, credential.Cluster(), credential.Identity().Serial)
-}
-
-// IsServed reports whether a real path shows a living mount that was made with the credential.
-func IsServed(dir string, credential *creds.Credential) bool {
-	top := fusedev.TopMount(dir)
-	return top != nil && top.FSType == Type && top.Source == sourceFor(credential) && !fusedev.IsDead(dir)
 }
 
 // Serve mounts the file system or takes its mount over, and serves it until ctx ends or it is unmounted.
@@ -101,10 +93,11 @@ func Serve(ctx context.Context, opts Options) (err error) {
 }
 
 func (fs *fileSystem) mount(opts Options) (err error) {
-	dir, err := fusedev.Prepare(opts.Dir)
+	dir, err := fusedev.Prepare(cmp.Or(opts.Via, opts.Dir))
 	if err != nil {
 		return err
 	}
+	fs.label = labelFor(opts.Client.Credential)
 	close(fs.restored)
 	_, _ = rand.Read(opts.Client.Secret[:]) // it never fails
 	opts.Client.WritableMappings = opts.Mappings.Writable
@@ -117,7 +110,7 @@ func (fs *fileSystem) mount(opts Options) (err error) {
 	}
 	if err = fs.state.saveIdentity(&fs.identity); err == nil {
 		fs.conn, err = fusedev.Mount(fusedev.Options{
-			Dir: dir, Subtype: subtype, Source: sourceFor(opts.Client.Credential),
+			Dir: dir, Via: opts.Via, Subtype: subtype, Source: cmp.Or(opts.Source, fs.label), NoExec: opts.NoExec,
 			AllowOther: opts.AllowOther, ReadOnly: fs.client.Facts().ReadOnly, Inbox: fs.state.inbox, Log: opts.Log,
 			MapDirect: opts.Mappings.Writable, DirtyBytes: opts.WriteBytes / 2,
 		})

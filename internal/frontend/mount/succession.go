@@ -96,6 +96,7 @@ func Keep(ctx context.Context, opts keeper.Options) error {
 		return err
 	}
 	maps.Copy(files, opts.Files)
+	maps.Copy(files, opts.Manager.Inherited())
 	records, err := ledger.Open(files[ledgerFile], stateVersion)
 	if err != nil {
 		return err
@@ -173,6 +174,7 @@ func (fs *fileSystem) resume(opts Options) (err error) {
 	if fs.identity, err = fs.state.loadIdentity(&opts.Client); err != nil {
 		return err
 	}
+	fs.label = labelFor(opts.Client.Credential)
 	fs.inheritedUntil = fs.state.inbox.LastDeadline().Add(longestTimeout)
 	from := fusedev.Succession{Panicked: fs.state.ending == keeper.Panicked, Alone: link.Alone()}
 	fs.conn, err = fusedev.Resume(link.File(keeper.DeviceFile), from, fusedev.Options{Dir: fs.identity.Dir, Inbox: fs.state.inbox, Log: opts.Log})

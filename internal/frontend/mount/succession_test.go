@@ -42,6 +42,7 @@ func serveKept(ctx context.Context, opts mount.Options) error {
 	}
 	if link == nil {
 		return mount.Keep(ctx, keeper.Options{
+			Manager: keeper.FindManager(opts.Log),
 			Program: installedFor(opts.Dir), Serving: func(pid int) { fmt.Println(pid) }, Output: os.Stderr, Log: slog.New(slog.DiscardHandler),
 		})
 	}
@@ -118,12 +119,13 @@ func TestAProgramKeepsAllThatItHas(t *testing.T) {
 // On crowded processors few crashes come between a change and its reply, so it takes several rounds.
 func repeatsAcrossCrashes(a, b folder) (err error) {
 	for round := 0; round < 4 && err == nil; round++ {
-		err = roundOfCrashes(inNewFolder(a.t, a.mounted, b.mounted))
+		a, b := inNewFolder(a.t, a.mounted, b.mounted)
+		err = roundOfCrashes(a, b, b.crash)
 	}
 	return err
 }
 
-func roundOfCrashes(a, b folder) error {
+func roundOfCrashes(a, b folder, crash func()) error {
 	const crashes = 25
 	var (
 		stop    atomic.Bool
@@ -153,7 +155,7 @@ func roundOfCrashes(a, b folder) error {
 	}
 	for i := range crashes {
 		time.Sleep(time.Duration(60+7*i) * time.Millisecond)
-		b.crash()
+		crash()
 	}
 	stop.Store(true)
 	workers.Wait()
@@ -363,7 +365,7 @@ func TestAKilledKeeperLeavesADeadMountWithNoPagesAndNoLostStore(t *testing.T) {
 	a.wantContent("mapped", "s---")
 	wantError(t, unix.Madvise(view, unix.MADV_POPULATE_READ), unix.EFAULT) // where a program would get SIGBUS
 	wantError(t, os.WriteFile(filepath.Join(b.dir, "frame"), nil, 0o644), unix.ENOTCONN)
-	startMountOn(t, b.dir) // whose end clears the folder
+	b.replaceDeadMount() // whose end clears the folder
 }
 
 func TestAnAbortedConnectionIsAnError(t *testing.T) {

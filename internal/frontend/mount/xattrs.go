@@ -57,6 +57,9 @@ func (fs *fileSystem) removexattr(r *request, n *node) error {
 
 func (fs *fileSystem) getxattr(r *request, n *node) error {
 	in, rest := fusedev.Parse[fuse.GetXAttrIn](r)
+	if string(rest) == labelXattr+"\x00" {
+		return replySized(r, in.Size, []byte(fs.label))
+	}
 	name, _, err := cutXattrName(rest)
 	if err != nil {
 		return err

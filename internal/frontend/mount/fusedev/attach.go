@@ -2,11 +2,13 @@ package fusedev
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
 	"os"
 	"os/exec"
+	"strings"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
@@ -23,13 +25,17 @@ const (
 // RuleCoverDead is what keeps a folder from being bare between two mounts. Without it root mounts as a user does.
 var RuleCoverDead = rule.Declare("root mounts on top of a dead mount")
 
+func mountsAsRoot() bool { return os.Geteuid() == 0 && RuleCoverDead.Kept() }
+
 // Options says how to mount.
 type Options struct {
 	Dir        string // from Prepare
+	Via        string // if set, the path by which to reach Dir
 	Subtype    string // the type after "fuse."
 	Source     string
 	AllowOther bool
 	ReadOnly   bool
+	NoExec     bool
 	MapDirect  bool  // ask for what MapsDirect reports, which Linux has from 6.6 on
 	DirtyBytes int64 // unless zero, the most that mappings may have changed
 	Inbox      *Inbox
@@ -46,14 +52,14 @@ func Mount(opts Options) (*Conn, error) {
 		options += ",ro"
 	}
 	// Another mount may have come since the caller prepared.
-	if _, err := Prepare(opts.Dir); err != nil {
+	if _, err := Prepare(cmp.Or(opts.Via, opts.Dir)); err != nil {
 		return nil, err
 	}
-	if top := TopMount(opts.Dir); top != nil && IsDead(opts.Dir) {
+	if top := TopMount(opts.Dir); top != nil && isFUSE(top) && IsDead(opts.Dir) {
 		opts.Inbox.shared.covered.Store(deviceOf(top))
 	}
 	attach := mountAsUser
-	if os.Geteuid() == 0 && RuleCoverDead.Kept() {
+	if mountsAsRoot() {
 		attach = mountAsRoot
 	}
 	fd, err := attach(opts, options)
@@ -66,9 +72,7 @@ func Mount(opts Options) (*Conn, error) {
 		wanted |= fuse.CAP_DIRECT_IO_ALLOW_MMAP
 	}
 	if err = c.handshake(wanted); err == nil {
-		var number uint64
-		number, err = thread.DeviceOf(opts.Dir)
-		c.inbox.shared.device.Store(number)
+		err = c.findDevice(opts)
 	}
 	if err != nil {
 		c.Close()
@@ -84,6 +88,16 @@ func Mount(opts Options) (*Conn, error) {
 	}
 	c.startGuard()
 	return c, nil
+}
+
+// findDevice notes the device number of the mount that has just been made.
+func (c *Conn) findDevice(opts Options) error {
+	top := TopMount(opts.Dir)
+	if top == nil || top.FSType != "fuse."+opts.Subtype {
+		return fmt.Errorf("the new mount does not show on %s", opts.Dir)
+	}
+	c.inbox.shared.device.Store(deviceOf(top))
+	return nil
 }
 
 func (c *Conn) startGuard() {
@@ -114,7 +128,11 @@ func mountAsRoot(opts Options, options string) (int, error) {
 		return 0, fmt.Errorf("open %s: %w", device, err)
 	}
 	options += fmt.Sprintf(",fd=%d,rootmode=%o,user_id=0,group_id=%d", fd, unix.S_IFDIR, os.Getegid())
-	if err := unix.Mount(opts.Source, opts.Dir, "fuse."+opts.Subtype, unix.MS_NOSUID|unix.MS_NODEV, options); err != nil {
+	flags := uintptr(unix.MS_NOSUID | unix.MS_NODEV)
+	if opts.NoExec {
+		flags |= unix.MS_NOEXEC
+	}
+	if err := unix.Mount(opts.Source, cmp.Or(opts.Via, opts.Dir), "fuse."+opts.Subtype, flags, options); err != nil {
 		_ = unix.Close(fd)
 		if errors.Is(err, unix.EPERM) {
 			err = fmt.Errorf("%w (a container needs CAP_SYS_ADMIN)", err)
@@ -124,11 +142,10 @@ func mountAsRoot(opts Options, options string) (int, error) {
 	return fd, nil
 }
 
-// mountAsUser has the setuid helper mount, and receives the device from it over a socket. The helper refuses a folder
-// that has a dead mount, so that one goes first.
+// mountAsUser has the setuid helper mount, and receives the device from it over a socket.
 func mountAsUser(opts Options, options string) (int, error) {
-	if err := clearDeadMounts(opts.Dir); err != nil {
-		return 0, err
+	if opts.NoExec {
+		options += ",noexec"
 	}
 	pair, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_SEQPACKET|unix.SOCK_CLOEXEC, 0)
 	if err != nil {
@@ -136,7 +153,7 @@ func mountAsUser(opts Options, options string) (int, error) {
 	}
 	defer func() { _ = unix.Close(pair[0]) }()
 	theirs := os.NewFile(uintptr(pair[1]), "socket")
-	helper := exec.Command(fusermount, "-o", options+",fsname="+opts.Source+",subtype="+opts.Subtype, "--", opts.Dir)
+	helper := exec.Command(fusermount, "-o", options+",fsname="+strings.ReplaceAll(opts.Source, ",", `\,`)+",subtype="+opts.Subtype, "--", opts.Dir)
 	helper.Env, helper.ExtraFiles = []string{"_FUSE_COMMFD=3"}, []*os.File{theirs}
 	if err := errors.Join(run(helper), theirs.Close()); err != nil {
 		return 0, err

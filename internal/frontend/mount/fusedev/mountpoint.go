@@ -42,7 +42,7 @@ func Prepare(dir string) (string, error) {
 	if dir, err = os.Readlink(fmt.Sprint("/proc/self/fd/", folder)); err != nil {
 		return "", err
 	}
-	if top := TopMount(dir); top == nil || !strings.HasPrefix(top.FSType, "fuse") {
+	if top := TopMount(dir); top == nil || !isFUSE(top) {
 		return dir, nil
 	}
 	dead := make(chan bool, 1)
@@ -51,6 +51,11 @@ func Prepare(dir string) (string, error) {
 	case isDead := <-dead:
 		if !isDead {
 			return "", fmt.Errorf("%s is already mounted: unmount it first", dir)
+		}
+		if !mountsAsRoot() {
+			// fusermount3 refuses such a folder, and to clear it first would bare it under jobs that are still running.
+			return "", fmt.Errorf("%s has a dead mount, which only root can mount over: end the programs that use it, "+
+				"since they would write to the local disk, and then run %s -u -z on it", dir, fusermount)
 		}
 		return dir, nil
 	case <-time.After(answerWait):
@@ -63,6 +68,8 @@ func mountsOn(dir string) []*mountinfo.Info {
 	mounts, _ := mountinfo.GetMounts(func(m *mountinfo.Info) (skip, stop bool) { return m.Mountpoint != dir, false }) // a mount needs /proc anyway
 	return mounts
 }
+
+func isFUSE(m *mountinfo.Info) bool { return strings.HasPrefix(m.FSType, "fuse") }
 
 func deviceOf(m *mountinfo.Info) uint64 { return unix.Mkdev(uint32(m.Major), uint32(m.Minor)) }
 

@@ -1,6 +1,7 @@
 // Package keeper keeps a mount alive across the processes that serve it. The keeper holds the FUSE device and the shared
 // memory, and runs this same command line as a server. It replaces one that dies or stops renewing, and on request brings
-// in the program that is now installed. It reads no request, and talks to no cluster.
+// in the program that is now installed. It reads no request, and talks to no cluster. Under systemd the keeper can itself be
+// replaced: see Manager.
 package keeper
 
 import (
@@ -36,7 +37,8 @@ const (
 // Options configures a keeper.
 type Options struct {
 	Program string              // the path at which a planned restart looks for the program
-	Files   map[string]*os.File // for every server
+	Files   map[string]*os.File // for every server; they must include what the Manager has inherited
+	Manager *Manager            // or nil
 	Restart <-chan os.Signal    // asks for a planned restart
 	// Lapse is called when a server has gone, before the next takes over. It is called again, as for a stall, if none has by the
 	// old one's deadline. It must not wait for a request.
@@ -81,8 +83,16 @@ var errStalled = errors.New("it stopped renewing")
 func Run(ctx context.Context, opts Options) (err error) {
 	k := &keeper{Options: opts, files: maps.Clone(opts.Files), events: make(chan event), done: make(chan struct{}), living: map[*server]bool{}}
 	defer close(k.done)
-	if k.files[watchdogFile], err = shm.New("shoal-watchdog"); err != nil {
-		return err
+	defer func() {
+		if k.files[DeviceFile] != nil && err != nil && (k.current == nil || k.current.end == nil) {
+			time.Sleep(k.InDoubtFor) // The callers go once the device is closed.
+		}
+		k.Manager.release()
+	}()
+	if k.files[watchdogFile] == nil {
+		if k.files[watchdogFile], err = shm.New("shoal-watchdog"); err != nil {
+			return err
+		}
 	}
 	if k.watchdog, err = shm.Map[watchdog](k.files[watchdogFile], watchdogVersion); err != nil {
 		return err
@@ -96,10 +106,12 @@ func Run(ctx context.Context, opts Options) (err error) {
 	if err != nil {
 		return err
 	}
+	if k.ending = None; k.files[DeviceFile] != nil {
+		k.takeOver()
+	}
 	if k.current, err = k.start(program, false); err != nil {
 		return err
 	}
-	k.ending = None
 	for stop, tick := ctx.Done(), time.Tick(CheckEvery); err == nil; {
 		select {
 		case <-stop:
@@ -122,10 +134,25 @@ func Run(ctx context.Context, opts Options) (err error) {
 	if errors.Is(err, errOver) {
 		return nil
 	}
-	if k.files[DeviceFile] != nil && (k.current == nil || k.current.end == nil) {
-		time.Sleep(k.InDoubtFor) // the callers go once the device is closed
-	}
 	return err
+}
+
+// takeOver follows the death of the last keeper. Its servers may be dead, stuck in the kernel or still serving, so all are
+// killed. Nobody knows how long the kernel's caches have gone unattended, so they lapse as after a stall.
+func (k *keeper) takeOver() {
+	k.Log.Error("the keeper has failed, and another takes over")
+	var killed []*server
+	for pid, pidfd := range k.Manager.servers {
+		killed = append(killed, k.killInherited(pid, pidfd))
+	}
+	k.Lapse(k.files[DeviceFile], true)
+	for _, s := range killed {
+		s.awaitExitBriefly()
+	}
+	k.ending = Killed
+	k.watchdog.crashes.Add(1)
+	k.watchdog.deadline.Store(int64(now().Add(startWithin)))
+	k.Manager.storeAll(k.files)
 }
 
 // relayOutput lets servers share whatever the keeper's own output comes to be.
@@ -160,11 +187,13 @@ func (k *keeper) handle(e event) (err error) {
 	switch s := e.from; {
 	case e.exit != nil:
 		delete(k.living, s)
-		err = k.exited(s, errors.New(e.exit.String()), e.exit.Exited())
+		k.Manager.forgetServer(s.pid)
+		err = k.exited(s, e.exit, e.byItself)
 	case e.word == ended:
 		s.end = &e.text
 	case e.word == mounted:
 		k.files[DeviceFile] = e.file
+		k.Manager.storeAll(k.files)
 	case e.word == prepared:
 		s.prepared = true
 		switch s {
@@ -177,7 +206,7 @@ func (k *keeper) handle(e event) (err error) {
 	case s != k.current:
 	case e.word == serving:
 		s.serving, k.failures = true, 0
-		if k.Serving(s.process.Pid); k.stopUntil != 0 {
+		if k.Serving(s.pid); k.stopUntil != 0 {
 			s.signal(unix.SIGTERM)
 		}
 	case e.word == restart:
@@ -259,15 +288,12 @@ func (k *keeper) replace(ending Ending, cause error) (err error) {
 	if k.Lapse(k.files[DeviceFile], stalled); !stalled && k.leasedUntil == 0 {
 		k.leasedUntil = clock.Instant(k.watchdog.deadline.Load())
 	}
-	select {
-	case <-old.exited:
-	case <-time.After(exitWithin):
-	}
+	old.awaitExitBriefly()
 	if ending == Retired {
 		k.watchdog.restarts.Add(1)
 	} else {
 		k.watchdog.crashes.Add(1)
-		k.Log.Error("the serving process has failed, and another takes over", "process", old.process.Pid, "cause", cause)
+		k.Log.Error("the serving process has failed, and another takes over", "process", old.pid, "cause", cause)
 	}
 	if !old.serving {
 		k.failures++

@@ -1,12 +1,14 @@
 package keeper
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
 	"strconv"
 	"strings"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -14,8 +16,9 @@ import (
 // plannedVariable is set for a server whose predecessor still runs.
 const plannedVariable = "SHOAL_KEPT_PLANNED"
 
-// server is a process that the keeper has started.
+// server is a process that the keeper has started. One from the last keeper has only pid and exited.
 type server struct {
+	pid     int
 	program *os.File
 	process *os.Process
 	line    line
@@ -31,7 +34,8 @@ type server struct {
 type event struct {
 	from *server
 	message
-	exit *os.ProcessState
+	exit     error // how it ended
+	byItself bool  // it was not killed
 }
 
 // start runs the program from its descriptor, so that a crash never brings in a version that has not been tried.
@@ -61,12 +65,14 @@ func (k *keeper) start(program *os.File, planned bool) (*server, error) {
 		s.line.Close()
 		return nil, fmt.Errorf("run %s: %w", program.Name(), err)
 	}
+	s.pid = command.Process.Pid
+	k.Manager.noteServer(s.pid)
 	heard := make(chan struct{})
 	go func() {
 		_ = command.Wait() // the state says how it ended
 		close(s.exited)
 		<-heard
-		k.tell(event{from: s, exit: command.ProcessState})
+		k.tell(event{from: s, exit: errors.New(command.ProcessState.String()), byItself: command.ProcessState.Exited()})
 	}()
 	s.process = command.Process
 	go func() {
@@ -80,6 +86,28 @@ func (k *keeper) start(program *os.File, planned bool) (*server, error) {
 	return s, nil
 }
 
+// killInherited kills a server of the last keeper, and counts it as living until its last thread has exited.
+func (k *keeper) killInherited(pid int, pidfd *os.File) *server {
+	s := &server{pid: pid, exited: make(chan struct{})}
+	k.living[s] = true
+	_ = unix.PidfdSendSignal(int(pidfd.Fd()), unix.SIGKILL, nil, 0) // It may have exited.
+	go func() {
+		defer pidfd.Close()
+		poll(pidfd, unix.POLLIN, -1)
+		close(s.exited)
+		k.tell(event{from: s, exit: errKeeperDied})
+	}()
+	return s
+}
+
+// awaitExitBriefly follows SIGKILL, and returns once the server runs no more of its code.
+func (s *server) awaitExitBriefly() {
+	select {
+	case <-s.exited:
+	case <-time.After(exitWithin):
+	}
+}
+
 func (k *keeper) tell(e event) {
 	select {
 	case k.events <- e:
@@ -90,7 +118,7 @@ func (k *keeper) tell(e event) {
 // dying reports whether the process has begun to exit, and whether it was not killed. Wait says nothing while one of its
 // threads is waiting for the mount, which only a successor can end.
 func (s *server) dying() (dying, byItself bool) {
-	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", s.process.Pid)) // Wait reports one that has gone
+	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", s.pid)) // Wait reports one that has gone
 	fields := map[string]string{}
 	for line := range strings.Lines(string(status)) {
 		name, value, _ := strings.Cut(line, ":")
@@ -104,11 +132,15 @@ func (s *server) dying() (dying, byItself bool) {
 	return strings.HasPrefix(fields["State"], "Z") || hasKill("SigPnd"), !hasKill("ShdPnd")
 }
 
-// signal does nothing to a server that has exited.
-func (s *server) signal(signal syscall.Signal) { _ = s.process.Signal(signal) }
+// signal does nothing to a server that has exited, or to one of the last keeper, which has had SIGKILL.
+func (s *server) signal(signal syscall.Signal) {
+	if s.process != nil {
+		_ = s.process.Signal(signal)
+	}
+}
 
 func (s *server) processorTime() int64 {
 	var used unix.Timespec
-	_ = unix.ClockGettime(int32(^s.process.Pid<<3|2), &used) // the process's clock
+	_ = unix.ClockGettime(int32(^s.pid<<3|2), &used) // the process's clock
 	return used.Nano()
 }

@@ -78,11 +78,14 @@ func Inherit() (*Link, error) {
 }
 
 // WhileKept returns a context that also ends when the keeper dies. The server is then the last to hold the device, and
-// has as long to leave the kernel's caches empty as a keeper would have given it.
+// has as long to leave the kernel's caches empty as a keeper would have given it. Under a manager it first goes on
+// serving for a while, since the next keeper will kill it and replay its requests, and programs then see no error.
 func (l *Link) WhileKept(ctx context.Context) context.Context {
 	ctx, cancel := context.WithCancelCause(ctx)
 	go func() {
-		<-l.cut
+		if <-l.cut; Managed() {
+			time.Sleep(nextKeeperWithin)
+		}
 		cancel(errKeeperDied)
 	}()
 	return ctx

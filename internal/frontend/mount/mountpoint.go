@@ -1,0 +1,45 @@
+package mount
+
+import (
+	"fmt"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/shoal-fs/shoal/internal/base/creds"
+	"github.com/shoal-fs/shoal/internal/frontend/mount/fusedev"
+)
+
+// labelXattr is an extended attribute that every file of a mount has and none lists. The kernel checks no permission for
+// the system namespace, so it is answered without the cluster.
+const labelXattr = "system.shoal.mount"
+
+// labelFor names a mount by its cluster and its credential. That is also its source, unless Options gives one.
+func labelFor(credential *creds.Credential) string {
+	return fmt.Sprintf("%s-%v-%d", subtype, credential.Cluster(), credential.Identity().Serial)
+}
+
+// IsServed reports whether a real path shows a living mount that was made with the credential.
+func IsServed(dir string, credential *creds.Credential) bool {
+	top, want := fusedev.TopMount(dir), labelFor(credential)
+	if top == nil || top.FSType != Type {
+		return false
+	}
+	if top.Source == want {
+		return !fusedev.IsDead(dir)
+	}
+	label := make([]byte, len(want))
+	length, err := unix.Getxattr(dir, labelXattr, label)
+	return err == nil && string(label[:length]) == want
+}
+
+// SetNoExec changes Options.NoExec for the mount on a folder, as only root may.
+func SetNoExec(dir string, noExec bool) error {
+	change := unix.MountAttr{Attr_clr: unix.MOUNT_ATTR_NOEXEC}
+	if noExec {
+		change = unix.MountAttr{Attr_set: unix.MOUNT_ATTR_NOEXEC}
+	}
+	if err := unix.MountSetattr(unix.AT_FDCWD, dir, 0, &change); err != nil {
+		return fmt.Errorf("change the mount on %s: %w", dir, err)
+	}
+	return nil
+}
