@@ -77,6 +77,8 @@ A file describes the code as it was then, and may use names that have since chan
 - [Who checks permissions](permissions.md)
 - [File locks: fencing, breaking and closing](locks.md)
 - [A mount that outlives its process](keeper.md)
+- [systemd as the last holder of a mount](systemd-store.md)
+- [Keeping jobs off the bare folder](bare-folder.md)
 - [Copying a tree whose ACLs cannot be kept](acls-in-a-migration.md)
 
 ## Tests and tools

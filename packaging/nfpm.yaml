@@ -12,6 +12,7 @@ contents:
   - { src: dist/stage/shoal, dst: /usr/bin/shoal }
   - { src: /usr/bin/shoal, dst: /sbin/mount.shoal, type: symlink, packager: deb }
   - { src: /usr/bin/shoal, dst: /usr/sbin/mount.shoal, type: symlink, packager: rpm }
+  - { src: /usr/bin/shoal, dst: /usr/lib/systemd/system-generators/shoal-fstab-generator, type: symlink }
   - { src: packaging/*.service, dst: /usr/lib/systemd/system/ }
   - { dst: /etc/shoal, type: dir }
   - { src: packaging/*.env, dst: /etc/shoal/, type: config|noreplace, file_info: { mode: 0o600 } }

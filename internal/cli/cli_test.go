@@ -50,7 +50,8 @@ func TestScripts(t *testing.T) {
 				"GORACE=atexit_sleep_ms=0")
 			return nil
 		},
-		Cmds: map[string]func(*testscript.TestScript, bool, []string){"up": scriptUp, "until": scriptUntil, "mapshared": scriptMapShared},
+		Condition: func(name string) (bool, error) { return name == "root" && os.Geteuid() == 0, nil },
+		Cmds:      map[string]func(*testscript.TestScript, bool, []string){"up": scriptUp, "until": scriptUntil, "mapshared": scriptMapShared},
 	})
 }
 

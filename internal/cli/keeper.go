@@ -11,15 +11,21 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sys/unix"
 	"golang.org/x/term"
 
+	"github.com/shoal-fs/shoal/internal/base/clock"
 	"github.com/shoal-fs/shoal/internal/frontend/mount"
 	"github.com/shoal-fs/shoal/internal/frontend/mount/keeper"
 	"github.com/shoal-fs/shoal/internal/lab/devcluster/tether"
+	"github.com/shoal-fs/shoal/internal/proto/fsop"
 )
+
+// retryAfter is how long a service that has failed to mount waits before it exits, since systemd restarts it at once.
+const retryAfter = 2 * time.Second
 
 // keepMount is the process that `shoal mount` starts as. It holds what must outlast a serving process: the ports, the log,
 // and the ties to systemd and to a local cluster. logPath is empty unless the mount is detached.
@@ -28,13 +34,22 @@ func keepMount(cmd *cobra.Command, d *daemon, dir, logPath string) (err error) {
 	signal.Notify(restarts, syscall.SIGUSR1)
 	signal.Notify(hangups, syscall.SIGHUP)
 	opts := keeper.Options{Restart: restarts, Output: cmd.ErrOrStderr()}
+	awaited, served := printToStartLog(), false
 	if d.log, err = d.open(cmd); err != nil {
 		return err
+	}
+	if opts.Manager = keeper.FindManager(d.log); opts.Manager != nil {
+		defer func() {
+			if err != nil && !served && !awaited {
+				_ = clock.Sleep(cmd.Context(), retryAfter) // A stop need not wait.
+			}
+			opts.Manager.Abandon(fsop.OverAfter)
+		}()
 	}
 	if opts.Program, err = installedProgram(); err != nil {
 		return err
 	}
-	if opts.Files, err = d.listenForServers(); err != nil {
+	if opts.Files, err = d.listenForServers(opts.Manager.Inherited()); err != nil {
 		return err
 	}
 	if d.tetherPath != "" {
@@ -51,13 +66,8 @@ func keepMount(cmd *cobra.Command, d *daemon, dir, logPath string) (err error) {
 			return err
 		}
 	}
-	stopSpinning := func() {}
-	if terminal := int(os.Stderr.Fd()); term.IsTerminal(terminal) {
-		var step atomic.Pointer[string]
-		step.Store(new("reaching the cluster"))
-		stopSpinning = sync.OnceFunc(spin(terminal, &step))
-		defer stopSpinning()
-	}
+	stopSpinning := spinWhileReaching()
+	defer stopSpinning()
 
 	ctx, abandon := context.WithCancel(cmd.Context())
 	defer abandon()
@@ -75,13 +85,28 @@ func keepMount(cmd *cobra.Command, d *daemon, dir, logPath string) (err error) {
 		if d.tether != nil {
 			d.tether.SetServer(pid)
 		}
+		served = true
 		ready()
+	}
+	if len(opts.Manager.Inherited()) > 0 {
+		ready() // The mount is there, and systemd watches only a service that is ready.
 	}
 	if err := mount.Keep(ctx, opts); err != nil || leaveErr != nil {
 		return errors.Join(leaveErr, err)
 	}
 	d.reach(tether.Finished)
 	return nil
+}
+
+// spinWhileReaching shows progress on a terminal until its result is called, which may be repeated.
+func spinWhileReaching() (stop func()) {
+	terminal := int(os.Stderr.Fd())
+	if !term.IsTerminal(terminal) {
+		return func() {}
+	}
+	var step atomic.Pointer[string]
+	step.Store(new("reaching the cluster"))
+	return sync.OnceFunc(spin(terminal, &step))
 }
 
 // installedProgram returns the path by which this program was started, since an upgrade may turn a link in it.
@@ -97,11 +122,11 @@ func installedProgram() (string, error) {
 	return os.Executable()
 }
 
-// listenForServers opens the ports, and returns them by their flags.
-func (d *daemon) listenForServers() (map[string]*os.File, error) {
+// listenForServers opens the ports, and returns them by their flags. It leaves out those that are inherited.
+func (d *daemon) listenForServers(inherited map[string]*os.File) (map[string]*os.File, error) {
 	files := map[string]*os.File{}
 	for flag, addr := range map[string]string{metricsFlag: d.metricsListen, debugFlag: d.debugListen} {
-		if addr == "" {
+		if addr == "" || inherited[flag] != nil {
 			continue
 		}
 		listener, err := d.listen(flag, addr)

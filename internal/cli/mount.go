@@ -19,7 +19,7 @@ func mountCommand() *cobra.Command {
 	var d daemon
 	var target reach
 	var o mount.Options
-	var background bool
+	var background, keepTrying, protect bool
 	var logPath string
 	var maxMemory size
 	o.Client.CacheBytes, o.Client.Release = 512<<20, version()
@@ -32,7 +32,9 @@ Root needs only /dev/fuse. Other users also need fusermount3. The --timeout is f
 once mounted, it waits out every outage.
 
 This process keeps the mount, and a child serves it. If the child dies or stalls, another takes over, and programs notice
-nothing. SIGUSR1 does the same with the program that is now installed, as does "shoal remount". SIGHUP reopens the --log-file.`,
+nothing. SIGUSR1 does the same with the program that is now installed, as does "shoal remount". SIGHUP reopens the --log-file.
+
+Under systemd, root's --detach runs the mount as a service of its own, which also outlasts a kill of both processes.`,
 		Example: `  shoal mount /mnt/shoal --addr store1:7460,store2:7460 --credential /etc/shoal/client.pem --zone a
   shoal mount ~/shoal --dir /tmp/demo`,
 		Args: takes("FOLDER"),
@@ -43,18 +45,24 @@ nothing. SIGUSR1 does the same with the program that is now installed, as does "
 			if err := defaultWritableMappings(cmd); err != nil {
 				return err
 			}
+			if keepTrying {
+				o.Client.GoOnAfter, _ = cmd.Flags().GetDuration(timeoutFlag) // The flag exists.
+			}
+			if protect && isFirstProcess() {
+				protectOrWarn(args[0])
+			}
 			link, err := keeper.Inherit()
 			switch {
 			case err != nil:
 				return err
 			case link != nil:
-				d.keeper, o.Dir = link, args[0]
+				d.keeper, o.Dir, o.Via = link, args[0], wayThroughAutomount(args[0])
 				link.End(takeOverMount(cmd, &d, &target, o)) // the keeper prints the error
 				return nil
 			case !background:
 				return keepMount(cmd, &d, args[0], "")
-			case os.Getenv(detachedVariable) == "":
-				return detach(cmd.Context().Done())
+			case isFirstProcess():
+				return detach(cmd, args[0])
 			}
 			return keepMount(cmd, &d, args[0], logPath)
 		},
@@ -73,6 +81,13 @@ nothing. SIGUSR1 does the same with the program that is now installed, as does "
 	flags.Var(&maxMemory, "max-memory", "keep the whole process within this size, with at most a third of it for --cache-memory")
 	flags.Lookup("max-memory").DefValue = ""
 	flags.BoolVar(&background, "detach", false, "return once the tree is usable, and serve it in the background")
+	// These two are off because a mount by hand should fail on a wrong address, and leave its folder as it found it. fstab
+	// and the service turn them on, as should whatever mounts under jobs. See journal/bare-folder.md.
+	flags.BoolVar(&keepTrying, "keep-trying", false, "if no node answers within --timeout, mount all the same, and have calls wait for the cluster; the default for a folder in /etc/fstab")
+	flags.BoolVar(&protect, "protect-folder", false, "make the local folder immutable, as chattr +i does, so that no job writes to it while the tree is not mounted; the default for a folder in /etc/fstab")
+	flags.BoolVar(&o.NoExec, "noexec", false, "refuse to run programs from the tree")
+	flags.StringVar(&o.Source, "source", "", "the `name` that the table of mounts shows")
+	flags.Lookup("source").Hidden = true
 	flags.StringVar(&logPath, "log-file", "/var/log/shoal-mount.log", "with --detach: the `file` that the log is added to")
 	d.addFlags(cmd)
 	return addTimeout(cmd, 30*time.Second)
@@ -111,6 +126,9 @@ func takeOverMount(cmd *cobra.Command, d *daemon, target *reach, o mount.Options
 			return err
 		}
 		o.Client.Addrs = target.addrs
+		if o.Client.GoOnAfter > 0 {
+			return mount.Serve(cmd.Context(), o)
+		}
 		return serveMount(cmd, o)
 	})
 }

@@ -38,6 +38,9 @@ func Main() int {
 }
 
 func execute(ctx context.Context) error {
+	if filepath.Base(os.Args[0]) == generatorName {
+		return generateUnits(os.Args[1:])
+	}
 	root := rootCommand()
 	if filepath.Base(os.Args[0]) == helperName {
 		args, err := helperArgs(os.Args[1:])
