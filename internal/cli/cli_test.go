@@ -26,6 +26,10 @@ func TestScripts(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
+	testdata, err := filepath.Abs("testdata")
+	if err != nil {
+		t.Fatal(err)
+	}
 	testscript.Run(t, testscript.Params{
 		Dir:      "testdata",
 		Deadline: time.Now().Add(8 * time.Minute),
@@ -45,7 +49,7 @@ func TestScripts(t *testing.T) {
 				store.Close()
 			})
 			env.Values[testKey{}] = env.T()
-			env.Vars = append(env.Vars, "S3="+server.URL, "PATH="+bin+":"+env.Getenv("PATH"),
+			env.Vars = append(env.Vars, "S3="+server.URL, "TESTDATA="+testdata, "PATH="+bin+":"+env.Getenv("PATH"),
 				"AWS_ACCESS_KEY_ID=a", "AWS_SECRET_ACCESS_KEY=s", "AWS_EC2_METADATA_DISABLED=true",
 				"GORACE=atexit_sleep_ms=0")
 			return nil
