@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"io"
 	"io/fs"
 	"os"
@@ -216,11 +217,14 @@ func (f *File) Sync() error {
 	return f.fail("sync", err)
 }
 
-// Close lets the cluster purge the file once it has been removed. It fails only if the file is closed already.
+// Close lets the cluster purge the file once it has been removed. If changes were made through f, it fails as Sync does,
+// and may have to ask the cluster. Then it waits out an outage even if the context has ended, unless the FS is closed.
+// The file is closed whatever the result.
 func (f *File) Close() error {
 	if f.closed.Swap(true) {
 		return f.fail("close", fs.ErrClosed)
 	}
-	f.inner.Close()
-	return nil
+	defer f.inner.Close()
+	// A program that has cancelled its context still closes its files, and must hear the truth about them.
+	return f.fail("close", f.inner.ConfirmKept(context.WithoutCancel(f.fsys.ctx), f.fsys.user))
 }

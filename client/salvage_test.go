@@ -1,13 +1,14 @@
 package client_test
 
 import (
+	"context"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/shoal-fs/shoal/client"
 	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/ops/salvage"
-	"github.com/shoal-fs/shoal/internal/testkit/knownbug"
 	"github.com/shoal-fs/shoal/internal/testkit/simcluster"
 )
 
@@ -30,15 +31,52 @@ func TestSyncTellsOfASalvage(t *testing.T) {
 }
 
 func TestCloseTellsOfASalvage(t *testing.T) {
-	knownbug.Open(t, "O49")
 	withClients(t, func(t *testing.T, cluster *simcluster.Cluster, a, _ *client.FS) {
-		frame := must(a.Create("frame"))
+		ctx, cancel := context.WithCancel(t.Context())
+		written, truncated, early := must(a.Create("written")), must(a.Create("truncated")), must(a.Create("early"))
+		cancelled, untouched := must(a.WithContext(ctx).Create("cancelled")), must(a.Create("untouched"))
 		expect(t, cluster.Admin().Flush(t.Context(), nil), nil)
-		must(frame.Write([]byte("lost")))
+		unborn := must(a.Create("unborn"))
+		for _, file := range []*client.File{written, early, cancelled, unborn} {
+			must(file.Write([]byte("lost")))
+		}
+		expect(t, truncated.Truncate(100), nil)
+		cancel()
 
 		cluster.Wipe(simcluster.AllNodes)
 		expect(t, must(salvage.Examine(t.Context(), cluster.Bucket, ident.SeededRandom(1), nil)).Apply(t.Context()), nil)
+		expect(t, untouched.Close(), nil)
+		beforeNodes := make(chan error)
+		go func() { beforeNodes <- early.Close() }()
+		time.Sleep(time.Minute)
 		cluster.Start(simcluster.AllNodes)
-		expect(t, frame.Close(), syscall.EIO)
+		expect(t, <-beforeNodes, syscall.EIO)
+		for _, file := range []*client.File{written, truncated, cancelled} {
+			expect(t, file.Close(), syscall.EIO)
+		}
+		expect(t, unborn.Close(), syscall.ESTALE)
+	})
+}
+
+func TestCloseInAHealthyClusterSucceeds(t *testing.T) {
+	withClients(t, func(t *testing.T, cluster *simcluster.Cluster, a, b *client.FS) {
+		ctx, cancel := context.WithCancel(t.Context())
+		idle := must(a.WithContext(ctx).Create("idle"))
+		must(idle.Write([]byte("kept")))
+		cancel()
+		time.Sleep(time.Minute)
+		expect(t, b.Chmod("idle", 0o600), nil)
+		expect(t, idle.Close(), nil)
+
+		// With the nodes cut off, this close can only succeed if it sends nothing.
+		frame := must(a.Create("frame"))
+		must(frame.Write([]byte("kept")))
+		expect(t, b.Chmod("frame", 0o600), nil)
+		cluster.Cut(simcluster.AllNodes)
+		defer time.AfterFunc(time.Second, func() { cluster.Heal(simcluster.AllNodes) }).Stop()
+		began := time.Now()
+		if expect(t, frame.Close(), nil); time.Since(began) > 0 {
+			t.Errorf("the close took %v", time.Since(began))
+		}
 	})
 }

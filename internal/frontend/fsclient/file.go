@@ -41,6 +41,8 @@ type File struct {
 	lostLock    atomic.Bool
 	under       atomic.Pointer[tenure] // the last that it may have relied on
 	began       atomic.Uint64          // as in fsop.Change
+	// confirmedUntil is a clock.Instant before which no salvage can have given up a change that was made through the file.
+	confirmedUntil atomic.Int64
 
 	// For a successor. The lock table's mu guards inDoubt.
 	id      uint64

@@ -98,6 +98,9 @@ func (fs *fileSystem) openExisting(r *request, at place, flags uint32, repeated 
 	}
 	n, _ := fs.reference(r.Thread(), &attr, at)
 	return fs.answerCreate(r, at.dir, n, flags, func() (fsop.Attr, error) {
+		if flags&unix.O_TRUNC != 0 {
+			n.changers.addAnyone()
+		}
 		if flags&unix.O_TRUNC == 0 {
 			return attr, nil
 		}

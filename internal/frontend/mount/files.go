@@ -3,7 +3,6 @@ package mount
 import (
 	"context"
 	"slices"
-	"sync/atomic"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
@@ -20,12 +19,10 @@ const openedToRun = 0x20
 // handle is an open file.
 type handle struct {
 	*fsclient.File
-	node  *node
-	flags uint32
-	lost  uint64 // how many of the node's lost write-backs it has reported, or came after
-	trial *trial // or nil
-	// writer stands for the table of descriptors from which the last write came, as a lock's owner does.
-	writer atomic.Uint64
+	node   *node
+	flags  uint32
+	lost   uint64 // how many of the node's lost write-backs it has reported, or came after
+	trial  *trial // or nil
 	record *ledger.Record[handleRecord]
 }
 
@@ -106,6 +103,7 @@ func (fs *fileSystem) countHandle(h *handle, change int) {
 	}
 	if h.writes() {
 		n.writable += change
+		n.changers.setOpen(n.writable > 0)
 	}
 	if h.mayAppend() {
 		n.appenders += change

@@ -48,6 +48,11 @@ var jobs = map[string]func(file *os.File, pause func()) error{
 		}
 		return err
 	}),
+	"write and exec": func(file *os.File, pause func()) error {
+		_, err := file.WriteString("lost")
+		pause()
+		return errors.Join(err, unix.Exec("/bin/true", []string{"true"}, nil))
+	},
 	"eight locks": func(file *os.File, pause func()) error {
 		for i := range 8 {
 			fd, err := unix.Open(fmt.Sprint(file.Name(), i), unix.O_RDWR|unix.O_CREAT, 0o644)

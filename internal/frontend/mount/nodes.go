@@ -46,6 +46,7 @@ type node struct {
 	isDir      bool
 	record     *ledger.Record[nodeRecord] // nil for the root
 	usedBefore bool                       // a predecessor has had a fill of it
+	changers   changers
 
 	// These are clock.Instants, of a directory.
 	usedAt      atomic.Int64

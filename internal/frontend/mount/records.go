@@ -166,6 +166,7 @@ func (fs *fileSystem) restore() {
 		h := fs.newHandle(n, record, r)
 		h.lost = uint64(r.Lost)
 		h.saveLost()
+		n.changers.addAnyone()
 		open[n] = true
 	}
 	fs.restoreAhead()

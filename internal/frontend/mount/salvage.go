@@ -26,13 +26,15 @@ func (fs *fileSystem) checkKept(r *request, h *handle) error {
 	return h.CheckKept(r.Context(), userOf(r), newest)
 }
 
-// checkKeptAtClose lets only the process that has made the last write wait, and not as it exits. Others, such as a child
-// that closes what it has inherited, learn of a salvage once the mount has heard from the shard.
+// checkKeptAtClose waits for the cluster only in a process that may have changed the file, and that will see the result.
+// Others, such as a child that closes what it has inherited, learn of a salvage once the mount has heard from the shard.
 func (fs *fileSystem) checkKeptAtClose(r *request, h *handle, closer uint64) error {
 	switch {
-	case h.node.isSizeLeased() || h.writer.Load() == closer && r.Thread().GoesOn():
+	case !h.writes():
+		return nil
+	case h.node.isSizeLeased() || h.node.changers.mayInclude(closer) && r.Thread().MaySeeCloseFail():
 		return fs.checkKept(r, h)
-	case h.writes() && h.node.gone.Load():
+	case h.node.gone.Load():
 		return unix.EIO
 	}
 	return nil

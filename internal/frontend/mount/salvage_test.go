@@ -37,6 +37,11 @@ func ownCluster(t *testing.T) (_ context.Context, c *devcluster.Cluster, a folde
 // salvageable returns a mount of a cluster of its own. salvage loses all that has changed since flush, with every journal.
 func salvageable(t *testing.T) (a folder, flush func(), salvage func(beforeNodes func())) {
 	ctx, c, a, shoal := ownCluster(t)
+	flush, salvage = salvageSteps(ctx, t, c, shoal)
+	return a, flush, salvage
+}
+
+func salvageSteps(ctx context.Context, t *testing.T, c *devcluster.Cluster, shoal func(args ...string)) (flush func(), salvage func(beforeNodes func())) {
 	flush = func() {
 		shoal("flush")
 		must(t, c.Fault(ctx, devcluster.Kill, "bucket")) // so that nothing more is flushed
@@ -51,7 +56,7 @@ func salvageable(t *testing.T) (a folder, flush func(), salvage func(beforeNodes
 		beforeNodes()
 		must(t, c.Scale(ctx, 3))
 	}
-	return a, flush, salvage
+	return flush, salvage
 }
 
 func TestAnIdleDescriptorFromBeforeASalvageBindsNoLaterJob(t *testing.T) {

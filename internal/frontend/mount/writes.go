@@ -103,7 +103,6 @@ func (fs *fileSystem) writeDirect(r *request, n *node, in *fuse.WriteIn, data []
 		defer call.lease.Working()()
 	}
 	h, end := fs.handle(in.Fh), in.Offset+uint64(len(data))
-	h.writer.Store(in.LockOwner)
 	c := fileChange{bytes: true, reach: end, mayNotReach: !w.waits && !w.appends || ahead != nil}
 	if w.waits && ahead == nil && w.left == uint64(len(data)) {
 		c.caller = r.Thread()

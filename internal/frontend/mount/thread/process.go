@@ -93,13 +93,16 @@ func (id ID) Fate() Fate {
 	return fate
 }
 
-// GoesOn reports whether the thread is known to return from its call, and not to be exiting.
-func (id ID) GoesOn() bool {
-	if !id.IsVisible() {
-		return false
+// MaySeeCloseFail reports whether a thread that is closing a file may see the result. It does not as it exits or starts
+// another program, and at those moments it has no program's text. The answer comes from the thread's status, since
+// reading its stat would wait for an exec, and so for the close itself.
+func (id ID) MaySeeCloseFail() bool {
+	status, err := id.read("status")
+	if err != nil {
+		return true
 	}
-	s, err := id.state()
-	return err == nil && s.flags&flagExiting == 0
+	text, _, _ := bytes.Cut(field(status, "VmExe"), []byte(" "))
+	return number(text, 10) > 0
 }
 
 // ServesTheKilled reports whether the thread is copying to or from the memory of a process that has been killed.

@@ -1,0 +1,56 @@
+package fsclient
+
+import (
+	"cmp"
+	"context"
+
+	"github.com/shoal-fs/shoal/internal/base/clock"
+	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/proto/chunk"
+	"github.com/shoal-fs/shoal/internal/proto/fsop"
+)
+
+// ReliesOn returns the lowest version that RelyOn has been given, or zero.
+func (f *File) ReliesOn() ident.Pos { return ident.Pos(f.began.Load()) }
+
+// RelyOn has later changes through f fail with EIO if a salvage has come after a version of the file. Each change does so for its own.
+func (f *File) RelyOn(version ident.Pos) {
+	if began := f.ReliesOn(); version == 0 || began != 0 && began <= version {
+		return
+	}
+	t := &f.client.locks
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	f.began.Store(uint64(min(version, cmp.Or(f.ReliesOn(), version))))
+	var held *tenure
+	if l := t.byInode[f.ino]; l != nil {
+		held = l.tenure
+	}
+	f.saveHolding(held)
+}
+
+// leastLeap is less than a salvage adds to every version of its shard.
+const leastLeap = 1 << 31
+
+// CheckKept fails with EIO if a salvage has come between what f relies on and a version of the file that the caller has
+// seen. It needs a message only if the versions are a leap apart, as they also are after a power cut.
+func (f *File) CheckKept(ctx context.Context, user fsop.User, seen ident.Pos) error {
+	if began := f.ReliesOn(); began == 0 || seen < began+leastLeap {
+		return nil
+	}
+	_, err := f.change(ctx, &fsop.Change{User: user, Write: &fsop.Write{Ino: f.ino, Sum: chunk.Sum(nil)}}, nil)
+	return err
+}
+
+// ConfirmKept is CheckKept for the file's present version. A salvage outlasts every lease, so it sends nothing while the
+// file's attributes are leased, or within a lease's term of a change that the owner has accepted through f.
+func (f *File) ConfirmKept(ctx context.Context, user fsop.User) error {
+	if f.ReliesOn() == 0 || f.client.clock.Now() < clock.Instant(f.confirmedUntil.Load()) {
+		return nil
+	}
+	inode, _, err := f.client.Stat(ctx, f.ino)
+	if err != nil {
+		return err
+	}
+	return f.CheckKept(ctx, user, inode.Version)
+}
