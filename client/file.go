@@ -33,8 +33,10 @@ type File struct {
 }
 
 func (f *FS) newFile(name string, flag int, attr *fsop.Attr) *File {
+	inner := f.client.Open(attr.Ino)
+	inner.OpenedAt(attr.Version)
 	return &File{
-		fsys: f, inner: f.client.Open(attr.Ino), name: name, flag: flag, isDir: attr.IsDir(), sizeAtOpen: attr.Size,
+		fsys: f, inner: inner, name: name, flag: flag, isDir: attr.IsDir(), sizeAtOpen: attr.Size,
 		turn: make(chan struct{}, 1), cursor: cursor{dir: attr.Ino},
 	}
 }

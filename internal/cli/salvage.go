@@ -125,7 +125,7 @@ func runSalvage(ctx context.Context, out io.Writer, cluster *admin.Cluster, o sa
 func printSalvage(out io.Writer, plan *salvage.Plan, running bool) {
 	// A bound is rounded down, so it stays true.
 	stamp := func(t time.Time) string { return t.UTC().Format("2006-01-02T15:04:05.0Z") }
-	ready, records, damaged, flushesKept := 0, 0, 0, true
+	ready, records, damaged, short, flushesKept := 0, 0, 0, 0, true
 	for _, s := range plan.Shards {
 		switch {
 		case s.Obstacle != nil:
@@ -151,7 +151,7 @@ func printSalvage(out io.Writer, plan *salvage.Plan, running bool) {
 			fmt.Fprintf(out, "shard %d passes over the checkpoints of a run that a restore has undone. If no backup was restored, "+
 				"put the newest version of the watermarks back first\n", s.ID)
 		}
-		ready, records, damaged = ready+1, records+s.Records, damaged+len(s.Damaged)
+		ready, records, damaged, short = ready+1, records+s.Records, damaged+len(s.Damaged), short+s.ShortPublications
 	}
 	for _, s := range plan.Shards {
 		for _, file := range s.Damaged {
@@ -170,6 +170,9 @@ func printSalvage(out io.Writer, plan *salvage.Plan, running bool) {
 		fmt.Fprintln(out, listsLost)
 	}
 	fmt.Fprintf(out, "Files known to be damaged: %d.\n", damaged)
+	if short > 0 {
+		fmt.Fprintf(out, "Of those, %d have replaced other files. `shoal fsck --repair` gives the older files their names back, so run it before any job.\n", short)
+	}
 	if bound := plan.KeptBefore(); !bound.IsZero() {
 		fmt.Fprintf(out, "Those shards keep all that was acknowledged before %s. Later changes may be lost, and nothing can list them.\n", stamp(bound))
 	} else if !flushesKept {

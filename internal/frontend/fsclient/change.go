@@ -28,6 +28,7 @@ func (c *Client) Create(ctx context.Context, user fsop.User, op fsop.Create) (fs
 
 // Link gives an inode another name.
 func (c *Client) Link(ctx context.Context, user fsop.User, op fsop.Link) (fsop.Attr, error) {
+	op.Wrote = c.wrote(op.Ino)
 	result, err := c.change(ctx, &fsop.Change{User: user, Link: &op}, nil)
 	return result.Attr, err
 }
@@ -40,6 +41,7 @@ func (c *Client) Remove(ctx context.Context, user fsop.User, op fsop.Remove) err
 
 // Rename is renameat2.
 func (c *Client) Rename(ctx context.Context, user fsop.User, op fsop.Rename) error {
+	op.Wrote = c.wrote(c.probablyNamed(op.Dir, op.Name))
 	_, err := c.change(ctx, &fsop.Change{User: user, Rename: &op}, nil)
 	return err
 }

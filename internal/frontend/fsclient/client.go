@@ -111,6 +111,7 @@ type Client struct {
 	turns       inodeTurns
 
 	forecast  forecast
+	drafts    drafts
 	sequences sequences
 
 	requests, fetchedBytes, freshBytes, earlyAnswers atomic.Uint64
@@ -166,6 +167,7 @@ func Dial(ctx context.Context, opts Options) (*Client, error) {
 	c.locks.awaitCloses, c.locks.watched = opts.AwaitCloses, map[ident.Shard]bool{}
 	c.writeLeases.observer, c.trace, c.keepDebt = opts.WriteObserver, opts.Trace, opts.Debt
 	c.turns.byInode = map[ident.Ino]*inodeTurn{}
+	c.drafts.init()
 	c.tickets.init(c.clock.Now())
 	if opts.Predecessor != nil {
 		c.resumeFromPredecessor(opts.Predecessor)

@@ -41,6 +41,7 @@ type File struct {
 	lostLock    atomic.Bool
 	under       atomic.Pointer[tenure] // the last that it may have relied on
 	began       atomic.Uint64          // as in fsop.Change
+	opened      atomic.Uint64          // a version of the file from when it was opened or first read, or zero
 	// confirmedUntil is a clock.Instant before which no salvage can have given up a change that was made through the file.
 	confirmedUntil atomic.Int64
 

@@ -36,6 +36,9 @@ func (f *File) View(ctx context.Context, buf []byte, offset uint64) ([]byte, err
 // ReadVersion is Read of the version that inode, from Stat, describes, leased or not. If that version's bytes are gone,
 // it fails with a wire.Stale error, the only one here that is no errno.
 func (f *File) ReadVersion(ctx context.Context, inode *fsop.Inode, buf []byte, offset uint64) (int, error) {
+	if err := f.checkNotUndone(&inode.Attr); err != nil {
+		return 0, err
+	}
 	return f.inPieces(ctx, buf, offset, func(piece []byte, offset uint64) ([]byte, error) {
 		if data, err := f.readCached(ctx, inode, piece, offset); err == nil {
 			return data, nil
@@ -68,6 +71,9 @@ func (f *File) readCurrent(ctx context.Context, buf []byte, offset uint64) ([]by
 	c := f.client
 	if until := f.changingUntil.Load(); until == 0 || int64(c.clock.Now()) >= until {
 		inode, held, err := c.Contents(ctx, f.ino)
+		if err == nil {
+			err = f.checkNotUndone(&inode.Attr)
+		}
 		switch {
 		case err != nil:
 			return nil, err
@@ -104,6 +110,9 @@ func (f *File) readFromOwner(ctx context.Context, buf []byte, offset uint64) (re
 		read, attr = data, reply.Attr
 		return nil
 	})
+	if err == nil {
+		err = f.checkNotUndone(&attr)
+	}
 	return read, attr, err
 }
 

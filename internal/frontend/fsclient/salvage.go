@@ -3,9 +3,11 @@ package fsclient
 import (
 	"cmp"
 	"context"
+	"syscall"
 
 	"github.com/shoal-fs/shoal/internal/base/clock"
 	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/base/rule"
 	"github.com/shoal-fs/shoal/internal/proto/chunk"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 )
@@ -53,4 +55,27 @@ func (f *File) ConfirmKept(ctx context.Context, user fsop.User) error {
 		return err
 	}
 	return f.CheckKept(ctx, user, inode.Version)
+}
+
+// RuleNoReadAcrossUndo keeps a reader from mixing what it had before a salvage with older bytes.
+var RuleNoReadAcrossUndo = rule.Declare("a descriptor from before a salvage reads nothing of a file in which that undid a write")
+
+// OpenedAt tells f the file's version as it is opened. Without that, f counts as opened at its first read or change.
+func (f *File) OpenedAt(version ident.Pos) {
+	if f.opened.Load() == 0 {
+		f.opened.CompareAndSwap(0, uint64(version))
+	}
+}
+
+// checkNotUndone fails with EIO if a salvage has undone a write to the file since f was opened. A salvage outlasts every
+// lease, so the attributes that a read goes by always show that.
+func (f *File) checkNotUndone(file *fsop.Attr) error {
+	f.OpenedAt(file.DataVersion)
+	if file.UndoneAt == 0 || !RuleNoReadAcrossUndo.Kept() {
+		return nil
+	}
+	if opened := ident.Pos(f.opened.Load()); min(opened, cmp.Or(f.ReliesOn(), opened)) < file.UndoneAt {
+		return syscall.EIO
+	}
+	return nil
 }

@@ -165,5 +165,8 @@ func (c *Client) change(ctx context.Context, change *fsop.Change, payload []byte
 	receipt.settle(&result, err)
 	erase()
 	c.tickets.settle(change)
+	if err == nil {
+		c.drafts.note(change, &result.Attr)
+	}
 	return result, err
 }

@@ -61,12 +61,9 @@ func (fs *fileSystem) opened(r *request, n *node, flags uint32) (fuse.OpenOut, e
 		fs.closeHandle(h)
 		return out, err
 	}
-	if h.writes() { // the truncation of an open, and stores, do not come through the handle
-		n.mu.Lock()
-		version := max(n.inode.Version, n.inode.DataVersion)
-		n.mu.Unlock()
-		h.RelyOn(version)
-	}
+	// The version binds even an idle handle, since the truncation of an open, and stores, do not come through it. A successor
+	// inherits it, and so also knows which handles that only read are from before a salvage.
+	h.RelyOn(n.newestVersion())
 	// A read through the page cache takes no lock, so it could mix two versions. The kernel reads only a program's headers,
 	// and each mmap of a direct handle would drop the pages of all who run it.
 	if cached := !h.writes() && flags&unix.O_DIRECT == 0 && (fs.sharing == sharesCached || h.runs()); !cached {

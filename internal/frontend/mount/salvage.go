@@ -4,6 +4,8 @@ import (
 	"errors"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/shoal-fs/shoal/internal/base/ident"
 )
 
 // checkKept fails with EIO if a salvage may have given up changes that were made through the handle. A salvage outlasts
@@ -20,10 +22,14 @@ func (fs *fileSystem) checkKept(r *request, h *handle) error {
 			return err
 		}
 	}
+	return h.CheckKept(r.Context(), userOf(r), n.newestVersion())
+}
+
+// newestVersion returns the highest version of the file that the mount has seen.
+func (n *node) newestVersion() ident.Pos {
 	n.mu.Lock()
-	newest := max(n.inode.Version, n.sizeVersion)
-	n.mu.Unlock()
-	return h.CheckKept(r.Context(), userOf(r), newest)
+	defer n.mu.Unlock()
+	return max(n.inode.Version, n.inode.DataVersion, n.sizeVersion)
 }
 
 // checkKeptAtClose waits for the cluster only in a process that may have changed the file, and that will see the result.

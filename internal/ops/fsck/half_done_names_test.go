@@ -17,7 +17,6 @@ import (
 	"github.com/shoal-fs/shoal/internal/ops/salvage"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 	"github.com/shoal-fs/shoal/internal/server/control"
-	"github.com/shoal-fs/shoal/internal/testkit/knownbug"
 	"github.com/shoal-fs/shoal/internal/testkit/simcluster"
 )
 
@@ -174,7 +173,7 @@ func TestARepublishedFileOutlivesASalvageThoughItsFolderFlushesLate(t *testing.T
 	})
 }
 
-// The checkpoint that lets the old file be purged has the rename, and not the new bytes.
+// A checkpoint has the rename, and not the new bytes.
 func TestASalvageListsARepublishedFileWhoseNewBytesAreLost(t *testing.T) {
 	simulate(t, simcluster.Options{Seed: 75, Shards: 2, FlushAfter: time.Hour}, func(w *world) {
 		elsewhere := w.apart(1)[0]
@@ -185,6 +184,7 @@ func TestASalvageListsARepublishedFileWhoseNewBytesAreLost(t *testing.T) {
 		republished := w.put(ident.Root, "texture.new", 1000)
 		written := time.Now()
 		w.must(w.c.Rename(w.ctx, root, fsop.Rename{Dir: ident.Root, Name: "texture.new", NewDir: ident.Root, NewName: "texture"}))
+		w.checkpointRootWithoutBytes()
 		time.Sleep(4 * time.Minute)
 
 		w.Wipe(simcluster.AllNodes)
@@ -197,13 +197,15 @@ func TestASalvageListsARepublishedFileWhoseNewBytesAreLost(t *testing.T) {
 		}
 		w.startAll()
 		w.expect(republished, nil)
+		_, err := w.repair()
+		w.must(err)
+		expectTextureIn(w, ident.Root)
 	})
 }
 
 // The new file is on another shard, which has stored it only as it was before its write.
 func TestARepublishedFileKeepsOneVersionOrIsListed(t *testing.T) {
-	knownbug.Race(t, "O15")
-	simulateAlone(t, simcluster.Options{Seed: 75, Shards: 2, FlushAfter: time.Hour}, func(w *world) {
+	simulate(t, simcluster.Options{Seed: 75, Shards: 2, FlushAfter: time.Hour}, func(w *world) {
 		drafts := w.apart(1)[0]
 		w.put(ident.Root, "texture", 1000)
 		draft := w.put(drafts, "draft", 0)

@@ -17,9 +17,9 @@ import (
 	"github.com/shoal-fs/shoal/internal/server/planner"
 )
 
-// repairRounds is twice what any tree at rest needs: one for the names, one to open the loops that are then left, and
-// one to name the directories that this cuts loose.
-const repairRounds = 6
+// repairRounds is twice what any tree at rest needs: one to give names back to replaced files, one for the names, one to
+// open the loops that are then left, and one to name the directories that this cuts loose.
+const repairRounds = 8
 
 // ErrNamesUnknown refuses a repair. A link count that left out a name would later lose the file.
 var ErrNamesUnknown = errors.New("nothing more can be repaired while a shard is unserved or its metadata is damaged, since names may be hidden there")
@@ -42,6 +42,13 @@ func Repair(ctx context.Context, options Options) ([]Problem, error) {
 		}
 		if len(r.unserved) > 0 || r.namesHidden {
 			return r.done, ErrNamesUnknown
+		}
+		if round == 0 {
+			if tried, err := r.giveNamesBack(ctx); err != nil {
+				return r.done, err
+			} else if tried {
+				continue // The inodes of both versions now disagree with their names.
+			}
 		}
 		if afresh {
 			doubtful = r.changing

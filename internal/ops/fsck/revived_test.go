@@ -1,16 +1,18 @@
 package fsck_test
 
 import (
+	"errors"
 	"slices"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/base/bucket"
 	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/frontend/fsclient"
 	"github.com/shoal-fs/shoal/internal/ops/salvage"
 	"github.com/shoal-fs/shoal/internal/proto/config"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
-	"github.com/shoal-fs/shoal/internal/testkit/knownbug"
 	"github.com/shoal-fs/shoal/internal/testkit/simcluster"
 )
 
@@ -77,7 +79,7 @@ func TestASalvageCountsTheLostWriteOfAFileWhoseRemovalItUndoes(t *testing.T) {
 
 // The damaged shard may have a name for the file, so its flushed bytes must stay.
 func TestASalvageThatCannotSearchEveryShardListsAFileWithoutALink(t *testing.T) {
-	loseAScratchWriteBesideADamagedShard(t, func(w *world, scratch ident.Ino, _ func()) {
+	loseAScratchWriteBesideADamagedShard(t, func(w *world, scratch ident.Ino, _ *fsclient.File, _ func()) {
 		if files := w.plan(salvage.Options{}).Shards[scratch.Shard()].Damaged; len(files) != 1 || files[0].Ino != scratch {
 			w.Errorf("the damaged files are %+v", files)
 		}
@@ -85,8 +87,7 @@ func TestASalvageThatCannotSearchEveryShardListsAFileWithoutALink(t *testing.T) 
 }
 
 func TestASalvageThatCannotSearchEveryShardGivesNoOldBytesOfAnOpenFile(t *testing.T) {
-	knownbug.Race(t, "O67")
-	loseAScratchWriteBesideADamagedShard(t, func(w *world, scratch ident.Ino, mend func()) {
+	loseAScratchWriteBesideADamagedShard(t, func(w *world, scratch ident.Ino, open *fsclient.File, mend func()) {
 		if w.plan(salvage.Options{}).Apply(w.ctx) == nil {
 			w.Fatal("the damaged shard has been salvaged")
 		}
@@ -94,12 +95,14 @@ func TestASalvageThatCannotSearchEveryShardGivesNoOldBytesOfAnOpenFile(t *testin
 		w.must(w.plan(salvage.Options{}).Apply(w.ctx))
 		w.Start(simcluster.AllNodes)
 		w.must(w.AwaitSettled(w.ctx))
-		w.reconnect()
-		w.expect(scratch, nil)
+		if n, err := open.Read(w.ctx, make([]byte, 4), 0); !errors.Is(err, syscall.EIO) {
+			w.Errorf("the job's descriptor gives %d bytes and %v", n, err)
+		}
+		w.expect(scratch, contents("scratch", 1000)) // A name may yet lead to the flushed bytes.
 	})
 }
 
-func loseAScratchWriteBesideADamagedShard(t *testing.T, then func(w *world, scratch ident.Ino, mend func())) {
+func loseAScratchWriteBesideADamagedShard(t *testing.T, then func(w *world, scratch ident.Ino, open *fsclient.File, mend func())) {
 	simulate(t, simcluster.Options{Seed: 99, Shards: 4, FlushAfter: 20 * time.Second}, func(w *world) {
 		dir := w.apart(1)[0]
 		w.put(dir, "in the damaged run", 0)
@@ -110,7 +113,10 @@ func loseAScratchWriteBesideADamagedShard(t *testing.T, then func(w *world, scra
 		w.must(w.Admin().Flush(w.ctx, nil))
 		time.Sleep(20 * time.Second) // for the deletions
 		w.must(w.c.Remove(w.ctx, root, fsop.Remove{Dir: ident.Root, Name: "scratch"}))
-		w.write(scratch, 0, []byte("lost"))
+		open := w.c.Open(scratch)
+		defer open.Close()
+		_, err := open.Write(w.ctx, root, []byte("lost"), 0)
+		w.must(err)
 		w.awaitCheckpoint(scratch)
 		w.Wipe(simcluster.AllNodes)
 		key := w.keyOf([]byte("in the damaged run"))
@@ -121,7 +127,7 @@ func loseAScratchWriteBesideADamagedShard(t *testing.T, then func(w *world, scra
 			clear(object[:len(object)-2048])
 			return object
 		})
-		then(w, scratch, func() {
+		then(w, scratch, open, func() {
 			_, err := w.Bucket.Put(w.ctx, key, sound, bucket.Always)
 			w.must(err)
 		})

@@ -31,7 +31,10 @@ func (p *Plan) FindPaths(ctx context.Context) {
 	for _, s := range p.Shards {
 		first := len(all)
 		for i := range s.Damaged {
-			all = append(all, &s.Damaged[i])
+			file := &s.Damaged[i]
+			if all = append(all, file); file.place.Dir != 0 {
+				file.Path = f.path(file.Ino, file.place, deepest)
+			}
 		}
 		own := all[first:]
 		group.Go(func() error { return f.nameFiles(s.ID, own) })

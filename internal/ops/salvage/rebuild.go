@@ -28,7 +28,7 @@ const (
 
 // rebuild stores a checkpoint that needs no journal. It deletes no object that this outdates.
 func (s *state) rebuild(ctx context.Context, report *Shard) (base config.Checkpoint, _ error) {
-	shard := &s.config.Shards[s.id]
+	shard, kept := &s.config.Shards[s.id], s.last
 	s.last = max(s.last, s.remains.Last, s.series.Last(), shard.Base.Through+shard.Skip) + skippedPositions
 	s.last += ident.Pos(uint32(s.epoch) * 0x9e3779b1) // far from a salvage in a run that a restore has undone, which had another epoch
 	for _, loss := range s.losses {
@@ -45,7 +45,7 @@ func (s *state) rebuild(ctx context.Context, report *Shard) (base config.Checkpo
 		return base, err
 	}
 	err := s.update(func(t *namespace.Txn) error {
-		t.Salvaged(s.epoch)
+		t.Salvaged(s.epoch, kept)
 		if s.id != ident.Root.Shard() {
 			return nil
 		}
@@ -78,6 +78,7 @@ func (s *state) update(build func(*namespace.Txn) error) error {
 		return err
 	}
 	t := namespace.Begin(s.view, summary, s.id, s.last+1, time.Now())
+	t.Raise(s.config.Level)
 	if err = build(t); err != nil && !errors.Is(err, namespace.ErrUnfinished) {
 		return err
 	}

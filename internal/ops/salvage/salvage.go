@@ -22,9 +22,11 @@ import (
 	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/base/wire"
+	"github.com/shoal-fs/shoal/internal/proto/audit"
 	"github.com/shoal-fs/shoal/internal/proto/config"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 	"github.com/shoal-fs/shoal/internal/server/control"
+	"github.com/shoal-fs/shoal/internal/server/namespace"
 	"github.com/shoal-fs/shoal/internal/server/tier"
 	"github.com/shoal-fs/shoal/internal/server/watermark"
 )
@@ -95,6 +97,8 @@ type Plan struct {
 	wentBack bool
 	// unnamed has the damaged files for which no shard has a name.
 	unnamed map[ident.Ino]bool
+	// publishedElsewhere is as Shard.published, for all the shards that need no salvage.
+	publishedElsewhere []audit.Publication
 }
 
 // Shard is one shard's part of a Plan.
@@ -108,6 +112,8 @@ type Shard struct {
 	Records int
 	// Damaged lists the files that are kept, and are known to have lost bytes.
 	Damaged []File
+	// ShortPublications counts those of them that have replaced other files, to which the repair will give their names back.
+	ShortPublications int
 	// Skipped is why a newer checkpoint could not be used, if there was one.
 	Skipped error
 	// Empty is set if that leaves nothing of it.
@@ -120,8 +126,10 @@ type Shard struct {
 	lastEpoch ident.Epoch // of its objects
 	level     level.Level // that it has entered, if the configuration is missing
 	base      config.Checkpoint
-	nameless  []ident.Ino // the files that have lost bytes, and have no link
-	damage    error       // for which its checkpoints are given up
+	nameless  []ident.Ino         // the files that have lost bytes, and have no link
+	published []audit.Publication // the notes whose names still lead to their new files
+	kept      keptVersions
+	damage    error // for which its checkpoints are given up
 }
 
 // File is a file that has lost bytes.
@@ -130,6 +138,8 @@ type File struct {
 	// Path is set by FindPaths.
 	Path string
 	What string
+
+	place namespace.Place // if its name is known already
 }
 
 // Examine plans the salvage of a file system in which no node runs.
@@ -186,7 +196,12 @@ func (o Options) Examine(ctx context.Context) (*Plan, error) {
 		o.withoutLineage, o.wentBack = true, !p.outdated.Load()
 		return o.Examine(ctx)
 	}
-	return p, p.settleNameless(ctx)
+	if err := p.settleNameless(ctx); err != nil {
+		return p, err
+	}
+	p.findPublishedElsewhere(ctx)
+	p.listShortPublications()
+	return p, context.Cause(ctx)
 }
 
 // eachShard runs a job for each shard that has no obstacle. The job's error is that shard's obstacle, and stops no other.
@@ -276,6 +291,7 @@ func (p *Plan) Apply(ctx context.Context) error {
 	if err = cmp.Or(err, clock.Sleep(ctx, clock.LeaseTerm+clock.DriftMargin+fsop.KeepLocksFor)); err != nil {
 		return err
 	}
+	p.listShortPublications()
 	if err := p.report(); err != nil {
 		return err
 	}

@@ -13,6 +13,7 @@ import (
 //go:generate go tool msgp -io=false -tests=false
 //msgp:vartuple ShardRequest ShardReport Counts Name Claim Finding NamesRequest NamesReply JournalReport Record
 //msgp:vartuple Page RepairRequest InodeRepair RepairReply Sighting Salvage
+//msgp:vartuple Publication PublicationsRequest PublicationsReply Shortfall
 //msgp:limit arrays:4194304
 
 var (
@@ -28,6 +29,10 @@ var (
 	Sight = wire.Method[fsop.InodeRequest, Sighting]{ID: 659, Name: "audit-inode", Role: creds.Admin, Lane: wire.Bulk}
 	// LastSalvage tells whether a result from an earlier check still describes a shard. Only the request's Shard counts.
 	LastSalvage = wire.Method[ShardRequest, Salvage]{ID: 660, Name: "last-salvage", Role: creds.Admin, Lane: wire.Bulk}
+	// Publications returns a page of a shard's publication notes. An empty one is the last.
+	Publications = wire.Method[PublicationsRequest, PublicationsReply]{ID: 661, Name: "audit-publications", Role: creds.Admin, Lane: wire.Bulk}
+	// FallsShort tells whether a salvage has left a file short of a version, or fails with ESTALE.
+	FallsShort = wire.Method[fsop.FileVersion, Shortfall]{ID: 662, Name: "audit-version", Role: creds.Admin, Lane: wire.Bulk}
 	// LostAndFound makes a new directory in the root.
 	LostAndFound = wire.Method[wire.Empty, Name]{ID: 654, Name: "lost-and-found", Role: creds.Admin, Lane: wire.Bulk}
 )
@@ -154,10 +159,15 @@ type NamesReply struct {
 type RepairRequest struct {
 	Add, Drop *Name
 	Inode     *InodeRepair
+	// GiveBack makes a name that leads to the note's new file lead to its replaced one.
+	GiveBack *Publication
 }
 
 // Shard returns the shard that the repair is for.
 func (r *RepairRequest) Shard() ident.Shard {
+	if r.GiveBack != nil {
+		return r.GiveBack.Dir.Shard()
+	}
 	if name := cmp.Or(r.Add, r.Drop); name != nil {
 		return name.Dir.Shard()
 	}
@@ -174,6 +184,36 @@ type InodeRepair struct {
 
 // RepairReply says whether nothing was done, because what the repair concerns has changed.
 type RepairReply struct{ Outdated bool }
+
+// Publication is the note that a rename has put a file in another's place. Shards store it as it is.
+type Publication struct {
+	Name               // with the new file
+	Version  ident.Pos // the new file's DataVersion at the time
+	Replaced fsop.Entry
+	Pos      ident.Pos // of the rename, on the name's shard
+	At       fsop.Time
+}
+
+// File returns what was published.
+func (p *Publication) File() fsop.FileVersion {
+	return fsop.FileVersion{Ino: p.Ino, Version: p.Version}
+}
+
+// PublicationsRequest asks for the notes that follow one, or with nil for the first.
+type PublicationsRequest struct {
+	Shard ident.Shard
+	After *Publication
+}
+
+// PublicationsReply has some notes.
+type PublicationsReply struct {
+	Notes []Publication
+	// Current says for each whether its name still leads to its new file.
+	Current []bool
+}
+
+// Shortfall answers FallsShort.
+type Shortfall struct{ Short bool }
 
 // JournalReport describes a node's volume.
 type JournalReport struct {

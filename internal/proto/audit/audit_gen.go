@@ -827,6 +827,330 @@ func (z Page) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Publication) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 5
+	o = append(o, 0x95)
+	// array header, size 3
+	o = append(o, 0x93)
+	o, err = z.Name.Dir.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Name", "Dir")
+		return
+	}
+	o = msgp.AppendString(o, z.Name.Name)
+	o, err = z.Name.Entry.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Name", "Entry")
+		return
+	}
+	o, err = z.Version.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Version")
+		return
+	}
+	o, err = z.Replaced.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Replaced")
+		return
+	}
+	o, err = z.Pos.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Pos")
+		return
+	}
+	o, err = z.At.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "At")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Publication) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Name")
+			return
+		}
+		for zb0002 > 0 {
+			bts, err = z.Name.Dir.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Name", "Dir")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			z.Name.Name, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Name", "Name")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			bts, err = z.Name.Entry.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Name", "Entry")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			for ; zb0002 > 0; zb0002-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Version.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Version")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Replaced.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Replaced")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Pos.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Pos")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.At.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "At")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Publication) Msgsize() (s int) {
+	s = 1 + 1 + z.Name.Dir.Msgsize() + msgp.StringPrefixSize + len(z.Name.Name) + z.Name.Entry.Msgsize() + z.Version.Msgsize() + z.Replaced.Msgsize() + z.Pos.Msgsize() + z.At.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *PublicationsReply) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Notes)))
+	for za0001 := range z.Notes {
+		o, err = z.Notes[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Notes", za0001)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Current)))
+	for za0002 := range z.Current {
+		o = msgp.AppendBool(o, z.Current[za0002])
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *PublicationsReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Notes")
+			return
+		}
+		if zb0002 > zc8a420d4limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Notes) >= int(zb0002) {
+			z.Notes = (z.Notes)[:zb0002]
+		} else {
+			z.Notes = make([]Publication, zb0002)
+		}
+		for za0001 := range z.Notes {
+			bts, err = z.Notes[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Notes", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Current")
+			return
+		}
+		if zb0003 > zc8a420d4limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Current) >= int(zb0003) {
+			z.Current = (z.Current)[:zb0003]
+		} else {
+			z.Current = make([]bool, zb0003)
+		}
+		for za0002 := range z.Current {
+			z.Current[za0002], bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Current", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *PublicationsReply) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize
+	for za0001 := range z.Notes {
+		s += z.Notes[za0001].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize + (len(z.Current) * (msgp.BoolSize))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *PublicationsRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.Shard.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Shard")
+		return
+	}
+	if z.After == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.After.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "After")
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *PublicationsRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Shard.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Shard")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.After = nil
+		} else {
+			if z.After == nil {
+				z.After = new(Publication)
+			}
+			bts, err = z.After.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "After")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *PublicationsRequest) Msgsize() (s int) {
+	s = 1 + z.Shard.Msgsize()
+	if z.After == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.After.Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Record) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 3
@@ -947,8 +1271,8 @@ func (z RepairReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *RepairRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	if z.Add == nil {
 		o = msgp.AppendNil(o)
 	} else {
@@ -989,6 +1313,15 @@ func (z *RepairRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.Inode.MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Inode")
+			return
+		}
+	}
+	if z.GiveBack == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.GiveBack.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "GiveBack")
 			return
 		}
 	}
@@ -1129,6 +1462,25 @@ func (z *RepairRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.GiveBack = nil
+		} else {
+			if z.GiveBack == nil {
+				z.GiveBack = new(Publication)
+			}
+			bts, err = z.GiveBack.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "GiveBack")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1158,6 +1510,11 @@ func (z *RepairRequest) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.Inode.Msgsize()
+	}
+	if z.GiveBack == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.GiveBack.Msgsize()
 	}
 	return
 }
@@ -1702,6 +2059,50 @@ func (z *ShardRequest) Msgsize() (s int) {
 	for za0002 := range z.Only {
 		s += z.Only[za0002].Msgsize()
 	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z Shortfall) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 1
+	o = append(o, 0x91)
+	o = msgp.AppendBool(o, z.Short)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Shortfall) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Short, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Short")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Shortfall) Msgsize() (s int) {
+	s = 1 + msgp.BoolSize
 	return
 }
 

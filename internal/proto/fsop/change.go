@@ -8,7 +8,7 @@ import (
 )
 
 //go:generate go tool msgp -io=false -tests=false
-//msgp:vartuple Ticket Change Result Create Link Remove Rename SetAttr Write Allocate SetXattr Lock SetLock
+//msgp:vartuple Ticket Change Result Create Link Remove Rename FileVersion SetAttr Write Allocate SetXattr Lock SetLock
 //msgp:vartuple TestLockRequest TestLockReply OwnLocksReply WatchLocksRequest CloseCheck LingeringRead
 //msgp:limit arrays:65536
 
@@ -97,6 +97,8 @@ type Link struct {
 	Dir  ident.Ino
 	Name string
 	Ino  ident.Ino
+	// Wrote is as in Rename.
+	Wrote FileVersion
 }
 
 // Remove is unlink, or rmdir.
@@ -118,6 +120,23 @@ type Rename struct {
 	Exchange  bool
 	// Replaces, unless zero, is the inode that NewName must stand for. Otherwise the change fails with ESTALE.
 	Replaces ident.Ino
+	// Wrote is the client's last change to a file's bytes. If that is the file that is to get the name, and a salvage has
+	// left it short of that version, the change fails with EIO.
+	Wrote FileVersion
+}
+
+// FileVersion is a file as it was at one DataVersion.
+type FileVersion struct {
+	Ino     ident.Ino
+	Version ident.Pos
+}
+
+// Of returns the version if it is one of the given file, and otherwise zero.
+func (v FileVersion) Of(file ident.Ino) ident.Pos {
+	if v.Ino != file {
+		return 0
+	}
+	return v.Version
 }
 
 // SetAttr changes the attributes that are not nil.

@@ -131,17 +131,9 @@ func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Link == nil {
 		o = msgp.AppendNil(o)
 	} else {
-		// array header, size 3
-		o = append(o, 0x93)
-		o, err = z.Link.Dir.MarshalMsg(o)
+		o, err = z.Link.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Link", "Dir")
-			return
-		}
-		o = msgp.AppendString(o, z.Link.Name)
-		o, err = z.Link.Ino.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Link", "Ino")
+			err = msgp.WrapError(err, "Link")
 			return
 		}
 	}
@@ -310,44 +302,10 @@ func (z *Change) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if z.Link == nil {
 				z.Link = new(Link)
 			}
-			var zb0002 uint32
-			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			bts, err = z.Link.UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Link")
 				return
-			}
-			for zb0002 > 0 {
-				bts, err = z.Link.Dir.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Link", "Dir")
-					return
-				}
-				if zb0002--; zb0002 == 0 {
-					break
-				}
-				z.Link.Name, bts, err = msgp.ReadStringBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Link", "Name")
-					return
-				}
-				if zb0002--; zb0002 == 0 {
-					break
-				}
-				bts, err = z.Link.Ino.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Link", "Ino")
-					return
-				}
-				if zb0002--; zb0002 == 0 {
-					break
-				}
-				for ; zb0002 > 0; zb0002-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
@@ -458,19 +416,19 @@ func (z *Change) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if z.SetLock == nil {
 				z.SetLock = new(SetLock)
 			}
-			var zb0003 uint32
-			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "SetLock")
 				return
 			}
-			for zb0003 > 0 {
+			for zb0002 > 0 {
 				bts, err = z.SetLock.Ino.UnmarshalMsg(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "SetLock", "Ino")
 					return
 				}
-				if zb0003--; zb0003 == 0 {
+				if zb0002--; zb0002 == 0 {
 					break
 				}
 				bts, err = z.SetLock.Lock.UnmarshalMsg(bts)
@@ -478,7 +436,7 @@ func (z *Change) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "SetLock", "Lock")
 					return
 				}
-				if zb0003--; zb0003 == 0 {
+				if zb0002--; zb0002 == 0 {
 					break
 				}
 				z.SetLock.Waits, bts, err = msgp.ReadBoolBytes(bts)
@@ -486,10 +444,10 @@ func (z *Change) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "SetLock", "Waits")
 					return
 				}
-				if zb0003--; zb0003 == 0 {
+				if zb0002--; zb0002 == 0 {
 					break
 				}
-				for ; zb0003 > 0; zb0003-- {
+				for ; zb0002 > 0; zb0002-- {
 					bts, err = msgp.Skip(bts)
 					if err != nil {
 						err = msgp.WrapError(err)
@@ -528,20 +486,20 @@ func (z *Change) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0004 uint32
-		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Surrendered")
 			return
 		}
-		if zb0004 > ze34be19flimitArrays {
+		if zb0003 > ze34be19flimitArrays {
 			err = msgp.ErrLimitExceeded
 			return
 		}
-		if cap(z.Surrendered) >= int(zb0004) {
-			z.Surrendered = (z.Surrendered)[:zb0004]
+		if cap(z.Surrendered) >= int(zb0003) {
+			z.Surrendered = (z.Surrendered)[:zb0003]
 		} else {
-			z.Surrendered = make([]Key, zb0004)
+			z.Surrendered = make([]Key, zb0003)
 		}
 		for za0001 := range z.Surrendered {
 			bts, err = z.Surrendered[za0001].UnmarshalMsg(bts)
@@ -589,7 +547,7 @@ func (z *Change) Msgsize() (s int) {
 	if z.Link == nil {
 		s += msgp.NilSize
 	} else {
-		s += 1 + z.Link.Dir.Msgsize() + msgp.StringPrefixSize + len(z.Link.Name) + z.Link.Ino.Msgsize()
+		s += z.Link.Msgsize()
 	}
 	if z.Remove == nil {
 		s += msgp.NilSize
@@ -868,6 +826,67 @@ func (z *Create) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *FileVersion) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.Ino.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Ino")
+		return
+	}
+	o, err = z.Version.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Version")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *FileVersion) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Ino.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Ino")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Version.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Version")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *FileVersion) Msgsize() (s int) {
+	s = 1 + z.Ino.Msgsize() + z.Version.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *LingeringRead) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
@@ -927,8 +946,8 @@ func (z *LingeringRead) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Link) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o, err = z.Dir.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Dir")
@@ -938,6 +957,18 @@ func (z *Link) MarshalMsg(b []byte) (o []byte, err error) {
 	o, err = z.Ino.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Ino")
+		return
+	}
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.Wrote.Ino.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Wrote", "Ino")
+		return
+	}
+	o, err = z.Wrote.Version.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Wrote", "Version")
 		return
 	}
 	return
@@ -976,6 +1007,40 @@ func (z *Link) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Wrote")
+			return
+		}
+		for zb0002 > 0 {
+			bts, err = z.Wrote.Ino.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Wrote", "Ino")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			bts, err = z.Wrote.Version.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Wrote", "Version")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			for ; zb0002 > 0; zb0002-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -990,7 +1055,7 @@ func (z *Link) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Link) Msgsize() (s int) {
-	s = 1 + z.Dir.Msgsize() + msgp.StringPrefixSize + len(z.Name) + z.Ino.Msgsize()
+	s = 1 + z.Dir.Msgsize() + msgp.StringPrefixSize + len(z.Name) + z.Ino.Msgsize() + 1 + z.Wrote.Ino.Msgsize() + z.Wrote.Version.Msgsize()
 	return
 }
 
@@ -1321,8 +1386,8 @@ func (z *Remove) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Rename) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o, err = z.Dir.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Dir")
@@ -1340,6 +1405,18 @@ func (z *Rename) MarshalMsg(b []byte) (o []byte, err error) {
 	o, err = z.Replaces.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Replaces")
+		return
+	}
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.Wrote.Ino.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Wrote", "Ino")
+		return
+	}
+	o, err = z.Wrote.Version.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Wrote", "Version")
 		return
 	}
 	return
@@ -1410,6 +1487,40 @@ func (z *Rename) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Wrote")
+			return
+		}
+		for zb0002 > 0 {
+			bts, err = z.Wrote.Ino.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Wrote", "Ino")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			bts, err = z.Wrote.Version.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Wrote", "Version")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			for ; zb0002 > 0; zb0002-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1424,7 +1535,7 @@ func (z *Rename) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Rename) Msgsize() (s int) {
-	s = 1 + z.Dir.Msgsize() + msgp.StringPrefixSize + len(z.Name) + z.NewDir.Msgsize() + msgp.StringPrefixSize + len(z.NewName) + msgp.BoolSize + msgp.BoolSize + z.Replaces.Msgsize()
+	s = 1 + z.Dir.Msgsize() + msgp.StringPrefixSize + len(z.Name) + z.NewDir.Msgsize() + msgp.StringPrefixSize + len(z.NewName) + msgp.BoolSize + msgp.BoolSize + z.Replaces.Msgsize() + 1 + z.Wrote.Ino.Msgsize() + z.Wrote.Version.Msgsize()
 	return
 }
 

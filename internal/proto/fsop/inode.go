@@ -45,6 +45,7 @@ type Attr struct {
 	Parent              ident.Ino // of a directory; the root is its own parent
 	HasXattrs           bool
 	Writer              ident.Client // who has a regular file's write lease, or has had it lately, or zero
+	UndoneAt            ident.Pos    // where a salvage last undid a write to the file, or zero
 }
 
 // Type returns the S_IFMT bits of the mode.

@@ -102,6 +102,8 @@ func (a *Auditor) Take(key string, raw []byte) {
 		withValue(a, key, raw, func(_ string, last kept) { a.counted.SilentBytes += last.Bytes })
 	case classLocks:
 		a.counted.LockedInodes++
+	case classPublication:
+		a.counted.Publications++
 	case classOrphan:
 		ino := ident.Ino(number(key, 1))
 		if a.counted.Orphans++; !a.unlinked[ino] {
@@ -278,7 +280,7 @@ func (a *Auditor) Finish(hadEveryKey bool) {
 	}
 	c, s := a.counted, a.summary
 	if c.Patches != s.Patches || c.DirtyBytes != s.DirtyBytes || c.Orphans != s.Orphans || c.LockedInodes != s.LockedInodes ||
-		c.PackedBytes != s.PackedBytes || c.LiveBytes != s.LiveBytes || c.SilentBytes != s.SilentBytes {
+		c.PackedBytes != s.PackedBytes || c.LiveBytes != s.LiveBytes || c.SilentBytes != s.SilentBytes || c.Publications != s.Publications {
 		a.wrong(0, "its summary is %+v, but its keys add up to %+v", s, c)
 	}
 	a.report.LiveBytes = c.LiveBytes

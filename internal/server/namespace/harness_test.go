@@ -130,11 +130,12 @@ func (tree *testTree) prepare(req *Request, plan *Plan) (*Decision, func(commit 
 	finish := func(commit bool) {
 		for _, vote := range decision.Votes {
 			s := tree.shards[vote.Shard]
-			if !commit {
-				vote.Prepared = 0
+			var verdict Verdict
+			if commit {
+				verdict = decision.For(vote.Shard)
 			}
 			must(tree.t, s.update(func(t *Txn) error {
-				intent, err := t.Finish(decision.Tx, vote.Prepared)
+				intent, err := t.Finish(decision.Tx, verdict)
 				for _, k := range intent.Keys {
 					s.holds[k]--
 				}

@@ -26,7 +26,7 @@ func (t *Txn) Prepare(tx TxID, steps []Step) (intent Intent, fresh bool, err err
 	if err != nil {
 		return Intent{}, false, err
 	}
-	intent = Intent{Tx: tx, Vote: Vote{Shard: t.shard, Prepared: t.pos, Named: named}, Steps: steps, Keys: t.Outdated, At: t.now}
+	intent = Intent{Tx: tx, Vote: Vote{Shard: t.shard, Prepared: t.pos, Named: named, Published: t.published}, Steps: steps, Keys: t.Outdated, At: t.now}
 	t.undo()
 	t.Outdated, t.Summary.LastChange = intent.Keys, t.pos
 	t.put(txKey(classIntent, tx), &intent)
@@ -40,6 +40,7 @@ func (t *Txn) Decide(req *Request, plan *Plan, decision *Decision) (Answer, erro
 		if vote.Named.Ino != 0 {
 			result.Attr = vote.Named
 		}
+		t.published = cmp.Or(t.published, vote.Published)
 	}
 	steps := plan.On(t.shard)
 	if req.Create != nil { // the one step here is the entry for the inode that a participant has numbered
@@ -48,22 +49,23 @@ func (t *Txn) Decide(req *Request, plan *Plan, decision *Decision) (Answer, erro
 	if _, err := t.run(steps); err != nil || plan.Refusal != nil {
 		return Answer{}, cmp.Or(err, plan.Refusal)
 	}
+	decision.Published = t.published
 	t.put(txKey(classDecision, decision.Tx), decision)
 	return t.answer(req.Ticket, result, 0), nil
 }
 
 // Finish resolves the intent of a transaction, if there still is one, and returns it. It commits the intent if that
-// was prepared at the given position, and otherwise aborts it.
-func (t *Txn) Finish(tx TxID, prepared ident.Pos) (*Intent, error) {
+// was prepared at the verdict's position, and otherwise aborts it.
+func (t *Txn) Finish(tx TxID, verdict Verdict) (*Intent, error) {
 	intent, found, err := get[Intent](t.Map, txKey(classIntent, tx))
 	if !found || err != nil {
 		return nil, err
 	}
 	t.delete(txKey(classIntent, tx))
-	if intent.Vote.Prepared != prepared {
+	if intent.Vote.Prepared != verdict.Prepared {
 		return &intent, nil
 	}
-	t.now = intent.At
+	t.now, t.published, t.promised = intent.At, verdict.Published, true
 	t.Holds = nil // whatever holds these keys is this intent, or one that commutes with it
 	// A step that only confirmed a name or a parent has done its work. It held nothing else, so it might fail if taken again.
 	_, err = t.run(slices.DeleteFunc(slices.Clone(intent.Steps), func(s Step) bool { return s.Pin != nil || s.Entry != nil && s.Entry.onlyConfirms() }))
@@ -73,15 +75,20 @@ func (t *Txn) Finish(tx TxID, prepared ident.Pos) (*Intent, error) {
 	return &intent, err
 }
 
-// Committed returns the position at which a participant prepared the intent that the transaction committed, or zero.
-func (v View) Committed(tx TxID, participant ident.Shard) (ident.Pos, error) {
+// Verdict returns what a participant is to do about a transaction that is not running.
+func (v View) Verdict(tx TxID, participant ident.Shard) (Verdict, error) {
 	decision, _, err := get[Decision](v.Map, txKey(classDecision, tx))
-	for _, vote := range decision.Votes {
+	return decision.For(participant), err
+}
+
+// For returns the verdict for a participant.
+func (d *Decision) For(participant ident.Shard) Verdict {
+	for _, vote := range d.Votes {
 		if vote.Shard == participant {
-			return vote.Prepared, nil
+			return Verdict{Prepared: vote.Prepared, Published: d.Published}
 		}
 	}
-	return 0, err
+	return Verdict{}
 }
 
 // ForgetDecision drops a decision that every participant has acted on.

@@ -12,22 +12,24 @@ import (
 
 // The first byte of a key gives its class. Big-endian numbers follow, so keys sort as the numbers do.
 const (
-	classInode    = 'i' // inode → inode
-	classEntry    = 'e' // directory, cookie, name → fsop.Entry
-	classChunk    = 'c' // inode, index → chunkState
-	classLayer    = 'd' // inode, index, version → Layer
-	classXattrs   = 'x' // inode → xattrs
-	classLocks    = 'l' // inode → locks
-	classIntent   = 't' // transaction → Intent
-	classDecision = 'w' // transaction → Decision
-	classPatch    = 'p' // position, index → patch. Also the queue of what is to be flushed
-	classOrphan   = 'o' // position, inode → marker, or the other shard on which a rename replaced it. The queue of what is to be purged
-	classKept     = 'h' // inode → kept. When a client last said that it had an orphan open
-	classListened = 'u' // → listened
-	classAnswer   = 'r' // client, slot → Answer, or a mark that spares them
-	classPack     = 'k' // pack → packUse
-	classSparse   = 'q' // tenths still live, pack → marker. The queue of what is worth compacting
-	classSummary  = 's' // → Summary
+	classInode       = 'i' // inode → inode
+	classEntry       = 'e' // directory, cookie, name → fsop.Entry
+	classChunk       = 'c' // inode, index → chunkState
+	classLayer       = 'd' // inode, index, version → Layer
+	classXattrs      = 'x' // inode → xattrs
+	classLocks       = 'l' // inode → locks
+	classIntent      = 't' // transaction → Intent
+	classDecision    = 'w' // transaction → Decision
+	classPatch       = 'p' // position, index → patch. Also the queue of what is to be flushed
+	classOrphan      = 'o' // position, inode → marker, or the other shard on which a rename replaced it. The queue of what is to be purged
+	classKept        = 'h' // inode → kept. When a client last said that it had an orphan open
+	classListened    = 'u' // → listened
+	classAnswer      = 'r' // client, slot → Answer, or a mark that spares them
+	classPack        = 'k' // pack → packUse
+	classSparse      = 'q' // tenths still live, pack → marker. The queue of what is worth compacting
+	classPublication = 'n' // replaced inode, position → audit.Publication
+	classLost        = 'g' // first position, end → marker. The records that a salvage has given up
+	classSummary     = 's' // → Summary
 )
 
 // marker is the value of a key that says everything itself.

@@ -159,15 +159,16 @@ func (v View) dueOrphans(through ident.Pos, aside *Aside) (due []string, err err
 	return due, err
 }
 
-// Replaced returns those of the next Purge's orphans whose last name was on another shard, by that shard.
-func (v View) Replaced(through ident.Pos, aside *Aside) (map[ident.Shard][]ident.Ino, error) {
-	replaced := map[ident.Shard][]ident.Ino{}
+// DueByLastName returns the next Purge's orphans, by the shard that had their last names. own is this shard.
+func (v View) DueByLastName(own ident.Shard, through ident.Pos, aside *Aside) (map[ident.Shard][]ident.Ino, error) {
+	due := map[ident.Shard][]ident.Ino{}
 	aside.reading = 0
-	return replaced, v.eachDue(through, aside, func(key string, value []byte) {
+	return due, v.eachDue(through, aside, func(key string, value []byte) {
+		shard := own
 		if len(value) == 2 {
-			shard := ident.Shard(binary.BigEndian.Uint16(value))
-			replaced[shard] = append(replaced[shard], ident.Ino(number(key, 1)))
+			shard = ident.Shard(binary.BigEndian.Uint16(value))
 		}
+		due[shard] = append(due[shard], ident.Ino(number(key, 1)))
 	})
 }
 

@@ -205,7 +205,7 @@ func (p *planner) link(l *fsop.Link) ([]Step, error) {
 	if target.Attr.IsDir() {
 		return nil, syscall.EPERM
 	}
-	return []Step{{Ino: l.Ino, Links: &LinksStep{Add: 1}}, at.becomes(fsop.Entry{Ino: l.Ino, Type: target.Attr.Type()})}, nil
+	return []Step{{Ino: l.Ino, Links: &LinksStep{Add: 1, Wrote: l.Wrote.Of(l.Ino)}}, at.becomes(fsop.Entry{Ino: l.Ino, Type: target.Attr.Type()})}, nil
 }
 
 func (p *planner) remove(r *fsop.Remove) ([]Step, error) {

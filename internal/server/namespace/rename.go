@@ -49,15 +49,18 @@ func (p *planner) renameSteps(r *fsop.Rename, from, to *place) ([]Step, error) {
 	if err != nil {
 		return nil, err
 	}
+	moved.Links.Wrote = r.Wrote.Of(moved.Ino)
 	steps := []Step{moved, to.becomes(from.entry)}
 	switch {
 	case r.Exchange:
 		back, err := p.move(to, from)
+		back.Links.Wrote = r.Wrote.Of(back.Ino)
 		return append(steps, back, from.becomes(to.entry)), err
 	case replaces:
 		if err := to.fits(from.isDir()); err != nil {
 			return nil, err
 		}
+		moved.Links.Publishes = !from.isDir()
 		// Emptiness is checked before any other step can change the directory that is replaced.
 		steps = append([]Step{to.unlinks()}, steps...)
 	}

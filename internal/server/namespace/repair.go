@@ -16,6 +16,9 @@ func (t *Txn) Repair(r *audit.RepairRequest) error {
 	switch {
 	case r.Inode != nil:
 		return t.repairInode(r.Inode)
+	case r.GiveBack != nil:
+		note := r.GiveBack
+		return t.repairName(&note.Name, note.Entry, note.Replaced)
 	case r.Add != nil:
 		return t.repairName(r.Add, fsop.Entry{}, r.Add.Entry)
 	case r.Drop != nil:

@@ -6,6 +6,8 @@ import (
 	"syscall"
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/base/level"
+	"github.com/shoal-fs/shoal/internal/base/rule"
 	"github.com/shoal-fs/shoal/internal/proto/chunk"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 )
@@ -135,13 +137,63 @@ func (t *Txn) Undo(loss *Loss) error {
 	}
 	t.touchData(&node)
 	node.Size, node.Undone = loss.Size, node.Mtime
+	if level.SalvagePositions.Open(t.Level()) {
+		node.UndoneAt, node.UndoneFrom = t.pos, loss.First
+	}
 	t.putInode(&node)
 	return nil
 }
 
-// Salvaged records that a salvage has made this state in an epoch.
-func (t *Txn) Salvaged(epoch ident.Epoch) {
+// Salvaged records that a salvage has made this state in an epoch, from the records up to kept.
+func (t *Txn) Salvaged(epoch ident.Epoch, kept ident.Pos) {
 	t.Summary.Salvaged, t.Summary.SalvagedAt, t.Summary.LastChange = epoch, t.pos, t.pos
+	if level.SalvagePositions.Open(t.Level()) {
+		t.draft.set(key(classLost, uint64(kept)+1, uint64(t.pos)), marker)
+	}
+}
+
+// FallsShort reports whether a salvage has left a file without some of what it had at a version. A file that has been
+// written since the last salvage does not count, since its writer has seen what was left. It fails with ESTALE if the file is gone.
+func (v View) FallsShort(file fsop.FileVersion) (bool, error) {
+	node, err := v.inode(fsop.AttrKey(file.Ino))
+	if err != nil {
+		return false, err
+	}
+	return v.fallsShort(&node, file.Version)
+}
+
+func (v View) fallsShort(node *inode, version ident.Pos) (short bool, _ error) {
+	switch {
+	case version >= v.SalvagedAt || node.DataVersion > v.SalvagedAt:
+		return false, nil
+	case node.UndoneFrom <= version && version < node.UndoneAt:
+		return true, nil
+	}
+	err := v.Map.Scan(key(classLost), key(classLost, uint64(version)+1), func(key string, _ []byte) bool {
+		short = uint64(version) < number(key, 1)
+		return !short
+	})
+	return short, err
+}
+
+// RuleNoShortPublication covers the writer whose close returned just before the journals were lost, and the one that exited.
+var RuleNoShortPublication = rule.Declare("a rename or a link is refused if a salvage has given up its client's writes to the file")
+
+// checkFitToPublish fails with EIO if a step would give a name to what a salvage has left of its client's writes, or put a
+// lost file in the place of another. The node has no number if the file is gone.
+func (t *Txn) checkFitToPublish(node *inode, step *LinksStep) (err error) {
+	var unfit bool
+	switch {
+	case t.SalvagedAt == 0 || t.promised || !RuleNoShortPublication.Kept():
+	case node.Ino == 0:
+		unfit = step.Publishes || step.Wrote != 0 && step.Wrote < t.SalvagedAt
+	case step.Wrote != 0:
+		unfit, err = t.fallsShort(node, step.Wrote)
+	}
+	if unfit {
+		return syscall.EIO
+	}
+	return err
 }
 
 // DropLocks ends every lock of the shard. A salvage may have an older set than the holders, who can be told only that all

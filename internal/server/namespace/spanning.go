@@ -6,7 +6,7 @@ import (
 )
 
 //go:generate go tool msgp -io=false -tests=false -unexported
-//msgp:vartuple Question Fact Step Access EntryStep LinksStep PinStep countStep TxID Intent Vote Decision
+//msgp:vartuple Question Fact Step Access EntryStep LinksStep PinStep countStep TxID Intent Vote Decision Verdict
 //msgp:limit arrays:16384
 
 // Question is what planning asks of a shard: an inode, or a name in it.
@@ -48,6 +48,10 @@ type LinksStep struct {
 	Owner  *uint32   // who must still own the inode, if a sticky directory's check rests on that
 	// RemovedIn is the directory in which it loses a name, or zero.
 	RemovedIn ident.Ino
+	// Publishes is set if it takes its new name from another file.
+	Publishes bool
+	// Wrote, unless zero, is a DataVersion that it must not have lost in a salvage.
+	Wrote ident.Pos
 }
 
 // PinStep succeeds only if the directory has this parent, and keeps it there until the plan is over.
@@ -80,6 +84,8 @@ type Vote struct {
 	// finished; only the intent that the decision names is ever committed.
 	Prepared ident.Pos
 	Named    fsop.Attr // the inode that the steps make or give a new link, if any
+	// Published is the DataVersion of the file that the steps publish, if any.
+	Published ident.Pos
 }
 
 // Decision is the coordinator's record that a transaction has committed. It lasts until every participant has
@@ -87,4 +93,12 @@ type Vote struct {
 type Decision struct {
 	Tx    TxID
 	Votes []Vote
+	// Published is as in Vote, whichever shard has the file.
+	Published ident.Pos
+}
+
+// Verdict is what a participant is to do with an intent. The zero Verdict aborts it.
+type Verdict struct {
+	Prepared  ident.Pos // as in Vote
+	Published ident.Pos // as in Decision
 }

@@ -77,8 +77,8 @@ func (z Access) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Decision) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	// array header, size 3
 	o = append(o, 0x93)
 	o, err = z.Tx.Coordinator.MarshalMsg(o)
@@ -94,23 +94,16 @@ func (z *Decision) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.Tx.Seq)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Votes)))
 	for za0001 := range z.Votes {
-		// array header, size 3
-		o = append(o, 0x93)
-		o, err = z.Votes[za0001].Shard.MarshalMsg(o)
+		o, err = z.Votes[za0001].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Votes", za0001, "Shard")
+			err = msgp.WrapError(err, "Votes", za0001)
 			return
 		}
-		o, err = z.Votes[za0001].Prepared.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Votes", za0001, "Prepared")
-			return
-		}
-		o, err = z.Votes[za0001].Named.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Votes", za0001, "Named")
-			return
-		}
+	}
+	o, err = z.Published.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Published")
+		return
 	}
 	return
 }
@@ -182,45 +175,19 @@ func (z *Decision) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.Votes = make([]Vote, zb0003)
 		}
 		for za0001 := range z.Votes {
-			var zb0004 uint32
-			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			bts, err = z.Votes[za0001].UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Votes", za0001)
 				return
 			}
-			for zb0004 > 0 {
-				bts, err = z.Votes[za0001].Shard.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Votes", za0001, "Shard")
-					return
-				}
-				if zb0004--; zb0004 == 0 {
-					break
-				}
-				bts, err = z.Votes[za0001].Prepared.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Votes", za0001, "Prepared")
-					return
-				}
-				if zb0004--; zb0004 == 0 {
-					break
-				}
-				bts, err = z.Votes[za0001].Named.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Votes", za0001, "Named")
-					return
-				}
-				if zb0004--; zb0004 == 0 {
-					break
-				}
-				for ; zb0004 > 0; zb0004-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
-			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Published.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Published")
+			return
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -241,8 +208,9 @@ func (z *Decision) UnmarshalMsg(bts []byte) (o []byte, err error) {
 func (z *Decision) Msgsize() (s int) {
 	s = 1 + 1 + z.Tx.Coordinator.Msgsize() + z.Tx.Epoch.Msgsize() + msgp.Uint64Size + msgp.ArrayHeaderSize
 	for za0001 := range z.Votes {
-		s += 1 + z.Votes[za0001].Shard.Msgsize() + z.Votes[za0001].Prepared.Msgsize() + z.Votes[za0001].Named.Msgsize()
+		s += z.Votes[za0001].Msgsize()
 	}
+	s += z.Published.Msgsize()
 	return
 }
 
@@ -442,21 +410,9 @@ func (z *Intent) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendUint64(o, z.Tx.Seq)
-	// array header, size 3
-	o = append(o, 0x93)
-	o, err = z.Vote.Shard.MarshalMsg(o)
+	o, err = z.Vote.MarshalMsg(o)
 	if err != nil {
-		err = msgp.WrapError(err, "Vote", "Shard")
-		return
-	}
-	o, err = z.Vote.Prepared.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Vote", "Prepared")
-		return
-	}
-	o, err = z.Vote.Named.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Vote", "Named")
+		err = msgp.WrapError(err, "Vote")
 		return
 	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Steps)))
@@ -534,62 +490,28 @@ func (z *Intent) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0003 uint32
-		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		bts, err = z.Vote.UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Vote")
 			return
 		}
-		for zb0003 > 0 {
-			bts, err = z.Vote.Shard.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Vote", "Shard")
-				return
-			}
-			if zb0003--; zb0003 == 0 {
-				break
-			}
-			bts, err = z.Vote.Prepared.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Vote", "Prepared")
-				return
-			}
-			if zb0003--; zb0003 == 0 {
-				break
-			}
-			bts, err = z.Vote.Named.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Vote", "Named")
-				return
-			}
-			if zb0003--; zb0003 == 0 {
-				break
-			}
-			for ; zb0003 > 0; zb0003-- {
-				bts, err = msgp.Skip(bts)
-				if err != nil {
-					err = msgp.WrapError(err)
-					return
-				}
-			}
-		}
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0004 uint32
-		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Steps")
 			return
 		}
-		if zb0004 > zd661e958limitArrays {
+		if zb0003 > zd661e958limitArrays {
 			err = msgp.ErrLimitExceeded
 			return
 		}
-		if cap(z.Steps) >= int(zb0004) {
-			z.Steps = (z.Steps)[:zb0004]
+		if cap(z.Steps) >= int(zb0003) {
+			z.Steps = (z.Steps)[:zb0003]
 		} else {
-			z.Steps = make([]Step, zb0004)
+			z.Steps = make([]Step, zb0003)
 		}
 		for za0001 := range z.Steps {
 			bts, err = z.Steps[za0001].UnmarshalMsg(bts)
@@ -601,20 +523,20 @@ func (z *Intent) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0005 uint32
-		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Keys")
 			return
 		}
-		if zb0005 > zd661e958limitArrays {
+		if zb0004 > zd661e958limitArrays {
 			err = msgp.ErrLimitExceeded
 			return
 		}
-		if cap(z.Keys) >= int(zb0005) {
-			z.Keys = (z.Keys)[:zb0005]
+		if cap(z.Keys) >= int(zb0004) {
+			z.Keys = (z.Keys)[:zb0004]
 		} else {
-			z.Keys = make([]fsop.Key, zb0005)
+			z.Keys = make([]fsop.Key, zb0004)
 		}
 		for za0002 := range z.Keys {
 			bts, err = z.Keys[za0002].UnmarshalMsg(bts)
@@ -648,7 +570,7 @@ func (z *Intent) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Intent) Msgsize() (s int) {
-	s = 1 + 1 + z.Tx.Coordinator.Msgsize() + z.Tx.Epoch.Msgsize() + msgp.Uint64Size + 1 + z.Vote.Shard.Msgsize() + z.Vote.Prepared.Msgsize() + z.Vote.Named.Msgsize() + msgp.ArrayHeaderSize
+	s = 1 + 1 + z.Tx.Coordinator.Msgsize() + z.Tx.Epoch.Msgsize() + msgp.Uint64Size + z.Vote.Msgsize() + msgp.ArrayHeaderSize
 	for za0001 := range z.Steps {
 		s += z.Steps[za0001].Msgsize()
 	}
@@ -663,8 +585,8 @@ func (z *Intent) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *LinksStep) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendInt8(o, z.Add)
 	o, err = z.Parent.MarshalMsg(o)
 	if err != nil {
@@ -679,6 +601,12 @@ func (z *LinksStep) MarshalMsg(b []byte) (o []byte, err error) {
 	o, err = z.RemovedIn.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "RemovedIn")
+		return
+	}
+	o = msgp.AppendBool(o, z.Publishes)
+	o, err = z.Wrote.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Wrote")
 		return
 	}
 	return
@@ -736,6 +664,22 @@ func (z *LinksStep) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Publishes, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Publishes")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Wrote.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Wrote")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -756,7 +700,7 @@ func (z *LinksStep) Msgsize() (s int) {
 	} else {
 		s += msgp.Uint32Size
 	}
-	s += z.RemovedIn.Msgsize()
+	s += z.RemovedIn.Msgsize() + msgp.BoolSize + z.Wrote.Msgsize()
 	return
 }
 
@@ -1185,10 +1129,71 @@ func (z *TxID) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Verdict) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.Prepared.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Prepared")
+		return
+	}
+	o, err = z.Published.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Published")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Verdict) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Prepared.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Prepared")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Published.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Published")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Verdict) Msgsize() (s int) {
+	s = 1 + z.Prepared.Msgsize() + z.Published.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Vote) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o, err = z.Shard.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Shard")
@@ -1202,6 +1207,11 @@ func (z *Vote) MarshalMsg(b []byte) (o []byte, err error) {
 	o, err = z.Named.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Named")
+		return
+	}
+	o, err = z.Published.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Published")
 		return
 	}
 	return
@@ -1240,6 +1250,14 @@ func (z *Vote) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Published.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Published")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1254,7 +1272,7 @@ func (z *Vote) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Vote) Msgsize() (s int) {
-	s = 1 + z.Shard.Msgsize() + z.Prepared.Msgsize() + z.Named.Msgsize()
+	s = 1 + z.Shard.Msgsize() + z.Prepared.Msgsize() + z.Named.Msgsize() + z.Published.Msgsize()
 	return
 }
 

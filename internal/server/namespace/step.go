@@ -140,6 +140,9 @@ func (t *Txn) setEntry(ino ident.Ino, step *EntryStep) error {
 	} else {
 		t.putRow(entryKey(ino, step.Name), &step.Becomes)
 	}
+	if step.Was.Ino != 0 && step.Becomes.Ino != 0 {
+		t.notePublication(ino, step)
+	}
 	t.Named = append(t.Named, fsop.Named{Dir: ino, Name: step.Name, Entry: step.Becomes})
 	t.outdate(fsop.ListingKey(ino))
 	return nil
@@ -147,6 +150,9 @@ func (t *Txn) setEntry(ino ident.Ino, step *EntryStep) error {
 
 func (t *Txn) relink(ino ident.Ino, step *LinksStep) (fsop.Attr, error) {
 	node, err := t.inode(fsop.AttrKey(ino))
+	if err == nil || errors.Is(err, syscall.ESTALE) {
+		err = cmp.Or(t.checkFitToPublish(&node, step), err)
+	}
 	if err == nil && step.Parent != 0 {
 		err = t.unheld(pinKey(ino))
 	}
@@ -180,6 +186,9 @@ func (t *Txn) relink(ino ident.Ino, step *LinksStep) (fsop.Attr, error) {
 	}
 	if node.Nlink == 0 {
 		t.orphan(ino, step.RemovedIn)
+	}
+	if step.Publishes {
+		t.published = cmp.Or(t.published, node.DataVersion)
 	}
 	node.Named = t.pos
 	t.touch(&node)

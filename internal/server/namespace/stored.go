@@ -48,6 +48,8 @@ type inode struct {
 	Leftovers chunkRange
 	// Unmapped is that of the open write lease.
 	Unmapped bool
+	// UndoneFrom is the oldest write that the salvage at UndoneAt has undone.
+	UndoneFrom ident.Pos
 }
 
 // chunkRange has the chunks with First <= index < End.
@@ -159,4 +161,6 @@ type Summary struct {
 	SalvagedAt ident.Pos
 	// Level is the one that the shard has entered.
 	Level level.Level
+	// Publications counts the publication notes.
+	Publications int64
 }

@@ -41,6 +41,10 @@ type Txn struct {
 	raised level.Level
 	before Summary
 	draft  draft
+	// published is the DataVersion of the file that a rename puts in another's place, once that is known.
+	published ident.Pos
+	// promised is set if the steps are those of an intent, and so can no longer be refused.
+	promised bool
 }
 
 // Begin starts the record at pos, on top of every record before it.

@@ -156,7 +156,7 @@ func (o *owner) announce(decision *namespace.Decision) {
 			var group errgroup.Group
 			for _, vote := range decision.Votes {
 				group.Go(func() error {
-					_, err := ask(o.ctx, o.host, finishMethod, vote.Shard, &finishRequest{Shard: vote.Shard, Tx: decision.Tx, Prepared: vote.Prepared})
+					_, err := ask(o.ctx, o.host, finishMethod, vote.Shard, &finishRequest{Shard: vote.Shard, Tx: decision.Tx, Prepared: vote.Prepared, Published: decision.Published})
 					return err
 				})
 			}
@@ -190,7 +190,7 @@ func (o *owner) logFailure(what string, err error) {
 
 // outcome tells a participant what to do with an intent. A transaction that is not running here can never be decided
 // later: an earlier owner's decision is either in this state or was never committed.
-func (o *owner) outcome(ctx context.Context, req *outcomeRequest) (*outcomeReply, error) {
+func (o *owner) outcome(ctx context.Context, req *outcomeRequest) (*namespace.Verdict, error) {
 	o.mu.Lock()
 	over := o.transactions.running[req.Tx]
 	o.mu.Unlock()
@@ -199,9 +199,9 @@ func (o *owner) outcome(ctx context.Context, req *outcomeRequest) (*outcomeReply
 			return nil, err
 		}
 	}
-	reply := &outcomeReply{}
+	reply := &namespace.Verdict{}
 	return reply, o.commits.Update(ctx, func(t *namespace.Txn) (err error) {
-		reply.Prepared, err = t.Committed(req.Tx, req.Participant)
+		*reply, err = t.Verdict(req.Tx, req.Participant)
 		return err
 	})
 }

@@ -35,7 +35,7 @@ func (o *owner) expiryLoop() {
 	o.mu.Lock()
 	o.liveness.ticked = previous
 	o.mu.Unlock()
-	var purging, forgetting atomic.Bool
+	var purging, settling, forgetting atomic.Bool
 	var deaf time.Duration // It is how long the owner has not listened since forgot.
 	for {
 		select {
@@ -61,6 +61,9 @@ func (o *owner) expiryLoop() {
 			purged = now
 			if o.liveness.untold = o.untold(); o.commits.Summary().Orphans > 0 {
 				o.spawnUnlessRunning(&purging, "purge unlinked files", o.purge)
+			}
+			if o.commits.Summary().Publications > 0 {
+				o.spawnUnlessRunning(&settling, "drop publication notes", publisher{o}.dropStored)
 			}
 		}
 		if now.Sub(forgot) > keepAnswersFor && o.host.Grantor.Informed() {

@@ -2,8 +2,6 @@ package shard
 
 import (
 	"context"
-	"maps"
-	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -166,11 +164,8 @@ func (o *owner) tryFlushing() {
 // transaction may have been acknowledged while this shard has only its intent, and the coordinator does not keep its
 // decision for a salvage to find.
 func (o *owner) flushAcknowledged(ctx context.Context) error {
-	o.mu.Lock()
-	unresolved := slices.Collect(maps.Values(o.transactions.intents))
-	o.mu.Unlock()
-	for i := 0; i < len(unresolved) && RuleFlushResolves.Kept(); i++ {
-		if err := o.commits.Await(ctx, unresolved[i]); err != nil {
+	if RuleFlushResolves.Kept() {
+		if err := o.awaitIntents(ctx); err != nil {
 			return err
 		}
 	}

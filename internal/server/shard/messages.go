@@ -11,7 +11,7 @@ import (
 )
 
 //go:generate go tool msgp -io=false -tests=false -unexported
-//msgp:vartuple prepareRequest prepareReply unreserveRequest finishRequest outcomeRequest outcomeReply
+//msgp:vartuple prepareRequest prepareReply unreserveRequest finishRequest outcomeRequest fallbackList storedRequest storedReply
 //msgp:vartuple handoffRequest previewReply copyReply runRequest transferReply recordAge prefetchRequest prefetchBudget coldRead
 //msgp:limit arrays:16384
 
@@ -40,6 +40,8 @@ type finishRequest struct {
 	Shard    ident.Shard
 	Tx       namespace.TxID
 	Prepared ident.Pos // of the intent to commit, or zero to abort
+	// Published is as in namespace.Verdict.
+	Published ident.Pos
 }
 
 type outcomeRequest struct {
@@ -47,9 +49,19 @@ type outcomeRequest struct {
 	Participant ident.Shard
 }
 
-type outcomeReply struct {
-	Prepared ident.Pos // as in finishRequest
+// fallbackList has orphans whose last names were on a shard, or in the reply those of them that must stay.
+type fallbackList struct {
+	Shard ident.Shard
+	Files []ident.Ino
 }
+
+// storedRequest asks which of a shard's files are in the bucket, with all that they had at some versions.
+type storedRequest struct {
+	Shard ident.Shard
+	Files []fsop.FileVersion
+}
+
+type storedReply struct{ Stored []bool }
 
 // handoffRequest comes from the owner of the segment that has been declared directly after From.
 type handoffRequest struct {

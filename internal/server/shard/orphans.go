@@ -104,7 +104,7 @@ func (o *owner) purge() error {
 // purgeThrough passes over the orphans whose metadata cannot be read. The next purge tries them again, since it may be back.
 func (o *owner) purgeThrough(through ident.Pos) (damage error) {
 	var aside namespace.Aside
-	names := storedNames{answered: map[ident.Shard]bool{}}
+	names := newStoredNames(o.id)
 	for more := true; more && !o.host.namesInDoubt.Load() && names.passedOver <= mostPassedOver; {
 		preview := damage == nil // a preview does not say whose block has failed
 		err := o.commits.Update(o.ctx, func(t *namespace.Txn) (err error) {
@@ -116,7 +116,7 @@ func (o *owner) purgeThrough(through ident.Pos) (damage error) {
 			})
 			if missing != nil {
 				return missing
-			} else if err := names.vet(t.View, through, &aside); err != nil {
+			} else if err := names.vet(t, through, &aside); err != nil {
 				return err
 			}
 			more, err = t.PurgeExcept(through, users{o.leases, o.host.Grantor, o.liveness.untold}, &aside)

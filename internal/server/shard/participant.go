@@ -106,7 +106,7 @@ func (o *owner) hold(intent *namespace.Intent) {
 			o.retryUntilDone("resolve a transaction", func() error {
 				outcome, err := ask(o.ctx, o.host, outcomeMethod, tx.Coordinator, &outcomeRequest{Tx: tx, Participant: o.id})
 				if err == nil {
-					_, err = o.finish(o.ctx, &finishRequest{Tx: tx, Prepared: outcome.Prepared})
+					_, err = o.finish(o.ctx, &finishRequest{Tx: tx, Prepared: outcome.Prepared, Published: outcome.Published})
 				}
 				return err
 			})
@@ -120,7 +120,7 @@ func (o *owner) finish(ctx context.Context, req *finishRequest) (*wire.Empty, er
 	return &wire.Empty{}, o.commits.Propose(ctx, &commit.Proposal{
 		Exempt: true,
 		Build: func(t *namespace.Txn) (err error) {
-			intent, err = t.Finish(req.Tx, req.Prepared)
+			intent, err = t.Finish(req.Tx, namespace.Verdict{Prepared: req.Prepared, Published: req.Published})
 			return err
 		},
 		Staged: func() {

@@ -16,7 +16,7 @@ var (
 	tellMethod     = wire.Method[namespace.Question, namespace.Fact]{ID: 600, Name: "tell", Role: creds.Node}
 	prepareMethod  = wire.Method[prepareRequest, prepareReply]{ID: 601, Name: "prepare", Role: creds.Node}
 	finishMethod   = wire.Method[finishRequest, wire.Empty]{ID: 602, Name: "finish", Role: creds.Node}
-	outcomeMethod  = wire.Method[outcomeRequest, outcomeReply]{ID: 603, Name: "outcome", Role: creds.Node}
+	outcomeMethod  = wire.Method[outcomeRequest, namespace.Verdict]{ID: 603, Name: "outcome", Role: creds.Node}
 	previewMethod  = wire.Method[handoffRequest, previewReply]{ID: 604, Name: "preview-handoff", Role: creds.Node}
 	runMethod      = wire.Method[runRequest, wire.Empty]{ID: 605, Name: "read-run", Role: creds.Node, Lane: wire.Background}
 	copyMethod     = wire.Method[handoffRequest, copyReply]{ID: 620, Name: "copy-state", Role: creds.Node, Lane: wire.Background}
@@ -35,6 +35,7 @@ func (h *Host) servePeers() {
 	h.servePrefetches()
 	h.serveAudits()
 	h.serveRepairs()
+	h.servePublications()
 	previewMethod.Handle(h.Server, h.preview)
 	copyMethod.Handle(h.Server, h.sendCopy)
 	transferMethod.Handle(h.Server, h.handleTransfer)
