@@ -45,6 +45,9 @@ const (
 	// FirstWithErrands is the least seed that has errands. Those below it draw nothing for them, and keep their own course.
 	FirstWithErrands = 1_000_000
 
+	// FirstWithPublishers is the least seed in which files are also replaced by renames, and held open. It has no errands.
+	FirstWithPublishers = 5_000_000
+
 	disasters = 2
 	// Of the seeds with errands, at least one in restoreEvery has its disasters in a tree that a restore has made.
 	restoreEvery = 5
@@ -59,6 +62,8 @@ type Outcome struct {
 	Salvaged, Spared int // shards
 	// Records counts those that came from journals.
 	Records, LostChanges, DamagedFiles int
+	// GivenBack counts the names that a repair has given back to replaced files, and RefusedRenames the renames of short files.
+	GivenBack, RefusedRenames int
 	// Earliest is the most by which a bound came before its shard's oldest lost change.
 	Earliest time.Duration
 	// InOutage counts the disasters that came so soon after a start that only the bounds' truth is judged.
@@ -75,9 +80,10 @@ type run struct {
 	options simcluster.Options
 	outcome Outcome
 
-	folders []ident.Ino // one on each shard
-	names   atomic.Int64
-	inodes  sync.Map
+	folders    []ident.Ino // one on each shard
+	publishers []*publisher
+	names      atomic.Int64
+	inodes     sync.Map
 	// mounted stays through everything, with whatever it has cached.
 	mounted *fsclient.Client
 	flushed time.Time // when the last flush that succeeded began
@@ -99,7 +105,7 @@ func Run(ctx context.Context, seed uint64, trace io.Writer) (_ Outcome, err erro
 	defer cancel()
 	random := ident.SeededRandom(seed)
 	r := &run{ctx: ctx, random: random, log: slog.New(slog.NewTextHandler(trace, nil)), settled: map[*file]contents{}}
-	if seed >= FirstWithErrands {
+	if seed >= FirstWithErrands && seed < FirstWithPublishers {
 		r.errands = ident.SeededRandom(^seed)
 	}
 	r.options = simcluster.Options{
@@ -115,6 +121,11 @@ func Run(ctx context.Context, seed uint64, trace io.Writer) (_ Outcome, err erro
 	r.lastOutage = time.Now()
 	if err := r.makeFolders(); err != nil {
 		return r.outcome, fmt.Errorf("making the folders: %w", err)
+	}
+	if seed >= FirstWithPublishers {
+		if err := r.makePublishers(); err != nil {
+			return r.outcome, fmt.Errorf("publishing the first versions: %w", err)
+		}
 	}
 	for i := range disasters {
 		if err := r.runErrand(i == 0 && seed%restoreEvery == 0); err != nil {
@@ -166,6 +177,7 @@ func (r *run) flush(ctx context.Context) error {
 type crew struct {
 	writers []*writer
 	group   errgroup.Group
+	ctx     context.Context
 	cancel  context.CancelFunc
 }
 
@@ -175,7 +187,7 @@ func (r *run) startCrew(host string, folders []ident.Ino, longestSpell time.Dura
 		return nil, err
 	}
 	ctx, cancel := context.WithCancel(r.ctx)
-	c := &crew{cancel: cancel}
+	c := &crew{ctx: ctx, cancel: cancel}
 	for _, dir := range folders {
 		w := &writer{run: r, client: client, random: ident.SeededRandom(r.random.Uint64()), dir: dir, destinations: folders}
 		c.writers = append(c.writers, w)
@@ -198,6 +210,12 @@ func (r *run) disaster() error {
 	workers, err := r.startCrew("worker", r.folders, pick(r.random, time.Second, 6*time.Second, 20*time.Second))
 	if err != nil {
 		return err
+	}
+	for _, p := range r.publishers {
+		workers.group.Go(func() error { return p.work(workers.ctx) })
+	}
+	if len(r.publishers) > 0 && oneIn(r.random, 6) {
+		time.Sleep(untilPurged)
 	}
 	r.carryOn()
 	victims := r.pickVictims()
@@ -468,7 +486,10 @@ func (r *run) judge(j *judgement, files []*file) error {
 		if cached, err := read(r.ctx, r.mounted, f); err != nil || !cached.equal(c) {
 			failures = append(failures, fmt.Errorf("a client that stayed reads inode %d otherwise than a new one", f.ino), err)
 		}
-		r.settled[f], failures = c, append(failures, j.file(fresh, f, c))
+		r.settled[f], failures = c, append(failures, j.file(fresh, f, c), j.heldOpen(f, c))
+	}
+	for _, p := range r.publishers {
+		failures = append(failures, p.afterSalvage(j))
 	}
 	r.listed += len(j.damaged)
 	r.outcome.DamagedFiles = r.listed
@@ -488,8 +509,19 @@ func (r *run) repair() error {
 	}
 	defer router.Close()
 	options := fsck.Options{Client: operator.Client, Router: router}
-	if _, err := fsck.Repair(r.ctx, options); err != nil {
+	repairs, err := fsck.Repair(r.ctx, options)
+	if err != nil {
 		return err
+	}
+	for _, done := range repairs {
+		if r.note("repaired %+v", done); strings.Contains(done.What, "gave this name back") {
+			r.outcome.GivenBack++
+		}
+	}
+	for _, p := range r.publishers {
+		if err := p.afterRepair(); err != nil {
+			return err
+		}
 	}
 	report, err := fsck.Check(r.ctx, options)
 	if err != nil {
@@ -500,7 +532,7 @@ func (r *run) repair() error {
 		if !strings.Contains(p.What, "a salvage found") && !strings.Contains(p.What, "its bytes from") {
 			return fmt.Errorf("fsck finds %+v", p)
 		}
-		if _, name, named := strings.Cut(p.Path[1:], "/"); named && strings.Contains(p.What, "a salvage found") {
+		if _, name, named := strings.Cut(p.Path[1:], "/"); named && !r.isPublished(name) && strings.Contains(p.What, "a salvage found") {
 			harmed[strings.TrimSuffix(name, "'")] = true
 		}
 	}

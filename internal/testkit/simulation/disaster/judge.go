@@ -143,6 +143,18 @@ func (j *judgement) file(client *fsclient.Client, f *file, c contents) error {
 	return errors.Join(append(failures, j.writes(f, c))...)
 }
 
+// heldOpen demands that a descriptor from before the salvage gives EIO in just those files that the salvage has listed.
+func (j *judgement) heldOpen(f *file, c contents) error {
+	if f.held == nil {
+		return nil
+	}
+	defer f.held.Close()
+	if _, err := f.held.Read(j.ctx, make([]byte, 1), c.start); c.linked && errors.Is(err, syscall.EIO) != j.damaged[f.ino] {
+		return fmt.Errorf("a descriptor of inode %d from before the salvage gives %v, and listed is %v", f.ino, err, j.damaged[f.ino]) //nolint:errorlint // It may be nil.
+	}
+	return nil
+}
+
 // writes also demands that a file is listed as damaged unless it is as it once was, and that it has no byte that nobody wrote.
 func (j *judgement) writes(f *file, c contents) error {
 	var all []*write
@@ -184,7 +196,7 @@ func (j *judgement) writes(f *file, c contents) error {
 // a watermark for a shard without an owner, so a disaster that comes before the next owner's first counts from the
 // outage's beginning. After a start that is not known.
 func (j *judgement) tightness(struck time.Time) error {
-	if j.withoutWatermarks {
+	if j.withoutWatermarks || len(j.publishers) > 0 { // A publisher's changes hide each other, so the oldest lost one is not known.
 		return nil
 	}
 	if struck.Before(j.lastOutage.Add(watermark.Every)) {

@@ -41,6 +41,8 @@ type file struct {
 	// At most one of these is set. A renamed file keeps its name, with a mark after it.
 	renamed, removed *change
 	newDir           ident.Ino
+	// held is a reader's descriptor that stays open through the disaster, or nil.
+	held *fsclient.File
 }
 
 func (f *file) newName() string { return f.name + "'" }
@@ -113,11 +115,16 @@ func (w *writer) changeSomething(ctx context.Context) error {
 const shortestWrite = 16
 
 func (w *writer) newWrite(offset uint64, length int) *write {
+	return &write{offset: offset, data: randomBytes(w.random, length)}
+}
+
+// randomBytes has no zeros, which is what lost bytes read as.
+func randomBytes(random *rand.Rand, length int) []byte {
 	data := make([]byte, length)
 	for i := range data {
-		data[i] = byte(1 + w.random.UintN(255))
+		data[i] = byte(1 + random.UintN(255))
 	}
-	return &write{offset: offset, data: data}
+	return data
 }
 
 func (w *writer) write(ctx context.Context, f *file, wr *write, what string) error {
@@ -142,7 +149,10 @@ func (w *writer) create(ctx context.Context) error {
 		if _, used := w.inodes.LoadOrStore(f.ino, true); used {
 			return fmt.Errorf("inode number %d was given out twice", f.ino)
 		}
-		w.files = append(w.files, f)
+		if w.files = append(w.files, f); len(w.publishers) > 0 {
+			f.held = w.mounted.Open(f.ino)
+			f.held.OpenedAt(attr.Version)
+		}
 		return nil
 	})
 }
