@@ -175,6 +175,9 @@ func (p *Plan) examineShard(ctx context.Context, report *Shard, epoch ident.Epoc
 		report.Skipped = cmp.Or(report.Skipped, errors.New("its newest checkpoint is not in the bucket"))
 	} else if s.last == 0 && s.search.Runs && len(s.series.Marks) == 0 {
 		report.Skipped = cmp.Or(report.Skipped, errors.New("none of its runs has a seal"))
+	} else if s.last == 0 && s.id == ident.Root.Shard() && (p.ListsLost || len(p.ledger.Shards) == 0) {
+		// Any other shard may never have been used. This one had the root, and nothing says whom that kept out.
+		report.Skipped = cmp.Or(report.Skipped, errors.New("it has no checkpoint, and without the watermarks nothing shows that it never had one"))
 	}
 	if report.Empty = s.last == 0 && report.Skipped != nil; report.Empty && !slices.Contains(p.o.StartEmpty, s.id) {
 		return nil, withCure(s.id, report.Skipped)

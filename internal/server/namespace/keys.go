@@ -21,7 +21,7 @@ const (
 	classIntent      = 't' // transaction → Intent
 	classDecision    = 'w' // transaction → Decision
 	classPatch       = 'p' // position, index → patch. Also the queue of what is to be flushed
-	classOrphan      = 'o' // position, inode → marker, or the other shard on which a rename replaced it. The queue of what is to be purged
+	classOrphan      = 'o' // position, inode → marker, or the other shards on which it has lost names. The queue of what is to be purged
 	classKept        = 'h' // inode → kept. When a client last said that it had an orphan open
 	classListened    = 'u' // → listened
 	classAnswer      = 'r' // client, slot → Answer, or a mark that spares them

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/base/level"
+	"github.com/shoal-fs/shoal/internal/base/rule"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 )
 
@@ -18,6 +20,8 @@ const (
 	leastOrphanBytes = 1 << 20
 
 	maxSilentUsers = 8
+	// maxFormerShards bounds what an inode remembers. The shard that it forgets has had the longest to store a checkpoint.
+	maxFormerShards = 16
 )
 
 // Users knows which clients are silent.
@@ -30,10 +34,35 @@ type Users interface {
 }
 
 // orphan queues an inode that has no name. It stays readable until it is purged. removedIn is as in LinksStep.
-func (t *Txn) orphan(ino, removedIn ident.Ino) {
-	if t.queueOrphan(ino, t.pos); removedIn != 0 && removedIn.Shard() != t.shard {
-		t.draft.set(key(classOrphan, uint64(t.pos), uint64(ino)), binary.BigEndian.AppendUint16(nil, uint16(removedIn.Shard())))
+func (t *Txn) orphan(node *inode, removedIn ident.Ino) {
+	t.queueOrphan(node.Ino, t.pos)
+	var shards []byte
+	for _, shard := range t.formerShards(node, removedIn) {
+		shards = binary.BigEndian.AppendUint16(shards, uint16(shard))
 	}
+	if shards != nil {
+		t.draft.set(key(classOrphan, uint64(t.pos), uint64(node.Ino)), shards)
+	}
+}
+
+// RuleRememberFormerShards covers a file that is linked or moved to a backup folder, replaced, and then removed from there.
+var RuleRememberFormerShards = rule.Declare("a purge waits for every shard on which the file has lost a name")
+
+// noteFormerShard remembers where a file that still has a name has lost one, since a salvage can bring that back too.
+func (t *Txn) noteFormerShard(node *inode, removedIn ident.Ino) {
+	if !node.IsDir() && level.FormerShards.Open(t.Level()) && RuleRememberFormerShards.Kept() {
+		node.FormerShards = t.formerShards(node, removedIn)
+	}
+}
+
+// formerShards returns the inode's FormerShards once it has lost a name in a directory.
+func (t *Txn) formerShards(node *inode, removedIn ident.Ino) []ident.Shard {
+	shard := removedIn.Shard()
+	if removedIn == 0 || shard == t.shard {
+		return node.FormerShards
+	}
+	shards := append(slices.DeleteFunc(node.FormerShards, func(s ident.Shard) bool { return s == shard }), shard)
+	return shards[max(0, len(shards)-maxFormerShards):]
 }
 
 func (t *Txn) queueOrphan(ino ident.Ino, at ident.Pos) {
@@ -159,17 +188,18 @@ func (v View) dueOrphans(through ident.Pos, aside *Aside) (due []string, err err
 	return due, err
 }
 
-// DueByLastName returns the next Purge's orphans, by the shard that had their last names. own is this shard.
-func (v View) DueByLastName(own ident.Shard, through ident.Pos, aside *Aside) (map[ident.Shard][]ident.Ino, error) {
-	due := map[ident.Shard][]ident.Ino{}
+// Due returns the next Purge's orphans, and those of them that have had names on other shards, under each such shard.
+func (v View) Due(through ident.Pos, aside *Aside) (all []ident.Ino, namedOn map[ident.Shard][]ident.Ino, _ error) {
+	namedOn = map[ident.Shard][]ident.Ino{}
 	aside.reading = 0
-	return due, v.eachDue(through, aside, func(key string, value []byte) {
-		shard := own
-		if len(value) == 2 {
-			shard = ident.Shard(binary.BigEndian.Uint16(value))
+	err := v.eachDue(through, aside, func(key string, shards []byte) {
+		ino := ident.Ino(number(key, 1))
+		for all = append(all, ino); len(shards) >= 2; shards = shards[2:] {
+			shard := ident.Shard(binary.BigEndian.Uint16(shards))
+			namedOn[shard] = append(namedOn[shard], ino)
 		}
-		due[shard] = append(due[shard], ident.Ino(number(key, 1)))
 	})
+	return all, namedOn, err
 }
 
 // PreviewPurge reads the inodes and first chunks that the next Purge will, and passes each failure to failed.

@@ -70,6 +70,9 @@ func (p *planner) renameSteps(r *fsop.Rename, from, to *place) ([]Step, error) {
 // move checks that the inode at one place may go to another, and returns the step for the inode itself.
 func (p *planner) move(from, to *place) (Step, error) {
 	step := Step{Ino: from.entry.Ino, Links: &LinksStep{}}
+	if from.dir.Ino.Shard() != to.dir.Ino.Shard() {
+		step.Links.RemovedIn = from.dir.Ino
+	}
 	reparents := from.isDir() && from.dir.Ino != to.dir.Ino
 	if reparents {
 		step.Links.Parent = to.dir.Ino

@@ -46,7 +46,7 @@ type LinksStep struct {
 	Add    int8
 	Parent ident.Ino // a directory's new parent, or zero
 	Owner  *uint32   // who must still own the inode, if a sticky directory's check rests on that
-	// RemovedIn is the directory in which it loses a name, or zero.
+	// RemovedIn is the directory in which it loses a name, or zero. A move within one shard leaves it zero.
 	RemovedIn ident.Ino
 	// Publishes is set if it takes its new name from another file.
 	Publishes bool

@@ -185,7 +185,9 @@ func (t *Txn) relink(ino ident.Ino, step *LinksStep) (fsop.Attr, error) {
 		node.Parent = step.Parent
 	}
 	if node.Nlink == 0 {
-		t.orphan(ino, step.RemovedIn)
+		t.orphan(&node, step.RemovedIn)
+	} else {
+		t.noteFormerShard(&node, step.RemovedIn)
 	}
 	if step.Publishes {
 		t.published = cmp.Or(t.published, node.DataVersion)

@@ -50,6 +50,8 @@ type inode struct {
 	Unmapped bool
 	// UndoneFrom is the oldest write that the salvage at UndoneAt has undone.
 	UndoneFrom ident.Pos
+	// FormerShards are the other shards on which a file has lost names, oldest first. Its purge waits for each.
+	FormerShards []ident.Shard
 }
 
 // chunkRange has the chunks with First <= index < End.

@@ -621,8 +621,8 @@ func (z *chunkState) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *inode) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
+	// array header, size 12
+	o = append(o, 0x9c)
 	o, err = z.Attr.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Attr")
@@ -664,6 +664,14 @@ func (z *inode) MarshalMsg(b []byte) (o []byte, err error) {
 	if err != nil {
 		err = msgp.WrapError(err, "UndoneFrom")
 		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.FormerShards)))
+	for za0001 := range z.FormerShards {
+		o, err = z.FormerShards[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "FormerShards", za0001)
+			return
+		}
 	}
 	return
 }
@@ -791,6 +799,31 @@ func (z *inode) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "FormerShards")
+			return
+		}
+		if zb0003 > zd3e68540limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.FormerShards) >= int(zb0003) {
+			z.FormerShards = (z.FormerShards)[:zb0003]
+		} else {
+			z.FormerShards = make([]ident.Shard, zb0003)
+		}
+		for za0001 := range z.FormerShards {
+			bts, err = z.FormerShards[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "FormerShards", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -805,7 +838,10 @@ func (z *inode) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *inode) Msgsize() (s int) {
-	s = 1 + z.Attr.Msgsize() + msgp.StringPrefixSize + len(z.Target) + z.Grant.Msgsize() + z.Undone.Msgsize() + z.Queued.Msgsize() + z.Folder.Msgsize() + z.Named.Msgsize() + msgp.BoolSize + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + z.UndoneFrom.Msgsize()
+	s = 1 + z.Attr.Msgsize() + msgp.StringPrefixSize + len(z.Target) + z.Grant.Msgsize() + z.Undone.Msgsize() + z.Queued.Msgsize() + z.Folder.Msgsize() + z.Named.Msgsize() + msgp.BoolSize + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + z.UndoneFrom.Msgsize() + msgp.ArrayHeaderSize
+	for za0001 := range z.FormerShards {
+		s += z.FormerShards[za0001].Msgsize()
+	}
 	return
 }
 

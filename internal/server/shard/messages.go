@@ -49,7 +49,7 @@ type outcomeRequest struct {
 	Participant ident.Shard
 }
 
-// fallbackList has orphans whose last names were on a shard, or in the reply those of them that must stay.
+// fallbackList has orphans that have had names on a shard, or in the reply those of them that must stay.
 type fallbackList struct {
 	Shard ident.Shard
 	Files []ident.Ino

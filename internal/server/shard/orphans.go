@@ -104,7 +104,7 @@ func (o *owner) purge() error {
 // purgeThrough passes over the orphans whose metadata cannot be read. The next purge tries them again, since it may be back.
 func (o *owner) purgeThrough(through ident.Pos) (damage error) {
 	var aside namespace.Aside
-	names := newStoredNames(o.id)
+	names := storedNames{answered: map[ident.Shard]bool{}}
 	for more := true; more && !o.host.namesInDoubt.Load() && names.passedOver <= mostPassedOver; {
 		preview := damage == nil // a preview does not say whose block has failed
 		err := o.commits.Update(o.ctx, func(t *namespace.Txn) (err error) {

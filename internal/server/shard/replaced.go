@@ -84,40 +84,38 @@ var errNamesUnstored = errors.New("other shards may yet lose the changes that ma
 
 // storedNames is what one purge has learnt of other shards. It holds for all the orphans that were queued before it began.
 type storedNames struct {
-	own ident.Shard
 	// answered has the shards that have been asked for a checkpoint, or have failed to answer, in which case it is false.
 	answered map[ident.Shard]bool
-	// mayGo has the verdicts on the next batch's orphans whose last names were on other shards, as far as they are known.
-	mayGo      map[ident.Ino]bool
+	// mayGo has the other shards' verdicts on the next batch's orphans, as far as they are known.
+	mayGo      map[formerName]bool
 	unasked    map[ident.Shard][]ident.Ino
 	passedOver int
 }
 
-func newStoredNames(own ident.Shard) *storedNames {
-	return &storedNames{own: own, answered: map[ident.Shard]bool{}}
+// formerName says that an orphan has had a name on a shard.
+type formerName struct {
+	ino   ident.Ino
+	shard ident.Shard
 }
 
 // vet fails with errNamesUnstored unless the next batch may be purged. It sets aside the orphans that must stay.
 func (s *storedNames) vet(t *namespace.Txn, through ident.Pos, aside *namespace.Aside) error {
-	due, err := t.DueByLastName(s.own, through, aside)
+	due, namedOn, err := t.Due(through, aside)
+	var staying []ident.Ino
+	if err == nil && t.Summary.Publications > 0 {
+		staying, err = t.Fallbacks(due)
+	}
 	if err != nil {
 		return err
 	}
-	var staying []ident.Ino
-	if t.Summary.Publications > 0 {
-		if staying, err = t.Fallbacks(slices.Sorted(slices.Values(slices.Concat(slices.Collect(maps.Values(due))...)))); err != nil {
-			return err
-		}
-	}
-	delete(due, s.own)
 	known := s.mayGo
-	s.mayGo, s.unasked = map[ident.Ino]bool{}, map[ident.Shard][]ident.Ino{}
-	for shard, orphans := range due {
+	s.mayGo, s.unasked = map[formerName]bool{}, map[ident.Shard][]ident.Ino{}
+	for shard, orphans := range namedOn {
 		stored, asked := s.answered[shard]
 		for _, ino := range orphans {
-			switch free, judged := known[ino]; {
+			switch free, judged := known[formerName{ino, shard}]; {
 			case free:
-				s.mayGo[ino] = true
+				s.mayGo[formerName{ino, shard}] = true
 			case judged || asked && !stored:
 				staying = append(staying, ino)
 			default:
@@ -153,7 +151,7 @@ func (s *storedNames) learn(ctx context.Context, h *Host) {
 				s.answered[shard] = err == nil // The status tells of a shard that is not served, or cannot flush.
 			}
 			for _, ino := range orphans {
-				s.mayGo[ino] = err == nil && !slices.Contains(needed, ino)
+				s.mayGo[formerName{ino, shard}] = err == nil && !slices.Contains(needed, ino)
 			}
 		})
 	}

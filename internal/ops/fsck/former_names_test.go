@@ -1,0 +1,80 @@
+package fsck_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/shoal-fs/shoal/internal/base/creds"
+	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/ops/salvage"
+	"github.com/shoal-fs/shoal/internal/proto/config"
+	"github.com/shoal-fs/shoal/internal/proto/fsop"
+	"github.com/shoal-fs/shoal/internal/server/namespace"
+	"github.com/shoal-fs/shoal/internal/server/watermark"
+	"github.com/shoal-fs/shoal/internal/testkit/simcluster"
+)
+
+// saveWithABackup replaces a flushed file as a careful program does: it links the file into a backup folder, renames the new
+// version over it, and removes the backup. Only the backup's shard flushes before the journals are lost. It returns the
+// version that the name is left with.
+func saveWithABackup(w *world) int {
+	dirs := w.apart(2)
+	assets, backups := dirs[0], dirs[1]
+	x := &texture{dir: assets, name: "texture"}
+	x.publish(w, x.draft(w, backups, backups))
+	w.must(w.Admin().Flush(w.ctx, nil))
+
+	_, err := w.c.Link(w.ctx, root, fsop.Link{Dir: backups, Name: "texture~", Ino: x.versions[0]})
+	w.must(err)
+	x.publish(w, x.draft(w, assets, assets))
+	w.must(w.c.Remove(w.ctx, root, fsop.Remove{Dir: backups, Name: "texture~"}))
+	time.Sleep(untilPurged)
+	w.flushShardOf(backups)
+	loseJournals(w)
+	_, err = w.repair()
+	w.must(err)
+	return x.version(w)
+}
+
+func TestAFileWhoseBackupLinkIsRemovedLastOutlivesASalvage(t *testing.T) {
+	simulate(t, threeShards, func(w *world) {
+		if version := saveWithABackup(w); version != 0 {
+			w.Errorf("the name has version %d", version)
+		}
+	})
+}
+
+func TestIfAPurgeWaitsOnlyForTheLastNameAFlushedFileIsLost(t *testing.T) {
+	defer namespace.RuleRememberFormerShards.Omit()()
+	simulateAlone(t, threeShards, func(w *world) {
+		if version := saveWithABackup(w); version >= 0 {
+			w.Errorf("the name has version %d", version)
+		}
+	})
+}
+
+func TestARootThatIsLostWithTheWatermarksIsNotOpenedToAll(t *testing.T) {
+	simulate(t, simcluster.Options{Seed: 101, Shards: 2}, func(w *world) {
+		_, err := w.c.SetAttr(w.ctx, root, fsop.SetAttr{Ino: ident.Root, Mode: new(uint32(0o750))})
+		w.must(err)
+		w.must(w.Admin().Flush(w.ctx, nil))
+		w.Wipe(simcluster.AllNodes)
+		time.Sleep(time.Second) // The last PUTs arrive.
+		objects, _, err := w.Bucket.List(w.ctx, config.ShardPrefix(ident.Root.Shard()), "")
+		w.must(err)
+		keys := []string{watermark.Key(w.Credential(creds.Admin).Cluster())}
+		for _, object := range objects {
+			keys = append(keys, object.Key)
+		}
+		w.must(w.Bucket.Delete(w.ctx, keys))
+
+		if w.plan(salvage.Options{}).Obstacles() == nil {
+			w.Error("the salvage does not say that the root's shard is missing")
+		}
+		w.must(w.plan(salvage.Options{StartEmpty: []ident.Shard{ident.Root.Shard()}}).Apply(w.ctx))
+		w.startAll()
+		if now, _, err := w.c.Stat(w.ctx, ident.Root); err != nil || now.Mode&0o7777 != 0o700 {
+			w.Errorf("the root has mode %o (error: %v)", now.Mode, err)
+		}
+	})
+}
