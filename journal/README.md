@@ -62,6 +62,7 @@ A file describes the code as it was then, and may use names that have since chan
 - [What counts as proof, before anything is destroyed](what-counts-as-proof.md)
 - [Damage, fsck and salvage](damage-and-fsck.md)
 - [Salvage](salvage.md)
+- [What a salvage must tell, and to whom](what-a-salvage-must-tell.md)
 - [One bad reply, and one lost request](one-bad-reply.md)
 - [Restoring to a new prefix](restore.md)
 

@@ -17,13 +17,13 @@
 | A client that stays through the salvage of a lost configuration does not follow the new one | Fixed with [O9](bugs/O9-the-ways-back.md), and without watermarks with [O27](bugs/O27-salvage-with-no-lineage.md) (`fsck.TestAClientStaysThroughTheLossOfTheConfigurationAndTheWatermarks`) |
 | `shoal start --addr` after a restore asks for `--bucket` | Reproduced on real processes, and no bug. It asks only if the backup lacks a revocation that is noted beside the credential, since only the bucket's history can tell whether that still holds. It changes nothing, and with `--bucket` the start works and the credential stays out. After a plain stop `--addr` is enough |
 | A salvage that is killed after its last step cannot print its report again | Fixed: [O47](bugs/O47-a-killed-salvage-loses-its-report.md) |
-| A republished file can still lose both versions in a salvage ([O15](bugs/O15-republished-file-vanishes.md)) | Reproduced, and open. The salvage lists the file only if its own shard describes the lost write |
+| A republished file can still lose both versions in a salvage ([O15](bugs/O15-republished-file-vanishes.md)) | Fixed by [publication notes](what-a-salvage-must-tell.md) |
 | "Mount again" after a restore does not work as written (the tester of the operator's tools, a model) | The manual was wrong. The fstab helper leaves a live mount alone, and plain `umount` waits in its `stat` of the folder. It now says to use `umount -c` first. The wait is open as [O61](bugs/O61-umount-waits-after-a-restore.md) |
 | `credential issue` on a file that has been revoked reports success | Fixed: [O53](bugs/O53-a-revoked-file-is-issued-again.md) |
 | `--start-empty 0` gives a root that is open to all | Fixed: [O56](bugs/O56-start-empty-opens-the-root.md) |
 | `fsck --resume` uses results of any age | Open: [O59](bugs/O59-a-resumed-check-uses-old-results.md) |
 | After a salvage `status` said that programs get EIO, while none did (a tester, a model) | Not followed up, for lack of time |
 | `fsck` twice named damaged files that read without an error (the same tester) | Not reproduced. That is expected of a file whose lost writes a salvage has undone, and of one whose sound bytes are still in a cache. Which it was is not known |
-| A flushed file with two names was lost once after a salvage, with a half-done link and rename and then a removal (the same tester) | Not reproduced. [O62](bugs/O62-a-repair-misses-a-moving-name.md) and [O63](bugs/O63-a-saved-file-loses-both-versions.md) are near it, and were fixed afterwards. Whether either was its cause is not known |
-| If shard 0's objects and the watermarks are both gone, a salvage gives a root of mode 1777 and says that flushed data is kept (a tester of the fixes, a model) | Seen twice, and not followed up. Nothing then shows that the shard ever had a checkpoint |
+| A flushed file with two names was lost once after a salvage, with a half-done link and rename and then a removal (the same tester) | One way to that was found by reasoning, reproduced and [fixed](what-a-salvage-must-tell.md#a-purge-that-asked-only-the-last-name). The tester's own steps were not kept, so it may have had another cause |
+| If shard 0's objects and the watermarks are both gone, a salvage gives a root of mode 1777 and says that flushed data is kept (a tester of the fixes, a model) | Fixed. Nothing then shows whether the shard ever had a checkpoint, so the salvage now asks for `--start-empty 0`, which gives mode 700 (`fsck.TestARootThatIsLostWithTheWatermarksIsNotOpenedToAll`). Any other shard without objects is still taken for one that was never used |
 | A stop by SIGTERM took 102 s when one node of six could store (the tester of the last fixes, a model) | It tries the faulty nodes in turn. Not followed up |

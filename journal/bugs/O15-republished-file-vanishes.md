@@ -26,8 +26,10 @@ It costs a call between owners for each such purge, up to 10 s more before it, a
 
 On real processes with `--flush-after 1h`, every journal was lost three minutes after 11 textures had been republished. None vanished in silence: 2 had their new bytes, and the salvage listed the other 9, which gave EIO. Their renames were in a checkpoint and their new bytes were not, and the old files were gone.
 
-**What is open.** Any checkpoint can have a rename without the new file's bytes. If that file's shard describes the write, the salvage lists it (`fsck.TestASalvageListsARepublishedFileWhoseNewBytesAreLost`). If it is another shard, with a checkpoint from before the write, the file is short and nothing lists it: `fsck.TestARepublishedFileKeepsOneVersionOrIsListed` is expected to fail. Both changes are from after the salvage's time.
+**What that left.** Any checkpoint can have a rename without the new file's bytes. If that file's shard describes the write, the salvage lists it (`fsck.TestASalvageListsARepublishedFileWhoseNewBytesAreLost`). If it is another shard, with a checkpoint from before the write, the file is short and nothing lists it: `fsck.TestARepublishedFileKeepsOneVersionOrIsListed` showed that. Both changes are from after the salvage's time.
 
-Nothing was built for that. A flush before the purge would not help, since the old file has lost its name long before. A salvage would have to undo the rename, and no stored record ties the old file to the new, so it needs a new format.
+At first nothing was built for that. A flush before the purge would not help, since the old file has lost its name long before. A salvage would have to undo the rename, and no stored record ties the old file to the new, so it needs a new format.
 
 A later tester, a model, met it three minutes after the rename, with `--flush-after 4m`. The checkpoint that a purge asks for stores names and flushes no bytes, so the window lasts until the next flush. Having that checkpoint flush too would shorten it only where the new file is on its folder's shard, and would upload frames that are about to be deleted. It was not built.
+
+**Last fix.** From level 4 the rename writes a publication note, which keeps the old file and lets the repair give it the name back. [What a salvage must tell](../what-a-salvage-must-tell.md) has the design. Test: `fsck.TestARepublishedNameKeepsAWholeVersionAfterEveryOrderOfCheckpoints`.

@@ -22,4 +22,6 @@ A mount holds a lease on the size of each open file, and a salvage outlasts ever
 
 **Undone.** The Go client's `Close` was made to do what `Sync` does, after a change. The simulator then failed at once: a program that has cancelled its context still closes its files, and got an error from each. Hiding that error would be a success that nobody had checked.
 
-**Left (open).** That `Close`: `client.TestCloseTellsOfASalvage` is expected to fail. A call that returns before the salvage has begun, while the lease lasts, is like one just before the loss. While the shard is silent, `close` does not wait in a process that has only stored through a mapping, truncated or allocated, that the mount cannot see, or that has not written since another did or since the serving process was replaced. A third tester, a model, showed most of those.
+**What that left.** That `Close`. And while the shard was silent, a mount's `close` did not wait in a process that had only stored through a mapping, truncated or allocated, that the mount could not see, or that had not written since another did or since the serving process was replaced. A third tester, a model, showed most of those.
+
+**Last fix.** The Go client's `Close` asks under a context that ends only with the client. A mount knows every process that may have changed an open file. A `close` that returns just before the loss cannot be taken back, so the rename or link that follows carries the version of the client's writes. [What a salvage must tell](../what-a-salvage-must-tell.md) has the design. Tests: `client.TestCloseTellsOfASalvage`, `mount.TestEachKindOfCloserHearsOfASalvage` and `fsck.TestAClientCannotPublishWhatASalvageHasLeftOfItsWrites`.

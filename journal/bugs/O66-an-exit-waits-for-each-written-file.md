@@ -10,4 +10,4 @@
 
 **Test.** `mount.TestAJobThatHasWrittenFilesExitsDuringACut`.
 
-**Cost.** A writer outside the mount's PID namespace is not told of a salvage by a `close` before the shard is served again.
+**Cost.** A writer outside the mount's PID namespace was not told of a salvage by a `close` before the shard was served again. That was the worse fault, so such a writer now waits again, even as it exits.
