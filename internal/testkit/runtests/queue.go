@@ -82,7 +82,13 @@ func (q queue) share(t test) int {
 	return min(want, mostProcessors, q.processors)
 }
 
-func (q queue) expectedSeconds(t test) float64 { return q.costs[t.id()].wall }
+// expectedSeconds is how long the test will hold its share. A simulation waits for nothing but processors.
+func (q queue) expectedSeconds(t test) float64 {
+	if t.realTime {
+		return q.costs[t.id()].wall
+	}
+	return q.costs[t.id()].cpu / float64(q.share(t))
+}
 
 // execute runs one test in a process group of its own. Only a test that says that it has passed or skipped itself, and
 // whose process then exits with 0, has not failed.
