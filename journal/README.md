@@ -84,6 +84,7 @@ A file describes the code as it was then, and may use names that have since chan
 
 ## Tests and tools
 
+- [One queue for all tests](test-queue.md)
 - [The simulator](simulator.md)
 - [How `shoal check` judges a history](check.md)
 - [Controlling a local cluster's processes](local-cluster.md)

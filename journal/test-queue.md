@@ -1,0 +1,51 @@
+# One queue for all tests
+
+## The problem
+
+Two of five runs of CI had failed with no fault in the change under test. CI ran `go test -race -p 24 -parallel 32` beside two background jobs, so up to 800 tests
+asked for 32 processors. A test of 3 s once took 411 s there. Many tests hold the product to real seconds: a lease lasts 3 s, and the kernel's timeouts 1 s.
+
+We took starvation for the whole cause. A run with `-json` on Linux 6.18 showed a second one. Early in the run all 32 running tests of the mount stopped together, and they went on together 10 minutes later.
+Two then failed, on a context and a lease that had run out meanwhile, and five marked tests "hung", which their marks accepted. The whole process had stood still, so it was not the cluster.
+We have no stack of that moment, but one mechanism fits. `os/exec` starts a child with `vfork`, and the child closes its copies of every test's descriptors at `exec`. Each close is a FLUSH request.
+If another test has frozen that mount, the child waits, and so does the thread that forked. The collector then cannot stop the world, and the goroutine that would thaw the mount never runs again.
+
+Three smaller faults were in what the tests accepted:
+
+- `knownbug.Race` accepted any result in 41 tests, and `knownbug.Open` accepted any failure, even a hang.
+- Two regular expressions in `.ci/run` chose the tests that also run without the race detector. A renamed test would have left that pass in silence.
+- Each package built its own `shoal`, and marked tests built it again.
+
+## Options
+
+| Option | Outcome |
+| --- | --- |
+| Lower `-p` and `-parallel`. | Not built. The flags count packages and tests, not processors. One value cannot suit both a test that sleeps for 150 s and a soak that uses five cores. The mount's tests would still share a process. |
+| Start children through a helper process, as `devcluster.StartThrough` does for `shoal check`. | Not built. Dozens of tests pass descriptors, namespaces and credentials to their children. It would cure only the freeze. |
+| gotestsum, or another wrapper of `go test -json`. | Not built. Those format and repeat tests, but schedule nothing, and we never repeat a failed test. |
+| Have each test declare its cost and kind in its source. | Not built. It means a line in 1,300 tests, and each would be a guess. |
+| **One process for each top-level test, from one queue, with measured costs.** | Chosen. |
+
+## How the queue works
+
+`runtests` builds each test program and `shoal` once. It starts the longest tests first, and reserves processors for each from a budget that is the machine's count.
+A test of real seconds gets one processor more than it uses on average, and at least two. A simulation gets one, and one more for each 150 s of its work, and runs at the lowest priority.
+The costs are in `costs.txt`. A stale line there costs only time.
+
+A package's kind follows from its imports. A package gets a second pass without the race detector if its tests mention `simcluster.RaceDetector` or `!race`, so that a test which samples is always run whole too.
+
+Niceness alone would not have protected the real tests. Linux shares the processors out among sessions first, where `sched_autogroup_enabled` is on, and every node of a local cluster starts a session.
+So each real test starts one too, and all the simulations stay in the queue's.
+
+A process for each test has a price: each test of the mount starts its own three nodes. It also has a gain that we had not planned. Tests that leave out a safety rule change the whole process, so they
+could never run in parallel before, and now they do.
+
+## Marks
+
+We ran each marked test four times with its mark off, at a load average of about 60. All but four failed in every run, always with the same message.
+Four runs cannot tell a staged test from one that fails 49 times in 50, and ten such tests would fail one CI run in five. So a test keeps running, with the message that it must show,
+only if its bug is staged by a gate or by virtual time. Those that need a caller to fall within one of the kernel's windows, or a race to be lost, now run on request.
+
+## Results
+
+The first run of the 465 tests of real processes was made beside other work, at a load average of 100 to 200. It took 2,900 processor-seconds. One test failed, by a hang in the kernel that a quiet machine shows too.
