@@ -75,6 +75,7 @@ A file describes the code as it was then, and may use names that have since chan
 - [Moving folders without making a loop](folder-moves.md)
 - [Creates through FUSE](creates-through-fuse.md)
 - [Whole calls](whole-calls.md)
+- [Changes at an old end of a file](old-ends.md)
 - [Who checks permissions](permissions.md)
 - [File locks: fencing, breaking and closing](locks.md)
 - [A mount that outlives its process](keeper.md)

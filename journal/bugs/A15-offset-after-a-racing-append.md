@@ -12,4 +12,6 @@
 
 **Others**, by reasoning. A count that made up the difference would be a lie about the write, and `fuse_send_write` refuses one above the request's. An answer of zero would have most programs try again from the right size, but others take that for a full disk.
 
+[A conditional write](../old-ends.md) could refuse every append whose offset has gone stale, which would be exact. But each shared log would then give EINTR to programs that do not repeat a write, such as those that use C's `stdio`, and lose their lines. Few programs read the offset after an append.
+
 **Test.** `mount.TestTheOffsetAfterARacingAppendIsItsEnd`, marked as expected to fail. The way round is a lock, or `fstat` under it.

@@ -34,7 +34,7 @@ var trust = []struct{ role, methods, rule string }{
 	{"ReadOnly", "change",
 		"It has one operation, and under a read-only credential only a shared lock. The user is believed, as is a check at open or by the " +
 			"kernel, except that a squashed credential gets nothing that only root or root's group could."},
-	{"Client", "write write-back", "As for change. The bytes must match their checksum, and a write-back needs the sender's own open lease."},
+	{"Client", "write write-at-end write-back", "As for change. The bytes must match their checksum, and a write-back needs the sender's own open lease."},
 	{"Client", "renew-writes release-writes abandon-writes", "The lease is the sender's own."},
 	{"Admin", "identify witness fetch-config reread-config survey observe slow-calls flush audit-shard audit-page audit-names audit-inode audit-publications audit-version last-salvage audit-journal journal.Inspect journal.Extract",
 		"An operator may read everything, and have the nodes do their usual work sooner."},

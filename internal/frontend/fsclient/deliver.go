@@ -146,6 +146,8 @@ func (d *delivery) try(ctx context.Context, addr string, payload []byte, now clo
 	method := fsop.Apply
 	if write := d.change.Write; write != nil && write.Grant != 0 {
 		method = fsop.WriteBack
+	} else if write != nil && write.OnlyAtEnd {
+		method = fsop.ApplyWriteAtEnd
 	} else if write != nil {
 		method = fsop.ApplyWrite
 	}

@@ -136,6 +136,14 @@ func (t *tickets) receiptFor(ctx context.Context, change *fsop.Change) (r *Recei
 	return r, repeated
 }
 
+// isRepeated reports whether a predecessor has recorded a change for the call that a context belongs to.
+func (t *tickets) isRepeated(ctx context.Context) bool {
+	r, _ := ctx.Value(receiptKey{}).(*Receipt)
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.inherited[r]
+}
+
 // issue is called before the change is first sent.
 func (r *Receipt) issue(change *fsop.Change, now clock.Instant) {
 	if r == nil {

@@ -24,18 +24,6 @@ type writtenAhead struct {
 	record *ledger.Record[aheadRecord]
 }
 
-// wholeOf returns all that a call writes, if a request is its first piece and the kernel will send all the rest. It needs actFor.
-func (fs *fileSystem) wholeOf(r *request, n *node, t *thread.Transfer, in *fuse.WriteIn, data []byte, appends bool) []byte {
-	if t.Async || t.Length() > fusedev.MaxIO || !r.Thread().MayGrowFilesTo(in.Offset+t.Length()) {
-		return nil
-	}
-	whole := r.Space(uint32(t.Length()))
-	if start, ok := t.In(fs.conn.Device(), uint64(n.ino)); !ok || !appends && start != in.Offset || !t.Load(whole) || string(whole[:len(data)]) != string(data) {
-		return nil
-	}
-	return whole
-}
-
 // setAhead takes nil once no such request is to come. It needs n.mu.
 func (fs *fileSystem) setAhead(n *node, ahead *aheadRecord) {
 	if n.ahead != nil {

@@ -334,14 +334,18 @@ func (fs *fileSystem) changeAttr(r *request, n *node) (fsop.Attr, error) {
 			return fsop.Attr{}, err
 		}
 	}
-	if op.Size != nil && fs.undoesWrite(r, n, byHandle, *op.Size) {
-		op.Size, op.MtimeNow = nil, true
+	if op.Size != nil && byHandle && op == (fsop.SetAttr{Ino: n.ino, Size: op.Size}) {
+		if unchanged, err := fs.sizes.judgeTruncation(r, n, *op.Size); err != nil {
+			return fsop.Attr{}, err
+		} else if unchanged {
+			set = fs.handle(id).touch
+		}
 	}
 	user := setterOf(r, n, &op)
 	// Stores go first, or their write-back would undo the change.
 	afterStores := in.Valid&fuse.FATTR_SIZE == 0 && (op.Mtime != nil || op.Mode != nil)
 	// The kernel lets no page be written back during a truncate, and drops them all after it.
-	c := fileChange{setsSize: true, resizes: in.Valid&fuse.FATTR_SIZE != 0, bytes: afterStores}
+	c := fileChange{setsSize: true, resizes: in.Valid&fuse.FATTR_SIZE != 0, bytes: afterStores, locked: true}
 	return fs.changeFile(r, n, c, func() (fsop.Attr, error) { return set(r.Context(), user, op) })
 }
 

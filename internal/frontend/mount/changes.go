@@ -27,6 +27,7 @@ const callerTimeout = 8 * time.Second
 // landings follows the replies to this mount's changes of a file. Each sets the kernel's size whenever its caller
 // wakes, whatever has happened since. The caller holds a lock until then.
 type landings struct {
+	writing    int           // writes that have come, and are not answered
 	changing   int           // changes of bytes that are under way
 	truncating int           // truncations that are
 	landing    *fileChange   // whose reply may not have landed, or nil
@@ -45,6 +46,10 @@ type fileChange struct {
 	under    *node  // the directory whose lock the caller holds, or nil for the inode's own
 	// mayNotReach is for a write that may be asynchronous. The kernel raises no size for one that it took for an overwrite.
 	mayNotReach bool
+	// locked is set if the caller is sure to have the inode's lock until the reply.
+	locked bool
+	// nextPiece, unless zero, is where the caller goes on if this is a piece of an append.
+	nextPiece uint64
 	// caller is the thread that the reply wakes, if that can be seen and then ends its call; or zero.
 	caller thread.ID
 
@@ -95,6 +100,11 @@ func (fs *fileSystem) changeFile(r *request, n *node, c fileChange, change func(
 	if mustGrow { // to the reply's own size, so that the kernel finds nothing to clear
 		fs.sizes.raiseKernel(n, size, version)
 	}
+	if err == nil && c.locked {
+		n.mu.Lock()
+		n.narrowEnds(r, c.nextPiece)
+		n.mu.Unlock()
+	}
 	if err == nil {
 		beforeLanding(r, n, attr.Size)
 	}
@@ -125,12 +135,6 @@ func (n *node) expectLanding(c *fileChange, attr *fsop.Attr) {
 	grows := tooSmall || before < n.size
 	c.raises = grows && c.op == fusedev.Write && c.reach >= n.size && !n.used && !c.mayNotReach
 	n.tooSmall = grows && !c.raises
-	if !c.mayNotReach || c.reach > before {
-		n.noteOwnSize(c.setsSize)
-	}
-	if !c.mayNotReach {
-		n.leastSize, n.leastSince = min(max(n.leastSize, c.reach), n.size), max(n.leastSince, c.unique)
-	}
 	n.landing, c.ctime = c, attr.Ctime
 	n.replies++
 }

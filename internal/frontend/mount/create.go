@@ -147,6 +147,7 @@ func (fs *fileSystem) answerCreate(r *request, dir, n *node, flags uint32, last 
 		fs.Forget(n.id, 1)
 		return err
 	}
+	fs.sizes.noteOpen(r, n, flags)
 	r.Reply(fusedev.Bytes(&fuse.CreateOut{EntryOut: fs.identity.Generation.entry(n.id, &attr), OpenOut: opened}))
 	return nil
 }

@@ -365,7 +365,9 @@ func TestAnUnseenAppendInACutLandsAtTheEnd(t *testing.T) {
 	appended := make(chan error)
 	for _, log := range logs {
 		go func() {
-			_, err := asyncWays["io_uring"].do(asyncCall{fd: log.Fd(), buffer: []byte("two"), flags: unix.RWF_APPEND})
+			_, err := repeated(func() (int, error) {
+				return asyncWays["io_uring"].do(asyncCall{fd: log.Fd(), buffer: []byte("two"), flags: unix.RWF_APPEND})
+			})
 			appended <- err
 		}()
 	}

@@ -32,6 +32,12 @@ func (h *handle) writes() bool { return h.flags&unix.O_ACCMODE != unix.O_RDONLY 
 // mayAppend counts a handle that only writes, since F_SETFL sends no request: make does that to its output.
 func (h *handle) mayAppend() bool { return h.writes() && (h.flags&unix.O_APPEND != 0 || !h.reads()) }
 
+// touch stands for a truncation to the size that the file has. It sets the times and clears the set-id bits as that would, but it
+// leaves the bytes alone, since another mount may have added some by now. It can use Allocate because that reserves nothing.
+func (h *handle) touch(ctx context.Context, user fsop.User, _ fsop.SetAttr) (fsop.Attr, error) {
+	return h.Allocate(ctx, user, fsop.Allocate{Length: 1, KeepSize: true})
+}
+
 func (fs *fileSystem) handle(id uint64) *handle {
 	fs.mu.RLock()
 	defer fs.mu.RUnlock()
@@ -101,6 +107,7 @@ func (fs *fileSystem) countHandle(h *handle, change int) {
 	if h.writes() {
 		n.writable += change
 		n.changers.setOpen(n.writable > 0)
+		n.ends.keep(fs.state.ledger, n.id, n.writable > 0)
 	}
 	if h.mayAppend() {
 		n.appenders += change
@@ -120,7 +127,7 @@ func (fs *fileSystem) countHandle(h *handle, change int) {
 	defer fs.mu.Unlock()
 	if fs.watched[n] = struct{}{}; n.handles == 0 {
 		delete(fs.watched, n)
-		n.watches, n.appended, n.raisedTo, n.exclusions = 0, false, 0, exclusions{}
+		n.watches, n.appended, n.exclusions = 0, false, exclusions{}
 		fs.setAhead(n, nil)
 	}
 }
@@ -194,6 +201,7 @@ func (fs *fileSystem) open(r *request, n *node) error {
 	}
 	out, err := fs.opened(r, n, in.Flags)
 	if err == nil {
+		fs.sizes.noteOpen(r, n, in.Flags)
 		r.Reply(fusedev.Bytes(&out))
 	}
 	return err

@@ -159,6 +159,8 @@ func (fs *fileSystem) Handle(r *request) {
 	}
 	errno, ok := errors.AsType[syscall.Errno](err)
 	switch {
+	case errors.Is(err, errRepeat):
+		errno = unix.EINTR
 	case errno == unix.EINTR:
 		errno = r.GaveUp()
 	case !ok:

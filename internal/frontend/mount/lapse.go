@@ -42,7 +42,6 @@ type watched struct {
 	passingDirty bool // dropPastDirty is running
 	disarmed     bool // lapse has done all that it does
 	renewing     bool
-	forgetting   bool // forgetRaised is running
 }
 
 func lasts(until clock.Instant) bool { return until > leaseClock.Now().Add(lapseMargin) }
@@ -102,12 +101,8 @@ func (fs *fileSystem) watchFile(n *node) {
 	if covered && n.tooLarge && !n.lapsed && !n.settling {
 		fs.spawnUnlessBusy(func() { _ = fs.sizes.settle(fs.ctx, n) })
 	}
-	if n.raisedTo > 0 && !n.tooLarge && !n.lapsed {
-		if n.writable == 0 {
-			n.raisedTo = 0
-		} else {
-			fs.spawnUnlessBusy(func() { fs.forgetRaised(n) })
-		}
+	if !n.isChangingHere() {
+		fs.sizes.passLock(n)
 	}
 	if n.mayLandOldSize() {
 		fs.sizes.askForLock(n)
@@ -164,26 +159,9 @@ func (fs *fileSystem) raiseOutOfReach(n *node) {
 			size = max(kernel.Size, n.size) + headroom
 		}
 	}
-	n.tooLarge, n.raisedTo = true, size
+	n.tooLarge = true
+	n.ends.noteRaise(size)
 	_ = fs.conn.RaiseSize(n.id, size) // no fill reaches that page, so this does not block
-}
-
-// forgetRaised is for a size that has been lowered again. An append that took its offset from the raised one has the inode's
-// lock until it is over. After that, a write at that offset is meant to go there.
-func (fs *fileSystem) forgetRaised(n *node) {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	if n.forgetting || n.tooLarge {
-		return
-	}
-	raisedTo := n.raisedTo
-	n.forgetting = true
-	n.mu.Unlock()
-	locked := fs.awaitInodeLock(n)
-	n.mu.Lock()
-	if n.forgetting = false; locked && n.raisedTo == raisedTo && !n.tooLarge && !n.lapsed {
-		n.raisedTo = 0
-	}
 }
 
 // dropPastDirty is for a lapse during a truncation, which lets no page be written back. A drop stops at the first dirty
@@ -211,6 +189,20 @@ func (fs *fileSystem) dropPastDirty(n *node) {
 const mostDirtyDrops = 1024
 
 var dirtyDropTurns = make(chan struct{}, mostDirtyDrops)
+
+// capabilityXattr is what the kernel asks for just before a program's truncation (do_truncate in fs/open.c).
+const capabilityXattr = "security.capability"
+
+// noteProbe takes a request for capabilityXattr as the notice of a truncation.
+func (fs *fileSystem) noteProbe(r *request, n *node) {
+	call, unseen := r.Thread().AwaitCall(r.Context())
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if unseen != nil || call.Truncates() || call.OnlyWalks() { // as an open with O_TRUNC does
+		fs.prepareTruncation(n)
+		fs.yieldPages(r.Context(), n)
+	}
+}
 
 // prepareTruncation writes stores back while that is still possible, if they may be spoilt, or too many for dropPastDirty.
 // The kernel would do so after the truncation anyway. It needs n.mu.

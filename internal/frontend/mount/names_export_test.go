@@ -33,6 +33,7 @@ const (
 	AtLookup     = "lookup"      // before a look-up of the gate's name
 	AtChange     = "change"      // before an unlink, rmdir or rename of it
 	AtFallocate  = "fallocate"   // before any, with the name "file"
+	AtWrite      = "write"       // before a write, with its offset for a name
 	AtReply      = "reply"       // between making the reply to a look-up and writing it, which is like a caller that wakes late
 	AtTimedReply = "timed-reply" // the same, for a reply that gives the name a timeout
 )
@@ -51,7 +52,10 @@ func passGate(r *request, point string, nameAt int) {
 		return
 	}
 	name := "file"
-	if _, rest := fusedev.Parse[fuse.InHeader](r); point != AtFallocate {
+	if _, rest := fusedev.Parse[fuse.InHeader](r); point == AtWrite {
+		in, _ := fusedev.Parse[fuse.WriteIn](r)
+		name = fmt.Sprint(in.Offset)
+	} else if point != AtFallocate {
 		name, _ = fusedev.CutName(rest[nameAt:])
 	}
 	gate, unique := GatePath(os.Args[1], point, name), fmt.Sprint(r.Unique)
@@ -87,7 +91,7 @@ func init() {
 		nameAt int
 	}{
 		fusedev.Lookup: {AtLookup, 0}, fusedev.Unlink: {AtChange, 0}, fusedev.Rmdir: {AtChange, 0}, fusedev.Rename: {AtChange, 8},
-		fusedev.Fallocate: {AtFallocate, 0},
+		fusedev.Fallocate: {AtFallocate, 0}, fusedev.Write: {AtWrite, 0},
 	} {
 		answer := operations[op]
 		operations[op] = func(fs *fileSystem, r *request, dir *node) error {

@@ -76,7 +76,6 @@ type node struct {
 	stores
 	wholeCalls
 	exclusions
-	truncationSigns
 	watched
 	program
 	streams
@@ -156,7 +155,7 @@ func (fs *fileSystem) newNode(id fusedev.NodeID, attr *fsop.Attr) *node {
 	n := &node{id: id, ino: attr.Ino, isDir: attr.IsDir()}
 	n.inode.Attr, n.size, n.sizeVersion, n.clear = *attr, attr.Size, attr.DataVersion, true
 	n.confirmed, n.owners, n.foundOwners = accessOf(attr), ownerSetOf(attr.UID), ownerSetOf()
-	n.sizes, n.leastSize = span{attr.Size, attr.Size}, attr.Size
+	n.ends.Sizes = just(attr.Size)
 	n.record = nodeRecords.Add(fs.state.ledger, nodeRecord{ID: id, Mode: uint16(attr.Mode)})
 	fs.addNode(n)
 	return n

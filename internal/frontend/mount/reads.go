@@ -143,7 +143,6 @@ func (fs *fileSystem) view(r *request, h *handle, buf []byte, offset uint64) (da
 func (fs *fileSystem) reachEnd(ctx context.Context, n *node, end uint64) error {
 	n.mu.Lock()
 	unheard := end > n.size
-	n.inDoubt = n.inDoubt || unheard && n.remembers // a truncation may follow that sends no probe
 	if n.mu.Unlock(); unheard {
 		return fs.sizes.lease(ctx, n)
 	}

@@ -125,7 +125,7 @@ func (fs *fileSystem) restore() {
 		n.dead = n.isDir && r.Lost != 0
 		if attr.Type() == unix.S_IFREG {
 			n.tooSmall, n.tooLarge, n.inherited = true, true, true
-			n.remember()
+			n.ends.Sizes = anySize
 			raised[n] = r.raisedSize()
 		}
 		if fs.addNode(n); r.Parent != 0 || r.Grant != 0 {
@@ -156,6 +156,8 @@ func (fs *fileSystem) restore() {
 	fs.mu.Unlock()
 	fs.restoreTrails()
 
+	inheritedEnds := restoreEnds(fs.state.ledger, fs.node)
+
 	open := map[*node]bool{}
 	for record, r := range handleRecords.All(fs.state.ledger) {
 		n := fs.node(idOf(r.Ino))
@@ -169,6 +171,9 @@ func (fs *fileSystem) restore() {
 		n.changers.addAnyone()
 		open[n] = true
 	}
+	for _, n := range inheritedEnds {
+		n.ends.keep(fs.state.ledger, n.id, n.writable > 0)
+	}
 	fs.restoreAhead()
 	kept := fs.inheritKept()
 	for n, r := range saved {
@@ -179,8 +184,8 @@ func (fs *fileSystem) restore() {
 	for n, reads := range open {
 		n.mu.Lock()
 		n.faulted = len(n.storing) > 0
-		if fs.noteStored(n, n.faulted); n.readers > 0 && n.appenders > 0 {
-			n.raisedTo = raised[n] // if the keeper has raised it
+		if fs.noteStored(n, n.faulted); n.readers > 0 && n.appenders > 0 && raised[n] > 0 {
+			n.ends.noteRaise(raised[n]) // if the keeper has raised it
 		}
 		if n.restoring = reads; reads {
 			fs.background.Go(func() { fs.restorePages(n) })

@@ -3,23 +3,18 @@ package mount
 import (
 	"bytes"
 	"context"
-	"slices"
+	"errors"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
 	"github.com/shoal-fs/shoal/internal/base/clock"
+	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/frontend/fsclient"
 	"github.com/shoal-fs/shoal/internal/frontend/mount/fusedev"
 	"github.com/shoal-fs/shoal/internal/frontend/mount/thread"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
-)
-
-const (
-	// leastPiece is the fewest bytes after which the kernel splits a call: a request holds so many parts of pages.
-	leastPiece  = 256
-	rwfNoAppend = 0x20
 )
 
 // wholeCalls makes one change of a call that takes several requests, or that the kernel goes on with after the reply.
@@ -53,17 +48,6 @@ type punch struct {
 	call   *wholeCall
 }
 
-// writeCall is what is known of the call behind a write.
-type writeCall struct {
-	appends bool
-	waits   bool   // its thread is known to wait for the reply
-	whole   []byte // all its bytes, if it is made at once
-	split   bool   // it may have other pieces, and is to be one change with them
-	left    uint64 // its bytes from this piece on, or zero if that is not known
-	// unaligned is for an unseen call whose request lacks only part of a page, as the first of one unaligned buffer does.
-	unaligned bool
-}
-
 func (fs *fileSystem) write(r *request, n *node) error {
 	in, data := fusedev.Parse[fuse.WriteIn](r)
 	var err error
@@ -71,8 +55,8 @@ func (fs *fileSystem) write(r *request, n *node) error {
 		err = fs.writeBack(n, data, in.Offset)
 	} else if fs.answerAhead(r, n, in) {
 		return nil
-	} else if err = fs.writeDirect(r, n, in, data); err != nil {
-		n.noteFailedWrite()
+	} else {
+		err = fs.writeDirect(r, n, in, data)
 	}
 	if err == nil {
 		r.Reply(fusedev.Bytes(&fuse.WriteOut{Size: uint32(len(data))}))
@@ -80,15 +64,18 @@ func (fs *fileSystem) write(r *request, n *node) error {
 	return err
 }
 
-func (fs *fileSystem) writeDirect(r *request, n *node, in *fuse.WriteIn, data []byte) error {
-	w, err := fs.callBehind(r, n, in, data)
-	if err != nil {
+func (fs *fileSystem) writeDirect(r *request, n *node, in *fuse.WriteIn, data []byte) (err error) {
+	n.countWrite(1)
+	defer n.countWrite(-1)
+	defer func() {
+		if errors.Is(err, fsop.EndMoved) || errors.Is(err, errNoAppend) {
+			err = fs.sizes.refuseWrite(r, n, in, err)
+		}
+	}()
+	done := fs.actFor(r)
+	w, err := (&writeRequest{r, n, in, data, &fs.sizes}).call()
+	if done(); err != nil {
 		return err
-	}
-	if w.appends {
-		n.mu.Lock()
-		n.appended = true
-		n.mu.Unlock()
 	}
 	var ahead *aheadRecord
 	if w.whole != nil {
@@ -96,7 +83,7 @@ func (fs *fileSystem) writeDirect(r *request, n *node, in *fuse.WriteIn, data []
 		data, w.split = w.whole, false
 	}
 	var call *wholeCall
-	if w.split {
+	if w.split || w.onlyAtEnd && !level.ConditionalWrites.Open(fs.client.Level()) {
 		if call, err = fs.holdThroughCall(r, n); err != nil {
 			return err
 		}
@@ -107,11 +94,21 @@ func (fs *fileSystem) writeDirect(r *request, n *node, in *fuse.WriteIn, data []
 	if w.waits && ahead == nil && w.left == uint64(len(data)) {
 		c.caller = r.Thread()
 	}
+	n.mu.Lock()
+	c.locked = w.waits || n.ends.provesLock(r.Unique, end)
+	if n.appended = n.appended || w.appends; w.appends || w.onlyAtEnd {
+		c.nextPiece = end
+		n.ends.noteAppend(in.Offset, end)
+	}
+	n.mu.Unlock()
 	_, err = fs.changeFile(r, n, c, func() (_ fsop.Attr, err error) {
 		var written fsclient.Written
-		if w.appends {
+		switch {
+		case w.appends:
 			written, err = h.Append(r.Context(), writerOf(r, n), data)
-		} else {
+		case w.onlyAtEnd:
+			written, err = h.WriteAtEnd(r.Context(), writerOf(r, n), data, in.Offset)
+		default:
 			written, err = h.Write(r.Context(), writerOf(r, n), data, in.Offset)
 		}
 		return written.Attr, err
@@ -136,143 +133,13 @@ func (fs *fileSystem) writeDirect(r *request, n *node, in *fuse.WriteIn, data []
 // givesWay reports whether a long append has kept others waiting for long enough, or another write has had all the pieces
 // of one step. It needs n.mu.
 func (c *wholeCall) givesWay(n *node) bool {
-	if !c.appends && !c.unaligned && c.left == 0 {
+	if !c.appends && !c.mayGoOn && c.left == 0 {
 		return true
 	}
 	if c.wantedAt == 0 && (c.lease.Recalled() || n.waitingReads > 0) {
 		c.wantedAt = leaseClock.Now()
 	}
 	return c.wantedAt != 0 && leaseClock.Now().Sub(c.wantedAt) > clock.LeaseTerm && c.written >= fusedev.MaxIO
-}
-
-// callBehind finds out what a request does not say of its call. It returns once the earlier pieces of an append are over.
-func (fs *fileSystem) callBehind(r *request, n *node, in *fuse.WriteIn, data []byte) (writeCall, error) {
-	w, length := writeCall{appends: in.Flags&unix.O_APPEND != 0}, uint64(len(data))
-	defer fs.actFor(r)()
-	seen := slices.DeleteFunc(transfersOf(r), func(t thread.Transfer) bool { return !t.Writes })
-	if in.Flags&unix.O_DIRECT != 0 && !fs.mayExplain(n, seen, data) {
-		seen = nil // io_uring makes a linked write as its thread leaves any call
-	}
-	mayAppend := w.appends || slices.ContainsFunc(seen, func(t thread.Transfer) bool { return t.Flags&unix.RWF_APPEND != 0 })
-	n.mu.Lock()
-	mayAppend = mayAppend || n.raisedTo > 0 && in.Offset >= n.raisedTo
-	if n.mu.Unlock(); mayAppend && (len(seen) == 0 || seen[0].Async) {
-		if err := r.AwaitEarlierPieces(); err != nil {
-			return w, err
-		}
-	}
-	n.mu.Lock()
-	var last wholeCall
-	if c := n.lastCall; c != nil && c.caller == r.Thread() && c.next == in.Offset {
-		last = *c
-	}
-	extends, mayBeEnd := in.Offset+length > n.size, in.Offset >= n.leastSize || n.tooSmall
-	beforeEnd := !mayBeEnd && r.Unique > n.leastSince
-	isRaisedEnd := in.Offset == outOfReach || in.Offset == n.raisedTo && n.raisedTo > 0
-	if isRaisedEnd {
-		n.raisedTo = in.Offset + length
-	}
-	n.mu.Unlock()
-	if last.failed && last.appends {
-		return w, unix.EIO // it would follow a gap
-	} else if last.left > 0 {
-		return last.writeCall, nil
-	}
-	for _, t := range seen {
-		appends := w.appends && t.Flags&rwfNoAppend == 0 || t.Flags&unix.RWF_APPEND != 0
-		if t.Async && !w.appends && !appends && (t.Length() <= length || t.Length() > fusedev.MaxIO) {
-			continue // it would make no difference
-		}
-		// The thread may have gone on to this call from one that was asynchronous. None of those extends the file.
-		if t.Async || appends != w.appends {
-			start, ok := t.In(fs.conn.Device(), uint64(n.ino))
-			if appends {
-				ok = ok && (extends && !t.Async || mayBeEnd && t.StartsWith(data) && !fs.isAnothers(r, n, in, &t, seen))
-			} else {
-				ok = ok && start <= in.Offset && in.Offset+length <= start+t.Length()
-			}
-			if !ok {
-				continue
-			}
-		}
-		w.appends, w.waits = appends, !t.Async
-		w.left = t.Length()
-		if w.split = w.left > length && (w.appends || w.left <= fusedev.MaxIO); w.split && length >= leastPiece {
-			w.whole = fs.wholeOf(r, n, &t, in, data, appends)
-		}
-		return w, nil
-	}
-	if w.appends && beforeEnd && fs.endsAfter(n, in.Offset) {
-		return w, unix.EOPNOTSUPP // as a kernel does that lacks RWF_NOAPPEND. To write there on a wrong guess would destroy records.
-	}
-	if len(seen) == 0 && !w.appends && mayBeEnd && fs.ringAppends(r, n, in, data) {
-		return writeCall{appends: true}, nil
-	}
-	w.appends = w.appends || isRaisedEnd && !fs.namesOffset(n, in, seen)
-	w.unaligned = !r.Thread().IsVisible() && length > fusedev.MaxIO-pageSize && length < fusedev.MaxIO
-	w.split = w.appends && length >= leastPiece || w.unaligned || last.unaligned
-	return w, nil
-}
-
-// ringAppends reports whether a request is the whole of an append that its caller's io_uring still shows, and of no other write
-// there. It needs actFor.
-func (fs *fileSystem) ringAppends(r *request, n *node, in *fuse.WriteIn, data []byte) bool {
-	seen := r.Thread().RingWrites(in.Flags&unix.O_DIRECT != 0)
-	mayBeIt := func(t thread.Transfer) bool { // a write that is over may have had the same offset in another file
-		return fs.namesOffset(n, in, []thread.Transfer{t}) && (t.Buffers == nil || t.StartsWith(data))
-	}
-	return slices.ContainsFunc(seen, func(t thread.Transfer) bool {
-		if t.Flags&unix.RWF_APPEND == 0 || t.Length() != uint64(len(data)) {
-			return false
-		}
-		_, ok := t.In(fs.conn.Device(), uint64(n.ino))
-		return ok && t.StartsWith(data) && !slices.ContainsFunc(seen, mayBeIt)
-	})
-}
-
-// mayExplain reports whether one of some transfers is of a file, or has a request's bytes, as one through overlayfs does. It needs actFor.
-func (fs *fileSystem) mayExplain(n *node, seen []thread.Transfer, data []byte) bool {
-	return slices.ContainsFunc(seen, func(t thread.Transfer) bool {
-		_, ok := t.In(fs.conn.Device(), uint64(n.ino))
-		return ok || t.StartsWith(data)
-	})
-}
-
-// endsAfter reports whether the kernel's size is known to be greater than an offset.
-func (fs *fileSystem) endsAfter(n *node, offset uint64) bool {
-	kernel, err := fs.kernelStat(n)
-	return err == nil && kernel.Size > offset
-}
-
-// isAnothers reports whether a request that fits an append is that of another write of the same thread.
-func (fs *fileSystem) isAnothers(r *request, n *node, in *fuse.WriteIn, fitting *thread.Transfer, seen []thread.Transfer) bool {
-	if !fitting.Async {
-		return isFollowed(r)
-	}
-	return fs.namesOffset(n, in, seen)
-}
-
-// namesOffset reports whether one of the writes that does not append was given a request's offset.
-func (fs *fileSystem) namesOffset(n *node, in *fuse.WriteIn, seen []thread.Transfer) bool {
-	return in.Flags&unix.O_APPEND == 0 && slices.ContainsFunc(seen, func(t thread.Transfer) bool {
-		if t.Flags&unix.RWF_APPEND != 0 {
-			return false
-		}
-		start, ok := t.In(fs.conn.Device(), uint64(n.ino))
-		return ok && start == in.Offset
-	})
-}
-
-// isFollowed lets a test make that look late.
-var isFollowed = (*request).IsFollowed
-
-// transfersOf returns the reads and writes of the call in which a request's thread sleeps. It needs actFor.
-func transfersOf(r *request) []thread.Transfer {
-	call, err := r.Thread().Call(r.Context())
-	if err != nil || r.Op() == fusedev.Read && call.SubmitsAIO() {
-		return nil
-	}
-	return r.Thread().Transfers(call)
 }
 
 func (fs *fileSystem) fallocate(r *request, n *node) error {
@@ -286,7 +153,6 @@ func (fs *fileSystem) fallocate(r *request, n *node) error {
 	if !op.KeepSize {
 		reach = op.Offset + op.Length
 	}
-	n.noteAllocation(r)
 	var (
 		call *wholeCall
 		err  error
@@ -297,7 +163,7 @@ func (fs *fileSystem) fallocate(r *request, n *node) error {
 		}
 		defer call.lease.Working()()
 	}
-	_, err = fs.changeFile(r, n, fileChange{bytes: true, resizes: !op.KeepSize, reach: reach}, func() (fsop.Attr, error) {
+	_, err = fs.changeFile(r, n, fileChange{bytes: true, resizes: !op.KeepSize, reach: reach, locked: true}, func() (fsop.Attr, error) {
 		attr, err := fs.handle(in.Fh).Allocate(r.Context(), userOf(r), op)
 		if err == nil && op.Zero {
 			fs.notePunch(n, &punch{span{op.Offset, op.Offset + op.Length}, r.Unique, call})

@@ -116,9 +116,12 @@ func TestATruncationByAnUnseenCallIsMade(t *testing.T) {
 			must(t, before())
 		}
 		const truncate = 55
-		await, err := enterRing(ringEntry{opcode: truncate, fd: uint32(file.Fd()), offset: 4}, asyncCall{})
-		must(t, err)
-		if _, err = await(); errors.Is(err, unix.EINVAL) {
+		_, err := repeated(func() (int, error) {
+			await, err := enterRing(ringEntry{opcode: truncate, fd: uint32(file.Fd()), offset: 4}, asyncCall{})
+			must(t, err)
+			return await()
+		})
+		if errors.Is(err, unix.EINVAL) {
 			t.Skip("this kernel's io_uring cannot truncate")
 		}
 		must(t, err)
@@ -157,7 +160,7 @@ func raceRecords(a, b folder, name string, flags, size, count int, add func(*os.
 		appenders.Go(func() error {
 			for range count {
 				began := time.Now()
-				if written, err := add(file, records[i]); written != size {
+				if written, err := repeated(func() (int, error) { return add(file, records[i]) }); written != size {
 					return fmt.Errorf("%s: %d bytes were written: %w", name, written, err)
 				}
 				longest[i] = max(longest[i], time.Since(began))
@@ -213,12 +216,6 @@ func TestAppendsOfEveryKindStayWhole(t *testing.T) {
 
 func TestAnAppendByFlagThroughIOUringOverwritesNothing(t *testing.T) {
 	needAsync(t)
-	var system unix.Utsname
-	var major, minor int
-	must(t, unix.Uname(&system))
-	if _, err := fmt.Sscanf(unix.ByteSliceToString(system.Release[:]), "%d.%d", &major, &minor); err != nil || 100*major+minor < 610 {
-		t.Skip("this kernel may let nobody else read a ring")
-	}
 	a, b := twoMounts(t)
 	for name, flags := range map[string]int{"by a worker": 0, "by the program's thread": unix.O_DIRECT} {
 		wantWholeRecords(a, b, name, flags, 10, 200, func(file *os.File, record []byte) (int, error) {
@@ -281,6 +278,14 @@ func TestAWriteCanDeclineToAppend(t *testing.T) {
 	a.wantContent("file", "HEADER, body")
 }
 
+func wantNoAppendRefused(t *testing.T, err error) {
+	t.Helper()
+	if errors.Is(err, unix.EOPNOTSUPP) {
+		t.Skip("this kernel lacks RWF_NOAPPEND")
+	}
+	wantError(t, err, unix.EINVAL)
+}
+
 func TestAnUnseenWriteThatDeclinesToAppendIsRefused(t *testing.T) {
 	needAsync(t)
 	a, b := twoMounts(t)
@@ -290,7 +295,7 @@ func TestAnUnseenWriteThatDeclinesToAppendIsRefused(t *testing.T) {
 	must(t, err)
 	const noAppend = 0x20
 	_, err = asyncWays["io_uring"].do(asyncCall{fd: fd, buffer: []byte("HEADER"), flags: noAppend})
-	wantError(t, err, unix.EOPNOTSUPP)
+	wantNoAppendRefused(t, err)
 	a.wantContent("file", "header, body")
 }
 
@@ -593,7 +598,9 @@ func wantWriteAtRaisedSize(t *testing.T, way asyncWay) {
 	_, view := b.mapFile("file", os.O_RDONLY, 3)
 	peek(view, 0)
 	b.crash()
-	_, err := way.do(asyncCall{fd: writer.Fd(), buffer: []byte("new"), offset: mount.Headroom})
+	_, err := repeated(func() (int, error) {
+		return way.do(asyncCall{fd: writer.Fd(), buffer: []byte("new"), offset: mount.Headroom})
+	})
 	must(t, err)
 	wantEqual(t, "the size", a.stat("file").Size, mount.Headroom+3)
 }

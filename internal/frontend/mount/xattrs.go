@@ -45,6 +45,7 @@ func (fs *fileSystem) setxattr(r *request, n *node) error {
 
 func (fs *fileSystem) removexattr(r *request, n *node) error {
 	if n.lockPassed(r); isOwn(r) {
+		n.noteOwnLock(r)
 		fs.holdForPush(n)
 	}
 	_, rest := fusedev.Parse[fuse.InHeader](r)

@@ -18,6 +18,9 @@ const KeepRepliesFor = 10 * time.Minute
 // Fenced refuses a change whose Fence has ended, and a write-back whose lease is closed. Programs get EIO.
 const Fenced = syscall.EIDRM
 
+// EndMoved refuses a write that has OnlyAtEnd, and has changed nothing.
+const EndMoved = syscall.EAGAIN
+
 // Ticket makes a change take effect exactly once, however often it is sent. A shard keeps the latest reply of each
 // slot, so a client has one change in flight on a slot, and raises Seq for the next.
 type Ticket struct {
@@ -159,6 +162,8 @@ type Write struct {
 	Sum    uint32 // chunk.Sum of the payload
 	// Grant, unless zero, makes this a write-back under that write lease. It does not grow the file.
 	Grant ident.Pos
+	// OnlyAtEnd makes it fail with EndMoved unless Offset is the file's size. Such a write must go by ApplyWriteAtEnd.
+	OnlyAtEnd bool
 }
 
 // Allocate is fallocate. Nothing is reserved, since the bucket has no end.

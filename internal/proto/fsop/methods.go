@@ -31,6 +31,8 @@ var (
 	Apply = wire.Method[Change, Reply]{ID: 209, Name: "change", Role: creds.ReadOnly, Inline: true}
 	// ApplyWrite makes a Write. It waits while the journal is too full.
 	ApplyWrite = wire.Method[Change, Reply]{ID: 210, Name: "write", Role: creds.Client, Lane: wire.Bulk, Inline: true, Queues: true}
+	// ApplyWriteAtEnd is ApplyWrite for a Write with OnlyAtEnd. An owner that would ignore that field refuses this method.
+	ApplyWriteAtEnd = wire.Method[Change, Reply]{ID: 390, Name: "write-at-end", Role: creds.Client, Lane: wire.Bulk, Inline: true, Queues: true}
 )
 
 // Subject returns the inode whose shard takes the change, or zero unless exactly one operation is set.

@@ -32,6 +32,8 @@ func (t *Txn) write(req *Request) (fsop.Result, error) {
 	offset, length := w.Offset, uint64(req.PayloadLength)
 	if w.Append {
 		offset = node.Size
+	} else if w.OnlyAtEnd && offset != node.Size {
+		return fsop.Result{}, fsop.EndMoved
 	}
 	if w.Grant != 0 {
 		length = min(length, node.Size-min(offset, node.Size))

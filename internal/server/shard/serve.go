@@ -60,5 +60,6 @@ func (h *Host) serveClients() {
 	handle(h, fsop.Testify, func(r *fsop.Testimony) ident.Shard { return r.Shard }, (*owner).witness)
 	fsop.Apply.HandleLater(h.Server, h.change)
 	fsop.ApplyWrite.HandleLater(h.Server, h.write)
+	fsop.ApplyWriteAtEnd.HandleLater(h.Server, h.write)
 	fsop.WriteBack.HandleLater(h.Server, h.write)
 }

@@ -104,18 +104,19 @@ func (c Call) Truncates() bool {
 	return !c.narrow && (c.number == unix.SYS_FTRUNCATE || c.number == unix.SYS_TRUNCATE)
 }
 
-// CannotTruncateTo reports whether the call is known never to give an open file that size. io_uring leaves truncations to its
-// workers, but may make a write on the program's thread, also as that leaves any other call. An open can only empty a file.
-func (c Call) CannotTruncateTo(size uint64) bool {
-	switch {
-	case c.SubmitsAIO(), c.number == unix.SYS_IO_URING_ENTER:
-		return true
-	case c.narrow, slices.Contains(gateTruncations, c.number), size == 0 && slices.Contains(gateOpens, c.number):
+// TruncatesTo reports whether a thread that waits for a reply is known to be giving an inode of a device that size, through a descriptor.
+func (id ID) TruncatesTo(ctx context.Context, device, ino, size uint64) bool {
+	call, err := id.AwaitCall(ctx)
+	if err != nil || call.narrow || call.number != unix.SYS_FTRUNCATE || call.args[1] != size {
 		return false
-	case c.Truncates():
-		return c.args[1] != size
 	}
-	return size > 0 || !c.OnlyWalks() && c.number != unix.SYS_OPEN_BY_HANDLE_AT
+	_, ok := (&Transfer{thread: id, fd: uint32(call.args[0])}).In(device, ino)
+	return ok
+}
+
+// Splices reports whether the call is known to copy between descriptors, which takes no flag that appends.
+func (c Call) Splices() bool {
+	return !c.narrow && (c.number == unix.SYS_SENDFILE || c.number == unix.SYS_SPLICE || c.number == unix.SYS_COPY_FILE_RANGE)
 }
 
 // OpensByHandle reports whether a thread that waits for an open is known to have come by a file handle. The kernel's own

@@ -12,9 +12,6 @@ var oldPathCalls = []uint64{unix.SYS_OPEN, unix.SYS_CREAT, unix.SYS_UNLINK, unix
 // narrowRenameCalls are the renames of a 32-bit program. No 64-bit call with these numbers takes a path.
 var narrowRenameCalls = []uint64{38, 302, 353}
 
-// A 64-bit program can make the ftruncates and opens of a 32-bit one, through int 0x80, and /proc does not show that.
-var gateTruncations, gateOpens = []uint64{93, 194}, []uint64{5, 8, 295, 342}
-
 // narrowTransferCalls gives the reads and writes of a 32-bit program their 64-bit numbers.
 var narrowTransferCalls = map[uint64]uint64{
 	3: unix.SYS_READ, 180: unix.SYS_PREAD64, 145: unix.SYS_READV, 333: unix.SYS_PREADV, 378: unix.SYS_PREADV2,

@@ -5,9 +5,6 @@ import "golang.org/x/sys/unix"
 // This architecture has only the calls that take a directory descriptor.
 var oldRenameCalls, oldCreateCalls, oldPathCalls []uint64
 
-// A 64-bit program has no gate to the calls of a 32-bit one.
-var gateTruncations, gateOpens []uint64
-
 // narrowRenameCalls are the renames of a 32-bit program.
 var narrowRenameCalls = []uint64{38, 329, 382}
 

@@ -9,7 +9,7 @@ import (
 
 const (
 	mostParts    = 1024 // of one call, as UIO_MAXIOV has it
-	mostSubmits  = 1024 // that are looked at of one io_submit
+	mostSubmits  = 1024 // of one io_submit
 	atDescriptor = -1
 )
 
@@ -23,8 +23,6 @@ type Transfer struct {
 	thread ID
 	fd     uint32
 	offset int64
-	// registered is set if fd is an index into the files of a ring, which cannot be seen.
-	registered bool
 }
 
 // Length returns the number of bytes.
@@ -36,11 +34,7 @@ func (t *Transfer) Length() (total uint64) {
 }
 
 // In returns the offset that the transfer was given, and whether its descriptor is known to be of an inode of a device.
-// A registered file counts as any inode.
 func (t *Transfer) In(device, ino uint64) (offset uint64, ok bool) {
-	if t.registered {
-		return uint64(t.offset), t.offset != atDescriptor
-	}
 	var stat unix.Statx_t
 	err := unix.Statx(unix.AT_FDCWD, fmt.Sprint("/proc/", t.thread, "/fd/", t.fd), unix.AT_STATX_DONT_SYNC, unix.STATX_INO, &stat)
 	if err != nil || stat.Ino != ino || unix.Mkdev(stat.Dev_major, stat.Dev_minor) != device {
@@ -118,7 +112,10 @@ type iocb struct {
 
 func (id ID) submitted(c Call) (found []Transfer) {
 	const read, write, readv, writev = 0, 1, 7, 8
-	for _, at := range id.words(c, c.args[2], min(c.args[1], mostSubmits)) {
+	if c.args[1] > mostSubmits {
+		return nil // a part of the batch would not show that none of it appends
+	}
+	for _, at := range id.words(c, c.args[2], c.args[1]) {
 		var b iocb
 		raw := make([]byte, binary.Size(b))
 		if id.load(at, raw) != nil {

@@ -1,7 +1,6 @@
 package mount_test
 
 import (
-	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -12,14 +11,12 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/shoal-fs/shoal/internal/frontend/mount"
-	"github.com/shoal-fs/shoal/internal/testkit/knownbug"
 )
 
-// These show open bugs of writes whose calls the mount cannot see, or takes for others.
+// These are writes whose calls the mount cannot see, or could take for others.
 
 // The mount sees the thread in listxattr, which has the number of a 32-bit ftruncate.
 func TestAFailedLinkedWriteCutsNothingOffAsItsThreadLeavesAnyCall(t *testing.T) {
-	knownbug.Race(t, "A5")
 	needAsync(t)
 	a, b := twoMounts(t, mount.RulePromptResizes)
 	local, unreadable := t.TempDir(), anonymous(t, 4096, unix.PROT_NONE)
@@ -36,7 +33,6 @@ func TestAFailedLinkedWriteCutsNothingOffAsItsThreadLeavesAnyCall(t *testing.T) 
 }
 
 func TestALinkedAppendOverwritesNothingWhileItsThreadWritesThatFile(t *testing.T) {
-	knownbug.Race(t, "A13")
 	needAsync(t)
 	a, b := twoMounts(t)
 	a.write("log", "its header")
@@ -47,7 +43,6 @@ func TestALinkedAppendOverwritesNothingWhileItsThreadWritesThatFile(t *testing.T
 }
 
 func TestAnAppendByFlagFromOutsideThePIDNamespaceOverwritesNothing(t *testing.T) {
-	knownbug.Race(t, "A13")
 	a, b := inNewFolder(t, startMount(t), startBoxed(t))
 	wantWholeRecords(a, b, "log", 0, 10, 200, func(file *os.File, record []byte) (int, error) {
 		return unix.Pwritev2(int(file.Fd()), [][]byte{record}, 0, unix.RWF_APPEND)
@@ -56,7 +51,6 @@ func TestAnAppendByFlagFromOutsideThePIDNamespaceOverwritesNothing(t *testing.T)
 
 // A ring still shows a write of the record to a registered file, at the offset of the log's end.
 func TestAnAppendByFlagIsNotTakenForAFinishedWrite(t *testing.T) {
-	knownbug.Race(t, "A13")
 	needAsync(t)
 	a, b := twoMounts(t)
 	other, err := os.Create(t.TempDir() + "/other")
@@ -69,7 +63,6 @@ func TestAnAppendByFlagIsNotTakenForAFinishedWrite(t *testing.T) {
 
 // The append's entry is still in its ring, and its buffer has the write's bytes.
 func TestAWriteWithNoEntryOfItsOwnIsNotTakenForAFinishedAppend(t *testing.T) {
-	knownbug.Race(t, "A13")
 	needAsync(t)
 	a, b := twoMounts(t)
 	const far = 1 << 20
@@ -95,9 +88,8 @@ func TestAWriteWithNoEntryOfItsOwnIsNotTakenForAFinishedAppend(t *testing.T) {
 
 // The write lies within the file, so its thread does not wait. It is in what another mount has added.
 func TestADirectAIOWriteIsNotTakenForAFinishedAppend(t *testing.T) {
-	knownbug.Race(t, "A13")
 	needAsync(t)
-	a, b := twoMounts(t)
+	a, b := twoMounts(t, mount.RuleShortSettling)
 	for round := range untilItShows / 5 {
 		name, record := fmt.Sprint(round), []byte("record")
 		file := b.open(name, os.O_WRONLY|os.O_CREATE|unix.O_DIRECT)
@@ -114,15 +106,13 @@ func TestADirectAIOWriteIsNotTakenForAFinishedAppend(t *testing.T) {
 }
 
 func TestAnUnseenWriteAtTheRaisedSizeLandsThere(t *testing.T) {
-	knownbug.Race(t, "A13")
 	wantWriteAtRaisedSize(t, asyncWays["io_uring"])
 }
 
-// Its first request is refused. The second begins in what another mount has added, and passes for an append.
+// Its first request is refused. The second begins in what another mount has added, and must not pass for an append.
 func TestALongUnseenWriteThatDeclinesToAppendAppendsNothing(t *testing.T) {
-	knownbug.Race(t, "A13")
 	needAsync(t)
-	a, b := twoMounts(t)
+	a, b := twoMounts(t, mount.RuleShortSettling)
 	const noAppend, size = 0x20, 1 << 20
 	a.write("file", "header")
 	file, old := b.open("file", os.O_WRONLY|os.O_APPEND), strings.Repeat("o", 2*size)
@@ -130,10 +120,18 @@ func TestALongUnseenWriteThatDeclinesToAppendAppendsNothing(t *testing.T) {
 	record := anonymous(t, size+8, unix.PROT_READ|unix.PROT_WRITE)[8:]
 	copy(record, strings.Repeat("r", size))
 	_, err := asyncWays["io_uring"].do(asyncCall{fd: file.Fd(), buffer: record, flags: noAppend})
-	if errors.Is(err, unix.EOPNOTSUPP) {
-		a.wantContent("file", old)
-		return
-	}
-	must(t, err)
-	a.wantContent("file", string(record)+old[size:])
+	wantNoAppendRefused(t, err)
+	a.wantContent("file", old)
+}
+
+func TestAnAppendByFlagWhoseEntryIsReusedOverwritesNothing(t *testing.T) {
+	needAsync(t)
+	a, b := twoMounts(t)
+	wantWholeRecords(a, b, "log", 0, 10, 200, func(file *os.File, record []byte) (int, error) {
+		return asyncWays["io_uring"].do(asyncCall{fd: file.Fd(), buffer: record, flags: unix.RWF_APPEND, reused: true})
+	})
+}
+
+func TestAFailedUnseenWriteCutsNothingOffBesideALookAtCapabilities(t *testing.T) {
+	wantNothingCutOff(t, false)
 }

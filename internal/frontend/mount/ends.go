@@ -1,0 +1,145 @@
+package mount
+
+import (
+	"context"
+	"errors"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"github.com/shoal-fs/shoal/internal/base/rule"
+)
+
+// The kernel makes two changes by the size that it has, and marks neither. One is an append by flag (generic_write_checks in
+// fs/read_write.c). The other is the truncation after an asynchronous write that has failed (fuse_do_truncate in fs/fuse/file.c).
+// So unless its caller shows what it is, a request that names a size in the endRange is carried out only while the file still has
+// that size. Both readings of it then agree. Otherwise it is refused, and changes nothing.
+//
+// The mount narrows the range before another mount's change of the size is confirmed. So only a call that races such a change is refused.
+
+// RuleOldEnds keeps an unseen call from overwriting or cutting off what another mount has just appended.
+var RuleOldEnds = rule.Declare("an unseen change at an old end of its file is refused")
+
+// errRepeat refuses a call that has changed nothing, and would succeed if it were made again. The program gets EINTR, which most
+// libraries repeat by themselves. After EAGAIN, Go's would wait for ever for the file to become writable.
+var errRepeat = errors.New("another mount has changed the file's size during the call")
+
+// errNoAppend refuses what must be an unseen write with RWF_NOAPPEND. A kernel that lacks the flag says EOPNOTSUPP, but io_uring
+// can take that from a file system as a request to try again, and the write then never ends.
+var errNoAppend error = unix.EINVAL
+
+// narrowEnds is for a request that has the inode's lock, and has been carried out. It needs n.mu.
+func (n *node) narrowEnds(r *request, nextPiece uint64) {
+	late := n.mayLandOldSize()
+	n.ends.narrow(r.Unique, n.size, n.tooSmall || late, n.tooLarge || n.stranded || late, nextPiece)
+	n.wake()
+}
+
+// noteOwnLock is for a request by which the mount itself has the inode's lock.
+func (n *node) noteOwnLock(r *request) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.narrowEnds(r, 0)
+}
+
+// countWrite counts a write from before the mount knows what it is.
+func (n *node) countWrite(change int) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.writing += change
+	n.wake()
+}
+
+// isChangingHere reports whether a request that may have the inode's lock is being answered. It needs n.mu.
+func (n *node) isChangingHere() bool { return n.writing > 0 || n.changing > 0 || n.truncating > 0 }
+
+// passLock has the mount take the inode's lock in the background, if that would narrow the range. It needs n.mu.
+func (s *sizes) passLock(n *node) {
+	if n.ends.passing || n.writable == 0 || n.ends.isExact() || n.tooSmall || n.tooLarge || n.mayLandOldSize() {
+		return
+	}
+	n.ends.passing = true
+	s.background.Go(func() {
+		locked := s.own.awaitInodeLock(n) // its request comes to noteOwnLock
+		n.mu.Lock()
+		defer n.mu.Unlock()
+		n.ends.passing, n.ends.unreachable = false, !locked
+		n.wake()
+	})
+}
+
+// awaitEnds gives the range time to become exact, so that no later call is refused. It does not wait for a change of this
+// mount's, which may itself be waiting for the one that has been announced.
+func (s *sizes) awaitEnds(ctx context.Context, n *node) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for range 2 { // a try that is under way may have had the lock already
+		s.passLock(n)
+		if !n.awaitFor(ctx, settleLimit/2, func() bool { return !n.ends.passing || n.ends.isExact() || n.isChangingHere() }) {
+			return
+		}
+	}
+}
+
+// noteOpen comes just before an open is answered. No call has taken the size of a file that nobody could write.
+func (s *sizes) noteOpen(r *request, n *node, flags uint32) {
+	if flags&unix.O_ACCMODE == unix.O_RDONLY {
+		return
+	}
+	n.mu.Lock()
+	first := n.writable == 1
+	if first {
+		n.narrowEnds(r, 0)
+	}
+	if n.mu.Unlock(); !first {
+		s.awaitEnds(r.Context(), n)
+	}
+}
+
+// judgeTruncation is for one that comes through a handle, and may thus be the kernel's own. It reports whether the file has that
+// size already, and fails if the truncation is in doubt. The kernel ignores the failure of its own.
+func (s *sizes) judgeTruncation(r *request, n *node, size uint64) (unchanged bool, _ error) {
+	n.mu.Lock()
+	doubtful := n.ends.has(size) && RuleOldEnds.Kept()
+	if n.mu.Unlock(); !doubtful || r.Thread().TruncatesTo(r.Context(), s.conn.Device(), uint64(n.ino), size) {
+		return false, nil
+	}
+	if err := s.lease(r.Context(), n); err != nil { // the caller may have seen a change that has yet to be announced
+		return false, err
+	}
+	n.mu.Lock()
+	unchanged = size == n.size
+	if n.mu.Unlock(); unchanged {
+		return true, nil
+	}
+	return false, s.refuse(r, n)
+}
+
+// refuseWrite returns the error for a write that has changed nothing. The rest of its call must not land either, and an
+// asynchronous one has sent that already.
+func (s *sizes) refuseWrite(r *request, n *node, in *fuse.WriteIn, cause error) error {
+	if in.Size >= leastPiece {
+		n.mu.Lock()
+		n.ends.refused = piece{in.Fh, in.Offset + uint64(in.Size)}
+		n.mu.Unlock()
+	}
+	if errors.Is(cause, errNoAppend) {
+		return cause
+	}
+	if err := s.lease(r.Context(), n); err != nil {
+		return err
+	}
+	return s.refuse(r, n)
+}
+
+// refuse prepares for the call to be repeated. The kernel gets the newest size, and the mount queues for the inode's lock.
+// The range must not be narrowed here: after a crash, a successor would take the same request for a plain one.
+func (s *sizes) refuse(r *request, n *node) error {
+	s.lowerBriefly(r.Context(), n)
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if s.passLock(n); n.ends.unreachable || n.stranded {
+		return unix.EBUSY // a program that repeated the call might do so for ever
+	}
+	return errRepeat
+}

@@ -1,0 +1,184 @@
+package mount_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+
+	"github.com/shoal-fs/shoal/internal/base/creds"
+	"github.com/shoal-fs/shoal/internal/base/level"
+	"github.com/shoal-fs/shoal/internal/base/rule"
+	"github.com/shoal-fs/shoal/internal/frontend/mount"
+	"github.com/shoal-fs/shoal/internal/frontend/mount/fusedev"
+	"github.com/shoal-fs/shoal/internal/lab/devcluster"
+)
+
+// repeated makes a call again while it gives EINTR, as most libraries do.
+func repeated(call func() (int, error)) (int, error) {
+	for end := time.Now().Add(time.Minute); ; {
+		if count, err := call(); !errors.Is(err, unix.EINTR) || time.Now().After(end) {
+			return count, err
+		}
+	}
+}
+
+func appendByFlag(file *os.File, record string) (int, error) {
+	return unix.Pwritev2(int(file.Fd()), [][]byte{[]byte(record)}, 0, unix.RWF_APPEND)
+}
+
+// overtakeAppend has a append to a log after b's kernel has chosen the offset of its own append. It returns the error of that.
+func overtakeAppend(a, b folder) (log *os.File, _ error) {
+	a.write("log", "old")
+	log = b.open("log", os.O_WRONLY)
+	finish := b.heldUp(mount.AtWrite, "3", func() error { _, err := appendByFlag(log, "OWN"); return err })
+	writeAt(a.t, a.open("log", os.O_WRONLY), 3, "new")
+	return log, finish()
+}
+
+func wantOvertakenAppendRefused(a, b folder) {
+	log, err := overtakeAppend(a, b)
+	wantError(a.t, err, unix.EINTR)
+	a.wantContent("log", "oldnew")
+	_, err = repeated(func() (int, error) { return appendByFlag(log, "OWN") })
+	must(a.t, err)
+	a.wantContent("log", "oldnewOWN")
+}
+
+func TestAnUnseenAppendThatIsOvertakenIsRefused(t *testing.T) {
+	wantOvertakenAppendRefused(inNewFolder(t, startMount(t), startBoxed(t, mount.RuleNoGates)))
+}
+
+func TestWithoutItsRuleAnUnseenAppendThatIsOvertakenOverwrites(t *testing.T) {
+	a, b := inNewFolder(t, startMount(t), startBoxed(t, mount.RuleNoGates, mount.RuleOldEnds))
+	_, err := overtakeAppend(a, b)
+	must(t, err)
+	a.wantContent("log", "oldOWN")
+}
+
+func TestAnUnseenAppendOverwritesNothingBeforeAnUpgradeIsFinalized(t *testing.T) {
+	needRoot(t)
+	needCluster(t)
+	dir := func() string {
+		dir, err := os.MkdirTemp(scratch, "previous-")
+		must(t, err)
+		return dir
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
+	defer cancel()
+	c, err := devcluster.Up(ctx, devcluster.Options{Dir: dir(), Binary: program, Nodes: 3, Shards: 2, DieWithCaller: true, Level: level.Previous})
+	must(t, err)
+	t.Cleanup(func() { must(t, c.Abort()) })
+	credential := c.CredentialFile(creds.Client)
+	a, b := inNewFolder(t, startMountWith(t, c, dir(), credential), startChild(t, c, boxed, dir(), credential, []*rule.Rule{mount.RuleNoGates}))
+	wantOvertakenAppendRefused(a, b)
+	wantWholeRecords(a, b, "race", 0, 10, 50, func(file *os.File, record []byte) (int, error) { return appendByFlag(file, string(record)) })
+}
+
+// Each write is under way when the serving process dies. Only the ledger says which of them may be an append.
+func TestASuccessorJudgesUnseenWritesAsItsPredecessorWould(t *testing.T) {
+	needAsync(t)
+	a, b := withKeeper(t, mount.RuleNoGates)
+	for name, c := range map[string]struct {
+		call    asyncCall
+		offset  string
+		err     error
+		content string
+	}{
+		"append": {asyncCall{flags: unix.RWF_APPEND}, "3", unix.EINTR, "oldnew"},
+		"header": {asyncCall{}, "0", nil, "OWNnew"},
+	} {
+		a.write(name, "old")
+		c.call.fd, c.call.buffer = b.open(name, os.O_WRONLY).Fd(), []byte("OWN")
+		finish := b.heldUp(mount.AtWrite, c.offset, func() error { _, err := asyncWays["io_uring"].do(c.call); return err })
+		writeAt(t, a.open(name, os.O_WRONLY), 3, "new")
+		b.crash()
+		wantError(t, finish(), c.err)
+		a.wantContent(name, c.content)
+	}
+}
+
+// The other mount adds as much as the first piece has, so the second piece begins at the file's end.
+func TestNoPieceOfARefusedAppendLands(t *testing.T) {
+	needAsync(t)
+	a, b := twoMounts(t, mount.RuleNoGates)
+	a.write("log", "")
+	record := anonymous(t, fusedev.MaxIO+4096, unix.PROT_READ|unix.PROT_WRITE)
+	call, other := asyncCall{fd: b.open("log", os.O_WRONLY).Fd(), buffer: record, flags: unix.RWF_APPEND}, strings.Repeat("n", fusedev.MaxIO)
+	finish := b.heldUp(mount.AtWrite, "0", func() error { _, err := asyncWays["io_uring"].do(call); return err })
+	writeAt(t, a.open("log", os.O_WRONLY), 0, other)
+	wantError(t, finish(), unix.EINTR)
+	a.wantContent("log", other)
+}
+
+// Each call names a size that the file has had, and none is repeated.
+func TestUnseenCallsThatRaceNoChangeAreNeverRefused(t *testing.T) {
+	a, b := inNewFolder(t, startMount(t), startBoxed(t, mount.RuleShortSettling))
+	for round := range 10 {
+		name := fmt.Sprint(round)
+		own, other := int(b.open(name, os.O_WRONLY|os.O_CREATE).Fd()), a.open(name, os.O_WRONLY)
+		write := func(offset int64, data string) {
+			t.Helper()
+			_, err := unix.Pwrite(own, []byte(data), offset)
+			must(t, err)
+		}
+		write(0, "....")
+		write(4, "body")
+		write(0, "head")
+		writeAt(t, other, 8, "more")
+		write(8, "MO")
+		a.wantContent(name, "headbodyMOre")
+		writeAt(t, other, 12, "tail")
+		must(t, unix.Ftruncate(own, 12))
+		must(t, other.Truncate(4))
+		write(12, "far")
+		a.wantContent(name, "head\x00\x00\x00\x00\x00\x00\x00\x00far")
+	}
+}
+
+// Each write begins at what its kernel takes for the end. Go repeats one that is refused, and would hang after EAGAIN.
+func TestProgramsInContainersRewriteOneFileWithNoError(t *testing.T) {
+	a, b := inNewFolder(t, startBoxed(t), startBoxed(t))
+	var writers errgroup.Group
+	for _, f := range []folder{a, b} {
+		writers.Go(func() (err error) {
+			for i := 0; i < 100 && err == nil; i++ {
+				err = os.WriteFile(f.path("stamp"), []byte("stamp"), 0o644)
+			}
+			return err
+		})
+	}
+	must(t, writers.Wait())
+	a.wantContent("stamp", "stamp")
+}
+
+// An AIO write that extends the file waits inside io_submit, where the mount can see it.
+func TestAnAIOWriteAtTheEndThatIsOvertakenIsMade(t *testing.T) {
+	needAsync(t)
+	a, b := twoMounts(t, mount.RuleNoGates)
+	for flags, want := range map[uint32]string{0: "oldOWN", unix.RWF_APPEND: "oldnewOWN"} {
+		a.write(want, "old")
+		call := asyncCall{fd: b.open(want, os.O_WRONLY|unix.O_DIRECT).Fd(), buffer: []byte("OWN"), offset: 3, flags: flags}
+		finish := b.heldUp(mount.AtWrite, "3", func() error { _, err := asyncWays["AIO"].do(call); return err })
+		writeAt(t, a.open(want, os.O_WRONLY), 3, "new")
+		must(t, finish())
+		a.wantContent(want, want)
+	}
+}
+
+func TestAnUnseenTruncationToTheSameSizeClearsTheSetIDBit(t *testing.T) {
+	a, b := inNewFolder(t, startMount(t), startBoxed(t))
+	a.write("program", "code")
+	must(t, unix.Chmod(a.path("program"), 0o4777))
+	file, before := b.open("program", os.O_WRONLY), a.stat("program").Mtim
+	must(t, as(present, present, nil, func() error { return file.Truncate(4) }))
+	wantEqual(t, "the mode", a.stat("program").Mode&0o7777, 0o777)
+	wantEqual(t, "whether the time has changed", a.stat("program").Mtim != before, true)
+	a.wantContent("program", "code")
+}
