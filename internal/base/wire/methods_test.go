@@ -36,6 +36,7 @@ var trust = []struct{ role, methods, rule string }{
 			"kernel, except that a squashed credential gets nothing that only root or root's group could."},
 	{"Client", "write write-at-end write-back", "As for change. The bytes must match their checksum, and a write-back needs the sender's own open lease."},
 	{"Client", "renew-writes release-writes abandon-writes", "The lease is the sender's own."},
+	{"Client", "testify", "That the sender saw the position committed. If the log lacks it, a lie makes the shard wait for a salvage."},
 	{"Admin", "identify witness fetch-config reread-config survey observe slow-calls flush audit-shard audit-page audit-names audit-inode audit-publications audit-version last-salvage audit-journal journal.Inspect journal.Extract",
 		"An operator may read everything, and have the nodes do their usual work sooner."},
 	{"Admin", "ask finalize repair lost-and-found", "An operator may drain, stop, evict, revoke, finalize and repair. The planner and the owners check each against their own state."},
