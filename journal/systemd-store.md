@@ -18,7 +18,7 @@ A rough first patch stored a fixed list of files and did no more. Reading system
 | The old server is still alive, or stuck in the kernel | A pidfd of each server is stored. The next keeper kills it, and its successor looks for late requests until it has exited. |
 | systemd waits for that stuck server before it restarts | `KillMode=process`. Only a successor can free such a thread. |
 | Only the keeper is killed, and the server fails its calls as it ends the mount | It goes on serving for 10 s. If no keeper has come by then, it ends as before. |
-| The keeper itself is frozen, or stuck in a drop of pages | A watchdog of 10 s. For a stuck one systemd should then give up after `TimeoutStopSec`. That last case is reasoned, and was not staged. |
+| The keeper itself is frozen, or stuck in a drop of pages | A watchdog of 10 s. See below for the stuck one. |
 | The store outlasts `systemctl restart`, or holds a connection that has ended | A keeper empties it as it ends, and the next one polls the device first. |
 | `RestartSec=0` spins on a wrong setting | A keeper that could not mount waits 2 s before it exits. `RestartSteps` needs systemd 254. |
 | `NOTIFY_SOCKET` was inherited from some other service | The store is used only with `SHOAL_MANAGED`. |
@@ -33,6 +33,11 @@ A job appended every 10 ms and held a mapping, under systemd 252 in an emulated 
 | both frozen | 10.8 to 11.3 s | fresh afterwards |
 
 No append failed, and each landed once.
+
+## A keeper that cannot exit
+We cut a worker off while a job faulted on a page, and killed the mount twice. The second keeper was inside a drop of that page, which waits for the fault's answer, so it could not exit and systemd never saw it die.
+We had set `SendSIGKILL=no` to save two waits, and had reasoned that systemd would give up and restart. It gave up and did not restart, since that one path forbids it, and the job hung for good.
+With the default, systemd waits out `TimeoutStopSec` three times and then restarts. That limit is now 10 s, and a living keeper extends it. The mount was back after 42 s, and the job got its byte.
 
 ## What stays
 Other workers may write once the lease of 3 s has run out, so a mapping is stale if the restart takes longer, and during a freeze. A watchdog that beat the lease would kill keepers on busy workers.

@@ -30,8 +30,8 @@ const startLogVariable = "SHOAL_START_LOG"
 // mountService has the settings that such a service shares with packaging/shoal-mount.service, which explains them.
 var mountService = []string{
 	"Type=notify", "Environment=" + keeper.ManagedVariable + "=1", "FileDescriptorStoreMax=128", "Restart=on-failure", "RestartSec=0",
-	"StartLimitIntervalSec=0", "KillMode=process", "SendSIGKILL=no", "WatchdogSec=10", "WatchdogSignal=SIGKILL", "TimeoutAbortSec=1",
-	"TimeoutStopSec=40", "OOMPolicy=continue", "OOMScoreAdjust=-900",
+	"StartLimitIntervalSec=0", "KillMode=process", "WatchdogSec=10", "WatchdogSignal=SIGKILL", "TimeoutAbortSec=1",
+	"TimeoutStopSec=10", "OOMPolicy=continue", "OOMScoreAdjust=-900",
 }
 
 // canStartService reports whether a service would see the folders and the network that this process sees.

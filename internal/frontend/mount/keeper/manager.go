@@ -63,9 +63,11 @@ func FindManager(log *slog.Logger) *Manager {
 		m.release()
 	}
 	if limit, _ := daemon.SdWatchdogEnabled(true); limit > 0 {
+		// The service's limit for stopping is short, for the sake of a keeper that is stuck. A living one has its own limit.
+		alive := fmt.Sprintf("%s\nEXTEND_TIMEOUT_USEC=%d", daemon.SdNotifyWatchdog, limit.Microseconds())
 		go func() {
 			for range time.Tick(limit / 4) {
-				_, _ = daemon.SdNotify(false, daemon.SdNotifyWatchdog) // The manager acts on the silence.
+				_ = notify(alive, nil) // The manager acts on the silence.
 			}
 		}()
 	}
