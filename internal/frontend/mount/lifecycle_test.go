@@ -155,7 +155,7 @@ func TestAStoppingMountLetsNoCallerGoBeforeItsChangeIsOver(t *testing.T) {
 
 // This mount has no service manager. manager_test.go has the same with one.
 func TestAKilledMountLetsNoCallerGoBeforeItsChangeIsOver(t *testing.T) {
-	knownbug.Open(t, "K14")
+	knownbug.Open(t, "K14", "while the nodes could still have made it")
 	endMountUnderAWrite(t, unix.SIGKILL)
 }
 
