@@ -37,7 +37,7 @@ No append failed, and each landed once.
 ## A keeper that cannot exit
 We cut a worker off while a job faulted on a page, and killed the mount twice. The second keeper was inside a drop of that page, which waits for the fault's answer, so it could not exit and systemd never saw it die.
 We had set `SendSIGKILL=no` to save two waits, and had reasoned that systemd would give up and restart. It gave up and did not restart, since that one path forbids it, and the job hung for good.
-With the default, systemd waits out `TimeoutStopSec` three times and then restarts. That limit is now 10 s, and a living keeper extends it. The mount was back after 42 s, and the job got its byte.
+With the default, systemd waits out `TimeoutStopSec` three times and then restarts. That limit is now 10 s, and a living keeper extends it. The mount was back after 39 s, and the job got its byte.
 
 ## What stays
 Other workers may write once the lease of 3 s has run out, so a mapping is stale if the restart takes longer, and during a freeze. A watchdog that beat the lease would kill keepers on busy workers.
