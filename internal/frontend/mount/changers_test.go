@@ -83,3 +83,24 @@ func TestEachKindOfCloserHearsOfASalvage(t *testing.T) {
 		}
 	}
 }
+
+// A mapping's write-back names no process, so the close of the one that has stored must wait all the same.
+func TestACloseAfterAStoreHearsOfASalvageAndSoDoesARenameAfterAnExit(t *testing.T) {
+	needStores(t)
+	a, flush, salvage := salvageable(t)
+	a.write("mapped", "flushed")
+	a.write("draft", "")
+	flush()
+	mapped, view := a.mapFile("mapped", os.O_RDWR, len("flushed"))
+	must(t, errors.Join(copyMemory(view, []byte("lost")), unix.Msync(view, unix.MS_SYNC)))
+	must(t, exec.Command("sh", "-c", `echo lost >>"$1"`, "-", a.path("draft")).Run())
+	closed := make(chan error, 1)
+	salvage(func() {
+		go func() { closed <- mapped.Close() }()
+		time.Sleep(time.Second) // A close that comes later has the same result, so this only sharpens the test.
+	})
+	wantError(t, <-closed, unix.EIO)
+	wantError(t, os.Rename(a.path("draft"), a.path("frame")), unix.EIO)
+	a.write("draft", "again")
+	must(t, os.Rename(a.path("draft"), a.path("frame")))
+}
