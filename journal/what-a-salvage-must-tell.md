@@ -36,6 +36,9 @@ So the shard answers for each file, and makes a checkpoint if it is packed but n
 
 A salvage's own checkpoint needs no journal, so it looks like a flush of everything. A shard therefore calls no file stored from the loss of the nodes until the repair.
 
+**What the first version missed.** Disaster seed 5,000,295 gave a name back to a version from before the salvage's time. A salvage leaves files without a name out of that time, and makes them unreadable where they have lost a write.
+A replaced file has no name, and may be about to get one. So each file that the repair may go back to now counts as named (`fsck.TestAFileThatWillGetItsNameBackCountsAsNamed`). The test of all 81 placements had passed, since it did not look at the time.
+
 **Costs.** They were reasoned, and not measured.
 
 - A replacing rename writes one more key. A shard that has notes drops them in one more record every 10 s.

@@ -1,10 +1,8 @@
 package fsck
 
 import (
-	"cmp"
 	"context"
 	"errors"
-	"slices"
 	"syscall"
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
@@ -13,60 +11,31 @@ import (
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 )
 
-// publications is one shard's publication notes.
-type publications struct {
-	// current has the names that still lead to the new file of some note.
-	current []audit.Name
-	// byName has, for each name and new file, the notes in the order of their renames.
-	byName map[audit.Name][]audit.Publication
-}
-
-// before returns the last note that has put a file under a name before a position, or nil.
-func (p *publications) before(name audit.Name, pos ident.Pos) *audit.Publication {
-	for _, note := range slices.Backward(p.byName[name]) {
-		if note.Pos < pos {
-			return &note
-		}
-	}
-	return nil
-}
-
-func (c *checker) readPublications(ctx context.Context, shard ident.Shard) (*publications, error) {
-	all := &publications{byName: map[audit.Name][]audit.Publication{}}
+func (c *checker) readPublications(ctx context.Context, shard ident.Shard) (*audit.Lineage, error) {
+	all := &audit.Lineage{}
 	for request := (&audit.PublicationsRequest{Shard: shard}); ; {
 		page, err := ask(ctx, c, audit.Publications, shard, request)
 		if wire.Is(err, wire.Invalid) { // An owner of 0.3.0 knows no notes, and its shard has none.
 			return all, nil
-		} else if err != nil {
-			return nil, err
-		} else if len(page.Notes) == 0 {
-			break
+		} else if err != nil || len(page.Notes) == 0 {
+			return all, err
 		}
-		for i, note := range page.Notes {
-			if page.Current[i] && all.byName[note.Name] == nil {
-				all.current = append(all.current, note.Name)
-			}
-			all.byName[note.Name], request.After = append(all.byName[note.Name], note), &note
-		}
+		all.Add(page)
+		request.After = &page.Notes[len(page.Notes)-1]
 	}
-	for _, notes := range all.byName {
-		slices.SortFunc(notes, func(a, b audit.Publication) int { return cmp.Compare(a.Pos, b.Pos) })
-	}
-	return all, nil
 }
 
 // fallback returns the file that a name is to lead to. It undoes renames from the newest, for as long as their files fall
 // short, and passes over files that are gone.
-func (c *checker) fallback(ctx context.Context, notes *publications, name audit.Name) (best fsop.Entry, _ error) {
+func (c *checker) fallback(ctx context.Context, notes *audit.Lineage, name audit.Name) (best fsop.Entry, _ error) {
 	best = name.Entry
-	for note := notes.before(name, ^ident.Pos(0)); note != nil; note = notes.before(name, note.Pos) {
+	for note := range notes.Back(name) {
 		answer, err := ask(ctx, c, audit.FallsShort, note.Ino.Shard(), new(note.File()))
 		if err == nil && !answer.Short || err != nil && !errors.Is(err, syscall.ESTALE) {
 			return best, err
 		}
-		name.Entry = note.Replaced
-		if _, err := ask(ctx, c, audit.Sight, name.Ino.Shard(), &fsop.InodeRequest{Ino: name.Ino}); err == nil {
-			best = name.Entry
+		if _, err := ask(ctx, c, audit.Sight, note.Replaced.Ino.Shard(), &fsop.InodeRequest{Ino: note.Replaced.Ino}); err == nil {
+			best = note.Replaced
 		} else if !errors.Is(err, syscall.ESTALE) {
 			return best, err
 		}
@@ -84,7 +53,7 @@ func (r *repairer) giveNamesBack(ctx context.Context) (tried bool, _ error) {
 			return nil, err
 		}
 		var found []audit.Publication
-		for _, name := range notes.current {
+		for _, name := range notes.Current {
 			if older, err := r.fallback(ctx, notes, name); err != nil {
 				return nil, err
 			} else if older != name.Entry {

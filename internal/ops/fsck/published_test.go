@@ -310,6 +310,30 @@ func TestANoteOnAShardThatNeedsNoSalvageCounts(t *testing.T) {
 	})
 }
 
+// A replaced file has no name, and a salvage makes such a file unreadable where it has lost a write, and leaves it out of its bound.
+func TestAFileThatWillGetItsNameBackCountsAsNamed(t *testing.T) {
+	simulate(t, simcluster.Options{Seed: 77, Shards: 1}, func(w *world) {
+		x := &texture{dir: ident.Root, name: "texture"}
+		x.publish(w, x.draft(w, ident.Root, ident.Root))
+		w.must(w.Admin().Flush(w.ctx, nil))
+		w.write(x.versions[0], 0, []byte("lost"))
+		written := time.Now()
+		for range 2 {
+			time.Sleep(10 * time.Second)
+			x.publish(w, x.draft(w, ident.Root, ident.Root))
+		}
+		w.checkpointRootWithoutBytes()
+		w.Wipe(simcluster.AllNodes)
+		plan := w.plan(salvage.Options{})
+		w.must(plan.Apply(w.ctx))
+		w.startAll()
+		_, err := w.repair()
+		if w.must(err); x.version(w) != 0 || plan.KeptBefore().After(written) {
+			w.Errorf("the name has version %d, and all is said to be kept from before %v, with a lost write at %v", x.version(w), plan.KeptBefore(), written)
+		}
+	})
+}
+
 func TestARepairLeavesANameWhoseFileHasBeenWrittenAgain(t *testing.T) {
 	simulate(t, threeShards, func(w *world) {
 		x, home := &texture{dir: ident.Root, name: "texture"}, w.apart(1)[0]

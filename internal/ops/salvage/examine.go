@@ -202,7 +202,7 @@ func (p *Plan) examineShard(ctx context.Context, report *Shard, epoch ident.Epoc
 	if err := s.listDamaged(report); err != nil {
 		return nil, err
 	}
-	if report.published, err = s.stillPublished(); err != nil {
+	if report.published, err = s.lineage(); err != nil {
 		return nil, err
 	}
 	report.kept = s.keptVersions()

@@ -2,6 +2,7 @@ package salvage
 
 import (
 	"context"
+	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -27,6 +28,9 @@ func (p *Plan) settleNameless(ctx context.Context) error {
 	p.unnamed = map[ident.Ino]bool{}
 	for _, ino := range inos {
 		p.unnamed[ino] = err == nil && !named[ino]
+	}
+	for _, note := range slices.Concat(p.renamesToUndo()...) {
+		delete(p.unnamed, note.Replaced.Ino) // The repair may give it its name back.
 	}
 	return p.eachShard(ctx, func(s *Shard) (err error) {
 		if len(s.nameless) > 0 {

@@ -36,24 +36,18 @@ func (k keptVersions) has(file fsop.FileVersion) bool {
 	return file.Version <= k.through && (!damaged || file.Version < first)
 }
 
-// stillPublished returns the notes whose names still lead to their new files.
-func (s *state) stillPublished() (current []audit.Publication, _ error) {
+// lineage returns the shard's publication notes.
+func (s *state) lineage() (all audit.Lineage, _ error) {
 	if summary, err := s.view.Summary(); err != nil || summary.Publications == 0 {
-		return nil, err
+		return all, err
 	}
 	for after := (*audit.Publication)(nil); ; {
-		notes, err := s.view.Publications(after)
-		if err != nil || len(notes) == 0 {
-			return current, err
+		page, err := s.view.PublicationsPage(after)
+		if err != nil || len(page.Notes) == 0 {
+			return all, err
 		}
-		for i := range notes {
-			after = &notes[i]
-			if still, err := s.view.StillPublished(after); err != nil {
-				return nil, err
-			} else if still {
-				current = append(current, *after)
-			}
-		}
+		all.Add(page)
+		after = &page.Notes[len(page.Notes)-1]
 	}
 }
 
@@ -77,10 +71,10 @@ func (p *Plan) findPublishedElsewhere(ctx context.Context) {
 				return err
 			}
 			defer s.store.Close()
-			notes, err := s.stillPublished()
+			notes, err := s.lineage()
 			mu.Lock()
 			defer mu.Unlock()
-			p.publishedElsewhere = append(p.publishedElsewhere, notes...)
+			p.publishedElsewhere = append(p.publishedElsewhere, notes)
 			return err
 		})
 	}
@@ -95,20 +89,40 @@ func (p *Plan) shard(id ident.Shard) *Shard {
 	return nil
 }
 
+// renamesToUndo returns the renames that the repair will undo: for each name, the newest first.
+func (p *Plan) renamesToUndo() (chains [][]*audit.Publication) {
+	lineages := slices.Clone(p.publishedElsewhere)
+	for _, s := range p.Shards {
+		lineages = append(lineages, s.published)
+	}
+	for _, lineage := range lineages {
+		for _, name := range lineage.Current {
+			var chain []*audit.Publication
+			for note := range lineage.Back(name) {
+				if s := p.shard(note.Ino.Shard()); s == nil || s.Obstacle != nil || s.kept.has(note.File()) {
+					break
+				}
+				chain = append(chain, note)
+			}
+			if chain != nil {
+				chains = append(chains, chain)
+			}
+		}
+	}
+	return chains
+}
+
 // listShortPublications adds to each shard's damaged files those that have taken another's place, and are not whole.
 func (p *Plan) listShortPublications() {
-	notes, listed := slices.Clone(p.publishedElsewhere), map[ident.Ino]bool{}
+	listed := map[ident.Ino]bool{}
 	for _, s := range p.Shards {
-		notes = append(notes, s.published...)
 		for _, file := range s.Damaged {
 			listed[file.Ino] = true
 		}
 	}
-	for _, note := range notes {
+	for _, chain := range p.renamesToUndo() {
+		note := chain[0]
 		s := p.shard(note.Ino.Shard())
-		if s == nil || s.Obstacle != nil || s.kept.has(note.File()) {
-			continue
-		}
 		if s.ShortPublications++; !listed[note.Ino] {
 			listed[note.Ino] = true
 			s.Damaged = append(s.Damaged, File{

@@ -98,7 +98,7 @@ type Plan struct {
 	// unnamed has the damaged files for which no shard has a name.
 	unnamed map[ident.Ino]bool
 	// publishedElsewhere is as Shard.published, for all the shards that need no salvage.
-	publishedElsewhere []audit.Publication
+	publishedElsewhere []audit.Lineage
 }
 
 // Shard is one shard's part of a Plan.
@@ -126,8 +126,8 @@ type Shard struct {
 	lastEpoch ident.Epoch // of its objects
 	level     level.Level // that it has entered, if the configuration is missing
 	base      config.Checkpoint
-	nameless  []ident.Ino         // the files that have lost bytes, and have no link
-	published []audit.Publication // the notes whose names still lead to their new files
+	nameless  []ident.Ino // the files that have lost bytes, and have no link
+	published audit.Lineage
 	kept      keptVersions
 	damage    error // for which its checkpoints are given up
 }
@@ -196,10 +196,10 @@ func (o Options) Examine(ctx context.Context) (*Plan, error) {
 		o.withoutLineage, o.wentBack = true, !p.outdated.Load()
 		return o.Examine(ctx)
 	}
+	p.findPublishedElsewhere(ctx)
 	if err := p.settleNameless(ctx); err != nil {
 		return p, err
 	}
-	p.findPublishedElsewhere(ctx)
 	p.listShortPublications()
 	return p, context.Cause(ctx)
 }

@@ -50,13 +50,21 @@ func (v View) Publications(after *audit.Publication) (notes []audit.Publication,
 	return notes, err
 }
 
-// StillPublished reports whether a note's name leads to its new file.
-func (v View) StillPublished(note *audit.Publication) (bool, error) {
-	_, entry, err := v.Lookup(note.Dir, note.Name.Name)
-	if errors.Is(err, syscall.ESTALE) {
-		return false, nil
+// PublicationsPage is Publications, and also looks up each note's name.
+func (v View) PublicationsPage(after *audit.Publication) (*audit.PublicationsReply, error) {
+	notes, err := v.Publications(after)
+	if err != nil {
+		return nil, err
 	}
-	return entry == note.Entry, err
+	page := &audit.PublicationsReply{Notes: notes}
+	for _, note := range notes {
+		_, entry, err := v.Lookup(note.Dir, note.Name.Name)
+		if err != nil && !errors.Is(err, syscall.ESTALE) {
+			return nil, err
+		}
+		page.Current = append(page.Current, entry == note.Entry)
+	}
+	return page, nil
 }
 
 // DropPublications drops the first batch of some notes, and returns the rest.

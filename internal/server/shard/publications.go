@@ -163,15 +163,12 @@ func (p publisher) list(ctx context.Context, req *audit.PublicationsRequest) (*a
 	if err := p.awaitIntents(ctx); err != nil {
 		return nil, err
 	}
-	page := &audit.PublicationsReply{}
-	return page, p.commits.View(ctx, func(v commit.View) (err error) {
-		page.Notes, err = v.Publications(req.After)
-		page.Current = make([]bool, len(page.Notes))
-		for i := 0; err == nil && i < len(page.Notes); i++ {
-			page.Current[i], err = v.StillPublished(&page.Notes[i])
-		}
+	var page *audit.PublicationsReply
+	err := p.commits.View(ctx, func(v commit.View) (err error) {
+		page, err = v.PublicationsPage(req.After)
 		return err
 	})
+	return page, err
 }
 
 func (p publisher) fallsShort(ctx context.Context, file *fsop.FileVersion) (*audit.Shortfall, error) {
