@@ -45,6 +45,7 @@ func TestAFileWhoseBackupLinkIsRemovedLastOutlivesASalvage(t *testing.T) {
 }
 
 func TestIfAPurgeWaitsOnlyForTheLastNameAFlushedFileIsLost(t *testing.T) {
+	skipUnderRace(t)
 	defer namespace.RuleRememberFormerShards.Omit()()
 	simulateAlone(t, threeShards, func(w *world) {
 		if version := saveWithABackup(w); version >= 0 {

@@ -32,6 +32,13 @@ const (
 // threeShards gives each shard an owner of its own, which flushes only when it is told to.
 var threeShards = simcluster.Options{Seed: 77, Shards: 3, FlushAfter: time.Hour}
 
+// skipUnderRace is for a test that simulates minutes, or many nodes. The tests' runner also runs it without the detector.
+func skipUnderRace(t *testing.T) {
+	if simcluster.RaceDetector {
+		t.Skip("it is too slow under the race detector")
+	}
+}
+
 // texture is a name under which several versions have been published.
 type texture struct {
 	dir      ident.Ino
@@ -165,14 +172,19 @@ func expectWholeVersions(t *testing.T, pause time.Duration, flushed ...int) {
 }
 
 func TestARepublishedNameKeepsAWholeVersionAfterEveryOrderOfCheckpoints(t *testing.T) {
-	expectWholeVersions(t, 0, 0, 1, 2, 3)
+	expectWholeVersions(t, 0, 1)
+	if !simcluster.RaceDetector {
+		expectWholeVersions(t, 0, 0, 2, 3)
+	}
 }
 
 func TestARepublishedNameKeepsAWholeVersionThoughPurgesFollowOneCheckpoint(t *testing.T) {
+	skipUnderRace(t)
 	expectWholeVersions(t, untilPurged, 1)
 }
 
 func TestARepublishedNameKeepsAWholeVersionThoughPurgesFollowTwoCheckpoints(t *testing.T) {
+	skipUnderRace(t)
 	expectWholeVersions(t, untilPurged, 2)
 }
 
@@ -185,16 +197,19 @@ func expectAShortName(t *testing.T, pause time.Duration) {
 }
 
 func TestWithoutNotesARepublishedNameIsLeftShort(t *testing.T) {
+	skipUnderRace(t)
 	defer namespace.RuleNotePublications.Omit()()
 	expectAShortName(t, 0)
 }
 
 func TestIfReplacedFilesArePurgedARepublishedNameIsLeftShort(t *testing.T) {
+	skipUnderRace(t)
 	defer namespace.RuleKeepReplaced.Omit()()
 	expectAShortName(t, untilPurged)
 }
 
 func TestIfNotesAreDroppedBeforeTheRepairARepublishedNameIsLeftShort(t *testing.T) {
+	skipUnderRace(t)
 	defer shard.RuleNotesOutlastDoubt.Omit()()
 	expectAShortName(t, 0)
 }
@@ -223,6 +238,7 @@ func (w *world) countNotes() (count int) {
 }
 
 func TestNotesAndReplacedFilesGoOnceTheNewOnesAreFlushed(t *testing.T) {
+	skipUnderRace(t)
 	simulate(t, simcluster.Options{Seed: 77, Shards: 3}, func(w *world) {
 		_, textures := republishEverywhere(w)
 		if notes := w.countNotes(); notes != 4*len(textures)/3 {
@@ -259,6 +275,7 @@ func TestNoNoteIsStoredBeforeTheUpgradeIsFinalized(t *testing.T) {
 
 // The name's shard keeps its journals and goes on serving, so the salvage must find the note in a log that it does not rebuild.
 func TestANoteOnAShardThatNeedsNoSalvageCounts(t *testing.T) {
+	skipUnderRace(t)
 	simulate(t, simcluster.Options{Seed: 78, Nodes: 9, Shards: 9, FlushAfter: time.Hour}, func(w *world) {
 		shards, home := w.config().Shards, w.apart(1)[0]
 		volumesOf := func(dir ident.Ino) (volumes []ident.Volume) {
@@ -291,12 +308,18 @@ func TestANoteOnAShardThatNeedsNoSalvageCounts(t *testing.T) {
 			w.must(w.Destroy(w.ctx, victim))
 		}
 		plan := w.plan(salvage.Options{Client: w.Admin().Client})
-		w.must(plan.Apply(w.ctx))
+		// Another shard that has lost two replicas may have a living owner, which can flush it before the fence.
+		if err := plan.Apply(w.ctx); !errors.Is(err, salvage.ErrShardsLeft) {
+			w.must(err)
+		}
 		plan.FindPaths(w.ctx)
 		var listed []string
 		for _, s := range plan.Shards {
 			if s.ID == ident.Root.Shard() {
 				w.Fatal("the name's shard has needed the salvage")
+			}
+			if s.Obstacle != nil && w.config().Stranded(s.ID) {
+				w.Fatal(s.Obstacle)
 			}
 			for _, file := range s.Damaged {
 				listed = append(listed, file.Path)
