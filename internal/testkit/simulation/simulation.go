@@ -14,6 +14,7 @@ import (
 	"io"
 	"log/slog"
 	"math/rand/v2"
+	"regexp"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -37,6 +38,9 @@ const (
 	stormGrace = 10 * time.Second
 )
 
+// address matches a printed pointer, which would make the traces of two equal runs differ.
+var address = regexp.MustCompile(`0x[0-9a-f]+`)
+
 // run is the simulation of one seed.
 type run struct {
 	*simcluster.Cluster
@@ -59,7 +63,7 @@ func Run(ctx context.Context, seed uint64, trace io.Writer) (*history.Verdict, e
 	random := ident.SeededRandom(seed)
 	r := &run{ctx: ctx, shape: drawShape(seed, random), log: newTrace(trace)}
 	r.shape.cluster.Log = r.log
-	r.log.Info("shape", "is", fmt.Sprintf("%+v", r.shape))
+	r.log.Info("shape", "is", address.ReplaceAllString(fmt.Sprintf("%+v", r.shape), "set"))
 	if ShrinksLimits(seed) {
 		defer r.shrinkLimits(seed)()
 	}
