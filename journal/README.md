@@ -17,6 +17,7 @@ A file describes the code as it was then, and may use names that have since chan
 - [Routing](routing.md)
 - [Making a tenfold resize cheap](resizing.md)
 - [How an owner hides changes, and what it does not keep](owner.md)
+- [The commit pipeline](commit-pipeline.md)
 - [Proving that nodes share one bucket](one-bucket.md)
 - [When a machine may be thrown away](stops-and-drains.md)
 - [Draining a node that is full of dirty data](draining-dirty-data.md)

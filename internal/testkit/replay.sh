@@ -74,12 +74,10 @@ patch context/context.go \
 	's|p.children\[child\] = struct{}{}|p.born++; p.children[child] = p.born|' \
 	's|for child := range c.children {|for _, child := range slices.SortedFunc(maps.Keys(c.children), func(a, b canceler) int { return c.children[a] - c.children[b] }) {|'
 
-# Real time decides nothing: no goroutine is pre-empted, no mutex starves, and the runtime's own goroutines take no turn
-# from the global queue. Each switch to a goroutine of the bubble enters a fingerprint, which is printed at the bubble's end.
+# No goroutine is pre-empted. Each switch to a goroutine of the bubble enters a fingerprint, which is printed at its end.
 patch runtime/proc.go \
 	's|^func retake(now int64) uint32 {|& if gomaxprocs == 1 { return 0 }|' \
-	's|^func execute(gp \*g, inheritTime bool) {|& if b := gp.bubble; b == nil { inheritTime = true } else { b.switches++; b.fingerprint = (b.fingerprint ^ uint64(gp.startpc) ^ uint64(b.now) ^ b.drawn) * 0x100000001b3 }|'
-patch runtime/sema.go 's|^func internal_sync_nanotime() int64 {|& if getg().bubble != nil { return 1 }|'
+	's|^func execute(gp \*g, inheritTime bool) {|& if b := gp.bubble; b != nil { b.switches++; b.fingerprint = (b.fingerprint ^ uint64(gp.startpc) ^ uint64(b.now) ^ b.drawn) * 0x100000001b3 }|'
 patch runtime/synctest.go \
 	's|^type synctestBubble struct {|& drawn, switches, fingerprint uint64|' \
 	's|^\tbubble.now = synctestBaseTime|&; gp.m.p.ptr().schedtick = 0; for _, digit := range gogetenv("REPLAY_SCHEDULE") { bubble.drawn = bubble.drawn*131 + uint64(digit) }|' \
