@@ -88,6 +88,7 @@ A file describes the code as it was then, and may use names that have since chan
 
 - [One queue for all tests](test-queue.md)
 - [The simulator](simulator.md)
+- [Replaying a seed](replaying-a-seed.md)
 - [How `shoal check` judges a history](check.md)
 - [Controlling a local cluster's processes](local-cluster.md)
 - [The record of slow calls](slow-calls.md)
