@@ -59,7 +59,7 @@ The commits before and after the move ran alternately on a busy virtual machine.
 | --- | --- | --- |
 | Processor time for a write of 1 KiB through a simulated cluster, median of 7 runs of 10,000 | 136 µs (118 to 200) | 132 µs (121 to 184) |
 | Allocations for that write, in the client and all nodes | 261 | 262 |
-BENCH
+| One writer of 64 KiB pieces through a mount (`shoal bench frames-sync`, 3 nodes), median of 4 runs | 23.3 MiB/s (21.1 to 24.8) | 24.1 MiB/s (21.5 to 27.8) |
 
 The differences in time are within the noise.
 
@@ -75,3 +75,8 @@ A check at run time was passed over, because it would stop a node on a path that
 
 Sixteen places computed a series of doubling pauses, and `base/retry` now does. A function that runs the whole loop was passed over, because almost every caller has its own rules for which failures count, and several wait on a channel as well.
 Each place keeps the pauses that it had. The series that double a timeout or space out hedges are no pauses after a failure, and stay where they were.
+
+## What was run
+
+Seeds 1 to 2,000 passed on commit 337bc8c, and no assertion fired. They ran at the lowest priority under a load of up to 300, where 12 batches of ten used up their five minutes of real time.
+Those batches passed at normal priority with the same program, each within those five minutes. The checks that leave a rule out passed too, though for the mount only up to two were run for each rule.
