@@ -182,3 +182,16 @@ func TestAnUnseenTruncationToTheSameSizeClearsTheSetIDBit(t *testing.T) {
 	wantEqual(t, "whether the time has changed", a.stat("program").Mtim != before, true)
 	a.wantContent("program", "code")
 }
+
+// The mount cannot take the inode's lock, so a repeat would be refused too.
+func TestAMountThatCannotReachItselfAsksForNoRepeat(t *testing.T) {
+	needAsync(t)
+	a, b := twoMounts(t, fusedev.RuleMountAgain)
+	b = b.detach()
+	a.write("log", "old")
+	call := asyncCall{fd: b.open("log", os.O_WRONLY).Fd(), buffer: []byte("OWN"), offset: 3}
+	writeAt(t, a.open("log", os.O_WRONLY), 3, "new")
+	_, err := repeated(func() (int, error) { return asyncWays["io_uring"].do(call) })
+	wantError(t, err, unix.EBUSY)
+	a.wantContent("log", "oldnew")
+}

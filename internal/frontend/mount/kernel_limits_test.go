@@ -55,7 +55,7 @@ func TestAWalkThroughAFoldersOldNameLeavesItsMounts(t *testing.T) {
 
 // FUSE has no request for F_SETLEASE, so the kernel grants the lease by what it knows of its own mount.
 func TestAKernelLeaseIsBrokenByAnotherMountsWrite(t *testing.T) {
-	knownbug.Open(t, "U12")
+	knownbug.Open(t, "U12", "the lease is 0, want 2")
 	a, b := inNewFolder(t, startMount(t), startMount(t))
 	a.write("texture", "old")
 	fd := b.open("texture", os.O_RDONLY).Fd()
@@ -70,7 +70,7 @@ func TestAKernelLeaseIsBrokenByAnotherMountsWrite(t *testing.T) {
 
 // The request is the same as that of an open through /proc or a bind mount, which must succeed.
 func TestAReplacedFilesHandleIsStaleForAnUnseenCaller(t *testing.T) {
-	knownbug.Open(t, "N40")
+	knownbug.Open(t, "N40", "<nil>, want stale file handle")
 	a, b := inNewFolder(t, startMount(t), startBoxed(t))
 	wantError(t, openReplacedByHandle(a, b), unix.ESTALE)
 }
