@@ -285,13 +285,14 @@ func (l *Log) end(cause error) {
 	go wakeAll(l.waiters)
 	l.waiters = nil
 	s := l.service
+	s.mu.Lock()
+	l.handOver()
+	delete(s.logs, l)
+	s.mu.Unlock()
 	s.keptBytes.Add(-l.tail.dropThrough(l.tail.last()))
 	for _, f := range l.followers {
 		f.account()
 	}
-	s.mu.Lock()
-	delete(s.logs, l)
-	s.mu.Unlock()
 }
 
 // Done is closed once the log is fenced, stopped or closed.

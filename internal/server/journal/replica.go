@@ -33,6 +33,8 @@ type replica struct {
 	// enough is as in offer. comparing is set once the replica has set out to learn it from another.
 	enough    *progress
 	comparing bool
+	// issued is set if this boot is the segment's owner, and writes no more of it. It is all that it has written.
+	issued *progress
 
 	wanted   ident.Pos // to be fetched from the other replicas
 	fetching bool
@@ -298,6 +300,7 @@ func (s *Service) handleSeal(ctx context.Context, _ creds.Identity, req *sealReq
 }
 
 func (s *Service) seal(id config.SegmentID) (*sealAnswer, error) {
+	s.endOwnLog(id)
 	s.mu.Lock()
 	r := s.replicas[id]
 	if r != nil {
@@ -327,6 +330,6 @@ func (s *Service) seal(id config.SegmentID) (*sealAnswer, error) {
 	return &sealAnswer{
 		Restarted: s.restarted(r), PromiseNanos: int64(max(0, promise.Sub(s.clock.Now()))),
 		Last: durable.Last, Committed: max(r.committed, durable.Floor), Mark: latest, Damaged: s.volume.Damaged(r.stream()),
-		Whole: r.whole(durable), MayHaveLost: s.restarted(r) && s.volume.MayHaveLost(r.stream()),
+		Whole: r.whole(durable) || s.hasAllIssued(r, durable), MayHaveLost: s.restarted(r) && s.volume.MayHaveLost(r.stream()),
 	}, err
 }

@@ -22,6 +22,8 @@ var (
 	RuleSkipUnvouched         = rule.Declare("a log for whose end no replica has vouched skips the positions that it may have lost")
 	RuleCountReports          = rule.Declare("what a restarted replica may have committed includes its reports")
 	RuleWholeHasAll           = rule.Declare("a replica vouches alone only once it has all that the other two may have committed")
+	RuleOwnerEndsFirst        = rule.Declare("an owner ends its log before its own replica answers a seal")
+	RuleOwnerHasAll           = rule.Declare("an owner's replica vouches alone only once it has all that the owner has issued")
 	RuleHungIsAbsent          = rule.Declare("a replica whose disk hangs answers no heartbeat")
 	RuleOverdraft             = rule.Declare("a full volume still takes the records that were admitted to it")
 )

@@ -93,6 +93,7 @@ func (p *parts) Report() planner.Report {
 		Greeting:   p.greeting.rolling(p.clock.Now(), p.server.ClientsGreeted()),
 		Unreadable: p.unreadable.lately(),
 		Pacing:     p.host.Pacing(),
+		HandsOver:  true,
 		Overdue:    p.journal.Overdue(),
 		Counters: config.Counters{
 			Ops: p.host.TotalOps(), Revocations: p.grantor.Stats().Revocations,
@@ -131,7 +132,7 @@ func (p *parts) Report() planner.Report {
 		loads[id] = p.loads[id].after(now.Sub(p.measured), s.Ops+s.WrittenBytes/control.BytesPerOp)
 		load += loads[id].perSecond
 		report.Shards = append(report.Shards, planner.ShardStatus{
-			Shard: s.Shard, Epoch: s.Epoch, Serving: s.Serving, Failed: s.Failed, Waiting: s.Waiting, Needed: s.Log.Needed, Stalled: s.Stalled, MustSkip: s.MustSkip, Entered: s.Entered, Lapsed: s.Lapsed,
+			Shard: s.Shard, Epoch: s.Epoch, Serving: s.Serving, Failed: s.Failed, Waiting: s.Waiting, Needed: s.Log.Needed, Stalled: s.Stalled, MustSkip: s.MustSkip, Entered: s.Entered, Lapsed: s.Lapsed, Ahead: s.Ahead,
 			DirtyBytes: s.DirtyBytes, DirtyAge: s.DirtyAge, Load: uint32(loads[id].perSecond), Watermarks: s.Watermarks,
 		})
 	}

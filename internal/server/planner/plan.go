@@ -56,7 +56,9 @@ func Plan(current *config.Config, view View) *config.Config {
 		return nil
 	}
 	p := newPlan(current.Draft(), view)
-	if zoneCount(p.nodes, (*node).lasting) < config.CommitZones || p.yields(view.Lifeless) {
+	var ours int
+	ours, p.outweighed = Weigh(p.Config, func(n *config.Node) bool { return p.heard(n.Volume) }, view.Lifeless)
+	if zoneCount(p.nodes, (*node).lasting) < config.CommitZones || p.yields(ours) {
 		return nil
 	}
 	p.shunWithoutBucket(view.WithBucket)
@@ -98,8 +100,9 @@ func Plan(current *config.Config, view View) *config.Config {
 // plan is one run of the planner over a draft.
 type plan struct {
 	*config.Config
-	changed bool
-	age     func(ident.Epoch) time.Duration
+	changed    bool
+	outweighed bool // as from Weigh
+	age        func(ident.Epoch) time.Duration
 
 	nodes    []*node // beside Config.Nodes, until removeNodes
 	byBoot   map[ident.Boot]*node

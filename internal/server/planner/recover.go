@@ -35,7 +35,7 @@ func (p *plan) recoverShards() {
 	for shard := range p.eachShard {
 		newest := p.Shards[shard].Newest()
 		switch {
-		case p.Shards[shard].Salvage != 0, p.beyondReach(shard) != nil:
+		case p.Shards[shard].Salvage != 0, !p.canTakeOver(shard):
 		case p.rescue(shard):
 		case newest == nil || p.byBoot[newest.Owner].gone() || p.stuck(shard):
 			orphans = append(orphans, shard)

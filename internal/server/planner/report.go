@@ -66,6 +66,8 @@ type Report struct {
 	Unreadable bool
 	// Overdue is set once a node that is Quitting has used up the time for which its drain may be paced.
 	Overdue bool
+	// HandsOver is set by the releases in which an owner's own replica can vouch alone for its segment.
+	HandsOver bool
 	// Knows is the highest level that the node understands.
 	Knows level.Level
 }
@@ -126,6 +128,8 @@ type ShardStatus struct {
 	Entered level.Level
 	// Lapsed is set while the owner has no lease, because no second zone answers it. It then answers no call.
 	Lapsed bool
+	// Ahead is set while the owner's own replica lacks records that the owner no longer has, and so could not vouch alone.
+	Ahead bool
 }
 
 // Final is the state in which a clean stop left a shard.

@@ -66,13 +66,12 @@ func Weigh(c *config.Config, heard func(*config.Node) bool, lifeless []ident.Boo
 }
 
 // yields reports whether this side must leave the planning to the other. The lighter side plans only while it has something
-// to save, and until the other has shown itself, by marking this one Down while it stays up.
-func (p *plan) yields(lifeless []ident.Boot) bool {
-	ours, outweighed := Weigh(p.Config, func(n *config.Node) bool { return p.heard(n.Volume) }, lifeless)
+// to save, and until the other has shown itself, by marking this one Down while it stays up. ours is as from Weigh.
+func (p *plan) yields(ours int) bool {
 	up := func(heard bool) bool {
 		return zoneCount(p.nodes, func(n *node) bool { return n.alive() == heard && n.State != config.Down }) >= config.CommitZones
 	}
-	return outweighed && (ours == 0 || !up(true) && up(false))
+	return p.outweighed && (ours == 0 || !up(true) && up(false))
 }
 
 func (p *plan) heard(volume ident.Volume) bool {
@@ -84,8 +83,25 @@ func (p *plan) heard(volume ident.Volume) bool {
 // a sound owner, and leave a segment that every later one must seal. A replica may vouch alone once another's boot has
 // ended, or the log has been stopped for a handoff.
 func (p *plan) beyondReach(shard ident.Shard) *config.Segment {
+	return unsealable(&p.Shards[shard], p.heard, func(at int, r config.Replica) bool { return p.excused(shard, at, r) })
+}
+
+func (p *plan) excused(shard ident.Shard, at int, r config.Replica) bool {
 	segments := p.Shards[shard].Segments
+	return p.holder(r) == nil || at+1 < len(segments) && segments[at+1].Handoff
+}
+
+// canTakeOver reports whether a takeover by this side could finish, if need be by the word of living owners alone. The lighter
+// side of a cut does not count on that word, since the shard would then be out of the other side's reach.
+func (p *plan) canTakeOver(shard ident.Shard) bool {
 	return unsealable(&p.Shards[shard], p.heard, func(at int, r config.Replica) bool {
-		return p.holder(r) == nil || at+1 < len(segments) && segments[at+1].Handoff
-	})
+		return p.excused(shard, at, r) || !p.outweighed && p.ownerVouches(shard, &p.Shards[shard].Segments[at])
+	}) == nil
+}
+
+// ownerVouches reports whether a segment's owner lives, has too few replicas left to commit, and has every record.
+func (p *plan) ownerVouches(shard ident.Shard, segment *config.Segment) bool {
+	owner, status := p.byBoot[segment.Owner], p.status(shard, segment)
+	return owner.alive() && owner.report.HandsOver && segment.Replica(owner.Volume) != nil &&
+		!p.canCommit(segment) && (status == nil || !status.Ahead) && !p.Stranded(shard)
 }

@@ -19,6 +19,7 @@ type Status struct {
 	Log               config.ShardReport // if Serving
 	Waiting           string             // what a takeover waits for
 	Failed            bool               // the node has given up on Epoch, or cannot read what it needs, so a takeover should follow
+	Ahead             bool               // it is Serving, and its log cannot be handed over to its own replica
 	Lapsed            bool               // it is Serving, and its lease has run out
 	Stalled, MustSkip bool               // as in journal.Log
 	Entered           level.Level        // as in planner.ShardStatus
@@ -67,7 +68,7 @@ func (o *owner) status() Status {
 		return status
 	}
 	status.Serving, status.Log, status.Entered = true, o.log.Report(), o.entry.committed()
-	status.Lapsed = o.host.Clock.Now() >= o.log.LeaseUntil()
+	status.Lapsed, status.Ahead = o.host.Clock.Now() >= o.log.LeaseUntil(), !o.log.CanHandOver()
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	status.DirtyBytes, status.DirtyAge = o.commits.Summary().DirtyBytes, o.dirtyAge()
