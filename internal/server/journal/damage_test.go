@@ -123,14 +123,14 @@ func TestDamageToTheLastWriteOfBothHoldersIsNoticedMillisecondsLater(t *testing.
 // The power fails while the proofs are being written. So each volume takes the record for one that the crash has torn, and
 // that was never acknowledged.
 func TestDamageToTheVeryLastWriteOfBothHoldersIsNoticed(t *testing.T) {
-	knownbug.Open(t, "J13")
+	knownbug.Open(t, "J13", "the log holds [], not")
 	if err := loseOnBothHolders(t, 0, func(disk *volume.Memory, _ volume.Snapshot) { disk.Damage([]byte("payload of x")) }); err != nil {
 		t.Error(err)
 	}
 }
 
 func TestOldCopiesOfBothHoldersDisksAreNoticed(t *testing.T) {
-	knownbug.Open(t, "J14")
+	knownbug.Open(t, "J14", "the log holds [], not")
 	if err := loseOnBothHolders(t, 0, (*volume.Memory).Rollback); err != nil {
 		t.Error(err)
 	}

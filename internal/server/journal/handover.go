@@ -65,7 +65,7 @@ func (s *Service) hasAllIssued(r *replica, has volume.State) bool {
 	if r.issued == nil || s.view.Load().Stranded(r.id.Shard) {
 		return false
 	}
-	return has.Last >= r.issued.Pos && markNumber(has.Note) >= r.issued.Mark || !RuleOwnerHasAll.Kept()
+	return r.issued.reachedBy(has) || !RuleOwnerHasAll.Kept()
 }
 
 // CanHandOver reports whether this node's replica would vouch alone if the log ended now, unless its volume is full.

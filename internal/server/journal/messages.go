@@ -6,6 +6,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/proto/config"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
+	"github.com/shoal-fs/shoal/internal/server/volume"
 )
 
 //go:generate go tool msgp -io=false -tests=false -unexported
@@ -52,6 +53,11 @@ type envelope struct {
 type progress struct {
 	Pos  ident.Pos
 	Mark uint64
+}
+
+// reachedBy reports whether a stream has that much.
+func (p progress) reachedBy(has volume.State) bool {
+	return has.Last >= p.Pos && markNumber(has.Note) >= p.Mark
 }
 
 // offer is what an owner says to one replica about one segment. In a heartbeat it has no records and no mark.
@@ -135,6 +141,7 @@ type sealRequest struct {
 }
 
 type sealAnswer struct {
+	// Restarted means that the replica has restarted, and has no receipt to show that its disk is not an old one.
 	Restarted bool
 	// PromiseNanos is how much longer the replica's last promise runs.
 	PromiseNanos int64
@@ -147,6 +154,8 @@ type sealAnswer struct {
 	Whole bool
 	// MayHaveLost means that damage to the volume may have taken records, or a mark, that the replica had synced.
 	MayHaveLost bool
+	// Acknowledged is the position in the replica's receipt, or zero.
+	Acknowledged ident.Pos
 }
 
 type fetchRequest struct {

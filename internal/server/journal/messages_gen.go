@@ -1462,8 +1462,8 @@ func (z *room) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *sealAnswer) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o = msgp.AppendBool(o, z.Restarted)
 	o = msgp.AppendInt64(o, z.PromiseNanos)
 	o, err = z.Last.MarshalMsg(o)
@@ -1495,6 +1495,11 @@ func (z *sealAnswer) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendBool(o, z.Whole)
 	o = msgp.AppendBool(o, z.MayHaveLost)
+	o, err = z.Acknowledged.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Acknowledged")
+		return
+	}
 	return
 }
 
@@ -1599,6 +1604,14 @@ func (z *sealAnswer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Acknowledged.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Acknowledged")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1623,7 +1636,7 @@ func (z *sealAnswer) Msgsize() (s int) {
 	for za0001 := range z.Damaged {
 		s += z.Damaged[za0001].Msgsize()
 	}
-	s += msgp.BoolSize + msgp.BoolSize
+	s += msgp.BoolSize + msgp.BoolSize + z.Acknowledged.Msgsize()
 	return
 }
 

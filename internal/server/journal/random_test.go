@@ -258,9 +258,9 @@ func (s *storm) mend() {
 }
 
 // runStorm returns how many records a seed's run committed, and a violation if it found one.
-func runStorm(t *testing.T, seed uint64) (records int, violation error) {
+func runStorm(t *testing.T, seed uint64, keepMemory bool) (records int, violation error) {
 	const shards = 3
-	setup{seed: seed, shards: shards, limit: volume.MinLimit, nodes: []string{"r0", "r1", "r2", "s0", "s1"}}.run(t, func(w *world) {
+	setup{seed: seed, shards: shards, limit: volume.MinLimit, nodes: []string{"r0", "r1", "r2", "s0", "s1"}, keepMemory: keepMemory}.run(t, func(w *world) {
 		ctx, stop := context.WithCancel(context.Background())
 		defer stop()
 		s := &storm{world: w, ctx: ctx, old: map[string]volume.Snapshot{}}
@@ -306,11 +306,15 @@ func runStorm(t *testing.T, seed uint64) (records int, violation error) {
 	return records, violation
 }
 
-func TestRandomFaults(t *testing.T) {
+func TestRandomFaults(t *testing.T) { runStorms(t, false) }
+
+func TestRandomFaultsWithReceipts(t *testing.T) { runStorms(t, true) }
+
+func runStorms(t *testing.T, keepMemory bool) {
 	for seed := range *seeds {
 		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
 			t.Parallel()
-			records, violation := runStorm(t, seed)
+			records, violation := runStorm(t, seed, keepMemory)
 			if violation != nil || records == 0 {
 				t.Fatalf("after %d records: %v", records, violation)
 			}
@@ -321,7 +325,7 @@ func TestRandomFaults(t *testing.T) {
 
 func TestRandomFaultsCanFail(t *testing.T) {
 	defer RuleWaitOutPromises.Omit()()
-	if _, violation := runStorm(t, 0); violation == nil {
+	if _, violation := runStorm(t, 0, false); violation == nil {
 		t.Fatal("the checker missed overlapping leases")
 	}
 }

@@ -93,7 +93,11 @@ func decide(c *config.Config, id config.SegmentID, answers map[replicaID]sealRep
 		if sure == unvouched && !asked {
 			f.unwitnessed = append(f.unwitnessed, segment)
 		}
-		switch next, started, intact := continuation(segment, heard); {
+		next, started, intact := continuation(segment, heard)
+		if started && RuleReceiptsWitness.Kept() {
+			committed = max(committed, inTwoZones(heard, func(t sealReport) ident.Pos { return t.Acknowledged }))
+		}
+		switch {
 		case !intact || next.last < committed:
 			f.spoilt = append(f.spoilt, segment.Epoch)
 			waits = append(waits, fmt.Sprintf("the segment of epoch %d has lost committed records on two volumes; "+

@@ -21,12 +21,13 @@ const (
 	epochWait = 250 * time.Millisecond
 )
 
-// replica is a segment that the configuration puts on this volume. None of it is stored: a restart is a seal.
+// replica is a segment that the configuration puts on this volume. Only its receipt outlives the process: a restart is a seal.
 type replica struct {
 	id       config.SegmentID
 	segment  *config.Segment
 	declared *config.Replica
 
+	receipt   *receipt // nil if it has none
 	sealed    bool
 	promise   clock.Instant
 	committed ident.Pos
@@ -56,6 +57,7 @@ type sender struct {
 // to them. The caller holds mu.
 func (s *Service) configureReplicas(c *config.Config) (owners int64) {
 	replicas := make(map[config.SegmentID]*replica, len(s.replicas))
+	var added []*replica
 	writing, inherited := map[ident.Boot]bool{}, false
 	for shard := range c.Shards {
 		for i := range c.Shards[shard].Segments {
@@ -68,6 +70,7 @@ func (s *Service) configureReplicas(c *config.Config) (owners int64) {
 			r := s.replicas[id]
 			if r == nil {
 				r = &replica{id: id}
+				added = append(added, r)
 			}
 			r.segment, r.declared = segment, declared
 			replicas[id] = r
@@ -77,6 +80,7 @@ func (s *Service) configureReplicas(c *config.Config) (owners int64) {
 		}
 	}
 	s.replicas = replicas
+	s.configureReceipts(added)
 	if !inherited && c.NodeByBoot(s.options.Self) != nil { // from here on, no earlier boot is given a segment
 		s.volume.ForgetLoss()
 	}
@@ -272,8 +276,12 @@ func (s *Service) answer(batch *offerBatch, answers []answer) *answerBatch {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for i := range answers {
-		if r := s.replicas[batch.Offers[i].Segment]; answers[i].Verdict != undeclared && (r == nil || r.sealed) {
+		r := s.replicas[batch.Offers[i].Segment]
+		if answers[i].Verdict != undeclared && (r == nil || r.sealed) {
 			answers[i].Verdict = refused
+		}
+		if r != nil && r.receipt != nil && (answers[i].Verdict == taken || answers[i].Verdict == notTaken) {
+			r.receipt.note(answers[i].Synced)
 		}
 	}
 	now := s.clock.Now()
@@ -328,8 +336,9 @@ func (s *Service) seal(id config.SegmentID) (*sealAnswer, error) {
 		latest = nil
 	}
 	return &sealAnswer{
-		Restarted: s.restarted(r), PromiseNanos: int64(max(0, promise.Sub(s.clock.Now()))),
-		Last: durable.Last, Committed: max(r.committed, durable.Floor), Mark: latest, Damaged: s.volume.Damaged(r.stream()),
+		Restarted: s.restarted(r) && !s.reachesReceipt(r, durable), Acknowledged: r.acknowledged().Pos,
+		PromiseNanos: int64(max(0, promise.Sub(s.clock.Now()))),
+		Last:         durable.Last, Committed: max(r.committed, durable.Floor), Mark: latest, Damaged: s.volume.Damaged(r.stream()),
 		Whole: r.whole(durable) || s.hasAllIssued(r, durable), MayHaveLost: s.restarted(r) && s.volume.MayHaveLost(r.stream()),
 	}, err
 }

@@ -38,6 +38,8 @@ type Options struct {
 	Clock  clock.Clock
 	Random *rand.Rand
 	Log    *slog.Logger
+	// Receipts, if set, lets the next process on this machine vouch for what this one has acknowledged.
+	Receipts *Receipts
 	// ScrubEvery is how often old records are verified. Zero means five minutes.
 	ScrubEvery time.Duration
 	// NewerEpoch, if set, is told that the node at addr has a newer configuration than this one. It is called often

@@ -18,7 +18,7 @@ import (
 const comparePoll = 10 * time.Millisecond
 
 func (r *replica) whole(has volume.State) bool {
-	return r.enough != nil && (has.Last >= r.enough.Pos && markNumber(has.Note) >= r.enough.Mark || !RuleWholeHasAll.Kept())
+	return r.enough != nil && (r.enough.reachedBy(has) || !RuleWholeHasAll.Kept())
 }
 
 // enough returns what a follower that has refused may have acknowledged, to the owner or to a client, or nil. That is all

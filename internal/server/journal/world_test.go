@@ -32,6 +32,7 @@ type world struct {
 	credential *creds.Credential
 	limit      int64
 	scrubEvery time.Duration
+	receipts   map[string]*Receipts // of each node, if they outlive a restart
 	config     *config.Config
 	nodes      map[string]*node
 	names      []string
@@ -54,6 +55,7 @@ type setup struct {
 	limit      int64
 	scrubEvery time.Duration
 	nodes      []string
+	keepMemory bool // a restart is only that of the process
 }
 
 // The scripted tests keep owners (o) and replicas (r, s) apart, so that each link can be cut alone.
@@ -84,7 +86,11 @@ func (s setup) run(t *testing.T, test func(w *world)) {
 			nodes:  map[string]*node{}, names: s.nodes, scrubEvery: s.scrubEvery,
 		}
 		defer w.background.Wait()
+		w.receipts = map[string]*Receipts{}
 		for _, name := range s.nodes {
+			if s.keepMemory {
+				w.receipts[name] = new(Receipts)
+			}
 			disk := volume.NewMemory(w.random)
 			disk.SetLatency(200 * time.Microsecond)
 			w.start(name, disk)
@@ -108,7 +114,7 @@ func (w *world) start(name string, disk *volume.Memory) {
 	n.Service = must(New(Options{
 		Self: ident.Mint[ident.Boot](w.random), Zone: ident.Zone(name[1:]), Server: n.server, Peers: n.client,
 		Volume: must(volume.Open(volume.Options{Disk: disk, Cluster: 1, Limit: w.limit, Random: w.random, Log: quiet})),
-		Clock:  clock.Virtual{}, Random: w.random, Log: quiet, ScrubEvery: w.scrubEvery,
+		Clock:  clock.Virtual{}, Random: w.random, Log: quiet, ScrubEvery: w.scrubEvery, Receipts: w.receipts[name],
 	}))
 	listener := must(network.Listen(addr))
 	w.background.Go(func() { _ = n.server.Serve(listener) })

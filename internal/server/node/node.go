@@ -60,8 +60,10 @@ type Options struct {
 	Advertise string
 	Release   string // of the program, for the status; level.Release by default
 
-	Journal      volume.Disk // volume.Dir for a real folder
-	JournalBytes int64       // zero is volume.DefaultLimit
+	Journal volume.Disk // volume.Dir for a real folder
+	// Receipts, if set, returns the volume's receipts, or nil.
+	Receipts     func(ident.Volume) *journal.Receipts
+	JournalBytes int64 // zero is volume.DefaultLimit
 	Cache        cache.LocalOptions
 	// MetadataBytes, RunBytes, MaxLeases, ForwarderShare and FlushAfter are as in tier.Options, lease.GrantorOptions
 	// and shard.Options.
@@ -302,8 +304,13 @@ func (n *Node) connectParts(o Options, boot ident.Boot) (peers *wire.Client, err
 	p.server = wire.NewServer(wire.ServerOptions{Credential: o.Credential, Log: o.Log, Observe: p.unreadable.observing(o.Observe), Kin: kin, Clock: o.Clock})
 	peers = wire.NewClient(wire.ClientOptions{Network: o.Network, Credential: o.Credential, Self: p.server, SelfAddr: n.addr, Kin: kin, Clock: o.Clock})
 	p.peers = peers
+	var receipts *journal.Receipts
+	if o.Receipts != nil {
+		receipts = o.Receipts(p.volume.ID())
+	}
 	p.journal, err = journal.New(journal.Options{
-		Self: boot, Zone: o.Zone, Volume: p.volume, Server: p.server, Peers: peers, Clock: o.Clock, Random: o.Random, Log: o.Log,
+		Receipts: receipts,
+		Self:     boot, Zone: o.Zone, Volume: p.volume, Server: p.server, Peers: peers, Clock: o.Clock, Random: o.Random, Log: o.Log,
 		NewerEpoch: func(epoch ident.Epoch, addr string) { n.member.HeardOf(epoch, addr) },
 		Witness:    watermark.NewWitness(o.Bucket, o.Credential.Cluster()).Committed,
 	})

@@ -25,6 +25,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/ops/admin"
 	"github.com/shoal-fs/shoal/internal/proto/cache"
 	"github.com/shoal-fs/shoal/internal/proto/config"
+	"github.com/shoal-fs/shoal/internal/server/journal"
 	"github.com/shoal-fs/shoal/internal/server/node"
 	"github.com/shoal-fs/shoal/internal/server/volume"
 	"github.com/shoal-fs/shoal/internal/testkit/simnet"
@@ -86,8 +87,10 @@ type machine struct {
 	zone    ident.Zone
 	disk    *volume.Memory
 	journal volume.Disk // as its node sees the disk
-	gate    *gate
-	process *process // the latest, or nil
+	// receipts is the memory that outlives a process, and not a power cut. It is nil until a process needs it.
+	receipts *journal.Receipts
+	gate     *gate
+	process  *process // the latest, or nil
 }
 
 // process is one run of a node.
@@ -263,11 +266,16 @@ func (c *Cluster) start(m *machine) {
 	p := &process{kill: kill, started: make(chan struct{}), exited: make(chan struct{})}
 	m.process = p
 	step := c.stepper(m.name)
+	if m.receipts == nil {
+		m.receipts = new(journal.Receipts)
+	}
+	receipts := m.receipts
 	options := node.Options{
 		Name: m.name, Zone: m.zone, Credential: c.credentials[creds.Node], Listen: m.addr(),
 		Bucket:  gatedBucket{Bucket: c.objects, gate: m.gate, process: ctx, step: step},
 		Journal: steppedDisk{m.journal, step}, JournalBytes: c.o.JournalBytes, FlushAfter: c.o.FlushAfter, Notice: c.o.Notice,
-		Cache: cache.LocalOptions{MemoryBytes: c.o.CacheBytes}, MetadataBytes: cmp.Or(c.o.MetadataBytes, c.o.CacheBytes),
+		Receipts: func(ident.Volume) *journal.Receipts { return receipts },
+		Cache:    cache.LocalOptions{MemoryBytes: c.o.CacheBytes}, MetadataBytes: cmp.Or(c.o.MetadataBytes, c.o.CacheBytes),
 		RunBytes: c.o.RunBytes, BacklogBytes: c.o.BacklogBytes, MaxLeases: c.o.MaxLeases, ForwarderShare: c.o.ForwarderShare,
 		Network: steppedNetwork{c.Net.Host(string(m.name)), step}, Clock: c.clock(string(m.name)), Random: c.newRandom(), Log: c.o.Log,
 	}

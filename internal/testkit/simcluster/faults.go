@@ -36,14 +36,17 @@ func (c *Cluster) one(name ident.NodeName) *machine { return c.find(Target(name)
 // Kill cuts the power of the nodes, all at one instant: they lose unsynced writes, and their peers hear nothing.
 func (c *Cluster) Kill(target Target) { c.Crash(target, false)() }
 
-// Crash is Kill, but returns at once with a function that waits for the nodes to be gone. With resets, their
-// peers' connections break, as when only the process dies.
+// Crash is Kill, but returns at once with a function that waits for the nodes to be gone. With resets only the
+// processes die, so their peers' connections break, and their machines keep their receipts.
 func (c *Cluster) Crash(target Target, resets bool) (wait func()) {
 	var dying []*process
 	machines := c.find(target)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, m := range machines {
+		if !resets {
+			m.receipts = nil
+		}
 		if m.process.running() {
 			c.Net.Crash(string(m.name), resets)
 			m.disk.Crash()
