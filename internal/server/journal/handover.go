@@ -12,9 +12,9 @@ import (
 // the replica on its own node, that replica can vouch alone. A takeover then needs neither of the other two, which may
 // both be dead.
 
-// handOver gives this node's replica what it lacks of a log that has just ended, and tells it how much that is in all. The
-// caller holds the log's mu and the service's.
-func (l *Log) handOver() {
+// handOver gives this node's replica what it lacks of a log that has just ended, and tells it how much that is in all, and
+// how long its last lease ran. The caller holds the log's mu and the service's.
+func (l *Log) handOver(leasedUntil clock.Instant) {
 	s := l.service
 	r := s.replicas[l.id]
 	if r == nil {
@@ -23,7 +23,10 @@ func (l *Log) handOver() {
 	r.issued = &progress{Pos: l.tail.last()}
 	if l.latest != nil {
 		r.issued.Mark = l.latest.Number
-		r.promise = max(r.promise, s.clock.Now().Add(clock.LeaseTerm)) // the other two may have given the last lease
+	}
+	// The other two replicas may have given a later lease than this one, and this one's own promises gave none without them.
+	if RuleOwnerTellsItsLease.Kept() {
+		r.promise = leasedUntil.Add(clock.DriftMargin)
 	}
 	queued, _ := s.volume.State(r.stream())
 	o := offer{Segment: l.id, From: l.from, Trim: l.checkpoint.TrimThrough, Committed: l.Committed(), Mark: l.latest}

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shoal-fs/shoal/internal/base/clock"
 	"github.com/shoal-fs/shoal/internal/base/rule"
 )
 
@@ -65,6 +66,18 @@ func TestAnOwnersWordNeedsItsRules(t *testing.T) {
 				return w.holds(next, "x")
 			}
 			return nil
+		},
+		RuleOwnerTellsItsLease: func(w *world, first *Log) error {
+			first.mu.Lock()
+			own := first.followers[len(first.followers)-1]
+			own.refused.Store(true) // so that only the other two renew the lease
+			first.mu.Unlock()
+			time.Sleep(2 * clock.LeaseTerm)
+			w.kill("r1")
+			w.kill("r2")
+			given := first.LeaseUntil()
+			w.takeover("o1", spares)
+			return leaseOver(given)
 		},
 		RuleOwnerHasAll: func(w *world, first *Log) error {
 			own := w.nodes["r0"]

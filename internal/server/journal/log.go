@@ -280,13 +280,13 @@ func (l *Log) end(cause error) {
 		return
 	}
 	l.err = cause
-	l.leaseUntil.Store(0)
+	leasedUntil := clock.Instant(l.leaseUntil.Swap(0))
 	close(l.done)
 	go wakeAll(l.waiters)
 	l.waiters = nil
 	s := l.service
 	s.mu.Lock()
-	l.handOver()
+	l.handOver(leasedUntil)
 	delete(s.logs, l)
 	s.mu.Unlock()
 	s.keptBytes.Add(-l.tail.dropThrough(l.tail.last()))

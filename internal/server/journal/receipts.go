@@ -14,7 +14,7 @@ import (
 
 // Receipts is the memory for one volume's receipts. It is zero at first, must be lost with the machine's memory, and must
 // never be put back to an earlier state. One process uses it at a time. A segment for which it has no room gets no receipt.
-type Receipts [3 * ident.MaxShards]receipt
+type Receipts [2 * ident.MaxShards]receipt
 
 // receipt says how much of an open segment one boot has acknowledged. A process may die between any two stores, so epoch,
 // which is zero while the receipt is free, is set last.
@@ -42,15 +42,17 @@ func (s *Service) configureReceipts(added []*replica) {
 	var free []*receipt
 	for i := range s.options.Receipts {
 		kept := &s.options.Receipts[i]
-		r := s.replicas[kept.segment()]
-		if r != nil && !r.segment.Closed && uint64(r.declared.Boot) == kept.boot.Load() {
-			r.receipt = kept
-			continue
+		if kept.epoch.Load() != 0 {
+			r := s.replicas[kept.segment()]
+			if r != nil && !r.segment.Closed && uint64(r.declared.Boot) == kept.boot.Load() {
+				r.receipt = kept
+				continue
+			}
+			if r != nil && r.receipt == kept {
+				r.receipt = nil
+			}
+			kept.epoch.Store(0)
 		}
-		if r != nil && r.receipt == kept {
-			r.receipt = nil
-		}
-		kept.epoch.Store(0)
 		if len(free) < len(added) {
 			free = append(free, kept)
 		}

@@ -26,6 +26,7 @@ var (
 	RuleOwnerHasAll           = rule.Declare("an owner's replica vouches alone only once it has all that the owner has issued")
 	RuleReachReceipts         = rule.Declare("a restarted replica vouches only if its disk reaches its receipt")
 	RuleReceiptsWitness       = rule.Declare("a log must reach what the receipts of two replicas show as acknowledged")
+	RuleOwnerTellsItsLease    = rule.Declare("an owner's replica promises for as long as the owner's last lease runs")
 	RuleHungIsAbsent          = rule.Declare("a replica whose disk hangs answers no heartbeat")
 	RuleOverdraft             = rule.Declare("a full volume still takes the records that were admitted to it")
 )
