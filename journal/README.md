@@ -31,6 +31,7 @@ A file describes the code as it was then, and may use names that have since chan
 - [Segments: commit, takeover and admission](segments.md)
 - [The journal volume](volume.md)
 - [Vouching after a restart](restarted-replicas.md)
+- [An owner that outlives both of its other replicas](living-owner.md)
 - [The write path](write-path.md)
 - [A change in one round trip](early-answers.md)
 - [Waiting writers](waiting-writers.md)

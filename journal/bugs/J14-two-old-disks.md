@@ -16,6 +16,8 @@ On such a word the log stores the position in a mark and ends. Every takeover th
 The first design used only `Ticket.Since`, which each change carries anyway. That would hardly ever have fired: a mount looks a file up before it changes it, and the answer raises the position that it will send. So a client now keeps the position from before
 a jump, and tells the owner before it uses the answer. It does the same if an owner that has yet to skip answers from behind what the client has seen. Marking the segment as spoilt in the configuration would not have done either, since the next handoff closes the segment and lifts that.
 
+If the machines have not rebooted, their [receipts](J5-zone-dies-as-a-node-restarts.md) are a third witness, and the takeover itself finds the loss.
+
 **What is left, and why no design closes it.** Writes go on while one zone is down, and while the bucket is down. So there are runs in which a write is acknowledged though only two disks have heard of it. End every process at that moment, and put both disks back. All that any server can read is then, bit for bit, what it would read had the power failed just before the write arrived. After that plain power cut the shard must serve again by itself. So it must in both.
 Only waiting for a third store before each acknowledgment tells the two apart, and then a dead zone with a slow bucket stops all writes. The writer knows, but it cannot speak once it has exited, and it speaks only when it next uses the shard. Until then others see the older state. A mount's successor has no positions, and a clean stop or a salvage forgets the skips.
 With the bucket up, the unseen loss is of the last 3 s or so before the crash. With the bucket down it is of the whole outage.
