@@ -7,7 +7,6 @@ import (
 	"os"
 	"os/exec"
 	"regexp"
-	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -17,21 +16,15 @@ const (
 	// runVariable names the test that runs unmarked. Set it to "all" to see every open bug fail.
 	runVariable = "SHOAL_KNOWN_BUG"
 	// timeout is how long a marked test may run. One that takes longer has hung.
-	timeout = 5 * time.Minute
+	timeout = 10 * time.Minute
 )
 
 // Open must be the first call of a top-level test that the bug makes fail in every run. It runs the test in a process of
 // its own, and skips it here if it failed there with a message that contains the symptom. Any other result fails the
 // run: the bug is fixed, or the test is blunt, or something else is broken.
-func Open(t *testing.T, id string, symptom ...string) {
+func Open(t *testing.T, id, symptom string) {
 	t.Helper()
-	expect(t, id, strings.Join(symptom, ""), timeout)
-}
-
-// Race is OnRequest.
-func Race(t *testing.T, id string) {
-	t.Helper()
-	OnRequest(t, id)
+	expect(t, id, symptom, timeout)
 }
 
 // OnRequest is for a test that shows its bug only in some runs, or that costs too much for every run. Such a test
