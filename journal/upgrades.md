@@ -67,6 +67,28 @@ Tests under virtual time cannot run the old code. The first runs with its real p
 Reading the code found a third. A salvage that has lost the configuration made one of level 3, which would have let an old
 node join a tree with records of format 4. It now takes the highest level of any shard.
 
+## Results
+`shoal check upgrade-calm` and `upgrade-night` ran with `--shards 64`, against d3706c6 built from the history. Each run takes 4.5 minutes.
+It upgrades 6 nodes, grows to 9, goes back, shrinks, upgrades again, finalizes, and remounts two mounts of 0.3.0 that hold an open, locked file.
+Render night starts one task a second, with frames of 10 to 25 MB, beside the recorded load of the history checker. That is far below the target's size.
+All processes shared 4 cores of a 32-core AMD EPYC machine, whose load average from other work was 80 to 350. The network was flat. These are all the runs.
+
+| Run | Commit | Render night's longest call | The recorded load's | Finalizing | Verdict |
+| --- | --- | --- | --- | --- | --- |
+| calm | f237489 | 534 ms | 1,246 ms | 903 ms | **missed** the goal of 1 s |
+| calm | 3f098d1 | 623 ms | 1,085 ms | 883 ms | **missed** the goal of 1 s |
+| calm | 7999714 | 448 ms | 671 ms | 878 ms | passed |
+| calm | 7999714 | 893 ms | 704 ms | 815 ms | passed |
+| two kills and a pause | 3f098d1 | 3,135 ms | 3,152 ms | 963 ms | passed |
+| two kills and a pause | 7999714 | 3,214 ms | 3,392 ms | 1,299 ms | passed |
+
+No run had a failed call, or a stale, lost or wrong byte, in about 1.6 million calls each. Render night's own calls stayed under 1 s in every calm run.
+Both misses were in the recorded load. In each, calls waited in one folder in which five clients race to rename, while a node was being restarted.
+The first run also had a change of 1.25 s during the shrinking, and two reads of over 1 s after the upgrade was over, which the scenario no longer times.
+The cause is not known. Nothing aimed at it changed before the runs that passed, and nobody has measured the same load on a steady cluster.
+
+Built without the rule that shuts out the old release, the scenario fails: the woken node of 0.3.0 fetches the finalized configuration from a peer.
+
 ## What is left
 - An old node that wakes after finalizing can never learn that it has been declared lost. It serves nothing, since its leases have
   ended, and deletes nothing, since that needs a fresh read of the configuration. But it runs until somebody ends it, and it
