@@ -79,3 +79,5 @@ This does not cover a rename by another client, or by a mount that has restarted
 `fsck.TestARepublishedNameKeepsAWholeVersionAfterEveryOrderOfCheckpoints` places the name, the old file, the new file and its first name on three shards in all 81 ways, so one order of flushes meets every order of those parts.
 The disaster seeds from 5,000,000 on add publishers and readers that hold files open. They demand one whole version after each repair, no older than the bounds allow; a refusal of just the short files' late renames; and EIO from just the listed files' old descriptors.
 They do not judge how close the bounds are, and the earlier seeds keep their course.
+
+Seed 5,000,263 was the judge's fault. An interrupted attempt had listed removed files, as one does that cannot search every shard, and the attempt that finished had not. The judge added both lists up. It now goes by each shard's last attempt, as it did for the bounds.

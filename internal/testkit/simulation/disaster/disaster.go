@@ -454,7 +454,9 @@ func (r *run) apply(plan *salvage.Plan, interrupted bool, j *judgement) error {
 			r.outcome.Salvaged++
 			r.outcome.Records += s.Records
 		}
+		// This attempt stands in for any earlier one, which may have failed to search for names, and so listed removed files.
 		j.bounds[s.ID] = s.KeptBefore
+		maps.DeleteFunc(j.damaged, func(ino ident.Ino, _ bool) bool { return ino.Shard() == s.ID })
 		for _, f := range s.Damaged {
 			j.damaged[f.Ino] = true
 		}
