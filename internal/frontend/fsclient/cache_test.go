@@ -2,10 +2,13 @@ package fsclient
 
 import (
 	"context"
+	"math/rand"
+	"reflect"
 	"runtime"
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/quick"
 	"testing/synctest"
 	"time"
 
@@ -51,6 +54,16 @@ func TestTableNeverFindsWhatWasRemoved(t *testing.T) {
 		removed.Store(version)
 	}
 	readers.Wait()
+}
+
+func TestAPackedAttrKeepsEveryField(t *testing.T) {
+	for seed := range int64(16) {
+		filled, _ := quick.Value(reflect.TypeFor[fsop.Attr](), rand.New(rand.NewSource(seed)))
+		attr, _ := reflect.TypeAssert[fsop.Attr](filled)
+		if packed := packAttr(&attr); packed.unpack() != attr {
+			t.Errorf("%+v comes back as %+v", attr, packed.unpack())
+		}
+	}
 }
 
 func TestIdleInodeIsSmall(t *testing.T) {

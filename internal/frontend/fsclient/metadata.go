@@ -48,9 +48,36 @@ func (m *metadata) drop(keys []fsop.Key) {
 
 // packedInode holds the usual inode, a file of one chunk, in one allocation.
 type packedInode struct {
-	attr  fsop.Attr
+	attr  packedAttr
 	only  [1]fsop.ChunkRef // zero if there is none
 	large *largeInode
+}
+
+// packedAttr is fsop.Attr without its padding, which that cannot avoid, since its order is part of the stored format.
+type packedAttr struct {
+	ino, parent                    ident.Ino
+	size, allocated                uint64
+	atime, mtime, ctime            fsop.Time
+	version, dataVersion, undoneAt ident.Pos
+	writer                         ident.Client
+	mode, nlink, uid, gid, rdev    uint32
+	hasXattrs                      bool
+}
+
+func packAttr(a *fsop.Attr) packedAttr {
+	return packedAttr{
+		ino: a.Ino, parent: a.Parent, size: a.Size, allocated: a.Allocated, atime: a.Atime, mtime: a.Mtime, ctime: a.Ctime,
+		version: a.Version, dataVersion: a.DataVersion, undoneAt: a.UndoneAt, writer: a.Writer,
+		mode: a.Mode, nlink: a.Nlink, uid: a.UID, gid: a.GID, rdev: a.Rdev, hasXattrs: a.HasXattrs,
+	}
+}
+
+func (p *packedAttr) unpack() fsop.Attr {
+	return fsop.Attr{
+		Ino: p.ino, Parent: p.parent, Size: p.size, Allocated: p.allocated, Atime: p.atime, Mtime: p.mtime, Ctime: p.ctime,
+		Version: p.version, DataVersion: p.dataVersion, UndoneAt: p.undoneAt, Writer: p.writer,
+		Mode: p.mode, Nlink: p.nlink, UID: p.uid, GID: p.gid, Rdev: p.rdev, HasXattrs: p.hasXattrs,
+	}
 }
 
 type largeInode struct {
@@ -61,11 +88,11 @@ type largeInode struct {
 func (p *packedInode) unpack() fsop.Inode {
 	switch {
 	case p.large != nil:
-		return fsop.Inode{Attr: p.attr, Target: p.large.target, Chunks: p.large.chunks}
+		return fsop.Inode{Attr: p.attr.unpack(), Target: p.large.target, Chunks: p.large.chunks}
 	case p.only[0] != fsop.ChunkRef{}:
-		return fsop.Inode{Attr: p.attr, Chunks: p.only[:]}
+		return fsop.Inode{Attr: p.attr.unpack(), Chunks: p.only[:]}
 	}
-	return fsop.Inode{Attr: p.attr}
+	return fsop.Inode{Attr: p.attr.unpack()}
 }
 
 func sizeOf[T any](items []T) int { return cap(items) * int(unsafe.Sizeof(*new(T))) }
@@ -82,7 +109,7 @@ func keepPacked(inodes *table[packedInode], inode *fsop.Inode, held Lease) {
 	if held.Standing() == nil {
 		return
 	}
-	e := &entry[packedInode]{value: packedInode{attr: inode.Attr}}
+	e := &entry[packedInode]{value: packedInode{attr: packAttr(&inode.Attr)}}
 	if inode.Target == "" && len(inode.Chunks) <= 1 {
 		copy(e.value.only[:], inode.Chunks)
 	} else {

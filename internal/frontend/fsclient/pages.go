@@ -55,7 +55,7 @@ func (c *Client) insist(ctx context.Context, method wire.Method[fsop.InodeReques
 // CachedAttr is Stat that sends no message. The lease is none unless the cache may answer.
 func (c *Client) CachedAttr(ino ident.Ino) (fsop.Attr, Lease) {
 	if packed, held := c.cachedInode(ino); packed != nil {
-		return packed.attr, held
+		return packed.attr.unpack(), held
 	}
 	return fsop.Attr{}, Lease{}
 }

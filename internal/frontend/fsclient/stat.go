@@ -25,7 +25,7 @@ func (c *Client) Contents(ctx context.Context, ino ident.Ino) (fsop.Inode, Lease
 func (c *Client) LeaseContents(ctx context.Context, ino ident.Ino) (ident.Pos, Lease, error) {
 	key := fsop.DataKey(ino)
 	if packed, held := c.meta.contents.leased(c.holder, uint64(ino), key); packed != nil {
-		return packed.attr.DataVersion, held, nil
+		return packed.attr.dataVersion, held, nil
 	}
 	inode, granted, err := c.fetchInode(ctx, ino, true)
 	return inode.DataVersion, granted.Lease(key), err
@@ -38,7 +38,7 @@ func (c *Client) inode(ctx context.Context, ino ident.Ino, onlyData bool) (fsop.
 	}
 	cached := func() (answer, bool) {
 		packed, held := c.cachedInode(ino)
-		if onlyData && (packed == nil || c.mustRecall(&packed.attr)) {
+		if onlyData && (packed == nil || c.mustRecall(&fsop.Attr{Writer: packed.attr.writer})) {
 			packed, held = c.meta.contents.leased(c.holder, uint64(ino), fsop.DataKey(ino))
 		}
 		if packed == nil {
