@@ -13,3 +13,5 @@
 **Test.** `mount.TestAServerThatIsLateButRunsLeavesNoMappingStale` is expected to fail. `shoal check every-way` once met SIGBUS in 25 runs on starved processors, which was this or [M24](M24-frozen-server-leaves-a-logs-old-end.md). Over 35 later runs under the race detector, three at a time on two processors and some beside eight busy loops, did not meet it. A successor that was slow to start after a crash had the same end: [K22](K22-a-late-successor-leaves-old-sizes.md).
 
 **Cost.** None.
+
+**With [backing files](../mappings.md)** mappings are not affected. Nobody sees a backing file's size, so the keeper raises it whenever the server is late. `mount.TestAServerThatIsLateButRunsLeavesNoBackedMappingStale` shows that. The marked test runs without them.

@@ -6,10 +6,10 @@
 
 **Cause.** `filemap_read` in `mm/filemap.c` copies page by page under no lock, and takes the size apart from the pages. A drop can come between two pages.
 
-**Fix.** The option is there because Linux before 6.6 refuses to map a direct descriptor shared (`fuse_file_mmap` in `fs/fuse/file.c`). On later kernels it bought only speed, at the price of wrong answers, so it now has no effect there.
+**Fix.** The option is there because Linux before 6.6 refuses to map a direct descriptor shared (`fuse_file_mmap` in `fs/fuse/file.c`). On later kernels it bought only speed, at the price of wrong answers, so it has no effect where read-only shared mappings work without it: with [backing files](../mappings.md), from Linux 6.9 on, or with `--writable-mappings`.
 
-**What remains.** Before 6.6 it is the only way to a shared mapping, and reads still tear. A read of pages that are present sends no request and holds no lock, so the mount knows of no moment at which none is under way. The first release tried: it held new reads at their request for attributes, and looked in `/proc` for those that had begun. An outside record of 90,000 calls then had 2,105 violations ([direct-reads.md](../direct-reads.md)). To fail the fill that follows a drop would end the read short, which programs take for the end of the file.
+**What remains.** Elsewhere it is the only way to a read-only shared mapping, and reads still tear. So they do on ext4, where a model saw 11,592 of 254,552 reads mix two writes. A read of pages that are present sends no request and holds no lock, so the mount knows of no moment at which none is under way. The first release tried: it held new reads at their request for attributes, and looked in `/proc` for those that had begun. An outside record of 90,000 calls then had 2,105 violations ([direct-reads.md](../direct-reads.md)). To fail the fill that follows a drop would end the read short, which programs take for the end of the file.
 
-**Test.** `mount.TestThePageCacheOptionTearsNoReadWhereItIsNotNeeded`. `mount.TestAReadThroughThePageCacheSeesOneVersion` leaves the kernel's capability out, shows what remains, and is marked as expected to fail. The way round is to leave the option off, or to publish files by rename.
+**Test.** `mount.TestThePageCacheOptionTearsNoReadWhereItIsNotNeeded`. `mount.TestAReadThroughThePageCacheSeesOneVersion` leaves backing files out, shows what remains, and is marked as expected to fail. The way round is to leave the option off, or to publish files by rename.
 
 **Cost.** A mount that had the option on a newer kernel loses what it gained: by the earlier measurements, a warm tile of 10 KB takes 24 to 30 µs where it took 3, and twenty starts of Node.js 2.3 s where they took 0.9.

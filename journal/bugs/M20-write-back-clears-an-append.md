@@ -19,3 +19,5 @@ The kernel's ctime cannot serve as the proof, since a racing `stat` can bring it
 **Test.** `mount.TestAWriteBackBesideALateChmodClearsNoAppend`, `mount.TestAReplyThatIsSecondsLateDiscardsNoStore`. `mount.TestAnUnseenReplyThatIsSecondsLateDiscardsNoStore` shows what remains, and is marked as expected to fail.
 
 **Cost.** A fault can wait for a late `chmod`, `futimens` or `link` on its mount.
+
+**By default** what remains cannot happen, since [writable shared mappings are refused](../mappings.md). It needs `--writable-mappings`, which its test gives.

@@ -21,3 +21,5 @@ The first bound also counts files. A tester of the clients, a model, mapped 3,00
 **Test.** `mount.TestALapseDropsThePagesBehindADirtyOne`, `mount.TestALapseHidesNoAppendAndLeavesNoWrongSize`, `mount.TestAMountThatIsStoppedSavesItsStoresAndLeavesNoPage`, `mount.TestALapseDropsThousandsOfDirtyPagesDuringATruncation`. `mount.TestALapseDropsThousandsOfDirtyPagesDuringAnUnannouncedTruncation` shows what remains, and is marked as expected to fail. `mount.TestALapseDropsThePagesOfThousandsOfFilesInTime` shows the many files, and runs only on request. The large mapping has no test in the project, since it needs that much memory and idle processors.
 
 **Cost.** A late heartbeat drops a large mapping sooner. A truncation first writes back stores that it is about to cut off.
+
+**By default** there are no dirty pages, since [writable shared mappings are refused](../mappings.md), so only the first bound remains. No exact fix or refusal exists for it. A page that is present is used without a request (`filemap_map_pages` in `mm/filemap.c`), the only way to take it back visits each page (`invalidate_inode_pages2_range` in `mm/truncate.c`), and FUSE reports no `mmap` that the mount could refuse. By reasoning, NFS promises less: it drops a mapping's pages only when some call revalidates the file, so a cut-off client shows old bytes for as long as the cut lasts.

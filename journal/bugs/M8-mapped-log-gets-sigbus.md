@@ -17,3 +17,5 @@
 **Test.** `mount.TestALapseHidesNoAppendAndLeavesNoWrongSize`. `mount.TestAFaultFarPastTheEndOfALogWaitsOutACut` shows what remains, and is marked as expected to fail.
 
 **Cost.** An append to such a file that begins during the lapse reports a wrong offset.
+
+**With [backing files](../mappings.md)** the fault waits at any distance, since appends do not use their size. The exception is past 2 GiB, while the file is open without `O_LARGEFILE`. The marked test runs without them. The limit on appends remains.

@@ -13,3 +13,5 @@
 **A second design, built and not kept.** Ask for the lease only in the name of descriptors under which this mount has changed the file, or has held the write lease. The marked test passed. But a job that wrote a header through one descriptor, and had opened another to map the rest, then got a frame with no header and no error. Today it gets SIGBUS. A second inode for later jobs, with pages of its own, was not tried: the write lease, the size and the record for a successor all assume one for each file.
 
 **Test.** `mount.TestAnIdleDescriptorFromBeforeASalvageBindsNoLaterJob` fails, and runs on request.
+
+**By default** what remains cannot happen, since [writable shared mappings are refused](../mappings.md). It needs `--writable-mappings`, which its test gives.

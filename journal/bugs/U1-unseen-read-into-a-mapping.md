@@ -15,3 +15,5 @@
 **Newer kernels** add nothing here. The notifications in the newest `fs/fuse/notify.c` that could be read can drop, store and fetch pages, and none takes a page out of mappings while it stays in the cache.
 
 **Test.** `mount.TestAnAsynchronousReadIntoAMappingKeepsItsBytes`, marked as expected to fail. The way round is to read into ordinary memory, and copy.
+
+**By default** what remains cannot happen, since [writable shared mappings are refused](../mappings.md). It needs `--writable-mappings`, which its test gives.

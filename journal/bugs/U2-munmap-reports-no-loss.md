@@ -13,3 +13,5 @@
 **A third design**, by reasoning. Lose nothing: once the cut ends, write the bytes that the job has changed, wherever no other mount has. But other workers have read the file without them by then, and the job has long exited. Its stores could land on the frame of its rerun, which is worse than their loss. A local disk does not report a failed write-back at `munmap` either.
 
 **Test.** `mount.TestUnmappingAfterACloseConfirmsNoLostStore`, marked as expected to fail. The way round is `msync` before `munmap`.
+
+**By default** what remains cannot happen, since [writable shared mappings are refused](../mappings.md). It needs `--writable-mappings`, which its test gives.

@@ -11,3 +11,5 @@
 **A second design, tried from outside.** Wake a sleeper without a mapping, by stopping and continuing it: `futex` then starts again and looks at the word. One such signal let the waiter have a mutex that the other worker had unlocked. But its parent saw each stop, and it still takes the scan. With either waker a mutex would only seem to work. When a thread ends, its kernel frees each robust mutex on its list that bears its id (`handle_futex_death` in `kernel/futex/core.c`), and nobody does that for a worker that dies. With the holder's mount cut off, the waiter for a robust mutex still hung after 60 wakings in 15 s.
 
 **Test.** `mount.TestAFutexWakesAWaiterOnAnotherMount`, marked as expected to fail. The way round is a file lock, for LMDB with `MDB_NOLOCK`.
+
+**By default** what remains cannot happen, since [writable shared mappings are refused](../mappings.md). It needs `--writable-mappings`, which its test gives.

@@ -19,3 +19,5 @@ The kernel tells a mount of a program's end only afterwards, so the mount first 
 **Test.** `mount.TestAProgramThatRunsOnAnotherMountCannotBeOverwritten` and `mount.TestAProgramIsProtectedAfterScalingAndFailover`. `mount.TestAProgramThatIsOpenForWritingOnAnotherMountCannotBeStarted` shows what remains, and is marked as expected to fail.
 
 **Cost.** Two new methods. One message for a mount's first start of a program, and one for each open for writing of an executable file that exists, which also waits for the mounts that have run it since the last such open. Neither was timed.
+
+**No cheap refusal is exact.** Each would have to ask every mount at each start of a program or at each write. By reasoning, NFS gives no protection at all: a write from another client changes a running program's pages. A local disk refuses both orders, by `deny_write_access`.

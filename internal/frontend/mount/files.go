@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/shoal-fs/shoal/internal/frontend/fsclient"
+	"github.com/shoal-fs/shoal/internal/frontend/mount/backing"
 	"github.com/shoal-fs/shoal/internal/frontend/mount/fusedev"
 	"github.com/shoal-fs/shoal/internal/frontend/mount/ledger"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
@@ -19,11 +20,14 @@ const openedToRun = 0x20
 // handle is an open file.
 type handle struct {
 	*fsclient.File
+	id     uint64
 	node   *node
 	flags  uint32
 	lost   uint64 // how many of the node's lost write-backs it has reported, or came after
 	trial  *trial // or nil
 	record *ledger.Record[handleRecord]
+
+	holders // the node's lock guards these
 }
 
 func (h *handle) reads() bool  { return h.flags&unix.O_ACCMODE != unix.O_WRONLY }
@@ -61,6 +65,9 @@ func (fs *fileSystem) opened(r *request, n *node, flags uint32) (fuse.OpenOut, e
 	err := fs.prepareForReads(r.Context(), h)
 	if err == nil && r.Op() == fusedev.Open { // the reply to a create sets the size
 		err = fs.sizes.lowerKernel(r.Context(), n)
+	}
+	if err == nil && fs.sharing == sharesBacked {
+		err = fs.backed.back(r, h, &out)
 	}
 	if err != nil {
 		fs.takeHandle(out.Fh)
@@ -121,6 +128,9 @@ func (fs *fileSystem) countHandle(h *handle, change int) {
 		n.faulted = n.faulted && len(n.storing) > 0
 		fs.noteStored(n, (n.stored || n.writeLease != nil) && len(n.storing) > 0)
 	}
+	if backing.IsSmall(h.flags) {
+		n.smallOpens += change
+	}
 	n.handles += change
 	n.wake()
 	fs.mu.Lock()
@@ -178,6 +188,7 @@ func (fs *fileSystem) closeHandle(h *handle) {
 	if fs.countHandle(h, -1); len(n.storing) == 0 && n.writeLease != nil {
 		fs.endWriteLease(n, n.writeLease)
 	}
+	n.dropOpening(h)
 	n.admit()
 	n.mu.Unlock()
 	h.record.Delete()
@@ -221,15 +232,7 @@ func accessFor(flags uint32) (want uint32) {
 	return want
 }
 
-func (fs *fileSystem) release(r *request, _ *node) (err error) {
-	in, _ := fusedev.Parse[fuse.ReleaseIn](r)
-	if h := fs.handle(in.Fh); h != nil {
-		err = h.UnlockAll(r.Context()) // while awaitCloses can still find the handle
-		defer fs.closeHandle(fs.takeHandle(in.Fh))
-		h.record.Delete() // nothing is replayed after the reply
-	}
-	return acknowledge(r, err)
-}
+func (fs *fileSystem) release(r *request, _ *node) error { return fs.backed.release(r, mountSide) }
 
 func (fs *fileSystem) lseek(r *request, n *node) error {
 	in, _ := fusedev.Parse[fuse.LseekIn](r)

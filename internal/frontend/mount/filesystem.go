@@ -45,6 +45,7 @@ type fileSystem struct {
 	services
 	sizes      sizes
 	sharing    sharing
+	backed     backedOpens
 	actingFor  sync.Map // for each own thread that uses a caller's memory, the context of that one's request
 	readers    readers
 	neighbours neighbours
@@ -100,6 +101,7 @@ func newFileSystem(state *State, log *slog.Logger) *fileSystem {
 		openFolders: map[*node]struct{}{},
 	}
 	fs.sizes = sizes{services: &fs.services, own: fs, pages: fs}
+	fs.backed.fs = fs
 	fs.addNode(&node{id: fusedev.RootID, ino: ident.Root, isDir: true, lookups: 1})
 	return fs
 }
@@ -153,7 +155,11 @@ func (fs *fileSystem) Handle(r *request) {
 			fs.closeHandle(h)
 		}
 	}
-	err := fs.answer(r)
+	failIf(fs.answer(r), r, fs.log)
+}
+
+// failIf answers a request with the error of its handling, if there is one.
+func failIf(err error, r *request, log *slog.Logger) {
 	if err == nil {
 		return
 	}
@@ -164,7 +170,7 @@ func (fs *fileSystem) Handle(r *request) {
 	case errno == unix.EINTR:
 		errno = r.GaveUp()
 	case !ok:
-		fs.log.Error("a request failed", "opcode", r.Op(), "inode", inoOf(r.Node()), "error", err)
+		log.Error("a request failed", "opcode", r.Op(), "inode", inoOf(r.Node()), "error", err)
 		errno = unix.EIO
 	}
 	r.Fail(errno)

@@ -9,6 +9,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/base/clock"
 	"github.com/shoal-fs/shoal/internal/base/rule"
 	"github.com/shoal-fs/shoal/internal/frontend/fsclient"
+	"github.com/shoal-fs/shoal/internal/frontend/mount/backing"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 )
 
@@ -89,6 +90,9 @@ func (n *node) reliedOnUntil() clock.Instant {
 // watchFile needs n.mu.
 func (fs *fileSystem) watchFile(n *node) {
 	covered := lasts(n.sizeLease.Until())
+	if !covered && RuleDropAtLapse.Kept() {
+		n.backing.Reach(backing.Unknown(n.smallOpens > 0)) // so that a fault past the old end waits
+	}
 	inTime := n.mayFill() && lasts(n.reliedOnUntil().Add(-min(n.dropTime(), mostHeadStart)))
 	if (!covered || !n.clear && !inTime && n.dropping == 0) && !n.lapsed && RuleDropAtLapse.Kept() {
 		n.lapsed = true
@@ -215,6 +219,9 @@ func (fs *fileSystem) prepareTruncation(n *node) {
 // dropAllPages is for a mount that is ending, and fails every fill. An abort leaves the pages where they are.
 func (fs *fileSystem) dropAllPages() {
 	for _, n := range fs.openFiles() {
+		if conn := fs.backed.conn; conn != nil {
+			_ = conn.DropPages(n.id, 0, fsop.MaxFileSize+pageSize)
+		}
 		_ = fs.conn.DropPages(n.id, 0, fsop.MaxFileSize+pageSize)
 	}
 }

@@ -137,10 +137,7 @@ func (fs *fileSystem) awaitCloses(ctx context.Context, shard ident.Shard) (reads
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
-	fills, err := fs.conn.AwaitReleases(ctx, readsWithin, func(id uint64) bool {
-		h := fs.handle(id)
-		return h != nil && h.Ino().Shard() == shard && h.MayHoldLocks()
-	})
+	fills, err := fs.backed.awaitReleases(ctx, readsWithin, func(h *handle) bool { return h.Ino().Shard() == shard && h.MayHoldLocks() })
 	for id, handle := range fills {
 		if h := fs.handle(handle); h != nil {
 			reads = append(reads, fsop.LingeringRead{Ino: h.Ino(), ID: id})

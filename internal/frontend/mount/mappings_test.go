@@ -264,7 +264,7 @@ func TestALateReplyRestoresNoOldSize(t *testing.T) {
 }
 
 func TestWithoutAwaitingRepliesAnOldSizeReturns(t *testing.T) {
-	a, b := twoMounts(t, mount.RulePromptSizes, mount.RuleAwaitLanding)
+	a, b := twoMounts(t, mount.RulePromptSizes, mount.RuleAwaitLanding, mount.RuleBacking)
 	eventually(t, "the appended byte gives SIGBUS", func() bool {
 		defer func() { must(t, os.Remove(a.path("file"))) }()
 		return appendedByteAfterLateChmod(a, b) == busError
@@ -323,7 +323,7 @@ func TestPagesGoBeforeTheirLeaseOnlyByTheRule(t *testing.T) {
 }
 
 func TestThePageCacheOptionTearsNoReadWhereItIsNotNeeded(t *testing.T) {
-	needStores(t)
+	needBacking(t)
 	a, b := twoMounts(t, mount.RuleDirectReads)
 	a.write("probe", "p")
 	wantWholeReads(t, a, b)
@@ -346,7 +346,8 @@ func wantWholeReads(t *testing.T, a, b folder) {
 }
 
 func TestThePageCacheOptionStaysFresh(t *testing.T) {
-	a, b := twoMounts(t, mount.RuleDirectReads)
+	needDefaults(t)
+	a, b := twoMounts(t, mount.RuleDirectReads, mount.RuleBacking)
 	a.write("file", "old")
 	held := b.open("file", os.O_RDONLY)
 	view, err := unix.Mmap(int(held.Fd()), 0, 1, unix.PROT_READ, unix.MAP_SHARED)

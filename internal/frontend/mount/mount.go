@@ -84,7 +84,7 @@ func Serve(ctx context.Context, opts Options) (err error) {
 	if err := attach(opts); err != nil {
 		return err
 	}
-	fs.sharing = opts.Mappings.sharingOn(fs.conn)
+	fs.sharing = opts.Mappings.sharingOn(fs.conn, fs.backed.conn != nil)
 	fs.sharing.announce(opts.Mappings, fs.log)
 	if opts.Dialed != nil {
 		opts.Dialed(fs.client)
@@ -113,12 +113,14 @@ func (fs *fileSystem) mount(opts Options) (err error) {
 			Dir: dir, Via: opts.Via, Subtype: subtype, Source: cmp.Or(opts.Source, fs.label), NoExec: opts.NoExec,
 			AllowOther: opts.AllowOther, ReadOnly: fs.client.Facts().ReadOnly, Inbox: fs.state.inbox, Log: opts.Log,
 			MapDirect: opts.Mappings.Writable, DirtyBytes: opts.WriteBytes / 2,
+			PassThrough: !opts.Mappings.Writable && fs.state.backingDevice != nil && RuleBacking.Kept(),
 		})
 	}
 	if err != nil {
 		fs.client.Close()
 		return err
 	}
+	fs.backed.mount()
 	if link := fs.state.link; link != nil {
 		link.Mounted(fs.conn.File())
 	}
@@ -150,10 +152,14 @@ func (fs *fileSystem) serve(stop func(), opts Options) error {
 	var err error
 	select {
 	case <-retired:
-		fs.conn.Silence()
+		if fs.conn.Silence(); fs.backed.conn != nil {
+			fs.backed.conn.Silence()
+		}
 		fs.state.link.Retire()
 	case err = <-served:
-		if stop(); err == nil && fs.conn.Aborted() {
+		stop()
+		fs.dropAllPages() // an abort leaves the hidden connection alive, so at least mappings can be made to fail
+		if err == nil && fs.conn.Aborted() {
 			err = fmt.Errorf("the kernel's connection was aborted, so programs on %s get ENOTCONN: mount it again", fs.identity.Dir)
 		} else if err == nil {
 			err = fs.conn.ClearCovered()

@@ -73,6 +73,7 @@ type node struct {
 	openFolder
 	sizeCache
 	pageCache
+	backed
 	stores
 	wholeCalls
 	exclusions
@@ -187,6 +188,9 @@ func (fs *fileSystem) Forget(id fusedev.NodeID, count uint64) {
 		return
 	}
 	n.record.Delete()
+	if fs.backed.conn != nil {
+		fs.backed.conn.Forget(id)
+	}
 	delete(fs.nodes, id)
 	delete(fs.recent, n)
 	fs.displace(n)

@@ -59,10 +59,7 @@ func (fs *fileSystem) revokeRun(n *node) {
 	if n.mu.Unlock(); runs {
 		ended, cancel := context.WithTimeout(fs.ctx, clock.LeaseTerm/3) // after that it counts as running
 		defer cancel()
-		_, _ = fs.conn.AwaitReleases(ended, clock.LeaseTerm, func(id uint64) bool {
-			h := fs.handle(id)
-			return h != nil && h.node == n && h.runs()
-		})
+		_, _ = fs.backed.awaitReleases(ended, clock.LeaseTerm, func(h *handle) bool { return h.node == n && h.runs() })
 	}
 	n.mu.Lock()
 	n.runLease = nil // only now, or the watch would lease it for a program that has ended

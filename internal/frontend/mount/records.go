@@ -11,6 +11,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/base/rule"
 	"github.com/shoal-fs/shoal/internal/frontend/fsclient"
+	"github.com/shoal-fs/shoal/internal/frontend/mount/backing"
 	"github.com/shoal-fs/shoal/internal/frontend/mount/fusedev"
 	"github.com/shoal-fs/shoal/internal/frontend/mount/ledger"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
@@ -67,6 +68,7 @@ type handleRecord struct {
 	fsclient.Holding
 	Flags, UID, GID uint32
 	Lost            uint16 // the handle's count, in part
+	holders                // these count only where opens get backing files, since 0.3.0 has padding here
 }
 
 // save records what fileSystem.mu guards, and needs that.
@@ -101,7 +103,10 @@ func (h *handle) saveLost() { h.record.Update(func(r *handleRecord) { r.Lost = u
 // newHandle makes the handle that a record stands for.
 func (fs *fileSystem) newHandle(n *node, record *ledger.Record[handleRecord], saved handleRecord) *handle {
 	file := fs.client.OpenHolding(saved.Holding, func(now fsclient.Holding) { record.Update(func(r *handleRecord) { r.Holding = now }) })
-	h := &handle{File: file, node: n, flags: saved.Flags, record: record}
+	h := &handle{File: file, id: saved.ID, node: n, flags: saved.Flags, record: record}
+	if fs.backed.conn != nil {
+		h.holders = saved.holders
+	}
 	fs.addHandle(saved.ID, h, fsop.User{UID: saved.UID, GID: saved.GID, Checked: true})
 	return h
 }
@@ -153,6 +158,7 @@ func (fs *fileSystem) restore() {
 		fs.inheritedNames = leaseClock.Now().Add(folderTimeout + kernelTick)
 	}
 	fs.restoreOpenFolders()
+	fs.backed.restore()
 	fs.mu.Unlock()
 	fs.restoreTrails()
 
@@ -254,10 +260,14 @@ const (
 
 // lapseOpenFiles is the keeper's part, which need not wait for a successor to start: it drops the pages of open files. After
 // a stall their leases are about to run out, so it also does what lapse does to their sizes.
-func lapseOpenFiles(device *os.File, records *ledger.Ledger, stalled bool) {
+func lapseOpenFiles(device, backingDevice *os.File, records *ledger.Ledger, stalled bool) {
 	// A file is in read if any handle can read it, and true there if one of those does not append.
 	conn, read, appended := fusedev.Notifier(device), map[fusedev.NodeID]bool{}, map[fusedev.NodeID]bool{}
+	small := map[fusedev.NodeID]bool{}
 	for _, r := range handleRecords.All(records) {
+		if backing.IsSmall(r.Flags) {
+			small[idOf(r.Ino)] = true
+		}
 		h := handle{flags: r.Flags}
 		if id := idOf(r.Ino); h.reads() {
 			read[id] = read[id] || !h.mayAppend()
@@ -266,14 +276,26 @@ func lapseOpenFiles(device *os.File, records *ledger.Ledger, stalled bool) {
 			appended[idOf(r.Ino)] = true
 		}
 	}
-	go func() {
+	dropPages := func(of *fusedev.Conn) {
 		var drops errgroup.Group
 		drops.SetLimit(keeperDrops)
 		for id := range read {
-			drops.Go(func() error { return conn.DropPages(id, 0, fsop.MaxFileSize+pageSize) })
+			drops.Go(func() error { return of.DropPages(id, 0, fsop.MaxFileSize+pageSize) })
 		}
 		_ = drops.Wait() // the successor drops them again
-	}()
+	}
+	go dropPages(conn)
+	if backingDevice != nil { // if the mount has not used it, these fail at once
+		hidden := fusedev.Notifier(backingDevice)
+		go dropPages(hidden)
+		for id := range read { // nobody sees these sizes, so they need not wait for a stall
+			if raise := func() { _ = backing.Raise(hidden, id, backing.Unknown(small[id])) }; small[id] {
+				go raise()
+			} else {
+				raise()
+			}
+		}
+	}
 	if !stalled {
 		return
 	}

@@ -21,14 +21,17 @@ type sharing int
 const (
 	sharesNothing sharing = iota
 	sharesCached          // those of read-only descriptors, whose reads go through the page cache too
+	sharesBacked          // the same, by backing files, so that reads stay direct
 	sharesAll
 )
 
 // sharingOn goes by what the connection has agreed with the kernel, since a restart of the mount cannot change that.
-func (o MappingOptions) sharingOn(conn *fusedev.Conn) sharing {
+func (o MappingOptions) sharingOn(conn *fusedev.Conn, backed bool) sharing {
 	switch {
 	case conn.MapsDirect():
 		return sharesAll
+	case backed:
+		return sharesBacked
 	case o.PageCache:
 		return sharesCached
 	}
@@ -41,8 +44,8 @@ func (s sharing) announce(asked MappingOptions, log *slog.Logger) {
 	switch s {
 	case sharesNothing:
 		log.Warn("shared mappings of the tree's files fail with ENODEV, and private ones work: " +
-			"--page-cache allows those of files that are open read-only, and " + forWritable)
-	case sharesCached:
+			"root's mount on Linux 6.9 or later allows those of files that are open read-only, and so does --page-cache; " + forWritable)
+	case sharesCached, sharesBacked:
 		log.Info("shared mappings of files that are open for writing fail with ENODEV: " + forWritable)
 	case sharesAll:
 		if !asked.Writable {

@@ -58,6 +58,8 @@ type State struct {
 
 	kept      *os.File // the bytes of write-backs
 	keptSoFar atomic.Uint64
+
+	backingDevice, backingInbox *os.File // of the hidden connection, or nil
 }
 
 // Inherited reports whether an earlier process has mounted. Options then needs no Dir, addresses or credential.
@@ -65,16 +67,21 @@ func (s *State) Inherited() bool { return s.ending != keeper.None }
 
 func newSharedFiles() (files map[string]*os.File, err error) {
 	files = map[string]*os.File{}
-	for _, name := range []string{inboxFile, ledgerFile, keptFile} {
+	for _, name := range []string{inboxFile, ledgerFile, keptFile, backingInboxFile} {
 		if files[name], err = shm.New("shoal-" + name); err != nil {
 			return nil, err
+		}
+	}
+	if os.Geteuid() == 0 {
+		if device, err := fusedev.OpenDevice(); err == nil { // the mount reports that error, with its cure
+			files[backingDeviceFile] = device
 		}
 	}
 	return files, nil
 }
 
 func openState(file func(name string) *os.File) (s *State, err error) {
-	s = &State{kept: file(keptFile), ending: keeper.None}
+	s = &State{kept: file(keptFile), ending: keeper.None, backingDevice: file(backingDeviceFile), backingInbox: file(backingInboxFile)}
 	if s.inbox, err = fusedev.OpenInbox(file(inboxFile)); err == nil {
 		s.ledger, err = ledger.Open(file(ledgerFile), stateVersion)
 	}
@@ -101,7 +108,9 @@ func Keep(ctx context.Context, opts keeper.Options) error {
 	if err != nil {
 		return err
 	}
-	opts.Files, opts.Lapse = files, func(device *os.File, stalled bool) { lapseOpenFiles(device, records, stalled) }
+	opts.Files, opts.Lapse = files, func(device *os.File, stalled bool) {
+		lapseOpenFiles(device, files[backingDeviceFile], records, stalled)
+	}
 	opts.InDoubtFor = fsop.OverAfter
 	return keeper.Run(ctx, opts)
 }
@@ -178,6 +187,9 @@ func (fs *fileSystem) resume(opts Options) (err error) {
 	fs.inheritedUntil = fs.state.inbox.LastDeadline().Add(longestTimeout)
 	from := fusedev.Succession{Panicked: fs.state.ending == keeper.Panicked, Alone: link.Alone()}
 	fs.conn, err = fusedev.Resume(link.File(keeper.DeviceFile), from, fusedev.Options{Dir: fs.identity.Dir, Inbox: fs.state.inbox, Log: opts.Log})
+	if err == nil {
+		err = fs.backed.resume(from)
+	}
 	if err != nil {
 		return err
 	}
@@ -198,6 +210,9 @@ func (fs *fileSystem) resume(opts Options) (err error) {
 	fs.takeOn(debts)
 	fs.client.KeepAdopted()
 	close(fs.restored)
+	if conn := fs.backed.conn; conn != nil {
+		conn.Start(fs.ctx)
+	}
 	fs.mu.RLock()
 	defer fs.mu.RUnlock()
 	fs.log.Info("took the mount over", "predecessor", fs.state.ending, "requests", len(unanswered), "open_files", len(fs.handles), "inodes", len(fs.nodes))

@@ -305,6 +305,16 @@ func TestAStoppedServerLeavesTheSizeOfALogThatIsNotMapped(t *testing.T) {
 
 func TestAServerThatIsLateButRunsLeavesNoMappingStale(t *testing.T) {
 	knownbug.OnRequest(t, "K18")
+	needStores(t) // so that the mapping has no backing file
+	wantFreshBesideALateServer(t)
+}
+
+func TestAServerThatIsLateButRunsLeavesNoBackedMappingStale(t *testing.T) {
+	needBacking(t)
+	wantFreshBesideALateServer(t)
+}
+
+func wantFreshBesideALateServer(t *testing.T) {
 	b, view := growWhileHeldUp(t, func(b folder) {
 		_, err := unix.Getxattr(b.path("file"), mount.Spin, make([]byte, 1))
 		must(t, err)

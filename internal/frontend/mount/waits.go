@@ -18,7 +18,7 @@ const (
 func (fs *fileSystem) logWaits(stuck func(calls int)) {
 	var began, logged clock.Instant
 	for clock.Sleep(fs.ctx, time.Second) == nil {
-		waits, now := fs.conn.Waiting(logWaitsAfter), leaseClock.Now()
+		waits, now := fs.backed.waiting(logWaitsAfter), leaseClock.Now()
 		if stuck != nil {
 			stuck(len(fs.conn.Waiting(stuckAfter)))
 		}

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/shoal-fs/shoal/internal/frontend/mount/backing"
 	"github.com/shoal-fs/shoal/internal/lab/devcluster/tether"
 )
 
@@ -50,7 +51,14 @@ func (p process) signalServer(signal unix.Signal) error {
 // killMount kills both processes, and leaves neither time to act on the other's death. A thread of either that waits for its own mount outlasts
 // SIGKILL, until the connection is aborted.
 func (p process) killMount() error {
-	abort := time.AfterFunc(abortAfter, func() { _ = p.unmount() }) // the waits below report a failure
+	abortBacking := func() {}
+	if g, _ := p.look(); g.running && g.server != 0 {
+		abortBacking = backing.AbortOf(g.server)
+	}
+	abort := time.AfterFunc(abortAfter, func() { // the waits below report a failure
+		abortBacking()
+		_ = p.unmount()
+	})
 	defer abort.Stop()
 	err := p.withServer(func(_, pidfd int) error {
 		_ = unix.PidfdSendSignal(pidfd, unix.SIGSTOP, nil, 0) // it may have exited

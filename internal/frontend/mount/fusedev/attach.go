@@ -29,17 +29,18 @@ func mountsAsRoot() bool { return os.Geteuid() == 0 && RuleCoverDead.Kept() }
 
 // Options says how to mount.
 type Options struct {
-	Dir        string // from Prepare
-	Via        string // if set, the path by which to reach Dir
-	Subtype    string // the type after "fuse."
-	Source     string
-	AllowOther bool
-	ReadOnly   bool
-	NoExec     bool
-	MapDirect  bool  // ask for what MapsDirect reports, which Linux has from 6.6 on
-	DirtyBytes int64 // unless zero, the most that mappings may have changed
-	Inbox      *Inbox
-	Log        *slog.Logger
+	Dir         string // from Prepare
+	Via         string // if set, the path by which to reach Dir
+	Subtype     string // the type after "fuse."
+	Source      string
+	AllowOther  bool
+	ReadOnly    bool
+	NoExec      bool
+	MapDirect   bool  // ask for what MapsDirect reports, which Linux has from 6.6 on
+	PassThrough bool  // ask for what PassesThrough reports, which Linux has from 6.9 on
+	DirtyBytes  int64 // unless zero, the most that mappings may have changed
+	Inbox       *Inbox
+	Log         *slog.Logger
 }
 
 // Mount mounts a file system, whose callers wait until Serve runs.
@@ -71,6 +72,9 @@ func Mount(opts Options) (*Conn, error) {
 	if opts.MapDirect {
 		wanted |= fuse.CAP_DIRECT_IO_ALLOW_MMAP
 	}
+	if opts.PassThrough {
+		wanted |= fuse.CAP_PASSTHROUGH
+	}
 	if err = c.handshake(wanted); err == nil {
 		err = c.findDevice(opts)
 	}
@@ -78,9 +82,7 @@ func Mount(opts Options) (*Conn, error) {
 		c.Close()
 		return nil, errors.Join(err, unmount(opts.Dir, true))
 	}
-	if err := c.tune("read_ahead_kb", MaxIO>>10); err != nil { // INIT can only lower it
-		opts.Log.Debug("the kernel keeps its default read-ahead", "error", err)
-	}
+	c.tuneReadAhead()
 	if opts.DirtyBytes > 0 && c.MapsDirect() { // the kernel writes them all back at once, and each takes a buffer here
 		if err := c.tune("max_bytes", opts.DirtyBytes); err != nil {
 			opts.Log.Warn("stores through mappings may take the mount past --max-memory: that needs root and Linux 6.2", "error", err)
@@ -112,6 +114,13 @@ func Notifier(device *os.File) *Conn { return newConn(device, Options{}) }
 
 // File returns the device, which keeps the connection alive for as long as any process has it open.
 func (c *Conn) File() *os.File { return c.file }
+
+// tuneReadAhead lets the kernel read ahead by a whole request, which INIT cannot ask for.
+func (c *Conn) tuneReadAhead() {
+	if err := c.tune("read_ahead_kb", MaxIO>>10); err != nil {
+		c.log.Debug("the kernel keeps its default read-ahead", "error", err)
+	}
+}
 
 // tune changes a setting of the mount's page cache, as only root may.
 func (c *Conn) tune(setting string, value int64) error {

@@ -23,6 +23,8 @@ import (
 
 const (
 	inboxVersion = 1
+	// backedInboxVersion has the same layout. It is that of a connection whose opens name backing files.
+	backedInboxVersion = 2
 
 	// NotesSize is the room that a handler has for notes to a successor.
 	NotesSize = 512
@@ -45,7 +47,7 @@ type inboxLayout struct {
 }
 
 type inboxHeader struct {
-	_                      shm.Version
+	version                shm.Version
 	flags                  atomic.Uint64 // that INIT agreed
 	minor                  atomic.Uint64 // of the kernel's protocol
 	device                 atomic.Uint64
@@ -77,7 +79,7 @@ type Inbox struct {
 
 // OpenInbox maps a file from shm.New.
 func OpenInbox(file *os.File) (*Inbox, error) {
-	shared, err := shm.Map[inboxLayout](file, inboxVersion)
+	shared, err := shm.Map[inboxLayout](file, inboxVersion, backedInboxVersion)
 	if err != nil {
 		return nil, err
 	}

@@ -112,6 +112,7 @@ func (c *Conn) handshake(wanted uint64) error {
 		Major: 7, Minor: min(in.Minor, newestMinor), Flags: uint32(flags), Flags2: uint32(flags >> 32),
 		MaxReadAhead: in.MaxReadAhead, MaxBackground: maxBackground, CongestionThreshold: maxBackground * 3 / 4,
 		MaxWrite: MaxIO, MaxPages: MaxIO / 4096, TimeGran: 1,
+		MaxStackDepth: 1, // this counts only with CAP_PASSTHROUGH, and leaves room for one overlayfs on top
 	}))
 	return nil
 }

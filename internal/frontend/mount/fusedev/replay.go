@@ -40,11 +40,18 @@ type inheritance struct {
 
 // Resume takes over a connection from a process that has been killed, or has exited.
 func Resume(device *os.File, from Succession, opts Options) (*Conn, error) {
+	c, err := resume(device, from, opts)
+	if err == nil {
+		c.startGuard()
+	}
+	return c, err
+}
+
+func resume(device *os.File, from Succession, opts Options) (*Conn, error) {
 	c := newConn(device, opts)
 	if c.inbox.shared.device.Load() == 0 {
 		return nil, fmt.Errorf("%s was never mounted", opts.Dir)
 	}
-	c.startGuard()
 	c.left = inheritance{Succession: from, seen: map[uint64]bool{}}
 	for i := range c.inbox.shared.usedBuffers.Load() {
 		c.left.buffers = append(c.left.buffers, i)

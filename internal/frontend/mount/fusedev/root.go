@@ -70,13 +70,16 @@ func (c *Conn) openRootAt(path string) (root int, ok bool) {
 
 // mountAgain makes a mount of the same file system that is in no tree, and ends with its descriptors. The kernel finds the
 // file system by its device (fuse_get_tree in fs/fuse/inode.c).
-func (c *Conn) mountAgain() (int, error) {
+func (c *Conn) mountAgain() (int, error) { return c.mountDetached(func(int) error { return nil }) }
+
+// mountDetached returns the root of a new mount of the device, whose other options configure sets.
+func (c *Conn) mountDetached(configure func(setup int) error) (int, error) {
 	setup, err := unix.Fsopen("fuse", unix.FSOPEN_CLOEXEC)
 	if err != nil {
 		return 0, err
 	}
 	defer func() { _ = unix.Close(setup) }()
-	if err := errors.Join(unix.FsconfigSetString(setup, "fd", strconv.Itoa(c.fd)), unix.FsconfigCreate(setup)); err != nil {
+	if err := errors.Join(unix.FsconfigSetString(setup, "fd", strconv.Itoa(c.fd)), configure(setup), unix.FsconfigCreate(setup)); err != nil {
 		return 0, err
 	}
 	return unix.Fsmount(setup, unix.FSMOUNT_CLOEXEC, unix.MOUNT_ATTR_NOSUID|unix.MOUNT_ATTR_NODEV)

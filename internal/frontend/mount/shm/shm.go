@@ -4,6 +4,7 @@ package shm
 import (
 	"fmt"
 	"os"
+	"slices"
 	"sync/atomic"
 	"unsafe"
 
@@ -23,8 +24,8 @@ func New(name string) (*os.File, error) {
 type Version = atomic.Uint64
 
 // Map returns the file as a T, for the rest of the process's life. T starts with a Version and has no Go pointers. A new
-// file is all zeros, and only the pages that are touched take memory.
-func Map[T any](file *os.File, version uint64) (*T, error) {
+// file is all zeros, and only the pages that are touched take memory. It gets the first of the versions.
+func Map[T any](file *os.File, version uint64, alsoKnown ...uint64) (*T, error) {
 	size := int64(unsafe.Sizeof(*(*T)(nil)))
 	info, err := file.Stat()
 	if err == nil && info.Size() < size {
@@ -41,7 +42,7 @@ func Map[T any](file *os.File, version uint64) (*T, error) {
 		return nil, fmt.Errorf("map %d MiB of shared memory: %w", size>>20, err)
 	}
 	found := (*Version)(unsafe.Pointer(&memory[0]))
-	if found.CompareAndSwap(0, version); found.Load() != version {
+	if found.CompareAndSwap(0, version); found.Load() != version && !slices.Contains(alsoKnown, found.Load()) {
 		return nil, fmt.Errorf("the running mount keeps its state in version %d, and this program in version %d: unmount, and mount again", found.Load(), version)
 	}
 	return (*T)(unsafe.Pointer(&memory[0])), nil

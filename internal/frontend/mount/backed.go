@@ -1,0 +1,306 @@
+package mount
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+	"unsafe"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"github.com/shoal-fs/shoal/internal/base/rule"
+	"github.com/shoal-fs/shoal/internal/frontend/fsclient"
+	"github.com/shoal-fs/shoal/internal/frontend/mount/backing"
+	"github.com/shoal-fs/shoal/internal/frontend/mount/fusedev"
+	"github.com/shoal-fs/shoal/internal/frontend/mount/thread"
+)
+
+// RuleBacking is what allows read-only shared mappings by default. Leaving it out stands for Linux before 6.9.
+var RuleBacking = rule.Declare("opens get backing files")
+
+// RuleMappingHolds keeps the leases and the locks of a file that is mapped, and its bytes if it is removed.
+var RuleMappingHolds = rule.Declare("a handle lasts as long as its backing file")
+
+// These are among the files that the keeper holds. The device is missing if the mount is not root's.
+const (
+	backingDeviceFile = "backing-device"
+	backingInboxFile  = "backing-requests"
+)
+
+// fromBacking sets the ids of the hidden connection's requests apart from those of the mount's own.
+const fromBacking = 1 << 63
+
+// backedOpens gives each open a backing file, as package backing explains, and implements backing.Mapper. The kernel then
+// has two files for each open: the descriptor's, which close releases, and the backing file, which a mapping keeps too. They share one
+// handle, so that a mapping keeps all that an open file does.
+type backedOpens struct {
+	fs   *fileSystem
+	conn *backing.Conn // nil if opens get no backing files
+}
+
+// backed is a node's part of that. The node's lock guards it.
+type backed struct {
+	// backing is nil until an open has named it. While any open that has is left, the kernel fails those that do not
+	// (fuse_file_io_open in fs/fuse/iomode.c). So an inode may go without, but that cannot change while it is open.
+	backing *backing.File
+	opening map[thread.ID]opening
+	// smallOpens counts the handles that lack O_LARGEFILE.
+	smallOpens int
+}
+
+// opening is the opens of one thread that have been answered, and whose backing files have yet to be opened. There is only
+// one, unless the callers are outside the mount's PID namespace and so all have the id zero.
+type opening struct {
+	count  int
+	handle *handle // nil if there have been several, which cannot be told apart
+}
+
+// holders says which of the kernel's two files have a handle. The zero value is the descriptor's alone.
+type holders struct{ Closed, Backed bool }
+
+// side is one of a mount's two connections.
+type side bool
+
+const (
+	mountSide   side = false
+	backingSide side = true
+)
+
+func (b *backedOpens) options() (backing.Options, error) {
+	s := b.fs.state
+	inbox, err := fusedev.OpenInbox(s.backingInbox)
+	return backing.Options{Mount: b.fs.conn, Device: s.backingDevice, Inbox: inbox, Ledger: s.ledger, Mapper: b, Log: b.fs.log}, err
+}
+
+// mount makes the hidden connection, if the kernel has agreed to backing files. The mount can do without.
+func (b *backedOpens) mount() {
+	if !b.fs.conn.PassesThrough() {
+		return
+	}
+	opts, err := b.options()
+	if err == nil {
+		b.conn, err = backing.Mount(b.fs.ctx, opts)
+	}
+	if err != nil {
+		b.fs.log.Warn("opens get no backing files, which take CAP_SYS_ADMIN outside any user namespace", "error", err)
+		return
+	}
+	b.fs.state.inbox.MarkBacked()
+	b.fs.log.Info("mappings are served by a hidden connection", "abort", fmt.Sprintf("/sys/fs/fuse/connections/%d/abort", unix.Minor(b.conn.Device())))
+}
+
+// resume takes the hidden connection over, if the mount has one.
+func (b *backedOpens) resume(from fusedev.Succession) error {
+	if !b.fs.state.inbox.IsBacked() {
+		return nil
+	}
+	opts, err := b.options()
+	if err == nil {
+		b.conn, err = backing.Resume(from, opts)
+	}
+	return err
+}
+
+// restore gives the nodes their backing files. It needs fs.mu, and comes before any other use of the nodes.
+func (b *backedOpens) restore() {
+	if b.conn == nil {
+		return
+	}
+	for _, id := range b.conn.Nodes() {
+		if n := b.fs.nodes[id]; n != nil {
+			n.backing = b.conn.File(id)
+		} else {
+			b.conn.Forget(id)
+		}
+	}
+}
+
+// back names a backing file in the reply to an open. The file's size must be under a lease.
+func (b *backedOpens) back(r *request, h *handle, out *fuse.OpenOut) (err error) {
+	n := h.node
+	n.mu.Lock()
+	if n.backing == nil {
+		n.backing = b.conn.File(n.id)
+	}
+	small := backing.IsSmall(h.flags) && n.size <= backing.SmallSize
+	if n.handles == 1 && (h.reads() || small) && lasts(n.sizeLease.Until()) {
+		n.backing.Tighten(n.size)
+	} else if small {
+		n.backing.Narrow() // if the lease has just lapsed, the watch would do no more
+	}
+	file := n.backing
+	n.mu.Unlock()
+	if out.BackingID, err = file.Prepare(); err == nil && small {
+		err = file.Shrink()
+	}
+	if err != nil {
+		return err
+	}
+	out.OpenFlags = fuse.FOPEN_DIRECT_IO | fuse.FOPEN_PASSTHROUGH // the kernel refuses FOPEN_KEEP_CACHE with these
+	if h.reads() {
+		n.expectBacking(r.Thread(), h)
+	}
+	return nil
+}
+
+func (n *node) expectBacking(caller thread.ID, h *handle) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.opening == nil {
+		n.opening = map[thread.ID]opening{}
+	}
+	o := opening{count: n.opening[caller].count + 1}
+	if o.count == 1 {
+		o.handle = h
+	}
+	n.opening[caller] = o
+}
+
+// takeOpening returns the handle whose backing file a thread is opening, or nil if that is not known.
+func (n *node) takeOpening(caller thread.ID) *handle {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	o := n.opening[caller]
+	if o.count--; o.count > 0 {
+		n.opening[caller] = o
+	} else {
+		delete(n.opening, caller)
+	}
+	return o.handle
+}
+
+// dropOpening is for a handle that is closed, as it is at once if its open has failed. It needs n.mu.
+func (n *node) dropOpening(h *handle) {
+	for caller, o := range n.opening {
+		if o.handle == h {
+			delete(n.opening, caller)
+		}
+	}
+	if n.handles == 0 {
+		n.opening = nil
+	}
+}
+
+// Open implements backing.Mapper. If the descriptor's handle is not known, the backing file gets one of its own.
+func (b *backedOpens) Open(r *request) uint64 {
+	fs := b.fs
+	n, id := fs.node(r.Node()), (*uint64)(unsafe.Pointer(r.Notes())) // a successor finds the choice there
+	if *id == 0 {
+		if h := n.takeOpening(r.Thread()); h != nil {
+			*id = h.id
+		} else {
+			*id = r.Unique | fromBacking
+		}
+	}
+	h := fs.handle(*id)
+	if h == nil {
+		saved := handleRecord{Holding: fsclient.Holding{Ino: n.ino, ID: *id}, Flags: unix.O_RDONLY | backing.LargeFile, UID: r.Uid, GID: r.Gid}
+		saved.Closed, saved.Backed = true, true
+		h = fs.newHandle(n, handleRecords.Add(fs.state.ledger, saved), saved)
+		h.RelyOn(n.newestVersion())
+	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	h.Backed = true
+	h.saveHolders()
+	return *id
+}
+
+// Fill implements backing.Mapper. It needs no size in the kernel, so it waits for nothing but the lease on the pages.
+func (b *backedOpens) Fill(r *request) {
+	in, _ := fusedev.Parse[fuse.ReadIn](r)
+	h, buf := b.fs.handle(in.Fh), r.Space(in.Size)
+	if h == nil { // this is read-ahead, and a predecessor has seen the kernel forget the file
+		r.Fail(unix.EIO)
+		return
+	}
+	ctx, done := b.fs.fillContext(r)
+	defer done()
+	var data []byte
+	err := b.fs.underLease(ctx, h.node, &fill{from: in.Offset, to: in.Offset + uint64(len(buf)), side: backingSide}, func() (err error) {
+		if data, err = h.View(ctx, buf, in.Offset); err == nil && padsPages(len(buf), len(data)) {
+			return unix.EIO
+		}
+		return err
+	}, func() {
+		if len(data) < len(buf) {
+			clear(buf[copy(buf, data):])
+			data = buf
+		}
+		r.Reply(data)
+	})
+	failIf(err, r, b.fs.log)
+}
+
+// Release implements backing.Mapper.
+func (b *backedOpens) Release(r *request) { failIf(b.release(r, backingSide), r, b.fs.log) }
+
+// release answers the RELEASE of either side. The later one closes the handle.
+func (b *backedOpens) release(r *request, from side) (err error) {
+	in, _ := fusedev.Parse[fuse.ReleaseIn](r)
+	if h := b.fs.handle(in.Fh); h != nil && !h.outlasts(from) {
+		err = h.UnlockAll(r.Context()) // while awaitCloses can still find the handle
+		defer b.fs.closeHandle(b.fs.takeHandle(in.Fh))
+		h.record.Delete() // nothing is replayed after the reply
+	}
+	return acknowledge(r, err)
+}
+
+// outlasts reports whether the other side still has a handle that one releases. If not, that one counts as having it
+// until it is closed.
+func (h *handle) outlasts(released side) bool {
+	h.node.mu.Lock()
+	defer h.node.mu.Unlock()
+	switch {
+	case released == backingSide && !h.Closed:
+		h.Backed = false
+	case released == mountSide && h.Backed && RuleMappingHolds.Kept():
+		h.Closed = true
+	default:
+		h.node.dropOpening(h)
+		return false
+	}
+	h.saveHolders()
+	return true
+}
+
+// saveHolders needs the node's lock.
+func (h *handle) saveHolders() { h.record.Update(func(r *handleRecord) { r.holders = h.holders }) }
+
+func (h *handle) isHeldBy(holder side) bool {
+	h.node.mu.Lock()
+	defer h.node.mu.Unlock()
+	return holder == mountSide && !h.Closed || holder == backingSide && h.Backed
+}
+
+// awaitReleases is fusedev.Conn.AwaitReleases for both sides, and for the handles that matter.
+func (b *backedOpens) awaitReleases(ctx context.Context, readsWithin time.Duration, matters func(*handle) bool) (left map[uint64]uint64, _ error) {
+	heldBy := func(holder side) func(uint64) bool {
+		return func(id uint64) bool {
+			h := b.fs.handle(id)
+			return h != nil && matters(h) && h.isHeldBy(holder)
+		}
+	}
+	left, err := b.fs.conn.AwaitReleases(ctx, readsWithin, heldBy(mountSide))
+	if err != nil || b.conn == nil {
+		return left, err
+	}
+	fills, err := b.conn.AwaitReleases(ctx, readsWithin, heldBy(backingSide))
+	for id, handle := range fills {
+		left[id|fromBacking] = handle
+	}
+	return left, err
+}
+
+// waiting is fusedev.Conn.Waiting for both sides.
+func (b *backedOpens) waiting(atLeast time.Duration) []fusedev.Wait {
+	waits := b.fs.conn.Waiting(atLeast)
+	if b.conn != nil {
+		waits = append(waits, b.conn.Waiting(atLeast)...)
+		slices.SortFunc(waits, func(x, y fusedev.Wait) int { return cmp.Compare(y.For, x.For) })
+	}
+	return waits
+}

@@ -1,0 +1,88 @@
+package backing
+
+import (
+	"runtime"
+	"sync"
+
+	"golang.org/x/sys/unix"
+)
+
+// A 32-bit program may open a file without O_LARGEFILE. The kernel fails such a small open if the backing file is larger
+// than SmallSize (generic_file_open in fs/open.c). So a file that fits is raised no further, unless its size is unknown.
+
+// SmallSize is MAX_NON_LFS.
+const SmallSize = 1<<31 - 1
+
+// LargeFile is the kernel's O_LARGEFILE, which package unix gives as zero to a 64-bit program.
+var LargeFile = map[string]uint32{"amd64": 0x8000, "arm64": 0x20000}[runtime.GOARCH]
+
+// IsSmall reports whether an open's flags lack O_LARGEFILE.
+func IsSmall(flags uint32) bool { return flags&LargeFile != LargeFile }
+
+// lastSmallPage is the offset of the page for which a raise to SmallSize waits.
+var lastSmallPage = SmallSize &^ (pageSize - 1)
+
+// pageGate keeps that raise and the fills of that page apart. A fill may wait for the raiser's locks.
+type pageGate struct {
+	mu      sync.Mutex
+	fills   int
+	raising bool
+}
+
+// enterFill reports false during a raise. Otherwise leaveFill must follow.
+func (g *pageGate) enterFill() bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if !g.raising {
+		g.fills++
+	}
+	return !g.raising
+}
+
+func (g *pageGate) leaveFill() {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.fills--
+}
+
+// whileUnfilled calls raise, unless a fill is under way. It reports whether it has.
+func (g *pageGate) whileUnfilled(raise func()) bool {
+	g.mu.Lock()
+	free := g.fills == 0
+	g.raising = free
+	if g.mu.Unlock(); !free {
+		return false
+	}
+	raise()
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.raising = false
+	return true
+}
+
+// Narrow is for a small open of a file that fits, and Shrink must follow it. Unlike Tighten, it is right beside mappings.
+func (f *File) Narrow() {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.Bound < SmallSize { // the keeper may have raised the size, and lowering it to such a bound would wait for fills
+		f.raise(SmallSize)
+	}
+	f.Bound = SmallSize
+	f.save()
+}
+
+// Shrink follows Prepare, and returns once the kernel's size is within SmallSize, or the file has outgrown that. A drop of pages voids the
+// reply that lowers it, so that may take several tries.
+func (f *File) Shrink() (err error) {
+	f.preparing.Lock()
+	defer f.preparing.Unlock()
+	for fits := false; !fits && err == nil && f.state().Bound <= SmallSize; {
+		err = f.conn.openers.with(nameOf(f.Node), unix.O_PATH, func(fd int) error {
+			var stat unix.Statx_t
+			err := unix.Statx(fd, "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_SIZE, &stat)
+			fits = stat.Size <= SmallSize
+			return err
+		})
+	}
+	return err
+}
