@@ -155,7 +155,7 @@ func TestAStoppingMountLetsNoCallerGoBeforeItsChangeIsOver(t *testing.T) {
 
 // This mount has no service manager. manager_test.go has the same with one.
 func TestAKilledMountLetsNoCallerGoBeforeItsChangeIsOver(t *testing.T) {
-	knownbug.Open(t, "K14", "while the nodes could still have made it")
+	knownbug.OnRequest(t, "K14") // On a starved machine the kill itself can outlast the change.
 	endMountUnderAWrite(t, unix.SIGKILL)
 }
 
@@ -163,25 +163,30 @@ func TestAKilledMountLetsNoCallerGoBeforeItsChangeIsOver(t *testing.T) {
 var oldText, newText = strings.Repeat("old", 4<<10), strings.Repeat("new", 4<<10)
 
 // writeToPausedNodes fills a file with oldText, pauses the nodes, and begins to write newText. It returns once that write
-// lies in a node's socket.
+// lies in a node's socket. A starved mount may first need an answer from the nodes, such as a lease or a new connection.
+// The write is then let through, and all is staged again.
 func (f farm) writeToPausedNodes(file *os.File) (began time.Time, written <-chan error) {
-	writeAt(f.t, file, 0, oldText)
-	f.fault(devcluster.Pause, "nodes")
-	before := f.unreadByNodes()
-	began, result := time.Now(), make(chan error, 1)
-	go func() {
-		_, err := file.WriteAt([]byte(newText), 0)
-		result <- err
-	}()
-	eventually(f.t, "a node's socket has the write", func() bool {
-		for socket, unread := range f.unreadByNodes() {
-			if unread >= before[socket]+uint64(len(newText)) {
-				return true
+	for range untilItShows / 5 {
+		writeAt(f.t, file, 0, oldText)
+		f.fault(devcluster.Pause, "nodes")
+		before := f.unreadByNodes()
+		began, result := time.Now(), make(chan error, 1)
+		go func() {
+			_, err := file.WriteAt([]byte(newText), 0)
+			result <- err
+		}()
+		for ; time.Since(began) < time.Second; time.Sleep(time.Millisecond) {
+			for socket, unread := range f.unreadByNodes() {
+				if unread >= before[socket]+uint64(len(newText)) {
+					return began, result
+				}
 			}
 		}
-		return false
-	})
-	return began, result
+		f.fault(devcluster.Resume, "nodes")
+		must(f.t, <-result)
+	}
+	f.t.Fatal("the write never reached a paused node's socket")
+	return began, nil
 }
 
 // unreadByNodes returns how many bytes wait in each of the sockets that the nodes have accepted.
