@@ -28,7 +28,28 @@ An answer that waited for the proof would close the gap, since a proof is one se
 | Tell a torn sector from a damaged one | That needs the sector's old bytes, and files are recycled. Zeroing them first doubles what the disk writes, and a sector that reads as zeros is the commonest damage |
 | The watermarks | They are seconds behind, and the probes have long since given the proof by then |
 
-**Tests.** `volume.TestNoPairOfBadSectorsLosesARecordUnseen` and `journal.TestDamageToTheLastWriteOfBothHoldersIsNoticedMillisecondsLater` run with and without the rule. `volume.TestNoCrashMakesTheProofClaimALoss` cuts the power under load, and every seed of both simulators fails if a node
+**The first proof missed whole files.** A tester, a model, removed or emptied the newest log file on two disks after a power cut, while the third zone and the bucket were behind. Acknowledged files vanished, and the status was healthy.
+The volume asked the proof about each file that it found, and never asked the folder about each file in the proof. It could not have: the proof also named files that had since been freed, and nothing said which. The tests had ruined sectors, never files.
+The same held for a file that was put back as it was when free, or in an earlier use. A file older than the 24 could also be cut short, since its index went with its end. A gap gave the loss away only if the same stream went on in a later file.
+
+Now the proof is made from the files in use. It has the salt and end of each of the last 24, and the sum of those words for all the older ones, which no longer grow. If the folder does not match, the volume may have lost anything, and does not vouch for a log.
+Three things keep a plain crash from looking like that:
+
+- Before up to 32 files are freed, a proof is stored that lists them as going, and counts them neither way. The janitor waits for it, and no answer does.
+- The proof has the next sequence. Files from there on are ignored, and a restart never hands out an earlier one, even if the newest files were freed.
+- A file whose free label finds no room on the disk is removed, since it would otherwise come back uncounted.
+
+| Passed over | Why not |
+| --- | --- |
+| Require only the newest file that the proof names | It mends the tester's script, and leaves every other file |
+| Require the 24 named files | A journal of the default size has 512 |
+| Count the files | An earlier use of a file counts the same, and so does one that is cut short |
+| A list of all the files | It outgrows a sector, so a crash could tear it |
+
+The check errs on the safe side. An older copy of the proof, or of a file that is now free, may be reported although no record is lost. A whole folder that is put back agrees with itself, and is [another bug](J14-two-old-disks.md).
+
+**Tests.** `volume.TestNoLogFileIsLostUnseen` harms each file of a log in six ways, and `volume.TestNoCrashWhileFilesComeAndGoIsALoss` cuts the power 600 times. Each also runs without its rule.
+`volume.TestNoPairOfBadSectorsLosesARecordUnseen` and `journal.TestDamageToTheLastWriteOfBothHoldersIsNoticedMillisecondsLater` run with and without the rule. `volume.TestNoCrashMakesTheProofClaimALoss` cuts the power under load, and every seed of both simulators fails if a node
 finds a flaw on a disk that nobody has damaged. `journal.TestDamageToTheVeryLastWriteOfBothHoldersIsNoticed` shows what is left, and is marked as expected to fail.
 
-**Cost.** Up to 100 more syncs a second on each busy node, and none on an idle one. The folder's version becomes 3. One trap: a displaced folder was put back in reverse order of names so that the identity came first, and `proof` sorts after it.
+**Cost.** Up to 100 more syncs a second on each busy node, one more for each batch of freed files, and none on an idle node. The folder's version becomes 3. One trap: a displaced folder was put back in reverse order of names so that the identity came first, and `proof` sorts after it.

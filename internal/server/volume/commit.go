@@ -140,7 +140,7 @@ func (v *Volume) writeBatch() error {
 		v.apply(batch[i], place{file.number, e.extent})
 	}
 	if needsProof {
-		v.noteSynced(file)
+		v.prover.wake()
 	}
 	v.queue = slices.Delete(v.queue, 0, count)
 	v.queuedBytes -= bytes

@@ -123,6 +123,9 @@ const recycledAtOnce = 32
 
 // recycleAll works side by side. A disk that is slow to sync fills a file with each, and would outrun one at a time.
 func (v *Volume) recycleAll(files []*logFile) (failure error) {
+	if err := v.giveUp(files); err != nil {
+		return err
+	}
 	var recycling sync.WaitGroup
 	for _, file := range files {
 		recycling.Go(func() {
@@ -139,19 +142,27 @@ func (v *Volume) recycleAll(files []*logFile) (failure error) {
 	return failure
 }
 
-// recycle frees a file that holds nothing needed. Its new label keeps a restart from reading it.
+// recycle frees a file that holds nothing needed. Its new label keeps a restart from reading it, and from finding a file
+// that the proof does not count. If the disk has no room for the label, the file is removed.
 func (v *Volume) recycle(file *logFile) error {
 	spare := file.slot
 	v.mu.Unlock()
 	err := labelFree(spare)
-	if err == nil && spare.size > v.fileSize+v.fileSize/8 {
+	removed := noSpace(err)
+	if removed {
+		err = v.remove(spare)
+	} else if err == nil && spare.size > v.fileSize+v.fileSize/8 {
 		spare.size = v.fileSize
 		err = spare.Resize(spare.size)
 	}
 	v.mu.Lock()
 	delete(v.files, file.number)
 	v.fullBytes, v.recycled = v.fullBytes-file.size, v.recycled+file.size
-	v.free = append(v.free, spare)
+	if !removed {
+		v.free = append(v.free, spare)
+	} else if err != nil {
+		v.stop(err)
+	}
 	return err
 }
 
@@ -161,6 +172,10 @@ func (v *Volume) removeSpare() error {
 	v.free = v.free[:last]
 	v.mu.Unlock()
 	defer v.mu.Lock()
+	return v.remove(spare)
+}
+
+func (v *Volume) remove(spare slot) error {
 	return errors.Join(spare.Close(), v.disk.Remove(slotName(spare.number)))
 }
 

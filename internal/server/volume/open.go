@@ -43,8 +43,9 @@ func Open(o Options) (*Volume, error) {
 		cluster: o.Cluster, disk: o.Disk, lock: lock, random: o.Random, log: o.Log, allowed: o.Limit, sizes: sizesFor(o.Limit),
 		chores: make(chan struct{}, 1), failed: make(chan struct{}), damageFound: make(chan struct{}, 1),
 		streams: map[StreamID]*stream{}, files: map[uint32]*logFile{},
+		prover: prover{outdated: make(chan struct{}, 1), storing: make(chan struct{}, 1)},
 	}
-	v.written.L, v.prover.outdated = &v.mu, make(chan struct{}, 1)
+	v.written.L = &v.mu
 	if err := v.load(); err != nil {
 		return nil, errors.Join(fmt.Errorf("journal folder %s: %w", o.Disk, err), v.Close())
 	}
@@ -109,11 +110,15 @@ func (v *Volume) load() (err error) {
 	if err != nil {
 		return err
 	}
-	if err := v.loadProof(); err != nil {
+	proven, err := v.loadProof()
+	if err != nil {
 		return err
 	}
 	if err := v.loadStreams(); err != nil {
 		return explainNoSpace(err)
+	}
+	if err := proven.check(v.files); err != nil {
+		v.lose(err)
 	}
 	if err := v.requireRoom(); err != nil {
 		return err
@@ -175,12 +180,11 @@ func (v *Volume) loadStreams() error {
 		if err != nil {
 			return err
 		}
-		if held.scanned {
-			file.end, file.index = held.end, held.index
+		if file.end = held.end; held.scanned {
+			file.index = held.index
 			if err := file.rewrite(held.lastWrite, held.end); err != nil {
 				return err
 			}
-			v.noteSynced(file)
 		}
 		damaged[file] = held.damaged
 		for range held.unreadable {

@@ -1,178 +1,123 @@
 package volume
 
 import (
-	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/shoal-fs/shoal/internal/base/rule"
 )
 
-// Damage at the end of a log looks like a write that a crash has torn. The proof tells the two apart: it is one sector, in a
-// file of its own, that says how far the latest log files had been synced. It is written just after a sync, and nobody waits
-// for it. So it never claims what a crash can tear, and it may lack the last few milliseconds.
+// Damage at the end of a log looks like a write that a crash has torn, and a log file that is gone looks like one that was
+// freed. The proof tells them apart: it is one sector, in a file of its own, that says which log files are in use and how far
+// they had been synced. It is written just after a sync, and no answer waits for it. So it never claims what a crash can
+// tear, and it may lack the last few milliseconds.
 const (
 	proofFile  = "proof"
 	proofMagic = 0x666f7270_6c6f6873 // "sholprof"
-	// provenFiles is how many files the proof names. The older ones have long had an index, which proves as much.
-	provenFiles = 24
-	// proofEvery bounds the share of a busy disk's syncs that go to proofs.
-	proofEvery = 10 * time.Millisecond
+	// recentFiles is how many files the proof describes one by one. The older ones no longer grow, so a sum does for them.
+	recentFiles = 24
 )
 
-// RuleProveSyncs keeps damage to the last acknowledged writes from passing for a torn tail.
-var RuleProveSyncs = rule.Declare("a flaw in a log file before the end that the proof gives is damage")
+var (
+	// RuleProveSyncs keeps damage to the last acknowledged writes from passing for a torn tail.
+	RuleProveSyncs = rule.Declare("a flaw in a log file before the end that the proof gives is damage")
+	// RuleProveFiles keeps a log file that is missing, empty or out of date from passing for a free one.
+	RuleProveFiles = rule.Declare("a log file that the proof counts and the folder lacks is a loss")
+	// RuleProveBeforeFreeing keeps a crash from leaving a proof that counts a free file.
+	RuleProveBeforeFreeing = rule.Declare("a log file is freed only once the stored proof has given it up")
+)
 
-// syncedEnd says that one use of a log file, which its sequence and salt name, has been synced up to end.
-type syncedEnd struct {
-	sequence  uint64
-	salt, end uint32
-}
+// syncedEnd is the salt of one use of a log file, and below it the end of the synced records. It is zero if there are none.
+type syncedEnd uint64
 
-// proof is what the proof file says, or is about to. It is in order of sequence.
-type proof []syncedEnd
-
-// note enters where a file now ends. No later file may have been entered.
-func (p *proof) note(file *logFile) {
-	ends := *p
-	if last := len(ends) - 1; last >= 0 && ends[last].sequence == file.sequence {
-		ends = ends[:last]
-	} else if len(ends) == provenFiles {
-		ends = slices.Delete(ends, 0, 1)
-	}
-	*p = append(ends, syncedEnd{file.sequence, file.salt, uint32(file.end)})
-}
-
-// end returns how far a file is proven to have been synced, or zero.
-func (p proof) end(file *logFile) int64 {
-	at := slices.IndexFunc(p, func(e syncedEnd) bool { return e.sequence == file.sequence && e.salt == file.salt })
-	if at < 0 || !RuleProveSyncs.Kept() {
+func (f *logFile) syncedEnd() syncedEnd {
+	if f.end <= firstRecord {
 		return 0
 	}
-	return int64(p[at].end)
+	return syncedEnd(f.salt)<<32 | syncedEnd(f.end)
+}
+
+func (e syncedEnd) salt() uint32 { return uint32(e >> 32) }
+func (e syncedEnd) end() int64   { return int64(uint32(e)) }
+
+// proof is what the proof file says. The zero proof claims nothing.
+type proof struct {
+	// next is the first sequence of which the proof knows nothing.
+	next uint64
+	// recent has the files just before next, the newest first. older is the sum of all the others.
+	recent [recentFiles]syncedEnd
+	older  syncedEnd
+	// freeing has one more than the sequence of each file that may be either in use or free. Those are not counted.
+	freeing [recycledAtOnce]uint64
+}
+
+// counting returns a proof with the same next and freeing, which describes the given files.
+func (p proof) counting(files map[uint32]*logFile) proof {
+	counted := proof{next: p.next, freeing: p.freeing}
+	for _, file := range files {
+		if file.sequence >= p.next || slices.Contains(p.freeing[:], file.sequence+1) {
+			continue
+		}
+		if age := p.next - 1 - file.sequence; age < recentFiles {
+			counted.recent[age] = file.syncedEnd()
+		} else {
+			counted.older += file.syncedEnd()
+		}
+	}
+	return counted
+}
+
+// end returns how far a recent file is proven to have been synced, or zero.
+func (p proof) end(file *logFile) int64 {
+	age := p.next - 1 - file.sequence
+	if file.sequence >= p.next || age >= recentFiles || p.recent[age].salt() != file.salt || !RuleProveSyncs.Kept() {
+		return 0
+	}
+	return p.recent[age].end()
+}
+
+// check returns ErrDamaged if the files, whose ends are known, lack any that the proof counts. Whether a recent file
+// reaches its proven end is for scan to say, which can often name the records that are damaged.
+func (p proof) check(files map[uint32]*logFile) error {
+	if !RuleProveFiles.Kept() {
+		return nil
+	}
+	found := p.counting(files)
+	for age, want := range p.recent {
+		if got := found.recent[age]; want != 0 && (got == 0 || got.salt() != want.salt()) {
+			return fmt.Errorf("%w: a log file with %d synced bytes is missing, empty, or an older copy of itself", ErrDamaged, want.end())
+		}
+	}
+	if found.older != p.older {
+		return fmt.Errorf("%w: one of the older log files is missing, cut short, or an older copy of itself", ErrDamaged)
+	}
+	return nil
+}
+
+// words lists the fields in the order in which they follow the magic number.
+func (p *proof) words() []*uint64 {
+	words := []*uint64{&p.next, (*uint64)(&p.older)}
+	for i := range p.recent {
+		words = append(words, (*uint64)(&p.recent[i]))
+	}
+	for i := range p.freeing {
+		words = append(words, &p.freeing[i])
+	}
+	return words
 }
 
 func (p proof) encode() []byte {
-	words := make([]uint64, 1+2*provenFiles)
-	words[0] = proofMagic
-	for i, e := range p {
-		words[1+2*i], words[2+2*i] = e.sequence, uint64(e.salt)<<32|uint64(e.end)
+	words := []uint64{proofMagic}
+	for _, word := range p.words() {
+		words = append(words, *word)
 	}
 	return encodeWords(0, words...)
 }
 
 func decodeProof(stored []byte) (p proof, intact bool) {
-	words := make([]*uint64, 1+2*provenFiles)
-	for i := range words {
-		words[i] = new(uint64)
-	}
-	if !decodeWords(0, stored, words...) || *words[0] != proofMagic {
-		return nil, false
-	}
-	for pair := range slices.Chunk(words[1:], 2) {
-		if end := uint32(*pair[1]); end != 0 {
-			p = append(p, syncedEnd{*pair[0], uint32(*pair[1] >> 32), end})
-		}
+	var magic uint64
+	if !decodeWords(0, stored, append([]*uint64{&magic}, p.words()...)...) || magic != proofMagic {
+		return proof{}, false
 	}
 	return p, true
-}
-
-// prover is the state of the goroutine that writes the proof.
-type prover struct {
-	outdated chan struct{} // wakes it
-	ends     proof         // guarded by Volume.mu
-	wanted   bool          // guarded by Volume.mu: the folder has, or is to get, a proof
-	file     File          // nil until it is opened
-}
-
-func (p *prover) wake() {
-	select {
-	case p.outdated <- struct{}{}:
-	default:
-	}
-}
-
-// KeepProof gives the folder a proof file, and the version that promises one, which release 0.3.0 refuses. It does not wait.
-func (v *Volume) KeepProof() {
-	v.mu.Lock()
-	defer v.mu.Unlock()
-	if !v.prover.wanted {
-		v.prover.wanted = true
-		v.prover.wake()
-	}
-}
-
-// noteSynced has the proof brought up to date with a file. The caller holds mu.
-func (v *Volume) noteSynced(file *logFile) {
-	if v.prover.ends.note(file); v.prover.wanted {
-		v.prover.wake()
-	}
-}
-
-// loadProof tells each log file how far it had been synced. A proof that is gone may have shown any loss.
-func (v *Volume) loadProof() (err error) {
-	if v.version < proofVersion {
-		return nil
-	}
-	if v.prover.file, err = v.disk.Open(proofFile); err != nil {
-		return explainNoSpace(err)
-	}
-	stored, err := readSector(v.prover.file, 0)
-	if err != nil {
-		return err
-	}
-	found, intact := decodeProof(stored)
-	if !intact && RuleProveSyncs.Kept() {
-		v.lose(fmt.Errorf("%w: the proof file is missing or fails its checksum", ErrDamaged))
-	}
-	for _, file := range v.files {
-		file.proven = found.end(file)
-	}
-	v.prover.wanted = true
-	return nil
-}
-
-// runProver starts once Open has recorded any loss that the old proof shows.
-func (v *Volume) runProver() {
-	for {
-		select {
-		case <-v.failed:
-			return
-		case <-v.prover.outdated:
-		}
-		rested := time.After(proofEvery)
-		if err := v.storeProof(); err != nil && !noSpace(err) { // on a full disk the older proof stays true
-			v.mu.Lock()
-			v.stop(err)
-			v.mu.Unlock()
-		}
-		select {
-		case <-v.failed:
-			return
-		case <-rested:
-		}
-	}
-}
-
-// storeProof writes the proof. After the first it raises the folder's version.
-func (v *Volume) storeProof() error {
-	v.mu.Lock()
-	encoded := v.prover.ends.encode()
-	v.mu.Unlock()
-	if v.prover.file == nil {
-		file, err := v.disk.Open(proofFile)
-		if err != nil {
-			return err
-		}
-		v.prover.file = file
-	}
-	if err := v.prover.file.Write(0, encoded); err != nil || v.version == proofVersion {
-		return err
-	}
-	identity, err := v.disk.Open(identityFile)
-	if err != nil {
-		return err
-	}
-	return errors.Join(v.storeIdentity(identity, proofVersion), identity.Close())
 }

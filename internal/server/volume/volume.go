@@ -83,7 +83,7 @@ type Volume struct {
 	damageFound chan struct{}
 	background  sync.WaitGroup // the janitor and the prover
 	prover      prover
-	version     uint64 // of the folder; after Open it belongs to the prover
+	version     uint64 // of the folder; after Open, prover.storing guards it
 	closing     sync.Once
 	buffer      batchBuffer // belongs to the goroutine that is writing
 
