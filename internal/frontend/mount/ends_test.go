@@ -78,7 +78,7 @@ func TestAnUnseenAppendOverwritesNothingBeforeAnUpgradeIsFinalized(t *testing.T)
 	credential := c.CredentialFile(creds.Client)
 	a, b := inNewFolder(t, startMountWith(t, c, dir(), credential), startChild(t, c, boxed, dir(), credential, []*rule.Rule{mount.RuleNoGates}))
 	wantOvertakenAppendRefused(a, b)
-	wantWholeRecords(a, b, "race", 0, 10, 50, func(file *os.File, record []byte) (int, error) { return appendByFlag(file, string(record)) })
+	wantWholeUnseenRecords(a, b, "race", 0, 10, 50, func(file *os.File, record []byte) (int, error) { return appendByFlag(file, string(record)) })
 }
 
 // Each write is under way when the serving process dies. Only the ledger says which of them may be an append.

@@ -36,7 +36,7 @@ func TestALinkedAppendOverwritesNothingWhileItsThreadWritesThatFile(t *testing.T
 	needAsync(t)
 	a, b := twoMounts(t)
 	a.write("log", "its header")
-	wantWholeRecords(a, b, "log", unix.O_DIRECT, 10, 200, func(file *os.File, record []byte) (int, error) {
+	wantWholeUnseenRecords(a, b, "log", unix.O_DIRECT, 10, 200, func(file *os.File, record []byte) (int, error) {
 		rewrite := func() { _, _ = file.WriteAt([]byte("its header"), 0) }
 		return asyncWays["io_uring"].do(asyncCall{fd: file.Fd(), buffer: record, flags: unix.RWF_APPEND, meanwhile: rewrite})
 	})
@@ -44,7 +44,7 @@ func TestALinkedAppendOverwritesNothingWhileItsThreadWritesThatFile(t *testing.T
 
 func TestAnAppendByFlagFromOutsideThePIDNamespaceOverwritesNothing(t *testing.T) {
 	a, b := inNewFolder(t, startMount(t), startBoxed(t))
-	wantWholeRecords(a, b, "log", 0, 10, 200, func(file *os.File, record []byte) (int, error) {
+	wantWholeUnseenRecords(a, b, "log", 0, 10, 200, func(file *os.File, record []byte) (int, error) {
 		return unix.Pwritev2(int(file.Fd()), [][]byte{record}, 0, unix.RWF_APPEND)
 	})
 }
@@ -56,7 +56,7 @@ func TestAnAppendByFlagIsNotTakenForAFinishedWrite(t *testing.T) {
 	other, err := os.Create(t.TempDir() + "/other")
 	must(t, err)
 	defer other.Close()
-	wantWholeRecords(a, b, "log", 0, 10, 200, func(file *os.File, record []byte) (int, error) {
+	wantWholeUnseenRecords(a, b, "log", 0, 10, 200, func(file *os.File, record []byte) (int, error) {
 		return appendBesideEntry(file, record, other, record)
 	})
 }
@@ -127,7 +127,7 @@ func TestALongUnseenWriteThatDeclinesToAppendAppendsNothing(t *testing.T) {
 func TestAnAppendByFlagWhoseEntryIsReusedOverwritesNothing(t *testing.T) {
 	needAsync(t)
 	a, b := twoMounts(t)
-	wantWholeRecords(a, b, "log", 0, 10, 200, func(file *os.File, record []byte) (int, error) {
+	wantWholeUnseenRecords(a, b, "log", 0, 10, 200, func(file *os.File, record []byte) (int, error) {
 		return asyncWays["io_uring"].do(asyncCall{fd: file.Fd(), buffer: record, flags: unix.RWF_APPEND, reused: true})
 	})
 }

@@ -19,6 +19,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/base/rule"
 	"github.com/shoal-fs/shoal/internal/frontend/mount"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
+	"github.com/shoal-fs/shoal/internal/testkit/devtest"
 )
 
 func anonymous(t *testing.T, size, access int) []byte {
@@ -134,6 +135,13 @@ func wantWholeRecords(a, b folder, name string, flags, size, count int, add func
 	wantEqual(a.t, "the whole records of "+name, whole, [2]int{count, count})
 }
 
+// wantWholeUnseenRecords is for unseen appends by flag. Only those may be refused with EINTR, so only those are repeated.
+func wantWholeUnseenRecords(a, b folder, name string, flags, size, count int, add func(file *os.File, record []byte) (int, error)) {
+	wantWholeRecords(a, b, name, flags, size, count, func(file *os.File, record []byte) (int, error) {
+		return repeated(func() (int, error) { return add(file, record) })
+	})
+}
+
 // wantWholeUnlessSlow is for appends of over 1 MiB, which need be whole only if they end within their lease. It repeats a
 // round whose slowest call may not have.
 func wantWholeUnlessSlow(t *testing.T, round func(name string) (whole bool, slowest time.Duration)) {
@@ -160,7 +168,7 @@ func raceRecords(a, b folder, name string, flags, size, count int, add func(*os.
 		appenders.Go(func() error {
 			for range count {
 				began := time.Now()
-				if written, err := repeated(func() (int, error) { return add(file, records[i]) }); written != size {
+				if written, err := add(file, records[i]); written != size {
 					return fmt.Errorf("%s: %d bytes were written: %w", name, written, err)
 				}
 				longest[i] = max(longest[i], time.Since(began))
@@ -218,7 +226,7 @@ func TestAnAppendByFlagThroughIOUringOverwritesNothing(t *testing.T) {
 	needAsync(t)
 	a, b := twoMounts(t)
 	for name, flags := range map[string]int{"by a worker": 0, "by the program's thread": unix.O_DIRECT} {
-		wantWholeRecords(a, b, name, flags, 10, 200, func(file *os.File, record []byte) (int, error) {
+		wantWholeUnseenRecords(a, b, name, flags, 10, 200, func(file *os.File, record []byte) (int, error) {
 			return asyncWays["io_uring"].do(asyncCall{fd: file.Fd(), buffer: record, flags: unix.RWF_APPEND})
 		})
 	}
@@ -226,10 +234,10 @@ func TestAnAppendByFlagThroughIOUringOverwritesNothing(t *testing.T) {
 	must(t, err)
 	defer other.Close()
 	frame := make([]byte, 64<<10)
-	wantWholeRecords(a, b, "as the thread leaves another write", unix.O_DIRECT, 10, 100, func(file *os.File, record []byte) (int, error) {
+	wantWholeUnseenRecords(a, b, "as the thread leaves another write", unix.O_DIRECT, 10, 100, func(file *os.File, record []byte) (int, error) {
 		return asyncWays["io_uring"].do(asyncCall{fd: file.Fd(), buffer: record, flags: unix.RWF_APPEND, meanwhile: func() { _, _ = other.WriteAt(frame, 0) }})
 	})
-	wantWholeRecords(a, b, "beside a write to a registered file", 0, 10, 100, func(file *os.File, record []byte) (int, error) {
+	wantWholeUnseenRecords(a, b, "beside a write to a registered file", 0, 10, 100, func(file *os.File, record []byte) (int, error) {
 		return appendBesideEntry(file, record, other, frame)
 	})
 }
@@ -247,7 +255,7 @@ func TestAnAppendByFlagFromAVectorOfRegisteredBuffersOverwritesNothing(t *testin
 	if _, err := add(a.open("probe", os.O_WRONLY|os.O_CREATE), []byte("p")); errors.Is(err, unix.EINVAL) {
 		t.Skip("it needs Linux 6.15")
 	}
-	wantWholeRecords(a, b, "log", 0, 10, 100, add)
+	wantWholeUnseenRecords(a, b, "log", 0, 10, 100, add)
 }
 
 // appendBesideEntry appends by flag while another ring shows a write to a registered file, at the offset of the first one's end.
@@ -278,10 +286,11 @@ func TestAWriteCanDeclineToAppend(t *testing.T) {
 	a.wantContent("file", "HEADER, body")
 }
 
+// wantNoAppendRefused skips the test only on a kernel that lacks RWF_NOAPPEND. On any other, EOPNOTSUPP is the mount's mistake.
 func wantNoAppendRefused(t *testing.T, err error) {
 	t.Helper()
 	if errors.Is(err, unix.EOPNOTSUPP) {
-		t.Skip("this kernel lacks RWF_NOAPPEND")
+		devtest.NeedLinux(t, 6, 9)
 	}
 	wantError(t, err, unix.EINVAL)
 }
