@@ -98,6 +98,8 @@ func (f *FS) openExisting(name string, flag int, t target) (*File, error) {
 	file := f.newFile(name, flag, &attr)
 	if want == unix.R_OK && !isDir {
 		file.inner.OpenedAs(t.dir, t.name, attr.Size)
+	} else if !isDir {
+		f.client.ExpectName(fsop.NameKey(t.dir, t.name), attr.Ino)
 	}
 	if flag&os.O_TRUNC != 0 {
 		if _, err := file.inner.SetAttr(f.ctx, f.user, fsop.SetAttr{Size: new(uint64(0))}); err != nil {

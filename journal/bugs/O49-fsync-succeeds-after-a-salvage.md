@@ -24,4 +24,4 @@ A mount holds a lease on the size of each open file, and a salvage outlasts ever
 
 **What that left.** That `Close`. And while the shard was silent, a mount's `close` did not wait in a process that had only stored through a mapping, truncated or allocated, that the mount could not see, or that had not written since another did or since the serving process was replaced. A third tester, a model, showed most of those.
 
-**Last fix.** The Go client's `Close` asks under a context that ends only with the client. A mount knows every process that may have changed an open file. A `close` that returns just before the loss cannot be taken back, so the rename or link that follows carries the version of the client's writes. [What a salvage must tell](../what-a-salvage-must-tell.md) has the design. Tests: `client.TestCloseTellsOfASalvage`, `mount.TestEachKindOfCloserHearsOfASalvage` and `fsck.TestAClientCannotPublishWhatASalvageHasLeftOfItsWrites`.
+**Last fix.** The Go client's `Close` asks under a context that ends only with the client. A mount knows every process that may have changed an open file. A `close` that returns just before the loss cannot be taken back, so the rename or link that follows carries the version of the client's writes. [What a salvage must tell](../what-a-salvage-must-tell.md) has the design. Tests: `client.TestCloseTellsOfASalvage`, `mount.TestEachKindOfCloserHearsOfASalvage` and `fsck.TestAClientCannotPublishWhatASalvageHasLeftOfItsWrites`. The check of renames had holes: [O70](O70-a-restarted-mount-publishes-a-short-file.md) and [O71](O71-a-forgotten-write-is-published.md).

@@ -23,7 +23,4 @@ const (
 
 	// FormerShards lets an inode, and its place among the orphans, list the shards on which it has lost names.
 	FormerShards Gate = "former shards in inodes"
-
-	// RenameReliance lets a rename or a link name the writes that its caller relies on.
-	RenameReliance Gate = "renames that name what they rely on"
 )

@@ -41,7 +41,11 @@ func (c *Client) Remove(ctx context.Context, user fsop.User, op fsop.Remove) err
 
 // Rename is renameat2.
 func (c *Client) Rename(ctx context.Context, user fsop.User, op fsop.Rename) error {
-	op.Wrote = c.wrote(c.probablyNamed(op.Dir, op.Name))
+	moved := c.mayBeNamed(op.Dir, op.Name)
+	if op.Exchange {
+		moved = append(moved, c.mayBeNamed(op.NewDir, op.NewName)...)
+	}
+	op.Wrote = c.wrote(moved...)
 	_, err := c.change(ctx, &fsop.Change{User: user, Rename: &op}, nil)
 	return err
 }

@@ -67,6 +67,8 @@ type Options struct {
 	Trace func(Trace) (erase func())
 	// Debt is the same for a debt.
 	Debt func(Debt) (erase func())
+	// Draft, if set, makes the record in which such a process finds a draft. It must not block.
+	Draft func(Draft) DraftRecord
 	// Predecessor is set for such a process. Dial then returns at once, and calls wait for the cluster.
 	Predecessor *Predecessor
 	// GoOnAfter, if set, has Dial return a client after this long even if no node has answered. Calls then wait for the cluster.
@@ -167,7 +169,7 @@ func Dial(ctx context.Context, opts Options) (*Client, error) {
 	c.locks.awaitCloses, c.locks.watched = opts.AwaitCloses, map[ident.Shard]bool{}
 	c.writeLeases.observer, c.trace, c.keepDebt = opts.WriteObserver, opts.Trace, opts.Debt
 	c.turns.byInode = map[ident.Ino]*inodeTurn{}
-	c.drafts.init()
+	c.drafts.init(&c.opened, &opts)
 	c.tickets.init(c.clock.Now())
 	if opts.Predecessor != nil {
 		c.resumeFromPredecessor(opts.Predecessor)

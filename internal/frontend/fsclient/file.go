@@ -73,6 +73,7 @@ func (f *File) Close() {
 	}
 	f.client.files.Delete(f)
 	f.client.opened.count(f.ino, -1)
+	f.client.drafts.closed(f.ino)
 	f.client.forecast.closed(f.ino)
 	if f.triedToLock.Load() {
 		f.client.spawn(f.releaseLocks)
@@ -104,6 +105,13 @@ func (o *openFiles) count(ino ident.Ino, change int) {
 		stripe.inodes = map[ident.Ino]openings{}
 	}
 	stripe.inodes[ino] = open
+}
+
+func (o *openFiles) has(ino ident.Ino) bool {
+	stripe := bucketOf(o[:], uint64(ino))
+	stripe.mu.Lock()
+	defer stripe.mu.Unlock()
+	return stripe.inodes[ino].count > 0
 }
 
 // aged returns the inodes that have stayed open since its last call.

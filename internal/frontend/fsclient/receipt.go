@@ -64,6 +64,8 @@ type Predecessor struct {
 	Receipts []*Receipt
 	// Traces are those that were not erased, each with its eraser.
 	Traces map[Trace]func()
+	// Drafts are those that were not deleted, each with its record.
+	Drafts map[Draft]DraftRecord
 }
 
 func encodeInto(room []byte, value msgp.Marshaler) {

@@ -141,7 +141,12 @@ func (t *tickets) release(ticket fsop.Ticket) {
 }
 
 // change makes a change exactly once. When it returns, with any error, the change has either happened or never will.
-func (c *Client) change(ctx context.Context, change *fsop.Change, payload []byte) (fsop.Result, error) {
+func (c *Client) change(ctx context.Context, change *fsop.Change, payload []byte) (result fsop.Result, err error) {
+	defer func() {
+		if err == nil { // A predecessor may have died between a change and this note, so a repeated one is noted too.
+			c.drafts.note(change, &result.Attr)
+		}
+	}()
 	receipt, repeated := c.tickets.receiptFor(ctx, change)
 	switch {
 	case repeated:
@@ -161,12 +166,9 @@ func (c *Client) change(ctx context.Context, change *fsop.Change, payload []byte
 	now := c.clock.Now()
 	receipt.issue(change, now)
 	erase := c.leaveTrace(change, receipt)
-	result, err := c.deliver(ctx, change, payload, now, receipt)
+	result, err = c.deliver(ctx, change, payload, now, receipt)
 	receipt.settle(&result, err)
 	erase()
 	c.tickets.settle(change)
-	if err == nil {
-		c.drafts.note(change, &result.Attr)
-	}
 	return result, err
 }

@@ -10,9 +10,12 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/shoal-fs/shoal/internal/base/clock"
 	"github.com/shoal-fs/shoal/internal/base/creds"
 	"github.com/shoal-fs/shoal/internal/base/rule"
 	"github.com/shoal-fs/shoal/internal/frontend/mount"
+	"github.com/shoal-fs/shoal/internal/lab/devcluster"
+	"github.com/shoal-fs/shoal/internal/testkit/knownbug"
 )
 
 // Each close comes after the salvage and before the nodes are back, so only one that waits can tell of the loss.
@@ -103,4 +106,30 @@ func TestACloseAfterAStoreHearsOfASalvageAndSoDoesARenameAfterAnExit(t *testing.
 	wantError(t, os.Rename(a.path("draft"), a.path("frame")), unix.EIO)
 	a.write("draft", "again")
 	must(t, os.Rename(a.path("draft"), a.path("frame")))
+}
+
+func TestAnUnseenWriterExitsDuringAnOutage(t *testing.T) {
+	knownbug.Open(t, "O66", "whether the writer has exited is false")
+	needRoot(t)
+	ctx, c, _, _ := ownCluster(t)
+	point, err := os.MkdirTemp(scratch, "mnt-")
+	must(t, err)
+	startChild(t, c, boxed, point, c.CredentialFile(creds.Client), nil)
+	job := exec.Command("bash", "-c", `for i in {1..8}; do exec {fd}>"$1/$i"; echo x >&$fd; done; echo; read -r`, "-", point)
+	stdin, err := job.StdinPipe()
+	must(t, err)
+	stdout, err := job.StdoutPipe()
+	must(t, errors.Join(err, job.Start()))
+	_, err = stdout.Read(make([]byte, 1))
+	must(t, errors.Join(err, c.Fault(ctx, devcluster.Kill, "nodes")))
+	time.Sleep(clock.LeaseTerm + time.Second) // The mount's leases run out.
+	_, err = stdin.Write([]byte("\n"))
+	must(t, err)
+	exit := make(chan error, 1)
+	go func() { exit <- job.Wait() }()
+	time.Sleep(5 * time.Second)
+	exited := len(exit) > 0
+	must(t, c.Fault(ctx, devcluster.Start, "nodes"))
+	must(t, <-exit)
+	wantEqual(t, "whether the writer has exited", exited, true)
 }

@@ -148,6 +148,8 @@ func (fs *fileSystem) rename(r *request, dir *node) error {
 		defer fs.beginUnlink(r, to)()
 	}
 	source, target := fs.heldAt(r.Thread(), from), fs.heldAt(r.Thread(), to)
+	expectAt(fs.client, from.slot(), source.node)
+	expectAt(fs.client, to.slot(), target.node)
 	err := fs.changeNames(r, func() error {
 		victim := target
 		if op.Exchange || op.NoReplace {

@@ -140,6 +140,7 @@ func (fs *fileSystem) restore() {
 	for n, r := range saved {
 		if dir := fs.nodes[r.Parent]; dir != nil && !n.isDir {
 			n.unseen = []sighting{{slot: slot{dir, r.Cookie}, id: n.id, serial: fs.sightings.Add(1)}}
+			expectAt(fs.client, slot{dir, r.Cookie}, n)
 		}
 		if r.Parent == 0 || !n.isDir {
 			continue

@@ -16,6 +16,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/base/bucket"
 	"github.com/shoal-fs/shoal/internal/base/bucket/s3bucket"
 	"github.com/shoal-fs/shoal/internal/base/creds"
+	"github.com/shoal-fs/shoal/internal/base/rule"
 	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/lab/devcluster"
 	"github.com/shoal-fs/shoal/internal/lab/fakes3"
@@ -55,12 +56,12 @@ func startLocal(ctx context.Context, t *testing.T, dir string) *devcluster.Clust
 	return c
 }
 
-func mountOf(t *testing.T, c *devcluster.Cluster) folder {
+func mountOf(t *testing.T, c *devcluster.Cluster, omitted ...*rule.Rule) folder {
 	point, err := os.MkdirTemp(scratch, "mnt-")
 	must(t, err)
 	self, err := os.Executable()
 	must(t, errors.Join(err, os.Symlink(self, installedFor(point))))
-	return folder{mounted: startChild(t, c, kept, point, c.CredentialFile(creds.Client), nil), t: t, root: point}
+	return folder{mounted: startChild(t, c, kept, point, c.CredentialFile(creds.Client), omitted), t: t, root: point}
 }
 
 func (f folder) handleOf(name string) unix.FileHandle {

@@ -6,7 +6,35 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/frontend/fsclient"
+	"github.com/shoal-fs/shoal/internal/frontend/mount/ledger"
+	"github.com/shoal-fs/shoal/internal/proto/fsop"
 )
+
+// draftRecords has the mount's last write to each file that its client remembers, so that a successor's rename or link is
+// refused too if a salvage has lost that write.
+const draftRecords ledger.Kind[fsclient.Draft] = 40
+
+func (s *State) keepDraft(d fsclient.Draft) fsclient.DraftRecord {
+	return draftRecords.Add(s.ledger, d)
+}
+
+// drafts returns those that predecessors have left.
+func (s *State) drafts() map[fsclient.Draft]fsclient.DraftRecord {
+	left := map[fsclient.Draft]fsclient.DraftRecord{}
+	for record, d := range draftRecords.All(s.ledger) {
+		left[d] = record
+	}
+	return left
+}
+
+// expectAt tells the client which file the kernel holds at a name, if it holds one. The client's own cache is not enough
+// for a rename: it keeps no name of a busy folder, and none that only a predecessor has looked up.
+func expectAt(client *fsclient.Client, at slot, file *node) {
+	if file != nil && !file.isDir {
+		client.ExpectName(fsop.Key{Ino: at.dir.ino, Kind: fsop.KindName, Name: at.cookie}, file.ino)
+	}
+}
 
 // checkKept fails with EIO if a salvage may have given up changes that were made through the handle. A salvage outlasts
 // every lease, so it waits for the cluster only if the one on the file's size has run out.

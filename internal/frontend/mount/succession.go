@@ -24,8 +24,8 @@ import (
 
 // A mount outlives the processes that serve it. Each leaves its successor the requests that are not answered, with the
 // receipts of their changes; traces of its other changes; the client's identity; the nodes and handles that the kernel has;
-// and stores that it has kept. It leaves no cache and no read lease, so the successor starts as a mount whose leases have
-// just lapsed.
+// the versions of its last writes; and stores that it has kept. It leaves no cache and no read lease, so the successor
+// starts as a mount whose leases have just lapsed.
 
 const (
 	// stateVersion stands for the identity, the records, and the notes of a request. A program takes over only its own.
@@ -194,7 +194,7 @@ func (fs *fileSystem) resume(opts Options) (err error) {
 		return err
 	}
 	opts.Client.WritableMappings = fs.conn.MapsDirect()
-	opts.Client.Predecessor = &fsclient.Predecessor{Traces: map[fsclient.Trace]func(){}}
+	opts.Client.Predecessor = &fsclient.Predecessor{Traces: map[fsclient.Trace]func(){}, Drafts: fs.state.drafts()}
 	for record, trace := range traceRecords.All(fs.state.ledger) {
 		opts.Client.Predecessor.Traces[trace] = record.Delete
 	}

@@ -129,6 +129,7 @@ func (fs *fileSystem) saw(t *trail, at place, id fusedev.NodeID, barred bool) {
 		if n := fs.nodes[id]; n != nil {
 			n.unseen = append(slices.DeleteFunc(n.unseen, func(s sighting) bool { return s.slot == seen.slot || !s.mayBeInUse() }), seen)
 			at.dir.hasUnseen.Store(true)
+			expectAt(fs.client, seen.slot, n)
 			n.save()
 		} else if isStandIn(id) {
 			oust(seen)

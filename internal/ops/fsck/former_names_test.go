@@ -11,6 +11,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 	"github.com/shoal-fs/shoal/internal/server/namespace"
 	"github.com/shoal-fs/shoal/internal/server/watermark"
+	"github.com/shoal-fs/shoal/internal/testkit/knownbug"
 	"github.com/shoal-fs/shoal/internal/testkit/simcluster"
 )
 
@@ -76,6 +77,29 @@ func TestARootThatIsLostWithTheWatermarksIsNotOpenedToAll(t *testing.T) {
 		w.startAll()
 		if now, _, err := w.c.Stat(w.ctx, ident.Root); err != nil || now.Mode&0o7777 != 0o700 {
 			w.Errorf("the root has mode %o (error: %v)", now.Mode, err)
+		}
+	})
+}
+
+func TestASalvageNoticesAShardThatIsLostWithTheWatermarks(t *testing.T) {
+	knownbug.Open(t, "O72", "the salvage does not say that a shard is missing")
+	simulate(t, simcluster.Options{Seed: 105, Shards: 2}, func(w *world) {
+		shots := w.apart(1)[0]
+		w.put(shots, "frame", 1000)
+		w.must(w.Admin().Flush(w.ctx, nil))
+		w.Wipe(simcluster.AllNodes)
+		time.Sleep(time.Second) // The last PUTs arrive.
+		objects, _, err := w.Bucket.List(w.ctx, config.ShardPrefix(shots.Shard()), "")
+		w.must(err)
+		cluster := w.Credential(creds.Admin).Cluster()
+		keys := []string{watermark.Key(cluster), watermark.SpareKey(cluster)}
+		for _, object := range objects {
+			keys = append(keys, object.Key)
+		}
+		w.must(w.Bucket.Delete(w.ctx, keys))
+
+		if w.plan(salvage.Options{}).Obstacles() == nil {
+			w.Error("the salvage does not say that a shard is missing")
 		}
 	})
 }

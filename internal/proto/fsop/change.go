@@ -101,7 +101,7 @@ type Link struct {
 	Name string
 	Ino  ident.Ino
 	// Wrote is as in Rename.
-	Wrote FileVersion
+	Wrote FileVersions
 }
 
 // Remove is unlink, or rmdir.
@@ -123,9 +123,9 @@ type Rename struct {
 	Exchange  bool
 	// Replaces, unless zero, is the inode that NewName must stand for. Otherwise the change fails with ESTALE.
 	Replaces ident.Ino
-	// Wrote is the client's last change to a file's bytes. If that is the file that is to get the name, and a salvage has
-	// left it short of that version, the change fails with EIO.
-	Wrote FileVersion
+	// Wrote has the client's last change to the bytes of each file that it thinks may move. If one of those is to get a
+	// name, and a salvage has left it short of that version, the change fails with EIO.
+	Wrote FileVersions
 }
 
 // FileVersion is a file as it was at one DataVersion.
@@ -134,12 +134,17 @@ type FileVersion struct {
 	Version ident.Pos
 }
 
-// Of returns the version if it is one of the given file, and otherwise zero.
-func (v FileVersion) Of(file ident.Ino) ident.Pos {
-	if v.Ino != file {
-		return 0
+// FileVersions has at most one version of each file.
+type FileVersions []FileVersion
+
+// Of returns the version of a file, or zero.
+func (versions FileVersions) Of(file ident.Ino) ident.Pos {
+	for _, v := range versions {
+		if v.Ino == file {
+			return v.Version
+		}
 	}
-	return v.Version
+	return 0
 }
 
 // SetAttr changes the attributes that are not nil.

@@ -887,6 +887,90 @@ func (z *FileVersion) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z FileVersions) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendArrayHeader(o, uint32(len(z)))
+	for za0001 := range z {
+		// array header, size 2
+		o = append(o, 0x92)
+		o, err = z[za0001].Ino.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, za0001, "Ino")
+			return
+		}
+		o, err = z[za0001].Version.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, za0001, "Version")
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *FileVersions) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0002 > ze34be19flimitArrays {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	if cap((*z)) >= int(zb0002) {
+		(*z) = (*z)[:zb0002]
+	} else {
+		(*z) = make(FileVersions, zb0002)
+	}
+	for zb0001 := range *z {
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, zb0001)
+			return
+		}
+		for zb0003 > 0 {
+			bts, err = (*z)[zb0001].Ino.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, zb0001, "Ino")
+				return
+			}
+			if zb0003--; zb0003 == 0 {
+				break
+			}
+			bts, err = (*z)[zb0001].Version.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, zb0001, "Version")
+				return
+			}
+			if zb0003--; zb0003 == 0 {
+				break
+			}
+			for ; zb0003 > 0; zb0003-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z FileVersions) Msgsize() (s int) {
+	s = msgp.ArrayHeaderSize
+	for zb0004 := range z {
+		s += 1 + z[zb0004].Ino.Msgsize() + z[zb0004].Version.Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *LingeringRead) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
@@ -959,17 +1043,20 @@ func (z *Link) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Ino")
 		return
 	}
-	// array header, size 2
-	o = append(o, 0x92)
-	o, err = z.Wrote.Ino.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Wrote", "Ino")
-		return
-	}
-	o, err = z.Wrote.Version.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Wrote", "Version")
-		return
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Wrote)))
+	for za0001 := range z.Wrote {
+		// array header, size 2
+		o = append(o, 0x92)
+		o, err = z.Wrote[za0001].Ino.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Wrote", za0001, "Ino")
+			return
+		}
+		o, err = z.Wrote[za0001].Version.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Wrote", za0001, "Version")
+			return
+		}
 	}
 	return
 }
@@ -1013,28 +1100,45 @@ func (z *Link) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Wrote")
 			return
 		}
-		for zb0002 > 0 {
-			bts, err = z.Wrote.Ino.UnmarshalMsg(bts)
+		if zb0002 > ze34be19flimitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Wrote) >= int(zb0002) {
+			z.Wrote = (z.Wrote)[:zb0002]
+		} else {
+			z.Wrote = make(FileVersions, zb0002)
+		}
+		for za0001 := range z.Wrote {
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Wrote", "Ino")
+				err = msgp.WrapError(err, "Wrote", za0001)
 				return
 			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			bts, err = z.Wrote.Version.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Wrote", "Version")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			for ; zb0002 > 0; zb0002-- {
-				bts, err = msgp.Skip(bts)
+			for zb0003 > 0 {
+				bts, err = z.Wrote[za0001].Ino.UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err)
+					err = msgp.WrapError(err, "Wrote", za0001, "Ino")
 					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				bts, err = z.Wrote[za0001].Version.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Wrote", za0001, "Version")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				for ; zb0003 > 0; zb0003-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
 				}
 			}
 		}
@@ -1055,7 +1159,10 @@ func (z *Link) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Link) Msgsize() (s int) {
-	s = 1 + z.Dir.Msgsize() + msgp.StringPrefixSize + len(z.Name) + z.Ino.Msgsize() + 1 + z.Wrote.Ino.Msgsize() + z.Wrote.Version.Msgsize()
+	s = 1 + z.Dir.Msgsize() + msgp.StringPrefixSize + len(z.Name) + z.Ino.Msgsize() + msgp.ArrayHeaderSize
+	for za0001 := range z.Wrote {
+		s += 1 + z.Wrote[za0001].Ino.Msgsize() + z.Wrote[za0001].Version.Msgsize()
+	}
 	return
 }
 
@@ -1407,17 +1514,20 @@ func (z *Rename) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Replaces")
 		return
 	}
-	// array header, size 2
-	o = append(o, 0x92)
-	o, err = z.Wrote.Ino.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Wrote", "Ino")
-		return
-	}
-	o, err = z.Wrote.Version.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Wrote", "Version")
-		return
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Wrote)))
+	for za0001 := range z.Wrote {
+		// array header, size 2
+		o = append(o, 0x92)
+		o, err = z.Wrote[za0001].Ino.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Wrote", za0001, "Ino")
+			return
+		}
+		o, err = z.Wrote[za0001].Version.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Wrote", za0001, "Version")
+			return
+		}
 	}
 	return
 }
@@ -1493,28 +1603,45 @@ func (z *Rename) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Wrote")
 			return
 		}
-		for zb0002 > 0 {
-			bts, err = z.Wrote.Ino.UnmarshalMsg(bts)
+		if zb0002 > ze34be19flimitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Wrote) >= int(zb0002) {
+			z.Wrote = (z.Wrote)[:zb0002]
+		} else {
+			z.Wrote = make(FileVersions, zb0002)
+		}
+		for za0001 := range z.Wrote {
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Wrote", "Ino")
+				err = msgp.WrapError(err, "Wrote", za0001)
 				return
 			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			bts, err = z.Wrote.Version.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Wrote", "Version")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			for ; zb0002 > 0; zb0002-- {
-				bts, err = msgp.Skip(bts)
+			for zb0003 > 0 {
+				bts, err = z.Wrote[za0001].Ino.UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err)
+					err = msgp.WrapError(err, "Wrote", za0001, "Ino")
 					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				bts, err = z.Wrote[za0001].Version.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Wrote", za0001, "Version")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				for ; zb0003 > 0; zb0003-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
 				}
 			}
 		}
@@ -1535,7 +1662,10 @@ func (z *Rename) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Rename) Msgsize() (s int) {
-	s = 1 + z.Dir.Msgsize() + msgp.StringPrefixSize + len(z.Name) + z.NewDir.Msgsize() + msgp.StringPrefixSize + len(z.NewName) + msgp.BoolSize + msgp.BoolSize + z.Replaces.Msgsize() + 1 + z.Wrote.Ino.Msgsize() + z.Wrote.Version.Msgsize()
+	s = 1 + z.Dir.Msgsize() + msgp.StringPrefixSize + len(z.Name) + z.NewDir.Msgsize() + msgp.StringPrefixSize + len(z.NewName) + msgp.BoolSize + msgp.BoolSize + z.Replaces.Msgsize() + msgp.ArrayHeaderSize
+	for za0001 := range z.Wrote {
+		s += 1 + z.Wrote[za0001].Ino.Msgsize() + z.Wrote[za0001].Version.Msgsize()
+	}
 	return
 }
 

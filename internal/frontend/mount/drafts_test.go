@@ -1,0 +1,67 @@
+package mount_test
+
+import (
+	"errors"
+	"os"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/shoal-fs/shoal/internal/frontend/mount"
+)
+
+func TestASuccessorPublishesNoFileWhoseWritesASalvageHasLost(t *testing.T) {
+	a, flush, salvage := salvageable(t)
+	exchange := func(from, to string) error {
+		return unix.Renameat2(unix.AT_FDCWD, from, unix.AT_FDCWD, to, unix.RENAME_EXCHANGE)
+	}
+	calls := map[string]func(draft, good string) error{
+		"rename":            unix.Rename,
+		"link":              func(draft, good string) error { return unix.Link(draft, good+" too") },
+		"exchange":          exchange,
+		"reversed exchange": func(draft, good string) error { return exchange(good, draft) },
+	}
+	files := map[string]*os.File{}
+	for call := range calls {
+		for _, state := range []string{"open", "closed", "whole"} {
+			a.write("good "+state+call, "good")
+			files[state+call] = a.open(state+call, os.O_WRONLY|os.O_CREATE)
+			writeAt(t, files[state+call], 0, "kept")
+		}
+	}
+	flush()
+	for call := range calls {
+		writeAt(t, files["open"+call], 4, "lost")
+		writeAt(t, files["closed"+call], 4, "lost")
+		must(t, errors.Join(files["closed"+call].Close(), files["whole"+call].Close()))
+	}
+	a.restart()
+	salvage(a.crash)
+	for call, publish := range calls {
+		for state, want := range map[string]error{"open": unix.EIO, "closed": unix.EIO, "whole": nil} {
+			if err := publish(a.path(state+call), a.path("good "+state+call)); !errors.Is(err, want) {
+				t.Errorf("the %s of the %s file gives %v, want %v", call, state, err, want)
+			}
+		}
+	}
+}
+
+// The successor gets the rename without its look-ups, and before it has heard from any node.
+func TestARenameThatOutlastsAServingProcessAndASalvageIsRefused(t *testing.T) {
+	ctx, c, _, shoal := ownCluster(t)
+	flush, salvage := salvageSteps(ctx, t, c, shoal)
+	a := mountOf(t, c, mount.RuleNoGates)
+	a.write("draft", "kept")
+	a.write("frame", "good")
+	flush()
+	a.write("draft", "lost")
+	finish := a.heldUp(mount.AtChange, "draft", func() error { return unix.Rename(a.path("draft"), a.path("frame")) })
+	renamed := make(chan error, 1)
+	salvage(func() {
+		a.crash()
+		go func() { renamed <- finish() }()
+		time.Sleep(time.Second) // A rename that goes on later has the same result, so this only sharpens the test.
+	})
+	wantError(t, <-renamed, unix.EIO)
+}

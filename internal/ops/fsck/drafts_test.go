@@ -1,0 +1,93 @@
+package fsck_test
+
+import (
+	"errors"
+	"fmt"
+	"syscall"
+	"testing"
+
+	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/frontend/fsclient"
+	"github.com/shoal-fs/shoal/internal/proto/fsop"
+	"github.com/shoal-fs/shoal/internal/testkit/knownbug"
+	"github.com/shoal-fs/shoal/internal/testkit/simcluster"
+)
+
+func inRoot(from, to string) fsop.Rename {
+	return fsop.Rename{Dir: ident.Root, Name: from, NewDir: ident.Root, NewName: to}
+}
+
+func (w *world) wantRefused(op fsop.Rename) {
+	w.Helper()
+	if err := w.c.Rename(w.ctx, root, op); !errors.Is(err, syscall.EIO) {
+		w.Errorf("the rename of %q to %q gives %v, though writes are lost", op.Name, op.NewName, err)
+	}
+}
+
+// idleFiles makes as many files as a client remembers. The function that it returns changes them all.
+func (w *world) idleFiles() (change func()) {
+	files := make([]ident.Ino, fsclient.MaxDrafts)
+	for i := range files {
+		files[i] = w.put(ident.Root, fmt.Sprint("other", i), 0)
+	}
+	return func() {
+		for _, ino := range files {
+			_, err := w.c.SetAttr(w.ctx, root, fsop.SetAttr{Ino: ino, Size: new(uint64(1))})
+			w.must(err)
+		}
+	}
+}
+
+func TestAShortFileIsRefusedAtEitherEndOfAnExchangeAndUnderALaterName(t *testing.T) {
+	simulate(t, simcluster.Options{Seed: 102, Shards: 2}, func(w *world) {
+		w.put(ident.Root, "good", textureSize)
+		exchanged, staged, linked := w.put(ident.Root, "exchanged", 0), w.put(ident.Root, "draft", 0), w.put(ident.Root, "linked", 0)
+		w.must(w.Admin().Flush(w.ctx, nil))
+		for _, ino := range []ident.Ino{exchanged, staged, linked} {
+			w.write(ino, 0, contents("lost", textureSize))
+		}
+		w.must(w.c.Rename(w.ctx, root, inRoot("draft", "staged")))
+		_, err := w.c.Link(w.ctx, root, fsop.Link{Dir: ident.Root, Name: "second name", Ino: linked})
+		w.must(err)
+		w.checkpointRootWithoutBytes()
+		loseJournals(w)
+
+		for _, exchange := range []fsop.Rename{inRoot("good", "exchanged"), inRoot("exchanged", "good")} {
+			exchange.Exchange = true
+			w.wantRefused(exchange)
+		}
+		for _, name := range []string{"staged", "linked", "second name"} {
+			w.wantRefused(inRoot(name, name+".exr"))
+		}
+		w.must(w.c.Rename(w.ctx, root, inRoot("good", "exchanged"))) // A short file may be replaced.
+	})
+}
+
+func TestAnOpenFileIsRememberedHoweverManyOthersAreWritten(t *testing.T) {
+	simulate(t, simcluster.Options{Seed: 103, Shards: 1}, func(w *world) {
+		changeOthers := w.idleFiles()
+		open, closedLate := w.c.Open(w.put(ident.Root, "open", 0)), w.c.Open(w.put(ident.Root, "closed late", 0))
+		defer open.Close()
+		w.must(w.Admin().Flush(w.ctx, nil))
+		w.write(open.Ino(), 0, contents("lost", textureSize))
+		w.write(closedLate.Ino(), 0, contents("lost", textureSize))
+		loseJournals(w)
+		changeOthers()
+		closedLate.Close()
+		w.wantRefused(inRoot("open", "first frame"))
+		w.wantRefused(inRoot("closed late", "second frame"))
+	})
+}
+
+func TestAClosedFileIsRememberedHoweverManyOthersAreWritten(t *testing.T) {
+	knownbug.Open(t, "O71", "gives <nil>, though writes are lost")
+	simulate(t, simcluster.Options{Seed: 104, Shards: 1}, func(w *world) {
+		changeOthers := w.idleFiles()
+		draft := w.put(ident.Root, "draft", 0)
+		w.must(w.Admin().Flush(w.ctx, nil))
+		w.write(draft, 0, contents("lost", textureSize))
+		loseJournals(w)
+		changeOthers()
+		w.wantRefused(inRoot("draft", "frame"))
+	})
+}
