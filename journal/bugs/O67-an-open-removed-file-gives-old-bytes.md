@@ -10,6 +10,6 @@ It was a cost of the fix of [O55](O55-a-removed-file-comes-back-without-its-byte
 
 **What was tried.** The file is now listed, and counts for the salvage's time. Making its chunk unreadable again would destroy flushed bytes that a name may lead to, which was O55 and is worse.
 
-**Fix.** From level 4 the inode has the position at which a salvage undid a write. A descriptor that was opened at an earlier version gets EIO from each read, and a new one reads the flushed bytes. The client makes the check, since most reads never reach the owner. A mount keeps each handle's version for its successor.
+**Fix.** From level 4 the inode has the position at which a salvage undid a write. A descriptor that was opened at an earlier version gets EIO from each read, and a new one reads the flushed bytes. The client makes the check, since most reads never reach the owner. A mount keeps each handle's version for its successor. Pages in the kernel escape the check: [O73](O73-an-old-reader-gets-a-new-readers-pages.md).
 
 **Tests.** `fsck.TestASalvageThatCannotSearchEveryShardGivesNoOldBytesOfAnOpenFile` and `TestADescriptorFromBeforeASalvageReadsNoFileInWhichItUndidAWrite`. The first used to open the file afresh after the salvage, which must read the flushed bytes. It now keeps the job's descriptor.

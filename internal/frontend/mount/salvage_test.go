@@ -10,7 +10,12 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/shoal-fs/shoal/internal/base/creds"
+	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/base/wire"
+	"github.com/shoal-fs/shoal/internal/frontend/mount"
 	"github.com/shoal-fs/shoal/internal/lab/devcluster"
+	"github.com/shoal-fs/shoal/internal/server/namespace"
 	"github.com/shoal-fs/shoal/internal/testkit/knownbug"
 )
 
@@ -70,6 +75,44 @@ func TestAnIdleDescriptorFromBeforeASalvageBindsNoLaterJob(t *testing.T) {
 	copied := a.open("copy", os.O_WRONLY|os.O_CREATE)
 	if n, err := unix.Sendfile(int(copied.Fd()), int(a.open("texture", os.O_RDONLY).Fd()), nil, 100); err != nil || n != len("flushed") {
 		t.Errorf("sendfile gives %d bytes and %v", n, err)
+	}
+}
+
+// checkpointWithoutBytes has the one shard of a cluster store a checkpoint and flush nothing, as it does when another asks for its names.
+func checkpointWithoutBytes(ctx context.Context, t *testing.T, c *devcluster.Cluster) {
+	credential, err := creds.Load(c.CredentialFile(creds.Node))
+	must(t, err)
+	peer := wire.NewClient(wire.ClientOptions{Network: wire.TCP{}, Credential: credential})
+	defer peer.Close()
+	storeNames := wire.Method[namespace.Question, wire.Empty]{ID: 640, Name: "store-names", Role: creds.Node}
+	for _, addr := range c.Addrs() {
+		if _, _, err = storeNames.Call(ctx, peer, addr, &namespace.Question{Ino: ident.Root}); err == nil {
+			return
+		}
+	}
+	t.Fatal("no node has stored a checkpoint:", err)
+}
+
+// The write must not be flushed before the nodes die, which only the clock sees to.
+func TestAnOldReaderGetsNoPagesThatANewOneHasFilledAfterASalvage(t *testing.T) {
+	knownbug.OnRequest(t, "O73")
+	ctx, c, a, shoal := ownCluster(t)
+	_, salvage := salvageSteps(ctx, t, c, shoal)
+	cached := mountOf(t, c, mount.RuleDirectReads, mount.RuleBacking)
+	a.write("texture", "flushed")
+	shoal("flush")
+	writeAt(t, a.open("texture", os.O_WRONLY), 0, "undone!")
+	old, buf := cached.open("texture", os.O_RDONLY), make([]byte, len("flushed"))
+	checkpointWithoutBytes(ctx, t, c)
+	must(t, c.Fault(ctx, devcluster.Kill, "bucket"))
+	salvage(func() {})
+
+	_, err := old.ReadAt(buf, 0)
+	wantError(t, err, unix.EIO)
+	_, err = cached.open("texture", os.O_RDONLY).ReadAt(buf, 0)
+	must(t, err)
+	if n, err := old.ReadAt(buf, 0); !errors.Is(err, unix.EIO) {
+		t.Errorf("after a new reader, the old one gets %q and %v", buf[:n], err)
 	}
 }
 
