@@ -30,7 +30,10 @@ A drain that outlasts its notice goes on, since the machine may live longer than
 | The leaver claims that its journal is nearly full | Owners of 0.3.0 would obey that too, and would slow their writers. Reasoned |
 | The leaver's journal gives the time left in each answer to a heartbeat | Kept. Every owner that needs the volume hears within 0.3 s. It is a duration, so no two clocks are compared |
 
-An owner of 0.3.0 passes over the field and paces as before. A planner of 0.3.0 still orders copies after 10 s in place of 40, since an owner that hurries no longer says that it paces.
+An owner of 0.3.0 passes over the field and paces as before. We first let that be, and a tester, a model, lost 12 of 128 files in the middle of an upgrade: three new nodes were still draining at 30 s, since the three that stayed were old.
+So the second option is used too, but only towards nodes that may be old. While its volume departs and its notice lasts, a leaver asks each of them to flush every 2 s, since shards reach them in waves. That costs small flushes for
+as long as such a drain takes, and only before the upgrade is finalized. With the real 0.3.0 and 768 MiB unflushed, the drain then took 6 s and every file was read back.
+A planner of 0.3.0 still orders copies after 10 s in place of 40, since an owner that hurries no longer says that it paces.
 
 ## Evidence
 
