@@ -69,6 +69,8 @@ type Options struct {
 	Debt func(Debt) (erase func())
 	// Draft, if set, makes the record in which such a process finds a draft. It must not block.
 	Draft func(Draft) DraftRecord
+	// Witnessing, if set, keeps the positions that the client has seen for such a process.
+	Witnessing Witnessing
 	// Predecessor is set for such a process. Dial then returns at once, and calls wait for the cluster.
 	Predecessor *Predecessor
 	// GoOnAfter, if set, has Dial return a client after this long even if no node has answered. Calls then wait for the cluster.
@@ -171,6 +173,7 @@ func Dial(ctx context.Context, opts Options) (*Client, error) {
 	c.turns.byInode = map[ident.Ino]*inodeTurn{}
 	c.drafts.init(&c.opened, &opts)
 	c.tickets.init(c.clock.Now())
+	c.tickets.evidence.save = opts.Witnessing
 	if opts.Predecessor != nil {
 		c.resumeFromPredecessor(opts.Predecessor)
 	} else if err := c.awaitTable(ctx, opts.GoOnAfter); err != nil {

@@ -66,6 +66,8 @@ type Predecessor struct {
 	Traces map[Trace]func()
 	// Drafts are those that were not deleted, each with its record.
 	Drafts map[Draft]DraftRecord
+	// Witnessed is what Options.Witnessing has kept.
+	Witnessed map[ident.Shard]Witnessed
 }
 
 func encodeInto(room []byte, value msgp.Marshaler) {
@@ -87,6 +89,7 @@ func decodeFrom(room []byte, value msgp.Unmarshaler) {
 func (c *Client) resumeFromPredecessor(p *Predecessor) {
 	t := &c.tickets
 	t.inherited, c.inDoubtUntil = map[*Receipt]bool{}, map[ident.Shard]clock.Instant{}
+	t.inheritWitnessed(p.Witnessed, c.clock.Now())
 	var taken [fsop.MaxSlots]bool
 	take := func(shard ident.Shard, slot uint16) {
 		taken[slot], t.slots = true, max(t.slots, slot+1)

@@ -47,6 +47,9 @@ func (t *tickets) notePos(shard ident.Shard, pos ident.Pos, now clock.Instant) {
 	if before != 0 && pos >= before+fsop.SkippedPositions/2 {
 		t.evidence.keep(shard, before)
 	}
+	if pos > before {
+		t.evidence.saveLatest(shard, pos)
+	}
 	t.since[shard] = heardPos{max(before, pos), now}
 }
 

@@ -5,10 +5,20 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/shoal-fs/shoal/internal/base/clock"
 	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 )
+
+// Witnessed is what a client knows of a shard's log, and a successor needs to notice that it has gone back. It has no pointers.
+type Witnessed struct {
+	// Latest is the last position that it has seen committed. Untold is its evidence, or zero.
+	Latest, Untold ident.Pos
+}
+
+// Witnessing keeps what a client has witnessed of one shard for a successor. It must not block, or call the client.
+type Witnessing func(shard ident.Shard, update func(*Witnessed))
 
 // evidence holds, for each shard whose log may have gone back, the last position that the client saw committed before that.
 // Only the shard's owner can tell whether it is lost.
@@ -16,6 +26,30 @@ type evidence struct {
 	held      atomic.Int32 // the length of positions, for a check without the lock
 	mu        sync.Mutex
 	positions map[ident.Shard]ident.Pos
+	save      Witnessing // may be nil
+}
+
+// inheritWitnessed takes on what a predecessor has seen. None of it counts as recent.
+func (t *tickets) inheritWitnessed(witnessed map[ident.Shard]Witnessed, now clock.Instant) {
+	for shard, w := range witnessed {
+		t.since[shard] = heardPos{w.Latest, now.Add(-fsop.KeepRepliesFor)}
+		if w.Untold != 0 {
+			t.evidence.keep(shard, w.Untold)
+		}
+	}
+}
+
+func (e *evidence) saveLatest(shard ident.Shard, pos ident.Pos) {
+	if e.save != nil {
+		e.save(shard, func(w *Witnessed) { w.Latest = pos })
+	}
+}
+
+// saveUntold needs mu.
+func (e *evidence) saveUntold(shard ident.Shard) {
+	if pos := e.positions[shard]; e.save != nil {
+		e.save(shard, func(w *Witnessed) { w.Untold = pos })
+	}
 }
 
 // keep holds a position, unless one that is older has yet to be told.
@@ -28,6 +62,7 @@ func (e *evidence) keep(shard ident.Shard, pos ident.Pos) {
 	if _, held := e.positions[shard]; !held {
 		e.positions[shard] = pos
 		e.held.Add(1)
+		e.saveUntold(shard)
 	}
 }
 
@@ -48,6 +83,7 @@ func (e *evidence) drop(shard ident.Shard, told ident.Pos) {
 	if pos, held := e.positions[shard]; held && pos == told {
 		delete(e.positions, shard)
 		e.held.Add(-1)
+		e.saveUntold(shard)
 	}
 }
 

@@ -194,7 +194,7 @@ func (fs *fileSystem) resume(opts Options) (err error) {
 		return err
 	}
 	opts.Client.WritableMappings = fs.conn.MapsDirect()
-	opts.Client.Predecessor = &fsclient.Predecessor{Traces: map[fsclient.Trace]func(){}, Drafts: fs.state.drafts()}
+	opts.Client.Predecessor = &fsclient.Predecessor{Traces: map[fsclient.Trace]func(){}, Drafts: fs.state.drafts(), Witnessed: fs.state.witnessed()}
 	for record, trace := range traceRecords.All(fs.state.ledger) {
 		opts.Client.Predecessor.Traces[trace] = record.Delete
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -94,6 +95,45 @@ func TestAClientThatOutlivesOldDisksStopsTheShard(t *testing.T) {
 			if outcome() == nil {
 				t.Error("nothing went wrong without the rule")
 			}
+		})
+	}
+}
+
+func TestASuccessorOfAClientThatOutlivesOldDisksStopsTheShard(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct{ goBack, inherits, stranded bool }{
+		"old disks":                        {goBack: true, inherits: true, stranded: true},
+		"a plain power cut":                {inherits: true},
+		"old disks, and nothing inherited": {goBack: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, simcluster.Options{Seed: 1, Shards: 1, FlushAfter: time.Hour}, func(w world) {
+				var mu sync.Mutex
+				var kept fsclient.Witnessed
+				writer, err := w.ClientWith(w.ctx, "writer", fsclient.Options{
+					Secret: wire.Secret{1},
+					Witnessing: func(_ ident.Shard, update func(*fsclient.Witnessed)) {
+						mu.Lock()
+						defer mu.Unlock()
+						update(&kept)
+					},
+				})
+				w.must(err)
+				w.cutPowerAfterAWrite(writer, test.goBack)
+				writer.Close()
+				left := new(fsclient.Predecessor)
+				if test.inherits {
+					left.Witnessed = map[ident.Shard]fsclient.Witnessed{0: kept}
+				}
+				successor, err := w.ClientWith(w.ctx, "writer", fsclient.Options{Secret: wire.Secret{1}, Predecessor: left})
+				w.must(err)
+				ctx, cancel := context.WithTimeout(w.ctx, 30*time.Second)
+				defer cancel()
+				_, err = successor.Lookup(ctx, ident.Root, "last")
+				if waited, stranded := ctx.Err() != nil, w.config().Stranded(0); waited != test.stranded || stranded != test.stranded {
+					t.Errorf("the look-up gave %v, and the shard is stranded: %v", err, stranded)
+				}
+			})
 		})
 	}
 }
