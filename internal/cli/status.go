@@ -106,7 +106,12 @@ func printStatus(out io.Writer, s *admin.Status) error {
 	fmt.Fprintf(out, "Cluster %s is %s and %s, at epoch %d.\n", s.Cluster, s.State, health, s.Epoch)
 	fmt.Fprintf(out, "Shards: %d, with %d not served, %d moving and %d short of a replica.\n",
 		s.Shards, s.UnservedShards, s.MovingShards, s.UnderReplicatedShards)
-	fmt.Fprintf(out, "Not yet in the bucket: %s, the oldest for %.0fs.\n", formatSize(s.DirtyBytes), s.DirtySeconds)
+	if s.UncountedShards > 0 {
+		fmt.Fprintf(out, "Not yet in the bucket: unknown for %d shards that have no owner to ask, and %s in the others.\n",
+			s.UncountedShards, formatSize(s.DirtyBytes))
+	} else {
+		fmt.Fprintf(out, "Not yet in the bucket: %s, the oldest for %.0fs.\n", formatSize(s.DirtyBytes), s.DirtySeconds)
+	}
 	fmt.Fprintf(out, "Bucket: %d PUTs, %d GETs, %d throttled. Leases revoked: %d.\n", s.Bucket.Puts, s.Bucket.Gets, s.Bucket.Throttled, s.Revocations)
 	printUpgrade(out, &s.Upgrade)
 	if len(s.Drained) > 0 {

@@ -71,8 +71,10 @@ func (s *sight) problems(health planner.Health) (problems []string) {
 			say("node %s runs, but is out of service because it cannot reach the bucket, as others can: %s", n.Name, s.nodes[i].Reply.BucketTrouble)
 		case n.Fault != config.Sound && n.State != config.Down:
 			say("node %s runs, but is kept out of service until its probes are as quick as the others', because %s", n.Name, n.Fault.Explain())
+		case n.Fault == config.Sound && s.diskHangs(i):
+			say("node %s runs, but its journal disk takes over %v to sync, or hangs: check that disk, and keep what is on it", n.Name, probe.Timeout)
 		case n.CutOff:
-			say("node %s runs, but is out of service because it is cut off from %s: check the network between them, and its MTU", n.Name, s.cutFrom(i))
+			say("node %s runs, but is out of service because %s", n.Name, s.explainCut(i))
 		case n.Fault != config.Sound:
 			say("node %s is down, and was taken out of service because %s", n.Name, n.Fault.Explain())
 		case !s.nodes[i].Answered && n.Restarting:
@@ -136,20 +138,42 @@ func (s *sight) failingReads() (nodes []string) {
 	return nodes
 }
 
-// cutFrom names the nodes that say that they cannot hear one, or that it cannot hear.
-func (s *sight) cutFrom(i int) string {
+func (s *sight) diskHangs(i int) bool {
+	return s.nodes[i].Answered && s.nodes[i].Reply.Report.Probes.SyncsHang()
+}
+
+// explainCut names the nodes that say that they cannot hear one, or that it cannot hear. A node whose disk hangs answers no
+// heartbeat, so the network is blamed only if one of them has a disk that works.
+func (s *sight) explainCut(i int) string {
 	unheard := func(by, of int) bool {
 		return s.nodes[by].Answered && slices.ContainsFunc(s.nodes[by].Reply.Report.Unheard, func(silence config.Silence) bool {
 			return silence.Boot == s.Nodes[of].Boot
 		})
 	}
 	var others []string
+	onlyDisks := true
 	for j, other := range s.Nodes {
 		if other.State != config.Down && (unheard(i, j) || unheard(j, i)) {
-			others = append(others, string(other.Name))
+			others, onlyDisks = append(others, string(other.Name)), onlyDisks && s.diskHangs(j)
 		}
 	}
-	return cmp.Or(strings.Join(others, ", "), "other nodes")
+	if len(others) > 0 && onlyDisks {
+		return fmt.Sprintf("it gets no answer from %s, whose disks hang: this mends itself once they work", strings.Join(others, ", "))
+	}
+	return fmt.Sprintf("it is cut off from %s: check the network between them, and its MTU", cmp.Or(strings.Join(others, ", "), "other nodes"))
+}
+
+// writesStall reports whether nodes in two zones have nearly full journals, and can store nothing in the bucket. Full journals
+// alone are the usual answer to a burst, and empty by themselves.
+func (s *sight) writesStall() bool {
+	zones := map[ident.Zone]bool{}
+	for i, n := range s.Nodes {
+		report := &s.nodes[i].Reply.Report
+		if s.nodes[i].Answered && report.JournalFill > fullJournal && !report.Probes.Storing && report.Probes.QuickestPulse.Duration() >= probe.PulseTimeout {
+			zones[n.Zone] = true
+		}
+	}
+	return len(zones) >= config.CommitZones
 }
 
 // backlog says if writes do not reach the bucket fast enough.
@@ -168,7 +192,10 @@ func (s *sight) backlog() (problems []string) {
 			oldest = max(oldest, shard.DirtyAge)
 		}
 	}
-	if len(full) > 0 {
+	if s.writesStall() {
+		problems = append(problems, fmt.Sprintf("writes wait, because the bucket takes nothing and the journals of %s are nearly full: "+
+			"bring the bucket back", strings.Join(full, ", ")))
+	} else if len(full) > 0 {
 		problems = append(problems, fmt.Sprintf("writes are being slowed, because the journals of %s are nearly full: "+
 			"check that the bucket takes writes, or add nodes, or raise --journal-size", strings.Join(full, ", ")))
 	}

@@ -17,7 +17,7 @@ type Status struct {
 	Epoch   ident.Epoch `json:"epoch"`
 	State   string      `json:"state"` // running, a step of a clean stop, or stopped
 	// Healthy means that every shard is served, and replicated in three zones under the current boot ids, and that
-	// no node has lately failed a call for want of stored data, or keeps failing to flush.
+	// no node has lately failed a call for want of stored data, or keeps failing to flush, and that writes do not wait for a bucket that is gone.
 	Healthy bool `json:"healthy"`
 	// Serving means that every shard has an owner that serves it, can commit changes, and can read all that is unflushed.
 	Serving bool `json:"serving"`
@@ -36,6 +36,8 @@ type Status struct {
 	UnderReplicatedShards int `json:"under_replicated_shards"`
 
 	DirtyBytes int64 `json:"dirty_bytes"`
+	// UncountedShards have no owner that could say what they hold, so DirtyBytes and DirtySeconds may be too low.
+	UncountedShards int `json:"uncounted_shards"`
 	// DirtySeconds is the age of the oldest write that is not yet in the bucket.
 	DirtySeconds float64 `json:"dirty_seconds"`
 	// Ops, Revocations and Bucket count since the format, and include the nodes that have left.
@@ -152,7 +154,7 @@ func (s *sight) status() *Status {
 		Cluster:               s.Cluster.String(),
 		Epoch:                 s.Epoch,
 		State:                 s.Run.String(),
-		Healthy:               s.replicated(health) && len(s.failingReads()) == 0 && len(s.failingRequests(planner.FlushVerb, "put")) == 0,
+		Healthy:               s.replicated(health) && len(s.failingReads()) == 0 && len(s.failingRequests(planner.FlushVerb, "put")) == 0 && !s.writesStall(),
 		Serving:               health.Unserved == 0,
 		Balanced:              health.Balanced,
 		Upgrade:               s.upgrade(),
@@ -163,6 +165,7 @@ func (s *sight) status() *Status {
 		MovingShards:          health.Moving,
 		UnderReplicatedShards: health.UnderReplicated,
 		DirtyBytes:            s.dirtyBytes(),
+		UncountedShards:       s.uncountedShards(),
 		Nodes:                 []NodeStatus{},
 		Evicted:               append([]string{}, s.Evicted...),
 		Drained:               slices.DeleteFunc(append([]ident.NodeName{}, s.Barred...), func(name ident.NodeName) bool { return !s.Withheld(name) }),
@@ -215,6 +218,24 @@ func (s *sight) dirtyBytes() (bytes int64) {
 		}
 	}
 	return bytes
+}
+
+// uncountedShards counts the shards that have a log, and of whose dirty bytes no node has told.
+func (s *sight) uncountedShards() (count int) {
+	counted := map[ident.Shard]bool{}
+	for i := range s.nodes {
+		for _, shard := range s.nodes[i].Reply.Report.Shards {
+			if s.nodes[i].Answered && shard.Serving {
+				counted[shard.Shard] = true
+			}
+		}
+	}
+	for i, shard := range s.Shards {
+		if s.Run != config.Stopped && len(shard.Segments) > 0 && !counted[ident.Shard(i)] {
+			count++
+		}
+	}
+	return count
 }
 
 func (s *sight) awaited() []ident.NodeName {

@@ -79,14 +79,19 @@ type Sample struct {
 }
 
 // EchoesFail reports whether each of the last few echoes that have had their time has failed.
-func (r *Report) EchoesFail() bool {
+func (r *Report) EchoesFail() bool { return r.timesOut(func(s Sample) Millis { return s.Echo }) }
+
+// SyncsHang is EchoesFail for the syncs of the journal.
+func (r *Report) SyncsHang() bool { return r.timesOut(func(s Sample) Millis { return s.Sync }) }
+
+func (r *Report) timesOut(part func(Sample) Millis) bool {
 	const few = 3
 	failed := 0
 	for _, sample := range r.Samples {
 		if sample.Age.Duration() < Timeout || failed == few {
 			continue
 		}
-		if sample.Echo.Duration() < Timeout {
+		if part(sample).Duration() < Timeout {
 			return false
 		}
 		failed++
