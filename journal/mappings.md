@@ -34,7 +34,7 @@ A model tried these under Linux 7.3, on Shoal or on a bare FUSE server.
 The prototype had no leases, sizes or restarts. These choices were reasoned from the kernel's source, and then tested.
 
 **The backing file's size is only an upper bound.** The first plan kept it exact, as the mount does for its own inode. That takes over 800 lines, because lowering a size makes the kernel wait for
-locked pages and then clear bytes. But nobody sees a backing file's size, and since [M26](bugs/M26-zeros-past-the-end-after-a-lapse.md) a fill past the end is refused anyway. So a shrink needs nothing.
+locked pages and then clear bytes. But nobody sees a backing file's size, and since [M26](bugs/M26-zeros-past-the-end-after-a-lapse.md) a fill past the end is refused anyway. So a shrink needs nothing until a fault passes the end, which [must lower the size](bugs/M30-populating-past-the-end-hangs.md).
 Growth, or the lapse of a lease, raises the size far ahead in one step, which never blocks. The keeper can do the same whenever the server is late, so
 [K18](bugs/K18-a-late-server-leaves-old-sizes.md) does not affect these mappings, and [M8](bugs/M8-mapped-log-gets-sigbus.md) hardly does.
 
@@ -45,7 +45,7 @@ It was wrong that nobody sees that size. The first version always raised it to b
 without `O_LARGEFILE` the kernel refuses a backing file of 2 GiB or more. So a file that fits is now raised only to that limit, and such an open first brings the size back within it. While a file is open in that way,
 a lapse goes no further either, so a fault past 2 GiB gives SIGBUS in place of waiting.
 
-One difference from a local disk remains. A page that a process has changed in a private mapping stays readable after a truncation has cut it off.
+One difference from a local disk remains. A page that a process has changed in a private mapping stays readable after a truncation has cut it off ([M31](bugs/M31-a-private-page-outlives-a-truncation.md)).
 
 **The two files of an open share one handle.** In the prototype a mapping did not keep its closed descriptor's `flock`, since the kernel releases the descriptor's file at `close`, and keeps only the backing file.
 Now the later of the two releases closes the handle, so leases, locks and removed files last as they did. The kernel does not say which open a backing file belongs to, but it opens that at once, on the same thread.

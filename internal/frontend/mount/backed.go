@@ -222,6 +222,9 @@ func (b *backedOpens) Fill(r *request) {
 	var data []byte
 	err := b.fs.underLease(ctx, h.node, &fill{from: in.Offset, to: in.Offset + uint64(len(buf)), side: backingSide}, func() (err error) {
 		if data, err = h.View(ctx, buf, in.Offset); err == nil && padsPages(len(buf), len(data)) {
+			if uint64(len(buf)) == pageSize { // a fault asks for its page alone once read-ahead has been refused
+				h.node.trimBacking()
+			}
 			return unix.EIO
 		}
 		return err
@@ -233,6 +236,15 @@ func (b *backedOpens) Fill(r *request) {
 		r.Reply(data)
 	})
 	failIf(err, r, b.fs.log)
+}
+
+// trimBacking lowers the backing file's size to the file's, if that is under a lease.
+func (n *node) trimBacking() {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if lasts(n.sizeLease.Until()) {
+		n.backing.Trim(n.size)
+	}
 }
 
 // Release implements backing.Mapper.

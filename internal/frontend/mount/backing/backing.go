@@ -54,6 +54,8 @@ type Conn struct {
 	*fusedev.Conn
 	opts    Options
 	openers *openers
+	// trimming is held by the one look-up that Trim may have under way, so that opens always find a free opener.
+	trimming sync.Mutex
 
 	mu    sync.RWMutex
 	files map[fusedev.NodeID]*File

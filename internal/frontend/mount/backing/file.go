@@ -17,6 +17,9 @@ import (
 // RuleReach is what lets a mapping reach the bytes by which its file has grown.
 var RuleReach = rule.Declare("a backing file is never smaller than its file")
 
+// RuleTrim is what ends MAP_POPULATE and mlock of a mapping that passes the end of its file.
+var RuleTrim = rule.Declare("a fault past the end lowers the size of a backing file")
+
 var (
 	pageSize = uint64(os.Getpagesize())
 	// lastPage is the offset of a page that no file reaches, and unbounded is a size that ends with it.
@@ -36,8 +39,8 @@ type fileRecord struct {
 // File is the backing file of one inode, from its first open until the kernel forgets the inode.
 //
 // Its size in the kernel is only an upper bound. A fault past that gets SIGBUS at once, and a fault between the true end and
-// the bound gets SIGBUS because the mount refuses its fill. So a file that shrinks needs nothing here, and one that grows needs
-// one raise. A tight bound only buys speed: read-ahead that crosses the true end is refused, and its pages then come one by one.
+// the bound gets SIGBUS because the mount refuses its fill. So a file that grows needs one raise, and one that shrinks
+// needs nothing until such a fault, which calls for Trim. Read-ahead that crosses the true end is refused too, and its pages then come one by one.
 type File struct {
 	conn   *Conn
 	record *ledger.Record[fileRecord]
@@ -114,9 +117,14 @@ func (f *File) Prepare() (fusedev.BackingID, error) {
 	if f.mu.Unlock(); before.ID == 0 {
 		return f.register(before.Bound)
 	} else if tightened {
-		return before.ID, f.conn.openers.with(nameOf(f.Node), unix.O_PATH, func(int) error { return nil })
+		return before.ID, f.conn.lookUp(before.Node)
 	}
 	return before.ID, nil
+}
+
+// lookUp makes the kernel take a file's bound as its size, unless a raise or a drop of pages voids the reply.
+func (c *Conn) lookUp(node fusedev.NodeID) error {
+	return c.openers.with(nameOf(node), unix.O_PATH, func(int) error { return nil })
 }
 
 // register needs f.preparing.
@@ -143,14 +151,37 @@ func (f *File) register(bound uint64) (fusedev.BackingID, error) {
 func (f *File) Tighten(size uint64) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	bound := (size + pageSize - 1) &^ (pageSize - 1)
-	if size <= SmallSize {
-		bound = min(bound, SmallSize)
-	}
-	if bound < f.Bound || bound == f.Bound && f.loose {
+	if bound := boundOf(size); bound < f.Bound || bound == f.Bound && f.loose {
 		f.Bound, f.tightened, f.loose = bound, true, false
 		f.save()
 	}
+}
+
+// boundOf returns the lowest bound for a size.
+func boundOf(size uint64) uint64 {
+	bound := (size + pageSize - 1) &^ (pageSize - 1)
+	if size <= SmallSize {
+		return min(bound, SmallSize)
+	}
+	return bound
+}
+
+// Trim lowers the bound to a size after a fault past the end, and tells the kernel in the background. MAP_POPULATE and mlock
+// repeat a refused fill until the page lies past the kernel's size (__mm_populate in mm/gup.c), so a Trim that is skipped or
+// voided is followed by another. It does not block, and does nothing to a nil File. The caller must call Reach for each larger size.
+func (f *File) Trim(size uint64) {
+	if f == nil || !RuleTrim.Kept() || !f.conn.trimming.TryLock() {
+		return
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.Bound = min(f.Bound, boundOf(size))
+	f.save()
+	node := f.Node
+	go func() { // the kernel waits for the file's locked pages, so this holds no lock that an open or a fill needs
+		defer f.conn.trimming.Unlock()
+		f.conn.report("lower the size of", node, f.conn.lookUp(node))
+	}()
 }
 
 func (f *File) noteRead(end uint64) {
