@@ -55,7 +55,14 @@ func (n *node) isChangingHere() bool { return n.writing > 0 || n.changing > 0 ||
 
 // passLock has the mount take the inode's lock in the background, if that would narrow the range. It needs n.mu.
 func (s *sizes) passLock(n *node) {
-	if n.ends.passing || n.writable == 0 || n.ends.isExact() || n.tooSmall || n.tooLarge || n.mayLandOldSize() {
+	if !n.ends.isExact() && !n.tooLarge {
+		s.queueForLock(n)
+	}
+}
+
+// queueForLock is passLock for the range's lower bound, which can rise even while the kernel's size is too large. It needs n.mu.
+func (s *sizes) queueForLock(n *node) {
+	if n.ends.passing || n.writable == 0 || n.tooSmall || n.mayLandOldSize() {
 		return
 	}
 	n.ends.passing = true
@@ -76,6 +83,24 @@ func (s *sizes) awaitEnds(ctx context.Context, n *node) {
 	for range 2 { // a try that is under way may have had the lock already
 		s.passLock(n)
 		if !n.awaitFor(ctx, settleLimit/2, func() bool { return !n.ends.passing || n.ends.isExact() || n.isChangingHere() }) {
+			return
+		}
+	}
+}
+
+// retireEnd comes before the reply to a write at the file's end that is not known to have the inode's lock, as after a lapse or a
+// restart. It takes the old end out of the range, or the writer's next call there would be refused with no rival. If the write
+// has the lock after all, the wait runs out, and the mount is then ahead of that call in the lock's queue.
+func (s *sizes) retireEnd(ctx context.Context, n *node, offset, end uint64) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	retired := func() bool { return end != n.size || !n.ends.Sizes.has(offset) }
+	for range 2 { // a try that is under way may have had the lock already
+		if retired() {
+			return
+		}
+		s.queueForLock(n)
+		if !n.awaitFor(ctx, settleLimit/2, func() bool { return !n.ends.passing || retired() }) {
 			return
 		}
 	}

@@ -18,6 +18,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/frontend/mount"
 	"github.com/shoal-fs/shoal/internal/frontend/mount/fusedev"
 	"github.com/shoal-fs/shoal/internal/lab/devcluster"
+	"github.com/shoal-fs/shoal/internal/testkit/knownbug"
 )
 
 // repeated makes a call again while it gives EINTR, as most libraries do.
@@ -115,6 +116,38 @@ func TestNoPieceOfARefusedAppendLands(t *testing.T) {
 	writeAt(t, a.open("log", os.O_WRONLY), 0, other)
 	wantError(t, finish(), unix.EINTR)
 	a.wantContent("log", other)
+}
+
+// wantLoneRewrites has the only writer of each of some files write at its end just after a lapse, and then at that offset again.
+func wantLoneRewrites(a, b folder, way asyncWay, files int, stillRaised bool) {
+	again := strings.ToUpper(mount.AfterLapse)
+	for i := range files {
+		name := fmt.Sprint(i)
+		file := b.open(name, os.O_RDWR|os.O_CREATE)
+		if stillRaised {
+			must(b.t, file.Sync())
+		}
+		for _, record := range []string{mount.AfterLapse, again} {
+			_, err := way.do(asyncCall{fd: file.Fd(), buffer: []byte(record)})
+			must(b.t, err)
+		}
+		a.wantContent(name, again)
+	}
+}
+
+// The kernel takes the first write for an overwrite, so that write does not keep the inode's lock.
+func TestALoneUnseenWriterCanRewriteItsEndAfterALapse(t *testing.T) {
+	needAsync(t)
+	a, b := twoMounts(t, mount.RuleNoStagedLapse, mount.RuleShortSettling)
+	wantLoneRewrites(a, b, asyncWays["io_uring"], 10, true)
+}
+
+// The first write keeps the inode's lock, but the mount cannot know that. The second may get the lock before the mount does.
+func TestALoneUnseenWriterCanRewriteItsEndAsALapseEnds(t *testing.T) {
+	knownbug.OnRequest(t, "A46")
+	needAsync(t)
+	a, b := twoMounts(t, mount.RuleNoStagedLapse)
+	wantLoneRewrites(a, b, asyncWays["AIO"], 100, false)
 }
 
 // Each call names a size that the file has had, and none is repeated.

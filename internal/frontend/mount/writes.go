@@ -127,6 +127,9 @@ func (fs *fileSystem) writeDirect(r *request, n *node, in *fuse.WriteIn, data []
 		}
 		n.mu.Unlock()
 	}
+	if err == nil && !c.locked && !w.appends && call == nil {
+		fs.sizes.retireEnd(r.Context(), n, in.Offset, end)
+	}
 	return err
 }
 
