@@ -72,12 +72,22 @@ node's volume too, write NAME@VOLUME, as the status does.`,
 			if err != nil {
 				return err
 			}
+			if target.credential != "" {
+				// Dialling refuses a credential that is not an admin's of the bucket's cluster.
+				cluster, err := target.dial(cmd)
+				if err != nil {
+					return err
+				}
+				cluster.Client.Close()
+			}
 			return runLost(cmd.Context(), cmd.OutOrStdout(), store, wire.TCP{}, ident.NodeName(args[0]))
 		},
 	}
 	cmd.Flags().StringVar(&target.dir, "dir", "", dirUsage)
 	addBucketFlags(cmd, &target.bucket)
+	cmd.Flags().StringVar(&target.credential, "credential", "", "the `file` of an admin credential; if it is given, it must be of the bucket's cluster")
 	cmd.MarkFlagsMutuallyExclusive("dir", "bucket")
+	cmd.MarkFlagsMutuallyExclusive("dir", "credential")
 	return cmd
 }
 
