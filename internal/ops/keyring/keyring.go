@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/shoal-fs/shoal/internal/base/bucket"
 	"github.com/shoal-fs/shoal/internal/base/creds"
@@ -59,7 +60,7 @@ func (d Dir) FormatAt(ctx context.Context, b bucket.Bucket, shards int, at level
 	case formatted && existing.Cluster != authority.Cluster():
 		return 0, fmt.Errorf("the bucket holds cluster %v, but %s is from cluster %v: use the folder that was made with this bucket",
 			existing.Cluster, d, authority.Cluster())
-	case !formatted && d.has(creds.Node):
+	case !formatted && d.hasAny():
 		return 0, fmt.Errorf("%s is from cluster %v, which is not in this bucket: check the bucket, or name an empty folder",
 			d, authority.Cluster())
 	}
@@ -72,7 +73,7 @@ func (d Dir) FormatAt(ctx context.Context, b bucket.Bucket, shards int, at level
 }
 
 func (d Dir) found() (*creds.Authority, error) {
-	if d.has(creds.Node) {
+	if d.hasAny() {
 		return nil, fmt.Errorf("%s holds another cluster's credentials: name an empty folder", d)
 	}
 	if err := os.MkdirAll(string(d), 0o700); err != nil {
@@ -91,6 +92,11 @@ func (d Dir) found() (*creds.Authority, error) {
 func (d Dir) has(role creds.Role) bool {
 	_, err := os.Stat(d.Credential(role))
 	return err == nil
+}
+
+// hasAny reports whether the folder has a credential of any role. An operator's own folder often has only some.
+func (d Dir) hasAny() bool {
+	return slices.ContainsFunc([]creds.Role{creds.ReadOnly, creds.Client, creds.Admin, creds.Node}, d.has)
 }
 
 func (d Dir) fill(authority *creds.Authority) error {

@@ -20,7 +20,7 @@ func (d Dir) Restore(ctx context.Context, o restore.Options) (*restore.Plan, err
 		o.Cluster = authority.Cluster()
 	} else if !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
-	} else if d.has(creds.Node) {
+	} else if d.hasAny() {
 		return nil, foreign
 	}
 	plan, err := o.Examine(ctx)
