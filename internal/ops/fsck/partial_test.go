@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -104,6 +106,27 @@ func TestAResumedCheckFindsLaterDamageOrSaysThatItIsFromBefore(t *testing.T) {
 			found, dated := len(r.Problems) == 1 && r.Resumed == 0, r.Resumed == 1 && r.AsOf.Before(damaged)
 			if tooOld := maxAge == time.Second; found != tooOld || dated == tooOld {
 				w.Errorf("with an age of at most %v, and damage at %v, the check gives %+v", maxAge, damaged, r)
+			}
+		}
+	})
+}
+
+func TestAResumedCheckUsesNoDamagedResult(t *testing.T) {
+	simulate(t, simcluster.Options{Seed: 99, Shards: 1}, func(w *world) {
+		w.put(ident.Root, "frame", 1000)
+		paths, err := filepath.Glob(filepath.Join(interruptCheck(w), "*"))
+		w.must(err)
+		sound, err := os.ReadFile(paths[0])
+		w.must(err)
+		// The last round damages nothing, and shows that a sound result is used.
+		for at := range len(sound) + 1 {
+			saved, isSound := slices.Clone(sound), at == len(sound)
+			if !isSound {
+				saved[at] ^= 1
+			}
+			w.must(os.WriteFile(paths[0], saved, 0o600))
+			if r := resumeCheck(w, filepath.Dir(paths[0]), time.Hour); len(r.Problems) > 0 || isSound != (r.Resumed == 1) {
+				w.Errorf("with byte %d of %d changed, the check gives %+v", at, len(sound), r)
 			}
 		}
 	})

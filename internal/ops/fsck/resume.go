@@ -32,6 +32,8 @@ func kindOf(o *Options) string {
 	return fmt.Sprintf("%016x", xxh3.HashString(fmt.Sprintf("%d %t %v %q", o.Router.Table().CacheID, o.SkipPacks, o.Sample, o.Paths)))
 }
 
+const savedSumSize = 8
+
 // savedHeader comes before a saved report.
 type savedHeader struct {
 	Began    int64       // when the shard's check began, in nanoseconds since 1970
@@ -68,15 +70,16 @@ func (c *checker) noteResumed(began time.Time) {
 	}
 }
 
-// saved returns a nil report if there is none. One that was cut short does not decode.
+// saved returns a nil report if there is none, or if its file fails the checksum with which it begins.
 func (c *checker) saved(shard ident.Shard) (header savedHeader, _ *audit.ShardReport) {
 	if len(c.damaged[shard]) > 0 { // Only the owner can tell which files those records concern.
 		return header, nil
 	}
 	encoded, err := os.ReadFile(c.savedAt(shard))
-	if err != nil {
+	if err != nil || len(encoded) < savedSumSize || binary.BigEndian.Uint64(encoded) != xxh3.Hash(encoded[savedSumSize:]) {
 		return header, nil
 	}
+	encoded = encoded[savedSumSize:]
 	length, err := binary.Decode(encoded, binary.BigEndian, &header)
 	if err != nil {
 		return header, nil
@@ -90,8 +93,9 @@ func (c *checker) saved(shard ident.Shard) (header savedHeader, _ *audit.ShardRe
 
 func (c *checker) save(shard ident.Shard, header savedHeader, report *audit.ShardReport) error {
 	// Appending plain fields cannot fail.
-	encoded, _ := binary.Append(nil, binary.BigEndian, header)
+	encoded, _ := binary.Append(make([]byte, savedSumSize), binary.BigEndian, header)
 	encoded, _ = report.MarshalMsg(encoded)
+	binary.BigEndian.PutUint64(encoded, xxh3.Hash(encoded[savedSumSize:]))
 	return os.WriteFile(c.savedAt(shard), encoded, 0o600)
 }
 
