@@ -48,4 +48,19 @@ only if its bug is staged by a gate or by virtual time. Those that need a caller
 
 ## Results
 
-The first run of the 465 tests of real processes was made beside other work, at a load average of 100 to 200. It took 2,900 processor-seconds. One test failed, by a hang in the kernel that a quiet machine shows too.
+Each row is one run on a virtual machine of 32 cores with Linux 6.18. The old `.ci/run` took 24 minutes there when it was quiet.
+
+| Run | Load average | Time | Processor-seconds | Failures |
+| --- | --- | --- | --- | --- |
+| 465 tests of real processes, with no costs known | 100 to 200 | 9 minutes, and then one timeout | 2,900 | One test hung in io_uring, by a bug of the mount that a quiet machine shows too. |
+| 1,352 other tests, with no costs known | 170 to 320 | 33 minutes | 10,900 | One, for a method that lacked its line in a table. |
+| All of `.ci/run`, with only the real tests' costs | 90 to 125 | 24 minutes | 13,500 | None of 1,899. |
+| All tests on 30 cores, likewise | 20 to 50 | 19 minutes | 15,900 | None of 1,944. |
+
+So the tests of real seconds held at loads far above what CI gives them. In the last two runs one simulation of 350 processor-seconds began late and ran alone for the last 3 to 4 minutes.
+We first took that for a livelock, and repeated it about 1,500 times in subtests without finding one. It had simply lacked its line in `costs.txt`, so the queue took it for a short test.
+The same lack made a first short run on two cores take in every costly simulation, and we ended it after 15 minutes.
+
+## What is left
+
+The mount's tests still have over a hundred sleeps. Those that stage a race should wait for an event.

@@ -11,12 +11,8 @@ import (
 
 const costsFile = "internal/testkit/runtests/costs.txt"
 
-const (
-	// notedSeconds is the least cost that is worth a line in the file.
-	notedSeconds = 5
-	// cheapSeconds is the most that a test of the short run may cost under the race detector, in either measure.
-	cheapSeconds = 30
-)
+// notedSeconds is the least cost, in either measure, that is worth a line in the file.
+const notedSeconds = 5
 
 // cost is what one run of a test took, in seconds.
 type cost struct{ wall, cpu float64 }
@@ -61,12 +57,7 @@ func (c costs) update(results []result, whole bool) {
 	}
 }
 
-// cheap reports whether the test belongs in the short run. A test of real seconds has the whole of a small machine
-// to itself, so it must be quick to get in.
+// cheap reports whether the test belongs in the short run, which it does if neither of its passes has a line.
 func (c costs) cheap(t test) bool {
-	plain, underRace := c[t.id()], c[t.id()+"+race"]
-	if t.realTime {
-		return underRace == cost{}
-	}
-	return math.Max(plain.cpu, underRace.cpu) <= cheapSeconds
+	return c[t.id()] == cost{} && c[t.id()+"+race"] == cost{}
 }
