@@ -56,9 +56,11 @@ Each row is one run on a virtual machine of 32 cores with Linux 6.18. The old `.
 | 1,352 other tests, with no costs known | 170 to 320 | 33 minutes | 10,900 | One, for a method that lacked its line in a table. |
 | All of `.ci/run`, with only the real tests' costs | 90 to 125 | 24 minutes | 13,500 | None of 1,899. |
 | All tests on 30 cores, likewise | 20 to 50 | 19 minutes | 15,900 | None of 1,944. |
+| All of `.ci/run` on 855b2f7, with every cost known | only its own | 15 minutes | 15,700 | None of 1,952. |
+| `-short` on 855b2f7, on 2 cores, with an empty build cache | | 5 minutes, of which 3 were the build | 94 | None of 792. |
 
-So the tests of real seconds held at loads far above what CI gives them. In the last two runs one simulation of 350 processor-seconds began late and ran alone for the last 3 to 4 minutes.
-We first took that for a livelock, and repeated it about 1,500 times in subtests without finding one. It had simply lacked its line in `costs.txt`, so the queue took it for a short test.
+So the tests of real seconds held at loads far above what CI gives them. In the third and fourth runs one simulation of 350 processor-seconds began late and ran alone for the last 3 to 4 minutes.
+We first took that for a livelock, and ran over 500 of its subtests without finding one. It had simply lacked its line in `costs.txt`, so the queue took it for a short test.
 The same lack made a first short run on two cores take in every costly simulation, and we ended it after 15 minutes.
 
 ## What is left

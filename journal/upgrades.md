@@ -87,6 +87,8 @@ Both misses were in the recorded load. In each, calls waited in one folder in wh
 The first run also had a change of 1.25 s during the shrinking, and two reads of over 1 s after the upgrade was over, which the scenario no longer times.
 The cause is not known. Nothing aimed at it changed before the runs that passed, and nobody has measured the same load on a steady cluster.
 
+One later calm run, on 855b2f7, had 16 cores to itself and 1,024 shards. It passed, with longest calls of 548 ms in render night and 558 ms in the recorded load. That points to the machine's load as the cause of the misses, but one run does not prove it.
+
 Built without the rule that shuts out the old release, the scenario fails: the woken node of 0.3.0 fetches the finalized configuration from a peer.
 
 ## What is left
