@@ -9,6 +9,9 @@ const (
 	// ConditionalWrites lets clients call the method for a write that depends on the state of its file.
 	ConditionalWrites Gate = "conditional writes"
 
+	// SpotNodes lets a node join that must never be given a shard or a replica.
+	SpotNodes Gate = "spot nodes"
+
 	// JournalProof lets a journal folder have version 3, with its proof file.
 	JournalProof Gate = "proof files in journal folders"
 

@@ -174,6 +174,8 @@ type Node struct {
 	Strikes uint8
 	// Knows is the highest level that this boot is known to understand. A writer of the previous release resets it to zero.
 	Knows level.Level
+	// Spot is set if the node may vanish with its disks, together with all others like it. It only caches.
+	Spot bool
 }
 
 // InService reports whether the node has been admitted, and has not been taken out since.
@@ -241,8 +243,12 @@ func (c *Config) Zones() (zones []ident.Zone) {
 
 // BySeniority returns the nodes in the order in which they stand to run the planner: those that are staying, then
 // those that are Draining or have a Fault, then those that are Down, and within each group the earliest Since first.
+// Spot nodes never plan, and come last.
 func (c *Config) BySeniority() []Node {
 	group := func(n Node) NodeState {
+		if n.Spot {
+			return Down + max(n.State, Active)
+		}
 		if n.Fault != Sound {
 			return max(n.State, Draining)
 		}

@@ -22,6 +22,8 @@ type Node struct {
 	Boot    ident.Boot
 	// Slow is set if the bucket is a better source than whatever the node has cached.
 	Slow bool
+	// Spot is set if the node only caches. It owns no shard, and may vanish together with all others like it.
+	Spot bool
 }
 
 // tableRequest asks for a table newer than Have. The node waits up to Wait for there to be one.

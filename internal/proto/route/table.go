@@ -47,7 +47,7 @@ func FromConfig(c *config.Config) *Table {
 		if node.State != config.Down || owning[node.Boot] {
 			t.Nodes = append(t.Nodes, Node{
 				Name: node.Name, Zone: node.Zone, Addr: node.Addr,
-				Caching: node.State == config.Active, Boot: node.Boot, Slow: node.Fault.SlowsReads(),
+				Caching: node.State == config.Active, Boot: node.Boot, Slow: node.Fault.SlowsReads(), Spot: node.Spot,
 			})
 			refs[node.Boot] = nodeRef(len(t.Nodes))
 		}
