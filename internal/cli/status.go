@@ -113,6 +113,7 @@ func printStatus(out io.Writer, s *admin.Status) error {
 		fmt.Fprintf(out, "Not yet in the bucket: %s, the oldest for %.0fs.\n", formatSize(s.DirtyBytes), s.DirtySeconds)
 	}
 	fmt.Fprintf(out, "Bucket: %d PUTs, %d GETs, %d throttled. Leases revoked: %d.\n", s.Bucket.Puts, s.Bucket.Gets, s.Bucket.Throttled, s.Revocations)
+	printReads(out, s.Reads)
 	printUpgrade(out, &s.Upgrade)
 	if len(s.Drained) > 0 {
 		fmt.Fprintf(out, "Drained, and kept out until `shoal node drain --undo`: %s.\n", strings.Trim(fmt.Sprint(s.Drained), "[]"))
@@ -135,6 +136,14 @@ func printStatus(out io.Writer, s *admin.Status) error {
 	}
 	fmt.Fprintln(out)
 	return printTable(out, rows)
+}
+
+func printReads(out io.Writer, reads admin.ReadCounts) {
+	fmt.Fprintf(out, "Read from the nodes: %s, for which %s crossed a zone (%.1f%%).", formatSize(reads.Bytes), formatSize(reads.CrossZoneBytes), 100*reads.CrossZoneShare)
+	if reads.UnzonedBytes > 0 {
+		fmt.Fprintf(out, " That share leaves out %s read without a --zone.", formatSize(reads.UnzonedBytes))
+	}
+	fmt.Fprintln(out)
 }
 
 func printList(out io.Writer, title string, items []string) {

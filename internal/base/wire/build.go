@@ -3,6 +3,7 @@ package wire
 import (
 	"net/url"
 
+	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/base/level"
 )
 
@@ -13,18 +14,21 @@ type Build struct {
 	WritableMappings bool
 }
 
-// word returns the build as one word of a greeting, to which later releases may add keys.
-func (b Build) word() string {
+// word returns the build and the caller's zone as one word of a greeting, to which later releases may add keys.
+func (b Build) word(zone ident.Zone) string {
 	values := url.Values{"release": {b.Release}}
 	if b.WritableMappings {
 		values.Set("writable-mappings", "")
 	}
+	if zone != "" {
+		values.Set("zone", string(zone))
+	}
 	return values.Encode()
 }
 
-func parseBuild(word string) Build {
+func parseBuild(word string) (Build, ident.Zone) {
 	values, _ := url.ParseQuery(word) // what cannot be parsed is left out
-	return Build{Release: printable(values.Get("release")), WritableMappings: values.Has("writable-mappings")}
+	return Build{Release: printable(values.Get("release")), WritableMappings: values.Has("writable-mappings")}, ident.Zone(values.Get("zone"))
 }
 
 // previousBuild stands for a client of the previous release, whose greeting does not describe it.

@@ -23,6 +23,8 @@ type ClientOptions struct {
 	Name string
 	// Build describes a client that has a Name.
 	Build Build
+	// Zone, if known, lets the nodes count the bytes that cross zones.
+	Zone ident.Zone
 	// Secret decides the client's ID. A zero one is drawn afresh.
 	Secret Secret
 	Clock  clock.Clock // for deadlines; package time's if nil
@@ -40,6 +42,7 @@ type ClientOptions struct {
 type Client struct {
 	name       string
 	build      Build
+	zone       ident.Zone
 	token      string
 	clock      clock.Clock
 	network    Network
@@ -86,6 +89,7 @@ func NewClient(options ClientOptions) *Client {
 		clock:      cmp.Or[clock.Clock](options.Clock, clock.Virtual{}),
 		name:       options.Name,
 		build:      options.Build,
+		zone:       options.Zone,
 		network:    options.Network,
 		credential: options.Credential,
 		identity:   options.Credential.Identity(),

@@ -98,7 +98,7 @@ func (c *Client) greetServer(l *clientConn, conn net.Conn, version level.Level, 
 		token = withLife(token, named)
 	}
 	if version >= level.Current {
-		token += " " + c.build.word()
+		token += " " + c.build.word(c.zone)
 	}
 	if err := writeGreeting(l.tls, version, 0, preamble+token+" "+c.name); err != nil {
 		return err
@@ -144,7 +144,7 @@ func (s *Server) greetClient(c *serverConn) error {
 		if c.build = previousBuild; version >= level.Current {
 			var word string
 			word, name, _ = strings.Cut(name, " ")
-			c.build = parseBuild(word)
+			c.build, c.zone = parseBuild(word)
 		}
 		token, named, hasLife := cutLife(token)
 		token, boot := unsign(token)

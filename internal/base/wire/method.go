@@ -64,6 +64,8 @@ type Method[Req, Resp any] struct {
 	Inline bool
 	// Queues means that a request which the server has no room for waits its turn, in place of being answered with Busy.
 	Queues bool
+	// Reads means that the reply's payload is bytes of files, which count in the server's ReadTraffic.
+	Reads bool
 }
 
 // message is what msgp generates for the pointer to each message type.
@@ -136,7 +138,7 @@ func (m Method[Req, Resp]) register(s *Server, handler func(context.Context, cre
 	if m.Role < creds.Admin {
 		namesOther = checkOfIDs(reflect.TypeFor[Req]())
 	}
-	s.register(&service{id: m.ID, name: m.Name, lane: m.Lane, role: m.Role, borrows: m.Borrows, lingers: m.Lingers, prompt: m.Inline, queues: m.Queues,
+	s.register(&service{id: m.ID, name: m.Name, lane: m.Lane, role: m.Role, borrows: m.Borrows, lingers: m.Lingers, prompt: m.Inline, queues: m.Queues, reads: m.Reads,
 		widest: widestElement(reflect.TypeFor[Req](), map[reflect.Type]bool{}),
 		run: func(ctx context.Context, from creds.Identity, request incoming, a answering) {
 			req := new(Req)

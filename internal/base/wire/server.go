@@ -19,6 +19,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/base/clock"
 	"github.com/shoal-fs/shoal/internal/base/creds"
 	"github.com/shoal-fs/shoal/internal/base/fdreserve"
+	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/base/level"
 )
 
@@ -44,6 +45,7 @@ type ServerOptions struct {
 	// Observe, if set, is asked once for each method's Observer.
 	Observe func(method string) Observer
 	Kin     Kin
+	Zone    ident.Zone
 }
 
 // Server answers calls.
@@ -55,6 +57,7 @@ type Server struct {
 	observe    func(method string) Observer
 	kin        Kin
 	served     served
+	reads      zoneMeter
 	version    level.Level // the highest that it speaks, which only a test lowers
 
 	services       atomic.Pointer[map[MethodID]*service] // replaced under mu
@@ -92,6 +95,7 @@ func NewServer(options ServerOptions) *Server {
 		log:        options.Log,
 		observe:    options.Observe,
 		kin:        options.Kin,
+		reads:      zoneMeter{zone: options.Zone},
 		version:    level.Current,
 		served:     served{known: make(chan struct{})},
 		workers:    workers{jobs: make(chan job)},

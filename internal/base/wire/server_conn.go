@@ -22,7 +22,8 @@ type serverConn struct {
 	name     string // set with from, under the server's mu
 	version  level.Level
 	build    Build
-	oldNode  bool // the caller is a node of the previous version; set under the server's mu
+	zone     ident.Zone // that the caller has named, if any
+	oldNode  bool       // the caller is a node of the previous version; set under the server's mu
 	client   ident.Client
 	enrolled time.Time       // with name
 	onward   net.Conn        // if the connection is a tunnel
@@ -185,6 +186,9 @@ func (call *serverCall) reply(body outgoing, failure *Error) {
 	}
 	if failure != nil {
 		h.kind, body = frameError, encodeError(*failure)
+	}
+	if call.service.reads {
+		c.server.reads.count(c, uint64(body.payloadSize))
 	}
 	c.mu.Lock()
 	call.end()

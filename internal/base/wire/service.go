@@ -25,6 +25,7 @@ type service struct {
 	lingers bool
 	prompt  bool
 	queues  bool
+	reads   bool
 	widest  int64 // of the structs that a request may hold
 	run     func(context.Context, creds.Identity, incoming, answering)
 	observe Observer // may be nil

@@ -152,7 +152,7 @@ func Dial(ctx context.Context, opts Options) (*Client, error) {
 	c.life, c.stop = context.WithCancel(context.Background())
 	host, _ := os.Hostname() // the name is only a label
 	c.wire = wire.NewClient(wire.ClientOptions{
-		Network: cmp.Or[wire.Network](opts.Network, wire.TCP{}), Credential: opts.Credential, Clock: c.clock,
+		Network: cmp.Or[wire.Network](opts.Network, wire.TCP{}), Credential: opts.Credential, Clock: c.clock, Zone: opts.Zone,
 		Name: fmt.Sprint(host, ":", cmp.Or(opts.PID, os.Getpid())), Secret: opts.Secret, Life: cmp.Or(opts.Life, new(wire.Life)), OnNotice: c.early.take,
 		Build: wire.Build{Release: cmp.Or(opts.Release, level.Release), WritableMappings: opts.WritableMappings},
 	})

@@ -58,7 +58,8 @@ type Status struct {
 	Claimed map[ident.NodeName]string `json:"claimed,omitempty"`
 	Nodes   []NodeStatus              `json:"nodes"`
 	Bucket  BucketCounts              `json:"bucket"`
-	// HandoffPauses also counts since the format.
+	// Reads and HandoffPauses also count since the format.
+	Reads         ReadCounts    `json:"reads"`
 	HandoffPauses HandoffPauses `json:"handoff_pauses"`
 
 	// SlowCalls are the slowest of the last few minutes. Only the status command gathers them.
@@ -206,6 +207,7 @@ func (s *sight) status() *Status {
 	})
 	status.DirtySeconds = oldest.Seconds()
 	status.Ops, status.Revocations = s.total.Ops, s.total.Revocations
+	status.Reads = describeReads(s.total)
 	status.HandoffPauses = DescribePauses(s.total.Pauses)
 	status.Bucket = BucketCounts{Puts: s.total.Puts, Gets: s.total.Gets, Throttled: s.total.Throttled}
 	return status

@@ -161,6 +161,10 @@ func (s scrape) caching(stats node.Stats) {
 	s.counter("shoal_cache_hits_total", "Reads answered from this node's cache.", cache.Hits)
 	s.counter("shoal_cache_misses_total", "Reads that it had to fetch for.", cache.Misses)
 	s.counter("shoal_cache_served_bytes_total", "Bytes served.", cache.ServedBytes)
+	sent := stats.Member.Report.Counters
+	s.counter("shoal_read_bytes_total", "Bytes of files sent to clients.", sent.ReadBytes)
+	s.counter("shoal_read_unzoned_bytes_total", "Those of them whose clients named no zone.", sent.UnzonedBytes)
+	s.counter("shoal_read_cross_zone_bytes_total", "Bytes of files that clients and nodes in other zones have read from this node.", sent.CrossZoneBytes)
 	s.counter("shoal_cache_disk_errors_total", "Failed or damaged reads and writes of the cache disk.", cache.DiskErrors)
 	s.gauge("shoal_cache_memory_bytes", "Bytes cached in memory.", float64(cache.MemoryBytes))
 	s.gauge("shoal_cache_disk_bytes", "Bytes cached on disk.", float64(cache.DiskBytes))

@@ -32,6 +32,7 @@ type cluster struct {
 	config     config.Config
 	routers    []*route.Router
 	services   []*Service
+	servers    []*wire.Server
 	ownerTier  *tier.Tier
 	ownerStore *tier.Store
 
@@ -101,8 +102,9 @@ func (c *cluster) grow(count int) {
 	for range count {
 		n, credential := len(c.services), c.credential(creds.Node)
 		host := nodeName(n)
-		server := wire.NewServer(wire.ServerOptions{Credential: credential})
-		peers, router := c.connect(wire.ClientOptions{Network: c.net.Host(host), Credential: credential, Self: server, SelfAddr: host + ":1"})
+		server := wire.NewServer(wire.ServerOptions{Credential: credential, Zone: zoneOf(n)})
+		c.servers = append(c.servers, server)
+		peers, router := c.connect(wire.ClientOptions{Network: c.net.Host(host), Credential: credential, Zone: zoneOf(n), Self: server, SelfAddr: host + ":1"})
 		service := NewService(Options{
 			Self: ident.NodeName(host), Local: openLocal(c.t, LocalOptions{MemoryBytes: 64 << 20}), Tier: c.newTier(),
 			Router: router, Server: server, Peers: peers,
@@ -130,7 +132,7 @@ func (c *cluster) publish() {
 }
 
 func (c *cluster) newReader(zone ident.Zone) *Reader {
-	client, router := c.connect(wire.ClientOptions{Network: c.net.Host("client"), Credential: c.credential(creds.ReadOnly)})
+	client, router := c.connect(wire.ClientOptions{Network: c.net.Host("client"), Credential: c.credential(creds.ReadOnly), Zone: zone})
 	router.Update(route.FromConfig(&c.config))
 	return NewReader(ReaderOptions{Router: router, Client: client, Zone: zone, Random: ident.SeededRandom(uint64(len(c.routers)))})
 }

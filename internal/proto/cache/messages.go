@@ -16,7 +16,7 @@ import (
 // Chunks travel as payloads, laid out as chunk.Summed.
 var (
 	// readMethod returns blocks of a chunk, which the node fetches if it must.
-	readMethod = wire.Method[readRequest, readReply]{ID: 400, Name: "cache-read", Role: creds.ReadOnly, Lane: wire.Bulk}
+	readMethod = wire.Method[readRequest, readReply]{ID: 400, Name: "cache-read", Role: creds.ReadOnly, Lane: wire.Bulk, Reads: true}
 	// loadMethod returns once the node has a chunk that is about to be read.
 	loadMethod = wire.Method[chunk.Name, wire.Empty]{ID: 419, Name: "cache-load", Role: creds.ReadOnly, Lane: wire.Bulk}
 	// pingMethod tells a node that is slow to fetch from one that is gone.
@@ -24,11 +24,11 @@ var (
 	// recheckMethod says that a reply failed its checksum. The node drops its copy if that fails too.
 	recheckMethod = wire.Method[chunk.Name, wire.Empty]{ID: 402, Name: "cache-recheck", Role: creds.ReadOnly}
 	// fillMethod returns a whole chunk, which the node fetches if it must.
-	fillMethod = wire.Method[fillRequest, wire.Empty]{ID: 403, Name: "cache-fill", Role: creds.Node, Lane: wire.Background}
+	fillMethod = wire.Method[fillRequest, wire.Empty]{ID: 403, Name: "cache-fill", Role: creds.Node, Lane: wire.Background, Reads: true}
 	// peekMethod returns a few blocks of a chunk if the node has it.
-	peekMethod = wire.Method[peekRequest, peekReply]{ID: 404, Name: "cache-peek", Role: creds.Node, Lane: wire.Bulk}
+	peekMethod = wire.Method[peekRequest, peekReply]{ID: 404, Name: "cache-peek", Role: creds.Node, Lane: wire.Bulk, Reads: true}
 	// takeMethod is peekMethod for a whole chunk.
-	takeMethod = wire.Method[peekRequest, peekReply]{ID: 408, Name: "cache-take", Role: creds.Node, Lane: wire.Background}
+	takeMethod = wire.Method[peekRequest, peekReply]{ID: 408, Name: "cache-take", Role: creds.Node, Lane: wire.Background, Reads: true}
 	// offerMethod asks which chunks are worth pushing.
 	offerMethod = wire.Method[pushRequest, offerReply]{ID: 405, Name: "cache-offer", Role: creds.Node, Lane: wire.Background}
 	// pushMethod gives the node chunks to hold.

@@ -22,6 +22,8 @@ type Counters struct {
 	Throttled   uint64
 	Ops         uint64 // requests that its owners have taken
 	Pauses      Pauses // of the handoffs to it
+	// These are as in wire.ReadTraffic.
+	ReadBytes, UnzonedBytes, CrossZoneBytes uint64
 }
 
 // Tally is a reading of one boot's counters.
@@ -33,6 +35,7 @@ type Tally struct {
 func (c Counters) plus(o Counters) Counters {
 	return Counters{
 		c.Revocations + o.Revocations, c.Puts + o.Puts, c.Gets + o.Gets, c.Throttled + o.Throttled, c.Ops + o.Ops, c.Pauses.plus(o.Pauses),
+		c.ReadBytes + o.ReadBytes, c.UnzonedBytes + o.UnzonedBytes, c.CrossZoneBytes + o.CrossZoneBytes,
 	}
 }
 
@@ -41,6 +44,7 @@ func (c Counters) Latest(o Counters) Counters {
 	return Counters{
 		max(c.Revocations, o.Revocations), max(c.Puts, o.Puts), max(c.Gets, o.Gets), max(c.Throttled, o.Throttled), max(c.Ops, o.Ops),
 		c.Pauses.Latest(o.Pauses),
+		max(c.ReadBytes, o.ReadBytes), max(c.UnzonedBytes, o.UnzonedBytes), max(c.CrossZoneBytes, o.CrossZoneBytes),
 	}
 }
 

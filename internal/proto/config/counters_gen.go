@@ -9,8 +9,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *Counters) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 9
+	o = append(o, 0x99)
 	o = msgp.AppendUint64(o, z.Revocations)
 	o = msgp.AppendUint64(o, z.Puts)
 	o = msgp.AppendUint64(o, z.Gets)
@@ -21,6 +21,9 @@ func (z *Counters) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Pauses")
 		return
 	}
+	o = msgp.AppendUint64(o, z.ReadBytes)
+	o = msgp.AppendUint64(o, z.UnzonedBytes)
+	o = msgp.AppendUint64(o, z.CrossZoneBytes)
 	return
 }
 
@@ -81,6 +84,30 @@ func (z *Counters) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.ReadBytes, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ReadBytes")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.UnzonedBytes, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "UnzonedBytes")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.CrossZoneBytes, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "CrossZoneBytes")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -95,7 +122,7 @@ func (z *Counters) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Counters) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + z.Pauses.Msgsize()
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + z.Pauses.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 

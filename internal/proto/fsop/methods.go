@@ -14,7 +14,7 @@ var (
 	List     = wire.Method[ListRequest, ListReply]{ID: 202, Name: "list", Role: creds.ReadOnly, Lane: wire.Bulk}
 	Chunks   = wire.Method[ChunksRequest, ChunksReply]{ID: 203, Name: "chunks", Role: creds.ReadOnly, Inline: true}
 	Xattrs   = wire.Method[InodeRequest, XattrsReply]{ID: 204, Name: "xattrs", Role: creds.ReadOnly, Lane: wire.Bulk}
-	Read     = wire.Method[ReadRequest, ReadReply]{ID: 205, Name: "read", Role: creds.ReadOnly, Lane: wire.Bulk}
+	Read     = wire.Method[ReadRequest, ReadReply]{ID: 205, Name: "read", Role: creds.ReadOnly, Lane: wire.Bulk, Reads: true}
 	Keep     = wire.Method[KeepRequest, KeepReply]{ID: 206, Name: "keep", Role: creds.ReadOnly}
 	TestLock = wire.Method[TestLockRequest, TestLockReply]{ID: 207, Name: "test-lock", Role: creds.ReadOnly}
 	OwnLocks = wire.Method[InodeRequest, OwnLocksReply]{ID: 233, Name: "own-locks", Role: creds.ReadOnly}
@@ -23,9 +23,9 @@ var (
 	WatchLocks = wire.Method[WatchLocksRequest, CloseCheck]{ID: 235, Name: "watch-locks", Role: creds.ReadOnly, Lingers: true}
 
 	// Locate is how a cache finds a chunk. It fails with wire.Stale if the chunk has another version now.
-	Locate = wire.Method[chunk.Name, LocateReply]{ID: 208, Name: "locate", Role: creds.ReadOnly, Lane: wire.Bulk}
+	Locate = wire.Method[chunk.Name, LocateReply]{ID: 208, Name: "locate", Role: creds.ReadOnly, Lane: wire.Bulk, Reads: true}
 	// ReadFresh spares a file's first readers the way through a cache node.
-	ReadFresh = wire.Method[FreshRequest, FreshReply]{ID: 211, Name: "read-fresh", Role: creds.ReadOnly, Lane: wire.Bulk}
+	ReadFresh = wire.Method[FreshRequest, FreshReply]{ID: 211, Name: "read-fresh", Role: creds.ReadOnly, Lane: wire.Bulk, Reads: true}
 
 	// Apply makes any change but a Write. The owner lets a read-only client set only shared locks.
 	Apply = wire.Method[Change, Reply]{ID: 209, Name: "change", Role: creds.ReadOnly, Inline: true}

@@ -88,7 +88,7 @@ func (p *parts) refuse(c *config.Config) {
 }
 
 func (p *parts) Report() planner.Report {
-	requests, census := p.tier.Stats(), p.server.Census()
+	requests, census, reads := p.tier.Stats(), p.server.Census(), p.server.ReadTraffic()
 	report := planner.Report{
 		Greeting:   p.greeting.rolling(p.clock.Now(), p.server.ClientsGreeted()),
 		Unreadable: p.unreadable.lately(),
@@ -98,6 +98,7 @@ func (p *parts) Report() planner.Report {
 		Counters: config.Counters{
 			Ops: p.host.TotalOps(), Revocations: p.grantor.Stats().Revocations,
 			Puts: requests.Puts, Gets: requests.Gets, Throttled: requests.Throttled, Pauses: p.host.Pauses(),
+			ReadBytes: reads.Bytes, UnzonedBytes: reads.UnzonedBytes, CrossZoneBytes: reads.CrossZoneBytes,
 		},
 		Volume:         p.journal.Report(),
 		Unheard:        p.journal.Unheard(),

@@ -42,6 +42,9 @@ type Counters struct {
 	Gets        int64 `json:"bucket_gets"`
 	Puts        int64 `json:"bucket_puts"`
 	Throttled   int64 `json:"bucket_throttled"`
+	// ReadBytes went from the nodes to clients that have a zone, and CrossZoneBytes crossed a zone for that.
+	ReadBytes      int64 `json:"node_read_bytes"`
+	CrossZoneBytes int64 `json:"cross_zone_bytes"`
 }
 
 // CPU is processor time, by who used it. Whatever could not be counted is zero.

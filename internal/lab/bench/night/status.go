@@ -28,4 +28,6 @@ func (s *Sample) Note(status *admin.Status) {
 	s.Gets = max(s.Gets, int64(status.Bucket.Gets))
 	s.Puts = max(s.Puts, int64(status.Bucket.Puts))
 	s.Throttled = max(s.Throttled, int64(status.Bucket.Throttled))
+	s.ReadBytes = max(s.ReadBytes, status.Reads.Bytes-status.Reads.UnzonedBytes)
+	s.CrossZoneBytes = max(s.CrossZoneBytes, status.Reads.CrossZoneBytes)
 }

@@ -275,6 +275,9 @@ func (r *run) summarize(window Window, charged []Task) PhaseSummary {
 			Gets:        count(func(s Sample) int64 { return s.Gets }),
 			Puts:        count(func(s Sample) int64 { return s.Puts }),
 			Throttled:   count(func(s Sample) int64 { return s.Throttled }),
+
+			ReadBytes:      count(func(s Sample) int64 { return s.ReadBytes }),
+			CrossZoneBytes: count(func(s Sample) int64 { return s.CrossZoneBytes }),
 		},
 		CPU: CPU{
 			Nodes:  time.Duration(count(func(s Sample) int64 { return int64(s.CPU.Nodes) })),

@@ -124,7 +124,7 @@ func phaseTables(s *night.Summary) []*table {
 	traffic := &table{
 		Title:   "Traffic",
 		Caption: "Calls are the programs' own, cache hits included. Server operations are those that reached a shard's owner.",
-		Head:    []string{"phase", "tasks/s", "read", "written", "calls/s", "server ops/s", "revocations", "bucket GETs", "PUTs", "throttled", "left unflushed"},
+		Head:    []string{"phase", "tasks/s", "read", "written", "calls/s", "server ops/s", "revocations", "bucket GETs", "PUTs", "throttled", "left unflushed", "read from nodes", "across zones"},
 	}
 	cpu := &table{
 		Title:   "CPU-seconds",
@@ -171,9 +171,10 @@ func phaseTables(s *night.Summary) []*table {
 		rate := func(n int64) float64 { return night.PerSecond(n, length) }
 		row = []string{name, number(p.TasksPerSecond), size(int64(rate(p.Usage.Read))) + "/s", size(int64(rate(p.Usage.Written))) + "/s", number(rate(p.Usage.Calls))}
 		if c := p.Counters; p.NodesAfter > 0 {
-			traffic.add(append(row, figure(rate(c.Ops)), count(c.Revocations), count(c.Gets), count(c.Puts), count(c.Throttled), size(p.Unflushed))...)
+			traffic.add(append(row, figure(rate(c.Ops)), count(c.Revocations), count(c.Gets), count(c.Puts), count(c.Throttled), size(p.Unflushed),
+				size(c.ReadBytes), size(c.CrossZoneBytes))...)
 		} else {
-			traffic.add(append(row, none, none, none, none, none, none)...)
+			traffic.add(append(row, none, none, none, none, none, none, none, none)...)
 		}
 		if h := p.HandoffPauses.All; h.Count() > 0 {
 			pauses.add(name, count(h.Count()), duration(h.Percentile(50)), duration(h.Percentile(99)), duration(h.Worst))
