@@ -46,6 +46,7 @@ type MemoryOptions struct {
 	WholeGetsToo   bool          // and so does one of a whole object
 	EmptyListings  float64       // a List gives no object, and no error
 	FailedReads    float64       // a Get or a List fails
+	SlowDowns      float64       // the request gets ErrThrottled, whatever the rate
 	LostRequests   float64       // the request fails without effect
 	LostReplies    float64       // the request takes effect, and fails
 	LateWrites     float64       // a Put or Delete fails, and takes effect up to LateBy afterwards
@@ -302,7 +303,7 @@ func (m *Memory) arrive(writes bool, apply func() error) error {
 		return errMemoryFault
 	case m.options.Denied:
 		return ErrDenied
-	case m.limiter != nil && (writes || !m.options.OnlyWritesLimited) && !m.limiter.Allow():
+	case m.happens(m.options.SlowDowns), m.limiter != nil && (writes || !m.options.OnlyWritesLimited) && !m.limiter.Allow():
 		m.stats.Throttled++
 		return ErrThrottled
 	case writes && m.happens(m.options.LateWrites):

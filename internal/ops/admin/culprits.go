@@ -13,6 +13,9 @@ import (
 // mostNamed bounds the names in one problem.
 const mostNamed = 5
 
+// notableThrottling is more than the share that one stray refusal makes.
+const notableThrottling = 0.04
+
 func someOf(names []string) string {
 	if len(names) > mostNamed {
 		return fmt.Sprintf("%s and %d more", strings.Join(names[:mostNamed], ", "), len(names)-mostNamed)
@@ -44,6 +47,25 @@ func (s *sight) failingRequests(only ...string) (problems []string) {
 		problems = append(problems, fmt.Sprintf("requests to %s objects keep failing at %s, %s: %s", verb, someOf(nodes[verb]), effects[verb], reasons[verb]))
 	}
 	return problems
+}
+
+// throttling says if the store answers SlowDown often enough to matter.
+func (s *sight) throttling() []string {
+	var names []string
+	var shares float64
+	effect := "those are repeated, so cold reads and flushes take a little longer"
+	for i, n := range s.Nodes {
+		if t := s.nodes[i].Reply.Report.Throttling; s.nodes[i].Answered && (t.Paced || t.Share >= notableThrottling) {
+			if names, shares = append(names, string(n.Name)), shares+t.Share; t.Paced {
+				effect = "requests are being held back, so cold reads or flushes wait"
+			}
+		}
+	}
+	if names == nil {
+		return nil
+	}
+	return []string{fmt.Sprintf("the store answers SlowDown to about %.0f%% of the requests of %s, and %s: "+
+		"if that lasts, raise the store's limit, or find what else uses it up", 100*shares/float64(len(names)), someOf(names), effect)}
 }
 
 func (s *sight) crowdedNodes() []string {

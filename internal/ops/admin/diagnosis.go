@@ -66,7 +66,7 @@ func (s *sight) problems(health planner.Health) (problems []string) {
 		case n.Former != "" && needed > 0:
 			say("node %s came back with another disk, and %d segments have a copy on its old volume %v: if shards go on "+
 				"waiting for it, bring that disk back, or run `shoal node lost %s`", n.Former, needed, n.Volume, n.Name)
-		case n.Former != "":
+		case n.Former != "", n.Spot && !s.nodes[i].Answered: // Spot nodes are expected to vanish.
 		case n.CutOff && s.nodes[i].Reply.Report.WithoutBucket > 0:
 			say("node %s runs, but is out of service because it cannot reach the bucket, as others can: %s", n.Name, s.nodes[i].Reply.BucketTrouble)
 		case n.Fault != config.Sound && n.State != config.Down:
@@ -97,7 +97,7 @@ func (s *sight) problems(health planner.Health) (problems []string) {
 			say("node %s is still in service, but %s", n.Name, config.NoBucket.Explain())
 		}
 	}
-	problems = slices.Concat(problems, s.failingRequests(), s.crowdedNodes(), s.detours(), s.slowWorkers(), s.backlog())
+	problems = slices.Concat(problems, s.failingRequests(), s.throttling(), s.crowdedNodes(), s.detours(), s.slowWorkers(), s.backlog())
 	if releases := s.releases(); len(releases) > 1 {
 		say("the nodes run different releases (%s): finish the upgrade by restarting the older ones", strings.Join(releases, ", "))
 	}
@@ -216,10 +216,11 @@ func (s *sight) releases() []string {
 	return slices.Sorted(maps.Keys(releases))
 }
 
+// answeringZones goes by the steady nodes, since only those make a write safe.
 func (s *sight) answeringZones() []ident.Zone {
 	zones := map[ident.Zone]bool{}
 	for i, n := range s.Nodes {
-		if s.nodes[i].Answered {
+		if s.nodes[i].Answered && !n.Spot {
 			zones[n.Zone] = true
 		}
 	}
@@ -235,6 +236,8 @@ func (s *sight) standstill() string {
 		return s.blind.Error() + ". To start a cluster of its own on it, see `shoal salvage --help`"
 	case s.blind != nil:
 		return s.blind.Error() + ": start the nodes again with their journal folders, or if those are gone, see `shoal salvage --help`"
+	case len(zones) == 0:
+		return "only spot nodes answer, and those own nothing: start the other nodes again with their journal folders"
 	case len(zones) == 1:
 		return fmt.Sprintf("nodes answer only in zone %s, and service needs two zones: start or reconnect a node in another zone", zones[0])
 	}

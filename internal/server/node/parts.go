@@ -93,6 +93,7 @@ func (p *parts) Report() planner.Report {
 		Greeting:   p.greeting.rolling(p.clock.Now(), p.server.ClientsGreeted()),
 		Unreadable: p.unreadable.lately(),
 		Pacing:     p.host.Pacing(),
+		Throttling: planner.Throttling(p.tier.Throttling()),
 		HandsOver:  true,
 		Overdue:    p.journal.Overdue(),
 		Counters: config.Counters{

@@ -11,7 +11,7 @@ import (
 )
 
 //go:generate go tool msgp -io=false -tests=false
-//msgp:vartuple Report Clients Build Detour Failure ShardStatus Final
+//msgp:vartuple Report Clients Build Detour Failure Throttling ShardStatus Final
 //msgp:limit arrays:65536
 //msgp:replace level.Level with:uint8
 
@@ -70,6 +70,14 @@ type Report struct {
 	HandsOver bool
 	// Knows is the highest level that the node understands.
 	Knows level.Level
+	// Throttling is for the operator alone.
+	Throttling Throttling
+}
+
+// Throttling is as tier.Throttling.
+type Throttling struct {
+	Share float64
+	Paced bool
 }
 
 // Clients is what a node knows of its clients.

@@ -465,8 +465,8 @@ func (z *Final) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 30
-	o = append(o, 0xdc, 0x0, 0x1e)
+	// array header, size 31
+	o = append(o, 0xdc, 0x0, 0x1f)
 	o, err = z.Boot.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Boot")
@@ -567,6 +567,10 @@ func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.Overdue)
 	o = msgp.AppendBool(o, z.HandsOver)
 	o = msgp.AppendUint8(o, uint8(z.Knows))
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendFloat64(o, z.Throttling.Share)
+	o = msgp.AppendBool(o, z.Throttling.Paced)
 	return
 }
 
@@ -943,6 +947,40 @@ func (z *Report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0009 uint32
+		zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Throttling")
+			return
+		}
+		for zb0009 > 0 {
+			z.Throttling.Share, bts, err = msgp.ReadFloat64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Throttling", "Share")
+				return
+			}
+			if zb0009--; zb0009 == 0 {
+				break
+			}
+			z.Throttling.Paced, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Throttling", "Paced")
+				return
+			}
+			if zb0009--; zb0009 == 0 {
+				break
+			}
+			for ; zb0009 > 0; zb0009-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -973,7 +1011,7 @@ func (z *Report) Msgsize() (s int) {
 	for za0004 := range z.Failing {
 		s += 1 + msgp.StringPrefixSize + len(z.Failing[za0004].Verb) + msgp.StringPrefixSize + len(z.Failing[za0004].Reason)
 	}
-	s += z.Clients.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.Uint8Size
+	s += z.Clients.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.Uint8Size + 1 + msgp.Float64Size + msgp.BoolSize
 	return
 }
 
@@ -1188,5 +1226,58 @@ func (z *ShardStatus) Msgsize() (s int) {
 		s += z.Needed[za0001].Msgsize()
 	}
 	s += msgp.Int64Size + msgp.DurationSize + msgp.Uint32Size + z.Watermarks.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.Uint8Size + msgp.BoolSize + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z Throttling) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendFloat64(o, z.Share)
+	o = msgp.AppendBool(o, z.Paced)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Throttling) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Share, bts, err = msgp.ReadFloat64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Share")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Paced, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Paced")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Throttling) Msgsize() (s int) {
+	s = 1 + msgp.Float64Size + msgp.BoolSize
 	return
 }

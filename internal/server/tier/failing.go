@@ -18,6 +18,8 @@ const (
 	// failingMemory outlasts the pause before a failed chore is tried again.
 	failingMemory = 2 * time.Minute
 	starvedAfter  = time.Minute
+	// throttlingMemory is for how long the operator is told of a refusal.
+	throttlingMemory = 5 * time.Second
 )
 
 // Failing is a kind of request that keeps failing.
@@ -107,6 +109,21 @@ func (t *Tier) Starved() string {
 		return ""
 	}
 	return fmt.Sprintf("%v, and has taken no PUT for over %v", bucket.ErrThrottled, starvedAfter)
+}
+
+// Throttling is how the store has lately been answering SlowDown.
+type Throttling struct {
+	Share float64 // of the kind of request that is refused most
+	Paced bool    // requests have been held back for that
+}
+
+// Throttling returns the zero value unless a request has just been refused.
+func (t *Tier) Throttling() (worst Throttling) {
+	for _, l := range []lane{t.gateway.reads, t.gateway.chores, t.gateway.writes} {
+		now := l.pacer.throttling()
+		worst = Throttling{max(worst.Share, now.Share), worst.Paced || now.Paced}
+	}
+	return worst
 }
 
 // FailingPut returns the size of a PUT that keeps failing, if one does.

@@ -29,6 +29,10 @@ const (
 	firstBackoff   = 50 * time.Millisecond
 	longestBackoff = 2 * time.Second
 
+	// promptTries is how often a request is repeated without longer pauses while refusals are tolerable. If half of all
+	// are refused, one in a million needs more, so a request that does has probably met a limit on its own prefix.
+	promptTries = 20
+
 	// deniedTries rides out the few seconds in which new keys or a new policy have reached only some of a store.
 	deniedTries = 8
 )
@@ -202,8 +206,8 @@ func (g *gateway) repeat(ctx context.Context, l lane, r request, send func(conte
 			g.throttled.Add(1)
 			throttled++
 			g.failures.throttled(r, throttled)
-			if !l.pacer.takesFresh() {
-				l.pacer.throttled()
+			if !l.pacer.takesFresh() && l.pacer.throttled() && throttled < promptTries {
+				backoff.Reset()
 			}
 		default:
 			if failed == 0 {

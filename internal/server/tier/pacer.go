@@ -25,6 +25,9 @@ const (
 	calmAfter         = 3 * time.Second
 	calmGainPerAnswer = 2
 
+	// countLag is how long a recentCount may still show an earlier rate.
+	countLag = 2 * time.Second
+
 	// longestNap lets the caller at the head of the queue follow a rate that has risen.
 	longestNap = 50 * time.Millisecond
 )
@@ -40,10 +43,19 @@ type pacer struct {
 	// freshAnswered is when a write that had never been throttled was answered, unless such a one has been throttled since.
 	freshAnswered time.Time
 	sent, served  recentCount
+	refusals      refusals
+	// slowingSince is when refusals were last tolerable or absent, and mostServed the highest rate of answers since then.
+	slowingSince time.Time
+	mostServed   float64
+	// lastHeld is when a request last had to wait for the pace.
+	lastHeld time.Time
 }
 
 func newPacer(least float64) *pacer {
-	return &pacer{turn: make(chan struct{}, 1), limiter: rate.NewLimiter(fullRate, burstFor(fullRate)), least: least}
+	return &pacer{
+		turn: make(chan struct{}, 1), limiter: rate.NewLimiter(fullRate, burstFor(fullRate)), least: least,
+		refusals: refusals{hurried: least >= leastReadRate},
+	}
 }
 
 func burstFor(perSecond float64) int { return 1 + int(perSecond/10) }
@@ -56,7 +68,8 @@ func (p *pacer) wait(ctx context.Context) error {
 		return context.Cause(ctx)
 	}
 	// A token is taken only by a request that is then sent, so one that is given up leaves no debt.
-	for !p.limiter.Allow() {
+	held := false
+	for ; !p.limiter.Allow(); held = true {
 		short := time.Duration((1 - p.limiter.Tokens()) / float64(p.limiter.Limit()) * float64(time.Second))
 		if err := clock.Sleep(ctx, min(max(short, time.Microsecond), longestNap)); err != nil {
 			return err
@@ -64,7 +77,9 @@ func (p *pacer) wait(ctx context.Context) error {
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.sent.add(1)
+	if p.sent.add(1); held {
+		p.lastHeld = time.Now()
+	}
 	return nil
 }
 
@@ -72,20 +87,32 @@ func (p *pacer) answered() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.served.add(1)
+	p.refusals.noteAnswer()
 	gain := gainPerAnswer
-	if time.Since(p.lastThrottled) > calmAfter {
-		gain = calmGainPerAnswer
+	if time.Since(p.lastThrottled) > calmAfter || p.refusals.tolerable() {
+		gain, p.slowingSince, p.mostServed = calmGainPerAnswer, time.Now(), 0
+	} else if time.Since(p.slowingSince) > countLag {
+		p.mostServed = max(p.mostServed, p.served.add(0))
 	}
 	p.setRate(float64(p.limiter.Limit()) + gain)
 }
 
-func (p *pacer) throttled() {
+// throttled reports whether the refusal is tolerable, and otherwise cuts the pace.
+func (p *pacer) throttled() (tolerable bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.lastThrottled = time.Now()
 	current := float64(p.limiter.Limit())
+	// At a limit of the store's, refusals end once the pace is below what it has just served.
+	if p.refusals.noteRefusal(); current <= max(p.least, p.mostServed/2) {
+		p.refusals.noteFutile()
+	}
+	if p.refusals.tolerable() {
+		return true
+	}
 	inUse := min(current, 2*p.sent.add(0))
 	p.setRate(min(current, max(inUse-lossPer503, p.served.add(0)/2)))
+	return false
 }
 
 // noteFresh takes the outcome of a write that had never been throttled.
@@ -108,6 +135,16 @@ func (p *pacer) calm() bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	return time.Since(p.lastThrottled) > calmAfter
+}
+
+// throttling describes the last throttlingMemory.
+func (p *pacer) throttling() Throttling {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if time.Since(p.lastThrottled) > throttlingMemory {
+		return Throttling{}
+	}
+	return Throttling{Share: p.refusals.share, Paced: time.Since(p.lastHeld) < throttlingMemory}
 }
 
 func (p *pacer) setRate(perSecond float64) {

@@ -1,0 +1,90 @@
+package tier
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/shoal-fs/shoal/internal/base/bucket"
+)
+
+// getFor has each reader fetch one byte after another, and returns how long each fetch took.
+func getFor(t *testing.T, tier *Tier, readers int, span time.Duration) (took []time.Duration) {
+	var mu sync.Mutex
+	var reading sync.WaitGroup
+	end := time.Now().Add(span)
+	for range readers {
+		reading.Go(func() {
+			for began := time.Now(); began.Before(end); began = time.Now() {
+				if err := tier.gateway.get(t.Context(), "key", bucket.Range{Length: 1}, func([]byte) error { return nil }); err != nil {
+					t.Error(err)
+				}
+				mu.Lock()
+				took = append(took, time.Since(began))
+				mu.Unlock()
+			}
+		})
+	}
+	reading.Wait()
+	return took
+}
+
+func underSlowDowns(t *testing.T, test func(t *testing.T, tier *Tier, share float64)) {
+	for _, share := range []float64{0.1, 0.3, 0.5} {
+		t.Run(fmt.Sprint(share), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				b, grudging := bucket.NewMemory(slowBucket), slowBucket
+				must(b.Put(t.Context(), "key", []byte{1}, bucket.Always))
+				grudging.SlowDowns = share
+				b.SetOptions(grudging)
+				test(t, newTier(b, Options{}), share)
+			})
+		})
+	}
+}
+
+func TestAmbientSlowDownsStarveNoReader(t *testing.T) {
+	underSlowDowns(t, func(t *testing.T, tier *Tier, share float64) {
+		getFor(t, tier, 1, 45*time.Second) // The burst finds a pace that has followed a trickle.
+		took := getFor(t, tier, 100, 40*time.Second)
+		unhindered := 100 * 40 * 8 * (1 - share)
+		t.Logf("%d reads of a possible %.0f, the longest in %v; %+v", len(took), unhindered, slices.Max(took), tier.Throttling())
+		if slices.Max(took) > 10*time.Second || float64(len(took)) < unhindered/2 {
+			t.Error("the readers were held back")
+		}
+		if told := tier.Throttling().Share; told < share/3 || told > share*2 {
+			t.Errorf("the operator is told of a share of %v", told)
+		}
+	})
+}
+
+func TestAmbientSlowDownsStarveNoFlush(t *testing.T) {
+	underSlowDowns(t, func(t *testing.T, tier *Tier, share float64) {
+		_, total := putFor(t, tier, 8, 2*time.Minute)
+		unhindered := 8 * 120 * 8 * (1 - share)
+		if t.Logf("%d PUTs of a possible %.0f", total, unhindered); float64(total) < unhindered/2 {
+			t.Error("the flushes were held back")
+		}
+	})
+}
+
+func TestReadersStillSlowDownAtALimit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		limited := slowBucket
+		limited.RequestsPerSecond = 50
+		b := bucket.NewMemory(limited)
+		must(b.Put(t.Context(), "key", []byte{1}, bucket.Always))
+		tier := newTier(b, Options{})
+		getFor(t, tier, 50, 10*time.Second)
+		before := b.Stats().Throttled
+		took := getFor(t, tier, 50, time.Minute)
+		refused := b.Stats().Throttled - before
+		t.Logf("%d reads of a possible 3,000, with %d refused, the longest in %v", len(took), refused, slices.Max(took))
+		if len(took) < 2700 || refused > len(took) || !tier.Throttling().Paced {
+			t.Error("the pace does not follow the limit")
+		}
+	})
+}
