@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -22,6 +23,7 @@ func autoscaleCommand() *cobra.Command {
 	var machines autoscale.Machines
 	var zones []string
 	var start, stop string
+	var spot bool
 	cmd := &cobra.Command{
 		Use:   "autoscale --max N",
 		Short: "Grow and shrink the cluster by a schedule and its load",
@@ -29,7 +31,10 @@ func autoscaleCommand() *cobra.Command {
 
 The nodes are store0, store1 and so on, dealt to the zones in turn, and the highest numbers leave first. The shell runs
 --start and --stop with SHOAL_NODE and SHOAL_ZONE set. Both must be safe to repeat. A node is stopped only once it has
-drained. A local cluster needs neither command. Run one autoscaler for a cluster.`,
+drained. A local cluster needs neither command. Run one autoscaler for a cluster.
+
+With --spot, the first --min nodes are steady and the rest only cache. SHOAL_SPOT is then "true" for those, and --start
+must run them with "shoal node run --spot". Otherwise it is "false".`,
 		Example: `  shoal autoscale --bucket s3://studio/shoal --credential /etc/shoal/admin.pem --min 6 --max 60 \
       --schedule "mon-fri 19:00-07:00=30" --start /etc/shoal/start-node --stop /etc/shoal/stop-node
   shoal autoscale --dir /tmp/demo --max 12 --node-load 500 --grow-after 5s --shrink-after 30s`,
@@ -59,12 +64,15 @@ drained. A local cluster needs neither command. Run one autoscaler for a cluster
 			if o.Log, err = logs.open(cmd); err != nil {
 				return err
 			}
+			if spot {
+				machines.FirstSpot = o.Policy.Min
+			}
 			if target.dir != "" {
 				local, err := devcluster.Open(target.dir)
 				if err != nil {
 					return err
 				}
-				o.Status, o.Fleet = local.Status, &localFleet{Cluster: local}
+				o.Status, o.Fleet = local.Status, &localFleet{Cluster: local, firstSpot: machines.FirstSpot}
 				return autoscale.Run(cmd.Context(), o)
 			}
 			cluster, err := target.dial(cmd)
@@ -72,7 +80,7 @@ drained. A local cluster needs neither command. Run one autoscaler for a cluster
 				return err
 			}
 			defer cluster.Client.Close()
-			machines.Start, machines.Stop, machines.Log = shellHook(start, false), shellHook(stop, true), o.Log
+			machines.Start, machines.Stop, machines.Log = shellHook(start, false, machines.Spot), shellHook(stop, true, machines.Spot), o.Log
 			o.Status, o.Fleet, machines.Drain, machines.Expect = cluster.Status, &machines, cluster.Park, cluster.Expect
 			machines.Claim, machines.Release = cluster.Claim, cluster.Release
 			if machines.Place, err = hookPlace(); err != nil {
@@ -84,6 +92,7 @@ drained. A local cluster needs neither command. Run one autoscaler for a cluster
 	flags := cmd.Flags()
 	flags.IntVar(&o.Policy.Min, "min", 6, "the fewest nodes")
 	flags.IntVar(&o.Policy.Max, "max", 0, "the most nodes")
+	flags.BoolVar(&spot, "spot", false, "make the nodes beyond --min spot nodes")
 	flags.Func("schedule", "a `period` with at least so many nodes, in local time, such as \"mon-fri 19:00-07:00=30\"; may be repeated", func(text string) error {
 		period, err := autoscale.ParsePeriod(text)
 		o.Policy.Schedule = append(o.Policy.Schedule, period)
@@ -109,7 +118,7 @@ drained. A local cluster needs neither command. Run one autoscaler for a cluster
 // localFleet leaves a local cluster alone between changes of size, so that its faults last.
 type localFleet struct {
 	*devcluster.Cluster
-	reached int
+	reached, firstSpot int
 }
 
 func (f *localFleet) Size(status *admin.Status) int { return len(status.Nodes) }
@@ -117,7 +126,7 @@ func (f *localFleet) Size(status *admin.Status) int { return len(status.Nodes) }
 func (f *localFleet) Resize(ctx context.Context, _ *admin.Status, size int) (err error) {
 	if size != f.reached {
 		f.reached = 0
-		if err = f.Scale(ctx, size); err == nil {
+		if err = f.ScaleWithSpot(ctx, size, cmp.Or(f.firstSpot, size)); err == nil {
 			f.reached = size
 		}
 	}

@@ -27,7 +27,7 @@ func TestAHookThatIsGivenUpLeavesNothingRunning(t *testing.T) {
 	defer giveUp()
 	ended := make(chan error)
 	go func() {
-		ended <- shellHook("timeout 100 sh -c 'sleep 90 > "+path+"' || exit 1", false)(ctx, "store3", "a")
+		ended <- shellHook("timeout 100 sh -c 'sleep 90 > "+path+"' || exit 1", false, new(autoscale.Machines).Spot)(ctx, "store3", "a")
 	}()
 	pipe, err := os.Open(path)
 	if err != nil {
@@ -56,11 +56,11 @@ func TestAHookIsUnfinishedWhileACommandOutlivesIt(t *testing.T) {
 	}
 	t.Setenv("TMPDIR", t.TempDir())
 	script := "[ -p " + path + " ] || exit 0; setsid cat " + path + " >/dev/null 2>&1 || exit 1"
-	hook := shellHook(script, true) // as of the next autoscaler
+	hook := shellHook(script, true, new(autoscale.Machines).Spot) // as of the next autoscaler
 	ctx, giveUp := context.WithCancel(t.Context())
 	defer giveUp()
 	ended := make(chan error)
-	go func() { ended <- shellHook(script, true)(ctx, "store3", "a") }()
+	go func() { ended <- shellHook(script, true, new(autoscale.Machines).Spot)(ctx, "store3", "a") }()
 	pipe, err := os.OpenFile(path, os.O_WRONLY, 0)
 	if err != nil {
 		t.Fatal(err)
@@ -99,7 +99,7 @@ func hangingHook(t *testing.T, script string) (pipe *os.File, ended <-chan error
 	result := make(chan error, 1)
 	var running sync.WaitGroup
 	t.Cleanup(running.Wait)
-	running.Go(func() { result <- shellHook(script, true)(t.Context(), "store3", "a") })
+	running.Go(func() { result <- shellHook(script, true, new(autoscale.Machines).Spot)(t.Context(), "store3", "a") })
 	pipe, err := os.Open(os.Getenv("PIPE"))
 	if err == nil {
 		err = pipe.SetReadDeadline(time.Now().Add(time.Minute))
@@ -130,7 +130,7 @@ func TestHooksThatFailSideBySideAreFinished(t *testing.T) {
 	var hooks sync.WaitGroup
 	for i := range 48 {
 		hooks.Go(func() {
-			if err := shellHook("exit 1", true)(t.Context(), ident.NodeName(fmt.Sprint("n", i)), "a"); errors.Is(err, autoscale.ErrUnfinished) {
+			if err := shellHook("exit 1", true, new(autoscale.Machines).Spot)(t.Context(), ident.NodeName(fmt.Sprint("n", i)), "a"); errors.Is(err, autoscale.ErrUnfinished) {
 				t.Errorf("a hook that has left nothing gives %v", err)
 			}
 		})
@@ -146,18 +146,18 @@ func TestAHookIsUnfinishedThoughItHasClosedItsLock(t *testing.T) {
 	if err := os.CopyFS(os.TempDir(), old); err != nil {
 		t.Fatal(err)
 	}
-	if err := shellHook("true", true)(t.Context(), "store3", "a"); !errors.Is(err, autoscale.ErrUnfinished) {
+	if err := shellHook("true", true, new(autoscale.Machines).Spot)(t.Context(), "store3", "a"); !errors.Is(err, autoscale.ErrUnfinished) {
 		t.Errorf("its repeat gives %v", err)
 	}
 }
 
 func TestAHookThatHasFinishedMayLeaveAnAgent(t *testing.T) {
 	t.Setenv("TMPDIR", t.TempDir())
-	hook := shellHook("sleep 2 &", true)
+	hook := shellHook("sleep 2 &", true, new(autoscale.Machines).Spot)
 	if err := errors.Join(hook(t.Context(), "store3", "a"), hook(t.Context(), "store3", "a")); err != nil {
 		t.Error(err)
 	}
-	if err := shellHook("exit 1", true)(t.Context(), "store3", "a"); err == nil || errors.Is(err, autoscale.ErrUnfinished) {
+	if err := shellHook("exit 1", true, new(autoscale.Machines).Spot)(t.Context(), "store3", "a"); err == nil || errors.Is(err, autoscale.ErrUnfinished) {
 		t.Errorf("one that fails and leaves nothing gives %v", err)
 	}
 }

@@ -162,7 +162,8 @@ func stopLocal(ctx context.Context, cmd *cobra.Command, local *devcluster.Cluste
 }
 
 func scaleCommand() *cobra.Command {
-	return addTimeout(onLocal(&cobra.Command{
+	var spot bool
+	cmd := addTimeout(onLocal(&cobra.Command{
 		Use:   "scale N --dir FOLDER",
 		Short: "Grow or shrink a local cluster to N nodes",
 		Long: `Grow or shrink a local cluster, and return when N nodes serve, balanced, and the others have drained and exited.
@@ -176,12 +177,19 @@ The highest numbers leave first. Destroyed nodes are replaced. For a killed, pau
 		if err != nil {
 			return misuse(cmd, fmt.Errorf("%q is not a number of nodes", args[0]))
 		}
-		err = withLocalProgress(cmd.Context(), cmd, local, func(ctx context.Context) error { return local.Scale(ctx, count) })
+		err = withLocalProgress(cmd.Context(), cmd, local, func(ctx context.Context) error {
+			if spot {
+				return local.ScaleWithSpot(ctx, count, 0)
+			}
+			return local.Scale(ctx, count)
+		})
 		if err == nil {
 			fmt.Fprintf(cmd.OutOrStdout(), "%d nodes serve, balanced.\n", count)
 		}
 		return err
 	}), 0)
+	cmd.Flags().BoolVar(&spot, "spot", false, "add spot nodes, which only cache and may all vanish at once")
+	return cmd
 }
 
 func faultCommand() *cobra.Command {
@@ -192,7 +200,8 @@ func faultCommand() *cobra.Command {
 		Short: "Break part of a local cluster, or mend it",
 		Long: `Break part of a local cluster, or mend it. Nothing is restarted unless asked.
 
-TARGET is a node (n3), a zone (zone-b), all nodes (nodes), a mount (mount-1) or the object store (bucket).
+TARGET is a node (n3), a zone (zone-b), all nodes (nodes), the spot nodes (spot), a mount (mount-1) or the object
+store (bucket).
 
   kill      SIGKILL, losing unsynced writes as a power cut would
   start     start again on whatever its folders now hold, without the faults of its last run

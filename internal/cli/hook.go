@@ -63,10 +63,11 @@ func takeTurn(lock *os.File) error {
 }
 
 // shellHook with inTurn refuses to run for a node while anything is left of a run that was not seen to finish.
-func shellHook(script string, inTurn bool) autoscale.Hook {
+func shellHook(script string, inTurn bool, spot func(ident.NodeName) bool) autoscale.Hook {
 	return func(ctx context.Context, name ident.NodeName, zone ident.Zone) error {
+		settings := []string{"SHOAL_NODE=" + string(name), "SHOAL_ZONE=" + string(zone), "SHOAL_SPOT=" + strconv.FormatBool(spot(name))}
 		if !inTurn {
-			return runHook(exec.CommandContext(ctx, "/bin/sh", "-c", runScript, "sh", script), name, zone)
+			return runHook(exec.CommandContext(ctx, "/bin/sh", "-c", runScript, "sh", script), settings)
 		}
 		lock, err := lockHook(name)
 		if err != nil {
@@ -75,7 +76,7 @@ func shellHook(script string, inTurn bool) autoscale.Hook {
 		defer lock.Close()
 		shell := exec.CommandContext(ctx, "/bin/sh", "-c", "echo $$ >&3 && "+runScript, "sh", script)
 		shell.ExtraFiles = []*os.File{lock}
-		if err = runHook(shell, name, zone); err == nil || shell.ProcessState == nil { // one that has succeeded may leave an agent behind
+		if err = runHook(shell, settings); err == nil || shell.ProcessState == nil { // one that has succeeded may leave an agent behind
 			return errors.Join(err, lock.Truncate(0), unix.Flock(int(lock.Fd()), unix.LOCK_UN))
 		}
 		forking.Lock()
@@ -90,7 +91,7 @@ func shellHook(script string, inTurn bool) autoscale.Hook {
 	}
 }
 
-func runHook(shell *exec.Cmd, name ident.NodeName, zone ident.Zone) error {
+func runHook(shell *exec.Cmd, settings []string) error {
 	// A file, unlike a pipe, can be left open by whatever the script starts.
 	output, err := os.CreateTemp("", "shoal-hook-")
 	if err != nil {
@@ -98,7 +99,7 @@ func runHook(shell *exec.Cmd, name ident.NodeName, zone ident.Zone) error {
 	}
 	defer os.Remove(output.Name())
 	defer output.Close()
-	shell.Env = append(os.Environ(), "SHOAL_NODE="+string(name), "SHOAL_ZONE="+string(zone))
+	shell.Env = append(os.Environ(), settings...)
 	shell.Stdout, shell.Stderr = output, output
 	shell.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
 	shell.Cancel = func() error { return killSession(shell.Process.Pid) }

@@ -132,6 +132,9 @@ func printStatus(out io.Writer, s *admin.Status) error {
 	}
 	rows := [][]any{{"NODE", "ZONE", "STATE", "SHARDS", "SEGMENTS", "DIRTY", "JOURNAL", "LOAD", "RELEASE", "ADDRESS"}}
 	for _, n := range s.Nodes {
+		if n.Spot {
+			n.State += " (spot)"
+		}
 		rows = append(rows, []any{n.Name, n.Zone, n.State, n.Shards, n.Segments, formatSize(n.DirtyBytes), percent(n.JournalFill), n.Load, n.Release, n.Addr})
 	}
 	fmt.Fprintln(out)

@@ -6,10 +6,12 @@ import (
 	"github.com/shoal-fs/shoal/internal/base/ident"
 )
 
-// Nodes returns the addresses of the cluster's nodes, as they are last known.
+// Nodes returns the addresses of the cluster's steady nodes, as they are last known.
 func (c *Client) Nodes() (addrs []string) {
 	for _, node := range c.router.Table().Nodes {
-		addrs = append(addrs, node.Addr)
+		if !node.Spot {
+			addrs = append(addrs, node.Addr)
+		}
 	}
 	return addrs
 }

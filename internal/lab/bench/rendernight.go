@@ -35,6 +35,7 @@ type nightFlags struct {
 	keep      bool
 	peak      int
 	kill      bool
+	spot      bool
 	processes int
 	setupOnly bool
 	share     string
@@ -60,6 +61,7 @@ compositors read the fresh frames. Sizes that are not given follow the machine, 
 	flags.SortFlags = false
 	f.site.register(flags)
 	flags.IntVar(&f.peak, "peak", 0, "grow a local cluster to this many nodes and back; 0 leaves it alone (default: double, for whole tasks on a schedule)")
+	flags.BoolVar(&f.spot, "spot", false, "grow to --peak with spot nodes; with --kill, all of them then vanish at once")
 	flags.BoolVar(&f.kill, "kill", false, "kill a node of a local cluster mid-run, and start it again once its shards are taken over")
 	f.planFlags = planFlagSet(&f.plan)
 	flags.AddFlagSet(f.planFlags)
@@ -144,6 +146,8 @@ func (f *nightFlags) check(flags *pflag.FlagSet) (lane night.Lane, startAt time.
 	switch {
 	case f.peak < 0 || f.processes < 0:
 		err = errors.New("--peak and --processes cannot be negative")
+	case f.spot && f.peak == 0:
+		err = errors.New("--spot needs --peak")
 	case (f.peak > 0 || f.kill) && (!local || f.share != ""):
 		err = errors.New("--peak and --kill work only on a local cluster, without --share: resize any other yourself, and the run will notice")
 	case f.peak > 0 && f.site.startsCluster() && f.peak <= f.site.nodes:
@@ -191,7 +195,7 @@ func (f *nightFlags) run(ctx context.Context, command *cobra.Command, console *c
 		if err != nil {
 			return err
 		}
-		options.Steps = s.steps(peak, f.kill)
+		options.Steps = s.steps(peak, f.spot, f.kill)
 
 		if f.share != "" {
 			options.Plan, err = night.Join(setup[0], f.tree, lane.Share)

@@ -109,6 +109,8 @@ type state struct {
 	// Bucket is a name that no other cluster uses, so a node is refused by a stranger that has taken its store's port.
 	Bucket  string  `json:"bucket"`
 	Options Options `json:"options"`
+	// Spot has the numbers of the nodes that run with --spot.
+	Spot []int `json:"spot,omitempty"`
 }
 
 func (c *Cluster) load() (*state, error) {

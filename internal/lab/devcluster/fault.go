@@ -30,10 +30,13 @@ const (
 	Cut      Action = "cut"     // silently drop all its traffic
 	WrongMTU Action = "mtu"     // lose the large packets that it sends
 	Heal     Action = "heal"    // undo Cut, WrongMTU and Slow
-	Destroy  Action = "destroy" // kill a node, delete its folders and declare it lost
+	Destroy  Action = "destroy" // kill a node, delete its folders and, unless it is spot, declare it lost
 )
 
-// Fault applies the action to the target: n3, zone-b, nodes, mount-1 or bucket.
+// SpotNodes is the target that stands for all spot nodes.
+const SpotNodes = "spot"
+
+// Fault applies the action to the target: n3, zone-b, nodes, spot, mount-1 or bucket.
 func (c *Cluster) Fault(ctx context.Context, action Action, target string) error {
 	if c.Program != "" && (action == Start || action == Restart) {
 		if err := c.whileUp(ctx, func(*state) error { return c.installProgram(c.Program) }); err != nil {
@@ -97,6 +100,9 @@ func (c *Cluster) resolve(s *state, target string) ([]process, error) {
 	nodes = append(nodes, slices.DeleteFunc(c.nodes(), func(p process) bool { return p.number < s.Options.Nodes })...)
 	all := slices.Concat(nodes, firstOf(s.Options.Mounts, c.mount), []process{c.store()})
 	chosen := slices.DeleteFunc(all, func(p process) bool {
+		if target == SpotNodes {
+			return !s.isSpot(p)
+		}
 		return target != p.String() && (p.kind != nodeKind || target != "nodes" && target != "zone-"+string(p.zone()))
 	})
 	if len(chosen) == 0 {
@@ -241,7 +247,7 @@ func (c *Cluster) roll(ctx context.Context, target string) error {
 
 // destroy leaves each node's empty folder until its loss is declared, so that Scale does not replace it before then.
 func (c *Cluster) destroy(ctx context.Context, target string) error {
-	var doomed []process
+	var doomed, steady []process
 	err := c.whileUp(ctx, func(s *state) (err error) {
 		if doomed, err = c.resolve(s, target); err != nil {
 			return err
@@ -249,6 +255,7 @@ func (c *Cluster) destroy(ctx context.Context, target string) error {
 		if doomed[0].kind != nodeKind || target == "nodes" {
 			return fmt.Errorf("only a node or a zone can be destroyed, not %s: to crash it, use kill", target)
 		}
+		steady = slices.DeleteFunc(slices.Clone(doomed), s.isSpot)
 		return each(doomed, func(p process) error {
 			if err := p.kill(); err != nil {
 				return err
@@ -259,7 +266,7 @@ func (c *Cluster) destroy(ctx context.Context, target string) error {
 	if err != nil {
 		return err
 	}
-	if err := c.declareLost(ctx, doomed); err != nil {
+	if err := c.declareLost(ctx, steady); err != nil {
 		return fmt.Errorf("%s is gone, but not yet declared lost: repeat the command once the bucket answers: %w", target, err)
 	}
 	return c.locked(ctx, func(*state) error {

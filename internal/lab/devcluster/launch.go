@@ -98,12 +98,16 @@ func (p process) prepare(s *state) ([]string, error) {
 		if err := os.MkdirAll(p.journal(), 0o700); err != nil {
 			return nil, err
 		}
-		return []string{
+		args := []string{
 			"node", "run", "--name", p.String(), "--zone", string(p.zone()), "--credential", c.CredentialFile(creds.Node),
 			"--bucket", access.URL, "--endpoint", access.Endpoint, "--storage-class", string(bucket.Intelligent),
 			"--journal", p.journal(), "--journal-size", size(o.JournalSize),
 			"--cache", p.cache(), "--cache-memory", size(o.CacheMemory), "--cache-disk", size(o.CacheDisk),
-		}, volume.SetSlowness(p.journal(), o.Hardware.disk())
+		}
+		if s.isSpot(p) {
+			args = append(args, "--spot")
+		}
+		return args, volume.SetSlowness(p.journal(), o.Hardware.disk())
 	case mountKind:
 		if err := p.unmount(); err != nil {
 			return nil, err

@@ -23,7 +23,15 @@ const scaleEvery = 200 * time.Millisecond
 // Scale returns when the nodes numbered below count serve, balanced, and all others have drained and exited. It puts
 // a new node in the place of a destroyed or drained one, but waits for a killed, paused or cut one to be brought back.
 func (c *Cluster) Scale(ctx context.Context, count int) error {
-	if err := c.want(ctx, count); err != nil {
+	if err := c.want(ctx, count, count); err != nil {
+		return err
+	}
+	return c.converge(ctx, count)
+}
+
+// ScaleWithSpot is Scale, but those of the added nodes whose numbers are at least firstSpot are spot nodes.
+func (c *Cluster) ScaleWithSpot(ctx context.Context, count, firstSpot int) error {
+	if err := c.want(ctx, count, firstSpot); err != nil {
 		return err
 	}
 	return c.converge(ctx, count)
@@ -31,20 +39,28 @@ func (c *Cluster) Scale(ctx context.Context, count int) error {
 
 // ScaleAroundFaults is Scale, but does not wait for the nodes that are kept out of service for a fault.
 func (c *Cluster) ScaleAroundFaults(ctx context.Context, count int) error {
-	if err := c.want(ctx, count); err != nil {
+	if err := c.want(ctx, count, count); err != nil {
 		return err
 	}
 	return c.convergeOn(ctx, count, func(n admin.NodeStatus) bool { return isActive(n) || n.Fault != "" })
 }
 
-func (c *Cluster) want(ctx context.Context, count int) error {
+func (c *Cluster) want(ctx context.Context, count, firstSpot int) error {
 	if err := ValidateNodes(count); err != nil {
 		return err
 	}
 	return c.whileUp(ctx, func(s *state) error {
+		s.Spot = slices.DeleteFunc(s.Spot, func(number int) bool { return number >= min(count, s.Options.Nodes) })
+		for number := max(s.Options.Nodes, firstSpot); number < count; number++ {
+			s.Spot = append(s.Spot, number)
+		}
 		s.Options.Nodes = count
 		return c.save(s)
 	})
+}
+
+func (s *state) isSpot(p process) bool {
+	return p.kind == nodeKind && slices.Contains(s.Spot, p.number)
 }
 
 func isActive(n admin.NodeStatus) bool { return n.State == config.Active.String() }

@@ -29,7 +29,7 @@ func (c *Cluster) Revoke(ctx context.Context, serials ...uint64) error {
 	shutOut, zonesLeft := 0, map[ident.Zone]bool{}
 	for i, n := range s.Nodes {
 		switch {
-		case !s.nodes[i].Answered:
+		case !s.nodes[i].Answered, n.Spot:
 		case slices.Contains(serials, s.nodes[i].Reply.Report.Credential):
 			shutOut++
 		default:

@@ -42,7 +42,7 @@ func (c *Cluster) replace(ctx context.Context, withoutAZone bool) error {
 	for i, n := range s.Nodes {
 		if s.nodes[i].Reply.Epoch > s.Epoch {
 			return fmt.Errorf("the nodes could put the configuration back, but node %s has a later one: repeat the command", n.Name)
-		} else if s.nodes[i].Answered || n.Former != "" {
+		} else if s.nodes[i].Answered || n.Former != "" || n.Spot {
 			continue
 		}
 		if silent[n.Zone] = true; n.State != config.Down {

@@ -81,6 +81,7 @@ type NodeStatus struct {
 	// Fault is why the node is kept out of service: process, journal, cache, network, clients, bucket or flapping.
 	Fault   string `json:"fault,omitempty"`
 	Leaving bool   `json:"leaving"`
+	Spot    bool   `json:"spot"` // it only caches
 	Volume  string `json:"volume"`
 	Boot    string `json:"boot"`
 	Shards  int    `json:"shards"` // that it owns
@@ -134,13 +135,13 @@ func (c *Cluster) Config(ctx context.Context) (*config.Config, error) {
 	return s.Config, nil
 }
 
-// AwaitSettled returns once the cluster is replicated and balanced, and every node is active, so that the next node can be
+// AwaitSettled returns once the cluster is replicated and balanced, and every steady node is active, so that the next node can be
 // restarted. It tells waiting what is amiss.
 func (c *Cluster) AwaitSettled(ctx context.Context, waiting func(string)) error {
 	return c.watch(ctx, waiting, func(s *sight) (bool, error) {
 		status := s.status()
 		waiting(slices.Concat(status.Problems, status.Waiting, []string{"shards are moving"})[0])
-		inactive := slices.ContainsFunc(status.Nodes, func(n NodeStatus) bool { return n.State != config.Active.String() })
+		inactive := slices.ContainsFunc(status.Nodes, func(n NodeStatus) bool { return n.State != config.Active.String() && !n.Spot })
 		return s.replicated(planner.Assess(s.Config, s.view())) && status.Balanced && !inactive, nil
 	})
 }
@@ -181,7 +182,7 @@ func (s *sight) status() *Status {
 	for i, n := range s.Nodes {
 		report := &s.nodes[i].Reply.Report
 		node := NodeStatus{
-			Name: n.Name, Zone: n.Zone, Addr: n.Addr, State: n.State.String(), Fault: n.Fault.String(), Leaving: n.Departing(),
+			Name: n.Name, Zone: n.Zone, Addr: n.Addr, State: n.State.String(), Fault: n.Fault.String(), Leaving: n.Departing(), Spot: n.Spot,
 			JournalFill: report.JournalFill, Release: s.releaseOf(i),
 			Volume: n.Volume.String(), Boot: n.Boot.String(),
 			Shards: holdings[n.Volume].Shards, Segments: holdings[n.Volume].Segments,

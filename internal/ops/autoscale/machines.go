@@ -36,6 +36,8 @@ type Machines struct {
 	Prefix      string
 	Zones       []ident.Zone
 	Start, Stop Hook
+	// FirstSpot, unless it is zero, is the number from which on the nodes are spot nodes.
+	FirstSpot int
 	// Expect, if set, must succeed before Start is called for the nodes.
 	Expect func(ctx context.Context, names ...ident.NodeName) error
 	// Drain returns nil only once the nodes are safe to terminate.
@@ -65,6 +67,12 @@ func (m *Machines) name(number int) ident.NodeName {
 func (m *Machines) number(name ident.NodeName) (_ int, ours bool) {
 	number, err := strconv.Atoi(strings.TrimPrefix(string(name), m.Prefix))
 	return number, err == nil && number >= 0 && m.name(number) == name
+}
+
+// Spot reports whether the named node is to run on a spot machine.
+func (m *Machines) Spot(name ident.NodeName) bool {
+	number, ours := m.number(name)
+	return ours && m.FirstSpot > 0 && number >= m.FirstSpot
 }
 
 func (m *Machines) names(numbers []int) (names []ident.NodeName) {
@@ -166,6 +174,8 @@ func (m *Machines) startMissing(ctx context.Context, nodes map[int]admin.NodeSta
 			delete(m.startDue, number)
 			delete(m.unstopped, number)
 			m.stopDue[number] = time.Now()
+		case known && !awaited && n.Spot: // its machine has probably been taken away
+			m.startDue[number] = time.Now().Add(min(m.JoinTimeout, failurePause))
 		case known && !awaited: // it may only be restarting
 			m.startDue[number] = time.Now().Add(m.JoinTimeout)
 		case !awaited:
@@ -189,13 +199,13 @@ func (m *Machines) startMissing(ctx context.Context, nodes map[int]admin.NodeSta
 }
 
 // surplus returns the numbers from size on that may leave. No drain begins in a cluster that is not healthy, and none takes
-// a zone's last active node.
+// a zone's last steady node.
 func (m *Machines) surplus(status *admin.Status, size int) (numbers []int) {
 	nodes := m.nodes(status)
 	serving := func(n admin.NodeStatus) bool { return n.State == config.Active.String() && !n.Leaving }
 	active := map[ident.Zone]int{}
 	for _, n := range status.Nodes {
-		if serving(n) {
+		if serving(n) && !n.Spot {
 			active[n.Zone]++
 		}
 	}
@@ -203,7 +213,7 @@ func (m *Machines) surplus(status *admin.Status, size int) (numbers []int) {
 		switch n := nodes[number]; {
 		case number < size, !n.Leaving && !status.Healthy:
 			continue
-		case n.Leaving || n.State == config.Down.String():
+		case n.Leaving || n.Spot || n.State == config.Down.String():
 		case serving(n) && active[n.Zone] > 1:
 			active[n.Zone]--
 		case serving(n) || active[n.Zone] == 0:

@@ -293,7 +293,7 @@ func TestDrainsAndRevocationsBindAfterTheConfigurationIsLost(t *testing.T) {
 			w.Errorf("a revoked admin's salvage gives %v", err)
 		}
 		w.must(w.plan(salvage.Options{}).Apply(w.ctx))
-		if c := w.config(); !c.Withheld("n3") || c.Withheld("n4") || planner.Fenced(c, "n4", 1) == nil {
+		if c := w.config(); !c.Withheld("n3") || c.Withheld("n4") || planner.Fenced(c, "n4", 1, false) == nil {
 			w.Errorf("%v are barred, and %v parked", c.Barred, c.Parked)
 		}
 	})

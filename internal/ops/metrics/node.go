@@ -71,6 +71,9 @@ func nodeHealth(stats node.Stats, blocks map[ident.Shard]planner.Block) error {
 func (s scrape) membership(stats node.Stats, c *config.Config) {
 	down := 0
 	for _, n := range c.Nodes {
+		if n.Spot && n.State == config.Down && !n.CutOff { // It is expected to vanish, and nobody should be woken for that.
+			continue
+		}
 		if n.State == config.Down {
 			down++
 		}

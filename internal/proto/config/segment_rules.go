@@ -23,6 +23,12 @@ var RuleHandoffFollowsServing = rule.Declare("a handoff is declared directly aft
 // RuleOnlyTheNewestVoids keeps a late report from dropping a segment that a later takeover has built on.
 var RuleOnlyTheNewestVoids = rule.Declare("only the newest takeover may call a segment void")
 
+// RuleSpotOnlyCaches lets every spot node vanish at once, with its disks.
+var RuleSpotOnlyCaches = rule.Declare("a spot node is given no shard and no replica")
+
+// OnlyCaches reports whether no segment may name the node.
+func (n *Node) OnlyCaches() bool { return n.Spot && RuleSpotOnlyCaches.Kept() }
+
 // Segment returns the segment, or nil.
 func (c *Config) Segment(id SegmentID) *Segment {
 	if int(id.Shard) >= len(c.Shards) {
@@ -59,8 +65,10 @@ func (c *Config) declare(shard ident.Shard, segment Segment, volumes []ident.Vol
 	if newest := s.Newest(); newest != nil && newest.Epoch >= c.Epoch {
 		return fmt.Errorf("shard %d already has a segment at epoch %d", shard, newest.Epoch)
 	}
-	if c.NodeByBoot(segment.Owner) == nil {
+	if owner := c.NodeByBoot(segment.Owner); owner == nil {
 		return fmt.Errorf("shard %d cannot go to boot %v, which is no node's latest", shard, segment.Owner)
+	} else if owner.OnlyCaches() {
+		return fmt.Errorf("shard %d cannot go to the spot node %s", shard, owner.Name)
 	}
 	if len(volumes) < CommitZones || len(volumes) > maxDeclaredReplicas {
 		return fmt.Errorf("a segment needs two or three replicas, and shard %d was given %d", shard, len(volumes))
@@ -84,6 +92,9 @@ func (c *Config) usableHolder(volume ident.Volume) (*Node, error) {
 	node := c.NodeByVolume(volume)
 	if node == nil || slices.Contains(c.Lost, volume) {
 		return nil, fmt.Errorf("volume %v is lost, or belongs to no node", volume)
+	}
+	if node.OnlyCaches() {
+		return nil, fmt.Errorf("volume %v belongs to the spot node %s", volume, node.Name)
 	}
 	return node, nil
 }

@@ -125,11 +125,13 @@ func (r *Router) noteRefresh(failure error) {
 	}
 }
 
-// sources lists the table's nodes and then the other seeds, each in random order.
+// sources lists the table's steady nodes and then the other seeds, each in random order.
 func (r *Router) sources(table *Table) []string {
 	var addrs []string
 	for _, i := range r.random.Perm(len(table.Nodes)) {
-		addrs = append(addrs, table.Nodes[i].Addr)
+		if !table.Nodes[i].Spot {
+			addrs = append(addrs, table.Nodes[i].Addr)
+		}
 	}
 	for _, seed := range r.shuffled(r.seeds) {
 		if !slices.Contains(addrs, seed) {

@@ -117,10 +117,10 @@ func (t *Table) sameOwners(other *Table, shard ident.Shard) bool {
 // Has reports whether a node in the table has the address.
 func (t *Table) Has(addr string) bool { return t.ref(addr) != 0 }
 
-// ActiveBut returns the addresses of the nodes that are neither joining nor leaving, except for one.
+// ActiveBut returns the addresses of the steady nodes that are neither joining nor leaving, except for one.
 func (t *Table) ActiveBut(addr string) (addrs []string) {
 	for _, node := range t.Nodes {
-		if node.Caching && node.Addr != addr {
+		if node.Caching && !node.Spot && node.Addr != addr {
 			addrs = append(addrs, node.Addr)
 		}
 	}

@@ -189,6 +189,6 @@ func (m *Member) readLoop() {
 // anyInTrouble reports whether a node is down, or says that it cannot reach the bucket. mu is held.
 func (m *Member) anyInTrouble() bool {
 	return slices.ContainsFunc(m.stored.Nodes, func(n config.Node) bool {
-		return n.State == config.Down || m.peer(n.Boot).last.Report.WithoutBucket > 0
+		return n.State == config.Down && !n.Spot || m.peer(n.Boot).last.Report.WithoutBucket > 0
 	})
 }

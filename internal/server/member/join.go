@@ -45,7 +45,7 @@ func (m *Member) Join(ctx context.Context) error {
 		if c.NodeByBoot(m.o.Boot) != nil {
 			return nil
 		}
-		fence := planner.Fenced(c, m.o.Name, m.o.Volume)
+		fence := planner.Fenced(c, m.o.Name, m.o.Volume, m.o.Spot)
 		if slices.Contains(c.Revoked, m.o.Peers.Serial()) { // no other node would answer, so it would take them all for dead
 			return errors.New("its credential has been revoked: issue another with `shoal credential issue`")
 		}
@@ -81,7 +81,7 @@ func (m *Member) Join(ctx context.Context) error {
 		}
 		join := &planner.Join{
 			Name: m.o.Name, Zone: m.o.Zone, Addr: m.o.Addr, Volume: m.o.Volume, Boot: m.o.Boot,
-			Seen: c.Epoch, CacheID: ident.Mint[ident.CacheID](m.o.Random), Knows: level.Current,
+			Seen: c.Epoch, CacheID: ident.Mint[ident.CacheID](m.o.Random), Knows: level.Current, Spot: m.o.Spot,
 		}
 		if err := join.Check(c); err != nil {
 			return err
@@ -144,7 +144,7 @@ func (m *Member) identify(ctx context.Context, addr string) (ident.Boot, error) 
 // senior node if it answers, and this node's own if nobody does. It fails if the cluster runs an incompatible release,
 // or on another bucket.
 func (m *Member) findWriter(ctx context.Context) (string, error) {
-	nodes := slices.DeleteFunc(m.Config().BySeniority(), func(n config.Node) bool { return n.State == config.Down })
+	nodes := slices.DeleteFunc(m.Config().BySeniority(), func(n config.Node) bool { return n.State == config.Down || n.Spot })
 	if len(nodes) > 2 {
 		// After a power cut the seniors are all gone, and the latest to join is the one that lives.
 		nodes = append(nodes[:2], slices.MaxFunc(nodes, func(a, b config.Node) int { return cmp.Compare(a.Since, b.Since) }))

@@ -61,6 +61,7 @@ type Options struct {
 	Addr   string
 	Volume ident.Volume
 	Boot   ident.Boot
+	Spot   bool
 
 	Store *config.Store
 	// Loaded is a configuration that has just been read from the Store.

@@ -112,7 +112,7 @@ func (m *Member) watchTick() {
 			continue
 		}
 		p.missed++
-		w.hearing = w.hearing || p.alive() && n.Zone != m.o.Zone
+		w.hearing = w.hearing || p.alive() && n.Zone != m.o.Zone && !n.Spot
 	}
 	if w.grace = max(0, w.grace-1); !w.hearing {
 		w.grace = deadTicks
@@ -173,10 +173,10 @@ func (m *Member) peer(boot ident.Boot) *peer {
 	return p
 }
 
-// shouldWatch reports whether the zone has no senior node that watches. mu is held.
+// shouldWatch reports whether the zone has no senior node that watches. A spot node never does. mu is held.
 func (m *Member) shouldWatch() bool {
 	self, named := m.ranks[m.o.Boot]
-	if !named {
+	if !named || m.o.Spot {
 		return false
 	}
 	now := m.o.Clock.Now()

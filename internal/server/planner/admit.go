@@ -1,9 +1,6 @@
 package planner
 
-import (
-	"slices"
-	"time"
-)
+import "time"
 
 // Every client connects to a node that joins. Thousands of handshakes take seconds of its processors, so it stays
 // Joining, without shards or chunks, until they have died down, and half the clients have got through.
@@ -28,15 +25,15 @@ func (p *plan) clients() (most uint32) {
 	return most
 }
 
-// unreached returns the nodes that most clients cannot reach, as they can the typical one.
-func (p *plan) unreached() []*node {
-	detours, living := map[string]uint32{}, p.nodesThat((*node).alive)
-	for _, n := range living {
+// unreached returns the subjects that most clients cannot reach, as they can the typical one.
+func (p *plan) unreached(subjects []*node) []*node {
+	detours := map[string]uint32{}
+	for _, n := range those(p.everyNode(), (*node).alive) {
 		for _, d := range n.report.Clients.Detours {
 			detours[d.Addr] += d.Writers
 		}
 	}
 	typical := median(p.openNodes(), func(n *node) uint32 { return detours[n.Addr] })
 	least := max(p.clients()/2, 2*typical) + 1
-	return slices.DeleteFunc(living, func(n *node) bool { return detours[n.Addr] < least })
+	return those(subjects, func(n *node) bool { return n.alive() && detours[n.Addr] >= least })
 }

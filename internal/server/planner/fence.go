@@ -16,7 +16,7 @@ import (
 // machines that took no part in it.
 
 // Fenced says what a node must wait for before it joins, if anything. A volume that the configuration has is always let in.
-func Fenced(c *config.Config, name ident.NodeName, volume ident.Volume) error {
+func Fenced(c *config.Config, name ident.NodeName, volume ident.Volume, spot bool) error {
 	switch {
 	case c.NodeByVolume(volume) != nil:
 		return nil
@@ -29,6 +29,8 @@ func Fenced(c *config.Config, name ident.NodeName, volume ident.Volume) error {
 	case c.Run == config.Stopped && slices.Contains(c.Booting, name):
 		return errors.New("the cluster was stopped while this node was starting or down, so it waits for one of the nodes that were running, " +
 			"or for `shoal start`")
+	case spot && len(c.Nodes) == 0:
+		return errNoSteadyNode
 	}
 	return nil
 }

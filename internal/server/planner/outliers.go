@@ -134,7 +134,7 @@ func (p *plan) compare(newest, oldest time.Duration, needed quorum) *comparison 
 			t.sync.add(sample.Sync)
 			t.cache.add(sample.Cache)
 			peer := p.byBoot[sample.Peer]
-			if !peer.alive() || age > min(t.oldestEcho, tallies[peer].oldestEcho) {
+			if tallies[peer] == nil || age > min(t.oldestEcho, tallies[peer].oldestEcho) {
 				continue
 			}
 			if peer.witness() {
@@ -197,8 +197,8 @@ type verdict struct {
 	clean bool
 }
 
-// judge gives each living node its verdict.
-func (p *plan) judge() {
+// judge gives each living subject its verdict.
+func (p *plan) judge(subjects []*node) {
 	recent := p.compare(0, failingSpan, nearlyAll)
 	var stretches []*comparison // the newest last
 	for oldest := probe.Window; oldest > 0; oldest -= stretch {
@@ -210,7 +210,7 @@ func (p *plan) judge() {
 	fewDenied := 2*len(p.nodesThat(func(n *node) bool { return n.alive() && n.report.Probes.Denied })) < len(p.nodesThat((*node).alive))
 	typicalPulse := median(p.nodesThat(func(n *node) bool { return n.alive() && n.InService() }),
 		func(n *node) time.Duration { return n.report.Probes.SlowestPulse.Duration() })
-	for _, n := range p.nodesThat((*node).alive) {
+	for _, n := range those(subjects, (*node).alive) {
 		v, slow := verdict{clean: true}, true
 		for _, c := range stretches {
 			v.fault, v.took = c.outlier(n, 0)
@@ -230,13 +230,13 @@ func (p *plan) judge() {
 		n.verdict = v
 	}
 	// A fault that most nodes share would herd all shards onto the last few to meet it. A stop has no other way to end.
-	cannotStore := p.nodesThat(func(n *node) bool { return n.verdict.fault == config.NoBucket })
+	cannotStore := those(subjects, func(n *node) bool { return n.verdict.fault == config.NoBucket })
 	if p.Run != config.Running || 2*len(cannotStore) <= len(p.nodesThat((*node).alive)) {
 		for _, n := range cannotStore {
 			n.unflushing = true
 		}
 	}
-	for _, n := range p.unreached() {
+	for _, n := range p.unreached(subjects) {
 		n.verdict.fault, n.verdict.clean = cmp.Or(n.verdict.fault, config.UnreachedByClients), false
 	}
 }

@@ -29,7 +29,7 @@ const ownerTimeout = 4 * time.Second
 
 // findCuts fills in each living node's cuts, by the word of either end.
 func (p *plan) findCuts() {
-	for _, n := range p.nodes {
+	for _, n := range p.everyNode() {
 		if !n.alive() {
 			continue
 		}
@@ -42,7 +42,11 @@ func (p *plan) findCuts() {
 	}
 }
 
+// noteCut holds no link to a spot node against a steady one.
 func (n *node) noteCut(other *node, silence time.Duration) {
+	if other.OnlyCaches() && !n.OnlyCaches() {
+		return
+	}
 	if n.cuts == nil {
 		n.cuts = map[*node]time.Duration{}
 	}
@@ -67,8 +71,7 @@ func (n *node) cutsToLiving() (count int, longest time.Duration) {
 
 // shunCutOff shuns nodes until the rest reach each other, but leaves two zones. Those that are Down already go first,
 // so a node that comes back displaces nobody. Then goes the node with the most silent links, and of equals the newest.
-func (p *plan) shunCutOff() {
-	p.findCuts()
+func (p *plan) shunCutOff(subjects []*node) {
 	blame := func(n *node) int {
 		count, _ := n.cutsToLiving()
 		if n.State == config.Down {
@@ -79,7 +82,7 @@ func (p *plan) shunCutOff() {
 	// Links that fail together are found a little apart, so once one has cost a node its place, the rest count too.
 	for timeout := cutAfter; ; {
 		var worst *node
-		for _, n := range p.nodes {
+		for _, n := range subjects {
 			count, longest := n.cutsToLiving()
 			if !n.alive() || n.onProbation() || count == 0 || longest < timeout && n.State != config.Down ||
 				worst != nil && cmp.Or(cmp.Compare(blame(n), blame(worst)), cmp.Compare(n.Since, worst.Since)) < 0 {
@@ -100,7 +103,7 @@ func (p *plan) shunCutOff() {
 
 // shunWithoutBucket shuns the nodes that cannot reach the bucket, if nodes in two zones can. What they own is never
 // flushed, and would fill every journal that has a copy of it.
-func (p *plan) shunWithoutBucket(answered time.Duration) {
+func (p *plan) shunWithoutBucket(subjects []*node, answered time.Duration) {
 	if zoneCount(p.nodes, func(n *node) bool { return n.lasting() && !n.withoutBucket() }) < config.CommitZones {
 		return
 	}
@@ -108,7 +111,7 @@ func (p *plan) shunWithoutBucket(answered time.Duration) {
 		answered = 0 // the others may be about to follow
 	}
 	othersMayOwn := slices.ContainsFunc(p.nodes, (*node).mayOwn)
-	for _, n := range p.nodes {
+	for _, n := range subjects {
 		n.estranged = othersMayOwn && n.withoutBucket() && min(n.report.WithoutBucket, answered) >= ownerTimeout
 		if n.withoutBucket() && (n.CutOff || min(n.report.WithoutBucket, answered) >= BucketTimeout) {
 			n.shunned, n.dead = true, true

@@ -61,12 +61,10 @@ func Plan(current *config.Config, view View) *config.Config {
 	if zoneCount(p.nodes, (*node).lasting) < config.CommitZones || p.yields(ours) {
 		return nil
 	}
-	p.shunWithoutBucket(view.WithBucket)
-	p.shunCutOff()
-	p.updateStates()
-	p.judge()
-	p.relieve()
-	p.admit()
+	p.shunWithoutBucket(p.everyNode(), view.WithBucket)
+	p.findCuts()
+	p.review(p.nodes)
+	p.reviewSpots()
 	p.findStandIns()
 	sparing := view.Sparing && p.Run == config.Running && !slices.ContainsFunc(p.nodes, (*node).overdue)
 	p.applyReports(sparing)
@@ -104,7 +102,9 @@ type plan struct {
 	outweighed bool // as from Weigh
 	age        func(ident.Epoch) time.Duration
 
-	nodes    []*node // beside Config.Nodes, until removeNodes
+	// nodes are the steady ones, and spots the rest. Both point into Config.Nodes, until removeNodes.
+	nodes, spots []*node
+
 	byBoot   map[ident.Boot]*node
 	byVolume map[ident.Volume]*node
 	statuses map[statusKey]*ShardStatus
@@ -174,7 +174,11 @@ func newPlan(c *config.Config, view View) *plan {
 	for i := range c.Nodes {
 		n := &node{Node: &c.Nodes[i], dead: c.Nodes[i].State == config.Down}
 		n.exiting = n.Restarting && !c.InOpenSegment(n.Volume)
-		p.nodes = append(p.nodes, n)
+		if n.OnlyCaches() {
+			p.spots = append(p.spots, n)
+		} else {
+			p.nodes = append(p.nodes, n)
+		}
 		p.byBoot[n.Boot], p.byVolume[n.Volume] = n, n
 	}
 	for _, boot := range view.Dead {
@@ -196,8 +200,17 @@ func newPlan(c *config.Config, view View) *plan {
 	return p
 }
 
-func (p *plan) updateStates() {
-	for _, n := range p.nodes {
+// review decides which of the subjects are in service, by comparing them with p.nodes.
+func (p *plan) review(subjects []*node) {
+	p.shunCutOff(subjects)
+	p.updateStates(subjects)
+	p.judge(subjects)
+	p.relieve(subjects)
+	p.admit(subjects)
+}
+
+func (p *plan) updateStates(subjects []*node) {
+	for _, n := range subjects {
 		state := n.State
 		switch {
 		case n.dead:
@@ -288,8 +301,10 @@ func (p *plan) eachShard(yield func(ident.Shard) bool) {
 	}
 }
 
-func (p *plan) nodesThat(fit func(*node) bool) []*node {
-	return slices.DeleteFunc(slices.Clone(p.nodes), func(n *node) bool { return !fit(n) })
+func (p *plan) nodesThat(fit func(*node) bool) []*node { return those(p.nodes, fit) }
+
+func those(nodes []*node, fit func(*node) bool) []*node {
+	return slices.DeleteFunc(slices.Clone(nodes), func(n *node) bool { return !fit(n) })
 }
 
 func (p *plan) openNodes() []*node { return p.nodesThat((*node).open) }
@@ -324,10 +339,10 @@ func (p *plan) joinsOver(lull time.Duration) bool {
 // removeNodes forgets the nodes that have drained, or have long been down, once no segment needs them.
 func (p *plan) removeNodes() {
 	var spent []ident.Volume
-	for _, n := range p.nodes {
+	for _, n := range p.everyNode() {
 		drained := n.Departing() && (n.dead || n.ailing() || n.overdue() || n.alive() && (n.report.CachePushed || n.report.Probes.Unproven == config.SlowNetwork))
 		// A shunned node that was forgotten would only join again.
-		if drained || n.dead && !n.CutOff && (n.Former != "" || p.age(n.Since) >= forgetAfter) {
+		if drained || n.dead && !n.CutOff && (n.Former != "" || p.age(n.Since) >= n.forgetAfter()) {
 			spent = append(spent, n.Volume)
 		}
 	}

@@ -92,8 +92,8 @@ func (p *plan) relievable(more int) bool {
 }
 
 // relieve takes the worst outlier out of service. It takes one at a time, since the others may only look slow from it.
-func (p *plan) relieve() {
-	outliers := p.nodesThat(func(n *node) bool { return n.alive() && n.InService() && n.verdict.fault != config.Sound })
+func (p *plan) relieve(subjects []*node) {
+	outliers := those(subjects, func(n *node) bool { return n.alive() && n.InService() && n.verdict.fault != config.Sound })
 	if !p.relievable(1) {
 		outliers = slices.DeleteFunc(outliers, func(n *node) bool { return !n.Leaving })
 	}
@@ -109,8 +109,8 @@ func (p *plan) relieve() {
 }
 
 // admit ends the probation of the nodes that have passed. While fewer than two zones serve, any node is better than none.
-func (p *plan) admit() {
-	joiners := p.nodesThat(func(n *node) bool { return n.alive() && n.State == config.Joining })
+func (p *plan) admit(subjects []*node) {
+	joiners := those(subjects, func(n *node) bool { return n.alive() && n.State == config.Joining })
 	needed := p.Shards[0].Newest() == nil || p.servingZones(nil) < config.CommitZones || !RuleProbation.Kept()
 	spans := map[time.Duration]*comparison{} // a wave of joiners shares a few
 	for _, n := range joiners {

@@ -108,6 +108,8 @@ type Join struct {
 	UnusedToo []uint64
 	// Knows is the highest level that the joiner understands.
 	Knows level.Level
+	// Spot is as in config.Node.
+	Spot bool
 }
 
 // Apply makes the change in a draft, or refuses it and leaves the draft alone. A repeat changes nothing. An undo takes
@@ -229,7 +231,7 @@ func (j *Join) Check(c *config.Config) error {
 		return fmt.Errorf("the cluster has been upgraded to level %v, and node %s knows only level %v: "+
 			"install the release that the other nodes run, and start it again", c.Level, j.Name, j.Knows)
 	}
-	if err := CheckVolume(c, j.Name, j.Zone, j.Volume); err != nil {
+	if err := cmp.Or(CheckVolume(c, j.Name, j.Zone, j.Volume), j.checkSpot(c)); err != nil {
 		return err
 	}
 	for _, rival := range []*config.Node{c.NodeByVolume(j.Volume), c.NodeByName(j.Name)} {
@@ -247,16 +249,16 @@ func (j *Join) apply(draft *config.Config) (bool, error) {
 	if err := j.Check(draft); err != nil {
 		return false, err
 	}
-	if draft.Run == config.Stopped && draft.Epoch-1 > j.Seen || Fenced(draft, j.Name, j.Volume) != nil {
+	if draft.Run == config.Stopped && draft.Epoch-1 > j.Seen || Fenced(draft, j.Name, j.Volume, j.Spot) != nil {
 		return false, ErrOutdated // only a process that has seen the stop may undo it
 	}
 	if draft.AwaitsLife() { // so any copy of the bucket that was made until now goes on to another life
 		draft.BeginLife(j.CacheID)
-	} else if !draft.Held { // the nodes were only shut down together, and nobody was told that their disks may go
+	} else if !draft.Held && !j.Spot { // the nodes were only shut down together, and nobody was told that their disks may go
 		draft.Run = config.Running
 	}
 	draft.LivesSince = cmp.Or(draft.LivesSince, draft.Epoch)
-	joined := config.Node{Name: j.Name, Zone: j.Zone, Addr: j.Addr, State: config.Joining, Volume: j.Volume, Boot: j.Boot, Since: draft.Epoch, Knows: j.Knows}
+	joined := config.Node{Name: j.Name, Zone: j.Zone, Addr: j.Addr, State: config.Joining, Volume: j.Volume, Boot: j.Boot, Since: draft.Epoch, Knows: j.Knows, Spot: j.Spot}
 	joined.Replacement = slices.Contains(draft.Bereft, j.Name)
 	if namesake := draft.NodeByName(j.Name); namesake != nil && namesake.Volume != j.Volume {
 		joined.Replacement = true
@@ -282,11 +284,12 @@ func (j *Join) apply(draft *config.Config) (bool, error) {
 
 // drain with restarting leaves alone a node that is already leaving for good.
 func drain(draft *config.Config, names []ident.NodeName, restarting bool) (changed bool, err error) {
-	staying := map[ident.Zone]bool{}
+	staying, steady := map[ident.Zone]bool{}, false
 	for _, n := range draft.Nodes {
 		named := slices.Contains(names, n.Name)
 		changed = changed || named && !n.Leaving
-		if !named && !n.Leaving && n.State != config.Down && (!restarting || n.InService()) { // a restart can wait its turn
+		steady = steady || named && !n.Leaving && !n.Spot
+		if !named && !n.Spot && !n.Leaving && n.State != config.Down && (!restarting || n.InService()) { // a restart can wait its turn
 			staying[n.Zone] = true
 		}
 	}
@@ -295,7 +298,7 @@ func drain(draft *config.Config, names []ident.NodeName, restarting bool) (chang
 			return false, unknownNode(name)
 		}
 	}
-	if changed && len(staying) < config.CommitZones {
+	if steady && len(staying) < config.CommitZones {
 		return false, fmt.Errorf("draining %v would leave living nodes in fewer than two zones, and no write could be made safe: "+
 			"first start a node in another zone, or stop the whole cluster with `shoal stop`", names)
 	}

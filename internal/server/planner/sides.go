@@ -39,7 +39,7 @@ func Weigh(c *config.Config, heard func(*config.Node) bool, lifeless []ident.Boo
 	for i := range c.Nodes {
 		n := &c.Nodes[i]
 		switch {
-		case n.Former != "": // it has no process
+		case n.Former != "" || n.OnlyCaches(): // it has no process, or never plans
 			continue
 		case heard(n):
 			side[n.Volume] = +1

@@ -77,7 +77,7 @@ func (p *plan) finishStop() {
 			return
 		}
 	}
-	for _, n := range p.nodes {
+	for _, n := range p.everyNode() {
 		if remove(stopped, n.Volume); n.dead && n.Former == "" {
 			enlist(&stopped.Booting, n.Name)
 		}

@@ -158,12 +158,13 @@ func (p *Prober) probeBucket(ctx context.Context, c *config.Config, self *config
 	p.storing = true
 }
 
-// pickPeer keeps to the nodes in service until one has answered: a wave of joiners may share a fault. mu is held.
+// pickPeer keeps to the nodes in service until one has answered: a wave of joiners may share a fault.
+// It picks no spot node, so that the loss of them all fails no probe. mu is held.
 func (p *Prober) pickPeer(c *config.Config, self *config.Node) *config.Node {
 	var peers []*config.Node
 	for i := range c.Nodes {
 		n := &c.Nodes[i]
-		if n != self && (n.InService() || n.State == config.Joining && p.echoed && len(p.probes) > probationSamples) {
+		if n != self && !n.Spot && (n.InService() || n.State == config.Joining && p.echoed && len(p.probes) > probationSamples) {
 			peers = append(peers, n)
 		}
 	}

@@ -29,7 +29,7 @@ func (p *Prober) pickWitness(c *config.Config, self *config.Node) string {
 	var far, near []*config.Node
 	for i := range c.Nodes {
 		switch n := &c.Nodes[i]; {
-		case n == self || !n.InService() || slices.Contains(p.asked, n.Boot):
+		case n == self || n.Spot || !n.InService() || slices.Contains(p.asked, n.Boot):
 		case n.Zone == self.Zone:
 			near = append(near, n)
 		default:

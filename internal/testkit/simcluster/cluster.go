@@ -38,9 +38,11 @@ const statusEvery = 250 * time.Millisecond
 
 // Options describes a simulated cluster. Each zero value has a small default.
 type Options struct {
-	Seed         uint64
-	Nodes        int
-	Shards       int
+	Seed   uint64
+	Nodes  int
+	Shards int
+	// FirstSpot, unless it is zero, is the number from which on the nodes are spot nodes.
+	FirstSpot    int
 	Level        level.Level // of the new tree; by default, this release's
 	JournalBytes int64
 	CacheBytes   int64 // of each node, and of each client
@@ -85,6 +87,7 @@ type Cluster struct {
 type machine struct {
 	name    ident.NodeName
 	zone    ident.Zone
+	spot    bool
 	disk    *volume.Memory
 	journal volume.Disk // as its node sees the disk
 	// receipts is the memory that outlives a process, and not a power cut. It is nil until a process needs it.
@@ -271,7 +274,7 @@ func (c *Cluster) start(m *machine) {
 	}
 	receipts := m.receipts
 	options := node.Options{
-		Name: m.name, Zone: m.zone, Credential: c.credentials[creds.Node], Listen: m.addr(),
+		Name: m.name, Zone: m.zone, Credential: c.credentials[creds.Node], Listen: m.addr(), Spot: m.spot,
 		Bucket:  gatedBucket{Bucket: c.objects, gate: m.gate, process: ctx, step: step},
 		Journal: steppedDisk{m.journal, step}, JournalBytes: c.o.JournalBytes, FlushAfter: c.o.FlushAfter, Notice: c.o.Notice,
 		Receipts: func(ident.Volume) *journal.Receipts { return receipts },
@@ -297,6 +300,7 @@ func (c *Cluster) Grow(nodes int) {
 	defer c.mu.Unlock()
 	for i := len(c.machines); i < nodes; i++ {
 		m := &machine{name: Name(i), zone: Zones[i%len(Zones)], disk: volume.NewMemory(c.newRandom()), gate: newGate()}
+		m.spot = c.o.FirstSpot > 0 && i >= c.o.FirstSpot
 		m.disk.SetLatency(c.o.DiskLatency)
 		if m.journal = m.disk; c.o.Generated {
 			m.journal = &condensedDisk{Disk: m.disk}
@@ -431,7 +435,9 @@ func (c *Cluster) AwaitSettled(ctx context.Context) error {
 			if !m.process.running() || !listed && slices.Contains(status.Drained, m.name) {
 				continue
 			}
-			zones[m.zone] = true
+			if !m.spot {
+				zones[m.zone] = true
+			}
 			if !slices.ContainsFunc(status.Nodes, func(n admin.NodeStatus) bool { return n.Name == m.name && n.State == config.Active.String() }) {
 				return false
 			}

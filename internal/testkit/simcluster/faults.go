@@ -12,20 +12,23 @@ import (
 	"github.com/shoal-fs/shoal/internal/server/volume"
 )
 
-// A Target is a node ("n3"), a zone ("zone-b") or AllNodes. Pause, Resume, Cut and Heal also take a client's name.
+// A Target is a node ("n3"), a zone ("zone-b"), AllNodes or SpotNodes. Pause, Resume, Cut and Heal also take a client's name.
 // Any other is a mistake in the test, and panics.
 type Target string
 
 // AllNodes is every node.
 const AllNodes Target = "nodes"
 
+// SpotNodes is every spot node, of which there may be none.
+const SpotNodes Target = "spot"
+
 func (c *Cluster) find(target Target) []*machine {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	found := slices.DeleteFunc(slices.Clone(c.machines), func(m *machine) bool {
-		return target != AllNodes && target != Target(m.name) && target != Target("zone-"+m.zone)
+		return target != AllNodes && target != Target(m.name) && target != Target("zone-"+m.zone) && (target != SpotNodes || !m.spot)
 	})
-	if len(found) == 0 && target != AllNodes {
+	if len(found) == 0 && target != AllNodes && target != SpotNodes {
 		panic(fmt.Sprintf("simcluster: there is no %s", target))
 	}
 	return found

@@ -29,6 +29,8 @@ type shape struct {
 	lull time.Duration
 	// gray draws the gray faults.
 	gray *rand.Rand
+	// cloud draws the spot nodes, and the faults of cloud.go.
+	cloud *rand.Rand
 }
 
 func drawShape(seed uint64, random *rand.Rand) shape {
@@ -44,6 +46,7 @@ func drawShape(seed uint64, random *rand.Rand) shape {
 		clients:   2 + random.IntN(2),
 		storms:    1 + random.IntN(2),
 		gray:      ident.SeededRandom(^seed),
+		cloud:     ident.SeededRandom(^seed << 16),
 		mostNodes: 7,
 	}
 	if s.stretch = 1; seed%32 == 0 {
@@ -66,6 +69,9 @@ func drawShape(seed uint64, random *rand.Rand) shape {
 	s.load.Bulk = ShrinksLimits(seed)
 	if seed%7 == 0 {
 		s.widen(random)
+	}
+	if oneIn(s.cloud, 4) {
+		s.cluster.FirstSpot = pick(s.cloud, 3, 3, 4, 6)
 	}
 	if seed%61 == 0 {
 		s.lull = fsop.KeepRepliesFor + between(random, 2*time.Minute, 5*time.Minute)

@@ -109,6 +109,11 @@ func (r *run) play(random *rand.Rand) error {
 			return err
 		}
 	}
+	if oneIn(r.shape.cloud, 3) || r.shape.cluster.FirstSpot > 0 {
+		if err := r.cloudStorm(r.shape.cloud); err != nil {
+			return err
+		}
+	}
 	if oneIn(r.shape.gray, 8) {
 		if err := r.bulkyStorm(r.shape.gray); err != nil {
 			return err
