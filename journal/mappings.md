@@ -45,7 +45,7 @@ It was wrong that nobody sees that size. The first version always raised it to b
 without `O_LARGEFILE` the kernel refuses a backing file of 2 GiB or more. So a file that fits is now raised only to that limit, and such an open first brings the size back within it. While a file is open in that way,
 a lapse goes no further either, so a fault past 2 GiB gives SIGBUS in place of waiting.
 
-One difference from a local disk remains. A page that a process has changed in a private mapping stays readable after a truncation has cut it off ([M31](bugs/M31-a-private-page-outlives-a-truncation.md)).
+One difference from a local disk remains. A page that a process has changed in a private mapping stays readable after another mount's truncation has cut it off ([M31](bugs/M31-a-private-page-outlives-a-truncation.md)).
 
 **The two files of an open share one handle.** In the prototype a mapping did not keep its closed descriptor's `flock`, since the kernel releases the descriptor's file at `close`, and keeps only the backing file.
 Now the later of the two releases closes the handle, so leases, locks and removed files last as they did. The kernel does not say which open a backing file belongs to, but it opens that at once, on the same thread.

@@ -71,11 +71,14 @@ func (f *File) OpenedAt(version ident.Pos) {
 // lease, so the attributes that a read goes by always show that.
 func (f *File) checkNotUndone(file *fsop.Attr) error {
 	f.OpenedAt(file.DataVersion)
-	if file.UndoneAt == 0 || !RuleNoReadAcrossUndo.Kept() {
-		return nil
-	}
-	if opened := ident.Pos(f.opened.Load()); min(opened, cmp.Or(f.ReliesOn(), opened)) < file.UndoneAt {
+	if f.OpenedBefore(file.UndoneAt) && RuleNoReadAcrossUndo.Kept() {
 		return syscall.EIO
 	}
 	return nil
+}
+
+// OpenedBefore reports whether f is known to have been open at a lower version of the file.
+func (f *File) OpenedBefore(version ident.Pos) bool {
+	opened, began := ident.Pos(f.opened.Load()), f.ReliesOn()
+	return opened != 0 && opened < version || began != 0 && began < version
 }

@@ -347,7 +347,11 @@ func (fs *fileSystem) changeAttr(r *request, n *node) (fsop.Attr, error) {
 	// The kernel lets no page be written back during a truncate, and drops them all after it.
 	c := fileChange{setsSize: true, resizes: in.Valid&fuse.FATTR_SIZE != 0, bytes: afterStores, locked: true}
 	c.bytes = c.bytes || c.resizes && fs.sharing == sharesBacked // but it does not drop those of the backing file
-	return fs.changeFile(r, n, c, func() (fsop.Attr, error) { return set(r.Context(), user, op) })
+	attr, err := fs.changeFile(r, n, c, func() (fsop.Attr, error) { return set(r.Context(), user, op) })
+	if err == nil && c.resizes {
+		fs.backed.truncate(r, n)
+	}
+	return attr, err
 }
 
 func given[T any](value T, ok bool) *T {

@@ -247,6 +247,23 @@ func (n *node) trimBacking() {
 	}
 }
 
+// truncate follows this mount's own truncation, whose caller has the inode's lock until the reply. So the file cannot
+// grow again from here before the kernel has discarded what private mappings had copied of the part that is gone.
+func (b *backedOpens) truncate(r *request, n *node) {
+	n.mu.Lock()
+	file := n.backing
+	if file == nil || !n.used && !n.usedBefore || n.readable == 0 {
+		n.mu.Unlock()
+		return
+	}
+	file.Lower(n.size)
+	n.mu.Unlock()
+	select {
+	case <-file.Truncate():
+	case <-r.Context().Done():
+	}
+}
+
 // Release implements backing.Mapper.
 func (b *backedOpens) Release(r *request) { failIf(b.release(r, backingSide), r, b.fs.log) }
 

@@ -79,7 +79,9 @@ func (fs *fileSystem) opened(r *request, n *node, flags uint32) (fuse.OpenOut, e
 	h.RelyOn(n.newestVersion())
 	// A read through the page cache takes no lock, so it could mix two versions. The kernel reads only a program's headers,
 	// and each mmap of a direct handle would drop the pages of all who run it.
-	if cached := !h.writes() && flags&unix.O_DIRECT == 0 && (fs.sharing == sharesCached || h.runs()); !cached {
+	n.mu.Lock()
+	cached := !h.writes() && flags&unix.O_DIRECT == 0 && (fs.sharing == sharesCached && !n.hasUndoneReader() || h.runs())
+	if n.mu.Unlock(); !cached {
 		out.OpenFlags |= fuse.FOPEN_DIRECT_IO
 	}
 	if !h.writes() && fs.tryStream(n, h) {
@@ -131,13 +133,19 @@ func (fs *fileSystem) countHandle(h *handle, change int) {
 	if backing.IsSmall(h.flags) {
 		n.smallOpens += change
 	}
+	if n.handles == 0 {
+		n.open = map[*handle]struct{}{}
+	}
+	if n.open[h] = struct{}{}; change < 0 {
+		delete(n.open, h)
+	}
 	n.handles += change
 	n.wake()
 	fs.mu.Lock()
 	defer fs.mu.Unlock()
 	if fs.watched[n] = struct{}{}; n.handles == 0 {
 		delete(fs.watched, n)
-		n.watches, n.appended, n.exclusions = 0, false, exclusions{}
+		n.open, n.watches, n.appended, n.exclusions = nil, 0, false, exclusions{}
 		fs.setAhead(n, nil)
 	}
 }

@@ -2,6 +2,7 @@ package mount
 
 import (
 	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
 
 	"github.com/shoal-fs/shoal/internal/frontend/mount/fusedev"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
@@ -12,10 +13,21 @@ import (
 // inode for a new one. So a mount that an earlier release has made keeps zero.
 type generation uint32
 
-// entry describes a node to the kernel, without timeouts. The kernel has made the root itself, with generation zero.
-func (g generation) entry(id fusedev.NodeID, attr *fsop.Attr) fuse.EntryOut {
+// of returns a node's generation. The kernel has made the root itself, with zero.
+func (g generation) of(id fusedev.NodeID) uint32 {
 	if id == fusedev.RootID {
-		g = 0
+		return 0
 	}
-	return fuse.EntryOut{NodeId: uint64(id), Generation: uint64(g), Attr: kernelAttr(attr)}
+	return uint32(g)
+}
+
+// entry describes a node to the kernel, without timeouts.
+func (g generation) entry(id fusedev.NodeID, attr *fsop.Attr) fuse.EntryOut {
+	return fuse.EntryOut{NodeId: uint64(id), Generation: uint64(g.of(id)), Attr: kernelAttr(attr)}
+}
+
+// fileHandle returns what name_to_handle_at would (fuse_encode_fh in fs/fuse/inode.c).
+func (g generation) fileHandle(id fusedev.NodeID) unix.FileHandle {
+	const withoutParent = 0x81
+	return unix.NewFileHandle(withoutParent, fusedev.Bytes(&[3]uint32{uint32(id >> 32), uint32(id), g.of(id)}))
 }

@@ -34,6 +34,7 @@ var outOfReach = fsop.MaxFileSize + pageSize
 
 // watched is the state of a file that is open. Only such a file's pages and size can be used.
 type watched struct {
+	open    map[*handle]struct{}
 	watches int // since it was opened
 	// These count the handles that can read, those that can write, those that may append, and those that can read and do not append.
 	readable, writable, appenders, readers int

@@ -1,7 +1,6 @@
 package mount
 
 import (
-	"encoding/binary"
 	"errors"
 	"math"
 	"os"
@@ -124,8 +123,7 @@ func (fs *fileSystem) openByHandle(n *node, flags int) (int, error) {
 		return 0, err
 	}
 	defer func() { _ = unix.Close(root) }()
-	id := binary.NativeEndian.AppendUint32(binary.NativeEndian.AppendUint32(nil, uint32(n.id>>32)), uint32(n.id))
-	return unix.OpenByHandleAt(root, unix.NewFileHandle(0x81, append(id, 0, 0, 0, 0)), flags|unix.O_CLOEXEC)
+	return unix.OpenByHandleAt(root, fs.identity.Generation.fileHandle(n.id), flags|unix.O_CLOEXEC)
 }
 
 func (fs *fileSystem) openByName(n *node, flags int) (int, error) {

@@ -100,14 +100,30 @@ func TestAMappingFollowsEveryChangeBesideCallsThatPopulate(t *testing.T) {
 }
 
 func TestATruncationDiscardsAChangedPrivatePage(t *testing.T) {
-	knownbug.Open(t, "M31", "the byte after the changed one")
 	needBacking(t)
 	_, b := twoMounts(t)
-	b.write("file", strings.Repeat("o", 2*pageBytes))
-	view, err := unix.Mmap(int(b.open("file", os.O_RDONLY).Fd()), 0, 2*pageBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE)
+	wantEqual(t, "the byte after the changed one", rewriteUnderPrivatePage(t, b, b), "n")
+}
+
+func TestAChangedPrivatePageOutlivesATruncationWithoutItsRule(t *testing.T) {
+	needBacking(t)
+	_, b := twoMounts(t, backing.RuleTruncate)
+	wantEqual(t, "the byte after the changed one", rewriteUnderPrivatePage(t, b, b), "o")
+}
+
+func TestAnotherMountsTruncationDiscardsAChangedPrivatePage(t *testing.T) {
+	knownbug.Open(t, "M31", "the byte after the changed one")
+	needBacking(t)
+	a, b := twoMounts(t)
+	wantEqual(t, "the byte after the changed one", rewriteUnderPrivatePage(t, a, b), "n")
+}
+
+func rewriteUnderPrivatePage(t *testing.T, writer, mapper folder) string {
+	writer.write("file", strings.Repeat("o", 2*pageBytes))
+	view, err := unix.Mmap(int(mapper.open("file", os.O_RDONLY).Fd()), 0, 2*pageBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE)
 	must(t, err)
 	defer func() { must(t, unix.Munmap(view)) }()
 	must(t, copyMemory(view[pageBytes:pageBytes+1], []byte("Q")))
-	must(t, os.WriteFile(b.path("file"), []byte(strings.Repeat("n", 2*pageBytes)), 0o644))
-	wantEqual(t, "the byte after the changed one", peek(view, pageBytes+1), "n")
+	must(t, os.WriteFile(writer.path("file"), []byte(strings.Repeat("n", 2*pageBytes)), 0o644))
+	return peek(view, pageBytes+1)
 }

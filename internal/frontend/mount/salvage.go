@@ -6,6 +6,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/base/rule"
 	"github.com/shoal-fs/shoal/internal/frontend/fsclient"
 	"github.com/shoal-fs/shoal/internal/frontend/mount/ledger"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
@@ -51,6 +52,23 @@ func (fs *fileSystem) checkKept(r *request, h *handle) error {
 		}
 	}
 	return h.CheckKept(r.Context(), userOf(r), n.newestVersion())
+}
+
+// RuleNoFillAcrossUndo keeps a mapping from before a salvage from the pages that a later open would fill.
+var RuleNoFillAcrossUndo = rule.Declare("no page is filled while a descriptor from before an undone write is open")
+
+// hasUndoneReader reports whether a handle that can read is from before a salvage that undid a write to the file. All of
+// an inode's descriptors share its pages, and use them without asking, so nobody may fill one. It needs n.mu, and a lease on the size.
+func (n *node) hasUndoneReader() bool {
+	if n.inode.UndoneAt == 0 || !RuleNoFillAcrossUndo.Kept() {
+		return false
+	}
+	for h := range n.open {
+		if h.reads() && h.OpenedBefore(n.inode.UndoneAt) {
+			return true
+		}
+	}
+	return false
 }
 
 // newestVersion returns the highest version of the file that the mount has seen.

@@ -16,6 +16,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/frontend/mount"
 	"github.com/shoal-fs/shoal/internal/lab/devcluster"
 	"github.com/shoal-fs/shoal/internal/server/namespace"
+	"github.com/shoal-fs/shoal/internal/testkit/devtest"
 	"github.com/shoal-fs/shoal/internal/testkit/knownbug"
 )
 
@@ -95,7 +96,7 @@ func checkpointWithoutBytes(ctx context.Context, t *testing.T, c *devcluster.Clu
 
 // The write must not be flushed before the nodes die, which only the clock sees to.
 func TestAnOldReaderGetsNoPagesThatANewOneHasFilledAfterASalvage(t *testing.T) {
-	knownbug.OnRequest(t, "O73")
+	devtest.Costly(t)
 	ctx, c, a, shoal := ownCluster(t)
 	_, salvage := salvageSteps(ctx, t, c, shoal)
 	cached := mountOf(t, c, mount.RuleDirectReads, mount.RuleBacking)
@@ -109,11 +110,23 @@ func TestAnOldReaderGetsNoPagesThatANewOneHasFilledAfterASalvage(t *testing.T) {
 
 	_, err := old.ReadAt(buf, 0)
 	wantError(t, err, unix.EIO)
-	_, err = cached.open("texture", os.O_RDONLY).ReadAt(buf, 0)
+	later := cached.open("texture", os.O_RDONLY)
+	_, err = later.ReadAt(buf, 0)
 	must(t, err)
+	copied := cached.open("copy", os.O_WRONLY|os.O_CREATE)
+	fill := func() error {
+		_, err := unix.Sendfile(int(copied.Fd()), int(later.Fd()), nil, len(buf))
+		return err
+	}
+	wantError(t, fill(), unix.EIO)
 	if n, err := old.ReadAt(buf, 0); !errors.Is(err, unix.EIO) {
 		t.Errorf("after a new reader, the old one gets %q and %v", buf[:n], err)
 	}
+	must(t, old.Close())
+	for fill() != nil { // the mount hears of a close late
+		must(t, ctx.Err())
+	}
+	a.wantContent("copy", "flushed")
 }
 
 // The salvage itself is a child that closes these descriptors, and must not wait.

@@ -54,7 +54,7 @@ type Conn struct {
 	*fusedev.Conn
 	opts    Options
 	openers *openers
-	// trimming is held by the one look-up that Trim may have under way, so that opens always find a free opener.
+	// trimming is held by the one look-up that Trim or Truncate may have under way, so that opens always find a free opener.
 	trimming sync.Mutex
 
 	mu    sync.RWMutex

@@ -20,6 +20,9 @@ var RuleReach = rule.Declare("a backing file is never smaller than its file")
 // RuleTrim is what ends MAP_POPULATE and mlock of a mapping that passes the end of its file.
 var RuleTrim = rule.Declare("a fault past the end lowers the size of a backing file")
 
+// RuleTruncate is what takes a changed page away from a private mapping when its file is cut short.
+var RuleTruncate = rule.Declare("a mount's own truncation lowers the size of the backing file")
+
 var (
 	pageSize = uint64(os.Getpagesize())
 	// lastPage is the offset of a page that no file reaches, and unbounded is a size that ends with it.
@@ -173,15 +176,48 @@ func (f *File) Trim(size uint64) {
 	if f == nil || !RuleTrim.Kept() || !f.conn.trimming.TryLock() {
 		return
 	}
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	f.Bound = min(f.Bound, boundOf(size))
-	f.save()
-	node := f.Node
+	f.Lower(size)
+	node := f.state().Node
 	go func() { // the kernel waits for the file's locked pages, so this holds no lock that an open or a fill needs
 		defer f.conn.trimming.Unlock()
 		f.conn.report("lower the size of", node, f.conn.lookUp(node))
 	}()
+}
+
+// Lower lowers the bound to a size, without telling the kernel. The caller must call Reach for each larger size.
+func (f *File) Lower(size uint64) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.Bound = min(f.Bound, boundOf(size))
+	f.save()
+}
+
+// Truncate gives the kernel the bound in the background, and then closes the channel. Only a lower size makes the kernel
+// discard the pages that private mappings have changed (truncate_pagecache in mm/truncate.c).
+func (f *File) Truncate() <-chan struct{} {
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		f.conn.trimming.Lock()
+		defer f.conn.trimming.Unlock()
+		if RuleTruncate.Kept() {
+			f.conn.report("truncate", f.state().Node, f.lookUpUntil(func(size uint64) bool { return size <= f.state().Bound }))
+		}
+	}()
+	return done
+}
+
+// lookUpUntil repeats a look-up until the kernel's size will do, since a raise or a drop of pages voids the reply.
+func (f *File) lookUpUntil(willDo func(size uint64) bool) error {
+	for {
+		var stat unix.Statx_t
+		err := f.conn.openers.with(nameOf(f.state().Node), unix.O_PATH, func(fd int) error {
+			return unix.Statx(fd, "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_SIZE, &stat)
+		})
+		if err != nil || willDo(stat.Size) {
+			return err
+		}
+	}
 }
 
 func (f *File) noteRead(end uint64) {

@@ -3,8 +3,6 @@ package backing
 import (
 	"runtime"
 	"sync"
-
-	"golang.org/x/sys/unix"
 )
 
 // A 32-bit program may open a file without O_LARGEFILE. The kernel fails such a small open if the backing file is larger
@@ -71,18 +69,9 @@ func (f *File) Narrow() {
 	f.save()
 }
 
-// Shrink follows Prepare, and returns once the kernel's size is within SmallSize, or the file has outgrown that. A drop of pages voids the
-// reply that lowers it, so that may take several tries.
-func (f *File) Shrink() (err error) {
+// Shrink follows Prepare, and returns once the kernel's size is within SmallSize, or the file has outgrown that.
+func (f *File) Shrink() error {
 	f.preparing.Lock()
 	defer f.preparing.Unlock()
-	for fits := false; !fits && err == nil && f.state().Bound <= SmallSize; {
-		err = f.conn.openers.with(nameOf(f.Node), unix.O_PATH, func(fd int) error {
-			var stat unix.Statx_t
-			err := unix.Statx(fd, "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_SIZE, &stat)
-			fits = stat.Size <= SmallSize
-			return err
-		})
-	}
-	return err
+	return f.lookUpUntil(func(size uint64) bool { return size <= SmallSize || f.state().Bound > SmallSize })
 }
