@@ -1,9 +1,11 @@
 package fsck_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
+	"github.com/shoal-fs/shoal/internal/base/bucket"
 	"github.com/shoal-fs/shoal/internal/base/creds"
 	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/ops/salvage"
@@ -11,7 +13,6 @@ import (
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 	"github.com/shoal-fs/shoal/internal/server/namespace"
 	"github.com/shoal-fs/shoal/internal/server/watermark"
-	"github.com/shoal-fs/shoal/internal/testkit/knownbug"
 	"github.com/shoal-fs/shoal/internal/testkit/simcluster"
 )
 
@@ -81,9 +82,10 @@ func TestARootThatIsLostWithTheWatermarksIsNotOpenedToAll(t *testing.T) {
 	})
 }
 
-func TestASalvageNoticesAShardThatIsLostWithTheWatermarks(t *testing.T) {
-	knownbug.Open(t, "O72", "the salvage does not say that a shard is missing")
-	simulate(t, simcluster.Options{Seed: 105, Shards: 2}, func(w *world) {
+// withShardMissing flushes a frame, and then loses every journal, the watermarks and the objects of the frame's shard.
+// Most of the other shards are unused.
+func withShardMissing(t *testing.T, test func(w *world, shots ident.Ino, putBack func())) {
+	simulate(t, simcluster.Options{Seed: 105, Shards: 16}, func(w *world) {
 		shots := w.apart(1)[0]
 		w.put(shots, "frame", 1000)
 		w.must(w.Admin().Flush(w.ctx, nil))
@@ -92,14 +94,64 @@ func TestASalvageNoticesAShardThatIsLostWithTheWatermarks(t *testing.T) {
 		objects, _, err := w.Bucket.List(w.ctx, config.ShardPrefix(shots.Shard()), "")
 		w.must(err)
 		cluster := w.Credential(creds.Admin).Cluster()
-		keys := []string{watermark.Key(cluster), watermark.SpareKey(cluster)}
+		keys, copies := []string{watermark.Key(cluster), watermark.SpareKey(cluster)}, map[string][]byte{}
 		for _, object := range objects {
 			keys = append(keys, object.Key)
+			copies[object.Key], _, err = w.Bucket.Get(w.ctx, object.Key, bucket.Range{})
+			w.must(err)
 		}
 		w.must(w.Bucket.Delete(w.ctx, keys))
+		test(w, shots, func() {
+			for key, data := range copies {
+				_, err := w.Bucket.Put(w.ctx, key, data, bucket.Always)
+				w.must(err)
+			}
+		})
+	})
+}
 
-		if w.plan(salvage.Options{}).Obstacles() == nil {
-			w.Error("the salvage does not say that a shard is missing")
+func TestASalvageNoticesAShardThatIsLostWithTheWatermarks(t *testing.T) {
+	withShardMissing(t, func(w *world, shots ident.Ino, putBack func()) {
+		requireOnlyObstacle := func(plan *salvage.Plan) {
+			for _, shard := range plan.Shards {
+				if missing := shard.ID == shots.Shard(); missing != (shard.Obstacle != nil) {
+					w.Fatalf("shard %d is missing, and shard %d has the obstacle %v", shots.Shard(), shard.ID, shard.Obstacle)
+				}
+			}
+		}
+		first := w.plan(salvage.Options{})
+		requireOnlyObstacle(first)
+		if err := first.Apply(w.ctx); !errors.Is(err, salvage.ErrShardsLeft) {
+			w.Fatalf("the salvage gives %v", err)
+		}
+
+		// The other shards run for a while, and store new watermarks.
+		w.Start(simcluster.AllNodes)
+		time.Sleep(time.Minute)
+		running := salvage.Options{Client: w.Admin().Client}
+		requireOnlyObstacle(w.plan(running))
+
+		putBack()
+		w.must(w.plan(running).Apply(w.ctx))
+		if found, err := w.c.Lookup(w.ctx, shots, "frame"); err != nil || found.Ino == 0 {
+			w.Errorf("the frame is not back (error: %v)", err)
 		}
 	})
+}
+
+func TestAShardThatIsLostWithTheWatermarksCanBeGivenUp(t *testing.T) {
+	withShardMissing(t, func(w *world, shots ident.Ino, _ func()) {
+		plan := w.plan(salvage.Options{StartEmpty: []ident.Shard{shots.Shard()}})
+		w.must(plan.Apply(w.ctx))
+		for _, shard := range plan.Shards {
+			if shard.Empty != (shard.ID == shots.Shard()) {
+				w.Errorf("shard %d is missing, and the report of shard %d has Empty: %v", shots.Shard(), shard.ID, shard.Empty)
+			}
+		}
+	})
+}
+
+func TestWithoutTheSearchAMissingShardPassesForUnused(t *testing.T) {
+	defer salvage.RuleSearchForBlank.Omit()()
+	withShardMissing(t, func(w *world, _ ident.Ino, _ func()) { w.must(w.plan(salvage.Options{}).Obstacles()) })
 }

@@ -26,6 +26,8 @@ import (
 // An owner that still runs is given ownerTries, a second apart, to checkpoint what only it has.
 const ownerTries = 20
 
+var errNoCheckpoint = errors.New("it has no checkpoint, and without the watermarks nothing shows that it never had one")
+
 // The rules of a salvage.
 var (
 	RuleReadJournals    = rule.Declare("a salvage keeps the records on the volumes that are left")
@@ -177,7 +179,10 @@ func (p *Plan) examineShard(ctx context.Context, report *Shard, epoch ident.Epoc
 		report.Skipped = cmp.Or(report.Skipped, errors.New("none of its runs has a seal"))
 	} else if s.last == 0 && s.id == ident.Root.Shard() && (p.ListsLost || len(p.ledger.Shards) == 0) {
 		// Any other shard may never have been used. This one had the root, and nothing says whom that kept out.
-		report.Skipped = cmp.Or(report.Skipped, errors.New("it has no checkpoint, and without the watermarks nothing shows that it never had one"))
+		report.Skipped = cmp.Or(report.Skipped, errNoCheckpoint)
+	} else if s.last == 0 {
+		report.Skipped = cmp.Or(report.Skipped, p.missing[s.id])
+		report.blank = report.Skipped == nil && len(s.series.Marks) == 0
 	}
 	if report.Empty = s.last == 0 && report.Skipped != nil; report.Empty && !slices.Contains(p.o.StartEmpty, s.id) {
 		return nil, withCure(s.id, report.Skipped)

@@ -3,9 +3,6 @@ package salvage
 import (
 	"context"
 	"slices"
-	"sync"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
@@ -32,12 +29,7 @@ func (p *Plan) settleNameless(ctx context.Context) error {
 	for _, note := range slices.Concat(p.renamesToUndo()...) {
 		delete(p.unnamed, note.Replaced.Ino) // The repair may give it its name back.
 	}
-	return p.eachShard(ctx, func(s *Shard) (err error) {
-		if len(s.nameless) > 0 {
-			_, err = p.examineShard(ctx, s, 0)
-		}
-		return err
-	})
+	return p.examineAgain(ctx, func(s *Shard) bool { return len(s.nameless) > 0 })
 }
 
 // addDamaged lists a file, unless it is known to have no name.
@@ -53,30 +45,18 @@ func (s *state) addDamaged(report *Shard, attr *fsop.Attr, what string) {
 func (p *Plan) findNamed(ctx context.Context, inos []ident.Ino) (map[ident.Ino]bool, error) {
 	ctx, cancel := context.WithTimeout(ctx, pathsTimeout)
 	defer cancel()
-	var mu sync.Mutex
-	named := map[ident.Ino]bool{}
-	var group errgroup.Group
-	group.SetLimit(shardsAtOnce)
-	for id := range ident.Shard(p.AllShards) {
-		group.Go(func() error {
-			s, err := p.load(ctx, id, 0, nil)
-			if err != nil {
-				return err
+	return searchShards(ctx, p, nil, func(view namespace.View) (map[ident.Ino]bool, error) {
+		places := make(map[ident.Ino]namespace.Place, len(inos))
+		for _, ino := range inos {
+			places[ino] = namespace.Place{}
+		}
+		err := view.FindPlaces(0, places)
+		named := map[ident.Ino]bool{}
+		for ino, place := range places {
+			if place.Dir != 0 {
+				named[ino] = true
 			}
-			defer s.store.Close()
-			places := make(map[ident.Ino]namespace.Place, len(inos))
-			for _, ino := range inos {
-				places[ino] = namespace.Place{}
-			}
-			err = s.view.FindPlaces(0, places)
-			mu.Lock()
-			defer mu.Unlock()
-			for ino, place := range places {
-				named[ino] = named[ino] || place.Dir != 0
-			}
-			return err
-		})
-	}
-	err := group.Wait()
-	return named, err
+		}
+		return named, err
+	})
 }

@@ -95,6 +95,8 @@ type Plan struct {
 	outdatedByOlder atomic.Bool
 	// wentBack is set if an upgrade has been undone, and with it every seal that names a life.
 	wentBack bool
+	// missing says for some blank shards why they must count as having lost their objects.
+	missing map[ident.Shard]error
 	// unnamed has the damaged files for which no shard has a name.
 	unnamed map[ident.Ino]bool
 	// publishedElsewhere is as Shard.published, for all the shards that need no salvage.
@@ -123,6 +125,7 @@ type Shard struct {
 	// Repeated is set if it is as an earlier salvage left it, which may have had a reason for Skipped.
 	Repeated bool
 
+	blank     bool
 	lastEpoch ident.Epoch // of its objects
 	level     level.Level // that it has entered, if the configuration is missing
 	base      config.Checkpoint
@@ -196,6 +199,9 @@ func (o Options) Examine(ctx context.Context) (*Plan, error) {
 		o.withoutLineage, o.wentBack = true, !p.outdated.Load()
 		return o.Examine(ctx)
 	}
+	if err := p.settleBlank(ctx); err != nil {
+		return p, err
+	}
 	p.findPublishedElsewhere(ctx)
 	if err := p.settleNameless(ctx); err != nil {
 		return p, err
@@ -221,6 +227,16 @@ func (p *Plan) eachShard(ctx context.Context, job func(*Shard) error) error {
 		})
 	}
 	return group.Wait()
+}
+
+// examineAgain repeats the examination of some shards, with what has been learnt from the others.
+func (p *Plan) examineAgain(ctx context.Context, wanted func(*Shard) bool) error {
+	return p.eachShard(ctx, func(s *Shard) (err error) {
+		if wanted(s) {
+			_, err = p.examineShard(ctx, s, 0)
+		}
+		return err
+	})
 }
 
 // tellNodes spares the nodes the wait for news of the configuration. One that misses it refuses to be read from.

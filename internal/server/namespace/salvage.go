@@ -294,3 +294,12 @@ func (v View) FindPlaces(dir ident.Ino, places map[ident.Ino]Place) error {
 		return missing > 0
 	})
 }
+
+// NamedShards returns the shards of the inodes that this one has names for.
+func (v View) NamedShards() (map[ident.Shard]bool, error) {
+	shards := map[ident.Shard]bool{}
+	return shards, each(v.Map, key(classEntry), key(classEntry+1), func(_ string, entry fsop.Entry) bool {
+		shards[entry.Ino.Shard()] = true
+		return true
+	})
+}
