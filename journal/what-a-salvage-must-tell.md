@@ -69,11 +69,11 @@ while it closes files, so the mount and the process would have waited for each o
 The Go client has no lease on a file that others keep changing. It counts the owner's answer to its last write as one, for a lease's term from when it sent that. So a `close` that follows its writes sends nothing.
 
 ## The rename after the `close`
-The likeliest order of all is that the last write and the `close` succeed, the journals go, and the rename waits for the salvage. So a client remembers the version of its last write to its open files and about 2,000 others, and sends it with each rename or link of them.
+The likeliest order of all is that the last write and the `close` succeed, the journals go, and the rename waits for the salvage. So a client remembers the version of its last write to each file until that is in the bucket, and sends it with each rename or link.
 A check in the client before it sends the rename was passed over: it succeeds under the lease, and the rename then outlasts the salvage.
 A client knows the file behind a name from its own create or open, from its cache, or from what the kernel holds. A wrong guess is harmless, since the owner ignores another file's version.
 
-The first version had [several holes](bugs/O70-a-restarted-mount-publishes-a-short-file.md). It still does not cover [a rename by another client, or of a file that has been forgotten](bugs/O71-a-forgotten-write-is-published.md). If such a rename puts a short file in another's place, it is a change like any other from after the salvage.
+The first version had [several holes](bugs/O70-a-restarted-mount-publishes-a-short-file.md). [Other clients are refused too](bugs/O71-a-forgotten-write-is-published.md), once the shard knows of the loss. If an earlier rename puts a short file in another's place, it is a change like any other from after the salvage.
 
 ## The checks
 `fsck.TestARepublishedNameKeepsAWholeVersionAfterEveryOrderOfCheckpoints` places the name, the old file, the new file and its first name on three shards in all 81 ways, so one order of flushes meets every order of those parts.

@@ -1,21 +1,29 @@
 # O71: a rename publishes a short file whose write its client does not remember
 
-**Open.**
+**Open** only for a write that left no trace, while its writer has not reached the salvaged shard.
 
 **Found by** the author of the fix of [O49](O49-fsync-succeeds-after-a-salvage.md), a model, as a limit of its design.
 
-**How it shows.** A client writes and closes a file, and a salvage loses the write. The client changes 2,048 other files, and its rename of the first then succeeds. So does a rename by another client, or by a new mount.
-The Go client also keeps only a few thousand names, so it can miss an open file whose name has left both that table and its cache.
+**How it showed.** A client wrote and closed a file, and a salvage lost the write. The client changed 2,048 other files, and its rename of the first then succeeded. So did a rename by another client, or by a new mount.
 
-**Cause.** A write that no checkpoint describes leaves nothing on the nodes. Only its writer knows of it, and the writer's memory has a bound.
+**Cause.** The refusal rested on the renaming client's own memory, and that had a bound.
 
-**Fix.** None.
+**Fix.** What anybody knows of a loss is now stored in the inode, and refuses everybody's rename and link until the bytes change.
+
+- A salvage marks each file in which it undoes a write.
+- A client forgets a write only once its shard says that it is in the bucket. It asks every 20 s, and only the shards on which it has such writes. The journals' size thus bounds its memory.
+- The same call tells the shard of each write from before a salvage, and the owner marks the files that fall short. The client keeps the write until the mark is in the bucket too.
+
+The first version stored the mark as a position, and compared it with the file's version. That failed, since a salvage raises every version that its shard shows.
+
+**What is left.** A write that no checkpoint describes leaves the bucket as if it had never been made. If its writer is gone, or is slower to reach the shard than the rename, nothing can tell the file from a whole one.
+A Go client that no longer knows which file a name stands for is like another worker here.
 
 | Passed over | Why |
 | --- | --- |
-| Forget a write only once it is in the bucket | That would be exact for the writer. No reply tells a client how far a shard's bytes are flushed, and with a long `--flush-after` or a bucket that is down the memory would still need a bound |
 | Refuse to rename any file that has not been written since a salvage | Files that were flushed and are whole could never be renamed |
-| Have the client keep only its oldest forgotten version for each shard, and refuse by that | It would refuse the same whole files, on every busy worker |
-| A larger table | It moves the limit, at a cost in every client's memory |
+| Hold renames back until the writers have reported | The shard does not know who they were, so that would be a timer |
+| Let `touch` clear the mark, as it does for `fsck` | `rsync` and `cp -p` set the times just before they rename |
 
-**Test.** `fsck.TestAClosedFileIsRememberedHoweverManyOthersAreWritten`, marked as expected to fail.
+**Tests.** `fsck.TestAClosedFileIsRememberedHoweverManyOthersAreWritten`, `TestNobodyPublishesAFileInWhichASalvageUndidAWrite` and `TestNobodyPublishesAFileWhoseWriterHasToldOfALostWrite` are for the fix.
+`TestNobodyPublishesAFileWhoseWriterIsGone` is marked as expected to fail.

@@ -36,6 +36,7 @@ var trust = []struct{ role, methods, rule string }{
 			"kernel, except that a squashed credential gets nothing that only root or root's group could."},
 	{"Client", "write write-at-end write-back", "As for change. The bytes must match their checksum, and a write-back needs the sender's own open lease."},
 	{"Client", "renew-writes release-writes abandon-writes", "The lease is the sender's own."},
+	{"Client", "check-drafts", "That the sender wrote the files at those positions. If a salvage has lost those, a lie keeps the files from being renamed until they are written."},
 	{"Client", "testify", "That the sender saw the position committed. If the log lacks it, a lie makes the shard wait for a salvage."},
 	{"Admin", "identify witness fetch-config reread-config survey observe slow-calls flush audit-shard audit-page audit-names audit-inode audit-publications audit-version last-salvage audit-journal journal.Inspect journal.Extract",
 		"An operator may read everything, and have the nodes do their usual work sooner."},

@@ -171,7 +171,7 @@ func Dial(ctx context.Context, opts Options) (*Client, error) {
 	c.locks.awaitCloses, c.locks.watched = opts.AwaitCloses, map[ident.Shard]bool{}
 	c.writeLeases.observer, c.trace, c.keepDebt = opts.WriteObserver, opts.Trace, opts.Debt
 	c.turns.byInode = map[ident.Ino]*inodeTurn{}
-	c.drafts.init(&c.opened, &opts)
+	c.drafts.init(&opts)
 	c.tickets.init(c.clock.Now())
 	c.tickets.evidence.save = opts.Witnessing
 	if opts.Predecessor != nil {

@@ -1,29 +1,29 @@
 package fsclient
 
 import (
-	"cmp"
-	"container/list"
+	"context"
 	"maps"
+	"math"
 	"slices"
 	"sync"
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 )
 
-const (
-	// MaxDrafts is how many files a client remembers its writes to. Files that are still open are remembered beyond that.
-	MaxDrafts = 2048
-	// nameHintBytes is room for more names than that.
-	nameHintBytes = 128 << 10
-)
+// nameHintBytes is room for a few thousand names.
+const nameHintBytes = 128 << 10
 
 // Draft is a client's last change to one file's bytes. It has no pointers, and is valid after each single store.
 type Draft struct {
 	fsop.FileVersion
-	// Serial is higher for a draft that has been changed later.
-	Serial uint64
+	// Marked is where the owner was told of the change after a salvage, or zero.
+	Marked ident.Pos
 }
+
+// pos returns the position that the bucket must have before the draft can be forgotten.
+func (d Draft) pos() ident.Pos { return max(d.Version, d.Marked) }
 
 // DraftRecord keeps a draft for a successor. Its methods must not block, or call the client.
 type DraftRecord interface {
@@ -31,38 +31,47 @@ type DraftRecord interface {
 	Delete()
 }
 
-// drafts remembers the files that this client has lately written. A close can succeed just before the journals are lost,
-// and an exiting process hears of no failure. The rename that follows then waits for the salvage, and must not publish what is left.
+// drafts remembers this client's writes until they are in the bucket, so the journals' size bounds it. A close can succeed just
+// before the journals are lost, and an exiting process hears of no failure. The rename that follows then waits for the salvage,
+// and must not publish what is left.
 type drafts struct {
-	opened *openFiles
-	keep   func(Draft) DraftRecord // nil if the client can have no successor
+	keep func(Draft) DraftRecord // nil if the client can have no successor
 	// names has the files that some names have stood for. A wrong one does no harm, since an owner ignores the versions
 	// of files that a rename does not move.
 	names table[ident.Ino]
 
-	mu     sync.Mutex
-	byIno  map[ident.Ino]*draft
-	queue  list.List // of *draft, in the order in which they are to be forgotten
-	serial uint64
+	mu      sync.Mutex
+	byShard map[ident.Shard]map[ident.Ino]*draft
 }
 
 type draft struct {
 	Draft
-	record DraftRecord   // nil if the client can have no successor
-	place  *list.Element // nil from when its turn to be forgotten found the file open, until the file is closed
+	record DraftRecord // nil if the client can have no successor
 }
 
-// init takes over a predecessor's drafts. It forgets none, since the files that are open have yet to be adopted.
-func (d *drafts) init(opened *openFiles, opts *Options) {
-	d.opened, d.keep, d.names.limit, d.byIno = opened, opts.Draft, nameHintBytes, map[ident.Ino]*draft{}
-	if opts.Predecessor == nil {
-		return
+func (d *draft) save() {
+	if d.record != nil {
+		d.record.Update(func(saved *Draft) { *saved = d.Draft })
 	}
-	left := opts.Predecessor.Drafts
-	for _, saved := range slices.SortedFunc(maps.Keys(left), func(a, b Draft) int { return cmp.Compare(a.Serial, b.Serial) }) {
-		file := &draft{Draft: saved, record: left[saved]}
-		d.byIno[saved.Ino], file.place, d.serial = file, d.queue.PushBack(file), saved.Serial
+}
+
+// init takes over a predecessor's drafts.
+func (d *drafts) init(opts *Options) {
+	d.keep, d.names.limit, d.byShard = opts.Draft, nameHintBytes, map[ident.Shard]map[ident.Ino]*draft{}
+	if opts.Predecessor != nil {
+		for saved, record := range opts.Predecessor.Drafts {
+			d.add(&draft{saved, record})
+		}
 	}
+}
+
+// add needs d.mu.
+func (d *drafts) add(file *draft) {
+	shard := file.Ino.Shard()
+	if d.byShard[shard] == nil {
+		d.byShard[shard] = map[ident.Ino]*draft{}
+	}
+	d.byShard[shard][file.Ino] = file
 }
 
 // note takes in a change that has succeeded.
@@ -86,28 +95,19 @@ func (d *drafts) expect(name fsop.Key, file ident.Ino) {
 func (d *drafts) wrote(now fsop.FileVersion) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.serial++
-	file, newest := d.byIno[now.Ino], Draft{FileVersion: now, Serial: d.serial}
-	switch {
+	switch file := d.byShard[now.Ino.Shard()][now.Ino]; {
 	case file == nil:
-		file = &draft{Draft: newest}
-		if d.keep != nil {
-			file.record = d.keep(newest)
+		file = &draft{Draft: Draft{FileVersion: now}}
+		if d.add(file); d.keep != nil {
+			file.record = d.keep(file.Draft)
 		}
-		d.byIno[now.Ino], file.place = file, d.queue.PushBack(file)
-		d.trim()
 	case file.Version < now.Version:
-		if file.Draft = newest; file.record != nil {
-			file.record.Update(func(saved *Draft) { *saved = newest })
-		}
-		if file.place != nil {
-			d.queue.MoveToBack(file.place)
-		}
+		file.Version = now.Version
+		file.save()
 	}
 }
 
-// renamed follows a file to its new name, since a second rename may publish it. Most files have been published by the first,
-// so they are forgotten before all others.
+// renamed follows a file to its new name, since a second rename may publish it.
 func (d *drafts) renamed(op *fsop.Rename) {
 	from, to := fsop.NameKey(op.Dir, op.Name), fsop.NameKey(op.NewDir, op.NewName)
 	d.names.remove(nameID(from))
@@ -117,40 +117,73 @@ func (d *drafts) renamed(op *fsop.Rename) {
 	if op.Exchange && len(op.Wrote) > 0 {
 		d.expect(from, op.Wrote[len(op.Wrote)-1].Ino)
 	}
+}
+
+// settle takes in an owner's answer. It forgets the drafts that are in the bucket, and returns some of those that a salvage
+// has put in doubt.
+func (d *drafts) settle(req *fsop.DraftsRequest, reply *fsop.DraftsReply) (doubted fsop.FileVersions) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	for _, moved := range op.Wrote {
-		if file := d.byIno[moved.Ino]; file != nil && file.place != nil {
-			d.queue.MoveToFront(file.place)
+	files := d.byShard[req.Shard]
+	for _, told := range req.Doubted {
+		if file := files[told.Ino]; file != nil && file.Version == told.Version {
+			file.Marked = max(reply.Marked, reply.SalvagedAt)
+			file.save()
 		}
+	}
+	for ino, file := range files {
+		if pos := file.pos(); pos < reply.SalvagedAt {
+			doubted = append(doubted, file.FileVersion)
+		} else if pos <= reply.Stored {
+			if delete(files, ino); file.record != nil {
+				file.record.Delete()
+			}
+		}
+	}
+	if len(files) == 0 {
+		delete(d.byShard, req.Shard)
+	}
+	return doubted[:min(len(doubted), fsop.MaxDoubted)]
+}
+
+// checkDrafts asks each shard on which the client has drafts, in the background. A call waits for a shard that is not served,
+// so the owner hears of lost writes as soon as a salvage is over. The next round makes up for a failure.
+func (c *Client) checkDrafts() {
+	c.drafts.mu.Lock()
+	shards := slices.Sorted(maps.Keys(c.drafts.byShard))
+	c.drafts.mu.Unlock()
+	for _, shard := range shards {
+		c.spawn(func() {
+			ctx, cancel := context.WithTimeout(c.life, keepOpenEvery)
+			defer cancel()
+			req := &fsop.DraftsRequest{Shard: shard}
+			_ = c.router.Do(ctx, shard, func(ctx context.Context, addr string) error {
+				if !level.SalvagePositions.Open(c.Level()) { // No owner could tell that a write is lost.
+					c.drafts.settle(req, &fsop.DraftsReply{Stored: math.MaxUint64})
+					return nil
+				}
+				for {
+					reply, _, err := fsop.CheckDrafts.Call(ctx, c.wire, addr, req)
+					if err != nil {
+						return err
+					}
+					if req.Doubted = c.drafts.settle(req, reply); len(req.Doubted) == 0 {
+						return nil
+					}
+				}
+			})
+		})
 	}
 }
 
-// closed follows each close of a file. A rename often comes next, so the draft goes to the back of the queue.
-func (d *drafts) closed(ino ident.Ino) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	switch file := d.byIno[ino]; {
-	case file == nil:
-	case file.place != nil:
-		d.queue.MoveToBack(file.place)
-	default:
-		file.place = d.queue.PushBack(file)
-		d.trim()
+// Drafts returns how many of the files that the client has changed are not yet known to be in the bucket.
+func (c *Client) Drafts() (count int) {
+	c.drafts.mu.Lock()
+	defer c.drafts.mu.Unlock()
+	for _, files := range c.drafts.byShard {
+		count += len(files)
 	}
-}
-
-// trim forgets the drafts that are over the limit, unless their files are open. The caller holds d.mu.
-func (d *drafts) trim() {
-	for d.queue.Len() > MaxDrafts {
-		file, _ := d.queue.Remove(d.queue.Front()).(*draft)
-		if file.place = nil; d.opened.has(file.Ino) {
-			continue
-		}
-		if delete(d.byIno, file.Ino); file.record != nil {
-			file.record.Delete()
-		}
-	}
+	return count
 }
 
 // ExpectName tells the client which file a name stands for, so that a rename can carry the client's writes to that file
@@ -163,7 +196,7 @@ func (c *Client) wrote(files ...ident.Ino) (versions fsop.FileVersions) {
 	c.drafts.mu.Lock()
 	defer c.drafts.mu.Unlock()
 	for _, ino := range files {
-		if file := c.drafts.byIno[ino]; file != nil && versions.Of(ino) == 0 {
+		if file := c.drafts.byShard[ino.Shard()][ino]; file != nil && versions.Of(ino) == 0 {
 			versions = append(versions, file.FileVersion)
 		}
 	}

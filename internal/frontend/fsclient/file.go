@@ -73,7 +73,6 @@ func (f *File) Close() {
 	}
 	f.client.files.Delete(f)
 	f.client.opened.count(f.ino, -1)
-	f.client.drafts.closed(f.ino)
 	f.client.forecast.closed(f.ino)
 	if f.triedToLock.Load() {
 		f.client.spawn(f.releaseLocks)
@@ -107,13 +106,6 @@ func (o *openFiles) count(ino ident.Ino, change int) {
 	stripe.inodes[ino] = open
 }
 
-func (o *openFiles) has(ino ident.Ino) bool {
-	stripe := bucketOf(o[:], uint64(ino))
-	stripe.mu.Lock()
-	defer stripe.mu.Unlock()
-	return stripe.inodes[ino].count > 0
-}
-
 // aged returns the inodes that have stayed open since its last call.
 func (o *openFiles) aged() (inodes []ident.Ino) {
 	for i := range o {
@@ -137,6 +129,7 @@ func (c *Client) keep() {
 		c.inBatches(c.locks.inodes(), fsop.KeepLocksFor, c.keepLocks)
 		if round%int(keepOpenEvery/keepLocksEvery) == 0 {
 			c.nameOpenFiles()
+			c.checkDrafts()
 		}
 	}
 }

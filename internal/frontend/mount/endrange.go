@@ -1,8 +1,11 @@
 package mount
 
 import (
+	"sync/atomic"
+
 	"github.com/shoal-fs/shoal/internal/frontend/mount/fusedev"
 	"github.com/shoal-fs/shoal/internal/frontend/mount/ledger"
+	"github.com/shoal-fs/shoal/internal/frontend/mount/thread"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 )
 
@@ -38,6 +41,28 @@ type endRange struct {
 	refused     piece // If the last write that was refused has another piece, it is this one.
 	passing     bool  // The mount is waiting for the inode's lock.
 	unreachable bool  // The mount's last try could not reach the file, so the range may stay wide.
+
+	unseen atomic.Bool   // The file has had a write that is unseen or asynchronous.
+	queued atomic.Uint32 // It is the thread.ID that has last asked for the inode's lock of such a file, until that has had it.
+}
+
+// queue makes a call by which the mount takes the inode's lock. An unseen writer's next call must not overtake it, or that would
+// find its own old end still in the range. It needs no lock.
+func (e *endRange) queue(call func() error) error {
+	if !e.unseen.Load() {
+		return call()
+	}
+	return thread.Unovertaken(func(self thread.ID) error {
+		e.queued.Store(uint32(self))
+		defer e.queued.CompareAndSwap(uint32(self), 0)
+		return call()
+	})
+}
+
+// isQueued reports whether the mount is in the queue for the inode's lock. It needs no lock.
+func (e *endRange) isQueued() bool {
+	waiter := thread.ID(e.queued.Load())
+	return waiter != 0 && waiter.AwaitsLock()
 }
 
 // piece is a write through a handle at an offset.

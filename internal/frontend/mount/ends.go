@@ -3,6 +3,7 @@ package mount
 import (
 	"context"
 	"errors"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
@@ -90,7 +91,7 @@ func (s *sizes) awaitEnds(ctx context.Context, n *node) {
 
 // retireEnd comes before the reply to a write at the file's end that is not known to have the inode's lock, as after a lapse or a
 // restart. It takes the old end out of the range, or the writer's next call there would be refused with no rival. If the write
-// has the lock after all, the wait runs out, and the mount is then ahead of that call in the lock's queue.
+// has the lock after all, it is answered once the mount is in the lock's queue, and so ahead of that call.
 func (s *sizes) retireEnd(ctx context.Context, n *node, offset, end uint64) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
@@ -100,8 +101,10 @@ func (s *sizes) retireEnd(ctx context.Context, n *node, offset, end uint64) {
 			return
 		}
 		s.queueForLock(n)
-		if !n.awaitFor(ctx, settleLimit/2, func() bool { return !n.ends.passing || retired() }) {
-			return
+		for began := time.Now(); !n.awaitFor(ctx, pollEvery, func() bool { return !n.ends.passing || retired() }); {
+			if n.ends.isQueued() || ctx.Err() != nil || time.Since(began) > settleLimit/2 {
+				return
+			}
 		}
 	}
 }

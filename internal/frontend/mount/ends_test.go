@@ -17,6 +17,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/base/rule"
 	"github.com/shoal-fs/shoal/internal/frontend/mount"
 	"github.com/shoal-fs/shoal/internal/frontend/mount/fusedev"
+	"github.com/shoal-fs/shoal/internal/frontend/mount/thread"
 	"github.com/shoal-fs/shoal/internal/lab/devcluster"
 	"github.com/shoal-fs/shoal/internal/testkit/knownbug"
 )
@@ -142,12 +143,23 @@ func TestALoneUnseenWriterCanRewriteItsEndAfterALapse(t *testing.T) {
 	wantLoneRewrites(a, b, asyncWays["io_uring"], 10, true)
 }
 
-// The first write keeps the inode's lock, but the mount cannot know that. The second may get the lock before the mount does.
+// The first write keeps the inode's lock, but the mount cannot know that. The second must not get the lock before the mount does.
 func TestALoneUnseenWriterCanRewriteItsEndAsALapseEnds(t *testing.T) {
-	knownbug.OnRequest(t, "A46")
 	needAsync(t)
-	a, b := twoMounts(t, mount.RuleNoStagedLapse)
+	needRealTime(t)
+	a, b := twoMounts(t, mount.RuleNoStagedLapse, mount.RuleShortSettling)
 	wantLoneRewrites(a, b, asyncWays["AIO"], 100, false)
+}
+
+// A plain write at the raised size would send the same request.
+func TestALoneUnseenAppendAtARaisedSizeIsMade(t *testing.T) {
+	knownbug.Open(t, "A46", "interrupted system call")
+	needAsync(t)
+	_, b := twoMounts(t, mount.RuleNoStagedLapse)
+	file := b.open("log", os.O_RDWR|os.O_CREATE)
+	must(t, file.Sync())
+	_, err := asyncWays["io_uring"].do(asyncCall{fd: file.Fd(), buffer: []byte(mount.AfterLapse), flags: unix.RWF_APPEND})
+	must(t, err)
 }
 
 // Each call names a size that the file has had, and none is repeated.
@@ -227,4 +239,18 @@ func TestAMountThatCannotReachItselfAsksForNoRepeat(t *testing.T) {
 	_, err := repeated(func() (int, error) { return asyncWays["io_uring"].do(call) })
 	wantError(t, err, unix.EBUSY)
 	a.wantContent("log", "oldnew")
+}
+
+func needRealTime(t *testing.T) {
+	var policy uint32
+	must(t, thread.Unovertaken(func(thread.ID) error {
+		attr, err := unix.SchedGetAttr(0, 0)
+		if err == nil {
+			policy = attr.Policy
+		}
+		return err
+	}))
+	if policy != unix.SCHED_FIFO {
+		t.Skip("this process may not use real-time priority")
+	}
 }

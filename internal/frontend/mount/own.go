@@ -167,7 +167,8 @@ func (fs *fileSystem) awaitInodeLock(n *node) (locked bool) {
 	defer func() { _ = unix.Close(own) }()
 	fs.ownCalls.Add(1)
 	defer fs.ownCalls.Add(-1)
-	err = unix.Removexattr(pathOf(own), "system.shoal")
+	path := pathOf(own)
+	err = n.ends.queue(func() error { return unix.Removexattr(path, "system.shoal") })
 	if errors.Is(err, unix.EROFS) && !shunned && !fs.client.Facts().ReadOnly { // programs may still write through a bind mount
 		fs.conn.ShunsDir.Store(true)
 		return fs.awaitInodeLock(n)

@@ -77,6 +77,9 @@ func (fs *fileSystem) writeDirect(r *request, n *node, in *fuse.WriteIn, data []
 	if done(); err != nil {
 		return err
 	}
+	if !w.waits {
+		n.ends.unseen.Store(true)
+	}
 	var ahead *aheadRecord
 	if w.whole != nil {
 		ahead = &aheadRecord{n.id, in.Offset + uint64(len(data)), in.Offset + w.left, w.left, r.Thread()}

@@ -5,9 +5,9 @@ import (
 	"fmt"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
-	"github.com/shoal-fs/shoal/internal/frontend/fsclient"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 	"github.com/shoal-fs/shoal/internal/testkit/knownbug"
 	"github.com/shoal-fs/shoal/internal/testkit/simcluster"
@@ -24,9 +24,9 @@ func (w *world) wantRefused(op fsop.Rename) {
 	}
 }
 
-// idleFiles makes as many files as a client remembers. The function that it returns changes them all.
+// idleFiles makes many files. The function that it returns changes them all.
 func (w *world) idleFiles() (change func()) {
-	files := make([]ident.Ino, fsclient.MaxDrafts)
+	files := make([]ident.Ino, 3000)
 	for i := range files {
 		files[i] = w.put(ident.Root, fmt.Sprint("other", i), 0)
 	}
@@ -80,7 +80,6 @@ func TestAnOpenFileIsRememberedHoweverManyOthersAreWritten(t *testing.T) {
 }
 
 func TestAClosedFileIsRememberedHoweverManyOthersAreWritten(t *testing.T) {
-	knownbug.Open(t, "O71", "gives <nil>, though writes are lost")
 	simulate(t, simcluster.Options{Seed: 104, Shards: 1}, func(w *world) {
 		changeOthers := w.idleFiles()
 		draft := w.put(ident.Root, "draft", 0)
@@ -88,6 +87,83 @@ func TestAClosedFileIsRememberedHoweverManyOthersAreWritten(t *testing.T) {
 		w.write(draft, 0, contents("lost", textureSize))
 		loseJournals(w)
 		changeOthers()
+		w.wantRefused(inRoot("draft", "frame"))
+	})
+}
+
+// The writer is gone, so only the checkpoint knows of the write.
+func TestNobodyPublishesAFileInWhichASalvageUndidAWrite(t *testing.T) {
+	simulate(t, simcluster.Options{Seed: 105, Shards: 1}, func(w *world) {
+		draft := w.put(ident.Root, "draft", 0)
+		w.must(w.Admin().Flush(w.ctx, nil))
+		w.write(draft, 0, contents("lost", textureSize))
+		w.checkpointRootWithoutBytes()
+		w.c.Close()
+		loseJournals(w)
+		w.reconnect()
+		w.wantRefusedUntilWritten(draft)
+	})
+}
+
+// The write has left no trace, so the shard must hear of it from its writer. A second salvage loses what it has heard.
+func TestNobodyPublishesAFileWhoseWriterHasToldOfALostWrite(t *testing.T) {
+	simulate(t, simcluster.Options{Seed: 106, Shards: 1}, func(w *world) {
+		draft := w.put(ident.Root, "draft", 0)
+		w.put(ident.Root, "whole", textureSize)
+		w.must(w.Admin().Flush(w.ctx, nil))
+		w.write(draft, 0, contents("lost", textureSize))
+		for range 2 {
+			loseJournals(w)
+			time.Sleep(25 * time.Second)
+		}
+		w.c.Close()
+		w.reconnect()
+		w.must(w.c.Rename(w.ctx, root, inRoot("whole", "published")))
+		w.wantRefusedUntilWritten(draft)
+	})
+}
+
+func (w *world) wantRefusedUntilWritten(draft ident.Ino) {
+	_, err := w.c.SetAttr(w.ctx, root, fsop.SetAttr{Ino: draft, MtimeNow: true})
+	w.must(err)
+	w.wantRefused(inRoot("draft", "frame"))
+	if _, err := w.c.Link(w.ctx, root, fsop.Link{Dir: ident.Root, Name: "frame", Ino: draft}); !errors.Is(err, syscall.EIO) {
+		w.Errorf("a link gives %v, though writes are lost", err)
+	}
+	inode, _, err := w.c.Stat(w.ctx, draft)
+	w.must(err)
+	_, err = w.c.SetAttr(w.ctx, root, fsop.SetAttr{Ino: draft, Size: &inode.Size})
+	w.must(err)
+	w.must(w.c.Rename(w.ctx, root, inRoot("draft", "frame")))
+}
+
+func TestAClientForgetsItsWritesOnceTheyAreInTheBucket(t *testing.T) {
+	simulate(t, simcluster.Options{Seed: 107, Shards: 2}, func(w *world) {
+		for _, salvaged := range []bool{false, true} {
+			file := w.put(ident.Root, fmt.Sprint(salvaged), 0)
+			w.must(w.Admin().Flush(w.ctx, nil))
+			if w.write(file, 0, contents("frame", textureSize)); w.c.Drafts() != 1 {
+				w.Errorf("the client remembers %d files after one write", w.c.Drafts())
+			}
+			if salvaged {
+				loseJournals(w)
+			}
+			if time.Sleep(10 * time.Minute); w.c.Drafts() != 0 {
+				w.Errorf("an idle client remembers %d files; whether there was a salvage is %v", w.c.Drafts(), salvaged)
+			}
+		}
+	})
+}
+
+func TestNobodyPublishesAFileWhoseWriterIsGone(t *testing.T) {
+	knownbug.Open(t, "O71", "gives <nil>, though writes are lost")
+	simulate(t, simcluster.Options{Seed: 108, Shards: 1}, func(w *world) {
+		draft := w.put(ident.Root, "draft", 0)
+		w.must(w.Admin().Flush(w.ctx, nil))
+		w.write(draft, 0, contents("lost", textureSize))
+		w.c.Close()
+		loseJournals(w)
+		w.reconnect()
 		w.wantRefused(inRoot("draft", "frame"))
 	})
 }

@@ -138,7 +138,7 @@ func (t *Txn) Undo(loss *Loss) error {
 	t.touchData(&node)
 	node.Size, node.Undone = loss.Size, node.Mtime
 	if level.SalvagePositions.Open(t.Level()) {
-		node.UndoneAt, node.UndoneFrom = t.pos, loss.First
+		node.UndoneAt, node.UndoneFrom, node.Short = t.pos, loss.First, true
 	}
 	t.putInode(&node)
 	return nil
@@ -176,10 +176,32 @@ func (v View) fallsShort(node *inode, version ident.Pos) (short bool, _ error) {
 	return short, err
 }
 
+// MarkShort takes in a client's last writes to some files, so that nobody can publish those that a salvage has left short.
+func (t *Txn) MarkShort(wrote fsop.FileVersions) error {
+	if !level.SalvagePositions.Open(t.Level()) {
+		return nil
+	}
+	for _, file := range wrote {
+		node, found, err := get[inode](t.Map, inodeKey(file.Ino))
+		short := found && node.Type() == syscall.S_IFREG && !node.Short
+		if short && err == nil {
+			short, err = t.fallsShort(&node, file.Version)
+		}
+		if err != nil {
+			return err
+		}
+		if short {
+			node.Short, t.Summary.LastChange = true, t.pos
+			t.putRow(inodeKey(node.Ino), &node)
+		}
+	}
+	return nil
+}
+
 // RuleNoShortPublication covers the writer whose close returned just before the journals were lost, and the one that exited.
 var RuleNoShortPublication = rule.Declare("a rename or a link is refused if a salvage has given up its client's writes to the file")
 
-// checkFitToPublish fails with EIO if a step would give a name to what a salvage has left of its client's writes, or put a
+// checkFitToPublish fails with EIO if a step would give a name to a file that a salvage has left short, or put a
 // lost file in the place of another. The node has no number if the file is gone.
 func (t *Txn) checkFitToPublish(node *inode, step *LinksStep) (err error) {
 	var unfit bool
@@ -187,6 +209,8 @@ func (t *Txn) checkFitToPublish(node *inode, step *LinksStep) (err error) {
 	case t.SalvagedAt == 0 || t.promised || !RuleNoShortPublication.Kept():
 	case node.Ino == 0:
 		unfit = step.Publishes || step.Wrote != 0 && step.Wrote < t.SalvagedAt
+	case step.Add >= 0 && node.Short:
+		unfit = true
 	case step.Wrote != 0:
 		unfit, err = t.fallsShort(node, step.Wrote)
 	}

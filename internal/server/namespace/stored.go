@@ -52,6 +52,8 @@ type inode struct {
 	UndoneFrom ident.Pos
 	// FormerShards are the other shards on which a file has lost names, oldest first. Its purge waits for each.
 	FormerShards []ident.Shard
+	// Short is set from when a salvage is known to have lost a write to the file until its bytes are next changed.
+	Short bool
 }
 
 // chunkRange has the chunks with First <= index < End.

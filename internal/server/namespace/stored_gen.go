@@ -621,8 +621,8 @@ func (z *chunkState) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *inode) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 12
-	o = append(o, 0x9c)
+	// array header, size 13
+	o = append(o, 0x9d)
 	o, err = z.Attr.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Attr")
@@ -673,6 +673,7 @@ func (z *inode) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendBool(o, z.Short)
 	return
 }
 
@@ -824,6 +825,14 @@ func (z *inode) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Short, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Short")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -842,6 +851,7 @@ func (z *inode) Msgsize() (s int) {
 	for za0001 := range z.FormerShards {
 		s += z.FormerShards[za0001].Msgsize()
 	}
+	s += msgp.BoolSize
 	return
 }
 

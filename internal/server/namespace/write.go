@@ -83,6 +83,7 @@ func (t *Txn) setSize(node *inode, size uint64) {
 
 func (t *Txn) contentsChanged(node *inode, user *fsop.User) error {
 	t.touchData(node)
+	node.Short = false
 	if !user.KeepsSetID() {
 		dropSetID(node, user)
 	}

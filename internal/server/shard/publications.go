@@ -36,6 +36,7 @@ type publisher struct{ *owner }
 func (h *Host) servePublications() {
 	handle(h, storedMethod, func(r *storedRequest) ident.Shard { return r.Shard }, asPublisher(publisher.stored))
 	handle(h, fallbacksMethod, func(r *fallbackList) ident.Shard { return r.Shard }, asPublisher(publisher.fallbacks))
+	handle(h, fsop.CheckDrafts, func(r *fsop.DraftsRequest) ident.Shard { return r.Shard }, asPublisher(publisher.checkDrafts))
 	handle(h, audit.Publications, func(r *audit.PublicationsRequest) ident.Shard { return r.Shard }, asPublisher(publisher.list))
 	handle(h, audit.FallsShort, func(r *fsop.FileVersion) ident.Shard { return r.Ino.Shard() }, asPublisher(publisher.fallsShort))
 }

@@ -1,0 +1,32 @@
+package fsop
+
+import (
+	"github.com/shoal-fs/shoal/internal/base/creds"
+	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/base/wire"
+)
+
+//go:generate go tool msgp -io=false -tests=false
+//msgp:vartuple DraftsRequest DraftsReply
+//msgp:limit arrays:1024
+
+// MaxDoubted bounds DraftsRequest.Doubted.
+const MaxDoubted = 1024
+
+// CheckDrafts is how a client learns that it may forget its writes, and how a shard learns of those that a salvage lost
+// without a trace.
+var CheckDrafts = wire.Method[DraftsRequest, DraftsReply]{ID: 391, Name: "check-drafts", Role: creds.Client}
+
+// DraftsRequest asks how much of a shard is in the bucket.
+type DraftsRequest struct {
+	Shard ident.Shard
+	// Doubted are the client's last writes to some files, from before a salvage. The owner marks each file that falls short.
+	Doubted FileVersions
+}
+
+// DraftsReply says that the bucket has every change from SalvagedAt through Stored.
+type DraftsReply struct {
+	SalvagedAt, Stored ident.Pos
+	// Marked is a position, no earlier than SalvagedAt, by which the doubted files that fall short had their marks.
+	Marked ident.Pos
+}

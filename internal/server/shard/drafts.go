@@ -1,0 +1,23 @@
+package shard
+
+import (
+	"context"
+
+	"github.com/shoal-fs/shoal/internal/proto/fsop"
+	"github.com/shoal-fs/shoal/internal/server/namespace"
+	"github.com/shoal-fs/shoal/internal/server/shard/commit"
+)
+
+// checkDrafts marks the files that a salvage has left short of a client's writes, and says which writes are in the bucket.
+func (p publisher) checkDrafts(ctx context.Context, req *fsop.DraftsRequest) (*fsop.DraftsReply, error) {
+	if len(req.Doubted) > 0 {
+		if err := p.commits.Update(ctx, func(t *namespace.Txn) error { return t.MarkShort(req.Doubted) }); err != nil {
+			return nil, err
+		}
+	}
+	reply := &fsop.DraftsReply{Stored: p.log.LastCheckpoint().TrimThrough}
+	return reply, p.commits.View(ctx, func(v commit.View) error {
+		reply.SalvagedAt, reply.Marked = v.SalvagedAt, p.commits.Summary().LastChange
+		return nil
+	})
+}
