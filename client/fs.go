@@ -11,6 +11,7 @@ import (
 
 	"github.com/shoal-fs/shoal/internal/base/creds"
 	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/frontend/diskcache"
 	"github.com/shoal-fs/shoal/internal/frontend/fsclient"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 )
@@ -29,6 +30,9 @@ type Options struct {
 	Zone string
 	// CacheBytes bounds the file data kept in memory, 512 MiB if zero. Metadata may take a quarter as much again.
 	CacheBytes int64
+	// CacheFolder, if set, keeps up to CacheDiskBytes of file data on this machine's disk, where later processes find it.
+	CacheFolder    string
+	CacheDiskBytes int64
 }
 
 // User is who permissions are checked for, and who owns new files.
@@ -76,8 +80,12 @@ func connect(ctx context.Context, opts Options) (*fsclient.Client, error) {
 	if err != nil {
 		return nil, err
 	}
+	disk := diskcache.Options{Folder: opts.CacheFolder, Bytes: opts.CacheDiskBytes}
+	if err := disk.Try(); err != nil {
+		return nil, err
+	}
 	return fsclient.Dial(ctx, fsclient.Options{
-		Addrs: opts.Addrs, Credential: credential, Zone: ident.Zone(opts.Zone), CacheBytes: opts.CacheBytes,
+		Addrs: opts.Addrs, Credential: credential, Zone: ident.Zone(opts.Zone), CacheBytes: opts.CacheBytes, DiskCache: disk,
 	})
 }
 

@@ -21,7 +21,7 @@ var mayImport = map[string][]string{
 	"proto":    {"base"},
 	"server":   {"base", "proto"},
 	"frontend": {"base", "proto"},
-	"client":   {"base", "proto", "frontend/fsclient"},
+	"client":   {"base", "proto", "frontend/fsclient", "frontend/diskcache"},
 	"ops":      {"base", "proto", "server", "frontend"},
 	"lab":      {"base", "proto", "server", "frontend", "client", "ops"},
 	"testkit":  {"base", "proto", "server", "frontend", "client", "ops", "lab"},

@@ -54,6 +54,7 @@ func addUpFlags(flags *pflag.FlagSet, o *devcluster.Options) {
 	flags.Var((*size)(&o.JournalSize), "journal-size", "the size of each node's journal")
 	flags.Var((*size)(&o.CacheMemory), "cache-memory", "the memory cache of each node and each mount")
 	flags.Var((*size)(&o.CacheDisk), "cache-disk", "the disk cache of each node")
+	flags.Var((*size)(&o.MountCacheDisk), "mount-cache-disk", "the disk cache of each mount (default: none)")
 	flags.DurationVar(&o.Hardware.ZoneRoundTrip, "zone-round-trip", o.Hardware.ZoneRoundTrip, "delay added between processes in different zones")
 	flags.DurationVar(&o.Hardware.LocalRoundTrip, "local-round-trip", o.Hardware.LocalRoundTrip, "delay added between processes in one zone")
 	flags.Var((*size)(&o.Hardware.LinkSpeed), "link-speed", "what each node and mount can send, and receive, in a second (default: no limit)")

@@ -45,6 +45,9 @@ Under systemd, root's --detach runs the mount as a service of its own, which als
 			if err := defaultWritableMappings(cmd); err != nil {
 				return err
 			}
+			if err := checkDiskCache(o.Client.DiskCache, args[0], background, keepTrying); err != nil {
+				return err
+			}
 			if keepTrying {
 				o.Client.GoOnAfter, _ = cmd.Flags().GetDuration(timeoutFlag) // The flag exists.
 			}
@@ -70,7 +73,8 @@ Under systemd, root's --detach runs the mount as a service of its own, which als
 	flags := cmd.Flags()
 	target.addNodeFlags(cmd, "a client or read-only")
 	flags.StringVar((*string)(&o.Client.Zone), "zone", "", "this machine's `zone`, to read from nearby nodes")
-	flags.Var((*size)(&o.Client.CacheBytes), "cache-memory", "the most file data to cache")
+	flags.Var((*size)(&o.Client.CacheBytes), "cache-memory", "the most file data to cache in memory")
+	addDiskCacheFlags(flags, &o.Client.DiskCache)
 	// --writable-mappings lets programs store through shared mappings. It is off because the kernel can then lose bytes with no
 	// error. Turn it on for programs that cannot do without, such as LMDB, or SQLite with a WAL. See journal/mappings.md.
 	flags.BoolVar(&o.Mappings.Writable, writableMappingsFlag, false, "allow writable shared mappings, which can lose bytes with no error; needs Linux 6.6; "+devcluster.WritableMappingsVariable+"=1 does the same")

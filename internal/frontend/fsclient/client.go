@@ -24,6 +24,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/base/wire"
+	"github.com/shoal-fs/shoal/internal/frontend/diskcache"
 	"github.com/shoal-fs/shoal/internal/proto/cache"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 	"github.com/shoal-fs/shoal/internal/proto/lease"
@@ -47,6 +48,7 @@ type Options struct {
 	Clock      clock.Clock
 	Random     *rand.Rand // safe for concurrent use
 	CacheBytes int64      // bounds cached file data, 512 MiB if zero; metadata may take a quarter as much again
+	DiskCache  diskcache.Options
 	Observer   Observer
 	// LetGo is needed with an Observer, which is not told of the keys that this client's own changes outdate. It is called
 	// before each change, when Until is already zero on those. It reports whether the second cache holds nothing under
@@ -137,6 +139,9 @@ func Dial(ctx context.Context, opts Options) (*Client, error) {
 	case opts.CacheBytes < 0:
 		return nil, fmt.Errorf("the cache size is negative: %d", opts.CacheBytes)
 	}
+	if err := opts.DiskCache.Validate(); err != nil {
+		return nil, err
+	}
 	random := cmp.Or(opts.Random, ident.NewRandom())
 	c := &Client{
 		clock: cmp.Or[clock.Clock](opts.Clock, clock.System{}),
@@ -167,6 +172,7 @@ func Dial(ctx context.Context, opts Options) (*Client, error) {
 		c.letGo = func([]fsop.Key) bool { return opts.Observer == nil }
 	}
 	c.data.windows.limit = cmp.Or(opts.CacheBytes, defaultCacheBytes)
+	c.data.disk = diskcache.Open(opts.DiskCache, c.log)
 	c.meta.setLimit(max(c.data.windows.limit/4, minMetadataBytes))
 	c.locks.awaitCloses, c.locks.watched = opts.AwaitCloses, map[ident.Shard]bool{}
 	c.writeLeases.observer, c.trace, c.keepDebt = opts.WriteObserver, opts.Trace, opts.Debt
@@ -215,6 +221,7 @@ func (c *Client) Close() {
 		c.holder.Close()
 		c.wire.Close()
 		c.running.Wait()
+		c.data.disk.Close()
 		close(c.closed)
 	}
 	<-c.closed
@@ -263,6 +270,9 @@ type Stats struct {
 	FreshBytes   uint64 // those of them that came straight from an owner's log
 	EarlyAnswers uint64 // changes whose replicas answered before the owner did
 }
+
+// DiskCacheStats returns zeros if there is no such cache.
+func (c *Client) DiskCacheStats() diskcache.Stats { return c.data.disk.Stats() }
 
 // Stats returns the counts so far.
 func (c *Client) Stats() Stats {

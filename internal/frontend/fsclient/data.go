@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/base/wire"
+	"github.com/shoal-fs/shoal/internal/frontend/diskcache"
 	"github.com/shoal-fs/shoal/internal/proto/chunk"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 )
@@ -20,7 +21,7 @@ const (
 	// fetchTimeout ends a fetch that its readers may have left. Those who are still there turn to the owner.
 	fetchTimeout = 30 * time.Second
 
-	fineGrain, coarseGrain = 4 << 10, 64 << 10
+	fineGrain, coarseGrain = diskcache.BlockSize, 64 << 10
 	sparseExtents          = 16
 
 	extentOverhead = 192
@@ -29,7 +30,8 @@ const (
 // dataCache holds parts of chunks. A chunk's name never changes its bytes, so nothing here is ever revoked.
 type dataCache struct {
 	windows  table[window]
-	fetching atomic.Int64 // bytes
+	disk     *diskcache.Cache // nil if there is none
+	fetching atomic.Int64     // bytes
 	// flushed has the first windows' ids of some chunks for which readFresh has failed.
 	flushed [256]atomic.Uint64
 }
@@ -45,6 +47,7 @@ type extent struct {
 	done     chan struct{} // closed once data or err is set
 	data     []byte
 	err      error
+	fromDisk atomic.Bool
 }
 
 // span is the part of a read that lies in one window. What its extents leave out is zeros.
@@ -77,9 +80,16 @@ func (w *window) covering(from, to int) []*extent {
 }
 
 // grain is what a fetch is rounded out to. Scattered tiles get little more than they need, until so many have fallen in
-// one window that their neighbours will probably be read too.
+// one window that their neighbours will probably be read too. Those from the disk do not count, since it would have
+// the neighbours if an earlier task had read them.
 func (w *window) grain() int {
-	if len(w.extents) < sparseExtents {
+	fetched := 0
+	for _, e := range w.extents {
+		if !e.fromDisk.Load() {
+			fetched++
+		}
+	}
+	if fetched < sparseExtents {
 		return fineGrain
 	}
 	return coarseGrain
@@ -151,7 +161,32 @@ func (c *Client) want(ctx context.Context, inode *fsop.Inode, offset, end uint64
 	return s, nil
 }
 
+// fetch fills an extent from the disk cache, and what that lacks from the nodes.
 func (c *Client) fetch(name chunk.Name, e *extent, fresh bool) {
+	data, lacking := c.data.disk.Read(name, diskcache.Range{From: e.from, To: e.to})
+	if e.fromDisk.Store(lacking.Len() == 0); lacking.Len() > 0 {
+		rest := &extent{from: lacking.From, to: lacking.To}
+		c.fetchFromNodes(name, rest, fresh)
+		switch e.err = rest.err; {
+		case e.err != nil:
+			c.log.Debug("a read from the nodes' caches failed", "error", e.err)
+			c.data.forget(name, e)
+		case data == nil:
+			data = rest.data
+		default:
+			copy(data[rest.from-e.from:], rest.data)
+		}
+		if e.err == nil {
+			c.data.disk.Keep(name, rest.from, rest.data)
+		}
+	}
+	e.data = data
+	c.data.fetching.Add(-int64(e.to - e.from))
+	close(e.done)
+}
+
+// fetchFromNodes sets the data or the error of an extent that no reader waits for.
+func (c *Client) fetchFromNodes(name chunk.Name, e *extent, fresh bool) {
 	ctx, cancel := context.WithTimeout(c.life, fetchTimeout)
 	defer cancel()
 	size := e.to - e.from
@@ -167,13 +202,7 @@ func (c *Client) fetch(name chunk.Name, e *extent, fresh bool) {
 	if e.err == nil && len(e.data) != size {
 		e.err = wire.Errorf(wire.Corrupt, "got %d bytes of %v in place of %d", len(e.data), name, size)
 	}
-	if e.err != nil {
-		c.log.Debug("a read from the nodes' caches failed", "error", e.err)
-		c.data.forget(name, e)
-	}
 	c.fetchedBytes.Add(uint64(len(e.data)))
-	c.data.fetching.Add(-int64(size))
-	close(e.done)
 }
 
 func (d *dataCache) forget(name chunk.Name, failed *extent) {

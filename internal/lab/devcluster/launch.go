@@ -112,10 +112,14 @@ func (p process) prepare(s *state) ([]string, error) {
 		if err := p.unmount(); err != nil {
 			return nil, err
 		}
-		return []string{
+		args := []string{
 			"mount", p.mountPoint(), "--dir", c.dir, "--zone", string(p.zone()), "--cache-memory", size(o.CacheMemory),
 			"--timeout", "0",
-		}, os.MkdirAll(p.mountPoint(), 0o755)
+		}
+		if o.MountCacheDisk > 0 {
+			args = append(args, "--cache", c.path("caches", p.String()), "--cache-disk", size(o.MountCacheDisk))
+		}
+		return args, os.MkdirAll(p.mountPoint(), 0o755)
 	}
 	return []string{"dev", "serve-bucket", "--dir", c.dir}, nil
 }

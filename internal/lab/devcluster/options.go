@@ -36,6 +36,8 @@ type Options struct {
 	CacheDisk   int64            `json:"cache_disk"`
 	Hardware    *Hardware        `json:"hardware"`
 
+	// MountCacheDisk, if set, gives each mount a disk cache of so many bytes.
+	MountCacheDisk int64 `json:"mount_cache_disk,omitempty"`
 	// WritableMappings sets WritableMappingsVariable for the mounts, which otherwise inherit it.
 	WritableMappings bool `json:"writable_mappings"`
 	// DieWithCaller has the kernel kill each process when the process that started it exits.
@@ -89,6 +91,7 @@ func (o Options) completedBy(before Options) Options {
 	o.JournalSize = cmp.Or(o.JournalSize, before.JournalSize)
 	o.CacheMemory = cmp.Or(o.CacheMemory, before.CacheMemory)
 	o.CacheDisk = cmp.Or(o.CacheDisk, before.CacheDisk)
+	o.MountCacheDisk = cmp.Or(o.MountCacheDisk, before.MountCacheDisk)
 	o.Hardware = cmp.Or(o.Hardware, before.Hardware)
 	return o
 }

@@ -43,6 +43,11 @@ func (e *Endpoint) WatchMount(client *fsclient.Client) {
 		s.gauge("shoal_mount_calls_stuck", "Calls that have been waiting for over 10 s, other than for a lock.", float64(e.stuckCalls.Load()))
 		s.counter("shoal_mount_requests_total", "Reads and changes that the mount's cache could not answer.", stats.Requests)
 		s.counter("shoal_mount_fetched_bytes_total", "File data fetched from the nodes.", stats.FetchedBytes)
+		disk := client.DiskCacheStats()
+		s.gauge("shoal_mount_disk_cache_bytes", "The space that the cache on this worker's disk takes.", float64(disk.StoredBytes))
+		s.counter("shoal_mount_disk_cache_hit_bytes_total", "File data read from that cache.", disk.HitBytes)
+		s.counter("shoal_mount_disk_cache_dropped_bytes_total", "Fetched file data that its disk could not take.", disk.DroppedBytes)
+		s.counter("shoal_mount_disk_cache_errors_total", "Failures and stalls of its disk, and damaged blocks.", disk.Errors)
 	})
 }
 
