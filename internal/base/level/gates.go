@@ -12,6 +12,9 @@ const (
 	// SpotNodes lets a node join that must never be given a shard or a replica.
 	SpotNodes Gate = "spot nodes"
 
+	// ReplicatedRenewals lets a takeover rely on the replicas having heard of every renewal of a lock.
+	ReplicatedRenewals Gate = "silences that outlast a takeover"
+
 	// JournalProof lets a journal folder have version 3, with its proof file.
 	JournalProof Gate = "proof files in journal folders"
 

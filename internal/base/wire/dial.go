@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"syscall"
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/base/level"
@@ -181,5 +182,9 @@ func connectionError(addr string, cause error) error {
 	if refusal, ok := errors.AsType[*Error](cause); ok {
 		return Errorf(refusal.Code, "cannot use %s: %v", addr, cause)
 	}
-	return Errorf(Unreachable, "cannot reach %s: %v", addr, cause)
+	unreachable := Errorf(Unreachable, "cannot reach %s: %v", addr, cause)
+	if errors.Is(cause, syscall.ECONNREFUSED) {
+		return noListenerError{unreachable}
+	}
+	return unreachable
 }

@@ -91,6 +91,17 @@ func Unsent(err error) bool {
 	return unsent
 }
 
+// noListenerError is the failure of a call whose connection the other machine has refused.
+type noListenerError struct{ error }
+
+func (e noListenerError) Unwrap() error { return e.error }
+
+// NoListener reports whether a call failed because its machine runs, and says that no process listens at the address.
+func NoListener(err error) bool {
+	_, refused := errors.AsType[noListenerError](err)
+	return refused
+}
+
 // foreignPeerError is the failure to use an address at which something answers that is no node of this cluster. It is
 // Unreachable, since anything may take the address of a node that has gone.
 type foreignPeerError struct{ fault *Error }

@@ -106,6 +106,20 @@ func (g *Grantor) Silent(holder ident.Client) bool {
 	return s.silent(now)
 }
 
+// Missed returns for how long a holder has not been heard, or zero if this node does not expect to hear it.
+func (g *Grantor) Missed(holder ident.Client) time.Duration {
+	s := g.knownSession(holder)
+	if s == nil {
+		return 0
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !s.expected || s.guessed || s.presumed {
+		return 0
+	}
+	return g.clock.Now().Sub(s.heard)
+}
+
 // NoteOpen records that a holder may have files open.
 func (t *Table) NoteOpen(holder ident.Client, files []ident.Ino) {
 	if holder == 0 || len(files) == 0 {

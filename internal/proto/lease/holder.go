@@ -28,7 +28,7 @@ type Observer interface {
 	// It must not block.
 	Extended(shard ident.Shard, until clock.Instant)
 	// Ended says that revocations of a shard may have been missed, so all that was leased there is void. The lease has
-	// already run out, unless the holder is closing. It must not block.
+	// already run out, unless the holder is closing or a new owner has granted one. That owner waits it out before any change. It must not block.
 	Ended(shard ident.Shard)
 }
 
@@ -158,8 +158,8 @@ func (h *Holder) Accept(ask Ask, shard ident.Shard, addr string, grant fsop.Gran
 	l.keepPolling(now)
 	t := h.tenures[shard]
 	sameTerm := t != nil && t.term == grant.Term
-	// A term begins only once the last one's lease has run out, so a grant that still runs is of the latest term.
-	if h.life.Err() != nil || !sameTerm && until <= now {
+	// In a takeover two owners' terms overlap, and a late reply of the old owner must not end the new one's.
+	if h.life.Err() != nil || !sameTerm && (until <= now || t != nil && until < t.Until()) {
 		h.mu.Unlock()
 		return Granted{}
 	}

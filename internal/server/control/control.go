@@ -85,6 +85,8 @@ type PollRequest struct {
 	Seasoned bool
 	// Missing lists the nodes that have not answered the watcher's last polls.
 	Missing []ident.Boot
+	// Ended lists those whose machines refuse connections. They no longer count as seniors of the watcher.
+	Ended []ident.Boot
 }
 
 // PollReply is a node's answer to a watcher.

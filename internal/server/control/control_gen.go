@@ -333,8 +333,8 @@ func (z *PollReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *PollRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o, err = z.Boot.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Boot")
@@ -355,6 +355,14 @@ func (z *PollRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.Missing[za0001].MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Missing", za0001)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Ended)))
+	for za0002 := range z.Ended {
+		o, err = z.Ended[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Ended", za0002)
 			return
 		}
 	}
@@ -451,6 +459,31 @@ func (z *PollRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Ended")
+			return
+		}
+		if zb0003 > zfe1bd8eflimitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Ended) >= int(zb0003) {
+			z.Ended = (z.Ended)[:zb0003]
+		} else {
+			z.Ended = make([]ident.Boot, zb0003)
+		}
+		for za0002 := range z.Ended {
+			bts, err = z.Ended[za0002].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Ended", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -468,6 +501,10 @@ func (z *PollRequest) Msgsize() (s int) {
 	s = 1 + z.Boot.Msgsize() + msgp.StringPrefixSize + len(z.Addr) + z.Epoch.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize
 	for za0001 := range z.Missing {
 		s += z.Missing[za0001].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0002 := range z.Ended {
+		s += z.Ended[za0002].Msgsize()
 	}
 	return
 }

@@ -45,7 +45,7 @@ func realLog(b *testing.B) *Log {
 	for _, s := range services {
 		s.Configure(c)
 	}
-	return must(services[0].Takeover(b.Context(), 0, 1))
+	return must(services[0].Takeover(b.Context(), 0, 1, nil))
 }
 
 // BenchmarkCommit admits, appends and waits, with a checkpoint every 32 MiB.

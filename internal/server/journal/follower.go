@@ -37,13 +37,14 @@ type follower struct {
 	log  *Log
 	peer *peer
 
-	sent, acked progress
-	sentTrim    ident.Pos
-	reported    ident.Pos // the last record for which it may have given a report
-	sentEnough  bool
-	lease       clock.Instant
-	refused     atomic.Bool // admission reads it without the lock
-	owed        int64       // its part of peer.owed
+	sent, acked  progress
+	sentTrim     ident.Pos
+	reported     ident.Pos // the last record for which it may have given a report
+	sentEnough   bool
+	toldRenewals uint64
+	lease        clock.Instant
+	refused      atomic.Bool // admission reads it without the lock
+	owed         int64       // its part of peer.owed
 
 	scheduled bool // it is in the peer's queue
 	paused    bool
@@ -81,10 +82,10 @@ func (f *follower) enqueue() bool {
 // standing returns an offer with nothing new in it.
 func (f *follower) standing() offer {
 	l := f.log
-	return offer{
+	return f.addRenewals(offer{
 		Segment: l.id, From: l.from, Trim: l.checkpoint.TrimThrough, Committed: l.Committed(),
-		Lease: l.latest != nil, Behind: f.behind(), Enough: l.enough(),
-	}
+		Lease: l.latest != nil, Behind: f.behind(), Enough: l.enough(), Visible: ident.Pos(l.visible.Load()),
+	})
 }
 
 // fill adds the follower's next offer to a batch. It takes the log's mu.
@@ -159,6 +160,7 @@ func (f *follower) answered(o *offer, a answer, sentAt clock.Instant) []*waiter 
 		}
 		f.acked = progress{max(f.acked.Pos, min(a.Synced.Pos, l.tail.last())), max(f.acked.Mark, a.Synced.Mark)}
 		f.sent = progress{max(f.sent.Pos, f.acked.Pos), max(f.sent.Mark, f.acked.Mark)}
+		f.noteTold(o)
 		if o.Lease {
 			f.lease = max(f.lease, sentAt.Add(clock.LeaseTerm-clock.DriftMargin))
 		}

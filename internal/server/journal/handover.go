@@ -30,6 +30,7 @@ func (l *Log) handOver(leasedUntil clock.Instant) {
 	}
 	queued, _ := s.volume.State(r.stream())
 	o := offer{Segment: l.id, From: l.from, Trim: l.checkpoint.TrimThrough, Committed: l.Committed(), Mark: l.latest}
+	o = l.followers[len(l.followers)-1].addRenewals(o)
 	o.First = max(queued.Last, l.tail.dropped) + 1
 	var records []volume.Record
 	for record, kept := l.tail.at(o.First); kept; record, kept = l.tail.at(o.First + ident.Pos(len(records))) {

@@ -63,7 +63,7 @@ func TestHundredsOfShardsAreTakenOverTogether(t *testing.T) {
 			})
 			var group sync.WaitGroup
 			for shard := range ident.Shard(shards) {
-				group.Go(func() { then(must(n.Takeover(ctx, shard, epoch))) })
+				group.Go(func() { then(must(n.Takeover(ctx, shard, epoch, nil))) })
 			}
 			group.Wait()
 		}
@@ -194,11 +194,11 @@ func TestReplicaThatLearnsTheEpochLate(t *testing.T) {
 			w.nodes["r1"].Configure(w.config)
 			w.nodes["r2"].Configure(w.config)
 		})
-		w.takes(220*time.Millisecond, "starting", func() { must(owner.Takeover(w.within(time.Second), 0, epoch)) })
+		w.takes(220*time.Millisecond, "starting", func() { must(owner.Takeover(w.within(time.Second), 0, epoch, nil)) })
 		if told.Load() == 0 {
 			t.Fatal("no replica was told of the newer epoch")
 		}
-		if _, err := owner.Takeover(w.within(time.Second), 0, epoch); err == nil {
+		if _, err := owner.Takeover(w.within(time.Second), 0, epoch, nil); err == nil {
 			t.Fatal("one segment was begun twice")
 		}
 	})

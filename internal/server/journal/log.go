@@ -32,6 +32,7 @@ type Log struct {
 	// These change under mu, and are read without it.
 	committed  atomic.Uint64
 	leaseUntil atomic.Int64
+	visible    atomic.Uint64 // as in Overlap; it needs no lock
 	// closedFill is the fill of the fullest volume that holds a closed segment, as float bits.
 	closedFill atomic.Uint64
 
@@ -46,6 +47,8 @@ type Log struct {
 	reports       []dueReport // of records that are not committed
 	stalledBeats  int         // as counted by countStall
 	lost          ident.Pos   // as in mark
+	renewals      lastRenewals
+	untold        untold
 	stopping      bool
 	stopAt        ident.Pos
 	err           error // why it has ended
@@ -262,7 +265,7 @@ func (l *Log) Stop(ctx context.Context) (Tail, error) {
 	if l.mustSkip && RuleSkipUnvouched.Kept() {
 		links, all.Pos = append(slices.Clone(links), skipAfter(all.Pos)), skipAfter(all.Pos).End
 	}
-	return Tail{Segment: l.id, End: all.Pos, Needed: untrimmed(links, l.checkpoint), Checkpoint: l.checkpoint, Skips: skips}, nil
+	return Tail{Segment: l.id, End: all.Pos, Needed: untrimmed(links, l.checkpoint), Checkpoint: l.checkpoint, Skips: skips, Silences: l.renewals.describe(l.service.clock.Now())}, nil
 }
 
 // Close ends the log. Records in flight may or may not be found by a takeover.

@@ -10,7 +10,7 @@ import (
 )
 
 //go:generate go tool msgp -io=false -tests=false -unexported
-//msgp:vartuple Tail mark envelope progress offer dueReport offerBatch answer answerBatch room sealRequest sealAnswer fetchRequest fetchAnswer
+//msgp:vartuple Tail mark envelope progress offer renewal silences dueReport offerBatch answer answerBatch room sealRequest sealAnswer fetchRequest fetchAnswer
 //msgp:limit arrays:65536
 
 // Tail is what an owner that has stopped for good tells its successor. It needs no lease promise: the replicas of the
@@ -21,6 +21,7 @@ type Tail struct {
 	Needed     []config.Link // the segments that hold untrimmed records, the stopped one included
 	Checkpoint config.Checkpoint
 	Skips      []ident.Pos // as in mark
+	Silences   silences
 }
 
 // mark is a segment's start record (number 1) or one of its checkpoints. Each repeats all that the start record says,
@@ -78,6 +79,24 @@ type offer struct {
 	Enough *progress
 	// Reports are to be given once their records, which are among these, are synced.
 	Reports []dueReport
+	// Visible is as in Overlap.
+	Visible ident.Pos
+	// Renewals are those that two zones may not have yet.
+	Renewals []renewal
+	// renewalsEnd stays with the owner. It counts the log's renewals up to the last of these.
+	renewalsEnd uint64 `msg:"-"`
+}
+
+// renewal says how long ago a client renewed its locks.
+type renewal struct {
+	Client ident.Client
+	Ago    time.Duration
+}
+
+// silences is a lastRenewals as it crosses the wire.
+type silences struct {
+	Others   time.Duration
+	Renewals []renewal
 }
 
 type dueReport struct {
@@ -156,6 +175,13 @@ type sealAnswer struct {
 	MayHaveLost bool
 	// Acknowledged is the position in the replica's receipt, or zero.
 	Acknowledged ident.Pos
+	// Visible is the highest that any offer had.
+	Visible ident.Pos
+	// Forgetful means that the replica has restarted. Otherwise Silences covers every renewal that it was offered.
+	Forgetful bool
+	Silences  silences
+	// Unleased is how long ago its last promise ran out.
+	Unleased time.Duration
 }
 
 type fetchRequest struct {

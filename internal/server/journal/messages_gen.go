@@ -16,8 +16,8 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *Tail) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o, err = z.Segment.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Segment")
@@ -48,6 +48,20 @@ func (z *Tail) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Skips", za0002)
 			return
 		}
+	}
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendDuration(o, z.Silences.Others)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Silences.Renewals)))
+	for za0003 := range z.Silences.Renewals {
+		// array header, size 2
+		o = append(o, 0x92)
+		o, err = z.Silences.Renewals[za0003].Client.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Silences", "Renewals", za0003, "Client")
+			return
+		}
+		o = msgp.AppendDuration(o, z.Silences.Renewals[za0003].Ago)
 	}
 	return
 }
@@ -135,6 +149,83 @@ func (z *Tail) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Silences")
+			return
+		}
+		for zb0004 > 0 {
+			z.Silences.Others, bts, err = msgp.ReadDurationBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Silences", "Others")
+				return
+			}
+			if zb0004--; zb0004 == 0 {
+				break
+			}
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Silences", "Renewals")
+				return
+			}
+			if zb0005 > z2c18a699limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Silences.Renewals) >= int(zb0005) {
+				z.Silences.Renewals = (z.Silences.Renewals)[:zb0005]
+			} else {
+				z.Silences.Renewals = make([]renewal, zb0005)
+			}
+			for za0003 := range z.Silences.Renewals {
+				var zb0006 uint32
+				zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Silences", "Renewals", za0003)
+					return
+				}
+				for zb0006 > 0 {
+					bts, err = z.Silences.Renewals[za0003].Client.UnmarshalMsg(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Silences", "Renewals", za0003, "Client")
+						return
+					}
+					if zb0006--; zb0006 == 0 {
+						break
+					}
+					z.Silences.Renewals[za0003].Ago, bts, err = msgp.ReadDurationBytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Silences", "Renewals", za0003, "Ago")
+						return
+					}
+					if zb0006--; zb0006 == 0 {
+						break
+					}
+					for ; zb0006 > 0; zb0006-- {
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err)
+							return
+						}
+					}
+				}
+			}
+			if zb0004--; zb0004 == 0 {
+				break
+			}
+			for ; zb0004 > 0; zb0004-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -156,6 +247,10 @@ func (z *Tail) Msgsize() (s int) {
 	s += z.Checkpoint.Msgsize() + msgp.ArrayHeaderSize
 	for za0002 := range z.Skips {
 		s += z.Skips[za0002].Msgsize()
+	}
+	s += 1 + msgp.DurationSize + msgp.ArrayHeaderSize
+	for za0003 := range z.Silences.Renewals {
+		s += 1 + z.Silences.Renewals[za0003].Client.Msgsize() + msgp.DurationSize
 	}
 	return
 }
@@ -865,8 +960,8 @@ func (z *mark) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *offer) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
+	// array header, size 13
+	o = append(o, 0x9d)
 	o, err = z.Segment.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Segment")
@@ -930,6 +1025,22 @@ func (z *offer) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Reports", za0001, "Report")
 			return
 		}
+	}
+	o, err = z.Visible.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Visible")
+		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Renewals)))
+	for za0002 := range z.Renewals {
+		// array header, size 2
+		o = append(o, 0x92)
+		o, err = z.Renewals[za0002].Client.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Renewals", za0002, "Client")
+			return
+		}
+		o = msgp.AppendDuration(o, z.Renewals[za0002].Ago)
 	}
 	return
 }
@@ -1122,6 +1233,65 @@ func (z *offer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Visible.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Visible")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Renewals")
+			return
+		}
+		if zb0005 > z2c18a699limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Renewals) >= int(zb0005) {
+			z.Renewals = (z.Renewals)[:zb0005]
+		} else {
+			z.Renewals = make([]renewal, zb0005)
+		}
+		for za0002 := range z.Renewals {
+			var zb0006 uint32
+			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Renewals", za0002)
+				return
+			}
+			for zb0006 > 0 {
+				bts, err = z.Renewals[za0002].Client.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Renewals", za0002, "Client")
+					return
+				}
+				if zb0006--; zb0006 == 0 {
+					break
+				}
+				z.Renewals[za0002].Ago, bts, err = msgp.ReadDurationBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Renewals", za0002, "Ago")
+					return
+				}
+				if zb0006--; zb0006 == 0 {
+					break
+				}
+				for ; zb0006 > 0; zb0006-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1150,6 +1320,10 @@ func (z *offer) Msgsize() (s int) {
 	s += msgp.ArrayHeaderSize
 	for za0001 := range z.Reports {
 		s += 1 + z.Reports[za0001].To.Msgsize() + z.Reports[za0001].Report.Msgsize()
+	}
+	s += z.Visible.Msgsize() + msgp.ArrayHeaderSize
+	for za0002 := range z.Renewals {
+		s += 1 + z.Renewals[za0002].Client.Msgsize() + msgp.DurationSize
 	}
 	return
 }
@@ -1353,6 +1527,63 @@ func (z *progress) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *renewal) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.Client.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Client")
+		return
+	}
+	o = msgp.AppendDuration(o, z.Ago)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *renewal) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Client.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Client")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Ago, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Ago")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *renewal) Msgsize() (s int) {
+	s = 1 + z.Client.Msgsize() + msgp.DurationSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *room) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 8
@@ -1462,8 +1693,8 @@ func (z *room) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *sealAnswer) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 13
+	o = append(o, 0x9d)
 	o = msgp.AppendBool(o, z.Restarted)
 	o = msgp.AppendInt64(o, z.PromiseNanos)
 	o, err = z.Last.MarshalMsg(o)
@@ -1500,6 +1731,27 @@ func (z *sealAnswer) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Acknowledged")
 		return
 	}
+	o, err = z.Visible.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Visible")
+		return
+	}
+	o = msgp.AppendBool(o, z.Forgetful)
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendDuration(o, z.Silences.Others)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Silences.Renewals)))
+	for za0002 := range z.Silences.Renewals {
+		// array header, size 2
+		o = append(o, 0x92)
+		o, err = z.Silences.Renewals[za0002].Client.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Silences", "Renewals", za0002, "Client")
+			return
+		}
+		o = msgp.AppendDuration(o, z.Silences.Renewals[za0002].Ago)
+	}
+	o = msgp.AppendDuration(o, z.Unleased)
 	return
 }
 
@@ -1612,6 +1864,107 @@ func (z *sealAnswer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Visible.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Visible")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Forgetful, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Forgetful")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Silences")
+			return
+		}
+		for zb0003 > 0 {
+			z.Silences.Others, bts, err = msgp.ReadDurationBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Silences", "Others")
+				return
+			}
+			if zb0003--; zb0003 == 0 {
+				break
+			}
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Silences", "Renewals")
+				return
+			}
+			if zb0004 > z2c18a699limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Silences.Renewals) >= int(zb0004) {
+				z.Silences.Renewals = (z.Silences.Renewals)[:zb0004]
+			} else {
+				z.Silences.Renewals = make([]renewal, zb0004)
+			}
+			for za0002 := range z.Silences.Renewals {
+				var zb0005 uint32
+				zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Silences", "Renewals", za0002)
+					return
+				}
+				for zb0005 > 0 {
+					bts, err = z.Silences.Renewals[za0002].Client.UnmarshalMsg(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Silences", "Renewals", za0002, "Client")
+						return
+					}
+					if zb0005--; zb0005 == 0 {
+						break
+					}
+					z.Silences.Renewals[za0002].Ago, bts, err = msgp.ReadDurationBytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Silences", "Renewals", za0002, "Ago")
+						return
+					}
+					if zb0005--; zb0005 == 0 {
+						break
+					}
+					for ; zb0005 > 0; zb0005-- {
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err)
+							return
+						}
+					}
+				}
+			}
+			if zb0003--; zb0003 == 0 {
+				break
+			}
+			for ; zb0003 > 0; zb0003-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Unleased, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Unleased")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1636,7 +1989,11 @@ func (z *sealAnswer) Msgsize() (s int) {
 	for za0001 := range z.Damaged {
 		s += z.Damaged[za0001].Msgsize()
 	}
-	s += msgp.BoolSize + msgp.BoolSize + z.Acknowledged.Msgsize()
+	s += msgp.BoolSize + msgp.BoolSize + z.Acknowledged.Msgsize() + z.Visible.Msgsize() + msgp.BoolSize + 1 + msgp.DurationSize + msgp.ArrayHeaderSize
+	for za0002 := range z.Silences.Renewals {
+		s += 1 + z.Silences.Renewals[za0002].Client.Msgsize() + msgp.DurationSize
+	}
+	s += msgp.DurationSize
 	return
 }
 
@@ -1698,6 +2055,115 @@ func (z *sealRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *sealRequest) Msgsize() (s int) {
 	s = 1 + z.Envelope.Msgsize() + z.Segment.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *silences) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendDuration(o, z.Others)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Renewals)))
+	for za0001 := range z.Renewals {
+		// array header, size 2
+		o = append(o, 0x92)
+		o, err = z.Renewals[za0001].Client.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Renewals", za0001, "Client")
+			return
+		}
+		o = msgp.AppendDuration(o, z.Renewals[za0001].Ago)
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *silences) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Others, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Others")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Renewals")
+			return
+		}
+		if zb0002 > z2c18a699limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Renewals) >= int(zb0002) {
+			z.Renewals = (z.Renewals)[:zb0002]
+		} else {
+			z.Renewals = make([]renewal, zb0002)
+		}
+		for za0001 := range z.Renewals {
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Renewals", za0001)
+				return
+			}
+			for zb0003 > 0 {
+				bts, err = z.Renewals[za0001].Client.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Renewals", za0001, "Client")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				z.Renewals[za0001].Ago, bts, err = msgp.ReadDurationBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Renewals", za0001, "Ago")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				for ; zb0003 > 0; zb0003-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *silences) Msgsize() (s int) {
+	s = 1 + msgp.DurationSize + msgp.ArrayHeaderSize
+	for za0001 := range z.Renewals {
+		s += 1 + z.Renewals[za0001].Client.Msgsize() + msgp.DurationSize
+	}
 	return
 }
 

@@ -184,7 +184,7 @@ func (s *storm) move(shard ident.Shard) {
 				l, err = owner.Continue(s.ctx, shard, epoch, tail)
 			}
 		} else {
-			l, err = owner.Takeover(s.ctx, shard, epoch)
+			l, err = owner.Takeover(s.ctx, shard, epoch, nil)
 		}
 		if err == nil {
 			h.started(l, !handoff)

@@ -16,6 +16,7 @@ import (
 type sealReport struct {
 	sealAnswer
 	promiseEnds clock.Instant // on this node's clock
+	arrived     clock.Instant
 }
 
 type replicaID struct {
@@ -36,8 +37,10 @@ type recovery struct {
 	notBefore clock.Instant
 	mustSkip  bool // as in Log
 	// These are as in mark.
-	skips []ident.Pos
-	lost  ident.Pos
+	skips    []ident.Pos
+	lost     ident.Pos
+	overlap  Overlap
+	renewals lastRenewals
 }
 
 // assurance says how sure a segment's answers are to have all that it committed.

@@ -31,6 +31,8 @@ type replica struct {
 	sealed    bool
 	promise   clock.Instant
 	committed ident.Pos
+	visible   ident.Pos
+	renewals  lastRenewals
 	// enough is as in offer. comparing is set once the replica has set out to learn it from another.
 	enough    *progress
 	comparing bool
@@ -225,6 +227,8 @@ func (s *Service) take(from ident.Boot, o *offer, records []volume.Record, now c
 		r.promise = max(r.promise, now.Add(clock.LeaseTerm))
 	}
 	r.committed, r.enough = max(r.committed, o.Committed), cmp.Or(o.Enough, r.enough)
+	r.visible = max(r.visible, o.Visible)
+	r.renewals.hear(o.Renewals, s.clock.Now())
 	s.volume.Trim(r.stream(), max(o.From, o.Trim))
 	s.trimClosed(o.Segment.Shard, o.Trim)
 	if o.Behind {
@@ -336,6 +340,7 @@ func (s *Service) seal(id config.SegmentID) (*sealAnswer, error) {
 		latest = nil
 	}
 	return &sealAnswer{
+		Visible: r.visible, Forgetful: s.restarted(r), Silences: r.renewals.describe(s.clock.Now()), Unleased: max(0, s.clock.Now().Sub(promise)),
 		Restarted: s.restarted(r) && !s.reachesReceipt(r, durable), Acknowledged: r.acknowledged().Pos,
 		PromiseNanos: int64(max(0, promise.Sub(s.clock.Now()))),
 		Last:         durable.Last, Committed: max(r.committed, durable.Floor), Mark: latest, Damaged: s.volume.Damaged(r.stream()),

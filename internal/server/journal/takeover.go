@@ -29,9 +29,9 @@ const (
 )
 
 // Takeover begins the segment that the configuration declares for this node at epoch, without help from the last owner.
-// It seals the earlier segments, copies their uncertain records, waits out their leases and commits the start record.
-// After an error the shard needs a new segment.
-func (s *Service) Takeover(ctx context.Context, shard ident.Shard, epoch ident.Epoch) (*Log, error) {
+// It seals the earlier segments, copies their uncertain records, commits the start record and waits out their leases.
+// Before that wait it calls meanwhile, if that is set. After an error the shard needs a new segment.
+func (s *Service) Takeover(ctx context.Context, shard ident.Shard, epoch ident.Epoch, meanwhile func(*Log, Overlap) error) (*Log, error) {
 	id := config.SegmentID{Shard: shard, Epoch: epoch}
 	ctx, cancel := s.scope(ctx)
 	defer cancel()
@@ -44,12 +44,52 @@ func (s *Service) Takeover(ctx context.Context, shard ident.Shard, epoch ident.E
 	if err != nil {
 		return nil, err
 	}
-	l.mustSkip, l.skips = plan.mustSkip, plan.skips
-	if err := l.recover(ctx, plan); err != nil {
+	l.mustSkip, l.skips, l.renewals = plan.mustSkip, plan.skips, plan.renewals
+	if err = l.recover(ctx, plan); err == nil && meanwhile != nil {
+		s.setWaiting(id, "")
+		err = meanwhile(l, plan.overlap)
+	}
+	if err == nil {
+		err = l.waitOut(ctx, plan.notBefore)
+	}
+	if err != nil {
 		l.fail(err)
 		return nil, err
 	}
 	return l, nil
+}
+
+// Overlap is the part of a takeover in which the log's end is final, but an earlier owner may still answer reads. The new
+// owner must append nothing meanwhile. Nor may it report its segment, so that any later takeover waits out the same leases.
+type Overlap struct {
+	// Until is about when the last lease ends, which may be in the past. No safety rests on it.
+	Until clock.Instant
+	// Visible is a position up to which every record is visible at those owners. They may hide any later one.
+	Visible ident.Pos
+}
+
+// NoteVisible tells the replicas, with the next message, that readers see every record up to pos.
+func (l *Log) NoteVisible(pos ident.Pos) { l.visible.Store(uint64(pos)) }
+
+// waitOut returns with a lease once the earlier owners' leases are over.
+func (l *Log) waitOut(ctx context.Context, promiseEnds clock.Instant) error {
+	s := l.service
+	s.setWaiting(l.id, "waiting for the last owner's lease to run out")
+	for RuleWaitOutPromises.Kept() && s.clock.Now() < promiseEnds {
+		if err := clock.Sleep(ctx, promiseEnds.Sub(s.clock.Now())); err != nil {
+			return err
+		}
+	}
+	return l.awaitLease(ctx)
+}
+
+func (l *Log) awaitLease(ctx context.Context) (err error) {
+	for err == nil && l.LeaseUntil() <= l.service.clock.Now() {
+		if err = l.Err(); err == nil {
+			err = clock.Sleep(ctx, leasePoll)
+		}
+	}
+	return err
 }
 
 // Continue begins the segment that the configuration declares for this node at epoch, from where the last owner
@@ -74,6 +114,7 @@ func (s *Service) Continue(ctx context.Context, shard ident.Shard, epoch ident.E
 		return nil, err
 	}
 	l.skips = from.Skips
+	l.renewals.merge(from.Silences, s.clock.Now())
 	if err := l.start(ctx, from.Checkpoint); err != nil {
 		l.fail(err)
 		return nil, err
@@ -164,6 +205,13 @@ func (s *Service) sealEarlier(ctx context.Context, id config.SegmentID) (recover
 		}
 		s.mu.Unlock()
 		if found.waitingFor == "" {
+			for _, answer := range answers {
+				found.overlap.Visible = max(found.overlap.Visible, answer.Visible)
+				if answer.Visible != 0 { // Its owner has served.
+					found.overlap.Until = max(found.overlap.Until, answer.promiseEnds.Add(-answer.Unleased))
+				}
+			}
+			found.renewals = weighRenewals(v.Config, id, answers)
 			return found.recovery, nil
 		}
 		s.setWaiting(id, found.waitingFor)
@@ -231,7 +279,8 @@ func (s *Service) askToSeal(ctx context.Context, shard ident.Shard, replica repl
 	if err != nil {
 		return sealReport{}, err
 	}
-	return sealReport{*answer, s.clock.Now().Add(time.Duration(answer.PromiseNanos))}, nil
+	now := s.clock.Now()
+	return sealReport{*answer, now.Add(time.Duration(answer.PromiseNanos)), now}, nil
 }
 
 // recover carries out the part of a takeover that follows the seals.
@@ -245,12 +294,6 @@ func (l *Log) recover(ctx context.Context, plan recovery) error {
 	s.setWaiting(l.id, fmt.Sprintf("copying the last %d records of epoch %d to two zones", plan.last-plan.from, plan.source))
 	if err := l.copyTail(ctx, plan); err != nil {
 		return err
-	}
-	s.setWaiting(l.id, "waiting for the last owner's lease to run out")
-	for RuleWaitOutPromises.Kept() && s.clock.Now() < plan.notBefore {
-		if err := clock.Sleep(ctx, plan.notBefore.Sub(s.clock.Now())); err != nil {
-			return err
-		}
 	}
 	return l.start(ctx, plan.checkpoint)
 }
@@ -283,10 +326,8 @@ func (l *Log) start(ctx context.Context, checkpoint config.Checkpoint) error {
 	if err == nil {
 		err = l.await(ctx, progress{l.Last(), number})
 	}
-	for err == nil && l.LeaseUntil() <= s.clock.Now() {
-		if err = l.Err(); err == nil {
-			err = clock.Sleep(ctx, leasePoll)
-		}
+	if err == nil {
+		err = l.awaitLease(ctx)
 	}
 	if err != nil {
 		return err

@@ -211,7 +211,7 @@ func (w *world) beginTakeover(shard ident.Shard, owner string, on []string) *att
 	ctx := w.within(time.Minute)
 	w.background.Go(func() {
 		defer close(a.done)
-		a.log, a.err = n.Takeover(ctx, shard, epoch)
+		a.log, a.err = n.Takeover(ctx, shard, epoch, nil)
 	})
 	return a
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/base/clock"
 	"github.com/shoal-fs/shoal/internal/base/creds"
 	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/base/wire"
 	"github.com/shoal-fs/shoal/internal/proto/config"
 	"github.com/shoal-fs/shoal/internal/proto/route"
 	"github.com/shoal-fs/shoal/internal/server/control"
@@ -73,6 +74,7 @@ type peer struct {
 	last     control.PollReply // zero but for Report.Boot until the first
 	missed   int               // ticks since a reply that said Connected
 	heard    bool              // there has been such a reply since watching began
+	ended    bool              // its machine has refused a connection since its last reply
 	awaiting bool              // a poll is in flight
 	// seniorAt is when an able senior of this node last polled the peer, by its latest reply.
 	seniorAt clock.Instant
@@ -122,8 +124,17 @@ func (m *Member) watchTick() {
 	}
 	_, w.outweighed = planner.Weigh(m.stored.Config, func(n *config.Node) bool { return w.peers[n.Boot].alive() }, nil)
 	w.halfCut = m.halfCut()
-	request := m.pollRequest(true)
+	m.pollAll()
+	m.planIfDue()
+}
+
+// pollAll polls each node that has no poll in flight. mu is held.
+func (m *Member) pollAll() {
+	w, request := &m.watch, m.pollRequest(true)
 	for boot, p := range w.peers {
+		if p.ended && !p.alive() {
+			request.Ended = append(request.Ended, boot)
+		}
 		if p.missed >= relayTicks {
 			request.Missing = append(request.Missing, boot)
 		}
@@ -143,6 +154,10 @@ func (m *Member) watchTick() {
 			})
 		}
 	}
+}
+
+// planIfDue wakes writeLoop if this watcher is the one to plan. mu is held.
+func (m *Member) planIfDue() {
 	if m.planning() {
 		select {
 		case m.planNow <- struct{}{}:
@@ -240,6 +255,9 @@ func (m *Member) poll(ctx context.Context, timeout time.Duration, n config.Node,
 	defer cancel()
 	reply, err := control.Reach(ctx, control.Poll, m.o.Peers, n.Addr, request, padding...)
 	if err != nil {
+		if wire.NoListener(err) {
+			m.noteRefusal(n)
+		}
 		return false
 	}
 	m.mu.Lock()
@@ -249,7 +267,8 @@ func (m *Member) poll(ctx context.Context, timeout time.Duration, n config.Node,
 		m.counters[tally.Boot] = m.counters[tally.Boot].Latest(tally.Counters)
 	}
 	for _, report := range reply.Relayed {
-		if p := m.watch.peers[report.Boot]; p != nil && p.missed >= relayTicks && report.Serial > p.last.Report.Serial {
+		// For a while after a refusal, what others have heard may be from before it.
+		if p := m.watch.peers[report.Boot]; p != nil && p.missed >= relayTicks && !p.justEnded() && report.Serial > p.last.Report.Serial {
 			p.last.Report, p.heard, p.missed = report, true, relayTicks-1
 		}
 	}
@@ -267,7 +286,7 @@ func (m *Member) poll(ctx context.Context, timeout time.Duration, n config.Node,
 		p.last = *reply
 	}
 	if reply.Connected && request.Watching {
-		p.heard, p.missed = true, 0
+		p.heard, p.missed, p.ended = true, 0, false
 	}
 	// A senior that steps back stops planning at once, so its last word must not hold the next one up.
 	if request.Watching {
@@ -312,7 +331,7 @@ func (m *Member) answerPoll(ctx context.Context, _ creds.Identity, from *control
 		if by.seasoned == from.Seasoned {
 			before = m.ranks[boot].place < caller.place
 		}
-		if by.able && boot != from.Boot && (before || !named) {
+		if by.able && boot != from.Boot && !slices.Contains(from.Ended, boot) && (before || !named) {
 			reply.SeniorSilence = min(reply.SeniorSilence, now.Sub(by.at))
 		}
 	}

@@ -26,6 +26,8 @@ const troublePause = time.Second
 // coordinator then logs its own steps, the client's answer and the decision in one record, and may acknowledge as soon
 // as that is visible: the intents hold back every reader until the participants have caught up.
 type transactions struct {
+	// unannounced has the decisions of earlier owners, until this one starts.
+	unannounced []namespace.Decision
 	// These fields serve the owner as a coordinator.
 	lastSeq    uint64
 	running    map[namespace.TxID]chan struct{} // Each is closed once its transaction has aborted or its decision is visible.

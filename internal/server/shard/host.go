@@ -98,6 +98,9 @@ type assignment struct {
 	settled chan struct{}
 	owner   *owner
 	err     error
+	// readable is closed if a takeover lets earlyReads in before that; reader is set before.
+	readable chan struct{}
+	reader   *owner
 	// balked is set while the owner, which has the log, repeats a read of the bucket that has failed so.
 	balked atomic.Pointer[error]
 	// previous is the address of the node that still serves while a handoff warms up.
@@ -172,7 +175,7 @@ func (h *Host) claim(cfg *config.Config, id ident.Shard) *assignment {
 	segments := cfg.Shards[id].Segments
 	segment := segments[len(segments)-1]
 	o := h.newOwner(id, segment.Epoch)
-	s := &assignment{epoch: segment.Epoch, cancel: o.cancel, settled: make(chan struct{})}
+	s := &assignment{epoch: segment.Epoch, cancel: o.cancel, settled: make(chan struct{}), readable: make(chan struct{})}
 	again := segment.Epoch <= h.claimedIn[id]
 	h.claimedIn[id] = max(h.claimedIn[id], segment.Epoch)
 	h.goroutines.Go(func() {
@@ -180,12 +183,14 @@ func (h *Host) claim(cfg *config.Config, id ident.Shard) *assignment {
 		case again:
 			s.err = errSuperseded
 		case segment.Handoff && len(segments) > 1:
-			s.err = o.transferIn(s, cfg, segments[len(segments)-2])
+			if s.err = o.transferIn(s, cfg, segments[len(segments)-2]); s.err == nil {
+				s.err = o.load(s)
+			}
 		default:
-			s.err = o.takeOver(s)
+			s.err = takeover{o, s}.run()
 		}
 		if s.err == nil {
-			s.err = o.start(s)
+			s.err = o.start()
 		}
 		if s.err == nil {
 			s.owner = o
@@ -212,6 +217,11 @@ func (h *Host) claim(cfg *config.Config, id ident.Shard) *assignment {
 
 // owner returns the shard's owner on this node, waiting briefly for one that is about to serve.
 func (h *Host) owner(ctx context.Context, id ident.Shard) (*owner, error) {
+	return h.ownerFor(ctx, id, 0)
+}
+
+// ownerFor is owner for one method, which may be among the earlyReads.
+func (h *Host) ownerFor(ctx context.Context, id ident.Shard, method wire.MethodID) (*owner, error) {
 	if int(id) >= len(h.serving) {
 		return nil, wire.Errorf(wire.Invalid, "there is no shard %d", id)
 	}
@@ -229,7 +239,13 @@ func (h *Host) owner(ctx context.Context, id ident.Shard) (*owner, error) {
 		return nil, notOwner(id, *previous)
 	}
 	defer calltrace.From(ctx).Mark(calltrace.Shard)
+	var readable <-chan struct{}
+	if earlyReads[method] {
+		readable = s.readable
+	}
 	select {
+	case <-readable:
+		return s.reader, nil
 	case <-s.settled:
 		if s.owner != nil {
 			return s.owner, nil

@@ -17,6 +17,9 @@ import (
 // maxLockWait bounds how long one request waits for a file lock to be free.
 const maxLockWait = time.Minute
 
+// lastHeardWithin allows for a client's last message having come after its last renewal of a lock.
+const lastHeardWithin = time.Second
+
 // holding is a client that has locks or the write lease on an inode.
 type holding struct {
 	client ident.Client
@@ -24,7 +27,7 @@ type holding struct {
 }
 
 // clientLiveness is when clients last said that they still hold what they do. It is not in the log: a new owner gives every
-// client the full time to say so again. The owner's mu guards it.
+// client the full time to say so again, unless the log knows that it was silent already. The owner's mu guards it.
 type clientLiveness struct {
 	// since is when the owner began to listen without a break. Silence before that counts for nothing.
 	since clock.Instant
@@ -79,6 +82,7 @@ func (o *owner) termRemaining(term time.Duration, heard clock.Instant) time.Dura
 func (o *owner) resetLivenessAfterStall() {
 	if now := o.host.Clock.Now(); now.Sub(o.liveness.ticked) > tidyEvery*3/2 || now >= o.log.LeaseUntil() {
 		o.liveness.since = now
+		o.log.ForgetSilences()
 	}
 }
 
@@ -107,7 +111,13 @@ func (o *owner) writeLeaseLeft(h holding) time.Duration {
 
 // locksLeft returns how long it is until a rival can break a client's locks, and with them its write lease.
 func (o *owner) locksLeft(h holding) time.Duration {
-	return max(o.termRemaining(fsop.KeepLocksFor, o.liveness.lockers[h]), o.writeLeaseLeft(h))
+	k := &o.liveness
+	left := o.termRemaining(fsop.KeepLocksFor, k.lockers[h])
+	// A silence at earlier owners counts only if this node has not heard from the client either.
+	if missed := o.host.Grantor.Missed(h.client); missed > 0 && k.lockers[h] == 0 {
+		left = min(left, fsop.KeepLocksFor-min(o.log.Silence(h.client), missed+lastHeardWithin))
+	}
+	return max(left, o.writeLeaseLeft(h))
 }
 
 // isSilent reports whether a holder whose locks have so long left has missed a renewal.
@@ -125,6 +135,7 @@ func (o *owner) noteFirstRenewal(req *namespace.Request) {
 	switch from := (holding{req.Ticket.Client, req.Subject()}); {
 	case req.SetLock != nil:
 		o.liveness.lockers[from], req.Silent = o.host.Clock.Now(), o.silence(from.ino)
+		o.log.NoteRenewal(from.client)
 		lock := req.SetLock.Lock
 		if lock.Client = from.client; lock.Type == fsop.Unlocked {
 			o.liveness.queues.giveUpPlace(from.ino, lock)
@@ -140,6 +151,10 @@ func (o *owner) noteFirstRenewal(req *namespace.Request) {
 func (o *owner) keep(ctx context.Context, req *fsop.KeepRequest) (*fsop.KeepReply, error) {
 	if len(req.Locked) > 0 {
 		defer o.beginRenewal(req.Client, o.liveness.lockers, req.Locked...)()
+		wire.WillWait(ctx)
+		if err := o.log.Renew(ctx, req.Client); err != nil {
+			return nil, o.notOwnerError()
+		}
 	}
 	if err := o.keepOpen(ctx, req.Client, req.Open); err != nil {
 		return nil, err

@@ -83,33 +83,6 @@ func (h *Host) newOwner(id ident.Shard, epoch ident.Epoch) *owner {
 	return o
 }
 
-// takeOver rebuilds the state from the last checkpoint and the log, once no earlier owner can serve.
-func (o *owner) takeOver(s *assignment) (err error) {
-	if o.log, err = o.host.Journal.Takeover(o.ctx, o.id, o.epoch); err != nil {
-		return fmt.Errorf("taking over the log: %w", err)
-	}
-	err = o.readToStart(s, "opening the checkpoint", func() error {
-		store, err := o.host.Tier.Open(o.ctx, o.id, o.epoch, o.log.LastCheckpoint().Manifest)
-		o.commits.Adopt(store)
-		return err
-	})
-	if err != nil {
-		return err
-	}
-	err = o.log.Replay(o.ctx, func(pos ident.Pos, header []byte) error {
-		if err := o.commits.Replay(header); err != nil {
-			return fmt.Errorf("replaying position %d: %w", pos, err)
-		}
-		o.noteOverlay()
-		return nil
-	})
-	if err != nil {
-		return err
-	}
-	o.leases, err = o.host.Grantor.Open(o.id, o.log.LeaseUntil, nil)
-	return err
-}
-
 // readToStart repeats a read of the bucket until it succeeds. Meanwhile the assignment counts as failed, so that other nodes
 // get a try, but the planner waits ever longer between those tries.
 func (o *owner) readToStart(s *assignment, what string, read func() error) error {
@@ -128,8 +101,8 @@ func (o *owner) readToStart(s *assignment, what string, read func() error) error
 	}
 }
 
-// start sets the owner going, once it has its log, state and leases.
-func (o *owner) start(s *assignment) error {
+// load lets the owner read, once it has its log, state and leases.
+func (o *owner) load(s *assignment) error {
 	var r resumption
 	err := o.readToStart(s, "reading the state", func() (err error) {
 		r, err = resume(o.ctx, o.commits.Store())
@@ -138,21 +111,31 @@ func (o *owner) start(s *assignment) error {
 	if err != nil {
 		return err
 	}
-	now := o.host.Clock.Now()
 	o.mu.Lock()
+	defer o.mu.Unlock()
 	o.commits.Start(o.log, r.summary)
-	o.oldestPatch = r.oldestPatch
-	o.history.note(now, o.commits.Last())
-	o.began = o.watermark()
-	o.liveness.since, o.liveness.inherited = now, o.commits.Last()
-	o.noteOverlay()
-	isNew := o.lacksRoot()
+	o.oldestPatch, o.transactions.unannounced = r.oldestPatch, r.decisions
 	for i := range r.intents {
 		o.hold(&r.intents[i])
 	}
-	for i := range r.decisions {
-		o.announce(&r.decisions[i])
+	return nil
+}
+
+// start sets an owner going that has loaded its state, once no earlier one can serve.
+func (o *owner) start() error {
+	now := o.host.Clock.Now()
+	o.mu.Lock()
+	o.commits.EndOverlap()
+	o.history.note(now, o.commits.Last())
+	o.began = o.watermark()
+	o.liveness.since, o.liveness.inherited = now, o.commits.Last()
+	o.liveness.ticked = now
+	o.noteOverlay()
+	isNew := o.lacksRoot()
+	for i := range o.transactions.unannounced {
+		o.announce(&o.transactions.unannounced[i])
 	}
+	o.transactions.unannounced = nil
 	o.spawn(o.expiryLoop)
 	o.spawn(o.tierLoop)
 	o.spawn(o.sweepOnce)

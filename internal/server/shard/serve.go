@@ -25,7 +25,7 @@ func handleData[Req, Resp any](h *Host, method wire.Method[Req, Resp], shardOf f
 	answer func(*owner, context.Context, *Req) (*Resp, [][]byte, error),
 ) {
 	method.Handle(h.Server, func(ctx context.Context, _ creds.Identity, req *Req, _ []byte) (*Resp, [][]byte, error) {
-		o, err := h.owner(ctx, shardOf(req))
+		o, err := h.ownerFor(ctx, shardOf(req), method.ID)
 		if err != nil {
 			return nil, nil, err
 		}

@@ -84,6 +84,8 @@ var schedules = []struct {
 		return f.check(w.ctx, reader)
 	}},
 
+	{"new owner is read while the old one's lease runs", commit.RuleHoldContested, 1, readBesideAnOldLease},
+
 	{"participant hears the decision late", commit.RuleHold, 3, func(w world, writer *fsclient.Client, f *file) error {
 		dir, reader := w.dirApart(writer, ident.Root, "dir", ident.Root), w.client("reader")
 		w.Net.SetLinkDelay(w.owner(ident.Root), w.owner(dir), 200*time.Millisecond, 200*time.Millisecond)

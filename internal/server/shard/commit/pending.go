@@ -137,6 +137,9 @@ func (p *Pipeline) Changing(key fsop.Key) bool { return p.pending.outdated[key] 
 
 // VisibleThrough returns the position up to which every record is visible. The caller holds the lock.
 func (p *Pipeline) VisibleThrough() ident.Pos {
+	if p.overlap != nil {
+		return p.overlap.visible
+	}
 	if len(p.pending.records) > 0 {
 		return p.pending.records[0].pos - 1
 	}

@@ -50,6 +50,7 @@ type Log interface {
 	Last() ident.Pos
 	Committed() ident.Pos
 	LeaseUntil() clock.Instant
+	NoteVisible(ident.Pos)
 }
 
 // Env is what a pipeline sees of the shard's owner. No method may block.
@@ -116,6 +117,7 @@ type Pipeline struct {
 	last    ident.Pos
 	pending pendingSet
 	copied  copiedAhead
+	overlap *overlap // It is nil once no earlier owner can serve.
 	// holds counts the intents that hold each key, and wanted counts the requests that wait for those holds to end.
 	holds  namespace.Holds
 	wanted map[fsop.Key]int

@@ -135,7 +135,7 @@ func (p *Pipeline) buildAndStage(ctx context.Context, proposal *Proposal, r *Rec
 	switch {
 	case p.env.Gone():
 		return p.env.NotOwner()
-	case p.Paused() || p.env.Suspended():
+	case p.Paused() || p.overlap != nil || p.env.Suspended():
 		return errPaused
 	}
 	latest := namespace.View{Map: &latestMap{pipeline: p, reader: r}, Holds: p.enforcedHolds()}

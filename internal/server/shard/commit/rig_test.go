@@ -132,6 +132,8 @@ func (l *fakeLog) Committed() ident.Pos {
 	return l.committed
 }
 
+func (*fakeLog) NoteVisible(ident.Pos) {}
+
 func (l *fakeLog) LeaseUntil() clock.Instant {
 	l.mu.Lock()
 	defer l.mu.Unlock()

@@ -82,6 +82,7 @@ func (p *Pipeline) tryPublish(r *Record) (beneath <-chan struct{}, announced Rec
 		panic(fmt.Sprintf("commit: record %d of shard %d would be visible before its commit, which has reached %d", r.pos, p.shard, committed))
 	}
 	p.pending.show(r)
+	p.log.NoteVisible(p.VisibleThrough())
 	announced = p.env.Published(r)
 	for _, written := range r.images {
 		if namespace.IsLocks(written.key) {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tinylib/msgp/msgp"
 
+	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/base/wire"
 	"github.com/shoal-fs/shoal/internal/proto/chunk"
 	"github.com/shoal-fs/shoal/internal/proto/lease"
@@ -43,7 +44,12 @@ func (p *Pipeline) Close() {
 }
 
 // Replay applies the header of a record that an earlier owner has logged. It comes between Adopt and Start.
-func (p *Pipeline) Replay(header []byte) error { return namespace.Replay(header, p.set) }
+func (p *Pipeline) Replay(pos ident.Pos, header []byte) error {
+	return namespace.Replay(header, func(key string, value []byte) {
+		p.overlap.note(pos, key)
+		p.set(key, value)
+	})
+}
 
 // set writes one key, or deletes it if the value is nil. Every change of the store goes through it.
 func (p *Pipeline) set(key string, value []byte) {

@@ -1,0 +1,36 @@
+package member
+
+import (
+	"time"
+
+	"github.com/shoal-fs/shoal/internal/base/clock"
+	"github.com/shoal-fs/shoal/internal/proto/config"
+)
+
+// A machine that refuses connections says that its node's process has ended, so nobody need wait for deadTicks. A firewall
+// can say the same of a living node. That costs only a takeover, since no safety rests on a verdict.
+
+// endedTogether is how long a watcher lets the others answer after a refusal, so that one epoch covers all that have ended.
+const endedTogether = 30 * time.Millisecond
+
+// noteRefusal takes a node for dead if it answered until just now. It then polls the rest at once, since the node may have
+// been the planner.
+func (m *Member) noteRefusal(n config.Node) {
+	m.mu.Lock()
+	p := m.peer(n.Boot)
+	news := m.watch.watching && !p.ended && p.heard && p.missed < relayTicks && !n.Leaving
+	if news {
+		p.ended, p.missed, p.seniorAt = true, deadTicks, 0
+		m.pollAll()
+	}
+	m.mu.Unlock()
+	if news && clock.Sleep(m.ctx, endedTogether) == nil {
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		m.planIfDue()
+	}
+}
+
+func (p *peer) justEnded() bool {
+	return p.ended && p.missed >= deadTicks && p.missed < deadTicks+relayTicks
+}
