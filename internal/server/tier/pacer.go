@@ -25,6 +25,8 @@ const (
 	calmAfter         = 3 * time.Second
 	calmGainPerAnswer = 2
 
+	// spellOverAfter is longer than the gaps that chance leaves between refusals at a low rate.
+	spellOverAfter = 15 * time.Second
 	// countLag is how long a recentCount may still show an earlier rate.
 	countLag = 2 * time.Second
 
@@ -89,9 +91,13 @@ func (p *pacer) answered() {
 	p.served.add(1)
 	p.refusals.noteAnswer()
 	gain := gainPerAnswer
-	if time.Since(p.lastThrottled) > calmAfter || p.refusals.tolerable() {
-		gain, p.slowingSince, p.mostServed = calmGainPerAnswer, time.Now(), 0
-	} else if time.Since(p.slowingSince) > countLag {
+	unrefused, tolerable := time.Since(p.lastThrottled), p.refusals.tolerable()
+	if unrefused > calmAfter || tolerable {
+		gain = calmGainPerAnswer
+	}
+	if unrefused > spellOverAfter || tolerable {
+		p.slowingSince, p.mostServed = time.Now(), 0
+	} else if time.Since(p.slowingSince) > countLag || p.refusals.hurried {
 		p.mostServed = max(p.mostServed, p.served.add(0))
 	}
 	p.setRate(float64(p.limiter.Limit()) + gain)
