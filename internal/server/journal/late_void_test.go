@@ -79,18 +79,16 @@ func TestATakeoverBuildsOnNoSegmentThatItHasCalledVoid(t *testing.T) {
 	})
 }
 
-// leaveStartOnOneSpare has o1 copy an acknowledged record to the spares, and die when its start record has reached s2 alone.
+// leaveStartOnOneSpare has o1 copy an acknowledged record, and die when that and its start record have reached s2 alone.
 func leaveStartOnOneSpare(w *world) {
 	first := w.takeover("o0", replicas)
 	w.report(first)
 	w.reach("o0", "r1", "r2")
 	w.write(first, "acknowledged")
 	w.reach("o0")
-	w.reach("o1", "r0", "r1", "s0", "s1", "s2")
+	w.reach("o1", "r0", "r1", "s2")
 	w.beginTakeover(0, "o1", spares)
-	time.Sleep(time.Second)
-	w.reach("o1", "s2")
-	time.Sleep(4 * time.Second)
+	time.Sleep(5 * time.Second)
 	w.kill("o1")
 }
 

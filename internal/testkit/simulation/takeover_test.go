@@ -42,8 +42,6 @@ func TestReadsResumeWithinASecondOfAProcessBeingKilled(t *testing.T) {
 	})
 }
 
-var exclusive = fsop.Lock{Flock: true, Type: fsop.Exclusive}
-
 func TestADeadWorkersSilenceOutlastsItsOwner(t *testing.T) {
 	for _, c := range []struct {
 		name  string
