@@ -1,4 +1,4 @@
-# With two zones left, a sound node is relieved for its distance from the workers (open)
+# With two zones left, a sound node is relieved for its distance from the workers
 
 **Found by** a tester of [E18](E18-a-sound-node-is-blamed-for-its-link.md)'s fix, a model.
 
@@ -6,6 +6,6 @@
 
 **Cause.** A worker compares a node with two others, picked at random, and half of the time both are in its own zone. The planner's typical node is in that zone too.
 
-**Fix.** None was built, since it was found too late to try one. A worker could take one of the two from the node's own zone.
+**Fix.** The planner lets workers find a node twice as slow as the nodes of other zones do. A worker could instead have compared a node with one of the same zone, but a fault of a whole zone's route to the workers would then go unseen.
 
-**Test.** `planner.TestNoNodeIsBlamedForItsDistanceFromTheWorkers` is expected to fail. It gives the planner such timings, so a fix in the worker would need another test.
+**Test.** `planner.TestNoNodeIsBlamedForItsDistanceFromTheWorkers` passes unchanged.

@@ -13,6 +13,8 @@ import (
 // when all are slow, none is.
 const (
 	outlierFactor = 8
+	// Workers may find a node distanceFactor times as slow as the nodes of other zones do.
+	distanceFactor = 2
 	// A node that does more than the typical one, and more than lightWork, may be slower in proportion.
 	lightWork = 1000
 
@@ -106,6 +108,7 @@ func (n *node) witness() bool {
 type comparison struct {
 	of          map[*node]latencies
 	samples     map[*node]int
+	distance    map[*node]time.Duration // from the other zones, or the typical node's if that is more
 	typical     latencies
 	typicalWork uint32
 }
@@ -145,7 +148,7 @@ func (p *plan) compare(newest, oldest time.Duration, needed quorum) *comparison 
 			}
 		}
 	}
-	c := &comparison{of: map[*node]latencies{}, samples: map[*node]int{}}
+	c := &comparison{of: map[*node]latencies{}, samples: map[*node]int{}, distance: map[*node]time.Duration{}}
 	for n, t := range tallies {
 		c.of[n] = latencies{t.late.value(), t.sync.value(), t.cache.value(), max(agreed(t.to, needed), agreed(t.from, needed)), agreed(t.clients, needed)}
 		c.samples[n] = t.late.count
@@ -158,6 +161,9 @@ func (p *plan) compare(newest, oldest time.Duration, needed quorum) *comparison 
 			}
 			return c.of[n][part]
 		})
+	}
+	for n, t := range tallies {
+		c.distance[n] = max(n.distance(t.to), n.distance(t.from), c.typical[slices.Index(measured[:], config.SlowNetwork)])
 	}
 	c.typicalWork = median(inService, func(n *node) uint32 { return n.report.Work })
 	return c
@@ -180,7 +186,11 @@ func median[T time.Duration | uint32](nodes []*node, of func(*node) T) T {
 func (c *comparison) outlier(n *node, floor time.Duration) (config.Fault, time.Duration) {
 	busy := max(1, float64(n.report.Work)/float64(max(c.typicalWork, lightWork)))
 	for part, fault := range measured {
-		allowed := time.Duration(busy * float64(max(floors[part], outlierFactor*c.typical[part])))
+		usual := max(floors[part], outlierFactor*c.typical[part])
+		if fault == config.UnreachedByClients { // Most workers may be in another zone, and as far away as its nodes are.
+			usual = max(usual, distanceFactor*c.distance[n])
+		}
+		allowed := time.Duration(busy * float64(usual))
 		if took := c.of[n][part]; took >= max(floor, allowed) {
 			return fault, took
 		}

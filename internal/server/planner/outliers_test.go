@@ -10,7 +10,6 @@ import (
 	"github.com/shoal-fs/shoal/internal/proto/config"
 	"github.com/shoal-fs/shoal/internal/server/planner"
 	"github.com/shoal-fs/shoal/internal/server/probe"
-	"github.com/shoal-fs/shoal/internal/testkit/knownbug"
 )
 
 // probedModel is a model whose nodes report probes.
@@ -171,7 +170,6 @@ func TestNoNodeIsBlamedForTheDistanceToTheLargerOfTwoZones(t *testing.T) {
 
 // A worker compares a node with two others, which may both be in its own zone.
 func TestNoNodeIsBlamedForItsDistanceFromTheWorkers(t *testing.T) {
-	knownbug.Open(t, "E21", "are faulty")
 	m := newProbedModel(t, 7)
 	m.distance = 60
 	m.run(probe.Window)

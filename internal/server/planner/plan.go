@@ -226,7 +226,7 @@ func (p *plan) updateStates(subjects []*node) {
 		if state == n.State {
 			continue
 		}
-		if n.State == config.Active && state == config.Down && !p.manyLost() {
+		if (n.State == config.Active || n.State == config.Joining && n.Fault == config.Sound) && state == config.Down && !p.manyLost() {
 			p.strike(n, config.Sound)
 		}
 		if n.State != config.Joining || state == config.Down {

@@ -21,7 +21,6 @@ import (
 	"github.com/shoal-fs/shoal/internal/server/journal"
 	"github.com/shoal-fs/shoal/internal/server/planner"
 	"github.com/shoal-fs/shoal/internal/server/volume"
-	"github.com/shoal-fs/shoal/internal/testkit/knownbug"
 	"github.com/shoal-fs/shoal/internal/testkit/simcluster"
 )
 
@@ -146,7 +145,6 @@ func TestOneNodeThatHalfWorksStopsNothing(t *testing.T) {
 }
 
 func TestAJoinerWhoseLinkFlapsIsKeptOutWithinHalfAMinute(t *testing.T) {
-	knownbug.OnRequest(t, "E22")
 	besideAHalfWorkingNode(t, func(name string) bool { return name == flappingJoiner })
 }
 
