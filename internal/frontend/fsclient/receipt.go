@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"sync/atomic"
+	"syscall"
 
 	"github.com/tinylib/msgp/msgp"
 
@@ -23,8 +24,9 @@ type Receipt struct {
 	kind    changeKind
 	subject ident.Ino
 	sent    clock.Instant
-	// These are encoded, so that a later version can read them.
-	ticket [96]byte
+	// The ticket and the result are encoded, so that a later version can read them.
+	ticket [92]byte
+	length uint32 // of a write's bytes; release 0.3.0 leaves it zero
 	result [384]byte
 	// since is a later Since than the ticket's, or zero.
 	since atomic.Uint64
@@ -149,14 +151,23 @@ func (t *tickets) isRepeated(ctx context.Context) bool {
 	return t.inherited[r]
 }
 
+// CheckRepeat is for a call that reads the bytes which it is about to write. It fails with EIO if a predecessor has sent
+// another number of them, since either write might then be the one that is made.
+func (c *Client) CheckRepeat(ctx context.Context, length int) error {
+	if r, _ := ctx.Value(receiptKey{}).(*Receipt); c.tickets.isRepeated(ctx) && r.length != uint32(length) {
+		return syscall.EIO
+	}
+	return nil
+}
+
 // issue is called before the change is first sent.
-func (r *Receipt) issue(change *fsop.Change, now clock.Instant) {
+func (r *Receipt) issue(change *fsop.Change, length int, now clock.Instant) {
 	if r == nil {
 		return
 	}
 	r.state.Store(blank)
 	r.since.Store(0)
-	r.kind, r.subject, r.sent = kindOf(change), change.Subject(), now
+	r.kind, r.subject, r.length, r.sent = kindOf(change), change.Subject(), uint32(length), now
 	encodeInto(r.ticket[:], &change.Ticket)
 	r.state.Store(issued)
 }

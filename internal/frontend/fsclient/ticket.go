@@ -167,7 +167,7 @@ func (c *Client) change(ctx context.Context, change *fsop.Change, payload []byte
 	}
 	change.Ticket.Client = c.id
 	now := c.clock.Now()
-	receipt.issue(change, now)
+	receipt.issue(change, len(payload), now)
 	erase := c.leaveTrace(change, receipt)
 	result, err = c.deliver(ctx, change, payload, now, receipt)
 	receipt.settle(&result, err)

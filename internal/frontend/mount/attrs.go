@@ -244,6 +244,7 @@ func (fs *fileSystem) getattr(r *request, n *node) error {
 	}
 	if attr, hot := fs.hotDir(n); hot {
 		if call, err := r.Thread().WaitingCall(); err == nil && call.OnlyWalks() {
+			lookAhead(fs, r, n, call)
 			if attr, err = fs.withFreshAccess(r.Context(), attr); err != nil {
 				return err
 			} else if fs.barsAccess(r, &attr) {
@@ -376,6 +377,9 @@ func kernelAttr(a *fsop.Attr) fuse.Attr {
 	out := fuse.Attr{
 		Ino: uint64(a.Ino), Size: a.Size, Blocks: (a.Allocated + 511) / 512, Blksize: blockSize,
 		Mode: a.Mode, Nlink: a.Nlink, Owner: fuse.Owner{Uid: a.UID, Gid: a.GID}, Rdev: a.Rdev,
+	}
+	if a.Size == 0 && a.Type() == unix.S_IFREG { // cp writes by this size. A file with bytes keeps the smaller one, since Python reads by it.
+		out.Blksize = fusedev.MaxIO
 	}
 	out.Atime, out.Atimensec = kernelTime(a.Atime)
 	out.Mtime, out.Mtimensec = kernelTime(a.Mtime)

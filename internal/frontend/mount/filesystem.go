@@ -131,6 +131,7 @@ var operations = [...]func(*fileSystem, *request, *node) error{
 	fusedev.Read:        (*fileSystem).read,
 	fusedev.Write:       notingChanger((*fileSystem).write),
 	fusedev.Fallocate:   notingChanger((*fileSystem).fallocate),
+	fusedev.CopyRange:   copyRange,
 	fusedev.Lseek:       (*fileSystem).lseek,
 	fusedev.Ioctl:       (*fileSystem).ioctl,
 	fusedev.Fsync:       (*fileSystem).fsync,

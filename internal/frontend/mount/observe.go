@@ -12,7 +12,7 @@ var observedAs = map[fusedev.Opcode]string{
 	fusedev.Lookup: "lookup", fusedev.Getattr: "getattr", fusedev.Setattr: "setattr", fusedev.Readlink: "readlink",
 	fusedev.Create: "create", fusedev.Tmpfile: "create", fusedev.Mknod: "create", fusedev.Symlink: "create", fusedev.Link: "create", fusedev.Mkdir: "mkdir",
 	fusedev.Unlink: "remove", fusedev.Rmdir: "remove", fusedev.Rename: "rename", fusedev.Rename2: "rename",
-	fusedev.Open: "open", fusedev.Opendir: "open", fusedev.Readdir: "readdir", fusedev.Read: "read", fusedev.Write: "write",
+	fusedev.Open: "open", fusedev.Opendir: "open", fusedev.Readdir: "readdir", fusedev.Read: "read", fusedev.Write: "write", fusedev.CopyRange: "write",
 	fusedev.Getxattr: "xattr", fusedev.Listxattr: "xattr", fusedev.Setxattr: "xattr", fusedev.Removexattr: "xattr",
 	fusedev.Getlk: "lock", fusedev.Setlk: "lock",
 }

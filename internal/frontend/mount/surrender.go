@@ -1,6 +1,8 @@
 package mount
 
 import (
+	"slices"
+
 	"github.com/shoal-fs/shoal/internal/base/rule"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 )
@@ -9,13 +11,18 @@ import (
 var RuleLetGo = rule.Declare("a mount drops the kernel's attributes before its own change")
 
 // letGo is fsclient.Options.LetGo. The size stays true, since changeFile follows it.
+//
+// A busy folder's name keeps its timeout through a change that moves no name. The owner still counts this mount among the holders
+// of the lease, so a later change of that name is heard of. The kernel would let a squashed root use the name unchecked.
 func (fs *fileSystem) letGo(keys []fsop.Key) bool {
+	namesMustEnd := fs.client.Facts().SquashRoot || slices.ContainsFunc(keys, func(key fsop.Key) bool { return key.Kind == fsop.KindName })
 	for _, key := range keys {
 		for _, n := range fs.nodesOf(key.Ino) {
 			if (key.Kind == fsop.KindAttr || key.Kind == fsop.KindAccess) && RuleLetGo.Kept() {
 				if fs.dropAttr(n); n.isDir && key.Kind == fsop.KindAccess {
-					fs.dropAttrBelow(n)
-					fs.awaitNamesUnder(n)
+					if fs.dropAttrBelow(n); namesMustEnd {
+						fs.awaitNamesUnder(n)
+					}
 				}
 			}
 		}

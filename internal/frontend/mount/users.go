@@ -37,7 +37,7 @@ func userOf(r *request) fsop.User {
 
 // identify also reports whether the caller's capabilities are known.
 func identify(r *request) (user fsop.User, seen bool) {
-	if r.Op() != fusedev.Write { // the open has been checked
+	if op := r.Op(); op != fusedev.Write && op != fusedev.Flush && op != fusedev.Fsync { // the open has been checked
 		user, seen = r.Thread().User(r.Uid, r.Gid)
 	}
 	if seen = seen && len(user.CapUIDs)+len(user.CapGIDs) <= mostIDRanges; !seen {

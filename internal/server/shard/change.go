@@ -208,7 +208,7 @@ func (o *owner) attempt(ctx context.Context, req *namespace.Request, m *maker, p
 				err = o.reserveNames(namesOf(req.Change), req.Since)
 			}
 			if m.answer = nil; err == nil && outcome.Plan == nil && outcome.Errno == 0 {
-				m.answer, m.alone = &outcome.Answer, req.SetLock == nil && req.LeaseWrites == nil
+				m.answer, m.alone = &outcome.Answer, req.LeaseWrites == nil
 			}
 			if unfinished = errors.Is(err, namespace.ErrUnfinished); unfinished {
 				return nil

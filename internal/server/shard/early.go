@@ -29,6 +29,7 @@ type maker struct {
 	// renewal is set once the record has its position.
 	renewal *fsop.Renewal
 	// alone means that the record is the whole change, and that readers see no more of it than its outdated keys cover.
+	// That holds for a lock too, since whoever asks about locks reads the latest state, and waits until that is visible.
 	alone bool
 }
 

@@ -7,7 +7,7 @@ var opcodeNames = map[Opcode]string{
 	Unlink: "unlink", Rmdir: "rmdir", Rename: "rename", Rename2: "rename", Link: "link", Open: "open", Read: "read", Write: "write",
 	Statfs: "statfs", Release: "release", Setxattr: "setxattr", Getxattr: "getxattr", Listxattr: "listxattr", Removexattr: "removexattr",
 	Flush: "flush", Opendir: "opendir", Readdir: "readdir", Releasedir: "releasedir", Getlk: "getlk", Setlk: "setlk", Setlkw: "setlkw",
-	Create: "create", Ioctl: "ioctl", Fallocate: "fallocate", Lseek: "lseek", Tmpfile: "tmpfile", Fsync: "fsync",
+	Create: "create", Ioctl: "ioctl", Fallocate: "fallocate", Lseek: "lseek", Tmpfile: "tmpfile", Fsync: "fsync", CopyRange: "copy",
 }
 
 func (op Opcode) String() string {

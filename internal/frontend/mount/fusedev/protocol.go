@@ -50,6 +50,7 @@ const (
 	Fallocate   Opcode = 43
 	Rename2     Opcode = 45
 	Lseek       Opcode = 46
+	CopyRange   Opcode = 47
 	Tmpfile     Opcode = 51
 )
 

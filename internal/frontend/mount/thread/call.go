@@ -31,7 +31,7 @@ type Call struct {
 func (id ID) WaitingCall() (Call, error) {
 	var text [256]byte
 	for start := time.Now(); ; {
-		length, err := id.readCall(text[:])
+		length, err := calls.read(id, text[:])
 		if err != nil {
 			return Call{}, err
 		}

@@ -24,3 +24,5 @@ const narrowPreadOffset = 4
 var oldKeeplessCalls, oldAccessCalls []uint64
 
 var oldDescriptorCalls []uint64
+
+var oldNameCalls []uint64

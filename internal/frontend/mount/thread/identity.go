@@ -38,7 +38,12 @@ func shows(shown, replied uint32, idMap, overflow []byte) bool {
 // User returns a thread's groups and capabilities. It reports false if they cannot be read, or if the kernel acts for
 // the thread under other ids than its own, as nfsd does.
 func (id ID) User(uid, gid uint32) (user fsop.User, seen bool) {
-	status, err := id.read("status")
+	var text [2048]byte
+	length, err := statuses.read(id, text[:])
+	status := text[:max(length, 0)]
+	if length == len(text) { // It has many groups.
+		status, err = id.read("status")
+	}
 	actsAs := func(name string, want uint32) bool {
 		ids := bytes.Fields(field(status, name))
 		return len(ids) == 4 && number(ids[3], 10) == uint64(want)

@@ -6,17 +6,21 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// probes keeps /proc/ID/syscall open for recent callers, since opening it costs several times as much as reading it.
-// The kernel checks permission at each read, and a descriptor never passes to a later thread with the same ID.
-var probes [128]struct {
-	mu     sync.Mutex
-	thread ID // zero if fd is not open
-	fd     int
+// keptFiles keeps one file of /proc/ID open for each recent caller, since opening it costs more than reading it. The kernel
+// makes the text afresh at each read, and a descriptor never passes to a later thread with the same ID.
+type keptFiles struct {
+	name  string
+	slots [128]struct {
+		mu     sync.Mutex
+		thread ID // zero if fd is not open
+		fd     int
+	}
 }
 
-// readCall reads /proc/ID/syscall into buf.
-func (id ID) readCall(buf []byte) (int, error) {
-	p := &probes[int(id)%len(probes)]
+var calls, statuses = &keptFiles{name: "syscall"}, &keptFiles{name: "status"}
+
+func (k *keptFiles) read(id ID, buf []byte) (int, error) {
+	p := &k.slots[int(id)%len(k.slots)]
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.thread != 0 {
@@ -27,7 +31,7 @@ func (id ID) readCall(buf []byte) (int, error) {
 		}
 		p.thread, _ = 0, unix.Close(p.fd)
 	}
-	fd, err := id.open("syscall")
+	fd, err := id.open(k.name)
 	if err != nil {
 		return 0, err
 	}

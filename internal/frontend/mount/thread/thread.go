@@ -48,14 +48,11 @@ func (id ID) read(name string) ([]byte, error) {
 	}
 }
 
-// field returns what follows "name:" on its line.
+// field returns what follows "name:" on its line, which is not the first.
 func field(text []byte, name string) []byte {
-	for line := range bytes.Lines(text) {
-		if rest, ok := bytes.CutPrefix(line, []byte(name+":")); ok {
-			return bytes.TrimSpace(rest)
-		}
-	}
-	return nil
+	_, rest, _ := bytes.Cut(text, []byte("\n"+name+":"))
+	line, _, _ := bytes.Cut(rest, []byte("\n"))
+	return bytes.TrimSpace(line)
 }
 
 // number is zero for anything but a number.
