@@ -48,9 +48,12 @@ func (id ID) read(name string) ([]byte, error) {
 	}
 }
 
-// field returns what follows "name:" on its line, which is not the first.
+// field returns what follows "name:" on its line.
 func field(text []byte, name string) []byte {
-	_, rest, _ := bytes.Cut(text, []byte("\n"+name+":"))
+	rest, isFirst := bytes.CutPrefix(text, []byte(name+":"))
+	if !isFirst {
+		_, rest, _ = bytes.Cut(text, []byte("\n"+name+":"))
+	}
 	line, _, _ := bytes.Cut(rest, []byte("\n"))
 	return bytes.TrimSpace(line)
 }

@@ -1,0 +1,53 @@
+package mount_test
+
+import (
+	"os"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/shoal-fs/shoal/internal/frontend/mount/fusedev"
+)
+
+func TestACopyWithinAMountGoesInLargeWrites(t *testing.T) {
+	m := newMeter(t)
+	if allowsStores(t) {
+		t.Skip("the kernel copies by itself where mappings can be written")
+	}
+	text := randomText(1, 8*fusedev.MaxIO+5)
+	m.write("from", text)
+	from, to := m.open("from", os.O_RDONLY), m.open("to", os.O_RDWR|os.O_CREATE)
+	wantEqual(t, "the block size of an empty file", int(m.stat("to").Blksize), fusedev.MaxIO)
+	wantEqual(t, "the block size of a file with bytes", int(m.stat("from").Blksize), 64<<10)
+	before := m.read()
+	for copied := 1; copied > 0; {
+		var err error
+		copied, err = unix.CopyFileRange(int(from.Fd()), nil, int(to.Fd()), nil, 1<<30, 0)
+		must(t, err)
+	}
+	if commits := m.read().commits - before.commits; commits > 32 { // The kernel's own pieces would take 129.
+		t.Errorf("a copy of nine pieces took %d commits", commits)
+	}
+	wantEqual(t, "the kernel's size", kernelsSize(t, to), int64(len(text)))
+	m.wantContent("to", text)
+}
+
+func TestACopyShowsInMappingsOfItsTarget(t *testing.T) {
+	a, b := twoMounts(t)
+	a.write("from", "0123456789")
+	a.write("to", "old text")
+	var mapped [][]byte
+	for _, f := range []folder{a, b} {
+		pages, err := unix.Mmap(int(f.open("to", os.O_RDONLY).Fd()), 0, 12, unix.PROT_READ, unix.MAP_PRIVATE)
+		must(t, err)
+		t.Cleanup(func() { must(t, unix.Munmap(pages)) })
+		wantEqual(t, "the mapping", string(pages[:8]), "old text")
+		mapped = append(mapped, pages)
+	}
+	copied, err := unix.CopyFileRange(int(b.open("from", os.O_RDONLY).Fd()), new(int64(2)), int(b.open("to", os.O_WRONLY).Fd()), new(int64(4)), 100, 0)
+	must(t, err)
+	wantEqual(t, "the count", copied, 8)
+	for _, pages := range mapped {
+		wantEqual(t, "the mapping", string(pages), "old 23456789")
+	}
+}
