@@ -42,7 +42,10 @@ Under systemd, root's --detach runs the mount as a service of its own, which als
 			if err := limitMountMemory(cmd, int64(maxMemory), &o); err != nil {
 				return err
 			}
-			if err := defaultWritableMappings(cmd); err != nil {
+			if err := defaultSwitch(cmd, writableMappingsFlag, devcluster.WritableMappingsVariable); err != nil {
+				return err
+			}
+			if err := defaultSwitch(cmd, saveOnCloseFlag, devcluster.SaveOnCloseVariable); err != nil {
 				return err
 			}
 			if err := checkDiskCache(o.Client.DiskCache, args[0], background, keepTrying); err != nil {
@@ -81,6 +84,9 @@ Under systemd, root's --detach runs the mount as a service of its own, which als
 	// --page-cache gives read-only shared mappings. It is off because a read that races an overwrite may then mix versions. Turn
 	// it on if a program needs them, and the mount says at its start that it refuses them. See journal/direct-reads.md.
 	flags.BoolVar(&o.Mappings.PageCache, "page-cache", false, "if files that are open read-only cannot be mapped shared otherwise, read them through the kernel's cache; a read that races an overwrite may then mix versions")
+	// --save-on-close writes a frame in small pieces many times as fast. It is off because a write that has returned is then lost
+	// if its worker dies. Turn it on for jobs that check close, and are run again if their worker fails. See journal/save-on-close.md.
+	flags.BoolVar(&o.SaveOnClose, saveOnCloseFlag, false, "let a write return before it is saved, which close and fsync then wait for; a worker that dies or is cut off can lose the last writes to its open files; "+devcluster.SaveOnCloseVariable+"=1 does the same")
 	flags.BoolVar(&o.AllowOther, "allow-other", os.Geteuid() == 0, "let all users in, subject to permissions; the default for root")
 	flags.Var(&maxMemory, "max-memory", "keep the whole process within this size, with at most a third of it for --cache-memory")
 	flags.Lookup("max-memory").DefValue = ""
@@ -97,16 +103,16 @@ Under systemd, root's --detach runs the mount as a service of its own, which als
 	return addTimeout(cmd, 30*time.Second)
 }
 
-const writableMappingsFlag = "writable-mappings"
+const writableMappingsFlag, saveOnCloseFlag = "writable-mappings", "save-on-close"
 
-// defaultWritableMappings takes the flag from the environment, unless it was given.
-func defaultWritableMappings(cmd *cobra.Command) error {
-	value := os.Getenv(devcluster.WritableMappingsVariable)
-	if value == "" || cmd.Flags().Changed(writableMappingsFlag) {
+// defaultSwitch takes a flag from the environment, unless it was given.
+func defaultSwitch(cmd *cobra.Command, flag, variable string) error {
+	value := os.Getenv(variable)
+	if value == "" || cmd.Flags().Changed(flag) {
 		return nil
 	}
-	if cmd.Flags().Set(writableMappingsFlag, value) != nil {
-		return fmt.Errorf("%s is %q: set it to 1 or 0", devcluster.WritableMappingsVariable, value)
+	if cmd.Flags().Set(flag, value) != nil {
+		return fmt.Errorf("%s is %q: set it to 1 or 0", variable, value)
 	}
 	return nil
 }

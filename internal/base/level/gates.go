@@ -15,6 +15,9 @@ const (
 	// ReplicatedRenewals lets a takeover rely on the replicas having heard of every renewal of a lock.
 	ReplicatedRenewals Gate = "silences that outlast a takeover"
 
+	// UnsavedWrites lets a write lease hide a file's attributes too, and its writes be numbered.
+	UnsavedWrites Gate = "--save-on-close"
+
 	// JournalProof lets a journal folder have version 3, with its proof file.
 	JournalProof Gate = "proof files in journal folders"
 

@@ -53,7 +53,8 @@ func (c *Client) outdated(change *fsop.Change) (keys []fsop.Key) {
 	case change.SetAttr != nil:
 		add(fsop.AttrKey(change.Subject()))
 		add(fsop.AccessKey(change.Subject()))
-	case change.Write != nil && change.Write.Grant == 0, change.Allocate != nil, change.SetXattr != nil:
+	case change.Write != nil && !change.Write.IsWriteBack(), change.Allocate != nil, change.SetXattr != nil,
+		change.LeaseWrites != nil && change.LeaseWrites.Unsaved:
 		add(fsop.AttrKey(change.Subject()))
 	}
 	return keys

@@ -50,6 +50,8 @@ type WriteLease struct {
 	err     error         // its refusal
 
 	forCall        bool // it was asked for by LeaseCall
+	allowsUnsaved  bool
+	attr           fsop.Attr // of the file at the grant
 	spoilt, mapped atomic.Bool
 	renewed        chan struct{} // closed once Until has first been in the future
 	gone           chan struct{} // closed once the lease is out of the client's table
@@ -97,17 +99,18 @@ func (c *Client) writeLease(ino ident.Ino, user fsop.User) (l *WriteLease, added
 // recalled. A new lease has revoked every lease on the file's AttrKey and DataKey, this client's too. It may be recalled
 // at any moment, also before the call returns. After EINTR the client may come to hold it all the same.
 func (f *File) LeaseWrites(ctx context.Context, user fsop.User) (*WriteLease, error) {
-	return f.leaseWrites(ctx, user, false)
+	return f.leaseWrites(ctx, user, fsop.LeaseWrites{})
 }
 
 // LeaseCall is LeaseWrites only to keep other clients out. Either may return a lease that is not Mapped.
 // With no WriteObserver, this one outlasts a recall until it is released.
 func (f *File) LeaseCall(ctx context.Context, user fsop.User) (*WriteLease, error) {
-	return f.leaseWrites(ctx, user, true)
+	return f.leaseWrites(ctx, user, fsop.LeaseWrites{Unmapped: true})
 }
 
-func (f *File) leaseWrites(ctx context.Context, user fsop.User, unmapped bool) (*WriteLease, error) {
+func (f *File) leaseWrites(ctx context.Context, user fsop.User, asked fsop.LeaseWrites) (*WriteLease, error) {
 	c := f.client
+	asked.Ino = f.ino
 	for {
 		if err := f.checkFence(); err != nil {
 			return nil, err
@@ -116,10 +119,10 @@ func (f *File) leaseWrites(ctx context.Context, user fsop.User, unmapped bool) (
 		if added {
 			c.spawn(func() {
 				sent := c.clock.Now()
-				result, err := f.change(c.life, &fsop.Change{User: user, LeaseWrites: &fsop.LeaseWrites{Ino: f.ino, Unmapped: unmapped}}, nil)
+				result, err := f.change(c.life, &fsop.Change{User: user, LeaseWrites: &asked}, nil)
 				l.spoilt.Store(result.Spoilt)
-				l.mapped.Store(!unmapped)
-				l.forCall = unmapped
+				l.mapped.Store(!asked.Unmapped)
+				l.forCall, l.allowsUnsaved, l.attr = asked.Unmapped, result.Alone, result.Attr
 				if l.name.Grant, l.err = result.Token, err; err == nil {
 					l.extend(sent)
 				}

@@ -133,7 +133,8 @@ func (fs *fileSystem) showInLookup(n *node, inode *fsop.Inode, lease fsclient.Le
 // keepSize has the kernel discard the attributes of a reply that would change the size of an open file, or give an old one.
 func (fs *fileSystem) keepSize(n *node, attr *fsop.Attr, lease fsclient.Lease) fsclient.Lease {
 	n.mu.Lock()
-	harmless := n.unlinking.Load() == 0 && attr.Size == n.size && !n.mayLandOldSize() && (n.handles == 0 || !n.tooSmall && !n.tooLarge && lasts(n.sizeLease.Until()))
+	harmless := n.unlinking.Load() == 0 && len(n.unsaved.runs) == 0 &&
+		attr.Size == n.size && !n.mayLandOldSize() && (n.handles == 0 || !n.tooSmall && !n.tooLarge && lasts(n.sizeLease.Until()))
 	n.mu.Unlock()
 	if mayHideStores(attr) {
 		lease = fsclient.Lease{}
@@ -149,6 +150,9 @@ func (fs *fileSystem) keepSize(n *node, attr *fsop.Attr, lease fsclient.Lease) f
 // inode since the request, and a seek from the end then uses the size that it has. On Linux 7.3 stat shows no
 // more than that, while this mount resizes the file.
 func (fs *fileSystem) stat(ctx context.Context, n *node) (fsop.Inode, fsclient.Lease, error) {
+	if err := n.awaitSaved(ctx); err != nil {
+		return fsop.Inode{}, fsclient.Lease{}, err
+	}
 	if n.isOpen() {
 		if err := fs.sizes.cover(ctx, n); err != nil {
 			return fsop.Inode{}, fsclient.Lease{}, err
@@ -329,6 +333,9 @@ func (fs *fileSystem) changeAttr(r *request, n *node) (fsop.Attr, error) {
 	set := fs.client.SetAttr
 	id, byHandle := in.GetFh()
 	if op.Size != nil && byHandle {
+		if err := fs.handle(id).checkSaved(r.Context()); err != nil {
+			return fsop.Attr{}, err
+		}
 		set = fs.handle(id).SetAttr
 	} else if op.Size != nil {
 		if err := fs.client.CheckNotRun(r.Context(), new(n.lastAttr())); err != nil {

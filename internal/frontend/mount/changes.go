@@ -48,6 +48,8 @@ type fileChange struct {
 	mayNotReach bool
 	// locked is set if the caller is sure to have the inode's lock until the reply.
 	locked bool
+	// unsaved is for a write that may join those which have been answered and are not yet saved.
+	unsaved bool
 	// nextPiece, unless zero, is where the caller goes on if this is a piece of an append.
 	nextPiece uint64
 	// caller is the thread that the reply wakes, if that can be seen and then ends its call; or zero.
@@ -62,7 +64,7 @@ type fileChange struct {
 }
 
 // changeFile makes a change to an inode. The attributes that it returns have the newest size.
-func (fs *fileSystem) changeFile(r *request, n *node, c fileChange, change func() (fsop.Attr, error)) (fsop.Attr, error) {
+func (fs *fileSystem) changeFile(r *request, n *node, c fileChange, change func() (fsop.Attr, error)) (attr fsop.Attr, err error) {
 	if c.unique, c.op = r.Unique, r.Op(); c.under == nil {
 		n.lockPassed(r)
 	}
@@ -79,16 +81,20 @@ func (fs *fileSystem) changeFile(r *request, n *node, c fileChange, change func(
 		}
 	}
 	n.mu.Unlock()
-	attr, err := fsop.Attr{}, n.awaitWriteBacks(r.Context())
+	if !c.unsaved {
+		err = n.awaitWriteBacks(r.Context())
+	}
 	if err == nil {
 		attr, err = change()
 	}
 
 	n.mu.Lock()
 	if err == nil {
-		n.expectLanding(&c, &attr)
+		if n.expectLanding(&c, &attr); c.resizes || c.op == fusedev.Write && !c.unsaved {
+			fs.saver.noteChange(n)
+		}
 	} else if errors.Is(err, unix.EINTR) || errors.Is(err, unix.EIO) {
-		n.sizeLease = nil // the change may have been made, and its maker is not told
+		n.sizeLease, n.unsaved.lease = nil, nil // the change may have been made, and its maker is not told
 	}
 	if c.bytes {
 		n.changing--

@@ -20,6 +20,9 @@ func copyRange(fs *fileSystem, r *request, _ *node) error {
 		return unix.EOPNOTSUPP // The kernel then copies by itself.
 	}
 	to.node.lockPassed(r)
+	if err := to.checkSaved(r.Context()); err != nil {
+		return err
+	}
 	from.trial.noteRead()
 	data, err := fs.view(r, from, r.Space(uint32(min(in.Len, fusedev.MaxIO))), in.OffIn)
 	if err != nil {

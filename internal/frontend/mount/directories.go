@@ -61,6 +61,9 @@ func (fs *fileSystem) link(r *request, dir *node) error {
 	if err := fs.checkSquashedLink(r, n); err != nil {
 		return err
 	}
+	if err := n.checkWhole(r.Context()); err != nil {
+		return err
+	}
 	op := fsop.Link{Dir: dir.ino, Name: name, Ino: n.ino}
 	return fs.changeNames(r, func() error {
 		attr, err := fs.changeFile(r, n, fileChange{setsSize: true}, func() (fsop.Attr, error) {
@@ -144,8 +147,13 @@ func (fs *fileSystem) rename(r *request, dir *node) error {
 	op.Name, rest = fusedev.CutName(rest)
 	op.NewName, _ = fusedev.CutName(rest)
 	from, to := place{dir, op.Name}, place{newDir, op.NewName}
+	if err := fs.saver.checkNamed(r.Context(), from); err != nil {
+		return err
+	}
 	if !op.Exchange {
 		defer fs.beginUnlink(r, to)()
+	} else if err := fs.saver.checkNamed(r.Context(), to); err != nil {
+		return err
 	}
 	source, target := fs.heldAt(r.Thread(), from), fs.heldAt(r.Thread(), to)
 	expectAt(fs.client, from.slot(), source.node)

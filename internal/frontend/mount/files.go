@@ -196,6 +196,7 @@ func (fs *fileSystem) closeHandle(h *handle) {
 	if fs.countHandle(h, -1); len(n.storing) == 0 && n.writeLease != nil {
 		fs.endWriteLease(n, n.writeLease)
 	}
+	fs.saver.tidy(n)
 	n.dropOpening(h)
 	n.admit()
 	n.mu.Unlock()
@@ -244,6 +245,9 @@ func (fs *fileSystem) release(r *request, _ *node) error { return fs.backed.rele
 
 func (fs *fileSystem) lseek(r *request, n *node) error {
 	in, _ := fusedev.Parse[fuse.LseekIn](r)
+	if err := n.awaitSaved(r.Context()); err != nil {
+		return err
+	}
 	offset, err := fs.client.SeekExtent(r.Context(), n.ino, in.Offset, in.Whence == unix.SEEK_HOLE, n.mayHaveStores())
 	if err == nil {
 		r.Reply(fusedev.Bytes(&fuse.LseekOut{Offset: offset}))

@@ -44,6 +44,7 @@ type services struct {
 type fileSystem struct {
 	services
 	sizes      sizes
+	saver      saver
 	sharing    sharing
 	backed     backedOpens
 	actingFor  sync.Map // for each own thread that uses a caller's memory, the context of that one's request
@@ -102,6 +103,7 @@ func newFileSystem(state *State, log *slog.Logger) *fileSystem {
 	}
 	fs.sizes = sizes{services: &fs.services, own: fs, pages: fs}
 	fs.backed.fs = fs
+	fs.saver.fs = fs
 	fs.addNode(&node{id: fusedev.RootID, ino: ident.Root, isDir: true, lookups: 1})
 	return fs
 }

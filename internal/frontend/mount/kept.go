@@ -31,6 +31,16 @@ type keptWriteBack struct {
 
 func (r keptRecord) place() int64 { return int64(r.Serial) * fusedev.MaxIO }
 
+func (s *State) readKept(data []byte, place int64) {
+	if _, err := s.kept.ReadAt(data, place); err != nil {
+		panic(fmt.Sprintf("mount: bytes that were kept in memory cannot be read: %v", err))
+	}
+}
+
+func (s *State) freeKept(place int64) {
+	_ = unix.Fallocate(int(s.kept.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, place, fusedev.MaxIO) // Memory can always be punched.
+}
+
 // keep makes a write-back outlast this process. It needs n.mu.
 func (fs *fileSystem) keep(n *node, w *writeBack, data []byte) error {
 	saved := keptRecord{n.id, fs.state.keptSoFar.Add(1), w.from, uint32(len(data)), n.storer.UID, n.storer.GID}
@@ -46,7 +56,7 @@ func (fs *fileSystem) keep(n *node, w *writeBack, data []byte) error {
 // discardKept needs n.mu.
 func (fs *fileSystem) discardKept(n *node, k *keptWriteBack) {
 	k.record.Delete() // first, or a successor could send it after a later change
-	_ = unix.Fallocate(int(fs.state.kept.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, k.place(), fusedev.MaxIO)
+	fs.state.freeKept(k.place())
 	n.kept.Add(-1)
 	fs.Forget(n.id, 1)
 }
@@ -69,17 +79,15 @@ func (fs *fileSystem) inheritKept() map[fusedev.NodeID][]*keptWriteBack {
 // sendKept needs n.mu, and the write lease that the predecessor had.
 func (fs *fileSystem) sendKept(n *node, k *keptWriteBack) {
 	data := make([]byte, k.Length)
-	if _, err := fs.state.kept.ReadAt(data, k.place()); err != nil {
-		panic(fmt.Sprintf("mount: stores that were kept in memory cannot be read: %v", err))
-	}
+	fs.state.readKept(data, k.place())
 	fs.beginWriteBack(n, data, k.Offset).kept = k
 	n.kept.Add(1)
 }
 
 // awaitWriteBacks returns once the owner has all that the kernel takes for written.
 func (n *node) awaitWriteBacks(ctx context.Context) error {
-	if n.kept.Load() == 0 {
-		return nil
+	if err := n.awaitSaved(ctx); err != nil || n.kept.Load() == 0 {
+		return err
 	}
 	n.mu.Lock()
 	defer n.mu.Unlock()

@@ -48,7 +48,7 @@ func (fs *fileSystem) getlk(r *request, _ *node) error {
 func (fs *fileSystem) setlk(r *request, n *node) error {
 	in, _ := fusedev.Parse[fuse.LkIn](r)
 	h, lock := fs.handle(in.Fh), lockOf(in)
-	if n.endsExclusion(lock) {
+	if n.endsExclusion(lock) || lock.Type == fsop.Unlocked && n.unsaved.any.Load() {
 		if err := fs.publishBeforeUnlock(r, n); err != nil {
 			return err
 		}
@@ -63,7 +63,13 @@ func (fs *fileSystem) setlk(r *request, n *node) error {
 	if r.Op() == fusedev.Setlkw {
 		ctx = fs.ctx // an unlock does not wait for anyone, so no signal interrupts it
 	}
-	return acknowledge(r, h.TryLock(ctx, lock))
+	if err := h.TryLock(ctx, lock); err != nil || lock.Type != fsop.Unlocked {
+		return acknowledge(r, err)
+	}
+	n.mu.Lock()
+	err := h.lostWrite()
+	n.mu.Unlock()
+	return acknowledge(r, err)
 }
 
 // flush comes at each close, which gives up all of the process's fcntl locks on the file.
@@ -76,6 +82,8 @@ func (fs *fileSystem) flush(r *request, n *node) error {
 	var err error
 	if fs.mayStore(h) {
 		err = n.awaitWriteBacks(r.Context())
+	} else if h.writes() {
+		err = n.awaitSaved(r.Context())
 	}
 	unlock := fsop.Lock{Owner: in.LockOwner, Last: math.MaxInt64}
 	if err == nil {
@@ -84,6 +92,9 @@ func (fs *fileSystem) flush(r *request, n *node) error {
 	if errors.Is(err, unix.EINTR) { // another process may keep the handle open
 		h.UnlockLater(unlock)
 	}
+	n.mu.Lock()
+	err = cmp.Or(err, h.lostWrite())
+	n.mu.Unlock()
 	if err = cmp.Or(err, n.reportLost(h, false)); err == nil {
 		err = fs.checkKeptAtClose(r, h, in.LockOwner)
 	}

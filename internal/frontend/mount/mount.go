@@ -39,6 +39,8 @@ type Options struct {
 	State      *State // from TakeOver; if it is nil, the mount ends with this process
 	Ready      func() // called once the tree is usable
 	Log        *slog.Logger
+	// SaveOnClose has a write return once it is on its way. A close or an fsync then acknowledges it.
+	SaveOnClose bool
 	// Observe, if set, is asked for the observer of each kind of request, which is told how long each took.
 	Observe func(op string) func(time.Duration)
 	// Dialed, if set, is given the mount's client, to watch it.
@@ -59,6 +61,7 @@ func Serve(ctx context.Context, opts Options) (err error) {
 	}
 	fs := newFileSystem(opts.State, opts.Log)
 	fs.state.inbox.Limit(opts.WriteBytes)
+	fs.saver.enable(&opts)
 	if link := fs.state.link; link != nil {
 		ctx = link.WhileKept(ctx)
 	}
@@ -158,6 +161,9 @@ func (fs *fileSystem) serve(stop func(), opts Options) error {
 		}
 		fs.state.link.Retire()
 	case err = <-served:
+		if fs.saver.bytes.Load() > 0 { // A killed job has not waited for them.
+			err = errors.Join(err, fs.publishStores())
+		}
 		stop()
 		fs.dropAllPages() // an abort leaves the hidden connection alive, so at least mappings can be made to fail
 		if err == nil && fs.conn.Aborted() {

@@ -76,6 +76,7 @@ type node struct {
 	backed
 	stores
 	wholeCalls
+	unsaved unsaved
 	exclusions
 	watched
 	program

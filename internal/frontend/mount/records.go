@@ -183,10 +183,14 @@ func (fs *fileSystem) restore() {
 	}
 	fs.restoreAhead()
 	kept := fs.inheritKept()
+	unsaved := fs.saver.inherit()
 	for n, r := range saved {
 		if r.Grant != 0 {
 			fs.restoreStores(n, r, kept[n.id])
 		}
+	}
+	for _, n := range unsaved {
+		fs.saver.resume(n)
 	}
 	for n, reads := range open {
 		n.mu.Lock()

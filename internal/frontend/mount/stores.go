@@ -152,7 +152,7 @@ func (fs *fileSystem) endWriteLease(n *node, lease *fsclient.WriteLease) {
 	}
 	n.barred++
 	fs.dropPages(n)
-	for len(n.writeBacks) > 0 && n.await(fs.ctx) == nil {
+	for len(n.writeBacks)+len(n.unsaved.runs) > 0 && n.await(fs.ctx) == nil {
 		continue
 	}
 	if n.writeLease == lease && fs.ctx.Err() == nil {
@@ -401,13 +401,16 @@ func (fs *fileSystem) countStores(ctx context.Context, n *node, attr *fsop.Attr)
 	return nil
 }
 
-// fsync is for mappings, and tells of a salvage. Every write is durable when it returns.
+// fsync is for mappings and unsaved writes, and tells of a salvage. Any other write is durable when it returns.
 func (fs *fileSystem) fsync(r *request, n *node) error {
 	n.lockPassed(r)
 	if err := n.awaitWriteBacks(r.Context()); err != nil {
 		return err
 	}
 	h := fs.handle(handleID(r))
+	if err := h.checkSaved(r.Context()); err != nil {
+		return err
+	}
 	if err := fs.checkKept(r, h); err != nil {
 		return err
 	}
@@ -431,7 +434,7 @@ func (fs *fileSystem) publishStores() error {
 					fs.endWriteLease(n, n.writeLease)
 				}
 				if n.lost != before {
-					return errors.New("stores through a mapping are lost, since the cluster has refused them")
+					return errors.New("unsaved writes or stores through a mapping are lost, since the cluster has refused them")
 				}
 				return nil
 			})
@@ -442,7 +445,7 @@ func (fs *fileSystem) publishStores() error {
 	case err := <-published:
 		return err
 	case <-time.After(limit):
-		return errors.New("stores through a mapping may be lost, since the mount stops without the cluster")
+		return errors.New("unsaved writes or stores through a mapping may be lost, since the mount stops without the cluster")
 	}
 }
 

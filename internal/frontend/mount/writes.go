@@ -104,9 +104,25 @@ func (fs *fileSystem) writeDirect(r *request, n *node, in *fuse.WriteIn, data []
 		n.ends.noteAppend(in.Offset, end)
 	}
 	n.mu.Unlock()
+	if c.locked && call == nil {
+		if c.unsaved, err = fs.saver.prepare(r, h, in.Flags); err != nil {
+			return err
+		}
+	}
 	_, err = fs.changeFile(r, n, c, func() (_ fsop.Attr, err error) {
+		if c.unsaved {
+			if attr, taken, err := fs.saver.take(r, h, &w, data, in.Offset); taken || err != nil {
+				return attr, err
+			}
+		}
+		if err := h.checkSaved(r.Context()); err != nil {
+			return fsop.Attr{}, err
+		}
 		var written fsclient.Written
 		switch {
+		case n.wasTaken(r):
+			inode, _, err := fs.client.Stat(r.Context(), n.ino)
+			return inode.Attr, err
 		case w.appends:
 			written, err = h.Append(r.Context(), writerOf(r, n), data)
 		case w.onlyAtEnd:
@@ -159,10 +175,11 @@ func (fs *fileSystem) fallocate(r *request, n *node) error {
 	if !op.KeepSize {
 		reach = op.Offset + op.Length
 	}
-	var (
-		call *wholeCall
-		err  error
-	)
+	err := fs.handle(in.Fh).checkSaved(r.Context())
+	if err != nil {
+		return err
+	}
+	var call *wholeCall
 	if op.Zero { // the kernel clears parts of pages after the reply, so no later write may be in them by then
 		if call, err = fs.holdThroughCall(r, n); err != nil {
 			return err

@@ -23,7 +23,10 @@ func cutXattrName(data []byte) (name string, rest []byte, err error) {
 	}
 }
 
-func (fs *fileSystem) changeXattr(r *request, op fsop.SetXattr) error {
+func (fs *fileSystem) changeXattr(r *request, n *node, op fsop.SetXattr) error {
+	if err := n.awaitSaved(r.Context()); err != nil {
+		return err
+	}
 	return acknowledge(r, fs.client.SetXattr(r.Context(), userOf(r), op))
 }
 
@@ -37,7 +40,7 @@ func (fs *fileSystem) setxattr(r *request, n *node) error {
 	if err != nil {
 		return err
 	}
-	return fs.changeXattr(r, fsop.SetXattr{
+	return fs.changeXattr(r, n, fsop.SetXattr{
 		Ino: n.ino, Xattr: fsop.Xattr{Name: name, Value: bytes.Clone(value)},
 		OnlyCreate: in.flags&unix.XATTR_CREATE != 0, OnlyReplace: in.flags&unix.XATTR_REPLACE != 0,
 	})
@@ -53,7 +56,7 @@ func (fs *fileSystem) removexattr(r *request, n *node) error {
 	if err != nil {
 		return err
 	}
-	return fs.changeXattr(r, fsop.SetXattr{Ino: n.ino, Xattr: fsop.Xattr{Name: name}, Remove: true})
+	return fs.changeXattr(r, n, fsop.SetXattr{Ino: n.ino, Xattr: fsop.Xattr{Name: name}, Remove: true})
 }
 
 func (fs *fileSystem) getxattr(r *request, n *node) error {

@@ -131,6 +131,9 @@ func environment(o Options) []string {
 		fmt.Sprint("GOMEMLIMIT=", o.CacheMemory+heapBesideCache),
 	}
 	inherited := slices.DeleteFunc(os.Environ(), func(setting string) bool { return strings.HasPrefix(setting, "AWS_") })
+	if o.SaveOnClose {
+		inherited = append(inherited, SaveOnCloseVariable+"=1")
+	}
 	if o.WritableMappings {
 		inherited = append(inherited, WritableMappingsVariable+"=1")
 	}

@@ -40,6 +40,8 @@ type Options struct {
 	MountCacheDisk int64 `json:"mount_cache_disk,omitempty"`
 	// WritableMappings sets WritableMappingsVariable for the mounts, which otherwise inherit it.
 	WritableMappings bool `json:"writable_mappings"`
+	// SaveOnClose does the same for SaveOnCloseVariable.
+	SaveOnClose bool `json:"save_on_close"`
 	// DieWithCaller has the kernel kill each process when the process that started it exits.
 	DieWithCaller bool `json:"die_with_caller"`
 	// Progress becomes Cluster.Progress.
@@ -48,6 +50,9 @@ type Options struct {
 
 // WritableMappingsVariable stands for `shoal mount --writable-mappings`. A release that lacks the flag ignores it.
 const WritableMappingsVariable = "SHOAL_WRITABLE_MAPPINGS"
+
+// SaveOnCloseVariable stands for `shoal mount --save-on-close`.
+const SaveOnCloseVariable = "SHOAL_SAVE_ON_CLOSE"
 
 // Hardware is what a local cluster pretends to run on. A zero field leaves the machine as fast as it is.
 type Hardware struct {

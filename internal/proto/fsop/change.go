@@ -21,6 +21,9 @@ const Fenced = syscall.EIDRM
 // EndMoved refuses a write that has OnlyAtEnd, and has changed nothing.
 const EndMoved = syscall.EAGAIN
 
+// OutOfTurn refuses a numbered write that has overtaken another, and has changed nothing.
+const OutOfTurn = syscall.EINPROGRESS
+
 // Ticket makes a change take effect exactly once, however often it is sent. A shard keeps the latest reply of each
 // slot, so a client has one change in flight on a slot, and raises Seq for the next.
 type Ticket struct {
@@ -78,6 +81,8 @@ type Result struct {
 	Token ident.Pos
 	// Spoilt is set after LeaseWrites if the client has a lock on the file that is.
 	Spoilt bool
+	// Alone is set after LeaseWrites with Unsaved, unless another client still has a lease on the file's size.
+	Alone bool
 }
 
 // Create makes an inode of any type under a new name, or fails with EEXIST.
@@ -165,11 +170,17 @@ type Write struct {
 	Offset uint64
 	Append bool   // the owner picks the offset
 	Sum    uint32 // chunk.Sum of the payload
-	// Grant, unless zero, makes this a write-back under that write lease. It does not grow the file.
+	// Grant, unless zero, makes this a write-back under that write lease. It does not grow the file, unless it has a Number.
 	Grant ident.Pos
 	// OnlyAtEnd makes it fail with EndMoved unless Offset is the file's size. Such a write must go by ApplyWriteAtEnd.
 	OnlyAtEnd bool
+	// Number, unless zero, rises from one write under the Grant to the next. The owner passes over a write whose number it has
+	// reached, and fails with OutOfTurn if it has not reached After.
+	Number, After uint64
 }
+
+// IsWriteBack reports whether the write has stores through a mapping.
+func (w *Write) IsWriteBack() bool { return w.Grant != 0 && w.Number == 0 }
 
 // Allocate is fallocate. Nothing is reserved, since the bucket has no end.
 type Allocate struct {

@@ -1672,8 +1672,8 @@ func (z *Rename) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Result) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o, err = z.Pos.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Pos")
@@ -1692,6 +1692,7 @@ func (z *Result) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendBool(o, z.Spoilt)
+	o = msgp.AppendBool(o, z.Alone)
 	return
 }
 
@@ -1752,6 +1753,14 @@ func (z *Result) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Alone, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Alone")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1766,7 +1775,7 @@ func (z *Result) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Result) Msgsize() (s int) {
-	s = 1 + z.Pos.Msgsize() + msgp.BoolSize + z.Attr.Msgsize() + msgp.Uint64Size + z.Token.Msgsize() + msgp.BoolSize
+	s = 1 + z.Pos.Msgsize() + msgp.BoolSize + z.Attr.Msgsize() + msgp.Uint64Size + z.Token.Msgsize() + msgp.BoolSize + msgp.BoolSize
 	return
 }
 
@@ -2469,8 +2478,8 @@ func (z *WatchLocksRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Write) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 8
+	o = append(o, 0x98)
 	o, err = z.Ino.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Ino")
@@ -2485,6 +2494,8 @@ func (z *Write) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendBool(o, z.OnlyAtEnd)
+	o = msgp.AppendUint64(o, z.Number)
+	o = msgp.AppendUint64(o, z.After)
 	return
 }
 
@@ -2545,6 +2556,22 @@ func (z *Write) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Number, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Number")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.After, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "After")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2559,6 +2586,6 @@ func (z *Write) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Write) Msgsize() (s int) {
-	s = 1 + z.Ino.Msgsize() + msgp.Uint64Size + msgp.BoolSize + msgp.Uint32Size + z.Grant.Msgsize() + msgp.BoolSize
+	s = 1 + z.Ino.Msgsize() + msgp.Uint64Size + msgp.BoolSize + msgp.Uint32Size + z.Grant.Msgsize() + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size
 	return
 }

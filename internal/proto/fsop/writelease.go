@@ -33,6 +33,8 @@ type LeaseWrites struct {
 	Unmapped bool
 	// Grant, unless zero, is the only lease that is wanted. If that is closed, the result has no Token.
 	Grant ident.Pos
+	// Unsaved has even a look at the file's attributes recall the lease, so that writes can be answered before they are saved.
+	Unsaved bool
 }
 
 // WriteLease names one grant of a write lease.

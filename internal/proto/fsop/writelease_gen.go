@@ -9,8 +9,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *LeaseWrites) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o, err = z.Ino.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Ino")
@@ -22,6 +22,7 @@ func (z *LeaseWrites) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Grant")
 		return
 	}
+	o = msgp.AppendBool(o, z.Unsaved)
 	return
 }
 
@@ -58,6 +59,14 @@ func (z *LeaseWrites) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Unsaved, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Unsaved")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -72,7 +81,7 @@ func (z *LeaseWrites) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *LeaseWrites) Msgsize() (s int) {
-	s = 1 + z.Ino.Msgsize() + msgp.BoolSize + z.Grant.Msgsize()
+	s = 1 + z.Ino.Msgsize() + msgp.BoolSize + z.Grant.Msgsize() + msgp.BoolSize
 	return
 }
 

@@ -54,6 +54,9 @@ type inode struct {
 	FormerShards []ident.Shard
 	// Short is set from when a salvage is known to have lost a write to the file until its bytes are next changed.
 	Short bool
+	// Unsaved is that of the open write lease, and Written is the number of its last write.
+	Unsaved bool
+	Written uint64
 }
 
 // chunkRange has the chunks with First <= index < End.

@@ -621,8 +621,8 @@ func (z *chunkState) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *inode) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 13
-	o = append(o, 0x9d)
+	// array header, size 15
+	o = append(o, 0x9f)
 	o, err = z.Attr.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Attr")
@@ -674,6 +674,8 @@ func (z *inode) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendBool(o, z.Short)
+	o = msgp.AppendBool(o, z.Unsaved)
+	o = msgp.AppendUint64(o, z.Written)
 	return
 }
 
@@ -833,6 +835,22 @@ func (z *inode) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Unsaved, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Unsaved")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Written, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Written")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -851,7 +869,7 @@ func (z *inode) Msgsize() (s int) {
 	for za0001 := range z.FormerShards {
 		s += z.FormerShards[za0001].Msgsize()
 	}
-	s += msgp.BoolSize
+	s += msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size
 	return
 }
 

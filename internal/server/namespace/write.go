@@ -35,7 +35,11 @@ func (t *Txn) write(req *Request) (fsop.Result, error) {
 	} else if w.OnlyAtEnd && offset != node.Size {
 		return fsop.Result{}, fsop.EndMoved
 	}
-	if w.Grant != 0 {
+	if repeated, err := node.takeTurn(w); err != nil {
+		return fsop.Result{}, err
+	} else if repeated {
+		length = 0
+	} else if w.IsWriteBack() {
 		length = min(length, node.Size-min(offset, node.Size))
 	}
 	if offset > fsop.MaxFileSize-length {

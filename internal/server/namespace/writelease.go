@@ -73,8 +73,11 @@ func (t *Txn) leaseWrites(req *Request) (fsop.Result, error) {
 	case holds && node.Unmapped && !asked.Unmapped:
 		node.Unmapped = false
 		t.putRow(inodeKey(node.Ino), &node)
-	case !holds:
-		node.Writer, node.Grant, node.Unmapped = req.Ticket.Client, t.pos, asked.Unmapped
+	case !holds, asked.Unsaved && !node.Unsaved:
+		if !holds {
+			node.Writer, node.Grant, node.Unmapped, node.Written = req.Ticket.Client, t.pos, asked.Unmapped, 0
+		}
+		node.Unsaved = asked.Unsaved
 		t.putRow(inodeKey(node.Ino), &node)
 		if RuleGrantRevokes.Kept() {
 			t.outdate(fsop.AttrKey(node.Ino))
@@ -90,7 +93,7 @@ func (t *Txn) leaseWrites(req *Request) (fsop.Result, error) {
 func (t *Txn) CloseWrites(lease fsop.WriteLease) error {
 	node, open, err := t.leased(lease)
 	if open {
-		node.Writer, node.Grant, node.Unmapped = 0, 0, false
+		node.Writer, node.Grant, node.Unmapped, node.Unsaved, node.Written = 0, 0, false, false, 0
 		t.putRow(inodeKey(node.Ino), &node)
 	}
 	return err

@@ -68,6 +68,8 @@ func validateRequest(req *namespace.Request, from creds.Identity, payload []byte
 		return wire.Errorf(wire.Invalid, "only a write has a payload, of at most %d bytes", fsop.MaxIO)
 	case req.Write != nil && req.Write.Sum != chunk.Sum(payload):
 		return wire.Errorf(wire.Garbled, "the bytes of a write changed on their way to the owner")
+	case req.Write != nil && req.Write.Number != 0 && req.Write.Grant == 0:
+		return wire.Errorf(wire.Invalid, "only a write under a lease has a number")
 	case from.Role < creds.Client && (req.SetLock == nil || req.SetLock.Lock.Type == fsop.Exclusive):
 		return syscall.EROFS
 	}
@@ -128,6 +130,9 @@ func (o *owner) try(ctx context.Context, req *namespace.Request, payload []byte,
 	}
 	finish := func(err error) {
 		o.releaseSlot(mine)
+		if asked := req.LeaseWrites; asked != nil && asked.Unsaved { // The lease is visible, so nobody else can get the size now.
+			answer.Result.Alone = !o.leases.HeldByOthers(fsop.SizeKey(asked.Ino), req.Ticket.Client)
+		}
 		reply(&fsop.Reply{Result: answer.Result, Renewal: m.renewal}, cmp.Or(err, answer.Err()))
 	}
 	if unsettled != nil {

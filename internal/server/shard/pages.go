@@ -117,10 +117,13 @@ func (o *owner) leaseRun(ctx context.Context, req *fsop.InodeRequest) (*fsop.Sta
 // if nothing is about to change them.
 func (o *owner) leaseRetaken(ctx context.Context, req *fsop.InodeRequest, key fsop.Key) (*fsop.StatReply, error) {
 	reply := &fsop.StatReply{}
-	return reply, o.commits.View(ctx, func(v commit.View) error {
+	return reply, o.viewBytes(ctx, func(v commit.View) error {
 		inode, err := o.regularFile(namespace.View{Map: v.Map, Settled: v.Settled, SalvagedAt: v.SalvagedAt}, req)
 		if errors.Is(err, syscall.ESTALE) { // An intent may be about to make the file, and nobody holds its size yet.
 			inode, err = o.regularFile(v.View, req)
+		}
+		if err == nil {
+			err = v.Current(&inode.Attr, req.Holder)
 		}
 		if err != nil || isLate(v) {
 			return err
@@ -165,7 +168,7 @@ func (o *owner) checkNotRun(ctx context.Context, req *fsop.InodeRequest) (*wire.
 
 // mayResize reports whether a request can change a file's size or owners, or make bytes that rest on an earlier such change.
 func mayResize(c *fsop.Change) bool {
-	return c.Write != nil && c.Write.Grant == 0 || c.Allocate != nil || c.SetAttr != nil
+	return c.Write != nil && !c.Write.IsWriteBack() || c.Allocate != nil || c.SetAttr != nil
 }
 
 // restsOnUnheardSize reports whether a record that keeps a file's size may lie past the end that some holder knows.

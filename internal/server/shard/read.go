@@ -59,14 +59,18 @@ func appendInodeKeys(keys []fsop.Key, a *fsop.Attr) []fsop.Key {
 	return append(keys, fsop.AttrKey(a.Ino))
 }
 
-// localInode returns an entry's inode if it can be sent along: it is on this shard, and no intent holds it.
+// localInode returns an entry's inode if it can be sent along: it is on this shard, no intent holds it, and it is current.
 func (o *owner) localInode(v commit.View, entry fsop.Entry, reader ident.Client) (*fsop.Inode, error) {
 	if entry.Ino == 0 || entry.Ino.Shard() != o.id {
 		return nil, nil
 	}
 	inode, err := v.Inode(entry.Ino)
+	if err == nil {
+		err = v.Current(&inode.Attr, reader)
+	}
+	_, unsaved := errors.AsType[*namespace.WriteLeasedError](err)
 	_, early := errors.AsType[*commit.EarlyError](err) // A listing would wait in turn for each file that is being written.
-	if _, held := errors.AsType[*namespace.HeldError](err); held || early && reader == 0 {
+	if _, held := errors.AsType[*namespace.HeldError](err); held || unsaved || early && reader == 0 {
 		return nil, nil
 	}
 	if err == nil {
@@ -105,6 +109,8 @@ func (o *owner) stat(ctx context.Context, req *fsop.InodeRequest) (*fsop.StatRep
 		inode, err := v.Inode(req.Ino)
 		if err == nil && req.Data {
 			err = v.Readable(&inode.Attr, req.Holder)
+		} else if err == nil {
+			err = v.Current(&inode.Attr, req.Holder)
 		}
 		if err != nil {
 			return err

@@ -1,0 +1,41 @@
+package fsclient
+
+import (
+	"context"
+	"errors"
+	"syscall"
+
+	"github.com/shoal-fs/shoal/internal/proto/chunk"
+	"github.com/shoal-fs/shoal/internal/proto/fsop"
+)
+
+// LeaseUnsaved is LeaseCall for a caller that wants to answer writes before they are saved. It needs level.UnsavedWrites.
+func (f *File) LeaseUnsaved(ctx context.Context, user fsop.User) (*WriteLease, error) {
+	return f.leaseWrites(ctx, user, fsop.LeaseWrites{Unmapped: true, Unsaved: true})
+}
+
+// AllowsUnsaved reports whether no other client can learn even the file's size without a recall of this lease.
+func (l *WriteLease) AllowsUnsaved() bool { return l.allowsUnsaved }
+
+// AttrAtGrant returns the file as it was when the lease began. It is zero for one that was adopted.
+func (l *WriteLease) AttrAtGrant() fsop.Attr { return l.attr }
+
+// Numbered is a write under a lease that AllowsUnsaved. Number and After are as in fsop.Write.
+type Numbered struct {
+	User                  fsop.User
+	Offset, Number, After uint64
+}
+
+// WriteNumbered returns once at most fsop.MaxIO bytes are durable. Once the lease is closed, it fails with EIO.
+func (l *WriteLease) WriteNumbered(ctx context.Context, w Numbered, data []byte) (fsop.Attr, error) {
+	defer l.Working()()
+	op := &fsop.Write{Ino: l.name.Ino, Offset: w.Offset, Sum: chunk.Sum(data), Grant: l.name.Grant, Number: w.Number, After: w.After}
+	result, err := l.client.change(ctx, &fsop.Change{User: w.User, Write: op}, data)
+	if errors.Is(err, fsop.Fenced) {
+		err = syscall.EIO
+	}
+	if result.Attr.Size > staysSmall {
+		l.client.forecast.finished(l.name.Ino, true)
+	}
+	return result.Attr, err
+}

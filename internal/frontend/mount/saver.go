@@ -1,0 +1,313 @@
+package mount
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/shoal-fs/shoal/internal/base/level"
+	"github.com/shoal-fs/shoal/internal/frontend/fsclient"
+	"github.com/shoal-fs/shoal/internal/frontend/mount/fusedev"
+	"github.com/shoal-fs/shoal/internal/proto/fsop"
+)
+
+// With --save-on-close a write is answered once its bytes are in memory that the keeper holds. That takes a write lease which
+// any other client's look at the file recalls, and the lease is given up only once all is saved. This mount's own calls wait
+// for the writes instead. The owner makes them in the order of their numbers, so the file always holds a prefix of them.
+
+const (
+	// mostUnsaved bounds the unsaved bytes of all files. Past it, a write waits for its commit as usual.
+	mostUnsaved = 64 << 20
+
+	// These bound the writes that wait for their commits before a lease is asked for.
+	leastWaited, mostWaited = 2, 1024
+	// A lease has paid for itself and for its recall if it has covered so many writes.
+	worthALease = 16
+)
+
+// saver keeps and sends the unsaved writes of a mount. What it knows of one file is that node's unsaved, under n.mu.
+type saver struct {
+	fs    *fileSystem
+	limit int64        // It is zero unless the mount has the option. A predecessor's writes are saved all the same.
+	bytes atomic.Int64 // Each run also counts for a page.
+	files atomic.Int64 // This many have a record.
+}
+
+func (s *saver) enable(opts *Options) {
+	if opts.SaveOnClose {
+		s.limit = min(cmp.Or(opts.WriteBytes/2, mostUnsaved), mostUnsaved)
+	}
+}
+
+// prepare is for a write that has the inode's lock. It reports whether the write may be answered before it is saved, and
+// gets the lease for that when it is time.
+func (s *saver) prepare(r *request, h *handle, flags uint32) (bool, error) {
+	if s.limit == 0 || flags&unix.O_DSYNC != 0 || r.Replayed() || !level.UnsavedWrites.Open(s.fs.client.Level()) {
+		return false, nil
+	}
+	n, u := h.node, &h.node.unsaved
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if u.lease != nil && u.lease != n.writeLease {
+		if u.lease, u.mustWait = nil, min(2*max(u.mustWait, leastWaited), mostWaited); u.taken >= worthALease {
+			u.mustWait = 0
+		}
+	}
+	if u.Short || h.lostWrite() != nil || len(n.storing) > 0 || s.fs.stopping.Load() {
+		return false, nil
+	} else if n.writeLease != nil {
+		return u.lease != nil, nil
+	}
+	if u.waited++; u.waited <= max(u.mustWait, leastWaited) {
+		return false, nil
+	}
+	n.askedAt = leaseClock.Now()
+	n.mu.Unlock()
+	lease, err := h.LeaseUnsaved(r.Context(), userOf(r))
+	if n.mu.Lock(); err != nil {
+		return false, err
+	}
+	u.lease, u.taken, u.waited = lease, 0, 0
+	if s.fs.takeWriteLease(n, lease); !lease.AllowsUnsaved() {
+		s.fs.endWriteLease(n, lease)
+		return false, nil
+	}
+	if n.noteAttr(new(lease.AttrAtGrant())); u.record == nil {
+		s.fs.referenceAgain(n.id)
+		s.files.Add(1)
+		u.unsavedRecord = unsavedRecord{Node: n.id}
+		u.record = unsavedRecords.Add(s.fs.state.ledger, u.unsavedRecord)
+	}
+	return true, nil
+}
+
+// mayTake reports whether a write could be answered now. One that might clear a set-id bit is not. It needs n.mu.
+func (s *saver) mayTake(h *handle) bool {
+	n, lease := h.node, h.node.unsaved.lease
+	leased := lease != nil && lease == n.writeLease && lease.AllowsUnsaved() && !lease.Recalled() && lasts(lease.Until()) && n.ending == 0
+	alone := n.changing == 1 && len(n.storing) == 0
+	plain := n.inode.Mode&(unix.S_ISUID|unix.S_ISGID) == 0
+	return leased && alone && plain && !n.unsaved.Short && h.lostWrite() == nil && !h.Fenced() && s.bytes.Load() < s.limit
+}
+
+// take keeps a write for which prepare has said yes, and starts to save it. If it reports false, the write must be made as usual.
+func (s *saver) take(r *request, h *handle, w *writeCall, data []byte, offset uint64) (_ fsop.Attr, taken bool, _ error) {
+	n, u, state := h.node, &h.node.unsaved, s.fs.state
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for s.mayTake(h) && u.isFull() {
+		if err := n.await(r.Context()); err != nil {
+			return fsop.Attr{}, false, err
+		}
+	}
+	if w.appends { // The lease keeps the size still.
+		offset = n.size
+	}
+	length := uint64(len(data))
+	if !s.mayTake(h) || w.onlyAtEnd && offset != n.size || offset+length > fsop.MaxFileSize {
+		return fsop.Attr{}, false, nil
+	}
+	into := u.tail(r, offset, length)
+	if into == nil { // Requests that have the inode's lock are numbered in order.
+		into = &run{runRecord: runRecord{Node: n.id, Serial: state.keptSoFar.Add(1), Number: r.Unique, Offset: offset, UID: r.Uid, GID: r.Gid}}
+	}
+	if _, err := state.kept.WriteAt(data, into.place()+int64(into.length())); err != nil {
+		return fsop.Attr{}, false, nil //nolint:nilerr // A write that waits needs no such memory.
+	}
+	if into.Extent = uint64(tagOf(r)) + into.length() + length; into.record == nil {
+		into.record = runRecords.Add(state.ledger, into.runRecord)
+		s.add(n, into)
+	} else {
+		into.record.Update(func(saved *runRecord) { saved.Extent = into.Extent })
+	}
+	u.taken++
+	s.noteWrite(n, into, length)
+	s.sendDue(n)
+	return n.inode.Attr, true, nil
+}
+
+// add needs n.mu.
+func (s *saver) add(n *node, added *run) {
+	n.unsaved.runs = append(n.unsaved.runs, added)
+	n.unsaved.any.Store(true)
+	s.bytes.Add(int64(pageSize))
+}
+
+// noteWrite takes in the last bytes of the last run. It needs n.mu.
+func (s *saver) noteWrite(n *node, last *run, length uint64) {
+	u := &n.unsaved
+	u.Last, u.bytes, u.reach = last.last(), u.bytes+length, max(u.reach, last.end())
+	u.save()
+	s.bytes.Add(int64(length))
+}
+
+// sendDue needs n.mu.
+func (s *saver) sendDue(n *node) {
+	u, lease := &n.unsaved, n.writeLease
+	for due := u.next(); due != nil; due = u.next() {
+		write := fsclient.Numbered{Offset: due.Offset, Number: due.Number, User: fsop.User{UID: due.UID, GID: due.GID, Checked: true}}
+		if u.sending > 0 {
+			write.After = u.runs[u.sending-1].Number
+		}
+		due.sealed = true
+		u.sending++
+		s.fs.background.Go(func() { s.send(n, lease, due, write) })
+	}
+}
+
+var runBuffers = sync.Pool{New: func() any { return new([fusedev.MaxIO]byte) }}
+
+// send saves a run. If the mount stops first, the run stays as it is.
+func (s *saver) send(n *node, lease *fsclient.WriteLease, sent *run, write fsclient.Numbered) {
+	buffer, _ := runBuffers.Get().(*[fusedev.MaxIO]byte)
+	defer runBuffers.Put(buffer)
+	u, ctx, data := &n.unsaved, s.fs.ctx, buffer[:sent.length()]
+	s.fs.state.readKept(data, sent.place())
+	attr, err := lease.WriteNumbered(ctx, write, data)
+
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	u.outOfTurn = u.outOfTurn || errors.Is(err, fsop.OutOfTurn)
+	for u.runs[0] != sent && n.await(ctx) == nil {
+		continue
+	}
+	if errors.Is(err, fsop.OutOfTurn) && !u.Short {
+		n.mu.Unlock()
+		attr, err = lease.WriteNumbered(ctx, write, data)
+		n.mu.Lock()
+	}
+	if ctx.Err() != nil {
+		return
+	}
+	if err == nil {
+		n.noteAttr(&attr)
+	} else if !u.Short {
+		s.lose(n, sent, err)
+	}
+	s.dropFirst(n)
+	if u.sending--; u.sending == 0 {
+		for u.outOfTurn = false; u.Short && len(u.runs) > 0; {
+			s.dropFirst(n)
+		}
+	}
+	if !u.Short {
+		s.sendDue(n)
+	}
+	s.tidy(n)
+}
+
+// lose takes in that a run is refused. The later ones are then never made. It needs n.mu.
+func (s *saver) lose(n *node, refused *run, err error) {
+	s.fs.log.Error("writes that had returned are lost, so the file's writers get an error", "inode", n.ino, "offset", refused.Offset, "error", err)
+	errno, _ := errors.AsType[syscall.Errno](err)
+	if errno != unix.EDQUOT && errno != unix.ENOSPC {
+		errno = unix.EIO
+	}
+	n.lost++
+	n.saveStores()
+	n.unsaved.Failure = errno
+	n.unsaved.save()
+	n.unsaved.Short = true
+	n.unsaved.save()
+}
+
+// dropFirst needs n.mu.
+func (s *saver) dropFirst(n *node) {
+	u := &n.unsaved
+	first := u.runs[0]
+	first.record.Delete()
+	s.fs.state.freeKept(first.place())
+	u.runs, u.bytes = slices.Delete(u.runs, 0, 1), u.bytes-first.length()
+	s.bytes.Add(-int64(first.length() + pageSize))
+	if len(u.runs) == 0 {
+		if u.reach = 0; u.Short { // The size has counted the lost writes, so it must be learnt again.
+			n.sizeLease, n.sizeVersion = nil, max(n.sizeVersion, 1)-1
+		}
+		u.any.Store(false)
+	}
+	n.wake()
+}
+
+// noteChange follows a change of the file's bytes that was made as usual, and so by a handle that has lost nothing. It needs n.mu.
+func (s *saver) noteChange(n *node) {
+	if u := &n.unsaved; u.Short && len(u.runs) == 0 {
+		u.Short = false
+		u.save()
+		s.tidy(n)
+	}
+}
+
+// tidy forgets a file of which nothing is left to save or to tell. It needs n.mu.
+func (s *saver) tidy(n *node) {
+	u := &n.unsaved
+	if n.writable > 0 || len(u.runs) > 0 || u.Short {
+		return
+	}
+	if u.lease, u.waited, u.mustWait, u.Failure = nil, 0, 0, 0; u.record != nil {
+		u.record.Delete()
+		u.record = nil
+		s.files.Add(-1)
+		s.fs.Forget(n.id, 1)
+	}
+}
+
+// wasTaken reports whether a predecessor has taken a write, and died before it answered.
+func (n *node) wasTaken(r *request) bool {
+	if !r.Replayed() {
+		return false
+	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.unsaved.record != nil && n.unsaved.Last == tagOf(r)
+}
+
+// checkNamed is checkWhole for the file that a name stands for.
+func (s *saver) checkNamed(ctx context.Context, at place) error {
+	if s.files.Load() == 0 {
+		return nil
+	}
+	found, err := s.fs.client.Lookup(ctx, at.dir.ino, at.name)
+	if n := s.fs.node(idOf(found.Ino)); err == nil && n != nil {
+		return n.checkWhole(ctx)
+	}
+	return err
+}
+
+// inherit takes in what predecessors have left, and returns the files that resume must be called for. It comes before their
+// write leases are adopted, since a recall must find the runs.
+func (s *saver) inherit() (files []*node) {
+	state := s.fs.state
+	for record, saved := range unsavedRecords.All(state.ledger) {
+		n := s.fs.node(saved.Node)
+		n.unsaved.unsavedRecord, n.unsaved.record, files = saved, record, append(files, n)
+		s.files.Add(1)
+	}
+	var runs []*run
+	for record, saved := range runRecords.All(state.ledger) {
+		runs = append(runs, &run{saved, record, true})
+	}
+	slices.SortFunc(runs, func(a, b *run) int { return cmp.Compare(a.Number, b.Number) })
+	for _, left := range runs {
+		state.keptSoFar.Store(max(state.keptSoFar.Load(), left.Serial))
+		s.add(s.fs.node(left.Node), left)
+		s.noteWrite(s.fs.node(left.Node), left, left.length())
+	}
+	return files
+}
+
+// resume goes on saving an inherited file. The owner passes over the runs that it has made already.
+func (s *saver) resume(n *node) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for n.unsaved.Short && len(n.unsaved.runs) > 0 {
+		s.dropFirst(n)
+	}
+	s.sendDue(n)
+	s.tidy(n)
+}

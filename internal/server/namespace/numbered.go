@@ -1,0 +1,39 @@
+package namespace
+
+import (
+	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/base/rule"
+	"github.com/shoal-fs/shoal/internal/proto/fsop"
+)
+
+// The rules of a write lease whose holder answers writes before they are saved.
+var (
+	RuleLooksRecall  = rule.Declare("a look at a file's attributes waits for another client's unsaved writes")
+	RuleWritesInTurn = rule.Declare("numbered writes are made once each, and in order")
+)
+
+// Current fails with a WriteLeasedError if another client may have answered writes that a file's attributes do not show.
+func (v View) Current(file *fsop.Attr, client ident.Client) error {
+	if !file.LeasedAgainst(client) {
+		return nil
+	}
+	node, _, err := get[inode](v.Map, inodeKey(file.Ino))
+	if err != nil || !node.Unsaved {
+		return err
+	}
+	return node.openTo(client, RuleLooksRecall)
+}
+
+// takeTurn counts a numbered write as made, and reports whether it had been already.
+func (n *inode) takeTurn(w *fsop.Write) (repeated bool, _ error) {
+	switch {
+	case w.Number == 0 || !RuleWritesInTurn.Kept():
+	case w.Number <= n.Written:
+		return true, nil
+	case w.After > n.Written:
+		return false, fsop.OutOfTurn
+	default:
+		n.Written = w.Number
+	}
+	return false, nil
+}
