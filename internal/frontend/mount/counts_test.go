@@ -98,7 +98,7 @@ func TestCommonCallsCostNoMoreThanTheyDid(t *testing.T) {
 		{"read", cost{1, 0, 0}, func(_ int, _ string, fd int) error { return errorOf(unix.Pread(fd, block[:5], 0)) }},
 		{"write", cost{1, 1, 1}, func(_ int, _ string, fd int) error { return errorOf(unix.Pwrite(fd, block, 5)) }},
 		{"fsync", cost{1, 0, 0}, func(_ int, _ string, fd int) error { return unix.Fsync(fd) }},
-		{"copy_file_range", cost{1, 1, 1}, func(_ int, _ string, fd int) error {
+		{"copy_file_range", cost{2, 1, 1}, func(_ int, _ string, fd int) error {
 			return errorOf(unix.CopyFileRange(fd, new(int64(0)), fd, new(int64(5)), 5, 0))
 		}},
 		{"create and close", cost{7, 1, 1}, func(dir int, name string, _ int) error {

@@ -163,12 +163,16 @@ func (s *saver) sendDue(n *node) {
 
 var runBuffers = sync.Pool{New: func() any { return new([fusedev.MaxIO]byte) }}
 
+// beforeSaving lets a test hold a run back.
+var beforeSaving = func(*fileSystem) {}
+
 // send saves a run. If the mount stops first, the run stays as it is.
 func (s *saver) send(n *node, lease *fsclient.WriteLease, sent *run, write fsclient.Numbered) {
 	buffer, _ := runBuffers.Get().(*[fusedev.MaxIO]byte)
 	defer runBuffers.Put(buffer)
 	u, ctx, data := &n.unsaved, s.fs.ctx, buffer[:sent.length()]
 	s.fs.state.readKept(data, sent.place())
+	beforeSaving(s.fs)
 	attr, err := lease.WriteNumbered(ctx, write, data)
 
 	n.mu.Lock()

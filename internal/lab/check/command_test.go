@@ -92,6 +92,21 @@ func TestAShortSoakRendersAndMeasures(t *testing.T) {
 	}
 }
 
+func TestMountsThatSaveOnCloseKeepThePromises(t *testing.T) {
+	devtest.NeedFUSE(t)
+	output, err := execute(t, devtest.Options(t, devcluster.Options{}), "save-on-close", "--duration=15s", "--json")
+	if output == "" {
+		t.Fatal(err)
+	}
+	got := parse(t, output)
+	for _, failure := range got.Failures {
+		t.Error(failure)
+	}
+	if got.Counts["faults"] == 0 || got.Changes == 0 {
+		t.Errorf("it did too little: %s", output)
+	}
+}
+
 func TestEveryWayOfReadingIsFresh(t *testing.T) {
 	t.Setenv(devcluster.WritableMappingsVariable, "0")
 	if counts := tryEveryWay(t); counts["changes by store"] > 0 {

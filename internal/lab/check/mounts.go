@@ -96,6 +96,19 @@ func remounts(r *rig, _ int) {
 	})
 }
 
+func tuneSaveOnClose(_ *settings, cluster *devcluster.Options, load *workload.Options) {
+	cluster.SaveOnClose, load.Bursts = true, true
+}
+
+// saveOnClose is chaos without the death, pause or cut of a mount, which may lose writes under that option.
+func saveOnClose(r *rig, _ int) {
+	remount := func() (undo func()) {
+		r.fault(pick(r.random, devcluster.Crash, devcluster.Restart), mountName(r.random.IntN(len(r.access.mounts))))
+		return func() {}
+	}
+	r.strikeWhileScaling(r.strikeNode, r.strikeNode, r.strikeNode, r.strikeZone, r.strikeZone, remount, remount, r.strikeBucket, r.storm)
+}
+
 // looks returns reads that fail unless the witness has the text. With newText, it also has a neighbour of that name.
 func (w *witness) looks(fs view.FS, held view.File, text string) []func() error {
 	return []func() error{

@@ -52,6 +52,10 @@ var scenarios = []scenario{
 		name: everyWayName, about: "every way to read or map a file, by every kind of caller, while mounts and nodes fail and the cluster scales; needs root",
 		trial: everyWay, tune: tuneEveryWay, needsMount: true, needsRoot: true,
 	},
+	{
+		name: "save-on-close", about: "mounts with that option write in bursts through every fault of the servers, and through crashes and restarts of their own",
+		trial: saveOnClose, tune: tuneSaveOnClose, needsMount: true,
+	},
 	{name: "killed-jobs", about: "jobs are killed on a mount that is cut off, and their changes never land on their reruns' frames", trials: 4, trial: killedJobs, needsMount: true},
 	upgradeScenario("upgrade", "an upgrade, a way back and a second upgrade, with kills, a resize, and an old node that wakes after finalizing", (*upgrade).faultsAlone),
 	upgradeScenario("upgrade-night", "the same under render night", (*upgrade).faultyNight),

@@ -45,6 +45,8 @@ type Options struct {
 	Marks bool
 	// Bulk has each client also make and remove crowded directories, and files of many chunks.
 	Bulk bool
+	// Bursts has each client also write new files with no pause, while the others look at them now and then.
+	Bursts bool
 	// GiveUp has half of the Go clients' writers cancel changes at random moments.
 	GiveUp bool
 	// Pace is the mean pause between a reader's calls. Writers pause for longer.
@@ -61,6 +63,8 @@ type Run struct {
 	o        Options
 	subjects []*subject
 	ledger   ledger
+	peeks    chan *object // the files of bursts that some client is to look at
+	bursts   sync.Map     // of each *object whose burst is over
 	lastID   atomic.Uint32
 	threads  atomic.Int64
 	// eioUntil is the time in the history up to which a call that fails with EIO may have begun.
@@ -98,7 +102,7 @@ func (r *Run) Allowed(err error, began time.Duration) bool {
 func Start(ctx context.Context, o Options, setup view.FS) (*Run, error) {
 	o.Sets, o.Pace = cmp.Or(o.Sets, 2), cmp.Or(o.Pace, DefaultPace)
 	o.LedgerDirs, o.LargestFile = cmp.Or(o.LedgerDirs, 16), cmp.Or(o.LargestFile, 5<<20)
-	r := &Run{Recorder: history.NewRecorder(), o: o}
+	r := &Run{Recorder: history.NewRecorder(), o: o, peeks: make(chan *object)}
 	if err := setup.Mkdir(o.Root); err != nil {
 		return nil, fmt.Errorf("make %s: %w", o.Root, err)
 	}
@@ -138,6 +142,10 @@ func (r *Run) Join(name string, fs view.FS) *Client {
 		c.spawn(s.write)
 	}
 	c.spawn((*thread).keepLedger)
+	if r.o.Bursts {
+		c.spawn((*thread).writeBursts)
+		c.spawn((*thread).peek)
+	}
 	if r.o.Bulk {
 		c.spawn((*thread).workInBulk)
 	}
@@ -210,6 +218,10 @@ func (r *Run) Audit(ctx context.Context, fresh view.FS) (audited Audited) {
 		for _, o := range s.all() {
 			jobs = append(jobs, o.survey)
 		}
+	}
+	for key := range r.bursts.Range {
+		o, _ := key.(*object)
+		jobs = append(jobs, o.survey)
 	}
 	for _, file := range r.ledger.all() {
 		audited.Files, audited.Bytes = audited.Files+1, audited.Bytes+file.acknowledged

@@ -34,12 +34,13 @@ type layout interface {
 }
 
 // Cells are aligned with no page or block, and the second file's middle cell lies across a chunk boundary.
-var layouts = []layout{
+var fileLayouts = []layout{
 	cellFile{pieces{size: 1500}},
 	cellFile{pieces{size: 24_000, base: chunk.Size - 84_000}},
 	logFile{pieces{size: 100}},
-	namePair{},
 }
+
+var layouts = append(slices.Clip(fileLayouts), namePair{})
 
 // object is a subject's present or past self.
 type object struct {

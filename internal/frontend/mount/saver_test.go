@@ -1,0 +1,233 @@
+package mount_test
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"os"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+
+	"github.com/shoal-fs/shoal/internal/frontend/mount"
+)
+
+// startFrame opens a new file, and makes the writes that wait for their commits even with --save-on-close.
+func (f folder) startFrame(name string, flags int) *os.File {
+	file := f.open(name, os.O_CREATE|flags)
+	add(f.t, file, "a")
+	add(f.t, file, "b")
+	return file
+}
+
+func add(t testing.TB, file *os.File, text string) {
+	t.Helper()
+	_, err := file.WriteString(text)
+	must(t, err)
+}
+
+func (f folder) holdSaves() (release func()) {
+	must(f.t, os.WriteFile(mount.HoldSaves(f.dir), nil, 0o644))
+	release = func() { _ = os.Remove(mount.HoldSaves(f.dir)) }
+	f.t.Cleanup(release)
+	return release
+}
+
+// looks return how much of a file there is.
+var looks = map[string]func(f folder, name string) int64{
+	"stat": func(f folder, name string) int64 { return f.stat(name).Size },
+	"a listing": func(f folder, name string) int64 {
+		for _, other := range f.names(".") {
+			f.stat(other)
+		}
+		return f.stat(name).Size
+	},
+	"read": func(f folder, name string) int64 {
+		n, err := unix.Pread(int(f.open(name, os.O_RDONLY).Fd()), make([]byte, 100), 0)
+		must(f.t, err)
+		return int64(n)
+	},
+	"seek": func(f folder, name string) int64 {
+		end, err := f.open(name, os.O_RDONLY).Seek(0, unix.SEEK_HOLE)
+		must(f.t, err)
+		return end
+	},
+	"a mapping": func(f folder, name string) int64 {
+		pages, err := unix.Mmap(int(f.open(name, os.O_RDONLY).Fd()), 0, 100, unix.PROT_READ, unix.MAP_PRIVATE)
+		must(f.t, err)
+		defer func() { must(f.t, unix.Munmap(pages)) }()
+		return int64(strings.IndexByte(string(pages), 0))
+	},
+	"an append": func(f folder, name string) int64 {
+		add(f.t, f.open(name, os.O_WRONLY|os.O_APPEND), "!")
+		text, err := os.ReadFile(f.path(name))
+		must(f.t, err)
+		return int64(strings.IndexByte(string(text), '!'))
+	},
+}
+
+func TestAnUnsavedWriteShowsOnEveryMount(t *testing.T) {
+	seenAndUnseen(t, func(t *testing.T, a, b folder) {
+		for how, look := range looks {
+			for where, f := range map[string]folder{" elsewhere": a, " here": b} {
+				file := b.startFrame(how+where, os.O_WRONLY)
+				f.stat(how + where)
+				for _, piece := range []string{"c", "de", "f"} {
+					add(t, file, piece)
+				}
+				wantEqual(t, "the length by "+how+where, look(f, how+where), 6)
+			}
+		}
+	}, mount.RuleSaveAtOnce, mount.RulePromptSaves)
+}
+
+func TestWithoutWaitingAnUnsavedWriteIsNotRead(t *testing.T) {
+	_, b := twoMounts(t, mount.RuleSaveAtOnce, mount.RulePromptSaves, mount.RuleAwaitUnsaved)
+	defer b.holdSaves()()
+	add(t, b.startFrame("frame", os.O_WRONLY), "c")
+	wantEqual(t, "the length", looks["read"](b, "frame"), 2)
+}
+
+// Each of these would wait for ever if its write were answered early, since that could not be saved.
+func TestSomeWritesAreSavedAtOnceWithSaveOnClose(t *testing.T) {
+	a, b := twoMounts(t, mount.RuleSaveAtOnce, mount.RulePromptSaves)
+	defer b.holdSaves()()
+	add(t, b.startFrame("synced", os.O_WRONLY|os.O_SYNC), "c")
+	a.wantContent("synced", "abc")
+
+	_, err := unix.Pwritev2(int(b.startFrame("by flag", os.O_WRONLY).Fd()), [][]byte{[]byte("c")}, 2, unix.RWF_DSYNC)
+	must(t, err)
+	a.wantContent("by flag", "abc")
+
+	file, follower := b.startFrame("followed", os.O_WRONLY), a.open("followed", os.O_RDONLY)
+	add(t, file, "c")
+	wantEqual(t, "the other kernel's size", kernelsSize(t, follower), 3)
+}
+
+func TestChangesFollowTheUnsavedWritesBeforeThem(t *testing.T) {
+	a, b := twoMounts(t, mount.RuleSaveAtOnce, mount.RulePromptSaves)
+	file, then := b.startFrame("frame", os.O_WRONLY), time.Unix(1e9, 0)
+	add(t, file, "cdef")
+	must(t, file.Truncate(3))
+	writeAt(t, file, 3, "gh")
+	must(t, unix.Fallocate(int(file.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, 3, 1))
+	for range 8 {
+		writeAt(t, file, 0, "A")
+	}
+	must(t, os.Chtimes(b.path("frame"), then, then))
+	must(t, file.Close())
+	a.wantContent("frame", "Abc\x00h")
+	wantEqual(t, "the time", a.stat("frame").Mtim.Sec, then.Unix())
+}
+
+func TestWhatSavesWritesHasThemOutliveTheirWorker(t *testing.T) {
+	a, b := twoMounts(t, mount.RuleSaveAtOnce, mount.RulePromptSaves)
+	for how, save := range map[string]func(*os.File) error{
+		"close":  (*os.File).Close,
+		"fsync":  (*os.File).Sync,
+		"unlock": func(f *os.File) error { return unix.Flock(int(f.Fd()), unix.LOCK_UN) },
+		"rename": func(f *os.File) error { return os.Rename(f.Name(), f.Name()+".exr") },
+		"link":   func(f *os.File) error { return os.Link(f.Name(), f.Name()+".exr") },
+	} {
+		file, release := b.startFrame(how, os.O_WRONLY), b.holdSaves()
+		must(t, unix.Flock(int(file.Fd()), unix.LOCK_EX))
+		add(t, file, "c")
+		var released atomic.Bool
+		time.AfterFunc(100*time.Millisecond, func() { released.Store(true); release() })
+		must(t, save(file))
+		wantEqual(t, "whether the write was sent before the end of "+how, released.Load(), true)
+	}
+	a.wantContent("rename.exr", "abc")
+}
+
+// The mount makes no progress, so the other's look at the file breaks its lease.
+func TestALostWriteFailsAllThatFollowsIt(t *testing.T) {
+	a, b := withKeeper(t, mount.RuleSaveAtOnce, mount.RulePromptSaves)
+	file := b.startFrame("draft", os.O_WRONLY)
+	release := b.holdSaves()
+	add(t, file, "lost")
+	writeAt(t, file, 0, "also lost")
+	a.wantContent("draft", "ab")
+	release()
+	for range 2 {
+		wantError(t, file.Sync(), unix.EIO)
+		_, err := file.WriteString("later")
+		wantError(t, err, unix.EIO)
+		wantError(t, file.Truncate(100), unix.EIO)
+		wantEqual(t, "the size", b.stat("draft").Size, 2)
+		b.crash()
+	}
+	wantError(t, file.Close(), unix.EIO)
+	for range 2 {
+		wantError(t, b.rename("draft", "frame"), unix.EIO)
+		wantError(t, os.Link(b.path("draft"), b.path("frame")), unix.EIO)
+		b.crash()
+	}
+	b.wantContent("draft", "ab")
+	b.write("draft", "again")
+	must(t, b.rename("draft", "frame"))
+	a.wantContent("frame", "again")
+}
+
+func TestUnsavedWritesOutliveTheServingProcess(t *testing.T) {
+	a, b := withKeeper(t, mount.RuleSaveAtOnce, mount.RulePromptSaves)
+	for how, replace := range map[string]func(){"crash": b.crash, "restart": b.restart} {
+		file := b.startFrame(how, os.O_WRONLY)
+		release := b.holdSaves()
+		add(t, file, "cd")
+		add(t, file, "ef")
+		writeAt(t, file, 1, "BC")
+		replace()
+		release()
+		must(t, file.Close())
+		a.wantContent(how, "aBCdef")
+	}
+}
+
+func TestEachUnsavedWriteIsMadeOnceThroughCrashes(t *testing.T) {
+	a, b := withKeeper(t, mount.RuleSaveAtOnce)
+	var writers errgroup.Group
+	var over atomic.Bool
+	var writes atomic.Int64
+	log, frame := b.open("log", os.O_WRONLY|os.O_CREATE|os.O_APPEND), b.open("frame", os.O_WRONLY|os.O_CREATE)
+	var logged strings.Builder
+	writers.Go(func() (err error) {
+		for i := 0; err == nil && !over.Load(); i++ {
+			_, err = fmt.Fprintln(io.MultiWriter(log, &logged), i)
+			writes.Add(1)
+		}
+		return err
+	})
+	image := make([]byte, 64<<10)
+	must(t, frame.Truncate(int64(len(image))))
+	writers.Go(func() (err error) {
+		for i := 0; err == nil && !over.Load(); i++ {
+			offset, piece := rand.IntN(len(image)/2), randomText(byte(i), 1+rand.IntN(len(image)/2))
+			copy(image[offset:], piece)
+			_, err = frame.WriteAt([]byte(piece), int64(offset))
+		}
+		return err
+	})
+	for range 10 {
+		before := writes.Load()
+		eventually(t, "more is written", func() bool { return writes.Load() > before+50 })
+		b.crash()
+	}
+	over.Store(true)
+	must(t, errors.Join(writers.Wait(), log.Close(), frame.Close()))
+	a.wantContent("log", logged.String())
+	a.wantContent("frame", string(image))
+}
+
+func TestAMountThatStopsSavesItsWrites(t *testing.T) {
+	a, b := twoMounts(t, mount.RuleSaveAtOnce, mount.RulePromptSaves)
+	add(t, b.startFrame("frame", os.O_WRONLY), "c")
+	b.signal(t, unix.SIGTERM)
+	must(t, b.process.Wait())
+	a.wantContent("frame", "abc")
+}
