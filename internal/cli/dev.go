@@ -96,7 +96,7 @@ faults and starts whatever is missing. After a clean stop, FOLDER/bucket and FOL
 			if err != nil {
 				return err
 			}
-			if err := defaultWritableMappings(cmd); err != nil {
+			if err := defaultSwitch(cmd, writableMappingsFlag, devcluster.WritableMappingsVariable); err != nil {
 				return err
 			}
 			reapply(cmd, func(flags *pflag.FlagSet) { addUpFlags(flags, &options) })

@@ -82,7 +82,7 @@ func (fs *fileSystem) flush(r *request, n *node) error {
 	var err error
 	if fs.mayStore(h) {
 		err = n.awaitWriteBacks(r.Context())
-	} else if h.writes() {
+	} else if h.writes() && n.unsaved.any.Load() && (n.changers.mayInclude(in.LockOwner) || r.Thread().MaySeeCloseFail()) {
 		err = n.awaitSaved(r.Context())
 	}
 	unlock := fsop.Lock{Owner: in.LockOwner, Last: math.MaxInt64}

@@ -2,6 +2,7 @@ package thread
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"os"
 
@@ -102,7 +103,12 @@ func (id ID) MaySeeCloseFail() bool {
 		return true
 	}
 	text, _, _ := bytes.Cut(field(status, "VmExe"), []byte(" "))
-	return number(text, 10) > 0
+	if number(text, 10) == 0 {
+		return false
+	}
+	// Linux 7.3 closes an exec's files before it takes that lock, and under the old program (do_close_on_exec_flush).
+	call, err := id.AwaitCall(context.Background())
+	return err != nil || call.number != unix.SYS_EXECVE && call.number != unix.SYS_EXECVEAT
 }
 
 // ServesTheKilled reports whether the thread is copying to or from the memory of a process that has been killed.

@@ -22,7 +22,7 @@ func Loads() []Workload {
 		{Name: "job-starts", About: "start Python and open a scene's layers", threads: 16, run: jobStarts},
 		{Name: "republished-tiles", About: "read tiles of textures that are being republished, and write a frame in small pieces", threads: 16, run: republishedTiles},
 		{Name: "fresh-frames", About: "read frames that others have just written, and write one", TwoViews: true, threads: 16, run: freshFrames},
-		{Name: "crowded-folder", About: "create files in one folder with many other tasks", threads: 64, files: 100_000, run: crowdedFolder},
+		{Name: "crowded-folder", About: "create files under locks in one folder, with many other tasks and a watcher", threads: 64, files: 100_000, run: crowdedFolder},
 	}
 }
 
@@ -231,6 +231,19 @@ func freshFrames(s *session) {
 	})
 }
 
+// listEvery is how often a watcher lists a crowded folder, as a queue's manager does.
+const listEvery = 250 * time.Millisecond
+
+// underLock does some work while it holds a new lock file, which it leaves behind.
+func underLock(tree referee.Tree, name string, work func() bool) bool {
+	file, ok := tree.Create(name, 0)
+	if !ok {
+		return false
+	}
+	ok = file.Lock(true) && work() && file.Lock(false)
+	return file.Close() && ok
+}
+
 func crowdedFolder(s *session) {
 	shape := s.shape()
 	existing, size, looks, renames := shape.count(10, 500, 5000), shape.size(512, 8<<10, 128<<10), shape.either(true), shape.either(false)
@@ -244,6 +257,15 @@ func crowdedFolder(s *session) {
 
 	s.MakeDirs(s.ctx, s.writer(), s.Tree, []string{s.dir})
 	s.each(s.Targets, existing, func(i int, tree referee.Tree) { tree.Put(s.file(s.numbered(i), 0)) })
+	watching, stop := context.WithCancel(s.ctx)
+	var watcher sync.WaitGroup
+	watcher.Go(func() {
+		s.each(s.readers(), 1, func(_ int, tree referee.Tree) {
+			for ok := true; ok && clock.Sleep(watching, listEvery) == nil; {
+				_, ok = tree.List(s.dir)
+			}
+		})
+	})
 	made := s.measureWrites(min(s.Files, int(max(s.Bytes/size, 1))), func(_, i int, tree referee.Tree) (program.File, bool) {
 		frame := s.frame(s.dir, i, size)
 		path := frame.Name
@@ -253,17 +275,21 @@ func crowdedFolder(s *session) {
 		if looks && !tree.Miss(frame.Name) {
 			return frame, false
 		}
-		file, ok := tree.Create(path, os.O_EXCL)
-		if !ok {
-			return frame, false
-		}
-		ok = file.Write(frame.Stream, 0, frame.Size)
-		return frame, file.Close() && ok && (!renames || tree.Rename(path, frame.Name))
+		return frame, underLock(tree, frame.Name+".lock", func() bool {
+			file, ok := tree.Create(path, os.O_EXCL)
+			if !ok {
+				return false
+			}
+			ok = file.Write(frame.Stream, 0, frame.Size)
+			return file.Close() && ok && (!renames || tree.Rename(path, frame.Name))
+		})
 	})
+	stop()
+	watcher.Wait()
 	// Each new file has been read by now, so with the right count the listing has no name too many.
 	s.each(s.readers(), 1, func(_ int, tree referee.Tree) {
-		if entries, ok := tree.List(s.dir); ok && len(entries) != existing+made {
-			tree.Fail(referee.Stale, "%s lists %d names, but has %d", s.dir, len(entries), existing+made)
+		if entries, ok := tree.List(s.dir); ok && len(entries) != existing+2*made {
+			tree.Fail(referee.Stale, "%s lists %d names, but has %d", s.dir, len(entries), existing+2*made)
 		}
 	})
 }

@@ -260,6 +260,12 @@ func (f File) Sync() bool {
 	return f.caller.end(f.file.Sync())
 }
 
+// Lock takes or gives up an exclusive lock on the file.
+func (f File) Lock(held bool) bool {
+	f.caller.begin("flock", f.name)
+	return f.caller.end(f.file.Lock(held))
+}
+
 // Close closes the file.
 func (f File) Close() bool {
 	f.caller.begin("close", f.name)

@@ -59,6 +59,8 @@ func (c Client) Close() error { return c.FS.Close() }
 
 type clientFile struct{ *client.File }
 
+func (clientFile) Lock(bool) error { return nil }
+
 func (f clientFile) Size() (int64, error) {
 	info, err := f.Stat()
 	if err != nil {

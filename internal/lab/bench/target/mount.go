@@ -158,4 +158,12 @@ func (d descriptor) Size() (int64, error) {
 
 func (d descriptor) Sync() error { return uninterrupted(func() error { return unix.Fsync(int(d)) }) }
 
+func (d descriptor) Lock(held bool) error {
+	how := unix.LOCK_UN
+	if held {
+		how = unix.LOCK_EX
+	}
+	return uninterrupted(func() error { return unix.Flock(int(d), how) })
+}
+
 func (d descriptor) Close() error { return unix.Close(int(d)) }

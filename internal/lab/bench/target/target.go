@@ -34,5 +34,7 @@ type File interface {
 	WriteAt(p []byte, offset int64) (int, error)
 	Size() (int64, error)
 	Sync() error
+	// Lock takes or gives up an exclusive flock, if the target has locks.
+	Lock(held bool) error
 	Close() error
 }
