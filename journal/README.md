@@ -34,6 +34,8 @@ A file describes the code as it was then, and may use names that have since chan
 - [An owner that outlives both of its other replicas](living-owner.md)
 - [The write path](write-path.md)
 - [A change in one round trip](early-answers.md)
+- [Copies, and the calls of a shared folder](cheaper-changes.md)
+- [Saving on close](save-on-close.md)
 - [Waiting writers](waiting-writers.md)
 - [Ending a call](ending-a-call.md)
 - [Frame bursts into one directory](frame-bursts.md)

@@ -20,3 +20,6 @@
 | --- | --- |
 | Let an unseen `close` succeed without waiting | That was the first fix. It confirms writes that a salvage is giving up |
 | Fail an unseen `close` after a few seconds | A job would see an error in an outage that loses nothing, and an exit would still take that long for each file |
+| Tell an exit by the FLUSH's lock owner | That stands for the table of descriptors, which is the same for a `close` |
+
+**Linux 7.3** closes an `exec`'s files while the process still has its old program, so a visible child waited too. The mount now also looks at the closer's system call.

@@ -1,0 +1,1 @@
+# Copies, and the calls of a shared folder
