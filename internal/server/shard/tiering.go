@@ -160,6 +160,9 @@ func (o *owner) tierLoop() {
 			collectAt = now
 		}
 		ctx := o.ctx
+		if o.log.Pressure() > flushpolicy.SomePressure {
+			ctx = tier.Pressed(ctx)
+		}
 		if !work.Compact { // A compaction never yields, because it holds the memory of a pack.
 			ctx = tier.Yielding(ctx, o.mayYield)
 		}

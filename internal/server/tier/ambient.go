@@ -1,6 +1,9 @@
 package tier
 
-import "time"
+import (
+	"context"
+	"time"
+)
 
 const (
 	// shareMemory is about how many replies the refused share is averaged over.
@@ -11,6 +14,8 @@ const (
 	ambientLasts = 30 * time.Second
 	// ownShare is the part of the requests that would otherwise pass which may be refused too. It covers the noise of the average.
 	ownShare = 1.0 / 3
+	// pressedShare is less, so that under a limit on the whole bucket flushes still give way to reads.
+	pressedShare = 1.0 / 5
 )
 
 // refusals tells those that a node's own rate causes from the ambient ones, which come at any rate: the store is splitting a
@@ -22,6 +27,19 @@ type refusals struct {
 	measuredAt time.Time
 	// hurried makes ownShare tolerable at all times, since programs wait for these requests.
 	hurried bool
+	// pressedAt is when a request last came from Pressed.
+	pressedAt time.Time
+}
+
+type pressedKey struct{}
+
+// Pressed returns a context for writes without which programs will soon wait. A few refusals then slow no write down.
+func Pressed(ctx context.Context) context.Context { return context.WithValue(ctx, pressedKey{}, true) }
+
+func (r *refusals) noteRequest(ctx context.Context) {
+	if ctx.Value(pressedKey{}) != nil {
+		r.pressedAt = time.Now()
+	}
 }
 
 func (r *refusals) noteAnswer()  { r.share -= r.share / shareMemory }
@@ -41,5 +59,5 @@ func (r *refusals) tolerable() bool {
 	if time.Since(r.measuredAt) < ambientLasts {
 		return r.share < r.ambient+(1-r.ambient)*ownShare
 	}
-	return r.hurried && r.share < ownShare
+	return r.hurried && r.share < ownShare || time.Since(r.pressedAt) < calmAfter && r.share < pressedShare
 }

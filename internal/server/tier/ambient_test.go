@@ -88,3 +88,26 @@ func TestReadersStillSlowDownAtALimit(t *testing.T) {
 		}
 	})
 }
+
+func TestATenthOfSlowDownsHoldsNoPressedWriteBack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		grudging := slowBucket
+		grudging.SlowDowns = 0.1
+		tier := newTier(bucket.NewMemory(grudging), Options{})
+		var writing sync.WaitGroup
+		took := make([]time.Duration, 2000)
+		for i := range took {
+			time.Sleep(70 * time.Millisecond)
+			writing.Go(func() {
+				began := time.Now()
+				if err := tier.gateway.put(Pressed(t.Context()), "key", nil); err != nil {
+					t.Error(err)
+				}
+				took[i] = time.Since(began)
+			})
+		}
+		if writing.Wait(); slices.Max(took) > 1500*time.Millisecond {
+			t.Errorf("a PUT took %v", slices.Max(took))
+		}
+	})
+}

@@ -79,6 +79,7 @@ func (p *pacer) wait(ctx context.Context) error {
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	p.refusals.noteRequest(ctx)
 	if p.sent.add(1); held {
 		p.lastHeld = time.Now()
 	}
