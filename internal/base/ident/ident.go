@@ -19,6 +19,12 @@ type Pos uint64
 // Ino is an inode number. It is never reused.
 type Ino uint64
 
+// Project identifies a project by the number of its top folder. Zero stands for none.
+type Project uint64
+
+// Top returns the project's top folder.
+func (p Project) Top() Ino { return Ino(p) }
+
 // Cluster identifies a formatted file system.
 type Cluster uint64
 

@@ -30,6 +30,9 @@ const (
 	// SalvagePositions lets an inode hold the position of a salvage that undid a write.
 	SalvagePositions Gate = "salvage positions in inodes"
 
+	// Projects lets a shard count its usage, and inodes be in projects.
+	Projects Gate = "usage and projects"
+
 	// FormerShards lets an inode, and its place among the orphans, list the shards on which it has lost names.
 	FormerShards Gate = "former shards in inodes"
 )

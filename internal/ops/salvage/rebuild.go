@@ -1,6 +1,7 @@
 package salvage
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -79,7 +80,8 @@ func (s *state) update(build func(*namespace.Txn) error) error {
 	}
 	t := namespace.Begin(s.view, summary, s.id, s.last+1, time.Now())
 	t.Raise(s.config.Level)
-	if err = build(t); err != nil && !errors.Is(err, namespace.ErrUnfinished) {
+	err = build(t)
+	if err = cmp.Or(t.Err(), err); err != nil && !errors.Is(err, namespace.ErrUnfinished) {
 		return err
 	}
 	t.Header()

@@ -46,6 +46,8 @@ type Attr struct {
 	HasXattrs           bool
 	Writer              ident.Client // who has a regular file's write lease, or has had it lately, or zero
 	UndoneAt            ident.Pos    // where a salvage last undid a write to the file, or zero
+	// Project never changes once it is set.
+	Project ident.Project
 }
 
 // Type returns the S_IFMT bits of the mode.

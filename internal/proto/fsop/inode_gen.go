@@ -14,8 +14,8 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *Attr) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 17
-	o = append(o, 0xdc, 0x0, 0x11)
+	// array header, size 18
+	o = append(o, 0xdc, 0x0, 0x12)
 	o, err = z.Ino.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Ino")
@@ -55,6 +55,11 @@ func (z *Attr) MarshalMsg(b []byte) (o []byte, err error) {
 	o, err = z.UndoneAt.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "UndoneAt")
+		return
+	}
+	o, err = z.Project.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Project")
 		return
 	}
 	return
@@ -217,6 +222,14 @@ func (z *Attr) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Project.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Project")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -231,7 +244,7 @@ func (z *Attr) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Attr) Msgsize() (s int) {
-	s = 3 + z.Ino.Msgsize() + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + z.Version.Msgsize() + z.DataVersion.Msgsize() + z.Parent.Msgsize() + msgp.BoolSize + z.Writer.Msgsize() + z.UndoneAt.Msgsize()
+	s = 3 + z.Ino.Msgsize() + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + z.Version.Msgsize() + z.DataVersion.Msgsize() + z.Parent.Msgsize() + msgp.BoolSize + z.Writer.Msgsize() + z.UndoneAt.Msgsize() + z.Project.Msgsize()
 	return
 }
 

@@ -106,7 +106,7 @@ func (p *planner) pinSteps() []Step {
 
 func (t *Txn) confirmParent(dir ident.Ino, step *PinStep) error {
 	node, err := t.inode(fsop.AccessKey(dir))
-	if errors.Is(err, syscall.ESTALE) || err == nil && node.Parent != step.Parent {
+	if errors.Is(err, syscall.ESTALE) || err == nil && (node.Parent != step.Parent || step.Untagged && node.Project != 0) {
 		return ErrRaced
 	}
 	return err

@@ -11,6 +11,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/proto/audit"
 	"github.com/shoal-fs/shoal/internal/proto/chunk"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
+	"github.com/shoal-fs/shoal/internal/proto/project"
 )
 
 // Auditor checks that the keys of one shard at one moment agree with each other. It takes them all in order, and keeps
@@ -37,6 +38,7 @@ type Auditor struct {
 	counted  Summary
 	summary  Summary
 	layers   map[Address]int // that are counted, and have not been seen
+	tally    Tally
 }
 
 type contents struct {
@@ -100,6 +102,12 @@ func (a *Auditor) Take(key string, raw []byte) {
 		withValue(a, key, raw, a.pack)
 	case classKept:
 		withValue(a, key, raw, func(_ string, last kept) { a.counted.SilentBytes += last.Bytes })
+	case classAccount:
+		withValue(a, key, raw, func(key string, stored account) {
+			a.tally.addTo(ident.Project(number(key, 0)), project.Usage{}.Minus(stored.Used))
+		})
+	case classTagging:
+		a.counted.Tagging++
 	case classLocks:
 		a.counted.LockedInodes++
 	case classPublication:
@@ -200,6 +208,7 @@ func (a *Auditor) inode(key string, node inode) {
 	}
 	a.inodes = append(a.inodes, ino)
 	a.passMissing(ino)
+	a.tally.add(&node)
 	a.touch(node.Version, ino)
 	a.touch(ident.Pos(ino/ident.MaxShards-1), ino)
 	if node.Ino != ino || ino.Shard() != a.shard {
@@ -278,8 +287,9 @@ func (a *Auditor) Finish(hadEveryKey bool) {
 	if len(a.packs) > 0 {
 		a.wrong(0, "%d packs are kept that no chunk is in", len(a.packs))
 	}
+	a.checkUsage()
 	c, s := a.counted, a.summary
-	if c.Patches != s.Patches || c.DirtyBytes != s.DirtyBytes || c.Orphans != s.Orphans || c.LockedInodes != s.LockedInodes ||
+	if c.Patches != s.Patches || c.DirtyBytes != s.DirtyBytes || c.Orphans != s.Orphans || c.LockedInodes != s.LockedInodes || c.Tagging != s.Tagging ||
 		c.PackedBytes != s.PackedBytes || c.LiveBytes != s.LiveBytes || c.SilentBytes != s.SilentBytes || c.Publications != s.Publications {
 		a.wrong(0, "its summary is %+v, but its keys add up to %+v", s, c)
 	}

@@ -30,6 +30,8 @@ type Request struct {
 	Silent Silence
 	// Ahead are the locks that others have been waiting for since before a SetLock, or nil.
 	Ahead iter.Seq[fsop.Lock]
+	// OverQuota is set once the bank has refused the allowance that the change needs.
+	OverQuota bool
 }
 
 // Outcome is what became of a Request: an answer, or a Plan that needs other shards.
@@ -74,6 +76,9 @@ func (t *Txn) Change(req *Request) (Outcome, error) {
 	}
 
 	result, plan, err := t.carryOut(req)
+	if isWriteBack := req.Write != nil && req.Write.Grant != 0; err == nil && !isWriteBack && req.Rename == nil { // refusing a write-back would lose stores
+		err = t.checkAllowance(req.OverQuota)
+	}
 	if errno, refused := errors.AsType[syscall.Errno](err); refused {
 		return Outcome{Answer: t.Refuse(req.Ticket, errno)}, nil
 	}

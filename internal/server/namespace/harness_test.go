@@ -53,6 +53,7 @@ func (s *testShard) update(build func(*Txn) error) error {
 	if err := build(txn); err != nil {
 		return err
 	}
+	must(s.t, txn.Err())
 	if header := txn.Header(); header != nil {
 		s.last++
 		s.emptied = append(s.emptied, txn.Emptied...)

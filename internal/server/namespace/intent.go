@@ -23,11 +23,16 @@ func (t *Txn) Prepare(tx TxID, steps []Step) (intent Intent, fresh bool, err err
 		}
 	}
 	named, err := t.run(steps)
+	if err == nil && named.Ino != 0 {
+		err = t.checkAllowance(false)
+	}
 	if err != nil {
 		return Intent{}, false, err
 	}
 	intent = Intent{Tx: tx, Vote: Vote{Shard: t.shard, Prepared: t.pos, Named: named, Published: t.published}, Steps: steps, Keys: t.Outdated, At: t.now}
+	intent.Growth = t.growth
 	t.undo()
+	t.reserve(intent.Growth)
 	t.Outdated, t.Summary.LastChange = intent.Keys, t.pos
 	t.put(txKey(classIntent, tx), &intent)
 	return intent, true, nil
@@ -62,6 +67,7 @@ func (t *Txn) Finish(tx TxID, verdict Verdict) (*Intent, error) {
 		return nil, err
 	}
 	t.delete(txKey(classIntent, tx))
+	t.unreserve(intent.Growth)
 	if intent.Vote.Prepared != verdict.Prepared {
 		return &intent, nil
 	}
@@ -115,5 +121,5 @@ func IsShared(key fsop.Key) bool { return key.Kind == fsop.KindAttr || key == pi
 
 // NeedUnheld reports whether steps can be taken only while no intent holds such a key.
 func NeedUnheld(steps []Step, key fsop.Key) bool {
-	return slices.ContainsFunc(steps, func(s Step) bool { return s.Links != nil && s.Ino == key.Ino })
+	return slices.ContainsFunc(steps, func(s Step) bool { return (s.Links != nil || s.Tag != nil) && s.Ino == key.Ino })
 }

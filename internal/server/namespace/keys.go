@@ -29,6 +29,9 @@ const (
 	classSparse      = 'q' // tenths still live, pack → marker. The queue of what is worth compacting
 	classPublication = 'n' // replaced inode, position → audit.Publication
 	classLost        = 'g' // first position, end → marker. The records that a salvage has given up
+	classAccount     = 'a' // project → account
+	classBank        = 'b' // project → bank; project, shard → allowance
+	classTagging     = 'j' // folder, project → marker. The queue of adoption
 	classSummary     = 's' // → Summary
 )
 

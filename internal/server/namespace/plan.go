@@ -23,6 +23,10 @@ func (e *UnknownError) Error() string {
 
 // Tell answers a question about this shard.
 func (t *Txn) Tell(q Question) (fact Fact, err error) {
+	if q.Adopting {
+		fact.Adopting, err = t.adopting(ident.Project(q.Ino))
+		return fact, err
+	}
 	if q.Name != "" {
 		fact.Attr, fact.Entry, err = t.Lookup(q.Ino, q.Name)
 		return fact, err
@@ -38,6 +42,7 @@ type planner struct {
 	req  *Request
 	user *fsop.User
 	pins []Step // that the checks so far rest on
+	tags []Step // that must follow the others
 }
 
 func (t *Txn) plan(req *Request) (*Plan, error) {
@@ -56,7 +61,10 @@ func (t *Txn) plan(req *Request) (*Plan, error) {
 	default:
 		err = syscall.ENOSYS
 	}
-	return &Plan{Steps: steps}, err
+	if len(p.pins) > 0 && len(req.Facts) > 0 { // the facts behind the refusal may never have been true together
+		return &Plan{Steps: p.pinSteps(), Refusal: err}, nil
+	}
+	return &Plan{Steps: append(steps, p.tags...)}, err
 }
 
 // learn reads this shard afresh, and other shards once.
@@ -152,7 +160,7 @@ func (p *planner) create(c *fsop.Create) ([]Step, error) {
 		return nil, err
 	}
 	born := &fsop.Inode{Attr: fsop.Attr{Mode: c.Mode & (syscall.S_IFMT | permissionBits), Nlink: 1, UID: p.user.UID, GID: p.user.GID}}
-	if at.dir.Mode&syscall.S_ISGID != 0 {
+	if born.Project = at.dir.Project; at.dir.Mode&syscall.S_ISGID != 0 {
 		born.GID = at.dir.GID
 	}
 	if !p.user.InGroup(born.GID) && !p.user.Can(fsop.CapSetID, &at.dir) && born.Mode&syscall.S_IXGRP != 0 {
@@ -205,7 +213,8 @@ func (p *planner) link(l *fsop.Link) ([]Step, error) {
 	if target.Attr.IsDir() {
 		return nil, syscall.EPERM
 	}
-	return []Step{{Ino: l.Ino, Links: &LinksStep{Add: 1, Wrote: l.Wrote.Of(l.Ino)}}, at.becomes(fsop.Entry{Ino: l.Ino, Type: target.Attr.Type()})}, nil
+	gains := &LinksStep{Add: 1, Wrote: l.Wrote.Of(l.Ino), Joins: at.dir.Project}
+	return []Step{{Ino: l.Ino, Links: gains}, at.becomes(fsop.Entry{Ino: l.Ino, Type: target.Attr.Type()})}, p.mayLink(&target.Attr, &at.dir)
 }
 
 func (p *planner) remove(r *fsop.Remove) ([]Step, error) {

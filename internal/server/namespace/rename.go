@@ -2,6 +2,7 @@ package namespace
 
 import (
 	"errors"
+	"slices"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -27,7 +28,7 @@ func (p *planner) rename(r *fsop.Rename) (*Plan, error) {
 	steps, err := p.renameSteps(r, from, to)
 	_, refused := errors.AsType[syscall.Errno](err)
 	if len(p.req.Facts) == 0 || !refused && (err != nil || len(steps) > 0) {
-		return &Plan{Steps: append(p.pinSteps(), steps...)}, err
+		return &Plan{Steps: slices.Concat(p.pinSteps(), steps, p.tags)}, err
 	}
 	// To do nothing is an answer too, and the facts behind it may never have been true together.
 	steps = append(p.pinSteps(), from.becomes(from.entry), to.becomes(to.entry))
@@ -45,16 +46,20 @@ func (p *planner) renameSteps(r *fsop.Rename, from, to *place) ([]Step, error) {
 		return nil, nil
 	}
 
+	joins, err := p.mayCross(r, from, to)
+	if err != nil {
+		return nil, err
+	}
 	moved, err := p.move(from, to)
 	if err != nil {
 		return nil, err
 	}
-	moved.Links.Wrote = r.Wrote.Of(moved.Ino)
+	moved.Links.Wrote, moved.Links.Joins = r.Wrote.Of(moved.Ino), joins
 	steps := []Step{moved, to.becomes(from.entry)}
 	switch {
 	case r.Exchange:
 		back, err := p.move(to, from)
-		back.Links.Wrote = r.Wrote.Of(back.Ino)
+		back.Links.Wrote, back.Links.Joins = r.Wrote.Of(back.Ino), joins
 		return append(steps, back, from.becomes(to.entry)), err
 	case replaces:
 		if err := to.fits(from.isDir()); err != nil {

@@ -3,22 +3,27 @@ package namespace
 import (
 	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
+	"github.com/shoal-fs/shoal/internal/proto/project"
 )
 
 //go:generate go tool msgp -io=false -tests=false -unexported
 //msgp:vartuple Question Fact Step Access EntryStep LinksStep PinStep countStep TxID Intent Vote Decision Verdict
+//msgp:vartuple TagStep growth
 //msgp:limit arrays:16384
 
 // Question is what planning asks of a shard: an inode, or a name in it.
 type Question struct {
 	Ino  ident.Ino
 	Name string
+	// Adopting asks only whether the project of that top folder is being adopted.
+	Adopting bool
 }
 
 // Fact answers a Question.
 type Fact struct {
-	Attr  fsop.Attr
-	Entry fsop.Entry
+	Attr     fsop.Attr
+	Entry    fsop.Entry
+	Adopting bool
 }
 
 // Step is what a plan does to one inode. Exactly one of its parts is set.
@@ -29,10 +34,14 @@ type Step struct {
 	Links *LinksStep
 	Count *countStep
 	Pin   *PinStep
+	Tag   *TagStep
 }
 
-// Access is the part of a directory on which a permission check rests.
-type Access struct{ Mode, UID, GID uint32 }
+// Access is the part of a directory on which the checks of a plan rest.
+type Access struct {
+	Mode, UID, GID uint32
+	Project        ident.Project
+}
 
 // EntryStep changes what a name in the directory stands for.
 type EntryStep struct {
@@ -52,10 +61,29 @@ type LinksStep struct {
 	Publishes bool
 	// Wrote, unless zero, is a DataVersion that it must not have lost in a salvage.
 	Wrote ident.Pos
+	// Joins is the project of the folder in which it gets a name. It is tagged if it is in none.
+	Joins ident.Project
 }
 
 // PinStep succeeds only if the directory has this parent, and keeps it there until the plan is over.
-type PinStep struct{ Parent ident.Ino }
+type PinStep struct {
+	Parent ident.Ino
+	// Untagged means that the inode must also be in no project.
+	Untagged bool
+}
+
+// TagStep puts a directory into the project of its parent.
+type TagStep struct {
+	Project ident.Project
+	Parent  ident.Ino
+}
+
+// growth is what a record adds to a project.
+type growth struct {
+	Project ident.Project
+	By      project.Usage
+	Tags    bool
+}
 
 // countStep does nothing. An intent of format 1 may have one.
 type countStep struct{ Seen uint64 }
@@ -75,6 +103,8 @@ type Intent struct {
 	Keys  []fsop.Key
 	// At is when it was prepared, or zero. The shard had acknowledged nothing from Vote.Prepared on before then.
 	At fsop.Time
+	// Growth is what the steps will add to a project.
+	Growth growth
 }
 
 // Vote is a participant's yes.

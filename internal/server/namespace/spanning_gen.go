@@ -13,13 +13,18 @@ const (
 )
 
 // MarshalMsg implements msgp.Marshaler
-func (z Access) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *Access) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendUint32(o, z.Mode)
 	o = msgp.AppendUint32(o, z.UID)
 	o = msgp.AppendUint32(o, z.GID)
+	o, err = z.Project.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Project")
+		return
+	}
 	return
 }
 
@@ -56,6 +61,14 @@ func (z *Access) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Project.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Project")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -69,8 +82,8 @@ func (z *Access) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z Access) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint32Size
+func (z *Access) Msgsize() (s int) {
+	s = 1 + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint32Size + z.Project.Msgsize()
 	return
 }
 
@@ -230,11 +243,11 @@ func (z *EntryStep) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Becomes")
 		return
 	}
-	// array header, size 3
-	o = append(o, 0x93)
-	o = msgp.AppendUint32(o, z.Access.Mode)
-	o = msgp.AppendUint32(o, z.Access.UID)
-	o = msgp.AppendUint32(o, z.Access.GID)
+	o, err = z.Access.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Access")
+		return
+	}
 	return
 }
 
@@ -271,44 +284,10 @@ func (z *EntryStep) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		bts, err = z.Access.UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Access")
 			return
-		}
-		for zb0002 > 0 {
-			z.Access.Mode, bts, err = msgp.ReadUint32Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Access", "Mode")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			z.Access.UID, bts, err = msgp.ReadUint32Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Access", "UID")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			z.Access.GID, bts, err = msgp.ReadUint32Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Access", "GID")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			for ; zb0002 > 0; zb0002-- {
-				bts, err = msgp.Skip(bts)
-				if err != nil {
-					err = msgp.WrapError(err)
-					return
-				}
-			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -327,15 +306,15 @@ func (z *EntryStep) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *EntryStep) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Name) + z.Was.Msgsize() + z.Becomes.Msgsize() + 1 + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint32Size
+	s = 1 + msgp.StringPrefixSize + len(z.Name) + z.Was.Msgsize() + z.Becomes.Msgsize() + z.Access.Msgsize()
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *Fact) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o, err = z.Attr.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Attr")
@@ -346,6 +325,7 @@ func (z *Fact) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Entry")
 		return
 	}
+	o = msgp.AppendBool(o, z.Adopting)
 	return
 }
 
@@ -374,6 +354,14 @@ func (z *Fact) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Adopting, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Adopting")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -388,15 +376,15 @@ func (z *Fact) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Fact) Msgsize() (s int) {
-	s = 1 + z.Attr.Msgsize() + z.Entry.Msgsize()
+	s = 1 + z.Attr.Msgsize() + z.Entry.Msgsize() + msgp.BoolSize
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *Intent) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	// array header, size 3
 	o = append(o, 0x93)
 	o, err = z.Tx.Coordinator.MarshalMsg(o)
@@ -436,6 +424,19 @@ func (z *Intent) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "At")
 		return
 	}
+	// array header, size 3
+	o = append(o, 0x93)
+	o, err = z.Growth.Project.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Growth", "Project")
+		return
+	}
+	o, err = z.Growth.By.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Growth", "By")
+		return
+	}
+	o = msgp.AppendBool(o, z.Growth.Tags)
 	return
 }
 
@@ -556,6 +557,48 @@ func (z *Intent) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Growth")
+			return
+		}
+		for zb0005 > 0 {
+			bts, err = z.Growth.Project.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Growth", "Project")
+				return
+			}
+			if zb0005--; zb0005 == 0 {
+				break
+			}
+			bts, err = z.Growth.By.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Growth", "By")
+				return
+			}
+			if zb0005--; zb0005 == 0 {
+				break
+			}
+			z.Growth.Tags, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Growth", "Tags")
+				return
+			}
+			if zb0005--; zb0005 == 0 {
+				break
+			}
+			for ; zb0005 > 0; zb0005-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -578,15 +621,15 @@ func (z *Intent) Msgsize() (s int) {
 	for za0002 := range z.Keys {
 		s += z.Keys[za0002].Msgsize()
 	}
-	s += z.At.Msgsize()
+	s += z.At.Msgsize() + 1 + z.Growth.Project.Msgsize() + z.Growth.By.Msgsize() + msgp.BoolSize
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *LinksStep) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendInt8(o, z.Add)
 	o, err = z.Parent.MarshalMsg(o)
 	if err != nil {
@@ -607,6 +650,11 @@ func (z *LinksStep) MarshalMsg(b []byte) (o []byte, err error) {
 	o, err = z.Wrote.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Wrote")
+		return
+	}
+	o, err = z.Joins.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Joins")
 		return
 	}
 	return
@@ -680,6 +728,14 @@ func (z *LinksStep) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Joins.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Joins")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -700,20 +756,21 @@ func (z *LinksStep) Msgsize() (s int) {
 	} else {
 		s += msgp.Uint32Size
 	}
-	s += z.RemovedIn.Msgsize() + msgp.BoolSize + z.Wrote.Msgsize()
+	s += z.RemovedIn.Msgsize() + msgp.BoolSize + z.Wrote.Msgsize() + z.Joins.Msgsize()
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *PinStep) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 1
-	o = append(o, 0x91)
+	// array header, size 2
+	o = append(o, 0x92)
 	o, err = z.Parent.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Parent")
 		return
 	}
+	o = msgp.AppendBool(o, z.Untagged)
 	return
 }
 
@@ -734,6 +791,14 @@ func (z *PinStep) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Untagged, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Untagged")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -748,21 +813,22 @@ func (z *PinStep) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *PinStep) Msgsize() (s int) {
-	s = 1 + z.Parent.Msgsize()
+	s = 1 + z.Parent.Msgsize() + msgp.BoolSize
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *Question) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o, err = z.Ino.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Ino")
 		return
 	}
 	o = msgp.AppendString(o, z.Name)
+	o = msgp.AppendBool(o, z.Adopting)
 	return
 }
 
@@ -791,6 +857,14 @@ func (z *Question) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Adopting, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Adopting")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -805,15 +879,15 @@ func (z *Question) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Question) Msgsize() (s int) {
-	s = 1 + z.Ino.Msgsize() + msgp.StringPrefixSize + len(z.Name)
+	s = 1 + z.Ino.Msgsize() + msgp.StringPrefixSize + len(z.Name) + msgp.BoolSize
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *Step) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o, err = z.Ino.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Ino")
@@ -856,11 +930,28 @@ func (z *Step) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Pin == nil {
 		o = msgp.AppendNil(o)
 	} else {
-		// array header, size 1
-		o = append(o, 0x91)
+		// array header, size 2
+		o = append(o, 0x92)
 		o, err = z.Pin.Parent.MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Pin", "Parent")
+			return
+		}
+		o = msgp.AppendBool(o, z.Pin.Untagged)
+	}
+	if z.Tag == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		// array header, size 2
+		o = append(o, 0x92)
+		o, err = z.Tag.Project.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Tag", "Project")
+			return
+		}
+		o, err = z.Tag.Parent.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Tag", "Parent")
 			return
 		}
 	}
@@ -1003,7 +1094,60 @@ func (z *Step) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if zb0003--; zb0003 == 0 {
 					break
 				}
+				z.Pin.Untagged, bts, err = msgp.ReadBoolBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Pin", "Untagged")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
 				for ; zb0003 > 0; zb0003-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Tag = nil
+		} else {
+			if z.Tag == nil {
+				z.Tag = new(TagStep)
+			}
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Tag")
+				return
+			}
+			for zb0004 > 0 {
+				bts, err = z.Tag.Project.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Tag", "Project")
+					return
+				}
+				if zb0004--; zb0004 == 0 {
+					break
+				}
+				bts, err = z.Tag.Parent.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Tag", "Parent")
+					return
+				}
+				if zb0004--; zb0004 == 0 {
+					break
+				}
+				for ; zb0004 > 0; zb0004-- {
 					bts, err = msgp.Skip(bts)
 					if err != nil {
 						err = msgp.WrapError(err)
@@ -1053,8 +1197,74 @@ func (z *Step) Msgsize() (s int) {
 	if z.Pin == nil {
 		s += msgp.NilSize
 	} else {
-		s += 1 + z.Pin.Parent.Msgsize()
+		s += 1 + z.Pin.Parent.Msgsize() + msgp.BoolSize
 	}
+	if z.Tag == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + z.Tag.Project.Msgsize() + z.Tag.Parent.Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *TagStep) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.Project.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Project")
+		return
+	}
+	o, err = z.Parent.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Parent")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *TagStep) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Project.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Project")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Parent.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Parent")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *TagStep) Msgsize() (s int) {
+	s = 1 + z.Project.Msgsize() + z.Parent.Msgsize()
 	return
 }
 
@@ -1317,5 +1527,75 @@ func (z *countStep) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z countStep) Msgsize() (s int) {
 	s = 1 + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *growth) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o, err = z.Project.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Project")
+		return
+	}
+	o, err = z.By.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "By")
+		return
+	}
+	o = msgp.AppendBool(o, z.Tags)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *growth) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Project.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Project")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.By.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "By")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Tags, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Tags")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *growth) Msgsize() (s int) {
+	s = 1 + z.Project.Msgsize() + z.By.Msgsize() + msgp.BoolSize
 	return
 }

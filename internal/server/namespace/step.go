@@ -37,7 +37,9 @@ func (p *Plan) On(shard ident.Shard) []Step {
 	return slices.DeleteFunc(slices.Clone(p.Steps), func(s Step) bool { return s.Ino.Shard() != shard })
 }
 
-func accessOf(dir *fsop.Attr) Access { return Access{Mode: dir.Mode, UID: dir.UID, GID: dir.GID} }
+func accessOf(dir *fsop.Attr) Access {
+	return Access{Mode: dir.Mode, UID: dir.UID, GID: dir.GID, Project: dir.Project}
+}
 
 // run checks and takes steps. It returns the inode that they made or gave a new link, if any.
 func (t *Txn) run(steps []Step) (named fsop.Attr, err error) {
@@ -52,6 +54,8 @@ func (t *Txn) run(steps []Step) (named fsop.Attr, err error) {
 			if attr, err = t.relink(step.Ino, step.Links); step.Links.Add > 0 {
 				named = attr
 			}
+		case step.Tag != nil:
+			err = t.tagOnPath(step.Ino, step.Tag)
 		case step.Pin != nil:
 			err = t.confirmParent(step.Ino, step.Pin)
 			t.outdate(pinKey(step.Ino))
@@ -99,7 +103,7 @@ func (t *Txn) createRoot(mode uint32) {
 
 func (t *Txn) giveBirth(ino ident.Ino, born *fsop.Inode) fsop.Attr {
 	node := inode{Attr: born.Attr, Target: born.Target}
-	node.Ino, node.Atime = ino, t.now
+	node.Ino, node.Atime, t.born = ino, t.now, ino
 	if !node.IsDir() {
 		node.Folder, node.Parent = node.Parent, 0
 	}
@@ -194,6 +198,9 @@ func (t *Txn) relink(ino ident.Ino, step *LinksStep) (fsop.Attr, error) {
 	}
 	node.Named = t.pos
 	t.touch(&node)
+	if node.Project == 0 && step.Joins != 0 && RuleTagOnMove.Kept() {
+		t.tag(&node, step.Joins)
+	}
 	t.putInode(&node)
 	if node.IsDir() {
 		t.outdate(fsop.AccessKey(ino))

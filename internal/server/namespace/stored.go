@@ -7,10 +7,12 @@ import (
 	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/proto/chunk"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
+	"github.com/shoal-fs/shoal/internal/proto/project"
 )
 
 //go:generate go tool msgp -io=false -tests=false -unexported
 //msgp:vartuple record write inode chunkRange chunkState Layer Extent patch xattrs locks Answer packUse Summary kept listened listenedUntil
+//msgp:vartuple account bank allowance
 //msgp:limit arrays:1048576
 //msgp:replace level.Level with:uint8
 
@@ -57,6 +59,8 @@ type inode struct {
 	// Unsaved is that of the open write lease, and Written is the number of its last write.
 	Unsaved bool
 	Written uint64
+	// Grown is by how many bytes it has grown while it has had no name. Only those are charged.
+	Grown uint64
 }
 
 // chunkRange has the chunks with First <= index < End.
@@ -149,6 +153,36 @@ type listenedUntil struct {
 	For time.Duration
 }
 
+// account is a shard's part in a project.
+type account struct {
+	// Used is the sum of its inodes' charges, and Reserved what its intents may add to that.
+	Used, Reserved project.Usage
+	// Metered means that those may together grow only up to Allowed.
+	Metered bool
+	Allowed project.Usage
+	Serial  uint64 // of the last grant that was taken up or voided
+	// Queued and Visited are as in project.Account.
+	Queued, Visited uint64
+	// Shared is as there too.
+	Shared int64
+}
+
+// bank is a project's quota.
+type bank struct {
+	Limit project.Usage
+	// Granted is the sum of the ceilings.
+	Granted project.Usage
+	// SalvagedAt is the Summary's at the last recall.
+	SalvagedAt ident.Pos
+}
+
+// allowance is what a bank knows of one shard.
+type allowance struct {
+	Ceiling  project.Usage
+	Recalled project.Usage // what the shard held at the last recall
+	Serial   uint64        // of the last grant
+}
+
 // Summary counts what a shard holds, so that an idle shard need scan nothing.
 type Summary struct {
 	Patches      int64
@@ -170,4 +204,11 @@ type Summary struct {
 	Level level.Level
 	// Publications counts the publication notes.
 	Publications int64
+	// Used is the sum of the charges of the inodes below CountedBelow.
+	Used         project.Usage
+	CountedBelow ident.Ino
+	// Tagging is the length of the queue of adoption.
+	Tagging int64
+	// HasAccounts is set once the shard has had a part in any project.
+	HasAccounts bool
 }

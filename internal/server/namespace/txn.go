@@ -1,6 +1,7 @@
 package namespace
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"syscall"
@@ -45,6 +46,11 @@ type Txn struct {
 	published ident.Pos
 	// promised is set if the steps are those of an intent, and so can no longer be refused.
 	promised bool
+	// born is the inode that the record makes, if any.
+	born   ident.Ino
+	growth growth
+	// failure is the first error of a read that was made on the side of a write.
+	failure error
 }
 
 // Begin starts the record at pos, on top of every record before it.
@@ -109,9 +115,15 @@ func encode(value msgp.Marshaler) []byte {
 func (t *Txn) put(key string, value msgp.Marshaler) { t.draft.set(key, encode(value)) }
 func (t *Txn) delete(key string)                    { t.draft.set(key, nil) }
 
+// fail spoils the Txn, unless err is nil.
+func (t *Txn) fail(err error) { t.failure = cmp.Or(t.failure, err) }
+
+// Err returns why the Txn is spoilt, if it is. That goes before whatever its methods have returned.
+func (t *Txn) Err() error { return t.failure }
+
 // undo forgets all that the Txn has done.
 func (t *Txn) undo() {
-	t.Named = nil
+	t.Named, t.growth = nil, growth{}
 	t.draft.writes, t.draft.index = t.draft.writes[:0], nil
 	t.Summary, t.Outdated, t.Emptied, t.Resized, t.GivenAway = t.before, nil, nil, false, false
 }
@@ -146,8 +158,11 @@ func (t *Txn) putInode(node *inode) {
 	t.outdate(fsop.AttrKey(node.Ino))
 }
 
-// Header finishes the Txn and returns its record, or nil if it changes nothing.
+// Header finishes the Txn and returns its record, or nil if it changes nothing. The caller has checked Err.
 func (t *Txn) Header() []byte {
+	if t.failure != nil {
+		panic(fmt.Sprintf("namespace: record %d is finished although a read has failed: %v", t.pos, t.failure))
+	}
 	if t.Summary == t.before && len(t.draft.writes) == 0 {
 		return nil
 	}

@@ -136,6 +136,7 @@ func (p *parts) Report() planner.Report {
 		report.Shards = append(report.Shards, planner.ShardStatus{
 			Shard: s.Shard, Epoch: s.Epoch, Serving: s.Serving, Failed: s.Failed, Waiting: s.Waiting, Needed: s.Log.Needed, Stalled: s.Stalled, MustSkip: s.MustSkip, Entered: s.Entered, Lapsed: s.Lapsed, Ahead: s.Ahead,
 			DirtyBytes: s.DirtyBytes, DirtyAge: s.DirtyAge, Load: uint32(loads[id].perSecond), Watermarks: s.Watermarks,
+			Used: s.Used, Counted: s.Counted,
 		})
 	}
 	p.loads, p.measured, report.Load = loads, now, uint32(load)

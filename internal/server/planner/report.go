@@ -6,6 +6,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/proto/config"
+	"github.com/shoal-fs/shoal/internal/proto/project"
 	"github.com/shoal-fs/shoal/internal/server/probe"
 	"github.com/shoal-fs/shoal/internal/server/watermark"
 )
@@ -138,6 +139,9 @@ type ShardStatus struct {
 	Lapsed bool
 	// Ahead is set while the owner's own replica lacks records that the owner no longer has, and so could not vouch alone.
 	Ahead bool
+	// Used is the shard's part in the tree's usage. It is too low unless Counted is set.
+	Used    project.Usage
+	Counted bool
 }
 
 // Final is the state in which a clean stop left a shard.

@@ -1018,8 +1018,8 @@ func (z *Report) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ShardStatus) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 15
-	o = append(o, 0x9f)
+	// array header, size 17
+	o = append(o, 0xdc, 0x0, 0x11)
 	o, err = z.Shard.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Shard")
@@ -1054,6 +1054,12 @@ func (z *ShardStatus) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint8(o, uint8(z.Entered))
 	o = msgp.AppendBool(o, z.Lapsed)
 	o = msgp.AppendBool(o, z.Ahead)
+	o, err = z.Used.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Used")
+		return
+	}
+	o = msgp.AppendBool(o, z.Counted)
 	return
 }
 
@@ -1207,6 +1213,22 @@ func (z *ShardStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Used.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Used")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Counted, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Counted")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1221,11 +1243,11 @@ func (z *ShardStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ShardStatus) Msgsize() (s int) {
-	s = 1 + z.Shard.Msgsize() + z.Epoch.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.StringPrefixSize + len(z.Waiting) + msgp.ArrayHeaderSize
+	s = 3 + z.Shard.Msgsize() + z.Epoch.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.StringPrefixSize + len(z.Waiting) + msgp.ArrayHeaderSize
 	for za0001 := range z.Needed {
 		s += z.Needed[za0001].Msgsize()
 	}
-	s += msgp.Int64Size + msgp.DurationSize + msgp.Uint32Size + z.Watermarks.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.Uint8Size + msgp.BoolSize + msgp.BoolSize
+	s += msgp.Int64Size + msgp.DurationSize + msgp.Uint32Size + z.Watermarks.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.Uint8Size + msgp.BoolSize + msgp.BoolSize + z.Used.Msgsize() + msgp.BoolSize
 	return
 }
 

@@ -91,6 +91,10 @@ func (o *owner) change(ctx context.Context, req *namespace.Request, payload []by
 		if leased, is := errors.AsType[*namespace.WriteLeasedError](err); is {
 			err = o.recall(ctx, leased.Lease)
 			calltrace.From(ctx).Mark(calltrace.Revoke)
+		} else if short, is := errors.AsType[*namespace.OverAllowanceError](err); is {
+			if err = (accountant{o}).draw(ctx, short); errors.Is(err, syscall.EDQUOT) {
+				req.OverQuota, err = true, nil
+			}
 		} else if errors.Is(err, commit.ErrPastDeadline) {
 			err = wire.AwaitWanted(ctx)
 		}

@@ -57,6 +57,7 @@ func (o *owner) expiryLoop() {
 		o.liveness.ticked = now
 		o.history.note(now, o.commits.VisibleThrough())
 		o.liveness.forget(now)
+		accountant{o}.resumeWork()
 		if now.Sub(purged) >= purgeEvery {
 			purged = now
 			if o.liveness.untold = o.untold(); o.commits.Summary().Orphans > 0 {

@@ -77,6 +77,8 @@ type Host struct {
 	totalOps      atomic.Uint64
 	createLimiter createLimiter
 	prefetches    prefetches
+	walks         *semaphore.Weighted // It counts the shards that are counting or tagging inodes.
+	totals        treeTotals
 	invited       invitations
 	serving       [ident.MaxShards]atomic.Pointer[owner]
 

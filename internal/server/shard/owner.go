@@ -53,6 +53,7 @@ type owner struct {
 	answering map[slot]chan struct{}
 
 	transactions transactions
+	accounting   accounting
 	liveness     clientLiveness
 	history      history
 	began        watermark.Mark // It is the watermark before this owner's first change.
@@ -71,10 +72,11 @@ func (h *Host) newOwner(id ident.Shard, epoch ident.Epoch) *owner {
 			claims: map[fsop.Key]clock.Instant{}, reserved: map[fsop.Key]reservation{},
 			intents: map[namespace.TxID]chan struct{}{}, running: map[namespace.TxID]chan struct{}{},
 		},
-		liveness: newClientLiveness(),
-		tiering:  tiering{flushLock: make(chan struct{}, 1), nudge: make(chan struct{}, 1)},
-		history:  history{longest: max(keepAnswersFor, h.FlushAfter+spareFor)},
-		outgoing: outgoingHandoff{handoffLock: make(chan struct{}, 1)},
+		accounting: accounting{watched: map[ident.Project]bool{}, quotas: map[ident.Project]*quota{}},
+		liveness:   newClientLiveness(),
+		tiering:    tiering{flushLock: make(chan struct{}, 1), nudge: make(chan struct{}, 1)},
+		history:    history{longest: max(keepAnswersFor, h.FlushAfter+spareFor)},
+		outgoing:   outgoingHandoff{handoffLock: make(chan struct{}, 1)},
 	}
 	o.ctx, o.cancel = context.WithCancelCause(h.ctx)
 	o.commits = commit.New(commit.Options{

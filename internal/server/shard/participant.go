@@ -33,7 +33,7 @@ func (o *owner) handleQuery(ctx context.Context, q *namespace.Question) (*namesp
 // bucket.
 func (o *owner) prepare(ctx context.Context, req *prepareRequest) (*prepareReply, error) {
 	var intent namespace.Intent
-	err := o.commits.Propose(ctx, &commit.Proposal{
+	err := accountant{o}.withAllowance(ctx, &commit.Proposal{
 		Impatient: true,
 		DryRun:    req.Rehearse,
 		Build: o.losingToHolds(func(t *namespace.Txn) (err error) {

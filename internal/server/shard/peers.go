@@ -35,6 +35,7 @@ func (h *Host) servePeers() {
 	h.servePrefetches()
 	h.serveAudits()
 	h.serveRepairs()
+	h.serveProjects()
 	h.servePublications()
 	previewMethod.Handle(h.Server, h.preview)
 	copyMethod.Handle(h.Server, h.sendCopy)

@@ -8,6 +8,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/proto/config"
+	"github.com/shoal-fs/shoal/internal/proto/project"
 	"github.com/shoal-fs/shoal/internal/server/watermark"
 )
 
@@ -23,6 +24,10 @@ type Status struct {
 	Lapsed            bool               // it is Serving, and its lease has run out
 	Stalled, MustSkip bool               // as in journal.Log
 	Entered           level.Level        // as in planner.ShardStatus
+
+	// Used is the shard's part in the tree's usage, if it is Counted.
+	Used    project.Usage
+	Counted bool
 
 	DirtyBytes int64
 	DirtyAge   time.Duration
@@ -72,6 +77,7 @@ func (o *owner) status() Status {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	status.DirtyBytes, status.DirtyAge = o.commits.Summary().DirtyBytes, o.dirtyAge()
+	status.Used, status.Counted = accountant{o}.usage()
 	status.Watermarks = watermark.Report{
 		Began: o.began, Latest: o.watermark(), Flushed: o.log.LastCheckpoint().TrimThrough,
 		Committed: watermark.Commit{Epoch: o.epoch, Owner: o.host.Self, Pos: o.log.Committed()},

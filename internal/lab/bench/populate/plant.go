@@ -108,7 +108,7 @@ func (p *planter) apply(pos ident.Pos, create *fsop.Create) error {
 	t := namespace.Begin(view, summary, p.shard, pos, time.Now())
 	change := &fsop.Change{Ticket: fsop.Ticket{Client: p.client, Seq: uint64(pos), Since: pos - 1}, Create: create}
 	outcome, err := t.Change(&namespace.Request{Change: change, Home: p.shard})
-	if err = cmp.Or(err, outcome.Err()); err != nil {
+	if err = cmp.Or(t.Err(), err, outcome.Err()); err != nil {
 		return err
 	}
 	t.Header()

@@ -141,8 +141,8 @@ func (p *Pipeline) buildAndStage(ctx context.Context, proposal *Proposal, r *Rec
 	latest := namespace.View{Map: &latestMap{pipeline: p, reader: r}, Holds: p.enforcedHolds()}
 	t := namespace.Begin(latest, p.summary, p.shard, p.last+1, p.clock.Wall())
 	t.Raise(p.env.Level())
-	if err := proposal.Build(t); err != nil {
-		return err
+	if err := proposal.Build(t); err != nil || t.Err() != nil {
+		return cmp.Or(t.Err(), err)
 	}
 	header := t.Header()
 	if header == nil {

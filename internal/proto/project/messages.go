@@ -1,0 +1,115 @@
+package project
+
+import (
+	"github.com/shoal-fs/shoal/internal/base/creds"
+	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/base/wire"
+)
+
+//go:generate go tool msgp -io=false -tests=false
+//msgp:vartuple Totals Account Draw Grant Recall SumRequest SumReply AdoptRequest TagRequest Quota SpaceRequest SpaceReply
+//msgp:limit arrays:65536
+
+var (
+	// Sum has a node add up the usage of some of its shards.
+	Sum = wire.Method[SumRequest, SumReply]{ID: 670, Name: "sum-usage", Role: creds.Admin}
+	// Adopt starts to make a project of a folder. It fails with EEXIST if that is in another project.
+	Adopt = wire.Method[AdoptRequest, wire.Empty]{ID: 671, Name: "adopt-folder", Role: creds.Admin}
+	// Tag puts inodes into the project of a folder that they are in.
+	Tag = wire.Method[TagRequest, wire.Empty]{ID: 672, Name: "tag", Role: creds.Node}
+	// SetQuota goes to the project's bank, which is the shard of its top folder.
+	SetQuota = wire.Method[Quota, wire.Empty]{ID: 673, Name: "set-quota", Role: creds.Admin}
+	// DrawOnBank goes there too.
+	DrawOnBank = wire.Method[Draw, Grant]{ID: 674, Name: "draw-allowance", Role: creds.Node}
+	// RecallAllowance comes from the bank, and returns what the shard holds.
+	RecallAllowance = wire.Method[Recall, Usage]{ID: 675, Name: "recall-allowance", Role: creds.Node}
+	// Space goes to the root's shard, and returns figures that are about a second old.
+	Space = wire.Method[SpaceRequest, SpaceReply]{ID: 676, Name: "space", Role: creds.ReadOnly}
+)
+
+// SumRequest asks for the usage of some shards.
+type SumRequest struct {
+	Shards []ident.Shard
+	// Only, unless it is zero, is the one project that is wanted.
+	Only ident.Project
+}
+
+// SumReply covers those of the shards that the node could answer for.
+type SumReply struct {
+	Shards []ident.Shard
+	Totals
+}
+
+// AdoptRequest names a folder.
+type AdoptRequest struct{ Top ident.Ino }
+
+// TagRequest names inodes of one shard.
+type TagRequest struct {
+	Shard   ident.Shard
+	Project ident.Project
+	Inos    []ident.Ino
+}
+
+// Quota is a project's limit.
+type Quota struct {
+	Project ident.Project
+	Limit   Usage
+}
+
+// SpaceRequest names a project's top folder, or with zero the whole tree.
+type SpaceRequest struct{ Top ident.Ino }
+
+// SpaceReply is what statfs shows.
+type SpaceReply struct{ Used, Limit Usage }
+
+// Totals is the usage of one shard, or the sum of several.
+type Totals struct {
+	Tree Usage
+	// Uncounted is the number of shards whose part in Tree is too low, since they have yet to count an older release's files.
+	Uncounted int
+	Accounts  []Account // in order of project
+}
+
+// Account is one project's part in Totals.
+type Account struct {
+	Project ident.Project
+	Used    Usage
+	// Queued and Visited count the pieces of an adoption's work that have ever been begun, and finished.
+	Queued, Visited uint64
+	// Shared counts the inodes that the adoption found with several names, or in another project.
+	Shared int64
+
+	// Only the shard of the top folder knows the rest.
+
+	Exists   bool // the top folder has not been removed
+	Adopting bool
+	Limit    Usage
+	Path     string // set by whoever adds the shards up, if it is needed
+}
+
+// Draw asks a project's bank for a larger allowance.
+type Draw struct {
+	Project ident.Project
+	Shard   ident.Shard
+	// Held is what the shard uses or has promised, and More what a change needs on top of that.
+	Held, More Usage
+	// Serial is the highest that the shard has seen. It is above the bank's only after a salvage.
+	Serial uint64
+}
+
+// Grant answers a Draw.
+type Grant struct {
+	// Ceiling is how much the shard may hold in all. It counts only if Serial is above all that the shard has seen.
+	Ceiling Usage
+	Serial  uint64
+	// Refused means that nothing was granted, since More could have been at most Left.
+	Refused bool
+	Left    Usage
+}
+
+// Recall takes a shard's unused allowance back, and voids the grants up to Serial.
+type Recall struct {
+	Project ident.Project
+	Shard   ident.Shard
+	Serial  uint64
+}

@@ -1,0 +1,136 @@
+package namespace
+
+import (
+	"errors"
+	"syscall"
+
+	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/base/level"
+	"github.com/shoal-fs/shoal/internal/base/rule"
+	"github.com/shoal-fs/shoal/internal/proto/fsop"
+)
+
+// A folder that is in use becomes a project from the top down. Tagging a folder queues it, and its owner then tags what is
+// in it. All the folders between a tagged one and the top are tagged too. So what is not yet tagged may move freely among
+// untagged folders, even into the project or out of it, and only a move with one tagged end needs care (boundary.go).
+
+// The rules of adoption.
+var (
+	RuleTagOnMove           = rule.Declare("a rename or a link into a tagged folder tags the inode")
+	RuleTagThePath          = rule.Declare("a move between tagged and untagged folders tags the path to the untagged one")
+	RuleAwaitTaggingIntents = rule.Declare("an adoption lasts while an intent may tag an inode")
+)
+
+// QueuedFolder is a tagged folder whose entries are yet to be tagged. With no Ino it stands for the adoption as a whole.
+type QueuedFolder struct {
+	Project ident.Project
+	Ino     ident.Ino
+}
+
+func (q QueuedFolder) key() string { return key(classTagging, uint64(q.Ino), uint64(q.Project)) }
+
+func (v View) adopting(id ident.Project) (bool, error) {
+	raw, err := v.Map.Get(QueuedFolder{Project: id}.key())
+	return raw != nil, err
+}
+
+// Adopt makes a folder the top of a project, unless it is that already. It fails with EEXIST if it is in another.
+func (t *Txn) Adopt(top ident.Ino) error {
+	if err := level.Projects.Check(t.Level()); err != nil {
+		return err
+	}
+	id := ident.Project(top)
+	node, err := t.inode(fsop.AttrKey(top))
+	switch {
+	case err != nil || node.Project == id:
+		return err
+	case !node.IsDir():
+		return syscall.ENOTDIR
+	case top == ident.Root:
+		return syscall.EINVAL
+	case node.Nlink == 0:
+		return syscall.ENOENT
+	case node.Project != 0:
+		return syscall.EEXIST
+	}
+	t.enqueue(QueuedFolder{Project: id})
+	t.tag(&node, id)
+	t.putInode(&node)
+	return nil
+}
+
+// tag puts an inode that is in no project into one. The caller stores it. No time changes, since no program would expect that.
+func (t *Txn) tag(node *inode, id ident.Project) {
+	node.Project, node.Version, t.Summary.LastChange, t.growth.Tags = id, t.pos, t.pos, true
+	if node.IsDir() {
+		t.outdate(fsop.AccessKey(node.Ino))
+		t.enqueue(QueuedFolder{id, node.Ino})
+		t.editAccount(id, func(a *account) { a.Queued++ })
+	}
+}
+
+func (t *Txn) enqueue(q QueuedFolder) {
+	t.draft.set(q.key(), marker)
+	t.Summary.Tagging++
+}
+
+// Tag puts a batch of the inodes that were found in a tagged folder into its project. It returns the rest.
+func (t *Txn) Tag(id ident.Project, inos []ident.Ino) (rest []ident.Ino, _ error) {
+	for i, ino := range inos {
+		node, err := t.inode(fsop.AttrKey(ino))
+		switch _, held := errors.AsType[*HeldError](err); {
+		case held && i > 0 || batchSize.Reached(i): // all at once, they might never be free
+			return inos[i:], nil
+		case err != nil && !errors.Is(err, syscall.ESTALE):
+			return inos, err
+		case node.Nlink == 0 || node.Project == id:
+			continue
+		case node.Project != 0 || !node.IsDir() && node.Nlink > 1:
+			t.editAccount(id, func(a *account) { a.Shared++ })
+		}
+		if node.Project == 0 {
+			t.tag(&node, id)
+			t.putInode(&node)
+		}
+	}
+	return nil, nil
+}
+
+// tagOnPath takes a TagStep.
+func (t *Txn) tagOnPath(dir ident.Ino, step *TagStep) error {
+	node, err := t.inode(fsop.AttrKey(dir))
+	switch {
+	case errors.Is(err, syscall.ESTALE), err == nil && node.Project != step.Project && (node.Project != 0 || node.Parent != step.Parent):
+		return ErrRaced
+	case err != nil:
+		return err
+	case node.Project == 0:
+		t.tag(&node, step.Project)
+	}
+	t.putInode(&node) // which has an intent hold it
+	return nil
+}
+
+// TaggingQueue returns the first batch of the queue. The adoptions themselves come before the folders.
+func (v View) TaggingQueue(most int) (queued []QueuedFolder, _ error) {
+	err := v.Map.Scan(key(classTagging), key(classTagging+1), func(key string, _ []byte) bool {
+		q := QueuedFolder{Ino: ident.Ino(number(key, 0)), Project: ident.Project(number(key, 1))}
+		if queued = append(queued, q); q.Ino != 0 {
+			most--
+		}
+		return most > 0
+	})
+	return queued, err
+}
+
+// Dequeue records that all of a folder's entries have been tagged, or that an adoption is over.
+func (t *Txn) Dequeue(q QueuedFolder) error {
+	if raw, err := t.Map.Get(q.key()); raw == nil || err != nil {
+		return err
+	}
+	t.delete(q.key())
+	if t.Summary.Tagging--; q.Ino != 0 {
+		t.editAccount(q.Project, func(a *account) { a.Visited++ })
+	}
+	return nil
+}

@@ -1,0 +1,169 @@
+package namespace
+
+import (
+	"maps"
+	"math"
+	"slices"
+
+	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/base/level"
+	"github.com/shoal-fs/shoal/internal/proto/project"
+)
+
+// An inode's charge follows from its row alone, and the record that replaces the row also changes the counts by the
+// difference. So the counts always equal the sum over the rows.
+
+// allCounted is the Summary's CountedBelow once every inode is in its Used.
+const allCounted = ident.Ino(math.MaxUint64)
+
+// Counted reports whether Used covers the whole shard.
+func (s Summary) Counted() bool { return s.CountedBelow == allCounted }
+
+func accountKey(id ident.Project) string { return key(classAccount, uint64(id)) }
+
+func (n *inode) charge() project.Usage {
+	if n.Nlink == 0 {
+		return project.Usage{Bytes: int64(n.Grown)}
+	}
+	return project.Usage{Bytes: int64(n.Allocated), Files: 1}
+}
+
+// recharge counts the replacement of an inode's row. A nil node deletes it.
+func (t *Txn) recharge(ino ident.Ino, node *inode) {
+	var was inode
+	if ino != t.born && ino.Born() != t.pos { // looking for a new inode could wait for the bucket
+		var err error
+		was, _, err = get[inode](t.Map, inodeKey(ino))
+		t.fail(err)
+	}
+	id, charge := was.Project, project.Usage{}
+	if node != nil {
+		node.Grown = 0
+		if node.Nlink == 0 && was.Nlink == 0 && level.Projects.Open(t.Level()) {
+			node.Grown = max(was.Grown+node.Allocated, was.Allocated) - was.Allocated
+		}
+		id, charge = node.Project, node.charge()
+	}
+	change := charge.Minus(was.charge())
+	if ino < t.Summary.CountedBelow {
+		t.Summary.Used = t.Summary.Used.Plus(change)
+	}
+	if id != was.Project {
+		change = charge
+	}
+	if id != 0 && change != (project.Usage{}) {
+		t.editAccount(id, func(a *account) { a.Used = a.Used.Plus(change) })
+		if !change.Within(project.Usage{}) {
+			t.growth.Project, t.growth.By = id, t.growth.By.Plus(change.Max(project.Usage{}))
+		}
+	}
+}
+
+func (t *Txn) account(id ident.Project) account {
+	a, _, err := get[account](t.Map, accountKey(id))
+	t.fail(err)
+	return a
+}
+
+// editAccount writes nothing if edit changes nothing.
+func (t *Txn) editAccount(id ident.Project, edit func(*account)) {
+	was := t.account(id)
+	a := was
+	if edit(&a); a != was {
+		t.put(accountKey(id), &a)
+		t.Summary.HasAccounts = true
+	}
+}
+
+// Count adds the next batch of an older release's inodes to the shard's usage. It rewrites none of them.
+func (t *Txn) Count() error {
+	if t.Summary.Counted() || !level.Projects.Open(t.Level()) {
+		return nil
+	}
+	from, seen := inodeKey(t.Summary.CountedBelow), 0
+	t.Summary.CountedBelow = allCounted
+	return each(t.Map, string(from), key(classInode+1), func(key string, node inode) bool {
+		if seen++; batchSize.Exceeded(seen) {
+			t.Summary.CountedBelow = ident.Ino(number(key, 0))
+			return false
+		}
+		t.Summary.Used = t.Summary.Used.Plus(node.charge())
+		return true
+	})
+}
+
+// Accounts returns a shard's part in the usage of one project, or with zero of all in which it has files.
+func (v View) Accounts(shard ident.Shard, only ident.Project) (accounts []project.Account, _ error) {
+	from, to := key(classAccount), key(classAccount+1)
+	if only != 0 {
+		from, to = accountKey(only), accountKey(only+1)
+	}
+	err := each(v.Map, from, to, func(key string, a account) bool {
+		if only != 0 || a.Used != (project.Usage{}) {
+			accounts = append(accounts, project.Account{Project: ident.Project(number(key, 0)), Used: a.Used, Queued: a.Queued, Visited: a.Visited, Shared: a.Shared})
+		}
+		return true
+	})
+	for i := 0; err == nil && i < len(accounts); i++ {
+		if accounts[i].Project.Top().Shard() == shard {
+			err = v.describe(&accounts[i])
+		}
+	}
+	return accounts, err
+}
+
+// describe fills in what only the shard of a project's top folder knows.
+func (v View) describe(a *project.Account) error {
+	top, _, err := get[inode](v.Map, inodeKey(a.Project.Top()))
+	if err != nil {
+		return err
+	}
+	b, err := v.bank(a.Project)
+	if err != nil {
+		return err
+	}
+	a.Exists, a.Limit = top.Nlink > 0, b.Limit
+	a.Adopting, err = v.adopting(a.Project)
+	return err
+}
+
+// ProjectOf returns an inode's project. It fails with ESTALE if there is no such inode.
+func (v View) ProjectOf(ino ident.Ino) (ident.Project, error) {
+	node, _, err := get[inode](v.Map, inodeKey(ino))
+	if err == nil && node.Project == 0 { // no change that is under way can alter any other answer
+		node.Attr, err = v.Attr(ino)
+	}
+	return node.Project, err
+}
+
+// Tally counts a shard's usage afresh, from its rows. The zero value is empty.
+type Tally struct {
+	tree     project.Usage
+	projects map[ident.Project]project.Usage
+}
+
+func (t *Tally) add(node *inode) {
+	t.tree = t.tree.Plus(node.charge())
+	t.addTo(node.Project, node.charge())
+}
+
+func (t *Tally) addTo(id ident.Project, amount project.Usage) {
+	if t.projects == nil {
+		t.projects = map[ident.Project]project.Usage{}
+	}
+	if id != 0 {
+		t.projects[id] = t.projects[id].Plus(amount)
+	}
+}
+
+// checkUsage compares the stored counts with the rows. The stored accounts have been taken off the tally.
+func (a *Auditor) checkUsage() {
+	if used := a.summary.Used; a.summary.Counted() && used != a.tally.tree {
+		a.wrong(0, "it counts %+v, but its inodes add up to %+v", used, a.tally.tree)
+	}
+	for _, id := range slices.Sorted(maps.Keys(a.tally.projects)) {
+		if missed := a.tally.projects[id]; missed != (project.Usage{}) {
+			a.wrong(id.Top(), "its project's inodes on shard %d differ from that shard's count by %+v", a.shard, missed)
+		}
+	}
+}
