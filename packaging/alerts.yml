@@ -61,6 +61,10 @@ groups:
         expr: increase(shoal_journal_damaged_total[1h]) + increase(shoal_cache_disk_errors_total[1h]) + increase(shoal_bucket_corrupt_total[1h]) > 0
         labels: { severity: ticket }
         annotations: { summary: "{{ $labels.instance }} has met a bad checksum or a failing disk. Read its log." }
+      - alert: ShoalQuotaNearlyFull
+        expr: max by (job, project) (shoal_project_bytes / shoal_project_quota_bytes) >= 0.9 or max by (job, project) (shoal_project_files / shoal_project_quota_files) >= 0.9
+        labels: { severity: ticket }
+        annotations: { summary: "The project {{ $labels.project }} has used {{ $value | humanizePercentage }} of a quota. At the limit, its writes fail." }
       - alert: ShoalMountStalls
         expr: sum by (job) (rate(shoal_mount_call_seconds_count[5m]) - ignoring (le) rate(shoal_mount_call_seconds_bucket{le=~"4(.0)?"}[5m])) > 0
         for: 10m

@@ -3,7 +3,6 @@ package cli
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"fmt"
 	"io"
 	"strings"
@@ -51,9 +50,7 @@ node does. With --wait it first waits until the cluster is healthy and balanced,
 			if !asJSON {
 				return printStatus(cmd.OutOrStdout(), status)
 			}
-			encoder := json.NewEncoder(cmd.OutOrStdout())
-			encoder.SetIndent("", "  ")
-			return encoder.Encode(status)
+			return printJSON(cmd.OutOrStdout(), status)
 		},
 	}
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print JSON")
@@ -106,6 +103,7 @@ func printStatus(out io.Writer, s *admin.Status) error {
 	fmt.Fprintf(out, "Cluster %s is %s and %s, at epoch %d.\n", s.Cluster, s.State, health, s.Epoch)
 	fmt.Fprintf(out, "Shards: %d, with %d not served, %d moving and %d short of a replica.\n",
 		s.Shards, s.UnservedShards, s.MovingShards, s.UnderReplicatedShards)
+	printTreeUsage(out, s)
 	if s.UncountedShards > 0 {
 		fmt.Fprintf(out, "Not yet in the bucket: unknown for %d shards that have no owner to ask, and %s in the others.\n",
 			s.UncountedShards, formatSize(s.DirtyBytes))

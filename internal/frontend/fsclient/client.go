@@ -119,6 +119,7 @@ type Client struct {
 	forecast  forecast
 	drafts    drafts
 	sequences sequences
+	spaces    spaces
 
 	requests, fetchedBytes, freshBytes, earlyAnswers atomic.Uint64
 
@@ -178,6 +179,7 @@ func Dial(ctx context.Context, opts Options) (*Client, error) {
 	c.writeLeases.observer, c.trace, c.keepDebt = opts.WriteObserver, opts.Trace, opts.Debt
 	c.turns.byInode = map[ident.Ino]*inodeTurn{}
 	c.drafts.init(&opts)
+	c.spaces.known, c.spaces.asking = map[ident.Project]knownSpace{}, map[ident.Ino]*spaceQuestion{}
 	c.tickets.init(c.clock.Now())
 	c.tickets.evidence.save = opts.Witnessing
 	if opts.Predecessor != nil {

@@ -60,6 +60,7 @@ type packedAttr struct {
 	atime, mtime, ctime            fsop.Time
 	version, dataVersion, undoneAt ident.Pos
 	writer                         ident.Client
+	project                        ident.Project
 	mode, nlink, uid, gid, rdev    uint32
 	hasXattrs                      bool
 }
@@ -67,7 +68,7 @@ type packedAttr struct {
 func packAttr(a *fsop.Attr) packedAttr {
 	return packedAttr{
 		ino: a.Ino, parent: a.Parent, size: a.Size, allocated: a.Allocated, atime: a.Atime, mtime: a.Mtime, ctime: a.Ctime,
-		version: a.Version, dataVersion: a.DataVersion, undoneAt: a.UndoneAt, writer: a.Writer,
+		version: a.Version, dataVersion: a.DataVersion, undoneAt: a.UndoneAt, writer: a.Writer, project: a.Project,
 		mode: a.Mode, nlink: a.Nlink, uid: a.UID, gid: a.GID, rdev: a.Rdev, hasXattrs: a.HasXattrs,
 	}
 }
@@ -75,7 +76,7 @@ func packAttr(a *fsop.Attr) packedAttr {
 func (p *packedAttr) unpack() fsop.Attr {
 	return fsop.Attr{
 		Ino: p.ino, Parent: p.parent, Size: p.size, Allocated: p.allocated, Atime: p.atime, Mtime: p.mtime, Ctime: p.ctime,
-		Version: p.version, DataVersion: p.dataVersion, UndoneAt: p.undoneAt, Writer: p.writer,
+		Version: p.version, DataVersion: p.dataVersion, UndoneAt: p.undoneAt, Writer: p.writer, Project: p.project,
 		Mode: p.mode, Nlink: p.nlink, UID: p.uid, GID: p.gid, Rdev: p.rdev, HasXattrs: p.hasXattrs,
 	}
 }

@@ -264,6 +264,9 @@ func (fs *fileSystem) getattr(r *request, n *node) error {
 			return nil
 		}
 	}
+	if n.id == fusedev.RootID && answerCutOffDF(fs, r, n) {
+		return nil
+	}
 	inode, lease, err := fs.statFor(r, n, seeks)
 	if err != nil {
 		return err
@@ -400,14 +403,4 @@ func (fs *fileSystem) readlink(r *request, n *node) error {
 		r.Reply([]byte(target))
 	}
 	return err
-}
-
-func (fs *fileSystem) statfs(r *request, _ *node) error {
-	const unit = 4096
-	units := fs.client.Facts().Capacity / unit
-	r.Reply(fusedev.Bytes(&fuse.StatfsOut{
-		Blocks: units, Bfree: units, Bavail: units, Files: units, Ffree: units,
-		Bsize: unit, Frsize: unit, NameLen: fsop.MaxName,
-	}))
-	return nil
 }

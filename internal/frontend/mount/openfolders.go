@@ -42,6 +42,9 @@ func (fs *fileSystem) opendir(r *request, dir *node) error {
 		r.Reply(fusedev.Bytes(&fuse.OpenOut{}))
 		return nil
 	}
+	if isDFAtRoot(r) { // which goes on without
+		return unix.EAGAIN
+	}
 	if err := fs.checkSquashed(r, dir, unix.R_OK); err != nil {
 		return err
 	}

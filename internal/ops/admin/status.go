@@ -25,6 +25,7 @@ type Status struct {
 	Balanced bool `json:"balanced"`
 
 	Upgrade
+	TreeUsage
 
 	Shards         int `json:"shards"`
 	UnservedShards int `json:"unserved_shards"`
@@ -160,6 +161,7 @@ func (s *sight) status() *Status {
 		Serving:               health.Unserved == 0,
 		Balanced:              health.Balanced,
 		Upgrade:               s.upgrade(),
+		TreeUsage:             s.treeUsage(),
 		Shards:                len(s.Shards),
 		UnservedShards:        health.Unserved,
 		UncommittingShards:    health.CannotCommit,

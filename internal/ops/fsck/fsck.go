@@ -94,6 +94,7 @@ type checker struct {
 	steady      map[ident.Ino]sighting
 	changing    []ident.Ino // the other suspects
 	namesHidden bool
+	untagged    []audit.Untagged
 }
 
 func inspect(ctx context.Context, options Options) (*checker, error) {
@@ -110,7 +111,7 @@ func inspect(ctx context.Context, options Options) (*checker, error) {
 			return nil, err
 		}
 	}
-	for _, step := range []func(context.Context) error{c.chooseFiles, c.checkJournals, c.checkShards, c.settle} {
+	for _, step := range []func(context.Context) error{c.chooseFiles, c.checkJournals, c.checkShards, c.checkProjects, c.settle} {
 		if err := step(ctx); err != nil {
 			return nil, err
 		}
@@ -271,6 +272,7 @@ func (c *checker) checkShards(ctx context.Context) error {
 	return fromEachShard(ctx, c, "shards", check, func(shard ident.Shard, report *audit.ShardReport) {
 		c.report.Add(report.Counts)
 		c.tree.add(report)
+		c.untagged = append(c.untagged, report.Untagged...)
 		for _, f := range report.Findings {
 			if f.Ino == 0 {
 				f.What = fmt.Sprintf("shard %d: %s", shard, f.What)

@@ -60,7 +60,8 @@ func Repair(ctx context.Context, options Options) ([]Problem, error) {
 		if afresh, err = r.round(ctx); err != nil {
 			return r.done, err
 		} else if !afresh && len(doubtful) == 0 {
-			return r.done, r.finish(ctx, began)
+			err = errors.Join(r.tagStrays(ctx), r.finish(ctx, began))
+			return r.done, err
 		}
 	}
 	return r.done, errors.New("the repair has not finished, since the names of some inodes that may be wrong keep changing: repeat it")
@@ -166,10 +167,14 @@ func (r *repairer) send(ctx context.Context, req *audit.RepairRequest, path, wha
 		return fmt.Errorf("repairing %q: %w", path, err)
 	}
 	if !reply.Outdated {
-		change := Problem{Path: path, What: what}
-		if r.done = append(r.done, change); r.Repaired != nil {
-			r.Repaired(change)
-		}
+		r.did(path, what)
 	}
 	return nil
+}
+
+func (r *repairer) did(path, what string) {
+	change := Problem{Path: path, What: what}
+	if r.done = append(r.done, change); r.Repaired != nil {
+		r.Repaired(change)
+	}
 }

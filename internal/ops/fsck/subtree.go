@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"path"
-	"strings"
 	"syscall"
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
@@ -27,7 +25,9 @@ func (c *checker) chooseFiles(ctx context.Context) error {
 		}
 	}
 	for _, name := range c.Paths {
-		top, err := c.resolve(ctx, name)
+		top, err := fsop.Resolve(name, func(r *fsop.LookupRequest) (*fsop.LookupReply, error) {
+			return ask(ctx, c, fsop.Lookup, r.Dir.Shard(), r)
+		})
 		if err != nil {
 			return fmt.Errorf("%s: %w", name, err)
 		}
@@ -54,23 +54,6 @@ func (c *checker) chooseFiles(ctx context.Context) error {
 		}
 	}
 	return nil
-}
-
-func (c *checker) resolve(ctx context.Context, name string) (fsop.Entry, error) {
-	entry := fsop.Entry{Ino: ident.Root, Type: syscall.S_IFDIR}
-	for part := range strings.FieldsFuncSeq(path.Join("/", name), func(r rune) bool { return r == '/' }) {
-		reply, err := ask(ctx, c, fsop.Lookup, entry.Ino.Shard(), &fsop.LookupRequest{Dir: entry.Ino, Name: part})
-		switch {
-		case err != nil:
-			return entry, err
-		case reply.Entry.Ino == 0:
-			return entry, fmt.Errorf("%w: give a path from the file system's root", syscall.ENOENT)
-		case reply.Entry.Type == syscall.S_IFLNK:
-			return entry, fmt.Errorf("%s is a symbolic link: give the path that it leads to", part)
-		}
-		entry = reply.Entry
-	}
-	return entry, nil
 }
 
 // list returns no entries of a folder that has been removed meanwhile.

@@ -1,6 +1,7 @@
 package metrics_test
 
 import (
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -9,11 +10,13 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+	"unicode/utf8"
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/base/wire"
 	"github.com/shoal-fs/shoal/internal/ops/metrics"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
+	"github.com/shoal-fs/shoal/internal/proto/project"
 	"github.com/shoal-fs/shoal/internal/testkit/simcluster"
 )
 
@@ -61,6 +64,20 @@ func TestFiguresAndHealthFollowTheCluster(t *testing.T) {
 		pages := want(mount, http.StatusOK, "shoal_mount_healthy 1", "shoal_mount_restarts_total 1", "shoal_mount_crashes_total 2") + want(node, http.StatusOK,
 			"shoal_node_shards_serving 2", "shoal_cluster_shards_under_replicated 0",
 			`shoal_node_call_failures_total{method="read"} 1`, `shoal_node_call_seconds_bucket{method="read",le="1"} 0`)
+
+		show := must(client.Create(t.Context(), fsop.User{}, fsop.Create{Dir: ident.Root, Name: "reef\n\xff", Mode: 0o040755}))
+		projects := must(cluster.Admin().Projects(t.Context()))
+		defer projects.Close()
+		must(projects.Create(t.Context(), "reef\n\xff", func(project.Usage) {}))
+		must(projects.SetQuota(t.Context(), "reef\n\xff", nil, new(int64(10))))
+		for _, name := range cluster.Names(simcluster.AllNodes) {
+			each := metrics.New("test")
+			each.WatchNode(must(cluster.Node(name)))
+			pages += want(each, http.StatusOK)
+		}
+		if line := fmt.Sprintf(`shoal_project_quota_files{id="%d",project="/reef\n%c"} 10`, show.Ino, utf8.RuneError); strings.Count(pages, line) != 1 {
+			t.Errorf("not exactly one node has the line %s in\n%s", line, pages)
+		}
 
 		names := regexp.MustCompile(`shoal_[a-z_]+`)
 		for _, path := range []string{"../../../packaging/alerts.yml", "../../../docs/reference/monitoring.md"} {

@@ -12,7 +12,7 @@ import (
 
 //go:generate go tool msgp -io=false -tests=false
 //msgp:vartuple ShardRequest ShardReport Counts Name Claim Finding NamesRequest NamesReply JournalReport Record
-//msgp:vartuple Page RepairRequest InodeRepair RepairReply Sighting Salvage
+//msgp:vartuple Page RepairRequest InodeRepair RepairReply Sighting Salvage Untagged
 //msgp:vartuple Publication PublicationsRequest PublicationsReply Shortfall
 //msgp:limit arrays:4194304
 
@@ -72,6 +72,14 @@ type ShardReport struct {
 	Claims []Claim
 	// Next, unless it is zero, has more of both.
 	Next Page
+	// Untagged covers the entries that are not in Names, and is cut off at MaxFindings.
+	Untagged []Untagged
+}
+
+// Untagged is an inode that is in no project, although its folder has been adopted by one.
+type Untagged struct {
+	Ino     ident.Ino
+	Project ident.Project
 }
 
 // Page names a part of a ShardReport that its node keeps.
@@ -115,6 +123,9 @@ type Claim struct {
 	fsop.Entry
 	Names  int64
 	Parent ident.Ino // of a directory
+	// Project is set only in a ShardReport. Queued means that the directory's entries have yet to be put into it.
+	Project ident.Project
+	Queued  bool
 }
 
 // Sighting is an inode at one moment. Every change to its names changes Named, and no other change does.

@@ -15,8 +15,8 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *Claim) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 5
+	o = append(o, 0x95)
 	o, err = z.Entry.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Entry")
@@ -28,6 +28,12 @@ func (z *Claim) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Parent")
 		return
 	}
+	o, err = z.Project.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Project")
+		return
+	}
+	o = msgp.AppendBool(o, z.Queued)
 	return
 }
 
@@ -64,6 +70,22 @@ func (z *Claim) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Project.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Project")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Queued, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Queued")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -78,7 +100,7 @@ func (z *Claim) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Claim) Msgsize() (s int) {
-	s = 1 + z.Entry.Msgsize() + msgp.Int64Size + z.Parent.Msgsize()
+	s = 1 + z.Entry.Msgsize() + msgp.Int64Size + z.Parent.Msgsize() + z.Project.Msgsize() + msgp.BoolSize
 	return
 }
 
@@ -1570,8 +1592,8 @@ func (z *Salvage) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ShardReport) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o, err = z.Counts.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Counts")
@@ -1607,23 +1629,30 @@ func (z *ShardReport) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Claims)))
 	for za0003 := range z.Claims {
-		// array header, size 3
-		o = append(o, 0x93)
-		o, err = z.Claims[za0003].Entry.MarshalMsg(o)
+		o, err = z.Claims[za0003].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Claims", za0003, "Entry")
-			return
-		}
-		o = msgp.AppendInt64(o, z.Claims[za0003].Names)
-		o, err = z.Claims[za0003].Parent.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Claims", za0003, "Parent")
+			err = msgp.WrapError(err, "Claims", za0003)
 			return
 		}
 	}
 	// array header, size 1
 	o = append(o, 0x91)
 	o = msgp.AppendUint64(o, z.Next.Number)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Untagged)))
+	for za0004 := range z.Untagged {
+		// array header, size 2
+		o = append(o, 0x92)
+		o, err = z.Untagged[za0004].Ino.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Untagged", za0004, "Ino")
+			return
+		}
+		o, err = z.Untagged[za0004].Project.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Untagged", za0004, "Project")
+			return
+		}
+	}
 	return
 }
 
@@ -1778,43 +1807,35 @@ func (z *ShardReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.Claims = make([]Claim, zb0006)
 		}
 		for za0003 := range z.Claims {
-			var zb0007 uint32
-			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			bts, err = z.Claims[za0003].UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Claims", za0003)
 				return
 			}
-			for zb0007 > 0 {
-				bts, err = z.Claims[za0003].Entry.UnmarshalMsg(bts)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0007 uint32
+		zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Next")
+			return
+		}
+		for zb0007 > 0 {
+			z.Next.Number, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Next", "Number")
+				return
+			}
+			if zb0007--; zb0007 == 0 {
+				break
+			}
+			for ; zb0007 > 0; zb0007-- {
+				bts, err = msgp.Skip(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Claims", za0003, "Entry")
+					err = msgp.WrapError(err)
 					return
-				}
-				if zb0007--; zb0007 == 0 {
-					break
-				}
-				z.Claims[za0003].Names, bts, err = msgp.ReadInt64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Claims", za0003, "Names")
-					return
-				}
-				if zb0007--; zb0007 == 0 {
-					break
-				}
-				bts, err = z.Claims[za0003].Parent.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Claims", za0003, "Parent")
-					return
-				}
-				if zb0007--; zb0007 == 0 {
-					break
-				}
-				for ; zb0007 > 0; zb0007-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
 				}
 			}
 		}
@@ -1824,23 +1845,48 @@ func (z *ShardReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		var zb0008 uint32
 		zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Next")
+			err = msgp.WrapError(err, "Untagged")
 			return
 		}
-		for zb0008 > 0 {
-			z.Next.Number, bts, err = msgp.ReadUint64Bytes(bts)
+		if zb0008 > zc8a420d4limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Untagged) >= int(zb0008) {
+			z.Untagged = (z.Untagged)[:zb0008]
+		} else {
+			z.Untagged = make([]Untagged, zb0008)
+		}
+		for za0004 := range z.Untagged {
+			var zb0009 uint32
+			zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Next", "Number")
+				err = msgp.WrapError(err, "Untagged", za0004)
 				return
 			}
-			if zb0008--; zb0008 == 0 {
-				break
-			}
-			for ; zb0008 > 0; zb0008-- {
-				bts, err = msgp.Skip(bts)
+			for zb0009 > 0 {
+				bts, err = z.Untagged[za0004].Ino.UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err)
+					err = msgp.WrapError(err, "Untagged", za0004, "Ino")
 					return
+				}
+				if zb0009--; zb0009 == 0 {
+					break
+				}
+				bts, err = z.Untagged[za0004].Project.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Untagged", za0004, "Project")
+					return
+				}
+				if zb0009--; zb0009 == 0 {
+					break
+				}
+				for ; zb0009 > 0; zb0009-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
 				}
 			}
 		}
@@ -1871,9 +1917,12 @@ func (z *ShardReport) Msgsize() (s int) {
 	}
 	s += msgp.ArrayHeaderSize
 	for za0003 := range z.Claims {
-		s += 1 + z.Claims[za0003].Entry.Msgsize() + msgp.Int64Size + z.Claims[za0003].Parent.Msgsize()
+		s += z.Claims[za0003].Msgsize()
 	}
-	s += 1 + msgp.Uint64Size
+	s += 1 + msgp.Uint64Size + msgp.ArrayHeaderSize
+	for za0004 := range z.Untagged {
+		s += 1 + z.Untagged[za0004].Ino.Msgsize() + z.Untagged[za0004].Project.Msgsize()
+	}
 	return
 }
 
@@ -2111,17 +2160,9 @@ func (z *Sighting) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
 	o = append(o, 0x92)
-	// array header, size 3
-	o = append(o, 0x93)
-	o, err = z.Claim.Entry.MarshalMsg(o)
+	o, err = z.Claim.MarshalMsg(o)
 	if err != nil {
-		err = msgp.WrapError(err, "Claim", "Entry")
-		return
-	}
-	o = msgp.AppendInt64(o, z.Claim.Names)
-	o, err = z.Claim.Parent.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Claim", "Parent")
+		err = msgp.WrapError(err, "Claim")
 		return
 	}
 	o, err = z.Named.MarshalMsg(o)
@@ -2141,44 +2182,10 @@ func (z *Sighting) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		return
 	}
 	for zb0001 > 0 {
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		bts, err = z.Claim.UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Claim")
 			return
-		}
-		for zb0002 > 0 {
-			bts, err = z.Claim.Entry.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Claim", "Entry")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			z.Claim.Names, bts, err = msgp.ReadInt64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Claim", "Names")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			bts, err = z.Claim.Parent.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Claim", "Parent")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			for ; zb0002 > 0; zb0002-- {
-				bts, err = msgp.Skip(bts)
-				if err != nil {
-					err = msgp.WrapError(err)
-					return
-				}
-			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -2205,6 +2212,67 @@ func (z *Sighting) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Sighting) Msgsize() (s int) {
-	s = 1 + 1 + z.Claim.Entry.Msgsize() + msgp.Int64Size + z.Claim.Parent.Msgsize() + z.Named.Msgsize()
+	s = 1 + z.Claim.Msgsize() + z.Named.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Untagged) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.Ino.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Ino")
+		return
+	}
+	o, err = z.Project.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Project")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Untagged) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Ino.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Ino")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Project.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Project")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Untagged) Msgsize() (s int) {
+	s = 1 + z.Ino.Msgsize() + z.Project.Msgsize()
 	return
 }

@@ -16,7 +16,7 @@ var (
 	// Adopt starts to make a project of a folder. It fails with EEXIST if that is in another project.
 	Adopt = wire.Method[AdoptRequest, wire.Empty]{ID: 671, Name: "adopt-folder", Role: creds.Admin}
 	// Tag puts inodes into the project of a folder that they are in.
-	Tag = wire.Method[TagRequest, wire.Empty]{ID: 672, Name: "tag", Role: creds.Node}
+	Tag = wire.Method[TagRequest, wire.Empty]{ID: 672, Name: "tag", Role: creds.Admin}
 	// SetQuota goes to the project's bank, which is the shard of its top folder.
 	SetQuota = wire.Method[Quota, wire.Empty]{ID: 673, Name: "set-quota", Role: creds.Admin}
 	// DrawOnBank goes there too.
@@ -107,9 +107,10 @@ type Grant struct {
 	Left    Usage
 }
 
-// Recall takes a shard's unused allowance back, and voids the grants up to Serial.
+// Recall takes a shard's unused allowance back, and stands in for the last grant, which may still be on its way.
 type Recall struct {
 	Project ident.Project
 	Shard   ident.Shard
 	Serial  uint64
+	Ceiling Usage
 }

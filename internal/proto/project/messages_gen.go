@@ -427,8 +427,8 @@ func (z *Quota) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Recall) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o, err = z.Project.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Project")
@@ -440,6 +440,11 @@ func (z *Recall) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendUint64(o, z.Serial)
+	o, err = z.Ceiling.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Ceiling")
+		return
+	}
 	return
 }
 
@@ -476,6 +481,14 @@ func (z *Recall) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Ceiling.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Ceiling")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -490,7 +503,7 @@ func (z *Recall) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Recall) Msgsize() (s int) {
-	s = 1 + z.Project.Msgsize() + z.Shard.Msgsize() + msgp.Uint64Size
+	s = 1 + z.Project.Msgsize() + z.Shard.Msgsize() + msgp.Uint64Size + z.Ceiling.Msgsize()
 	return
 }
 

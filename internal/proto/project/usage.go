@@ -1,4 +1,4 @@
-// Package project defines what is asked about projects, and adds up their usage over the shards.
+// Package project defines usage, and what operators and nodes ask about projects.
 package project
 
 //go:generate go tool msgp -io=false -tests=false

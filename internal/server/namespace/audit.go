@@ -28,7 +28,7 @@ type Auditor struct {
 	// These wait for their inodes, in order.
 	contents []contents
 	children []children
-	local    []fsop.Entry // the entries that are not among the report's names; sorted at the first inode
+	local    []localEntry // the entries that are not among the report's names; sorted at the first inode
 
 	inodes   []ident.Ino
 	unlinked map[ident.Ino]bool   // until their place in the queue is seen
@@ -38,7 +38,12 @@ type Auditor struct {
 	counted  Summary
 	summary  Summary
 	layers   map[Address]int // that are counted, and have not been seen
-	tally    Tally
+	tally    tally
+}
+
+type localEntry struct {
+	fsop.Entry
+	dir ident.Ino
 }
 
 type contents struct {
@@ -108,6 +113,7 @@ func (a *Auditor) Take(key string, raw []byte) {
 		})
 	case classTagging:
 		a.counted.Tagging++
+		a.tally.queued = append(a.tally.queued, ident.Ino(number(key, 0)))
 	case classLocks:
 		a.counted.LockedInodes++
 	case classPublication:
@@ -184,7 +190,7 @@ func (a *Auditor) entry(key string, entry fsop.Entry) {
 	if entry.Type == syscall.S_IFDIR || entry.Ino.Shard() != a.shard {
 		a.report.Names = append(a.report.Names, nameOf(key, entry))
 	} else {
-		a.local = append(a.local, entry)
+		a.local = append(a.local, localEntry{entry, dir})
 	}
 }
 
@@ -197,14 +203,14 @@ func (a *Auditor) passMissing(ino ident.Ino) {
 		a.wrong(a.children[0].dir, "it has entries but no inode")
 	}
 	for ; len(a.local) > 0 && a.local[0].Ino < ino; a.local = a.local[1:] {
-		a.report.Claims = append(a.report.Claims, audit.Claim{Entry: a.local[0], Names: -1})
+		a.report.Claims = append(a.report.Claims, audit.Claim{Entry: a.local[0].Entry, Names: -1})
 	}
 }
 
 func (a *Auditor) inode(key string, node inode) {
 	ino := ident.Ino(number(key, 0))
 	if len(a.inodes) == 0 {
-		slices.SortFunc(a.local, func(x, y fsop.Entry) int { return cmp.Compare(x.Ino, y.Ino) })
+		slices.SortFunc(a.local, func(x, y localEntry) int { return cmp.Compare(x.Ino, y.Ino) })
 	}
 	a.inodes = append(a.inodes, ino)
 	a.passMissing(ino)
@@ -233,13 +239,16 @@ func (a *Auditor) inode(key string, node inode) {
 			a.wrong(ino, "it has entries, but has been removed or is no directory")
 		}
 	}
-	claim := audit.Claim{Entry: fsop.Entry{Ino: ino, Type: node.Type()}, Names: NamesDue(&node.Attr), Parent: node.Parent}
+	claim := audit.Claim{Entry: fsop.Entry{Ino: ino, Type: node.Type()}, Names: NamesDue(&node.Attr), Parent: node.Parent, Project: node.Project}
 	if !node.IsDir() {
 		a.report.Files++
 	} else if a.report.Directories++; node.Nlink != 0 && node.Nlink != 2+dir.subdirs {
 		a.wrong(ino, "its link count is %d, but it has %d subdirectories", node.Nlink, dir.subdirs)
 	}
 	for ; len(a.local) > 0 && a.local[0].Ino == ino; a.local = a.local[1:] {
+		if node.Project == 0 && len(a.tally.projects) > 0 {
+			a.tally.untagged = append(a.tally.untagged, a.local[0])
+		}
 		if claim.Names--; a.local[0].Type != node.Type() {
 			a.wrong(ino, "an entry gives it the type %o, but its inode has %o", a.local[0].Type, node.Type())
 		}
@@ -288,6 +297,7 @@ func (a *Auditor) Finish(hadEveryKey bool) {
 		a.wrong(0, "%d packs are kept that no chunk is in", len(a.packs))
 	}
 	a.checkUsage()
+	a.checkTags()
 	c, s := a.counted, a.summary
 	if c.Patches != s.Patches || c.DirtyBytes != s.DirtyBytes || c.Orphans != s.Orphans || c.LockedInodes != s.LockedInodes || c.Tagging != s.Tagging ||
 		c.PackedBytes != s.PackedBytes || c.LiveBytes != s.LiveBytes || c.SilentBytes != s.SilentBytes || c.Publications != s.Publications {

@@ -76,7 +76,7 @@ func (t *Txn) Change(req *Request) (Outcome, error) {
 	}
 
 	result, plan, err := t.carryOut(req)
-	if isWriteBack := req.Write != nil && req.Write.Grant != 0; err == nil && !isWriteBack && req.Rename == nil { // refusing a write-back would lose stores
+	if isWriteBack := req.Write != nil && req.Write.IsWriteBack(); err == nil && !isWriteBack && req.Rename == nil { // refusing a write-back would lose stores
 		err = t.checkAllowance(req.OverQuota)
 	}
 	if errno, refused := errors.AsType[syscall.Errno](err); refused {

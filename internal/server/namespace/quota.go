@@ -92,15 +92,22 @@ func (t *Txn) Accept(id ident.Project, grant *project.Grant) {
 	})
 }
 
-// Yield answers a recall with what the shard holds. From then on the shard needs a grant to hold more.
-func (t *Txn) Yield(r *project.Recall) (held project.Usage) {
+// Yield answers a recall with what the shard keeps, and from then on it needs a grant for more. It keeps what it holds, and
+// what it has been granted for changes that are waiting. Otherwise two shards could take the last room from each other for ever.
+func (t *Txn) Yield(r *project.Recall, waiting []*OverAllowanceError) (kept project.Usage) {
 	t.editAccount(r.Project, func(a *account) {
-		held = a.held()
-		if a.Metered, a.Allowed = true, a.Allowed.Min(held); RuleRecallVoids.Kept() {
-			a.Serial = max(a.Serial, r.Serial)
+		if a.Metered = true; r.Serial > a.Serial && RuleRecallVoids.Kept() {
+			a.Allowed, a.Serial = r.Ceiling, r.Serial
 		}
+		kept = a.held()
+		for _, change := range waiting {
+			if change.More.Within(a.Allowed.Beyond(kept)) {
+				kept = kept.Plus(change.More)
+			}
+		}
+		a.Allowed = a.Allowed.Min(kept)
 	})
-	return held
+	return kept
 }
 
 func bankKey(id ident.Project) string { return key(classBank, uint64(id)) }
@@ -163,7 +170,7 @@ func (t *Txn) Recalls(id ident.Project, shards int, all bool) (recalls []project
 	})
 	for shard := range ident.Shard(shards) {
 		if all || b.SalvagedAt != t.Summary.SalvagedAt || known[shard].Ceiling != (project.Usage{}) {
-			recalls = append(recalls, project.Recall{Project: id, Shard: shard, Serial: known[shard].Serial})
+			recalls = append(recalls, project.Recall{Project: id, Shard: shard, Ceiling: known[shard].Ceiling, Serial: known[shard].Serial})
 		}
 	}
 	return recalls, err

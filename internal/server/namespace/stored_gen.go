@@ -260,8 +260,8 @@ func (z *Layer) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Summary) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 14
-	o = append(o, 0x9e)
+	// array header, size 18
+	o = append(o, 0xdc, 0x0, 0x12)
 	o = msgp.AppendInt64(o, z.Patches)
 	o = msgp.AppendInt64(o, z.DirtyBytes)
 	o = msgp.AppendInt64(o, z.Orphans)
@@ -292,6 +292,18 @@ func (z *Summary) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendUint8(o, uint8(z.Level))
 	o = msgp.AppendInt64(o, z.Publications)
+	o, err = z.Used.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Used")
+		return
+	}
+	o, err = z.CountedBelow.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "CountedBelow")
+		return
+	}
+	o = msgp.AppendInt64(o, z.Tagging)
+	o = msgp.AppendBool(o, z.HasAccounts)
 	return
 }
 
@@ -420,6 +432,38 @@ func (z *Summary) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Used.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Used")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.CountedBelow.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "CountedBelow")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Tagging, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Tagging")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.HasAccounts, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HasAccounts")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -434,7 +478,270 @@ func (z *Summary) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Summary) Msgsize() (s int) {
-	s = 1 + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + z.Forgotten.Msgsize() + msgp.Uint64Size + msgp.Int64Size + z.LastChange.Msgsize() + z.Salvaged.Msgsize() + z.SalvagedAt.Msgsize() + msgp.Uint8Size + msgp.Int64Size
+	s = 3 + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + z.Forgotten.Msgsize() + msgp.Uint64Size + msgp.Int64Size + z.LastChange.Msgsize() + z.Salvaged.Msgsize() + z.SalvagedAt.Msgsize() + msgp.Uint8Size + msgp.Int64Size + z.Used.Msgsize() + z.CountedBelow.Msgsize() + msgp.Int64Size + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *account) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 8
+	o = append(o, 0x98)
+	o, err = z.Used.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Used")
+		return
+	}
+	o, err = z.Reserved.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Reserved")
+		return
+	}
+	o = msgp.AppendBool(o, z.Metered)
+	o, err = z.Allowed.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Allowed")
+		return
+	}
+	o = msgp.AppendUint64(o, z.Serial)
+	o = msgp.AppendUint64(o, z.Queued)
+	o = msgp.AppendUint64(o, z.Visited)
+	o = msgp.AppendInt64(o, z.Shared)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *account) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Used.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Used")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Reserved.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Reserved")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Metered, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Metered")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Allowed.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Allowed")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Serial, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Serial")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Queued, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Queued")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Visited, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Visited")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Shared, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Shared")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *account) Msgsize() (s int) {
+	s = 1 + z.Used.Msgsize() + z.Reserved.Msgsize() + msgp.BoolSize + z.Allowed.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *allowance) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o, err = z.Ceiling.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Ceiling")
+		return
+	}
+	o, err = z.Recalled.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Recalled")
+		return
+	}
+	o = msgp.AppendUint64(o, z.Serial)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *allowance) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Ceiling.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Ceiling")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Recalled.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Recalled")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Serial, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Serial")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *allowance) Msgsize() (s int) {
+	s = 1 + z.Ceiling.Msgsize() + z.Recalled.Msgsize() + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *bank) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o, err = z.Limit.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Limit")
+		return
+	}
+	o, err = z.Granted.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Granted")
+		return
+	}
+	o, err = z.SalvagedAt.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "SalvagedAt")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *bank) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Limit.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Limit")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Granted.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Granted")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.SalvagedAt.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "SalvagedAt")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *bank) Msgsize() (s int) {
+	s = 1 + z.Limit.Msgsize() + z.Granted.Msgsize() + z.SalvagedAt.Msgsize()
 	return
 }
 
@@ -621,8 +928,8 @@ func (z *chunkState) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *inode) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 15
-	o = append(o, 0x9f)
+	// array header, size 16
+	o = append(o, 0xdc, 0x0, 0x10)
 	o, err = z.Attr.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Attr")
@@ -676,6 +983,7 @@ func (z *inode) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.Short)
 	o = msgp.AppendBool(o, z.Unsaved)
 	o = msgp.AppendUint64(o, z.Written)
+	o = msgp.AppendUint64(o, z.Grown)
 	return
 }
 
@@ -851,6 +1159,14 @@ func (z *inode) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Grown, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Grown")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -865,11 +1181,11 @@ func (z *inode) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *inode) Msgsize() (s int) {
-	s = 1 + z.Attr.Msgsize() + msgp.StringPrefixSize + len(z.Target) + z.Grant.Msgsize() + z.Undone.Msgsize() + z.Queued.Msgsize() + z.Folder.Msgsize() + z.Named.Msgsize() + msgp.BoolSize + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + z.UndoneFrom.Msgsize() + msgp.ArrayHeaderSize
+	s = 3 + z.Attr.Msgsize() + msgp.StringPrefixSize + len(z.Target) + z.Grant.Msgsize() + z.Undone.Msgsize() + z.Queued.Msgsize() + z.Folder.Msgsize() + z.Named.Msgsize() + msgp.BoolSize + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + z.UndoneFrom.Msgsize() + msgp.ArrayHeaderSize
 	for za0001 := range z.FormerShards {
 		s += z.FormerShards[za0001].Msgsize()
 	}
-	s += msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size
+	s += msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 

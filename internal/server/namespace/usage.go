@@ -1,9 +1,7 @@
 package namespace
 
 import (
-	"maps"
 	"math"
-	"slices"
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/base/level"
@@ -134,36 +132,4 @@ func (v View) ProjectOf(ino ident.Ino) (ident.Project, error) {
 		node.Attr, err = v.Attr(ino)
 	}
 	return node.Project, err
-}
-
-// Tally counts a shard's usage afresh, from its rows. The zero value is empty.
-type Tally struct {
-	tree     project.Usage
-	projects map[ident.Project]project.Usage
-}
-
-func (t *Tally) add(node *inode) {
-	t.tree = t.tree.Plus(node.charge())
-	t.addTo(node.Project, node.charge())
-}
-
-func (t *Tally) addTo(id ident.Project, amount project.Usage) {
-	if t.projects == nil {
-		t.projects = map[ident.Project]project.Usage{}
-	}
-	if id != 0 {
-		t.projects[id] = t.projects[id].Plus(amount)
-	}
-}
-
-// checkUsage compares the stored counts with the rows. The stored accounts have been taken off the tally.
-func (a *Auditor) checkUsage() {
-	if used := a.summary.Used; a.summary.Counted() && used != a.tally.tree {
-		a.wrong(0, "it counts %+v, but its inodes add up to %+v", used, a.tally.tree)
-	}
-	for _, id := range slices.Sorted(maps.Keys(a.tally.projects)) {
-		if missed := a.tally.projects[id]; missed != (project.Usage{}) {
-			a.wrong(id.Top(), "its project's inodes on shard %d differ from that shard's count by %+v", a.shard, missed)
-		}
-	}
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/base/wire"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 	"github.com/shoal-fs/shoal/internal/proto/project"
+	"github.com/shoal-fs/shoal/internal/proto/project/survey"
 	"github.com/shoal-fs/shoal/internal/server/namespace"
 	"github.com/shoal-fs/shoal/internal/server/tier"
 )
@@ -111,7 +112,7 @@ func (o accountant) tagEntries(folder namespace.QueuedFolder) error {
 			byShard[entry.Ino.Shard()], after = append(byShard[entry.Ino.Shard()], entry.Ino), fsop.CookieOf(entry.Name)
 		}
 		var calls errgroup.Group
-		calls.SetLimit(project.CallsAtOnce)
+		calls.SetLimit(survey.CallsAtOnce)
 		for _, shard := range slices.Sorted(maps.Keys(byShard)) {
 			calls.Go(func() error {
 				_, err := ask(o.ctx, o.host, project.Tag, shard, &project.TagRequest{Shard: shard, Project: folder.Project, Inos: byShard[shard]})

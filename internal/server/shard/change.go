@@ -84,17 +84,16 @@ func validateRequest(req *namespace.Request, from creds.Identity, payload []byte
 // the slot.
 func (o *owner) change(ctx context.Context, req *namespace.Request, payload []byte, reply func(*fsop.Reply, error)) {
 	for {
-		err := o.try(ctx, req, payload, reply)
+		err := accountant{o}.withAllowance(ctx, func(refused bool) error {
+			req.OverQuota = refused
+			return o.try(ctx, req, payload, reply)
+		})
 		if err == nil {
 			return
 		}
 		if leased, is := errors.AsType[*namespace.WriteLeasedError](err); is {
 			err = o.recall(ctx, leased.Lease)
 			calltrace.From(ctx).Mark(calltrace.Revoke)
-		} else if short, is := errors.AsType[*namespace.OverAllowanceError](err); is {
-			if err = (accountant{o}).draw(ctx, short); errors.Is(err, syscall.EDQUOT) {
-				req.OverQuota, err = true, nil
-			}
 		} else if errors.Is(err, commit.ErrPastDeadline) {
 			err = wire.AwaitWanted(ctx)
 		}

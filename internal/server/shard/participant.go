@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"syscall"
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/base/clock"
@@ -33,7 +34,7 @@ func (o *owner) handleQuery(ctx context.Context, q *namespace.Question) (*namesp
 // bucket.
 func (o *owner) prepare(ctx context.Context, req *prepareRequest) (*prepareReply, error) {
 	var intent namespace.Intent
-	err := accountant{o}.withAllowance(ctx, &commit.Proposal{
+	proposal := &commit.Proposal{
 		Impatient: true,
 		DryRun:    req.Rehearse,
 		Build: o.losingToHolds(func(t *namespace.Txn) (err error) {
@@ -51,6 +52,13 @@ func (o *owner) prepare(ctx context.Context, req *prepareRequest) (*prepareReply
 			return err
 		}),
 		Staged: func() { o.hold(&intent) },
+	}
+	err := accountant{o}.withAllowance(ctx, func(refused bool) error {
+		err := o.commits.Propose(ctx, proposal)
+		if _, short := errors.AsType[*namespace.OverAllowanceError](err); short && refused {
+			return syscall.EDQUOT
+		}
+		return err
 	})
 	if errors.Is(err, namespace.ErrRaced) {
 		return &prepareReply{Raced: true, GaveWay: errors.Is(err, commit.ErrGaveWay)}, nil

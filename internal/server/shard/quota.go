@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math"
+	"slices"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -15,8 +16,8 @@ import (
 	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/base/wire"
 	"github.com/shoal-fs/shoal/internal/proto/project"
+	"github.com/shoal-fs/shoal/internal/proto/project/survey"
 	"github.com/shoal-fs/shoal/internal/server/namespace"
-	"github.com/shoal-fs/shoal/internal/server/shard/commit"
 )
 
 const (
@@ -31,6 +32,7 @@ const (
 // change had come, so a write that follows a removal finds the room. All who wait meanwhile share one draw and one recall.
 type quota struct {
 	// These fields serve the shard as a holder of an allowance. drawing guards the last.
+	waiting []*namespace.OverAllowanceError // The owner's mu guards it.
 	drawing *semaphore.Weighted
 	draws   atomic.Uint64  // It counts those that have begun.
 	refusal *project.Grant // It answered the last draw, or is nil.
@@ -52,8 +54,8 @@ func (o accountant) quota(id ident.Project) *quota {
 }
 
 // draw asks the bank for the allowance that a change lacks. Unless it fails with EDQUOT, the change is worth another try.
-func (o accountant) draw(ctx context.Context, short *namespace.OverAllowanceError) error {
-	q := o.quota(short.Project)
+func (o accountant) draw(ctx context.Context, q *quota, short *namespace.OverAllowanceError) error {
+	wire.WillWait(ctx)
 	came := q.draws.Load()
 	if err := q.drawing.Acquire(ctx, 1); err != nil {
 		return err
@@ -78,15 +80,25 @@ func (o accountant) draw(ctx context.Context, short *namespace.OverAllowanceErro
 	return o.commits.Update(ctx, func(t *namespace.Txn) error { t.Accept(short.Project, grant); return nil })
 }
 
-// withAllowance repeats a participant's proposal until the shard has been allowed what it needs.
-func (o accountant) withAllowance(ctx context.Context, proposal *commit.Proposal) error {
+// withAllowance repeats a try while it fails for want of an allowance. Once the bank has refused, it tells the try so, which
+// then fails with EDQUOT unless it finds room after all.
+func (o accountant) withAllowance(ctx context.Context, try func(refused bool) error) error {
+	err := try(false)
 	for {
-		err := o.commits.Propose(ctx, proposal)
-		if short, is := errors.AsType[*namespace.OverAllowanceError](err); !is {
-			return err
-		} else if err := o.draw(ctx, short); err != nil {
+		short, is := err.(*namespace.OverAllowanceError) //nolint:errorlint // obstacles are returned bare
+		if !is {
 			return err
 		}
+		q := o.quota(short.Project)
+		o.mu.Lock()
+		q.waiting = append(q.waiting, short)
+		o.mu.Unlock()
+		if err = o.draw(ctx, q, short); err == nil || errors.Is(err, syscall.EDQUOT) {
+			err = try(err != nil)
+		}
+		o.mu.Lock()
+		q.waiting = slices.DeleteFunc(q.waiting, func(other *namespace.OverAllowanceError) bool { return other == short })
+		o.mu.Unlock()
 	}
 }
 
@@ -148,7 +160,7 @@ func (o accountant) recallAllowances(ctx context.Context, q *quota, id ident.Pro
 	}
 	held := make([]project.Usage, len(recalls))
 	calls, calling := errgroup.WithContext(ctx)
-	calls.SetLimit(project.CallsAtOnce)
+	calls.SetLimit(survey.CallsAtOnce)
 	for i := range recalls {
 		calls.Go(func() error {
 			reply, err := ask(calling, o.host, project.RecallAllowance, recalls[i].Shard, &recalls[i])
@@ -168,8 +180,8 @@ func (o accountant) recallAllowances(ctx context.Context, q *quota, id ident.Pro
 }
 
 func (o accountant) yield(ctx context.Context, recall *project.Recall) (*project.Usage, error) {
-	held := new(project.Usage)
-	return held, o.updateCommitted(ctx, func(t *namespace.Txn) error { *held = t.Yield(recall); return nil })
+	held, q := new(project.Usage), o.quota(recall.Project)
+	return held, o.updateCommitted(ctx, func(t *namespace.Txn) error { *held = t.Yield(recall, q.waiting); return nil })
 }
 
 // setQuota returns once every shard is bound by the new limit.

@@ -12,6 +12,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/base/wire"
 	"github.com/shoal-fs/shoal/internal/proto/project"
+	"github.com/shoal-fs/shoal/internal/proto/project/survey"
 )
 
 const (
@@ -26,16 +27,16 @@ const (
 type treeTotals struct {
 	host    *Host
 	flights singleflight.Group
-	latest  atomic.Pointer[survey]
+	latest  atomic.Pointer[reading]
 }
 
-type survey struct {
+type reading struct {
 	*project.Totals
 	began, named clock.Instant
 }
 
 // get returns recent totals. If ctx ends first, it returns the last that there were, which may be nil.
-func (t *treeTotals) get(ctx context.Context) *survey {
+func (t *treeTotals) get(ctx context.Context) *reading {
 	if last := t.latest.Load(); last == nil || t.host.Clock.Now().Sub(last.began) > surveyLasts {
 		select {
 		case <-t.flights.DoChan("", func() (any, error) { return nil, t.refresh() }):
@@ -47,8 +48,8 @@ func (t *treeTotals) get(ctx context.Context) *survey {
 
 func (t *treeTotals) refresh() (err error) {
 	h, last := t.host, t.latest.Load()
-	namer := project.Namer{Shards: h.shards()}
-	next := &survey{began: h.Clock.Now(), named: h.Clock.Now()}
+	namer := survey.Namer{Shards: h.shards()}
+	next := &reading{began: h.Clock.Now(), named: h.Clock.Now()}
 	if next.Totals, err = namer.Survey(h.ctx, 0); err != nil {
 		return err
 	}
@@ -68,7 +69,7 @@ func (t *treeTotals) refresh() (err error) {
 	return nil
 }
 
-func (h *Host) shards() project.Shards { return project.Shards{Router: h.Router, Client: h.Peers} }
+func (h *Host) shards() survey.Shards { return survey.Shards{Router: h.Router, Client: h.Peers} }
 
 // Totals returns the usage of the tree and of its projects, with their paths. It returns nil unless the node owns the root.
 func (h *Host) Totals(ctx context.Context) *project.Totals {

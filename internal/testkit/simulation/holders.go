@@ -96,7 +96,7 @@ func (h *holder) complain(err error) bool {
 	_, refusal := errors.AsType[syscall.Errno](err)
 	ended := h.doomed.Load() && refusal || h.ctx.Err() != nil && (errors.Is(err, syscall.EINTR) || errors.Is(err, syscall.ENOTCONN))
 	if err != nil && !ended && !h.run.load.Allowed(err, h.run.load.Now()-history.StallLimit) {
-		h.run.load.Fail("%s, with locks and write leases: %v", h.name, err)
+		h.run.load.Fail("%s, beside the recorded load: %v", h.name, err)
 	}
 	return err == nil
 }

@@ -55,6 +55,7 @@ type run struct {
 	traps    traps
 	flooded  atomic.Bool
 	deposits sync.WaitGroup
+	show     *show // or nil
 }
 
 // Run simulates one seed, and must be called inside a testing/synctest bubble. Every log line and fault goes to trace.
@@ -80,6 +81,11 @@ func Run(ctx context.Context, seed uint64, trace io.Writer) (*history.Verdict, e
 	defer r.holdings.stop()
 	if err := r.startLoad(); err != nil {
 		return nil, fmt.Errorf("starting the load: %w", err)
+	}
+	if own := ident.SeededRandom(^seed << 24); oneIn(own, 3) {
+		if err := r.startShow(own); err != nil {
+			return nil, fmt.Errorf("starting the show: %w", err)
+		}
 	}
 	r.disks.old, r.disks.restoring = map[ident.NodeName]volume.Snapshot{}, make(chan struct{}, 1)
 	r.copyDisks(simcluster.AllNodes)
@@ -207,7 +213,7 @@ func (r *run) auditFrom(host string) error {
 	}
 	defer fresh.Close()
 	r.note("%s has read %+v", host, r.load.Audit(ctx, fresh))
-	return r.holdings.audit(ctx, connected)
+	return errors.Join(r.holdings.audit(ctx, connected), r.auditUsage(ctx, connected))
 }
 
 func (r *run) flush() error {

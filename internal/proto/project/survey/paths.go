@@ -1,33 +1,16 @@
-package project
+package survey
 
 import (
 	"context"
 	"errors"
 	"fmt"
 	"path"
-	"strings"
 	"syscall"
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 	"github.com/shoal-fs/shoal/internal/proto/route"
 )
-
-// Find returns the entry at a path from the tree's root. It follows no symbolic link.
-func (s Shards) Find(ctx context.Context, name string) (fsop.Entry, error) {
-	at := fsop.Entry{Ino: ident.Root, Type: syscall.S_IFDIR}
-	for step := range strings.FieldsFuncSeq(path.Clean("/"+name), func(r rune) bool { return r == '/' }) {
-		reply, err := route.Call(ctx, s.Router, s.Client, fsop.Lookup, at.Ino.Shard(), &fsop.LookupRequest{Dir: at.Ino, Name: step})
-		if err == nil && reply.Entry.Ino == 0 {
-			err = syscall.ENOENT
-		}
-		if err != nil {
-			return fsop.Entry{}, fmt.Errorf("looking for %q from the root of the tree, and not of this machine: %w", name, err)
-		}
-		at = reply.Entry
-	}
-	return at, nil
-}
 
 // Namer finds the paths of folders. It lists each folder above them once, and so is good for one moment only.
 type Namer struct {

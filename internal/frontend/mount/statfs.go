@@ -1,0 +1,59 @@
+package mount
+
+import (
+	"context"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"github.com/shoal-fs/shoal/internal/frontend/mount/fusedev"
+	"github.com/shoal-fs/shoal/internal/proto/fsop"
+	"github.com/shoal-fs/shoal/internal/proto/project"
+)
+
+const (
+	statfsUnit = 4096
+	// dfWait is how long df waits for the attributes of the mount's root.
+	dfWait = 250 * time.Millisecond
+)
+
+// statfs shows a quota as the size. Where there is none, the free space is nominal, and the size grows with the usage.
+func (fs *fileSystem) statfs(r *request, n *node) error {
+	space, nominal := fs.client.Space(n.ino), fs.client.Facts().Capacity/statfsUnit
+	count := func(used, limit, unit int64) (total, free uint64) {
+		taken := uint64((used + unit - 1) / unit)
+		if total = taken + nominal; limit < project.Unlimited {
+			total = max(uint64(limit/unit), taken)
+		}
+		return total, total - taken
+	}
+	out := fuse.StatfsOut{Bsize: statfsUnit, Frsize: statfsUnit, NameLen: fsop.MaxName}
+	out.Blocks, out.Bfree = count(space.Used.Bytes, space.Limit.Bytes, statfsUnit)
+	out.Files, out.Ffree = count(space.Used.Files, space.Limit.Files, 1)
+	out.Bavail = out.Bfree
+	r.Reply(fusedev.Bytes(&out))
+	return nil
+}
+
+// Before its statfs, df opens each mount point and asks for its attributes, only to learn its device. Health checks run it,
+// so it must not hang on a worker that is cut off. Any other program waits, since it may rely on the answer.
+
+func isDFAtRoot(r *request) bool { return r.Node() == fusedev.RootID && r.Thread().Name() == "df" }
+
+// answerCutOffDF answers a GETATTR if it is df's, and the cluster is slow to tell. The kernel discards the reply, and shows the
+// attributes that it has.
+func answerCutOffDF(fs *fileSystem, r *request, root *node) bool {
+	if _, lease := fs.client.CachedAttr(root.ino); lease.Until() > leaseClock.Now().Add(dfWait) || !isDFAtRoot(r) {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(r.Context(), dfWait)
+	defer cancel()
+	if _, _, err := fs.client.Stat(ctx, root.ino); err == nil || ctx.Err() == nil || fs.conn.DropAttr(root.id) != nil {
+		return false
+	}
+	attr := root.lastAttr()
+	attr.Mode |= unix.S_IFDIR
+	r.Reply(fusedev.Bytes(&fuse.AttrOut{Attr: kernelAttr(&attr)}))
+	return true
+}

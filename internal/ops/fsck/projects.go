@@ -1,0 +1,51 @@
+package fsck
+
+import (
+	"context"
+	"errors"
+	"syscall"
+
+	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/proto/audit"
+	"github.com/shoal-fs/shoal/internal/proto/fsop"
+	"github.com/shoal-fs/shoal/internal/proto/project"
+)
+
+// checkProjects finds the inodes that are in a project's folder, and in no project. No inode leaves a project, so one that is
+// in none now was in none when its folder was seen to have been adopted.
+func (c *checker) checkProjects(ctx context.Context) error {
+	suspects := c.untagged
+	for ino, claim := range c.tree.claims {
+		for _, name := range c.tree.names[ino] {
+			if folder := c.tree.claims[name.Dir]; claim.Project == 0 && folder.Project != 0 && !folder.Queued {
+				suspects = append(suspects, audit.Untagged{Ino: ino, Project: folder.Project})
+			}
+		}
+	}
+	c.untagged = nil
+	return c.each(ctx, "projects", len(suspects), func(ctx context.Context, i int) (func(), error) {
+		ino := suspects[i].Ino
+		reply, err := ask(ctx, c, fsop.Stat, ino.Shard(), &fsop.InodeRequest{Ino: ino})
+		if errors.Is(err, syscall.ESTALE) || errors.Is(err, errUnserved) {
+			return func() {}, nil
+		}
+		return func() {
+			if reply.Inode.Project == 0 && reply.Inode.Nlink > 0 {
+				c.untagged = append(c.untagged, suspects[i])
+				c.found(ino, "it is in a project's folder, but is not counted in that project")
+			}
+		}, err
+	})
+}
+
+// tagStrays puts those inodes into their folders' projects. Their owners go on to whatever is below them.
+func (r *repairer) tagStrays(ctx context.Context) error {
+	for _, stray := range r.untagged {
+		request := &project.TagRequest{Shard: stray.Ino.Shard(), Project: stray.Project, Inos: []ident.Ino{stray.Ino}}
+		if _, err := ask(ctx, r.checker, project.Tag, request.Shard, request); err != nil {
+			return err
+		}
+		r.did(r.tree.paths(stray.Ino)[0], "put it into its folder's project")
+	}
+	return nil
+}

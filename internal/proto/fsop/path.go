@@ -1,0 +1,28 @@
+package fsop
+
+import (
+	"fmt"
+	"path"
+	"strings"
+	"syscall"
+
+	"github.com/shoal-fs/shoal/internal/base/ident"
+)
+
+// Resolve returns the entry at a path that an operator has given, from the tree's root. It follows no symbolic link.
+func Resolve(name string, lookup func(*LookupRequest) (*LookupReply, error)) (Entry, error) {
+	entry := Entry{Ino: ident.Root, Type: syscall.S_IFDIR}
+	for part := range strings.FieldsFuncSeq(path.Join("/", name), func(r rune) bool { return r == '/' }) {
+		reply, err := lookup(&LookupRequest{Dir: entry.Ino, Name: part})
+		switch {
+		case err != nil:
+			return entry, err
+		case reply.Entry.Ino == 0:
+			return entry, fmt.Errorf("%w: give a path from the file system's root", syscall.ENOENT)
+		case reply.Entry.Type == syscall.S_IFLNK:
+			return entry, fmt.Errorf("%s is a symbolic link: give the path that it leads to", part)
+		}
+		entry = reply.Entry
+	}
+	return entry, nil
+}
