@@ -23,6 +23,7 @@ type File struct {
 	name       string
 	flag       int
 	isDir      bool
+	unclosed   bool // it is open for writing, and may become immutable once it is closed
 	sizeAtOpen uint64
 	closed     atomic.Bool
 
@@ -37,7 +38,8 @@ func (f *FS) newFile(name string, flag int, attr *fsop.Attr) *File {
 	inner.OpenedAt(attr.Version)
 	return &File{
 		fsys: f, inner: inner, name: name, flag: flag, isDir: attr.IsDir(), sizeAtOpen: attr.Size,
-		turn: make(chan struct{}, 1), cursor: cursor{dir: attr.Ino},
+		unclosed: attr.Fixed&fsop.Unclosed != 0 && flag&(os.O_WRONLY|os.O_RDWR) != 0,
+		turn:     make(chan struct{}, 1), cursor: cursor{dir: attr.Ino},
 	}
 }
 
@@ -228,5 +230,16 @@ func (f *File) Close() error {
 	}
 	defer f.inner.Close()
 	// A program that has cancelled its context still closes its files, and must hear the truth about them.
-	return f.fail("close", f.inner.ConfirmKept(context.WithoutCancel(f.fsys.ctx), f.fsys.user))
+	ctx := context.WithoutCancel(f.fsys.ctx)
+	if err := f.inner.ConfirmKept(ctx, f.fsys.user); err != nil {
+		return f.fail("close", err)
+	}
+	return f.fail("close", f.noteClosed(ctx))
+}
+
+func (f *File) noteClosed(ctx context.Context) error {
+	if !f.unclosed {
+		return nil
+	}
+	return f.inner.NoteClosed(ctx)
 }

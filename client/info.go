@@ -15,6 +15,7 @@ type Attr struct {
 	Nlink        uint32
 	UID, GID     uint32
 	Atime, Ctime time.Time
+	Immutable    bool // see [FS.MakeImmutable]
 }
 
 // Stat describes a file, following symbolic links.
@@ -64,7 +65,7 @@ func (i *fileInfo) String() string     { return fs.FormatFileInfo(i) }
 
 func (i *fileInfo) Sys() any {
 	a := &i.attr
-	return &Attr{uint64(a.Ino), a.Nlink, a.UID, a.GID, time.Unix(0, int64(a.Atime)), time.Unix(0, int64(a.Ctime))}
+	return &Attr{uint64(a.Ino), a.Nlink, a.UID, a.GID, time.Unix(0, int64(a.Atime)), time.Unix(0, int64(a.Ctime)), a.IsImmutable()}
 }
 
 var specialBits = [...]struct {

@@ -119,6 +119,9 @@ func (f *FS) permitted(t target, want uint32) (attr fsop.Attr, err error) {
 		inode, err = f.inodeOf(t)
 		attr = inode.Attr
 	}
+	if err == nil && want&unix.W_OK != 0 && attr.IsImmutable() {
+		err = syscall.EPERM
+	}
 	if err == nil && !f.user.May(&attr, want) {
 		err = syscall.EACCES
 	}
@@ -169,7 +172,9 @@ func (f *FS) WriteFile(name string, data []byte, perm fs.FileMode) error {
 			return err
 		}
 		defer file.inner.Close()
-		_, err = file.WriteAt(data, 0)
-		return err
+		if _, err = file.WriteAt(data, 0); err != nil {
+			return err
+		}
+		return file.fail("close", file.noteClosed(f.ctx))
 	})
 }

@@ -33,6 +33,9 @@ const (
 	// Projects lets a shard count its usage, and inodes be in projects.
 	Projects Gate = "usage and projects"
 
+	// Immutable lets an inode have any Fixity.
+	Immutable Gate = "immutable files"
+
 	// FormerShards lets an inode, and its place among the orphans, list the shards on which it has lost names.
 	FormerShards Gate = "former shards in inodes"
 )

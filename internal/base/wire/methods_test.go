@@ -34,10 +34,12 @@ var trust = []struct{ role, methods, rule string }{
 	{"ReadOnly", "inquire", "The ticket is the sender's own. A withdrawal waits for room in the journal, as a change does."},
 	{"ReadOnly", "change",
 		"It has one operation, and under a read-only credential only a shared lock. The user is believed, as is a check at open or by the " +
-			"kernel, except that a squashed credential gets nothing that only root or root's group could."},
+			"kernel, except that a squashed credential gets nothing that only root or root's group could. " +
+			"So is that an inode whose attributes are fixed lies in an immutable folder, and that no job looks for a tree that is dismantled."},
 	{"Client", "write write-at-end write-back", "As for change. The bytes must match their checksum, and a write-back needs the sender's own open lease."},
 	{"Client", "renew-writes release-writes abandon-writes", "The lease is the sender's own."},
 	{"Client", "check-drafts", "That the sender wrote the files at those positions. If a salvage has lost those, a lie keeps the files from being renamed until they are written."},
+	{"ReadOnly", "store-immutable", "Nothing. The owner flushes only for an immutable inode that the bucket lacks."},
 	{"Client", "testify", "That the sender saw the position committed. If the log lacks it, a lie makes the shard wait for a salvage."},
 	{"Admin", "identify witness fetch-config reread-config survey observe slow-calls flush audit-shard audit-page audit-names audit-inode audit-publications audit-version last-salvage audit-journal journal.Inspect journal.Extract",
 		"An operator may read everything, and have the nodes do their usual work sooner."},

@@ -96,6 +96,7 @@ func callLeased[Req, Resp any](ctx context.Context, c *Client, method wire.Metho
 		if err == nil {
 			grant := c.withoutInherited(shard, asked, grantOf(reply))
 			granted = c.holder.Accept(ask, shard, addr, grant)
+			c.finality.note(shard, grant.Stored)
 			c.tickets.noteGrant(shard, grant, c.clock.Now())
 			err = c.testify(ctx, shard, addr) // before the reply is used, since it may lack what this client has written
 		} else if ctx.Err() != nil || wire.Is(err, wire.Unreachable) {

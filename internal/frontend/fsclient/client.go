@@ -120,6 +120,7 @@ type Client struct {
 	drafts    drafts
 	sequences sequences
 	spaces    spaces
+	finality  finality
 
 	requests, fetchedBytes, freshBytes, earlyAnswers atomic.Uint64
 

@@ -59,16 +59,18 @@ type packedAttr struct {
 	size, allocated                uint64
 	atime, mtime, ctime            fsop.Time
 	version, dataVersion, undoneAt ident.Pos
+	immutableAt                    ident.Pos
 	writer                         ident.Client
 	project                        ident.Project
 	mode, nlink, uid, gid, rdev    uint32
 	hasXattrs                      bool
+	fixed                          fsop.Fixity
 }
 
 func packAttr(a *fsop.Attr) packedAttr {
 	return packedAttr{
 		ino: a.Ino, parent: a.Parent, size: a.Size, allocated: a.Allocated, atime: a.Atime, mtime: a.Mtime, ctime: a.Ctime,
-		version: a.Version, dataVersion: a.DataVersion, undoneAt: a.UndoneAt, writer: a.Writer, project: a.Project,
+		version: a.Version, dataVersion: a.DataVersion, undoneAt: a.UndoneAt, writer: a.Writer, immutableAt: a.ImmutableAt, fixed: a.Fixed,
 		mode: a.Mode, nlink: a.Nlink, uid: a.UID, gid: a.GID, rdev: a.Rdev, hasXattrs: a.HasXattrs,
 	}
 }
@@ -76,7 +78,7 @@ func packAttr(a *fsop.Attr) packedAttr {
 func (p *packedAttr) unpack() fsop.Attr {
 	return fsop.Attr{
 		Ino: p.ino, Parent: p.parent, Size: p.size, Allocated: p.allocated, Atime: p.atime, Mtime: p.mtime, Ctime: p.ctime,
-		Version: p.version, DataVersion: p.dataVersion, UndoneAt: p.undoneAt, Writer: p.writer, Project: p.project,
+		Version: p.version, DataVersion: p.dataVersion, UndoneAt: p.undoneAt, Writer: p.writer, ImmutableAt: p.immutableAt, Fixed: p.fixed,
 		Mode: p.mode, Nlink: p.nlink, UID: p.uid, GID: p.gid, Rdev: p.rdev, HasXattrs: p.hasXattrs,
 	}
 }
@@ -123,12 +125,16 @@ func keepPacked(inodes *table[packedInode], inode *fsop.Inode, held Lease) {
 type access struct {
 	parent         ident.Ino
 	mode, uid, gid uint32
+	fixed          fsop.Fixity
+	immutableAt    ident.Pos
 }
 
-func accessOf(dir *fsop.Attr) access { return access{dir.Parent, dir.Mode, dir.UID, dir.GID} }
+func accessOf(dir *fsop.Attr) access {
+	return access{dir.Parent, dir.Mode, dir.UID, dir.GID, dir.Fixed, dir.ImmutableAt}
+}
 
 func (a access) attr(dir ident.Ino) fsop.Attr {
-	return fsop.Attr{Ino: dir, Parent: a.parent, Mode: a.mode, UID: a.uid, GID: a.gid}
+	return fsop.Attr{Ino: dir, Parent: a.parent, Mode: a.mode, UID: a.uid, GID: a.gid, Fixed: a.fixed, ImmutableAt: a.immutableAt}
 }
 
 func (m *metadata) keepAccess(dir *fsop.Attr, granted lease.Granted) {

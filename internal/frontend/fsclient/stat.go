@@ -80,7 +80,7 @@ func (c *Client) fetchInode(ctx context.Context, ino ident.Ino, data bool) (fsop
 	return reply.Inode, granted, nil
 }
 
-// Access returns a directory's Ino, Mode, UID, GID and Parent, leased under its AccessKey, which changes to its entries
+// Access returns a directory's Ino, Mode, UID, GID, Parent and fixity, leased under its AccessKey, which changes to its entries
 // do not revoke. The other fields are zero. A Lookup or List in the directory brings them into the cache.
 func (c *Client) Access(ctx context.Context, dir ident.Ino) (fsop.Attr, Lease, error) {
 	type answer struct {

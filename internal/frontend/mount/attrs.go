@@ -283,6 +283,10 @@ func (fs *fileSystem) getattr(r *request, n *node) error {
 		lease = fsclient.Lease{}
 	}
 	out, above := fuse.AttrOut{Attr: kernelAttr(&inode.Attr)}, fs.leasesAbove(n)
+	if out.SetTimeout(fs.immutables.attrTimeout(n, &inode.Attr)); out.Timeout() > 0 && lease.Until() != 0 {
+		r.Reply(fusedev.Bytes(&out))
+		return nil
+	}
 	r.ReplyCached(fusedev.Bytes(&out), func(deadline clock.Instant) bool {
 		out.SetTimeout(fs.grantAttr(n, lease, above, deadline))
 		return out.Timeout() > 0

@@ -272,6 +272,7 @@ func (b *backedOpens) release(r *request, from side) (err error) {
 	in, _ := fusedev.Parse[fuse.ReleaseIn](r)
 	if h := b.fs.handle(in.Fh); h != nil && !h.outlasts(from) {
 		err = h.UnlockAll(r.Context()) // while awaitCloses can still find the handle
+		err = cmp.Or(err, b.fs.immutables.released(r, h))
 		defer b.fs.closeHandle(b.fs.takeHandle(in.Fh))
 		h.record.Delete() // nothing is replayed after the reply
 	}

@@ -30,8 +30,9 @@ type handle struct {
 	holders // the node's lock guards these
 }
 
-func (h *handle) reads() bool  { return h.flags&unix.O_ACCMODE != unix.O_WRONLY }
-func (h *handle) writes() bool { return h.flags&unix.O_ACCMODE != unix.O_RDONLY }
+func (h *handle) isFinal() bool { return h.flags&openedImmutable != 0 }
+func (h *handle) reads() bool   { return h.flags&unix.O_ACCMODE != unix.O_WRONLY }
+func (h *handle) writes() bool  { return h.flags&unix.O_ACCMODE != unix.O_RDONLY }
 
 // mayAppend counts a handle that only writes, since F_SETFL sends no request: make does that to its output.
 func (h *handle) mayAppend() bool { return h.writes() && (h.flags&unix.O_APPEND != 0 || !h.reads()) }
@@ -61,6 +62,13 @@ func handleID(r *request) uint64 {
 func (fs *fileSystem) opened(r *request, n *node, flags uint32) (fuse.OpenOut, error) {
 	saved := handleRecord{Holding: fsclient.Holding{Ino: n.ino, ID: r.Unique}, Flags: flags, UID: r.Uid, GID: r.Gid}
 	h := fs.newHandle(n, handleRecords.Add(fs.state.ledger, saved), saved)
+	if accessFor(flags)&unix.W_OK != 0 && (h.isFinal() || new(n.lastAttr()).IsImmutable()) { // or else the owner refuses the change
+		fs.closeHandle(fs.takeHandle(h.id))
+		return fuse.OpenOut{}, unix.EPERM
+	} else if h.isFinal() {
+		fs.tryStream(n, h)
+		return fuse.OpenOut{Fh: r.Unique, OpenFlags: unchangingFile}, nil
+	}
 	out := fuse.OpenOut{Fh: r.Unique, OpenFlags: fuse.FOPEN_KEEP_CACHE}
 	err := fs.prepareForReads(r.Context(), h)
 	if err == nil && r.Op() == fusedev.Open { // the reply to a create sets the size
@@ -95,10 +103,14 @@ func (fs *fileSystem) addHandle(id uint64, h *handle, user fsop.User) {
 	n := h.node
 	n.mu.Lock()
 	defer n.mu.Unlock()
+	if n.final = n.final || h.isFinal(); n.final {
+		h.flags |= openedImmutable
+		h.record.Update(func(r *handleRecord) { r.Flags = h.flags })
+	}
 	if h.lost = n.lost; fs.mayStore(h) {
 		n.storer = user
 	}
-	if h.saveLost(); h.runs() {
+	if h.saveLost(); h.runs() && !h.isFinal() {
 		n.runners = append(n.runners, h)
 	}
 	fs.countHandle(h, 1)
@@ -109,6 +121,9 @@ func (fs *fileSystem) addHandle(id uint64, h *handle, user fsop.User) {
 
 // countHandle needs the node's lock.
 func (fs *fileSystem) countHandle(h *handle, change int) {
+	if h.isFinal() {
+		return
+	}
 	n := h.node
 	if h.reads() {
 		n.readable += change
@@ -217,6 +232,9 @@ func (fs *fileSystem) open(r *request, n *node) error {
 		return err
 	}
 	if err := fs.checkNotRun(r, new(n.lastAttr()), in.Flags); err != nil {
+		return err
+	}
+	if err := fs.immutables.prepare(r.Context(), n, fs.sharing == sharesNothing); err != nil {
 		return err
 	}
 	out, err := fs.opened(r, n, in.Flags)

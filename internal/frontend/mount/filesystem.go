@@ -45,6 +45,7 @@ type fileSystem struct {
 	services
 	sizes      sizes
 	saver      saver
+	immutables immutables
 	sharing    sharing
 	backed     backedOpens
 	actingFor  sync.Map // for each own thread that uses a caller's memory, the context of that one's request
@@ -102,6 +103,7 @@ func newFileSystem(state *State, log *slog.Logger) *fileSystem {
 		openFolders: map[*node]struct{}{},
 	}
 	fs.sizes = sizes{services: &fs.services, own: fs, pages: fs}
+	fs.immutables = immutables{unchanging: unchanging{&fs.services}, sizes: &fs.sizes}
 	fs.backed.fs = fs
 	fs.saver.fs = fs
 	fs.addNode(&node{id: fusedev.RootID, ino: ident.Root, isDir: true, lookups: 1})

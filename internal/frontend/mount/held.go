@@ -9,6 +9,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/base/clock"
 	"github.com/shoal-fs/shoal/internal/frontend/fsclient"
 	"github.com/shoal-fs/shoal/internal/frontend/mount/fusedev"
+	"github.com/shoal-fs/shoal/internal/proto/fsop"
 )
 
 // The kernel opens a FIFO, a device or an O_PATH descriptor, and binds a file to a mount point, without a request. All that
@@ -95,7 +96,9 @@ func (fs *fileSystem) filesInKernel() (files map[*node]sweptFile, special map[*n
 	}
 	fs.mu.RUnlock()
 	for n := range files {
-		if kind := n.lastAttr().Mode & unix.S_IFMT; kind != unix.S_IFREG && kind != unix.S_IFLNK {
+		if attr := n.lastAttr(); attr.Fixed&fsop.FixedAttrs != 0 { // it is used without look-ups, and cannot be unlinked
+			delete(files, n)
+		} else if attr.Type() != unix.S_IFREG && attr.Type() != unix.S_IFLNK {
 			special[n] = true
 		}
 	}

@@ -89,6 +89,7 @@ func Serve(ctx context.Context, opts Options) (err error) {
 		return err
 	}
 	fs.sharing = opts.Mappings.sharingOn(fs.conn, fs.backed.conn != nil)
+	fs.immutables.usable = fs.identity.KnowsImmutable
 	fs.sharing.announce(opts.Mappings, fs.log)
 	if opts.Dialed != nil {
 		opts.Dialed(fs.client)
@@ -110,7 +111,7 @@ func (fs *fileSystem) mount(opts Options) (err error) {
 	}
 	fs.identity = identity{
 		Dir: dir, Credential: opts.Client.Credential.PEM(), Secret: opts.Client.Secret, Seeds: opts.Client.Addrs, Nodes: fs.client.Nodes(),
-		Generation: generation(opts.Client.Credential.Cluster().Generation()),
+		Generation: generation(opts.Client.Credential.Cluster().Generation()), KnowsImmutable: true,
 	}
 	if err = fs.state.saveIdentity(&fs.identity); err == nil {
 		fs.conn, err = fusedev.Mount(fusedev.Options{

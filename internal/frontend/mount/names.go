@@ -41,7 +41,11 @@ func (fs *fileSystem) lookup(r *request, dir *node) error {
 	}
 	if found.Ino == 0 {
 		fs.saw(trail, at, 0, false)
-		r.Reply(fusedev.Bytes(&fuse.EntryOut{}))
+		if access := fs.immutables.folderOfFinalNames(dir); access != nil && found.Lease.Until() > leaseClock.Now() {
+			fs.immutables.replyAbsent(r, access) // the lease shows that the name was still absent when the folder was final
+		} else {
+			r.Reply(fusedev.Bytes(&fuse.EntryOut{}))
+		}
 		return nil
 	}
 	inode, lease, err := fs.inodeOf(r.Context(), &found)
@@ -95,6 +99,11 @@ func (fs *fileSystem) lookup(r *request, dir *node) error {
 	}
 	if mustAsk {
 		fs.dropAttr(child) // so that the caller's next step asks
+	}
+	if inPlace && !mustAsk && fs.immutables.hasFinalName(dir, &inode.Attr) && found.Lease.Until() > leaseClock.Now() {
+		fs.saw(trail, at, child.id, false)
+		fs.immutables.replyEntry(r, fs.identity.Generation.entry(child.id, &inode.Attr), fs.immutables.attrTimeout(child, &inode.Attr))
+		return nil
 	}
 	var nameLeases []fsclient.Lease
 	if inPlace && !barred {

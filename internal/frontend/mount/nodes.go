@@ -81,8 +81,11 @@ type node struct {
 	watched
 	program
 	streams
-	woken     chan struct{} // closed at the next change of these, or nil
-	restoring bool          // the kernel may still have pages and a size under a predecessor's leases
+	woken chan struct{} // closed at the next change of these, or nil
+	// final is set once an immutable file is read through the kernel's pages under no lease. Its handles then count in none
+	// of the caches above, which thus take it for closed.
+	final     bool
+	restoring bool // the kernel may still have pages and a size under a predecessor's leases
 }
 
 // node returns nil for an id that the kernel has forgotten.

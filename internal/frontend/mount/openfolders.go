@@ -48,6 +48,10 @@ func (fs *fileSystem) opendir(r *request, dir *node) error {
 	if err := fs.checkSquashed(r, dir, unix.R_OK); err != nil {
 		return err
 	}
+	if fs.immutables.final(new(dir.lastAttr()), fsop.FixedAttrs) { // so its owners and its ".." stay too
+		r.Reply(fusedev.Bytes(&fuse.OpenOut{OpenFlags: unchangingFolder}))
+		return nil
+	}
 	fs.mu.Lock()
 	if dir.opens[r.Unique] == nil { // or else it is replayed
 		fs.addOpen(dir, r.Unique, folderRecords.Add(fs.state.ledger, folderRecord{r.Unique, dir.id}))

@@ -195,7 +195,6 @@ func (fs *fileSystem) answerOwn(r *request) bool {
 }
 
 func (fs *fileSystem) answerOwnCall(r *request) {
-	const forever = 365 * 24 * time.Hour // so that no later call needs the root's lock
 	folder := fuse.Attr{Ino: uint64(ownFolder), Mode: unix.S_IFDIR | 0o111, Nlink: 2}
 	switch op := r.Op(); {
 	case op == fusedev.Open:
@@ -204,7 +203,7 @@ func (fs *fileSystem) answerOwnCall(r *request) {
 		r.Fail(unix.ESTALE)
 	case op == fusedev.Lookup && r.Node() == fusedev.RootID:
 		out := fuse.EntryOut{NodeId: uint64(ownFolder), Attr: folder}
-		out.SetEntryTimeout(forever)
+		out.SetEntryTimeout(forever) // so that no later call needs the root's lock
 		out.SetAttrTimeout(forever)
 		r.Reply(fusedev.Bytes(&out))
 	case op == fusedev.Lookup:

@@ -174,7 +174,10 @@ func (fs *fileSystem) restore() {
 		}
 		h := fs.newHandle(n, record, r)
 		h.lost = uint64(r.Lost)
-		h.saveLost()
+		if h.saveLost(); h.isFinal() {
+			n.tooSmall, n.tooLarge, n.clear = false, false, true
+			continue
+		}
 		n.changers.addAnyone()
 		open[n] = true
 	}
@@ -274,6 +277,9 @@ func lapseOpenFiles(device, backingDevice *os.File, records *ledger.Ledger, stal
 			small[idOf(r.Ino)] = true
 		}
 		h := handle{flags: r.Flags}
+		if h.isFinal() {
+			continue
+		}
 		if id := idOf(r.Ino); h.reads() {
 			read[id] = read[id] || !h.mayAppend()
 		}

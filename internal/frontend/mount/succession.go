@@ -47,6 +47,8 @@ type identity struct {
 	Seeds      []string // as they were given
 	Nodes      []string // as they were last known, since the seeds may have left
 	Generation generation
+	// KnowsImmutable is false if the keeper may be that of 0.3.0.
+	KnowsImmutable bool
 }
 
 // State is the memory that a mount's processes share, once it is this one's turn.

@@ -8,7 +8,7 @@ import (
 )
 
 //go:generate go tool msgp -io=false -tests=false
-//msgp:vartuple Ticket Change Result Create Link Remove Rename FileVersion SetAttr Write Allocate SetXattr Lock SetLock
+//msgp:vartuple Ticket Change Result Create Link Remove Rename FileVersion SetAttr Write Allocate SetXattr Lock SetLock Fix
 //msgp:vartuple TestLockRequest TestLockReply OwnLocksReply WatchLocksRequest CloseCheck LingeringRead
 //msgp:limit arrays:65536
 
@@ -63,6 +63,8 @@ type Change struct {
 
 	// Began, unless zero, is a Version of the subject from when the descriptor began to be used for changes.
 	Began ident.Pos
+
+	Fix *Fix
 }
 
 // Result is the reply to a Change.
@@ -116,6 +118,8 @@ type Remove struct {
 	IsDir bool
 	// Only, unless zero, is the inode that the name must stand for. Otherwise the change fails with ESTALE.
 	Only ident.Ino
+	// Dismantles lets the directory be immutable. Kernels keep its names for ever, so no path that jobs use may lead to it.
+	Dismantles bool
 }
 
 // Rename is renameat2.
@@ -197,6 +201,15 @@ type SetXattr struct {
 	Remove      bool
 	OnlyCreate  bool
 	OnlyReplace bool
+}
+
+// Fix adds to an inode's Fixity. It can be repeated.
+type Fix struct {
+	Ino ident.Ino
+	// Add takes the inode's owner. It may have FixedAttrs only for an inode that has a name in an immutable directory.
+	Add uint8
+	// Closed says that the file's maker has closed it.
+	Closed bool
 }
 
 // LockType is the strength of a file lock.

@@ -47,7 +47,9 @@ type Attr struct {
 	Writer              ident.Client // who has a regular file's write lease, or has had it lately, or zero
 	UndoneAt            ident.Pos    // where a salvage last undid a write to the file, or zero
 	// Project never changes once it is set.
-	Project ident.Project
+	Project     ident.Project
+	Fixed       uint8     // a Fixity
+	ImmutableAt ident.Pos // where it last got FixedContents or FixedAttrs, or zero
 }
 
 // Type returns the S_IFMT bits of the mode.

@@ -18,7 +18,7 @@ type Kind uint8
 const (
 	// KindAttr covers an inode's attributes, link target, chunk map and extended attributes.
 	KindAttr Kind = iota + 1
-	// KindAccess covers only a directory's mode, owner, group, parent and existence, so creates in it revoke nothing.
+	// KindAccess covers only a directory's mode, owner, group, parent, fixity and existence, so creates in it revoke nothing.
 	KindAccess
 	// KindName covers what one name in a directory stands for, or that it is absent.
 	KindName
@@ -89,6 +89,8 @@ type Grant struct {
 	Pos ident.Pos
 	// Unvouched is set while the shard has yet to skip positions. A client that has seen it further than Pos should Testify.
 	Unvouched bool
+	// Stored is a position up to which the bucket has all of the shard, or zero. Only replies about immutable inodes have it.
+	Stored ident.Pos
 }
 
 // Retaken reports whether a holder that still needs the key leases it again before it confirms a revocation.

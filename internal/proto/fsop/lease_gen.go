@@ -42,8 +42,8 @@ func (z Cookie) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Grant) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendUint64(o, uint64(z.Term))
 	o = msgp.AppendDuration(o, z.For)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Keys)))
@@ -60,6 +60,11 @@ func (z *Grant) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendBool(o, z.Unvouched)
+	o, err = z.Stored.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Stored")
+		return
+	}
 	return
 }
 
@@ -133,6 +138,14 @@ func (z *Grant) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Stored.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Stored")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -151,7 +164,7 @@ func (z *Grant) Msgsize() (s int) {
 	for za0001 := range z.Keys {
 		s += z.Keys[za0001].Msgsize()
 	}
-	s += z.Pos.Msgsize() + msgp.BoolSize
+	s += z.Pos.Msgsize() + msgp.BoolSize + z.Stored.Msgsize()
 	return
 }
 

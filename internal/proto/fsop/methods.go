@@ -68,6 +68,9 @@ func (c *Change) Subject() (subject ident.Ino) {
 	if c.LeaseWrites != nil {
 		subject, operations = c.LeaseWrites.Ino, operations+1
 	}
+	if c.Fix != nil {
+		subject, operations = c.Fix.Ino, operations+1
+	}
 	if operations != 1 {
 		return 0
 	}

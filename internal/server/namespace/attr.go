@@ -59,6 +59,10 @@ func (t *Txn) setAttr(req *Request) (fsop.Attr, error) {
 	if set.MtimeNow {
 		node.Mtime = node.Ctime
 	}
+	t.fixIfReadOnly(&node)
+	if err := node.checkStoresSaved(); err != nil {
+		return fsop.Attr{}, err
+	}
 	t.putInode(&node)
 	t.GivenAway = (node.Type() == syscall.S_IFREG || node.IsDir()) && (node.UID != access.UID || node.GID != access.GID)
 	if node.IsDir() && accessOf(&node.Attr) != access {
@@ -76,7 +80,13 @@ func assign[T any](field, value *T) {
 // maySetAttr makes the checks of Linux's setattr_prepare.
 func maySetAttr(req *Request, a *fsop.Attr) error {
 	set, user := req.SetAttr, &req.User
-	owns := user.Owns(a)
+	owns, part := user.Owns(a), fsop.FixedAttrs
+	if set.Size != nil {
+		part |= fsop.FixedContents
+	}
+	if err := mayAlter(a, part); err != nil {
+		return err
+	}
 	switch {
 	case (set.UID != nil || set.GID != nil) && !user.MayGive(a, set.UID, set.GID),
 		(set.Mode != nil || set.Atime != nil || set.Mtime != nil) && !owns:

@@ -110,6 +110,8 @@ func (t *Txn) carryOut(req *Request) (result fsop.Result, spanning *Plan, err er
 		result.Attr, err = t.allocate(req)
 	case req.SetXattr != nil:
 		err = t.setXattr(&req.User, req.SetXattr)
+	case req.Fix != nil:
+		result.Attr, err = t.fix(req)
 	case req.SetLock != nil:
 		result.Token, err = t.setLock(req)
 	case req.LeaseWrites != nil:

@@ -131,7 +131,11 @@ func (t *Txn) setLock(req *Request) (ident.Pos, error) {
 	if want.Type > fsop.Exclusive || want.First > want.Last {
 		return 0, syscall.EINVAL
 	}
-	if _, err := t.Attr(ino); err != nil {
+	attr, err := t.Attr(ino)
+	if err == nil && want.Type == fsop.Exclusive && !want.Flock { // a mount hears late of the closes that end readers' locks
+		err = mayAlter(&attr, fsop.FixedContents)
+	}
+	if err != nil {
 		return 0, err
 	}
 	if conflict, err := t.TestLock(ino, want, req.Silent); err != nil {

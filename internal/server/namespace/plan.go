@@ -110,8 +110,8 @@ func (at *place) isDir() bool { return at.entry.Type == syscall.S_IFDIR }
 
 // mayChange checks that the user may add the name, or take it from the inode that has it.
 func (p *planner) mayChange(at *place) error {
-	if !p.user.May(&at.dir, unix.W_OK) {
-		return syscall.EACCES
+	if err := p.mayChangeEntries(&at.dir); err != nil {
+		return err
 	}
 	if at.entry.Ino == 0 || at.dir.Mode&syscall.S_ISVTX == 0 || p.user.Owns(&at.dir) {
 		return nil
@@ -192,7 +192,7 @@ func (p *planner) create(c *fsop.Create) ([]Step, error) {
 	default:
 		return nil, syscall.EINVAL
 	}
-	if c.Unnamed {
+	if born.Fixed = fixityAtBirth(&at.dir, &born.Attr); c.Unnamed {
 		born.Nlink = 0
 		return []Step{{Ino: ident.NewIno(p.txn.shard, p.txn.pos), Birth: born}}, nil
 	}
@@ -213,7 +213,7 @@ func (p *planner) link(l *fsop.Link) ([]Step, error) {
 	if target.Attr.IsDir() {
 		return nil, syscall.EPERM
 	}
-	gains := &LinksStep{Add: 1, Wrote: l.Wrote.Of(l.Ino), Joins: at.dir.Project}
+	gains := &LinksStep{Add: 1, Wrote: l.Wrote.Of(l.Ino), Joins: at.dir.Project, WhenReadOnly: at.passesFixityOn()}
 	return []Step{{Ino: l.Ino, Links: gains}, at.becomes(fsop.Entry{Ino: l.Ino, Type: target.Attr.Type()})}, p.mayLink(&target.Attr, &at.dir)
 }
 

@@ -41,6 +41,7 @@ type Step struct {
 type Access struct {
 	Mode, UID, GID uint32
 	Project        ident.Project
+	Fixed          uint8
 }
 
 // EntryStep changes what a name in the directory stands for.
@@ -63,6 +64,8 @@ type LinksStep struct {
 	Wrote ident.Pos
 	// Joins is the project of the folder in which it gets a name. It is tagged if it is in none.
 	Joins ident.Project
+	// WhenReadOnly is set if that folder has that fixity.
+	WhenReadOnly bool
 }
 
 // PinStep succeeds only if the directory has this parent, and keeps it there until the plan is over.

@@ -38,7 +38,7 @@ func (p *Plan) On(shard ident.Shard) []Step {
 }
 
 func accessOf(dir *fsop.Attr) Access {
-	return Access{Mode: dir.Mode, UID: dir.UID, GID: dir.GID, Project: dir.Project}
+	return Access{Mode: dir.Mode, UID: dir.UID, GID: dir.GID, Project: dir.Project, Fixed: dir.Fixed}
 }
 
 // run checks and takes steps. It returns the inode that they made or gave a new link, if any.
@@ -156,6 +156,9 @@ func (t *Txn) relink(ino ident.Ino, step *LinksStep) (fsop.Attr, error) {
 	node, err := t.inode(fsop.AttrKey(ino))
 	if err == nil || errors.Is(err, syscall.ESTALE) {
 		err = cmp.Or(t.checkFitToPublish(&node, step), err)
+	}
+	if err == nil {
+		err = t.followFixity(&node, step)
 	}
 	if err == nil && step.Parent != 0 {
 		err = t.unheld(pinKey(ino))

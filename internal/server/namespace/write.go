@@ -78,7 +78,7 @@ func (t *Txn) openedForWrite(req *Request) (inode, error) {
 	if err != nil {
 		return node, err
 	}
-	return node, cmp.Or(mayWriteOpened(req, &node.Attr), node.openTo(req.Ticket.Client, RuleChangesRecall))
+	return node, cmp.Or(mayAlter(&node.Attr, fsop.FixedContents), mayWriteOpened(req, &node.Attr), node.openTo(req.Ticket.Client, RuleChangesRecall))
 }
 
 func (t *Txn) setSize(node *inode, size uint64) {

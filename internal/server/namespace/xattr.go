@@ -1,6 +1,7 @@
 package namespace
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 	"syscall"
@@ -21,7 +22,7 @@ func (v View) Xattrs(a *fsop.Attr) ([]fsop.Xattr, error) {
 
 func (t *Txn) setXattr(user *fsop.User, set *fsop.SetXattr) error {
 	node, err := t.inode(fsop.AttrKey(set.Ino))
-	if err != nil {
+	if err = cmp.Or(err, mayAlter(&node.Attr, fsop.FixedAttrs)); err != nil {
 		return err
 	}
 	// The kernel takes a program's capabilities away in the name of whoever changes it.

@@ -97,7 +97,9 @@ func (o *owner) lookup(ctx context.Context, req *fsop.LookupRequest) (*fsop.Look
 		if reply.Inode != nil {
 			keys = appendInodeKeys(keys, &reply.Inode.Attr)
 		}
-		reply.Grant = o.grant(v, req.Holder, keys...)
+		if reply.Grant = o.grant(v, req.Holder, keys...); reply.Dir.IsImmutable() || reply.Inode != nil && reply.Inode.IsImmutable() {
+			reply.Grant.Stored = storedThrough(o)
+		}
 		return nil
 	})
 }
@@ -120,7 +122,9 @@ func (o *owner) stat(ctx context.Context, req *fsop.InodeRequest) (*fsop.StatRep
 		if req.Data && inode.Type() == syscall.S_IFREG {
 			keys = append(keys, fsop.DataKey(req.Ino))
 		}
-		reply.Inode, reply.Grant = *inode, o.grant(v, req.Holder, keys...)
+		if reply.Inode, reply.Grant = *inode, o.grant(v, req.Holder, keys...); inode.IsImmutable() {
+			reply.Grant.Stored = storedThrough(o)
+		}
 		return nil
 	})
 }
@@ -155,6 +159,7 @@ func (o *owner) list(ctx context.Context, req *fsop.ListRequest) (reply *fsop.Li
 		return nil
 	})
 	if err == nil {
+		reply.Grant.Stored = storedThrough(o)
 		o.noteListing(req, reply.Entries)
 	}
 	return reply, err

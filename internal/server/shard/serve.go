@@ -43,6 +43,7 @@ func (h *Host) serveClients() {
 	handle(h, fsop.LeaseOwners, inodeShard, (*owner).leaseOwners)
 	handle(h, fsop.LeaseRun, inodeShard, (*owner).leaseRun)
 	handle(h, fsop.CheckNotRun, inodeShard, (*owner).checkNotRun)
+	handle(h, fsop.Store, inodeShard, storeImmutable)
 	handle(h, fsop.Xattrs, inodeShard, (*owner).xattrs)
 	handle(h, fsop.List, func(r *fsop.ListRequest) ident.Shard { return r.Dir.Shard() }, (*owner).list)
 	handle(h, fsop.Chunks, func(r *fsop.ChunksRequest) ident.Shard { return r.Ino.Shard() }, (*owner).chunks)

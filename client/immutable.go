@@ -1,0 +1,33 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"path"
+
+	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/proto/fsop"
+)
+
+// MakeImmutable makes a file, or a directory and all below it, immutable for good. Changes then fail with EPERM, and mounts
+// read it at the speed of the page cache. The file or directory that is named can still be renamed, and such a file can be
+// removed or replaced. The user must own all of it. A call that has failed part-way can be repeated.
+func (f *FS) MakeImmutable(name string) error { return f.fixTree(name, f.client.MakeImmutable) }
+
+// MakeImmutableWhenReadOnly has each file below a directory become immutable, now and in future, once its maker has closed
+// it and it has no write permission.
+func (f *FS) MakeImmutableWhenReadOnly(name string) error {
+	return f.fixTree(name, f.client.MakeImmutableWhenReadOnly)
+}
+
+func (f *FS) fixTree(name string, fix func(context.Context, fsop.User, ident.Ino) error) error {
+	t, err := afresh(func() (target, error) { return f.existing(name, true) })
+	if err == nil {
+		err = fix(f.ctx, f.user, t.Ino)
+	}
+	if below, ok := errors.AsType[*fs.PathError](err); ok {
+		name, err = path.Join(name, below.Path), below.Err
+	}
+	return f.pathError("immutable", name, err)
+}

@@ -1,0 +1,94 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"syscall"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/moby/sys/mountinfo"
+	"github.com/spf13/cobra"
+
+	"github.com/shoal-fs/shoal/client"
+	"github.com/shoal-fs/shoal/internal/base/clock"
+	"github.com/shoal-fs/shoal/internal/frontend/fsclient"
+	"github.com/shoal-fs/shoal/internal/frontend/mount"
+)
+
+func immutableCommand() *cobra.Command {
+	var target reach
+	var whenReadOnly bool
+	cmd := &cobra.Command{
+		Use:   "immutable PATH",
+		Short: "Make a file or a tree immutable, for good",
+		Long: `Make a file or a tree immutable, for good.
+
+Nobody can change it afterwards, not even root, so workers read it at the speed of their page cache. PATH itself can still
+be renamed. A lone file can be removed or replaced, and a tree only by shoal rm. You must be root or own all of it.
+
+PATH is either inside a mount on this machine, or starts at the file system's root. If the command is interrupted, run it again.`,
+		Example: `  shoal immutable /software/houdini-20.5 --addr store1:7460 --credential /etc/shoal/client.pem
+  shoal immutable /shows/reef/textures --when-read-only --dir /tmp/farm`,
+		Args: takes("PATH"),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			credential, err := target.clientCredential(cmd)
+			if err != nil {
+				return err
+			}
+			mounts, err := mountinfo.GetMounts(mountinfo.FSTypeFilter(mount.Type))
+			if err != nil {
+				return err
+			} else if args[0] == "" { // which would stand for the working directory
+				return misuse(cmd, errors.New("PATH is empty"))
+			}
+			path, fix, outcome := fromRoot(args[0], mounts), (*client.FS).MakeImmutable, "%q is immutable.\n"
+			if whenReadOnly {
+				fix, outcome = (*client.FS).MakeImmutableWhenReadOnly, "Files in %q become immutable once they are closed and have no write permission.\n"
+			}
+			err = withProgress(cmd.Context(), cmd, func(ctx context.Context, show func(string)) error {
+				show("reaching the cluster")
+				inner, err := fsclient.Dial(ctx, fsclient.Options{Addrs: target.addrs, Credential: credential})
+				if err != nil {
+					return err
+				}
+				defer inner.Close()
+				tree, err := client.Dial(fsclient.Provide(ctx, inner), client.Options{})
+				if err != nil {
+					return err
+				}
+				ctx, stop := context.WithCancel(ctx)
+				defer stop()
+				go func() {
+					for clock.Sleep(ctx, time.Second/2) == nil {
+						show(fmt.Sprintf("about %s files are done, and must then reach the bucket", humanize.Comma(int64(inner.Stats().Requests))))
+					}
+				}()
+				return explainNotImmutable(fix(tree.WithContext(ctx), path))
+			})
+			if err == nil {
+				fmt.Fprintf(cmd.OutOrStdout(), outcome, path)
+			}
+			return err
+		},
+	}
+	target.addNodeFlags(cmd, "a client")
+	cmd.Flags().BoolVar(&whenReadOnly, "when-read-only", false, "leave the folders as they are, and make each file below PATH immutable "+
+		"once it is closed and has no write permission, now and in future")
+	return addTimeout(cmd, 0)
+}
+
+func explainNotImmutable(err error) error {
+	switch {
+	case errors.Is(err, syscall.EPERM):
+		return fmt.Errorf("%w: only its owner can do that, or root with a credential that does not squash root", err)
+	case errors.Is(err, syscall.EINVAL):
+		return fmt.Errorf("%w: the root cannot be immutable, so name a file or a folder in it", err)
+	case errors.Is(err, syscall.EROFS):
+		return fmt.Errorf("%w: use a credential that may write", err)
+	case errors.Is(err, syscall.ENOENT):
+		return fmt.Errorf("%w: give a path inside a mount, or from the file system's root", err)
+	}
+	return err
+}

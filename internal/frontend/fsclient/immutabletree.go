@@ -1,0 +1,108 @@
+package fsclient
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io/fs"
+	"path"
+	"sync"
+	"syscall"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/base/level"
+	"github.com/shoal-fs/shoal/internal/proto/fsop"
+)
+
+// walkers is how many inodes of a tree are worked on at once.
+const walkers = 64
+
+// MakeImmutable makes an inode and all below it immutable, and returns once that is final. It changes nothing unless the user
+// owns it all. A directory is fixed before it is listed, so nothing can be added behind the walk, and a call that was cut short
+// can be repeated. An error about one inode is an *fs.PathError with its path from the top.
+func (c *Client) MakeImmutable(ctx context.Context, user fsop.User, top ident.Ino) error {
+	if err := level.Immutable.Check(c.Level()); err != nil {
+		return err
+	}
+	fixityOf := func(ino ident.Ino) fsop.Fixity {
+		if ino == top {
+			return fsop.FixedContents
+		}
+		return fsop.FixedContents | fsop.FixedAttrs
+	}
+	if user.UID != 0 || c.facts.SquashRoot {
+		err := c.walk(ctx, top, true, func(ctx context.Context, ino ident.Ino) (fsop.Attr, error) {
+			inode, _, err := c.Stat(ctx, ino)
+			if err == nil && fixityOf(ino)&^inode.Fixed != 0 && !user.Owns(&inode.Attr) {
+				err = syscall.EPERM
+			}
+			return inode.Attr, err
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return c.fixTree(ctx, user, top, fixityOf)
+}
+
+// MakeImmutableWhenReadOnly gives fsop.WhenReadOnly to a tree, as MakeImmutable gives the rest.
+func (c *Client) MakeImmutableWhenReadOnly(ctx context.Context, user fsop.User, top ident.Ino) error {
+	if err := level.Immutable.Check(c.Level()); err != nil {
+		return err
+	}
+	return c.fixTree(ctx, user, top, func(ident.Ino) fsop.Fixity { return fsop.WhenReadOnly })
+}
+
+func (c *Client) fixTree(ctx context.Context, user fsop.User, top ident.Ino, fixityOf func(ident.Ino) fsop.Fixity) error {
+	var mu sync.Mutex
+	newest := map[ident.Shard]fsop.Attr{}
+	err := c.walk(ctx, top, false, func(ctx context.Context, ino ident.Ino) (fsop.Attr, error) {
+		attr, err := c.Fix(ctx, user, fsop.Fix{Ino: ino, Add: fixityOf(ino)})
+		mu.Lock()
+		defer mu.Unlock()
+		if attr.ImmutableAt > newest[ino.Shard()].ImmutableAt {
+			newest[ino.Shard()] = attr
+		}
+		return attr, err
+	})
+	if err != nil {
+		return err
+	}
+	var stores errgroup.Group
+	stores.SetLimit(walkers)
+	for _, attr := range newest {
+		stores.Go(func() error { return c.store(ctx, attr.Ino) })
+	}
+	return stores.Wait()
+}
+
+// walk visits each inode of a tree, and a directory before it lists that. It passes over those below the top that have gone.
+func (c *Client) walk(ctx context.Context, top ident.Ino, withInodes bool, visit func(context.Context, ident.Ino) (fsop.Attr, error)) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(walkers)
+	var descend func(ino ident.Ino, at string) error
+	descend = func(ino ident.Ino, at string) error {
+		attr, err := visit(ctx, ino)
+		for page, after := (Page{More: attr.IsDir()}), fsop.Cookie(0); err == nil && page.More; {
+			page, err = c.List(ctx, ino, after, withInodes)
+			for _, entry := range page.Entries {
+				after = fsop.CookieOf(entry.Name)
+				child := func() error { return descend(entry.Ino, path.Join(at, entry.Name)) }
+				if group.TryGo(child) {
+					continue
+				}
+				if err := child(); err != nil {
+					return err
+				}
+			}
+		}
+		if err == nil || errors.Is(err, syscall.ESTALE) && ino != top {
+			return nil
+		}
+		return &fs.PathError{Op: "immutable", Path: cmp.Or(at, "."), Err: err}
+	}
+	group.Go(func() error { return descend(top, "") })
+	return group.Wait()
+}

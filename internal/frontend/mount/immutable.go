@@ -1,0 +1,135 @@
+package mount
+
+import (
+	"context"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/shoal-fs/shoal/internal/base/clock"
+	"github.com/shoal-fs/shoal/internal/base/rule"
+	"github.com/shoal-fs/shoal/internal/proto/fsop"
+)
+
+// RuleCleanStart keeps a file's last size and pages from before it was immutable out of the reads that trust them.
+var RuleCleanStart = rule.Declare("the kernel has an immutable file's size, and no older page, before it reads by itself")
+
+// openedImmutable is set among the flags of a handle that reads the kernel's pages under no lease. No open has that flag.
+const openedImmutable = 1 << 31
+
+// immutables decides what the kernel may keep for ever of the live tree. That is what the owner will never let change, once
+// the bucket has that promise, since no salvage can then take it back.
+type immutables struct {
+	unchanging
+	sizes *sizes
+	// usable is false for a mount that 0.3.0 has made. That one's keeper would raise the sizes of these files after a stall.
+	usable bool
+}
+
+// final reports whether an inode has some fixity for good.
+func (im *immutables) final(attr *fsop.Attr, what fsop.Fixity) bool {
+	return attr.Fixed&what != 0 && im.usable && im.client.IsFinal(attr)
+}
+
+// folderOfFinalNames returns the permissions of a folder whose names the kernel may keep, or nil.
+func (im *immutables) folderOfFinalNames(dir *node) *fsop.Attr {
+	access, _ := im.client.CachedAccess(dir.ino)
+	needed := fsop.FixedContents
+	if im.client.Facts().SquashRoot { // a chmod could close the folder to root
+		needed = fsop.FixedAttrs
+	}
+	// A rename from before might still be waiting for its reply, and would take the name's timeout elsewhere.
+	if !im.final(&access, needed) || !im.keepsNames(&access) || clock.Instant(dir.lockedUntil.Load()) == never {
+		return nil
+	}
+	return new(access)
+}
+
+// hasFinalName reports whether the kernel may keep an inode's name in a folder. A repair may drop the name of one that is not final itself.
+func (im *immutables) hasFinalName(dir *node, attr *fsop.Attr) bool {
+	return im.final(attr, fsop.FixedAttrs) && im.keepsAttr(attr) && im.folderOfFinalNames(dir) != nil
+}
+
+// attrTimeout is forever if the kernel may keep an inode's attributes, and otherwise zero. A file with a name elsewhere can still lose that.
+func (im *immutables) attrTimeout(n *node, attr *fsop.Attr) time.Duration {
+	if !im.final(attr, fsop.FixedAttrs) || !attr.IsDir() && attr.Nlink != 1 || !im.keepsAttr(attr) {
+		return 0
+	}
+	if im.client.Facts().SquashRoot { // a barred look-up needs dropAttr to work
+		n.mu.Lock()
+		defer n.mu.Unlock()
+		now := leaseClock.Now()
+		if now < n.attrHot {
+			return 0
+		}
+		n.attrExpiry = max(n.attrExpiry, now)
+	}
+	return forever
+}
+
+// prepare comes before an open, and sets the node's final if it can. A file keeps its way of reading while it is open, since
+// the kernel refuses a cached open beside one with a backing file. If mustMap is set, no other way allows shared mappings.
+func (im *immutables) prepare(ctx context.Context, n *node, mustMap bool) error {
+	n.mu.Lock()
+	attr, decided := n.inode.Attr, n.final || n.handles > 0
+	if n.mu.Unlock(); decided || !im.usable {
+		return nil
+	}
+	if attr.Version == 0 { // only a predecessor has seen it
+		inode, lease, err := im.client.Stat(ctx, n.ino)
+		if err != nil {
+			return err
+		}
+		n.show(&inode, lease)
+		attr = inode.Attr
+	}
+	if attr.IsImmutable() && mustMap {
+		im.client.AwaitFinalBriefly(ctx, &attr)
+	}
+	if !im.final(&attr, fsop.FixedContents) {
+		return nil
+	}
+	return im.startClean(ctx, n)
+}
+
+// startClean leaves the node as it is if the kernel does not take its size. The open is then an ordinary one.
+func (im *immutables) startClean(ctx context.Context, n *node) (err error) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if !RuleCleanStart.Kept() {
+		n.final = n.handles == 0
+		return nil
+	}
+	late := n.mayLandOldSize()
+	if n.mu.Unlock(); late {
+		err = im.sizes.awaitLanding(ctx, n)
+	}
+	if err == nil {
+		err = im.sizes.settle(ctx, n)
+	}
+	if n.mu.Lock(); err != nil {
+		return err
+	}
+	im.sizes.pages.dropPages(n)
+	if n.handles == 0 && n.clear && !n.tooSmall && !n.tooLarge && !n.stranded && !n.mayLandOldSize() && !n.settling && !n.lapsed {
+		n.final = true
+	}
+	return nil
+}
+
+// released tells the owner when the maker of a file is done with it, if the file is to become immutable.
+func (im *immutables) released(r *request, h *handle) error {
+	if !h.writes() {
+		return nil
+	}
+	n := h.node
+	n.mu.Lock()
+	attr, last := n.inode.Attr, n.writable == 1
+	if n.mu.Unlock(); attr.Fixed&fsop.Unclosed == 0 || h.flags&unix.O_CREAT == 0 && !last {
+		return nil
+	}
+	ctx, cancel := context.WithCancel(im.ctx) // the request's receipt is for its locks, and this change can be repeated
+	defer cancel()
+	defer context.AfterFunc(r.Context(), cancel)()
+	return h.NoteClosed(ctx)
+}

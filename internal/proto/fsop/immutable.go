@@ -1,0 +1,29 @@
+package fsop
+
+import (
+	"github.com/shoal-fs/shoal/internal/base/creds"
+	"github.com/shoal-fs/shoal/internal/base/wire"
+)
+
+// Fixity says what can never change again about an inode, or will not once it is read-only.
+type Fixity = uint8
+
+const (
+	// FixedContents is for a file's bytes and size, and for a directory's entries. It makes the inode immutable.
+	FixedContents Fixity = 1 << iota
+	// FixedAttrs is for the mode, owners, times and extended attributes of what lies in an immutable directory. It gets no new link.
+	FixedAttrs
+	// WhenReadOnly gives a file FixedContents once it has no write permission, and is not Unclosed. A directory passes it on.
+	WhenReadOnly
+	// Unclosed marks a file that was born with WhenReadOnly, until its maker has closed it.
+	Unclosed
+)
+
+// Store returns once the bucket has the record that made an inode immutable, and all before it. Its Grant has only Stored.
+var Store = wire.Method[InodeRequest, Grant]{ID: 460, Name: "store-immutable", Role: creds.ReadOnly}
+
+// IsImmutable reports whether a file's bytes, or a directory's entries, can no longer change.
+func (a *Attr) IsImmutable() bool { return a.Fixed&FixedContents != 0 }
+
+// Thaw makes the attributes those of a mutable copy.
+func (a *Attr) Thaw() { a.Fixed, a.ImmutableAt = 0, 0 }

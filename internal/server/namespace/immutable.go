@@ -1,0 +1,126 @@
+package namespace
+
+import (
+	"syscall"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/shoal-fs/shoal/internal/base/level"
+	"github.com/shoal-fs/shoal/internal/base/rule"
+	"github.com/shoal-fs/shoal/internal/proto/fsop"
+)
+
+// RuleImmutable is what lets kernels keep immutable inodes under no lease.
+var RuleImmutable = rule.Declare("an owner refuses to change what is immutable")
+
+// mayAlter fails with EPERM, for root too, if that part of an inode is fixed.
+func mayAlter(a *fsop.Attr, part fsop.Fixity) error {
+	if a.Fixed&part != 0 && RuleImmutable.Kept() {
+		return syscall.EPERM
+	}
+	return nil
+}
+
+func (t *Txn) fix(req *Request) (fsop.Attr, error) {
+	add := req.Fix.Add
+	node, err := t.inode(fsop.AttrKey(req.Fix.Ino))
+	switch {
+	case err != nil:
+	case !level.Immutable.Open(t.Level()):
+		err = syscall.EOPNOTSUPP
+	case add != 0 && add != fsop.WhenReadOnly && add&^fsop.FixedAttrs != fsop.FixedContents,
+		add&fsop.FixedContents != 0 && node.Parent == node.Ino:
+		err = syscall.EINVAL
+	case add&^node.Fixed != 0 && !req.User.Owns(&node.Attr):
+		err = syscall.EPERM
+	}
+	if err != nil {
+		return fsop.Attr{}, err
+	}
+	before := node.Fixed
+	if t.addFixity(&node, add); req.Fix.Closed {
+		node.Fixed &^= fsop.Unclosed
+	}
+	if t.fixIfReadOnly(&node); node.Fixed == before {
+		return node.Attr, nil
+	}
+	if err := node.checkStoresSaved(); err != nil {
+		return fsop.Attr{}, err
+	}
+	t.touch(&node)
+	if t.putInode(&node); node.IsDir() {
+		t.outdate(fsop.AccessKey(node.Ino))
+	}
+	return node.Attr, nil
+}
+
+func (t *Txn) addFixity(node *inode, add fsop.Fixity) {
+	if add&^node.Fixed&(fsop.FixedContents|fsop.FixedAttrs) != 0 {
+		node.ImmutableAt = t.pos
+	}
+	node.Fixed |= add
+}
+
+// fixIfReadOnly follows each change that may leave a file closed and without write permission. checkStoresSaved must follow it.
+func (t *Txn) fixIfReadOnly(node *inode) {
+	if node.Fixed == fsop.WhenReadOnly && node.Type() == syscall.S_IFREG && node.Mode&0o222 == 0 {
+		t.addFixity(node, fsop.FixedContents)
+	}
+}
+
+// checkStoresSaved has the write lease of a file recalled before that becomes immutable, even if the caller holds it.
+func (n *inode) checkStoresSaved() error {
+	if n.IsImmutable() && n.Writer != 0 {
+		return &WriteLeasedError{n.writeLease()}
+	}
+	return nil
+}
+
+// fixityAtBirth returns what a new inode inherits from its directory.
+func fixityAtBirth(dir, born *fsop.Attr) fsop.Fixity {
+	switch {
+	case dir.Fixed&fsop.WhenReadOnly == 0:
+	case born.IsDir():
+		return fsop.WhenReadOnly
+	case born.Type() == syscall.S_IFREG:
+		return fsop.WhenReadOnly | fsop.Unclosed
+	}
+	return 0
+}
+
+func (at *place) passesFixityOn() bool { return at.dir.Fixed&fsop.WhenReadOnly != 0 }
+
+// followFixity checks a step that moves an inode or adds a name to it, and lets it inherit from its new directory.
+// A step cannot wait for a recall, so a file with a write lease stays mutable.
+func (t *Txn) followFixity(node *inode, step *LinksStep) error {
+	if step.Add > 0 || step.Add == 0 && (node.IsDir() || node.Nlink == 1) {
+		if err := mayAlter(&node.Attr, fsop.FixedAttrs); err != nil {
+			return err
+		}
+	}
+	switch {
+	case step.WhenReadOnly:
+		if node.Fixed |= fsop.WhenReadOnly; node.Writer == 0 {
+			t.fixIfReadOnly(node)
+		}
+	case step.Add == 0 && !node.IsDir() && node.Nlink == 1:
+		node.Fixed &^= fsop.WhenReadOnly
+	}
+	return nil
+}
+
+// mayChangeEntries checks the user's right to a directory's entries. Nobody can chmod the inside of an immutable tree, so
+// to own a part of it is enough to dismantle that.
+func (p *planner) mayChangeEntries(dir *fsop.Attr) error {
+	if p.req.Remove == nil || !p.req.Remove.Dismantles {
+		if err := mayAlter(dir, fsop.FixedContents); err != nil {
+			return err
+		}
+	} else if dir.IsImmutable() && p.user.Owns(dir) {
+		return nil
+	}
+	if !p.user.May(dir, unix.W_OK) {
+		return syscall.EACCES
+	}
+	return nil
+}
