@@ -109,6 +109,7 @@ func (fs *fileSystem) dropAttr(n *node) {
 func (n *node) noteAttr(attr *fsop.Attr) {
 	if attr.Version > n.inode.Version {
 		n.inode, n.lease = fsop.Inode{Attr: *attr}, fsclient.Lease{}
+		n.isImmutable.Store(attr.IsImmutable())
 	}
 	n.owners.add(attr.UID)
 	n.noteSize(attr)
@@ -222,7 +223,7 @@ func (fs *fileSystem) hotDir(n *node) (fsop.Attr, bool) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	now := leaseClock.Now()
-	return n.inode.Attr, n.inode.IsDir() && now < n.attrHot && n.lease.Until() <= now
+	return n.inode.Attr, n.inode.IsDir() && !n.inode.IsImmutable() && now < n.attrHot && n.lease.Until() <= now
 }
 
 // withFreshAccess updates what a path walk needs of a directory. The rest is old, so stat must never see the result.
@@ -283,7 +284,7 @@ func (fs *fileSystem) getattr(r *request, n *node) error {
 		lease = fsclient.Lease{}
 	}
 	out, above := fuse.AttrOut{Attr: kernelAttr(&inode.Attr)}, fs.leasesAbove(n)
-	if out.SetTimeout(fs.immutables.attrTimeout(n, &inode.Attr)); out.Timeout() > 0 && lease.Until() != 0 {
+	if out.SetTimeout(fs.immutables.attrTimeout(n, &inode.Attr)); out.Timeout() > 0 {
 		r.Reply(fusedev.Bytes(&out))
 		return nil
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/shoal-fs/shoal/internal/base/clock"
 	"github.com/shoal-fs/shoal/internal/base/rule"
+	"github.com/shoal-fs/shoal/internal/frontend/fsclient"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 )
 
@@ -31,9 +32,16 @@ func (im *immutables) final(attr *fsop.Attr, what fsop.Fixity) bool {
 	return attr.Fixed&what != 0 && im.usable && im.client.IsFinal(attr)
 }
 
-// folderOfFinalNames returns the permissions of a folder whose names the kernel may keep, or nil.
-func (im *immutables) folderOfFinalNames(dir *node) *fsop.Attr {
+// folderOfFinalName returns the permissions of a folder if the kernel may keep a name that was found there, and otherwise nil.
+// wasImmutable is the folder's isImmutable from before the look-up. Without that, only its lease shows that the name is not older.
+func (im *immutables) folderOfFinalName(dir *node, wasImmutable bool, found *fsclient.Found) *fsop.Attr {
 	access, _ := im.client.CachedAccess(dir.ino)
+	switch {
+	case wasImmutable && access.Ino == 0:
+		access = dir.lastAttr()
+	case !access.IsImmutable(), !wasImmutable && found.Lease.Until() <= leaseClock.Now():
+		return nil
+	}
 	needed := fsop.FixedContents
 	if im.client.Facts().SquashRoot { // a chmod could close the folder to root
 		needed = fsop.FixedAttrs
@@ -45,14 +53,14 @@ func (im *immutables) folderOfFinalNames(dir *node) *fsop.Attr {
 	return new(access)
 }
 
-// hasFinalName reports whether the kernel may keep an inode's name in a folder. A repair may drop the name of one that is not final itself.
-func (im *immutables) hasFinalName(dir *node, attr *fsop.Attr) bool {
-	return im.final(attr, fsop.FixedAttrs) && im.keepsAttr(attr) && im.folderOfFinalNames(dir) != nil
+// keepsNameOf reports whether the kernel may keep an inode's name in such a folder. A repair may drop that of one which is not final itself.
+func (im *immutables) keepsNameOf(attr *fsop.Attr) bool {
+	return im.final(attr, fsop.FixedAttrs) && im.keepsAttr(attr)
 }
 
 // attrTimeout is forever if the kernel may keep an inode's attributes, and otherwise zero. A file with a name elsewhere can still lose that.
 func (im *immutables) attrTimeout(n *node, attr *fsop.Attr) time.Duration {
-	if !im.final(attr, fsop.FixedAttrs) || !attr.IsDir() && attr.Nlink != 1 || !im.keepsAttr(attr) {
+	if !im.keepsNameOf(attr) || !attr.IsDir() && attr.Nlink != 1 {
 		return 0
 	}
 	if im.client.Facts().SquashRoot { // a barred look-up needs dropAttr to work

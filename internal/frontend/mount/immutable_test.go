@@ -15,6 +15,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/base/rule"
 	"github.com/shoal-fs/shoal/internal/frontend/fsclient"
 	"github.com/shoal-fs/shoal/internal/frontend/mount"
+	"github.com/shoal-fs/shoal/internal/testkit/devtest"
 )
 
 func (f folder) makeImmutable(name string, flags ...string) {
@@ -109,6 +110,7 @@ func TestTheKernelReadsAnImmutableTreeWhileItsMountIsFrozen(t *testing.T) {
 		wantError(t, unix.Fstatat(int(lib.Fd()), "absent", &stat, 0), unix.ENOENT)
 		wantEqual(t, "whether the bytes match", readAt(t, file, 0, 2*len(data)) == data, true)
 	}
+	coolDown()
 	use()
 	use() // a fill outdates the time of access
 	b.freeze(t)
@@ -259,5 +261,6 @@ func TestASalvageUndoesNothingThatAKernelKeeps(t *testing.T) {
 }
 
 func TestAKernelKeepsWhatASalvageUndoesWithoutItsRule(t *testing.T) {
+	devtest.Costly(t)
 	wantEqual(t, "the file", readAfterSalvageOfImmutability(t, fsclient.RuleFinalOnceStored), "old")
 }

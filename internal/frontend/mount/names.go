@@ -30,6 +30,7 @@ func (fs *fileSystem) lookup(r *request, dir *node) error {
 	at, trail := place{dir, name}, fs.trailOf(r.Thread())
 	trail.takeMove()
 	defer trail.told()
+	wasImmutable := dir.isImmutable.Load()
 	found, err := fs.client.Lookup(r.Context(), dir.ino, name)
 	if err != nil {
 		return err
@@ -39,10 +40,11 @@ func (fs *fileSystem) lookup(r *request, dir *node) error {
 	if err != nil {
 		return err
 	}
+	finalIn := fs.immutables.folderOfFinalName(dir, wasImmutable, &found)
 	if found.Ino == 0 {
 		fs.saw(trail, at, 0, false)
-		if access := fs.immutables.folderOfFinalNames(dir); access != nil && found.Lease.Until() > leaseClock.Now() {
-			fs.immutables.replyAbsent(r, access) // the lease shows that the name was still absent when the folder was final
+		if finalIn != nil {
+			fs.immutables.replyAbsent(r, finalIn)
 		} else {
 			r.Reply(fusedev.Bytes(&fuse.EntryOut{}))
 		}
@@ -100,7 +102,7 @@ func (fs *fileSystem) lookup(r *request, dir *node) error {
 	if mustAsk {
 		fs.dropAttr(child) // so that the caller's next step asks
 	}
-	if inPlace && !mustAsk && fs.immutables.hasFinalName(dir, &inode.Attr) && found.Lease.Until() > leaseClock.Now() {
+	if inPlace && !mustAsk && finalIn != nil && fs.immutables.keepsNameOf(&inode.Attr) {
 		fs.saw(trail, at, child.id, false)
 		fs.immutables.replyEntry(r, fs.identity.Generation.entry(child.id, &inode.Attr), fs.immutables.attrTimeout(child, &inode.Attr))
 		return nil

@@ -14,6 +14,7 @@ import (
 	"github.com/shoal-fs/shoal/client"
 	"github.com/shoal-fs/shoal/internal/base/creds"
 	"github.com/shoal-fs/shoal/internal/base/wire"
+	"github.com/shoal-fs/shoal/internal/lab/bench/night"
 	"github.com/shoal-fs/shoal/internal/lab/bench/referee"
 	"github.com/shoal-fs/shoal/internal/lab/bench/target"
 )
@@ -65,6 +66,14 @@ func (d dialer) dialOne(ctx context.Context, i int) (target.FS, error) {
 		return nil, errors.Join(err, dialed.Close())
 	}
 	return target.NewUncached(target.Client{FS: dialed}, calls, d.Addrs), nil
+}
+
+func (d dialer) makeImmutable(ctx context.Context, plan *night.Plan) error {
+	tree, err := client.Dial(ctx, client.Options{Addrs: d.Addrs, CredentialFile: d.CredentialFile})
+	if err != nil {
+		return err
+	}
+	return errors.Join(plan.MakeImmutable(tree.WithContext(ctx)), tree.Close())
 }
 
 func newWireClient(credentialFile string) (*wire.Client, error) {

@@ -105,6 +105,8 @@ func planFlagSet(p *night.Plan) *pflag.FlagSet {
 	flags.IntVar(&p.KeptFrames, "kept-frames", p.KeptFrames, "frames that are never deleted, and that the audit reads")
 	flags.Var((*byteSize)(&p.FrameRoom), "frame-room", "keep frames up to this size, and then delete the oldest (default: a third of the free disk)")
 	flags.DurationVar(&p.KeepFor, "keep-for", p.KeepFor, "end the run rather than delete a younger frame (default: 2m30s, the time to flush one)")
+	// --immutable lets the kernel answer most of a task's calls. It is off because a studio must first change how it publishes. See journal/immutable.md.
+	flags.BoolVar(&p.Immutable, "immutable", false, "make the program and the textures immutable; the run must start its own cluster")
 	flags.StringVar(&p.Writer, "writer", p.Writer, "have one `program` write all the frames: blender, oiiotool or tiled")
 	flags.DurationVar(&p.PublishEvery, "publish-every", p.PublishEvery, "time between two republished textures")
 	flags.Uint64Var(&p.Seed, "seed", p.Seed, "decides the data and the schedule (default: a new one)")
@@ -257,6 +259,9 @@ func (f *nightFlags) setUp(ctx context.Context, console *console, s *site, targe
 		return night.Plan{}, err
 	}
 	plan, err := f.choosePlan(s.clients, room)
+	if err == nil && plan.Immutable && !s.temporary {
+		err = errors.New("--immutable would leave a tree that this command cannot remove, so it cannot go with --mount, --dir or --addr")
+	}
 	if err == nil && f.assetsOf != "" {
 		err = plan.BorrowAssets(targets[0], f.assetsOf)
 	}
@@ -264,7 +269,10 @@ func (f *nightFlags) setUp(ctx context.Context, console *console, s *site, targe
 		return plan, err
 	}
 	console.step("Setting up %s, with %d textures and %d assets", plan.Tree, plan.Textures, plan.Assets)
-	if err := night.SetUp(ctx, plan, targets); err != nil || s.watcher == nil {
+	if err = night.SetUp(ctx, plan, targets); err == nil && plan.Immutable {
+		err = s.dialer.makeImmutable(ctx, &plan)
+	}
+	if err != nil || s.watcher == nil {
 		return plan, err
 	}
 	console.step("Flushing them to the bucket")

@@ -41,6 +41,8 @@ func TestScenariosKeepThePromises(t *testing.T) {
 	}
 }
 
+func TestImmutableFilesKeepThePromises(t *testing.T) { keepsThePromises(t, "immutable") }
+
 func TestKilledJobsKeepThePromises(t *testing.T) {
 	knownbug.OnRequest(t, "U8")
 	keepsThePromises(t, "killed-jobs")

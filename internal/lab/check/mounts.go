@@ -75,6 +75,22 @@ func mountFault(name, about string, action devcluster.Action) scenario {
 	}}
 }
 
+// republishImmutable keeps each mount out of reach for longer than its leases, so that the others publish without it.
+func republishImmutable(r *rig, number int) {
+	for _, action := range []devcluster.Action{devcluster.Pause, devcluster.Cut} {
+		undo, began := r.inflictOnMount(action, r.random.IntN(len(r.access.mounts))), r.run.Now()
+		r.sleep(2*clock.LeaseTerm + r.upTo(time.Second))
+		r.measure("longest call of the other clients", 0, r.longestStallSince(began))
+		undo()
+		r.sleep(warmUp)
+	}
+	r.fault(devcluster.Crash, mountName(number%len(r.access.mounts)))
+	r.sleep(warmUp)
+	undo := r.inflict(devcluster.Kill, r.nthNode(number))
+	r.deposit(1 << 10)
+	undo()
+}
+
 func tuneRemounts(_ *settings, cluster *devcluster.Options, _ *workload.Options) {
 	cluster.CacheMemory, cluster.CacheDisk = soakCache, 2*soakCache
 }

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/lab/check/history"
+	"github.com/shoal-fs/shoal/internal/lab/check/view"
 	"github.com/shoal-fs/shoal/internal/lab/check/workload"
 	"github.com/shoal-fs/shoal/internal/lab/devcluster"
 )
@@ -84,6 +85,9 @@ func (r *rig) start(scenario scenario) (err error) {
 	}
 	if r.own, err = r.freshView(); err != nil {
 		return err
+	}
+	if publisher, can := r.own.(view.Publisher); can && scenario.immutable {
+		load.MakeImmutable = publisher.MakeImmutable
 	}
 	if r.run, err = workload.Start(r.life, load, r.own); err != nil {
 		return err

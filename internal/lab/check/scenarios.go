@@ -22,6 +22,7 @@ type scenario struct {
 	trial         func(r *rig, number int)
 	needsMount    bool
 	needsRoot     bool
+	immutable     bool                                                    // the load also publishes immutable files and trees, which needs the bucket
 	needsPrevious bool                                                    // the program of the previous release
 	tune          func(*settings, *devcluster.Options, *workload.Options) // may be nil
 }
@@ -47,6 +48,10 @@ var scenarios = []scenario{
 	mountFault("mount-pause", "a mount is paused", devcluster.Pause),
 	mountFault("mount-cut", "a mount is cut off", devcluster.Cut),
 	mountFault("mount-kill", "a mount is killed", devcluster.Kill),
+	{
+		name: "immutable", about: "immutable files and trees are republished while mounts are paused, cut off and crashed, and nodes are killed",
+		trials: 3, trial: republishImmutable, needsMount: true, immutable: true,
+	},
 	{name: "remounts", about: "render night while the mounts' serving processes are crashed and restarted in turn", trial: remounts, tune: tuneRemounts, needsMount: true},
 	{
 		name: everyWayName, about: "every way to read or map a file, by every kind of caller, while mounts and nodes fail and the cluster scales; needs root",

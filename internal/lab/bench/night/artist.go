@@ -37,7 +37,7 @@ func (c *Crew) republishTextures(artist int, caller *referee.Caller) {
 
 func (c *Crew) republish(tree referee.Tree, name string, shelf *shelf) {
 	shelf.begun++
-	if !c.Plan.textures().Write(tree, name+".tmp", name, shelf.begun) {
+	if !c.Plan.textures().Write(tree, name+".tmp", name, shelf.begun) || c.Plan.Immutable && !tree.Chmod(name+".tmp", readOnly) {
 		return
 	}
 	began := c.now()

@@ -23,7 +23,7 @@ func (p *Plan) fixedSeed() uint64 {
 }
 
 func (p *Plan) python() *program.Python {
-	return program.NewPython(p.fixedSeed(), p.fixedTree()+"/tools", searchDirs, p.Modules, p.Misses)
+	return program.NewPython(p.fixedSeed(), p.toolDir(), searchDirs, p.Modules, p.Misses)
 }
 
 func (p *Plan) textures() program.Textures {
@@ -33,6 +33,7 @@ func (p *Plan) textures() program.Textures {
 func (p *Plan) assetDir(asset int) string {
 	return fmt.Sprintf("%s/assets/set%04d", p.fixedTree(), asset/assetsPerDir)
 }
+func (p *Plan) toolDir() string         { return p.fixedTree() + "/tools" }
 func (p *Plan) pluginDir() string       { return p.Tree + "/plugins" }
 func (p *Plan) textureDir() string      { return p.Tree + "/textures" }
 func (p *Plan) texture(i int) string    { return fmt.Sprintf("%s/map%04d.tx", p.textureDir(), i) }

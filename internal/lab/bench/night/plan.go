@@ -73,6 +73,9 @@ type Plan struct {
 	KeepFor   time.Duration `json:"keep_for_ns"`
 	Writer    string        `json:"writer,omitempty"` // of every frame; empty is a mix
 
+	// Immutable has the program and the textures immutable. Assets and plugins stay mutable.
+	Immutable bool `json:"immutable,omitempty"`
+
 	PublishEvery time.Duration `json:"publish_every_ns"` // a texture is republished, and a new name appears
 }
 

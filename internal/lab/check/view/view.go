@@ -28,6 +28,11 @@ type Cancellable interface {
 	Derive() (fs FS, cancel context.CancelCauseFunc)
 }
 
+// Publisher is also what a Go client can do.
+type Publisher interface {
+	MakeImmutable(name string) error
+}
+
 // Kernel is what a mount can do besides, with the files that it has opened.
 type Kernel interface {
 	GetXattr(file File, name string) (string, error)

@@ -13,11 +13,12 @@ import (
 	"github.com/shoal-fs/shoal/internal/lab/check/view"
 	"github.com/shoal-fs/shoal/internal/lab/check/workload"
 	"github.com/shoal-fs/shoal/internal/proto/lease"
+	"github.com/shoal-fs/shoal/internal/server/namespace"
 	"github.com/shoal-fs/shoal/internal/testkit/simcluster"
 )
 
 // simulate runs three clients on a simulated cluster for as long as meanwhile takes, and judges what they saw.
-func simulate(t *testing.T, meanwhile func(*simcluster.Cluster)) (verdict *history.Verdict) {
+func simulate(t *testing.T, immutable bool, meanwhile func(*simcluster.Cluster)) (verdict *history.Verdict) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster, err := simcluster.Up(t.Context(), simcluster.Options{Seed: 1})
 		if err != nil {
@@ -36,7 +37,11 @@ func simulate(t *testing.T, meanwhile func(*simcluster.Cluster)) (verdict *histo
 			return fs
 		}
 		options := workload.Options{Seed: 1, Root: "check", Sets: 1, Pace: 50 * time.Millisecond, LedgerDirs: 4, LargestFile: 1 << 20}
-		run, err := workload.Start(t.Context(), options, dial("setup"))
+		setup := dial("setup")
+		if immutable {
+			options.MakeImmutable = setup.(view.Publisher).MakeImmutable
+		}
+		run, err := workload.Start(t.Context(), options, setup)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -55,7 +60,7 @@ func simulate(t *testing.T, meanwhile func(*simcluster.Cluster)) (verdict *histo
 }
 
 func TestAClusterThatLosesANodePasses(t *testing.T) {
-	verdict := simulate(t, func(cluster *simcluster.Cluster) {
+	verdict := simulate(t, false, func(cluster *simcluster.Cluster) {
 		time.Sleep(6 * time.Second)
 		cluster.Kill("n1")
 		time.Sleep(8 * time.Second)
@@ -70,7 +75,7 @@ func TestAClusterThatLosesANodePasses(t *testing.T) {
 
 func TestEveryModelNoticesLeasesThatAreNotRevoked(t *testing.T) {
 	defer lease.RuleRevoke.Omit()()
-	verdict := simulate(t, func(*simcluster.Cluster) { time.Sleep(12 * time.Second) })
+	verdict := simulate(t, false, func(*simcluster.Cluster) { time.Sleep(12 * time.Second) })
 	folder := t.TempDir()
 	if err := verdict.Save(folder); err != nil {
 		t.Fatal(err)
@@ -83,5 +88,26 @@ func TestEveryModelNoticesLeasesThatAreNotRevoked(t *testing.T) {
 	saved, err := os.ReadFile(filepath.Join(folder, "history.jsonl"))
 	if lines := strings.Count(string(saved), "\n"); err != nil || lines != verdict.Ops {
 		t.Errorf("%d of %d operations were saved: %v", lines, verdict.Ops, err)
+	}
+}
+
+func TestImmutableReleasesPassThroughTheLossOfANode(t *testing.T) {
+	verdict := simulate(t, true, func(cluster *simcluster.Cluster) {
+		time.Sleep(4 * time.Second)
+		cluster.Kill("n1")
+		time.Sleep(6 * time.Second)
+	})
+	if err := verdict.Err(); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestImmutableReleasesAreChangedWithoutTheirRule(t *testing.T) {
+	verdict := simulate(t, true, func(*simcluster.Cluster) {
+		defer namespace.RuleImmutable.Omit()()
+		time.Sleep(8 * time.Second)
+	})
+	if err := verdict.Err(); err == nil || !strings.Contains(err.Error(), "an immutable tree has been changed") {
+		t.Fatal(err)
 	}
 }

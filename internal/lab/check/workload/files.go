@@ -51,8 +51,7 @@ func (p pieces) recordStat(t *thread, o *object) {
 		if t.oneIn(2) {
 			stat = func() (view.Attr, error) { return t.fs.Stat(o.file()) }
 		}
-		attr, err := stat()
-		return history.Reply{Size: p.count(attr.Size), Perm: attr.Perm}, err
+		return p.statReply(stat())
 	})
 }
 

@@ -20,7 +20,9 @@ const draftPrefix = "draft-"
 var published = pieces{size: 6000}
 
 // namePair is two directories, as a rule on different shards, in which clients contend for a few names.
-type namePair struct{}
+type namePair struct {
+	immutable bool // as the files are that are linked or published
+}
 
 func (namePair) kind() history.Kind { return history.Names }
 
@@ -96,6 +98,9 @@ func (n namePair) change(t *thread, o *object) history.Request {
 		draft = o.draft(pick(t, []string{"drafts", request.Name.Parent()}), request.ID)
 	}
 	if draft != "" && writeDraft(t, o, draft, request.ID) != nil {
+		return request
+	}
+	if draft != "" && n.immutable && t.must("immutable", draft, func() error { return t.run.o.MakeImmutable(draft) }) != nil {
 		return request
 	}
 	if request.Verb == history.Link {

@@ -49,6 +49,8 @@ type Options struct {
 	Bursts bool
 	// GiveUp has half of the Go clients' writers cancel changes at random moments.
 	GiveUp bool
+	// MakeImmutable, if set, adds a subject of immutable trees, and one of immutable files that are linked, renamed and replaced.
+	MakeImmutable func(path string) error
 	// Pace is the mean pause between a reader's calls. Writers pause for longer.
 	Pace time.Duration
 	// LedgerDirs is how many directories, and so about how many shards, the ledger spreads over. The default is 16.
@@ -115,6 +117,9 @@ func Start(ctx context.Context, o Options, setup view.FS) (*Run, error) {
 	chosen := slices.Repeat(layouts, o.Sets)
 	if o.Marks {
 		chosen = append(chosen, marks{})
+	}
+	if o.MakeImmutable != nil {
+		chosen = append(chosen, releases{pieces{size: 1500}}, namePair{immutable: true})
 	}
 	for i, layout := range chosen {
 		s := &subject{run: r, number: i, layout: layout}
