@@ -43,11 +43,7 @@ func (h *handle) touch(ctx context.Context, user fsop.User, _ fsop.SetAttr) (fso
 	return h.Allocate(ctx, user, fsop.Allocate{Length: 1, KeepSize: true})
 }
 
-func (fs *fileSystem) handle(id uint64) *handle {
-	fs.mu.RLock()
-	defer fs.mu.RUnlock()
-	return fs.handles[id]
-}
+func (fs *fileSystem) handle(id uint64) *handle { return fs.handles.get(id) }
 
 // handleID returns the handle of a request that starts with one.
 func handleID(r *request) uint64 {
@@ -114,9 +110,7 @@ func (fs *fileSystem) addHandle(id uint64, h *handle, user fsop.User) {
 		n.runners = append(n.runners, h)
 	}
 	fs.countHandle(h, 1)
-	fs.mu.Lock()
-	defer fs.mu.Unlock()
-	fs.handles[id] = h
+	fs.handles.put(id, h)
 }
 
 // countHandle needs the node's lock.
@@ -150,16 +144,15 @@ func (fs *fileSystem) countHandle(h *handle, change int) {
 	}
 	if n.handles == 0 {
 		n.open = map[*handle]struct{}{}
+		fs.watched.put(n.id, n)
 	}
 	if n.open[h] = struct{}{}; change < 0 {
 		delete(n.open, h)
 	}
 	n.handles += change
 	n.wake()
-	fs.mu.Lock()
-	defer fs.mu.Unlock()
-	if fs.watched[n] = struct{}{}; n.handles == 0 {
-		delete(fs.watched, n)
+	if n.handles == 0 {
+		fs.watched.remove(n.id, n)
 		n.open, n.watches, n.appended, n.exclusions = nil, 0, false, exclusions{}
 		fs.setAhead(n, nil)
 	}
@@ -195,13 +188,11 @@ func (fs *fileSystem) prepareForReads(ctx context.Context, h *handle) error {
 
 // takeHandle returns nil if there is none.
 func (fs *fileSystem) takeHandle(id uint64) *handle {
-	if h := fs.handle(id); h != nil {
+	h := fs.handle(id)
+	if h != nil {
 		h.stopRunning()
+		fs.handles.remove(id, h)
 	}
-	fs.mu.Lock()
-	defer fs.mu.Unlock()
-	h := fs.handles[id]
-	delete(fs.handles, id)
 	return h
 }
 

@@ -49,8 +49,7 @@ type fileSystem struct {
 	sharing    sharing
 	backed     backedOpens
 	actingFor  sync.Map // for each own thread that uses a caller's memory, the context of that one's request
-	readers    readers
-	neighbours neighbours
+	readers    [8]readers
 	expiries   expiries
 	turns      atomic.Int32 // tasks of spawnUnlessBusy
 	stopping   atomic.Bool
@@ -69,16 +68,18 @@ type fileSystem struct {
 	inheritedUntil clock.Instant // when the last timeout that a predecessor gave has ended
 	inheritedNames clock.Instant // the same for names, if their callers had started them
 
+	handles idTable[uint64, handle]
+	watched idTable[fusedev.NodeID, node] // the open files
+
+	// Look-ups of known inodes, opens, reads and releases hold mu only shared.
 	mu      sync.RWMutex // guards what follows; may be taken under a node's lock
 	nodes   map[fusedev.NodeID]*node
 	inodes  map[ident.Ino][]*node
 	placed  map[slot]*node             // directories
 	timed   map[slot]*node             // the directory that last had a timeout there
 	running map[*node]*fsclient.Tenure // the directories whose names may have a timeout, and under what
-	handles map[uint64]*handle
-	watched map[*node]struct{}  // open
-	recent  map[*node]struct{}  // the directories that were used last
-	movers  map[thread.ID]*node // what each is to move
+	recent  map[*node]struct{}         // the directories that were used last
+	movers  map[thread.ID]*node        // what each is to move
 
 	openFolders map[*node]struct{}
 }
@@ -89,14 +90,11 @@ func newFileSystem(state *State, log *slog.Logger) *fileSystem {
 		state:    state,
 		watchdog: watchdog{link: state.link},
 		restored: make(chan struct{}),
-		readers:  readers{byThread: map[thread.ID]*reader{}},
 		nodes:    map[fusedev.NodeID]*node{},
 		inodes:   map[ident.Ino][]*node{},
 		placed:   map[slot]*node{},
 		timed:    map[slot]*node{},
 		running:  map[*node]*fsclient.Tenure{},
-		handles:  map[uint64]*handle{},
-		watched:  map[*node]struct{}{},
 		recent:   map[*node]struct{}{},
 		movers:   map[thread.ID]*node{},
 
@@ -106,7 +104,7 @@ func newFileSystem(state *State, log *slog.Logger) *fileSystem {
 	fs.immutables = immutables{unchanging: unchanging{&fs.services}, sizes: &fs.sizes}
 	fs.backed.fs = fs
 	fs.saver.fs = fs
-	fs.addNode(&node{id: fusedev.RootID, ino: ident.Root, isDir: true, lookups: 1})
+	fs.addNode(&node{id: fusedev.RootID, ino: ident.Root, isDir: true})
 	return fs
 }
 
@@ -262,7 +260,9 @@ func (fs *fileSystem) sweep() {
 		fs.forgetEndedThreads()
 		fs.forgetEndedNames()
 		fs.keepOwnersLeased()
-		fs.readers.sweep()
+		for i := range fs.readers {
+			fs.readers[i].sweep()
+		}
 		fs.rememberNodes()
 	}
 }

@@ -91,7 +91,7 @@ func (fs *fileSystem) filesInKernel() (files map[*node]sweptFile, special map[*n
 	fs.mu.RLock()
 	for _, n := range fs.nodes {
 		if !n.isDir {
-			files[n] = sweptFile{lookups: n.lookups - n.nameless}
+			files[n] = sweptFile{lookups: n.lookups.Load() - n.nameless}
 		}
 	}
 	fs.mu.RUnlock()

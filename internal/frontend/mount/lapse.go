@@ -54,7 +54,7 @@ func (fs *fileSystem) watch() {
 	for clock.Sleep(fs.ctx, watchEvery) == nil {
 		fs.watchdog.begin()
 		tenures, leasedUntil := map[*fsclient.Tenure]struct{}{}, never
-		for _, n := range fs.openFiles() {
+		for _, n := range fs.watched.all() {
 			n.mu.Lock()
 			if n.handles > 0 {
 				tenures[n.sizeLease] = struct{}{}
@@ -69,12 +69,6 @@ func (fs *fileSystem) watch() {
 			tenure.Keep()
 		}
 	}
-}
-
-func (fs *fileSystem) openFiles() []*node {
-	fs.mu.RLock()
-	defer fs.mu.RUnlock()
-	return slices.Collect(maps.Keys(fs.watched))
 }
 
 // reliedOnUntil returns the earliest end of a lease under which the kernel has something of an open file. It needs n.mu.
@@ -219,7 +213,7 @@ func (fs *fileSystem) prepareTruncation(n *node) {
 
 // dropAllPages is for a mount that is ending, and fails every fill. An abort leaves the pages where they are.
 func (fs *fileSystem) dropAllPages() {
-	for _, n := range fs.openFiles() {
+	for _, n := range fs.watched.all() {
 		if conn := fs.backed.conn; conn != nil {
 			_ = conn.DropPages(n.id, 0, fsop.MaxFileSize+pageSize)
 		}

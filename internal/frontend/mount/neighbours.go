@@ -5,9 +5,11 @@ import (
 
 	"github.com/moby/sys/mountinfo"
 	"golang.org/x/sys/unix"
+
+	"github.com/shoal-fs/shoal/internal/frontend/mount/fusedev"
 )
 
-// neighbours knows the other mounts of this kind that the process can see.
+// neighbours knows the other mounts of this kind that the process can see, and whose files may be mapped for storing.
 type neighbours struct {
 	mu      sync.Mutex
 	table   []unix.PollFd // which tells of each change to the mounts, once it is open
@@ -31,7 +33,7 @@ func (all *neighbours) besides(own uint64) []uint64 {
 	}
 	all.devices = nil
 	for _, m := range mounts {
-		if device := unix.Mkdev(uint32(m.Major), uint32(m.Minor)); device != own {
+		if device := unix.Mkdev(uint32(m.Major), uint32(m.Minor)); device != own && !fusedev.RefusesStores(m) {
 			all.devices = append(all.devices, device)
 		}
 	}

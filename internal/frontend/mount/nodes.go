@@ -59,9 +59,10 @@ type node struct {
 	isImmutable atomic.Bool // as the last attributes say
 	gone        atomic.Bool // the owner's last word on the file's size was that it has no such inode
 
+	lookups atomic.Uint64 // the kernel's references, or more after a crash; it falls only under fileSystem.mu
+
 	// These are guarded by fileSystem.mu.
-	lookups uint64 // the kernel's references, or more after a crash
-	// nameless counts those that it has been given by no name, as for the mount's own calls.
+	// nameless counts the references that the kernel has been given by no name, as for the mount's own calls.
 	nameless uint64
 	placement
 	timedName
@@ -106,15 +107,24 @@ func (fs *fileSystem) nodesOf(ino ident.Ino) []*node {
 // reference returns the node for a reply that puts an inode at a place, and counts the kernel's reference to it. Its
 // attributes may be given a timeout only if the place is lasting.
 func (fs *fileSystem) reference(caller thread.ID, attr *fsop.Attr, at place) (n *node, lasting bool) {
+	if !attr.IsDir() && attr.Size < fsclient.LeastFrame { // a file's name is only for tryStream
+		at.name = ""
+	}
+	fs.mu.RLock()
+	n = fs.nodes[idOf(attr.Ino)]
+	if lasting = n != nil && n.isAt(at) && (!n.isDir || fs.placed[n.slot()] == n && fs.movers[caller] == nil); lasting {
+		n.count()
+	}
+	if fs.mu.RUnlock(); lasting {
+		return n, true
+	}
 	fs.mu.Lock()
 	defer fs.mu.Unlock()
 	if attr.IsDir() {
 		n, lasting = fs.folderAt(caller, attr, at)
 	} else {
 		n, lasting = fs.nodeFor(idOf(attr.Ino), attr), true
-		if n.parent, n.name = at.dir, ""; attr.Size >= fsclient.LeastFrame { // only for tryStream
-			n.name = at.name
-		}
+		n.parent, n.name = at.dir, at.name
 	}
 	n.count()
 	return n, lasting
@@ -142,9 +152,14 @@ func (fs *fileSystem) referenceAgain(id fusedev.NodeID) *node {
 	return n
 }
 
-// count needs fileSystem.mu.
+// isAt reports whether a look-up at a place has nothing to add to the node's placement. It needs fileSystem.mu, if only shared.
+func (n *node) isAt(at place) bool {
+	return n.parent == at.dir && n.name == at.name && !n.scattered && !n.unnamed && !n.unwalked && !n.dead
+}
+
+// count needs fileSystem.mu, if only shared.
 func (n *node) count() {
-	n.lookups++
+	n.lookups.Add(1)
 	n.save()
 }
 
@@ -189,7 +204,7 @@ func (fs *fileSystem) Forget(id fusedev.NodeID, count uint64) {
 	if n == nil || id == fusedev.RootID {
 		return
 	}
-	if n.lookups -= count; n.lookups > 0 {
+	if n.lookups.Add(-count) > 0 {
 		n.save()
 		return
 	}

@@ -19,16 +19,16 @@ import (
 
 // storeRead needs the turn of the request's thread. A read whose buffer cannot be found is only answered: nearly all of
 // those go to the heap.
-func (fs *fileSystem) storeRead(r *request, n *node, asked span, data []byte) error {
-	devices := fs.neighbours.besides(fs.conn.Device())
+func (fs *fileSystem) storeRead(r *readCaller, others *neighbours, n *node, asked span, data []byte) error {
+	devices := others.besides(fs.conn.Device())
 	if fs.storedTo.Load() > 0 {
 		devices = append(slices.Clip(devices), fs.conn.Device())
 	}
-	if len(devices) == 0 || len(data) == 0 {
+	if len(devices) == 0 {
 		return nil
 	}
-	defer fs.actFor(r)()
-	seen := transfersOf(r)
+	defer fs.actFor(r.request)()
+	seen := r.transfers()
 	if len(seen) != 1 || seen[0].IsPrivate() {
 		return nil
 	}

@@ -12,15 +12,17 @@ import (
 	"github.com/shoal-fs/shoal/internal/frontend/mount/thread"
 )
 
-// readers has the threads that are in direct reads.
+// readers has some of the threads that are in direct reads. A mount deals its threads to several, so that they share no lock.
 type readers struct {
+	neighbours neighbours
+
 	mu       sync.Mutex
 	byThread map[thread.ID]*reader
 }
 
 // reader is one of those. It has several requests at once only if some are asynchronous.
 type reader struct {
-	requests int           // guarded by readers.mu
+	requests atomic.Int32  // which rises only under readers.mu
 	newest   atomic.Uint64 // of those; no other can be that of a call in which the thread sleeps
 	split    atomic.Pointer[splitRead]
 	turn     sync.Mutex // to store and to reply
@@ -33,35 +35,35 @@ type splitRead struct {
 	data   []byte
 }
 
-// enter returns the reader of a request, which is its alone if the thread is not known.
-func (all *readers) enter(r *request) (_ *reader, leave func()) {
+// enter returns the reader of a request, which is its alone if the thread is not known. leave must follow.
+func (all *readers) enter(r *request) *reader {
 	caller := r.Thread()
 	if caller == 0 {
-		return &reader{}, func() {}
+		return &reader{}
 	}
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	one := all.byThread[caller]
 	if one == nil {
-		one = &reader{}
+		if one = new(reader); all.byThread == nil {
+			all.byThread = map[thread.ID]*reader{}
+		}
 		all.byThread[caller] = one
 	}
-	one.requests++
+	one.requests.Add(1)
 	one.newest.Store(max(one.newest.Load(), r.Unique))
-	return one, func() {
-		all.mu.Lock()
-		defer all.mu.Unlock()
-		if one.requests--; one.requests == 0 && one.split.Load() == nil {
-			delete(all.byThread, caller)
-		}
-	}
+	return one
 }
 
-// sweep forgets the split reads of threads that have ended between two requests.
+func (one *reader) leave() { one.requests.Add(-1) }
+
+// sweep forgets the threads that are in no read, and those that have ended between two requests of one.
 func (all *readers) sweep() {
 	all.mu.Lock()
 	defer all.mu.Unlock()
-	maps.DeleteFunc(all.byThread, func(caller thread.ID, one *reader) bool { return one.requests == 0 && caller.HasEnded() })
+	maps.DeleteFunc(all.byThread, func(caller thread.ID, one *reader) bool {
+		return one.requests.Load() == 0 && (one.split.Load() == nil || caller.HasEnded())
+	})
 }
 
 func (fs *fileSystem) read(r *request, n *node) error {
@@ -71,14 +73,14 @@ func (fs *fileSystem) read(r *request, n *node) error {
 		return fs.fillPages(r, n, h, buf, in.Offset)
 	}
 	h.trial.noteRead()
-	reader, leave := fs.readers.enter(r)
-	defer leave()
-	data, err := fs.readPiece(r, reader, h, buf, in.Offset)
-
+	readers := &fs.readers[int(r.Thread())%len(fs.readers)]
+	reader, caller := readers.enter(r), readCaller{request: r}
+	defer reader.leave()
+	data, err := fs.readPiece(&caller, reader, h, buf, in.Offset)
 	reader.turn.Lock()
 	defer reader.turn.Unlock()
-	if err == nil && reader.newest.Load() == r.Unique {
-		err = fs.storeRead(r, n, span{in.Offset, in.Offset + uint64(len(buf))}, data)
+	if err == nil && len(data) > 0 && reader.newest.Load() == r.Unique {
+		err = fs.storeRead(&caller, &readers.neighbours, n, span{in.Offset, in.Offset + uint64(len(buf))}, data)
 	}
 	if err == nil {
 		r.Reply(data)
@@ -86,17 +88,53 @@ func (fs *fileSystem) read(r *request, n *node) error {
 	return err
 }
 
+// readCaller is the thread behind a READ. A look at its call takes a third of a request's time, so there is at most one.
+type readCaller struct {
+	*request
+	looked bool
+	call   thread.Call
+	unseen error
+}
+
+func (c *readCaller) look() (_ thread.Call, seen bool) {
+	if !c.looked {
+		c.looked = true
+		c.call, c.unseen = c.Thread().Call(c.Context())
+	}
+	return c.call, c.unseen == nil && !c.call.SubmitsAIO()
+}
+
+// mayReadMore reports whether the call may be seen to read more than so many bytes.
+func (c *readCaller) mayReadMore(than int) bool {
+	call, seen := c.look()
+	return seen && !call.ReadsOnly(uint64(than))
+}
+
+// transfers returns the reads and writes of the call. It needs actFor.
+func (c *readCaller) transfers() []thread.Transfer {
+	if call, seen := c.look(); seen {
+		return c.Thread().Transfers(call)
+	}
+	return nil
+}
+
 // readPiece reads the whole of a split call at its first request, if that is no more than one read may be.
-func (fs *fileSystem) readPiece(r *request, reader *reader, h *handle, buf []byte, offset uint64) ([]byte, error) {
-	asked, whole := span{offset, offset + uint64(len(buf))}, reader.split.Load()
+func (fs *fileSystem) readPiece(caller *readCaller, reader *reader, h *handle, buf []byte, offset uint64) ([]byte, error) {
+	r, asked := caller.request, span{offset, offset + uint64(len(buf))}
 	if reader.newest.Load() != r.Unique {
 		return fs.view(r, h, buf, offset)
 	}
-	reader.split.Store(nil)
-	call, isSplit := span{}, false
-	if whole != nil || len(buf) >= leastPiece && len(buf) < fusedev.MaxIO {
-		call, isSplit = fs.splitBehind(r, h.node, asked)
+	whole := reader.split.Swap(nil)
+	if whole == nil {
+		// A short reply ends the call. Reading first also gives the caller time to fall asleep, before which it shows no call.
+		data, err := fs.view(r, h, buf, offset)
+		if err != nil || len(data) < max(len(buf), leastPiece) || len(buf) == fusedev.MaxIO || !caller.mayReadMore(len(buf)) {
+			return data, err
+		} else if _, isSplit := fs.splitBehind(caller, h.node, asked); !isSplit {
+			return data, nil
+		}
 	}
+	call, isSplit := fs.splitBehind(caller, h.node, asked)
 	if isSplit && offset == call.from {
 		data, err := fs.view(r, h, make([]byte, call.to-call.from), offset)
 		if err != nil {
@@ -114,9 +152,9 @@ func (fs *fileSystem) readPiece(r *request, reader *reader, h *handle, buf []byt
 }
 
 // splitBehind returns all that a call reads, if a request is only a piece of that.
-func (fs *fileSystem) splitBehind(r *request, n *node, asked span) (_ span, ok bool) {
-	defer fs.actFor(r)()
-	seen := transfersOf(r)
+func (fs *fileSystem) splitBehind(caller *readCaller, n *node, asked span) (_ span, ok bool) {
+	defer fs.actFor(caller.request)()
+	seen := caller.transfers()
 	if len(seen) != 1 || seen[0].Length() <= asked.to-asked.from || seen[0].Length() > fusedev.MaxIO {
 		return span{}, false
 	}

@@ -77,7 +77,7 @@ func (n *node) save() {
 		return
 	}
 	n.record.Update(func(r *nodeRecord) {
-		if r.Lookups = n.lookups; n.isDir && n.parent != nil {
+		if r.Lookups = n.lookups.Load(); n.isDir && n.parent != nil {
 			r.Parent, r.Cookie, r.Scattered, r.At = n.parent.id, n.cookie, n.scattered, clock.Instant(n.usedAt.Load())
 		} else if last := len(n.unseen) - 1; last >= 0 {
 			r.Parent, r.Cookie = n.unseen[last].dir.id, n.unseen[last].cookie
@@ -125,8 +125,9 @@ func (fs *fileSystem) restore() {
 			continue
 		}
 		attr := fsop.Attr{Ino: inoOf(r.ID), Mode: uint32(r.Mode), Nlink: 1}
-		n := &node{id: r.ID, ino: attr.Ino, isDir: attr.IsDir(), record: record, lookups: r.Lookups, usedBefore: r.raisedSize() > 0}
+		n := &node{id: r.ID, ino: attr.Ino, isDir: attr.IsDir(), record: record, usedBefore: r.raisedSize() > 0}
 		n.inode.Attr, n.lost, n.attrExpiry = attr, uint64(r.Lost), attrExpiry
+		n.lookups.Store(r.Lookups)
 		n.dead = n.isDir && r.Lost != 0
 		if attr.Type() == unix.S_IFREG {
 			n.tooSmall, n.tooLarge, n.inherited = true, true, true

@@ -217,7 +217,7 @@ func (fs *fileSystem) resume(opts Options) (err error) {
 	}
 	fs.mu.RLock()
 	defer fs.mu.RUnlock()
-	fs.log.Info("took the mount over", "predecessor", fs.state.ending, "requests", len(unanswered), "open_files", len(fs.handles), "inodes", len(fs.nodes))
+	fs.log.Info("took the mount over", "predecessor", fs.state.ending, "requests", len(unanswered), "open_files", len(fs.handles.all()), "inodes", len(fs.nodes))
 	return nil
 }
 

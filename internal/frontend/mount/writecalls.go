@@ -187,7 +187,7 @@ var isFollowed = (*request).IsFollowed
 // transfersOf returns the reads and writes of the call in which a request's thread sleeps. It needs actFor.
 func transfersOf(r *request) []thread.Transfer {
 	call, err := r.Thread().Call(r.Context())
-	if err != nil || r.Op() == fusedev.Read && call.SubmitsAIO() {
+	if err != nil {
 		return nil
 	}
 	return r.Thread().Transfers(call)

@@ -8,9 +8,11 @@ import (
 	"log/slog"
 	"os"
 	"os/exec"
+	"slices"
 	"strings"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+	"github.com/moby/sys/mountinfo"
 	"golang.org/x/sys/unix"
 
 	"github.com/shoal-fs/shoal/internal/base/rule"
@@ -43,6 +45,15 @@ type Options struct {
 	Log         *slog.Logger
 }
 
+// refusesStores marks a mount without MapDirect in the table of mounts, which shows no option of FUSE's users. This one
+// changes nothing for FUSE, and no remount can set or clear it.
+const refusesStores = "dirsync"
+
+// RefusesStores reports whether a mount that this package has made is known to allow no shared mapping of a direct descriptor.
+func RefusesStores(m *mountinfo.Info) bool {
+	return slices.Contains(strings.Split(m.VFSOptions, ","), refusesStores)
+}
+
 // Mount mounts a file system, whose callers wait until Serve runs.
 func Mount(opts Options) (*Conn, error) {
 	options := fmt.Sprintf("default_permissions,max_read=%d", MaxIO)
@@ -51,6 +62,9 @@ func Mount(opts Options) (*Conn, error) {
 	}
 	if opts.ReadOnly {
 		options += ",ro"
+	}
+	if !opts.MapDirect {
+		options += "," + refusesStores
 	}
 	// Another mount may have come since the caller prepared.
 	if _, err := Prepare(cmp.Or(opts.Via, opts.Dir)); err != nil {
