@@ -28,10 +28,26 @@ type listing struct {
 	// each need not copy a large listing.
 	edits   []fsop.Named
 	more    bool
-	through fsop.Cookie   // the last that has been fetched
-	names   int           // bytes
-	visits  *atomic.Int64 // look-ups of files whose inodes were not cached
+	through fsop.Cookie // the last that has been fetched
+	names   int         // bytes
+	use     *listingUse
 }
+
+// listingUse is shared by the copies of one version's listing.
+type listingUse struct {
+	visits    atomic.Int64 // look-ups of files whose inodes were not cached
+	misses    atomic.Int64 // opens of small files whose bytes were not
+	unentered atomic.Bool  // the folder is immutable, and the listing has answered no look-up yet
+}
+
+// whichInodes says which inodes are to come with a page.
+type whichInodes int
+
+const (
+	noInodes      whichInodes = iota
+	settledInodes             // as for fsop.ListRequest.Settled
+	allInodes
+)
 
 func (l *listing) covers(cookie fsop.Cookie) bool { return !l.more || cookie <= l.through }
 
@@ -116,6 +132,15 @@ func (l *listing) page(after fsop.Cookie, held Lease) Page {
 // List returns entries with a cookie above after, which is zero at first. With inodes, a page that has to be fetched
 // brings its files' inodes into the cache. Without, the client fetches them once it sees the names being looked up.
 func (c *Client) List(ctx context.Context, dir ident.Ino, after fsop.Cookie, inodes bool) (Page, error) {
+	if inodes {
+		return c.list(ctx, dir, after, allInodes)
+	} else if access, _ := c.CachedAccess(dir); access.IsImmutable() {
+		return c.list(ctx, dir, after, settledInodes)
+	}
+	return c.list(ctx, dir, after, noInodes)
+}
+
+func (c *Client) list(ctx context.Context, dir ident.Ino, after fsop.Cookie, inodes whichInodes) (Page, error) {
 	cached := func() (Page, bool) {
 		l, held := c.cachedListing(dir)
 		if l == nil || !l.covers(after+1) {
@@ -139,8 +164,8 @@ func (c *Client) cachedListing(dir ident.Ino) (*listing, Lease) {
 	return c.meta.listings.leased(c.holder, uint64(dir), fsop.ListingKey(dir))
 }
 
-func (c *Client) fetchPage(ctx context.Context, dir ident.Ino, after fsop.Cookie, inodes bool) (Page, error) {
-	req := &fsop.ListRequest{Holder: c.id, Dir: dir, After: after, Limit: fsop.MaxDirPage, Inodes: inodes}
+func (c *Client) fetchPage(ctx context.Context, dir ident.Ino, after fsop.Cookie, inodes whichInodes) (Page, error) {
+	req := &fsop.ListRequest{Holder: c.id, Dir: dir, After: after, Limit: fsop.MaxDirPage, Inodes: inodes == allInodes, Settled: inodes == settledInodes}
 	reply, granted, err := callLeased(ctx, c, fsop.List, dir.Shard(), req, func(r *fsop.ListReply) fsop.Grant { return r.Grant })
 	if err != nil {
 		return Page{}, err
@@ -163,7 +188,8 @@ func (m *metadata) keepPage(after fsop.Cookie, reply *fsop.ListReply, held Lease
 		if tenure == nil {
 			return nil
 		}
-		l := listing{version: reply.Dir.DataVersion, more: true, visits: new(atomic.Int64)}
+		l := listing{version: reply.Dir.DataVersion, more: true, use: new(listingUse)}
+		l.use.unentered.Store(reply.Dir.IsImmutable())
 		if old != nil && old.value.version == l.version {
 			l = *old.value.merged()
 		}

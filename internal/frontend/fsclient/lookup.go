@@ -30,7 +30,7 @@ func (c *Client) Lookup(ctx context.Context, dir ident.Ino, name string) (Found,
 	if found, hit := cached(); hit {
 		return found, nil
 	}
-	if c.listAhead(ctx, dir) {
+	if c.listImmutable(ctx, dir) || c.listAhead(ctx, dir) {
 		if found, hit := cached(); hit {
 			return found, nil
 		}
@@ -42,6 +42,9 @@ func (c *Client) Lookup(ctx context.Context, dir ident.Ino, name string) (Found,
 func (c *Client) cachedName(ctx context.Context, key fsop.Key, wanted string) (Found, bool) {
 	found, l := c.meta.name(c.holder, key, wanted)
 	if l != nil {
+		if l.use.unentered.Load() && l.use.unentered.Swap(false) {
+			c.listBelow(l)
+		}
 		c.statAhead(ctx, key.Ino, l, found.Entry)
 	}
 	return found, found.Lease.Key != fsop.Key{}

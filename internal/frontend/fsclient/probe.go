@@ -12,7 +12,7 @@ import (
 
 const (
 	// firstMisses is how many look-ups in one version of a directory go to the owner before a page of its listing is
-	// fetched. Each further page takes missesGrowth times as many, until the client has fetched none for forgiveAfter.
+	// fetched, unless the directory is settled. Each further page takes missesGrowth times as many, until the client has fetched none for forgiveAfter.
 	firstMisses  = 3
 	missesGrowth = 4
 	maxMisses    = 1024
@@ -43,7 +43,9 @@ func (c *Client) noteMiss(dir *fsop.Attr) {
 			p.version, p.misses = dir.DataVersion, 0
 		}
 		if p.needed == 0 || now.Sub(p.listed) > forgiveAfter {
-			p.needed = firstMisses
+			if p.needed = firstMisses; dir.IsSettled(c.clock.Wall()) {
+				p.needed = 1
+			}
 		}
 		p.misses++
 		return &entry[probe]{value: p}
@@ -87,7 +89,7 @@ func (c *Client) listAhead(ctx context.Context, dir ident.Ino) bool {
 		}
 		after = l.through
 	}
-	_, err := c.List(ctx, dir, after, false)
+	_, err := c.list(ctx, dir, after, settledInodes)
 	return err == nil
 }
 
@@ -100,11 +102,11 @@ func (c *Client) statAhead(ctx context.Context, dir ident.Ino, l *listing, found
 	if packed, _ := c.cachedInode(found.Ino); packed != nil {
 		return
 	}
-	if l.visits.Add(1) != int64(max(firstMisses, len(l.entries)/inodesPerVisit)) {
+	if l.use.visits.Add(1) != int64(max(firstMisses, len(l.entries)/inodesPerVisit)) {
 		return
 	}
 	for after := fsop.Cookie(0); l.covers(after + 1); {
-		page, err := c.fetchPage(ctx, dir, after, true)
+		page, err := c.fetchPage(ctx, dir, after, allInodes)
 		if err != nil || !page.More || len(page.Entries) == 0 {
 			return // the Stat that follows meets any error again
 		}

@@ -26,6 +26,8 @@ const (
 	farWait   = 30 * time.Millisecond
 	// One halving of the read-ahead is undone for each regrowAfter bytes read without another.
 	regrowAfter = 512 << 20
+	// pagedRun takes the place of minRun for a kernel's pages. The kernel reads a megabyte around each fault in a library.
+	pagedRun = 6 << 20
 	// maxSkew is how far out of order a sequential reader's requests may arrive.
 	maxSkew = 4 << 20
 )
@@ -40,6 +42,7 @@ type stream struct {
 	aheadFrom, aheadTo uint64
 	// halvings shrinks the read-ahead each time that some of it is evicted unread.
 	halvings uint
+	paged    bool   // the reads fill a kernel's pages
 	halvedAt uint64 // where halvings last changed
 }
 
@@ -64,7 +67,7 @@ func (s *stream) advance(file *fsop.Attr, offset, end, limit uint64, missed bool
 	} else if s.halvings > 0 && s.next > s.halvedAt+regrowAfter {
 		s.halvings, s.halvedAt = s.halvings-1, s.next
 	}
-	if s.run < minRun {
+	if s.run < minRun || s.paged && s.run < pagedRun {
 		return 0, 0
 	}
 	gain := uint64(slowGain)
@@ -156,4 +159,12 @@ func (f *File) readAhead(ctx context.Context, inode *fsop.Inode, offset, end uin
 			return
 		}
 	}
+}
+
+// Fill is View for a kernel's pages.
+func (f *File) Fill(ctx context.Context, buf []byte, offset uint64) ([]byte, error) {
+	f.stream.mu.Lock()
+	f.stream.paged = true
+	f.stream.mu.Unlock()
+	return f.View(ctx, buf, offset)
 }

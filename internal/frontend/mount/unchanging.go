@@ -57,15 +57,15 @@ func (unchanging) replyEntry(r *request, out fuse.EntryOut, attrTimeout time.Dur
 	r.Reply(fusedev.Bytes(&out))
 }
 
-// viewer is an open file, such as an fsclient.File.
-type viewer interface {
-	View(ctx context.Context, buf []byte, offset uint64) ([]byte, error)
+// filler is an open file, such as an fsclient.File.
+type filler interface {
+	Fill(ctx context.Context, buf []byte, offset uint64) ([]byte, error)
 }
 
 // fill answers a request for pages. The kernel must have the file's true size.
-func (unchanging) fill(ctx context.Context, r *request, file viewer) error {
+func (unchanging) fill(ctx context.Context, r *request, file filler) error {
 	in, _ := fusedev.Parse[fuse.ReadIn](r)
-	data, err := file.View(ctx, r.Space(in.Size), in.Offset)
+	data, err := file.Fill(ctx, r.Space(in.Size), in.Offset)
 	if err == nil {
 		r.Reply(data)
 	}

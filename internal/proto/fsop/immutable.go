@@ -1,6 +1,9 @@
 package fsop
 
 import (
+	"time"
+
+	"github.com/shoal-fs/shoal/internal/base/clock"
 	"github.com/shoal-fs/shoal/internal/base/creds"
 	"github.com/shoal-fs/shoal/internal/base/wire"
 )
@@ -27,3 +30,8 @@ func (a *Attr) IsImmutable() bool { return a.Fixed&FixedContents != 0 }
 
 // Thaw makes the attributes those of a mutable copy.
 func (a *Attr) Thaw() { a.Fixed, a.ImmutableAt = 0, 0 }
+
+// IsSettled guesses that a lease on the inode will hold up no writer.
+func (a *Attr) IsSettled(now time.Time) bool {
+	return a.IsImmutable() || now.Sub(time.Unix(0, int64(a.Ctime))) > clock.LeaseTerm
+}

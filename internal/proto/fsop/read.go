@@ -52,6 +52,8 @@ type ListRequest struct {
 	After  Cookie
 	Limit  uint32 // at most MaxDirPage
 	Inodes bool   // also send the inodes that are on this shard
+	// Settled asks for those of them that are unlikely to change, if the directory is small. The owner may send none.
+	Settled bool
 }
 
 // ListReply may grant KindListing, the directory's KindAttr and KindAccess, and KindAttr of the inodes sent.

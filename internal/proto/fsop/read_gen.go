@@ -684,8 +684,8 @@ func (z *ListReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ListRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o, err = z.Holder.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Holder")
@@ -703,6 +703,7 @@ func (z *ListRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendUint32(o, z.Limit)
 	o = msgp.AppendBool(o, z.Inodes)
+	o = msgp.AppendBool(o, z.Settled)
 	return
 }
 
@@ -755,6 +756,14 @@ func (z *ListRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Settled, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Settled")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -769,7 +778,7 @@ func (z *ListRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ListRequest) Msgsize() (s int) {
-	s = 1 + z.Holder.Msgsize() + z.Dir.Msgsize() + z.After.Msgsize() + msgp.Uint32Size + msgp.BoolSize
+	s = 1 + z.Holder.Msgsize() + z.Dir.Msgsize() + z.After.Msgsize() + msgp.Uint32Size + msgp.BoolSize + msgp.BoolSize
 	return
 }
 

@@ -129,6 +129,9 @@ func (o *owner) stat(ctx context.Context, req *fsop.InodeRequest) (*fsop.StatRep
 	})
 }
 
+// mostSettledInodes cost about as much as eight look-ups.
+const mostSettledInodes = 512
+
 var dirPage = limit.Declare("entries in a page of a listing", fsop.MaxDirPage, 10)
 
 // list returns one page of a folder's entries, with their inodes if the request asks for them.
@@ -141,15 +144,19 @@ func (o *owner) list(ctx context.Context, req *fsop.ListRequest) (reply *fsop.Li
 		}
 		keys := appendInodeKeys([]fsop.Key{fsop.ListingKey(req.Dir)}, &reply.Dir)
 		var missing *tier.Cold // The inodes are loaded together, or the first would be evicted before the last had come.
-		for i := 0; req.Inodes && i < len(reply.Entries); i++ {
+		now := o.host.Clock.Wall()
+		withInodes := req.Inodes || req.Settled && len(reply.Entries) <= mostSettledInodes && !reply.More && reply.Dir.IsSettled(now)
+		for i := 0; withInodes && i < len(reply.Entries); i++ {
 			entry := &reply.Entries[i]
 			entry.Inode, err = o.localInode(v, entry.Entry, 0)
 			if cold, isCold := errors.AsType[*tier.Cold](err); isCold {
 				missing = missing.Join(cold)
 			} else if err != nil {
 				return err
-			} else if entry.Inode != nil {
+			} else if entry.Inode != nil && (req.Inodes || entry.Inode.IsSettled(now)) {
 				keys = appendInodeKeys(keys, &entry.Inode.Attr)
+			} else {
+				entry.Inode = nil
 			}
 		}
 		if missing != nil {
