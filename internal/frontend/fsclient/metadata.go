@@ -1,6 +1,7 @@
 package fsclient
 
 import (
+	"cmp"
 	"unsafe"
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
@@ -55,31 +56,43 @@ type packedInode struct {
 
 // packedAttr is fsop.Attr without its padding, which that cannot avoid, since its order is part of the stored format.
 type packedAttr struct {
-	ino, parent                    ident.Ino
-	size, allocated                uint64
-	atime, mtime, ctime            fsop.Time
-	version, dataVersion, undoneAt ident.Pos
-	immutableAt                    ident.Pos
-	writer                         ident.Client
-	project                        ident.Project
-	mode, nlink, uid, gid, rdev    uint32
-	hasXattrs                      bool
-	fixed                          fsop.Fixity
+	ino                   ident.Ino
+	size, allocated       uint64
+	atime, mtime, ctime   fsop.Time
+	version, dataVersion  ident.Pos
+	rare                  *rareAttr // nil if all of those are zero
+	immutableAt           ident.Pos
+	writer                ident.Client
+	project               ident.Project
+	mode, nlink, uid, gid uint32
+	hasXattrs             bool
+	fixed                 fsop.Fixity
+}
+
+type rareAttr struct {
+	parent   ident.Ino
+	undoneAt ident.Pos
+	rdev     uint32
 }
 
 func packAttr(a *fsop.Attr) packedAttr {
+	var rare *rareAttr
+	if r := (rareAttr{a.Parent, a.UndoneAt, a.Rdev}); r != (rareAttr{}) {
+		rare = new(r)
+	}
 	return packedAttr{
-		ino: a.Ino, parent: a.Parent, size: a.Size, allocated: a.Allocated, atime: a.Atime, mtime: a.Mtime, ctime: a.Ctime,
-		version: a.Version, dataVersion: a.DataVersion, undoneAt: a.UndoneAt, writer: a.Writer, immutableAt: a.ImmutableAt, fixed: a.Fixed,
-		mode: a.Mode, nlink: a.Nlink, uid: a.UID, gid: a.GID, rdev: a.Rdev, hasXattrs: a.HasXattrs,
+		ino: a.Ino, size: a.Size, allocated: a.Allocated, atime: a.Atime, mtime: a.Mtime, ctime: a.Ctime,
+		version: a.Version, dataVersion: a.DataVersion, rare: rare, writer: a.Writer, immutableAt: a.ImmutableAt, fixed: a.Fixed,
+		mode: a.Mode, nlink: a.Nlink, uid: a.UID, gid: a.GID, hasXattrs: a.HasXattrs, project: a.Project,
 	}
 }
 
 func (p *packedAttr) unpack() fsop.Attr {
+	rare := cmp.Or(p.rare, &rareAttr{})
 	return fsop.Attr{
-		Ino: p.ino, Parent: p.parent, Size: p.size, Allocated: p.allocated, Atime: p.atime, Mtime: p.mtime, Ctime: p.ctime,
-		Version: p.version, DataVersion: p.dataVersion, UndoneAt: p.undoneAt, Writer: p.writer, ImmutableAt: p.immutableAt, Fixed: p.fixed,
-		Mode: p.mode, Nlink: p.nlink, UID: p.uid, GID: p.gid, Rdev: p.rdev, HasXattrs: p.hasXattrs,
+		Ino: p.ino, Parent: rare.parent, Size: p.size, Allocated: p.allocated, Atime: p.atime, Mtime: p.mtime, Ctime: p.ctime,
+		Version: p.version, DataVersion: p.dataVersion, UndoneAt: rare.undoneAt, Writer: p.writer, ImmutableAt: p.immutableAt, Fixed: p.fixed,
+		Mode: p.mode, Nlink: p.nlink, UID: p.uid, GID: p.gid, Rdev: rare.rdev, HasXattrs: p.hasXattrs, Project: p.project,
 	}
 }
 
