@@ -136,6 +136,9 @@ func (im *immutables) released(r *request, h *handle) error {
 	if n.mu.Unlock(); attr.Fixed&fsop.Unclosed == 0 || h.flags&unix.O_CREAT == 0 && !last {
 		return nil
 	}
+	if err := n.awaitSaved(r.Context()); err != nil {
+		return err
+	}
 	ctx, cancel := context.WithCancel(im.ctx) // the request's receipt is for its locks, and this change can be repeated
 	defer cancel()
 	defer context.AfterFunc(r.Context(), cancel)()

@@ -98,8 +98,8 @@ func (z *Allocate) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 15
-	o = append(o, 0x9f)
+	// array header, size 16
+	o = append(o, 0xdc, 0x0, 0x10)
 	o, err = z.Ticket.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Ticket")
@@ -225,6 +225,19 @@ func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 	if err != nil {
 		err = msgp.WrapError(err, "Began")
 		return
+	}
+	if z.Fix == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		// array header, size 3
+		o = append(o, 0x93)
+		o, err = z.Fix.Ino.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Fix", "Ino")
+			return
+		}
+		o = msgp.AppendUint8(o, z.Fix.Add)
+		o = msgp.AppendBool(o, z.Fix.Closed)
 	}
 	return
 }
@@ -519,6 +532,59 @@ func (z *Change) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Fix = nil
+		} else {
+			if z.Fix == nil {
+				z.Fix = new(Fix)
+			}
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Fix")
+				return
+			}
+			for zb0004 > 0 {
+				bts, err = z.Fix.Ino.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Fix", "Ino")
+					return
+				}
+				if zb0004--; zb0004 == 0 {
+					break
+				}
+				z.Fix.Add, bts, err = msgp.ReadUint8Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Fix", "Add")
+					return
+				}
+				if zb0004--; zb0004 == 0 {
+					break
+				}
+				z.Fix.Closed, bts, err = msgp.ReadBoolBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Fix", "Closed")
+					return
+				}
+				if zb0004--; zb0004 == 0 {
+					break
+				}
+				for ; zb0004 > 0; zb0004-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -533,7 +599,7 @@ func (z *Change) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Change) Msgsize() (s int) {
-	s = 1 + z.Ticket.Msgsize() + z.User.Msgsize()
+	s = 3 + z.Ticket.Msgsize() + z.User.Msgsize()
 	if z.Write == nil {
 		s += msgp.NilSize
 	} else {
@@ -589,6 +655,11 @@ func (z *Change) Msgsize() (s int) {
 		s += z.Surrendered[za0001].Msgsize()
 	}
 	s += z.Began.Msgsize()
+	if z.Fix == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + z.Fix.Ino.Msgsize() + msgp.Uint8Size + msgp.BoolSize
+	}
 	return
 }
 
@@ -967,6 +1038,72 @@ func (z FileVersions) Msgsize() (s int) {
 	for zb0004 := range z {
 		s += 1 + z[zb0004].Ino.Msgsize() + z[zb0004].Version.Msgsize()
 	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Fix) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o, err = z.Ino.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Ino")
+		return
+	}
+	o = msgp.AppendUint8(o, z.Add)
+	o = msgp.AppendBool(o, z.Closed)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Fix) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Ino.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Ino")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Add, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Add")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Closed, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Closed")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Fix) Msgsize() (s int) {
+	s = 1 + z.Ino.Msgsize() + msgp.Uint8Size + msgp.BoolSize
 	return
 }
 
@@ -1414,8 +1551,8 @@ func (z *OwnLocksReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Remove) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o, err = z.Dir.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Dir")
@@ -1428,6 +1565,7 @@ func (z *Remove) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Only")
 		return
 	}
+	o = msgp.AppendBool(o, z.Dismantles)
 	return
 }
 
@@ -1472,6 +1610,14 @@ func (z *Remove) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Dismantles, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Dismantles")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1486,7 +1632,7 @@ func (z *Remove) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Remove) Msgsize() (s int) {
-	s = 1 + z.Dir.Msgsize() + msgp.StringPrefixSize + len(z.Name) + msgp.BoolSize + z.Only.Msgsize()
+	s = 1 + z.Dir.Msgsize() + msgp.StringPrefixSize + len(z.Name) + msgp.BoolSize + z.Only.Msgsize() + msgp.BoolSize
 	return
 }
 

@@ -49,6 +49,7 @@ type localEntry struct {
 type contents struct {
 	ino            ident.Ino
 	allocated, end uint64
+	newest         ident.Pos
 }
 
 type children struct {
@@ -152,6 +153,7 @@ func (a *Auditor) chunk(key string, c chunkState) {
 	}
 	file := &a.contents[len(a.contents)-1]
 	file.allocated, file.end = file.allocated+uint64(c.Length), index*chunk.Size+uint64(c.Length)
+	file.newest = max(file.newest, c.Version)
 	if c.Base != (chunk.Location{}) {
 		a.Bases[c.Base.Pack] = append(a.Bases[c.Base.Pack], Placement{chunk.Name{Ino: ino, Index: index, Version: c.BaseVersion}, c.Base})
 	}
@@ -232,6 +234,9 @@ func (a *Auditor) inode(key string, node inode) {
 	}
 	if file.allocated != node.Allocated || file.end > max(node.Size, node.Leftovers.End*chunk.Size) {
 		a.wrong(ino, "its chunks hold %d bytes and end at %d, but its inode says %d and %d", file.allocated, file.end, node.Allocated, node.Size)
+	}
+	if node.hasChangedSinceFixed(file) {
+		a.wrong(ino, "it has been written since it became immutable, so workers may read older bytes: publish a copy")
 	}
 	var dir children
 	if len(a.children) > 0 && a.children[0].dir == ino {

@@ -124,3 +124,8 @@ func (p *planner) mayChangeEntries(dir *fsop.Attr) error {
 	}
 	return nil
 }
+
+// hasChangedSinceFixed is false of every sound inode. It goes by the chunks, since a salvage raises each DataVersion.
+func (n *inode) hasChangedSinceFixed(file contents) bool {
+	return n.IsImmutable() && (file.newest > n.ImmutableAt || n.Writer != 0)
+}

@@ -137,6 +137,7 @@ func (t *Txn) Undo(loss *Loss) error {
 	}
 	t.touchData(&node)
 	node.Size, node.Undone = loss.Size, node.Mtime
+	node.Thaw() // so that it can be written again; no kernel trusts a file whose bytes the bucket lacked
 	if level.SalvagePositions.Open(t.Level()) {
 		node.UndoneAt, node.UndoneFrom, node.Short = t.pos, loss.First, true
 	}
