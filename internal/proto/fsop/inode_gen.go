@@ -14,8 +14,8 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *Attr) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 18
-	o = append(o, 0xdc, 0x0, 0x12)
+	// array header, size 20
+	o = append(o, 0xdc, 0x0, 0x14)
 	o, err = z.Ino.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Ino")
@@ -60,6 +60,12 @@ func (z *Attr) MarshalMsg(b []byte) (o []byte, err error) {
 	o, err = z.Project.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Project")
+		return
+	}
+	o = msgp.AppendUint8(o, z.Fixed)
+	o, err = z.ImmutableAt.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "ImmutableAt")
 		return
 	}
 	return
@@ -230,6 +236,22 @@ func (z *Attr) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Fixed, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Fixed")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.ImmutableAt.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ImmutableAt")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -244,7 +266,7 @@ func (z *Attr) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Attr) Msgsize() (s int) {
-	s = 3 + z.Ino.Msgsize() + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + z.Version.Msgsize() + z.DataVersion.Msgsize() + z.Parent.Msgsize() + msgp.BoolSize + z.Writer.Msgsize() + z.UndoneAt.Msgsize() + z.Project.Msgsize()
+	s = 3 + z.Ino.Msgsize() + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + z.Version.Msgsize() + z.DataVersion.Msgsize() + z.Parent.Msgsize() + msgp.BoolSize + z.Writer.Msgsize() + z.UndoneAt.Msgsize() + z.Project.Msgsize() + msgp.Uint8Size + z.ImmutableAt.Msgsize()
 	return
 }
 

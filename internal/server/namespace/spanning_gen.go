@@ -15,8 +15,8 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *Access) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendUint32(o, z.Mode)
 	o = msgp.AppendUint32(o, z.UID)
 	o = msgp.AppendUint32(o, z.GID)
@@ -25,6 +25,7 @@ func (z *Access) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Project")
 		return
 	}
+	o = msgp.AppendUint8(o, z.Fixed)
 	return
 }
 
@@ -69,6 +70,14 @@ func (z *Access) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Fixed, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Fixed")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -83,7 +92,7 @@ func (z *Access) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Access) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint32Size + z.Project.Msgsize()
+	s = 1 + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint32Size + z.Project.Msgsize() + msgp.Uint8Size
 	return
 }
 
@@ -628,8 +637,8 @@ func (z *Intent) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *LinksStep) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendInt8(o, z.Add)
 	o, err = z.Parent.MarshalMsg(o)
 	if err != nil {
@@ -657,6 +666,7 @@ func (z *LinksStep) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Joins")
 		return
 	}
+	o = msgp.AppendBool(o, z.WhenReadOnly)
 	return
 }
 
@@ -736,6 +746,14 @@ func (z *LinksStep) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.WhenReadOnly, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "WhenReadOnly")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -756,7 +774,7 @@ func (z *LinksStep) Msgsize() (s int) {
 	} else {
 		s += msgp.Uint32Size
 	}
-	s += z.RemovedIn.Msgsize() + msgp.BoolSize + z.Wrote.Msgsize() + z.Joins.Msgsize()
+	s += z.RemovedIn.Msgsize() + msgp.BoolSize + z.Wrote.Msgsize() + z.Joins.Msgsize() + msgp.BoolSize
 	return
 }
 
