@@ -21,7 +21,7 @@ const (
 	// These bound one file's runs, and so the time that a reader waits for them.
 	mostRuns, mostRunBytes = 64, 8 << 20
 	// runsAtOnce is how many of them are in flight.
-	runsAtOnce = 4
+	runsAtOnce = 8
 )
 
 // unsavedRecord is a file that may have unsaved writes, or has lost some. It counts as one of the kernel's references to its node.

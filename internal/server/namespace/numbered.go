@@ -24,6 +24,12 @@ func (v View) Current(file *fsop.Attr, client ident.Client) error {
 	return node.openTo(client, RuleLooksRecall)
 }
 
+// IsEarly reports whether a numbered write under an open lease has come before its turn.
+func (v View) IsEarly(w *fsop.Write) (bool, error) {
+	node, _, err := get[inode](v.Map, inodeKey(w.Ino))
+	return err == nil && node.Grant == w.Grant && w.After > node.Written, err
+}
+
 // takeTurn counts a numbered write as made, and reports whether it had been already.
 func (n *inode) takeTurn(w *fsop.Write) (repeated bool, _ error) {
 	switch {

@@ -83,6 +83,10 @@ func validateRequest(req *namespace.Request, from creds.Identity, payload []byte
 // client's write lease, or has got a new deadline from the caller. While it waits for either, it holds neither credit nor
 // the slot.
 func (o *owner) change(ctx context.Context, req *namespace.Request, payload []byte, reply func(*fsop.Reply, error)) {
+	if w := req.Write; w != nil && w.Number != 0 {
+		o.writeTurns.await(ctx, o.commits, w)
+		defer o.writeTurns.pass(w)
+	}
 	for {
 		err := accountant{o}.withAllowance(ctx, func(refused bool) error {
 			req.OverQuota = refused

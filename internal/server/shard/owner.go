@@ -41,6 +41,7 @@ type owner struct {
 
 	tiering           tiering
 	gaps              gaps
+	writeTurns        writeTurns
 	entry             levelEntry
 	life              lifecycle
 	ops, writtenBytes atomic.Uint64
