@@ -15,10 +15,11 @@ import (
 	"github.com/shoal-fs/shoal/internal/server/volume"
 )
 
-// Three things hold a change back, none of which depends on its size, so a large one cannot starve:
+// Four things hold a change back, none of which depends on its size, so a large one cannot starve:
 //
 //   - A window bounds what this node has in flight to a volume. The windows of all its owners add up to half of its
 //     reserve, so stale news of its fill cannot exhaust it. Any two replicas' windows will do: a slow third stalls nothing.
+//   - A backlog bounds how long that takes to commit. Here too any two replicas will do.
 //   - From paceFrom, each byte costs time, rising without bound as the volume fills.
 //   - A full volume admits nothing.
 //
@@ -50,6 +51,15 @@ func (r room) capacity(lane int) int64 {
 	return r.Capacity - min(r.Capacity/8, mostForSmall)
 }
 
+// leastForSmall is what each owner's small changes may take once the volume is full for large ones, even from its reserve.
+// The last large changes to be admitted can take all the room that a tiny volume keeps for small ones.
+func (r room) leastForSmall() int64 {
+	if r.Capacity-r.capacity(largeLane) > r.Owners*volume.MaxPayload {
+		return 0
+	}
+	return min(r.Capacity/8, r.Reserve/4) / max(1, r.Owners)
+}
+
 // fill is 1 where large changes wait.
 func (r room) fill() float64 {
 	if r.Used > 0 && r.Used >= r.capacity(largeLane) {
@@ -74,6 +84,9 @@ func (r room) cost(bytes int64) time.Duration {
 		return 0
 	}
 	share := float64(max(1, r.capacity(laneOf(bytes))-r.Used)) / float64(max(1, r.Writers))
+	if laneOf(bytes) == smallLane {
+		share = max(share, float64(r.leastForSmall()))
+	}
 	horizons := min(1, urgency*float64(bytes)/share)
 	if laneOf(bytes) == largeLane && r.Weight > 0 {
 		horizons = min(1, horizons/r.Weight)
@@ -192,10 +205,15 @@ func (l *Log) TryAdmit(bytes int) (release func()) {
 	return t.release
 }
 
+func (p *peer) owe(lane int, bytes int64) {
+	p.owed.Add(bytes)
+	p.backlog.add(lane, bytes, p.service.clock)
+}
+
 func (t *ticket) release() {
 	if !t.released.Swap(true) {
 		for _, f := range t.log.followers {
-			f.peer.owed.Add(-t.bytes)
+			f.peer.owe(laneOf(t.bytes), -t.bytes)
 		}
 		t.log.service.admission.reconsider()
 	}
@@ -272,17 +290,18 @@ func (a *admission) admit(t *ticket, now clock.Instant) bool {
 	for _, f := range t.log.followers {
 		p, window := f.peer, int64(firstWindow)
 		if r := p.room.Load(); r != nil {
-			fits := r.Used < r.capacity(lane) || r.Used < r.Capacity && p.largeShare.Load() > 0
+			fits := r.Used < r.capacity(lane) || r.Used < r.Capacity && p.largeShare.Load() > 0 ||
+				lane == smallLane && p.smallSinceFull < r.leastForSmall()
 			if !fits && !p.silent.Load() {
 				return false
 			}
 			window, paced = r.window(), max(paced, p.lastPaced[lane].paidAt(r))
 		}
-		if p.owed.Load() < window<<lane && !f.refused.Load() {
+		if p.owed.Load() < window<<lane && !f.refused.Load() && f.keepsUp(lane, now) {
 			open++
 		}
 	}
-	if open < config.CommitZones {
+	if open < config.CommitZones || lane == largeLane && t.log.leavesBehind(now) {
 		return false
 	}
 	if paced > now {
@@ -291,7 +310,12 @@ func (a *admission) admit(t *ticket, now clock.Instant) bool {
 	}
 	for _, f := range t.log.followers {
 		p := f.peer
-		p.owed.Add(t.bytes)
+		p.owe(lane, t.bytes)
+		if r := p.room.Load(); r == nil || r.fill() < 1 {
+			p.smallSinceFull = 0
+		} else if lane == smallLane {
+			p.smallSinceFull += t.bytes
+		}
 		if lane == largeLane && p.largeShare.Load() > 0 { // its share is its pace
 			p.largeShare.Add(-t.bytes)
 		} else if r := p.room.Load(); r != nil && r.cost(t.bytes) > 0 {

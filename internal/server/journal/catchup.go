@@ -17,6 +17,8 @@ const (
 	// they use what the network and the disk have to spare without filling their queues.
 	maxRepairs  = 2
 	repairBytes = 1 << 20
+	// While commits are late, a repair rests repairRest times as long as it has worked.
+	repairRest = 3
 	// A segment of up to smallSegment is copied even to a volume that is full for large changes. Otherwise each would
 	// cost a drain two PUTs, just when the bucket is short of them.
 	smallSegment = 128 << 10
@@ -95,11 +97,16 @@ func (s *Service) fetchMissing(r *replica) error {
 		}
 	}
 
+	began := s.clock.Now()
 	ctx, cancel := context.WithTimeout(s.ctx, catchUpTimeout)
 	defer cancel()
 	got, err := s.fetchRemote(ctx, fetchRequest{Segment: r.id, First: queued.Last + 1, Last: wanted, Bytes: bytes}, nil)
 	if err != nil {
 		return err
+	}
+	if closed && got.size() >= smallSegment && s.Congested() { // It keeps its turn while it rests.
+		rest := repairRest * s.clock.Now().Sub(began)
+		defer func() { _ = clock.Sleep(s.ctx, rest) }()
 	}
 	s.mu.Lock()
 	if onlySmall && got.size() >= smallSegment {

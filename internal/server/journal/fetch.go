@@ -19,9 +19,11 @@ import (
 
 const (
 	// hedgeAfter is how long a replica has to answer a fetch before the next one is asked too.
-	hedgeAfter   = 100 * time.Millisecond
-	refetchAfter = 50 * time.Millisecond
-	shunFor      = 3 * time.Second
+	hedgeAfter = 100 * time.Millisecond
+	// On saturated links no answer comes so soon, and each hedge is another copy of the bytes.
+	congestedHedgeAfter = time.Second
+	refetchAfter        = 50 * time.Millisecond
+	shunFor             = 3 * time.Second
 )
 
 var maxFetchBytes = limit.Declare[int64]("bytes fetched from a replica at once", 4<<20, 2<<10)
@@ -106,7 +108,10 @@ func (s *Service) fetchRemote(ctx context.Context, req fetchRequest, local error
 		from ident.Volume
 		err  error
 	}
-	results := make(chan result)
+	results, patience := make(chan result), hedgeAfter
+	if !req.HeaderOnly && s.Congested() {
+		patience = congestedHedgeAfter
+	}
 	asking := map[ident.Volume]bool{}
 	failures := map[ident.Volume]error{} // the last from each source
 	for {
@@ -150,7 +155,7 @@ func (s *Service) fetchRemote(ctx context.Context, req fetchRequest, local error
 				return r.stretch, nil
 			}
 			failures[r.from] = r.err
-		case <-time.After(hedgeAfter):
+		case <-time.After(patience):
 		case <-ctx.Done():
 			return stretch{}, context.Cause(ctx)
 		}
@@ -218,7 +223,11 @@ func (s *Service) fetchFrom(ctx context.Context, from ident.Volume, req fetchReq
 	}
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	answer, payload, err := fetchMethod.Call(ctx, s.options.Peers, addr, &req)
+	method := fetchMethod
+	if req.vital {
+		method.Lane = wire.Bulk
+	}
+	answer, payload, err := method.Call(ctx, s.options.Peers, addr, &req)
 	if err != nil {
 		return got, err
 	}

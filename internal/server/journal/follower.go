@@ -44,9 +44,14 @@ type follower struct {
 	toldRenewals uint64
 	lease        clock.Instant
 	refused      atomic.Bool // admission reads it without the lock
-	owed         int64       // its part of peer.owed
+	owed         laneBytes   // its part of peer.owed
+	// A replica is stuck while it answers, but cannot take this log's records. What it owes then counts in stuckBytes, and
+	// not in the peer's backlog, where it would hold back other logs. Admission reads stuckBytes without the lock.
+	stuck      bool
+	stuckBytes [lanes]atomic.Int64
 
-	scheduled bool // it is in the peer's queue
+	scheduled [routes]bool // it is in the route's queue
+	inFlight  [routes]int  // batches that have its records
 	paused    bool
 	pause     time.Duration
 }
@@ -69,14 +74,15 @@ func (f *follower) schedule() {
 // enqueue reports whether the follower has something to send, and has only now been queued at its peer.
 func (f *follower) enqueue() bool {
 	l := f.log
-	if f.scheduled || f.paused || f.refused.Load() || l.err != nil {
+	route := f.route()
+	if f.scheduled[route] || f.paused || f.refused.Load() || l.err != nil {
 		return false
 	}
 	if f.sent.Pos < l.tail.last() || f.markDue() || f.sentTrim < l.checkpoint.TrimThrough || !f.sentEnough && f.log.enough() != nil {
-		f.scheduled = true
-		f.peer.enqueue(f)
+		f.scheduled[route] = true
+		f.peer.routes[route].enqueue(f)
 	}
-	return f.scheduled
+	return f.scheduled[route]
 }
 
 // standing returns an offer with nothing new in it.
@@ -93,8 +99,12 @@ func (f *follower) fill(b *batch) {
 	l := f.log
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	f.scheduled = false
+	f.scheduled[b.route] = false
 	if f.paused || f.refused.Load() || l.err != nil {
+		return
+	}
+	if f.route() != b.route {
+		f.schedule()
 		return
 	}
 	o := f.standing()
@@ -107,6 +117,9 @@ func (f *follower) fill(b *batch) {
 		b.records, b.bytes = append(b.records, record), b.bytes+record.Size()
 		f.sent.Pos++
 		o.Count++
+	}
+	if o.Count > 0 {
+		f.inFlight[b.route]++
 	}
 	f.addReports(&o)
 	if f.markDue() {
@@ -135,34 +148,48 @@ func (f *follower) retryAfterPause(longest time.Duration) {
 	})
 }
 
-// unanswered notes that a batch may not have arrived. It takes the log's mu.
-func (f *follower) unanswered() {
+// landed ends an offer's flight.
+func (f *follower) landed(b *batch, o *offer) {
+	if o.Count > 0 {
+		f.inFlight[b.route]--
+	}
+}
+
+// unanswered notes that an offer may not have arrived. It takes the log's mu.
+func (f *follower) unanswered(b *batch, o *offer) {
 	f.log.mu.Lock()
 	defer f.log.mu.Unlock()
+	f.landed(b, o)
 	if f.log.err == nil {
 		f.retryAfterPause(longPause)
 	}
 }
 
-// answered acts on the answer to an offer that was made no earlier than sentAt. It takes the log's mu, and returns
-// the waiters to wake.
-func (f *follower) answered(o *offer, a answer, sentAt clock.Instant) []*waiter {
+// answered acts on the answer to an offer. It takes the log's mu, and returns the waiters to wake.
+func (f *follower) answered(b *batch, o *offer, a answer, now clock.Instant) []*waiter {
 	l := f.log
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	f.landed(b, o)
 	if l.err != nil || f.refused.Load() {
 		return nil
+	}
+	if b.Serial != 0 { // A heartbeat offers nothing that could be refused.
+		f.stuck = a.Verdict != taken || o.Behind
 	}
 	switch a.Verdict {
 	case taken, notTaken:
 		if a.Synced.Pos > f.acked.Pos || a.Synced.Mark > f.acked.Mark {
 			f.pause = 0
 		}
+		if a.Synced.Pos > f.acked.Pos {
+			f.peer.backlog.acknowledged(l.tail.after(f.acked.Pos).minus(l.tail.after(a.Synced.Pos)), now)
+		}
 		f.acked = progress{max(f.acked.Pos, min(a.Synced.Pos, l.tail.last())), max(f.acked.Mark, a.Synced.Mark)}
 		f.sent = progress{max(f.sent.Pos, f.acked.Pos), max(f.sent.Mark, f.acked.Mark)}
 		f.noteTold(o)
 		if o.Lease {
-			f.lease = max(f.lease, sentAt.Add(clock.LeaseTerm-clock.DriftMargin))
+			f.lease = max(f.lease, b.sentAt.Add(clock.LeaseTerm-clock.DriftMargin))
 		}
 		if a.Verdict == notTaken {
 			f.retryAfterPause(longPause)
@@ -172,23 +199,34 @@ func (f *follower) answered(o *offer, a answer, sentAt clock.Instant) []*waiter 
 	default:
 		f.refused.Store(true)
 	}
+	if before := l.Committed(); f.acked.Pos > before && l.syncedInTwoZones() > before {
+		f.noteCommit(l.tail.stagedAt(before+1), now)
+	}
 	return l.advance()
 }
 
-// account keeps peer.owed up to date. A replica that is fetching from the others owes only what is not committed.
+// account keeps peer.owed and the backlog up to date. A replica that is fetching from the others owes only what is not committed.
 func (f *follower) account() {
-	l, owed := f.log, int64(0)
+	l, owed := f.log, laneBytes{}
 	switch {
 	case f.refused.Load():
 	case f.acked.Pos < l.tail.dropped:
-		owed = l.tail.bytesAfter(l.Committed())
+		owed = l.tail.after(l.Committed())
 	default:
-		owed = l.tail.bytesAfter(f.acked.Pos)
+		owed = l.tail.after(f.acked.Pos)
 	}
-	if owed != f.owed {
-		f.peer.owed.Add(owed - f.owed)
-		f.owed = owed
+	if owed.sum() == 0 && f.owed.sum() == 0 {
+		return
 	}
+	for lane, more := range owed.minus(f.owed) {
+		var stuck int64
+		if f.stuck {
+			stuck = owed[lane]
+		}
+		f.peer.backlog.add(lane, more-stuck+f.stuckBytes[lane].Swap(stuck), l.service.clock)
+	}
+	f.peer.owed.Add(owed.sum() - f.owed.sum())
+	f.owed = owed
 }
 
 // inTwoZones returns the greatest value that two replicas have reached. Each of a segment's is in a zone of its own.
@@ -201,10 +239,14 @@ func inTwoZones[R any, V cmp.Ordered](replicas []R, value func(R) V) (second V) 
 	return second
 }
 
+func (l *Log) syncedInTwoZones() ident.Pos {
+	return inTwoZones(l.followers, func(f *follower) ident.Pos { return f.acked.Pos })
+}
+
 // advance draws the conclusions from what the followers have answered, and returns the waiters to wake.
 // The caller holds mu.
 func (l *Log) advance() (reached []*waiter) {
-	l.committed.Store(uint64(inTwoZones(l.followers, func(f *follower) ident.Pos { return f.acked.Pos })))
+	l.committed.Store(uint64(l.syncedInTwoZones()))
 	l.leaseUntil.Store(int64(inTwoZones(l.followers, func(f *follower) clock.Instant { return f.lease })))
 	if l.latest != nil && inTwoZones(l.followers, func(f *follower) uint64 { return f.acked.Mark }) == l.latest.Number {
 		l.committedMark, l.checkpoint = l.latest.Number, l.latest.Checkpoint
@@ -260,6 +302,7 @@ type batch struct {
 	followers []*follower // one for each offer
 	records   []volume.Record
 	bytes     int64
+	route     int
 	addr      string
 	sentAt    clock.Instant
 }
@@ -270,5 +313,6 @@ func (b *batch) add(f *follower, o offer) {
 
 // full reports whether the batch has reached a bound. Its last record may take it past maxBatchBytes.
 func (b *batch) full() bool {
-	return maxBatchBytes.Reached(b.bytes) || maxBatchRecords.Reached(max(len(b.records), len(b.Offers)))
+	return b.route == expressRoute && b.bytes >= expressBytes ||
+		maxBatchBytes.Reached(b.bytes) || maxBatchRecords.Reached(max(len(b.records), len(b.Offers)))
 }

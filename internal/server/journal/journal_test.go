@@ -404,10 +404,10 @@ func TestSmallChangePassesLargeOnes(t *testing.T) {
 			}
 			held = append(held, release)
 		}
-		order := make(chan int, 3)
+		order, releases := make(chan int, 3), make([]func(), 3)
 		for i := range cap(order) {
 			w.background.Go(func() {
-				must(l.Admit(context.Background(), 1, volume.MaxPayload))
+				releases[i] = must(l.Admit(w.within(time.Minute), 1, volume.MaxPayload))
 				order <- i
 			})
 			time.Sleep(time.Millisecond)
@@ -417,6 +417,7 @@ func TestSmallChangePassesLargeOnes(t *testing.T) {
 			if held[want](); <-order != want {
 				t.Fatal("large changes were admitted out of order")
 			}
+			held = append(held, releases[want])
 		}
 	})
 }

@@ -124,7 +124,7 @@ func (l *Log) Stage(header, payload []byte) ident.Pos {
 	if l.err != nil || l.stopping {
 		return l.assigned
 	}
-	l.tail.add(record)
+	l.tail.add(record, l.service.clock.Now())
 	l.service.keptBytes.Add(record.Size())
 	for _, f := range l.followers {
 		f.account()

@@ -191,6 +191,8 @@ type fetchRequest struct {
 	// Bytes is the size at which the answer stops taking records.
 	Bytes      int64
 	HeaderOnly bool
+	// vital keeps a takeover's fetch from queueing behind copies.
+	vital bool `msg:"-"`
 }
 
 // fetchAnswer has as its payload the records from the first one asked for that is above Floor.

@@ -56,9 +56,16 @@ type peer struct {
 	shunnedUntil atomic.Int64
 	due          atomic.Int64  // the clock.Instant by which the volume should be empty, or zero
 	lastPaced    [lanes]charge // guarded by admission.mu
-	largeShare   largeShare
+	// smallSinceFull is the bytes of small changes admitted since the volume filled. admission.mu guards it.
+	smallSinceFull int64
+	largeShare     largeShare
+	backlog        backlog
+	routes         [routes]route
+}
 
-	storing                 sync.Mutex // keeps batches in order on their way to this node's own volume
+// route is one way to a peer, with the followers that wait for it.
+type route struct {
+	ordering                sync.Mutex // keeps batches in order on their way to this node's own volume, or on the express route
 	building                sync.Mutex // makes the order of serials that of the records, and guards lastSerial
 	lastSerial              uint64
 	inFlight, bytesInFlight atomic.Int64
@@ -89,10 +96,10 @@ func (p *peer) fill() float64 {
 }
 
 // enqueue is followed by send or wake.
-func (p *peer) enqueue(f *follower) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	p.queue = append(p.queue, f)
+func (r *route) enqueue(f *follower) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.queue = append(r.queue, f)
 }
 
 // wake is send for the holder of a lock.
@@ -106,21 +113,21 @@ func (p *peer) wake() {
 }
 
 // dequeue returns the follower whose turn it is, or nil.
-func (p *peer) dequeue() *follower {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if len(p.queue) == 0 {
+func (r *route) dequeue() *follower {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if len(r.queue) == 0 {
 		return nil
 	}
-	f := p.queue[0]
-	p.queue[0] = nil
-	p.queue = p.queue[1:]
+	f := r.queue[0]
+	r.queue[0] = nil
+	r.queue = r.queue[1:]
 	return f
 }
 
 // sendOrWake leaves a busy peer to another goroutine, so that the caller's next records can join the same batch.
 func (p *peer) sendOrWake() {
-	if p.local() || p.inFlight.Load() < busyDepth {
+	if p.local() || p.routes[mainRoute].inFlight.Load() < busyDepth {
 		p.send()
 	} else {
 		p.wake()
@@ -134,7 +141,9 @@ func (p *peer) send() {
 		}
 		return
 	}
-	for b := p.nextBatch(); b != nil; b = p.nextBatch() {
+	for p.startExpress() {
+	}
+	for b := p.nextBatch(mainRoute); b != nil; b = p.nextBatch(mainRoute) {
 		if b.bytes > smallBatch {
 			p.service.spawn(func() { p.start(b) })
 		} else {
@@ -143,22 +152,39 @@ func (p *peer) send() {
 	}
 }
 
-func (p *peer) hasRoom() bool {
-	batches := p.inFlight.Load()
-	return batches < pipelineDepth || batches < lightDepth && p.bytesInFlight.Load() < lightBytes
+// startExpress starts a batch on the express route, and reports whether there was one.
+func (p *peer) startExpress() bool {
+	r := &p.routes[expressRoute]
+	r.ordering.Lock()
+	b := p.nextBatch(expressRoute)
+	var err error
+	if b != nil {
+		err = p.call(b)
+	}
+	r.ordering.Unlock()
+	if err != nil {
+		p.landing(b)(nil, err)
+	}
+	return b != nil
+}
+
+func (r *route) hasRoom() bool {
+	batches := r.inFlight.Load()
+	return batches < pipelineDepth || batches < lightDepth && r.bytesInFlight.Load() < lightBytes
 }
 
 // nextBatch takes offers from the followers in turn. It returns a batch that counts as in flight, or nil.
-func (p *peer) nextBatch() *batch {
-	p.building.Lock()
-	defer p.building.Unlock()
-	if !p.hasRoom() || p.ctx.Err() != nil {
+func (p *peer) nextBatch(route int) *batch {
+	r := &p.routes[route]
+	r.building.Lock()
+	defer r.building.Unlock()
+	if !r.hasRoom() || p.ctx.Err() != nil {
 		return nil
 	}
 	var b *batch
-	for f := p.dequeue(); f != nil; f = p.dequeue() {
+	for f := r.dequeue(); f != nil; f = r.dequeue() {
 		if b == nil {
-			b = new(batch)
+			b = &batch{route: route}
 		}
 		if f.fill(b); b.full() {
 			break
@@ -167,32 +193,44 @@ func (p *peer) nextBatch() *batch {
 	if b == nil || len(b.Offers) == 0 {
 		return nil
 	}
-	b.Serial = p.service.serial.Add(1)
-	p.bytesInFlight.Add(b.bytes)
-	if p.inFlight.Add(1) > 1 {
-		b.After = p.lastSerial
+	r.bytesInFlight.Add(b.bytes)
+	pipelined := r.inFlight.Add(1) > 1
+	if route == expressRoute {
+		b.Serial = expressSerial
+		return b
 	}
-	p.lastSerial = b.Serial
+	if b.Serial = p.service.serial.Add(1); pipelined {
+		b.After = r.lastSerial
+	}
+	r.lastSerial = b.Serial
 	return b
 }
 
 // start sends a batch to another node.
 func (p *peer) start(b *batch) {
-	if err := p.address(b); err != nil {
+	if err := p.call(b); err != nil {
 		p.landing(b)(nil, err)
-		return
+	}
+}
+
+// call is start, but leaves the landing of a batch that cannot be sent to its caller.
+func (p *peer) call(b *batch) error {
+	if err := p.address(b); err != nil {
+		return err
 	}
 	var parts [][]byte
 	b.Sizes, parts = joinRecords(b.records)
-	appendMethod.Start(p.service.options.Peers, b.addr, &b.offerBatch, callTimeout, p.landing(b), parts...)
+	appendMethods[b.route].Start(p.service.options.Peers, b.addr, &b.offerBatch, callTimeout, p.landing(b), parts...)
+	return nil
 }
 
 // storeNext gives this node's own volume a batch, and reports whether there was one.
 func (p *peer) storeNext() bool {
-	p.storing.Lock()
-	b := p.nextBatch()
+	r := &p.routes[mainRoute]
+	r.ordering.Lock()
+	b := p.nextBatch(mainRoute)
 	if b == nil {
-		p.storing.Unlock()
+		r.ordering.Unlock()
 		return false
 	}
 	var answers []answer
@@ -200,7 +238,7 @@ func (p *peer) storeNext() bool {
 	if err == nil {
 		answers, err = p.service.takeOffers(&b.offerBatch, b.records)
 	}
-	p.storing.Unlock()
+	r.ordering.Unlock()
 	p.service.answerOnceSynced(&b.offerBatch, answers, err, p.landing(b))
 	return true
 }
@@ -209,12 +247,12 @@ func (p *peer) storeNext() bool {
 func (p *peer) landing(b *batch) func(*answerBatch, error) {
 	return func(answers *answerBatch, err error) {
 		if !p.answered(b, answers, err) {
-			for _, f := range b.followers {
-				f.unanswered()
+			for i, f := range b.followers {
+				f.unanswered(b, &b.Offers[i])
 			}
 		}
-		p.bytesInFlight.Add(-b.bytes)
-		p.inFlight.Add(-1)
+		p.routes[b.route].bytesInFlight.Add(-b.bytes)
+		p.routes[b.route].inFlight.Add(-1)
 		p.send()
 	}
 }
@@ -259,9 +297,13 @@ func (p *peer) answered(b *batch, answers *answerBatch, err error) bool {
 	p.unansweredSince.Store(0)
 	p.silent.Store(false)
 	p.missedBeats.Store(0)
+	now := s.clock.Now()
+	if b.bytes > 0 {
+		p.backlog.answeredIn(now.Sub(b.sentAt))
+	}
 	var reached []*waiter
 	for i, f := range b.followers {
-		reached = append(reached, f.answered(&b.Offers[i], answers.Answers[i], b.sentAt)...)
+		reached = append(reached, f.answered(b, &b.Offers[i], answers.Answers[i], now)...)
 	}
 	s.admission.reconsider()
 	s.sawEpoch(answers.Epoch, b.addr)

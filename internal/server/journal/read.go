@@ -3,6 +3,8 @@ package journal
 import (
 	"context"
 	"fmt"
+	"sync"
+	"time"
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/base/stall"
@@ -11,7 +13,11 @@ import (
 	"github.com/shoal-fs/shoal/internal/server/volume"
 )
 
-const replayBytes = 1 << 20
+const (
+	replayBytes = 1 << 20
+	// A congested node fetches so many payloads at once. More would outlast their timeout, and be sent again and again.
+	congestedFetches = 2
+)
 
 // Payload returns the verified payload of a committed record, which the caller must not change. It knows the log as far
 // as this node has owned it, and works on after that Log has ended. The error is wire.Stale if the record is trimmed,
@@ -35,6 +41,16 @@ func (s *Service) Payload(ctx context.Context, shard ident.Shard, pos ident.Pos)
 	req.Bytes = readAheadBytes
 	record, err := s.readAhead.read(ctx, shard, pos, func(before ident.Pos) ([]volume.Record, error) {
 		req.Last = min(req.Last, before-1)
+		if s.Congested() {
+			select {
+			case s.payloadTurn <- struct{}{}:
+				release := sync.OnceFunc(func() { <-s.payloadTurn })
+				defer release()
+				defer time.AfterFunc(congestedHedgeAfter, release).Stop() // Its replicas may be away.
+			case <-ctx.Done():
+				return nil, context.Cause(ctx)
+			}
+		}
 		return s.fetch(ctx, req)
 	})
 	return record.Payload, err

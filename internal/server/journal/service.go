@@ -1,7 +1,7 @@
 // Package journal replicates each shard's log. A Service is one node's part in that: it keeps the replicas on the
 // node's volume, and gives the node a Log for each shard that it owns.
 //
-// Locks are taken in this order: peer.storing, peer.building, Log.mu, then any one of peer.mu, admission.mu and Service.mu.
+// Locks are taken in this order: route.ordering, route.building, Log.mu, then any one of route.mu, admission.mu and Service.mu.
 package journal
 
 import (
@@ -61,16 +61,17 @@ type Service struct {
 	life    sync.Mutex // orders spawn and Close
 	running sync.WaitGroup
 
-	view                    atomic.Pointer[view]
-	newest                  [ident.MaxShards]atomic.Pointer[Log] // to have started here; it stays when closed, for Payload
-	serial                  atomic.Uint64                        // of the last batch sent
-	keptBytes               atomic.Int64                         // of the records that all logs have in memory
-	writers                 atomic.Int64                         // as in room
-	due                     atomic.Int64                         // the clock.Instant of SetDue
-	admission               admission
-	readAhead               readAhead
-	reads                   stall.Guard   // of the volume, by those who can ask another replica
-	catchUpTurn, repairTurn chan struct{} // semaphores
+	view                                 atomic.Pointer[view]
+	newest                               [ident.MaxShards]atomic.Pointer[Log] // to have started here; it stays when closed, for Payload
+	serial                               atomic.Uint64                        // of the last batch sent
+	keptBytes                            atomic.Int64                         // of the records that all logs have in memory
+	writers                              atomic.Int64                         // as in room
+	due                                  atomic.Int64                         // the clock.Instant of SetDue
+	congestedUntil                       atomic.Int64                         // a clock.Instant
+	admission                            admission
+	readAhead                            readAhead
+	reads                                stall.Guard   // of the volume, by those who can ask another replica
+	catchUpTurn, repairTurn, payloadTurn chan struct{} // semaphores
 
 	mu       sync.Mutex // guards the rest, and the replicas and senders
 	replicas map[config.SegmentID]*replica
@@ -102,16 +103,18 @@ func New(o Options) (*Service, error) {
 	s := &Service{
 		options: o, volume: o.Volume, clock: o.Clock, booted: o.Clock.Now(),
 		catchUpTurn: make(chan struct{}, maxCatchUps), repairTurn: make(chan struct{}, maxRepairs),
-		senders: map[ident.Boot]*sender{},
-		peers:   map[ident.Volume]*peer{},
-		logs:    map[*Log]struct{}{},
-		written: map[ident.Shard]ident.Epoch{},
-		waiting: map[config.SegmentID]string{},
-		void:    map[config.SegmentID]ident.Epoch{},
-		spoilt:  map[config.SegmentID]bool{},
+		payloadTurn: make(chan struct{}, congestedFetches),
+		senders:     map[ident.Boot]*sender{},
+		peers:       map[ident.Volume]*peer{},
+		logs:        map[*Log]struct{}{},
+		written:     map[ident.Shard]ident.Epoch{},
+		waiting:     map[config.SegmentID]string{},
+		void:        map[config.SegmentID]ident.Epoch{},
+		spoilt:      map[config.SegmentID]bool{},
 	}
 	s.ctx, s.cancel = context.WithCancelCause(context.Background())
 	s.admission.clock = o.Clock
+	s.serial.Store(expressSerial)
 	s.view.Store(&view{Config: &config.Config{}, replaced: make(chan struct{})})
 	appendMethod.HandleLater(o.Server, s.handleAppend)
 	heartbeatMethod.Handle(o.Server, s.handleHeartbeat)

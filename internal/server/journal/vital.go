@@ -17,6 +17,7 @@ const missingTimeout = 10 * time.Second
 // it reports its own segment as spoilt, which lets a salvage in.
 func (l *Log) fetchVital(ctx context.Context, req fetchRequest) ([]volume.Record, error) {
 	s := l.service
+	req.vital = true
 	for {
 		attempt, cancel := context.WithTimeout(ctx, missingTimeout)
 		records, err := s.fetch(attempt, req)

@@ -1,6 +1,7 @@
 package journal
 
 import (
+	"github.com/shoal-fs/shoal/internal/base/clock"
 	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/server/volume"
 )
@@ -9,19 +10,20 @@ import (
 type window struct {
 	dropped ident.Pos
 	records []windowed
-	total   int64 // the bytes of every record that was ever added
+	total   laneBytes // the bytes of every record that was ever added
 }
 
 type windowed struct {
 	volume.Record
-	before int64 // window.total before the record was added
+	before laneBytes // window.total before the record was added
+	staged clock.Instant
 }
 
 func (w *window) last() ident.Pos { return w.dropped + ident.Pos(len(w.records)) }
 
-func (w *window) add(record volume.Record) {
-	w.records = append(w.records, windowed{record, w.total})
-	w.total += record.Size()
+func (w *window) add(record volume.Record, now clock.Instant) {
+	w.records = append(w.records, windowed{record, w.total, now})
+	w.total[laneOf(record.Size())] += record.Size()
 }
 
 func (w *window) at(pos ident.Pos) (volume.Record, bool) {
@@ -32,12 +34,18 @@ func (w *window) at(pos ident.Pos) (volume.Record, bool) {
 }
 
 // bytesAfter returns the size of the records in memory that come after pos.
-func (w *window) bytesAfter(pos ident.Pos) int64 {
+func (w *window) bytesAfter(pos ident.Pos) int64 { return w.after(pos).sum() }
+
+// after is bytesAfter for each lane.
+func (w *window) after(pos ident.Pos) laneBytes {
 	if pos = max(pos, w.dropped); pos >= w.last() {
-		return 0
+		return laneBytes{}
 	}
-	return w.total - w.records[pos-w.dropped].before
+	return w.total.minus(w.records[pos-w.dropped].before)
 }
+
+// stagedAt returns when a record that is in memory was added.
+func (w *window) stagedAt(pos ident.Pos) clock.Instant { return w.records[pos-w.dropped-1].staged }
 
 // dropThrough forgets the records through pos, and returns their size.
 func (w *window) dropThrough(pos ident.Pos) int64 {

@@ -117,6 +117,9 @@ func (o *owner) try(ctx context.Context, req *namespace.Request, payload []byte,
 	}
 	// Most changes wait for room only here, where they do not have the slot yet.
 	room := &commit.Credit{From: req.Ticket.Client}
+	if req.Ticket.Retry { // It has had its wait at another owner.
+		room.From = 0
+	}
 	if err := o.commits.AwaitRoom(ctx, room, len(payload)+recordOverhead, len(payload) > 0); err != nil {
 		return err
 	}

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"context"
+	"math"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/shoal-fs/shoal/internal/base/clock"
 	"github.com/shoal-fs/shoal/internal/base/wire"
+	"github.com/shoal-fs/shoal/internal/server/flushpolicy"
 )
 
 const (
@@ -27,6 +29,11 @@ const (
 
 	// noticePoll is how often a handoff that waits for its turn looks whether a drain has run short of time.
 	noticePoll = 250 * time.Millisecond
+
+	// A pack of leastSlotted or more needs one of the flushSlots, and keeps it for up to longestSlot.
+	leastSlotted = 256 << 10
+	longestSlot  = 30 * time.Second
+	slotPoll     = 20 * time.Millisecond
 )
 
 // pace keeps the work of a resize from crowding out clients' requests, unless that would make a drain miss its notice.
@@ -35,6 +42,8 @@ type pace struct {
 	pauses    *semaphore.Weighted
 	followers *rate.Limiter
 	flushed   *rate.Limiter // bytes, to empty volumes that are leaving
+
+	slots flushSlots
 
 	flushTurn    chan struct{} // held by the one flush that waits for flushed
 	bytesWaiting atomic.Int64  // that the shards which wait to flush have to flush
@@ -46,6 +55,7 @@ var newFlushLimiter = func() *rate.Limiter { return rate.NewLimiter(rate.Limit(w
 func newPace(timeLeft func() (time.Duration, bool)) *pace {
 	return &pace{
 		timeLeft:  timeLeft,
+		slots:     flushSlots{turn: make(chan struct{}, 1)},
 		flushTurn: make(chan struct{}, 1),
 		pauses:    semaphore.NewWeighted(pausesAtOnce),
 		followers: rate.NewLimiter(rate.Limit(holdersPerCore*runtime.GOMAXPROCS(0)), holdersBurst),
@@ -119,6 +129,51 @@ func (p *pace) pause(ctx context.Context) (resumed func(), err error) {
 	release := sync.OnceFunc(func() { p.pauses.Release(1) })
 	overdue := time.AfterFunc(longestTurn, release)
 	return func() { overdue.Stop(); release() }, nil
+}
+
+// flushSlots keeps flushes from crowding out commits. Each PUT has a connection of its own, and a link is shared by
+// connections, so fewer flushes take a smaller share. They lose nothing by that while the link has room.
+type flushSlots struct {
+	running atomic.Int64
+	turn    chan struct{} // held by the flush that is next
+}
+
+// flushesAllowed is how many flushes may run on the node as this one begins. While commits are late, it starts at one and
+// doubles with each eighth of the journal that fills. A flush that changes or a due drain wait for is never held back.
+func (o flusher) flushesAllowed() int64 {
+	pressure := o.log.Pressure()
+	_, due := o.host.pace.timeLeft()
+	if !o.host.Journal.Congested() || due || pressure > flushpolicy.HighPressure || o.overlayTooLarge() {
+		return math.MaxInt64
+	}
+	return int64(math.Exp2(8 * pressure))
+}
+
+// take waits until fewer flushes run than allowed says, which it asks again from time to time. A flush that is stuck loses its slot.
+func (s *flushSlots) take(ctx context.Context, allowed func() int64) (release func(), _ error) {
+	for turn := s.turn; ; {
+		// Whoever is not next goes ahead only if more than one slot is free.
+		free := allowed() - s.running.Load()
+		if free > 1 || free > 0 && turn == nil {
+			break
+		}
+		wait := tierEvery
+		if turn == nil {
+			wait = slotPoll
+		}
+		select {
+		case turn <- struct{}{}:
+			turn = nil
+			defer func() { <-s.turn }()
+		case <-time.After(wait):
+		case <-ctx.Done():
+			return nil, context.Cause(ctx)
+		}
+	}
+	s.running.Add(1)
+	free := sync.OnceFunc(func() { s.running.Add(-1) })
+	overdue := time.AfterFunc(longestSlot, free)
+	return func() { overdue.Stop(); free() }, nil
 }
 
 // Pacing reports whether flushes that a drain needs are waiting, or have just waited, for their turn.

@@ -49,6 +49,13 @@ func (o flusher) flushPack(ctx context.Context, chunks []namespace.DirtyChunk) (
 	for _, c := range chunks {
 		memory += int64(c.Length)
 	}
+	if memory >= leastSlotted {
+		release, err := o.host.pace.slots.take(ctx, o.flushesAllowed)
+		if err != nil {
+			return nil, err
+		}
+		defer release()
+	}
 	memory = min(memory, o.host.PackBytes)
 	if err := o.host.packMemory.Acquire(ctx, memory); err != nil {
 		return nil, err

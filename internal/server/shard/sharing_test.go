@@ -12,7 +12,6 @@ import (
 	"github.com/shoal-fs/shoal/internal/base/bucket"
 	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
-	"github.com/shoal-fs/shoal/internal/testkit/knownbug"
 	"github.com/shoal-fs/shoal/internal/testkit/simcluster"
 )
 
@@ -37,10 +36,7 @@ func (w world) flood(name string, writes, size int) (done *atomic.Int64, stop fu
 
 func TestSmallChangesPassAFullJournal(t *testing.T) { passAFullJournal(t, 64<<20) }
 
-func TestSmallChangesPassASmallJournalThatIsFull(t *testing.T) {
-	knownbug.Open(t, "J26", "interrupted system call")
-	passAFullJournal(t, 8<<20)
-}
+func TestSmallChangesPassASmallJournalThatIsFull(t *testing.T) { passAFullJournal(t, 8<<20) }
 
 func passAFullJournal(t *testing.T, journalBytes int64) {
 	simulate(t, simcluster.Options{Seed: 51, Shards: 1, JournalBytes: journalBytes}, func(w world) {

@@ -15,7 +15,8 @@ const backlogPoll = time.Second
 // Credit is room in the journal for one record. Every record that is not exempt is admitted at its true size, as it is
 // staged. All of a node's shards share the room, so a credit is kept across no wait but a brief load.
 type Credit struct {
-	// From is the client whose turn a wait for room takes. It is zero for the owners' own work.
+	// From is the client whose turn a wait for room takes. It is zero for the owners' own work and for a repeated
+	// change, which go first.
 	From    ident.Client
 	bytes   int
 	release func()
