@@ -62,7 +62,7 @@ func (c *Client) listBelow(l *listing) {
 // uncachedSmallFile returns the inode of a small file if the client has that, but none of its bytes.
 func (c *Client) uncachedSmallFile(ino ident.Ino) (_ fsop.Inode, is bool) {
 	packed, _ := c.cachedInode(ino)
-	if packed == nil || packed.attr.size > smallFile || packed.only[0].Length == 0 || packed.attr.writer != 0 {
+	if packed == nil || packed.attr.size > smallFile || packed.only[0].Length == 0 || packed.attr.writer() != 0 {
 		return fsop.Inode{}, false
 	}
 	if c.data.windows.get(windowID(chunk.Name{Ino: ino, Version: packed.only[0].Version}, 0)) != nil {

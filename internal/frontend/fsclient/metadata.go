@@ -62,7 +62,6 @@ type packedAttr struct {
 	version, dataVersion  ident.Pos
 	rare                  *rareAttr // nil if all of those are zero
 	immutableAt           ident.Pos
-	writer                ident.Client
 	project               ident.Project
 	mode, nlink, uid, gid uint32
 	hasXattrs             bool
@@ -72,26 +71,29 @@ type packedAttr struct {
 type rareAttr struct {
 	parent   ident.Ino
 	undoneAt ident.Pos
+	writer   ident.Client
 	rdev     uint32
 }
 
 func packAttr(a *fsop.Attr) packedAttr {
 	var rare *rareAttr
-	if r := (rareAttr{a.Parent, a.UndoneAt, a.Rdev}); r != (rareAttr{}) {
+	if r := (rareAttr{a.Parent, a.UndoneAt, a.Writer, a.Rdev}); r != (rareAttr{}) {
 		rare = new(r)
 	}
 	return packedAttr{
 		ino: a.Ino, size: a.Size, allocated: a.Allocated, atime: a.Atime, mtime: a.Mtime, ctime: a.Ctime,
-		version: a.Version, dataVersion: a.DataVersion, rare: rare, writer: a.Writer, immutableAt: a.ImmutableAt, fixed: a.Fixed,
+		version: a.Version, dataVersion: a.DataVersion, rare: rare, immutableAt: a.ImmutableAt, fixed: a.Fixed,
 		mode: a.Mode, nlink: a.Nlink, uid: a.UID, gid: a.GID, hasXattrs: a.HasXattrs, project: a.Project,
 	}
 }
+
+func (p *packedAttr) writer() ident.Client { return cmp.Or(p.rare, &rareAttr{}).writer }
 
 func (p *packedAttr) unpack() fsop.Attr {
 	rare := cmp.Or(p.rare, &rareAttr{})
 	return fsop.Attr{
 		Ino: p.ino, Parent: rare.parent, Size: p.size, Allocated: p.allocated, Atime: p.atime, Mtime: p.mtime, Ctime: p.ctime,
-		Version: p.version, DataVersion: p.dataVersion, UndoneAt: rare.undoneAt, Writer: p.writer, ImmutableAt: p.immutableAt, Fixed: p.fixed,
+		Version: p.version, DataVersion: p.dataVersion, UndoneAt: rare.undoneAt, Writer: rare.writer, ImmutableAt: p.immutableAt, Fixed: p.fixed,
 		Mode: p.mode, Nlink: p.nlink, UID: p.uid, GID: p.gid, Rdev: rare.rdev, HasXattrs: p.hasXattrs, Project: p.project,
 	}
 }

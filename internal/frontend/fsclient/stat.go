@@ -38,7 +38,7 @@ func (c *Client) inode(ctx context.Context, ino ident.Ino, onlyData bool) (fsop.
 	}
 	cached := func() (answer, bool) {
 		packed, held := c.cachedInode(ino)
-		if onlyData && (packed == nil || c.mustRecall(&fsop.Attr{Writer: packed.attr.writer})) {
+		if onlyData && (packed == nil || c.mustRecall(&fsop.Attr{Writer: packed.attr.writer()})) {
 			packed, held = c.meta.contents.leased(c.holder, uint64(ino), fsop.DataKey(ino))
 		}
 		if packed == nil {
