@@ -41,13 +41,13 @@ type walk struct {
 // placeOf resolves all of a path but its last name.
 func (f *FS) placeOf(path string) (place, error) {
 	w := walk{FS: f}
-	return w.place(ident.Root, path)
+	return w.place(f.client.Facts().Root, path)
 }
 
 // resolve finds what a path leads to, which may be nothing.
 func (f *FS) resolve(path string, follow bool) (target, error) {
 	w := walk{FS: f}
-	return w.resolve(ident.Root, path, follow)
+	return w.resolve(f.client.Facts().Root, path, follow)
 }
 
 // existing is resolve for something that must be there.
@@ -68,7 +68,7 @@ func (w *walk) place(dir ident.Ino, path string) (place, error) {
 	case strings.IndexByte(path, 0) >= 0:
 		return place{}, syscall.EINVAL
 	case path[0] == '/':
-		dir = ident.Root
+		dir = w.client.Facts().Root
 	}
 	rest := strings.Trim(path, "/")
 	if rest == "" {
@@ -145,7 +145,7 @@ func (f *FS) lookup(at place) (target, error) {
 		return target{}, err
 	case !f.user.May(&dir, unix.X_OK):
 		return target{}, syscall.EACCES
-	case at.name == ".":
+	case at.name == ".", at.name == ".." && at.dir == f.client.Facts().Root:
 		t.Entry = fsop.Entry{Ino: at.dir, Type: syscall.S_IFDIR}
 	case at.name == "..":
 		t.Entry = fsop.Entry{Ino: dir.Parent, Type: syscall.S_IFDIR}

@@ -1,13 +1,16 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"path/filepath"
 	"slices"
 	"strconv"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -20,47 +23,115 @@ import (
 const issueExample = "  shoal credential issue farm.pem --authority /etc/shoal/authority.pem --name farm --role client --squash-root"
 
 func credentialCommand() *cobra.Command {
-	return group("credential", "Issue and revoke credentials", issueExample, issueCommand(), revokeCommand())
+	return group("credential", "Issue, list and revoke credentials", issueExample, issueCommand(), listCredentialsCommand(), revokeCommand())
+}
+
+// issuer holds the flags that name a cluster's authority, and the cluster itself if that must be asked.
+type issuer struct {
+	reach
+	authority string
+}
+
+func (i *issuer) addFlags(cmd *cobra.Command) *cobra.Command {
+	i.forAdmin(cmd).Flags().StringVar(&i.authority, "authority", "", "the authority.pem `file` that shoal format wrote")
+	cmd.MarkFlagsMutuallyExclusive("dir", "authority")
+	return cmd
+}
+
+// locate looks for the authority and the admin credential beside each other, if only one is named.
+func (i *issuer) locate(cmd *cobra.Command) error {
+	ring := keyring.Dir(filepath.Dir(cmp.Or(i.authority, i.credential)))
+	if i.dir != "" {
+		local, err := devcluster.Open(i.dir)
+		if err != nil {
+			return err
+		}
+		ring = local.Keyring()
+	} else if i.authority == "" && i.credential == "" {
+		return misuse(cmd, errors.New("name the cluster: a local one with --dir, any other with --authority"))
+	}
+	i.authority, i.credential = cmp.Or(i.authority, ring.Authority()), cmp.Or(i.credential, ring.Credential(creds.Admin))
+	return nil
+}
+
+// findProject makes sure that it asks the authority's own cluster, since the same id may stand for a project in another.
+func (i *issuer) findProject(cmd *cobra.Command, folder string) (found admin.Project, _ error) {
+	authority, authorityErr := creds.LoadAuthority(i.authority)
+	operator, err := i.adminCredential(cmd)
+	if err := cmp.Or(authorityErr, err); err != nil {
+		return found, err
+	} else if operator.Cluster() != authority.Cluster() {
+		return found, fmt.Errorf("%s and %s are from different clusters", i.credential, i.authority)
+	}
+	err = i.manageProjects(cmd, func(ctx context.Context, projects *admin.Projects, _ func(string)) (err error) {
+		found, err = projects.Find(ctx, folder)
+		return err
+	})
+	return found, err
 }
 
 func issueCommand() *cobra.Command {
-	var dir, authorityPath, role string
+	var source issuer
+	var role, folder string
+	var lasts time.Duration
 	var holder creds.Identity
 	cmd := &cobra.Command{
-		Use:     "issue FILE --name NAME",
-		Short:   "Write a new credential to a file; no node need be running",
-		Example: issueExample,
-		Args:    takes("FILE", "name"),
+		Use:   "issue FILE --name NAME",
+		Short: "Write a new credential to a file",
+		Long: `Write a new credential to a file.
+
+With --project its holder sees that project as the whole tree, and the nodes give it nothing else. The command then asks
+the cluster for the project, so it needs --addr or --dir. Otherwise no node need be running.
+
+A repeat keeps the file as it is, with its first time of expiry.`,
+		Example: issueExample + `
+  shoal credential issue acme.pem --authority /etc/shoal/authority.pem --addr store1:7460 --name acme --project /shows/reef --expires 720h`,
+		Args: takes("FILE", "name"),
 		RunE: func(cmd *cobra.Command, args []string) (err error) {
 			if holder.Role, err = creds.ParseRole(role); err != nil {
 				return err
 			}
-			if dir != "" {
-				local, err := devcluster.Open(dir)
-				if err != nil {
-					return err
-				}
-				authorityPath = local.Keyring().Authority()
+			if lasts > 0 {
+				holder.Expires = time.Now().Add(lasts).Unix() + 1
+			} else if cmd.Flags().Changed("expires") {
+				return misuse(cmd, errors.New("--expires must be above zero"))
 			}
-			if authorityPath == "" {
-				return misuse(cmd, errors.New("name the cluster: a local one with --dir, any other with --authority"))
+			var only admin.Project
+			if err = source.locate(cmd); err == nil && cmd.Flags().Changed("project") {
+				only, err = source.findProject(cmd, folder)
 			}
-			credential, err := issueOnce(authorityPath, holder, args[0])
+			if holder.Project = only.ID; err != nil {
+				return err
+			}
+			credential, err := issueOnce(source.authority, holder, args[0])
 			if err != nil {
 				return err
 			}
-			fmt.Fprintf(cmd.OutOrStdout(), "%s is a %v credential for %s, with serial %016x.\n", args[0], holder.Role, holder.Name, credential.Identity().Serial)
+			issue := keyring.Describe(credential.Identity(), only.Path)
+			printIssue(cmd.OutOrStdout(), args[0], issue)
+			if err := keyring.Dir(filepath.Dir(source.authority)).NoteIssued(credential.Cluster(), issue); err != nil {
+				fmt.Fprintf(cmd.ErrOrStderr(), "The credential is valid, but could not be noted for `shoal credential list`: %v\n", err)
+			}
 			return nil
 		},
 	}
 	flags := cmd.Flags()
-	flags.StringVar(&dir, "dir", "", dirUsage)
-	flags.StringVar(&authorityPath, "authority", "", "the authority.pem `file` that shoal format wrote")
 	flags.StringVar(&holder.Name, "name", "", "the `name` of its holder")
 	flags.StringVar(&role, "role", creds.Client.String(), fmt.Sprintf("its `role`: %v, %v, %v or %v", creds.ReadOnly, creds.Client, creds.Admin, creds.Node))
 	flags.BoolVar(&holder.SquashRoot, "squash-root", false, "treat user and group 0 as nobody")
-	cmd.MarkFlagsMutuallyExclusive("dir", "authority")
-	return cmd
+	flags.StringVar(&folder, "project", "", "confine it to the project at this `path`")
+	flags.DurationVar(&lasts, "expires", 0, "have the nodes refuse it after this long (default never)")
+	return source.addFlags(cmd)
+}
+
+func printIssue(out io.Writer, file string, issue keyring.Issue) {
+	fmt.Fprintf(out, "%s is a %v credential for %s, with serial %s.\n", file, issue.Role, issue.Name, issue.Serial)
+	if issue.Project != "" {
+		fmt.Fprintf(out, "It reaches only the project %s.\n", asText(issue.Project))
+	}
+	if !issue.Expires.IsZero() {
+		fmt.Fprintf(out, "It expires at %s.\n", issue.Expires.Format(time.RFC3339))
+	}
 }
 
 // issueOnce keeps a file that already holds what was asked for, and overwrites no other.
@@ -81,6 +152,11 @@ func issueOnce(authorityPath string, holder creds.Identity, path string) (*creds
 	}
 	if err == nil {
 		holder.Serial = credential.Identity().Serial
+		if ends := credential.Identity().Expires; ends != 0 && ends <= time.Now().Unix() {
+			return nil, fmt.Errorf("%s exists and has expired: name another file, or delete it", path)
+		} else if ends != 0 {
+			holder.Expires = min(holder.Expires, ends)
+		}
 		if credential.Identity() == holder && credential.Cluster() == authority.Cluster() {
 			revoked, err := keyring.Dir(filepath.Dir(authorityPath)).ReadRevoked(credential.Cluster().String())
 			if slices.Contains(revoked, holder.Serial) {

@@ -68,7 +68,7 @@ func (a *Authority) Cluster() ident.Cluster { return a.cluster }
 
 // Issue makes a credential with a new key. A zero Serial is replaced by a random one.
 func (a *Authority) Issue(id Identity) (*Credential, error) {
-	if _, err := ParseRole(id.Role.String()); err != nil {
+	if err := id.check(); err != nil {
 		return nil, err
 	}
 	if id.Serial == 0 {
@@ -90,7 +90,7 @@ func (a *Authority) Issue(id Identity) (*Credential, error) {
 }
 
 // sign makes a certificate that is valid at all times, so that no wall clock can split a cluster. A credential ends
-// by being revoked.
+// by being revoked, or at the time that its subject names.
 func sign(template, issuer *x509.Certificate, public ed25519.PublicKey, issuerKey ed25519.PrivateKey) (*x509.Certificate, error) {
 	template.NotBefore = time.Unix(0, 0)
 	template.NotAfter = time.Date(9999, time.December, 31, 23, 59, 59, 0, time.UTC) // RFC 5280's "never"

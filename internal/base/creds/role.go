@@ -2,8 +2,11 @@
 package creds
 
 import (
+	"errors"
 	"fmt"
 	"slices"
+
+	"github.com/shoal-fs/shoal/internal/base/ident"
 )
 
 // Role says what a credential may do. Each role may do all that the ones before it may.
@@ -28,6 +31,10 @@ type Identity struct {
 	// SquashRoot makes user and group 0 count as nobody, so that root's jobs cannot change others' files by mistake. Its cost has not been measured.
 	// It is off because root must be able to copy a tree in with its owners. Turn it on for workers that run jobs as root. See journal/client-identity.md.
 	SquashRoot bool
+	// Project, unless it is zero, is all of the tree that the holder can reach.
+	Project ident.Project
+	// Expires, unless it is zero, is the Unix time from which each node refuses the holder, by its own clock.
+	Expires int64
 }
 
 // roleNames is indexed by Role. The names are stored in certificates.
@@ -46,4 +53,19 @@ func ParseRole(name string) (Role, error) {
 		return Role(i), nil
 	}
 	return 0, fmt.Errorf("unknown role %q: use read-only, client, admin or node", name)
+}
+
+// Root returns the folder that the holder sees as the root.
+func (id Identity) Root() ident.Ino { return max(id.Project.Top(), ident.Root) }
+
+func (id Identity) check() error {
+	switch _, err := ParseRole(id.Role.String()); {
+	case err != nil:
+		return err
+	case id.Project != 0 && id.Role > Client:
+		return fmt.Errorf("the role %v reaches the whole tree: a project's credential is for the role %v or %v", id.Role, Client, ReadOnly)
+	case id.Expires != 0 && id.Role == Node:
+		return errors.New("a node's credential cannot expire, since that would stop the cluster: revoke it instead")
+	}
+	return nil
 }

@@ -5,17 +5,19 @@ import (
 	"crypto/x509/pkix"
 	"errors"
 	"fmt"
-	"slices"
 	"strconv"
 	"strings"
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
 )
 
-// A subject is O=shoal-v1-<cluster>, CN=<name>, and for a credential OU=<role> and perhaps OU=squash-root.
+// A subject is O=shoal-v1-<cluster>, CN=<name>, and for a credential OU=<role> and perhaps OU=squash-root,
+// OU=project=<id> and OU=expires=<Unix time>. A release refuses a unit that it does not know, so no limit is ever ignored.
 const (
 	clusterPrefix = "shoal-v1-"
 	squashRoot    = "squash-root"
+	projectUnit   = "project=%d"
+	expiresUnit   = "expires=%d"
 )
 
 func subject(cluster ident.Cluster, name string, units ...string) pkix.Name {
@@ -23,10 +25,17 @@ func subject(cluster ident.Cluster, name string, units ...string) pkix.Name {
 }
 
 func (id Identity) subject(cluster ident.Cluster) pkix.Name {
+	units := []string{id.Role.String()}
 	if id.SquashRoot {
-		return subject(cluster, id.Name, id.Role.String(), squashRoot)
+		units = append(units, squashRoot)
 	}
-	return subject(cluster, id.Name, id.Role.String())
+	if id.Project != 0 {
+		units = append(units, fmt.Sprintf(projectUnit, id.Project))
+	}
+	if id.Expires != 0 {
+		units = append(units, fmt.Sprintf(expiresUnit, id.Expires))
+	}
+	return subject(cluster, id.Name, units...)
 }
 
 func clusterOf(certificate *x509.Certificate) (ident.Cluster, error) {
@@ -39,17 +48,23 @@ func clusterOf(certificate *x509.Certificate) (ident.Cluster, error) {
 	return ident.Cluster(cluster), nil
 }
 
-func identityOf(certificate *x509.Certificate) (Identity, error) {
-	units := certificate.Subject.OrganizationalUnit
-	roles := slices.DeleteFunc(slices.Clone(units), func(unit string) bool { return unit == squashRoot })
+func identityOf(certificate *x509.Certificate) (id Identity, err error) {
+	id.Name, id.Serial = certificate.Subject.CommonName, certificate.SerialNumber.Uint64()
+	var roles []string
+	for _, unit := range certificate.Subject.OrganizationalUnit {
+		isProject, _ := fmt.Sscanf(unit, projectUnit, &id.Project)
+		isExpiry, _ := fmt.Sscanf(unit, expiresUnit, &id.Expires)
+		if unit == squashRoot {
+			id.SquashRoot = true
+		} else if isProject+isExpiry == 0 {
+			roles = append(roles, unit)
+		}
+	}
 	if len(roles) != 1 {
 		return Identity{}, errors.New("the certificate does not name one role")
 	}
-	role, err := ParseRole(roles[0])
-	return Identity{
-		Name:       certificate.Subject.CommonName,
-		Serial:     certificate.SerialNumber.Uint64(),
-		Role:       role,
-		SquashRoot: len(roles) < len(units),
-	}, err
+	if id.Role, err = ParseRole(roles[0]); err != nil {
+		return Identity{}, err
+	}
+	return id, id.check()
 }

@@ -1,6 +1,10 @@
 package wire
 
 import (
+	"context"
+	"reflect"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/tinylib/msgp/msgp"
@@ -46,4 +50,32 @@ func SpeakPreviousVersion(s *Server) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.version = level.Previous
+}
+
+// Served is a method that a server answers.
+type Served struct {
+	Name     string
+	Request  reflect.Type
+	Confined Confinement
+	// Call returns the whole reply, as it was sent.
+	Call func(ctx context.Context, c *Client, addr string, req any) ([]byte, error)
+}
+
+// AllServed returns every method of a server.
+func AllServed(s *Server) (all []Served) {
+	for _, m := range *s.services.Load() {
+		all = append(all, Served{m.name, m.request, m.confined, func(ctx context.Context, c *Client, addr string, req any) ([]byte, error) {
+			request, err := req.(msgp.Marshaler).MarshalMsg(nil)
+			if err != nil {
+				return nil, err
+			}
+			reply, payload, err := Method[msgp.Raw, msgp.Raw]{ID: m.id, Name: m.name, Lane: m.lane}.Call(ctx, c, addr, (*msgp.Raw)(&request))
+			if err != nil {
+				return nil, err
+			}
+			return append(*reply, payload...), nil
+		}})
+	}
+	slices.SortFunc(all, func(a, b Served) int { return strings.Compare(a.Name, b.Name) })
+	return all
 }

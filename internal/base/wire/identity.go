@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"encoding/hex"
+	"errors"
 	"reflect"
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
@@ -26,65 +27,21 @@ func (c *Client) ID() ident.Client { return clientID(c.identity.Serial, c.token)
 // Serial returns that of the client's credential.
 func (c *Client) Serial() uint64 { return c.identity.Serial }
 
-// namesOther reports whether a value holds a client's id that is neither zero nor own.
-type namesOther func(v reflect.Value, own ident.Client) bool
+// Root returns the folder that the client's credential has as its root.
+func (c *Client) Root() ident.Ino { return c.identity.Root() }
 
-// checkOfIDs returns the check for values of a type, or nil if they can hold no id. It goes by type, so that no field
-// which is added to a request can be left out.
-func checkOfIDs(t reflect.Type) namesOther {
-	if t == reflect.TypeFor[ident.Client]() {
-		return func(v reflect.Value, own ident.Client) bool { return v.Uint() != 0 && v.Uint() != uint64(own) }
+var errNamesOther = errors.New("it names a client other than its sender")
+
+// checkOfIDs returns the check that a value holds no client's id but zero and its sender's, or nil if values of the type can
+// hold no id. It goes by type, so that no field which is added to a request can be left out.
+func checkOfIDs(t reflect.Type) check[ident.Client] {
+	if t != reflect.TypeFor[ident.Client]() {
+		return checkOfParts(t, checkOfIDs, func(field reflect.StructField) check[ident.Client] { return checkOfIDs(field.Type) })
 	}
-	switch t.Kind() {
-	case reflect.Pointer:
-		if check := checkOfIDs(t.Elem()); check != nil {
-			return func(v reflect.Value, own ident.Client) bool { return !v.IsNil() && check(v.Elem(), own) }
+	return func(v reflect.Value, own ident.Client) error {
+		if v.Uint() != 0 && v.Uint() != uint64(own) {
+			return errNamesOther
 		}
-	case reflect.Slice, reflect.Array, reflect.Map:
-		return checkOfElements(t)
-	case reflect.Struct:
-		return checkOfFields(t)
-	default:
-	}
-	return nil
-}
-
-func checkOfElements(t reflect.Type) namesOther {
-	var checkKey namesOther
-	if t.Kind() == reflect.Map {
-		checkKey = checkOfIDs(t.Key())
-	}
-	check := checkOfIDs(t.Elem())
-	if check == nil && checkKey == nil {
 		return nil
-	}
-	return func(v reflect.Value, own ident.Client) bool {
-		for key, element := range v.Seq2() {
-			if checkKey != nil && checkKey(key, own) || check != nil && check(element, own) {
-				return true
-			}
-		}
-		return false
-	}
-}
-
-func checkOfFields(t reflect.Type) namesOther {
-	var fields []int
-	var checks []namesOther
-	for i := range t.NumField() {
-		if check := checkOfIDs(t.Field(i).Type); check != nil {
-			fields, checks = append(fields, i), append(checks, check)
-		}
-	}
-	if checks == nil {
-		return nil
-	}
-	return func(v reflect.Value, own ident.Client) bool {
-		for i, check := range checks {
-			if check(v.Field(fields[i]), own) {
-				return true
-			}
-		}
-		return false
 	}
 }

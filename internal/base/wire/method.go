@@ -10,6 +10,7 @@ import (
 	"github.com/tinylib/msgp/msgp"
 
 	"github.com/shoal-fs/shoal/internal/base/creds"
+	"github.com/shoal-fs/shoal/internal/base/ident"
 )
 
 // Network makes connections. Tests put a simulated one in its place.
@@ -54,6 +55,8 @@ type Method[Req, Resp any] struct {
 	Name string
 	Lane Lane
 	Role creds.Role // the least role that may call
+	// Confined must be stated for a Role below Admin.
+	Confined Confinement
 	// Borrows means that the handler neither keeps the request's payload nor replies with it, so its buffer is reused.
 	Borrows bool
 	// Lingers means that the call waits for news. Silence is then no reason to ping the peer, so it costs nothing
@@ -134,21 +137,28 @@ func (m Method[Req, Resp]) HandleLater(s *Server, handler func(ctx context.Conte
 }
 
 func (m Method[Req, Resp]) register(s *Server, handler func(context.Context, creds.Identity, *Req, []byte, answering)) {
-	var namesOther namesOther
+	var checkIDs check[ident.Client]
 	if m.Role < creds.Admin {
-		namesOther = checkOfIDs(reflect.TypeFor[Req]())
+		checkIDs = checkOfIDs(reflect.TypeFor[Req]())
 	}
-	s.register(&service{id: m.ID, name: m.Name, lane: m.Lane, role: m.Role, borrows: m.Borrows, lingers: m.Lingers, prompt: m.Inline, queues: m.Queues, reads: m.Reads,
-		widest: widestElement(reflect.TypeFor[Req](), map[reflect.Type]bool{}),
+	confine := s.confiner(m.Name, m.Confined, reflect.TypeFor[Req]())
+	s.register(&service{id: m.ID, name: m.Name, lane: m.Lane, role: m.Role, confined: m.Confined, borrows: m.Borrows, lingers: m.Lingers, prompt: m.Inline, queues: m.Queues, reads: m.Reads,
+		request: reflect.TypeFor[Req](), widest: widestElement(reflect.TypeFor[Req](), map[reflect.Type]bool{}),
 		run: func(ctx context.Context, from creds.Identity, request incoming, a answering) {
 			req := new(Req)
 			if err := request.decodeSurveyed(asMessage(req)); err != nil {
 				a.finish(nil, nil, Errorf(Invalid, "%s request: %v", m.Name, err))
 				return
 			}
-			if namesOther != nil && from.Role != creds.Node && namesOther(reflect.ValueOf(req).Elem(), a.to.client()) {
-				a.finish(nil, nil, Errorf(Denied, "%s request: it names a client other than its sender", m.Name))
+			if checkIDs != nil && from.Role != creds.Node && checkIDs(reflect.ValueOf(req).Elem(), a.to.client()) != nil {
+				a.finish(nil, nil, Errorf(Denied, "%s request: %v", m.Name, errNamesOther))
 				return
+			}
+			if confine != nil && from.Project != 0 {
+				if err := confine(ctx, from.Project, reflect.ValueOf(req).Elem()); err != nil {
+					a.finish(nil, nil, err)
+					return
+				}
 			}
 			handler(ctx, from, req, request.payload, a)
 		}})

@@ -47,9 +47,10 @@ var trust = []struct{ role, methods, rule string }{
 	{"Admin", "ask finalize repair lost-and-found", "An operator may drain, stop, evict, revoke, finalize and repair. The planner and the owners check each against their own state."},
 }
 
-// declaredMethods returns the role of each method, by name. It reads the source, since most methods are not exported.
-func declaredMethods(t *testing.T, module fs.FS) map[string]string {
-	roles := map[string]string{}
+// declaredMethods returns the role of each method, by name, and the clients' methods that do not say how they are confined.
+// It reads the source, since most methods are not exported.
+func declaredMethods(t *testing.T, module fs.FS) (roles map[string]string, unconfined []string) {
+	roles = map[string]string{}
 	err := fs.WalkDir(module, ".", func(name string, _ fs.DirEntry, err error) error {
 		if err != nil || !strings.HasSuffix(name, ".go") || strings.HasSuffix(name, "_test.go") {
 			return err
@@ -73,6 +74,9 @@ func declaredMethods(t *testing.T, module fs.FS) map[string]string {
 				if _, twice := roles[method]; twice {
 					t.Errorf("two methods are named %q", method)
 				}
+				if role := fields["Role"]; fields["Confined"] == "" && (role == "creds.ReadOnly" || role == "creds.Client") {
+					unconfined = append(unconfined, method)
+				}
 				roles[method] = strings.TrimPrefix(fields["Role"], "creds.")
 			}
 		}
@@ -81,7 +85,7 @@ func declaredMethods(t *testing.T, module fs.FS) map[string]string {
 	if err != nil {
 		t.Fatal(err)
 	}
-	return roles
+	return roles, unconfined
 }
 
 func withoutRule(declared map[string]string) (methods []string) {
@@ -99,7 +103,10 @@ func withoutRule(declared map[string]string) (methods []string) {
 }
 
 func TestEveryMethodSaysWhatItTakesOnTrust(t *testing.T) {
-	declared := declaredMethods(t, os.DirFS("../.."))
+	declared, unconfined := declaredMethods(t, os.DirFS("../.."))
+	for _, method := range unconfined {
+		t.Errorf("%s does not say how it is Confined to a project", method)
+	}
 	for _, method := range withoutRule(declared) {
 		t.Errorf("no rule says what %s takes on trust", method)
 	}
@@ -111,11 +118,14 @@ func TestEveryMethodSaysWhatItTakesOnTrust(t *testing.T) {
 		}
 	}
 
-	example := declaredMethods(t, fstest.MapFS{"a/a.go": {Data: []byte(`package a
-		var _ = wire.Method[A, B]{Name: "stat", Role: creds.ReadOnly}
+	example, unconfined := declaredMethods(t, fstest.MapFS{"a/a.go": {Data: []byte(`package a
+		var _ = wire.Method[A, B]{Name: "stat", Role: creds.ReadOnly, Confined: wire.ByInodes}
 		var _ = wire.Method[A, B]{Name: "new", Role: creds.Client}
 		var _ = wire.Method[A, B]{Name: "write", Role: creds.ReadOnly}
 		var _ = wire.Method[A, B]{Name: "open"}`)}})
+	if !slices.Equal(unconfined, []string{"new", "write"}) {
+		t.Errorf("in the example the unconfined methods are %v", unconfined)
+	}
 	if got := withoutRule(example); !slices.Equal(got, []string{"new (Client)", "open ()", "write (ReadOnly)"}) {
 		t.Errorf("in the example the methods without a rule are %v", got)
 	}

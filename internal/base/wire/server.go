@@ -69,7 +69,8 @@ type Server struct {
 	greeted, bytes atomic.Uint64
 	onlyNew        atomic.Bool // see SetLevel
 	complain       rate.Sometimes
-	tunnels        Network // nil unless they are allowed
+	tunnels        Network    // nil unless they are allowed
+	isIn           Membership // nil unless the server confines
 	isNode         func(addr string) bool
 	goroutines     sync.WaitGroup
 	closed         chan struct{} // closed under mu
@@ -185,6 +186,9 @@ func (s *Server) identify(c *serverConn, token, name string) *Error {
 	from, err := s.credential.Verify(c.tls.ConnectionState().PeerCertificates)
 	if err != nil {
 		return Errorf(Denied, "%v", err)
+	}
+	if refusal := s.checkExpiry(from); refusal != nil {
+		return refusal
 	}
 	if from.Role != creds.Node {
 		s.greeted.Add(1)

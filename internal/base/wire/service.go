@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"reflect"
 	"sync/atomic"
 	"time"
 
@@ -17,19 +18,21 @@ type Observer func(took time.Duration, code Code)
 
 // service is a method as a server answers it.
 type service struct {
-	id      MethodID
-	name    string
-	lane    Lane
-	role    creds.Role
-	borrows bool
-	lingers bool
-	prompt  bool
-	queues  bool
-	reads   bool
-	widest  int64 // of the structs that a request may hold
-	run     func(context.Context, creds.Identity, incoming, answering)
-	observe Observer // may be nil
-	held    [classes]atomic.Int64
+	id       MethodID
+	name     string
+	lane     Lane
+	role     creds.Role
+	confined Confinement
+	borrows  bool
+	lingers  bool
+	prompt   bool
+	queues   bool
+	reads    bool
+	request  reflect.Type
+	widest   int64 // of the structs that a request may hold
+	run      func(context.Context, creds.Identity, incoming, answering)
+	observe  Observer // may be nil
+	held     [classes]atomic.Int64
 }
 
 func (s *Server) register(added *service) {
@@ -54,6 +57,9 @@ func (s *Server) find(method MethodID, from creds.Identity) (*service, *Error) {
 	}
 	if from.Role < found.role {
 		return nil, found.refuse(Denied, "needs the role %v, and credential %q has the role %v", found.role, from.Name, from.Role)
+	}
+	if refusal := s.checkLimits(found, from); refusal != nil {
+		return nil, refusal
 	}
 	return found, nil
 }

@@ -152,6 +152,7 @@ func Dial(ctx context.Context, opts Options) (*Client, error) {
 			Cluster:    opts.Credential.Cluster(),
 			ReadOnly:   opts.Credential.Identity().Role == creds.ReadOnly,
 			SquashRoot: opts.Credential.Identity().SquashRoot,
+			Root:       opts.Credential.Identity().Root(),
 			Capacity:   nominalCapacity,
 		},
 	}
@@ -255,9 +256,10 @@ func (c *Client) begin() (open bool) {
 // Facts is what statfs shows, and what the credential allows.
 type Facts struct {
 	Cluster    ident.Cluster
-	ReadOnly   bool   // the credential allows no changes
-	SquashRoot bool   // owners take user and group 0 for nobody
-	Capacity   uint64 // in bytes, all free: nominal, since a bucket has no end
+	ReadOnly   bool      // the credential allows no changes
+	SquashRoot bool      // owners take user and group 0 for nobody
+	Capacity   uint64    // in bytes, all free: nominal, since a bucket has no end
+	Root       ident.Ino // of the tree, or of the one project that the credential reaches
 }
 
 // Facts needs no message.

@@ -41,6 +41,9 @@ func (c *Client) Space(ino ident.Ino) project.SpaceReply {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	attr, _ := c.CachedAttr(ino)
+	if c.facts.Root != ident.Root {
+		attr.Project = ident.Project(c.facts.Root)
+	}
 	if known := s.known[attr.Project]; attr.Ino != 0 && c.clock.Now() < known.until {
 		return known.SpaceReply
 	}

@@ -27,7 +27,7 @@ func (fs *fileSystem) tmpfile(r *request, dir *node) error {
 	if err != nil {
 		return err
 	}
-	n := fs.referenceUnplaced(idOf(attr.Ino), &attr)
+	n := fs.referenceUnplaced(fs.idOf(attr.Ino), &attr)
 	attr.Nlink = 1 // the kernel takes one off (d_tmpfile in fs/dcache.c)
 	return fs.answerCreate(r, dir, n, in.Flags, func() (fsop.Attr, error) { return attr, nil })
 }
@@ -93,7 +93,7 @@ func (fs *fileSystem) openExisting(r *request, at place, flags uint32, repeated 
 	if err := fs.checkNotRun(r, &attr, flags); err != nil {
 		return err
 	}
-	if known := fs.node(idOf(attr.Ino)); known != nil && known.isOpen() && !repeated {
+	if known := fs.node(fs.idOf(attr.Ino)); known != nil && known.isOpen() && !repeated {
 		return unix.ESTALE // the reply would set the size of a file that may have pages
 	}
 	n, _ := fs.reference(r.Thread(), &attr, at)

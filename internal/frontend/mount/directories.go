@@ -52,8 +52,8 @@ func (fs *fileSystem) symlink(r *request, dir *node) error {
 func (fs *fileSystem) link(r *request, dir *node) error {
 	in, rest := fusedev.Parse[fuse.LinkIn](r)
 	name, _ := fusedev.CutName(rest)
-	ino := inoOf(fusedev.NodeID(in.Oldnodeid)) // it may be a stand-in
-	n := fs.referenceAgain(idOf(ino))
+	ino := fs.inoOf(fusedev.NodeID(in.Oldnodeid)) // it may be a stand-in
+	n := fs.referenceAgain(fs.idOf(ino))
 	if n == nil {
 		return fs.refuseStandIn(r, ino)
 	}

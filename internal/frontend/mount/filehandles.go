@@ -18,26 +18,26 @@ var RuleStaleHandles = rule.Declare("a removed inode cannot be opened by its fil
 // lookupByHandle answers those look-ups, without timeouts.
 func (fs *fileSystem) lookupByHandle(r *request, name string) error {
 	id := r.Node()
-	if possible, err := fs.client.MayExist(r.Context(), inoOf(id)); err != nil {
+	if possible, err := fs.client.MayExist(r.Context(), fs.inoOf(id)); err != nil {
 		return err
 	} else if !possible || id>>twinShift > maxTwins {
 		return unix.ESTALE
 	}
 	if name == ".." {
-		access, _, err := fs.client.Access(r.Context(), inoOf(id))
+		access, _, err := fs.client.Access(r.Context(), fs.inoOf(id))
 		if err != nil {
 			return err
 		}
-		id = idOf(access.Parent)
+		id = fs.idOf(access.Parent)
 		if known := fs.nodesOf(access.Parent); known != nil {
 			id = known[0].id
 		}
 	}
-	inode, lease, err := fs.client.Stat(r.Context(), inoOf(id))
+	inode, lease, err := fs.client.Stat(r.Context(), fs.inoOf(id))
 	if err != nil {
 		return err
 	}
-	if isTwin := id != idOf(inode.Ino); inode.Nlink == 0 || isTwin && (!inode.IsDir() || idOf(inode.Ino) == fusedev.RootID) {
+	if isTwin := id != fs.idOf(inode.Ino); inode.Nlink == 0 || isTwin && (!inode.IsDir() || fs.idOf(inode.Ino) == fusedev.RootID) {
 		return unix.ESTALE
 	}
 	n := fs.referenceUnplaced(id, &inode.Attr)

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/shoal-fs/shoal/internal/base/clock"
+	"github.com/shoal-fs/shoal/internal/base/creds"
 	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/frontend/fsclient"
 	"github.com/shoal-fs/shoal/internal/frontend/mount/fusedev"
@@ -42,6 +43,7 @@ type services struct {
 
 // fileSystem answers the kernel's requests, and the client's revocations.
 type fileSystem struct {
+	nodeIDs
 	services
 	sizes      sizes
 	saver      saver
@@ -104,8 +106,13 @@ func newFileSystem(state *State, log *slog.Logger) *fileSystem {
 	fs.immutables = immutables{unchanging: unchanging{&fs.services}, sizes: &fs.sizes}
 	fs.backed.fs = fs
 	fs.saver.fs = fs
-	fs.addNode(&node{id: fusedev.RootID, ino: ident.Root, isDir: true})
 	return fs
+}
+
+// plantRoot gives the file system the root that its credential has.
+func plantRoot(fs *fileSystem, credential *creds.Credential) {
+	fs.label, fs.rootIno = labelFor(credential), credential.Identity().Root()
+	fs.addNode(&node{id: fusedev.RootID, ino: fs.rootIno, isDir: true})
 }
 
 // operations answer their request, or return the error to answer it with. Any other request gets ENOSYS, after which
@@ -173,7 +180,7 @@ func failIf(err error, r *request, log *slog.Logger) {
 	case errno == unix.EINTR:
 		errno = r.GaveUp()
 	case !ok:
-		log.Error("a request failed", "opcode", r.Op(), "inode", inoOf(r.Node()), "error", err)
+		log.Error("a request failed", "opcode", r.Op(), "node", r.Node(), "error", err)
 		errno = unix.EIO
 	}
 	r.Fail(errno)

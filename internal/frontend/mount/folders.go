@@ -131,7 +131,7 @@ func (fs *fileSystem) placeFolder(caller thread.ID, attr *fsop.Attr, at place, r
 // newTwin gives a directory another node, or its first. It returns nil if all its ids are taken. It needs fs.mu.
 func (fs *fileSystem) newTwin(attr *fsop.Attr, at place) *node {
 	for twin := range fusedev.NodeID(maxTwins + 1) {
-		if id := idOf(attr.Ino) | twin<<twinShift; fs.nodes[id] == nil {
+		if id := fs.idOf(attr.Ino) | twin<<twinShift; fs.nodes[id] == nil {
 			n := fs.newNode(id, attr)
 			fs.put(n, at, false)
 			return n

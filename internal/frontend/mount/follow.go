@@ -116,7 +116,7 @@ const (
 // above goes through the directories that the kernel has between one and the root.
 func (fs *fileSystem) above(n *node) iter.Seq[*node] {
 	return func(yield func(*node) bool) {
-		for at, depth := fs.parentOf(n), 0; at != nil && at.ino != ident.Root && depth < unix.PathMax && yield(at); depth++ {
+		for at, depth := fs.parentOf(n), 0; at != nil && at.ino != fs.rootIno && depth < unix.PathMax && yield(at); depth++ {
 			at = fs.parentOf(at)
 		}
 	}
@@ -403,7 +403,7 @@ func (fs *fileSystem) relocate(n *node) (fsclient.Lease, error) {
 
 // pathOf returns the way from the root to a directory.
 func (fs *fileSystem) pathOf(n *node) (path []step, err error) {
-	for above := (step{parent: n.ino}); above.parent != ident.Root; path = append(path, above) {
+	for above := (step{parent: n.ino}); above.parent != fs.rootIno; path = append(path, above) {
 		if len(path) == unix.PathMax { // the steps were not all true at once
 			return nil, unix.ESTALE
 		}

@@ -102,7 +102,7 @@ func (fs *fileSystem) mount(opts Options) (err error) {
 	if err != nil {
 		return err
 	}
-	fs.label = labelFor(opts.Client.Credential)
+	plantRoot(fs, opts.Client.Credential)
 	close(fs.restored)
 	_, _ = rand.Read(opts.Client.Secret[:]) // it never fails
 	opts.Client.WritableMappings = opts.Mappings.Writable
@@ -115,7 +115,7 @@ func (fs *fileSystem) mount(opts Options) (err error) {
 	}
 	if err = fs.state.saveIdentity(&fs.identity); err == nil {
 		fs.conn, err = fusedev.Mount(fusedev.Options{
-			Dir: dir, Via: opts.Via, Subtype: subtype, Source: cmp.Or(opts.Source, fs.label), NoExec: opts.NoExec,
+			Dir: dir, RootIno: uint64(fs.rootIno), Via: opts.Via, Subtype: subtype, Source: cmp.Or(opts.Source, fs.label), NoExec: opts.NoExec,
 			AllowOther: opts.AllowOther, ReadOnly: fs.client.Facts().ReadOnly, Inbox: fs.state.inbox, Log: opts.Log,
 			MapDirect: opts.Mappings.Writable, DirtyBytes: opts.WriteBytes / 2,
 			PassThrough: !opts.Mappings.Writable && fs.state.backingDevice != nil && RuleBacking.Kept(),

@@ -166,10 +166,10 @@ func (fs *fileSystem) changeNames(r *request, change func() error, places ...pla
 // cluster had. So the change is made only while the name stands for that one, or once that one is gone.
 func (fs *fileSystem) sparing(r *request, victim heldName, change func(only ident.Ino) error) error {
 	for _, rival := range victim.rivals {
-		if isStandIn(rival.id) || victim.node != nil && inoOf(rival.id) == victim.ino {
+		if isStandIn(rival.id) || victim.node != nil && fs.inoOf(rival.id) == victim.ino {
 			continue
 		}
-		if err := fs.refuseIfAlive(r, inoOf(rival.id)); err != nil {
+		if err := fs.refuseIfAlive(r, fs.inoOf(rival.id)); err != nil {
 			return err
 		}
 	}

@@ -21,16 +21,19 @@ const (
 	standIns  = 190
 )
 
-func idOf(ino ident.Ino) fusedev.NodeID {
-	if ino == ident.Root {
+// nodeIDs maps between the two. The mount's root, which may be a project's top folder, has the id that FUSE fixes.
+type nodeIDs struct{ rootIno ident.Ino }
+
+func (ids nodeIDs) idOf(ino ident.Ino) fusedev.NodeID {
+	if ino == ids.rootIno {
 		return fusedev.RootID
 	}
 	return fusedev.NodeID(ino)
 }
 
-func inoOf(id fusedev.NodeID) ident.Ino {
+func (ids nodeIDs) inoOf(id fusedev.NodeID) ident.Ino {
 	if id == fusedev.RootID {
-		return ident.Root
+		return ids.rootIno
 	}
 	return ident.Ino(id & (1<<twinShift - 1))
 }
@@ -111,7 +114,7 @@ func (fs *fileSystem) reference(caller thread.ID, attr *fsop.Attr, at place) (n 
 		at.name = ""
 	}
 	fs.mu.RLock()
-	n = fs.nodes[idOf(attr.Ino)]
+	n = fs.nodes[fs.idOf(attr.Ino)]
 	if lasting = n != nil && n.isAt(at) && (!n.isDir || fs.placed[n.slot()] == n && fs.movers[caller] == nil); lasting {
 		n.count()
 	}
@@ -123,7 +126,7 @@ func (fs *fileSystem) reference(caller thread.ID, attr *fsop.Attr, at place) (n 
 	if attr.IsDir() {
 		n, lasting = fs.folderAt(caller, attr, at)
 	} else {
-		n, lasting = fs.nodeFor(idOf(attr.Ino), attr), true
+		n, lasting = fs.nodeFor(fs.idOf(attr.Ino), attr), true
 		n.parent, n.name = at.dir, at.name
 	}
 	n.count()

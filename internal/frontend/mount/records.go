@@ -124,7 +124,7 @@ func (fs *fileSystem) restore() {
 			record.Delete()
 			continue
 		}
-		attr := fsop.Attr{Ino: inoOf(r.ID), Mode: uint32(r.Mode), Nlink: 1}
+		attr := fsop.Attr{Ino: fs.inoOf(r.ID), Mode: uint32(r.Mode), Nlink: 1}
 		n := &node{id: r.ID, ino: attr.Ino, isDir: attr.IsDir(), record: record, usedBefore: r.raisedSize() > 0}
 		n.inode.Attr, n.lost, n.attrExpiry = attr, uint64(r.Lost), attrExpiry
 		n.lookups.Store(r.Lookups)
@@ -168,7 +168,7 @@ func (fs *fileSystem) restore() {
 
 	open := map[*node]bool{}
 	for record, r := range handleRecords.All(fs.state.ledger) {
-		n := fs.node(idOf(r.Ino))
+		n := fs.node(fs.idOf(r.Ino))
 		if n == nil {
 			record.Delete()
 			continue
@@ -275,17 +275,17 @@ func lapseOpenFiles(device, backingDevice *os.File, records *ledger.Ledger, stal
 	small := map[fusedev.NodeID]bool{}
 	for _, r := range handleRecords.All(records) {
 		if backing.IsSmall(r.Flags) {
-			small[idOf(r.Ino)] = true
+			small[fusedev.NodeID(r.Ino)] = true
 		}
 		h := handle{flags: r.Flags}
 		if h.isFinal() {
 			continue
 		}
-		if id := idOf(r.Ino); h.reads() {
+		if id := fusedev.NodeID(r.Ino); h.reads() {
 			read[id] = read[id] || !h.mayAppend()
 		}
 		if h.mayAppend() {
-			appended[idOf(r.Ino)] = true
+			appended[fusedev.NodeID(r.Ino)] = true
 		}
 	}
 	dropPages := func(of *fusedev.Conn) {

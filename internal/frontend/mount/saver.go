@@ -277,7 +277,7 @@ func (s *saver) checkNamed(ctx context.Context, at place) error {
 		return nil
 	}
 	found, err := s.fs.client.Lookup(ctx, at.dir.ino, at.name)
-	if n := s.fs.node(idOf(found.Ino)); err == nil && n != nil {
+	if n := s.fs.node(s.fs.idOf(found.Ino)); err == nil && n != nil {
 		return n.checkWhole(ctx)
 	}
 	return err

@@ -47,7 +47,7 @@ var firstStandIn = rand.Uint32N(standIns)
 func standInFor(ino ident.Ino, before sighting) fusedev.NodeID {
 	for {
 		turn := (firstStandIn + standInTurns[maphash.Comparable(standInSeed, ino)%uint64(len(standInTurns))].Add(1)) % standIns
-		if id := idOf(ino) | fusedev.NodeID(maxTwins+1+turn)<<twinShift; id != before.id {
+		if id := fusedev.NodeID(ino) | fusedev.NodeID(maxTwins+1+turn)<<twinShift; id != before.id {
 			return id
 		}
 	}
@@ -76,7 +76,7 @@ func (fs *fileSystem) mayBeHeld(r *request, t *trail, found *fsclient.Found, at 
 		}
 	}
 	before := t.before(at)
-	if inoOf(before.id) != found.Ino || !before.mayBeInUse() || fs.hasLeft(before) {
+	if fs.inoOf(before.id) != found.Ino || !before.mayBeInUse() || fs.hasLeft(before) {
 		return notHeld, nil
 	}
 	how := perhapsHeld
@@ -209,7 +209,7 @@ var lookupHeld = func(fs *fileSystem, r *request, held place) (fsclient.Found, e
 
 // answerStandIn serves what needs no state, for a caller that was in no rename after all.
 func (fs *fileSystem) answerStandIn(r *request) error {
-	n := &node{id: r.Node(), ino: inoOf(r.Node())}
+	n := &node{id: r.Node(), ino: fs.inoOf(r.Node())}
 	switch op := r.Op(); op {
 	case fusedev.Getattr:
 		inode, _, err := fs.client.Stat(r.Context(), n.ino)

@@ -185,10 +185,10 @@ func (fs *fileSystem) resume(opts Options) (err error) {
 	if fs.identity, err = fs.state.loadIdentity(&opts.Client); err != nil {
 		return err
 	}
-	fs.label = labelFor(opts.Client.Credential)
+	plantRoot(fs, opts.Client.Credential)
 	fs.inheritedUntil = fs.state.inbox.LastDeadline().Add(longestTimeout)
 	from := fusedev.Succession{Panicked: fs.state.ending == keeper.Panicked, Alone: link.Alone()}
-	fs.conn, err = fusedev.Resume(link.File(keeper.DeviceFile), from, fusedev.Options{Dir: fs.identity.Dir, Inbox: fs.state.inbox, Log: opts.Log})
+	fs.conn, err = fusedev.Resume(link.File(keeper.DeviceFile), from, fusedev.Options{Dir: fs.identity.Dir, RootIno: uint64(fs.rootIno), Inbox: fs.state.inbox, Log: opts.Log})
 	if err == nil {
 		err = fs.backed.resume(from)
 	}

@@ -27,7 +27,7 @@ func (fs *fileSystem) logWaits(stuck func(calls int)) {
 			fs.log.Info("calls are being answered again", "after", now.Sub(began).Round(time.Second))
 			began = 0
 		case len(waits) > 0 && (began == 0 || now.Sub(logged) >= logWaitsEvery):
-			oldest, ino := waits[0], inoOf(waits[0].Node)
+			oldest, ino := waits[0], fs.inoOf(waits[0].Node)
 			if logged = now; began == 0 {
 				began = now.Add(-oldest.For)
 			}

@@ -18,13 +18,17 @@ func (d Dir) Revoked(cluster string) string { return filepath.Join(string(d), "r
 
 // NoteRevoked adds serials to that list.
 func (d Dir) NoteRevoked(cluster string, serials ...uint64) error {
-	file, err := os.OpenFile(d.Revoked(cluster), os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o644) //nolint:gosec // serials are no secret
-	if err != nil {
-		return err
-	}
 	var lines []byte
 	for _, serial := range serials {
 		lines = fmt.Appendf(lines, "%016x\n", serial)
+	}
+	return appendTo(d.Revoked(cluster), lines)
+}
+
+func appendTo(path string, lines []byte) error {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o644) //nolint:gosec // the lists hold no secret
+	if err != nil {
+		return err
 	}
 	_, err = file.Write(lines)
 	return errors.Join(err, file.Sync(), file.Close())

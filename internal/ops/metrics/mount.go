@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/frontend/fsclient"
 )
 
@@ -26,7 +25,7 @@ func (e *Endpoint) WatchMount(client *fsclient.Client) {
 		ctx, cancel := context.WithTimeout(ctx, checkTimeout)
 		defer cancel()
 		// A cached answer counts, since its lease was renewed by the cluster within the last seconds.
-		if _, _, err := client.Access(ctx, ident.Root); ctx.Err() != nil {
+		if _, _, err := client.Access(ctx, client.Facts().Root); ctx.Err() != nil {
 			return fmt.Errorf("the cluster has not answered in %v", checkTimeout)
 		} else if err != nil {
 			return fmt.Errorf("the cluster refuses this mount, which may be evicted or have a revoked credential: %w", err)

@@ -105,7 +105,7 @@ func ask[Req, Resp any](ctx context.Context, w *warmer, method wire.Method[Req, 
 // resolve takes a clean path from the root.
 func (w *warmer) resolve(ctx context.Context, name string) (fsop.Entry, error) {
 	if name == "/" {
-		return fsop.Entry{Ino: ident.Root, Type: syscall.S_IFDIR}, nil
+		return fsop.Entry{Ino: w.Client.Root(), Type: syscall.S_IFDIR}, nil
 	}
 	dir, err := w.resolveFolder(ctx, path.Dir(name))
 	if err != nil {

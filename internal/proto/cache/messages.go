@@ -16,13 +16,13 @@ import (
 // Chunks travel as payloads, laid out as chunk.Summed.
 var (
 	// readMethod returns blocks of a chunk, which the node fetches if it must.
-	readMethod = wire.Method[readRequest, readReply]{ID: 400, Name: "cache-read", Role: creds.ReadOnly, Lane: wire.Bulk, Reads: true}
+	readMethod = wire.Method[readRequest, readReply]{ID: 400, Name: "cache-read", Role: creds.ReadOnly, Confined: wire.ByInodes, Lane: wire.Bulk, Reads: true}
 	// loadMethod returns once the node has a chunk that is about to be read.
-	loadMethod = wire.Method[chunk.Name, wire.Empty]{ID: 419, Name: "cache-load", Role: creds.ReadOnly, Lane: wire.Bulk}
+	loadMethod = wire.Method[chunk.Name, wire.Empty]{ID: 419, Name: "cache-load", Role: creds.ReadOnly, Confined: wire.ByInodes, Lane: wire.Bulk}
 	// pingMethod tells a node that is slow to fetch from one that is gone.
-	pingMethod = wire.Method[wire.Empty, wire.Empty]{ID: 401, Name: "cache-ping", Role: creds.ReadOnly}
+	pingMethod = wire.Method[wire.Empty, wire.Empty]{ID: 401, Name: "cache-ping", Role: creds.ReadOnly, Confined: wire.NoFiles}
 	// recheckMethod says that a reply failed its checksum. The node drops its copy if that fails too.
-	recheckMethod = wire.Method[chunk.Name, wire.Empty]{ID: 402, Name: "cache-recheck", Role: creds.ReadOnly}
+	recheckMethod = wire.Method[chunk.Name, wire.Empty]{ID: 402, Name: "cache-recheck", Role: creds.ReadOnly, Confined: wire.ByInodes}
 	// fillMethod returns a whole chunk, which the node fetches if it must.
 	fillMethod = wire.Method[fillRequest, wire.Empty]{ID: 403, Name: "cache-fill", Role: creds.Node, Lane: wire.Background, Reads: true}
 	// peekMethod returns a few blocks of a chunk if the node has it.

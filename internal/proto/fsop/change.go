@@ -59,7 +59,7 @@ type Change struct {
 	Fence ident.Pos
 
 	// Surrendered are keys that the client does not use until the change is over, so that the owner need not revoke them from it.
-	Surrendered []Key
+	Surrendered []Key `confine:"own"`
 
 	// Began, unless zero, is a Version of the subject from when the descriptor began to be used for changes.
 	Began ident.Pos
@@ -108,7 +108,7 @@ type Link struct {
 	Name string
 	Ino  ident.Ino
 	// Wrote is as in Rename.
-	Wrote FileVersions
+	Wrote FileVersions `confine:"own"`
 }
 
 // Remove is unlink, or rmdir.
@@ -117,7 +117,7 @@ type Remove struct {
 	Name  string
 	IsDir bool
 	// Only, unless zero, is the inode that the name must stand for. Otherwise the change fails with ESTALE.
-	Only ident.Ino
+	Only ident.Ino `confine:"own"`
 	// Dismantles lets the directory be immutable. Kernels keep its names for ever, so no path that jobs use may lead to it.
 	Dismantles bool
 }
@@ -131,10 +131,10 @@ type Rename struct {
 	NoReplace bool
 	Exchange  bool
 	// Replaces, unless zero, is the inode that NewName must stand for. Otherwise the change fails with ESTALE.
-	Replaces ident.Ino
+	Replaces ident.Ino `confine:"own"`
 	// Wrote has the client's last change to the bytes of each file that it thinks may move. If one of those is to get a
 	// name, and a salvage has left it short of that version, the change fails with EIO.
-	Wrote FileVersions
+	Wrote FileVersions `confine:"own"`
 }
 
 // FileVersion is a file as it was at one DataVersion.
@@ -276,7 +276,7 @@ type CloseCheck struct {
 	Epoch  ident.Epoch // of the owner
 	Number uint64
 	// Reads is set in an answer. They were still under way, and each may be keeping a closed file's locks.
-	Reads []LingeringRead
+	Reads []LingeringRead `confine:"drop"`
 }
 
 // LingeringRead is a read that the kernel makes by itself, through a file that may have locks.

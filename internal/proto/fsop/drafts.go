@@ -15,13 +15,13 @@ const MaxDoubted = 1024
 
 // CheckDrafts is how a client learns that it may forget its writes, and how a shard learns of those that a salvage lost
 // without a trace.
-var CheckDrafts = wire.Method[DraftsRequest, DraftsReply]{ID: 391, Name: "check-drafts", Role: creds.Client}
+var CheckDrafts = wire.Method[DraftsRequest, DraftsReply]{ID: 391, Name: "check-drafts", Role: creds.Client, Confined: wire.ByInodes}
 
 // DraftsRequest asks how much of a shard is in the bucket.
 type DraftsRequest struct {
 	Shard ident.Shard
 	// Doubted are the client's last writes to some files, from before a salvage. The owner marks each file that falls short.
-	Doubted FileVersions
+	Doubted FileVersions `confine:"drop"`
 }
 
 // DraftsReply says that the bucket has every change from SalvagedAt through Stored.

@@ -16,7 +16,7 @@ import (
 const OverAfter = wire.WantedFor + clock.LeaseTerm + 2*clock.DriftMargin
 
 // Inquire asks what has become of a change. If that was refused, it fails with the change's errno.
-var Inquire = wire.Method[Inquiry, InquiryReply]{ID: 220, Name: "inquire", Role: creds.ReadOnly}
+var Inquire = wire.Method[Inquiry, InquiryReply]{ID: 220, Name: "inquire", Role: creds.ReadOnly, Confined: wire.NoFiles}
 
 // Inquiry names a change by its ticket.
 type Inquiry struct {

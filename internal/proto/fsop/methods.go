@@ -9,30 +9,30 @@ import (
 
 // The calls that an owner answers. Each goes to the shard of the first inode that it names.
 var (
-	Lookup   = wire.Method[LookupRequest, LookupReply]{ID: 200, Name: "lookup", Role: creds.ReadOnly, Inline: true}
-	Stat     = wire.Method[InodeRequest, StatReply]{ID: 201, Name: "stat", Role: creds.ReadOnly, Inline: true}
-	List     = wire.Method[ListRequest, ListReply]{ID: 202, Name: "list", Role: creds.ReadOnly, Lane: wire.Bulk}
-	Chunks   = wire.Method[ChunksRequest, ChunksReply]{ID: 203, Name: "chunks", Role: creds.ReadOnly, Inline: true}
-	Xattrs   = wire.Method[InodeRequest, XattrsReply]{ID: 204, Name: "xattrs", Role: creds.ReadOnly, Lane: wire.Bulk}
-	Read     = wire.Method[ReadRequest, ReadReply]{ID: 205, Name: "read", Role: creds.ReadOnly, Lane: wire.Bulk, Reads: true}
-	Keep     = wire.Method[KeepRequest, KeepReply]{ID: 206, Name: "keep", Role: creds.ReadOnly}
-	TestLock = wire.Method[TestLockRequest, TestLockReply]{ID: 207, Name: "test-lock", Role: creds.ReadOnly}
-	OwnLocks = wire.Method[InodeRequest, OwnLocksReply]{ID: 233, Name: "own-locks", Role: creds.ReadOnly}
+	Lookup   = wire.Method[LookupRequest, LookupReply]{ID: 200, Name: "lookup", Role: creds.ReadOnly, Confined: wire.ByInodes, Inline: true}
+	Stat     = wire.Method[InodeRequest, StatReply]{ID: 201, Name: "stat", Role: creds.ReadOnly, Confined: wire.ByInodes, Inline: true}
+	List     = wire.Method[ListRequest, ListReply]{ID: 202, Name: "list", Role: creds.ReadOnly, Confined: wire.ByInodes, Lane: wire.Bulk}
+	Chunks   = wire.Method[ChunksRequest, ChunksReply]{ID: 203, Name: "chunks", Role: creds.ReadOnly, Confined: wire.ByInodes, Inline: true}
+	Xattrs   = wire.Method[InodeRequest, XattrsReply]{ID: 204, Name: "xattrs", Role: creds.ReadOnly, Confined: wire.ByInodes, Lane: wire.Bulk}
+	Read     = wire.Method[ReadRequest, ReadReply]{ID: 205, Name: "read", Role: creds.ReadOnly, Confined: wire.ByInodes, Lane: wire.Bulk, Reads: true}
+	Keep     = wire.Method[KeepRequest, KeepReply]{ID: 206, Name: "keep", Role: creds.ReadOnly, Confined: wire.ByInodes}
+	TestLock = wire.Method[TestLockRequest, TestLockReply]{ID: 207, Name: "test-lock", Role: creds.ReadOnly, Confined: wire.ByInodes}
+	OwnLocks = wire.Method[InodeRequest, OwnLocksReply]{ID: 233, Name: "own-locks", Role: creds.ReadOnly, Confined: wire.ByInodes}
 
 	// WatchLocks is a long poll of a client whose locks linger.
-	WatchLocks = wire.Method[WatchLocksRequest, CloseCheck]{ID: 235, Name: "watch-locks", Role: creds.ReadOnly, Lingers: true}
+	WatchLocks = wire.Method[WatchLocksRequest, CloseCheck]{ID: 235, Name: "watch-locks", Role: creds.ReadOnly, Confined: wire.ByInodes, Lingers: true}
 
 	// Locate is how a cache finds a chunk. It fails with wire.Stale if the chunk has another version now.
-	Locate = wire.Method[chunk.Name, LocateReply]{ID: 208, Name: "locate", Role: creds.ReadOnly, Lane: wire.Bulk, Reads: true}
+	Locate = wire.Method[chunk.Name, LocateReply]{ID: 208, Name: "locate", Role: creds.ReadOnly, Confined: wire.ByInodes, Lane: wire.Bulk, Reads: true}
 	// ReadFresh spares a file's first readers the way through a cache node.
-	ReadFresh = wire.Method[FreshRequest, FreshReply]{ID: 211, Name: "read-fresh", Role: creds.ReadOnly, Lane: wire.Bulk, Reads: true}
+	ReadFresh = wire.Method[FreshRequest, FreshReply]{ID: 211, Name: "read-fresh", Role: creds.ReadOnly, Confined: wire.ByInodes, Lane: wire.Bulk, Reads: true}
 
 	// Apply makes any change but a Write. The owner lets a read-only client set only shared locks.
-	Apply = wire.Method[Change, Reply]{ID: 209, Name: "change", Role: creds.ReadOnly, Inline: true}
+	Apply = wire.Method[Change, Reply]{ID: 209, Name: "change", Role: creds.ReadOnly, Confined: wire.ByInodes, Inline: true}
 	// ApplyWrite makes a Write. It waits while the journal is too full.
-	ApplyWrite = wire.Method[Change, Reply]{ID: 210, Name: "write", Role: creds.Client, Lane: wire.Bulk, Inline: true, Queues: true}
+	ApplyWrite = wire.Method[Change, Reply]{ID: 210, Name: "write", Role: creds.Client, Confined: wire.ByInodes, Lane: wire.Bulk, Inline: true, Queues: true}
 	// ApplyWriteAtEnd is ApplyWrite for a Write with OnlyAtEnd. An owner that would ignore that field refuses this method.
-	ApplyWriteAtEnd = wire.Method[Change, Reply]{ID: 390, Name: "write-at-end", Role: creds.Client, Lane: wire.Bulk, Inline: true, Queues: true}
+	ApplyWriteAtEnd = wire.Method[Change, Reply]{ID: 390, Name: "write-at-end", Role: creds.Client, Confined: wire.ByInodes, Lane: wire.Bulk, Inline: true, Queues: true}
 )
 
 // Subject returns the inode whose shard takes the change, or zero unless exactly one operation is set.

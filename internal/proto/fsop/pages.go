@@ -9,18 +9,18 @@ import (
 // withheld from a file that keeps changing.
 var (
 	// LeasePages grants KindData. It waits for the changes that are under way, and holds new ones back meanwhile.
-	LeasePages = wire.Method[InodeRequest, StatReply]{ID: 240, Name: "lease-pages", Role: creds.ReadOnly, Inline: true}
+	LeasePages = wire.Method[InodeRequest, StatReply]{ID: 240, Name: "lease-pages", Role: creds.ReadOnly, Confined: wire.ByInodes, Inline: true}
 	// LeaseSize grants KindSize, and KindData too if that is to be had. It waits for no change, so a holder may ask for it
 	// before it confirms a revocation. Only the Size and DataVersion of its reply are sure to be current.
-	LeaseSize = wire.Method[InodeRequest, StatReply]{ID: 241, Name: "lease-size", Role: creds.ReadOnly, Inline: true}
+	LeaseSize = wire.Method[InodeRequest, StatReply]{ID: 241, Name: "lease-size", Role: creds.ReadOnly, Confined: wire.ByInodes, Inline: true}
 	// LeaseOwners is LeaseSize for a directory, and grants nothing else.
-	LeaseOwners = wire.Method[InodeRequest, StatReply]{ID: 249, Name: "lease-owners", Role: creds.ReadOnly, Inline: true}
+	LeaseOwners = wire.Method[InodeRequest, StatReply]{ID: 249, Name: "lease-owners", Role: creds.ReadOnly, Confined: wire.ByInodes, Inline: true}
 )
 
 // A kernel refuses to write a program that it runs, and these let other clients do the same.
 var (
 	// LeaseRun is LeaseSize for KindRun.
-	LeaseRun = wire.Method[InodeRequest, StatReply]{ID: 242, Name: "lease-run", Role: creds.ReadOnly, Inline: true}
+	LeaseRun = wire.Method[InodeRequest, StatReply]{ID: 242, Name: "lease-run", Role: creds.ReadOnly, Confined: wire.ByInodes, Inline: true}
 	// CheckNotRun revokes KindRun, and fails with ETXTBSY if another client leases it again.
-	CheckNotRun = wire.Method[InodeRequest, wire.Empty]{ID: 243, Name: "check-not-run", Role: creds.ReadOnly}
+	CheckNotRun = wire.Method[InodeRequest, wire.Empty]{ID: 243, Name: "check-not-run", Role: creds.ReadOnly, Confined: wire.ByInodes}
 )

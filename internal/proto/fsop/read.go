@@ -134,8 +134,8 @@ const (
 type KeepRequest struct {
 	Client ident.Client
 	Shard  ident.Shard
-	Open   []ident.Ino
-	Locked []ident.Ino
+	Open   []ident.Ino `confine:"drop"`
+	Locked []ident.Ino `confine:"own"`
 }
 
 // KeepReply lists those of Locked on which the client has no lock.

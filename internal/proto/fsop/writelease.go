@@ -16,13 +16,13 @@ const WriteLeaseTerm = clock.LeaseTerm
 // The calls of a write lease's holder.
 var (
 	// WriteBack makes a Write that has a Grant. It has a budget of its own, since other writes wait for it.
-	WriteBack = wire.Method[Change, Reply]{ID: 230, Name: "write-back", Role: creds.Client, Lane: wire.Bulk, Inline: true, Queues: true}
+	WriteBack = wire.Method[Change, Reply]{ID: 230, Name: "write-back", Role: creds.Client, Confined: wire.ByInodes, Lane: wire.Bulk, Inline: true, Queues: true}
 	// RenewWrites keeps a write lease. The owner delays the reply for half a second, unless it has news.
-	RenewWrites = wire.Method[RenewWritesRequest, RenewWritesReply]{ID: 231, Name: "renew-writes", Role: creds.Client}
+	RenewWrites = wire.Method[RenewWritesRequest, RenewWritesReply]{ID: 231, Name: "renew-writes", Role: creds.Client, Confined: wire.ByInodes}
 	// ReleaseWrites closes a write lease, if it is still open.
-	ReleaseWrites = wire.Method[WriteLease, wire.Empty]{ID: 232, Name: "release-writes", Role: creds.Client}
+	ReleaseWrites = wire.Method[WriteLease, wire.Empty]{ID: 232, Name: "release-writes", Role: creds.Client, Confined: wire.ByInodes}
 	// AbandonWrites is ReleaseWrites for a holder that has lost some of its stores.
-	AbandonWrites = wire.Method[WriteLease, wire.Empty]{ID: 239, Name: "abandon-writes", Role: creds.Client}
+	AbandonWrites = wire.Method[WriteLease, wire.Empty]{ID: 239, Name: "abandon-writes", Role: creds.Client, Confined: wire.ByInodes}
 )
 
 // LeaseWrites asks for the sole right to a regular file's bytes, so that the client may change them in its own memory

@@ -16,15 +16,15 @@ import (
 //msgp:limit arrays:65536
 
 var (
-	pollMethod = wire.Method[pollRequest, pollReply]{ID: 300, Name: "lease-poll", Role: creds.ReadOnly, Lingers: true}
+	pollMethod = wire.Method[pollRequest, pollReply]{ID: 300, Name: "lease-poll", Role: creds.ReadOnly, Confined: wire.NoFiles, Lingers: true}
 	// confirmMethod takes a poll's confirmations, and returns at once.
-	confirmMethod = wire.Method[pollRequest, wire.Empty]{ID: 301, Name: "lease-confirm", Role: creds.ReadOnly, Inline: true}
-	renewMethod   = wire.Method[renewRequest, renewReply]{ID: 302, Name: "lease-renew", Role: creds.ReadOnly, Inline: true}
-	leaveMethod   = wire.Method[leaveRequest, wire.Empty]{ID: 303, Name: "lease-leave", Role: creds.ReadOnly}
+	confirmMethod = wire.Method[pollRequest, wire.Empty]{ID: 301, Name: "lease-confirm", Role: creds.ReadOnly, Confined: wire.NoFiles, Inline: true}
+	renewMethod   = wire.Method[renewRequest, renewReply]{ID: 302, Name: "lease-renew", Role: creds.ReadOnly, Confined: wire.NoFiles, Inline: true}
+	leaveMethod   = wire.Method[leaveRequest, wire.Empty]{ID: 303, Name: "lease-leave", Role: creds.ReadOnly, Confined: wire.NoFiles}
 	// restMethod says that a holder stops polling.
-	restMethod = wire.Method[leaveRequest, wire.Empty]{ID: 234, Name: "lease-rest", Role: creds.ReadOnly}
+	restMethod = wire.Method[leaveRequest, wire.Empty]{ID: 234, Name: "lease-rest", Role: creds.ReadOnly, Confined: wire.NoFiles}
 	// relayMethod takes one holder's heartbeats for many nodes, and renewManyMethod many holders' for one.
-	relayMethod     = wire.Method[renewals, renewed]{ID: 304, Name: "lease-relay", Role: creds.ReadOnly}
+	relayMethod     = wire.Method[renewals, renewed]{ID: 304, Name: "lease-relay", Role: creds.ReadOnly, Confined: wire.NoFiles}
 	renewManyMethod = wire.Method[renewals, renewed]{ID: 305, Name: "lease-renew-many", Role: creds.Node}
 	// carryMethod has a forwarder revoke keys, and reachMethod asks only which of the holders it can reach.
 	carryMethod = wire.Method[revocationBatch, outcomes]{ID: 306, Name: "lease-carry", Role: creds.Node}

@@ -7,7 +7,7 @@ import (
 )
 
 //go:generate go tool msgp -io=false -tests=false
-//msgp:vartuple Totals Account Draw Grant Recall SumRequest SumReply AdoptRequest TagRequest Quota SpaceRequest SpaceReply
+//msgp:vartuple Totals Account Draw Grant Recall SumRequest SumReply AdoptRequest TagRequest Quota SpaceRequest SpaceReply Member
 //msgp:limit arrays:65536
 
 var (
@@ -23,8 +23,10 @@ var (
 	DrawOnBank = wire.Method[Draw, Grant]{ID: 674, Name: "draw-allowance", Role: creds.Node}
 	// RecallAllowance comes from the bank, and returns what the shard holds.
 	RecallAllowance = wire.Method[Recall, Usage]{ID: 675, Name: "recall-allowance", Role: creds.Node}
+	// Of fills in an inode's project.
+	Of = wire.Method[Member, Member]{ID: 677, Name: "project-of", Role: creds.Node}
 	// Space goes to the root's shard, and returns figures that are about a second old.
-	Space = wire.Method[SpaceRequest, SpaceReply]{ID: 676, Name: "space", Role: creds.ReadOnly}
+	Space = wire.Method[SpaceRequest, SpaceReply]{ID: 676, Name: "space", Role: creds.ReadOnly, Confined: wire.ByHandler}
 )
 
 // SumRequest asks for the usage of some shards.
@@ -50,13 +52,19 @@ type TagRequest struct {
 	Inos    []ident.Ino
 }
 
+// Member is an inode, with its project or zero.
+type Member struct {
+	Ino     ident.Ino
+	Project ident.Project
+}
+
 // Quota is a project's limit.
 type Quota struct {
 	Project ident.Project
 	Limit   Usage
 }
 
-// SpaceRequest names a project's top folder, or with zero the whole tree.
+// SpaceRequest names a project's top folder, or with zero the whole tree. A project's credential is told only of its own.
 type SpaceRequest struct{ Top ident.Ino }
 
 // SpaceReply is what statfs shows.

@@ -27,7 +27,7 @@ const (
 )
 
 // vouchMethod succeeds if the node can reach another. Both its messages are large, since it also tests the first leg.
-var vouchMethod = wire.Method[vouchRequest, wire.Empty]{ID: 103, Name: "vouch", Role: creds.ReadOnly, Lane: wire.Bulk, Borrows: true}
+var vouchMethod = wire.Method[vouchRequest, wire.Empty]{ID: 103, Name: "vouch", Role: creds.ReadOnly, Confined: wire.NoFiles, Lane: wire.Bulk, Borrows: true}
 
 // detours is a client's record of the nodes that it is looking for a way to.
 type detours struct {

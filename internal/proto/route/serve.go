@@ -18,7 +18,7 @@ const longestPoll = 10 * time.Second
 // historyLimit is how many tables a node keeps as bases for deltas.
 var historyLimit = limit.Declare("tables kept for deltas", 64, 1)
 
-var getTable = wire.Method[tableRequest, delta]{ID: 100, Name: "table", Role: creds.ReadOnly}
+var getTable = wire.Method[tableRequest, delta]{ID: 100, Name: "table", Role: creds.ReadOnly, Confined: wire.NoFiles}
 
 // Serve has server answer others' requests for the table.
 func (r *Router) Serve(server *wire.Server) {

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"context"
 	"sync/atomic"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"github.com/shoal-fs/shoal/internal/base/clock"
+	"github.com/shoal-fs/shoal/internal/base/creds"
 	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/base/wire"
@@ -82,16 +84,19 @@ func (h *Host) Totals(ctx context.Context) *project.Totals {
 }
 
 // space tells a client what statfs shows.
-func (o accountant) space(ctx context.Context, req *project.SpaceRequest) (*project.SpaceReply, error) {
-	totals := o.host.Totals(ctx)
+func (h *Host) space(ctx context.Context, from creds.Identity, req *project.SpaceRequest, _ []byte) (*project.SpaceReply, [][]byte, error) {
+	if _, err := h.owner(ctx, ident.Root.Shard()); err != nil {
+		return nil, nil, err
+	}
+	totals := h.Totals(ctx)
 	if totals == nil {
-		return nil, wire.Errorf(wire.Failed, "the shards' usage cannot be added up")
+		return nil, nil, wire.Errorf(wire.Failed, "the shards' usage cannot be added up")
 	}
-	if req.Top == 0 {
-		return &project.SpaceReply{Used: totals.Tree, Limit: project.NoLimit}, nil
+	reply := &project.SpaceReply{Limit: project.NoLimit}
+	if id := cmp.Or(from.Project, ident.Project(req.Top)); id == 0 {
+		reply.Used = totals.Tree
+	} else if account := totals.Of(id); account.Exists {
+		reply.Used, reply.Limit = account.Used, account.Limit
 	}
-	if account := totals.Of(ident.Project(req.Top)); account.Exists {
-		return &project.SpaceReply{Used: account.Used, Limit: account.Limit}, nil
-	}
-	return &project.SpaceReply{Limit: project.NoLimit}, nil
+	return reply, nil, nil
 }

@@ -39,7 +39,9 @@ func (h *Host) serveProjects() {
 	handleAs(h, project.SetQuota, func(r *project.Quota) ident.Shard { return r.Project.Top().Shard() }, accountant.setQuota)
 	handleAs(h, project.DrawOnBank, func(r *project.Draw) ident.Shard { return r.Project.Top().Shard() }, accountant.answerDraw)
 	handleAs(h, project.RecallAllowance, func(r *project.Recall) ident.Shard { return r.Shard }, accountant.yield)
-	handleAs(h, project.Space, func(*project.SpaceRequest) ident.Shard { return ident.Root.Shard() }, accountant.space)
+	handleAs(h, project.Of, func(m *project.Member) ident.Shard { return m.Ino.Shard() }, accountant.projectOf)
+	project.Space.Handle(h.Server, h.space)
+	h.Server.Confine((&members{host: h}).isIn)
 }
 
 func handleAs[Req, Resp any](h *Host, method wire.Method[Req, Resp], shardOf func(*Req) ident.Shard,

@@ -32,6 +32,7 @@ func mountsAsRoot() bool { return os.Geteuid() == 0 && RuleCoverDead.Kept() }
 // Options says how to mount.
 type Options struct {
 	Dir         string // from Prepare
+	RootIno     uint64 // the number that the root's attributes give
 	Via         string // if set, the path by which to reach Dir
 	Subtype     string // the type after "fuse."
 	Source      string

@@ -47,14 +47,15 @@ type Conn struct {
 	// ShunsDir has OpenRoot look for another way in than the mount's folder.
 	ShunsDir atomic.Bool
 
-	fd    int
-	file  *os.File // owns fd
-	dir   string
-	log   *slog.Logger
-	inbox *Inbox
-	guard *guard // nil where the kernel has no AIO
-	left  inheritance
-	way   struct { // in, once dir is none
+	fd      int
+	file    *os.File // owns fd
+	rootIno uint64
+	dir     string
+	log     *slog.Logger
+	inbox   *Inbox
+	guard   *guard // nil where the kernel has no AIO
+	left    inheritance
+	way     struct { // in, once dir is none
 		sync.Mutex
 		path     string
 		missedAt time.Time
@@ -74,7 +75,7 @@ type Conn struct {
 }
 
 func newConn(device *os.File, opts Options) *Conn {
-	return &Conn{fd: int(device.Fd()), file: device, dir: opts.Dir, log: opts.Log, inbox: opts.Inbox, requests: map[*Request]struct{}{}}
+	return &Conn{fd: int(device.Fd()), file: device, dir: opts.Dir, rootIno: opts.RootIno, log: opts.Log, inbox: opts.Inbox, requests: map[*Request]struct{}{}}
 }
 
 // Serve handles requests until the kernel ends the connection. Each is read, handled and answered by one goroutine,

@@ -9,7 +9,6 @@ import (
 	"github.com/moby/sys/mountinfo"
 	"golang.org/x/sys/unix"
 
-	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/base/rule"
 )
 
@@ -61,7 +60,7 @@ func (c *Conn) openRootAt(path string) (root int, ok bool) {
 	}
 	var stat unix.Statx_t
 	if unix.Statx(root, "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_INO, &stat) != nil || unix.Mkdev(stat.Dev_major, stat.Dev_minor) != c.Device() ||
-		stat.Ino != uint64(RootID) && stat.Ino != uint64(ident.Root) { // one of its folders may be bound there
+		stat.Ino != uint64(RootID) && stat.Ino != c.rootIno { // one of its folders may be bound there
 		_ = unix.Close(root)
 		return 0, false
 	}

@@ -1,0 +1,113 @@
+package wire
+
+import (
+	"context"
+	"fmt"
+	"reflect"
+	"syscall"
+	"time"
+
+	"github.com/shoal-fs/shoal/internal/base/creds"
+	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/base/rule"
+)
+
+// RuleConfine is what keeps a vendor out of the other shows.
+var RuleConfine = rule.Declare("a request under a project's credential may name only that project's inodes")
+
+// Confinement says how a method keeps the holder of a project's credential inside that project. A method that does not say
+// is barred to such a caller.
+type Confinement uint8
+
+const (
+	// Barred methods refuse such a caller.
+	Barred Confinement = iota
+	// ByInodes fails with ESTALE unless every ident.Ino in the request is in the project. The reply must tell only of those
+	// inodes, and of the project's inodes in those folders. Two tags make exceptions of a field. With `confine:"own"` it is
+	// not checked, since it concerns only the sender's own leases or expectations. With `confine:"drop"` a slice loses the
+	// elements that fail the check.
+	ByInodes
+	// NoFiles methods name no inode, and tell nothing of any.
+	NoFiles
+	// ByHandler leaves the check to the handler, which is given the caller's identity.
+	ByHandler
+)
+
+// Membership reports whether an inode is in a project.
+type Membership func(context.Context, ident.Project, ident.Ino) (bool, error)
+
+// Confine lets the server answer ByInodes methods for the holders of projects' credentials. Call it before Serve.
+func (s *Server) Confine(isIn Membership) { s.isIn = isIn }
+
+// checkLimits refuses a call that the credential does not reach, or that comes after its end.
+func (s *Server) checkLimits(method *service, from creds.Identity) *Error {
+	if from.Project != 0 && (method.confined == Barred || method.confined == ByInodes && s.isIn == nil) {
+		return method.refuse(Denied, "is not open to credential %q, which is for one project", from.Name)
+	}
+	return s.checkExpiry(from)
+}
+
+func (s *Server) checkExpiry(from creds.Identity) *Error {
+	if from.Expires == 0 || s.clock.Wall().Unix() < from.Expires {
+		return nil
+	}
+	return Errorf(Denied, "credential %q expired at %s: ask for a new one", from.Name, time.Unix(from.Expires, 0).UTC().Format(time.RFC3339))
+}
+
+// inodeCheck passes each inode in a value to admit, until that fails.
+type inodeCheck = check[func(ident.Ino) error]
+
+// confiner returns what checks a method's requests, or nil if they need no check here.
+func (s *Server) confiner(method string, confined Confinement, request reflect.Type) func(context.Context, ident.Project, reflect.Value) error {
+	if confined != ByInodes && confined != NoFiles {
+		return nil
+	}
+	check := checkOfInodes(request)
+	if (check == nil) != (confined == NoFiles) {
+		panic(fmt.Sprintf("wire: method %q must be confined ByInodes exactly if its request names one", method))
+	} else if check == nil {
+		return nil
+	}
+	return func(ctx context.Context, id ident.Project, req reflect.Value) error {
+		return check(req, func(ino ident.Ino) error {
+			in, err := s.isIn(ctx, id, ino)
+			if err == nil && !in && RuleConfine.Kept() {
+				return syscall.ESTALE
+			}
+			return err
+		})
+	}
+}
+
+// checkOfInodes returns the check for values of a type, or nil if they can hold no inode. It goes by type, so that no field
+// which is added to a request can be left out.
+func checkOfInodes(t reflect.Type) inodeCheck {
+	if t == reflect.TypeFor[ident.Ino]() {
+		return func(v reflect.Value, admit func(ident.Ino) error) error { return admit(ident.Ino(v.Uint())) }
+	}
+	return checkOfParts(t, checkOfInodes, func(field reflect.StructField) inodeCheck {
+		switch field.Tag.Get("confine") {
+		case "own":
+			return nil
+		case "drop":
+			return dropping(checkOfInodes(field.Type.Elem()))
+		}
+		return checkOfInodes(field.Type)
+	})
+}
+
+func dropping(check inodeCheck) inodeCheck {
+	return func(v reflect.Value, admit func(ident.Ino) error) error {
+		kept := 0
+		for _, element := range v.Seq2() {
+			if err := check(element, admit); err == nil {
+				v.Index(kept).Set(element)
+				kept++
+			} else if err != syscall.ESTALE { //nolint:errorlint // the refusal is returned bare
+				return err
+			}
+		}
+		v.SetLen(kept)
+		return nil
+	}
+}

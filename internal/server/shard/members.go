@@ -1,0 +1,66 @@
+package shard
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"syscall"
+
+	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/base/wire"
+	"github.com/shoal-fs/shoal/internal/proto/project"
+	"github.com/shoal-fs/shoal/internal/server/shard/commit"
+)
+
+// membersInAGeneration bounds a node's table of members to about 35 MiB.
+const membersInAGeneration = 400_000
+
+// members remembers the projects of the inodes that confined clients have named to a node. No inode leaves its project, so
+// an entry never goes stale. That an inode is in none is not remembered.
+type members struct {
+	host *Host
+
+	mu            sync.Mutex
+	recent, older map[ident.Ino]ident.Project
+}
+
+// isIn is the node's wire.Membership.
+func (m *members) isIn(ctx context.Context, id ident.Project, ino ident.Ino) (bool, error) {
+	if known := m.note(ino, 0); known != 0 {
+		return known == id, nil
+	}
+	wire.WillWait(ctx)
+	if err := m.host.Router.Ready(ctx); err != nil || int(ino.Shard()) >= m.host.Router.Table().Shards() {
+		return false, err
+	}
+	member, err := ask(ctx, m.host, project.Of, ino.Shard(), &project.Member{Ino: ino})
+	if err != nil {
+		return false, err
+	}
+	return m.note(ino, member.Project) == id, nil
+}
+
+// note returns an inode's project as far as that is known, and makes its entry a recent one.
+func (m *members) note(ino ident.Ino, told ident.Project) ident.Project {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if known := m.recent[ino]; known != 0 {
+		return known
+	}
+	if told = max(told, m.older[ino]); told != 0 {
+		if m.recent == nil || len(m.recent) == membersInAGeneration {
+			m.recent, m.older = map[ident.Ino]ident.Project{}, m.recent
+		}
+		m.recent[ino] = told
+	}
+	return told
+}
+
+func (o accountant) projectOf(ctx context.Context, member *project.Member) (*project.Member, error) {
+	return member, o.commits.View(ctx, func(v commit.View) (err error) {
+		if member.Project, err = v.ProjectOf(member.Ino); errors.Is(err, syscall.ESTALE) {
+			return nil
+		}
+		return err
+	})
+}
