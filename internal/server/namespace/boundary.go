@@ -37,6 +37,9 @@ func (p *planner) mayLink(file, dir *fsop.Attr) error {
 	if file.Project != 0 || dir.Project == 0 {
 		return p.within(dir, file.Project)
 	}
+	if file.Nlink == 0 { // no adoption can find one that O_TMPFILE has made
+		return nil
+	}
 	return p.mayYetJoin(file, dir.Project)
 }
 
