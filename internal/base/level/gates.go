@@ -18,6 +18,9 @@ const (
 	// UnsavedWrites lets a write lease hide a file's attributes too, and its writes be numbered.
 	UnsavedWrites Gate = "--save-on-close"
 
+	// CallersByID lets a mount send a change without its caller's groups.
+	CallersByID Gate = "callers without their groups"
+
 	// JournalProof lets a journal folder have version 3, with its proof file.
 	JournalProof Gate = "proof files in journal folders"
 

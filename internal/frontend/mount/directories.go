@@ -13,9 +13,16 @@ import (
 )
 
 // newInode makes an inode under a new name.
-func (fs *fileSystem) newInode(r *request, dir *node, op fsop.Create) (fsop.Attr, error) {
+func (fs *fileSystem) newInode(r *request, dir *node, op fsop.Create) (attr fsop.Attr, err error) {
 	op.Dir = dir.ino
-	return fs.client.Create(r.Context(), userOf(r), op)
+	if op.Mode&unix.S_ISGID != 0 { // The caller's groups decide whether the bit stays.
+		return fs.client.Create(r.Context(), userOf(r), op)
+	}
+	err = asCaller(fs.client, r, func() fsop.User { return userOf(r) }, func(user fsop.User) (err error) {
+		attr, err = fs.client.Create(r.Context(), user, op)
+		return err
+	}, dir)
+	return attr, err
 }
 
 func (fs *fileSystem) makeEntry(r *request, dir *node, op fsop.Create) error {
@@ -90,11 +97,11 @@ func (fs *fileSystem) remove(r *request, dir *node) error {
 		victim = fs.heldAt(r.Thread(), place{dir, name})
 	}
 	return acknowledge(r, fs.changeNames(r, func() error {
-		user := removerOf(r, dir)
-		dir.forgetFoundOwners()
+		defer dir.forgetFoundOwners()
 		return fs.sparing(r, victim, func(only ident.Ino) error {
 			op.Only = only
-			return fs.client.Remove(r.Context(), user, op)
+			remove := func(user fsop.User) error { return fs.client.Remove(r.Context(), user, op) }
+			return asCaller(fs.client, r, func() fsop.User { return removerOf(r, dir) }, remove, dir)
 		})
 	}, place{dir, name}))
 }
@@ -163,12 +170,12 @@ func (fs *fileSystem) rename(r *request, dir *node) error {
 		if op.Exchange || op.NoReplace {
 			victim = heldName{}
 		}
-		user := removerOf(r, dir, newDir)
-		dir.forgetFoundOwners()
-		newDir.forgetFoundOwners()
+		defer dir.forgetFoundOwners()
+		defer newDir.forgetFoundOwners()
 		err := fs.sparing(r, victim, func(only ident.Ino) error {
 			op.Replaces = only
-			return fs.client.Rename(r.Context(), user, op)
+			rename := func(user fsop.User) error { return fs.client.Rename(r.Context(), user, op) }
+			return asCaller(fs.client, r, func() fsop.User { return removerOf(r, dir, newDir) }, rename, dir, newDir)
 		})
 		if err == nil {
 			fs.renamed(source, target, from, to, op.Exchange)

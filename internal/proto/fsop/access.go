@@ -84,6 +84,8 @@ func (u *User) Owns(a *Attr) bool {
 // May reports whether the inode's mode gives the user all of want, a set of unix.R_OK, W_OK and X_OK.
 func (u *User) May(a *Attr, want uint32) bool {
 	switch {
+	case u.IDsOnly && u.UID != a.UID: // A group of its own may have less access than others do.
+		return false
 	case u.Checked && !u.barredFrom(a),
 		u.Can(CapOverride, a) && (want&unix.X_OK == 0 || a.IsDir() || a.Mode&0o111 != 0),
 		u.Can(CapSearch, a) && (want == unix.R_OK || a.IsDir() && want&unix.W_OK == 0):

@@ -104,6 +104,8 @@ type User struct {
 	Limited bool
 	// CapUIDs and CapGIDs, unless empty, are the ids in the caller's user namespace. Caps count only for their inodes.
 	CapUIDs, CapGIDs []IDRange
+	// IDsOnly says that the caller's groups and capabilities have not been read. It then has no access but to what it owns.
+	IDsOnly bool
 }
 
 // IDRange is a run of users or groups.

@@ -698,8 +698,8 @@ func (z Time) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *User) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o = msgp.AppendUint32(o, z.UID)
 	o = msgp.AppendUint32(o, z.GID)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Groups)))
@@ -724,6 +724,7 @@ func (z *User) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendUint32(o, z.CapGIDs[za0003].First)
 		o = msgp.AppendUint32(o, z.CapGIDs[za0003].Count)
 	}
+	o = msgp.AppendBool(o, z.IDsOnly)
 	return
 }
 
@@ -911,6 +912,14 @@ func (z *User) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IDsOnly, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IDsOnly")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -925,7 +934,7 @@ func (z *User) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *User) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size + msgp.Uint32Size + msgp.ArrayHeaderSize + (len(z.Groups) * (msgp.Uint32Size)) + msgp.BoolSize + msgp.BoolSize + msgp.Uint8Size + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.CapUIDs) * (13 + msgp.Uint32Size + msgp.Uint32Size)) + msgp.ArrayHeaderSize + (len(z.CapGIDs) * (13 + msgp.Uint32Size + msgp.Uint32Size))
+	s = 1 + msgp.Uint32Size + msgp.Uint32Size + msgp.ArrayHeaderSize + (len(z.Groups) * (msgp.Uint32Size)) + msgp.BoolSize + msgp.BoolSize + msgp.Uint8Size + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.CapUIDs) * (13 + msgp.Uint32Size + msgp.Uint32Size)) + msgp.ArrayHeaderSize + (len(z.CapGIDs) * (13 + msgp.Uint32Size + msgp.Uint32Size)) + msgp.BoolSize
 	return
 }
 
