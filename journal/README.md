@@ -55,6 +55,10 @@ A file describes the code as it was then, and may use names that have since chan
 - [Prefetching folders and small files](prefetching.md)
 - [Look-ups in shards that do not fit in memory](cold-metadata.md)
 
+## Many shows on one tree
+
+- [Projects: usage, quotas and confined credentials](projects.md)
+
 ## The bucket
 
 - [Runs, packs and the way to the bucket](runs.md)
