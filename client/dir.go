@@ -76,10 +76,10 @@ type cursor struct {
 
 // next fails with ESTALE once the directory has been removed.
 func (c *cursor) next(f *FS) ([]fsop.DirEntry, error) {
-	page, err := f.client.List(f.ctx, c.dir, c.after, false)
+	page, err := f.tree().List(f.ctx, c.dir, c.after, false)
 	if err == nil && len(page.Entries) == 0 {
 		var dir fsop.Inode
-		if dir, _, err = f.client.Stat(f.ctx, c.dir); err == nil && dir.Nlink == 0 {
+		if dir, _, err = f.tree().Stat(f.ctx, c.dir); err == nil && dir.Nlink == 0 {
 			err = syscall.ESTALE
 		}
 	}

@@ -34,7 +34,7 @@ type File struct {
 }
 
 func (f *FS) newFile(name string, flag int, attr *fsop.Attr) *File {
-	inner := f.client.Open(attr.Ino)
+	inner := f.tree().Open(attr.Ino)
 	inner.OpenedAt(attr.Version)
 	return &File{
 		fsys: f, inner: inner, name: name, flag: flag, isDir: attr.IsDir(), sizeAtOpen: attr.Size,
@@ -163,13 +163,13 @@ func (f *File) Seek(offset int64, whence int) (int64, error) {
 	case io.SeekCurrent:
 		offset += f.offset
 	case io.SeekEnd:
-		inode, _, err := f.fsys.client.Stat(f.fsys.ctx, f.inner.Ino())
+		inode, _, err := f.fsys.tree().Stat(f.fsys.ctx, f.inner.Ino())
 		if err != nil {
 			return 0, f.fail("seek", err)
 		}
 		offset += int64(inode.Size)
 	case unix.SEEK_DATA, unix.SEEK_HOLE:
-		found, err := f.fsys.client.SeekExtent(f.fsys.ctx, f.inner.Ino(), uint64(offset), whence == unix.SEEK_HOLE, false)
+		found, err := f.fsys.tree().SeekExtent(f.fsys.ctx, f.inner.Ino(), uint64(offset), whence == unix.SEEK_HOLE, false)
 		if err != nil {
 			return 0, f.fail("seek", err)
 		}
@@ -189,7 +189,7 @@ func (f *File) Stat() (fs.FileInfo, error) {
 	if err := f.checkOpen(); err != nil {
 		return nil, f.fail("stat", err)
 	}
-	inode, _, err := f.fsys.client.Stat(f.fsys.ctx, f.inner.Ino())
+	inode, _, err := f.fsys.tree().Stat(f.fsys.ctx, f.inner.Ino())
 	if err != nil {
 		return nil, f.fail("stat", err)
 	}
@@ -214,7 +214,7 @@ func (f *File) Sync() error {
 	if err := f.checkOpen(); err != nil || f.checkWritable() != nil {
 		return f.fail("sync", err)
 	}
-	inode, _, err := f.fsys.client.Stat(f.fsys.ctx, f.inner.Ino())
+	inode, _, err := f.fsys.tree().Stat(f.fsys.ctx, f.inner.Ino())
 	if err == nil {
 		err = f.inner.CheckKept(f.fsys.ctx, f.fsys.user, inode.Version)
 	}

@@ -47,6 +47,8 @@ type FS struct {
 	ctx    context.Context //nolint:containedctx // set by WithContext, so that methods match package os
 	user   fsop.User
 	umask  fs.FileMode
+	// snapshot, unless zero, is the one that is read. Such an FS is only ever given out as an fs.FS, which changes nothing.
+	snapshot ident.Epoch
 }
 
 // Dial connects to a cluster. ctx limits only the connecting.

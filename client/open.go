@@ -96,7 +96,9 @@ func (f *FS) openExisting(name string, flag int, t target) (*File, error) {
 		return nil, err
 	}
 	file := f.newFile(name, flag, &attr)
-	if want == unix.R_OK && !isDir {
+	if f.snapshot != 0 {
+		return file, nil
+	} else if want == unix.R_OK && !isDir {
 		file.inner.OpenedAs(t.dir, t.name, attr.Size)
 	} else if !isDir {
 		f.client.ExpectName(fsop.NameKey(t.dir, t.name), attr.Ino)
@@ -113,7 +115,7 @@ func (f *FS) openExisting(name string, flag int, t target) (*File, error) {
 // permitted checks the user's permissions on a target, and that nobody runs one that is to be written. It returns the attributes that it went by.
 func (f *FS) permitted(t target, want uint32) (attr fsop.Attr, err error) {
 	if t.Type == syscall.S_IFDIR {
-		attr, _, err = f.client.Access(f.ctx, t.Ino)
+		attr, _, err = f.tree().Access(f.ctx, t.Ino)
 	} else {
 		var inode fsop.Inode
 		inode, err = f.inodeOf(t)

@@ -130,7 +130,7 @@ func (w *walk) follow(at place, follow bool) (target, error) {
 func (f *FS) lookup(at place) (target, error) {
 	t := target{place: at}
 	if !at.special() {
-		found, err := f.client.Lookup(f.ctx, at.dir, at.name)
+		found, err := f.tree().Lookup(f.ctx, at.dir, at.name)
 		if err != nil {
 			return target{}, err
 		}
@@ -139,7 +139,7 @@ func (f *FS) lookup(at place) (target, error) {
 			return t, nil
 		}
 	}
-	dir, _, err := f.client.Access(f.ctx, at.dir)
+	dir, _, err := f.tree().Access(f.ctx, at.dir)
 	switch {
 	case err != nil:
 		return target{}, err
@@ -157,6 +157,6 @@ func (f *FS) inodeOf(t target) (fsop.Inode, error) {
 	if t.inode != nil {
 		return *t.inode, nil
 	}
-	inode, _, err := f.client.Stat(f.ctx, t.Ino)
+	inode, _, err := f.tree().Stat(f.ctx, t.Ino)
 	return inode, err
 }

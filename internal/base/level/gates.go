@@ -21,6 +21,9 @@ const (
 	// CallersByID lets a mount send a change without its caller's groups.
 	CallersByID Gate = "callers without their groups"
 
+	// Snapshots lets the configuration list snapshots, and shards store marks, past rows and pieces.
+	Snapshots Gate = "snapshots"
+
 	// JournalProof lets a journal folder have version 3, with its proof file.
 	JournalProof Gate = "proof files in journal folders"
 

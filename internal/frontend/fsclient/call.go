@@ -115,10 +115,11 @@ type flights struct {
 }
 
 type question struct {
-	method wire.MethodID
-	ino    ident.Ino
-	name   string
-	page   uint64
+	method   wire.MethodID
+	ino      ident.Ino
+	name     string
+	page     uint64
+	snapshot ident.Epoch
 }
 
 type flight struct {

@@ -29,7 +29,9 @@ const (
 type File struct {
 	client *Client
 	ino    ident.Ino
-	stream stream
+	// snapshot is the one that the file is read in, or zero for the live tree.
+	snapshot ident.Epoch
+	stream   stream
 	// changingUntil is a clock.Instant before which reads go straight to the owner.
 	changingUntil atomic.Int64
 

@@ -22,10 +22,13 @@ type metadata struct {
 	xattrs     table[xattrs]
 
 	probes table[probe]
+	// past has what has been read of snapshots. It needs no lease.
+	past table[pastAnswer]
 }
 
 func (m *metadata) setLimit(bytes int64) {
 	part := bytes / 32
+	m.past.limit = 4 * part // It comes on top, since most clients never read a snapshot.
 	m.inodes.limit, m.contents.limit, m.names.limit, m.listings.limit = 10*part, part, 7*part, 9*part
 	m.access.limit, m.chunkPages.limit, m.xattrs.limit, m.probes.limit = 2*part, part, part, part
 }

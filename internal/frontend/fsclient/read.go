@@ -68,6 +68,9 @@ func (f *File) inPieces(ctx context.Context, buf []byte, offset uint64, view fun
 }
 
 func (f *File) readCurrent(ctx context.Context, buf []byte, offset uint64) ([]byte, error) {
+	if f.snapshot != 0 {
+		return f.readPast(ctx, buf, offset)
+	}
 	c := f.client
 	if until := f.changingUntil.Load(); until == 0 || int64(c.clock.Now()) >= until {
 		inode, held, err := c.Contents(ctx, f.ino)
@@ -98,9 +101,9 @@ func (f *File) readCurrent(ctx context.Context, buf []byte, offset uint64) ([]by
 
 func (f *File) readFromOwner(ctx context.Context, buf []byte, offset uint64) (read []byte, attr fsop.Attr, err error) {
 	c := f.client
-	req := &fsop.ReadRequest{Ino: f.ino, Offset: offset, Length: uint32(len(buf)), Reader: c.id}
+	req := &fsop.ReadRequest{Ino: f.ino, Offset: offset, Length: uint32(len(buf)), Reader: c.id, Snapshot: f.snapshot}
 	err = c.toOwner(ctx, f.ino.Shard(), func(ctx context.Context, addr string) error {
-		reply, data, err := fsop.Read.CallInto(ctx, c.wire, addr, req, buf)
+		reply, data, err := liveOrPast(f.snapshot, fsop.Read, fsop.PastRead).CallInto(ctx, c.wire, addr, req, buf)
 		if err != nil {
 			return err
 		}
@@ -157,7 +160,7 @@ func (c *Client) chunkAt(ctx context.Context, inode *fsop.Inode, index uint64) (
 	chunks := inode.Chunks
 	if page := index / fsop.ChunksPerPage; page > 0 {
 		var err error
-		if chunks, err = c.chunkPage(ctx, &inode.Attr, page); err != nil {
+		if chunks, err = c.chunkPage(ctx, inode, page); err != nil {
 			return fsop.ChunkRef{}, err
 		}
 	}
@@ -168,7 +171,7 @@ func (c *Client) chunkAt(ctx context.Context, inode *fsop.Inode, index uint64) (
 	return chunks[i], nil
 }
 
-func (c *Client) chunkPage(ctx context.Context, file *fsop.Attr, page uint64) ([]fsop.ChunkRef, error) {
+func (c *Client) chunkPage(ctx context.Context, file *fsop.Inode, page uint64) ([]fsop.ChunkRef, error) {
 	ino, version, id := file.Ino, file.DataVersion, mix(uint64(file.Ino), page)
 	cached := func() (chunkPage, bool) {
 		if e := c.meta.chunkPages.get(id); e != nil && e.value.ino == ino && e.value.page == page && e.value.version == version {
@@ -179,8 +182,9 @@ func (c *Client) chunkPage(ctx context.Context, file *fsop.Attr, page uint64) ([
 	if got, hit := cached(); hit {
 		return got.chunks, nil
 	}
-	got, err := merged(ctx, &c.flights, question{method: fsop.Chunks.ID, ino: ino, page: page}, cached, func() (chunkPage, error) {
-		reply, err := call(ctx, c, fsop.Chunks, ino.Shard(), &fsop.ChunksRequest{Ino: ino, Page: page})
+	got, err := merged(ctx, &c.flights, question{method: fsop.Chunks.ID, ino: ino, page: page, snapshot: file.Snapshot}, cached, func() (chunkPage, error) {
+		req := &fsop.ChunksRequest{Ino: ino, Page: page, Snapshot: file.Snapshot}
+		reply, err := call(ctx, c, liveOrPast(req.Snapshot, fsop.Chunks, fsop.PastChunks), ino.Shard(), req)
 		if err != nil {
 			return chunkPage{}, err
 		}

@@ -17,6 +17,10 @@ func (c *Client) SeekExtent(ctx context.Context, ino ident.Ino, offset uint64, h
 	if err != nil {
 		return 0, err
 	}
+	return c.seekIn(ctx, &inode, offset, hole, hasStores)
+}
+
+func (c *Client) seekIn(ctx context.Context, inode *fsop.Inode, offset uint64, hole, hasStores bool) (uint64, error) {
 	if offset >= inode.Size {
 		return 0, syscall.ENXIO
 	}
@@ -40,7 +44,8 @@ func (c *Client) SeekExtent(ctx context.Context, ino ident.Ino, offset uint64, h
 			return 0, syscall.ENXIO
 		}
 		offset = max(offset, listed)
-		reply, err := call(ctx, c, fsop.Chunks, ino.Shard(), &fsop.ChunksRequest{Ino: ino, Page: offset / pageBytes, Onward: true})
+		req := &fsop.ChunksRequest{Ino: inode.Ino, Page: offset / pageBytes, Onward: true, Snapshot: inode.Snapshot}
+		reply, err := call(ctx, c, liveOrPast(req.Snapshot, fsop.Chunks, fsop.PastChunks), req.Ino.Shard(), req)
 		if err != nil {
 			return 0, err
 		}

@@ -28,6 +28,7 @@ type Source struct {
 	level, offered level.Level
 	unrepaired     ident.Epoch
 
+	snapshots config.Snapshots
 	// outdated is set if the bucket shows signs of a later state, which a restore would give up.
 	outdated error
 	// checkUnchanged fails if the bucket has gone on to another state, which explains why objects are missing.
@@ -76,7 +77,7 @@ func loadStopped(ctx context.Context, store *config.Store) (*config.Config, erro
 }
 
 func sourceIn(c *config.Config) *Source {
-	s := &Source{cluster: c.Cluster, epoch: c.Epoch, level: c.Level, offered: c.Offered, unrepaired: c.Unrepaired}
+	s := &Source{cluster: c.Cluster, epoch: c.Epoch, level: c.Level, offered: c.Offered, unrepaired: c.Unrepaired, snapshots: c.Snapshots}
 	for _, shard := range c.Shards {
 		s.shards = append(s.shards, shard.Base)
 	}

@@ -28,10 +28,13 @@ const (
 )
 
 // rebuild stores a checkpoint that needs no journal. It deletes no object that this outdates.
-func (s *state) rebuild(ctx context.Context, report *Shard) (base config.Checkpoint, _ error) {
+func (s *state) rebuild(ctx context.Context, report *Shard) (base config.Checkpoint, err error) {
 	shard, kept := &s.config.Shards[s.id], s.last
 	s.last = max(s.last, s.remains.Last, s.series.Last(), shard.Base.Through+shard.Skip) + skippedPositions
 	s.last += ident.Pos(uint32(s.epoch) * 0x9e3779b1) // far from a salvage in a run that a restore has undone, which had another epoch
+	if report.marks, err = s.dropUnstoredMarks(); err != nil {
+		return base, err
+	}
 	for _, loss := range s.losses {
 		for err := namespace.ErrUnfinished; err != nil; {
 			if err = s.update(func(t *namespace.Txn) error { return t.Undo(loss) }); err != nil && !errors.Is(err, namespace.ErrUnfinished) {
@@ -45,7 +48,7 @@ func (s *state) rebuild(ctx context.Context, report *Shard) (base config.Checkpo
 	if err := s.update((*namespace.Txn).DropLocks); err != nil {
 		return base, err
 	}
-	err := s.update(func(t *namespace.Txn) error {
+	err = s.update(func(t *namespace.Txn) error {
 		t.Salvaged(s.epoch, kept)
 		if s.id != ident.Root.Shard() {
 			return nil

@@ -129,7 +129,8 @@ type Shard struct {
 	lastEpoch ident.Epoch // of its objects
 	level     level.Level // that it has entered, if the configuration is missing
 	base      config.Checkpoint
-	nameless  []ident.Ino // the files that have lost bytes, and have no link
+	marks     []namespace.Mark // that base has
+	nameless  []ident.Ino      // the files that have lost bytes, and have no link
 	published audit.Lineage
 	kept      keptVersions
 	damage    error // for which its checkpoints are given up
@@ -383,6 +384,9 @@ func (p *Plan) finish(ctx context.Context, epoch ident.Epoch) error {
 	stored, err := p.store.Update(ctx, func(draft *config.Config) (changed bool, _ error) {
 		for _, s := range p.Shards {
 			changed = s.Obstacle == nil && draft.FinishSalvage(s.ID, epoch, s.base) || changed
+		}
+		if changed {
+			p.relistSnapshots(&draft.Snapshots)
 		}
 		if changed && draft.AtRest() {
 			draft.Run, draft.Held, draft.Booting = config.Stopped, false, nil

@@ -97,6 +97,8 @@ type Counts struct {
 	LiveBytes int64 `json:"live_bytes"`
 	// Unlisted counts the findings beyond the limits.
 	Unlisted int64 `json:"unlisted_problems"`
+	// PastRows counts the old inodes, entries, chunks and extended attributes that snapshots keep.
+	PastRows int64 `json:"past_rows"`
 }
 
 // Add adds other to c.
@@ -109,6 +111,7 @@ func (c *Counts) Add(other Counts) {
 	c.Bytes += other.Bytes
 	c.LiveBytes += other.LiveBytes
 	c.Unlisted += other.Unlisted
+	c.PastRows += other.PastRows
 }
 
 // Name is one entry of a directory.

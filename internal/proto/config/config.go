@@ -81,6 +81,8 @@ type Config struct {
 	Offered level.Level
 	// FinalizeAt is when the planner is to finalize the upgrade, in Unix seconds, or zero.
 	FinalizeAt int64
+
+	Snapshots Snapshots
 }
 
 // Claim keeps other autoscalers from a name, since they cannot see the commands that one has started.
@@ -273,6 +275,7 @@ func (c *Config) Clone() *Config {
 	clone.Parked = slices.Clone(c.Parked)
 	clone.Claims = slices.Clone(c.Claims)
 	clone.Barred = slices.Clone(c.Barred)
+	clone.Snapshots = c.Snapshots.clone()
 	clone.Lives = slices.Clone(c.Lives)
 	clone.Writes = slices.Clone(c.Writes)
 	clone.Changed = slices.Clone(c.Changed)

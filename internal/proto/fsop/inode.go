@@ -67,6 +67,8 @@ type Inode struct {
 	Target string // of a symbolic link
 	// Chunks lists the chunks with an index below ChunksPerPage. Ask with Chunks for later pages.
 	Chunks []ChunkRef
+	// Snapshot is the one in which a client has read the inode, or zero. It is never sent.
+	Snapshot ident.Epoch `msg:"-"`
 }
 
 // ChunkRef is one chunk of a file. Where a file has no chunk, and past a chunk's Length, it reads as zeros.

@@ -72,6 +72,8 @@ type ChunksRequest struct {
 	Page   uint64
 	// Onward asks for the next ChunksPerPage chunks from the start of that page, however far they lie.
 	Onward bool
+	// Snapshot is set only in a call of PastChunks.
+	Snapshot ident.Epoch
 }
 
 // ChunksReply may grant KindAttr.
@@ -95,6 +97,8 @@ type ReadRequest struct {
 	Offset uint64
 	Length uint32       // at most MaxIO
 	Reader ident.Client // whose own write lease is not recalled
+	// Snapshot is set only in a call of PastRead.
+	Snapshot ident.Epoch
 }
 
 // ReadReply comes with the bytes as its payload, fewer only at the end of the file.

@@ -113,8 +113,8 @@ func (z *ChunksReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ChunksRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o, err = z.Holder.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Holder")
@@ -127,6 +127,11 @@ func (z *ChunksRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendUint64(o, z.Page)
 	o = msgp.AppendBool(o, z.Onward)
+	o, err = z.Snapshot.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Snapshot")
+		return
+	}
 	return
 }
 
@@ -171,6 +176,14 @@ func (z *ChunksRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Snapshot.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Snapshot")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -185,7 +198,7 @@ func (z *ChunksRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ChunksRequest) Msgsize() (s int) {
-	s = 1 + z.Holder.Msgsize() + z.Ino.Msgsize() + msgp.Uint64Size + msgp.BoolSize
+	s = 1 + z.Holder.Msgsize() + z.Ino.Msgsize() + msgp.Uint64Size + msgp.BoolSize + z.Snapshot.Msgsize()
 	return
 }
 
@@ -1077,8 +1090,8 @@ func (z *ReadReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ReadRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o, err = z.Ino.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Ino")
@@ -1089,6 +1102,11 @@ func (z *ReadRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o, err = z.Reader.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Reader")
+		return
+	}
+	o, err = z.Snapshot.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Snapshot")
 		return
 	}
 	return
@@ -1135,6 +1153,14 @@ func (z *ReadRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Snapshot.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Snapshot")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1149,7 +1175,7 @@ func (z *ReadRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ReadRequest) Msgsize() (s int) {
-	s = 1 + z.Ino.Msgsize() + msgp.Uint64Size + msgp.Uint32Size + z.Reader.Msgsize()
+	s = 1 + z.Ino.Msgsize() + msgp.Uint64Size + msgp.Uint32Size + z.Reader.Msgsize() + z.Snapshot.Msgsize()
 	return
 }
 

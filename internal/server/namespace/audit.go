@@ -37,7 +37,8 @@ type Auditor struct {
 	packs    map[chunk.Object]packUse
 	counted  Summary
 	summary  Summary
-	layers   map[Address]int // that are counted, and have not been seen
+	layers   map[Address]ownLayers // until they have been seen
+	shared   sharingAudit
 	tally    tally
 }
 
@@ -52,6 +53,12 @@ type contents struct {
 	newest         ident.Pos
 }
 
+// ownLayers counts those of a chunk that are yet to come. None is older than first.
+type ownLayers struct {
+	count int
+	first ident.Pos
+}
+
 type children struct {
 	dir     ident.Ino
 	subdirs uint32
@@ -62,7 +69,7 @@ func NewAuditor(shard ident.Shard, report *audit.ShardReport, watched []ident.Po
 	a := &Auditor{
 		Bases: map[chunk.Object][]Placement{}, shard: shard, report: report, watched: map[ident.Pos][]ident.Ino{},
 		unlinked: map[ident.Ino]bool{}, dirty: map[string]ident.Ino{}, sparse: map[string]bool{}, packs: map[chunk.Object]packUse{},
-		layers: map[Address]int{},
+		layers: map[Address]ownLayers{}, shared: newSharingAudit(),
 	}
 	for _, pos := range watched {
 		a.watched[pos] = nil
@@ -131,7 +138,16 @@ func (a *Auditor) Take(key string, raw []byte) {
 			a.counted.DirtyBytes += p.payloadBytes()
 			a.touch(ident.Pos(number(key, 0)), p.Ino)
 			delete(a.dirty, key)
+			a.shared.notePatch(key)
 		})
+	case classMark:
+		withValue(a, key, raw, a.mark)
+	case classPast:
+		a.pastRow(key, raw)
+	case classChange:
+		a.shared.indexed ^= hashOf(key)
+	case classPiece:
+		withValue(a, key, raw, a.piece)
 	case classSparse:
 		if !a.sparse[key] {
 			a.wrong(0, "a pack is wrongly queued for compaction")
@@ -154,11 +170,12 @@ func (a *Auditor) chunk(key string, c chunkState) {
 	file := &a.contents[len(a.contents)-1]
 	file.allocated, file.end = file.allocated+uint64(c.Length), index*chunk.Size+uint64(c.Length)
 	file.newest = max(file.newest, c.Version)
-	if c.Base != (chunk.Location{}) {
+	a.shared.use(ino, index, &c)
+	if c.Base != (chunk.Location{}) && c.Origin == 0 {
 		a.Bases[c.Base.Pack] = append(a.Bases[c.Base.Pack], Placement{chunk.Name{Ino: ino, Index: index, Version: c.BaseVersion}, c.Base})
 	}
-	if c.Layers > 0 {
-		a.layers[Address{ino, index}] = int(c.Layers)
+	if own := int(c.Layers) - len(c.Shared); own != 0 {
+		a.layers[Address{ino, index}] = ownLayers{own, c.firstOwnLayer()}
 	}
 	if c.needs(c.Version) {
 		a.dirty[patchKey(c.Version, index)] = ino
@@ -167,15 +184,28 @@ func (a *Auditor) chunk(key string, c chunkState) {
 
 func (a *Auditor) layer(key string, l Layer) {
 	name := chunk.Name{Ino: ident.Ino(number(key, 0)), Index: number(key, 1), Version: l.Version}
-	a.Bases[l.Location.Pack] = append(a.Bases[l.Location.Pack], Placement{name.Layer(), l.Location})
-	if i := slices.IndexFunc(l.Extents, func(e Extent) bool { return e.Lost }); i >= 0 {
-		start := name.Index*chunk.Size + uint64(l.Extents[i].Offset)
-		a.report.Add(audit.Finding{Ino: name.Ino, What: fmt.Sprintf("some of its bytes from %d on are lost: every journal's copy of them was damaged", start)})
-	}
 	at := Address{name.Ino, name.Index}
-	if a.layers[at]--; a.layers[at] == 0 {
+	own, awaited := a.layers[at]
+	if !awaited || l.Version < own.first {
+		a.shared.layers[name.Layer()] = lostIn(name, &l)
+		return
+	}
+	a.Bases[l.Location.Pack] = append(a.Bases[l.Location.Pack], Placement{name.Layer(), l.Location})
+	if lost := lostIn(name, &l); lost != "" {
+		a.report.Add(audit.Finding{Ino: name.Ino, What: lost})
+	}
+	if a.layers[at] = (ownLayers{own.count - 1, own.first}); own.count == 1 {
 		delete(a.layers, at)
 	}
+}
+
+// lostIn says which bytes a layer has given up, if any.
+func lostIn(name chunk.Name, l *Layer) string {
+	i := slices.IndexFunc(l.Extents, func(e Extent) bool { return e.Lost })
+	if i < 0 {
+		return ""
+	}
+	return fmt.Sprintf("some of its bytes from %d on are lost: every journal's copy of them was damaged", name.Index*chunk.Size+uint64(l.Extents[i].Offset))
 }
 
 func (a *Auditor) entry(key string, entry fsop.Entry) {
@@ -285,6 +315,7 @@ func (a *Auditor) Finish(hadEveryKey bool) {
 	for at := range a.layers {
 		a.wrong(at.Ino, "its chunk %d does not have the layers that it counts", at.Index)
 	}
+	a.finishSharing()
 	if len(a.sparse) > 0 {
 		a.wrong(0, "%d sparse packs are not queued for compaction", len(a.sparse))
 	}

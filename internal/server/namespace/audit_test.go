@@ -37,7 +37,7 @@ func TestAuditMissesNoLostKey(t *testing.T) {
 	pack := chunk.Object{Epoch: 1, Seq: 1}
 	must(t, shard.update(func(t *Txn) error {
 		recipe, _ := t.Recipe(files[1], 0, 0, 0)
-		return t.Packed(pack, []Placement{{recipe.Name, chunk.Location{Pack: pack, Length: 100}}, {Location: chunk.Location{Length: 100}}})
+		return t.Packed(pack, []Placement{{recipe.Name, chunk.Location{Pack: pack, Length: 100}}, {Location: chunk.Location{Length: 100}}}, recipe)
 	}))
 	_, err := tree.do(fsop.Change{Remove: &fsop.Remove{Dir: ident.Root, Name: "unlinked"}})
 	must(t, err)

@@ -2,8 +2,12 @@ package namespace
 
 import (
 	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/base/rule"
 	"github.com/shoal-fs/shoal/internal/proto/chunk"
 )
+
+// RuleFlushPast keeps the log from being trimmed under a snapshot.
+var RuleFlushPast = rule.Declare("a past chunk that needs the journal is flushed before its patches are retired")
 
 // Address picks a chunk, at whatever version.
 type Address struct {
@@ -67,11 +71,11 @@ func (v View) Dirty(after, through ident.Pos, limit int64, taken map[Address]boo
 		if taken[u.Address] || listed[u.Address] {
 			continue
 		}
-		c, found, err := get[chunkState](v.Map, chunkKey(u.Ino, u.Index))
+		c, _, err := v.oldestVersion(u.Address, u.pos, func(c *chunkState) bool { return c.needs(u.pos) })
 		if err != nil {
 			return nil, 0, err
 		}
-		if !found || !c.needs(u.pos) {
+		if c.Born == 0 || !c.needs(u.pos) {
 			continue
 		}
 		if limit <= 0 {
@@ -82,6 +86,30 @@ func (v View) Dirty(after, through ident.Pos, limit int64, taken map[Address]boo
 		limit -= int64(c.Length)
 	}
 	return dirty, reached, nil
+}
+
+// oldestVersion returns the first past version of a chunk from a position on that is picked, or else the live one, which
+// is zero if there is none.
+func (v View) oldestVersion(at Address, since ident.Pos, picked func(*chunkState) bool) (c chunkState, past bool, _ error) {
+	err := v.eachPastChunk(at, since, func(_ string, version chunkState) bool {
+		c, past = version, picked(&version) && RuleFlushPast.Kept()
+		return !past
+	})
+	if err == nil && !past {
+		c, _, err = get[chunkState](v.Map, chunkKey(at.Ino, at.Index))
+	}
+	return c, past, err
+}
+
+// RecipeToFlush describes the oldest version of a dirty chunk that needs the log. Versions are flushed in order, and one at
+// a time, since each becomes a source of all the later ones. So ask again once a past one has been packed.
+func (v View) RecipeToFlush(dirty DirtyChunk) (_ *Recipe, past bool, _ error) {
+	c, past, err := v.oldestVersion(dirty.Address, dirty.Since, func(c *chunkState) bool { return c.needs(c.Version) })
+	if err != nil {
+		return nil, false, err
+	}
+	recipe, err := v.recipeOf(dirty.Ino, dirty.Index, &c, 0, chunk.Size, nil)
+	return recipe, past, err
 }
 
 // Unlinked reports whether a file has no name left, and so is about to be purged unless somebody has it open.
@@ -148,25 +176,11 @@ func (t *Txn) Packed(pack chunk.Object, placements []Placement, made ...*Recipe)
 	use := packUse{Written: t.now}
 	for _, p := range placements {
 		use.Stored += int64(p.Location.Length)
-		key := chunkKey(p.Name.Ino, p.Name.Chunk().Index)
-		c, found, err := get[chunkState](t.Map, key)
-		if err != nil {
-			return err
-		}
-		if !found || c.Born > p.Name.Version || c.BaseVersion > p.Name.Version {
-			continue
-		}
-		used := true
-		if p.Name.IsLayer() {
-			used, err = t.placeLayer(&c, p, recipes[p.Name])
-		} else {
-			err = t.placeBase(&c, p, recipes[p.Name])
-		}
+		used, err := t.place(p, recipes[p.Name])
 		if err != nil {
 			return err
 		}
 		if used {
-			t.putRow(key, &c)
 			use.Live += int64(p.Location.Length)
 		}
 	}
@@ -174,12 +188,71 @@ func (t *Txn) Packed(pack chunk.Object, placements []Placement, made ...*Recipe)
 	return nil
 }
 
-func (t *Txn) placeBase(c *chunkState, p Placement, made *Recipe) error {
-	if err := t.release(c.Base); err != nil {
+// place is Packed for one base or layer, and reports whether anything uses it.
+func (t *Txn) place(p Placement, made *Recipe) (used bool, err error) {
+	if made == nil {
+		return t.move(p)
+	}
+	// Every version that has grown from the one that was packed gets it, so that none of them needs its patches.
+	at, version := Address{p.Name.Ino, p.Name.Chunk().Index}, p.Name.Version
+	type user struct {
+		key string
+		chunkState
+	}
+	var users []user
+	add := func(key string, c chunkState) bool {
+		if c.Born != 0 && c.Born <= version && c.BaseVersion <= version {
+			users = append(users, user{key, c})
+		}
+		return true
+	}
+	live, _, err := get[chunkState](t.Map, chunkKey(at.Ino, at.Index))
+	if err == nil {
+		err = t.eachPastChunk(at, version, add)
+	}
+	shared := len(users) > 0
+	add(string(chunkKey(at.Ino, at.Index)), live)
+	for i := 0; err == nil && i < len(users); i++ {
+		c := &users[i].chunkState
+		if p.Name.IsLayer() {
+			err = t.placeLayer(c, p, made, shared)
+		} else {
+			err = t.placeBase(c, p, made, shared)
+		}
+		t.putRow(rowKey(users[i].key), c)
+	}
+	if shared {
+		t.newPiece(p, len(users))
+	}
+	return len(users) > 0, err
+}
+
+// placeBase is as placeLayer.
+func (t *Txn) placeBase(c *chunkState, p Placement, made *Recipe, shared bool) error {
+	if err := t.releaseBase(p.Name.Index, c); err != nil {
 		return err
 	}
-	if c.Base, c.BaseVersion = p.Location, p.Name.Version; made != nil {
-		c.Scarred = made.Scarred
+	if c.Base, c.BaseVersion, c.Scarred = p.Location, p.Name.Version, made.Scarred; shared {
+		c.Base, c.Origin = chunk.Location{Length: p.Location.Length}, p.Name.Ino
 	}
 	return t.dropLayers(p.Name.Ino, p.Name.Index, c, 0, p.Name.Version)
+}
+
+// move is place for what a compaction has copied. That may have become a piece since, or have lost its last user.
+func (t *Txn) move(p Placement) (used bool, _ error) {
+	if moved, err := t.movePiece(p); moved || err != nil {
+		return moved, err
+	}
+	if p.Name.IsLayer() {
+		return t.moveLayer(p)
+	}
+	key := chunkKey(p.Name.Ino, p.Name.Index)
+	c, _, err := get[chunkState](t.Map, key)
+	if err != nil || c.BaseVersion != p.Name.Version || c.Origin != 0 || c.Base == (chunk.Location{}) {
+		return false, err
+	}
+	was := c.Base
+	c.Base = p.Location
+	t.putRow(key, &c)
+	return true, t.release(was)
 }

@@ -26,7 +26,7 @@ func (v View) SmallFile(ino ident.Ino) (*Placement, error) {
 		return nil, err
 	}
 	c, found, err := get[chunkState](v.Map, chunkKey(ino, 0))
-	if err != nil || !found || node.Size > SmallFileBytes || c.Version != c.BaseVersion {
+	if err != nil || !found || node.Size > SmallFileBytes || c.Version != c.BaseVersion || c.Origin != 0 {
 		return nil, err
 	}
 	p := &Placement{Location: c.Base}

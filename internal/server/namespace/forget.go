@@ -10,13 +10,13 @@ import (
 // A silent client may still be waiting for an answer, or to learn that it has none. It gets a mark, which is an Answer in
 // the slot past its last. While the mark stands, none of its answers after the mark's position is dropped.
 
-func markKey(client ident.Client) string {
+func spareKey(client ident.Client) string {
 	return answerKey(fsop.Ticket{Client: client, Slot: fsop.MaxSlots})
 }
 
 // sparedAfter returns the position in a client's mark.
 func (t *Txn) sparedAfter(client ident.Client) (_ ident.Pos, marked bool, _ error) {
-	mark, marked, err := get[Answer](t.Map, markKey(client))
+	mark, marked, err := get[Answer](t.Map, spareKey(client))
 	return mark.Result.Pos, marked, err
 }
 
@@ -29,7 +29,7 @@ func (t *Txn) SpareAnswers(silent []ident.Client) (rest []ident.Client, _ error)
 		if _, marked, err := t.sparedAfter(client); err != nil {
 			return nil, err
 		} else if !marked {
-			t.put(markKey(client), &Answer{Result: fsop.Result{Pos: t.Summary.Forgotten}})
+			t.put(spareKey(client), &Answer{Result: fsop.Result{Pos: t.Summary.Forgotten}})
 		}
 	}
 	return nil, nil
@@ -50,7 +50,7 @@ func (t *Txn) ForgetAnswers(cursor string, through ident.Pos, silent map[ident.C
 			return false
 		}
 		switch client := ident.Client(number(key, 0)); {
-		case key == markKey(client):
+		case key == spareKey(client):
 			if !silent[client] {
 				t.delete(key)
 			}

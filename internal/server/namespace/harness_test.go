@@ -1,8 +1,8 @@
 package namespace
 
 import (
+	"cmp"
 	"errors"
-	"maps"
 	"slices"
 	"syscall"
 	"time"
@@ -22,8 +22,15 @@ type plainMap map[string][]byte
 func (m plainMap) Get(key string) ([]byte, error) { return m[key], nil }
 
 func (m plainMap) Scan(from, to string, fn func(string, []byte) bool) error {
-	for _, key := range slices.Sorted(maps.Keys(m)) {
-		if from <= key && key < to && !fn(key, m[key]) {
+	var keys []string
+	for key := range m {
+		if from <= key && key < to {
+			keys = append(keys, key)
+		}
+	}
+	slices.Sort(keys)
+	for _, key := range keys {
+		if !fn(key, m[key]) {
 			break
 		}
 	}
@@ -40,18 +47,20 @@ type testShard struct {
 	emptied []chunk.Object
 }
 
-func (s *testShard) view() View { return View{Map: s.state, Holds: s.holds} }
+func (s *testShard) view() View {
+	return View{Map: s.state, Holds: s.holds, LastMark: s.summary().LastMark}
+}
 
 func (s *testShard) summary() Summary {
-	summary, err := s.view().Summary()
+	summary, err := View{Map: s.state}.Summary()
 	must(s.t, err)
 	return summary
 }
 
 func (s *testShard) update(build func(*Txn) error) error {
 	txn := Begin(s.view(), s.summary(), s.id, s.last+1, time.Unix(1e9, 0))
-	if err := build(txn); err != nil {
-		return err
+	if err := build(txn); err != nil || txn.Err() != nil {
+		return cmp.Or(txn.Err(), err)
 	}
 	must(s.t, txn.Err())
 	if header := txn.Header(); header != nil {

@@ -54,7 +54,7 @@ func (t *Txn) Decide(req *Request, plan *Plan, decision *Decision) (Answer, erro
 	if _, err := t.run(steps); err != nil || plan.Refusal != nil {
 		return Answer{}, cmp.Or(err, plan.Refusal)
 	}
-	decision.Published = t.published
+	decision.Published, decision.Attempt = t.published, t.Summary.Attempt
 	t.put(txKey(classDecision, decision.Tx), decision)
 	return t.answer(req.Ticket, result, 0), nil
 }
@@ -74,7 +74,11 @@ func (t *Txn) Finish(tx TxID, verdict Verdict) (*Intent, error) {
 	t.now, t.published, t.promised = intent.At, verdict.Published, true
 	t.Holds = nil // whatever holds these keys is this intent, or one that commutes with it
 	// A step that only confirmed a name or a parent has done its work. It held nothing else, so it might fail if taken again.
-	_, err = t.run(slices.DeleteFunc(slices.Clone(intent.Steps), func(s Step) bool { return s.Pin != nil || s.Entry != nil && s.Entry.onlyConfirms() }))
+	steps := slices.DeleteFunc(slices.Clone(intent.Steps), func(s Step) bool { return s.Pin != nil || s.Entry != nil && s.Entry.onlyConfirms() })
+	if err := t.finishInSnapshots(&intent, steps, verdict); err != nil {
+		return nil, err
+	}
+	_, err = t.run(steps)
 	if _, refused := err.(syscall.Errno); refused || err == ErrRaced { //nolint:errorlint // both are returned bare
 		panic(fmt.Sprintf("namespace: shard %d cannot keep its intent %+v: %v", t.shard, intent, err))
 	}
@@ -91,7 +95,7 @@ func (v View) Verdict(tx TxID, participant ident.Shard) (Verdict, error) {
 func (d *Decision) For(participant ident.Shard) Verdict {
 	for _, vote := range d.Votes {
 		if vote.Shard == participant {
-			return Verdict{Prepared: vote.Prepared, Published: d.Published}
+			return Verdict{Prepared: vote.Prepared, Published: d.Published, Attempt: d.Attempt}
 		}
 	}
 	return Verdict{}

@@ -32,6 +32,10 @@ const (
 	classAccount     = 'a' // project → account
 	classBank        = 'b' // project → bank; project, shard → allowance
 	classTagging     = 'j' // folder, project → marker. The queue of adoption
+	classMark        = 'm' // number → Mark
+	classPast        = 'v' // a row's key, position → the value that the record there replaced
+	classChange      = 'y' // position, a row's key → marker. The index of the past rows
+	classPiece       = 'z' // inode, index, version → piece
 	classSummary     = 's' // → Summary
 )
 
@@ -42,7 +46,7 @@ var marker = []byte{1}
 // visible. The other keys are bookkeeping, for which the order of the log is enough.
 func Observable(key string) bool {
 	switch key[0] {
-	case classInode, classEntry, classChunk, classLayer, classXattrs, classLocks, classIntent, classDecision:
+	case classInode, classEntry, classChunk, classLayer, classXattrs, classLocks, classIntent, classDecision, classPast, classPiece:
 		return true
 	}
 	return false

@@ -29,20 +29,40 @@ var (
 )
 
 // layers returns a chunk's, the newest first.
-func (v View) layers(ino ident.Ino, index uint64, c *chunkState) (all []Layer, err error) {
-	if c.Layers == 0 {
+func (v View) layers(ino ident.Ino, index uint64, c *chunkState) ([]Layer, error) {
+	all, err := v.ownLayers(ino, index, c)
+	if err != nil {
+		return nil, err
+	}
+	for _, shared := range slices.Backward(c.Shared) {
+		l, err := v.sharedLayer(index, shared)
+		if err != nil {
+			return nil, err
+		}
+		all = append(all, l)
+	}
+	return all, nil
+}
+
+// ownLayers returns those that are no pieces, the newest first.
+func (v View) ownLayers(ino ident.Ino, index uint64, c *chunkState) (own []Layer, err error) {
+	count := int(c.Layers) - len(c.Shared)
+	if count == 0 {
 		return nil, nil
 	}
-	err = each(v.Map, layerKey(ino, index, 0), layerKey(ino, index, c.Layered+1), func(_ string, l Layer) bool {
-		all = append(all, l)
+	err = each(v.Map, layerKey(ino, index, c.firstOwnLayer()), layerKey(ino, index, c.Layered+1), func(_ string, l Layer) bool {
+		own = append(own, l)
 		return true
 	})
-	if err == nil && len(all) != int(c.Layers) {
-		err = wire.Errorf(wire.Corrupt, "chunk %d of inode %d has %d of its %d layers", index, ino, len(all), c.Layers)
+	if err == nil && len(own) != count {
+		err = wire.Errorf(wire.Corrupt, "chunk %d of inode %d has %d of its %d layers", index, ino, len(own), count)
 	}
-	slices.Reverse(all)
-	return all, err
+	slices.Reverse(own)
+	return own, err
 }
+
+// firstOwnLayer returns the least version that one of the chunk's own layers can have. Older rows belong to pieces.
+func (c *chunkState) firstOwnLayer() ident.Pos { return max(c.Born, c.SharedThrough+1) }
 
 // coverFrom is cover for all of a layer.
 func (r *Recipe) coverFrom(gaps gapParts, l *Layer) gapParts {
@@ -205,48 +225,59 @@ func joinExtents(spans, zeroed []Span) (extents []Extent) {
 	return extents
 }
 
-// placeLayer adds the layer that was made, or with none moves one that the chunk has. It reports whether the chunk uses it.
-func (t *Txn) placeLayer(c *chunkState, p Placement, made *Recipe) (bool, error) {
-	name := p.Name.Chunk()
-	key := layerKey(name.Ino, name.Index, name.Version)
-	if made == nil {
-		l, found, err := get[Layer](t.Map, key)
-		if err != nil || !found {
-			return false, err
-		}
-		was := l.Location
-		l.Location = p.Location
-		t.putRow(key, &l)
-		return true, t.release(was)
-	}
-	if max(c.BaseVersion, c.Layered) != made.flushedVersion() {
-		return false, wire.Errorf(wire.Busy, "%v was flushed twice at once", name)
-	}
-	if err := t.dropLayers(name.Ino, name.Index, c, made.over, name.Version); err != nil {
+// moveLayer gives one of a chunk's own layers its place in a new pack, and reports whether there is such a layer.
+func (t *Txn) moveLayer(p Placement) (bool, error) {
+	key := layerKey(p.Name.Ino, p.Name.Chunk().Index, p.Name.Version)
+	l, found, err := get[Layer](t.Map, key)
+	if err != nil || !found {
 		return false, err
 	}
+	was := l.Location
+	l.Location = p.Location
+	t.putRow(key, &l)
+	return true, t.release(was)
+}
+
+// placeLayer adds the layer that was made. If it is shared, the caller makes its piece.
+func (t *Txn) placeLayer(c *chunkState, p Placement, made *Recipe, shared bool) error {
+	name := p.Name.Chunk()
+	if max(c.BaseVersion, c.Layered) != made.flushedVersion() {
+		return wire.Errorf(wire.Busy, "%v was flushed twice at once", name)
+	}
+	if err := t.dropLayers(name.Ino, name.Index, c, made.over, name.Version); err != nil {
+		return err
+	}
 	if made.bare {
-		if err := t.release(c.Base); err != nil {
-			return false, err
+		if err := t.releaseBase(name.Index, c); err != nil {
+			return err
 		}
-		c.Base, c.BaseVersion = chunk.Location{}, 0
 	}
 	l := *made.layer
 	l.Location = p.Location
-	t.putRow(key, &l)
+	t.putRow(layerKey(name.Ino, name.Index, name.Version), &l)
 	c.Layered, c.Layers, c.Scarred = name.Version, c.Layers+1, made.Scarred
-	return true, nil
+	if shared { // So are all below it, since a past version is flushed before any later one.
+		c.Shared, c.SharedThrough = append(c.Shared, sharedLayer{name.Ino, name.Version}), name.Version
+	}
+	return nil
 }
 
 // dropLayers drops those with after < version <= through.
 func (t *Txn) dropLayers(ino ident.Ino, index uint64, c *chunkState, after, through ident.Pos) error {
 	all, err := t.layers(ino, index, c)
 	for i := 0; err == nil && i < len(all); i++ {
-		if l := all[i]; l.Version > after && l.Version <= through {
+		switch l := all[i]; {
+		case l.Version <= after || l.Version > through:
+			continue
+		case l.origin == 0:
 			t.deleteRow(layerKey(ino, index, l.Version))
-			c.Layers--
 			err = t.release(l.Location)
+		default:
+			dropped := sharedLayer{l.origin, l.Version}
+			c.Shared = slices.DeleteFunc(c.Shared, func(s sharedLayer) bool { return s == dropped })
+			err = t.usePiece(dropped.name(index), -1)
 		}
+		c.Layers--
 	}
 	return err
 }

@@ -25,7 +25,8 @@ type Recipe struct {
 	// Undone has the stretches that would have come from the records that RecipeWithout has left out. They may overlap.
 	Undone []Span
 
-	zeroed []Span // by patches and layers
+	origin ident.Ino // is as in chunkState
+	zeroed []Span    // by patches and layers
 	// layeredEnd is the end of the last stretch that is as the newest layer left it, be that bytes or zeros.
 	layeredEnd uint32
 	// formerEnd is how far the file reached into the chunk before the oldest write in Undone, be that with bytes or a hole.
@@ -56,10 +57,12 @@ func (s Span) blocks() (first, end int) {
 func (r *Recipe) Packed(record ident.Pos) (_ Placement, found bool) {
 	name := r.Name.Chunk()
 	if name.Version = r.BaseVersion; record == 0 {
+		name.Ino = cmp.Or(r.origin, name.Ino)
 		return Placement{name, r.Base}, true
 	}
 	for _, l := range r.Layers {
 		if name.Version = l.Version; l.Version == record {
+			name.Ino = cmp.Or(l.origin, name.Ino)
 			return Placement{name.Layer(), l.Location}, true
 		}
 	}
@@ -71,8 +74,10 @@ func (r *Recipe) Uses(at chunk.Location) bool {
 	return r.Base == at || slices.ContainsFunc(r.Layers, func(l Layer) bool { return l.Location == at })
 }
 
-// Clean reports whether the base is the whole chunk.
-func (r *Recipe) Clean() bool { return r.Name.Version == r.BaseVersion }
+// Clean reports whether the base is the whole chunk, under the chunk's own name. A clone's has its origin's checksums.
+func (r *Recipe) Clean() bool {
+	return r.Name.Version == r.BaseVersion && (r.origin == 0 || r.origin == r.Name.Ino)
+}
 
 // Flushed reports whether the chunk needs nothing from the log.
 func (r *Recipe) Flushed() bool { return r.Name.Version == r.flushedVersion() }
@@ -108,8 +113,35 @@ func (v View) recipe(ino ident.Ino, index uint64, from, to uint32, lost LostReco
 	if err != nil {
 		return nil, err
 	}
+	return v.recipeOf(ino, index, &c, from, to, lost)
+}
+
+// RecipeAt describes a whole chunk at a version, be that the live one or one that a snapshot keeps. If it is neither, the
+// recipe has another version.
+func (v View) RecipeAt(name chunk.Name) (*Recipe, error) {
+	c, _, err := get[chunkState](v.Map, chunkKey(name.Ino, name.Index))
+	if err == nil && c.Version != name.Version {
+		err = v.eachPastChunk(Address{name.Ino, name.Index}, name.Version, func(_ string, past chunkState) bool {
+			c = past
+			return false
+		})
+	}
+	if err != nil {
+		return nil, err
+	}
+	return v.recipeOf(name.Ino, name.Index, &c, 0, chunk.Size, nil)
+}
+
+func (v View) recipeOf(ino ident.Ino, index uint64, c *chunkState, from, to uint32, lost LostRecords) (_ *Recipe, err error) {
 	r := &Recipe{Name: chunk.Name{Ino: ino, Index: index, Version: c.Version}, Length: c.Length, Base: c.Base, BaseVersion: c.BaseVersion, Scarred: c.Scarred}
-	if r.Layers, err = v.layers(ino, index, &c); err != nil {
+	if r.origin = c.Origin; r.origin != 0 {
+		base, err := v.piece(c.baseName(index))
+		if err != nil {
+			return nil, err
+		}
+		r.Base = base.Location
+	}
+	if r.Layers, err = v.layers(ino, index, c); err != nil {
 		return nil, err
 	}
 	var gaps gapParts

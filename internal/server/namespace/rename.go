@@ -78,6 +78,9 @@ func (p *planner) move(from, to *place) (Step, error) {
 	if from.dir.Ino.Shard() != to.dir.Ino.Shard() {
 		step.Links.RemovedIn = from.dir.Ino
 	}
+	if !from.isDir() {
+		step.Links.Folder = to.dir.Ino
+	}
 	reparents := from.isDir() && from.dir.Ino != to.dir.Ino
 	if reparents {
 		step.Links.Parent = to.dir.Ino

@@ -18,7 +18,7 @@ func (t *Txn) writeRow(key rowKey, row msgp.Marshaler) {
 		node, _ := row.(*inode)
 		t.recharge(ident.Ino(number(string(key), 0)), node)
 	}
-	if row == nil {
+	if row = t.keepRow(string(key), row); row == nil {
 		t.delete(string(key))
 	} else {
 		t.put(string(key), row)

@@ -280,7 +280,7 @@ func (v View) FilesInPacks(picked func(chunk.Object) bool) (inos []ident.Ino, _ 
 		return nil, err
 	}
 	err = each(v.Map, key(classChunk), key(classChunk+1), func(key string, c chunkState) bool {
-		if c.Base != (chunk.Location{}) && picked(c.Base.Pack) {
+		if c.Base.Pack != (chunk.Object{}) && picked(c.Base.Pack) {
 			inos = append(inos, ident.Ino(number(key, 0)))
 		}
 		return true
@@ -294,6 +294,11 @@ func (v View) FilesInPacks(picked func(chunk.Object) bool) (inos []ident.Ino, _ 
 		}
 		return true
 	})
+	if err != nil {
+		return nil, err
+	}
+	sharers, err := v.filesWithPiecesIn(picked)
+	inos = append(inos, sharers...)
 	slices.Sort(inos)
 	return slices.Compact(inos), err
 }

@@ -66,6 +66,8 @@ type LinksStep struct {
 	Joins ident.Project
 	// WhenReadOnly is set if that folder has that fixity.
 	WhenReadOnly bool
+	// Folder is the directory to which a file moves, or zero.
+	Folder ident.Ino
 }
 
 // PinStep succeeds only if the directory has this parent, and keeps it there until the plan is over.
@@ -128,10 +130,13 @@ type Decision struct {
 	Votes []Vote
 	// Published is as in Vote, whichever shard has the file.
 	Published ident.Pos
+	// Attempt is the coordinator's, as in Summary. The transaction is in every snapshot with a higher number.
+	Attempt ident.Epoch
 }
 
 // Verdict is what a participant is to do with an intent. The zero Verdict aborts it.
 type Verdict struct {
-	Prepared  ident.Pos // as in Vote
-	Published ident.Pos // as in Decision
+	Prepared  ident.Pos   // as in Vote
+	Published ident.Pos   // as in Decision
+	Attempt   ident.Epoch // as in Decision
 }

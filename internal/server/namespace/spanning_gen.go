@@ -99,8 +99,8 @@ func (z *Access) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Decision) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	// array header, size 3
 	o = append(o, 0x93)
 	o, err = z.Tx.Coordinator.MarshalMsg(o)
@@ -125,6 +125,11 @@ func (z *Decision) MarshalMsg(b []byte) (o []byte, err error) {
 	o, err = z.Published.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Published")
+		return
+	}
+	o, err = z.Attempt.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Attempt")
 		return
 	}
 	return
@@ -214,6 +219,14 @@ func (z *Decision) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Attempt.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Attempt")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -232,7 +245,7 @@ func (z *Decision) Msgsize() (s int) {
 	for za0001 := range z.Votes {
 		s += z.Votes[za0001].Msgsize()
 	}
-	s += z.Published.Msgsize()
+	s += z.Published.Msgsize() + z.Attempt.Msgsize()
 	return
 }
 
@@ -637,8 +650,8 @@ func (z *Intent) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *LinksStep) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o = msgp.AppendInt8(o, z.Add)
 	o, err = z.Parent.MarshalMsg(o)
 	if err != nil {
@@ -667,6 +680,11 @@ func (z *LinksStep) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendBool(o, z.WhenReadOnly)
+	o, err = z.Folder.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Folder")
+		return
+	}
 	return
 }
 
@@ -754,6 +772,14 @@ func (z *LinksStep) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Folder.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Folder")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -774,7 +800,7 @@ func (z *LinksStep) Msgsize() (s int) {
 	} else {
 		s += msgp.Uint32Size
 	}
-	s += z.RemovedIn.Msgsize() + msgp.BoolSize + z.Wrote.Msgsize() + z.Joins.Msgsize() + msgp.BoolSize
+	s += z.RemovedIn.Msgsize() + msgp.BoolSize + z.Wrote.Msgsize() + z.Joins.Msgsize() + msgp.BoolSize + z.Folder.Msgsize()
 	return
 }
 
@@ -1359,8 +1385,8 @@ func (z *TxID) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Verdict) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o, err = z.Prepared.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Prepared")
@@ -1369,6 +1395,11 @@ func (z *Verdict) MarshalMsg(b []byte) (o []byte, err error) {
 	o, err = z.Published.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Published")
+		return
+	}
+	o, err = z.Attempt.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Attempt")
 		return
 	}
 	return
@@ -1399,6 +1430,14 @@ func (z *Verdict) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Attempt.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Attempt")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1413,7 +1452,7 @@ func (z *Verdict) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Verdict) Msgsize() (s int) {
-	s = 1 + z.Prepared.Msgsize() + z.Published.Msgsize()
+	s = 1 + z.Prepared.Msgsize() + z.Published.Msgsize() + z.Attempt.Msgsize()
 	return
 }
 

@@ -13,6 +13,7 @@ import (
 //go:generate go tool msgp -io=false -tests=false -unexported
 //msgp:vartuple record write inode chunkRange chunkState Layer Extent patch xattrs locks Answer packUse Summary kept listened listenedUntil
 //msgp:vartuple account bank allowance
+//msgp:vartuple Mark piece sharedLayer
 //msgp:limit arrays:1048576
 //msgp:replace level.Level with:uint8
 
@@ -40,7 +41,7 @@ type inode struct {
 	Undone fsop.Time
 	// Queued is the place among the orphans of a file that has never had a name and can still get one, or zero.
 	Queued ident.Pos
-	// Folder is where a regular file was made, or zero. It only says which files are likely to be read together.
+	// Folder is where a regular file was made or last moved to, or zero. It is only a hint at its name and its neighbours.
 	Folder ident.Ino
 	// Named is the last record that added, moved or removed one of its names. It is zero before the first, and before format 3.
 	Named ident.Pos
@@ -77,6 +78,11 @@ type chunkState struct {
 	Layers      uint16
 	Layered     ident.Pos // the version of the last layer that was added
 	Scarred     bool      // some of it could not be read when it was last packed, so each flush tries to write it whole
+	// Origin, unless zero, is the inode under which the base is a piece. Base then has only its Length.
+	Origin ident.Ino
+	// Shared are those of the layers that are pieces, oldest first. The chunk's own are all newer than SharedThrough.
+	Shared        []sharedLayer
+	SharedThrough ident.Pos
 }
 
 // Layer has what changed in a chunk up to a version, since the layer or the base below.
@@ -85,6 +91,32 @@ type Layer struct {
 	Location chunk.Location // of the extents' bytes, one after the other
 	Length   uint32         // of the chunk. Nothing below shows beyond it
 	Extents  []Extent       // in order
+	origin   ident.Ino      `msg:"-"` // is as in sharedLayer, or zero
+}
+
+// sharedLayer names a layer that is a piece, given its chunk's index.
+type sharedLayer struct {
+	Origin  ident.Ino
+	Version ident.Pos
+}
+
+// piece is a base or a layer that chunks share. Users counts them, live and past, and is at least one.
+type piece struct {
+	Location chunk.Location
+	Users    int64
+}
+
+// Mark is a shard's part of a snapshot.
+type Mark struct {
+	Number ident.Epoch
+	Pos    ident.Pos
+	// Name and At let a salvage list the snapshot again if the configuration is lost.
+	Name string
+	At   fsop.Time
+	// Late has the rows of the transactions that are in the snapshot, and that this shard finished after the mark.
+	Late []write
+	// Dropped is set while the past rows that only this mark saw are removed. Torn is set if Late could not be made.
+	Dropped, Torn bool
 }
 
 // Extent is a range of a chunk that a layer has.
@@ -211,4 +243,12 @@ type Summary struct {
 	Tagging int64
 	// HasAccounts is set once the shard has had a part in any project.
 	HasAccounts bool
+	// Attempt is the number of the last mark that the shard has logged.
+	Attempt ident.Epoch
+	// Marked is the position of the newest mark that is not dropped, or zero.
+	Marked ident.Pos
+	// LastMark is above the stamp of every past row. It is zero if the shard has no mark at all.
+	LastMark ident.Pos
+	// HasPieces is set for good by the first piece.
+	HasPieces bool
 }

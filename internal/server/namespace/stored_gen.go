@@ -258,10 +258,189 @@ func (z *Layer) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Mark) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 7
+	o = append(o, 0x97)
+	o, err = z.Number.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Number")
+		return
+	}
+	o, err = z.Pos.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Pos")
+		return
+	}
+	o = msgp.AppendString(o, z.Name)
+	o, err = z.At.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "At")
+		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Late)))
+	for za0001 := range z.Late {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendString(o, z.Late[za0001].Key)
+		o = msgp.AppendBytes(o, z.Late[za0001].Value)
+	}
+	o = msgp.AppendBool(o, z.Dropped)
+	o = msgp.AppendBool(o, z.Torn)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Mark) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Number.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Number")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Pos.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Pos")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Name, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Name")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.At.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "At")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Late")
+			return
+		}
+		if zb0002 > zd3e68540limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Late) >= int(zb0002) {
+			z.Late = (z.Late)[:zb0002]
+		} else {
+			z.Late = make([]write, zb0002)
+		}
+		for za0001 := range z.Late {
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Late", za0001)
+				return
+			}
+			for zb0003 > 0 {
+				z.Late[za0001].Key, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Late", za0001, "Key")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				var zb0004 uint32
+				zb0004, bts, err = msgp.ReadBytesHeader(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Late", za0001, "Value")
+					return
+				}
+				if zb0004 > zd3e68540limitArrays {
+					err = msgp.ErrLimitExceeded
+					return
+				}
+				if z.Late[za0001].Value == nil || uint32(cap(z.Late[za0001].Value)) < zb0004 {
+					z.Late[za0001].Value = make([]byte, zb0004)
+				} else {
+					z.Late[za0001].Value = z.Late[za0001].Value[:zb0004]
+				}
+				if uint32(len(bts)) < zb0004 {
+					err = msgp.ErrShortBytes
+					return
+				}
+				copy(z.Late[za0001].Value, bts[:zb0004])
+				bts = bts[zb0004:]
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				for ; zb0003 > 0; zb0003-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Dropped, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Dropped")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Torn, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Torn")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Mark) Msgsize() (s int) {
+	s = 1 + z.Number.Msgsize() + z.Pos.Msgsize() + msgp.StringPrefixSize + len(z.Name) + z.At.Msgsize() + msgp.ArrayHeaderSize
+	for za0001 := range z.Late {
+		s += 1 + msgp.StringPrefixSize + len(z.Late[za0001].Key) + msgp.BytesPrefixSize + len(z.Late[za0001].Value)
+	}
+	s += msgp.BoolSize + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Summary) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 18
-	o = append(o, 0xdc, 0x0, 0x12)
+	// array header, size 22
+	o = append(o, 0xdc, 0x0, 0x16)
 	o = msgp.AppendInt64(o, z.Patches)
 	o = msgp.AppendInt64(o, z.DirtyBytes)
 	o = msgp.AppendInt64(o, z.Orphans)
@@ -304,6 +483,22 @@ func (z *Summary) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendInt64(o, z.Tagging)
 	o = msgp.AppendBool(o, z.HasAccounts)
+	o, err = z.Attempt.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Attempt")
+		return
+	}
+	o, err = z.Marked.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Marked")
+		return
+	}
+	o, err = z.LastMark.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "LastMark")
+		return
+	}
+	o = msgp.AppendBool(o, z.HasPieces)
 	return
 }
 
@@ -464,6 +659,38 @@ func (z *Summary) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Attempt.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Attempt")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Marked.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Marked")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.LastMark.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LastMark")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.HasPieces, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HasPieces")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -478,7 +705,7 @@ func (z *Summary) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Summary) Msgsize() (s int) {
-	s = 3 + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + z.Forgotten.Msgsize() + msgp.Uint64Size + msgp.Int64Size + z.LastChange.Msgsize() + z.Salvaged.Msgsize() + z.SalvagedAt.Msgsize() + msgp.Uint8Size + msgp.Int64Size + z.Used.Msgsize() + z.CountedBelow.Msgsize() + msgp.Int64Size + msgp.BoolSize
+	s = 3 + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + z.Forgotten.Msgsize() + msgp.Uint64Size + msgp.Int64Size + z.LastChange.Msgsize() + z.Salvaged.Msgsize() + z.SalvagedAt.Msgsize() + msgp.Uint8Size + msgp.Int64Size + z.Used.Msgsize() + z.CountedBelow.Msgsize() + msgp.Int64Size + msgp.BoolSize + z.Attempt.Msgsize() + z.Marked.Msgsize() + z.LastMark.Msgsize() + msgp.BoolSize
 	return
 }
 
@@ -801,8 +1028,8 @@ func (z chunkRange) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *chunkState) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o, err = z.Born.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Born")
@@ -831,6 +1058,31 @@ func (z *chunkState) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendBool(o, z.Scarred)
+	o, err = z.Origin.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Origin")
+		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Shared)))
+	for za0001 := range z.Shared {
+		// array header, size 2
+		o = append(o, 0x92)
+		o, err = z.Shared[za0001].Origin.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Shared", za0001, "Origin")
+			return
+		}
+		o, err = z.Shared[za0001].Version.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Shared", za0001, "Version")
+			return
+		}
+	}
+	o, err = z.SharedThrough.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "SharedThrough")
+		return
+	}
 	return
 }
 
@@ -907,6 +1159,73 @@ func (z *chunkState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Origin.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Origin")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Shared")
+			return
+		}
+		if zb0002 > zd3e68540limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Shared) >= int(zb0002) {
+			z.Shared = (z.Shared)[:zb0002]
+		} else {
+			z.Shared = make([]sharedLayer, zb0002)
+		}
+		for za0001 := range z.Shared {
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Shared", za0001)
+				return
+			}
+			for zb0003 > 0 {
+				bts, err = z.Shared[za0001].Origin.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Shared", za0001, "Origin")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				bts, err = z.Shared[za0001].Version.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Shared", za0001, "Version")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				for ; zb0003 > 0; zb0003-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.SharedThrough.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "SharedThrough")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -921,7 +1240,11 @@ func (z *chunkState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *chunkState) Msgsize() (s int) {
-	s = 1 + z.Born.Msgsize() + z.Version.Msgsize() + msgp.Uint32Size + z.Base.Msgsize() + z.BaseVersion.Msgsize() + msgp.Uint16Size + z.Layered.Msgsize() + msgp.BoolSize
+	s = 1 + z.Born.Msgsize() + z.Version.Msgsize() + msgp.Uint32Size + z.Base.Msgsize() + z.BaseVersion.Msgsize() + msgp.Uint16Size + z.Layered.Msgsize() + msgp.BoolSize + z.Origin.Msgsize() + msgp.ArrayHeaderSize
+	for za0001 := range z.Shared {
+		s += 1 + z.Shared[za0001].Origin.Msgsize() + z.Shared[za0001].Version.Msgsize()
+	}
+	s += z.SharedThrough.Msgsize()
 	return
 }
 
@@ -1706,6 +2029,63 @@ func (z *patch) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *piece) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.Location.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Location")
+		return
+	}
+	o = msgp.AppendInt64(o, z.Users)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *piece) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Location.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Location")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Users, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Users")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *piece) Msgsize() (s int) {
+	s = 1 + z.Location.Msgsize() + msgp.Int64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *record) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
@@ -1823,6 +2203,67 @@ func (z *record) Msgsize() (s int) {
 	for za0001 := range z.Writes {
 		s += 1 + msgp.StringPrefixSize + len(z.Writes[za0001].Key) + msgp.BytesPrefixSize + len(z.Writes[za0001].Value)
 	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *sharedLayer) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.Origin.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Origin")
+		return
+	}
+	o, err = z.Version.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Version")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *sharedLayer) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Origin.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Origin")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Version.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Version")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *sharedLayer) Msgsize() (s int) {
+	s = 1 + z.Origin.Msgsize() + z.Version.Msgsize()
 	return
 }
 

@@ -49,6 +49,8 @@ type Txn struct {
 	// born is the inode that the record makes, if any.
 	born   ident.Ino
 	growth growth
+	// unused has the keys that no earlier record can have written.
+	unused map[string]bool
 	// failure is the first error of a read that was made on the side of a write.
 	failure error
 }
@@ -58,7 +60,7 @@ func Begin(base View, summary Summary, shard ident.Shard, pos ident.Pos, now tim
 	t := &Txn{Summary: summary, before: summary, shard: shard, pos: pos, now: fsop.Time(now.UnixNano())}
 	t.draft.Map = base.Map
 	t.draft.writes = t.draft.room[:0]
-	t.View = View{Map: &t.draft, Holds: base.Holds, SalvagedAt: summary.SalvagedAt}
+	t.View = View{Map: &t.draft, Holds: base.Holds, SalvagedAt: summary.SalvagedAt, LastMark: summary.LastMark, Together: base.Together}
 	return t
 }
 
@@ -114,6 +116,18 @@ func encode(value msgp.Marshaler) []byte {
 
 func (t *Txn) put(key string, value msgp.Marshaler) { t.draft.set(key, encode(value)) }
 func (t *Txn) delete(key string)                    { t.draft.set(key, nil) }
+
+// putNew writes a key that no earlier record can have written.
+func (t *Txn) putNew(key string, value []byte) {
+	if t.unused == nil {
+		t.unused = map[string]bool{}
+	}
+	t.unused[key] = true
+	t.draft.set(key, value)
+}
+
+// IsNew reports whether a key that the record writes is known to have had no value, which saves a read of the bucket.
+func (t *Txn) IsNew(key string) bool { return t.unused[key] }
 
 // fail spoils the Txn, unless err is nil.
 func (t *Txn) fail(err error) { t.failure = cmp.Or(t.failure, err) }

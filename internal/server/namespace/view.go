@@ -38,6 +38,20 @@ type View struct {
 	Settled func(fsop.Key) error
 	// SalvagedAt is as in Summary. No inode shows a lower version, since a client may know one from a lost record.
 	SalvagedAt ident.Pos
+	// LastMark is as in Summary. A view in which it is zero finds no past chunk to flush or to locate.
+	LastMark ident.Pos
+
+	past bool // It is set in a Snapshot.
+	// Together, if set, makes some reads so that all the metadata which they lack is loaded at once.
+	Together func(count int, read func(i int) error) error
+}
+
+// preload makes reads whose results are not needed yet. One by one, each could cost a request to the bucket and a fresh start.
+func (v View) preload(count int, read func(i int) error) error {
+	if v.Together == nil {
+		return nil
+	}
+	return v.Together(count, read)
 }
 
 func (v View) unheld(keys ...fsop.Key) error {
@@ -98,8 +112,11 @@ func (v View) inode(aspect fsop.Key) (inode, error) {
 		return inode{}, err
 	}
 	node, found, err := get[inode](v.Map, inodeKey(aspect.Ino))
-	if err == nil && !found {
+	if err == nil && (!found || v.past && node.Nlink == 0) {
 		err = syscall.ESTALE
+	}
+	if v.past {
+		node.Writer, node.Unsaved = 0, false
 	}
 	node.Version, node.DataVersion = max(node.Version, v.SalvagedAt), max(node.DataVersion, v.SalvagedAt)
 	return node, err
@@ -141,7 +158,7 @@ func (v View) chunksFrom(file *fsop.Attr, page, end uint64) (refs []fsop.ChunkRe
 	}
 	first, end := page*fsop.ChunksPerPage, min(end, chunksIn(file.Size))
 	add := func(index uint64, c chunkState) bool {
-		refs = append(refs, fsop.ChunkRef{Index: index, Version: c.Version, Length: c.Length, Fresh: c.Base == chunk.Location{} && c.Layers == 0})
+		refs = append(refs, fsop.ChunkRef{Index: index, Version: c.Version, Length: c.Length, Fresh: c.Base == chunk.Location{} && c.Layers == 0 && !v.past})
 		return len(refs) < fsop.ChunksPerPage
 	}
 	if err = v.eachChunk(file.Ino, first, min(end, left.First), add); err == nil && len(refs) < fsop.ChunksPerPage {

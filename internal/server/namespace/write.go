@@ -17,6 +17,9 @@ var (
 	maxRecordKeys = limit.Declare("chunks that a record drops", 1<<16, 3)
 )
 
+// keptChunkKeys is what dropping a chunk writes if a snapshot keeps it: its row, a past row, the index and a piece.
+const keptChunkKeys = 4
+
 // ErrUnfinished means that the Txn has dropped as many chunks as one record can. Commit it, and try again.
 var ErrUnfinished = errors.New("the change needs another record")
 
@@ -96,6 +99,7 @@ func (t *Txn) contentsChanged(node *inode, user *fsop.User) error {
 
 // patchChunk gives a chunk, which is new if c is zero, its next version.
 func (t *Txn) patchChunk(node *inode, index uint64, c chunkState, p patch, length uint32) {
+	t.fail(t.keepChunk(node, index, &c))
 	p.Ino, p.Previous = node.Ino, c.Version
 	t.put(patchKey(t.pos, index), &p)
 	t.Summary.Patches++
@@ -173,12 +177,15 @@ func (t *Txn) zeroSome(node *inode, from, to uint64) (next uint64, _ error) {
 		chunkState
 	}
 	var found []indexed
-	layers, unfinished := 0, false
+	layers, unfinished, keysEach := 0, false, 1
+	if t.Summary.Marked != 0 {
+		keysEach = keptChunkKeys
+	}
 	err := t.eachChunk(node.Ino, from/chunk.Size, chunksIn(to), func(index uint64, c chunkState) bool {
 		if layers += int(c.Layers); layers <= maxRecordLayers {
 			found = append(found, indexed{index, c})
 		}
-		unfinished = layers > maxRecordLayers || maxRecordKeys.Reached(len(found))
+		unfinished = layers > maxRecordLayers || maxRecordKeys.Reached(len(found)*keysEach)
 		return !unfinished
 	})
 	if err != nil {
@@ -191,8 +198,7 @@ func (t *Txn) zeroSome(node *inode, from, to uint64) (next uint64, _ error) {
 		case low >= high:
 		case low == 0 && high == c.Length:
 			node.Allocated -= uint64(c.Length)
-			t.deleteRow(chunkKey(node.Ino, c.index))
-			if err := cmp.Or(t.release(c.Base), t.dropLayers(node.Ino, c.index, &c.chunkState, 0, c.Layered)); err != nil {
+			if err := t.dropChunk(node, c.index, c.chunkState); err != nil {
 				return 0, err
 			}
 		case high == c.Length:
@@ -205,4 +211,12 @@ func (t *Txn) zeroSome(node *inode, from, to uint64) (next uint64, _ error) {
 		next = found[last].index + 1
 	}
 	return next, nil
+}
+
+func (t *Txn) dropChunk(node *inode, index uint64, c chunkState) error {
+	if err := t.keepChunk(node, index, &c); err != nil {
+		return err
+	}
+	t.deleteRow(chunkKey(node.Ino, index))
+	return cmp.Or(t.releaseBase(index, &c), t.dropLayers(node.Ino, index, &c, 0, c.Layered))
 }

@@ -227,6 +227,7 @@ func (n *Node) start(ctx context.Context, o Options) error {
 		Server:     n.parts.server, Peers: peers, Clock: o.Clock, Random: o.Random, Log: o.Log,
 	})
 	n.onClose(n.member.Close)
+	n.startCutter(&o)
 	n.parts.prober.Start(probe.Options{
 		Self: boot, Config: n.member.Config, Sync: n.parts.volume.Probe, Echo: n.parts.router.Echo,
 		CacheLatency: n.parts.local.DiskLatency, Bucket: o.Bucket, Random: o.Random, Log: o.Log,

@@ -75,6 +75,8 @@ type Request struct {
 	// fields below are never sent in a Request: each has a method of its own.
 
 	Finalize *Finalizing `msg:"-"`
+	// Edit is a change that the node itself has come up with. It is as Apply.
+	Edit func(draft *config.Config) (changed bool, _ error) `msg:"-"`
 }
 
 // Finalizing raises the cluster to this release's level.
@@ -118,6 +120,8 @@ func (r *Request) Apply(draft *config.Config) (changed bool, err error) {
 	switch {
 	case r.Join != nil:
 		return r.Join.apply(draft)
+	case r.Edit != nil:
+		return r.Edit(draft)
 	case r.Finalize != nil:
 		return r.Finalize.Apply(draft)
 	case len(r.Drain) > 0:

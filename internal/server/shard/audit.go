@@ -52,6 +52,10 @@ func (h *Host) serveAudits() {
 		func(o *owner, ctx context.Context, r *audit.NamesRequest) (*audit.NamesReply, error) {
 			return auditee{o, memory, packMemory}.auditNames(ctx, r)
 		})
+	handle(h, audit.Holdings, func(r *audit.HoldingsRequest) ident.Shard { return r.Shard },
+		func(o *owner, ctx context.Context, _ *audit.HoldingsRequest) (*audit.HoldingsReply, error) {
+			return auditee{o, memory, packMemory}.holdings(ctx)
+		})
 	audit.Journal.Handle(h.Server, func(ctx context.Context, _ creds.Identity, _ *wire.Empty, _ []byte) (*audit.JournalReport, [][]byte, error) {
 		report := &audit.JournalReport{}
 		return report, nil, h.Journal.Scrub(ctx, func(shard ident.Shard, pos ident.Pos, size int64, damaged bool) {
@@ -114,7 +118,7 @@ func (o auditee) auditNames(ctx context.Context, req *audit.NamesRequest) (reply
 
 // audit checks the shard's metadata, its damaged records and its packs, and reports the files that are affected.
 func (o auditee) audit(ctx context.Context, req *audit.ShardRequest) (*audit.ShardReport, error) {
-	report := &audit.ShardReport{}
+	report, kept := &audit.ShardReport{}, o.host.config.Load().Snapshots.Kept
 	var watched []ident.Pos
 	for _, record := range req.Damaged {
 		watched = append(watched, record.Pos)
@@ -150,22 +154,29 @@ func (o auditee) audit(ctx context.Context, req *audit.ShardRequest) (*audit.Sha
 			addForEach(report, auditor.Touched(record.Pos), what, !wire.Is(err, wire.Corrupt))
 			err = nil
 		}
+		for _, s := range kept {
+			if !auditor.HasSnapshot(s.Number) && o.host.config.Load().Snapshots.Numbered(s.Number) != nil {
+				report.Add(audit.Finding{What: fmt.Sprintf("its part of snapshot %q is lost: copy out what you need, and delete the snapshot", s.Name), Harmless: s.Incomplete})
+			}
+		}
 		if req.SkipPacks {
 			return nil
 		}
-		o.choosePacks(auditor.Bases, req)
-		return o.auditPacks(ctx, auditor.Bases, report)
+		o.choosePacks(auditor, req)
+		return o.auditPacks(ctx, auditor, report)
 	})
 }
 
 // choosePacks removes the packs that a request does not ask for.
-func (o auditee) choosePacks(packs map[chunk.Object][]namespace.Placement, req *audit.ShardRequest) {
+func (o auditee) choosePacks(auditor *namespace.Auditor, req *audit.ShardRequest) {
 	slices.Sort(req.Only)
 	chosen := func(p namespace.Placement) bool {
-		_, found := slices.BinarySearch(req.Only, p.Name.Ino)
-		return found || len(req.Only) == 0
+		return len(req.Only) == 0 || slices.ContainsFunc(auditor.Users(p.Name), func(ino ident.Ino) bool {
+			_, found := slices.BinarySearch(req.Only, ino)
+			return found
+		})
 	}
-	maps.DeleteFunc(packs, func(_ chunk.Object, used []namespace.Placement) bool {
+	maps.DeleteFunc(auditor.Bases, func(_ chunk.Object, used []namespace.Placement) bool {
 		return !slices.ContainsFunc(used, chosen) || req.Sample > 0 && o.host.Random.Float64() >= req.Sample
 	})
 }
@@ -188,13 +199,13 @@ func addForEach(report *audit.ShardReport, inos []ident.Ino, what string, harmle
 }
 
 // auditPacks checks several packs side by side, and adds what it finds to the report.
-func (o auditee) auditPacks(ctx context.Context, packs map[chunk.Object][]namespace.Placement, report *audit.ShardReport) error {
+func (o auditee) auditPacks(ctx context.Context, auditor *namespace.Auditor, report *audit.ShardReport) error {
 	var mu sync.Mutex // It guards report.
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(packsPerAudit)
-	for pack, bases := range packs {
+	for pack, bases := range auditor.Bases {
 		group.Go(func() error {
-			findings, bytes, err := o.auditPack(ctx, pack, bases)
+			findings, bytes, err := o.auditPack(ctx, auditor, pack, bases)
 			mu.Lock()
 			defer mu.Unlock()
 			report.Packs++
@@ -209,7 +220,7 @@ func (o auditee) auditPacks(ctx context.Context, packs map[chunk.Object][]namesp
 }
 
 // auditPack reads one pack, and returns a finding for each of its bases that cannot be read.
-func (o auditee) auditPack(ctx context.Context, pack chunk.Object, bases []namespace.Placement) (findings []audit.Finding, bytes int64, _ error) {
+func (o auditee) auditPack(ctx context.Context, auditor *namespace.Auditor, pack chunk.Object, bases []namespace.Placement) (findings []audit.Finding, bytes int64, _ error) {
 	memory := int64(0) // It becomes about the pack's size.
 	for _, base := range bases {
 		memory = max(memory, int64(base.Location.Offset+base.Location.Length))
@@ -243,7 +254,13 @@ func (o auditee) auditPack(ctx context.Context, pack chunk.Object, bases []names
 			if base.Name.IsLayer() {
 				what = fmt.Sprintf("some of its bytes from %d to %d cannot be read: %v", start, start+chunk.Size, err)
 			}
-			findings = append(findings, audit.Finding{Ino: base.Name.Ino, What: what})
+			files := auditor.Users(base.Name)
+			for _, ino := range files {
+				findings = append(findings, audit.Finding{Ino: ino, What: what})
+			}
+			if len(files) == 0 {
+				findings = append(findings, audit.Finding{Ino: base.Name.Ino, What: "in an old version, which only snapshots have, " + what})
+			}
 		}
 	}
 	if contents.Fault != nil && len(findings) == 0 {

@@ -161,11 +161,8 @@ func (o flusher) liveChunks(ctx context.Context, pack chunk.Object) (live []live
 	for i, entry := range slices.Concat(contents.Sound, contents.Damaged) {
 		var used bool
 		var recordBytes int64
-		err := o.commits.View(ctx, func(v commit.View) error {
-			recipe, err := v.Recipe(entry.Name.Ino, entry.Name.Chunk().Index, 0, 0)
-			if used = err == nil && recipe.Uses(entry.Location); used {
-				recordBytes = recipe.MoveBytes(entry.Location)
-			}
+		err := o.commits.View(ctx, func(v commit.View) (err error) {
+			used, recordBytes, err = v.InUse(namespace.Placement{Name: entry.Name, Location: entry.Location}, o.commits.Summary().HasPieces)
 			return err
 		})
 		if unreadable(err) {

@@ -158,7 +158,7 @@ func (o *owner) announce(decision *namespace.Decision) {
 			var group errgroup.Group
 			for _, vote := range decision.Votes {
 				group.Go(func() error {
-					_, err := ask(o.ctx, o.host, finishMethod, vote.Shard, &finishRequest{Shard: vote.Shard, Tx: decision.Tx, Prepared: vote.Prepared, Published: decision.Published})
+					_, err := ask(o.ctx, o.host, finishMethod, vote.Shard, &finishRequest{Shard: vote.Shard, Tx: decision.Tx, Prepared: vote.Prepared, Published: decision.Published, Attempt: decision.Attempt})
 					return err
 				})
 			}

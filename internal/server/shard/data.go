@@ -23,6 +23,13 @@ func (o *owner) read(ctx context.Context, req *fsop.ReadRequest) (*fsop.ReadRepl
 		var recipes []*namespace.Recipe
 		var end uint64
 		err := o.viewBytes(ctx, func(v commit.View) (err error) {
+			if req.Snapshot != 0 {
+				past, err := snapshotter{o}.rowsOf(v, req.Snapshot)
+				if err != nil {
+					return err
+				}
+				v.View = past.View
+			}
 			if reply.Attr, err = v.Attr(req.Ino); err != nil {
 				return err
 			}
@@ -65,7 +72,7 @@ func (o *owner) locate(ctx context.Context, name *chunk.Name) (*fsop.LocateReply
 	var parts [][]byte
 	outdated := name.Cache != o.cacheID()
 	err := o.untilFound(func(first bool) error {
-		recipe, err := o.wholeChunk(ctx, namespace.Address{Ino: name.Ino, Index: name.Index})
+		recipe, err := o.wholeChunk(ctx, *name)
 		if err != nil {
 			return err
 		}
@@ -90,10 +97,10 @@ func (o *owner) locate(ctx context.Context, name *chunk.Name) (*fsop.LocateReply
 
 func (o *owner) cacheID() ident.CacheID { return o.host.config.Load().CacheID }
 
-// wholeChunk returns the recipe of all of a chunk's visible bytes.
-func (o *owner) wholeChunk(ctx context.Context, at namespace.Address) (recipe *namespace.Recipe, _ error) {
+// wholeChunk returns the recipe of all of a chunk's visible bytes, or of those that a snapshot keeps under the name.
+func (o *owner) wholeChunk(ctx context.Context, name chunk.Name) (recipe *namespace.Recipe, _ error) {
 	err := o.commits.View(ctx, func(v commit.View) (err error) {
-		recipe, err = v.Recipe(at.Ino, at.Index, 0, chunk.Size)
+		recipe, err = v.RecipeAt(name)
 		return err
 	})
 	return recipe, err

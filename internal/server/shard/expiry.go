@@ -58,6 +58,7 @@ func (o *owner) expiryLoop() {
 		o.history.note(now, o.commits.VisibleThrough())
 		o.liveness.forget(now)
 		accountant{o}.resumeWork()
+		snapshotter{o}.dropMarksIfDue()
 		if now.Sub(purged) >= purgeEvery {
 			purged = now
 			if o.liveness.untold = o.untold(); o.commits.Summary().Orphans > 0 {

@@ -56,7 +56,7 @@ func (o flusher) flushRound(ctx context.Context, through, spareAfter ident.Pos) 
 	group, groupCtx := errgroup.WithContext(ctx)
 	group.SetLimit(max(1, int(o.host.PackBytes/(packBytes+chunk.Size))-1))
 	for _, chunks := range r.packs {
-		group.Go(func() error { return o.flushChunks(groupCtx, chunks) })
+		group.Go(func() error { return o.flushChunks(groupCtx, chunks, r.reached) })
 	}
 	if err := group.Wait(); err != nil {
 		return err
@@ -128,7 +128,7 @@ func packedWeight(v namespace.View, c namespace.DirtyChunk) (uint32, error) {
 	if !c.MayBeLayered() {
 		return c.Length, nil
 	}
-	recipe, err := v.Recipe(c.Ino, c.Index, 0, chunk.Size)
+	recipe, _, err := v.RecipeToFlush(c)
 	if err != nil {
 		return 0, err
 	}

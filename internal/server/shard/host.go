@@ -128,6 +128,7 @@ func NewHost(options Options) *Host {
 		}
 	})
 	h.serveClients()
+	h.serveSnapshots()
 	h.servePeers()
 	return h
 }

@@ -42,6 +42,7 @@ type finishRequest struct {
 	Prepared ident.Pos // of the intent to commit, or zero to abort
 	// Published is as in namespace.Verdict.
 	Published ident.Pos
+	Attempt   ident.Epoch // It is as in namespace.Verdict.
 }
 
 type outcomeRequest struct {

@@ -247,8 +247,8 @@ func (z *fallbackList) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *finishRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o, err = z.Shard.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Shard")
@@ -267,6 +267,11 @@ func (z *finishRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o, err = z.Published.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Published")
+		return
+	}
+	o, err = z.Attempt.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Attempt")
 		return
 	}
 	return
@@ -313,6 +318,14 @@ func (z *finishRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Attempt.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Attempt")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -327,7 +340,7 @@ func (z *finishRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *finishRequest) Msgsize() (s int) {
-	s = 1 + z.Shard.Msgsize() + z.Tx.Msgsize() + z.Prepared.Msgsize() + z.Published.Msgsize()
+	s = 1 + z.Shard.Msgsize() + z.Tx.Msgsize() + z.Prepared.Msgsize() + z.Published.Msgsize() + z.Attempt.Msgsize()
 	return
 }
 

@@ -42,6 +42,7 @@ type owner struct {
 	tiering           tiering
 	gaps              gaps
 	writeTurns        writeTurns
+	markSweep         markSweep
 	entry             levelEntry
 	life              lifecycle
 	ops, writtenBytes atomic.Uint64

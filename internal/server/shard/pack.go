@@ -11,7 +11,6 @@ import (
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/base/limit"
-	"github.com/shoal-fs/shoal/internal/proto/chunk"
 	"github.com/shoal-fs/shoal/internal/server/flushpolicy"
 	"github.com/shoal-fs/shoal/internal/server/namespace"
 	"github.com/shoal-fs/shoal/internal/server/shard/commit"
@@ -35,16 +34,18 @@ var (
 // fullPack is where a flush begins another pack.
 var fullPack = limit.Declare[int64]("bytes in a pack", packBytes, 16<<10)
 
-// flushChunks writes the chunks that were dealt into one pack. It takes several if they have grown much since.
-func (o flusher) flushChunks(ctx context.Context, chunks []namespace.DirtyChunk) (err error) {
+// flushChunks writes the chunks that were dealt into one pack. It takes several if they have grown much since,
+// or if snapshots keep several versions that need the patches through a position.
+func (o flusher) flushChunks(ctx context.Context, chunks []namespace.DirtyChunk, through ident.Pos) (err error) {
 	for len(chunks) > 0 && err == nil {
-		chunks, err = o.flushPack(ctx, chunks)
+		chunks, err = o.flushPack(ctx, chunks, through)
 	}
 	return err
 }
 
-// flushPack writes one pack of the chunks and commits it. It returns the chunks for which the pack had no room.
-func (o flusher) flushPack(ctx context.Context, chunks []namespace.DirtyChunk) (rest []namespace.DirtyChunk, _ error) {
+// flushPack writes one pack of the chunks and commits it. It returns the chunks for which the pack had no room, and
+// those that have a later version to flush.
+func (o flusher) flushPack(ctx context.Context, chunks []namespace.DirtyChunk, through ident.Pos) (rest []namespace.DirtyChunk, _ error) {
 	var memory int64
 	for _, c := range chunks {
 		memory += int64(c.Length)
@@ -65,7 +66,7 @@ func (o flusher) flushPack(ctx context.Context, chunks []namespace.DirtyChunk) (
 	var size, record int64
 	var recipes []packRecipe
 	for ; len(chunks) > 0 && !maxPackRecord.Reached(record); chunks = chunks[1:] {
-		recipe, err := o.recipeToPack(ctx, chunks[0].Address)
+		recipe, err := o.recipeToPack(ctx, chunks[0])
 		if err != nil {
 			return nil, err
 		}
@@ -80,6 +81,9 @@ func (o flusher) flushPack(ctx context.Context, chunks []namespace.DirtyChunk) (
 			memory = size
 		}
 		recipes, record = append(recipes, recipe), record+recipe.RecordBytes()
+		if recipe.past && recipe.Name.Version < through {
+			rest = append(rest, chunks[0])
+		}
 	}
 	slices.SortStableFunc(recipes, func(a, b packRecipe) int { return cmp.Compare(a.folder, b.folder) })
 	var pack *tier.Pack
@@ -94,7 +98,7 @@ func (o flusher) flushPack(ctx context.Context, chunks []namespace.DirtyChunk) (
 	for i, recipe := range recipes {
 		made[i], recipe.Scarred = recipe.Recipe, len(recipe.unread) > 0
 	}
-	return chunks, o.storePack(ctx, pack, made...)
+	return append(rest, chunks...), o.storePack(ctx, pack, made...)
 }
 
 // packRecipe is a chunk or a layer on its way into a pack.
@@ -102,14 +106,15 @@ type packRecipe struct {
 	*namespace.Recipe
 	whole    *namespace.Recipe
 	unread   []ident.Pos // They are the sources of whole that the recipe does without.
+	past     bool        // Only snapshots have this version.
 	unlinked bool        // An unlinked file will hardly be read again.
 	folder   ident.Ino   // A small file is packed with the others of its folder.
 }
 
-// recipeToPack reads what a flush must know of a chunk's visible version.
-func (o flusher) recipeToPack(ctx context.Context, at namespace.Address) (r packRecipe, _ error) {
+// recipeToPack reads what a flush must know of the next version of a chunk to flush.
+func (o flusher) recipeToPack(ctx context.Context, at namespace.DirtyChunk) (r packRecipe, _ error) {
 	err := o.commits.View(ctx, func(v commit.View) (err error) {
-		if r.whole, err = v.Recipe(at.Ino, at.Index, 0, chunk.Size); err == nil {
+		if r.whole, r.past, err = v.RecipeToFlush(at); err == nil {
 			r.unlinked, err = v.Unlinked(at.Ino)
 		}
 		if err == nil {
@@ -155,7 +160,7 @@ func (o flusher) fillPack(ctx context.Context, recipes []packRecipe) (*tier.Pack
 // committed.
 func (o flusher) offerToCache(pack *tier.Pack, recipes []packRecipe) {
 	for i, entry := range pack.Entries() {
-		if entry.Name.Cache = o.cacheID(); !recipes[i].unlinked && !entry.Name.IsLayer() {
+		if entry.Name.Cache = o.cacheID(); !recipes[i].unlinked && !recipes[i].past && !entry.Name.IsLayer() {
 			o.host.Cache.Insert(entry.Name, entry.Summed)
 		}
 	}

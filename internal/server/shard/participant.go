@@ -114,7 +114,7 @@ func (o *owner) hold(intent *namespace.Intent) {
 			o.retryUntilDone("resolve a transaction", func() error {
 				outcome, err := ask(o.ctx, o.host, outcomeMethod, tx.Coordinator, &outcomeRequest{Tx: tx, Participant: o.id})
 				if err == nil {
-					_, err = o.finish(o.ctx, &finishRequest{Tx: tx, Prepared: outcome.Prepared, Published: outcome.Published})
+					_, err = o.finish(o.ctx, &finishRequest{Tx: tx, Prepared: outcome.Prepared, Published: outcome.Published, Attempt: outcome.Attempt})
 				}
 				return err
 			})
@@ -128,7 +128,7 @@ func (o *owner) finish(ctx context.Context, req *finishRequest) (*wire.Empty, er
 	return &wire.Empty{}, o.commits.Propose(ctx, &commit.Proposal{
 		Exempt: true,
 		Build: func(t *namespace.Txn) (err error) {
-			intent, err = t.Finish(req.Tx, namespace.Verdict{Prepared: req.Prepared, Published: req.Published})
+			intent, err = t.Finish(req.Tx, namespace.Verdict{Prepared: req.Prepared, Published: req.Published, Attempt: req.Attempt})
 			return err
 		},
 		Staged: func() {

@@ -34,6 +34,8 @@ func (h *Host) servePeers() {
 	handle(h, storeNamesMethod, func(q *namespace.Question) ident.Shard { return q.Ino.Shard() }, (*owner).storeNames)
 	h.servePrefetches()
 	h.serveAudits()
+	h.serveMarks()
+	h.serveDiffs()
 	h.serveRepairs()
 	h.serveProjects()
 	h.servePublications()

@@ -44,6 +44,23 @@ func (c *Cold) Join(other *Cold) *Cold {
 	return c
 }
 
+// Together makes some reads, and joins their Colds. It stops at any other error.
+func Together(count int, read func(i int) error) error {
+	var missing *Cold
+	for i := range count {
+		err := read(i)
+		if cold, isCold := errors.AsType[*Cold](err); isCold {
+			missing = missing.Join(cold)
+		} else if err != nil {
+			return err
+		}
+	}
+	if missing == nil {
+		return nil
+	}
+	return missing
+}
+
 func (c *Cold) Error() string {
 	return fmt.Sprintf("metadata of shard %d is not in memory", c.store.shard)
 }

@@ -21,6 +21,7 @@ import (
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/frontend/fsclient"
+	"github.com/shoal-fs/shoal/internal/lab/check/chronicle"
 	"github.com/shoal-fs/shoal/internal/lab/check/history"
 	"github.com/shoal-fs/shoal/internal/lab/check/view"
 	"github.com/shoal-fs/shoal/internal/lab/check/workload"
@@ -44,18 +45,19 @@ var address = regexp.MustCompile(`0x[0-9a-f]+`)
 // run is the simulation of one seed.
 type run struct {
 	*simcluster.Cluster
-	ctx      context.Context
-	shape    shape
-	log      *slog.Logger
-	load     *workload.Run
-	clients  []*client
-	holdings holdings
-	operator *operator
-	disks    disks
-	traps    traps
-	flooded  atomic.Bool
-	deposits sync.WaitGroup
-	show     *show // or nil
+	ctx       context.Context
+	shape     shape
+	log       *slog.Logger
+	load      *workload.Run
+	clients   []*client
+	holdings  holdings
+	operator  *operator
+	disks     disks
+	traps     traps
+	flooded   atomic.Bool
+	deposits  sync.WaitGroup
+	show      *show          // or nil
+	chronicle *chronicle.Run // or nil
 }
 
 // Run simulates one seed, and must be called inside a testing/synctest bubble. Every log line and fault goes to trace.
@@ -86,6 +88,12 @@ func Run(ctx context.Context, seed uint64, trace io.Writer) (*history.Verdict, e
 		if err := r.startShow(own); err != nil {
 			return nil, fmt.Errorf("starting the show: %w", err)
 		}
+	}
+	chronicling, endChronicle := context.WithCancel(ctx)
+	defer endChronicle()
+	if err := r.startSnapshots(chronicling); err != nil {
+		r.load.Stop()
+		return nil, fmt.Errorf("starting the snapshots: %w", err)
 	}
 	r.disks.old, r.disks.restoring = map[ident.NodeName]volume.Snapshot{}, make(chan struct{}, 1)
 	r.copyDisks(simcluster.AllNodes)
@@ -141,7 +149,7 @@ func (r *run) play(random *rand.Rand) error {
 	if !r.load.Stop() {
 		return errors.New("the load did not end")
 	}
-	if err := r.holdings.end(ctx); err != nil {
+	if err := errors.Join(r.holdings.end(ctx), r.endSnapshots(ctx)); err != nil {
 		return err
 	}
 	time.Sleep(r.shape.lull)
@@ -179,29 +187,29 @@ func (r *run) audit(random *rand.Rand) error {
 	if err := r.auditFrom("cold-auditor"); err != nil {
 		return err
 	}
-	return r.fsck()
+	return r.fsckSnapshots()
 }
 
 // fsck sees what no client does, such as wrong counts of links or of a pack's live bytes.
-func (r *run) fsck() error {
+func (r *run) fsck() (pastRows int64, _ error) {
 	ctx, cancel := context.WithTimeout(r.ctx, timeout)
 	defer cancel()
 	operator := r.Admin()
 	router, err := operator.Router(ctx)
 	if err != nil {
-		return fmt.Errorf("fsck: %w", err)
+		return 0, fmt.Errorf("fsck: %w", err)
 	}
 	defer router.Close()
 	report, err := fsck.Check(ctx, fsck.Options{Client: operator.Client, Router: router})
 	if err != nil {
-		return fmt.Errorf("fsck: %w", err)
+		return 0, fmt.Errorf("fsck: %w", err)
 	}
 	for _, problem := range report.Problems {
 		if !problem.Harmless || !r.disks.rotten {
 			r.load.Fail("fsck has found %+v", problem)
 		}
 	}
-	return nil
+	return report.PastRows, nil
 }
 
 func (r *run) auditFrom(host string) error {
@@ -213,7 +221,7 @@ func (r *run) auditFrom(host string) error {
 	}
 	defer fresh.Close()
 	r.note("%s has read %+v", host, r.load.Audit(ctx, fresh))
-	return errors.Join(r.holdings.audit(ctx, connected), r.auditUsage(ctx, connected))
+	return errors.Join(r.holdings.audit(ctx, connected), r.auditUsage(ctx, connected), r.auditSnapshots(ctx, connected))
 }
 
 func (r *run) flush() error {

@@ -155,7 +155,7 @@ func (f *file) append(ctx context.Context, c *fsclient.Client, size int) error {
 	return err
 }
 
-func (f *file) check(ctx context.Context, c *fsclient.Client) error {
+func (f *file) check(ctx context.Context, c fsclient.Tree) error {
 	open := c.Open(f.ino)
 	defer open.Close()
 	got := make([]byte, len(f.want)+1)

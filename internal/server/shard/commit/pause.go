@@ -37,6 +37,9 @@ func (p *Pipeline) Pause() (last ident.Pos, resume func()) {
 // Paused reports whether a pause is in force. The caller holds the lock.
 func (p *Pipeline) Paused() bool { return p.pauses > 0 }
 
+// Suspended reports whether the shard takes no records for now, be there a pause or not. The caller holds the lock.
+func (p *Pipeline) Suspended() bool { return p.overlap != nil || p.env.Suspended() }
+
 // Quiescence says what it took to bring a shard to rest.
 type Quiescence struct {
 	// PausedAt is when the pause that succeeded began.

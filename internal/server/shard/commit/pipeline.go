@@ -36,6 +36,7 @@ var (
 	RuleCheckLease  = rule.Declare("an owner checks its lease after reading and before replying")
 	RuleHold        = rule.Declare("an intent holds back reads and changes")
 	RuleWanted      = rule.Declare("a change is logged only before its deadline")
+	RuleOnlyAt      = rule.Declare("a shard logs a mark only if its log still ends where it was paused")
 	RuleOverdue     = rule.Declare("a read waits for a change that has been hidden for a lease term")
 )
 

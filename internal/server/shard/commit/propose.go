@@ -48,6 +48,8 @@ type Proposal struct {
 	// Exempt means that the record needs no admission. It is only for a record that empties the journal, or that ends
 	// what an admitted record began. A pause holds back an exempt record like any other.
 	Exempt bool
+	// At, unless zero, is the only position that the record may take. No pause holds it back: it fails with wire.Stale instead.
+	At ident.Pos
 	// Impatient is for a transaction that has holds of its own. It fails with ErrGaveWay if it has to wait long for room
 	// or for the bucket.
 	Impatient bool
@@ -135,10 +137,14 @@ func (p *Pipeline) buildAndStage(ctx context.Context, proposal *Proposal, r *Rec
 	switch {
 	case p.env.Gone():
 		return p.env.NotOwner()
-	case p.Paused() || p.overlap != nil || p.env.Suspended():
+	case proposal.At != 0:
+		if proposal.At != p.last+1 && RuleOnlyAt.Kept() || p.Suspended() {
+			return wire.Errorf(wire.Stale, "the log of shard %d has gone on, or is suspended", p.shard)
+		}
+	case p.Paused() || p.Suspended():
 		return errPaused
 	}
-	latest := namespace.View{Map: &latestMap{pipeline: p, reader: r}, Holds: p.enforcedHolds()}
+	latest := namespace.View{Map: &latestMap{pipeline: p, reader: r}, Holds: p.enforcedHolds(), Together: tier.Together}
 	t := namespace.Begin(latest, p.summary, p.shard, p.last+1, p.clock.Wall())
 	t.Raise(p.env.Level())
 	if err := proposal.Build(t); err != nil || t.Err() != nil {
@@ -151,7 +157,9 @@ func (p *Pipeline) buildAndStage(ctx context.Context, proposal *Proposal, r *Rec
 	// Nothing may fail once the store has begun to change, so the values that will be overwritten are read first.
 	var before [][]byte
 	for key := range t.Writes {
-		if namespace.Observable(key) {
+		if t.IsNew(key) && namespace.Observable(key) {
+			before = append(before, nil)
+		} else if namespace.Observable(key) {
 			value, err := p.store.Get(key)
 			if err != nil {
 				return err

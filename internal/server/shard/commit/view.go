@@ -35,7 +35,7 @@ func (p *Pipeline) View(ctx context.Context, read func(View) error) error {
 	arrived := p.clock.Now()
 	visible := &visibleMap{pipeline: p, dueBy: arrived.Add(-clock.LeaseTerm)}
 	err := p.Inspect(ctx, func() error {
-		state := namespace.View{Map: p.overlap.guard(visible), Holds: p.enforcedHolds(), Settled: p.pending.settled, SalvagedAt: p.summary.SalvagedAt}
+		state := namespace.View{Map: p.overlap.guard(visible), Holds: p.enforcedHolds(), Settled: p.pending.settled, SalvagedAt: p.summary.SalvagedAt, LastMark: p.summary.LastMark, Together: tier.Together}
 		err := read(View{View: state, Waited: p.clock.Now().Sub(arrived)})
 		if early, is := errors.AsType[*EarlyError](err); is {
 			awaited = append(awaited, early.key)

@@ -1,0 +1,114 @@
+package snapdiff
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/proto/audit"
+	"github.com/shoal-fs/shoal/internal/proto/fsop"
+)
+
+// placeModified notes every path of the inodes that differ themselves. It looks in the folder that each remembers. Only
+// for one that has more names than are there does it have every shard scan its entries.
+func (d *differ) placeModified(ctx context.Context, inodes []audit.ChangedInode) error {
+	lacks, byFolder := map[ident.Ino]int{}, map[ident.Ino][]ident.Ino{}
+	for _, inode := range inodes {
+		switch {
+		case !inode.Itself:
+			continue
+		case inode.Ino == ident.Root:
+			d.note("", Modified)
+			continue
+		case inode.IsDir():
+			lacks[inode.Ino] = 1
+		default:
+			lacks[inode.Ino] = int(inode.Nlink)
+		}
+		if dir := cmp.Or(inode.Parent, inode.Folder); dir != 0 {
+			byFolder[dir] = append(byFolder[dir], inode.Ino)
+		}
+	}
+	var requests []audit.DiffRequest
+	for dir, inos := range byFolder {
+		for some := range slices.Chunk(inos, inosAtOnce) {
+			requests = append(requests, audit.DiffRequest{Shard: dir.Shard(), Old: d.New, New: d.New, Dir: dir, Inos: some})
+		}
+	}
+	near, err := d.askAll(ctx, audit.PastNames, requests)
+	if err != nil {
+		return err
+	}
+	for _, n := range near.Names {
+		lacks[n.Name.Ino]--
+	}
+	var strays []ident.Ino
+	for _, inode := range inodes {
+		if lacks[inode.Ino] > 0 {
+			strays = append(strays, inode.Ino)
+		}
+	}
+	requests = nil
+	for some := range slices.Chunk(strays, inosAtOnce) {
+		requests = append(requests, d.toEveryShard(audit.DiffRequest{Old: d.New, New: d.New, Inos: some})...)
+	}
+	far, err := d.askAll(ctx, audit.PastNames, requests)
+	if err != nil {
+		return err
+	}
+	return each(ctx, append(near.Names, far.Names...), func(ctx context.Context, n audit.ChangedName) error {
+		dir, err := d.pathOf(ctx, folder{d.New, n.Name.Dir})
+		d.note(dir+"/"+n.Name.Name, Modified)
+		return err
+	})
+}
+
+// pathOf returns a folder's path, which is empty for the root.
+func (d *differ) pathOf(ctx context.Context, f folder) (path string, _ error) {
+	for seen := map[ident.Ino]bool{}; f.ino != ident.Root; {
+		name, err := d.nameOf(ctx, f)
+		if err != nil {
+			return "", err
+		} else if name.Dir == 0 || seen[f.ino] { // A snapshot from before the repair of a salvage can have either.
+			return fmt.Sprintf("(inode %d)%s", f.ino, path), nil
+		}
+		seen[f.ino] = true
+		path, f.ino = "/"+name.Name+path, name.Dir
+	}
+	return path, nil
+}
+
+// search is one for the name of a folder.
+type search struct {
+	done chan struct{} // It is closed once the other fields are set.
+	name audit.Name
+	err  error
+}
+
+// nameOf asks only once for each folder.
+func (d *differ) nameOf(ctx context.Context, f folder) (audit.Name, error) {
+	found, begun := d.searches.LoadOrStore(f, &search{done: make(chan struct{})})
+	s := found.(*search)
+	if !begun {
+		s.name, s.err = d.findName(ctx, f)
+		close(s.done)
+	}
+	<-s.done
+	return s.name, s.err
+}
+
+func (d *differ) findName(ctx context.Context, f folder) (audit.Name, error) {
+	own, err := d.past(ctx, fsop.PastStat, f, 0)
+	if err != nil {
+		return audit.Name{}, err
+	}
+	parent := own.Inode.Parent
+	req := audit.DiffRequest{Shard: parent.Shard(), Old: f.snapshot, New: f.snapshot, Dir: parent, Inos: []ident.Ino{f.ino}}
+	found, err := d.askAll(ctx, audit.PastNames, []audit.DiffRequest{req})
+	if err != nil || len(found.Names) == 0 {
+		return audit.Name{}, err
+	}
+	return found.Names[0].Name, nil
+}

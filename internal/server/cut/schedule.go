@@ -1,0 +1,54 @@
+package cut
+
+import (
+	"context"
+	"time"
+
+	"github.com/shoal-fs/shoal/internal/base/clock"
+	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/proto/config"
+)
+
+const (
+	lookEvery = time.Second
+	// restAfterFailure keeps a schedule that cannot be met from pausing the shards again and again.
+	restAfterFailure = 20 * time.Second
+	// An attempt that has stood for abandonedAfter is given up, since shards keep past rows for its marks.
+	abandonedAfter = 2 * markTimeout
+)
+
+// Run keeps the schedule for as long as this node plans, until ctx ends.
+func (c *Cutter) Run(ctx context.Context) {
+	var attempt ident.Epoch
+	var since time.Time
+	for pause := lookEvery; clock.Sleep(ctx, pause) == nil; {
+		cfg := c.o.Member.Config()
+		if pause = lookEvery; cfg.Snapshots.Attempt != attempt {
+			attempt, since = cfg.Snapshots.Attempt, time.Now()
+		}
+		if cfg.Run != config.Running || !c.o.Member.Planning() {
+			continue
+		}
+		if number := attempt; number != 0 && time.Since(since) > abandonedAfter {
+			// A failure is tried again at the next look.
+			_ = c.o.Member.Edit(ctx, func(draft *config.Config) (bool, error) { return draft.Snapshots.GiveUp(number), nil })
+		}
+		if due := dueAt(cfg.Snapshots.Schedule, c.o.Now()); due.KeptFor != nil {
+			if err := c.take(ctx, due); err != nil && ctx.Err() == nil {
+				c.o.Log.Warn("a scheduled snapshot is late", "name", due.Name, "error", err)
+				pause = restAfterFailure
+			}
+		}
+	}
+}
+
+// dueAt returns one snapshot for all the series that are due.
+func dueAt(schedule []config.Series, now time.Time) config.Snapshot {
+	due := config.Snapshot{Name: config.ScheduledPrefix + now.UTC().Format("2006-01-02T1504Z")}
+	for _, series := range schedule {
+		if series.IsDue(now) {
+			due.KeptFor = append(due.KeptFor, series.Every)
+		}
+	}
+	return due
+}

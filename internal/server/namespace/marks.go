@@ -1,0 +1,177 @@
+package namespace
+
+import (
+	"errors"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/base/level"
+	"github.com/shoal-fs/shoal/internal/base/rule"
+	"github.com/shoal-fs/shoal/internal/base/wire"
+)
+
+// A snapshot is one mark in the log of each shard. It sees the rows that were written before the mark, and not replaced
+// until after it. Marks are numbered by their attempts, which rise with their positions.
+
+// The safety rules of marks.
+var (
+	RuleMarksRise = rule.Declare("a shard refuses the mark of an attempt that it has seen or passed")
+	RuleLateSteps = rule.Declare("a snapshot has a transaction that was decided before its coordinator's mark")
+)
+
+func markKey(number ident.Epoch) string { return key(classMark, uint64(number)) }
+
+// Mark makes the record the shard's part of a snapshot.
+func (t *Txn) Mark(number ident.Epoch, name string) error {
+	if err := level.Snapshots.Check(t.Level()); err != nil {
+		return err
+	}
+	if number <= t.Summary.Attempt && RuleMarksRise.Kept() {
+		return wire.Errorf(wire.Stale, "shard %d has passed attempt %d at a snapshot", t.shard, number)
+	}
+	t.put(markKey(number), &Mark{Number: number, Pos: t.pos, Name: name, At: t.now})
+	t.Summary.Attempt, t.Summary.Marked, t.Summary.LastMark = number, t.pos, t.pos
+	return nil
+}
+
+// Marks returns the marks after a number, oldest first.
+func (v View) Marks(after ident.Epoch) (marks []Mark, _ error) {
+	err := each(v.Map, markKey(after+1), key(classMark+1), func(_ string, m Mark) bool {
+		marks = append(marks, m)
+		return true
+	})
+	return marks, err
+}
+
+// newestBefore returns the position of the last mark before pos that is not dropped, or zero.
+func newestBefore(marks []Mark, pos ident.Pos) ident.Pos {
+	for _, m := range slices.Backward(marks) {
+		if m.Pos < pos && !m.Dropped {
+			return m.Pos
+		}
+	}
+	return 0
+}
+
+// finishInSnapshots takes a committed intent's steps in each snapshot whose mark lies between the intent and its finish,
+// unless the coordinator had logged that mark before it decided.
+func (t *Txn) finishInSnapshots(intent *Intent, steps []Step, verdict Verdict) error {
+	if t.Summary.Marked < intent.Vote.Prepared || !RuleLateSteps.Kept() {
+		return nil
+	}
+	marks, err := t.Marks(verdict.Attempt)
+	if err != nil {
+		return err
+	}
+	for _, m := range marks {
+		if m.Dropped || m.Pos < intent.Vote.Prepared {
+			continue
+		}
+		// The rows come from beneath the draft, which has this record's.
+		then := Begin(View{Map: &snapshotMap{t.draft.Map, &m}}, Summary{Level: t.Level()}, t.shard, t.pos, time.Unix(0, int64(intent.At)))
+		then.promised = true
+		_, err := then.run(steps)
+		if _, refused := errors.AsType[syscall.Errno](err); then.Err() == nil && (refused || errors.Is(err, ErrRaced)) {
+			m.Torn = true // The intent's holds rule this out. Should it happen, the live tree must still go on.
+		} else if err != nil || then.Err() != nil {
+			t.fail(then.Err())
+			return err
+		}
+		for _, w := range then.draft.writes {
+			if hasPast(w.Key) {
+				m.Late = append(slices.DeleteFunc(m.Late, func(old write) bool { return old.Key == w.Key }), w)
+			}
+		}
+		t.put(markKey(m.Number), &m)
+	}
+	return nil
+}
+
+// RemoveMarks ends the snapshots that are picked, and removes the past rows that no other sees. update makes one record,
+// and may run its function several times. Only one call may be at work on a shard, and the next finishes what it leaves.
+func RemoveMarks(update func(build func(*Txn) error) error, picked func(*Mark) bool) error {
+	var dropped []ident.Epoch
+	err := update(func(t *Txn) (err error) {
+		dropped, err = t.dropMarks(picked)
+		return err
+	})
+	for cursor, next := "", ""; err == nil && len(dropped) > 0; cursor = next {
+		err = update(func(t *Txn) (err error) {
+			next, err = t.clearMark(dropped[0], cursor)
+			return err
+		})
+		if next == "" {
+			dropped = dropped[1:]
+		}
+	}
+	return err
+}
+
+// dropMarks ends the snapshots that are picked. It returns all the marks that clearMark has yet to remove, oldest first.
+func (t *Txn) dropMarks(picked func(*Mark) bool) (dropped []ident.Epoch, _ error) {
+	marks, err := t.Marks(0)
+	if err != nil {
+		return nil, err
+	}
+	for i := range marks {
+		m := &marks[i]
+		if !m.Dropped && picked(m) {
+			m.Dropped, m.Late = true, nil
+			t.put(markKey(m.Number), m)
+		}
+		if m.Dropped {
+			dropped = append(dropped, m.Number)
+		}
+	}
+	t.Summary.Marked = newestBefore(marks, t.pos)
+	return dropped, nil
+}
+
+// clearMark walks a batch of the rows that were replaced between a dropped mark and the next, and removes those that no
+// snapshot sees. The cursor is empty at first. The next is empty at the end, and the mark itself is then gone.
+func (t *Txn) clearMark(number ident.Epoch, cursor string) (next string, _ error) {
+	marks, err := t.Marks(0)
+	i := slices.IndexFunc(marks, func(m Mark) bool { return m.Number == number && m.Dropped })
+	if err != nil || i < 0 {
+		return "", err
+	}
+	changes, next, err := t.changesAfter(marks, i, cursor)
+	if err != nil {
+		return "", err
+	}
+	if err := t.preload(len(changes), func(i int) error { return t.previewPast(changes[i]) }); err != nil {
+		return "", err
+	}
+	older := newestBefore(marks, marks[i].Pos)
+	for _, change := range changes {
+		if maxRecordKeys.Exceeded(len(t.draft.writes)) {
+			return change.key(), nil
+		}
+		if err := t.dropPastAfter(change, older); err != nil {
+			return "", err
+		}
+	}
+	if next == "" {
+		if t.delete(markKey(number)); len(marks) == 1 {
+			t.Summary.LastMark = 0
+		}
+	}
+	return next, nil
+}
+
+// Unstored returns the position after which a snapshot may need the journal, or the outcome of a transaction.
+func (v View) Unstored() (after ident.Pos, _ error) {
+	after, err := v.OldestPatch()
+	if err != nil {
+		return 0, err
+	} else if after == 0 {
+		after = ^ident.Pos(0)
+	}
+	intents, _, err := v.Unfinished()
+	for _, intent := range intents {
+		after = min(after, intent.Vote.Prepared)
+	}
+	return after, err
+}
