@@ -65,7 +65,7 @@ func (t *Table) RollCall(ctx context.Context, key fsop.Key, asker ident.Client) 
 		case called:
 			return t.heldByOthers(key, asker), nil
 		default:
-			t.withdraw([]fsop.Key{key}, t.grantor.clock.Now())
+			t.withdraw([]fsop.Key{key}, &Maker{}, t.grantor.clock.Now())
 			called = true
 		}
 	}

@@ -225,12 +225,12 @@ func (t *Table) evict(now clock.Instant) {
 			t.eachUser(key, func(_ slot, s *session) { t.loseTrack(s) })
 		}
 	}
-	t.withdraw(keys, now)
+	t.withdraw(keys, &Maker{}, now)
 }
 
 // withdraw recalls keys for no change, so the recall closes itself and holds up no handoff.
-func (t *Table) withdraw(keys []fsop.Key, now clock.Instant) {
-	if r := t.recall(keys, &Maker{}, now); r != nil {
+func (t *Table) withdraw(keys []fsop.Key, spared *Maker, now clock.Instant) {
+	if r := t.recall(keys, spared, now); r != nil {
 		r.evicts = int64(len(keys))
 		t.grantor.evicting.Add(r.evicts)
 		r.closing = true

@@ -231,6 +231,9 @@ func (o *owner) attempt(ctx context.Context, req *namespace.Request, m *maker, p
 			return err
 		}
 		unsettled, err := o.commits.Submit(ctx, proposal)
+		if unsettled != nil {
+			o.clearOuts.note(o, req.Change, !unsettled.MaySettleLater())
+		}
 		if unsettled != nil && (unfinished || outcome.Plan != nil || !unsettled.MaySettleLater()) {
 			unsettled, err = nil, o.commits.Settle(ctx, unsettled)
 		}

@@ -41,6 +41,7 @@ type owner struct {
 
 	tiering           tiering
 	gaps              gaps
+	clearOuts         clearOuts
 	writeTurns        writeTurns
 	markSweep         markSweep
 	entry             levelEntry
