@@ -248,8 +248,11 @@ func (fs *fileSystem) getattr(r *request, n *node) error {
 		return nil
 	}
 	if attr, hot := fs.hotDir(n); hot {
-		if call, err := r.Thread().WaitingCall(); err == nil && call.OnlyWalks() {
+		call, err := r.Thread().WaitingCall()
+		if err == nil {
 			lookAhead(fs, r, n, call)
+		}
+		if err == nil && call.OnlyWalks() {
 			if attr, err = fs.withFreshAccess(r.Context(), attr); err != nil {
 				return err
 			} else if fs.barsAccess(r, &attr) {

@@ -18,10 +18,10 @@ func lookAhead(fs *fileSystem, r *request, dir *node, call thread.Call) {
 	cookie, isRoot := dir.cookie, dir.parent == nil
 	fs.mu.RUnlock()
 	done := fs.actFor(r)
-	paths := r.Thread().ChangedPaths(call)
+	paths := r.Thread().Paths(call)
 	done()
-	for _, changed := range paths {
-		above, name := path.Split(changed)
+	for _, walked := range paths {
+		above, name := path.Split(walked)
 		if parent := path.Base(above); name != "" && name != "." && name != ".." && (parent == "." || isRoot || fsop.CookieOf(parent) == cookie) {
 			_, _ = fs.client.Lookup(r.Context(), dir.ino, name) // The kernel's own look-up meets any error again.
 		}

@@ -31,5 +31,5 @@ var oldAccessCalls = []uint64{unix.SYS_ACCESS}
 
 var oldDescriptorCalls = []uint64{unix.SYS_FUTIMESAT}
 
-// oldNameCalls make or remove the name in their first argument.
-var oldNameCalls = []uint64{unix.SYS_CREAT, unix.SYS_MKDIR, unix.SYS_UNLINK}
+// oldNameCalls have a path as their first argument.
+var oldNameCalls = []uint64{unix.SYS_OPEN, unix.SYS_STAT, unix.SYS_LSTAT, unix.SYS_ACCESS, unix.SYS_CREAT, unix.SYS_MKDIR, unix.SYS_UNLINK}

@@ -7,13 +7,18 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// ChangedPaths returns the paths whose last names a call is likely to make, move or remove. It is only a guess, since another
+// atNameCalls have a path as their second argument.
+var atNameCalls = []uint64{
+	unix.SYS_OPENAT, unix.SYS_MKDIRAT, unix.SYS_UNLINKAT, unix.SYS_NEWFSTATAT, unix.SYS_STATX, unix.SYS_FACCESSAT, unix.SYS_FACCESSAT2,
+}
+
+// Paths returns the paths that one of the commonest calls is walking. It is only a guess, since another
 // thread may have overwritten them.
-func (id ID) ChangedPaths(c Call) (paths []string) {
+func (id ID) Paths(c Call) (paths []string) {
 	var args []int
 	switch {
 	case c.narrow:
-	case c.number == unix.SYS_OPENAT && c.args[2]&unix.O_CREAT != 0, c.number == unix.SYS_MKDIRAT, c.number == unix.SYS_UNLINKAT:
+	case slices.Contains(atNameCalls, c.number):
 		args = []int{1}
 	case c.number == unix.SYS_RENAMEAT, c.number == unix.SYS_RENAMEAT2:
 		args = []int{1, 3}
