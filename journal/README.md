@@ -48,6 +48,7 @@ A file describes the code as it was then, and may use names that have since chan
 - [Recalling a key from thousands](relayed-leases.md)
 - [Write leases](write-leases.md)
 - [The cooperative cache](cooperative-cache.md)
+- [A cache on the worker's disk](worker-disk-cache.md)
 - [A cache disk that fills, and who gets its room](cache-disk.md)
 - [The read path](read-path.md)
 - [How much a tile fetches](tile-reads.md)
