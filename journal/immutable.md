@@ -33,3 +33,5 @@ From then on its handles count in none of the mount's caches, which take the fil
 
 - Names and attributes were first kept only if they had come under a lease. What has just been made immutable has just changed, and so gets none. A test of a frozen mount hung on that.
 - The mount asks the kernel to forget each file that has had no look-up for a while, to learn which are held. That would have been every file of an immutable tree, with its pages.
+- The stored position was first a single number. After a salvage it passes every lost position, so attributes that a mount still had from before would have counted as final.
+  It is now a range that begins at the salvage, and the inodes that are still immutable show that position.

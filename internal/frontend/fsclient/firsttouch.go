@@ -76,12 +76,15 @@ func (c *Client) fetchNeighbours(dir, opened ident.Ino) {
 	if _, missed := c.uncachedSmallFile(opened); !missed {
 		return
 	}
+	misses := 1
+	c.meta.coldOpens.update(uint64(dir), func(old *entry[int]) *entry[int] {
+		if old != nil {
+			misses += old.value
+		}
+		return &entry[int]{value: misses}
+	})
 	l, _ := c.cachedListing(dir)
-	if l == nil {
-		return
-	}
-	misses := int(l.use.misses.Add(1))
-	if misses == 1 || misses&(misses-1) != 0 {
+	if l == nil || misses == 1 || misses&(misses-1) != 0 {
 		return
 	}
 	c.spawn(func() {

@@ -25,7 +25,7 @@ type finality struct {
 }
 
 type storedShard struct {
-	through atomic.Uint64 // an ident.Pos
+	known atomic.Pointer[fsop.Stored] // or nil
 
 	mu      sync.Mutex
 	storing context.Context //nolint:containedctx // ends with the fsop.Store that is under way, or after storesWithin; nil if there is none
@@ -40,14 +40,21 @@ func (f *finality) of(shard ident.Shard) *storedShard {
 	return s
 }
 
-func (f *finality) note(shard ident.Shard, stored ident.Pos) {
-	if stored == 0 {
+func (f *finality) note(shard ident.Shard, stored fsop.Stored) {
+	if stored.Through == 0 {
 		return
 	}
 	s := f.of(shard)
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.through.Store(max(s.through.Load(), uint64(stored)))
+	if known := s.known.Load(); known == nil || stored.Through > known.Through {
+		s.known.Store(new(stored))
+	}
+}
+
+func (s *storedShard) has(pos ident.Pos) bool {
+	known := s.known.Load()
+	return known != nil && known.From <= pos && pos <= known.Through
 }
 
 // IsFinal reports whether an immutable inode is known to have its Fixity for good, whatever journals are lost. If not, it has
@@ -65,7 +72,7 @@ func (c *Client) AwaitFinalBriefly(ctx context.Context, immutable *fsop.Attr) {
 func (c *Client) finalize(immutable *fsop.Attr) (storing <-chan struct{}) {
 	ino := immutable.Ino
 	s := c.finality.of(ino.Shard())
-	if uint64(immutable.ImmutableAt) <= s.through.Load() || !RuleFinalOnceStored.Kept() {
+	if s.has(immutable.ImmutableAt) || !RuleFinalOnceStored.Kept() {
 		return nil
 	}
 	s.mu.Lock()
@@ -89,7 +96,7 @@ func (c *Client) finalize(immutable *fsop.Attr) (storing <-chan struct{}) {
 func (c *Client) store(ctx context.Context, immutable ident.Ino) error {
 	reply, err := call(ctx, c, fsop.Store, immutable.Shard(), &fsop.InodeRequest{Ino: immutable})
 	if err == nil {
-		c.finality.note(immutable.Shard(), reply.Stored)
+		c.finality.note(immutable.Shard(), *reply)
 	}
 	return err
 }

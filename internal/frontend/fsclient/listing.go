@@ -36,7 +36,6 @@ type listing struct {
 // listingUse is shared by the copies of one version's listing.
 type listingUse struct {
 	visits    atomic.Int64 // look-ups of files whose inodes were not cached
-	misses    atomic.Int64 // opens of small files whose bytes were not
 	unentered atomic.Bool  // the folder is immutable, and the listing has answered no look-up yet
 }
 

@@ -24,13 +24,15 @@ type metadata struct {
 	probes table[probe]
 	// past has what has been read of snapshots. It needs no lease.
 	past table[pastAnswer]
+	// coldOpens counts, for each directory, the opens of small files whose bytes were not cached.
+	coldOpens table[int]
 }
 
 func (m *metadata) setLimit(bytes int64) {
 	part := bytes / 32
 	m.past.limit = 4 * part // It comes on top, since most clients never read a snapshot.
 	m.inodes.limit, m.contents.limit, m.names.limit, m.listings.limit = 10*part, part, 7*part, 9*part
-	m.access.limit, m.chunkPages.limit, m.xattrs.limit, m.probes.limit = 2*part, part, part, part
+	m.access.limit, m.chunkPages.limit, m.xattrs.limit, m.probes.limit, m.coldOpens.limit = 2*part, part, part, part/4*3, part/4
 }
 
 func (m *metadata) drop(keys []fsop.Key) {

@@ -109,7 +109,7 @@ func (fs *fileSystem) dropAttr(n *node) {
 func (n *node) noteAttr(attr *fsop.Attr) {
 	if attr.Version > n.inode.Version {
 		n.inode, n.lease = fsop.Inode{Attr: *attr}, fsclient.Lease{}
-		n.isImmutable.Store(attr.IsImmutable())
+		n.immutableAt.Store(uint64(attr.ImmutableAt))
 	}
 	n.owners.add(attr.UID)
 	n.noteSize(attr)

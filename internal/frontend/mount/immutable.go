@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/shoal-fs/shoal/internal/base/clock"
+	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/base/rule"
 	"github.com/shoal-fs/shoal/internal/frontend/fsclient"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
@@ -33,13 +34,13 @@ func (im *immutables) final(attr *fsop.Attr, what fsop.Fixity) bool {
 }
 
 // folderOfFinalName returns the permissions of a folder if the kernel may keep a name that was found there, and otherwise nil.
-// wasImmutable is the folder's isImmutable from before the look-up. Without that, only its lease shows that the name is not older.
-func (im *immutables) folderOfFinalName(dir *node, wasImmutable bool, found *fsclient.Found) *fsop.Attr {
+// The folder had immutableAt before the look-up. If that has changed, only a lease shows that the name is not from before.
+func (im *immutables) folderOfFinalName(dir *node, immutableAt ident.Pos, found *fsclient.Found) *fsop.Attr {
 	access, _ := im.client.CachedAccess(dir.ino)
-	switch {
-	case wasImmutable && access.Ino == 0:
+	if access.Ino == 0 && immutableAt != 0 {
 		access = dir.lastAttr()
-	case !access.IsImmutable(), !wasImmutable && found.Lease.Until() <= leaseClock.Now():
+	}
+	if !access.IsImmutable() || access.ImmutableAt != immutableAt && found.Lease.Until() <= leaseClock.Now() {
 		return nil
 	}
 	needed := fsop.FixedContents

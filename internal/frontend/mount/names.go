@@ -30,7 +30,7 @@ func (fs *fileSystem) lookup(r *request, dir *node) error {
 	at, trail := place{dir, name}, fs.trailOf(r.Thread())
 	trail.takeMove()
 	defer trail.told()
-	wasImmutable := dir.isImmutable.Load()
+	immutableAt := ident.Pos(dir.immutableAt.Load())
 	found, err := fs.client.Lookup(r.Context(), dir.ino, name)
 	if err != nil {
 		return err
@@ -40,7 +40,7 @@ func (fs *fileSystem) lookup(r *request, dir *node) error {
 	if err != nil {
 		return err
 	}
-	finalIn := fs.immutables.folderOfFinalName(dir, wasImmutable, &found)
+	finalIn := fs.immutables.folderOfFinalName(dir, immutableAt, &found)
 	if found.Ino == 0 {
 		fs.saw(trail, at, 0, false)
 		if finalIn != nil {

@@ -59,8 +59,8 @@ type node struct {
 	freed     atomic.Uint64 // the last sighting after which the directory's lock has been free
 	hasUnseen atomic.Bool
 
-	isImmutable atomic.Bool // as the last attributes say
-	gone        atomic.Bool // the owner's last word on the file's size was that it has no such inode
+	immutableAt atomic.Uint64 // that of the last attributes
+	gone        atomic.Bool   // the owner's last word on the file's size was that it has no such inode
 
 	lookups atomic.Uint64 // the kernel's references, or more after a crash; it falls only under fileSystem.mu
 
@@ -179,7 +179,7 @@ func (fs *fileSystem) newNode(id fusedev.NodeID, attr *fsop.Attr) *node {
 	n := &node{id: id, ino: attr.Ino, isDir: attr.IsDir()}
 	n.inode.Attr, n.size, n.sizeVersion, n.clear = *attr, attr.Size, attr.DataVersion, true
 	n.confirmed, n.owners, n.foundOwners = accessOf(attr), ownerSetOf(attr.UID), ownerSetOf()
-	n.isImmutable.Store(attr.IsImmutable())
+	n.immutableAt.Store(uint64(attr.ImmutableAt))
 	n.ends.Sizes = just(attr.Size)
 	n.record = nodeRecords.Add(fs.state.ledger, nodeRecord{ID: id, Mode: uint16(attr.Mode)})
 	fs.addNode(n)

@@ -22,8 +22,8 @@ const (
 	Unclosed
 )
 
-// Store returns once the bucket has the record that made an inode immutable, and all before it. Its Grant has only Stored.
-var Store = wire.Method[InodeRequest, Grant]{ID: 460, Name: "store-immutable", Role: creds.ReadOnly, Confined: wire.ByInodes}
+// Store returns once the bucket has the record that made an inode immutable, and all before it.
+var Store = wire.Method[InodeRequest, Stored]{ID: 460, Name: "store-immutable", Role: creds.ReadOnly, Confined: wire.ByInodes}
 
 // IsImmutable reports whether a file's bytes, or a directory's entries, can no longer change.
 func (a *Attr) IsImmutable() bool { return a.Fixed&FixedContents != 0 }

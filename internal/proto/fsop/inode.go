@@ -49,7 +49,7 @@ type Attr struct {
 	// Project never changes once it is set.
 	Project     ident.Project
 	Fixed       uint8     // a Fixity
-	ImmutableAt ident.Pos // where it last got FixedContents or FixedAttrs, or zero
+	ImmutableAt ident.Pos // where it last got FixedContents or FixedAttrs, or a later salvage that left those; or zero
 }
 
 // Type returns the S_IFMT bits of the mode.

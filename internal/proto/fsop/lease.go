@@ -9,7 +9,7 @@ import (
 )
 
 //go:generate go tool msgp -io=false -tests=false
-//msgp:vartuple Key Grant
+//msgp:vartuple Key Grant Stored
 //msgp:limit arrays:65536
 
 // Kind is the aspect of an inode that a lease covers.
@@ -89,9 +89,13 @@ type Grant struct {
 	Pos ident.Pos
 	// Unvouched is set while the shard has yet to skip positions. A client that has seen it further than Pos should Testify.
 	Unvouched bool
-	// Stored is a position up to which the bucket has all of the shard, or zero. Only replies about immutable inodes have it.
-	Stored ident.Pos
+	// Stored is zero unless the reply may be about immutable inodes.
+	Stored Stored
 }
+
+// Stored is the positions from a shard's last salvage on, as far as the bucket has all their records and bytes. Attributes
+// whose ImmutableAt is among them stay immutable whatever journals are lost. Those with an earlier one are from before that salvage.
+type Stored struct{ From, Through ident.Pos }
 
 // Retaken reports whether a holder that still needs the key leases it again before it confirms a revocation.
 func (k Key) Retaken() bool { return k.Kind == KindSize || k.Kind == KindRun }

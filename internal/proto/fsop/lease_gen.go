@@ -60,9 +60,16 @@ func (z *Grant) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendBool(o, z.Unvouched)
-	o, err = z.Stored.MarshalMsg(o)
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.Stored.From.MarshalMsg(o)
 	if err != nil {
-		err = msgp.WrapError(err, "Stored")
+		err = msgp.WrapError(err, "Stored", "From")
+		return
+	}
+	o, err = z.Stored.Through.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Stored", "Through")
 		return
 	}
 	return
@@ -138,10 +145,36 @@ func (z *Grant) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		bts, err = z.Stored.UnmarshalMsg(bts)
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Stored")
 			return
+		}
+		for zb0004 > 0 {
+			bts, err = z.Stored.From.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Stored", "From")
+				return
+			}
+			if zb0004--; zb0004 == 0 {
+				break
+			}
+			bts, err = z.Stored.Through.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Stored", "Through")
+				return
+			}
+			if zb0004--; zb0004 == 0 {
+				break
+			}
+			for ; zb0004 > 0; zb0004-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -164,7 +197,7 @@ func (z *Grant) Msgsize() (s int) {
 	for za0001 := range z.Keys {
 		s += z.Keys[za0001].Msgsize()
 	}
-	s += z.Pos.Msgsize() + msgp.BoolSize + z.Stored.Msgsize()
+	s += z.Pos.Msgsize() + msgp.BoolSize + 1 + z.Stored.From.Msgsize() + z.Stored.Through.Msgsize()
 	return
 }
 
@@ -267,6 +300,67 @@ func (z *Kind) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Kind) Msgsize() (s int) {
 	s = msgp.Uint8Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Stored) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.From.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "From")
+		return
+	}
+	o, err = z.Through.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Through")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Stored) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.From.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "From")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Through.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Through")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Stored) Msgsize() (s int) {
+	s = 1 + z.From.Msgsize() + z.Through.Msgsize()
 	return
 }
 

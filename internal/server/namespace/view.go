@@ -119,6 +119,9 @@ func (v View) inode(aspect fsop.Key) (inode, error) {
 		node.Writer, node.Unsaved = 0, false
 	}
 	node.Version, node.DataVersion = max(node.Version, v.SalvagedAt), max(node.DataVersion, v.SalvagedAt)
+	if node.IsImmutable() {
+		node.ImmutableAt = max(node.ImmutableAt, v.SalvagedAt)
+	}
 	return node, err
 }
 

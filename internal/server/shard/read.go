@@ -102,7 +102,7 @@ func (o *owner) lookup(ctx context.Context, req *fsop.LookupRequest) (*fsop.Look
 			keys = appendInodeKeys(keys, &reply.Inode.Attr)
 		}
 		if reply.Grant = o.grant(v, req.Holder, keys...); reply.Dir.IsImmutable() || reply.Inode != nil && reply.Inode.IsImmutable() {
-			reply.Grant.Stored = storedThrough(o)
+			reply.Grant.Stored = stored(o, v.SalvagedAt)
 		}
 		return nil
 	})
@@ -127,7 +127,7 @@ func (o *owner) stat(ctx context.Context, req *fsop.InodeRequest) (*fsop.StatRep
 			keys = append(keys, fsop.DataKey(req.Ino))
 		}
 		if reply.Inode, reply.Grant = *inode, o.grant(v, req.Holder, keys...); inode.IsImmutable() {
-			reply.Grant.Stored = storedThrough(o)
+			reply.Grant.Stored = stored(o, v.SalvagedAt)
 		}
 		return nil
 	})
@@ -167,10 +167,10 @@ func (o *owner) list(ctx context.Context, req *fsop.ListRequest) (reply *fsop.Li
 			return missing
 		}
 		reply.Grant = o.grant(v, req.Holder, keys...)
+		reply.Grant.Stored = stored(o, v.SalvagedAt)
 		return nil
 	})
 	if err == nil {
-		reply.Grant.Stored = storedThrough(o)
 		o.noteListing(req, reply.Entries)
 	}
 	return reply, err

@@ -1,0 +1,82 @@
+package client_test
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/shoal-fs/shoal/client"
+	"github.com/shoal-fs/shoal/internal/testkit/simcluster"
+)
+
+func isImmutable(tree *client.FS, name string) bool {
+	return must(tree.Lstat(name)).Sys().(*client.Attr).Immutable
+}
+
+func TestOnlyWhoOwnsAWholeTreeMakesItImmutable(t *testing.T) {
+	withClients(t, func(t *testing.T, _ *simcluster.Cluster, a, b *client.FS) {
+		artist := b.WithUser(client.User{UID: 1000, GID: 1000})
+		expect(t, errors.Join(artist.MkdirAll("app/lib", 0o755), a.WriteFile("app/lib/roots", nil, 0o644), a.WriteFile("outside", nil, 0o644)), nil)
+		expect(t, artist.Symlink("../outside", "app/link"), nil)
+		err := artist.MakeImmutable("app")
+		if expect(t, err, syscall.EPERM); !strings.Contains(err.Error(), "app/lib/roots") || isImmutable(a, "app") {
+			t.Fatalf("after %v, the tree is immutable: %v", err, isImmutable(a, "app"))
+		}
+		expect(t, errors.Join(a.Chown("app/lib/roots", 1000, 1000), artist.MakeImmutable("app")), nil)
+		expect(t, a.WriteFile("app/lib/roots", nil, 0), syscall.EPERM)
+		expect(t, a.RemoveAll("app"), syscall.EPERM)
+		expect(t, a.WriteFile("app/link", []byte("mutable"), 0), nil)
+		expect(t, a.MakeImmutable("/"), syscall.EINVAL)
+		expect(t, a.MakeImmutable("absent"), syscall.ENOENT)
+	})
+}
+
+func TestNothingMutableSlipsIntoATreeAsItBecomesImmutable(t *testing.T) {
+	withClients(t, func(t *testing.T, _ *simcluster.Cluster, a, b *client.FS) {
+		expect(t, a.MkdirAll("app/lib", 0o755), nil)
+		var makers errgroup.Group
+		var begun sync.WaitGroup
+		for maker := range 8 {
+			begun.Add(1)
+			makers.Go(func() (err error) {
+				for i := 0; err == nil; i++ {
+					name := fmt.Sprint(maker, "-", i)
+					err = errors.Join(b.Mkdir("app/lib/"+name, 0o755), b.WriteFile(name, nil, 0o644), b.Rename(name, "app/lib/"+name+"/file"))
+					if i == 0 {
+						begun.Done()
+					}
+				}
+				return err
+			})
+		}
+		begun.Wait()
+		expect(t, a.MakeImmutable("app"), nil)
+		expect(t, makers.Wait(), syscall.EPERM)
+		expect(t, fs.WalkDir(b.FS(), "app", func(name string, _ fs.DirEntry, err error) error {
+			if !isImmutable(b, name) {
+				t.Errorf("%s is mutable", name)
+			}
+			return err
+		}), nil)
+	})
+}
+
+func TestAReadOnlyFileIsImmutableOnceItIsClosed(t *testing.T) {
+	withClients(t, func(t *testing.T, _ *simcluster.Cluster, a, b *client.FS) {
+		expect(t, errors.Join(a.Mkdir("published", 0o755), a.MakeImmutableWhenReadOnly("published")), nil)
+		expect(t, a.WriteFile("published/whole", []byte("bytes"), 0o444), nil)
+		slow := must(a.Create("published/slow"))
+		expect(t, errors.Join(b.Chmod("published/slow", 0o444), errOf(slow.Write([]byte("bytes"))), slow.Close()), nil)
+		for _, name := range []string{"published/whole", "published/slow"} {
+			expect(t, b.Chmod(name, 0o644), nil)
+			expect(t, b.Truncate(name, 0), syscall.EPERM)
+			expect(t, b.Remove(name), nil)
+		}
+	})
+}
