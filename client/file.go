@@ -97,6 +97,7 @@ func (f *File) Read(p []byte) (int, error) {
 
 // ReadAt implements [io.ReaderAt].
 func (f *File) ReadAt(p []byte, offset int64) (n int, err error) {
+	f.fsys.client.Slow(f.fsys.ctx, f.fsys.user.UID, len(p))
 	switch err = f.checkOpen(); {
 	case err != nil:
 	case len(p) == 0 && offset >= 0:
@@ -117,6 +118,7 @@ func (f *File) ReadAt(p []byte, offset int64) (n int, err error) {
 
 // Write writes at the file's offset, or with O_APPEND at its end. The bytes are durable when it returns.
 func (f *File) Write(p []byte) (int, error) {
+	f.fsys.client.Slow(f.fsys.ctx, f.fsys.user.UID, len(p))
 	if err := f.checkWritable(); err != nil {
 		return 0, f.fail("write", err)
 	}
@@ -139,6 +141,7 @@ func (f *File) Write(p []byte) (int, error) {
 
 // WriteAt implements [io.WriterAt]. It fails on a file opened with O_APPEND.
 func (f *File) WriteAt(p []byte, offset int64) (int, error) {
+	f.fsys.client.Slow(f.fsys.ctx, f.fsys.user.UID, len(p))
 	if offset < 0 || f.flag&os.O_APPEND != 0 {
 		return 0, f.fail("write", syscall.EINVAL)
 	}

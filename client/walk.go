@@ -40,12 +40,14 @@ type walk struct {
 
 // placeOf resolves all of a path but its last name.
 func (f *FS) placeOf(path string) (place, error) {
+	f.client.Slow(f.ctx, f.user.UID, 0)
 	w := walk{FS: f}
 	return w.place(f.client.Facts().Root, path)
 }
 
 // resolve finds what a path leads to, which may be nothing.
 func (f *FS) resolve(path string, follow bool) (target, error) {
+	f.client.Slow(f.ctx, f.user.UID, 0)
 	w := walk{FS: f}
 	return w.resolve(f.client.Facts().Root, path, follow)
 }

@@ -45,7 +45,7 @@ Now a shard keeps what it has been granted for a change that is waiting, and a r
 The plan had a check in each handler. There are over 40 methods for clients, and others keep being added. So the transport does the check, and finds the inodes in a request by their type.
 That covers the cache's methods in the same way, and a new field cannot be forgotten. Zero is refused like any other number, which matters because the cache keeps blocks of metadata under inode 0.
 
-The test asks a running node for its methods, and puts each foreign inode into each field of each. Without the check it gets secrets from at least eleven of them.
+The test asks a running node for its methods, and puts each foreign inode into each field of each. Without the check it gets secrets from at least sixteen of them.
 
 A credential's expiry is in its subject, and not in the certificate's own dates. Release 0.3.0 ignores those dates, and refuses a subject that it does not know.
 

@@ -58,7 +58,7 @@ func rootCommand() *cobra.Command {
   shoal status --dir /tmp/demo
   shoal dev down --dir /tmp/demo`,
 		formatCommand(), nodeCommand(), mountCommand(), remountCommand(), statusCommand(), flushCommand(), fsckCommand(), warmCommand(), immutableCommand(), restoreCommand(), salvageCommand(), narrowCommand(),
-		stopCommand(), startCommand(), upgradeCommand(), topCommand(), evictCommand(), autoscaleCommand(),
+		stopCommand(), startCommand(), upgradeCommand(), topCommand(), slowCommand(), evictCommand(), autoscaleCommand(),
 		snapshotCommand(), projectCommand(), credentialCommand(), devCommand(), bench.Command(), check.Command(), versionCommand())
 	root.SilenceErrors, root.SilenceUsage = true, true
 	refuseOctal(root)

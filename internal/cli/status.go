@@ -117,6 +117,7 @@ func printStatus(out io.Writer, s *admin.Status) error {
 		fmt.Fprintf(out, "Drained, and kept out until `shoal node drain --undo`: %s.\n", strings.Trim(fmt.Sprint(s.Drained), "[]"))
 	}
 	printList(out, "Evicted clients", s.Evicted)
+	printList(out, "Slowed", describeSlowings(s.Slowed))
 	printList(out, "Problems", s.Problems)
 	printList(out, "Waiting", s.Waiting)
 	var calls []string

@@ -36,6 +36,9 @@ const (
 	// SalvagePositions lets an inode hold the position of a salvage that undid a write.
 	SalvagePositions Gate = "salvage positions in inodes"
 
+	// Policies lets the configuration have a policy.
+	Policies Gate = "this setting"
+
 	// Projects lets a shard count its usage, and inodes be in projects.
 	Projects Gate = "usage and projects"
 

@@ -1,9 +1,13 @@
 package wire
 
 import (
+	"context"
+	"net"
 	"slices"
 	"strings"
 	"unicode"
+
+	"github.com/shoal-fs/shoal/internal/base/creds"
 )
 
 const (
@@ -18,6 +22,21 @@ var errEvicted = Errorf(Denied, "it has been evicted: an operator can let it bac
 type Caller struct {
 	Name       string // as host:process:tag
 	Credential string
+}
+
+// Peer is the far end of a connection.
+type Peer struct {
+	Name     string // as in Caller, or empty
+	Addr     net.Addr
+	Identity creds.Identity
+}
+
+// PeerOf returns the caller of the handler that has ctx. It is zero for a node's call to itself.
+func PeerOf(ctx context.Context) Peer {
+	if c, remote := ctx.Value(connKey{}).(*serverConn); remote {
+		return Peer{c.name, c.socket.RemoteAddr(), c.from}
+	}
+	return Peer{}
 }
 
 // Traffic counts calls, and the bytes of their requests and of their replies' payloads.

@@ -39,6 +39,14 @@ type Membership func(context.Context, ident.Project, ident.Ino) (bool, error)
 // Confine lets the server answer ByInodes methods for the holders of projects' credentials. Call it before Serve.
 func (s *Server) Confine(isIn Membership) { s.isIn = isIn }
 
+// Admit is the check of a ByHandler method. It fails with ESTALE unless the caller may see an inode of the given project.
+func Admit(ctx context.Context, of ident.Project) error {
+	if only := PeerOf(ctx).Identity.Project; only != 0 && only != of && RuleConfine.Kept() {
+		return syscall.ESTALE
+	}
+	return nil
+}
+
 // checkLimits refuses a call that the credential does not reach, or that comes after its end.
 func (s *Server) checkLimits(method *service, from creds.Identity) *Error {
 	if from.Project != 0 && (method.confined == Barred || method.confined == ByInodes && s.isIn == nil) {

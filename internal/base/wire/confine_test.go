@@ -22,6 +22,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/proto/chunk"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 	"github.com/shoal-fs/shoal/internal/proto/project"
+	"github.com/shoal-fs/shoal/internal/proto/route"
 	"github.com/shoal-fs/shoal/internal/testkit/simcluster"
 )
 
@@ -61,14 +62,15 @@ func inodeFields(t reflect.Type) (ways [][]string) {
 
 // guess makes requests that would be answered if the field at the end of a way were not checked.
 type guess struct {
-	sender ident.Client
-	own    ident.Ino
-	target chunk.Name
+	sender   ident.Client
+	own      ident.Ino
+	target   chunk.Name
+	snapshot ident.Epoch
 }
 
 func (g guess) fill(v reflect.Value, name string, way []string, onWay bool) {
 	byType := map[reflect.Type]any{reflect.TypeFor[ident.Client](): g.sender, reflect.TypeFor[ident.CacheID](): g.target.Cache, reflect.TypeFor[string](): secretText}
-	byName := map[string]any{"Version": g.target.Version, "Length": len(secretText), "Count": 1, "Seq": time.Now().UnixNano(), "Inodes": true}
+	byName := map[string]any{"Version": g.target.Version, "Length": len(secretText), "Count": 1, "Snapshot": g.snapshot, "Seq": time.Now().UnixNano(), "Inodes": true}
 	switch {
 	case v.Type() == reflect.TypeFor[ident.Ino]():
 		v.SetUint(uint64(map[bool]ident.Ino{false: g.own, true: g.target.Ino}[onWay]))
@@ -93,6 +95,12 @@ func (g guess) fill(v reflect.Value, name string, way []string, onWay bool) {
 	}
 }
 
+func takeSnapshot(ctx context.Context, cluster *simcluster.Cluster, name string) ident.Epoch {
+	operator := cluster.Admin()
+	noError(0, operator.CreateSnapshot(ctx, name, nil))
+	return noError(operator.FindSnapshots(ctx, name))[0]
+}
+
 // tryEveryMethod has a vendor name each thing outside its project, in each field of each method, at each node.
 func tryEveryMethod(t *testing.T) (breaches []string) {
 	synctest.Test(t, func(t *testing.T) {
@@ -115,16 +123,24 @@ func tryEveryMethod(t *testing.T) (breaches []string) {
 			targets = append(targets, chunk.Name{Ino: dir}, chunk.Name{Cache: life, Ino: file.Ino(), Version: noError(inode, err).DataVersion})
 		}
 		noError(artist.Link(ctx, fsop.User{}, fsop.Link{Dir: own, Name: "older than both projects", Ino: targets[4].Ino}))
+		create(own, secretText, syscall.S_IFREG, secretOwner)
+		snapshots := []ident.Epoch{0, takeSnapshot(ctx, cluster, "before")}
+		noError(0, artist.Remove(ctx, fsop.User{}, fsop.Remove{Dir: own, Name: secretText}))
 		for _, name := range []string{"other project", "own"} {
 			noError(projects.Create(ctx, name, func(project.Usage) {}))
 		}
+		snapshots = append(snapshots, takeSnapshot(ctx, cluster, "after"))
 		credential := noError(cluster.Issue(creds.Identity{Name: "vendor", Role: creds.Client, Project: ident.Project(own)}))
 		vendor := wire.NewClient(wire.ClientOptions{Network: cluster.Net.Host("vendor"), Credential: credential})
 		defer vendor.Close()
 
-		try := func(addr string, method wire.Served, way []string, target chunk.Name) {
+		router := route.NewRouter(route.Options{Client: vendor, Seeds: cluster.Addrs(), Random: ident.NewRandom()})
+		defer router.Close()
+		noError(route.Call(ctx, router, vendor, fsop.PastList, 0, &fsop.PastRequest{Snapshot: snapshots[2], Ino: own}))
+
+		try := func(addr string, method wire.Served, way []string, target chunk.Name, snapshot ident.Epoch) {
 			req := reflect.New(method.Request)
-			guess{vendor.ID(), own, target}.fill(req.Elem(), "", way, way != nil)
+			guess{vendor.ID(), own, target, snapshot}.fill(req.Elem(), "", way, way != nil)
 			brief, cancel := context.WithTimeout(ctx, time.Second)
 			defer cancel()
 			reply, err := method.Call(brief, vendor, addr, req.Interface())
@@ -140,10 +156,12 @@ func tryEveryMethod(t *testing.T) (breaches []string) {
 			node := noError(cluster.Node(name))
 			server := (*wire.Server)(reflect.ValueOf(node).Elem().FieldByName("parts").FieldByName("server").UnsafePointer())
 			for _, method := range wire.AllServed(server) {
-				try(node.Addr(), method, nil, chunk.Name{})
-				for _, way := range inodeFields(method.Request) {
-					for _, target := range targets {
-						try(node.Addr(), method, way, target)
+				for _, snapshot := range snapshots {
+					try(node.Addr(), method, nil, chunk.Name{}, snapshot)
+					for _, way := range inodeFields(method.Request) {
+						for _, target := range targets {
+							try(node.Addr(), method, way, target, snapshot)
+						}
 					}
 				}
 			}
@@ -158,7 +176,7 @@ func TestAProjectsCredentialGetsNothingFromOutsideIt(t *testing.T) {
 	}
 	defer wire.RuleConfine.Omit()()
 	breaches := tryEveryMethod(t)
-	for method := range strings.FieldsSeq("lookup stat list chunks xattrs read read-fresh locate cache-read lease-pages lease-size") {
+	for method := range strings.FieldsSeq("lookup stat list chunks xattrs read read-fresh locate cache-read lease-pages past-stat past-lookup past-list past-xattrs past-chunks past-read") {
 		if !slices.Contains(breaches, method+" tells a secret") {
 			t.Errorf("even without the check, the test gets no secret from %s", method)
 		}

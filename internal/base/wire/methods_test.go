@@ -32,6 +32,7 @@ var trust = []struct{ role, methods, rule string }{
 	{"ReadOnly", "lease-relay", "The heartbeats are the sender's own, and go only to nodes."},
 	{"ReadOnly", "keep", "That the sender has the files open, which keeps only those that exist and are unlinked. It renews only its own locks."},
 	{"ReadOnly", "test-lock own-locks watch-locks", "Nothing. A lock is broken only if the owner itself finds its holder silent."},
+	{"ReadOnly", "report-jobs", "What it says of its programs, which is only shown, under its own name."},
 	{"ReadOnly", "space", "Nothing: however many ask, the shards are surveyed once a second."},
 	{"ReadOnly", "inquire", "The ticket is the sender's own. A withdrawal waits for room in the journal, as a change does."},
 	{"ReadOnly", "change",
@@ -45,7 +46,7 @@ var trust = []struct{ role, methods, rule string }{
 	{"Client", "testify", "That the sender saw the position committed. If the log lacks it, a lie makes the shard wait for a salvage."},
 	{"Admin", "identify witness fetch-config reread-config survey observe slow-calls flush audit-shard audit-page audit-names audit-inode audit-publications audit-version last-salvage audit-journal journal.Inspect journal.Extract",
 		"An operator may read everything, and have the nodes do their usual work sooner."},
-	{"Admin", "sum-usage adopt-folder tag set-quota", "An operator may see the usage, make projects and limit them."},
+	{"Admin", "sum-usage adopt-folder tag set-quota change-policy", "An operator may see the usage, make projects, limit them and set the tree's policy."},
 	{"Admin", "ask finalize repair lost-and-found", "An operator may drain, stop, evict, revoke, finalize and repair. The planner and the owners check each against their own state."},
 }
 

@@ -32,6 +32,13 @@ func (s *Server) Notify(to ident.Client, notice msgp.Marshaler) {
 	c.sendNowAndUnlock(header{kind: frameNotice}, body)
 }
 
+// NotifyAll is Notify for every client.
+func (s *Server) NotifyAll(notice msgp.Marshaler) {
+	for to := range s.notified.Range {
+		s.Notify(to.(ident.Client), notice)
+	}
+}
+
 // takeNotices makes this the connection for its client's notices, at its first call in the Control lane. mu is held.
 func (c *serverConn) takeNotices(called *service) {
 	if !c.notified && called.lane == Control && c.from.Role != creds.Node {

@@ -26,6 +26,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/base/wire"
 	"github.com/shoal-fs/shoal/internal/frontend/diskcache"
 	"github.com/shoal-fs/shoal/internal/proto/cache"
+	"github.com/shoal-fs/shoal/internal/proto/config"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 	"github.com/shoal-fs/shoal/internal/proto/lease"
 	"github.com/shoal-fs/shoal/internal/proto/route"
@@ -77,6 +78,8 @@ type Options struct {
 	Predecessor *Predecessor
 	// GoOnAfter, if set, has Dial return a client after this long even if no node has answered. Calls then wait for the cluster.
 	GoOnAfter time.Duration
+	// CountJobs may be nil.
+	CountJobs JobCounter
 	// PID is the process that operators see, this one if zero.
 	PID int
 	// Release and WritableMappings are as in wire.Build. The former is level.Release by default.
@@ -120,6 +123,7 @@ type Client struct {
 	drafts    drafts
 	sequences sequences
 	spaces    spaces
+	slowings  slowings
 	finality  finality
 
 	requests, fetchedBytes, freshBytes, earlyAnswers atomic.Uint64
@@ -161,10 +165,11 @@ func Dial(ctx context.Context, opts Options) (*Client, error) {
 	host, _ := os.Hostname() // the name is only a label
 	c.wire = wire.NewClient(wire.ClientOptions{
 		Network: cmp.Or[wire.Network](opts.Network, wire.TCP{}), Credential: opts.Credential, Clock: c.clock, Zone: opts.Zone,
-		Name: fmt.Sprint(host, ":", cmp.Or(opts.PID, os.Getpid())), Secret: opts.Secret, Life: cmp.Or(opts.Life, new(wire.Life)), OnNotice: c.early.take,
+		Name: fmt.Sprint(host, ":", cmp.Or(opts.PID, os.Getpid())), Secret: opts.Secret, Life: cmp.Or(opts.Life, new(wire.Life)), OnNotice: c.noticeTaker(opts.CountJobs),
 		Build: wire.Build{Release: cmp.Or(opts.Release, level.Release), WritableMappings: opts.WritableMappings},
 	})
 	c.id = c.wire.ID()
+	c.slowings.host, c.slowings.buckets = host, map[config.Slowing]tokenBuckets{}
 	c.router = route.NewRouter(route.Options{Client: c.wire, Seeds: opts.Addrs, Proven: opts.Predecessor != nil, Random: random, Log: c.log})
 	c.chunks = cache.NewReader(cache.ReaderOptions{Router: c.router, Client: c.wire, Zone: opts.Zone, Random: random})
 	c.namedAt.Store(int64(c.clock.Now()))

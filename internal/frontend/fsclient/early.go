@@ -43,11 +43,7 @@ func (e *earlyAnswers) forget(ticket fsop.Ticket) {
 }
 
 // take is given each notice. One that is of no use is dropped, since the owner answers too.
-func (e *earlyAnswers) take(notice []byte) {
-	report := new(fsop.SyncReport)
-	if _, err := report.UnmarshalMsg(notice); err != nil {
-		return
-	}
+func (e *earlyAnswers) take(report *fsop.SyncReport) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	a := e.bySlot[report.Slot]

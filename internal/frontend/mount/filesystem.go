@@ -45,6 +45,7 @@ type services struct {
 type fileSystem struct {
 	nodeIDs
 	services
+	jobs       jobs
 	sizes      sizes
 	saver      saver
 	immutables immutables
@@ -104,7 +105,7 @@ func newFileSystem(state *State, log *slog.Logger) *fileSystem {
 	}
 	fs.sizes = sizes{services: &fs.services, own: fs, pages: fs}
 	fs.immutables = immutables{unchanging: unchanging{&fs.services}, sizes: &fs.sizes}
-	fs.backed.fs = fs
+	fs.backed.fs, fs.jobs.fs = fs, fs
 	fs.saver.fs = fs
 	return fs
 }
@@ -160,6 +161,7 @@ func (fs *fileSystem) Handle(r *request) {
 	if fs.answerOwn(r) {
 		return
 	}
+	fs.jobs.admit(r)
 	if r.Replayed() {
 		if h := fs.takeHandle(r.Unique); h != nil { // from an open that was not answered
 			fs.closeHandle(h)

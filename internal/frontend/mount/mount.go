@@ -76,7 +76,7 @@ func Serve(ctx context.Context, opts Options) (err error) {
 			err = errors.Join(err, <-published)
 		}
 	}()
-	opts.Client.AwaitCloses = fs.awaitCloses
+	opts.Client.AwaitCloses, opts.Client.CountJobs = fs.awaitCloses, fs.jobs.count
 	opts.Client.Observer, opts.Client.WriteObserver, opts.Client.Clock = fs, fs, leaseClock
 	opts.Client.LetGo, opts.Client.Life = fs.letGo, fs.state.life()
 	opts.Client.Trace, opts.Client.Debt, opts.Client.Draft = fs.state.trace, fs.state.owe, fs.state.keepDraft

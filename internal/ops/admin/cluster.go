@@ -277,9 +277,12 @@ func (c *Cluster) askNode(ctx context.Context, addr string, request *planner.Req
 	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
 	var granted *control.Known
-	if request.Finalize != nil {
+	switch {
+	case request.Finalize != nil:
 		granted, _, err = control.Finalize.Call(ctx, c.Client, addr, request.Finalize)
-	} else {
+	case request.Policy != nil:
+		granted, _, err = control.ChangePolicy.Call(ctx, c.Client, addr, request.Policy)
+	default:
 		granted, _, err = control.Ask.Call(ctx, c.Client, addr, request)
 	}
 	if err == nil {

@@ -48,6 +48,8 @@ type Status struct {
 	Load uint64 `json:"load"`
 	// Evicted lists the clients that the nodes refuse.
 	Evicted []string `json:"evicted"`
+	// Slowed lists the users and hosts that an operator has slowed.
+	Slowed []config.Slowing `json:"slowed"`
 	// Drained lists the names that an operator has drained, under which no new node joins. It leaves out those of an autoscaler.
 	Drained []ident.NodeName `json:"drained"`
 	// Parked lists those of an autoscaler.
@@ -174,6 +176,7 @@ func (s *sight) status() *Status {
 		Evicted:               append([]string{}, s.Evicted...),
 		Drained:               slices.DeleteFunc(append([]ident.NodeName{}, s.Barred...), func(name ident.NodeName) bool { return !s.Withheld(name) }),
 		Parked:                append([]ident.NodeName{}, s.Parked...),
+		Slowed:                s.slowed(),
 		Awaited:               s.awaited(),
 		Claimed:               s.claimed(),
 		Problems:              append([]string{}, s.problems(health)...),

@@ -44,7 +44,7 @@ func (c *Cluster) Top(ctx context.Context, window time.Duration) (*Top, error) {
 		if activity == nil {
 			continue
 		}
-		top.Nodes = append(top.Nodes, status.Nodes[i])
+		top.Nodes, top.Jobs = append(top.Nodes, status.Nodes[i]), append(top.Jobs, activity.Jobs...)
 		for _, client := range activity.Clients {
 			caller := wire.Caller{Name: client.Name, Credential: client.Credential}
 			sum := clients[caller]

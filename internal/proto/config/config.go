@@ -83,6 +83,8 @@ type Config struct {
 	FinalizeAt int64
 
 	Snapshots Snapshots
+	// Policy is never changed in place, so clones share it.
+	Policy Policy
 }
 
 // Claim keeps other autoscalers from a name, since they cannot see the commands that one has started.

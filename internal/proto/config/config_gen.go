@@ -73,8 +73,8 @@ func (z *Claim) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Config) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 31
-	o = append(o, 0xdc, 0x0, 0x1f)
+	// array header, size 32
+	o = append(o, 0xdc, 0x0, 0x20)
 	o, err = z.Cluster.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Cluster")
@@ -247,6 +247,11 @@ func (z *Config) MarshalMsg(b []byte) (o []byte, err error) {
 	o, err = z.Snapshots.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Snapshots")
+		return
+	}
+	o, err = z.Policy.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Policy")
 		return
 	}
 	return
@@ -832,6 +837,14 @@ func (z *Config) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Policy.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Policy")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -898,7 +911,7 @@ func (z *Config) Msgsize() (s int) {
 	for za0015 := range z.Claims {
 		s += 1 + z.Claims[za0015].Name.Msgsize() + msgp.StringPrefixSize + len(z.Claims[za0015].By)
 	}
-	s += msgp.IntSize + msgp.Uint8Size + msgp.Uint8Size + msgp.Int64Size + z.Snapshots.Msgsize()
+	s += msgp.IntSize + msgp.Uint8Size + msgp.Uint8Size + msgp.Int64Size + z.Snapshots.Msgsize() + z.Policy.Msgsize()
 	return
 }
 

@@ -19,20 +19,21 @@ const SnapshotsDir = ".snapshots"
 const SnapshotNameTerm = time.Second
 
 // The reads of snapshots. Their answers never change, so they grant no leases. A snapshot that has been deleted gives ESTALE.
+// So does, for a project's credential, an inode that was not in that project when the snapshot was taken.
 var (
 	// Snapshots is answered by the owner of the root.
-	Snapshots = wire.Method[SnapshotsRequest, SnapshotsReply]{ID: 250, Name: "snapshots", Role: creds.ReadOnly, Confined: wire.Barred}
+	Snapshots = wire.Method[SnapshotsRequest, SnapshotsReply]{ID: 250, Name: "snapshots", Role: creds.ReadOnly, Confined: wire.NoFiles}
 	// PastStat gives the Inode.
-	PastStat = wire.Method[PastRequest, PastReply]{ID: 251, Name: "past-stat", Role: creds.ReadOnly, Confined: wire.Barred}
+	PastStat = wire.Method[PastRequest, PastReply]{ID: 251, Name: "past-stat", Role: creds.ReadOnly, Confined: wire.ByHandler}
 	// PastLookup also gives the folder's entry with the Name, if there is one.
-	PastLookup = wire.Method[PastRequest, PastReply]{ID: 252, Name: "past-lookup", Role: creds.ReadOnly, Confined: wire.Barred}
+	PastLookup = wire.Method[PastRequest, PastReply]{ID: 252, Name: "past-lookup", Role: creds.ReadOnly, Confined: wire.ByHandler}
 	// PastList also gives some of the folder's entries with a cookie above After. They may be none, though more follow.
-	PastList = wire.Method[PastRequest, PastReply]{ID: 253, Name: "past-list", Role: creds.ReadOnly, Confined: wire.Barred}
+	PastList = wire.Method[PastRequest, PastReply]{ID: 253, Name: "past-list", Role: creds.ReadOnly, Confined: wire.ByHandler}
 	// PastXattrs also gives the extended attributes.
-	PastXattrs = wire.Method[PastRequest, PastReply]{ID: 254, Name: "past-xattrs", Role: creds.ReadOnly, Confined: wire.Barred}
+	PastXattrs = wire.Method[PastRequest, PastReply]{ID: 254, Name: "past-xattrs", Role: creds.ReadOnly, Confined: wire.ByHandler}
 	// PastChunks and PastRead are Chunks and Read for a request that names a Snapshot.
-	PastChunks = wire.Method[ChunksRequest, ChunksReply]{ID: 255, Name: "past-chunks", Role: creds.ReadOnly, Confined: wire.Barred}
-	PastRead   = wire.Method[ReadRequest, ReadReply]{ID: 256, Name: "past-read", Role: creds.ReadOnly, Confined: wire.Barred, Lane: wire.Bulk}
+	PastChunks = wire.Method[ChunksRequest, ChunksReply]{ID: 255, Name: "past-chunks", Role: creds.ReadOnly, Confined: wire.ByHandler}
+	PastRead   = wire.Method[ReadRequest, ReadReply]{ID: 256, Name: "past-read", Role: creds.ReadOnly, Confined: wire.ByHandler, Lane: wire.Bulk}
 )
 
 // Snapshot is the whole tree at one instant. Its Number is never used again, though its Name may be.

@@ -1,6 +1,7 @@
 package route
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
@@ -12,6 +13,9 @@ func diff(base, t *Table) *delta {
 	d := &delta{Epoch: t.Epoch, Base: base.Epoch, CacheID: t.CacheID, Level: t.Level, Shards: uint16(len(t.shards))}
 	if d.SameNodes = slices.Equal(base.Nodes, t.Nodes); !d.SameNodes {
 		d.Nodes = t.Nodes
+	}
+	if !t.Policy.Equal(&base.Policy) {
+		d.Policy = &t.Policy
 	}
 	if kept := len(base.Revoked); kept <= len(t.Revoked) && slices.Equal(base.Revoked, t.Revoked[:kept]) {
 		d.KeptRevoked = uint32(kept)
@@ -36,6 +40,7 @@ func (d *delta) apply(have *Table) (*Table, error) {
 	}
 	t := &Table{Epoch: d.Epoch, CacheID: d.CacheID, Level: d.Level, Nodes: d.Nodes, shards: make([]owners, d.Shards)}
 	t.Revoked = append(slices.Clip(base.Revoked[:d.KeptRevoked]), d.Revoked...)
+	t.Policy = *cmp.Or(d.Policy, &base.Policy)
 	if d.SameNodes {
 		t.Nodes = base.Nodes
 	}

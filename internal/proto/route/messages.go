@@ -6,6 +6,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/base/calltrace"
 	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/base/level"
+	"github.com/shoal-fs/shoal/internal/proto/config"
 )
 
 //go:generate go tool msgp -io=false -tests=false -unexported
@@ -49,6 +50,8 @@ type delta struct {
 	// Crowd is how many clients the answering node has.
 	Crowd uint32
 	Level level.Level
+	// Policy is nil if it is that of the base.
+	Policy *config.Policy
 }
 
 // vouchRequest asks whether the node at Addr is up. Detoured says that the asker already goes through this one.

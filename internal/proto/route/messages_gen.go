@@ -5,6 +5,7 @@ package route
 import (
 	"github.com/shoal-fs/shoal/internal/base/calltrace"
 	"github.com/shoal-fs/shoal/internal/base/level"
+	"github.com/shoal-fs/shoal/internal/proto/config"
 	"github.com/tinylib/msgp/msgp"
 )
 
@@ -126,8 +127,8 @@ func (z *Node) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *delta) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
+	// array header, size 12
+	o = append(o, 0x9c)
 	o, err = z.Epoch.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Epoch")
@@ -172,6 +173,15 @@ func (z *delta) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendUint32(o, z.Crowd)
 	o = msgp.AppendUint8(o, uint8(z.Level))
+	if z.Policy == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Policy.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Policy")
+			return
+		}
+	}
 	return
 }
 
@@ -361,6 +371,25 @@ func (z *delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Policy = nil
+		} else {
+			if z.Policy == nil {
+				z.Policy = new(config.Policy)
+			}
+			bts, err = z.Policy.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Policy")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -384,6 +413,11 @@ func (z *delta) Msgsize() (s int) {
 		s += 1 + z.Moves[za0002].Shard.Msgsize() + msgp.Uint16Size + msgp.Uint16Size
 	}
 	s += msgp.Uint32Size + msgp.ArrayHeaderSize + (len(z.Revoked) * (msgp.Uint64Size)) + msgp.Uint32Size + msgp.Uint8Size
+	if z.Policy == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Policy.Msgsize()
+	}
 	return
 }
 

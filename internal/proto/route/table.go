@@ -19,6 +19,7 @@ type Table struct {
 	Revoked []uint64
 	// Level is the one that the cluster offers.
 	Level  level.Level
+	Policy config.Policy
 	shards []owners
 	lives  []config.Life // only on a node
 }
@@ -41,7 +42,7 @@ func FromConfig(c *config.Config) *Table {
 		boots[i] = [2]ident.Boot{serving, coming}
 		owning[serving], owning[coming] = true, true
 	}
-	t := &Table{Epoch: c.Epoch, CacheID: c.CacheID, Revoked: c.Revoked, Level: c.Offered, lives: c.Lives, shards: make([]owners, len(c.Shards))}
+	t := &Table{Epoch: c.Epoch, CacheID: c.CacheID, Revoked: c.Revoked, Level: c.Offered, Policy: c.Policy, lives: c.Lives, shards: make([]owners, len(c.Shards))}
 	refs := make(map[ident.Boot]nodeRef)
 	for _, node := range c.Nodes {
 		if node.State != config.Down || owning[node.Boot] {

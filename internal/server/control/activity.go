@@ -8,6 +8,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/base/creds"
 	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/base/wire"
+	"github.com/shoal-fs/shoal/internal/proto/fsop"
 )
 
 //go:generate go tool msgp -io=false -tests=false
@@ -24,6 +25,7 @@ type Window struct{ Length time.Duration }
 type Activity struct {
 	Clients []ClientActivity
 	Folders []FolderActivity
+	Jobs    []fsop.Job
 }
 
 // ClientActivity is one client's wire.Traffic.

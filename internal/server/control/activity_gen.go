@@ -3,6 +3,7 @@
 package control
 
 import (
+	"github.com/shoal-fs/shoal/internal/proto/fsop"
 	"github.com/tinylib/msgp/msgp"
 )
 
@@ -14,8 +15,8 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *Activity) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Clients)))
 	for za0001 := range z.Clients {
 		o, err = z.Clients[za0001].MarshalMsg(o)
@@ -34,6 +35,14 @@ func (z *Activity) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 		o = msgp.AppendUint64(o, z.Folders[za0002].Ops)
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Jobs)))
+	for za0003 := range z.Jobs {
+		o, err = z.Jobs[za0003].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Jobs", za0003)
+			return
+		}
 	}
 	return
 }
@@ -123,6 +132,31 @@ func (z *Activity) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Jobs")
+			return
+		}
+		if zb0005 > zb90cec0flimitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Jobs) >= int(zb0005) {
+			z.Jobs = (z.Jobs)[:zb0005]
+		} else {
+			z.Jobs = make([]fsop.Job, zb0005)
+		}
+		for za0003 := range z.Jobs {
+			bts, err = z.Jobs[za0003].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Jobs", za0003)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -144,6 +178,10 @@ func (z *Activity) Msgsize() (s int) {
 	s += msgp.ArrayHeaderSize
 	for za0002 := range z.Folders {
 		s += 1 + z.Folders[za0002].Dir.Msgsize() + msgp.Uint64Size
+	}
+	s += msgp.ArrayHeaderSize
+	for za0003 := range z.Jobs {
+		s += z.Jobs[za0003].Msgsize()
 	}
 	return
 }

@@ -35,6 +35,8 @@ var (
 	Join = wire.Method[planner.Join, Known]{ID: 706, Name: "join", Role: creds.Node}
 	// Finalize is Ask for the end of an upgrade.
 	Finalize = wire.Method[planner.Finalizing, Known]{ID: 740, Name: "finalize", Role: creds.Admin}
+	// ChangePolicy is Ask for that.
+	ChangePolicy = wire.Method[config.PolicyChange, Known]{ID: 679, Name: "change-policy", Role: creds.Admin}
 	// Reread has the node read the bucket, unless it has the epoch already.
 	Reread = wire.Method[Known, wire.Empty]{ID: 730, Name: "reread-config", Role: creds.Admin}
 	// Witness has the node look for a config.Token in its bucket. It fails with wire.Stale if that is not there.

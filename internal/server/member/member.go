@@ -155,6 +155,7 @@ func New(o Options) *Member {
 	control.Ask.Handle(o.Server, m.answerAsk)
 	control.Join.Handle(o.Server, m.answerJoin)
 	control.Finalize.Handle(o.Server, m.answerFinalize)
+	control.ChangePolicy.Handle(o.Server, m.answerPolicy)
 	control.Look.Handle(o.Server, m.answerLookIfCurrent)
 	control.Flush.Handle(o.Server, m.answerFlush)
 	control.Reread.Handle(o.Server, m.answerReread)

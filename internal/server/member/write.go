@@ -214,6 +214,10 @@ func (m *Member) answerFinalize(ctx context.Context, _ creds.Identity, finalizin
 	return m.answerRequest(ctx, &planner.Request{Finalize: finalizing})
 }
 
+func (m *Member) answerPolicy(ctx context.Context, _ creds.Identity, change *config.PolicyChange, _ []byte) (*control.Known, [][]byte, error) {
+	return m.answerRequest(ctx, &planner.Request{Policy: change})
+}
+
 func (m *Member) answerRequest(ctx context.Context, request *planner.Request) (*control.Known, [][]byte, error) {
 	err := config.ErrSuperseded
 	for errors.Is(err, config.ErrSuperseded) {

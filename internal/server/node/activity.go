@@ -6,6 +6,7 @@ import (
 
 	"github.com/shoal-fs/shoal/internal/base/clock"
 	"github.com/shoal-fs/shoal/internal/base/creds"
+	"github.com/shoal-fs/shoal/internal/proto/fsop"
 	"github.com/shoal-fs/shoal/internal/server/control"
 )
 
@@ -16,9 +17,13 @@ const (
 	mostFoldersListed = 1 << 10
 )
 
-func (p *parts) observe(ctx context.Context, _ creds.Identity, window *control.Window, _ []byte) (*control.Activity, [][]byte, error) {
-	before, stopCounting := p.server.Callers(), p.host.CountFolders()
-	err := clock.Sleep(ctx, min(window.Length, longestWindow))
+func (n *Node) observe(ctx context.Context, _ creds.Identity, window *control.Window, _ []byte) (*control.Activity, [][]byte, error) {
+	p, length := &n.parts, min(window.Length, longestWindow)
+	before, stopCounting, stopGathering := p.server.Callers(), p.host.CountFolders(), p.jobs.gather()
+	if length > 0 {
+		p.server.NotifyAll(&fsop.CountJobs{ReportTo: n.addr, For: length})
+	}
+	err := clock.Sleep(ctx, length)
 	activity := new(control.Activity)
 	for dir, ops := range stopCounting() {
 		activity.Folders = append(activity.Folders, control.FolderActivity{Dir: dir, Ops: ops})
@@ -32,5 +37,9 @@ func (p *parts) observe(ctx context.Context, _ creds.Identity, window *control.W
 		})
 	}
 	activity.Keep(mostClientsListed, mostFoldersListed)
+	if err == nil && length > 0 {
+		err = clock.Sleep(ctx, reportsWithin)
+	}
+	activity.Jobs = stopGathering()
 	return activity, nil, err
 }

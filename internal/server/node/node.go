@@ -23,6 +23,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/base/wire"
 	"github.com/shoal-fs/shoal/internal/proto/cache"
 	"github.com/shoal-fs/shoal/internal/proto/config"
+	"github.com/shoal-fs/shoal/internal/proto/fsop"
 	"github.com/shoal-fs/shoal/internal/proto/lease"
 	"github.com/shoal-fs/shoal/internal/proto/route"
 	"github.com/shoal-fs/shoal/internal/server/control"
@@ -352,7 +353,8 @@ func (n *Node) connectParts(o Options, boot ident.Boot) (peers *wire.Client, err
 		},
 	})
 	n.onClose(p.host.Close)
-	control.Observe.Handle(p.server, p.observe)
+	control.Observe.Handle(p.server, n.observe)
+	fsop.ReportJobs.Handle(p.server, p.jobs.take)
 	control.ListSlowCalls.Handle(p.server, p.listSlowCalls)
 	return peers, nil
 }

@@ -50,6 +50,7 @@ type parts struct {
 	prober  probe.Prober
 
 	unreadable unreadable
+	jobs       jobReports
 
 	// Only Report uses these.
 	loads    map[config.SegmentID]meter

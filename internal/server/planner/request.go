@@ -76,7 +76,8 @@ type Request struct {
 
 	Finalize *Finalizing `msg:"-"`
 	// Edit is a change that the node itself has come up with. It is as Apply.
-	Edit func(draft *config.Config) (changed bool, _ error) `msg:"-"`
+	Edit   func(draft *config.Config) (changed bool, _ error) `msg:"-"`
+	Policy *config.PolicyChange                               `msg:"-"`
 }
 
 // Finalizing raises the cluster to this release's level.
@@ -124,6 +125,8 @@ func (r *Request) Apply(draft *config.Config) (changed bool, err error) {
 		return r.Edit(draft)
 	case r.Finalize != nil:
 		return r.Finalize.Apply(draft)
+	case r.Policy != nil:
+		return draft.ChangePolicy(r.Policy)
 	case len(r.Drain) > 0:
 		changed, err = drain(draft, r.Drain, false)
 		return err == nil && r.ForGood && bar(draft, r.Drain, r.Park) || changed, err

@@ -33,6 +33,9 @@ func (o *owner) read(ctx context.Context, req *fsop.ReadRequest) (*fsop.ReadRepl
 			if reply.Attr, err = v.Attr(req.Ino); err != nil {
 				return err
 			}
+			if err := wire.Admit(ctx, reply.Attr.Project); err != nil { // In a snapshot it may not be in the project yet.
+				return err
+			}
 			if reply.Attr.IsDir() {
 				return syscall.EISDIR
 			}

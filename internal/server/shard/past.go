@@ -81,6 +81,9 @@ func handlePast(h *Host, method wire.Method[fsop.PastRequest, fsop.PastReply], r
 			reply := &fsop.PastReply{}
 			return reply, snapshotter{o}.view(ctx, req.Snapshot, func(s namespace.Snapshot) error {
 				inode, err := s.Inode(req.Ino)
+				if err == nil {
+					err = wire.Admit(ctx, inode.Project)
+				}
 				if err != nil {
 					return err
 				}
@@ -88,16 +91,18 @@ func handlePast(h *Host, method wire.Method[fsop.PastRequest, fsop.PastReply], r
 				if err := read(s, req, reply); err != nil {
 					return err
 				}
-				return addPastInodes(s, o.id, reply.Entries)
+				return addPastInodes(ctx, s, o.id, reply.Entries)
 			})
 		})
 }
 
-func addPastInodes(s namespace.Snapshot, shard ident.Shard, entries []fsop.DirEntry) error {
+func addPastInodes(ctx context.Context, s namespace.Snapshot, shard ident.Shard, entries []fsop.DirEntry) error {
 	return tier.Together(len(entries), func(i int) (err error) {
 		if e := &entries[i]; e.Ino.Shard() == shard {
 			if e.Inode, err = s.Inode(e.Ino); errors.Is(err, syscall.ESTALE) { // A salvage can leave a name without its inode.
 				return nil
+			} else if err == nil && wire.Admit(ctx, e.Inode.Project) != nil {
+				e.Inode = nil
 			}
 		}
 		return err
@@ -108,6 +113,9 @@ func pastChunks(o *owner, ctx context.Context, req *fsop.ChunksRequest) (*fsop.C
 	reply := &fsop.ChunksReply{}
 	return reply, snapshotter{o}.view(ctx, req.Snapshot, func(s namespace.Snapshot) (err error) {
 		if reply.Attr, err = s.Attr(req.Ino); err != nil {
+			return err
+		}
+		if err := wire.Admit(ctx, reply.Attr.Project); err != nil {
 			return err
 		}
 		list := s.Chunks

@@ -150,9 +150,10 @@ type pool struct {
 	freed   sync.Cond
 	warm    []int64 // a stack
 	emptied []int64
-	share   int64     // unless zero, how many may be in use while they keep coming back
-	putAt   time.Time // when a large request last gave one back
-	leftIn  int       // the fewest that warm has had since takeColdest
+	share   int64        // unless zero, how many may be in use while they keep coming back
+	putAt   time.Time    // when a large request last gave one back
+	leftIn  int          // the fewest that warm has had since takeColdest
+	parked  atomic.Int64 // those that are in use, and do not count against the share
 }
 
 func (p *pool) init(used *atomic.Int64, limit int64) { p.used, p.limit, p.freed.L = used, limit, &p.mu }
@@ -220,7 +221,9 @@ func (p *pool) awaitShare() {
 }
 
 // inUse needs p.mu.
-func (p *pool) inUse() int64 { return p.used.Load() - int64(len(p.warm)+len(p.emptied)) }
+func (p *pool) inUse() int64 {
+	return p.used.Load() - p.parked.Load() - int64(len(p.warm)+len(p.emptied))
+}
 
 // noteProgress follows the end of a large request, and the start of one that is within the share.
 func (p *pool) noteProgress(ended bool) {

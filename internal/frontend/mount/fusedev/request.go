@@ -114,6 +114,19 @@ func (r *Request) GiveUpAfter(limit time.Duration) (stop func() bool) {
 	return time.AfterFunc(limit, (&sighting{request: r, serving: serving{unique: r.Unique}}).giveUp).Stop
 }
 
+// Delay holds the request back, unless its context ends. Its buffer keeps no other caller's request in the kernel meanwhile.
+func (r *Request) Delay(by time.Duration) {
+	if by <= 0 {
+		return
+	}
+	if buffers := &r.conn.inbox.buffers; r.cell.buffer != inCell {
+		buffers.parked.Add(1)
+		defer buffers.parked.Add(-1)
+		buffers.freed.Broadcast()
+	}
+	_ = clock.Sleep(r.ctx, by) // the handler will find that the context has ended
+}
+
 // Parse returns the request as T, which starts with the header, and the bytes that follow it.
 func Parse[T any](r *Request) (*T, []byte) {
 	in := (*T)(unsafe.Pointer(&r.buf[0]))

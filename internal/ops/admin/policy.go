@@ -1,0 +1,43 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/shoal-fs/shoal/internal/base/level"
+	"github.com/shoal-fs/shoal/internal/base/wire"
+	"github.com/shoal-fs/shoal/internal/proto/config"
+	"github.com/shoal-fs/shoal/internal/server/control"
+	"github.com/shoal-fs/shoal/internal/server/planner"
+)
+
+// ChangePolicy returns once the bucket has the change. Running clients hear of it within a second or so.
+func (c *Cluster) ChangePolicy(ctx context.Context, change config.PolicyChange) error {
+	offered, err := c.Level(ctx)
+	if err == nil {
+		err = level.Policies.Check(offered) // an old node would not know the method
+	}
+	if err != nil {
+		return err
+	}
+	return c.ask(ctx, &planner.Request{Policy: &change})
+}
+
+// Slow adds or replaces a slowing. It refuses a host that has no client connected, since that is likely to be mistyped.
+func (c *Cluster) Slow(ctx context.Context, slowing config.Slowing) error {
+	top, err := c.Top(ctx, 0)
+	if err != nil {
+		return err
+	}
+	isOnHost := func(client control.ClientActivity) bool { return wire.Evicts([]string{slowing.Host}, client.Name) }
+	if slowing.Host != "" && !slices.ContainsFunc(top.Clients, isOnHost) {
+		return fmt.Errorf("no host named %q is connected: `shoal top` lists the clients", slowing.Host)
+	}
+	return c.ChangePolicy(ctx, config.PolicyChange{Slow: &slowing, Now: time.Now().Unix()})
+}
+
+func (s *sight) slowed() []config.Slowing {
+	return slices.DeleteFunc(append([]config.Slowing{}, s.Policy.Slowings...), func(s config.Slowing) bool { return s.Until <= time.Now().Unix() })
+}

@@ -1,0 +1,61 @@
+package config
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/shoal-fs/shoal/internal/base/level"
+)
+
+//go:generate go tool msgp -io=false -tests=false
+//msgp:vartuple Policy Slowing PolicyChange
+//msgp:limit arrays:65536
+
+const (
+	// AnyUser is the User of a Slowing that holds for all of a host's users together.
+	AnyUser = -1
+	// MaxSlowings keeps routing tables small.
+	MaxSlowings = 256
+)
+
+// Policy is what operators have set for the tree's users. Clients get it with their routing tables.
+type Policy struct {
+	Slowings []Slowing
+}
+
+// Slowing limits the calls of a user, of a host, or of a user on a host. Each client keeps to it apart.
+type Slowing struct {
+	User int64  `json:"user"`
+	Host string `json:"host,omitempty"`
+	// Ops and Bytes are for each second.
+	Ops   int64 `json:"ops"`
+	Bytes int64 `json:"bytes"`
+	Until int64 `json:"until"` // in Unix seconds
+}
+
+// Equal reports whether two policies are the same.
+func (p *Policy) Equal(other *Policy) bool { return slices.Equal(p.Slowings, other.Slowings) }
+
+// PolicyChange changes the parts of a Policy that it sets.
+type PolicyChange struct {
+	// Slow replaces any slowing of the same user and host. Those that have ended by Now are dropped, which may include this one.
+	Slow *Slowing
+	Now  int64
+}
+
+// ChangePolicy changes a draft, or refuses and leaves it alone.
+func (c *Config) ChangePolicy(change *PolicyChange) (changed bool, _ error) {
+	if err := level.Policies.Check(c.Offered); err != nil {
+		return false, err
+	}
+	next := c.Policy
+	if slow := change.Slow; slow != nil {
+		next.Slowings = slices.DeleteFunc(slices.Clone(next.Slowings), func(s Slowing) bool { return s.User == slow.User && s.Host == slow.Host })
+		next.Slowings = slices.DeleteFunc(append(next.Slowings, *slow), func(s Slowing) bool { return s.Until <= change.Now })
+	}
+	if len(next.Slowings) > MaxSlowings {
+		return false, fmt.Errorf("at most %d users and hosts can be slowed at once", MaxSlowings)
+	}
+	changed, c.Policy = !next.Equal(&c.Policy), next
+	return changed, nil
+}
