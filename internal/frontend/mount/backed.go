@@ -46,6 +46,7 @@ type backed struct {
 	// backing is nil until an open has named it. While any open that has is left, the kernel fails those that do not
 	// (fuse_file_io_open in fs/fuse/iomode.c). So an inode may go without, but that cannot change while it is open.
 	backing *backing.File
+	bare    bareOpen
 	opening map[thread.ID]opening
 	// smallOpens counts the handles that lack O_LARGEFILE.
 	smallOpens int
@@ -109,6 +110,7 @@ func (b *backedOpens) restore() {
 	if b.conn == nil {
 		return
 	}
+	b.restoreBareOpens()
 	for _, id := range b.conn.Nodes() {
 		if n := b.fs.nodes[id]; n != nil {
 			n.backing = b.conn.File(id)
@@ -120,6 +122,9 @@ func (b *backedOpens) restore() {
 
 // back names a backing file in the reply to an open. The file's size must be under a lease.
 func (b *backedOpens) back(r *request, h *handle, out *fuse.OpenOut) (err error) {
+	if bare, err := b.goesBare(r, h); bare || err != nil {
+		return err
+	}
 	n := h.node
 	n.mu.Lock()
 	if n.backing == nil {
@@ -181,6 +186,7 @@ func (n *node) dropOpening(h *handle) {
 	}
 	if n.handles == 0 {
 		n.opening = nil
+		n.bare.end()
 	}
 }
 

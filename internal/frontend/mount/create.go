@@ -47,7 +47,11 @@ func (n *node) takeCreator(caller thread.ID) bool {
 	defer n.mu.Unlock()
 	creator := n.creator
 	n.creator = 0
-	return creator != 0 && creator == caller
+	if creator == 0 || creator != caller {
+		return false
+	}
+	n.bare.end()
+	return true
 }
 
 // createOrOpen answers once the file exists.
