@@ -226,7 +226,7 @@ func (b *backedOpens) Fill(r *request) {
 	ctx, done := b.fs.fillContext(r)
 	defer done()
 	var data []byte
-	err := b.fs.underLease(ctx, h.node, &fill{from: in.Offset, to: in.Offset + uint64(len(buf)), side: backingSide}, func() (err error) {
+	err := b.fs.pages.underLease(ctx, h.node, &fill{from: in.Offset, to: in.Offset + uint64(len(buf)), side: backingSide}, func() (err error) {
 		if data, err = h.Fill(ctx, buf, in.Offset); err == nil && padsPages(len(buf), len(data)) {
 			if uint64(len(buf)) == pageSize { // a fault asks for its page alone once read-ahead has been refused
 				h.node.trimBacking()

@@ -48,7 +48,7 @@ type busyFolder struct {
 	nameExpiry clock.Instant // of all the others
 }
 
-// timedName is guarded by fileSystem.mu.
+// timedName is guarded by names.mu.
 type timedName struct {
 	timedAt     slot // where the kernel may have taken the name from its cache, which leaves no trail
 	timedSerial uint64
@@ -62,7 +62,7 @@ type lastGrant struct {
 }
 
 // leasesIfBusy counts a look-up. If the reply may have a timeout, it returns the leases for that, the directory's own first.
-func (fs *fileSystem) leasesIfBusy(t *trail, n *node, at place) []fsclient.Lease {
+func (ns *names) leasesIfBusy(t *trail, n *node, at place) []fsclient.Lease {
 	if !n.isDir || !t.caller.IsVisible() {
 		return nil
 	}
@@ -77,34 +77,34 @@ func (fs *fileSystem) leasesIfBusy(t *trail, n *node, at place) []fsclient.Lease
 	if !busy {
 		return nil
 	}
-	_, own := fs.client.CachedAccess(n.ino)
-	if !fs.client.Facts().SquashRoot {
+	_, own := ns.client.CachedAccess(n.ino)
+	if !ns.client.Facts().SquashRoot {
 		return []fsclient.Lease{own}
 	}
 	// The kernel would let root use the name unchecked.
-	if parent, lease := fs.client.CachedAccess(at.dir.ino); openToAll(&parent, unix.X_OK) {
+	if parent, lease := ns.client.CachedAccess(at.dir.ino); openToAll(&parent, unix.X_OK) {
 		return []fsclient.Lease{own, lease}
 	}
 	return nil
 }
 
-// clearNameTimeout needs fs.mu.
-func (fs *fileSystem) clearNameTimeout(n *node) {
-	if fs.timed[n.timedAt] == n {
-		delete(fs.timed, n.timedAt)
+// clearNameTimeout needs ns.mu.
+func (ns *names) clearNameTimeout(n *node) {
+	if ns.timed[n.timedAt] == n {
+		delete(ns.timed, n.timedAt)
 	}
 	n.timedAt = slot{}
 }
 
 // grantName returns the timeout for a name, and records it. A revocation then either shows in a lease, or finds the record.
-func (fs *fileSystem) grantName(t *trail, n *node, at place, name fsclient.Lease, access []fsclient.Lease, deadline clock.Instant) time.Duration {
+func (ns *names) grantName(t *trail, n *node, at place, name fsclient.Lease, access []fsclient.Lease, deadline clock.Instant) time.Duration {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.started() // a reply that came too late
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	fs.mu.Lock()
-	defer fs.mu.Unlock()
+	ns.mu.Lock()
+	defer ns.mu.Unlock()
 	timeout, tenure := folderTimeout, access[0].Standing()
 	for _, lease := range access {
 		timeout = timeoutUnder(lease, deadline, timeout)
@@ -112,9 +112,9 @@ func (fs *fileSystem) grantName(t *trail, n *node, at place, name fsclient.Lease
 	if timeout < folderTimeout || name.Until() <= deadline || leaseClock.Now() < n.restsUntil {
 		return 0
 	}
-	fs.clearNameTimeout(n)
-	n.timedAt, n.timedSerial = at.slot(), fs.sightings.Add(1)
-	fs.timed[n.timedAt], fs.running[n] = n, tenure
+	ns.clearNameTimeout(n)
+	n.timedAt, n.timedSerial = at.slot(), ns.sightings.Add(1)
+	ns.timed[n.timedAt], ns.running[n] = n, tenure
 	n.unstarted++
 	t.lastGrant = lastGrant{timed: n, grants: t.grants + 1}
 	t.save()
@@ -122,12 +122,12 @@ func (fs *fileSystem) grantName(t *trail, n *node, at place, name fsclient.Lease
 }
 
 // inheritGrant takes in a timeout that a predecessor gave, under no lease of this process.
-func (fs *fileSystem) inheritGrant(t *trail, n *node) {
+func (ns *names) inheritGrant(t *trail, n *node) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	fs.mu.Lock()
-	defer fs.mu.Unlock()
-	t.lastGrant, fs.running[n] = lastGrant{timed: n, written: true}, nil
+	ns.mu.Lock()
+	defer ns.mu.Unlock()
+	t.lastGrant, ns.running[n] = lastGrant{timed: n, written: true}, nil
 	n.unstarted++
 }
 
@@ -167,12 +167,12 @@ func (t *trail) hasStarted(n *node, hasRun func() bool) bool {
 }
 
 // awaitName returns once the kernel asks before each use of a directory's name.
-func (fs *fileSystem) awaitName(ctx context.Context, n *node) error {
+func (ns *names) awaitName(ctx context.Context, n *node) error {
 	n.mu.Lock()
 	n.restsUntil = leaseClock.Now().Add(restFor)
 	unstarted := n.unstarted
 	n.mu.Unlock()
-	for _, known := range fs.trails.Range {
+	for _, known := range ns.trails.Range {
 		if unstarted == 0 {
 			break
 		}
@@ -186,7 +186,7 @@ func (fs *fileSystem) awaitName(ctx context.Context, n *node) error {
 	n.mu.Lock()
 	expiry := n.nameExpiry
 	n.mu.Unlock()
-	return sleepUntil(ctx, max(expiry, fs.inheritedNames))
+	return sleepUntil(ctx, max(expiry, ns.inheritedNames))
 }
 
 func sleepUntil(ctx context.Context, end clock.Instant) error {
@@ -196,74 +196,74 @@ func sleepUntil(ctx context.Context, end clock.Instant) error {
 	return nil
 }
 
-// awaitNames is awaitName for the directories that pick chooses, under fs.mu, from those that may have a timeout.
-func (fs *fileSystem) awaitNames(ctx context.Context, pick func(*node, *fsclient.Tenure) bool) error {
+// awaitNames is awaitName for the directories that pick chooses, under ns.mu, from those that may have a timeout.
+func (ns *names) awaitNames(ctx context.Context, pick func(*node, *fsclient.Tenure) bool) error {
 	var picked []*node
-	fs.mu.RLock()
-	for n, tenure := range fs.running {
+	ns.mu.RLock()
+	for n, tenure := range ns.running {
 		if pick(n, tenure) {
 			picked = append(picked, n)
 		}
 	}
-	fs.mu.RUnlock()
+	ns.mu.RUnlock()
 	for _, n := range picked {
-		if err := fs.awaitName(ctx, n); err != nil {
+		if err := ns.awaitName(ctx, n); err != nil {
 			return err
 		}
 	}
-	return sleepUntil(ctx, fs.inheritedNames)
+	return sleepUntil(ctx, ns.inheritedNames)
 }
 
 // awaitNamesUnder returns once no name has a timeout under a directory's access lease, or the mount has stopped.
-func (fs *fileSystem) awaitNamesUnder(dir *node) {
-	if RuleAwaitName.Kept() && fs.awaitName(fs.ctx, dir) == nil && fs.client.Facts().SquashRoot {
-		_ = fs.awaitNames(fs.ctx, func(n *node, _ *fsclient.Tenure) bool { return n.parent == dir })
+func (ns *names) awaitNamesUnder(dir *node) {
+	if RuleAwaitName.Kept() && ns.awaitName(ns.ctx, dir) == nil && ns.client.Facts().SquashRoot {
+		_ = ns.awaitNames(ns.ctx, func(n *node, _ *fsclient.Tenure) bool { return n.parent == dir })
 	}
 }
 
 // awaitLapsedNames comes between reading a directory's attributes and giving them to the kernel. It waits out the timeouts
 // that have outlived their lease, of the names in the directory and of its own, which would go along if it were moved.
-func (fs *fileSystem) awaitLapsedNames(ctx context.Context, dir ident.Ino) error {
+func (ns *names) awaitLapsedNames(ctx context.Context, dir ident.Ino) error {
 	now := leaseClock.Now()
-	return fs.awaitNames(ctx, func(n *node, tenure *fsclient.Tenure) bool {
+	return ns.awaitNames(ctx, func(n *node, tenure *fsclient.Tenure) bool {
 		return tenure.Until() <= now && (n.ino == dir || n.parent != nil && n.parent.ino == dir) && RuleAwaitLapsedName.Kept()
 	})
 }
 
 // forgetEndedNames is the sweep's.
-func (fs *fileSystem) forgetEndedNames() {
-	for _, known := range fs.trails.Range {
+func (ns *names) forgetEndedNames() {
+	for _, known := range ns.trails.Range {
 		t, _ := known.(*trail)
 		t.hasStarted(nil, t.caller.Watch())
 	}
-	fs.mu.RLock()
-	running := slices.Collect(maps.Keys(fs.running))
-	fs.mu.RUnlock()
+	ns.mu.RLock()
+	running := slices.Collect(maps.Keys(ns.running))
+	ns.mu.RUnlock()
 	for _, n := range running {
 		n.mu.Lock()
 		if n.unstarted == 0 && n.nameExpiry < leaseClock.Now() {
-			fs.mu.Lock()
-			delete(fs.running, n)
-			fs.mu.Unlock()
+			ns.mu.Lock()
+			delete(ns.running, n)
+			ns.mu.Unlock()
 		}
 		n.mu.Unlock()
 	}
 }
 
 // foundElsewhere makes a sighting of a timeout that has ended, since a rename may still hold what it took from the cache.
-func (fs *fileSystem) foundElsewhere(ino ident.Ino, at place) {
-	fs.mu.Lock()
-	defer fs.mu.Unlock()
-	for _, n := range fs.inodes[ino] {
+func (ns *names) foundElsewhere(ino ident.Ino, at place) {
+	ns.mu.Lock()
+	defer ns.mu.Unlock()
+	for _, n := range ns.inodes[ino] {
 		if from := n.timedAt; from.dir != nil && from != at.slot() {
-			n.unseen = append(n.unseen, sighting{slot: from, id: n.id, serial: fs.sightings.Add(1)})
+			n.unseen = append(n.unseen, sighting{slot: from, id: n.id, serial: ns.sightings.Add(1)})
 			n.timedAt = slot{}
 			go func() {
-				fs.awaitDirLock(from.dir)
-				fs.mu.Lock()
-				defer fs.mu.Unlock()
-				if fs.timed[from] == n && n.timedAt != from {
-					delete(fs.timed, from)
+				ns.awaitDirLock(from.dir)
+				ns.mu.Lock()
+				defer ns.mu.Unlock()
+				if ns.timed[from] == n && n.timedAt != from {
+					delete(ns.timed, from)
 				}
 			}()
 		}

@@ -77,7 +77,7 @@ func (fs *fileSystem) changeFile(r *request, n *node, c fileChange, change func(
 	}
 	if c.bytes {
 		if n.changing++; n.writeLease != nil && RuleDropBeforeWrite.Kept() {
-			fs.dropPages(n) // the owner recalls nothing from the holder
+			fs.pages.drop(n) // the owner recalls nothing from the holder
 		}
 	}
 	n.mu.Unlock()

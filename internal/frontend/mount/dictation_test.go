@@ -44,7 +44,7 @@ func TestADropAClearingAndAFillDoNotWaitForEachOther(t *testing.T) {
 				fs, n, f := &fileSystem{services: services{ctx: ctx}}, new(node), &fill{to: pageSize}
 				n.used, n.barred, n.sizePush = true, 1, &sizePush{clears: true, leased: true, blocked: true, outlasted: outlasted}
 				go func() {
-					if fs.underLease(ctx, n, f, func() error { return nil }, func() {}) == nil {
+					if fs.pages.underLease(ctx, n, f, func() error { return nil }, func() {}) == nil {
 						n.mu.Lock()
 						defer n.mu.Unlock()
 						n.sizePush = nil
@@ -55,7 +55,7 @@ func TestADropAClearingAndAFillDoNotWaitForEachOther(t *testing.T) {
 				n.mu.Lock()
 				defer n.mu.Unlock()
 				n.readLease, n.sizeLease = endlessLease(), endlessLease()
-				if fs.awaitFills(n); ctx.Err() != nil {
+				if fs.pages.awaitFills(n); ctx.Err() != nil {
 					t.Fatal("the drop waits for good")
 				}
 				if n.clearing() != outlasted {

@@ -172,7 +172,7 @@ func (fs *fileSystem) prepareForReads(ctx context.Context, h *handle) error {
 		continue
 	}
 	if !n.mayFill() {
-		fs.dropPages(n)
+		fs.pages.drop(n)
 	}
 	fs.watchdog.rely(n.reliedOnUntil())
 	late := n.mayLandOldSize()

@@ -18,7 +18,6 @@ import (
 	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/frontend/fsclient"
 	"github.com/shoal-fs/shoal/internal/frontend/mount/fusedev"
-	"github.com/shoal-fs/shoal/internal/frontend/mount/thread"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 )
 
@@ -43,9 +42,10 @@ type services struct {
 
 // fileSystem answers the kernel's requests, and the client's revocations.
 type fileSystem struct {
-	nodeIDs
 	services
-	jobs       jobs
+	jobs jobs
+	*names
+	pages      pages
 	sizes      sizes
 	saver      saver
 	immutables immutables
@@ -56,35 +56,19 @@ type fileSystem struct {
 	expiries   expiries
 	turns      atomic.Int32 // tasks of spawnUnlessBusy
 	stopping   atomic.Bool
-	ownCalls   atomic.Int32  // that are under way on its own files
-	storedTo   atomic.Int32  // files that are open for storing and have had a write lease
-	sightings  atomic.Uint64 // numbers the answers to look-ups
-	trails     sync.Map      // a *trail for each thread.ID
-
-	starving      atomic.Int32 // callers that wait for a move which the kernel has refused
-	renamingUntil atomic.Int64 // a clock.Instant: up to which this mount is likely to be renaming between directories
+	ownCalls   atomic.Int32 // that are under way on its own files
+	storedTo   atomic.Int32 // files that are open for storing and have had a write lease
 
 	state          *State
 	identity       identity // belongs to the sweep, but for its Dir
 	watchdog       watchdog
 	restored       chan struct{} // closed once the client, the nodes and the handles are in place
 	inheritedUntil clock.Instant // when the last timeout that a predecessor gave has ended
-	inheritedNames clock.Instant // the same for names, if their callers had started them
 
 	handles idTable[uint64, handle]
 	watched idTable[fusedev.NodeID, node] // the open files
 
-	// Look-ups of known inodes, opens, reads and releases hold mu only shared.
-	mu      sync.RWMutex // guards what follows; may be taken under a node's lock
-	nodes   map[fusedev.NodeID]*node
-	inodes  map[ident.Ino][]*node
-	placed  map[slot]*node             // directories
-	timed   map[slot]*node             // the directory that last had a timeout there
-	running map[*node]*fsclient.Tenure // the directories whose names may have a timeout, and under what
-	recent  map[*node]struct{}         // the directories that were used last
-	movers  map[thread.ID]*node        // what each is to move
-
-	openFolders map[*node]struct{}
+	openFolders map[*node]struct{} // guarded by names.mu
 }
 
 func newFileSystem(state *State, log *slog.Logger) *fileSystem {
@@ -93,17 +77,12 @@ func newFileSystem(state *State, log *slog.Logger) *fileSystem {
 		state:    state,
 		watchdog: watchdog{link: state.link},
 		restored: make(chan struct{}),
-		nodes:    map[fusedev.NodeID]*node{},
-		inodes:   map[ident.Ino][]*node{},
-		placed:   map[slot]*node{},
-		timed:    map[slot]*node{},
-		running:  map[*node]*fsclient.Tenure{},
-		recent:   map[*node]struct{}{},
-		movers:   map[thread.ID]*node{},
 
 		openFolders: map[*node]struct{}{},
 	}
-	fs.sizes = sizes{services: &fs.services, own: fs, pages: fs}
+	fs.names = newNames(&fs.services, state, fs.refreshOwners)
+	fs.pages = pages{services: &fs.services, sizes: &fs.sizes, stores: fs, watchdog: &fs.watchdog, stopping: &fs.stopping}
+	fs.sizes = sizes{services: &fs.services, own: fs, pages: &fs.pages}
 	fs.immutables = immutables{unchanging: unchanging{&fs.services}, sizes: &fs.sizes}
 	fs.backed.fs, fs.jobs.fs = fs, fs
 	fs.saver.fs = fs
@@ -248,7 +227,7 @@ func (fs *fileSystem) Revoke(keys []fsop.Key) {
 			case fsop.KindRun:
 				waits.Go(func() { fs.revokeRun(n) })
 			case fsop.KindData:
-				waits.Go(func() { fs.revokePages(n) })
+				waits.Go(func() { fs.pages.revoke(n) })
 			case fsop.KindName, fsop.KindListing:
 				fs.nameMayChange(n, key)
 			}

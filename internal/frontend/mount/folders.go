@@ -23,7 +23,7 @@ import (
 // renamingFor is how long after this mount's last rename between directories it expects another.
 const renamingFor = time.Second
 
-// placement is where the kernel has a directory. It is guarded by fileSystem.mu.
+// placement is where the kernel has a directory. It is guarded by names.mu.
 type placement struct {
 	parent    *node  // nil for the root, and for a directory that came by a file handle
 	name      string // empty if only a predecessor knew it
@@ -63,33 +63,33 @@ type move struct {
 	to  slot
 }
 
-// folderAt returns the node for a reply that puts a directory at a place. It needs fs.mu, and may release it meanwhile.
-func (fs *fileSystem) folderAt(caller thread.ID, attr *fsop.Attr, at place) (n *node, lasting bool) {
-	if n, lasting = fs.placeFolder(caller, attr, at, nil); n != nil {
+// folderAt returns the node for a reply that puts a directory at a place. It needs ns.mu, and may release it meanwhile.
+func (ns *names) folderAt(caller thread.ID, attr *fsop.Attr, at place) (n *node, lasting bool) {
+	if n, lasting = ns.placeFolder(caller, attr, at, nil); n != nil {
 		return n, lasting
 	}
-	fs.mu.Unlock()
+	ns.mu.Unlock()
 	repeats := caller.RepeatsIfStale() // if that cannot be told, the caller gets a twin
-	fs.mu.Lock()
-	return fs.placeFolder(caller, attr, at, &repeats)
+	ns.mu.Lock()
+	return ns.placeFolder(caller, attr, at, &repeats)
 }
 
-// placeFolder returns nil if repeats is nil, and it must know whether the kernel would repeat the call. It needs fs.mu.
-func (fs *fileSystem) placeFolder(caller thread.ID, attr *fsop.Attr, at place, repeats *bool) (n *node, lasting bool) {
-	known, placed := fs.inodes[attr.Ino], fs.placed[at.slot()]
+// placeFolder returns nil if repeats is nil, and it must know whether the kernel would repeat the call. It needs ns.mu.
+func (ns *names) placeFolder(caller thread.ID, attr *fsop.Attr, at place, repeats *bool) (n *node, lasting bool) {
+	known, placed := ns.inodes[attr.Ino], ns.placed[at.slot()]
 	if placed != nil && placed.ino != attr.Ino {
 		placed = nil
 	}
 	defer func() {
-		if n != nil && n.unwalked && fs.movers[caller] == nil {
-			fs.followLocked(n)
+		if n != nil && n.unwalked && ns.movers[caller] == nil {
+			ns.followLocked(n)
 		}
 	}()
-	if wanted := fs.movers[caller]; wanted != nil && known != nil {
+	if wanted := ns.movers[caller]; wanted != nil && known != nil {
 		if n = cmp.Or(placed, known[0]); slices.Contains(known, wanted) {
 			n = wanted
 		}
-		fs.put(n, at, n.scattered || n.parent != at.dir)
+		ns.put(n, at, n.scattered || n.parent != at.dir)
 		return n, false
 	}
 	if isDead := func(n *node) bool { return n.dead }; slices.ContainsFunc(known, isDead) && len(known) <= maxTwins { // a salvage has brought it back
@@ -106,34 +106,34 @@ func (fs *fileSystem) placeFolder(caller thread.ID, attr *fsop.Attr, at place, r
 	}
 	for _, n := range known {
 		if n.parent == nil || n.parent == at.dir && !n.scattered { // these moves cannot fail
-			fs.put(n, at, false)
+			ns.put(n, at, false)
 			return n, true
 		}
 	}
 	if known != nil {
 		n = cmp.Or(placed, known[0])
-		mayMove := !fs.trailOf(caller).mayRepeat() && fs.mayMove(n, at)
+		mayMove := !ns.trailOf(caller).mayRepeat() && ns.mayMove(n, at)
 		if mayMove && repeats == nil {
 			return nil, false
 		}
 		if !mayMove || !*repeats {
-			if twin := fs.newTwin(attr, at); twin != nil {
+			if twin := ns.newTwin(attr, at); twin != nil {
 				return twin, true
 			}
 		}
-		fs.put(n, at, true)
-		fs.trailOf(caller).leaveMove(move{n, at.slot()})
+		ns.put(n, at, true)
+		ns.trailOf(caller).leaveMove(move{n, at.slot()})
 		return n, false
 	}
-	return fs.newTwin(attr, at), true
+	return ns.newTwin(attr, at), true
 }
 
-// newTwin gives a directory another node, or its first. It returns nil if all its ids are taken. It needs fs.mu.
-func (fs *fileSystem) newTwin(attr *fsop.Attr, at place) *node {
+// newTwin gives a directory another node, or its first. It returns nil if all its ids are taken. It needs ns.mu.
+func (ns *names) newTwin(attr *fsop.Attr, at place) *node {
 	for twin := range fusedev.NodeID(maxTwins + 1) {
-		if id := fs.idOf(attr.Ino) | twin<<twinShift; fs.nodes[id] == nil {
-			n := fs.newNode(id, attr)
-			fs.put(n, at, false)
+		if id := ns.idOf(attr.Ino) | twin<<twinShift; ns.nodes[id] == nil {
+			n := ns.newNode(id, attr)
+			ns.put(n, at, false)
 			return n
 		}
 	}
@@ -141,10 +141,10 @@ func (fs *fileSystem) newTwin(attr *fsop.Attr, at place) *node {
 }
 
 // referenceTwin is reference for a caller who must not get a node that the kernel has. It may return nil.
-func (fs *fileSystem) referenceTwin(attr *fsop.Attr, at place) *node {
-	fs.mu.Lock()
-	defer fs.mu.Unlock()
-	n := fs.newTwin(attr, at)
+func (ns *names) referenceTwin(attr *fsop.Attr, at place) *node {
+	ns.mu.Lock()
+	defer ns.mu.Unlock()
+	n := ns.newTwin(attr, at)
 	if n != nil {
 		n.count()
 	}
@@ -152,8 +152,8 @@ func (fs *fileSystem) referenceTwin(attr *fsop.Attr, at place) *node {
 }
 
 // mayMove reports whether the kernel can be left to move a directory: its locks seem free, it has no other move to make,
-// and it would not put the directory inside itself. It needs fs.mu.
-func (fs *fileSystem) mayMove(n *node, to place) bool {
+// and it would not put the directory inside itself. It needs ns.mu.
+func (ns *names) mayMove(n *node, to place) bool {
 	const maxDepth = unix.PathMax / 2
 	above := to.dir
 	for depth := 0; above != nil && above != n && depth < maxDepth; depth++ {
@@ -161,28 +161,28 @@ func (fs *fileSystem) mayMove(n *node, to place) bool {
 	}
 	now := leaseClock.Now()
 	return above == nil && (!n.scattered || n.slot() == to.slot()) &&
-		now >= clock.Instant(fs.renamingUntil.Load()) && now >= clock.Instant(n.parent.lockedUntil.Load())
+		now >= clock.Instant(ns.renamingUntil.Load()) && now >= clock.Instant(n.parent.lockedUntil.Load())
 }
 
-// put records a directory at a place. It needs fs.mu.
-func (fs *fileSystem) put(n *node, at place, scattered bool) {
-	fs.displace(n)
+// put records a directory at a place. It needs ns.mu.
+func (ns *names) put(n *node, at place, scattered bool) {
+	ns.displace(n)
 	n.unwalked = n.unwalked || n.parent != nil && n.slot() != at.slot()
 	n.parent, n.name, n.cookie = at.dir, at.name, fsop.CookieOf(at.name)
 	n.scattered, n.unnamed = scattered, false
-	if old := fs.placed[n.slot()]; old != nil {
+	if old := ns.placed[n.slot()]; old != nil {
 		for _, s := range old.unseen {
 			if s.slot == n.slot() {
 				oust(s)
 			}
 		}
 	}
-	fs.placed[n.slot()] = n
+	ns.placed[n.slot()] = n
 	n.parent.adopt(n)
 	n.save()
 }
 
-// adopt needs fileSystem.mu.
+// adopt needs names.mu.
 func (n *node) adopt(child *node) {
 	if n.below == nil {
 		n.below = map[*node]struct{}{}
@@ -190,21 +190,21 @@ func (n *node) adopt(child *node) {
 	n.below[child] = struct{}{}
 }
 
-// displace needs fs.mu.
-func (fs *fileSystem) displace(n *node) {
+// displace needs ns.mu.
+func (ns *names) displace(n *node) {
 	if n.parent != nil {
 		delete(n.parent.below, n)
 	}
-	if fs.placed[n.slot()] == n {
-		delete(fs.placed, n.slot())
+	if ns.placed[n.slot()] == n {
+		delete(ns.placed, n.slot())
 	}
 }
 
-// changingHere says that this mount has begun to change the names at some places. It needs fs.mu, and its result does not.
-func (fs *fileSystem) changingHere(places []place) (ended func()) {
+// changingHere says that this mount has begun to change the names at some places. It needs ns.mu, and its result does not.
+func (ns *names) changingHere(places []place) (ended func()) {
 	var folders []*node
 	for _, p := range places {
-		if n := fs.placed[p.slot()]; n != nil {
+		if n := ns.placed[p.slot()]; n != nil {
 			n.movedHere, folders = true, append(folders, n)
 		}
 	}
@@ -213,7 +213,7 @@ func (fs *fileSystem) changingHere(places []place) (ended func()) {
 			p.dir.lockedUntil.Store(int64(until))
 		}
 		if places[0].dir != places[len(places)-1].dir {
-			fs.renamingUntil.Store(int64(until)) // the kernel runs one such rename at a time
+			ns.renamingUntil.Store(int64(until)) // the kernel runs one such rename at a time
 		}
 	}
 	lockUntil(never)
@@ -221,8 +221,8 @@ func (fs *fileSystem) changingHere(places []place) (ended func()) {
 		if lockUntil(leaseClock.Now().Add(renamingFor)); folders == nil {
 			return
 		}
-		fs.mu.Lock()
-		defer fs.mu.Unlock()
+		ns.mu.Lock()
+		defer ns.mu.Unlock()
 		for _, n := range folders {
 			n.movedHere = false
 		}
@@ -230,63 +230,63 @@ func (fs *fileSystem) changingHere(places []place) (ended func()) {
 }
 
 // renamed records that the kernel moves the nodes that it had at a rename's names, whatever the cluster has moved.
-func (fs *fileSystem) renamed(source, target heldName, from, to place, exchanged bool) {
-	fs.mu.Lock()
-	defer fs.mu.Unlock()
-	delete(fs.placed, to.slot())
-	if fs.noteDirMoved(source.node, to, source.sure); exchanged {
-		fs.noteDirMoved(target.node, from, target.sure)
+func (ns *names) renamed(source, target heldName, from, to place, exchanged bool) {
+	ns.mu.Lock()
+	defer ns.mu.Unlock()
+	delete(ns.placed, to.slot())
+	if ns.noteDirMoved(source.node, to, source.sure); exchanged {
+		ns.noteDirMoved(target.node, from, target.sure)
 	}
 }
 
-// noteDirMoved needs fs.mu. For an unseen caller the kernel may have moved another directory, or any twin.
-func (fs *fileSystem) noteDirMoved(n *node, to place, sure bool) {
-	if n == nil || !n.isDir || fs.nodes[n.id] != n {
+// noteDirMoved needs ns.mu. For an unseen caller the kernel may have moved another directory, or any twin.
+func (ns *names) noteDirMoved(n *node, to place, sure bool) {
+	if n == nil || !n.isDir || ns.nodes[n.id] != n {
 		return
 	}
-	for _, twin := range fs.inodes[n.ino] {
+	for _, twin := range ns.inodes[n.ino] {
 		if twin != n && !sure {
 			twin.scattered = true
 			twin.save()
 		}
 	}
-	fs.clearNameTimeout(n)
-	fs.put(n, to, !sure)
-	n.unwalked, n.carriedAt = false, fs.sightings.Add(1)
+	ns.clearNameTimeout(n)
+	ns.put(n, to, !sure)
+	n.unwalked, n.carriedAt = false, ns.sightings.Add(1)
 }
 
 // noteDirRemoved follows a change that has removed the directory that the kernel held.
-func (fs *fileSystem) noteDirRemoved(n *node) {
-	fs.mu.Lock()
-	defer fs.mu.Unlock()
-	if n.record != nil && fs.nodes[n.id] == n {
+func (ns *names) noteDirRemoved(n *node) {
+	ns.mu.Lock()
+	defer ns.mu.Unlock()
+	if n.record != nil && ns.nodes[n.id] == n {
 		n.dead = true
 		n.record.Update(func(r *nodeRecord) { r.Lost = 1 })
 	}
 }
 
 // noteFound follows a look-up. If the kernel has another directory at that name, it is about to drop the name.
-func (fs *fileSystem) noteFound(at place, ino ident.Ino) {
-	fs.mu.RLock()
-	n := fs.placed[at.slot()]
+func (ns *names) noteFound(at place, ino ident.Ino) {
+	ns.mu.RLock()
+	n := ns.placed[at.slot()]
 	lost := n != nil && n.ino != ino && !n.unnamed
-	fs.mu.RUnlock()
+	ns.mu.RUnlock()
 	if lost {
-		fs.mu.Lock()
-		defer fs.mu.Unlock()
+		ns.mu.Lock()
+		defer ns.mu.Unlock()
 		n.unnamed = true
-		fs.followLocked(n)
+		ns.followLocked(n)
 	}
 }
 
 // confirmMove follows a GETATTR. If that is about the directory which the thread's last look-up left the kernel to move,
 // the move worked: otherwise the thread's next request is another look-up.
-func (fs *fileSystem) confirmMove(caller thread.ID, n *node) {
-	t := fs.trailOf(caller)
+func (ns *names) confirmMove(caller thread.ID, n *node) {
+	t := ns.trailOf(caller)
 	if moving := t.takeMove(); moving.dir == n {
 		t.setRepeats(false)
-		fs.mu.Lock()
-		defer fs.mu.Unlock()
+		ns.mu.Lock()
+		defer ns.mu.Unlock()
 		n.scattered = n.slot() != moving.to
 		n.save()
 	}

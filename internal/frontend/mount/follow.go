@@ -66,39 +66,39 @@ type following struct {
 }
 
 // isMover reports whether a request is from a thread of this process that is looking a directory up, to move it.
-func (fs *fileSystem) isMover(r *request) bool {
-	fs.mu.RLock()
-	defer fs.mu.RUnlock()
-	return fs.movers[r.Thread()] != nil
+func (ns *names) isMover(r *request) bool {
+	ns.mu.RLock()
+	defer ns.mu.RUnlock()
+	return ns.movers[r.Thread()] != nil
 }
 
 // mayHaveMoved follows the revocation of a directory's parent.
-func (fs *fileSystem) mayHaveMoved(n *node) {
-	fs.mu.Lock()
-	defer fs.mu.Unlock()
-	fs.followLocked(n)
+func (ns *names) mayHaveMoved(n *node) {
+	ns.mu.Lock()
+	defer ns.mu.Unlock()
+	ns.followLocked(n)
 }
 
 // awaitParent reports whether the kernel has a directory under the parent that its attributes give, and each directory
 // above it likewise. If not, it first waits for the moves. A rename needs them all: the kernel refuses it unasked if, as
 // it has the directories, one name is above the other.
-func (fs *fileSystem) awaitParent(r *request, n *node, attr *fsop.Attr) (bool, error) {
+func (ns *names) awaitParent(r *request, n *node, attr *fsop.Attr) (bool, error) {
 	if !n.isDir {
 		return true, nil
 	}
-	if fs.noteRecent(n); attr.Nlink == 0 {
+	if ns.noteRecent(n); attr.Nlink == 0 {
 		return true, nil
 	}
-	if err := fs.awaitLapsedNames(r.Context(), n.ino); err != nil {
+	if err := ns.awaitLapsedNames(r.Context(), n.ino); err != nil {
 		return false, err
 	}
-	worst, err := fs.awaitPlace(r, n, attr.Parent)
-	for above := range fs.above(n) {
+	worst, err := ns.awaitPlace(r, n, attr.Parent)
+	for above := range ns.above(n) {
 		if worst == misplaced || err != nil {
 			break
 		}
 		var next standing
-		next, err = fs.awaitPlace(r, above, 0)
+		next, err = ns.awaitPlace(r, above, 0)
 		worst = min(worst, next)
 	}
 	return worst == inPlace, err
@@ -114,24 +114,24 @@ const (
 )
 
 // above goes through the directories that the kernel has between one and the root.
-func (fs *fileSystem) above(n *node) iter.Seq[*node] {
+func (ns *names) above(n *node) iter.Seq[*node] {
 	return func(yield func(*node) bool) {
-		for at, depth := fs.parentOf(n), 0; at != nil && at.ino != fs.rootIno && depth < unix.PathMax && yield(at); depth++ {
-			at = fs.parentOf(at)
+		for at, depth := ns.parentOf(n), 0; at != nil && at.ino != ns.rootIno && depth < unix.PathMax && yield(at); depth++ {
+			at = ns.parentOf(at)
 		}
 	}
 }
 
 // leasesAbove returns the leases under which those are in place, or a void one. A directory's attributes get a timeout
 // only under them all.
-func (fs *fileSystem) leasesAbove(n *node) (leases []fsclient.Lease) {
+func (ns *names) leasesAbove(n *node) (leases []fsclient.Lease) {
 	if !n.isDir {
 		return nil
 	}
-	fs.mu.RLock()
-	defer fs.mu.RUnlock()
+	ns.mu.RLock()
+	defer ns.mu.RUnlock()
 	for at := n.parent; at != nil && at.parent != nil; at = at.parent {
-		access, lease := fs.client.CachedAccess(at.ino)
+		access, lease := ns.client.CachedAccess(at.ino)
 		if access.Parent != at.parent.ino || at.scattered || len(leases) == unix.PathMax {
 			return []fsclient.Lease{{}}
 		}
@@ -157,12 +157,12 @@ func (fs *fileSystem) dropAttrBelow(top *node) {
 
 // awaitPlace waits until the kernel has a directory under its parent, which is zero for one further up. Time never decides
 // that a caller goes on with the wrong parent.
-func (fs *fileSystem) awaitPlace(r *request, n *node, parent ident.Ino) (standing, error) {
+func (ns *names) awaitPlace(r *request, n *node, parent ident.Ino) (standing, error) {
 	var wait *moveWait
 	furtherUp, first := parent == 0, parent
 	for {
 		if wait != nil || furtherUp {
-			access, _, err := fs.client.Access(r.Context(), n.ino)
+			access, _, err := ns.client.Access(r.Context(), n.ino)
 			if errors.Is(err, unix.ESTALE) {
 				return inPlace, nil
 			} else if err != nil {
@@ -170,10 +170,10 @@ func (fs *fileSystem) awaitPlace(r *request, n *node, parent ident.Ino) (standin
 			}
 			parent, first = access.Parent, cmp.Or(first, access.Parent)
 		}
-		fs.mu.RLock()
-		right, isMover := n.parent == nil || n.parent.ino == parent && !n.scattered, fs.movers[r.Thread()] != nil
+		ns.mu.RLock()
+		right, isMover := n.parent == nil || n.parent.ino == parent && !n.scattered, ns.movers[r.Thread()] != nil
 		wasRight := !right && n.parent.ino == first && !n.scattered // at some time during this call
-		fs.mu.RUnlock()
+		ns.mu.RUnlock()
 		switch {
 		case right:
 			return inPlace, nil
@@ -183,12 +183,12 @@ func (fs *fileSystem) awaitPlace(r *request, n *node, parent ident.Ino) (standin
 			return wasThere, nil
 		case wait == nil:
 			var unmoved standing
-			if wait, unmoved = fs.planWait(r, n, furtherUp); wait == nil {
-				fs.mayHaveMoved(n)
+			if wait, unmoved = ns.planWait(r, n, furtherUp); wait == nil {
+				ns.mayHaveMoved(n)
 				return unmoved, nil
 			}
 		}
-		if again, err := fs.awaitTry(r, n, wait); !again {
+		if again, err := ns.awaitTry(r, n, wait); !again {
 			return misplaced, err
 		}
 	}
@@ -204,8 +204,8 @@ type moveWait struct {
 // planWait returns nil for a caller that need not wait. The kernel checks permissions both in a walk and under a change's
 // locks, which keep it from moving a directory, and the requests look alike. Only a walk needs the move. Where the caller's
 // stack does not tell which it is, it is sent back to let go of its locks.
-func (fs *fileSystem) planWait(r *request, n *node, furtherUp bool) (*moveWait, standing) {
-	t := fs.trailOf(r.Thread())
+func (ns *names) planWait(r *request, n *node, furtherUp bool) (*moveWait, standing) {
+	t := ns.trailOf(r.Thread())
 	call, err := r.Thread().AwaitCall(r.Context())
 	renames := err == nil && call.Renames()
 	if err == nil && furtherUp && !renames { // a directory further up matters to no other call
@@ -220,7 +220,7 @@ func (fs *fileSystem) planWait(r *request, n *node, furtherUp bool) (*moveWait, 
 	switch passed := t.hasPassed(r.Node()); {
 	case stage == thread.Changing:
 		return nil, misplaced
-	case fs.isStillNamed(r, n):
+	case ns.isStillNamed(r, n):
 		return nil, wasThere
 	case stage == thread.Walking:
 		return &moveWait{lockless: true}, misplaced
@@ -229,58 +229,58 @@ func (fs *fileSystem) planWait(r *request, n *node, furtherUp bool) (*moveWait, 
 	case renames && passed && !t.mayRepeat():
 		return &moveWait{sendBack: time.After(bounceAfter), bounces: true}, misplaced
 	}
-	_, _ = fs.pathOf(n) // the cluster's time does not count, and the follower meets any error again
+	_, _ = ns.pathOf(n) // the cluster's time does not count, and the follower meets any error again
 	return &moveWait{sendBack: time.After(followWait)}, misplaced
 }
 
 // isStillNamed reports whether a directory's name is where the kernel has it, whatever parent its inode gives. It has moved
 // back, or a salvage has kept half of its move, and then no move is to come.
-func (fs *fileSystem) isStillNamed(r *request, n *node) bool {
-	fs.mu.RLock()
+func (ns *names) isStillNamed(r *request, n *node) bool {
+	ns.mu.RLock()
 	parent, name, known := n.parent, n.name, n.parent != nil && n.cookie == fsop.CookieOf(n.name) && !n.scattered
-	fs.mu.RUnlock()
+	ns.mu.RUnlock()
 	if !known {
 		return false
 	}
-	found, err := fs.client.Lookup(r.Context(), parent.ino, name)
+	found, err := ns.client.Lookup(r.Context(), parent.ino, name)
 	return err == nil && found.Ino == n.ino
 }
 
 // awaitTry waits until the follower has put a directory somewhere, and reports whether it is worth looking again.
-func (fs *fileSystem) awaitTry(r *request, n *node, wait *moveWait) (again bool, _ error) {
-	fs.mu.Lock()
-	task := fs.followLocked(n)
+func (ns *names) awaitTry(r *request, n *node, wait *moveWait) (again bool, _ error) {
+	ns.mu.Lock()
+	task := ns.followLocked(n)
 	if task == nil {
-		fs.mu.Unlock()
+		ns.mu.Unlock()
 		return false, nil
 	}
 	settled := task.settled
 	task.waiters++
-	fs.mu.Unlock()
+	ns.mu.Unlock()
 	if !wait.bounces {
-		fs.starving.Add(1)
-		defer fs.starving.Add(-1)
+		ns.starving.Add(1)
+		defer ns.starving.Add(-1)
 	}
 	defer func() {
-		fs.mu.Lock()
-		defer fs.mu.Unlock()
+		ns.mu.Lock()
+		defer ns.mu.Unlock()
 		task.waiters--
 	}()
 	select {
 	case <-settled:
-		fs.mu.RLock()
-		err, gaveUp, forgotten := task.err, n.following != task, fs.nodes[n.id] != n
-		fs.mu.RUnlock()
+		ns.mu.RLock()
+		err, gaveUp, forgotten := task.err, n.following != task, ns.nodes[n.id] != n
+		ns.mu.RUnlock()
 		// ESTALE is for a lock that somebody else will let go. ENOENT may last, as when another file system covers the new path.
 		if isBusy(err) && gaveUp && (!wait.lockless || !errors.Is(err, unix.ESTALE)) {
-			fs.trailOf(r.Thread()).setRepeats(true)
+			ns.trailOf(r.Thread()).setRepeats(true)
 			return false, unix.ESTALE
 		}
 		return (err == nil || isBusy(err)) && !forgotten, nil
 	case <-r.Context().Done():
 		return false, unix.EINTR
 	case <-wait.sendBack:
-		t := fs.trailOf(r.Thread())
+		t := ns.trailOf(r.Thread())
 		if t.mayRepeat() { // a repeat looks each name up, so it holds no lock before it has passed the directory
 			wait.sendBack = nil
 			return !t.hasPassed(r.Node()), nil
@@ -292,24 +292,24 @@ func (fs *fileSystem) awaitTry(r *request, n *node, wait *moveWait) (again bool,
 
 // giveWayToMoves holds up the first request after a rename between directories while a caller waits for a move. Renames that
 // queue pass their lock straight on, and the kernel only tries it for a move, which would then never be made.
-func (fs *fileSystem) giveWayToMoves(r *request) {
-	if r.Thread() == 0 || !fs.trailOf(r.Thread()).swapRenamed(false) {
+func (ns *names) giveWayToMoves(r *request) {
+	if r.Thread() == 0 || !ns.trailOf(r.Thread()).swapRenamed(false) {
 		return
 	}
-	for end := leaseClock.Now().Add(giveWayFor); fs.starving.Load() > 0 && leaseClock.Now() < end; {
+	for end := leaseClock.Now().Add(giveWayFor); ns.starving.Load() > 0 && leaseClock.Now() < end; {
 		time.Sleep(time.Millisecond)
 	}
 }
 
-// followLocked returns nil if there is nothing to follow. It needs fs.mu.
-func (fs *fileSystem) followLocked(n *node) *following {
+// followLocked returns nil if there is nothing to follow. It needs ns.mu.
+func (ns *names) followLocked(n *node) *following {
 	if n.parent == nil || n.movedHere || !RuleFollow.Kept() {
 		return nil
 	}
 	if n.following == nil {
 		task := &following{again: make(chan struct{}, 1), settled: make(chan struct{})}
 		n.following = task
-		go fs.follow(n, task)
+		go ns.follow(n, task)
 		return task
 	}
 	select {
@@ -320,18 +320,18 @@ func (fs *fileSystem) followLocked(n *node) *following {
 }
 
 // follow goes on until the directory is in its place under a lease: only then has the change that it awaits been seen.
-func (fs *fileSystem) follow(n *node, task *following) {
+func (ns *names) follow(n *node, task *following) {
 	pause, end := time.Millisecond, leaseClock.Now().Add(followFor)
 	for {
-		lease, err := fs.relocate(n)
-		fs.refreshOwners(n)
+		lease, err := ns.relocate(n)
+		ns.refreshOwners(n)
 		busy := isBusy(err)
-		fs.mu.Lock()
+		ns.mu.Lock()
 		n.pathLease, task.err = lease, err
-		_, used := fs.recent[n] // with no lease, only asking shows its next move
+		_, used := ns.recent[n] // with no lease, only asking shows its next move
 		awaited := busy && task.waiters > 0 && leaseClock.Now() < end
-		done := err == nil && lease.Until() != 0 || err != nil && !busy || leaseClock.Now() > end && (busy || !used) || fs.nodes[n.id] != n
-		if done = done && len(task.again) == 0 || fs.ctx.Err() != nil; done {
+		done := err == nil && lease.Until() != 0 || err != nil && !busy || leaseClock.Now() > end && (busy || !used) || ns.nodes[n.id] != n
+		if done = done && len(task.again) == 0 || ns.ctx.Err() != nil; done {
 			n.following = nil
 		}
 		if done || !busy {
@@ -339,9 +339,9 @@ func (fs *fileSystem) follow(n *node, task *following) {
 			task.settled = make(chan struct{})
 		}
 		if errors.Is(err, errRemoved) {
-			delete(fs.recent, n)
+			delete(ns.recent, n)
 		}
-		if fs.mu.Unlock(); done {
+		if ns.mu.Unlock(); done {
 			return
 		}
 		select {
@@ -351,7 +351,7 @@ func (fs *fileSystem) follow(n *node, task *following) {
 			if pause = min(pause*3/2, maxFollowPause); awaited {
 				pause = min(pause, bounceAfter)
 			}
-		case <-fs.ctx.Done():
+		case <-ns.ctx.Done():
 		}
 	}
 }
@@ -370,31 +370,31 @@ type step struct {
 }
 
 // relocate has the kernel put a directory where it is now, and returns the lease on that.
-func (fs *fileSystem) relocate(n *node) (fsclient.Lease, error) {
-	last, lease, err := fs.locate(n.ino)
+func (ns *names) relocate(n *node) (fsclient.Lease, error) {
+	last, lease, err := ns.locate(n.ino)
 	if err != nil {
 		return fsclient.Lease{}, err
 	}
-	fs.mu.Lock()
+	ns.mu.Lock()
 	right := n.parent.ino == last.parent && n.cookie == fsop.CookieOf(last.name) && !n.scattered && !n.unnamed && !n.unwalked
 	if right {
 		n.name = last.name
 	}
-	needless, from := right || fs.nodes[n.id] != n, n.parent
-	fs.mu.Unlock()
+	needless, from := right || ns.nodes[n.id] != n, n.parent
+	ns.mu.Unlock()
 	if needless {
 		return lease, nil
 	}
 	// A caller that has been told of the old place has that lock until it has acted. If the walk overtook it, it would have
 	// to move the directory back, which can fail, and the kernel does not repeat a call that creates a name.
-	if from.ino != last.parent && !fs.awaitDirLockUntil(from, time.After(followWait)) { // its holder may be waiting for this move
+	if from.ino != last.parent && !ns.awaitDirLockUntil(from, time.After(followWait)) { // its holder may be waiting for this move
 		return lease, unix.ESTALE
 	}
-	path, err := fs.pathOf(n)
+	path, err := ns.pathOf(n)
 	if err != nil {
 		return fsclient.Lease{}, unix.ESTALE
 	}
-	own, err := fs.walkTo(n, path)
+	own, err := ns.walkTo(n, path)
 	if err == nil {
 		_ = unix.Close(own)
 	}
@@ -402,12 +402,12 @@ func (fs *fileSystem) relocate(n *node) (fsclient.Lease, error) {
 }
 
 // pathOf returns the way from the root to a directory.
-func (fs *fileSystem) pathOf(n *node) (path []step, err error) {
-	for above := (step{parent: n.ino}); above.parent != fs.rootIno; path = append(path, above) {
+func (ns *names) pathOf(n *node) (path []step, err error) {
+	for above := (step{parent: n.ino}); above.parent != ns.rootIno; path = append(path, above) {
 		if len(path) == unix.PathMax { // the steps were not all true at once
 			return nil, unix.ESTALE
 		}
-		if above, _, err = fs.locate(above.parent); err != nil {
+		if above, _, err = ns.locate(above.parent); err != nil {
 			return nil, err
 		}
 	}
@@ -416,8 +416,8 @@ func (fs *fileSystem) pathOf(n *node) (path []step, err error) {
 }
 
 // locate finds a directory's name, which only its parent knows.
-func (fs *fileSystem) locate(ino ident.Ino) (step, fsclient.Lease, error) {
-	access, lease, err := fs.client.Access(fs.ctx, ino)
+func (ns *names) locate(ino ident.Ino) (step, fsclient.Lease, error) {
+	access, lease, err := ns.client.Access(ns.ctx, ino)
 	if errors.Is(err, unix.ESTALE) {
 		err = errRemoved
 	}
@@ -425,25 +425,25 @@ func (fs *fileSystem) locate(ino ident.Ino) (step, fsclient.Lease, error) {
 		return step{}, lease, err
 	}
 	var names []string
-	fs.mu.RLock()
-	for _, n := range fs.inodes[ino] {
+	ns.mu.RLock()
+	for _, n := range ns.inodes[ino] {
 		if n.name != "" {
 			names = append(names, n.name)
 		}
 	}
-	fs.mu.RUnlock()
+	ns.mu.RUnlock()
 	for _, name := range names {
-		if found, err := fs.client.Lookup(fs.ctx, access.Parent, name); err != nil || found.Ino == ino {
+		if found, err := ns.client.Lookup(ns.ctx, access.Parent, name); err != nil || found.Ino == ino {
 			return step{access.Parent, name}, lease, err
 		}
 	}
-	parent, _, parentErr := fs.client.Stat(fs.ctx, access.Parent)
-	inode, _, err := fs.client.Stat(fs.ctx, ino)
+	parent, _, parentErr := ns.client.Stat(ns.ctx, access.Parent)
+	inode, _, err := ns.client.Stat(ns.ctx, ino)
 	if err != nil || inode.Nlink == 0 {
 		return step{}, lease, cmp.Or(err, errRemoved)
 	}
 	for after, more := fsop.Cookie(0), true; more; {
-		page, err := fs.client.List(fs.ctx, access.Parent, after, false)
+		page, err := ns.client.List(ns.ctx, access.Parent, after, false)
 		if err != nil {
 			return step{}, lease, err
 		}
@@ -455,7 +455,7 @@ func (fs *fileSystem) locate(ino ident.Ino) (step, fsclient.Lease, error) {
 		more = page.More
 	}
 	if parentErr == nil && inode.Parent == access.Parent {
-		if now, _, err := fs.client.Stat(fs.ctx, access.Parent); err == nil && now.Version == parent.Version {
+		if now, _, err := ns.client.Stat(ns.ctx, access.Parent); err == nil && now.Version == parent.Version {
 			return step{}, lease, errNameless
 		}
 	}
@@ -463,24 +463,24 @@ func (fs *fileSystem) locate(ino ident.Ino) (step, fsclient.Lease, error) {
 }
 
 // walkTo opens a path on the mount itself with O_PATH, which moves each directory on it that the kernel has elsewhere.
-func (fs *fileSystem) walkTo(n *node, path []step) (int, error) {
+func (ns *names) walkTo(n *node, path []step) (int, error) {
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
 	self := thread.ID(unix.Gettid())
-	fs.mu.Lock()
-	fs.movers[self] = n
-	fs.mu.Unlock()
+	ns.mu.Lock()
+	ns.movers[self] = n
+	ns.mu.Unlock()
 	defer func() {
-		fs.mu.Lock()
-		defer fs.mu.Unlock()
-		delete(fs.movers, self)
+		ns.mu.Lock()
+		defer ns.mu.Unlock()
+		delete(ns.movers, self)
 	}()
 
-	at, err := fs.conn.OpenRoot()
+	at, err := ns.conn.OpenRoot()
 	for i := 0; err == nil && i < len(path); i++ {
-		above, serial := at, fs.sightings.Load()
-		if at, err = fs.takeStep(above, path[i]); err == nil {
-			fs.confirmPlace(kernelID(at), kernelID(above), path[i].name, serial)
+		above, serial := at, ns.sightings.Load()
+		if at, err = ns.takeStep(above, path[i]); err == nil {
+			ns.confirmPlace(kernelID(at), kernelID(above), path[i].name, serial)
 		}
 		_ = unix.Close(above)
 	}
@@ -488,14 +488,14 @@ func (fs *fileSystem) walkTo(n *node, path []step) (int, error) {
 }
 
 // takeStep opens a directory. If that look-up is given up, it waits for the cluster with no lock, and tries again.
-func (fs *fileSystem) takeStep(above int, next step) (int, error) {
+func (ns *names) takeStep(above int, next step) (int, error) {
 	for {
 		fd, err := unix.Openat(above, next.name, unix.O_PATH|unix.O_DIRECTORY|unix.O_NOFOLLOW|unix.O_CLOEXEC, 0)
-		if !errors.Is(err, unix.EINTR) || clock.Sleep(fs.ctx, giveWayFor) != nil {
+		if !errors.Is(err, unix.EINTR) || clock.Sleep(ns.ctx, giveWayFor) != nil {
 			return fd, err
 		}
-		if found, err := fs.client.Lookup(fs.ctx, next.parent, next.name); err == nil && found.Ino != 0 {
-			_, _, _ = fs.client.Stat(fs.ctx, found.Ino) // the next try meets any error again
+		if found, err := ns.client.Lookup(ns.ctx, next.parent, next.name); err == nil && found.Ino != 0 {
+			_, _, _ = ns.client.Stat(ns.ctx, found.Ino) // the next try meets any error again
 		}
 	}
 }
@@ -513,54 +513,54 @@ func kernelID(fd int) fusedev.NodeID {
 
 // confirmPlace says where the kernel has just had a directory. It may since have been told of another place.
 // A walk that a rename has overtaken proves nothing: the kernel checks a name without a lock, and keeps the entry wherever that has gone.
-func (fs *fileSystem) confirmPlace(id, parent fusedev.NodeID, name string, after uint64) {
-	fs.mu.Lock()
-	defer fs.mu.Unlock()
-	if n := fs.nodes[id]; n != nil && n.isDir && n.parent != nil && n.carriedAt <= after {
-		n.seenAt = sighting{slot: place{fs.nodes[parent], name}.slot(), serial: after}
+func (ns *names) confirmPlace(id, parent fusedev.NodeID, name string, after uint64) {
+	ns.mu.Lock()
+	defer ns.mu.Unlock()
+	if n := ns.nodes[id]; n != nil && n.isDir && n.parent != nil && n.carriedAt <= after {
+		n.seenAt = sighting{slot: place{ns.nodes[parent], name}.slot(), serial: after}
 		n.scattered, n.unwalked = n.slot() != n.seenAt.slot, false
 		n.save()
 	}
 }
 
 // noteRecent follows each use of a directory that the mount sees.
-func (fs *fileSystem) noteRecent(n *node) {
+func (ns *names) noteRecent(n *node) {
 	now := leaseClock.Now()
 	if last := clock.Instant(n.usedAt.Load()); now.Sub(last) < sweepEvery {
 		return
 	}
 	n.usedAt.Store(int64(now))
-	fs.mu.Lock()
-	defer fs.mu.Unlock()
-	if fs.nodes[n.id] == n {
+	ns.mu.Lock()
+	defer ns.mu.Unlock()
+	if ns.nodes[n.id] == n {
 		n.save()
-		fs.addRecent(n)
+		ns.addRecent(n)
 	}
 }
 
-// addRecent needs fs.mu.
-func (fs *fileSystem) addRecent(n *node) {
-	if fs.recent[n] = struct{}{}; len(fs.recent) < 2*recentFolders {
+// addRecent needs ns.mu.
+func (ns *names) addRecent(n *node) {
+	if ns.recent[n] = struct{}{}; len(ns.recent) < 2*recentFolders {
 		return
 	}
-	byAge := slices.SortedFunc(maps.Keys(fs.recent), func(a, b *node) int { return cmp.Compare(a.usedAt.Load(), b.usedAt.Load()) })
+	byAge := slices.SortedFunc(maps.Keys(ns.recent), func(a, b *node) int { return cmp.Compare(a.usedAt.Load(), b.usedAt.Load()) })
 	for _, old := range byAge[:recentFolders] {
-		delete(fs.recent, old)
+		delete(ns.recent, old)
 	}
 }
 
 // watchRecent makes sure that the mount hears of a move of the directories that it used last.
-func (fs *fileSystem) watchRecent() {
-	for clock.Sleep(fs.ctx, watchRecentEvery) == nil {
+func (ns *names) watchRecent() {
+	for clock.Sleep(ns.ctx, watchRecentEvery) == nil {
 		idleSince := leaseClock.Now().Add(-watchRecentEvery)
-		fs.mu.Lock()
-		for n := range fs.recent {
+		ns.mu.Lock()
+		for n := range ns.recent {
 			if tenure := n.pathLease.Standing(); tenure != nil && tenure.Until() > leaseClock.Now() {
 				tenure.Keep()
 			} else if clock.Instant(n.usedAt.Load()) < idleSince {
-				fs.followLocked(n)
+				ns.followLocked(n)
 			}
 		}
-		fs.mu.Unlock()
+		ns.mu.Unlock()
 	}
 }

@@ -119,7 +119,7 @@ func (im *immutables) startClean(ctx context.Context, n *node) (err error) {
 	if n.mu.Lock(); err != nil {
 		return err
 	}
-	im.sizes.pages.dropPages(n)
+	im.sizes.pages.drop(n)
 	if n.handles == 0 && n.clear && !n.tooSmall && !n.tooLarge && !n.stranded && !n.mayLandOldSize() && !n.settling && !n.lapsed {
 		n.final = true
 	}

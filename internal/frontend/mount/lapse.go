@@ -130,7 +130,7 @@ func (fs *fileSystem) lapse(n *node) {
 	fs.dropAttr(n)
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	fs.dropPages(n)
+	fs.pages.drop(n)
 	if !n.awaitFor(fs.ctx, raiseAt.Sub(leaseClock.Now()), covered) {
 		fs.raiseOutOfReach(n)
 		n.disarmed = true
@@ -175,7 +175,7 @@ func (fs *fileSystem) dropPastDirty(n *node) {
 			dirtyDropTurns <- struct{}{}
 			drops.Go(func() {
 				defer func() { <-dirtyDropTurns }()
-				fs.dropSpan(n, page)
+				fs.pages.dropSpan(n, page)
 			})
 		}
 	}
@@ -207,7 +207,7 @@ func (fs *fileSystem) noteProbe(r *request, n *node) {
 // The kernel would do so after the truncation anyway. It needs n.mu.
 func (fs *fileSystem) prepareTruncation(n *node) {
 	if n.writeLease != nil && n.truncating == 0 && (n.spoilt || n.filledBytes > mostDirtyDrops*pageSize/4) { // other files need turns too
-		fs.dropPages(n)
+		fs.pages.drop(n)
 	}
 }
 

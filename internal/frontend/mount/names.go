@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
+	"sync/atomic"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
@@ -12,11 +14,52 @@ import (
 	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/frontend/fsclient"
 	"github.com/shoal-fs/shoal/internal/frontend/mount/fusedev"
+	"github.com/shoal-fs/shoal/internal/frontend/mount/thread"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 )
 
-// No name gets a timeout, present or absent, but those of busyfolders.go. The kernel asks at each step of a path, and the
+// No name gets a timeout, present or absent, but those of busyfolders.go and immutable.go. The kernel asks at each step of a path, and the
 // client's cache answers under its leases. So no name has to be dropped, and each answer serves one caller only.
+
+// names knows which nodes the kernel has, under which names, and what each thread was last told of them. It moves the
+// kernel's directories after other mounts have. It knows nothing of attributes, sizes, pages or handles.
+type names struct {
+	*services
+	nodeIDs
+	state         *State
+	refreshOwners func(dir *node) // for each directory that it follows
+
+	sightings atomic.Uint64 // numbers the answers to look-ups
+	trails    sync.Map      // a *trail for each thread.ID
+
+	starving      atomic.Int32 // callers that wait for a move which the kernel has refused
+	renamingUntil atomic.Int64 // a clock.Instant: up to which this mount is likely to be renaming between directories
+
+	inheritedNames clock.Instant // the same for names, if their callers had started them
+
+	// Look-ups of known inodes, opens, reads and releases hold mu only shared.
+	mu      sync.RWMutex // guards what follows; may be taken under a node's lock
+	nodes   map[fusedev.NodeID]*node
+	inodes  map[ident.Ino][]*node
+	placed  map[slot]*node             // directories
+	timed   map[slot]*node             // the directory that last had a timeout there
+	running map[*node]*fsclient.Tenure // the directories whose names may have a timeout, and under what
+	recent  map[*node]struct{}         // the directories that were used last
+	movers  map[thread.ID]*node        // what each is to move
+}
+
+func newNames(shared *services, state *State, refreshOwners func(*node)) *names {
+	return &names{
+		services: shared, state: state, refreshOwners: refreshOwners,
+		nodes:   map[fusedev.NodeID]*node{},
+		inodes:  map[ident.Ino][]*node{},
+		placed:  map[slot]*node{},
+		timed:   map[slot]*node{},
+		running: map[*node]*fsclient.Tenure{},
+		recent:  map[*node]struct{}{},
+		movers:  map[thread.ID]*node{},
+	}
+}
 
 // replyToLookup is where tests hold a reply back.
 var replyToLookup = (*request).ReplyCached
@@ -142,15 +185,15 @@ func (fs *fileSystem) inodeOf(ctx context.Context, found *fsclient.Found) (fsop.
 }
 
 // changeNames makes a change to names, for which the caller holds the lock of each directory.
-func (fs *fileSystem) changeNames(r *request, change func() error, places ...place) error {
+func (ns *names) changeNames(r *request, change func() error, places ...place) error {
 	for _, p := range places {
-		p.dir.freeUpTo(fs.sightings.Load())
+		p.dir.freeUpTo(ns.sightings.Load())
 	}
-	fs.mu.Lock()
-	ended := fs.changingHere(places)
-	fs.mu.Unlock()
+	ns.mu.Lock()
+	ended := ns.changingHere(places)
+	ns.mu.Unlock()
 	defer ended()
-	trail := fs.trailOf(r.Thread())
+	trail := ns.trailOf(r.Thread())
 	trail.setRepeats(false)
 	err := change()
 	if errors.Is(err, unix.ESTALE) {
@@ -164,12 +207,12 @@ func (fs *fileSystem) changeNames(r *request, change func() error, places ...pla
 
 // sparing makes a change after which the kernel takes a directory for dead: the one that it had at the name, whichever the
 // cluster had. So the change is made only while the name stands for that one, or once that one is gone.
-func (fs *fileSystem) sparing(r *request, victim heldName, change func(only ident.Ino) error) error {
+func (ns *names) sparing(r *request, victim heldName, change func(only ident.Ino) error) error {
 	for _, rival := range victim.rivals {
-		if isStandIn(rival.id) || victim.node != nil && fs.inoOf(rival.id) == victim.ino {
+		if isStandIn(rival.id) || victim.node != nil && ns.inoOf(rival.id) == victim.ino {
 			continue
 		}
-		if err := fs.refuseIfAlive(r, fs.inoOf(rival.id)); err != nil {
+		if err := ns.refuseIfAlive(r, ns.inoOf(rival.id)); err != nil {
 			return err
 		}
 	}
@@ -178,12 +221,12 @@ func (fs *fileSystem) sparing(r *request, victim heldName, change func(only iden
 	}
 	err := change(victim.ino)
 	if errors.Is(err, unix.ESTALE) {
-		if err = fs.refuseIfAlive(r, victim.ino); err == nil {
+		if err = ns.refuseIfAlive(r, victim.ino); err == nil {
 			err = change(0)
 		}
 	}
 	if err == nil {
-		fs.noteDirRemoved(victim.node)
+		ns.noteDirRemoved(victim.node)
 	}
 	return err
 }
@@ -191,8 +234,8 @@ func (fs *fileSystem) sparing(r *request, victim heldName, change func(only iden
 var errSpared = fmt.Errorf("the kernel holds a directory that has gone elsewhere: %w", unix.ESTALE)
 
 // refuseIfAlive has the kernel look the names up again, unless a directory has been removed.
-func (fs *fileSystem) refuseIfAlive(r *request, dir ident.Ino) error {
-	inode, _, err := fs.client.Stat(r.Context(), dir)
+func (ns *names) refuseIfAlive(r *request, dir ident.Ino) error {
+	inode, _, err := ns.client.Stat(r.Context(), dir)
 	if err == nil && inode.Nlink > 0 {
 		return errSpared
 	} else if errors.Is(err, unix.ESTALE) {

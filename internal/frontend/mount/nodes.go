@@ -62,9 +62,9 @@ type node struct {
 	immutableAt atomic.Uint64 // that of the last attributes
 	gone        atomic.Bool   // the owner's last word on the file's size was that it has no such inode
 
-	lookups atomic.Uint64 // the kernel's references, or more after a crash; it falls only under fileSystem.mu
+	lookups atomic.Uint64 // the kernel's references, or more after a crash; it falls only under names.mu
 
-	// These are guarded by fileSystem.mu.
+	// These are guarded by names.mu.
 	// nameless counts the references that the kernel has been given by no name, as for the mount's own calls.
 	nameless uint64
 	placement
@@ -94,39 +94,39 @@ type node struct {
 }
 
 // node returns nil for an id that the kernel has forgotten.
-func (fs *fileSystem) node(id fusedev.NodeID) *node {
-	fs.mu.RLock()
-	defer fs.mu.RUnlock()
-	return fs.nodes[id]
+func (ns *names) node(id fusedev.NodeID) *node {
+	ns.mu.RLock()
+	defer ns.mu.RUnlock()
+	return ns.nodes[id]
 }
 
 // nodesOf returns an inode's nodes, newest first.
-func (fs *fileSystem) nodesOf(ino ident.Ino) []*node {
-	fs.mu.RLock()
-	defer fs.mu.RUnlock()
-	return fs.inodes[ino]
+func (ns *names) nodesOf(ino ident.Ino) []*node {
+	ns.mu.RLock()
+	defer ns.mu.RUnlock()
+	return ns.inodes[ino]
 }
 
 // reference returns the node for a reply that puts an inode at a place, and counts the kernel's reference to it. Its
 // attributes may be given a timeout only if the place is lasting.
-func (fs *fileSystem) reference(caller thread.ID, attr *fsop.Attr, at place) (n *node, lasting bool) {
+func (ns *names) reference(caller thread.ID, attr *fsop.Attr, at place) (n *node, lasting bool) {
 	if !attr.IsDir() && attr.Size < fsclient.LeastFrame { // a file's name is only for tryStream
 		at.name = ""
 	}
-	fs.mu.RLock()
-	n = fs.nodes[fs.idOf(attr.Ino)]
-	if lasting = n != nil && n.isAt(at) && (!n.isDir || fs.placed[n.slot()] == n && fs.movers[caller] == nil); lasting {
+	ns.mu.RLock()
+	n = ns.nodes[ns.idOf(attr.Ino)]
+	if lasting = n != nil && n.isAt(at) && (!n.isDir || ns.placed[n.slot()] == n && ns.movers[caller] == nil); lasting {
 		n.count()
 	}
-	if fs.mu.RUnlock(); lasting {
+	if ns.mu.RUnlock(); lasting {
 		return n, true
 	}
-	fs.mu.Lock()
-	defer fs.mu.Unlock()
+	ns.mu.Lock()
+	defer ns.mu.Unlock()
 	if attr.IsDir() {
-		n, lasting = fs.folderAt(caller, attr, at)
+		n, lasting = ns.folderAt(caller, attr, at)
 	} else {
-		n, lasting = fs.nodeFor(fs.idOf(attr.Ino), attr), true
+		n, lasting = ns.nodeFor(ns.idOf(attr.Ino), attr), true
 		n.parent, n.name = at.dir, at.name
 	}
 	n.count()
@@ -134,19 +134,19 @@ func (fs *fileSystem) reference(caller thread.ID, attr *fsop.Attr, at place) (n 
 }
 
 // referenceUnplaced is reference for a reply that gives the inode no name.
-func (fs *fileSystem) referenceUnplaced(id fusedev.NodeID, attr *fsop.Attr) *node {
-	fs.mu.Lock()
-	defer fs.mu.Unlock()
-	n := fs.nodeFor(id, attr)
+func (ns *names) referenceUnplaced(id fusedev.NodeID, attr *fsop.Attr) *node {
+	ns.mu.Lock()
+	defer ns.mu.Unlock()
+	n := ns.nodeFor(id, attr)
 	n.count()
 	return n
 }
 
 // referenceAgain counts one more of the kernel's references to a file that it has. It returns nil for any other id.
-func (fs *fileSystem) referenceAgain(id fusedev.NodeID) *node {
-	fs.mu.Lock()
-	defer fs.mu.Unlock()
-	n := fs.nodes[id]
+func (ns *names) referenceAgain(id fusedev.NodeID) *node {
+	ns.mu.Lock()
+	defer ns.mu.Unlock()
+	n := ns.nodes[id]
 	if n == nil || n.isDir {
 		return nil
 	}
@@ -155,47 +155,47 @@ func (fs *fileSystem) referenceAgain(id fusedev.NodeID) *node {
 	return n
 }
 
-// isAt reports whether a look-up at a place has nothing to add to the node's placement. It needs fileSystem.mu, if only shared.
+// isAt reports whether a look-up at a place has nothing to add to the node's placement. It needs names.mu, if only shared.
 func (n *node) isAt(at place) bool {
 	return n.parent == at.dir && n.name == at.name && !n.scattered && !n.unnamed && !n.unwalked && !n.dead
 }
 
-// count needs fileSystem.mu, if only shared.
+// count needs names.mu, if only shared.
 func (n *node) count() {
 	n.lookups.Add(1)
 	n.save()
 }
 
-// nodeFor needs fs.mu.
-func (fs *fileSystem) nodeFor(id fusedev.NodeID, attr *fsop.Attr) *node {
-	if n := fs.nodes[id]; n != nil {
+// nodeFor needs ns.mu.
+func (ns *names) nodeFor(id fusedev.NodeID, attr *fsop.Attr) *node {
+	if n := ns.nodes[id]; n != nil {
 		return n
 	}
-	return fs.newNode(id, attr)
+	return ns.newNode(id, attr)
 }
 
-// newNode needs fs.mu.
-func (fs *fileSystem) newNode(id fusedev.NodeID, attr *fsop.Attr) *node {
+// newNode needs ns.mu.
+func (ns *names) newNode(id fusedev.NodeID, attr *fsop.Attr) *node {
 	n := &node{id: id, ino: attr.Ino, isDir: attr.IsDir()}
 	n.inode.Attr, n.size, n.sizeVersion, n.clear = *attr, attr.Size, attr.DataVersion, true
 	n.confirmed, n.owners, n.foundOwners = accessOf(attr), ownerSetOf(attr.UID), ownerSetOf()
 	n.immutableAt.Store(uint64(attr.ImmutableAt))
 	n.ends.Sizes = just(attr.Size)
-	n.record = nodeRecords.Add(fs.state.ledger, nodeRecord{ID: id, Mode: uint16(attr.Mode)})
-	fs.addNode(n)
+	n.record = nodeRecords.Add(ns.state.ledger, nodeRecord{ID: id, Mode: uint16(attr.Mode)})
+	ns.addNode(n)
 	return n
 }
 
-// addNode needs fs.mu.
-func (fs *fileSystem) addNode(n *node) {
-	fs.nodes[n.id] = n
-	fs.inodes[n.ino] = append([]*node{n}, fs.inodes[n.ino]...)
+// addNode needs ns.mu.
+func (ns *names) addNode(n *node) {
+	ns.nodes[n.id] = n
+	ns.inodes[n.ino] = append([]*node{n}, ns.inodes[n.ino]...)
 }
 
 // parentOf returns the directory where the kernel was last told that a node is, or nil.
-func (fs *fileSystem) parentOf(n *node) *node {
-	fs.mu.RLock()
-	defer fs.mu.RUnlock()
+func (ns *names) parentOf(n *node) *node {
+	ns.mu.RLock()
+	defer ns.mu.RUnlock()
 	return n.parent
 }
 

@@ -29,7 +29,7 @@ type folderRecord struct {
 
 // openFolder is a directory's part.
 type openFolder struct {
-	opens map[uint64]*ledger.Record[folderRecord] // guarded by fileSystem.mu
+	opens map[uint64]*ledger.Record[folderRecord] // guarded by names.mu
 
 	// These are guarded by node.mu.
 	ownersLease   fsclient.Lease

@@ -16,30 +16,30 @@ const (
 
 // prune asks the kernel to forget inodes while it knows too many. It would otherwise keep all that a walk has seen, until
 // the machine ran short of memory. It forgets none that is in use.
-func (fs *fileSystem) prune(most int) {
-	for pause, before := pruneEvery, 0; clock.Sleep(fs.ctx, pause) == nil; {
-		excess, known := fs.nodesBeyond(most)
+func (ns *names) prune(most int) {
+	for pause, before := pruneEvery, 0; clock.Sleep(ns.ctx, pause) == nil; {
+		excess, known := ns.nodesBeyond(most)
 		if pause = pruneEvery; known == before { // the mount is idle, or they are all in use
 			pause = 10 * pruneEvery
 		}
 		if before = known; len(excess) == 0 {
 			continue
 		}
-		if err := fs.conn.Prune(excess); err != nil && !fusedev.Gone(err) && fs.ctx.Err() == nil {
-			fs.log.Warn("the mount may pass its --max-memory: only Linux 6.18 and later can be asked to forget files", "error", err)
+		if err := ns.conn.Prune(excess); err != nil && !fusedev.Gone(err) && ns.ctx.Err() == nil {
+			ns.log.Warn("the mount may pass its --max-memory: only Linux 6.18 and later can be asked to forget files", "error", err)
 			return
 		}
 	}
 }
 
 // nodesBeyond picks nodes at random if there are too many, so that an eighth of the room would be free without them.
-func (fs *fileSystem) nodesBeyond(most int) (excess []fusedev.NodeID, known int) {
-	fs.mu.RLock()
-	defer fs.mu.RUnlock()
-	if known = len(fs.nodes); known <= most {
+func (ns *names) nodesBeyond(most int) (excess []fusedev.NodeID, known int) {
+	ns.mu.RLock()
+	defer ns.mu.RUnlock()
+	if known = len(ns.nodes); known <= most {
 		return nil, known
 	}
-	for id := range fs.nodes {
+	for id := range ns.nodes {
 		if excess = append(excess, id); len(excess) >= min(known-most+most/8, most) {
 			break
 		}

@@ -71,7 +71,7 @@ type handleRecord struct {
 	holders                // these count only where opens get backing files, since 0.3.0 has padding here
 }
 
-// save records what fileSystem.mu guards, and needs that.
+// save records what names.mu guards, and needs that.
 func (n *node) save() {
 	if n.record == nil {
 		return
@@ -227,7 +227,7 @@ func (fs *fileSystem) restorePages(n *node) {
 	drop := func() {
 		n.mu.Lock()
 		defer n.mu.Unlock()
-		fs.dropPages(n)
+		fs.pages.drop(n)
 	}
 	n.mu.Lock()
 	leased := n.writeLease != nil && lasts(n.writeLease.Until())

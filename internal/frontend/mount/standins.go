@@ -93,11 +93,11 @@ func (fs *fileSystem) mayBeHeld(r *request, t *trail, found *fsclient.Found, at 
 
 // isOnlyInTheWay reports whether a look-up has found a directory at the name that its call is to create. The kernel would move
 // the directory there if it has it elsewhere by then. That can fail, and such a look-up is not repeated. A stand-in gives EEXIST too.
-func (fs *fileSystem) isOnlyInTheWay(r *request, dir ident.Ino, at place) bool {
-	fs.mu.RLock()
-	n := fs.placed[at.slot()]
+func (ns *names) isOnlyInTheWay(r *request, dir ident.Ino, at place) bool {
+	ns.mu.RLock()
+	n := ns.placed[at.slot()]
 	isThere := n != nil && n.ino == dir && !n.scattered && !n.unnamed
-	fs.mu.RUnlock()
+	ns.mu.RUnlock()
 	if isThere {
 		return false
 	}
@@ -127,38 +127,38 @@ func (fs *fileSystem) mayBeHeldUnseen(r *request, found *fsclient.Found, at plac
 	return notHeld, nil
 }
 
-func (fs *fileSystem) unseenSightings(ino ident.Ino) (all []sighting) {
-	fs.mu.RLock()
-	defer fs.mu.RUnlock()
-	for _, n := range fs.inodes[ino] {
+func (ns *names) unseenSightings(ino ident.Ino) (all []sighting) {
+	ns.mu.RLock()
+	defer ns.mu.RUnlock()
+	for _, n := range ns.inodes[ino] {
 		all = append(all, n.unseen...)
 	}
-	return slices.DeleteFunc(all, func(s sighting) bool { return !s.mayBeInUse() || fs.hasLeftLocked(s) })
+	return slices.DeleteFunc(all, func(s sighting) bool { return !s.mayBeInUse() || ns.hasLeftLocked(s) })
 }
 
 // hasLeft reports whether the kernel has had a directory elsewhere since a sighting, which a rename's locks would have prevented.
-func (fs *fileSystem) hasLeft(s sighting) bool {
-	fs.mu.RLock()
-	defer fs.mu.RUnlock()
-	return fs.hasLeftLocked(s)
+func (ns *names) hasLeft(s sighting) bool {
+	ns.mu.RLock()
+	defer ns.mu.RUnlock()
+	return ns.hasLeftLocked(s)
 }
 
-func (fs *fileSystem) hasLeftLocked(s sighting) bool {
-	n := fs.nodes[s.id]
+func (ns *names) hasLeftLocked(s sighting) bool {
+	n := ns.nodes[s.id]
 	return n != nil && n.seenAt.serial >= s.serial && n.seenAt.slot != s.slot
 }
 
 // awaitDirLock returns once every rename that had looked a name up in a directory is over.
-func (fs *fileSystem) awaitDirLock(dir *node) {
-	serial := fs.sightings.Load()
-	_ = fs.conn.DropName(dir.id, ownName+"-") // no such name is cached
+func (ns *names) awaitDirLock(dir *node) {
+	serial := ns.sightings.Load()
+	_ = ns.conn.DropName(dir.id, ownName+"-") // no such name is cached
 	dir.freeUpTo(serial)
 }
 
 // awaitDirLockUntil is awaitDirLock that reports false if the end comes first.
-func (fs *fileSystem) awaitDirLockUntil(dir *node, end <-chan time.Time) bool {
+func (ns *names) awaitDirLockUntil(dir *node, end <-chan time.Time) bool {
 	freed := make(chan struct{})
-	go func() { fs.awaitDirLock(dir); close(freed) }()
+	go func() { ns.awaitDirLock(dir); close(freed) }()
 	select {
 	case <-freed:
 		return true
@@ -231,27 +231,27 @@ func (fs *fileSystem) answerStandIn(r *request) error {
 }
 
 // refuseStandIn has the kernel repeat a call, which then meets no cause for a stand-in.
-func (fs *fileSystem) refuseStandIn(r *request, ino ident.Ino) error {
-	t := fs.trailOf(r.Thread())
+func (ns *names) refuseStandIn(r *request, ino ident.Ino) error {
+	t := ns.trailOf(r.Thread())
 	t.mu.Lock()
 	t.earlier = sighting{}
 	t.mu.Unlock()
 	if t.setRepeats(true); r.Thread() == 0 && (r.Op() == fusedev.Open || r.Op() == fusedev.Getattr) { // these hold no lock
-		for _, s := range fs.unseenSightings(ino) {
-			fs.awaitDirLock(s.dir)
+		for _, s := range ns.unseenSightings(ino) {
+			ns.awaitDirLock(s.dir)
 		}
 	}
 	return unix.ESTALE
 }
 
 // nameMayChange follows the revocation of a name, or of a listing.
-func (fs *fileSystem) nameMayChange(dir *node, key fsop.Key) {
+func (ns *names) nameMayChange(dir *node, key fsop.Key) {
 	if dir.hasUnseen.Swap(false) { // so that few look-ups have to wait for this
-		go fs.awaitDirLock(dir)
+		go ns.awaitDirLock(dir)
 	}
-	fs.mu.Lock()
-	defer fs.mu.Unlock()
-	if n := fs.placed[slot{dir, key.Name}]; n != nil && key.Kind == fsop.KindName {
-		fs.followLocked(n)
+	ns.mu.Lock()
+	defer ns.mu.Unlock()
+	if n := ns.placed[slot{dir, key.Name}]; n != nil && key.Kind == fsop.KindName {
+		ns.followLocked(n)
 	}
 }

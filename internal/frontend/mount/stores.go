@@ -130,7 +130,7 @@ func (fs *fileSystem) leaseWrites(n *node) error {
 func (fs *fileSystem) takeWriteLease(n *node, lease *fsclient.WriteLease) {
 	for n.writeLease != lease && n.ended != lease {
 		if !n.clear {
-			fs.dropPages(n)
+			fs.pages.drop(n)
 			continue
 		}
 		now := leaseClock.Now()
@@ -151,7 +151,7 @@ func (fs *fileSystem) endWriteLease(n *node, lease *fsclient.WriteLease) {
 		return
 	}
 	n.barred++
-	fs.dropPages(n)
+	fs.pages.drop(n)
 	for len(n.writeBacks)+len(n.unsaved.runs) > 0 && n.await(fs.ctx) == nil {
 		continue
 	}
@@ -261,7 +261,7 @@ func (fs *fileSystem) dropStores(n *node) {
 	for !started && !lapses() && fs.ctx.Err() == nil {
 		n.awaitFor(fs.ctx, watchEvery/4, func() bool { return started })
 	}
-	fs.dropAroundFills(n)
+	fs.pages.dropAroundFills(n)
 	dropped.Store(true)
 	if <-turn; fs.conn.DropsAwaitWriteBacks() {
 		return
@@ -278,7 +278,7 @@ func (fs *fileSystem) dropStores(n *node) {
 		}
 		n.mu.Lock()
 		defer n.mu.Unlock()
-		fs.dropAroundFills(n)
+		fs.pages.dropAroundFills(n)
 	})
 	n.mu.Lock()
 }

@@ -74,11 +74,11 @@ func (s sighting) record() seenRecord {
 	return seenRecord{s.dir.id, s.id, s.cookie}
 }
 
-func (fs *fileSystem) trailOf(caller thread.ID) *trail {
-	known, ok := fs.trails.Load(caller)
+func (ns *names) trailOf(caller thread.ID) *trail {
+	known, ok := ns.trails.Load(caller)
 	if !ok {
-		record := trailRecords.Add(fs.state.ledger, trailRecord{Thread: caller})
-		if known, ok = fs.trails.LoadOrStore(caller, &trail{caller: caller, record: record}); ok {
+		record := trailRecords.Add(ns.state.ledger, trailRecord{Thread: caller})
+		if known, ok = ns.trails.LoadOrStore(caller, &trail{caller: caller, record: record}); ok {
 			record.Delete()
 		}
 	}
@@ -86,25 +86,25 @@ func (fs *fileSystem) trailOf(caller thread.ID) *trail {
 	return t
 }
 
-func (fs *fileSystem) restoreTrails() {
-	for record, r := range trailRecords.All(fs.state.ledger) {
+func (ns *names) restoreTrails() {
+	for record, r := range trailRecords.All(ns.state.ledger) {
 		seen := func(s seenRecord) sighting {
-			return sighting{slot: slot{fs.node(s.Dir), s.Cookie}, id: s.ID, serial: fs.sightings.Add(1)}
+			return sighting{slot: slot{ns.node(s.Dir), s.Cookie}, id: s.ID, serial: ns.sightings.Add(1)}
 		}
 		t := &trail{caller: r.Thread, record: record, repeats: r.Repeats, earlier: seen(r.Seen[0]), last: seen(r.Seen[1])}
-		if n := fs.node(t.last.id); r.Timed && n != nil && RuleAwaitPredecessor.Kept() {
-			fs.inheritGrant(t, n)
+		if n := ns.node(t.last.id); r.Timed && n != nil && RuleAwaitPredecessor.Kept() {
+			ns.inheritGrant(t, n)
 		}
-		fs.trails.Store(r.Thread, t)
+		ns.trails.Store(r.Thread, t)
 	}
 }
 
 // forgetEndedThreads is the sweep's.
-func (fs *fileSystem) forgetEndedThreads() {
-	for _, known := range fs.trails.Range {
+func (ns *names) forgetEndedThreads() {
+	for _, known := range ns.trails.Range {
 		if t, _ := known.(*trail); t.caller.HasEnded() {
 			t.takeMove()
-			fs.trails.Delete(t.caller)
+			ns.trails.Delete(t.caller)
 			t.record.Delete()
 		}
 	}
@@ -118,18 +118,18 @@ func (t *trail) save() {
 }
 
 // saw comes before the reply to a look-up. What an unseen caller is told is kept with the node.
-func (fs *fileSystem) saw(t *trail, at place, id fusedev.NodeID, barred bool) {
-	seen := sighting{at.slot(), at.name, id, fs.sightings.Add(1), barred}
+func (ns *names) saw(t *trail, at place, id fusedev.NodeID, barred bool) {
+	seen := sighting{at.slot(), at.name, id, ns.sightings.Add(1), barred}
 	if t.caller == 0 {
 		t.mu.Lock()
 		t.anyLast = seen
 		t.mu.Unlock()
-		fs.mu.Lock()
-		defer fs.mu.Unlock()
-		if n := fs.nodes[id]; n != nil {
+		ns.mu.Lock()
+		defer ns.mu.Unlock()
+		if n := ns.nodes[id]; n != nil {
 			n.unseen = append(slices.DeleteFunc(n.unseen, func(s sighting) bool { return s.slot == seen.slot || !s.mayBeInUse() }), seen)
 			at.dir.hasUnseen.Store(true)
-			expectAt(fs.client, seen.slot, n)
+			expectAt(ns.client, seen.slot, n)
 			n.save()
 		} else if isStandIn(id) {
 			oust(seen)
@@ -156,10 +156,10 @@ func (t *trail) told() {
 }
 
 // awaitFinders returns once each thread whose last look-up found a node has been seen to run after the reply.
-func (fs *fileSystem) awaitFinders(n *node) {
-	for _, known := range fs.trails.Range {
+func (ns *names) awaitFinders(n *node) {
+	for _, known := range ns.trails.Range {
 		t, _ := known.(*trail)
-		for hasRun := t.caller.Watch(); fs.ctx.Err() == nil; time.Sleep(time.Millisecond) {
+		for hasRun := t.caller.Watch(); ns.ctx.Err() == nil; time.Sleep(time.Millisecond) {
 			t.mu.Lock()
 			found, untold := t.last.id == n.id && t.caller.IsVisible(), t.untold
 			t.mu.Unlock()
@@ -188,24 +188,24 @@ type heldName struct {
 }
 
 // heldAt must come before changeNames, after which the directory's lock counts as having been free.
-func (fs *fileSystem) heldAt(caller thread.ID, at place) heldName {
-	t := fs.trailOf(caller)
+func (ns *names) heldAt(caller thread.ID, at place) heldName {
+	t := ns.trailOf(caller)
 	t.mu.Lock()
 	seen := []sighting{t.last, t.earlier}
 	t.mu.Unlock()
-	fs.mu.RLock()
-	defer fs.mu.RUnlock()
-	timed := fs.timed[at.slot()]
+	ns.mu.RLock()
+	defer ns.mu.RUnlock()
+	timed := ns.timed[at.slot()]
 	for _, s := range seen {
 		if s.slot == at.slot() && (timed == nil || s.serial > timed.timedSerial) {
-			return heldName{node: fs.nodes[s.id], sure: true}
+			return heldName{node: ns.nodes[s.id], sure: true}
 		}
 	}
 	if timed != nil && caller != 0 {
 		return heldName{node: timed, sure: true}
 	}
 	// The caller's own look-up is one of those since the lock was last free.
-	held := heldName{node: fs.placed[at.slot()]}
+	held := heldName{node: ns.placed[at.slot()]}
 	held.rivals = slices.DeleteFunc(slices.Clone(at.dir.ousted), func(s sighting) bool {
 		return s.slot != at.slot() || !s.mayBeInUse() || held.node != nil && s.id == held.id
 	})
@@ -221,15 +221,15 @@ func oust(s sighting) {
 }
 
 // fileAt returns the node that the caller's last look-up found at a place, or nil if that was no file there.
-func (fs *fileSystem) fileAt(caller thread.ID, at place) *node {
-	t := fs.trailOf(caller)
+func (ns *names) fileAt(caller thread.ID, at place) *node {
+	t := ns.trailOf(caller)
 	t.mu.Lock()
 	seen := t.last
 	if caller == 0 {
 		seen = t.anyLast
 	}
 	t.mu.Unlock()
-	if n := fs.node(seen.id); n != nil && !n.isDir && seen.slot == at.slot() {
+	if n := ns.node(seen.id); n != nil && !n.isDir && seen.slot == at.slot() {
 		return n
 	}
 	return nil

@@ -203,7 +203,7 @@ func (fs *fileSystem) notePunch(n *node, p *punch) {
 		n.punch = p
 	}
 	if n.writeLease != p.call.lease { // they may have a later write already
-		fs.dropPages(n)
+		fs.pages.drop(n)
 	}
 }
 
