@@ -6,6 +6,7 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
+	"sync"
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
 )
@@ -17,6 +18,8 @@ type Credential struct {
 	certificate *x509.Certificate
 	authority   *x509.Certificate
 	key         ed25519.PrivateKey
+	// issued has the certificates that have been found to bear the authority's signature. A farm usually shares a few.
+	issued sync.Map
 }
 
 // Load reads what Credential.Save wrote.
@@ -79,8 +82,12 @@ func (c *Credential) Verify(presented []*x509.Certificate) (Identity, error) {
 	if cluster != c.cluster {
 		return Identity{}, fmt.Errorf("its credential is for cluster %v, not %v", cluster, c.cluster)
 	}
+	if _, known := c.issued.Load(string(presented[0].Raw)); known {
+		return identityOf(presented[0])
+	}
 	if err := presented[0].CheckSignatureFrom(c.authority); err != nil {
 		return Identity{}, fmt.Errorf("its credential was not issued by the authority of cluster %v: %w", c.cluster, err)
 	}
+	c.issued.Store(string(presented[0].Raw), nil)
 	return identityOf(presented[0])
 }

@@ -9,6 +9,16 @@ import (
 // callCost is charged for each call beside its bytes, so that one budget also bounds the number of calls.
 const callCost = 8 << 10
 
+// lingerCost takes its place for a call that waits for news, of which each of 100,000 clients may have one.
+const lingerCost = 1 << 10
+
+func (s *service) callCost() int {
+	if s.lingers {
+		return lingerCost
+	}
+	return callCost
+}
+
 // class separates callers, so that clients cannot crowd out replication, nor those who may only read crowd out writers.
 type class uint8
 

@@ -102,6 +102,7 @@ func NewClient(options ClientOptions) *Client {
 		conns:      make(map[endpoint]*clientConn),
 		detours:    make(map[string]string),
 	}
+	c.tls.ServerName, c.tls.ClientSessionCache = serverNameFor(c.identity.Role, c.name), tls.NewLRUClientSessionCache(sessionsKept)
 	c.ctx, c.cancel = context.WithCancelCause(context.Background())
 	return c
 }

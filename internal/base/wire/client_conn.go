@@ -30,6 +30,7 @@ type clientConn struct {
 	dialed      chan struct{} // closed once the link is established or dialFailure is set
 	dialFailure error
 	established atomic.Bool
+	reassuredAt atomic.Pointer[time.Time] // when the server last said that the handshake waits its turn
 
 	// link.mu guards these.
 	lastCall callID

@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// dialTimeout covers connecting and the handshake.
+	// dialTimeout covers connecting and the handshake, but not the time for which a busy server keeps that waiting.
 	dialTimeout = 3 * time.Second
 	// connectAgain is how soon a second attempt to connect joins one that hangs. The kernel would wait far longer to
 	// repeat a packet lost in a cut that has since healed.
@@ -24,7 +24,9 @@ var errDialTimeout = errors.New("no answer for " + dialTimeout.String())
 // Connect sets up connections to a node before any call needs them. A failure is left for a call to find.
 func (c *Client) Connect(ctx context.Context, addr string, lanes ...Lane) {
 	for i := 0; i < len(lanes) && addr != c.selfAddr; i++ {
-		_, _ = c.connection(ctx, endpoint{addr, lanes[i]})
+		if _, err := c.connection(ctx, endpoint{addr, lanes[i]}); err != nil {
+			return
+		}
 	}
 }
 
@@ -114,8 +116,14 @@ func (c *Client) forget(to endpoint, conn *clientConn, cause error) {
 
 // dial settles the version of each of a tunnel's two greetings apart, since its two nodes may run different releases.
 func (c *Client) dial(conn *clientConn, via string) error {
-	ctx, cancel := context.WithTimeoutCause(conn.life, dialTimeout, errDialTimeout)
-	defer cancel()
+	ctx, cancel := context.WithCancelCause(conn.life)
+	defer cancel(nil)
+	timeout := time.AfterFunc(dialTimeout, func() { cancel(errDialTimeout) })
+	defer timeout.Stop()
+	reassured := func() {
+		conn.reassuredAt.Store(new(time.Now()))
+		timeout.Reset(dialTimeout + reassureEvery)
+	}
 	viaVersion, version := level.Current, level.Current
 	for {
 		raw, err := c.connect(ctx, cmp.Or(via, conn.addr))
@@ -125,10 +133,10 @@ func (c *Client) dial(conn *clientConn, via string) error {
 		stop := context.AfterFunc(ctx, func() { _ = raw.Close() })
 		greeted := &viaVersion
 		if via != "" {
-			err = c.greetServer(newClientConn(via, c.clock, nil), raw, viaVersion, tunnelTo+conn.addr+" ")
+			err = c.greetServer(newClientConn(via, c.clock, nil), raw, viaVersion, tunnelTo+conn.addr+" ", reassured)
 		}
 		if err == nil {
-			greeted, err = &version, c.greetServer(conn, raw, version, "")
+			greeted, err = &version, c.greetServer(conn, raw, version, "", reassured)
 		}
 		if !stop() {
 			return context.Cause(ctx)

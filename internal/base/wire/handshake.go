@@ -34,10 +34,28 @@ func tlsConfig(credential *creds.Credential) *tls.Config {
 		ClientAuth:         tls.RequestClientCert,
 
 		CurvePreferences:            []tls.CurveID{tls.X25519},
-		SessionTicketsDisabled:      true,
 		DynamicRecordSizingDisabled: true,
 	}
 }
+
+// sessionsKept is for how many nodes a client keeps what resumes TLS.
+const sessionsKept = 512
+
+// resuming returns a configuration with which each connection to a node but the first needs no signature.
+func (c *Client) resuming(addr string) *tls.Config {
+	config := c.tls.Clone()
+	config.ClientSessionCache = sessionsOf{config.ClientSessionCache, addr}
+	return config
+}
+
+// sessionsOf goes by a node's address, since all nodes have one name.
+type sessionsOf struct {
+	all  tls.ClientSessionCache
+	addr string
+}
+
+func (s sessionsOf) Get(string) (*tls.ClientSessionState, bool)    { return s.all.Get(s.addr) }
+func (s sessionsOf) Put(_ string, session *tls.ClientSessionState) { s.all.Put(s.addr, session) }
 
 func writeGreeting(w io.Writer, version level.Level, code Code, text string) error {
 	text = text[:min(len(text), longestErrorText)]
@@ -73,9 +91,10 @@ func readGreeting(r io.Reader, lowest, highest level.Level) (level.Level, string
 }
 
 // greetServer establishes l over conn. It gives an *Error if trying again would not help.
-func (c *Client) greetServer(l *clientConn, conn net.Conn, version level.Level, preamble string) error {
+func (c *Client) greetServer(l *clientConn, conn net.Conn, version level.Level, preamble string, reassured func()) error {
 	l.socket = newSocket(conn)
-	l.tls = tls.Client(l.socket, c.tls)
+	l.socket.reassured = reassured
+	l.tls = tls.Client(l.socket, c.resuming(l.addr))
 	if err := l.tls.Handshake(); err != nil {
 		if _, ok := errors.AsType[tls.RecordHeaderError](err); ok {
 			return foreignPeerError{Errorf(Invalid, "it is not a Shoal node: %v", err)}
@@ -165,6 +184,8 @@ func (s *Server) greetClient(c *serverConn) error {
 		return errors.Join(refusal, writeGreeting(c.tls, c.version, refusal.Code, refusal.Message))
 	}
 	err = writeGreeting(c.tls, c.version, 0, withLife(s.kin.sign(strconv.FormatInt(int64(s.clock.Now()), 10)), life))
-	c.socket.established = true
+	if c.socket.established, c.socket.turnstile = true, s.turnstile; urgent(c.from.Role, c.name) {
+		c.socket.turnstile = nil
+	}
 	return err
 }

@@ -29,7 +29,8 @@ const (
 	acceptPause = 50 * time.Millisecond
 )
 
-var connectionsLimit = 1 << 16
+// connectionsLimit allows 100,000 clients two connections each, and as many again that are dead or being replaced.
+var connectionsLimit = 1 << 19
 
 var (
 	errServerClosed = Errorf(Unreachable, "the node is stopping")
@@ -45,7 +46,9 @@ type ServerOptions struct {
 	// Observe, if set, is asked once for each method's Observer.
 	Observe func(method string) Observer
 	Kin     Kin
-	Zone    ident.Zone
+	// Turnstile, if set, is passed by all that clients send.
+	Turnstile *Turnstile
+	Zone      ident.Zone
 }
 
 // Server answers calls.
@@ -56,6 +59,7 @@ type Server struct {
 	log        *slog.Logger
 	observe    func(method string) Observer
 	kin        Kin
+	turnstile  *Turnstile // may be nil
 	served     served
 	reads      zoneMeter
 	version    level.Level // the highest that it speaks, which only a test lowers
@@ -105,6 +109,9 @@ func NewServer(options ServerOptions) *Server {
 		clients:    connCounts{},
 		builds:     map[Build]connCounts{},
 		complain:   rate.Sometimes{First: 5, Interval: 10 * time.Second},
+	}
+	if s.turnstile = options.Turnstile; s.turnstile != nil {
+		s.tls.GetConfigForClient = s.turnstile.awaitHandshake
 	}
 	if s.log == nil {
 		s.log = slog.New(slog.DiscardHandler)
@@ -167,6 +174,7 @@ func (s *Server) accept(conn net.Conn) {
 func (s *Server) establish(c *serverConn) {
 	timeout := time.AfterFunc(handshakeTimeout, func() { _ = c.close(errors.New("the handshake took too long")) })
 	defer timeout.Stop()
+	c.socket.handshaking = timeout
 	if err := s.greetClient(c); err != nil {
 		if _, refused := errors.AsType[*Error](err); refused {
 			s.complain.Do(func() { s.log.Warn("refused a connection", "from", c.socket.RemoteAddr(), "error", err) })

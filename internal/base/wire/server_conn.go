@@ -128,10 +128,11 @@ func (c *serverConn) admit(h header) (*serverCall, *Error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	_ = c.awaitRoom(context.Background()) // fails only with its context
-	cost, call := int64(h.announced()+callCost), c.calls[h.call]
-	switch limit := requestLimit(c.from.Role); {
-	case refusal != nil:
+	if refusal != nil {
 		return nil, refusal
+	}
+	cost, call := int64(h.announced()+service.callCost()), c.calls[h.call]
+	switch limit := requestLimit(c.from.Role); {
 	case c.shutOut(service):
 		return nil, errOldCaller
 	case c.failure != nil:

@@ -34,8 +34,11 @@ type TryWriter interface {
 type socket struct {
 	net.Conn
 	tryWrite    func([]byte) int
-	beforeWait  func() // if set, is called before each read from the connection
-	established bool   // set before the socket is shared
+	beforeWait  func()      // if set, is called before each read from the connection
+	turnstile   *Turnstile  // if set, is passed after each read from the connection
+	reassured   func()      // is set until a server has begun its handshake
+	handshaking *time.Timer // ends a server's handshake that takes too long
+	established bool        // set before the socket is shared
 
 	// These belong to the reading goroutine.
 	readBlock *block
@@ -90,7 +93,13 @@ func descriptorTryWrite(raw syscall.RawConn) func([]byte) int {
 }
 
 func (s *socket) Read(p []byte) (int, error) {
+	if s.reassured != nil {
+		return s.skipReassurances(p)
+	}
 	if len(s.unread) == 0 {
+		if s.turnstile != nil {
+			defer s.turnstile.passRead()
+		}
 		s.reads++
 		if s.beforeWait != nil {
 			s.beforeWait()

@@ -16,6 +16,7 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/shoal-fs/shoal/internal/lab/bench/crowd"
 	"github.com/shoal-fs/shoal/internal/lab/bench/night"
 	"github.com/shoal-fs/shoal/internal/lab/bench/target"
 )
@@ -87,7 +88,7 @@ func startLoads(ctx context.Context, jobs []Job, loadArgs []string) (loads []nig
 			if len(jobs) == 1 {
 				l, err = newOwnLoad(ctx, job)
 			} else {
-				l, err = newChildLoad(ctx, job, loadArgs)
+				l, err = newChildLoad(ctx, job.Lane, loadArgs, "Prepare", job)
 			}
 			if err == nil {
 				started[i], loads[i] = l, l
@@ -104,7 +105,7 @@ func startLoads(ctx context.Context, jobs []Job, loadArgs []string) (loads []nig
 
 // childLoad is a load in another run of this program, which answers calls on its standard input and output.
 type childLoad struct {
-	lane    night.Lane
+	name    any // for errors
 	process *exec.Cmd
 	end     context.CancelFunc
 	calls   *rpc.Client
@@ -120,7 +121,8 @@ func loadArgs(sibling *cobra.Command) []string {
 	return append(strings.Fields(sibling.Parent().CommandPath())[1:], loadCommandName)
 }
 
-func newChildLoad(ctx context.Context, job Job, args []string) (*childLoad, error) {
+// newChildLoad starts a process, and makes its first call.
+func newChildLoad(ctx context.Context, name any, args []string, method string, job any) (*childLoad, error) {
 	program, err := os.Executable()
 	if err != nil {
 		return nil, err
@@ -143,8 +145,8 @@ func newChildLoad(ctx context.Context, job Job, args []string) (*childLoad, erro
 		end()
 		return nil, fmt.Errorf("starting a load process: %w", err)
 	}
-	l := &childLoad{lane: job.Lane, process: process, end: end, calls: rpc.NewClient(pipes{replies, requests})}
-	if err := l.call("Prepare", job, new(bool)); err != nil {
+	l := &childLoad{name: name, process: process, end: end, calls: rpc.NewClient(pipes{replies, requests})}
+	if err := l.call(method, job, new(bool)); err != nil {
 		l.close()
 		return nil, errors.Join(context.Cause(ctx), err)
 	}
@@ -153,7 +155,7 @@ func newChildLoad(ctx context.Context, job Job, args []string) (*childLoad, erro
 
 func (l *childLoad) call(method string, request, reply any) error {
 	if err := l.calls.Call("LoadService."+method, request, reply); err != nil {
-		return fmt.Errorf("load process %v: %w", l.lane, err)
+		return fmt.Errorf("load process %v: %w", l.name, err)
 	}
 	return nil
 }
@@ -175,10 +177,11 @@ func (l *childLoad) close() {
 	_ = l.process.Wait() // a process that died has already failed a call
 }
 
-// LoadService is the other end of a childLoad, in the form that net/rpc wants. Prepare comes first.
+// LoadService is the other end of a childLoad, in the form that net/rpc wants. Prepare or Gather comes first.
 type LoadService struct {
-	ctx  context.Context
-	load *ownLoad
+	ctx   context.Context
+	load  *ownLoad
+	crowd *crowd.Crowd
 }
 
 // Prepare readies the load.
@@ -210,7 +213,7 @@ const loadCommandName = "load-process"
 // loadCommand serves one load until its standard input ends, as it also does if the parent is killed.
 func loadCommand() *cobra.Command {
 	return &cobra.Command{
-		Use: loadCommandName, Short: "Run a part of render-night's load for its parent process", Hidden: true, Args: cobra.NoArgs,
+		Use: loadCommandName, Short: "Run a part of a benchmark's load for its parent process", Hidden: true, Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			ctx, cancel := context.WithCancel(command.Context())
 			defer cancel()
@@ -227,6 +230,9 @@ func loadCommand() *cobra.Command {
 			server.ServeConn(pipes{requests, os.Stdout})
 			if service.load != nil {
 				service.load.close()
+			}
+			if service.crowd != nil {
+				closeClients(service.crowd.Clients())
 			}
 			return nil
 		},

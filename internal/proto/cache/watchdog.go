@@ -82,7 +82,7 @@ func (w *watchdog) silent(ctx context.Context, addr string, timeout time.Duratio
 		defer w.mu.Unlock()
 		return node.suspect
 	case <-time.After(timeout):
-		return true
+		return !w.client.Crowded(addr)
 	case <-ctx.Done():
 		return false
 	}

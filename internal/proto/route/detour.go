@@ -15,7 +15,7 @@ import (
 
 // When a client's connection to a node fails, it asks another node whether that one is up. If it is, and an echo still
 // does not get through, the fault is in the way between them. The client then goes through the other node, and keeps
-// telling it so, until an echo works again.
+// telling it so, until an echo works again. A node that is only busy gets no detour, which would add to its work.
 const (
 	echoTimeout  = 1500 * time.Millisecond
 	vouchTimeout = time.Second
@@ -39,7 +39,7 @@ func (r *Router) noteFailure(addr string) {
 	d := &r.detours
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if d.troubled[addr] || !r.Has(addr) || r.ctx.Err() != nil {
+	if d.troubled[addr] || r.client.Crowded(addr) || !r.Has(addr) || r.ctx.Err() != nil {
 		return
 	}
 	d.troubled[addr] = true
@@ -101,7 +101,7 @@ func (r *Router) reaches(addr string) bool {
 	ctx, cancel := context.WithTimeout(r.ctx, echoTimeout)
 	defer cancel()
 	defer r.client.Disconnect(addr, wire.Probe)
-	return r.Echo(ctx, addr) == nil
+	return r.Echo(ctx, addr) == nil || r.client.Crowded(addr)
 }
 
 // Detour says which clients go through this node to reach another.

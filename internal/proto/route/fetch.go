@@ -12,13 +12,16 @@ import (
 )
 
 const (
-	// hedgeAfter is how long one node may take to give its table before the next is asked too.
+	// hedgeAfter is how long one node may take to give its table before the next is asked too. From the third that is
+	// awaited at once it grows, or a crowd would ask every node of a busy cluster.
 	hedgeAfter = 50 * time.Millisecond
 	// agreeingNodes is how many nodes with nothing newer end a refresh. One alone may be cut off from the rest.
 	agreeingNodes = 2
 	// refreshGap and pollGap bound the load that a client puts on the nodes.
 	refreshGap = 100 * time.Millisecond
 	pollGap    = 500 * time.Millisecond
+	// A refresh that was slow and brought nothing is followed by a longer gap, since slow calls ask for the next.
+	slowRefreshFactor, longestRefreshGap = 8, time.Second
 )
 
 // Refresh has the router look for a newer table soon. It never blocks, and wishes are merged.
@@ -36,11 +39,14 @@ func (r *Router) refreshWhenWanted() {
 		case <-r.ctx.Done():
 			return
 		}
+		began, had, gap := time.Now(), r.Table().Epoch, refreshGap
 		r.noteRefresh(r.refresh())
-		if r.Table().Epoch == 0 {
+		if has := r.Table().Epoch; has == 0 {
 			r.Refresh()
+		} else if has == had {
+			gap = min(max(gap, slowRefreshFactor*(time.Since(began)-2*hedgeAfter)), longestRefreshGap)
 		}
-		if clock.Sleep(r.ctx, retry.Jitter(r.random, refreshGap)) != nil {
+		if clock.Sleep(r.ctx, retry.Jitter(r.random, gap)) != nil {
 			return
 		}
 	}
@@ -98,7 +104,7 @@ func (r *Router) refresh() (failure error) {
 			if a.epoch > have.Epoch || agreeing == agreeingNodes {
 				return nil
 			}
-		case <-time.After(hedgeAfter):
+		case <-time.After(hedgeAfter * time.Duration(max(1, asking-1)*max(1, asking-1))):
 			if len(sources) == 0 && agreeing > 0 {
 				return nil
 			}

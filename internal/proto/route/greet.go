@@ -31,9 +31,9 @@ func (r *Router) PreconnectAsClient(greeted func(addr string)) {
 	r.goroutines.Go(r.timeEchoes)
 	spread := func() time.Duration { return min(time.Duration(1+r.crowd.Load())*greetingGap, longestGreeting) }
 	r.greet(spread, func(addr string) {
+		r.client.Connect(r.ctx, addr, wire.Control, wire.Bulk)
 		ctx, cancel := context.WithTimeout(r.ctx, helloTimeout)
 		defer cancel()
-		r.client.Connect(ctx, addr, wire.Control)
 		if _, _, err := helloMethod.Call(ctx, r.client, addr, &wire.Empty{}, Large); err != nil {
 			r.noteFailure(addr)
 		}

@@ -87,6 +87,8 @@ type Options struct {
 	Fenced func()
 	// Observe, if set, is as in wire.ServerOptions.
 	Observe func(method string) wire.Observer
+	// Turnstile is the same. It needs a real network.
+	Turnstile *wire.Turnstile
 
 	// These default to those of a real machine.
 	Network wire.Network
@@ -305,7 +307,7 @@ func (n *Node) connectParts(o Options, boot ident.Boot) (peers *wire.Client, err
 	p.clock, p.release, p.serial = o.Clock, o.Release, o.Credential.Identity().Serial
 	p.unreadable.clock = o.Clock
 	kin := wire.Kin{Self: boot, Shares: func(ctx context.Context, peer ident.Boot) (bool, error) { return n.member.Shares(ctx, peer) }}
-	p.server = wire.NewServer(wire.ServerOptions{Credential: o.Credential, Log: o.Log, Observe: p.unreadable.observing(o.Observe), Kin: kin, Zone: o.Zone, Clock: o.Clock})
+	p.server = wire.NewServer(wire.ServerOptions{Credential: o.Credential, Log: o.Log, Observe: p.unreadable.observing(o.Observe), Kin: kin, Turnstile: o.Turnstile, Zone: o.Zone, Clock: o.Clock})
 	peers = wire.NewClient(wire.ClientOptions{Network: o.Network, Credential: o.Credential, Self: p.server, SelfAddr: n.addr, Kin: kin, Zone: o.Zone, Clock: o.Clock})
 	p.peers = peers
 	var receipts *journal.Receipts

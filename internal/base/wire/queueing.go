@@ -1,0 +1,94 @@
+package wire
+
+import (
+	"bytes"
+	"crypto/tls"
+	"errors"
+	"time"
+
+	"github.com/shoal-fs/shoal/internal/base/creds"
+)
+
+// A handshake costs as much as twenty calls, so a crowd's wait their turns. The server must choose before it has seen
+// a certificate, and goes by the name that the caller asks for. That decides only the order.
+//
+// While a handshake waits, the server sends a zero byte each second, with which no TLS record begins. So the caller can
+// tell a busy node from one that hangs, and neither gives up its place nor looks for a way round.
+const (
+	urgentName  = "urgent.shoal"
+	patientName = "patient.shoal"
+
+	reassureEvery = time.Second
+	// impatientFor is how long a caller of the previous release is kept, which gives neither name, and would soon give up.
+	impatientFor = dialTimeout - reassureEvery
+)
+
+var errTooBusy = errors.New("too many handshakes are waiting")
+
+// urgent reports whether a caller goes round the turnstile, as nodes and operators' commands do.
+func urgent(role creds.Role, name string) bool { return role >= creds.Admin && name == "" }
+
+func serverNameFor(role creds.Role, name string) string {
+	if urgent(role, name) {
+		return urgentName
+	}
+	return patientName
+}
+
+// awaitHandshake is TLS's GetConfigForClient, which comes before any costly step.
+func (t *Turnstile) awaitHandshake(hello *tls.ClientHelloInfo) (unchanged *tls.Config, err error) {
+	if hello.ServerName == urgentName {
+		return unchanged, nil
+	}
+	socket, _ := hello.Conn.(*socket)
+	socket.turnstile = t
+	turn := t.join(&t.handshakes)
+	if turn == nil {
+		return unchanged, nil
+	}
+	defer t.resumed.Done()
+	socket.handshaking.Stop()
+	defer socket.handshaking.Reset(handshakeTimeout)
+	for waited, pause := time.Duration(0), reassureEvery/50; err == nil; pause = reassureEvery {
+		select {
+		case <-turn:
+			return unchanged, nil
+		case <-time.After(pause):
+		}
+		if waited += pause; hello.ServerName == patientName {
+			_, err = socket.Write([]byte{0})
+		} else if waited >= impatientFor {
+			err = errTooBusy
+		}
+	}
+	_ = socket.Close()
+	<-turn
+	return unchanged, err
+}
+
+// skipReassurances reads the start of a server's first record, and calls s.reassured for whatever comes before.
+func (s *socket) skipReassurances(p []byte) (int, error) {
+	for {
+		n, err := s.Conn.Read(p)
+		if record := bytes.TrimLeft(p[:n], "\x00"); len(record) > 0 || err != nil {
+			s.reassured = nil
+			return copy(p, record), err
+		}
+		s.reassured()
+	}
+}
+
+// Crowded reports whether the node at addr has lately kept a handshake of this client waiting behind others. It is then
+// alive, however slow, and whatever the client does to get round it adds to a crowd's work.
+func (c *Client) Crowded(addr string) bool {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	for _, lane := range []Lane{Control, Bulk, Probe} {
+		if conn := c.conns[endpoint{addr, lane}]; conn != nil {
+			if at := conn.reassuredAt.Load(); at != nil && time.Since(*at) < dialTimeout {
+				return true
+			}
+		}
+	}
+	return false
+}
