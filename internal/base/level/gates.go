@@ -23,6 +23,8 @@ const (
 
 	// Snapshots lets the configuration list snapshots, and shards store marks, past rows and pieces.
 	Snapshots Gate = "snapshots"
+	// Contacts lets a client poll only two nodes, which pass on its revocations and tell the others that it is there.
+	Contacts Gate = "polling through two nodes"
 
 	// JournalProof lets a journal folder have version 3, with its proof file.
 	JournalProof Gate = "proof files in journal folders"

@@ -195,7 +195,8 @@ func Dial(ctx context.Context, opts Options) (*Client, error) {
 		c.Close()
 		return nil, fmt.Errorf("cannot reach the cluster at %s: %w", strings.Join(opts.Addrs, ", "), err)
 	}
-	c.followAll()
+	c.meetNodes(random, opts.Addrs)
+	c.spawn(c.followNodes)
 	c.spawn(c.keep)
 	c.router.PreconnectAsClient(c.holder.Follow)
 	return c, nil

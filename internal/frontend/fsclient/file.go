@@ -9,6 +9,7 @@ import (
 
 	"github.com/shoal-fs/shoal/internal/base/clock"
 	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 )
 
@@ -127,7 +128,9 @@ func (o *openFiles) aged() (inodes []ident.Ino) {
 // keep tells owners which inodes are still open or locked. A shard that does not answer delays no other.
 func (c *Client) keep() {
 	for round := 1; clock.Sleep(c.life, keepLocksEvery) == nil; round++ {
-		c.followAll()
+		if !level.Contacts.Open(c.Level()) { // Each node must then tell for itself when this client falls silent.
+			c.followAll()
+		}
 		c.inBatches(c.locks.inodes(), fsop.KeepLocksFor, c.keepLocks)
 		if round%int(keepOpenEvery/keepLocksEvery) == 0 {
 			c.nameOpenFiles()
@@ -183,12 +186,5 @@ func (c *Client) inBatches(inodes []ident.Ino, timeout time.Duration, send func(
 				_ = send(ctx, batch)
 			})
 		}
-	}
-}
-
-// followAll lets every node tell when this client falls silent, since opening a file takes no message.
-func (c *Client) followAll() {
-	for _, addr := range c.Nodes() {
-		c.holder.Follow(addr)
 	}
 }

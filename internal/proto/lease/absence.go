@@ -81,12 +81,15 @@ func (g *Grantor) serveRest(_ context.Context, _ creds.Identity, req *leaveReque
 	return &wire.Empty{}, nil, nil
 }
 
-// rest tells the node that the holder's polls end because it needs nothing there.
+// rest tells the node that the holder's polls end because it needs nothing there, unless contacts vouch for the holder.
 func (l *link) rest() {
 	h := l.holder
 	ctx, cancel := context.WithTimeout(h.life, clock.LeaseTerm)
 	defer cancel()
-	if h.Routes.Has(l.addr) {
+	h.mu.Lock()
+	vouchedFor := h.contacts.suffice
+	h.mu.Unlock()
+	if !vouchedFor && h.Routes.Has(l.addr) {
 		_, _, _ = restMethod.Call(ctx, h.Client, l.addr, &leaveRequest{Holder: h.ID}) // or some removed files are kept longer
 	}
 }

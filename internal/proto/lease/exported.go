@@ -15,7 +15,7 @@ import (
 const exportVersion = 1
 
 // slot numbers a holder within one table. Slots are dense, which keeps holder sets small.
-type slot uint16
+type slot uint32
 
 type exported struct {
 	Terms  []exportedTerm // by slot; Holder is zero for a free one
@@ -28,6 +28,8 @@ type exportedTerm struct {
 	Term   fsop.Term     // zero for a holder that only keeps its slot
 	For    time.Duration // negative once the lease has run out
 	Quiet  time.Duration // for how long the holder has been missed, or zero if it is not expected
+	// First and Second are the holder's contactIDs.
+	First, Second uint32
 }
 
 type missedHolder struct {

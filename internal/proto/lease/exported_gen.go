@@ -168,7 +168,7 @@ func (z *exportedKey) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Few)))
 	for za0001 := range z.Few {
-		o = msgp.AppendUint16(o, uint16(z.Few[za0001]))
+		o = msgp.AppendUint32(o, uint32(z.Few[za0001]))
 	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Bits)))
 	for za0002 := range z.Bits {
@@ -211,8 +211,8 @@ func (z *exportedKey) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		}
 		for za0001 := range z.Few {
 			{
-				var zb0003 uint16
-				zb0003, bts, err = msgp.ReadUint16Bytes(bts)
+				var zb0003 uint32
+				zb0003, bts, err = msgp.ReadUint32Bytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Few", za0001)
 					return
@@ -262,15 +262,15 @@ func (z *exportedKey) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *exportedKey) Msgsize() (s int) {
-	s = 1 + z.Key.Msgsize() + msgp.ArrayHeaderSize + (len(z.Few) * (msgp.Uint16Size)) + msgp.ArrayHeaderSize + (len(z.Bits) * (msgp.Uint64Size))
+	s = 1 + z.Key.Msgsize() + msgp.ArrayHeaderSize + (len(z.Few) * (msgp.Uint32Size)) + msgp.ArrayHeaderSize + (len(z.Bits) * (msgp.Uint64Size))
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *exportedTerm) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 6
+	o = append(o, 0x96)
 	o, err = z.Holder.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Holder")
@@ -283,6 +283,8 @@ func (z *exportedTerm) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendDuration(o, z.For)
 	o = msgp.AppendDuration(o, z.Quiet)
+	o = msgp.AppendUint32(o, z.First)
+	o = msgp.AppendUint32(o, z.Second)
 	return
 }
 
@@ -327,6 +329,22 @@ func (z *exportedTerm) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.First, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "First")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Second, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Second")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -341,7 +359,7 @@ func (z *exportedTerm) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *exportedTerm) Msgsize() (s int) {
-	s = 1 + z.Holder.Msgsize() + z.Term.Msgsize() + msgp.DurationSize + msgp.DurationSize
+	s = 1 + z.Holder.Msgsize() + z.Term.Msgsize() + msgp.DurationSize + msgp.DurationSize + msgp.Uint32Size + msgp.Uint32Size
 	return
 }
 
@@ -427,15 +445,15 @@ func (z *missedHolder) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z slot) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	o = msgp.AppendUint16(o, uint16(z))
+	o = msgp.AppendUint32(o, uint32(z))
 	return
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
 func (z *slot) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	{
-		var zb0001 uint16
-		zb0001, bts, err = msgp.ReadUint16Bytes(bts)
+		var zb0001 uint32
+		zb0001, bts, err = msgp.ReadUint32Bytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err)
 			return
@@ -448,6 +466,6 @@ func (z *slot) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z slot) Msgsize() (s int) {
-	s = msgp.Uint16Size
+	s = msgp.Uint32Size
 	return
 }

@@ -2,6 +2,7 @@ package lease
 
 import (
 	"context"
+	"reflect"
 	"slices"
 	"time"
 
@@ -13,7 +14,8 @@ import (
 )
 
 // A recall costs a message to each holder and one back. With many holders, the owner shares that out among
-// other nodes, its forwarders. Holders poll those anyway, and act on a revocation whichever node it comes from.
+// other nodes, its forwarders. It does the same for any holder that polls only its contacts. A holder acts on a revocation
+// whichever node it comes from.
 //
 // A forwarder keeps no lease. The notices stay open at the owner, who alone renews and lapses, and who tells every holder
 // that a forwarder does not vouch for. So a slow or dead forwarder costs only time.
@@ -36,19 +38,74 @@ type trip struct {
 	notices         []*notice // as revocationBatch.Holders
 }
 
-// planTrips returns a trip for each forwarder that a round of this size is worth.
-func (g *Grantor) planTrips(holders int) []trip {
-	worth := holders/g.forwarderShare - 1
-	if worth < 1 || g.forwarders == nil {
+// trips deals notices out to forwarders.
+type trips struct {
+	grantor *Grantor
+	// shares is into how many parts the round is worth dividing, of which the owner takes one.
+	shares, dealt int
+	// These two are made when they are first needed. The forwarders are for holders that poll every node.
+	contacts   map[contactID]string
+	forwarders []string
+
+	latest map[string]*trip // by address
+	all    []*trip
+}
+
+func (g *Grantor) planTrips(holders int) trips {
+	return trips{grantor: g, shares: max(1, holders/g.forwarderShare)}
+}
+
+// assign returns the trip that takes a notice, or nil if the owner is to tell the holder. The caller holds the session's lock.
+func (ts *trips) assign(n *notice, now clock.Instant) *trip {
+	addr := ts.forwarderFor(n, now)
+	if addr == "" {
 		return nil
 	}
-	addrs := g.forwarders()
-	g.random.Shuffle(len(addrs), func(i, j int) { addrs[i], addrs[j] = addrs[j], addrs[i] })
-	trips := make([]trip, min(worth, len(addrs)))
-	for i := range trips {
-		trips[i] = trip{addr: addrs[i]}
+	if t := ts.latest[addr]; t != nil && t.take(n) {
+		return t
 	}
-	return trips
+	if ts.latest == nil {
+		ts.latest = map[string]*trip{}
+	}
+	t := &trip{addr: addr, revocationBatch: revocationBatch{Owner: ts.grantor.addr}}
+	t.take(n)
+	ts.latest[addr], ts.all = t, append(ts.all, t)
+	return t
+}
+
+func (ts *trips) forwarderFor(n *notice, now clock.Instant) (addr string) {
+	g, s := ts.grantor, n.session
+	if ts.shares > 1 && ts.dealt == 0 {
+		if g.forwarders != nil {
+			ts.forwarders = g.forwarders()
+		}
+		g.random.Shuffle(len(ts.forwarders), reflect.Swapper(ts.forwarders))
+		ts.shares = min(ts.shares, len(ts.forwarders)+1)
+	}
+	ts.dealt++
+	share := ts.dealt % ts.shares
+	switch {
+	case share == 0 && (s.contacts == contactIDs{} || s.polls(now)):
+		return ""
+	case s.contacts == contactIDs{}:
+		return ts.forwarders[share-1]
+	case ts.contacts == nil:
+		ts.contacts = map[contactID]string{}
+		for _, addr := range g.nodes() {
+			ts.contacts[contactIDOf(addr)] = addr
+		}
+		delete(ts.contacts, contactIDOf(g.addr))
+	}
+	for ; addr == "" && n.contactsTried < len(s.contacts); n.contactsTried++ {
+		addr = ts.contacts[s.contacts[n.contactsTried]]
+	}
+	return addr
+}
+
+func (ts *trips) dispatch() {
+	for _, t := range ts.all {
+		ts.grantor.dispatch(t)
+	}
 }
 
 // take reports whether the trip has room for the notice.
@@ -76,34 +133,32 @@ func (g *Grantor) dispatch(t *trip) {
 		return make([]byte, len(t.notices))
 	}
 	g.running.Go(func() {
-		for i, outcome := range ask(reachMethod, reachTimeout, &revocationBatch{Holders: t.revocationBatch.Holders}) {
-			if outcome == unreached {
-				g.tellDirectly(t.notices[i])
-			}
-		}
+		g.conclude(t, ask(reachMethod, reachTimeout, &revocationBatch{Holders: t.revocationBatch.Holders}))
 	})
-	g.running.Go(func() {
-		for i, outcome := range ask(carryMethod, carryTimeout+reachTimeout, &t.revocationBatch) {
-			if n := t.notices[i]; outcome == confirmed {
-				g.carried.Add(1)
-				n.session.confirm(n)
-			} else {
-				g.tellDirectly(n)
-			}
-		}
-	})
+	g.running.Go(func() { g.conclude(t, ask(carryMethod, carryTimeout+reachTimeout, &t.revocationBatch)) })
 }
 
-// tellDirectly takes a notice back from its forwarder. It gets a new number, since polls have passed over the old one.
-func (g *Grantor) tellDirectly(n *notice) {
-	s := n.session
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if n.open && n.away {
-		s.unlist(n)
-		n.away = false
-		g.post(n)
+// conclude acts on what a forwarder says of each holder. A notice that it has not delivered goes to the holder's other
+// contact, or else back to the owner. It gets a new number, since polls have passed over the old one.
+func (g *Grantor) conclude(t *trip, outcomes []byte) {
+	next, now := g.planTrips(0), g.clock.Now()
+	for i, n := range t.notices {
+		switch s := n.session; outcomes[i] {
+		case confirmed:
+			g.carried.Add(1)
+			s.confirm(n)
+		case unreached, referred:
+			if s.mu.Lock(); n.open && n.away == t {
+				if n.away = nil; outcomes[i] == unreached {
+					n.away = next.assign(n, now)
+				}
+				s.unlist(n)
+				g.post(n)
+			}
+			s.mu.Unlock()
+		}
 	}
+	next.dispatch()
 }
 
 // lockReachable returns the holder's session, locked, if the holder can be expected to answer a revocation from here.
@@ -112,8 +167,8 @@ func (g *Grantor) lockReachable(e *revocationBatch, i int, now clock.Instant) *s
 	if s == nil {
 		return nil
 	}
-	// A holder polls for well over a term after each grant or heartbeat.
-	if s.mu.Lock(); s.takesRepeats && !s.left && now.Sub(s.renewed) < clock.LeaseTerm {
+	// A holder without contacts polls for well over a term after each grant or heartbeat.
+	if s.mu.Lock(); s.takesRepeats && !s.left && (s.polls(now) || s.contacts == contactIDs{} && now.Sub(s.renewed) < clock.LeaseTerm) {
 		return s
 	}
 	s.mu.Unlock()
@@ -154,20 +209,27 @@ func (g *Grantor) serveCarry(ctx context.Context, _ creds.Identity, e *revocatio
 	reply := &outcomes{Of: make([]byte, len(notices))}
 	for i := range notices {
 		if n := &notices[i]; n.session != nil {
-			reply.Of[i] = n.withdraw()
+			reply.Of[i] = g.withdraw(n, e.Owner)
 		}
 	}
 	return reply, nil, nil
 }
 
-// withdraw ends a notice that was carried for another node, and returns its outcome.
-func (n *notice) withdraw() byte {
-	n.session.mu.Lock()
-	defer n.session.mu.Unlock()
-	if n.open {
-		if n.acknowledge(); RuleForwarderVouches.Kept() {
-			return unreached
-		}
+// withdraw ends a notice that was carried for an owner, and returns its outcome.
+func (g *Grantor) withdraw(n *notice, owner string) byte {
+	s := n.session
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !n.open {
+		return confirmed
 	}
-	return confirmed
+	n.acknowledge()
+	switch {
+	case !RuleForwarderVouches.Kept():
+		return confirmed
+	case owner == "" || s.wake == nil: // A holder that is only slow to confirm has polled again.
+		return unreached
+	}
+	g.tellToFollow(s, &forward{owner, g.clock.Now()})
+	return referred
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
-	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -20,7 +19,7 @@ import (
 
 const (
 	defaultMaxLeases = 4 << 20
-	maxHolders       = math.MaxUint16
+	maxHolders       = 1 << 18 // A farm of 100,000 may crash and come back before its dead are forgotten.
 	evictBatch       = 128
 
 	// forgetAfter is the silence that ends a term.
@@ -41,6 +40,10 @@ type GrantorOptions struct {
 	// MaxLeases bounds the leased keys, at about 90 bytes each. A key with several holders counts for as much as its
 	// holder set takes. Zero means about four million.
 	MaxLeases int
+	// Nodes, if set, returns those that can have shards, in an order on which all agree. It is needed for holders with contacts.
+	Nodes func() []string
+	// Addr is this node's own.
+	Addr string
 	// Forwarders, if set, returns a new list of the other nodes that may carry revocations. Peers calls them.
 	Forwarders func() []string
 	Peers      *wire.Client
@@ -71,9 +74,11 @@ type Grantor struct {
 	close     context.CancelFunc
 	running   sync.WaitGroup
 
-	peers          *wire.Client
-	forwarders     func() []string
-	forwarderShare int
+	peers             *wire.Client
+	addr              string
+	nodes, forwarders func() []string
+	register          register
+	forwarderShare    int
 
 	places     [ident.MaxShards]place
 	lastNotice atomic.Uint64 // raised under the lock of the session that the notice is for
@@ -112,6 +117,7 @@ func NewGrantor(opts GrantorOptions) *Grantor {
 		maxLeases: int64(cmp.Or(opts.MaxLeases, defaultMaxLeases)),
 		sessions:  map[ident.Client]*session{},
 
+		addr: opts.Addr, nodes: opts.Nodes, register: register{lists: map[grantorID]datedAttendance{}},
 		peers: opts.Peers, forwarders: opts.Forwarders, forwarderShare: cmp.Or(opts.ForwarderShare, defaultForwarderShare),
 	}
 	g.closed, g.close = context.WithCancel(context.Background())
@@ -123,6 +129,10 @@ func NewGrantor(opts GrantorOptions) *Grantor {
 	reachMethod.Handle(opts.Server, g.serveReach)
 	restMethod.Handle(opts.Server, g.serveRest)
 	leaveMethod.Handle(opts.Server, g.serveLeave)
+	attendanceMethod.Handle(opts.Server, g.serveAttendance)
+	if g.nodes != nil {
+		g.running.Go(g.shareAttendance)
+	}
 	g.running.Go(func() {
 		for clock.Sleep(g.closed, sweepEvery) == nil {
 			g.sweep()

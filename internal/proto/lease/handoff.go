@@ -85,6 +85,9 @@ func (t *Table) carryOn(carried exportedTerm, at slot, now clock.Instant) error 
 	if !RuleCarryExpiries.Kept() {
 		carried.For = 0
 	}
+	if s.contacts == (contactIDs{}) || now.Sub(s.renewed) > heartbeatBatchEvery && carried.For > 0 {
+		s.contacts = contactIDs{contactID(carried.First), contactID(carried.Second)}
+	}
 	switch s.inherit(carried.Quiet, now); {
 	case s.left:
 	case carried.Term == 0:
@@ -118,14 +121,14 @@ type Successor struct {
 	Pollers []ident.Client
 }
 
-// Pollers returns, in order, the holders that have a poll waiting here. They go on polling while they have any lease.
+// Pollers returns, in order, the holders without contacts that have a poll waiting here. They go on polling while they have any lease.
 func (g *Grantor) Pollers() []ident.Client {
 	g.mu.RLock()
 	defer g.mu.RUnlock()
 	pollers := make([]ident.Client, 0, len(g.sessions))
 	for holder, s := range g.sessions {
 		s.mu.Lock()
-		if s.wake != nil {
+		if s.wake != nil && s.contacts == (contactIDs{}) {
 			pollers = append(pollers, holder)
 		}
 		s.mu.Unlock()
@@ -172,7 +175,12 @@ func (t *Table) handOver(successor Successor) (state exported, sets holderSets, 
 	g.places[t.shard].forward.Store(to)
 	terms := make([]exportedTerm, len(t.members))
 	carry := func(s *session, held term) {
-		terms[held.slot] = exportedTerm{Holder: s.holder, Term: held.id, For: held.until.Sub(to.at), Quiet: s.quiet(to.at)}
+		terms[held.slot] = exportedTerm{
+			Holder: s.holder, Term: held.id, For: held.until.Sub(to.at), Quiet: s.quiet(to.at), First: uint32(s.contacts[0]), Second: uint32(s.contacts[1]),
+		}
+		if s.contacts != (contactIDs{}) {
+			return
+		}
 		if _, polls := slices.BinarySearch(successor.Pollers, s.holder); !polls && held.id != 0 && held.until > to.at {
 			g.tellToFollow(s, to)
 		}

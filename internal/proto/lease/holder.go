@@ -66,23 +66,19 @@ type Holder struct {
 	// surrenders counts surrendered by hash, so that most leases are checked without the lock.
 	surrenders [1 << revokedAtBits]atomic.Int32
 
-	mu          sync.Mutex // guards the maps, every link, and writes to every Tenure
-	tenures     map[ident.Shard]*Tenure
-	links       map[string]*link
-	surrendered map[fsop.Key]int
-	observing   map[fsop.Key]chan struct{} // closed when the latest call for it returns
-	// busyUntil is when all leases have run out, unless they are renewed. Until then no node's poll is given up, so
-	// that a shard can come to it without the holder being told.
-	busyUntil      clock.Instant
+	mu             sync.Mutex // guards the maps, every link, and writes to every Tenure
+	tenures        map[ident.Shard]*Tenure
+	links          map[string]*link
+	surrendered    map[fsop.Key]int
+	observing      map[fsop.Key]chan struct{} // closed when the latest call for it returns
+	contacts       contacts
 	heartbeatBatch *heartbeatBatch // being gathered, or nil
-	relay          string          // the node that takes this holder's heartbeat batches
-	relayUntil     clock.Instant
 }
 
-// NewHolder starts nothing until the first grant.
+// NewHolder starts nothing until it has a grant or contacts.
 func NewHolder(opts HolderOptions) *Holder {
 	h := &Holder{HolderOptions: opts, tenures: map[ident.Shard]*Tenure{}, links: map[string]*link{}, observing: map[fsop.Key]chan struct{}{}}
-	h.surrendered = map[fsop.Key]int{}
+	h.surrendered, h.contacts.shunned = map[fsop.Key]int{}, map[string]clock.Instant{}
 	h.life, h.stop = context.WithCancel(context.Background())
 	return h
 }
@@ -91,19 +87,27 @@ func NewHolder(opts HolderOptions) *Holder {
 func (h *Holder) Close() {
 	h.mu.Lock()
 	h.stop()
-	var ended []ident.Shard
+	var ended, running []ident.Shard
 	for shard, t := range h.tenures {
+		if t.Until() > h.Clock.Now() {
+			running = append(running, shard)
+		}
 		t.end()
 		ended = append(ended, shard)
 	}
 	var addrs []string
 	for addr, l := range h.links {
-		if l.polling {
+		if l.polling || l.renewing {
 			addrs = append(addrs, addr)
 		}
 	}
 	h.mu.Unlock()
 	h.report(ended, nil)
+	for _, shard := range running { // It may have moved since its last heartbeat.
+		if addr := h.Routes.Addr(shard); addr != "" && !slices.Contains(addrs, addr) {
+			addrs = append(addrs, addr)
+		}
+	}
 
 	ctx, cancel := context.WithTimeout(context.Background(), leaveWithin)
 	defer cancel()

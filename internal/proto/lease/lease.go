@@ -2,7 +2,7 @@
 //
 // A lease on a key has no end of its own. It counts only within the holder's term on the shard, and only while the
 // holder's short lease on that shard runs. A term lasts as long as the holder has missed no revocation, and survives
-// handoffs. Holders do not listen: each keeps one long poll per node, and renews with one heartbeat per node.
+// handoffs. Holders do not listen: each keeps long polls at two nodes and at those that it uses, and renews with one heartbeat per node.
 package lease
 
 import "github.com/shoal-fs/shoal/internal/base/rule"

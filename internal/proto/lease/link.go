@@ -13,7 +13,7 @@ import (
 const (
 	// idleAfter is how long a node's leases are renewed after the last use of any.
 	idleAfter = 20 * time.Second
-	// pollFor is how long a node is polled after the last sign that it counts this holder's lease as running.
+	// pollFor is how long a node is polled after a grant or a revocation. A holder without contacts counts heartbeats too.
 	pollFor = 2 * clock.LeaseTerm
 
 	// observerGrace is how long the next poll waits for the Observer, to take its confirmations along.
@@ -69,11 +69,12 @@ func (l *link) stopped(running *bool) {
 	}
 }
 
-func (l *link) wantsPoll() bool {
+// wantsPoll also completes the request.
+func (l *link) wantsPoll(req *pollRequest) bool {
 	h := l.holder
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if now := h.Clock.Now(); h.life.Err() == nil && (now < l.pollUntil || now < h.busyUntil && h.Routes.Has(l.addr)) {
+	if req.Contact = h.contacts.has(l.addr); h.life.Err() == nil && (req.Contact || h.Clock.Now() < l.pollUntil) {
 		return true
 	}
 	l.stopped(&l.polling)
@@ -99,12 +100,12 @@ func (l *link) poll() {
 	req := pollRequest{Holder: h.ID, TakesRepeats: true}
 	defer l.rest()
 	backoff := retry.Backoff{First: minRetry, Longest: maxRetry}
-	for l.wantsPoll() {
+	for l.wantsPoll(&req) {
 		req.Behind = h.Behind != nil && h.Behind()
 		ctx, cancel := context.WithTimeout(h.life, pollWait+clock.LeaseTerm)
 		reply, _, err := pollMethod.Call(ctx, h.Client, l.addr, new(req))
 		cancel()
-		if err != nil {
+		if h.notePoll(l.addr, err); err != nil {
 			_ = clock.Sleep(h.life, l.afterFailedPoll(backoff.Next())) // wantsPoll sees the close
 			continue
 		}
@@ -116,7 +117,9 @@ func (l *link) poll() {
 		for _, r := range reply.Revocations {
 			h.revoke(r.Keys)
 		}
-		req.Confirmed = l.observe(reply)
+		if req.Confirmed = l.observe(reply); len(reply.Revocations) > 0 {
+			h.Follow(l.addr)
+		}
 	}
 }
 
@@ -259,8 +262,9 @@ func (l *link) heartbeat() ([]*Tenure, *renewRequest) {
 		l.stopped(&l.renewing)
 		return nil, nil
 	}
-	l.keepPolling(now)
-	h.busyUntil = now.Add(pollFor)
+	if req.Contacts = h.contacts.ids(); req.Contacts == (contactIDs{}) {
+		l.keepPolling(now)
+	}
 	return tenures, req
 }
 
@@ -271,7 +275,9 @@ func (l *link) renewed(tenures []*Tenure, reply *renewReply, sent clock.Instant)
 	var extended []*Tenure
 	h.mu.Lock()
 	now := h.Clock.Now()
-	l.keepPolling(now)
+	if reply.Poll || !h.contacts.suffice {
+		l.keepPolling(now)
+	}
 	for i, t := range tenures {
 		switch {
 		case t.Ended():

@@ -12,8 +12,8 @@ import (
 )
 
 //go:generate go tool msgp -io=false -tests=false -unexported
-//msgp:vartuple pollRequest pollReply revocation confirmation renewRequest renewReply move leaveRequest renewals renewed revocationBatch outcomes
-//msgp:limit arrays:65536
+//msgp:vartuple pollRequest pollReply revocation confirmation renewRequest renewReply move leaveRequest renewals renewed revocationBatch outcomes attendance
+//msgp:limit arrays:262144
 
 var (
 	pollMethod = wire.Method[pollRequest, pollReply]{ID: 300, Name: "lease-poll", Role: creds.ReadOnly, Confined: wire.NoFiles, Lingers: true}
@@ -29,11 +29,15 @@ var (
 	// carryMethod has a forwarder revoke keys, and reachMethod asks only which of the holders it can reach.
 	carryMethod = wire.Method[revocationBatch, outcomes]{ID: 306, Name: "lease-carry", Role: creds.Node}
 	reachMethod = wire.Method[revocationBatch, outcomes]{ID: 307, Name: "lease-reach", Role: creds.Node}
+	// attendanceMethod gives the registrar one node's list, and returns the sum of all.
+	attendanceMethod = wire.Method[attendance, attendance]{ID: 308, Name: "lease-attendance", Role: creds.Node, Lane: wire.Background}
 )
 
 const (
 	// pollWait is how long a grantor holds a poll for which it has nothing.
 	pollWait = 15 * time.Second
+	// repollWithin is how soon a poll is expected to follow the last, if one is to.
+	repollWithin = time.Second
 	// renewUnit is what one step of renewReply.For stands for.
 	renewUnit = 16 * time.Millisecond
 	// notHere, in renewReply.For, means that the node has no table for the shard.
@@ -58,13 +62,15 @@ type pollRequest struct {
 	TakesRepeats bool
 	// Behind is as in HolderOptions.
 	Behind bool
+	// Contact says that the node is one of the holder's contacts, so another poll will follow.
+	Contact bool
 }
 
 type pollReply struct {
 	Grantor     grantorID
 	Through     noticeID
 	Revocations []revocation
-	Follow      []string // nodes that have been handed some of the holder's leases
+	Follow      []string // nodes that the holder should poll
 }
 
 type revocation struct {
@@ -78,15 +84,18 @@ type confirmation struct {
 
 // renewRequest is the heartbeat. It stands for its terms by a digest, since they seldom differ from the grantor's.
 type renewRequest struct {
-	Holder ident.Client
-	Shards []ident.Shard
-	Digest uint64
+	Holder   ident.Client
+	Shards   []ident.Shard
+	Digest   uint64
+	Contacts contactIDs
 }
 
 type renewReply struct {
 	For   []byte      // for each shard, in renewUnits from when the request was sent, or notHere
 	Terms []fsop.Term // for each shard, only if the digest differs
 	Moved []move
+	// Poll says that a revocation waits here, and that no contact is carrying it.
+	Poll bool
 }
 
 type renewals struct {
@@ -104,7 +113,22 @@ type revocationBatch struct {
 	Holders []ident.Client
 	Lists   [][]fsop.Key
 	ListOf  []byte // for each holder, an index into Lists
+	Owner   string // the address at which a holder that confirms too late must do so again
 }
+
+// attendance lists holders by what their contacts have last heard of them. Behind is as in HolderOptions.
+type attendance struct {
+	From grantorID
+	// Digest is that of the sum which the sender has. A reply with the request's has no lists.
+	Digest                uint64
+	Present, Behind, Left []ident.Client
+}
+
+// contactID stands for a node's address, in every heartbeat. If two nodes share one, a revocation takes longer.
+type contactID uint32
+
+// contactIDs are a holder's contacts in order of preference. They are zero for one that polls every node.
+type contactIDs [2]contactID
 
 type outcomes struct {
 	Of []byte // for each holder, one of the following
@@ -114,6 +138,7 @@ const (
 	unreached = iota
 	reachable
 	confirmed
+	referred // it is slow to confirm, and has been told to poll the owner
 )
 
 type move struct {

@@ -10,8 +10,175 @@ import (
 
 // Size limits for msgp deserialization
 const (
-	z2c18a699limitArrays = 65536
+	z2c18a699limitArrays = 262144
 )
+
+// MarshalMsg implements msgp.Marshaler
+func (z *attendance) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 5
+	o = append(o, 0x95)
+	o = msgp.AppendUint64(o, uint64(z.From))
+	o = msgp.AppendUint64(o, z.Digest)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Present)))
+	for za0001 := range z.Present {
+		o, err = z.Present[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Present", za0001)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Behind)))
+	for za0002 := range z.Behind {
+		o, err = z.Behind[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Behind", za0002)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Left)))
+	for za0003 := range z.Left {
+		o, err = z.Left[za0003].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Left", za0003)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *attendance) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		{
+			var zb0002 uint64
+			zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "From")
+				return
+			}
+			z.From = grantorID(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Digest, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Digest")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Present")
+			return
+		}
+		if zb0003 > z2c18a699limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Present) >= int(zb0003) {
+			z.Present = (z.Present)[:zb0003]
+		} else {
+			z.Present = make([]ident.Client, zb0003)
+		}
+		for za0001 := range z.Present {
+			bts, err = z.Present[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Present", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Behind")
+			return
+		}
+		if zb0004 > z2c18a699limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Behind) >= int(zb0004) {
+			z.Behind = (z.Behind)[:zb0004]
+		} else {
+			z.Behind = make([]ident.Client, zb0004)
+		}
+		for za0002 := range z.Behind {
+			bts, err = z.Behind[za0002].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Behind", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Left")
+			return
+		}
+		if zb0005 > z2c18a699limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Left) >= int(zb0005) {
+			z.Left = (z.Left)[:zb0005]
+		} else {
+			z.Left = make([]ident.Client, zb0005)
+		}
+		for za0003 := range z.Left {
+			bts, err = z.Left[za0003].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Left", za0003)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *attendance) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize
+	for za0001 := range z.Present {
+		s += z.Present[za0001].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0002 := range z.Behind {
+		s += z.Behind[za0002].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0003 := range z.Left {
+		s += z.Left[za0003].Msgsize()
+	}
+	return
+}
 
 // MarshalMsg implements msgp.Marshaler
 func (z confirmation) MarshalMsg(b []byte) (o []byte, err error) {
@@ -58,6 +225,77 @@ func (z *confirmation) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z confirmation) Msgsize() (s int) {
 	s = 1 + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z contactID) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendUint32(o, uint32(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *contactID) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 uint32
+		zb0001, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = contactID(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z contactID) Msgsize() (s int) {
+	s = msgp.Uint32Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *contactIDs) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendArrayHeader(o, uint32(2))
+	for za0001 := range z {
+		o = msgp.AppendUint32(o, uint32(z[za0001]))
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *contactIDs) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != uint32(2) {
+		err = msgp.ArrayError{Wanted: uint32(2), Got: zb0001}
+		return
+	}
+	for za0001 := range z {
+		{
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, za0001)
+				return
+			}
+			z[za0001] = contactID(zb0002)
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *contactIDs) Msgsize() (s int) {
+	s = msgp.ArrayHeaderSize + (2 * (msgp.Uint32Size))
 	return
 }
 
@@ -415,8 +653,8 @@ func (z *pollReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *pollRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o, err = z.Holder.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Holder")
@@ -432,6 +670,7 @@ func (z *pollRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendBool(o, z.TakesRepeats)
 	o = msgp.AppendBool(o, z.Behind)
+	o = msgp.AppendBool(o, z.Contact)
 	return
 }
 
@@ -539,6 +778,14 @@ func (z *pollRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Contact, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Contact")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -553,15 +800,15 @@ func (z *pollRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *pollRequest) Msgsize() (s int) {
-	s = 1 + z.Holder.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Confirmed) * (4 + msgp.Uint64Size)) + msgp.BoolSize + msgp.BoolSize
+	s = 1 + z.Holder.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Confirmed) * (4 + msgp.Uint64Size)) + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *renewReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendBytes(o, z.For)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Terms)))
 	for za0001 := range z.Terms {
@@ -582,6 +829,7 @@ func (z *renewReply) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 		o = msgp.AppendString(o, z.Moved[za0002].Addr)
 	}
+	o = msgp.AppendBool(o, z.Poll)
 	return
 }
 
@@ -694,6 +942,14 @@ func (z *renewReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Poll, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Poll")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -716,14 +972,15 @@ func (z *renewReply) Msgsize() (s int) {
 	for za0002 := range z.Moved {
 		s += 1 + z.Moved[za0002].Shard.Msgsize() + msgp.StringPrefixSize + len(z.Moved[za0002].Addr)
 	}
+	s += msgp.BoolSize
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *renewRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o, err = z.Holder.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Holder")
@@ -738,6 +995,10 @@ func (z *renewRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendUint64(o, z.Digest)
+	o = msgp.AppendArrayHeader(o, uint32(2))
+	for za0002 := range z.Contacts {
+		o = msgp.AppendUint32(o, uint32(z.Contacts[za0002]))
+	}
 	return
 }
 
@@ -791,6 +1052,30 @@ func (z *renewRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Contacts")
+			return
+		}
+		if zb0003 != uint32(2) {
+			err = msgp.ArrayError{Wanted: uint32(2), Got: zb0003}
+			return
+		}
+		for za0002 := range z.Contacts {
+			{
+				var zb0004 uint32
+				zb0004, bts, err = msgp.ReadUint32Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Contacts", za0002)
+					return
+				}
+				z.Contacts[za0002] = contactID(zb0004)
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -809,7 +1094,7 @@ func (z *renewRequest) Msgsize() (s int) {
 	for za0001 := range z.Shards {
 		s += z.Shards[za0001].Msgsize()
 	}
-	s += msgp.Uint64Size
+	s += msgp.Uint64Size + msgp.ArrayHeaderSize + (2 * (msgp.Uint32Size))
 	return
 }
 
@@ -1094,8 +1379,8 @@ func (z *revocation) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *revocationBatch) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Holders)))
 	for za0001 := range z.Holders {
 		o, err = z.Holders[za0001].MarshalMsg(o)
@@ -1116,6 +1401,7 @@ func (z *revocationBatch) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendBytes(o, z.ListOf)
+	o = msgp.AppendString(o, z.Owner)
 	return
 }
 
@@ -1219,6 +1505,14 @@ func (z *revocationBatch) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Owner, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Owner")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1244,6 +1538,6 @@ func (z *revocationBatch) Msgsize() (s int) {
 			s += z.Lists[za0002][za0003].Msgsize()
 		}
 	}
-	s += msgp.BytesPrefixSize + len(z.ListOf)
+	s += msgp.BytesPrefixSize + len(z.ListOf) + msgp.StringPrefixSize + len(z.Owner)
 	return
 }

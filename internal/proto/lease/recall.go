@@ -54,7 +54,9 @@ type notice struct {
 	sent       clock.Instant
 	// The session's lock guards these. An open notice is among the session's, and its term has not ended.
 	// Polls pass over one that is away with a forwarder.
-	open, away bool
+	open          bool
+	away          *trip
+	contactsTried int
 }
 
 // Wait returns once each holder has confirmed or lapsed. It fails with wire.NotOwner if the table stops first.
@@ -190,8 +192,7 @@ func (r *Recall) send(round []notice, now clock.Instant) (sent int) {
 		n.table, n.tally, n.sent = t, &r.tally, now
 		s.mu.Lock()
 		if until := s.term(t).until; until > now {
-			share := sent % (len(trips) + 1) // the last is the owner's
-			n.open, n.away = true, share < len(trips) && trips[share].take(n)
+			n.open, n.away = true, trips.assign(n, now)
 			r.unsettled.Add(1)
 			g.post(n)
 			next, sent, keys = min(next, until), sent+1, keys+len(n.Keys)
@@ -203,9 +204,7 @@ func (r *Recall) send(round []notice, now clock.Instant) (sent int) {
 		}
 		s.mu.Unlock()
 	}
-	for i := range trips[:min(len(trips), sent)] {
-		g.dispatch(&trips[i])
-	}
+	trips.dispatch()
 	g.revocations.Add(uint64(keys))
 	r.expireAt(next, now.Add(clock.LeaseTerm), now)
 	if r.advance(); sent < len(round) {

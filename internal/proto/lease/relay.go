@@ -1,23 +1,18 @@
 package lease
 
 import (
-	"cmp"
 	"context"
-	"slices"
 	"sync"
 	"time"
-
-	"github.com/zeebo/xxh3"
 
 	"github.com/shoal-fs/shoal/internal/base/calltrace"
 	"github.com/shoal-fs/shoal/internal/base/clock"
 	"github.com/shoal-fs/shoal/internal/base/creds"
 	"github.com/shoal-fs/shoal/internal/base/wire"
-	"github.com/shoal-fs/shoal/internal/proto/fsop"
 )
 
 // One heartbeat from each holder to each node would grow as their product. So a holder with many nodes sends all its
-// heartbeats to one of them in a heartbeat batch, and that relay sends each node those of all its holders together.
+// heartbeats to a contact in a heartbeat batch, and that relay sends each node those of all its holders together.
 //
 // A relay keeps no lease and decides nothing. The grantor answers as it would the holder, who counts from before the
 // heartbeat batch was sent, so a slow or dead relay costs only time. The holder then asks directly.
@@ -26,10 +21,6 @@ const (
 	heartbeatBatchEvery = 750 * time.Millisecond
 	// leastRelayedLease leaves time for the next heartbeat batch to go astray, and for a direct heartbeat after that.
 	leastRelayedLease = 2 * time.Second
-
-	leastRelays, nodesPerRelay = 8, 4
-	// relayFor is how long a holder stays with one relay. Its first choice is among the few nodes that it used first.
-	relayFor = 5 * time.Second
 
 	heartbeatBatchGathers = 10 * time.Millisecond
 	batchGathers          = 100 * time.Millisecond
@@ -49,15 +40,27 @@ func (p *heartbeatBatch) add(req *renewRequest) (index int) {
 	return len(p.Requests) - 1
 }
 
-func (p *heartbeatBatch) deliver(ctx context.Context, method wire.Method[renewals, renewed], client *wire.Client, addr string) (ok bool) {
+// deliver asks each node in turn, as the one before fails or is slow, and returns the first to answer. A slow one may
+// still be that: if all are busy, to give up on them would only turn one message into many.
+func (p *heartbeatBatch) deliver(ctx context.Context, method wire.Method[renewals, renewed], client *wire.Client, addrs ...string) (answered string) {
 	defer close(p.done)
-	ctx, cancel := context.WithTimeout(ctx, heartbeatBatchTimeout)
+	var calls sync.WaitGroup
+	var first sync.Once
+	ctx, cancel := context.WithTimeout(ctx, time.Duration(len(addrs))*heartbeatBatchTimeout)
 	defer cancel()
-	answer, _, err := method.Call(ctx, client, addr, &p.renewals)
-	if ok = err == nil && len(answer.Replies) == len(p.Requests); ok {
-		p.renewed = *answer
+	for i := 0; i < len(addrs) && ctx.Err() == nil; i++ {
+		turn, pass := context.WithTimeout(ctx, heartbeatBatchTimeout)
+		calls.Go(func() {
+			defer pass()
+			if answer, _, err := method.Call(ctx, client, addrs[i], &p.renewals); err == nil && len(answer.Replies) == len(p.Requests) {
+				first.Do(func() { p.renewed, answered = *answer, addrs[i] })
+				cancel()
+			}
+		})
+		<-turn.Done()
 	}
-	return ok
+	calls.Wait()
+	return answered
 }
 
 // reply returns the reply to one request, or nil if there is none yet.
@@ -85,34 +88,16 @@ func (h *Holder) post(addr string, req *renewRequest) *renewReply {
 	if index == 0 {
 		_ = clock.Sleep(h.life, heartbeatBatchGathers) // the call sees the close
 		h.mu.Lock()
-		if now := h.Clock.Now(); h.links[h.relay] == nil || now > h.relayUntil {
-			h.relay, h.relayUntil = h.drawRelay(addr, now), now.Add(relayFor)
-		}
 		h.heartbeatBatch = nil
-		relay := h.relay
+		relays := h.contacts.chosen
 		h.mu.Unlock()
-		if !p.deliver(h.life, relayMethod, h.Client, relay) {
-			h.mu.Lock()
-			h.relay = ""
-			h.mu.Unlock()
-		}
+		answered := p.deliver(h.life, relayMethod, h.Client, relays...)
+		h.mu.Lock()
+		h.contacts.prefer(answered)
+		h.mu.Unlock()
 	}
 	<-p.done
 	return p.reply(index)
-}
-
-// drawRelay picks one of a few nodes that all holders agree on. Fewer would be too busy, and more would send small
-// batches. The caller holds mu.
-func (h *Holder) drawRelay(known string, now clock.Instant) string {
-	addrs := []string{known}
-	for addr, l := range h.links {
-		if addr != known && len(l.tenures) > 0 {
-			addrs = append(addrs, addr)
-		}
-	}
-	slices.SortFunc(addrs, func(a, b string) int { return cmp.Compare(xxh3.HashString(a), xxh3.HashString(b)) })
-	relays := min(len(addrs), max(leastRelays, len(addrs)/nodesPerRelay))
-	return addrs[digestWith(uint64(h.ID), fsop.Term(now))%uint64(relays)]
 }
 
 // Relay passes holders' heartbeats on to other nodes.

@@ -12,6 +12,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/base/creds"
 	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
+	"github.com/shoal-fs/shoal/internal/testkit/wiretest"
 )
 
 // widely is a reader with a lease on each of many nodes, each of which has one shard.
@@ -35,6 +36,7 @@ func (w *world) widely(nodes int) *widely {
 		r.tables = append(r.tables, table)
 		r.leases = append(r.leases, r.Accept(r.Ask(), i, n.Addr, table.Grant(r.ID, key)).Lease(key))
 	}
+	r.SetContacts([]string{wiretest.Addr("n0"), wiretest.Addr("n1")}, false)
 	return r
 }
 
@@ -58,7 +60,7 @@ func TestLeasesOutliveTheirRelay(t *testing.T) {
 			w.Fatalf("%d heartbeats were relayed, and there should be at least %d", got, want)
 		}
 		r.Holder.mu.Lock()
-		relay := r.relay
+		relay := r.contacts.chosen[0]
 		r.Holder.mu.Unlock()
 		name, _, _ := strings.Cut(relay, ":")
 		w.Net.Pause(name)

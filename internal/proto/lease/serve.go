@@ -2,6 +2,7 @@ package lease
 
 import (
 	"context"
+	"slices"
 
 	"github.com/shoal-fs/shoal/internal/base/creds"
 	"github.com/shoal-fs/shoal/internal/base/ident"
@@ -25,6 +26,9 @@ func (g *Grantor) servePoll(ctx context.Context, _ creds.Identity, req *pollRequ
 	}
 	s.hearPoll(s.seen, req.Behind)
 	s.takesRepeats, s.name = req.TakesRepeats, wire.CallerName(ctx)
+	if s.nextPollBy = s.seen.Add(pollWait + repollWithin); req.Contact {
+		s.contactPolled, s.saidBehind = s.seen, req.Behind
+	}
 	reply := &pollReply{Grantor: g.id}
 	if !g.news(s, after, reply) {
 		woken := s.park()
@@ -37,6 +41,9 @@ func (g *Grantor) servePoll(ctx context.Context, _ creds.Identity, req *pollRequ
 			s.wakePoll()
 		}
 		g.news(s, after, reply)
+	}
+	if s.nextPollBy = 0; ctx.Err() == nil && (req.Contact || len(reply.Revocations) > 0) {
+		s.nextPollBy = g.clock.Now().Add(repollWithin)
 	}
 	return reply, nil, nil
 }
@@ -52,7 +59,7 @@ func (g *Grantor) news(s *session, after noticeID, reply *pollReply) bool {
 			reply.Through = n.ID - 1
 			break
 		}
-		if !n.away {
+		if n.away == nil {
 			reply.Revocations = append(reply.Revocations, n.revocation)
 		}
 	}
@@ -111,6 +118,7 @@ func (g *Grantor) serveRenew(_ context.Context, _ creds.Identity, req *renewRequ
 		}
 		digest = digestWith(digest, terms[i])
 	}
+	s.contacts, reply.Poll = req.Contacts, slices.ContainsFunc(s.notices, func(n *notice) bool { return n.away == nil })
 	s.mu.Unlock()
 	if digest != req.Digest {
 		reply.Terms = terms

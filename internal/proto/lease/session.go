@@ -21,17 +21,21 @@ type session struct {
 
 	mu sync.Mutex // guards all below. To begin or end a term takes its table's lock too.
 	// terms are by Table.seat. They lie together, so a heartbeat reads few cache lines and the collector none.
-	terms        []*[blockTerms]term
-	held         int       // how many terms, and slots without one
-	notices      []*notice // the open ones, in order of ID
-	follow       []followNotice
-	wake         chan struct{} // of the waiting poll, if any
-	alarm        *time.Timer   // set while it runs; ends whichever poll is then waiting
-	seen         clock.Instant
-	renewed      clock.Instant // the last time that any lease was
-	takesRepeats bool
-	left         bool
-	forgotten    bool // it is no longer among the grantor's sessions
+	terms         []*[blockTerms]term
+	held          int       // how many terms, and slots without one
+	notices       []*notice // the open ones, in order of ID
+	follow        []followNotice
+	wake          chan struct{} // of the waiting poll, if any
+	alarm         *time.Timer   // set while it runs; ends whichever poll is then waiting
+	seen          clock.Instant
+	renewed       clock.Instant // the last time that any lease was
+	takesRepeats  bool
+	contacts      contactIDs
+	nextPollBy    clock.Instant // see polls
+	contactPolled clock.Instant // when the holder last polled this node as its contact
+	saidBehind    bool          // in that poll
+	left          bool
+	forgotten     bool // it is no longer among the grantor's sessions
 	presence
 	standing
 }
@@ -164,7 +168,7 @@ func (s *session) wakePoll() {
 // post numbers a notice and adds it to its session's, whose lock the caller holds.
 func (g *Grantor) post(n *notice) {
 	n.ID = noticeID(g.lastNotice.Add(1))
-	if n.session.notices = append(n.session.notices, n); !n.away {
+	if n.session.notices = append(n.session.notices, n); n.away == nil {
 		n.session.wakePoll()
 	}
 }

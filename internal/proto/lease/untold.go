@@ -9,7 +9,7 @@ import (
 )
 
 // A table loses track of what a holder may have open in a takeover, and when it has no room. The holder is then untold:
-// it may have any file open, until it has had time to name them all. Each client polls each node, so a new owner knows
+// it may have any file open, until it has had time to name them all. Each node hears of each client, so a new owner knows
 // who they are.
 
 // toldAllAfter is how long a holder takes to name every file that it has open, which is two of its rounds, with some slack.

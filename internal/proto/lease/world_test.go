@@ -52,6 +52,7 @@ func (w *world) node(name string) node {
 	n := w.Node(name)
 	g := NewGrantor(GrantorOptions{
 		Server: n.Server, Clock: clock.Virtual{}, Random: ident.SeededRandom(w.seeds.Add(1)), MaxLeases: w.maxLeases,
+		Addr: n.Addr, Nodes: func() []string { return threeNodes },
 		Peers: n.Peers, ForwarderShare: 1, Forwarders: func() []string { return slices.Clone(w.forwarders) },
 	})
 	w.Cleanup(g.Close)

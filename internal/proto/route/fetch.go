@@ -1,6 +1,7 @@
 package route
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -20,8 +21,8 @@ const (
 	// refreshGap and pollGap bound the load that a client puts on the nodes.
 	refreshGap = 100 * time.Millisecond
 	pollGap    = 500 * time.Millisecond
-	// A refresh that was slow and brought nothing is followed by a longer gap, since slow calls ask for the next.
-	slowRefreshFactor, longestRefreshGap = 8, time.Second
+	// The gap is longer if nodes were slow to say that they have nothing newer, since each slow call asks for a refresh.
+	slowRefreshFactor, longestRefreshGap = 16, 2 * time.Second
 )
 
 // Refresh has the router look for a newer table soon. It never blocks, and wishes are merged.
@@ -39,13 +40,11 @@ func (r *Router) refreshWhenWanted() {
 		case <-r.ctx.Done():
 			return
 		}
-		began, had, gap := time.Now(), r.Table().Epoch, refreshGap
-		r.noteRefresh(r.refresh())
-		if has := r.Table().Epoch; has == 0 {
+		inVain, failure := r.refresh()
+		if r.noteRefresh(failure); r.Table().Epoch == 0 {
 			r.Refresh()
-		} else if has == had {
-			gap = min(max(gap, slowRefreshFactor*(time.Since(began)-2*hedgeAfter)), longestRefreshGap)
 		}
+		gap := min(max(refreshGap, slowRefreshFactor*inVain), longestRefreshGap)
 		if clock.Sleep(r.ctx, retry.Jitter(r.random, gap)) != nil {
 			return
 		}
@@ -53,8 +52,9 @@ func (r *Router) refreshWhenWanted() {
 }
 
 // refresh asks one source after another, without waiting long for any, until it has a newer table or enough nodes
-// have nothing newer. Failing that, it returns the most telling error, if there was any.
-func (r *Router) refresh() (failure error) {
+// have nothing newer. Failing that, it returns the most telling error, if there was any. inVain is how long the quickest
+// of those nodes took.
+func (r *Router) refresh() (inVain time.Duration, failure error) {
 	ctx, cancel := context.WithCancel(r.ctx)
 	defer cancel()
 	done := make(chan struct{})
@@ -64,6 +64,7 @@ func (r *Router) refresh() (failure error) {
 	type answer struct {
 		epoch ident.Epoch
 		err   error
+		took  time.Duration
 		addrs []string // of a seed that is a name for several nodes, none of which has been asked
 	}
 	answers := make(chan answer)
@@ -77,7 +78,9 @@ func (r *Router) refresh() (failure error) {
 					a.addrs = r.client.Resolve(ctx, addr)
 				}
 				if a.addrs == nil {
+					began := time.Now()
 					a.epoch, a.err = r.fetch(ctx, addr, have, 0)
+					a.took = time.Since(began)
 				}
 				select {
 				case answers <- a:
@@ -99,18 +102,18 @@ func (r *Router) refresh() (failure error) {
 				failure = a.err
 			}
 			if a.err == nil && a.epoch == have.Epoch {
-				agreeing++
+				agreeing, inVain = agreeing+1, min(cmp.Or(inVain, a.took), a.took)
 			}
 			if a.epoch > have.Epoch || agreeing == agreeingNodes {
-				return nil
+				return inVain, nil
 			}
 		case <-time.After(hedgeAfter * time.Duration(max(1, asking-1)*max(1, asking-1))):
 			if len(sources) == 0 && agreeing > 0 {
-				return nil
+				return inVain, nil
 			}
 		}
 	}
-	return failure
+	return inVain, failure
 }
 
 func isRefusal(err error) bool { return wire.Is(err, wire.Denied) || wire.Is(err, wire.Invalid) }

@@ -71,7 +71,7 @@ type handoffRequest struct {
 	Addr     string
 	Copy     copySerial     // of the state that it has already, or zero
 	Paced    bool           // in a preview: it has waited for its turn
-	Pollers  []ident.Client `msg:",limit=65536"` // in a yield: as in lease.Successor
+	Pollers  []ident.Client `msg:",limit=262144"` // in a yield: as in lease.Successor
 }
 
 type previewReply struct {

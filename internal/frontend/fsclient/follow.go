@@ -1,0 +1,47 @@
+package fsclient
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/shoal-fs/shoal/internal/base/clock"
+	"github.com/shoal-fs/shoal/internal/base/level"
+	"github.com/shoal-fs/shoal/internal/proto/route"
+)
+
+// A client that starts in a crowd meets the nodes that it has not needed yet between these times.
+const soonestInCrowd, latestInCrowd = 15 * time.Second, time.Minute
+
+// followNodes keeps the holder's contacts in step with the routing table.
+func (c *Client) followNodes() {
+	for known := new(route.Table); ; {
+		table, err := c.router.Next(c.life, known.Epoch)
+		if err != nil {
+			return
+		}
+		if table.Level != known.Level || !slices.Equal(table.Nodes, known.Nodes) {
+			c.holder.SetContacts(table.ContactsFor(c.id), level.Contacts.Open(table.Level))
+		}
+		known = table
+	}
+}
+
+// meetNodes polls each node once. That makes the connections ahead of the first calls, and lets replicas answer early.
+func (c *Client) meetNodes(random *rand.Rand, seeds []string) {
+	if !slices.ContainsFunc(slices.Concat(seeds, c.Nodes()), c.wire.Crowded) {
+		c.followAll()
+		return
+	}
+	c.spawn(func() {
+		if clock.Sleep(c.life, soonestInCrowd+time.Duration(random.Int64N(int64(latestInCrowd-soonestInCrowd)))) == nil {
+			c.followAll()
+		}
+	})
+}
+
+func (c *Client) followAll() {
+	for _, addr := range c.router.Table().MayOwn() {
+		c.holder.Follow(addr)
+	}
+}
