@@ -80,7 +80,7 @@ func (c *Client) findOrDial(to endpoint) (conn *clientConn, started bool) {
 		return conn, false
 	}
 	conn = newClientConn(to.addr, c.clock, &c.goroutines)
-	conn.onNotice = c.onNotice
+	conn.onNotice, conn.onSilence = c.onNotice, func() { tell(&c.onSilence, to.addr) }
 	conn.life, conn.abort = context.WithCancelCause(c.ctx)
 	c.conns[to] = conn
 	via := c.detours[to.addr]
@@ -120,6 +120,7 @@ func (c *Client) dial(conn *clientConn, via string) error {
 	defer cancel(nil)
 	timeout := time.AfterFunc(dialTimeout, func() { cancel(errDialTimeout) })
 	defer timeout.Stop()
+	defer time.AfterFunc(time.Duration(callerTimeout.ping)*watchTick, conn.onSilence).Stop()
 	reassured := func() {
 		conn.reassuredAt.Store(new(time.Now()))
 		timeout.Reset(dialTimeout + reassureEvery)

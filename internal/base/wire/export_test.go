@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/tinylib/msgp/msgp"
 
@@ -78,4 +79,12 @@ func AllServed(s *Server) (all []Served) {
 	}
 	slices.SortFunc(all, func(a, b Served) int { return strings.Compare(a.Name, b.Name) })
 	return all
+}
+
+// SlowTurnstile gives a server that has no connections the turnstile of one processor, whose every round takes so long.
+func SlowTurnstile(s *Server, round time.Duration) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.turnstile = newTurnstile(1, func() { time.Sleep(round / mostCatchUps) })
+	s.tls.GetConfigForClient = s.turnstile.awaitHandshake
 }

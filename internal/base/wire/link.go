@@ -20,6 +20,8 @@ type link struct {
 	expectsReply func() bool
 	// onTick, if set, is called at each tick of the watch, without mu.
 	onTick func()
+	// onSilence, if set, is called without mu when the peer is first pinged for being silent.
+	onSilence func()
 	// stamp gives each frame its stamp as it is queued, and noteStamp sees each that arrives.
 	stamp     func() clock.Instant
 	noteStamp func(header)

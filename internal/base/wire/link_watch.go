@@ -61,6 +61,9 @@ func (l *link) tick() {
 	if l.onTick != nil {
 		l.onTick()
 	}
+	if silent == l.timeout.ping && l.onSilence != nil {
+		l.onSilence()
+	}
 	switch {
 	case silent == l.timeout.giveUp:
 		_ = l.close(fmt.Errorf("no answer for %v", time.Duration(silent)*watchTick))

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"sync/atomic"
 )
 
 // A client that cannot reach a node may go through another. It greets that one with tunnelTo and the address before its
@@ -74,8 +75,18 @@ func (c *Client) Disconnect(addr string, lane Lane) {
 // OnFailure has failed told of each connection that cannot be made, or that breaks. It must not block.
 func (c *Client) OnFailure(failed func(addr string)) { c.onFailure.Store(&failed) }
 
+// OnSilence is the same, but silent is also told once a dial or a call has had no sign of life for a second.
+func (c *Client) OnSilence(silent func(addr string)) { c.onSilence.Store(&silent) }
+
 func (c *Client) noteFailure(conn *clientConn, cause error) {
-	if failed := c.onFailure.Load(); failed != nil && conn.life.Err() == nil && !errors.Is(cause, io.EOF) {
-		(*failed)(conn.addr)
+	if conn.life.Err() == nil && !errors.Is(cause, io.EOF) {
+		tell(&c.onFailure, conn.addr)
+		tell(&c.onSilence, conn.addr)
+	}
+}
+
+func tell(listener *atomic.Pointer[func(addr string)], addr string) {
+	if listen := listener.Load(); listen != nil {
+		(*listen)(addr)
 	}
 }

@@ -2,6 +2,7 @@ package route
 
 import (
 	"context"
+	"time"
 
 	"github.com/shoal-fs/shoal/internal/base/creds"
 	"github.com/shoal-fs/shoal/internal/base/wire"
@@ -19,6 +20,25 @@ var (
 // Echo sends a large message straight to a node, and waits for one back.
 func (r *Router) Echo(ctx context.Context, addr string) error {
 	_, _, err := echoMethod.Call(ctx, r.client, addr, &wire.Empty{}, Large)
+	return err
+}
+
+// After a large echo that was quicker than anything which counts against a node, so many probes are small.
+const smallEchoes = 3
+
+// Probe is Echo for a node's steady probes. It is large only now and then, until one is slow or fails.
+func (r *Router) Probe(ctx context.Context, addr string) (err error) {
+	began, small := time.Now(), r.smallEchoes.Add(-1) >= 0
+	if small {
+		err = Ping(ctx, r.client, addr)
+	} else {
+		err = r.Echo(ctx, addr)
+	}
+	if err != nil || time.Since(began) >= worthComparing {
+		r.smallEchoes.Store(0)
+	} else if !small {
+		r.smallEchoes.Store(smallEchoes)
+	}
 	return err
 }
 

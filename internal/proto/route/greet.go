@@ -15,12 +15,17 @@ const (
 	greetingGap     = 2500 * time.Microsecond
 	longestGreeting = 10 * time.Second
 	helloTimeout    = 3 * time.Second
+
+	preconnected = 12
 )
 
-// PreconnectAsNode connects to each node that joins from now on, within a second, so that no handoff pauses for a handshake.
+// PreconnectAsNode connects within a second to each of the first few nodes in the table, which are those that run by day.
+// All other connections between nodes are made when they are needed, or there would be the square of their number.
 func (r *Router) PreconnectAsNode() {
 	r.greet(func() time.Duration { return time.Second }, func(addr string) {
-		r.client.Connect(r.ctx, addr, wire.Control, wire.Bulk, wire.Background)
+		if r.Table().ref(addr) <= preconnected {
+			r.client.Connect(r.ctx, addr, wire.Control, wire.Bulk, wire.Background)
+		}
 	})
 }
 

@@ -45,6 +45,7 @@ type Router struct {
 	timings       timings
 	untold, told  calltrace.Log        // a client's own slow calls; those that a node has heard of
 	crowd, hellos atomic.Uint32        // as in delta, and in Hellos
+	smallEchoes   atomic.Int64         // that may be sent before the next large one
 	view          atomic.Pointer[view] // replaced under mu
 
 	mu           sync.Mutex

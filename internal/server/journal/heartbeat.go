@@ -15,12 +15,23 @@ const (
 	writerWindow = time.Second
 	// reopenedFor covers the heartbeat before a full volume has room again, and the one in which all its owners hear of that.
 	reopenedFor = 2 * heartbeatInterval
+	// padEvery is how many of the heartbeats on an idle link it takes for one to be large.
+	padEvery = 32
 	// laggardBeats is how many heartbeats a commit may wait for a replica to catch up.
 	laggardBeats = 4
 )
 
-// large makes each heartbeat and its answer fill more than a packet, so a link that carries no records renews no lease.
+// large makes a heartbeat and its answer fill more than a packet. If that is lost it holds up all later ones on its
+// connection, so a link that carries no records renews no lease.
 var large = make([]byte, 10<<10)
+
+// padding is large while records or heartbeats are unanswered, and otherwise seldom.
+func (p *peer) padding() []byte {
+	if p.beats.Add(1)%padEvery == 1 || p.inFlight.Load() > 0 || p.missedBeats.Load() > 1 {
+		return large
+	}
+	return nil
+}
 
 // runHeartbeats renews the leases of all logs, with one message for each peer, and learns how full the peers are.
 func (s *Service) runHeartbeats() {
@@ -81,6 +92,7 @@ func (s *Service) beat() {
 		}
 		s.spawn(func() { p.beat(b) })
 	}
+	s.doubt(peers...)
 }
 
 // Stalled reports whether the log has one replica left that is up to date, and waits for another to work off its backlog.

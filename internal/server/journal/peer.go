@@ -52,6 +52,7 @@ type peer struct {
 	// missedBeats counts the heartbeats sent since the last answer to boot, which Service.mu guards.
 	missedBeats atomic.Int64
 	boot        ident.Boot
+	beats       atomic.Uint64
 	// shunnedUntil puts the volume last among the sources of a fetch, after another has answered sooner.
 	shunnedUntil atomic.Int64
 	due          atomic.Int64  // the clock.Instant by which the volume should be empty, or zero
@@ -81,6 +82,7 @@ func (s *Service) peer(id ident.Volume) *peer {
 		p = &peer{service: s, volume: id}
 		p.ctx, p.stop = context.WithCancel(s.ctx)
 		s.peers[id] = p
+		s.noteBoot(p, s.view.Load().nodes[id])
 	}
 	return p
 }
@@ -257,20 +259,19 @@ func (p *peer) landing(b *batch) func(*answerBatch, error) {
 	}
 }
 
-// beat sends a heartbeat, and waits for its answers.
+// beat sends a heartbeat. It never blocks.
 func (p *peer) beat(b *batch) {
-	var answers *answerBatch
-	err := p.address(b)
 	switch {
-	case err != nil:
+	case p.address(b) != nil:
 	case p.local():
-		answers, _, err = p.service.handleHeartbeat(p.ctx, creds.Identity{}, &b.offerBatch, nil)
+		p.service.spawn(func() {
+			answers, _, err := p.service.handleHeartbeat(p.ctx, creds.Identity{}, &b.offerBatch, nil)
+			p.answered(b, answers, err)
+		})
 	default:
-		ctx, cancel := context.WithTimeout(p.ctx, clock.LeaseTerm)
-		defer cancel()
-		answers, _, err = heartbeatMethod.Call(ctx, p.service.options.Peers, b.addr, &b.offerBatch, large)
+		answered := func(answers *answerBatch, err error) { p.answered(b, answers, err) }
+		heartbeatMethod.Start(p.service.options.Peers, b.addr, &b.offerBatch, clock.LeaseTerm, answered, p.padding())
 	}
-	p.answered(b, answers, err)
 }
 
 // address readies a batch that is about to leave.

@@ -117,7 +117,7 @@ func (s *Service) handleAppend(ctx context.Context, _ creds.Identity, batch *off
 
 // handleHeartbeat waits for no disk, so a lease does not depend on how busy the volume is. But one that hangs could take
 // no record and answer no seal, so it counts as absent.
-func (s *Service) handleHeartbeat(_ context.Context, _ creds.Identity, batch *offerBatch, _ []byte) (*answerBatch, [][]byte, error) {
+func (s *Service) handleHeartbeat(_ context.Context, _ creds.Identity, batch *offerBatch, padding []byte) (*answerBatch, [][]byte, error) {
 	if s.volume.Hung(clock.LeaseTerm) && RuleHungIsAbsent.Kept() {
 		return nil, nil, wire.Errorf(wire.Unreachable, "the journal's disk hangs")
 	}
@@ -125,7 +125,7 @@ func (s *Service) handleHeartbeat(_ context.Context, _ creds.Identity, batch *of
 	if err != nil {
 		return nil, nil, err
 	}
-	return s.answer(batch, answers), [][]byte{large}, nil
+	return s.answer(batch, answers), [][]byte{large[:min(len(padding), len(large))]}, nil
 }
 
 // answerOnceSynced follows takeOffers. Even after an error some records may be queued, and their bytes are only borrowed.

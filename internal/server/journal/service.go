@@ -85,14 +85,16 @@ type Service struct {
 	void          map[config.SegmentID]ident.Epoch // by the takeover of that epoch
 	spoilt        map[config.SegmentID]bool        // as in config.Segment, until the configuration says so
 	beats         uint64
+	doubted       []*peer // that have yet to answer a heartbeat
 }
 
 // view is the newest configuration, and what follows from it.
 type view struct {
 	*config.Config
-	nodes    map[ident.Volume]*config.Node
-	owners   int64         // as in room
-	replaced chan struct{} // closed when there is a newer view
+	nodes      map[ident.Volume]*config.Node
+	neighbours []*config.Node
+	owners     int64         // as in room
+	replaced   chan struct{} // closed when there is a newer view
 }
 
 // New starts a node's journal and registers its handlers. It takes part in nothing until Configure.
@@ -122,6 +124,7 @@ func New(o Options) (*Service, error) {
 	fetchMethod.Handle(o.Server, s.handleFetch)
 	inspectMethod.Handle(o.Server, s.handleInspect)
 	extractMethod.Handle(o.Server, s.handleFetch)
+	o.Peers.OnSilence(s.noteSilence)
 	s.spawn(s.runHeartbeats)
 	s.spawn(s.runMender)
 	s.spawn(s.runScrubber)
@@ -138,6 +141,7 @@ func (s *Service) Configure(c *config.Config) {
 	for i := range c.Nodes {
 		next.nodes[c.Nodes[i].Volume] = &c.Nodes[i]
 	}
+	next.neighbours = c.Neighbours(s.options.Self, neighbours, func(n *config.Node) bool { return n.State != config.Down })
 
 	s.mu.Lock()
 	previous := s.view.Load()
@@ -155,7 +159,7 @@ func (s *Service) Configure(c *config.Config) {
 		}
 	}
 	for id, p := range s.peers {
-		if next.nodes[id] == nil {
+		if s.noteBoot(p, next.nodes[id]); next.nodes[id] == nil {
 			p.stop()
 			delete(s.peers, id)
 		}

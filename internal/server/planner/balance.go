@@ -103,7 +103,7 @@ func (p *plan) balanceReplicas(open []*node) (moved bool) {
 		return best
 	}
 	crowded := func(n *node) bool {
-		return n.open() && n.replicas-emptiest(n.Zone).replicas > max(2, n.replicas/4)
+		return n.open() && n.replicas-emptiest(n.Zone).replicas > n.replicaSlack()
 	}
 	if !slices.ContainsFunc(open, crowded) {
 		return false

@@ -31,6 +31,7 @@ func (p *plan) tally(shard ident.Shard, sign int) {
 	for _, replica := range newest.Replicas {
 		if n := p.holder(replica); n != nil {
 			n.replicas += sign
+			owner.countPartner(n, sign)
 		}
 	}
 	if previous := p.handingOff(shard); previous != nil {
@@ -43,6 +44,17 @@ func (p *plan) tally(shard ident.Shard, sign int) {
 	}
 }
 
+func (n *node) countPartner(partner *node, replicas int) {
+	if n != nil && n.partners == nil {
+		n.partners = map[*node]int{partner: replicas}
+	} else if n != nil {
+		n.partners[partner] += replicas
+	}
+}
+
+// replicaSlack is how many more replicas than the emptiest of its zone a node may have.
+func (n *node) replicaSlack() int { return max(2, n.replicas/4) }
+
 // holds reports whether the node has a replica of the shard's newest segment.
 func (p *plan) holds(n *node, shard ident.Shard) bool {
 	newest := p.Shards[shard].Newest()
@@ -51,13 +63,18 @@ func (p *plan) holds(n *node, shard ident.Shard) bool {
 
 // pickReplicas returns the owner, and the node with the fewest replicas in each of up to two other zones. A draining
 // node is used only where the segment would otherwise be in one zone. A new segment starts empty, so changing a
-// replica copies nothing; but of equals the present one stays.
+// replica copies nothing; but of equals the present one stays. An owner keeps to the nodes that it already uses, as far
+// as that leaves none crowded, since each costs it a heartbeat and makes its batches smaller.
 func (p *plan) pickReplicas(shard ident.Shard, owner *node) []*node {
 	cost := func(n *node) int {
-		if p.holds(n, shard) {
-			return 2*(n.replicas-1) - 1
+		replicas := n.replicas
+		if owner.partners[n] > 0 {
+			replicas -= n.replicaSlack() - 1
 		}
-		return 2 * n.replicas
+		if p.holds(n, shard) {
+			return 2*(replicas-1) - 1
+		}
+		return 2 * replicas
 	}
 	picked := []*node{owner}
 	for len(picked) < fullZones {

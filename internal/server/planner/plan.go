@@ -138,8 +138,9 @@ type node struct {
 
 	owns     []ident.Shard
 	replicas int
-	moving   int // handoffs under way, to it or from it
-	copies   int // repair copies that it has yet to finish
+	partners map[*node]int // how many replicas of its shards each node has
+	moving   int           // handoffs under way, to it or from it
+	copies   int           // repair copies that it has yet to finish
 }
 
 // These take a nil node, which stands for a boot or a volume that the configuration no longer has.

@@ -21,6 +21,8 @@ const (
 	// probationSamples is the fewest by which a new node can be judged.
 	probationSamples = 5
 
+	// echoPeers is how many nodes in service a node exchanges echoes with. More would only add connections.
+	echoPeers = 12
 	// BucketKey is the one object that every joining node writes, always with the same bytes.
 	BucketKey     = "config/probe"
 	bucketBytes   = 64 << 10
@@ -161,12 +163,9 @@ func (p *Prober) probeBucket(ctx context.Context, c *config.Config, self *config
 // pickPeer keeps to the nodes in service until one has answered: a wave of joiners may share a fault.
 // It picks no spot node, so that the loss of them all fails no probe. mu is held.
 func (p *Prober) pickPeer(c *config.Config, self *config.Node) *config.Node {
-	var peers []*config.Node
-	for i := range c.Nodes {
-		n := &c.Nodes[i]
-		if n != self && !n.Spot && (n.InService() || n.State == config.Joining && p.echoed && len(p.probes) > probationSamples) {
-			peers = append(peers, n)
-		}
+	peers := c.Neighbours(self.Boot, echoPeers, func(n *config.Node) bool { return !n.Spot && n.InService() })
+	if p.echoed && len(p.probes) > probationSamples {
+		peers = append(peers, c.Neighbours(self.Boot, echoPeers, func(n *config.Node) bool { return !n.Spot && n.State == config.Joining })...)
 	}
 	if len(peers) == 0 {
 		return nil

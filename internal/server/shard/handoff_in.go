@@ -1,8 +1,10 @@
 package shard
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"sync"
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/base/bucket"
@@ -17,6 +19,8 @@ const (
 	// silenceTimeout is how long a handoff waits for an old owner that does not answer, before a takeover is asked for.
 	silenceTimeout = time.Second
 
+	// connectTimeout bounds the wait for connections, of which a replica that is down would be the last.
+	connectTimeout = 100 * time.Millisecond
 	// warmTimeout bounds the warming, which only saves time later.
 	warmTimeout = 10 * time.Second
 )
@@ -33,6 +37,7 @@ func (o *owner) transferIn(s *assignment, cfg *config.Config, previous config.Se
 	o.incoming.began = h.Clock.Now()
 	s.previous.Store(&from.Addr)
 	defer s.previous.Store(nil)
+	connected := connectAhead(o.ctx, h.Peers, cfg, from, cfg.Segment(config.SegmentID{Shard: o.id, Epoch: o.epoch}))
 	preview, _, err := callWithRetry(o, previewMethod, from.Addr, req)
 	if err == nil && preview.Holders > 0 {
 		if err = h.pace.holders(o.ctx, preview.Holders); err == nil { // the shard may have new runs by now
@@ -52,6 +57,7 @@ func (o *owner) transferIn(s *assignment, cfg *config.Config, previous config.Se
 	if err != nil {
 		return err
 	}
+	connected.Wait()
 	req.Pollers = h.Grantor.Pollers()
 	resumed, err := h.pace.pause(o.ctx)
 	if err != nil {
@@ -80,6 +86,23 @@ func (o *owner) transferIn(s *assignment, cfg *config.Config, previous config.Se
 	}
 	o.leases, err = h.Grantor.Open(o.id, o.log.LeaseUntil, exported[yielded.StoreBytes:])
 	return err
+}
+
+// connectAhead makes the connections to the old owner and to a segment's replicas, so that no handshake is in the pause.
+func connectAhead(ctx context.Context, peers *wire.Client, cfg *config.Config, from *config.Node, segment *config.Segment) *sync.WaitGroup {
+	nodes := []*config.Node{from}
+	for _, replica := range segment.Replicas {
+		nodes = append(nodes, cmp.Or(cfg.NodeByVolume(replica.Volume), from))
+	}
+	var connected sync.WaitGroup
+	for _, node := range nodes {
+		connected.Go(func() {
+			ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+			defer cancel()
+			peers.Connect(ctx, node.Addr, wire.Bulk, wire.Control)
+		})
+	}
+	return &connected
 }
 
 // callWithRetry calls the old owner until it answers, refuses, or has been out of reach for too long.

@@ -148,6 +148,8 @@ func (c *conn) send(p []byte) int {
 	}
 	to.inbox = append(to.inbox, segment{bytes: p, arrives: c.arrival(len(p))})
 	to.buffered += len(p)
+	c.out.from.sent.Messages++
+	c.out.from.sent.Bytes += len(p)
 	if len(to.inbox) == 1 {
 		to.changed.Broadcast()
 	}

@@ -38,6 +38,17 @@ type machine struct {
 	isolated bool
 	// A write of more bytes than these is held back, unless they are zero.
 	mostIn, mostOut int
+	sent            Traffic
+}
+
+// Traffic counts writes to connections, and their bytes.
+type Traffic struct{ Messages, Bytes int }
+
+// Sent returns all that a host has sent so far.
+func (n *Net) Sent(name string) Traffic {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.machine(name).sent
 }
 
 // path is one direction between two machines.

@@ -1,0 +1,22 @@
+package config
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/shoal-fs/shoal/internal/base/ident"
+)
+
+// Neighbours returns at most count of the other nodes that fit: those whose boots follow self's in a ring. Boots are
+// random, so the neighbours are a fair sample that seldom changes, and each node is the neighbour of about as many.
+func (c *Config) Neighbours(self ident.Boot, count int, fits func(*Node) bool) (nodes []*Node) {
+	for i := range c.Nodes {
+		if n := &c.Nodes[i]; n.Boot != self && n.Addr != "" && fits(n) {
+			nodes = append(nodes, n)
+		}
+	}
+	if len(nodes) > count {
+		slices.SortFunc(nodes, func(a, b *Node) int { return cmp.Compare(a.Boot-self, b.Boot-self) })
+	}
+	return nodes[:min(len(nodes), count)]
+}
