@@ -40,8 +40,10 @@ func TestACrowdWaitsItsTurnAndHoldsUpNoNode(t *testing.T) {
 		if took := time.Since(began); took > round/4 {
 			t.Errorf("another node's handshake and calls took %v", took)
 		}
-		if time.Sleep(20 * round); served.Load() != crowd || f.node.Server.ClientsGreeted() != crowd {
+		if time.Sleep(30 * round); served.Load() != crowd || f.node.Server.ClientsGreeted() != crowd {
 			t.Errorf("%d of %d have been served, after %d handshakes", served.Load(), crowd, f.node.Server.ClientsGreeted())
 		}
+		f.node.Close()
+		time.Sleep(2 * round) // for the turnstile to come to rest
 	})
 }

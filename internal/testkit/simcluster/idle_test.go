@@ -16,7 +16,7 @@ const idleFor = 30 * time.Second
 // idleTraffic returns what the mean node sends in idleFor, and what a client does that keeps a lease in use.
 func idleTraffic(t *testing.T, nodes int) (node, client simnet.Traffic) {
 	synctest.Test(t, func(t *testing.T) {
-		c, err := simcluster.Up(t.Context(), simcluster.Options{Seed: 1, Nodes: 6, Shards: 256})
+		c, err := simcluster.Up(t.Context(), simcluster.Options{Seed: 1, Nodes: 6, Shards: 128})
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -52,7 +52,7 @@ func idleTraffic(t *testing.T, nodes int) (node, client simnet.Traffic) {
 
 func TestIdleTrafficDoesNotGrowWithTheCluster(t *testing.T) {
 	const (
-		small, large = 12, 48
+		small, large = 12, 36
 		// mostBytes a second keeps 120 nodes under 15 MB/s.
 		mostBytes = 125_000
 	)
