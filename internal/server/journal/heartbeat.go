@@ -27,7 +27,7 @@ var large = make([]byte, 10<<10)
 
 // padding is large while records or heartbeats are unanswered, and otherwise seldom.
 func (p *peer) padding() []byte {
-	if p.beats.Add(1)%padEvery == 1 || p.inFlight.Load() > 0 || p.missedBeats.Load() > 1 {
+	if p.beats.Add(1)%padEvery == 1 || p.owed.Load() > 0 || p.missedBeats.Load() > 1 {
 		return large
 	}
 	return nil

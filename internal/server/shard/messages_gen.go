@@ -445,7 +445,7 @@ func (z *handoffRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Pollers")
 			return
 		}
-		if zb0003 > 65536 {
+		if zb0003 > 262144 {
 			err = msgp.ErrLimitExceeded
 			return
 		}
