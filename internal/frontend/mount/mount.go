@@ -62,6 +62,7 @@ func Serve(ctx context.Context, opts Options) (err error) {
 	fs := newFileSystem(opts.State, opts.Log)
 	fs.state.inbox.Limit(opts.WriteBytes)
 	fs.saver.enable(&opts)
+	fusedev.ReserveProcessors(2) // The second is the hidden connection.
 	if link := fs.state.link; link != nil {
 		ctx = link.WhileKept(ctx)
 	}

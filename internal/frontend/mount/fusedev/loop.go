@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -29,6 +30,12 @@ const (
 	// do not expect EINTR from a disk.
 	cancelAfter = time.Second
 )
+
+// ReserveProcessors makes up for the idle workers of some connections. Each keeps one of Go's processors while it waits in its
+// read, until the runtime notices. If they kept all of them, an answer from the network would wait for 10 to 20 ms.
+func ReserveProcessors(connections int) {
+	runtime.GOMAXPROCS(max(runtime.GOMAXPROCS(0), connections*maxIdleWorkers+2))
+}
 
 // Handler is a file system.
 type Handler interface {
