@@ -24,6 +24,7 @@ A file describes the code as it was then, and may use names that have since chan
 - [A drain that has a deadline](drain-deadline.md)
 - [When a shard counts as served](served-shards.md)
 - [Machines that half work](half-working-machines.md)
+- [Spot nodes](spot-nodes.md)
 - [Upgrading without a stop](upgrades.md)
 
 ## The journal and writes
@@ -32,6 +33,9 @@ A file describes the code as it was then, and may use names that have since chan
 - [The journal volume](volume.md)
 - [Vouching after a restart](restarted-replicas.md)
 - [An owner that outlives both of its other replicas](living-owner.md)
+- [Reading during a takeover](early-reads.md)
+- [A dead worker's silence outlasts its shard's owner](carried-silence.md)
+- [Failover without the bucket: a model](dormant-successors.md)
 - [The write path](write-path.md)
 - [A change in one round trip](early-answers.md)
 - [Copies, and the calls of a shared folder](cheaper-changes.md)
@@ -65,6 +69,7 @@ A file describes the code as it was then, and may use names that have since chan
 - [Runs, packs and the way to the bucket](runs.md)
 - [Layers: flushing a small change to a chunk](layers.md)
 - [When a shard flushes](when-to-flush.md)
+- [Slowing down only while that helps](slowdown.md)
 - [Storage classes](storage-classes.md)
 - [When an unlinked file goes](purging.md)
 - [The S3 client and its stand-in](bucket-stand-in.md)

@@ -1,0 +1,40 @@
+# Slowing down only while that helps
+
+## The problem
+A store that is splitting a partition, or whose limit a neighbour uses up, answers SlowDown to a share of all requests at any rate. A tester, a model, put a front before the store that refused one request in ten.
+Cold reads then took 25 s to over a minute, and writes up to 29 s, while `status` said nothing. With as many replies of 500 the longest read took 1.6 s, so the pacer was the cause.
+
+It took 2 requests a second off the pace for each refusal, and added 0.1 for each answer. That balances at one refusal in 21. Any larger share that does not fall with the pace drives it to its floor.
+
+## Options
+| design | verdict |
+| --- | --- |
+| No pacer, and only each request's own pauses | Not built. Under a real limit the configuration's PUT would be refused as often as the flushes, and a takeover waits for that PUT. |
+| A floor that follows the number of waiting readers | Not built. It never slows down under a real limit either. |
+| Double the pace now and then, and keep it if more is served | Not built. Under a limit that several nodes share, each node's trial succeeds at the others' cost, so all of them stop pacing. |
+| **Notice that slowing down has been futile** | Chosen. Under a real limit, refusals end once the pace is below what the store has just served. If they go on at half of that, their share is ambient. |
+
+Once a share is ambient, the pacer ignores it, and a third of the rest, for 30 s. Requests are then repeated after 50 ms. With the usual doubling pauses, one request in 8,000 would wait for about 15 s at a share of a half.
+
+## What each step gave
+Three nodes ran on four cores of a busy machine, with 300 cold readers or 20 MiB/s of frames. Each figure is the longest call of one run.
+
+| | reads, 10% | 30% | 50% | writes, 10% |
+| --- | --- | --- | --- | --- |
+| release 0.3.0, by the tester | 25 to over 62 s | | | 14 to 29 s |
+| ambient shares, and readers tolerate a third at all times | 2.7 s | 3.0 s | 8.9 s | 14.6 s |
+| a gap of 3 s between refusals no longer ends a spell, and readers judge sooner | | | 6.7 s | 9.8 s |
+| flushes tolerate a fifth once a journal is 40% full | | | | 0.1 s |
+
+## Wrong guesses
+We expected the first step to cure the writers, since eight writers in a closed loop got 85% of the possible PUTs in a unit test. But a real node sends only 13 PUTs a second.
+At that rate chance leaves gaps of 3 s, in which the pace leaps. It then hovered between a half and all of what was needed, and never fell far enough to count as futile.
+A test with a fixed rate of arrivals shows that: its longest PUT takes 9.3 s without the last step.
+
+The tester suspected that small flushes gave way to others while they held the journal. That rule was left as it is.
+
+## What it costs
+One node's PUTs at a real limit are paced as before: 2,997 of a possible 3,000, with 5% refused. With filling journals up to a fifth are refused.
+Readers at a real limit get all of it, and have 36% refused where they had 5%. Their order is therefore less fair: the longest of 50 readers' waits was 6.9 s, where a queue would give about 1 s.
+
+A limit so low that the nodes' floors add up to more than it also looks ambient.
