@@ -140,11 +140,11 @@ func (m *Member) pollAll() {
 		}
 	}
 	var padding [][]byte
-	if slices.ContainsFunc(m.stored.Nodes, func(n config.Node) bool { return n.State != config.Down && w.peers[n.Boot].missed >= padTicks }) {
+	if slices.ContainsFunc(m.stored.Nodes, func(n config.Node) bool { return n.State != config.Down && m.peer(n.Boot).missed >= padTicks }) {
 		padding = [][]byte{route.Large}
 	}
 	for _, n := range m.stored.Nodes {
-		if p := w.peers[n.Boot]; !p.awaiting && n.Addr != "" {
+		if p := m.peer(n.Boot); !p.awaiting && n.Addr != "" {
 			p.awaiting = true
 			m.loops.Go(func() {
 				m.poll(m.ctx, callTimeout, n, request, padding...)
