@@ -20,7 +20,7 @@ A handoff passes the owner's own table on. A request for a lock travels with its
 The silence is counted afresh, as before, if a replica has restarted, if the takeover ends over 1 s after the old lease, or if the new owner's node has lately heard the client. The last two keep an outage of the servers from costing a living worker its locks.
 
 ## What it gave
-With a zone at once, the locks passed on after 9.4 s, as they do when no node fails. LATER
+With a zone at once, the locks passed on after 9.4 s, as they do when no node fails. With the zone 8 s later they took 14.0 s.
 
 ## What is left
 A lock is broken together with its holder's write lease, whose 3 s a new owner still counts afresh. So a failover in the last seconds of the silence adds up to 6 s.

@@ -1,0 +1,40 @@
+# Reading during a takeover
+
+## The problem
+A killed process cost as much as a silent machine: every call to its shards waited for 2.8 s. Watchers took 1.75 s to call it dead, and the new owner then waited out its lease.
+
+## Seeing the death
+A machine whose process has ended refuses connections. A watcher that meets such a refusal, from a node that answered until just then, takes it for dead at once. It polls the others again and plans 30 ms later, so that processes which die together share an epoch.
+Its polls name the dead, since the other nodes would otherwise vouch for a dead planner for another second.
+
+A firewall can refuse on behalf of a living node, so a refusal shortens no lease. Changes still wait for about 3 s.
+
+## Which reads are safe
+The old owner may live, and hide a committed record until its holders have confirmed. Its clients may also still read their caches. So the new owner answers only reads that touch no row of a record past the last position that the old one had shown. Appends and heartbeats carry that position.
+If a checkpoint has passed it, the rows are unknown, and all reads wait. So they do if no replica has vouched.
+
+| order of the takeover | verdict |
+| --- | --- |
+| Seal, read early under a lease of its own, wait, commit the start record | A model had checked this, and it was not built. The log's end is not final during the reads, so a later takeover can bring back a change whose call was given up long before. The planner may also drop such a segment as void while its lease runs. |
+| **Seal, commit the start record, read early, wait** | Chosen. The end is final, and the lease is the ordinary one. The owner reports its segment only after the wait, so a later takeover seals the old segment too, and waits for the same lease. |
+
+The same model was changed to the second order. It found no violation in all 28.8 million states with two owners and two writes, nor in all 65.8 million with three owners and one write, each with a caching reader.
+It fails if reads are not held, or are held only for uncommitted records. No search with a restart or an old disk was finished.
+
+Early reads grant leases, because a mount opens no file without one. A client's term with the old owner can thus end before its time, which a mount treats as any other lapse.
+
+## What it gave
+Six nodes and six mounts ran on 32 cores. Render night ran on four mounts at 80% of the rate that a closed loop had just reached, 8.6 or 10.6 tasks a second, with frames of 2 to 5 MB.
+Around each kill a fifth mount read 500 flushed files that it had never seen, and a sixth wrote to 500.
+
+| killed | open and read: median, p99, longest | reads over 1 s | longest write |
+| --- | --- | --- | --- |
+| n1 | 0.14, 0.62, 1.10 s | 2 | 2.85 s |
+| n0 | 0.14, 0.57, 1.00 s | 0 | 2.73 s |
+| n1 | 0.14, 0.83, 1.20 s | 2 | 2.76 s |
+| n0 | 0.14, 0.53, 0.66 s | 0 | 2.97 s |
+
+By the code, such a read waits for the next poll, up to 0.25 s, and for the configuration's PUT. It then waits for the new owner's cold metadata and the file's own bytes, at 50 to 200 ms for each request.
+
+## What went wrong
+The extra round of polls took for granted that the watcher had a record of every node, which only a tick made. A seed in which a node joined just before a refusal crashed there.
