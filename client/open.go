@@ -24,7 +24,7 @@ func (f *FS) Create(name string) (*File, error) {
 // OpenFile takes the flags of [os.OpenFile], and syscall.O_NOFOLLOW and O_DIRECTORY. A new file gets perm less the
 // umask. O_EXCL and O_APPEND hold across all clients. Devices, pipes and sockets cannot be opened.
 func (f *FS) OpenFile(name string, flag int, perm fs.FileMode) (*File, error) {
-	file, err := afresh(func() (*File, error) { return f.open(name, flag, syscall.S_IFREG|unixMode(perm&^f.umask)) })
+	file, err := afresh(func() (*File, error) { return f.open(name, flag, syscall.S_IFREG|unixMode(perm)) })
 	return file, f.pathError("open", name, err)
 }
 

@@ -13,7 +13,7 @@ import (
 
 // Mkdir makes a directory, with perm less the umask.
 func (f *FS) Mkdir(name string, perm fs.FileMode) error {
-	return f.pathError("mkdir", name, f.make(name, syscall.S_IFDIR|unixMode(perm&^f.umask), ""))
+	return f.pathError("mkdir", name, f.make(name, syscall.S_IFDIR|unixMode(perm), ""))
 }
 
 // changeAt makes a change to the last name of a path.
@@ -66,7 +66,7 @@ func (f *FS) create(at place, mode uint32, linkTarget string) (fsop.Attr, error)
 	if err := f.mayMake(at, mode&syscall.S_IFMT); err != nil {
 		return fsop.Attr{}, err
 	}
-	return f.client.Create(f.ctx, f.user, fsop.Create{Dir: at.dir, Name: at.name, Mode: mode, Target: linkTarget})
+	return f.client.Create(f.ctx, f.user, fsop.Create{Dir: at.dir, Name: at.name, Mode: mode, Target: linkTarget}.WithUmask(uint32(f.umask)))
 }
 
 // mayMake checks what the spelling of a path says against making an entry of this type there.

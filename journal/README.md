@@ -63,6 +63,8 @@ A file describes the code as it was then, and may use names that have since chan
 ## Many shows on one tree
 
 - [Projects: usage, quotas and confined credentials](projects.md)
+- [Finding and slowing one job](jobs.md)
+- [POSIX ACLs](acls.md)
 
 ## The bucket
 

@@ -60,6 +60,7 @@ func addUpFlags(flags *pflag.FlagSet, o *devcluster.Options) {
 	flags.Var((*size)(&o.Hardware.LinkSpeed), "link-speed", "what each node and mount can send, and receive, in a second (default: no limit)")
 	flags.Var((*size)(&o.Hardware.DiskSpeed), "disk-speed", "what each journal can write in a second (default: no limit)")
 	flags.BoolVar(&o.WritableMappings, writableMappingsFlag, o.WritableMappings, "give this flag of shoal mount to each mount that starts")
+	flags.BoolVar(&o.ACLs, "acl", o.ACLs, aclUsage)
 	addStoreFlags(flags, o.Store)
 }
 

@@ -8,6 +8,7 @@ import (
 	"unicode"
 
 	"github.com/shoal-fs/shoal/internal/base/creds"
+	"github.com/shoal-fs/shoal/internal/base/level"
 )
 
 const (
@@ -37,6 +38,12 @@ func PeerOf(ctx context.Context) Peer {
 		return Peer{c.name, c.socket.RemoteAddr(), c.from}
 	}
 	return Peer{}
+}
+
+// IsOld reports whether the caller of the handler that has ctx speaks the previous release's protocol.
+func IsOld(ctx context.Context) bool {
+	c, remote := ctx.Value(connKey{}).(*serverConn)
+	return remote && c.version < level.Current
 }
 
 // Traffic counts calls, and the bytes of their requests and of their replies' payloads.

@@ -74,15 +74,16 @@ type packedAttr struct {
 }
 
 type rareAttr struct {
-	parent   ident.Ino
-	undoneAt ident.Pos
-	writer   ident.Client
-	rdev     uint32
+	parent          ident.Ino
+	undoneAt        ident.Pos
+	writer          ident.Client
+	rdev            uint32
+	acl, defaultACL fsop.ACL
 }
 
 func packAttr(a *fsop.Attr) packedAttr {
 	var rare *rareAttr
-	if r := (rareAttr{a.Parent, a.UndoneAt, a.Writer, a.Rdev}); r != (rareAttr{}) {
+	if r := (rareAttr{a.Parent, a.UndoneAt, a.Writer, a.Rdev, a.ACL, a.DefaultACL}); r != (rareAttr{}) {
 		rare = new(r)
 	}
 	return packedAttr{
@@ -100,6 +101,7 @@ func (p *packedAttr) unpack() fsop.Attr {
 		Ino: p.ino, Parent: rare.parent, Size: p.size, Allocated: p.allocated, Atime: p.atime, Mtime: p.mtime, Ctime: p.ctime,
 		Version: p.version, DataVersion: p.dataVersion, UndoneAt: rare.undoneAt, Writer: rare.writer, ImmutableAt: p.immutableAt, Fixed: p.fixed,
 		Mode: p.mode, Nlink: p.nlink, UID: p.uid, GID: p.gid, Rdev: rare.rdev, HasXattrs: p.hasXattrs, Project: p.project,
+		ACL: rare.acl, DefaultACL: rare.defaultACL,
 	}
 }
 
@@ -139,6 +141,7 @@ func keepPacked(inodes *table[packedInode], inode *fsop.Inode, held Lease) {
 		e.value.large = &largeInode{inode.Target, inode.Chunks}
 		e.extra = uint32(int(unsafe.Sizeof(largeInode{})) + len(inode.Target) + sizeOf(inode.Chunks))
 	}
+	e.extra += uint32(len(inode.ACL) + len(inode.DefaultACL))
 	inodes.putLeased(uint64(inode.Ino), held, e)
 }
 
@@ -147,18 +150,19 @@ type access struct {
 	mode, uid, gid uint32
 	fixed          fsop.Fixity
 	immutableAt    ident.Pos
+	acl            fsop.ACL
 }
 
 func accessOf(dir *fsop.Attr) access {
-	return access{dir.Parent, dir.Mode, dir.UID, dir.GID, dir.Fixed, dir.ImmutableAt}
+	return access{dir.Parent, dir.Mode, dir.UID, dir.GID, dir.Fixed, dir.ImmutableAt, dir.ACL}
 }
 
 func (a access) attr(dir ident.Ino) fsop.Attr {
-	return fsop.Attr{Ino: dir, Parent: a.parent, Mode: a.mode, UID: a.uid, GID: a.gid, Fixed: a.fixed, ImmutableAt: a.immutableAt}
+	return fsop.Attr{Ino: dir, Parent: a.parent, Mode: a.mode, UID: a.uid, GID: a.gid, Fixed: a.fixed, ImmutableAt: a.immutableAt, ACL: a.acl}
 }
 
 func (m *metadata) keepAccess(dir *fsop.Attr, granted lease.Granted) {
-	m.access.putLeased(uint64(dir.Ino), granted.Lease(fsop.AccessKey(dir.Ino)), &entry[access]{value: accessOf(dir)})
+	m.access.putLeased(uint64(dir.Ino), granted.Lease(fsop.AccessKey(dir.Ino)), &entry[access]{value: accessOf(dir), extra: uint32(len(dir.ACL))})
 }
 
 type name struct {

@@ -22,12 +22,16 @@ var RuleSettleAccess = rule.Declare("the kernel has an inode's new mode and owne
 // The kernel checks permissions against its own copy of the mode and the owners, and may discard any reply that would
 // renew that. So no reply shows others than those that the kernel has been seen to have.
 
-type access struct{ mode, uid, gid uint32 }
+type access struct {
+	mode, uid, gid uint32
+	acl            fsop.ACL
+}
 
-func accessOf(a *fsop.Attr) access { return access{a.Mode, a.UID, a.GID} }
+func accessOf(a *fsop.Attr) access { return access{a.Mode, a.UID, a.GID, a.ACL} }
 
 type accessCache struct {
 	confirmed    access
+	hadACL       bool     // the kernel may have been given a mode that shows a mask
 	mayLackLinks bool     // the kernel has counted a link off, and may be left with none
 	pusher       *pusher  // or nil
 	owners       ownerSet // since the last SETATTR
@@ -60,6 +64,9 @@ func (fs *fileSystem) reachFor(r *request, reach reacher) reacher {
 
 // pushAccess is settleAccess that reports false if the node cannot be reached, as when the kernel does not have it.
 func (fs *fileSystem) pushAccess(ctx context.Context, n *node, attr *fsop.Attr, reach reacher) (settled bool, _ error) {
+	if err := fs.acls.refuseUnchecked(attr); err != nil {
+		return false, err
+	}
 	want := accessOf(attr)
 	n.mu.Lock()
 	defer n.mu.Unlock()
@@ -72,6 +79,7 @@ func (fs *fileSystem) pushAccess(ctx context.Context, n *node, attr *fsop.Attr, 
 	if isSettled() || !RuleSettleAccess.Kept() {
 		return true, nil
 	}
+	fs.acls.forget(n)
 	if n.confirmed = (access{}); reach == nil {
 		return false, nil
 	}
@@ -105,7 +113,7 @@ func (fs *fileSystem) pushAccess(ctx context.Context, n *node, attr *fsop.Attr, 
 		if n.mu.Lock(); err != nil {
 			return false, err
 		}
-		p.access, p.links = accessOf(&now), now.Nlink
+		p.access, p.links, n.hadACL = accessOf(&now), now.Nlink, n.hadACL || now.ACL != ""
 		n.owners.add(now.UID)
 		n.mu.Unlock()
 		_, _ = fs.sizeOf(own, unix.AT_STATX_FORCE_SYNC)

@@ -112,6 +112,7 @@ func (n *node) noteAttr(attr *fsop.Attr) {
 		n.immutableAt.Store(uint64(attr.ImmutableAt))
 	}
 	n.owners.add(attr.UID)
+	n.hadACL = n.hadACL || attr.ACL != ""
 	n.noteSize(attr)
 }
 
@@ -229,7 +230,7 @@ func (fs *fileSystem) hotDir(n *node) (fsop.Attr, bool) {
 // withFreshAccess updates what a path walk needs of a directory. The rest is old, so stat must never see the result.
 func (fs *fileSystem) withFreshAccess(ctx context.Context, attr fsop.Attr) (fsop.Attr, error) {
 	access, _, err := fs.client.Access(ctx, attr.Ino)
-	attr.Mode, attr.UID, attr.GID, attr.Parent = access.Mode, access.UID, access.GID, access.Parent
+	attr.Mode, attr.UID, attr.GID, attr.ACL, attr.Parent = access.Mode, access.UID, access.GID, access.ACL, access.Parent
 	return attr, err
 }
 
@@ -268,7 +269,7 @@ func (fs *fileSystem) getattr(r *request, n *node) error {
 			return nil
 		}
 	}
-	if n.id == fusedev.RootID && answerCutOffDF(fs, r, n) {
+	if answerCutOffDF(fs, r, n) {
 		return nil
 	}
 	inode, lease, err := fs.statFor(r, n, seeks)

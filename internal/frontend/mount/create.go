@@ -15,7 +15,7 @@ import (
 func (fs *fileSystem) create(r *request, dir *node) error {
 	in, rest := fusedev.Parse[fuse.CreateIn](r)
 	name, _ := fusedev.CutName(rest)
-	at, op := place{dir, name}, fsop.Create{Name: name, Mode: in.Mode}
+	at, op := place{dir, name}, fsop.Create{Name: name, Mode: in.Mode}.WithUmask(in.Umask)
 	repeated := fs.trailOf(r.Thread()).mayRepeat() || r.Replayed()
 	return fs.changeNames(r, func() error { return fs.createOrOpen(r, at, op, in.Flags, repeated) }, at)
 }
@@ -23,7 +23,7 @@ func (fs *fileSystem) create(r *request, dir *node) error {
 // tmpfile makes a file with no name.
 func (fs *fileSystem) tmpfile(r *request, dir *node) error {
 	in, _ := fusedev.Parse[fuse.CreateIn](r)
-	attr, err := fs.newInode(r, dir, fsop.Create{Mode: in.Mode, Unnamed: true})
+	attr, err := fs.newInode(r, dir, fsop.Create{Mode: in.Mode, Unnamed: true}.WithUmask(in.Umask))
 	if err != nil {
 		return err
 	}
@@ -128,7 +128,7 @@ func (fs *fileSystem) mayOpenExisting(r *request, attr *fsop.Attr, want uint32, 
 	outsider := fsop.User{UID: r.Uid, GID: r.Gid, Limited: true}
 	member := fsop.User{UID: r.Uid, GID: attr.GID, Limited: true}
 	switch {
-	case seen && may(user), may(outsider) && may(member):
+	case seen && may(user), may(outsider) && may(member) && attr.ACL == "":
 		return nil
 	case !seen && !repeated:
 		return unix.ESTALE

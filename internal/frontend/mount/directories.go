@@ -40,13 +40,13 @@ func (fs *fileSystem) makeEntry(r *request, dir *node, op fsop.Create) error {
 func (fs *fileSystem) mknod(r *request, dir *node) error {
 	in, rest := fusedev.Parse[fuse.MknodIn](r)
 	name, _ := fusedev.CutName(rest)
-	return fs.makeEntry(r, dir, fsop.Create{Name: name, Mode: in.Mode, Rdev: in.Rdev})
+	return fs.makeEntry(r, dir, fsop.Create{Name: name, Mode: in.Mode, Rdev: in.Rdev}.WithUmask(in.Umask))
 }
 
 func (fs *fileSystem) mkdir(r *request, dir *node) error {
 	in, rest := fusedev.Parse[fuse.MkdirIn](r)
 	name, _ := fusedev.CutName(rest)
-	return fs.makeEntry(r, dir, fsop.Create{Name: name, Mode: unix.S_IFDIR | in.Mode&0o7777})
+	return fs.makeEntry(r, dir, fsop.Create{Name: name, Mode: unix.S_IFDIR | in.Mode&0o7777}.WithUmask(in.Umask))
 }
 
 func (fs *fileSystem) symlink(r *request, dir *node) error {

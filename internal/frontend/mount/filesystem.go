@@ -44,6 +44,7 @@ type services struct {
 type fileSystem struct {
 	services
 	jobs jobs
+	acls acls
 	*names
 	pages      pages
 	sizes      sizes
@@ -86,6 +87,7 @@ func newFileSystem(state *State, log *slog.Logger) *fileSystem {
 	fs.immutables = immutables{unchanging: unchanging{&fs.services}, sizes: &fs.sizes}
 	fs.backed.fs, fs.jobs.fs = fs, fs
 	fs.saver.fs = fs
+	fs.acls.services = &fs.services
 	return fs
 }
 

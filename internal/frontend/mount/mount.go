@@ -118,6 +118,7 @@ func (fs *fileSystem) mount(opts Options) (err error) {
 		fs.conn, err = fusedev.Mount(fusedev.Options{
 			Dir: dir, RootIno: uint64(fs.rootIno), Via: opts.Via, Subtype: subtype, Source: cmp.Or(opts.Source, fs.label), NoExec: opts.NoExec,
 			AllowOther: opts.AllowOther, ReadOnly: fs.client.Facts().ReadOnly, Inbox: fs.state.inbox, Log: opts.Log,
+			ACLs:      fs.client.Policy().ACLs || len(fs.client.Nodes()) == 0, // a tree that has not been reached may have them
 			MapDirect: opts.Mappings.Writable, DirtyBytes: opts.WriteBytes / 2,
 			PassThrough: !opts.Mappings.Writable && fs.state.backingDevice != nil && RuleBacking.Kept(),
 		})

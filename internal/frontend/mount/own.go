@@ -186,6 +186,8 @@ func (fs *fileSystem) answerOwn(r *request) bool {
 		r.Reply(nil)
 	case fs.ownCalls.Load() > 0 && (op == fusedev.Lookup || op == fusedev.Getattr || op == fusedev.Open) && isOwn(r) && !fs.isMover(r):
 		fs.answerOwnCall(r)
+	case r.Node() == ownFolder && op == fusedev.Getxattr:
+		r.Fail(unix.ENODATA)
 	case r.Node() == ownFolder:
 		r.Fail(unix.ENOENT)
 	default:

@@ -19,11 +19,13 @@ import (
 // cluster checks changes, and the mount checks what only reads: each step of a path, an open, and an extended attribute.
 
 // openToAll reports whether a mode gives everybody some permissions.
-func openToAll(attr *fsop.Attr, want uint32) bool { return attr.Mode&(want*0o111) == want*0o111 }
+func openToAll(attr *fsop.Attr, want uint32) bool {
+	return attr.Mode&(want*0o111) == want*0o111 && attr.ACL == ""
+}
 
 // squashingBars reports whether the caller is refused an inode that the kernel may have allowed it as user or group 0.
 func squashingBars(r *request, attr *fsop.Attr, want uint32) bool {
-	if openToAll(attr, want) || r.Uid != 0 && attr.UID != 0 && attr.GID != 0 || isOwn(r) {
+	if openToAll(attr, want) || r.Uid != 0 && attr.UID != 0 && attr.GID != 0 && attr.ACL == "" || isOwn(r) {
 		return false
 	}
 	return !new(new(userOf(r)).Squashed()).May(attr, want)

@@ -7,6 +7,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
+	"github.com/shoal-fs/shoal/internal/frontend/fsclient"
 	"github.com/shoal-fs/shoal/internal/frontend/mount/fusedev"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 	"github.com/shoal-fs/shoal/internal/proto/project"
@@ -41,15 +42,23 @@ func (fs *fileSystem) statfs(r *request, n *node) error {
 
 func isDFAtRoot(r *request) bool { return r.Node() == fusedev.RootID && r.Thread().Name() == "df" }
 
-// answerCutOffDF answers a GETATTR if it is df's, and the cluster is slow to tell. The kernel discards the reply, and shows the
-// attributes that it has.
-func answerCutOffDF(fs *fileSystem, r *request, root *node) bool {
-	if _, lease := fs.client.CachedAttr(root.ino); lease.Until() > leaseClock.Now().Add(dfWait) || !isDFAtRoot(r) {
+// isCutOffDF reports whether a request is df's about the root, and the cluster is slow to tell of that.
+func isCutOffDF(client *fsclient.Client, r *request) bool {
+	if r.Node() != fusedev.RootID {
+		return false
+	}
+	if _, lease := client.CachedAttr(client.Facts().Root); lease.Until() > leaseClock.Now().Add(dfWait) || !isDFAtRoot(r) {
 		return false
 	}
 	ctx, cancel := context.WithTimeout(r.Context(), dfWait)
 	defer cancel()
-	if _, _, err := fs.client.Stat(ctx, root.ino); err == nil || ctx.Err() == nil || fs.conn.DropAttr(root.id) != nil {
+	_, _, err := client.Stat(ctx, client.Facts().Root)
+	return err != nil && ctx.Err() != nil
+}
+
+// answerCutOffDF answers such a GETATTR. The kernel discards the reply, and shows the attributes that it has.
+func answerCutOffDF(fs *fileSystem, r *request, root *node) bool {
+	if !isCutOffDF(fs.client, r) || fs.conn.DropAttr(root.id) != nil {
 		return false
 	}
 	attr := root.lastAttr()

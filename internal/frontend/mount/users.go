@@ -86,7 +86,7 @@ func restsOnPrivilege(r *request) bool {
 			rest = rest[8:] // its size and flags
 		}
 		name, _ := fusedev.CutName(rest)
-		return !strings.HasPrefix(name, "user.")
+		return !strings.HasPrefix(name, "user.") && !fsop.IsACLName(name)
 	case fusedev.Mknod:
 		in, _ := fusedev.Parse[fuse.MknodIn](r)
 		return in.Mode&unix.S_IFMT == unix.S_IFCHR || in.Mode&unix.S_IFMT == unix.S_IFBLK
@@ -135,6 +135,14 @@ func setterOf(r *request, n *node, op *fsop.SetAttr) fsop.User {
 		return userOf(r) // the kernel has not asked for the owner
 	}
 	return ownerOf(r, func(uid uint32) bool { return n.mayHaveOwned(uid) && (op.UID == nil || *op.UID == uid) })
+}
+
+// xattrSetterOf is userOf for a change of an extended attribute. Only an owner may change an ACL.
+func xattrSetterOf(r *request, n *node, name string) fsop.User {
+	if fsop.IsACLName(name) {
+		return ownerOf(r, n.mayHaveOwned)
+	}
+	return userOf(r)
 }
 
 // removerOf is userOf for a change that takes names away, which a sticky folder allows only to owners.

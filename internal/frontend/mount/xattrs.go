@@ -11,12 +11,12 @@ import (
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 )
 
-// cutXattrName refuses the namespaces that no local disk stores plainly. That includes POSIX ACLs, which nothing here
-// would enforce.
-func cutXattrName(data []byte) (name string, rest []byte, err error) {
+// cutXattrName refuses the namespaces that no local disk stores plainly. That includes POSIX ACLs, unless the kernel
+// enforces them.
+func (s *services) cutXattrName(data []byte) (name string, rest []byte, err error) {
 	name, rest = fusedev.CutName(data)
 	switch space, _, found := strings.Cut(name, "."); {
-	case found && (space == "user" || space == "trusted" || space == "security"):
+	case found && (space == "user" || space == "trusted" || space == "security"), fsop.IsACLName(name) && s.conn.ChecksACLs():
 		return name, rest, nil
 	default:
 		return "", nil, unix.EOPNOTSUPP
@@ -27,7 +27,7 @@ func (fs *fileSystem) changeXattr(r *request, n *node, op fsop.SetXattr) error {
 	if err := n.awaitSaved(r.Context()); err != nil {
 		return err
 	}
-	return acknowledge(r, fs.client.SetXattr(r.Context(), userOf(r), op))
+	return acknowledge(r, fs.client.SetXattr(r.Context(), xattrSetterOf(r, n, op.Name), op))
 }
 
 func (fs *fileSystem) setxattr(r *request, n *node) error {
@@ -36,7 +36,7 @@ func (fs *fileSystem) setxattr(r *request, n *node) error {
 		fuse.InHeader
 		_, flags uint32
 	}](r)
-	name, value, err := cutXattrName(rest)
+	name, value, err := fs.cutXattrName(rest)
 	if err != nil {
 		return err
 	}
@@ -52,7 +52,7 @@ func (fs *fileSystem) removexattr(r *request, n *node) error {
 		fs.holdForPush(n)
 	}
 	_, rest := fusedev.Parse[fuse.InHeader](r)
-	name, _, err := cutXattrName(rest)
+	name, _, err := fs.cutXattrName(rest)
 	if err != nil {
 		return err
 	}
@@ -64,9 +64,12 @@ func (fs *fileSystem) getxattr(r *request, n *node) error {
 	if string(rest) == labelXattr+"\x00" {
 		return replySized(r, in.Size, []byte(fs.label))
 	}
-	name, _, err := cutXattrName(rest)
+	name, _, err := fs.cutXattrName(rest)
 	if err != nil {
 		return err
+	}
+	if fsop.IsACLName(name) {
+		return fs.acls.answer(r, n, name, in.Size)
 	}
 	if err := fs.checkSquashedXattr(r, n, name); err != nil {
 		return err
@@ -91,6 +94,13 @@ func (fs *fileSystem) listxattr(r *request, n *node) error {
 	xattrs, err := fs.client.Xattrs(r.Context(), n.ino)
 	if err != nil {
 		return err
+	}
+	if fs.conn.ChecksACLs() {
+		attr, _, err := fs.statAttr(r.Context(), n.ino)
+		if err != nil {
+			return err
+		}
+		xattrs = append(attr.ACLs(), xattrs...)
 	}
 	var names []byte
 	for _, xattr := range xattrs {

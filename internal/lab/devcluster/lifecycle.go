@@ -93,6 +93,11 @@ func (c *Cluster) launch(ctx context.Context, s *state) error {
 	if _, err := c.Keyring().FormatAt(ctx, store, s.Options.Shards, cmp.Or(s.Options.Level, level.Current)); err != nil {
 		return err
 	}
+	if s.Options.ACLs {
+		if err := admin.AllowACLs(ctx, store); err != nil {
+			return err
+		}
+	}
 	if !slices.ContainsFunc(c.nodes(), func(p process) bool { return exists(p.journal()) }) {
 		if err := admin.ResumeFromBucket(ctx, store); err != nil {
 			return err

@@ -46,6 +46,8 @@ type Options struct {
 	DieWithCaller bool `json:"die_with_caller"`
 	// Progress becomes Cluster.Progress.
 	Progress func(step string) `json:"-"`
+	// ACLs is as in config.Policy.
+	ACLs bool `json:",omitempty"`
 }
 
 // WritableMappingsVariable stands for `shoal mount --writable-mappings`. A release that lacks the flag ignores it.

@@ -2,10 +2,12 @@ package admin
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
 
+	"github.com/shoal-fs/shoal/internal/base/bucket"
 	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/base/wire"
 	"github.com/shoal-fs/shoal/internal/proto/config"
@@ -13,7 +15,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/server/planner"
 )
 
-// ChangePolicy returns once the bucket has the change. Running clients hear of it within a second or so.
+// ChangePolicy returns once every node that answers has the change. Running clients hear of it within a second or so.
 func (c *Cluster) ChangePolicy(ctx context.Context, change config.PolicyChange) error {
 	offered, err := c.Level(ctx)
 	if err == nil {
@@ -22,7 +24,24 @@ func (c *Cluster) ChangePolicy(ctx context.Context, change config.PolicyChange) 
 	if err != nil {
 		return err
 	}
-	return c.ask(ctx, &planner.Request{Policy: &change})
+	if err := c.ask(ctx, &planner.Request{Policy: &change}); err != nil {
+		return err
+	}
+	changed := c.newest()
+	return c.watch(ctx, func(string) {}, func(s *sight) (bool, error) {
+		return !slices.ContainsFunc(s.view().Alive, func(r *planner.Report) bool { return r.Epoch < changed }), nil
+	})
+}
+
+// AllowACLs is ChangePolicy for a tree that has no nodes.
+func AllowACLs(ctx context.Context, b bucket.Bucket) error {
+	_, err := storeIn(b).Update(ctx, func(draft *config.Config) (bool, error) {
+		if len(draft.Nodes) > 0 && !draft.Policy.ACLs {
+			return false, errors.New("the tree is in use, and has no ACLs: allow them with `shoal acl enable`")
+		}
+		return draft.ChangePolicy(&config.PolicyChange{AllowACLs: true})
+	})
+	return err
 }
 
 // Slow adds or replaces a slowing. It refuses a host that has no client connected, since that is likely to be mistyped.

@@ -163,7 +163,7 @@ func (p *Plan) newConfiguration() *config.Config {
 	epoch := source.epoch + 1 + attemptEpochs
 	return &config.Config{
 		Cluster: p.Cluster, CacheID: p.firstLife(), Epoch: epoch, Begun: epoch, LivesSince: epoch, LivesForgotten: epoch,
-		Level: source.level, Offered: source.offered, Unrepaired: source.unrepaired, Snapshots: source.snapshots,
+		Level: source.level, Offered: source.offered, Unrepaired: source.unrepaired, Snapshots: source.snapshots, Policy: source.policy,
 		Shards: make([]config.Shard, len(source.shards)), Changed: slices.Repeat([]ident.Epoch{epoch}, len(source.shards)),
 		Writes: []config.WriteID{ident.Mint[config.WriteID](p.o.Random)},
 	}

@@ -26,6 +26,7 @@ type Source struct {
 	shards  []config.Checkpoint
 	// These are as in config.Config.
 	level, offered level.Level
+	policy         config.Policy
 	unrepaired     ident.Epoch
 
 	snapshots config.Snapshots
@@ -77,7 +78,7 @@ func loadStopped(ctx context.Context, store *config.Store) (*config.Config, erro
 }
 
 func sourceIn(c *config.Config) *Source {
-	s := &Source{cluster: c.Cluster, epoch: c.Epoch, level: c.Level, offered: c.Offered, unrepaired: c.Unrepaired, snapshots: c.Snapshots}
+	s := &Source{cluster: c.Cluster, epoch: c.Epoch, level: c.Level, offered: c.Offered, unrepaired: c.Unrepaired, snapshots: c.Snapshots, policy: c.Policy}
 	for _, shard := range c.Shards {
 		s.shards = append(s.shards, shard.Base)
 	}

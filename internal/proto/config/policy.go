@@ -21,6 +21,9 @@ const (
 // Policy is what operators have set for the tree's users. Clients get it with their routing tables.
 type Policy struct {
 	Slowings []Slowing
+	// ACLs lets files have POSIX ACLs. It is off because the kernel then asks a mount twice as often in each walk of a path, even
+	// where there is no ACL. Turn it on if modes cannot say who may use a show. It cannot be turned off. See journal/acls.md.
+	ACLs bool
 }
 
 // Slowing limits the calls of a user, of a host, or of a user on a host. Each client keeps to it apart.
@@ -34,13 +37,17 @@ type Slowing struct {
 }
 
 // Equal reports whether two policies are the same.
-func (p *Policy) Equal(other *Policy) bool { return slices.Equal(p.Slowings, other.Slowings) }
+func (p *Policy) Equal(other *Policy) bool {
+	return slices.Equal(p.Slowings, other.Slowings) && p.ACLs == other.ACLs
+}
 
 // PolicyChange changes the parts of a Policy that it sets.
 type PolicyChange struct {
 	// Slow replaces any slowing of the same user and host. Those that have ended by Now are dropped, which may include this one.
 	Slow *Slowing
 	Now  int64
+
+	AllowACLs bool
 }
 
 // ChangePolicy changes a draft, or refuses and leaves it alone.
@@ -49,6 +56,7 @@ func (c *Config) ChangePolicy(change *PolicyChange) (changed bool, _ error) {
 		return false, err
 	}
 	next := c.Policy
+	next.ACLs = next.ACLs || change.AllowACLs
 	if slow := change.Slow; slow != nil {
 		next.Slowings = slices.DeleteFunc(slices.Clone(next.Slowings), func(s Slowing) bool { return s.User == slow.User && s.Host == slow.Host })
 		next.Slowings = slices.DeleteFunc(append(next.Slowings, *slow), func(s Slowing) bool { return s.Until <= change.Now })

@@ -14,8 +14,8 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *Policy) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 1
-	o = append(o, 0x91)
+	// array header, size 2
+	o = append(o, 0x92)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Slowings)))
 	for za0001 := range z.Slowings {
 		o, err = z.Slowings[za0001].MarshalMsg(o)
@@ -24,6 +24,7 @@ func (z *Policy) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendBool(o, z.ACLs)
 	return
 }
 
@@ -61,6 +62,14 @@ func (z *Policy) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.ACLs, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ACLs")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -79,14 +88,15 @@ func (z *Policy) Msgsize() (s int) {
 	for za0001 := range z.Slowings {
 		s += z.Slowings[za0001].Msgsize()
 	}
+	s += msgp.BoolSize
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *PolicyChange) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	if z.Slow == nil {
 		o = msgp.AppendNil(o)
 	} else {
@@ -97,6 +107,7 @@ func (z *PolicyChange) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendInt64(o, z.Now)
+	o = msgp.AppendBool(o, z.AllowACLs)
 	return
 }
 
@@ -136,6 +147,14 @@ func (z *PolicyChange) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.AllowACLs, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "AllowACLs")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -156,7 +175,7 @@ func (z *PolicyChange) Msgsize() (s int) {
 	} else {
 		s += z.Slow.Msgsize()
 	}
-	s += msgp.Int64Size
+	s += msgp.Int64Size + msgp.BoolSize
 	return
 }
 

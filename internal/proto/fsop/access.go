@@ -92,6 +92,8 @@ func (u *User) May(a *Attr, want uint32) bool {
 		return true
 	case u.UID == a.UID:
 		return a.Mode>>6&want == want
+	case a.ACL != "" && a.Mode&0o070 != 0: // Linux passes over an ACL whose mask is empty.
+		return u.mayByACL(a, want)
 	case u.InGroup(a.GID):
 		return a.Mode>>3&want == want || u.Checked && a.Mode&want == want
 	}

@@ -100,6 +100,8 @@ type Create struct {
 	InTurn bool
 	// Unnamed makes a regular file with no Name, as O_TMPFILE does. It lasts while it is open, or once a Link has named it.
 	Unnamed bool
+	// Umasked has the permissions that the umask has taken from Mode.
+	Umasked uint32
 }
 
 // Link gives an inode another name.

@@ -788,8 +788,8 @@ func (z *CloseCheck) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Create) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o, err = z.Dir.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Dir")
@@ -802,6 +802,7 @@ func (z *Create) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.Small)
 	o = msgp.AppendBool(o, z.InTurn)
 	o = msgp.AppendBool(o, z.Unnamed)
+	o = msgp.AppendUint32(o, z.Umasked)
 	return
 }
 
@@ -878,6 +879,14 @@ func (z *Create) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Umasked, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Umasked")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -892,7 +901,7 @@ func (z *Create) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Create) Msgsize() (s int) {
-	s = 1 + z.Dir.Msgsize() + msgp.StringPrefixSize + len(z.Name) + msgp.Uint32Size + msgp.Uint32Size + msgp.StringPrefixSize + len(z.Target) + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
+	s = 1 + z.Dir.Msgsize() + msgp.StringPrefixSize + len(z.Name) + msgp.Uint32Size + msgp.Uint32Size + msgp.StringPrefixSize + len(z.Target) + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.Uint32Size
 	return
 }
 

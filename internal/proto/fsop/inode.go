@@ -30,6 +30,9 @@ const (
 // Time is nanoseconds since 1970.
 type Time int64
 
+// ACL is a POSIX ACL, as the entries of its extended attribute. The empty one stands for none.
+type ACL string
+
 // Attr is what stat shows, and the versions behind it.
 type Attr struct {
 	Ino                 ident.Ino
@@ -50,6 +53,8 @@ type Attr struct {
 	Project     ident.Project
 	Fixed       uint8     // a Fixity
 	ImmutableAt ident.Pos // where it last got FixedContents or FixedAttrs, or a later salvage that left those; or zero
+	// ACL is empty unless it says more than the mode, which then has its mask in the group's place.
+	ACL, DefaultACL ACL
 }
 
 // Type returns the S_IFMT bits of the mode.

@@ -12,10 +12,38 @@ const (
 )
 
 // MarshalMsg implements msgp.Marshaler
+func (z ACL) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendString(o, string(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ACL) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 string
+		zb0001, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = ACL(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z ACL) Msgsize() (s int) {
+	s = msgp.StringPrefixSize + len(string(z))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Attr) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 20
-	o = append(o, 0xdc, 0x0, 0x14)
+	// array header, size 22
+	o = append(o, 0xdc, 0x0, 0x16)
 	o, err = z.Ino.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Ino")
@@ -68,6 +96,8 @@ func (z *Attr) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "ImmutableAt")
 		return
 	}
+	o = msgp.AppendString(o, string(z.ACL))
+	o = msgp.AppendString(o, string(z.DefaultACL))
 	return
 }
 
@@ -252,6 +282,30 @@ func (z *Attr) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0005 string
+			zb0005, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ACL")
+				return
+			}
+			z.ACL = ACL(zb0005)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0006 string
+			zb0006, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "DefaultACL")
+				return
+			}
+			z.DefaultACL = ACL(zb0006)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -266,7 +320,7 @@ func (z *Attr) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Attr) Msgsize() (s int) {
-	s = 3 + z.Ino.Msgsize() + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + z.Version.Msgsize() + z.DataVersion.Msgsize() + z.Parent.Msgsize() + msgp.BoolSize + z.Writer.Msgsize() + z.UndoneAt.Msgsize() + z.Project.Msgsize() + msgp.Uint8Size + z.ImmutableAt.Msgsize()
+	s = 3 + z.Ino.Msgsize() + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + z.Version.Msgsize() + z.DataVersion.Msgsize() + z.Parent.Msgsize() + msgp.BoolSize + z.Writer.Msgsize() + z.UndoneAt.Msgsize() + z.Project.Msgsize() + msgp.Uint8Size + z.ImmutableAt.Msgsize() + msgp.StringPrefixSize + len(string(z.ACL)) + msgp.StringPrefixSize + len(string(z.DefaultACL))
 	return
 }
 

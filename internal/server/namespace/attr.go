@@ -46,7 +46,7 @@ func (t *Txn) setAttr(req *Request) (fsop.Attr, error) {
 	assign(&node.UID, set.UID)
 	assign(&node.GID, set.GID)
 	if set.Mode != nil {
-		node.Mode = node.Type() | *set.Mode&permissionBits
+		node.SetPermissions(*set.Mode)
 		if !user.MaySetGID(&node.Attr) {
 			node.Mode &^= syscall.S_ISGID
 		}
@@ -118,7 +118,7 @@ func regular(a *fsop.Attr) error {
 // root is squashed is trusted only as far as some other user could have passed that check, and not at all for nobody:
 // its kernel lets root open anything.
 func mayWriteOpened(req *Request, a *fsop.Attr) error {
-	onlyRoot := a.UID == 0 && a.Mode&syscall.S_IWOTH == 0 && (a.GID == 0 || a.Mode&syscall.S_IWGRP == 0)
+	onlyRoot := a.UID == 0 && a.Mode&syscall.S_IWOTH == 0 && (a.GID == 0 && a.ACL == "" || a.Mode&syscall.S_IWGRP == 0)
 	if req.User.NotRoot && (onlyRoot || req.User.UID == fsop.Nobody && !req.User.Owns(a) && !req.User.May(a, unix.W_OK)) {
 		return syscall.EACCES
 	}

@@ -166,6 +166,7 @@ func (p *planner) create(c *fsop.Create) ([]Step, error) {
 	if !p.user.InGroup(born.GID) && !p.user.Can(fsop.CapSetID, &at.dir) && born.Mode&syscall.S_IXGRP != 0 {
 		born.Mode &^= syscall.S_ISGID
 	}
+	born.Inherit(&at.dir, c.Umasked)
 	switch born.Type() {
 	case syscall.S_IFREG:
 		born.Parent = c.Dir // which becomes its Folder

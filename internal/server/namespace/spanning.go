@@ -39,9 +39,10 @@ type Step struct {
 
 // Access is the part of a directory on which the checks of a plan rest.
 type Access struct {
-	Mode, UID, GID uint32
-	Project        ident.Project
-	Fixed          uint8
+	Mode, UID, GID  uint32
+	Project         ident.Project
+	Fixed           uint8
+	ACL, DefaultACL fsop.ACL
 }
 
 // EntryStep changes what a name in the directory stands for.

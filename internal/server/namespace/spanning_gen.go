@@ -15,8 +15,8 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *Access) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendUint32(o, z.Mode)
 	o = msgp.AppendUint32(o, z.UID)
 	o = msgp.AppendUint32(o, z.GID)
@@ -26,6 +26,16 @@ func (z *Access) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendUint8(o, z.Fixed)
+	o, err = z.ACL.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "ACL")
+		return
+	}
+	o, err = z.DefaultACL.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "DefaultACL")
+		return
+	}
 	return
 }
 
@@ -78,6 +88,22 @@ func (z *Access) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.ACL.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ACL")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.DefaultACL.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "DefaultACL")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -92,7 +118,7 @@ func (z *Access) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Access) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint32Size + z.Project.Msgsize() + msgp.Uint8Size
+	s = 1 + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint32Size + z.Project.Msgsize() + msgp.Uint8Size + z.ACL.Msgsize() + z.DefaultACL.Msgsize()
 	return
 }
 

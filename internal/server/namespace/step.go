@@ -38,7 +38,7 @@ func (p *Plan) On(shard ident.Shard) []Step {
 }
 
 func accessOf(dir *fsop.Attr) Access {
-	return Access{Mode: dir.Mode, UID: dir.UID, GID: dir.GID, Project: dir.Project, Fixed: dir.Fixed}
+	return Access{Mode: dir.Mode, UID: dir.UID, GID: dir.GID, Project: dir.Project, Fixed: dir.Fixed, ACL: dir.ACL, DefaultACL: dir.DefaultACL}
 }
 
 // run checks and takes steps. It returns the inode that they made or gave a new link, if any.

@@ -25,6 +25,9 @@ func (t *Txn) setXattr(user *fsop.User, set *fsop.SetXattr) error {
 	if err = cmp.Or(err, mayAlter(&node.Attr, fsop.FixedAttrs)); err != nil {
 		return err
 	}
+	if fsop.IsACLName(set.Name) {
+		return t.setACL(user, &node, set)
+	}
 	// The kernel takes a program's capabilities away in the name of whoever changes it.
 	goesWithAChange := set.Remove && set.Name == "security.capability" && user.Checked && (user.Owns(&node.Attr) || user.May(&node.Attr, unix.W_OK))
 	if err := maySetXattr(user, &node.Attr, &set.Xattr); err != nil && !goesWithAChange {

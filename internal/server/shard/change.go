@@ -50,6 +50,10 @@ func (h *Host) change(ctx context.Context, from creds.Identity, c *fsop.Change, 
 		reply(nil, err)
 		return
 	}
+	if c.SetXattr != nil && fsop.IsACLName(c.SetXattr.Name) && !h.config.Load().Policy.ACLs {
+		reply(nil, syscall.EOPNOTSUPP)
+		return
+	}
 	o.countOp()
 	h.folders.noteChange(c)
 	o.change(ctx, req, payload, reply)

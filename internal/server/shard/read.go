@@ -71,7 +71,7 @@ func (o *owner) localInode(v commit.View, dir *fsop.Attr, entry fsop.Entry, read
 	}
 	_, unsaved := errors.AsType[*namespace.WriteLeasedError](err)
 	_, early := errors.AsType[*commit.EarlyError](err) // A listing would wait in turn for each file that is being written.
-	if _, held := errors.AsType[*namespace.HeldError](err); held || unsaved || early && reader == 0 {
+	if _, held := errors.AsType[*namespace.HeldError](err); held || unsaved || errors.Is(err, syscall.EACCES) || early && reader == 0 {
 		return nil, nil
 	}
 	if err == nil && dir.Project != 0 && inode.Project != dir.Project {

@@ -39,6 +39,7 @@ type Options struct {
 	AllowOther  bool
 	ReadOnly    bool
 	NoExec      bool
+	ACLs        bool  // ask for what ChecksACLs reports
 	MapDirect   bool  // ask for what MapsDirect reports, which Linux has from 6.6 on
 	PassThrough bool  // ask for what PassesThrough reports, which Linux has from 6.9 on
 	DirtyBytes  int64 // unless zero, the most that mappings may have changed
@@ -86,6 +87,9 @@ func Mount(opts Options) (*Conn, error) {
 	wanted := uint64(capabilities)
 	if opts.MapDirect {
 		wanted |= fuse.CAP_DIRECT_IO_ALLOW_MMAP
+	}
+	if opts.ACLs {
+		wanted |= fuse.CAP_POSIX_ACL | fuse.CAP_DONT_MASK
 	}
 	if opts.PassThrough {
 		wanted |= fuse.CAP_PASSTHROUGH

@@ -129,3 +129,6 @@ func (c *Conn) DropsAwaitWriteBacks() bool { return c.inbox.shared.minor.Load() 
 
 // Dir returns where the file system was mounted.
 func (c *Conn) Dir() string { return c.dir }
+
+// ChecksACLs reports whether the kernel asks for POSIX ACLs, and checks them.
+func (c *Conn) ChecksACLs() bool { return c.inbox.shared.flags.Load()&fuse.CAP_POSIX_ACL != 0 }

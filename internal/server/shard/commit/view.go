@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/base/clock"
+	"github.com/shoal-fs/shoal/internal/base/wire"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 	"github.com/shoal-fs/shoal/internal/server/namespace"
 	"github.com/shoal-fs/shoal/internal/server/tier"
@@ -35,7 +36,7 @@ func (p *Pipeline) View(ctx context.Context, read func(View) error) error {
 	arrived := p.clock.Now()
 	visible := &visibleMap{pipeline: p, dueBy: arrived.Add(-clock.LeaseTerm)}
 	err := p.Inspect(ctx, func() error {
-		state := namespace.View{Map: p.overlap.guard(visible), Holds: p.enforcedHolds(), Settled: p.pending.settled, SalvagedAt: p.summary.SalvagedAt, LastMark: p.summary.LastMark, Together: tier.Together}
+		state := namespace.View{Map: p.overlap.guard(visible), Holds: p.enforcedHolds(), Settled: p.pending.settled, SalvagedAt: p.summary.SalvagedAt, BarsACLs: wire.IsOld(ctx), LastMark: p.summary.LastMark, Together: tier.Together}
 		err := read(View{View: state, Waited: p.clock.Now().Sub(arrived)})
 		if early, is := errors.AsType[*EarlyError](err); is {
 			awaited = append(awaited, early.key)
