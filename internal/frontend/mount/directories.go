@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"context"
 	"encoding/binary"
 	"errors"
 
@@ -8,6 +9,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/frontend/fsclient"
 	"github.com/shoal-fs/shoal/internal/frontend/mount/fusedev"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 )
@@ -126,23 +128,26 @@ func (fs *fileSystem) beginUnlink(r *request, at place) (answered func()) {
 	}
 }
 
-func (fs *fileSystem) rename(r *request, dir *node) error {
-	in, rest := fusedev.Parse[struct {
+func parseRename(r *request) (newDir fusedev.NodeID, flags uint32, names []byte) {
+	if r.Op() == fusedev.Rename2 {
+		in, names := fusedev.Parse[fuse.RenameIn](r)
+		return fusedev.NodeID(in.Newdir), in.Flags, names
+	}
+	in, names := fusedev.Parse[struct {
 		fuse.InHeader
 		newDir fusedev.NodeID
 	}](r)
-	var flags uint32
-	if r.Op() == fusedev.Rename2 {
-		var long *fuse.RenameIn
-		long, rest = fusedev.Parse[fuse.RenameIn](r)
-		flags = long.Flags
-	}
+	return in.newDir, 0, names
+}
+
+func (fs *fileSystem) rename(r *request, dir *node) error {
+	newID, flags, rest := parseRename(r)
 	if flags&^(unix.RENAME_NOREPLACE|unix.RENAME_EXCHANGE) != 0 {
 		return unix.EINVAL
 	}
-	newDir := fs.node(in.newDir)
+	newDir := fs.node(newID)
 	if newDir == nil {
-		if in.newDir == ownFolder {
+		if newID == ownFolder {
 			return unix.ENAMETOOLONG
 		}
 		return unix.ESTALE
@@ -204,38 +209,45 @@ const (
 )
 
 func (fs *fileSystem) readdir(r *request, dir *node) error {
+	return replyListing(r, fs.client, dir.ino, func(ino ident.Ino) ident.Ino { return ino })
+}
+
+// replyListing answers a READDIR. shown turns an inode's number into the one that programs see.
+func replyListing(r *request, tree fsclient.Tree, dir ident.Ino, shown func(ident.Ino) ident.Ino) error {
 	in, _ := fusedev.Parse[fuse.ReadIn](r)
 	space := r.Space(in.Size)
 	out := dirents(space[:0:len(space)])
-	err := fs.list(r, dir.ino, fsop.Cookie(in.Offset), &out)
+	err := listFrom(r.Context(), tree, dir, fsop.Cookie(in.Offset), func(name string, entry fsop.Entry, offset fsop.Cookie) bool {
+		return out.add(name, fsop.Entry{Ino: shown(entry.Ino), Type: entry.Type}, offset)
+	})
 	if err == nil {
 		r.Reply(out)
 	}
 	return err
 }
 
-func (fs *fileSystem) list(r *request, dir ident.Ino, after fsop.Cookie, out *dirents) error {
+func listFrom(ctx context.Context, tree fsclient.Tree, dir ident.Ino, after fsop.Cookie, add func(string, fsop.Entry, fsop.Cookie) (fits bool)) error {
 	if after < afterDotDot {
-		access, _, err := fs.client.Access(r.Context(), dir)
+		access, _, err := tree.Access(ctx, dir)
 		if err != nil {
 			return err
 		}
 		if after < afterDot {
-			out.add(".", fsop.Entry{Ino: dir, Type: unix.S_IFDIR}, afterDot)
+			add(".", fsop.Entry{Ino: dir, Type: unix.S_IFDIR}, afterDot)
 		}
-		out.add("..", fsop.Entry{Ino: access.Parent, Type: unix.S_IFDIR}, afterDotDot)
+		add("..", fsop.Entry{Ino: access.Parent, Type: unix.S_IFDIR}, afterDotDot)
 	}
 	if after <= afterDotDot {
 		after = 0
 	}
 	for {
-		page, err := fs.client.List(r.Context(), dir, after, false)
+		page, err := tree.List(ctx, dir, after, false)
 		if err != nil {
 			return err
 		}
 		for _, entry := range page.Entries {
 			after = fsop.CookieOf(entry.Name)
-			if !out.add(entry.Name, entry.Entry, after) {
+			if !add(entry.Name, entry.Entry, after) {
 				return nil
 			}
 		}

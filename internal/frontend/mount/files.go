@@ -7,6 +7,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
+	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/frontend/fsclient"
 	"github.com/shoal-fs/shoal/internal/frontend/mount/backing"
 	"github.com/shoal-fs/shoal/internal/frontend/mount/fusedev"
@@ -253,11 +254,15 @@ func accessFor(flags uint32) (want uint32) {
 func (fs *fileSystem) release(r *request, _ *node) error { return fs.backed.release(r, mountSide) }
 
 func (fs *fileSystem) lseek(r *request, n *node) error {
-	in, _ := fusedev.Parse[fuse.LseekIn](r)
 	if err := n.awaitSaved(r.Context()); err != nil {
 		return err
 	}
-	offset, err := fs.client.SeekExtent(r.Context(), n.ino, in.Offset, in.Whence == unix.SEEK_HOLE, n.mayHaveStores())
+	return replySeek(r, fs.client, n.ino, n.mayHaveStores())
+}
+
+func replySeek(r *request, tree fsclient.Tree, ino ident.Ino, hasStores bool) error {
+	in, _ := fusedev.Parse[fuse.LseekIn](r)
+	offset, err := tree.SeekExtent(r.Context(), ino, in.Offset, in.Whence == unix.SEEK_HOLE, hasStores)
 	if err == nil {
 		r.Reply(fusedev.Bytes(&fuse.LseekOut{Offset: offset}))
 	}

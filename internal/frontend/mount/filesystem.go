@@ -50,6 +50,7 @@ type fileSystem struct {
 	sizes      sizes
 	saver      saver
 	immutables immutables
+	snapshots  snapshots
 	sharing    sharing
 	backed     backedOpens
 	actingFor  sync.Map // for each own thread that uses a caller's memory, the context of that one's request
@@ -86,6 +87,9 @@ func newFileSystem(state *State, log *slog.Logger) *fileSystem {
 	fs.sizes = sizes{services: &fs.services, own: fs, pages: &fs.pages}
 	fs.immutables = immutables{unchanging: unchanging{&fs.services}, sizes: &fs.sizes}
 	fs.backed.fs, fs.jobs.fs = fs, fs
+	fs.snapshots.services = &fs.services
+	fs.snapshots.refuseUnchecked = func(attr *fsop.Attr) error { return fs.acls.refuseUnchecked(attr) }
+	fs.snapshots.nodes.restore(state.ledger)
 	fs.saver.fs = fs
 	fs.acls.services = &fs.services
 	return fs
@@ -133,7 +137,7 @@ var operations = [...]func(*fileSystem, *request, *node) error{
 	fusedev.Setlkw:      (*fileSystem).setlk,
 	fusedev.Setxattr:    unlessFenced((*fileSystem).setxattr),
 	fusedev.Getxattr:    (*fileSystem).getxattr,
-	fusedev.Listxattr:   (*fileSystem).listxattr,
+	fusedev.Listxattr:   (*fileSystem).readXattrs,
 	fusedev.Removexattr: unlessFenced((*fileSystem).removexattr),
 }
 
@@ -172,6 +176,14 @@ func failIf(err error, r *request, log *slog.Logger) {
 func (fs *fileSystem) answer(r *request) error {
 	if int(r.Op()) >= len(operations) || operations[r.Op()] == nil {
 		return unix.ENOSYS
+	}
+	switch past, err := fs.snapshots.claims(r); {
+	case err != nil:
+		return err
+	case past && r.Op() == fusedev.Statfs:
+		return fs.statfs(r, fs.node(fusedev.RootID))
+	case past:
+		return fs.snapshots.answer(r)
 	}
 	if r.Op() == fusedev.Lookup {
 		if _, name := fusedev.Parse[fuse.InHeader](r); string(name) == ".\x00" || string(name) == "..\x00" {

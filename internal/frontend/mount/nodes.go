@@ -201,6 +201,10 @@ func (ns *names) parentOf(n *node) *node {
 
 // Forget implements fusedev.Handler.
 func (fs *fileSystem) Forget(id fusedev.NodeID, count uint64) {
+	if isPast(id) {
+		fs.snapshots.nodes.forget(id, count)
+		return
+	}
 	fs.mu.Lock()
 	defer fs.mu.Unlock()
 	n := fs.nodes[id]

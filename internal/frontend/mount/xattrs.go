@@ -7,6 +7,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
+	"github.com/shoal-fs/shoal/internal/frontend/fsclient"
 	"github.com/shoal-fs/shoal/internal/frontend/mount/fusedev"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 )
@@ -77,36 +78,40 @@ func (fs *fileSystem) getxattr(r *request, n *node) error {
 	if name == capabilityXattr {
 		fs.noteProbe(r, n)
 	}
-	xattrs, err := fs.client.Xattrs(r.Context(), n.ino)
-	if err != nil {
-		return err
-	}
-	for _, xattr := range xattrs {
-		if xattr.Name == name {
-			return replySized(r, in.Size, xattr.Value)
-		}
-	}
-	return unix.ENODATA
+	return fs.readXattrs(r, n)
 }
 
-func (fs *fileSystem) listxattr(r *request, n *node) error {
-	in, _ := fusedev.Parse[fuse.GetXAttrIn](r)
+func (fs *fileSystem) readXattrs(r *request, n *node) error {
 	xattrs, err := fs.client.Xattrs(r.Context(), n.ino)
 	if err != nil {
 		return err
 	}
-	if fs.conn.ChecksACLs() {
+	if fs.conn.ChecksACLs() && r.Op() == fusedev.Listxattr {
 		attr, _, err := fs.statAttr(r.Context(), n.ino)
 		if err != nil {
 			return err
 		}
 		xattrs = append(attr.ACLs(), xattrs...)
 	}
+	return replyXattrs(r, fs.client, xattrs)
+}
+
+// replyXattrs answers a GETXATTR or a LISTXATTR.
+func replyXattrs(r *request, client *fsclient.Client, xattrs []fsop.Xattr) error {
+	in, rest := fusedev.Parse[fuse.GetXAttrIn](r)
+	lists := r.Op() == fusedev.Listxattr
 	var names []byte
 	for _, xattr := range xattrs {
-		if r.Uid == 0 && !fs.client.Facts().SquashRoot || !strings.HasPrefix(xattr.Name, "trusted.") {
+		switch {
+		case strings.HasPrefix(xattr.Name, "trusted.") && (client.Facts().SquashRoot || lists && r.Uid != 0):
+		case lists:
 			names = append(append(names, xattr.Name...), 0)
+		case string(rest) == xattr.Name+"\x00":
+			return replySized(r, in.Size, xattr.Value)
 		}
+	}
+	if !lists {
+		return unix.ENODATA
 	}
 	return replySized(r, in.Size, names)
 }
