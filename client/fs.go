@@ -53,14 +53,11 @@ type FS struct {
 
 // Dial connects to a cluster. ctx limits only the connecting.
 func Dial(ctx context.Context, opts Options) (*FS, error) {
-	groups, err := os.Getgroups()
+	own, err := fsclient.ProcessUser()
 	if err != nil {
 		return nil, fmt.Errorf("shoal: %w", err)
 	}
-	user := User{UID: uint32(os.Geteuid()), GID: uint32(os.Getegid())}
-	for _, group := range groups {
-		user.Groups = append(user.Groups, uint32(group))
-	}
+	user := User{UID: own.UID, GID: own.GID, Groups: own.Groups}
 	c, err := connect(ctx, opts)
 	if err != nil && ctx.Err() != nil {
 		err = endedError{ctx.Err(), err.Error()}

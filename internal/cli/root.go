@@ -59,7 +59,8 @@ func rootCommand() *cobra.Command {
   shoal dev down --dir /tmp/demo`,
 		formatCommand(), nodeCommand(), mountCommand(), remountCommand(), statusCommand(), flushCommand(), fsckCommand(), warmCommand(), immutableCommand(), restoreCommand(), salvageCommand(), narrowCommand(),
 		stopCommand(), startCommand(), upgradeCommand(), topCommand(), slowCommand(), evictCommand(), autoscaleCommand(),
-		snapshotCommand(), projectCommand(), aclCommand(), credentialCommand(), devCommand(), bench.Command(), check.Command(), versionCommand())
+		snapshotCommand(), cloneCommand(), rmCommand(),
+		projectCommand(), aclCommand(), credentialCommand(), devCommand(), bench.Command(), check.Command(), versionCommand())
 	root.SilenceErrors, root.SilenceUsage = true, true
 	refuseOctal(root)
 	root.SetFlagErrorFunc(func(cmd *cobra.Command, err error) error {

@@ -87,8 +87,7 @@ func newFileSystem(state *State, log *slog.Logger) *fileSystem {
 	fs.sizes = sizes{services: &fs.services, own: fs, pages: &fs.pages}
 	fs.immutables = immutables{unchanging: unchanging{&fs.services}, sizes: &fs.sizes}
 	fs.backed.fs, fs.jobs.fs = fs, fs
-	fs.snapshots.services = &fs.services
-	fs.snapshots.refuseUnchecked = func(attr *fsop.Attr) error { return fs.acls.refuseUnchecked(attr) }
+	fs.snapshots.services, fs.snapshots.acls = &fs.services, &fs.acls
 	fs.snapshots.nodes.restore(state.ledger)
 	fs.saver.fs = fs
 	fs.acls.services = &fs.services

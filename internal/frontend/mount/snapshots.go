@@ -21,8 +21,7 @@ import (
 type snapshots struct {
 	unchanging
 	nodes pastNodes
-	// refuseUnchecked fails for an inode with an ACL that the kernel would ignore.
-	refuseUnchecked func(*fsop.Attr) error
+	acls  *acls
 }
 
 // snapshotsAttr describes fsop.SnapshotsDir. A link count of one tells find that it does not count the folders in it.
@@ -230,7 +229,7 @@ func (s *snapshots) replyAttr(r *request, attr *fsop.Attr) {
 func (s *snapshots) replyNode(r *request, found pastInode, mayKeepName bool) error {
 	inode, _, err := s.client.Snapshot(found.Snapshot).Stat(r.Context(), found.Ino)
 	if err == nil {
-		err = s.refuseUnchecked(&inode.Attr)
+		err = s.acls.refuseUnchecked(&inode.Attr)
 	}
 	if err == nil {
 		inode.Ino = found.shownIno()

@@ -3,6 +3,8 @@ package fsop
 import (
 	"cmp"
 	"slices"
+	"strings"
+	"syscall"
 
 	"golang.org/x/sys/unix"
 )
@@ -98,4 +100,20 @@ func (u *User) May(a *Attr, want uint32) bool {
 		return a.Mode>>3&want == want || u.Checked && a.Mode&want == want
 	}
 	return a.Mode&want == want
+}
+
+// Copies gives a copy that the user has just made the owners, the mode and the ACLs that `cp -a` would. It returns those
+// of the original's extended attributes that the user may set.
+func (u *User) Copies(original, copied *Attr, xattrs []Xattr) []Xattr {
+	if u.MayGive(copied, nil, &original.GID) {
+		copied.GID = original.GID
+	}
+	if u.MayGive(copied, &original.UID, nil) {
+		copied.UID = original.UID
+	}
+	copied.ACL, copied.DefaultACL = original.ACL, original.DefaultACL
+	if copied.Mode = original.Mode; !copied.IsDir() && (copied.UID != original.UID || copied.GID != original.GID || !u.MaySetGID(copied)) {
+		copied.Mode &^= syscall.S_ISUID | syscall.S_ISGID
+	}
+	return slices.DeleteFunc(slices.Clone(xattrs), func(x Xattr) bool { return !u.Privileged() && !strings.HasPrefix(x.Name, "user.") })
 }

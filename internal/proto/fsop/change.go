@@ -10,6 +10,7 @@ import (
 //go:generate go tool msgp -io=false -tests=false
 //msgp:vartuple Ticket Change Result Create Link Remove Rename FileVersion SetAttr Write Allocate SetXattr Lock SetLock Fix
 //msgp:vartuple TestLockRequest TestLockReply OwnLocksReply WatchLocksRequest CloseCheck LingeringRead
+//msgp:vartuple Clone
 //msgp:limit arrays:65536
 
 // KeepRepliesFor is the least time for which a shard keeps a reply, by any clock.
@@ -64,7 +65,8 @@ type Change struct {
 	// Began, unless zero, is a Version of the subject from when the descriptor began to be used for changes.
 	Began ident.Pos
 
-	Fix *Fix
+	Fix   *Fix
+	Clone *Clone
 }
 
 // Result is the reply to a Change.
@@ -102,6 +104,22 @@ type Create struct {
 	Unnamed bool
 	// Umasked has the permissions that the umask has taken from Mode.
 	Umasked uint32
+	// Beside, unless zero, is an inode on whose shard a directory is to be made.
+	Beside ident.Ino `confine:"own"`
+}
+
+// Clone makes a regular file that shares the bytes of another, on that one's shard. It copies what User.Copies says.
+//
+// The Result has the source's size as its Offset, and the source's DataVersion as its Token. If the new file is shorter, go
+// on with Into and Version. If it has no name yet, a Link must follow. EBUSY means that the source keeps changing.
+type Clone struct {
+	Snapshot ident.Epoch // It has the source, unless it is zero.
+	From     ident.Ino
+	Dir      ident.Ino
+	Name     string
+
+	Into    ident.Ino
+	Version ident.Pos
 }
 
 // Link gives an inode another name.

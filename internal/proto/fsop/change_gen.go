@@ -98,8 +98,8 @@ func (z *Allocate) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 16
-	o = append(o, 0xdc, 0x0, 0x10)
+	// array header, size 17
+	o = append(o, 0xdc, 0x0, 0x11)
 	o, err = z.Ticket.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Ticket")
@@ -238,6 +238,15 @@ func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 		o = msgp.AppendUint8(o, z.Fix.Add)
 		o = msgp.AppendBool(o, z.Fix.Closed)
+	}
+	if z.Clone == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Clone.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Clone")
+			return
+		}
 	}
 	return
 }
@@ -585,6 +594,25 @@ func (z *Change) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Clone = nil
+		} else {
+			if z.Clone == nil {
+				z.Clone = new(Clone)
+			}
+			bts, err = z.Clone.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Clone")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -660,6 +688,120 @@ func (z *Change) Msgsize() (s int) {
 	} else {
 		s += 1 + z.Fix.Ino.Msgsize() + msgp.Uint8Size + msgp.BoolSize
 	}
+	if z.Clone == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Clone.Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Clone) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 6
+	o = append(o, 0x96)
+	o, err = z.Snapshot.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Snapshot")
+		return
+	}
+	o, err = z.From.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "From")
+		return
+	}
+	o, err = z.Dir.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Dir")
+		return
+	}
+	o = msgp.AppendString(o, z.Name)
+	o, err = z.Into.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Into")
+		return
+	}
+	o, err = z.Version.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Version")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Clone) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Snapshot.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Snapshot")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.From.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "From")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Dir.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Dir")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Name, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Name")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Into.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Into")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Version.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Version")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Clone) Msgsize() (s int) {
+	s = 1 + z.Snapshot.Msgsize() + z.From.Msgsize() + z.Dir.Msgsize() + msgp.StringPrefixSize + len(z.Name) + z.Into.Msgsize() + z.Version.Msgsize()
 	return
 }
 
@@ -788,8 +930,8 @@ func (z *CloseCheck) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Create) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o, err = z.Dir.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Dir")
@@ -803,6 +945,11 @@ func (z *Create) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.InTurn)
 	o = msgp.AppendBool(o, z.Unnamed)
 	o = msgp.AppendUint32(o, z.Umasked)
+	o, err = z.Beside.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Beside")
+		return
+	}
 	return
 }
 
@@ -887,6 +1034,14 @@ func (z *Create) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Beside.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Beside")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -901,7 +1056,7 @@ func (z *Create) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Create) Msgsize() (s int) {
-	s = 1 + z.Dir.Msgsize() + msgp.StringPrefixSize + len(z.Name) + msgp.Uint32Size + msgp.Uint32Size + msgp.StringPrefixSize + len(z.Target) + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.Uint32Size
+	s = 1 + z.Dir.Msgsize() + msgp.StringPrefixSize + len(z.Name) + msgp.Uint32Size + msgp.Uint32Size + msgp.StringPrefixSize + len(z.Target) + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.Uint32Size + z.Beside.Msgsize()
 	return
 }
 

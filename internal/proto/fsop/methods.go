@@ -68,6 +68,9 @@ func (c *Change) Subject() (subject ident.Ino) {
 	if c.LeaseWrites != nil {
 		subject, operations = c.LeaseWrites.Ino, operations+1
 	}
+	if c.Clone != nil {
+		subject, operations = c.Clone.From, operations+1
+	}
 	if c.Fix != nil {
 		subject, operations = c.Fix.Ino, operations+1
 	}

@@ -32,6 +32,8 @@ type Request struct {
 	Ahead iter.Seq[fsop.Lock]
 	// OverQuota is set once the bank has refused the allowance that the change needs.
 	OverQuota bool
+	// KeepsChanging has a Clone refused if its source must be flushed once more.
+	KeepsChanging bool
 }
 
 // Outcome is what became of a Request: an answer, or a Plan that needs other shards.
@@ -110,6 +112,8 @@ func (t *Txn) carryOut(req *Request) (result fsop.Result, spanning *Plan, err er
 		result.Attr, err = t.allocate(req)
 	case req.SetXattr != nil:
 		err = t.setXattr(&req.User, req.SetXattr)
+	case req.Clone != nil:
+		result, err = t.clone(req)
 	case req.Fix != nil:
 		result.Attr, err = t.fix(req)
 	case req.SetLock != nil:

@@ -33,7 +33,7 @@ func Holdings(walk func(from, to string, fn func(key string, raw []byte)) error)
 		r := parsePastKey(key)
 		c, _ := decode[chunkState](key, raw)
 		by := holders{first: ^ident.Epoch(0)}
-		if seeing := marks[before(c.Version):before(r.pos)]; len(seeing) > 0 {
+		if seeing := marks[before(c.stamp()):before(r.pos)]; len(seeing) > 0 {
 			by = holders{seeing[0].Number, seeing[len(seeing)-1].Number}
 		}
 		pieces := c.pieces(number(r.row, 1))

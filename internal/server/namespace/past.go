@@ -59,7 +59,7 @@ func pastBound(row string) string { return string(rune(classPast)) + row }
 func stampOf(row string, raw []byte) (ident.Pos, error) {
 	if row[0] == classChunk {
 		c, err := decode[chunkState](row, raw)
-		return c.Version, err
+		return c.stamp(), err
 	}
 	s, err := decode[stamp](row, raw)
 	return ident.Pos(s), err
@@ -120,14 +120,14 @@ func (t *Txn) putPast(r replacement, value []byte) {
 // keepChunk keeps a chunk whose bytes are about to change, if a snapshot sees it. The chunk then shares its sources.
 func (t *Txn) keepChunk(node *inode, index uint64, c *chunkState) error {
 	marked, replaced := t.Summary.Marked, t.pos
-	if node.Purging && node.Named < marked && c.Version < marked { // A snapshot has no path to a file that had no name then.
+	if node.Purging && node.Named < marked && c.stamp() < marked { // A snapshot has no path to a file that had no name then.
 		marks, err := t.Marks(0)
 		if err != nil {
 			return err
 		}
 		marked, replaced = newestBefore(marks, node.Named), node.Named
 	}
-	if c.Born == 0 || c.Version > marked {
+	if c.Born == 0 || c.stamp() > marked {
 		return nil
 	}
 	if err := t.share(Address{node.Ino, index}, c); err != nil {
@@ -176,7 +176,12 @@ func (v View) previewPast(r replacement) error {
 		return err
 	}
 	c, _ := decode[chunkState](r.row, raw) // dropPastAfter reports any damage
-	for _, name := range c.pieces(number(r.row, 1)) {
+	return v.previewPieces(number(r.row, 1), &c)
+}
+
+// previewPieces reads what addUser may.
+func (v View) previewPieces(index uint64, c *chunkState) error {
+	for _, name := range c.pieces(index) {
 		p, err := v.piece(name)
 		if err == nil {
 			_, err = v.Map.Get(packKey(p.Location.Pack))

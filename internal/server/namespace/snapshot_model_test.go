@@ -106,6 +106,24 @@ func (m *pastModel) changeFile(step int) {
 	}
 }
 
+// clone does nothing if the source is not flushed.
+func (m *pastModel) clone() {
+	op, files := fsop.Clone{Dir: ident.Root, Name: fmt.Sprint(ident.NewIno(0, m.shard.last+1))}, m.files
+	if len(m.snapshots) > 0 && m.random.IntN(2) == 0 {
+		op.Snapshot = anyKey(m.random, m.snapshots)
+		files = m.snapshots[op.Snapshot]
+	}
+	if len(files) == 0 || m.shard.summary().Level == 0 {
+		return
+	}
+	op.From = anyKey(m.random, files)
+	result, err := m.tree.do(fsop.Change{Clone: &op})
+	if _, unflushed := errors.AsType[*UnflushedError](err); !unflushed {
+		must(m, err)
+		m.files[result.Attr.Ino] = slices.Clone(files[op.From])
+	}
+}
+
 func (m *pastModel) newPack() chunk.Object {
 	m.tree.seq++
 	return chunk.Object{Epoch: 1, Seq: uint32(m.tree.seq)}
@@ -193,6 +211,8 @@ func (m *pastModel) deleteSnapshots() {
 
 func (m *pastModel) step(step int) {
 	switch op := m.random.IntN(20); {
+	case op < 2 && len(m.files) < 4:
+		m.clone()
 	case op < 7:
 		m.changeFile(step)
 	case op < 9:

@@ -68,7 +68,8 @@ type inode struct {
 type chunkRange struct{ First, End uint64 }
 
 // chunkState describes a chunk as a base in a pack, overlaid with layers in packs, then with patches, and cut to Length.
-// Every change adds a patch, so the newest is at Version. Born <= Version and BaseVersion <= Version.
+// Every change adds a patch, so the newest is at Version. BaseVersion <= Version. Born <= Version too, except in a clone
+// that has not changed, which has its source's Version.
 type chunkState struct {
 	Born        ident.Pos
 	Version     ident.Pos
@@ -125,6 +126,9 @@ type Extent struct {
 	Zero           bool // it has become zeros, and takes no room
 	Lost           bool // every copy of its record failed its checksum, so it reads as an error, and takes no room
 }
+
+// stamp returns the position from which the row has had these bytes.
+func (c *chunkState) stamp() ident.Pos { return max(c.Born, c.Version) }
 
 // needs reports whether the chunk's bytes may depend on the patch at pos.
 func (c *chunkState) needs(pos ident.Pos) bool {

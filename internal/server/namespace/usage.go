@@ -29,7 +29,7 @@ func (n *inode) charge() project.Usage {
 // recharge counts the replacement of an inode's row. A nil node deletes it.
 func (t *Txn) recharge(ino ident.Ino, node *inode) {
 	var was inode
-	if ino != t.born && ino.Born() != t.pos { // looking for a new inode could wait for the bucket
+	if ino != t.born && ino.Born() != t.pos || t.draft.find(string(inodeKey(ino))) >= 0 { // looking for a new inode could wait for the bucket
 		var err error
 		was, _, err = get[inode](t.Map, inodeKey(ino))
 		t.fail(err)

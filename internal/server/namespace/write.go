@@ -172,18 +172,14 @@ func (t *Txn) zeroSome(node *inode, from, to uint64) (next uint64, _ error) {
 	if from >= to || node.Allocated == 0 {
 		return 0, nil
 	}
-	type indexed struct {
-		index uint64
-		chunkState
-	}
-	var found []indexed
+	var found []indexedChunk
 	layers, unfinished, keysEach := 0, false, 1
 	if t.Summary.Marked != 0 {
 		keysEach = keptChunkKeys
 	}
 	err := t.eachChunk(node.Ino, from/chunk.Size, chunksIn(to), func(index uint64, c chunkState) bool {
 		if layers += int(c.Layers); layers <= maxRecordLayers {
-			found = append(found, indexed{index, c})
+			found = append(found, indexedChunk{index, c})
 		}
 		unfinished = layers > maxRecordLayers || maxRecordKeys.Reached(len(found)*keysEach)
 		return !unfinished

@@ -91,7 +91,7 @@ func (o *owner) change(ctx context.Context, req *namespace.Request, payload []by
 		o.writeTurns.await(ctx, o.commits, w)
 		defer o.writeTurns.pass(w)
 	}
-	for {
+	for flushes := 0; ; {
 		err := accountant{o}.withAllowance(ctx, func(refused bool) error {
 			req.OverQuota = refused
 			return o.try(ctx, req, payload, reply)
@@ -102,6 +102,9 @@ func (o *owner) change(ctx context.Context, req *namespace.Request, payload []by
 		if leased, is := errors.AsType[*namespace.WriteLeasedError](err); is {
 			err = o.recall(ctx, leased.Lease)
 			calltrace.From(ctx).Mark(calltrace.Revoke)
+		} else if unflushed, is := errors.AsType[*namespace.UnflushedError](err); is {
+			flushes++
+			req.KeepsChanging, err = flushes >= flushesForClone, snapshotter{o}.flushForClone(ctx, unflushed.Through)
 		} else if errors.Is(err, commit.ErrPastDeadline) {
 			err = wire.AwaitWanted(ctx)
 		}

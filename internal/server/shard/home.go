@@ -28,6 +28,9 @@ func (o *owner) homeFor(c *fsop.Change) ident.Shard {
 		return o.id
 	}
 	h, kind := o.host, c.Create.Mode&syscall.S_IFMT
+	if beside := c.Create.Beside; beside != 0 && kind == syscall.S_IFDIR && int(beside.Shard()) < len(h.config.Load().Shards) {
+		return beside.Shard()
+	}
 	if kind == syscall.S_IFDIR || kind == syscall.S_IFREG && !c.Create.Small && h.createLimiter.crowded(c, h.Clock.Now()) {
 		return ident.Shard(h.Random.IntN(len(h.config.Load().Shards)))
 	}

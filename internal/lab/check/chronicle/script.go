@@ -107,6 +107,11 @@ func (s *script) step(ctx context.Context) error {
 			delete(p.dir.entries, p.name)
 			return s.client.Remove(ctx, fsop.User{}, fsop.Remove{Dir: p.dir.ino, Name: p.name, IsDir: p.entries != nil})
 		}
+	case op == 13 && len(files) <= mostFiles:
+		clone := *pick(s.random, files...).inode
+		made, err := s.client.Clone(ctx, fsop.User{}, fsop.Clone{From: clone.ino, Dir: dir.ino, Name: name})
+		clone.ino, clone.data, dir.entries[name] = made.Ino, slices.Clone(clone.data), &clone
+		return err
 	case op == 12 && len(files) <= mostFiles:
 		dir.entries[name] = pick(s.random, files...).inode
 		_, err := s.client.Link(ctx, fsop.User{}, fsop.Link{Ino: dir.entries[name].ino, Dir: dir.ino, Name: name})

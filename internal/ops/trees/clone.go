@@ -1,0 +1,238 @@
+package trees
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/base/level"
+	"github.com/shoal-fs/shoal/internal/frontend/fsclient"
+	"github.com/shoal-fs/shoal/internal/proto/fsop"
+)
+
+// cloning is the state of one Clone.
+type cloning struct {
+	*Job
+	source   fsclient.Tree
+	snapshot ident.Epoch // It is that of the source, or zero.
+	private  place
+	// links has a *firstLink for each file of the source that has several names.
+	links sync.Map
+}
+
+type firstLink struct {
+	made chan struct{} // It is closed once ino is set, or has failed to be.
+	ino  ident.Ino
+}
+
+// Clone copies a file or a tree as `cp -a` would, but shares the files' bytes. The source may be in a snapshot. If it is
+// live, each file is as it was at one moment, though not all at the same.
+func (j *Job) Clone(ctx context.Context, from, to string) error {
+	if err := level.Snapshots.Check(j.client.Level()); err != nil {
+		return err
+	}
+	c := &cloning{Job: j, source: j.client}
+	source, err := c.findSource(ctx, from)
+	if err != nil {
+		return err
+	}
+	target, err := j.findTarget(ctx, to)
+	if err != nil {
+		return err
+	}
+	j.tidy(ctx, target)
+	c.private = privateBeside(target)
+	if err = c.copy(ctx, source, target.dir.Ino, c.private.Name); err == nil {
+		publish := fsop.Rename{Dir: target.dir.Ino, Name: c.private.Name, NewDir: target.dir.Ino, NewName: target.Name, NoReplace: true}
+		err = target.fail("make", j.client.Rename(ctx, j.user, publish))
+	}
+	if err != nil {
+		j.tidy(ctx, target)
+	}
+	return err
+}
+
+// tidy removes what it can of the leftovers for a target. Those of another user may have to stay.
+func (j *Job) tidy(ctx context.Context, target place) {
+	left, _ := j.leftovers(ctx, target)
+	for _, at := range left {
+		_ = NewJob(j.client, j.user).discard(ctx, at, target)
+	}
+}
+
+// namesSnapshots reports whether a path leads into the folder of snapshots. As in a mount, a real entry hides that.
+func (j *Job) namesSnapshots(ctx context.Context, names []string) (bool, error) {
+	if len(names) == 0 || names[0] != fsop.SnapshotsDir {
+		return false, nil
+	}
+	at, err := j.find(ctx, j.client, "", names[:1])
+	return at.Ino == 0, err
+}
+
+func (c *cloning) findSource(ctx context.Context, path string) (at place, _ error) {
+	names, err := splitPath(path)
+	if err != nil {
+		return at, err
+	}
+	root := ""
+	switch past, err := c.namesSnapshots(ctx, names); {
+	case err != nil:
+		return at, err
+	case past && len(names) == 1:
+		return at, fmt.Errorf("name one snapshot, as in /%s/NAME/PATH", fsop.SnapshotsDir)
+	case past:
+		if c.snapshot, err = c.client.FindSnapshot(ctx, names[1]); errors.Is(err, syscall.ENOENT) {
+			return at, fmt.Errorf("there is no snapshot named %q: /%s in a mount lists them", names[1], fsop.SnapshotsDir)
+		} else if err != nil {
+			return at, err
+		}
+		c.source, root, names = c.client.Snapshot(c.snapshot), "/"+names[0]+"/"+names[1], names[2:]
+	}
+	if at, err = c.find(ctx, c.source, root, names); err == nil && at.Ino == 0 {
+		err = at.fail("find", syscall.ENOENT)
+	}
+	return at, err
+}
+
+func (j *Job) findTarget(ctx context.Context, path string) (at place, _ error) {
+	names, err := splitPath(path)
+	if err != nil {
+		return at, err
+	}
+	if past, err := j.namesSnapshots(ctx, names); past || err != nil {
+		return at, cmp.Or(err, errors.New("a snapshot cannot be changed: clone to a path in the live tree"))
+	}
+	if at, err = j.find(ctx, j.client, "", names); err == nil && at.Ino != 0 {
+		err = fmt.Errorf("%w: give the clone a name that is free", at.fail("make", syscall.EEXIST))
+	} else if err == nil && !j.user.May(at.dir, unix.W_OK) {
+		err = at.fail("make", syscall.EACCES)
+	}
+	return at, err
+}
+
+// copy clones whatever is at a place to a new name.
+func (c *cloning) copy(ctx context.Context, from place, dir ident.Ino, name string) error {
+	defer c.Done.Add(1)
+	inode, err := c.open(ctx, c.source, from, 0)
+	switch {
+	case err != nil:
+	case inode.IsDir():
+		err = c.copyFolder(ctx, from.path, inode, dir, name)
+	case inode.Nlink > 1:
+		err = c.copyOrLink(ctx, inode, dir, name)
+	default:
+		_, err = c.copyFile(ctx, inode, dir, name)
+	}
+	if c.snapshot == 0 && err == syscall.ESTALE { //nolint:errorlint // one from below is wrapped
+		if _, _, again := c.source.Stat(ctx, from.Ino); errors.Is(again, syscall.ESTALE) {
+			return nil // It has been removed meanwhile.
+		}
+	}
+	return from.fail("clone", err)
+}
+
+func (c *cloning) copyFolder(ctx context.Context, path string, from *fsop.Inode, dir ident.Ino, name string) error {
+	if !c.user.May(&from.Attr, unix.R_OK|unix.X_OK) {
+		return syscall.EACCES
+	}
+	// On its source's shard, most of its files each take one record.
+	made, err := c.client.Create(ctx, c.user, fsop.Create{Dir: dir, Name: name, Mode: syscall.S_IFDIR | 0o700, Beside: from.Ino})
+	if err != nil {
+		return err
+	}
+	err = c.each(ctx, withInodes{c.source}, path, &from.Attr, func(ctx context.Context, at place) error {
+		if at.Name == c.private.Name { // The target is inside the source.
+			return nil
+		}
+		return c.copy(ctx, at, made.Ino, at.Name)
+	})
+	if err != nil {
+		return err
+	}
+	return c.copyAttrs(ctx, &from.Attr, made)
+}
+
+// withInodes lists a folder together with the inodes in it, which saves asking for each.
+type withInodes struct{ fsclient.Tree }
+
+func (t withInodes) List(ctx context.Context, dir ident.Ino, after fsop.Cookie, _ bool) (fsclient.Page, error) {
+	return t.Tree.List(ctx, dir, after, true)
+}
+
+func (c *cloning) copyOrLink(ctx context.Context, from *fsop.Inode, dir ident.Ino, name string) (err error) {
+	known, seen := c.links.LoadOrStore(from.Ino, &firstLink{made: make(chan struct{})})
+	first := known.(*firstLink)
+	if !seen {
+		defer close(first.made)
+		first.ino, err = c.copyFile(ctx, from, dir, name)
+	} else if <-first.made; first.ino == 0 {
+		_, err = c.copyFile(ctx, from, dir, name)
+	} else {
+		_, err = c.client.Link(ctx, c.user, fsop.Link{Dir: dir, Name: name, Ino: first.ino})
+	}
+	return err
+}
+
+func (c *cloning) copyFile(ctx context.Context, from *fsop.Inode, dir ident.Ino, name string) (ident.Ino, error) {
+	isRegular := from.Type() == syscall.S_IFREG
+	if isRegular {
+		made, err := c.client.Clone(ctx, c.user, fsop.Clone{Snapshot: c.snapshot, From: from.Ino, Dir: dir, Name: name})
+		if !errors.Is(err, syscall.EBUSY) {
+			return made.Ino, err
+		}
+	}
+	made, err := c.client.Create(ctx, c.user, fsop.Create{Dir: dir, Name: name, Mode: from.Type() | 0o600, Rdev: from.Rdev, Target: from.Target})
+	if err == nil && isRegular {
+		err = c.copyBytes(ctx, from, &made)
+	}
+	if err != nil {
+		return 0, err
+	}
+	return made.Ino, c.copyAttrs(ctx, &from.Attr, made)
+}
+
+// copyBytes is for a file that is being written too fast to be cloned, such as the log of a running job.
+func (c *cloning) copyBytes(ctx context.Context, from *fsop.Inode, to *fsop.Attr) error {
+	source, target := c.source.Open(from.Ino), c.client.Open(to.Ino)
+	defer source.Close()
+	defer target.Close()
+	buf := make([]byte, fsop.MaxIO)
+	for offset := uint64(0); offset < from.Size; offset += fsop.MaxIO {
+		n, err := source.Read(ctx, buf, offset)
+		if err == nil {
+			_, err = target.Write(ctx, c.user, buf[:n], offset)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if to.Fixed&fsop.Unclosed != 0 {
+		return target.NoteClosed(ctx)
+	}
+	return nil
+}
+
+func (c *cloning) copyAttrs(ctx context.Context, from *fsop.Attr, to fsop.Attr) error {
+	xattrs, err := c.source.Xattrs(ctx, from.Ino)
+	for _, inherited := range to.ACLs() {
+		err = cmp.Or(err, c.client.SetXattr(ctx, c.user, fsop.SetXattr{Ino: to.Ino, Xattr: fsop.Xattr{Name: inherited.Name}, Remove: true}))
+	}
+	for _, xattr := range append(c.user.Copies(from, &to, xattrs), from.ACLs()...) {
+		err = cmp.Or(err, c.client.SetXattr(ctx, c.user, fsop.SetXattr{Ino: to.Ino, Xattr: xattr}))
+	}
+	if err != nil {
+		return err
+	}
+	set := fsop.SetAttr{Ino: to.Ino, UID: &to.UID, GID: &to.GID, Atime: &from.Atime, Mtime: &from.Mtime}
+	if to.Type() != syscall.S_IFLNK {
+		set.Mode = &to.Mode
+	}
+	_, err = c.client.SetAttr(ctx, c.user, set)
+	return err
+}

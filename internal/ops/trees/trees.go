@@ -1,0 +1,176 @@
+// Package trees clones and removes whole trees, as an ordinary client with its caller's rights.
+//
+// Both jobs work under a private name beside their target, so that others see one rename. Their calls wait out failovers as
+// any client's do. A job that is ended leaves only that name behind, and the next job for the same target removes it.
+package trees
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io/fs"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+
+	"github.com/zeebo/xxh3"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/sys/unix"
+
+	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/frontend/fsclient"
+	"github.com/shoal-fs/shoal/internal/proto/fsop"
+)
+
+const (
+	filesAtOnce   = fsop.MaxSlots
+	foldersAtOnce = 256
+)
+
+// Job is one clone or one removal.
+type Job struct {
+	// Done counts the files and folders that the job has been through, and Total is how many a removal has found.
+	Done, Total atomic.Int64
+
+	client         *fsclient.Client
+	user           fsop.User
+	files, folders *semaphore.Weighted
+}
+
+// NewJob prepares a job for a user.
+func NewJob(client *fsclient.Client, user fsop.User) *Job {
+	if client.Facts().SquashRoot {
+		user = user.Squashed()
+	}
+	return &Job{client: client, user: user, files: semaphore.NewWeighted(filesAtOnce), folders: semaphore.NewWeighted(foldersAtOnce)}
+}
+
+// place is a name in a folder. Its Entry is zero if the name is free.
+type place struct {
+	path string
+	dir  *fsop.Attr
+	fsop.DirEntry
+}
+
+// fail says at which path an error has come, unless the error does so already.
+func (p place) fail(op string, err error) error {
+	if errno, bare := err.(syscall.Errno); bare { //nolint:errorlint // a wrapped one has its path
+		return &fs.PathError{Op: op, Path: fmt.Sprintf("%q", cmp.Or(p.path, "/")), Err: errno}
+	}
+	return err
+}
+
+func splitPath(path string) ([]string, error) {
+	names := slices.DeleteFunc(strings.Split(path, "/"), func(name string) bool { return name == "" || name == "." })
+	if path == "" || slices.Contains(names, "..") {
+		return nil, fmt.Errorf("%q is no path from the file system's root: give one without \"..\"", path)
+	}
+	return names, nil
+}
+
+// find follows names from the root of a tree, which is at a path. Only the last may be absent, or a symbolic link.
+func (j *Job) find(ctx context.Context, tree fsclient.Tree, root string, names []string) (place, error) {
+	at := place{path: root, DirEntry: fsop.DirEntry{Entry: fsop.Entry{Ino: j.client.Facts().Root, Type: syscall.S_IFDIR}}}
+	for _, name := range names {
+		switch {
+		case at.Ino == 0:
+			return at, at.fail("find", syscall.ENOENT)
+		case at.Type == syscall.S_IFLNK:
+			return at, fmt.Errorf("%q is a symbolic link: give the path that it leads to", at.path)
+		case at.Type != syscall.S_IFDIR:
+			return at, at.fail("find", syscall.ENOTDIR)
+		}
+		dir, err := j.open(ctx, tree, at, unix.X_OK)
+		if err != nil {
+			return at, at.fail("enter", err)
+		}
+		found, err := tree.Lookup(ctx, dir.Ino, name)
+		if at = (place{at.path + "/" + name, &dir.Attr, fsop.DirEntry{Name: name, Entry: found.Entry}}); err != nil {
+			return at, at.fail("find", err)
+		}
+	}
+	return at, nil
+}
+
+// open returns the inode at a place, if the user has some permissions on it.
+func (j *Job) open(ctx context.Context, tree fsclient.Tree, at place, want uint32) (*fsop.Inode, error) {
+	var inode fsop.Inode
+	var err error
+	if at.Inode != nil {
+		inode = *at.Inode
+	} else {
+		inode, _, err = tree.Stat(ctx, at.Ino)
+	}
+	if err == nil && !j.user.May(&inode.Attr, want) {
+		err = syscall.EACCES
+	}
+	return &inode, err
+}
+
+// each visits the entries of a folder, many at once, and returns when all have been visited or one has failed.
+func (j *Job) each(ctx context.Context, tree fsclient.Tree, path string, dir *fsop.Attr, visit func(context.Context, place) error) error {
+	visits, ctx := errgroup.WithContext(ctx)
+	visits.Go(func() error {
+		for after, more := fsop.Cookie(0), true; more; {
+			page, err := tree.List(ctx, dir.Ino, after, false)
+			for i := 0; err == nil && i < len(page.Entries); i++ {
+				at := place{path + "/" + page.Entries[i].Name, dir, page.Entries[i]}
+				after, err = fsop.CookieOf(at.Name), j.start(ctx, visits, at, visit)
+			}
+			if more = page.More; err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	return visits.Wait()
+}
+
+// start begins a visit. A folder never waits for a turn, since those who have the turns may be waiting for it.
+func (j *Job) start(ctx context.Context, visits *errgroup.Group, at place, visit func(context.Context, place) error) error {
+	turns := j.folders
+	if at.Type != syscall.S_IFDIR {
+		if turns = j.files; turns.Acquire(ctx, 1) != nil {
+			return context.Cause(ctx)
+		}
+	} else if !turns.TryAcquire(1) {
+		return visit(ctx, at)
+	}
+	visits.Go(func() error {
+		defer turns.Release(1)
+		return visit(ctx, at)
+	})
+	return nil
+}
+
+// privatePrefix begins the names under which jobs work for a target.
+func privatePrefix(target place) string {
+	return fmt.Sprintf(".shoal-job-%016x-", xxh3.HashString(target.Name))
+}
+
+// privateBeside returns a free place for a job.
+func privateBeside(target place) place {
+	name := fmt.Sprintf("%s%016x", privatePrefix(target), ident.NewRandom().Uint64())
+	return place{strings.TrimSuffix(target.path, target.Name) + name, target.dir, fsop.DirEntry{Name: name}}
+}
+
+// leftovers returns what earlier jobs for a target have left.
+func (j *Job) leftovers(ctx context.Context, target place) (left []place, _ error) {
+	if !j.user.May(target.dir, unix.R_OK) {
+		return nil, nil
+	}
+	var mu sync.Mutex
+	prefix := privatePrefix(target)
+	err := j.each(ctx, j.client, strings.TrimSuffix(target.path, "/"+target.Name), target.dir, func(_ context.Context, at place) error {
+		if strings.HasPrefix(at.Name, prefix) {
+			mu.Lock()
+			defer mu.Unlock()
+			left = append(left, at)
+		}
+		return nil
+	})
+	return left, err
+}

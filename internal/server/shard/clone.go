@@ -1,0 +1,35 @@
+package shard
+
+import (
+	"context"
+
+	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/base/wire"
+	"github.com/shoal-fs/shoal/internal/server/flushpolicy"
+)
+
+// flushesForClone is how often a file is flushed for one clone. One that is dirty again each time is being written.
+const flushesForClone = 2
+
+// flushForClone returns once no chunk needs a patch through a position. The clones of a whole tree share one flush.
+func (o snapshotter) flushForClone(ctx context.Context, through ident.Pos) error {
+	wire.WillWait(ctx)
+	err := o.withFlushLock(ctx, func(f flusher, ctx context.Context) error {
+		for f.hasPatchThrough(through) {
+			o.mu.Lock()
+			last, pending := o.commits.Last(), o.commits.Pending()
+			o.mu.Unlock()
+			if err := o.commits.AwaitVisible(ctx, pending); err != nil {
+				return err
+			}
+			if err := f.flush(ctx, last, flushpolicy.SpareNothing); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	if err != nil && !wire.Is(err, wire.NotOwner) && !unreadable(err) { // The client waits for the bucket, as a write would.
+		return wire.Errorf(wire.Busy, "the file cannot be flushed for a clone yet: %v", err)
+	}
+	return err
+}
