@@ -65,6 +65,7 @@ A file describes the code as it was then, and may use names that have since chan
 - [Projects: usage, quotas and confined credentials](projects.md)
 - [Finding and slowing one job](jobs.md)
 - [POSIX ACLs](acls.md)
+- [The audit log](audit-log.md)
 
 ## The bucket
 

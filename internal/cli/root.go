@@ -60,7 +60,7 @@ func rootCommand() *cobra.Command {
 		formatCommand(), nodeCommand(), mountCommand(), remountCommand(), statusCommand(), flushCommand(), fsckCommand(), warmCommand(), immutableCommand(), restoreCommand(), salvageCommand(), narrowCommand(),
 		stopCommand(), startCommand(), upgradeCommand(), topCommand(), slowCommand(), evictCommand(), autoscaleCommand(),
 		snapshotCommand(), cloneCommand(), rmCommand(),
-		projectCommand(), aclCommand(), credentialCommand(), devCommand(), bench.Command(), check.Command(), versionCommand())
+		projectCommand(), aclCommand(), auditCommand(), credentialCommand(), devCommand(), bench.Command(), check.Command(), versionCommand())
 	root.SilenceErrors, root.SilenceUsage = true, true
 	refuseOctal(root)
 	root.SetFlagErrorFunc(func(cmd *cobra.Command, err error) error {

@@ -30,12 +30,7 @@ func (s *Server) Census() Census {
 }
 
 // CallerName returns the name of the client whose call a handler is answering, if it has one.
-func CallerName(ctx context.Context) string {
-	if c, remote := ctx.Value(connKey{}).(*serverConn); remote {
-		return c.name
-	}
-	return ""
-}
+func CallerName(ctx context.Context) string { return PeerOf(ctx).Name }
 
 // enrol counts a connection of a named client, unless its descriptor is one of those kept for other uses. mu is held.
 func (s *Server) enrol(c *serverConn, name string) *Error {

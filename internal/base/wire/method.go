@@ -160,6 +160,9 @@ func (m Method[Req, Resp]) register(s *Server, handler func(context.Context, cre
 					return
 				}
 			}
+			if s.isWitnessed(m.Role, from.Role) {
+				s.witness.Commanded(PeerOf(ctx), m.Name, req)
+			}
 			handler(ctx, from, req, request.payload, a)
 		}})
 }

@@ -49,6 +49,7 @@ type ServerOptions struct {
 	// Turnstile, if set, is passed by all that clients send.
 	Turnstile *Turnstile
 	Zone      ident.Zone
+	Witness   Witness // may be nil
 }
 
 // Server answers calls.
@@ -59,6 +60,7 @@ type Server struct {
 	log        *slog.Logger
 	observe    func(method string) Observer
 	kin        Kin
+	witness    Witness
 	turnstile  *Turnstile // may be nil
 	served     served
 	reads      zoneMeter
@@ -100,6 +102,7 @@ func NewServer(options ServerOptions) *Server {
 		log:        options.Log,
 		observe:    options.Observe,
 		kin:        options.Kin,
+		witness:    options.Witness,
 		reads:      zoneMeter{zone: options.Zone},
 		version:    level.Current,
 		served:     served{known: make(chan struct{})},
@@ -178,11 +181,12 @@ func (s *Server) establish(c *serverConn) {
 	if err := s.greetClient(c); err != nil {
 		if _, refused := errors.AsType[*Error](err); refused {
 			s.complain.Do(func() { s.log.Warn("refused a connection", "from", c.socket.RemoteAddr(), "error", err) })
+			s.witnessGreeting(c, err)
 		}
 		s.drop(c, c.close(err))
 		return
 	}
-	if c.onward != nil {
+	if s.witnessGreeting(c, nil); c.onward != nil {
 		s.carry(c)
 		return
 	}

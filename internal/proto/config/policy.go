@@ -1,6 +1,7 @@
 package config
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -24,6 +25,9 @@ type Policy struct {
 	// ACLs lets files have POSIX ACLs. It is off because the kernel then asks a mount twice as often in each walk of a path, even
 	// where there is no ACL. Turn it on if modes cannot say who may use a show. It cannot be turned off. See journal/acls.md.
 	ACLs bool
+	// Audit has the nodes keep the audit log. It is off because the log grows until a rule of the bucket expires it, and records what
+	// each person does. Turn it on if you must be able to say who removed something. See journal/audit-log.md.
+	Audit bool
 }
 
 // Slowing limits the calls of a user, of a host, or of a user on a host. Each client keeps to it apart.
@@ -38,7 +42,7 @@ type Slowing struct {
 
 // Equal reports whether two policies are the same.
 func (p *Policy) Equal(other *Policy) bool {
-	return slices.Equal(p.Slowings, other.Slowings) && p.ACLs == other.ACLs
+	return slices.Equal(p.Slowings, other.Slowings) && p.ACLs == other.ACLs && p.Audit == other.Audit
 }
 
 // PolicyChange changes the parts of a Policy that it sets.
@@ -48,6 +52,7 @@ type PolicyChange struct {
 	Now  int64
 
 	AllowACLs bool
+	Audit     *bool
 }
 
 // ChangePolicy changes a draft, or refuses and leaves it alone.
@@ -56,7 +61,7 @@ func (c *Config) ChangePolicy(change *PolicyChange) (changed bool, _ error) {
 		return false, err
 	}
 	next := c.Policy
-	next.ACLs = next.ACLs || change.AllowACLs
+	next.ACLs, next.Audit = next.ACLs || change.AllowACLs, *cmp.Or(change.Audit, &next.Audit)
 	if slow := change.Slow; slow != nil {
 		next.Slowings = slices.DeleteFunc(slices.Clone(next.Slowings), func(s Slowing) bool { return s.User == slow.User && s.Host == slow.Host })
 		next.Slowings = slices.DeleteFunc(append(next.Slowings, *slow), func(s Slowing) bool { return s.Until <= change.Now })

@@ -14,8 +14,8 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *Policy) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Slowings)))
 	for za0001 := range z.Slowings {
 		o, err = z.Slowings[za0001].MarshalMsg(o)
@@ -25,6 +25,7 @@ func (z *Policy) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendBool(o, z.ACLs)
+	o = msgp.AppendBool(o, z.Audit)
 	return
 }
 
@@ -70,6 +71,14 @@ func (z *Policy) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Audit, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Audit")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -88,15 +97,15 @@ func (z *Policy) Msgsize() (s int) {
 	for za0001 := range z.Slowings {
 		s += z.Slowings[za0001].Msgsize()
 	}
-	s += msgp.BoolSize
+	s += msgp.BoolSize + msgp.BoolSize
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *PolicyChange) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	if z.Slow == nil {
 		o = msgp.AppendNil(o)
 	} else {
@@ -108,6 +117,11 @@ func (z *PolicyChange) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendInt64(o, z.Now)
 	o = msgp.AppendBool(o, z.AllowACLs)
+	if z.Audit == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o = msgp.AppendBool(o, *z.Audit)
+	}
 	return
 }
 
@@ -155,6 +169,25 @@ func (z *PolicyChange) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Audit = nil
+		} else {
+			if z.Audit == nil {
+				z.Audit = new(bool)
+			}
+			*z.Audit, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Audit")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -176,6 +209,11 @@ func (z *PolicyChange) Msgsize() (s int) {
 		s += z.Slow.Msgsize()
 	}
 	s += msgp.Int64Size + msgp.BoolSize
+	if z.Audit == nil {
+		s += msgp.NilSize
+	} else {
+		s += msgp.BoolSize
+	}
 	return
 }
 

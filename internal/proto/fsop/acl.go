@@ -1,8 +1,14 @@
 package fsop
 
 import (
+	"cmp"
 	"encoding/binary"
+	"fmt"
+	"io/fs"
+	"math/bits"
 	"slices"
+	"strconv"
+	"strings"
 	"syscall"
 )
 
@@ -87,6 +93,19 @@ func ParseACL(value []byte) (ACL, error) {
 
 // Value is the inverse of ParseACL.
 func (a ACL) Value() []byte { return []byte(aclHeader + a) }
+
+// String returns the ACL as setfacl takes it.
+func (a ACL) String() string {
+	var entries []string
+	for e := range a.entries {
+		kind, id := "uuggmo"[bits.TrailingZeros16(e.tag)], ""
+		if e.id != aclNoID {
+			id = strconv.FormatUint(uint64(e.id), 10)
+		}
+		entries = append(entries, fmt.Sprintf("%c:%s:%s", kind, id, fs.FileMode(e.rights).String()[7:]))
+	}
+	return cmp.Or(strings.Join(entries, ","), "none")
+}
 
 // ACLOfMode returns the three entries that say the same as a mode.
 func ACLOfMode(mode uint32) ACL {

@@ -9,6 +9,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/base/rule"
 	"github.com/shoal-fs/shoal/internal/base/wire"
+	"github.com/shoal-fs/shoal/internal/proto/event"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 )
 
@@ -34,6 +35,8 @@ type Request struct {
 	OverQuota bool
 	// KeepsChanging has a Clone refused if its source must be flushed once more.
 	KeepsChanging bool
+	// By is set if the change IsAudited, and the audit log is on.
+	By *event.Actor
 }
 
 // Outcome is what became of a Request: an answer, or a Plan that needs other shards.
@@ -103,6 +106,7 @@ func (t *Txn) carryOut(req *Request) (result fsop.Result, spanning *Plan, err er
 	if err := t.checkUnsalvaged(req); err != nil {
 		return result, nil, err
 	}
+	var plan *Plan
 	switch {
 	case req.Write != nil:
 		result, err = t.write(req)
@@ -121,12 +125,14 @@ func (t *Txn) carryOut(req *Request) (result fsop.Result, spanning *Plan, err er
 	case req.LeaseWrites != nil:
 		result, err = t.leaseWrites(req)
 	default:
-		var plan *Plan
 		if plan, err = t.plan(req); err != nil || len(plan.Others(t.shard)) > 0 {
 			return result, plan, err
 		}
 		result.Attr, err = t.run(plan.Steps)
 		err = cmp.Or(err, plan.Refusal)
+	}
+	if err == nil {
+		t.noteEvent(req, plan)
 	}
 	return result, nil, err
 }

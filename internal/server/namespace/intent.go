@@ -56,6 +56,7 @@ func (t *Txn) Decide(req *Request, plan *Plan, decision *Decision) (Answer, erro
 	}
 	decision.Published, decision.Attempt = t.published, t.Summary.Attempt
 	t.put(txKey(classDecision, decision.Tx), decision)
+	t.noteEvent(req, plan)
 	return t.answer(req.Ticket, result, 0), nil
 }
 

@@ -36,6 +36,7 @@ const (
 	classPast        = 'v' // a row's key, position → the value that the record there replaced
 	classChange      = 'y' // position, a row's key → marker. The index of the past rows
 	classPiece       = 'z' // inode, index, version → piece
+	classEvent       = 'f' // position → event.Event. The queue of the audit log
 	classSummary     = 's' // → Summary
 )
 

@@ -255,4 +255,7 @@ type Summary struct {
 	LastMark ident.Pos
 	// HasPieces is set for good by the first piece.
 	HasPieces bool
+	// Events counts those that wait for the audit log. None is before EventsFrom.
+	Events     int64
+	EventsFrom ident.Pos
 }

@@ -439,8 +439,8 @@ func (z *Mark) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Summary) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 22
-	o = append(o, 0xdc, 0x0, 0x16)
+	// array header, size 24
+	o = append(o, 0xdc, 0x0, 0x18)
 	o = msgp.AppendInt64(o, z.Patches)
 	o = msgp.AppendInt64(o, z.DirtyBytes)
 	o = msgp.AppendInt64(o, z.Orphans)
@@ -499,6 +499,12 @@ func (z *Summary) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendBool(o, z.HasPieces)
+	o = msgp.AppendInt64(o, z.Events)
+	o, err = z.EventsFrom.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "EventsFrom")
+		return
+	}
 	return
 }
 
@@ -691,6 +697,22 @@ func (z *Summary) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Events, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Events")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.EventsFrom.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "EventsFrom")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -705,7 +727,7 @@ func (z *Summary) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Summary) Msgsize() (s int) {
-	s = 3 + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + z.Forgotten.Msgsize() + msgp.Uint64Size + msgp.Int64Size + z.LastChange.Msgsize() + z.Salvaged.Msgsize() + z.SalvagedAt.Msgsize() + msgp.Uint8Size + msgp.Int64Size + z.Used.Msgsize() + z.CountedBelow.Msgsize() + msgp.Int64Size + msgp.BoolSize + z.Attempt.Msgsize() + z.Marked.Msgsize() + z.LastMark.Msgsize() + msgp.BoolSize
+	s = 3 + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + z.Forgotten.Msgsize() + msgp.Uint64Size + msgp.Int64Size + z.LastChange.Msgsize() + z.Salvaged.Msgsize() + z.SalvagedAt.Msgsize() + msgp.Uint8Size + msgp.Int64Size + z.Used.Msgsize() + z.CountedBelow.Msgsize() + msgp.Int64Size + msgp.BoolSize + z.Attempt.Msgsize() + z.Marked.Msgsize() + z.LastMark.Msgsize() + msgp.BoolSize + msgp.Int64Size + z.EventsFrom.Msgsize()
 	return
 }
 

@@ -26,6 +26,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 	"github.com/shoal-fs/shoal/internal/proto/lease"
 	"github.com/shoal-fs/shoal/internal/proto/route"
+	"github.com/shoal-fs/shoal/internal/server/auditlog"
 	"github.com/shoal-fs/shoal/internal/server/control"
 	"github.com/shoal-fs/shoal/internal/server/journal"
 	"github.com/shoal-fs/shoal/internal/server/member"
@@ -307,7 +308,8 @@ func (n *Node) connectParts(o Options, boot ident.Boot) (peers *wire.Client, err
 	p.clock, p.release, p.serial = o.Clock, o.Release, o.Credential.Identity().Serial
 	p.unreadable.clock = o.Clock
 	kin := wire.Kin{Self: boot, Shares: func(ctx context.Context, peer ident.Boot) (bool, error) { return n.member.Shares(ctx, peer) }}
-	p.server = wire.NewServer(wire.ServerOptions{Credential: o.Credential, Log: o.Log, Observe: p.unreadable.observing(o.Observe), Kin: kin, Turnstile: o.Turnstile, Zone: o.Zone, Clock: o.Clock})
+	p.audit = auditlog.NewWriter(auditlog.Options{Node: o.Name, Bucket: o.Bucket, Clock: o.Clock, Random: o.Random, Log: o.Log})
+	p.server = wire.NewServer(wire.ServerOptions{Witness: p.audit, Credential: o.Credential, Log: o.Log, Observe: p.unreadable.observing(o.Observe), Kin: kin, Turnstile: o.Turnstile, Zone: o.Zone, Clock: o.Clock})
 	peers = wire.NewClient(wire.ClientOptions{Network: o.Network, Credential: o.Credential, Self: p.server, SelfAddr: n.addr, Kin: kin, Zone: o.Zone, Clock: o.Clock})
 	p.peers = peers
 	var receipts *journal.Receipts
@@ -356,6 +358,7 @@ func (n *Node) connectParts(o Options, boot ident.Boot) (peers *wire.Client, err
 		},
 	})
 	n.onClose(p.host.Close)
+	p.audit.Serve(p.server, p.host.ShipEvents)
 	control.Observe.Handle(p.server, n.observe)
 	fsop.ReportJobs.Handle(p.server, p.jobs.take)
 	control.ListSlowCalls.Handle(p.server, p.listSlowCalls)

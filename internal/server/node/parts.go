@@ -14,6 +14,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/proto/config"
 	"github.com/shoal-fs/shoal/internal/proto/lease"
 	"github.com/shoal-fs/shoal/internal/proto/route"
+	"github.com/shoal-fs/shoal/internal/server/auditlog"
 	"github.com/shoal-fs/shoal/internal/server/control"
 	"github.com/shoal-fs/shoal/internal/server/journal"
 	"github.com/shoal-fs/shoal/internal/server/planner"
@@ -47,6 +48,7 @@ type parts struct {
 	cache   *cache.Service
 	host    *shard.Host
 	life    *watermark.LifeRecorder
+	audit   *auditlog.Writer
 	prober  probe.Prober
 
 	unreadable unreadable
@@ -81,8 +83,9 @@ func (p *parts) Configure(c *config.Config) {
 	p.server.SetLife(c.CacheID, func(life ident.CacheID) bool { return lineage.Includes(life, 0) })
 }
 
-// refuse shuts out the revoked credentials and the evicted clients.
+// refuse shuts out the revoked credentials and the evicted clients, and has that logged if the policy says so.
 func (p *parts) refuse(c *config.Config) {
+	p.audit.On.Store(c.Policy.Audit)
 	p.server.SetEvicted(c.Evicted)
 	p.server.SetRevoked(c.Revoked)
 	p.peers.SetRevoked(c.Revoked)
@@ -159,10 +162,19 @@ func (p *parts) putsFail() bool {
 	return failing
 }
 
-func (p *parts) PushCache(ctx context.Context)     { p.cache.Leave(ctx) }
-func (p *parts) Flush(ctx context.Context) error   { return p.host.Flush(ctx) }
-func (p *parts) Quiesce(ctx context.Context) error { return p.host.Quiesce(ctx) }
-func (p *parts) Resume()                           { p.host.Resume() }
+func (p *parts) PushCache(ctx context.Context) {
+	p.audit.FlushBriefly(ctx)
+	p.cache.Leave(ctx)
+}
+
+func (p *parts) Flush(ctx context.Context) error { return p.host.Flush(ctx) }
+
+func (p *parts) Quiesce(ctx context.Context) error {
+	p.audit.FlushBriefly(ctx)
+	return p.host.Quiesce(ctx)
+}
+
+func (p *parts) Resume() { p.host.Resume() }
 
 func (p *parts) Stop(ctx context.Context) (map[ident.Shard]config.Checkpoint, error) {
 	return p.host.Stop(ctx)

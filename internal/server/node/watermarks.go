@@ -32,6 +32,7 @@ func (n *Node) keepWatermarks(o Options) {
 	})
 	running.Go(func() { n.keepPulse(ctx, o) })
 	running.Go(func() { n.keepRoster(ctx, o) })
+	running.Go(func() { n.parts.audit.Run(ctx) })
 	running.Go(func() { // a salvage lets back in only the clients of lives that it knows of, also if those have flushed nothing
 		for n.parts.life.Record(ctx, n.member.Config()) != nil && clock.Sleep(ctx, watermark.RestFor) == nil { // a checkpoint reports the failure
 		}

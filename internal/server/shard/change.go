@@ -14,6 +14,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/base/retry"
 	"github.com/shoal-fs/shoal/internal/base/wire"
 	"github.com/shoal-fs/shoal/internal/proto/chunk"
+	"github.com/shoal-fs/shoal/internal/proto/event"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 	"github.com/shoal-fs/shoal/internal/server/namespace"
 	"github.com/shoal-fs/shoal/internal/server/shard/commit"
@@ -56,6 +57,9 @@ func (h *Host) change(ctx context.Context, from creds.Identity, c *fsop.Change, 
 	}
 	o.countOp()
 	h.folders.noteChange(c)
+	if h.config.Load().Policy.Audit && namespace.IsAudited(c) {
+		req.By = new(event.ActorOf(wire.PeerOf(ctx)))
+	}
 	o.change(ctx, req, payload, reply)
 }
 

@@ -1,57 +1,82 @@
 package survey
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"path"
+	"slices"
+	"strings"
 	"syscall"
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/proto/event"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 	"github.com/shoal-fs/shoal/internal/proto/route"
 )
 
-// Namer finds the paths of folders. It lists each folder above them once, and so is good for one moment only.
+// Namer finds the names of inodes. It lists each folder above them once, and so is good for one moment only.
 type Namer struct {
 	Shards
-	paths map[ident.Ino]string
+	places map[ident.Ino]event.Place
+	listed map[ident.Ino]bool
 }
 
-// Path returns a folder's path. One that cannot be followed up to the root, since a folder on the way has just been moved
-// or removed, starts with that folder's number.
+// Path returns a folder's path, as PathBy does.
 func (n *Namer) Path(ctx context.Context, dir ident.Ino) (string, error) {
-	if n.paths == nil {
-		n.paths = map[ident.Ino]string{ident.Root: "/"}
-	}
-	if known := n.paths[dir]; known != "" {
-		return known, nil
-	}
-	n.paths[dir] = fmt.Sprintf("(inode %d)", dir)
-	reply, err := route.Call(ctx, n.Router, n.Client, fsop.Stat, dir.Shard(), &fsop.InodeRequest{Ino: dir})
-	if err == nil {
-		err = n.nameFoldersIn(ctx, reply.Inode.Parent)
-	}
-	if err != nil && !errors.Is(err, syscall.ESTALE) {
-		return "", err
-	}
-	return n.paths[dir], nil
+	return PathBy(dir, func(ino ident.Ino) (event.Place, error) { return n.Place(ctx, ino, 0) })
 }
 
-func (n *Namer) nameFoldersIn(ctx context.Context, dir ident.Ino) error {
-	above, err := n.Path(ctx, dir)
-	if err != nil {
-		return err
+// PathBy follows an inode's places up to the root. If one of them is not known, the path starts with that inode's number.
+func PathBy(ino ident.Ino, placeOf func(ident.Ino) (event.Place, error)) (string, error) {
+	var names []string
+	for seen := map[ident.Ino]bool{}; ino != ident.Root && !seen[ino]; {
+		place, err := placeOf(ino)
+		if err != nil {
+			return "", err
+		} else if place.Dir == 0 {
+			break
+		}
+		names, seen[ino], ino = append(names, "/"+string(place.Name)), true, place.Dir
 	}
+	if ino != ident.Root {
+		names = append(names, fmt.Sprintf("(inode %d)", ino))
+	}
+	slices.Reverse(names)
+	return cmp.Or(strings.Join(names, ""), "/"), nil
+}
+
+// Place returns the name of a folder, or of a file that is expected in the given folder. It is zero if there is none.
+func (n *Namer) Place(ctx context.Context, ino, in ident.Ino) (place event.Place, err error) {
+	if n.places == nil {
+		n.places, n.listed = map[ident.Ino]event.Place{}, map[ident.Ino]bool{0: true}
+	}
+	if place, known := n.places[ino]; known {
+		return place, nil
+	}
+	if n.places[ino] = place; in == 0 {
+		var reply *fsop.StatReply
+		if reply, err = route.Call(ctx, n.Router, n.Client, fsop.Stat, ino.Shard(), &fsop.InodeRequest{Ino: ino}); err == nil {
+			in = reply.Inode.Parent
+		}
+	}
+	if !n.listed[in] {
+		n.listed[in], err = true, n.list(ctx, in)
+	}
+	if errors.Is(err, syscall.ESTALE) {
+		return place, nil
+	}
+	return n.places[ino], err
+}
+
+func (n *Namer) list(ctx context.Context, dir ident.Ino) error {
 	for request := (fsop.ListRequest{Dir: dir}); ; {
 		page, err := route.Call(ctx, n.Router, n.Client, fsop.List, dir.Shard(), &request)
 		if err != nil {
 			return err
 		}
 		for _, entry := range page.Entries {
-			if request.After = fsop.CookieOf(entry.Name); entry.Type == syscall.S_IFDIR {
-				n.paths[entry.Ino] = path.Join(above, entry.Name)
-			}
+			n.places[entry.Ino], request.After = event.Place{Dir: dir, Name: event.Text(entry.Name)}, fsop.CookieOf(entry.Name)
 		}
 		if !page.More {
 			return nil

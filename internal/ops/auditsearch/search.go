@@ -1,0 +1,111 @@
+// Package auditsearch finds events in the audit log, and gives each the paths that it had at the time.
+//
+// An owner knows only the numbers of a change's folders. But the log has every later rename and removal, and the tree has what
+// has not moved since, so together they tell where each folder was.
+package auditsearch
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"path"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/shoal-fs/shoal/internal/base/bucket"
+	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/base/wire"
+	"github.com/shoal-fs/shoal/internal/proto/event"
+	"github.com/shoal-fs/shoal/internal/proto/project/survey"
+	"github.com/shoal-fs/shoal/internal/server/auditlog"
+)
+
+// MaxFound bounds a result, which is sorted in memory.
+const MaxFound = 1_000_000
+
+// Query says which events are wanted. Each zero field lets all pass.
+type Query struct {
+	Since, Until time.Time
+	// Path is from the root. An event passes if it concerns that path, or anything below it, or takes away a folder above it.
+	Path string
+	User *uint32
+	// Host is a host's name or address, and Credential a credential's name or serial.
+	Host, Credential string
+	Ops              []event.Op
+}
+
+// Found is an event with its paths.
+type Found struct {
+	event.Event
+	Path    event.Text `json:"path,omitempty"`
+	NewPath event.Text `json:"new_path,omitempty"`
+}
+
+// Result is what a search has found, oldest first.
+type Result struct {
+	Found []Found
+	// Damaged are the keys of the objects that could not be searched.
+	Damaged []string
+}
+
+func (q *Query) admits(e *event.Event) bool {
+	return !e.Time.Before(q.Since) && (q.Until.IsZero() || e.Time.Before(q.Until)) &&
+		(q.User == nil || e.User != nil && *e.User == *q.User) && (len(q.Ops) == 0 || slices.Contains(q.Ops, e.Op)) &&
+		(q.Host == "" || q.Host == e.Addr || wire.Evicts([]string{q.Host}, string(e.Client))) &&
+		(q.Credential == "" || q.Credential == string(e.Credential) || q.Credential == e.Serial)
+}
+
+func (q *Query) admitsPaths(f *Found) bool {
+	wanted := event.Text(path.Join("/", q.Path))
+	within := func(inner, outer event.Text) bool {
+		return outer != "" && strings.HasPrefix(string(inner)+"/", string(outer)+"/")
+	}
+	return q.Path == "" || wanted == "/" && f.Path != "" || within(f.Path, wanted) || within(f.NewPath, wanted) || f.From.Name != "" && within(wanted, f.Path)
+}
+
+// Search reads the log two or three times, so that it need keep only what it finds and the moves that bear on that. tree may
+// be nil, and paths then start with the number of the first folder that has not moved since.
+func Search(ctx context.Context, b bucket.Bucket, tree *survey.Namer, q Query) (*Result, error) {
+	keys, err := auditlog.Keys(ctx, b, q.Since)
+	if err != nil {
+		return nil, err
+	}
+	past, files := history{tree: tree, moves: map[ident.Ino][]move{}}, map[ident.Ino]bool{}
+	_, err = auditlog.Read(ctx, b, keys, func(e *event.Event) error {
+		past.add(e, func(ident.Ino) bool { return e.IsDir || e.Op == event.Exchange })
+		if e.Ino != 0 && !e.IsDir && e.From.Name == "" && q.admits(e) {
+			files[e.Ino] = true
+		}
+		return nil
+	})
+	if err == nil && len(files) > 0 {
+		_, err = auditlog.Read(ctx, b, keys, func(e *event.Event) error {
+			past.add(e, func(ino ident.Ino) bool { return files[ino] })
+			return nil
+		})
+	}
+	if err != nil {
+		return nil, err
+	}
+	past.sort()
+	result := new(Result)
+	result.Damaged, err = auditlog.Read(ctx, b, keys, func(e *event.Event) error {
+		if !q.admits(e) {
+			return nil
+		}
+		found, err := past.locate(ctx, e)
+		if q.admitsPaths(&found) {
+			result.Found = append(result.Found, found)
+		}
+		if len(result.Found) > MaxFound {
+			return fmt.Errorf("over %d events match: narrow the search", MaxFound)
+		}
+		return err
+	})
+	slices.SortFunc(result.Found, func(a, b Found) int {
+		return cmp.Or(a.Time.Compare(b.Time), cmp.Compare(a.Shard, b.Shard), cmp.Compare(a.Pos, b.Pos))
+	})
+	result.Found = slices.CompactFunc(result.Found, func(a, b Found) bool { return a.Pos != 0 && a.Pos == b.Pos && a.Shard == b.Shard })
+	return result, err
+}
