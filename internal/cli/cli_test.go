@@ -55,7 +55,7 @@ func TestScripts(t *testing.T) {
 			return nil
 		},
 		Condition: func(name string) (bool, error) { return name == "root" && os.Geteuid() == 0, nil },
-		Cmds:      map[string]func(*testscript.TestScript, bool, []string){"up": scriptUp, "until": scriptUntil, "mapshared": scriptMapShared},
+		Cmds:      map[string]func(*testscript.TestScript, bool, []string){"up": scriptUp, "minio": scriptMinIO, "until": scriptUntil, "mapshared": scriptMapShared},
 	})
 }
 
