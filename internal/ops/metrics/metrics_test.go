@@ -80,7 +80,7 @@ func TestFiguresAndHealthFollowTheCluster(t *testing.T) {
 		}
 
 		names := regexp.MustCompile(`shoal_[a-z_]+`)
-		for _, path := range []string{"../../../packaging/alerts.yml", "../../../docs/reference/monitoring.md"} {
+		for _, path := range []string{"../../../packaging/alerts.yml", "../../../packaging/dashboard.json", "../../../docs/reference/monitoring.md"} {
 			for _, name := range names.FindAllString(string(must(os.ReadFile(path))), -1) {
 				if !strings.Contains(pages, "\n"+name) {
 					t.Errorf("%s names %s, which nothing exports", path, name)
