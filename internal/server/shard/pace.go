@@ -138,15 +138,16 @@ type flushSlots struct {
 	turn    chan struct{} // held by the flush that is next
 }
 
-// flushesAllowed is how many flushes may run on the node as this one begins. While commits are late, it starts at one and
-// doubles with each eighth of the journal that fills. A flush that changes or a due drain wait for is never held back.
+// flushesAllowed is how many flushes may run on the node as this one begins. While commits are late, it is one, or two from
+// SomePressure on, and doubles with each further twelfth of the journal.
+// A flush that changes or a due drain wait for is never held back.
 func (o flusher) flushesAllowed() int64 {
 	pressure := o.log.Pressure()
 	_, due := o.host.pace.timeLeft()
 	if !o.host.Journal.Congested() || due || pressure > flushpolicy.HighPressure || o.overlayTooLarge() {
 		return math.MaxInt64
 	}
-	return int64(math.Exp2(8 * pressure))
+	return max(1, int64(math.Exp2(1+(pressure-flushpolicy.SomePressure)*12)))
 }
 
 // take waits until fewer flushes run than allowed says, which it asks again from time to time. A flush that is stuck loses its slot.

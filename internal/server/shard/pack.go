@@ -93,7 +93,9 @@ func (o flusher) flushPack(ctx context.Context, chunks []namespace.DirtyChunk, t
 			return nil, err
 		}
 	}
-	o.offerToCache(pack, recipes)
+	if !o.host.Journal.Congested() { // The copies for the caches would take as much of the link as the PUT.
+		o.offerToCache(pack, recipes)
+	}
 	made := make([]*namespace.Recipe, len(recipes))
 	for i, recipe := range recipes {
 		made[i], recipe.Scarred = recipe.Recipe, len(recipe.unread) > 0
