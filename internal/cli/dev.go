@@ -57,6 +57,7 @@ func addUpFlags(flags *pflag.FlagSet, o *devcluster.Options) {
 	flags.Var((*size)(&o.MountCacheDisk), "mount-cache-disk", "the disk cache of each mount (default: none)")
 	flags.DurationVar(&o.Hardware.ZoneRoundTrip, "zone-round-trip", o.Hardware.ZoneRoundTrip, "delay added between processes in different zones")
 	flags.DurationVar(&o.Hardware.LocalRoundTrip, "local-round-trip", o.Hardware.LocalRoundTrip, "delay added between processes in one zone")
+	flags.IntVar(&o.Hardware.FarNodes, "far-nodes", o.Hardware.FarNodes, "how many nodes are three times --zone-round-trip from everybody")
 	flags.Var((*size)(&o.Hardware.LinkSpeed), "link-speed", "what each node and mount can send, and receive, in a second (default: no limit)")
 	flags.Var((*size)(&o.Hardware.DiskSpeed), "disk-speed", "what each journal can write in a second (default: no limit)")
 	flags.BoolVar(&o.WritableMappings, writableMappingsFlag, o.WritableMappings, "give this flag of shoal mount to each mount that starts")

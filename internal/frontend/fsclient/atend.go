@@ -48,8 +48,6 @@ func (f *File) checkPlace(written Written, offset uint64) (Written, error) {
 	if at := written.End - uint64(written.Bytes); at != offset {
 		return written, fmt.Errorf("a write for offset %d of inode %d has landed at %d: %w", offset, f.ino, at, syscall.EIO)
 	}
-	if written.End > staysSmall {
-		f.client.forecast.finished(f.ino, true)
-	}
+	f.client.forecast.wrote(f.ino, written.End)
 	return written, nil
 }

@@ -12,6 +12,7 @@ import (
 // owner, and returns attributes that are not leased.
 func (c *Client) Create(ctx context.Context, user fsop.User, op fsop.Create) (fsop.Attr, error) {
 	op.Small = op.Unnamed || c.forecast.small(op.Dir)
+	op.Frame = op.Mode&syscall.S_IFMT == syscall.S_IFREG && !op.Small && c.forecast.frame()
 	op.InTurn = op.Mode&syscall.S_IFMT == syscall.S_IFREG && c.forecast.begin()
 	result, err := c.change(ctx, &fsop.Change{User: user, Create: &op}, nil)
 	if ino := result.Attr.Ino; err == nil && ino.Shard() != op.Dir.Shard() {
@@ -107,8 +108,6 @@ func (f *File) write(ctx context.Context, user fsop.User, data []byte, offset ui
 		}
 		written = Written{Bytes: written.Bytes + len(piece), End: result.Offset + uint64(len(piece)), Attr: result.Attr}
 	}
-	if written.End > staysSmall {
-		f.client.forecast.finished(f.ino, true)
-	}
+	f.client.forecast.wrote(f.ino, written.End)
 	return written, nil
 }

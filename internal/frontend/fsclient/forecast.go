@@ -14,6 +14,10 @@ const (
 	smallRun    = 4
 	doubtfulRun = 64
 
+	// After a file of frameBytes, so many more are expected to be frames, in any directory that has not shown otherwise.
+	frameBytes     = 4 << 20
+	framesExpected = 16
+
 	maxForecastDirs = 1024
 )
 
@@ -25,6 +29,9 @@ type forecast struct {
 
 	// latest is the last file that was created, until it is closed.
 	latest atomic.Uint64
+
+	// frames counts down the files that are still expected to be frames.
+	frames atomic.Int64
 
 	mu sync.Mutex
 	// runs counts each directory's small files in a row, up to smallRun.
@@ -45,6 +52,19 @@ func (f *forecast) begin() (inTurn bool) { return f.latest.Swap(uint64(ident.Roo
 func (f *forecast) created(ino, dir ident.Ino) {
 	f.latest.Store(uint64(ino))
 	bucketOf(f.unfinished[:], uint64(ino)).Store(&newFile{ino, dir})
+}
+
+// frame reports whether the regular file that is about to be made is expected to be one.
+func (f *forecast) frame() bool { return f.frames.Add(-1) >= 0 }
+
+// wrote learns from a write that ends at size.
+func (f *forecast) wrote(ino ident.Ino, size uint64) {
+	if size > staysSmall {
+		f.finished(ino, true)
+	}
+	if size >= frameBytes {
+		f.frames.Store(framesExpected)
+	}
 }
 
 func (f *forecast) closed(ino ident.Ino) {

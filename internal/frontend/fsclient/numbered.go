@@ -34,8 +34,6 @@ func (l *WriteLease) WriteNumbered(ctx context.Context, w Numbered, data []byte)
 	if errors.Is(err, fsop.Fenced) {
 		err = syscall.EIO
 	}
-	if result.Attr.Size > staysSmall {
-		l.client.forecast.finished(l.name.Ino, true)
-	}
+	l.client.forecast.wrote(l.name.Ino, result.Attr.Size)
 	return result.Attr, err
 }

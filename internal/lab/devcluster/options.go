@@ -63,13 +63,15 @@ type Hardware struct {
 	LocalRoundTrip time.Duration `json:"local_round_trip_ns"`
 	LinkSpeed      int64         `json:"link_speed"` // of each node and mount, each way, in bytes a second
 	DiskSpeed      int64         `json:"disk_speed"` // of each journal's writes, in bytes a second
+	FarNodes       int           `json:"far_nodes"`  // The first so many are three times ZoneRoundTrip from everybody.
 }
 
 func (h *Hardware) link(p process) tether.Link {
 	if p.kind != nodeKind && p.kind != mountKind {
 		return tether.Link{}
 	}
-	return tether.Link{Zone: uint8(1 + p.number%len(zones)), Within: h.LocalRoundTrip, Between: h.ZoneRoundTrip, BytesPerSecond: h.LinkSpeed}
+	return tether.Link{Zone: uint8(1 + p.number%len(zones)), Within: h.LocalRoundTrip, Between: h.ZoneRoundTrip, BytesPerSecond: h.LinkSpeed,
+		Far: p.kind == nodeKind && p.number < h.FarNodes}
 }
 
 func (h *Hardware) disk() volume.Slowness { return volume.Slowness{BytesPerSecond: h.DiskSpeed} }

@@ -106,6 +106,8 @@ type Create struct {
 	Umasked uint32
 	// Beside, unless zero, is an inode on whose shard a directory is to be made.
 	Beside ident.Ino `confine:"own"`
+	// Frame is the client's guess that a regular file will take many writes, and so belongs where commits are quick.
+	Frame bool
 }
 
 // Clone makes a regular file that shares the bytes of another, on that one's shard. It copies what User.Copies says.

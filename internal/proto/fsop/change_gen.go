@@ -930,8 +930,8 @@ func (z *CloseCheck) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Create) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o, err = z.Dir.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Dir")
@@ -950,6 +950,7 @@ func (z *Create) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Beside")
 		return
 	}
+	o = msgp.AppendBool(o, z.Frame)
 	return
 }
 
@@ -1042,6 +1043,14 @@ func (z *Create) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Frame, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Frame")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1056,7 +1065,7 @@ func (z *Create) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Create) Msgsize() (s int) {
-	s = 1 + z.Dir.Msgsize() + msgp.StringPrefixSize + len(z.Name) + msgp.Uint32Size + msgp.Uint32Size + msgp.StringPrefixSize + len(z.Target) + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.Uint32Size + z.Beside.Msgsize()
+	s = 1 + z.Dir.Msgsize() + msgp.StringPrefixSize + len(z.Name) + msgp.Uint32Size + msgp.Uint32Size + msgp.StringPrefixSize + len(z.Target) + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.Uint32Size + z.Beside.Msgsize() + msgp.BoolSize
 	return
 }
 

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/base/clock"
+	"github.com/shoal-fs/shoal/internal/base/ident"
 )
 
 // A record that has its position holds up every later one of its shard, and nothing can overtake it on a connection. So
@@ -127,8 +128,13 @@ func (l *Log) leavesBehind(now clock.Instant) bool {
 }
 
 // noteCommit takes the time of a commit that this replica's answer has brought. The caller holds the log's mu.
-func (f *follower) noteCommit(staged, now clock.Instant) {
-	if now.Sub(staged) > lateCommit+2*f.peer.backlog.distance() {
+func (f *follower) noteCommit(pos ident.Pos, now clock.Instant) {
+	record, _ := f.log.tail.at(pos)
+	took := now.Sub(f.log.tail.stagedAt(pos))
+	if laneOf(record.Size()) == smallLane {
+		f.log.service.commitTime.add(took)
+	}
+	if took > lateCommit+2*f.peer.backlog.distance() {
 		f.log.service.congestedUntil.Store(int64(now.Add(congestedFor)))
 	}
 }

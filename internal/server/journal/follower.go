@@ -200,7 +200,7 @@ func (f *follower) answered(b *batch, o *offer, a answer, now clock.Instant) []*
 		f.refused.Store(true)
 	}
 	if before := l.Committed(); f.acked.Pos > before && l.syncedInTwoZones() > before {
-		f.noteCommit(l.tail.stagedAt(before+1), now)
+		f.noteCommit(before+1, now)
 	}
 	return l.advance()
 }

@@ -139,6 +139,8 @@ type answerBatch struct {
 	Answers []answer
 	// DueIn, unless it is zero, is how soon the volume should be empty, because its machine is about to go.
 	DueIn time.Duration
+	// CommitTime is how long the small commits of the answering node take, or zero.
+	CommitTime time.Duration
 }
 
 // room says how full a volume is, and among how many it is shared.

@@ -60,6 +60,7 @@ type peer struct {
 	// smallSinceFull is the bytes of small changes admitted since the volume filled. admission.mu guards it.
 	smallSinceFull int64
 	largeShare     largeShare
+	commitTime     commitTime // as last heard
 	backlog        backlog
 	routes         [routes]route
 }
@@ -294,6 +295,7 @@ func (p *peer) answered(b *batch, answers *answerBatch, err error) bool {
 		return false
 	}
 	p.largeShare.follow(p.room.Swap(&answers.Room), &answers.Room)
+	p.commitTime.Store(int64(answers.CommitTime))
 	p.noteDue(b.sentAt, answers.DueIn)
 	p.unansweredSince.Store(0)
 	p.silent.Store(false)

@@ -67,7 +67,8 @@ type Service struct {
 	keptBytes                            atomic.Int64                         // of the records that all logs have in memory
 	writers                              atomic.Int64                         // as in room
 	due                                  atomic.Int64                         // the clock.Instant of SetDue
-	congestedUntil                       atomic.Int64                         // a clock.Instant
+	commitTime                           commitTime
+	congestedUntil                       atomic.Int64 // a clock.Instant
 	admission                            admission
 	readAhead                            readAhead
 	reads                                stall.Guard   // of the volume, by those who can ask another replica

@@ -1,12 +1,16 @@
 package shard
 
 import (
+	"maps"
+	"math/rand/v2"
+	"slices"
 	"sync"
 	"syscall"
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/base/clock"
 	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/proto/config"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 )
 
@@ -15,6 +19,11 @@ const (
 	// about 35 MB/s of frames.
 	keptAtOnce = 8
 	keptEvery  = 500 * time.Millisecond
+
+	// An owner is slow if its commits take half as long again as the usual ones, and leastSlowness more.
+	leastSlowness = 250 * time.Microsecond
+	// homeDraws finds a shard even if only a few of many nodes are heard from.
+	homeDraws = 128
 
 	// watchedDirs is prime, because inode numbers have structure.
 	watchedDirs = 4093
@@ -31,10 +40,38 @@ func (o *owner) homeFor(c *fsop.Change) ident.Shard {
 	if beside := c.Create.Beside; beside != 0 && kind == syscall.S_IFDIR && int(beside.Shard()) < len(h.config.Load().Shards) {
 		return beside.Shard()
 	}
+	home := o.id
 	if kind == syscall.S_IFDIR || kind == syscall.S_IFREG && !c.Create.Small && h.createLimiter.crowded(c, h.Clock.Now()) {
-		return ident.Shard(h.Random.IntN(len(h.config.Load().Shards)))
+		home = ident.Shard(h.Random.IntN(len(h.config.Load().Shards)))
 	}
-	return o.id
+	if kind == syscall.S_IFREG && c.Create.Frame {
+		return quickHome(home, h.config.Load(), h.Journal.CommitTimes(), h.Random)
+	}
+	return home
+}
+
+// quickHome returns home, unless its owner commits much more slowly than most. It then draws a shard of one that is as
+// quick as most. A frame waits for thousands of commits, and being apart from its directory adds only a few.
+func quickHome(home ident.Shard, cfg *config.Config, times map[ident.Boot]time.Duration, random *rand.Rand) ident.Shard {
+	timeOf := func(shard ident.Shard) time.Duration {
+		if s := &cfg.Shards[shard]; len(s.Segments) > 0 {
+			return times[s.Newest().Owner]
+		}
+		return 0
+	}
+	if timeOf(home) == 0 {
+		return home
+	}
+	usual := slices.Sorted(maps.Values(times))[len(times)/2]
+	if timeOf(home) < usual+usual/2+leastSlowness {
+		return home
+	}
+	for range homeDraws {
+		if other := ident.Shard(random.IntN(len(cfg.Shards))); timeOf(other) > 0 && timeOf(other) <= usual+usual/4 {
+			return other
+		}
+	}
+	return home
 }
 
 // createLimiter meters the files that may grow large, in the directories of one node. A directory that loses its place to

@@ -81,3 +81,38 @@ func TestSmallAndRareFilesStayWithTheirDirectory(t *testing.T) {
 		}
 	})
 }
+
+func TestFramesAreBornAwayFromAFarOwner(t *testing.T) {
+	simulate(t, simcluster.Options{Seed: 9, Nodes: 6, Shards: 12}, func(w world) {
+		const far, delay = "n1", time.Millisecond
+		for _, other := range []string{"n0", "n2", "n3", "n4", "n5", "renderer"} {
+			w.Net.SetLinkDelay(far, other, delay, delay)
+			w.Net.SetLinkDelay(other, far, delay, delay)
+		}
+		isFar := func(ino ident.Ino) bool {
+			cfg := w.Joined(far).Config()
+			return cfg.NodeByBoot(cfg.Shards[ino.Shard()].Newest().Owner).Name == far
+		}
+		c, shotsAfar := w.client("renderer"), 0
+		for i := range 40 {
+			shot := w.create(c, ident.Root, fmt.Sprint("shot", i), syscall.S_IFDIR)
+			if log := w.create(w.client(fmt.Sprint("logger", i)), shot, "log", syscall.S_IFREG); log.Shard() != shot.Shard() {
+				w.Errorf("the file of a client that writes no frames was sent away from shot %d", i)
+			}
+			time.Sleep(time.Second)
+			frame := w.create(c, shot, "frame", syscall.S_IFREG)
+			if w.write(c, frame, 10<<20, []byte("end")); i == 0 {
+				continue
+			}
+			if isFar(shot) {
+				shotsAfar++
+			}
+			if isFar(frame) || !isFar(shot) && frame.Shard() != shot.Shard() {
+				w.Errorf("shot %d is on shard %d (far: %v), and its frame on shard %d", i, shot.Shard(), isFar(shot), frame.Shard())
+			}
+		}
+		if shotsAfar == 0 {
+			w.Error("no shot was on the far node")
+		}
+	})
+}

@@ -13,6 +13,7 @@ import (
 const (
 	segmentBytes     = 64 << 10
 	segmentsInFlight = 64
+	farTimes         = 3
 	// linkQueue is how far a connection may book its link ahead. It covers the lateness of Go's timers.
 	linkQueue = 2 * time.Millisecond
 )
@@ -25,16 +26,28 @@ type Link struct {
 	Within, Between time.Duration
 	// BytesPerSecond, unless it is zero, bounds each direction of all the process's connections together.
 	BytesPerSecond int64
+	// Far makes each of the process's round trips farTimes as long as Between.
+	Far bool
 }
 
 // SetLink applies to the process's next run.
 func (t *Tether) SetLink(link Link) { t.shared.link = link }
 
 // source is the address that a process calls from, which tells the other end its zone.
-func (l Link) source() net.IP { return net.IPv4(127, 0, 0, 1+l.Zone) }
+func (l Link) source() net.IP {
+	if l.Far {
+		return farSource
+	}
+	return net.IPv4(127, 0, 0, 1+l.Zone)
+}
+
+var farSource = net.IPv4(127, 0, 1, 1)
 
 // delayFrom returns the time each way of an accepted connection.
 func (l Link) delayFrom(caller net.Addr) time.Duration {
+	if l.Far || caller.(*net.TCPAddr).IP.Equal(farSource) {
+		return farTimes * l.Between / 2
+	}
 	if caller.(*net.TCPAddr).IP.Equal(l.source()) {
 		return l.Within / 2
 	}
