@@ -37,6 +37,8 @@ const (
 	firstWindow = 1 << 20 // until the volume has been heard from
 	maxWindow   = 64 << 20
 
+	reserveAfter = time.Second // See inStep.
+
 	paceFrom = 0.5
 	// paceHorizon is how long a nearly full volume's writers take to use the room that is left, at their present rate.
 	paceHorizon = time.Second
@@ -148,6 +150,7 @@ type ticket struct {
 	log      *Log
 	bytes    int64
 	turn     int64
+	queued   clock.Instant // or zero
 	admitted chan struct{}
 	released atomic.Bool
 }
@@ -228,7 +231,7 @@ func (a *admission) enter(t *ticket, from ident.Client) bool {
 		return true
 	}
 	// It is counted before it is considered, so room that appears meanwhile is seen here or by reconsider.
-	t.admitted = make(chan struct{})
+	t.admitted, t.queued = make(chan struct{}), now
 	if len(a.queue) == 0 {
 		a.nextTurn, a.lastTurn = [lanes]map[ident.Client]int64{{}, {}}, [lanes]int64{}
 	}
@@ -284,6 +287,27 @@ func (a *admission) scan(now clock.Instant) {
 	a.queued.Store(int64(len(a.queue)))
 }
 
+// inStep reports whether a large change may go ahead as far as the slowest of its replicas is concerned. It then needs two
+// peers to be free at once, so one that has waited long keeps later changes off both.
+func (a *admission) inStep(t *ticket, now clock.Instant) bool {
+	if !t.log.service.Congested() {
+		return true
+	}
+	followers := t.log.followers
+	if len(a.queue) > 0 && slices.ContainsFunc(followers, func(f *follower) bool { return f.peer.reservedIn == a.scans }) {
+		return false
+	}
+	if !t.log.leavesBehind(now) {
+		return true
+	}
+	for _, f := range followers {
+		if t.queued != 0 && now.Sub(t.queued) > reserveAfter && !f.peer.local() {
+			f.peer.reservedIn = a.scans
+		}
+	}
+	return false
+}
+
 // admit charges the ticket to its log's volumes if they can take it now.
 func (a *admission) admit(t *ticket, now clock.Instant) bool {
 	lane, open, paced := laneOf(t.bytes), 0, clock.Instant(0)
@@ -301,7 +325,7 @@ func (a *admission) admit(t *ticket, now clock.Instant) bool {
 			open++
 		}
 	}
-	if open < config.CommitZones || lane == largeLane && t.log.leavesBehind(now) {
+	if open < config.CommitZones || lane == largeLane && !a.inStep(t, now) {
 		return false
 	}
 	if paced > now {

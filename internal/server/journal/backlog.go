@@ -117,9 +117,6 @@ func (f *follower) keepsUp(lane int, now clock.Instant) bool {
 // saturated links some replica always is the last. Its lag would grow without bound, and each commit would wait it out once
 // another replica had failed.
 func (l *Log) leavesBehind(now clock.Instant) bool {
-	if !l.service.Congested() {
-		return false
-	}
 	usual := inTwoZones(l.followers, func(f *follower) float64 { return f.peer.backlog.speed(now) })
 	return slices.ContainsFunc(l.followers, func(f *follower) bool {
 		working := !f.refused.Load() && !f.peer.silent.Load() && f.stuckBytes[largeLane].Load() == 0
