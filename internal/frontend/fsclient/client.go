@@ -128,6 +128,8 @@ type Client struct {
 
 	requests, fetchedBytes, freshBytes, earlyAnswers atomic.Uint64
 
+	bulkyWrites atomic.Int64 // in flight
+
 	life    context.Context //nolint:containedctx // the client's lifetime
 	stop    context.CancelFunc
 	spawnMu sync.RWMutex // orders begin and Close

@@ -18,7 +18,7 @@ const (
 	maxRepairs  = 2
 	repairBytes = 1 << 20
 	// While commits are late, a repair rests repairRest times as long as it has worked.
-	repairRest = 3
+	repairRest = 5
 	// A segment of up to smallSegment is copied even to a volume that is full for large changes. Otherwise each would
 	// cost a drain two PUTs, just when the bucket is short of them.
 	smallSegment = 128 << 10

@@ -193,7 +193,7 @@ type fetchRequest struct {
 	// Bytes is the size at which the answer stops taking records.
 	Bytes      int64
 	HeaderOnly bool
-	// vital keeps a takeover's fetch from queueing behind copies.
+	// vital keeps a fetch that clients wait for from queueing behind copies.
 	vital bool `msg:"-"`
 }
 

@@ -26,6 +26,8 @@ const (
 	smallBatch = 128 << 10
 
 	callTimeout = 5 * time.Second
+	// To send a batch again only lengthens the queue that it is in. A connection that is dead fails sooner by itself.
+	loadedTimeout = 20 * time.Second
 )
 
 var (
@@ -224,7 +226,11 @@ func (p *peer) call(b *batch) error {
 	}
 	var parts [][]byte
 	b.Sizes, parts = joinRecords(b.records)
-	appendMethods[b.route].Start(p.service.options.Peers, b.addr, &b.offerBatch, callTimeout, p.landing(b), parts...)
+	timeout := callTimeout
+	if p.routes[b.route].bytesInFlight.Load() >= lightBytes {
+		timeout = loadedTimeout
+	}
+	appendMethods[b.route].Start(p.service.options.Peers, b.addr, &b.offerBatch, timeout, p.landing(b), parts...)
 	return nil
 }
 

@@ -15,9 +15,14 @@ import (
 
 const (
 	replayBytes = 1 << 20
-	// A congested node fetches so many payloads at once. More would outlast their timeout, and be sent again and again.
-	congestedFetches = 2
+	// A congested node fetches so many payloads for its flushes at once. Many would outlast their timeout, and be sent again.
+	congestedFetches = 1
 )
+
+type flushKey struct{}
+
+// ForFlush returns a context whose calls of Payload give way while the node is congested.
+func ForFlush(ctx context.Context) context.Context { return context.WithValue(ctx, flushKey{}, true) }
 
 // Payload returns the verified payload of a committed record, which the caller must not change. It knows the log as far
 // as this node has owned it, and works on after that Log has ended. The error is wire.Stale if the record is trimmed,
@@ -38,19 +43,27 @@ func (s *Service) Payload(ctx context.Context, shard ident.Shard, pos ident.Pos)
 	if record, err := stall.Read(&s.reads, stored); err == nil {
 		return record.Payload, nil
 	}
+	if s.Congested() {
+		if ctx.Value(flushKey{}) == nil { // A client's read passes the queue of copies.
+			req.Bytes, req.vital = 1, true
+			records, err := s.fetch(ctx, req)
+			if err != nil {
+				return nil, err
+			}
+			return records[0].Payload, nil
+		}
+		select {
+		case s.payloadTurn <- struct{}{}:
+			release := sync.OnceFunc(func() { <-s.payloadTurn })
+			defer release()
+			defer time.AfterFunc(catchUpTimeout, release).Stop() // Its replicas may be away.
+		case <-ctx.Done():
+			return nil, context.Cause(ctx)
+		}
+	}
 	req.Bytes = readAheadBytes
 	record, err := s.readAhead.read(ctx, shard, pos, func(before ident.Pos) ([]volume.Record, error) {
 		req.Last = min(req.Last, before-1)
-		if s.Congested() {
-			select {
-			case s.payloadTurn <- struct{}{}:
-				release := sync.OnceFunc(func() { <-s.payloadTurn })
-				defer release()
-				defer time.AfterFunc(congestedHedgeAfter, release).Stop() // Its replicas may be away.
-			case <-ctx.Done():
-				return nil, context.Cause(ctx)
-			}
-		}
 		return s.fetch(ctx, req)
 	})
 	return record.Payload, err

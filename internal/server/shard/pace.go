@@ -33,7 +33,10 @@ const (
 	// A pack of leastSlotted or more needs one of the flushSlots, and keeps it for up to longestSlot.
 	leastSlotted = 256 << 10
 	longestSlot  = 30 * time.Second
-	slotPoll     = 20 * time.Millisecond
+	// The only slot then rests slotRest times as long as it was used, up to longestRest.
+	slotRest    = 3
+	longestRest = 10 * time.Second
+	slotPoll    = 20 * time.Millisecond
 )
 
 // pace keeps the work of a resize from crowding out clients' requests, unless that would make a drain miss its notice.
@@ -173,8 +176,15 @@ func (s *flushSlots) take(ctx context.Context, allowed func() int64) (release fu
 	}
 	s.running.Add(1)
 	free := sync.OnceFunc(func() { s.running.Add(-1) })
-	overdue := time.AfterFunc(longestSlot, free)
-	return func() { overdue.Stop(); free() }, nil
+	began, overdue := time.Now(), time.AfterFunc(longestSlot, free)
+	return func() {
+		if took := time.Since(began); allowed() == 1 { // Even one connection can take most of a link.
+			overdue.Reset(min(slotRest*took, longestRest))
+			return
+		}
+		overdue.Stop()
+		free()
+	}, nil
 }
 
 // Pacing reports whether flushes that a drain needs are waiting, or have just waited, for their turn.

@@ -14,6 +14,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/base/wire"
 	"github.com/shoal-fs/shoal/internal/proto/chunk"
+	"github.com/shoal-fs/shoal/internal/server/journal"
 	"github.com/shoal-fs/shoal/internal/server/namespace"
 )
 
@@ -217,7 +218,7 @@ func (o fetcher) payload(ctx context.Context, record ident.Pos) ([]byte, error) 
 	}
 	brief, cancel := context.WithTimeout(ctx, flushTimeout)
 	defer cancel()
-	payload, err := o.host.Journal.Payload(brief, o.id, record)
+	payload, err := o.host.Journal.Payload(journal.ForFlush(brief), o.id, record)
 	if err != nil && brief.Err() != nil && ctx.Err() == nil {
 		err = fmt.Errorf("no journal has given record %d for %v: the nodes that have it are away, or their disks fail reads", record, flushTimeout)
 	}
