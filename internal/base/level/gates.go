@@ -28,6 +28,8 @@ const (
 
 	// JournalProof lets a journal folder have version 3, with its proof file.
 	JournalProof Gate = "proof files in journal folders"
+	// PayloadsAhead is the passing on of a large write in pieces, before its record.
+	PayloadsAhead Gate = "forwarding writes in pieces"
 
 	// ClientWitnesses lets a log remember the positions that it has skipped, and clients tell it of those that they saw.
 	ClientWitnesses Gate = "clients as witnesses of old journal disks"

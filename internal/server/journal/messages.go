@@ -10,7 +10,7 @@ import (
 )
 
 //go:generate go tool msgp -io=false -tests=false -unexported
-//msgp:vartuple Tail mark envelope progress offer renewal silences dueReport offerBatch answer answerBatch room sealRequest sealAnswer fetchRequest fetchAnswer
+//msgp:vartuple Tail mark envelope progress offer renewal silences dueReport offerBatch leftOut piece answer answerBatch room sealRequest sealAnswer fetchRequest fetchAnswer
 //msgp:limit arrays:65536
 
 // Tail is what an owner that has stopped for good tells its successor. It needs no lease promise: the replicas of the
@@ -113,6 +113,21 @@ type offerBatch struct {
 	Sizes         []uint32
 	// Waiting, in a heartbeat, counts the owner's large changes that wait for room on the volume.
 	Waiting int64
+	// Ahead, if set, stands for the payload of one record.
+	Ahead *leftOut
+}
+
+// leftOut names a payload that has been sent ahead of its record, which is counted from the batch's first.
+type leftOut struct {
+	Number        uint64
+	Record, Bytes int
+}
+
+// piece carries a part of such a payload.
+type piece struct {
+	Envelope envelope
+	Number   uint64
+	Offset   int
 }
 
 type verdict uint8

@@ -50,6 +50,7 @@ func (r *replica) stream() volume.StreamID { return volume.StreamID(r.id) }
 type sender struct {
 	applied   uint64        // the serial of its newest batch to have been queued
 	advanced  chan struct{} // if anyone waits: closed when applied rises
+	assembly  *assembly     // or nil
 	lastWrite clock.Instant // or heartbeat that told of waiting changes
 	waiting   int64         // as in its last heartbeat
 	weight    float64       // as in room, or zero if it has not written lately
@@ -107,6 +108,14 @@ func (s *Service) handleAppend(ctx context.Context, _ creds.Identity, batch *off
 	if err != nil {
 		reply(nil, err)
 		return
+	}
+	if batch.Ahead != nil {
+		lent, err := s.putBackAhead(batch, records)
+		if err != nil {
+			reply(nil, err)
+			return
+		}
+		defer s.volume.SyncThen(func(error) { assemblies.Put(lent) })
 	}
 	if batch.After != 0 {
 		s.awaitBatch(ctx, batch.Envelope.From, batch.After)

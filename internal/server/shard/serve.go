@@ -63,4 +63,6 @@ func (h *Host) serveClients() {
 	fsop.ApplyWrite.HandleLater(h.Server, h.write)
 	fsop.ApplyWriteAtEnd.HandleLater(h.Server, h.write)
 	fsop.WriteBack.HandleLater(h.Server, h.write)
+	fsop.ApplyWrite.WatchArrivals(h.Server, h.sendAhead)
+	fsop.ApplyWriteAtEnd.WatchArrivals(h.Server, h.sendAhead)
 }
