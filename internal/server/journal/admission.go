@@ -37,7 +37,7 @@ const (
 	firstWindow = 1 << 20 // until the volume has been heard from
 	maxWindow   = 64 << 20
 
-	reserveAfter = time.Second // See inStep.
+	laggardPatience = 2 * time.Second
 
 	paceFrom = 0.5
 	// paceHorizon is how long a nearly full volume's writers take to use the room that is left, at their present rate.
@@ -287,25 +287,11 @@ func (a *admission) scan(now clock.Instant) {
 	a.queued.Store(int64(len(a.queue)))
 }
 
-// inStep reports whether a large change may go ahead as far as the slowest of its replicas is concerned. It then needs two
-// peers to be free at once, so one that has waited long keeps later changes off both.
-func (a *admission) inStep(t *ticket, now clock.Instant) bool {
-	if !t.log.service.Congested() {
-		return true
-	}
-	followers := t.log.followers
-	if len(a.queue) > 0 && slices.ContainsFunc(followers, func(f *follower) bool { return f.peer.reservedIn == a.scans }) {
-		return false
-	}
-	if !t.log.leavesBehind(now) {
-		return true
-	}
-	for _, f := range followers {
-		if t.queued != 0 && now.Sub(t.queued) > reserveAfter && !f.peer.local() {
-			f.peer.reservedIn = a.scans
-		}
-	}
-	return false
+// awaitsLaggard reports whether a change should wait for the slowest of its replicas too. It does not for long, since a
+// node that is left alone in its zone may be unable to keep up with the others.
+func (t *ticket) awaitsLaggard(now clock.Instant) bool {
+	patient := t.queued == 0 || now.Sub(t.queued) < laggardPatience
+	return laneOf(t.bytes) == largeLane && patient && t.log.service.Congested() && t.log.leavesBehind(now)
 }
 
 // admit charges the ticket to its log's volumes if they can take it now.
@@ -325,7 +311,7 @@ func (a *admission) admit(t *ticket, now clock.Instant) bool {
 			open++
 		}
 	}
-	if open < config.CommitZones || lane == largeLane && !a.inStep(t, now) {
+	if open < config.CommitZones || t.awaitsLaggard(now) {
 		return false
 	}
 	if paced > now {

@@ -60,7 +60,6 @@ type peer struct {
 	due          atomic.Int64              // the clock.Instant by which the volume should be empty, or zero
 	lastPaced    [lanes]charge             // guarded by admission.mu
 	ahead        atomic.Pointer[sentAhead] // or nil
-	reservedIn   uint64                    // the last scan to keep it for one change; guarded by admission.mu
 	// smallSinceFull is the bytes of small changes admitted since the volume filled. admission.mu guards it.
 	smallSinceFull int64
 	largeShare     largeShare
