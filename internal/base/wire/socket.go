@@ -4,7 +4,6 @@ import (
 	"errors"
 	"net"
 	"sync"
-	"sync/atomic"
 	"syscall"
 	"time"
 )
@@ -34,7 +33,6 @@ type TryWriter interface {
 // collects, so that TLS never waits while it holds its write lock.
 type socket struct {
 	net.Conn
-	hot         atomic.Bool
 	tryWrite    func([]byte) int
 	beforeWait  func()      // if set, is called before each read from the connection
 	turnstile   *Turnstile  // if set, is passed after each read from the connection
@@ -106,7 +104,6 @@ func (s *socket) Read(p []byte) (int, error) {
 		if s.beforeWait != nil {
 			s.beforeWait()
 		}
-		s.poll()
 		if !s.established || !s.filled && s.expected <= recordSize {
 			n, err := s.Conn.Read(p)
 			s.filled = s.established && n == len(p)

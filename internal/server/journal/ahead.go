@@ -9,7 +9,6 @@ import (
 	"github.com/shoal-fs/shoal/internal/base/clock"
 	"github.com/shoal-fs/shoal/internal/base/creds"
 	"github.com/shoal-fs/shoal/internal/base/level"
-	"github.com/shoal-fs/shoal/internal/base/trial"
 	"github.com/shoal-fs/shoal/internal/base/wire"
 	"github.com/shoal-fs/shoal/internal/server/volume"
 )
@@ -58,7 +57,7 @@ func (a arrival) End() {
 // that are busy: their links are in use meanwhile anyway.
 func (l *Log) SendAhead(payload []byte) wire.Arrival {
 	s := l.service
-	if trial.On("A") || len(payload) <= smallBatch || len(payload) > volume.MaxPayload || s.admission.queued.Load() > 0 || s.Congested() ||
+	if len(payload) <= smallBatch || len(payload) > volume.MaxPayload || s.admission.queued.Load() > 0 || s.Congested() ||
 		!level.PayloadsAhead.Open(s.view.Load().Level) {
 		return nil
 	}

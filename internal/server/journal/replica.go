@@ -9,7 +9,6 @@ import (
 	"github.com/shoal-fs/shoal/internal/base/clock"
 	"github.com/shoal-fs/shoal/internal/base/creds"
 	"github.com/shoal-fs/shoal/internal/base/ident"
-	"github.com/shoal-fs/shoal/internal/base/trial"
 	"github.com/shoal-fs/shoal/internal/base/wire"
 	"github.com/shoal-fs/shoal/internal/proto/config"
 	"github.com/shoal-fs/shoal/internal/server/volume"
@@ -122,12 +121,6 @@ func (s *Service) handleAppend(ctx context.Context, _ creds.Identity, batch *off
 		s.awaitBatch(ctx, batch.Envelope.From, batch.After)
 	}
 	answers, err := s.takeOffers(batch, records)
-	if trial.On("p") && batch.After == 0 {
-		wire.ExpectMore(ctx)
-	}
-	if trial.On("i") && batch.After == 0 && len(payload) <= smallBatch && batch.Ahead == nil {
-		defer s.volume.Claim()()
-	}
 	s.answerOnceSynced(batch, answers, err, reply)
 }
 

@@ -74,17 +74,6 @@ func (v *Volume) SyncThen(done func(error)) {
 	}
 }
 
-// Claim makes its caller the writer of an idle volume, who must then call commit.
-func (v *Volume) Claim() (commit func()) {
-	v.mu.Lock()
-	defer v.mu.Unlock()
-	if v.writing || v.synced == v.enqueued {
-		return func() {}
-	}
-	v.writing = true
-	return v.commit
-}
-
 // Hung reports whether one write has waited for the disk for longer than patience.
 func (v *Volume) Hung(timeout time.Duration) bool {
 	v.mu.Lock()

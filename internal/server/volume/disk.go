@@ -10,7 +10,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/shoal-fs/shoal/internal/base/fdreserve"
-	"github.com/shoal-fs/shoal/internal/base/trial"
 )
 
 // Disk is a folder of files. Every change is durable when its call returns. A crash during a write may keep any of
@@ -168,7 +167,7 @@ func nextStride(offset int64, parts [][]byte) (stride [][]byte, more bool) {
 	for _, part := range parts {
 		total += len(part)
 	}
-	if trial.On("D") || total < room+strideBytes/2 {
+	if total < room+strideBytes/2 {
 		return parts, false
 	}
 	for i := 0; room > 0; i++ {
