@@ -10,17 +10,17 @@ import (
 	"github.com/shoal-fs/shoal/internal/server/volume"
 )
 
-// A volume takes one file of 1 MiB with each write, so these disks carry 5 MiB a second.
+// A volume takes one file of 1 MiB with each write, so these disks carry 10 MiB a second.
 func TestASmallChangeDoesNotWaitForTheQueueOfPayloads(t *testing.T) {
 	t.Parallel()
 	setup{limit: 64 << 20, nodes: replicas}.run(t, func(w *world) {
 		l, payload := w.takeover("r0", replicas), make([]byte, 128<<10)
 		for _, n := range w.nodes {
-			n.disk.SetLatency(200 * time.Millisecond)
+			n.disk.SetLatency(100 * time.Millisecond)
 		}
 		ctx, stop := context.WithCancel(context.Background())
 		defer stop()
-		for writer := range ident.Client(64) {
+		for writer := range ident.Client(128) {
 			w.background.Go(func() {
 				for ctx.Err() == nil {
 					if release, err := l.Admit(ctx, writer+2, len(payload)); err == nil {
