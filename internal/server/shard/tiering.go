@@ -159,10 +159,7 @@ func (o *owner) tierLoop() {
 		if work.Compact {
 			collectAt = now
 		}
-		ctx := o.ctx
-		if o.log.Pressure() > flushpolicy.SomePressure {
-			ctx = tier.Pressed(ctx)
-		}
+		ctx := tier.Pressed(o.ctx, func() bool { return o.log.Pressure() > flushpolicy.SomePressure || o.overlayFull() })
 		if !work.Compact { // A compaction never yields, because it holds the memory of a pack.
 			ctx = tier.Yielding(ctx, o.mayYield)
 		}

@@ -33,13 +33,15 @@ type refusals struct {
 
 type pressedKey struct{}
 
-// Pressed returns a context for writes without which programs will soon wait. A few refusals then slow no write down.
-func Pressed(ctx context.Context) context.Context { return context.WithValue(ctx, pressedKey{}, true) }
+// Pressed returns a context for work that programs may come to wait for. While pressed says so, a few refusals slow no
+// request of its kind down.
+func Pressed(ctx context.Context, pressed func() bool) context.Context {
+	return context.WithValue(ctx, pressedKey{}, pressed)
+}
 
-func (r *refusals) noteRequest(ctx context.Context) {
-	if ctx.Value(pressedKey{}) != nil {
-		r.pressedAt = time.Now()
-	}
+func isPressed(ctx context.Context) bool {
+	pressed, _ := ctx.Value(pressedKey{}).(func() bool)
+	return pressed != nil && pressed()
 }
 
 func (r *refusals) noteAnswer()  { r.share -= r.share / shareMemory }

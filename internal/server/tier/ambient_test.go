@@ -100,7 +100,7 @@ func TestATenthOfSlowDownsHoldsNoPressedWriteBack(t *testing.T) {
 			time.Sleep(70 * time.Millisecond)
 			writing.Go(func() {
 				began := time.Now()
-				if err := tier.gateway.put(Pressed(t.Context()), "key", nil); err != nil {
+				if err := tier.gateway.put(Pressed(t.Context(), func() bool { return true }), "key", nil); err != nil {
 					t.Error(err)
 				}
 				took[i] = time.Since(began)

@@ -77,9 +77,12 @@ func (p *pacer) wait(ctx context.Context) error {
 			return err
 		}
 	}
+	pressed := isPressed(ctx)
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.refusals.noteRequest(ctx)
+	if pressed {
+		p.refusals.pressedAt = time.Now()
+	}
 	if p.sent.add(1); held {
 		p.lastHeld = time.Now()
 	}
