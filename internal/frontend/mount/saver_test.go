@@ -231,3 +231,22 @@ func TestAMountThatStopsSavesItsWrites(t *testing.T) {
 	must(t, b.process.Wait())
 	a.wantContent("frame", "abc")
 }
+
+func TestAQuotaLeavesAPrefixOfTheUnsavedWrites(t *testing.T) {
+	_, c, a, shoal := ownCluster(t)
+	a.mkdirs("show")
+	shoal("project", "create", "/show")
+	shoal("project", "quota", "/show", "--bytes", "1MiB")
+	b := mountOf(t, c, mount.RuleSaveAtOnce, mount.RulePromptSaves)
+	file, release := b.startFrame("show/draft", os.O_WRONLY), b.holdSaves()
+	add(t, file, "c")
+	for range 8 {
+		add(t, file, strings.Repeat("x", 256<<10))
+	}
+	writeAt(t, file, 0, "A") // This needs no room.
+	release()
+	wantError(t, file.Close(), unix.EDQUOT)
+	wantError(t, b.rename("show/draft", "show/frame"), unix.EDQUOT)
+	saved := int(a.stat("show/draft").Size) / (256 << 10)
+	a.wantContent("show/draft", "abc"+strings.Repeat("x", min(saved, 3)*256<<10))
+}
