@@ -34,7 +34,9 @@ Around each kill a fifth mount read 500 flushed files that it had never seen, an
 | n1 | 0.14, 0.83, 1.20 s | 2 | 2.76 s |
 | n0 | 0.14, 0.53, 0.66 s | 0 | 2.97 s |
 
-By the code, such a read waits for the next poll, up to 0.25 s, and for the configuration's PUT. It then waits for the new owner's cold metadata and the file's own bytes, at 50 to 200 ms for each request.
+With a node cut off in silence, under a light load on four cores, the longest reads took 1.75 and 1.71 s, and the longest writes 2.80 and 2.85 s.
+
+By the code, after a kill such a read waits for the next poll, up to 0.25 s, and for the configuration's PUT. It then waits for the new owner's cold metadata and the file's own bytes, at 50 to 200 ms for each request.
 
 ## What went wrong
 The extra round of polls took for granted that the watcher had a record of every node, which only a tick made. A seed in which a node joined just before a refusal crashed there.

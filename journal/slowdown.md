@@ -31,6 +31,8 @@ We expected the first step to cure the writers, since eight writers in a closed 
 At that rate chance leaves gaps of 3 s, in which the pace leaps. It then hovered between a half and all of what was needed, and never fell far enough to count as futile.
 A test with a fixed rate of arrivals shows that: its longest PUT takes 9.3 s without the last step.
 
+With the simulator's tiny bounds, changes that waited for a checkpoint still stalled for just over 10 s. Such a checkpoint now tolerates a fifth too.
+
 The tester suspected that small flushes gave way to others while they held the journal. That rule was left as it is.
 
 ## What it costs
