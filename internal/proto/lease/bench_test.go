@@ -1,6 +1,8 @@
 package lease
 
 import (
+	"fmt"
+	"math"
 	"math/rand/v2"
 	"runtime"
 	"sync"
@@ -111,6 +113,38 @@ func BenchmarkHandoff(b *testing.B) {
 		tables[t.shard] = must(g.Open(t.shard, t.ownerLease, state))
 	}
 	b.ReportMetric(float64(exporting.Nanoseconds())/float64(b.N), "export-ns/op")
+}
+
+// BenchmarkPause times what a full table adds to the pause of a handoff, if 1,000 keys change after any copy.
+func BenchmarkPause(b *testing.B) {
+	for _, holders := range []int{4000, 20_000} {
+		for _, copied := range []bool{false, true} {
+			b.Run(fmt.Sprintf("holders=%d/copied=%v", holders, copied), func(b *testing.B) {
+				server := wire.NewServer(wire.ServerOptions{Credential: wiretest.New(b, 1).Credential("n0", creds.Node)})
+				g := NewGrantor(GrantorOptions{Server: server, Clock: clock.System{}, Random: ident.NewRandom()})
+				defer g.Close()
+				t := must(g.Open(testShard, func() clock.Instant { return math.MaxInt64 }, nil))
+				for n := range int(maxTableLeases.Value()) * 7 / 8 {
+					t.Grant(ident.Client(1+n%holders), testKey(n))
+				}
+				t.sets.take(testKey(holders)) // so that no eviction begins
+				var paused time.Duration
+				for b.Loop() {
+					var ahead Copy
+					if copied {
+						ahead = must(ReadCopy(t.CopyAhead()))
+					}
+					for n := range 1000 {
+						t.Grant(ident.Client(1+n), testKey(n))
+					}
+					began := time.Now()
+					t = must(g.OpenOn(ahead, testShard, t.ownerLease, t.Export(Successor{Addr: "n1", Copy: ahead.Serial()})))
+					paused += time.Since(began)
+				}
+				b.ReportMetric(paused.Seconds()*1e3/float64(b.N), "paused-ms")
+			})
+		}
+	}
 }
 
 func must[T any](value T, err error) T {

@@ -3,8 +3,10 @@ package lease
 import (
 	"math"
 	"slices"
+	"sync"
 	"testing"
 
+	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/base/wire"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 )
@@ -26,4 +28,43 @@ func TestTheFullestTableCanBeHandedOff(t *testing.T) {
 			t.Errorf("%s: %d bytes, %v", name, len(sent), err)
 		}
 	}
+}
+
+func TestACopyAndItsChangesMakeTheWholeTable(t *testing.T) {
+	inWorld(t, func(w *world) {
+		const keys = 20_000
+		o, random := w.open(w.node("n0"), nil), ident.SeededRandom(1)
+		churn := func() {
+			for range keys {
+				o.mu.Lock()
+				if key := testKey(random.IntN(keys)); random.IntN(4) == 0 {
+					o.sets.take(key)
+				} else {
+					o.sets.add(key, slot(random.IntN(100)), 0)
+					o.sets.add(testKey(random.IntN(50)), slot(random.IntN(100)), 0)
+				}
+				o.mu.Unlock()
+			}
+		}
+		churn()
+		outdated := must(ReadCopy(o.CopyAhead()))
+		var churning sync.WaitGroup
+		churning.Go(churn)
+		ahead := must(ReadCopy(o.CopyAhead()))
+		churning.Wait()
+		want, to := o.sets, w.node("n1")
+		state := o.Export(Successor{Addr: to.Addr, Copy: ahead.Serial()})
+		if _, err := to.OpenOn(outdated, testShard, o.ownerLease, state); err == nil {
+			t.Error("the changes were applied to another copy")
+		}
+		got := must(to.OpenOn(ahead, testShard, o.ownerLease, state)).sets
+		for n := range keys {
+			if a, b := got.peek(testKey(n)), want.peek(testKey(n)); !slices.Equal(slices.Sorted(a.all()), slices.Sorted(b.all())) {
+				t.Fatalf("key %d is held by %v, and was by %v", n, a, b)
+			}
+		}
+		if got.weight != want.weight {
+			t.Errorf("the sets weigh %d, and weighed %d", got.weight, want.weight)
+		}
+	})
 }

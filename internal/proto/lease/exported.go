@@ -21,6 +21,8 @@ type exported struct {
 	Terms  []exportedTerm // by slot; Holder is zero for a free one
 	Keys   []exportedKey
 	Missed []missedHolder
+	// Copy is the serial of a copy. In an export, it means that Keys has only the changes to that one.
+	Copy uint64
 }
 
 type exportedTerm struct {

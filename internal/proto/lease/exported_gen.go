@@ -14,8 +14,8 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *exported) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Terms)))
 	for za0001 := range z.Terms {
 		o, err = z.Terms[za0001].MarshalMsg(o)
@@ -40,6 +40,7 @@ func (z *exported) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendUint64(o, z.Copy)
 	return
 }
 
@@ -127,6 +128,14 @@ func (z *exported) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Copy, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Copy")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -153,6 +162,7 @@ func (z *exported) Msgsize() (s int) {
 	for za0003 := range z.Missed {
 		s += z.Missed[za0003].Msgsize()
 	}
+	s += msgp.Uint64Size
 	return
 }
 

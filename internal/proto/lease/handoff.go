@@ -2,6 +2,7 @@ package lease
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/shoal-fs/shoal/internal/base/clock"
@@ -13,14 +14,25 @@ import (
 // Open starts to give leases on a shard, and closes any earlier table of it. ownerLease must not block or take locks.
 // inherited comes from the previous owner's Export. Without it, every earlier lease must run out before a change is made.
 func (g *Grantor) Open(shard ident.Shard, ownerLease func() clock.Instant, inherited []byte) (*Table, error) {
+	return g.OpenOn(Copy{}, shard, ownerLease, inherited)
+}
+
+// OpenOn is Open for a successor that has named a copy to the previous owner. It uses the copy up.
+func (g *Grantor) OpenOn(ahead Copy, shard ident.Shard, ownerLease func() clock.Instant, inherited []byte) (*Table, error) {
 	state, err := decodeExported(inherited)
+	if state.Copy == 0 {
+		ahead = Copy{}
+	} else if state.Copy != ahead.serial {
+		err = fmt.Errorf("handed over as changes to copy %d, and this node has copy %d", state.Copy, ahead.serial)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("leases of shard %d: %w", shard, err)
 	}
+	ahead.sets.replace(state.Keys)
 	t := &Table{
 		grantor: g, shard: shard, ownerLease: ownerLease, opened: g.clock.Now(),
 		members:  make([]member, len(state.Terms)),
-		sets:     newHolderSets(state.Keys),
+		sets:     ahead.sets,
 		absent:   map[*session]slot{},
 		recalls:  map[uint64]*Recall{},
 		recalled: map[fsop.Key]*Recall{},
@@ -119,6 +131,8 @@ type Successor struct {
 	Addr string
 	// Pollers need not be told of it. They come from its Grantor.
 	Pollers []ident.Client
+	// Copy is the serial of the copy that it has, or zero.
+	Copy uint64
 }
 
 // Pollers returns, in order, the holders without contacts that have a poll waiting here. They go on polling while they have any lease.
@@ -144,7 +158,15 @@ func (t *Table) Export(successor Successor) []byte {
 	if !ok {
 		return []byte{exportVersion}
 	}
-	state.Keys = sets.export()
+	keys := sets.keys()
+	if sets.changed != nil {
+		keys, state.Copy = maps.Keys(sets.changed), successor.Copy
+	}
+	state.Keys = sets.export(keys)
+	return state.encode()
+}
+
+func (state *exported) encode() []byte {
 	data, err := state.MarshalMsg([]byte{exportVersion})
 	if err != nil {
 		panic(err) // plain fields always encode
@@ -159,7 +181,9 @@ func (t *Table) handOver(successor Successor) (state exported, sets holderSets, 
 	if t.stopped {
 		return state, sets, false
 	}
-	sets = t.sets
+	if sets = t.sets; successor.Copy != t.copies {
+		sets.changed = nil
+	}
 	for _, r := range t.recalls {
 		if r.evicts > 0 {
 			r.eachOpen(func(n *notice) {

@@ -46,6 +46,16 @@ var schedules = map[*rule.Rule]func(w *world, o *owner, r *reader) (stale bool){
 		w.open(w.node("n1"), nil).change(testKey(1))
 		return r.stale(testKey(1))
 	},
+	RuleCarryChanges: func(w *world, o *owner, r *reader) bool {
+		r.fetch(o, testKey(0))
+		ahead, to := must(ReadCopy(o.CopyAhead())), w.node("n1")
+		r.fetch(o, testKey(1))
+		state := o.Export(Successor{Addr: to.Addr, Copy: ahead.Serial()})
+		o = &owner{w: w, node: to, Table: must(to.OpenOn(ahead, testShard, o.ownerLease, state))}
+		o.change(testKey(0))
+		o.change(testKey(1))
+		return r.stale(testKey(0)) || r.stale(testKey(1))
+	},
 	RuleQuietHandoff: func(w *world, o *owner, r *reader) bool {
 		r.fetch(o, testKey(1))
 		w.Net.Isolate(r.name)

@@ -3,6 +3,7 @@ package lease
 import (
 	"cmp"
 	"iter"
+	"maps"
 	"math/bits"
 	"slices"
 
@@ -19,6 +20,8 @@ type holderSets struct {
 	sole   map[fsop.Key]soleHolder // the usual case, without pointers for the collector to follow
 	shared map[fsop.Key]*slotSet
 	weight int // in units of what one sole holder's key takes
+	// changed has the keys that have changed since the last copy began. It is nil unless that copy can be used.
+	changed map[fsop.Key]struct{}
 }
 
 type soleHolder struct {
@@ -35,42 +38,46 @@ type slotSet struct {
 
 var maxFew = limit.Declare("holders in a list", 32, 1)
 
-// newHolderSets returns the sets that a handoff has brought.
-func newHolderSets(inherited []exportedKey) holderSets {
-	alone := func(held *exportedKey) bool { return len(held.Few) == 1 && len(held.Bits) == 0 }
-	sole := 0
-	for i := range inherited {
-		if alone(&inherited[i]) {
-			sole++
-		}
+// replace takes in the sets that a handoff has brought. An empty one removes its key.
+func (h *holderSets) replace(inherited []exportedKey) {
+	if h.sole == nil {
+		h.sole, h.shared = make(map[fsop.Key]soleHolder, len(inherited)), map[fsop.Key]*slotSet{}
 	}
-	h := holderSets{sole: make(map[fsop.Key]soleHolder, sole), shared: make(map[fsop.Key]*slotSet, len(inherited)-sole), weight: sole}
-	for i := range inherited {
-		if held := &inherited[i]; alone(held) {
+	for _, held := range inherited {
+		switch h.take(held.Key); {
+		case len(held.Few) == 1 && len(held.Bits) == 0:
 			h.sole[held.Key] = soleHolder{slot: held.Few[0]}
-		} else {
+			h.weight++
+		case len(held.Few)+len(held.Bits) > 0:
 			set := &slotSet{few: held.Few, bits: held.Bits}
 			h.shared[held.Key] = set
 			h.weight += set.weight()
 		}
 	}
-	return h
 }
 
-// export lists the sets for newHolderSets.
-func (h *holderSets) export() []exportedKey {
-	keys, slots := make([]exportedKey, 0, len(h.sole)+len(h.shared)), make([]slot, 0, len(h.sole))
-	for key, only := range h.sole {
-		slots = append(slots, only.slot)
-		keys = append(keys, exportedKey{Key: key, Few: slots[len(slots)-1:]})
+func (h *holderSets) keys() iter.Seq[fsop.Key] {
+	return func(yield func(fsop.Key) bool) {
+		for key := range h.sole {
+			if !yield(key) {
+				return
+			}
+		}
+		maps.Keys(h.shared)(yield)
 	}
-	for key, set := range h.shared {
-		keys = append(keys, exportedKey{Key: key, Few: set.few, Bits: set.bits})
+}
+
+// export lists the sets of some keys for replace.
+func (h *holderSets) export(keys iter.Seq[fsop.Key]) (sets []exportedKey) {
+	for key := range keys {
+		set := h.peek(key)
+		sets = append(sets, exportedKey{Key: key, Few: set.few, Bits: set.bits})
 	}
-	return keys
+	return sets
 }
 
 func (h *holderSets) add(key fsop.Key, holder slot, now tick) {
+	h.touch(key)
 	set := h.shared[key]
 	if set == nil {
 		first, held := h.sole[key]
@@ -110,6 +117,7 @@ func (h *holderSets) peek(key fsop.Key) slotSet {
 
 // take is peek that removes the key.
 func (h *holderSets) take(key fsop.Key) slotSet {
+	h.touch(key)
 	set := h.peek(key)
 	if h.shared[key] != nil {
 		delete(h.shared, key)

@@ -27,6 +27,7 @@ type Table struct {
 	absent     map[*session]slot // holders that have a slot but no term
 	untold     map[ident.Client]untold
 	sets       holderSets
+	copies     uint64 // It counts the calls of CopyAhead.
 	tick       tick
 	heat       heat
 	recalls    map[uint64]*Recall // They are the open ones by number, since a simulation cannot repeat an order of addresses.

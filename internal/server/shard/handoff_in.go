@@ -12,6 +12,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/base/wire"
 	"github.com/shoal-fs/shoal/internal/proto/chunk"
 	"github.com/shoal-fs/shoal/internal/proto/config"
+	"github.com/shoal-fs/shoal/internal/proto/lease"
 	"github.com/shoal-fs/shoal/internal/server/tier"
 )
 
@@ -51,6 +52,12 @@ func (o *owner) transferIn(s *assignment, cfg *config.Config, previous config.Se
 			o.logFailure("warm up", err)
 		}
 	}
+	var leases lease.Copy
+	if err == nil && preview.ManyLeases {
+		var failure error
+		leases, failure = h.fetchLeases(o.ctx, from.Addr, req)
+		o.logFailure("copy the leases ahead", failure)
+	}
 	if err == nil && preview.Large {
 		o.logFailure("copy the state ahead", o.fetchCopy(from.Addr, req))
 	}
@@ -58,7 +65,7 @@ func (o *owner) transferIn(s *assignment, cfg *config.Config, previous config.Se
 		return err
 	}
 	connected.Wait()
-	req.Pollers = h.Grantor.Pollers()
+	req.Pollers, req.LeaseCopy = h.Grantor.Pollers(), leases.Serial()
 	resumed, err := h.pace.pause(o.ctx)
 	if err != nil {
 		return err
@@ -84,7 +91,7 @@ func (o *owner) transferIn(s *assignment, cfg *config.Config, previous config.Se
 	if o.log, err = h.Journal.Continue(o.ctx, o.id, o.epoch, yielded.Tail); err != nil {
 		return fmt.Errorf("continuing the log: %w", err)
 	}
-	o.leases, err = h.Grantor.Open(o.id, o.log.LeaseUntil, exported[yielded.StoreBytes:])
+	o.leases, err = h.Grantor.OpenOn(leases, o.id, o.log.LeaseUntil, exported[yielded.StoreBytes:])
 	return err
 }
 

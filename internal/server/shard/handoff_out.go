@@ -53,7 +53,7 @@ func (h *Host) preview(ctx context.Context, _ creds.Identity, req *handoffReques
 	o.mu.Lock()
 	large := !o.life.gone() && smallExport.Exceeded(o.commits.Store().ExportBytes())
 	o.mu.Unlock()
-	return &previewReply{Manifest: o.log.LastCheckpoint().Manifest, Large: large, Holders: holders}, nil, nil
+	return &previewReply{Manifest: o.log.LastCheckpoint().Manifest, Large: large, Holders: holders, ManyLeases: o.leases.WorthCopying()}, nil, nil
 }
 
 // handleTransfer stops the owner for good, and returns all that its successor needs.
@@ -94,7 +94,7 @@ func (o *owner) transferOut(ctx context.Context, req *handoffRequest) error {
 	var store, leases []byte
 	err = o.commits.Quiesce(ctx, func(q commit.Quiescence) {
 		store, reply.OnlyChanges = o.commits.Export(uint64(req.Copy))
-		leases = o.leases.Export(lease.Successor{Addr: req.Addr, Pollers: req.Pollers})
+		leases = o.leases.Export(lease.Successor{Addr: req.Addr, Pollers: req.Pollers, Copy: req.LeaseCopy})
 		reply.StoreBytes, reply.Ages = len(store), o.oldestAges()
 		reply.ServedFor, reply.AbandonedPause = q.PausedAt.Sub(asked), q.LongestAbandoned
 		o.life.stop(req.Addr)

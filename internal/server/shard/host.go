@@ -72,6 +72,7 @@ type Host struct {
 	// namesInDoubt is as in config.Config. Nothing is purged meanwhile.
 	namesInDoubt  atomic.Bool
 	folders       folderCounts
+	listings      sharedPages
 	overlayBytes  atomic.Int64 // It is the sum over all owners.
 	fenceReads    fenceReads
 	totalOps      atomic.Uint64

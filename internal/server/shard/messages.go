@@ -66,18 +66,20 @@ type storedReply struct{ Stored []bool }
 
 // handoffRequest comes from the owner of the segment that has been declared directly after From.
 type handoffRequest struct {
-	Shard    ident.Shard
-	From, To ident.Epoch
-	Addr     string
-	Copy     copySerial     // of the state that it has already, or zero
-	Paced    bool           // in a preview: it has waited for its turn
-	Pollers  []ident.Client `msg:",limit=262144"` // in a yield: as in lease.Successor
+	Shard     ident.Shard
+	From, To  ident.Epoch
+	Addr      string
+	Copy      copySerial     // of the state that it has already, or zero
+	Paced     bool           // in a preview: it has waited for its turn
+	Pollers   []ident.Client `msg:",limit=262144"` // in a yield: as in lease.Successor
+	LeaseCopy uint64         // the same, for its Copy
 }
 
 type previewReply struct {
-	Manifest []byte `msg:",limit=16777216"` // one of format 1 has all its levels
-	Large    bool   // the state is worth copying ahead
-	Holders  int    // who will have to follow the shard
+	Manifest   []byte `msg:",limit=16777216"` // one of format 1 has all its levels
+	Large      bool   // the state is worth copying ahead
+	Holders    int    // who will have to follow the shard
+	ManyLeases bool   // they are worth copying ahead
 }
 
 // copySerial numbers an owner's copies of its state from 1.

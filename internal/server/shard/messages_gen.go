@@ -347,8 +347,8 @@ func (z *finishRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *handoffRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o, err = z.Shard.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Shard")
@@ -375,6 +375,7 @@ func (z *handoffRequest) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendUint64(o, z.LeaseCopy)
 	return
 }
 
@@ -464,6 +465,14 @@ func (z *handoffRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.LeaseCopy, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LeaseCopy")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -482,6 +491,7 @@ func (z *handoffRequest) Msgsize() (s int) {
 	for za0001 := range z.Pollers {
 		s += z.Pollers[za0001].Msgsize()
 	}
+	s += msgp.Uint64Size
 	return
 }
 
@@ -961,11 +971,12 @@ func (z *prepareRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *previewReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendBytes(o, z.Manifest)
 	o = msgp.AppendBool(o, z.Large)
 	o = msgp.AppendInt(o, z.Holders)
+	o = msgp.AppendBool(o, z.ManyLeases)
 	return
 }
 
@@ -1018,6 +1029,14 @@ func (z *previewReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.ManyLeases, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ManyLeases")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1032,7 +1051,7 @@ func (z *previewReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *previewReply) Msgsize() (s int) {
-	s = 1 + msgp.BytesPrefixSize + len(z.Manifest) + msgp.BoolSize + msgp.IntSize
+	s = 1 + msgp.BytesPrefixSize + len(z.Manifest) + msgp.BoolSize + msgp.IntSize + msgp.BoolSize
 	return
 }
 

@@ -49,7 +49,7 @@ type owner struct {
 	ops, writtenBytes atomic.Uint64
 
 	// mu is the shard's lock. It guards the fields below, and the pipeline shares it.
-	mu sync.Mutex
+	mu sync.RWMutex
 	// commits owns the shard's state, and is the only way to change it.
 	commits *commit.Pipeline
 	// answering has the slots whose change is being worked on. The channel, if anybody waits, is closed at the end.

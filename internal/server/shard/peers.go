@@ -13,14 +13,15 @@ import (
 
 // The calls between owners.
 var (
-	tellMethod     = wire.Method[namespace.Question, namespace.Fact]{ID: 600, Name: "tell", Role: creds.Node}
-	prepareMethod  = wire.Method[prepareRequest, prepareReply]{ID: 601, Name: "prepare", Role: creds.Node}
-	finishMethod   = wire.Method[finishRequest, wire.Empty]{ID: 602, Name: "finish", Role: creds.Node}
-	outcomeMethod  = wire.Method[outcomeRequest, namespace.Verdict]{ID: 603, Name: "outcome", Role: creds.Node}
-	previewMethod  = wire.Method[handoffRequest, previewReply]{ID: 604, Name: "preview-handoff", Role: creds.Node}
-	runMethod      = wire.Method[runRequest, wire.Empty]{ID: 605, Name: "read-run", Role: creds.Node, Lane: wire.Background}
-	copyMethod     = wire.Method[handoffRequest, copyReply]{ID: 620, Name: "copy-state", Role: creds.Node, Lane: wire.Background}
-	transferMethod = wire.Method[handoffRequest, transferReply]{ID: 606, Name: "yield", Role: creds.Node, Lane: wire.Bulk}
+	tellMethod       = wire.Method[namespace.Question, namespace.Fact]{ID: 600, Name: "tell", Role: creds.Node}
+	prepareMethod    = wire.Method[prepareRequest, prepareReply]{ID: 601, Name: "prepare", Role: creds.Node}
+	finishMethod     = wire.Method[finishRequest, wire.Empty]{ID: 602, Name: "finish", Role: creds.Node}
+	outcomeMethod    = wire.Method[outcomeRequest, namespace.Verdict]{ID: 603, Name: "outcome", Role: creds.Node}
+	previewMethod    = wire.Method[handoffRequest, previewReply]{ID: 604, Name: "preview-handoff", Role: creds.Node}
+	runMethod        = wire.Method[runRequest, wire.Empty]{ID: 605, Name: "read-run", Role: creds.Node, Lane: wire.Background}
+	copyMethod       = wire.Method[handoffRequest, copyReply]{ID: 620, Name: "copy-state", Role: creds.Node, Lane: wire.Background}
+	copyLeasesMethod = wire.Method[handoffRequest, wire.Empty]{ID: 629, Name: "copy-leases", Role: creds.Node, Lane: wire.Background}
+	transferMethod   = wire.Method[handoffRequest, transferReply]{ID: 606, Name: "yield", Role: creds.Node, Lane: wire.Bulk}
 
 	unreserveMethod = wire.Method[unreserveRequest, wire.Empty]{ID: 639, Name: "unreserve", Role: creds.Node}
 )
@@ -41,6 +42,7 @@ func (h *Host) servePeers() {
 	h.servePublications()
 	previewMethod.Handle(h.Server, h.preview)
 	copyMethod.Handle(h.Server, h.sendCopy)
+	copyLeasesMethod.Handle(h.Server, h.sendLeases)
 	transferMethod.Handle(h.Server, h.handleTransfer)
 	runMethod.Handle(h.Server, func(ctx context.Context, _ creds.Identity, r *runRequest, _ []byte) (*wire.Empty, [][]byte, error) {
 		data, err := h.Tier.ReadRun(ctx, r.Shard, r.Run, bucket.Range{Offset: r.Offset, Length: r.Length})

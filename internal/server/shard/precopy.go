@@ -6,6 +6,8 @@ import (
 
 	"github.com/shoal-fs/shoal/internal/base/creds"
 	"github.com/shoal-fs/shoal/internal/base/limit"
+	"github.com/shoal-fs/shoal/internal/base/wire"
+	"github.com/shoal-fs/shoal/internal/proto/lease"
 	"github.com/shoal-fs/shoal/internal/server/tier"
 )
 
@@ -56,6 +58,30 @@ func (o *owner) fetchCopy(addr string, req *handoffRequest) error {
 		req.Copy = reply.Serial
 	}
 	return err
+}
+
+// sendLeases is sendCopy for the holders of the shard's leases.
+func (h *Host) sendLeases(_ context.Context, _ creds.Identity, req *handoffRequest, _ []byte) (*wire.Empty, [][]byte, error) {
+	o, err := h.predecessor(req)
+	if err != nil {
+		return nil, nil, err
+	}
+	return &wire.Empty{}, [][]byte{o.leases.CopyAhead()}, nil
+}
+
+// fetchLeases gets those while the old owner still serves.
+func (h *Host) fetchLeases(ctx context.Context, addr string, req *handoffRequest) (lease.Copy, error) {
+	ctx, cancel := context.WithTimeout(ctx, warmTimeout)
+	defer cancel()
+	if err := h.copying.Acquire(ctx, 1); err != nil {
+		return lease.Copy{}, err
+	}
+	defer h.copying.Release(1)
+	_, copied, err := copyLeasesMethod.Call(ctx, h.Peers, addr, req)
+	if err != nil {
+		return lease.Copy{}, err
+	}
+	return lease.ReadCopy(copied)
 }
 
 // importState takes a whole store from the old owner, or the changes to the copy that it has sent before.

@@ -87,7 +87,7 @@ func (o *owner) localInode(v commit.View, dir *fsop.Attr, entry fsop.Entry, read
 func (o *owner) lookup(ctx context.Context, req *fsop.LookupRequest) (*fsop.LookupReply, error) {
 	o.host.folders.note(req.Dir)
 	reply := &fsop.LookupReply{}
-	return reply, o.commits.View(ctx, func(v commit.View) (err error) {
+	return reply, o.commits.Glance(ctx, func(v commit.View) (err error) {
 		if reply.Dir, reply.Entry, err = v.Lookup(req.Dir, req.Name); err != nil {
 			if held, is := errors.AsType[*namespace.HeldError](err); is && req.Impatient && held.Key.Kind == fsop.KindName {
 				return syscall.EAGAIN
@@ -111,7 +111,7 @@ func (o *owner) lookup(ctx context.Context, req *fsop.LookupRequest) (*fsop.Look
 // stat returns an inode, and leases its bytes too if the request asks for that.
 func (o *owner) stat(ctx context.Context, req *fsop.InodeRequest) (*fsop.StatReply, error) {
 	reply := &fsop.StatReply{}
-	return reply, o.viewBytes(ctx, func(v commit.View) error {
+	read := func(v commit.View) error {
 		inode, err := v.Inode(req.Ino)
 		if err == nil && req.Data {
 			err = v.Readable(&inode.Attr, req.Holder)
@@ -130,7 +130,12 @@ func (o *owner) stat(ctx context.Context, req *fsop.InodeRequest) (*fsop.StatRep
 			reply.Grant.Stored = stored(o, v.SalvagedAt)
 		}
 		return nil
-	})
+	}
+	err := o.commits.Glance(ctx, read)
+	if _, leased := errors.AsType[*namespace.WriteLeasedError](err); leased {
+		err = o.viewBytes(ctx, read)
+	}
+	return reply, err
 }
 
 // mostSettledInodes cost about as much as eight look-ups.
@@ -142,14 +147,17 @@ var dirPage = limit.Declare("entries in a page of a listing", fsop.MaxDirPage, 1
 func (o *owner) list(ctx context.Context, req *fsop.ListRequest) (reply *fsop.ListReply, _ error) {
 	o.host.folders.note(req.Dir)
 	most := dirPage.Cap(cmp.Or(int(req.Limit), fsop.MaxDirPage))
-	err := o.commits.View(ctx, func(v commit.View) (err error) {
-		if reply, err = v.List(req.Dir, req.After, most); err != nil {
+	err := o.commits.Glance(ctx, func(v commit.View) (err error) {
+		if reply, err = o.host.listings.list(v, o.epoch, req.Dir, req.After, most); err != nil {
 			return err
 		}
 		keys := appendInodeKeys([]fsop.Key{fsop.ListingKey(req.Dir)}, &reply.Dir)
 		var missing *tier.Cold // The inodes are loaded together, or the first would be evicted before the last had come.
 		now := o.host.Clock.Wall()
 		withInodes := req.Inodes || req.Settled && len(reply.Entries) <= mostSettledInodes && !reply.More && reply.Dir.IsSettled(now)
+		if withInodes {
+			reply.Entries = slices.Clone(reply.Entries)
+		}
 		for i := 0; withInodes && i < len(reply.Entries); i++ {
 			entry := &reply.Entries[i]
 			entry.Inode, err = o.localInode(v, &reply.Dir, entry.Entry, 0)
@@ -179,7 +187,7 @@ func (o *owner) list(ctx context.Context, req *fsop.ListRequest) (reply *fsop.Li
 // chunks returns one page of the names of a file's chunks.
 func (o *owner) chunks(ctx context.Context, req *fsop.ChunksRequest) (*fsop.ChunksReply, error) {
 	reply := &fsop.ChunksReply{}
-	return reply, o.commits.View(ctx, func(v commit.View) (err error) {
+	return reply, o.commits.Glance(ctx, func(v commit.View) (err error) {
 		if reply.Attr, err = v.Attr(req.Ino); err != nil {
 			return err
 		}
@@ -198,7 +206,7 @@ func (o *owner) chunks(ctx context.Context, req *fsop.ChunksRequest) (*fsop.Chun
 // xattrs returns all of an inode's extended attributes.
 func (o *owner) xattrs(ctx context.Context, req *fsop.InodeRequest) (*fsop.XattrsReply, error) {
 	reply := &fsop.XattrsReply{}
-	return reply, o.commits.View(ctx, func(v commit.View) (err error) {
+	return reply, o.commits.Glance(ctx, func(v commit.View) (err error) {
 		if reply.Attr, err = v.Attr(req.Ino); err != nil {
 			return err
 		}

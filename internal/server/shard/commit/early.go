@@ -33,8 +33,8 @@ func (p *Pipeline) MarkEarly(r *Record) bool {
 // EarlyError means that a read needs a key whose change may already have been acknowledged. A read that returns it is
 // run again once that change is visible.
 type EarlyError struct {
-	key     fsop.Key
-	visible <-chan struct{}
+	key    fsop.Key
+	record *Record
 }
 
 func (*EarlyError) Error() string { return "a change may have been answered early" }
@@ -42,7 +42,7 @@ func (*EarlyError) Error() string { return "a change may have been answered earl
 // settled is a reader's namespace.View.Settled.
 func (s *pendingSet) settled(key fsop.Key) error {
 	if r := s.early[key]; r != nil && RuleAwaitEarly.Kept() {
-		return &EarlyError{key, firstHidden([]*Record{r})}
+		return &EarlyError{key, r}
 	}
 	return nil
 }

@@ -91,7 +91,7 @@ type Options struct {
 	Env   Env
 	Clock clock.Clock
 	// Lock is the shard's lock. The owner shares it, because its callbacks change its own state in step with the records.
-	Lock *sync.Mutex
+	Lock *sync.RWMutex
 	// Lifetime ends when the owner must stop for good. The pipeline calls Fenced, which must end it, if the log ends
 	// before a record is committed.
 	Lifetime context.Context
@@ -111,7 +111,7 @@ type Pipeline struct {
 	fetchedAt atomic.Int64
 
 	// mu guards the fields below, and the order of records in the log.
-	mu *sync.Mutex
+	mu *sync.RWMutex
 	// store and summary are the state after the record at last, whether that is visible or not.
 	store   *tier.Store
 	summary namespace.Summary

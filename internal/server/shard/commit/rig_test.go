@@ -170,7 +170,7 @@ type rig struct {
 	openRecalls atomic.Int32
 	tickets     atomic.Uint64
 
-	mu sync.Mutex // It is the shard's lock, and guards the fields below.
+	mu sync.RWMutex // It is the shard's lock, and guards the fields below.
 	// revoke, if set, returns how long the holders of a record's keys take to confirm, or zero if there are none.
 	revoke    func(*commit.Record) time.Duration
 	published func(*commit.Record)

@@ -34,10 +34,8 @@ func (p *Pipeline) View(ctx context.Context, read func(View) error) error {
 		}
 	}()
 	arrived := p.clock.Now()
-	visible := &visibleMap{pipeline: p, dueBy: arrived.Add(-clock.LeaseTerm)}
 	err := p.Inspect(ctx, func() error {
-		state := namespace.View{Map: p.overlap.guard(visible), Holds: p.enforcedHolds(), Settled: p.pending.settled, SalvagedAt: p.summary.SalvagedAt, BarsACLs: wire.IsOld(ctx), LastMark: p.summary.LastMark, Together: tier.Together}
-		err := read(View{View: state, Waited: p.clock.Now().Sub(arrived)})
+		err := read(View{View: p.visibleTo(ctx, arrived), Waited: p.clock.Now().Sub(arrived)})
 		if early, is := errors.AsType[*EarlyError](err); is {
 			awaited = append(awaited, early.key)
 			p.pending.awaited[early.key]++
@@ -48,6 +46,27 @@ func (p *Pipeline) View(ctx context.Context, read func(View) error) error {
 		return p.env.NotOwner()
 	}
 	return err
+}
+
+// Glance is View for a read that changes nothing which the shard's lock guards. Such reads run side by side, and take
+// their turns only if they fail or have to wait.
+func (p *Pipeline) Glance(ctx context.Context, read func(View) error) error {
+	arrived := p.clock.Now()
+	p.mu.RLock()
+	done := !p.env.Gone() && read(View{View: p.visibleTo(ctx, arrived), Waited: p.clock.Now().Sub(arrived)}) == nil
+	p.mu.RUnlock()
+	if !done {
+		return p.View(ctx, read)
+	} else if !p.MayReply() {
+		return p.env.NotOwner()
+	}
+	return nil
+}
+
+// visibleTo returns the state for a read that has arrived at an instant. Reading it changes nothing. The caller holds the lock.
+func (p *Pipeline) visibleTo(ctx context.Context, arrived clock.Instant) namespace.View {
+	visible := &visibleMap{pipeline: p, dueBy: arrived.Add(-clock.LeaseTerm)}
+	return namespace.View{Map: p.overlap.guard(visible), Holds: p.enforcedHolds(), Settled: p.pending.settled, SalvagedAt: p.summary.SalvagedAt, BarsACLs: wire.IsOld(ctx), LastMark: p.summary.LastMark, Together: tier.Together}
 }
 
 // Inspect runs try under the lock until it meets no obstacle, such as metadata that is not in memory. It fails if the
@@ -77,19 +96,18 @@ type visibleMap struct {
 }
 
 // overdueError means that a read may have begun after a pending record's call was given up, so the old value will not do.
-type overdueError struct{ visible <-chan struct{} }
+type overdueError struct{ record *Record }
 
 func (*overdueError) Error() string { return "a change has been hidden for a lease term" }
 
 // overdue fails if the read must wait for a record that has written the key.
 func (m *visibleMap) overdue(key string) error {
-	records := m.pipeline.pending.records
-	for i, r := range records {
+	for _, r := range m.pipeline.pending.records {
 		if r.logged > m.dueBy || !RuleOverdue.Kept() {
 			break
 		}
 		if slices.ContainsFunc(r.images, func(written image) bool { return written.key == key }) {
-			return &overdueError{firstHidden(records[i : i+1])}
+			return &overdueError{r}
 		}
 	}
 	return nil

@@ -21,14 +21,19 @@ var errPaused = errors.New("the shard takes no records for now")
 // request waits. Those are returned bare: a wrapped obstacle is final.
 type outcome struct {
 	err error
-	// woken was taken under the same hold of the lock as the try, so no later Wake can be missed.
+	// woken is the event to wait for. It was taken under the same hold of the lock as the try, so no later Wake can be missed.
 	woken <-chan struct{}
 }
 
 // outcomeOf notes how a try ended. The caller holds the lock, and must pass an outcome with an error to waitOut.
 func (p *Pipeline) outcomeOf(err error) outcome {
-	if held, is := err.(*namespace.HeldError); is { //nolint:errorlint // obstacles are returned bare
-		p.wanted[held.Key]++
+	switch obstacle := err.(type) { //nolint:errorlint // obstacles are returned bare
+	case *namespace.HeldError:
+		p.wanted[obstacle.Key]++
+	case *EarlyError:
+		return outcome{err, firstHidden([]*Record{obstacle.record})}
+	case *overdueError:
+		return outcome{err, firstHidden([]*Record{obstacle.record})}
 	}
 	return outcome{err, p.woken}
 }
@@ -56,10 +61,8 @@ func (p *Pipeline) waitOut(ctx context.Context, loaded *tier.Hold, result outcom
 	case *noRoomError:
 		wire.WillWait(ctx)
 		stage, err = calltrace.Room, p.AwaitRoom(ctx, obstacle.credit, obstacle.bytes, obstacle.isData)
-	case *EarlyError:
-		err = p.Await(ctx, obstacle.visible)
-	case *overdueError:
-		err = p.Await(ctx, obstacle.visible)
+	case *EarlyError, *overdueError:
+		err = p.Await(ctx, result.woken)
 	case *namespace.HeldError:
 		err = p.Await(ctx, result.woken)
 		p.mu.Lock()
