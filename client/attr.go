@@ -1,6 +1,7 @@
 package client
 
 import (
+	"errors"
 	"io/fs"
 	"math"
 	"syscall"
@@ -8,6 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 )
 
@@ -67,13 +69,21 @@ func (f *FS) Truncate(name string, size int64) error {
 func (f *FS) setAttr(op, name string, follow bool, change fsop.SetAttr) error {
 	return f.pathError(op, name, changeAfresh(func() error {
 		t, err := f.existing(name, follow)
-		if err == nil && change.Size != nil && t.Type == syscall.S_IFREG {
-			_, err = f.permitted(t, unix.W_OK)
+		if err != nil {
+			return err
 		}
-		if err == nil {
-			change.Ino = t.Ino
-			_, err = f.client.SetAttr(f.ctx, f.user, change)
+		if change.Ino = t.Ino; change.Size != nil && t.Type == syscall.S_IFREG {
+			if direct := change; level.ConditionalWrites.Open(f.client.Level()) { // That saves a request, and a lease to revoke.
+				direct.UnlessProgram = true
+				if _, err := f.client.SetAttr(f.ctx, f.user, direct); !errors.Is(err, syscall.ETXTBSY) {
+					return err
+				}
+			}
+			if _, err := f.permitted(t, unix.W_OK); err != nil {
+				return err
+			}
 		}
+		_, err = f.client.SetAttr(f.ctx, f.user, change)
 		return err
 	}))
 }

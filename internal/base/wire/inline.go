@@ -21,7 +21,8 @@ func (p inlineContext) Done() <-chan struct{} {
 	defer c.mu.Unlock()
 	if p.call.onReader {
 		p.call.onReader = false
-		c.startReading()
+		c.goroutines.Add(1)
+		c.server.workers.start(c) // whose stack has grown already
 	}
 	return p.Context.Done()
 }

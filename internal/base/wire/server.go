@@ -190,7 +190,8 @@ func (s *Server) establish(c *serverConn) {
 		s.carry(c)
 		return
 	}
-	c.startReading() // on a stack that the handshake has not grown
+	c.goroutines.Add(1)
+	go c.run() // on a stack that the handshake has not grown
 }
 
 // identify checks the certificate that the peer has presented.

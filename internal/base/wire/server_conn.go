@@ -74,13 +74,12 @@ func newServerConn(s *Server, conn net.Conn) *serverConn {
 	return c
 }
 
-// startReading gives the connection its reading goroutine.
-func (c *serverConn) startReading() {
-	c.goroutines.Go(func() {
-		if cause := c.receive(c.handle); cause != nil {
-			c.server.drop(c, cause)
-		}
-	})
+// run is the connection's reading goroutine. Whoever starts it counts it among the goroutines.
+func (c *serverConn) run() {
+	defer c.goroutines.Done()
+	if cause := c.receive(c.handle); cause != nil {
+		c.server.drop(c, cause)
+	}
 }
 
 func (c *serverConn) handle(h header) error {

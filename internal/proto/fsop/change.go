@@ -188,6 +188,9 @@ type SetAttr struct {
 	AtimeNow, MtimeNow bool
 	// Opened is set if Size comes through a descriptor open for writing, which later changes of mode do not affect.
 	Opened bool
+	// UnlessProgram has a change of Size fail with ETXTBSY if the file could be run, so that only then need the client find
+	// out whether it is. It needs level.ConditionalWrites.
+	UnlessProgram bool
 }
 
 // Write writes the request's payload, of at most MaxIO bytes, through a descriptor open for writing.

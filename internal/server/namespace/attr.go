@@ -98,6 +98,8 @@ func maySetAttr(req *Request, a *fsop.Attr) error {
 	case set.Size != nil && !user.May(a, unix.W_OK),
 		(set.AtimeNow || set.MtimeNow) && !owns && !user.May(a, unix.W_OK):
 		return syscall.EACCES
+	case set.Size != nil && set.UnlessProgram && regular(a) == nil && a.Mode&0o111 != 0:
+		return syscall.ETXTBSY
 	case set.Size != nil:
 		return regular(a)
 	}
