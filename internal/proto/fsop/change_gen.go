@@ -2101,8 +2101,8 @@ func (z *Result) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *SetAttr) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o, err = z.Ino.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Ino")
@@ -2149,6 +2149,7 @@ func (z *SetAttr) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.AtimeNow)
 	o = msgp.AppendBool(o, z.MtimeNow)
 	o = msgp.AppendBool(o, z.Opened)
+	o = msgp.AppendBool(o, z.UnlessProgram)
 	return
 }
 
@@ -2307,6 +2308,14 @@ func (z *SetAttr) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.UnlessProgram, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "UnlessProgram")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2352,7 +2361,7 @@ func (z *SetAttr) Msgsize() (s int) {
 	} else {
 		s += z.Mtime.Msgsize()
 	}
-	s += msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
+	s += msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
 	return
 }
 

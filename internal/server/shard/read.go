@@ -61,7 +61,7 @@ func appendInodeKeys(keys []fsop.Key, a *fsop.Attr) []fsop.Key {
 
 // localInode returns an entry's inode if it can be sent along: it is on this shard, no intent holds it, and it is current.
 // One that is not in its folder's project is left out too, since the reader may be confined to that.
-func (o *owner) localInode(v commit.View, dir *fsop.Attr, entry fsop.Entry, reader ident.Client) (*fsop.Inode, error) {
+func (o *owner) localInode(v commit.View, dir *fsop.Attr, entry fsop.Entry, reader ident.Client, listing bool) (*fsop.Inode, error) {
 	if entry.Ino == 0 || entry.Ino.Shard() != o.id {
 		return nil, nil
 	}
@@ -71,7 +71,7 @@ func (o *owner) localInode(v commit.View, dir *fsop.Attr, entry fsop.Entry, read
 	}
 	_, unsaved := errors.AsType[*namespace.WriteLeasedError](err)
 	_, early := errors.AsType[*commit.EarlyError](err) // A listing would wait in turn for each file that is being written.
-	if _, held := errors.AsType[*namespace.HeldError](err); held || unsaved || errors.Is(err, syscall.EACCES) || early && reader == 0 {
+	if _, held := errors.AsType[*namespace.HeldError](err); held || unsaved || errors.Is(err, syscall.EACCES) || early && listing {
 		return nil, nil
 	}
 	if err == nil && dir.Project != 0 && inode.Project != dir.Project {
@@ -94,7 +94,7 @@ func (o *owner) lookup(ctx context.Context, req *fsop.LookupRequest) (*fsop.Look
 			}
 			return err
 		}
-		if reply.Inode, err = o.localInode(v, &reply.Dir, reply.Entry, req.Holder); err != nil {
+		if reply.Inode, err = o.localInode(v, &reply.Dir, reply.Entry, req.Holder, false); err != nil {
 			return err
 		}
 		keys := append(make([]fsop.Key, 0, 4), fsop.NameKey(req.Dir, req.Name), fsop.AccessKey(req.Dir))
@@ -160,7 +160,7 @@ func (o *owner) list(ctx context.Context, req *fsop.ListRequest) (reply *fsop.Li
 		}
 		for i := 0; withInodes && i < len(reply.Entries); i++ {
 			entry := &reply.Entries[i]
-			entry.Inode, err = o.localInode(v, &reply.Dir, entry.Entry, 0)
+			entry.Inode, err = o.localInode(v, &reply.Dir, entry.Entry, 0, true)
 			if cold, isCold := errors.AsType[*tier.Cold](err); isCold {
 				missing = missing.Join(cold)
 			} else if err != nil {

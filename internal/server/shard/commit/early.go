@@ -2,7 +2,9 @@ package commit
 
 import (
 	"slices"
+	"time"
 
+	"github.com/shoal-fs/shoal/internal/base/clock"
 	"github.com/shoal-fs/shoal/internal/base/rule"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 )
@@ -18,16 +20,25 @@ var (
 )
 
 // MarkEarly makes a record early if it needs only its commit, and reports whether it has. It also refuses while a read
-// waits for one of the record's keys, or a steady writer would keep that read waiting. Only a Proposal's Answer calls it.
+// waits for one of the record's keys, or a steady writer would keep that read waiting, and for contendedFor afterwards.
+// Only a Proposal's Answer calls it.
 func (p *Pipeline) MarkEarly(r *Record) bool {
 	switch {
 	case r.recall != nil && RuleEarlyRevokesNothing.Kept():
 	case r.BuildsOn(func(beneath *Record) bool { return !beneath.early }) && RuleEarlyOnEarly.Kept():
-	case slices.ContainsFunc(r.outdated, func(key fsop.Key) bool { return p.pending.awaited[key] > 0 }):
+	case slices.ContainsFunc(r.outdated, func(key fsop.Key) bool { return p.pending.awaited[key] > 0 || r.logged < *p.pending.contended(key) }):
 	default:
 		r.early = true
 	}
 	return r.early
+}
+
+// contendedFor spares the readers of a busy file most waits, and costs a writer little if others look only now and then.
+const contendedFor = 30 * time.Millisecond
+
+// contended returns where it is noted until when the key's changes are not early. Many inodes share each place.
+func (s *pendingSet) contended(key fsop.Key) *clock.Instant {
+	return &s.contendedUntil[uint64(key.Ino)%uint64(len(s.contendedUntil))]
 }
 
 // EarlyError means that a read needs a key whose change may already have been acknowledged. A read that returns it is

@@ -76,6 +76,8 @@ type pendingSet struct {
 	outdated map[fsop.Key]int     // It counts the pending records that outdate each key.
 	early    map[fsop.Key]*Record // It has the newest early record that outdates each key.
 	awaited  map[fsop.Key]int     // It counts the reads that have met an early record at each key.
+
+	contendedUntil [61]clock.Instant
 }
 
 // hidden is what readers see of a key that pending records have written.

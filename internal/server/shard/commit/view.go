@@ -39,6 +39,7 @@ func (p *Pipeline) View(ctx context.Context, read func(View) error) error {
 		if early, is := errors.AsType[*EarlyError](err); is {
 			awaited = append(awaited, early.key)
 			p.pending.awaited[early.key]++
+			*p.pending.contended(early.key) = p.clock.Now().Add(contendedFor)
 		}
 		return err
 	})
