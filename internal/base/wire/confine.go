@@ -23,9 +23,9 @@ const (
 	// Barred methods refuse such a caller.
 	Barred Confinement = iota
 	// ByInodes fails with ESTALE unless every ident.Ino in the request is in the project. The reply must tell only of those
-	// inodes, and of the project's inodes in those folders. Two tags make exceptions of a field. With `confine:"own"` it is
+	// inodes, and of the project's inodes in those folders. Tags make exceptions of a field. With `confine:"own"` it is
 	// not checked, since it concerns only the sender's own leases or expectations. With `confine:"drop"` a slice loses the
-	// elements that fail the check.
+	// elements that fail the check. With `confine:"optional"` it may be zero. With `confine:"handler"` the handler checks it.
 	ByInodes
 	// NoFiles methods name no inode, and tell nothing of any.
 	NoFiles
@@ -95,8 +95,16 @@ func checkOfInodes(t reflect.Type) inodeCheck {
 	}
 	return checkOfParts(t, checkOfInodes, func(field reflect.StructField) inodeCheck {
 		switch field.Tag.Get("confine") {
-		case "own":
+		case "own", "handler":
 			return nil
+		case "optional":
+			check := checkOfInodes(field.Type)
+			return func(v reflect.Value, admit func(ident.Ino) error) error {
+				if v.IsZero() {
+					return nil
+				}
+				return check(v, admit)
+			}
 		case "drop":
 			return dropping(checkOfInodes(field.Type.Elem()))
 		}

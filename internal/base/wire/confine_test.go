@@ -34,7 +34,7 @@ const (
 
 // unchecked are the fields in which a vendor may name any inode without being refused. Each is either dropped, or concerns
 // only what the sender itself holds or expects.
-var unchecked = strings.Fields("Surrendered Wrote Only Replaces Open Locked Doubted Reads")
+var unchecked = strings.Fields("Surrendered Wrote Only Replaces Open Locked Doubted Reads Beside")
 
 func noError[T any](value T, err error) T {
 	if err != nil {
@@ -95,6 +95,11 @@ func (g guess) fill(v reflect.Value, name string, way []string, onWay bool) {
 	}
 }
 
+// isRefusal also accepts the answers of a node that has no say about an inode.
+func isRefusal(err error, of ident.Ino) bool {
+	return errors.Is(err, syscall.ESTALE) || wire.Is(err, wire.NotOwner) || wire.Is(err, wire.Invalid) && (of == 0 || of.Shard() != 0)
+}
+
 func takeSnapshot(ctx context.Context, cluster *simcluster.Cluster, name string) ident.Epoch {
 	operator := cluster.Admin()
 	noError(0, operator.CreateSnapshot(ctx, name, nil))
@@ -145,10 +150,11 @@ func tryEveryMethod(t *testing.T) (breaches []string) {
 			defer cancel()
 			reply, err := method.Call(brief, vendor, addr, req.Interface())
 			excused := way == nil || method.Confined == wire.ByHandler || slices.ContainsFunc(way, func(name string) bool { return slices.Contains(unchecked, name) })
+			excused = excused || target.Ino == 0 && slices.Contains(way, "Into") // which is then an ordinary clone
 			switch {
 			case bytes.Contains(reply, []byte(secretText)) || bytes.Contains(reply, binary.BigEndian.AppendUint32(nil, secretOwner)):
 				breaches = append(breaches, method.Name+" tells a secret")
-			case method.Confined == wire.Barred && !wire.Is(err, wire.Denied), method.Confined != wire.Barred && !excused && !errors.Is(err, syscall.ESTALE):
+			case method.Confined == wire.Barred && !wire.Is(err, wire.Denied), method.Confined != wire.Barred && !excused && !isRefusal(err, target.Ino):
 				breaches = append(breaches, fmt.Sprintf("%s gives %v for inode %d in %v", method.Name, err, target.Ino, way))
 			}
 		}

@@ -144,11 +144,11 @@ func TestRandomACLOperationsAgreeWithALocalDisk(t *testing.T) {
 	}
 }
 
-func TestRsyncKeepsACLs(t *testing.T) {
+func TestRsyncSnapshotsAndClonesKeepACLs(t *testing.T) {
 	if _, err := exec.LookPath("rsync"); err != nil {
 		t.Skip(err)
 	}
-	_, start := withACLs(t, true)
+	own, start := withACLs(t, true)
 	a, b := inNewFolder(t, start(), start())
 	local, random := openTempDir(t), ident.SeededRandom(1)
 	for i, dir := 0, local; i < 20; i++ {
@@ -157,11 +157,24 @@ func TestRsyncKeepsACLs(t *testing.T) {
 		_ = errors.Join(unix.Setxattr(dir, fsop.AccessACLName, randomACL(random), 0), unix.Setxattr(dir, fsop.DefaultACLName, randomACL(random), 0)) // some lack a mask
 		must(t, errors.Join(os.WriteFile(dir+"/heir", []byte("x"), 0o666), os.Link(dir+"/heir", dir+"/link"), os.Symlink("heir", dir+"/symlink")))
 	}
-	if out, err := exec.Command("rsync", "-aHAX", local+"/", a.root).CombinedOutput(); err != nil {
-		t.Fatalf("%v: %s", err, out)
+	must(t, errors.Join(os.WriteFile(local+"/script", nil, 0o600), os.Chown(local+"/script", 0, 2000), unix.Setxattr(local+"/script", fsop.AccessACLName, aclFor(1001), 0)))
+	past := "/.snapshots/copied/" + filepath.Base(a.root)
+	for _, command := range [][]string{
+		{"rsync", "-aHAX", local + "/", a.root},
+		{devtest.Binary(t), "snapshot", "create", "copied", "--dir", own.Dir()},
+		{devtest.Binary(t), "clone", past, "/clone", "--dir", own.Dir()},
+	} {
+		if out, err := exec.Command(command[0], command[1:]...).CombinedOutput(); err != nil {
+			t.Fatalf("%v: %v: %s", command, err, out)
+		}
 	}
+	read := func() error { _, err := os.ReadFile(b.dir + past + "/script"); return err }
+	must(t, as(1001, 1001, nil, read))
+	wantError(t, as(1002, 2000, nil, read), unix.EACCES)
 	must(t, fs.WalkDir(os.DirFS(local), ".", func(name string, _ fs.DirEntry, err error) error {
-		wantEqual(t, name, rightsOf(b.path(name)), rightsOf(filepath.Join(local, name)))
+		for _, root := range []string{b.root, b.dir + past, b.dir + "/clone"} {
+			wantEqual(t, root+"/"+name, rightsOf(filepath.Join(root, name)), rightsOf(filepath.Join(local, name)))
+		}
 		return err
 	}))
 }

@@ -4,10 +4,12 @@ import (
 	"context"
 	"path"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/proto/event"
+	"github.com/shoal-fs/shoal/internal/proto/fsop"
 	"github.com/shoal-fs/shoal/internal/proto/project/survey"
 )
 
@@ -24,8 +26,11 @@ type move struct {
 	to    event.Place // or zero if it was removed
 }
 
+func isPrivate(p event.Place) bool { return strings.HasPrefix(string(p.Name), fsop.PrivatePrefix) }
+
+// add passes over private names, so that what `shoal rm` removes shows under the path that it was known by.
 func (h *history) add(e *event.Event, wanted func(ident.Ino) bool) {
-	if e.From.Name != "" && wanted(e.Ino) {
+	if e.From.Name != "" && !isPrivate(e.From) && wanted(e.Ino) {
 		h.moves[e.Ino] = append(h.moves[e.Ino], move{e.Time, e.From, e.To})
 	}
 	if other := (move{until: e.Time, from: e.To}); e.Other != 0 && wanted(e.Other) {
@@ -48,7 +53,7 @@ func (h *history) placeOf(ctx context.Context, ino, in ident.Ino, at time.Time) 
 	switch next, _ := slices.BinarySearchFunc(moves, at, func(m move, at time.Time) int { return m.until.Compare(at) }); {
 	case next < len(moves):
 		return moves[next].from, nil
-	case next > 0 && moves[next-1].to.Dir != 0:
+	case next > 0 && moves[next-1].to.Dir != 0 && !isPrivate(moves[next-1].to):
 		return moves[next-1].to, nil
 	case next > 0: // By the clocks of two nodes, a folder may seem to be removed before what was in it.
 		return moves[next-1].from, nil

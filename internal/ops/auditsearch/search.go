@@ -51,7 +51,8 @@ type Result struct {
 
 func (q *Query) admits(e *event.Event) bool {
 	return !e.Time.Before(q.Since) && (q.Until.IsZero() || e.Time.Before(q.Until)) &&
-		(q.User == nil || e.User != nil && *e.User == *q.User) && (len(q.Ops) == 0 || slices.Contains(q.Ops, e.Op)) &&
+		(q.User == nil || e.User != nil && *e.User == *q.User) &&
+		(len(q.Ops) == 0 || slices.Contains(q.Ops, e.Op) || isPrivate(e.To) && slices.Contains(q.Ops, event.Remove)) &&
 		(q.Host == "" || q.Host == e.Addr || wire.Evicts([]string{q.Host}, string(e.Client))) &&
 		(q.Credential == "" || q.Credential == string(e.Credential) || q.Credential == e.Serial)
 }

@@ -148,7 +148,7 @@ func (j *Job) start(ctx context.Context, visits *errgroup.Group, at place, visit
 
 // privatePrefix begins the names under which jobs work for a target.
 func privatePrefix(target place) string {
-	return fmt.Sprintf(".shoal-job-%016x-", xxh3.HashString(target.Name))
+	return fmt.Sprintf("%s%016x-", fsop.PrivatePrefix, xxh3.HashString(target.Name))
 }
 
 // privateBeside returns a free place for a job.

@@ -116,11 +116,11 @@ type Create struct {
 // on with Into and Version. If it has no name yet, a Link must follow. EBUSY means that the source keeps changing.
 type Clone struct {
 	Snapshot ident.Epoch // It has the source, unless it is zero.
-	From     ident.Ino
+	From     ident.Ino   `confine:"handler"`
 	Dir      ident.Ino
 	Name     string
 
-	Into    ident.Ino
+	Into    ident.Ino `confine:"optional"`
 	Version ident.Pos
 }
 

@@ -9,6 +9,9 @@ import (
 	"github.com/shoal-fs/shoal/internal/base/ident"
 )
 
+// PrivatePrefix begins the name under which `shoal clone` builds a tree, and that to which `shoal rm` first moves one.
+const PrivatePrefix = ".shoal-job-"
+
 // Resolve returns the entry at a path that an operator has given, from the tree's root. It follows no symbolic link.
 func Resolve(name string, lookup func(*LookupRequest) (*LookupReply, error)) (Entry, error) {
 	entry := Entry{Ino: ident.Root, Type: syscall.S_IFDIR}

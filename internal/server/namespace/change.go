@@ -37,6 +37,8 @@ type Request struct {
 	KeepsChanging bool
 	// By is set if the change IsAudited, and the audit log is on.
 	By *event.Actor
+	// Confined is the project of the sender's credential, or zero.
+	Confined ident.Project
 }
 
 // Outcome is what became of a Request: an answer, or a Plan that needs other shards.

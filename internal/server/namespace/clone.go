@@ -73,7 +73,7 @@ func (t *Txn) cloneSource(req *Request) (source View, from inode, err error) {
 	}
 	if from, err = source.inode(fsop.AttrKey(req.Clone.From)); err != nil {
 		return source, from, err
-	} else if from.Purging {
+	} else if from.Purging || req.Confined != 0 && from.Project != req.Confined {
 		return source, from, syscall.ESTALE
 	} else if !req.User.May(&from.Attr, unix.R_OK) {
 		return source, from, syscall.EACCES

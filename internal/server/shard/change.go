@@ -81,7 +81,7 @@ func validateRequest(req *namespace.Request, from creds.Identity, payload []byte
 	case from.Role < creds.Client && (req.SetLock == nil || req.SetLock.Lock.Type == fsop.Exclusive):
 		return syscall.EROFS
 	}
-	if from.SquashRoot {
+	if req.Confined = from.Project; from.SquashRoot {
 		req.User = req.User.Squashed()
 	}
 	return nil

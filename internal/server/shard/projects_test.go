@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shoal-fs/shoal/internal/base/creds"
 	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/frontend/fsclient"
@@ -234,6 +235,28 @@ func TestFsckPutsStraysIntoTheirFoldersProject(t *testing.T) {
 		after, afterErr := fsck.Check(w.ctx, options)
 		if w.must(errors.Join(beforeErr, err, afterErr)); strings.Count(fmt.Sprint(before.Problems), "not counted in that project") != 2 || len(after.Problems) != 0 || w.adopt("show").Files != 3 {
 			w.Errorf("fsck finds %v, and after a repair %v, with %+v in the project", before.Problems, after.Problems, w.adopt("show").Usage)
+		}
+	})
+}
+
+// The file is in the project now, but what it held before that is not the vendor's.
+func TestAVendorCannotCloneFromBeforeTheAdoption(t *testing.T) {
+	simulate(t, simcluster.Options{Seed: 75, Shards: 2}, func(w world) {
+		c := w.client("artist")
+		show := w.create(c, ident.Root, "show", syscall.S_IFDIR)
+		file := w.create(c, show, "bid", syscall.S_IFREG)
+		w.must(w.Admin().CreateSnapshot(w.ctx, "before", nil))
+		credential, err := w.Issue(creds.Identity{Name: "vendor", Role: creds.Client, Project: w.adopt("show").ID})
+		w.must(errors.Join(err, w.Admin().CreateSnapshot(w.ctx, "after", nil)))
+		vendor, err := fsclient.Dial(w.ctx, fsclient.Options{Addrs: w.Addrs(), Credential: credential, Network: w.Net.Host("vendor"), Clock: w.Clock("vendor")})
+		w.must(err)
+		defer vendor.Close()
+		for name, want := range map[string]error{"before": syscall.ESTALE, "after": nil} {
+			snapshot, err := vendor.FindSnapshot(w.ctx, name)
+			w.must(err)
+			if _, err := vendor.Clone(w.ctx, root, fsop.Clone{Snapshot: snapshot, From: file, Dir: show, Name: name}); !errors.Is(err, want) {
+				w.Errorf("a clone from %s gives %v", name, err)
+			}
 		}
 	})
 }
