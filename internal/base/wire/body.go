@@ -59,6 +59,7 @@ type outgoing struct {
 	message     *buffer
 	payload     [][]byte
 	payloadSize int
+	loan        *loan // holds some of the payload, if not nil
 }
 
 // incoming is the body of a frame received.

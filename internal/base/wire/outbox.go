@@ -15,7 +15,8 @@ const (
 type outbox struct {
 	small []byte
 	large []largePiece
-	size  int // of what has not been taken
+	size  int     // of what has not been taken
+	loans []*loan // to repay once all has been taken
 
 	smallTaken, largeTaken int
 }
@@ -41,6 +42,9 @@ func (o *outbox) add(h header, body outgoing) int {
 	}
 	for _, part := range body.payload {
 		o.addPiece(h.call, part, largestCopiedPart)
+	}
+	if body.loan != nil {
+		o.loans = append(o.loans, body.loan)
 	}
 	return headerSize + h.size()
 }
@@ -101,8 +105,12 @@ func (o *outbox) take(limit int) (taken []byte) {
 
 // release is for an outbox that has been emptied.
 func (o *outbox) release() {
+	for _, l := range o.loans {
+		l.repay()
+	}
+	clear(o.loans)
 	if cap(o.small) <= largestPooledBuffer {
-		*o = outbox{small: o.small[:0], large: o.large[:0]}
+		*o = outbox{small: o.small[:0], large: o.large[:0], loans: o.loans[:0]}
 		outboxes.Put(o)
 	}
 }

@@ -112,6 +112,8 @@ func (a answering) finish(resp message, payload [][]byte, err error) {
 	if err == nil {
 		if body, err = encode(resp, payload, MaxFrame); err != nil {
 			err = Errorf(Invalid, "%s reply: %v", a.service.name, err)
+		} else if lender, lends := resp.(Lender); lends {
+			body.loan = lender.Lent().loan
 		}
 	}
 	var failure *Error

@@ -24,7 +24,6 @@ const (
 	segmentsPerDisk  = 64
 	mostSegmentBytes = 256 << 20
 	writeTries       = 3
-	countedRecords   = 1 << 14
 	// closeTimeout lets a node exit although its cache disk hangs.
 	closeTimeout = 10 * time.Second
 )
@@ -37,6 +36,7 @@ type disk struct {
 	backlog  *backlog
 	close    func()
 	reads    stall.Guard
+	spare    atomic.Int64          // how many more segments may keep a descriptor for reading
 	index    atomic.Pointer[index] // nil while it cannot be opened
 
 	log      *slog.Logger
@@ -53,11 +53,6 @@ type disk struct {
 
 	mu       sync.Mutex // guards the rest
 	segments map[segmentNumber]*segment
-	// uses counts those of some records. One may push another out.
-	uses [countedRecords]struct {
-		at    place
-		count int
-	}
 }
 
 func openDisk(dir string, capacity int64, log *slog.Logger) *disk {
@@ -65,6 +60,7 @@ func openDisk(dir string, capacity int64, log *slog.Logger) *disk {
 		dir: dir, capacity: capacity, backlog: newBacklog(diskBacklogBytes),
 		log: log, complain: rate.Sometimes{Interval: time.Minute}, segments: map[segmentNumber]*segment{},
 	}
+	d.spare.Store(descriptorShare())
 	recovered, stop, stopped := make(chan struct{}), make(chan struct{}), make(chan struct{})
 	d.close = sync.OnceFunc(func() {
 		close(stop)
@@ -80,6 +76,9 @@ func openDisk(dir string, capacity int64, log *slog.Logger) *disk {
 		close(recovered)
 		d.backlog.consume(stop, d.writeBatch)
 		d.eachNewest((*segment).seal)
+		for _, s := range d.segments {
+			s.closeReader()
+		}
 		if x := d.index.Swap(nil); x != nil {
 			d.note(x.file.Close())
 		}
@@ -102,7 +101,7 @@ func (d *disk) recover() {
 	var found []*segment
 	for _, file := range files {
 		q, number, ours := parseSegmentFile(file.Name())
-		s, path := newSegment(d.dir, q, number), filepath.Join(d.dir, file.Name())
+		s, path := d.newSegment(q, number), filepath.Join(d.dir, file.Name())
 		if indexed && s.path == path && q >= 0 && q < queues && s.measure() == nil {
 			found = append(found, s)
 		} else if ours {
@@ -161,10 +160,7 @@ func (r diskRecord) length() int { return int(r.at.length) }
 
 func (d *disk) find(name chunk.Name) (diskRecord, bool) {
 	record, err := stall.Read(&d.reads, func() (diskRecord, error) { return d.lookUp(name) })
-	if !errors.Is(err, os.ErrClosed) {
-		d.note(err)
-	}
-	return record, record.segment != nil
+	return record, d.sound(record, err)
 }
 
 // lookUp is find without a deadline.
@@ -187,29 +183,12 @@ func (d *disk) lookUp(name chunk.Name) (r diskRecord, err error) {
 	return r, nil
 }
 
-// use counts a use, and returns about how many there have been.
-func (r diskRecord) use() int {
+// use marks the record, so that it is copied forward when its segment goes.
+func (r diskRecord) use() {
 	r.disk.mu.Lock()
 	defer r.disk.mu.Unlock()
 	word, bit := useBit(r.at)
 	r.segment.used[word] |= bit
-	uses := &r.disk.uses[r.slots.hash%countedRecords]
-	if uses.at != r.at {
-		uses.at, uses.count = r.at, 0
-	}
-	uses.count++
-	return uses.count
-}
-
-// read returns the bytes of spans of the content together, or nil.
-func (r diskRecord) read(spans ...span) []byte {
-	content, err := stall.Read(&r.disk.reads, func() ([]byte, error) { return r.segment.read(r.at.offset, spans...) })
-	if errors.Is(err, stall.ErrStalled) {
-		r.disk.note(err)
-	} else if err != nil {
-		r.discard(err)
-	}
-	return content
 }
 
 func (r diskRecord) discard(cause error) {

@@ -66,7 +66,7 @@ func (d *disk) adopt(s *segment) {
 func (d *disk) write(q queue, name chunk.Name, record []byte) error {
 	s := d.newest(q)
 	if s == nil || s.file == nil {
-		s = newSegment(d.dir, q, d.lastNumber+1)
+		s = d.newSegment(q, d.lastNumber+1)
 		if err := s.create(); err != nil {
 			return errors.Join(err, s.remove())
 		}
@@ -135,7 +135,7 @@ func (d *disk) evict(keepUsed bool) {
 	q.segments, q.bytes = slices.Delete(q.segments, 0, 1), q.bytes-s.size
 	if keepUsed {
 		for name, record := range d.usedIn(s) {
-			if stored := record.read(span{-recordHeadSize, record.length()}); stored != nil {
+			if stored := record.read(-recordHeadSize); stored != nil {
 				d.note(d.write(to, name, stored))
 			}
 		}

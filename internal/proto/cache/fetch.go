@@ -57,16 +57,21 @@ func (f *flight) endOnceUnwanted(ctx context.Context, end func()) {
 func (r fillRequest) key() fillRequest { return fillRequest{Name: r.Name, Location: r.Location} }
 
 // blocks returns blocks of a chunk, and fetches it if it must. Errors that a retry may mend are wire.Busy.
-func (s *Service) blocks(ctx context.Context, wanted fillRequest, first, count int, full whenFull) (chunk.Summed, error) {
-	blocks, found := s.local.get(wanted.Name, first, count)
+func (s *Service) blocks(ctx context.Context, wanted fillRequest, first, count int, full whenFull) (chunk.Summed, wire.Lent, error) {
+	blocks, buffer, found := s.local.lend(wanted.Name, first, count)
 	if isTile(first, count) {
 		s.tiles.note(count, found || s.fetching(wanted))
 	}
 	if found {
 		s.hits.Add(1)
-		return blocks, nil
+		return blocks, buffer, nil
 	}
 	s.misses.Add(1)
+	blocks, err := s.miss(ctx, wanted, first, count, full)
+	return blocks, wire.Lent{}, err
+}
+
+func (s *Service) miss(ctx context.Context, wanted fillRequest, first, count int, full whenFull) (chunk.Summed, error) {
 	defer calltrace.From(ctx).Mark(calltrace.Fetch)
 	askPrevious := true
 	if count <= borrowedBlocks && !wanted.Spread && !s.fetching(wanted) {

@@ -20,34 +20,44 @@ const (
 // copyBytesPerSecond is the demand for a chunk that earns it one more copy.
 var copyBytesPerSecond = limit.Declare[int64]("demand that spreads a chunk", 16<<20, 16<<10)
 
-// heat estimates a node's recent demand for its most wanted chunks. Chunks that share a slot wear each other down, so
-// the hottest keeps it.
+// tally counts the recent bytes of one chunk. Chunks that share a tally wear each other down, so the hottest keeps it.
+type tally struct {
+	hash  nameHash
+	bytes float64
+}
+
+// add fades the count by a factor, and counts a read. It returns the chunk's count, or zero if another keeps the tally.
+func (t *tally) add(hash nameHash, bytes, fade float64) float64 {
+	switch t.bytes *= fade; {
+	case t.hash == hash:
+		t.bytes += bytes
+	case t.bytes > bytes:
+		t.bytes -= bytes
+		return 0
+	default:
+		t.hash, t.bytes = hash, bytes
+	}
+	return t.bytes
+}
+
+// heat estimates a node's recent demand for its most wanted chunks.
 type heat struct {
 	mu    sync.Mutex
 	slots [heatSlots]struct {
-		hash  nameHash
-		bytes float64 // fades by 1/e a second, so at steady demand it is a rate
+		tally // fades by 1/e a second, so at steady demand it is a rate
 		at    time.Time
 	}
 }
 
 // note counts a read, and returns this node's demand for the chunk, in copies.
 func (h *heat) note(hash nameHash, bytes int) (copies float64) {
-	cost, now := float64(max(bytes, leastReadCost)), time.Now()
+	now := time.Now()
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	slot := &h.slots[hash%heatSlots]
-	slot.bytes, slot.at = slot.bytes*math.Exp(-now.Sub(slot.at).Seconds()), now
-	switch {
-	case slot.hash == hash:
-		slot.bytes += cost
-	case slot.bytes > cost:
-		slot.bytes -= cost
-		return 0
-	default:
-		slot.hash, slot.bytes = hash, cost
-	}
-	return copyBytesPerSecond.Multiples(slot.bytes)
+	demand := slot.add(hash, float64(max(bytes, leastReadCost)), math.Exp(-now.Sub(slot.at).Seconds()))
+	slot.at = now
+	return copyBytesPerSecond.Multiples(demand)
 }
 
 // deservedSpread turns one node's demand for a chunk into a number of nodes in each zone. Spread is how many its reader

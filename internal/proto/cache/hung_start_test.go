@@ -11,7 +11,7 @@ import (
 func TestACacheOpensThoughItsDiskHangs(t *testing.T) {
 	options := LocalOptions{MemoryBytes: 1, Dir: t.TempDir(), DiskBytes: 4 << 20}
 	openLocal(t, options).Close()
-	fifo := newSegment(options.Dir, probation, 1<<10).path
+	fifo := (&disk{dir: options.Dir}).newSegment(probation, 1<<10).path
 	if err := syscall.Mkfifo(fifo, 0o600); err != nil {
 		t.Fatal(err)
 	}

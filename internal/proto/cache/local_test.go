@@ -317,3 +317,49 @@ func TestLocalUnderConcurrentUse(t *testing.T) {
 		t.Errorf("%d errors from a sound disk", errors)
 	}
 }
+
+func TestOnlyChunksThatWouldFitMoveFromDiskToMemory(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const blocks, size, chunks = 16, 16 * chunk.BlockSize, 80
+		options := LocalOptions{MemoryBytes: chunks / 10 * size, Dir: t.TempDir(), DiskBytes: 1 << 30}
+		l := openLocal(t, options)
+		putAll(l, 0, chunks, size)
+		l.Close()
+		l = openLocal(t, options)
+		random := rand.New(rand.NewPCG(1, 1))
+		tiles := func(among, each int) {
+			for range among * each {
+				if _, found := l.get(testName(random.IntN(among)), random.IntN(blocks), 1); !found {
+					t.Fatal("a tile missed")
+				}
+			}
+		}
+		readAll(t, l, 0, chunks, size)
+		if tiles(chunks, 5*blocks); l.Stats().MemoryEntries > 0 {
+			t.Errorf("a scan and even tiles of ten times the memory moved %d chunks there", l.Stats().MemoryEntries)
+		}
+		if tiles(4, 5*blocks); l.Stats().MemoryEntries != 4 {
+			t.Errorf("%d of 4 hot chunks moved to memory", l.Stats().MemoryEntries)
+		}
+	})
+}
+
+func TestADiskKeepsNoMoreThanItsShareOfDescriptors(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const size, share = 20_000, 5
+		descriptors := func() int { return len(must(os.ReadDir("/proc/self/fd"))) }
+		before := descriptors()
+		l := openLocal(t, LocalOptions{MemoryBytes: 1, Dir: t.TempDir(), DiskBytes: 100 * size})
+		l.disk.spare.Store(share)
+		for n := 0; n < 300; n += 30 {
+			putAll(l, n, n+30, size)
+			readAll(t, l, n, n+30, size)
+			if opened := descriptors() - before; opened <= share || opened > share+1+int(queues) {
+				t.Errorf("%d descriptors are open", opened)
+			}
+		}
+		if l.Close(); descriptors() > before {
+			t.Errorf("%d descriptors outlast the cache", descriptors()-before)
+		}
+	})
+}

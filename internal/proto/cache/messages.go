@@ -58,7 +58,12 @@ type readReply struct {
 	// Cut means that the payload is only the bytes needed, and that Sum is their checksum.
 	Cut bool
 	Sum uint32
+
+	buffer wire.Lent `msg:"-"`
 }
+
+// Lent implements wire.Lender.
+func (r *readReply) Lent() wire.Lent { return r.buffer }
 
 type fillRequest struct {
 	Name     chunk.Name

@@ -5,6 +5,10 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/shoal-fs/shoal/internal/proto/chunk"
 )
@@ -14,8 +18,7 @@ import (
 //	count        of its records (uint32)
 //	record...    a name, the content's length (uint32), then a chunk.Summed or a run block, which carry their own checksums
 //
-// It is open only while it is written or read, so a disk of any size needs few descriptors. Another layout gets another
-// extension, and files with any but this one are dropped.
+// Another layout gets another extension, and files with any but this one are dropped.
 const (
 	countSize        = 4
 	recordHeadSize   = nameSize + 4
@@ -40,11 +43,23 @@ type segment struct {
 	used    map[uint32]uint64 // a bit for each useGrain in which a record starts that has been used since it was written
 
 	file *os.File // the writer's; nil once the segment is sealed
+
+	spare   *atomic.Int64 // the disk's
+	opening sync.Mutex    // guards the rest
+	reader  *os.File      // kept from its first read, if the disk has a descriptor to spare
+	closed  bool          // no reader may be kept any more
 }
 
-func newSegment(dir string, q queue, number segmentNumber) *segment {
-	path := filepath.Join(dir, fmt.Sprintf(nameFormat, q, number)+segmentExtension)
-	return &segment{number: number, queue: q, path: path, used: map[uint32]uint64{}}
+// descriptorShare is how many segments of a disk stay open. The others are opened for each read, so a disk may have any size.
+func descriptorShare() int64 {
+	var files unix.Rlimit
+	_ = unix.Getrlimit(unix.RLIMIT_NOFILE, &files) // a failure leaves none
+	return int64(files.Cur / 32)
+}
+
+func (d *disk) newSegment(q queue, number segmentNumber) *segment {
+	path := filepath.Join(d.dir, fmt.Sprintf(nameFormat, q, number)+segmentExtension)
+	return &segment{number: number, queue: q, path: path, used: map[uint32]uint64{}, spare: &d.spare}
 }
 
 // parseSegmentFile recognises a segment's file, in any release's layout.
@@ -69,40 +84,64 @@ func (s *segment) measure() error {
 	if err != nil {
 		return err
 	}
-	count, err := s.read(0, span{0, countSize})
-	if err == nil {
+	count := make([]byte, countSize)
+	if err = s.read(piece{0, count}); err == nil {
 		s.size, s.records = info.Size(), le.Uint32(count)
 	}
 	return err
 }
 
-// span is a range of a file, from some origin.
-type span struct{ start, end int }
+// piece is a range of a file, and the buffer for it.
+type piece struct {
+	offset int64
+	into   []byte
+}
 
-// read returns the spans' bytes together.
-func (s *segment) read(origin uint32, spans ...span) ([]byte, error) {
-	if len(spans) == 2 && spans[0].end == spans[1].start {
-		spans = []span{{spans[0].start, spans[1].end}}
-	}
-	file, err := os.Open(s.path)
-	if err != nil {
-		return nil, err
-	}
-	defer file.Close()
-	size := 0
-	for _, part := range spans {
-		size += part.end - part.start
-	}
-	content := make([]byte, size)
-	rest := content
-	for _, part := range spans {
-		n, err := file.ReadAt(rest[:part.end-part.start], int64(origin)+int64(part.start))
-		if err != nil {
-			return nil, err
+// read fills the pieces.
+func (s *segment) read(pieces ...piece) (err error) {
+	s.opening.Lock()
+	file := s.reader
+	s.opening.Unlock()
+	if file == nil {
+		if file, err = os.Open(s.path); err != nil {
+			return err
 		}
-		rest = rest[n:]
+		_ = unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_RANDOM) // only spares the disk the kernel's reading ahead
+		defer func() {
+			if err != nil || !s.keepReader(file) {
+				file.Close()
+			}
+		}()
 	}
-	return content, nil
+	for _, p := range pieces {
+		if _, err := file.ReadAt(p.into, p.offset); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *segment) keepReader(file *os.File) bool {
+	s.opening.Lock()
+	defer s.opening.Unlock()
+	if s.reader != nil || s.closed || s.spare.Load() <= 0 {
+		return false
+	}
+	s.spare.Add(-1)
+	s.reader = file
+	return true
+}
+
+// closeReader leaves the reads that are under way to finish.
+func (s *segment) closeReader() {
+	s.opening.Lock()
+	file := s.reader
+	s.reader, s.closed = nil, true
+	s.opening.Unlock()
+	if file != nil {
+		file.Close()
+		s.spare.Add(1)
+	}
 }
 
 func useBit(at place) (word uint32, bit uint64) {
@@ -134,5 +173,6 @@ func (s *segment) seal() error {
 // remove copes with a file that was never opened, or is already gone.
 func (s *segment) remove() error {
 	s.file.Close()
+	s.closeReader()
 	return os.RemoveAll(s.path)
 }
