@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/proto/chunk"
 )
 
@@ -17,7 +18,8 @@ var errBacklogStuck = errors.New("its cache disk takes no writes")
 type named struct {
 	name  chunk.Name
 	whole chunk.Summed
-	queue queue // that it starts in
+	queue queue      // that it starts in
+	zone  ident.Zone // whose holder it is pushed to. Without one, it goes to its first holder
 }
 
 func (n named) size() int { return len(n.whole.Data) + len(n.whole.Sums) }

@@ -70,6 +70,6 @@ func BenchmarkChooseAmong60(b *testing.B) {
 	r := NewReader(ReaderOptions{Router: router})
 	b.ReportAllocs()
 	for n := 0; b.Loop(); n++ {
-		r.choose(placeHash(testName(n)), nil, nil)
+		r.choose(placeHash(testName(n)), nil, shunned{})
 	}
 }

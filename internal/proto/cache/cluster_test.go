@@ -41,6 +41,8 @@ type cluster struct {
 	locates atomic.Int64
 }
 
+const nodeMemory = 64 << 20
+
 func nodeName(n int) string { return fmt.Sprint("store", n) }
 
 func zoneOf(n int) ident.Zone { return ident.Zone(fmt.Sprint("zone", n%3)) }
@@ -106,7 +108,7 @@ func (c *cluster) grow(count int) {
 		c.servers = append(c.servers, server)
 		peers, router := c.connect(wire.ClientOptions{Network: c.net.Host(host), Credential: credential, Zone: zoneOf(n), Self: server, SelfAddr: host + ":1"})
 		service := NewService(Options{
-			Self: ident.NodeName(host), Local: openLocal(c.t, LocalOptions{MemoryBytes: 64 << 20}), Tier: c.newTier(),
+			Self: ident.NodeName(host), Zone: zoneOf(n), Local: openLocal(c.t, LocalOptions{MemoryBytes: nodeMemory}), Tier: c.newTier(),
 			Router: router, Server: server, Peers: peers,
 		})
 		c.serve(host, server)
@@ -178,9 +180,9 @@ func (c *cluster) cost(r *Reader, from, to int) (gets int, took time.Duration) {
 	return c.bucket.Stats().Gets - gets, time.Since(start)
 }
 
-// holder returns the number of the node on which a chunk is placed.
+// holder returns the number of the node on which the first zone places a chunk.
 func (c *cluster) holder(n int) (node int) {
-	name := c.services[0].placement().caching.best(placeHash(testName(n)), anyMember).name
+	name := c.services[0].placement().caching.nearest(placeHash(testName(n)), zoneOf(0), anyMember).name
 	must(fmt.Sscanf(string(name), "store%d", &node))
 	return node
 }

@@ -33,9 +33,26 @@ const (
 	refuse whenFull = false
 )
 
+// reach says which lenders a fetch asks before it turns to the bucket.
+type reach int
+
+const (
+	noLender reach = iota
+	// ownZone is for a chunk that is not needed yet. A GET costs less than 20 KB from another zone do.
+	ownZone
+	anyZone
+)
+
+// errand is how a chunk is to be fetched.
+type errand struct {
+	reach reach
+	into  queue // of the memory
+}
+
 // flight is one fetch, which all who miss the same chunk wait for. An owner's fetch has a location, and so is apart
 // from those that may be waiting for that owner.
 type flight struct {
+	errand
 	done  chan struct{}
 	whole chunk.Summed
 	err   error
@@ -59,37 +76,41 @@ func (r fillRequest) key() fillRequest { return fillRequest{Name: r.Name, Locati
 // blocks returns blocks of a chunk, and fetches it if it must. Errors that a retry may mend are wire.Busy.
 func (s *Service) blocks(ctx context.Context, wanted fillRequest, first, count int, full whenFull) (chunk.Summed, wire.Lent, error) {
 	blocks, buffer, found := s.local.lend(wanted.Name, first, count)
-	if isTile(first, count) {
-		s.tiles.note(count, found || s.fetching(wanted))
-	}
 	if found {
+		s.tiles.note(first, count, true)
 		s.hits.Add(1)
 		return blocks, buffer, nil
 	}
 	s.misses.Add(1)
-	blocks, err := s.miss(ctx, wanted, first, count, full)
+	defer calltrace.From(ctx).Mark(calltrace.Fetch)
+	how := errand{reach: anyZone}
+	// A popular chunk and an owner's are needed whole. A fetch that is under way will do, unless it has passed over other zones.
+	if f := s.flight(wanted); wanted == (fillRequest{Name: wanted.Name}) && (f == nil || f.reach == ownZone) {
+		blocks, err := s.borrow(ctx, wanted.Name, first, count)
+		if err == nil {
+			s.tiles.note(first, count, true)
+			return blocks, wire.Lent{}, nil
+		}
+		if errors.Is(err, errNotHeld) {
+			how.reach = noLender
+		}
+	}
+	s.tiles.note(first, count, s.fetching(wanted))
+	blocks, err := s.fetchBlocks(ctx, wanted, first, count, how, full)
 	return blocks, wire.Lent{}, err
 }
 
-func (s *Service) miss(ctx context.Context, wanted fillRequest, first, count int, full whenFull) (chunk.Summed, error) {
-	defer calltrace.From(ctx).Mark(calltrace.Fetch)
-	askPrevious := true
-	if count <= borrowedBlocks && !wanted.Spread && !s.fetching(wanted) {
-		blocks, err := s.borrow(ctx, wanted.Name, first, count)
-		if err == nil {
-			return blocks, nil
-		}
-		askPrevious = !errors.Is(err, errNotHeld)
-	}
+// fetchBlocks waits for the whole chunk, unless the blocks are a tile that cannot afford it.
+func (s *Service) fetchBlocks(ctx context.Context, wanted fillRequest, first, count int, how errand, full whenFull) (chunk.Summed, error) {
 	var whole chunk.Summed
-	if isTile(first, count) && !askPrevious && !s.fetching(wanted) {
+	if isTile(first, count) && how.reach == noLender && !s.fetching(wanted) {
 		if s.tiles.affordChunk(s.local.capacity()) {
 			defer func() { s.tiles.refund(len(whole.Data)) }()
 		} else if blocks, found := s.fetchTile(ctx, wanted.Name, first, count); found {
 			return blocks, nil
 		}
 	}
-	whole, err := s.await(ctx, wanted, askPrevious, probation, full)
+	whole, err := s.await(ctx, wanted, how, full)
 	if err != nil {
 		return chunk.Summed{}, err
 	}
@@ -97,9 +118,9 @@ func (s *Service) miss(ctx context.Context, wanted fillRequest, first, count int
 	return whole.Blocks(first, count), nil
 }
 
-// await waits for a fetch of a whole chunk. If it has to start one, the chunk goes into that queue of the memory.
-func (s *Service) await(ctx context.Context, wanted fillRequest, askPrevious bool, into queue, full whenFull) (chunk.Summed, error) {
-	f, err := s.join(ctx, wanted, askPrevious, into, full)
+// await waits for a fetch of a whole chunk. If it has to start one, that is its errand.
+func (s *Service) await(ctx context.Context, wanted fillRequest, how errand, full whenFull) (chunk.Summed, error) {
+	f, err := s.join(ctx, wanted, how, full)
 	if err != nil {
 		return chunk.Summed{}, err
 	}
@@ -141,7 +162,7 @@ func (s *Service) takePlace(ctx context.Context, places chan<- struct{}, full wh
 	}
 }
 
-func (s *Service) join(ctx context.Context, wanted fillRequest, askPrevious bool, into queue, full whenFull) (*flight, error) {
+func (s *Service) join(ctx context.Context, wanted fillRequest, how errand, full whenFull) (*flight, error) {
 	if f := s.flight(wanted); f != nil {
 		s.merged.Add(1)
 		return f, nil
@@ -164,15 +185,15 @@ func (s *Service) join(ctx context.Context, wanted fillRequest, askPrevious bool
 		<-places
 		return nil, wire.Errorf(wire.Busy, "node %s is stopping", s.self.name)
 	}
-	f := &flight{done: make(chan struct{})}
+	f := &flight{errand: how, done: make(chan struct{})}
 	s.flights[wanted.key()] = f
 	s.running.Go(func() {
 		ctx, cancel := context.WithCancel(s.ctx)
 		defer cancel()
 		go f.endOnceUnwanted(ctx, cancel)
-		switch f.whole, f.err = s.fetch(ctx, wanted, askPrevious); {
+		switch f.whole, f.err = s.fetch(ctx, wanted, f); {
 		case f.err == nil:
-			s.local.putIn(wanted.Name, f.whole, into, probation)
+			s.local.putIn(wanted.Name, f.whole, f.into, probation)
 		case !final(f.err):
 			f.err = wire.Errorf(wire.Busy, "node %s could not fetch %v: %v", s.self.name, wanted.Name, f.err)
 		}
@@ -185,8 +206,8 @@ func (s *Service) join(ctx context.Context, wanted fillRequest, askPrevious bool
 	return f, nil
 }
 
-// fetch tries a node that outranks this one, then the chunk's previous holders, then its owner and the bucket.
-func (s *Service) fetch(ctx context.Context, wanted fillRequest, askPrevious bool) (chunk.Summed, error) {
+// fetch tries a node that outranks this one, then the lenders within reach, then the chunk's owner and the bucket.
+func (s *Service) fetch(ctx context.Context, wanted fillRequest, f *flight) (chunk.Summed, error) {
 	name, p := wanted.Name, s.placement()
 	if whole, found := s.local.memory.peek(name); found { // from a flight that ended just after our miss
 		return whole, nil
@@ -208,8 +229,12 @@ func (s *Service) fetch(ctx context.Context, wanted fillRequest, askPrevious boo
 			return whole, err
 		}
 	}
-	if askPrevious {
-		if got, err := s.fromPreviousHolder(ctx, p, &peekRequest{Name: name, Count: blocksPerChunk}); err == nil {
+	if f.reach != noLender {
+		lenders, far := s.lenders(s.informedPlacement(ctx), name)
+		if f.reach == anyZone {
+			lenders = append(lenders, far...)
+		}
+		if got, err := s.peekAmong(ctx, lenders, &peekRequest{Name: name, Count: blocksPerChunk}); err == nil {
 			return got.blocks, nil
 		}
 	}
@@ -219,19 +244,20 @@ func (s *Service) fetch(ctx context.Context, wanted fillRequest, askPrevious boo
 	if p.table.Epoch > 0 && p.table.CacheID != name.Cache {
 		return chunk.Summed{}, wire.Errorf(wire.Stale, "%v is from before a restore, or of another file system", name)
 	}
-	return s.locate(ctx, name)
+	return s.locate(ctx, name, func(location chunk.Location) (chunk.Summed, error) { return s.fromPack(ctx, name, location) })
 }
 
-// source returns the node to fill from, or nil. That is the first holder, but a popular chunk travels down a tree, so
-// that no node sends many copies. A node waits only for nodes that outrank it. All tables agree on that order, so no
-// waits form a ring.
+// source returns the node to fill from, or nil. That is the zone's holder, or for an owner the first holder, to which
+// it sent the chunk. A popular chunk travels down a tree, so that no node sends many copies. A node waits only for nodes
+// that outrank it. All tables agree on that order, so no waits form a ring.
 func (s *Service) source(p *placement, wanted fillRequest) *member {
 	hash, peers := placeHash(wanted.Name), p.caching
 	if wanted.Spread && s.leaving() { // its readers are still using the others that are leaving too
 		peers = p.all
 	}
+	forOwner := wanted.Location != chunk.Location{}
 	above := peers.top(hash, len(peers), func(m *member) bool {
-		return m.score(hash) > s.self.score(hash) && s.watchdog.trusts(m.addr)
+		return (m.zone == s.self.zone || forOwner) && m.score(hash) > s.self.score(hash) && s.watchdog.trusts(m.addr)
 	})
 	switch {
 	case len(above) == 0:
@@ -255,7 +281,7 @@ func (s *Service) ask(ctx context.Context, addr string, stretch int, name chunk.
 }
 
 // locate asks the owner for a chunk or its place, and again if compaction removes that place first.
-func (s *Service) locate(ctx context.Context, name chunk.Name) (chunk.Summed, error) {
+func (s *Service) locate(ctx context.Context, name chunk.Name, fromPack func(chunk.Location) (chunk.Summed, error)) (chunk.Summed, error) {
 	var gone chunk.Location
 	var goneErr error
 	for badCopies := 0; ; {
@@ -276,7 +302,7 @@ func (s *Service) locate(ctx context.Context, name chunk.Name) (chunk.Summed, er
 		case reply.Location == gone:
 			return chunk.Summed{}, wire.Errorf(wire.Corrupt, "%v is lost: %v", name, goneErr)
 		default:
-			whole, err := s.fromPack(ctx, name, reply.Location)
+			whole, err := fromPack(reply.Location)
 			if !wire.Is(err, wire.Stale) {
 				return whole, err
 			}
@@ -292,7 +318,7 @@ func (s *Service) fromPack(ctx context.Context, name chunk.Name, location chunk.
 	}
 	for _, neighbour := range neighbours {
 		neighbour.Name.Cache = name.Cache
-		s.enqueue(named{name: neighbour.Name, whole: neighbour.Summed})
+		s.enqueue(named{name: neighbour.Name, whole: neighbour.Summed, zone: s.self.zone})
 		s.neighbours.Add(1)
 	}
 	return whole, err

@@ -44,7 +44,7 @@ func TestWhatIsToBeKeptWaitsForADiskThatIsBehind(t *testing.T) {
 		l.disk.backlog.limit = size * 3 / 2
 		for n := range chunks {
 			go func() {
-				if err := l.keep(t.Context(), testName(n), testChunk(n, size)); err != nil {
+				if err := l.keep(t.Context(), testName(n), testChunk(n, size), probation); err != nil {
 					t.Error(err)
 				}
 			}()

@@ -28,6 +28,9 @@ type pastSet struct {
 	members members // sorted by name
 	lasted  time.Duration
 	ended   time.Time
+	// remaining has those of the members that a placement has, with their zones and addresses.
+	remaining members
+	asOf      *placement
 }
 
 func (s pastSet) worth() float64 {
@@ -46,10 +49,15 @@ func (h *history) observe(p *placement) {
 	}
 	h.epoch = p.table.Epoch
 	if !sameMembers(h.present, p.caching) {
-		ended := pastSet{h.present, time.Since(h.since), time.Now()}
+		ended := h.presentSet()
 		h.present, h.since = p.caching, time.Now()
 		h.remember(ended)
 	}
+}
+
+// presentSet returns the present members as if they had just ended. It needs mu.
+func (h *history) presentSet() pastSet {
+	return pastSet{members: h.present, lasted: time.Since(h.since), ended: time.Now()}
 }
 
 // remember needs mu.
@@ -69,23 +77,31 @@ func (h *history) remember(set pastSet) {
 	h.past = kept
 }
 
-// holders returns the nodes that a chunk was placed on, the likeliest to have it first.
-func (h *history) holders(hash nameHash) (names []ident.NodeName) {
+// holders returns the nodes that each zone placed a chunk on before, as far as they are still there. The likeliest to
+// have it come first.
+func (h *history) holders(hash nameHash, p *placement) (holders []*member) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	for _, set := range h.past {
-		if name := set.members.best(hash, anyMember).name; time.Since(set.ended) < rememberFor && !slices.Contains(names, name) {
-			names = append(names, name)
+	for i := range h.past {
+		set := &h.past[i]
+		if set.asOf != p {
+			set.asOf, set.remaining = p, slices.DeleteFunc(slices.Clone(p.all), func(m member) bool {
+				_, found := slices.BinarySearchFunc(set.members, m, byName)
+				return !found
+			})
+		}
+		if time.Since(set.ended) < rememberFor {
+			holders = append(holders, set.remaining.holders(hash)...)
 		}
 	}
-	return names
+	return holders
 }
 
 // export includes the present set, which the asker may already know to have ended.
 func (h *history) export() (exported []pastMembers) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	for _, set := range append([]pastSet{{h.present, time.Since(h.since), time.Now()}}, h.past...) {
+	for _, set := range append([]pastSet{h.presentSet()}, h.past...) {
 		past := pastMembers{Lasted: set.lasted, EndedAgo: time.Since(set.ended)}
 		for _, m := range set.members {
 			past.Names = append(past.Names, m.name)

@@ -18,18 +18,21 @@ import (
 const (
 	borrowedBlocks = 8
 
-	// mostPeeks bounds the work that a node does at once for its successors. Beyond it they go to the bucket.
-	mostPeeks = 64
+	// mostPeeks bounds the work that a node does at once for those who borrow. Beyond it they go to the bucket.
+	mostPeeks = 1024
 	// mostUnhurried is how many chunks that no reader waits for a node takes, and how many it gives, at once.
 	mostUnhurried = 2
 )
 
-var errNotHeld = errors.New("no earlier holder has the chunk")
+var (
+	errNotHeld  = errors.New("no other node has the chunk")
+	errHeldNear = errors.New("a node of this zone may have the chunk")
+)
 
 // inheritance counts the transfers that are under way, and paces those that no reader waits for.
 type inheritance struct {
-	peeks, giving      atomic.Int32
-	sending, receiving *rate.Limiter
+	peeks, giving, taking atomic.Int32
+	sending, receiving    *rate.Limiter
 }
 
 func newPace() *rate.Limiter { return rate.NewLimiter(rate.Limit(wire.BackgroundRate()), 2*chunk.Size) }
@@ -43,83 +46,73 @@ func within(count *atomic.Int32, limit int32) bool {
 	return true
 }
 
-// borrow gets a few blocks from a chunk's earlier holder, and sees to it that the chunk follows.
+// borrow gets blocks from another node that has them, and sees to it that the chunk follows. A large read does not borrow
+// within its zone, since the next reads will need the rest of the chunk at once.
 func (s *Service) borrow(ctx context.Context, name chunk.Name, first, count int) (chunk.Summed, error) {
-	p := s.placement()
-	got, err := s.fromPreviousHolder(ctx, p, &peekRequest{Name: name, First: uint16(first), Count: uint16(count)})
+	near, lenders := s.lenders(s.informedPlacement(ctx), name)
+	if count <= borrowedBlocks {
+		lenders = slices.Concat(near, lenders)
+	} else if _, err := s.peekAmong(ctx, near, &peekRequest{Name: name, First: blocksPerChunk - 1, Count: 1}); !errors.Is(err, errNotHeld) {
+		return chunk.Summed{}, errHeldNear
+	}
+	got, err := s.peekAmong(ctx, lenders, &peekRequest{Name: name, First: uint16(first), Count: uint16(count)})
 	switch {
 	case err != nil:
+		return chunk.Summed{}, err
 	case got.whole:
 		s.local.put(name, got.blocks)
 	default:
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		if _, taking := s.takes[name]; !taking && len(s.takes) < mostUnhurried && s.ctx.Err() == nil {
-			s.takes[name] = struct{}{}
-			s.running.Go(func() { s.take(got.from, name) })
-		}
+		s.follow(name, got.from, s.demand.of(name)+pointsOf(count))
 	}
-	return got.blocks, err
+	s.borrowed.Add(1)
+	return got.blocks, nil
 }
 
-// take moves a chunk here in the background. If its holder is busy, a later read tries again.
-func (s *Service) take(from string, name chunk.Name) {
+// take moves a chunk here, unless its lender is busy.
+func (s *Service) take(lender *member, name chunk.Name) {
 	ctx, cancel := context.WithTimeout(s.ctx, flightTimeout)
 	defer cancel()
-	if got, err := s.peek(ctx, from, &peekRequest{Name: name, Count: blocksPerChunk, Unhurried: true}); err == nil {
+	if got, err := s.peek(ctx, lender, &peekRequest{Name: name, Count: blocksPerChunk, Unhurried: true}); err == nil {
 		s.local.put(name, got.blocks)
 		_ = s.inherit.receiving.WaitN(ctx, len(got.blocks.Data)) // only holds back the next
 	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	delete(s.takes, name)
 }
 
 // peeked is what another node had.
 type peeked struct {
 	blocks chunk.Summed
 	whole  bool
-	from   string
+	from   *member
 }
 
-func (s *Service) fromPreviousHolder(ctx context.Context, p *placement, request *peekRequest) (peeked, error) {
-	if len(p.caching) == 0 {
-		return peeked{}, errNotHeld
-	}
-	select {
-	case <-s.learned:
-	case <-ctx.Done():
-	}
+// peekAmong asks the lenders in turn. It fails with wire.Busy if one was too busy to look, and otherwise with errNotHeld.
+func (s *Service) peekAmong(ctx context.Context, lenders []*member, request *peekRequest) (peeked, error) {
 	failure := errNotHeld
-	hash := placeHash(request.Name)
-	holders := s.history.holders(hash)
-	if present := p.caching.best(hash, anyMember).name; request.Count <= borrowedBlocks && !slices.Contains(holders, present) {
-		holders = slices.Insert(holders, 0, present) // for a reader that has spread or failed over to this node
-	}
-	for _, holder := range holders {
-		addr := p.addrs[holder]
-		if holder == s.self.name || addr == "" || !s.watchdog.trusts(addr) {
+	var silent shunned
+	for _, lender := range lenders {
+		if silent.has(lender) || !s.watchdog.trusts(lender.addr) {
 			continue
 		}
-		got, err := s.peek(ctx, addr, request)
-		if err == nil {
+		switch got, err := s.peek(ctx, lender, request); {
+		case err == nil:
 			return got, nil
-		}
-		if wire.Is(err, wire.Busy) {
+		case wire.Is(err, wire.Busy):
 			failure = err
+		default:
+			silent.note(lender, err)
 		}
 	}
 	return peeked{}, failure
 }
 
-func (s *Service) peek(ctx context.Context, addr string, request *peekRequest) (got peeked, err error) {
+func (s *Service) peek(ctx context.Context, lender *member, request *peekRequest) (got peeked, err error) {
 	method := peekMethod
 	if request.Count > borrowedBlocks {
 		method = takeMethod
 	}
-	got.from = addr
-	got.blocks, err = s.ask(ctx, addr, 1, request.Name, int(request.First), int(request.Count), func(ctx context.Context) ([]byte, error) {
-		reply, payload, err := method.Call(ctx, s.peers, addr, request)
+	got.from = lender
+	got.blocks, err = s.ask(ctx, lender.addr, 1, request.Name, int(request.First), int(request.Count), func(ctx context.Context) ([]byte, error) {
+		reply, payload, err := method.Call(ctx, s.peers, lender.addr, request)
 		if err != nil {
 			return nil, err
 		}
@@ -147,8 +140,8 @@ func (s *Service) handlePeek(ctx context.Context, _ creds.Identity, request *pee
 		return nil, nil, wire.Errorf(wire.Busy, "node %s is handing over too many chunks at once", s.self.name)
 	}
 	// One block more than was asked for shows whether the chunk goes on.
-	blocks, found := s.local.get(request.Name, first, min(count+1, blocksPerChunk-first))
-	reply := &peekReply{Found: found, Whole: found && first == 0 && len(blocks.Data) <= count*chunk.BlockSize}
+	blocks, buffer, found := s.local.lend(request.Name, first, min(count+1, blocksPerChunk-first))
+	reply := &peekReply{Found: found, Whole: found && first == 0 && len(blocks.Data) <= count*chunk.BlockSize, buffer: buffer}
 	defer transfers.Add(-1)
 	if request.Unhurried && found {
 		if err := s.inherit.sending.WaitN(ctx, len(blocks.Data)); err != nil {

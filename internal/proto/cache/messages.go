@@ -27,7 +27,7 @@ var (
 	fillMethod = wire.Method[fillRequest, wire.Empty]{ID: 403, Name: "cache-fill", Role: creds.Node, Lane: wire.Background, Reads: true}
 	// peekMethod returns a few blocks of a chunk if the node has it.
 	peekMethod = wire.Method[peekRequest, peekReply]{ID: 404, Name: "cache-peek", Role: creds.Node, Lane: wire.Bulk, Reads: true}
-	// takeMethod is peekMethod for a whole chunk.
+	// takeMethod is peekMethod for many blocks.
 	takeMethod = wire.Method[peekRequest, peekReply]{ID: 408, Name: "cache-take", Role: creds.Node, Lane: wire.Background, Reads: true}
 	// offerMethod asks which chunks are worth pushing.
 	offerMethod = wire.Method[pushRequest, offerReply]{ID: 405, Name: "cache-offer", Role: creds.Node, Lane: wire.Background}
@@ -50,6 +50,8 @@ type readRequest struct {
 	Skip, Length uint32
 	// Keep asks for an answer only once the whole chunk is cached, and sure to reach the node's disk.
 	Keep bool
+	// Near means that the reader keeps to this node's zone, so the node sees only that zone's demand.
+	Near bool
 }
 
 type readReply struct {
@@ -80,7 +82,12 @@ type peekRequest struct {
 type peekReply struct {
 	Found bool
 	Whole bool // the blocks are all of the chunk
+
+	buffer wire.Lent `msg:"-"`
 }
+
+// Lent implements wire.Lender.
+func (r *peekReply) Lent() wire.Lent { return r.buffer }
 
 type offerReply struct {
 	Wanted []bool

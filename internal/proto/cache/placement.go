@@ -18,6 +18,7 @@ type member struct {
 	name ident.NodeName
 	zone ident.Zone
 	addr string
+	spot bool
 	seed uint64
 }
 
@@ -31,6 +32,8 @@ func (m *member) score(hash nameHash) uint64 {
 	x = (x ^ x>>27) * 0x94d049bb133111eb
 	return x ^ x>>31
 }
+
+func byName(a, b member) int { return cmp.Compare(a.name, b.name) }
 
 type members []member
 
@@ -46,6 +49,27 @@ func (ms members) best(hash nameHash, eligible func(*member) bool) (best *member
 }
 
 func anyMember(*member) bool { return true }
+
+// nearest is best among the members of a zone, or among all if none there is eligible.
+func (ms members) nearest(hash nameHash, zone ident.Zone, eligible func(*member) bool) *member {
+	if near := ms.best(hash, func(m *member) bool { return m.zone == zone && eligible(m) }); near != nil {
+		return near
+	}
+	return ms.best(hash, eligible)
+}
+
+// holders returns the best member of each zone, the highest score first.
+func (ms members) holders(hash nameHash) (holders []*member) {
+	for {
+		next := ms.best(hash, func(m *member) bool {
+			return !slices.ContainsFunc(holders, func(holder *member) bool { return holder.zone == m.zone })
+		})
+		if next == nil {
+			return holders
+		}
+		holders = append(holders, next)
+	}
+}
 
 // top returns up to count eligible members, the highest score first.
 func (ms members) top(hash nameHash, count int, eligible func(*member) bool) []*member {
@@ -87,12 +111,12 @@ func (ps *placements) current() *placement {
 		}
 		p.addrs[node.Name] = node.Addr
 		m := memberNamed(node.Name)
-		m.zone, m.addr = node.Zone, node.Addr
+		m.zone, m.addr, m.spot = node.Zone, node.Addr, node.Spot
 		if p.all = append(p.all, m); node.Caching {
 			p.caching, zones[node.Zone] = append(p.caching, m), true
 		}
 	}
-	slices.SortFunc(p.caching, func(a, b member) int { return cmp.Compare(a.name, b.name) })
+	slices.SortFunc(p.caching, byName)
 	p.zones = max(1, len(zones))
 	ps.last.Store(p)
 	return p

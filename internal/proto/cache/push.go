@@ -28,10 +28,10 @@ var (
 	leaveStepBytes = limit.Declare("bytes in a step of a leaving cache", 32<<20, 16<<10)
 )
 
-// Insert sends a whole chunk that has just been written to its holder, in the background. It never blocks, and drops
+// Insert sends a whole chunk that has just been written to its first holder, in the background. It never blocks, and drops
 // the chunk if too many are waiting. Nobody may change the chunk afterwards.
 func (s *Service) Insert(name chunk.Name, whole chunk.Summed) {
-	s.enqueue(named{name, whole, expected})
+	s.enqueue(named{name: name, whole: whole, queue: expected})
 }
 
 func (s *Service) enqueue(item named) {
@@ -46,7 +46,7 @@ func (s *Service) Leave(ctx context.Context) {
 	var step []named
 	stepBytes, left := 0, leaveMemories*s.local.memory.capacity
 	for name, whole := range s.local.hottest {
-		item := named{name: name, whole: whole}
+		item := named{name: name, whole: whole, zone: s.self.zone}
 		step, stepBytes, left = append(step, item), stepBytes+item.size()+backlogEntryOverhead, left-int64(item.size())
 		if left <= 0 || ctx.Err() != nil {
 			break
@@ -69,7 +69,7 @@ func (s *Service) leaving() bool {
 func (s *Service) distribute(ctx context.Context, items []named, leaving bool) {
 	p, shares := s.placement(), map[*member][]named{}
 	for _, item := range items {
-		holder := p.caching.best(placeHash(item.name), func(m *member) bool {
+		holder := p.caching.nearest(placeHash(item.name), item.zone, func(m *member) bool {
 			return (!leaving || m.name != s.self.name) && s.watchdog.trusts(m.addr)
 		})
 		shares[holder] = append(shares[holder], item)

@@ -30,7 +30,7 @@ const (
 type ReaderOptions struct {
 	Router *route.Router
 	Client *wire.Client
-	Zone   ident.Zone
+	Zone   ident.Zone // whose nodes it reads from. Without one, it asks each chunk's first holder
 	Random *rand.Rand // safe for concurrent use
 	// Keep has each read wait until its node has cached the whole chunk, however far behind its disk is.
 	Keep bool
@@ -77,7 +77,7 @@ func (r *Reader) Read(ctx context.Context, name chunk.Name, offset, length int) 
 
 // Load has a chunk's holder fetch it, since it is about to be read. It tries once, and no bytes come here.
 func (r *Reader) Load(ctx context.Context, name chunk.Name) error {
-	node, _ := r.choose(placeHash(name), nil, nil)
+	node, _ := r.choose(placeHash(name), nil, shunned{})
 	if node == nil {
 		return errNoCacheNode
 	}
@@ -97,13 +97,14 @@ type reading struct {
 func (r *Reader) round(ctx context.Context, read *reading) (data []byte, err error) {
 	request, hash := &read.request, placeHash(read.request.Name)
 	err = errNoCacheNode
-	var slow []ident.Zone
+	var failed shunned
 	for tried := make([]string, 0, nodesPerRound); len(tried) < nodesPerRound && ctx.Err() == nil; {
 		var node *member
-		if node, request.Spread = r.choose(hash, tried, slow); node == nil {
+		if node, request.Spread = r.choose(hash, tried, failed); node == nil {
 			break
 		}
 		addr := node.addr
+		request.Near = node.zone == r.options.Zone
 		var reply *readReply
 		err = r.watchdog.call(ctx, addr, min(1+read.failures, mostStretch), func(ctx context.Context) (err error) {
 			var payload []byte
@@ -128,29 +129,30 @@ func (r *Reader) round(ctx context.Context, read *reading) (data []byte, err err
 			continue
 		case final(err):
 			return nil, err
-		case wire.Is(err, wire.Busy): // if its way to the bucket is at fault, its zone probably shares that
-			slow = append(slow, node.zone)
 		case errors.Is(err, errBadCopy):
 			if read.badCopies++; read.badCopies == mostBadCopies {
 				return nil, wire.Errorf(wire.Corrupt, "%v", err)
 			}
 		}
+		failed.note(node, err)
 		tried = append(tried, addr)
 		read.failures++
 	}
 	return nil, err
 }
 
-// choose returns the node to ask next, or nil, and how many it was drawn from. Slow zones come later, and suspects last.
-// When the nodes in use are exhausted any other will do, since there may be times when all are joining or leaving.
-func (r *Reader) choose(hash nameHash, tried []string, slow []ident.Zone) (node *member, spread uint8) {
+// choose returns the node to ask next, or nil, and how many it was drawn from. The reader's zone comes first,
+// the shunned later, and suspects last. When the nodes in use are exhausted any other will do,
+// since there may be times when all are joining or leaving.
+func (r *Reader) choose(hash nameHash, tried []string, failed shunned) (node *member, spread uint8) {
 	newest := r.placements.current()
 	p := r.adoption.of(newest, r.options.Random)
 	untried := func(m *member) bool { return !slices.Contains(tried, m.addr) }
 	trusted := func(m *member) bool { return untried(m) && r.watchdog.trusts(m.addr) }
-	promising := func(m *member) bool { return !slices.Contains(slow, m.zone) && trusted(m) }
+	promising := func(m *member) bool { return !failed.has(m) && trusted(m) }
+	near := func(m *member) bool { return m.zone == r.options.Zone && promising(m) }
 	if spread = r.spreads.get(hash); spread > 0 {
-		copies := p.caching.top(hash, int(spread), func(m *member) bool { return m.zone == r.options.Zone && promising(m) })
+		copies := p.caching.top(hash, int(spread), near)
 		drawn := len(copies)
 		if drawn == 0 { // the reader's zone is slow, or does not cache
 			copies, drawn = p.caching.top(hash, int(spread)*p.zones, promising), int(spread)
@@ -158,6 +160,9 @@ func (r *Reader) choose(hash nameHash, tried []string, slow []ident.Zone) (node 
 		if len(copies) > 0 {
 			return copies[r.options.Random.IntN(len(copies))], uint8(min(drawn, len(copies)))
 		}
+	}
+	if node = p.caching.best(hash, near); node != nil {
+		return node, 0
 	}
 	for _, eligible := range []func(*member) bool{promising, trusted, untried} {
 		for _, among := range []members{p.caching, newest.caching, newest.all} {

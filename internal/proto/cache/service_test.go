@@ -56,7 +56,7 @@ func TestReadsCleanDirtyAndOutdatedChunks(t *testing.T) {
 	})
 }
 
-func TestCrowdOnAColdChunkCostsOneGetAndSpreads(t *testing.T) {
+func TestCrowdOnAColdChunkCostsOneGetInEachZoneAndSpreads(t *testing.T) {
 	withCluster(t, 12, func(t *testing.T, c *cluster, _ *Reader) {
 		const readers, each, blocks = 20, 200, 5
 		c.flush(0, 1, chunk.Size)
@@ -75,7 +75,7 @@ func TestCrowdOnAColdChunkCostsOneGetAndSpreads(t *testing.T) {
 		serving := 0
 		for n, service := range c.services {
 			served := service.Stats().ServedBytes
-			if served > readers*each*blocks*chunk.BlockSize/2 || served > 0 && zoneOf(n) == zoneOf(2) && n != c.holder(0) {
+			if served > readers*each*blocks*chunk.BlockSize/2 || served > 0 && zoneOf(n) == zoneOf(2) {
 				t.Errorf("node %d served %d bytes", n, served)
 			}
 			if served > 0 {
@@ -83,7 +83,7 @@ func TestCrowdOnAColdChunkCostsOneGetAndSpreads(t *testing.T) {
 			}
 		}
 		t.Logf("%d nodes served", serving)
-		if gets := c.bucket.Stats().Gets; gets != 1 || serving < 4 {
+		if gets := c.bucket.Stats().Gets; gets > 2 || serving < 4 {
 			t.Errorf("%d GETs, and %d nodes served", gets, serving)
 		}
 	})
@@ -421,7 +421,7 @@ func TestAColdPopularChunkDoesNotWaitLongForAParentThatCannotFetch(t *testing.T)
 		c.flush(0, 1, 1000)
 		c.net.Cut(nodeName(c.holder(0)), "owner")
 		began, child := time.Now(), c.services[(c.holder(0)+1)%4]
-		_, err := child.await(t.Context(), fillRequest{Name: testName(0), Spread: true}, false, probation, waitTurn)
+		_, err := child.await(t.Context(), fillRequest{Name: testName(0), Spread: true}, errand{}, waitTurn)
 		if took := time.Since(began); err != nil || took > 7*time.Second {
 			t.Errorf("the fetch took %v, and gave %v", took, err)
 		}

@@ -36,7 +36,11 @@ type tiles struct {
 	}
 }
 
-func (t *tiles) note(blocks int, hit bool) {
+// note counts a read, if it is a tile.
+func (t *tiles) note(first, blocks int, hit bool) {
+	if !isTile(first, blocks) {
+		return
+	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.debt = max(0, t.debt-int64(tileRepays*blocks*chunk.BlockSize))

@@ -342,7 +342,7 @@ func (n *Node) connectParts(o Options, boot ident.Boot) (peers *wire.Client, err
 		Bucket: shard.FenceDeletes(o.Bucket), Blocks: p.local, Random: o.Random, Log: o.Log, MemoryBytes: o.MetadataBytes, RunBytes: o.RunBytes, MergeBytes: o.BacklogBytes,
 	})
 	p.cache = cache.NewService(cache.Options{
-		Self: o.Name, Local: p.local, Tier: p.tier, Router: p.router, Server: p.server, Peers: peers, Log: o.Log, InsertBytes: o.BacklogBytes,
+		Self: o.Name, Zone: o.Zone, Local: p.local, Tier: p.tier, Router: p.router, Server: p.server, Peers: peers, Log: o.Log, InsertBytes: o.BacklogBytes,
 		WithoutBucket: func() bool { return n.member.WithoutBucket() },
 	})
 	n.onClose(p.cache.Close)
