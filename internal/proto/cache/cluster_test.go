@@ -28,6 +28,7 @@ type cluster struct {
 	t          testing.TB
 	net        *simnet.Net
 	bucket     *bucket.Memory
+	lists      *bucket.Memory // of hot chunks, apart so that their requests are not counted
 	authority  *creds.Authority
 	config     config.Config
 	routers    []*route.Router
@@ -48,7 +49,7 @@ func nodeName(n int) string { return fmt.Sprint("store", n) }
 func zoneOf(n int) ident.Zone { return ident.Zone(fmt.Sprint("zone", n%3)) }
 
 func newCluster(t testing.TB, nodes int) *cluster {
-	c := &cluster{t: t, net: simnet.New(1), bucket: bucket.NewMemory(slowBucket), authority: must(creds.NewAuthority(1))}
+	c := &cluster{t: t, net: simnet.New(1), bucket: bucket.NewMemory(slowBucket), lists: bucket.NewMemory(slowBucket), authority: must(creds.NewAuthority(1))}
 	c.config = config.Config{
 		CacheID: testCacheID,
 		Nodes:   []config.Node{{Name: "owner", Addr: "owner:1", State: config.Draining, Boot: 1}},
@@ -109,7 +110,7 @@ func (c *cluster) grow(count int) {
 		peers, router := c.connect(wire.ClientOptions{Network: c.net.Host(host), Credential: credential, Zone: zoneOf(n), Self: server, SelfAddr: host + ":1"})
 		service := NewService(Options{
 			Self: ident.NodeName(host), Zone: zoneOf(n), Local: openLocal(c.t, LocalOptions{MemoryBytes: nodeMemory}), Tier: c.newTier(),
-			Router: router, Server: server, Peers: peers,
+			Router: router, Server: server, Peers: peers, Bucket: c.lists,
 		})
 		c.serve(host, server)
 		c.t.Cleanup(service.Close)

@@ -45,20 +45,25 @@ const (
 
 // errand is how a chunk is to be fetched.
 type errand struct {
-	reach reach
-	into  queue // of the memory
+	reach   reach
+	into    queue // of the memory
+	forTile bool  // a tile has added it to the debt
 }
 
 // flight is one fetch, which all who miss the same chunk wait for. An owner's fetch has a location, and so is apart
 // from those that may be waiting for that owner.
 type flight struct {
-	errand
+	*errand
 	done  chan struct{}
 	whole chunk.Summed
 	err   error
 	// waiters counts those who wait now, and wanted is set by each who stops.
 	waiters atomic.Int32
 	wanted  atomic.Bool
+	// located is closed once the chunk is known to be in a pack, at location.
+	located    chan struct{}
+	location   chunk.Location
+	overtaking atomic.Int32
 }
 
 // endOnceUnwanted calls end when nobody has waited for a flightTimeout. A flight that is wanted keeps its place in the
@@ -100,30 +105,41 @@ func (s *Service) blocks(ctx context.Context, wanted fillRequest, first, count i
 	return blocks, wire.Lent{}, err
 }
 
-// fetchBlocks waits for the whole chunk, unless the blocks are a tile that cannot afford it.
+// fetchBlocks fetches the whole chunk, unless the blocks are a tile that cannot afford it.
 func (s *Service) fetchBlocks(ctx context.Context, wanted fillRequest, first, count int, how errand, full whenFull) (chunk.Summed, error) {
-	var whole chunk.Summed
-	if isTile(first, count) && how.reach == noLender && !s.fetching(wanted) {
-		if s.tiles.affordChunk(s.local.capacity()) {
-			defer func() { s.tiles.refund(len(whole.Data)) }()
-		} else if blocks, found := s.fetchTile(ctx, wanted.Name, first, count); found {
-			return blocks, nil
+	tile := isTile(first, count)
+	if tile && how.reach == noLender && !s.fetching(wanted) {
+		if how.forTile = len(s.places) < mostTileFlights && s.tiles.affordChunk(s.local.capacity()); !how.forTile {
+			if blocks, found := s.fetchTile(ctx, wanted.Name, first, count); found {
+				return blocks, nil
+			}
 		}
 	}
-	whole, err := s.await(ctx, wanted, how, full)
+	f, err := s.join(ctx, wanted, &how, full)
+	if how.forTile && (err != nil || f.errand != &how) {
+		s.tiles.refund(0)
+	}
 	if err != nil {
 		return chunk.Summed{}, err
 	}
-	s.local.memory.get(wanted.Name, first, count) // counts as its use
-	return whole.Blocks(first, count), nil
+	defer s.local.memory.get(wanted.Name, first, count) // counts as its use
+	if tile {
+		return s.awaitTile(ctx, f, wanted.Name, first, count)
+	}
+	whole, err := f.wait(ctx)
+	return whole.Blocks(first, count), err
 }
 
 // await waits for a fetch of a whole chunk. If it has to start one, that is its errand.
 func (s *Service) await(ctx context.Context, wanted fillRequest, how errand, full whenFull) (chunk.Summed, error) {
-	f, err := s.join(ctx, wanted, how, full)
+	f, err := s.join(ctx, wanted, &how, full)
 	if err != nil {
 		return chunk.Summed{}, err
 	}
+	return f.wait(ctx)
+}
+
+func (f *flight) wait(ctx context.Context) (chunk.Summed, error) {
 	f.waiters.Add(1)
 	defer f.waiters.Add(-1)
 	defer f.wanted.Store(true)
@@ -162,7 +178,7 @@ func (s *Service) takePlace(ctx context.Context, places chan<- struct{}, full wh
 	}
 }
 
-func (s *Service) join(ctx context.Context, wanted fillRequest, how errand, full whenFull) (*flight, error) {
+func (s *Service) join(ctx context.Context, wanted fillRequest, how *errand, full whenFull) (*flight, error) {
 	if f := s.flight(wanted); f != nil {
 		s.merged.Add(1)
 		return f, nil
@@ -185,7 +201,7 @@ func (s *Service) join(ctx context.Context, wanted fillRequest, how errand, full
 		<-places
 		return nil, wire.Errorf(wire.Busy, "node %s is stopping", s.self.name)
 	}
-	f := &flight{errand: how, done: make(chan struct{})}
+	f := &flight{errand: how, done: make(chan struct{}), located: make(chan struct{})}
 	s.flights[wanted.key()] = f
 	s.running.Go(func() {
 		ctx, cancel := context.WithCancel(s.ctx)
@@ -196,6 +212,9 @@ func (s *Service) join(ctx context.Context, wanted fillRequest, how errand, full
 			s.local.putIn(wanted.Name, f.whole, f.into, probation)
 		case !final(f.err):
 			f.err = wire.Errorf(wire.Busy, "node %s could not fetch %v: %v", s.self.name, wanted.Name, f.err)
+		}
+		if f.forTile {
+			s.tiles.refund(len(f.whole.Data))
 		}
 		s.mu.Lock()
 		defer s.mu.Unlock()
@@ -244,7 +263,7 @@ func (s *Service) fetch(ctx context.Context, wanted fillRequest, f *flight) (chu
 	if p.table.Epoch > 0 && p.table.CacheID != name.Cache {
 		return chunk.Summed{}, wire.Errorf(wire.Stale, "%v is from before a restore, or of another file system", name)
 	}
-	return s.locate(ctx, name, func(location chunk.Location) (chunk.Summed, error) { return s.fromPack(ctx, name, location) })
+	return s.locate(ctx, name, func(location chunk.Location) (chunk.Summed, error) { return s.fromPackInTurn(ctx, f, name, location) })
 }
 
 // source returns the node to fill from, or nil. That is the zone's holder, or for an owner the first holder, to which

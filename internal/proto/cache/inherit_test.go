@@ -57,11 +57,8 @@ func TestBusyHolderLendsBlocksAndGivesTheChunkLater(t *testing.T) {
 				t.Errorf("with %d being given, arrived is %v, after %d Locates", giving, c.arrived(n), c.locates.Load())
 			}
 		}
-		holder := c.services[c.holder(n)]
-		holder.mu.Lock()
-		defer holder.mu.Unlock()
-		if len(holder.takes) != 0 {
-			t.Errorf("%d takes are still counted", len(holder.takes))
+		for name := range c.services[c.holder(n)].takes.Range {
+			t.Errorf("%v is still being taken", name)
 		}
 	})
 }

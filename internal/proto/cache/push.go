@@ -40,9 +40,16 @@ func (s *Service) enqueue(item named) {
 	}
 }
 
-// Leave pushes this node's chunks to their next holders, the hottest first, until it is done or ctx ends. The service
-// keeps answering, so nothing needs undoing if the node stays after all.
+// Leave saves the list of this node's hot chunks, and pushes them to their next holders, the hottest first, until it is
+// done or ctx ends. The service keeps answering, so nothing needs undoing if the node stays after all.
 func (s *Service) Leave(ctx context.Context) {
+	var saving sync.WaitGroup
+	defer saving.Wait()
+	saving.Go(func() {
+		ctx, cancel := context.WithTimeout(ctx, leavingSave)
+		defer cancel()
+		s.warmer.save(ctx, false)
+	})
 	var step []named
 	stepBytes, left := 0, leaveMemories*s.local.memory.capacity
 	for name, whole := range s.local.hottest {

@@ -3,6 +3,7 @@ package cache
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -21,6 +22,7 @@ type sharedLinkBucket struct {
 	bucket.Bucket
 	bytesPerSecond int64
 	link           chan struct{}
+	recordSize     uint32
 	sent           atomic.Int64
 	numbers        sync.Map // from a pack's key
 }
@@ -41,10 +43,54 @@ func (b *sharedLinkBucket) Get(ctx context.Context, key string, part bucket.Rang
 		<-b.link
 	}
 	n, _ := b.numbers.Load(key)
-	record := make([]byte, part.Length)
+	record := make([]byte, b.recordSize)
 	stored := record[len(record)-chunk.StoredSize(chunk.Size):]
 	chunk.Summed{Data: stored[:chunk.Size], Sums: stored[chunk.Size:]}.Seal(testName(n.(int)), nil)
-	return record, "", nil
+	return record[part.Offset:][:part.Length], "", nil
+}
+
+// withSharedLink gives the first node such a bucket.
+func (c *cluster) withSharedLink(bytesPerSecond int64) *sharedLinkBucket {
+	pack := c.ownerStore.NewPack()
+	pack.Add(testName(0), testChunk(0, chunk.Size))
+	b := &sharedLinkBucket{bytesPerSecond: bytesPerSecond, link: make(chan struct{}, 1), recordSize: pack.Add(testName(1), testChunk(1, 1)).Offset}
+	c.services[0].tier = tier.New(tier.Options{Bucket: b, Random: ident.SeededRandom(1)})
+	return b
+}
+
+func (b *sharedLinkBucket) add(c *cluster, n int) {
+	pack := chunk.Object{Epoch: 1, Seq: uint32(n)}
+	b.numbers.Store(tier.Key(testName(n).Ino.Shard(), pack), n)
+	c.places.Store(testName(n), chunk.Location{Pack: pack, Length: chunk.Size})
+}
+
+func TestColdTilesDoNotWaitBehindEachOthersChunks(t *testing.T) {
+	withCluster(t, 1, func(t *testing.T, c *cluster, r *Reader) {
+		const tiles = 80
+		b := c.withSharedLink(100 << 20)
+		c.services[0].local.memory.capacity = 8 * tiles * chunk.Size
+		var took [tiles]time.Duration
+		var reading sync.WaitGroup
+		for i := range tiles {
+			b.add(c, 1+i)
+			reading.Go(func() {
+				began := time.Now()
+				if _, err := r.Read(t.Context(), testName(1+i), 1<<20, 8<<10); err != nil {
+					t.Error(err)
+				}
+				took[i] = time.Since(began)
+			})
+			time.Sleep(10 * time.Millisecond)
+		}
+		reading.Wait()
+		slices.Sort(took[:])
+		if t.Logf("the median took %v, and the slowest %v", took[tiles/2], took[tiles-1]); took[tiles-1] > 450*time.Millisecond {
+			t.Error("a tile was slow")
+		}
+		if time.Sleep(time.Minute); c.services[0].Stats().MemoryEntries != tiles {
+			t.Errorf("only %d of %d chunks followed", c.services[0].Stats().MemoryEntries, tiles)
+		}
+	})
 }
 
 // More readers than the link can serve should wait their turns, and get between them what the link carries.
@@ -53,8 +99,7 @@ func TestColdReadsKeepGoingWhenMoreWaitThanTheLinkToTheBucketCarries(t *testing.
 		t.Run(fmt.Sprint(readers, " readers"), func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				c := newCluster(t, 1)
-				b := &sharedLinkBucket{bytesPerSecond: 100 << 20, link: make(chan struct{}, 1)}
-				c.services[0].tier = tier.New(tier.Options{Bucket: b, Random: ident.SeededRandom(1)})
+				b := c.withSharedLink(100 << 20)
 				reader := c.newReader(zoneOf(0))
 				ctx, cancel := context.WithCancel(t.Context())
 				var next, done atomic.Int64
@@ -66,9 +111,7 @@ func TestColdReadsKeepGoingWhenMoreWaitThanTheLinkToTheBucketCarries(t *testing.
 						_ = clock.Sleep(ctx, time.Duration(i)*30*time.Second/time.Duration(readers))
 						for ctx.Err() == nil {
 							n := int(next.Add(1))
-							pack := chunk.Object{Epoch: 1, Seq: uint32(n)}
-							b.numbers.Store(tier.Key(testName(n).Ino.Shard(), pack), n)
-							c.places.Store(testName(n), chunk.Location{Pack: pack, Length: chunk.Size})
+							b.add(c, n)
 							if _, err := reader.Read(ctx, testName(n), 0, chunk.BlockSize); err == nil {
 								done.Add(1)
 							} else if ctx.Err() == nil {

@@ -98,7 +98,11 @@ func (s *Service) fetchTile(ctx context.Context, name chunk.Name, first, count i
 		}
 		return whole.Blocks(first, count), err == nil
 	}
-	blocks, sums, err := s.tier.ReadBlocks(ctx, name, reply.Location, first, count, s.tiles.sumsOf(name))
+	return s.tileFromPack(ctx, name, reply.Location, first, count)
+}
+
+func (s *Service) tileFromPack(ctx context.Context, name chunk.Name, location chunk.Location, first, count int) (chunk.Summed, bool) {
+	blocks, sums, err := s.tier.ReadBlocks(ctx, name, location, first, count, s.tiles.sumsOf(name))
 	s.tiles.keepSums(name, sums)
 	return blocks, err == nil
 }

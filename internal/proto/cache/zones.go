@@ -45,34 +45,33 @@ func (s *Service) follow(name chunk.Name, lender *member, demand points) {
 	fromBucket := near && demand >= urgentDemand || !near && demand >= hotDemand && s.copies.affords(s.local.capacity())
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	var bring func()
-	switch _, coming := s.takes[name]; {
-	case coming || s.ctx.Err() != nil:
-		return
+	switch {
+	case s.ctx.Err() != nil || s.flights[fillRequest{Name: name}] != nil || !s.claim(name):
 	case fromBucket && s.unhurried.tryBegin():
-		bring = func() {
+		s.running.Go(func() {
+			defer s.takes.Delete(name)
 			defer s.unhurried.end()
 			if whole, err := s.copyFromBucket(s.ctx, name); err == nil {
 				if s.local.put(name, whole); !near {
 					s.copies.add(float64(len(whole.Data)))
 				}
 			}
-		}
+		})
 	case near && within(&s.inherit.taking, mostUnhurried):
-		bring = func() {
+		s.running.Go(func() {
+			defer s.takes.Delete(name)
 			defer s.inherit.taking.Add(-1)
 			s.take(lender, name)
-		}
+		})
 	default:
-		return
+		s.takes.Delete(name)
 	}
-	s.takes[name] = struct{}{}
-	s.running.Go(func() {
-		bring()
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		delete(s.takes, name)
-	})
+}
+
+// claim enters a chunk in takes, unless it is there already.
+func (s *Service) claim(name chunk.Name) bool {
+	_, taken := s.takes.LoadOrStore(name, struct{}{})
+	return !taken
 }
 
 // lenders returns the other nodes that may have a chunk, the likeliest first: those of this node's zone, and the rest.

@@ -343,7 +343,7 @@ func (n *Node) connectParts(o Options, boot ident.Boot) (peers *wire.Client, err
 	})
 	p.cache = cache.NewService(cache.Options{
 		Self: o.Name, Zone: o.Zone, Local: p.local, Tier: p.tier, Router: p.router, Server: p.server, Peers: peers, Log: o.Log, InsertBytes: o.BacklogBytes,
-		WithoutBucket: func() bool { return n.member.WithoutBucket() },
+		WithoutBucket: func() bool { return n.member.WithoutBucket() }, Bucket: o.Bucket, Cluster: o.Credential.Cluster(),
 	})
 	n.onClose(p.cache.Close)
 	p.life = watermark.NewLifeRecorder(o.Bucket)

@@ -1,0 +1,74 @@
+package cache
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/shoal-fs/shoal/internal/base/clock"
+	"github.com/shoal-fs/shoal/internal/proto/chunk"
+)
+
+// A chunk is hundreds of times a tile, so a burst of cold tiles queues seconds of chunks at a node's link. A tile
+// overtakes that queue, by a GET of only its own blocks.
+const (
+	// A tile waits overtakeAfter for its chunk, which is longer than a bucket usually takes. It does not wait if more than
+	// promptFlights chunks share the link.
+	overtakeAfter = 250 * time.Millisecond
+	promptFlights = 4
+	// mostOvertaking is how many tiles overtake one chunk at once. The rest of a crowd waits for it.
+	mostOvertaking = 8
+	// tileTurns is how many GETs of whole chunks tiles run at once. That leaves half of the tier's lane to other reads.
+	tileTurns = 32
+	// mostTileFlights bounds the queue for those turns. Beyond it a tile fetches only its blocks.
+	mostTileFlights = 8 * tileTurns
+)
+
+// fromPackInTurn is fromPack for a flight, whose tiles may overtake it from now on.
+func (s *Service) fromPackInTurn(ctx context.Context, f *flight, name chunk.Name, location chunk.Location) (chunk.Summed, error) {
+	if f.location == (chunk.Location{}) {
+		f.location = location
+		close(f.located)
+	}
+	if f.forTile {
+		select {
+		case s.tileTurns <- struct{}{}:
+			defer func() { <-s.tileTurns }()
+		case <-ctx.Done():
+			return chunk.Summed{}, context.Cause(ctx)
+		}
+	}
+	return s.fromPack(ctx, name, location)
+}
+
+// awaitTile returns a tile from its chunk's flight or from its own GET, whichever is first.
+func (s *Service) awaitTile(ctx context.Context, f *flight, name chunk.Name, first, count int) (chunk.Summed, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	var own chunk.Summed
+	var overtook bool
+	var overtaking sync.WaitGroup
+	overtaking.Go(func() {
+		if own, overtook = s.overtake(ctx, f, name, first, count); overtook {
+			cancel()
+		}
+	})
+	whole, err := f.wait(ctx)
+	cancel()
+	if overtaking.Wait(); overtook {
+		return own, nil
+	}
+	return whole.Blocks(first, count), err
+}
+
+func (s *Service) overtake(ctx context.Context, f *flight, name chunk.Name, first, count int) (chunk.Summed, bool) {
+	select {
+	case <-f.located:
+	case <-ctx.Done():
+		return chunk.Summed{}, false
+	}
+	if len(s.places) <= promptFlights && clock.Sleep(ctx, overtakeAfter) != nil || !within(&f.overtaking, mostOvertaking) {
+		return chunk.Summed{}, false
+	}
+	defer f.overtaking.Add(-1)
+	return s.tileFromPack(ctx, name, f.location, first, count)
+}
