@@ -21,13 +21,16 @@ import (
 func warmCommand() *cobra.Command {
 	var target reach
 	var list string
+	var zones []string
 	cmd := &cobra.Command{
 		Use:   "warm [PATH...] [--list FILE]",
 		Short: "Load files and folders into the cluster's caches before a job",
 		Long: `Load files and folders into the cluster's caches before a job.
 
 A path is either inside a mount on this machine, or starts at the file system's root. Symbolic links below it are not
-followed. Nothing is pinned: what does not fit in the caches, or is not used, leaves them again.`,
+followed. Nothing is pinned: what does not fit in the caches, or is not used, leaves them again.
+
+Each file is cached once, and any zone can read it from there. With --zone, each of those zones gets its own copy.`,
 		Example: "  shoal warm /shows/reef/textures --addr store1:7460 --credential /etc/shoal/client.pem",
 		Args: func(cmd *cobra.Command, paths []string) error {
 			if list != "" {
@@ -54,6 +57,9 @@ followed. Nothing is pinned: what does not fit in the caches, or is not used, le
 			}
 			options := warm.Options{Client: wire.NewClient(wire.ClientOptions{Network: wire.TCP{}, Credential: credential})}
 			defer options.Client.Close()
+			for _, zone := range zones {
+				options.Zones = append(options.Zones, ident.Zone(zone))
+			}
 			options.Router = route.NewRouter(route.Options{Client: options.Client, Seeds: target.addrs, Random: ident.NewRandom()})
 			defer options.Router.Close()
 
@@ -79,6 +85,7 @@ followed. Nothing is pinned: what does not fit in the caches, or is not used, le
 	}
 	target.addNodeFlags(cmd, "any")
 	cmd.Flags().StringVar(&list, "list", "", "a `file` of further paths, one a line, or - for standard input")
+	cmd.Flags().StringSliceVar(&zones, "zone", nil, "the `zones` that each get a copy, such as a,b,c")
 	return addTimeout(cmd, 0)
 }
 

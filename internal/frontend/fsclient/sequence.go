@@ -6,7 +6,9 @@ import (
 	"regexp"
 	"strconv"
 	"sync"
+	"time"
 
+	"github.com/shoal-fs/shoal/internal/base/clock"
 	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/proto/chunk"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
@@ -45,6 +47,7 @@ type sequence struct {
 	newest     *File
 	newestSize uint64
 	streamed   bool
+	openedAt   clock.Instant
 }
 
 // sequences has the most recently used last.
@@ -120,10 +123,16 @@ func (f *File) OpenedAs(dir ident.Ino, name string, size uint64) {
 	}
 	number, _ := strconv.ParseInt(parts[2], 10, 64) // it has at most nine digits
 	c.sequences.mu.Lock()
-	ahead := c.sequences.find(frames{dir, parts[1], parts[3]}).advance(f, number, size)
+	s, now := c.sequences.find(frames{dir, parts[1], parts[3]}), c.clock.Now()
+	ahead := s.advance(f, number, size)
+	interval, step := now.Sub(s.openedAt), s.step
+	s.openedAt = now
 	c.sequences.mu.Unlock()
 	for _, next := range ahead {
-		c.spawn(func() { c.loadFrame(dir, fmt.Sprintf("%s%0*d%s", parts[1], len(parts[2]), next, parts[3]), 2*size) })
+		readIn := interval * time.Duration((next-number)/step)
+		c.spawn(func() {
+			c.loadFrame(dir, fmt.Sprintf("%s%0*d%s", parts[1], len(parts[2]), next, parts[3]), 2*size, readIn)
+		})
 	}
 }
 
@@ -133,7 +142,7 @@ func (c *Client) LookupUnlessChanging(ctx context.Context, dir ident.Ino, name s
 }
 
 // loadFrame has the nodes fetch up to so many bytes of a file. Its reader meets any error again.
-func (c *Client) loadFrame(dir ident.Ino, name string, bytes uint64) {
+func (c *Client) loadFrame(dir ident.Ino, name string, bytes uint64, readIn time.Duration) {
 	ctx, cancel := context.WithTimeout(c.life, fetchTimeout)
 	defer cancel()
 	reply, err := c.LookupUnlessChanging(ctx, dir, name)
@@ -152,7 +161,7 @@ func (c *Client) loadFrame(dir ident.Ino, name string, bytes uint64) {
 	for _, ref := range inode.Chunks {
 		if ref.Index*chunk.Size < bytes {
 			loading.Go(func() {
-				_ = c.chunks.Load(ctx, chunk.Name{Cache: c.router.Table().CacheID, Ino: ino, Index: ref.Index, Version: ref.Version})
+				_ = c.chunks.Load(ctx, chunk.Name{Cache: c.router.Table().CacheID, Ino: ino, Index: ref.Index, Version: ref.Version}, readIn)
 			})
 		}
 	}

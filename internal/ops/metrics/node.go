@@ -165,7 +165,8 @@ func (s scrape) caching(stats node.Stats) {
 	cache, leases := stats.Cache, stats.Leases
 	s.counter("shoal_cache_hits_total", "Reads answered from this node's cache.", cache.Hits)
 	s.counter("shoal_cache_misses_total", "Reads that it had to fetch for.", cache.Misses)
-	s.counter("shoal_cache_borrowed_total", "Those of them that another node's cache answered.", cache.Borrowed)
+	s.counter("shoal_cache_borrowed_total", "Reads that it answered from another node's cache.", cache.Borrowed)
+	s.counter("shoal_cache_referrals_total", "Reads that it sent on to the caches of other zones.", cache.Referrals)
 	s.counter("shoal_cache_copied_total", "Chunks fetched with no reader waiting, for a zone's copy or because they were hot before.", cache.Copied)
 	s.counter("shoal_cache_served_bytes_total", "Bytes served.", cache.ServedBytes)
 	sent := stats.Member.Report.Counters

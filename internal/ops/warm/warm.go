@@ -35,6 +35,8 @@ const (
 type Options struct {
 	Client *wire.Client
 	Router *route.Router
+	// Zones each get a copy. With none, each chunk is cached in one zone, from which the others can read it.
+	Zones []ident.Zone
 	// Progress, if set, is called as the work advances, one call at a time.
 	Progress func(Progress)
 }
@@ -49,7 +51,7 @@ type Progress struct {
 
 type warmer struct {
 	Options
-	reader   *cache.Reader
+	readers  []*cache.Reader
 	walkers  chan struct{}
 	fetching *semaphore.Weighted
 	group    *errgroup.Group
@@ -67,9 +69,17 @@ func Trees(ctx context.Context, options Options, paths ...string) (Progress, err
 	}
 	w := &warmer{
 		Options:  options,
-		reader:   cache.NewReader(cache.ReaderOptions{Router: options.Router, Client: options.Client, Random: ident.NewRandom(), Keep: true}),
 		walkers:  make(chan struct{}, entriesAtOnce),
 		fetching: semaphore.NewWeighted(bytesPerNode * int64(max(1, len(options.Router.Table().Nodes)))),
+	}
+	if len(options.Zones) == 0 {
+		options.Zones = []ident.Zone{""}
+	}
+	for _, zone := range options.Zones {
+		if zone != "" && !slices.ContainsFunc(options.Router.Table().Nodes, func(n route.Node) bool { return n.Zone == zone }) {
+			return Progress{}, fmt.Errorf("no node runs in zone %q: `shoal status` lists the nodes' zones", zone)
+		}
+		w.readers = append(w.readers, cache.NewReader(cache.ReaderOptions{Router: options.Router, Client: options.Client, Zone: zone, Random: ident.NewRandom(), Keep: true}))
 	}
 	// The paths that lead nowhere are reported at the end, so that one outdated line does not cost a job its whole list.
 	var resolving errgroup.Group
@@ -241,7 +251,10 @@ func (w *warmer) fetch(ctx context.Context, name string, ino ident.Ino, ref fsop
 	}
 	w.group.Go(func() error {
 		defer w.fetching.Release(weight)
-		_, err := w.reader.Read(ctx, chunk.Name{Cache: w.Router.Table().CacheID, Ino: ino, Index: ref.Index, Version: ref.Version}, 0, 1)
+		var err error
+		for i := 0; i < len(w.readers) && err == nil; i++ {
+			_, err = w.readers[i].Read(ctx, chunk.Name{Cache: w.Router.Table().CacheID, Ino: ino, Index: ref.Index, Version: ref.Version}, 0, 1)
+		}
 		if err == nil {
 			w.update(func(p *Progress) { p.LoadedBytes += int64(ref.Length) })
 		}

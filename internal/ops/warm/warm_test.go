@@ -75,5 +75,26 @@ func TestAWarmedTreeIsReadWithoutTheBucket(t *testing.T) {
 		if gets := objectGets() - before; gets > 0 {
 			t.Errorf("reading the warmed tree took %d GETs", gets)
 		}
+
+		options.Zones = []ident.Zone{"c", "nowhere"}
+		if _, err := warm.Trees(ctx, options, "show"); err == nil {
+			t.Error("a zone without nodes was accepted")
+		}
+		options.Zones = options.Zones[:1]
+		must(warm.Trees(ctx, options, "show"))
+		c = must(cluster.Client(ctx, "another", "c"))
+		borrowed := func() (reads uint64) {
+			for _, name := range cluster.Names(simcluster.AllNodes) {
+				reads += cluster.Joined(name).Stats().Cache.Borrowed
+			}
+			return reads
+		}
+		before = objectGets() + borrowed()
+		for ino, offset := range offsets {
+			must(c.Open(ino).Read(ctx, make([]byte, size), offset))
+		}
+		if misses := objectGets() + borrowed() - before; misses > 0 {
+			t.Errorf("%d reads missed in a warmed zone", misses)
+		}
 	})
 }

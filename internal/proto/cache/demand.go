@@ -54,16 +54,17 @@ func newDemand(l *Local) *demand {
 	return &demand{most: int(max(min(l.capacity()/bytesPerCount, l.memory.capacity/memoryPerCount), leastCounts) / demandShards)}
 }
 
-func (d *demand) add(name chunk.Name, more points) {
+// add returns the chunk's new count.
+func (d *demand) add(name chunk.Name, more points) points {
 	shard := &d.shards[placeHash(name)%demandShards]
 	shard.mu.Lock()
 	defer shard.mu.Unlock()
 	if shard.counts == nil {
 		shard.counts = map[chunk.Name]points{}
 	}
-	shard.counts[name] = min(shard.counts[name], math.MaxUint32-more) + more
-	if len(shard.counts) <= d.most {
-		return
+	sum := min(shard.counts[name], math.MaxUint32-more) + more
+	if shard.counts[name] = sum; len(shard.counts) <= d.most {
+		return sum
 	}
 	toll := slices.Sorted(maps.Values(shard.counts))[d.most/4]
 	for name, count := range shard.counts {
@@ -73,6 +74,7 @@ func (d *demand) add(name chunk.Name, more points) {
 			shard.counts[name] = count - toll
 		}
 	}
+	return sum
 }
 
 func (d *demand) of(name chunk.Name) points {

@@ -79,27 +79,31 @@ func (f *flight) endOnceUnwanted(ctx context.Context, end func()) {
 func (r fillRequest) key() fillRequest { return fillRequest{Name: r.Name, Location: r.Location} }
 
 // blocks returns blocks of a chunk, and fetches it if it must. Errors that a retry may mend are wire.Busy.
-func (s *Service) blocks(ctx context.Context, wanted fillRequest, first, count int, full whenFull) (chunk.Summed, wire.Lent, error) {
+func (s *Service) blocks(ctx context.Context, wanted fillRequest, first, count int, stage referral, full whenFull) (chunk.Summed, wire.Lent, error) {
 	blocks, buffer, found := s.local.lend(wanted.Name, first, count)
 	if found {
 		s.tiles.note(first, count, true)
 		s.hits.Add(1)
 		return blocks, buffer, nil
 	}
-	s.misses.Add(1)
 	defer calltrace.From(ctx).Mark(calltrace.Fetch)
 	how := errand{reach: anyZone}
-	// A popular chunk and an owner's are needed whole. A fetch that is under way will do, unless it has passed over other zones.
-	if f := s.flight(wanted); wanted == (fillRequest{Name: wanted.Name}) && (f == nil || f.reach == ownZone) {
-		blocks, err := s.borrow(ctx, wanted.Name, first, count)
-		if err == nil {
-			s.tiles.note(first, count, true)
-			return blocks, wire.Lent{}, nil
+	switch f := s.flight(wanted); {
+	case stage == referred:
+		return chunk.Summed{}, wire.Lent{}, referralError{}
+	case stage == returned:
+		how.reach = noLender
+	case wanted != fillRequest{Name: wanted.Name}: // A popular chunk and an owner's are needed whole.
+	case f == nil || f.reach == ownZone: // A fetch that is under way will do, unless it has passed over other zones.
+		blocks, err := s.borrow(ctx, wanted.Name, first, count, stage)
+		if _, refers := errors.AsType[referralError](err); err == nil || refers {
+			return blocks, wire.Lent{}, err
 		}
 		if errors.Is(err, errNotHeld) {
 			how.reach = noLender
 		}
 	}
+	s.misses.Add(1)
 	s.tiles.note(first, count, s.fetching(wanted))
 	blocks, err := s.fetchBlocks(ctx, wanted, first, count, how, full)
 	return blocks, wire.Lent{}, err

@@ -3,7 +3,6 @@ package cache
 import (
 	"context"
 	"errors"
-	"slices"
 	"sync/atomic"
 
 	"golang.org/x/time/rate"
@@ -48,22 +47,29 @@ func within(count *atomic.Int32, limit int32) bool {
 
 // borrow gets blocks from another node that has them, and sees to it that the chunk follows. A large read does not borrow
 // within its zone, since the next reads will need the rest of the chunk at once.
-func (s *Service) borrow(ctx context.Context, name chunk.Name, first, count int) (chunk.Summed, error) {
-	near, lenders := s.lenders(s.informedPlacement(ctx), name)
-	if count <= borrowedBlocks {
-		lenders = slices.Concat(near, lenders)
-	} else if _, err := s.peekAmong(ctx, near, &peekRequest{Name: name, First: blocksPerChunk - 1, Count: 1}); !errors.Is(err, errNotHeld) {
-		return chunk.Summed{}, errHeldNear
+func (s *Service) borrow(ctx context.Context, name chunk.Name, first, count int, stage referral) (chunk.Summed, error) {
+	lenders, far := s.lenders(s.informedPlacement(ctx), name)
+	if count > borrowedBlocks {
+		if s.mayHave(ctx, lenders, name) {
+			return chunk.Summed{}, errHeldNear
+		}
+		lenders = nil
+	}
+	if stage != referable {
+		lenders, far = append(lenders, far...), nil
 	}
 	got, err := s.peekAmong(ctx, lenders, &peekRequest{Name: name, First: uint16(first), Count: uint16(count)})
 	switch {
+	case len(far) > 0 && errors.Is(err, errNotHeld):
+		return chunk.Summed{}, s.refer(name, count, far)
 	case err != nil:
 		return chunk.Summed{}, err
 	case got.whole:
 		s.local.put(name, got.blocks)
 	default:
-		s.follow(name, got.from, s.demand.of(name)+pointsOf(count))
+		s.follow(name, s.demand.of(name)+pointsOf(count), got.from)
 	}
+	s.tiles.note(first, count, true)
 	s.borrowed.Add(1)
 	return got.blocks, nil
 }
@@ -103,6 +109,12 @@ func (s *Service) peekAmong(ctx context.Context, lenders []*member, request *pee
 		}
 	}
 	return peeked{}, failure
+}
+
+// mayHave reports whether one of the lenders has a chunk, or was too busy to look.
+func (s *Service) mayHave(ctx context.Context, lenders []*member, name chunk.Name) bool {
+	_, err := s.peekAmong(ctx, lenders, &peekRequest{Name: name, Count: 1})
+	return !errors.Is(err, errNotHeld)
 }
 
 func (s *Service) peek(ctx context.Context, lender *member, request *peekRequest) (got peeked, err error) {

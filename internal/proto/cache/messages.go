@@ -51,8 +51,23 @@ type readRequest struct {
 	// Keep asks for an answer only once the whole chunk is cached, and sure to reach the node's disk.
 	Keep bool
 	// Near means that the reader keeps to this node's zone, so the node sees only that zone's demand.
-	Near bool
+	Near     bool
+	Referral referral
 }
+
+// referral is how far a read has come in asking the lenders of other zones.
+type referral uint8
+
+const (
+	// unreferred has the node borrow from them by itself.
+	unreferred referral = iota
+	// referable lets the node answer with their names.
+	referable
+	// referred is a read at such a lender, which answers only from what it has.
+	referred
+	// returned has been to all of them in vain.
+	returned
+)
 
 type readReply struct {
 	Spread   uint8 // how many nodes in each zone the chunk now deserves
@@ -60,6 +75,9 @@ type readReply struct {
 	// Cut means that the payload is only the bytes needed, and that Sum is their checksum.
 	Cut bool
 	Sum uint32
+	// Missed means that there is no payload. A referable read should then ask the Lenders.
+	Missed  bool
+	Lenders []ident.NodeName
 
 	buffer wire.Lent `msg:"-"`
 }

@@ -613,12 +613,21 @@ func (z *pushRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *readReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendUint8(o, z.Spread)
 	o = msgp.AppendBool(o, z.Redirect)
 	o = msgp.AppendBool(o, z.Cut)
 	o = msgp.AppendUint32(o, z.Sum)
+	o = msgp.AppendBool(o, z.Missed)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Lenders)))
+	for za0001 := range z.Lenders {
+		o, err = z.Lenders[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Lenders", za0001)
+			return
+		}
+	}
 	return
 }
 
@@ -663,6 +672,39 @@ func (z *readReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Missed, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Missed")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Lenders")
+			return
+		}
+		if zb0002 > z2c18a699limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Lenders) >= int(zb0002) {
+			z.Lenders = (z.Lenders)[:zb0002]
+		} else {
+			z.Lenders = make([]ident.NodeName, zb0002)
+		}
+		for za0001 := range z.Lenders {
+			bts, err = z.Lenders[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Lenders", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -677,15 +719,18 @@ func (z *readReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *readReply) Msgsize() (s int) {
-	s = 1 + msgp.Uint8Size + msgp.BoolSize + msgp.BoolSize + msgp.Uint32Size
+	s = 1 + msgp.Uint8Size + msgp.BoolSize + msgp.BoolSize + msgp.Uint32Size + msgp.BoolSize + msgp.ArrayHeaderSize
+	for za0001 := range z.Lenders {
+		s += z.Lenders[za0001].Msgsize()
+	}
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *readRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o, err = z.Name.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Name")
@@ -699,6 +744,7 @@ func (z *readRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint32(o, z.Length)
 	o = msgp.AppendBool(o, z.Keep)
 	o = msgp.AppendBool(o, z.Near)
+	o = msgp.AppendUint8(o, uint8(z.Referral))
 	return
 }
 
@@ -783,6 +829,18 @@ func (z *readRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0002 uint8
+			zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Referral")
+				return
+			}
+			z.Referral = referral(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -797,6 +855,34 @@ func (z *readRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *readRequest) Msgsize() (s int) {
-	s = 1 + z.Name.Msgsize() + msgp.Uint16Size + msgp.Uint16Size + msgp.Uint8Size + msgp.BoolSize + msgp.Uint32Size + msgp.Uint32Size + msgp.BoolSize + msgp.BoolSize
+	s = 1 + z.Name.Msgsize() + msgp.Uint16Size + msgp.Uint16Size + msgp.Uint8Size + msgp.BoolSize + msgp.Uint32Size + msgp.Uint32Size + msgp.BoolSize + msgp.BoolSize + msgp.Uint8Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z referral) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendUint8(o, uint8(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *referral) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 uint8
+		zb0001, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = referral(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z referral) Msgsize() (s int) {
+	s = msgp.Uint8Size
 	return
 }

@@ -71,6 +71,16 @@ func (ms members) holders(hash nameHash) (holders []*member) {
 	}
 }
 
+// named returns the members that have the names, in that order.
+func (ms members) named(names []ident.NodeName) (found []*member) {
+	for _, name := range names {
+		if i := slices.IndexFunc(ms, func(m member) bool { return m.name == name }); i >= 0 {
+			found = append(found, &ms[i])
+		}
+	}
+	return found
+}
+
 // top returns up to count eligible members, the highest score first.
 func (ms members) top(hash nameHash, count int, eligible func(*member) bool) []*member {
 	ranked := make([]*member, 0, len(ms))

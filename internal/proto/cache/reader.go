@@ -75,11 +75,18 @@ func (r *Reader) Read(ctx context.Context, name chunk.Name, offset, length int) 
 	}
 }
 
-// Load has a chunk's holder fetch it, since it is about to be read. It tries once, and no bytes come here.
-func (r *Reader) Load(ctx context.Context, name chunk.Name) error {
+// Load has a chunk's holder fetch it, since it is about to be read. It tries once. If the read will come sooner than the
+// bucket could answer, a copy in another zone is enough.
+func (r *Reader) Load(ctx context.Context, name chunk.Name, readIn time.Duration) error {
 	node, _ := r.choose(placeHash(name), nil, shunned{})
 	if node == nil {
 		return errNoCacheNode
+	}
+	if readIn < overtakeAfter {
+		oneByte := reading{request: readRequest{Name: name, Count: 1, Length: 1}, length: 1}
+		if _, held := r.askLenders(ctx, r.placements.current().caching.holders(placeHash(name)), oneByte); held {
+			return nil
+		}
 	}
 	_, _, err := loadMethod.Call(ctx, r.options.Client, node.addr, &name)
 	return err
@@ -103,22 +110,20 @@ func (r *Reader) round(ctx context.Context, read *reading) (data []byte, err err
 		if node, request.Spread = r.choose(hash, tried, failed); node == nil {
 			break
 		}
-		addr := node.addr
-		request.Near = node.zone == r.options.Zone
+		request.Near, request.Referral = node.zone == r.options.Zone, unreferred
+		// A small read at a chunk's start may be all of it, which its node had better borrow and keep.
+		if request.Near && read.failures == 0 && (request.First > 0 || request.Count > borrowedBlocks) {
+			request.Referral = referable
+		}
 		var reply *readReply
-		err = r.watchdog.call(ctx, addr, min(1+read.failures, mostStretch), func(ctx context.Context) (err error) {
-			var payload []byte
-			if reply, payload, err = readMethod.Call(ctx, r.options.Client, addr, request); err != nil || reply.Redirect {
-				return err
+		if reply, data, err = r.ask(ctx, node.addr, read); err == nil && reply.Missed {
+			r.spreads.set(hash, reply.Spread)
+			if lent, found := r.askLenders(ctx, r.placements.current().all.named(reply.Lenders), *read); found {
+				return lent, nil
 			}
-			if reply.Cut {
-				data = payload
-				return verifyCut(addr, request, reply, payload)
-			}
-			blocks, err := verifyReply(ctx, r.options.Client, addr, request.Name, int(request.First), int(request.Count), payload)
-			data = cut(blocks.Data, read.skip, read.length)
-			return err
-		})
+			request.Referral = returned
+			reply, data, err = r.ask(ctx, node.addr, read)
+		}
 		request.MayRedirect = false
 		switch {
 		case err == nil:
@@ -135,10 +140,33 @@ func (r *Reader) round(ctx context.Context, read *reading) (data []byte, err err
 			}
 		}
 		failed.note(node, err)
-		tried = append(tried, addr)
+		tried = append(tried, node.addr)
 		read.failures++
 	}
 	return nil, err
+}
+
+// ask makes one call, and verifies any bytes that it brings.
+func (r *Reader) ask(ctx context.Context, addr string, read *reading) (reply *readReply, data []byte, _ error) {
+	request := &read.request
+	err := r.watchdog.call(ctx, addr, min(1+read.failures, mostStretch), func(ctx context.Context) (err error) {
+		var payload []byte
+		switch reply, payload, err = readMethod.Call(ctx, r.options.Client, addr, request); {
+		case err != nil || reply.Redirect:
+			return err
+		case reply.Missed && request.Referral != referable && request.Referral != referred:
+			return wire.Errorf(wire.Invalid, "%s answered a read of %v with no bytes", addr, request.Name)
+		case reply.Missed:
+			return nil
+		case reply.Cut:
+			data = payload
+			return verifyCut(addr, request, reply, payload)
+		}
+		blocks, err := verifyReply(ctx, r.options.Client, addr, request.Name, int(request.First), int(request.Count), payload)
+		data = cut(blocks.Data, read.skip, read.length)
+		return err
+	})
+	return reply, data, err
 }
 
 // choose returns the node to ask next, or nil, and how many it was drawn from. The reader's zone comes first,

@@ -38,10 +38,10 @@ func (b *copyBudget) add(bytes float64) {
 	b.debt = max(0, b.debt+bytes)
 }
 
-// follow has a chunk come here in the background, after a read has borrowed some of it. If there is no room for that
-// now, a later read tries again.
-func (s *Service) follow(name chunk.Name, lender *member, demand points) {
-	near := lender.zone == s.self.zone
+// follow has a chunk come here in the background, after a read has needed it from the lenders, who are all near or all
+// far. If there is no room for that now, a later read tries again.
+func (s *Service) follow(name chunk.Name, demand points, lenders ...*member) {
+	near := lenders[0].zone == s.self.zone
 	fromBucket := near && demand >= urgentDemand || !near && demand >= hotDemand && s.copies.affords(s.local.capacity())
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -51,6 +51,9 @@ func (s *Service) follow(name chunk.Name, lender *member, demand points) {
 		s.running.Go(func() {
 			defer s.takes.Delete(name)
 			defer s.unhurried.end()
+			if !near && !s.mayHave(s.ctx, lenders, name) {
+				return // The reader comes back for it.
+			}
 			if whole, err := s.copyFromBucket(s.ctx, name); err == nil {
 				if s.local.put(name, whole); !near {
 					s.copies.add(float64(len(whole.Data)))
@@ -61,7 +64,7 @@ func (s *Service) follow(name chunk.Name, lender *member, demand points) {
 		s.running.Go(func() {
 			defer s.takes.Delete(name)
 			defer s.inherit.taking.Add(-1)
-			s.take(lender, name)
+			s.take(lenders[0], name)
 		})
 	default:
 		s.takes.Delete(name)

@@ -119,14 +119,22 @@ func TestOnlyAReaderThatWaitsGetsBytesFromAnotherZone(t *testing.T) {
 	withCluster(t, 6, func(t *testing.T, c *cluster, r *Reader) {
 		c.flush(0, 3, 1<<20)
 		c.cost(c.newReader(zoneOf(1)), 0, 3)
-		check(t, r.Load(t.Context(), testName(0)))
+		check(t, r.Load(t.Context(), testName(0), time.Second))
 		if c.cost(r, 0, 1); c.traffic().CrossZoneBytes > 0 {
 			t.Errorf("a chunk that was loaded ahead crossed a zone: %+v", c.traffic())
 		}
-		go func() { _ = r.Load(t.Context(), testName(1)) }()
+		go func() { _ = r.Load(t.Context(), testName(1), time.Second) }()
 		time.Sleep(5 * time.Millisecond)
 		if _, took := c.cost(r, 1, 3); took >= slowBucket.MinLatency/2 {
 			t.Errorf("chunks that another zone has took %v", took)
+		}
+		time.Sleep(time.Second)
+		gets := c.bucket.Stats().Gets
+		if check(t, r.Load(t.Context(), testName(2), 0)); c.bucket.Stats().Gets > gets {
+			t.Error("a chunk that is needed at once was fetched, though another zone has it")
+		}
+		if crossed, read := c.traffic().CrossZoneBytes, uint64(2*chunk.StoredSize(1<<20)); crossed != read+1 {
+			t.Errorf("%d bytes crossed for %d", crossed, read)
 		}
 	})
 }
