@@ -2,6 +2,7 @@ package cache
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"sync"
@@ -29,6 +30,7 @@ type cluster struct {
 	net        *simnet.Net
 	bucket     *bucket.Memory
 	lists      *bucket.Memory // of hot chunks, apart so that their requests are not counted
+	memory     int64          // of the next nodes, if not nodeMemory
 	authority  *creds.Authority
 	config     config.Config
 	routers    []*route.Router
@@ -109,7 +111,7 @@ func (c *cluster) grow(count int) {
 		c.servers = append(c.servers, server)
 		peers, router := c.connect(wire.ClientOptions{Network: c.net.Host(host), Credential: credential, Zone: zoneOf(n), Self: server, SelfAddr: host + ":1"})
 		service := NewService(Options{
-			Self: ident.NodeName(host), Zone: zoneOf(n), Local: openLocal(c.t, LocalOptions{MemoryBytes: nodeMemory}), Tier: c.newTier(),
+			Self: ident.NodeName(host), Zone: zoneOf(n), Local: openLocal(c.t, LocalOptions{MemoryBytes: cmp.Or(c.memory, nodeMemory)}), Tier: c.newTier(),
 			Router: router, Server: server, Peers: peers, Bucket: c.lists,
 		})
 		c.serve(host, server)

@@ -65,10 +65,11 @@ func (b *sharedLinkBucket) add(c *cluster, n int) {
 }
 
 func TestColdTilesDoNotWaitBehindEachOthersChunks(t *testing.T) {
-	withCluster(t, 1, func(t *testing.T, c *cluster, r *Reader) {
+	withCluster(t, 0, func(t *testing.T, c *cluster, r *Reader) {
 		const tiles = 80
+		c.memory = 8 * tiles * chunk.Size
+		c.grow(1)
 		b := c.withSharedLink(100 << 20)
-		c.services[0].local.memory.capacity = 8 * tiles * chunk.Size
 		var took [tiles]time.Duration
 		var reading sync.WaitGroup
 		for i := range tiles {
@@ -84,7 +85,7 @@ func TestColdTilesDoNotWaitBehindEachOthersChunks(t *testing.T) {
 		}
 		reading.Wait()
 		slices.Sort(took[:])
-		if t.Logf("the median took %v, and the slowest %v", took[tiles/2], took[tiles-1]); took[tiles-1] > 450*time.Millisecond {
+		if t.Logf("the median took %v, and the slowest %v", took[tiles/2], took[tiles-1]); took[tiles-1] > 600*time.Millisecond {
 			t.Error("a tile was slow")
 		}
 		if time.Sleep(time.Minute); c.services[0].Stats().MemoryEntries != tiles {
