@@ -52,6 +52,9 @@ A file describes the code as it was then, and may use names that have since chan
 - [Recalling a key from thousands](relayed-leases.md)
 - [Write leases](write-leases.md)
 - [The cooperative cache](cooperative-cache.md)
+- [A cache in each zone](zone-caches.md)
+- [Tiles from a disk, and from the bucket](tiles-from-disk.md)
+- [Warm evenings](warm-evenings.md)
 - [A cache on the worker's disk](worker-disk-cache.md)
 - [A cache disk that fills, and who gets its room](cache-disk.md)
 - [The read path](read-path.md)

@@ -1,0 +1,23 @@
+# Warm evenings
+
+## The problem
+Six day nodes keep about an eighth of the hot set, and the night nodes come with empty disks. So each evening's first tiles waited for the bucket.
+
+## Options
+Only the chosen ones were built, and the comparisons are reasoning.
+
+| | |
+| --- | --- |
+| Copy from the day nodes | They lack most of it, and their links are the limit while the cluster grows |
+| Hand lists to the day nodes in a drain | Spot nodes may vanish without one |
+| Keep lists in the bucket | Chosen. An entry takes 28 bytes, so 40 TB take 280 MB for each zone |
+| One list for each node | The day's reads would overwrite the night's, and tonight's names may differ |
+| One for each node and period, of which a joiner reads all in its zone | Chosen. Older ones count half for each day |
+| A fixed rate of loading | The present one, 4 MiB/s for each core, would take all night |
+| A window that follows the round trip to a neighbour | Chosen. It sees a queue at the link and at the processors alike |
+
+The morning uses the same loading. It starts only once a zone has halved for a minute, so that one restart does not replace today's chunks with yesterday's.
+
+## What is known
+In `TestNewNodesLoadWhatWasHotLastNight` every node vanishes and nine others join. They make one GET for each hot chunk and zone, and none for what was only scanned. No
+first tile then waits for the bucket or crosses a zone. How near the window comes to a real link's rate has not been measured.

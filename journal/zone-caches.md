@@ -1,0 +1,38 @@
+# A cache in each zone
+
+## The problem
+A chunk had one holder in the cluster, so two bytes in three crossed a zone. At 25 GB/s that is $1,200 an hour. But a cache in each zone
+holds only a third as much, and by day the hot set is larger than one zone's disks.
+
+A GET costs as much as 20 KB between zones, so a whole chunk is 200 times cheaper from the bucket. It also takes 50 to 200 ms, where another zone takes one or two.
+So a reader that waits gets only its own bytes from another zone, and whole chunks come from the bucket with nobody waiting.
+
+## Three placements
+Six nodes with room for 16 chunks each ran under virtual time, with `farm` of `cache/zones_test.go`. Six readers took 12,000 tiles of one block, and the
+table has the next 12,000, from one run each. Each cell gives the share of bytes that crossed a zone, and of tiles that waited for the bucket.
+Skewed tiles follow render night's law. These runs had nodes borrow for their readers, before referrals were built.
+
+| hot set, in zones' caches | one holder | each zone copies freely | copies within a budget (kept) |
+| --- | --- | --- | --- |
+| 0.7, even | 67%, 0% | 1.3%, 0% | 1.5%, 0% |
+| 0.7, skewed | 67%, 0% | 0.5%, 0% | 0.4%, 0% |
+| 2, even | 67%, 1.5% | 12%, **40%** | 52%, 0% |
+| 2, skewed | 66%, 0.5% | 7%, **13%** | 26%, 0.1% |
+| 5, even | 67%, 43% | 6%, 75% | 37%, 44% |
+| 5, skewed | 67%, 13% | 4%, 26% | 15%, 18% |
+
+Free copies push out chunks that no other zone has, and the mean tile of the third row then takes 51 ms in place of 0.5. With the budget, copies may
+take two thirds of a cache at once, and after that a quarter of the bytes served. The last row is its price: one holder still waits less there.
+One holder remains the way of a client without a zone. Free copying is the same code with `copyBudget.affords` always true.
+
+## Borrowing, or referring
+At first a node fetched the blocks from the other zone and passed them on. Frames that had just been written then played at 12 and 16 a second, where 0.3.0 played 20 and 27,
+on four busy cores. A node now names the lenders and the reader asks them, which played 21 and 23. The same change stopped fetching frames ahead
+that another zone has and that will be read before the bucket could answer. The two were not timed apart.
+
+## Wrong guesses
+- After one silent node, a reader first left its zone. A later read then met a second node of that zone, which waited for the silent one again. It now takes two silent nodes, or one spot node.
+- A crowd's referrals made a cold chunk look hot, so it was fetched twice. A copy now starts only once a lender is known to have the chunk.
+
+## Still open
+A new frame is read from its owner or its first holder, so it crosses two times in three. At one byte written for 25 read, that is 2.7% (reasoned).
