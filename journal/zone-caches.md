@@ -30,6 +30,10 @@ At first a node fetched the blocks from the other zone and passed them on. Frame
 on four busy cores. A node now names the lenders and the reader asks them, which played 21 and 23. The same change stopped fetching frames ahead
 that another zone has and that will be read before the bucket could answer. The two were not timed apart.
 
+## Sixty nodes
+Six nodes grew by 54 spot nodes, all on four cores, and eight Go clients in three zones read even tiles of 512 MiB that had been cached once. By the nodes' counts, 25% of the
+bytes crossed a zone in the first 7 s, and 1.4% in each of the next two runs of that length. What that rest consists of was not traced.
+
 ## Wrong guesses
 - After one silent node, a reader first left its zone. A later read then met a second node of that zone, which waited for the silent one again. It now takes two silent nodes, or one spot node.
 - A crowd's referrals made a cold chunk look hot, so it was fetched twice. A copy now starts only once a lender is known to have the chunk.
