@@ -13,10 +13,11 @@ Three nodes and 64 threads of Go clients shared four cores, and read 1 GiB at ra
 | --- | --- | --- | --- |
 | 0.3.0, 32 MiB of memory a node | 1,140 | 2,130 | 2.95 |
 | these changes, the same memory, before the zones' caches | 29,400 | 51 | 1.16 |
+| with the zones' caches, so 100 MiB of memory for the 1 GiB of each node | 38,100 | 42 | 1.08 |
 | 0.3.0, all in memory | 40,300 | 35 | 0.88 |
 | bare TLS | 104,000 | 18 | |
 
-The target was 40 µs. Of the 16 µs over a read from memory, the three `pread` calls take about 7, and the turn on another goroutine most of the rest.
+The target was 40 µs. Of the second row's 16 µs over a read from memory, the three `pread` calls take about 7, and the turn on another goroutine most of the rest.
 `RWF_NOWAIT` would save that turn, but only for pages that the kernel has, and few are at real sizes. It was not built.
 
 ## Slow fetches
