@@ -95,10 +95,10 @@ func (o *owner) change(ctx context.Context, req *namespace.Request, payload []by
 		o.writeTurns.await(ctx, o.commits, w)
 		defer o.writeTurns.pass(w)
 	}
-	for flushes := 0; ; {
+	for flushes, repeated := 0, req.Ticket.Retry; ; repeated = true {
 		err := accountant{o}.withAllowance(ctx, func(refused bool) error {
 			req.OverQuota = refused
-			return o.try(ctx, req, payload, reply)
+			return o.try(ctx, req, payload, repeated, reply)
 		})
 		if err == nil {
 			return
@@ -122,13 +122,13 @@ func (o *owner) change(ctx context.Context, req *namespace.Request, payload []by
 
 // try gets room in the journal and the client's slot, and then carries the change out. It either sees to the reply, or
 // returns an error.
-func (o *owner) try(ctx context.Context, req *namespace.Request, payload []byte, reply func(*fsop.Reply, error)) error {
+func (o *owner) try(ctx context.Context, req *namespace.Request, payload []byte, repeated bool, reply func(*fsop.Reply, error)) error {
 	if err := o.awaitGap(ctx, req.Subject()); err != nil {
 		return err
 	}
 	// Most changes wait for room only here, where they do not have the slot yet.
 	room := &commit.Credit{From: req.Ticket.Client}
-	if req.Ticket.Retry { // It has had its wait at another owner.
+	if repeated { // It has had its wait, here or at another owner.
 		room.From = 0
 	}
 	if err := o.commits.AwaitRoom(ctx, room, len(payload)+recordOverhead, len(payload) > 0); err != nil {
