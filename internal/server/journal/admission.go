@@ -86,7 +86,7 @@ func (r room) cost(bytes int64) time.Duration {
 		return 0
 	}
 	share := float64(max(1, r.capacity(laneOf(bytes))-r.Used)) / float64(max(1, r.Writers))
-	if laneOf(bytes) == smallLane {
+	if laneOf(bytes) == smallLane && r.Used >= r.Capacity {
 		share = max(share, float64(r.leastForSmall()))
 	}
 	horizons := min(1, urgency*float64(bytes)/share)
