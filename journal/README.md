@@ -37,6 +37,9 @@ A file describes the code as it was then, and may use names that have since chan
 - [A dead worker's silence outlasts its shard's owner](carried-silence.md)
 - [Failover without the bucket: a model](dormant-successors.md)
 - [The write path](write-path.md)
+- [Bounded queues](bounded-queues.md)
+- [Placing frames where commits are quick](placing-frames.md)
+- [Large writes in pieces](writes-in-pieces.md)
 - [A change in one round trip](early-answers.md)
 - [Copies, and the calls of a shared folder](cheaper-changes.md)
 - [Saving on close](save-on-close.md)

@@ -1,4 +1,4 @@
-# A crash on saturated links stalls writes for 10 to 40 s
+# A crash on saturated links stalls writes for over 10 s
 
 **Found by** the tester of the core, a model, as a lead. 0.2.0 does the same.
 
@@ -25,5 +25,8 @@ Each is one run on a busy machine, and none was kept. These were tried later, wi
 | A node runs one of a crash's flushes at a time | 19 s, 15 s |
 
 The last keeps the writers' rate, but was not kept. It still misses 10 s, and it would slow every drain, on good links too. To close the bug, flushes must give way when commits are slow, and a write that is sent again must go ahead of newer ones.
+
+**Since then.** [Bounded queues](../bounded-queues.md) do both. With three nodes the first write over the limit now takes 11.4 to 11.9 s, in three runs of three. With six nodes the longest call took 8 to 15 s, and under 10 s in six runs of twelve.
+The slowest writes there go to the node that is left alone in its zone, whose link the other owners' copies fill. Also, each write that waits in admission is sent again when its shard gets a new segment, even on the same node.
 
 **Test.** `mount.TestWritesGoOnSoonAfterACrashOnSaturatedLinks`, which runs on request.

@@ -94,6 +94,9 @@ func TestFramesAreBornAwayFromAFarOwner(t *testing.T) {
 			return cfg.NodeByBoot(cfg.Shards[ino.Shard()].Newest().Owner).Name == far
 		}
 		c, shotsAfar := w.client("renderer"), 0
+		for i := range 300 { // A node learns its time from its commits.
+			w.create(c, ident.Root, fmt.Sprint("earlier", i), syscall.S_IFDIR)
+		}
 		for i := range 40 {
 			shot := w.create(c, ident.Root, fmt.Sprint("shot", i), syscall.S_IFDIR)
 			if log := w.create(w.client(fmt.Sprint("logger", i)), shot, "log", syscall.S_IFREG); log.Shard() != shot.Shard() {
