@@ -65,6 +65,15 @@ groups:
         expr: max by (job, project) (shoal_project_bytes / shoal_project_quota_bytes) >= 0.9 or max by (job, project) (shoal_project_files / shoal_project_quota_files) >= 0.9
         labels: { severity: ticket }
         annotations: { summary: "The project {{ $labels.project }} has used {{ $value | humanizePercentage }} of a quota. At the limit, its writes fail." }
+      - alert: ShoalSnapshotLate
+        expr: min by (job) (shoal_snapshot_due) == 1
+        for: 15m
+        labels: { severity: ticket }
+        annotations: { summary: "A scheduled snapshot has not been taken. The planner's log says why." }
+      - alert: ShoalBackupOld
+        expr: time() - (max by (job) (shoal_backup_timestamp_seconds) > 0) > 36 * 3600
+        labels: { severity: ticket }
+        annotations: { summary: "The last backup is {{ $value | humanizeDuration }} old. Run shoal backup." }
       - alert: ShoalMountStalls
         expr: sum by (job) (rate(shoal_mount_call_seconds_count[5m]) - ignoring (le) rate(shoal_mount_call_seconds_bucket{le=~"4(.0)?"}[5m])) > 0
         for: 10m

@@ -19,16 +19,16 @@ import (
 
 func restoreCommand() *cobra.Command {
 	var from, to s3bucket.Options
-	var folder string
+	var folder, name string
 	var acceptLoss bool
 	cmd := &cobra.Command{
 		Use:   "restore --from URL --bucket URL --creds FOLDER",
 		Short: "Make a new file system from a backup, with new credentials",
 		Long: `Make a new file system from a backup, with new credentials.
 
-The backup is the bucket of a cluster that was stopped cleanly, or a copy of one. It is only read. The new file system goes
-under an empty prefix, and exists only once every object has been checked and copied. Repeat the command to go on after an
-interruption. Then start nodes with empty journal folders, and mount, all with the new credentials.`,
+The backup is what "shoal backup" has made, or else the bucket of a cluster that was stopped cleanly. It is only read. The
+new file system goes under an empty prefix, and exists only once every object has been checked and copied. Repeat the
+command to go on after an interruption. Then start nodes with empty journal folders, and mount, all with the new credentials.`,
 		Example: "  shoal restore --from s3://backups/sunday --bucket s3://studio/shoal-2 --creds /etc/shoal-2",
 		Args:    takes("", "from", "bucket", "creds"),
 		RunE: func(cmd *cobra.Command, _ []string) error {
@@ -38,7 +38,7 @@ interruption. Then start nodes with empty journal folders, and mount, all with t
 			var last restore.Progress
 			err := withProgress(cmd.Context(), cmd, func(ctx context.Context, show func(string)) (err error) {
 				show("reading " + from.URL)
-				if o.Source, o.Target, err = openForRestore(ctx, from, to); err != nil {
+				if o.Source, o.Target, err = openForRestore(ctx, from, to, name); err != nil {
 					return err
 				}
 				o.Progress = func(now restore.Progress) {
@@ -51,6 +51,9 @@ interruption. Then start nodes with empty journal folders, and mount, all with t
 			if err != nil {
 				return err
 			}
+			if o.Source.Backup != "" {
+				fmt.Fprintf(cmd.OutOrStdout(), "The file system is that of backup %s.\n", asText(o.Source.Backup))
+			}
 			reportRestore(cmd.OutOrStdout(), plan, last, acceptLoss)
 			return printKeyring(cmd.OutOrStdout(), to.URL, plan.Cluster, keyring.Dir(folder))
 		},
@@ -62,12 +65,13 @@ interruption. Then start nodes with empty journal folders, and mount, all with t
 	flags.StringVar(&from.Endpoint, "from-endpoint", "", "the `URL` of the backup's S3 server, if it is not that of --bucket")
 	flags.StringVar(&from.Region, "from-region", "", "the backup's `region`, if it is not that of --bucket")
 	flags.StringVar(&from.Profile, "from-profile", "", "the `profile` in the AWS files that has the backup's keys, if they are not those of --bucket")
+	flags.StringVar(&name, "backup", "", "the `name` of the backup, if it is not to be the newest")
 	flags.StringVar(&folder, "creds", "", "an empty `folder` to write the new credentials to")
 	flags.BoolVar(&acceptLoss, "accept-loss", false, "finish although the backup lacks some files' bytes; those files then give I/O errors")
 	return cmd
 }
 
-func openForRestore(ctx context.Context, from, to s3bucket.Options) (*restore.Source, bucket.Bucket, error) {
+func openForRestore(ctx context.Context, from, to s3bucket.Options, name string) (*restore.Source, bucket.Bucket, error) {
 	backup, err := s3bucket.New(ctx, from)
 	if err != nil {
 		return nil, nil, err
@@ -81,7 +85,7 @@ func openForRestore(ctx context.Context, from, to s3bucket.Options) (*restore.So
 	if nested && from.Endpoint == to.Endpoint {
 		return nil, nil, overlaps
 	}
-	source, err := restore.FromStoppedBucket(ctx, backup)
+	source, err := restore.Open(ctx, backup, name)
 	if err != nil {
 		return nil, nil, err
 	}

@@ -237,3 +237,13 @@ deletes no more of its snapshots. Without flags the command shows the schedule.`
 	cmd.MarkFlagsRequiredTogether("every", "keep")
 	return addTimeout(target.forAdmin(cmd), 0)
 }
+
+// printSnapshotStatus is the part of a status that tells of snapshots and backups, if there are any.
+func printSnapshotStatus(out io.Writer, s *admin.SnapshotStatus) {
+	if s.Snapshots > 0 {
+		fmt.Fprintf(out, "Snapshots: %d, and the newest is %v old.\n", s.Snapshots, time.Since(s.LastSnapshot).Round(time.Second))
+	}
+	if !s.LastBackup.IsZero() {
+		fmt.Fprintf(out, "The last backup is %v old.\n", time.Since(s.LastBackup).Round(time.Second))
+	}
+}

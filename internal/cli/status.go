@@ -104,6 +104,7 @@ func printStatus(out io.Writer, s *admin.Status) error {
 	fmt.Fprintf(out, "Shards: %d, with %d not served, %d moving and %d short of a replica.\n",
 		s.Shards, s.UnservedShards, s.MovingShards, s.UnderReplicatedShards)
 	printTreeUsage(out, s)
+	printSnapshotStatus(out, &s.SnapshotStatus)
 	if s.UncountedShards > 0 {
 		fmt.Fprintf(out, "Not yet in the bucket: unknown for %d shards that have no owner to ask, and %s in the others.\n",
 			s.UncountedShards, formatSize(s.DirtyBytes))

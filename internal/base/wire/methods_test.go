@@ -24,7 +24,7 @@ var trust = []struct{ role, methods, rule string }{
 	{"ReadOnly", "lookup stat list chunks xattrs read read-fresh locate lease-pages lease-size lease-owners",
 		"That the user may read, which only the client's machine checks. A lease is the sender's own, and delays a change by one term at most."},
 	{"ReadOnly", "snapshots past-stat past-lookup past-list past-xattrs past-chunks past-read", "That the user may read, by the permissions in the snapshot."},
-	{"Admin", "create-snapshot delete-snapshots schedule-snapshots snapshot-holdings diff-inodes diff-names past-names", "An operator may take, compare and delete snapshots."},
+	{"Admin", "create-snapshot delete-snapshots schedule-snapshots snapshot-holdings diff-inodes diff-names past-names pin-checkpoint note-backup", "An operator may take, compare, back up and delete snapshots."},
 	{"ReadOnly", "lease-run check-not-run", "That the sender runs the file, which keeps writers from opening it as a reader's program does on a local disk."},
 	{"ReadOnly", "cache-read cache-load", "The same. The node asks the owner where the chunk is, and what the reader says of its spread affects only placement."},
 	{"ReadOnly", "cache-recheck", "Nothing: the node drops its copy only if that fails its own check."},

@@ -29,6 +29,7 @@ type scenario struct {
 
 var scenarios = []scenario{
 	{name: "chaos", about: "random faults of every kind while the cluster grows and shrinks", trial: chaos},
+	{name: "snapshots", about: "chaos, while snapshots are taken, judged, compared, read again and deleted", trial: snapshots},
 	{name: "gray", about: "machines half work, while the cluster grows and shrinks: large packets are lost, links flap, disks and processes stall", trial: gray},
 	{name: "soak", about: "render night through faults, resizing and a throttled bucket, with no growth in what processes hold", trial: soak, tune: tuneSoak},
 	{name: "stale-owner", about: "an owner is paused for 20 s, and wakes with requests in its sockets", trials: 4, trial: staleOwner},

@@ -71,6 +71,30 @@ func (c *Cluster) ScheduleSnapshots(ctx context.Context, every time.Duration, ke
 	return askCutter(ctx, c, "changing the schedule", progress, cut.Schedule, &cut.ScheduleRequest{Every: every, Keep: keep})
 }
 
+// NoteBackup records that the snapshot which was taken at a time has been backed up.
+func (c *Cluster) NoteBackup(ctx context.Context, taken time.Time, progress func(Progress)) error {
+	return askCutter(ctx, c, "recording the backup", progress, cut.NoteBackup, &cut.BackupNote{At: taken.UnixNano()})
+}
+
+// SnapshotStatus is the part of a Status that tells of snapshots and backups.
+type SnapshotStatus struct {
+	Snapshots int `json:"snapshots"`
+	// LastSnapshot is when the newest was taken, and LastBackup when that of the newest backup was.
+	LastSnapshot time.Time `json:"last_snapshot,omitzero"`
+	LastBackup   time.Time `json:"last_backup,omitzero"`
+}
+
+func (s *sight) snapshotStatus() (status SnapshotStatus) {
+	all := &s.Snapshots
+	if status.Snapshots = len(all.Kept); len(all.Kept) > 0 {
+		status.LastSnapshot = time.Unix(0, all.Kept[len(all.Kept)-1].At)
+	}
+	if all.BackedUp != 0 {
+		status.LastBackup = time.Unix(0, all.BackedUp)
+	}
+	return status
+}
+
 // askCutter repeats a call to the most senior node that answers, until it succeeds or is refused.
 func askCutter[Req any](ctx context.Context, c *Cluster, step string, progress func(Progress), method wire.Method[Req, cut.Done], req *Req) error {
 	now, show := reporter(progress)

@@ -26,6 +26,7 @@ type Status struct {
 
 	Upgrade
 	TreeUsage
+	SnapshotStatus
 
 	Shards         int `json:"shards"`
 	UnservedShards int `json:"unserved_shards"`
@@ -164,6 +165,7 @@ func (s *sight) status() *Status {
 		Balanced:              health.Balanced,
 		Upgrade:               s.upgrade(),
 		TreeUsage:             s.treeUsage(),
+		SnapshotStatus:        s.snapshotStatus(),
 		Shards:                len(s.Shards),
 		UnservedShards:        health.Unserved,
 		UncommittingShards:    health.CannotCommit,

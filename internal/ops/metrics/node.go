@@ -43,6 +43,7 @@ func (e *Endpoint) WatchNode(n *node.Node) {
 		s.membership(stats, n.Config())
 		s.shards(stats.Member.Report.Shards, blocks)
 		s.treeUsage(stats.Member.Report.Shards)
+		s.snapshots(&n.Config().Snapshots)
 		s.storage(stats)
 		s.caching(stats)
 	})

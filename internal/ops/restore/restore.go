@@ -1,4 +1,4 @@
-// Package restore makes a new tree from a backup, under a prefix that no tree has used.
+// Package restore makes backups of a running tree, and makes a new tree from a backup, under a prefix that no tree has used.
 //
 // The new tree has an id and an authority of its own, so no credential, journal, file handle or late request of the old one
 // can reach it. Its configuration is written last, so no node can start on part of it. Until then a claim in the target
@@ -53,6 +53,8 @@ type Options struct {
 	Random     *rand.Rand     // safe for concurrent use
 	Log        *slog.Logger   // may be nil
 	Progress   func(Progress) // may be nil; its calls take turns
+
+	verify bool // as in BackupOptions
 }
 
 // Progress says how far a restore has come.
@@ -62,6 +64,8 @@ type Progress struct {
 	// Objects and Bytes are what the examined shards need. Copied is how many of those bytes the target has.
 	Objects       int
 	Bytes, Copied int64
+	// Sent is how many of those the target did not have before.
+	Sent int64
 }
 
 // Plan is a restore whose source and target have been examined.
@@ -82,11 +86,7 @@ type Plan struct {
 
 // Examine checks the target, all of the source's metadata, and that every pack is there. It changes nothing.
 func (o Options) Examine(ctx context.Context) (_ *Plan, err error) {
-	p := &Plan{
-		Cluster: cmp.Or(o.Cluster, ident.MintRestored(o.Random)), o: o,
-		metadata: semaphore.NewWeighted(metadataAtOnce), copying: semaphore.NewWeighted(bytesAtOnce),
-		progress: Progress{Shards: len(o.Source.shards)}, flaws: map[string]Flaw{},
-	}
+	p := o.newPlan()
 	if p.target, err = inspectTarget(ctx, config.NewPatientStore(o.Target, o.Random)); err != nil {
 		return nil, err
 	}
@@ -215,5 +215,13 @@ func (p *Plan) advance(change func(*Progress)) {
 	defer p.mu.Unlock()
 	if change(&p.progress); p.o.Progress != nil {
 		p.o.Progress(p.progress)
+	}
+}
+
+func (o Options) newPlan() *Plan {
+	return &Plan{
+		Cluster: cmp.Or(o.Cluster, ident.MintRestored(o.Random)), o: o,
+		metadata: semaphore.NewWeighted(metadataAtOnce), copying: semaphore.NewWeighted(bytesAtOnce),
+		progress: Progress{Shards: len(o.Source.shards)}, flaws: map[string]Flaw{},
 	}
 }

@@ -3,6 +3,7 @@ package restore
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -33,6 +34,9 @@ type shard struct {
 	id         ident.Shard
 	checkpoint config.Checkpoint
 	from, to   *tier.Tier
+	copied     int64 // its part of Progress.Copied, under the plan's mu
+	// fresh, if set, is given the state that the source's snapshot has.
+	fresh *tier.Store
 }
 
 // inventory is what a shard's checkpoint needs of the source.
@@ -68,26 +72,20 @@ func (s *shard) withInventory(ctx context.Context, use func(*inventory) error) (
 	} else if err != nil {
 		return err
 	}
-	needs.snapshot, needs.runs = store.Snapshot(), store.Runs()
+	if needs.snapshot = store.Snapshot(); s.plan.o.Source.Backup == "" { // a tree from a backup gets fresh runs
+		needs.runs = store.Runs()
+	}
 	weight := min(needs.snapshot.RunBytes(), metadataAtOnce)
 	if err := s.plan.metadata.Acquire(ctx, weight); err != nil {
 		return err
 	}
 	defer s.plan.metadata.Release(weight)
 
-	auditor := namespace.NewAuditor(s.id, new(audit.ShardReport), nil)
-	damage, err := needs.snapshot.Walk(ctx, "", "", auditor.Take)
-	if err != nil {
+	if needs.packs, err = s.readState(ctx, needs.snapshot); errors.Is(err, errKeysLost) {
+		return nil // outdated keys may show, and name packs that are rightly gone
+	} else if err != nil {
 		return err
 	}
-	damage = slices.DeleteFunc(damage, func(d tier.RunDamage) bool { return !d.LosesKeys() })
-	for _, d := range damage {
-		s.plan.addFlaw(Flaw{Key: d.Key, What: describe(d.Cause), Metadata: true})
-	}
-	if len(damage) > 0 { // outdated keys may show, and name packs that are rightly gone
-		return nil
-	}
-	needs.packs = auditor.Bases
 	for pack := range needs.packs {
 		if needs.sizes[pack] == 0 {
 			s.plan.addFlaw(Flaw{Key: tier.Key(s.id, pack), What: "is missing"})
@@ -95,6 +93,48 @@ func (s *shard) withInventory(ctx context.Context, use func(*inventory) error) (
 		}
 	}
 	return use(needs)
+}
+
+var errKeysLost = errors.New("some metadata cannot be read")
+
+// readState returns what the new tree needs of each pack. If it fails with errKeysLost, it has noted the flaws.
+func (s *shard) readState(ctx context.Context, state *tier.Snapshot) (map[chunk.Object][]namespace.Placement, error) {
+	auditor, rows := namespace.NewAuditor(s.id, new(audit.ShardReport), nil), sortedRows{}
+	take, snapshot := auditor.Take, s.plan.o.Source.snapshot
+	if snapshot != 0 {
+		take = func(key string, value []byte) { rows = append(rows, row{key, value}) }
+	}
+	damage, err := state.Walk(ctx, "", "", take)
+	for _, d := range damage {
+		if d.LosesKeys() {
+			s.plan.addFlaw(Flaw{Key: d.Key, What: describe(d.Cause), Metadata: true})
+			err = cmp.Or(err, errKeysLost)
+		}
+	}
+	if err != nil || snapshot == 0 {
+		return auditor.Bases, err
+	}
+	return namespace.Extract(rows.walk, snapshot, func(key string, value []byte) {
+		if s.fresh != nil {
+			s.fresh.Set(key, value)
+		}
+	})
+}
+
+// sortedRows is a whole state in memory, so that many passes over it read its runs once.
+type sortedRows []row
+
+type row struct {
+	key   string
+	value []byte
+}
+
+func (rows sortedRows) walk(from, to string, fn func(key string, value []byte)) error {
+	i, _ := slices.BinarySearchFunc(rows, from, func(r row, key string) int { return cmp.Compare(r.key, key) })
+	for ; i < len(rows) && rows[i].key < to; i++ {
+		fn(rows[i].key, rows[i].value)
+	}
+	return nil
 }
 
 func describe(damage error) string {
@@ -112,19 +152,28 @@ func (i *inventory) objects() []chunk.Object {
 func (s *shard) examine(ctx context.Context) error {
 	defer s.plan.advance(func(p *Progress) { p.Examined++ })
 	return s.withInventory(ctx, func(needs *inventory) error {
-		s.plan.advance(func(p *Progress) {
-			for _, object := range needs.objects() {
-				p.Objects, p.Bytes = p.Objects+1, p.Bytes+needs.sizes[object]
-			}
-		})
+		s.count(needs)
 		return nil
 	})
 }
 
+// count adds an inventory to the progress, and returns what it has added.
+func (s *shard) count(needs *inventory) (added Progress) {
+	for _, object := range needs.objects() {
+		added.Objects, added.Bytes = added.Objects+1, added.Bytes+needs.sizes[object]
+	}
+	s.plan.advance(func(p *Progress) { p.Objects, p.Bytes = p.Objects+added.Objects, p.Bytes+added.Bytes })
+	return added
+}
+
 // restore returns the shard's checkpoint in the new tree, which counts only if no flaw stands against it.
-func (s *shard) restore(ctx context.Context, epoch ident.Epoch, life ident.CacheID) (restored config.Checkpoint, _ error) {
-	restored = s.checkpoint
-	err := s.withInventory(ctx, func(needs *inventory) error {
+func (s *shard) restore(ctx context.Context, epoch ident.Epoch, life ident.CacheID) (restored config.Checkpoint, err error) {
+	if restored = s.checkpoint; s.plan.o.Source.Backup != "" {
+		if s.fresh, err = s.to.Open(ctx, s.id, epoch, nil); err != nil {
+			return restored, err
+		}
+	}
+	err = s.withInventory(ctx, func(needs *inventory) error {
 		runsWhole, err := s.copyObjects(ctx, needs)
 		if runsWhole && err == nil {
 			restored, err = s.seal(ctx, epoch, life)
@@ -150,8 +199,9 @@ func (s *shard) copyObjects(ctx context.Context, needs *inventory) (runsWhole bo
 		}
 		group.Go(func() (err error) {
 			defer s.plan.copying.Release(weight)
+			has := size > 0 && copied[object] == size && (!s.plan.o.verify || s.to.HasSame(ctx, s.from, s.id, object))
 			switch chunks, isPack := needs.packs[object]; {
-			case size > 0 && copied[object] == size:
+			case has:
 			case isPack:
 				err = s.copyPack(ctx, object, size, chunks)
 			default:
@@ -162,7 +212,11 @@ func (s *shard) copyObjects(ctx context.Context, needs *inventory) (runsWhole bo
 				}
 			}
 			if err == nil {
-				s.plan.advance(func(p *Progress) { p.Copied += size })
+				s.plan.advance(func(p *Progress) {
+					if p.Copied, s.copied = p.Copied+size, s.copied+size; !has {
+						p.Sent += size
+					}
+				})
 			}
 			return err
 		})
@@ -192,10 +246,12 @@ func (s *shard) copyPack(ctx context.Context, pack chunk.Object, size int64, chu
 
 // seal adds a run to the copied ones. It drops the locks, whose holders can never reach the new tree, and lets a salvage
 // find the checkpoint. The new owners purge removed files and forget old answers in the ordinary way.
-func (s *shard) seal(ctx context.Context, epoch ident.Epoch, life ident.CacheID) (sealed config.Checkpoint, _ error) {
-	store, err := s.to.Open(ctx, s.id, epoch, s.checkpoint.Manifest)
-	if err != nil {
-		return sealed, err
+func (s *shard) seal(ctx context.Context, epoch ident.Epoch, life ident.CacheID) (sealed config.Checkpoint, err error) {
+	store := s.fresh
+	if store == nil {
+		if store, err = s.to.Open(ctx, s.id, epoch, s.checkpoint.Manifest); err != nil {
+			return sealed, err
+		}
 	}
 	view := namespace.View{Map: store.Waiting(ctx)}
 	summary, err := view.Summary()

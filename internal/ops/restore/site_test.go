@@ -36,6 +36,11 @@ type site struct {
 
 func atSite(t *testing.T, options simcluster.Options, test func(s *site)) {
 	t.Parallel()
+	aloneAtSite(t, options, test)
+}
+
+// aloneAtSite is for a test that leaves out a rule.
+func aloneAtSite(t *testing.T, options simcluster.Options, test func(s *site)) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Hour)
 		defer cancel()
@@ -114,7 +119,7 @@ func (s *site) start() {
 
 // run restores to the site's target, unless the options name another way to it.
 func (s *site) run(ctx context.Context, backup bucket.Bucket, o restore.Options) (_ *restore.Plan, err error) {
-	if o.Source, err = restore.FromStoppedBucket(ctx, backup); err != nil {
+	if o.Source, err = restore.Open(ctx, backup, ""); err != nil {
 		return nil, err
 	}
 	if o.Random = ident.NewRandom(); o.Target == nil {

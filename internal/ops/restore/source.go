@@ -19,6 +19,10 @@ var ErrNotStopped = errors.New("the source is not stopped, so its bucket alone l
 
 // Source is one state of a tree, as a checkpoint for each shard. A restore knows nothing else of where it comes from.
 type Source struct {
+	// Backup is its name, if `shoal backup` has made it. The tree is then that of one snapshot in the checkpoints.
+	Backup   string
+	snapshot ident.Epoch
+
 	bucket bucket.Bucket
 	// cluster is the tree's id, and epoch is no lower than that of any of its objects.
 	cluster ident.Cluster

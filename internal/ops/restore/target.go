@@ -57,15 +57,23 @@ func inspectTarget(ctx context.Context, store *config.Store) (*target, error) {
 	return t, err
 }
 
-// checkEmpty lets pass what a killed test of the bucket leaves, and the marker that some tools make for a folder.
 func (t *target) checkEmpty(ctx context.Context) error {
-	page, _, err := t.store.List(ctx, "", "")
-	for _, object := range page {
-		if object.Key != "" && !strings.HasPrefix(object.Key, config.ProbePrefix) {
-			return notEmpty("it holds the object %q", object.Key)
-		}
+	key, err := firstObject(ctx, t.store)
+	if key != "" {
+		return notEmpty("it holds the object %q", key)
 	}
 	return err
+}
+
+// firstObject lets pass what a killed test of the bucket leaves, and the marker that some tools make for a folder.
+func firstObject(ctx context.Context, store *config.Store) (key string, _ error) {
+	page, _, err := store.List(ctx, "", "")
+	for _, object := range page {
+		if object.Key != "" && !strings.HasPrefix(object.Key, config.ProbePrefix) {
+			return object.Key, nil
+		}
+	}
+	return "", err
 }
 
 func (t *target) readClaim(ctx context.Context) (*claim, bucket.Condition, error) {

@@ -44,6 +44,8 @@ type Snapshots struct {
 	Schedule []Series
 	// Freed has the hashes of the names of the snapshots that were deleted last.
 	Freed []uint32
+	// BackedUp is the At of the newest snapshot that a backup has copied, or zero.
+	BackedUp int64
 }
 
 // Snapshot is the whole tree at one instant.

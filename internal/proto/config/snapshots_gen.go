@@ -252,8 +252,8 @@ func (z *Snapshot) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Snapshots) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Kept)))
 	for za0001 := range z.Kept {
 		o, err = z.Kept[za0001].MarshalMsg(o)
@@ -295,6 +295,7 @@ func (z *Snapshots) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0004 := range z.Freed {
 		o = msgp.AppendUint32(o, z.Freed[za0004])
 	}
+	o = msgp.AppendInt64(o, z.BackedUp)
 	return
 }
 
@@ -483,6 +484,14 @@ func (z *Snapshots) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.BackedUp, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "BackedUp")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -505,6 +514,6 @@ func (z *Snapshots) Msgsize() (s int) {
 	for za0002 := range z.Dropped {
 		s += 1 + z.Dropped[za0002].First.Msgsize() + z.Dropped[za0002].Last.Msgsize()
 	}
-	s += msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Schedule) * (17 + msgp.DurationSize + msgp.IntSize + msgp.Int64Size)) + msgp.ArrayHeaderSize + (len(z.Freed) * (msgp.Uint32Size))
+	s += msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Schedule) * (17 + msgp.DurationSize + msgp.IntSize + msgp.Int64Size)) + msgp.ArrayHeaderSize + (len(z.Freed) * (msgp.Uint32Size)) + msgp.Int64Size
 	return
 }

@@ -6,10 +6,11 @@ import (
 	"github.com/shoal-fs/shoal/internal/base/creds"
 	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/base/wire"
+	"github.com/shoal-fs/shoal/internal/proto/config"
 )
 
 //go:generate go tool msgp -io=false -tests=false
-//msgp:vartuple PauseRequest PauseReply End MarkRequest CreateRequest DeleteRequest ScheduleRequest Done
+//msgp:vartuple PauseRequest PauseReply End MarkRequest CreateRequest DeleteRequest ScheduleRequest Done PinRequest BackupNote
 //msgp:limit arrays:65536
 
 // The calls from a Cutter to the nodes that own shards.
@@ -26,6 +27,26 @@ var (
 	Delete   = wire.Method[DeleteRequest, Done]{ID: 751, Name: "delete-snapshots", Role: creds.Admin}
 	Schedule = wire.Method[ScheduleRequest, Done]{ID: 752, Name: "schedule-snapshots", Role: creds.Admin}
 )
+
+// PinTerm is how long a Pin lasts, unless its shard moves.
+const PinTerm = 30 * time.Second
+
+// The calls of a backup.
+var (
+	// Pin gives a shard's last checkpoint, and keeps the owner from deleting any object for a while.
+	Pin = wire.Method[PinRequest, config.Checkpoint]{ID: 696, Name: "pin-checkpoint", Role: creds.Admin}
+	// NoteBackup has any node record that a backup is whole.
+	NoteBackup = wire.Method[BackupNote, Done]{ID: 753, Name: "note-backup", Role: creds.Admin}
+)
+
+// PinRequest names the shard. With Flush, the checkpoint has all that was acknowledged before.
+type PinRequest struct {
+	Shard ident.Shard
+	Flush bool
+}
+
+// BackupNote has the At of the snapshot that was copied.
+type BackupNote struct{ At int64 }
 
 // PauseRequest pauses for at most For. With zero it only asks, and ends any earlier pause of the attempt.
 type PauseRequest struct {

@@ -30,6 +30,12 @@ func (c *Cutter) serve() {
 			return changed, nil
 		})
 	})
+	handle(c, NoteBackup, func(ctx context.Context, note *BackupNote) (bool, error) {
+		return false, c.o.Member.Edit(ctx, func(draft *config.Config) (bool, error) {
+			draft.Snapshots.BackedUp = max(draft.Snapshots.BackedUp, note.At)
+			return true, nil
+		})
+	})
 	handle(c, Schedule, func(ctx context.Context, req *ScheduleRequest) (bool, error) {
 		return false, c.o.Member.Edit(ctx, func(draft *config.Config) (bool, error) {
 			err := level.Snapshots.Check(draft.Offered)

@@ -97,7 +97,7 @@ func (a *Auditor) pastRow(key string, raw []byte) {
 }
 
 func (a *Auditor) piece(key string, p piece) {
-	name := chunk.Name{Ino: ident.Ino(number(key, 0)), Index: number(key, 1), Version: ident.Pos(number(key, 2))}
+	name := nameIn(key)
 	a.Bases[p.Location.Pack] = append(a.Bases[p.Location.Pack], Placement{name, p.Location})
 	uses := a.shared.users[name]
 	if uses == nil {

@@ -8,8 +8,8 @@ import (
 	"github.com/shoal-fs/shoal/internal/proto/audit"
 )
 
-// Holdings answers audit.Holdings. walk is as in FindNames. It passes over what cannot be decoded, which an audit reports.
-func Holdings(walk func(from, to string, fn func(key string, raw []byte)) error) (*audit.HoldingsReply, error) {
+// Holdings answers audit.Holdings. It passes over what cannot be decoded, which an audit reports.
+func Holdings(walk Walk) (*audit.HoldingsReply, error) {
 	var marks []Mark
 	err := walk(key(classMark), key(classMark+1), func(key string, raw []byte) {
 		if m, err := decode[Mark](key, raw); err == nil && !m.Dropped {

@@ -100,3 +100,11 @@ func (v View) NeedsPack(pack chunk.Object) (bool, error) {
 	use, err := v.Map.Get(packKey(pack))
 	return use != nil, err
 }
+
+// EachPack visits all that the state needs.
+func (v View) EachPack(visit func(chunk.Object)) error {
+	return v.Map.Scan(key(classPack), key(classPack+1), func(key string, _ []byte) bool {
+		visit(chunk.Object{Epoch: ident.Epoch(number(key, 0)), Seq: uint32(number(key, 1))})
+		return true
+	})
+}

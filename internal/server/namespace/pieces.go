@@ -24,6 +24,11 @@ func pieceKey(name chunk.Name) string {
 	return key(classPiece, uint64(name.Ino), name.Index, uint64(name.Version))
 }
 
+// nameIn returns the name in the key of a piece, or the chunk's in that of a layer.
+func nameIn(key string) chunk.Name {
+	return chunk.Name{Ino: ident.Ino(number(key, 0)), Index: number(key, 1), Version: ident.Pos(number(key, 2))}
+}
+
 func (c *chunkState) baseName(index uint64) chunk.Name {
 	return chunk.Name{Ino: c.Origin, Index: index, Version: c.BaseVersion}
 }

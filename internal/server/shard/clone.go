@@ -28,8 +28,5 @@ func (o snapshotter) flushForClone(ctx context.Context, through ident.Pos) error
 		}
 		return nil
 	})
-	if err != nil && !wire.Is(err, wire.NotOwner) && !unreadable(err) { // The client waits for the bucket, as a write would.
-		return wire.Errorf(wire.Busy, "the file cannot be flushed for a clone yet: %v", err)
-	}
-	return err
+	return busyUnlessFinal(err)
 }

@@ -8,10 +8,12 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/shoal-fs/shoal/internal/base/clock"
 	"github.com/shoal-fs/shoal/internal/base/creds"
 	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/base/rule"
 	"github.com/shoal-fs/shoal/internal/base/wire"
+	"github.com/shoal-fs/shoal/internal/proto/config"
 	"github.com/shoal-fs/shoal/internal/server/cut"
 	"github.com/shoal-fs/shoal/internal/server/namespace"
 	"github.com/shoal-fs/shoal/internal/server/shard/commit"
@@ -45,6 +47,10 @@ func (h *Host) serveMarks() {
 	m := &marker{host: h}
 	cut.Pause.Handle(h.Server, m.pause)
 	cut.Mark.Handle(h.Server, m.mark)
+	handle(h, cut.Pin, func(r *cut.PinRequest) ident.Shard { return r.Shard },
+		func(o *owner, ctx context.Context, r *cut.PinRequest) (*config.Checkpoint, error) {
+			return snapshotter{o}.pin(ctx, r)
+		})
 }
 
 func (m *marker) pausedFor(number ident.Epoch) pausedShards {
@@ -149,8 +155,7 @@ func (o snapshotter) dropMarksIfDue() {
 		return
 	}
 	o.spawnUnlessRunning(&o.markSweep.running, "delete snapshots", func() error {
-		update := func(build func(*namespace.Txn) error) error { return o.commits.Update(o.ctx, build) }
-		err := namespace.RemoveMarks(update, func(m *namespace.Mark) bool { return snapshots.IsDropped(m.Number) })
+		err := namespace.RemoveMarks(o.updateUnhurried, func(m *namespace.Mark) bool { return snapshots.IsDropped(m.Number) })
 		if err == nil {
 			o.mu.Lock()
 			defer o.mu.Unlock()
@@ -158,4 +163,14 @@ func (o snapshotter) dropMarksIfDue() {
 		}
 		return err
 	})
+}
+
+// updateUnhurried logs a record once no checkpoint is due, or after a while. So a large deletion does not fill the overlay,
+// which would hold clients up.
+func (o snapshotter) updateUnhurried(build func(*namespace.Txn) error) error {
+	const poll, longest = 20 * time.Millisecond, 5 * time.Second
+	for waited := time.Duration(0); o.overlayTooLarge() && waited < longest && clock.Sleep(o.ctx, poll) == nil; {
+		waited += poll
+	}
+	return o.commits.Update(o.ctx, build)
 }

@@ -1,6 +1,7 @@
 package tier
 
 import (
+	"bytes"
 	"context"
 	"slices"
 
@@ -71,4 +72,15 @@ func firstDamage(stored []byte, needed []PackEntry) error {
 // Put stores the pack in a tier's bucket, as it was read.
 func (p *PackCopy) Put(ctx context.Context, to *Tier) error {
 	return to.gateway.put(bucket.AsFileData(ctx), p.key, p.stored)
+}
+
+// HasSame reports whether the tier's bucket gives the same bytes for an object as another's.
+func (t *Tier) HasSame(ctx context.Context, other *Tier, shard ident.Shard, object chunk.Object) bool {
+	var bodies [2][]byte
+	for i, from := range []*Tier{t, other} {
+		if from.gateway.get(ctx, Key(shard, object), bucket.Range{}, func(body []byte) error { bodies[i] = body; return nil }) != nil {
+			return false
+		}
+	}
+	return bytes.Equal(bodies[0], bodies[1])
 }

@@ -16,7 +16,7 @@ func (c *Cluster) NewBucket() *bucket.Memory { return bucket.NewMemory(*c.o.Buck
 // that starts from now on. What runs already keeps the old ones, and the disks stay as they are. No other method of the
 // cluster may run meanwhile.
 func (c *Cluster) Restore(ctx context.Context, backup bucket.Bucket, target *bucket.Memory) error {
-	source, err := restore.FromStoppedBucket(ctx, backup)
+	source, err := restore.Open(ctx, backup, "")
 	if err != nil {
 		return err
 	}

@@ -58,6 +58,7 @@ type run struct {
 	deposits  sync.WaitGroup
 	show      *show          // or nil
 	chronicle *chronicle.Run // or nil
+	vault     *vault         // or nil
 }
 
 // Run simulates one seed, and must be called inside a testing/synctest bubble. Every log line and fault goes to trace.
@@ -160,7 +161,7 @@ func (r *run) play(random *rand.Rand) error {
 		return fmt.Errorf("no disk was damaged, and nodes have found %d flaws in their journals", flaws)
 	}
 	if !oneIn(r.shape.gray, 4) {
-		return nil
+		return r.restoreLastBackup()
 	}
 	return r.spoilTwoZones(r.shape.gray)
 }

@@ -27,8 +27,13 @@ func (r *run) startSnapshots(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	var backUp func(context.Context, string) (bool, error)
+	if seed%3 == 0 {
+		r.vault = &vault{run: r, bucket: r.NewBucket(), operator: r.Admin(), random: ident.SeededRandom(seed << 28)}
+		backUp = r.vault.backUp
+	}
 	r.chronicle, err = chronicle.Start(ctx, chronicle.Options{
-		Client: c, Admin: r.Admin(), Seed: seed, Name: "chronicle",
+		Client: c, Admin: r.Admin(), Seed: seed, Name: "chronicle", BackUp: backUp,
 		MayFail:     func() bool { return r.load.Allowed(syscall.EIO, r.load.Now()-history.StallLimit) },
 		ChangeEvery: pick(random, 30*time.Millisecond, 150*time.Millisecond), SnapshotEvery: pick(random, time.Second, 3*time.Second),
 	})

@@ -39,12 +39,12 @@ type Options struct {
 	Seed   uint64
 	// Name is that of a new folder in the root, and begins those of the snapshots.
 	Name string
-	// Within is the folder in the root that is checked beside that one. The whole tree is, if it is empty.
-	Within string
 	// ChangeEvery and SnapshotEvery are mean pauses.
 	ChangeEvery, SnapshotEvery time.Duration
 	// MayFail, if set, reports whether the bucket has lately denied objects that it has. A read that has failed is then repeated.
 	MayFail func() bool
+	// BackUp, if set, is given each snapshot that has been judged. It reports whether it has backed that up.
+	BackUp func(ctx context.Context, snapshot string) (bool, error)
 }
 
 // Run is a chronicle at work.
@@ -54,8 +54,9 @@ type Run struct {
 	stop    context.CancelFunc
 	working sync.WaitGroup
 	// Only the goroutine that takes snapshots uses these, until Stop has returned.
-	kept  []snapshot
-	taken int
+	kept     []snapshot
+	taken    int
+	backedUp *picture
 
 	mu sync.Mutex
 	// states has those of the script's folder, from the last that had been acknowledged when the present snapshot began.
@@ -141,6 +142,18 @@ func (r *Run) take(ctx context.Context, random *rand.Rand) error {
 	if err := r.judge(ctx, name); err != nil {
 		return fmt.Errorf("snapshot %s: %w", name, err)
 	}
+	if r.o.BackUp != nil {
+		err := r.untilRead(ctx, func() error {
+			done, err := r.o.BackUp(ctx, name)
+			if done {
+				r.backedUp = r.kept[len(r.kept)-1].picture
+			}
+			return err
+		})
+		if err != nil {
+			return fmt.Errorf("backing up snapshot %s: %w", name, err)
+		}
+	}
 	if len(r.kept) <= mostKept {
 		return nil
 	}
@@ -210,7 +223,7 @@ func (r *Run) checkDiff(ctx context.Context, old, now snapshot) error {
 		paths[p] = ""
 	}
 	for p := range paths {
-		if p != "" && r.covers(p) && !fits(p, listed, old.picture, now.picture) {
+		if p != "" && !fits(p, listed, old.picture, now.picture) {
 			return fmt.Errorf("its diff from %s calls %q %q, where %+v has become %+v", old.Name, p, listed[p], old.attrs[p], now.attrs[p])
 		}
 	}
@@ -273,7 +286,7 @@ func (r *Run) Stop() (taken int, _ error) {
 
 // Audit follows Stop. It reads the live folder and the snapshots that are left, through a client that has cached nothing.
 func (r *Run) Audit(ctx context.Context, fresh *fsclient.Client) error {
-	live, err := look(ctx, fresh, r.script.root.ino, func(string) bool { return true })
+	live, err := look(ctx, fresh, r.script.root.ino)
 	if err == nil {
 		err = live.state.difference(r.script.state())
 	}
@@ -286,6 +299,18 @@ func (r *Run) Audit(ctx context.Context, fresh *fsclient.Client) error {
 	return err
 }
 
+// AuditRestored follows Stop. It compares a tree that was restored from the last backup with that one's snapshot.
+func (r *Run) AuditRestored(ctx context.Context, restored *fsclient.Client) error {
+	got, err := r.look(ctx, restored)
+	if err == nil {
+		err = cmp.Or(got.state.difference(r.backedUp.state), got.checkNames())
+	}
+	if err != nil {
+		return fmt.Errorf("the restored tree: %w", err)
+	}
+	return nil
+}
+
 // DeleteAll follows Stop, and deletes the snapshots that are left.
 func (r *Run) DeleteAll(ctx context.Context) (err error) {
 	for err == nil && len(r.kept) > 0 {
@@ -294,15 +319,9 @@ func (r *Run) DeleteAll(ctx context.Context) (err error) {
 	return err
 }
 
-// covers reports whether a path is among those that are checked.
-func (r *Run) covers(path string) bool {
-	top, _, _ := strings.Cut(path[1:], "/")
-	return top != "" && (r.o.Within == "" || top == r.o.Within || top == r.o.Name)
-}
-
-func (r *Run) look(ctx context.Context, s fsclient.Snapshot) (p *picture, _ error) {
+func (r *Run) look(ctx context.Context, s fsclient.Tree) (p *picture, _ error) {
 	err := r.untilRead(ctx, func() (err error) {
-		p, err = look(ctx, s, ident.Root, r.covers)
+		p, err = look(ctx, s, ident.Root)
 		return err
 	})
 	return p, err

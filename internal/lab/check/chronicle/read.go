@@ -25,7 +25,7 @@ type picture struct {
 }
 
 // look walks a tree from a folder. Of each file it reads the end, which of a script's file is all that is not a hole.
-func look(ctx context.Context, tree fsclient.Tree, root ident.Ino, wanted func(path string) bool) (*picture, error) {
+func look(ctx context.Context, tree fsclient.Tree, root ident.Ino) (*picture, error) {
 	p := &picture{state: state{}, attrs: map[string]fsop.Attr{}}
 	var mu sync.Mutex
 	for next := map[string]ident.Ino{"": root}; len(next) > 0; {
@@ -43,9 +43,7 @@ func look(ctx context.Context, tree fsclient.Tree, root ident.Ino, wanted func(p
 				defer mu.Unlock()
 				p.state[path], p.attrs[path] = text, attr
 				for _, e := range entries {
-					if below := path + "/" + e.Name; wanted(below) {
-						next[below] = e.Ino
-					}
+					next[path+"/"+e.Name] = e.Ino
 				}
 				return nil
 			})

@@ -1,0 +1,206 @@
+package restore
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/shoal-fs/shoal/internal/base/bucket"
+	"github.com/shoal-fs/shoal/internal/base/clock"
+	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/base/level"
+	"github.com/shoal-fs/shoal/internal/base/wire"
+	"github.com/shoal-fs/shoal/internal/ops/admin"
+	"github.com/shoal-fs/shoal/internal/proto/config"
+	"github.com/shoal-fs/shoal/internal/proto/route"
+	"github.com/shoal-fs/shoal/internal/server/cut"
+	"github.com/shoal-fs/shoal/internal/server/namespace"
+)
+
+// mostPins bounds the checkpoints of one shard that a backup tries.
+const mostPins = 20
+
+// tidyTimeout bounds the deletion of a snapshot whose backup has failed.
+const tidyTimeout = 5 * time.Second
+
+// BackupOptions describes a backup of a running cluster.
+type BackupOptions struct {
+	Cluster *admin.Cluster // It has its Bucket.
+	Target  bucket.Bucket
+	// Snapshot names the one to copy. Without it, the backup takes one of its own, and deletes that at the end.
+	Snapshot string
+	// Verify also reads back the objects that the target has already, and replaces any that are damaged.
+	Verify bool
+
+	Random   *rand.Rand           // It is safe for concurrent use.
+	Log      *slog.Logger         // It may be nil.
+	Waiting  func(admin.Progress) // It may be nil.
+	Progress func(Progress)       // It may be nil, and its calls take turns.
+}
+
+// Backup copies what the target lacks of a snapshot, and returns the new backup's name. Its catalog is written last, so a
+// backup that is ended leaves only objects, which the next one need not send.
+func Backup(ctx context.Context, o BackupOptions) (name string, err error) {
+	tree, err := admin.Config(ctx, o.Cluster.Bucket)
+	if err == nil {
+		err = level.Snapshots.Check(tree.Offered)
+	}
+	if err == nil && o.Snapshot != "" {
+		_, err = o.Cluster.FindSnapshots(ctx, o.Snapshot)
+	}
+	if err != nil {
+		return "", err
+	}
+	v, err := claimVault(ctx, o.Target, tree)
+	if err != nil {
+		return "", err
+	}
+	if o.Snapshot == "" {
+		o.Snapshot = fmt.Sprintf("backup-%08x", v.ID)
+		// One of that name is from a backup that was killed. If that backup still runs instead, this one takes its place.
+		if err := cmp.Or(o.deleteSnapshot(ctx), o.Cluster.CreateSnapshot(ctx, o.Snapshot, o.Waiting)); err != nil {
+			return "", err
+		}
+		own, err := o.Cluster.FindSnapshots(ctx, o.Snapshot)
+		if err != nil {
+			return "", err
+		}
+		defer func() {
+			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), tidyTimeout)
+			defer cancel()
+			_ = o.Cluster.DeleteSnapshots(ctx, own, o.Waiting) // Otherwise the next backup does.
+		}()
+	}
+	c, err := o.copySnapshot(ctx)
+	if err != nil {
+		return "", err
+	}
+	if err := v.write(ctx, keptPrefix, c); err != nil {
+		return "", fmt.Errorf("storing the catalog: %w", err)
+	}
+	return c.name(), o.Cluster.NoteBackup(ctx, c.Taken, o.Waiting)
+}
+
+func (o BackupOptions) deleteSnapshot(ctx context.Context) error {
+	numbers, err := o.Cluster.FindSnapshots(ctx, o.Snapshot)
+	if errors.Is(err, admin.ErrNoSnapshot) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return o.Cluster.DeleteSnapshots(ctx, numbers, o.Waiting)
+}
+
+func (o BackupOptions) copySnapshot(ctx context.Context) (*catalog, error) {
+	tree, err := admin.Config(ctx, o.Cluster.Bucket)
+	if err != nil {
+		return nil, err
+	}
+	snapshot := tree.Snapshots.Named(o.Snapshot)
+	if snapshot == nil || snapshot.Incomplete {
+		return nil, namespace.ErrNoSnapshot
+	}
+	router, err := o.Cluster.Router(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer router.Close()
+
+	source := &Source{bucket: readOnly{o.Cluster.Bucket}, snapshot: snapshot.Number, shards: make([]config.Checkpoint, len(tree.Shards))}
+	b := backup{Options{Source: source, Target: o.Target, Random: o.Random, Log: o.Log, Progress: o.Progress, verify: o.Verify}.newPlan(), router, o.Cluster.Client}
+	shards, running := errgroup.WithContext(ctx)
+	shards.SetLimit(shardsAtOnce)
+	for id := range ident.Shard(len(source.shards)) {
+		shards.Go(func() (err error) {
+			if source.shards[id], err = b.copyShard(running, id); err != nil {
+				return fmt.Errorf("shard %d: %w", id, err)
+			}
+			return nil
+		})
+	}
+	if err := shards.Wait(); err != nil {
+		return nil, err
+	}
+	if tree, err = admin.Config(ctx, o.Cluster.Bucket); err != nil { // Its epoch is now above that of every object.
+		return nil, err
+	}
+	return &catalog{
+		Version: catalogVersion, Snapshot: snapshot.Number, Taken: time.Unix(0, snapshot.At), Shards: source.shards,
+		CacheID: tree.CacheID, Epoch: tree.Epoch, Unrepaired: tree.Unrepaired, Level: tree.Level, Schedule: tree.Snapshots.Schedule,
+		Policy: tree.Policy,
+	}, nil
+}
+
+// backup copies shards as a restore does, but from checkpoints whose owners go on.
+type backup struct {
+	*Plan
+	router *route.Router
+	client *wire.Client
+}
+
+func (b backup) pin(ctx context.Context, id ident.Shard, flush bool) (*config.Checkpoint, error) {
+	return route.Call(ctx, b.router, b.client, cut.Pin, id, &cut.PinRequest{Shard: id, Flush: flush})
+}
+
+// copyShard returns a checkpoint of which the target has all that the snapshot needs. A pin does not move with its shard,
+// so an object may vanish. The shard then has a later checkpoint, and most of that is copied already.
+func (b backup) copyShard(ctx context.Context, id ident.Shard) (config.Checkpoint, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		for clock.Sleep(ctx, cut.PinTerm/3) == nil {
+			_, _ = b.pin(ctx, id, false) // If it fails, an object may vanish.
+		}
+	}()
+	for failure, tries := "", 1; ; tries++ {
+		pinned, err := b.pin(ctx, id, true)
+		if err != nil {
+			return config.Checkpoint{}, err
+		}
+		s := b.newShard(id)
+		s.checkpoint = *pinned
+		if err = s.backUp(ctx); err == nil || err.Error() == failure || tries == mostPins { // The same failure twice is no race.
+			return s.checkpoint, err
+		}
+		failure = err.Error()
+	}
+}
+
+func (s *shard) backUp(ctx context.Context) error {
+	var counted Progress
+	err := s.withInventory(ctx, func(needs *inventory) error {
+		counted = s.count(needs)
+		_, err := s.copyObjects(ctx, needs)
+		return err
+	})
+	if flaws := s.plan.takeFlaws(s.id); err == nil && len(flaws) > 0 {
+		err = fmt.Errorf("the file system's bucket is damaged, so no backup was made. `shoal fsck` names the files:\n%v", flaws)
+	}
+	s.plan.advance(func(p *Progress) {
+		if err == nil {
+			p.Examined++
+		} else {
+			p.Objects, p.Bytes, p.Copied = p.Objects-counted.Objects, p.Bytes-counted.Bytes, p.Copied-s.copied
+		}
+	})
+	return err
+}
+
+// takeFlaws returns those of a shard, and forgets them.
+func (p *Plan) takeFlaws(id ident.Shard) Flaws {
+	flaws := slices.DeleteFunc(p.Flaws(), func(f Flaw) bool { return !strings.HasPrefix(f.Key, config.ShardPrefix(id)) })
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, f := range flaws {
+		delete(p.flaws, f.Key)
+	}
+	return flaws
+}

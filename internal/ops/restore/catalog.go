@@ -1,0 +1,191 @@
+package restore
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/shoal-fs/shoal/internal/base/bucket"
+	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/base/level"
+	"github.com/shoal-fs/shoal/internal/proto/config"
+)
+
+// A vault is a prefix that holds the backups of one tree. They share its packs and runs, which have the keys that they have
+// in the tree's bucket. It has no configuration, so no node can start on it.
+const (
+	vaultKey = "backup/tree"
+	// A backup exists once its catalog is under keptPrefix. That moves to expiredPrefix while its objects are deleted.
+	keptPrefix, expiredPrefix = "backup/kept/", "backup/expired/"
+
+	catalogVersion = 1
+)
+
+// errNoVault means that `shoal backup` has never written to a prefix.
+var errNoVault = errors.New("`shoal backup` has stored nothing there")
+
+// vault is such a prefix. Its exported fields are what vaultKey holds.
+type vault struct {
+	Cluster ident.Cluster `json:"cluster,string"`
+	ID      uint32        `json:"id"` // It tells one tree's vaults apart.
+
+	store *config.Store
+}
+
+// catalog describes one backup: for each shard, a checkpoint that has all of the snapshot.
+type catalog struct {
+	Version  int
+	Snapshot ident.Epoch
+	Taken    time.Time
+	Shards   []config.Checkpoint
+	// These are as in the configuration at the end of the backup.
+	CacheID           ident.CacheID
+	Epoch, Unrepaired ident.Epoch
+	Level             level.Level
+	Policy            config.Policy
+	Schedule          []config.Series
+}
+
+// summedCatalog is a catalog as it is stored.
+type summedCatalog struct {
+	Sum     uint64          `json:"sum,string"`
+	Catalog json.RawMessage `json:"catalog"`
+}
+
+// name sorts as the snapshots were taken.
+func (c *catalog) name() string { return c.Taken.UTC().Format("2006-01-02T150405.000Z") }
+
+func openVault(ctx context.Context, b bucket.Bucket) (*vault, error) {
+	v := &vault{store: config.NewPatientStore(b, ident.NewRandom())}
+	object, _, err := v.store.Get(ctx, vaultKey)
+	if errors.Is(err, bucket.ErrNotFound) {
+		return v, errNoVault
+	} else if err == nil {
+		err = json.Unmarshal(object, v)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("reading %s among the backups: %w", vaultKey, err)
+	}
+	return v, nil
+}
+
+// claimVault opens a tree's vault, and makes one of an empty prefix.
+func claimVault(ctx context.Context, b bucket.Bucket, tree *config.Config) (*vault, error) {
+	const cure = "so it was left as it is: give --to an empty prefix, or one with this file system's backups"
+	v, err := openVault(ctx, b)
+	if errors.Is(err, errNoVault) {
+		if key, err := firstObject(ctx, v.store); err != nil || key != "" {
+			return nil, cmp.Or(err, fmt.Errorf("the target is not empty (it holds %q), %s", key, cure))
+		}
+		object, _ := json.Marshal(vault{Cluster: tree.Cluster, ID: ident.NewRandom().Uint32()}) // Plain fields cannot fail.
+		if err := v.store.Put(ctx, vaultKey, object, bucket.IfAbsent); err != nil && !errors.Is(err, bucket.ErrCondition) {
+			return nil, fmt.Errorf("writing to the target: %w", err)
+		}
+		v, err = openVault(ctx, b)
+	}
+	if err != nil {
+		return nil, err
+	} else if v.Cluster != tree.Cluster {
+		return nil, fmt.Errorf("the target is not empty (it holds backups of cluster %v), %s", v.Cluster, cure)
+	}
+	names, err := v.names(ctx, keptPrefix)
+	if err != nil || len(names) == 0 {
+		return v, err
+	}
+	// Two copies of one stopped bucket go on to store different objects under the same keys.
+	last, err := v.read(ctx, keptPrefix+names[len(names)-1])
+	if err == nil && !tree.Lineage().Includes(last.CacheID, last.Epoch) {
+		err = fmt.Errorf("the target holds backups of another copy of this file system, %s", cure)
+	}
+	return v, err
+}
+
+// names returns those of the catalogs under a prefix, oldest first.
+func (v *vault) names(ctx context.Context, prefix string) (names []string, _ error) {
+	for after, more := "", true; more; {
+		page, goesOn, err := v.store.List(ctx, prefix, after)
+		if err != nil {
+			return nil, fmt.Errorf("listing the backups: %w", err)
+		}
+		for _, object := range page {
+			names, after = append(names, strings.TrimPrefix(object.Key, prefix)), object.Key
+		}
+		more = goesOn
+	}
+	return names, nil
+}
+
+func (v *vault) read(ctx context.Context, key string) (*catalog, error) {
+	var stored summedCatalog
+	c := new(catalog)
+	object, _, err := v.store.Get(ctx, key)
+	switch {
+	case err != nil:
+	case json.Unmarshal(object, &stored) != nil || xxh3.Hash(stored.Catalog) != stored.Sum:
+		err = errors.New("it is damaged: put it back from a copy, or delete it to give that backup up")
+	case json.Unmarshal(stored.Catalog, c) != nil || c.Version != catalogVersion || c.Level > level.Current:
+		err = errors.New("a later release has written it: run that one")
+	default:
+		return c, nil
+	}
+	return nil, fmt.Errorf("reading the catalog %s: %w", key, err)
+}
+
+func (v *vault) write(ctx context.Context, prefix string, c *catalog) error {
+	plain, _ := json.Marshal(c) // Plain fields cannot fail.
+	object, _ := json.Marshal(summedCatalog{xxh3.Hash(plain), plain})
+	return v.store.Put(ctx, prefix+c.name(), object, bucket.Always)
+}
+
+// Backups returns the names of those that `shoal backup` has finished in a bucket, oldest first.
+func Backups(ctx context.Context, b bucket.Bucket) ([]string, error) {
+	v, err := openVault(ctx, b)
+	if err != nil {
+		return nil, err
+	}
+	return v.names(ctx, keptPrefix)
+}
+
+// Open returns the tree in one of the Backups. Without a name it takes the newest, or else is FromStoppedBucket.
+func Open(ctx context.Context, b bucket.Bucket, name string) (*Source, error) {
+	v, err := openVault(ctx, b)
+	if errors.Is(err, errNoVault) && name == "" {
+		return FromStoppedBucket(ctx, b)
+	} else if err != nil {
+		return nil, err
+	}
+	names, err := v.names(ctx, keptPrefix)
+	switch {
+	case err != nil:
+		return nil, err
+	case len(names) == 0:
+		return nil, errors.New("no backup to the source has finished: repeat `shoal backup`")
+	case name == "":
+		name = names[len(names)-1]
+	case !slices.Contains(names, name):
+		return nil, fmt.Errorf("the source has no backup named %q: `shoal backup --list` has the names", name)
+	}
+	c, err := v.read(ctx, keptPrefix+name)
+	if err != nil {
+		return nil, err
+	}
+	return &Source{
+		Backup: name, bucket: readOnly{b}, cluster: v.Cluster, epoch: c.Epoch, shards: c.Shards, snapshot: c.Snapshot,
+		level: c.Level, offered: c.Level, unrepaired: c.Unrepaired, snapshots: config.Snapshots{Schedule: c.Schedule},
+		policy: c.Policy,
+		checkUnchanged: func(ctx context.Context) error {
+			_, err := v.read(ctx, keptPrefix+name)
+			if errors.Is(err, bucket.ErrNotFound) {
+				return errors.New("the backup has expired meanwhile: restore a newer one to another empty prefix")
+			}
+			return err
+		},
+	}, nil
+}
