@@ -41,7 +41,8 @@ type Options struct {
 	Name string
 	// ChangeEvery and SnapshotEvery are mean pauses.
 	ChangeEvery, SnapshotEvery time.Duration
-	// MayFail, if set, reports whether the bucket has lately denied objects that it has. A read that has failed is then repeated.
+	// MayFail, if set, reports whether the bucket has lately denied objects that it has. A read that has failed is then repeated,
+	// and a change that has failed is the last.
 	MayFail func() bool
 	// BackUp, if set, is given each snapshot that has been judged. It reports whether it has backed that up.
 	BackUp func(ctx context.Context, snapshot string) (bool, error)
@@ -63,7 +64,9 @@ type Run struct {
 	states []state
 	// stepping is closed once the change that is under way is in states. It is nil between two.
 	stepping chan struct{}
-	failure  error
+	// doubted is the state before a change that was allowed to fail, and so may not have been made. None follows it.
+	doubted state
+	failure error
 }
 
 type snapshot struct {
@@ -95,6 +98,9 @@ func Start(ctx context.Context, o Options) (*Run, error) {
 }
 
 func (r *Run) change(ctx context.Context, _ *rand.Rand) error {
+	if r.doubted != nil {
+		return nil
+	}
 	stepping := make(chan struct{})
 	defer close(stepping)
 	r.mu.Lock()
@@ -103,6 +109,9 @@ func (r *Run) change(ctx context.Context, _ *rand.Rand) error {
 	err := r.script.step(ctx)
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	if errors.Is(err, syscall.EIO) && r.o.MayFail != nil && r.o.MayFail() {
+		r.doubted, err = r.states[len(r.states)-1], nil
+	}
 	if r.states, r.stepping = append(r.states, r.script.state()), nil; err != nil {
 		return fmt.Errorf("change %d beside the snapshots: %w", r.script.names, err)
 	}
@@ -175,6 +184,9 @@ func (r *Run) allowed() []state {
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	if r.doubted != nil {
+		return append(r.states[:count:count], r.doubted)
+	}
 	return r.states[:count]
 }
 
@@ -287,7 +299,7 @@ func (r *Run) Stop() (taken int, _ error) {
 // Audit follows Stop. It reads the live folder and the snapshots that are left, through a client that has cached nothing.
 func (r *Run) Audit(ctx context.Context, fresh *fsclient.Client) error {
 	live, err := look(ctx, fresh, r.script.root.ino)
-	if err == nil {
+	if err == nil && !maps.Equal(live.state, r.doubted) {
 		err = live.state.difference(r.script.state())
 	}
 	if err != nil {
