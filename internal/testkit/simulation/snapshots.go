@@ -27,6 +27,10 @@ func (r *run) startSnapshots(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	pace := pick(random, 30*time.Millisecond, 150*time.Millisecond)
+	if ShrinksLimits(seed) { // A shard then flushes only some twenty changes a second, most of which the load needs.
+		pace = 2 * r.shape.load.Pace
+	}
 	var backUp func(context.Context, string) (bool, error)
 	if seed%3 == 0 {
 		r.vault = &vault{run: r, bucket: r.NewBucket(), operator: r.Admin(), random: ident.SeededRandom(seed << 28)}
@@ -35,7 +39,7 @@ func (r *run) startSnapshots(ctx context.Context) error {
 	r.chronicle, err = chronicle.Start(ctx, chronicle.Options{
 		Client: c, Admin: r.Admin(), Seed: seed, Name: "chronicle", BackUp: backUp,
 		MayFail:     func() bool { return r.load.Allowed(syscall.EIO, r.load.Now()-history.StallLimit) },
-		ChangeEvery: pick(random, 30*time.Millisecond, 150*time.Millisecond), SnapshotEvery: pick(random, time.Second, 3*time.Second),
+		ChangeEvery: pace, SnapshotEvery: pick(random, time.Second, 3*time.Second),
 	})
 	return err
 }
