@@ -49,6 +49,7 @@ Instead, each owner's small changes may take a share of an eighth of the capacit
 
 ## What it costs, and what is left
 Frames that are flushed during a burst are not in the caches, so their first reader goes to the bucket. Flushes and repairs are put off, so unflushed data stays longer with two copies after a crash.
+Sixteen writers of 64 KiB on four cores lost 2% with default journals (140 and 146 MiB/s, against 142 and 149). With journals of 256 or 384 MiB, which filled, they lost 4 to 19% in noisy runs, and the cause was not traced.
 No run was long enough to show a saturated cluster with full journals, where flushes take their share again. No drain was timed under such a load.
 
 A small change still waits for a payload of its own shard that has its position, and for a disk's write that has begun. At 10 MB/s, or 20 MiB/s of disk, that alone can take half a second.
