@@ -22,6 +22,31 @@ Three nodes ran on four cores of a shared machine, with their journals in memory
 | The owner recalls the leases of a folder that is being emptied in one round | `rm -rf` after another mount's `du`, zoned: 1.42 to 1.59 s | 1.07 to 1.20 s | Holders look up again what was not removed |
 | A mount has at least 12 of Go's processors | The mean rename of a job that pauses, flat: 2,197 µs | 1,035 µs | Medians rose by up to 10% on four cores |
 
+## All together
+
+Release 0.3.0 and this code took turns three times on a quiet machine of 32 cores, with six nodes and four mounts on one disk. This code also had the other changes of its day. Figures are medians, and the tree is Go's `net`.
+
+| | flat, 0.3.0 | flat | zoned, 0.3.0 | zoned |
+| --- | --- | --- | --- | --- |
+| 8 MiB in 8 KiB writes, ms | 1,123 | 1,195 | 2,573 | 2,658 |
+| `cp` of 128 MiB, ms | 1,810 | 828 | 3,375 | 1,071 |
+| The same within a mount, ms | 3,236 | 864 | 6,190 | 1,060 |
+| untar, ms | 3,502 | 3,195 | 7,323 | 7,119 |
+| `chmod -R`, ms | 782 | 737 | 1,322 | 1,510 |
+| `rm -rf`, with no `du` before it, ms | 952 | 754 | 1,402 | 1,533 |
+| `crowded-folder`, tasks/s | 763 | 804 | 404 | 453 |
+
+Only the copies gain much. A commit takes about 1 ms on that disk, and the other commands are a chain of commits, of which none was removed. Why the zoned `chmod -R` and `rm -rf` became slower is not known.
+
+`shoal bench loads --duration 2s` also ran once for each of five shapes, flat, against MooseFS with `--sync`. These are Shoal's rates over MooseFS's. The kernel had no way to delay MooseFS's packets, so it did not run zoned.
+
+| Shape | 1 | 2 | 3 | 4 | 5 | geometric mean |
+| --- | --- | --- | --- | --- | --- | --- |
+| `job-starts` | 1.68 | 1.68 | 2.30 | 2.54 | 2.01 | 2.01 |
+| `republished-tiles` | 1.67 | 1.21 | 1.33 | 1.47 | 1.40 | 1.41 |
+| `fresh-frames` | 1.35 | 1.35 | 1.34 | 0.76 | 1.45 | 1.22 |
+| `crowded-folder` | 0.44 | 0.43 | 0.45 | 0.39 | 0.47 | 0.43 |
+
 ## Why each is safe
 
 - **Copies.** After the reply, the kernel discards the pages at both ends of the range, with any stores in them (`__fuse_copy_file_range`). So a mount with writable mappings leaves copies to the kernel.

@@ -29,6 +29,8 @@ Three nodes and two mounts ran on four shared cores, with `--zone-round-trip 1ms
 | With it, four runs in flight, and a refusal of each that comes out of turn | 0.14, 0.17 | 0.86, 1.00 | 0.83, 1.11 |
 | Eight in flight, and the owner lets a run wait for its turn | 0.16, 0.17 | 0.20, 0.23 | 0.58, 0.58 |
 
+On a quiet machine of 32 cores, with six nodes, 8 MiB in such writes took 157 to 162 ms with the option, and 2,584 to 2,761 ms without. `cp` took 364 to 380 ms, against 1,007 to 1,085. Each ran three times.
+
 Joining adjacent writes gives nearly all of a frame's gain. A write is sent at once if none is in flight, and otherwise joins the next run.
 
 The first guess was that runs would seldom overtake each other, since they share a connection. But the pipeline gained almost nothing. Each run is sent by a goroutine of its own, and Go starts the newest first.
@@ -38,3 +40,5 @@ The owner now holds an early run for up to 100 ms. It may not wait for ever, sin
 
 `shoal check save-on-close` runs the history checker through the servers' faults, and through crashes and restarts of the mounts. Its usual files are open on every mount, and so would never get the lease.
 Each client therefore also writes new files in bursts, and the others look at them just after a write has returned.
+
+A run of 100 s passed, with 16 faults and 383,479 calls. With owners that did not recall for a `stat`, a run of 3 s found dozens of histories that no order explains.

@@ -188,8 +188,10 @@ var grantSchedules = []struct {
 
 	{name: "grant comes after the lock is broken", rule: fsclient.RuleConfirmLateGrant, play: func(s grantScene) error {
 		s.must(s.f.check(s.ctx, s.holder.c))
-		owner := s.owner(s.f.ino)
-		s.Net.Cut(owner, "holder")
+		nodes := s.Names(simcluster.AllNodes)
+		for _, node := range nodes { // The replicas tell of a grant too.
+			s.Net.Cut(string(node), "holder")
+		}
 		late := background(func() error { return s.holder.open.TryLock(s.ctx, exclusive) })
 		time.Sleep(50 * time.Millisecond)
 		s.Cut("holder")
@@ -197,7 +199,9 @@ var grantSchedules = []struct {
 		rival := s.rival.Open(s.f.ino)
 		s.must(refused(rival.TryLock(s.ctx, exclusive), syscall.EAGAIN))
 		s.must(rival.WaitLock(s.ctx, exclusive))
-		s.Net.Heal(owner, "holder")
+		for _, node := range nodes {
+			s.Net.Heal(string(node), "holder")
+		}
 		s.Heal("holder")
 		if err := refused(late(), syscall.EAGAIN); err != nil {
 			return err
