@@ -95,6 +95,7 @@ A file describes the code as it was then, and may use names that have since chan
 - [Direct reads, and pages only under leases](direct-reads.md)
 - [Which shared mappings to allow](mappings.md)
 - [Immutable files and trees](immutable.md)
+- [Trimming a request, and the first touch](mount-requests.md)
 - [Names without timeouts](names.md)
 - [Node ids, and folders that move](node-ids.md)
 - [Moving folders without making a loop](folder-moves.md)

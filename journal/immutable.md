@@ -29,6 +29,8 @@ From then on its handles count in none of the mount's caches, which take the fil
 
 **The owner decides when a read-only file is published.** A client that did so at `chmod` could not know of a maker on another worker. So such a file is born marked as unclosed, and its maker's close costs one more commit.
 
+[The figures](mount-requests.md#figures) stand beside those of ordinary files.
+
 ## Wrong guesses
 
 - Names and attributes were first kept only if they had come under a lease. What has just been made immutable has just changed, and so gets none. A test of a frozen mount hung on that.

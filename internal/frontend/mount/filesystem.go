@@ -97,6 +97,8 @@ func newFileSystem(state *State, log *slog.Logger) *fileSystem {
 // plantRoot gives the file system the root that its credential has.
 func plantRoot(fs *fileSystem, credential *creds.Credential) {
 	fs.label, fs.rootIno = labelFor(credential), credential.Identity().Root()
+	fs.mu.Lock() // a signal may already be ending the mount
+	defer fs.mu.Unlock()
 	fs.addNode(&node{id: fusedev.RootID, ino: fs.rootIno, isDir: true})
 }
 

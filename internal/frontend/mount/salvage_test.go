@@ -12,6 +12,7 @@ import (
 
 	"github.com/shoal-fs/shoal/internal/base/creds"
 	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/base/rule"
 	"github.com/shoal-fs/shoal/internal/base/wire"
 	"github.com/shoal-fs/shoal/internal/frontend/mount"
 	"github.com/shoal-fs/shoal/internal/lab/devcluster"
@@ -94,12 +95,20 @@ func checkpointWithoutBytes(ctx context.Context, t *testing.T, c *devcluster.Clu
 	t.Fatal("no node has stored a checkpoint:", err)
 }
 
-// The write must not be flushed before the nodes die, which only the clock sees to.
 func TestAnOldReaderGetsNoPagesThatANewOneHasFilledAfterASalvage(t *testing.T) {
+	fillBesideAnOldReader(t)
+}
+
+func TestWithoutItsRuleAnOldReaderGetsANewOnesPages(t *testing.T) {
+	fillBesideAnOldReader(t, mount.RuleNoFillAcrossUndo)
+}
+
+// The write must not be flushed before the nodes die, which only the clock sees to.
+func fillBesideAnOldReader(t *testing.T, omitted ...*rule.Rule) {
 	devtest.Costly(t)
 	ctx, c, a, shoal := ownCluster(t)
 	_, salvage := salvageSteps(ctx, t, c, shoal)
-	cached := mountOf(t, c, mount.RuleDirectReads, mount.RuleBacking)
+	cached := mountOf(t, c, append(omitted, mount.RuleDirectReads, mount.RuleBacking)...)
 	a.write("texture", "flushed")
 	shoal("flush")
 	writeAt(t, a.open("texture", os.O_WRONLY), 0, "undone!")
@@ -117,6 +126,11 @@ func TestAnOldReaderGetsNoPagesThatANewOneHasFilledAfterASalvage(t *testing.T) {
 	fill := func() error {
 		_, err := unix.Sendfile(int(copied.Fd()), int(later.Fd()), nil, len(buf))
 		return err
+	}
+	if omitted != nil {
+		must(t, fill())
+		wantEqual(t, "what the old reader gets", readAt(t, old, 0, len(buf)), "flushed")
+		return
 	}
 	wantError(t, fill(), unix.EIO)
 	if n, err := old.ReadAt(buf, 0); !errors.Is(err, unix.EIO) {
