@@ -141,6 +141,9 @@ func searchLog(ctx context.Context, cluster *admin.Cluster, query auditsearch.Qu
 		notes = append(notes, fmt.Sprintf("Paths are not whole, since the tree cannot be read: %v", err))
 	}
 	result, err := auditsearch.Search(ctx, cluster.Bucket, tree, query)
+	if err == nil && result.Unplaced > 0 {
+		notes = append(notes, fmt.Sprintf("%d events have no whole path, and may concern this one: search without --path to see them.", result.Unplaced))
+	}
 	return result, notes, err
 }
 

@@ -1,6 +1,7 @@
 package auditsearch
 
 import (
+	"cmp"
 	"context"
 	"path"
 	"slices"
@@ -47,40 +48,52 @@ func (h *history) sort() {
 	}
 }
 
-// placeOf returns an inode's name at a time. in is as in survey.Namer.Place.
-func (h *history) placeOf(ctx context.Context, ino, in ident.Ino, at time.Time) (event.Place, error) {
+// placeOf returns an inode's name at a time, or with the zero time its last. in is as in survey.Namer.Place.
+func (h *history) placeOf(ctx context.Context, ino, in ident.Ino, at time.Time) (place event.Place, err error) {
 	moves := h.moves[ino]
-	switch next, _ := slices.BinarySearchFunc(moves, at, func(m move, at time.Time) int { return m.until.Compare(at) }); {
-	case next < len(moves):
+	next, _ := slices.BinarySearchFunc(moves, at, func(m move, at time.Time) int { return m.until.Compare(at) })
+	if next < len(moves) && !at.IsZero() {
 		return moves[next].from, nil
-	case next > 0 && moves[next-1].to.Dir != 0 && !isPrivate(moves[next-1].to):
-		return moves[next-1].to, nil
-	case next > 0: // By the clocks of two nodes, a folder may seem to be removed before what was in it.
-		return moves[next-1].from, nil
-	case h.tree == nil:
-		return event.Place{}, nil
 	}
-	return h.tree.Place(ctx, ino, in)
+	if end := slices.IndexFunc(moves, func(m move) bool { return m.to.Dir == 0 || isPrivate(m.to) }); end >= 0 {
+		return moves[end].from, nil
+	}
+	if h.tree != nil {
+		place, err = h.tree.Place(ctx, ino, in)
+	}
+	if len(moves) > 0 {
+		place = cmp.Or(place, moves[len(moves)-1].to)
+	}
+	return place, err
+}
+
+// pathOf returns an inode's path at a time. Moves on different nodes are ordered only by their clocks, so those within a
+// moment of each other may seem to form a loop. It then goes by the last names, which cannot.
+func (h *history) pathOf(ctx context.Context, start, in ident.Ino, at time.Time) (string, error) {
+	whole, err := survey.PathBy(start, func(ino ident.Ino) (event.Place, error) {
+		if ino != start {
+			return h.placeOf(ctx, ino, 0, at)
+		}
+		return h.placeOf(ctx, ino, in, at)
+	})
+	if err == nil && !path.IsAbs(whole) && !at.IsZero() && h.tree != nil {
+		return h.pathOf(ctx, start, in, time.Time{})
+	}
+	return whole, err
 }
 
 func (h *history) locate(ctx context.Context, e *event.Event) (found Found, err error) {
-	pathOf := func(start ident.Ino, name event.Text) (whole event.Text) {
-		if start == 0 || err != nil {
-			return ""
-		}
+	pathOf := func(start, in ident.Ino, name event.Text) event.Text {
 		var above string
-		above, err = survey.PathBy(start, func(ino ident.Ino) (event.Place, error) {
-			if ino == e.Ino && name == "" {
-				return h.placeOf(ctx, ino, e.From.Dir, e.Time)
-			}
-			return h.placeOf(ctx, ino, 0, e.Time)
-		})
+		if start != 0 && err == nil {
+			above, err = h.pathOf(ctx, start, in, e.Time)
+		}
 		return event.Text(path.Join(above, string(name)))
 	}
 	if found.Event = *e; e.From.Name == "" {
-		found.Path = pathOf(e.Ino, "")
+		found.Path = pathOf(e.Ino, e.From.Dir, "")
 	} else {
-		found.Path, found.NewPath = pathOf(e.From.Dir, e.From.Name), pathOf(e.To.Dir, e.To.Name)
+		found.Path, found.NewPath = pathOf(e.From.Dir, 0, e.From.Name), pathOf(e.To.Dir, 0, e.To.Name)
 	}
 	return found, err
 }

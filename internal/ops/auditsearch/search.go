@@ -47,6 +47,8 @@ type Result struct {
 	Found []Found
 	// Damaged are the keys of the objects that could not be searched.
 	Damaged []string
+	// Unplaced counts the events that were left out only because their paths are not whole.
+	Unplaced int
 }
 
 func (q *Query) admits(e *event.Event) bool {
@@ -98,6 +100,8 @@ func Search(ctx context.Context, b bucket.Bucket, tree *survey.Namer, q Query) (
 		found, err := past.locate(ctx, e)
 		if q.admitsPaths(&found) {
 			result.Found = append(result.Found, found)
+		} else if found.Path != "" && !path.IsAbs(string(found.Path)) {
+			result.Unplaced++
 		}
 		if len(result.Found) > MaxFound {
 			return fmt.Errorf("over %d events match: narrow the search", MaxFound)

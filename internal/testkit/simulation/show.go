@@ -16,18 +16,25 @@ import (
 	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/frontend/fsclient"
 	"github.com/shoal-fs/shoal/internal/ops/admin"
+	"github.com/shoal-fs/shoal/internal/ops/auditsearch"
+	"github.com/shoal-fs/shoal/internal/proto/config"
+	"github.com/shoal-fs/shoal/internal/proto/event"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 	"github.com/shoal-fs/shoal/internal/proto/project"
+	"github.com/shoal-fs/shoal/internal/proto/project/survey"
 	"github.com/shoal-fs/shoal/internal/testkit/simcluster"
 )
 
 const showName = "show"
 
 // show is a folder that artists keep rearranging, while it becomes a project and gets a quota that they soon reach.
+// The audit log is on.
 type show struct {
 	mu      sync.Mutex
 	folders []ident.Ino // The first is the top. Some may have been removed.
 	files   []ident.Ino
+	// removed counts the removals that were acknowledged, and doubtful those that failed in a way that leaves it open.
+	removed, doubtful int
 	// ceiling is what the usage may never pass, once the quota binds.
 	ceiling project.Usage
 	// turns is held by each artist for one change, and by the operator for the moment at which the quota is set.
@@ -44,6 +51,9 @@ func (r *run) startShow(random *rand.Rand) error {
 	}
 	top, err := c.Create(r.ctx, fsop.User{}, fsop.Create{Dir: ident.Root, Name: showName, Mode: syscall.S_IFDIR | 0o755})
 	if err != nil {
+		return err
+	}
+	if err := r.Admin().ChangePolicy(r.ctx, config.PolicyChange{Audit: new(true)}); err != nil {
 		return err
 	}
 	r.show = &show{folders: []ident.Ino{top.Ino}, ceiling: project.NoLimit, turns: semaphore.NewWeighted(artists)}
@@ -102,16 +112,18 @@ func (s *show) change(ctx context.Context, c *fsclient.Client, random *rand.Rand
 	s.mu.Unlock()
 	name, otherName, user := fmt.Sprint(random.IntN(4)), fmt.Sprint(random.IntN(4)), fsop.User{}
 	var made fsop.Attr
-	switch kind := random.IntN(12); {
+	const removal = 8
+	kind := random.IntN(12)
+	switch {
 	case kind < 2:
 		made, err = c.Create(ctx, user, fsop.Create{Dir: dir, Name: name, Mode: syscall.S_IFDIR | 0o755})
-	case kind < 4 || file == 0:
+	case kind < 4 || file == 0 && kind != removal:
 		made, err = c.Create(ctx, user, fsop.Create{Dir: dir, Name: name, Mode: syscall.S_IFREG | 0o644})
 	case kind < 7:
 		err = c.Rename(ctx, user, fsop.Rename{Dir: dir, Name: name, NewDir: other, NewName: otherName, Exchange: oneIn(random, 4)})
 	case kind < 8:
 		_, err = c.Link(ctx, user, fsop.Link{Dir: dir, Name: name, Ino: file})
-	case kind < 9:
+	case kind == removal:
 		err = c.Remove(ctx, user, fsop.Remove{Dir: dir, Name: name, IsDir: oneIn(random, 4)})
 	default:
 		f := c.Open(file)
@@ -132,6 +144,27 @@ func (s *show) change(ctx context.Context, c *fsclient.Client, random *rand.Rand
 	refusals := []error{syscall.EDQUOT, syscall.EEXIST, syscall.EINVAL, syscall.EISDIR, syscall.ENOENT, syscall.ENOTDIR, syscall.ENOTEMPTY, syscall.ESTALE}
 	if slices.Contains(refusals, err) {
 		return nil
+	} else if kind == removal && err == nil {
+		s.removed++
+	} else if kind == removal {
+		s.doubtful++
+	}
+	return err
+}
+
+// auditLog checks that the log has each of the show's removals once.
+func (s *show) auditLog(ctx context.Context, operator *admin.Cluster) error {
+	for operator.ShipEvents(ctx) != nil && clock.Sleep(ctx, time.Second) == nil {
+	}
+	router, err := operator.Router(ctx)
+	if err != nil {
+		return err
+	}
+	defer router.Close()
+	tree := &survey.Namer{Shards: survey.Shards{Router: router, Client: operator.Client}}
+	result, err := auditsearch.Search(ctx, operator.Bucket, tree, auditsearch.Query{Path: showName, Ops: []event.Op{event.Remove}})
+	if err == nil && (len(result.Found) < s.removed || len(result.Found) > s.removed+s.doubtful) {
+		err = fmt.Errorf("the audit log has %d of the show's %d removals, and %d without a path", len(result.Found), s.removed, result.Unplaced)
 	}
 	return err
 }
@@ -164,5 +197,5 @@ func (r *run) auditUsage(ctx context.Context, c *fsclient.Client) error {
 		err = fmt.Errorf("the project counts %+v, a walk finds %+v, and the quota is %+v", counted.Usage, walked, r.show.ceiling)
 	}
 	r.note("the project has %+v of %+v", walked, r.show.ceiling)
-	return err
+	return errors.Join(err, r.show.auditLog(ctx, r.Admin()))
 }
