@@ -114,6 +114,12 @@ func printStatus(out io.Writer, s *admin.Status) error {
 	fmt.Fprintf(out, "Bucket: %d PUTs, %d GETs, %d throttled. Leases revoked: %d.\n", s.Bucket.Puts, s.Bucket.Gets, s.Bucket.Throttled, s.Revocations)
 	printReads(out, s.Reads)
 	printUpgrade(out, &s.Upgrade)
+	if s.ACLs {
+		fmt.Fprintln(out, "POSIX ACLs are allowed.")
+	}
+	if s.AuditLog {
+		fmt.Fprintln(out, "The audit log is on.")
+	}
 	if len(s.Drained) > 0 {
 		fmt.Fprintf(out, "Drained, and kept out until `shoal node drain --undo`: %s.\n", strings.Trim(fmt.Sprint(s.Drained), "[]"))
 	}

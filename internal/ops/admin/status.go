@@ -49,6 +49,9 @@ type Status struct {
 	Load uint64 `json:"load"`
 	// Evicted lists the clients that the nodes refuse.
 	Evicted []string `json:"evicted"`
+	// ACLs and AuditLog say whether those are on.
+	ACLs     bool `json:"acls"`
+	AuditLog bool `json:"audit_log"`
 	// Slowed lists the users and hosts that an operator has slowed.
 	Slowed []config.Slowing `json:"slowed"`
 	// Drained lists the names that an operator has drained, under which no new node joins. It leaves out those of an autoscaler.
@@ -178,6 +181,8 @@ func (s *sight) status() *Status {
 		Evicted:               append([]string{}, s.Evicted...),
 		Drained:               slices.DeleteFunc(append([]ident.NodeName{}, s.Barred...), func(name ident.NodeName) bool { return !s.Withheld(name) }),
 		Parked:                append([]ident.NodeName{}, s.Parked...),
+		ACLs:                  s.Policy.ACLs,
+		AuditLog:              s.Policy.Audit,
 		Slowed:                s.slowed(),
 		Awaited:               s.awaited(),
 		Claimed:               s.claimed(),
