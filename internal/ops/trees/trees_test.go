@@ -10,6 +10,7 @@ import (
 	"os"
 	"strings"
 	"testing"
+	"testing/fstest"
 	"testing/synctest"
 	"time"
 
@@ -234,5 +235,22 @@ func TestARepeatFinishesAnInterruptedJob(t *testing.T) {
 		}
 		s.wantTree("branch", want)
 		s.wantRoot("[d branch/]")
+	})
+}
+
+func TestTheGoClientReadsASnapshot(t *testing.T) {
+	withShot(t, func(s studio) {
+		s.must(s.Admin().CreateSnapshot(s.ctx, "monday", nil), s.job(root).Remove(s.ctx, "/shot"))
+		past, err := s.tree.Snapshot("monday")
+		s.must(err)
+		pass, err := fs.Sub(past, "shot/pass0/v0")
+		s.must(err, fstest.TestFS(pass, "frame0", "frame12"))
+		if data, err := fs.ReadFile(past, "shot/latest/v1/frame1"); !bytes.Equal(data, bytes.Repeat([]byte{1}, 1000)) {
+			s.Errorf("through a link, the snapshot gives %d bytes: %v", len(data), err)
+		}
+		all, err := s.tree.Snapshots()
+		if _, absent := s.tree.Snapshot("tuesday"); len(all) != 1 || all[0].Name != "monday" || !errors.Is(absent, fs.ErrNotExist) {
+			s.Errorf("the snapshots are %v (%v), and another gives %v", all, err, absent)
+		}
 	})
 }

@@ -74,6 +74,8 @@ type Shard struct {
 	// Collect says that garbage is due to be looked at: Wasteful packs, and objects that are Emptied.
 	Collect, Wasteful, Emptied bool
 	OverlayTooLarge            bool
+	// Stuck means that the last flush could not read its metadata. Writers may be waiting until one can.
+	Stuck bool
 }
 
 // Spared describes the patches that the last flush left to unlinked files. It is zero if there were none.
@@ -125,6 +127,9 @@ func Decide(s *Shard) (work Work) {
 		case (dirty >= s.FlushAt || manyPatches.Exceeded(s.Patches)) && age >= 2*settleFor:
 			work.FlushThrough = s.Ages.OlderThan(settleFor)
 		}
+	}
+	if s.Stuck && !hasPatches {
+		work.FlushThrough, work.SpareAfter = s.Visible, SpareNothing
 	}
 	work.Compact = s.Collect && s.Wasteful && s.Pressure <= HighPressure
 	work.Checkpoint = work.FlushThrough > 0 || s.Collect && s.Emptied || untrimmed && overdue ||

@@ -57,6 +57,7 @@ func TestDecide(t *testing.T) {
 		"many patches count as much":            {dirtyFor(10, mib, func(s *Shard) { s.Patches = 8193 }), flush(last-5, sparing)},
 		"nothing hidden goes":                   {dirtyFor(120, mib, func(s *Shard) { s.Visible = s.OldestPatch - 1 }), Work{}},
 		"what was spared is not overdue":        {dirtyFor(200, 20*mib, func(s *Shard) { s.Spared = Spared{last - 50, 19 * mib} }), Work{SpareAfter: sparing}},
+		"a stuck shard flushes with no patch":   {dirtyFor(0, 0, func(s *Shard) { s.Patches, s.Stuck = 0, true }), flush(last, SpareNothing)},
 		"pressure ends sparing":                 {dirtyFor(200, mib, func(s *Shard) { s.Spared, s.Pressure = Spared{last - 50, mib}, 0.3 }), flush(last, SpareNothing)},
 		"some pressure takes a big flush":       {dirtyFor(1, 8*mib, at(0.5, 0)), flush(last, SpareNothing)},
 		"some pressure leaves a small one":      {dirtyFor(60, 7*mib, at(0.5, 0)), Work{SpareAfter: SpareNothing}},

@@ -207,7 +207,7 @@ func (o *owner) workDue(now clock.Instant, collect bool) flushpolicy.Work {
 	summary := o.commits.Summary()
 	s.Patches, s.DirtyBytes, s.Wasteful = summary.Patches, summary.DirtyBytes, summary.Wasteful() && now >= o.tiering.compactAfter
 	s.RecordBytes = max(recordOverhead, o.tiering.headers.mean(int64(s.Last-s.Trimmed)))
-	if o.tiering.stuck.Load() || o.tiering.trouble.Load() != nil { // A failing flush is tried until it works.
+	if s.Stuck = o.tiering.stuck.Load(); s.Stuck || o.tiering.trouble.Load() != nil { // A failing flush is tried until it works.
 		s.FlushAfter = 0
 	}
 	s.Emptied, s.OverlayTooLarge = len(o.emptied) > 0, o.overlayTooLarge()

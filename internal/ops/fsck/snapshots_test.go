@@ -1,0 +1,83 @@
+package fsck_test
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/ops/salvage"
+	"github.com/shoal-fs/shoal/internal/proto/config"
+	"github.com/shoal-fs/shoal/internal/testkit/simcluster"
+)
+
+func (w *world) readPast(snapshot string, ino ident.Ino) ([]byte, error) {
+	number, err := w.c.FindSnapshot(w.ctx, snapshot)
+	if err != nil {
+		return nil, err
+	}
+	data := make([]byte, 2<<20)
+	n, err := w.c.Snapshot(number).Open(ino).Read(w.ctx, data, 0)
+	return data[:n], err
+}
+
+// The second snapshot is taken in the middle of a flush, whose checkpoint so has its mark without the bytes before that.
+func TestASalvageKeepsTheSnapshotsThatWereStored(t *testing.T) {
+	for _, configurationLost := range []bool{false, true} {
+		t.Run(fmt.Sprint("configurationLost=", configurationLost), func(t *testing.T) {
+			simulate(t, simcluster.Options{Seed: 1, Shards: 1}, func(w *world) {
+				f := w.putLayered("texture")
+				w.must(w.Admin().CreateSnapshot(w.ctx, "stored", nil))
+				w.write(f.ino, 0, contents("second", 1<<20))
+				w.must(w.Admin().Flush(w.ctx, nil))
+
+				w.put(ident.Root, "other", 100_000)
+				w.holdPacks(true)
+				flushed := make(chan error, 1)
+				go func() { flushed <- w.Admin().Flush(w.ctx, nil) }()
+				time.Sleep(time.Second / 2)
+				w.write(f.ino, 0, contents("third", 5000))
+				w.must(w.Admin().CreateSnapshot(w.ctx, "unstored", nil))
+				w.write(f.ino, 0, contents("fourth", 5000))
+				w.holdPacks(false)
+				w.must(<-flushed)
+				w.Wipe(simcluster.AllNodes)
+
+				wantError := syscall.EIO
+				if configurationLost {
+					w.must(w.Bucket.Delete(w.ctx, []string{config.Key}))
+					wantError = syscall.ENOENT
+				}
+				w.must(w.plan(salvage.Options{}).Apply(w.ctx))
+				w.startAll()
+				if got, err := w.readPast("stored", f.ino); !bytes.Equal(got, f.flushed) {
+					w.Errorf("the stored snapshot has other bytes: %v", err)
+				}
+				if _, err := w.readPast("unstored", f.ino); !errors.Is(err, wantError) {
+					w.Errorf("the other gives %v", err)
+				}
+				for _, problem := range w.check().Problems {
+					if !problem.Harmless && !strings.Contains(problem.What, "a salvage found") {
+						w.Errorf("fsck finds %+v", problem)
+					}
+				}
+			})
+		})
+	}
+}
+
+// holdPacks has the bucket refuse the PUT of the next pack, and take those of the configuration.
+func (w *world) holdPacks(hold bool) {
+	for _, name := range w.Names(simcluster.AllNodes) {
+		w.SetProxy(name, func(bodyBytes int) error {
+			if hold && bodyBytes > 50_000 {
+				return errors.New("the proxy is down")
+			}
+			return nil
+		})
+	}
+}

@@ -1,0 +1,44 @@
+package config_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/proto/config"
+)
+
+func TestNamesOfSnapshots(t *testing.T) {
+	for name, valid := range map[string]bool{
+		"monday": true, "before the cleanup": true, "räumen_2.0": true, strings.Repeat("n", 64): true, strings.Repeat("n", 65): false,
+		"": false, ".": false, "..": false, "a/b": false, "-f": false, " a": false, "a\n": false, "a\x1b[2J": false, "\xff": false, "auto-mine": false,
+	} {
+		if err := config.CheckSnapshotName(name); (err == nil) != valid {
+			t.Errorf("%q gives %v", name, err)
+		}
+	}
+}
+
+// Every third attempt fails. Some snapshots are deleted, until the tree has as many as it can.
+func TestJustTheDeletedAndTheFailedAreDropped(t *testing.T) {
+	var all config.Snapshots
+	var err error
+	random, last := ident.SeededRandom(1), ident.Epoch(0)
+	for err == nil {
+		last++
+		if all.Begin(last); last%3 != 0 {
+			_, err = all.Complete(config.Snapshot{Number: last, Name: fmt.Sprint(last)})
+		} else {
+			all.Delete(all.Kept[random.IntN(len(all.Kept))].Number)
+		}
+	}
+	if len(all.Kept) != config.MaxSnapshots || !strings.Contains(err.Error(), "delete some") || len(all.Dropped) > len(all.Kept)+1 {
+		t.Errorf("with %d snapshots and %d dropped ranges, another gives %v", len(all.Kept), len(all.Dropped), err)
+	}
+	for number := ident.Epoch(1); number < last; number++ {
+		if all.IsDropped(number) != (all.Numbered(number) == nil) {
+			t.Errorf("attempt %d is both kept and dropped, or neither", number)
+		}
+	}
+}
