@@ -68,6 +68,8 @@ A file describes the code as it was then, and may use names that have since chan
 
 ## Many shows on one tree
 
+- [Snapshots](snapshots.md)
+- [Clones, removal and backups](clones-and-backups.md)
 - [Projects: usage, quotas and confined credentials](projects.md)
 - [Finding and slowing one job](jobs.md)
 - [POSIX ACLs](acls.md)

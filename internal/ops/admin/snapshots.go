@@ -22,7 +22,7 @@ const (
 	// cutTimeout is longer than a node tries for one call.
 	cutTimeout = 30 * time.Second
 	// shardsAtOnce are asked what their snapshots hold.
-	shardsAtOnce = 128
+	shardsAtOnce = 512
 )
 
 // ErrNoSnapshot means that no snapshot has a name.

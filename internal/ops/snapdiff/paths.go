@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/proto/audit"
@@ -80,35 +81,42 @@ func (d *differ) pathOf(ctx context.Context, f folder) (path string, _ error) {
 	return path, nil
 }
 
-// search is one for the name of a folder.
-type search struct {
-	done chan struct{} // It is closed once the other fields are set.
-	name audit.Name
-	err  error
-}
-
-// nameOf asks only once for each folder.
+// nameOf returns a folder's name, or the zero Name. Many changed folders have one parent, which is scanned once.
 func (d *differ) nameOf(ctx context.Context, f folder) (audit.Name, error) {
-	found, begun := d.searches.LoadOrStore(f, &search{done: make(chan struct{})})
-	s := found.(*search)
-	if !begun {
-		s.name, s.err = d.findName(ctx, f)
-		close(s.done)
-	}
-	<-s.done
-	return s.name, s.err
-}
-
-func (d *differ) findName(ctx context.Context, f folder) (audit.Name, error) {
-	own, err := d.past(ctx, fsop.PastStat, f, 0)
+	parent, err := once(&d.parents, f, func() (ident.Ino, error) {
+		own, err := d.past(ctx, fsop.PastStat, f, 0)
+		if err != nil {
+			return 0, err
+		}
+		return own.Inode.Parent, nil
+	})
 	if err != nil {
 		return audit.Name{}, err
 	}
-	parent := own.Inode.Parent
-	req := audit.DiffRequest{Shard: parent.Shard(), Old: f.snapshot, New: f.snapshot, Dir: parent, Inos: []ident.Ino{f.ino}}
-	found, err := d.askAll(ctx, audit.PastNames, []audit.DiffRequest{req})
-	if err != nil || len(found.Names) == 0 {
-		return audit.Name{}, err
+	names, err := once(&d.subfolders, folder{f.snapshot, parent}, func() (map[ident.Ino]audit.Name, error) {
+		found, err := d.askAll(ctx, audit.PastNames, []audit.DiffRequest{{Shard: parent.Shard(), Old: f.snapshot, New: f.snapshot, Dir: parent}})
+		names := map[ident.Ino]audit.Name{}
+		for _, n := range found.Names {
+			names[n.Name.Ino] = n.Name
+		}
+		return names, err
+	})
+	return names[f.ino], err
+}
+
+// once gives all callers for one folder the first one's answer. Unlike a sync.Once, it lets virtual time go on meanwhile.
+func once[T any](answers *sync.Map, f folder, ask func() (T, error)) (T, error) {
+	type answer struct {
+		done  chan struct{}
+		value T
+		err   error
 	}
-	return found.Names[0].Name, nil
+	found, asked := answers.LoadOrStore(f, &answer{done: make(chan struct{})})
+	a := found.(*answer)
+	if !asked {
+		a.value, a.err = ask()
+		close(a.done)
+	}
+	<-a.done
+	return a.value, a.err
 }

@@ -59,7 +59,7 @@ type folder struct {
 
 type differ struct {
 	Options
-	searches sync.Map // It has a *search for each folder.
+	parents, subfolders sync.Map // Both are for once.
 
 	mu      sync.Mutex
 	changes map[string]Kind

@@ -20,6 +20,7 @@ var (
 	// DiffNames gives the Names in Dir that differ.
 	DiffNames = wire.Method[DiffRequest, DiffReply]{ID: 694, Name: "diff-names", Role: creds.Admin, Lane: wire.Background}
 	// PastNames gives the Names of Inos in the New snapshot: those in Dir, or if that is zero, all on the shard.
+	// Without Inos it gives those of all folders.
 	PastNames = wire.Method[DiffRequest, DiffReply]{ID: 695, Name: "past-names", Role: creds.Admin, Lane: wire.Background}
 )
 

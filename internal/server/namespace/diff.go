@@ -82,25 +82,38 @@ func (d Diff) Names(req *audit.DiffRequest) (*audit.DiffReply, error) {
 	if err != nil {
 		return nil, err
 	}
-	old := map[string]fsop.Entry{}
-	err = each(d.Old.Map, from, to, func(key string, entry fsop.Entry) bool {
-		old[key] = entry
-		return true
-	})
-	if err != nil {
-		return nil, err
-	}
-	err = each(d.New.Map, from, to, func(key string, entry fsop.Entry) bool {
-		if old[key] != entry {
-			reply.Names = append(reply.Names, audit.ChangedName{Name: nameOf(key, entry), Was: old[key]})
+	changed, err := d.changedRows(from, to)
+	for i := 0; err == nil && i < len(changed); i++ {
+		was, _, wasErr := get[fsop.Entry](d.Old.Map, changed[i])
+		is, _, isErr := get[fsop.Entry](d.New.Map, changed[i])
+		if err = cmp.Or(wasErr, isErr); was != is {
+			reply.Names = append(reply.Names, audit.ChangedName{Name: nameOf(changed[i], is), Was: was})
 		}
-		delete(old, key)
-		return true
-	})
-	for key, entry := range old {
-		reply.Names = append(reply.Names, audit.ChangedName{Name: nameOf(key, fsop.Entry{}), Was: entry})
 	}
 	return reply, err
+}
+
+// changedRows returns the rows in a range that were written or replaced between the two marks.
+func (d Diff) changedRows(from, to string) (rows []string, _ error) {
+	a, b, now := d.Old.rows.mark, d.New.rows.mark, d.New.rows.now
+	between := func(pos ident.Pos) bool { return min(a.Pos, b.Pos) < pos && pos < max(a.Pos, b.Pos) }
+	note := func(r replacement, raw []byte) bool {
+		if written, err := stampOf(r.row, raw); between(written) || between(r.pos) || err != nil { // The caller meets the damage again.
+			rows = append(rows, r.row)
+		}
+		return true
+	}
+	err := cmp.Or(
+		now.Scan(from, to, func(key string, raw []byte) bool { return note(replacement{row: key}, raw) }),
+		now.Scan(pastBound(from), pastBound(to), func(key string, raw []byte) bool { return note(parsePastKey(key), raw) }),
+	)
+	for _, late := range slices.Concat(a.Late, b.Late) {
+		if from <= late.Key && late.Key < to {
+			rows = append(rows, late.Key)
+		}
+	}
+	slices.Sort(rows)
+	return slices.Compact(rows), err
 }
 
 // FindNames answers audit.PastNames.
@@ -110,7 +123,7 @@ func (d Diff) FindNames(req *audit.DiffRequest) (*audit.DiffReply, error) {
 		return nil, err
 	}
 	return reply, each(d.New.Map, from, to, func(key string, entry fsop.Entry) bool {
-		if _, wanted := slices.BinarySearch(req.Inos, entry.Ino); wanted {
+		if _, wanted := slices.BinarySearch(req.Inos, entry.Ino); wanted || len(req.Inos) == 0 && entry.Type == syscall.S_IFDIR {
 			reply.Names = append(reply.Names, audit.ChangedName{Name: nameOf(key, entry)})
 		}
 		return true

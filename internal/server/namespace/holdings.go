@@ -60,3 +60,12 @@ func Holdings(walk Walk) (*audit.HoldingsReply, error) {
 	}
 	return reply, err
 }
+
+// HasPastChunks reports whether there may be any Holdings.
+func (v View) HasPastChunks() (has bool, _ error) {
+	err := v.Map.Scan(pastBound(key(classChunk)), pastBound(key(classChunk+1)), func(string, []byte) bool {
+		has = true
+		return false
+	})
+	return has, err
+}

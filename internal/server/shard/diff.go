@@ -37,7 +37,15 @@ func handleDiff(h *Host, method wire.Method[audit.DiffRequest, audit.DiffReply],
 
 // holdings finds the bytes that only snapshots need.
 func (o auditee) holdings(ctx context.Context) (reply *audit.HoldingsReply, _ error) {
-	err := o.withSnapshot(ctx, func(ctx context.Context, state *tier.Snapshot) (err error) {
+	var holdsAny bool // Most shards need only this look at cached metadata, where a walk reads whole runs from the bucket.
+	err := o.commits.View(ctx, func(v commit.View) (err error) {
+		holdsAny, err = v.HasPastChunks()
+		return err
+	})
+	if err != nil || !holdsAny {
+		return &audit.HoldingsReply{}, err
+	}
+	err = o.withSnapshot(ctx, func(ctx context.Context, state *tier.Snapshot) (err error) {
 		reply, err = namespace.Holdings(func(from, to string, fn func(string, []byte)) error {
 			_, err := state.Walk(ctx, from, to, fn)
 			return err

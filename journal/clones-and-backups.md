@@ -1,0 +1,42 @@
+# Clones, removal and backups
+
+## The problem
+
+Bringing a shot back from a snapshot with `cp` copies every byte through one worker. A backup meant stopping the farm.
+
+## A clone is an ordinary change
+
+An inode's number is its record's position, so each file needs a record whatever we do. A clone is therefore one more kind of change, with a ticket, and gets exactly-once, quotas and permissions for nothing.
+It is born on its source's shard, since a count of users that spanned shards would not survive a salvage. Each new folder is put on its source's shard too, so most files get their names in the same record.
+
+A cloned chunk keeps its source's version, or it would look dirty. But it must not look older than the marks before the clone, or those would keep it. So its `Born` is the clone's position, and its stamp is the later of the two.
+
+Checksums cover the inode's number. The plan had cache nodes verify a cloned piece under its origin's name, and sum it again. We send it through the owner instead, as a layered chunk goes. That changed nothing in the cache, and costs a cold read one more hop.
+
+A clone of a live tree could have taken a snapshot first. That would let any artist pause every shard, and would fail while any node is down. So it goes file by file.
+A file that is dirty again after two flushes is copied, since a running job's log would otherwise never be clean.
+
+## Jobs run in the command
+
+The plan listed jobs in the configuration, and had a node run each. We did not build that. A node would need a client inside it, and each job would cost epochs.
+The command sends the same changes, and waits out failovers as any client does. What is lost is that a job stops when its command is killed. A repeat finds the private name and clears it.
+
+`shoal rm` walks the tree twice. If it renamed first and then met a folder that it may not empty, the rest of the shot would be left under a hidden name.
+
+## A backup is checkpoints
+
+| Option | Verdict |
+| --- | --- |
+| Write the snapshot's rows as fresh runs in the target | It was not built. Every backup would send all the metadata again. |
+| Copy each shard's checkpoint, and extract the snapshot at the restore | It was chosen. A second backup sends only the runs that have been written since. It shares its copying with the restore of a stopped bucket. |
+
+The plan had owners copy. That needs the target's keys on every node, and a target that the cluster can delete from is a poor backup. So the bytes pass through the command.
+That limits a backup to one machine's link: 2 PB would take 18 days at 10 Gbit/s. Dealing the shards out to several machines is the next step.
+
+An owner keeps its objects for 30 s after each request from the backup. That promise does not move with the shard. If an object vanishes, the backup takes the shard's next checkpoint, of which it has most already. The same failure twice is damage.
+
+A repeat takes a new snapshot and not the killed one, which might be a month old. The packs are mostly the same, so little is sent again.
+
+## Figures
+
+They are yet to be taken.

@@ -1,0 +1,69 @@
+# Snapshots
+
+## The problem
+
+A tester, a model, tried Shoal as a studio would, and judged it fit only for output that can be rendered again. Its first reason was that nothing undoes `rm -rf`.
+
+A snapshot has to be one instant across 1,024 logs, must not stall a render, and must survive flushes and compaction. A mistake in the last two deletes live data.
+
+## Old rows stay in the shard's own store
+
+| Option | Verdict |
+| --- | --- |
+| Pin one manifest for each shard | It was not built. A manifest points at bytes that are only in the journal, a flush stores only a chunk's newest version, and pinned packs could never be compacted. |
+| Keep overwritten rows beside the live ones | It was chosen. Handoffs, takeovers and checkpoints needed no new line. |
+
+A record must know whether the row that it replaces is from before the newest mark. We weighed three ways, and built only the last.
+
+- **Look for a past row of this mark.** That needs no new field. But a look-up that finds nothing goes through every level, and may wait for the bucket. Every new name would also need a tombstone.
+- **Add a field to inodes, entries and extended attributes.** That was the plan. An entry is also a message, and every tree would pay for it.
+- **Write the position after the row's tuple.** Decoders ignore what follows a tuple, so no struct changed. A shard without marks writes none, and zero is rightly older than any later mark.
+
+A chunk needs no stamp, since it has its version. That also lets a flush rewrite a chunk's row without making a past row.
+
+The plan indexed changes by inode. We index each past row instead, so that deletion visits exactly the rows that it may drop.
+
+Three reads would have put the bucket on a hot path, and each was avoided:
+
+- The pipeline reads the old value of every key that it hides. A new past row or piece cannot have one, so the record says so.
+- A mark is not hidden at all, or logging it could wait for the bucket in the middle of the pause.
+- A flush looks for past chunks only for patches from before the last mark. So the flush of a new frame never scans.
+
+## Flushing the past
+
+The plan was to store a past chunk whole. That fails if its base cannot be read, and a flush must go on even then. It also leaves two rows racing to store one name.
+
+So a chunk's dirty versions are flushed oldest first, one in each pack, and the record puts each under every later version that grew from it. A past version can then be a layer like any other.
+A name is stored by exactly one flush, which is why a new piece needs no look-up. The price is one more PUT for each snapshot that caught the same chunk dirty between two flushes.
+
+We had overlooked one case. An unlinked file is purged two minutes later, so each snapshot would have kept all that was removed in the two minutes before it.
+A purge now dates its past rows by when the file lost its last name.
+
+## The cut
+
+The plan had the planner decide whether all shards are served. Asking the nodes with a pause of zero is simpler, works from any node, and opens the connections before the real pause.
+It also finds a frozen node that is not yet known to be down.
+
+The plan had readers apply the steps of a late transaction in memory. The finishing record now runs them once on the snapshot's rows, and stores the result with the mark.
+
+Every path into a snapshot begins with its name, and only the root's owner knows that. A farm that renders from a snapshot would have sent it each step.
+So a client trusts a name for one second, and a deletion waits that out, as does the reuse of a name.
+
+The schedule keeps a count and not an age. With an age, a cluster that had been stopped for a month would have deleted every snapshot as it started.
+
+## How it was checked
+
+A model runs the real code of one shard, with flushes, compactions, purges, clones and deletions interleaved a step at a time. It discards what the state lets go of, and compares every snapshot with a full copy after each step.
+It passed 600 runs of 120 steps, and fails without each of six rules. Half of the simulator's seeds take snapshots through their faults.
+
+Neither found a wrong byte. They found these:
+
+- A checker, not the product, failed on the EIO that a lying bucket is allowed to cause.
+- A shard whose flush had failed while it had no patch never tried again, and held its writers back for 98 s. That bug was older than snapshots. Its cause was read from the trace and the code, and the seed was not replayed.
+- With overlays shrunk to about 10 KiB and a bucket that takes up to 200 ms, 4 seeds of 240 stalled a call for 10 to 15 s. Two did so with the added changes alone, and no snapshot.
+  Deletion now gives way while a checkpoint is due, and those seeds pace the added changes as the rest of their load. Two seeds of 200 still stall, for 10.2 and 10.3 s.
+  Our guess is that a wait for room in the overlay has no queue, so that one call can keep losing.
+
+## Figures
+
+They are yet to be taken.
