@@ -10,7 +10,7 @@ Instead a volume writes 256 KiB at a time, and starts the disk on each with `syn
 
 ## One thread that polls and syncs
 Commit 04ee1edb lets a replica's reading goroutine sync an idle volume by itself, and then wait for the next batch in `poll`, past Go's poller. It was removed in cfac9575, since it gained nothing, and a hung disk would stop
-its connection from being read. Its option to spin was not measured, for want of idle cores.
+its connection from being read.
 
 ## Figures
 Clusters of three nodes took turns on four cores of a busy machine, with one disk. These are medians of 9 turns through a mount, in µs, with the range. The last column has 7 turns.
@@ -24,5 +24,17 @@ Clusters of three nodes took turns on four cores of a busy machine, with one dis
 | The reader syncs | 538 (503 to 720) | | |
 | The reader syncs and polls | 567 (501 to 694) | | |
 
-Pieces save a fifth where the link is the limit. On four shared cores the steps have nowhere to overlap, and the gain is within the noise. They have not been timed on a quiet machine with many cores.
+Pieces save a fifth where the link is the limit. On four shared cores the steps have nowhere to overlap, and the gain is within the noise.
+
+Clusters of six nodes then took turns on a quiet virtual machine with 32 cores and a slower disk. These are the medians of three runs, of which the first was on a fresh machine:
+
+| | 8 KB, µs | 1 MiB, µs | 16 writers of 64 KiB, MiB/s |
+| --- | --- | --- | --- |
+| The bare program | 464, 448, 446 | | |
+| 0.3.0 | 1,247, 1,257, 1,143 | 14,893, 6,812, 6,583 | 152, 227, 250 |
+| Whole payloads | 1,300, 1,199, 1,192 | 14,723, 6,895, 6,570 | 149, 227, 250 |
+| Pieces and strides | 1,388, 1,200, 1,148 | 13,773, 6,540, 6,287 | 149, 217, 234 |
+| Those, and a reader that syncs, polls and spins | 1,427, 1,300, 1,227 | 12,817, 6,601, 6,282 | 153, 203, 231 |
+
+So large writes gain 5% there. Strides cost the many writers up to 6%, and are now used only for a payload of 256 KiB or more. That was not timed again.
 A lone small write is no nearer its floor than before. [The write path](write-path.md) has where its time goes.

@@ -6,6 +6,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"golang.org/x/sys/unix"
 
@@ -160,14 +161,15 @@ func (f realFile) Write(offset int64, parts ...[]byte) error {
 }
 
 // nextStride returns as much of parts as ends at the next multiple of strideBytes, if half a stride follows. The disk can
-// then work on one stride while the next is copied, and no page is written twice.
+// then work on one stride while the next is copied, and no page is written twice. That pays only for a large payload:
+// a batch of many smaller ones shows that the disk is busy already.
 func nextStride(offset int64, parts [][]byte) (stride [][]byte, more bool) {
 	parts = parts[:min(len(parts), maxWriteParts)]
 	room, total := int(strideBytes-offset%strideBytes), 0
 	for _, part := range parts {
 		total += len(part)
 	}
-	if total < room+strideBytes/2 {
+	if total < room+strideBytes/2 || !slices.ContainsFunc(parts, func(part []byte) bool { return len(part) >= strideBytes }) {
 		return parts, false
 	}
 	for i := 0; room > 0; i++ {
