@@ -55,6 +55,7 @@ func (d Diff) inode(ino ident.Ino) (audit.ChangedInode, error) {
 	had, wasErr := d.Old.Xattrs(&was.Attr)
 	has, isErr := d.New.Xattrs(&is.Attr)
 	sameXattrs := slices.EqualFunc(had, has, func(a, b fsop.Xattr) bool { return a.Name == b.Name && bytes.Equal(a.Value, b.Value) })
+	was.Project = is.Project // An adoption changes nothing that a program sees.
 	written := was.DataVersion != is.DataVersion || was.Mtime != is.Mtime
 	return audit.ChangedInode{
 		Attr: is.Attr, Folder: is.Folder, Entries: is.IsDir(),
