@@ -16,7 +16,7 @@ func narrowCommand() *cobra.Command {
 		Short: "Take from a copied tree the rights that the source's ACLs withheld",
 		Long: `Take from a copied tree the rights that the source's ACLs withheld.
 
-Shoal keeps no POSIX ACLs, and a mode alone can grant more than an ACL did. For each file in SOURCE that has one, this
+On a tree without POSIX ACLs, a mode alone can grant more than an ACL did. For each file in SOURCE that has one, this
 lowers the mode of its copy until nobody has more than before, and prints the change. Some users then have less. Keep
 the copy where only root can reach it until this has succeeded, and repeat it after each rsync.`,
 		Example: "  shoal narrow /old/show /mnt/shoal/incoming/show",
