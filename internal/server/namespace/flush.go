@@ -109,6 +109,12 @@ func (v View) RecipeToFlush(dirty DirtyChunk) (_ *Recipe, past bool, _ error) {
 		return nil, false, err
 	}
 	recipe, err := v.recipeOf(dirty.Ino, dirty.Index, &c, 0, chunk.Size, nil)
+	if err == nil && past {
+		err = v.eachPastChunk(dirty.Address, c.Version, func(string, chunkState) bool {
+			recipe.versions++
+			return true
+		})
+	}
 	return recipe, past, err
 }
 
@@ -144,7 +150,7 @@ const placementBytes, extentBytes, releaseBytes = 256, 16, 160
 
 // RecordBytes bounds what storing the result of ToPack or Around adds to the record of Packed.
 func (r *Recipe) RecordBytes() int64 {
-	bytes := placementBytes + releaseBytes
+	bytes := placementBytes + releaseBytes + r.versions*(placementBytes+extentBytes*len(r.Layers))
 	for _, l := range r.Layers {
 		if l.Version > r.over {
 			bytes += releaseBytes

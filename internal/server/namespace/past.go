@@ -121,11 +121,14 @@ func (t *Txn) putPast(r replacement, value []byte) {
 func (t *Txn) keepChunk(node *inode, index uint64, c *chunkState) error {
 	marked, replaced := t.Summary.Marked, t.pos
 	if node.Purging && node.Named < marked && c.stamp() < marked { // A snapshot has no path to a file that had no name then.
-		marks, err := t.Marks(0)
-		if err != nil {
-			return err
+		if t.marks == nil {
+			marks, err := t.Marks(0)
+			if err != nil {
+				return err
+			}
+			t.marks = marks
 		}
-		marked, replaced = newestBefore(marks, node.Named), node.Named
+		marked, replaced = newestBefore(t.marks, node.Named), node.Named
 	}
 	if c.Born == 0 || c.stamp() > marked {
 		return nil

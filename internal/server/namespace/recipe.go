@@ -25,8 +25,9 @@ type Recipe struct {
 	// Undone has the stretches that would have come from the records that RecipeWithout has left out. They may overlap.
 	Undone []Span
 
-	origin ident.Ino // is as in chunkState
-	zeroed []Span    // by patches and layers
+	versions int       // It counts the past ones that a flush of this one will change.
+	origin   ident.Ino // is as in chunkState
+	zeroed   []Span    // by patches and layers
 	// layeredEnd is the end of the last stretch that is as the newest layer left it, be that bytes or zeros.
 	layeredEnd uint32
 	// formerEnd is how far the file reached into the chunk before the oldest write in Undone, be that with bytes or a hole.

@@ -53,6 +53,8 @@ type Txn struct {
 	unused map[string]bool
 	// failure is the first error of a read that was made on the side of a write.
 	failure error
+	// marks has the shard's, once a purge has needed them.
+	marks []Mark
 }
 
 // Begin starts the record at pos, on top of every record before it.
