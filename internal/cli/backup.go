@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math"
+	"os"
 
 	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
@@ -40,6 +41,9 @@ does not send again what has arrived. "shoal restore" makes a new file system fr
 			to.InstanceRole, to.Encryption = from.InstanceRole, from.Encryption
 			if from.URL != "" && s3bucket.Nested(from.URL, to.URL) && from.Endpoint == to.Endpoint {
 				return fmt.Errorf("%s and %s overlap, so nothing was changed: give --to another bucket", from.URL, to.URL)
+			}
+			if source.dir != "" && cmp.Or(to.Endpoint, to.Region, to.Profile, os.Getenv("AWS_ENDPOINT_URL"), os.Getenv("AWS_ENDPOINT_URL_S3")) == "" {
+				return misuse(cmd, errors.New("say where the target is: with --to-endpoint, as for `shoal dev store`, or with --to-region for Amazon"))
 			}
 			if o.Target, err = s3bucket.New(cmd.Context(), to); err != nil {
 				return err

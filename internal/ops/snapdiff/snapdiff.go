@@ -63,6 +63,8 @@ type differ struct {
 
 	mu      sync.Mutex
 	changes map[string]Kind
+	// swapped has the paths that a folder has left or taken. If something else has done the opposite, both are listed.
+	swapped map[string]bool
 }
 
 // Diff returns the changes in order of path. All that is in a new or a deleted folder is listed too. A folder that has
@@ -71,7 +73,7 @@ func Diff(ctx context.Context, o Options) ([]Change, error) {
 	if err := o.Router.Ready(ctx); err != nil {
 		return nil, err
 	}
-	d := &differ{Options: o, changes: map[string]Kind{}}
+	d := &differ{Options: o, changes: map[string]Kind{}, swapped: map[string]bool{}}
 	found, err := d.askAll(ctx, audit.DiffInodes, d.toEveryShard(audit.DiffRequest{Old: o.Old, New: o.New}))
 	if err != nil {
 		return nil, err
@@ -86,7 +88,11 @@ func Diff(ctx context.Context, o Options) ([]Change, error) {
 	}
 	changes := make([]Change, 0, len(d.changes))
 	for _, path := range slices.Sorted(maps.Keys(d.changes)) {
-		changes = append(changes, Change{d.changes[path], cmp.Or(path, "/")})
+		if kind := d.changes[path]; kind == Modified && d.swapped[path] {
+			changes = append(changes, Change{Removed, path}, Change{Added, path})
+		} else {
+			changes = append(changes, Change{kind, cmp.Or(path, "/")})
+		}
 	}
 	return changes, nil
 }
@@ -169,7 +175,7 @@ func (d *differ) compareEntries(ctx context.Context, inodes []audit.ChangedInode
 		if d.note(s.path, s.kind); s.entry.Type == syscall.S_IFDIR {
 			mu.Lock()
 			defer mu.Unlock()
-			folders = append(folders, s)
+			folders, d.swapped[s.path] = append(folders, s), true
 		}
 	}
 	err = each(ctx, found.Names, func(ctx context.Context, n audit.ChangedName) error {

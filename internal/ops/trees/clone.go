@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"sync"
 	"syscall"
 
@@ -21,7 +22,6 @@ type cloning struct {
 	*Job
 	source   fsclient.Tree
 	snapshot ident.Epoch // It is that of the source, or zero.
-	private  place
 	// links has a *firstLink for each file of the source that has several names.
 	links sync.Map
 }
@@ -47,10 +47,12 @@ func (j *Job) Clone(ctx context.Context, from, to string) error {
 		return err
 	}
 	j.tidy(ctx, target)
-	c.private = privateBeside(target)
-	if err = c.copy(ctx, source, target.dir.Ino, c.private.Name); err == nil {
-		publish := fsop.Rename{Dir: target.dir.Ino, Name: c.private.Name, NewDir: target.dir.Ino, NewName: target.Name, NoReplace: true}
-		err = target.fail("make", j.client.Rename(ctx, j.user, publish))
+	private := privateBeside(target)
+	if err = c.copy(ctx, source, target.dir.Ino, private.Name); err == nil {
+		publish := fsop.Rename{Dir: target.dir.Ino, Name: private.Name, NewDir: target.dir.Ino, NewName: target.Name, NoReplace: true}
+		if err = target.fail("make", j.client.Rename(ctx, j.user, publish)); errors.Is(err, syscall.ENOENT) {
+			return fmt.Errorf("another command for %q has taken this one's place", target.path)
+		}
 	}
 	if err != nil {
 		j.tidy(ctx, target)
@@ -124,10 +126,11 @@ func (c *cloning) copy(ctx context.Context, from place, dir ident.Ino, name stri
 	case err != nil:
 	case inode.IsDir():
 		err = c.copyFolder(ctx, from.path, inode, dir, name)
+		err = cmp.Or(c.checkStayed(ctx, from), err)
 	case inode.Nlink > 1:
-		err = c.copyOrLink(ctx, inode, dir, name)
+		err = c.copyOrLink(ctx, from.path, inode, dir, name)
 	default:
-		_, err = c.copyFile(ctx, inode, dir, name)
+		_, err = c.copyFile(ctx, from.path, inode, dir, name)
 	}
 	if c.snapshot == 0 && err == syscall.ESTALE { //nolint:errorlint // one from below is wrapped
 		if _, _, again := c.source.Stat(ctx, from.Ino); errors.Is(again, syscall.ESTALE) {
@@ -135,6 +138,18 @@ func (c *cloning) copy(ctx context.Context, from place, dir ident.Ino, name stri
 		}
 	}
 	return from.fail("clone", err)
+}
+
+// checkStayed fails if a live folder has left its place, since it may have been taken apart while it was cloned.
+func (c *cloning) checkStayed(ctx context.Context, folder place) error {
+	if c.snapshot != 0 || folder.dir == nil {
+		return nil
+	}
+	found, err := c.source.Lookup(ctx, folder.dir.Ino, folder.Name)
+	if unlessGone(err) == nil && found.Ino != folder.Ino {
+		return fmt.Errorf("%q was moved or removed meanwhile, so nothing was cloned: try again, or clone from a snapshot", folder.path)
+	}
+	return err
 }
 
 func (c *cloning) copyFolder(ctx context.Context, path string, from *fsop.Inode, dir ident.Ino, name string) error {
@@ -147,7 +162,7 @@ func (c *cloning) copyFolder(ctx context.Context, path string, from *fsop.Inode,
 		return err
 	}
 	err = c.each(ctx, withInodes{c.source}, path, &from.Attr, func(ctx context.Context, at place) error {
-		if at.Name == c.private.Name { // The target is inside the source.
+		if strings.HasPrefix(at.Name, fsop.PrivatePrefix) { // That may be this job's own work.
 			return nil
 		}
 		return c.copy(ctx, at, made.Ino, at.Name)
@@ -165,21 +180,21 @@ func (t withInodes) List(ctx context.Context, dir ident.Ino, after fsop.Cookie, 
 	return t.Tree.List(ctx, dir, after, true)
 }
 
-func (c *cloning) copyOrLink(ctx context.Context, from *fsop.Inode, dir ident.Ino, name string) (err error) {
+func (c *cloning) copyOrLink(ctx context.Context, path string, from *fsop.Inode, dir ident.Ino, name string) (err error) {
 	known, seen := c.links.LoadOrStore(from.Ino, &firstLink{made: make(chan struct{})})
 	first := known.(*firstLink)
 	if !seen {
 		defer close(first.made)
-		first.ino, err = c.copyFile(ctx, from, dir, name)
+		first.ino, err = c.copyFile(ctx, path, from, dir, name)
 	} else if <-first.made; first.ino == 0 {
-		_, err = c.copyFile(ctx, from, dir, name)
+		_, err = c.copyFile(ctx, path, from, dir, name)
 	} else {
 		_, err = c.client.Link(ctx, c.user, fsop.Link{Dir: dir, Name: name, Ino: first.ino})
 	}
 	return err
 }
 
-func (c *cloning) copyFile(ctx context.Context, from *fsop.Inode, dir ident.Ino, name string) (ident.Ino, error) {
+func (c *cloning) copyFile(ctx context.Context, path string, from *fsop.Inode, dir ident.Ino, name string) (ident.Ino, error) {
 	isRegular := from.Type() == syscall.S_IFREG
 	if isRegular {
 		made, err := c.client.Clone(ctx, c.user, fsop.Clone{Snapshot: c.snapshot, From: from.Ino, Dir: dir, Name: name})
@@ -189,6 +204,7 @@ func (c *cloning) copyFile(ctx context.Context, from *fsop.Inode, dir ident.Ino,
 	}
 	made, err := c.client.Create(ctx, c.user, fsop.Create{Dir: dir, Name: name, Mode: from.Type() | 0o600, Rdev: from.Rdev, Target: from.Target})
 	if err == nil && isRegular {
+		c.Copied.Store(path, nil)
 		err = c.copyBytes(ctx, from, &made)
 	}
 	if err != nil {

@@ -111,7 +111,8 @@ func (j *Job) remove(ctx context.Context, at place) error {
 
 // empty removes all that is in a folder. If that is read-only, its owner first gives itself the right to write.
 func (j *Job) empty(ctx context.Context, folder place) (err error) {
-	if folder.Inode, err = j.open(ctx, j.client, folder, 0); err == nil && !folder.Inode.IsImmutable() && !j.user.May(&folder.Inode.Attr, unix.W_OK) {
+	folder.Inode, err = j.open(ctx, j.client, folder, 0)
+	if err == nil && j.user.Owns(&folder.Inode.Attr) && !folder.Inode.IsImmutable() && !j.user.May(&folder.Inode.Attr, unix.W_OK) {
 		_, err = j.client.SetAttr(ctx, j.user, fsop.SetAttr{Ino: folder.Ino, Mode: new(folder.Inode.Mode | syscall.S_IWUSR)})
 	}
 	if err != nil {

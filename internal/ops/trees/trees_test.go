@@ -254,3 +254,22 @@ func TestTheGoClientReadsASnapshot(t *testing.T) {
 		}
 	})
 }
+
+func TestACloneFailsIfItsSourceIsRemovedMeanwhile(t *testing.T) {
+	withShot(t, func(s studio) {
+		removed := make(chan error, 1)
+		time.AfterFunc(10*time.Millisecond, func() { removed <- s.job(root).Remove(s.ctx, "/shot") })
+		err := s.job(root).Clone(s.ctx, "/shot", "/branch")
+		if s.must(<-removed); err == nil || !strings.Contains(err.Error(), "removed meanwhile") {
+			s.Errorf("the clone gives %v", err)
+		}
+		s.wantRoot("[]")
+	})
+}
+
+func TestAnEmptyFolderOfAnotherUserIsNoObstacle(t *testing.T) {
+	withShot(t, func(s studio) {
+		s.must(s.job(artist).Clone(s.ctx, "/shot", "/mine"), s.tree.Mkdir("mine/roots", 0o755), s.job(artist).Remove(s.ctx, "/mine"))
+		s.wantRoot("[d shot/]")
+	})
+}

@@ -236,7 +236,9 @@ func (s *Snapshots) SetSeries(every time.Duration, keep int) error {
 		total += other.Keep
 	}
 	switch {
-	case every < time.Minute || every%time.Minute != 0 || keep < 0:
+	case keep < 0:
+		return fmt.Errorf("a series cannot keep %d snapshots: give 0 to end it", keep)
+	case every < time.Minute || every%time.Minute != 0:
 		return fmt.Errorf("snapshots cannot be taken every %v: give a whole number of minutes", every)
 	case total >= MaxSnapshots:
 		return fmt.Errorf("the schedule would keep %d snapshots or more, and a tree can have %d: keep fewer, or take them less often", total, MaxSnapshots)

@@ -228,6 +228,9 @@ func (r *Run) checkDiff(ctx context.Context, old, now snapshot) error {
 	}
 	listed := map[string]snapdiff.Kind{}
 	for _, c := range changes {
+		if listed[c.Path] != "" { // It has been removed and added.
+			c.Kind = snapdiff.Modified
+		}
 		listed[strings.TrimSuffix(c.Path, "/")] = c.Kind
 	}
 	paths := merge(old.state, now.state)
