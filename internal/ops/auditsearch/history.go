@@ -18,6 +18,8 @@ import (
 type history struct {
 	tree  *survey.Namer
 	moves map[ident.Ino][]move
+	// discarded has the private names that were removed. A clone that failed never had another.
+	discarded map[ident.Ino]event.Place
 }
 
 // move says that an inode had a name until some time.
@@ -34,6 +36,9 @@ func (h *history) add(e *event.Event, wanted func(ident.Ino) bool) {
 	if e.From.Name != "" && !isPrivate(e.From) && wanted(e.Ino) {
 		h.moves[e.Ino] = append(h.moves[e.Ino], move{e.Time, e.From, e.To})
 	}
+	if e.Op == event.Remove && isPrivate(e.From) && wanted(e.Ino) {
+		h.discarded[e.Ino] = e.From
+	}
 	if other := (move{until: e.Time, from: e.To}); e.Other != 0 && wanted(e.Other) {
 		if e.Op == event.Exchange {
 			other.to = e.From
@@ -48,52 +53,86 @@ func (h *history) sort() {
 	}
 }
 
-// placeOf returns an inode's name at a time, or with the zero time its last. in is as in survey.Namer.Place.
-func (h *history) placeOf(ctx context.Context, ino, in ident.Ino, at time.Time) (place event.Place, err error) {
+// movesAround returns an inode's moves before a time, and those since.
+func (h *history) movesAround(ino ident.Ino, at time.Time) (before, since []move) {
 	moves := h.moves[ino]
 	next, _ := slices.BinarySearchFunc(moves, at, func(m move, at time.Time) int { return m.until.Compare(at) })
-	if next < len(moves) && !at.IsZero() {
-		return moves[next].from, nil
+	return moves[:next], moves[next:]
+}
+
+// placeOfFolder returns a folder's name at a time, or with the zero time its last.
+func (h *history) placeOfFolder(ctx context.Context, dir ident.Ino, at time.Time) (place event.Place, err error) {
+	if _, since := h.movesAround(dir, at); len(since) > 0 && !at.IsZero() {
+		return since[0].from, nil
 	}
+	moves := h.moves[dir]
 	if end := slices.IndexFunc(moves, func(m move) bool { return m.to.Dir == 0 || isPrivate(m.to) }); end >= 0 {
 		return moves[end].from, nil
 	}
 	if h.tree != nil {
-		place, err = h.tree.Place(ctx, ino, in)
+		place, err = h.tree.Place(ctx, dir)
 	}
 	if len(moves) > 0 {
 		place = cmp.Or(place, moves[len(moves)-1].to)
 	}
-	return place, err
+	return cmp.Or(place, h.discarded[dir]), err
 }
 
-// pathOf returns an inode's path at a time. Moves on different nodes are ordered only by their clocks, so those within a
-// moment of each other may seem to form a loop. It then goes by the last names, which cannot.
-func (h *history) pathOf(ctx context.Context, start, in ident.Ino, at time.Time) (string, error) {
-	whole, err := survey.PathBy(start, func(ino ident.Ino) (event.Place, error) {
-		if ino != start {
-			return h.placeOf(ctx, ino, 0, at)
-		}
-		return h.placeOf(ctx, ino, in, at)
-	})
-	if err == nil && !path.IsAbs(whole) && !at.IsZero() && h.tree != nil {
-		return h.pathOf(ctx, start, in, time.Time{})
+// placeOfFile returns a name that a file had not lost by some time, if possible in the likely folder. Links are not logged,
+// so the removal of one name says nothing of the others.
+func (h *history) placeOfFile(ctx context.Context, file, likely ident.Ino, at time.Time) (place event.Place, err error) {
+	before, since := h.movesAround(file, at)
+	if i := slices.IndexFunc(since, func(m move) bool { return m.from.Dir == likely }); i >= 0 {
+		return since[i].from, nil
 	}
-	return whole, err
+	if h.tree != nil {
+		if place, err = h.tree.PlaceIn(ctx, likely, file); place.Dir != 0 || err != nil {
+			return place, err
+		}
+	}
+	if len(since) > 0 {
+		return since[0].from, nil
+	} else if len(before) == 0 {
+		return h.discarded[file], nil
+	}
+	last := before[len(before)-1]
+	if last.to.Dir != 0 || h.tree == nil {
+		return last.to, nil
+	}
+	if named, err := h.tree.IsNamed(ctx, file); named || err != nil {
+		return event.Place{}, err
+	}
+	return last.from, nil // which was its last
+}
+
+// pathOf returns the path of a name at a time. Moves on different nodes are ordered only by their clocks, so those within a
+// moment of each other may seem to form a loop. It then goes by the folders' last names, which cannot.
+func (h *history) pathOf(ctx context.Context, name event.Place, at time.Time) (event.Text, error) {
+	if name.Dir == 0 {
+		return "", nil
+	}
+	above, err := survey.PathBy(name.Dir, func(dir ident.Ino) (event.Place, error) { return h.placeOfFolder(ctx, dir, at) })
+	if err == nil && !path.IsAbs(above) && !at.IsZero() && h.tree != nil {
+		return h.pathOf(ctx, name, time.Time{})
+	}
+	return event.Text(path.Join(above, string(name.Name))), err
 }
 
 func (h *history) locate(ctx context.Context, e *event.Event) (found Found, err error) {
-	pathOf := func(start, in ident.Ino, name event.Text) event.Text {
-		var above string
-		if start != 0 && err == nil {
-			above, err = h.pathOf(ctx, start, in, e.Time)
+	found.Event = *e
+	subject := e.From
+	switch {
+	case e.From.Name != "" || e.Ino == 0:
+	case e.IsDir:
+		subject = event.Place{Dir: e.Ino}
+	default:
+		if subject, err = h.placeOfFile(ctx, e.Ino, e.From.Dir, e.Time); subject.Dir == 0 || err != nil {
+			found.Path = event.Text(survey.Unnamed(e.Ino))
+			return found, err
 		}
-		return event.Text(path.Join(above, string(name)))
 	}
-	if found.Event = *e; e.From.Name == "" {
-		found.Path = pathOf(e.Ino, e.From.Dir, "")
-	} else {
-		found.Path, found.NewPath = pathOf(e.From.Dir, 0, e.From.Name), pathOf(e.To.Dir, 0, e.To.Name)
+	if found.Path, err = h.pathOf(ctx, subject, e.Time); err == nil {
+		found.NewPath, err = h.pathOf(ctx, e.To, e.Time)
 	}
 	return found, err
 }

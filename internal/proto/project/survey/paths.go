@@ -18,13 +18,13 @@ import (
 // Namer finds the names of inodes. It lists each folder above them once, and so is good for one moment only.
 type Namer struct {
 	Shards
-	places map[ident.Ino]event.Place
-	listed map[ident.Ino]bool
+	attrs map[ident.Ino]fsop.Attr
+	names map[ident.Ino]map[ident.Ino]event.Text // by folder, then by inode
 }
 
 // Path returns a folder's path, as PathBy does.
 func (n *Namer) Path(ctx context.Context, dir ident.Ino) (string, error) {
-	return PathBy(dir, func(ino ident.Ino) (event.Place, error) { return n.Place(ctx, ino, 0) })
+	return PathBy(dir, func(ino ident.Ino) (event.Place, error) { return n.Place(ctx, ino) })
 }
 
 // PathBy follows an inode's places up to the root. If one of them is not known, the path starts with that inode's number.
@@ -40,46 +40,78 @@ func PathBy(ino ident.Ino, placeOf func(ident.Ino) (event.Place, error)) (string
 		names, seen[ino], ino = append(names, "/"+string(place.Name)), true, place.Dir
 	}
 	if ino != ident.Root {
-		names = append(names, fmt.Sprintf("(inode %d)", ino))
+		names = append(names, Unnamed(ino))
 	}
 	slices.Reverse(names)
 	return cmp.Or(strings.Join(names, ""), "/"), nil
 }
 
-// Place returns the name of a folder, or of a file that is expected in the given folder. It is zero if there is none.
-func (n *Namer) Place(ctx context.Context, ino, in ident.Ino) (place event.Place, err error) {
-	if n.places == nil {
-		n.places, n.listed = map[ident.Ino]event.Place{}, map[ident.Ino]bool{0: true}
+// Unnamed stands for the path of an inode whose name is not known.
+func Unnamed(ino ident.Ino) string { return fmt.Sprintf("(inode %d)", ino) }
+
+// Place returns the name of a folder. It is zero if there is none.
+func (n *Namer) Place(ctx context.Context, dir ident.Ino) (event.Place, error) {
+	attr, err := n.attr(ctx, dir)
+	if err != nil {
+		return event.Place{}, err
 	}
-	if place, known := n.places[ino]; known {
-		return place, nil
-	}
-	if n.places[ino] = place; in == 0 {
-		var reply *fsop.StatReply
-		if reply, err = route.Call(ctx, n.Router, n.Client, fsop.Stat, ino.Shard(), &fsop.InodeRequest{Ino: ino}); err == nil {
-			in = reply.Inode.Parent
-		}
-	}
-	if !n.listed[in] {
-		n.listed[in], err = true, n.list(ctx, in)
-	}
-	if errors.Is(err, syscall.ESTALE) {
-		return place, nil
-	}
-	return n.places[ino], err
+	return n.PlaceIn(ctx, attr.Parent, dir)
 }
 
-func (n *Namer) list(ctx context.Context, dir ident.Ino) error {
+// PlaceIn returns one of an inode's names in a folder. It is zero if there is none.
+func (n *Namer) PlaceIn(ctx context.Context, dir, ino ident.Ino) (event.Place, error) {
+	names, err := once(&n.names, dir, func() (map[ident.Ino]event.Text, error) { return n.list(ctx, dir) })
+	if names[ino] == "" {
+		return event.Place{}, err
+	}
+	return event.Place{Dir: dir, Name: names[ino]}, nil
+}
+
+// IsNamed reports whether an inode has a name anywhere.
+func (n *Namer) IsNamed(ctx context.Context, ino ident.Ino) (bool, error) {
+	attr, err := n.attr(ctx, ino)
+	return attr.Nlink > 0, err
+}
+
+// once keeps the answer to a question about an inode. It is zero for one that is gone.
+func once[T any](answers *map[ident.Ino]T, ino ident.Ino, ask func() (T, error)) (T, error) {
+	answer, known := (*answers)[ino]
+	if known || ino == 0 {
+		return answer, nil
+	}
+	answer, err := ask()
+	if err != nil && !errors.Is(err, syscall.ESTALE) {
+		return answer, err
+	}
+	if *answers == nil {
+		*answers = map[ident.Ino]T{}
+	}
+	(*answers)[ino] = answer
+	return answer, nil
+}
+
+func (n *Namer) attr(ctx context.Context, ino ident.Ino) (fsop.Attr, error) {
+	return once(&n.attrs, ino, func() (fsop.Attr, error) {
+		reply, err := route.Call(ctx, n.Router, n.Client, fsop.Stat, ino.Shard(), &fsop.InodeRequest{Ino: ino})
+		if err != nil {
+			return fsop.Attr{}, err
+		}
+		return reply.Inode.Attr, nil
+	})
+}
+
+func (n *Namer) list(ctx context.Context, dir ident.Ino) (map[ident.Ino]event.Text, error) {
+	names := map[ident.Ino]event.Text{}
 	for request := (fsop.ListRequest{Dir: dir}); ; {
 		page, err := route.Call(ctx, n.Router, n.Client, fsop.List, dir.Shard(), &request)
 		if err != nil {
-			return err
+			return nil, err
 		}
 		for _, entry := range page.Entries {
-			n.places[entry.Ino], request.After = event.Place{Dir: dir, Name: event.Text(entry.Name)}, fsop.CookieOf(entry.Name)
+			names[entry.Ino], request.After = event.Text(entry.Name), fsop.CookieOf(entry.Name)
 		}
 		if !page.More {
-			return nil
+			return names, nil
 		}
 	}
 }

@@ -1,0 +1,81 @@
+package auditsearch_test
+
+import (
+	"slices"
+	"syscall"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/ops/auditsearch"
+	"github.com/shoal-fs/shoal/internal/proto/config"
+	"github.com/shoal-fs/shoal/internal/proto/event"
+	"github.com/shoal-fs/shoal/internal/proto/fsop"
+	"github.com/shoal-fs/shoal/internal/proto/project/survey"
+	"github.com/shoal-fs/shoal/internal/testkit/simcluster"
+)
+
+func TestAnEventNeverShowsANameThatItsFileHadLost(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx := t.Context()
+		cluster := must(simcluster.Up(ctx, simcluster.Options{Shards: 8}))
+		defer cluster.Close()
+		operator, c, root := cluster.Admin(), must(cluster.Client(ctx, "desk", "a")), fsop.User{}
+		must(0, operator.ChangePolicy(ctx, config.PolicyChange{Audit: new(true)}))
+		time.Sleep(5 * time.Second)
+		create := func(dir ident.Ino, name string, kind uint32) ident.Ino {
+			return must(c.Create(ctx, root, fsop.Create{Dir: dir, Name: name, Mode: kind | 0o755})).Ino
+		}
+		link := func(file, dir ident.Ino, name string) {
+			must(c.Link(ctx, root, fsop.Link{Ino: file, Dir: dir, Name: name}))
+		}
+		remove := func(dir ident.Ino, name string) { must(0, c.Remove(ctx, root, fsop.Remove{Dir: dir, Name: name})) }
+		var want []string
+		chmod := func(ino ident.Ino, shownAs string) {
+			must(c.SetAttr(ctx, root, fsop.SetAttr{Ino: ino, Mode: new(uint32(0o777))}))
+			want = append(want, shownAs)
+		}
+		work, pub := create(ident.Root, "work", syscall.S_IFDIR), create(ident.Root, "pub", syscall.S_IFDIR)
+
+		published := create(pub, "frame.part", syscall.S_IFREG)
+		link(published, pub, "frame")
+		remove(pub, "frame.part")
+		chmod(published, "/pub/frame")
+
+		elsewhere := create(work, "cache", syscall.S_IFREG)
+		link(elsewhere, pub, "cache")
+		remove(work, "cache")
+		chmod(elsewhere, survey.Unnamed(elsewhere))
+
+		lent := create(pub, "texture", syscall.S_IFREG)
+		chmod(lent, "/pub/texture")
+		link(lent, work, "borrowed")
+		remove(work, "borrowed")
+
+		const failedClone = fsop.PrivatePrefix + "1"
+		chmod(create(work, failedClone, syscall.S_IFDIR), "/work/"+failedClone)
+		must(0, c.Remove(ctx, root, fsop.Remove{Dir: work, Name: failedClone, IsDir: true}))
+
+		create(work, "old", syscall.S_IFREG)
+		create(work, "new", syscall.S_IFREG)
+		must(0, c.Rename(ctx, root, fsop.Rename{Dir: work, Name: "new", NewDir: work, NewName: "old"}))
+		time.Sleep(time.Minute)
+
+		router := must(operator.Router(ctx))
+		defer router.Close()
+		search := func(path string, op event.Op) (paths []string) {
+			tree := &survey.Namer{Shards: survey.Shards{Router: router, Client: operator.Client}}
+			for _, f := range must(auditsearch.Search(ctx, cluster.Bucket, tree, auditsearch.Query{Path: path, Ops: []event.Op{op}})).Found {
+				paths = append(paths, string(f.Path))
+			}
+			return paths
+		}
+		if got := search("", event.Chmod); !slices.Equal(got, want) {
+			t.Errorf("the modes of %q were changed, want %q", got, want)
+		}
+		if got := search("/work/old", event.Remove); !slices.Equal(got, []string{"/work/new"}) {
+			t.Errorf("a search for the removal of a file that was replaced gives %q", got)
+		}
+	})
+}
