@@ -17,6 +17,18 @@ import (
 // checkpoint writes the state to the bucket and commits that checkpoint, which lets the log be trimmed. Only then does it delete
 // the objects that only the previous checkpoint needed.
 func (o flusher) checkpoint(ctx context.Context) error {
+	return o.commitCheckpoint(ctx, freeUnneeded)
+}
+
+// freeing says what a checkpoint does with the records and objects that its state does not need.
+type freeing bool
+
+const (
+	freeUnneeded   freeing = true
+	keepEverything freeing = false
+)
+
+func (o flusher) commitCheckpoint(ctx context.Context, mode freeing) error {
 	if err := o.host.RecordLife(ctx, o.host.config.Load()); err != nil {
 		return err
 	}
@@ -35,6 +47,9 @@ func (o flusher) checkpoint(ctx context.Context) error {
 		next.Through, next.TrimThrough = o.commits.Last(), o.commits.Last()
 		if oldest != 0 && RuleTrimFlushed.Kept() {
 			next.TrimThrough, o.oldestPatch = max(oldest-1, trimmed), oldest
+		}
+		if mode == keepEverything {
+			next.TrimThrough = trimmed
 		}
 		if o.log.HasOnlySkipped() { // Only a run has a seal, and a salvage expects one wherever the log has been trimmed.
 			o.commits.RestateSummary()
@@ -72,7 +87,7 @@ func (o flusher) checkpoint(ctx context.Context) error {
 	}
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if emptied > 0 && o.tiering.keepers == 0 {
+	if mode == freeUnneeded && emptied > 0 && o.tiering.keepers == 0 {
 		o.tiering.unneeded = append(o.tiering.unneeded, o.emptied[:emptied]...)
 		if o.emptied = slices.Delete(o.emptied, 0, emptied); len(o.tiering.unneeded) == emptied {
 			o.spawn(o.deleteUnneeded)

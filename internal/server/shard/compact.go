@@ -44,6 +44,7 @@ const lookForWritersEvery = 100 * time.Millisecond
 
 // compactUnlessPressed runs compact, which may take long over cold metadata, and cuts it short if the journal fills.
 func (o flusher) compactUnlessPressed(ctx context.Context) error {
+	defer o.checkpointBeside(ctx)()
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	go func() {

@@ -49,6 +49,7 @@ func (o flusher) flushRound(ctx context.Context, through, spareAfter ident.Pos) 
 	if o.tiering.stranded.Load() {
 		return errStranded
 	}
+	defer o.checkpointBeside(ctx)()
 	r, err := o.pickRound(ctx, through, spareAfter)
 	if err != nil {
 		return err

@@ -31,6 +31,7 @@ func (o *owner) withFlushLock(ctx context.Context, job func(flusher, context.Con
 	if o.life.phase() != serving {
 		return o.notOwnerError()
 	}
+	defer flusher{o}.whileOverlayFull(ctx, o.host.Tier.Hurry)()
 	err := job(flusher{o}, ctx)
 	if err != nil && (o.life.phase() == leaving || o.ctx.Err() != nil) {
 		return o.notOwnerError()

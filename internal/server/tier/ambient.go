@@ -25,8 +25,9 @@ type refusals struct {
 	// ambient is the share that was still refused after the pace had been cut to no avail.
 	ambient    float64
 	measuredAt time.Time
-	// hurried makes ownShare tolerable at all times, since programs wait for these requests.
-	hurried bool
+	// Programs always wait for a lane that is alwaysHurried, and last did so for another at hurriedAt.
+	alwaysHurried bool
+	hurriedAt     time.Time
 	// pressedAt is when a request last came from Pressed.
 	pressedAt time.Time
 }
@@ -43,6 +44,15 @@ func isPressed(ctx context.Context) bool {
 	pressed, _ := ctx.Value(pressedKey{}).(func() bool)
 	return pressed != nil && pressed()
 }
+
+// Hurry says that programs wait for the node's background work now. For a few seconds, it is paced like their own reads.
+func (t *Tier) Hurry() {
+	t.gateway.chores.pacer.hurry()
+	t.gateway.writes.pacer.hurry()
+}
+
+// hurried reports whether programs wait for these requests, which makes ownShare tolerable.
+func (r *refusals) hurried() bool { return r.alwaysHurried || time.Since(r.hurriedAt) < calmAfter }
 
 func (r *refusals) noteAnswer()  { r.share -= r.share / shareMemory }
 func (r *refusals) noteRefusal() { r.share += (1 - r.share) / shareMemory }
@@ -61,5 +71,5 @@ func (r *refusals) tolerable() bool {
 	if time.Since(r.measuredAt) < ambientLasts {
 		return r.share < r.ambient+(1-r.ambient)*ownShare
 	}
-	return r.hurried && r.share < ownShare || time.Since(r.pressedAt) < calmAfter && r.share < pressedShare
+	return r.hurried() && r.share < ownShare || time.Since(r.pressedAt) < calmAfter && r.share < pressedShare
 }

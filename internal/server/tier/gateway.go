@@ -206,7 +206,11 @@ func (g *gateway) repeat(ctx context.Context, l lane, r request, send func(conte
 			g.throttled.Add(1)
 			throttled++
 			g.failures.throttled(r, throttled)
-			if !l.pacer.takesFresh() && l.pacer.throttled() && throttled < promptTries {
+			prompt := l.pacer.hurried()
+			if !l.pacer.takesFresh() {
+				prompt = l.pacer.throttled()
+			}
+			if prompt && throttled < promptTries {
 				backoff.Reset()
 			}
 		default:

@@ -1,6 +1,7 @@
 package tier
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -112,17 +113,27 @@ func (m *merger) absorb(ctx context.Context, changes overlays) error {
 		return err
 	}
 	for ; depth < levelCount-1; depth++ {
-		for i := m.nextToMove(depth); i >= 0; i = m.nextToMove(depth) {
-			moving := levels[depth][i : i+1]
-			levels[depth] = slices.Concat(levels[depth][:i], levels[depth][i+1:])
+		if moving := m.takeSurplus(depth); len(moving) > 0 {
+			size, _ = moving.total()
 			newer = &mergeCursor{}
 			newer.add(m.consume(ctx, moving))
-			if err := m.mergeInto(ctx, depth+1, newer, int(moving[0].Size)); err != nil {
+			if err := m.mergeInto(ctx, depth+1, newer, size); err != nil {
 				return err
 			}
 		}
 	}
 	return nil
+}
+
+// takeSurplus removes all the runs that must leave a level. They move in one merge, so that its PUTs overlap its GETs, and
+// a run below two of them is rewritten once.
+func (m *merger) takeSurplus(depth int) (surplus level) {
+	for i := m.nextToMove(depth); i >= 0; i = m.nextToMove(depth) {
+		runs := m.manifest.Levels[depth]
+		surplus, m.manifest.Levels[depth] = append(surplus, runs[i]), slices.Concat(runs[:i], runs[i+1:])
+	}
+	slices.SortFunc(surplus, func(a, b run) int { return cmp.Compare(a.First, b.First) })
+	return surplus
 }
 
 // nextToMove picks a run to merge into the next level, or returns -1: one that is thick with tombstones, or else, if the

@@ -56,7 +56,7 @@ type pacer struct {
 func newPacer(least float64) *pacer {
 	return &pacer{
 		turn: make(chan struct{}, 1), limiter: rate.NewLimiter(fullRate, burstFor(fullRate)), least: least,
-		refusals: refusals{hurried: least >= leastReadRate},
+		refusals: refusals{alwaysHurried: least >= leastReadRate},
 	}
 }
 
@@ -101,7 +101,7 @@ func (p *pacer) answered() {
 	}
 	if unrefused > spellOverAfter || tolerable {
 		p.slowingSince, p.mostServed = time.Now(), 0
-	} else if time.Since(p.slowingSince) > countLag || p.refusals.hurried {
+	} else if time.Since(p.slowingSince) > countLag || p.refusals.hurried() {
 		p.mostServed = max(p.mostServed, p.served.add(0))
 	}
 	p.setRate(float64(p.limiter.Limit()) + gain)
@@ -114,7 +114,7 @@ func (p *pacer) throttled() (tolerable bool) {
 	p.lastThrottled = time.Now()
 	current := float64(p.limiter.Limit())
 	// At a limit of the store's, refusals end once the pace is below what it has just served.
-	if p.refusals.noteRefusal(); current <= max(p.least, p.mostServed/2) {
+	if p.refusals.noteRefusal(); current <= max(p.floor(), p.mostServed/2) {
 		p.refusals.noteFutile()
 	}
 	if p.refusals.tolerable() {
@@ -157,8 +157,30 @@ func (p *pacer) throttling() Throttling {
 	return Throttling{Share: p.refusals.share, Paced: time.Since(p.lastHeld) < throttlingMemory}
 }
 
+// hurry lifts the pace at once, for those who are queued already too.
+func (p *pacer) hurry() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.refusals.hurriedAt = time.Now()
+	p.setRate(float64(p.limiter.Limit()))
+}
+
+func (p *pacer) hurried() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.refusals.hurried()
+}
+
+// floor is the lowest pace. The caller holds p.mu.
+func (p *pacer) floor() float64 {
+	if p.refusals.hurried() {
+		return max(p.least, leastReadRate)
+	}
+	return p.least
+}
+
 func (p *pacer) setRate(perSecond float64) {
-	perSecond = min(max(perSecond, p.least), fullRate)
+	perSecond = min(max(perSecond, p.floor()), fullRate)
 	p.limiter.SetLimit(rate.Limit(perSecond))
 	p.limiter.SetBurst(burstFor(perSecond))
 }

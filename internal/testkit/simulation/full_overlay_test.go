@@ -8,13 +8,11 @@ import (
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/base/limit"
-	"github.com/shoal-fs/shoal/internal/testkit/knownbug"
 	"github.com/shoal-fs/shoal/internal/testkit/simcluster"
 )
 
 // The limits are shrunk, so that a few writes take a flush many commits, and a few creates fill the overlay.
 func TestAFullOverlayDoesNotWaitForAFlushOnASlowOwner(t *testing.T) {
-	knownbug.Open(t, "T21", "a create took")
 	small := map[string]int64{"keys in a batch of background work": 2, "bytes of a full overlay": 12 << 10}
 	for _, l := range limit.All() {
 		if to := small[l.String()]; to != 0 {
