@@ -46,7 +46,7 @@ func (l loader) fetchAround(ctx context.Context, r *run, x index, first int, blo
 		from, to = 0, x.blocks()
 	}
 	part := bucket.Range{Offset: int64(x.offset(from)), Length: int64(x.offset(to) - x.offset(from))}
-	if !l.mayFetchAhead(part.Length - int64(needed)) {
+	if !l.mayWiden(part.Length - int64(needed)) {
 		return nil
 	}
 	err = l.get(ctx, r, part, func(body []byte) error {
