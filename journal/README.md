@@ -81,6 +81,7 @@ A file describes the code as it was then, and may use names that have since chan
 - [Layers: flushing a small change to a chunk](layers.md)
 - [When a shard flushes](when-to-flush.md)
 - [Slowing down only while that helps](slowdown.md)
+- [Changes that wait for a checkpoint](full-overlays.md)
 - [Storage classes](storage-classes.md)
 - [When an unlinked file goes](purging.md)
 - [The S3 client and its stand-in](bucket-stand-in.md)

@@ -48,7 +48,7 @@ on a smaller cluster, and judge their answers but not their goals of time. Runs 
 
 ## Simulator
 
-On commit `3997d76`, 2,998 of 3,000 seeds from 3,000,001 on passed. One showed the [known issue](../docs/reference/known-issues.md) T21, and one a false alarm of `shoal status` that has been fixed. None lost data or gave a wrong answer.
+On commit `3997d76`, 2,998 of 3,000 seeds from 3,000,001 on passed. One showed [T21](bugs/T21-a-full-overlay-waits-for-a-flush.md), and one a false alarm of `shoal status` that has been fixed. None lost data or gave a wrong answer.
 The journal has the [other runs](../journal/leads-planning.md#new-seeds) of this release.
 A seed runs the nodes' and Go clients' own code in virtual time,
 through storms of the faults above mixed with scaling, and is judged as a scenario is. One seed in four ends with a fault that strikes a group: joiners behind a firewall, nodes that are cut off together, or a zone's disks or packets. One in eight fills the journals with records far larger than their requests. One in four at last damages two zones' disks or puts them back, after which a file may be refused, but never missing or wrong. A seed has no mounts, up to 18 nodes

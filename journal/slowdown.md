@@ -31,7 +31,7 @@ We expected the first step to cure the writers, since eight writers in a closed 
 At that rate chance leaves gaps of 3 s, in which the pace leaps. It then hovered between a half and all of what was needed, and never fell far enough to count as futile.
 A test with a fixed rate of arrivals shows that: its longest PUT takes 9.3 s without the last step.
 
-A few seeds still stall changes for 10 to 19 s at a share of 30% or 50%. The four that were examined bound a node's unflushed metadata to about 10 KB, so their changes probably wait for checkpoints, as in T21. Such a checkpoint now tolerates a fifth too, but that did not cure them.
+A few seeds still stalled changes for 10 to 19 s at a share of 30% or 50%. [Changes that wait for a checkpoint](full-overlays.md) has the causes.
 
 The tester suspected that small flushes gave way to others while they held the journal. That rule was left as it is.
 

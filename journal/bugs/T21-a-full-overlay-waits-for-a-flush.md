@@ -1,4 +1,4 @@
-# Changes to a shard with a full overlay wait for a whole round of flushing (open)
+# Changes to a shard with a full overlay wait for a whole round of flushing
 
 **Found by** the simulator, in seed 3001660, once in 3,000 seeds.
 
@@ -6,6 +6,6 @@
 
 **Cause.** Only a checkpoint empties the overlay, and it comes after the round of flushing that has the turn. That round ends with one commit for each batch of patches, one after the other.
 
-**Fix.** None was built, since it was found too late to try one. The round could give way to a checkpoint between two batches. With the usual limits a batch has 1,024 keys, and the overlay must grow from 2 to 32 MiB during one round, unless the node is short of memory. It has not been seen there.
+**Fix.** A full overlay is checkpointed beside the round. [Changes that wait for a checkpoint](../full-overlays.md) has the other causes of such stalls.
 
-**Test.** `simulation.TestAFullOverlayDoesNotWaitForAFlushOnASlowOwner` shrinks those two limits, and is expected to fail. A create waits 16 s.
+**Test.** `simulation.TestAFullOverlayDoesNotWaitForAFlushOnASlowOwner` shrinks those two limits. A create waited 16 s before the fix.

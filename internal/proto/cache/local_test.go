@@ -363,3 +363,14 @@ func TestADiskKeepsNoMoreThanItsShareOfDescriptors(t *testing.T) {
 		}
 	})
 }
+
+func TestAScanPushesNoMetadataOutOfACacheWithoutADisk(t *testing.T) {
+	l, id := openLocal(t, LocalOptions{MemoryBytes: 1 << 20}), tier.BlockID{Run: 1, Offset: 2}
+	l.PutBlock(id, []byte("block"))
+	for n := range 200 {
+		l.put(testName(n), testChunk(n, 20_000))
+	}
+	if string(l.Block(id)) != "block" {
+		t.Error("the block is gone")
+	}
+}

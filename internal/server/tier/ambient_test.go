@@ -111,3 +111,30 @@ func TestATenthOfSlowDownsHoldsNoPressedWriteBack(t *testing.T) {
 		}
 	})
 }
+
+// Each of many shards checkpoints again and again, as when their node's overlays are full.
+func TestAHurriedWriteIsNotHeldBackWhenSlowDownsBegin(t *testing.T) {
+	underSlowDowns(t, func(t *testing.T, tier *Tier, _ float64) {
+		var writing sync.WaitGroup
+		longest, end := make([]time.Duration, 30), time.Now().Add(20*time.Second)
+		for i := range longest {
+			writing.Go(func() {
+				time.Sleep(time.Duration(i) * 150 * time.Millisecond)
+				for began := time.Now(); began.Before(end); began = time.Now() {
+					if err := tier.gateway.put(t.Context(), "key", nil); err != nil {
+						t.Error(err)
+					}
+					longest[i] = max(longest[i], time.Since(began))
+					time.Sleep(4 * time.Second)
+				}
+			})
+		}
+		for ; time.Now().Before(end); time.Sleep(250 * time.Millisecond) {
+			tier.Hurry()
+		}
+		writing.Wait()
+		if t.Logf("the longest PUT took %v", slices.Max(longest)); slices.Max(longest) > 4*time.Second {
+			t.Error("the writes were held back")
+		}
+	})
+}
