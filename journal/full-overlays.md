@@ -8,7 +8,7 @@ We logged each flush, compaction, checkpoint and request to the bucket in eight 
 | --- | --- | --- |
 | The pacer fell to a few PUTs a second, and stayed just above the floor at which it would have called that futile. | In seed 4235 a PUT to a bucket of 10 ms queued for 7 s, and still did 4 s after the fault. | While an overlay is full, the node's PUTs and background GETs are paced like programs' reads. |
 | Only the checkpoint after a flush or a compaction emptied the overlay ([T21](bugs/T21-a-full-overlay-waits-for-a-flush.md)). | A flush took up to 10 s, and a compaction 5 s. | A full overlay is checkpointed beside them. |
-| A level passed its runs down one at a time, and waited for each merge's PUTs. | A checkpoint of 16 KB made 57 requests in a row. | All of a level's surplus runs move in one merge. |
+| A level passed its runs down one at a time, and waited for each merge's PUTs. | A checkpoint of 16 KB made 57 requests in a row. | All of a level's surplus runs move in one merge, which has up to eight PUTs under way where it had three. |
 | A node without a cache disk kept metadata blocks in the queue that any scan of data empties. | In seed 5095 an owner fetched the runs that it had just written, and even `stat` stalled. | They have their own queue, as on a disk. |
 | Any SlowDown stopped a GET of one block from bringing its neighbours, though that adds no request. | One run of 4 KiB cost over ten GETs. | Only further requests are left out. |
 
@@ -18,9 +18,10 @@ Each seed ran under three schedules: 4031, 4216, 4235, 5060, 5095, 5236, 200166 
 | | runs that stalled |
 | --- | --- |
 | before | 13 of 24 |
-| the first three changes | 6 of 24, which are all those of 4216 and 5095 |
+| the first three changes, still with three PUTs | 6 of 24, which are all those of 4216 and 5095 |
 | and wider GETs | 3 of 4 of seed 5095 |
 | and the queue for metadata | 0 of 4 of seed 5095, and 1 of 4 of seed 4216 |
+| and eight PUTs | 0 of 6 of seed 4216, whose writes wait for room in the journal |
 
 The first three were not tried apart on the seeds. The pace alone cuts the longest PUT of `tier.TestAHurriedWriteIsNotHeldBackWhenSlowDownsBegin` from 8.7 to 2.1 s, with half of all requests refused.
 
@@ -32,4 +33,4 @@ A checkpoint beside a flush does commit. It trims and deletes nothing, since the
 
 ## What it costs
 Under a real limit, a node with a full overlay sends at least ten PUTs a second, where the floor was one. A node without a cache disk may give half of its cache to metadata.
-Changes of metadata go on while a pack's PUT hangs, until the journal is full.
+A large merge reserves 80 MiB where it took 40, so two run at once on a node where four did. Changes of metadata go on while a pack's PUT hangs, until the journal is full.

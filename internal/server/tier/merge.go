@@ -15,7 +15,8 @@ var RuleKeepTombstones = rule.Declare("a merge keeps a tombstone while a later l
 const (
 	levelGrowth  = 8
 	blocksPerRun = 256
-	putsPerMerge = 3
+
+	leastPutsPerMerge, mostPutsPerMerge = 3, 8
 
 	// wholeLevels is how many of the first levels are small enough to move down whole, together with the overlay.
 	wholeLevels = 2
@@ -33,6 +34,11 @@ func (t *Tier) levelBytes(depth int) int {
 		size *= levelGrowth
 	}
 	return size
+}
+
+// putsPerMerge keeps the PUTs of one merge, each of which holds its run twice, to about a third of the memory for merges.
+func (t *Tier) putsPerMerge() int {
+	return min(max(int(t.mergeBytes)/3/(2*t.runBytes), leastPutsPerMerge), mostPutsPerMerge)
 }
 
 // merger works out one Write. Its work follows the size of the changes, not of the store.
@@ -182,14 +188,14 @@ func (m *merger) mergeInto(ctx context.Context, depth int, newer *mergeCursor, s
 	}
 	t, old := m.store.tier, m.manifest.Levels[depth]
 	oldSize, _ := old.total()
-	memory := min(int64(min(3*(size+oldSize), (wholeLevels+2+2*putsPerMerge)*t.runBytes)), t.mergeBytes)
+	memory := min(int64(min(3*(size+oldSize), (wholeLevels+2+2*t.putsPerMerge())*t.runBytes)), t.mergeBytes)
 	if err := t.merging.Acquire(ctx, memory); err != nil {
 		return context.Cause(ctx)
 	}
 	defer t.merging.Release(memory)
 
 	out := &levelWriter{merger: m, below: m.manifest.Levels[depth+1:]}
-	out.puts.SetLimit(putsPerMerge)
+	out.puts.SetLimit(t.putsPerMerge())
 	err := m.interleave(ctx, old, newer, out)
 	if putErr := out.puts.Wait(); err == nil {
 		err = putErr
