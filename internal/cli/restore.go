@@ -85,7 +85,7 @@ func openForRestore(ctx context.Context, from, to s3bucket.Options, name string)
 	if nested && from.Endpoint == to.Endpoint {
 		return nil, nil, overlaps
 	}
-	source, err := restore.Open(ctx, backup, name)
+	source, err := restore.Open(ctx, backup, cmp.Or(name, restore.BegunWith(ctx, target)))
 	if err != nil {
 		return nil, nil, err
 	}

@@ -141,3 +141,19 @@ func TestPruningNeedsItsRule(t *testing.T) {
 		t.Error("nothing went wrong without the rule")
 	}
 }
+
+func TestAnInterruptedRestoreRemembersItsBackup(t *testing.T) {
+	atSite(t, simcluster.Options{Seed: 5, Shards: 1}, func(s *site) {
+		s.saveFrame("frame").Close()
+		vault := s.NewBucket()
+		name, _, err := s.backUpRunning(s.ctx, restore.BackupOptions{Target: vault})
+		s.ok(err)
+		killable, kill := context.WithCancel(s.ctx)
+		if _, err := s.run(killable, vault, restore.Options{Target: &fuse{Bucket: s.target, kill: kill, writes: 1}}); err == nil {
+			s.Fatal("the restore was not killed")
+		}
+		if begun := restore.BegunWith(s.ctx, s.target); begun != name {
+			s.Errorf("the target names backup %q, and not %q", begun, name)
+		}
+	})
+}

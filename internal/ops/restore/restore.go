@@ -132,7 +132,7 @@ func (p *Plan) Claim(ctx context.Context) error {
 	if err := p.target.store.Probe(ctx); err != nil {
 		return err
 	}
-	return p.target.storeClaim(ctx, claim{Source: p.o.Source.fingerprint(), Cluster: p.Cluster, AcceptLoss: p.o.AcceptLoss})
+	return p.target.storeClaim(ctx, claim{Source: p.o.Source.fingerprint(), Cluster: p.Cluster, AcceptLoss: p.o.AcceptLoss, Backup: p.o.Source.Backup})
 }
 
 // Apply follows Claim. It copies what the target lacks, and then makes the tree exist.

@@ -27,6 +27,8 @@ type claim struct {
 	Cluster ident.Cluster `json:"cluster,string"`
 	// AcceptLoss is set once an attempt has been allowed to copy damaged packs, which later ones would not check again.
 	AcceptLoss bool `json:"accept_loss"`
+	// Backup is as in Source.
+	Backup string `json:"backup,omitempty"`
 }
 
 // target is the place of the new tree, as one attempt has found it.
@@ -100,4 +102,13 @@ func (t *target) storeClaim(ctx context.Context, ours claim) error {
 		return errors.New("another restore has just claimed the target: let that one finish")
 	}
 	return err
+}
+
+// BegunWith returns the name of the backup of which a target holds an unfinished restore, if it can tell. A repeat goes on
+// with that one, though there may be newer ones by then.
+func BegunWith(ctx context.Context, b bucket.Bucket) string {
+	if t, err := inspectTarget(ctx, config.NewPatientStore(b, ident.NewRandom())); err == nil && t.claim != nil {
+		return t.claim.Backup
+	}
+	return ""
 }
