@@ -39,4 +39,13 @@ A repeat takes a new snapshot and not the killed one, which might be a month old
 
 ## Figures
 
-They are yet to be taken.
+These are single runs with 3 nodes and 64 shards on four cores of a busy machine. The shot has 100,000 files of 6 KB in 500 folders. A clone's work goes by chunks and not by bytes, so files of 200 KB should cost the same.
+
+| What | Figure |
+| --- | --- |
+| A clone, of the live shot or from a snapshot | It takes 6.3 and 6.4 s. Beside a build on the same cores it took 9.6 and 16 s. |
+| What the bucket grows by | It grows by 16 MB, which is 0.08% of a shot of 20 GB. |
+| `shoal rm` | It takes 6.2 s, of which the command's own processor time is 5.8 s. Beside the build it took 21 to 25 s. `rm -rf` through a mount took 22 s for a tenth of the files. |
+| A first backup, of 666 MiB | It takes 11 s. |
+| A second, after 20 MiB were written | It sends 21 MiB. |
+| Its restore | It takes 7.5 s. |

@@ -66,4 +66,15 @@ Neither found a wrong byte. They found these:
 
 ## Figures
 
-They are yet to be taken.
+These are single runs on four cores of a busy machine, with 1,024 shards and a bucket that takes 50 to 200 ms. A pause is the time until every node has answered, and lasts about as long again until the marks arrive.
+
+| What | Figure |
+| --- | --- |
+| `shoal snapshot create` on 3 nodes, with no file or with 10 million | It takes 0.3 to 0.4 s, which is two PUTs of the configuration. The pause is 1 to 3 ms. |
+| 20 snapshots beside render night with 1,000 Go clients, from 3 to 6 nodes and back | The median pause is 5 ms, and the longest 33 ms. One needed six tries while shards moved. |
+| That night with 200 older snapshots, against one with no snapshot at all | The steady median wait is 108 against 83 ms, and the p99 237 against 295 ms, of 121 tasks. It makes 3.45 against 3.73 tasks a CPU-second. Its frames were under 1 MB, and none was deleted. |
+| A diff of 1,000 changes in 1,000 folders, among 10 million files | It takes 0.4 to 0.6 s, and 2.1 s just after all nodes were restarted. |
+
+The first diff took 6 s, while a build ran beside it, and 5.2 s after the restart. It built and sorted both listings of each changed folder, and scanned the common parent once for each.
+It now picks the changed names by their stamps, and scans each parent once. We did not time those two changes apart.
+The sizes in `list` took 7 s, since a walk reads whole runs from the bucket. They take 0.05 s now that a shard without past chunks is not walked.

@@ -219,14 +219,18 @@ func (c *cloning) copyBytes(ctx context.Context, from *fsop.Inode, to *fsop.Attr
 	defer source.Close()
 	defer target.Close()
 	buf := make([]byte, fsop.MaxIO)
-	for offset := uint64(0); offset < from.Size; offset += fsop.MaxIO {
-		n, err := source.Read(ctx, buf, offset)
+	_, err := target.SetAttr(ctx, c.user, fsop.SetAttr{Size: &from.Size})
+	for offset := uint64(0); err == nil && offset < from.Size; offset += fsop.MaxIO {
+		var n int
+		if offset, err = c.source.SeekExtent(ctx, from.Ino, offset, false, false); err == nil { // Holes stay holes.
+			n, err = source.Read(ctx, buf, offset)
+		}
 		if err == nil {
 			_, err = target.Write(ctx, c.user, buf[:n], offset)
 		}
-		if err != nil {
-			return err
-		}
+	}
+	if err != nil && !errors.Is(err, syscall.ENXIO) {
+		return err
 	}
 	if to.Fixed&fsop.Unclosed != 0 {
 		return target.NoteClosed(ctx)
