@@ -23,7 +23,7 @@ A block of 16 KiB takes 35 µs, where it took 21. A disk with 10 million entries
 
 ## Shares
 Memory and disk evict from the queue that is furthest over its share: a tenth for what was used once, a fifth for what is
-about to be read, and on disk half for metadata. Proven data has what they leave. A share that nobody uses is lent.
+about to be read ([since raised](sequences.md) to half of a memory that has a disk), and on disk half for metadata. Proven data has what they leave. A share that nobody uses is lent.
 Putting new frames straight among the proven data was passed over: a farm writes without pause, and would push every texture out.
 
 ## Tiles

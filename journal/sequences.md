@@ -21,4 +21,18 @@ Numbered textures are opened in order too, so a sequence counts only once a file
 | 60 frames at 24 a second, under virtual time, where only waits count | none late after the first second |
 | 96 frames as fast as a mount reads them, on 32 cores with a load average over 130 | 13 a second, against 2.7 without. Frames that the nodes had played at 10 to 19 |
 
-The second run first showed no gain at all. The simulator's test gave the client a name, and a mount kept names only for folders.
+With the small, full caches of a local cluster, frames that had been loaded ahead pushed out the ones needed next, since their queue evicts its oldest first. A zone's two nodes made that worse.
+Thirty cold frames were played through a mount, once each, on four cores of a busy machine. They have 240 chunks.
+
+| | frames a second | GETs |
+| --- | --- | --- |
+| 0.3.0 | 5.2 | 377 |
+| a cache in each zone | 3.4 | 492 |
+| and half of the memory for that queue, where there is a disk | 4.7 | 401 |
+| and loads that wait until earlier ones have been read, or for 2 s | 13.9 | 263 |
+| the same for 1 s, on a busier machine (kept) | 11.0 | 276 |
+
+The first two frames take 0.6 s or more, since a sequence is known only from its second frame. With 2 s, one run in 45 under virtual time had late frames, probably
+because a jump left the room to frames that were never read. With 1 s none of 105 had.
+
+The run of 96 frames first showed no gain at all. The simulator's test gave the client a name, and a mount kept names only for folders.

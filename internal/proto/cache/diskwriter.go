@@ -117,7 +117,7 @@ func (d *disk) segmentBytes() (bytes int64) {
 
 // evict leaves metadata that is within its share alone, while there is anything else.
 func (d *disk) evict(keepUsed bool) {
-	from := nextToEvict(d.capacity, func(q queue) int64 {
+	from := shares.nextToEvict(d.capacity, func(q queue) int64 {
 		bytes := d.queues[q].bytes
 		if q == metadata && bytes*shares[q] <= d.capacity && bytes < d.segmentBytes() {
 			return 0

@@ -22,6 +22,7 @@ const (
 // takes many reads.
 type memory struct {
 	capacity int64
+	shares   queueShares
 
 	mu      sync.Mutex // guards the rest, and the entries
 	entries map[chunk.Name]*memoryEntry
@@ -46,7 +47,7 @@ type memoryEntry struct {
 }
 
 func newMemory(capacity int64) *memory {
-	return &memory{capacity: capacity, entries: map[chunk.Name]*memoryEntry{}, ghosts: make([]nameHash, 1+capacity/bytesPerGhost)}
+	return &memory{capacity: capacity, shares: shares, entries: map[chunk.Name]*memoryEntry{}, ghosts: make([]nameHash, 1+capacity/bytesPerGhost)}
 }
 
 func (e *memoryEntry) cost() int64 {
@@ -147,7 +148,7 @@ func (m *memory) namesByUse() []chunk.Name {
 
 // advance evicts the next entry, or spends one of its chances. It and what follows need mu.
 func (m *memory) advance() {
-	from := nextToEvict(m.capacity, func(q queue) int64 { return m.queues[q].bytes })
+	from := m.shares.nextToEvict(m.capacity, func(q queue) int64 { return m.queues[q].bytes })
 	e := m.queues[from].Front().Value.(*memoryEntry)
 	if e.chances > 0 {
 		e.chances--

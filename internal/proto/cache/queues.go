@@ -17,11 +17,16 @@ const (
 )
 
 // shares says, as one part in so many, how much of a full cache a queue keeps. Protected gets what the others leave.
-var shares = [queues]int64{probation: 10, expected: 5, metadata: 2}
+var shares = queueShares{probation: 10, expected: 5, metadata: 2}
+
+// sharesBeforeADisk are those of a memory whose proven chunks cost little more to read from its disk.
+var sharesBeforeADisk = queueShares{probation: 10, expected: 2}
+
+type queueShares [queues]int64
 
 // nextToEvict returns the queue that is furthest over its share, or else protected. If that is empty, so that nothing
 // can be gained from it, it returns the fullest for its share.
-func nextToEvict(capacity int64, bytes func(queue) int64) queue {
+func (shares queueShares) nextToEvict(capacity int64, bytes func(queue) int64) queue {
 	next, most := protected, int64(0)
 	if bytes(protected) > 0 {
 		most = capacity
