@@ -18,3 +18,16 @@ A notice just before the reply keeps the kernel from caching that reply, so the 
 The kernel reads the mode first, and the ACL afterwards. If the ACL is removed in between, the old mask would count as the group's rights. So for a node that has had an ACL, the kernel's own check gets three entries that equal the present mode, while `getfacl` gets none.
 
 Linux ignores an ACL whose mask is empty, so a named user then has the rights of the others. `User.May` does the same.
+
+## Checks and cost
+
+20 seeds of 1,000 random calls, by four users on two mounts, agreed with ext4 in every result, mode and ACL. With the three entries left out, the test of mixed verdicts let a member of the group in within seconds.
+
+A user who owned nothing used a file six folders deep, from Python, on a machine of 32 cores. No file had an ACL. The table gives the range of three runs.
+
+| Call | Without ACLs | With them allowed |
+| --- | --- | --- |
+| `stat` | 49 to 57 µs | 92 to 125 µs |
+| `open` and `close` | 254 to 289 µs | 293 to 369 µs |
+
+In [render night](projects.md#render-night) the difference was within the noise.

@@ -24,3 +24,7 @@ An owner knows a change's folder only by its number. There were three places to 
 ## Which commands
 
 A list of the methods that change something would miss the next one that is added. So every method for operators is logged, except a list of those that only look.
+
+## Measurements
+
+After `shoal rm` of 105,964 inodes, a search for one folder's 304 events took 3.3 s, in one run on three cores. [Render night](projects.md#render-night) showed no cost of the log.

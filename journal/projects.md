@@ -68,3 +68,17 @@ These are single runs on three cores of a busy machine, with 3 nodes and 1,024 s
 | A refused write, repeated | 0.2 s each |
 
 In the simulator, 4,000 writers on 128 shards filled a project through the death of its bank and a resize. It ended at exactly its quota, in bytes and in files (`-quota-writers 4000 -quota-shards 128`).
+
+A tree of 105,964 inodes on 64 shards was adopted in 3.6 s, with all its metadata in the bucket at the start.
+
+### Render night
+
+Each run had 6 nodes, 4 mounts and 16 workers on a machine of 32 cores, with tasks back to back for 15 s, frames of 10 to 25 MB, and no resize. The three kinds of run took turns.
+
+| Tasks a second | Run 1 | Run 2 | Run 3 |
+| --- | --- | --- | --- |
+| In a plain folder | 3.20 | 3.53 | 2.67 |
+| In a project with a quota, and with the audit log on | 3.93 | 3.60 | 4.73 |
+| In a plain folder, with ACLs allowed | 3.07 | 2.40 | 3.60 |
+
+No cost of projects shows. But each run had only 36 to 71 tasks, and the machine's host was busy, so these runs cannot resolve 5%. Projects did not make anything faster.

@@ -21,6 +21,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/base/wire"
 	"github.com/shoal-fs/shoal/internal/proto/config"
 	"github.com/shoal-fs/shoal/internal/proto/event"
+	"github.com/shoal-fs/shoal/internal/proto/project"
 )
 
 const (
@@ -81,9 +82,9 @@ func (w *Writer) Serve(server *wire.Server, shipChanges Shipper) {
 // Connected implements wire.Witness.
 func (w *Writer) Connected(peer wire.Peer, refusal error) {
 	if w.On.Load() && refusal != nil {
-		w.note(event.Refuse, peer, fmt.Sprintf("at %s: %v", w.Node, refusal))
+		w.note(event.Refuse, peer, 0, fmt.Sprintf("at %s: %v", w.Node, refusal))
 	} else if w.On.Load() && peer.Identity.Role != creds.Node {
-		w.note(event.Connect, peer, fmt.Sprint("to ", w.Node))
+		w.note(event.Connect, peer, 0, fmt.Sprint("to ", w.Node))
 	}
 }
 
@@ -100,15 +101,27 @@ func (w *Writer) Commanded(peer wire.Peer, method string, request any) {
 		}
 	}
 	text, _ := json.Marshal(given) //nolint:errchkjson // a message has only plain fields
-	w.note(event.Command, peer, fmt.Sprintf("%s %.1000s", method, strings.ReplaceAll(string(text), `"`, "'")))
+	plainly := strings.NewReplacer(`"`, "'", fmt.Sprint(":", project.Unlimited), ":none")
+	w.note(event.Command, peer, folderOf(request), fmt.Sprintf("%s %.1000s", method, plainly.Replace(string(text))))
 	select {
 	case w.urgent <- struct{}{}:
 	default:
 	}
 }
 
-func (w *Writer) note(op event.Op, peer wire.Peer, detail string) {
-	e := event.Event{Op: op, Actor: event.ActorOf(peer), Detail: event.Text(detail)}
+// folderOf returns the folder that a command concerns, or zero.
+func folderOf(request any) ident.Ino {
+	switch r := request.(type) {
+	case *project.AdoptRequest:
+		return r.Top
+	case *project.Quota:
+		return r.Project.Top()
+	}
+	return 0
+}
+
+func (w *Writer) note(op event.Op, peer wire.Peer, folder ident.Ino, detail string) {
+	e := event.Event{Op: op, Actor: event.ActorOf(peer), Ino: folder, IsDir: folder != 0, Detail: event.Text(detail)}
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if len(w.waiting) >= mostWaiting {
