@@ -20,6 +20,9 @@ Three nodes and 64 threads of Go clients shared four cores, and read 1 GiB at ra
 The target was 40 µs. Of the second row's 16 µs over a read from memory, the three `pread` calls take about 7, and the turn on another goroutine most of the rest.
 `RWF_NOWAIT` would save that turn, but only for pages that the kernel has, and few are at real sizes. It was not built.
 
+Render night's textures alone ran once each way on six nodes and twelve Go clients, on four cores, with 960 MiB of textures and no republishing. With a tenth of that in memory,
+a task's 1,000 tiles took 1.29 times as long as from memory at the mean, and 1.58 at the median. The target was 1.5.
+
 ## Slow fetches
 On separate machines, cold tiles took up to 1 s from a bucket that answers in 0.2. One sufficient cause is that each waited for its whole chunk, behind all the others.
 That run has not been repeated. `TestColdTilesDoNotWaitBehindEachOthersChunks` reads 80 cold tiles in 0.8 s of virtual time, over a link of 100 MiB/s.

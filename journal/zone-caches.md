@@ -40,3 +40,6 @@ bytes crossed a zone in the first 7 s, and 1.4% in each of the next two runs of 
 
 ## Still open
 A new frame is read from its owner or its first holder, so it crosses two times in three. At one byte written for 25 read, that is 2.7% (reasoned).
+
+Each zone also gets a chunk that is not yet flushed from its owner, whole. In short runs of render night's textures on six nodes, at about 60 MB/s, 1.5% and 2.6% of the bytes crossed without
+republishing, and 70% and 79% with the default rate of it. That cost follows the bytes published, so it should shrink as a share when more is read (reasoned).
