@@ -26,8 +26,9 @@ func slowCommand() *cobra.Command {
 		Short: "Slow one user or host, without failing its calls",
 		Long: `Slow one user or host, or one user on one host, without failing any call.
 
-The limits hold on each mount apart. They count opens, reads, writes and other changes, but not look-ups, locks or the pages
-of mappings. No call is delayed by more than 2 s, so a job with many threads may stay above a very low limit.
+The limits hold on each mount apart. They count opens, reads, writes and other changes, but not look-ups or locks.
+Reads of mappings, immutable files and snapshots are not delayed themselves, but delay the user's next call.
+No call is delayed by more than 2 s, so a job with many threads may stay above a very low limit.
 Mounts keep to this by themselves, and those of release 0.3.0 do not. "shoal status" lists what is slowed.`,
 		Example: `  shoal slow --user 2007 --host worker17 --addr store1:7460 --credential /etc/shoal/admin.pem
   shoal slow --user 2007 --host worker17 --undo --dir /tmp/demo`,

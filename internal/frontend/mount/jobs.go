@@ -38,8 +38,11 @@ func (j *jobs) admit(r *request) {
 	if round != nil {
 		round.add(r, j.folderOf(r), &work)
 	}
-	if slowing && mayWait && !isOwn(r) {
-		r.Delay(j.fs.client.Slowing(r.Uid, int(work.Read+work.Written)))
+	if slowing && (mayWait || work.Read > 0) && !isOwn(r) {
+		// A fill of pages only runs up a debt, for which the user's next call waits.
+		if delay := j.fs.client.Slowing(r.Uid, int(work.Read+work.Written)); mayWait {
+			r.Delay(delay)
+		}
 	}
 }
 

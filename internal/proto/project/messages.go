@@ -120,5 +120,5 @@ type Recall struct {
 	Project ident.Project
 	Shard   ident.Shard
 	Serial  uint64
-	Ceiling Usage
+	Ceiling Usage // the most that the shard may stay allowed
 }

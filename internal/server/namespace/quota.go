@@ -11,6 +11,7 @@ import (
 
 // The shard of a project's top folder is its bank, and hands out its quota as allowances. No shard's allowance is above the
 // ceiling that the bank has logged for it, and the bank raises a ceiling only while their sum stays within the quota.
+// A new quota may be below that sum. So it ends every allowance, and later ones have only the usable part of their ceilings.
 
 // The rules of allowances.
 var (
@@ -99,7 +100,7 @@ func (t *Txn) Yield(r *project.Recall, waiting []*OverAllowanceError) (kept proj
 		if a.Metered = true; r.Serial > a.Serial && RuleRecallVoids.Kept() {
 			a.Allowed, a.Serial = r.Ceiling, r.Serial
 		}
-		kept = a.held()
+		a.Allowed, kept = a.Allowed.Min(r.Ceiling), a.held()
 		for _, change := range waiting {
 			if change.More.Within(a.Allowed.Beyond(kept)) {
 				kept = kept.Plus(change.More)
@@ -116,12 +117,22 @@ func allowanceKey(id ident.Project, shard ident.Shard) string {
 	return key(classBank, uint64(id), uint64(shard))
 }
 
+// bank has no limit once the top folder is gone, since nobody could then lift it from a file that has a name elsewhere.
 func (v View) bank(id ident.Project) (bank, error) {
+	top, _, err := get[inode](v.Map, inodeKey(id.Top()))
+	if err != nil {
+		return bank{}, err
+	}
 	b, found, err := get[bank](v.Map, bankKey(id))
-	if !found {
+	if !found || top.Nlink == 0 {
 		b.Limit = project.NoLimit
 	}
 	return b, err
+}
+
+// usable returns as much of one shard's ceiling as fits in the limit beside those of the others.
+func (b *bank) usable(ceiling project.Usage) project.Usage {
+	return ceiling.Beyond(b.Granted.Beyond(b.Limit))
 }
 
 // Grant answers a draw from what the bank has not handed out. Beside what is needed, a shard gets as much again as it has
@@ -154,14 +165,17 @@ func (t *Txn) Grant(d *project.Draw, shards int, recalled bool) (*project.Grant,
 	a.Serial, b.Granted = max(a.Serial, d.Serial)+1, others.Plus(a.Ceiling)
 	t.put(allowanceKey(d.Project, d.Shard), &a)
 	t.put(bankKey(d.Project), &b)
-	return &project.Grant{Ceiling: a.Ceiling, Serial: a.Serial}, nil
+	return &project.Grant{Ceiling: b.usable(a.Ceiling), Serial: a.Serial}, nil
 }
 
-// Recalls returns what to send to each shard that may have an allowance. With all, or after a salvage, that is every shard.
-func (t *Txn) Recalls(id ident.Project, shards int, all bool) (recalls []project.Recall, _ error) {
+// Recalls returns what to send to each shard that may have an allowance. Before a new limit, or after a salvage, that is every shard.
+func (t *Txn) Recalls(id ident.Project, shards int, newLimit bool) (recalls []project.Recall, _ error) {
 	b, err := t.bank(id)
 	if err != nil {
 		return nil, err
+	}
+	if newLimit {
+		b.Limit = project.Usage{}
 	}
 	known := map[ident.Shard]allowance{}
 	err = each(t.Map, allowanceKey(id, 0), bankKey(id+1), func(key string, a allowance) bool {
@@ -169,8 +183,8 @@ func (t *Txn) Recalls(id ident.Project, shards int, all bool) (recalls []project
 		return true
 	})
 	for shard := range ident.Shard(shards) {
-		if all || b.SalvagedAt != t.Summary.SalvagedAt || known[shard].Ceiling != (project.Usage{}) {
-			recalls = append(recalls, project.Recall{Project: id, Shard: shard, Ceiling: known[shard].Ceiling, Serial: known[shard].Serial})
+		if newLimit || b.SalvagedAt != t.Summary.SalvagedAt || known[shard].Ceiling != (project.Usage{}) {
+			recalls = append(recalls, project.Recall{Project: id, Shard: shard, Ceiling: b.usable(known[shard].Ceiling), Serial: known[shard].Serial})
 		}
 	}
 	return recalls, err

@@ -1,0 +1,66 @@
+package shard_test
+
+import (
+	"errors"
+	"syscall"
+	"testing"
+
+	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/frontend/fsclient"
+	"github.com/shoal-fs/shoal/internal/proto/fsop"
+	"github.com/shoal-fs/shoal/internal/proto/project"
+	"github.com/shoal-fs/shoal/internal/testkit/knownbug"
+	"github.com/shoal-fs/shoal/internal/testkit/simcluster"
+)
+
+func TestAProjectThatWasOverItsQuotaRefillsOnlyUpToIt(t *testing.T) {
+	simulate(t, simcluster.Options{Seed: 76, Shards: 2}, func(w world) {
+		const piece, quota = 1000, 3000
+		c := w.client("artist")
+		for name, hadQuota := range map[string]bool{"first": false, "lowered": true} {
+			file := c.Open(w.create(c, w.create(c, ident.Root, name, syscall.S_IFDIR), "cache", syscall.S_IFREG))
+			if w.adopt(name); hadQuota {
+				w.setQuota(name, 10*quota, project.Unlimited)
+			}
+			w.write(c, file.Ino(), 0, make([]byte, 3*quota))
+			w.setQuota(name, quota, project.Unlimited)
+			_, err := file.SetAttr(w.ctx, root, fsop.SetAttr{Size: new(uint64(0))})
+			for at := uint64(0); err == nil; at += piece {
+				_, err = file.Write(w.ctx, root, make([]byte, piece), at)
+			}
+			if held := w.adopt(name).Bytes; held != quota || !errors.Is(err, syscall.EDQUOT) {
+				w.Errorf("under a %s quota of %d bytes, writes went on to %d, and then gave %v", name, quota, held, err)
+			}
+		}
+	})
+}
+
+// lendToAShowThatEnds returns a file of the folder "library", which has also had a name in a full project that is now gone.
+func (w world) lendToAShowThatEnds(c *fsclient.Client) ident.Ino {
+	texture := w.create(c, w.create(c, ident.Root, "library", syscall.S_IFDIR), "texture", syscall.S_IFREG)
+	w.write(c, texture, 0, make([]byte, 100))
+	show := w.create(c, ident.Root, "show", syscall.S_IFDIR)
+	_, err := c.Link(w.ctx, root, fsop.Link{Ino: texture, Dir: show, Name: "borrowed"})
+	w.must(err)
+	w.setQuota("show", w.adopt("show").Bytes, project.Unlimited)
+	w.must(c.Remove(w.ctx, root, fsop.Remove{Dir: show, Name: "borrowed"}))
+	w.must(c.Remove(w.ctx, root, fsop.Remove{Dir: ident.Root, Name: "show", IsDir: true}))
+	return texture
+}
+
+func TestAQuotaEndsWithItsProject(t *testing.T) {
+	simulate(t, simcluster.Options{Seed: 77, Shards: 2}, func(w world) {
+		c := w.client("artist")
+		w.write(c, w.lendToAShowThatEnds(c), 100, make([]byte, 100))
+	})
+}
+
+func TestAFileOfARemovedProjectCanJoinAnother(t *testing.T) {
+	knownbug.Open(t, "P3", "the library counts")
+	simulate(t, simcluster.Options{Seed: 78, Shards: 2}, func(w world) {
+		w.lendToAShowThatEnds(w.client("artist"))
+		if got := w.adopt("library").Usage; got != (project.Usage{Bytes: 100, Files: 2}) {
+			w.Errorf("the library counts %+v", got)
+		}
+	})
+}
