@@ -56,26 +56,17 @@ func TestAnEventNeverShowsANameThatItsFileHadLost(t *testing.T) {
 		const failedClone = fsop.PrivatePrefix + "1"
 		chmod(create(work, failedClone, syscall.S_IFDIR), "/work/"+failedClone)
 		must(0, c.Remove(ctx, root, fsop.Remove{Dir: work, Name: failedClone, IsDir: true}))
-
-		create(work, "old", syscall.S_IFREG)
-		create(work, "new", syscall.S_IFREG)
-		must(0, c.Rename(ctx, root, fsop.Rename{Dir: work, Name: "new", NewDir: work, NewName: "old"}))
 		time.Sleep(time.Minute)
 
 		router := must(operator.Router(ctx))
 		defer router.Close()
-		search := func(path string, op event.Op) (paths []string) {
-			tree := &survey.Namer{Shards: survey.Shards{Router: router, Client: operator.Client}}
-			for _, f := range must(auditsearch.Search(ctx, cluster.Bucket, tree, auditsearch.Query{Path: path, Ops: []event.Op{op}})).Found {
-				paths = append(paths, string(f.Path))
-			}
-			return paths
+		tree := &survey.Namer{Shards: survey.Shards{Router: router, Client: operator.Client}}
+		var got []string
+		for _, f := range must(auditsearch.Search(ctx, cluster.Bucket, tree, auditsearch.Query{Ops: []event.Op{event.Chmod}})).Found {
+			got = append(got, string(f.Path))
 		}
-		if got := search("", event.Chmod); !slices.Equal(got, want) {
+		if !slices.Equal(got, want) {
 			t.Errorf("the modes of %q were changed, want %q", got, want)
-		}
-		if got := search("/work/old", event.Remove); !slices.Equal(got, []string{"/work/new"}) {
-			t.Errorf("a search for the removal of a file that was replaced gives %q", got)
 		}
 	})
 }

@@ -54,13 +54,10 @@ type Result struct {
 func (q *Query) admits(e *event.Event) bool {
 	return !e.Time.Before(q.Since) && (q.Until.IsZero() || e.Time.Before(q.Until)) &&
 		(q.User == nil || e.User != nil && *e.User == *q.User) &&
-		(len(q.Ops) == 0 || slices.Contains(q.Ops, e.Op) || destroys(e) && slices.Contains(q.Ops, event.Remove)) &&
+		(len(q.Ops) == 0 || slices.Contains(q.Ops, e.Op) || isPrivate(e.To) && slices.Contains(q.Ops, event.Remove)) &&
 		(q.Host == "" || q.Host == e.Addr || wire.Evicts([]string{q.Host}, string(e.Client))) &&
 		(q.Credential == "" || q.Credential == string(e.Credential) || q.Credential == e.Serial)
 }
-
-// destroys reports whether an event is a rename that amounts to a removal: that of `shoal rm`, or one over another file.
-func destroys(e *event.Event) bool { return e.Op == event.Rename && (isPrivate(e.To) || e.Other != 0) }
 
 func (q *Query) admitsPaths(f *Found) bool {
 	wanted := event.Text(path.Join("/", q.Path))
