@@ -249,15 +249,15 @@ func TestPermissions(t *testing.T) {
 		fsop.Change
 		want error
 	}{
-		"outsider creates":     {fsop.Change{User: outsider, Create: &fsop.Create{Dir: shared, Name: "g", Mode: aFile}}, syscall.EACCES},
-		"member creates":       {fsop.Change{User: member, Create: &fsop.Create{Dir: shared, Name: "h", Mode: aFile}}, nil},
-		"member, sticky":       {fsop.Change{User: member, Remove: &fsop.Remove{Dir: shared, Name: "f"}}, syscall.EPERM},
-		"member changes mode":  {fsop.Change{User: member, SetAttr: &fsop.SetAttr{Ino: f, Mode: new(uint32(0))}}, syscall.EPERM},
-		"member truncates":     {fsop.Change{User: member, SetAttr: &fsop.SetAttr{Ino: f, Size: new(uint64(0))}}, syscall.EACCES},
-		"owner gives away":     {fsop.Change{User: owner, SetAttr: &fsop.SetAttr{Ino: f, UID: new(uint32(2))}}, syscall.EPERM},
-		"owner sets an ACL":    {fsop.Change{User: owner, SetXattr: &fsop.SetXattr{Ino: f, Xattr: fsop.Xattr{Name: "system.posix_acl_access"}}}, syscall.EOPNOTSUPP},
-		"owner makes a device": {fsop.Change{User: owner, Create: &fsop.Create{Dir: shared, Name: "d", Mode: syscall.S_IFCHR}}, syscall.EPERM},
-		"long name":            {fsop.Change{Create: &fsop.Create{Dir: shared, Name: strings.Repeat("n", 256), Mode: aFile}}, syscall.ENAMETOOLONG},
+		"outsider creates":      {fsop.Change{User: outsider, Create: &fsop.Create{Dir: shared, Name: "g", Mode: aFile}}, syscall.EACCES},
+		"member creates":        {fsop.Change{User: member, Create: &fsop.Create{Dir: shared, Name: "h", Mode: aFile}}, nil},
+		"member, sticky":        {fsop.Change{User: member, Remove: &fsop.Remove{Dir: shared, Name: "f"}}, syscall.EPERM},
+		"member changes mode":   {fsop.Change{User: member, SetAttr: &fsop.SetAttr{Ino: f, Mode: new(uint32(0))}}, syscall.EPERM},
+		"member truncates":      {fsop.Change{User: member, SetAttr: &fsop.SetAttr{Ino: f, Size: new(uint64(0))}}, syscall.EACCES},
+		"owner gives away":      {fsop.Change{User: owner, SetAttr: &fsop.SetAttr{Ino: f, UID: new(uint32(2))}}, syscall.EPERM},
+		"owner sets an NFS ACL": {fsop.Change{User: owner, SetXattr: &fsop.SetXattr{Ino: f, Xattr: fsop.Xattr{Name: "system.nfs4_acl"}}}, syscall.EOPNOTSUPP},
+		"owner makes a device":  {fsop.Change{User: owner, Create: &fsop.Create{Dir: shared, Name: "d", Mode: syscall.S_IFCHR}}, syscall.EPERM},
+		"long name":             {fsop.Change{Create: &fsop.Create{Dir: shared, Name: strings.Repeat("n", 256), Mode: aFile}}, syscall.ENAMETOOLONG},
 	} {
 		if _, err := tree.do(c.Change); !errors.Is(err, c.want) {
 			t.Errorf("%s: got %v, want %v", name, err, c.want)
