@@ -58,6 +58,7 @@ type Client struct {
 	ctx        context.Context // ended by Close, under mu
 	cancel     context.CancelCauseFunc
 	goroutines sync.WaitGroup
+	workers    workers
 
 	mu      sync.RWMutex
 	conns   map[endpoint]*clientConn // being dialled, or established
@@ -100,6 +101,7 @@ func NewClient(options ClientOptions) *Client {
 		life:       options.Life,
 		onNotice:   options.OnNotice,
 		conns:      make(map[endpoint]*clientConn),
+		workers:    workers{jobs: make(chan job)},
 		detours:    make(map[string]string),
 	}
 	c.tls.ServerName, c.tls.ClientSessionCache = serverNameFor(c.identity.Role, c.name), tls.NewLRUClientSessionCache(sessionsKept)
@@ -113,6 +115,7 @@ func (c *Client) Close() {
 	c.cancel(errClientClosed)
 	c.mu.Unlock()
 	c.goroutines.Wait()
+	c.workers.close()
 }
 
 // SetRevoked replaces the set of credentials that may not serve this client, and closes the connections to them.

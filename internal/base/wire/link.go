@@ -15,6 +15,7 @@ type link struct {
 	socket     *socket
 	tls        *tls.Conn
 	goroutines *sync.WaitGroup // counts the reading goroutine for as long as the link is open
+	workers    *workers
 	timeout    timeout
 	// expectsReply reports whether a call is open that does not linger. mu is held.
 	expectsReply func() bool

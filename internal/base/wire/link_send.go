@@ -108,8 +108,17 @@ func (l *link) writeInBackground() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.failure == nil {
-		l.goroutines.Go(func() { l.write(true) })
+		l.goroutines.Add(1)
+		l.workers.start((*backgroundWriter)(l))
 	}
+}
+
+// backgroundWriter is the job of writing what a link has queued. TLS would make a new goroutine grow its stack each time.
+type backgroundWriter link
+
+func (w *backgroundWriter) run() {
+	defer w.goroutines.Done()
+	(*link)(w).write(true)
 }
 
 // write sends until nothing is queued or the link fails. Unless it may wait it can stop short, and is then still the

@@ -60,7 +60,7 @@ func newServerConn(s *Server, conn net.Conn) *serverConn {
 	c.socket = newSocket(conn)
 	c.socket.beforeWait = c.sendPosted
 	c.tls = tls.Server(c.socket, s.tls)
-	c.goroutines, c.timeout = &s.goroutines, serverTimeout
+	c.goroutines, c.workers, c.timeout = &s.goroutines, &s.workers, serverTimeout
 	c.stamp, c.noteStamp = s.clock.Now, c.noteDeadline
 	c.ctx = context.WithValue(context.Background(), connKey{}, c)
 	c.expectsReply = func() bool {

@@ -283,9 +283,9 @@ func (o *owner) refuse(ctx context.Context, req *namespace.Request, cause error)
 // acquireSlot waits until no other try is at work on the slot, so that a retry finds the first try's answer settled.
 func (o *owner) acquireSlot(ctx context.Context, s slot, room *commit.Credit) error {
 	for {
-		o.mu.Lock()
+		o.answeringMu.Lock()
 		if o.host.quiesced.Load() {
-			o.mu.Unlock()
+			o.answeringMu.Unlock()
 			return wire.Errorf(wire.Busy, "the cluster is stopping")
 		}
 		left, busy := o.answering[s]
@@ -293,7 +293,7 @@ func (o *owner) acquireSlot(ctx context.Context, s slot, room *commit.Credit) er
 			left = make(chan struct{})
 		}
 		o.answering[s] = left
-		o.mu.Unlock()
+		o.answeringMu.Unlock()
 		if !busy {
 			return nil
 		}
@@ -306,8 +306,8 @@ func (o *owner) acquireSlot(ctx context.Context, s slot, room *commit.Credit) er
 
 // releaseSlot frees the slot, unless the owner has ended: the try may then have left a record that is not committed.
 func (o *owner) releaseSlot(s slot) {
-	o.mu.Lock()
-	defer o.mu.Unlock()
+	o.answeringMu.Lock()
+	defer o.answeringMu.Unlock()
 	if o.ctx.Err() != nil {
 		return
 	}

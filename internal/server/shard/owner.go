@@ -48,12 +48,15 @@ type owner struct {
 	life              lifecycle
 	ops, writtenBytes atomic.Uint64
 
+	// answering has the slots whose change is being worked on. The channel, if anybody waits, is closed at the end.
+	// answeringMu guards it, and is taken after mu.
+	answeringMu sync.Mutex
+	answering   map[slot]chan struct{}
+
 	// mu is the shard's lock. It guards the fields below, and the pipeline shares it.
 	mu sync.RWMutex
 	// commits owns the shard's state, and is the only way to change it.
 	commits *commit.Pipeline
-	// answering has the slots whose change is being worked on. The channel, if anybody waits, is closed at the end.
-	answering map[slot]chan struct{}
 
 	transactions transactions
 	accounting   accounting

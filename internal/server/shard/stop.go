@@ -41,7 +41,9 @@ func (h *Host) Quiesce(ctx context.Context) error {
 	return h.eachOwner(func(o *owner) error {
 		for {
 			o.mu.Lock()
+			o.answeringMu.Lock()
 			busy := (len(o.answering)+o.transactions.announcing > 0 || o.commits.HoldsAny()) && !o.life.gone()
+			o.answeringMu.Unlock()
 			o.mu.Unlock()
 			if !busy {
 				return nil

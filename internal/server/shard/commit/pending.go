@@ -2,6 +2,7 @@ package commit
 
 import (
 	"slices"
+	"sync/atomic"
 
 	"github.com/shoal-fs/shoal/internal/base/calltrace"
 	"github.com/shoal-fs/shoal/internal/base/clock"
@@ -29,6 +30,8 @@ type Record struct {
 	after     []*Record // They were pending when this record read or overwrote their keys.
 	early     bool
 	onPublish func()
+	// later is the callback of SettleLater. Whoever takes it out sees the record to its end, and needs no lock for that.
+	later atomic.Pointer[func(error)]
 	// visible is made by the first who waits for the record, and is closed when shown is set.
 	visible chan struct{}
 	shown   bool

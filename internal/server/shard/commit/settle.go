@@ -14,29 +14,6 @@ import (
 // only if the owner ends, and the record's fate is then unknown.
 func (p *Pipeline) Settle(ctx context.Context, r *Record) error {
 	wire.WillWait(ctx)
-	return p.settle(r)
-}
-
-// MaySettleLater reports whether the record may be given to SettleLater, because it revokes no lease.
-func (r *Record) MaySettleLater() bool { return r.recall == nil && RuleCommitFirst.Kept() }
-
-// SettleLater is Settle without a goroutine that waits for the commit. It passes the outcome to done, which must not block.
-func (p *Pipeline) SettleLater(r *Record, done func(error)) {
-	p.log.Then(r.pos, func() {
-		p.mu.Lock()
-		mustWait := firstHidden(r.after) != nil
-		p.mu.Unlock()
-		if mustWait {
-			go func() { done(p.settle(r)) }()
-		} else if announced, err := p.commitAndPublish(r); announced != nil {
-			go func() { done(p.awaitAnnounced(r, announced)) }()
-		} else {
-			done(err)
-		}
-	})
-}
-
-func (p *Pipeline) settle(r *Record) error {
 	announced, err := p.commitAndPublish(r)
 	if err != nil {
 		return err
@@ -74,10 +51,19 @@ func (p *Pipeline) commitAndPublish(r *Record) (announced Recall, _ error) {
 // tryPublish makes a record visible, unless it builds on a hidden record. In that case it returns an event to wait for.
 func (p *Pipeline) tryPublish(r *Record) (beneath <-chan struct{}, announced Recall) {
 	p.mu.Lock()
-	defer p.mu.Unlock()
 	if beneath = firstHidden(r.after); beneath != nil {
+		p.mu.Unlock()
 		return beneath, nil
 	}
+	announced = p.publish(r)
+	above := p.publishReady()
+	p.mu.Unlock()
+	p.acknowledge(above)
+	return nil, announced
+}
+
+// publish makes a record visible, and returns what Env.Published has. The caller holds the lock.
+func (p *Pipeline) publish(r *Record) (announced Recall) {
 	if committed := p.log.Committed(); committed < r.pos && RuleCommitFirst.Kept() {
 		panic(fmt.Sprintf("commit: record %d of shard %d would be visible before its commit, which has reached %d", r.pos, p.shard, committed))
 	}
@@ -92,7 +78,7 @@ func (p *Pipeline) tryPublish(r *Record) (beneath <-chan struct{}, announced Rec
 	if r.onPublish != nil {
 		r.onPublish()
 	}
-	return nil, announced
+	return announced
 }
 
 // awaitAnnounced waits until the holders of a file's size have heard of a visible record. announced may be nil.
