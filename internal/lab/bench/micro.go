@@ -43,7 +43,7 @@ func microCommands() []*cobra.Command {
 	for _, load := range micro.Loads() {
 		commands = append(commands, loadsCommand(load.Name, "Measure tasks that "+load.About, load))
 	}
-	for _, workload := range append(micro.Table(), micro.Metadata(), micro.CachedRead()) {
+	for _, workload := range append(micro.Table(), micro.Metadata(), micro.Lookups(), micro.EmptyFiles(), micro.CachedRead()) {
 		command, _ := microCommand(workload.Name, "Measure: "+workload.About, workload)
 		commands = append(commands, command)
 	}

@@ -10,7 +10,34 @@ import (
 
 // Metadata returns the workload that loads the servers with look-ups and changes.
 func Metadata() Workload {
-	return Workload{Name: "metadata", About: "stat on uneven keys, 10% changes", Uncached: true, threads: 256, files: 20_000, run: metadata}
+	return Workload{Name: "metadata", About: "stat on uneven keys, 10% changes", Uncached: true, threads: 256, files: 20_000, run: metadata(true)}
+}
+
+// Lookups returns the same without the changes.
+func Lookups() Workload {
+	return Workload{Name: "lookups", About: "stat on uneven keys, at the servers", Uncached: true, threads: 256, files: 20_000, run: metadata(false)}
+}
+
+// EmptyFiles returns the workload that loads one folder's owner with creates.
+func EmptyFiles() Workload {
+	return Workload{Name: "create-empty", About: "create and close; one directory", threads: 256, files: 1_000_000, run: emptyFiles}
+}
+
+func emptyFiles(s *session) {
+	s.MakeDirs(s.ctx, s.Targets, s.Tree, []string{s.dir})
+	var made atomic.Int64
+	s.measure(s.Targets, s.Files, func(_, i int, tree referee.Tree) bool {
+		ok := tree.Put(s.file(fmt.Sprint(s.dir, "/file", i), 0))
+		if ok {
+			made.Add(1)
+		}
+		return ok
+	})
+	s.each(s.Targets, 1, func(_ int, tree referee.Tree) {
+		if entries, ok := tree.List(s.dir); ok && int64(len(entries)) < made.Load() {
+			tree.Fail(referee.Lost, "%s has %d of the %d files that were made", s.dir, len(entries), made.Load())
+		}
+	})
 }
 
 const (
@@ -27,7 +54,11 @@ type key struct {
 	acknowledged atomic.Int64
 }
 
-func metadata(s *session) {
+func metadata(withChanges bool) func(*session) {
+	return func(s *session) { statKeys(s, withChanges) }
+}
+
+func statKeys(s *session, withChanges bool) {
 	dirs := make([]string, min(metadataDirs, s.Files))
 	for i := range dirs {
 		dirs[i] = fmt.Sprintf("%s/dir%d", s.dir, i)
@@ -46,7 +77,7 @@ func metadata(s *session) {
 	}
 	s.measureWarm(s.Targets, func(thread int, tree referee.Tree) bool {
 		pick := int(popular[thread].Uint64())
-		if randoms[thread].IntN(changeOneIn) == 0 {
+		if withChanges && randoms[thread].IntN(changeOneIn) == 0 {
 			// A change to a key that is already changing goes to the next, to keep changes at their share.
 			for i := range keys {
 				if k := &keys[(pick+i)%len(keys)]; k.changing.CompareAndSwap(false, true) {
