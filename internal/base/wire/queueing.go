@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/base/creds"
+	"github.com/shoal-fs/shoal/internal/base/fdreserve"
 )
 
 // A handshake costs as much as twenty calls, so a crowd's wait their turns. The server must choose before it has seen
@@ -47,6 +48,9 @@ func (t *Turnstile) awaitHandshake(hello *tls.ClientHelloInfo) (unchanged *tls.C
 		return unchanged, nil
 	}
 	defer t.resumed.Done()
+	if fdreserve.Reserved(socket.Conn) { // Those who wait must not hold the descriptors that nodes need.
+		err = errCrowded
+	}
 	socket.handshaking.Stop()
 	defer socket.handshaking.Reset(handshakeTimeout)
 	for waited, pause := time.Duration(0), reassureEvery/50; err == nil; pause = reassureEvery {

@@ -33,6 +33,7 @@ type Turnstile struct {
 	mu                sync.Mutex
 	reads, handshakes line
 	turning           bool
+	backloggedAt      time.Time // when a round last left some waiting
 }
 
 // line is one kind of work, in order of arrival. Nobody waits while it has room.
@@ -115,6 +116,9 @@ func (t *Turnstile) turn() {
 				t.resumed.Add(1)
 				close(l.waiting[0])
 			}
+			if len(l.waiting) > 0 {
+				t.backloggedAt = time.Now()
+			}
 		}
 		t.mu.Unlock()
 		t.resumed.Wait()
@@ -123,4 +127,15 @@ func (t *Turnstile) turn() {
 		t.turning = turning
 		t.mu.Unlock()
 	}
+}
+
+// QueuedWithin reports whether clients have waited for more than a round of the turnstile in the last while.
+func (s *Server) QueuedWithin(while time.Duration) bool {
+	t := s.turnstile
+	if t == nil {
+		return false
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return time.Since(t.backloggedAt) < while
 }

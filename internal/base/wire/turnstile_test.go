@@ -28,7 +28,7 @@ func TestACrowdWaitsItsTurnAndHoldsUpNoNode(t *testing.T) {
 			time.Sleep(time.Millisecond)
 		}
 		time.Sleep(5 * round)
-		if served.Load() > crowd/2 || !last.Crowded(f.node.Addr) {
+		if served.Load() > crowd/2 || !last.Crowded(f.node.Addr) || !f.node.Server.QueuedWithin(2*round) {
 			t.Errorf("%d have been served, and the last knows of the crowd: %v", served.Load(), last.Crowded(f.node.Addr))
 		}
 		peer, began := f.Node("m").Peers, time.Now()

@@ -190,6 +190,9 @@ func (c *comparison) outlier(n *node, floor time.Duration) (config.Fault, time.D
 		if fault == config.UnreachedByClients { // Most workers may be in another zone, and as far away as its nodes are.
 			usual = max(usual, distanceFactor*c.distance[n])
 		}
+		if fault == config.UnreachedByClients && n.report.Clients.Queued { // The crowd would only follow its shards.
+			continue
+		}
 		allowed := time.Duration(busy * float64(usual))
 		if took := c.of[n][part]; took >= max(floor, allowed) {
 			return fault, took

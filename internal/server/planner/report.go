@@ -92,6 +92,8 @@ type Clients struct {
 	// Suspended names some of the clients that get no leases, because they are slow to confirm revocations.
 	Suspended []string
 	Builds    []Build
+	// Queued is set if so many have called within probe.Window that they had to wait their turns.
+	Queued bool
 }
 
 // Build counts the connected clients that have one wire.Build.

@@ -78,8 +78,8 @@ func (z Build) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Clients) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendUint32(o, z.Connected)
 	o = msgp.AppendUint32(o, z.Hellos)
 	o = msgp.AppendBool(o, z.Crowded)
@@ -103,6 +103,7 @@ func (z *Clients) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendBool(o, z.Builds[za0003].WritableMappings)
 		o = msgp.AppendUint32(o, z.Builds[za0003].Clients)
 	}
+	o = msgp.AppendBool(o, z.Queued)
 	return
 }
 
@@ -248,6 +249,14 @@ func (z *Clients) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Queued, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Queued")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -274,6 +283,7 @@ func (z *Clients) Msgsize() (s int) {
 	for za0003 := range z.Builds {
 		s += 1 + msgp.StringPrefixSize + len(z.Builds[za0003].Release) + msgp.BoolSize + msgp.Uint32Size
 	}
+	s += msgp.BoolSize
 	return
 }
 
