@@ -26,6 +26,7 @@ On a quiet EPYC, with four nodes of one core each, 5,000 clients were served in 
 ## What failed
 - **10,000 clients on those nodes had not finished after 75 s, and two nodes were declared down.** The likely cause is descriptors, which was not confirmed: 10,000 clients need 20,000, and our machines allow a process no more.
   Waiting handshakes could hold those that are kept for nodes. They are now refused instead. That run has not been repeated.
+  With 3,400 clients on the shared core, the whole benchmark had not ended after 150 s, and nodes were declared down from about a minute in. Other work had that machine at a load of over 100.
 - In both runs of 5,000, one node was put on probation because clients found it slow. A node now reports that clients have queued, and is not blamed for that.
 - We took the pipe for proof that the process had caught up. But the runtime also polls every 10 ms while it is busy, so costly calls piled up behind the turnstile. A slow look is now repeated, up to four times.
 

@@ -39,11 +39,13 @@ func (t *Table) CopyAhead() []byte {
 	t.mu.Lock()
 	t.copies++
 	state.Copy, t.sets.changed = t.copies, map[fsop.Key]struct{}{}
+	held := 0 // keys, under this hold of the lock
 	// A key that is changed while the lock is let go may be missed or come twice, and the pause carries it anyway.
 	for key := range t.sets.keys() {
 		set := t.sets.peek(key)
 		state.Keys = append(state.Keys, exportedKey{Key: key, Few: slices.Clone(set.few), Bits: slices.Clone(set.bits)})
-		if len(state.Keys)%copiedAtOnce.Value() == 0 {
+		if held++; copiedAtOnce.Reached(held) {
+			held = 0
 			t.mu.Unlock()
 			runtime.Gosched()
 			t.mu.Lock()
