@@ -4,6 +4,7 @@ import (
 	"errors"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/frontend/fsclient"
@@ -61,6 +62,28 @@ func TestAFileOfARemovedProjectCanJoinAnother(t *testing.T) {
 		w.lendToAShowThatEnds(w.client("artist"))
 		if got := w.adopt("library").Usage; got != (project.Usage{Bytes: 100, Files: 2}) {
 			w.Errorf("the library counts %+v", got)
+		}
+	})
+}
+
+func TestAClosedTemporaryFileFreesItsQuota(t *testing.T) {
+	knownbug.Open(t, "P8", "the empty project gives disk quota exceeded")
+	simulate(t, simcluster.Options{Seed: 80, Shards: 2}, func(w world) {
+		const quota = 1000
+		c := w.client("artist")
+		show := w.create(c, ident.Root, "show", syscall.S_IFDIR)
+		w.adopt("show")
+		w.setQuota("show", quota, project.Unlimited)
+		scratch := c.Open(w.create(c, show, "scratch", syscall.S_IFREG))
+		w.must(c.Remove(w.ctx, root, fsop.Remove{Dir: show, Name: "scratch"}))
+		_, err := scratch.Write(w.ctx, root, make([]byte, quota), 0)
+		w.must(err)
+		scratch.Close()
+		time.Sleep(10 * time.Second)
+		frame := c.Open(w.create(c, show, "frame", syscall.S_IFREG))
+		defer frame.Close()
+		if _, err := frame.Write(w.ctx, root, []byte{1}, 0); err != nil {
+			w.Errorf("a write to the empty project gives %v", err)
 		}
 	})
 }
