@@ -49,3 +49,9 @@ These are single runs with 3 nodes and 64 shards on four cores of a busy machine
 | A first backup, of 666 MiB | It takes 11 s. |
 | A second, after 20 MiB were written | It sends 21 MiB. |
 | Its restore | It takes 7.5 s. |
+
+## A backup in the middle of an adoption
+
+A snapshot keeps no past rows of the queue of adoption. So a tree that was restored from such a moment had a project with half its files uncounted, and nothing left to count them. We first only documented `fsck --repair`,
+until a seed of the simulator restored such a backup and failed. Keeping past rows for the queue would be exact, but would burden every adoption. Queueing every project's folders at each restore would walk the whole tree.
+Now a mark records whether its shard's queue had anything, and only such shards queue their projects' folders again.

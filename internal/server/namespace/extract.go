@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/tinylib/msgp/msgp"
@@ -29,6 +30,7 @@ type extraction struct {
 	summary Summary
 	named   map[ident.Ino]bool
 	tally   tally
+	queued  map[ident.Project]uint64
 	users   map[string]int64      // It counts those of each piece, by its key.
 	layered map[Address]ident.Pos // It has the firstOwnLayer of each chunk that has any.
 	bases   map[chunk.Object][]Placement
@@ -39,7 +41,7 @@ type extraction struct {
 func Extract(walk Walk, number ident.Epoch, set func(key string, value []byte)) (map[chunk.Object][]Placement, error) {
 	x := &extraction{
 		walk: walk, set: set, named: map[ident.Ino]bool{}, users: map[string]int64{},
-		layered: map[Address]ident.Pos{}, bases: map[chunk.Object][]Placement{},
+		layered: map[Address]ident.Pos{}, bases: map[chunk.Object][]Placement{}, queued: map[ident.Project]uint64{},
 	}
 	x.each(markKey(number), markKey(number+1), decoded(x, func(_ string, m Mark) { x.mark = m }))
 	if x.err == nil && (x.mark.Pos == 0 || x.mark.Dropped || x.mark.Torn) {
@@ -121,6 +123,22 @@ func (x *extraction) inode(key string, node inode) {
 		x.named[node.Ino] = true
 		x.tally.add(&node)
 		x.put(key, &node)
+		if node.IsDir() && node.Project != 0 {
+			x.resumeAdoption(key, &node)
+		}
+	}
+}
+
+// resumeAdoption queues a project's folder if it may have been in the queue at the snapshot. Visiting one again does no harm.
+func (x *extraction) resumeAdoption(key string, folder *inode) {
+	if !x.mark.Tagging && !slices.ContainsFunc(x.mark.Late, func(w write) bool { return w.Key == key }) {
+		return
+	}
+	x.set(QueuedFolder{folder.Project, folder.Ino}.key(), marker)
+	x.queued[folder.Project]++
+	if x.summary.Tagging++; folder.Ino == folder.Project.Top() {
+		x.set(QueuedFolder{Project: folder.Project}.key(), marker)
+		x.summary.Tagging++
 	}
 }
 
@@ -177,9 +195,10 @@ func (x *extraction) pack(key string, use packUse) {
 // The shards' states are from different moments, so their allowances need not add up. Each shard keeps just what it uses,
 // and each bank starts with a recall, as after a salvage.
 func (x *extraction) account(key string, a account) {
-	used := x.tally.projects[ident.Project(number(key, 0))]
+	id := ident.Project(number(key, 0))
+	used := x.tally.projects[id]
 	x.summary.HasAccounts = true
-	x.put(key, &account{Used: used, Metered: a.Metered, Allowed: used, Shared: a.Shared})
+	x.put(key, &account{Used: used, Metered: a.Metered, Allowed: used, Shared: a.Shared, Queued: x.queued[id]})
 }
 
 func (x *extraction) bank(key string, raw []byte) {

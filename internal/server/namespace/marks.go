@@ -31,7 +31,7 @@ func (t *Txn) Mark(number ident.Epoch, name string) error {
 	if number <= t.Summary.Attempt && RuleMarksRise.Kept() {
 		return wire.Errorf(wire.Stale, "shard %d has passed attempt %d at a snapshot", t.shard, number)
 	}
-	t.put(markKey(number), &Mark{Number: number, Pos: t.pos, Name: name, At: t.now})
+	t.put(markKey(number), &Mark{Number: number, Pos: t.pos, Name: name, At: t.now, Tagging: t.Summary.Tagging > 0})
 	t.Summary.Attempt, t.Summary.Marked, t.Summary.LastMark = number, t.pos, t.pos
 	return nil
 }

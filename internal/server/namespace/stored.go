@@ -118,6 +118,8 @@ type Mark struct {
 	Late []write
 	// Dropped is set while the past rows that only this mark saw are removed. Torn is set if Late could not be made.
 	Dropped, Torn bool
+	// Tagging is set if the queue of adoption, of which a snapshot keeps nothing else, was not empty.
+	Tagging bool
 }
 
 // Extent is a range of a chunk that a layer has.

@@ -260,8 +260,8 @@ func (z *Layer) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Mark) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o, err = z.Number.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Number")
@@ -287,6 +287,7 @@ func (z *Mark) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendBool(o, z.Dropped)
 	o = msgp.AppendBool(o, z.Torn)
+	o = msgp.AppendBool(o, z.Tagging)
 	return
 }
 
@@ -414,6 +415,14 @@ func (z *Mark) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Tagging, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Tagging")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -432,7 +441,7 @@ func (z *Mark) Msgsize() (s int) {
 	for za0001 := range z.Late {
 		s += 1 + msgp.StringPrefixSize + len(z.Late[za0001].Key) + msgp.BytesPrefixSize + len(z.Late[za0001].Value)
 	}
-	s += msgp.BoolSize + msgp.BoolSize
+	s += msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
 	return
 }
 
