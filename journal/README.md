@@ -132,6 +132,7 @@ A file describes the code as it was then, and may use names that have since chan
 
 ## Leads that nobody has followed
 
+- [Leads on speed and scale](leads-speed.md)
 - [Leads on flushing, the bucket and the cache](leads-bucket.md)
 - [Leads in the mount's reads, writes and mappings](leads-data.md)
 - [Leads on locks, the keeper and the Go client](leads-locks.md)

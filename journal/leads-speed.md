@@ -1,0 +1,40 @@
+# Leads on speed and scale
+
+The authors of each part, all models, left these. None has been followed, and the causes are guesses unless a figure is given.
+
+## Resizing and crowds
+
+- In one overloaded run on links of 25 MB/s, an owner's read waited 52 s for another node. Reads of unflushed records use `journal.Fetch` on the background lane, behind flushes and cache pushes.
+- `pace.holders` slows handoffs by the number of lease holders. Holders no longer follow a shard, so it can probably go.
+- Twice the crowd of [the measurement](crowds.md) had nodes declared down. The queue counts reads of sockets, and not the work behind them. Expired leases renew directly with each node. The guard on descriptors and `Clients.Queued` have no test.
+- 300 nodes sent 76 MB/s just after growing, over 137,500 connections. Nothing closes an idle connection.
+- A create holds its shard's lock for 65 µs. Try combining in `Submit`, dropping the second `Get` of each written key, and decoding outside the lock. That should also mend the p99 that the shared lock costs.
+- Changes of listings, batched transactions in a burst, and 4,096 shards by default are not built.
+
+## Writes
+
+- With zones apart, `chmod -R` is 14% slower than in 0.3.0, `rm -rf` 9% and small writes 3 to 6%. Nobody has bisected that. Suspects are the proof's sync and the rows of usage.
+- With journals that fill, sixteen writers lost 4 to 19%. A drain under saturation has not been timed.
+- J17's slowest writes go to the node that is left alone in its zone. A write that waits for admission is sent again whole after a handoff. Small packs, checkpoints and compactions take no flush slot.
+- Several connections to one peer are not built.
+- Under `--save-on-close`, changes of modes and times could join the numbered stream, and so could `copy_file_range`.
+- A change in a folder that the caller does not own still reads `/proc`, and so does SETATTR.
+- A watcher's READDIR fetches a page of 1,024 entries for each request while it has no lease, under the kernel's lock on the folder.
+
+## Reads
+
+- By default, render night does 0.94 of 0.3.0's tasks for each CPU-second. Its profile is flat. Backing files add 80 µs to an open.
+- The look at `/proc` is 15% of an ordinary tile. It could go if the version's next MiB were pinned for the reader.
+- With republishing, 70 to 79% of the bytes read crossed a zone. Each zone fetches an unflushed chunk whole from its owner, even for one tile. New frames cross two times in three. Reading from the zone's own journal replica would cure both.
+- A fresh frame sometimes waits 200 ms. Chunks that are flushed in the middle of a write become layers, which are never put into the caches.
+- A tile from a node's disk takes three reads, and would take one if the places and sums of large chunks were in memory.
+- At a first touch, each small file still takes a message. Immutable metadata needs no lease, but takes one.
+- Immutable frames from the bucket have not been timed, and they read ahead only after 6 MiB.
+
+## Snapshots and projects
+
+- `clone` and `rm` run in the command. A backup's bytes pass through one machine. Cold reads of a clone go through its owner.
+- The disaster simulator takes no snapshots, and no simulator has ACLs. No test covers a salvaged bank.
+- The cost of 200 snapshots, and that of projects, have not been measured finely enough to show 5%.
+- `df` on a cut-off worker is recognised by its program's name.
+- `cli/top.go` and `ops/warm` each resolve paths as `survey.Namer` and `fsop.Resolve` do.
