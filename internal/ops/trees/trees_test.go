@@ -22,6 +22,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/ops/trees"
 	"github.com/shoal-fs/shoal/internal/proto/chunk"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
+	"github.com/shoal-fs/shoal/internal/testkit/knownbug"
 	"github.com/shoal-fs/shoal/internal/testkit/simcluster"
 )
 
@@ -178,6 +179,33 @@ func TestAGrowingLogIsCopiedInstead(t *testing.T) {
 		got, err := s.tree.ReadFile("branch/log")
 		if s.must(<-cloned, err); len(got) == 0 || string(got) != strings.Repeat("line\n", len(got)/5) {
 			s.Errorf("the log's copy is %q", got)
+		}
+	})
+}
+
+// A job writes each number at the file's head and then at its tail, so the tail is never ahead.
+func TestACloneOfABusyFileIsOneVersionOfIt(t *testing.T) {
+	knownbug.Open(t, "O90", "mixes versions")
+	withShot(t, func(s studio) {
+		const tail = 24 * fsop.MaxIO
+		file, err := s.tree.Create("shot/cache")
+		s.must(err)
+		defer file.Close()
+		for offset := int64(0); offset < tail; offset += fsop.MaxIO { // A copy skips holes.
+			_, err := file.WriteAt([]byte{1}, offset)
+			s.must(err)
+		}
+		cloned := make(chan error, 1)
+		time.AfterFunc(time.Second/10, func() { cloned <- s.job(root).Clone(s.ctx, "/shot/cache", "/copy") })
+		for n := 0; len(cloned) == 0; n++ {
+			for _, offset := range []int64{0, tail} {
+				_, err := file.WriteAt(fmt.Appendf(nil, "%08d", n), offset)
+				s.must(err)
+			}
+		}
+		got, err := s.tree.ReadFile("copy")
+		if s.must(<-cloned, err); bytes.Compare(got[tail:], got[:8]) > 0 {
+			t.Errorf("the clone mixes versions: its head has %s, and its tail %s", got[:8], got[tail:])
 		}
 	})
 }

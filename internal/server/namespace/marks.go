@@ -92,29 +92,40 @@ func (t *Txn) finishInSnapshots(intent *Intent, steps []Step, verdict Verdict) e
 // RemoveMarks ends the snapshots that are picked, and removes the past rows that no other sees. update makes one record,
 // and may run its function several times. Only one call may be at work on a shard, and the next finishes what it leaves.
 func RemoveMarks(update func(build func(*Txn) error) error, picked func(*Mark) bool) error {
-	var dropped []ident.Epoch
+	var left clearing
 	err := update(func(t *Txn) (err error) {
-		dropped, err = t.dropMarks(picked)
+		left, err = t.dropMarks(picked)
 		return err
 	})
-	for cursor, next := "", ""; err == nil && len(dropped) > 0; cursor = next {
+	for err == nil && len(left.marks) > 0 {
+		from := left
 		err = update(func(t *Txn) (err error) {
-			next, err = t.clearMark(dropped[0], cursor)
+			left, err = t.clearMarks(from)
 			return err
 		})
-		if next == "" {
-			dropped = dropped[1:]
-		}
 	}
 	return err
 }
 
-// dropMarks ends the snapshots that are picked. It returns all the marks that clearMark has yet to remove, oldest first.
-func (t *Txn) dropMarks(picked func(*Mark) bool) (dropped []ident.Epoch, _ error) {
+// clearing has the dropped marks that are still to be removed, oldest first, and a cursor among the changes after the first.
+type clearing struct {
+	marks  []droppedMark
+	cursor string
+}
+
+type droppedMark struct {
+	number ident.Epoch
+	// older is the position of the last mark before it that is kept, or zero.
+	older ident.Pos
+}
+
+// dropMarks ends the snapshots that are picked. It returns all the marks that clearMarks has yet to remove.
+func (t *Txn) dropMarks(picked func(*Mark) bool) (dropped clearing, _ error) {
 	marks, err := t.Marks(0)
 	if err != nil {
-		return nil, err
+		return dropped, err
 	}
+	var kept ident.Pos
 	for i := range marks {
 		m := &marks[i]
 		if !m.Dropped && picked(m) {
@@ -122,43 +133,52 @@ func (t *Txn) dropMarks(picked func(*Mark) bool) (dropped []ident.Epoch, _ error
 			t.put(markKey(m.Number), m)
 		}
 		if m.Dropped {
-			dropped = append(dropped, m.Number)
+			dropped.marks = append(dropped.marks, droppedMark{m.Number, kept})
+		} else {
+			kept = m.Pos
 		}
 	}
-	t.Summary.Marked = newestBefore(marks, t.pos)
+	t.Summary.Marked = kept
 	return dropped, nil
 }
 
-// clearMark walks a batch of the rows that were replaced between a dropped mark and the next, and removes those that no
-// snapshot sees. The cursor is empty at first. The next is empty at the end, and the mark itself is then gone.
-func (t *Txn) clearMark(number ident.Epoch, cursor string) (next string, _ error) {
-	marks, err := t.Marks(0)
-	i := slices.IndexFunc(marks, func(m Mark) bool { return m.Number == number && m.Dropped })
-	if err != nil || i < 0 {
-		return "", err
-	}
-	changes, next, err := t.changesAfter(marks, i, cursor)
-	if err != nil {
-		return "", err
-	}
-	if err := t.preload(len(changes), func(i int) error { return t.previewPast(changes[i]) }); err != nil {
-		return "", err
-	}
-	older := newestBefore(marks, marks[i].Pos)
-	for _, change := range changes {
-		if maxRecordKeys.Exceeded(len(t.draft.writes)) {
-			return change.key(), nil
+// clearMarks walks a batch of the rows that were replaced between a dropped mark and the next, and removes those that no
+// snapshot sees, and then the mark. Marks that no change has followed share the record. It returns what is left to do.
+func (t *Txn) clearMarks(c clearing) (left clearing, _ error) {
+	for cleared, idle := 0, true; idle && len(c.marks) > 0 && !batchSize.Reached(cleared); cleared++ {
+		dropped := c.marks[0]
+		var pair []Mark // it and the next
+		err := each(t.Map, markKey(dropped.number), key(classMark+1), func(_ string, m Mark) bool {
+			pair = append(pair, m)
+			return len(pair) < 2
+		})
+		if err != nil || len(pair) == 0 || pair[0].Number != dropped.number || !pair[0].Dropped {
+			return clearing{marks: c.marks[1:]}, err
 		}
-		if err := t.dropPastAfter(change, older); err != nil {
-			return "", err
+		changes, next, err := t.changesAfter(pair, 0, c.cursor)
+		if err != nil {
+			return c, err
 		}
-	}
-	if next == "" {
-		if t.delete(markKey(number)); len(marks) == 1 {
+		if err := t.preload(len(changes), func(i int) error { return t.previewPast(changes[i]) }); err != nil {
+			return c, err
+		}
+		for _, change := range changes {
+			if maxRecordKeys.Exceeded(len(t.draft.writes)) {
+				return clearing{c.marks, change.key()}, nil
+			}
+			if err := t.dropPastAfter(change, dropped.older); err != nil {
+				return c, err
+			}
+		}
+		if next != "" {
+			return clearing{c.marks, next}, nil
+		}
+		if t.delete(markKey(dropped.number)); len(pair) == 1 && dropped.older == 0 {
 			t.Summary.LastMark = 0
 		}
+		c, idle = clearing{marks: c.marks[1:]}, len(changes) == 0
 	}
-	return next, nil
+	return c, nil
 }
 
 // Unstored returns the position after which a snapshot may need the journal, or the outcome of a transaction.

@@ -151,7 +151,7 @@ func (v View) eachPastChunk(at Address, since ident.Pos, fn func(key string, c c
 	})
 }
 
-// changesAfter returns a batch of the replacements between one of the marks and the next. Its cursors are as in clearMark.
+// changesAfter returns a batch of the replacements between one of the marks and the next. The cursor is empty at first and at the end.
 func (v View) changesAfter(marks []Mark, i int, cursor string) (_ []replacement, next string, _ error) {
 	end := ^ident.Pos(0)
 	if i+1 < len(marks) {

@@ -31,8 +31,7 @@ type pastModel struct {
 	labels    map[chunk.Location]chunk.Name
 	// flushing has the next steps of whoever holds the flush lock, and dropped the marks that are being cleared.
 	flushing []func()
-	dropped  []ident.Epoch
-	cursor   string
+	dropped  clearing
 }
 
 const modelCells = 2 * cellsPerChunk
@@ -193,12 +192,10 @@ func (m *pastModel) compact() {
 
 func (m *pastModel) deleteSnapshots() {
 	switch {
-	case len(m.dropped) > 0:
-		m.update(func(t *Txn) (err error) { m.cursor, err = t.clearMark(m.dropped[0], m.cursor); return err })
-		if m.cursor == "" {
-			m.dropped = m.dropped[1:]
-		} else if m.random.IntN(20) == 0 { // The shard moves, and its next owner starts again.
-			m.dropped, m.cursor = nil, ""
+	case len(m.dropped.marks) > 0:
+		m.update(func(t *Txn) (err error) { m.dropped, err = t.clearMarks(m.dropped); return err })
+		if m.dropped.cursor != "" && m.random.IntN(20) == 0 { // The shard moves, and its next owner starts again.
+			m.dropped = clearing{}
 		}
 	default:
 		maps.DeleteFunc(m.snapshots, func(number ident.Epoch, _ map[ident.Ino][]int) bool { return (uint64(number)+m.tree.seq)%3 == 0 })
@@ -435,5 +432,37 @@ func TestAShardRefusesAMarkThatItHasPassed(t *testing.T) {
 	defer RuleMarksRise.Omit()()
 	if !seesLaterFile() {
 		t.Error("nothing went wrong without the rule")
+	}
+}
+
+// scanCounter counts the rows that scans visit.
+type scanCounter struct {
+	Map
+	rows *int
+}
+
+func (c scanCounter) Scan(from, to string, fn func(string, []byte) bool) error {
+	return c.Map.Scan(from, to, func(key string, raw []byte) bool { *c.rows++; return fn(key, raw) })
+}
+
+func TestDeletingManySnapshotsTakesLinearWork(t *testing.T) {
+	const marks, busy = 500, 100
+	tree := newTree(t)
+	shard := tree.shards[0]
+	for i := range marks {
+		if tree.mark(ident.Epoch(i+1), shard); i < busy {
+			tree.create(ident.Root, fmt.Sprint(i), aFile)
+		}
+	}
+	var rows, records int
+	must(t, RemoveMarks(func(build func(*Txn) error) error {
+		records++
+		return shard.update(func(t *Txn) error { t.Map = scanCounter{t.Map, &rows}; return build(t) })
+	}, func(*Mark) bool { return true }))
+	if rows > 5*marks || records > 2*busy {
+		t.Errorf("deleting %d snapshots scanned %d rows in %d records", marks, rows, records)
+	}
+	if left, err := shard.view().Marks(0); err != nil || len(left) > 0 || shard.summary().LastMark != 0 || shard.audit().PastRows > 0 {
+		t.Errorf("%d marks and %d past rows are left: %v", len(left), shard.audit().PastRows, err)
 	}
 }
