@@ -28,9 +28,6 @@ func (r *run) startSnapshots(ctx context.Context) error {
 		return err
 	}
 	pace := pick(random, 30*time.Millisecond, 150*time.Millisecond)
-	if ShrinksLimits(seed) { // A shard then flushes only some twenty changes a second, most of which the load needs.
-		pace = 2 * r.shape.load.Pace
-	}
 	var backUp func(context.Context, string) (bool, error)
 	if seed%3 == 0 {
 		r.vault = &vault{run: r, bucket: r.NewBucket(), operator: r.Admin(), random: ident.SeededRandom(seed << 28)}
