@@ -70,7 +70,7 @@ func (fs *fileSystem) link(r *request, dir *node) error {
 	if err := fs.checkSquashedLink(r, n); err != nil {
 		return err
 	}
-	if err := n.checkWhole(r.Context()); err != nil {
+	if err := fs.saver.prepareForName(r.Context(), n, dir); err != nil {
 		return err
 	}
 	op := fsop.Link{Dir: dir.ino, Name: name, Ino: n.ino}
@@ -159,12 +159,12 @@ func (fs *fileSystem) rename(r *request, dir *node) error {
 	op.Name, rest = fusedev.CutName(rest)
 	op.NewName, _ = fusedev.CutName(rest)
 	from, to := place{dir, op.Name}, place{newDir, op.NewName}
-	if err := fs.saver.checkNamed(r.Context(), from); err != nil {
+	if err := fs.saver.prepareMove(r.Context(), from, newDir); err != nil {
 		return err
 	}
 	if !op.Exchange {
 		defer fs.beginUnlink(r, to)()
-	} else if err := fs.saver.checkNamed(r.Context(), to); err != nil {
+	} else if err := fs.saver.prepareMove(r.Context(), to, dir); err != nil {
 		return err
 	}
 	source, target := fs.heldAt(r.Thread(), from), fs.heldAt(r.Thread(), to)

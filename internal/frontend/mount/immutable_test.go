@@ -20,7 +20,12 @@ import (
 
 func (f folder) makeImmutable(name string, flags ...string) {
 	f.t.Helper()
-	args := append([]string{"immutable", f.path(name), "--dir", filepath.Join(scratch, "cluster")}, flags...)
+	f.command("immutable", f.path(name), flags...)
+}
+
+func (f folder) command(verb, path string, flags ...string) {
+	f.t.Helper()
+	args := append([]string{verb, path, "--dir", filepath.Join(scratch, "cluster")}, flags...)
 	if said, err := exec.Command(program, args...).CombinedOutput(); err != nil {
 		f.t.Fatalf("shoal %v: %v: %s", args, err, said)
 	}
@@ -93,6 +98,39 @@ func TestAnImmutableFileShowsTheLossOfItsOtherName(t *testing.T) {
 	wantEqual(t, "links", b.stat("app/file").Nlink, 2)
 	must(t, errors.Join(a.rename("link", "moved"), os.Remove(a.path("moved"))))
 	wantEqual(t, "links", b.stat("app/file").Nlink, 1)
+}
+
+// Releases often share their unchanged files by hard links.
+func TestTheLastNameOfAFileFromARemovedImmutableTreeCanBeMoved(t *testing.T) {
+	a, b := twoMounts(t)
+	a.mkdirs("v1")
+	a.mkdirs("v2")
+	a.write("v1/file", "bytes")
+	must(t, os.Link(a.path("v1/file"), a.path("link")))
+	a.makeImmutable("v1")
+	a.command("rm", filepath.Join("/", filepath.Base(a.root), "v1"))
+	b.stat("link") // This kernel may now keep the times.
+	must(t, a.rename("link", "v2/file"))
+	b.wantContent("v2/file", "bytes")
+	kept := b.open("v2/file", os.O_RDONLY)
+	var before, after unix.Stat_t
+	must(t, errors.Join(unix.Fstat(int(kept.Fd()), &before), a.rename("v2/file", "v2/moved"), unix.Fstat(int(kept.Fd()), &after)))
+	wantEqual(t, "the ctime on the other mount", after.Ctim, a.stat("v2/moved").Ctim)
+}
+
+func TestAFileWithUnsavedWritesBecomesImmutableWhenItIsPublished(t *testing.T) {
+	needRoot(t)
+	a, b := twoMounts(t, mount.RuleSaveAtOnce)
+	a.mkdirs("published")
+	a.makeImmutable("published", "--when-read-only")
+	for name, publish := range map[string]func(from, to string) error{"moved": os.Rename, "linked": os.Link} {
+		file := b.startFrame(name, os.O_WRONLY)
+		must(t, file.Chmod(0o444))
+		add(t, file, "c")
+		must(t, errors.Join(publish(b.path(name), b.path("published/"+name)), file.Close()))
+		a.wantContent("published/"+name, "abc")
+		wantEqual(t, "whether the "+name+" file is immutable", a.isImmutable("published/"+name), true)
+	}
 }
 
 // The mount that reads has also written the tree. A request would wait until the timer has thawed it.

@@ -271,14 +271,34 @@ func (n *node) wasTaken(r *request) bool {
 	return n.unsaved.record != nil && n.unsaved.Last == tagOf(r)
 }
 
-// checkNamed is checkWhole for the file that a name stands for.
-func (s *saver) checkNamed(ctx context.Context, at place) error {
-	if s.files.Load() == 0 {
+// publishes reports whether read-only files become immutable in a folder. It goes by the look-up that came before the change.
+func (s *saver) publishes(dir *node) bool {
+	access, _ := s.fs.client.CachedAccess(dir.ino)
+	return (access.Fixed|dir.lastAttr().Fixed)&fsop.WhenReadOnly != 0
+}
+
+// prepareForName comes before a file gets a name in dir. It cannot become immutable there while the owner sees a write lease.
+func (s *saver) prepareForName(ctx context.Context, n, dir *node) error {
+	if err := n.checkWhole(ctx); err != nil || !s.publishes(dir) {
+		return err
+	}
+	n.mu.Lock()
+	s.fs.yieldPages(ctx, n)
+	ended := n.ended
+	if n.mu.Unlock(); ended == nil {
+		return nil
+	}
+	return ended.Release(ctx) // A close does not wait for this.
+}
+
+// prepareMove is prepareForName for the file that a name stands for.
+func (s *saver) prepareMove(ctx context.Context, at place, into *node) error {
+	if s.files.Load() == 0 && !s.publishes(into) {
 		return nil
 	}
 	found, err := s.fs.client.Lookup(ctx, at.dir.ino, at.name)
 	if n := s.fs.node(s.fs.idOf(found.Ino)); err == nil && n != nil {
-		return n.checkWhole(ctx)
+		return s.prepareForName(ctx, n, into)
 	}
 	return err
 }

@@ -91,9 +91,9 @@ func fixityAtBirth(dir, born *fsop.Attr) fsop.Fixity {
 func (at *place) passesFixityOn() bool { return at.dir.Fixed&fsop.WhenReadOnly != 0 }
 
 // followFixity checks a step that moves an inode or adds a name to it, and lets it inherit from its new directory.
-// A step cannot wait for a recall, so a file with a write lease stays mutable.
+// A step cannot wait for a recall, so a file with a write lease stays mutable. A mount gives up its own first.
 func (t *Txn) followFixity(node *inode, step *LinksStep) error {
-	if step.Add > 0 || step.Add == 0 && (node.IsDir() || node.Nlink == 1) {
+	if step.Add > 0 || step.Add == 0 && node.IsDir() {
 		if err := mayAlter(&node.Attr, fsop.FixedAttrs); err != nil {
 			return err
 		}
@@ -107,6 +107,14 @@ func (t *Txn) followFixity(node *inode, step *LinksStep) error {
 		node.Fixed &^= fsop.WhenReadOnly
 	}
 	return nil
+}
+
+// touchLinks is touch for a LinksStep. Kernels keep the fixed attributes of a file with one name, so a move leaves its ctime alone.
+func (t *Txn) touchLinks(node *inode, step *LinksStep) {
+	before := node.Ctime
+	if t.touch(node); step.Add == 0 && node.Fixed&fsop.FixedAttrs != 0 {
+		node.Ctime = before
+	}
 }
 
 // mayChangeEntries checks the user's right to a directory's entries. Nobody can chmod the inside of an immutable tree, so

@@ -200,7 +200,7 @@ func (t *Txn) relink(ino ident.Ino, step *LinksStep) (fsop.Attr, error) {
 		t.published = cmp.Or(t.published, node.DataVersion)
 	}
 	node.Named, node.Folder = t.pos, cmp.Or(step.Folder, node.Folder)
-	t.touch(&node)
+	t.touchLinks(&node, step)
 	if node.Project == 0 && step.Joins != 0 && RuleTagOnMove.Kept() {
 		t.tag(&node, step.Joins)
 	}
