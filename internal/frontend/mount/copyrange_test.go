@@ -4,9 +4,12 @@ import (
 	"os"
 	"testing"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
+	"github.com/shoal-fs/shoal/internal/frontend/mount"
 	"github.com/shoal-fs/shoal/internal/frontend/mount/fusedev"
+	"github.com/shoal-fs/shoal/internal/testkit/knownbug"
 )
 
 func TestACopyWithinAMountGoesInLargeWrites(t *testing.T) {
@@ -50,4 +53,26 @@ func TestACopyShowsInMappingsOfItsTarget(t *testing.T) {
 	for _, pages := range mapped {
 		wantEqual(t, "the mapping", string(pages), "old 23456789")
 	}
+}
+
+// The crash must come before the late reply.
+func TestACopyOfAShrinkingFileOutlivesTheServingProcess(t *testing.T) {
+	knownbug.OnRequest(t, "W3")
+	a, b := withKeeper(t, mount.RulePromptReplies)
+	if allowsStores(t) {
+		t.Skip("the kernel copies by itself where mappings can be written")
+	}
+	log := a.startFrame("log", os.O_WRONLY)
+	from, to := b.open("log", os.O_RDONLY), b.open("to", os.O_WRONLY|os.O_CREATE)
+	var copier errgroup.Group
+	var copied int
+	copier.Go(func() (err error) {
+		copied, err = unix.CopyFileRange(int(from.Fd()), nil, int(to.Fd()), nil, 100, 0)
+		return err
+	})
+	eventually(t, "the copy is made", func() bool { return a.stat("to").Size > 0 })
+	must(t, log.Truncate(1))
+	b.crash()
+	must(t, copier.Wait())
+	a.wantContent("to", "ab"[:copied])
 }
