@@ -83,10 +83,14 @@ func Backup(ctx context.Context, o BackupOptions) (name string, err error) {
 	if err != nil {
 		return "", err
 	}
+	taken := c.Taken
+	if err := v.postdate(ctx, c); err != nil {
+		return "", err
+	}
 	if err := v.write(ctx, keptPrefix, c); err != nil {
 		return "", fmt.Errorf("storing the catalog: %w", err)
 	}
-	return c.name(), o.Cluster.NoteBackup(ctx, c.Taken, o.Waiting)
+	return c.name(), o.Cluster.NoteBackup(ctx, taken, o.Waiting)
 }
 
 func (o BackupOptions) deleteSnapshot(ctx context.Context) error {

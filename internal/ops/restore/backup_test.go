@@ -157,3 +157,21 @@ func TestAnInterruptedRestoreRemembersItsBackup(t *testing.T) {
 		}
 	})
 }
+
+func TestTheNewestBackupIsRestoredThoughAClockWasSetBack(t *testing.T) {
+	atSite(t, simcluster.Options{Seed: 6, Shards: 1}, func(s *site) {
+		vault := s.NewBucket()
+		for i := range 3 {
+			s.saveFrame(fmt.Sprint(i)).Close()
+			name, _, err := s.backUpRunning(s.ctx, restore.BackupOptions{Target: vault})
+			s.ok(err)
+			newest, err := restore.Open(s.ctx, vault, "")
+			if s.ok(err); newest.Backup != name {
+				s.Errorf("a restore takes %s, though %s was made last", newest.Backup, name)
+			}
+			for _, node := range s.Names(simcluster.AllNodes) {
+				s.Clock(string(node)).Jump(-time.Hour)
+			}
+		}
+	})
+}

@@ -122,6 +122,23 @@ func (v *vault) names(ctx context.Context, prefix string) (names []string, _ err
 	return names, nil
 }
 
+// postdate makes a new catalog's name sort after that of an earlier snapshot, whose node's clock may have been ahead.
+func (v *vault) postdate(ctx context.Context, c *catalog) error {
+	names, err := v.names(ctx, keptPrefix)
+	if err != nil || len(names) == 0 || names[len(names)-1] <= c.name() {
+		return err
+	}
+	last, err := v.read(ctx, keptPrefix+names[len(names)-1])
+	switch {
+	case err != nil:
+	case last.Snapshot == c.Snapshot: // The backup is repeated.
+		c.Taken = last.Taken
+	case last.Snapshot < c.Snapshot:
+		c.Taken = last.Taken.Add(time.Millisecond)
+	}
+	return err
+}
+
 func (v *vault) read(ctx context.Context, key string) (*catalog, error) {
 	var stored summedCatalog
 	c := new(catalog)
