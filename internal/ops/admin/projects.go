@@ -139,9 +139,9 @@ func (p *Projects) beginAdoption(ctx context.Context, folder string, top ident.I
 	if err := p.checkApart(ctx, folder); err != nil {
 		return err
 	}
-	_, err := route.Call(ctx, p.shards.Router, p.shards.Client, project.Adopt, top.Shard(), &project.AdoptRequest{Top: top})
+	_, err := route.Call(ctx, p.shards.Router, p.shards.Client, project.Adopt, ident.Root.Shard(), &project.AdoptRequest{Top: top})
 	if errors.Is(err, syscall.EEXIST) {
-		return fmt.Errorf("%w, and %q is inside one", errNested, folder)
+		return cmp.Or(p.checkApart(ctx, folder), fmt.Errorf("%w, and %q is inside one or contains one", errNested, folder))
 	}
 	return err
 }

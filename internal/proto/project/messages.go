@@ -13,8 +13,10 @@ import (
 var (
 	// Sum has a node add up the usage of some of its shards.
 	Sum = wire.Method[SumRequest, SumReply]{ID: 670, Name: "sum-usage", Role: creds.Admin}
-	// Adopt starts to make a project of a folder. It fails with EEXIST if that is in another project.
+	// Adopt goes to the root's shard, and starts to make a project of a folder. It fails with EEXIST if another lies above or below that.
 	Adopt = wire.Method[AdoptRequest, wire.Empty]{ID: 671, Name: "adopt-folder", Role: creds.Admin}
+	// BeginAdoption passes that on to the folder's own shard.
+	BeginAdoption = wire.Method[AdoptRequest, wire.Empty]{ID: 669, Name: "begin-adoption", Role: creds.Node}
 	// Tag puts inodes into the project of a folder that they are in.
 	Tag = wire.Method[TagRequest, wire.Empty]{ID: 672, Name: "tag", Role: creds.Admin}
 	// SetQuota goes to the project's bank, which is the shard of its top folder.

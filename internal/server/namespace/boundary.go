@@ -19,8 +19,8 @@ func (p *planner) mayCross(r *fsop.Rename, from, to *place) (joins ident.Project
 	if !errors.Is(err, syscall.EXDEV) || r.Exchange {
 		return joins, err
 	}
-	// What is out of place may go home. A repair or an older link can leave a name outside its project, and two adoptions that
-	// race can leave one project inside the other.
+	// What is out of place may go home. A repair or an older link can leave a name outside its project, and a move during
+	// an adoption can leave one project inside the other.
 	moved, unknown := p.learn(Question{Ino: from.entry.Ino})
 	home := moved.Attr.Project
 	if home.Top() == from.entry.Ino {

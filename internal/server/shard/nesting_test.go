@@ -1,12 +1,15 @@
 package shard_test
 
 import (
+	"cmp"
+	"fmt"
 	"strings"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/ops/admin"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 	"github.com/shoal-fs/shoal/internal/proto/project"
 	"github.com/shoal-fs/shoal/internal/testkit/knownbug"
@@ -45,6 +48,28 @@ func TestAProjectIsNotMovedIntoOneThatIsBeingMade(t *testing.T) {
 			}
 		})
 		w.Log("the command gives", err)
+		w.wantNoNesting()
+	})
+}
+
+func TestOfTwoCommandsThatRaceToNestProjectsOneWins(t *testing.T) {
+	simulate(t, simcluster.Options{Seed: 81, Shards: 4, DiskLatency: time.Millisecond}, func(w world) {
+		c := w.client("artist")
+		for round := range 9 {
+			outer := fmt.Sprint("show", round)
+			w.create(c, w.create(c, w.create(c, ident.Root, outer, syscall.S_IFDIR), "seq", syscall.S_IFDIR), "shot", syscall.S_IFDIR)
+			operators, results := []*admin.Projects{w.projects(), w.projects()}, make(chan error)
+			for i, path := range []string{outer, outer + "/seq/shot"} {
+				go func() {
+					time.Sleep(time.Duration([]int{4, round}[i]) * 100 * time.Microsecond)
+					_, err := operators[i].Create(w.ctx, path, func(project.Usage) {})
+					results <- err
+				}()
+			}
+			if a, b := <-results, <-results; (a == nil) == (b == nil) || !strings.Contains(cmp.Or(a, b).Error(), `the project "/`+outer) {
+				w.Errorf("in %s the commands give %v and %v", outer, a, b)
+			}
+		}
 		w.wantNoNesting()
 	})
 }

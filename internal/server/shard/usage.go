@@ -32,9 +32,10 @@ type accounting struct {
 }
 
 func (h *Host) serveProjects() {
-	h.walks, h.totals.host = semaphore.NewWeighted(walksAtOnce), h
+	h.walks, h.admitting, h.totals.host = semaphore.NewWeighted(walksAtOnce), semaphore.NewWeighted(1), h
 	project.Sum.Handle(h.Server, h.sumUsage)
-	handleAs(h, project.Adopt, func(r *project.AdoptRequest) ident.Shard { return r.Top.Shard() }, accountant.adopt)
+	handleAs(h, project.Adopt, func(*project.AdoptRequest) ident.Shard { return ident.Root.Shard() }, accountant.admitProject)
+	handleAs(h, project.BeginAdoption, func(r *project.AdoptRequest) ident.Shard { return r.Top.Shard() }, accountant.adopt)
 	handleAs(h, project.Tag, func(r *project.TagRequest) ident.Shard { return r.Shard }, accountant.tag)
 	handleAs(h, project.SetQuota, func(r *project.Quota) ident.Shard { return r.Project.Top().Shard() }, accountant.setQuota)
 	handleAs(h, project.DrawOnBank, func(r *project.Draw) ident.Shard { return r.Project.Top().Shard() }, accountant.answerDraw)
