@@ -84,7 +84,7 @@ func Backup(ctx context.Context, o BackupOptions) (name string, err error) {
 		return "", err
 	}
 	taken := c.Taken
-	if err := v.postdate(ctx, c); err != nil {
+	if err := v.redate(ctx, c); err != nil {
 		return "", err
 	}
 	if err := v.write(ctx, keptPrefix, c); err != nil {

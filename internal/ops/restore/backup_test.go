@@ -175,3 +175,22 @@ func TestTheNewestBackupIsRestoredThoughAClockWasSetBack(t *testing.T) {
 		}
 	})
 }
+
+func TestAnOldSnapshotFromAFastClockDoesNotBecomeTheNewestBackup(t *testing.T) {
+	atSite(t, simcluster.Options{Seed: 7, Shards: 1}, func(s *site) {
+		s.ok(s.Admin().CreateSnapshot(s.ctx, "old", nil))
+		for _, node := range s.Names(simcluster.AllNodes) {
+			s.Clock(string(node)).Jump(-time.Hour)
+		}
+		vault := s.NewBucket()
+		name, _, err := s.backUpRunning(s.ctx, restore.BackupOptions{Target: vault})
+		s.ok(err)
+		for range 2 {
+			_, _, err = s.backUpRunning(s.ctx, restore.BackupOptions{Target: vault, Snapshot: "old"})
+			s.ok(err)
+		}
+		if names := must(restore.Backups(s.ctx, vault)); len(names) != 2 || names[1] != name {
+			s.Errorf("the backups are %v, and the newest snapshot is in %s", names, name)
+		}
+	})
+}

@@ -122,10 +122,10 @@ func (v *vault) names(ctx context.Context, prefix string) (names []string, _ err
 	return names, nil
 }
 
-// postdate makes a new catalog's name sort after that of an earlier snapshot, whose node's clock may have been ahead.
-func (v *vault) postdate(ctx context.Context, c *catalog) error {
+// redate sees to it that the newest snapshot's name sorts last, though the clock of an earlier one's node may have been ahead.
+func (v *vault) redate(ctx context.Context, c *catalog) error {
 	names, err := v.names(ctx, keptPrefix)
-	if err != nil || len(names) == 0 || names[len(names)-1] <= c.name() {
+	if err != nil || len(names) == 0 {
 		return err
 	}
 	last, err := v.read(ctx, keptPrefix+names[len(names)-1])
@@ -133,8 +133,10 @@ func (v *vault) postdate(ctx context.Context, c *catalog) error {
 	case err != nil:
 	case last.Snapshot == c.Snapshot: // The backup is repeated.
 		c.Taken = last.Taken
-	case last.Snapshot < c.Snapshot:
+	case last.Snapshot < c.Snapshot && c.name() <= last.name():
 		c.Taken = last.Taken.Add(time.Millisecond)
+	case last.Snapshot > c.Snapshot && c.name() >= last.name():
+		c.Taken = last.Taken.Add(-time.Millisecond)
 	}
 	return err
 }
