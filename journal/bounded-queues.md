@@ -53,3 +53,23 @@ Sixteen writers of 64 KiB on four cores lost 2% with default journals (140 and 1
 No run was long enough to show a saturated cluster with full journals, where flushes take their share again. No drain was timed under such a load.
 
 A small change still waits for a payload of its own shard that has its position, and for a disk's write that has begun. At 10 MB/s, or 20 MiB/s of disk, that alone can take half a second.
+
+## A resize on full links
+
+One run on a busy machine had calls of 93 s while shrinking, and no baseline, so we feared a regression. We repeated that load on 32 quiet AMD EPYC cores, in turn with 0.3.0:
+
+    shoal bench render-night --clients 48 --peak 24 --link-speed 25MB --rate 8 --frame-size 1MB-2MB --textures 32 --texture-size 2MiB \
+        --assets 1000 --seed 1 --warm-up 10s --duration 15s --at-peak 5s --settle 5s --max-settle 8s
+
+| Three runs each | d3706c6 | efcf6048 |
+| --- | --- | --- |
+| Steady p99, s | 9.5, 7.3, unfinished | 8.4, 6.9, 8.2 |
+| Growing, against steady | 1.45, 0.86 | 0.82, 0.84, 0.99 |
+| Shrinking, against steady | 3.54, 5.15 | 1.35, 1.44, 2.47 |
+| The drain, s | 31, 34 | 18, 19, 26 |
+| The longest steady call, s | 0.78, 0.56 | 1.15, 1.23, 1.34 |
+| The longest call, s | 6.5, 26.8 | 3.2, 3.1, 2.9 |
+| Gates | held once | held each time |
+
+The third run of 0.3.0 had five failures when its time limit ended it. The host took more time from 0.3.0's runs than from the others. A steady window has about 90 tasks, so the ratios are rough.
+The first run had twice the textures, and this did not reproduce its 93 s. The commit also has the zones' caches and more, so the gain is not this change's alone. The longest steady call has doubled, and we do not know why.

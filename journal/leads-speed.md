@@ -38,3 +38,12 @@ The authors of each part, all models, left these. None has been followed, and th
 - The cost of 200 snapshots, and that of projects, have not been measured finely enough to show 5%.
 - `df` on a cut-off worker is recognised by its program's name.
 - `cli/top.go` and `ops/warm` each resolve paths as `survey.Namer` and `fsop.Resolve` do.
+
+## Small faults that testers found
+
+- `shoal immutable` follows a symbolic link, but prints the link's name. It accepts a path inside a mount, and `shoal rm` does not. `O_TMPFILE` succeeds in an immutable folder.
+- `shoal warm` finds nothing below `/.snapshots`. `shoal backup --dir` accepts a target inside the tree's own prefix.
+- The share of reads that cross a zone counts the owners' own fills, so `status` can show over 100%.
+- `30d` is refused as a duration.
+- At 2.5 snapshots a second, unflushed bytes grew 200 s old. Four minutes after all snapshots of a faulted run were deleted, the bucket still had twice the live bytes, perhaps by L14.
+- `Tier.Hurry` is called only for a full overlay, and not for a full journal.
