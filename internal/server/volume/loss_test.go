@@ -8,6 +8,18 @@ import (
 	"testing/synctest"
 )
 
+// firstInUse returns the first file that has records. That is not always number 0, which may have been made as a spare.
+func firstInUse(t *testing.T, disk *Memory) File {
+	for number := uint32(0); ; number++ {
+		file, err := disk.Open(slotName(number))
+		check(t, err)
+		label, err := readSector(file, 0)
+		if check(t, err); !hasMagic(label, freeMagic) {
+			return file
+		}
+	}
+}
+
 func TestDamageThatHidesWhatWasThereIsRemembered(t *testing.T) {
 	for name, c := range map[string]struct {
 		damage  func(t *testing.T, disk *Memory)
@@ -18,14 +30,10 @@ func TestDamageThatHidesWhatWasThereIsRemembered(t *testing.T) {
 		}, "[3]"},
 		"note": {func(_ *testing.T, disk *Memory) { disk.Damage([]byte("the note")) }, "[]"},
 		"label of zeros": {func(t *testing.T, disk *Memory) {
-			file, err := disk.Open(slotName(0))
-			check(t, err)
-			check(t, file.Write(0, make([]byte, firstRecord+frameSize)))
+			check(t, firstInUse(t, disk).Write(0, make([]byte, firstRecord+frameSize)))
 		}, "[]"},
 		"label": {func(t *testing.T, disk *Memory) {
-			file, err := disk.Open(slotName(0))
-			check(t, err)
-			check(t, file.Write(0, []byte{0xFF}))
+			check(t, firstInUse(t, disk).Write(0, []byte{0xFF}))
 		}, "[]"},
 	} {
 		t.Run(name, func(t *testing.T) {
