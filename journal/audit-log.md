@@ -28,3 +28,8 @@ A list of the methods that change something would miss the next one that is adde
 ## Measurements
 
 After `shoal rm` of 105,964 inodes, a search for one folder's 304 events took 3.3 s, in one run on three cores. [Render night](projects.md#render-night) showed no cost of the log.
+
+## A node that could not close
+
+Seed 21 of the simulator never ended in 7 of 31 runs. A closing node waited for its shipment of events, which waited for an update of a shard past that update's timeout. The shards close only later.
+A shipment now stops waiting when its context ends, and the events of a late shard stay there for the next one.

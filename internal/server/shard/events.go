@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/base/wire"
@@ -22,30 +21,56 @@ func (h *Host) ShipEvents(ctx context.Context, store func([]event.Event) error) 
 		defer o.mu.Unlock()
 		return o.commits.Summary().Events == 0
 	})
-	batches, rest, failures := make([][]event.Event, len(owners)), make([]bool, len(owners)), make([]error, len(owners))
-	onEach := func(build func(int, *namespace.Txn) error) {
-		ctx, cancel := context.WithTimeout(ctx, eventsTimeout)
-		defer cancel()
-		var updates sync.WaitGroup
-		for i, o := range owners {
-			updates.Go(func() {
-				if err := (accountant{o}).updateCommitted(ctx, func(t *namespace.Txn) error { return build(i, t) }); err != nil {
-					if batches[i], rest[i] = nil, false; !wire.Is(err, wire.NotOwner) { // The next owner has them.
-						failures[i] = err
-					}
-				}
-			})
-		}
-		updates.Wait()
+	batches := make([]eventBatch, len(owners))
+	for i, o := range owners {
+		batches[i].owner = o
 	}
-	onEach(func(i int, t *namespace.Txn) (err error) {
-		batches[i], rest[i], err = t.Events()
+	batches, unread := updateEach(ctx, batches, func(b *eventBatch, t *namespace.Txn) (err error) {
+		b.events, b.more, err = t.Events()
 		return err
 	})
-	all := slices.Concat(batches...)
+	var all []event.Event
+	for _, b := range batches {
+		all = append(all, b.events...)
+	}
 	if err := store(all); err != nil {
 		return false, err
 	}
-	onEach(func(i int, t *namespace.Txn) error { t.DropEvents(batches[i]); return nil })
-	return len(all) > 0 && slices.Contains(rest, true), errors.Join(failures...)
+	batches, kept := updateEach(ctx, batches, func(b *eventBatch, t *namespace.Txn) error { t.DropEvents(b.events); return nil })
+	return len(all) > 0 && slices.ContainsFunc(batches, func(b eventBatch) bool { return b.more }), errors.Join(unread, kept)
+}
+
+// eventBatch is one shard's part of a shipment.
+type eventBatch struct {
+	owner  *owner
+	events []event.Event
+	more   bool
+	err    error
+}
+
+// updateEach returns the batches whose updates have succeeded in time. It does not wait for the others, since an update
+// can outlast its context for as long as its shard cannot commit.
+func updateEach(ctx context.Context, batches []eventBatch, build func(*eventBatch, *namespace.Txn) error) (updated []eventBatch, failures error) {
+	ctx, cancel := context.WithTimeout(ctx, eventsTimeout)
+	defer cancel()
+	ended := make(chan eventBatch, len(batches))
+	for _, b := range batches {
+		go func() {
+			b.err = accountant{b.owner}.updateCommitted(ctx, func(t *namespace.Txn) error { return build(&b, t) })
+			ended <- b
+		}()
+	}
+	for range batches {
+		select {
+		case b := <-ended:
+			if b.err == nil {
+				updated = append(updated, b)
+			} else if !wire.Is(b.err, wire.NotOwner) { // The next owner has them.
+				failures = errors.Join(failures, b.err)
+			}
+		case <-ctx.Done():
+			return updated, errors.Join(failures, context.Cause(ctx))
+		}
+	}
+	return updated, failures
 }
