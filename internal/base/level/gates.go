@@ -46,6 +46,8 @@ const (
 	// Projects lets a shard count its usage, and inodes be in projects.
 	Projects Gate = "usage and projects"
 
+	// Imports lets clients call the method that makes a whole file in one change.
+	Imports Gate = "imports"
 	// Immutable lets an inode have any Fixity.
 	Immutable Gate = "immutable files"
 

@@ -78,6 +78,8 @@ type Options struct {
 	Predecessor *Predecessor
 	// GoOnAfter, if set, has Dial return a client after this long even if no node has answered. Calls then wait for the cluster.
 	GoOnAfter time.Duration
+	// Background is for a job that no program waits for. Its changes give way to other clients', and bring no leases.
+	Background bool
 	// CountJobs may be nil.
 	CountJobs JobCounter
 	// PID is the process that operators see, this one if zero.
@@ -128,6 +130,7 @@ type Client struct {
 
 	requests, fetchedBytes, freshBytes, earlyAnswers atomic.Uint64
 
+	background  *background  // or nil
 	bulkyWrites atomic.Int64 // in flight
 
 	life    context.Context //nolint:containedctx // the client's lifetime
@@ -161,6 +164,9 @@ func Dial(ctx context.Context, opts Options) (*Client, error) {
 			Root:       opts.Credential.Identity().Root(),
 			Capacity:   nominalCapacity,
 		},
+	}
+	if opts.Background {
+		c.background = newBackground()
 	}
 	c.closed = make(chan struct{})
 	c.life, c.stop = context.WithCancel(context.Background())

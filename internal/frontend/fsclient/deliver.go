@@ -152,12 +152,14 @@ func (d *delivery) try(ctx context.Context, addr string, payload []byte, now clo
 		method = fsop.ApplyWriteAtEnd
 	} else if write != nil {
 		method = fsop.ApplyWrite
+	} else if d.change.NeedsPut() {
+		method = fsop.Put
 	}
 	c, ticket := d.client, d.change.Ticket
 	if len(payload) >= leastBulky {
 		c.bulkyWrites.Add(1)
 		defer c.bulkyWrites.Add(-1)
-	} else if method == fsop.ApplyWrite && len(payload) <= largestResent && c.bulkyWrites.Load() > 0 {
+	} else if (method == fsop.ApplyWrite || method == fsop.Put) && len(payload) <= largestResent && c.bulkyWrites.Load() > 0 {
 		method.Lane = wire.Control
 	}
 	early := &earlyAnswer{}
@@ -183,6 +185,9 @@ func (d *delivery) try(ctx context.Context, addr string, payload []byte, now clo
 	}
 	if len(payload) >= largeMessage {
 		c.writeLeases.carried.Store(int64(c.clock.Now()))
+	}
+	if reply.Contended && c.background != nil {
+		c.background.windowFor(payload).noteContended(c.clock.Now())
 	}
 	if d.renewal = reply.Renewal; d.renewal != nil {
 		d.granted = c.holder.Accept(ask, d.shard, addr, c.withoutInherited(d.shard, now, d.renewal.Grant))

@@ -24,6 +24,9 @@ type surrender struct {
 // outdated guesses the keys that a change will revoke on its own shard. The owner revokes any that it misses. A file's
 // DataKey is never among them, since pages may be held under it.
 func (c *Client) outdated(change *fsop.Change) (keys []fsop.Key) {
+	if change.Background { // Its answer is to bring no leases.
+		return nil
+	}
 	shard := change.Subject().Shard()
 	add := func(key fsop.Key) {
 		if key.Ino != 0 && key.Ino.Shard() == shard && !slices.Contains(keys, key) {

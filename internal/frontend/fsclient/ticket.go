@@ -162,6 +162,14 @@ func (c *Client) change(ctx context.Context, change *fsop.Change, payload []byte
 	if err := c.awaitWithdrawn(ctx, change.Subject().Shard()); err != nil {
 		return fsop.Result{}, err
 	}
+	if change.Background = c.background != nil; change.Background {
+		c.Slow(ctx, change.User.UID, len(payload))
+		leave, err := c.background.windowFor(payload).enter(ctx, c.clock)
+		if err != nil {
+			return fsop.Result{}, err
+		}
+		defer leave()
+	}
 	if err := c.tickets.issue(ctx, change); err != nil {
 		return fsop.Result{}, err
 	}

@@ -10,6 +10,7 @@ import (
 //go:generate go tool msgp -io=false -tests=false
 //msgp:vartuple Ticket Change Result Create Link Remove Rename FileVersion SetAttr Write Allocate SetXattr Lock SetLock Fix
 //msgp:vartuple TestLockRequest TestLockReply OwnLocksReply WatchLocksRequest CloseCheck LingeringRead
+//msgp:vartuple Whole XattrSet
 //msgp:vartuple Clone
 //msgp:limit arrays:65536
 
@@ -67,6 +68,9 @@ type Change struct {
 
 	Fix   *Fix
 	Clone *Clone
+
+	// Background says that no program waits for the change, so its client gives way to others.
+	Background bool
 }
 
 // Result is the reply to a Change.
@@ -104,11 +108,22 @@ type Create struct {
 	Unnamed bool
 	// Umasked has the permissions that the umask has taken from Mode.
 	Umasked uint32
-	// Beside, unless zero, is an inode on whose shard a directory is to be made.
+	// Beside, unless zero, is an inode on whose shard a directory or an unnamed file is to be made. It need not exist.
 	Beside ident.Ino `confine:"own"`
 	// Frame is the client's guess that a regular file will take many writes, and so belongs where commits are quick.
 	Frame bool
+	// Whole, if set, finishes anything but a directory in the record that makes it.
+	Whole *Whole `confine:"own"`
 }
+
+// Whole gives a new inode the request's payload as its bytes, then sets its attributes, and closes it.
+type Whole struct {
+	Sum   uint32  // chunk.Sum of the payload
+	Attrs SetAttr // Its Ino is ignored, and its Size is not below the payload's.
+}
+
+// XattrSet has extended attributes and ACLs, in order of name.
+type XattrSet struct{ All []Xattr }
 
 // Clone makes a regular file that shares the bytes of another, on that one's shard. It copies what User.Copies says.
 //
@@ -131,6 +146,8 @@ type Link struct {
 	Ino  ident.Ino
 	// Wrote is as in Rename.
 	Wrote FileVersions `confine:"own"`
+	// Replaces, unless zero, is the file from which the name is taken. If that does not have it, the change fails with ESTALE.
+	Replaces ident.Ino `confine:"own"`
 }
 
 // Remove is unlink, or rmdir.
@@ -191,6 +208,8 @@ type SetAttr struct {
 	// UnlessProgram has a change of Size fail with ETXTBSY if the file could be run, so that only then need the client find
 	// out whether it is. It needs level.ConditionalWrites.
 	UnlessProgram bool
+	// Xattrs takes the place of both ACLs, and of all the extended attributes that the user may set. It takes the inode's owner.
+	Xattrs *XattrSet
 }
 
 // Write writes the request's payload, of at most MaxIO bytes, through a descriptor open for writing.

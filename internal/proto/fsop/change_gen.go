@@ -98,8 +98,8 @@ func (z *Allocate) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 17
-	o = append(o, 0xdc, 0x0, 0x11)
+	// array header, size 18
+	o = append(o, 0xdc, 0x0, 0x12)
 	o, err = z.Ticket.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Ticket")
@@ -248,6 +248,7 @@ func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendBool(o, z.Background)
 	return
 }
 
@@ -613,6 +614,14 @@ func (z *Change) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Background, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Background")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -693,6 +702,7 @@ func (z *Change) Msgsize() (s int) {
 	} else {
 		s += z.Clone.Msgsize()
 	}
+	s += msgp.BoolSize
 	return
 }
 
@@ -930,8 +940,8 @@ func (z *CloseCheck) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Create) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
+	// array header, size 12
+	o = append(o, 0x9c)
 	o, err = z.Dir.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Dir")
@@ -951,6 +961,18 @@ func (z *Create) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendBool(o, z.Frame)
+	if z.Whole == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendUint32(o, z.Whole.Sum)
+		o, err = z.Whole.Attrs.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Whole", "Attrs")
+			return
+		}
+	}
 	return
 }
 
@@ -1051,6 +1073,51 @@ func (z *Create) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Whole = nil
+		} else {
+			if z.Whole == nil {
+				z.Whole = new(Whole)
+			}
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Whole")
+				return
+			}
+			for zb0002 > 0 {
+				z.Whole.Sum, bts, err = msgp.ReadUint32Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Whole", "Sum")
+					return
+				}
+				if zb0002--; zb0002 == 0 {
+					break
+				}
+				bts, err = z.Whole.Attrs.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Whole", "Attrs")
+					return
+				}
+				if zb0002--; zb0002 == 0 {
+					break
+				}
+				for ; zb0002 > 0; zb0002-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1066,6 +1133,11 @@ func (z *Create) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Create) Msgsize() (s int) {
 	s = 1 + z.Dir.Msgsize() + msgp.StringPrefixSize + len(z.Name) + msgp.Uint32Size + msgp.Uint32Size + msgp.StringPrefixSize + len(z.Target) + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.Uint32Size + z.Beside.Msgsize() + msgp.BoolSize
+	if z.Whole == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + msgp.Uint32Size + z.Whole.Attrs.Msgsize()
+	}
 	return
 }
 
@@ -1340,8 +1412,8 @@ func (z *LingeringRead) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Link) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o, err = z.Dir.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Dir")
@@ -1367,6 +1439,11 @@ func (z *Link) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Wrote", za0001, "Version")
 			return
 		}
+	}
+	o, err = z.Replaces.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Replaces")
+		return
 	}
 	return
 }
@@ -1455,6 +1532,14 @@ func (z *Link) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Replaces.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Replaces")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1473,6 +1558,7 @@ func (z *Link) Msgsize() (s int) {
 	for za0001 := range z.Wrote {
 		s += 1 + z.Wrote[za0001].Ino.Msgsize() + z.Wrote[za0001].Version.Msgsize()
 	}
+	s += z.Replaces.Msgsize()
 	return
 }
 
@@ -2101,8 +2187,8 @@ func (z *Result) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *SetAttr) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
+	// array header, size 12
+	o = append(o, 0x9c)
 	o, err = z.Ino.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Ino")
@@ -2150,6 +2236,20 @@ func (z *SetAttr) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.MtimeNow)
 	o = msgp.AppendBool(o, z.Opened)
 	o = msgp.AppendBool(o, z.UnlessProgram)
+	if z.Xattrs == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		// array header, size 1
+		o = append(o, 0x91)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Xattrs.All)))
+		for za0001 := range z.Xattrs.All {
+			o, err = z.Xattrs.All[za0001].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Xattrs", "All", za0001)
+				return
+			}
+		}
+	}
 	return
 }
 
@@ -2316,6 +2416,60 @@ func (z *SetAttr) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Xattrs = nil
+		} else {
+			if z.Xattrs == nil {
+				z.Xattrs = new(XattrSet)
+			}
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Xattrs")
+				return
+			}
+			for zb0002 > 0 {
+				var zb0003 uint32
+				zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Xattrs", "All")
+					return
+				}
+				if zb0003 > ze34be19flimitArrays {
+					err = msgp.ErrLimitExceeded
+					return
+				}
+				if cap(z.Xattrs.All) >= int(zb0003) {
+					z.Xattrs.All = (z.Xattrs.All)[:zb0003]
+				} else {
+					z.Xattrs.All = make([]Xattr, zb0003)
+				}
+				for za0001 := range z.Xattrs.All {
+					bts, err = z.Xattrs.All[za0001].UnmarshalMsg(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Xattrs", "All", za0001)
+						return
+					}
+				}
+				if zb0002--; zb0002 == 0 {
+					break
+				}
+				for ; zb0002 > 0; zb0002-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2362,6 +2516,14 @@ func (z *SetAttr) Msgsize() (s int) {
 		s += z.Mtime.Msgsize()
 	}
 	s += msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
+	if z.Xattrs == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + msgp.ArrayHeaderSize
+		for za0001 := range z.Xattrs.All {
+			s += z.Xattrs.All[za0001].Msgsize()
+		}
+	}
 	return
 }
 
@@ -2804,6 +2966,63 @@ func (z *WatchLocksRequest) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Whole) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint32(o, z.Sum)
+	o, err = z.Attrs.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Attrs")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Whole) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Sum, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Sum")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Attrs.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Attrs")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Whole) Msgsize() (s int) {
+	s = 1 + msgp.Uint32Size + z.Attrs.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Write) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 8
@@ -2915,5 +3134,76 @@ func (z *Write) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Write) Msgsize() (s int) {
 	s = 1 + z.Ino.Msgsize() + msgp.Uint64Size + msgp.BoolSize + msgp.Uint32Size + z.Grant.Msgsize() + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *XattrSet) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 1
+	o = append(o, 0x91)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.All)))
+	for za0001 := range z.All {
+		o, err = z.All[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "All", za0001)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *XattrSet) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "All")
+			return
+		}
+		if zb0002 > ze34be19flimitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.All) >= int(zb0002) {
+			z.All = (z.All)[:zb0002]
+		} else {
+			z.All = make([]Xattr, zb0002)
+		}
+		for za0001 := range z.All {
+			bts, err = z.All[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "All", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *XattrSet) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize
+	for za0001 := range z.All {
+		s += z.All[za0001].Msgsize()
+	}
 	return
 }

@@ -42,7 +42,7 @@ func (c *Change) Subject() (subject ident.Ino) {
 		subject, operations = c.Write.Ino, operations+1
 	}
 	if c.Create != nil {
-		subject, operations = c.Create.Dir, operations+1
+		subject, operations = c.Create.subject(), operations+1
 	}
 	if c.Link != nil {
 		subject, operations = c.Link.Dir, operations+1

@@ -14,6 +14,8 @@ type Reply struct {
 	Result
 	// Renewal is set only for the first try.
 	Renewal *Renewal
+	// Contended tells a client in the Background that the node has lately taken other changes.
+	Contended bool
 }
 
 // Renewal leases to a change's maker, with the change applied, the keys that it held and surrendered, and what is new.

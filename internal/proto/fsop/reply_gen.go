@@ -247,8 +247,8 @@ func (z *Renewal) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o, err = z.Result.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Result")
@@ -263,6 +263,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendBool(o, z.Contended)
 	return
 }
 
@@ -302,6 +303,14 @@ func (z *Reply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Contended, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Contended")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -322,5 +331,6 @@ func (z *Reply) Msgsize() (s int) {
 	} else {
 		s += z.Renewal.Msgsize()
 	}
+	s += msgp.BoolSize
 	return
 }

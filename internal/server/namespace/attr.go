@@ -51,6 +51,11 @@ func (t *Txn) setAttr(req *Request) (fsop.Attr, error) {
 			node.Mode &^= syscall.S_ISGID
 		}
 	}
+	if set.Xattrs != nil {
+		if err := t.replaceXattrs(user, &node, set.Xattrs.All); err != nil {
+			return fsop.Attr{}, err
+		}
+	}
 	assign(&node.Atime, set.Atime)
 	assign(&node.Mtime, set.Mtime)
 	if set.AtimeNow {

@@ -131,7 +131,9 @@ func (t *Txn) carryOut(req *Request) (result fsop.Result, spanning *Plan, err er
 			return result, plan, err
 		}
 		result.Attr, err = t.run(plan.Steps)
-		err = cmp.Or(err, plan.Refusal)
+		if err = cmp.Or(err, plan.Refusal); err == nil && req.CreatesWhole() {
+			result.Attr, err = t.complete(req, result.Attr.Ino)
+		}
 	}
 	if err == nil {
 		t.noteEvent(req, plan)

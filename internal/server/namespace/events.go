@@ -16,7 +16,7 @@ import (
 func IsAudited(c *fsop.Change) bool {
 	set := c.SetAttr
 	return c.Remove != nil || c.Rename != nil || c.SetXattr != nil && fsop.IsACLName(c.SetXattr.Name) ||
-		set != nil && (set.Mode != nil || set.UID != nil || set.GID != nil)
+		c.Link != nil && c.Link.Replaces != 0 || set != nil && (set.Mode != nil || set.UID != nil || set.GID != nil || set.Xattrs != nil)
 }
 
 // noteEvent follows a change that has succeeded. plan is nil unless it is one of names.
@@ -30,6 +30,8 @@ func (t *Txn) noteEvent(req *Request, plan *Plan) {
 		t.describeRights(req, e)
 	case req.Remove != nil:
 		e.Op, e.From = event.Remove, event.Place{Dir: req.Remove.Dir, Name: event.Text(req.Remove.Name)}
+	case req.Link != nil:
+		e.Op, e.From, e.Detail = event.Remove, event.Place{Dir: req.Link.Dir, Name: event.Text(req.Link.Name)}, "replaced by another file"
 	default:
 		r := req.Rename
 		e.Op, e.From, e.To = event.Rename, event.Place{Dir: r.Dir, Name: event.Text(r.Name)}, event.Place{Dir: r.NewDir, Name: event.Text(r.NewName)}
@@ -62,11 +64,15 @@ func (t *Txn) describeRights(req *Request, e *event.Event) {
 	t.fail(err)
 	e.Ino, e.IsDir, e.From.Dir = node.Ino, node.IsDir(), node.Folder
 	detail := fmt.Sprintf("mode %04o, owner %d:%d", node.Mode&permissionBits, node.UID, node.GID)
+	setsACLs := req.SetXattr != nil || req.SetAttr.Xattrs != nil
+	if setsACLs {
+		detail = fmt.Sprintf("%s, ACL %v, default ACL %v", detail, node.ACL, node.DefaultACL)
+	}
 	switch {
-	case req.SetXattr != nil:
-		e.Op, detail = event.SetACL, fmt.Sprintf("%s, ACL %v, default ACL %v", detail, node.ACL, node.DefaultACL)
-	case req.SetAttr.UID != nil || req.SetAttr.GID != nil:
+	case req.SetAttr != nil && (req.SetAttr.UID != nil || req.SetAttr.GID != nil):
 		e.Op = event.Chown
+	case setsACLs:
+		e.Op = event.SetACL
 	default:
 		e.Op = event.Chmod
 	}

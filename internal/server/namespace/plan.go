@@ -144,7 +144,7 @@ func (p *planner) placeFor(c *fsop.Create) (*place, error) {
 	switch {
 	case err != nil:
 		return nil, err
-	case c.Name != "" || c.Mode&syscall.S_IFMT != syscall.S_IFREG:
+	case c.Name != "" || c.Mode&syscall.S_IFMT != syscall.S_IFREG && c.Whole == nil:
 		return nil, syscall.EINVAL
 	case !dir.Attr.IsDir():
 		return nil, syscall.ENOTDIR
@@ -203,7 +203,7 @@ func (p *planner) create(c *fsop.Create) ([]Step, error) {
 }
 
 func (p *planner) link(l *fsop.Link) ([]Step, error) {
-	at, err := p.findFree(l.Dir, l.Name)
+	at, err := p.placeForLink(l)
 	if err != nil {
 		return nil, err
 	}
@@ -215,7 +215,11 @@ func (p *planner) link(l *fsop.Link) ([]Step, error) {
 		return nil, syscall.EPERM
 	}
 	gains := &LinksStep{Add: 1, Wrote: l.Wrote.Of(l.Ino), Joins: at.dir.Project, WhenReadOnly: at.passesFixityOn()}
-	return []Step{{Ino: l.Ino, Links: gains}, at.becomes(fsop.Entry{Ino: l.Ino, Type: target.Attr.Type()})}, p.mayLink(&target.Attr, &at.dir)
+	steps := []Step{{Ino: l.Ino, Links: gains}, at.becomes(fsop.Entry{Ino: l.Ino, Type: target.Attr.Type()})}
+	if gains.Publishes = l.Replaces != 0; gains.Publishes {
+		steps = append([]Step{at.unlinks()}, steps...)
+	}
+	return steps, p.mayLink(&target.Attr, &at.dir)
 }
 
 func (p *planner) remove(r *fsop.Remove) ([]Step, error) {

@@ -80,6 +80,10 @@ func (t *Txn) editXattrs(node *inode, set *fsop.SetXattr) error {
 	default:
 		all[i] = set.Xattr
 	}
+	return t.putXattrs(node, all)
+}
+
+func (t *Txn) putXattrs(node *inode, all []fsop.Xattr) error {
 	size, names := 0, 0
 	for _, x := range all {
 		size += len(x.Name) + len(x.Value)

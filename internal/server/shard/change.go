@@ -51,7 +51,7 @@ func (h *Host) change(ctx context.Context, from creds.Identity, c *fsop.Change, 
 		reply(nil, err)
 		return
 	}
-	if c.SetXattr != nil && fsop.IsACLName(c.SetXattr.Name) && !h.config.Load().Policy.ACLs {
+	if c.NamesACL() && !h.config.Load().Policy.ACLs {
 		reply(nil, syscall.EOPNOTSUPP)
 		return
 	}
@@ -65,16 +65,18 @@ func (h *Host) change(ctx context.Context, from creds.Identity, c *fsop.Change, 
 
 // validateRequest checks a request against its credential and its own claims, and squashes root.
 func validateRequest(req *namespace.Request, from creds.Identity, payload []byte) error {
-	switch {
+	switch sum, hasPayload := req.PayloadSum(); {
 	case req.Subject() == 0:
 		return wire.Errorf(wire.Invalid, "a change needs exactly one operation")
 	case !req.Ticket.Valid():
 		return errBadTicket
 	case len(req.Surrendered) > fsop.MaxSurrendered:
 		return wire.Errorf(wire.Invalid, "a change surrenders at most %d keys", fsop.MaxSurrendered)
-	case len(payload) > fsop.MaxIO || req.Write == nil && len(payload) > 0:
+	case len(payload) > fsop.MaxIO || !hasPayload && len(payload) > 0:
 		return wire.Errorf(wire.Invalid, "only a write has a payload, of at most %d bytes", fsop.MaxIO)
-	case req.Write != nil && req.Write.Sum != chunk.Sum(payload):
+	case req.CreatesWhole() && !req.Create.CanBeWhole(len(payload)):
+		return wire.Errorf(wire.Invalid, "a whole inode is no directory, and is no shorter than its payload")
+	case hasPayload && sum != chunk.Sum(payload):
 		return wire.Errorf(wire.Garbled, "the bytes of a write changed on their way to the owner")
 	case req.Write != nil && req.Write.Number != 0 && req.Write.Grant == 0:
 		return wire.Errorf(wire.Invalid, "only a write under a lease has a number")
@@ -146,15 +148,16 @@ func (o *owner) try(ctx context.Context, req *namespace.Request, payload []byte,
 		return err
 	}
 	// No lease shows that a maker or a writer has the file open.
-	if made := answer.Result.Attr.Ino; made != 0 && made.Shard() == o.id && (req.Create != nil || req.Write != nil) {
+	if made := answer.Result.Attr.Ino; made != 0 && made.Shard() == o.id && (req.Create != nil && !req.CreatesWhole() || req.Write != nil) {
 		o.leases.NoteOpen(req.Ticket.Client, []ident.Ino{made})
 	}
+	contended := o.host.foreground.note(req.Change, o.host.Clock.Now())
 	finish := func(err error) {
 		o.releaseSlot(mine)
 		if asked := req.LeaseWrites; asked != nil && asked.Unsaved { // The lease is visible, so nobody else can get the size now.
 			answer.Result.Alone = !o.leases.HeldByOthers(fsop.SizeKey(asked.Ino), req.Ticket.Client)
 		}
-		reply(&fsop.Reply{Result: answer.Result, Renewal: m.renewal}, cmp.Or(err, answer.Err()))
+		reply(&fsop.Reply{Result: answer.Result, Renewal: m.renewal, Contended: contended}, cmp.Or(err, answer.Err()))
 	}
 	if unsettled != nil {
 		o.commits.SettleLater(unsettled, finish)
@@ -234,7 +237,7 @@ func (o *owner) attempt(ctx context.Context, req *namespace.Request, m *maker, p
 				err = o.reserveNames(namesOf(req.Change), req.Since)
 			}
 			if m.answer = nil; err == nil && outcome.Plan == nil && outcome.Errno == 0 {
-				m.answer, m.alone = &outcome.Answer, req.LeaseWrites == nil
+				m.answer, m.alone = &outcome.Answer, req.LeaseWrites == nil && !req.Background
 			}
 			if unfinished = errors.Is(err, namespace.ErrUnfinished); unfinished {
 				return nil

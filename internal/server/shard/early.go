@@ -30,6 +30,7 @@ type maker struct {
 	renewal *fsop.Renewal
 	// alone means that the record is the whole change, and that readers see no more of it than its outdated keys cover.
 	// That holds for a lock too, since whoever asks about locks reads the latest state, and waits until that is visible.
+	// It is not set for a change in the background, which is not worth three more messages.
 	alone bool
 }
 

@@ -31,7 +31,9 @@ func (f *folderCounts) note(dir ident.Ino) {
 }
 
 func (f *folderCounts) noteChange(c *fsop.Change) {
-	if c.Create != nil || c.Link != nil || c.Remove != nil || c.Rename != nil {
+	if c.Create != nil {
+		f.note(c.Create.Dir)
+	} else if c.Link != nil || c.Remove != nil || c.Rename != nil {
 		f.note(c.Subject())
 	}
 }

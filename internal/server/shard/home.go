@@ -33,7 +33,7 @@ const (
 // change in one commit, unless it is getting more that may grow large than one shard should take. An inode never
 // moves, and a burst creates its files before it writes them, so this cannot wait to see the data.
 func (o *owner) homeFor(c *fsop.Change) ident.Shard {
-	if c.Create == nil {
+	if c.Create == nil || c.CreatesWhole() {
 		return o.id
 	}
 	h, kind := o.host, c.Create.Mode&syscall.S_IFMT

@@ -76,6 +76,7 @@ type Host struct {
 	overlayBytes  atomic.Int64 // It is the sum over all owners.
 	fenceReads    fenceReads
 	totalOps      atomic.Uint64
+	foreground    foreground
 	createLimiter createLimiter
 	prefetches    prefetches
 	walks         *semaphore.Weighted // It counts the shards that are counting or tagging inodes.

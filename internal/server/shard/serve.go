@@ -62,6 +62,7 @@ func (h *Host) serveClients() {
 	fsop.Apply.HandleLater(h.Server, h.change)
 	fsop.ApplyWrite.HandleLater(h.Server, h.write)
 	fsop.ApplyWriteAtEnd.HandleLater(h.Server, h.write)
+	fsop.Put.HandleLater(h.Server, h.change)
 	fsop.WriteBack.HandleLater(h.Server, h.write)
 	fsop.ApplyWrite.WatchArrivals(h.Server, h.sendAhead)
 	fsop.ApplyWriteAtEnd.WatchArrivals(h.Server, h.sendAhead)
