@@ -167,6 +167,7 @@ func (c *Cluster) adopt(b *bucket.Memory, cluster ident.Cluster) (err error) {
 
 // Close ends every client and node.
 func (c *Cluster) Close() {
+	defer Watchdog("closing the cluster", 2*time.Minute)()
 	c.mu.Lock()
 	clients := c.clients
 	c.clients = map[string]*fsclient.Client{}

@@ -33,6 +33,8 @@ import (
 const (
 	// timeout bounds each thing that must happen while there is no fault: settling, a flush, a stop, an audit.
 	timeout = 2 * time.Minute
+	// longestSeed is far more than a seed's storms and audits take together.
+	longestSeed = 20 * time.Minute
 	// shortestLoad leaves the load time to change something, however brief the storms.
 	shortestLoad = 10 * time.Second
 	// stormGrace is how long after a storm's last fault clients are still owed nothing.
@@ -67,6 +69,7 @@ func Run(ctx context.Context, seed uint64, trace io.Writer) (*history.Verdict, e
 	random := ident.SeededRandom(seed)
 	r := &run{ctx: ctx, shape: drawShape(seed, random), log: newTrace(trace)}
 	r.shape.cluster.Log = r.log
+	defer simcluster.Watchdog(fmt.Sprint("seed ", seed), longestSeed+r.shape.lull)()
 	r.log.Info("shape", "is", address.ReplaceAllString(fmt.Sprintf("%+v", r.shape), "set"))
 	if ShrinksLimits(seed) {
 		defer r.shrinkLimits(seed)()

@@ -103,6 +103,7 @@ type run struct {
 func Run(ctx context.Context, seed uint64, trace io.Writer) (_ Outcome, err error) {
 	ctx, cancel := context.WithTimeout(ctx, 20*time.Minute)
 	defer cancel()
+	defer simcluster.Watchdog(fmt.Sprint("seed ", seed), 25*time.Minute)()
 	random := ident.SeededRandom(seed)
 	r := &run{ctx: ctx, random: random, log: slog.New(slog.NewTextHandler(trace, nil)), settled: map[*file]contents{}}
 	if seed >= FirstWithErrands && seed < FirstWithPublishers {
