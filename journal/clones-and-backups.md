@@ -14,7 +14,7 @@ A cloned chunk keeps its source's version, or it would look dirty. But it must n
 Checksums cover the inode's number. The plan had cache nodes verify a cloned piece under its origin's name, and sum it again. We send it through the owner instead, as a layered chunk goes. That changed nothing in the cache, and costs a cold read one more hop.
 
 A clone of a live tree could have taken a snapshot first. That would let any artist pause every shard, and would fail while any node is down. So it goes file by file.
-A file that is dirty again after two flushes is copied, since a running job's log would otherwise never be clean.
+A file that is dirty again after its flush, such as a running job's log, is kept still by [a private mark](bugs/O90-a-clone-of-a-busy-file-mixes-versions.md) on its shard alone.
 
 ## Jobs run in the command
 

@@ -91,9 +91,6 @@ func treeCommand(cmd *cobra.Command, did string, run func(context.Context, *tree
 			return fmt.Errorf("%w: give a path from the file system's root", err)
 		} else if err == nil {
 			fmt.Fprintf(cmd.OutOrStdout(), "%s %s files and folders.\n", did, humanize.Comma(job.Done.Load()))
-			for path := range job.Copied.Range {
-				fmt.Fprintf(cmd.ErrOrStderr(), "%q kept changing, so it was copied as cp would. The copy may mix several versions.\n", path)
-			}
 		}
 		return err
 	}

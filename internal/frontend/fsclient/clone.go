@@ -2,6 +2,7 @@ package fsclient
 
 import (
 	"context"
+	"errors"
 	"syscall"
 
 	"github.com/shoal-fs/shoal/internal/base/level"
@@ -9,7 +10,6 @@ import (
 )
 
 // Clone makes a regular file that shares the bytes of one version of another. The name appears only once the file is whole.
-// It fails with EBUSY if the source is live and keeps changing.
 func (c *Client) Clone(ctx context.Context, user fsop.User, op fsop.Clone) (fsop.Attr, error) {
 	if !level.Snapshots.Open(c.Level()) {
 		return fsop.Attr{}, syscall.EOPNOTSUPP
@@ -21,7 +21,10 @@ func (c *Client) Clone(ctx context.Context, user fsop.User, op fsop.Clone) (fsop
 	defer c.Open(result.Attr.Ino).Close() // That keeps it from being purged.
 	began := result.Attr.Version
 	for op.Into, op.Version = result.Attr.Ino, result.Token; result.Attr.Size < result.Offset; {
-		if result, err = c.change(ctx, &fsop.Change{User: user, Clone: &op, Began: began}, nil); err != nil {
+		if result, err = c.change(ctx, &fsop.Change{User: user, Clone: &op, Began: began}, nil); errors.Is(err, syscall.EBUSY) {
+			op.Into, op.Version = 0, 0
+			return c.Clone(ctx, user, op)
+		} else if err != nil {
 			return fsop.Attr{}, err
 		}
 	}

@@ -16,12 +16,12 @@ func (s *state) dropUnstoredMarks() ([]namespace.Mark, error) {
 	}
 	after, err := s.view.Unstored()
 	if err == nil {
-		err = namespace.RemoveMarks(s.update, func(m *namespace.Mark) bool { return m.Pos > after })
+		err = namespace.RemoveMarks(s.update, func(m *namespace.Mark) bool { return m.Pos > after || m.IsPrivate() })
 	}
 	if err != nil {
 		return nil, err
 	}
-	return s.view.Marks(0)
+	return s.view.Marks()
 }
 
 // relistSnapshots notes which snapshots a salvaged shard lacks. It first lists those again that a lost configuration had.

@@ -128,9 +128,9 @@ func (c *cloning) copy(ctx context.Context, from place, dir ident.Ino, name stri
 		err = c.copyFolder(ctx, from.path, inode, dir, name)
 		err = cmp.Or(c.checkStayed(ctx, from), err)
 	case inode.Nlink > 1:
-		err = c.copyOrLink(ctx, from.path, inode, dir, name)
+		err = c.copyOrLink(ctx, inode, dir, name)
 	default:
-		_, err = c.copyFile(ctx, from.path, inode, dir, name)
+		_, err = c.copyFile(ctx, inode, dir, name)
 	}
 	if c.snapshot == 0 && err == syscall.ESTALE { //nolint:errorlint // one from below is wrapped
 		if _, _, again := c.source.Stat(ctx, from.Ino); errors.Is(again, syscall.ESTALE) {
@@ -180,62 +180,30 @@ func (t withInodes) List(ctx context.Context, dir ident.Ino, after fsop.Cookie, 
 	return t.Tree.List(ctx, dir, after, true)
 }
 
-func (c *cloning) copyOrLink(ctx context.Context, path string, from *fsop.Inode, dir ident.Ino, name string) (err error) {
+func (c *cloning) copyOrLink(ctx context.Context, from *fsop.Inode, dir ident.Ino, name string) (err error) {
 	known, seen := c.links.LoadOrStore(from.Ino, &firstLink{made: make(chan struct{})})
 	first := known.(*firstLink)
 	if !seen {
 		defer close(first.made)
-		first.ino, err = c.copyFile(ctx, path, from, dir, name)
+		first.ino, err = c.copyFile(ctx, from, dir, name)
 	} else if <-first.made; first.ino == 0 {
-		_, err = c.copyFile(ctx, path, from, dir, name)
+		_, err = c.copyFile(ctx, from, dir, name)
 	} else {
 		_, err = c.client.Link(ctx, c.user, fsop.Link{Dir: dir, Name: name, Ino: first.ino})
 	}
 	return err
 }
 
-func (c *cloning) copyFile(ctx context.Context, path string, from *fsop.Inode, dir ident.Ino, name string) (ident.Ino, error) {
-	isRegular := from.Type() == syscall.S_IFREG
-	if isRegular {
+func (c *cloning) copyFile(ctx context.Context, from *fsop.Inode, dir ident.Ino, name string) (ident.Ino, error) {
+	if from.Type() == syscall.S_IFREG {
 		made, err := c.client.Clone(ctx, c.user, fsop.Clone{Snapshot: c.snapshot, From: from.Ino, Dir: dir, Name: name})
-		if !errors.Is(err, syscall.EBUSY) {
-			return made.Ino, err
-		}
+		return made.Ino, err
 	}
 	made, err := c.client.Create(ctx, c.user, fsop.Create{Dir: dir, Name: name, Mode: from.Type() | 0o600, Rdev: from.Rdev, Target: from.Target})
-	if err == nil && isRegular {
-		c.Copied.Store(path, nil)
-		err = c.copyBytes(ctx, from, &made)
-	}
 	if err != nil {
 		return 0, err
 	}
 	return made.Ino, c.copyAttrs(ctx, &from.Attr, made)
-}
-
-// copyBytes is for a file that is being written too fast to be cloned, such as the log of a running job.
-func (c *cloning) copyBytes(ctx context.Context, from *fsop.Inode, to *fsop.Attr) error {
-	source, target := c.source.Open(from.Ino), c.client.Open(to.Ino)
-	defer source.Close()
-	defer target.Close()
-	buf := make([]byte, fsop.MaxIO)
-	_, err := target.SetAttr(ctx, c.user, fsop.SetAttr{Size: &from.Size})
-	for offset := uint64(0); err == nil && offset < from.Size; offset += fsop.MaxIO {
-		var n int
-		if offset, err = c.source.SeekExtent(ctx, from.Ino, offset, false, false); err == nil { // Holes stay holes.
-			n, err = source.Read(ctx, buf, offset)
-		}
-		if err == nil {
-			_, err = target.Write(ctx, c.user, buf[:n], offset)
-		}
-	}
-	if err != nil && !errors.Is(err, syscall.ENXIO) {
-		return err
-	}
-	if to.Fixed&fsop.Unclosed != 0 {
-		return target.NoteClosed(ctx)
-	}
-	return nil
 }
 
 func (c *cloning) copyAttrs(ctx context.Context, from *fsop.Attr, to fsop.Attr) error {

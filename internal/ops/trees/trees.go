@@ -34,8 +34,6 @@ const (
 type Job struct {
 	// Done counts the files and folders that the job has been through, and Total is how many a removal has found.
 	Done, Total atomic.Int64
-	// Copied has as its keys the paths that changed too fast to be cloned. A copy may mix several versions.
-	Copied sync.Map
 
 	client         *fsclient.Client
 	user           fsop.User

@@ -22,7 +22,6 @@ import (
 	"github.com/shoal-fs/shoal/internal/ops/trees"
 	"github.com/shoal-fs/shoal/internal/proto/chunk"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
-	"github.com/shoal-fs/shoal/internal/testkit/knownbug"
 	"github.com/shoal-fs/shoal/internal/testkit/simcluster"
 )
 
@@ -147,12 +146,17 @@ func TestADeletedShotComesBackThroughAFailover(t *testing.T) {
 	})
 }
 
-func TestAFileTooLargeForOneRecordIsClonedWhole(t *testing.T) {
+func shrinkBatches() (restore func()) {
 	for _, l := range limit.All() {
 		if strings.Contains(l.String(), "batch of background work") {
-			defer l.Shrink(2)()
+			restore = l.Shrink(2)
 		}
 	}
+	return restore
+}
+
+func TestAFileTooLargeForOneRecordIsClonedWhole(t *testing.T) {
+	defer shrinkBatches()()
 	withShot(t, func(s studio) {
 		file, err := s.tree.Create("shot/cache")
 		for i := range int64(7) {
@@ -165,7 +169,7 @@ func TestAFileTooLargeForOneRecordIsClonedWhole(t *testing.T) {
 	})
 }
 
-func TestAGrowingLogIsCopiedInstead(t *testing.T) {
+func TestAGrowingLogIsClonedUpToOneOfItsLines(t *testing.T) {
 	withShot(t, func(s studio) {
 		log, err := s.tree.OpenFile("shot/log", os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
 		s.must(err)
@@ -185,7 +189,12 @@ func TestAGrowingLogIsCopiedInstead(t *testing.T) {
 
 // A job writes each number at the file's head and then at its tail, so the tail is never ahead.
 func TestACloneOfABusyFileIsOneVersionOfIt(t *testing.T) {
-	knownbug.Open(t, "O90", "mixes versions")
+	t.Run("in one record", cloneBusyFile)
+	defer shrinkBatches()()
+	t.Run("in several", cloneBusyFile)
+}
+
+func cloneBusyFile(t *testing.T) {
 	withShot(t, func(s studio) {
 		const tail = 24 * fsop.MaxIO
 		file, err := s.tree.Create("shot/cache")
@@ -206,6 +215,10 @@ func TestACloneOfABusyFileIsOneVersionOfIt(t *testing.T) {
 		got, err := s.tree.ReadFile("copy")
 		if s.must(<-cloned, err); bytes.Compare(got[tail:], got[:8]) > 0 {
 			t.Errorf("the clone mixes versions: its head has %s, and its tail %s", got[:8], got[tail:])
+		}
+		s.must(file.Close(), s.job(root).Remove(s.ctx, "/shot"), s.tree.Remove("copy"))
+		if time.Sleep(fsop.KeepOpenFor + time.Minute); s.liveBytes() != 0 {
+			s.Error("the version that was kept for the clone is still live")
 		}
 	})
 }

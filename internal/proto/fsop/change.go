@@ -128,7 +128,7 @@ type XattrSet struct{ All []Xattr }
 // Clone makes a regular file that shares the bytes of another, on that one's shard. It copies what User.Copies says.
 //
 // The Result has the source's size as its Offset, and the source's DataVersion as its Token. If the new file is shorter, go
-// on with Into and Version. If it has no name yet, a Link must follow. EBUSY means that the source keeps changing.
+// on with Into and Version. If it has no name yet, a Link must follow. EBUSY means that the Version is no longer kept.
 type Clone struct {
 	Snapshot ident.Epoch // It has the source, unless it is zero.
 	From     ident.Ino   `confine:"handler"`

@@ -33,8 +33,10 @@ type Request struct {
 	Ahead iter.Seq[fsop.Lock]
 	// OverQuota is set once the bank has refused the allowance that the change needs.
 	OverQuota bool
-	// KeepsChanging has a Clone refused if its source must be flushed once more.
-	KeepsChanging bool
+	// Flushed is set once the source of a Clone has been flushed for it.
+	Flushed bool
+	// marked is the version of that source for which the request has made a private mark, or zero.
+	marked ident.Pos
 	// By is set if the change IsAudited, and the audit log is on.
 	By *event.Actor
 	// Confined is the project of the sender's credential, or zero.

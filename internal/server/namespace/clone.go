@@ -31,7 +31,11 @@ type indexedChunk struct {
 
 // clone carries out a fsop.Clone.
 func (t *Txn) clone(req *Request) (fsop.Result, error) {
-	source, from, err := t.cloneSource(req)
+	mark, err := t.privateMark(fsop.FileVersion{Ino: req.Clone.From, Version: cmp.Or(req.Clone.Version, req.marked)})
+	if err != nil {
+		return fsop.Result{}, err
+	}
+	source, from, err := t.cloneSource(req, mark)
 	if err != nil {
 		return fsop.Result{}, err
 	}
@@ -43,16 +47,23 @@ func (t *Txn) clone(req *Request) (fsop.Result, error) {
 	}
 	chunks, size, err := source.chunksToClone(&from, node.Size/chunk.Size)
 	if err == nil && req.Clone.Into == 0 {
+		isBusy := req.Flushed && slices.ContainsFunc(chunks, func(c indexedChunk) bool { return c.needs(c.Version) })
+		if !source.past && (isBusy || size < from.Size) {
+			return fsop.Result{}, t.markForClone(req, &from)
+		}
 		node, err = t.bearClone(req, source, &from, size == from.Size)
 	}
 	if err == nil {
 		err = t.preload(len(chunks), func(i int) error { return t.previewPieces(chunks[i].index, &chunks[i].chunkState) })
 	}
 	for i := 0; err == nil && i < len(chunks); i++ {
-		err = t.cloneChunk(req, &from, &node, chunks[i])
+		err = t.cloneChunk(&from, &node, chunks[i])
 	}
 	if err != nil {
 		return fsop.Result{}, err
+	}
+	if mark != nil && size == from.Size {
+		t.spendMark(mark)
 	}
 	t.touchData(&node)
 	node.Size, node.Atime, node.Mtime = size, from.Atime, from.Mtime
@@ -61,7 +72,7 @@ func (t *Txn) clone(req *Request) (fsop.Result, error) {
 }
 
 // cloneSource returns the file to be cloned, and the view that has it.
-func (t *Txn) cloneSource(req *Request) (source View, from inode, err error) {
+func (t *Txn) cloneSource(req *Request, private *Mark) (source View, from inode, err error) {
 	if source = t.View; !level.Snapshots.Open(t.Level()) {
 		return source, from, syscall.EOPNOTSUPP
 	}
@@ -70,6 +81,8 @@ func (t *Txn) cloneSource(req *Request) (source View, from inode, err error) {
 		if source = past.View; err != nil {
 			return source, from, err
 		}
+	} else if private != nil {
+		source = t.at(private).View
 	}
 	if from, err = source.inode(fsop.AttrKey(req.Clone.From)); err != nil {
 		return source, from, err
@@ -133,10 +146,8 @@ func (t *Txn) bearClone(req *Request, source View, from *inode, whole bool) (ino
 	return node, cmp.Or(err, xattrsErr)
 }
 
-func (t *Txn) cloneChunk(req *Request, from, node *inode, c indexedChunk) error {
-	if c.needs(c.Version) && req.KeepsChanging {
-		return syscall.EBUSY
-	} else if c.needs(c.Version) {
+func (t *Txn) cloneChunk(from, node *inode, c indexedChunk) error {
+	if c.needs(c.Version) {
 		return &UnflushedError{Through: from.DataVersion}
 	}
 	pieces := len(c.pieces(c.index))

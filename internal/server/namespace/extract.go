@@ -43,7 +43,7 @@ func Extract(walk Walk, number ident.Epoch, set func(key string, value []byte)) 
 		walk: walk, set: set, named: map[ident.Ino]bool{}, users: map[string]int64{},
 		layered: map[Address]ident.Pos{}, bases: map[chunk.Object][]Placement{}, queued: map[ident.Project]uint64{},
 	}
-	x.each(markKey(number), markKey(number+1), decoded(x, func(_ string, m Mark) { x.mark = m }))
+	x.each(markKey(number), markKey(number)+"\x00", decoded(x, func(_ string, m Mark) { x.mark = m }))
 	if x.err == nil && (x.mark.Pos == 0 || x.mark.Dropped || x.mark.Torn) {
 		return nil, ErrNoSnapshot
 	}

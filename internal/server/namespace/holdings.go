@@ -12,7 +12,7 @@ import (
 func Holdings(walk Walk) (*audit.HoldingsReply, error) {
 	var marks []Mark
 	err := walk(key(classMark), key(classMark+1), func(key string, raw []byte) {
-		if m, err := decode[Mark](key, raw); err == nil && !m.Dropped {
+		if m, err := decode[Mark](key, raw); err == nil && !m.Dropped && !m.IsPrivate() {
 			marks = append(marks, m)
 		}
 	})

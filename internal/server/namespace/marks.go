@@ -31,14 +31,23 @@ func (t *Txn) Mark(number ident.Epoch, name string) error {
 	if number <= t.Summary.Attempt && RuleMarksRise.Kept() {
 		return wire.Errorf(wire.Stale, "shard %d has passed attempt %d at a snapshot", t.shard, number)
 	}
-	t.put(markKey(number), &Mark{Number: number, Pos: t.pos, Name: name, At: t.now, Tagging: t.Summary.Tagging > 0})
-	t.Summary.Attempt, t.Summary.Marked, t.Summary.LastMark = number, t.pos, t.pos
+	t.putMark(&Mark{Number: number, Name: name, Tagging: t.Summary.Tagging > 0})
+	t.Summary.Attempt = number
 	return nil
 }
 
-// Marks returns the marks after a number, oldest first.
-func (v View) Marks(after ident.Epoch) (marks []Mark, _ error) {
-	err := each(v.Map, markKey(after+1), key(classMark+1), func(_ string, m Mark) bool {
+// putMark must be the record's only work, since a row with the mark's own position would be neither before nor after it.
+func (t *Txn) putMark(m *Mark) {
+	m.Pos, m.At = t.pos, t.now
+	t.put(m.key(), m)
+	t.Summary.Marked, t.Summary.LastMark = t.pos, t.pos
+}
+
+// Marks returns the marks, oldest first.
+func (v View) Marks() ([]Mark, error) { return v.marksFrom(key(classMark)) }
+
+func (v View) marksFrom(first string) (marks []Mark, _ error) {
+	err := each(v.Map, first, key(classMark+1), func(_ string, m Mark) bool {
 		marks = append(marks, m)
 		return true
 	})
@@ -61,12 +70,12 @@ func (t *Txn) finishInSnapshots(intent *Intent, steps []Step, verdict Verdict) e
 	if t.Summary.Marked < intent.Vote.Prepared || !RuleLateSteps.Kept() {
 		return nil
 	}
-	marks, err := t.Marks(verdict.Attempt)
+	marks, err := t.marksFrom(markKey(verdict.Attempt + 1))
 	if err != nil {
 		return err
 	}
 	for _, m := range marks {
-		if m.Dropped || m.Pos < intent.Vote.Prepared {
+		if m.Dropped || m.IsPrivate() || m.Pos < intent.Vote.Prepared {
 			continue
 		}
 		// The rows come from beneath the draft, which has this record's.
@@ -84,7 +93,7 @@ func (t *Txn) finishInSnapshots(intent *Intent, steps []Step, verdict Verdict) e
 				m.Late = append(slices.DeleteFunc(m.Late, func(old write) bool { return old.Key == w.Key }), w)
 			}
 		}
-		t.put(markKey(m.Number), &m)
+		t.put(m.key(), &m)
 	}
 	return nil
 }
@@ -114,14 +123,14 @@ type clearing struct {
 }
 
 type droppedMark struct {
-	number ident.Epoch
+	key string
 	// older is the position of the last mark before it that is kept, or zero.
 	older ident.Pos
 }
 
 // dropMarks ends the snapshots that are picked. It returns all the marks that clearMarks has yet to remove.
 func (t *Txn) dropMarks(picked func(*Mark) bool) (dropped clearing, _ error) {
-	marks, err := t.Marks(0)
+	marks, err := t.Marks()
 	if err != nil {
 		return dropped, err
 	}
@@ -130,10 +139,10 @@ func (t *Txn) dropMarks(picked func(*Mark) bool) (dropped clearing, _ error) {
 		m := &marks[i]
 		if !m.Dropped && picked(m) {
 			m.Dropped, m.Late = true, nil
-			t.put(markKey(m.Number), m)
+			t.put(m.key(), m)
 		}
 		if m.Dropped {
-			dropped.marks = append(dropped.marks, droppedMark{m.Number, kept})
+			dropped.marks = append(dropped.marks, droppedMark{m.key(), kept})
 		} else {
 			kept = m.Pos
 		}
@@ -148,11 +157,11 @@ func (t *Txn) clearMarks(c clearing) (left clearing, _ error) {
 	for cleared, idle := 0, true; idle && len(c.marks) > 0 && !batchSize.Reached(cleared); cleared++ {
 		dropped := c.marks[0]
 		var pair []Mark // it and the next
-		err := each(t.Map, markKey(dropped.number), key(classMark+1), func(_ string, m Mark) bool {
+		err := each(t.Map, dropped.key, key(classMark+1), func(_ string, m Mark) bool {
 			pair = append(pair, m)
 			return len(pair) < 2
 		})
-		if err != nil || len(pair) == 0 || pair[0].Number != dropped.number || !pair[0].Dropped {
+		if err != nil || len(pair) == 0 || pair[0].key() != dropped.key || !pair[0].Dropped {
 			return clearing{marks: c.marks[1:]}, err
 		}
 		changes, next, err := t.changesAfter(pair, 0, c.cursor)
@@ -173,8 +182,11 @@ func (t *Txn) clearMarks(c clearing) (left clearing, _ error) {
 		if next != "" {
 			return clearing{c.marks, next}, nil
 		}
-		if t.delete(markKey(dropped.number)); len(pair) == 1 && dropped.older == 0 {
+		if t.delete(dropped.key); len(pair) == 1 && dropped.older == 0 {
 			t.Summary.LastMark = 0
+		}
+		if pair[0].IsPrivate() {
+			t.Summary.PrivateMarks--
 		}
 		c, idle = clearing{marks: c.marks[1:]}, len(changes) == 0
 	}

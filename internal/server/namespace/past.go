@@ -122,7 +122,7 @@ func (t *Txn) keepChunk(node *inode, index uint64, c *chunkState) error {
 	marked, replaced := t.Summary.Marked, t.pos
 	if node.Purging && node.Named < marked && c.stamp() < marked { // A snapshot has no path to a file that had no name then.
 		if t.marks == nil {
-			marks, err := t.Marks(0)
+			marks, err := t.Marks()
 			if err != nil {
 				return err
 			}

@@ -27,8 +27,12 @@ func (v View) Snapshot(number ident.Epoch) (Snapshot, error) {
 	case mark.Torn:
 		return Snapshot{}, syscall.EIO
 	}
-	rows := &snapshotMap{v.Map, &mark}
-	return Snapshot{View{Map: rows, Together: v.Together, past: true}, rows}, nil
+	return v.at(&mark), nil
+}
+
+func (v View) at(mark *Mark) Snapshot {
+	rows := &snapshotMap{v.Map, mark}
+	return Snapshot{View{Map: rows, Together: v.Together, past: true}, rows}
 }
 
 // Entries returns some of a folder's entries with a cookie above after, and the cookie to go on from, or zero at the end.

@@ -32,6 +32,13 @@ type pastModel struct {
 	// flushing has the next steps of whoever holds the flush lock, and dropped the marks that are being cleared.
 	flushing []func()
 	dropped  clearing
+	// cloning has the clones that have a private mark, and wait for a flush.
+	cloning []waitingClone
+}
+
+type waitingClone struct {
+	*Request
+	cells []int
 }
 
 const modelCells = 2 * cellsPerChunk
@@ -105,9 +112,15 @@ func (m *pastModel) changeFile(step int) {
 	}
 }
 
-// clone does nothing if the source is not flushed.
+// clone goes on with one that waits, or else begins one.
 func (m *pastModel) clone() {
-	op, files := fsop.Clone{Dir: ident.Root, Name: fmt.Sprint(ident.NewIno(0, m.shard.last+1))}, m.files
+	if len(m.cloning) > 0 && m.random.IntN(4) > 0 {
+		next := m.cloning[0]
+		m.cloning = m.cloning[1:]
+		m.tryClone(next)
+		return
+	}
+	op, files := fsop.Clone{Dir: ident.Root}, m.files
 	if len(m.snapshots) > 0 && m.random.IntN(2) == 0 {
 		op.Snapshot = anyKey(m.random, m.snapshots)
 		files = m.snapshots[op.Snapshot]
@@ -116,10 +129,26 @@ func (m *pastModel) clone() {
 		return
 	}
 	op.From = anyKey(m.random, files)
-	result, err := m.tree.do(fsop.Change{Clone: &op})
+	m.tryClone(waitingClone{m.tree.request(fsop.Change{Clone: &op}), slices.Clone(files[op.From])})
+}
+
+func (m *pastModel) tryClone(c waitingClone) {
+	c.Flushed, c.Clone.Name = true, fmt.Sprint(ident.NewIno(0, m.shard.last+1))
+	c.Ticket = m.tree.request(fsop.Change{}).Ticket
+	var outcome Outcome
+	err := m.shard.update(func(t *Txn) (err error) {
+		if outcome, err = t.Change(c.Request); errors.Is(err, ErrUnfinished) {
+			return nil
+		}
+		return cmp.Or(err, outcome.Err())
+	})
 	if _, unflushed := errors.AsType[*UnflushedError](err); !unflushed {
 		must(m, err)
-		m.files[result.Attr.Ino] = slices.Clone(files[op.From])
+	}
+	if made := outcome.Result.Attr.Ino; made != 0 {
+		m.files[made] = c.cells
+	} else if c.marked != 0 {
+		m.cloning = append(m.cloning, c)
 	}
 }
 
@@ -200,7 +229,7 @@ func (m *pastModel) deleteSnapshots() {
 	default:
 		maps.DeleteFunc(m.snapshots, func(number ident.Epoch, _ map[ident.Ino][]int) bool { return (uint64(number)+m.tree.seq)%3 == 0 })
 		m.update(func(t *Txn) (err error) {
-			m.dropped, err = t.dropMarks(func(mark *Mark) bool { return m.snapshots[mark.Number] == nil })
+			m.dropped, err = t.dropMarks(func(mark *Mark) bool { return mark.At == 0 || !mark.IsPrivate() && m.snapshots[mark.Number] == nil })
 			return err
 		})
 	}
@@ -293,7 +322,7 @@ func (m *pastModel) finish() {
 			m.flush()
 		}
 	}
-	must(m, RemoveMarks(m.shard.update, func(*Mark) bool { return false }))
+	must(m, RemoveMarks(m.shard.update, (*Mark).IsPrivate))
 	held, err := Holdings(func(from, to string, fn func(string, []byte)) error {
 		return m.shard.state.Scan(from, to, func(key string, raw []byte) bool { fn(key, raw); return true })
 	})
@@ -462,7 +491,7 @@ func TestDeletingManySnapshotsTakesLinearWork(t *testing.T) {
 	if rows > 5*marks || records > 2*busy {
 		t.Errorf("deleting %d snapshots scanned %d rows in %d records", marks, rows, records)
 	}
-	if left, err := shard.view().Marks(0); err != nil || len(left) > 0 || shard.summary().LastMark != 0 || shard.audit().PastRows > 0 {
+	if left, err := shard.view().Marks(); err != nil || len(left) > 0 || shard.summary().LastMark != 0 || shard.audit().PastRows > 0 {
 		t.Errorf("%d marks and %d past rows are left: %v", len(left), shard.audit().PastRows, err)
 	}
 }

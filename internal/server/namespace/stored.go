@@ -120,6 +120,8 @@ type Mark struct {
 	Dropped, Torn bool
 	// Tagging is set if the queue of adoption, of which a snapshot keeps nothing else, was not empty.
 	Tagging bool
+	// For is set in a private mark, whose At becomes zero once the clone is made.
+	For fsop.FileVersion
 }
 
 // Extent is a range of a chunk that a layer has.
@@ -260,4 +262,6 @@ type Summary struct {
 	// Events counts those that wait for the audit log. None is before EventsFrom.
 	Events     int64
 	EventsFrom ident.Pos
+	// PrivateMarks counts those that have yet to be removed.
+	PrivateMarks int64
 }

@@ -260,8 +260,8 @@ func (z *Layer) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Mark) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o, err = z.Number.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Number")
@@ -288,6 +288,11 @@ func (z *Mark) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.Dropped)
 	o = msgp.AppendBool(o, z.Torn)
 	o = msgp.AppendBool(o, z.Tagging)
+	o, err = z.For.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "For")
+		return
+	}
 	return
 }
 
@@ -423,6 +428,14 @@ func (z *Mark) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.For.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "For")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -441,15 +454,15 @@ func (z *Mark) Msgsize() (s int) {
 	for za0001 := range z.Late {
 		s += 1 + msgp.StringPrefixSize + len(z.Late[za0001].Key) + msgp.BytesPrefixSize + len(z.Late[za0001].Value)
 	}
-	s += msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
+	s += msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + z.For.Msgsize()
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *Summary) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 24
-	o = append(o, 0xdc, 0x0, 0x18)
+	// array header, size 25
+	o = append(o, 0xdc, 0x0, 0x19)
 	o = msgp.AppendInt64(o, z.Patches)
 	o = msgp.AppendInt64(o, z.DirtyBytes)
 	o = msgp.AppendInt64(o, z.Orphans)
@@ -514,6 +527,7 @@ func (z *Summary) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "EventsFrom")
 		return
 	}
+	o = msgp.AppendInt64(o, z.PrivateMarks)
 	return
 }
 
@@ -722,6 +736,14 @@ func (z *Summary) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.PrivateMarks, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "PrivateMarks")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -736,7 +758,7 @@ func (z *Summary) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Summary) Msgsize() (s int) {
-	s = 3 + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + z.Forgotten.Msgsize() + msgp.Uint64Size + msgp.Int64Size + z.LastChange.Msgsize() + z.Salvaged.Msgsize() + z.SalvagedAt.Msgsize() + msgp.Uint8Size + msgp.Int64Size + z.Used.Msgsize() + z.CountedBelow.Msgsize() + msgp.Int64Size + msgp.BoolSize + z.Attempt.Msgsize() + z.Marked.Msgsize() + z.LastMark.Msgsize() + msgp.BoolSize + msgp.Int64Size + z.EventsFrom.Msgsize()
+	s = 3 + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + z.Forgotten.Msgsize() + msgp.Uint64Size + msgp.Int64Size + z.LastChange.Msgsize() + z.Salvaged.Msgsize() + z.SalvagedAt.Msgsize() + msgp.Uint8Size + msgp.Int64Size + z.Used.Msgsize() + z.CountedBelow.Msgsize() + msgp.Int64Size + msgp.BoolSize + z.Attempt.Msgsize() + z.Marked.Msgsize() + z.LastMark.Msgsize() + msgp.BoolSize + msgp.Int64Size + z.EventsFrom.Msgsize() + msgp.Int64Size
 	return
 }
 

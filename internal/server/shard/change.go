@@ -97,7 +97,7 @@ func (o *owner) change(ctx context.Context, req *namespace.Request, payload []by
 		o.writeTurns.await(ctx, o.commits, w)
 		defer o.writeTurns.pass(w)
 	}
-	for flushes, repeated := 0, req.Ticket.Retry; ; repeated = true {
+	for repeated := req.Ticket.Retry; ; repeated = true {
 		err := accountant{o}.withAllowance(ctx, func(refused bool) error {
 			req.OverQuota = refused
 			return o.try(ctx, req, payload, repeated, reply)
@@ -109,8 +109,7 @@ func (o *owner) change(ctx context.Context, req *namespace.Request, payload []by
 			err = o.recall(ctx, leased.Lease)
 			calltrace.From(ctx).Mark(calltrace.Revoke)
 		} else if unflushed, is := errors.AsType[*namespace.UnflushedError](err); is {
-			flushes++
-			req.KeepsChanging, err = flushes >= flushesForClone, snapshotter{o}.flushForClone(ctx, unflushed.Through)
+			req.Flushed, err = true, snapshotter{o}.flushForClone(ctx, unflushed.Through)
 		} else if errors.Is(err, commit.ErrPastDeadline) {
 			err = wire.AwaitWanted(ctx)
 		}

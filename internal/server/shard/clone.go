@@ -8,9 +8,6 @@ import (
 	"github.com/shoal-fs/shoal/internal/server/flushpolicy"
 )
 
-// flushesForClone is how often a file is flushed for one clone. One that is dirty again each time is being written.
-const flushesForClone = 2
-
 // flushForClone returns once no chunk needs a patch through a position. The clones of a whole tree share one flush.
 func (o snapshotter) flushForClone(ctx context.Context, through ident.Pos) error {
 	wire.WillWait(ctx)

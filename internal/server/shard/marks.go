@@ -147,15 +147,20 @@ type markSweepInput struct {
 	attempt ident.Epoch
 }
 
-// dropMarksIfDue starts to drop marks, if the configuration may be done with some. The caller holds o.mu.
+// dropMarksIfDue starts to drop marks, if the configuration or a clone may be done with some. The caller holds o.mu.
 func (o snapshotter) dropMarksIfDue() {
 	snapshots, summary := &o.host.config.Load().Snapshots, o.commits.Summary()
 	input := markSweepInput{snapshots.Drops, summary.Attempt}
-	if summary.LastMark == 0 || input == o.markSweep.done {
+	if summary.LastMark == 0 || input == o.markSweep.done && summary.PrivateMarks == 0 {
 		return
 	}
 	o.spawnUnlessRunning(&o.markSweep.running, "delete snapshots", func() error {
-		err := namespace.RemoveMarks(o.updateUnhurried, func(m *namespace.Mark) bool { return snapshots.IsDropped(m.Number) })
+		err := namespace.RemoveMarks(o.updateUnhurried, func(m *namespace.Mark) bool {
+			if m.IsPrivate() {
+				return m.IsSpent(o.host.Clock.Wall())
+			}
+			return snapshots.IsDropped(m.Number)
+		})
 		if err == nil {
 			o.mu.Lock()
 			defer o.mu.Unlock()
