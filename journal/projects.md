@@ -23,7 +23,7 @@ Reading the old row costs a look-up and a decode. Carrying the old charge in the
 The plan first had every shard log that a boundary is closed, so that each rename in the whole tree would climb to the root meanwhile.
 
 **Departure: no boundary.** The tagged inodes are kept connected to the top. What is untagged can then move as it likes, even into the folder or out of it, since it carries no tag away. Only a move with exactly one tagged end climbs, and that
-same transaction tags the path that it has climbed. Other renames pay nothing, and several adoptions can run at once. The price is that a project can be moved into a folder during that one's adoption. The command then says so, and the inner one can be moved out.
+same transaction tags the path that it has climbed. Other renames pay nothing, and several adoptions can run at once. That let a project be moved into a folder during that one's adoption, until [folders were kept from moving in](bugs/P7-nested-projects.md).
 
 The end is found by two counters, of work begun and of work finished. The first draft counted only queued folders. But a rename can be decided while the moved folder's shard still holds the intent that will tag it, and all queues are empty then. Such intents now count as work.
 

@@ -1,15 +1,18 @@
 # P7: a project can end up inside one that is being made
 
-**Open.** The race of two commands is fixed.
-
 **Found by** a tester of projects, a model.
 
 **How it showed.** Two commands made projects of an outer and an inner folder at once. Both failed, and both projects existed.
 
-**Cause.** The check for nesting and the start of the adoption were separate steps of the command. Folders that an adoption has not yet tagged also take any move, even that of another project.
+**Cause.** The check for nesting and the start of the adoption were separate steps of the command. Folders that an adoption has not yet tagged also took any move, even that of another project.
 
-**Fix.** The root's shard checks and begins one adoption at a time. That turn is kept in memory, so a request of the shard's last owner can still land after the next owner's check.
+**Fix.** A folder is proposed first, and checked afterwards. A proposal tags nothing, so it is undone by deleting one row. From the proposal on, no folder can move in: the move waits during the check, and then gives EXDEV.
 
-**Why it is open.** A move between two untagged folders asks nothing of any adoption, and the moved folder may have a project anywhere below it. The outer adoption would have to be undone when it meets one, and nothing can take a tag off yet.
+We had thought that closing the boundary would make every rename in the tree climb to the root. It costs nothing. A folder's move already climbs from its target to the common ancestor, to rule out a loop, and pins that path.
+A move that enters the folder therefore pins the folder itself, whose shard knows of the proposal.
 
-**Tests.** `shard.TestOfTwoCommandsThatRaceToNestProjectsOneWins` covers the fix. `shard.TestAProjectIsNotMovedIntoOneThatIsBeingMade` is marked as expected to fail.
+Folders may still leave, so one climb from another project could pass through an ancestor that had left, and miss that the project is inside. The check confirms each path from the root down.
+
+The root's shard still begins one adoption at a time, but only so that two commands do not both fail.
+
+**Tests.** `shard.TestOfTwoCommandsThatRaceToNestProjectsOneWins`, `TestAProjectIsNotMovedIntoOneThatIsBeingMade` and `TestOfAMoveAndACommandThatRaceToNestProjectsOneWins`, which fails without the rule.

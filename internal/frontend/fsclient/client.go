@@ -127,6 +127,7 @@ type Client struct {
 	spaces    spaces
 	slowings  slowings
 	finality  finality
+	refunds   refunds
 
 	requests, fetchedBytes, freshBytes, earlyAnswers atomic.Uint64
 

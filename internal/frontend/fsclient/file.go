@@ -75,7 +75,9 @@ func (f *File) Close() {
 		return
 	}
 	f.client.files.Delete(f)
-	f.client.opened.count(f.ino, -1)
+	if f.client.opened.count(f.ino, -1) {
+		f.client.refund(f.ino)
+	}
 	f.client.forecast.closed(f.ino)
 	if f.triedToLock.Load() {
 		f.client.spawn(f.releaseLocks)
@@ -90,23 +92,26 @@ type openFiles [openStripes]struct {
 }
 
 type openings struct {
-	count int
-	aged  bool // it was open at the last look too
+	count   int
+	aged    bool // it was open at the last look too
+	charged bool // it has grown here without a name
 }
 
-func (o *openFiles) count(ino ident.Ino, change int) {
+// count reports whether it has counted the last close of a charged file.
+func (o *openFiles) count(ino ident.Ino, change int) bool {
 	stripe := bucketOf(o[:], uint64(ino))
 	stripe.mu.Lock()
 	defer stripe.mu.Unlock()
 	open := stripe.inodes[ino]
 	if open.count += change; open.count == 0 {
 		delete(stripe.inodes, ino)
-		return
+		return open.charged
 	}
 	if stripe.inodes == nil {
 		stripe.inodes = map[ident.Ino]openings{}
 	}
 	stripe.inodes[ino] = open
+	return false
 }
 
 // aged returns the inodes that have stayed open since its last call.
@@ -118,7 +123,7 @@ func (o *openFiles) aged() (inodes []ident.Ino) {
 			if open.aged {
 				inodes = append(inodes, ino)
 			}
-			stripe.inodes[ino] = openings{open.count, true}
+			stripe.inodes[ino] = openings{open.count, true, open.charged}
 		}
 		stripe.mu.Unlock()
 	}

@@ -148,6 +148,7 @@ func (c *Client) change(ctx context.Context, change *fsop.Change, payload []byte
 	defer func() {
 		if err == nil { // A predecessor may have died between a change and this note, so a repeated one is noted too.
 			c.drafts.note(change, &result.Attr)
+			c.opened.noteGrowth(change, &result.Attr)
 		}
 	}()
 	receipt, repeated := c.tickets.receiptFor(ctx, change)
@@ -176,10 +177,12 @@ func (c *Client) change(ctx context.Context, change *fsop.Change, payload []byte
 	change.Ticket.Client = c.id
 	now := c.clock.Now()
 	receipt.issue(change, len(payload), now)
-	erase := c.leaveTrace(change, receipt)
+	erase, refunds := c.leaveTrace(change, receipt), c.refunds.made.Load()
 	result, err = c.deliver(ctx, change, payload, now, receipt)
 	receipt.settle(&result, err)
 	erase()
-	c.tickets.settle(change)
+	if c.tickets.settle(change); err == syscall.EDQUOT && c.refunds.madeSince(ctx, refunds) { //nolint:errorlint // errnos are bare
+		return c.change(ctx, change, payload)
+	}
 	return result, err
 }

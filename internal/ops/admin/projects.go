@@ -122,11 +122,6 @@ func (p *Projects) Create(ctx context.Context, folder string, counted func(proje
 			account, err = p.accountOf(ctx, account.Project)
 		}
 	}
-	if err == nil {
-		if err = p.checkApart(ctx, folder); errors.Is(err, errNested) {
-			err = fmt.Errorf("%w. That came about while this one was being made: move the inner one out", err)
-		}
-	}
 	return describeProject(&account, folder), err
 }
 

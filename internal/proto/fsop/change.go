@@ -254,6 +254,8 @@ type Fix struct {
 	Add uint8
 	// Closed says that the file's maker has closed it.
 	Closed bool
+	// Released says that the client has made the file grow without a name, and no longer has it open. That ends its charge.
+	Released bool
 }
 
 // LockType is the strength of a file lock.

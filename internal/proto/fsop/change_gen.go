@@ -229,15 +229,11 @@ func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Fix == nil {
 		o = msgp.AppendNil(o)
 	} else {
-		// array header, size 3
-		o = append(o, 0x93)
-		o, err = z.Fix.Ino.MarshalMsg(o)
+		o, err = z.Fix.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Fix", "Ino")
+			err = msgp.WrapError(err, "Fix")
 			return
 		}
-		o = msgp.AppendUint8(o, z.Fix.Add)
-		o = msgp.AppendBool(o, z.Fix.Closed)
 	}
 	if z.Clone == nil {
 		o = msgp.AppendNil(o)
@@ -552,44 +548,10 @@ func (z *Change) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if z.Fix == nil {
 				z.Fix = new(Fix)
 			}
-			var zb0004 uint32
-			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			bts, err = z.Fix.UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Fix")
 				return
-			}
-			for zb0004 > 0 {
-				bts, err = z.Fix.Ino.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Fix", "Ino")
-					return
-				}
-				if zb0004--; zb0004 == 0 {
-					break
-				}
-				z.Fix.Add, bts, err = msgp.ReadUint8Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Fix", "Add")
-					return
-				}
-				if zb0004--; zb0004 == 0 {
-					break
-				}
-				z.Fix.Closed, bts, err = msgp.ReadBoolBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Fix", "Closed")
-					return
-				}
-				if zb0004--; zb0004 == 0 {
-					break
-				}
-				for ; zb0004 > 0; zb0004-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
@@ -695,7 +657,7 @@ func (z *Change) Msgsize() (s int) {
 	if z.Fix == nil {
 		s += msgp.NilSize
 	} else {
-		s += 1 + z.Fix.Ino.Msgsize() + msgp.Uint8Size + msgp.BoolSize
+		s += z.Fix.Msgsize()
 	}
 	if z.Clone == nil {
 		s += msgp.NilSize
@@ -1289,8 +1251,8 @@ func (z FileVersions) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Fix) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o, err = z.Ino.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Ino")
@@ -1298,6 +1260,7 @@ func (z *Fix) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendUint8(o, z.Add)
 	o = msgp.AppendBool(o, z.Closed)
+	o = msgp.AppendBool(o, z.Released)
 	return
 }
 
@@ -1334,6 +1297,14 @@ func (z *Fix) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Released, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Released")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1348,7 +1319,7 @@ func (z *Fix) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Fix) Msgsize() (s int) {
-	s = 1 + z.Ino.Msgsize() + msgp.Uint8Size + msgp.BoolSize
+	s = 1 + z.Ino.Msgsize() + msgp.Uint8Size + msgp.BoolSize + msgp.BoolSize
 	return
 }
 

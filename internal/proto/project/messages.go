@@ -58,6 +58,8 @@ type TagRequest struct {
 type Member struct {
 	Ino     ident.Ino
 	Project ident.Project
+	// Ended is set unless the inode is the top folder of a project, and has its name.
+	Ended bool
 }
 
 // Quota is a project's limit.

@@ -366,8 +366,8 @@ func (z *Grant) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Member) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o, err = z.Ino.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Ino")
@@ -378,6 +378,7 @@ func (z *Member) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Project")
 		return
 	}
+	o = msgp.AppendBool(o, z.Ended)
 	return
 }
 
@@ -406,6 +407,14 @@ func (z *Member) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Ended, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Ended")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -420,7 +429,7 @@ func (z *Member) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Member) Msgsize() (s int) {
-	s = 1 + z.Ino.Msgsize() + z.Project.Msgsize()
+	s = 1 + z.Ino.Msgsize() + z.Project.Msgsize() + msgp.BoolSize
 	return
 }
 

@@ -12,12 +12,14 @@ import (
 
 // A folder that is in use becomes a project from the top down. Tagging a folder queues it, and its owner then tags what is
 // in it. All the folders between a tagged one and the top are tagged too. So what is not yet tagged may move freely among
-// untagged folders, even into the project or out of it, and only a move with one tagged end needs care (boundary.go).
+// untagged folders, and only a move with one tagged end needs care (boundary.go). But no folder may move in from outside,
+// since it could bring a project with it.
 
 // The rules of adoption.
 var (
 	RuleTagOnMove           = rule.Declare("a rename or a link into a tagged folder tags the inode")
 	RuleTagThePath          = rule.Declare("a move between tagged and untagged folders tags the path to the untagged one")
+	RuleNoFolderEnters      = rule.Declare("no folder moves into one that is proposed as a project, or is being adopted")
 	RuleAwaitTaggingIntents = rule.Declare("an adoption lasts while an intent may tag an inode")
 )
 
@@ -34,8 +36,21 @@ func (v View) adopting(id ident.Project) (bool, error) {
 	return raw != nil, err
 }
 
-// Adopt makes a folder the top of a project, unless it is that already. It fails with EEXIST if it is in another.
+// Adopt makes a folder the top of a project, unless it is that already.
 func (t *Txn) Adopt(top ident.Ino) error {
+	if err := t.Propose(top); err != nil {
+		return err
+	}
+	node, err := t.inode(fsop.AttrKey(top))
+	if err == nil && t.join(&node, ident.Project(top)) {
+		t.putInode(&node)
+	}
+	return err
+}
+
+// Propose queues an adoption without tagging anything, and so keeps folders from moving into top. It fails with EEXIST if
+// that is in another project.
+func (t *Txn) Propose(top ident.Ino) error {
 	if err := level.Projects.Check(t.Level()); err != nil {
 		return err
 	}
@@ -53,10 +68,11 @@ func (t *Txn) Adopt(top ident.Ino) error {
 	case node.Project != 0:
 		return syscall.EEXIST
 	}
-	t.enqueue(QueuedFolder{Project: id})
-	t.tag(&node, id)
-	t.putInode(&node)
-	return nil
+	proposed, err := t.adopting(id)
+	if !proposed {
+		t.enqueue(QueuedFolder{Project: id})
+	}
+	return err
 }
 
 // tag puts an inode that is in no project into one. The caller stores it. No time changes, since no program would expect that.
@@ -88,8 +104,7 @@ func (t *Txn) Tag(id ident.Project, inos []ident.Ino) (rest []ident.Ino, _ error
 		case node.Project != 0 || !node.IsDir() && node.Nlink > 1:
 			t.editAccount(id, func(a *account) { a.Shared++ })
 		}
-		if node.Project == 0 {
-			t.tag(&node, id)
+		if t.join(&node, id) {
 			t.putInode(&node)
 		}
 	}

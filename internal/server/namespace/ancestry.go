@@ -25,6 +25,8 @@ type ascent struct {
 	index map[ident.Ino]int
 	// looped is set if the last of dirs is there twice. Then the facts are from different moments, or the tree is damaged.
 	looped bool
+	// project is the top folder of one that it has climbed past, or zero.
+	project ident.Ino
 }
 
 func ascendFrom(dir *fsop.Attr) *ascent {
@@ -35,13 +37,17 @@ func (a *ascent) top() ident.Ino { return a.dirs[len(a.dirs)-1] }
 
 // climb adds the parent of the top. start has the attributes of the first directory.
 func (p *planner) climb(a *ascent, start *fsop.Attr) error {
-	parent := start.Parent
+	at := start
 	if len(a.dirs) > 1 {
 		fact, err := p.learn(Question{Ino: a.top()})
 		if err != nil {
 			return err
 		}
-		parent = fact.Attr.Parent
+		at = &fact.Attr
+	}
+	parent := at.Parent
+	if at.Project.Top() == at.Ino {
+		a.project = at.Ino
 	}
 	if _, a.looped = a.index[parent]; !a.looped {
 		a.index[parent] = len(a.dirs)
@@ -65,20 +71,26 @@ func (p *planner) outside(to, from *place) error {
 		case len(target.dirs) > fsop.MaxMoveDepth+1:
 			refusal = syscall.ENAMETOOLONG
 		}
-		if refusal != nil || target.top() == ident.Root {
-			p.pin(target.dirs)
+		isBeingAdopted := target.project != 0 && to.dir.Project == 0 && RuleNoFolderEnters.Kept()
+		if isBeingAdopted && source.looped {
+			refusal = syscall.ELOOP
+		}
+		if refusal != nil || target.top() == ident.Root && !isBeingAdopted {
+			p.pin(target, len(target.dirs)-1)
 			return refusal
 		}
 		for _, common := range []ident.Ino{target.top(), source.top()} {
 			i, aboveTarget := target.index[common]
 			if j, aboveSource := source.index[common]; aboveTarget && aboveSource {
-				p.pin(target.dirs[:i+1])
-				p.pin(source.dirs[:j+1])
+				p.pin(target, i)
+				if p.pin(source, j); isBeingAdopted && target.index[target.project] < i {
+					return syscall.EXDEV
+				}
 				return nil
 			}
 		}
 		next, start := target, &to.dir
-		if len(source.dirs) < len(target.dirs) && source.top() != ident.Root && !source.looped {
+		if (len(source.dirs) < len(target.dirs) || target.top() == ident.Root) && source.top() != ident.Root && !source.looped {
 			next, start = source, &from.dir
 		}
 		if err := p.climb(next, start); err != nil {
@@ -87,10 +99,10 @@ func (p *planner) outside(to, from *place) error {
 	}
 }
 
-// pin makes the plan depend on each of the directories having the next as its parent.
-func (p *planner) pin(dirs []ident.Ino) {
-	for i := 1; i < len(dirs) && RulePinAncestors.Kept(); i++ {
-		p.pins = append(p.pins, Step{Ino: dirs[i-1], Pin: &PinStep{Parent: dirs[i]}})
+// pin makes the plan depend on each of an ascent's first directories having the next as its parent.
+func (p *planner) pin(a *ascent, count int) {
+	for i := 0; i < count && RulePinAncestors.Kept(); i++ {
+		p.pins = append(p.pins, Step{Ino: a.dirs[i], Pin: &PinStep{Parent: a.dirs[i+1], InProject: a.project != 0}})
 	}
 }
 
@@ -107,6 +119,15 @@ func (p *planner) pinSteps() []Step {
 func (t *Txn) confirmParent(dir ident.Ino, step *PinStep) error {
 	node, err := t.inode(fsop.AccessKey(dir))
 	if errors.Is(err, syscall.ESTALE) || err == nil && (node.Parent != step.Parent || step.Untagged && node.Project != 0) {
+		return ErrRaced
+	} else if err != nil || step.InProject || !RuleNoFolderEnters.Kept() {
+		return err
+	}
+	becomesProject := node.Project.Top() == dir
+	if !becomesProject && t.Summary.Tagging > 0 {
+		becomesProject, err = t.adopting(ident.Project(dir))
+	}
+	if becomesProject {
 		return ErrRaced
 	}
 	return err

@@ -122,6 +122,8 @@ func (a *Auditor) Take(key string, raw []byte) {
 	case classTagging:
 		a.counted.Tagging++
 		a.tally.queued = append(a.tally.queued, ident.Ino(number(key, 0)))
+	case classClaim:
+		a.counted.Claims++
 	case classEvent:
 		a.counted.Events++
 	case classLocks:
@@ -338,7 +340,7 @@ func (a *Auditor) Finish(hadEveryKey bool) {
 	a.checkTags()
 	c, s := a.counted, a.summary
 	if c.Patches != s.Patches || c.DirtyBytes != s.DirtyBytes || c.Orphans != s.Orphans || c.LockedInodes != s.LockedInodes || c.Tagging != s.Tagging || c.Events != s.Events ||
-		c.PackedBytes != s.PackedBytes || c.LiveBytes != s.LiveBytes || c.SilentBytes != s.SilentBytes || c.Publications != s.Publications {
+		c.PackedBytes != s.PackedBytes || c.LiveBytes != s.LiveBytes || c.SilentBytes != s.SilentBytes || c.Publications != s.Publications || c.Claims != s.Claims {
 		a.wrong(0, "its summary is %+v, but its keys add up to %+v", s, c)
 	}
 	a.report.LiveBytes = c.LiveBytes

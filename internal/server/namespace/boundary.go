@@ -34,6 +34,12 @@ func (p *planner) mayCross(r *fsop.Rename, from, to *place) (joins ident.Project
 
 // mayLink is mayCross for a link. A file does not say where its names are, so during an adoption any untagged one may join.
 func (p *planner) mayLink(file, dir *fsop.Attr) error {
+	if file.Project != 0 && file.Project != dir.Project {
+		own, err := p.learn(Question{Ino: file.Project.Top(), Adopting: true})
+		if err != nil || own.Ended { // It is then in none, and any may claim it.
+			return err
+		}
+	}
 	if file.Project != 0 || dir.Project == 0 {
 		return p.within(dir, file.Project)
 	}

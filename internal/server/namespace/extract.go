@@ -59,6 +59,7 @@ func Extract(walk Walk, number ident.Epoch, set func(key string, value []byte)) 
 	x.eachOf(classPack, decoded(x, x.pack))
 	x.eachOf(classAccount, decoded(x, x.account))
 	x.eachOf(classBank, x.bank)
+	x.eachOf(classClaim, x.claim)
 	x.summary.Used, x.summary.HasPieces = x.tally.tree, len(x.users) > 0
 	x.put(key(classSummary), &x.summary)
 	return x.bases, x.err
@@ -199,6 +200,13 @@ func (x *extraction) account(key string, a account) {
 	used := x.tally.projects[id]
 	x.summary.HasAccounts = true
 	x.put(key, &account{Used: used, Metered: a.Metered, Allowed: used, Shared: a.Shared, Queued: x.queued[id]})
+}
+
+func (x *extraction) claim(key string, raw []byte) {
+	if x.named[parseClaim(key).ino] {
+		x.keep(key, raw)
+		x.summary.Claims++
+	}
 }
 
 func (x *extraction) bank(key string, raw []byte) {

@@ -37,6 +37,9 @@ func (t *Txn) fix(req *Request) (fsop.Attr, error) {
 	if err != nil {
 		return fsop.Attr{}, err
 	}
+	if req.Fix.Released {
+		t.refund(&node)
+	}
 	before := node.Fixed
 	if t.addFixity(&node, add); req.Fix.Closed {
 		node.Fixed &^= fsop.Unclosed

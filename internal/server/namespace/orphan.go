@@ -275,6 +275,7 @@ func (t *Txn) keepForSilent(ino ident.Ino, users Users) (kept, error) {
 	if err != nil {
 		return last, err
 	}
+	t.refund(&node) // A dead worker tells of no close.
 	t.Summary.SilentBytes -= last.Bytes
 	next := kept{At: t.pos, By: last.By, Silent: silent[:min(len(silent), maxSilentUsers)], Rounds: last.Rounds + 1}
 	next.Bytes = max(int64(node.Allocated), leastOrphanBytes)

@@ -1,6 +1,7 @@
 package namespace
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 	"syscall"
@@ -24,8 +25,10 @@ func (e *UnknownError) Error() string {
 // Tell answers a question about this shard.
 func (t *Txn) Tell(q Question) (fact Fact, err error) {
 	if q.Adopting {
-		fact.Adopting, err = t.adopting(ident.Project(q.Ino))
-		return fact, err
+		if fact.Adopting, err = t.adopting(ident.Project(q.Ino)); err == nil {
+			fact.Ended, err = t.HasEnded(ident.Project(q.Ino))
+		}
+		return fact, cmp.Or(err, t.unheld(fsop.AccessKey(q.Ino)))
 	}
 	if q.Name != "" {
 		fact.Attr, fact.Entry, err = t.Lookup(q.Ino, q.Name)

@@ -15,7 +15,7 @@ import (
 type Question struct {
 	Ino  ident.Ino
 	Name string
-	// Adopting asks only whether the project of that top folder is being adopted.
+	// Adopting asks only whether the project of that top folder is being adopted, or has ended.
 	Adopting bool
 }
 
@@ -24,6 +24,7 @@ type Fact struct {
 	Attr     fsop.Attr
 	Entry    fsop.Entry
 	Adopting bool
+	Ended    bool
 }
 
 // Step is what a plan does to one inode. Exactly one of its parts is set.
@@ -76,6 +77,8 @@ type PinStep struct {
 	Parent ident.Ino
 	// Untagged means that the inode must also be in no project.
 	Untagged bool
+	// InProject says that planning has met a project's top. Otherwise the directory must not be one, nor be proposed as one.
+	InProject bool
 }
 
 // TagStep puts a directory into the project of its parent.

@@ -361,8 +361,8 @@ func (z *EntryStep) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Fact) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o, err = z.Attr.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Attr")
@@ -374,6 +374,7 @@ func (z *Fact) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendBool(o, z.Adopting)
+	o = msgp.AppendBool(o, z.Ended)
 	return
 }
 
@@ -410,6 +411,14 @@ func (z *Fact) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Ended, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Ended")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -424,7 +433,7 @@ func (z *Fact) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Fact) Msgsize() (s int) {
-	s = 1 + z.Attr.Msgsize() + z.Entry.Msgsize() + msgp.BoolSize
+	s = 1 + z.Attr.Msgsize() + z.Entry.Msgsize() + msgp.BoolSize + msgp.BoolSize
 	return
 }
 
@@ -833,14 +842,15 @@ func (z *LinksStep) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *PinStep) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o, err = z.Parent.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Parent")
 		return
 	}
 	o = msgp.AppendBool(o, z.Untagged)
+	o = msgp.AppendBool(o, z.InProject)
 	return
 }
 
@@ -869,6 +879,14 @@ func (z *PinStep) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.InProject, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "InProject")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -883,7 +901,7 @@ func (z *PinStep) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *PinStep) Msgsize() (s int) {
-	s = 1 + z.Parent.Msgsize() + msgp.BoolSize
+	s = 1 + z.Parent.Msgsize() + msgp.BoolSize + msgp.BoolSize
 	return
 }
 
@@ -1000,14 +1018,15 @@ func (z *Step) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Pin == nil {
 		o = msgp.AppendNil(o)
 	} else {
-		// array header, size 2
-		o = append(o, 0x92)
+		// array header, size 3
+		o = append(o, 0x93)
 		o, err = z.Pin.Parent.MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Pin", "Parent")
 			return
 		}
 		o = msgp.AppendBool(o, z.Pin.Untagged)
+		o = msgp.AppendBool(o, z.Pin.InProject)
 	}
 	if z.Tag == nil {
 		o = msgp.AppendNil(o)
@@ -1172,6 +1191,14 @@ func (z *Step) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if zb0003--; zb0003 == 0 {
 					break
 				}
+				z.Pin.InProject, bts, err = msgp.ReadBoolBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Pin", "InProject")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
 				for ; zb0003 > 0; zb0003-- {
 					bts, err = msgp.Skip(bts)
 					if err != nil {
@@ -1267,7 +1294,7 @@ func (z *Step) Msgsize() (s int) {
 	if z.Pin == nil {
 		s += msgp.NilSize
 	} else {
-		s += 1 + z.Pin.Parent.Msgsize() + msgp.BoolSize
+		s += 1 + z.Pin.Parent.Msgsize() + msgp.BoolSize + msgp.BoolSize
 	}
 	if z.Tag == nil {
 		s += msgp.NilSize

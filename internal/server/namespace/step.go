@@ -201,8 +201,8 @@ func (t *Txn) relink(ino ident.Ino, step *LinksStep) (fsop.Attr, error) {
 	}
 	node.Named, node.Folder = t.pos, cmp.Or(step.Folder, node.Folder)
 	t.touchLinks(&node, step)
-	if node.Project == 0 && step.Joins != 0 && RuleTagOnMove.Kept() {
-		t.tag(&node, step.Joins)
+	if step.Joins != 0 && RuleTagOnMove.Kept() {
+		t.join(&node, step.Joins)
 	}
 	t.putInode(&node)
 	if node.IsDir() {

@@ -264,4 +264,6 @@ type Summary struct {
 	EventsFrom ident.Pos
 	// PrivateMarks counts those that have yet to be removed.
 	PrivateMarks int64
+	// Claims counts those of projects on the files of others.
+	Claims int64
 }

@@ -36,9 +36,9 @@ func (t *Txn) recharge(ino ident.Ino, node *inode) {
 	}
 	id, charge := was.Project, project.Usage{}
 	if node != nil {
-		node.Grown = 0
-		if node.Nlink == 0 && was.Nlink == 0 && level.Projects.Open(t.Level()) {
-			node.Grown = max(was.Grown+node.Allocated, was.Allocated) - was.Allocated
+		node.Grown = max(node.Grown+node.Allocated, was.Allocated) - was.Allocated
+		if node.Nlink > 0 || was.Nlink > 0 || !level.Projects.Open(t.Level()) {
+			node.Grown = 0
 		}
 		id, charge = node.Project, node.charge()
 	}
@@ -47,13 +47,23 @@ func (t *Txn) recharge(ino ident.Ino, node *inode) {
 		t.Summary.Used = t.Summary.Used.Plus(change)
 	}
 	if id != was.Project {
-		change = charge
+		if change = charge; was.Project != 0 {
+			t.editAccount(was.Project, func(a *account) { a.Used = a.Used.Minus(was.charge()) })
+		}
 	}
 	if id != 0 && change != (project.Usage{}) {
 		t.editAccount(id, func(a *account) { a.Used = a.Used.Plus(change) })
 		if !change.Within(project.Usage{}) {
 			t.growth.Project, t.growth.By = id, t.growth.By.Plus(change.Max(project.Usage{}))
 		}
+	}
+}
+
+// refund ends the charge for a file's growth without a name. Like one that was removed after it was written, it is then free.
+func (t *Txn) refund(node *inode) {
+	if node.Grown > 0 {
+		node.Grown = 0
+		t.putRow(inodeKey(node.Ino), node)
 	}
 }
 
@@ -128,7 +138,7 @@ func (v View) describe(a *project.Account) error {
 // ProjectOf returns an inode's project. It fails with ESTALE if there is no such inode.
 func (v View) ProjectOf(ino ident.Ino) (ident.Project, error) {
 	node, _, err := get[inode](v.Map, inodeKey(ino))
-	if err == nil && node.Project == 0 { // no change that is under way can alter any other answer
+	if err == nil && node.Project == 0 { // any other answer holds for as long as that project lasts
 		node.Attr, err = v.Attr(ino)
 	}
 	return node.Project, err

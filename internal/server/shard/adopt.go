@@ -24,11 +24,6 @@ import (
 // foldersInARound is how much of its queue a shard reads at once.
 const foldersInARound = 64
 
-func (o accountant) adopt(ctx context.Context, req *project.AdoptRequest) (*wire.Empty, error) {
-	defer o.startTagging()
-	return &wire.Empty{}, o.commits.Update(ctx, func(t *namespace.Txn) error { return t.Adopt(req.Top) })
-}
-
 // tag puts inodes of this shard into a project.
 func (o accountant) tag(ctx context.Context, req *project.TagRequest) (*wire.Empty, error) {
 	defer o.startTagging()
@@ -53,7 +48,7 @@ func (o accountant) tag(ctx context.Context, req *project.TagRequest) (*wire.Emp
 			return nil, err
 		}
 	}
-	return &wire.Empty{}, nil
+	return &wire.Empty{}, busyUnlessFinal(o.settleClaims())
 }
 
 func (o accountant) startTagging() {
@@ -149,6 +144,14 @@ func (o accountant) watch(adoption namespace.QueuedFolder) {
 // awaitTagged returns once one round over the shards finds no more work begun than the round before found finished. There
 // was then a moment with no work under way, and only work makes more.
 func (o accountant) awaitTagged(id ident.Project) error {
+	var untagged bool // A proposal that has failed holds moves up, so its end waits for no other shard.
+	err := o.commits.Update(o.ctx, func(t *namespace.Txn) (err error) {
+		untagged, err = t.HasEnded(id)
+		return err
+	})
+	if err != nil || untagged {
+		return err
+	}
 	pauses := retry.Backoff{First: 10 * time.Millisecond, Longest: time.Second}
 	for visited := uint64(0); ; {
 		totals, err := o.host.shards().Survey(o.ctx, id)

@@ -80,6 +80,7 @@ type Host struct {
 	createLimiter createLimiter
 	prefetches    prefetches
 	walks         *semaphore.Weighted // It counts the shards that are counting or tagging inodes.
+	projectTerms  projectTerms
 	admitting     *semaphore.Weighted // It is held while a new project is checked and begun.
 	totals        treeTotals
 	invited       invitations

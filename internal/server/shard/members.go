@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync"
@@ -15,8 +16,8 @@ import (
 // membersInAGeneration bounds a node's table of members to about 35 MiB.
 const membersInAGeneration = 400_000
 
-// members remembers the projects of the inodes that confined clients have named to a node. No inode leaves its project, so
-// an entry never goes stale. That an inode is in none is not remembered.
+// members remembers the projects of the inodes that confined clients have named to a node. No inode leaves a project before
+// that has ended, so an entry can say yes until then. It never says no.
 type members struct {
 	host *Host
 
@@ -26,8 +27,16 @@ type members struct {
 
 // isIn is the node's wire.Membership.
 func (m *members) isIn(ctx context.Context, id ident.Project, ino ident.Ino) (bool, error) {
-	if known := m.note(ino, 0); known != 0 {
-		return known == id, nil
+	if in, err := m.wasIn(ctx, id, ino); !in || !RuleProjectsEnd.Kept() {
+		return in, err
+	}
+	ended, err := m.host.projectTerms.hasEnded(ctx, id)
+	return !ended && err == nil, err
+}
+
+func (m *members) wasIn(ctx context.Context, id ident.Project, ino ident.Ino) (bool, error) {
+	if m.note(ino, 0) == id {
+		return true, nil
 	}
 	wire.WillWait(ctx)
 	if err := m.host.Router.Ready(ctx); err != nil || int(ino.Shard()) >= m.host.Router.Table().Shards() {
@@ -44,10 +53,10 @@ func (m *members) isIn(ctx context.Context, id ident.Project, ino ident.Ino) (bo
 func (m *members) note(ino ident.Ino, told ident.Project) ident.Project {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if known := m.recent[ino]; known != 0 {
+	if known := m.recent[ino]; known != 0 && told == 0 {
 		return known
 	}
-	if told = max(told, m.older[ino]); told != 0 {
+	if told = cmp.Or(told, m.older[ino]); told != 0 {
 		if m.recent == nil || len(m.recent) == membersInAGeneration {
 			m.recent, m.older = map[ident.Ino]ident.Project{}, m.recent
 		}
@@ -58,6 +67,9 @@ func (m *members) note(ino ident.Ino, told ident.Project) ident.Project {
 
 func (o accountant) projectOf(ctx context.Context, member *project.Member) (*project.Member, error) {
 	return member, o.commits.View(ctx, func(v commit.View) (err error) {
+		if member.Ended, err = v.HasEnded(ident.Project(member.Ino)); err != nil {
+			return err
+		}
 		if member.Project, err = v.ProjectOf(member.Ino); errors.Is(err, syscall.ESTALE) {
 			return nil
 		}

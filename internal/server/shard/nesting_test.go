@@ -12,7 +12,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/ops/admin"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 	"github.com/shoal-fs/shoal/internal/proto/project"
-	"github.com/shoal-fs/shoal/internal/testkit/knownbug"
+	"github.com/shoal-fs/shoal/internal/server/namespace"
 	"github.com/shoal-fs/shoal/internal/testkit/simcluster"
 )
 
@@ -31,7 +31,6 @@ func (w world) wantNoNesting() {
 
 // Either the move or the command may fail.
 func TestAProjectIsNotMovedIntoOneThatIsBeingMade(t *testing.T) {
-	knownbug.Open(t, "P7", "is nested in")
 	simulate(t, simcluster.Options{Seed: 79, Shards: 4, DiskLatency: time.Millisecond}, func(w world) {
 		c := w.client("artist")
 		w.create(c, ident.Root, "inner", syscall.S_IFDIR)
@@ -50,6 +49,46 @@ func TestAProjectIsNotMovedIntoOneThatIsBeingMade(t *testing.T) {
 		w.Log("the command gives", err)
 		w.wantNoNesting()
 	})
+}
+
+// The move begins at each moment of the command in turn, and takes a folder that has a project somewhere below it.
+func TestOfAMoveAndACommandThatRaceToNestProjectsOneWins(t *testing.T) {
+	bothWin := func() (rounds int) {
+		for round := range 24 {
+			simulateAlone(t, simcluster.Options{Seed: 84, Shards: 4, DiskLatency: time.Millisecond}, func(w world) {
+				c, operator := w.client("artist"), w.projects()
+				const outer, moved = "outer", "moved"
+				w.create(c, w.create(c, ident.Root, moved, syscall.S_IFDIR), "inner", syscall.S_IFDIR)
+				w.adopt(moved + "/inner")
+				deepest := w.create(c, ident.Root, outer, syscall.S_IFDIR)
+				for range 10 {
+					deepest = w.create(c, deepest, "d", syscall.S_IFDIR)
+				}
+				move := make(chan error)
+				time.AfterFunc(time.Duration(round)*time.Millisecond, func() {
+					move <- c.Rename(w.ctx, root, fsop.Rename{Dir: ident.Root, Name: moved, NewDir: deepest, NewName: moved})
+				})
+				time.Sleep(10 * time.Millisecond)
+				_, err := operator.Create(w.ctx, outer, func(project.Usage) {})
+				moveErr := <-move
+				if w.Logf("round %d: the command gives %v, and the move %v", round, err, moveErr); err == nil && moveErr == nil {
+					rounds++
+				} else if err != nil && moveErr != nil {
+					w.Errorf("in round %d the command gives %v, and the move %v", round, err, moveErr)
+				} else if _, absent := operator.Find(w.ctx, outer); (absent == nil) != (err == nil) {
+					w.Errorf("in round %d the command gives %v, and a look for the project %v", round, err, absent)
+				}
+			})
+		}
+		return rounds
+	}
+	if rounds := bothWin(); rounds > 0 {
+		t.Errorf("projects were nested in %d rounds", rounds)
+	}
+	defer namespace.RuleNoFolderEnters.Omit()()
+	if bothWin() == 0 {
+		t.Error("nothing went wrong without the rule")
+	}
 }
 
 func TestOfTwoCommandsThatRaceToNestProjectsOneWins(t *testing.T) {

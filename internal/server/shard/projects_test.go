@@ -50,6 +50,16 @@ func (w world) setQuota(path string, bytes, files int64) {
 	w.must(err)
 }
 
+func (w world) vendor(id ident.Project) *fsclient.Client {
+	name := fmt.Sprint("vendor", id)
+	credential, err := w.Issue(creds.Identity{Name: name, Role: creds.Client, Project: id})
+	w.must(err)
+	c, err := fsclient.Dial(w.ctx, fsclient.Options{Addrs: w.Addrs(), Credential: credential, Network: w.Net.Host(name), Clock: w.Clock(name)})
+	w.must(err)
+	w.Cleanup(c.Close)
+	return c
+}
+
 func (w world) du(c *fsclient.Client, top ident.Ino) project.Usage {
 	w.Helper()
 	walked, err := simcluster.Walk(w.ctx, c, top)
@@ -246,11 +256,8 @@ func TestAVendorCannotCloneFromBeforeTheAdoption(t *testing.T) {
 		show := w.create(c, ident.Root, "show", syscall.S_IFDIR)
 		file := w.create(c, show, "bid", syscall.S_IFREG)
 		w.must(w.Admin().CreateSnapshot(w.ctx, "before", nil))
-		credential, err := w.Issue(creds.Identity{Name: "vendor", Role: creds.Client, Project: w.adopt("show").ID})
-		w.must(errors.Join(err, w.Admin().CreateSnapshot(w.ctx, "after", nil)))
-		vendor, err := fsclient.Dial(w.ctx, fsclient.Options{Addrs: w.Addrs(), Credential: credential, Network: w.Net.Host("vendor"), Clock: w.Clock("vendor")})
-		w.must(err)
-		defer vendor.Close()
+		vendor := w.vendor(w.adopt("show").ID)
+		w.must(w.Admin().CreateSnapshot(w.ctx, "after", nil))
 		for name, want := range map[string]error{"before": syscall.ESTALE, "after": nil} {
 			snapshot, err := vendor.FindSnapshot(w.ctx, name)
 			w.must(err)

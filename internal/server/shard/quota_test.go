@@ -10,7 +10,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/frontend/fsclient"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 	"github.com/shoal-fs/shoal/internal/proto/project"
-	"github.com/shoal-fs/shoal/internal/testkit/knownbug"
+	"github.com/shoal-fs/shoal/internal/server/shard"
 	"github.com/shoal-fs/shoal/internal/testkit/simcluster"
 )
 
@@ -57,7 +57,6 @@ func TestAQuotaEndsWithItsProject(t *testing.T) {
 }
 
 func TestAFileOfARemovedProjectCanJoinAnother(t *testing.T) {
-	knownbug.Open(t, "P3", "the library counts")
 	simulate(t, simcluster.Options{Seed: 78, Shards: 2}, func(w world) {
 		w.lendToAShowThatEnds(w.client("artist"))
 		if got := w.adopt("library").Usage; got != (project.Usage{Bytes: 100, Files: 2}) {
@@ -66,8 +65,51 @@ func TestAFileOfARemovedProjectCanJoinAnother(t *testing.T) {
 	})
 }
 
+func TestAFileOfARemovedProjectCanGetAnotherName(t *testing.T) {
+	simulate(t, simcluster.Options{Seed: 82, Shards: 4}, func(w world) {
+		c := w.client("artist")
+		_, err := c.Link(w.ctx, root, fsop.Link{Ino: w.lendToAShowThatEnds(c), Dir: ident.Root, Name: "again"})
+		w.must(err)
+	})
+}
+
+func TestASharedFileGoesToTheProjectThatOutlastsItsOwn(t *testing.T) {
+	vendorFollows := func() (follows bool) {
+		simulateAlone(t, simcluster.Options{Seed: 83, Shards: 4}, func(w world) {
+			c := w.client("artist")
+			library, show := w.create(c, ident.Root, "library", syscall.S_IFDIR), w.create(c, ident.Root, "show", syscall.S_IFDIR)
+			texture := w.create(c, library, "texture", syscall.S_IFREG)
+			w.write(c, texture, 0, make([]byte, 100))
+			_, err := c.Link(w.ctx, root, fsop.Link{Ino: texture, Dir: show, Name: "borrowed"})
+			w.must(err)
+			first, second := w.vendor(w.adopt("show").ID), w.vendor(w.adopt("library").ID)
+			reaches := func(vendor *fsclient.Client) bool {
+				_, _, err := vendor.Stat(w.ctx, texture)
+				return err == nil
+			}
+			if !reaches(first) || reaches(second) {
+				w.Error("the file is not in the project that was made first")
+			}
+			w.must(c.Remove(w.ctx, root, fsop.Remove{Dir: show, Name: "borrowed"}))
+			w.must(c.Remove(w.ctx, root, fsop.Remove{Dir: ident.Root, Name: "show", IsDir: true}))
+			time.Sleep(10 * time.Second)
+			follows = reaches(first)
+			if got := w.adopt("library").Usage; got != w.du(c, library) || !reaches(second) {
+				w.Errorf("the library counts %+v, and its vendor reaches the file: %v", got, reaches(second))
+			}
+		})
+		return follows
+	}
+	if vendorFollows() {
+		t.Error("the removed project's vendor reaches the file in another project")
+	}
+	defer shard.RuleProjectsEnd.Omit()()
+	if !vendorFollows() {
+		t.Error("nothing went wrong without the rule")
+	}
+}
+
 func TestAClosedTemporaryFileFreesItsQuota(t *testing.T) {
-	knownbug.Open(t, "P8", "the empty project gives disk quota exceeded")
 	simulate(t, simcluster.Options{Seed: 80, Shards: 2}, func(w world) {
 		const quota = 1000
 		c := w.client("artist")
@@ -78,10 +120,13 @@ func TestAClosedTemporaryFileFreesItsQuota(t *testing.T) {
 		w.must(c.Remove(w.ctx, root, fsop.Remove{Dir: show, Name: "scratch"}))
 		_, err := scratch.Write(w.ctx, root, make([]byte, quota), 0)
 		w.must(err)
-		scratch.Close()
-		time.Sleep(10 * time.Second)
 		frame := c.Open(w.create(c, show, "frame", syscall.S_IFREG))
 		defer frame.Close()
+		c.Open(scratch.Ino()).Close()
+		if _, err := frame.Write(w.ctx, root, []byte{1}, 0); !errors.Is(err, syscall.EDQUOT) {
+			w.Errorf("while the temporary file is open, a write gives %v", err)
+		}
+		scratch.Close()
 		if _, err := frame.Write(w.ctx, root, []byte{1}, 0); err != nil {
 			w.Errorf("a write to the empty project gives %v", err)
 		}

@@ -26,13 +26,15 @@ type accountant struct{ *owner }
 // accounting is an accountant's state. The owner's mu guards it.
 type accounting struct {
 	counting atomic.Bool
+	settling atomic.Bool
 	tagging  bool
-	watched  map[ident.Project]bool // It has the adoptions whose end is awaited here.
+	watched  map[ident.Project]bool // It has the proposals that are checked here, and the adoptions whose end is awaited.
 	quotas   map[ident.Project]*quota
 }
 
 func (h *Host) serveProjects() {
 	h.walks, h.admitting, h.totals.host = semaphore.NewWeighted(walksAtOnce), semaphore.NewWeighted(1), h
+	h.projectTerms.host = h
 	project.Sum.Handle(h.Server, h.sumUsage)
 	handleAs(h, project.Adopt, func(*project.AdoptRequest) ident.Shard { return ident.Root.Shard() }, accountant.admitProject)
 	handleAs(h, project.BeginAdoption, func(r *project.AdoptRequest) ident.Shard { return r.Top.Shard() }, accountant.adopt)
@@ -58,6 +60,9 @@ func (o accountant) resumeWork() {
 	}
 	if _, counted := o.usage(); !counted && level.Projects.Open(o.host.config.Load().Level) {
 		o.spawnUnlessRunning(&o.accounting.counting, "count the shard's usage", o.count)
+	}
+	if o.commits.Summary().Claims > 0 {
+		o.spawnUnlessRunning(&o.accounting.settling, "pass on the files of a removed project", o.settleClaims)
 	}
 	if !o.accounting.tagging && o.hasTagging() {
 		o.accounting.tagging = true
@@ -124,6 +129,11 @@ func (o accountant) totals(ctx context.Context, only ident.Project) (*project.To
 		}
 		if o.commits.Summary().HasAccounts {
 			totals.Accounts, err = namespace.View{Map: o.commits.Store()}.Accounts(o.id, only)
+		}
+		for id := range o.accounting.watched { // A proposal has no account yet.
+			if only == 0 && !totals.Of(id).Exists {
+				totals.Add(&project.Totals{Accounts: []project.Account{{Project: id, Adopting: true}}})
+			}
 		}
 		return err
 	})

@@ -46,17 +46,6 @@ func PathBy(ino ident.Ino, placeOf func(ident.Ino) (event.Place, error)) (string
 	return cmp.Or(strings.Join(names, ""), "/"), nil
 }
 
-// Ancestors returns the folders above a folder, but for the root.
-func (n *Namer) Ancestors(ctx context.Context, dir ident.Ino) (above []ident.Ino, _ error) {
-	for {
-		attr, err := n.attr(ctx, dir)
-		if dir = attr.Parent; err != nil || dir == 0 || dir == ident.Root || slices.Contains(above, dir) {
-			return above, err
-		}
-		above = append(above, dir)
-	}
-}
-
 // Unnamed stands for the path of an inode whose name is not known.
 func Unnamed(ino ident.Ino) string { return fmt.Sprintf("(inode %d)", ino) }
 

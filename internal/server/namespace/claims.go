@@ -1,0 +1,83 @@
+package namespace
+
+import (
+	"errors"
+	"syscall"
+
+	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/proto/fsop"
+)
+
+// A file is in one project, though hard links from before an adoption can give it names in several. Each of the others has a
+// claim on it, and the file goes to one of them once its own project has ended.
+
+type claim struct {
+	holder ident.Project
+	ino    ident.Ino
+	heir   ident.Project
+}
+
+func (c claim) key() string { return key(classClaim, uint64(c.holder), uint64(c.ino), uint64(c.heir)) }
+
+func parseClaim(key string) claim {
+	return claim{ident.Project(number(key, 0)), ident.Ino(number(key, 1)), ident.Project(number(key, 2))}
+}
+
+// join tags an inode that is in no project, and claims a file that is in another. It reports whether the caller must store it.
+func (t *Txn) join(node *inode, id ident.Project) (tagged bool) {
+	if node.Project == 0 {
+		t.tag(node, id)
+		return true
+	}
+	if key := (claim{node.Project, node.Ino, id}).key(); node.Project != id && !node.IsDir() {
+		raw, err := t.Map.Get(key)
+		if t.fail(err); raw == nil {
+			t.draft.set(key, marker)
+			t.Summary.Claims++
+		}
+	}
+	return false
+}
+
+// HasEnded reports whether a project's top folder is gone. That is for good.
+func (v View) HasEnded(id ident.Project) (bool, error) {
+	top, _, err := get[inode](v.Map, inodeKey(id.Top()))
+	return top.Nlink == 0 || top.Project != id, err
+}
+
+// NextClaimed returns the first project after one that has files on which others have claims, or zero.
+func (v View) NextClaimed(after ident.Project) (holder ident.Project, _ error) {
+	err := v.Map.Scan(key(classClaim, uint64(after)+1), key(classClaim+1), func(key string, _ []byte) bool {
+		holder = parseClaim(key).holder
+		return false
+	})
+	return holder, err
+}
+
+// Bequeath settles a batch of the claims on the files of a project that has ended, and reports whether there may be more.
+func (t *Txn) Bequeath(ended ident.Project) (more bool, _ error) {
+	var claims []claim
+	err := t.Map.Scan(key(classClaim, uint64(ended)), key(classClaim, uint64(ended)+1), func(key string, _ []byte) bool {
+		claims = append(claims, parseClaim(key))
+		return !batchSize.Reached(len(claims))
+	})
+	if err == nil {
+		err = t.preload(len(claims), func(i int) error { _, err := t.Map.Get(string(inodeKey(claims[i].ino))); return err })
+	}
+	for i := 0; err == nil && i < len(claims); i++ {
+		node, err := t.inode(fsop.AttrKey(claims[i].ino))
+		if _, held := errors.AsType[*HeldError](err); held && i > 0 { // All at once, they might never be free.
+			break
+		} else if err != nil && !errors.Is(err, syscall.ESTALE) {
+			return false, err
+		}
+		t.delete(claims[i].key())
+		if t.Summary.Claims--; node.Project == ended {
+			node.Project = 0
+		}
+		if node.Nlink > 0 && t.join(&node, claims[i].heir) {
+			t.putInode(&node)
+		}
+	}
+	return len(claims) > 0, err
+}
