@@ -38,8 +38,24 @@ bytes crossed a zone in the first 7 s, and 1.4% in each of the next two runs of 
 - After one silent node, a reader first left its zone. A later read then met a second node of that zone, which waited for the silent one again. It now takes two silent nodes, or one spot node.
 - A crowd's referrals made a cold chunk look hot, so it was fetched twice. A copy now starts only once a lender is known to have the chunk.
 
-## Still open
-A new frame is read from its owner or its first holder, so it crosses two times in three. At one byte written for 25 read, that is 2.7% (reasoned).
+## Unflushed bytes
+At first a new frame was read from its owner, and each zone fetched an unflushed chunk whole from there, even for one tile. With render night's republishing,
+70 to 79% of the bytes read crossed a zone. Yet those bytes are in every zone already, in the journal's replicas.
 
-Each zone also gets a chunk that is not yet flushed from its owner, whole. In short runs of render night's textures on six nodes, at about 60 MB/s, 1.5% and 2.6% of the bytes crossed without
-republishing, and 70% and 79% with the default rate of it. That cost follows the bytes published, so it should shrink as a share when more is read (reasoned).
+| option | why it was kept or passed over (reasoned) |
+| --- | --- |
+| The owner sends only the tile. | A hot texture would still cross once for each zone, and frames as before. |
+| The owner gives the reader a list of records, which the reader takes to its zone's replica. | A project's credential could then name any record. The list would need a signature. |
+| The owner names the replica, and the replica asks the owner for the list (kept). | It costs one more round trip for a file, and none for a read below 64 KiB, which the owner answers. Clients and cache nodes share one way. |
+
+Render night ran on six nodes and four mounts, all on four cores, with 24 textures of 8 MiB, one republished each second, and frames of 1 to 2.5 MB. In its steady 16 s,
+294 of 304 MB crossed before the change, and 5.3 of 288 MB after it. The rest is a chunk's first tile in each zone, and the ends of frames.
+
+A test then showed a wrong guess. Once one zone had cached an unflushed chunk, the others' long reads were referred there, and crossed after all.
+A node now asks the owner before it refers a long read. A tile is still referred, since that is sooner than a whole chunk.
+
+`status` could show a share over 100%, because it counted the bases that flushes read back. Those are now left out.
+
+## Still open
+A frame that is first read just after its flush comes from its first holder, so it crosses two times in three. The bucket would be cheaper, but takes 50 to 200 ms.
+A chunk that has both a base and later changes, or that is a clone's, is still put together by its owner, and crosses whole.

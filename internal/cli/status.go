@@ -148,7 +148,11 @@ func printStatus(out io.Writer, s *admin.Status) error {
 }
 
 func printReads(out io.Writer, reads admin.ReadCounts) {
-	fmt.Fprintf(out, "Read from the nodes: %s, for which %s crossed a zone (%.1f%%).", formatSize(reads.Bytes), formatSize(reads.CrossZoneBytes), 100*reads.CrossZoneShare)
+	share := fmt.Sprintf("%.1f%%", 100*reads.CrossZoneShare)
+	if reads.CrossZoneBytes > reads.Bytes-reads.UnzonedBytes {
+		share = "more than was read, since caches fetch whole chunks"
+	}
+	fmt.Fprintf(out, "Read from the nodes: %s, for which %s crossed a zone (%s).", formatSize(reads.Bytes), formatSize(reads.CrossZoneBytes), share)
 	if reads.UnzonedBytes > 0 {
 		fmt.Fprintf(out, " That share leaves out %s read without a --zone.", formatSize(reads.UnzonedBytes))
 	}

@@ -31,6 +31,9 @@ const (
 	// PayloadsAhead is the passing on of a large write in pieces, before its record.
 	PayloadsAhead Gate = "forwarding writes in pieces"
 
+	// NearReads lets an owner send a reader to the replica in the reader's zone.
+	NearReads Gate = "reading from a zone's own replica"
+
 	// ClientWitnesses lets a log remember the positions that it has skipped, and clients tell it of those that they saw.
 	ClientWitnesses Gate = "clients as witnesses of old journal disks"
 

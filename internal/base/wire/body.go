@@ -60,6 +60,7 @@ type outgoing struct {
 	payload     [][]byte
 	payloadSize int
 	loan        *loan // holds some of the payload, if not nil
+	chore       bool  // as in Chore
 }
 
 // incoming is the body of a frame received.

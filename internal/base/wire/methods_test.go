@@ -21,7 +21,7 @@ var trust = []struct{ role, methods, rule string }{
 	{"ReadOnly", "table cache-ping echo hello", "Nothing: they tell where nodes are, or that they are up."},
 	{"ReadOnly", "vouch", "The address must be a node's. That the sender cannot reach it is only reported."},
 	{"ReadOnly", "timed-echo", "The times that it reports. Its slow calls are only shown, under its own name. With enough names it could have up to a third of the nodes relieved."},
-	{"ReadOnly", "lookup stat list chunks xattrs read read-fresh locate lease-pages lease-size lease-owners",
+	{"ReadOnly", "lookup stat list chunks xattrs read read-fresh read-near locate lease-pages lease-size lease-owners",
 		"That the user may read, which only the client's machine checks. A lease is the sender's own, and delays a change by one term at most."},
 	{"ReadOnly", "snapshots past-stat past-lookup past-list past-xattrs past-chunks past-read", "That the user may read, by the permissions in the snapshot."},
 	{"Admin", "create-snapshot delete-snapshots schedule-snapshots snapshot-holdings diff-inodes diff-names past-names pin-checkpoint note-backup", "An operator may take, compare, back up and delete snapshots."},

@@ -187,7 +187,7 @@ func (call *serverCall) reply(body outgoing, failure *Error) {
 	if failure != nil {
 		h.kind, body = frameError, encodeError(*failure)
 	}
-	if call.service.reads {
+	if call.service.reads && !body.chore {
 		c.server.reads.count(c, uint64(body.payloadSize))
 	}
 	c.mu.Lock()

@@ -115,6 +115,9 @@ func (a answering) finish(resp message, payload [][]byte, err error) {
 		} else if lender, lends := resp.(Lender); lends {
 			body.loan = lender.Lent().loan
 		}
+		if chore, may := resp.(Chore); may {
+			body.chore = chore.IsChore()
+		}
 	}
 	var failure *Error
 	var code Code

@@ -15,6 +15,9 @@ type ReadTraffic struct {
 	CrossZoneBytes uint64
 }
 
+// Chore is a reply that may be for a node's own work. Its payload then serves no reader, and is left out of ReadTraffic.
+type Chore interface{ IsChore() bool }
+
 // zoneMeter keeps a server's ReadTraffic.
 type zoneMeter struct {
 	zone                      ident.Zone

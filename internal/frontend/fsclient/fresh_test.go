@@ -22,11 +22,12 @@ type freshFile struct {
 	writer  *fsclient.File
 	data    []byte
 	readers int
+	zone    ident.Zone // of the next reader
 }
 
 func withFreshFile(t *testing.T, test func(*testing.T, *freshFile)) {
 	synctest.Test(t, func(t *testing.T) {
-		f := &freshFile{t: t, data: make([]byte, 5<<20+1)}
+		f := &freshFile{t: t, zone: "a", data: make([]byte, 5<<20+1)}
 		var err error
 		f.cluster, err = simcluster.Up(t.Context(), simcluster.Options{Seed: 1, Shards: 1, CacheBytes: 32 << 20})
 		f.check(err)
@@ -52,7 +53,7 @@ func (f *freshFile) check(err error) {
 // reader returns a new client that has looked at the file.
 func (f *freshFile) reader() (*fsclient.Client, *fsop.Inode) {
 	f.readers++
-	c, err := f.cluster.Client(f.t.Context(), fmt.Sprint("reader", f.readers), "a")
+	c, err := f.cluster.Client(f.t.Context(), fmt.Sprint("reader", f.readers), f.zone)
 	f.check(err)
 	inode, _, err := c.Stat(f.t.Context(), f.writer.Ino())
 	f.check(err)
@@ -115,19 +116,23 @@ func TestAnExpectedStreamIsFetchedOnceAndNotKept(t *testing.T) {
 	})
 }
 
+func (f *freshFile) overwriteAndPunch() {
+	for i, size := range []int{900 << 10, 100 << 10, 7, 1} {
+		offset := 1000 + i*i<<10
+		pattern.Stream(2).Fill(f.data[offset:offset+size], int64(i))
+		_, err := f.writer.Write(f.t.Context(), fsop.User{}, f.data[offset:offset+size], uint64(offset))
+		f.check(err)
+	}
+	for _, offset := range []int{0, 1<<20 - 50, 2<<20 - 100, 3<<20 + 9} {
+		clear(f.data[offset:][:100])
+		_, err := f.writer.Allocate(f.t.Context(), fsop.User{}, fsop.Allocate{Offset: uint64(offset), Length: 100, Zero: true})
+		f.check(err)
+	}
+}
+
 func TestAFirstReaderGetsOverwritesAndHolesInPlace(t *testing.T) {
 	withFreshFile(t, func(t *testing.T, f *freshFile) {
-		for i, size := range []int{900 << 10, 100 << 10, 7, 1} {
-			offset := 1000 + i*i<<10
-			pattern.Stream(2).Fill(f.data[offset:offset+size], int64(i))
-			_, err := f.writer.Write(t.Context(), fsop.User{}, f.data[offset:offset+size], uint64(offset))
-			f.check(err)
-		}
-		for _, offset := range []int{0, 1<<20 - 50, 2<<20 - 100, 3<<20 + 9} {
-			clear(f.data[offset:][:100])
-			_, err := f.writer.Allocate(t.Context(), fsop.User{}, fsop.Allocate{Offset: uint64(offset), Length: 100, Zero: true})
-			f.check(err)
-		}
+		f.overwriteAndPunch()
 		if got := f.readAll(f.reader()); got != len(f.data) {
 			t.Errorf("%d bytes came from the owner", got)
 		}

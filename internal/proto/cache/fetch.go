@@ -257,7 +257,7 @@ func (s *Service) fetch(ctx context.Context, wanted fillRequest, f *flight) (chu
 		if f.reach == anyZone {
 			lenders = append(lenders, far...)
 		}
-		if got, err := s.peekAmong(ctx, lenders, &peekRequest{Name: name, Count: blocksPerChunk}); err == nil {
+		if got, err := s.peekAmong(ctx, lenders, &peekRequest{Name: name, Count: blocksPerChunk, ForFlush: wanted.ForFlush}); err == nil {
 			return got.blocks, nil
 		}
 	}
@@ -308,28 +308,24 @@ func (s *Service) locate(ctx context.Context, name chunk.Name, fromPack func(chu
 	var gone chunk.Location
 	var goneErr error
 	for badCopies := 0; ; {
-		reply, payload, err := s.askOwner(ctx, name)
+		location, whole, err := s.askOwner(ctx, name)
 		switch {
 		case errors.Is(err, syscall.ESTALE):
 			return chunk.Summed{}, wire.Errorf(wire.Stale, "the file of %v is gone", name)
-		case err != nil:
-			return chunk.Summed{}, err
-		case reply.Location == (chunk.Location{}):
-			whole, err := chunk.Verify(name, 0, payload)
-			if err == nil {
-				s.fromOwner.Add(1)
+		case errors.Is(err, errBadCopy):
+			if badCopies++; badCopies == mostBadCopies {
+				return chunk.Summed{}, wire.Errorf(wire.Corrupt, "%v fails its checksums as its owner sends it", name)
 			}
-			if badCopies++; err == nil || badCopies == mostBadCopies {
-				return whole, err
-			}
-		case reply.Location == gone:
+		case err != nil || location == (chunk.Location{}):
+			return whole, err
+		case location == gone:
 			return chunk.Summed{}, wire.Errorf(wire.Corrupt, "%v is lost: %v", name, goneErr)
 		default:
-			whole, err := fromPack(reply.Location)
+			whole, err := fromPack(location)
 			if !wire.Is(err, wire.Stale) {
 				return whole, err
 			}
-			gone, goneErr = reply.Location, err
+			gone, goneErr = location, err
 		}
 	}
 }

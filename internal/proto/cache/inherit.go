@@ -46,12 +46,15 @@ func within(count *atomic.Int32, limit int32) bool {
 }
 
 // borrow gets blocks from another node that has them, and sees to it that the chunk follows. A large read does not borrow
-// within its zone, since the next reads will need the rest of the chunk at once.
+// within its zone, since the next reads will need the rest of the chunk at once. Nor does it cross zones for what its zone's replica has.
 func (s *Service) borrow(ctx context.Context, name chunk.Name, first, count int, stage referral) (chunk.Summed, error) {
 	lenders, far := s.lenders(s.informedPlacement(ctx), name)
 	if count > borrowedBlocks {
 		if s.mayHave(ctx, lenders, name) {
 			return chunk.Summed{}, errHeldNear
+		}
+		if stage == referable && s.isInLog(ctx, name) {
+			return chunk.Summed{}, errNotHeld
 		}
 		lenders = nil
 	}
@@ -153,7 +156,7 @@ func (s *Service) handlePeek(ctx context.Context, _ creds.Identity, request *pee
 	}
 	// One block more than was asked for shows whether the chunk goes on.
 	blocks, buffer, found := s.local.lend(request.Name, first, min(count+1, blocksPerChunk-first))
-	reply := &peekReply{Found: found, Whole: found && first == 0 && len(blocks.Data) <= count*chunk.BlockSize, buffer: buffer}
+	reply := &peekReply{Found: found, Whole: found && first == 0 && len(blocks.Data) <= count*chunk.BlockSize, buffer: buffer, forFlush: request.ForFlush}
 	defer transfers.Add(-1)
 	if request.Unhurried && found {
 		if err := s.inherit.sending.WaitN(ctx, len(blocks.Data)); err != nil {

@@ -11,6 +11,7 @@ import (
 
 //go:generate go tool msgp -io=false -tests=false -unexported
 //msgp:vartuple readRequest readReply fillRequest peekRequest peekReply offerReply pushRequest historyReply pastMembers mayReadRequest
+//msgp:ignore fillReply
 //msgp:limit arrays:65536
 
 // Chunks travel as payloads, laid out as chunk.Summed.
@@ -24,7 +25,7 @@ var (
 	// recheckMethod says that a reply failed its checksum. The node drops its copy if that fails too.
 	recheckMethod = wire.Method[chunk.Name, wire.Empty]{ID: 402, Name: "cache-recheck", Role: creds.ReadOnly, Confined: wire.ByInodes}
 	// fillMethod returns a whole chunk, which the node fetches if it must.
-	fillMethod = wire.Method[fillRequest, wire.Empty]{ID: 403, Name: "cache-fill", Role: creds.Node, Lane: wire.Background, Reads: true}
+	fillMethod = wire.Method[fillRequest, fillReply]{ID: 403, Name: "cache-fill", Role: creds.Node, Lane: wire.Background, Reads: true}
 	// peekMethod returns a few blocks of a chunk if the node has it.
 	peekMethod = wire.Method[peekRequest, peekReply]{ID: 404, Name: "cache-peek", Role: creds.Node, Lane: wire.Bulk, Reads: true}
 	// takeMethod is peekMethod for many blocks.
@@ -89,20 +90,34 @@ type fillRequest struct {
 	Name     chunk.Name
 	Location chunk.Location // from the chunk's owner, which then must not be asked. Otherwise zero
 	Spread   bool           // the chunk is popular, and many nodes may be fetching it
+	ForFlush bool
 }
+
+type fillReply struct {
+	wire.Empty
+	forFlush bool
+}
+
+// IsChore implements wire.Chore.
+func (r *fillReply) IsChore() bool { return r.forFlush }
 
 type peekRequest struct {
 	Name         chunk.Name
 	First, Count uint16 // blocks
 	Unhurried    bool   // no reader waits for it
+	ForFlush     bool
 }
 
 type peekReply struct {
 	Found bool
 	Whole bool // the blocks are all of the chunk
 
-	buffer wire.Lent `msg:"-"`
+	buffer   wire.Lent `msg:"-"`
+	forFlush bool      `msg:"-"`
 }
+
+// IsChore implements wire.Chore.
+func (r *peekReply) IsChore() bool { return r.forFlush }
 
 // Lent implements wire.Lender.
 func (r *peekReply) Lent() wire.Lent { return r.buffer }

@@ -16,8 +16,8 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *fillRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o, err = z.Name.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Name")
@@ -29,6 +29,7 @@ func (z *fillRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendBool(o, z.Spread)
+	o = msgp.AppendBool(o, z.ForFlush)
 	return
 }
 
@@ -65,6 +66,14 @@ func (z *fillRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.ForFlush, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ForFlush")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -79,7 +88,7 @@ func (z *fillRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *fillRequest) Msgsize() (s int) {
-	s = 1 + z.Name.Msgsize() + z.Location.Msgsize() + msgp.BoolSize
+	s = 1 + z.Name.Msgsize() + z.Location.Msgsize() + msgp.BoolSize + msgp.BoolSize
 	return
 }
 
@@ -408,8 +417,8 @@ func (z peekReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *peekRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o, err = z.Name.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Name")
@@ -418,6 +427,7 @@ func (z *peekRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint16(o, z.First)
 	o = msgp.AppendUint16(o, z.Count)
 	o = msgp.AppendBool(o, z.Unhurried)
+	o = msgp.AppendBool(o, z.ForFlush)
 	return
 }
 
@@ -462,6 +472,14 @@ func (z *peekRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.ForFlush, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ForFlush")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -476,7 +494,7 @@ func (z *peekRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *peekRequest) Msgsize() (s int) {
-	s = 1 + z.Name.Msgsize() + msgp.Uint16Size + msgp.Uint16Size + msgp.BoolSize
+	s = 1 + z.Name.Msgsize() + msgp.Uint16Size + msgp.Uint16Size + msgp.BoolSize + msgp.BoolSize
 	return
 }
 

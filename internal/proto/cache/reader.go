@@ -43,6 +43,7 @@ type Reader struct {
 	watchdog   *watchdog
 	spreads    spreads
 	adoption   adoption
+	replicas   nearReplicas
 }
 
 // NewReader makes a Reader.

@@ -5,7 +5,6 @@ import (
 	"sync"
 
 	"github.com/shoal-fs/shoal/internal/proto/chunk"
-	"github.com/shoal-fs/shoal/internal/proto/fsop"
 )
 
 const (
@@ -86,31 +85,19 @@ func (t *tiles) keepSums(name chunk.Name, all []byte) {
 // fetchTile gets only some blocks of a chunk from the bucket, and does not cache them. If it fails, a fetch of the whole
 // chunk finds out why.
 func (s *Service) fetchTile(ctx context.Context, name chunk.Name, first, count int) (chunk.Summed, bool) {
-	reply, payload, err := s.askOwner(ctx, name)
+	location, whole, err := s.askOwner(ctx, name)
 	if err != nil {
 		return chunk.Summed{}, false
 	}
-	if reply.Location == (chunk.Location{}) {
-		whole, err := chunk.Verify(name, 0, payload)
-		if err == nil {
-			s.fromOwner.Add(1)
-			s.local.put(name, whole)
-		}
-		return whole.Blocks(first, count), err == nil
+	if location == (chunk.Location{}) {
+		s.local.put(name, whole)
+		return whole.Blocks(first, count), true
 	}
-	return s.tileFromPack(ctx, name, reply.Location, first, count)
+	return s.tileFromPack(ctx, name, location, first, count)
 }
 
 func (s *Service) tileFromPack(ctx context.Context, name chunk.Name, location chunk.Location, first, count int) (chunk.Summed, bool) {
 	blocks, sums, err := s.tier.ReadBlocks(ctx, name, location, first, count, s.tiles.sumsOf(name))
 	s.tiles.keepSums(name, sums)
 	return blocks, err == nil
-}
-
-func (s *Service) askOwner(ctx context.Context, name chunk.Name) (reply *fsop.LocateReply, payload []byte, _ error) {
-	err := s.placements.router.Do(ctx, name.Ino.Shard(), func(ctx context.Context, addr string) (err error) {
-		reply, payload, err = fsop.Locate.Call(ctx, s.peers, addr, &name)
-		return err
-	})
-	return reply, payload, err
 }

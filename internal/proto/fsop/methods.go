@@ -26,6 +26,10 @@ var (
 	Locate = wire.Method[chunk.Name, LocateReply]{ID: 208, Name: "locate", Role: creds.ReadOnly, Confined: wire.ByInodes, Lane: wire.Bulk, Reads: true}
 	// ReadFresh spares a file's first readers the way through a cache node.
 	ReadFresh = wire.Method[FreshRequest, FreshReply]{ID: 211, Name: "read-fresh", Role: creds.ReadOnly, Confined: wire.ByInodes, Lane: wire.Bulk, Reads: true}
+	// LocateNear is Locate, but the owner may name a replica in place of sending bytes.
+	LocateNear = wire.Method[LocateRequest, LocateReply]{ID: 212, Name: "locate-near", Role: creds.Node, Lane: wire.Bulk, Reads: true}
+	// ReadNear is ReadFresh at a replica that the owner has named. A node may ask it for a whole chunk.
+	ReadNear = wire.Method[FreshRequest, FreshReply]{ID: 213, Name: "read-near", Role: creds.ReadOnly, Confined: wire.ByInodes, Lane: wire.Bulk, Reads: true}
 
 	// Apply makes any change but a Write. The owner lets a read-only client set only shared locks.
 	Apply = wire.Method[Change, Reply]{ID: 209, Name: "change", Role: creds.ReadOnly, Confined: wire.ByInodes, Inline: true}

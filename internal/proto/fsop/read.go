@@ -4,12 +4,13 @@ import (
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/base/wire"
 	"github.com/shoal-fs/shoal/internal/proto/chunk"
 )
 
 //go:generate go tool msgp -io=false -tests=false
 //msgp:vartuple LookupRequest LookupReply InodeRequest StatReply ListRequest ListReply ChunksRequest ChunksReply
-//msgp:vartuple XattrsReply ReadRequest ReadReply FreshRequest FreshReply LocateReply KeepRequest KeepReply
+//msgp:vartuple XattrsReply ReadRequest ReadReply FreshRequest FreshReply LocateRequest LocateReply KeepRequest KeepReply
 //msgp:limit arrays:65536
 
 // In every request here, Holder is the client that wants leases, or zero for none. An inode that has been purged, or
@@ -112,17 +113,37 @@ type ReadReply struct {
 type FreshRequest struct {
 	Name           chunk.Name
 	Offset, Length uint32 // within the chunk's length, and at most MaxIO
+	// Zone, unless it is empty, lets the owner name the log's replica there in place of sending the bytes.
+	Zone ident.Zone
 }
 
-// FreshReply comes with the bytes as its payload.
+// LeastNearRead is the size from which crossing a zone costs more than the round trip that avoids it.
+const LeastNearRead = 64 << 10
+
+// FreshReply comes with the bytes as its payload, unless it has Near.
 type FreshReply struct {
-	Sum uint32 // chunk.Sum of the payload
+	Sum  uint32 // chunk.Sum of the payload
+	Near string // the address at which to call ReadNear
+
+	Buffer wire.Lent `msg:"-"`
+}
+
+// Lent implements wire.Lender.
+func (r *FreshReply) Lent() wire.Lent { return r.Buffer }
+
+// LocateRequest comes from a cache node in Zone.
+type LocateRequest struct {
+	Name chunk.Name
+	Zone ident.Zone
 }
 
 // LocateReply says where a pack holds a chunk. If the chunk is not yet in a pack, Location is zero and the payload is
 // the whole chunk as a chunk.Summed.
 type LocateReply struct {
 	Location chunk.Location
+	// Near takes the place of that payload. It is the address at which ReadNear gives the chunk's Length bytes.
+	Near   string
+	Length uint32
 }
 
 const (

@@ -205,9 +205,10 @@ func (z *ChunksRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z FreshReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 1
-	o = append(o, 0x91)
+	// array header, size 2
+	o = append(o, 0x92)
 	o = msgp.AppendUint32(o, z.Sum)
+	o = msgp.AppendString(o, z.Near)
 	return
 }
 
@@ -228,6 +229,14 @@ func (z *FreshReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Near, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Near")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -242,15 +251,15 @@ func (z *FreshReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z FreshReply) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size
+	s = 1 + msgp.Uint32Size + msgp.StringPrefixSize + len(z.Near)
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *FreshRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o, err = z.Name.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Name")
@@ -258,6 +267,11 @@ func (z *FreshRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendUint32(o, z.Offset)
 	o = msgp.AppendUint32(o, z.Length)
+	o, err = z.Zone.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Zone")
+		return
+	}
 	return
 }
 
@@ -294,6 +308,14 @@ func (z *FreshRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Zone.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Zone")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -308,7 +330,7 @@ func (z *FreshRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *FreshRequest) Msgsize() (s int) {
-	s = 1 + z.Name.Msgsize() + msgp.Uint32Size + msgp.Uint32Size
+	s = 1 + z.Name.Msgsize() + msgp.Uint32Size + msgp.Uint32Size + z.Zone.Msgsize()
 	return
 }
 
@@ -798,13 +820,15 @@ func (z *ListRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *LocateReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 1
-	o = append(o, 0x91)
+	// array header, size 3
+	o = append(o, 0x93)
 	o, err = z.Location.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Location")
 		return
 	}
+	o = msgp.AppendString(o, z.Near)
+	o = msgp.AppendUint32(o, z.Length)
 	return
 }
 
@@ -825,6 +849,22 @@ func (z *LocateReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Near, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Near")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Length, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Length")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -839,7 +879,68 @@ func (z *LocateReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *LocateReply) Msgsize() (s int) {
-	s = 1 + z.Location.Msgsize()
+	s = 1 + z.Location.Msgsize() + msgp.StringPrefixSize + len(z.Near) + msgp.Uint32Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *LocateRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.Name.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Name")
+		return
+	}
+	o, err = z.Zone.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Zone")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *LocateRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Name.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Name")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Zone.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Zone")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *LocateRequest) Msgsize() (s int) {
+	s = 1 + z.Name.Msgsize() + z.Zone.Msgsize()
 	return
 }
 

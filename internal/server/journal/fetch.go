@@ -188,7 +188,7 @@ func onlyDamaged(local error, sources []ident.Volume, failures map[ident.Volume]
 // sources lists the other volumes that may hold a segment, the most promising first.
 func (s *Service) sources(v *view, segment *config.Segment) []ident.Volume {
 	var sources []ident.Volume
-	cost, now := map[ident.Volume]int{}, s.clock.Now()
+	cost := map[ident.Volume]int{}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, r := range segment.Replicas {
@@ -197,10 +197,10 @@ func (s *Service) sources(v *view, segment *config.Segment) []ident.Volume {
 			continue
 		}
 		sources = append(sources, r.Volume)
-		if p := s.peer(r.Volume); node.State == config.Down || p.silent.Load() || clock.Instant(p.shunnedUntil.Load()) > now {
+		if s.unresponsive(node, r.Volume) {
 			cost[r.Volume] += 4
 		}
-		if r.Added != 0 && r.CompleteIn == 0 {
+		if incomplete(r) {
 			cost[r.Volume] += 2
 		}
 		if r.Zone != s.options.Zone {
@@ -210,6 +210,15 @@ func (s *Service) sources(v *view, segment *config.Segment) []ident.Volume {
 	slices.SortStableFunc(sources, func(a, b ident.Volume) int { return cmp.Compare(cost[a], cost[b]) })
 	return sources
 }
+
+// unresponsive reports whether a read from a node's volume would probably wait. The caller holds mu.
+func (s *Service) unresponsive(node *config.Node, id ident.Volume) bool {
+	p := s.peer(id)
+	return node.State == config.Down || p.silent.Load() || clock.Instant(p.shunnedUntil.Load()) > s.clock.Now()
+}
+
+// incomplete reports whether a replica is a repair copy that may still lack records.
+func incomplete(r config.Replica) bool { return r.Added != 0 && r.CompleteIn == 0 }
 
 func (s *Service) fetchFrom(ctx context.Context, from ident.Volume, req fetchRequest, delay time.Duration) (got stretch, err error) {
 	if delay > 0 {

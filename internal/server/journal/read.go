@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
-	"github.com/shoal-fs/shoal/internal/base/stall"
 	"github.com/shoal-fs/shoal/internal/base/wire"
 	"github.com/shoal-fs/shoal/internal/proto/config"
 	"github.com/shoal-fs/shoal/internal/server/volume"
@@ -39,9 +38,8 @@ func (s *Service) Payload(ctx context.Context, shard ident.Shard, pos ident.Pos)
 	if err != nil {
 		return nil, err
 	}
-	stored := func() (volume.Record, error) { return s.volume.Read(volume.StreamID(req.Segment), pos, volume.Whole) }
-	if record, err := stall.Read(&s.reads, stored); err == nil {
-		return record.Payload, nil
+	if payload, err := s.OwnPayload(req.Segment, pos); err == nil {
+		return payload, nil
 	}
 	if s.Congested() {
 		if ctx.Value(flushKey{}) == nil { // A client's read passes the queue of copies.

@@ -83,6 +83,9 @@ func (r *Recipe) Clean() bool {
 // Flushed reports whether the chunk needs nothing from the log.
 func (r *Recipe) Flushed() bool { return r.Name.Version == r.flushedVersion() }
 
+// OnlyInLog reports whether the chunk needs nothing from a pack.
+func (r *Recipe) OnlyInLog() bool { return r.Base == chunk.Location{} && len(r.Layers) == 0 }
+
 func (r *Recipe) flushedVersion() ident.Pos {
 	if len(r.Layers) > 0 {
 		return r.Layers[0].Version

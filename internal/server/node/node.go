@@ -426,10 +426,11 @@ type Stats struct {
 	Leases  lease.Stats
 	Tier    tier.Stats
 	Cache   cache.Stats
+	Reads   wire.ReadTraffic
 }
 
 // Stats returns the node's figures. It is cheap enough for every scrape.
 func (n *Node) Stats() Stats {
 	p := &n.parts
-	return Stats{n.member.Stats(), p.volume.Stats(), p.journal.Stats(), p.grantor.Stats(), p.tier.Stats(), p.cache.Stats()}
+	return Stats{n.member.Stats(), p.volume.Stats(), p.journal.Stats(), p.grantor.Stats(), p.tier.Stats(), p.cache.Stats(), p.server.ReadTraffic()}
 }

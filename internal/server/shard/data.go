@@ -75,9 +75,10 @@ func (h *Host) sendAhead(c *fsop.Change, payload []byte) wire.Arrival {
 	return nil
 }
 
-// locate tells a cache node where a clean chunk is in its pack, or sends the bytes of a dirty one. It fails with wire.Stale
-// if the name is outdated.
-func (o *owner) locate(ctx context.Context, name *chunk.Name) (*fsop.LocateReply, [][]byte, error) {
+// locate tells a cache node where a clean chunk is in its pack. For a dirty one it names the replica in the node's zone, or
+// sends the bytes. It fails with wire.Stale if the name is outdated.
+func (o *owner) locate(ctx context.Context, req *fsop.LocateRequest) (*fsop.LocateReply, [][]byte, error) {
+	name := &req.Name
 	if err := o.commits.AwaitPosition(ctx, name.Version); err != nil {
 		return nil, nil, err
 	}
@@ -96,6 +97,10 @@ func (o *owner) locate(ctx context.Context, name *chunk.Name) (*fsop.LocateReply
 			if reply.Location = recipe.Base; name.Index == 0 && recipe.Length <= namespace.SmallFileBytes {
 				o.noteColdFile(name.Ino)
 			}
+			return nil
+		}
+		if reply.Near = nearReplica(o, recipe, recipe.Length, req.Zone); reply.Near != "" {
+			reply.Length = recipe.Length
 			return nil
 		}
 		data, err := o.forClient().assembleRange(ctx, name.Index*chunk.Size, uint64(recipe.Length), first, recipe)

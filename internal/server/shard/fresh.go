@@ -59,30 +59,38 @@ func (in *invitations) admit(file *fsop.Attr, reader ident.Client) bool {
 	return false
 }
 
-// readFresh sends unflushed bytes of a chunk to one of its first readers. Like locate, it reads no attributes, so no intent
-// holds it back.
+// readFresh sends unflushed bytes of a chunk to one of its first readers, or names the replica in that reader's zone.
 func (o *owner) readFresh(ctx context.Context, req *fsop.FreshRequest) (*fsop.FreshReply, [][]byte, error) {
-	name := req.Name
-	if req.Length > fsop.MaxIO || req.Offset > chunk.Size-req.Length {
-		return nil, nil, wire.Errorf(wire.Invalid, "%d bytes at %d are too many, or outside a chunk", req.Length, req.Offset)
-	}
-	if err := o.commits.AwaitPosition(ctx, name.Version); err != nil {
-		return nil, nil, err
-	}
-	var recipe *namespace.Recipe
-	err := o.commits.View(ctx, func(v commit.View) (err error) {
-		recipe, err = v.Recipe(name.Ino, name.Index, req.Offset, req.Offset+req.Length)
-		return err
-	})
+	recipe, err := freshRecipe(ctx, o, req, fsop.MaxIO)
 	if err != nil {
 		return nil, nil, err
 	}
-	if name.Cache != o.cacheID() || name.Version == 0 || recipe.Name.Version != name.Version || recipe.Base != (chunk.Location{}) {
-		return nil, nil, wire.Errorf(wire.Stale, "%v has been flushed or replaced", name)
+	if near := nearReplica(o, recipe, req.Length, req.Zone); near != "" {
+		return &fsop.FreshReply{Near: near}, nil, nil
 	}
 	parts, err := o.forClient().gather(ctx, recipe, req.Offset, req.Offset+req.Length)
 	if err != nil {
 		return nil, nil, err
 	}
 	return &fsop.FreshReply{Sum: chunk.Sum(parts...)}, parts, nil
+}
+
+// freshRecipe describes up to limit bytes of a chunk that only the log has. Like locate, it reads no attributes, so no intent
+// holds it back.
+func freshRecipe(ctx context.Context, o *owner, req *fsop.FreshRequest, limit uint32) (recipe *namespace.Recipe, _ error) {
+	name := req.Name
+	if req.Length > limit || req.Offset > chunk.Size-req.Length {
+		return nil, wire.Errorf(wire.Invalid, "%d bytes at %d are too many, or outside a chunk", req.Length, req.Offset)
+	}
+	if err := o.commits.AwaitPosition(ctx, name.Version); err != nil {
+		return nil, err
+	}
+	err := o.commits.View(ctx, func(v commit.View) (err error) {
+		recipe, err = v.Recipe(name.Ino, name.Index, req.Offset, req.Offset+req.Length)
+		return err
+	})
+	if err == nil && (name.Cache != o.cacheID() || name.Version == 0 || recipe.Name.Version != name.Version || !recipe.OnlyInLog()) {
+		err = wire.Errorf(wire.Stale, "%v has been flushed or replaced", name)
+	}
+	return recipe, err
 }

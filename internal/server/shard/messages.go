@@ -13,7 +13,20 @@ import (
 //go:generate go tool msgp -io=false -tests=false -unexported
 //msgp:vartuple prepareRequest prepareReply unreserveRequest finishRequest outcomeRequest fallbackList storedRequest storedReply
 //msgp:vartuple handoffRequest previewReply copyReply runRequest transferReply recordAge prefetchRequest prefetchBudget coldRead
+//msgp:vartuple excerptsReply excerpt
 //msgp:limit arrays:16384
+
+// excerptsReply says where in the log the bytes of a range are. What no excerpt covers is zeros.
+type excerptsReply struct {
+	Excerpts []excerpt // in order of record
+}
+
+// excerpt is Length bytes that go From an offset in a record's payload To one in the range.
+type excerpt struct {
+	Segment          ident.Epoch
+	Record           ident.Pos
+	From, To, Length uint32
+}
 
 type prepareRequest struct {
 	Shard ident.Shard

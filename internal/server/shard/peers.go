@@ -34,6 +34,7 @@ func (h *Host) servePeers() {
 	handle(h, unreserveMethod, func(r *unreserveRequest) ident.Shard { return r.Name.Ino.Shard() }, (*owner).unreserve)
 	handle(h, storeNamesMethod, func(q *namespace.Question) ident.Shard { return q.Ino.Shard() }, (*owner).storeNames)
 	h.servePrefetches()
+	h.serveNearReads()
 	h.serveAudits()
 	h.serveMarks()
 	h.serveDiffs()

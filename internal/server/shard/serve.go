@@ -55,7 +55,10 @@ func (h *Host) serveClients() {
 	handle(h, fsop.ReleaseWrites, func(l *fsop.WriteLease) ident.Shard { return l.Ino.Shard() }, (*owner).releaseWrites)
 	handle(h, fsop.AbandonWrites, func(l *fsop.WriteLease) ident.Shard { return l.Ino.Shard() }, (*owner).abandonWrites)
 	handleData(h, fsop.Read, func(r *fsop.ReadRequest) ident.Shard { return r.Ino.Shard() }, (*owner).read)
-	handleData(h, fsop.Locate, func(n *chunk.Name) ident.Shard { return n.Ino.Shard() }, (*owner).locate)
+	handleData(h, fsop.Locate, func(n *chunk.Name) ident.Shard { return n.Ino.Shard() }, func(o *owner, ctx context.Context, name *chunk.Name) (*fsop.LocateReply, [][]byte, error) {
+		return o.locate(ctx, &fsop.LocateRequest{Name: *name})
+	})
+	handleData(h, fsop.LocateNear, func(r *fsop.LocateRequest) ident.Shard { return r.Name.Ino.Shard() }, (*owner).locate)
 	handleData(h, fsop.ReadFresh, func(r *fsop.FreshRequest) ident.Shard { return r.Name.Ino.Shard() }, (*owner).readFresh)
 	handle(h, fsop.Inquire, func(r *fsop.Inquiry) ident.Shard { return r.Shard }, (*owner).inquire)
 	handle(h, fsop.Testify, func(r *fsop.Testimony) ident.Shard { return r.Shard }, (*owner).witness)

@@ -156,7 +156,7 @@ func (o fetcher) fetchSpans(ctx context.Context, recipe *namespace.Recipe, fetch
 		}
 		for _, span := range spans {
 			if int(span.SourceOffset+span.Length) > len(source) {
-				return wire.Errorf(wire.Corrupt, "a source of %v is shorter than it was written", recipe.Name)
+				return errShortSource(recipe.Name)
 			}
 			use(span, source)
 		}
@@ -176,6 +176,10 @@ func (o fetcher) fetchSpans(ctx context.Context, recipe *namespace.Recipe, fetch
 		group.Go(func() error { return fill(spans) })
 	}
 	return group.Wait()
+}
+
+func errShortSource(of chunk.Name) error {
+	return wire.Errorf(wire.Corrupt, "a source of %v is shorter than it was written", of)
 }
 
 // source returns what a recipe's spans with that Record come from.
@@ -203,7 +207,7 @@ func (o fetcher) packed(ctx context.Context, p namespace.Placement) (chunk.Summe
 	if !o.tiering.absent.has(p.Location.Pack, o.host.Clock.Now()) {
 		brief, cancel := context.WithTimeout(ctx, packTimeout)
 		defer cancel()
-		if whole, err := o.host.Cache.Chunk(brief, p.Name, p.Location); err == nil || brief.Err() == nil || ctx.Err() != nil {
+		if whole, err := o.host.Cache.ChunkForFlush(brief, p.Name, p.Location); err == nil || brief.Err() == nil || ctx.Err() != nil {
 			return whole, err
 		}
 		o.tiering.absent.add(p.Location.Pack, o.host.Clock.Now())

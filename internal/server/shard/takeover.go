@@ -21,7 +21,7 @@ const promptStart = time.Second
 var earlyReads = map[wire.MethodID]bool{
 	fsop.Lookup.ID: true, fsop.Stat.ID: true, fsop.List.ID: true, fsop.Chunks.ID: true, fsop.Xattrs.ID: true,
 	fsop.LeasePages.ID: true, fsop.LeaseSize.ID: true, fsop.LeaseOwners.ID: true,
-	fsop.Read.ID: true, fsop.Locate.ID: true, fsop.ReadFresh.ID: true,
+	fsop.Read.ID: true, fsop.Locate.ID: true, fsop.LocateNear.ID: true, fsop.ReadFresh.ID: true, excerptsMethod.ID: true,
 }
 
 // takeover is an owner that gets no help from the last one.

@@ -1,0 +1,75 @@
+package fsclient_test
+
+import (
+	"slices"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/testkit/simcluster"
+)
+
+func (f *freshFile) crossedBytes() (bytes uint64) {
+	for _, name := range f.cluster.Names("nodes") {
+		bytes += f.cluster.Joined(name).Stats().Reads.CrossZoneBytes
+	}
+	return bytes
+}
+
+// farZone returns a zone without the file's owner.
+func (f *freshFile) farZone() ident.Zone {
+	status, err := f.cluster.Admin().Status(f.t.Context())
+	f.check(err)
+	for _, n := range status.Nodes {
+		if n.Shards > 0 && n.Zone == "a" {
+			return "b"
+		}
+	}
+	return "a"
+}
+
+func TestUnflushedBytesDoNotCrossZones(t *testing.T) {
+	withFreshFile(t, func(t *testing.T, f *freshFile) {
+		f.overwriteAndPunch()
+		time.Sleep(time.Second) // The third replica catches up.
+		for _, f.zone = range slices.Repeat(simcluster.Zones, 2) {
+			f.readAll(f.reader())
+		}
+		if crossed := f.crossedBytes(); crossed > 100 {
+			t.Errorf("%d bytes crossed a zone for six readers of %d", crossed, len(f.data))
+		}
+	})
+}
+
+func TestAReaderDoesWithoutItsZonesReplica(t *testing.T) {
+	for fault, start := range map[string]func(*simcluster.Cluster, ident.NodeName) (end func()){
+		"failed reads": func(c *simcluster.Cluster, name ident.NodeName) func() {
+			c.Disk(name).FailReads(syscall.EIO)
+			return func() { c.Disk(name).FailReads(nil) }
+		},
+		"hung disk": func(c *simcluster.Cluster, name ident.NodeName) func() { return c.Disk(name).Hang() },
+		"cut off": func(c *simcluster.Cluster, name ident.NodeName) func() {
+			c.Cut(simcluster.Target(name))
+			return func() { c.Heal(simcluster.Target(name)) }
+		},
+	} {
+		t.Run(fault, func(t *testing.T) {
+			withFreshFile(t, func(t *testing.T, f *freshFile) {
+				f.zone = f.farZone()
+				defer time.Sleep(time.Second) // The reads of a hung disk end.
+				for _, name := range f.cluster.Names(simcluster.Target("zone-" + f.zone)) {
+					defer start(f.cluster, name)()
+				}
+				f.overwriteAndPunch()
+				for range 3 {
+					c, inode := f.reader()
+					began := time.Now()
+					if f.readAll(c, inode); time.Since(began) > 2*time.Second {
+						t.Errorf("reader %d took %v", f.readers, time.Since(began))
+					}
+				}
+			})
+		})
+	}
+}

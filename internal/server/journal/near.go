@@ -1,0 +1,42 @@
+package journal
+
+import (
+	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/base/stall"
+	"github.com/shoal-fs/shoal/internal/proto/config"
+	"github.com/shoal-fs/shoal/internal/server/volume"
+)
+
+// A segment has one writer, so a position in it names the same record on every replica. Only the owner knows which segment's
+// record at a position is the committed one.
+
+// SegmentOf returns the epoch of the segment that has a committed record. It fails with wire.Stale if the record is trimmed.
+func (l *Log) SegmentOf(pos ident.Pos) (ident.Epoch, error) {
+	req, err := l.locate(pos)
+	return req.Segment.Epoch, err
+}
+
+// ReplicaIn returns the address of a responsive node of another zone that should have a committed record, or "".
+func (l *Log) ReplicaIn(zone ident.Zone, pos ident.Pos) string {
+	s := l.service
+	req, err := l.locate(pos)
+	v := s.view.Load()
+	segment := v.Segment(req.Segment)
+	if err != nil || segment == nil || zone == s.options.Zone {
+		return ""
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, r := range segment.Replicas {
+		if node := v.nodes[r.Volume]; r.Zone == zone && node != nil && !s.unresponsive(node, r.Volume) && !incomplete(r) {
+			return node.Addr
+		}
+	}
+	return ""
+}
+
+// OwnPayload returns the verified payload of a record from this node's volume, which the caller must not change.
+func (s *Service) OwnPayload(segment config.SegmentID, pos ident.Pos) ([]byte, error) {
+	record, err := stall.Read(&s.reads, func() (volume.Record, error) { return s.volume.Read(volume.StreamID(segment), pos, volume.Whole) })
+	return record.Payload, err
+}
