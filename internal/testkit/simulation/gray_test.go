@@ -367,9 +367,11 @@ func TestAnOwnerWithAHungDiskReadsFromItsReplicas(t *testing.T) {
 		time.Sleep(5 * time.Second)   // the owner no longer has the record in memory
 		defer time.Sleep(time.Second) // for the reads that were given up
 		defer w.Disk(ident.NodeName(w.owner(f.ino))).Hang()()
-		open, got, began := w.client("reader").Open(f.ino), make([]byte, len(f.want)), time.Now()
+		reader, err := w.Client(w.ctx, "reader", "") // One with a zone might be sent to a replica at once.
+		w.must(err)
+		open, got, began := reader.Open(f.ino), make([]byte, len(f.want)), time.Now()
 		defer open.Close()
-		_, err := open.Read(w.ctx, got, 0)
+		_, err = open.Read(w.ctx, got, 0)
 		if took := time.Since(began); err != nil || !slices.Equal(got, f.want) || took < stall.Timeout || took > 2*stall.Timeout {
 			w.Errorf("the read took %v: %v", took, err)
 		}
