@@ -16,6 +16,7 @@ A file describes the code as it was then, and may use names that have since chan
 - [The planner: who is alive, who plans, and how fast shards move](planner.md)
 - [Routing](routing.md)
 - [Making a tenfold resize cheap](resizing.md)
+- [Render night on separate machines](separate-machines.md)
 - [Serving a crowd without losing the nodes](crowds.md)
 - [Idle traffic that does not grow with the cluster](idle-traffic.md)
 - [One busy shard, and its handoff](one-busy-shard.md)

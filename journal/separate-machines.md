@@ -1,0 +1,12 @@
+# Render night on separate machines
+
+## The questions
+
+One machine cannot answer these. Sixty nodes and 200 mounts on 32 cores measure the scheduler, its disk holds two minutes of full-size frames,
+and its limited links are a model of ours. On it, shrinking gave 1.35, 1.44 and 2.47 times the steady p99.
+
+1. What is six nodes' peak with full-size frames, beside 0.3.0's and bare TCP's on the same machines?
+2. At 80% of that peak, what do growing to 60 nodes and shrinking cost, and what is a shrink's bottleneck?
+
+The smallest cluster for that has six day nodes of 8 cores, 18 machines of 4 cores with three night nodes each, 12 stores of 2 cores (for their disks),
+10 machines of 4 cores with 20 mounts each, and 8 with 475 Go clients each. `internal/lab/bench/machines.sh` is each machine's part.
