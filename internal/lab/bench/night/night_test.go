@@ -452,6 +452,24 @@ func TestAWindowStaysOpenUntilTheCachesAreWarm(t *testing.T) {
 	})
 }
 
+func TestRepeatedChangesArePooledByTheirKind(t *testing.T) {
+	const length = 100 * time.Second
+	share := &Share{Version: formatVersion, Plan: smallPlan(), Timing: Timing{Settle: length}, Ended: 4 * length, Records: []*Record{{Lane: alone}}}
+	for i, phase := range []Phase{Growing, Shrinking, Growing} {
+		at := time.Duration(i+1) * length
+		share.Changes = append(share.Changes, Change{phase, at, at})
+	}
+	// The second growing's p99 is its second slowest task, and the pool's is the third.
+	slow := map[time.Duration]time.Duration{310: 9, 320: 5, 150: 2}
+	for at := time.Duration(0); at < share.Ended; at += time.Second {
+		share.Records[0].Tasks = append(share.Records[0].Tasks, Task{Due: at, Ended: at, Late: max(slow[at/time.Second], 1)})
+	}
+	pools := summarize(t, share).Pools
+	if len(pools) != 2 || pools[0].Windows != 2 || pools[0].Wait.Count != 200 || pools[0].Ratio != 2 || pools[0].WorstRatio != 5 || pools[1].Ratio != 1 {
+		t.Errorf("got %+v", pools)
+	}
+}
+
 func TestAFailedResizeFailsTheRunButIsReported(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		plan := smallPlan()

@@ -106,6 +106,7 @@ type Summary struct {
 	Whole    PhaseSummary   `json:"whole"`
 	Phases   []PhaseSummary `json:"phases"`
 	Timeline []Point        `json:"timeline"`
+	Pools    []Pool         `json:"pools,omitempty"`
 }
 
 // Err says why the run failed, or is nil.
@@ -184,12 +185,10 @@ func Summarize(shares []*Share, skew time.Duration) (*Summary, error) {
 		s.Phases = append(s.Phases, r.summarize(window, charged[i]))
 	}
 	s.Whole = r.summarize(Window{Phase: WholeRun, From: min(first.Timing.WarmUp, end), To: end}, measured)
-	if steady := s.Phase(Steady); steady != nil && steady.Wait.P99 > 0 {
-		for i := range s.Phases {
-			s.Phases[i].Ratio = float64(s.Phases[i].Wait.P99) / float64(steady.Wait.P99)
-		}
+	for i := range s.Phases {
+		s.Phases[i].Ratio = s.ratio(s.Phases[i].Wait)
 	}
-	s.Timeline = r.timeline(end)
+	s.Timeline, s.Pools = r.timeline(end), r.pools(s, charged)
 	s.Notes, s.Behind = r.notes(s, records, skew), behind(s)
 	return s, nil
 }

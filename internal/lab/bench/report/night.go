@@ -60,13 +60,12 @@ func GatesText(verdict referee.Verdict) string {
 func headlines(s *night.Summary) []fact {
 	var facts []fact
 	steady := cmp.Or(s.Phase(night.Steady), &s.Whole)
-	for _, p := range s.Phases {
-		if p.Phase.Changing() {
-			facts = append(facts, fact{
-				"p99 wait, " + string(p.Phase), ratio(p.Ratio),
-				fmt.Sprintf("%s of %s tasks, against %s of %s steady", duration(p.Wait.P99), count(p.Wait.Count), duration(steady.Wait.P99), count(steady.Wait.Count)),
-			})
+	for _, p := range s.Pools {
+		detail := fmt.Sprintf("%s of %s tasks, against %s of %s steady", duration(p.Wait.P99), count(p.Wait.Count), duration(steady.Wait.P99), count(steady.Wait.Count))
+		if p.Windows > 1 {
+			detail += fmt.Sprintf("; the worst of %d changes gave %s", p.Windows, ratio(p.WorstRatio))
 		}
+		facts = append(facts, fact{"p99 wait, " + string(p.Phase), ratio(p.Ratio), detail})
 	}
 	if len(facts) == 0 {
 		facts = append(facts,
