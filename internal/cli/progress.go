@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"strings"
 	"sync/atomic"
@@ -70,6 +71,14 @@ func spin(terminal int, step *atomic.Pointer[string]) (stop func()) {
 		close(stopping)
 		<-stopped
 	}
+}
+
+// clearLine returns what takes the progress off a terminal, so that a line can be printed there.
+func clearLine(out io.Writer) string {
+	if file, is := out.(*os.File); is && term.IsTerminal(int(file.Fd())) {
+		return "\r\x1b[K"
+	}
+	return ""
 }
 
 // because adds to a step what holds it up, if anything does.

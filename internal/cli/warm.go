@@ -6,6 +6,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/dustin/go-humanize"
@@ -89,13 +90,16 @@ Each file is cached once, and any zone can read it from there. With --zone, each
 	return addTimeout(cmd, 0)
 }
 
-// readList returns the lines of a file that are not empty. An empty name is no file.
+// readList returns the lines of a file that are not empty. If it has a NUL, that ends each line. An empty name is no file.
 func readList(cmd *cobra.Command, name string) (_ []string, err error) {
 	var text []byte
 	if name == "-" {
 		text, err = io.ReadAll(cmd.InOrStdin())
 	} else if name != "" {
 		text, err = os.ReadFile(name)
+	}
+	if slices.Contains(text, 0) {
+		return strings.FieldsFunc(string(text), func(r rune) bool { return r == 0 }), err
 	}
 	return strings.FieldsFunc(strings.TrimPrefix(string(text), "\ufeff"), func(r rune) bool { return r == '\n' || r == '\r' }), err
 }

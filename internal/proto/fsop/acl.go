@@ -67,6 +67,15 @@ func IsACLName(name string) bool { return name == AccessACLName || name == Defau
 
 // ParseACL reads the value of such an attribute. It refuses what Linux's posix_acl_valid does.
 func ParseACL(value []byte) (ACL, error) {
+	acl, err := ParseAnyACL(value)
+	if !acl.Fits() {
+		return "", syscall.ENOSPC
+	}
+	return acl, err
+}
+
+// ParseAnyACL is ParseACL without the limit on entries.
+func ParseAnyACL(value []byte) (ACL, error) {
 	if len(value) == 0 || string(value) == aclHeader {
 		return "", nil
 	}
@@ -85,8 +94,6 @@ func ParseACL(value []byte) (ACL, error) {
 	}
 	if seen&needed != needed || seen&named != 0 && seen&aclMask == 0 {
 		return "", syscall.EINVAL
-	} else if len(entries) > MaxACLEntries {
-		return "", syscall.ENOSPC
 	}
 	return aclOf(entries...), nil
 }

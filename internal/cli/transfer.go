@@ -1,0 +1,205 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"path"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"github.com/shoal-fs/shoal/internal/base/clock"
+	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/frontend/fsclient"
+	"github.com/shoal-fs/shoal/internal/ops/transfer"
+	"github.com/shoal-fs/shoal/internal/proto/fsop"
+)
+
+const transferHelp = `The copy is what "cp -a" would make with your permissions, so run it as root to keep owners. It keeps modes, times, symbolic
+and hard links, holes, extended attributes and ACLs. A file gets its name only once it is whole. If the command is interrupted,
+run it again: a repeat copies only what differs.
+
+A file that cannot be read, or that vanishes or changes meanwhile, is named on standard error. It stops nothing else, but the
+command then fails. Nothing is deleted below a folder that could not be wholly listed.`
+
+func importCommand() *cobra.Command {
+	c := &transferCommand{pathAt: 1, run: (*transfer.Job).Import, sourceTop: filepath.Abs}
+	cmd := c.complete(&cobra.Command{
+		Use:   "import FOLDER PATH",
+		Short: "Copy a local folder into the tree, much faster than through a mount",
+		Long: `Copy the contents of a local FOLDER to PATH, which is made if it is missing. PATH starts at the file system's root.
+
+` + transferHelp + `
+
+If the tree does not allow ACLs, modes are narrowed so that nobody gains a right. The import gives way while others write.`,
+		Example: `  shoal import /old/reef /shows/reef --addr store1:7460 --credential /etc/shoal/client.pem
+  shoal import /old/reef /shows/reef --share 2/8 --exclude .snapshot --dir /tmp/demo
+  shoal import /old/reef /shows/reef --list changed.txt --delete --verify --dir /tmp/demo`,
+		Args: takes("FOLDER PATH"),
+	})
+	cmd.Flags().BoolVar(&c.job.TrustModes, "trust-modes", false, "accept a source that does not show POSIX ACLs, such as NFS 4, and go by its modes alone")
+	return cmd
+}
+
+func exportCommand() *cobra.Command {
+	c := &transferCommand{run: (*transfer.Job).Export, sourceTop: func(at string) (string, error) { return path.Join("/", at), nil }}
+	return c.complete(&cobra.Command{
+		Use:   "export PATH FOLDER",
+		Short: "Copy a folder of the tree to a local one",
+		Long: `Copy the contents of PATH to a local FOLDER, which is made if it is missing. PATH starts at the file system's root. It may
+begin with /.snapshots/NAME, which is the way to copy a busy tree as it was at one instant.
+
+` + transferHelp,
+		Example: `  shoal export /shows/reef /archive/reef --addr store1:7460 --credential /etc/shoal/client.pem
+  shoal export /.snapshots/monday/shows/reef /archive/reef --delete --dir /tmp/demo`,
+		Args: takes("PATH FOLDER"),
+	})
+}
+
+// transferCommand is import or export. Its first argument is the source.
+type transferCommand struct {
+	pathAt    int // It says which argument is in the tree.
+	run       func(*transfer.Job, context.Context, *fsclient.Client, fsop.User, string, string) error
+	sourceTop func(string) (string, error)
+
+	job               transfer.Job
+	target            reach
+	share, list, zone string
+	verbose           bool
+}
+
+func (c *transferCommand) complete(cmd *cobra.Command) *cobra.Command {
+	cmd.RunE = c.execute
+	c.target.addNodeFlags(cmd, "a client")
+	flags := cmd.Flags()
+	flags.BoolVar(&c.job.Delete, "delete", false, "remove from the copy what the source lacks")
+	flags.BoolVar(&c.job.Verify, "verify", false, "also read every file back, compare its bytes, and copy it again if they differ")
+	flags.BoolVar(&c.job.DryRun, "dry-run", false, "change nothing, and print what would be changed; with --verify, fail if anything would")
+	flags.BoolVarP(&c.verbose, "verbose", "v", false, "print each change")
+	flags.StringVar(&c.share, "share", "", "do only this `part` of the work, such as 2/8 on the second of eight machines")
+	flags.StringVar(&c.list, "list", "", "look only at the paths in this `file`, and at all below them; one a line or ended by NUL, and - is standard input")
+	flags.StringArrayVar(&c.job.Exclude, "exclude", nil, "neither copy nor delete names that match this `pattern`, such as '*.tmp'; may be repeated")
+	flags.StringVar(&c.zone, "zone", "", "this machine's `zone`, whose nodes it then reads from")
+	return addTimeout(cmd, 0)
+}
+
+// configure turns the flags into the job's options.
+func (c *transferCommand) configure(cmd *cobra.Command, args []string) error {
+	if cmd.Flags().Changed("share") {
+		first, second, _ := strings.Cut(c.share, "/")
+		number, _ := strconv.Atoi(first) // Zero is refused.
+		c.job.Shares, _ = strconv.Atoi(second)
+		if c.job.Share = number - 1; number < 1 || number > c.job.Shares {
+			return fmt.Errorf("--share %q is no part: for eight machines, give them 1/8 to 8/8", c.share)
+		}
+	}
+	for _, pattern := range c.job.Exclude {
+		if _, err := path.Match(pattern, ""); err != nil || strings.Contains(pattern, "/") {
+			return fmt.Errorf("--exclude %q is no pattern of one name: write it without a slash, as in '*.tmp'", pattern)
+		}
+	}
+	if cmd.Flags().Changed("list") {
+		if c.list == "" {
+			return errors.New("--list needs the name of a file")
+		}
+		paths, err := readList(cmd, c.list)
+		top, unknown := c.sourceTop(args[0])
+		if err = errors.Join(err, unknown); err != nil {
+			return err
+		}
+		if c.job.Only, err = transfer.Select(top, paths); err != nil {
+			return err
+		}
+	}
+	var printing sync.Mutex
+	printLine := func(to io.Writer, line string) {
+		printing.Lock()
+		defer printing.Unlock()
+		fmt.Fprintln(to, clearLine(to)+asText(line))
+	}
+	c.job.Failed = func(at string, err error) { printLine(cmd.ErrOrStderr(), fmt.Sprintf("%q: %v", at, err)) }
+	if c.verbose || c.job.DryRun {
+		c.job.Changed = func(did transfer.Action, at string) { printLine(cmd.OutOrStdout(), fmt.Sprintf("%-6s %s", did, at)) }
+	}
+	if args[0] == "" || args[1] == "" {
+		return errors.New("FOLDER or PATH is empty")
+	}
+	return checkFromRoot(args[c.pathAt : c.pathAt+1])
+}
+
+func (c *transferCommand) execute(cmd *cobra.Command, args []string) error {
+	if err := c.configure(cmd, args); err != nil {
+		return misuse(cmd, err)
+	}
+	credential, err := c.target.clientCredential(cmd)
+	if err != nil {
+		return err
+	}
+	user, err := fsclient.ProcessUser()
+	if err != nil {
+		return err
+	}
+	began, counts := time.Now(), &c.job.Counts
+	err = withProgress(cmd.Context(), cmd, func(ctx context.Context, show func(string)) error {
+		show("reaching the cluster")
+		client, err := fsclient.Dial(ctx, fsclient.Options{Addrs: c.target.addrs, Credential: credential, Zone: ident.Zone(c.zone), Background: true})
+		if err != nil {
+			return err
+		}
+		defer client.Close()
+		showing, stop := context.WithCancel(ctx)
+		defer stop()
+		go func() {
+			for clock.Sleep(showing, redrawEvery) == nil {
+				show(describeTransfer(counts, began))
+			}
+		}()
+		if err = c.run(&c.job, ctx, client, user, args[0], args[1]); err != nil && ctx.Err() != nil {
+			return fmt.Errorf("%w: repeat the command to finish it", context.Cause(ctx))
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	c.printSummary(cmd.OutOrStdout(), began)
+	if failed := counts.Failed.Load(); failed > 0 {
+		return fmt.Errorf("the copy is not complete: %s files or folders are named above. See to them, and repeat the command", humanize.Comma(failed))
+	} else if c.job.Verify && c.job.DryRun && c.job.Changes() > 0 {
+		return errors.New("the copy differs: repeat the command without --dry-run")
+	}
+	return nil
+}
+
+func describeTransfer(counts *transfer.Counts, began time.Time) string {
+	checked, bytes, seconds := counts.Checked.Load(), counts.CopiedBytes.Load(), time.Since(began).Seconds()
+	return fmt.Sprintf("%s checked (%s/s), %s copied, %s (%s/s), %s failed", humanize.Comma(checked), humanize.Comma(int64(float64(checked)/seconds)),
+		humanize.Comma(counts.Copied.Load()), formatSize(bytes), formatSize(int64(float64(bytes)/seconds)), humanize.Comma(counts.Failed.Load()))
+}
+
+func (c *transferCommand) printSummary(out io.Writer, began time.Time) {
+	counts, did := &c.job.Counts, "Copied %s (%s), updated %s and deleted %s.\n"
+	if c.job.DryRun {
+		did = "A real run would copy %s (%s), update %s and delete %s.\n"
+	}
+	fmt.Fprintf(out, "Checked %s files and folders in %v. ", humanize.Comma(counts.Checked.Load()), time.Since(began).Round(10*time.Millisecond))
+	fmt.Fprintf(out, did, humanize.Comma(counts.Copied.Load()), formatSize(counts.CopiedBytes.Load()), humanize.Comma(counts.Restated.Load()), humanize.Comma(counts.Deleted.Load()))
+	if c.job.Verify {
+		fmt.Fprintf(out, "Compared %s byte by byte.\n", formatSize(counts.ComparedBytes.Load()))
+	}
+	remark := func(count int64, text string) {
+		if count > 0 {
+			fmt.Fprintln(out, humanize.Comma(count), text)
+		}
+	}
+	remark(counts.Mended.Load(), "had the right size and time, but other bytes. --verbose shows such files as \"mend\".")
+	remark(counts.Narrowed.Load(), "have ACLs, which this tree does not allow, so their copies grant less. Run `shoal acl enable` and repeat the command to keep them.")
+	remark(counts.Disowned.Load(), "could not keep their owner or their group. That takes root, with a credential that does not squash it.")
+}

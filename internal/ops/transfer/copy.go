@@ -1,0 +1,226 @@
+package transfer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"syscall"
+
+	"github.com/shoal-fs/shoal/internal/proto/fsop"
+)
+
+// mostTries bounds the tries of a change that meets another job's.
+const mostTries = 8
+
+var errFolderInTheWay = errors.New("a folder that is not empty is in the place of its copy: only --delete removes that")
+
+// consider starts to copy anything but a folder, unless a glance shows that there is no need.
+func (j *Job) consider(ctx context.Context, e *entry) {
+	e.want = j.wanted(e.from)
+	j.count(ctx, e.from, e.want)
+	switch {
+	case e.from.Nlink > 1:
+		j.addLink(ctx, e)
+	case !e.seemsCopied() || !e.old.hasAttrsOf(e.want) || j.doubts(e):
+		j.start(ctx, e.folder, func() { j.copy(ctx, e, e.seemsCopied) })
+	}
+}
+
+// seemsCopied reports whether the old file can stay. One with more names than its original is also the copy of another.
+func (e *entry) seemsCopied() bool {
+	return e.old != nil && e.old.looksLike(e.from) && e.old.Nlink <= e.from.Nlink
+}
+
+// doubts reports whether the bytes of a file that seems copied must be compared. They must if the original has changed since its
+// copy last did, and nothing shows how: a program may have written it and put its time back.
+func (j *Job) doubts(e *entry) bool {
+	return e.from.hasBytes() && (j.Verify || e.from.Ctime > e.old.Ctime && e.old.hasAttrsOf(e.want))
+}
+
+func (n *node) hasBytes() bool { return n.Type() == syscall.S_IFREG && n.Size > 0 }
+
+// copy makes e.old the copy of e.from, or reports why not.
+func (j *Job) copy(ctx context.Context, e *entry, mayStay func() bool) (ok bool) {
+	inFlight := int64(min(e.from.Size, piecesAtOnce*fsop.MaxIO))
+	if j.bytes.Acquire(ctx, inFlight) != nil {
+		return false
+	}
+	defer j.bytes.Release(inFlight)
+	err := j.persist(ctx, e, func() error {
+		if !mayStay() {
+			return j.replace(ctx, e, Copied)
+		}
+		err := j.keep(ctx, e)
+		if errors.Is(err, errDiffers) {
+			return j.replace(ctx, e, Mended)
+		}
+		return err
+	})
+	if err != nil {
+		j.fail(ctx, e.from, err)
+	}
+	return err == nil
+}
+
+// keep brings the attributes of a file that seems copied up to date, or fails with errDiffers.
+func (j *Job) keep(ctx context.Context, e *entry) error {
+	if j.doubts(e) {
+		if err := j.verify(ctx, e); err != nil {
+			return err
+		}
+	}
+	if e.old.hasAttrsOf(e.want) {
+		if e.from.hasBytes() && e.from.Ctime > e.old.Ctime {
+			_ = j.target.restate(ctx, e.old, e.want) // That only moves its ctime, which spares the next job the comparison.
+		}
+		return nil
+	}
+	err := j.target.restate(ctx, e.old, e.want)
+	if err == nil {
+		j.note(Restated, e.from)
+	}
+	return err
+}
+
+// verify fails with errDiffers if the copy has other bytes, or cannot be read.
+func (j *Job) verify(ctx context.Context, e *entry) error {
+	original, err := newReader(ctx, j.source, e.from, &j.Counts.ComparedBytes)
+	if err != nil {
+		return err
+	}
+	defer original.close()
+	copied, err := newReader(ctx, j.target, e.old, new(atomic.Int64))
+	if err == nil {
+		defer copied.close()
+		err = original.compare(ctx, copied)
+	}
+	if err != nil && !errors.Is(err, errDiffers) { // If the original is at fault, the next copy says so.
+		return fmt.Errorf("%w, or %w", errDiffers, err)
+	}
+	return err
+}
+
+func (j *Job) replace(ctx context.Context, e *entry, action Action) (err error) {
+	var from *reader
+	if e.from.hasBytes() {
+		if from, err = newReader(ctx, j.source, e.from, &j.Counts.CopiedBytes); err != nil {
+			return err
+		}
+		defer from.close()
+	}
+	if err := j.makeWay(ctx, e); err != nil {
+		return err
+	}
+	made, err := j.target.put(ctx, e.place(), e.want, from)
+	if err != nil {
+		return err
+	}
+	j.note(action, e.from)
+	if e.old = made; !j.Verify || j.DryRun || from == nil {
+		return nil
+	}
+	if e.old, err = j.lookAgain(ctx, made); err != nil {
+		return err
+	}
+	return j.verify(ctx, e)
+}
+
+// makeWay comes before a file is given a name. It removes any folder that has that.
+func (j *Job) makeWay(ctx context.Context, e *entry) error {
+	if e.folder.changed.Store(true); e.old == nil || !e.old.IsDir() {
+		return nil
+	}
+	if j.mayDelete(e.folder) {
+		j.empty(ctx, e.old)
+	}
+	err := j.target.remove(ctx, e.old)
+	if errors.Is(err, syscall.ENOTEMPTY) {
+		return errFolderInTheWay
+	} else if err == nil {
+		j.note(Deleted, e.old)
+		e.old = nil
+	}
+	return err
+}
+
+// persist repeats a change of an entry after another share has changed that too, or after making its folder writable.
+func (j *Job) persist(ctx context.Context, e *entry, change func() error) error {
+	for try := 1; ; try++ {
+		err := j.unlocking(ctx, e.folder, change)
+		if try == mostTries || !isGone(err) && !errors.Is(err, syscall.EEXIST) {
+			if _, refused := errors.AsType[syscall.Errno](err); refused {
+				return fmt.Errorf("its copy cannot be written: %w", err)
+			}
+			return err
+		}
+		if e.old, err = j.target.lookup(ctx, e.folder.to, e.name); err == nil {
+			err = j.describeOld(ctx, e)
+		}
+		if err != nil {
+			return fmt.Errorf("its copy cannot be found: %w", err)
+		}
+	}
+}
+
+// unlocking makes a change in a folder that may be read-only. Its owner then gives itself the right, until the folder is finished.
+func (j *Job) unlocking(ctx context.Context, f *folder, change func() error) error {
+	err := change()
+	for try := 1; try < mostTries && errors.Is(err, syscall.EACCES) && !j.user.Privileged() && j.user.Owns(&f.to.Attr); try++ {
+		have, unknown := j.lookAgain(ctx, f.to)
+		writable := *have
+		writable.SetPermissions(have.Mode | 0o700)
+		if f.unlocked.Store(true); unknown != nil || j.target.restate(ctx, have, &writable) != nil {
+			break
+		}
+		err = change()
+	}
+	return err
+}
+
+// delete removes a file or a tree of the target, and reports what must stay.
+func (j *Job) delete(ctx context.Context, f *folder, old *node) {
+	if old.IsDir() && !j.empty(ctx, old) {
+		return
+	}
+	f.changed.Store(true)
+	if err := j.unlocking(ctx, f, func() error { return j.target.remove(ctx, old) }); err == nil {
+		j.note(Deleted, old)
+	} else if !isGone(err) {
+		j.fail(ctx, old, fmt.Errorf("it cannot be deleted: %w", err))
+	}
+}
+
+// empty deletes what is in a folder of the target, unless that cannot be listed.
+func (j *Job) empty(ctx context.Context, dir *node) (listed bool) {
+	entries, err := j.target.list(ctx, dir)
+	if dir.isSameFolder(j.tops.from) {
+		err = errInsideItself
+	} else if err == nil {
+		err = j.target.describe(ctx, dir)
+	}
+	if err != nil {
+		j.fail(ctx, dir, fmt.Errorf("it cannot be deleted: %w", err))
+		return false
+	}
+	var tasks sync.WaitGroup
+	f := &folder{to: dir}
+	for _, old := range entries {
+		if j.isExcluded(old.name) || ctx.Err() != nil {
+			continue
+		}
+		tasks.Add(1)
+		task := func() {
+			defer tasks.Done()
+			j.delete(ctx, f, old)
+		}
+		select {
+		case j.files <- task:
+		default: // This is a worker too, so it must not wait for one.
+			task()
+		}
+	}
+	tasks.Wait()
+	return true
+}

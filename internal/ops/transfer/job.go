@@ -1,0 +1,265 @@
+// Package transfer copies a local folder into the cluster, or one of the cluster's folders out, as an ordinary client.
+//
+// A job keeps no state but the two trees. A file gets its name only once it is whole, so a job may be killed at any moment, and
+// the next one copies whatever still differs.
+package transfer
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"syscall"
+
+	"github.com/zeebo/xxh3"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/shoal-fs/shoal/internal/base/level"
+	"github.com/shoal-fs/shoal/internal/frontend/fsclient"
+	"github.com/shoal-fs/shoal/internal/proto/fsop"
+)
+
+const (
+	filesAtOnce   = fsop.MaxSlots
+	foldersAtOnce = 64
+	bytesAtOnce   = 256 << 20
+)
+
+// Options says what a job copies. The zero value copies all that differs, and deletes nothing.
+type Options struct {
+	// Delete removes from the target what the source lacks.
+	Delete bool
+	// Verify compares the bytes of every file, also of those that the job has just copied.
+	Verify bool
+	// DryRun only reports.
+	DryRun bool
+	// TrustModes accepts a local source that does not show POSIX ACLs.
+	TrustModes bool
+	// Share counts from zero, and is below Shares. With no Shares the job does everything.
+	Share, Shares int
+	// Only, unless nil, has the paths that the job looks at.
+	Only Selection
+	// Exclude has patterns, as for path.Match, of the names that are neither copied nor deleted.
+	Exclude []string
+	// Changed and Failed may be called concurrently. Their paths start at the two tops.
+	Changed func(Action, string)
+	Failed  func(path string, err error)
+}
+
+// Action is what a job has done about one name.
+type Action string
+
+// The actions. Mended is a copy of a file whose size and time gave no sign that it differed.
+const (
+	Copied   Action = "copy"
+	Mended   Action = "mend"
+	Linked   Action = "link"
+	Restated Action = "update"
+	Deleted  Action = "delete"
+)
+
+// Counts is how far a job has come.
+type Counts struct {
+	// Checked counts the source's files and folders, of which some are Copied, and some have only their attributes Restated.
+	Checked, Copied, Restated atomic.Int64
+	Mended, Deleted, Failed   atomic.Int64
+	// Narrowed have lost an ACL, and Disowned their owner or their group.
+	Narrowed, Disowned         atomic.Int64
+	CopiedBytes, ComparedBytes atomic.Int64
+}
+
+// Job is one import or one export.
+type Job struct {
+	Options
+	Counts Counts
+
+	source, target side
+	tops           struct{ from, to *node }
+	user           fsop.User // It makes the copies.
+	keepsACLs      bool
+
+	files          chan func()
+	folders, bytes *semaphore.Weighted
+	links          links
+}
+
+// Import copies a local folder's contents to a path in the cluster, which it makes. The client should be in the Background.
+// A failure that concerns one name is only reported and counted.
+func (j *Job) Import(ctx context.Context, client *fsclient.Client, user fsop.User, folder, at string) error {
+	if err := level.Imports.Check(client.Level()); err != nil {
+		return err
+	} else if client.Facts().ReadOnly && !j.DryRun {
+		return errors.New("the credential is read-only: use one that may write")
+	}
+	target := newCluster(client, user)
+	source, from, err := openLocal(folder, target.user)
+	if err != nil {
+		return err
+	}
+	defer source.close()
+	source.needsACLs = !j.TrustModes
+	if err := source.describe(ctx, from); err != nil {
+		return fmt.Errorf("%q: %w", folder, err)
+	}
+	to, err := target.find(ctx, at)
+	switch absent := errors.Is(err, syscall.ENOENT); {
+	case target.snapshot != 0:
+		return errors.New("a snapshot cannot be changed: import to a path in the live tree")
+	case absent && j.DryRun:
+		to, err = pretended(place{}, syscall.S_IFDIR), nil
+	case absent:
+		to, err = target.makeTop(ctx, at, 0o700)
+	}
+	if err != nil {
+		return err
+	}
+	j.source, j.target, j.user, j.keepsACLs = source, target, target.user, client.Policy().ACLs
+	return j.run(ctx, from, to)
+}
+
+// Export is the reverse of Import. The path may lead into a snapshot. user is this process's.
+func (j *Job) Export(ctx context.Context, client *fsclient.Client, user fsop.User, at, folder string) error {
+	source := newCluster(client, user)
+	from, err := source.find(ctx, at)
+	if err == nil {
+		err = source.describe(ctx, from)
+	}
+	if err == nil && !j.DryRun {
+		err = cmp.Or(os.MkdirAll(filepath.Dir(filepath.Clean(folder)), 0o755), os.MkdirAll(folder, 0o700))
+	}
+	if err != nil {
+		return err
+	}
+	j.source, j.user, j.keepsACLs = source, user, true
+	target, to, err := openLocal(folder, source.user)
+	if j.DryRun && errors.Is(err, syscall.ENOENT) {
+		return j.run(ctx, from, pretended(place{}, syscall.S_IFDIR))
+	} else if err != nil {
+		return err
+	}
+	defer target.close()
+	if j.target, err = target, target.describe(ctx, to); err == nil {
+		err = j.run(ctx, from, to)
+	}
+	if err != nil || j.Changes() == 0 || j.DryRun {
+		return err
+	}
+	return target.sync(to)
+}
+
+// Changes returns how many names the job has changed so far.
+func (j *Job) Changes() int64 {
+	return j.Counts.Copied.Load() + j.Counts.Restated.Load() + j.Counts.Deleted.Load()
+}
+
+// run takes a source that is described.
+func (j *Job) run(ctx context.Context, from, to *node) error {
+	if j.tops.from, j.tops.to = new(*from), new(*to); j.DryRun {
+		j.target = dryRun{j.target}
+	}
+	if j.Delete {
+		if err := j.checkNotEmptied(ctx, from, to); err != nil {
+			return err
+		}
+	}
+	j.files, j.folders, j.bytes = make(chan func()), semaphore.NewWeighted(foldersAtOnce), semaphore.NewWeighted(bytesAtOnce)
+	j.links.waiting = map[linkedFile]names{}
+	var workers sync.WaitGroup
+	for range filesAtOnce {
+		workers.Go(func() {
+			for task := range j.files {
+				task()
+			}
+		})
+	}
+	j.walk(ctx, &folder{from: from, to: to, only: j.Only})
+	j.finishLinks(ctx, from, to)
+	close(j.files)
+	workers.Wait()
+	return context.Cause(ctx)
+}
+
+// checkNotEmptied guards against a source that is not mounted.
+func (j *Job) checkNotEmptied(ctx context.Context, from, to *node) error {
+	if originals, err := j.source.list(ctx, from); len(originals) > 0 || err != nil {
+		return nil // The walk meets the error again.
+	}
+	copies, err := j.target.list(ctx, to)
+	if len(copies) > 0 {
+		return errors.New("the source is empty, so --delete would remove everything: check that it is mounted, or remove the copy yourself")
+	}
+	return err
+}
+
+// isMine reports whether the files in a folder are of this job's share. It goes by the path, which is the same on every machine.
+func (j *Job) isMine(dir *node) bool {
+	return j.Shares <= 1 || xxh3.HashString(dir.path())%uint64(j.Shares) == uint64(j.Share)
+}
+
+func (j *Job) isExcluded(name string) bool {
+	return slices.ContainsFunc(j.Exclude, func(pattern string) bool {
+		matches, _ := path.Match(pattern, name) // A bad pattern matches nothing.
+		return matches
+	})
+}
+
+// fail reports a name, unless the whole job has been ended.
+func (j *Job) fail(ctx context.Context, n *node, err error) {
+	if ctx.Err() == nil {
+		if j.Counts.Failed.Add(1); j.Failed != nil {
+			j.Failed(n.path(), err)
+		}
+	}
+}
+
+func (j *Job) note(action Action, n *node) {
+	switch action {
+	case Restated:
+		j.Counts.Restated.Add(1)
+	case Deleted:
+		j.Counts.Deleted.Add(1)
+	case Mended:
+		j.Counts.Mended.Add(1)
+		fallthrough
+	default:
+		j.Counts.Copied.Add(1)
+	}
+	if j.Changed != nil {
+		j.Changed(action, n.path())
+	}
+}
+
+// wanted returns what the copy of a node is to be: all that the user may give it, as with `cp -a`, and that the target can hold.
+func (j *Job) wanted(from *node) *node {
+	if j.user.Privileged() && from.ACL == "" && from.DefaultACL == "" {
+		return from
+	}
+	want := *from
+	want.UID, want.GID = j.user.UID, j.user.GID
+	j.user.Copies(&from.Attr, &want.Attr, nil)
+	if !j.keepsACLs || !want.ACL.Fits() {
+		want.Narrow()
+	}
+	if !j.keepsACLs || !want.DefaultACL.Fits() {
+		want.DefaultACL = ""
+	}
+	return &want
+}
+
+// count notes that a name has been checked, and what its copy must do without.
+func (j *Job) count(ctx context.Context, from, want *node) {
+	if j.Counts.Checked.Add(1); !want.hasOwnersOf(from) {
+		j.Counts.Disowned.Add(1)
+	}
+	if lost := want.ACL != from.ACL || want.DefaultACL != from.DefaultACL; lost && j.keepsACLs {
+		j.fail(ctx, from, fmt.Errorf("it has an ACL of over %d entries, so its copy lacks that, and grants nobody more", fsop.MaxACLEntries))
+	} else if lost {
+		j.Counts.Narrowed.Add(1)
+	}
+}

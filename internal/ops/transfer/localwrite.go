@@ -1,0 +1,206 @@
+package transfer
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/rand"
+	"fmt"
+	"os"
+	"slices"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/shoal-fs/shoal/internal/proto/fsop"
+)
+
+// partialPrefix begins the name under which an export writes a file. The next export removes any that it finds.
+const partialPrefix = ".shoal-partial-"
+
+// zeros is the least that becomes a hole. The cluster knows a hole only at the end of a chunk, and reads any other as zeros.
+var zeros [32 << 10]byte
+
+func (l *local) mkdir(ctx context.Context, at place) (*node, error) {
+	made := &node{parent: at.dir, name: at.name}
+	if err := l.at(made, func(dir int, name string) error { return unix.Mkdirat(dir, name, 0o700) }); err != nil {
+		return nil, err
+	}
+	return made, l.describe(ctx, made)
+}
+
+// publish has build make something under a partial name, and then renames that.
+func (l *local) publish(at place, build func(dir int, partial *node) error) (*node, error) {
+	made := &node{parent: at.dir, name: partialPrefix + rand.Text()}
+	return made, l.at(made, func(dir int, partial string) error {
+		err := build(dir, made)
+		if err == nil {
+			err = unix.Renameat(dir, partial, dir, at.name)
+		}
+		if made.name = at.name; err != nil {
+			_ = unix.Unlinkat(dir, partial, 0) // It may not have been made.
+		}
+		return err
+	})
+}
+
+func (l *local) put(ctx context.Context, at place, want *node, from *reader) (*node, error) {
+	return l.publish(at, func(dir int, made *node) (err error) {
+		var file *os.File
+		switch want.Type() {
+		case syscall.S_IFREG:
+			if file, err = writeFile(ctx, dir, made.name, from); file != nil {
+				defer file.Close()
+			}
+		case syscall.S_IFLNK:
+			err = unix.Symlinkat(want.Target, dir, made.name)
+		default:
+			err = unix.Mknodat(dir, made.name, want.Type()|0o600, int(want.Rdev))
+		}
+		if err == nil {
+			err = l.describe(ctx, made)
+		}
+		if err == nil {
+			err = l.restate(ctx, made, want)
+		}
+		if err == nil && from != nil { // Otherwise a power cut could keep its size and its time, and lose its bytes.
+			err = file.Sync()
+		}
+		if err == nil && want.Nlink > 1 {
+			err = l.checkUnmoved(ctx, at)
+		}
+		return err
+	})
+}
+
+// checkUnmoved fails with ESTALE if another share has made the same file meanwhile, to which it may have added links.
+func (l *local) checkUnmoved(ctx context.Context, at place) error {
+	now, err := l.lookup(ctx, at.dir, at.name)
+	if now != nil && (at.old == nil || at.old.id() != now.id()) {
+		return syscall.ESTALE
+	}
+	return err
+}
+
+func writeFile(ctx context.Context, dir int, name string, from *reader) (*os.File, error) {
+	fd, err := unix.Openat(dir, name, unix.O_WRONLY|unix.O_CREAT|unix.O_EXCL|unix.O_CLOEXEC, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	file := os.NewFile(uintptr(fd), "its copy")
+	if from == nil {
+		return file, nil
+	}
+	if err := file.Truncate(int64(from.file.Size)); err != nil {
+		return file, err
+	}
+	return file, from.each(ctx, func(_ context.Context, data []byte, offset uint64) error {
+		return writeSparsely(file, data, int64(offset))
+	})
+}
+
+// writeSparsely writes to where a file has only a hole.
+func writeSparsely(file *os.File, data []byte, offset int64) error {
+	start, end := 0, 0
+	for block := range slices.Chunk(data, len(zeros)) {
+		if bytes.Equal(block, zeros[:]) {
+			if _, err := file.WriteAt(data[start:end], offset+int64(start)); err != nil {
+				return err
+			}
+			start = end + len(block)
+		}
+		end += len(block)
+	}
+	_, err := file.WriteAt(data[start:], offset+int64(start))
+	return err
+}
+
+func (l *local) link(_ context.Context, at place, file *node) error {
+	link := func(dir int, as string) error {
+		return l.at(file, func(from int, name string) error { return unix.Linkat(from, name, dir, as, 0) })
+	}
+	if at.old == nil {
+		return l.in(at.dir, func(dir int) error { return link(dir, at.name) })
+	}
+	var partial node
+	_, err := l.publish(at, func(dir int, made *node) error {
+		partial = *made
+		return link(dir, made.name)
+	})
+	if err == nil { // A rename does nothing if another share has just made the same link.
+		_ = l.at(&partial, func(dir int, name string) error { return unix.Unlinkat(dir, name, 0) })
+	}
+	return err
+}
+
+// restate takes several calls. A copy that is killed among them grants no more than before or after, and a repeat sees that it differs.
+func (l *local) restate(_ context.Context, have, want *node) error {
+	return l.at(have, func(dir int, name string) error {
+		fd, err := unix.Openat(dir, name, unix.O_PATH|unix.O_NOFOLLOW|unix.O_CLOEXEC, 0)
+		if err != nil {
+			return err
+		}
+		defer unix.Close(fd)
+		now := *have
+		if err := now.stat(fd, ""); err != nil || now.id() != have.id() {
+			return cmp.Or[error](err, syscall.ESTALE)
+		}
+		now.ACL, now.DefaultACL = have.ACL, have.DefaultACL
+		if err := setRights(pathOf(fd), &now, want); err != nil {
+			return err
+		}
+		return unix.UtimesNano(pathOf(fd), []unix.Timespec{unix.NsecToTimespec(int64(want.Atime)), unix.NsecToTimespec(int64(want.Mtime))})
+	})
+}
+
+func setRights(path string, have, want *node) error {
+	chmod := func(mode uint32) error {
+		if mode &= 0o7777; have.Mode&0o7777 == mode || have.Type() == syscall.S_IFLNK {
+			return nil
+		}
+		have.Mode = have.Type() | mode
+		return unix.Chmod(path, mode)
+	}
+	if have.hasOwnersOf(want) && have.hasXattrsOf(want) {
+		return chmod(want.Mode)
+	}
+	if err := chmod(have.Mode&0o100 | 0o600); err != nil {
+		return err
+	}
+	for _, x := range have.xattrsWithACLs() {
+		if err := unix.Removexattr(path, x.Name); err != nil && err != syscall.ENODATA { //nolint:errorlint // it comes bare
+			return fmt.Errorf("attribute %q: %w", x.Name, err)
+		}
+	}
+	if !have.hasOwnersOf(want) {
+		if err := unix.Chown(path, int(want.UID), int(want.GID)); err != nil {
+			return err
+		}
+	}
+	for _, x := range slices.Concat(want.xattrs, want.ACLs()) { // An ACL can take away the right to set the others.
+		if err := unix.Setxattr(path, x.Name, x.Value, 0); err != nil {
+			return fmt.Errorf("attribute %q: %w", x.Name, err)
+		} else if x.Name == fsop.AccessACLName {
+			have.SetACL(want.ACL)
+		}
+	}
+	return chmod(want.Mode)
+}
+
+func (l *local) remove(_ context.Context, n *node) error {
+	flags := 0
+	if n.IsDir() {
+		flags = unix.AT_REMOVEDIR
+	}
+	return l.at(n, func(dir int, name string) error { return unix.Unlinkat(dir, name, flags) })
+}
+
+// sync makes the names and the attributes durable, as the bytes are already.
+func (l *local) sync(top *node) error {
+	fd, err := l.openToRead(top, unix.O_DIRECTORY)
+	if err != nil {
+		return err
+	}
+	defer unix.Close(fd)
+	return unix.Syncfs(fd)
+}

@@ -1,0 +1,115 @@
+package transfer
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"slices"
+	"strings"
+
+	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/proto/fsop"
+)
+
+// side is one of a job's two trees: a local folder, or one in the cluster. No method follows a symbolic link.
+type side interface {
+	// list returns a folder's entries, each with at least its type and its id. With an error it returns those that it has got.
+	list(ctx context.Context, dir *node) ([]*node, error)
+	// lookup is list for one name. It returns nil if that is absent.
+	lookup(ctx context.Context, dir *node, name string) (*node, error)
+	// describe fills in the rest of a node.
+	describe(ctx context.Context, n *node) error
+	open(ctx context.Context, file *node) (contents, error)
+
+	// mkdir makes a folder that only the user may enter.
+	mkdir(ctx context.Context, at place) (*node, error)
+	// put makes anything else. It gets its name only once it is whole and durable. from is nil if there are no bytes.
+	put(ctx context.Context, at place, want *node, from *reader) (*node, error)
+	link(ctx context.Context, at place, file *node) error
+	// restate gives a node the attributes of another.
+	restate(ctx context.Context, have, want *node) error
+	remove(ctx context.Context, n *node) error
+}
+
+// contents is the bytes of one version of a regular file.
+type contents interface {
+	// seek finds the next hole or the next data, as lseek does.
+	seek(ctx context.Context, offset uint64, hole bool) (uint64, error)
+	// read fills buf.
+	read(ctx context.Context, buf []byte, offset uint64) error
+	// check fails with errChanged unless all that has been read is of the version that the node describes.
+	check(ctx context.Context) error
+	close()
+}
+
+var errChanged = errors.New("it changed while it was read")
+
+// node is a file, a folder or any other inode under one of its names.
+type node struct {
+	parent *node // It is nil for the top.
+	name   string
+	device uint64
+	fsop.Inode
+	// stated is set once the Inode is filled in. A local file's ACLs come later, with its xattrs.
+	stated bool
+	xattrs []fsop.Xattr // They are in order of name.
+}
+
+// fileID tells inodes apart within one side.
+type fileID struct {
+	device uint64
+	ino    ident.Ino
+}
+
+func (n *node) id() fileID { return fileID{n.device, n.Ino} }
+
+// path starts at the top, which is ".".
+func (n *node) path() string {
+	if n.parent == nil {
+		return "."
+	}
+	var names []string
+	for ; n.parent != nil; n = n.parent {
+		names = append(names, n.name)
+	}
+	slices.Reverse(names)
+	return strings.Join(names, "/")
+}
+
+// place is a name in a folder of the target, and what it stood for at the last look, or nil.
+type place struct {
+	dir  *node
+	name string
+	old  *node
+}
+
+// looksLike reports whether two nodes seem to have the same contents.
+func (n *node) looksLike(other *node) bool {
+	return n.Type() == other.Type() && n.Size == other.Size && n.Mtime == other.Mtime && n.Target == other.Target && n.Rdev == other.Rdev
+}
+
+func (n *node) hasOwnersOf(other *node) bool { return n.UID == other.UID && n.GID == other.GID }
+
+func (n *node) hasXattrsOf(other *node) bool {
+	return n.ACL == other.ACL && n.DefaultACL == other.DefaultACL &&
+		slices.EqualFunc(n.xattrs, other.xattrs, func(a, b fsop.Xattr) bool { return a.Name == b.Name && bytes.Equal(a.Value, b.Value) })
+}
+
+func (n *node) hasAttrsOf(other *node) bool {
+	return n.Mode == other.Mode && n.Mtime == other.Mtime && n.hasOwnersOf(other) && n.hasXattrsOf(other)
+}
+
+// xattrsWithACLs returns both in order of name.
+func (n *node) xattrsWithACLs() []fsop.Xattr { return sortXattrs(append(n.ACLs(), n.xattrs...)) }
+
+func sortXattrs(xattrs []fsop.Xattr) []fsop.Xattr {
+	slices.SortFunc(xattrs, func(a, b fsop.Xattr) int { return strings.Compare(a.Name, b.Name) })
+	return xattrs
+}
+
+// carries reports whether a job copies an extended attribute. SELinux labels belong to a machine's policy, and the other
+// namespaces to one kind of file system.
+func carries(user *fsop.User, name string) bool {
+	space, _, _ := strings.Cut(name, ".")
+	return space == "user" || user.Privileged() && (space == "trusted" || space == "security" && name != "security.selinux")
+}
