@@ -115,6 +115,7 @@ A file describes the code as it was then, and may use names that have since chan
 - [systemd as the last holder of a mount](systemd-store.md)
 - [Keeping jobs off the bare folder](bare-folder.md)
 - [Copying a tree whose ACLs cannot be kept](acls-in-a-migration.md)
+- [Importing and exporting a tree](import.md)
 
 ## Tests and tools
 

@@ -8,6 +8,6 @@
 
 **Fix.** It walks the copy first, and fails on a file that has no original of its type, or that has an ACL. It refuses a source that cannot show ACLs.
 
-**Test.** `narrow.TestNarrowFailsIfAFileOfTheCopyHasNoOriginal`, `TestNarrowFailsWithItsFoldersSwapped`.
+**Test.** [`shoal import`](../import.md) has since replaced the command and its tests. It narrows each mode as it copies, so no copy is without its original.
 
 **Cost.** A second walk, through the mount. Not measured. A source that never had ACLs must do without the step.

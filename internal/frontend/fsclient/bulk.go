@@ -89,7 +89,7 @@ func (b Bulk) Xattrs(ctx context.Context, ino ident.Ino) ([]fsop.Xattr, error) {
 func (b Bulk) Create(ctx context.Context, user fsop.User, op fsop.Create, data []byte) (fsop.Attr, error) {
 	c := b.client
 	if op.Small = true; op.Whole != nil {
-		op.Whole.Sum = chunk.Sum(data)
+		op.Whole.Sum, op.Whole.Attrs.Ino = chunk.Sum(data), op.Dir
 	}
 	result, err := c.change(ctx, &fsop.Change{User: user, Create: &op}, data)
 	if ino := result.Attr.Ino; err == nil && ino.Shard() != op.Dir.Shard() {

@@ -19,7 +19,9 @@ var errFolderInTheWay = errors.New("a folder that is not empty is in the place o
 // consider starts to copy anything but a folder, unless a glance shows that there is no need.
 func (j *Job) consider(ctx context.Context, e *entry) {
 	e.want = j.wanted(e.from)
-	j.count(ctx, e.from, e.want)
+	if !e.folder.everyShare {
+		j.count(ctx, e.from, e.want)
+	}
 	switch {
 	case e.from.Nlink > 1:
 		j.addLink(ctx, e)
@@ -114,7 +116,9 @@ func (j *Job) replace(ctx context.Context, e *entry, action Action) (err error) 
 		return err
 	}
 	made, err := j.target.put(ctx, e.place(), e.want, from)
-	if err != nil {
+	if errors.Is(err, errLacksXattr) {
+		j.fail(ctx, e.from, err)
+	} else if err != nil {
 		return err
 	}
 	j.note(action, e.from)

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -45,7 +46,8 @@ func (l *local) publish(at place, build func(dir int, partial *node) error) (*no
 }
 
 func (l *local) put(ctx context.Context, at place, want *node, from *reader) (*node, error) {
-	return l.publish(at, func(dir int, made *node) (err error) {
+	var lacks error
+	made, err := l.publish(at, func(dir int, made *node) (err error) {
 		var file *os.File
 		switch want.Type() {
 		case syscall.S_IFREG:
@@ -63,6 +65,9 @@ func (l *local) put(ctx context.Context, at place, want *node, from *reader) (*n
 		if err == nil {
 			err = l.restate(ctx, made, want)
 		}
+		if errors.Is(err, errLacksXattr) {
+			lacks, err = err, nil
+		}
 		if err == nil && from != nil { // Otherwise a power cut could keep its size and its time, and lose its bytes.
 			err = file.Sync()
 		}
@@ -71,6 +76,7 @@ func (l *local) put(ctx context.Context, at place, want *node, from *reader) (*n
 		}
 		return err
 	})
+	return made, cmp.Or(err, lacks)
 }
 
 // checkUnmoved fails with ESTALE if another share has made the same file meanwhile, to which it may have added links.
@@ -146,12 +152,15 @@ func (l *local) restate(_ context.Context, have, want *node) error {
 			return cmp.Or[error](err, syscall.ESTALE)
 		}
 		now.ACL, now.DefaultACL = have.ACL, have.DefaultACL
-		if err := setRights(pathOf(fd), &now, want); err != nil {
+		if err = setRights(pathOf(fd), &now, want); err != nil && !errors.Is(err, errLacksXattr) {
 			return err
 		}
-		return unix.UtimesNano(pathOf(fd), []unix.Timespec{unix.NsecToTimespec(int64(want.Atime)), unix.NsecToTimespec(int64(want.Mtime))})
+		return cmp.Or(unix.UtimesNano(pathOf(fd), []unix.Timespec{unix.NsecToTimespec(int64(want.Atime)), unix.NsecToTimespec(int64(want.Mtime))}), err)
 	})
 }
+
+// errLacksXattr means that all else has been done.
+var errLacksXattr = errors.New("its copy lacks the attribute")
 
 func setRights(path string, have, want *node) error {
 	chmod := func(mode uint32) error {
@@ -177,14 +186,20 @@ func setRights(path string, have, want *node) error {
 			return err
 		}
 	}
+	var lacks error
+	granted := want.Attr
 	for _, x := range slices.Concat(want.xattrs, want.ACLs()) { // An ACL can take away the right to set the others.
-		if err := unix.Setxattr(path, x.Name, x.Value, 0); err != nil {
-			return fmt.Errorf("attribute %q: %w", x.Name, err)
+		err := unix.Setxattr(path, x.Name, x.Value, 0)
+		if err != nil {
+			lacks = fmt.Errorf("%w %q: %s", errLacksXattr, x.Name, err.Error())
+		}
+		if x.Name == fsop.AccessACLName && err != nil {
+			granted.Narrow()
 		} else if x.Name == fsop.AccessACLName {
 			have.SetACL(want.ACL)
 		}
 	}
-	return chmod(want.Mode)
+	return cmp.Or(chmod(granted.Mode), lacks)
 }
 
 func (l *local) remove(_ context.Context, n *node) error {

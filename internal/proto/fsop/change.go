@@ -113,13 +113,13 @@ type Create struct {
 	// Frame is the client's guess that a regular file will take many writes, and so belongs where commits are quick.
 	Frame bool
 	// Whole, if set, finishes anything but a directory in the record that makes it.
-	Whole *Whole `confine:"own"`
+	Whole *Whole
 }
 
 // Whole gives a new inode the request's payload as its bytes, then sets its attributes, and closes it.
 type Whole struct {
 	Sum   uint32  // chunk.Sum of the payload
-	Attrs SetAttr // Its Ino is ignored, and its Size is not below the payload's.
+	Attrs SetAttr // Its Ino is the directory's, and its Size is not below the payload's.
 }
 
 // XattrSet has extended attributes and ACLs, in order of name.
