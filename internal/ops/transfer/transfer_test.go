@@ -53,7 +53,10 @@ func TestATreeComesBackAsItWasAndARepeatCopiesOnlyWhatChanged(t *testing.T) {
 		if s.differences() == "" {
 			t.Fatal("the comparison sees no edit")
 		}
-		s.wantChanges(s.in(plain, "pass0/v2"), "copy hero", "copy latest", "copy pass0/latest", "copy pass3/cache.vdb", "copy pass3/v0/new", "copy pipe")
+		s.wantChanges(s.in(plain, "pass0/v2"),
+			"copy cache.vdb", "copy hero", "copy latest", "copy pass0/latest", "copy pass3/cache.vdb", "copy pass3/v0/new", "copy pipe",
+			"link pass1/v1/frame1", "link pass2/v0/hero", "link pass2/v2/frame2",
+			"update .", "update null", "update pass0", "update pass2/v2", "update pass3", "update pass3/v0", "update tail")
 		s.in(transfer.Options{Delete: true})
 		s.wantSame()
 		if unwhole := s.unwhole(s.worker.FS(), "show"); len(unwhole) > 0 {

@@ -31,8 +31,8 @@ type Request struct {
 	Silent Silence
 	// Ahead are the locks that others have been waiting for since before a SetLock, or nil.
 	Ahead iter.Seq[fsop.Lock]
-	// OverQuota is set once the bank has refused the allowance that the change needs.
-	OverQuota bool
+	// Refused is set once the bank has refused the allowance that the change needed.
+	Refused *OverAllowanceError
 	// Flushed is set once the source of a Clone has been flushed for it.
 	Flushed bool
 	// marked is the version of that source for which the request has made a private mark, or zero.
@@ -86,7 +86,7 @@ func (t *Txn) Change(req *Request) (Outcome, error) {
 
 	result, plan, err := t.carryOut(req)
 	if isWriteBack := req.Write != nil && req.Write.IsWriteBack(); err == nil && !isWriteBack && req.Rename == nil { // refusing a write-back would lose stores
-		err = t.checkAllowance(req.OverQuota)
+		err = t.checkAllowance(req.Refused)
 	}
 	if errno, refused := errors.AsType[syscall.Errno](err); refused {
 		return Outcome{Answer: t.Refuse(req.Ticket, errno)}, nil

@@ -24,7 +24,7 @@ func (t *Txn) Prepare(tx TxID, steps []Step) (intent Intent, fresh bool, err err
 	}
 	named, err := t.run(steps)
 	if err == nil && named.Ino != 0 {
-		err = t.checkAllowance(false)
+		err = t.checkAllowance(nil)
 	}
 	if err != nil {
 		return Intent{}, false, err

@@ -35,9 +35,9 @@ func (a *account) hasRoomFor(more project.Usage) bool {
 	return !a.Metered || more.Within(a.Allowed.Beyond(a.held()))
 }
 
-// checkAllowance fails if what the record has added to a project is more than the shard was allowed. refused says that the
-// bank has nothing more to give.
-func (t *Txn) checkAllowance(refused bool) error {
+// checkAllowance fails if what the record has added to a project is more than the shard was allowed. refused, if set, is
+// what the bank would not give. A write needs less than that if another has lengthened its chunk meanwhile.
+func (t *Txn) checkAllowance(refused *OverAllowanceError) error {
 	g := t.growth
 	if g.Project == 0 {
 		return nil
@@ -46,7 +46,7 @@ func (t *Txn) checkAllowance(refused bool) error {
 	switch before.Used = before.Used.Minus(g.By); {
 	case before.hasRoomFor(g.By):
 		return nil
-	case refused:
+	case refused != nil && refused.More.Within(g.By):
 		return syscall.EDQUOT
 	}
 	return &OverAllowanceError{g.Project, g.By}

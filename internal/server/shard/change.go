@@ -98,8 +98,8 @@ func (o *owner) change(ctx context.Context, req *namespace.Request, payload []by
 		defer o.writeTurns.pass(w)
 	}
 	for repeated := req.Ticket.Retry; ; repeated = true {
-		err := accountant{o}.withAllowance(ctx, func(refused bool) error {
-			req.OverQuota = refused
+		err := accountant{o}.withAllowance(ctx, func(refused *namespace.OverAllowanceError) error {
+			req.Refused = refused
 			return o.try(ctx, req, payload, repeated, reply)
 		})
 		if err == nil {

@@ -53,9 +53,9 @@ func (o *owner) prepare(ctx context.Context, req *prepareRequest) (*prepareReply
 		}),
 		Staged: func() { o.hold(&intent) },
 	}
-	err := accountant{o}.withAllowance(ctx, func(refused bool) error {
+	err := accountant{o}.withAllowance(ctx, func(refused *namespace.OverAllowanceError) error {
 		err := o.commits.Propose(ctx, proposal)
-		if _, short := errors.AsType[*namespace.OverAllowanceError](err); short && refused {
+		if _, short := errors.AsType[*namespace.OverAllowanceError](err); short && refused != nil {
 			return syscall.EDQUOT
 		}
 		return err

@@ -82,8 +82,8 @@ func (o accountant) draw(ctx context.Context, q *quota, short *namespace.OverAll
 
 // withAllowance repeats a try while it fails for want of an allowance. Once the bank has refused, it tells the try so, which
 // then fails with EDQUOT unless it finds room after all.
-func (o accountant) withAllowance(ctx context.Context, try func(refused bool) error) error {
-	err := try(false)
+func (o accountant) withAllowance(ctx context.Context, try func(refused *namespace.OverAllowanceError) error) error {
+	err := try(nil)
 	for {
 		short, is := err.(*namespace.OverAllowanceError) //nolint:errorlint // obstacles are returned bare
 		if !is {
@@ -93,8 +93,10 @@ func (o accountant) withAllowance(ctx context.Context, try func(refused bool) er
 		o.mu.Lock()
 		q.waiting = append(q.waiting, short)
 		o.mu.Unlock()
-		if err = o.draw(ctx, q, short); err == nil || errors.Is(err, syscall.EDQUOT) {
-			err = try(err != nil)
+		if err = o.draw(ctx, q, short); err == nil {
+			err = try(nil)
+		} else if errors.Is(err, syscall.EDQUOT) {
+			err = try(short)
 		}
 		o.mu.Lock()
 		q.waiting = slices.DeleteFunc(q.waiting, func(other *namespace.OverAllowanceError) bool { return other == short })
