@@ -121,7 +121,7 @@ func (n *node) stat(dir int, name string) error {
 		return err
 	}
 	n.device, n.stated, n.Attr = s.Dev, true, fsop.Attr{
-		Ino: ident.Ino(s.Ino), Mode: s.Mode, Nlink: uint32(s.Nlink), UID: s.Uid, GID: s.Gid, //nolint:unconvert // its width varies
+		Ino: ident.Ino(s.Ino), Mode: s.Mode, Nlink: uint32(s.Nlink), UID: s.Uid, GID: s.Gid,
 		Atime: timeOf(s.Atim), Mtime: timeOf(s.Mtim), Ctime: timeOf(s.Ctim),
 	}
 	switch n.Type() {
