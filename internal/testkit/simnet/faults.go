@@ -103,5 +103,9 @@ func (n *Net) settle() {
 	for _, c := range n.conns {
 		c.settle()
 	}
-	n.changed.Broadcast()
+	for _, l := range n.listeners {
+		l.changed.Broadcast()
+	}
+	close(n.changed)
+	n.changed = make(chan struct{})
 }

@@ -7,6 +7,7 @@ import (
 	"net"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 	"time"
 )
@@ -42,7 +43,7 @@ func (h *host) freeAddress() address {
 func (h *host) Listen(addr string) (net.Listener, error) {
 	h.net.mu.Lock()
 	defer h.net.mu.Unlock()
-	l := &listener{host: h, addr: address(addr)}
+	l := &listener{changed: sync.Cond{L: &h.net.mu}, host: h, addr: address(addr)}
 	if strings.HasSuffix(addr, ":0") {
 		l.addr = h.freeAddress()
 	}
@@ -59,7 +60,6 @@ func (h *host) Listen(addr string) (net.Listener, error) {
 // Dial takes one round trip, during which both directions must be open.
 func (h *host) Dial(ctx context.Context, addr string) (net.Conn, error) {
 	n := h.net
-	defer context.AfterFunc(ctx, func() { wake(&n.changed) })()
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	var answered time.Time
@@ -70,6 +70,7 @@ func (h *host) Dial(ctx context.Context, addr string) (net.Conn, error) {
 			target = l.host.machine.name
 		}
 		out, back := n.path(h.machine.name, target), n.path(target, h.machine.name)
+		var due <-chan time.Time
 		switch {
 		case ctx.Err() != nil:
 			return nil, opError("dial", address(addr), ctx.Err())
@@ -81,17 +82,26 @@ func (h *host) Dial(ctx context.Context, addr string) (net.Conn, error) {
 			answered = time.Now().Add(n.drawDelay(out) + n.drawDelay(back))
 			continue
 		case !passed(answered):
+			due = time.After(time.Until(answered))
 		case l == nil || l.closed || len(l.waiting) >= backlog:
 			return nil, opError("dial", address(addr), syscall.ECONNREFUSED)
 		default:
 			near, far := n.newConn(out, h.freeAddress()), n.newConn(back, l.addr)
 			near.peer, far.peer = far, near
 			n.track(near, far)
+			h.machine.sent.Dials++
 			l.waiting = append(l.waiting, far)
-			n.changed.Broadcast()
+			l.changed.Broadcast()
 			return near, nil
 		}
-		wait(&n.changed, answered)
+		changed := n.changed
+		n.mu.Unlock()
+		select {
+		case <-changed:
+		case <-due:
+		case <-ctx.Done():
+		}
+		n.mu.Lock()
 	}
 }
 
@@ -108,6 +118,7 @@ type listener struct {
 	addr    address
 	waiting []*conn
 	closed  bool
+	changed sync.Cond
 }
 
 func (l *listener) Addr() net.Addr { return l.addr }
@@ -122,7 +133,7 @@ func (l *listener) Accept() (net.Conn, error) {
 			l.waiting = l.waiting[1:]
 			return c, nil
 		}
-		n.changed.Wait()
+		l.changed.Wait()
 	}
 	return nil, opError("accept", l.addr, net.ErrClosed)
 }
@@ -135,6 +146,6 @@ func (l *listener) Close() error {
 		c.shut(io.EOF)
 	}
 	l.closed, l.waiting = true, nil
-	n.changed.Broadcast()
+	l.changed.Broadcast()
 	return nil
 }

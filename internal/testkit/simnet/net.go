@@ -16,8 +16,8 @@ import (
 type Net struct {
 	seed uint64
 
-	mu        sync.Mutex // guards everything in the package
-	changed   sync.Cond  // for those who dial or accept
+	mu        sync.Mutex    // guards everything in the package
+	changed   chan struct{} // closed and replaced at each fault, for those who dial
 	delay     delay
 	machines  map[string]*machine
 	paths     map[[2]string]*path
@@ -41,8 +41,20 @@ type machine struct {
 	sent            Traffic
 }
 
-// Traffic counts writes to connections, and their bytes.
-type Traffic struct{ Messages, Bytes int }
+// Traffic counts writes to connections, their bytes, and the connections that have been made.
+type Traffic struct{ Messages, Bytes, Dials int }
+
+// Connections counts the open connections that a machine has an end of.
+func (n *Net) Connections(name string) (open int) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for _, c := range n.conns {
+		if !c.closed && c.out.from.name == name {
+			open++
+		}
+	}
+	return open
+}
 
 // Sent returns all that a host has sent so far.
 func (n *Net) Sent(name string) Traffic {
@@ -68,7 +80,7 @@ func New(seed uint64) *Net {
 		paths:     make(map[[2]string]*path),
 		listeners: make(map[string]*listener),
 	}
-	n.changed.L = &n.mu
+	n.changed = make(chan struct{})
 	return n
 }
 
